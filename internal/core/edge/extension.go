@@ -20,13 +20,13 @@ import (
 type version struct {
 	book.Entry
 	text      []byte
-	route     *route
+	route     *routeNames
 	expirySet lineage.Stamp // It is the entry's own stamp, unless the expiry was carried over.
 	carried   bool
 }
 
 func (m *image) versionOf(k book.Key, text []byte, entry book.Entry) version {
-	v := version{Entry: entry, text: text, route: m.routes.byNumber[entry.Route], expirySet: entry.Stamp}
+	v := version{Entry: entry, text: text, route: m.routes.byNumber[entry.Route].routeNames, expirySet: entry.Stamp}
 	if at, carried := m.endings.find(carriedIDOf(k, &entry)); carried {
 		v.expirySet, v.carried = at, true
 	}
@@ -81,7 +81,7 @@ func (m *merger) lengthen(k book.Key, own book.Entry, loser version) (done bool)
 	c := e.choiceFrom(k, own)
 	c.entry.Expires = loser.Expires
 	switch longer := e.versionOf(k, c.text, c.entry); {
-	case own.Restored && (longer.within(&loser) || m.fenced(&longer)):
+	case own.Restored && (longer.within(&loser) || m.fenced(&c.entry)):
 		m.replace(k, c.text, c.entry, &own)
 	case e.vouchesFor(&c.entry) && !e.expired(own):
 		was := c.holding
@@ -95,9 +95,11 @@ func (m *merger) lengthen(k book.Key, own book.Entry, loser version) (done bool)
 
 // fenced reports whether the fences of the incarnation that gave a restored entry its terms last until it expires.
 // Those of one that stopped cleanly last only as long as the book that it had.
-func (m *merger) fenced(v *version) bool {
-	lasts := func(f wire.Fence) bool { return f.Name == m.both.Mark(v.Stamp).Incarnation && f.Until >= v.Expires }
-	return !slices.ContainsFunc(v.route.shares, func(s *share) bool {
+func (m *merger) fenced(entry *book.Entry) bool {
+	lasts := func(f wire.Fence) bool {
+		return f.Name == m.both.Mark(entry.Stamp).Incarnation && f.Until >= entry.Expires
+	}
+	return !slices.ContainsFunc(m.e.routeOf(entry).shares, func(s *share) bool {
 		return !s.checkedIn() || !slices.ContainsFunc(s.account.fences.list, lasts)
 	})
 }
@@ -126,13 +128,13 @@ func (e *Edge) retryExtensions(now unit.Mono) unit.Mono {
 	case now < held.passAt:
 		return held.passAt
 	case held.pass == nil:
-		held.merger = &merger{e: e}
-		held.pass = held.merger.announcing(work.Each(held.waiting, func(x heldExtension) {
-			if !held.merger.retryExtension(x.key, x.loser) {
+		m := &merger{e: e}
+		retries := work.Each(held.waiting, func(x heldExtension) {
+			if !m.retryExtension(x.key, x.loser) {
 				held.waiting = append(held.waiting, x)
 			}
-		}))
-		held.waiting = nil
+		})
+		held.waiting, held.merger, held.pass = nil, m, m.announcing(m.keepingLowerRates(retries))
 	}
 	held.merger.both = e.recovery.Record().Lineage.Index() // A merge may have added runs since the last slice.
 	if !e.advance(&held.pass) {

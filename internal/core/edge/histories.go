@@ -26,15 +26,16 @@ type merger struct {
 
 	ours, their, both lineage.Index // A copy that is not whole reflects nothing, since any id may be missing from it.
 	theirWord         lineage.Word
-	liveInTheirs      map[endedID]bool            // Of the ids that the book has endings for, the copy has these live.
-	theirEnds         map[book.Key]call.EventKind // The copy's events end these entries of the book.
-	unannounced       bool                        // An entry has been taken since the stream of events was last broken.
+	liveInTheirs      map[endedID]bool      // Of the ids that the book has endings for, the copy has these live.
+	theirEnds         map[book.Key]endEvent // The copy's events end these entries of the book.
+	unannounced       bool                  // An entry has been taken since the stream of events was last broken.
+	tookOverdue       bool                  // It has taken a reservation that had lapsed here.
 }
 
 // mergeJob returns the work of a merge.
 func (e *Edge) mergeJob(theirs *image) work.Job {
 	own := e.recovery.Record().Lineage
-	m := &merger{e: e, theirs: theirs, ours: own.Index(), both: slices.Concat(own, theirs.replayed.Lineage).Index(), liveInTheirs: map[endedID]bool{}, theirEnds: map[book.Key]call.EventKind{}}
+	m := &merger{e: e, theirs: theirs, ours: own.Index(), both: slices.Concat(own, theirs.replayed.Lineage).Index(), liveInTheirs: map[endedID]bool{}, theirEnds: map[book.Key]endEvent{}}
 	if theirs.whole {
 		m.their, m.theirWord = theirs.replayed.Lineage.Index(), theirs.replayed.Word
 	}
@@ -50,10 +51,10 @@ func (e *Edge) mergeJob(theirs *image) work.Job {
 	}
 	var ourEndings work.Job
 	return work.InOrder(
-		m.readTheirEnds(),
+		m.announcing(m.readTheirEnds()),
 		scanning(e.book.Scan, m.weighOurs),
 		func() bool { ourEndings = work.Count(e.endings.count(), m.weighOurEnding); return true }, // Any later one may be of an entry that the copy brings.
-		m.announcing(scanning(theirs.book.Scan, m.weighTheirs)),
+		m.announcing(m.keepingLowerRates(scanning(theirs.book.Scan, m.weighTheirs))),
 		func() bool { return ourEndings() },
 		work.Count(theirs.endings.count(), func(i int) { m.weighTheirEnding(*theirs.endings.list.At(uint32(i))) }),
 		scanning(theirs.book.ScanDead, m.takeTombstone),
@@ -105,7 +106,7 @@ func (m *merger) theirEnd() lineage.Stamp {
 }
 
 // forfeited reports whether an operator has freed the quota that a change was made from.
-func (m *merger) forfeited(r *route, change lineage.Stamp) bool {
+func (m *merger) forfeited(r *routeNames, change lineage.Stamp) bool {
 	word, links := m.e.recovery.Record().Word, m.e.plan.Links
 	return len(word.Forfeits) > 0 && slices.ContainsFunc(r.links, func(l unit.LinkID) bool {
 		return int(l) < len(links) && word.Forfeited(links[l].Steward, m.both.Mark(change))
@@ -119,8 +120,9 @@ func (m *merger) weighOurs(k book.Key, _ []byte, entry book.Entry) {
 	if !entry.Restored || !m.overruled(k, &entry) {
 		return
 	}
-	seenToEnd := (m.their.Reflects(entry.Stamp) || m.hasEnded(m.theirs, k, &entry)) && !m.forfeited(m.e.routeOf(&entry), entry.Stamp)
-	m.e.endLate(k, entry, m.kindOfEnd(k, &entry))
+	seenToEnd := (m.their.Reflects(entry.Stamp) || m.hasEnded(m.theirs, k, &entry)) && !m.forfeited(m.e.routeOf(&entry).routeNames, entry.Stamp)
+	kind := m.kindOfEnd(k, &entry)
+	m.e.endLate(k, m.takeLastTerms(k, entry), kind)
 	if seenToEnd {
 		m.e.allowRegain(lapsedKey(k))
 	}
@@ -181,6 +183,9 @@ func (m *merger) weigh(k book.Key, theirs version) {
 		return
 	}
 	entry.Route, entry.Restored = e.routes.file(e.router.restoredRoute(theirs.route)).number, true
+	if _, overdue := e.endings.overdueAt(k, entry.Revised()); overdue {
+		m.tookOverdue = true
+	}
 	if state != book.Live {
 		m.replace(k, theirs.text, entry, nil)
 		return

@@ -35,7 +35,7 @@ func (c *cluster) expectRestoredAs(want call.Reservation) {
 func TestALateCopysExtensionOutlastsACarriedExpiry(t *testing.T) {
 	eachCarry(t, func(c *cluster, held call.Reservation, carry call.Request) {
 		arrive := c.loseDiskWithALateCopy(func() { held = c.must(0, extending(held)) })
-		c.must(0, carry)
+		held.Rate = c.must(0, carry).Rate
 		c.Run(2 * call.DeadTime)
 		arrive()
 		c.expectRestoredAs(held)
@@ -61,24 +61,52 @@ func TestALateCopysSuccessorOutlastsAFormerHoldersCarriedExpiry(t *testing.T) {
 
 func TestACopyWithACarriedExpiryEndsNoExtensionThatWasRestoredFirst(t *testing.T) {
 	eachCarry(t, func(c *cluster, held call.Reservation, carry call.Request) {
-		backups := c.node(0).Plan().Nodes[0].Backups
 		arrive := c.loseDiskWithALateCopy(func() { held = c.must(0, extending(held)) })
-		c.must(0, carry)
+		carried := c.must(0, carry)
 		c.Run(2 * call.DeadTime)
-		c.Machines[0].PowerOff()
-		c.cutOff[backups[0]], c.cutOff[backups[1]] = true, false
-		c.wipe(0)
+		c.loseDiskAgain(1)
 		c.expectRestoredAs(held)
 		arrive()
+		held.Rate = carried.Rate
 		c.expectRestoredAs(held)
 	})
 }
 
-func TestKnownIssueALateCopyUndoesTheModifyOfAReservationThatHasLapsed(t *testing.T) {
+func TestALateCopyUndoesNoLoweringOfAReservationThatHasLapsed(t *testing.T) {
+	for name, then := range map[string]func(*cluster){
+		"the extension is read last":  func(*cluster) {},
+		"the extension is read first": func(c *cluster) { c.loseDiskAgain(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{edges: 12})
+			held := c.must(0, c.reserve("tv", 8*mbps, lasting(30*time.Second)))
+			arrive := c.loseDiskWithALateCopy(func() { held = c.must(0, extending(held)) })
+			want := c.must(0, rated(held, 2*mbps))
+			want.Expires = held.Expires
+			c.Run(30 * time.Second)
+			then(c)
+			arrive()
+			c.expectRestoredAs(want)
+			c.must(0, rated(want, mbps))
+		})
+	}
+}
+
+func TestALoweringOutlastsALapseBeforeTheCheckIn(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	held, checkIn := c.readALateCopyBeforeTheCheckIn(2 * mbps)
+	c.Run(2 * call.DeadTime)
+	checkIn()
+	held.Rate = 2 * mbps
+	c.expectRestoredAs(held)
+}
+
+// Only the old terms are behind a fence. The bandwidth of the new ones was freed at the lapse, and may be another's.
+func TestKnownIssueALateCopyUndoesTheRaiseOfAReservationThatHasLapsed(t *testing.T) {
 	c := newCluster(t, network{edges: 12})
 	held := c.must(0, c.reserve("tv", 8*mbps, lasting(30*time.Second)))
 	arrive := c.loseDiskWithALateCopy(func() { c.must(0, extending(held)) })
-	c.must(0, rated(held, 2*mbps))
+	c.must(0, rated(held, 20*mbps))
 	c.Run(30 * time.Second)
 	arrive()
 	if a := c.ask(0, naming(call.Get, held)); a.Outcome != call.OK || a.Reservation.Rate != held.Rate || !a.Reservation.Unconfirmed {

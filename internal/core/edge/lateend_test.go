@@ -47,6 +47,28 @@ func TestALateCopyEndsAReservationAsItHadEnded(t *testing.T) {
 	}
 }
 
+func TestALateCopyEndsAReservationOnItsLastTerms(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	held := c.must(0, c.reserve("tv", mbps))
+	c.loseDiskWithALateCopy(func() {
+		held = c.must(0, call.Request{Op: call.Modify, ID: held.ID, Rate: 5 * mbps, Path: "alt", Group: "sport"})
+		c.release(0, held)
+	})()
+	for range 2 {
+		events, _ := c.events(call.EventCursor{})
+		if len(events) != 2 || events[0].Kind != call.Changed || events[1].Kind != call.Released {
+			t.Fatalf("the events are %+v; want a change and a release", events)
+		}
+		if got := events[1].Reservation; got.Rate != held.Rate || got.Path != held.Path || got.Group != held.Group || got.Revision != held.Revision {
+			t.Fatalf("%+v ends as %+v", held, got)
+		}
+		c.uses(0, 0, 0, 0)
+		c.Machines[0].Kill()
+		c.start(0)
+		c.Run(3 * time.Second)
+	}
+}
+
 func TestCopiesThatAreMergedAtAStartTellAReleaseFromAnExpiry(t *testing.T) {
 	c := newCluster(t, network{edges: 12})
 	released, expired := c.must(0, c.reserve("tv", mbps, lasting(5*time.Second))), c.must(0, c.reserve("tv", mbps, lasting(5*time.Second)))

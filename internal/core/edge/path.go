@@ -122,9 +122,9 @@ func (rt *router) route(path, class string, links []unit.LinkID) *route {
 }
 
 // restoredRoute is route for one of another log's. It keeps that log's names if they may be newer than the plan's.
-func (rt *router) restoredRoute(r *route) *route {
+func (rt *router) restoredRoute(r *routeNames) *route {
 	if rt.outdated {
-		return rt.bound(rt.routes.find(r.routeNames))
+		return rt.bound(rt.routes.find(r))
 	}
 	return rt.route(r.path, r.class, r.links)
 }

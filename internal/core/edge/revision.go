@@ -37,10 +37,17 @@ func (e *Edge) another(r *call.Request, entry *book.Entry) *call.Answer {
 	switch {
 	case !e.recovery.Confirms(entry.Stamp):
 		return e.catchingUp()
-	case outlived(r, entry), e.rules().Absent == recovery.MaybeLost && entry.Revised().Before(r.Revision): // A restored former holder may have been renewed.
+	case outlived(r, entry), e.rules().Absent == recovery.MaybeLost && e.mayNameSuccessor(r, entry):
 		return &maybeLost
 	}
 	return &reused
+}
+
+// mayNameSuccessor reports whether a request may be for a lost reservation that came after a live entry. That may be
+// a restored former holder which was renewed, or modified, which takes its revision past its successor's.
+func (e *Edge) mayNameSuccessor(r *call.Request, entry *book.Entry) bool {
+	k := book.KeyOf(r.ID)
+	return entry.Revised().Before(r.Revision) || !e.endedHere(k) && !e.sawEnd(k, r.Revision)
 }
 
 // repeatsReserve reports whether a live entry is what a Reserve with some fingerprint asks for.

@@ -108,14 +108,16 @@ func TestARepeatedReleaseInTheFrameOfASuccessorsRenewalIsNoExpiry(t *testing.T) 
 	c.expectOutcome(regaining(former), call.NotFound)
 }
 
-func TestKnownIssueAModifiedFormerHolderHidesThatItsSuccessorWasLost(t *testing.T) {
+func TestALostSuccessorIsNotToldThatItHasEndedWhenAFormerHolderIsModified(t *testing.T) {
 	c := newCluster(t, network{})
 	former, later := c.reuseUnheard(c.reserve("tv", 8*mbps))
-	c.must(0, rated(former, 2*mbps))
-	if a := c.ask(0, extending(later)); a.Outcome != call.NotFound {
-		t.Fatalf("the successor is answered %+v, so this is no longer a known issue", a)
-	}
-	t.Log("expected to fail: the successor is told that it has ended")
+	former = c.must(0, rated(former, 2*mbps))
+	c.expectOutcome(extending(later), call.MaybeLost)
+	c.must(0, extending(former))
+	c.wipe(0)
+	c.expectOutcome(extending(later), call.MaybeLost)
+	c.must(0, naming(call.Release, later))
+	c.expectOutcome(extending(later), call.NotFound)
 }
 
 func TestAReleaseInTheFrameOfASuccessorsRegainIsNoExpiry(t *testing.T) {

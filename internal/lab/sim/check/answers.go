@@ -241,6 +241,7 @@ func (c *Checker) takeOver(o *op, r *reservation, got *call.Reservation) {
 		c.Counts.Renewed++
 	}
 	c.record(o, r, c.linksShown(o, got, append(r.namesakes(), r)...), got)
+	r.claim.carried = o.Op != call.Extend || got.Expires >= o.latest(c.world.Time())
 }
 
 // restate checks a reservation against the changes that may have been made, and records it.
@@ -249,15 +250,24 @@ func (c *Checker) restate(o *op, r *reservation, got *call.Reservation) {
 		return !c.possible(o, r, &charge{route, got.Rate, got.Class, got.Group}, got)
 	})
 	earliest, latest := c.expiryRange(o, r)
+	late := got.Expires > latest && c.extendedElsewhere(r, got)
 	switch {
-	case got.Expires > latest || len(routes) == 0:
+	case got.Expires > latest && !late || len(routes) == 0:
 		c.Fail(Altered, "%s on n%d reads as %+v, which no request made it", r.id, o.edge.id, *got)
 		return
 	case got.Expires < earliest:
 		c.Fail(Shortened, "%s on n%d expires %v too soon", r.id, o.edge.id, earliest.Sub(got.Expires))
 	}
-	c.checkCuts(o, r, routes, got)
+	if !late {
+		c.checkCuts(o, r, routes, got)
+	}
 	c.checkRevision(o, r, got)
+	if late && got.Unconfirmed { // It may have lapsed and been restored, and the other incarnation's record counts it.
+		return
+	}
+	if k := r.claim; k != nil && !late && got.Expires != k.expires {
+		k.carried = false
+	}
 	c.record(o, r, routes, got)
 }
 
@@ -363,6 +373,7 @@ func (c *Checker) record(o *op, r *reservation, routes [][]unit.LinkID, got *cal
 		r.changed, r.changedBy = o.process.stamp(), o.ticket
 	}
 	if got.Expires != k.expires {
+		k.expiries = append(k.expiries, got.Expires)
 		c.world.After(got.Expires.Sub(c.world.Time()), func() { c.recount(r) })
 	}
 	k.charge, k.path, k.owner = charge{route, got.Rate, got.Class, got.Group}, got.Path, got.Owner

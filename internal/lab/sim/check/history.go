@@ -74,12 +74,14 @@ type claim struct {
 	path, owner string
 	names       []string // of its links
 	expires     unit.Time
+	expiries    []unit.Time // all that it has been shown with, since a copy may end at any
 	revision    call.Revision
 	first       turn // of the earliest request whose answer showed it
 	latest      turn
 	ticket      call.Ticket  // of the latest
 	plan        plan.Version // under which the latest was taken
 	crashes     int          // of its edge, when it was first shown
+	carried     bool         // it was taken over from another incarnation, and no Extend is known to have moved its expiry since
 
 	counted charge // how it now counts as live
 	load    load   // the same, by class

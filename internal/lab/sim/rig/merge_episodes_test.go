@@ -96,22 +96,25 @@ func (h *forkedHistory) regainOverFormerHolders() {
 func (h *forkedHistory) modifyStaleEntries() {
 	keeper := h.Rand.IntN(2)
 	h.onlyWith(keeper)
-	outlasts := map[string]bool{} // The late copy has these live past their restored expiry, and nobody releases them.
-	h.forSome(func(id string) {
-		outlasts[id] = h.tell(call.Request{Op: call.Extend, ID: id, TTL: time.Hour}).Outcome == call.OK
-	})
-	successors := h.passOnSome()
+	h.forSome(func(id string) { h.tell(call.Request{Op: call.Extend, ID: id, TTL: time.Hour}) })
+	successors, stays := h.passOnSome(), map[string]bool{}
 	for _, r := range successors {
-		outlasts[r.ID] = h.Rand.IntN(2) == 0
+		stays[r.ID] = h.Rand.IntN(2) == 0
 	}
 	h.loseDisk(1 - keeper)
 	h.forSome(func(id string) {
-		if !outlasts[id] { // For the others, see TestKnownIssueALateCopyUndoesTheModifyOfAReservationThatHasLapsed.
-			h.tell(call.Request{Op: call.Modify, ID: id, Rate: 500, Wait: time.Second / 2})
+		if stays[id] { // See TestKnownIssueARestoredFormerHolderThatRenewsKeepsTheIDFromItsSuccessor.
+			return
+		}
+		before := h.answered[id]
+		h.tell(call.Request{Op: call.Modify, ID: id, Rate: 500, Wait: time.Second / 2})
+		if after := h.answered[id]; after.Revision.SameLife(before.Revision) && after.Expires < before.Expires {
+			after.Expires = before.Expires // A Modify takes no extension back.
+			h.answered[id] = after
 		}
 	})
 	for _, r := range successors {
-		if !outlasts[r.ID] {
+		if !stays[r.ID] {
 			h.tell(call.Request{Op: call.Release, ID: r.ID, Revision: r.Revision})
 		}
 	}
