@@ -31,5 +31,5 @@ Two tests demanded the undone rule, and were changed:
 
 ## Cost, and what is left
 
-- A reservation that is modified in doubt and runs out comes back, as unconfirmed and on its older terms, if a late copy has an extension of it (`TestKnownIssueALateCopyUndoesTheModifyOfAReservationThatHasLapsed`).
+- A reservation that is modified in doubt and runs out comes back, as unconfirmed and on its older terms, if a late copy has an extension of it. That was [later fixed](bug-a-late-copy-undid-a-modify.md) for a lowered rate.
 - If the copy came while the carried entry was still live, that entry stood and the extension was dropped. That was [later fixed](bug-a-carried-expiry-hid-an-extension.md).

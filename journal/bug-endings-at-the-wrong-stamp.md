@@ -33,6 +33,6 @@ One more ending for each other holder that a Release names in doubt. Like the Re
 ## What is left
 
 Once a restored former holder is modified, its lost successor's Extend gives `not_found` and not `data_loss`, since revisions no longer show which came first.
-`TestKnownIssueAModifiedFormerHolderHidesThatItsSuccessorWasLost` shows it. No fix was tried.
+That was [later fixed](bug-a-modified-former-holder-hid-a-loss.md).
 
 **Second reading.** Another model read the change to `modifyStaleEntries`. It is a restraint, and weaker than the test was: it leaves out the ids that meet the two known issues with a late extension. It should go when they do.

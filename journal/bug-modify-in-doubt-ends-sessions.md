@@ -20,4 +20,11 @@ The deadline now comes forward, unless a renewal has overtaken the answer.
 
 **Cost.** One more ending for each restored reservation that is modified. If it then runs out unextended, it reads as `data_loss` for the rest of the doubt.
 
-**What is left.** Another caller's Extend that moves the expiry by less than a lost one did makes it certain (`TestKnownIssueAnotherCallersShorterExtendHidesALostOne`). The edge cannot tell it from the holder's own renewal. Carrying the mark on would take an ending for every renewal in a doubt, and no renewed session could then expire for certain, so it was not built.
+**What is left.** Another caller's Extend that moves the expiry by less than a lost one did makes it certain (`TestKnownIssueAnotherCallersShorterExtendHidesALostOne`).
+
+It has no fix if no backup had the lost Extend. In one history the holder extends by an hour, the disk is lost, and another caller extends by 30 s. In the other there is no first Extend, and the holder sends the second.
+An Extend does not move the revision, so every surviving node and every later request is the same in both. A regain after 40 s must be admitted in the first, and would undo an expiry in the second.
+
+Carrying the mark on through every renewal was built and undone. The first history then passed, and `TestAReservationThatIsModifiedInDoubtCanStillEndForCertain` failed, since an expired reservation was regained. It also takes an ending for each renewal.
+
+A late copy could tell the two apart. The shorter Extend stands then too, by the rule that the incarnation which last set an expiry decides it.
