@@ -35,4 +35,4 @@ One more ending for each other holder that a Release names in doubt. Like the Re
 Once a restored former holder is modified, its lost successor's Extend gives `not_found` and not `data_loss`, since revisions no longer show which came first.
 That was [later fixed](bug-a-modified-former-holder-hid-a-loss.md).
 
-**Second reading.** Another model read the change to `modifyStaleEntries`. It is a restraint, and weaker than the test was: it leaves out the ids that meet the two known issues with a late extension. It should go when they do.
+**Second reading.** Another model read the change to `modifyStaleEntries`. It is a restraint, and weaker than the test was: it leaves out the ids that meet the two known issues with a late extension. It went [with them](bug-a-carried-expiry-hid-an-extension.md), except for an id whose successor stays live in the late copy.
