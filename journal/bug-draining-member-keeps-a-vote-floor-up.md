@@ -12,3 +12,8 @@ But a second member was draining, and so unfit to lead. Since [the fix of a stop
 **Cost.** None is known. No format changes.
 
 **Test.** `TestADrainingMemberHelpsToLowerAVoteFloor` fails without the fix. The seed passes with it.
+
+**The fix had a bug of its own.** A model tester failed the disk of an old leader that alone held an uncommitted entry (`dead-disk-keeps-vote-floor-up.py`). Four sound members of five elected nobody, and a session lapsed.
+The old leader now answered with its log, so the others kept their floors for it, but it could save no term to campaign in. Its silence had hidden that by accident.
+A member whose disk has stalled is silent to followers again, and any other unfit one answers. `TestAMemberWhoseDiskHasStalledKeepsNoVoteFloorUp` fails without that.
+Our first version of that test passed without the fix, since a probe that straddled its heal went to a second round, which a stalled disk cannot answer.

@@ -139,7 +139,7 @@ func (g *Group) receive(m wire.RaftMessage) {
 			g.receiveRaft(m)
 		}
 	case *wire.RaftProbe:
-		if g.state != Blank && !g.turnAway(from, m.Roster) && g.admit(from, m.Incarnation, nil) && !g.failsTrial(m.Recovering) {
+		if g.state != Blank && !g.turnAway(from, m.Roster) && g.admit(from, m.Incarnation, nil) && !g.failsTrial(m.Recovering) && !g.standsAside(m) {
 			g.answerProbe(m)
 		}
 	case *wire.RaftProbeReply:

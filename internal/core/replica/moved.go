@@ -123,6 +123,12 @@ func (g *Group) shirks(m *wire.RaftProbe) bool {
 	return !m.Recovering && g.slot.fitness() == Unfit
 }
 
+// standsAside reports whether a follower's probe must go unanswered. This replica can save no term to campaign in,
+// so an answer would keep the follower's vote floor at a log that can never win.
+func (g *Group) standsAside(m *wire.RaftProbe) bool {
+	return !m.Recovering && g.slot.stalled() && !g.moved()
+}
+
 // present reports whether a member has answered, and knows the same roster. Otherwise it would go by another majority.
 func (g *Group) present(id wire.ReplicaID) bool { return g.rollCall.answers[id] == g.roster.Index }
 

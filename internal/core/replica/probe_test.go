@@ -293,3 +293,20 @@ func TestAPreVoteIsGrantedOnlyOnceTheTermBeforeIsSaved(t *testing.T) {
 	c.deliver(1, voter.id, wire.Append(nil, &wire.Raft{Route: route, Incarnation: c.nodes[1].group().incarnation(), Type: uint8(pb.MsgPreVote), Term: term, Entry: g.store.log.last()}))
 	c.await("the grant", time.Second, func() bool { return granted })
 }
+
+// The holder of the longest log cannot save a term, so it will never campaign.
+func TestAMemberWhoseDiskHasStalledKeepsNoVoteFloorUp(t *testing.T) {
+	c := quiet(t)
+	c.tolerant = false
+	c.blocked = func(_, _ unit.NodeID, m wire.Message) bool { return isType(m, pb.MsgApp) }
+	c.nodes[0].handle(c.nodes[0].propose)
+	for _, n := range c.nodes[1:3] {
+		c.rollBack(n, len(n.frames), shipped) // It learns of an entry that only the leader has.
+	}
+	c.nodes[0].stalledUntil = c.now.Add(time.Hour)
+	c.nodes[0].handle(c.nodes[0].propose)
+	c.blocked = func(_, _ unit.NodeID, m wire.Message) bool { _, raft := m.(*wire.Raft); return raft }
+	c.run(stallAfter + time.Second)
+	c.blocked, c.proposeEvery = nil, 20*ms
+	c.awaitCommit(5 * time.Second)
+}
