@@ -20,6 +20,8 @@ And the keeper inferred "has read the copy" from the stream's run, which keeps a
 **The 10 s were a hole.** In a model tester's random walk an edge lost its disk, and both of its backups stopped with 0 within 3 s and were swapped. Its reservations were gone.
 A stopping keeper now asks each edge for a new shipment, and believes only that. A stop takes up to 2 s longer if one has just died. The row "it has just died" of the test below failed before.
 Another model tester had a shipment from before the call pass for its answer (`stale-shipment-answers-the-call.py`). An answer now says that it is one, and `TestAShipmentFromBeforeAStopDoesNotShowThatItsEdgeRuns` fails without that.
+A third paused the backup for 11 s first (`long-pause-skips-the-call.py`). The edge no longer counted as running, so it was not called, and a queued shipment was believed. Every edge that was last known to run is now called,
+which costs a stop 2 s beside a dead one. `TestAShipmentThatEndsALongSilenceDuringAStopDoesNotShowThatItsEdgeRuns` fails without that.
 
 **Tests.** `TestABackupThatConfirmsACloseWhileItStopsExitsWith4` in `verify/e2e`. `TestABackupThatStopsSaysIfItsEdgeIsNotRunning` and `TestTheEdgeOfAClusterOfOneSaysToKeepItsFolder` in `internal/lab/sim/rig`.
 `TestAnEdgeStopsCleanlyAfterItsLogsReaderHasGone` stops a cluster of one, and now demands 4 where it demanded 0.

@@ -21,9 +21,9 @@ func (s *stored) noteOwner(now unit.Mono, m *wire.Ship) {
 }
 
 // Leave begins a stop. From now on an edge counts as running only if it says so again, which each is asked to do.
-func (k *Keeper) Leave(now unit.Mono) {
+func (k *Keeper) Leave() {
 	for _, owner := range slices.Sorted(maps.Keys(k.copies)) {
-		if s := k.copies[owner]; now < s.runsUntil {
+		if s := k.copies[owner]; s.runsUntil != 0 { // Even after a long silence, old shipments may be on their way.
 			s.runsUntil, s.called = 0, k.keeps(owner)
 			r := k.receipt(s, wire.Attempt{})
 			r.Leaving = true

@@ -22,7 +22,7 @@ func (n *Node) Stop() {
 	if !n.duty.stopping {
 		n.duty.stopping, n.stopAt = true, n.clock.Mono().Add(handOverPatience)
 		n.host.Leave()
-		n.keeper.Leave(n.clock.Mono())
+		n.keeper.Leave()
 	}
 }
 

@@ -105,3 +105,18 @@ func TestAShipmentFromBeforeAStopDoesNotShowThatItsEdgeRuns(t *testing.T) {
 		}
 	})
 }
+
+func TestAShipmentThatEndsALongSilenceDuringAStopDoesNotShowThatItsEdgeRuns(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		id := s.outsider()
+		keeper := s.Plan().Nodes[id].Backups[0]
+		s.awaitCaughtUp(id)
+		line := s.narrow(1_000_000, func(from, to unit.NodeID) bool { return from == id && to == keeper })
+		line.freeAt = s.Now() + 12*time.Second
+		s.viewers(id, 1)
+		s.Run(12*time.Second - time.Millisecond)
+		if s.Machines[id].PowerOff(); line.carried == 0 || !s.stopKeeps(keeper) {
+			s.fatalf("after %d late bytes, the stop says that a new folder will do", line.carried)
+		}
+	})
+}
