@@ -162,7 +162,8 @@ func (a *admin) apply(wanted *topology.Topology, dryRun, yes bool) error {
 			return err
 		}
 		effect = a.result.WhatIf.String()
-		a.result.Hazards = slices.Concat(a.result.Hazards, a.result.WhatIf.hazards(), p.blindLimits(a.result.WhatIf.Unheard))
+		unheard := a.result.WhatIf.Unheard
+		a.result.Hazards = slices.Concat(a.result.Hazards, a.result.WhatIf.hazards(), p.blindLimits(unheard), p.crampedRenewals(unheard))
 	}
 	warning := strings.Join(append(a.result.Hazards, ""), "\n")
 	switch unsigned := a.checkSigner(p.old, p.next); {

@@ -43,7 +43,9 @@ func pathsBeyond(paths, others []plan.Path) []plan.Path {
 }
 
 // needsRehearsal reports whether a change could end sessions in a way that the plans alone do not show.
-func (p *proposal) needsRehearsal() bool { return p.changesPaths() || len(p.newlyLimited()) > 0 }
+func (p *proposal) needsRehearsal() bool {
+	return p.changesPaths() || len(p.newlyLimited())+len(p.lowered()) > 0
+}
 
 // isDown reports whether a link of the next plan is down.
 func (p *proposal) isDown(l unit.LinkID) bool { return slices.Contains(p.down, l) && p.keepsBooks(l) }

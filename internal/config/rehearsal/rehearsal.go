@@ -63,6 +63,9 @@ func Rehearse(next *plan.Plan, uses map[unit.NodeID]view.Uses, frozen map[unit.L
 	taken, wanted := load{}, load{}
 	for id, kbps := range frozen {
 		taken[id] = float64(kbps)
+		for _, limit := range r.limits[id] { // It may be of any class.
+			taken[limit.ID] = float64(kbps)
+		}
 	}
 	for _, f := range r.flows {
 		taken.add(f.from, 1)

@@ -76,3 +76,17 @@ func TestRehearsal(t *testing.T) {
 		}
 	}
 }
+
+func TestFrozenQuotaTakesRoomUnderAClassLimit(t *testing.T) {
+	next := &plan.Plan{
+		Classes: []plan.Class{{Name: "call", UpTo: plan.Whole}, {Name: "tv", UpTo: 50 * plan.Percent}},
+		Links:   []plan.Link{{Name: "a", Capacity: 1000}, {Name: "b", Capacity: 1000}},
+		Nodes:   []plan.Node{{Paths: []plan.Path{{Name: "p", Links: links(b)}}}},
+	}
+	next.DeriveLimits(&plan.Plan{})
+	uses := map[unit.NodeID]view.Uses{0: {Routes: []view.Use{plain("p", "tv", 300, a), plain("p", "call", 100, a)}}}
+	got := Rehearse(next, uses, map[unit.LinkID]unit.Kbps{b: 450}, func(unit.LinkID) bool { return false })
+	if want := "{[] [{tv 250 25}]}"; fmt.Sprint(got) != want {
+		t.Errorf("got %v, want %s", got, want)
+	}
+}

@@ -1,0 +1,38 @@
+package nodedir
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/host/pki"
+)
+
+// Renewing asks no node, since it must work when every certificate has expired.
+func TestKnownIssueAFolderFromBeforeARevocationSignsRevokedCertificates(t *testing.T) {
+	restored := found(t)
+	current := *restored.Plan
+	current.Version, current.Keys.Revocations = 2, []plan.Revocation{{Node: 0, Count: 1}}
+	renew := func() error {
+		path := must(restored.Renew([]unit.NodeID{0}, time.Hour))[0]
+		authority := must(os.ReadFile(filepath.Join(restored.NodeDir(0), caCertFile)))
+		identity := must(pki.LoadIdentity(0, path, authority, slog.New(slog.DiscardHandler)))
+		identity.SetKeys(current.Cluster, current.Keys)
+		return identity.Check()
+	}
+	err := renew()
+	if err == nil {
+		t.Fatal("this is no longer a known issue")
+	}
+	t.Log("expected to fail:", err)
+	if !strings.Contains(err.Error(), "revoked") || !strings.Contains(err.Error(), "headroom apply") {
+		t.Errorf("the node does not name the way out: %v", err)
+	}
+	must(restored.Adopt(&current))
+	check(renew())
+}
