@@ -111,6 +111,7 @@ A second reader found two tests weaker than they had been. `TestALoopOfCrashesDo
 - That test then found a fault in the rule. What is left of a compaction was its cost less what it had restated. Releases lowered the cost, and their entries still counted as restated, so the tombstones had no room and the log could be wedged.
   Entries that have ended no longer count as restated. Without that the test fails in the same way.
 - The ends that an edge keeps in doubt do fill a small disk. They count among its tables, so they only lower how many new ids it takes, and go with the doubt: `TestEndsThatFillADiskInDoubtLimitOnlyNewIDsAndGoWithTheDoubt`.
+  That test took the first refusal for a full disk. In 1 seed of 16 that came at 2,400 of 3,400 reservations, during a compaction, and was over once one renewal had been answered. It now fills until a refusal outlasts the compaction, on four seeds, and wants nine tenths back where it wanted two thirds.
 - By reading, something else that fills the disk just after a burst can still get there before the reserve is zeroed. The copies now [give up their spares](bug-full-disk-wedges-copies.md) then. Past those, the edge stalls until space is freed.
 - `TestKnownIssueAnEdgeWithNoRoomToCompactStopsRenewing` has no fix in this format. A log is freed only as a whole, at a trim, so the old tables and the new must lie on the disk together. Erasing the old first would leave a crash with no log of its own.
   A log that is freed a segment at a time could do it, but that is a new format for the store, the copies and the replay, and was not tried.

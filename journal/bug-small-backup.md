@@ -29,6 +29,14 @@ The case now has 0 deaths, and all 1,300,000 reservations come back (2 runs of 2
 A copy is read twice, once for the index. The index takes memory for each frame, and a buffer of one segment; after an abandoned
 fetch it stays until the next trim or read. While a replacement fetches, that backup's copy of a running original grows untrimmed.
 
+## Why the case now proves nothing
+
+It needs 1,300,000 reservations with ids of 126 bytes on a disk of 1 GiB. Since [an edge leaves a margin for the copies](bug-copy-takes-a-quiet-logs-part.md), one of three plans for half of its disk, and refuses new ids from about 924,300 on.
+The same fill with no limit on memory admits 1,300,000 on the commit before a3bba0e0, and 924,300 on that commit. The disks are the case's own, so the machine's free space plays no part.
+
+That is the margin's intended cost. With 1,300,000 the edge's log owned 659 MiB, and a copy can have only two thirds of an equal disk, which is 638 MiB.
+By arithmetic the case needs disks of about 1.5 GiB now. That has not been run, so only the tests below cover the bug on this version.
+
 ## Tests
 
 `backup/loan_test.go`: `TestALargeCopyIsLentAWindowAtATime` fails without the fix, and the other two cover trims during a fetch.

@@ -6,17 +6,36 @@
 
 **Cause.** An edge sized its log and its events by its own disk, and took the room that the quiet copies there left. Its backups held more logs, and busier ones.
 
-**Not fixed.** Commit 7db0eb0a had an edge plan for three quarters of an equal part, counting the logs on its own disk or at its most crowded backup, whichever were more. No log made spares beyond an equal part.
-The script then restored 100 of 100. But an edge that already held more than that part [dropped its events](bug-upgrade-drops-all-events.md) and [made no reserve](bug-upgraded-edge-gets-no-reserve.md), with most of its disk free, so the commit was undone.
-Those events went in plain use. This bug takes a lost disk, after `status` has named the backups that need space.
+## Fix
 
-## What else was weighed
+A backup with a tight disk sends an `Allowance` ahead of each receipt: what the other logs' claims leave for that copy (`backup/allowance.go`).
+If every backup names one, the edge compacts so that its log stays within three quarters of the largest, and its oldest events give way if they must (`edge/allowance.go`).
 
-- A part that limits only growth must know what a log had before. The log does not say, and counting what it holds at each start would raise the limit with every restart.
-- Limiting only the events would refuse nothing new, but two edges with 30,000 reservations each would still stop their copies.
-- Backups could tell an edge their room. That would also cover unequal disks, but needs a new message.
+- It refuses no call for a backup's sake, and its reserve is as before.
+- One roomy backup lifts the limit. So does an allowance that the reservations alone do not fit. A copy that has stopped does not count.
+- At most eight old events give way to each that the process has added, so a start or an upgrade drops none by itself.
+
+The script restores 100 of 100. On the same disks every copy also kept up with edges that grew in turn, through two cuts and some restarts, and after an upgrade with 20,000 reservations each.
+
+## What else was tried or weighed
+
+- Commit 7db0eb0a had an edge plan for an equal part of its most crowded backup, however quiet the other logs there were. It [dropped events](bug-upgrade-drops-all-events.md) and [made no reserve](bug-upgraded-edge-gets-no-reserve.md), and was undone.
+- Keeping every event for as long as all fitted twice into the whole allowance made compactions come sooner, and in one test kept fewer events.
+- Refusing new ids by the allowance would let two small disks limit many edges, and would come too late for an edge that filled first.
 - Erasing one of two copies that stopped together [has lost data](bug-stopped-copy-erased-too-soon.md).
 
-## Test
+## Cost
 
+Where all of an edge's backups are tight, its oldest events may not outlast a restart although its own disk has room, and it compacts more often.
+Three edges with 20,000 reservations each kept 20,000 events through an upgrade and a restart, and about 8,900 after renewals and another. Before, those renewals stopped all six copies.
+
+There is one new message. An earlier release ignores it, and logs a warning at most once a second while one of its backups is upgraded and tight.
+
+## What is left
+
+An edge still admits by its own disk. Five edges with 30,000 reservations each stopped their copies at two backups of 32 MiB, which the reservations alone do not fit.
 `TestKnownIssueEdgesPlanForMoreThanFitsACrowdedBackupsEqualDisk` shows the stopped copy, and `TestKnownIssueAdmitsThatNoBackupHasRoomForGoWithTheDisk` the loss.
+
+## Tests
+
+Each was seen to fail with its rule taken out: `TestALogKeepsToWhatItsRoomiestBackupAllows`, `TestEventsGiveWayOnlyWhereThatKeepsTheLastCopyGoing`, `TestAStartDropsNoSavedEventForABackupsSake` and `TestBusyCopiesCanAllSaveWhatTheyAreAllowed`.

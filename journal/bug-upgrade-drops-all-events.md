@@ -8,6 +8,6 @@
 
 **Fix.** Commit 7db0eb0a is undone. The script keeps every event, in both of its modes.
 
-**Cost.** Uneven regions can stop copies on tight disks again. A small disk admits as much as it did before that commit.
+**Cost.** Uneven regions could stop copies on tight disks again, until [another fix](bug-uneven-regions-wedge-copies.md). A small disk admits as much as it did before that commit.
 
 **Tests.** `TestAnEdgePlansForTheRoomThatQuietCopiesLeave` fails with the commit in place. The commit's own two tests went with it, and the three that it changed are as they were.

@@ -176,6 +176,7 @@ func (k *Keeper) Store(owner unit.NodeID, m *wire.Ship) {
 	if refused || m.Confirm {
 		r := k.receipt(s, m.Attempt)
 		r.SentAt, r.Refused = m.SentAt, refused
+		k.tellAllowance(owner, s)
 		k.env.Send(owner, r)
 		k.askForRoom(owner, s)
 	}

@@ -68,6 +68,8 @@ type target struct {
 	lagsAt      unit.Mono // It counts as lagging from then on. It is zero while it keeps up.
 	pace        pace
 	backlog     backlog
+	allowance   int       // Its copy can count on so many bytes.
+	allowedAt   unit.Mono // It said so then.
 
 	partial bool          // The copy is not whole even if all has arrived.
 	gap     bool          // The next shipment does not follow the copy's end.

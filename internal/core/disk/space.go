@@ -7,4 +7,6 @@ type Space struct {
 
 	Starved bool // Frames wait, and the disk has no room for them.
 	Held    int  // The log could hold this many bytes in the space that it has, if it began again.
+
+	Allowance int // The other logs' claims leave this one so many bytes in all. It is zero if that is far more than it could soon need.
 }

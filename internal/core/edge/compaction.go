@@ -187,7 +187,7 @@ func (e *Edge) restateSlice(room int) (done bool) {
 		s.phase = restatingEvents
 	}
 	if before := e.log.Pending(); e.eventsCut() {
-		e.env.Note("the disk is full, so the oldest events will not outlast a restart", "events", s.events-e.history.first)
+		e.env.Note("the disk is full, here or at every backup, so the oldest events will not outlast a restart", "events", s.events-e.history.first)
 	} else {
 		s.events = e.records.restateEvents(s.events, e.eventSlice(room))
 		s.eventBytes += e.log.Pending() - before

@@ -95,6 +95,8 @@ func (e *Edge) Receive(from unit.NodeID, m wire.Message) {
 		e.recoverer.hearUnreadable(from)
 	case *wire.NoRoom:
 		e.recoverer.hearNoRoom(from, m, e.copyBytes())
+	case *wire.Allowance:
+		e.shipper.HearAllowance(e.clock.Mono(), from, m)
 	case *wire.Chunk:
 		e.recoverer.hearChunk(from, m)
 	}

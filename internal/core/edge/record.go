@@ -25,6 +25,7 @@ type recorder struct {
 	rand     *rand.Rand
 
 	outOfSpace func() bool
+	newEvents  int // This process has recorded so many.
 }
 
 func (rec *recorder) note(tag byte, body []byte) {
@@ -101,6 +102,7 @@ func (rec *recorder) recordEvent(k book.Key, v book.Event, text []byte, entry bo
 		rec.log.Append(book.AppendEvent(rec.log.Spare(), text, &entry, v))
 	}
 	rec.history.add(v.Kind, text, &entry, r)
+	rec.newEvents++
 }
 
 // backlogged reports whether work which can wait should, for the disk or for a compaction to make space on it.

@@ -13,6 +13,9 @@ import (
 // spaceMargin is for the notes of a base, and for the records that no estimate counts.
 const spaceMargin = 192 << 10
 
+// noLimit is more bytes than any disk has.
+const noLimit = 1 << 50
+
 var diskCrowded = call.Answer{Outcome: call.Unavailable, Cause: "the edge's disk is full, and takes no more reservations until some have ended or space is freed"}
 
 // space is what the disk last said of the log.
@@ -22,7 +25,7 @@ type space struct {
 }
 
 func (s *space) update() {
-	s.Space = disk.Space{Spare: 1 << 50}
+	s.Space = disk.Space{Spare: noLimit}
 	if s.ask != nil {
 		s.Space = s.ask()
 	}
@@ -63,8 +66,12 @@ func (e *Edge) surplus() int {
 
 // eventRoom is how many bytes of events a compaction may restate.
 func (e *Edge) eventRoom() int {
-	return min(max(e.surplus()*2/5, 0), e.history.records) // They too are padded, and must fit twice.
+	_, events := e.copyLimit()
+	return min(eventsIn(e.surplus()), events, e.history.records)
 }
+
+// eventsIn is how many bytes of events fit some space. They too are padded, and must fit twice.
+func eventsIn(space int) int { return max(space*2/5, 0) }
 
 // fillsDisk reports whether requests that would lengthen a compaction must be refused.
 func (e *Edge) fillsDisk() bool { return e.surplus() < 0 || e.downTo(e.owed()) }
@@ -106,11 +113,15 @@ func (e *Edge) compactionGains() bool {
 }
 
 // spaceTight reports whether a compaction must be sparing with what it and the records beside it write.
-func (e *Edge) spaceTight() bool { return e.unclaimed() < 2*padded(e.owed()+e.history.records) }
+func (e *Edge) spaceTight() bool {
+	return e.unclaimed() < 2*padded(e.owed()+e.history.records) || e.spareInCopies() < 2*padded(e.worth()+e.history.records)
+}
 
 // pressed reports whether the log must be compacted at once for the sake of space.
 func (e *Edge) pressed() bool {
-	return e.unclaimed() < padded(e.owed()+e.eventRoom())-e.restated() && (e.compaction.phase != resting || e.compactionGains())
+	events, restated := e.eventRoom(), e.restated()
+	short := e.unclaimed() < padded(e.owed()+events)-restated || e.spareInCopies() < padded(e.worth()+events)-restated
+	return short && (e.compaction.phase != resting || e.compactionGains())
 }
 
 // baseFits reports whether a compaction that began now could end. One that cannot would use up the space that lets reservations end.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 )
 
@@ -25,6 +26,9 @@ const copiesMargin = 4
 // An equal part holds at least so many of a copy's segments. A trim frees only whole ones, and a copy that has
 // missed frames needs all of its part, for a new base beside the two that it may have.
 const segmentsPerPart = 32
+
+// An allowance is ample if it is this much more than twice the log's claim. An edge's next compaction may add all of its events.
+const ampleMargin = 3 * call.KeptEventBytes
 
 // neighbours are the pools of those logs.
 type neighbours struct {
@@ -96,6 +100,8 @@ type outlook struct {
 	kept    int // So many of the claimed bytes are not even for a copy that waits.
 	most    int // It is to own no more than this beyond its needs, while another log cannot go on.
 	segment int // A copy makes no larger segment.
+
+	allowance int // It is as in disk.Space.
 }
 
 // holding is what one pool has and wants.
@@ -158,17 +164,22 @@ func (n *neighbours) outlookOf(p *pool, free int) outlook {
 	least := leastOf(room, len(holdings))
 	o.segment = max(2*least/segmentsPerPart, 2*minSegment)
 	var own holding
+	allowance := room
 	for _, h := range holdings {
 		if h.pool == p {
 			own = h
 			continue
 		}
+		allowance -= h.claim
 		o.claimed += h.lacks(h.claim)
 		o.kept += h.lacks(least)
 	}
 	if own.pool == nil { // It is a former copy.
 		o.most = 0
 		return o
+	}
+	if allowance < 2*p.holding(false).claim+ampleMargin {
+		o.allowance = max(allowance, 1)
 	}
 	if yields {
 		o.most = own.claim

@@ -146,6 +146,7 @@ func TestAnEdgeGetsAReserveBeyondAnEqualPartBesideQuietCopies(t *testing.T) {
 }
 
 // Three edges of one region have the same backups, and the copies on their own disks are quiet.
+// Only events give way to a backup's allowance, so reservations can still take all that an edge plans for.
 func TestKnownIssueEdgesPlanForMoreThanFitsACrowdedBackupsEqualDisk(t *testing.T) {
 	var planned int
 	onDiskOf(t, sharedRoom, func(_ *testing.T, _ *memFS, edge *user) {
@@ -182,6 +183,37 @@ func TestATrimLeavesACopyLittleThatIsDead(t *testing.T) {
 			if dead := u.owns(twoCopies[0]) - u.spares(twoCopies[0]) - base; dead > part/16 {
 				t.Fatalf("a copy of %d bytes takes %d more", base, dead)
 			}
+		}
+	})
+}
+
+func TestBusyCopiesCanAllSaveWhatTheyAreAllowed(t *testing.T) {
+	onSharedDisks(t, func(t *testing.T, r *rand.Rand, _ *memFS, u *user, copies []disk.LogID) {
+		u.keep(copies)
+		u.saved()
+		busy, given := copies[:1+r.IntN(len(copies))], 0
+		first := sharedRoom / 4 / len(busy)
+		for _, log := range busy {
+			given += u.give(log, first)
+		}
+		for _, log := range busy {
+			allowance := u.Space(log).Allowance
+			if allowance < sharedRoom/(1+len(copies)) {
+				t.Fatalf("one of %d copies is allowed %d bytes", len(copies), allowance)
+			}
+			given += u.give(log, allowance*7/8-first)
+		}
+		if saved := u.saved(); saved != given {
+			t.Errorf("%d of %d frames are saved", saved, given)
+		}
+	})
+}
+
+func TestARoomyDiskSetsNoAllowance(t *testing.T) {
+	onDiskOf(t, 1<<30, func(t *testing.T, _ *memFS, u *user) {
+		u.keep(twoCopies)
+		if u.give(twoCopies[0], 1<<20); u.Space(twoCopies[0]).Allowance != 0 {
+			t.Errorf("the copy has %+v", u.Space(twoCopies[0]))
 		}
 	})
 }

@@ -31,7 +31,7 @@ func (s *segment) capacity() int { return usable(s.size - segmentOverhead - piec
 func (p *pool) space() disk.Space {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	space := disk.Space{Spare: p.left + capacityOf(p.spares), Starved: p.starved() && p.waits(), Held: p.owned() * 3 / 4}
+	space := disk.Space{Spare: p.left + capacityOf(p.spares), Starved: p.starved() && p.waits(), Held: p.owned() * 3 / 4, Allowance: p.outlook.allowance}
 	if p.failure == nil || errors.Is(p.failure, errKept) {
 		// Callers can write faster than segments are made, so the end of the disk must be known before it is met.
 		free := max(p.outlook.free-p.outlook.free/64-minSegment, 0)

@@ -1,0 +1,30 @@
+package edge
+
+// A copy cannot wait for a compaction, and copies that stop together stay stopped. So where every backup's disk is
+// tight, the edge compacts early enough for the roomiest of them, and its oldest events give way if they must.
+// It refuses no call for a backup's sake, and keeps the same reserve.
+
+// copyLimit is how long the log may get for the sake of its copies, and how many bytes of events it may then restate.
+func (e *Edge) copyLimit() (length, events int) {
+	allowance, tables := e.shipper.Allowance(), 2*padded(e.worth())
+	if allowance < tables { // No backup sets a limit, or nothing that the edge may give up would help.
+		return noLimit, noLimit
+	}
+	length = allowance * 3 / 4 // A copy that has missed frames is longer than the log.
+	return length, max(eventsIn(length-tables), e.undisplacedEvents())
+}
+
+// displacement is how many old events may give way to each new one.
+const displacement = 8
+
+// undisplacedEvents is how many bytes of events stay whatever the backups allow. So a start or an upgrade drops none by itself.
+func (e *Edge) undisplacedEvents() int {
+	kept := int(e.history.next - e.history.first)
+	return e.history.records * max(kept-displacement*e.records.newEvents, 0) / max(kept, 1)
+}
+
+// spareInCopies is how much longer the log may get for their sake.
+func (e *Edge) spareInCopies() int {
+	length, _ := e.copyLimit()
+	return length - e.compaction.logBytes - e.log.Pending()
+}

@@ -1,0 +1,137 @@
+package edge_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
+	"headroom/internal/core/node"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/world"
+)
+
+// allowances is a cluster in which the first edge has a disk without limit, and its two backups allow its copies so many bytes.
+type allowances struct {
+	*cluster
+	bytes   [2]int
+	longest int // No copy has been longer.
+	ids     []string
+}
+
+type copyWatcher struct {
+	env.Env
+	see func(disk.Frame)
+}
+
+func (w copyWatcher) Write(log disk.LogID, f disk.Frame) {
+	if log == firstCopy {
+		w.see(f)
+	}
+	w.Env.Write(log, f)
+}
+
+func withAllowances(t *testing.T, bytes [2]int) *allowances {
+	a := &allowances{cluster: newCluster(t, network{edges: 3}), bytes: bytes}
+	open, first := a.Open, a.node(0).Plan()
+	a.Open = func(b world.Boot) (world.Process, error) {
+		if b.Self == 0 {
+			return open(b)
+		}
+		config, length, base := b.Config(first), 0, 0
+		config.CopySpace = func(disk.LogID) disk.Space { return disk.Space{Allowance: a.bytes[b.Self-1]} }
+		return node.Open(config, copyWatcher{b.Env, func(f disk.Frame) {
+			if f.Base {
+				base = length
+			}
+			length += len(f.Data)
+			if a.longest = max(a.longest, length); f.Trim {
+				length, base = length-base, 0
+			}
+		}}, b.Logs, b.Now)
+	}
+	for id := unit.NodeID(1); id <= 2; id++ {
+		a.Machines[id].Kill()
+		a.start(id)
+		a.ready(id)
+	}
+	a.Run(10 * time.Second)
+	for len(a.ids) < 1000 {
+		a.ids = append(a.ids, a.batch(lasting(hour))...)
+	}
+	return a
+}
+
+func (a *allowances) renew(times int) {
+	a.t.Helper()
+	for range times {
+		if n := a.askEach(a.ids, call.Request{Op: call.Extend, TTL: hour}); n != len(a.ids) {
+			a.t.Fatalf("%d of %d reservations are renewed", n, len(a.ids))
+		}
+	}
+}
+
+// savedEvents restarts the edge, and counts the events that it then has.
+func (a *allowances) savedEvents() int {
+	a.Run(time.Second)
+	a.Machines[0].Kill()
+	a.start(0)
+	a.ready(0)
+	a.Run(5 * time.Second)
+	events, _ := a.events(call.EventCursor{})
+	return len(events)
+}
+
+func TestALogKeepsToWhatItsRoomiestBackupAllows(t *testing.T) {
+	const most = 6 << 20
+	a := withAllowances(t, [2]int{most / 2, most})
+	if a.renew(40); a.longest > most || a.longest < most*2/3 {
+		t.Errorf("a copy has needed %d bytes of %d", a.longest, most)
+	}
+}
+
+// The reservations and ten renewals of each make so many events, and take a little less than onceTheLog to restate.
+const (
+	allEvents  = 11_000
+	onceTheLog = 3 << 20
+)
+
+func TestEventsGiveWayOnlyWhereThatKeepsTheLastCopyGoing(t *testing.T) {
+	tight := [2]int{onceTheLog, onceTheLog}
+	for name, c := range map[string]struct {
+		first, later [2]int
+		cut          bool
+	}{
+		"both are tight":              {later: tight, cut: true},
+		"one is roomy":                {later: [2]int{onceTheLog, 0}},
+		"one has been given space":    {first: tight, later: [2]int{onceTheLog, 0}},
+		"all fit the larger":          {later: [2]int{onceTheLog, 4 * onceTheLog}},
+		"the reservations do not fit": {later: [2]int{1 << 10, 1 << 10}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := withAllowances(t, c.first)
+			a.bytes = c.later
+			a.Run(10 * time.Second)
+			a.renew(10)
+			if got := a.savedEvents(); (got < allEvents) != c.cut {
+				t.Errorf("%d of %d events are saved", got, allEvents)
+			}
+		})
+	}
+}
+
+func TestAStartDropsNoSavedEventForABackupsSake(t *testing.T) {
+	a := withAllowances(t, [2]int{})
+	a.renew(10)
+	for range 3 {
+		if got := a.savedEvents(); got != allEvents {
+			t.Fatalf("%d of %d events are saved", got, allEvents)
+		}
+		a.bytes = [2]int{onceTheLog, onceTheLog}
+		a.Run(10 * time.Second)
+	}
+	if a.renew(2); a.savedEvents() > allEvents/2 {
+		t.Error("old events do not give way to new ones")
+	}
+}
