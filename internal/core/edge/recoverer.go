@@ -174,6 +174,9 @@ func (r *recoverer) flush(now unit.Mono) unit.Mono {
 	if pause := r.copies.discountPause(now); r.waitFrom != 0 {
 		r.waitFrom = r.waitFrom.Add(pause)
 	}
+	if r.machine.InheritedAfterDeclaration() {
+		r.disprove(recovery.DeclaredPutBack)
+	}
 	r.machine.Back(r.backing())
 	if r.machine.Unbounded() && r.edge.heardEveryFence() {
 		r.machine.Bound()

@@ -163,7 +163,9 @@ func (e *Edge) recover(now unit.Mono) unit.Mono {
 	if distrust(e.plan, e.self) != "" {
 		e.loseTrust()
 	}
-	e.recovery.Date(max(e.plan.MaxTTL, e.plan.EarlierReach(e.clock.Earliest()))) // It does nothing until the clock is trusted.
+	reach := max(e.plan.MaxTTL, e.plan.EarlierReach(e.clock.Earliest()))
+	e.recovery.FollowArbiter(e.plan.Stewards[plan.Arbiter].FoundedAt, reach)
+	e.recovery.Date(reach) // It does nothing until the clock is trusted.
 	e.records.forgetSpentEndings()
 	e.advance(&e.orders.forfeit)
 	e.finishFenceEnd()

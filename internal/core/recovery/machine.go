@@ -62,6 +62,7 @@ func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
 			r.Born = born
 		}
 		r.Blinded = r.Blinded || f.mayLackRecords()
+		r.Declared = r.Declared || f.PutBack
 	case f.Record == nil:
 		r.Stage, r.Sealed, r.Unconfirmed, r.Born = Unvouched, true, true, ancient
 		m.beginRun(lineage.Undated(rng.Uint64()))
@@ -239,7 +240,7 @@ func (m *Machine) noteMissing(heard unit.Mark) {
 // Disprove begins a new incarnation in doubt, and reports whether the run had a proof to lose.
 func (m *Machine) Disprove(why string) bool {
 	if why == DeclaredPutBack {
-		m.MayLackReleases()
+		m.declare()
 	}
 	if !m.stage.leadsTo(Restoring) {
 		return false
@@ -306,7 +307,7 @@ func (m *Machine) Vouch() {
 		r.VouchedAt, r.Parted = unit.Time(m.Head().Incarnation), unit.Mark{}
 	}
 	r.Sealed, r.Vouched = false, m.Head().Run
-	m.unvouched = nil
+	r.Declared, m.unvouched = false, nil
 	m.advance(Vouched)
 }
 
@@ -456,16 +457,17 @@ func (m *Machine) Merged(theirs *Record, reaches unit.Time) {
 
 // MayInherit reports whether a copy is a closed log that nothing on this machine is later than.
 func (m *Machine) MayInherit(theirs *Record, marked unit.Mark) bool {
-	return m.stage == Restoring && theirs.Stage == Closed && m.newest(theirs) && theirs.Lineage.Includes(marked)
+	return m.stage == Restoring && !m.record.Declared && theirs.Stage == Closed && m.newest(theirs) && theirs.Lineage.Includes(marked)
 }
 
 // Inherit continues the incarnation of a closed copy, whose whole book the log now holds, and which reaches a time.
 func (m *Machine) Inherit(theirs *Record, reaches unit.Time) {
 	invariant.Check(theirs.Stage == Closed, "only a closed log is inherited")
-	born, pos, own := m.record.Born, m.Head().Pos, m.falseStarts()
+	born, declared, pos, own := m.record.Born, m.record.Declared, m.Head().Pos, m.falseStarts()
 	m.record = theirs.migrated(false)
 	m.record.mayPart(reaches)
 	m.record.Born, m.record.Unconfirmed = born, true
+	m.record.Declared = declared
 	m.followsAnswers, m.reached = true, reaches
 	m.beginRun(theirs.Lineage.Head().Incarnation)
 	m.record.Lineage = m.record.Lineage.Absorb(own)

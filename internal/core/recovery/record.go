@@ -65,6 +65,12 @@ type Record struct {
 	// Parted is the point from which such a rival would have begun, or zero. If a doubt follows, it stays until that is vouched for.
 	Parted unit.Mark `cbor:",omitzero"`
 
+	// Declared means that an operator has declared the disk put back, and that no new incarnation has been vouched for since.
+	Declared bool `cbor:",omitempty"`
+
+	// DeclaredUnder is when the Arbiter of that time was founded. It is zero once another has been, which brings back the plan that was lost.
+	DeclaredUnder unit.Time `cbor:",omitempty"`
+
 	Read []unit.NodeID `cbor:",omitempty"` // These backups have nothing more for this incarnation's doubt.
 }
 

@@ -89,7 +89,7 @@ func Judge(f Facts) Verdict {
 		return Verdict{SealedLog, "it was the first from this folder"}
 	case f.Record == nil:
 		return Verdict{NoProof, "the disk is empty or its log is unreadable"}
-	case r.Stage == Restoring:
+	case r.Stage == Restoring, r.Declared:
 		return Verdict{NoProof, "the last start had not finished restoring"}
 	case f.EdgeLog == Matches && f.PlanLog != Contradicts && !f.Copied && r.Stage != Closed:
 		return Verdict{SameBoot, "the process was restarted within one boot of the machine"}
