@@ -98,14 +98,27 @@ func (l Lineage) Acknowledge(m unit.Mark) Lineage {
 	return l.Absorb(Lineage{{Incarnation: m.Incarnation, Run: m.Run}})
 }
 
-// Absorb adds the runs of another ancestry, whose records have been restored.
+// Absorb adds the runs of another ancestry, whose records have been restored. Each goes before all that are known
+// to follow it, since Begin forgets from the front.
 func (l Lineage) Absorb(other Lineage) Lineage {
-	for _, m := range other {
-		if i := slices.IndexFunc(l, func(r unit.Mark) bool { return r.Run == m.Run }); i < 0 {
-			l = slices.Insert(l, len(l)-1, m)
+	next := len(l) - 1
+	for _, m := range slices.Backward(other) {
+		i := slices.IndexFunc(l, func(r unit.Mark) bool { return r.Run == m.Run })
+		if i < 0 {
+			i = l[:next].placeFor(m)
+			l = slices.Insert(l, i, m)
 		} else if m.Incarnation != l.Head().Incarnation {
 			l[i].Pos = max(l[i].Pos, m.Pos)
 		}
+		next = i
 	}
 	return l
+}
+
+// placeFor returns the place of the first run of a later incarnation than the mark's, or else the length.
+func (l Lineage) placeFor(m unit.Mark) int {
+	if i := slices.IndexFunc(l, func(r unit.Mark) bool { return Precedes(m.Incarnation, r.Incarnation) }); i >= 0 {
+		return i
+	}
+	return len(l)
 }

@@ -68,3 +68,19 @@ func TestALaterIncarnationIsNeverAFormerOne(t *testing.T) {
 		t.Errorf("a rival whose copy was restored is judged %d", got)
 	}
 }
+
+func TestAFullAncestryForgetsItsOldestRunsHoweverItLearntOfThem(t *testing.T) {
+	var copied Lineage
+	for run := range unit.RunID(maxRuns) {
+		copied = copied.Begin(mark(Undated(0), run+1, unit.Position(run+1)))
+	}
+	last, restart := copied.Head(), mark(Dated(100), 5002, 9)
+	own := Lineage{mark(Dated(100), 5000, 3), mark(Dated(100), 5001, 6)}
+
+	if l := (Lineage{own[0]}).Acknowledge(last).Absorb(copied).Begin(restart); !l.Includes(last) || l.Includes(copied[0]) {
+		t.Error("the run that a witness named first is forgotten before older ones")
+	}
+	if l := (Lineage{own[0], own[1]}).Absorb(copied).Begin(restart); !l.Includes(own[0]) || !l.Includes(last) {
+		t.Error("a late copy's runs displace later ones")
+	}
+}
