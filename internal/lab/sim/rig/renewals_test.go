@@ -33,6 +33,14 @@ func (s *stage) openSessions(percent int) *sessions {
 	return open
 }
 
+func (s *sessions) drainTo(percent int) {
+	for _, id := range s.ids[percent:] {
+		s.ask(s.edge, call.Request{Op: call.Release, ID: id})
+	}
+	s.ids = s.ids[:percent]
+	s.Run(2 * time.Second)
+}
+
 func (s *sessions) losePower() {
 	s.Machines[s.edge].PowerOff()
 	s.restore()
@@ -92,11 +100,7 @@ func TestSessionsRenewAfterATrustedDiskIsLost(t *testing.T) {
 		t.Run(fmt.Sprint(before), func(t *testing.T) {
 			scriptOn(t, trusted, 2, func(s *stage) {
 				open := s.openSessions(44 + before)
-				for _, id := range open.ids[44:] {
-					s.ask(open.edge, call.Request{Op: call.Release, ID: id})
-				}
-				open.ids = open.ids[:44]
-				s.Run(2 * time.Second)
+				open.drainTo(44)
 				s.Replace(open.edge)
 				s.PowerOffOriginals(open.edge)
 				open.restore()
@@ -187,6 +191,19 @@ func TestKnownIssueSessionsLapseAfterASecondPowerLossOnAFullerLink(t *testing.T)
 		open.losePower()
 		open.renewAll()
 		open.losePower()
+		open.expectLapses()
+	})
+}
+
+// An edge that is cut off keeps what is released, to admit from, and all of that is fenced. See journal/bug-a-cut-before-a-power-loss.md.
+func TestKnownIssueSessionsLapseOnALinkThatDrainedWhileItsEdgeWasCutOff(t *testing.T) {
+	scriptOn(t, withUplinks, 1, func(s *stage) {
+		open := s.openSessions(90)
+		heal := s.Isolate([]unit.NodeID{open.edge})
+		open.drainTo(30)
+		s.Machines[open.edge].PowerOff()
+		heal()
+		open.restore()
 		open.expectLapses()
 	})
 }
