@@ -35,6 +35,16 @@ func (r Revision) SameLife(other Revision) bool { return r.Life() == other.Life(
 // Passed returns when the clock overtakes the revision, which has surely been given out by then.
 func (r Revision) Passed() unit.Time { return unit.Time(r&tickMask+1) << tickShift }
 
+// Admitted returns a time by which the reservation had surely had its first revision. It is exact to a millisecond
+// if that was less than 2.4 hours before Passed, after which the bits of a life repeat.
+func (r Revision) Admitted() unit.Time {
+	if r.SameLife(Unrevised) {
+		return r.Passed()
+	}
+	age := (uint64(r.Passed()>>lifeShift) - 1 - r.Life()) & lifeMask
+	return r.Passed() - unit.Time(age)<<lifeShift
+}
+
 // Life returns the bits that tell the reservation from others with its id.
 func (r Revision) Life() uint64 { return uint64(r >> tickBits) }
 

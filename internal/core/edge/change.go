@@ -52,6 +52,7 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 		}
 		return e.describe(r.ID, k, &entry)
 	}
+	r = e.onLastTerms(r, k)
 	if _, known := e.plan.ClassNamed(r.Class); !known {
 		return e.outsidePlan("the topology has no class %.130q", r.Class)
 	}
@@ -94,6 +95,7 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 	if state == book.Live {
 		e.evict(k, entry)
 	}
+	delete(e.lastTerms, holderIDOf(k, r.Revision))
 	e.admits++
 	e.admitted += c.rate
 	e.put(k, c, &e.replaced, book.Entry{}, call.Admitted)
@@ -276,12 +278,16 @@ func (e *Edge) change(r *call.Request, k book.Key, choices []choice, old book.En
 	case e.changesNothing(k, c, old):
 		return e.describe(r.ID, k, &old)
 	}
-	if c.sentHome {
+	movesFirst := c.sentHome && c.holdsAllOf(e.book.Text(k), &old)
+	if movesFirst {
 		e.announceMove(k, c, old)
 	}
 	if r.Op == call.Modify {
 		e.revise(r, k, c, &old)
 	}
 	e.put(k, c, &e.replaced, old, call.Changed)
+	if c.sentHome && !movesFirst {
+		e.announceMove(k, c, c.entry)
+	}
 	return e.describe(r.ID, k, &c.entry)
 }

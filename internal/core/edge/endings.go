@@ -149,6 +149,7 @@ func (rec *recorder) keepsEndings() bool {
 func (rec *recorder) forgetSpentEndings() {
 	if rec.endings.count() > 0 && !rec.keepsEndings() {
 		rec.endings.forget()
+		rec.lastTerms = nil
 		rec.note(noteEndings, nil)
 	}
 }

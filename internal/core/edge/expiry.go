@@ -42,6 +42,9 @@ func (e *Edge) lapse(k book.Key, entry book.Entry) {
 	switch {
 	case carried:
 		e.recordOverdue(k, &entry, restored)
+		e.keepLastTerms(k, e.book.Text(k), &entry, e.routeOf(&entry).routeNames)
+	case entry.Restored && e.sawExpire(&entry):
+		e.records.recordEnding(ending{endedIDOf(k), entry.Stamp}.asConfirmed(), endedSurely)
 	case entry.Restored:
 		e.recordOverdue(k, &entry, entry.Stamp)
 	case !e.recovery.Confirms(entry.Stamp):
@@ -54,6 +57,12 @@ func (e *Edge) lapse(k book.Key, entry book.Entry) {
 	if carried && !entry.Restored {
 		e.allowRegain(k)
 	}
+}
+
+// sawExpire reports whether a restored entry had expired within the log, which only held its capacity for a little longer.
+func (e *Edge) sawExpire(entry *book.Entry) bool {
+	record := e.recovery.Record()
+	return record.Follows(entry.Stamp, entry.Expires)
 }
 
 // recordOverdue ends an entry only as far as a stamp, since a later change may yet turn up.

@@ -61,6 +61,8 @@ type image struct {
 	whole     bool             // The book holds all that the record claims. A backup may have missed part of the log.
 	undated   []book.Key       // These tombstones wait for a trusted clock.
 
+	lastTerms map[endedID]lastTerms // They are kept by holder, for as long as the endings are.
+
 	unconfirmed unit.Time // No peer has confirmed the time since the releases from then on. It is zero if there are none.
 	redating    bool      // The time has leapt, and some tombstones may still have their dates from before.
 

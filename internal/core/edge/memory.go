@@ -57,7 +57,7 @@ func (e *Edge) SetStewardMemory(bytes int) {
 }
 
 func (e *Edge) tableMemory() int {
-	return e.book.Memory() + e.usage.Memory() + e.restored.table.Memory() + e.routes.memory + 32*len(e.undated) + endingMemory*e.endings.count()
+	return e.book.Memory() + e.usage.Memory() + e.restored.table.Memory() + e.routes.memory + 32*len(e.undated) + endingMemory*e.endings.count() + lastTermsMemory*len(e.lastTerms)
 }
 
 // worth is how many bytes it takes to restate the tables.

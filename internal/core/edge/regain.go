@@ -2,7 +2,6 @@ package edge
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
@@ -30,14 +29,16 @@ func (e *Edge) unregainable(r *call.Request, k book.Key, state book.State) *call
 	return nil
 }
 
-// sawEnd reports whether a reservation that the book lacks has ended. It has if the log covers the time at which its revision was made.
+// sawEnd reports whether a reservation that the book lacks has ended. It has if the log covers its first admit,
+// and any regain that a later incarnation may have given this revision to.
 func (e *Edge) sawEnd(k book.Key, revision call.Revision) bool {
 	record := e.recovery.Record()
 	if found, overdue := e.endings.ofHolder(k, revision); found {
 		return !overdue
 	}
 	ender, found := e.enderOf(k)
-	return record.Covers(revision.Passed()) || found && record.CoversSince(ender, revision.Passed())
+	admitted, revised := revision.Admitted(), revision.Passed()
+	return record.Covers(admitted, revised) || found && record.CoversSince(ender, admitted, revised)
 }
 
 // mayHaveAnotherHolder reports whether a Release names one reservation of an id whose others the edge may have lost.
@@ -109,13 +110,10 @@ func (e *Edge) endedHere(k book.Key) bool {
 // enderOf returns the incarnation of an id's ending.
 func (e *Edge) enderOf(k book.Key) (_ unit.IncarnationID, found bool) {
 	at, found := e.endings.find(endedIDOf(k))
-	runs := e.recovery.Record().Lineage
-	for _, m := range slices.Backward(runs) {
-		if found && at.Of(m.Run) {
-			return m.Incarnation, true
-		}
+	if !found {
+		return 0, false
 	}
-	return 0, false
+	return e.recovery.Record().Lineage.IncarnationOf(at)
 }
 
 // evict ends a restored entry whose id a later reservation is regaining. It has not expired, so its release was lost with the disk.

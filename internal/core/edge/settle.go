@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bytes"
 	"slices"
 
 	"headroom/internal/core/book"
@@ -106,10 +107,15 @@ func (c *choice) goHome() {
 }
 
 // announceMove gives an event of its own to a move that comes with a change of terms, since a move changes only links.
-// The change follows in the same frame.
-func (e *Edge) announceMove(k book.Key, c *choice, old book.Entry) {
-	old.Stranded = c.entry.Stranded
-	e.records.recordEvent(k, book.Event{Kind: call.Moved}, e.book.Text(k), old, c.route.routeNames)
+// The entry is the book's. The change is in the same frame, and comes first if the new links never held the old terms.
+func (e *Edge) announceMove(k book.Key, c *choice, entry book.Entry) {
+	entry.Stranded = c.entry.Stranded
+	e.records.recordEvent(k, book.Event{Kind: call.Moved}, e.book.Text(k), entry, c.route.routeNames)
+}
+
+// holdsAllOf reports whether a choice keeps an entry's group, and at least its rate.
+func (c *choice) holdsAllOf(text []byte, entry *book.Entry) bool {
+	return c.rate >= entry.Rate && bytes.Equal(c.text, text)
 }
 
 // followPath sends a choice to its path's current links if it would otherwise take more, or for longer, of

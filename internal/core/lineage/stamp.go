@@ -38,6 +38,16 @@ func (l Lineage) Next() Stamp {
 	return StampAt(head)
 }
 
+// IncarnationOf returns the incarnation that made a change, unless its run has been forgotten.
+func (l Lineage) IncarnationOf(change Stamp) (_ unit.IncarnationID, known bool) {
+	for _, run := range slices.Backward(l) {
+		if change.Of(run.Run) {
+			return run.Incarnation, true
+		}
+	}
+	return 0, false
+}
+
 // NewRun draws the id of a run that is to join the ancestry.
 func (l Lineage) NewRun(random func() uint64) unit.RunID {
 	for {

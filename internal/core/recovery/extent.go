@@ -62,18 +62,25 @@ func (r *Record) Reaches(fence unit.IncarnationID) (t unit.Time) {
 // ReachesForAll is Reaches for the earliest incarnation that may have left something which the log lacks.
 func (r *Record) ReachesForAll() unit.Time { return r.earliest().Reaches }
 
-// Covers reports whether the log has all that the edge did up to a time.
-func (r *Record) Covers(t unit.Time) bool {
+// Covers reports whether the log has all that the edge did up to a time, t, and all that later incarnations did up to another.
+func (r *Record) Covers(t, later unit.Time) bool {
 	first := r.earliest()
-	return t <= first.Reaches && r.CoversSince(first.Incarnation, t)
+	return t <= first.Reaches && r.CoversSince(first.Incarnation, t, later)
 }
 
 // CoversSince is Covers for what one incarnation and the later ones did. An original may have run on beside a later one.
-func (r *Record) CoversSince(first unit.IncarnationID, t unit.Time) bool {
+func (r *Record) CoversSince(first unit.IncarnationID, t, later unit.Time) bool {
 	lacks := func(x Extent) bool {
-		return lineage.Precedes(first, x.Incarnation) && !lineage.DatedAfter(x.Incarnation, t) && x.Reaches < t
+		return lineage.Precedes(first, x.Incarnation) && !lineage.DatedAfter(x.Incarnation, later) && x.Reaches < later
 	}
 	return !r.belies(first) && t <= r.Reaches(first) && !slices.ContainsFunc(r.Extents, lacks)
+}
+
+// Follows reports whether the log has all that the edge did from a change until a time.
+func (r *Record) Follows(change lineage.Stamp, t unit.Time) bool {
+	incarnation, known := r.Lineage.IncarnationOf(change)
+	reaches := func(x Extent) bool { return x.Incarnation == incarnation && x.Reaches >= t }
+	return known && slices.ContainsFunc(r.Extents, reaches) && r.CoversSince(incarnation, t, t)
 }
 
 func (r *Record) belies(incarnation unit.IncarnationID) bool {

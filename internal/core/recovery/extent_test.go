@@ -22,8 +22,8 @@ func TestALoopOfLossesKeepsTheExtentOfTheFirst(t *testing.T) {
 func TestAnOriginalThatRanOnCoversNothingThatALaterIncarnationHasLost(t *testing.T) {
 	at := func(minutes int) unit.Time { return origin.Add(time.Duration(minutes) * time.Minute) }
 	r := Record{Extents: []Extent{{Incarnation: lineage.Dated(at(0)), Reaches: at(9)}, {Incarnation: lineage.Dated(at(2))}}}
-	if !r.Covers(at(1)) || r.Covers(at(3)) {
-		t.Errorf("%+v covers the first minute: %v, and the third: %v", r.Extents, r.Covers(at(1)), r.Covers(at(3)))
+	if !r.Covers(at(1), at(1)) || r.Covers(at(3), at(3)) {
+		t.Errorf("%+v covers the first minute: %v, and the third: %v", r.Extents, r.Covers(at(1), at(1)), r.Covers(at(3), at(3)))
 	}
 }
 
@@ -32,7 +32,7 @@ func TestAForkedRecordOfAnEarlierBuildCoversNoMoreThanItDid(t *testing.T) {
 		old := *logged(Serving)
 		old.Forked, old.Unrivalled, old.Extents = true, unrivalled, []Extent{{Incarnation: lineage.Dated(origin), Reaches: origin.Add(time.Hour)}}
 		r := old.migrated(false)
-		if r.Covers(origin.Add(time.Second)) != (unrivalled != 0) || r.Covers(origin.Add(2*time.Minute)) {
+		if r.Covers(origin.Add(time.Second), origin.Add(time.Second)) != (unrivalled != 0) || r.Covers(origin.Add(2*time.Minute), origin.Add(2*time.Minute)) {
 			t.Errorf("%+v becomes %+v", old, r)
 		}
 	}
@@ -48,7 +48,7 @@ func TestAFirstStartGivesWayOnlyToAnotherAndOnlyIfNothingOfItIsMissing(t *testin
 		{unread, confirmed}: false,
 		{whole, {Incarnation: lineage.Dated(origin), Reaches: later}}: false,
 	} {
-		if r := (Record{Extents: extents[:]}); r.Covers(origin) != want {
+		if r := (Record{Extents: extents[:]}); r.Covers(origin, origin) != want {
 			t.Errorf("%+v covers the start: %v", extents, !want)
 		}
 	}

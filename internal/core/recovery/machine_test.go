@@ -152,7 +152,7 @@ func TestALogWhoseProofWasNeverConfirmedMayHaveARival(t *testing.T) {
 		m, _ := start(Facts{Record: logged(Closed), Reached: origin}, 1)
 		m.Vouch()
 		m.CheckedIn(confirmed)
-		if m, _ = start(Facts{Record: new(m.Record()), Reached: origin.Add(time.Minute)}, 2); new(m.Record()).Covers(origin.Add(time.Second)) != confirmed {
+		if m, _ = start(Facts{Record: new(m.Record()), Reached: origin.Add(time.Minute)}, 2); new(m.Record()).Covers(origin.Add(time.Second), origin.Add(time.Second)) != confirmed {
 			t.Errorf("with its proof confirmed: %v, its extents are %+v", confirmed, m.Record().Extents)
 		}
 	}
