@@ -24,3 +24,6 @@ It also remains if the edge starts and is lost again within that lead. Neither h
 An entry that lapses while the copy which brings it is still being merged is overdue as before, since the copy's reach counts only at the end.
 
 **Cost.** None, and no format changes.
+
+**A test that changed.** `TestAReservationWhoseExtensionIsLostCanBeRegainedUnlessItWasReleased` expected `data_loss` for the regain of a reservation whose release the copy holds, because the copy ended within a revision's 4 ms.
+It now expects `not_found`, which is the true answer. The regain is refused either way.

@@ -141,7 +141,7 @@ func TestAReservationWhoseExtensionIsLostCanBeRegainedUnlessItWasReleased(t *tes
 
 	c.expectOutcome(extending(kept), call.MaybeLost)
 	c.expectOutcome(request, call.MaybeLost)
-	c.expectOutcome(regaining(released), call.MaybeLost)
+	c.expectOutcome(regaining(released), call.NotFound)
 	regained := c.must(0, regaining(kept))
 	c.must(0, regaining(kept))
 	c.expectStanding(regained)
