@@ -24,6 +24,13 @@ The script restores 100 of 100. On the same disks every copy also kept up with e
 - Refusing new ids by the allowance would let two small disks limit many edges, and would come too late for an edge that filled first.
 - Erasing one of two copies that stopped together [has lost data](bug-stopped-copy-erased-too-soon.md).
 
+## A regression
+
+A model tester of the change found it, with `backups-allowance-drops-every-event.py`. An edge that only admitted kept 1,600 of 79,000 events through a clean restart, although its copies were in no danger.
+Three quarters of the allowance had become less than the reservations take twice, so the edge compacted a log with nothing to free, and had no room for events.
+The limit is now never under that size. The script keeps all 79,000, and `TestALogThatOnlyGrowsKeepsItsEventsAtEveryAllowance` fails without the change.
+An edge that renews while its reservations take nearly all of the allowance still gives up every event, which keeps its copies going.
+
 ## Cost
 
 Where all of an edge's backups are tight, its oldest events may not outlast a restart although its own disk has room, and it compacts more often.

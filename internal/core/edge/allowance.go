@@ -10,7 +10,8 @@ func (e *Edge) copyLimit() (length, events int) {
 	if allowance < tables { // No backup sets a limit, or nothing that the edge may give up would help.
 		return noLimit, noLimit
 	}
-	length = allowance * 3 / 4 // A copy that has missed frames is longer than the log.
+	// A copy that has missed frames is longer than the log. But under the tables, a log with nothing to free would be compacted.
+	length = max(allowance*3/4, tables)
 	return length, max(eventsIn(length-tables), e.undisplacedEvents())
 }
 

@@ -135,3 +135,14 @@ func TestAStartDropsNoSavedEventForABackupsSake(t *testing.T) {
 		t.Error("old events do not give way to new ones")
 	}
 }
+
+func TestALogThatOnlyGrowsKeepsItsEventsAtEveryAllowance(t *testing.T) {
+	a := withAllowances(t, [2]int{onceTheLog, onceTheLog})
+	for len(a.ids) < 5000 { // These no longer fit the allowance twice.
+		a.ids = append(a.ids, a.batch(lasting(hour))...)
+		a.Run(time.Second)
+	}
+	if got := a.savedEvents(); got != len(a.ids) {
+		t.Errorf("%d of %d events are saved", got, len(a.ids))
+	}
+}
