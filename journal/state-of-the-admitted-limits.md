@@ -17,7 +17,7 @@ A model went through every row of ../shared/known-limits.md at 3512014d.
 | KA6 | Whole fleet put back | No fix: it was off since the snapshot, or ran. | `…AClusterOfOneThatIsPutBackOnATrustedDiskGrantsTwice`, `…AFleetThatIsPutBackForgetsALinkDown`. Folders that were made with one region were not looked into. |
 | KA7 | Fork with memory | No fix | `bug-what-an-edge-cannot-know.md`, `…AMachineThatIsForkedWithItsMemorySpendsItsQuotaTwice` |
 | KA8 | Added steward founded twice | Fixed, except across a refounding of `core-s1`, which was **not reached**. | Ran the replaced `ka8`: held. `…AReplacedFounderWinsItsPlaceAgainAfterARefounding` shows one such founder, and no overbooking. |
-| KA9 | False word or advice | No fix for the word: the edge is dead, or cut off. "Last heard" no longer follows `max_ttl`, but still cannot count a cut-off edge's admits. The advice for an old copy was **not reached**. | `…EndingTheFenceOfAnEdgeThatIsOnlyCutOffFreesWhatItUses`, `…StatusNamesOnlyAttestForACopiedMemberOfAPair`, `bug-fence-end-overstates.md` |
+| KA9 | False word or advice | No fix for the word: the edge is dead, or cut off. "Last heard" no longer follows `max_ttl`, but still cannot count a cut-off edge's admits. The advice for an old copy is fixed. | `…EndingTheFenceOfAnEdgeThatIsOnlyCutOffFreesWhatItUses`, `bug-status-advises-attesting-an-old-copy.md`, `bug-fence-end-overstates.md` |
 | KA10 | Rename without `was` | Wrong guesses are fixed. No fix for the rest: the same file states a new fibre, or a `max_ttl` of 1 h. | `bug-renames-guessed-wrongly.md`, `…ALinkThatIsRenamedWithoutWasStartsEmpty` |
 | KA11 | Old harm is carried over | **Not reached** | Read. No test. |
 | KA12 | Books part from the wire | No fix for a cut-off edge, or a route that nobody applies. A second `protect` list and stranded traffic were **not reached**. | `…AnEdgeThatIsCutOffAdmitsOnALinkThatIsDown`. The rest was read, and has no test. |
@@ -43,7 +43,7 @@ A model went through every row of ../shared/known-limits.md at 3512014d.
 | KH6 | Restart while cut off | No fix | Ran `kh6`: **shows**. `what-nobody-can-notice.md` |
 | KH7 | `refound` must be repeated | Fixed | Ran the replaced `kh7`: held. |
 | KH8 | A full disk wedges a log | Fixed. Tight disks have known issues of their own. | Ran `kh8`: held. It was not run on btrfs. |
-| KH9 | A small backup | Fixed | Read `bug-small-backup.md`. |
+| KH9 | A small backup | Fixed | Ran the replaced `kh9`: held. |
 | KH10 | Damaged log of plans | **Not reached.** The boot mark could say that the last process saw the same damage. That changes the proof of a start, and a crash during that start must not hide new damage. | `…EachCrashCostsAFenceWhileTheLogOfPlansIsDamaged` |
 | KH11 | Clock outages | No fix for a step: the clock is wrong, or the machine was frozen. | `…ACutOffEdgeWhoseClockIsSteppedForwardAdmitsNothing`. Slews and a fast peer were read. |
 | KH12 | Size limits | **Not reached** | Read. No test. |

@@ -7,11 +7,15 @@ import (
 	v1 "headroom/api/headroomv1"
 )
 
-// It is expected to fail. If the copy is old, nobody can truthfully attest it, and only a refounding is left.
-func TestKnownIssueStatusNamesOnlyAttestForACopiedMemberOfAPair(t *testing.T) {
-	pair := &v1.Steward{Id: "core-s1", Voters: []string{"a", "b"}, Waiting: []string{"b"}}
-	remedy := leaderless(pair, &v1.GetClusterResponse{Stewards: []*v1.Steward{pair}}).Remedy
-	if !strings.Contains(remedy, "headroom attest") || strings.Contains(remedy, "refound") {
-		t.Fatalf("this is no longer a known issue: %s", remedy)
+// If the copy is old, nobody can truthfully attest it, and only a refounding is left. A dark member may yet make that needless.
+func TestStatusSaysWhatToDoIfAWaitingMemberIsAnOldCopy(t *testing.T) {
+	for refound, s := range map[bool]*v1.Steward{
+		true:  {Id: "core-s1", Voters: []string{"a", "b"}, Waiting: []string{"b"}},
+		false: {Id: "core-s1", Voters: []string{"a", "b", "c"}, Waiting: []string{"b"}, Dark: []string{"c"}},
+	} {
+		remedy := leaderless(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}}).Remedy
+		if !strings.Contains(remedy, "headroom attest") || strings.Contains(remedy, "headroom refound") != refound {
+			t.Errorf("with the members %v, the advice is: %s", s.Voters, remedy)
+		}
 	}
 }

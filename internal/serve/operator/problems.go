@@ -119,7 +119,8 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse) *v1.Problem {
 		p.Remedy = fmt.Sprintf("Power up %s; one may be enough. Otherwise %s", dark, attest)
 	case len(s.Waiting) > 0:
 		p.Remedy = "After a planned move, 'headroom attest all' finishes it. If they have only rebooted and this lasts, " +
-			"check that they reach each other's peer ports. Otherwise " + attest
+			"check that they reach each other's peer ports. Otherwise " + attest +
+			" Never attest an old copy. If too few members are left without such copies, power off the machines that they came from. Then " + refound
 	case len(s.Dark) > 0:
 		p.Remedy = fmt.Sprintf("Power up %s. Enough others run for an election, so check their disks too, and that they reach each other's peer ports.", dark)
 	default:
