@@ -6,7 +6,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	v1 "headroom/api/headroomv1"
+	"headroom/client"
 )
 
 func TestDoneClosesByTheExpiryThatTheOwnersModifyStates(t *testing.T) {
@@ -49,4 +53,35 @@ func TestAModifyThatRenewalsOvertakeEndsNoSession(t *testing.T) {
 			t.Errorf("Modify gave %v, and the session has %v", err, s.Err())
 		}
 	})
+}
+
+// lapsing loses the reservation at its expiry, while the answer to a Modify is on its way.
+type lapsing struct {
+	*keeper
+	refusal v1.Reason // It rejects regains so, for a while after that answer.
+}
+
+func (k lapsing) Modify(ctx context.Context, r *v1.ModifyRequest) (*v1.ModifyResponse, error) {
+	answer, err := k.keeper.Modify(ctx, r)
+	time.Sleep(time.Until(k.expiry()) + time.Millisecond)
+	k.with(func() { k.lostDisk, k.rejection = true, k.refusal })
+	time.AfterFunc(5*time.Second, func() { k.with(func() { k.rejection = 0 }) })
+	return answer, err
+}
+
+func TestAModifyThatBringsARestoredExpiryEndsNoSessionThatCanBeRegained(t *testing.T) {
+	for _, refusal := range []v1.Reason{0, v1.Reason_REASON_CATCHING_UP} {
+		synctest.Test(t, func(t *testing.T) {
+			k := lapsing{new(keeper), refusal}
+			s := startSession(t, k)
+			k.with(func() { k.held.ExpiresAt = timestamppb.New(time.Now().Add(time.Second)) })
+			got, err := s.Modify(t.Context(), toRate(25000))
+			if refusal == 0 && (got.GetKbps() != 25000 || time.Until(got.ExpiresAt.AsTime()) < sessionTTL/2) || client.MayHaveTakenEffect(err) != (refusal != 0) {
+				t.Errorf("with %v, Modify gave %v and %v", refusal, got, err)
+			}
+			if time.Sleep(2 * sessionTTL); s.Err() != nil || !proto.Equal(s.Reservation(), k.holds()) {
+				t.Errorf("with %v, the session has %v and %v", refusal, s.Reservation(), s.Err())
+			}
+		})
+	}
 }

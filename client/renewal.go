@@ -83,12 +83,7 @@ func (s *Session) operation() *v1.Operation {
 	case look:
 		return &v1.Operation{Call: &v1.Operation_Get{Get: &v1.GetRequest{Id: r.terms.Id}}}
 	}
-	return &v1.Operation{Call: &v1.Operation_Extend{Extend: s.extension(r.ttl)}}
-}
-
-func (s *Session) extension(ttl time.Duration) *v1.ExtendRequest {
-	own := s.renewal.terms
-	return &v1.ExtendRequest{Id: own.Id, Revision: own.Revision, Until: &v1.ExtendRequest_Ttl{Ttl: durationpb.New(ttl)}}
+	return &v1.Operation{Call: &v1.Operation_Extend{Extend: r.terms.extension(r.ttl)}}
 }
 
 // settle takes the outcome of a step that was sent at some time, and says how long to wait before the next.

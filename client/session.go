@@ -67,7 +67,7 @@ func (c *Client) StartSession(ctx context.Context, request *v1.ReserveRequest) (
 		until = s.heldUntil(tried.sent.Add(suspended), s.ttl, r)
 	}
 	if c.renewer.timeTo(until) <= min(left, s.ttl)/2 { // A slow answer leaves open when in the call the time began to run.
-		if r, err = decide(ctx, c, &tried, c.Admission.Extend, s.extension(s.ttl)); err == nil {
+		if r, err = decide(ctx, c, &tried, c.Admission.Extend, s.renewal.terms.extension(s.ttl)); err == nil {
 			s.see(r, 0)
 			until = s.extendedUntil(tried.sent.Add(suspended), s.ttl, r)
 		}
@@ -93,6 +93,8 @@ func (s *Session) Err() error { return context.Cause(s.ctx) }
 // Modify changes the reservation, as Client.Modify does. The request's id may be left out. After an error
 // that leaves the outcome open, the session shuts that attempt out unless it has landed, which moves the revision.
 // It then renews, and Reservation shows what the edge holds. A Modify that crosses that step can give Aborted.
+//
+// Whatever the request leaves out stays as the session last had it, even if the edge has lost that with its disk.
 func (s *Session) Modify(ctx context.Context, request *v1.ModifyRequest) (*v1.Reservation, error) {
 	select {
 	case s.changing <- struct{}{}:
@@ -107,6 +109,13 @@ func (s *Session) Modify(ctx context.Context, request *v1.ModifyRequest) (*v1.Re
 			from, r, err = s.modify(ctx, latest, r, request)
 		}
 	}
+	for err == nil && s.client.renewer.mayStillLand(s, r.Revision) {
+		from = r
+		r, err = s.modifyAgain(ctx, latest, from, request)
+	}
+	if err == nil && s.client.renewer.lacksExtension(s, r) {
+		r, err = s.renewModified(ctx, r)
+	}
 	s.client.renewer.modified(s, latest.Revision, request.GetRevision(), from, r, err)
 	return r, err
 }
@@ -120,7 +129,7 @@ func (s *Session) modify(ctx context.Context, latest terms, from *v1.Reservation
 		if request.Revision == from.Revision {
 			started = from
 		}
-		shown, err = s.client.Modify(ctx, startingAt(&v1.Reservation{Id: from.Id, Revision: request.Revision}, request))
+		shown, err = s.client.Modify(ctx, latest.change(&v1.Reservation{Id: from.Id, Revision: request.Revision}, request))
 		return started, shown, err
 	}
 	shown, err = s.client.modifyFrom(ctx, from, func(from *v1.Reservation) *v1.ModifyRequest {

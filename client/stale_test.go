@@ -160,3 +160,27 @@ func TestASessionModifiesNoLaterHolderWhoseRevisionItIsGiven(t *testing.T) {
 		}
 	})
 }
+
+func TestAHeldModifyDoesNotLandAfterALaterOneWhenTheOwnerNamesRevisions(t *testing.T) {
+	for name, named := range map[string]struct{ first, second bool }{"the first": {true, false}, "the second": {false, true}, "both": {true, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			h := &heldUp{lenient: &lenient{proxied: &proxied{keeper: new(keeper)}}}
+			s := startSession(t, h)
+			_, _ = h.keeper.Modify(t.Context(), toRate(2000))
+			first, second := toRate(25000), toRate(2000)
+			if named.first {
+				first.Revision = h.holds().Revision
+			}
+			if named.second {
+				second.Revision = s.Reservation().Revision
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			_, _ = s.Modify(ctx, first)
+			mustModify(t, s.Modify, second)
+			if _, err := h.keeper.Modify(t.Context(), h.late); status.Code(err) != codes.Aborted {
+				t.Errorf("with a revision in %s, the late Modify gave %v", name, err)
+			}
+		})
+	}
+}

@@ -16,6 +16,10 @@ func (t terms) sameRoute(r *v1.Reservation) bool {
 	return r.Path == t.Path && r.GetLinksKey() == t.GetLinksKey()
 }
 
+func (t terms) extension(ttl time.Duration) *v1.ExtendRequest {
+	return &v1.ExtendRequest{Id: t.Id, Revision: t.Revision, Until: &v1.ExtendRequest_Ttl{Ttl: durationpb.New(ttl)}}
+}
+
 // reserveAgain asks for the reservation as it last was, and not as it began.
 func (t terms) reserveAgain(ttl time.Duration) *v1.ReserveRequest {
 	r := &v1.ReserveRequest{Id: t.Id, Revision: t.Revision, Kbps: t.Kbps, Ttl: durationpb.New(ttl), Class: t.Class, Group: t.Group, Owner: t.Owner}

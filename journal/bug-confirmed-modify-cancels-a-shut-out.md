@@ -11,4 +11,13 @@ Sending again after every `outdated` would apply a Modify twice whenever its ans
 
 **Test.** `TestAHeldModifyDoesNotLandAfterALaterOneForTheTermsThatStand` failed before, and the script holds.
 
-**What is left.** If the owner names revisions itself, in either call, the second can still be confirmed in this way. The shut-out then follows at once, so the first can land only in between.
+## When the owner names revisions
+
+If the owner named a revision in either call, the second could still be confirmed in this way, and the first could land before the shut-out. A model showed that on real processes.
+
+**Fix** (`client/confirm.go`). If an answer shows a revision at which an earlier Modify is open, the session sends the owner's request again from there, before it confirms anything.
+A plain shut-out would not do, since the earlier Modify could win, and its terms would then pass for the answer.
+
+**Test.** `TestAHeldModifyDoesNotLandAfterALaterOneWhenTheOwnerNamesRevisions` fails without it.
+
+**Cost.** One more call in that case, which gives `Aborted` if the earlier Modify lands first.
