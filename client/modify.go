@@ -70,9 +70,9 @@ func (c *Client) modifyFrom(ctx context.Context, from *v1.Reservation, change fu
 	}
 }
 
-// startingAt returns a copy of a request that names a reservation and its revision.
+// startingAt returns a copy of a request that names a reservation, its revision and the incarnation that showed it.
 func startingAt(from *v1.Reservation, r *v1.ModifyRequest) *v1.ModifyRequest {
 	r = proto.CloneOf(r)
-	r.Id, r.Revision = from.Id, from.Revision
+	r.Id, r.Revision, r.Incarnation = from.Id, from.Revision, new(from.GetIncarnation())
 	return r
 }

@@ -123,20 +123,31 @@ func (s *Session) Modify(ctx context.Context, request *v1.ModifyRequest) (*v1.Re
 // modify also returns the reservation that its last attempt started from, or nil if it has not seen that revision.
 func (s *Session) modify(ctx context.Context, latest terms, from *v1.Reservation, request *v1.ModifyRequest) (started, shown *v1.Reservation, err error) {
 	if request.GetRevision() != 0 {
-		if !call.Revision(request.Revision).SameLife(call.Revision(from.Revision)) {
-			return nil, nil, errAnothers
-		}
-		if request.Revision == from.Revision {
-			started = from
-		}
-		shown, err = s.client.Modify(ctx, latest.change(&v1.Reservation{Id: from.Id, Revision: request.Revision}, request))
-		return started, shown, err
+		return s.modifyAt(ctx, latest, from, request)
 	}
 	shown, err = s.client.modifyFrom(ctx, from, func(from *v1.Reservation) *v1.ModifyRequest {
 		started = from
 		return latest.change(from, request)
 	})
 	return started, shown, err
+}
+
+// modifyAt is modify for a request that names its revision, which a restore of the edge must not make outdated.
+func (s *Session) modifyAt(ctx context.Context, latest terms, from *v1.Reservation, request *v1.ModifyRequest) (started, shown *v1.Reservation, err error) {
+	if !call.Revision(request.Revision).SameLife(call.Revision(from.Revision)) {
+		return nil, nil, errAnothers
+	}
+	if request.Revision == from.Revision {
+		started = from
+	}
+	shown, err = s.client.modifyAt(ctx, latest.change(&v1.Reservation{Id: from.Id, Revision: request.Revision, Incarnation: from.Incarnation}, request))
+	if status.Code(err) != codes.Aborted {
+		return started, shown, err
+	}
+	if now, _ := s.client.Get(ctx, from.Id); now.GetRevision() == request.Revision && now.GetIncarnation() != from.GetIncarnation() {
+		return s.modifyAt(ctx, latest, now, request)
+	}
+	return started, nil, err
 }
 
 // Release ends the session and its reservation. It may be repeated, and called after a loss. If it

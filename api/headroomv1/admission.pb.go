@@ -186,7 +186,10 @@ type Reservation struct {
 	// a change with its disk. Those of two reservations cannot be compared, even if they had one id.
 	Revision uint64 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Set if the route was given as links. It stands for those links, whatever they come to be called.
-	LinksKey      *string `protobuf:"bytes,12,opt,name=links_key,json=linksKey,proto3,oneof" json:"links_key,omitempty"`
+	LinksKey *string `protobuf:"bytes,12,opt,name=links_key,json=linksKey,proto3,oneof" json:"links_key,omitempty"`
+	// Set once the edge has restored reservations from a disk or backup, and new after each time.
+	// Listings and events leave it out.
+	Incarnation   *uint64 `protobuf:"varint,13,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +306,13 @@ func (x *Reservation) GetLinksKey() string {
 		return *x.LinksKey
 	}
 	return ""
+}
+
+func (x *Reservation) GetIncarnation() uint64 {
+	if x != nil && x.Incarnation != nil {
+		return *x.Incarnation
+	}
+	return 0
 }
 
 // Rejection says that this request took nothing, and why. After REASON_CATCHING_UP an earlier
@@ -480,7 +490,10 @@ type ReserveRequest struct {
 	Revision uint64 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Beside links that are asked for again, the links_key that came with them. It decides which
 	// links are meant, since their names may have passed to others.
-	LinksKey      string `protobuf:"bytes,12,opt,name=links_key,json=linksKey,proto3" json:"links_key,omitempty"`
+	LinksKey string `protobuf:"bytes,12,opt,name=links_key,json=linksKey,proto3" json:"links_key,omitempty"`
+	// Beside a revision and a path that is asked for again, the links that came with it. They stand
+	// in for the path if that has been removed, unless another link has had one of their names.
+	PathLinks     []string `protobuf:"bytes,13,rep,name=path_links,json=pathLinks,proto3" json:"path_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,6 +610,13 @@ func (x *ReserveRequest) GetLinksKey() string {
 		return x.LinksKey
 	}
 	return ""
+}
+
+func (x *ReserveRequest) GetPathLinks() []string {
+	if x != nil {
+		return x.PathLinks
+	}
+	return nil
 }
 
 type ReserveResponse struct {
@@ -985,7 +1005,12 @@ type ModifyRequest struct {
 	Revision uint64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Beside links that are asked for again, the links_key that came with them. It decides which
 	// links are meant, since their names may have passed to others.
-	LinksKey      string `protobuf:"bytes,9,opt,name=links_key,json=linksKey,proto3" json:"links_key,omitempty"`
+	LinksKey string `protobuf:"bytes,9,opt,name=links_key,json=linksKey,proto3" json:"links_key,omitempty"`
+	// As in ReserveRequest.
+	PathLinks []string `protobuf:"bytes,10,rep,name=path_links,json=pathLinks,proto3" json:"path_links,omitempty"`
+	// Beside a revision, the incarnation that came with it, or zero if none did. If the edge has
+	// another by now, the Modify is aborted, since the edge may have lost one that came after it.
+	Incarnation   *uint64 `protobuf:"varint,11,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1081,6 +1106,20 @@ func (x *ModifyRequest) GetLinksKey() string {
 		return x.LinksKey
 	}
 	return ""
+}
+
+func (x *ModifyRequest) GetPathLinks() []string {
+	if x != nil {
+		return x.PathLinks
+	}
+	return nil
+}
+
+func (x *ModifyRequest) GetIncarnation() uint64 {
+	if x != nil && x.Incarnation != nil {
+		return *x.Incarnation
+	}
+	return 0
 }
 
 type ModifyResponse struct {
@@ -2022,7 +2061,7 @@ var File_headroom_v1_admission_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\n" +
-	"\x1bheadroom/v1/admission.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe2\x02\n" +
+	"\x1bheadroom/v1/admission.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x99\x03\n" +
 	"\vReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
@@ -2037,9 +2076,11 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\bstranded\x18\n" +
 	" \x01(\bR\bstranded\x12\x1a\n" +
 	"\brevision\x18\v \x01(\x04R\brevision\x12 \n" +
-	"\tlinks_key\x18\f \x01(\tH\x00R\blinksKey\x88\x01\x01B\f\n" +
+	"\tlinks_key\x18\f \x01(\tH\x00R\blinksKey\x88\x01\x01\x12%\n" +
+	"\vincarnation\x18\r \x01(\x04H\x01R\vincarnation\x88\x01\x01B\f\n" +
 	"\n" +
-	"_links_key\"\x9e\x01\n" +
+	"_links_keyB\x0e\n" +
+	"\f_incarnation\"\x9e\x01\n" +
 	"\tRejection\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.headroom.v1.ReasonR\x06reason\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12:\n" +
@@ -2050,7 +2091,7 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05links\x18\x02 \x03(\tR\x05links\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12\x14\n" +
-	"\x05group\x18\x04 \x01(\tR\x05group\"\xe4\x02\n" +
+	"\x05group\x18\x04 \x01(\tR\x05group\"\x83\x03\n" +
 	"\x0eReserveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
@@ -2064,7 +2105,9 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x04wait\x18\n" +
 	" \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1a\n" +
 	"\brevision\x18\v \x01(\x04R\brevision\x12\x1b\n" +
-	"\tlinks_key\x18\f \x01(\tR\blinksKey\"\xc3\x01\n" +
+	"\tlinks_key\x18\f \x01(\tR\blinksKey\x12\x1d\n" +
+	"\n" +
+	"path_links\x18\r \x03(\tR\tpathLinks\"\xc3\x01\n" +
 	"\x0fReserveResponse\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x128\n" +
@@ -2085,7 +2128,7 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x0eExtendResponse\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejectedB\b\n" +
-	"\x06result\"\xa7\x02\n" +
+	"\x06result\"\xfd\x02\n" +
 	"\rModifyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
@@ -2095,9 +2138,14 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\aoptions\x18\x06 \x03(\v2\x13.headroom.v1.OptionR\aoptions\x12-\n" +
 	"\x04wait\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1a\n" +
 	"\brevision\x18\b \x01(\x04R\brevision\x12\x1b\n" +
-	"\tlinks_key\x18\t \x01(\tR\blinksKeyB\a\n" +
+	"\tlinks_key\x18\t \x01(\tR\blinksKey\x12\x1d\n" +
+	"\n" +
+	"path_links\x18\n" +
+	" \x03(\tR\tpathLinks\x12%\n" +
+	"\vincarnation\x18\v \x01(\x04H\x02R\vincarnation\x88\x01\x01B\a\n" +
 	"\x05_kbpsB\b\n" +
-	"\x06_group\"\xb6\x01\n" +
+	"\x06_groupB\x0e\n" +
+	"\f_incarnation\"\xb6\x01\n" +
 	"\x0eModifyResponse\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x12\x1f\n" +

@@ -53,6 +53,11 @@ func (m *Reservation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Incarnation != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Incarnation))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.LinksKey != nil {
 		i -= len(*m.LinksKey)
 		copy(dAtA[i:], *m.LinksKey)
@@ -299,6 +304,15 @@ func (m *ReserveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PathLinks) > 0 {
+		for iNdEx := len(m.PathLinks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PathLinks[iNdEx])
+			copy(dAtA[i:], m.PathLinks[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PathLinks[iNdEx])))
+			i--
+			dAtA[i] = 0x6a
+		}
 	}
 	if len(m.LinksKey) > 0 {
 		i -= len(m.LinksKey)
@@ -765,6 +779,20 @@ func (m *ModifyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Incarnation != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Incarnation))
+		i--
+		dAtA[i] = 0x58
+	}
+	if len(m.PathLinks) > 0 {
+		for iNdEx := len(m.PathLinks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PathLinks[iNdEx])
+			copy(dAtA[i:], m.PathLinks[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PathLinks[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
 	}
 	if len(m.LinksKey) > 0 {
 		i -= len(m.LinksKey)
@@ -1736,9 +1764,11 @@ func (m *ReserveRequest) ResetVT() {
 			mm.Reset()
 		}
 		f1 := m.Options[:0]
+		f2 := m.PathLinks[:0]
 		m.Reset()
 		m.Links = f0
 		m.Options = f1
+		m.PathLinks = f2
 	}
 }
 func (m *ReserveRequest) ReturnToVTPool() {
@@ -1900,6 +1930,9 @@ func (m *Reservation) SizeVT() (n int) {
 		l = len(*m.LinksKey)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Incarnation != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Incarnation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2011,6 +2044,12 @@ func (m *ReserveRequest) SizeVT() (n int) {
 	l = len(m.LinksKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.PathLinks) > 0 {
+		for _, s := range m.PathLinks {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2208,6 +2247,15 @@ func (m *ModifyRequest) SizeVT() (n int) {
 	l = len(m.LinksKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.PathLinks) > 0 {
+		for _, s := range m.PathLinks {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Incarnation != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Incarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2963,6 +3011,26 @@ func (m *Reservation) UnmarshalVT(dAtA []byte) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.LinksKey = &s
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Incarnation = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3724,6 +3792,38 @@ func (m *ReserveRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LinksKey = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PathLinks", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PathLinks = append(m.PathLinks, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4685,6 +4785,58 @@ func (m *ModifyRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LinksKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PathLinks", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PathLinks = append(m.PathLinks, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Incarnation = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -63,10 +63,15 @@ type Request struct {
 	Wait       time.Duration // The edge may repeat the request for this long while quota is on its way.
 	After      EventCursor
 	LinksKey   []LinkRef // If set, these are the links that are meant by Links, whatever they are called by now.
+	PathLinks  []string  // Beside a Revision, these stand in for a Path that has been removed.
 
 	// Revision, unless it is zero, names the reservation that is meant. Modify needs the current one, and
 	// Extend and Release any that it has had. With one, Reserve asks again for a reservation that the edge has lost.
 	Revision Revision
+
+	// If NamesIncarnation is set, a Modify applies at its Revision only while the edge shows this Incarnation.
+	Incarnation      unit.IncarnationID
+	NamesIncarnation bool
 
 	// Follows says that an earlier request of the same batch or stream may have this id and a Wait. If that one is
 	// still waiting, this one is decided after it.
@@ -85,7 +90,7 @@ func (r *Request) Clone() Request {
 	c := *r
 	c.ID, c.Path, c.Links = strings.Clone(r.ID), strings.Clone(r.Path), cloneAll(r.Links)
 	c.Class, c.Group, c.Owner, c.Options = strings.Clone(r.Class), strings.Clone(r.Group), strings.Clone(r.Owner), nil
-	c.LinksKey = slices.Clone(r.LinksKey)
+	c.LinksKey, c.PathLinks = slices.Clone(r.LinksKey), cloneAll(r.PathLinks)
 	for _, o := range r.Options {
 		c.Options = append(c.Options, Option{Path: strings.Clone(o.Path), Links: cloneAll(o.Links), Rate: o.Rate, Group: strings.Clone(o.Group)})
 	}
@@ -153,8 +158,9 @@ type Reservation struct {
 	Group       string
 	Owner       string
 	Revision    Revision
-	Unconfirmed bool // It was read from a disk or backup that may be out of date.
-	Stranded    bool // One of its links is down.
+	Incarnation unit.IncarnationID // It is zero in pages, and at an edge that has never restored anything.
+	Unconfirmed bool               // It was read from a disk or backup that may be out of date.
+	Stranded    bool               // One of its links is down.
 }
 
 // Answer is the result of one request.

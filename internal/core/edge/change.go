@@ -52,7 +52,7 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 		}
 		return e.describe(r.ID, k, &entry)
 	}
-	r = e.onLastTerms(r, k)
+	r = e.withoutRemovedPath(e.withoutRemovedClass(e.onLastTerms(r, k)), "")
 	if _, known := e.plan.ClassNamed(r.Class); !known {
 		return e.outsidePlan("the topology has no class %.130q", r.Class)
 	}
@@ -242,6 +242,7 @@ func (e *Edge) modify(r *call.Request, patient bool) *call.Answer {
 			d.group = string(group)
 		}
 	}
+	r = e.withoutRemovedPath(r, d.route.path)
 	choices, refusal := e.listChoices(r, &d)
 	switch {
 	case refusal != nil:

@@ -52,8 +52,9 @@ func (e *Edge) onLastTerms(r *call.Request, k book.Key) *call.Request {
 	}
 	meant := *r
 	meant.Revision, meant.Rate, meant.Group, meant.Path = last.revision, last.rate, last.group, last.route.path
-	meant.Links, meant.LinksKey, meant.Options = nil, nil, nil
-	if meant.Path == "" {
+	meant.Links, meant.LinksKey, meant.PathLinks, meant.Options = nil, nil, nil, nil
+	if meant.Path == "" || e.pathRemoved(meant.Path) {
+		meant.Path = ""
 		for _, l := range last.route.links {
 			meant.Links = append(meant.Links, plannedName(e.plan, l))
 		}

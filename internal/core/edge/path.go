@@ -36,6 +36,8 @@ type router struct {
 	swept    int              // The routes below this number are bound.
 	sweeping bool
 	stranded int // So many live entries are on routes that are astray.
+
+	formerNames map[string]bool // Nil until givenUp is first called in a binding.
 }
 
 // path is one of the plan's paths from this edge, in the present binding.
@@ -56,6 +58,7 @@ func (rt *router) rebind(p *plan.Plan, logged plan.Rank) {
 	rt.routes.binding++
 	rt.outdated = logged.After(p.Rank())
 	rt.plan, rt.paths, rt.pinned, rt.swept, rt.sweeping = p, map[string]*path{}, 0, 0, true
+	rt.formerNames = nil
 	rt.mover.pause()
 }
 

@@ -80,6 +80,7 @@ func (e *Edge) describe(id string, k book.Key, entry *book.Entry) *call.Answer {
 	}
 	e.reply = call.Answer{Outcome: call.OK, Left: entry.Expires.Sub(e.clock.Latest())}
 	e.present(&e.reply.Reservation, id, entry)
+	e.reply.Reservation.Incarnation = e.shownIncarnation()
 	return &e.reply
 }
 

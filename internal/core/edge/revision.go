@@ -14,6 +14,7 @@ import (
 
 var (
 	outdated = call.Answer{Outcome: call.Outdated, Cause: "the reservation is not at this revision; Get shows how it stands"}
+	preLoss  = call.Answer{Outcome: call.Outdated, Cause: "the edge has restored its reservations since it showed this revision; Get shows how it stands"}
 	reused   = call.Answer{Outcome: call.NotFound, Cause: "the reservation with this revision has ended, and another has its id"}
 )
 
@@ -66,6 +67,14 @@ func admittedAs(r *call.Request, now unit.Time) call.Revision {
 	return call.FirstRevision(now)
 }
 
+// shownIncarnation tells what this edge shows from all that it showed before it last restored its reservations.
+func (e *Edge) shownIncarnation() unit.IncarnationID {
+	if !e.recovery.EverRestored() {
+		return 0
+	}
+	return e.recovery.Head().Incarnation
+}
+
 // order returns the choices that a Modify is left with, or else its answer. One from an earlier revision changes nothing.
 func (e *Edge) order(r *call.Request, k book.Key, choices []choice, old book.Entry) ([]choice, *call.Answer) {
 	met := func() bool {
@@ -88,6 +97,8 @@ func (e *Edge) order(r *call.Request, k book.Key, choices []choice, old book.Ent
 			standing.Stale = true
 		}
 		return nil, standing
+	case r.Revision != 0 && r.NamesIncarnation && r.Incarnation != e.shownIncarnation():
+		return nil, &preLoss // The change that was to shut it out may have been lost.
 	case changedBefore(r, &old) != 0 && met():
 		choices = thoseGiving(choices, changedBefore(r, &old))
 	}

@@ -71,6 +71,7 @@ type shown struct {
 	admitted    v1.Result_Admitted
 	reservation v1.Reservation
 	expiry      timestamppb.Timestamp
+	incarnation uint64
 	next        *shown // A batch links those that it has taken from the pool.
 }
 
@@ -82,6 +83,9 @@ func (s *shown) show(r *call.Reservation, p *plan.Plan) *shown {
 	m.Id, m.Path, m.Links, m.Kbps, m.ExpiresAt = r.ID, r.Path, r.Links, uint32(r.Rate), &s.expiry
 	m.Class, m.Group, m.Owner, m.Unconfirmed, m.Stranded = r.Class, r.Group, r.Owner, r.Unconfirmed, r.Stranded
 	m.Revision, m.LinksKey = uint64(r.Revision), linksKey(r, p)
+	if m.Incarnation = nil; r.Incarnation != 0 {
+		s.incarnation, m.Incarnation = uint64(r.Incarnation), &s.incarnation
+	}
 	s.admitted.Admitted, s.result.Result, s.result.Outdated = m, &s.admitted, nil
 	return s
 }

@@ -1,0 +1,66 @@
+package edge_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+)
+
+func TestARegainOutlivesTheRemovalOfItsClass(t *testing.T) {
+	c := newCluster(t, network{classes: threeClasses})
+	c.must(0, c.reserve("bare", 10*mbps, inClass("call")))
+	lost := c.loseDiskAfter(func() call.Reservation { return c.atOnce(0, c.reserve("bare", mbps, inClass("call"))) })
+	c.apply(network{classes: "[{id: emergency}, {id: tv}]"})
+	regain := regaining(lost)
+	regain.Class = lost.Class
+	if got := c.must(0, regain); got.Class != "tv" {
+		t.Errorf("it is regained as %+v", got)
+	}
+	c.expectOutcome(c.reserve("bare", mbps, inClass("call")), call.Invalid)
+}
+
+// loseAndRemovePath loses a Reserve on the path bare and a move to it, removes that path, and returns the requests that ask for both again.
+func loseAndRemovePath(c *cluster, links string) (regain, putBack call.Request) {
+	moved := c.must(0, c.reserve("alt", mbps))
+	c.must(0, c.reserve("bare", 10*mbps))
+	c.Run(time.Second)
+	putBack = naming(call.Modify, moved)
+	putBack.Path = "bare"
+	lost := c.loseDiskAfter(func() call.Reservation {
+		c.atOnce(0, putBack)
+		return c.atOnce(0, c.reserve("bare", mbps))
+	})
+	text := "max_ttl: 2h\ntrust_disk: true\nlinks: " + strings.ReplaceAll(links, "}", ", capacity: 1Gbps}") + "\nedges:\n"
+	for _, m := range c.node(0).Plan().Nodes {
+		text += "  - {id: " + m.Name + ", paths: {all: [up, main, spare]}}\n"
+	}
+	parsed, err := topology.Parse("test", []byte(text))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.applyTopology(parsed)
+	regain = regaining(lost)
+	regain.PathLinks, putBack.PathLinks = lost.Links, lost.Links
+	return regain, putBack
+}
+
+func TestARemovedPathIsRegainedAndPutBackByItsLinks(t *testing.T) {
+	c := newCluster(t, network{})
+	regain, putBack := loseAndRemovePath(c, "[{id: up}, {id: main}, {id: spare}]")
+	for _, r := range []call.Request{regain, putBack} {
+		if got := c.must(0, r); !slices.Equal(got.Links, []string{"main"}) {
+			t.Errorf("%+v gives %+v", r, got)
+		}
+	}
+}
+
+func TestARemovedPathIsNotRegainedOnTheFibreThatTookItsName(t *testing.T) {
+	c := newCluster(t, network{})
+	regain, putBack := loseAndRemovePath(c, "[{id: up}, {id: spare, was: main}, {id: main, was: spare}]")
+	c.expectOutcome(regain, call.Invalid)
+	c.expectOutcome(putBack, call.Invalid)
+}
