@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"headroom/internal/core/lineage"
@@ -20,14 +21,35 @@ func (l *Ledger) Forfeits() []lineage.LastRun {
 		}
 	}
 	for _, node := range l.Forfeited {
-		if a := l.Account(node); a != nil {
-			list = append(list, lineage.LastRun{Node: node, Mark: a.Mark})
+		if run, known := l.lastRun(node); known {
+			list = append(list, run)
 		}
 	}
 	return list
 }
 
-// Remains returns a snapshot that holds only the forfeits of another and of the entries after it.
+// lastRun goes by an earlier generation's account if the edge has yet to check in with this one.
+func (l *Ledger) lastRun(node unit.NodeID) (_ lineage.LastRun, known bool) {
+	if a := l.Account(node); a != nil {
+		return lineage.LastRun{Node: node, Mark: a.Mark}, true
+	}
+	i, known := slices.BinarySearchFunc(l.Inherited.Runs, node, func(r lineage.LastRun, n unit.NodeID) int { return cmp.Compare(r.Node, n) })
+	if !known {
+		return lineage.LastRun{}, false
+	}
+	return l.Inherited.Runs[i], true
+}
+
+// LastRuns lists the last run that is known of each edge, by which a later generation can name a forfeit of its own.
+func (l *Ledger) LastRuns() []lineage.LastRun {
+	own := make([]lineage.LastRun, len(l.Accounts))
+	for i, a := range l.Accounts {
+		own[i] = lineage.LastRun{Node: a.Node, Mark: a.Mark}
+	}
+	return lineage.Latest(own, l.Inherited.Runs)
+}
+
+// Remains returns a snapshot that holds only the forfeits and last runs of another and of the entries after it.
 // It is empty if there are none, or if the ledger cannot be read.
 func Remains(snapshot []byte, entries [][]byte) []byte {
 	l := New()
@@ -46,22 +68,22 @@ func Remains(snapshot []byte, entries [][]byte) []byte {
 			l.Apply(op)
 		}
 	}
-	if forfeits := l.Forfeits(); len(forfeits) > 0 {
-		return Inheritance{Forfeits: forfeits}.Snapshot()
+	if kept := (Inheritance{Forfeits: l.Forfeits(), Runs: l.LastRuns()}); len(kept.Forfeits)+len(kept.Runs) > 0 {
+		return kept.Snapshot()
 	}
 	return nil
 }
 
-// ForfeitsIn lists the forfeits that Remains has kept.
-func ForfeitsIn(remains []byte) []lineage.LastRun {
+// KeptIn returns what Remains has kept.
+func KeptIn(remains []byte) Inheritance {
 	if len(remains) == 0 {
-		return nil
+		return Inheritance{}
 	}
 	l, err := Restore(remains)
 	if err != nil {
-		return nil
+		return Inheritance{}
 	}
-	return l.Forfeits()
+	return l.Inherited
 }
 
 // BequestFor returns the run up to which an earlier generation had freed an edge's quota, or the zero Mark.

@@ -10,6 +10,7 @@ import (
 type Inheritance struct {
 	States   []wire.LinkState  `cbor:",omitempty"`
 	Forfeits []lineage.LastRun `cbor:",omitempty"`
+	Runs     []lineage.LastRun `cbor:",omitempty"` // Each edge's account had got this far. They are sorted by edge.
 }
 
 // Snapshot encodes a ledger that holds nothing else.

@@ -1,6 +1,7 @@
 package lineage
 
 import (
+	"cmp"
 	"slices"
 
 	"headroom/internal/core/unit"
@@ -28,11 +29,27 @@ type Forfeit struct {
 	WholeRun bool // Nobody knows how far that point's run went on, and all that it changed has ended too.
 }
 
-// LastRun is the run that an edge's account stood at when an operator freed its quota.
+// LastRun is the run that an edge's account stood at, as when an operator freed its quota.
 type LastRun struct {
 	_    struct{} `cbor:",toarray"`
 	Node unit.NodeID
 	Mark unit.Mark
+}
+
+// Latest returns the latest of each edge's runs in some lists, sorted by edge.
+func Latest(lists ...[]LastRun) []LastRun {
+	all := slices.Concat(lists...)
+	slices.SortStableFunc(all, func(a, b LastRun) int { return cmp.Compare(a.Node, b.Node) })
+	latest := all[:0]
+	for _, run := range all {
+		switch last := len(latest) - 1; {
+		case last < 0, latest[last].Node != run.Node:
+			latest = append(latest, run)
+		case Before(latest[last].Mark, run.Mark):
+			latest[last] = run
+		}
+	}
+	return latest
 }
 
 // Settles reports whether the word covers an incarnation.

@@ -365,7 +365,7 @@ func (n *Node) Applied(id unit.StewardID) (unit.Generation, uint64) {
 func (n *Node) Steward(id unit.StewardID, holders bool) (view.Steward, bool) {
 	g := n.host.Group(id)
 	if g == nil {
-		return view.Steward{Forfeits: ledger.ForfeitsIn(n.host.RemainsOf(id))}, false
+		return view.Steward{}, false
 	}
 	v := stewardOf(g).View(holders)
 	v.Term, v.Voters, v.Learners = g.Term(), append(v.Voters, g.Voters()...), append(v.Learners, g.Learners()...)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -39,6 +40,11 @@ func (l *leader) acceptOffer(s *session) {
 		l.do(ledger.Op{Accept: new(o.Caller)})
 		l.resetHolders(s)
 	}
+}
+
+// Bequests returns the committed forfeits that edges have yet to hear of, and the last run of each edge.
+func (s *Steward) Bequests() (forfeits, runs []lineage.LastRun) {
+	return s.committed.Forfeits(), s.committed.LastRuns()
 }
 
 // Forfeit frees all that is held for a dead edge. The operator attests that its machine is powered

@@ -29,7 +29,7 @@ func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Pl
 		if !next.Refounds(current, id) || id != plan.Arbiter && carries(current, next) {
 			continue
 		}
-		all := s.survey(ctx, id)
+		all := s.askAll(ctx, question{Topic: topicLeader, Steward: id, Bequests: true})
 		if leader, ok := leaderAmong(all); ok {
 			return status.Errorf(codes.FailedPrecondition, "steward %q has a leader, %q, so it needs no refounding",
 				current.Stewards[id].Name, nodeName(current, leader.from))
@@ -37,7 +37,7 @@ func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Pl
 		only := &plan.Plan{Stewards: make([]plan.Steward, id+1)}
 		only.Stewards[id] = next.Stewards[id]
 		order := question{Topic: topicFound, Steward: id, Plan: only, Token: tokenOf(ctx)}
-		order.States, order.Forfeits = surviving(all)
+		order.States, order.Forfeits, order.Runs = surviving(all)
 		if err := s.orderFounders(ctx, current, order); err != nil {
 			return err
 		}
@@ -45,18 +45,18 @@ func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Pl
 	return nil
 }
 
-// surviving lists what the replicas that answer know of their links, and what they or their tombstones know of forfeits. The ledger takes the latest for each.
-func surviving(all []heard) (states []wire.LinkState, forfeits []lineage.LastRun) {
+// surviving lists what the replicas that answer know of their links, and what they or their tombstones know of forfeits and runs. The ledger takes the latest for each.
+func surviving(all []heard) (states []wire.LinkState, forfeits, runs []lineage.LastRun) {
 	for _, h := range all {
 		if h.err != nil {
 			continue
 		}
-		forfeits = append(forfeits, h.Forfeits...)
+		forfeits, runs = append(forfeits, h.Forfeits...), append(runs, h.Runs...)
 		if h.Replica != nil {
 			states = append(states, h.Replica.States...)
 		}
 	}
-	return states, forfeits
+	return states, forfeits, lineage.Latest(runs)
 }
 
 // orderFounders needs most of a steward's founders to take an order. The steward replaces the others once it has a leader.
@@ -86,7 +86,7 @@ func (s *Service) takeOrder(q question) error {
 	s.node.Do(func(c Core) {
 		c.TakeOrder(q.Plan)
 		c.InheritLinkStates(q.Steward, q.States)
-		c.InheritForfeits(q.Steward, q.Forfeits)
+		c.InheritForfeits(q.Steward, q.Forfeits, q.Runs)
 	})
 	return nil
 }

@@ -63,7 +63,8 @@ type Core interface {
 	LinkState(link unit.LinkID) (wire.LinkState, error)
 	LinkStates(steward unit.StewardID) []wire.LinkState
 	InheritLinkStates(steward unit.StewardID, states []wire.LinkState)
-	InheritForfeits(steward unit.StewardID, forfeits []lineage.LastRun)
+	Bequests(steward unit.StewardID) (forfeits, runs []lineage.LastRun)
+	InheritForfeits(steward unit.StewardID, forfeits, runs []lineage.LastRun)
 	SetLinkDown(link unit.LinkID, down bool) error
 }
 

@@ -56,6 +56,8 @@ type question struct {
 	Basis        basis                `cbor:",omitzero"`
 	States       []wire.LinkState     `cbor:",omitempty"`
 	Forfeits     []lineage.LastRun    `cbor:",omitempty"`
+	Runs         []lineage.LastRun    `cbor:",omitempty"`
+	Bequests     bool                 `cbor:",omitempty"` // The reply is to have Forfeits and Runs.
 	Features     plan.Features        `cbor:",omitempty"` // The program that made Plan supports these.
 	Down         bool                 `cbor:",omitempty"`
 	Cursor       int                  `cbor:",omitempty"`
@@ -78,6 +80,7 @@ type reply struct {
 	Plan     *plan.Plan
 	Basis    basis             `cbor:",omitzero"`
 	Forfeits []lineage.LastRun `cbor:",omitempty"` // The node's replica knows of these, or did when it was discarded.
+	Runs     []lineage.LastRun `cbor:",omitempty"` // These are the last that it knew of each edge.
 }
 
 // replica is what a member that does not lead says of itself.
@@ -232,8 +235,11 @@ func (s *Service) aboutSteward(q question) reply {
 		r.Rank, r.Features = c.Plan().Rank(), plan.SupportedFeatures
 		books, hosted = c.Steward(q.Steward, q.Topic == topicLink)
 		states = c.LinkStates(q.Steward)
+		if q.Bequests {
+			r.Forfeits, r.Runs = c.Bequests(q.Steward)
+		}
 	})
-	r.Leading, r.Ordered, r.Forfeits = hosted && books.Leading, books.Ordered, books.Forfeits
+	r.Leading, r.Ordered = hosted && books.Leading, books.Ordered
 	if hosted && !r.Leading {
 		r.Replica = &replica{books.Generation, books.Roster, slices.Clone(books.Voters), len(books.WaitsFor) > 0, books.Needs, books.Holds, states}
 	}

@@ -143,6 +143,10 @@ func sample(nodes []unit.NodeID) []unit.NodeID {
 // survey asks every node which plan it has and whether it leads a steward. It opens a
 // connection to each, so it is only for rare admin calls.
 func (s *Service) survey(ctx context.Context, steward unit.StewardID) []heard {
+	return s.askAll(ctx, question{Topic: topicLeader, Steward: steward})
+}
+
+func (s *Service) askAll(ctx context.Context, q question) []heard {
 	nodes := s.node.Plan().Unretired()
 	all := make([]heard, len(nodes))
 	var group errgroup.Group
@@ -151,7 +155,7 @@ func (s *Service) survey(ctx context.Context, steward unit.StewardID) []heard {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, askTimeout)
 			defer cancel()
-			r, err := s.ask(ctx, id, question{Topic: topicLeader, Steward: steward})
+			r, err := s.ask(ctx, id, q)
 			all[i] = heard{from: id, reply: r, err: err}
 			return nil
 		})

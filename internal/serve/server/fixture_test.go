@@ -23,6 +23,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -80,6 +81,8 @@ func (s *stub) Traffic() Traffic         { return Traffic{} }
 func (s *stub) Do(f func(Core))          { s.locked(func() { f(s) }) }
 
 func (s *stub) Steward(unit.StewardID, bool) (view.Steward, bool) { return view.Steward{}, false }
+
+func (s *stub) Bequests(unit.StewardID) (forfeits, runs []lineage.LastRun) { return nil, nil }
 
 func (s *stub) LinkStates(unit.StewardID) []wire.LinkState { return nil }
 

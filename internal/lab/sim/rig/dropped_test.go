@@ -1,6 +1,7 @@
 package rig_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,15 +13,82 @@ import (
 
 // These stories are about how long an edge remembers that an id has ended.
 
-// refoundFrom refounds the core's steward with the forfeits that a surviving replica knew of.
-func (e *estranged) refoundFrom(forfeits []lineage.LastRun) {
+// refoundFrom refounds the core's steward with the forfeits and last runs that a surviving replica knew of.
+func (e *estranged) refoundFrom(forfeits, runs []lineage.LastRun) {
 	id := e.Plan().Links[core].Steward
 	for _, m := range e.Machines {
 		if m.Running() {
-			m.Do(func() { e.Node(m.ID).InheritForfeits(id, forfeits) })
+			m.Do(func() { e.Node(m.ID).InheritForfeits(id, forfeits, runs) })
 		}
 	}
 	e.refound(id, e.id)
+}
+
+// bequests is what the leader of the core's steward would tell a refounding.
+func (e *estranged) bequests() (forfeits, runs []lineage.LastRun) {
+	return e.Node(e.leaderOf(core)).Bequests(e.Plan().Links[core].Steward)
+}
+
+// forfeitUnknown frees the quota of an edge that a refounded steward has never heard from.
+func (e *estranged) forfeitUnknown() {
+	id, leader := e.Plan().Links[core].Steward, e.leaderOf(core)
+	e.Check.Forfeited(e.id)
+	e.within(time.Minute, "its fence is ended", func() bool {
+		e.Machines[leader].Do(func() { _ = e.Node(leader).Forfeit(id, e.id, 0) }) // It is refused until the edge counts as silent.
+		e.Run(time.Second)
+		return !slices.Contains(e.Check.Ledger(id).Awaited, e.id)
+	})
+}
+
+func TestAForfeitAfterARefoundingOutlastsTheNextAndEndsNothingLater(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after int
+		returned      bool
+	}{
+		"between two refoundings": {before: 1, after: 1},
+		"between four":            {before: 2, after: 2},
+		"the survivor is behind":  {before: 1, after: 1, returned: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inVillage(t, func(e *estranged) {
+				dropped := e.viewers(e.id, 3)
+				e.Machines[e.id].PowerOff()
+				for range c.before {
+					e.refoundFrom(e.bequests())
+				}
+				e.forfeitUnknown()
+				forfeits, runs := e.bequests()
+				var later []string
+				if c.returned {
+					e.restart()
+					e.OutwaitBlindness(e.id)
+					later = e.viewers(e.id, 3)
+					e.Machines[e.id].PowerOff()
+				}
+				for range c.after {
+					e.refoundFrom(forfeits, runs)
+					forfeits, runs = e.bequests()
+				}
+				e.restart()
+				e.expectEnded(dropped...)
+				if c.returned {
+					e.expectLive(e.id, later)
+				}
+			})
+		})
+	}
+}
+
+func TestKnownIssueAForfeitBetweenTwoRefoundingsIsLostIfTheFirstHadNoSurvivor(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		dropped := e.viewers(e.id, 3)
+		e.Machines[e.id].PowerOff()
+		e.refoundFrom(nil, nil)
+		e.forfeitUnknown()
+		e.refoundFrom(e.bequests())
+		e.restart()
+		e.knownIssue(e.ask(e.id, call.Request{Op: call.Get, ID: dropped[0]}).Outcome == call.OK, "a dropped reservation is back")
+	})
 }
 
 func TestAForfeitOutlastsARefoundingAndEndsNothingLater(t *testing.T) {
@@ -29,14 +97,14 @@ func TestAForfeitOutlastsARefoundingAndEndsNothingLater(t *testing.T) {
 			inVillage(t, func(e *estranged) {
 				dropped := e.viewers(e.id, 3)
 				e.forfeit()
-				_, books, _ := e.Leader(e.Plan().Links[core].Steward)
+				forfeits, runs := e.bequests()
 				var later []string
 				if returned {
 					e.restart()
 					later = e.viewers(e.id, 3)
 					e.Machines[e.id].PowerOff()
 				}
-				e.refoundFrom(books.Forfeits)
+				e.refoundFrom(forfeits, runs)
 				e.restart()
 				e.expectEnded(dropped...)
 				if returned {
@@ -83,13 +151,13 @@ func TestASurvivorThatIsCopiedAfterACrashTellsARefoundingOfAForfeit(t *testing.T
 					e.Start(survivor.ID)
 					e.Run(time.Second)
 				}
-				books, _ := e.Node(survivor.ID).Steward(e.Plan().Links[core].Steward, false)
-				if len(books.Forfeits) != 1 {
-					e.failf(check.Revived, "the survivor tells of the forfeits %v", books.Forfeits)
+				forfeits, runs := e.Node(survivor.ID).Bequests(e.Plan().Links[core].Steward)
+				if len(forfeits) != 1 || !slices.Contains(runs, forfeits[0]) {
+					e.failf(check.Revived, "the survivor tells of the forfeits %v, and of the runs %v", forfeits, runs)
 				}
 				survivor.Unplugged = false
 				e.Run(5 * time.Second)
-				e.refoundFrom(books.Forfeits)
+				e.refoundFrom(forfeits, runs)
 				e.restart()
 				e.expectEnded(dropped...)
 				if c.returned {
@@ -105,7 +173,7 @@ func TestKnownIssueAForfeitThatNoSurvivorKnowsOfIsLostAtARefounding(t *testing.T
 	inVillage(t, func(e *estranged) {
 		dropped := e.viewers(e.id, 3)
 		e.forfeit()
-		e.refoundFrom(nil)
+		e.refoundFrom(nil, nil)
 		e.restart()
 		e.knownIssue(e.ask(e.id, call.Request{Op: call.Get, ID: dropped[0]}).Outcome == call.OK, "a dropped reservation is back")
 	})

@@ -39,7 +39,7 @@ func TestFoundersThatLosePowerBeforeTheirFirstElectionKeepWhatTheyWereGiven(t *t
 		for _, founder := range founders {
 			s.Machines[founder].Do(func() {
 				s.Node(founder).InheritLinkStates(id, []wire.LinkState{{Link: north, Down: true, At: s.Time()}})
-				s.Node(founder).InheritForfeits(id, []lineage.LastRun{forfeit})
+				s.Node(founder).InheritForfeits(id, []lineage.LastRun{forfeit}, nil)
 			})
 		}
 		s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return is[*wire.RaftProbe](m) }

@@ -26,7 +26,7 @@ func (s *stage) refound(id unit.StewardID, away ...unit.NodeID) {
 		s.fatalf("%v", err)
 	}
 	s.propose(next)
-	s.within(5*time.Second, "the steward is refounded", func() bool { return s.Check.Ledger(id).Generation > 0 })
+	s.within(5*time.Second, "the steward is refounded", func() bool { return s.Check.Ledger(id).Generation >= next.Stewards[id].Generation })
 	s.Run(time.Second)
 }
 
