@@ -14,4 +14,13 @@ A start from an empty disk or a first folder keeps none, since no backup gets it
 
 **A wrong guess.** We had put the whole fence down to the late backup.
 
-**Cost.** Such a start adds two runs to the ancestry. No format changes. If its process is killed between that frame and the takeover, the next is fenced as before.
+**Cost.** Such a start adds two runs to the ancestry.
+
+## A start that is killed before the takeover
+
+That fix kept its list of runs in memory. If the process was killed between the frame and the takeover, the next one did not know the run for its own, and was fenced.
+
+**Fix.** The list is in the log's state (`Record.Tried`), which has one more optional field. It holds the last 16 runs, and is emptied when one is vouched for.
+A run leaves it if a merged copy has more of that run than this disk does, since the disk may be a snapshot whose original went on to answer. That rule has no test.
+
+**Test.** `TestAStartThatEndsBeforeItTakesOverItsOwnCloseIsNoRivalOfTheNext` fails without the fix for a kill, in both seeds. It was not reproduced on real processes.

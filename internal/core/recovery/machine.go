@@ -17,6 +17,9 @@ const (
 	// witnessWait is how long a start waits for the other backups once one has answered.
 	witnessWait = 250 * time.Millisecond
 
+	// maxTried bounds Record.Tried through a loop of reboots. A run that is forgotten can only cost a fence.
+	maxTried = 16
+
 	// ancient is the birth time of a disk that init made, which is before any steward was founded.
 	ancient = plan.FirstFounding - 1
 )
@@ -35,8 +38,6 @@ type Machine struct {
 	attested  bool      // An operator has said that the disk lost nothing, which stands in for the backups.
 	startedAt unit.Mono // The run began then, and no other incarnation is known to be later.
 	vouchAt   unit.Mono // The wait for more backups ends then. It is zero until one has answered.
-
-	unvouched []unit.RunID // This process has begun these runs since it was last vouched for, so they have answered nothing.
 
 	followsAnswers bool
 	lastUnseen     unit.Mono // A run whose releases the log may lack answered until then at the latest.
@@ -167,7 +168,9 @@ func (m *Machine) beginRun(incarnation unit.IncarnationID) {
 	}
 	m.record.Backing = NoBackup
 	m.record.Lineage = m.record.Lineage.Begin(unit.Mark{Incarnation: incarnation, Run: m.record.Lineage.NewRun(m.rand.Uint64), Pos: pos})
-	m.unvouched = append(m.unvouched, m.Head().Run)
+	if r := &m.record; m.followsAnswers { // No backup gets the frames of a start from an empty disk or a first folder.
+		r.Tried = append(slices.Clone(r.Tried[max(0, len(r.Tried)-maxTried+1):]), m.Head().Run)
+	}
 }
 
 // beginIncarnation gives up the claim to the old quota. The incarnation has a provisional name,
@@ -307,7 +310,7 @@ func (m *Machine) Vouch() {
 		r.VouchedAt, r.Parted = unit.Time(m.Head().Incarnation), unit.Mark{}
 	}
 	r.Sealed, r.Vouched = false, m.Head().Run
-	r.Declared, m.unvouched = false, nil
+	r.Declared, r.Tried = false, nil
 	m.advance(Vouched)
 }
 
@@ -444,6 +447,9 @@ func (m *Machine) Merged(theirs *Record, reaches unit.Time) {
 	if m.newest(theirs) {
 		r.Basis = theirs.Lineage.Head()
 	}
+	r.Tried = slices.DeleteFunc(slices.Clone(r.Tried), func(run unit.RunID) bool { // A copied disk's original may have gone on with it, and answered.
+		return slices.ContainsFunc(theirs.Lineage, func(far unit.Mark) bool { return far.Run == run && !r.Lineage.Includes(far) })
+	})
 	r.Lineage = r.Lineage.Absorb(theirs.Lineage)
 	r.narrowDoubt(theirs)
 	r.extend(theirs.ownExtent(reaches))
@@ -463,11 +469,11 @@ func (m *Machine) MayInherit(theirs *Record, marked unit.Mark) bool {
 // Inherit continues the incarnation of a closed copy, whose whole book the log now holds, and which reaches a time.
 func (m *Machine) Inherit(theirs *Record, reaches unit.Time) {
 	invariant.Check(theirs.Stage == Closed, "only a closed log is inherited")
-	born, declared, pos, own := m.record.Born, m.record.Declared, m.Head().Pos, m.falseStarts()
+	born, declared, tried, pos, own := m.record.Born, m.record.Declared, m.record.Tried, m.Head().Pos, m.falseStarts()
 	m.record = theirs.migrated(false)
 	m.record.mayPart(reaches)
 	m.record.Born, m.record.Unconfirmed = born, true
-	m.record.Declared = declared
+	m.record.Declared, m.record.Tried = declared, tried
 	m.followsAnswers, m.reached = true, reaches
 	m.beginRun(theirs.Lineage.Head().Incarnation)
 	m.record.Lineage = m.record.Lineage.Absorb(own)
@@ -476,13 +482,10 @@ func (m *Machine) Inherit(theirs *Record, reaches unit.Time) {
 	m.advance(Unvouched)
 }
 
-// falseStarts returns the runs that this process began from a log which lacked the close. A backup that lacks it too
+// falseStarts returns the runs that this disk began from a log which lacked the close. A backup that lacks it too
 // gets their frames, which must not pass for a rival's.
 func (m *Machine) falseStarts() lineage.Lineage {
-	if !m.followsAnswers {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(m.record.Lineage), func(run unit.Mark) bool { return !slices.Contains(m.unvouched, run.Run) })
+	return slices.DeleteFunc(slices.Clone(m.record.Lineage), func(run unit.Mark) bool { return !slices.Contains(m.record.Tried, run.Run) })
 }
 
 // Close ends the run, and reports whether it has a close record to write. A run that was never

@@ -35,6 +35,9 @@ type Record struct {
 	Vouched   unit.RunID // This is the last run that a backup vouched for. Later ones admitted nothing.
 	VouchedAt unit.Time  // An incarnation with a later date has superseded that run.
 
+	// Tried lists the runs that this disk has begun since then, so they have answered nothing as far as it holds them.
+	Tried []unit.RunID `cbor:",omitempty"`
+
 	Lost       bool      // An earlier incarnation may have admitted what this log lacks.
 	Settled    bool      `cbor:",omitempty"` // An operator has ended fences in this incarnation. Format 3 wrote it in place of Word.
 	LostAt     unit.Time `cbor:",omitempty"` // This incarnation began then. It is zero until the clock is trusted.

@@ -117,6 +117,14 @@ func TestKnownIssueACloseThatNoDiskHasIsLostAtAReboot(t *testing.T) {
 // losePowerInClose cuts a stop short while a write waits for the disk, and reports whether the next start is in doubt.
 // Some backups answer that start late.
 func (e *estranged) losePowerInClose(late ...unit.NodeID) bool {
+	e.cutCloseShort()
+	e.away = late
+	e.restart()
+	e.withBoth()
+	return e.Status(e.id).GetProof() == "none"
+}
+
+func (e *estranged) cutCloseShort() {
 	m := e.Machines[e.id]
 	m.Disk.SetHealth(world.Full)
 	e.Ask(e.id, e.request("out", unit.Mbps, time.Minute), nil)
@@ -125,10 +133,6 @@ func (e *estranged) losePowerInClose(late ...unit.NodeID) bool {
 	e.Run(200 * time.Millisecond)
 	m.PowerOff()
 	m.Disk.SetHealth(world.Healthy)
-	e.away = late
-	e.restart()
-	e.withBoth()
-	return e.Status(e.id).GetProof() == "none"
 }
 
 func TestAPowerLossWhileACloseWaitsForABackupFencesNoTrustedDisk(t *testing.T) {
@@ -186,6 +190,33 @@ func TestACloseThatOnlyOneBackupHasIsTakenOverIfThatOneAnswersInTime(t *testing.
 				})
 			})
 		}
+	}
+}
+
+func TestAStartThatEndsBeforeItTakesOverItsOwnCloseIsNoRivalOfTheNext(t *testing.T) {
+	for name, end := range map[string]func(*world.Machine){"it is killed": (*world.Machine).Kill, "it loses power": (*world.Machine).PowerOff} {
+		t.Run(name, func(t *testing.T) {
+			evening(t, plan.TrustAlways, func(s *stage) {
+				e := s.estrange()
+				ids := e.viewers(e.id, 1)
+				e.onlyWith(0)
+				e.cutCloseShort()
+
+				before := e.BackedUp(e.id, e.keepers[1])
+				e.away = e.keepers[:1]
+				e.Start(e.id)
+				e.within(200*time.Millisecond, "the other backup has the new run", func() bool { return e.BackedUp(e.id, e.keepers[1]) != before })
+				end(e.Machines[e.id])
+
+				e.away = nil
+				e.restart()
+				if e.settle(); e.Status(e.id).GetProof() == "none" {
+					e.fatalf("the start is in doubt: %s", e.Check.Edge(e.id).Start)
+				}
+				e.expectNoFence()
+				e.expectOrdinary(e.id, ids)
+			})
+		})
 	}
 }
 
