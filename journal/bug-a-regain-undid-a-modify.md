@@ -13,5 +13,14 @@ Refusing that regain would have ended a session whose extension had been confirm
 
 **Cost.** About 96 bytes for each such reservation, until it is regained or the doubt ends. A start with endings reads its kept events once more. No format changes.
 
-**What is left.** The log has those terms only in the event of the lapse. They are forgotten if the disk is lost again before the regain, or if the edge restarts after that event has been dropped
-(`TestKnownIssueARegainAfterASecondLostDiskUndoesAModify`). A fix is possible, and was not tried: it takes a new record, which compactions restate and merges take.
+## A second lost disk
+
+The log has those terms only in the event of the lapse, so they were forgotten if the disk was lost again before the regain.
+
+**Fix** (`recallTheirLastTerms`, in `edge/histories.go`). A merge reads them from the copy's events, and keeps the later of two. No format changes, and a merge of a copy with endings reads its events once more, in slices.
+
+**Test.** Both stories "after a lost disk" of the test above fail without it. It was not run on real processes.
+
+**What is left.** The merge does not log those events again. So the terms are still forgotten if the edge restarts between that merge and the regain (`TestKnownIssueARegainAfterASecondLostDiskAndARestartUndoesAModify`),
+or if it restarts or loses its disk after the event has been dropped. A record of their own would mend both, and was not built. There can be one for every restored reservation,
+so it needs a phase of compaction, a part in finishing an unfinished one, and a share of the room that a full disk holds ready. A mistake there wedges a log.

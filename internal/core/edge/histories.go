@@ -57,6 +57,7 @@ func (e *Edge) mergeJob(theirs *image) work.Job {
 		m.announcing(m.keepingLowerRates(scanning(theirs.book.Scan, m.weighTheirs))),
 		func() bool { return ourEndings() },
 		work.Count(theirs.endings.count(), func(i int) { m.weighTheirEnding(*theirs.endings.list.At(uint32(i))) }),
+		m.recallTheirLastTerms(),
 		scanning(theirs.book.ScanDead, m.takeTombstone),
 		func() bool { e.planMoves(); return true },
 	)
@@ -234,6 +235,19 @@ func (m *merger) weighTheirEnding(end ending) {
 		end = end.asConfirmed()
 	}
 	m.takeEnding(end, endedSurely)
+}
+
+// recallTheirLastTerms is the job of keeping the terms on which the copy saw a carried expiry pass. It follows the copy's endings, which mark those.
+func (m *merger) recallTheirLastTerms() work.Job {
+	if m.theirs.endings.count() == 0 {
+		return func() bool { return true }
+	}
+	return m.readEnds(&m.theirs.history, func(k book.Key, end endEvent) {
+		known, kept := m.e.lastTerms[holderIDOf(k, end.Revised())]
+		if end.kind == call.Expired && (!kept || known.revision.Before(end.Revised())) {
+			m.e.keepLastTerms(k, end.text, &end.Entry, end.route)
+		}
+	})
 }
 
 // takeEnding keeps an ending if it says more than the book's.

@@ -18,6 +18,7 @@ func TestARegainKeepsALaterModifyThatItsCallerHasNotSeen(t *testing.T) {
 		"after its minute":   func(c *cluster) { c.Run(2 * call.DeadTime) },
 		"after a crash":      func(c *cluster) { c.Machines[0].Kill(); c.start(0); c.ready(0); c.Run(3 * time.Second) },
 		"after a power loss": (*cluster).reboot,
+		"after a lost disk":  func(c *cluster) { c.wipe(0) },
 	} {
 		for what, change := range changes {
 			t.Run(what+" "+when, func(t *testing.T) {
@@ -48,12 +49,14 @@ func TestARegainFromTheLastRevisionSetsItsOwnTerms(t *testing.T) {
 	}
 }
 
-// A start finds the terms only in its own events, and a lost disk takes those.
-func TestKnownIssueARegainAfterASecondLostDiskUndoesAModify(t *testing.T) {
+// The terms are only in the lost disk's events, which a merge reads and does not log again.
+func TestKnownIssueARegainAfterASecondLostDiskAndARestartUndoesAModify(t *testing.T) {
 	c := newCluster(t, network{})
 	held, _ := c.modifyAfterALostExtension()
 	c.Run(30 * time.Second)
 	c.wipe(0)
+	c.Run(time.Second)
+	c.reboot()
 	if got := c.must(0, regaining(held)); got.Rate != held.Rate {
 		t.Fatalf("it is regained as %+v, so this is no longer a known issue", got)
 	}
