@@ -28,3 +28,7 @@ Dropping the extent at the disproof would not have been enough: the start has sh
 It was not run on real processes. No format changes.
 
 A first start that every steward confirms before a late backup disproves it is a [proof that was confirmed wrongly](bug-a-log-speaks-for-too-much.md), and still voids the extents.
+A released session can then be regained (`TestKnownIssueAFirstFolderThatEveryStewardConfirmsRegainsAReleasedSession`). It takes stewards that have all forgotten the edge, as after a refounding whose fence has lapsed, one empty backup and one late one.
+
+**An attempt, undone.** Voiding nothing gives `not_found` in that test, but by reading it does so for the wrong reason. The two first starts have no order, so the later one's extent, which reaches the present, would speak for the earlier too.
+An admit that the earlier one lost would then read as ended. A fix needs every rule about extents to allow for several earliest incarnations.

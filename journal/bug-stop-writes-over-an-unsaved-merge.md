@@ -13,3 +13,6 @@
 **Cost.** A stop during an intake restates the book once more. If the disk is dead too, a backup that first answers after the close record keeps its old copy. If no backup gets the closed log, the stop says to keep the folder.
 
 **Wrong guess.** The first plan was to clear no backup until the edge's own disk had the merge. A dead disk would then hand over nothing, and all that the new incarnation had admitted would go with it.
+
+**A long merge waits for a dead disk.** A merge pauses while 256 KB of records wait for the disk, so a long one does not end while the disk is dead. The edge answers `unavailable` then in any case, and the pause bounds its memory.
+The backup keeps its copy. `TestALongMergeThatADeadDiskHoldsUpLosesNothing` shows that all 5,000 reservations are restored once the disk heals, or the machine is stopped and replaced. Nothing was changed.

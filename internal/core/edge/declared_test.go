@@ -47,18 +47,25 @@ func (c *cluster) declare(machines ...*world.Machine) {
 // refoundFrom refounds every steward, from a plan that the cluster's folder has kept.
 func (c *cluster) refoundFrom(p *plan.Plan) {
 	c.t.Helper()
+	c.refoundStewards(p)
+	c.ready(0)
+}
+
+func (c *cluster) refoundStewards(p *plan.Plan, away ...unit.NodeID) {
+	c.t.Helper()
 	for id := range unit.StewardID(len(p.Stewards)) {
 		var err error
-		if p, err = placement.Refound(p, id, nil, c.Time()); err != nil {
+		if p, err = placement.Refound(p, id, away, c.Time()); err != nil {
 			c.t.Fatal(err)
 		}
 		for _, m := range c.Machines {
-			m.Do(func() { c.node(m.ID).TakeOrder(p) })
+			if m.Running() {
+				m.Do(func() { c.node(m.ID).TakeOrder(p) })
+			}
 		}
 		c.onLeader("the refounding is ordered", func(n *node.Node) error { return n.ProposePlan(p) })
 		c.Run(3 * time.Second)
 	}
-	c.ready(0)
 }
 
 const briefTTL = 10 * time.Second

@@ -70,3 +70,35 @@ func TestAFirstFolderThatAnEmptyBackupVouchesForRegainsOnlyWhatItLost(t *testing
 		})
 	}
 }
+
+// Two starts from a first folder have no order, so the extent of neither speaks for the other.
+func TestKnownIssueAFirstFolderThatEveryStewardConfirmsRegainsAReleasedSession(t *testing.T) {
+	net := network{edges: 12, untrusted: true}.parse(t)
+	net.MaxTTL, net.Lease = briefTTL, 2*time.Second
+	c := foundCluster(t, net, 0, 1)
+	released := c.must(0, c.reserve("tv", mbps, lasting(briefTTL)))
+	c.release(0, released)
+	c.Run(2 * call.DeadTime)
+	c.must(0, c.reserve("tv", mbps, lasting(briefTTL)))
+	c.Run(time.Second)
+	c.Machines[0].PowerOff()
+	c.Machines[0].Disk.Restore(world.New(world.Config{}).Add().Disk.Image())
+	backups := c.node(1).Plan().Nodes[0].Backups
+	c.wipe(backups[0])
+	c.refoundStewards(c.node(1).Plan(), 0)
+	c.Run(3 * briefTTL) // The refoundings' fences lapse.
+
+	c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		return to == 0 && from == backups[1] && m.Class() == wire.ClassBackup
+	}
+	c.start(0)
+	c.within(10*time.Second, "it serves", func() bool { return c.node(0).Edge().Stage == recovery.Serving.String() })
+	c.Net.Blocked = nil
+	c.Run(5 * time.Second)
+	request := regaining(released)
+	request.TTL = briefTTL
+	if a := c.ask(0, request); a.Outcome != call.OK {
+		t.Fatalf("the regain is answered %+v, so this is no longer a known issue", a)
+	}
+	t.Log("expected to fail: a released session is regained")
+}

@@ -104,3 +104,38 @@ func TestAStopHandsOnAnUnsavedMerge(t *testing.T) {
 		})
 	}
 }
+
+// stallMerge has the edge begin a merge that is longer than the records that may wait for a dead disk.
+func (e *estranged) stallMerge() (ids []string) {
+	e.onlyWith(1)
+	ids = e.audience(e.id, 5000)
+	e.loseDisk(0)
+	e.OutwaitBlindness(e.id)
+	e.Machines[e.id].Disk.SetHealth(world.Full)
+	e.withBoth()
+	return ids
+}
+
+func TestALongMergeThatADeadDiskHoldsUpLosesNothing(t *testing.T) {
+	for name, then := range map[string]func(e *estranged){
+		"the disk heals": func(e *estranged) { e.Machines[e.id].Disk.SetHealth(world.Healthy) },
+		"the machine is stopped and replaced": func(e *estranged) {
+			e.Machines[e.id].Stop(nil)
+			e.within(11*time.Second, "it stops", func() bool { return !e.Machines[e.id].Up() })
+			e.Replace(e.id)
+			e.restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inVillage(t, func(e *estranged) {
+				ids := e.stallMerge()
+				if v := e.Node(e.id).Edge(); v.Ready || v.Live == 0 || v.Live == len(ids) {
+					e.fatalf("the merge is not held up: %+v", v)
+				}
+				then(e)
+				e.settle()
+				e.expectLive(e.id, ids)
+			})
+		})
+	}
+}
