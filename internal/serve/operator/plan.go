@@ -33,7 +33,7 @@ func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPla
 	var source heard
 	var err error
 	if r.Survey {
-		all = s.survey(ctx, plan.Arbiter)
+		all = s.survey(ctx)
 		source.from = s.newest(all)
 	} else if source, err = s.sureArbiter(ctx); err != nil {
 		return nil, err
@@ -90,7 +90,7 @@ func (s *Service) arbiter(ctx context.Context) (heard, error) {
 	if err == nil {
 		return h, nil
 	}
-	if leader, ok := leaderAmong(s.survey(ctx, plan.Arbiter)); ok {
+	if leader, ok := leaderAmong(s.survey(ctx)); ok {
 		s.leaders.Store(plan.Arbiter, leader.from)
 		return leader, nil
 	}
@@ -156,7 +156,7 @@ func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v
 	}
 	var to heard
 	if next.Refounds(own, plan.Arbiter) {
-		to.from = s.newest(s.survey(ctx, plan.Arbiter))
+		to.from = s.newest(s.survey(ctx))
 	} else if to, err = s.arbiter(ctx); err != nil {
 		return nil, err
 	}
@@ -304,7 +304,7 @@ func (s *Service) vetFeatures(ctx context.Context, current, next *plan.Plan) err
 	if next.Features == current.FeatureVersion() {
 		return nil
 	}
-	return checkSupport(current, next.Features, s.survey(ctx, plan.Arbiter))
+	return checkSupport(current, next.Features, s.survey(ctx))
 }
 
 func checkSupport(p *plan.Plan, wanted plan.Features, all []heard) error {

@@ -140,10 +140,10 @@ func sample(nodes []unit.NodeID) []unit.NodeID {
 	return nodes[:min(len(nodes), waveSize)]
 }
 
-// survey asks every node which plan it has and whether it leads a steward. It opens a
+// survey asks every node which plan it has and whether it leads the Arbiter. It opens a
 // connection to each, so it is only for rare admin calls.
-func (s *Service) survey(ctx context.Context, steward unit.StewardID) []heard {
-	return s.askAll(ctx, question{Topic: topicLeader, Steward: steward})
+func (s *Service) survey(ctx context.Context) []heard {
+	return s.askAll(ctx, question{Topic: topicLeader, Steward: plan.Arbiter})
 }
 
 func (s *Service) askAll(ctx context.Context, q question) []heard {
