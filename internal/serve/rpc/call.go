@@ -127,6 +127,9 @@ func (c *Call) push() {
 			return
 		}
 		c.credit, conn.peerWindow = c.credit-n, conn.peerWindow-n
+		if c.responses { // The end of a stream may take as long as its reader keeps reading.
+			c.stalls = 0
+		}
 		data := c.pending.Next(int(n))
 		ended = c.web && c.finished && c.pending.Len() == 0 && c.trailers == nil
 		_ = conn.out.WriteData(c.id, ended, data)

@@ -140,6 +140,23 @@ func TestStalledCallsAreEndedButStreamsAreNot(t *testing.T) {
 	}
 }
 
+func TestTheEndOfAStreamWaitsForAReaderThatKeepsReading(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := roomy(t).hearing()
+		w.call(1, "/t/Pages", hello)
+		for range 12 {
+			time.Sleep(testPatience / 4)
+			_ = w.WriteWindowUpdate(0, 1)
+			_ = w.WriteWindowUpdate(1, 1)
+			_ = w.WritePing(false, [8]byte{})
+			synctest.Wait()
+			if how, _ := w.outcome(); how != "pong" {
+				t.Fatalf("the stream ended with %s", how)
+			}
+		}
+	})
+}
+
 func TestBulkStreamsAreNotRefusedForWhatWaitsInThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := roomy(t).hearing()
