@@ -24,12 +24,19 @@ The script restores 100 of 100. On the same disks every copy also kept up with e
 - Refusing new ids by the allowance would let two small disks limit many edges, and would come too late for an edge that filled first.
 - Erasing one of two copies that stopped together [has lost data](bug-stopped-copy-erased-too-soon.md).
 
-## A regression
+## Three bugs in the fix
 
-A model tester of the change found it, with `backups-allowance-drops-every-event.py`. An edge that only admitted kept 1,600 of 79,000 events through a clean restart, although its copies were in no danger.
+A model tester of the change found them. The first showed with `backups-allowance-drops-every-event.py`. An edge that only admitted kept 1,600 of 79,000 events through a clean restart, although its copies were in no danger.
 Three quarters of the allowance had become less than the reservations take twice, so the edge compacted a log with nothing to free, and had no room for events.
 The limit is now never under that size. The script keeps all 79,000, and `TestALogThatOnlyGrowsKeepsItsEventsAtEveryAllowance` fails without the change.
 An edge that renews while its reservations take nearly all of the allowance still gives up every event, which keeps its copies going.
+
+The second was worse (`restart-compacts-and-stops-both-copies.py`). After a start no event gives way, so the same needless compaction restated all of them, and stopped both copies. A lost disk then took 100 of 100 admits.
+A compaction for the copies' sake now begins only if it shortens the log, and does not itself take them past the allowance (`TestAStartCompactsNothingThatWouldOutgrowTheAllowance`).
+Our first form also forbade it for a log that was past the allowance already, which then never shrank.
+
+The third was a gap (`unheard-backup-lifts-the-allowance.py`). A backup that a new run had not heard counted as roomy, so the only running copy stopped.
+One that is away now counts only while all are (`TestABackupThatIsAwayDoesNotLiftTheAllowance`). So a tight backup can cost events while a roomy one is down.
 
 ## Cost
 

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"slices"
+
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -24,9 +26,12 @@ func (s *Shipper) HearAllowance(now unit.Mono, from unit.NodeID, m *wire.Allowan
 }
 
 // Allowance is the most that any copy which has not stopped can count on. It is zero if one has no known limit, or all have stopped.
+// A backup that is away counts only while all are.
 func (s *Shipper) Allowance() (bytes int) {
+	someAnswer := slices.ContainsFunc(s.targets, func(t *target) bool { return !t.absent(s.now) })
 	for _, t := range s.targets {
 		switch {
+		case someAnswer && t.absent(s.now):
 		case t.allowance == 0 || t.heardAt.Sub(t.allowedAt) > absentAfter:
 			return 0
 		case !t.full || t.saving():

@@ -29,3 +29,12 @@ func (e *Edge) spareInCopies() int {
 	length, _ := e.copyLimit()
 	return length - e.compaction.logBytes - e.log.Pending()
 }
+
+// pressedByCopies reports whether the log must be compacted at once for their sake.
+// No such compaction begins if it would leave the log no shorter, or would itself stop the copies.
+func (e *Edge) pressedByCopies() bool {
+	s, base := &e.compaction, e.worth()+e.eventRoom()
+	left := e.shipper.Allowance() - s.logBytes
+	stops := left >= 0 && left < base
+	return e.spareInCopies() < padded(base)-e.restated() && (s.phase != resting || base < s.logBytes && !stops)
+}

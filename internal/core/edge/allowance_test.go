@@ -146,3 +146,26 @@ func TestALogThatOnlyGrowsKeepsItsEventsAtEveryAllowance(t *testing.T) {
 		t.Errorf("%d of %d events are saved", got, len(a.ids))
 	}
 }
+
+func TestAStartCompactsNothingThatWouldOutgrowTheAllowance(t *testing.T) {
+	a := withAllowances(t, [2]int{})
+	for len(a.ids) < 7000 { // These fit the allowance twice, but not with their events.
+		a.ids = append(a.ids, a.batch(lasting(hour))...)
+	}
+	a.savedEvents()
+	a.bytes = [2]int{5 << 20, 5 << 20}
+	a.askEach(a.ids[:1], call.Request{Op: call.Extend, TTL: hour})
+	if a.Run(time.Minute); a.longest > a.bytes[0] {
+		t.Errorf("a copy has needed %d bytes of %d", a.longest, a.bytes[0])
+	}
+}
+
+func TestABackupThatIsAwayDoesNotLiftTheAllowance(t *testing.T) {
+	const most = 6 << 20
+	a := withAllowances(t, [2]int{most, most})
+	a.Machines[2].Kill()
+	a.savedEvents()
+	if a.renew(40); a.longest > most {
+		t.Errorf("a copy has needed %d bytes of %d", a.longest, most)
+	}
+}

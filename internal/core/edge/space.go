@@ -119,8 +119,7 @@ func (e *Edge) spaceTight() bool {
 
 // pressed reports whether the log must be compacted at once for the sake of space.
 func (e *Edge) pressed() bool {
-	events, restated := e.eventRoom(), e.restated()
-	short := e.unclaimed() < padded(e.owed()+events)-restated || e.spareInCopies() < padded(e.worth()+events)-restated
+	short := e.unclaimed() < padded(e.owed()+e.eventRoom())-e.restated() || e.pressedByCopies()
 	return short && (e.compaction.phase != resting || e.compactionGains())
 }
 
