@@ -15,4 +15,4 @@ The client alone could have tried the links after an error. But a path's links c
 
 **Cost.** One field in `Reserve` and `Modify`. Such a reservation then reads as made with `links`, and does not follow its path or take its class if that comes back.
 
-**What is left.** The session still ends if its path is gone and one of its links has a name that another link has had, or has been renamed since the last renewal.
+**What is left.** The session still ends if its path is gone and one of its links has a name that another link has had, or has been renamed since the last renewal (`TestKnownIssueARemovedPathIsNotRegainedOnALinkThatHasBeenRenamed`).

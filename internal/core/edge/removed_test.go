@@ -64,3 +64,12 @@ func TestARemovedPathIsNotRegainedOnTheFibreThatTookItsName(t *testing.T) {
 	c.expectOutcome(regain, call.Invalid)
 	c.expectOutcome(putBack, call.Invalid)
 }
+
+// It is expected to fail. The fibre is still there, and has room.
+func TestKnownIssueARemovedPathIsNotRegainedOnALinkThatHasBeenRenamed(t *testing.T) {
+	c := newCluster(t, network{})
+	regain, _ := loseAndRemovePath(c, "[{id: up}, {id: spare, was: main}, {id: main, was: spare}]")
+	if a := c.ask(0, regain); a.Outcome != call.Invalid {
+		t.Fatalf("this is no longer a known issue: %+v", a)
+	}
+}
