@@ -81,7 +81,7 @@ func (m *merger) lengthen(k book.Key, own book.Entry, loser version) (done bool)
 	c := e.choiceFrom(k, own)
 	c.entry.Expires = loser.Expires
 	switch longer := e.versionOf(k, c.text, c.entry); {
-	case own.Restored && (longer.within(&loser) || m.fenced(&c.entry)):
+	case own.Restored && (longer.within(&loser) || !e.expired(own) && m.fenced(&c.entry)): // Once it has expired, its quota may have been returned before the fence.
 		m.replace(k, c.text, c.entry, &own)
 	case e.vouchesFor(&c.entry) && !e.expired(own):
 		was := c.holding

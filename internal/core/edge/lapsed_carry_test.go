@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -114,4 +115,64 @@ func TestKnownIssueALateCopyUndoesTheRaiseOfAReservationThatHasLapsed(t *testing
 	}
 	c.must(0, regaining(held))
 	t.Log("expected to fail: it is back, as unconfirmed, at the rate from before the Modify")
+}
+
+func TestAnEarlierIncarnationsLoweringCutsNoConfirmedRenewal(t *testing.T) {
+	for name, before := range map[string]func(*cluster){
+		"it was made with no doubt": func(*cluster) {},
+		"it was made in doubt":      func(c *cluster) { c.wipe(0) },
+	} {
+		for order, between := range map[string]func(*cluster){
+			"the renewal is read last":  func(*cluster) {},
+			"the renewal is read first": func(c *cluster) { c.loseDiskAgain(0) },
+		} {
+			t.Run(name+", and "+order, func(t *testing.T) {
+				c := newCluster(t, network{edges: 12})
+				held := c.must(0, c.reserve("tv", 8*mbps, lasting(2*call.DeadTime)))
+				before(c)
+				c.Run(10 * time.Second)
+				arrive := c.loseDiskWithALateCopy(func() { c.must(0, rated(held, 2*mbps)) })
+				held = c.must(0, extending(held))
+				c.loseDiskAgain(1)
+				c.Run(2 * call.DeadTime)
+				between(c)
+				arrive()
+				c.expectRestoredAs(held)
+			})
+		}
+	}
+}
+
+func TestAnExtensionRevivesNoRaiseThatHadExpired(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	backups := c.node(0).Plan().Nodes[0].Backups
+	held := make([]call.Reservation, 30000) // They are still lapsing when the stewards have answered.
+	each := func(request func(call.Reservation) call.Request) {
+		for some := range slices.Chunk(held, 1000) {
+			requests := make([]call.Request, len(some))
+			for i, r := range some {
+				requests[i] = request(r)
+				requests[i].Wait = time.Second
+			}
+			for i, a := range c.askAll(0, requests...) {
+				if some[i] = a.Reservation; a.Outcome != call.OK {
+					t.Fatalf("%+v is answered %+v", requests[i], a)
+				}
+			}
+		}
+	}
+	each(func(call.Reservation) call.Request { return c.reserve("tv", 1, lasting(call.DeadTime)) })
+	arrive := c.loseDiskWithALateCopy(func() { each(extending) })
+	each(func(r call.Reservation) call.Request { return rated(r, 2) })
+	c.Run(time.Second)
+	c.cutOff[backups[0]] = true
+	c.Run(2 * call.DeadTime)
+	c.Machines[0].PowerOff()
+	clear(c.cutOff)
+	c.wipe(0)
+	arrive()
+	each(func(r call.Reservation) call.Request { return naming(call.Get, r) })
+	if i := slices.IndexFunc(held, func(r call.Reservation) bool { return r.Rate != 1 }); i >= 0 {
+		t.Fatalf("a raise is restored as %+v", held[i])
+	}
 }

@@ -56,7 +56,7 @@ func (m *merger) readTheirEnds() work.Job {
 		switch ours, state := m.e.book.Find(k); {
 		case state != book.Live, !ours.Restored, !ours.Revised().SameLife(end.Revised()):
 		case end.kind == call.Expired && end.Expires < ours.Expires:
-			m.keepLowerRate(k, end)
+			m.keepLowerRate(m.theirs, k, end)
 		default:
 			m.theirEnds[k] = end
 		}
