@@ -48,7 +48,15 @@ func (e *Edge) another(r *call.Request, entry *book.Entry) *call.Answer {
 // a restored former holder which was renewed, or modified, which takes its revision past its successor's.
 func (e *Edge) mayNameSuccessor(r *call.Request, entry *book.Entry) bool {
 	k := book.KeyOf(r.ID)
-	return entry.Revised().Before(r.Revision) || !e.endedHere(k) && !e.sawEnd(k, r.Revision)
+	switch found, _ := e.endings.ofHolder(k, r.Revision); {
+	case entry.Revised().Before(r.Revision):
+		return true
+	case e.endedHere(k):
+		return false
+	case !found && entry.Revised().Admitted() < r.Revision.Admitted(): // The log may cover its admit, and lack it only because the former holder won a merge.
+		return true
+	}
+	return !e.sawEnd(k, r.Revision)
 }
 
 // repeatsReserve reports whether a live entry is what a Reserve with some fingerprint asks for.

@@ -139,3 +139,22 @@ func TestAReleaseInTheFrameOfASuccessorsRegainIsNoExpiry(t *testing.T) {
 	c.Run(3 * call.DeadTime)
 	c.expectOutcome(regaining(former), call.NotFound)
 }
+
+func TestASuccessorInALateCopyIsNotToldThatItHasEndedWhenAFormerHolderIsModified(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	request := c.reserve("tv", 8*mbps)
+	former := c.must(0, request)
+	var later call.Reservation
+	arrive := c.loseDiskWithALateCopy(func() {
+		c.release(0, former)
+		c.Run(2 * call.DeadTime)
+		later = c.must(0, request)
+		c.Run(time.Second)
+		c.must(0, c.reserve("tv", mbps))
+	})
+	c.must(0, rated(former, 2*mbps))
+	arrive()
+	c.expectOutcome(extending(later), call.MaybeLost)
+	c.must(0, naming(call.Release, later))
+	c.expectOutcome(extending(later), call.NotFound)
+}
