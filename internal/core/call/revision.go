@@ -45,6 +45,11 @@ func (r Revision) Admitted() unit.Time {
 	return r.Passed() - unit.Time(age)<<lifeShift
 }
 
+// Moved reports whether a Modify or a regain has followed the reservation's first revision. It is as exact as Admitted.
+func (r Revision) Moved() bool {
+	return r != Unrevised && r != FirstRevision(r.Admitted()-1)
+}
+
 // Life returns the bits that tell the reservation from others with its id.
 func (r Revision) Life() uint64 { return uint64(r >> tickBits) }
 

@@ -64,10 +64,10 @@ func (e *Edge) openAdmission() {
 	e.replayedTo, e.listing = e.watermark, e.rand.Uint64()
 	e.noted, e.commonEvents = nil, e.commonEnd()
 	e.extensions = heldExtensions{}
-	e.recallLastTerms()
 	e.book.CountIn(&e.pacer)
 	e.readers.pacer, e.readers.answer = &e.pacer, func(t call.Ticket, r *call.Request) { e.conclude(t, r, e.decide(r, false)) }
 	e.setBudget()
+	e.recallLastTerms()
 	e.records.beginEra()
 	if e.history.stream == 0 {
 		e.records.breakStream(0)

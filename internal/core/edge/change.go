@@ -52,7 +52,11 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 		}
 		return e.describe(r.ID, k, &entry)
 	}
-	r = e.withoutRemovedPath(e.withoutRemovedClass(e.onLastTerms(r, k)), "")
+	r, refusal := e.onLastTerms(r, k)
+	if refusal != nil {
+		return refusal
+	}
+	r = e.withoutRemovedPath(e.withoutRemovedClass(r), "")
 	if _, known := e.plan.ClassNamed(r.Class); !known {
 		return e.outsidePlan("the topology has no class %.130q", r.Class)
 	}

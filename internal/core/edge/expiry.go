@@ -42,7 +42,6 @@ func (e *Edge) lapse(k book.Key, entry book.Entry) {
 	switch {
 	case carried:
 		e.recordOverdue(k, &entry, restored)
-		e.keepLastTerms(k, e.book.Text(k), &entry, e.routeOf(&entry).routeNames)
 	case entry.Restored && e.sawExpire(&entry):
 		e.records.recordEnding(ending{endedIDOf(k), entry.Stamp}.asConfirmed(), endedSurely)
 	case entry.Restored:
@@ -52,6 +51,9 @@ func (e *Edge) lapse(k book.Key, entry book.Entry) {
 		e.records.recordEnding(ending{unsureIDOf(k), entry.Stamp}, endedSurely)
 	default:
 		e.recordEnd(k, &entry)
+	}
+	if e.endings.count() > 0 {
+		e.keepLastTerms(k, e.book.Text(k), &entry, e.routeOf(&entry).routeNames)
 	}
 	e.end(k, entry, call.Expired, entry.Expires.Add(clock.MaxLead+call.DeadTime))
 	if carried && !entry.Restored {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 )
 
@@ -61,4 +62,70 @@ func TestKnownIssueARegainAfterASecondLostDiskAndARestartUndoesAModify(t *testin
 		t.Fatalf("it is regained as %+v, so this is no longer a known issue", got)
 	}
 	t.Log("expected to fail: it is regained at the rate from before the Modify")
+}
+
+func TestARegainKeepsASavedModifyOfAReservationThatLapsedDuringAnOutage(t *testing.T) {
+	for name, then := range map[string]func(*cluster){
+		"at once":            func(*cluster) {},
+		"after a power loss": (*cluster).reboot,
+		"after a lost disk":  func(c *cluster) { c.wipe(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{untrusted: true})
+			held := c.must(0, c.reserve("tv", 8*mbps, lasting(20*time.Second)))
+			want := c.must(0, call.Request{Op: call.Modify, ID: held.ID, Path: "alt", Rate: 2 * mbps, Wait: time.Second})
+			c.Run(time.Second)
+			c.Machines[0].PowerOff()
+			c.Run(30 * time.Second)
+			c.start(0)
+			c.ready(0)
+			c.Run(time.Second)
+			then(c)
+			if got := c.must(0, regaining(held)); got.Rate != want.Rate || got.Path != want.Path {
+				t.Fatalf("%+v is regained as %+v", want, got)
+			}
+		})
+	}
+}
+
+func TestARegainTakesTheLastModifysLinkOnlyWhileThatIsThere(t *testing.T) {
+	for name, story := range map[string]struct {
+		thirds []string // In turn, these take the place of the link spare.
+		want   string
+	}{
+		"it is renamed":              {[]string{"new, was: spare"}, "new"},
+		"it is removed":              {[]string{""}, "main"},
+		"its number goes to another": {[]string{"", "new"}, "main"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{})
+			held, _ := c.modifyAfterALostExtension()
+			moved := c.must(0, call.Request{Op: call.Modify, ID: held.ID, Links: []string{"spare"}})
+			c.Run(30 * time.Second)
+			for _, third := range story.thirds {
+				c.applyTopology(c.withThirdLink(third), moved.LinkIDs...)
+			}
+			held.Path = "bare"
+			if got := c.must(0, regaining(held)); got.Rate != moved.Rate || !slices.Equal(got.Links, []string{story.want}) {
+				t.Fatalf("%+v is regained as %+v", moved, got)
+			}
+		})
+	}
+}
+
+// withThirdLink is a topology with the links up and main, and one called new if its id and further fields are given.
+func (c *cluster) withThirdLink(third string) *topology.Topology {
+	text, paths := "max_ttl: 2h\ntrust_disk: true\nlinks:\n  - {id: up, capacity: 1Gbps}\n  - {id: main, capacity: 1Gbps}\n", "tv: [up, main], bare: [main]"
+	if third != "" {
+		text, paths = text+"  - {id: "+third+", capacity: 1Gbps}\n", paths+", alt: [new]"
+	}
+	text += "edges:\n"
+	for _, m := range c.node(0).Plan().Nodes {
+		text += "  - {id: " + m.Name + ", paths: {" + paths + "}}\n"
+	}
+	parsed, err := topology.Parse("test", []byte(text))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return parsed
 }

@@ -67,6 +67,11 @@ func plannedName(p *plan.Plan, l unit.LinkID) string {
 	return p.Links[l].Name
 }
 
+// namesOf lists every name that a link has had, some of them twice.
+func namesOf(l *plan.Link) []string {
+	return slices.DeleteFunc(append([]string{l.Name, l.FirstName, l.Was}, l.Between...), func(name string) bool { return name == "" })
+}
+
 // rankOf returns a class's place in the plan. One that the plan no longer has counts as the last.
 func rankOf(p *plan.Plan, class string) int {
 	rank, known := p.ClassNamed(class)

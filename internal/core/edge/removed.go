@@ -47,8 +47,8 @@ func (rt *router) givenUp(name string) bool {
 		rt.formerNames = map[string]bool{}
 		for i := range rt.plan.Links {
 			l := &rt.plan.Links[i]
-			for _, former := range append([]string{l.FirstName, l.Was}, l.Between...) {
-				if former != "" && former != l.Name {
+			for _, former := range namesOf(l) {
+				if former != l.Name {
 					rt.formerNames[former] = true
 				}
 			}
