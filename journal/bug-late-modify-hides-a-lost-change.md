@@ -19,3 +19,5 @@ If the edge has another by then, the Modify is aborted. The Go client names one 
 **Cost.** One field in `Reservation` and one in `Modify`, which earlier releases ignore over gRPC. No stored format changes. A Modify between a restore and the next renewal takes two more round trips, and a session reads the reservation after any `aborted` for its owner's revision.
 
 **What is left.** A Modify that names no incarnation, or goes to an edge of an earlier release, can still land late after a lost disk. To a session that is [another caller's change](bug-lost-changes-and-revisions.md).
+
+**Wrong advice.** A model tester of the change followed the manual's "0 if none did" with a revision from a listing, which shows no incarnation, and every such Modify was aborted (`listed-revision-is-aborted.py`). The manual now says to leave the field out there.

@@ -6,7 +6,8 @@
 
 **Cause.** No node can tell an old copy from a planned move, and the advice covered only the move.
 
-**Fix.** Where every member answers and some wait, the advice goes on to say what to do if they are old copies: power off the originals, and refound.
+**Fix.** Where every member answers and some wait, the advice goes on to say what to do if they are old copies: start the originals, or refound if those are lost.
+Our first wording had the originals powered off in any case. A model tester followed it with intact ones, and lost 6 of 6 admits (`advice-powers-off-the-good-originals.py`).
 It says nothing of that while a member is dark, since that one may be only cut off. On real processes, following it gave the steward a leader, and the 600 Mbps that the copy had forgotten stayed fenced.
 
 **Test.** `TestStatusSaysWhatToDoIfAWaitingMemberIsAnOldCopy` fails without it.

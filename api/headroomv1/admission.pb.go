@@ -1010,6 +1010,7 @@ type ModifyRequest struct {
 	PathLinks []string `protobuf:"bytes,10,rep,name=path_links,json=pathLinks,proto3" json:"path_links,omitempty"`
 	// Beside a revision, the incarnation that came with it, or zero if none did. If the edge has
 	// another by now, the Modify is aborted, since the edge may have lost one that came after it.
+	// Leave it out beside a revision from a listing or an event.
 	Incarnation   *uint64 `protobuf:"varint,11,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

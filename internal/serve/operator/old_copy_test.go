@@ -14,8 +14,16 @@ func TestStatusSaysWhatToDoIfAWaitingMemberIsAnOldCopy(t *testing.T) {
 		false: {Id: "core-s1", Voters: []string{"a", "b", "c"}, Waiting: []string{"b"}, Dark: []string{"c"}},
 	} {
 		remedy := leaderless(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}}).Remedy
-		if !strings.Contains(remedy, "headroom attest") || strings.Contains(remedy, "headroom refound") != refound {
+		if !strings.Contains(remedy, "headroom attest") || strings.Contains(remedy, "headroom refound") != refound || strings.Contains(remedy, "start its original") != refound {
 			t.Errorf("with the members %v, the advice is: %s", s.Voters, remedy)
 		}
+	}
+}
+
+func TestStatusNamesTheDeadEdgeThatWaitingMembersAsk(t *testing.T) {
+	s := &v1.Steward{Id: "core-s1", Voters: []string{"a", "b", "c"}, Waiting: []string{"a"}, Lost: []string{"b"}}
+	nodes := []*v1.EdgeSummary{{Id: "a", StewardMachine: true, Answers: true}, {Id: "dead-edge"}}
+	if remedy := leaderless(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}, Edges: nodes}).Remedy; !strings.Contains(remedy, "reconnect dead-edge") {
+		t.Errorf("the advice is: %s", remedy)
 	}
 }

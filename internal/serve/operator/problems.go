@@ -69,10 +69,15 @@ func falseLast(b bool) int {
 }
 
 // silentHosts names the nodes that do not answer, and could hold a replica.
-func silentHosts(nodes []*v1.EdgeSummary) (names []string) {
+func silentHosts(nodes []*v1.EdgeSummary) []string {
 	machines := slices.ContainsFunc(nodes, (*v1.EdgeSummary).GetStewardMachine)
+	return silent(slices.DeleteFunc(slices.Clone(nodes), func(n *v1.EdgeSummary) bool { return n.StewardMachine != machines }))
+}
+
+// silent names the nodes that do not answer.
+func silent(nodes []*v1.EdgeSummary) (names []string) {
 	for _, n := range nodes {
-		if n.StewardMachine == machines && !n.Answers && n.Health != v1.Health_HEALTH_OK && n.Health != v1.Health_HEALTH_FENCED {
+		if !n.Answers && n.Health != v1.Health_HEALTH_OK && n.Health != v1.Health_HEALTH_FENCED {
 			names = append(names, n.Id)
 		}
 	}
@@ -117,10 +122,12 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse) *v1.Problem {
 			"If their disks are lost, %s", missing, dark, c.SeenFrom, refound)
 	case len(s.Waiting) > 0 && len(s.Dark) > 0:
 		p.Remedy = fmt.Sprintf("Power up %s; one may be enough. Otherwise %s", dark, attest)
+	case len(s.Waiting) > 0 && len(s.Lost) > 0 && len(silent(c.Edges)) > 0:
+		p.Remedy = fmt.Sprintf("Power up or reconnect %s: with so few replicas left, the waiting members ask every node. Otherwise %s", placement.SomeOf(silent(c.Edges)), attest)
 	case len(s.Waiting) > 0:
 		p.Remedy = "After a planned move, 'headroom attest all' finishes it. If they have only rebooted and this lasts, " +
 			"check that they reach each other's peer ports. Otherwise " + attest +
-			" Never attest an old copy. If too few members are left without such copies, power off the machines that they came from. Then " + refound
+			" Never attest an old copy: stop it, and start its original. If too many originals are lost for that, make sure that their machines are off. Then " + refound
 	case len(s.Dark) > 0:
 		p.Remedy = fmt.Sprintf("Power up %s. Enough others run for an election, so check their disks too, and that they reach each other's peer ports.", dark)
 	default:

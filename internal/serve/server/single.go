@@ -2,7 +2,9 @@ package server
 
 import (
 	"context"
+	"errors"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"headroom/internal/core/call"
@@ -53,12 +55,17 @@ func (a *admission) await(ctx context.Context, r call.Request, flaw flaw) (*call
 	return answer, answerError(answer)
 }
 
-// wait returns a status error if ctx ends first.
+var errCutShort = status.Error(codes.Unavailable, "the call was cut short before the edge had answered, and may have taken effect")
+
+// wait returns a status error if ctx ends first. A caller that still listens did not cancel it: a stop of the server did.
 func wait(ctx context.Context, event <-chan struct{}) error {
 	select {
 	case <-event:
 		return nil
 	case <-ctx.Done():
+		if errors.Is(ctx.Err(), context.Canceled) {
+			return errCutShort
+		}
 		return status.FromContextError(ctx.Err()).Err()
 	}
 }

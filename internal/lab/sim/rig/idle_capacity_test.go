@@ -124,3 +124,17 @@ func TestKnownIssueAStewardsBlackoutIsAddedToTheWaitForADeadEdgesQuota(t *testin
 		s.promise(quota == 0, refused, "the quota is still held 4 s past its horizon")
 	})
 }
+
+func TestKnownIssueAnEmptiedAndARebootedMachineWaitForEveryEdge(t *testing.T) {
+	knownBreach(t, func() *topology.Topology { return oneLinkWith(3) }, refused, func(s *stage, oneIsDead bool) {
+		members := s.Plan().Hosts()
+		if oneIsDead {
+			s.Machines[rival].PowerOff()
+		}
+		s.Machines[members[0]].PowerOff()
+		s.wipe(members[1])
+		s.startAll(members[:2]...)
+		s.Run(time.Minute)
+		s.promise(s.admitsMost(holder), refused, "a steward whose machines all run grants nothing")
+	})
+}
