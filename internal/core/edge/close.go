@@ -44,9 +44,15 @@ type closing struct {
 	until    unit.Time // The last reservation expires then.
 }
 
+// RunEnded reports whether the run is closed or superseded, so that nothing can change it any more.
+func (e *Edge) RunEnded() bool {
+	stage := e.recovery.Stage()
+	return stage == recovery.Closed || stage == recovery.Superseded
+}
+
 // Close stops the answering of requests, and begins to end the run.
 func (e *Edge) Close() {
-	if stage := e.recovery.Stage(); stage == recovery.Closed || stage == recovery.Superseded {
+	if e.RunEnded() {
 		return
 	}
 	e.dismissWaiting()

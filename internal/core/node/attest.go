@@ -42,6 +42,9 @@ func (n *Node) DeclarePutBack() {
 	n.host.Disown()
 }
 
+// RunEnded reports whether it is too late for DeclarePutBack, since the edge's run is closed or superseded.
+func (n *Node) RunEnded() bool { return n.edge.RunEnded() }
+
 // WatchSaves returns a function that reports whether all that the edge and the replicas have done so far would outlast a crash.
 func (n *Node) WatchSaves() func() bool {
 	edge, replicas := n.edge.WatchSaves(), n.host.WatchSaves()

@@ -70,6 +70,10 @@ func (s *Service) Attest(ctx context.Context, r *v1.AttestRequest) (*v1.AttestRe
 func (s *Service) attestOwnDisk(ctx context.Context, q question, author string) (err error) {
 	var change string
 	s.node.Do(func(c Core) {
+		if q.Topic == topicPutBack && c.RunEnded() {
+			err = status.Error(codes.Unavailable, "it is stopping, and can save no declaration; give it with --node-dir before the next start, or again after it")
+			return
+		}
 		var due bool
 		switch due, err = s.attested.take(q.Topic, q.Basis.Disk); {
 		case !due:

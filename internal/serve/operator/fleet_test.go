@@ -43,6 +43,7 @@ type fakeNode struct {
 	deposed           bool // It takes itself for a leader, but commits nothing.
 	states            map[unit.LinkID]wire.LinkState
 	vouches, putBacks int
+	runEnded          bool
 }
 
 func (n *fakeNode) Self() unit.NodeID        { return n.id }
@@ -82,6 +83,7 @@ type fakeCore struct {
 func (c fakeCore) VouchForReplicas() []unit.StewardID { return nil }
 func (c fakeCore) VouchForEdge() bool                 { c.vouches++; return true }
 func (c fakeCore) DeclarePutBack()                    { c.putBacks++ }
+func (c fakeCore) RunEnded() bool                     { return c.runEnded }
 
 func (c fakeCore) WatchSaves() func() bool { return func() bool { return !c.edge.DiskStalled } }
 

@@ -58,6 +58,7 @@ type Core interface {
 	VouchForReplicas() []unit.StewardID
 	VouchForEdge() bool
 	DeclarePutBack()
+	RunEnded() bool
 	WatchSaves() func() bool
 	Confirm(steward unit.StewardID) (steward.Confirmation, error)
 	LinkState(link unit.LinkID) (wire.LinkState, error)

@@ -166,6 +166,19 @@ func TestAWordAboutADiskReachesOnlyItsProcessAndOnlyOnce(t *testing.T) {
 	})
 }
 
+func TestAnEdgeThatIsClosingConfirmsNoPutBack(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		basis := must(d.via.GetBasis(d.ctx, &v1.GetBasisRequest{Attest: d.edgeName()})).Basis
+		d.edge.runEnded = true
+		for _, try := range []string{"a put-back that the log cannot take", "its repeat"} {
+			d.expect(try, codes.Unavailable, failure(d.via.Attest(d.ctx, &v1.AttestRequest{Edge: d.edgeName(), Disk: v1.Disk_DISK_PUT_BACK, Basis: basis})))
+		}
+		if d.edge.putBacks != 0 {
+			d.Errorf("it was put back %d times", d.edge.putBacks)
+		}
+	})
+}
+
 func TestAnEmptyListOfFencesCountsOnlyFromTheSameStartWithAllStewardsHeard(t *testing.T) {
 	order := &v1.EndFencesRequest{Start: "a", Fences: []string{"1"}}
 	for start, want := range map[string]codes.Code{"a": codes.OK, "a" + fencesUnheard: codes.Unavailable, "b": codes.FailedPrecondition, "b" + fencesUnheard: codes.FailedPrecondition} {
