@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -194,4 +195,57 @@ func TestADeclarationStandsAtEveryMomentOfTakingOverAClosedCopy(t *testing.T) {
 		c.ready(0)
 		c.expectAbsence(call.Reservation{ID: "unknown"}, call.MaybeLost)
 	}
+}
+
+func TestALateBackupUndoesNoReleaseOfADeclaredDoubtThatRanOut(t *testing.T) {
+	for name, reopen := range map[string]func(*cluster, *plan.Plan, unit.NodeID){
+		"a refounding": func(c *cluster, kept *plan.Plan, late unit.NodeID) { c.refoundStewards(kept, late) },
+		"a power loss": func(c *cluster, _ *plan.Plan, _ unit.NodeID) {
+			c.Machines[0].PowerOff()
+			c.start(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := briefCluster(t, 12)
+			late := c.node(0).Plan().Nodes[0].Backups[0]
+			rest := slices.Delete(slices.Clone(c.Machines), int(late), int(late)+1)
+			snapshot := images{}.take(rest...)
+			c.apply(network{untrusted: true, edges: len(c.Machines)})
+			c.Run(time.Second)
+			kept, released := c.node(0).Plan(), c.must(0, c.reserve("bare", 600*mbps))
+			c.Run(time.Second)
+			c.Machines[late].PowerOff()
+			snapshot.putBack()
+			c.Machines[0].Disk.PutBack = true
+			for _, m := range rest {
+				c.start(m.ID)
+			}
+			c.ready(0)
+			c.release(0, call.Reservation{ID: released.ID})
+			c.Run(2 * call.DeadTime)
+			c.expectAbsence(released, call.NotFound)
+			reopen(c, kept, late)
+			c.ready(0)
+			c.start(late)
+			c.Run(5 * time.Second)
+			if live := c.list(0, ""); len(live) > 0 {
+				t.Fatalf("a released reservation is live again: %+v", live)
+			}
+		})
+	}
+}
+
+func TestAnOldDeclarationDoesNotReopenALaterDoubt(t *testing.T) {
+	c := briefCluster(t, 5)
+	c.declare(c.Machines[0])
+	c.Run(3 * time.Minute)
+	c.Machines[0].PowerOff()
+	c.start(0)
+	c.ready(0)
+	c.Run(time.Minute)
+	raised := network{untrusted: true, edges: 5}.parse(t)
+	raised.MaxTTL, raised.Lease = 2*time.Minute, 2*time.Second
+	c.applyTopology(raised)
+	c.refoundFrom(c.node(0).Plan())
+	c.expectAbsence(call.Reservation{ID: "never admitted"}, call.NotFound)
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"time"
 
 	"headroom/internal/core/clock"
@@ -31,11 +32,20 @@ func (m *Machine) FollowArbiter(foundedAt unit.Time, reach time.Duration) {
 		m.save()
 	case r.DeclaredUnder != 0:
 		keptEnds := m.TakesCopies()
-		m.DoubtUntil(r.LostAt.Add(reach + clock.MaxLead))
+		m.DoubtUntil(cmp.Or(r.DeclaredAt, r.LostAt).Add(reach + clock.MaxLead))
 		if !keptEnds && m.Doubtful() {
+			r.shutAfterDeclaration()
 			m.ForgetEnd()
 		}
-		r.DeclaredUnder = 0
+		r.DeclaredUnder, r.DeclaredAt = 0, 0
 		m.save()
+	}
+}
+
+// shutAfterDeclaration is for when a doubt's endings have been dropped. If it was measured by a snapshot's plan,
+// an unread copy may still hold live entries, and nothing says any more which of them were released.
+func (r *Record) shutAfterDeclaration() {
+	if r.Lost && r.DeclaredUnder != 0 {
+		r.shutEarlier()
 	}
 }

@@ -341,6 +341,9 @@ func (m *Machine) Date(reach time.Duration) {
 		if r.Lost && r.LostAt == 0 {
 			r.LostAt = latest
 		}
+		if r.Declared {
+			r.DeclaredAt = r.LostAt
+		}
 		m.DoubtUntil(r.LostAt.Add(reach + clock.MaxLead))
 		m.save()
 	}
@@ -351,6 +354,7 @@ func (m *Machine) Date(reach time.Duration) {
 			m.DoubtUntil(r.LostAt.Add(reach + clock.MaxLead))
 		}
 	case r.Lost || r.Extents != nil:
+		r.shutAfterDeclaration()
 		r.RanOut, r.Extents, r.Belied = r.Lost, nil, 0
 		m.save()
 	}

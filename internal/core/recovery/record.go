@@ -74,6 +74,9 @@ type Record struct {
 	// DeclaredUnder is when the Arbiter of that time was founded. It is zero once another has been, which brings back the plan that was lost.
 	DeclaredUnder unit.Time `cbor:",omitempty"`
 
+	// DeclaredAt is the LostAt of that declaration's doubt, which a later doubt does not move.
+	DeclaredAt unit.Time `cbor:",omitempty"`
+
 	Read []unit.NodeID `cbor:",omitempty"` // These backups have nothing more for this incarnation's doubt.
 }
 
