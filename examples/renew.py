@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Holds one reservation for a while, by renewing it, and then releases it."""
-import argparse, contextlib, datetime, http.client, json, queue, ssl, sys, threading, time, urllib.error, urllib.request
+import argparse, contextlib, datetime, http.client, ipaddress, json, queue, ssl, sys, threading, time, urllib.error, urllib.parse, urllib.request
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("edge", help="the edge's URL, such as http://127.0.0.1:7101")
@@ -12,9 +12,20 @@ parser.add_argument("--seconds", type=float, default=300, help="how long to hold
 parser.add_argument("--credential", help="a client.json, for an edge that is not on loopback")
 args = parser.parse_args()
 
+
+def is_loopback(host):
+    try:
+        return host == "localhost" or ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return False
+
+
 timeout = min(2, args.ttl / 6)
 headers, tls = {"Content-Type": "application/json"}, None
 if args.credential:
+    address = urllib.parse.urlsplit(args.edge)
+    if address.scheme != "https" and not is_loopback(address.hostname):
+        parser.error(f"refusing to send a token to {args.edge} without TLS: use https")
     with open(args.credential, encoding="utf-8-sig") as file:
         credential = json.load(file)
     headers["Authorization"] = "Bearer " + credential["token"]

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
 	"path"
 	"path/filepath"
@@ -117,5 +118,28 @@ func TestThePythonCallerMakesNoCallOnceItsReservationIsLost(t *testing.T) {
 	calls := runPythonAgainst(t, `{"admitted":{"revision":"7","expiresAt":"2030-05-01T12:00:00Z"},"expiresIn":"2s"}`)
 	if slices.ContainsFunc(calls, func(c string) bool { return strings.HasPrefix(c, "Release") }) {
 		t.Errorf("it made the calls %q", calls)
+	}
+}
+
+// The example may open no connection here, so nothing is sent even if it is wrong.
+func TestThePythonCallerSendsNoTokenInTheClearOffLoopback(t *testing.T) {
+	t.Parallel()
+	credential := filepath.Join(t.TempDir(), nodedir.ClientFile)
+	if err := os.WriteFile(credential, []byte(`{"token":"secret","ca":null}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	const program = `
+import runpy, socket
+def refuse(*_): raise OSError("it would connect")
+socket.create_connection = refuse
+runpy.run_path('../../examples/renew.py')`
+	for edge, allowed := range map[string]bool{
+		"http://192.0.2.1:7101": false, "HTTP://edge.invalid:7101": false, "http://127.0.0.1.invalid:7101": false,
+		"https://192.0.2.1:7101": true, "http://127.0.0.1:7101": true, "http://[::1]:7101": true, "http://Localhost:7101": true,
+	} {
+		said, _ := exec.CommandContext(t.Context(), needProgram(t, "python3"), "-c", program, edge, "tv1", "p", "--ttl", "60", "--credential", credential).CombinedOutput()
+		if strings.Contains(string(said), "without TLS") == allowed || !allowed && strings.Contains(string(said), "it would connect") {
+			t.Errorf("%s: it said %s", edge, said)
+		}
 	}
 }
