@@ -62,6 +62,7 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 	}
 	choices, refusal := e.listChoices(r, &defaults{
 		entry: book.Entry{Expires: e.clock.Now().Add(r.TTL), Terms: asked, Revision: admittedAs(r, e.clock.Now())}, class: r.Class, owner: r.Owner,
+		regains: r.Revision != 0,
 	})
 	switch may := e.rules(); {
 	case refusal != nil:
@@ -215,6 +216,7 @@ func (e *Edge) extend(r *call.Request) *call.Answer {
 	if e.renewsForgottenTerms(r, &old) {
 		return e.routeOf(&old).shares[0].rejection(call.CatchingUp, retryCatchingUp)
 	}
+	e.noteLostChange(r, k, &old)
 	c, until := e.choiceFrom(k, old), r.Until
 	if r.TTL > 0 {
 		if refusal := e.untimely(c); refusal != nil {

@@ -24,6 +24,7 @@ type choice struct {
 	entry    book.Entry // Its rate and route are set only when it is admitted.
 	text     []byte
 	sentHome bool   // The edge chose its route, to follow the path.
+	regains  bool   // It carries on a reservation that the edge has lost.
 	gives    fields // Its option has these. The rest are the reservation's.
 
 	// These say how it was weighed.
@@ -35,7 +36,7 @@ type choice struct {
 func (e *Edge) choiceFrom(k book.Key, entry book.Entry) *choice {
 	c := &e.choices[0]
 	c.entry, c.text = entry, append(c.text[:0], e.book.Text(k)...)
-	c.holding, c.sentHome, c.gives = e.termsOf(c.text, &entry), false, 0
+	c.holding, c.sentHome, c.regains, c.gives = e.termsOf(c.text, &entry), false, false, 0
 	return c
 }
 
@@ -45,6 +46,7 @@ type defaults struct {
 	route        *route // Nil for a Reserve.
 	class        string
 	group, owner string
+	regains      bool
 }
 
 // listChoices returns the choices that a request gives, best first, or else the error to answer with.
@@ -107,7 +109,7 @@ func putStrandedLast(choices []choice) {
 }
 
 func (e *Edge) fillChoice(c *choice, id string, o *call.Option, d *defaults, mayStay bool) (refusal *call.Answer) {
-	c.entry, c.holding, c.sentHome = d.entry, holding{route: d.route, rate: d.entry.Rate}, false
+	c.entry, c.holding, c.sentHome, c.regains = d.entry, holding{route: d.route, rate: d.entry.Rate}, false, d.regains
 	if o.Rate != 0 {
 		c.rate = o.Rate
 	}
@@ -149,7 +151,7 @@ func (e *Edge) choose(k book.Key, choices []choice, was *holding, old book.Entry
 		} else if c.refusal = e.barred(k, c, was, old); c.refusal == nil {
 			c.refusal = c.behindMoves(c.listNeeds(was))
 			if c.refusal == nil {
-				e.putRenewalsFirst(c)
+				e.putRenewalsFirst(k, c, &old)
 				e.quota.weigh(k, &c.weighing)
 			}
 		}

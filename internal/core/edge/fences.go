@@ -14,13 +14,14 @@ import (
 type fenceList struct {
 	heard bool
 	list  []wire.Fence
+	sums  map[unit.LinkID]unit.Kbps // It is nil until known has been asked about this list.
 }
 
 // hear takes a statement's list, and reports whether it had news. Within an epoch fences only end, so
 // a late statement brings none back.
 func (l *fenceList) hear(told []wire.Fence) (changed bool) {
 	if !l.heard {
-		l.heard, l.list = true, slices.Clone(told)
+		l.heard, l.list, l.sums = true, slices.Clone(told), nil
 		return true
 	}
 	left := l.list[:0]
@@ -35,7 +36,9 @@ func (l *fenceList) hear(told []wire.Fence) (changed bool) {
 			left = append(left, f)
 		}
 	}
-	l.list = left
+	if l.list = left; changed {
+		l.sums = nil
+	}
 	return changed
 }
 
@@ -48,19 +51,23 @@ func (l *fenceList) until() (last unit.Time) {
 }
 
 // known sums the amounts on each link, and leaves out those that are unknown.
-func (l *fenceList) known() (sums map[unit.LinkID]unit.Kbps) {
-	if len(l.list) > 0 {
-		sums = map[unit.LinkID]unit.Kbps{}
+func (l *fenceList) known() map[unit.LinkID]unit.Kbps {
+	if l.sums != nil || len(l.list) == 0 {
+		return l.sums
 	}
+	l.sums = map[unit.LinkID]unit.Kbps{}
 	for _, f := range l.list {
 		for _, line := range f.Lines {
 			if line.Kbps != wire.Unknown {
-				sums[line.Link] += line.Kbps
+				l.sums[line.Link] += line.Kbps
 			}
 		}
 	}
-	return sums
+	return l.sums
 }
+
+// fenced is what this edge's fences are known to hold of a share that has an account.
+func (s *share) fenced() unit.Kbps { return s.account.fences.known()[s.link] }
 
 // covered lists the fences that an order ends.
 func (l *fenceList) covered(order *fenceEnd) []wire.Fence {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"headroom/internal/core/book"
+	"headroom/internal/core/call"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
@@ -21,6 +22,9 @@ type restoredSums struct {
 	incoming map[*share]usage.Load // They would bring this much more, since a renewal follows its path.
 
 	renewals, unrenewed int // So many renewals have been asked for, and so many of them have ended without one.
+
+	most        map[*share]unit.Kbps       // They have been seen to lie on a share with so much.
+	lostChanges map[book.Key]call.Revision // A holder has named a later revision than this one, which its entry had.
 }
 
 type restoredSpan struct {
@@ -31,6 +35,7 @@ type restoredSpan struct {
 
 func newRestoredSums(rankOf func(class string) int) *restoredSums {
 	t := &restoredSums{spans: map[book.Route]*restoredSpan{}, byRun: map[lineage.Stamp]int{}, incoming: map[*share]usage.Load{}}
+	t.most, t.lostChanges = map[*share]unit.Kbps{}, map[book.Key]call.Revision{}
 	t.table = usage.New(func(number uint32) *usage.Span { return t.spans[book.Route(number)].Span }, rankOf)
 	return t
 }
@@ -63,6 +68,8 @@ func (t *restoredSums) remove(r *route, group usage.Group, entry *book.Entry) {
 	}
 	if t.count == 0 {
 		t.until, t.renewals, t.unrenewed = 0, 0, 0
+		clear(t.most)
+		clear(t.lostChanges)
 	}
 }
 
@@ -94,35 +101,33 @@ func (t *restoredSums) on(s *share) unit.Kbps {
 	return t.table.Use(t.table.Link(s.of.link), s.rank)
 }
 
-// toRenew is what their renewals may yet ask of a share. That is all of it at first, and falls to twice the
-// part that has been seen to renew, so that callers who never do are not waited for in vain.
-func (t *restoredSums) toRenew(s *share) unit.Kbps {
+// stream is what a group's restored members would take of a share, leaving out one if that belongs to it.
+func (t *restoredSums) stream(group usage.Group, s *share, without usage.Member) unit.Kbps {
+	if !t.table.Has(group) {
+		return 0
+	}
+	return t.table.Highest(group, t.table.Link(s.of.link), s.rank, without)
+}
+
+// assured reports whether a share is the edge's alone, and its fences have left room for all that was restored on it.
+func (t *restoredSums) assured(s *share) bool {
+	if s.of.sharers != 1 || s.account == nil {
+		return false
+	}
+	t.most[s] = max(t.most[s], t.on(s))
+	return s.fenced()+t.most[s] <= s.capacity
+}
+
+// toRenew is what their renewals may yet ask of a share, but for some that is spoken for. Where the room is not assured,
+// it falls to twice the part that has been seen to renew, so that callers who never do are not waited for in vain.
+func (t *restoredSums) toRenew(s *share, but unit.Kbps) unit.Kbps {
 	const prior = 8 // So many count as having renewed already.
 	renewals := t.renewals + prior
 	incoming := t.incoming[s]
 	all := t.on(s) + incoming.Plain + min(incoming.Streams, t.table.Streams()) // A channel needs a link once, however many routes bring it.
+	all = max(0, all-but)
+	if t.assured(s) {
+		return all
+	}
 	return unit.Kbps(float64(all) * min(1, 2*float64(renewals)/float64(renewals+t.unrenewed)))
-}
-
-// putRenewalsFirst has a choice leave room for the restored reservations, unless it carries on one that is live. Each is
-// charged afresh when it is renewed, and a session that cannot renew is dropped. See journal/surviving-doubt.md.
-func (e *Edge) putRenewalsFirst(c *choice) {
-	switch {
-	case c.entry.Restored:
-		e.restored.renewals++
-	case e.restored.count == 0, c.sentHome:
-	case e.state.Ending == nil: // Otherwise their quota is set aside.
-		for i := range c.needs {
-			c.needs[i].renewals = e.restored.toRenew(c.needs[i].share)
-		}
-	}
-}
-
-// behindRenewals reports whether meeting the need might leave a renewal without room. The edge does not fetch
-// their quota ahead of them, since it would lie idle if they never come, or cannot pass another link.
-func (n *need) behindRenewals(now unit.Mono) bool {
-	if s := n.share; n.renewals > 0 && n.more+n.renewals > n.spare {
-		return s.account.end.Silent(now) || s.gauge.PastPromise(s.taken()+n.more+n.renewals)
-	}
-	return false
 }

@@ -56,7 +56,11 @@ func (e *Edge) tryMove(m *move, k book.Key, old book.Entry) (moved bool) {
 	var lacks unit.Kbps
 	for _, s := range c.route.shares {
 		s.keepStandby()
-		if more := c.more(s, &was); more > max(0, s.roomToMove(m.rank)) {
+		more := c.more(s, &was)
+		if e.displacesRestored(c, s, more) {
+			return false // It lacks no quota that it could have, so it claims none.
+		}
+		if more > max(0, s.roomToMove(m.rank)) {
 			lacks = max(lacks, more)
 		}
 	}

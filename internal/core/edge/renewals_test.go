@@ -1,0 +1,200 @@
+package edge_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+)
+
+const sessionRate = 5 * mbps
+
+// soleCluster has three links of 1 Gbps that only the first edge uses. Its path tv lies on main, and is protected by spare.
+func soleCluster(t *testing.T) *cluster {
+	text := "max_ttl: 2h\nlinks:\n"
+	for _, name := range append(linkNames, "other") {
+		text += fmt.Sprintf("  - {id: %s, capacity: 1Gbps}\n", name)
+	}
+	var edges strings.Builder
+	for i := 1; i < usualEdges; i++ {
+		fmt.Fprintf(&edges, "  - {id: e%d, paths: {tv: [other]}}\n", i)
+	}
+	text += "edges:\n  - {id: e0, paths: {tv: {links: [main], protect: [spare]}, alt: [spare], side: [up]}}\n" + edges.String()
+	parsed, err := topology.Parse("test", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return foundCluster(t, parsed, 0, 1)
+}
+
+// sessionsOn fills so many percent of a path.
+func (c *cluster) sessionsOn(path string, percent int, edits ...func(*call.Request)) (held []call.Reservation) {
+	for range 2 * percent {
+		held = append(held, c.must(0, c.reserve(path, sessionRate, append(edits, waiting)...)))
+	}
+	return held
+}
+
+// insist repeats a request while quota may be on its way.
+func (c *cluster) insist(r call.Request) (a call.Answer) {
+	for range 5 {
+		if a = c.ask(0, r); a.Outcome == call.OK {
+			break
+		}
+		c.Run(30 * tick)
+	}
+	return a
+}
+
+func (c *cluster) renewAll(held []call.Reservation) {
+	c.t.Helper()
+	lapsed := 0
+	for _, r := range held {
+		if c.insist(call.Request{Op: call.Extend, ID: r.ID, TTL: 2 * hour}).Outcome != call.OK {
+			lapsed++
+		}
+	}
+	if lapsed > 0 {
+		c.t.Fatalf("%d of %d sessions cannot renew", lapsed, len(held))
+	}
+}
+
+func (c *cluster) doubtAndSettle() {
+	c.doubt()
+	c.Run(call.DeadTime)
+}
+
+func TestChangesOfRestoredReservationsLeaveRoomForRenewals(t *testing.T) {
+	pairs := 0
+	inPairs := func(r *call.Request) { r.Group, pairs = fmt.Sprint("channel", pairs/2), pairs+1 }
+	for name, change := range map[string]func(*cluster) (held []call.Reservation){
+		"a raise": func(c *cluster) []call.Reservation {
+			held := c.sessionsOn("tv", 40)
+			c.doubtAndSettle()
+			for _, r := range held[:40] {
+				c.insist(call.Request{Op: call.Modify, ID: r.ID, Rate: 3 * sessionRate})
+			}
+			return held
+		},
+		"another route": func(c *cluster) []call.Reservation {
+			held, others := c.sessionsOn("tv", 40), c.sessionsOn("side", 30)
+			c.doubtAndSettle()
+			for _, r := range others {
+				c.insist(call.Request{Op: call.Modify, ID: r.ID, Path: "tv"})
+			}
+			return append(held, others...)
+		},
+		"another channel": func(c *cluster) []call.Reservation {
+			held := c.sessionsOn("tv", 80, inPairs)
+			c.doubtAndSettle()
+			for i := 0; i < 80; i += 2 {
+				if i%4 == 0 { // The last restored member frees nothing either, if its channel stays.
+					c.renewAll(held[i+1 : i+2])
+				}
+				c.insist(call.Request{Op: call.Modify, ID: held[i].ID, Group: held[i].ID})
+			}
+			return held
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := soleCluster(t)
+			c.renewAll(change(c))
+		})
+	}
+}
+
+func TestAChangeThatTakesNoMoreThanItsRenewalIsNotBehindTheOthers(t *testing.T) {
+	c := soleCluster(t)
+	held := c.sessionsOn("tv", 60)
+	pair := []call.Reservation{c.must(0, c.reserve("tv", sessionRate, inGroup("a"))), c.must(0, c.reserve("tv", sessionRate, inGroup("a")))}
+	alone := c.must(0, c.reserve("tv", sessionRate, inGroup("b")))
+	c.must(0, c.reserve("tv", sessionRate, inGroup("c")))
+	c.doubtAndSettle()
+	for _, r := range []call.Request{
+		{ID: held[0].ID, Rate: sessionRate / 2}, {ID: held[1].ID, Group: "d"}, {ID: alone.ID, Group: "e"}, {ID: pair[0].ID, Group: "c"},
+	} {
+		r.Op = call.Modify
+		if a := c.insist(r); a.Outcome != call.OK {
+			t.Errorf("%+v is answered %+v", r, a)
+		}
+	}
+}
+
+func TestHangUpsGiveAwayNoRoomThatIsAssured(t *testing.T) {
+	for _, path := range []string{"side", "tv"} {
+		t.Run(path, func(t *testing.T) {
+			c := soleCluster(t)
+			held := c.sessionsOn("tv", 40)
+			var calls []call.Reservation
+			for range 100 {
+				calls = append(calls, c.must(0, c.reserve(path, 64, waiting)))
+			}
+			c.doubtAndSettle()
+			c.release(0, calls...)
+			if admitted, _ := c.fill(0, "tv", sessionRate); len(admitted) == 0 {
+				t.Error("none was admitted to the room that is left")
+			}
+			c.renewAll(held)
+		})
+	}
+}
+
+func TestWhatAnEdgeHasLostIsNotBehindTheRenewals(t *testing.T) {
+	for name, story := range map[string]func(*cluster, call.Reservation) call.Request{
+		"an admit": func(c *cluster, _ call.Reservation) call.Request {
+			return regaining(c.loseDiskAfter(func() call.Reservation { return c.must(0, c.reserve("tv", sessionRate)) }))
+		},
+		"a raise": func(c *cluster, own call.Reservation) call.Request {
+			raise := call.Request{Op: call.Modify, ID: own.ID, Rate: 2 * sessionRate}
+			raised := c.loseDiskAfter(func() call.Reservation { return c.must(0, raise) })
+			c.Run(time.Second)
+			raise.Revision = c.insist(extending(raised)).Reservation.Revision
+			return raise
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := soleCluster(t)
+			held := c.sessionsOn("tv", 40)
+			c.Run(2 * time.Second)
+			mend := story(c, held[0])
+			c.Run(call.DeadTime)
+			c.fill(0, "tv", sessionRate)
+			if a := c.insist(mend); a.Outcome != call.OK {
+				t.Fatalf("it is answered %+v", a)
+			}
+			if a := c.insist(call.Request{Op: call.Modify, ID: mend.ID, Rate: 3 * sessionRate}); a.Outcome == call.OK {
+				t.Error("a further raise went before the renewals")
+			}
+			c.renewAll(held)
+		})
+	}
+}
+
+func TestReservationsThatLeaveACutLinkDisplaceNoRestoredOnes(t *testing.T) {
+	for name, ask := range map[string]call.Request{
+		"moved":   {Op: call.Get},
+		"renewed": {Op: call.Extend, TTL: 2 * hour},
+		"raised":  {Op: call.Modify, Rate: 2 * sessionRate},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := soleCluster(t)
+			held := c.sessionsOn("alt", 40)
+			c.doubtAndSettle()
+			cut := c.sessionsOn("tv", 30)
+			c.setDown(mainLink, true)
+			c.Run(3 * time.Second)
+			for _, r := range cut {
+				ask.ID = r.ID
+				c.insist(ask)
+			}
+			c.renewAll(held)
+			c.Run(3 * time.Second)
+			if s := c.share(0, spare); s.Fenced+s.Used < 980*mbps {
+				t.Errorf("the moves have left room unused: %+v", s)
+			}
+		})
+	}
+}
