@@ -19,6 +19,7 @@ A move that is held back claims no quota, since a claim would keep the renewals 
 `TestAChangeThatTakesNoMoreThanItsRenewalIsNotBehindTheOthers` holds on to what worked before.
 
 **Cost.** Where room is assured, it is kept even for callers who never renew, until their reservations end. Meanwhile new requests stop when the fence, the restored and the rest reach 95%, and moves stay stranded at 100%.
+With hour-long ttls that nobody renews, `go run ./benchmarks/recovery/outages -only power-loss-untrusted -fill 0.44` has 126 false rejects (0.087%), where it had 1. With 90 s ttls, or at 60%, nothing changes.
 On any link without room for all renewals, a restored reservation can no longer be raised, or take a new route or stream.
 
 **What is left.** On a shared link, or one that had no room for all, the room still falls once more have ended than renewed, and moves still rank with renewals.
