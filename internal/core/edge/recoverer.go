@@ -157,6 +157,9 @@ func (r *recoverer) hearFormerCopy(from unit.NodeID, m *wire.FormerCopy) {
 		o = formerCopy{m.Has, r.log.Latest()}
 		r.formers[from] = o
 	}
+	if len(r.edge.backups()) == 0 { // The copy is the only one, and stays until its node is retired.
+		return
+	}
 	if r.shipper.Covers(o.replacedAt) {
 		r.env.Send(from, &wire.Discard{Has: m.Has})
 	}

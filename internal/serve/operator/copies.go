@@ -42,12 +42,21 @@ func (s *Service) checkCopies(ctx context.Context, p *plan.Plan, node unit.NodeI
 		return status.Errorf(codes.FailedPrecondition, "%q has not taken up the newest topology", name)
 	}
 	for _, owner := range e.FormerCopies {
-		if int(owner) < len(p.Nodes) && p.Nodes[owner].State != plan.Retired {
+		if int(owner) < len(p.Nodes) && p.Nodes[owner].State != plan.Retired && !s.goesOnAlone(ctx, p, node, owner) {
 			return status.Errorf(codes.FailedPrecondition,
 				"%q keeps a copy of the log of %q, until its new backups are complete or it is retired", name, p.Nodes[owner].Name)
 		}
 	}
 	return nil
+}
+
+// goesOnAlone reports whether an edge is to have no backups, and says that it lacks nothing which the leaving node's copy may hold.
+func (s *Service) goesOnAlone(ctx context.Context, p *plan.Plan, leaving, owner unit.NodeID) bool {
+	if len(p.Nodes[owner].Backups) > 0 {
+		return false
+	}
+	_, lacks := s.unbacked(ctx, p, leaving, []unit.NodeID{owner})
+	return !lacks
 }
 
 func keptOn(node unit.NodeID, owner plan.Node) bool {

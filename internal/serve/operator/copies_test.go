@@ -155,3 +155,20 @@ func TestAKeeperIsNotRetiredBeforeItKnowsOfItsDrain(t *testing.T) {
 		r.expect(codes.FailedPrecondition, "has not taken up")
 	})
 }
+
+func TestAKeeperIsRetiredWithTheOnlyCopyOnceItsOwnerLacksNothing(t *testing.T) {
+	leftAlone := func(p *plan.Plan, keeper, owner unit.NodeID) {
+		onRecord(p, keeper, owner)
+		p.Nodes[owner].Backups = nil
+	}
+	synctest.Test(t, func(t *testing.T) {
+		r := retirementAfter(t, leftAlone)
+		r.keeper.edge.FormerCopies, r.owner.edge.Backups = []unit.NodeID{r.owner.id}, nil
+		r.owner.dead = true
+		r.expect(codes.FailedPrecondition, "keeps a copy")
+		r.owner.dead, r.owner.edge.Unread = false, []unit.NodeID{r.keeper.id}
+		r.expect(codes.FailedPrecondition, "keeps a copy")
+		r.owner.edge.Unread = nil
+		r.expect(codes.OK, "")
+	})
+}
