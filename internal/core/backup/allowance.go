@@ -1,7 +1,7 @@
 package backup
 
 import (
-	"slices"
+	"cmp"
 
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -25,18 +25,23 @@ func (s *Shipper) HearAllowance(now unit.Mono, from unit.NodeID, m *wire.Allowan
 	}
 }
 
-// Allowance is the most that any copy which has not stopped can count on. It is zero if one has no known limit, or all have stopped.
-// A backup that is away counts only while all are.
-func (s *Shipper) Allowance() (bytes int) {
-	someAnswer := slices.ContainsFunc(s.targets, func(t *target) bool { return !t.absent(s.now) })
+// Allowance is the most that any copy which has not stopped can count on. It is zero if one has no known limit, or none has so many bytes as are needed.
+// A backup that is away sets no limit while one that answers has enough, and lifts none.
+func (s *Shipper) Allowance(needed int) int {
+	var here, away int
 	for _, t := range s.targets {
+		answers := t.heard && !t.absent(s.now)
 		switch {
-		case someAnswer && t.absent(s.now):
 		case t.allowance == 0 || t.heardAt.Sub(t.allowedAt) > absentAfter:
-			return 0
-		case !t.full || t.saving():
-			bytes = max(bytes, t.allowance)
+			if answers {
+				return 0
+			}
+		case t.full && !t.saving(), t.allowance < needed:
+		case answers:
+			here = max(here, t.allowance)
+		default:
+			away = max(away, t.allowance)
 		}
 	}
-	return bytes
+	return cmp.Or(here, away)
 }

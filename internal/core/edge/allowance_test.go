@@ -169,3 +169,41 @@ func TestABackupThatIsAwayDoesNotLiftTheAllowance(t *testing.T) {
 		t.Errorf("a copy has needed %d bytes of %d", a.longest, most)
 	}
 }
+
+func TestABackupThatIsAwayKeepsItsAllowanceWhileNoOtherHasRoom(t *testing.T) {
+	const most = 6 << 20
+	a := withAllowances(t, [2]int{1 << 10, most})
+	a.Machines[2].Kill()
+	a.Run(10 * time.Second)
+	if a.renew(40); a.longest > most {
+		t.Errorf("a copy has needed %d bytes of %d", a.longest, most)
+	}
+}
+
+func TestABackupThatIsAwayDoesNotRaiseTheAllowanceOfOneThatRuns(t *testing.T) {
+	const most = 6 << 20
+	a := withAllowances(t, [2]int{most, 10 * most})
+	a.Machines[2].Kill()
+	a.Run(10 * time.Second)
+	if a.renew(40); a.longest > most {
+		t.Errorf("a copy has needed %d bytes of %d", a.longest, most)
+	}
+}
+
+// A backup with a new disk has the log restated, as an upgrade does, before the process has added an event.
+func TestARestatementAfterAStartKeepsTheEventsThatTheCopiesHaveRoomFor(t *testing.T) {
+	for most, cut := range map[int]bool{5 << 20: true, 8 << 20: false} {
+		a := withAllowances(t, [2]int{})
+		a.renew(10)
+		a.savedEvents()
+		a.bytes, a.longest = [2]int{most, most}, 0
+		a.Run(10 * time.Second)
+		a.wipe(1)
+		if a.Run(time.Minute); a.longest > most {
+			t.Errorf("a copy has needed %d bytes of %d", a.longest, most)
+		}
+		if got := a.savedEvents(); got < allEvents/4 || (got < allEvents) != cut {
+			t.Errorf("%d of %d events are saved within %d bytes", got, allEvents, most)
+		}
+	}
+}
