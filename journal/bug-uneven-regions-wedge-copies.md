@@ -13,7 +13,7 @@ If every backup names one, the edge compacts so that its log stays within three 
 
 - It refuses no call for a backup's sake, and its reserve is as before.
 - One roomy backup lifts the limit. So does an allowance that the reservations alone do not fit. A copy that has stopped does not count.
-- At most eight old events give way to each that the process has added, so a start or an upgrade drops none by itself.
+- At most eight old events give way to each that the process has added, so a start drops none by itself.
 
 The script restores 100 of 100. On the same disks every copy also kept up with edges that grew in turn, through two cuts and some restarts, and after an upgrade with 20,000 reservations each.
 
@@ -36,7 +36,7 @@ A compaction for the copies' sake now begins only if it shortens the log, and do
 Our first form also forbade it for a log that was past the allowance already, which then never shrank.
 
 The third was a gap (`unheard-backup-lifts-the-allowance.py`). A backup that a new run had not heard counted as roomy, so the only running copy stopped.
-One that is away now counts only while all are (`TestABackupThatIsAwayDoesNotLiftTheAllowance`). So a tight backup can cost events while a roomy one is down.
+One that is away no longer lifts the limit (`TestABackupThatIsAwayDoesNotLiftTheAllowance`). That change had [two bugs of its own](bug-an-absent-backup-changed-the-allowance.md).
 
 ## Cost
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"slices"
 
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -25,19 +26,26 @@ func (s *Shipper) HearAllowance(now unit.Mono, from unit.NodeID, m *wire.Allowan
 	}
 }
 
-// Allowance is the most that any copy which has not stopped can count on. It is zero if one has no known limit, or none has so many bytes as are needed.
-// A backup that is away sets no limit while one that answers has enough, and lifts none.
+func (t *target) answers(now unit.Mono) bool { return t.heard && !t.absent(now) }
+
+func (t *target) tight() bool { return t.allowance > 0 && t.heardAt.Sub(t.allowedAt) <= absentAfter }
+
+// Roomy reports whether a backup that answers sets no limit.
+func (s *Shipper) Roomy() bool {
+	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.answers(s.now) && !t.tight() })
+}
+
+// Allowance is the most that any copy which has not stopped can count on. It is zero if a backup is roomy, or none has so many bytes as are needed.
+// A backup that is away lifts no limit, and sets none while one that answers has enough.
 func (s *Shipper) Allowance(needed int) int {
+	if s.Roomy() {
+		return 0
+	}
 	var here, away int
 	for _, t := range s.targets {
-		answers := t.heard && !t.absent(s.now)
 		switch {
-		case t.allowance == 0 || t.heardAt.Sub(t.allowedAt) > absentAfter:
-			if answers {
-				return 0
-			}
-		case t.full && !t.saving(), t.allowance < needed:
-		case answers:
+		case !t.tight(), t.allowance < needed, t.full && !t.saving():
+		case t.answers(s.now):
 			here = max(here, t.allowance)
 		default:
 			away = max(away, t.allowance)

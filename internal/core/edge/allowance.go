@@ -35,10 +35,19 @@ func (e *Edge) eventsToFill(allowance int) int {
 // displacement is how many old events may give way to each new one.
 const displacement = 8
 
+// countDisplacing counts the latest events. Those that a roomy backup takes count the other way, so that its next absence is like a start.
+func (e *Edge) countDisplacing() {
+	added := e.records.newEvents
+	if e.shipper.Roomy() {
+		added = -added
+	}
+	e.records.newEvents, e.records.displacing = 0, max(e.records.displacing+added, 0)
+}
+
 // undisplacedEvents is how many bytes of events stay unless to restate them would stop the copies. So a start drops none by itself.
 func (e *Edge) undisplacedEvents() int {
 	kept := int(e.history.next - e.history.first)
-	return e.history.records * max(kept-displacement*e.records.newEvents, 0) / max(kept, 1)
+	return e.history.records * max(kept-displacement*e.records.displacing, 0) / max(kept, 1)
 }
 
 // spareInCopies is how much longer the log may get for their sake.

@@ -207,3 +207,37 @@ func TestARestatementAfterAStartKeepsTheEventsThatTheCopiesHaveRoomFor(t *testin
 		}
 	}
 }
+
+// eventsAfterAnAbsence has the roomy one of two backups away for some renewals, and counts the events that are saved once it is back.
+func eventsAfterAnAbsence(t *testing.T, renewals int) int {
+	a := withAllowances(t, [2]int{5 << 20, 0})
+	a.renew(10)
+	a.Machines[2].Kill()
+	a.Run(20 * time.Second)
+	a.renew(renewals)
+	a.Run(10 * time.Second)
+	a.start(2)
+	if a.Run(20 * time.Second); a.longest > a.bytes[0] {
+		t.Errorf("a copy has needed %d bytes of %d", a.longest, a.bytes[0])
+	}
+	return a.savedEvents()
+}
+
+func TestARoomyBackupsAbsenceCostsAnIdleEdgeNoEvents(t *testing.T) {
+	if got := eventsAfterAnAbsence(t, 0); got != allEvents {
+		t.Errorf("%d of %d events are saved", got, allEvents)
+	}
+}
+
+func TestEventsGiveWayToNewOnesWhileTheRoomyBackupIsAway(t *testing.T) {
+	if got := eventsAfterAnAbsence(t, 10); got < allEvents/4 {
+		t.Errorf("%d events are saved", got)
+	}
+}
+
+func TestKnownIssueEventsThatGaveWayAreNotSavedAgainWhenARoomyBackupReturns(t *testing.T) {
+	if eventsAfterAnAbsence(t, 2) == allEvents+2000 {
+		t.Fatal("all events are saved, so this is no longer a known issue")
+	}
+	t.Log("expected to fail: a restart loses events although a running backup has room for them")
+}

@@ -98,6 +98,7 @@ func (e *Edge) planCompaction(now unit.Mono) {
 	s := &e.compaction
 	worth, events := e.worth(), e.history.records
 	e.shipper.SetRoom(longestLog*worth + events)
+	e.countDisplacing()
 	// An unhurried compaction ends with the log at four or five times its worth.
 	tooLong := func() bool { return s.logBytes > min(6*worth, e.logRoom())+4*events+2*slackBytes }
 	hurry := s.wanted || e.shipper.NeedsTrim() || !e.closing.begun && (tooLong() || e.pressed()) // A close waits for whatever is hurried.

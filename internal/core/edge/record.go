@@ -25,7 +25,8 @@ type recorder struct {
 	rand     *rand.Rand
 
 	outOfSpace func() bool
-	newEvents  int // This process has recorded so many.
+	newEvents  int // So many have been recorded since the edge last planned a compaction.
+	displacing int // Old events may give way to so many, for the sake of tight backups.
 }
 
 func (rec *recorder) note(tag byte, body []byte) {
