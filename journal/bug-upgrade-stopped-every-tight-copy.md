@@ -10,7 +10,7 @@
 A backup that has yet to answer counts as away, so one that starts late does not lift the limit. The script restores 100 of 100.
 
 **Cost.** Where every running backup is that tight, the oldest events do not outlast the restart that follows the upgrade. They can be read until then, and the edge logs a warning.
-On those disks, edges with up to 35,000 events kept all. One with 40,000 kept about 34,000, and one with 50,000 about 26,000.
+On those disks, edges with up to 35,000 events kept all. One with 50,000 kept about 26,000. The eighth errs towards the copies: one with 40,000 kept about 34,000, although all would just have fitted.
 
 **What is left.** A copy still stops if the old log and the reservations alone do not fit its disk.
 
