@@ -212,6 +212,7 @@ func (c *Checker) present(o *op, r *reservation, got *call.Reservation) bool {
 		c.Fail(Revived, "%s on n%d reads as live %v after its expiry", r.id, o.edge.id, o.at.Sub(got.Expires))
 	case got.Unconfirmed && (!known || r.claim == nil && (r.reused || len(r.namesakes()) > 0 && !r.mayBe(call.Reserve, anyTurn))):
 		c.checkRestored(o, r, got) // It may be one that was restored, which the record of its own incarnation counts.
+		c.countLengthened(o, r, got)
 	case r.claim != nil && r.claim.latest > o.order:
 		return true // A later answer has overtaken it.
 	case !known && (r.tornDown || len(r.namesakes()) > 0 && (r.renewed || r.in.kept)):
@@ -250,7 +251,11 @@ func (c *Checker) restate(o *op, r *reservation, got *call.Reservation) {
 		return !c.possible(o, r, &charge{route, got.Rate, got.Class, got.Group}, got)
 	})
 	earliest, latest := c.expiryRange(o, r)
-	late := got.Expires > latest && c.extendedElsewhere(r, got)
+	var elsewhere grants
+	if got.Expires > latest {
+		elsewhere = c.grantedElsewhere(o, r, got)
+	}
+	late := len(elsewhere) > 0
 	switch {
 	case got.Expires > latest && !late || len(routes) == 0:
 		c.Fail(Altered, "%s on n%d reads as %+v, which no request made it", r.id, o.edge.id, *got)
@@ -258,11 +263,9 @@ func (c *Checker) restate(o *op, r *reservation, got *call.Reservation) {
 	case got.Expires < earliest:
 		c.Fail(Shortened, "%s on n%d expires %v too soon", r.id, o.edge.id, earliest.Sub(got.Expires))
 	}
-	if !late {
-		c.checkCuts(o, r, routes, got)
-	}
+	c.checkCuts(o, r, routes, got, late)
 	c.checkRevision(o, r, got)
-	if late && got.Unconfirmed { // It may have lapsed and been restored, and the other incarnation's record counts it.
+	if got.Unconfirmed && elsewhere.cover(sharedLinks(routes), got) { // It may have lapsed and been restored, and the other incarnation's record counts it.
 		return
 	}
 	if k := r.claim; k != nil && !late && got.Expires != k.expires {
@@ -333,8 +336,8 @@ func (ch choice) allows(route []unit.LinkID) bool {
 	return slices.ContainsFunc(ch.routes, func(allowed []unit.LinkID) bool { return sameLinks(allowed, route) })
 }
 
-// checkCuts fails if a request was given anything new on a link that the edge knew to be down.
-func (c *Checker) checkCuts(o *op, r *reservation, routes [][]unit.LinkID, got *call.Reservation) {
+// checkCuts fails if a request was given anything new on a link that the edge knew to be down. An expiry that a late copy brought is not new.
+func (c *Checker) checkCuts(o *op, r *reservation, routes [][]unit.LinkID, got *call.Reservation, late bool) {
 	firstDown := func(route []unit.LinkID) int {
 		return slices.IndexFunc(route, func(l unit.LinkID) bool { return slices.Contains(o.down, l) })
 	}
@@ -342,7 +345,7 @@ func (c *Checker) checkCuts(o *op, r *reservation, routes [][]unit.LinkID, got *
 	if slices.ContainsFunc(routes, up) || o.Wait > 0 || len(r.open) != 1 || r.open[0] != o {
 		return
 	}
-	if k := r.claim; k == nil || got.Expires > k.expires || got.Rate > k.rate {
+	if k := r.claim; k == nil || got.Expires > k.expires && !late || got.Rate > k.rate {
 		c.Fail(AdmittedOnCut, "n%d knows that %s is down, but grants %s on it", o.edge.id, got.Links[firstDown(routes[0])], r.id)
 	}
 }
@@ -373,12 +376,12 @@ func (c *Checker) record(o *op, r *reservation, routes [][]unit.LinkID, got *cal
 		r.changed, r.changedBy = o.process.stamp(), o.ticket
 	}
 	if got.Expires != k.expires {
-		k.expiries = append(k.expiries, got.Expires)
 		c.world.After(got.Expires.Sub(c.world.Time()), func() { c.recount(r) })
 	}
 	k.charge, k.path, k.owner = charge{route, got.Rate, got.Class, got.Group}, got.Path, got.Owner
 	k.routes, k.names, k.revision = routes, slices.Clone(got.Links), got.Revision
 	k.expires, k.latest, k.ticket, k.plan = got.Expires, o.order, o.ticket, o.takenUnder
+	k.noteGrant()
 	if len(routes) > 1 && !slices.Contains(c.unclear, r) {
 		c.unclear = append(c.unclear, r)
 	}

@@ -74,7 +74,7 @@ type claim struct {
 	path, owner string
 	names       []string // of its links
 	expires     unit.Time
-	expiries    []unit.Time // all that it has been shown with, since a copy may end at any
+	grants      grants // all that it has been shown with, since a copy may end at any
 	revision    call.Revision
 	first       turn // of the earliest request whose answer showed it
 	latest      turn

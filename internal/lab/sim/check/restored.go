@@ -1,8 +1,6 @@
 package check
 
 import (
-	"slices"
-
 	"headroom/internal/core/call"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
@@ -103,15 +101,4 @@ func (c *Checker) checkNotRestored(o *op, r *reservation) {
 	if old := o.restoredAs(r, (*reservation).everChanged); old != nil && old.claim != nil && old.ended == nil && o.decided.Add(Allowance) < old.claim.expires {
 		c.Fail(BadMerge, "n%d has not restored %s, which was live at the end of its restored log", o.edge.id, r.id)
 	}
-}
-
-// extendedElsewhere reports whether a reservation with a carried expiry shows one that another incarnation gave it, as it must once a late copy has brought that.
-func (c *Checker) extendedElsewhere(r *reservation, got *call.Reservation) bool {
-	mayHaveGiven := func(o *op) bool {
-		return o.Op == call.Extend && o.earliest() <= got.Expires && got.Expires <= o.latest(c.world.Time())
-	}
-	return r.claim != nil && r.claim.carried && slices.ContainsFunc(r.namesakes(), func(other *reservation) bool {
-		k := other.claim
-		return k != nil && k.revision.SameLife(got.Revision) && slices.Contains(k.expiries, got.Expires) || slices.ContainsFunc(other.open, mayHaveGiven)
-	})
 }
