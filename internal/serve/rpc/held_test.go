@@ -32,10 +32,12 @@ func roomy(t *testing.T) *fixture {
 		}
 		return s.SendMsg(page)
 	})
-	f.server.RegisterFeed("/t/OpenFeed", func(s *Stream) error {
+	sendAndStay := func(s *Stream) error {
 		defer func() { <-s.Context().Done() }()
 		return s.SendMsg(page)
-	})
+	}
+	f.server.RegisterFeed("/t/OpenFeed", sendAndStay)
+	f.server.RegisterStream("/t/OpenPages", sendAndStay)
 	return f
 }
 
@@ -118,6 +120,7 @@ func TestStalledCallsAreEndedButStreamsAreNot(t *testing.T) {
 		"a slow answer":             {func(w wire) { w.call(1, "/t/Hold", hello) }, "pong"},
 		"an idle stream":            {func(w wire) { w.open(1, "/t/Echo") }, "pong"},
 		"an unread stream":          {func(w wire) { w.open(1, "/t/Echo"); w.send(1, hello) }, "pong"},
+		"a half-closed stream":      {func(w wire) { w.call(1, "/t/OpenPages", hello) }, "pong"},
 		"an unread end of a stream": {func(w wire) { w.call(1, "/t/Pages", hello) }, "reset CANCEL"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
