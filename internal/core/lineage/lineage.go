@@ -102,10 +102,10 @@ func (l Lineage) Acknowledge(m unit.Mark) Lineage {
 // to follow it, since Begin forgets from the front.
 func (l Lineage) Absorb(other Lineage) Lineage {
 	next := len(l) - 1
-	for _, m := range slices.Backward(other) {
+	for j, m := range slices.Backward(other) {
 		i := slices.IndexFunc(l, func(r unit.Mark) bool { return r.Run == m.Run })
 		if i < 0 {
-			i = l[:next].placeFor(m)
+			i = l[:next].placeFor(other[:j+1].lastDated())
 			l = slices.Insert(l, i, m)
 		} else if m.Incarnation != l.Head().Incarnation {
 			l[i].Pos = max(l[i].Pos, m.Pos)
@@ -115,9 +115,19 @@ func (l Lineage) Absorb(other Lineage) Lineage {
 	return l
 }
 
-// placeFor returns the place of the first run of a later incarnation than the mark's, or else the length.
-func (l Lineage) placeFor(m unit.Mark) int {
-	if i := slices.IndexFunc(l, func(r unit.Mark) bool { return Precedes(m.Incarnation, r.Incarnation) }); i >= 0 {
+// lastDated returns the last incarnation that has a date, or else the head's. A provisional run follows that one, although it has none.
+func (l Lineage) lastDated() unit.IncarnationID {
+	for _, run := range slices.Backward(l) {
+		if dated(run.Incarnation) {
+			return run.Incarnation
+		}
+	}
+	return l.Head().Incarnation
+}
+
+// placeFor returns the place of the first run of a later incarnation than the given one, or else the length.
+func (l Lineage) placeFor(incarnation unit.IncarnationID) int {
+	if i := slices.IndexFunc(l, func(r unit.Mark) bool { return Precedes(incarnation, r.Incarnation) }); i >= 0 {
 		return i
 	}
 	return len(l)

@@ -84,3 +84,17 @@ func TestAFullAncestryForgetsItsOldestRunsHoweverItLearntOfThem(t *testing.T) {
 		t.Error("a late copy's runs displace later ones")
 	}
 }
+
+func TestAProvisionalRunTakesNoRecentRunToTheFront(t *testing.T) {
+	var stale Lineage
+	for run := range unit.RunID(maxRuns - 1) {
+		stale = stale.Begin(mark(Dated(100), run+1, unit.Position(run+1)))
+	}
+	recent := mark(Dated(100), 5000, 5000)
+	late := stale.Begin(recent).Begin(mark(Undated(7), 5001, 1)).Begin(mark(Dated(200), 5002, 9))
+
+	l := stale.Begin(mark(Dated(300), 5003, 3)).Absorb(late).Begin(mark(Dated(300), 5004, 6))
+	if !l.Includes(recent) || l.Includes(stale[0]) {
+		t.Error("the run before a provisional one is forgotten before older ones")
+	}
+}
