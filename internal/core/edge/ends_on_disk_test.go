@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -17,12 +18,14 @@ func TestEndsThatFillADiskInDoubtLimitOnlyNewIDsAndGoWithTheDoubt(t *testing.T) 
 }
 
 // fillDiskForGood is fillDisk, but goes on if the edge refuses only until a compaction has ended.
-func (c *cluster) fillDiskForGood(fitted func(), ttl time.Duration) (admitted int) {
+// It also returns how many were admitted before the first refusal.
+func (c *cluster) fillDiskForGood(fitted func(), ttl time.Duration) (admitted, unrefused int) {
 	for !c.node(0).Edge().DiskStalled {
 		admitted += len(c.fillDisk(fitted, ttl))
+		unrefused = cmp.Or(unrefused, admitted)
 		c.within(100*time.Millisecond, "the compaction ends", func() bool { return !c.compacting() })
 	}
-	return admitted
+	return admitted, unrefused
 }
 
 func fillDiskWithEnds(t *testing.T, seed uint64) {
@@ -31,12 +34,16 @@ func fillDiskWithEnds(t *testing.T, seed uint64) {
 	c.wipe(0)
 	c.Run(call.DeadTime + 5*time.Second)
 	kept := c.must(0, c.reserve("alt", 1, lasting(2*hour), waiting))
-	fill := func() int {
+	fill := func(leastUnrefused float64) int {
 		defer c.Run(call.DeadTime + 5*time.Second)
-		return c.fillDiskForGood(fitted, time.Second)
+		admitted, unrefused := c.fillDiskForGood(fitted, time.Second)
+		if float64(unrefused) < leastUnrefused*float64(admitted) {
+			t.Errorf("a disk that takes %d reservations first refuses one after %d", admitted, unrefused)
+		}
+		return admitted
 	}
-	first := fill()
-	for rounds := 0; fill() > first/3; rounds++ {
+	first := fill(0.75)
+	for rounds := 0; fill(1.0/3) > first/3; rounds++ {
 		if rounds == 100 {
 			t.Fatal("the disk does not fill")
 		}
@@ -48,7 +55,7 @@ func fillDiskWithEnds(t *testing.T, seed uint64) {
 		}
 	})
 	c.Run(call.DeadTime + 5*time.Second)
-	if n := fill(); n < first*9/10 {
+	if n := fill(0.75); n < first*9/10 {
 		t.Errorf("after the doubt, the disk is full with %d reservations, and at first it took %d", n, first)
 	}
 }

@@ -98,12 +98,11 @@ func TestAnExtensionOutlastsAnExpiryThatIsCarriedAndRestoredAgain(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			eachCarry(t, func(c *cluster, held call.Reservation, carry call.Request) {
 				arrive := c.loseDiskWithALateCopy(func() { held = c.must(0, extending(held)) })
-				c.must(0, carry)
+				held.Rate = c.must(0, carry).Rate
 				c.loseDiskAgain(0)
 				then(c, carry)
 				arrive()
 				c.Run(2 * call.DeadTime)
-				held.Rate = c.must(0, naming(call.Get, held)).Rate
 				c.expectRestoredAs(held)
 			})
 		})
