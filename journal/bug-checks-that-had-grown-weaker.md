@@ -11,4 +11,8 @@
 | `TestStalledCallsAreEndedButStreamsAreNot` | The reset of a half-closed stream whose handler still runs. | It is spared. | A mutant that resets it. |
 | `TestEndsThatFillADiskInDoubtLimitOnlyNewIDsAndGoWithTheDoubt` | A temporary refusal, however early. | None before three quarters of what fits in the first and the last fill, or a third in the others. | A mutant that refuses during a compaction while under 1,000 are live. |
 
+**A wrong check beside them.** Chaos seed 771301532 failed as `copy-erased`, although the edge's own log held a caller's Release of the very change that the copy dropped.
+`hasReleased` compared stamps alone, and an event's record has none. So it never matched an event with its restatement, and it matched any two events of an id.
+Where a stamp is missing, it now demands the same revision and expiry: `TestAChangeWithNoStampIsKnownByItsRevisionAndExpiry`.
+
 **What is left.** With a disk partly full of ends, an edge refuses new ids until a compaction is over at as little as 40% of what then fits.

@@ -95,3 +95,21 @@ func TestOnlyACallersReleaseOfTheSameChangeStandsForAMerge(t *testing.T) {
 		})
 	}
 }
+
+func TestAChangeWithNoStampIsKnownByItsRevisionAndExpiry(t *testing.T) {
+	event := record{id: "r", revision: 5, expires: 100}
+	for name, c := range map[string]struct {
+		copied record
+		want   bool
+	}{
+		"the same event":    {event, true},
+		"its restatement":   {record{id: "r", revision: 5, expires: 100, stamp: 2}, true},
+		"a later Modify":    {record{id: "r", revision: 6, expires: 100}, false},
+		"a later extension": {record{id: "r", revision: 5, expires: 200}, false},
+	} {
+		log := &frame{released: []book.Key{book.KeyOf("r")}, parent: &frame{records: []record{event}}}
+		if got := log.hasReleased(c.copied); got != c.want {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}

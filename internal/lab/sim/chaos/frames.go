@@ -39,6 +39,14 @@ func (r record) reaches(other record) bool {
 	return r.expires >= other.expires && !r.revision.Before(other.revision)
 }
 
+// sameChange reports whether two records state one change. An event's record has no stamp, though a restatement of it does.
+func (r record) sameChange(other record) bool {
+	if r.stamp != 0 && other.stamp != 0 {
+		return r.id == other.id && r.stamp == other.stamp
+	}
+	return r.id == other.id && r.revision == other.revision && r.expires == other.expires
+}
+
 // frameEnd is the last bytes of a frame, which hold its position and its time.
 type frameEnd [16]byte
 
@@ -64,7 +72,7 @@ func (f *frame) follows(earlier *frame) bool {
 func (f *frame) hasReleased(r record) bool {
 	k, released := book.KeyOf(r.id), false
 	for ; f != nil; f = f.parent {
-		if slices.ContainsFunc(f.records, func(own record) bool { return own.id == r.id && own.stamp == r.stamp }) {
+		if slices.ContainsFunc(f.records, r.sameChange) {
 			return released
 		}
 		released = released || slices.Contains(f.released, k)
