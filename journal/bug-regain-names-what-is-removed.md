@@ -16,3 +16,6 @@ The client alone could have tried the links after an error. But a path's links c
 **Cost.** One field in `Reserve` and `Modify`. Such a reservation then reads as made with `links`, and does not follow its path or take its class if that comes back.
 
 **What is left.** The session still ends if its path is gone and one of its links has a name that another link has had, or has been renamed since the last renewal (`TestKnownIssueARemovedPathIsNotRegainedOnALinkThatHasBeenRenamed`).
+
+The fix has a bug of its own, which chaos seed 882400073 shows as `altered`. A plan keeps no former classes, so an edge that has yet to hear of a new class takes it for a removed one. A Reserve that names a revision and that class is then admitted in the last class, and stays there.
+The answer states that class, and it is the one with the tightest limit, so nothing is overbooked (`TestKnownIssueARegainLosesAClassThatItsEdgeHasYetToHearOf`).

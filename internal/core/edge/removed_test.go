@@ -73,3 +73,17 @@ func TestKnownIssueARemovedPathIsNotRegainedOnALinkThatHasBeenRenamed(t *testing
 		t.Fatalf("this is no longer a known issue: %+v", a)
 	}
 }
+
+// It is expected to fail. The edge cannot tell a class that it has yet to hear of from one that has been removed.
+func TestKnownIssueARegainLosesAClassThatItsEdgeHasYetToHearOf(t *testing.T) {
+	c := newCluster(t, network{classes: "[{id: emergency}, {id: tv}]"})
+	c.must(0, c.reserve("bare", 10*mbps))
+	lost := c.loseDiskAfter(func() call.Reservation { return c.atOnce(0, c.reserve("bare", mbps)) })
+	regain := regaining(lost)
+	regain.Class = "call"
+	c.must(0, regain)
+	c.apply(network{classes: threeClasses})
+	if got := c.must(0, naming(call.Get, lost)); got.Class != "tv" {
+		t.Fatalf("this is no longer a known issue: %+v", got)
+	}
+}
