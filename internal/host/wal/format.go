@@ -75,7 +75,7 @@ func parseSegmentHeader(file []byte) (marker, error) {
 	return marker(file[16:]), nil
 }
 
-// pieceName tells a piece from all others of its log. Runs count the times the log was opened. Numbers
+// pieceName tells a piece from all others of its log. A run begins when the log is opened, or drops frames after a failure. Numbers
 // go on from one run to the next, so those of a torn end are used again, but under a new run.
 type pieceName struct {
 	run uint32

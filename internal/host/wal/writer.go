@@ -81,6 +81,9 @@ func (w *writer) skip() bool {
 	}
 	n := 1 + slices.IndexFunc(w.unsaved[1:], erases)
 	w.unsaved, w.skipped = slices.Delete(w.unsaved, 0, n), w.skipped+n
+	if n > 0 && w.attempt > 0 {
+		w.run++ // A failed write may have left pieces of them, and other data must not take their names.
+	}
 	return n > 0
 }
 
