@@ -156,3 +156,13 @@ func FuzzPieces(f *testing.F) {
 		}
 	})
 }
+
+// A file that cannot be read does not say that it was a spare. See journal/bug-a-damaged-spare-condemns-its-log.md.
+func TestKnownIssueADamagedSpareSetsItsWholeLogAside(t *testing.T) {
+	r := threeSegments(t)
+	r.fs.find(r.w.pool.spares[0].path).cache[0] ^= 1
+	if c, err := r.load(); err != nil || !c.Damaged {
+		t.Fatalf("it opens with %d frames and %v, so this is no longer a known issue", len(c.Frames), err)
+	}
+	t.Log("expected to fail: every saved frame is whole, and none is read")
+}
