@@ -10,6 +10,7 @@
 
 **Tests.** Both orders of `TestAMergeKnowsWhatBecameOfReservationsOlderThanItsAncestry` fail without it. `TestAFullAncestryReflectsOnlyTheRunsThatItHasReadAndForgotten` guards the limits.
 
-**Cost.** No format changes. A forgotten run is taken to have been read to its end. That is wrong only if the copy with its end stayed unread through about 1,000 further runs, all in doubt, and a reservation that only that copy has is then dropped, with its bandwidth still fenced.
+**Cost.** No format changes. A forgotten run is taken to have been read to its end. That is wrong only if the copy with its end stayed unread through about 1,000 further runs, all in doubt, and a reservation that only that copy has is then dropped, with its bandwidth still fenced (`TestKnownIssueACopyThatIsUnreadForAWholeAncestryLosesWhatOnlyItHas`).
+That also takes a second lost disk, and the copy must be read while the oldest run of the ancestry is one of its own. In the simulator it showed after 1,020 and 1,021 restarts, and not after 1,019 or 1,022.
 
-**What is left.** A copy that is over 1,024 runs behind shares no run with the other history, so its released reservations still return. That follows from the code, and was not run.
+**What is left.** A copy that is over 1,024 runs behind shares no run with the other history, so its released reservations still return (`TestKnownIssueACopyThatIsAWholeAncestryBehindRevivesARelease`).

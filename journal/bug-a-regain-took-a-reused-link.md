@@ -13,4 +13,4 @@ It gives `unavailable` while the plan may be old.
 
 **Cost.** None.
 
-**What is left.** A new link that gets both the number and the name of a removed one passes for it, since events do not count a number's reuses.
+**What is left.** A new link that gets both the number and the name of a removed one passes for it, since events do not count a number's reuses (`TestKnownIssueARegainTakesANewLinkWithTheNameAndNumberOfARemovedOne`).

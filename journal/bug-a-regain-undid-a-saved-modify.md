@@ -12,5 +12,5 @@
 
 **Cost.** About 96 bytes for each, until it is regained or the doubt ends. No format changes.
 
-**What is left.** A whole book can lapse at once, and regains must not then be refused for memory. So such terms are kept for at most a sixteenth as many ids as the endings have room for, and past that a regain sets its own.
+**What is left.** A whole book can lapse at once, and regains must not then be refused for memory. So such terms are kept for at most a sixteenth as many ids as the endings have room for, and past that a regain sets its own (`TestKnownIssueRegainsUndoSavedModifiesOnceTooManyHaveLapsed`).
 They are forgotten in the same cases as other last terms.

@@ -12,3 +12,6 @@ Keeping the endings was weighed and dropped: most declarations are never followe
 **Test.** `TestALateBackupUndoesNoReleaseOfADeclaredDoubtThatRanOut` in `edge` failed before, for a refounding and for a power loss.
 
 **Cost.** Such a backup no longer restores the reservations that were not released either. In the reopened doubt they give `data_loss`, and the fence holds their bandwidth.
+If the edge loses its disk and reads that backup first, they are restored until the other copy shuts them out again. They then give `data_loss`, and not `not_found` (`TestAReservationOfAShutOutCopyThatIsReadFirstStaysInDoubt`).
+
+**What is left.** An edge that is declared only after its doubt has run out has shut nothing out, so a late backup still undoes its releases (`TestKnownIssueALateBackupUndoesAReleaseOfADoubtThatRanOutBeforeItsDeclaration`).

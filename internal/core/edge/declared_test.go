@@ -197,6 +197,25 @@ func TestADeclarationStandsAtEveryMomentOfTakingOverAClosedCopy(t *testing.T) {
 	}
 }
 
+// loseARaiseThatOneBackupHas is loseARaise, except that one backup is not put back and stays off. The first edge may be declared before it starts.
+func (c *cluster) loseARaiseThatOneBackupHas(declared bool) (kept *plan.Plan, lost call.Reservation, late unit.NodeID) {
+	late = c.node(0).Plan().Nodes[0].Backups[0]
+	rest := slices.Delete(slices.Clone(c.Machines), int(late), int(late)+1)
+	snapshot := images{}.take(rest...)
+	c.apply(network{untrusted: true, edges: len(c.Machines)})
+	c.Run(time.Second)
+	kept, lost = c.node(0).Plan(), c.must(0, c.reserve("bare", 600*mbps))
+	c.Run(time.Second)
+	c.Machines[late].PowerOff()
+	snapshot.putBack()
+	c.Machines[0].Disk.PutBack = declared
+	for _, m := range rest {
+		c.start(m.ID)
+	}
+	c.ready(0)
+	return kept, lost, late
+}
+
 func TestALateBackupUndoesNoReleaseOfADeclaredDoubtThatRanOut(t *testing.T) {
 	for name, reopen := range map[string]func(*cluster, *plan.Plan, unit.NodeID){
 		"a refounding": func(c *cluster, kept *plan.Plan, late unit.NodeID) { c.refoundStewards(kept, late) },
@@ -207,20 +226,7 @@ func TestALateBackupUndoesNoReleaseOfADeclaredDoubtThatRanOut(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := briefCluster(t, 12)
-			late := c.node(0).Plan().Nodes[0].Backups[0]
-			rest := slices.Delete(slices.Clone(c.Machines), int(late), int(late)+1)
-			snapshot := images{}.take(rest...)
-			c.apply(network{untrusted: true, edges: len(c.Machines)})
-			c.Run(time.Second)
-			kept, released := c.node(0).Plan(), c.must(0, c.reserve("bare", 600*mbps))
-			c.Run(time.Second)
-			c.Machines[late].PowerOff()
-			snapshot.putBack()
-			c.Machines[0].Disk.PutBack = true
-			for _, m := range rest {
-				c.start(m.ID)
-			}
-			c.ready(0)
+			kept, released, late := c.loseARaiseThatOneBackupHas(true)
 			c.release(0, call.Reservation{ID: released.ID})
 			c.Run(2 * call.DeadTime)
 			c.expectAbsence(released, call.NotFound)
@@ -233,6 +239,44 @@ func TestALateBackupUndoesNoReleaseOfADeclaredDoubtThatRanOut(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Nothing told the edge that its first doubt was too short. See journal/bug-reopened-doubt-undoes-releases.md.
+func TestKnownIssueALateBackupUndoesAReleaseOfADoubtThatRanOutBeforeItsDeclaration(t *testing.T) {
+	c := briefCluster(t, 12)
+	kept, released, late := c.loseARaiseThatOneBackupHas(false)
+	c.release(0, released)
+	c.Run(2 * call.DeadTime)
+	c.expectAbsence(released, call.NotFound)
+	c.declare(c.Machines[0])
+	c.refoundStewards(kept, late)
+	c.ready(0)
+	c.start(late)
+	c.Run(5 * time.Second)
+	if a := c.ask(0, naming(call.Get, released)); a.Outcome != call.OK {
+		t.Fatalf("it reads as %+v, so this is no longer a known issue", a)
+	}
+	t.Log("expected to fail: the released reservation is live again")
+}
+
+func TestAReservationOfAShutOutCopyThatIsReadFirstStaysInDoubt(t *testing.T) {
+	c := briefCluster(t, 12)
+	kept, lost, late := c.loseARaiseThatOneBackupHas(true)
+	c.Run(2 * call.DeadTime)
+	c.refoundStewards(kept, late)
+	c.ready(0)
+	own := c.must(0, c.reserve("alt", mbps))
+	c.Run(time.Second)
+	c.Machines[0].PowerOff()
+	c.cutOff[kept.Nodes[0].Backups[1]] = true
+	c.start(late)
+	c.wipe(0)
+	c.expectRestoredAs(lost)
+	clear(c.cutOff)
+	c.Run(3 * call.DeadTime)
+	c.expectFenced(lost)
+	c.expectOutcome(naming(call.Get, lost), call.MaybeLost)
+	c.expectRestoredAs(own)
 }
 
 func TestAnOldDeclarationDoesNotReopenALaterDoubt(t *testing.T) {

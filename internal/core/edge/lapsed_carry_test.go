@@ -176,3 +176,35 @@ func TestAnExtensionRevivesNoRaiseThatHadExpired(t *testing.T) {
 		t.Fatalf("a raise is restored as %+v", held[i])
 	}
 }
+
+// The lowering's revision is dated after the renewal's incarnation began. See journal/bug-an-old-lowering-cut-a-renewal.md.
+func TestKnownIssueALoweringByAReplacedMachineCutsItsSuccessorsRenewal(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	heard := c.node(0).Plan().Nodes[0].Backups[0] // Only this node hears the original once that is replaced.
+	held := c.must(0, c.reserve("tv", 8*mbps, lasting(2*call.DeadTime)))
+	c.wipe(0)
+	c.Run(10 * time.Second)
+	original := c.Machines[0]
+	original.Unplugged, c.cutOff[heard] = true, true
+	successor := c.Replace(original)
+	c.start(0)
+	c.ready(0)
+	renewed := c.must(0, extending(held))
+	c.Run(time.Second)
+	successor.PowerOff()
+
+	for _, m := range c.Machines[1:] {
+		c.cutOff[m.ID] = m.ID != heard
+	}
+	c.Machines[0], original.Unplugged = original, false
+	lowered := c.must(0, rated(held, 2*mbps))
+	c.Run(2 * call.DeadTime)
+	original.PowerOff()
+	clear(c.cutOff)
+	c.wipe(0)
+	c.Run(10 * time.Second)
+	if got := c.must(0, naming(call.Get, held)); got.Rate != lowered.Rate || got.Expires != renewed.Expires {
+		t.Fatalf("it is restored as %+v, so this is no longer a known issue", got)
+	}
+	t.Log("expected to fail: it has the successor's expiry, and the rate that the replaced machine set")
+}

@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -113,11 +114,54 @@ func TestARegainTakesTheLastModifysLinkOnlyWhileThatIsThere(t *testing.T) {
 	}
 }
 
-// withThirdLink is a topology with the links up and main, and one called new if its id and further fields are given.
+// See journal/bug-a-regain-took-a-reused-link.md.
+func TestKnownIssueARegainTakesANewLinkWithTheNameAndNumberOfARemovedOne(t *testing.T) {
+	c := newCluster(t, network{})
+	held, _ := c.modifyAfterALostExtension()
+	moved := c.must(0, call.Request{Op: call.Modify, ID: held.ID, Links: []string{"spare"}})
+	c.Run(30 * time.Second)
+	for _, third := range []string{"", "new", "spare, was: new"} {
+		c.applyTopology(c.withThirdLink(third), moved.LinkIDs...)
+	}
+	held.Path = "bare"
+	if got := c.must(0, regaining(held)); !slices.Equal(got.Links, moved.Links) || c.node(0).Plan().Links[spare].Reuses == 0 {
+		t.Fatalf("it is regained as %+v, so this is no longer a known issue", got)
+	}
+	t.Log("expected to fail: it is regained on another link than the one that it was moved to")
+}
+
+// See journal/bug-a-regain-undid-a-saved-modify.md.
+func TestKnownIssueRegainsUndoSavedModifiesOnceTooManyHaveLapsed(t *testing.T) {
+	c := startCluster(t, network{untrusted: true}, 8<<20, 1)
+	held := make([]call.Reservation, 1500)
+	for i := range held {
+		held[i] = c.must(0, c.reserve("tv", 8, lasting(call.DeadTime)))
+		c.must(0, rated(held[i], 2))
+	}
+	c.Run(time.Second)
+	c.Machines[0].PowerOff()
+	c.Run(2 * call.DeadTime)
+	c.start(0)
+	c.ready(0)
+	c.Run(time.Second)
+	undone := 0
+	for _, r := range held {
+		if c.must(0, regaining(r)).Rate == r.Rate {
+			undone++
+		}
+	}
+	if undone == 0 {
+		t.Fatal("every Modify stands, so this is no longer a known issue")
+	}
+	t.Logf("expected to fail: %d of %d are regained at the rate from before their Modify", undone, len(held))
+}
+
+// withThirdLink is a topology with the links up and main, and a third if its id and further fields are given.
 func (c *cluster) withThirdLink(third string) *topology.Topology {
 	text, paths := "max_ttl: 2h\ntrust_disk: true\nlinks:\n  - {id: up, capacity: 1Gbps}\n  - {id: main, capacity: 1Gbps}\n", "tv: [up, main], bare: [main]"
 	if third != "" {
-		text, paths = text+"  - {id: "+third+", capacity: 1Gbps}\n", paths+", alt: [new]"
+		id, _, _ := strings.Cut(third, ",")
+		text, paths = text+"  - {id: "+third+", capacity: 1Gbps}\n", paths+", alt: ["+id+"]"
 	}
 	text += "edges:\n"
 	for _, m := range c.node(0).Plan().Nodes {

@@ -8,6 +8,15 @@ import (
 )
 
 // See journal/bug-a-forgotten-run-revived-a-release.md.
+
+func (c *cluster) restartCleanly(times int) {
+	for range times {
+		c.stopCleanly()
+		c.start(0)
+		c.ready(0)
+	}
+}
+
 func TestAMergeKnowsWhatBecameOfReservationsOlderThanItsAncestry(t *testing.T) {
 	for name, then := range map[string]func(*cluster){
 		"the stale copy is read first": func(*cluster) {},
@@ -15,20 +24,13 @@ func TestAMergeKnowsWhatBecameOfReservationsOlderThanItsAncestry(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, network{edges: 12})
-			restart := func(times int) {
-				for range times {
-					c.stopCleanly()
-					c.start(0)
-					c.ready(0)
-				}
-			}
 			long := lasting(2 * hour)
 			kept, released := c.must(0, c.reserve("tv", mbps, long)), []call.Reservation{c.must(0, c.reserve("tv", mbps, long))}
-			restart(10)
+			c.restartCleanly(10)
 			released = append(released, c.must(0, c.reserve("tv", mbps, long))) // Only the stale copy will remember its run.
-			restart(1020)
+			c.restartCleanly(1020)
 			arrive := c.loseDiskWithALateCopy(func() {
-				restart(10)
+				c.restartCleanly(10)
 				for _, r := range released {
 					c.release(0, r)
 				}
@@ -44,4 +46,38 @@ func TestAMergeKnowsWhatBecameOfReservationsOlderThanItsAncestry(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueACopyThatIsAWholeAncestryBehindRevivesARelease(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, network{edges: 5})
+	released := c.must(0, c.reserve("tv", mbps, lasting(2*hour)))
+	arrive := c.loseDiskWithALateCopy(func() {
+		c.restartCleanly(1030)
+		c.release(0, released)
+		c.Run(2 * call.DeadTime)
+		c.must(0, c.reserve("tv", mbps))
+	})
+	arrive()
+	if a := c.ask(0, naming(call.Get, released)); a.Outcome != call.OK {
+		t.Fatalf("it reads as %+v, so this is no longer a known issue", a)
+	}
+	t.Log("expected to fail: it is live again, although the copy that followed its release has been read")
+}
+
+func TestKnownIssueACopyThatIsUnreadForAWholeAncestryLosesWhatOnlyItHas(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, network{edges: 5})
+	backups := c.node(0).Plan().Nodes[0].Backups
+	var held call.Reservation
+	arrive := c.loseDiskWithALateCopy(func() { held = c.must(0, c.reserve("tv", mbps, lasting(2*hour))) })
+	c.Run(time.Second)
+	c.cutOff[backups[0]], c.cutOff[backups[1]] = true, false // This run reads the admit, and the first backup does not hear of that.
+	c.loseDiskAgain(0)
+	c.restartCleanly(1021) // The ancestry has now forgotten the admit's run, and still has one that the late copy has.
+	arrive()
+	if a := c.ask(0, naming(call.Get, held)); a.Outcome != call.MaybeLost {
+		t.Fatalf("it reads as %+v, so this is no longer a known issue", a)
+	}
+	t.Log("expected to fail: it is lost, although a copy that has it has been read")
 }

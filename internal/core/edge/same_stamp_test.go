@@ -140,11 +140,8 @@ func TestAReleaseInTheFrameOfASuccessorsRegainIsNoExpiry(t *testing.T) {
 	c.expectOutcome(regaining(former), call.NotFound)
 }
 
-func TestASuccessorInALateCopyIsNotToldThatItHasEndedWhenAFormerHolderIsModified(t *testing.T) {
-	c := newCluster(t, network{edges: 12})
-	request := c.reserve("tv", 8*mbps)
-	former := c.must(0, request)
-	var later call.Reservation
+// hideASuccessor has only a late copy hear that an id was released and admitted again. The former holder is modified after a wait, and then that copy is read.
+func (c *cluster) hideASuccessor(request call.Request, former call.Reservation, wait time.Duration) (later call.Reservation) {
 	arrive := c.loseDiskWithALateCopy(func() {
 		c.release(0, former)
 		c.Run(2 * call.DeadTime)
@@ -152,9 +149,33 @@ func TestASuccessorInALateCopyIsNotToldThatItHasEndedWhenAFormerHolderIsModified
 		c.Run(time.Second)
 		c.must(0, c.reserve("tv", mbps))
 	})
+	c.Run(wait)
 	c.must(0, rated(former, 2*mbps))
 	arrive()
+	return later
+}
+
+func TestASuccessorInALateCopyIsNotToldThatItHasEndedWhenAFormerHolderIsModified(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	request := c.reserve("tv", 8*mbps)
+	later := c.hideASuccessor(request, c.must(0, request), 0)
 	c.expectOutcome(extending(later), call.MaybeLost)
 	c.must(0, naming(call.Release, later))
 	c.expectOutcome(extending(later), call.NotFound)
+}
+
+// A revision dates its admit only for 2.4 hours. See journal/bug-a-late-copy-ended-a-hidden-successor.md.
+func TestKnownIssueASuccessorIsToldThatItHasEndedWhenAnOldFormerHolderIsModified(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, network{edges: 5})
+	request := c.reserve("tv", 8*mbps)
+	former := c.must(0, request)
+	for range 3 {
+		c.Run(47 * time.Minute)
+		former = c.must(0, extending(former))
+	}
+	if a := c.ask(0, extending(c.hideASuccessor(request, former, 5*time.Minute))); a.Outcome != call.NotFound {
+		t.Fatalf("it reads as %+v, so this is no longer a known issue", a)
+	}
+	t.Log("expected to fail: a reservation that nobody ended reads as not found")
 }
