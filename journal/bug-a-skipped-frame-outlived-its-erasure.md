@@ -8,6 +8,6 @@
 
 **Fix** (`skip` in `wal/writer.go`). Dropping frames after a failure begins a new run, as a restart does, so no old piece follows a new one.
 
-**Test.** `TestAFrameThatFailedAndWasSkippedDoesNotFollowItsErasure` fails without it.
+**Tests.** `TestAFrameThatFailedAndWasSkippedDoesNotFollowItsErasure` and `TestFaultsOnTopOfFaultsInACopyWithNoRoom` fail without it.
 
 **Cost.** None. The format is unchanged.
