@@ -6,10 +6,16 @@
 
 **Cause.** A regain's revision kept up with the clock, so the late one was above the lost Modify's, and passed for another caller's change.
 
-**Fix** (`Revision.Regained`). A regain gives the revision after the one that it names. Every copy of it then gives the same one, which is below any later Modify's.
-Having a regain name an incarnation would have taken another field, and an incarnation in each `data_loss`.
+**A fix that was undone.** In commit fd306da3 a regain gave the revision after the one that it named, so that every copy of it stayed below any later Modify. The script held, and so did every other test.
+A model tester of that change then showed two new bugs on real processes, each about as rare as this one:
 
-**Test.** `TestALateRegainHidesNoLostModify` fails without it.
+| Script | What happened |
+| --- | --- |
+| `regain-is-outranked-by-an-older-modify.py` | A Modify from before a confirmed regain came back from another backup with the higher revision, so it passed for a later change. |
+| `late-release-ends-a-regained-holder.py` | Holders of one id are ordered by their revisions' times, so another holder's repeated Release ended the regained one. |
 
-**Cost.** A revision no longer dates a regain. In the first minute after a loss, a late first Reserve of a regained id gives `unavailable`, as that of a restored one does.
-Two regains from one revision, with a lost disk between them, give one revision even if their terms differ. Their incarnations differ.
+The second ends a live reservation, which is worse than a stale rate. Our wrong guess was that nothing needed a regain's revision to say when it happened.
+
+**Not built.** A regain could name the incarnation that answered `data_loss`, as a Modify does. That takes another field, and an incarnation in each such error.
+
+**Test.** `TestKnownIssueALateRegainHidesALostModify` is expected to fail.

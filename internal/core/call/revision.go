@@ -29,10 +29,6 @@ func (r Revision) Next(now unit.Time) Revision {
 	return r&^tickMask | max(r&tickMask+1, Revision(now>>tickShift))&tickMask
 }
 
-// Regained is the revision of a reservation that is regained from this one. It does not keep up with the clock,
-// so that a regain which lands late stays below any Modify that followed its repeat.
-func (r Revision) Regained() Revision { return r.Next(0) }
-
 // SameLife reports whether two revisions are of one reservation.
 func (r Revision) SameLife(other Revision) bool { return r.Life() == other.Life() }
 

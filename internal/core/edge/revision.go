@@ -70,7 +70,7 @@ func repeatsReserve(r *call.Request, asked uint64, entry *book.Entry) bool {
 // admittedAs is the revision that a Reserve gives. One that names a lost reservation carries it on.
 func admittedAs(r *call.Request, now unit.Time) call.Revision {
 	if r.Revision != 0 {
-		return r.Revision.Regained()
+		return r.Revision.Next(now)
 	}
 	return call.FirstRevision(now)
 }
