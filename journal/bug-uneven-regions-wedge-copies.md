@@ -50,6 +50,8 @@ There is one new message. An earlier release ignores it, and logs a warning at m
 An edge still admits by its own disk. Five edges with 30,000 reservations each stopped their copies at two backups of 32 MiB, which the reservations alone do not fit.
 `TestKnownIssueEdgesPlanForMoreThanFitsACrowdedBackupsEqualDisk` shows the stopped copy, and `TestKnownIssueAdmitsThatNoBackupHasRoomForGoWithTheDisk` the loss.
 
+An allowance is not stored, so an edge that starts while it is cut off has no limit until it hears a backup: `TestKnownIssueAnEdgeThatStartsWhileCutOffKnowsNoAllowance`.
+
 ## Tests
 
 Each was seen to fail with its rule taken out: `TestALogKeepsToWhatItsRoomiestBackupAllows`, `TestEventsGiveWayOnlyWhereThatKeepsTheLastCopyGoing`, `TestAStartDropsNoSavedEventForABackupsSake` and `TestBusyCopiesCanAllSaveWhatTheyAreAllowed`.

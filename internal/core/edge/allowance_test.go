@@ -241,3 +241,77 @@ func TestKnownIssueEventsThatGaveWayAreNotSavedAgainWhenARoomyBackupReturns(t *t
 	}
 	t.Log("expected to fail: a restart loses events although a running backup has room for them")
 }
+
+func TestACutCostsAnEdgeWithARoomyBackupNoEvents(t *testing.T) {
+	a := withAllowances(t, [2]int{5 << 20, 0})
+	a.renew(10)
+	a.cutOff[0] = true
+	a.Run(10 * time.Second)
+	a.renew(2)
+	a.Run(10 * time.Second)
+	a.cutOff[0] = false
+	a.Run(20 * time.Second)
+	if got, want := a.savedEvents(), allEvents+2000; got != want {
+		t.Errorf("%d of %d events are saved", got, want)
+	}
+}
+
+func TestARoomyBackupWhoseDiskHasFailedDoesNotLiftTheAllowance(t *testing.T) {
+	const most = 6 << 20
+	a := withAllowances(t, [2]int{most, 0})
+	a.Machines[2].Disk.SetHealth(world.Stalled)
+	a.renew(1)
+	a.Run(10 * time.Second)
+	if a.renew(40); a.longest > most {
+		t.Errorf("a copy has needed %d bytes of %d", a.longest, most)
+	}
+}
+
+func TestABackupThatWentAwayBeforeACutDoesNotLiftTheAllowance(t *testing.T) {
+	a := withAllowances(t, [2]int{5 << 20, 0})
+	a.Machines[2].Kill()
+	a.Run(20 * time.Second)
+	a.cutOff[0] = true
+	a.Run(10 * time.Second)
+	a.renew(20)
+	a.cutOff[0] = false
+	if a.Run(20 * time.Second); a.longest > a.bytes[0] {
+		t.Errorf("a copy has needed %d bytes of %d", a.longest, a.bytes[0])
+	}
+}
+
+func TestKnownIssueAnEdgeThatStartsWhileCutOffKnowsNoAllowance(t *testing.T) {
+	const most = 5 << 20
+	logAfterACut := func(restart bool) int {
+		a := withAllowances(t, [2]int{most, most})
+		if a.cutOff[0] = true; restart {
+			a.savedEvents()
+		}
+		a.renew(20)
+		return a.logBytes()
+	}
+	if got := logAfterACut(false); got > most {
+		t.Fatalf("with no restart the log takes %d bytes of %d", got, most)
+	}
+	if logAfterACut(true) <= most {
+		t.Fatal("the log keeps to the allowance, so this is no longer a known issue")
+	}
+	t.Log("expected to fail: the log outgrows what its backups last allowed")
+}
+
+// A backup with a new disk has the log restated, as an upgrade does.
+func TestKnownIssueARestatementDoesNotWaitForARoomyBackupThatStartsLate(t *testing.T) {
+	a := withAllowances(t, [2]int{5 << 20, 0})
+	a.renew(10)
+	a.Machines[2].Kill()
+	a.Run(20 * time.Second)
+	a.Machines[1].PowerOff()
+	a.Machines[1].Disk.Wipe()
+	a.start(1)
+	a.Run(10 * time.Second)
+	a.start(2)
+	if a.Run(time.Minute); a.savedEvents() == allEvents {
+		t.Fatal("all events are saved, so this is no longer a known issue")
+	}
+	t.Log("expected to fail: a restart loses events although a running backup has room for them")
+}
