@@ -6,15 +6,65 @@ import (
 	"time"
 )
 
-func TestADrainingBackupKeepsTheOnlyCopyOfALog(t *testing.T) {
-	c := newCluster(t, network{edges: 2})
+// withLastBackupDraining is a cluster of two, in which the first edge has reservations and the second drains.
+func withLastBackupDraining(t *testing.T) *cluster {
+	c := newCluster(t, network{edges: 2, untrusted: true})
 	c.batch(lasting(hour))
 	c.Run(5 * time.Second)
-	c.apply(network{edges: 1})
+	c.apply(network{edges: 1, untrusted: true})
 	if c.Run(time.Minute); len(c.node(0).Plan().Nodes[0].Backups) > 0 {
 		t.Fatal("the edge still has a backup")
 	}
-	if !slices.Contains(c.node(1).Edge().FormerCopies, 0) {
+	return c
+}
+
+func (c *cluster) onlyCopyStays() bool {
+	c.Run(time.Minute)
+	return slices.Contains(c.node(1).Edge().FormerCopies, 0)
+}
+
+func TestADrainingBackupKeepsTheOnlyCopyOfALog(t *testing.T) {
+	if !withLastBackupDraining(t).onlyCopyStays() {
 		t.Error("the only copy is erased")
 	}
+}
+
+func TestADrainingBackupKeepsTheOnlyCopyThroughAReadError(t *testing.T) {
+	c := withLastBackupDraining(t)
+	c.Machines[1].Kill()
+	c.Machines[1].Disk.SetUnreadable(firstCopy, true)
+	c.start(1)
+	c.Run(time.Minute)
+	c.Machines[1].Disk.SetUnreadable(firstCopy, false)
+	if !c.onlyCopyStays() {
+		t.Error("the only copy is erased")
+	}
+}
+
+// inDoubtWithOnlyCopy has the first edge lose power, so that its reservations are restored behind a fence.
+func inDoubtWithOnlyCopy(t *testing.T) *cluster {
+	c := withLastBackupDraining(t)
+	c.reboot()
+	c.Run(10 * time.Second)
+	return c
+}
+
+func TestTheOnlyCopyGoesOnceAFenceEndHasDroppedEveryReservation(t *testing.T) {
+	for _, keep := range []bool{false, true} {
+		c := inDoubtWithOnlyCopy(t)
+		c.endFences(0, keep)
+		if stays := c.onlyCopyStays(); stays != keep {
+			t.Errorf("the reservations are kept: %t; the copy stays: %t", keep, stays)
+		}
+	}
+}
+
+func TestKnownIssueTheOnlyCopyOutlastsAFenceEndThatLeavesAReservation(t *testing.T) {
+	c := inDoubtWithOnlyCopy(t)
+	c.endFences(0, false)
+	c.must(0, c.reserve("tv", mbps, lasting(hour)))
+	if !c.onlyCopyStays() {
+		t.Fatal("the copy is erased, so this is no longer a known issue")
+	}
+	t.Log("expected to fail: the copy still has the dropped reservations, and a lost disk would bring them back")
 }

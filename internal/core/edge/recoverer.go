@@ -22,6 +22,7 @@ type recoverable interface {
 	planRank() plan.Rank
 	heardEveryFence() bool
 	mayHaveClosed() bool
+	holdsNothing() bool
 	Newcomer() bool
 	Stalled() bool
 	advance(job *work.Job) (done bool)
@@ -40,6 +41,8 @@ type recoverable interface {
 }
 
 func (e *Edge) planRank() plan.Rank { return e.plan.Rank() }
+
+func (e *Edge) holdsNothing() bool { return e.book.Live() == 0 }
 
 func (e *Edge) heardEveryFence() bool {
 	unheard := func(a *account) bool { return !a.checkedIn || !a.fences.heard }
@@ -157,12 +160,18 @@ func (r *recoverer) hearFormerCopy(from unit.NodeID, m *wire.FormerCopy) {
 		o = formerCopy{m.Has, r.log.Latest()}
 		r.formers[from] = o
 	}
-	if len(r.edge.backups()) == 0 { // The copy is the only one, and stays until its node is retired.
+	if len(r.edge.backups()) == 0 && !r.void(m.Has) { // The copy is the only one, and stays until its node is retired.
 		return
 	}
 	if r.shipper.Covers(o.replacedAt) {
 		r.env.Send(from, &wire.Discard{Has: m.Has})
 	}
+}
+
+// void reports whether an operator has ended a copy's fence, and the saved log holds no reservation. The copy could only undo that.
+func (r *recoverer) void(end unit.Mark) bool {
+	return r.machine.Stage() == recovery.Serving && r.machine.Record().Word.Settles(end.Incarnation) &&
+		r.edge.holdsNothing() && r.log.Synced() >= r.log.Latest()
 }
 
 func (r *recoverer) hearChunk(from unit.NodeID, m *wire.Chunk) {

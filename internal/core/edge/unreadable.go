@@ -62,7 +62,7 @@ func (r *recoverer) hearUnreadable(from unit.NodeID) {
 // lastResort reports whether no backup can read its copy, so that no new one can be made unless a node gives up its own.
 func (r *recoverer) lastResort(node unit.NodeID) bool {
 	backups := r.edge.backups()
-	return len(backups) == 0 || slices.Contains(backups, node) && len(r.unreadableBackups()) == len(backups)
+	return slices.Contains(backups, node) && len(r.unreadableBackups()) == len(backups)
 }
 
 func (r *recoverer) unreadableBackups() []unit.NodeID {
