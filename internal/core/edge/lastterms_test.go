@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
 )
 
 func TestARegainKeepsALaterModifyThatItsCallerHasNotSeen(t *testing.T) {
@@ -172,4 +174,31 @@ func (c *cluster) withThirdLink(third string) *topology.Topology {
 		c.t.Fatal(err)
 	}
 	return parsed
+}
+
+// An Extend keeps its revision, so the edge has the same copy and gets the same regain whether or not the holder renewed after the Modify was lost.
+// See journal/bug-a-regain-takes-a-superseded-modify.md.
+func TestKnownIssueARegainTakesALostModifyThatAnUnreadRenewalSuperseded(t *testing.T) {
+	regained := func(renews bool) (call.Request, unit.Kbps) {
+		c := newCluster(t, network{edges: 12})
+		held := c.must(0, c.reserve("tv", 8*mbps, lasting(2*call.DeadTime)))
+		arrive := c.loseDiskWithALateCopy(func() { c.must(0, rated(held, 2*mbps)) })
+		if renews {
+			held = c.must(0, extending(held))
+		}
+		c.loseDiskAgain(1)
+		c.Run(2 * call.DeadTime)
+		c.must(0, regaining(held))
+		arrive()
+		return regaining(held), c.get(0, held.ID).Rate
+	}
+	unrenewed, right := regained(false)
+	renewed, wrong := regained(true)
+	if right != 2*mbps || !reflect.DeepEqual(renewed, unrenewed) {
+		t.Fatalf("with no renewal, %+v is regained at %d; with one, the regain is %+v", unrenewed, right, renewed)
+	}
+	if wrong != right {
+		t.Fatalf("it is regained at %d, so this is no longer a known issue", wrong)
+	}
+	t.Log("expected to fail: it is regained at the lost Modify's rate, and not at that of its last renewal")
 }
