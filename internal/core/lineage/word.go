@@ -15,7 +15,7 @@ type Word struct {
 	Before unit.IncarnationID   `cbor:",omitempty"`
 	Named  []unit.IncarnationID `cbor:",omitempty"`
 
-	// Shut is Before for copies alone. No operator has said it: the log has forgotten what it released of those incarnations.
+	// Shut is Before for copies alone. No operator has said it: an earlier release forgot what it had released of those incarnations.
 	Shut unit.IncarnationID `cbor:",omitempty"`
 
 	Forfeits []Forfeit `cbor:",omitempty"`

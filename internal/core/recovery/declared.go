@@ -34,18 +34,9 @@ func (m *Machine) FollowArbiter(foundedAt unit.Time, reach time.Duration) {
 		keptEnds := m.TakesCopies()
 		m.DoubtUntil(cmp.Or(r.DeclaredAt, r.LostAt).Add(reach + clock.MaxLead))
 		if !keptEnds && m.Doubtful() {
-			r.shutAfterDeclaration()
 			m.ForgetEnd()
 		}
 		r.DeclaredUnder, r.DeclaredAt = 0, 0
 		m.save()
-	}
-}
-
-// shutAfterDeclaration is for when a doubt's endings have been dropped. If it was measured by a snapshot's plan,
-// an unread copy may still hold live entries, and nothing says any more which of them were released.
-func (r *Record) shutAfterDeclaration() {
-	if r.Lost && r.DeclaredUnder != 0 {
-		r.shutEarlier()
 	}
 }

@@ -354,7 +354,6 @@ func (m *Machine) Date(reach time.Duration) {
 			m.DoubtUntil(r.LostAt.Add(reach + clock.MaxLead))
 		}
 	case r.Lost || r.Extents != nil:
-		r.shutAfterDeclaration()
 		r.RanOut, r.Extents, r.Belied = r.Lost, nil, 0
 		m.save()
 	}

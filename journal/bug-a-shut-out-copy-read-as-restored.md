@@ -1,0 +1,14 @@
+# A copy that was shut out still counted as restored
+
+**Found by** a model tester, on real processes (`shut-copy-reads-as-restored.py`). An attempt to fix [another bug](bug-reopened-doubt-undoes-releases.md) caused it.
+
+**How it showed.** A declared doubt ran out by a snapshot's `max_ttl`, `refound` reopened it, and a late backup brought 90 live reservations. None was restored, and a regain gave `not_found`.
+`status` said that the restored log reached the loss, and after `fence end --keep-restored` a link of 1,000 Mbps had 1,900 promised.
+
+**Cause.** When such a doubt ran out, the log shut out what copies held of earlier incarnations (`Word.Shut`). A merge dropped their entries, and still took their extents.
+
+**Fix.** The shutting-out is undone. Leaving the extents out would have corrected the answers, but still dropped every live reservation of the copy to keep out the released ones.
+
+**Tests.** Both stories of `TestALateBackupRestoresWhatADeclaredDoubtThatRanOutHadLost` fail without it, and so does `TestALateBackupThatIsReadFirstOutlastsTheCopyOfAReopenedDoubt`.
+
+**Cost.** The other bug is back: such a backup restores released reservations too, as `unconfirmed`.
