@@ -12,3 +12,10 @@
 **Tests.** Both stories of `TestALateBackupRestoresWhatADeclaredDoubtThatRanOutHadLost` fail without it, and so does `TestALateBackupThatIsReadFirstOutlastsTheCopyOfAReopenedDoubt`.
 
 **Cost.** The other bug is back: such a backup restores released reservations too, as `unconfirmed`.
+
+## After an upgrade
+
+An [old doubt](bug-upgrade-forgets-releases.md) still shuts copies out, and `status` counted those as restored too. That was shown in the simulator, on folders that cadb773 wrote.
+A merge now takes no extent of an incarnation that the log has shut out (`takenOf`). `TestACopyThatAnOldDoubtShutsOutDoesNotCountAsRestored` fails without it.
+
+**What is left.** If such an edge loses its disk again and reads the late copy first, it takes the extent before it learns of the shutting-out. That follows from the code, and was not run.

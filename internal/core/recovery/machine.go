@@ -455,10 +455,10 @@ func (m *Machine) Merged(theirs *Record, reaches unit.Time) {
 	})
 	r.Lineage = r.Lineage.Absorb(theirs.Lineage)
 	r.narrowDoubt(theirs)
-	r.extend(theirs.ownExtent(reaches))
+	r.extend(r.takenOf(theirs.ownExtent(reaches)))
 	earlier := theirs.migrated(false)
 	for _, x := range earlier.Extents {
-		r.extend(x)
+		r.extend(r.takenOf(x))
 	}
 	r.belie(earlier.Belied)
 	m.TakeWord(theirs.Word)

@@ -27,3 +27,11 @@ func (r *Record) SettleOldDoubt(reached unit.Time) (settled bool) {
 func (r *Record) shutEarlier() {
 	r.Word = r.Word.Join(lineage.Word{Shut: r.Lineage.Head().Incarnation})
 }
+
+// takenOf returns how much of a copy's extent a merge gives the log. It takes no entry of an incarnation that is shut out.
+func (r *Record) takenOf(x Extent) Extent {
+	if r.Word.Shut != 0 && lineage.Precedes(x.Incarnation, r.Word.Shut) {
+		x.Reaches = 0
+	}
+	return x
+}

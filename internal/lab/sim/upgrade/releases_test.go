@@ -38,3 +38,22 @@ func TestAReleaseInDoubtStandsAfterTheUpgrade(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyThatAnOldDoubtShutsOutDoesNotCountAsRestored(t *testing.T) {
+	const late = 2
+	c := unpack(t, "cadb773-old-doubt")
+	for _, m := range c.Machines {
+		if m.ID != late {
+			m.Kill()
+			check(t, m.Start())
+		}
+	}
+	c.Run(10 * time.Second)
+	before := c.node(0).Edge()
+	check(t, c.Machines[late].Start())
+	c.Run(20 * time.Second)
+	c.expect(0, call.Request{Op: call.Get, ID: "kept"}, call.MaybeLost)
+	if after := c.node(0).Edge(); len(after.Unread) > 0 || after.RestoredTo != before.RestoredTo {
+		t.Errorf("the restored log reaches %v further, with %v unread", after.RestoredTo.Sub(before.RestoredTo), after.Unread)
+	}
+}
