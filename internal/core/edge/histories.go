@@ -24,21 +24,20 @@ type merger struct {
 	e      *Edge
 	theirs *image
 
-	both         lineage.Index
-	ours, their  lineage.Reflection // A copy that is not whole reflects nothing, since any id may be missing from it.
-	theirWord    lineage.Word
-	liveInTheirs map[endedID]bool      // Of the ids that the book has endings for, the copy has these live.
-	theirEnds    map[book.Key]endEvent // The copy's events end these entries of the book.
-	unannounced  bool                  // An entry has been taken since the stream of events was last broken.
-	tookOverdue  bool                  // It has taken a reservation that had lapsed here.
+	ours, their, both lineage.Index // A copy that is not whole reflects nothing, since any id may be missing from it.
+	theirWord         lineage.Word
+	liveInTheirs      map[endedID]bool      // Of the ids that the book has endings for, the copy has these live.
+	theirEnds         map[book.Key]endEvent // The copy's events end these entries of the book.
+	unannounced       bool                  // An entry has been taken since the stream of events was last broken.
+	tookOverdue       bool                  // It has taken a reservation that had lapsed here.
 }
 
 // mergeJob returns the work of a merge.
 func (e *Edge) mergeJob(theirs *image) work.Job {
 	own := e.recovery.Record().Lineage
-	m := &merger{e: e, theirs: theirs, ours: own.Reflection(theirs.replayed.Lineage), both: slices.Concat(own, theirs.replayed.Lineage).Index(), liveInTheirs: map[endedID]bool{}, theirEnds: map[book.Key]endEvent{}}
+	m := &merger{e: e, theirs: theirs, ours: own.Index(), both: slices.Concat(own, theirs.replayed.Lineage).Index(), liveInTheirs: map[endedID]bool{}, theirEnds: map[book.Key]endEvent{}}
 	if theirs.whole {
-		m.their, m.theirWord = theirs.replayed.Lineage.Reflection(own), theirs.replayed.Word
+		m.their, m.theirWord = theirs.replayed.Lineage.Index(), theirs.replayed.Word
 	}
 	e.recovery.Learn(theirs.replayed)
 	e.hearLinkStates(theirs.links)
@@ -214,7 +213,7 @@ func (m *merger) replace(k book.Key, text []byte, entry book.Entry, old *book.En
 
 // confirms reports whether a history that lacks an id has seen it end for certain, although an ending may call it only overdue.
 // An ending of its own speaks against that even from an earlier stamp, which is where a carried expiry leaves one.
-func confirms(history *image, runs lineage.Reflection, end ending) bool {
+func confirms(history *image, runs lineage.Index, end ending) bool {
 	own, found := history.endings.get(end.id)
 	return runs.Reflects(end.stamp()) && (!found || own.confirmed())
 }

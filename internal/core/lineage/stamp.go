@@ -89,40 +89,11 @@ func (l Lineage) Index() Index {
 	return x
 }
 
-// Reflects reports whether the log has read a change, in a run that it still remembers.
+// Reflects reports whether the log has taken a change into account. If it lacks the reservation
+// all the same, then it has seen that end.
 func (x Index) Reflects(s Stamp) bool {
 	run, known := x[s.tag()]
 	return known && run.Pos >= s.pos()
-}
-
-// Reflection says which changes of another history a log has taken into account. The zero value reflects none.
-type Reflection struct {
-	runs  Index
-	later Index // Unless it is nil, the log has read and forgotten all of the other's runs but these.
-}
-
-// Reflection counts the runs that a full ancestry has forgotten too, if it overlaps the other one and so can tell which those are.
-func (l Lineage) Reflection(other Lineage) Reflection {
-	r := Reflection{runs: l.Index()}
-	if len(l) < maxRuns || l[0].Pos == 0 {
-		return r
-	}
-	if i := slices.IndexFunc(other, func(run unit.Mark) bool { return run.Run == l[0].Run }); i >= 0 {
-		r.later = other[i:].Index()
-	} else if oldest := r.runs[tagOf(other[0].Run)]; oldest.Run == other[0].Run && oldest.Pos > 0 {
-		r.later = other.Index()
-	}
-	return r
-}
-
-// Reflects reports whether the log has taken a change into account. If it lacks the reservation
-// all the same, then it has seen that end.
-func (r Reflection) Reflects(s Stamp) bool {
-	if _, known := r.runs[s.tag()]; known || r.later == nil {
-		return r.runs.Reflects(s)
-	}
-	_, later := r.later[s.tag()]
-	return !later
 }
 
 // Mark unpacks a stamp. One whose run has been forgotten gives the zero Mark, which comes before all others.
