@@ -27,3 +27,11 @@ func TestStatusNamesTheDeadEdgeThatWaitingMembersAsk(t *testing.T) {
 		t.Errorf("the advice is: %s", remedy)
 	}
 }
+
+func TestADeadEdgeHidesNoAdviceForAPlannedMove(t *testing.T) {
+	s := &v1.Steward{Id: "core-s1", Voters: []string{"a", "b", "c"}, Waiting: []string{"a", "b"}, Lost: []string{"c"}}
+	remedy := leaderless(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}, Edges: []*v1.EdgeSummary{{Id: "dead-edge"}}}).Remedy
+	if !strings.Contains(remedy, "After a planned move") || !strings.Contains(remedy, "Never attest an old copy") {
+		t.Errorf("the advice is: %s", remedy)
+	}
+}

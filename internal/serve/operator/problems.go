@@ -122,11 +122,12 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse) *v1.Problem {
 			"If their disks are lost, %s", missing, dark, c.SeenFrom, refound)
 	case len(s.Waiting) > 0 && len(s.Dark) > 0:
 		p.Remedy = fmt.Sprintf("Power up %s; one may be enough. Otherwise %s", dark, attest)
-	case len(s.Waiting) > 0 && len(s.Lost) > 0 && len(silent(c.Edges)) > 0:
-		p.Remedy = fmt.Sprintf("Power up or reconnect %s: with so few replicas left, the waiting members ask every node. Otherwise %s", placement.SomeOf(silent(c.Edges)), attest)
 	case len(s.Waiting) > 0:
-		p.Remedy = "After a planned move, 'headroom attest all' finishes it. If they have only rebooted and this lasts, " +
-			"check that they reach each other's peer ports. Otherwise " + attest +
+		reach := "check that they reach each other's peer ports."
+		if away := silent(c.Edges); len(s.Lost) > 0 && len(away) > 0 {
+			reach = fmt.Sprintf("power up or reconnect %s: with so few replicas left, they ask every node.", placement.SomeOf(away))
+		}
+		p.Remedy = "After a planned move, 'headroom attest all' finishes it. If they have only rebooted and this lasts, " + reach + " Otherwise " + attest +
 			" Never attest an old copy: stop it, and start its original. If too many originals are lost for that, make sure that their machines are off. Then " + refound
 	case len(s.Dark) > 0:
 		p.Remedy = fmt.Sprintf("Power up %s. Enough others run for an election, so check their disks too, and that they reach each other's peer ports.", dark)
