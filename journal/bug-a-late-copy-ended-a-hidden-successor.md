@@ -13,3 +13,4 @@
 **Cost.** While the doubt lasts and the id is live, such a successor gets `data_loss` even if the late copy has its release. So may a former holder that was modified over 2.4 hours after its admit.
 
 **What is left.** The former holder still keeps the id. If it was modified over 2.4 hours after its admit, its revision dates that admit too late, and a successor from before that date is still told `not_found` (`TestKnownIssueASuccessorIsToldThatItHasEndedWhenAnOldFormerHolderIsModified`).
+So is any successor that regains once the modified former holder has lapsed, since only a live entry shows that the id had another holder (`TestKnownIssueASuccessorIsToldThatItHasEndedWhenAModifiedFormerHolderLapses`). A model tester showed that on real processes (`successor-ended-by-former-holders-lapse.py`), and no fix has been tried.

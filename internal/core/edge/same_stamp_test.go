@@ -179,3 +179,17 @@ func TestKnownIssueASuccessorIsToldThatItHasEndedWhenAnOldFormerHolderIsModified
 	}
 	t.Log("expected to fail: a reservation that nobody ended reads as not found")
 }
+
+// Only a live entry shows that the id had another holder. See journal/bug-a-late-copy-ended-a-hidden-successor.md.
+func TestKnownIssueASuccessorIsToldThatItHasEndedWhenAModifiedFormerHolderLapses(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	request := c.reserve("tv", 8*mbps, lasting(4*call.DeadTime))
+	former := c.must(0, request)
+	request.TTL = hour
+	later := c.hideASuccessor(request, former, 0)
+	c.Run(2 * call.DeadTime)
+	if a := c.ask(0, regaining(later)); a.Outcome != call.NotFound {
+		t.Fatalf("it reads as %+v, so this is no longer a known issue", a)
+	}
+	t.Log("expected to fail: the regain of a reservation that nobody ended gives not found")
+}
