@@ -1,6 +1,6 @@
 # A run that an ancestry had forgotten passed for one that it had read
 
-**Found by** a model tester, on real processes (`newest-run-is-forgotten-first.py`). An attempt to fix [another bug](bug-a-forgotten-run-revived-a-release.md) caused it.
+**Found by** a model tester, on real processes (`newest-run-is-forgotten-first.py`). An attempt to fix [another bug](bug-a-forgotten-run-hides-a-release.md) caused it.
 
 **How it showed.** After 1,030 restarts, of which one backup missed the last, 100,000 reservations were admitted and then restored to a new disk. The edge next started from an image of its old disk. It read them from its backups, and listed none.
 

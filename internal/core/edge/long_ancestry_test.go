@@ -8,7 +8,7 @@ import (
 	"headroom/internal/core/call"
 )
 
-// See journal/bug-a-forgotten-run-revived-a-release.md.
+// See journal/bug-a-forgotten-run-hides-a-release.md.
 
 func (c *cluster) restartCleanly(times int) {
 	for range times {
