@@ -6,16 +6,20 @@
 
 **Cause.** A reservation outlives its path and its class, but a request for it again was judged as a new one.
 
-**Fix** (`edge/removed.go`). A regain of a removed class is taken in the last class, where the reservation would have counted. A session sends `path_links` beside its path, and those stand in if the path is gone.
-Both wait until the edge knows that its plan is current. A regain on [last terms](bug-a-regain-undid-a-modify.md) takes their links in the same way.
+**Fix** (`edge/removed.go`). A session sends `path_links` beside its path, and those stand in if the path is gone.
+That waits until the edge has heard of no later plan. A regain on [last terms](bug-a-regain-undid-a-modify.md) takes their links in the same way.
 
 The client alone could have tried the links after an error. But a path's links come with no key, so after a swap of names it would have [booked the other fibre](bug-regained-on-the-other-fibre.md). The edge knows which names a link has given up, and takes none of those.
 
-**Tests.** `TestARegainOutlivesTheRemovalOfItsClass`, `TestARemovedPathIsRegainedAndPutBackByItsLinks` and `TestASessionRegainsARemovedPathByItsLinks` fail without it. `TestARemovedPathIsNotRegainedOnTheFibreThatTookItsName` guards the swap.
+**Tests.** `TestARemovedPathIsRegainedAndPutBackByItsLinks` and `TestASessionRegainsARemovedPathByItsLinks` fail without it. `TestARemovedPathIsNotRegainedOnTheFibreThatTookItsName` guards the swap.
 
-**Cost.** One field in `Reserve` and `Modify`. Such a reservation then reads as made with `links`, and does not follow its path or take its class if that comes back.
+**Cost.** One field in `Reserve` and `Modify`. Such a reservation then reads as made with `links`, and does not follow its path if that comes back. The same goes for a new path that the edge has yet to hear of.
 
 **What is left.** The session still ends if its path is gone and one of its links has a name that another link has had, or has been renamed since the last renewal (`TestKnownIssueARemovedPathIsNotRegainedOnALinkThatHasBeenRenamed`).
 
-The fix has a bug of its own, which chaos seed 882400073 shows as `altered`. A plan keeps no former classes, so an edge that has yet to hear of a new class takes it for a removed one. A Reserve that names a revision and that class is then admitted in the last class, and stays there.
-The answer states that class, and it is the one with the tightest limit, so nothing is overbooked (`TestKnownIssueARegainLosesAClassThatItsEdgeHasYetToHearOf`).
+**The fix for a class was undone**, so a lost session whose class is removed still gets `invalid_argument` until it ends (`TestKnownIssueARemovedClassIsNotRegained`).
+It took such a regain in the last class. But a plan keeps no former classes, so an edge that had yet to hear of a new class took it for a removed one, and left an emergency call in the last class for good.
+Chaos seed 882400073 and [the last sweep](the-last-sweep.md) showed that as `altered`. A refusal is better than that wrong answer: `TestARegainKeepsAClassThatItsEdgeHasYetToHearOf` fails with the fix in place.
+
+Keeping the given name, so that the class takes hold when its plan arrives, was tried too. The answer still showed another class than was asked for, and the three seeds that were rerun still failed.
+A real fix needs a list of former classes in the plan, which changes its format.

@@ -56,7 +56,7 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 	if refusal != nil {
 		return refusal
 	}
-	r = e.withoutRemovedPath(e.withoutRemovedClass(r), "")
+	r = e.withoutRemovedPath(r, "")
 	if _, known := e.plan.ClassNamed(r.Class); !known {
 		return e.outsidePlan("the topology has no class %.130q", r.Class)
 	}

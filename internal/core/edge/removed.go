@@ -6,21 +6,8 @@ import (
 	"headroom/internal/core/call"
 )
 
-// A reservation outlives its path and its class, so a caller that asks for it again after a loss may name one that has been removed.
+// A reservation outlives its path, so a caller that asks for it again after a loss may name one that has been removed.
 // See journal/bug-regain-names-what-is-removed.md.
-
-// withoutRemovedClass returns a regain in the last class if the plan no longer has its own. Any other Reserve is left as it is.
-func (e *Edge) withoutRemovedClass(r *call.Request) *call.Request {
-	if r.Revision == 0 {
-		return r
-	}
-	if _, known := e.plan.ClassNamed(r.Class); known || !e.planCurrent() {
-		return r
-	}
-	meant := *r
-	meant.Class = ""
-	return &meant
-}
 
 // withoutRemovedPath returns a request that names its PathLinks in place of a removed path, or no route if its reservation
 // lies on that path already. Names that may have passed to other links stand in for nothing.

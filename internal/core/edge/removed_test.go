@@ -10,17 +10,17 @@ import (
 	"headroom/internal/core/call"
 )
 
-func TestARegainOutlivesTheRemovalOfItsClass(t *testing.T) {
+// It is expected to fail. The reservation would have outlived its class, had it not been lost.
+func TestKnownIssueARemovedClassIsNotRegained(t *testing.T) {
 	c := newCluster(t, network{classes: threeClasses})
 	c.must(0, c.reserve("bare", 10*mbps, inClass("call")))
 	lost := c.loseDiskAfter(func() call.Reservation { return c.atOnce(0, c.reserve("bare", mbps, inClass("call"))) })
 	c.apply(network{classes: "[{id: emergency}, {id: tv}]"})
 	regain := regaining(lost)
 	regain.Class = lost.Class
-	if got := c.must(0, regain); got.Class != "tv" {
-		t.Errorf("it is regained as %+v", got)
+	if a := c.ask(0, regain); a.Outcome != call.Invalid {
+		t.Fatalf("this is no longer a known issue: %+v", a)
 	}
-	c.expectOutcome(c.reserve("bare", mbps, inClass("call")), call.Invalid)
 }
 
 // loseAndRemovePath loses a Reserve on the path bare and a move to it, removes that path, and returns the requests that ask for both again.
@@ -74,16 +74,17 @@ func TestKnownIssueARemovedPathIsNotRegainedOnALinkThatHasBeenRenamed(t *testing
 	}
 }
 
-// It is expected to fail. The edge cannot tell a class that it has yet to hear of from one that has been removed.
-func TestKnownIssueARegainLosesAClassThatItsEdgeHasYetToHearOf(t *testing.T) {
+func TestARegainKeepsAClassThatItsEdgeHasYetToHearOf(t *testing.T) {
 	c := newCluster(t, network{classes: "[{id: emergency}, {id: tv}]"})
 	c.must(0, c.reserve("bare", 10*mbps))
 	lost := c.loseDiskAfter(func() call.Reservation { return c.atOnce(0, c.reserve("bare", mbps)) })
 	regain := regaining(lost)
 	regain.Class = "call"
-	c.must(0, regain)
+	if a := c.ask(0, regain); a.Outcome == call.OK {
+		t.Fatalf("it is regained as %+v", a.Reservation)
+	}
 	c.apply(network{classes: threeClasses})
-	if got := c.must(0, naming(call.Get, lost)); got.Class != "tv" {
-		t.Fatalf("this is no longer a known issue: %+v", got)
+	if got := c.must(0, regain); got.Class != "call" {
+		t.Errorf("it is regained as %+v", got)
 	}
 }
