@@ -81,7 +81,7 @@ func (c *Checker) doubted(o *op, a *call.Answer) {
 	if o.Op == call.Get {
 		c.checkNotRestored(o, r)
 	}
-	if !o.unsure {
+	if !o.unsure && (a.Outcome != call.MaybeLost || !o.namesLostHolder()) {
 		c.missing(o, r, "is in doubt")
 	}
 	if !o.edge.excused {

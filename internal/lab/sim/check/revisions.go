@@ -32,6 +32,13 @@ func (o *op) namesAnother() bool {
 	return (o.Op == call.Modify || o.Op == call.Extend) && o.Revision != 0 && holder != nil && !o.Revision.SameLife(holder.revision)
 }
 
+// namesLostHolder is namesAnother for a reservation that another incarnation admitted. Doubt about that says nothing of the id's present holder.
+func (o *op) namesLostHolder() bool {
+	return o.namesAnother() && slices.ContainsFunc(o.about.namesakes(), func(other *reservation) bool {
+		return other.claim != nil && other.claim.revision.SameLife(o.Revision)
+	})
+}
+
 // checkExtended fails if an Extend has renewed another reservation than it names.
 func (c *Checker) checkExtended(o *op, got *call.Reservation) {
 	if o.Revision != 0 && !o.Revision.SameLife(got.Revision) {
