@@ -38,3 +38,7 @@ These are the false rejects a million in `headroom sim --scenario NAME --edges 4
 | --- | --- | --- | --- | --- | --- | --- |
 | cadb773 | 1,792 | 2,703 | 10,334 | 10,170 | 6,963 | 714 |
 | 376993c | 1,749 | 2,668 | 10,391 | 10,075 | 6,832 | 689 |
+
+## Under faults
+
+`headroom sim --scenario faults --edges 32 --seed 21` has 1,033 false rejects at fd306da, and 33 on cadb773. Up to its first lost disk it has 2, so the rest is most likely the minute in which that edge takes no new ids.
