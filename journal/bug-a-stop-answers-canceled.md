@@ -6,7 +6,7 @@
 
 **Cause.** The server's shutdown cancels the calls that outlast its patience, and the handler passed its context's error on.
 
-**Fix** (`wait` in `serve/server/single.go`). A cancelled wait gives `unavailable`. A caller that has cancelled by itself no longer listens. Batches and streams use the same function.
+**Fix** (`cutShort` in `serve/server/single.go`). A cancelled wait gives `unavailable`. A caller that has cancelled by itself no longer listens. Batches and streams use the same function.
 
 **Test.** `TestACallThatAStopCutsShortIsUnavailable` fails without it.
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"headroom/internal/core/call"
@@ -100,7 +99,7 @@ func servePages[Q any, A pageMessage](a *admission, s *rpc.Server, r routes, nam
 		case a.pages <- struct{}{}:
 			defer func() { <-a.pages }()
 		case <-ctx.Done():
-			return nil, status.FromContextError(ctx.Err()).Err()
+			return nil, cutShort(ctx)
 		}
 		a.background.pause()
 		request, flaw := convert(m)

@@ -55,18 +55,21 @@ func (a *admission) await(ctx context.Context, r call.Request, flaw flaw) (*call
 	return answer, answerError(answer)
 }
 
-var errCutShort = status.Error(codes.Unavailable, "the call was cut short before the edge had answered, and may have taken effect")
+// cutShort is the error of a call whose context has ended. A caller that still listens did not cancel it: a stop of the server did.
+func cutShort(ctx context.Context) error {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return status.Error(codes.Unavailable, "the call was cut short before the edge had answered, and may have taken effect")
+	}
+	return status.FromContextError(ctx.Err()).Err()
+}
 
-// wait returns a status error if ctx ends first. A caller that still listens did not cancel it: a stop of the server did.
+// wait returns a status error if ctx ends first.
 func wait(ctx context.Context, event <-chan struct{}) error {
 	select {
 	case <-event:
 		return nil
 	case <-ctx.Done():
-		if errors.Is(ctx.Err(), context.Canceled) {
-			return errCutShort
-		}
-		return status.FromContextError(ctx.Err()).Err()
+		return cutShort(ctx)
 	}
 }
 

@@ -174,7 +174,7 @@ func (p *pipeline) awaitRoom() (err error) {
 func (p *pipeline) submit(messages []*v1.BatchRequest, total int64) error {
 	ctx, room := p.stream.Context(), min(total, maxStreamLoad)
 	if err := p.service.streamLoad.Acquire(ctx, room); err != nil {
-		return status.FromContextError(err).Err()
+		return cutShort(ctx)
 	}
 	defer func() { p.service.streamLoad.Release(room) }() // The batches take theirs out of it.
 	// The token may have been revoked since the stream began.
