@@ -20,6 +20,13 @@ def is_loopback(host):
         return False
 
 
+class NoRedirects(urllib.request.HTTPRedirectHandler):
+    """The usual handler would take the token along to any address."""
+
+    def redirect_request(self, *_):
+        return None
+
+
 timeout = min(2, args.ttl / 6)
 headers, tls = {"Content-Type": "application/json"}, None
 if args.credential:
@@ -30,7 +37,7 @@ if args.credential:
         credential = json.load(file)
     headers["Authorization"] = "Bearer " + credential["token"]
     tls = ssl.create_default_context(cadata=credential["ca"])
-edge = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
+edge = urllib.request.build_opener(urllib.request.ProxyHandler({}), NoRedirects, urllib.request.HTTPSHandler(context=tls))
 
 
 def now():

@@ -143,3 +143,17 @@ runpy.run_path('../../examples/renew.py')`
 		}
 	}
 }
+
+func TestThePythonCallerFollowsNoRedirect(t *testing.T) {
+	t.Parallel()
+	elsewhere := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		t.Error("it sent its headers on to another address")
+	}))
+	defer elsewhere.Close()
+	front := httptest.NewServer(http.RedirectHandler(elsewhere.URL, http.StatusFound))
+	defer front.Close()
+	said, _ := exec.CommandContext(t.Context(), needProgram(t, "python3"), "../../examples/renew.py", front.URL, "tv1", "p").CombinedOutput()
+	if !strings.Contains(string(said), "not admitted") {
+		t.Errorf("it said %s", said)
+	}
+}
