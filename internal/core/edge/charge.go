@@ -150,11 +150,14 @@ func (e *Edge) enlist(text []byte, entry *book.Entry) {
 	r.span.Number = uint32(r.number)
 	before := r.span.Load()
 	_, name, _ := book.Split(text, entry)
+	key := groupKey(name)
+	e.restored.countFlowing(e.usage, r, key, -1)
 	if entry.Restored {
-		e.restored.add(r, groupKey(name), entry)
+		e.restored.add(r, key, entry)
 	} else {
-		e.usage.Add(usage.Member{Group: groupKey(name), Span: r.span, Rate: entry.Rate})
+		e.usage.Add(usage.Member{Group: key, Span: r.span, Rate: entry.Rate})
 	}
+	e.restored.countFlowing(e.usage, r, key, 1)
 	e.tally(r, entry, 1, before)
 }
 
@@ -162,13 +165,19 @@ func (e *Edge) enlist(text []byte, entry *book.Entry) {
 func (e *Edge) delist(k book.Key, was *holding, entry *book.Entry) {
 	r := e.routeOf(entry)
 	before := r.span.Load()
+	key := was.group.key
 	if entry.Restored {
 		_, name, _ := book.Split(e.book.Text(k), entry)
-		e.restored.remove(r, groupKey(name), entry)
+		key = groupKey(name)
+	}
+	e.restored.countFlowing(e.usage, r, key, -1)
+	if entry.Restored {
+		e.restored.remove(r, key, entry)
 		e.fencing.lowerNeeds(r.shares)
 	} else {
 		e.usage.Remove(was.member())
 	}
+	e.restored.countFlowing(e.usage, r, key, 1)
 	e.tally(r, entry, -1, before)
 	if r.live == 0 {
 		r.move = nil

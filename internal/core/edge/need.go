@@ -31,6 +31,9 @@ func (n *need) pastPromise() bool { return n.more > 0 && n.share.gauge.PastPromi
 // decide says whether the link can take on the need.
 func (n *need) decide(now unit.Mono, k book.Key) policy.Fit {
 	if n.more <= 0 {
+		if n.behindRenewals(now) {
+			return policy.NoRoom
+		}
 		return policy.Fits
 	}
 	v := policy.NoRoom

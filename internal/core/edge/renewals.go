@@ -22,10 +22,12 @@ func (e *Edge) putRenewalsFirst(k book.Key, c *choice, old *book.Entry) {
 	}
 	for i := range c.needs {
 		switch n := &c.needs[i]; {
-		case old.Rate == 0:
+		case n.more > 0 && old.Rate == 0:
 			n.renewals = e.restored.toRenew(n.share, 0)
 		case n.more > 0:
 			n.renewals = e.renewalsBeforeChange(k, c, old, n)
+		case old.GroupLen > 0 && !old.Restored:
+			n.renewals = e.renewalsBeforeSwap(k, c, old, n.share)
 		}
 	}
 }
@@ -48,7 +50,26 @@ func (e *Edge) renewalsBeforeChange(k book.Key, c *choice, old *book.Entry, n *n
 	if lies || !e.displacesRestored(c, s, n.more) {
 		return 0
 	}
-	return e.restored.on(s)
+	return e.restored.staying(s)
+}
+
+// renewalsBeforeSwap is the room that an ordinary member must leave on a share if it pays for a change with its group's
+// stream. What the group's restored members need of that stream is not its to spend.
+func (e *Edge) renewalsBeforeSwap(k book.Key, c *choice, old *book.Entry, s *share) unit.Kbps {
+	was := e.holdingOf(e.book.Text(k), old)
+	if c.group == was.group {
+		return 0
+	}
+	needed := e.restored.stream(was.group.key, s, usage.Member{})
+	owed, more := min(needed, was.group.charge(s, &holding{}))-was.group.charge(s, &was), c.more(s, &was)
+	if owed <= 0 || more+owed <= s.standbyFor(c.route.rank) {
+		return 0
+	}
+	counted := max(0, -more)
+	if s == s.of { // It is not known how much of this falls under a limit.
+		counted += e.restored.flowing[s.link] - owed
+	}
+	return e.renewalsBeforeRaise(c, s, counted)
 }
 
 func (e *Edge) renewalsBeforeRaise(c *choice, s *share, own unit.Kbps) unit.Kbps {
@@ -81,14 +102,14 @@ func (e *Edge) keptFor(text []byte, entry *book.Entry, s *share) unit.Kbps {
 	return max(0, entry.Rate-others)
 }
 
-// displacesRestored reports whether a move would take the assured room of the restored reservations that lie on a share.
+// displacesRestored reports whether a move would take the assured room of the restored reservations that stay on a share.
 // Elsewhere a move ranks with a renewal, since it too carries on what is live.
 func (e *Edge) displacesRestored(c *choice, s *share, more unit.Kbps) bool {
 	if more <= 0 || !e.keepsRoom() || !e.restored.assured(s) || e.joinsRestored(c, s) {
 		return false
 	}
-	lying := e.restored.on(s)
-	return lying > 0 && s.fenced()+s.taken()+more+lying > s.capacity
+	staying := e.restored.staying(s)
+	return staying > 0 && s.fenced()+s.taken()+more+staying > s.capacity
 }
 
 // noteLostChange remembers a renewal which shows that the edge has lost a Modify. Its holder puts the terms back next.

@@ -14,6 +14,10 @@ const sessionRate = 5 * mbps
 
 // soleCluster has three links of 1 Gbps that only the first edge uses. Its path tv lies on main, and is protected by spare.
 func soleCluster(t *testing.T) *cluster {
+	return foundCluster(t, solePaths(t, "tv: {links: [main], protect: [spare]}, alt: [spare], side: [up]"), 0, 1)
+}
+
+func solePaths(t *testing.T, paths string) *topology.Topology {
 	text := "max_ttl: 2h\nlinks:\n"
 	for _, name := range append(linkNames, "other") {
 		text += fmt.Sprintf("  - {id: %s, capacity: 1Gbps}\n", name)
@@ -22,12 +26,12 @@ func soleCluster(t *testing.T) *cluster {
 	for i := 1; i < usualEdges; i++ {
 		fmt.Fprintf(&edges, "  - {id: e%d, paths: {tv: [other]}}\n", i)
 	}
-	text += "edges:\n  - {id: e0, paths: {tv: {links: [main], protect: [spare]}, alt: [spare], side: [up]}}\n" + edges.String()
+	text += "edges:\n  - {id: e0, paths: {" + paths + "}}\n" + edges.String()
 	parsed, err := topology.Parse("test", []byte(text))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return foundCluster(t, parsed, 0, 1)
+	return parsed
 }
 
 // sessionsOn fills so many percent of a path.
@@ -49,15 +53,19 @@ func (c *cluster) insist(r call.Request) (a call.Answer) {
 	return a
 }
 
-func (c *cluster) renewAll(held []call.Reservation) {
-	c.t.Helper()
-	lapsed := 0
+// lapsing tries to renew each, and counts those that cannot.
+func (c *cluster) lapsing(held []call.Reservation) (lapsed int) {
 	for _, r := range held {
 		if c.insist(call.Request{Op: call.Extend, ID: r.ID, TTL: 2 * hour}).Outcome != call.OK {
 			lapsed++
 		}
 	}
-	if lapsed > 0 {
+	return lapsed
+}
+
+func (c *cluster) renewAll(held []call.Reservation) {
+	c.t.Helper()
+	if lapsed := c.lapsing(held); lapsed > 0 {
 		c.t.Fatalf("%d of %d sessions cannot renew", lapsed, len(held))
 	}
 }
@@ -68,8 +76,6 @@ func (c *cluster) doubtAndSettle() {
 }
 
 func TestChangesOfRestoredReservationsLeaveRoomForRenewals(t *testing.T) {
-	pairs := 0
-	inPairs := func(r *call.Request) { r.Group, pairs = fmt.Sprint("channel", pairs/2), pairs+1 }
 	for name, change := range map[string]func(*cluster) (held []call.Reservation){
 		"a raise": func(c *cluster) []call.Reservation {
 			held := c.sessionsOn("tv", 40)
@@ -88,7 +94,7 @@ func TestChangesOfRestoredReservationsLeaveRoomForRenewals(t *testing.T) {
 			return append(held, others...)
 		},
 		"another channel": func(c *cluster) []call.Reservation {
-			held := c.sessionsOn("tv", 80, inPairs)
+			held := c.sessionsOn("tv", 80, inPairs())
 			c.doubtAndSettle()
 			for i := 0; i < 80; i += 2 {
 				if i%4 == 0 { // The last restored member frees nothing either, if its channel stays.
@@ -197,4 +203,134 @@ func TestReservationsThatLeaveACutLinkDisplaceNoRestoredOnes(t *testing.T) {
 			}
 		})
 	}
+}
+
+// inPairs gives each channel two viewers.
+func inPairs() func(*call.Request) {
+	viewers := 0
+	return func(r *call.Request) { r.Group, viewers = fmt.Sprint("channel", viewers/2), viewers+1 }
+}
+
+func everyOther(held []call.Reservation) (half []call.Reservation) {
+	for i := 0; i < len(held); i += 2 {
+		half = append(half, held[i])
+	}
+	return half
+}
+
+func TestAViewerWhoHasRenewedFreesNoStreamThatRestoredOnesNeed(t *testing.T) {
+	for name, story := range map[string]struct{ percent, least, most int }{
+		"with little room":   {80, 1, 20},
+		"with room for some": {60, 20, 40},
+		"with room for all":  {36, 36, 36},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := soleCluster(t)
+			held := c.sessionsOn("tv", story.percent, inPairs())
+			c.doubtAndSettle()
+			c.renewAll(everyOther(held))
+			changed := 0
+			for _, r := range everyOther(held) {
+				if c.insist(call.Request{Op: call.Modify, ID: r.ID, Group: r.ID}).Outcome == call.OK {
+					changed++
+				}
+			}
+			c.renewAll(held)
+			if changed < story.least || changed > story.most {
+				t.Errorf("%d have changed channel", changed)
+			}
+		})
+	}
+}
+
+func TestAChannelThatHasBeenRenewedCountsOnceAgainstMoves(t *testing.T) {
+	c := soleCluster(t)
+	viewers, cut := c.sessionsOn("alt", 40, inPairs()), c.sessionsOn("tv", 20)
+	c.doubtAndSettle()
+	c.renewAll(everyOther(viewers))
+	c.setDown(mainLink, true)
+	c.Run(3 * time.Second)
+	c.renewAll(cut)
+	c.renewAll(viewers)
+}
+
+func TestAChannelWhoseRenewedViewersHaveLeftKeepsItsRoomFromMoves(t *testing.T) {
+	c := soleCluster(t)
+	viewers := c.sessionsOn("alt", 80, inPairs())
+	c.doubtAndSettle()
+	c.renewAll(everyOther(viewers))
+	c.release(0, everyOther(viewers)...)
+	c.sessionsOn("tv", 30)
+	c.setDown(mainLink, true)
+	c.Run(3 * time.Second)
+	c.renewAll(everyOther(viewers[1:]))
+}
+
+func TestNoRoomIsKeptFromMovesForThoseThatRenewElsewhere(t *testing.T) {
+	for _, renewedFirst := range []bool{false, true} {
+		c := soleCluster(t)
+		leaving, coming := c.sessionsOn("alt", 40), c.sessionsOn("tv", 40)
+		c.doubtAndSettle()
+		if renewedFirst {
+			c.renewAll(coming)
+		}
+		c.applyTopology(solePaths(t, "tv: [spare], alt: [up], side: [main]"))
+		c.Run(3 * time.Second)
+		if renewedFirst && c.share(0, spare).Used < 400*mbps {
+			t.Errorf("some are left stranded: %+v", c.share(0, spare))
+		}
+		c.renewAll(coming)
+		c.renewAll(leaving)
+	}
+}
+
+func (c *cluster) expectSomeToLapse(held []call.Reservation) {
+	c.t.Helper()
+	if c.lapsing(held) == 0 {
+		c.t.Fatal("all can renew, so this is no longer a known issue")
+	}
+	c.t.Log("expected to fail: restored reservations find no room to renew")
+}
+
+func TestKnownIssueRegainsAfterNewcomersTakeTheRoomOfRestoredReservations(t *testing.T) {
+	c := soleCluster(t)
+	held := c.sessionsOn("tv", 24)
+	c.release(0, c.sessionsOn("tv", 16)...) // They fetch the quota.
+	c.Run(200 * time.Millisecond)
+	var lost []call.Reservation
+	c.loseDiskAfter(func() call.Reservation {
+		lost = c.sessionsOn("tv", 16)
+		return lost[0]
+	})
+	c.Run(call.DeadTime + 5*time.Second)
+	c.fill(0, "tv", sessionRate)
+	for _, r := range lost {
+		c.insist(regaining(r))
+	}
+	c.expectSomeToLapse(held)
+}
+
+func TestAChannelKeepsItsRoomFromMovesThoughSomeOfItsViewersLeaveTheLink(t *testing.T) {
+	c := soleCluster(t)
+	c.applyTopology(solePaths(t, "tv: [main], alt: [spare], side: [spare], rest: [up]"))
+	staying := c.sessionsOn("alt", 80, inPairs())
+	c.sessionsOn("side", 80, inPairs())
+	c.doubtAndSettle()
+	c.sessionsOn("tv", 30)
+	c.applyTopology(solePaths(t, "tv: [spare], alt: [spare], side: [up], rest: [main]"))
+	c.Run(3 * time.Second)
+	c.renewAll(staying)
+}
+
+func TestKnownIssueAChannelOnTwoPathsCountsTwiceAgainstMovesWhileOtherChannelsLeave(t *testing.T) {
+	c := soleCluster(t)
+	c.applyTopology(solePaths(t, "tv: [main], alt: [spare], twin: [spare], side: [spare], rest: [up]"))
+	c.sessionsOn("alt", 40, inPairs())
+	c.sessionsOn("twin", 40, inPairs())
+	c.sessionsOn("side", 20, func(r *call.Request) { r.Group = r.ID })
+	coming := c.sessionsOn("tv", 20)
+	c.doubtAndSettle()
+	c.applyTopology(solePaths(t, "tv: [spare], alt: [spare], twin: [spare], side: [up], rest: [main]"))
+	c.Run(3 * time.Second)
+	c.expectSomeToLapse(coming)
 }

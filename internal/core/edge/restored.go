@@ -20,6 +20,10 @@ type restoredSums struct {
 	byRun map[lineage.Stamp]int // So many were last changed by each run.
 
 	incoming map[*share]usage.Load // They would bring this much more, since a renewal follows its path.
+	outgoing map[*share]unit.Kbps  // Those in no group would take this much away, for the same reason.
+	kept     map[*share]unit.Kbps  // The routes that stay add up to this, with a channel counted for each that has it.
+
+	flowing map[unit.LinkID]unit.Kbps // Ordinary members of their groups take this much of their streams already.
 
 	renewals, unrenewed int // So many renewals have been asked for, and so many of them have ended without one.
 
@@ -31,11 +35,14 @@ type restoredSpan struct {
 	*usage.Span
 	members int
 	gains   []*share // Its path lies on these now, and it does not.
+	keeps   []*share // It lies on these, and so does its path.
+	leaves  []*share // It lies on these, and its path no longer does.
 }
 
 func newRestoredSums(rankOf func(class string) int) *restoredSums {
 	t := &restoredSums{spans: map[book.Route]*restoredSpan{}, byRun: map[lineage.Stamp]int{}, incoming: map[*share]usage.Load{}}
 	t.most, t.lostChanges = map[*share]unit.Kbps{}, map[book.Key]call.Revision{}
+	t.outgoing, t.kept, t.flowing = map[*share]unit.Kbps{}, map[*share]unit.Kbps{}, map[unit.LinkID]unit.Kbps{}
 	t.table = usage.New(func(number uint32) *usage.Span { return t.spans[book.Route(number)].Span }, rankOf)
 	return t
 }
@@ -80,9 +87,11 @@ func (t *restoredSums) follow(r *route) {
 		return
 	}
 	t.bring(span, usage.Load{}.Minus(span.Load()))
-	span.gains = nil
+	span.gains, span.keeps, span.leaves = nil, slices.Clone(r.shares), nil
 	if r.home != nil {
 		span.gains = slices.DeleteFunc(slices.Clone(r.home.shares), r.crosses)
+		span.leaves = slices.DeleteFunc(slices.Clone(r.shares), r.home.crosses)
+		span.keeps = slices.DeleteFunc(span.keeps, func(s *share) bool { return !r.home.crosses(s) })
 	}
 	t.bring(span, span.Load())
 }
@@ -90,6 +99,23 @@ func (t *restoredSums) follow(r *route) {
 func (t *restoredSums) bring(span *restoredSpan, more usage.Load) {
 	for _, s := range span.gains {
 		t.incoming[s] = t.incoming[s].Plus(more)
+	}
+	for _, s := range span.leaves {
+		t.outgoing[s] += more.Plain
+	}
+	for _, s := range span.keeps {
+		t.kept[s] += more.Plain + more.Streams
+	}
+}
+
+// countFlowing adds or takes away what a group's restored and ordinary members have in common on a route's links.
+// A change to either table takes it away before, and adds it after.
+func (t *restoredSums) countFlowing(ordinary *usage.Table, r *route, group usage.Group, sign unit.Kbps) {
+	if t.count == 0 || !t.table.Has(group) || !ordinary.Has(group) {
+		return
+	}
+	for _, l := range r.links {
+		t.flowing[l] += sign * min(t.table.Highest(group, t.table.Link(l), 0, usage.Member{}), ordinary.Highest(group, ordinary.Link(l), 0, usage.Member{}))
 	}
 }
 
@@ -99,6 +125,11 @@ func (t *restoredSums) on(s *share) unit.Kbps {
 		return 0
 	}
 	return t.table.Use(t.table.Link(s.of.link), s.rank)
+}
+
+// staying is about what those that will renew where they lie would add to a share's use.
+func (t *restoredSums) staying(s *share) unit.Kbps {
+	return max(0, min(t.on(s)-t.outgoing[s], t.kept[s])-t.flowing[s.of.link])
 }
 
 // stream is what a group's restored members would take of a share, leaving out one if that belongs to it.
