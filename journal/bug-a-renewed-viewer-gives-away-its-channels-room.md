@@ -12,4 +12,4 @@
 
 **Cost.** Such a change of channel is rejected once the fence, the use and the renewals would pass 95% of the link, or if they need more quota while the steward is silent.
 
-**What is left.** By reading, restored viewers that have yet to follow their path onto the link are not seen to need the stream.
+**What is left.** Restored viewers that have yet to follow their path onto the link [are not seen to need the stream](bug-a-change-of-channel-after-a-cut-takes-the-renewals-room.md).

@@ -16,4 +16,4 @@ Each takes one power loss and one cut or reroute, on sole links that are 40% ful
 
 **What is left.** The sums are by route, and cannot tell which channels stay. If two paths that stay share channels, and a third leaves with others, too much is kept:
 `TestKnownIssueAChannelOnTwoPathsCountsTwiceAgainstMovesWhileOtherChannelsLeave`. Taking off all streams of the routes that leave was tried. That kept nothing for channels which both stay and leave, which is the commoner case.
-By reading, too little is kept from moves where the streams in common belong to routes that leave, or to classes outside a limit. New reservations and raises still wait behind the larger, older sum.
+This fix [caused further bugs](bug-renewals-room-is-miscounted-after-cuts-and-under-limits.md). New reservations and raises still wait behind the larger, older sum.

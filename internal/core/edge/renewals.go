@@ -65,10 +65,7 @@ func (e *Edge) renewalsBeforeSwap(k book.Key, c *choice, old *book.Entry, s *sha
 	if owed <= 0 || more+owed <= s.standbyFor(c.route.rank) {
 		return 0
 	}
-	counted := max(0, -more)
-	if s == s.of { // It is not known how much of this falls under a limit.
-		counted += e.restored.flowing[s.link] - owed
-	}
+	counted := max(0, -more) + max(0, e.restored.flowingOn(s)-owed)
 	return e.renewalsBeforeRaise(c, s, counted)
 }
 

@@ -18,7 +18,11 @@ func soleCluster(t *testing.T) *cluster {
 }
 
 func solePaths(t *testing.T, paths string) *topology.Topology {
-	text := "max_ttl: 2h\nlinks:\n"
+	return soleTopology(t, "", paths)
+}
+
+func soleTopology(t *testing.T, settings, paths string) *topology.Topology {
+	text := settings + "\nmax_ttl: 2h\nlinks:\n"
 	for _, name := range append(linkNames, "other") {
 		text += fmt.Sprintf("  - {id: %s, capacity: 1Gbps}\n", name)
 	}
@@ -229,12 +233,7 @@ func TestAViewerWhoHasRenewedFreesNoStreamThatRestoredOnesNeed(t *testing.T) {
 			held := c.sessionsOn("tv", story.percent, inPairs())
 			c.doubtAndSettle()
 			c.renewAll(everyOther(held))
-			changed := 0
-			for _, r := range everyOther(held) {
-				if c.insist(call.Request{Op: call.Modify, ID: r.ID, Group: r.ID}).Outcome == call.OK {
-					changed++
-				}
-			}
+			changed := c.zap(everyOther(held))
 			c.renewAll(held)
 			if changed < story.least || changed > story.most {
 				t.Errorf("%d have changed channel", changed)
@@ -327,10 +326,100 @@ func TestKnownIssueAChannelOnTwoPathsCountsTwiceAgainstMovesWhileOtherChannelsLe
 	c.applyTopology(solePaths(t, "tv: [main], alt: [spare], twin: [spare], side: [spare], rest: [up]"))
 	c.sessionsOn("alt", 40, inPairs())
 	c.sessionsOn("twin", 40, inPairs())
-	c.sessionsOn("side", 20, func(r *call.Request) { r.Group = r.ID })
+	c.sessionsOn("side", 20, ownChannel)
 	coming := c.sessionsOn("tv", 20)
 	c.doubtAndSettle()
 	c.applyTopology(solePaths(t, "tv: [spare], alt: [spare], twin: [spare], side: [up], rest: [main]"))
 	c.Run(3 * time.Second)
 	c.expectSomeToLapse(coming)
+}
+
+// ownChannel gives each viewer a channel that nobody else watches.
+func ownChannel(r *call.Request) { r.Group = r.ID }
+
+// zap takes each viewer to a channel of its own, and counts those that get there.
+func (c *cluster) zap(viewers []call.Reservation) (changed int) {
+	for _, r := range viewers {
+		if c.insist(call.Request{Op: call.Modify, ID: r.ID, Group: r.ID}).Outcome == call.OK {
+			changed++
+		}
+	}
+	return changed
+}
+
+func TestNoRoomIsKeptFromMovesForThoseThatCannotRenew(t *testing.T) {
+	c := foundCluster(t, solePaths(t, "tv: {links: [main], protect: [spare]}, both: [main, spare], side: [up]"), 0, 1)
+	c.sessionsOn("both", 40)
+	protected := c.sessionsOn("tv", 40)
+	c.doubtAndSettle()
+	c.setDown(mainLink, true)
+	c.Run(3 * time.Second)
+	c.renewAll(protected)
+}
+
+func limitedCluster(t *testing.T, limit string) *cluster {
+	classes := "classes: [{id: call}, {id: tv, up_to: " + limit + "}]"
+	return foundCluster(t, soleTopology(t, classes, "tv: {links: [main], protect: [spare]}, alt: [spare], side: [up]"), 0, 1)
+}
+
+func TestARenewedChannelCountsOnceUnderALimit(t *testing.T) {
+	c := limitedCluster(t, "90%")
+	held := c.sessionsOn("tv", 56, inPairs())
+	c.doubtAndSettle()
+	c.renewAll(everyOther(held))
+	if changed := c.zap(everyOther(held)[:10]); changed != 10 {
+		t.Errorf("%d of 10 have changed channel", changed)
+	}
+	c.renewAll(held)
+}
+
+func TestStreamsOutsideALimitLeaveItsRoomKept(t *testing.T) {
+	for _, edits := range [][]func(*call.Request){nil, {ownChannel}} {
+		c := limitedCluster(t, "50%")
+		calls := c.sessionsOn("alt", 32, inPairs(), inClass("call"))
+		cut, staying := c.sessionsOn("tv", 20), c.sessionsOn("alt", 16, edits...)
+		c.doubtAndSettle()
+		c.renewAll(append(cut, everyOther(calls)...))
+		c.setDown(mainLink, true)
+		c.Run(3 * time.Second)
+		c.renewAll(staying)
+	}
+}
+
+// stayBesideLeavingStreams restores sessions on spare. Others then come to it, while partly renewed channels should leave and find no room.
+func stayBesideLeavingStreams(t *testing.T, edits ...func(*call.Request)) (*cluster, []call.Reservation) {
+	c := foundCluster(t, solePaths(t, "tv: [main], alt: [spare], side: [spare], rest: [up]"), 0, 1)
+	viewers, staying := c.sessionsOn("side", 40, inPairs()), c.sessionsOn("alt", 20, edits...)
+	coming := c.sessionsOn("tv", 30)
+	c.sessionsOn("rest", 90)
+	c.doubtAndSettle()
+	c.renewAll(append(coming, everyOther(viewers)...))
+	c.applyTopology(solePaths(t, "tv: [spare], alt: [spare], side: [up], rest: [up], idle: [main]"))
+	c.Run(3 * time.Second)
+	return c, staying
+}
+
+func TestStreamsThatLeaveALinkLeaveTheRoomOfSessionsKept(t *testing.T) {
+	c, staying := stayBesideLeavingStreams(t)
+	c.renewAll(staying)
+}
+
+func TestKnownIssueStreamsThatLeaveALinkEmptyTheRoomOfOtherChannels(t *testing.T) {
+	c, staying := stayBesideLeavingStreams(t, ownChannel)
+	c.expectSomeToLapse(staying)
+}
+
+func TestKnownIssueAChangeOfChannelAfterACutTakesTheRenewalsRoom(t *testing.T) {
+	c := soleCluster(t)
+	own, viewers := c.sessionsOn("alt", 16), c.sessionsOn("tv", 56, inPairs())
+	c.doubtAndSettle()
+	c.renewAll(own)
+	c.setDown(mainLink, true)
+	c.Run(3 * time.Second)
+	for _, r := range everyOther(viewers) {
+		if one := []call.Reservation{r}; c.lapsing(one) == 0 {
+			c.zap(one)
+		}
+	}
+	c.expectSomeToLapse(viewers)
 }

@@ -20,10 +20,10 @@ type restoredSums struct {
 	byRun map[lineage.Stamp]int // So many were last changed by each run.
 
 	incoming map[*share]usage.Load // They would bring this much more, since a renewal follows its path.
-	outgoing map[*share]unit.Kbps  // Those in no group would take this much away, for the same reason.
-	kept     map[*share]unit.Kbps  // The routes that stay add up to this, with a channel counted for each that has it.
+	outgoing map[*share]unit.Kbps  // Those in no group will not renew this much here.
+	kept     map[*share]usage.Load // The routes that stay add up to this, with a channel counted for each that has it.
 
-	flowing map[unit.LinkID]unit.Kbps // Ordinary members of their groups take this much of their streams already.
+	flowing map[unit.LinkID]unit.Kbps // Ordinary members of their groups take this much of their streams already, by link or limit.
 
 	renewals, unrenewed int // So many renewals have been asked for, and so many of them have ended without one.
 
@@ -36,13 +36,13 @@ type restoredSpan struct {
 	members int
 	gains   []*share // Its path lies on these now, and it does not.
 	keeps   []*share // It lies on these, and so does its path.
-	leaves  []*share // It lies on these, and its path no longer does.
+	leaves  []*share // It lies on these, and its path no longer does, or it cannot renew at all.
 }
 
 func newRestoredSums(rankOf func(class string) int) *restoredSums {
 	t := &restoredSums{spans: map[book.Route]*restoredSpan{}, byRun: map[lineage.Stamp]int{}, incoming: map[*share]usage.Load{}}
 	t.most, t.lostChanges = map[*share]unit.Kbps{}, map[book.Key]call.Revision{}
-	t.outgoing, t.kept, t.flowing = map[*share]unit.Kbps{}, map[*share]unit.Kbps{}, map[unit.LinkID]unit.Kbps{}
+	t.outgoing, t.kept, t.flowing = map[*share]unit.Kbps{}, map[*share]usage.Load{}, map[unit.LinkID]unit.Kbps{}
 	t.table = usage.New(func(number uint32) *usage.Span { return t.spans[book.Route(number)].Span }, rankOf)
 	return t
 }
@@ -76,6 +76,7 @@ func (t *restoredSums) remove(r *route, group usage.Group, entry *book.Entry) {
 	if t.count == 0 {
 		t.until, t.renewals, t.unrenewed = 0, 0, 0
 		clear(t.most)
+		clear(t.flowing)
 		clear(t.lostChanges)
 	}
 }
@@ -93,7 +94,18 @@ func (t *restoredSums) follow(r *route) {
 		span.leaves = slices.DeleteFunc(slices.Clone(r.shares), r.home.crosses)
 		span.keeps = slices.DeleteFunc(span.keeps, func(s *share) bool { return !r.home.crosses(s) })
 	}
+	if !r.renewable() {
+		span.keeps, span.leaves = nil, slices.Clone(r.shares)
+	}
 	t.bring(span, span.Load())
+}
+
+// renewable reports whether the links that a renewal would take are all up, and still on the edge's paths.
+func (r *route) renewable() bool {
+	if r.home != nil {
+		r = r.home
+	}
+	return !r.down && !slices.ContainsFunc(r.shares, func(s *share) bool { return s.leaving })
 }
 
 func (t *restoredSums) bring(span *restoredSpan, more usage.Load) {
@@ -104,19 +116,24 @@ func (t *restoredSums) bring(span *restoredSpan, more usage.Load) {
 		t.outgoing[s] += more.Plain
 	}
 	for _, s := range span.keeps {
-		t.kept[s] += more.Plain + more.Streams
+		t.kept[s] = t.kept[s].Plus(more)
 	}
 }
 
-// countFlowing adds or takes away what a group's restored and ordinary members have in common on a route's links.
+// countFlowing adds or takes away what a group's restored and ordinary members have in common on a route's shares.
 // A change to either table takes it away before, and adds it after.
 func (t *restoredSums) countFlowing(ordinary *usage.Table, r *route, group usage.Group, sign unit.Kbps) {
 	if t.count == 0 || !t.table.Has(group) || !ordinary.Has(group) {
 		return
 	}
-	for _, l := range r.links {
-		t.flowing[l] += sign * min(t.table.Highest(group, t.table.Link(l), 0, usage.Member{}), ordinary.Highest(group, ordinary.Link(l), 0, usage.Member{}))
+	for _, s := range r.shares {
+		t.flowing[s.link] += sign * min(t.stream(group, s, usage.Member{}), ordinary.Highest(group, ordinary.Link(s.of.link), s.rank, usage.Member{}))
 	}
+}
+
+// flowingOn is how much of their streams on a share is taken already. A limit's sum is only a guess once the classes have changed.
+func (t *restoredSums) flowingOn(s *share) unit.Kbps {
+	return max(0, min(t.flowing[s.link], t.flowing[s.of.link]))
 }
 
 // on is what they would take of a share.
@@ -129,7 +146,9 @@ func (t *restoredSums) on(s *share) unit.Kbps {
 
 // staying is about what those that will renew where they lie would add to a share's use.
 func (t *restoredSums) staying(s *share) unit.Kbps {
-	return max(0, min(t.on(s)-t.outgoing[s], t.kept[s])-t.flowing[s.of.link])
+	kept, most := t.kept[s], t.on(s)-t.outgoing[s]
+	streams := min(most-kept.Plain, kept.Streams) - t.flowingOn(s)
+	return max(0, min(most, kept.Plain+max(0, streams)))
 }
 
 // stream is what a group's restored members would take of a share, leaving out one if that belongs to it.

@@ -1,0 +1,18 @@
+# In doubt, the renewals' room was miscounted after cuts and under limits
+
+**Found by** a model tester, on real processes. [Keeping that room from moves](bug-renewals-room-is-given-away.md) had caused the first case, and [the next fix](bug-room-is-kept-for-renewals-that-need-none.md) the others.
+
+Each takes one power loss, on sole links that are at most 40% full. The fixes are in `edge/restored.go`, and each test fails without its fix.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| After a cut, 40 of 50 protected sessions lapsed beside free room. | It was kept for a path with no protection, whose renewals the cut barred. | A route that is not `renewable` has no room kept from moves. | `TestNoRoomIsKeptFromMovesForThoseThatCannotRenew` |
+| Under a class's limit, 10 of 10 changes of channel were rejected, though they fitted. | A renewed channel counted both as used and as yet to renew. | Each limit has its own sum of the streams that flow already. | `TestARenewedChannelCountsOnceUnderALimit` |
+| After a cut, moves took a limit's room, and 10 of 20 sessions lapsed. | The streams of other classes were taken off that room. | The same. | `TestStreamsOutsideALimitLeaveItsRoomKept` |
+| After a cut, moves took a link's room, and 19 of 25 sessions lapsed. | The streams of a route that leaves were taken off the room of one that stays. | Streams are taken only off the room of groups. | `TestStreamsThatLeaveALinkLeaveTheRoomOfSessionsKept` |
+
+**Cost.** If a cut link comes back before its restored reservations expire, moves may have taken their room on their other links.
+
+**What is left.** The last case is still open where those that stay are in groups too, since the sums cannot tell whose streams flow:
+`TestKnownIssueStreamsThatLeaveALinkEmptyTheRoomOfOtherChannels`. A route that cannot renew now counts as one that leaves, so it can cause this too.
+By reading, a limit's sum is not counted afresh if the classes or limits change during the doubt. Too much or too little may then be kept for its groups.
