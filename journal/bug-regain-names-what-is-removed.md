@@ -23,3 +23,5 @@ Chaos seed 882400073 and [the last sweep](the-last-sweep.md) showed that as `alt
 
 Keeping the given name, so that the class takes hold when its plan arrives, was tried too. The answer still showed another class than was asked for, and the three seeds that were rerun still failed.
 A real fix needs a list of former classes in the plan, which changes its format.
+
+A model tester of the undoing showed that a lost Extend and a renamed last class are enough, even if the caller named no class, since a session repeats the class that it was shown.

@@ -42,3 +42,17 @@ These are the false rejects a million in `headroom sim --scenario NAME --edges 4
 ## Under faults
 
 `headroom sim --scenario faults --edges 32 --seed 21` has 1,033 false rejects at fd306da, and 33 on cadb773. Up to its first lost disk it has 2, so the rest is most likely the minute in which that edge takes no new ids.
+
+## At the end of the fixes, 96ec70c
+
+The method was the same. The machine was noisier, for both versions.
+
+| Reserves a second | cadb773: p99 in ms | 96ec70c: p99 in ms | cadb773: MiB | 96ec70c: MiB |
+| --- | --- | --- | --- | --- |
+| 250, unary | (1.37), 1.42, 1.61, 1.94, 1.74 | (1.70), 1.77, 1.73, 1.85, 1.66 | 42 to 43 | 44 to 45 |
+| 6,000, unary | (2.05), 2.54, 2.19, 3.49, 3.20 | (2.62), 2.61, 2.37, 2.64, 3.01 | 60 to 62 | 70 to 71 |
+| 37,500, streams | (2.65), 2.22, 2.30, 2.88, 9.41 | (3.57), 2.38, 3.12, 3.62, 3.85 | 113 to 134 | 125 to 139 |
+| 62,500, streams | (9.15), 4.22, 3.13, 5.50, 3.42 | (6.43), 3.66, 6.14, 7.29, 3.90 | 171 to 177 | 182 to 186 |
+
+The median p99 on streams is about 30% higher, and the core is 1 to 3 points busier at every rate. At 62,500 a second, two runs of four missed 5 ms, where one of cadb773's did.
+The six scenarios' false rejects are exactly those of 376993c.
