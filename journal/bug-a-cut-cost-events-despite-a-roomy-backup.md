@@ -6,12 +6,13 @@
 
 **Cause.** With both backups silent, the edge kept the tight one's [allowance](bug-uneven-regions-wedge-copies.md) and left the roomy one out.
 
-**Fix.** A roomy backup counts as away only once another has gone on answering without it (`Shipper.Roomy`). The script keeps all 80,500.
+**A fix that was undone.** In commit ceefe15c a roomy backup counted as away only once another had gone on answering without it, and the script kept all 80,500.
+A model tester of that change had the roomy one die during the cut (`dead-roomy-backup-counts-through-a-cut.py`). The log outgrew the tight copy, and a lost disk took 100 of 100 admits.
 
-**Cost.** The log has no limit during such a cut, as before it, so the tight copy may stop when the cut heals.
+A cut-off edge cannot tell whether its roomy backup lives, so it risks either events or admits. It now gives up the events.
 
 **What is left.** A restatement does not wait for a roomy backup. If that one starts a second late in an upgrade, the edge goes by the tight one, and a later restart kept 46,718 of 72,000 events (`upgrade-with-late-roomy-backup-drops-events.py`).
 The same commit brought this in. To count an unheard backup as roomy could stop both copies where both are tight, which loses admits. A wait was not tried.
 `TestKnownIssueARestatementDoesNotWaitForARoomyBackupThatStartsLate` shows it.
 
-**Tests.** `TestACutCostsAnEdgeWithARoomyBackupNoEvents` was seen to fail without the fix. `TestABackupThatWentAwayBeforeACutDoesNotLiftTheAllowance` bounds it.
+**Tests.** `TestKnownIssueACutCostsAnEdgeWithARoomyBackupItsOldestEvents` is expected to fail. `TestARoomyBackupThatDiesInACutDoesNotLiftTheAllowance` fails with the undone fix.

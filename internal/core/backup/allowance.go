@@ -30,14 +30,9 @@ func (t *target) answers(now unit.Mono) bool { return t.heard && !t.absent(now) 
 
 func (t *target) tight() bool { return t.allowance > 0 && t.heardAt.Sub(t.allowedAt) <= absentAfter }
 
-// Roomy reports whether a backup that saves its copy sets no limit. One that falls silent counts until another
-// has gone on answering without it, since it may be the edge that is cut off.
+// Roomy reports whether a backup that answers, and saves its copy, sets no limit.
 func (s *Shipper) Roomy() bool {
-	var lastHeard unit.Mono
-	for _, t := range s.targets {
-		lastHeard = max(lastHeard, t.heardAt)
-	}
-	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.answers(lastHeard) && t.saving() && !t.tight() })
+	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.answers(s.now) && t.saving() && !t.tight() })
 }
 
 // Allowance is the most that any copy which has not stopped can count on. It is zero if a backup is roomy, or none has so many bytes as are needed.
