@@ -25,7 +25,8 @@ The answer is true, and [is meant](bug-a-modified-former-holder-hid-a-loss.md): 
 The seed has no regain of that id, and fails in the same way without fd306da3, which changed a regain's revision.
 
 The checker already read `not_found` as being about the reservation that a request names. It now reads `data_loss` so too, but only for a Modify or Extend that names a reservation which another incarnation is known to have admitted (`namesLostHolder`).
-`TestALiveIDIsInDoubtOnlyToItsLostHolder` has two histories that the old check wrongly failed, and five that must still fail. The seed now passes.
+`TestALiveIDIsInDoubtOnlyToItsLostHolder` has two histories that the old check wrongly failed, and seven that must still fail. The seed now passes.
+A second reader agreed that the old rule was wrong, and found the new one too loose: it also allowed that answer after the doubt, and after a Release of the id. Both are now caught.
 
 ## A second reading of two replaced checks
 

@@ -39,6 +39,7 @@ type op struct {
 	endedNamed bool          // see mayMissHolder
 	waited     bool          // it may have been decided under a later plan than its first
 	checkingIn bool          // some steward had yet to check the run in
+	inDoubt    bool          // the process was in doubt when it took or decided it
 	down       []unit.LinkID // the links that the edge knew to be down
 	about      *reservation  // nil for List and ListEvents
 	choices    []choice
@@ -107,6 +108,7 @@ type reservation struct {
 	touched      bool // this incarnation has admitted or released the id
 	renewed      bool // an Extend or a Modify may have made a restored one ordinary
 	reused       bool // the id was dead for so long that the edge may have forgotten it
+	onceReleased bool // this incarnation acknowledged a Release of the id before that
 	tornDown     bool // an operator has ended it without this incarnation's knowledge
 	wasChanged   bool // this incarnation may have changed it before that
 	wasRewritten bool // and not only by a Release
@@ -124,7 +126,7 @@ func (c *Checker) Submitted(m *world.Machine, n Node, req call.Request) call.Tic
 	o := &op{
 		Request: req, ticket: ticket, order: turn(ticket), at: c.world.Time(),
 		edge: p.edge, process: p, in: p.incarnation, plan: n.Plan(), unsure: p.unsure(), down: p.linksDown(),
-		restoredTo: p.view.RestoredTo, takenUnder: n.Plan().Version, checkingIn: p.at(recovery.CheckingIn),
+		restoredTo: p.view.RestoredTo, takenUnder: n.Plan().Version, checkingIn: p.at(recovery.CheckingIn), inDoubt: p.at(recovery.InDoubt),
 	}
 	c.ops = append(c.ops, o)
 	if req.Wait == 0 {
@@ -144,7 +146,7 @@ func (c *Checker) Submitted(m *world.Machine, n Node, req call.Request) call.Tic
 	case call.Reserve:
 		if r.deadLongEnough(o.at.Add(req.Wait)) {
 			c.count(p.edge, cmp.Or(r.claim, new(claim)), charge{})
-			*r = reservation{id: r.id, in: r.in, touched: r.touched, reused: true}
+			*r = reservation{id: r.id, in: r.in, touched: r.touched, reused: true, onceReleased: r.onceReleased || r.released}
 		}
 	case call.Extend:
 		r.renewed = true
@@ -167,7 +169,7 @@ func (c *Checker) settle(o *op, waited bool) {
 		return
 	}
 	p := o.process
-	o.waited = waited
+	o.waited, o.inDoubt = waited, o.inDoubt || p.at(recovery.InDoubt)
 	o.decided, o.unsure, o.choices = c.world.Time(), o.unsure || p.unsure(), c.choicesOf(o)
 	if o.in != p.incarnation && o.about != nil && p.at(recovery.CheckingIn, recovery.Serving, recovery.InDoubt) {
 		o.in, o.about = p.incarnation, p.incarnation.reservation(o.ID)

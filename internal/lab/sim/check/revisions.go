@@ -34,7 +34,7 @@ func (o *op) namesAnother() bool {
 
 // namesLostHolder is namesAnother for a reservation that another incarnation admitted. Doubt about that says nothing of the id's present holder.
 func (o *op) namesLostHolder() bool {
-	return o.namesAnother() && slices.ContainsFunc(o.about.namesakes(), func(other *reservation) bool {
+	return o.inDoubt && !o.about.onceReleased && o.namesAnother() && slices.ContainsFunc(o.about.namesakes(), func(other *reservation) bool {
 		return other.claim != nil && other.claim.revision.SameLife(o.Revision)
 	})
 }
