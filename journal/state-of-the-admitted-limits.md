@@ -36,7 +36,7 @@ A model went through every row of ../shared/known-limits.md at 3512014d.
 | KB12 | No draining, no swap | **Not reached.** They need refused renewals, and a move that two stewards agree on. | `…ALoweredLinkStaysOverItsCapacityWhileCallersRenew`, `…ReservationsThatEachNeedTheOthersRoomDoNotChangePlaces` |
 | KB13 | Smaller ones | (a) to (d) are fixed. (e) and (f) were **not reached**. | Ran `kb13a` and `kb13c`: held. (b) `bug-session-guesses-from-terms.md`. (d) `bug-fault-lacks-the-edge-prefix.md`. (e) `…ACallIsServedAfterItsTimeout`. (f) Read: it only counts too much. |
 | KH1 | Seed 20000035740 | Fixed | `bug-no-leader-after-clones.md`. The seed passes, which shows little, as changes redraw it. |
-| KH2 | More seeds will fail | Still so | Read `sweep-after-the-second-fixes.md`: five of 55,571 failed, two by a real bug. |
+| KH2 | More seeds will fail | Still possible | `the-last-sweep.md`: ten of 60,000 failed, nine by one real bug, and then none of 55,000. |
 | KH3 | One lost disk stops a steward | No fix for a lost majority, which may have granted more or not. A pair whose other disk is whole was **not reached**. | `…OneLostDiskStopsAStewardOfTwo` |
 | KH4 | A move needs `attest` | Fixed for moves in turn. No fix for most members at once. | Ran `kh4`: held. `…TwoOfThreeThatAreMovedAtOnceNeedAttest` |
 | KH5 | Rebooted members wait | No fix: a disk went back and only the dark nodes know, or none did. | `trusted-replicas.md`, `…ThreeRebootedMembersOfFiveWaitForAFourth`, `…ARebootedEdgeWaitsForABackup` |
@@ -66,7 +66,7 @@ A model went through every row of ../shared/known-limits.md at 3512014d.
 | KP7 | Promise 5 during faults | No fix: the silent edge has spent its quota, or has not. Promise 4 demands the refusal. | `…ADeadEdgesSlackIsRefusedToOthers` |
 | KP8 | Other missed aims | **Not reached.** Memory has grown. | Read `what-the-fixes-cost-an-edge.md`. |
 | KU1 | "Another change came first" | **Not reached** | No later entry speaks of it. |
-| KU2 | No audit has passed | No whole pass is on record. | Read `second-reading-of-the-audit.md`: a whole run exited with 3, for five false rejects. |
+| KU2 | No audit has passed | A whole run on c1862c88 met only the documented limits, with no rule changed afterwards. | It exited with 4. Trials that share a disk do not judge the 5 ms. |
 | KU3 | Slow starts under load | **Not reached** | No later entry was found. |
 | KU4 | Port races in tests | **Not reached** | Read: the choice of ports is unchanged. |
 | KU5 | Untraced counts | **Not reached** | No later entry was found. |

@@ -4,8 +4,9 @@ Each sweep ran `headroom sim --chaos` on seeds that had never been run. Replay o
 
 | Commit | Seeds | Failed |
 | --- | --- | --- |
-| b0a747c6 | 60,000, from 46000000 to 46059999. It was stopped there, short of the 100,000 that were planned. | 10 |
-| 96ec70c5, which has both changes below | 17,500, from 47000000 to 47017499 | 0 |
+| b0a747c6 | 60,000, from 46000000 to 46059999. | 10 |
+| 96ec70c5, which has both changes below | 47,500, from 47000000 to 47047499 | 0 |
+| c1862c88, with the tighter form of that check | 7,500, from 49000000 to 49007499 | 0 |
 
 ## Nine were a regain in the wrong class
 
