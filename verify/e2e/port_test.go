@@ -1,10 +1,10 @@
 package e2e
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	byteorder "encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -188,8 +188,14 @@ func firstPageComes(ctx context.Context, t *testing.T, web *http.Client, token s
 	response, err := web.Do(watch)
 	check(t, err)
 	defer response.Body.Close()
-	if text, err := bufio.NewReader(response.Body).ReadString(']'); !strings.Contains(text, "KIND_ADMITTED") {
-		t.Errorf("the watch got %s: %q, %v", response.Status, text, err)
+	var frame struct {
+		Flags  uint8
+		Length uint32
+	}
+	check(t, byteorder.Read(response.Body, byteorder.BigEndian, &frame))
+	page, err := io.ReadAll(io.LimitReader(response.Body, int64(frame.Length)))
+	if frame.Flags != 0 || len(page) != int(frame.Length) || !strings.Contains(string(page), "KIND_ADMITTED") {
+		t.Errorf("the watch got %s: %+v, %q, %v", response.Status, frame, page, err)
 	}
 }
 
