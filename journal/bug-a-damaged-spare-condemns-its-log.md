@@ -1,20 +1,27 @@
 # A damaged spare segment sets its whole log aside
 
-This bug is open.
+This bug is fixed where only the header is damaged. It is open where the damage goes further.
 
 **Found by** a model tester, by reading. A test on the store's simulated file system confirmed it.
 
-**How it shows.** One bit flips in the header of a segment that holds no frame. The next start calls the log damaged, although every saved frame is whole. By the code, a spare that is cut short or cannot be read does the same, except that a backup's unreadable copy is tried again.
-An edge then starts as it does after any other damage to its log: in doubt, with what its backups have.
+**How it showed.** One bit flipped in the header of a segment that held no frame. The next start called the log damaged, although every saved frame was whole.
+An edge then started as it does after any other damage to its log: in doubt, with what its backups have.
 
 **Cause.** Only its pieces say whether a segment is in use, and they are found by the marker in its header.
 
-**Why it is not fixed.** These were weighed by argument, and none was built.
+**Fix.** A header holds only the marker and the size, so a start works both out from what is left (`wal/mend.go`). Either the stored checksum fits the file's length and
+the header's or the first piece's copy of the marker, or a sound header is one byte away. The rest of the file must also begin with that marker, or be all zeros.
+The segment is then read exactly as if its header were sound. None is ever skipped, so one that holds the newest frames gives them.
 
-| Option | Why not |
-| --- | --- |
-| Ignore a bad segment if the others make a whole log | It may have held the log's end. Only a seal in the segment before says so, and that is not synced, so confirmed frames could go with no doubt raised. |
-| Ignore one that holds only zeros | A segment in use that the device has zeroed looks the same, and a spare that has been used before holds old pieces. |
-| Sync that seal before answering | It adds a sync to the answer at every change of segment, and logs of earlier releases would lack the guarantee. |
+**Cost.** None for a sound log, and the format is unchanged. The header is not written again, so each start works it out anew, and says nothing of it.
 
-**Test.** `TestKnownIssueADamagedSpareSetsItsWholeLogAside`.
+**Tests.** `TestADamagedHeaderByteLosesNothing` and `TestTheNewestFramesAreReadBehindADamagedHeader` fail without the fix. `TestASegmentThatMayHaveLostTheNewestFramesIsDamage` holds the other side.
+`TestCorruptionIsNeverTheEnd` demanded the verdict of damage for a flipped bit in a header, and now demands every frame there.
+
+**What is left.** A spare that loses its first sector, is cut short or cannot be read still sets the log aside. No reader of these files can do better, since two histories leave the same ones:
+
+1. The log ends in a full segment, and the device zeroes the first sector of the next spare.
+2. One more short frame goes into that spare, and is synced and confirmed. A power cut takes the seal in the full segment, which is not synced, and the device zeroes the same sector.
+
+Believing the log would lose a confirmed frame in the second, with no doubt raised. `TestKnownIssueASpareThatLosesItsFirstSectorSetsItsWholeLogAside` builds both.
+A writer that synced the seal before answering could tell them apart. That was not built: it adds a sync to the answer at every change of segment, and logs of earlier releases would lack the guarantee.

@@ -32,7 +32,11 @@ func TestCorruptionIsNeverTheEnd(t *testing.T) {
 		for _, at := range places {
 			r := threeSegments(t)
 			r.fs.find(r.w.live[i].path).cache[at] ^= 4
-			r.expectDamage()
+			if at < segmentOverhead {
+				r.mustOpen() // Every frame is whole, and must be read.
+			} else {
+				r.expectDamage()
+			}
 		}
 	}
 }
@@ -92,7 +96,7 @@ func TestVerdictLastsUntilAFrameIsSaved(t *testing.T) {
 
 func TestNewerFormatIsAnErrorAndIsLeftAlone(t *testing.T) {
 	r := threeSegments(t)
-	r.fs.find(r.w.live[0].path).cache[0] ^= 1
+	clear(r.fs.find(r.w.live[0].path).cache[:segmentOverhead])
 	copy(r.fs.find(r.w.live[2].path).cache, segmentHeader(formatVersion+1, marker{}, 0))
 	if _, err := r.load(); !errors.Is(err, ErrNewerFormat) || r.fs.find(testLog+damagedSuffix) != nil {
 		t.Fatalf("open: %v; the folders are %v", err, r.fs.find("logs").names())
@@ -155,14 +159,4 @@ func FuzzPieces(f *testing.F) {
 			t.Fatalf("opened as %v, then as %v, %v", first, second, err)
 		}
 	})
-}
-
-// A file that cannot be read does not say that it was a spare. See journal/bug-a-damaged-spare-condemns-its-log.md.
-func TestKnownIssueADamagedSpareSetsItsWholeLogAside(t *testing.T) {
-	r := threeSegments(t)
-	r.fs.find(r.w.pool.spares[0].path).cache[0] ^= 1
-	if c, err := r.load(); err != nil || !c.Damaged {
-		t.Fatalf("it opens with %d frames and %v, so this is no longer a known issue", len(c.Frames), err)
-	}
-	t.Log("expected to fail: every saved frame is whole, and none is read")
 }

@@ -67,6 +67,9 @@ func parseSegmentHeader(file []byte) (marker, error) {
 		return marker{}, fmt.Errorf("%w (%d; this release reads %d)", ErrNewerFormat, le.Uint32(file[8:]), formatVersion)
 	}
 	if !summed(28) {
+		if m, proven := provenMarker(file); proven {
+			return m, nil
+		}
 		return marker{}, fmt.Errorf("%w: its header is unreadable", errDamaged)
 	}
 	if size := int(le.Uint32(file[24:])); size != len(file) {
