@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
@@ -30,6 +31,8 @@ type Call struct {
 	plain  *plainHead // A call has it if it has a shortcut.
 	zipped bool       // Its messages may be compressed.
 	stream *Stream    // Nil if the call is quick, or refused.
+
+	deadline time.Time // Its client has given up by then. It is zero if there is no timeout.
 
 	running bool // Its goroutine has not returned, even if the call has been cancelled.
 	placed  bool // It is running, and has one of the few places for streams. See Place.

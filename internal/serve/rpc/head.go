@@ -17,7 +17,7 @@ type head struct {
 
 	expects bool // The client holds its body back until it is told to go on.
 
-	verb, path, authority, contentType, encoding, authorization string
+	verb, path, authority, contentType, encoding, authorization, timeout string
 
 	// fields are all but the pseudo-headers. The next request reuses the list.
 	fields []hpack.HeaderField
@@ -55,6 +55,8 @@ func (c *conn) field(f hpack.HeaderField) {
 		h.contentType = f.Value
 	case "grpc-encoding":
 		h.encoding = f.Value
+	case "grpc-timeout":
+		h.timeout = f.Value
 	case "authorization":
 		if h.authorization == "" {
 			h.authorization = f.Value

@@ -62,6 +62,7 @@ func (c *conn) open(h *head) error {
 	}
 	m, refusal := c.route(h)
 	call := &Call{conn: c, id: h.id, method: m, web: !isGRPC(h.contentType), zipped: h.encoding == gzip.Name, requested: h.last, expected: h.length}
+	call.deadline = deadlineAfter(h.timeout)
 	if m.shortcut != nil {
 		call.plain = &plainHead{h.path, h.header("Host"), h.contentType, h.authorization, h.length}
 	}
@@ -175,6 +176,9 @@ func (c *Call) receive(p part) ([]byte, error) {
 		return nil, http2.StreamError{StreamID: c.id, Code: code}
 	}
 	c.consume(p.padding)
+	if c.overdue() {
+		c.finish(errStalled)
+	}
 	if !c.bulk && !c.finished {
 		if err := c.conn.held.Check(); err != nil {
 			c.finish(err)

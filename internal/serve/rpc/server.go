@@ -5,8 +5,8 @@
 // It exists for its Quick methods, which are served without a goroutine, context or header map for
 // each call. Those are most of what a small call costs in grpc-go and net/http.
 //
-// It leaves out the parts of gRPC that an edge does not use: compressed responses, metadata other than
-// the authorization header, and deadlines, since a client cancels a call that has passed its own.
+// It leaves out the parts of gRPC that an edge does not use: compressed responses, and metadata other than
+// the authorization header. A deadline only refuses what arrives after it, since the client cancels the call itself.
 package rpc
 
 import (

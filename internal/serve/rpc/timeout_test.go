@@ -5,14 +5,20 @@ import (
 	"time"
 )
 
-// It is expected to fail. gRPC's clients cancel such a call themselves, but their reset may come after its message.
-func TestKnownIssueACallIsServedAfterItsTimeout(t *testing.T) {
-	w := newFixture(t).wire()
-	w.open(1, "/t/Quick", "grpc-timeout", "1m")
-	w.settle()
-	time.Sleep(2 * time.Millisecond)
-	_ = w.WriteData(1, true, hello)
-	if how, _ := w.outcome(); how != "status 0" {
-		t.Fatalf("the call ends with %s, so this is no longer a known issue", how)
+func TestAMessageThatComesAfterItsTimeoutIsNotServed(t *testing.T) {
+	const served, late = "status 0", "status 4"
+	for timeout, want := range map[string]string{
+		"1m": late, "1000u": late, "1000000n": late, "0S": late,
+		"1H": served, "60M": served, "3600S": served, "3600000m": served, "99999999H": served,
+		"": served, "m": served, "1": served, "-1m": served, "1x": served,
+	} {
+		w := newFixture(t).wire()
+		w.open(1, "/t/Quick", "grpc-timeout", timeout)
+		w.settle()
+		time.Sleep(2 * time.Millisecond)
+		_ = w.WriteData(1, true, hello)
+		if how, _ := w.outcome(); how != want {
+			t.Errorf("with a timeout of %q the call ends with %s; want %s", timeout, how, want)
+		}
 	}
 }
