@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"path/filepath"
 	"strconv"
 	"testing"
 	"time"
@@ -13,6 +14,8 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/host/pki"
 )
 
 // HAProxy stops reading a connection once one stream's buffer is full, and with http-reuse always that connection has other callers.
@@ -20,10 +23,16 @@ func TestKnownIssueASlowWatcherStallsOthersOnAConnectionThatHAProxyShares(t *tes
 	const stalled, mostEvents = 5 * time.Second, 200_000
 	t.Parallel()
 	edge := startSecuredEdge(t)
+	credential, err := pki.LoadCredential(filepath.Join(edge.dir, nodedir.ClientFile))
+	check(t, err)
+	// HAProxy checks the edge's health at once, and then not for a minute. So the edge must be able to admit first.
+	_, err = connect(t, "https://"+edge.address, client.Options{TLS: credential.TLS(), Token: credential.Token}).Reserve(t.Context(), request("direct", "p"))
+	check(t, err)
 	dial := startProxy(t, "haproxy", edge)
+	eventually(t, func() error { return passedHealthCheck(t.Context(), dial) })
 	caller := func() v1.AdmissionServiceClient {
 		return connect(t, "http://localhost:1", client.Options{
-			Token: string(edge.file(t, "client.token")),
+			Token: credential.Token,
 			Dial:  func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx, "h2") },
 		}).Admission
 	}
@@ -43,7 +52,7 @@ func TestKnownIssueASlowWatcherStallsOthersOnAConnectionThatHAProxyShares(t *tes
 	eventually(t, func() error { return reserve(0) })
 	watching, stop := context.WithCancel(t.Context())
 	defer stop()
-	_, err := watcher.WatchEvents(watching, &v1.ListEventsRequest{})
+	_, err = watcher.WatchEvents(watching, &v1.ListEventsRequest{})
 	check(t, err)
 	for round := 1; err == nil && round <= mostEvents/100; round++ {
 		err = reserve(round)
