@@ -118,11 +118,14 @@ func TestNoNewNodeIsNamedAll(t *testing.T) {
 	}
 }
 
+// A stopped cluster has no claim on its ports, so this test does not run beside others.
 func TestAClusterThatHasAnEdgeNamedAllGoesOn(t *testing.T) {
 	network := func(capacity string) string {
 		return strings.Replace(edgesOnOneLink(3, capacity), "id: e1", "id: all", 1)
 	}
-	c := startConsoleOf(t, network("10Gbps"))
+	first, err := topology.Parse("test", []byte(network("10Gbps")))
+	check(t, err)
+	c := console{startCluster(t, first)}
 	c.admits("kept", "all", "1Gbps")
 	c.admits("other", "e2", "1Gbps")
 	check(t, c.prints("now version", "apply", writeFile(t, network("20Gbps"))))
