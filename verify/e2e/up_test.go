@@ -119,7 +119,10 @@ func TestFaultCommand(t *testing.T) {
 	squatter, err := net.Listen("tcp", strings.TrimPrefix(edges[0].API, "http://"))
 	check(t, err)
 	fails(t, "address already in use", "fault", "restart", "edge-001", "--dir", dir)
-	check(t, squatter.Close())
+	allow := noForks() // A child that is being started holds the port too.
+	err = squatter.Close()
+	allow()
+	check(t, err)
 	succeeds(t, "fault", "restart", "region:north", "--dir", dir)
 	for _, e := range edges {
 		check(t, unless(listening(e), "%s does not listen once restart has returned", e.ID))
