@@ -13,6 +13,12 @@ Each takes one power loss, on sole links that are at most 40% full. The fixes ar
 
 **Cost.** If a cut link comes back before its restored reservations expire, moves may have taken their room on their other links.
 
-**What is left.** The last case is still open where those that stay are in groups too, since the sums cannot tell whose streams flow:
-`TestKnownIssueStreamsThatLeaveALinkEmptyTheRoomOfOtherChannels`. A route that cannot renew now counts as one that leaves, so it can cause this too.
-By reading, a limit's sum is not counted afresh if the classes or limits change during the doubt. Too much or too little may then be kept for its groups.
+## Where those that stay are in groups too
+
+The last case stayed open there, and 34 of 40 sessions lapsed, since one sum for each link could not tell whose streams flow.
+Each route now has its own sums too (`edge/flowing.go`), and only those of the routes that stay are taken off their room.
+`TestStreamsThatLeaveALinkLeaveTheRoomOfOtherChannelsKept` fails without that. `TestAChannelThatHasBeenRenewedCountsOnceAgainstMovesWhileOthersLeave` fails if nothing is taken off.
+
+**Cost.** In doubt, a change to a member of a partly renewed group takes look-ups for each of that group's routes, up to eight. A wider group has no such sums, so while others leave a link its renewed stream can count twice against moves.
+
+**What is left.** By reading, a limit's sum is not counted afresh if the classes or limits change during the doubt. Too much or too little may then be kept for its groups.

@@ -60,12 +60,12 @@ func (e *Edge) renewalsBeforeSwap(k book.Key, c *choice, old *book.Entry, s *sha
 	if c.group == was.group {
 		return 0
 	}
-	needed := e.restored.stream(was.group.key, s, usage.Member{})
+	needed := e.restored.streamToRenew(was.group.key, s, usage.Member{})
 	owed, more := min(needed, was.group.charge(s, &holding{}))-was.group.charge(s, &was), c.more(s, &was)
 	if owed <= 0 || more+owed <= s.standbyFor(c.route.rank) {
 		return 0
 	}
-	counted := max(0, -more) + max(0, e.restored.flowingOn(s)-owed)
+	counted := max(0, -more) + max(0, e.restored.alreadyFlowing(s)-owed)
 	return e.renewalsBeforeRaise(c, s, counted)
 }
 
@@ -92,7 +92,7 @@ func (e *Edge) keptFor(text []byte, entry *book.Entry, s *share) unit.Kbps {
 		return entry.Rate
 	}
 	self := usage.Member{Group: groupKey(name), Span: e.restored.spans[entry.Route].Span, Rate: entry.Rate}
-	others := max(e.groupNamed(name).charge(s, &holding{}), e.restored.stream(self.Group, s, self))
+	others := max(e.groupNamed(name).charge(s, &holding{}), e.restored.streamToRenew(self.Group, s, self))
 	if from := e.routeOf(entry); !from.crosses(s) { // Those that lie beside it will come too.
 		others = max(others, e.restored.stream(self.Group, from.shares[0], self))
 	}

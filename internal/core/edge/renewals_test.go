@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -404,22 +405,91 @@ func TestStreamsThatLeaveALinkLeaveTheRoomOfSessionsKept(t *testing.T) {
 	c.renewAll(staying)
 }
 
-func TestKnownIssueStreamsThatLeaveALinkEmptyTheRoomOfOtherChannels(t *testing.T) {
+func TestStreamsThatLeaveALinkLeaveTheRoomOfOtherChannelsKept(t *testing.T) {
 	c, staying := stayBesideLeavingStreams(t, ownChannel)
-	c.expectSomeToLapse(staying)
+	c.renewAll(staying)
 }
 
-func TestKnownIssueAChangeOfChannelAfterACutTakesTheRenewalsRoom(t *testing.T) {
+func TestAChannelThatHasBeenRenewedCountsOnceAgainstMovesWhileOthersLeave(t *testing.T) {
+	c := foundCluster(t, solePaths(t, "tv: [main], alt: [spare], side: [spare], rest: [up]"), 0, 1)
+	viewers, leaving := c.sessionsOn("alt", 40, inPairs()), c.sessionsOn("side", 20, ownChannel)
+	coming := c.sessionsOn("tv", 28)
+	c.doubtAndSettle()
+	c.renewAll(everyOther(viewers))
+	c.applyTopology(solePaths(t, "tv: [spare], alt: [spare], side: [up], rest: [main]"))
+	c.Run(3 * time.Second)
+	c.renewAll(slices.Concat(coming, viewers, leaving))
+}
+
+func TestAChangeOfChannelAfterACutLeavesTheRenewalsRoom(t *testing.T) {
+	for name, story := range map[string]struct {
+		renewsFirst bool
+		othersOn    string
+	}{
+		"by a viewer who has renewed": {true, "tv"},
+		"by one who has not":          {false, "tv"},
+		"renewed, on another path":    {true, "side"},
+		"restored, on another path":   {false, "side"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := foundCluster(t, solePaths(t, "tv: {links: [main], protect: [spare]}, alt: [spare], side: {links: [up], protect: [spare]}"), 0, 1)
+			own := c.sessionsOn("alt", 16)
+			zapping, others := c.sessionsOn("tv", 28, inTurn()), c.sessionsOn(story.othersOn, 28, inTurn())
+			c.doubtAndSettle()
+			c.renewAll(own)
+			c.setDown(mainLink, true)
+			c.setDown(up, true)
+			c.Run(3 * time.Second)
+			for _, r := range zapping {
+				if one := []call.Reservation{r}; !story.renewsFirst || c.lapsing(one) == 0 {
+					c.zap(one)
+				}
+			}
+			c.renewAll(append(others, zapping...))
+		})
+	}
+}
+
+// inTurn gives each viewer the next channel.
+func inTurn() func(*call.Request) {
+	viewers := 0
+	return func(r *call.Request) { r.Group, viewers = fmt.Sprint("channel", viewers), viewers+1 }
+}
+
+func TestAChannelThatHasFollowedACutCountsOnceAgainstChangesOfChannel(t *testing.T) {
 	c := soleCluster(t)
-	own, viewers := c.sessionsOn("alt", 16), c.sessionsOn("tv", 56, inPairs())
+	viewers := c.sessionsOn("tv", 50, inPairs())
+	c.doubtAndSettle()
+	c.renewAll(everyOther(viewers)[:20])
+	c.setDown(mainLink, true)
+	c.Run(3 * time.Second)
+	c.renewAll(everyOther(viewers))
+	if changed := c.zap(everyOther(viewers)); changed < 30 {
+		t.Errorf("only %d have changed channel", changed)
+	}
+	c.renewAll(viewers)
+}
+
+// See journal/bug-a-change-of-channel-after-a-cut-takes-the-renewals-room.md.
+func TestKnownIssueAChangeOfAChannelOnNinePathsTakesTheRenewalsRoomAfterACut(t *testing.T) {
+	paths := "alt: [spare], side: [up]"
+	for i := range 9 {
+		paths += fmt.Sprintf(", tv%d: {links: [main], protect: [spare]}", i)
+	}
+	c := foundCluster(t, solePaths(t, paths), 0, 1)
+	own, zapping := c.sessionsOn("alt", 16), c.sessionsOn("tv0", 28, inTurn())
+	var others []call.Reservation
+	for i := range 9 {
+		others = c.sessionsOn(fmt.Sprint("tv", i), 28, inTurn())
+	}
 	c.doubtAndSettle()
 	c.renewAll(own)
 	c.setDown(mainLink, true)
 	c.Run(3 * time.Second)
-	for _, r := range everyOther(viewers) {
+	for _, r := range zapping {
 		if one := []call.Reservation{r}; c.lapsing(one) == 0 {
 			c.zap(one)
 		}
 	}
-	c.expectSomeToLapse(viewers)
+	c.expectSomeToLapse(others)
 }

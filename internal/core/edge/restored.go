@@ -23,7 +23,7 @@ type restoredSums struct {
 	outgoing map[*share]unit.Kbps  // Those in no group will not renew this much here.
 	kept     map[*share]usage.Load // The routes that stay add up to this, with a channel counted for each that has it.
 
-	flowing map[unit.LinkID]unit.Kbps // Ordinary members of their groups take this much of their streams already, by link or limit.
+	flowing flowSums
 
 	renewals, unrenewed int // So many renewals have been asked for, and so many of them have ended without one.
 
@@ -37,12 +37,13 @@ type restoredSpan struct {
 	gains   []*share // Its path lies on these now, and it does not.
 	keeps   []*share // It lies on these, and so does its path.
 	leaves  []*share // It lies on these, and its path no longer does, or it cannot renew at all.
+	flowing flows    // It is nil until one of its groups has an ordinary member.
 }
 
 func newRestoredSums(rankOf func(class string) int) *restoredSums {
 	t := &restoredSums{spans: map[book.Route]*restoredSpan{}, byRun: map[lineage.Stamp]int{}, incoming: map[*share]usage.Load{}}
 	t.most, t.lostChanges = map[*share]unit.Kbps{}, map[book.Key]call.Revision{}
-	t.outgoing, t.kept, t.flowing = map[*share]unit.Kbps{}, map[*share]usage.Load{}, map[unit.LinkID]unit.Kbps{}
+	t.outgoing, t.kept, t.flowing = map[*share]unit.Kbps{}, map[*share]usage.Load{}, flowSums{flows{}, flows{}, flows{}}
 	t.table = usage.New(func(number uint32) *usage.Span { return t.spans[book.Route(number)].Span }, rankOf)
 	return t
 }
@@ -71,12 +72,13 @@ func (t *restoredSums) remove(r *route, group usage.Group, entry *book.Entry) {
 	t.byRun[entry.Stamp.Run()]--
 	t.count--
 	if span.members == 0 {
+		t.shareFlowing(span, -1)
 		delete(t.spans, r.number)
 	}
 	if t.count == 0 {
 		t.until, t.renewals, t.unrenewed = 0, 0, 0
 		clear(t.most)
-		clear(t.flowing)
+		clear(t.flowing.lying)
 		clear(t.lostChanges)
 	}
 }
@@ -88,6 +90,7 @@ func (t *restoredSums) follow(r *route) {
 		return
 	}
 	t.bring(span, usage.Load{}.Minus(span.Load()))
+	t.shareFlowing(span, -1)
 	span.gains, span.keeps, span.leaves = nil, slices.Clone(r.shares), nil
 	if r.home != nil {
 		span.gains = slices.DeleteFunc(slices.Clone(r.home.shares), r.crosses)
@@ -98,6 +101,8 @@ func (t *restoredSums) follow(r *route) {
 		span.keeps, span.leaves = nil, slices.Clone(r.shares)
 	}
 	t.bring(span, span.Load())
+	span.forgetFlowsElsewhere()
+	t.shareFlowing(span, 1)
 }
 
 // renewable reports whether the links that a renewal would take are all up, and still on the edge's paths.
@@ -120,22 +125,6 @@ func (t *restoredSums) bring(span *restoredSpan, more usage.Load) {
 	}
 }
 
-// countFlowing adds or takes away what a group's restored and ordinary members have in common on a route's shares.
-// A change to either table takes it away before, and adds it after.
-func (t *restoredSums) countFlowing(ordinary *usage.Table, r *route, group usage.Group, sign unit.Kbps) {
-	if t.count == 0 || !t.table.Has(group) || !ordinary.Has(group) {
-		return
-	}
-	for _, s := range r.shares {
-		t.flowing[s.link] += sign * min(t.stream(group, s, usage.Member{}), ordinary.Highest(group, ordinary.Link(s.of.link), s.rank, usage.Member{}))
-	}
-}
-
-// flowingOn is how much of their streams on a share is taken already. A limit's sum is only a guess once the classes have changed.
-func (t *restoredSums) flowingOn(s *share) unit.Kbps {
-	return max(0, min(t.flowing[s.link], t.flowing[s.of.link]))
-}
-
 // on is what they would take of a share.
 func (t *restoredSums) on(s *share) unit.Kbps {
 	if t.count == 0 {
@@ -147,7 +136,7 @@ func (t *restoredSums) on(s *share) unit.Kbps {
 // staying is about what those that will renew where they lie would add to a share's use.
 func (t *restoredSums) staying(s *share) unit.Kbps {
 	kept, most := t.kept[s], t.on(s)-t.outgoing[s]
-	streams := min(most-kept.Plain, kept.Streams) - t.flowingOn(s)
+	streams := min(most-kept.Plain-t.flowing.lying.on(s), kept.Streams-t.flowing.kept.on(s))
 	return max(0, min(most, kept.Plain+max(0, streams)))
 }
 
@@ -157,6 +146,17 @@ func (t *restoredSums) stream(group usage.Group, s *share, without usage.Member)
 		return 0
 	}
 	return t.table.Highest(group, t.table.Link(s.of.link), s.rank, without)
+}
+
+// streamToRenew is stream, but also counts the members that will come to the share.
+func (t *restoredSums) streamToRenew(group usage.Group, s *share, without usage.Member) unit.Kbps {
+	most := t.stream(group, s, without)
+	for number, rate := range t.table.OnSpans(group, without) {
+		if slices.Contains(t.spans[book.Route(number)].gains, s) {
+			most = max(most, rate)
+		}
+	}
+	return most
 }
 
 // assured reports whether a share is the edge's alone, and its fences have left room for all that was restored on it.
