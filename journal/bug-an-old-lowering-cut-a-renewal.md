@@ -14,4 +14,4 @@ and the renewal was read late. The reservation stood at 2 Mbps, and after `fence
 **Cost.** None.
 
 **What is left.** A lowering in doubt still wins if its process ran on beside the later incarnation, and made it after that one began (`TestKnownIssueALoweringByAReplacedMachineCutsItsSuccessorsRenewal`).
-An old lowering that a still later incarnation confirmed with an Extend that moved nothing loses, so the higher rate stands. That follows from the code, and was not run.
+An old lowering that a still later incarnation confirmed with an Extend that moved nothing loses, so the higher rate stands (`TestKnownIssueAnOldLoweringThatWasConfirmedLastLosesToARenewal`).

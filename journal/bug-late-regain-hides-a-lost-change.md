@@ -17,5 +17,6 @@ A model tester of that change then showed two new bugs on real processes, each a
 The second ends a live reservation, which is worse than a stale rate. Our wrong guess was that nothing needed a regain's revision to say when it happened.
 
 **Not built.** A regain could name the incarnation that answered `data_loss`, as a Modify does. That takes another field, and an incarnation in each such error.
+With the present fields the edge cannot refuse the late copy. If the disk was lost before any copy landed, the session's repeat is the same request to the same book, and must be admitted.
 
 **Test.** `TestKnownIssueALateRegainHidesALostModify` is expected to fail.

@@ -13,9 +13,11 @@ The client alone could have tried the links after an error. But a path's links c
 
 **Tests.** `TestARemovedPathIsRegainedAndPutBackByItsLinks` and `TestASessionRegainsARemovedPathByItsLinks` fail without it. `TestARemovedPathIsNotRegainedOnTheFibreThatTookItsName` guards the swap.
 
-**Cost.** One field in `Reserve` and `Modify`. Such a reservation then reads as made with `links`, and does not follow its path if that comes back. The same goes for a new path that the edge has yet to hear of.
+**Cost.** One field in `Reserve` and `Modify`. Such a reservation then reads as made with `links`, and does not follow its path if that comes back.
 
 **What is left.** The session still ends if its path is gone and one of its links has a name that another link has had, or has been renamed since the last renewal (`TestKnownIssueARemovedPathIsNotRegainedOnALinkThatHasBeenRenamed`).
+A new path that the edge has yet to hear of passes for a removed one, since a plan keeps no former paths. The reservation is regained by its links, and then follows no cut or reroute.
+`TestKnownIssueARegainTakesANewPathThatItsEdgeHasYetToHearOfForARemovedOne` shows it by sending the regain that such a session would.
 
 **The fix for a class was undone**, so a lost session whose class is removed still gets `invalid_argument` until it ends (`TestKnownIssueARemovedClassIsNotRegained`).
 It took such a regain in the last class. But a plan keeps no former classes, so an edge that had yet to hear of a new class took it for a removed one, and left an emergency call in the last class for good.

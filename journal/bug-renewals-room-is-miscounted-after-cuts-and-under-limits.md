@@ -21,4 +21,5 @@ Each route now has its own sums too (`edge/flowing.go`), and only those of the r
 
 **Cost.** In doubt, a change to a member of a partly renewed group takes look-ups for each of that group's routes, up to eight. A wider group has no such sums, so while others leave a link its renewed stream can count twice against moves.
 
-**What is left.** By reading, a limit's sum is not counted afresh if the classes or limits change during the doubt. Too much or too little may then be kept for its groups.
+**What is left.** A limit that is added during the doubt begins with empty sums, so channels that were renewed before count twice under it. Changes of channel are then rejected though they fit, until the other viewers renew:
+`TestKnownIssueARenewedChannelCountsTwiceUnderALimitThatIsAddedInDoubt`. That keeps too much room. No case of too little was shown, and a limit gets a new number when classes move across it.

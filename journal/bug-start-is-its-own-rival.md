@@ -21,6 +21,6 @@ A start from an empty disk or a first folder keeps none, since no backup gets it
 That fix kept its list of runs in memory. If the process was killed between the frame and the takeover, the next one did not know the run for its own, and was fenced.
 
 **Fix.** The list is in the log's state (`Record.Tried`), which has one more optional field. It holds the last 16 runs, and is emptied when one is vouched for.
-A run leaves it if a merged copy has more of that run than this disk does, since the disk may be a snapshot whose original went on to answer. That rule has no test.
+A run leaves it if a merged copy has more of that run than this disk does, since the disk may be a snapshot whose original went on to answer. `TestATriedRunThatAnOriginalWentOnWithIsNoFalseStart` fails without that rule, on the state machine alone.
 
 **Test.** `TestAStartThatEndsBeforeItTakesOverItsOwnCloseIsNoRivalOfTheNext` fails without the fix for a kill, in both seeds. It was not reproduced on real processes.

@@ -208,3 +208,24 @@ func TestKnownIssueALoweringByAReplacedMachineCutsItsSuccessorsRenewal(t *testin
 	}
 	t.Log("expected to fail: it has the successor's expiry, and the rate that the replaced machine set")
 }
+
+// The Extend keeps the lowering's old revision. See journal/bug-an-old-lowering-cut-a-renewal.md.
+func TestKnownIssueAnOldLoweringThatWasConfirmedLastLosesToARenewal(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	held := c.must(0, c.reserve("tv", 8*mbps, lasting(2*call.DeadTime)))
+	c.Run(10 * time.Second)
+	var lowered call.Reservation
+	arrive := c.loseDiskWithALateCopy(func() { lowered = c.must(0, rated(held, 2*mbps)) })
+	held = c.must(0, extending(held))
+	c.loseDiskAgain(1)
+	confirmed := c.must(0, call.Request{Op: call.Extend, ID: held.ID, Until: lowered.Expires})
+	if confirmed.Rate != lowered.Rate || confirmed.Unconfirmed {
+		t.Fatalf("the lowering is confirmed as %+v", confirmed)
+	}
+	c.Run(2 * call.DeadTime)
+	arrive()
+	if got := c.must(0, naming(call.Get, held)); got.Rate != held.Rate {
+		t.Fatalf("it is restored as %+v, so this is no longer a known issue", got)
+	}
+	t.Log("expected to fail: it is back at a higher rate than the last that was confirmed")
+}

@@ -74,6 +74,22 @@ func TestKnownIssueARemovedPathIsNotRegainedOnALinkThatHasBeenRenamed(t *testing
 	}
 }
 
+// A plan keeps no former paths. See journal/bug-regain-names-what-is-removed.md.
+func TestKnownIssueARegainTakesANewPathThatItsEdgeHasYetToHearOfForARemovedOne(t *testing.T) {
+	c := foundCluster(t, solePaths(t, "tv: [main], alt: [spare], side: [up]"), 0, 1)
+	c.must(0, c.reserve("tv", 10*mbps))
+	regain := regaining(c.loseDiskAfter(func() call.Reservation { return c.atOnce(0, c.reserve("tv", mbps)) }))
+	regain.Path, regain.PathLinks = "new", []string{"main"}
+	regained := c.must(0, regain)
+	c.applyTopology(solePaths(t, "tv: [main], alt: [spare], side: [up], new: {links: [main], protect: [spare]}"))
+	c.setDown(mainLink, true)
+	c.Run(3 * time.Second)
+	if got := c.must(0, naming(call.Get, regained)); got.Path != "" || !slices.Equal(got.Links, regain.PathLinks) {
+		t.Fatalf("it reads as %+v, so this is no longer a known issue", got)
+	}
+	t.Log("expected to fail: it has lost its path, and so stays on a cut link")
+}
+
 func TestARegainKeepsAClassThatItsEdgeHasYetToHearOf(t *testing.T) {
 	c := newCluster(t, network{classes: "[{id: emergency}, {id: tv}]"})
 	c.must(0, c.reserve("bare", 10*mbps))

@@ -493,3 +493,23 @@ func TestKnownIssueAChangeOfAChannelOnNinePathsTakesTheRenewalsRoomAfterACut(t *
 	}
 	c.expectSomeToLapse(others)
 }
+
+// See journal/bug-renewals-room-is-miscounted-after-cuts-and-under-limits.md.
+func TestKnownIssueARenewedChannelCountsTwiceUnderALimitThatIsAddedInDoubt(t *testing.T) {
+	const paths = "tv: [main], alt: [spare], side: [up]"
+	c := foundCluster(t, soleTopology(t, "classes: [{id: call}, {id: tv}]", paths), 0, 1)
+	held := c.sessionsOn("tv", 56, inPairs())
+	c.doubtAndSettle()
+	c.renewAll(everyOther(held))
+	c.applyTopology(soleTopology(t, "classes: [{id: call}, {id: tv, up_to: 90%}]", paths))
+	c.Run(3 * time.Second)
+	zapping := everyOther(held)[:10]
+	if changed := c.zap(zapping); changed == len(zapping) {
+		t.Fatal("all have changed channel, so this is no longer a known issue")
+	}
+	c.renewAll(held)
+	if changed := c.zap(zapping); changed != len(zapping) {
+		t.Fatalf("only %d changes fit once all have renewed", changed)
+	}
+	t.Log("expected to fail: changes of channel are rejected, though they fit beside every renewal")
+}

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -154,6 +155,24 @@ func TestALogWhoseProofWasNeverConfirmedMayHaveARival(t *testing.T) {
 		m.CheckedIn(confirmed)
 		if m, _ = start(Facts{Record: new(m.Record()), Reached: origin.Add(time.Minute)}, 2); new(m.Record()).Covers(origin.Add(time.Second), origin.Add(time.Second)) != confirmed {
 			t.Errorf("with its proof confirmed: %v, its extents are %+v", confirmed, m.Record().Extents)
+		}
+	}
+}
+
+func TestATriedRunThatAnOriginalWentOnWithIsNoFalseStart(t *testing.T) {
+	for more, own := range map[unit.Position]bool{0: true, 1: false} {
+		m, _ := start(Facts{Record: logged(Serving), Trusted: true}, 1)
+		m.Reach(m.Head().Pos + 1)
+		tried, original := m.Head(), m.Record()
+		original.Lineage = slices.Clone(original.Lineage)
+		original.Lineage.Reach(tried.Pos + more)
+
+		m, _ = start(Facts{Record: new(m.Record()), Copied: true}, 2)
+		m.Disprove("a backup has heard more")
+		m.Merged(&original, origin)
+		m.Inherit(logged(Closed), origin)
+		if claimed := m.Record().Lineage.Includes(tried); claimed != own {
+			t.Errorf("a copy has %d more frames of the run, and it is %v that the heir claims that run", more, claimed)
 		}
 	}
 }
