@@ -44,7 +44,7 @@ A model went through every row of ../shared/known-limits.md at 3512014d.
 | KH7 | `refound` must be repeated | Fixed | Ran the replaced `kh7`: held. |
 | KH8 | A full disk wedges a log | Fixed. Tight disks have known issues of their own. | Ran `kh8`: held. It was not run on btrfs. |
 | KH9 | A small backup | Fixed | Ran the replaced `kh9`: held. |
-| KH10 | Damaged log of plans | **Not reached.** The boot mark could say that the last process saw the same damage. That changes the proof of a start, and a crash during that start must not hide new damage. | `…EachCrashCostsAFenceWhileTheLogOfPlansIsDamaged` |
+| KH10 | Damaged log of plans | Fixed. The damage costs one fence. | `bug-each-crash-costs-a-fence-while-plans-are-damaged.md` |
 | KH11 | Clock outages | No fix for a step: the clock is wrong, or the machine was frozen. | `…ACutOffEdgeWhoseClockIsSteppedForwardAdmitsNothing`. Slews and a fast peer were read. |
 | KH12 | Size limits | **Not reached** | Read. No test. |
 | KH13 | Leader flapping under load | **Not reached** | Read. No test. |

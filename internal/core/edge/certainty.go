@@ -33,6 +33,9 @@ func (e *Edge) outsidePlan(format string, args ...any) *call.Answer {
 	return a
 }
 
+// Known reports whether the run has checked in, so that any later start from the same log must hear of it.
+func (e *Edge) Known() bool { return e.recovery.Known() }
+
 // fullyBacked reports whether a steward and every backup have this run on record. No later start from the same log
 // then gets a backup's word, which it needs to admit anything.
 func (e *Edge) fullyBacked() bool {

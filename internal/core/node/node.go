@@ -256,6 +256,9 @@ func (n *Node) Saved(log disk.LogID, frames int) {
 	n.trail.Saved(log, frames)
 	switch log.Kind {
 	case disk.Edge, disk.Tip:
+		if log.Kind == disk.Edge && n.edge.Known() { // A crash can now resume only this run, which has done without the lost plans.
+			n.trail.AcceptDamage(planlog.ID)
+		}
 		n.edge.Synced(log, frames)
 	case disk.Plan:
 		if n.plans.Saved(frames) {

@@ -14,6 +14,8 @@ const (
 	pointSize = 1 + 8
 	// maxPoints bounds a log's entry in the boot mark. A log that ends further on proves nothing, and is not contradicted.
 	maxPoints = 64
+	// damagedEnd stands in the mark for the end of a log whose damage a run has accepted.
+	damagedEnd = ^uint64(0)
 )
 
 // Trail is an Env that keeps the boot mark in step with the logs that are written through it.
@@ -44,6 +46,7 @@ type track struct {
 type point struct {
 	digest   uint64
 	evidence Evidence
+	damaged  bool       // The log was found so, and has no frames.
 	frame    disk.Frame // It leads here, and is kept while it is in flight.
 	slot     slot
 }
@@ -68,13 +71,16 @@ func (t *Trail) open(id disk.LogID, marks map[disk.LogID][]byte, c disk.Contents
 	if !tracked(id) || t.logs[id] != nil {
 		return
 	}
-	var end point
+	end := point{damaged: c.Damaged}
 	for _, f := range c.Frames {
 		end.digest = digest(end.digest, f)
 	}
 	if entry, marked := marks[id]; marked {
 		end.evidence = evidenceFor(entry, end.digest)
-		if c.Damaged {
+		switch {
+		case c.Damaged && evidenceFor(entry, damagedEnd) == Matches:
+			end.digest, end.evidence = damagedEnd, Matches
+		case c.Damaged:
 			end.evidence = Contradicts
 		}
 	}
@@ -131,6 +137,16 @@ func (t *Trail) Believe(id disk.LogID, believed bool) {
 		k.points[i].evidence = k.evidence()
 	}
 	t.publish(id, k)
+}
+
+// AcceptDamage lets the next process believe a log that is still damaged, unless a frame is saved to it first.
+// It suits a log whose first new frame is a base, once a run that began without that log is on disk.
+func (t *Trail) AcceptDamage(id disk.LogID) {
+	k := t.track(id)
+	if end := &k.points[0]; end.damaged && end.digest != damagedEnd {
+		end.digest = damagedEnd
+		t.publish(id, k)
+	}
 }
 
 func (k *track) evidence() Evidence {

@@ -68,3 +68,33 @@ func TestATrimmedLogStillMatches(t *testing.T) {
 	m.frames = m.frames[1:]
 	m.expect(t, "after a trim", Contradicts, Contradicts, Matches)
 }
+
+func TestDamageMatchesOnlyFromItsAcceptanceUntilAFrameIsSaved(t *testing.T) {
+	id, m := disk.LogID{Kind: disk.Plan}, &machine{marks: map[disk.LogID][]byte{}}
+	open := func() *Trail { return NewTrail(m, m.marks, map[disk.LogID]disk.Contents{id: {Damaged: true}}) }
+	expect := func(when string, want Evidence) {
+		if got := open().Found(id); got != want {
+			t.Errorf("%s: the evidence is %v; want %v", when, got, want)
+		}
+	}
+	whole := NewTrail(m, m.marks, nil)
+	whole.Believe(id, true)
+	whole.AcceptDamage(id)
+	expect("after a run with an empty log", Contradicts)
+
+	trail := open()
+	trail.Believe(id, true)
+	expect("after a start that has only seen it", Contradicts)
+
+	trail.AcceptDamage(id)
+	expect("once accepted", Matches)
+
+	trail = open()
+	trail.Believe(id, true)
+	trail.Write(id, disk.Frame{Base: true, Trim: true, Data: []byte("a newer plan")})
+	expect("with a frame in flight", Matches)
+
+	trail.Saved(id, 1)
+	trail.AcceptDamage(id)
+	expect("once that is saved", Contradicts)
+}

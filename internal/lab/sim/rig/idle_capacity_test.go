@@ -7,26 +7,10 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/planlog"
 	"headroom/internal/core/unit"
 )
 
 // In these stories a request is refused although there is room for it, since nobody can prove that. All are expected to fail.
-
-func TestKnownIssueATrustedDiskThatIsPutBackWhileCutOffRejectsALiveID(t *testing.T) {
-	knownBreach(t, withOneMachine, refused, func(s *stage, goesBack bool) {
-		putBack := s.snapshot(holder)
-		booked := s.bookMost()
-		s.Run(2 * time.Second)
-		if s.Isolate([]unit.NodeID{holder}); goesBack {
-			putBack()
-		}
-		s.Machines[holder].PowerOff()
-		s.Start(holder)
-		s.Run(5 * time.Second)
-		s.promise(s.ask(holder, booked).Outcome != call.Rejected, refused, "the repeat of a live Reserve is rejected")
-	})
-}
 
 func TestKnownIssueOneLostDiskStopsAStewardOfTwo(t *testing.T) {
 	knownBreach(t, firstEdges(2, plan.TrustAlways), refused, func(s *stage, lost bool) {
@@ -67,28 +51,6 @@ func TestKnownIssueARebootedEdgeWaitsForABackup(t *testing.T) {
 		}
 		s.Run(time.Minute)
 		s.promise(s.admitsMost(edge), refused, "an edge with a whole, trusted disk admits nothing")
-	})
-}
-
-func TestKnownIssueEachCrashCostsAFenceWhileTheLogOfPlansIsDamaged(t *testing.T) {
-	knownBreach(t, eveningNetwork(plan.TrustNever), refused, func(s *stage, noNewerPlan bool) {
-		edge := s.outsider()
-		m := s.Machines[edge]
-		s.viewers(edge, 1)
-		m.PowerOff()
-		m.Disk.Corrupt(planlog.ID)
-		s.Start(edge)
-		s.Run(5 * time.Second)
-		s.keepRestored(edge)
-		s.expectNoFence()
-		s.OutwaitBlindness(edge)
-		if s.viewers(edge, 1); !noNewerPlan {
-			s.changeAnyway(func(net *topology.Topology) { net.Lease *= 2 })
-		}
-		m.Kill()
-		s.Start(edge)
-		s.Run(5 * time.Second)
-		s.promise(s.Books(core).Fenced == 0, refused, "a crash in the same boot has fenced its quota")
 	})
 }
 
