@@ -26,7 +26,7 @@ A model went through every row of ../shared/known-limits.md at 3512014d.
 | KB2 | Lost disk loses records | No fix while an edge decides alone: nothing that survives has them. | `…AReleaseThatNoBackupHadReadsAsUnconfirmed`, `…AdmitsThatNoBackupHasRoomForGoWithTheDisk` |
 | KB3 | Released id revives | Fixed, except from an image that nobody heard past. | Ran the replaced `kb3`: held. `…AnOldImageThatNobodyHeardPastAdmitsAReleasedID` |
 | KB4 | The same, through new stewards | Fixed | Ran `kb4`: held. |
-| KB5 | A live id is rejected | **Not reached.** The edge cannot know the id, but could give `unavailable` to every Reserve until a witness answers. | `…ATrustedDiskThatIsPutBackWhileCutOffRejectsALiveID` |
+| KB5 | A live id is rejected | Fixed until a run is confirmed. An edge in doubt still gives `CATCHING_UP` for an id that it has lost. | `bug-an-unconfirmed-start-rejects-a-live-id.md` |
 | KB6 | Events lost | Fixed for a power loss. A lost disk, the bound of 100,000 and an edge with no paths were **not reached**. | Ran `kb6`: held. `…EventsThatNobodyHasReadMakeWayForNewOnes`. The other two were read, and have no such test. |
 | KB7 | Freeze of both clocks | No fix: a cut-off edge was frozen, or was not. | `…AnExpiredIDReadsAsLiveAfterAFreezeOfBothClocks`, `…ATTLFallsShortAfterAFreezeOfBothClocks` |
 | KB8 | Faulty clock past 10 s | No fix: the wall clock gains, or the stopwatch loses. | `…ACutOffEdgeFollowsASlowSlewAndEndsIDsEarly` |
