@@ -15,6 +15,7 @@ import (
 
 var (
 	errCancelled  = status.Error(codes.Canceled, "the call has ended")
+	errCutOff     = status.Error(codes.Unavailable, "the call was cut off, and may have taken effect")
 	errNoMetadata = status.Error(codes.Unimplemented, "responses carry no metadata")
 )
 
@@ -45,6 +46,9 @@ func (s *Stream) run(handler Handler) {
 	err := s.ctx.Err()
 	if err == nil {
 		err = handler(s)
+	}
+	if err != nil && call.conn.ctx.Err() != nil { // A caller that still listens did not cancel it.
+		err = errCutOff
 	}
 	call.conn.locked(func() {
 		call.running = false
