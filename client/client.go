@@ -97,7 +97,7 @@ func New(address string, o Options) (*Client, error) {
 	}
 	transport := insecure.NewCredentials()
 	if u.Scheme == "https" {
-		transport = credentials.NewTLS(o.TLS)
+		transport = credentials.NewTLS(markingRefusals(o.TLS))
 	} else if o.Token != "" && !api.IsLoopback(u.Hostname()) {
 		return nil, fmt.Errorf("refusing to send a token to %s without TLS: use https", u.Host)
 	}

@@ -159,3 +159,24 @@ func TestAWatchEndsAtACertificateThatDoesNotVerify(t *testing.T) {
 		_ = c.Close()
 	}
 }
+
+func TestAWatchEndsWhenTheCallersOwnCheckRefusesACertificate(t *testing.T) {
+	stranger := httptest.NewUnstartedServer(http.NotFoundHandler())
+	stranger.EnableHTTP2 = true
+	stranger.StartTLS()
+	defer stranger.Close()
+	refusal := errors.New("another edge answers there")
+	for _, config := range []*tls.Config{
+		{InsecureSkipVerify: true, VerifyConnection: func(tls.ConnectionState) error { return refusal }},
+		{InsecureSkipVerify: true, VerifyPeerCertificate: func([][]byte, [][]*x509.Certificate) error { return refusal }},
+	} {
+		c, err := client.New(stranger.URL, client.Options{TLS: config})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := watchFor(t, c, func() {}); !strings.Contains(status.Convert(err).Message(), refusal.Error()) {
+			t.Errorf("it ended with %v", err)
+		}
+		_ = c.Close()
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"iter"
-	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -98,12 +97,6 @@ func (c *Client) WatchEvents(ctx context.Context, after string) iter.Seq2[*v1.Li
 			return
 		}
 	}
-}
-
-// untrusted reports whether the edge's certificate did not verify. gRPC keeps only the text of that error.
-func untrusted(err error) bool {
-	_, cause, _ := strings.Cut(status.Convert(err).Message(), "authentication handshake failed")
-	return strings.Contains(cause, "x509: ")
 }
 
 // watch reads one stream, and moves the request's cursor along. It reports whether yield stopped it.
