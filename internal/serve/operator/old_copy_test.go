@@ -35,3 +35,11 @@ func TestADeadEdgeHidesNoAdviceForAPlannedMove(t *testing.T) {
 		t.Errorf("the advice is: %s", remedy)
 	}
 }
+
+func TestStatusNamesTheDeadEdgeThatALoneMemberAsks(t *testing.T) {
+	s := &v1.Steward{Id: "core-s1", Voters: []string{"a"}, Waiting: []string{"a"}}
+	nodes := []*v1.EdgeSummary{{Id: "a", StewardMachine: true, Answers: true}, {Id: "dead-edge"}}
+	if remedy := leaderless(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}, Edges: nodes}).Remedy; !strings.Contains(remedy, "reconnect dead-edge") {
+		t.Errorf("the advice is: %s", remedy)
+	}
+}

@@ -124,7 +124,7 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse) *v1.Problem {
 		p.Remedy = fmt.Sprintf("Power up %s; one may be enough. Otherwise %s", dark, attest)
 	case len(s.Waiting) > 0:
 		reach := "check that they reach each other's peer ports."
-		if away := silent(c.Edges); len(s.Lost) > 0 && len(away) > 0 {
+		if away := silent(c.Edges); (len(s.Lost) > 0 || len(s.Voters) == 1) && len(away) > 0 {
 			reach = fmt.Sprintf("power up or reconnect %s: with so few replicas left, they ask every node.", placement.SomeOf(away))
 		}
 		p.Remedy = "After a planned move, 'headroom attest all' finishes it. If they have only rebooted and this lasts, " + reach + " Otherwise " + attest +
