@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -30,6 +31,31 @@ func (t *target) answers(now unit.Mono) bool { return t.heard && !t.absent(now) 
 
 func (t *target) tight() bool { return t.allowance > 0 && t.heardAt.Sub(t.allowedAt) <= absentAfter }
 
+// limit is a backup's allowance, or zero if its disk is roomy or its copy has stopped.
+func (t *target) limit() int {
+	if !t.tight() || t.full && !t.saving() {
+		return 0
+	}
+	return t.allowance
+}
+
+// markAllowance leaves a backup's limit for the next process of this boot. That is the only kind that admits before it has heard a backup.
+func (s *Shipper) markAllowance(t *target) {
+	if limit := t.limit(); limit != s.limits[t.node] {
+		s.limits[t.node] = limit
+		s.env.Remember(disk.LogID{Kind: disk.Allowance, N: uint32(t.node)}, wire.Marshal(limit))
+	}
+}
+
+// RecallAllowances takes up the limits that the last process knew. Each holds until its backup answers. It must come before Begin.
+func (s *Shipper) RecallAllowances(b disk.Boot) {
+	for key, value := range b.Marks {
+		if limit := 0; key.Kind == disk.Allowance && wire.Unmarshal(value, &limit) == nil {
+			s.limits[unit.NodeID(key.N)] = limit
+		}
+	}
+}
+
 // Roomy reports whether a backup that answers, and saves its copy, sets no limit.
 func (s *Shipper) Roomy() bool {
 	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.answers(s.now) && t.saving() && !t.tight() })
@@ -44,7 +70,7 @@ func (s *Shipper) Allowance(needed int) int {
 	var here, away int
 	for _, t := range s.targets {
 		switch {
-		case !t.tight(), t.allowance < needed, t.full && !t.saving():
+		case t.limit() < needed:
 		case t.answers(s.now):
 			here = max(here, t.allowance)
 		default:

@@ -35,6 +35,7 @@ type Shipper struct {
 	incarnation unit.IncarnationID // A stream may begin only with a frame of this incarnation.
 	vouched     bool               // The edge's disk is known to be current.
 	targets     []*target
+	limits      map[unit.NodeID]int // The boot mark holds these allowances.
 
 	tail    []wire.Part // These are the log's last frames, with no gap.
 	offsets []int       // Each frame of the tail had this many bytes appended before it.
@@ -85,7 +86,7 @@ type target struct {
 }
 
 // NewShipper returns a shipper with no backups and an empty tail.
-func NewShipper(e env.Env) *Shipper { return &Shipper{env: e} }
+func NewShipper(e env.Env) *Shipper { return &Shipper{env: e, limits: map[unit.NodeID]int{}} }
 
 // Begin starts over for a new run: every backup must be heard again.
 func (s *Shipper) Begin(head unit.Mark, backups []unit.NodeID) {
@@ -99,7 +100,7 @@ func (s *Shipper) SetBackups(backups []unit.NodeID) {
 	for i, node := range backups {
 		targets[i] = s.target(node)
 		if targets[i] == nil {
-			targets[i] = &target{node: node, probe: firstProbe, askedAt: unit.Never}
+			targets[i] = &target{node: node, probe: firstProbe, askedAt: unit.Never, allowance: s.limits[node]}
 		}
 	}
 	s.targets = targets
@@ -130,6 +131,7 @@ func (s *Shipper) Hear(now unit.Mono, from unit.NodeID, r *wire.Receipt) (stoppe
 	unconfirmed := s.unconfirmed(t)
 	t.has, t.synced, t.full, t.stale = r.Has, extent{r.Synced, r.SyncedWhole}, r.Full, false
 	t.heardAt, t.askedAt, t.probe = now, unit.Never, firstProbe
+	s.markAllowance(t)
 	if t.full && t.saving() { // It will have room after one sync.
 		t.askAt = min(t.askAt, now.Add(firstProbe))
 	}

@@ -20,7 +20,8 @@ const (
 	Resumed // How many processes have continued another's run. N is zero.
 	Witness // It holds the last promise that steward N has made the edge.
 
-	Unsynced // It holds a frame of the edge's log that may have been shipped before its sync.
+	Unsynced  // It holds a frame of the edge's log that may have been shipped before its sync.
+	Allowance // It holds the limit that backup N last set on its copy.
 )
 
 // Lazy reports whether a log of this kind is written at once, but synced up to a second later.

@@ -269,7 +269,7 @@ func TestARoomyBackupThatDiesInACutDoesNotLiftTheAllowance(t *testing.T) {
 	}
 }
 
-func TestKnownIssueALogThatGrewBesideARoomyBackupOutgrowsTheTightOne(t *testing.T) {
+func TestALogThatGrewBesideARoomyBackupIsCompactedWithinTheTightOnesAllowance(t *testing.T) {
 	const most = 5 << 20
 	needs := func(before int) int {
 		a := withAllowances(t, [2]int{most, 0})
@@ -285,10 +285,9 @@ func TestKnownIssueALogThatGrewBesideARoomyBackupOutgrowsTheTightOne(t *testing.
 	if got := needs(0); got > most {
 		t.Fatalf("with a short log the copy needs %d bytes of %d", got, most)
 	}
-	if needs(15) <= most {
-		t.Fatal("the copy keeps to its allowance, so this is no longer a known issue")
+	if got := needs(15); got > most {
+		t.Errorf("with a long log the copy needs %d bytes of %d", got, most)
 	}
-	t.Log("expected to fail: the last running copy needs more than it is allowed")
 }
 
 func TestARoomyBackupWhoseDiskHasFailedDoesNotLiftTheAllowance(t *testing.T) {
@@ -315,7 +314,7 @@ func TestABackupThatWentAwayBeforeACutDoesNotLiftTheAllowance(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnEdgeThatStartsWhileCutOffKnowsNoAllowance(t *testing.T) {
+func TestAnEdgeThatStartsWhileCutOffKeepsToItsLastAllowance(t *testing.T) {
 	const most = 5 << 20
 	logAfterACut := func(restart bool) int {
 		a := withAllowances(t, [2]int{most, most})
@@ -328,10 +327,9 @@ func TestKnownIssueAnEdgeThatStartsWhileCutOffKnowsNoAllowance(t *testing.T) {
 	if got := logAfterACut(false); got > most {
 		t.Fatalf("with no restart the log takes %d bytes of %d", got, most)
 	}
-	if logAfterACut(true) <= most {
-		t.Fatal("the log keeps to the allowance, so this is no longer a known issue")
+	if got := logAfterACut(true); got > most {
+		t.Errorf("after a restart the log takes %d bytes of %d", got, most)
 	}
-	t.Log("expected to fail: the log outgrows what its backups last allowed")
 }
 
 // A backup with a new disk has the log restated, as an upgrade does.
@@ -349,4 +347,15 @@ func TestKnownIssueARestatementDoesNotWaitForARoomyBackupThatStartsLate(t *testi
 		t.Fatal("all events are saved, so this is no longer a known issue")
 	}
 	t.Log("expected to fail: a restart loses events although a running backup has room for them")
+}
+
+func TestAStartWhileCutOffKeepsToNoAllowanceThatHasBeenLifted(t *testing.T) {
+	a := withAllowances(t, [2]int{onceTheLog, onceTheLog})
+	a.bytes = [2]int{}
+	a.Run(10 * time.Second)
+	a.cutOff[0] = true
+	a.savedEvents()
+	if a.renew(10); a.savedEvents() != allEvents {
+		t.Error("events have given way")
+	}
 }

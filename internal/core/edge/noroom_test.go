@@ -230,3 +230,17 @@ func TestKnownIssueAdmitsThatNoBackupHasRoomForGoWithTheDisk(t *testing.T) {
 	}
 	t.Log("expected to fail: an admit that is a minute old is unknown")
 }
+
+func TestKnownIssueACopyThatHadStoppedStaysSoOnceTheOtherBackupDies(t *testing.T) {
+	c := newCluster(t, network{edges: 3})
+	disks := c.copyDisks(1 << 10)
+	c.stopInTurn(disks[:1])
+	c.Machines[2].PowerOff()
+	disks[0].room = 1 << 20
+	c.batch(lasting(hour))
+	c.Run(time.Minute)
+	if slices.ContainsFunc(c.node(0).Edge().Backups, func(b view.Backup) bool { return b.CaughtUp }) {
+		t.Fatal("a copy has caught up, so this is no longer a known issue")
+	}
+	t.Log("expected to fail: no backup saves the latest admits, although a new copy would fit")
+}

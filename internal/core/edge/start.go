@@ -41,6 +41,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 		space:     space{ask: c.Space},
 	}
 	e.setBudget()
+	e.shipper.RecallAllowances(c.Boot)
 	stored := logs[commitlog.ID]
 	var unsynced []disk.Frame
 	if !c.Copied && !stored.Damaged { // A folder stops counting as a copy at its first sync, which must be the verdict's.
