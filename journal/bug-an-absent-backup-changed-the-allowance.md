@@ -18,6 +18,5 @@ Old events give way only to those that are added while no roomy backup answers (
 **Cost.** When a roomy backup goes away, the log shrinks as new events come, and not at once. So a tight copy has a little less to spare.
 
 **What is left.** Events that gave way during an absence are saved again only by the next compaction, so a restart before that loses them: `TestKnownIssueEventsThatGaveWayAreNotSavedAgainWhenARoomyBackupReturns`.
-An allowance is not stored. An edge that starts while it is cut off has no limit until it hears a backup.
 
 **Tests.** `TestABackupThatIsAwayKeepsItsAllowanceWhileNoOtherHasRoom` and `TestARoomyBackupsAbsenceCostsAnIdleEdgeNoEvents` were seen to fail without the fixes.

@@ -11,7 +11,8 @@ Both copies of one edge stopped, and its lost disk took 100 admits that were mad
    A build that printed them showed up to five gaps for one cut, and a copy of 9.7 MB for a log of under 6.1. A stream now begins at a base only for a backup that is not absent, or once the log is closed (`backup/shipper.go`).
 2. **Callers outran the compaction.** Silent backups hold back its own frames, and a caller's frame took at most 256 KiB of it, or 32 KiB of events.
    Where space is tight, such a frame now restates eight times its size, up to 2 MiB, and events take all of that which their room allows (`edge/compaction.go`, `edge/space.go`).
-3. **A trim left up to a seventh of a copy's part dead,** since it frees only whole segments. A copy's new segments are now at most a thirty-second of an equal part, or 128 KiB (`wal/neighbours.go`). Nothing changes for parts of 128 MiB or more.
+3. **A trim left up to a seventh of a copy's part dead,** since it frees only whole segments. A copy's new segments are now at most a fortieth of an equal part, or 128 KiB (`wal/neighbours.go`). Nothing changes for parts of 160 MiB or more.
+   At a thirty-second, the two end segments and the pieces' headers could together pass the sixteenth that the test allows, and it failed about one run in seven on a busy machine.
 
 | Build | Runs of the script that held |
 |---|---|

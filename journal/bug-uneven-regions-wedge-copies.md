@@ -50,7 +50,7 @@ There is one new message. An earlier release ignores it, and logs a warning at m
 An edge still admits by its own disk. Five edges with 30,000 reservations each stopped their copies at two backups of 32 MiB, which the reservations alone do not fit.
 `TestKnownIssueEdgesPlanForMoreThanFitsACrowdedBackupsEqualDisk` shows the stopped copy, and `TestKnownIssueAdmitsThatNoBackupHasRoomForGoWithTheDisk` the loss.
 
-An allowance is not stored, so an edge that starts while it is cut off has no limit until it hears a backup: `TestKnownIssueAnEdgeThatStartsWhileCutOffKnowsNoAllowance`.
+An edge that started while it was cut off knew no allowance, which [is fixed](bug-a-start-in-a-cut-forgot-the-allowance.md).
 
 ## Tests
 

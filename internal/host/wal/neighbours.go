@@ -25,7 +25,7 @@ const copiesMargin = 4
 
 // An equal part holds at least so many of a copy's segments. A trim frees only whole ones, and a copy that has
 // missed frames needs all of its part, for a new base beside the two that it may have.
-const segmentsPerPart = 32
+const segmentsPerPart = 40
 
 // An allowance is ample if it is this much more than twice the log's claim. An edge's next compaction may add all of its events.
 const ampleMargin = 3 * call.KeptEventBytes
