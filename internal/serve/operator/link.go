@@ -105,14 +105,19 @@ func describeLink(p *plan.Plan, books *view.Steward, l view.Link) *v1.Link {
 		return nil
 	}
 	reserved := min(l.Reserved, l.Quota-l.Silent) // A report can be older than a return.
+	// What a steward may grant until it hears of the plan counts as slack: it returns by itself.
+	frozen := l.Silent + l.Fenced
+	if l.Unknown > 0 {
+		frozen = l.Silent + held - l.Quota
+	}
 	return &v1.Link{
 		Id:           planned.Name,
 		Steward:      p.Stewards[planned.Steward].Name,
 		CapacityKbps: float64(planned.Capacity),
 		ReservedKbps: float64(reserved),
-		SlackKbps:    float64(l.Quota - l.Silent - reserved),
+		SlackKbps:    float64(held - frozen - reserved),
 		PoolKbps:     float64(max(planned.Capacity-held, 0)),
-		FrozenKbps:   float64(l.Silent + held - l.Quota),
+		FrozenKbps:   float64(frozen),
 		ExcessKbps:   float64(max(held-planned.Capacity, 0)),
 		Unknown:      l.Unknown > 0,
 		Down:         l.Down,
