@@ -11,7 +11,7 @@ Each takes one power loss, on sole links that are at most 40% full. The fixes ar
 | After a cut, moves took a limit's room, and 10 of 20 sessions lapsed. | The streams of other classes were taken off that room. | The same. | `TestStreamsOutsideALimitLeaveItsRoomKept` |
 | After a cut, moves took a link's room, and 19 of 25 sessions lapsed. | The streams of a route that leaves were taken off the room of one that stays. | Streams are taken only off the room of groups. | `TestStreamsThatLeaveALinkLeaveTheRoomOfSessionsKept` |
 
-**Cost.** If a cut link comes back before its restored reservations expire, moves may have taken their room on their other links.
+**Cost.** If a cut link comes back before its restored reservations expire, moves may have taken their room on their other links. [The same goes for a way round the cut](bug-moves-take-the-room-of-those-that-get-a-way-round-a-cut.md).
 
 ## Where those that stay are in groups too
 

@@ -358,6 +358,20 @@ func TestNoRoomIsKeptFromMovesForThoseThatCannotRenew(t *testing.T) {
 	c.renewAll(protected)
 }
 
+func TestKnownIssueMovesTakeTheRoomOfThoseThatGetAWayRoundACutLater(t *testing.T) {
+	const paths = "tv: {links: [main], protect: [spare]}, both: [%s, spare], side: [up]"
+	c := foundCluster(t, solePaths(t, fmt.Sprintf(paths, "main")), 0, 1)
+	rerouted, protected := c.sessionsOn("both", 40), c.sessionsOn("tv", 40)
+	c.doubtAndSettle()
+	c.setDown(mainLink, true)
+	c.Run(3 * time.Second)
+	c.renewAll(protected)
+	c.applyTopology(solePaths(t, fmt.Sprintf(paths, "up")))
+	c.Run(3 * time.Second)
+	c.renewAll(rerouted[:10])
+	c.expectSomeToLapse(rerouted)
+}
+
 func limitedCluster(t *testing.T, limit string) *cluster {
 	classes := "classes: [{id: call}, {id: tv, up_to: " + limit + "}]"
 	return foundCluster(t, soleTopology(t, classes, "tv: {links: [main], protect: [spare]}, alt: [spare], side: [up]"), 0, 1)
