@@ -1,6 +1,7 @@
 package client
 
 import (
+	"container/list"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -38,6 +39,7 @@ type renewal struct {
 	due     time.Time
 	expiry  *time.Timer // A timer of its own reports the loss, whatever a call is doing.
 	failure error       // Why the last step failed, if it did.
+	refused bool        // The edge has turned it away since it was last renewed.
 
 	first uint64 // The session began at this revision.
 	terms terms
@@ -54,8 +56,9 @@ type renewal struct {
 	modifying      bool            // The owner's Modify is under way, and a shutOut would pass for somebody else's change.
 	shutPause      time.Duration   // How long to rest after the next renewal, if open is still set.
 
-	queue *queue // Nil while a step is under way, and after the end.
-	index int
+	queue   *queue // Nil while a step is under way, and after the end.
+	index   int
+	arrival *list.Element
 }
 
 // operation returns the next step. Each names a revision, so it may cross the owner's own Modify or Release.
@@ -171,7 +174,7 @@ func (s *Session) extendedUntil(sent time.Time, ttl time.Duration, shown *v1.Res
 
 func (s *Session) renewed(until time.Time) time.Duration {
 	r := &s.renewal
-	r.until, r.step, r.ttl = until, extend, s.ttl
+	r.until, r.step, r.ttl, r.refused = until, extend, s.ttl, false
 	left := s.client.renewer.timeTo(until)
 	r.expiry.Reset(left)
 	pause := left / 3
@@ -188,11 +191,12 @@ func (s *Session) afterFailure(err error) time.Duration {
 	left := s.client.renewer.timeTo(r.until)
 	rejected, _ := errors.AsType[*RejectedError](err)
 	cutOff := rejected != nil && rejected.Reason == v1.Reason_REASON_CUT_OFF
-	switch gain := r.ttl - left; {
-	case r.step != reserveAgain && status.Code(err) == codes.DataLoss:
+	if r.step != reserveAgain && status.Code(err) == codes.DataLoss {
 		r.step = reserveAgain
 		return 0
-	case r.step == extend && cutOff && gain >= s.ttl/16: // Such an edge may still promise an earlier expiry.
+	}
+	r.refused = true
+	if gain := r.ttl - left; r.step == extend && cutOff && gain >= s.ttl/16 { // Such an edge may still promise an earlier expiry.
 		r.ttl -= gain / 2
 		return 0
 	}

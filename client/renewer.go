@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"container/heap"
+	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -42,8 +43,10 @@ type renewer struct {
 
 	mu      sync.Mutex
 	resting queue // By when each is due.
-	ready   queue // Those that are due, by when each expires.
+	ready   queue // Those that are due, by when each expires,
+	again   queue // and likewise those of them that have been refused.
 	refused queue // Those that the edge has turned away since it began to fail, by when it last did.
+	owed    int   // So many places in batches have gone to repeats that renewed nothing, and are owed to the other sessions.
 	calls   int
 	batch   int // The most sessions in one call. It halves when a call fails, and doubles when one is answered.
 	alarm   *time.Timer
@@ -64,12 +67,14 @@ type renewer struct {
 
 func newRenewer(edge v1.AdmissionServiceClient) *renewer {
 	byDue := func(r *renewal) time.Time { return r.due }
+	byExpiry := func(r *renewal) time.Time { return r.until }
 	return &renewer{
 		edge:    edge,
 		epoch:   time.Now(),
 		batch:   streamBatch,
 		resting: queue{key: byDue},
-		ready:   queue{key: func(r *renewal) time.Time { return r.until }},
+		ready:   queue{key: byExpiry},
+		again:   queue{key: byExpiry},
 		refused: queue{key: byDue},
 
 		suspended: timeSuspended,
@@ -190,12 +195,12 @@ func (n *renewer) rest(s *Session, pause time.Duration) {
 func (n *renewer) send() {
 	now, most := n.now(), renewalCalls
 	for n.resting.Len() > 0 && !n.resting.first().After(now) {
-		heap.Push(&n.ready, heap.Pop(&n.resting))
+		n.lineUp(heap.Pop(&n.resting).(*Session))
 	}
 	if n.failure != nil {
 		most = 1
 	}
-	for n.line() != nil && n.calls < most && (!now.Before(n.resume) || n.answers && n.ready.Len() >= streamBatch) {
+	for n.line() != nil && n.calls < most && (!now.Before(n.resume) || n.answers && n.ready.Len()+n.again.Len() >= streamBatch) {
 		n.calls++
 		go n.call(n.nextBatch())
 	}
@@ -208,10 +213,36 @@ func (n *renewer) send() {
 	}
 }
 
-// line returns the queue whose first session goes next, or nil. An edge that refuses some sessions may renew others,
+func (n *renewer) lineUp(s *Session) {
+	if s.renewal.refused {
+		heap.Push(&n.again, s)
+	} else {
+		heap.Push(&n.ready, s)
+	}
+}
+
+// next takes the session for the next place in a batch, which is usually the most urgent. But those that are refused
+// again and again become the most urgent of all, so each place that they use up earns one for those that have not been
+// refused. If none of these waits, every other such place goes to the longest wait, since that refusal may be over.
+func (n *renewer) next() *Session {
+	q, index := n.line(), 0
+	if n.owed > 0 {
+		switch n.owed--; {
+		case n.ready.Len() > 0:
+			q = &n.ready
+		case n.again.Len() > 0 && n.owed%2 == 0:
+			index = n.again.oldest()
+		}
+	}
+	return heap.Remove(q, index).(*Session)
+}
+
+// line returns the queue with the most urgent session, or nil. An edge that refuses some sessions may renew others,
 // so those that it has not seen go first.
 func (n *renewer) line() *queue {
 	switch {
+	case n.again.Len() > 0 && (n.ready.Len() == 0 || n.again.first().Before(n.ready.first())):
+		return &n.again
 	case n.ready.Len() > 0:
 		return &n.ready
 	case n.refused.Len() > 0:
@@ -235,7 +266,7 @@ func (n *renewer) wakeAt(at time.Time) {
 func (n *renewer) nextBatch() (sessions []*Session, _ *v1.BatchRequest) {
 	batch := new(v1.BatchRequest)
 	for size := 0; n.line() != nil && len(sessions) < n.batch && size < batchBytes; {
-		s := heap.Pop(n.line()).(*Session)
+		s := n.next()
 		op := s.operation()
 		sessions, batch.Operations, size = append(sessions, s), append(batch.Operations, op), size+op.SizeVT()
 	}
@@ -261,15 +292,19 @@ func (n *renewer) call(sessions []*Session, batch *v1.BatchRequest) {
 	}
 	n.note(err)
 	for i, s := range sessions {
+		repeat := s.renewal.refused
 		switch {
 		case s.Err() != nil:
 		case !n.answers: // That says nothing of the session, which keeps its place.
-			heap.Push(&n.ready, s)
+			n.lineUp(s)
 		case err != nil:
-			s.renewal.due = sent
+			s.renewal.due, s.renewal.refused = sent, true
 			heap.Push(&n.refused, s)
 		default:
 			n.take(s, sent, response.Results[i])
+		}
+		if n.answers && repeat && s.renewal.refused {
+			n.owed++
 		}
 	}
 	n.send()
@@ -293,7 +328,7 @@ func (n *renewer) note(failure error) {
 	if failure == nil {
 		n.pause, n.resume = 0, time.Time{}
 		for n.refused.Len() > 0 {
-			heap.Push(&n.ready, heap.Pop(&n.refused))
+			n.lineUp(heap.Pop(&n.refused).(*Session))
 		}
 		return
 	}
@@ -346,7 +381,11 @@ func (n *renewer) firstClock(reading, sent time.Time, seemsFrozen bool) (c edgeC
 type queue struct {
 	key      func(*renewal) time.Time
 	sessions []*Session
+	arrivals list.List // The same, in the order in which they came.
 }
+
+// oldest is the index of the session that has waited longest.
+func (q *queue) oldest() int { return q.arrivals.Front().Value.(*Session).renewal.index }
 
 func (q *queue) first() time.Time { return q.key(&q.sessions[0].renewal) }
 
@@ -363,13 +402,14 @@ func (q *queue) Swap(i, j int) {
 
 func (q *queue) Push(x any) {
 	s := x.(*Session)
-	s.renewal.queue, s.renewal.index = q, len(q.sessions)
+	s.renewal.queue, s.renewal.index, s.renewal.arrival = q, len(q.sessions), q.arrivals.PushBack(s)
 	q.sessions = append(q.sessions, s)
 }
 
 func (q *queue) Pop() any {
 	last := len(q.sessions) - 1
 	s := q.sessions[last]
+	q.arrivals.Remove(s.renewal.arrival)
 	q.sessions[last], q.sessions, s.renewal.queue = nil, q.sessions[:last], nil
 	return s
 }

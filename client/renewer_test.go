@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -61,8 +62,9 @@ type crowded struct {
 	calls    int
 	down     bool
 	starting bool
-	cramped  bool   // It drops the response to a large batch.
-	refused  string // Ids that begin with this digit lie on a link that is down.
+	cramped  bool                                   // It drops the response to a large batch.
+	refused  string                                 // Ids that begin with this digit lie on a link that is down.
+	answer   func(id string) (*v1.Rejection, error) // It may refuse an Extend.
 }
 
 const batchTime = 100 * time.Millisecond
@@ -87,6 +89,11 @@ func (e *crowded) Reserve(_ context.Context, r *v1.ReserveRequest) (*v1.ReserveR
 func (e *crowded) Extend(_ context.Context, r *v1.ExtendRequest) (*v1.ExtendResponse, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if e.answer != nil {
+		if rejected, err := e.answer(r.Id); rejected != nil || err != nil {
+			return &v1.ExtendResponse{Result: &v1.ExtendResponse_Rejected{Rejected: rejected}}, err
+		}
+	}
 	switch expiry, known := e.expiries[r.Id]; {
 	case e.starting && r.Id != "newcomer":
 		return nil, status.Error(codes.Unavailable, "catching up")
@@ -186,5 +193,111 @@ func TestABacklogGetsThroughAnEdgeThatDropsLargeResponses(t *testing.T) {
 		}
 		_ = edge.Close()
 		time.Sleep(time.Minute) // All sessions end.
+	})
+}
+
+// crowd is an edge and a client whose sessions are known by the first letter of their ids.
+type crowd struct {
+	crowded
+	t        *testing.T
+	edge     *client.Client
+	sessions map[string][]*client.Session
+}
+
+func withCrowd(t *testing.T, name string, story func(*crowd)) {
+	t.Run(name, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			c := &crowd{crowded: crowded{expiries: map[string]time.Time{}}, t: t, sessions: map[string][]*client.Session{}}
+			c.edge = connectInBubble(t, c)
+			story(c)
+			_ = c.edge.Close()
+			time.Sleep(time.Minute) // All sessions end.
+		})
+	})
+}
+
+func (c *crowd) start(letter string, count int, ttl time.Duration) {
+	for i := range count {
+		s, err := c.edge.StartSession(c.t.Context(), &v1.ReserveRequest{Id: letter + strconv.Itoa(i), Path: "p", Ttl: durationpb.New(ttl)})
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		c.sessions[letter] = append(c.sessions[letter], s)
+	}
+}
+
+// refuse has the edge give a rejection or an error to the sessions with some letters, and renew the others.
+func (c *crowd) refuse(letters string, rejected *v1.Rejection, err error) {
+	c.with(func() {
+		c.answer = func(id string) (*v1.Rejection, error) {
+			if strings.Contains(letters, id[:1]) {
+				return rejected, err
+			}
+			return nil, nil
+		}
+	})
+}
+
+func (c *crowd) cut(letters string) {
+	c.refuse(letters, rejection(v1.Reason_REASON_LINK_DOWN, time.Second), nil)
+}
+
+func (c *crowd) expectHeld(letter string) {
+	c.t.Helper()
+	if lost := slices.DeleteFunc(slices.Clone(c.sessions[letter]), func(s *client.Session) bool { return s.Err() == nil }); len(lost) > 0 {
+		c.t.Errorf("%d of the sessions %q were lost: %v", len(lost), letter, lost[0].Err())
+	}
+}
+
+func TestRefusedSessionsDoNotStarveTheOthers(t *testing.T) {
+	for name, refusal := range map[string]struct {
+		rejected *v1.Rejection
+		err      error
+	}{
+		"link down":   {rejected: rejection(v1.Reason_REASON_LINK_DOWN, time.Second)},
+		"quota":       {rejected: rejection(v1.Reason_REASON_QUOTA_ON_ITS_WAY, time.Millisecond)},
+		"cut off":     {rejected: rejection(v1.Reason_REASON_CUT_OFF, time.Second)},
+		"unavailable": {err: status.Error(codes.Unavailable, "a steward is away")},
+		"an error":    {err: status.Error(codes.FailedPrecondition, "no such path")},
+	} {
+		withCrowd(t, name, func(c *crowd) {
+			c.start("x", 6000, 12*time.Second)
+			c.start("s", 200, 3*time.Second)
+			c.refuse("x", refusal.rejected, refusal.err)
+			time.Sleep(20 * time.Second)
+			c.expectHeld("s")
+		})
+	}
+}
+
+func TestRefusedSessionsRenewOnceTheirLinkIsBack(t *testing.T) {
+	withCrowd(t, "while a crowd is still refused", func(c *crowd) {
+		soon := rejection(v1.Reason_REASON_QUOTA_ON_ITS_WAY, time.Millisecond)
+		c.start("x", 3000, 24*time.Second)
+		c.start("b", 100, 27*time.Second)
+		first := time.Now().Add(27 * time.Second)
+		c.refuse("xb", soon, nil)
+		time.Sleep(12 * time.Second)
+		c.refuse("x", soon, nil)
+		time.Sleep(4 * time.Second)
+		for _, s := range c.sessions["b"] {
+			if !s.Reservation().ExpiresAt.AsTime().After(first) {
+				c.t.Errorf("%s has not renewed", s.Reservation().Id)
+				break
+			}
+		}
+	})
+	// There is time for all only if the urgent ones get well over half of the places.
+	withCrowd(t, "ahead of a backlog that can wait", func(c *crowd) {
+		c.start("b", 4500, 18*time.Second)
+		c.start("s", 6000, 48*time.Second)
+		c.cut("b")
+		time.Sleep(12 * time.Second)
+		c.with(func() { c.down = true })
+		time.Sleep(2750 * time.Millisecond)
+		c.with(func() { c.down, c.answer = false, nil })
+		time.Sleep(10 * time.Second)
+		c.expectHeld("b")
+		c.expectHeld("s")
 	})
 }
