@@ -18,4 +18,14 @@
 An [old doubt](bug-upgrade-forgets-releases.md) still shuts copies out, and `status` counted those as restored too. That was shown in the simulator, on folders that cadb773 wrote.
 A merge now takes no extent of an incarnation that the log has shut out (`takenOf`). `TestACopyThatAnOldDoubtShutsOutDoesNotCountAsRestored` fails without it.
 
-**What is left.** If such an edge loses its disk again and reads the late copy first, it takes the extent before it learns of the shutting-out. That follows from the code, and was not run.
+## The late copy first
+
+**Found by** a model tester, on real processes (`old-doubt.py`). Such an edge lost its disk again and read the late copy first. The other copy then dropped 90 reservations, and `status` still said that the restored log reached them.
+
+**Cause.** The extent was taken before the log had learnt of the shutting-out, and an extent only grew.
+
+**Fix.** A copy that is the first to shut incarnations out replaces the log's extents of them with its own (`yieldTo`), so both orders give the same time.
+
+**Test.** `TestALateCopyThatIsReadFirstCountsOnlyUntilAnOldDoubtShutsItOut` fails without it.
+
+**What is left.** The late copy's reservations are still dropped, and give `data_loss`. If the edge stops in the middle of that merge, the old extent stands until the backup, which `status` names as unread, is read again.

@@ -455,6 +455,7 @@ func (m *Machine) Merged(theirs *Record, reaches unit.Time) {
 	})
 	r.Lineage = r.Lineage.Absorb(theirs.Lineage)
 	r.narrowDoubt(theirs)
+	r.yieldTo(theirs.Word)
 	r.extend(r.takenOf(theirs.ownExtent(reaches)))
 	earlier := theirs.migrated(false)
 	for _, x := range earlier.Extents {

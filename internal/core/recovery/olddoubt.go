@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"time"
 
 	"headroom/internal/core/lineage"
@@ -34,4 +35,17 @@ func (r *Record) takenOf(x Extent) Extent {
 		x.Reaches = 0
 	}
 	return x
+}
+
+// yieldTo gives up the extents of the incarnations that a copy is the first to shut out. Its merge has dropped
+// whatever it lacks of them, so only its own extents say how much is left.
+func (r *Record) yieldTo(theirs lineage.Word) {
+	if theirs.Shut <= r.Word.Shut {
+		return
+	}
+	shut := Record{Word: theirs}
+	r.Extents = slices.Clone(r.Extents)
+	for i, x := range r.Extents {
+		r.Extents[i] = shut.takenOf(x)
+	}
 }

@@ -1,10 +1,14 @@
 package upgrade
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -55,5 +59,31 @@ func TestACopyThatAnOldDoubtShutsOutDoesNotCountAsRestored(t *testing.T) {
 	c.expect(0, call.Request{Op: call.Get, ID: "kept"}, call.MaybeLost)
 	if after := c.node(0).Edge(); len(after.Unread) > 0 || after.RestoredTo != before.RestoredTo {
 		t.Errorf("the restored log reaches %v further, with %v unread", after.RestoredTo.Sub(before.RestoredTo), after.Unread)
+	}
+}
+
+func TestALateCopyThatIsReadFirstCountsOnlyUntilAnOldDoubtShutsItOut(t *testing.T) {
+	const late = 2
+	reaches := func(readLast int) unit.Time {
+		c := unpack(t, "cadb773-old-doubt")
+		last := c.Machines[c.folders[0].Plan.Nodes[0].Backups[readLast]]
+		c.Machines[0].Disk.Wipe()
+		for _, m := range c.Machines {
+			if m.ID != late { // A closed copy would be inherited.
+				m.Disk.ZeroTail(disk.LogID{Kind: disk.Backup}, 1)
+			}
+			if m != last {
+				check(t, m.Start())
+			}
+		}
+		c.Run(20 * time.Second)
+		check(t, last.Start())
+		c.Run(20 * time.Second)
+		c.expect(0, call.Request{Op: call.Get, ID: "kept"}, call.MaybeLost)
+		fences := c.node(0).Edge().Fences
+		return fences[slices.IndexFunc(fences, func(f view.Fence) bool { return f.Earlier })].RestoredTo
+	}
+	if one, other := reaches(0), reaches(1); one != other || one == 0 {
+		t.Errorf("the restored log reaches %v in one order, and %v in the other", one, other)
 	}
 }
