@@ -120,6 +120,35 @@ func TestARefoundingKeepsWhatOnlyTheFolderKnowsAndEndsWithALeader(t *testing.T) 
 	}
 }
 
+func TestARefoundingFencesByTheLimitsOfTheNodesInReach(t *testing.T) {
+	const lapsed unit.Time = 1
+	lower := func(p *plan.Plan) { p.MaxTTL, p.ReachEnds = time.Second, lapsed }
+	raise := func(p *plan.Plan) { p.MaxTTL = 9 * time.Hour }
+	keep := func(*plan.Plan) {}
+	for name, c := range map[string]struct {
+		nodes, folder func(*plan.Plan)
+		want          time.Duration
+	}{
+		"only the folder has the lowering":  {keep, lower, time.Hour},
+		"only the nodes have a raise":       {raise, keep, 9 * time.Hour},
+		"both have the lowering and a date": {lower, lower, time.Second},
+	} {
+		e, a := newScriptedEdge(t)
+		folder := sure(nodedir.Found(t.TempDir(), withAddresses(e.plan), time.Hour))
+		sure(folder.Adopt(placement.Amend(placement.Amend(e.plan, c.folder), keep)))
+		e.plan = placement.Amend(e.plan, c.nodes)
+		a.to.api, a.to.edge, a.to.dir = "", "e0", folder.Dir
+		serveStatus(t, a, scriptedStatus{steward: func() *v1.Steward { return &v1.Steward{} }})
+		p, err := (&refounding{admin: a, carried: folder.Plan}).replace(0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := p.EarlierReach(lapsed+1) - p.Lease; got != c.want {
+			t.Errorf("%s: it allows for a max_ttl of %v, want %v", name, got, c.want)
+		}
+	}
+}
+
 func TestARefoundingOnAnEarlierReleaseSaysThatItCannotKeepTheFoldersPlan(t *testing.T) {
 	e, a := newScriptedEdge(t)
 	folder := sure(nodedir.Found(t.TempDir(), withAddresses(e.plan), time.Hour))

@@ -164,8 +164,7 @@ func (r *refounding) replace(lost unit.Generation) (*plan.Plan, error) {
 		}
 		from := old
 		if r.carried != nil && r.carried.Supersedes(old) {
-			from = new(*r.carried)
-			from.Version = max(from.Version, old.Version+1) // Its history may have begun from an older version.
+			from = placement.Carry(old, r.carried)
 		}
 		answers := func(id unit.NodeID) bool {
 			return int(id) < len(old.Nodes) && !slices.Contains(unreachable, old.Nodes[id].Name)

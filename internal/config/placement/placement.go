@@ -103,6 +103,17 @@ func Retire(old *plan.Plan, node unit.NodeID) (*plan.Plan, error) {
 	return next, nil
 }
 
+// Carry returns what a refounding goes on from, if the nodes in reach have old and only the cluster's folder has the newer plan.
+// Those nodes may have been put back and have admitted under old's limits until now, whatever date newer has for those to lapse.
+func Carry(old, newer *plan.Plan) *plan.Plan {
+	from := *newer
+	from.Version = max(newer.Version, old.Version+1) // Its history may have begun from an older version.
+	if newer.ReachEnds != old.ReachEnds || newer.ReachEnds == 0 {
+		from.Reach, from.ReachEnds = max(newer.Reach, old.Reach, old.MaxTTL+old.Lease), 0
+	}
+	return &from
+}
+
 // Refound returns the plan that starts a steward's next generation, on nodes other than the dead ones.
 func Refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now unit.Time) (*plan.Plan, error) {
 	next := newDraft(old).next

@@ -86,6 +86,8 @@ func (l *Ledger) declare(a *Account, c *CheckIn) {
 	}
 	if !c.Request.InDoubt {
 		l.dropFence(f, evidence{kind: moved})
+	} else if c.Outlasts {
+		l.raise(&f.Charge, nil, l.deadline(c.Term), fromPool)
 	}
 }
 

@@ -78,6 +78,9 @@ type CheckIn struct {
 	Node    unit.NodeID
 	Request wire.CheckIn
 	Term    Term
+
+	// Outlasts has a refounding's fence that stays last for the Term, since the edge has reservations which expire after it.
+	Outlasts bool `cbor:",omitempty"`
 }
 
 // Reclaim ends a silent edge's epoch, if its horizon is still this one and has passed.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
@@ -37,6 +38,13 @@ func (l *leader) unfenced(s *session) {
 	l.resetHolders(s)
 	s.end.Restart()
 	l.list(s)
+}
+
+// outlastsFence reports whether a refounding's fence ends before an expiry, because it went by limits that had lapsed.
+// No release whose replicas would ignore that has a plan with such a date.
+func (l *leader) outlastsFence(node unit.NodeID, expiry unit.Time) bool {
+	f := l.ahead.RefoundingFence(node)
+	return l.plan.ReachEnds != 0 && f != nil && f.Deadline.Horizon < expiry
 }
 
 func (l *leader) lapseFences(s *session) {

@@ -195,8 +195,9 @@ func (l *leader) horizon() ledger.Term {
 }
 
 // horizonCovering is horizon for an edge whose reservations may have been made under a longer max_ttl.
+// That may have lapsed, since an edge that was put back has an old plan for a while.
 func (l *leader) horizonCovering(expiry unit.Time) ledger.Term {
 	term := l.horizon()
-	term.Length = max(term.Length, min(expiry.Sub(term.Now), l.reach()))
+	term.Length = max(term.Length, min(expiry.Sub(term.Now), l.plan.Reach))
 	return term
 }

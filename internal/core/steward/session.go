@@ -121,7 +121,7 @@ func (l *leader) checkIn(s *session, m *wire.CheckIn) {
 	}
 	if a == nil || !a.Open || a.Mark.Run != m.Mark.Run {
 		l.tick()
-		if !l.free(ledger.Op{CheckIn: &ledger.CheckIn{Node: s.node, Request: *m, Term: l.horizonCovering(m.Until)}}) {
+		if !l.free(ledger.Op{CheckIn: &ledger.CheckIn{Node: s.node, Request: *m, Term: l.horizonCovering(m.Until), Outlasts: l.outlastsFence(s.node, m.Until)}}) {
 			l.sendStanding(s)
 			return
 		}

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
 )
 
 func TestAnEarlierMaxTTLCountsUntilItHasLapsed(t *testing.T) {
@@ -32,4 +33,25 @@ func TestAnEarlierMaxTTLCountsUntilItHasLapsed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The date has passed although a long reservation is live, as when a newer plan spreads to nodes that were put back and have admitted.
+func TestKnownIssueASilentEdgeThatWasPutBackToALapsedMaxTTLIsFencedTooBriefly(t *testing.T) {
+	long := func() *topology.Topology { n := network(); n.MaxTTL = time.Hour; return n }
+	knownBreach(t, long, check.Outlasts, func(s *stage, lapsed bool) {
+		s.bookMost()
+		s.changeAnyway(func(n *topology.Topology) { n.MaxTTL = 2 * time.Second })
+		if lapsed {
+			s.propose(placement.Amend(s.Plan(), func(next *plan.Plan) { next.ReachEnds = s.Time() }))
+		}
+		s.Run(2 * time.Second)
+		s.Machines[holder].Pause()
+		s.Run(2 * time.Second)
+		next, err := placement.Refound(s.Plan(), s.Plan().Links[core].Steward, []unit.NodeID{holder}, s.Time())
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		s.propose(next)
+		s.Run(5 * time.Second)
+	})
 }
