@@ -90,6 +90,11 @@ func (l Lineage) Includes(m unit.Mark) bool {
 	return m.Pos == 0 || slices.ContainsFunc(l, func(r unit.Mark) bool { return r.Run == m.Run && r.Pos >= m.Pos })
 }
 
+// Follows is Includes, but also holds for a known run of an earlier incarnation, whose last records the head's has done without.
+func (l Lineage) Follows(m unit.Mark) bool {
+	return l.Includes(m) || Precedes(m.Incarnation, l.Head().Incarnation) && slices.ContainsFunc(l, func(r unit.Mark) bool { return r.Run == m.Run })
+}
+
 // Continues reports whether the ancestry stands at the very position at which a log ended, with none of its records missing.
 func (l Lineage) Continues(end unit.Mark) bool { return l.Head().Pos == end.Pos && l.Includes(end) }
 

@@ -467,7 +467,7 @@ func (m *Machine) Merged(theirs *Record, reaches unit.Time) {
 
 // MayInherit reports whether a copy is a closed log that nothing on this machine is later than.
 func (m *Machine) MayInherit(theirs *Record, marked unit.Mark) bool {
-	return m.stage == Restoring && !m.record.Declared && theirs.Stage == Closed && m.newest(theirs) && theirs.Lineage.Includes(marked)
+	return m.stage == Restoring && !m.record.Declared && theirs.Stage == Closed && m.newest(theirs) && theirs.Lineage.Follows(marked)
 }
 
 // Inherit continues the incarnation of a closed copy, whose whole book the log now holds, and which reaches a time.

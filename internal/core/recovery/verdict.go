@@ -60,7 +60,7 @@ func (f *Facts) record() Record {
 // objection names the evidence against the disk, or is empty if there is none.
 func (f *Facts) objection() string {
 	r := f.record()
-	movedBack := r.Sealed && r.Lineage.Includes(f.Marked) // The edge may have run elsewhere since, and closed there.
+	movedBack := r.Sealed && r.Lineage.Follows(f.Marked) // The edge may have run elsewhere since, and closed there.
 	switch {
 	case f.PutBack:
 		return DeclaredPutBack

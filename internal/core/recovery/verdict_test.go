@@ -47,3 +47,22 @@ func TestEachStartHasOneVerdict(t *testing.T) {
 		}
 	}
 }
+
+func TestAMarkOfAnIncarnationThatAClosedLogHasReplacedIsNoEvidence(t *testing.T) {
+	first, second := lineage.Undated(0), lineage.Dated(origin)
+	closed := logged(Closed)
+	closed.Lineage = lineage.Lineage{at(10), {Incarnation: second, Run: 8, Pos: 20}, {Incarnation: second, Run: 9, Pos: 30}}
+	for marked, believed := range map[unit.Mark]bool{
+		{Incarnation: first, Run: 7, Pos: 12}:       true,
+		{Incarnation: first, Run: 6, Pos: 12}:       false,
+		{Incarnation: second, Run: 8, Pos: 21}:      false,
+		{Incarnation: second, Run: 9, Pos: 31}:      false,
+		{Incarnation: second + 2, Run: 10, Pos: 31}: false,
+	} {
+		moved := Judge(Facts{Record: closed, EdgeLog: Contradicts, Marked: marked}).Proof == SealedLog
+		m, _ := start(Facts{EdgeLog: Contradicts, Marked: marked}, 1)
+		if swapped := m.MayInherit(closed, marked); moved != believed || swapped != believed {
+			t.Errorf("beside the mark %+v the folder is believed: %v, and a backup's copy: %v", marked, moved, swapped)
+		}
+	}
+}
