@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/topology"
 	"headroom/internal/host/nodedir"
 )
 
@@ -42,7 +43,9 @@ For edges that run already, give a TARGET: an edge, region:NAME or all.`,
 			if err != nil {
 				return err
 			}
-			if err := node.DeclarePutBack(); err != nil {
+			if err := node.DeclarePutBack(); errors.Is(err, nodedir.ErrLocked) {
+				return fmt.Errorf("nothing was declared, since %w; stop the edge first, or run 'headroom put-back %s'", err, topology.TargetOf(node.Name()))
+			} else if err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "At its next start, %s will not believe its disk.\n%s\n", node.Name(), afterPutBack)

@@ -10,8 +10,14 @@ import (
 // putBackFile in a node's folder is an operator's word that its data is from an earlier time.
 const putBackFile = "put-back"
 
-// DeclarePutBack makes the node's next start disbelieve its data.
+// DeclarePutBack makes the node's next start disbelieve its data. It gives ErrLocked if the node runs, since that would not notice.
 func (n *Node) DeclarePutBack() error {
+	switch lock, err := Lock(DataDir(n.Dir)); {
+	case err == nil:
+		defer lock.Close()
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	}
 	return save(n.Dir, file{putBackFile, public, []byte("This edge's data was put back to an earlier state. Its next start removes this file.\n")})
 }
 
