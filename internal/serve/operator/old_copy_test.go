@@ -9,12 +9,14 @@ import (
 
 // If the copy is old, nobody can truthfully attest it, and only a refounding is left. A dark member may yet make that needless.
 func TestStatusSaysWhatToDoIfAWaitingMemberIsAnOldCopy(t *testing.T) {
-	for refound, s := range map[bool]*v1.Steward{
+	for allAnswer, s := range map[bool]*v1.Steward{
 		true:  {Id: "core-s1", Voters: []string{"a", "b"}, Waiting: []string{"b"}},
 		false: {Id: "core-s1", Voters: []string{"a", "b", "c"}, Waiting: []string{"b"}, Dark: []string{"c"}},
 	} {
 		remedy := leaderless(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}}).Remedy
-		if !strings.Contains(remedy, "headroom attest") || strings.Contains(remedy, "headroom refound") != refound || strings.Contains(remedy, "start its original") != refound {
+		before, _, refounds := strings.Cut(remedy, "headroom refound")
+		if !refounds || !strings.Contains(before, "headroom attest") || !strings.Contains(before, "start its original") ||
+			strings.HasPrefix(before, "Power up c") == allAnswer || strings.Contains(before, "gone for good too (c)") == allAnswer {
 			t.Errorf("with the members %v, the advice is: %s", s.Voters, remedy)
 		}
 	}

@@ -98,6 +98,8 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse) *v1.Problem {
 	missing := len(s.Voters)/2 + 1 - (len(s.Voters) - len(s.Dark) - len(s.Lost))
 	refound := fmt.Sprintf("'headroom refound %s' attests that most of its members are gone for good, and starts it afresh.", topology.ShellWord(s.Id))
 	attest := fmt.Sprintf("'headroom attest %s' attests that the waiting members' disks lost nothing and were not cloned, and lets them go on.", attestTarget(c, topology.StewardPrefix, topology.ShellWord(s.Id)))
+	const oldCopy = " Never attest an old copy: stop it, and start its original. If too many originals are lost for that"
+	lastResort := "make sure that their machines are off. Then " + refound
 	// The replica that named the members may itself have been replaced while it was down.
 	others := slices.DeleteFunc(silentHosts(c.Edges), func(name string) bool { return slices.Contains(s.Voters, name) })
 	switch dark := placement.SomeOf(s.Dark); {
@@ -121,14 +123,13 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse) *v1.Problem {
 		p.Remedy = fmt.Sprintf("Power up at least %d of %s, or reconnect %s to them. If they run, see whether its log says that they are on another release. "+
 			"If their disks are lost, %s", missing, dark, c.SeenFrom, refound)
 	case len(s.Waiting) > 0 && len(s.Dark) > 0:
-		p.Remedy = fmt.Sprintf("Power up %s; one may be enough. Otherwise %s", dark, attest)
+		p.Remedy = fmt.Sprintf("Power up %s; one may be enough. Otherwise %s%s, and the members that do not answer are gone for good too (%s), %s", dark, attest, oldCopy, dark, lastResort)
 	case len(s.Waiting) > 0:
 		reach := "check that they reach each other's peer ports."
 		if away := silent(c.Edges); (len(s.Lost) > 0 || len(s.Voters) == 1) && len(away) > 0 {
 			reach = fmt.Sprintf("power up or reconnect %s: with so few replicas left, they ask every node.", placement.SomeOf(away))
 		}
-		p.Remedy = "After a planned move, 'headroom attest all' finishes it. If they have only rebooted and this lasts, " + reach + " Otherwise " + attest +
-			" Never attest an old copy: stop it, and start its original. If too many originals are lost for that, make sure that their machines are off. Then " + refound
+		p.Remedy = "After a planned move, 'headroom attest all' finishes it. If they have only rebooted and this lasts, " + reach + " Otherwise " + attest + oldCopy + ", " + lastResort
 	case len(s.Dark) > 0:
 		p.Remedy = fmt.Sprintf("Power up %s. Enough others run for an election, so check their disks too, and that they reach each other's peer ports.", dark)
 	default:
