@@ -10,3 +10,10 @@
 It could ask when it can, which was not tried. The node's error now names the way out: an `apply`, even of no change, brings the folder up to date. The script holds with that step.
 
 **Test.** `TestKnownIssueAFolderFromBeforeARevocationSignsRevokedCertificates`.
+
+## From before a change of CA
+
+A model tester found the same with a folder from before `cert drop-old-ca`, which signs with the dropped CA. It is not fixed, for the same reason. Such a folder trusts no edge, so `apply` cannot mend it.
+The node's error now names `rescue`, which brought the node back on real processes. That needs a current `ca.crt`, and fails with a node's if the restored one has been copied over it.
+
+**Test.** `TestKnownIssueAFolderFromBeforeAChangeOfCASignsWithTheDroppedOne`.

@@ -36,3 +36,22 @@ func TestKnownIssueAFolderFromBeforeARevocationSignsRevokedCertificates(t *testi
 	must(restored.Adopt(&current))
 	check(renew())
 }
+
+func TestKnownIssueAFolderFromBeforeAChangeOfCASignsWithTheDroppedOne(t *testing.T) {
+	restored := found(t)
+	dropped, newest := must(restored.Authority()).Certificate(), must(found(t).Authority()).Certificate()
+	path := must(restored.Renew([]unit.NodeID{0}, time.Hour))[0]
+	authority := must(os.ReadFile(filepath.Join(restored.NodeDir(0), caCertFile)))
+	identity := must(pki.LoadIdentity(0, path, authority, slog.New(slog.DiscardHandler)))
+	keys := restored.Plan.Keys
+	keys.Authorities, keys.Retired = [][]byte{newest.Raw}, append(keys.Retired, plan.Fingerprint(dropped.Raw))
+	identity.SetKeys(restored.Plan.Cluster, keys)
+	err := identity.Check()
+	if err == nil {
+		t.Fatal("this is no longer a known issue")
+	}
+	t.Log("expected to fail:", err)
+	if !strings.Contains(err.Error(), "headroom rescue") {
+		t.Errorf("the node does not name the way out: %v", err)
+	}
+}

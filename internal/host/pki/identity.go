@@ -62,7 +62,8 @@ func LoadIdentity(id unit.NodeID, path string, authorityPEM []byte, log *slog.Lo
 }
 
 func (i *Identity) explain(err error) error {
-	return fmt.Errorf("%s: %w; 'headroom cert renew' makes a new certificate, after a 'headroom apply' if the cluster's folder is from a backup", i.path, err)
+	return fmt.Errorf("%s: %w; 'headroom cert renew' makes a new certificate, after a 'headroom apply' if the cluster's folder is from a backup, "+
+		"or a 'headroom rescue' if the CA has been replaced since that backup", i.path, err)
 }
 
 // SetKeys follows a plan's word on whom to trust, and reports whether that has changed.
