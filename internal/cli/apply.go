@@ -252,16 +252,23 @@ func (a *admin) reportSpread(version plan.Version) {
 		}
 	}
 	for _, l := range cluster.Links {
-		if !draining(l) {
-			continue
+		if draining(l) {
+			a.reportUnfit(l)
 		}
-		excess := roundedRate(l.ExcessKbps) + " more than its new capacity"
-		if l.Unknown {
-			excess = "an amount that its refounded steward does not know yet"
-		} else if l.ExcessKbps == 0 {
-			excess = "more than its new limit for " + someOf(l.DrainingClasses)
-		}
-		a.result.Draining = append(a.result.Draining, l.Id)
-		a.say("%s is still draining: edges hold %s. Renewals go on, so it drains only as sessions end. 'headroom link %s' follows it.\n", l.Id, excess, topology.ShellWord(l.Id))
 	}
+}
+
+// reportUnfit names a link that is not known to be within its capacity and limits.
+func (a *admin) reportUnfit(l *v1.Link) {
+	a.result.Draining = append(a.result.Draining, l.Id)
+	if l.Unknown {
+		a.say("The refounded steward of %s does not know yet what edges hold of it. If it has been lowered, do not reduce the real link before 'headroom link %s' shows that it fits.\n",
+			l.Id, topology.ShellWord(l.Id))
+		return
+	}
+	excess := roundedRate(l.ExcessKbps) + " more than its new capacity"
+	if l.ExcessKbps == 0 {
+		excess = "more than its new limit for " + someOf(l.DrainingClasses)
+	}
+	a.say("%s is still draining: edges hold %s. Renewals go on, so it drains only as sessions end. 'headroom link %s' follows it.\n", l.Id, excess, topology.ShellWord(l.Id))
 }
