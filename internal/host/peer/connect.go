@@ -30,6 +30,9 @@ const (
 	deadInHandshake = 5 * time.Second
 	deadAfter       = 1500 * time.Millisecond
 
+	// An end that waits in a handshake has nothing to be acknowledged, so its kernel asks this often.
+	probeEvery = time.Second
+
 	// maxHandshakes bounds the memory that strangers can take. The rest wait in the kernel.
 	maxHandshakes = 256
 
@@ -85,7 +88,7 @@ func (t *Transport) queueCaller(hello *tls.ClientHelloInfo) (*tls.Config, error)
 }
 
 func (t *Transport) welcome(raw net.Conn, config *tls.Config) error {
-	c, err := t.handshake(raw, tls.Server, config, nil)
+	c, err := t.handshake(raw, false, config, nil)
 	if err != nil {
 		return err
 	}
@@ -116,26 +119,34 @@ func (c *pacedConn) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// handshake takes a TCP connection. side is tls.Client or tls.Server. slicer may be nil.
-func (t *Transport) handshake(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, slicer *socket.Slicer) (*conn, error) {
+// handshake takes a TCP connection, which this end has dialled or accepted. slicer may be nil.
+func (t *Transport) handshake(raw net.Conn, dialled bool, config *tls.Config, slicer *socket.Slicer) (*conn, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
-	quiet, err := socket.Wrap(raw.(*net.TCPConn)) //nolint:forcetypeassert // peers use nothing else
+	tcp := raw.(*net.TCPConn) //nolint:forcetypeassert // peers use nothing else
+	quiet, err := socket.Wrap(tcp)
 	if err != nil {
 		return nil, err
 	}
 	paced := &pacedConn{Conn: quiet, slicer: slicer}
+	side := tls.Server
+	if dialled {
+		side = tls.Client
+	}
 	secure := side(paced, config)
 	tune(quiet, deadInHandshake)
+	_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probeEvery, Interval: probeEvery, Count: int(deadInHandshake/probeEvery) - 1})
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return nil, explainRefusal(err, paced.offered)
 	}
 	if secure.ConnectionState().NegotiatedProtocol != protocol {
 		return nil, errors.New("it does not speak " + protocol)
 	}
+	// From here on messages find a dead connection. The accepting end keeps package net's rare probes.
+	_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: !dialled})
 	tune(quiet, deadAfter)
 	paced.slicer = nil
-	return &conn{tls: secure, socket: quiet, in: newInbox(secure)}, nil
+	return &conn{tls: secure, socket: quiet, dialled: dialled, in: newInbox(secure)}, nil
 }
 
 // errOtherRelease is why two nodes with different peer protocols do not connect.

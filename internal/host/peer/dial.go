@@ -120,7 +120,7 @@ func (l *link) connect(ctx context.Context, address string) error {
 		finishing = true
 		return present(request)
 	}
-	c, err := l.t.handshake(raw, tls.Client, config, slicer)
+	c, err := l.t.handshake(raw, true, config, slicer)
 	if finishing {
 		defer l.adopting.RUnlock()
 	}
@@ -128,7 +128,6 @@ func (l *link) connect(ctx context.Context, address string) error {
 		_ = raw.Close()
 		return err
 	}
-	c.dialled = true
 	l.adopt(c)
 	return nil
 }
