@@ -1,4 +1,4 @@
-# A start that nobody had confirmed rejected a live id
+# A start that nobody has confirmed rejects a live id
 
 **Found by** the independent check, which a model wrote, as `limit:rejects-live`.
 
@@ -6,12 +6,12 @@
 
 **Cause.** Until a run is confirmed, its log may be an old one. Other calls about an unknown id gave `unavailable` for that reason, but a Reserve was decided as a new one.
 
-**Fix.** A Reserve that would be rejected gives `unavailable` until the run is confirmed, which takes all of its stewards, or one steward and both backups. That goes for a closed log and for `init`'s folder too, since either can be put back.
-Nothing changes in what is admitted.
+**Tried and undone.** A Reserve that would be rejected gave `unavailable` until the run was confirmed, which takes all of its stewards, or one steward and both backups.
+That cured this story on real processes. A model tester then found two regressions in plain use, with `full-link-reads-as-unavailable.py` and `steward-away-hides-rejections.py`:
 
-**Cost.** In that time a caller is told what the edge waits for, and gets no link or `retryAfter`. Those answers are not counted as rejections.
+- Across a clean restart with no fault, the Go client reported 9 of 50 `LINK_FULL` rejections as `Unavailable`. It cannot tell that the earlier attempt took nothing.
+- With a steward and a backup away, refusals on healthy links became `unavailable`, with no link or `retryAfter`, and were not counted.
 
-**Tests.** `TestADiskThatIsPutBackWhileCutOffDoesNotRejectALiveID` fails without the fix. The same story on real processes gave the rejection before, and `unavailable` after.
-`TestANewRunThatCrashesDoesNotResumeWithTheLastRunsQuota` and the test of a node that its peers turn away, in `verify/e2e/deploy_test.go`, demanded `CATCHING_UP` and now demand `unavailable`.
+Every edge restarts, and few trusted disks are put back while cut off, so the old bug is the lesser. The API says that `CATCHING_UP` tells nothing of earlier attempts.
 
-**What is left.** An edge in doubt still rejects with `CATCHING_UP` an id that it has lost, or has yet to read from a late backup, and so does a confirmed one while a steward is away. The API says that this reason tells nothing of earlier attempts.
+**Test.** `TestKnownIssueATrustedDiskThatIsPutBackWhileCutOffRejectsALiveID` is expected to fail.

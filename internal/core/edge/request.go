@@ -122,9 +122,6 @@ func (e *Edge) countRejection(r *call.Request, a *call.Answer) *call.Answer {
 		s := e.quota.shares[link]
 		s.refused.Add(e.clock.Mono(), max(0, e.refused-e.replaced.rateOn(s)))
 	}
-	if r.Op == call.Reserve && !e.recovery.Confirmed() {
-		return e.catchingUp() // The disk may be from before this id was admitted.
-	}
 	if r.Op == call.Reserve && e.rules().Absent != recovery.NotFound {
 		e.reply = *a
 		e.reply.Reason = call.CatchingUp // Any other reason would say that the id holds nothing.

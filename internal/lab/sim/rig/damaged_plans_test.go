@@ -37,6 +37,17 @@ func TestDamageToTheLogOfPlansCostsOneFence(t *testing.T) {
 	})
 }
 
+func TestACrashCostsNoFenceOnceANewerPlanHasReplacedADamagedLog(t *testing.T) {
+	scriptOn(t, eveningNetwork(plan.TrustNever), 3, func(s *stage) {
+		edge := s.servingOnDamagedPlans()
+		s.changeAnyway(func(net *topology.Topology) { net.Lease *= 2 })
+		s.Machines[edge].Kill()
+		s.Start(edge)
+		s.Run(5 * time.Second)
+		s.expectNoFence()
+	})
+}
+
 func TestNewDamageToTheLogOfPlansIsNotHiddenByACrash(t *testing.T) {
 	scriptOn(t, eveningNetwork(plan.TrustNever), 3, func(s *stage) {
 		edge := s.servingOnDamagedPlans()

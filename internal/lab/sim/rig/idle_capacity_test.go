@@ -12,6 +12,21 @@ import (
 
 // In these stories a request is refused although there is room for it, since nobody can prove that. All are expected to fail.
 
+func TestKnownIssueATrustedDiskThatIsPutBackWhileCutOffRejectsALiveID(t *testing.T) {
+	knownBreach(t, withOneMachine, refused, func(s *stage, goesBack bool) {
+		putBack := s.snapshot(holder)
+		booked := s.bookMost()
+		s.Run(2 * time.Second)
+		if s.Isolate([]unit.NodeID{holder}); goesBack {
+			putBack()
+		}
+		s.Machines[holder].PowerOff()
+		s.Start(holder)
+		s.Run(5 * time.Second)
+		s.promise(s.ask(holder, booked).Outcome != call.Rejected, refused, "the repeat of a live Reserve is rejected")
+	})
+}
+
 func TestKnownIssueOneLostDiskStopsAStewardOfTwo(t *testing.T) {
 	knownBreach(t, firstEdges(2, plan.TrustAlways), refused, func(s *stage, lost bool) {
 		if s.Machines[rival].PowerOff(); lost {

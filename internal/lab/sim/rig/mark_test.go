@@ -99,7 +99,7 @@ func TestANewRunThatCrashesDoesNotResumeWithTheLastRunsQuota(t *testing.T) {
 		s.Run(100 * time.Millisecond)
 		s.Machines[edge].Kill()
 		s.Start(edge)
-		if a := s.ask(edge, s.request("out", unit.Mbps, time.Hour)); a.Outcome != call.Unavailable {
+		if a := s.ask(edge, s.request("out", unit.Mbps, time.Hour)); a.Reason != call.CatchingUp {
 			s.fatalf("it answers %+v", a)
 		}
 	})
