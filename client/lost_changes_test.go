@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/client"
 )
 
 func TestAModifyAtTheRestoredRevisionPutsBackALostChange(t *testing.T) {
@@ -89,6 +90,85 @@ func TestASessionRegainsARemovedPathByItsLinks(t *testing.T) {
 		k.with(func() { k.lostDisk = true })
 		if time.Sleep(2 * sessionTTL); s.Err() != nil {
 			t.Error(s.Err())
+		}
+	})
+}
+
+// forgetful runs a fault before or after it makes the owner's Modify, and may be slow to answer the session's mends.
+type forgetful struct {
+	*keeper
+	before, after func()
+	mendTakes     time.Duration
+}
+
+func (k *forgetful) Modify(ctx context.Context, r *v1.ModifyRequest) (*v1.ModifyResponse, error) {
+	var before, after func()
+	if k.with(func() { before, after = k.before, k.after }); before != nil {
+		before()
+	}
+	if after != nil {
+		defer after()
+	}
+	return k.keeper.Modify(ctx, r)
+}
+
+func (k *forgetful) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResponse, error) {
+	if batch.Operations[0].GetExtend() == nil {
+		defer time.Sleep(k.mendTakes)
+	}
+	return k.keeper.Batch(ctx, batch)
+}
+
+// awaitMend returns half a second after the session has next moved the revision.
+func (k *forgetful) awaitMend() {
+	for from := k.holds().Revision; k.holds().Revision == from; {
+		time.Sleep(10 * time.Millisecond)
+	}
+	time.Sleep(time.Second / 2)
+}
+
+func TestNoModifyIsConfirmedThatTheSessionsOwnMendHasUndone(t *testing.T) {
+	for _, mend := range []string{"regain", "put-back"} {
+		for _, takes := range []time.Duration{0, time.Second} {
+			story := func(t *testing.T) {
+				k := &forgetful{keeper: new(keeper), mendTakes: takes}
+				s := startSession(t, k)
+				restored := k.holds()
+				mustModify(t, s.Modify, toRate(2000))
+				k.with(func() {
+					k.after = func() {
+						k.with(func() { k.held, k.lostDisk = restored, mend == "regain" })
+						k.awaitMend()
+					}
+				})
+				ctx, cancel := context.WithTimeout(t.Context(), sessionTTL)
+				defer cancel()
+				request := toRate(25000)
+				request.Revision = s.Reservation().Revision
+				_, err := s.Modify(ctx, request)
+				time.Sleep(sessionTTL)
+				if held := k.holds().Kbps; held != 25000 && !client.MayHaveTakenEffect(err) || s.Err() != nil || s.Reservation().Kbps != held {
+					t.Errorf("Modify gave %v, the edge holds %d, and the session has %v", err, held, s.Err())
+				}
+			}
+			t.Run(mend+" in "+takes.String(), func(t *testing.T) { synctest.Test(t, story) })
+		}
+	}
+}
+
+func TestAModifyThatLandsAfterTheSessionsOwnRegainIsConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := &forgetful{keeper: new(keeper)}
+		s := startSession(t, k)
+		k.with(func() {
+			k.lostDisk = true
+			k.before = func() { k.with(func() { k.before = nil }); k.awaitMend() }
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), sessionTTL)
+		defer cancel()
+		_, err := s.Modify(ctx, toRate(25000))
+		if time.Sleep(sessionTTL); err != nil || k.holds().Kbps != 25000 || s.Reservation().Kbps != 25000 {
+			t.Errorf("Modify gave %v, and the edge holds %v", err, k.holds())
 		}
 	})
 }

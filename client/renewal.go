@@ -54,6 +54,7 @@ type renewal struct {
 	unseen         []uint64        // One from each of these revisions may too. A shutOut has to wait until a renewal shows their terms.
 	outdated       bool            // The step that is under way may show the reservation from before the owner's Modify.
 	modifying      bool            // The owner's Modify is under way, and a shutOut would pass for somebody else's change.
+	crossed        bool            // A regain or putBack has gone out during that Modify, with the terms from before it.
 	shutPause      time.Duration   // How long to rest after the next renewal, if open is still set.
 
 	queue   *queue // Nil while a step is under way, and after the end.
@@ -73,6 +74,7 @@ func (s *Session) operation() *v1.Operation {
 	case r.step == extend && r.open != nil && !r.modifying:
 		r.step, r.shutting = shutOut, r.open
 	}
+	r.crossed = r.crossed || r.modifying && (r.step == reserveAgain || r.step == putBack)
 	noWait := new(durationpb.Duration) // The topology's would hold up the batch.
 	switch r.step {
 	case reserveAgain:

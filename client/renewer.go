@@ -117,10 +117,14 @@ func (n *renewer) modifying(s *Session) (latest terms, start *v1.Reservation) {
 
 // modified takes the outcome of the owner's Modify. The session renews at once if it cannot be sure of the
 // terms, or if the edge has lost an extension. The last attempt started from one reservation, if that is known,
-// and otherwise from the revision that the owner named.
-func (n *renewer) modified(s *Session, replaces, named uint64, from, shown *v1.Reservation, err error) {
+// and otherwise from the revision that the owner named. It takes no success that the session's own step may have undone.
+func (n *renewer) modified(s *Session, replaces, named uint64, from, shown *v1.Reservation, err error) (taken bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	crossed := s.renewal.crossed
+	if s.renewal.crossed = false; crossed && err == nil {
+		return false
+	}
 	s.renewal.modifying, s.renewal.shutPause = false, 0
 	unsure := MayHaveTakenEffect(err) || status.Code(err) == codes.NotFound || s.renewal.open != nil
 	// A new revision must not hide a lost change. Of two attempts, only that from the later revision can land.
@@ -145,6 +149,7 @@ func (n *renewer) modified(s *Session, replaces, named uint64, from, shown *v1.R
 		n.rest(s, 0)
 		n.send()
 	}
+	return true
 }
 
 // shorten has a session end by an expiry that the edge has stated, unless it renews first.

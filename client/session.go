@@ -113,10 +113,15 @@ func (s *Session) Modify(ctx context.Context, request *v1.ModifyRequest) (*v1.Re
 		from = r
 		r, err = s.modifyAgain(ctx, latest, from, request)
 	}
+	admitted := r
 	if err == nil && s.client.renewer.lacksExtension(s, r) {
 		r, err = s.renewModified(ctx, r)
 	}
-	s.client.renewer.modified(s, latest.Revision, request.GetRevision(), from, r, err)
+	for !s.client.renewer.modified(s, latest.Revision, request.GetRevision(), from, r, err) {
+		if err = s.stillHolds(ctx, admitted); err != nil {
+			r = nil
+		}
+	}
 	return r, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
 )
 
 // terms is the latest revision of a session's reservation, which it asks for again if the edge loses it.
@@ -14,6 +15,11 @@ type terms struct{ *v1.Reservation }
 // sameRoute goes by the key, since links can be renamed.
 func (t terms) sameRoute(r *v1.Reservation) bool {
 	return r.Path == t.Path && r.GetLinksKey() == t.GetLinksKey()
+}
+
+// metBy reports whether a reservation is this one, with the same terms, at this revision or a later one.
+func (t terms) metBy(r *v1.Reservation) bool {
+	return call.Revision(r.Revision).SameLife(call.Revision(t.Revision)) && r.Revision >= t.Revision && r.Kbps == t.Kbps && r.Group == t.Group && t.sameRoute(r)
 }
 
 func (t terms) extension(ttl time.Duration) *v1.ExtendRequest {
