@@ -174,7 +174,7 @@ func (q *quota) report(now unit.Mono, a *account, further bool) {
 		// The spread keeps edges that started together from renewing together.
 		period := q.plan.Renewal()
 		a.renewAt = now.Add(period - time.Duration(q.rand.Int64N(int64(period/4))))
-		r.Condition, r.Routine = q.edge.condition(a), !a.news && !a.end.Due(now)
+		r.Routine = !a.news && !a.end.Due(now)
 	}
 	if a.end.Overdue(now) {
 		to = q.nextContact(a, a.end.Tries())
@@ -183,6 +183,9 @@ func (q *quota) report(now unit.Mono, a *account, further bool) {
 		r.Header = a.end.NextPage(now)
 	} else {
 		r.Header = a.end.Next(now, renew || urgent)
+	}
+	if renew || r.Header.Full {
+		r.Condition = q.edge.condition(a)
 	}
 	switch {
 	case r.Header.Full:

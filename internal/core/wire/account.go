@@ -134,7 +134,7 @@ type Report struct {
 	Run       unit.RunID
 	Pos       unit.Position
 	Lines     []ReportLine
-	Condition *view.Condition // Set once in each renewal period.
+	Condition *view.Condition // Set once in each renewal period, and in a restatement.
 	Routine   bool            // Only the time for a renewal prompted this report.
 	EndFences *FenceEnd
 	Closing   *Closing    // The run has closed, and offers its slack.
