@@ -26,7 +26,7 @@ A model went through every row of ../shared/known-limits.md at 3512014d.
 | KB2 | Lost disk loses records | No fix while an edge decides alone: nothing that survives has them. | `…AReleaseThatNoBackupHadReadsAsUnconfirmed`, `…AdmitsThatNoBackupHasRoomForGoWithTheDisk` |
 | KB3 | Released id revives | Fixed, except from an image that nobody heard past. | Ran the replaced `kb3`: held. `…AnOldImageThatNobodyHeardPastAdmitsAReleasedID` |
 | KB4 | The same, through new stewards | Fixed | Ran `kb4`: held. |
-| KB5 | A live id is rejected | Fixed until a run is confirmed. An edge in doubt still gives `CATCHING_UP` for an id that it has lost. | `bug-an-unconfirmed-start-rejects-a-live-id.md` |
+| KB5 | A live id is rejected | Tried and undone: giving `unavailable` until a witness answers made plain rejections doubtful at every restart. | `bug-an-unconfirmed-start-rejects-a-live-id.md`, `…ATrustedDiskThatIsPutBackWhileCutOffRejectsALiveID` |
 | KB6 | Events lost | Fixed for a power loss. A lost disk, the bound of 100,000 and an edge that never had paths were **not reached**. | Ran `kb6`: held. `…EventsThatNobodyHasReadMakeWayForNewOnes`, `…EventsThatBothBackupsHaveGoWithTheDisk`, `…ACursorDoesNotOutlastTheRestartOfAnEdgeThatNeverHadPaths`. The last loses no event. An edge whose paths were removed kept its events and cursors through simulated restarts. |
 | KB7 | Freeze of both clocks | No fix: a cut-off edge was frozen, or was not. | `…AnExpiredIDReadsAsLiveAfterAFreezeOfBothClocks`, `…ATTLFallsShortAfterAFreezeOfBothClocks` |
 | KB8 | Faulty clock past 10 s | No fix: the wall clock gains, or the stopwatch loses. | `…ACutOffEdgeFollowsASlowSlewAndEndsIDsEarly` |
@@ -68,7 +68,7 @@ A model went through every row of ../shared/known-limits.md at 3512014d.
 | KU1 | "Another change came first" | **Not reached** | No later entry speaks of it. |
 | KU2 | No audit has passed | A whole run on c1862c88 met only the documented limits, with no rule changed afterwards. | It exited with 4. Trials that share a disk do not judge the 5 ms. |
 | KU3 | Slow starts under load | **Not reached** | No later entry was found. |
-| KU4 | Port races in tests | **Not reached** | Read: the choice of ports is unchanged. |
+| KU4 | Port races in tests | Narrowed. By reading, tests within one run of `verify/e2e` no longer meet. Two runs in one network namespace still can, which was **not reached**. | Read: `init` and stopped clusters claim no ports. |
 | KU5 | Untraced counts | **Not reached** | No later entry was found. |
 | KU6 | Blind checks | **Not reached** | No later entry was found. |
 | KU7 | Never tested | Narrowed: the cases put steward machines back, and cover clocks, upgrades and credentials. systemd, containers and real power cuts were **not reached**. | Read the list of cases. |
