@@ -12,21 +12,17 @@
 
 **Cost.** While the doubt lasts and the id is live, such a successor gets `data_loss` even if the late copy has its release. So may a former holder that was modified over 2.4 hours after its admit.
 
-## It still was, by an old or a lapsed former holder
+**What is left.** The former holder still keeps the id. If it was modified over 2.4 hours after its admit, its revision dates that admit too late, and a successor from before that date is still told `not_found` (`TestKnownIssueASuccessorIsToldThatItHasEndedWhenAnOldFormerHolderIsModified`).
+So is any successor that regains once the modified former holder has lapsed, since only a live entry shows that the id had another holder (`TestKnownIssueASuccessorIsToldThatItHasEndedWhenAModifiedFormerHolderLapses`). A model tester showed that on real processes (`successor-ended-by-former-holders-lapse.py`).
 
-**Found by** a model tester, on real processes (`successor-ended-by-former-holders-lapse.py`).
+## A fix for those two was undone
 
-**How it showed.** The successor's regain gave `not_found` once the modified former holder had lapsed. So did its Extend, if the former holder was modified over 2.4 hours after its admit.
+**Tried.** The merge logged a mark for a loser that was another reservation than the winner, unless the winner's history had its last change or had ended it. A marked reservation counted as lost, and could be regained.
 
-**Cause.** The first fix guessed from the live entry. A lapse takes that away, and an old revision dates its admit too late.
+**How it failed.** A model tester showed on real processes that the loser may be the former holder (`mark-revives-a-released-holder.py`). One incarnation had modified it, and the winner's history had its release but not that change.
+The mark overruled the release, so the former holder was regained and its successor got `already_exists`. That is worse than the bug.
 
-**Fix** (`edge/displaced.go`). The merge leaves the trace itself. It logs a mark for a loser that is another reservation than the winner, unless the winner's history had seen it or ended it.
-A marked reservation counts as lost, so it can be regained once the id is free. The mark is void when the id is ended later, or a history that had the reservation lacks both it and the mark.
-The guess stays for logs that have no marks.
+**Why it was not mended.** A release often shows only in that a log covers the admit and lacks the reservation. The copy that shows it may come before the mark or after it, so every merge would have to weigh every mark against the date of its admit.
+A mark has neither the id nor that date, and a revision dates its admit too late after 2.4 hours.
 
-**Tests.** `TestASuccessorIsRegainedWhenAModifiedFormerHolderLapses`, `TestARestoredSuccessorIsRegainedWhenALateCopysFormerHolderLapses` and `TestASuccessorIsNotToldThatItHasEndedWhenAnOldFormerHolderIsModified` fail without it.
-`TestAHiddenSuccessorThatIsReleasedStaysEnded` fails if the mark outlasts a Release.
-
-**Cost.** A mark is one more ending, in the same format. The loser may be a former holder whose release no copy has, and then gets `data_loss` where it got `not_found`.
-
-**What is left.** The former holder still keeps the id while it lives. If it is released, or is extended and then ends, that ends the id, and the successor gets `not_found` as for any id that the edge has ended.
+**Test.** `TestAReleasedHolderThatLosesAMergeToItsSuccessorStaysEnded` fails with the marks.

@@ -26,21 +26,19 @@ func (e *Edge) noteCarried(k book.Key, entry, old *book.Entry) {
 // carriedFrom returns the stamp with which an entry's expiry was first restored, unless a late copy has shown an end since.
 func (e *Edge) carriedFrom(k book.Key, entry *book.Entry) (restored lineage.Stamp, carried bool) {
 	restored, carried = e.endings.find(carriedIDOf(k, entry))
+	endedSince := func(id endedID) bool {
+		at, found := e.endings.find(id)
+		if !found {
+			return false
+		}
+		runs := e.recovery.Record().Lineage.Index()
+		return !lineage.Before(runs.Mark(at), runs.Mark(restored))
+	}
 	lapsedElsewhere := func() bool { // Another history has seen the same expiry pass, which is no end.
 		at, overdue := e.endings.overdueAt(k, entry.Revised())
 		return overdue && at == restored
 	}
-	return restored, carried && (lapsedElsewhere() || !e.endedSince(endedIDOf(k), restored) && !e.endedSince(holderIDOf(k, entry.Revised()), restored))
-}
-
-// endedSince reports whether the book has an ending at or after a change.
-func (e *Edge) endedSince(id endedID, change lineage.Stamp) bool {
-	at, found := e.endings.find(id)
-	if !found {
-		return false
-	}
-	runs := e.recovery.Record().Lineage.Index()
-	return !lineage.Before(runs.Mark(at), runs.Mark(change))
+	return restored, carried && (lapsedElsewhere() || !endedSince(endedIDOf(k)) && !endedSince(holderIDOf(k, entry.Revised())))
 }
 
 // hasRestoredExpiry reports whether an entry's expiry is only the last that a copy knew of.

@@ -25,7 +25,6 @@ type merger struct {
 	theirs *image
 
 	ours, their, both lineage.Index // A copy that is not whole reflects nothing, since any id may be missing from it.
-	theirRuns         lineage.Index // The copy's ancestry, whole or not.
 	theirWord         lineage.Word
 	liveInTheirs      map[endedID]bool      // Of the ids that the book has endings for, the copy has these live.
 	theirEnds         map[book.Key]endEvent // The copy's events end these entries of the book.
@@ -37,9 +36,8 @@ type merger struct {
 func (e *Edge) mergeJob(theirs *image) work.Job {
 	own := e.recovery.Record().Lineage
 	m := &merger{e: e, theirs: theirs, ours: own.Index(), both: slices.Concat(own, theirs.replayed.Lineage).Index(), liveInTheirs: map[endedID]bool{}, theirEnds: map[book.Key]endEvent{}}
-	m.theirRuns = theirs.replayed.Lineage.Index()
 	if theirs.whole {
-		m.their, m.theirWord = m.theirRuns, theirs.replayed.Word
+		m.their, m.theirWord = theirs.replayed.Lineage.Index(), theirs.replayed.Word
 	}
 	e.recovery.Learn(theirs.replayed)
 	e.hearLinkStates(theirs.links)
@@ -120,7 +118,6 @@ func (m *merger) forfeited(r *routeNames, change lineage.Stamp) bool {
 // the entry leaves no bar to a regain, which is judged as if the copy had come first.
 func (m *merger) weighOurs(k book.Key, _ []byte, entry book.Entry) {
 	m.takeEndingOfLive(k, &entry)
-	m.takeDisplacedOfLive(k, &entry)
 	if !entry.Restored || !m.overruled(k, &entry) {
 		return
 	}
@@ -156,10 +153,8 @@ func (m *merger) overruled(k book.Key, ours *book.Entry) bool {
 }
 
 func (m *merger) weighTheirs(k book.Key, text []byte, entry book.Entry) {
-	for _, id := range [...]endedID{endedIDOf(k), displacedIDOf(k, entry.Revised())} {
-		if _, found := m.e.endings.find(id); found {
-			m.liveInTheirs[id] = true
-		}
+	if _, found := m.e.endings.find(endedIDOf(k)); found {
+		m.liveInTheirs[endedIDOf(k)] = true
 	}
 	m.weigh(k, m.theirs.versionOf(k, text, entry))
 }
@@ -171,9 +166,6 @@ func (m *merger) weigh(k book.Key, theirs version) {
 	known := m.ours.Reflects(entry.Stamp)
 	switch {
 	case state == book.Live && (!own.Restored || known || !m.before(own.Stamp, entry.Stamp)):
-		if theirs.Expires > m.theirs.watermark {
-			m.noteDisplaced(k, &theirs, &own, e.image, m.ours)
-		}
 		m.takeExtension(k, own, theirs)
 		return
 	case known && !m.lapsedWithout(e.image, k, theirs):
@@ -200,9 +192,6 @@ func (m *merger) weigh(k book.Key, theirs version) {
 		return
 	}
 	loser := e.versionOf(k, slices.Clone(e.book.Text(k)), own)
-	if !e.sawExpire(&own) {
-		m.noteDisplaced(k, &loser, &entry, m.theirs, m.theirRuns)
-	}
 	m.replace(k, theirs.text, entry, &own)
 	if theirs.carried {
 		m.takeEnding(ending{carriedIDOf(k, &entry), theirs.expirySet}, endedSurely)

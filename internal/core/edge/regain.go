@@ -36,9 +36,6 @@ func (e *Edge) sawEnd(k book.Key, revision call.Revision) bool {
 	if found, overdue := e.endings.ofHolder(k, revision); found {
 		return !overdue
 	}
-	if e.displaced(k, revision) {
-		return false
-	}
 	ender, found := e.enderOf(k)
 	admitted, revised := revision.Admitted(), revision.Passed()
 	return record.Covers(admitted, revised) || found && record.CoversSince(ender, admitted, revised)
