@@ -72,6 +72,9 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 	case !may.Reserve, state == book.Live && !may.Show, may.Absent == recovery.CannotKnow && !e.surelyEnded(k, state) && (state == book.Dead || state != book.Live && e.lapsed(k)):
 		return e.catchingUp() // The disk may be from before the admit, a release or an extension.
 	case state == book.Live && outlived(r, &entry):
+		if e.endings.holderEnded(k, r.Revision) {
+			return &reused
+		}
 	case state == book.Live:
 		return &exists
 	case r.Revision != 0:

@@ -92,6 +92,12 @@ func (t *endings) ofHolder(k book.Key, r call.Revision) (found, overdue bool) {
 	return found, found && own == ended.stamp() && !ended.confirmed()
 }
 
+// holderEnded reports whether one reservation has an ending of its own, and is not just overdue.
+func (t *endings) holderEnded(k book.Key, r call.Revision) bool {
+	found, overdue := t.ofHolder(k, r)
+	return found && !overdue
+}
+
 // overdueAt returns the stamp as far as which a reservation has ended, if it is only overdue.
 func (t *endings) overdueAt(k book.Key, r call.Revision) (at lineage.Stamp, overdue bool) {
 	at, _ = t.find(endedIDOf(k))

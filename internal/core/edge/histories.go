@@ -26,7 +26,7 @@ type merger struct {
 
 	ours, their, both lineage.Index // A copy that is not whole reflects nothing, since any id may be missing from it.
 	theirWord         lineage.Word
-	liveInTheirs      map[endedID]bool      // Of the ids that the book has endings for, the copy has these live.
+	liveInTheirs      map[endedID]bool      // Of the ids that the book has endings for, the copy has these live, and not as a holder that has ended.
 	theirEnds         map[book.Key]endEvent // The copy's events end these entries of the book.
 	unannounced       bool                  // An entry has been taken since the stream of events was last broken.
 	tookOverdue       bool                  // It has taken a reservation that had lapsed here.
@@ -133,6 +133,9 @@ func (m *merger) weighOurs(k book.Key, _ []byte, entry book.Entry) {
 func (m *merger) takeEndingOfLive(k book.Key, ours *book.Entry) {
 	end, found := m.theirs.endings.get(endedIDOf(k))
 	theirs, state := m.theirs.book.Find(k)
+	if found && state != book.Live && m.theirs.endings.holderEnded(k, ours.Revised()) && confirms(m.e.image, m.ours, end) {
+		end = end.asConfirmed() // Any holder that the copy has overdue is another, which the book lacks.
+	}
 	if found && (state != book.Live || m.before(end.stamp(), theirs.Stamp)) { // Otherwise it would end the copy's own entry.
 		m.takeEnding(end, endedSurely)
 	}
@@ -143,9 +146,9 @@ func (m *merger) takeEndingOfLive(k book.Key, ours *book.Entry) {
 }
 
 func (m *merger) overruled(k book.Key, ours *book.Entry) bool {
-	switch _, state := m.theirs.book.Find(k); {
-	case state == book.Live:
-		return false
+	switch theirs, state := m.theirs.book.Find(k); {
+	case state == book.Live: // The two are weighed later, unless each history has ended the other's.
+		return m.theirs.endings.holderEnded(k, ours.Revised()) && m.hasEnded(m.theirs, k, ours) && m.hasEnded(m.e.image, k, &theirs)
 	case state == book.Dead && !m.theirs.endings.unsure(k) && !m.before(m.theirEnd(), ours.Stamp), m.hasEnded(m.theirs, k, ours):
 		return true
 	}
@@ -153,7 +156,7 @@ func (m *merger) overruled(k book.Key, ours *book.Entry) bool {
 }
 
 func (m *merger) weighTheirs(k book.Key, text []byte, entry book.Entry) {
-	if _, found := m.e.endings.find(endedIDOf(k)); found {
+	if _, found := m.e.endings.find(endedIDOf(k)); found && !m.e.endings.holderEnded(k, entry.Revised()) {
 		m.liveInTheirs[endedIDOf(k)] = true
 	}
 	m.weigh(k, m.theirs.versionOf(k, text, entry))

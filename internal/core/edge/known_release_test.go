@@ -45,3 +45,78 @@ func TestAReleasedHolderThatLosesAMergeToItsSuccessorStaysEnded(t *testing.T) {
 	c.expectOutcome(regaining(former), call.NotFound)
 	c.must(0, regaining(later))
 }
+
+// See journal/bug-a-regain-passed-a-known-release.md.
+func TestAReleasedSuccessorDoesNotEvictARestoredFormerHolder(t *testing.T) {
+	for name, fault := range map[string]func(*cluster){"reboot": (*cluster).reboot, "lost disk": func(c *cluster) { c.wipe(0) }} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{edges: 12, untrusted: true})
+			former, later, arrive := c.reuseInALateCopy(30*time.Minute, hour)
+			c.must(0, extending(former))
+			arrive()
+			c.must(0, naming(call.Release, later))
+			c.Run(time.Second)
+			fault(c)
+			c.Run(2 * call.DeadTime)
+			c.expectOutcome(regaining(later), call.NotFound)
+			c.must(0, extending(former))
+		})
+	}
+}
+
+func TestALateCopyEndsAnOverdueHolderWhoseSuccessorHasBeenReleased(t *testing.T) {
+	for name, swapped := range map[string]bool{"the copy has the successor": false, "the book has the successor": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{edges: 12})
+			former, later, arrive := c.reuseInALateCopy(30*time.Second, hour)
+			c.Run(time.Second)
+			c.must(0, naming(call.Release, later))
+			if swapped {
+				c.loseDiskForTheLateCopy()
+			}
+			arrive()
+			c.Run(2 * call.DeadTime)
+			c.expectOutcome(regaining(former), call.NotFound)
+			c.expectOutcome(regaining(later), call.NotFound)
+		})
+	}
+}
+
+func TestTwoHistoriesThatEachReleasedTheOthersHolderKeepNeither(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	former, later, arrive := c.reuseInALateCopy(30*time.Minute, hour)
+	c.must(0, extending(former))
+	c.must(0, naming(call.Release, later))
+	c.loseDiskForTheLateCopy()
+	c.must(0, naming(call.Release, former))
+	c.expectOutcome(naming(call.Get, later), call.OK)
+	arrive()
+	c.Run(2 * call.DeadTime)
+	c.expectOutcome(regaining(later), call.NotFound)
+	c.expectOutcome(regaining(former), call.NotFound)
+}
+
+// The merge leaves no trace of the successor, whether or not it was released. See journal/bug-a-regain-passed-a-known-release.md.
+func TestKnownIssueASuccessorThatALateCopyReleasedEvictsARestoredFormerHolder(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	request := c.reserve("tv", 8*mbps, lasting(30*time.Minute))
+	former := c.must(0, request)
+	var later call.Reservation
+	arrive := c.loseDiskWithALateCopy(func() {
+		c.release(0, former)
+		c.Run(2 * call.DeadTime)
+		later = c.must(0, request)
+		c.release(0, later)
+		c.admitAndRelease()
+	})
+	c.must(0, extending(former))
+	arrive()
+	c.wipe(0)
+	c.Run(2 * call.DeadTime)
+	regain := regaining(later)
+	regain.Wait = time.Second
+	if a := c.ask(0, regain); a.Outcome != call.OK {
+		t.Fatalf("it reads as %+v, so this is no longer a known issue", a)
+	}
+	t.Log("expected to fail: a released reservation is regained")
+}
