@@ -24,7 +24,8 @@ type conn struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	exchange Exchange
-	idle     bool // No byte of the next request has been read.
+	idle     bool      // No byte of the next request has been read.
+	arrived  time.Time // The request's first byte had come by then.
 
 	sending  bool // A response is on its way out.
 	response intake.Holding
@@ -72,8 +73,8 @@ func (c *conn) sent() {
 // arrive gives the client a short time for the rest of its request. The edge holds memory for it meanwhile, and
 // a Reserve that was begun before its id's release must not end after the id has been forgotten.
 func (c *conn) arrive() {
-	c.idle = false
-	_ = c.SetDeadline(time.Now().Add(c.server.config.Patience)) // It fails only once the connection is closed.
+	c.idle, c.arrived = false, time.Now()
+	_ = c.SetDeadline(c.arrived.Add(c.server.config.Patience)) // It fails only once the connection is closed.
 }
 
 // send counts a response until it has gone. If too many are not being read, the connection is closed

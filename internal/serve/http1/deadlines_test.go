@@ -2,6 +2,8 @@ package http1
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"io"
 	"net/http"
 	"testing"
@@ -66,4 +68,28 @@ func TestAnAnswerDoesNotWaitForTheRequestBehindIt(t *testing.T) {
 		}
 		must(io.Copy(io.Discard, in))
 	})
+}
+
+// fasthttp reads a small body before the handler runs. See journal/bug-a-call-is-served-after-its-timeout.md.
+func TestACallersTimeoutCountsFromItsRequestsFirstByte(t *testing.T) {
+	for header, want := range map[string]error{
+		"Connect-Timeout-Ms: 999": context.DeadlineExceeded, "grpc-timeout: 999m": context.DeadlineExceeded,
+		"Connect-Timeout-Ms: 1001": nil, "grpc-timeout: 2S": nil, "Connect-Timeout-Ms: soon": nil, "Extra: 1": nil,
+	} {
+		inBubble(t, func(t *testing.T) {
+			ended := make(chan error, 1)
+			conn := pipeTo(t, testServer(func(_ http.ResponseWriter, r *http.Request) { ended <- r.Context().Err() }, new(fakeSocket)))
+			go func() { _, _ = io.Copy(io.Discard, conn) }()
+			for range 2 { // Neither idle time nor an earlier request counts.
+				time.Sleep(testTimeout / 2)
+				must(io.WriteString(conn, "POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n"+header+"\r\n\r\n"))
+				time.Sleep(time.Second)
+				must(io.WriteString(conn, "ab"))
+				if err := <-ended; !errors.Is(err, want) {
+					t.Errorf("with %q the handler's context has %v; want %v", header, err, want)
+				}
+			}
+			time.Sleep(2 * testTimeout)
+		})
+	}
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"headroom/internal/serve/intake"
 )
 
 const (
@@ -120,8 +122,22 @@ func (c *conn) handle(w http.ResponseWriter, r *http.Request) (ok bool) {
 			c.server.config.Log.Error("an HTTP handler panicked", "path", r.URL.Path, "cause", cause, "stack", string(debug.Stack()))
 		}
 	}()
-	c.server.config.Handler.ServeHTTP(w, r.WithContext(c.ctx))
+	ctx := c.ctx
+	if timeout, named := timeoutOf(r.Header); named { // A handler would count it only from now, when a small body has already come.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, c.arrived.Add(timeout))
+		defer cancel()
+	}
+	c.server.config.Handler.ServeHTTP(w, r.WithContext(ctx))
 	return true
+}
+
+// timeoutOf returns the timeout that a Connect or gRPC-Web request names.
+func timeoutOf(h http.Header) (time.Duration, bool) {
+	if milliseconds := h.Get("Connect-Timeout-Ms"); milliseconds != "" {
+		return intake.ParseTimeout(milliseconds + "m")
+	}
+	return intake.ParseTimeout(h.Get("Grpc-Timeout"))
 }
 
 func (x *Exchange) abandon(status int) {

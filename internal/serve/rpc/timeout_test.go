@@ -12,13 +12,15 @@ func TestAMessageThatComesAfterItsTimeoutIsNotServed(t *testing.T) {
 		"1H": served, "60M": served, "3600S": served, "3600000m": served, "99999999H": served,
 		"": served, "m": served, "1": served, "-1m": served, "1x": served,
 	} {
-		w := newFixture(t).wire()
-		w.open(1, "/t/Quick", "grpc-timeout", timeout)
-		w.settle()
-		time.Sleep(2 * time.Millisecond)
-		_ = w.WriteData(1, true, hello)
-		if how, _ := w.outcome(); how != want {
-			t.Errorf("with a timeout of %q the call ends with %s; want %s", timeout, how, want)
+		for _, method := range []string{"/t/Quick", "/t/Slow", "/t/Echo"} {
+			w := newFixture(t).wire()
+			w.open(1, method, "grpc-timeout", timeout)
+			w.settle()
+			time.Sleep(2 * time.Millisecond)
+			_ = w.WriteData(1, true, hello)
+			if how, echoed := w.outcome(); how != want || (len(echoed) > 0) != (want == served) {
+				t.Errorf("with a timeout of %q, %s gives %q and ends with %s; want %s", timeout, method, echoed, how, want)
+			}
 		}
 	}
 }
