@@ -56,6 +56,14 @@ func (s *Shipper) RecallAllowances(b disk.Boot) {
 	}
 }
 
+// recalled is the limit of a backup that is yet to be heard. It is zero unless all had one: another may be roomy, and about to answer.
+func (s *Shipper) recalled(node unit.NodeID, backups []unit.NodeID) int {
+	if slices.ContainsFunc(backups, func(n unit.NodeID) bool { return s.limits[n] == 0 }) {
+		return 0
+	}
+	return s.limits[node]
+}
+
 // Roomy reports whether a backup that answers, and saves its copy, sets no limit.
 func (s *Shipper) Roomy() bool {
 	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.answers(s.now) && t.saving() && !t.tight() })

@@ -100,7 +100,7 @@ func (s *Shipper) SetBackups(backups []unit.NodeID) {
 	for i, node := range backups {
 		targets[i] = s.target(node)
 		if targets[i] == nil {
-			targets[i] = &target{node: node, probe: firstProbe, askedAt: unit.Never, allowance: s.limits[node]}
+			targets[i] = &target{node: node, probe: firstProbe, askedAt: unit.Never, allowance: s.recalled(node, backups)}
 		}
 	}
 	s.targets = targets

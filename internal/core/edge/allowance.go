@@ -18,17 +18,7 @@ func (e *Edge) copyLimit() (length, events int) {
 	}
 	// A copy that has missed frames is longer than the log. But under the tables, a log with nothing to free would be compacted.
 	length = max(allowance*3/4, tables)
-	if e.cornered() {
-		return length, 0
-	}
 	return length, min(max(eventsIn(length-tables), e.undisplacedEvents()), e.eventsToFill(allowance))
-}
-
-// cornered reports whether the log is growing, and leaves the copies room for no more than the tables, as when it has grown beside
-// a roomy backup that has since gone. To wait for events to give way one by one would only use up the rest.
-func (e *Edge) cornered() bool {
-	allowance := e.allowance()
-	return allowance > 0 && e.records.displacing > 0 && allowance-e.compaction.logBytes+e.restated() < padded(e.worth())
 }
 
 // eventsToFill is how many bytes of events a compaction that has got as far as them can restate before it stops the copies.
@@ -67,10 +57,10 @@ func (e *Edge) spareInCopies() int {
 }
 
 // pressedByCopies reports whether the log must be compacted at once for their sake.
-// No such compaction begins if it would leave the log no shorter, or would itself stop the copies while they can still wait.
+// No such compaction begins if it would leave the log no shorter, or would itself stop the copies.
 func (e *Edge) pressedByCopies() bool {
 	s, base := &e.compaction, e.worth()+e.eventRoom()
 	left := e.allowance() - s.logBytes
-	stops := left >= 0 && left < base && !e.cornered()
+	stops := left >= 0 && left < base
 	return e.spareInCopies() < padded(base)-e.restated() && (s.phase != resting || base < s.logBytes && !stops)
 }

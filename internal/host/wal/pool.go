@@ -45,7 +45,6 @@ type pool struct {
 	reserve int        // The log's owner wants this many spare.
 	left    int        // The writer's segments had room for this many at the last sync, or have been taken since.
 	erasing bool       // The frame that the writer waits with frees all the rest.
-	advance advance
 	outlook outlook
 	failure error
 }
@@ -114,10 +113,9 @@ func (p *pool) give(segments []*segment) {
 // trim takes back the segments that a compaction has freed.
 func (p *pool) trim(segments []*segment) {
 	p.mu.Lock()
-	defer p.mu.Unlock()
 	p.peak = p.used
-	p.spares, p.used = append(p.spares, segments...), p.used-sizeOf(segments)
-	p.repay()
+	p.mu.Unlock()
+	p.give(segments)
 	p.wake.raise()
 }
 
@@ -177,10 +175,6 @@ func (p *pool) record(made *segment, err error) (turned bool) {
 func (p *pool) review(most int) (size int, surplus *segment) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if repaid := p.advance.repaid; len(repaid) > 0 {
-		p.advance.repaid = repaid[1:]
-		return 0, repaid[0]
-	}
 	most = max(most, p.need())
 	goal := min(p.goal(), most)
 	size = min((goal/8/minSegment+1)*minSegment, maxSegment)

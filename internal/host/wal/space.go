@@ -76,9 +76,6 @@ func (p *pool) affordable(size, taken int) (int, error) {
 	if p.isCopy && p.waits() { // Unlike an edge, it cannot plan to stay within its claim.
 		room = max(room, p.need()-p.owned()+minSegment-1, minSegment)
 	}
-	if o.free-taken-o.kept < minSegment && p.takesAdvance(o.free-taken) {
-		o.kept = 0
-	}
 	size = min(size, o.free-taken-o.kept, room) / minSegment * minSegment
 	switch {
 	case p.waits() && (!p.isCopy || p.erasing), !p.isCopy && p.owned() < p.leaves:

@@ -69,9 +69,6 @@ func (w *writer) stage() error {
 			room = w.skip()
 		}
 	}
-	if w.pool.isCopy {
-		w.pool.expectTrim(w.roomToTrim())
-	}
 	return w.rewindOn(err)
 }
 
@@ -251,7 +248,7 @@ func (w *writer) syncSeal() error {
 }
 
 func (w *writer) close() {
-	for _, s := range slices.Concat(w.live, w.pool.spares, w.pool.advance.repaid) {
+	for _, s := range slices.Concat(w.live, w.pool.spares) {
 		s.close()
 	}
 }
