@@ -37,7 +37,7 @@ func TestARenamedLinkKeepsItsBooks(t *testing.T) {
 	}
 	eventually(t, func() error { return c.prints("site=north", "link CKT-42") })
 	eventually(t, func() error { return c.prints("REFUSES MOST", "status") })
-	for _, file := range []string{renamed, writeFile(t, succeeds(t, c.args("topology")...)), writeFile(t, succeeds(t, c.args("topology --json")...))} {
+	for _, file := range []string{renamed, writeFile(t, saved(t, c.args("topology")...)), writeFile(t, saved(t, c.args("topology --json")...))} {
 		check(t, c.prints("already has this topology (version 2)", "apply", file))
 	}
 	check(t, c.prints("released", "release old --edge e1"))

@@ -113,6 +113,18 @@ func succeeds(t *testing.T, args ...string) string {
 	return out
 }
 
+// saved is what a command that must succeed would write to a file. That leaves out its notes.
+func saved(t *testing.T, args ...string) string {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), hung)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, binary, args...)
+	cmd.Stderr = t.Output()
+	out, err := cmd.Output()
+	check(t, err)
+	return string(out)
+}
+
 func fails(t *testing.T, message string, args ...string) {
 	t.Helper()
 	if out, err := headroom(args...); err == nil || !strings.Contains(out, message) {

@@ -18,9 +18,9 @@ func withMachines(network string, numbers ...int) string {
 	return network
 }
 
-func (s *site) run(args ...string) string {
+func (s *site) run(args ...string) {
 	s.t.Helper()
-	return succeeds(s.t, append(args, "--dir", s.dir)...)
+	succeeds(s.t, append(args, "--dir", s.dir)...)
 }
 
 func (s *site) awaitMembers(members string) {
@@ -68,7 +68,7 @@ func TestALargePlanSurvivesTheLossOfEveryStewardMachine(t *testing.T) {
 	s := startSiteOf(t, binary, network)
 	s.admit(victim, 20)
 	s.run("token", "add", "later", "--role", "read")
-	before := s.run("topology")
+	before := saved(t, "topology", "--dir", s.dir)
 
 	for _, action := range []workload.Action{workload.Kill, workload.Wipe, workload.Restart} {
 		for _, machine := range []string{"m1", "m2", "m3"} {
@@ -78,7 +78,7 @@ func TestALargePlanSurvivesTheLossOfEveryStewardMachine(t *testing.T) {
 	for _, steward := range s.plan.Stewards {
 		s.run("refound", steward.Name, "--yes")
 	}
-	if s.run("topology") != before {
+	if saved(t, "topology", "--dir", s.dir) != before {
 		t.Error("the topology has changed")
 	}
 	s.fillsUp(rival)

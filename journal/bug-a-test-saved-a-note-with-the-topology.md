@@ -1,0 +1,12 @@
+# A test saved a note with the topology
+
+**Found by** repeating `verify/e2e` on an overloaded machine, where `TestARenamedLinkKeepsItsBooks` failed once in about 35 runs. The product was right.
+
+**How it showed.** `apply` refused a file that `topology` had written, for an unknown key "Note".
+
+**Cause.** The test saved the command's standard error with its output. During an election the command notes there that the steward has no leader.
+
+**Fix.** The test saves standard output alone, as a shell's `>` does. So does the test of a large plan, which compared two such texts. The failure was not forced again.
+
+**What is left.** `TestALargePlanSurvivesTheLossOfEveryStewardMachine` failed in 5 of those runs, all at load averages of 200 to 380 on 32 cores.
+Its leaders lost their terms while they handled a plan of 4 MiB, so a command timed out. That is the known limit of overloaded machines, and the test's limits are unchanged.
