@@ -45,3 +45,19 @@ func TestStatusNamesTheDeadEdgeThatALoneMemberAsks(t *testing.T) {
 		t.Errorf("the advice is: %s", remedy)
 	}
 }
+
+// The list of members may be old, and their successors may lead the steward beyond a cut.
+func TestStatusNamesEveryPossibleSuccessorBeforeItAdvisesRefounding(t *testing.T) {
+	nodes := []*v1.EdgeSummary{{Id: "successor"}}
+	for states := range 4 * 4 * 4 * 2 {
+		s := &v1.Steward{Id: "core-s1", Voters: []string{"a", "b", "c"}, Forgetful: states >= 4*4*4}
+		for i, member := range s.Voters {
+			list := []*[]string{&s.Dark, &s.Lost, &s.Waiting, new([]string)}[states>>(2*i)&3]
+			*list = append(*list, member)
+		}
+		remedy := leaderless(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}, Edges: nodes}).Remedy
+		if before, _, refounds := strings.Cut(remedy, "headroom refound"); refounds && !strings.Contains(before, "successor") {
+			t.Errorf("for %v, the advice is: %s", s, remedy)
+		}
+	}
+}

@@ -99,9 +99,14 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse) *v1.Problem {
 	refound := fmt.Sprintf("'headroom refound %s' attests that most of its members are gone for good, and starts it afresh.", topology.ShellWord(s.Id))
 	attest := fmt.Sprintf("'headroom attest %s' attests that the waiting members' disks lost nothing and were not cloned, and lets them go on.", attestTarget(c, topology.StewardPrefix, topology.ShellWord(s.Id)))
 	const oldCopy = " Never attest an old copy: stop it, and start its original. If too many originals are lost for that"
-	lastResort := "make sure that their machines are off. Then " + refound
 	// The replica that named the members may itself have been replaced while it was down.
 	others := slices.DeleteFunc(silentHosts(c.Edges), func(name string) bool { return slices.Contains(s.Voters, name) })
+	unlessReplaced := refound
+	if len(others) > 0 {
+		unlessReplaced = fmt.Sprintf("power up or reconnect %s, which may have replaced those members and be leading it. If it has no leader even then, or they are gone for good too, %s",
+			placement.SomeOf(others), refound)
+	}
+	lastResort := "make sure that their machines are off. Then " + unlessReplaced
 	switch dark := placement.SomeOf(s.Dark); {
 	case len(s.Voters) == 0 && len(others) == 0:
 		p.Remedy = "No replica is left. " + refound
@@ -121,7 +126,7 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse) *v1.Problem {
 		p.Remedy = "Too few replicas are left. " + refound
 	case missing > 0:
 		p.Remedy = fmt.Sprintf("Power up at least %d of %s, or reconnect %s to them. If they run, see whether its log says that they are on another release. "+
-			"If their disks are lost, %s", missing, dark, c.SeenFrom, refound)
+			"If their disks are lost, %s", missing, dark, c.SeenFrom, unlessReplaced)
 	case len(s.Waiting) > 0 && len(s.Dark) > 0:
 		p.Remedy = fmt.Sprintf("Power up %s; one may be enough. Otherwise %s%s, and the members that do not answer are gone for good too (%s), %s", dark, attest, oldCopy, dark, lastResort)
 	case len(s.Waiting) > 0:
