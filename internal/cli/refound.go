@@ -59,6 +59,7 @@ type refounding struct {
 	id      unit.StewardID
 	name    string
 	carried *plan.Plan // The cluster's folder has this plan, which is newer than any that the nodes in reach have.
+	dropped []string   // Each names an edge and the links on which it may have admitted, and the carried plan cannot fence it.
 }
 
 func (a *admin) refound(name string, yes bool) error {
@@ -91,8 +92,8 @@ You attest that:
   - every machine that another has replaced has been powered off or rebooted since, and so have both
     machines of an edge that ran on two at once;
   - nobody is refounding it from the other side of a partition;
-  - no edge that does not answer, and no lost or replaced disk, had a newer topology than version %d.
-If the old steward is still granting somewhere, links can be overbooked.`, name, cmp.Or(someOf(unreachable), "none"), cmp.Or(r.carried, seen).Version))
+  - no edge that does not answer, and no lost or replaced disk, had a newer topology than version %d%s.
+If the old steward is still granting somewhere, links can be overbooked.`, name, cmp.Or(someOf(unreachable), "none"), cmp.Or(r.carried, seen).Version, r.droppedClause()))
 	if err != nil {
 		return err
 	}
@@ -138,6 +139,9 @@ func (r *refounding) consultFolder(seen *plan.Plan, fleet *v1.GetPlanResponse) e
 	}
 	if hasOlderNodes(fleet) {
 		return fmt.Errorf("%s, and their earlier release cannot take it up in a refounding; upgrade them first, or to go on from theirs, give --api and no --dir", newer)
+	}
+	if err := r.checkDropped(seen, folder.Plan, fleet.Unreachable); err != nil {
+		return fmt.Errorf("%s; %w", newer, err)
 	}
 	r.carried = folder.Plan
 	r.cmd.PrintErrf("%s. The refounding keeps these changes:\n%s\n", newer, placement.Compare(seen, r.carried))

@@ -114,6 +114,22 @@ func Carry(old, newer *plan.Plan) *plan.Plan {
 	return &from
 }
 
+// DroppedShares lists, by edge, the links on which old lets it admit and newer knows of nothing that it could hold,
+// because the edge has been retired or the link forgotten. Newer must follow old.
+func DroppedShares(old, newer *plan.Plan) map[unit.NodeID][]unit.LinkID {
+	dropped := map[unit.NodeID][]unit.LinkID{}
+	for id, was := range old.Links {
+		is := &newer.Links[id]
+		holders := is.Holders()
+		for _, edge := range was.Sharers {
+			if is.Reuses != was.Reuses || !slices.Contains(holders, edge) {
+				dropped[edge] = append(dropped[edge], unit.LinkID(id))
+			}
+		}
+	}
+	return dropped
+}
+
 // Refound returns the plan that starts a steward's next generation, on nodes other than the dead ones.
 func Refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now unit.Time) (*plan.Plan, error) {
 	next := newDraft(old).next
