@@ -242,9 +242,13 @@ func (c *crowd) cut(letters string) {
 	c.refuse(letters, rejection(v1.Reason_REASON_LINK_DOWN, time.Second), nil)
 }
 
+func (c *crowd) lost(letter string) []*client.Session {
+	return slices.DeleteFunc(slices.Clone(c.sessions[letter]), func(s *client.Session) bool { return s.Err() == nil })
+}
+
 func (c *crowd) expectHeld(letter string) {
 	c.t.Helper()
-	if lost := slices.DeleteFunc(slices.Clone(c.sessions[letter]), func(s *client.Session) bool { return s.Err() == nil }); len(lost) > 0 {
+	if lost := c.lost(letter); len(lost) > 0 {
 		c.t.Errorf("%d of the sessions %q were lost: %v", len(lost), letter, lost[0].Err())
 	}
 }
@@ -299,5 +303,29 @@ func TestRefusedSessionsRenewOnceTheirLinkIsBack(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		c.expectHeld("b")
 		c.expectHeld("s")
+	})
+}
+
+func TestKnownIssueSessionsWhoseLinkIsBackStarveBetweenDoomedAndSoundOnes(t *testing.T) {
+	story := func(c *crowd, doomed string) {
+		c.start("x", 4500, 12*time.Second)
+		c.start("s", 4500, 12*time.Second)
+		c.start("b", 200, 12500*time.Millisecond)
+		c.cut(doomed + "b")
+		time.Sleep(9 * time.Second)
+		c.cut(doomed)
+		time.Sleep(12 * time.Second)
+	}
+	withCrowd(t, "with no link down for good", func(c *crowd) {
+		story(c, "")
+		c.expectHeld("b")
+	})
+	withCrowd(t, "with one", func(c *crowd) {
+		story(c, "x")
+		if lost := len(c.lost("b")); lost == 0 {
+			c.t.Error("this is no longer a known issue")
+		} else {
+			c.t.Logf("expected to fail: %d sessions were lost although their link was back", lost)
+		}
 	})
 }
