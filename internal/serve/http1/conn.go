@@ -1,6 +1,7 @@
 package http1
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"sync"
@@ -57,7 +58,7 @@ func (c *conn) Read(b []byte) (int, error) {
 		c.sent()
 	}
 	n, err := c.in.Read(b)
-	if c.idle && n > 0 {
+	if c.idle && len(bytes.TrimLeft(b[:n], "\r\n")) > 0 { // A blank line begins no request.
 		c.arrive()
 	}
 	return n, err

@@ -93,3 +93,21 @@ func TestACallersTimeoutCountsFromItsRequestsFirstByte(t *testing.T) {
 		})
 	}
 }
+
+// RFC 9112 has a server ignore an empty line before a request.
+func TestABlankLineStartsNoTimeout(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		ended := make(chan error, 1)
+		conn := pipeTo(t, testServer(func(_ http.ResponseWriter, r *http.Request) { ended <- r.Context().Err() }, new(fakeSocket)))
+		go func() { _, _ = io.Copy(io.Discard, conn) }()
+		for range 2 {
+			must(io.WriteString(conn, "POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\nConnect-Timeout-Ms: 999\r\n\r\nab"))
+			if err := <-ended; err != nil {
+				t.Errorf("the handler's context has %v", err)
+			}
+			must(io.WriteString(conn, "\r\n"))
+			time.Sleep(time.Second)
+		}
+		time.Sleep(2 * testTimeout)
+	})
+}
