@@ -11,7 +11,7 @@ The mark is enough: any other start must hear a backup before it admits. No log'
 
 **A regression.** At first a tight backup's limit was recalled even beside a roomy one, which is unheard in the first milliseconds of a start.
 A model tester showed that with [a compaction that has been undone](bug-a-long-log-outgrows-the-last-tight-copy.md), a plain crash then took every event off the disk (`crash-beside-a-tight-backup-drops-all-events.py`).
-Now a start recalls only limits that the last process was already keeping to, and that would bind again as soon as the backups answered.
+Now a start recalls only limits that the last process was already keeping to. It [first waits for backups that were answering](bug-a-recalled-allowance-dropped-events.md).
 
 **Cost.** Where both backups are tight, old events give way in a cut after a crash as they do without one.
 

@@ -47,8 +47,22 @@ func (s *Shipper) markAllowance(t *target) {
 	}
 }
 
+var silenceMark = disk.LogID{Kind: disk.Silence}
+
+// markSilence tells the next process whether the backups have been waited for. If each start waited, a run of crashes would lift the limit.
+func (s *Shipper) markSilence() {
+	silent := slices.ContainsFunc(s.targets, (*target).tight) && !slices.ContainsFunc(s.targets, func(t *target) bool { return t.answers(s.now) })
+	if silent != s.silent {
+		s.silent = silent
+		s.env.Remember(silenceMark, wire.Marshal(silent))
+	}
+}
+
 // RecallAllowances takes up the limits that the last process knew. Each holds until its backup answers. It must come before Begin.
 func (s *Shipper) RecallAllowances(b disk.Boot) {
+	if value, found := b.Marks[silenceMark]; found && wire.Unmarshal(value, &s.silent) == nil {
+		s.wasSilent = s.silent
+	}
 	for key, value := range b.Marks {
 		if limit := 0; key.Kind == disk.Allowance && wire.Unmarshal(value, &limit) == nil {
 			s.limits[unit.NodeID(key.N)] = limit
@@ -81,7 +95,7 @@ func (s *Shipper) Allowance(needed int) int {
 		case t.limit() < needed:
 		case t.answers(s.now):
 			here = max(here, t.allowance)
-		default:
+		case t.heard, t.absent(s.now), s.wasSilent: // One that is about to answer may have been given space since its limit was recalled.
 			away = max(away, t.allowance)
 		}
 	}

@@ -36,6 +36,8 @@ type Shipper struct {
 	vouched     bool               // The edge's disk is known to be current.
 	targets     []*target
 	limits      map[unit.NodeID]int // The boot mark holds these allowances.
+	silent      bool                // It also holds this: there is a limit, and no backup answers.
+	wasSilent   bool                // That was so when the last process ended.
 
 	tail    []wire.Part // These are the log's last frames, with no gap.
 	offsets []int       // Each frame of the tail had this many bytes appended before it.
@@ -302,6 +304,7 @@ func (t *target) saving() bool { return t.heardAt.Sub(t.savingSince) <= absentAf
 // Flush sends what is due, and returns when more will be.
 func (s *Shipper) Flush(now unit.Mono) unit.Mono {
 	s.now = now
+	s.markSilence()
 	wake := unit.Never
 	for _, t := range s.targets {
 		if s.feeds(t) && len(s.tail) > 0 {

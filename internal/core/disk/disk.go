@@ -22,6 +22,7 @@ const (
 
 	Unsynced  // It holds a frame of the edge's log that may have been shipped before its sync.
 	Allowance // It holds the limit that backup N last set on its copy.
+	Silence   // It holds whether all backups have left the edge without an answer since then. N is zero.
 )
 
 // Lazy reports whether a log of this kind is written at once, but synced up to a second later.

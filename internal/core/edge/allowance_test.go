@@ -381,3 +381,33 @@ func TestKnownIssueAnEdgeThatStartsWhileCutOffBesideADeadRoomyBackupKnowsNoAllow
 	}
 	t.Log("expected to fail: the log outgrows what its last running backup allowed")
 }
+
+func TestARecalledAllowanceWaitsForBackupsThatHaveBeenGivenSpace(t *testing.T) {
+	a := withAllowances(t, [2]int{onceTheLog, onceTheLog})
+	a.Run(time.Second)
+	a.Machines[0].Kill()
+	a.bytes, a.cutOff[0] = [2]int{}, true
+	a.start(0)
+	a.ready(0)
+	a.renew(10)
+	a.cutOff[0] = false
+	if a.Run(10 * time.Second); a.savedEvents() != allEvents {
+		t.Error("events have given way")
+	}
+}
+
+func TestARunOfCrashesInACutDoesNotLiftTheAllowance(t *testing.T) {
+	const most = 5 << 20
+	a := withAllowances(t, [2]int{most, most})
+	a.cutOff[0] = true
+	for range 10 {
+		a.Machines[0].Kill()
+		a.start(0)
+		a.ready(0)
+		a.renew(2)
+		a.Run(time.Second)
+	}
+	if got := a.logBytes(); got > most {
+		t.Errorf("the log takes %d bytes of %d", got, most)
+	}
+}
