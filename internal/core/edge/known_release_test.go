@@ -120,3 +120,23 @@ func TestKnownIssueASuccessorThatALateCopyReleasedEvictsARestoredFormerHolder(t 
 	}
 	t.Log("expected to fail: a released reservation is regained")
 }
+
+// See journal/bug-the-release-of-an-overdue-holder-was-dropped.md.
+func TestAnOverdueHolderThatIsReleasedBesideItsSuccessorStaysEnded(t *testing.T) {
+	for name, fault := range map[string]func(*cluster){"reboot": (*cluster).reboot, "lost disk": func(c *cluster) { c.wipe(0) }} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{edges: 12, untrusted: true})
+			former, later, arrive := c.reuseInALateCopy(4*call.DeadTime, hour)
+			former = c.must(0, rated(former, 2*mbps))
+			c.Run(3 * call.DeadTime)
+			arrive()
+			c.must(0, extending(later))
+			c.must(0, naming(call.Release, former))
+			c.Run(time.Second)
+			fault(c)
+			c.Run(2 * call.DeadTime)
+			c.expectOutcome(regaining(former), call.NotFound)
+			c.must(0, extending(later))
+		})
+	}
+}

@@ -74,7 +74,7 @@ func (e *Edge) endRestoredHolder(r *call.Request, k book.Key, entry book.Entry) 
 // Its ending is at the start of the run, where no entry has a stamp, so the live one's lapse cannot make it read as overdue.
 func (e *Edge) releaseAnother(r *call.Request, k book.Key) *call.Answer {
 	id := holderIDOf(k, r.Revision)
-	if _, found := e.endings.find(id); found || !e.namesOneHolder(r) {
+	if e.endings.holderEnded(k, r.Revision) || !e.namesOneHolder(r) {
 		return &done
 	}
 	if refusal := e.refuseUnknownEnd(k); refusal != nil {
