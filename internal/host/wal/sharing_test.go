@@ -217,3 +217,18 @@ func TestARoomyDiskSetsNoAllowance(t *testing.T) {
 		}
 	})
 }
+
+func TestAQuietCopyLosesItsAllowanceOnceSpaceIsAdded(t *testing.T) {
+	onDiskOf(t, sharedRoom, func(t *testing.T, fs *memFS, u *user) {
+		log := twoCopies[0]
+		u.keep(twoCopies)
+		u.give(log, 1<<20)
+		if u.saved(); u.Space(log).Allowance == 0 {
+			t.Fatal("the disk is roomy from the start")
+		}
+		fs.limit(1 << 30)
+		if time.Sleep(5 * time.Second); u.Space(log).Allowance != 0 {
+			t.Errorf("the copy has %+v", u.Space(log))
+		}
+	})
+}
