@@ -1,28 +1,45 @@
 package operator
 
 import (
+	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 
-	"headroom/internal/core/plan"
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
 
-func TestAStewardThatHasYetToHearOfALowerCapacityShowsNothingAsFrozen(t *testing.T) {
-	p := &plan.Plan{Version: 3, Stewards: []plan.Steward{{Name: "s"}}, Links: []plan.Link{{Name: "l", Capacity: 300}}}
-	for _, c := range []struct {
-		name           string
-		books          plan.Version
-		link           view.Link
-		frozen, excess float64
-	}{
-		{"one plan behind", 2, view.Link{Capacity: 1000, Quota: 375, Reserved: 100}, 0, 700},
-		{"two plans behind", 1, view.Link{Capacity: 300, Quota: 200}, 0, 1},
-		{"behind, with a fence and a silent edge", 2, view.Link{Capacity: 1000, Quota: 375, Silent: 75, Fenced: 50}, 125, 700},
-		{"refounded", 3, view.Link{Capacity: 300, Quota: 100, Fenced: 200, Unknown: 1}, 201, 1},
-	} {
-		l := describeLink(p, &view.Steward{Plan: c.books}, c.link)
-		if l.FrozenKbps != c.frozen || l.ExcessKbps != c.excess || l.ReservedKbps+l.SlackKbps+l.FrozenKbps+l.PoolKbps != l.CapacityKbps+l.ExcessKbps {
-			t.Errorf("%s: %v", c.name, l)
+func TestStatusNamesTheCopiesThatAreNotUpToDate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, p := newFleet(t)
+		f.seatAll(p)
+		const edge = unit.NodeID(1)
+		backup := p.Nodes[edge].Backups[:1]
+		says := func(said view.Condition, text, name string) bool {
+			said.Release = "v1"
+			for _, n := range f.nodes {
+				for id, books := range n.stewards {
+					books.Edges = []view.Standing{{Node: edge, Condition: said}, {Node: backup[0]}}
+					n.stewards[id] = books
+				}
+			}
+			c := must(f.nodes[0].GetCluster(t.Context(), &v1.GetClusterRequest{Fresh: true}))
+			return slices.ContainsFunc(c.Problems, func(p *v1.Problem) bool { return strings.Contains(p.Text, text+": "+name+".") })
 		}
-	}
+		for _, c := range []struct {
+			said              view.Condition
+			exposed, unsaving bool
+		}{
+			{view.Condition{}, false, false},
+			{view.Condition{BackupsBehind: backup}, true, false},
+			{view.Condition{BackupsUnsaving: backup}, true, true},
+		} {
+			exposed, unsaving := says(c.said, "not caught up", p.Nodes[edge].Name), says(c.said, "other edges' logs", p.Nodes[backup[0]].Name)
+			if exposed != c.exposed || unsaving != c.unsaving {
+				t.Errorf("for %+v, the edge is named (%t), and so is its backup (%t)", c.said, exposed, unsaving)
+			}
+		}
+	})
 }
