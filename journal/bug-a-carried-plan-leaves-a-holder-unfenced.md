@@ -15,7 +15,11 @@ Putting the holder back into the carried plan is not enough. A retired edge's na
 
 **Test.** `TestARefoundingCarriesNoPlanThatWouldLoseCountOfLiveReservations` fails without it.
 
+The first fix asked only edges that could still admit on the link. A model tester got 180% again through one that had admitted and then begun to drain (`draining-holder-is-not-checked.py`).
+Former holders are now asked too, and the test's case "it had left, and is retired" fails without that.
+
 **Cost.** Such a refounding takes one more step. It is refused too for unexpired reservations of the snapshot that were released afterwards, since nothing tells those apart.
+An edge that reaches no other node has no confirmed time, so its reservations do not expire. Another node must be reissued first, or the refounding must go on from the older topology (`survivor.py`).
 
 **What is left.** If the newer plan spreads from a node, such as one whose disk was issued from the folder, nothing is carried and nothing is checked. The link is then overbooked in both ways, as real processes show.
 The edge has given up the older plan by then, so a fix would have to have nodes hold back a plan, or ledgers fence edges that no plan lists. `TestKnownIssueAnEdgeThatWasPutBackToBeforeItsRetirementIsNotFenced` shows it.

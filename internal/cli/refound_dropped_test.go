@@ -37,13 +37,14 @@ func TestARefoundingCarriesNoPlanThatWouldLoseCountOfLiveReservations(t *testing
 	addAgain := func(p *plan.Plan) *plan.Plan { return change(forget(p), shared) }
 	onA, onB := []view.Use{{Links: []unit.LinkID{0}, Count: 1}}, []view.Use{{Links: []unit.LinkID{1}, Count: 1}}
 	for name, c := range map[string]struct {
-		since             func(*plan.Plan) *plan.Plan
+		before, since     func(*plan.Plan) *plan.Plan
 		uses              []view.Use // Those of e1. With none, it does not say.
 		unreachable       []string
 		refusal, attested string
 	}{
 		"the edge has only left the link": {since: leave, uses: onB},
 		"the edge is retired":             {since: retire, uses: onB, refusal: "live reservations of e1 (on b)"},
+		"it had left, and is retired":     {before: leave, since: retire, uses: onB, refusal: "live reservations of e1 (on b)"},
 		"the link is forgotten":           {since: forget, uses: onB, refusal: "live reservations of e1 (on b)"},
 		"the link is added again":         {since: addAgain, uses: onB, refusal: "live reservations of e1 (on b)"},
 		"the edge does not say":           {since: forget, refusal: "cannot tell"},
@@ -53,6 +54,9 @@ func TestARefoundingCarriesNoPlanThatWouldLoseCountOfLiveReservations(t *testing
 		e, a := newScriptedEdge(t)
 		e.plan, e.unreachable = withAddresses(placement.Found(parseTopology(t, shared), "test")), c.unreachable
 		e.plan.Nodes[1].PeerAddr, e.plan.Nodes[1].APIAddr = "127.0.0.1:3", "127.0.0.1:4"
+		if c.before != nil {
+			e.plan = c.before(e.plan)
+		}
 		serve(e, v1.AdminService_GetUse_FullMethodName, func(*v1.GetUseRequest) (*v1.GetUseResponse, error) {
 			if c.uses == nil {
 				return nil, errors.New("no answer")

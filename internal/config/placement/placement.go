@@ -114,15 +114,15 @@ func Carry(old, newer *plan.Plan) *plan.Plan {
 	return &from
 }
 
-// DroppedShares lists, by edge, the links on which old lets it admit and newer knows of nothing that it could hold,
+// DroppedShares lists, by edge, the links on which old lets it hold quota and newer knows of nothing that it could hold,
 // because the edge has been retired or the link forgotten. Newer must follow old.
 func DroppedShares(old, newer *plan.Plan) map[unit.NodeID][]unit.LinkID {
 	dropped := map[unit.NodeID][]unit.LinkID{}
 	for id, was := range old.Links {
 		is := &newer.Links[id]
 		holders := is.Holders()
-		for _, edge := range was.Sharers {
-			if is.Reuses != was.Reuses || !slices.Contains(holders, edge) {
+		for _, edge := range was.Holders() {
+			if old.Nodes[edge].State != plan.Retired && (is.Reuses != was.Reuses || !slices.Contains(holders, edge)) {
 				dropped[edge] = append(dropped[edge], unit.LinkID(id))
 			}
 		}
