@@ -10,4 +10,7 @@
 
 **Test.** `TestStatusNamesEveryPossibleSuccessorBeforeItAdvisesRefounding` tries every state of three members, and fails in 60 of its 128 without the fix. Both scripts hold.
 
-**Cost.** The advice is longer, and in a cluster without steward machines it names any dead edge.
+**Beside steward machines.** A second model tester got "No replica is left", and 180% again, while edges still hosted the steward beyond a cut (`advice-ignores-edges-beside-steward-machines.py`).
+The machines were draining, or had just been added, and the advice counted only machines as hosts. It now names every silent node, machines first. `TestStatusNamesSilentEdgesBesideStewardMachinesWhenItAdvisesRefounding` fails without that.
+
+**Cost.** The advice is longer, and names any dead edge.

@@ -61,3 +61,14 @@ func TestStatusNamesEveryPossibleSuccessorBeforeItAdvisesRefounding(t *testing.T
 		}
 	}
 }
+
+// Edges host a steward until new steward machines have taken it over, and again once those are draining.
+func TestStatusNamesSilentEdgesBesideStewardMachinesWhenItAdvisesRefounding(t *testing.T) {
+	nodes := []*v1.EdgeSummary{{Id: "m", StewardMachine: true, Answers: true}, {Id: "cut-off-edge"}}
+	for _, s := range []*v1.Steward{{Id: "core-s1"}, {Id: "core-s1", Voters: []string{"m"}, Lost: []string{"m"}}} {
+		remedy := leaderless(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}, Edges: nodes}).Remedy
+		if before, _, refounds := strings.Cut(remedy, "headroom refound"); !refounds || !strings.Contains(before, "cut-off-edge") || strings.Contains(before, "No replica is left") {
+			t.Errorf("for %v, the advice is: %s", s, remedy)
+		}
+	}
+}

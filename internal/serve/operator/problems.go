@@ -68,12 +68,6 @@ func falseLast(b bool) int {
 	return 1
 }
 
-// silentHosts names the nodes that do not answer, and could hold a replica.
-func silentHosts(nodes []*v1.EdgeSummary) []string {
-	machines := slices.ContainsFunc(nodes, (*v1.EdgeSummary).GetStewardMachine)
-	return silent(slices.DeleteFunc(slices.Clone(nodes), func(n *v1.EdgeSummary) bool { return n.StewardMachine != machines }))
-}
-
 // silent names the nodes that do not answer.
 func silent(nodes []*v1.EdgeSummary) (names []string) {
 	for _, n := range nodes {
@@ -100,7 +94,9 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse) *v1.Problem {
 	attest := fmt.Sprintf("'headroom attest %s' attests that the waiting members' disks lost nothing and were not cloned, and lets them go on.", attestTarget(c, topology.StewardPrefix, topology.ShellWord(s.Id)))
 	const oldCopy = " Never attest an old copy: stop it, and start its original. If too many originals are lost for that"
 	// The replica that named the members may itself have been replaced while it was down.
-	others := slices.DeleteFunc(silentHosts(c.Edges), func(name string) bool { return slices.Contains(s.Voters, name) })
+	// Even beside steward machines an edge may be a member, until they have taken over or once they are draining.
+	machinesFirst := slices.SortedStableFunc(slices.Values(c.Edges), func(a, b *v1.EdgeSummary) int { return falseLast(a.StewardMachine) - falseLast(b.StewardMachine) })
+	others := slices.DeleteFunc(silent(machinesFirst), func(name string) bool { return slices.Contains(s.Voters, name) })
 	unlessReplaced := refound
 	if len(others) > 0 {
 		unlessReplaced = fmt.Sprintf("power up or reconnect %s, which may have replaced those members and be leading it. If it has no leader even then, or they are gone for good too, %s",
