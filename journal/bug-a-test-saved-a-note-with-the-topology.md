@@ -7,6 +7,3 @@
 **Cause.** The test saved the command's standard error with its output. During an election the command notes there that the steward has no leader.
 
 **Fix.** The test saves standard output alone, as a shell's `>` does. So does the test of a large plan, which compared two such texts. The failure was not forced again.
-
-**What is left.** `TestALargePlanSurvivesTheLossOfEveryStewardMachine` failed in 5 of those runs, all at load averages of 200 to 380 on 32 cores.
-Its leaders lost their terms while they handled a plan of 4 MiB, so a command timed out. That is the known limit of overloaded machines, and the test's limits are unchanged.

@@ -40,7 +40,8 @@ type fakeNode struct {
 	edge              view.Edge
 	stewards          map[unit.StewardID]view.Steward
 	mayFound          []string
-	deposed           bool // It takes itself for a leader, but commits nothing.
+	deposed           bool   // It takes itself for a leader, but commits nothing.
+	proposed          func() // If set, it runs in place of the commit of a proposal.
 	states            map[unit.LinkID]wire.LinkState
 	vouches, putBacks int
 	runEnded          bool
@@ -128,6 +129,10 @@ func (c fakeCore) Propose(p *planlog.Proposal) error {
 	next := p.Next
 	if p.Old.Rank() != c.Plan().Rank() {
 		return errors.New("stale")
+	}
+	if c.proposed != nil {
+		c.proposed()
+		return nil
 	}
 	c.plan.Store(next)
 	return nil

@@ -190,10 +190,13 @@ func (s *Service) commit(ctx context.Context, q question, author string) error {
 	if err := s.prepareRefoundings(WithToken(ctx, q.Token), current, next); err != nil {
 		return err
 	}
-	if err := s.propose(current, next, q.Basis.Plan); err != nil {
+	term, err := s.propose(current, next, q.Basis.Plan)
+	if err != nil {
 		return err
 	}
-	if !s.awaitPlan(ctx, func(p *plan.Plan) bool { return p.Version >= next.Version }) {
+	dropped := s.watchProposal(current, next, term)
+	s.awaitPlan(ctx, func(p *plan.Plan) bool { return p.Version >= next.Version || dropped() })
+	if s.node.Plan().Version < next.Version {
 		return status.Error(codes.Unavailable, "the change is not committed yet, but may still be")
 	}
 	if err := s.checkInForce(ctx, next); err != nil {
@@ -206,19 +209,20 @@ func (s *Service) commit(ctx context.Context, q question, author string) error {
 	return nil
 }
 
-func (s *Service) propose(current, next *plan.Plan, seen *planBasis) error {
+func (s *Service) propose(current, next *plan.Plan, seen *planBasis) (term unit.Term, _ error) {
 	proposal, err := planlog.Propose(current, next)
 	if err != nil {
-		return status.Error(codes.InvalidArgument, err.Error())
+		return 0, status.Error(codes.InvalidArgument, err.Error())
 	}
 	s.node.Do(func(c Core) {
-		if books, _ := c.Steward(plan.Arbiter, false); seen != nil && *seen != (planBasis{books.Generation, books.Term, s.settled.Load()}) {
+		books, _ := c.Steward(plan.Arbiter, false)
+		if term = books.Term; seen != nil && *seen != (planBasis{books.Generation, books.Term, s.settled.Load()}) {
 			err = status.Error(codes.Aborted, "another command, or a change of leader, came first")
 		} else if err = c.Propose(proposal); err != nil {
 			err = status.Errorf(codes.Unavailable, "the change was not taken: %v", err)
 		}
 	})
-	return err
+	return term, err
 }
 
 // settle succeeds if a plan is in force, and no proposal that was made before can still replace it.
