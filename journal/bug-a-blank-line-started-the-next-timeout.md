@@ -10,4 +10,7 @@
 
 **Test.** `TestABlankLineStartsNoTimeout` fails without it. The script holds.
 
+A pipelined request whose last byte was a late line end then kept the previous request's start, as another model tester found (`pipelined-line-end-inherits-the-last-timeout.py`).
+A request that begins on an idle connection now counts from then, and `TestAPipelinedRequestThatEndsInALateLineEndHasItsOwnTimeout` fails without that.
+
 **Cost.** None.

@@ -208,9 +208,6 @@ func (k *worker) report(err error) {
 	}
 }
 
-// surveyPeriod is how often a copy that has an allowance looks for space that has been added to its disk.
-const surveyPeriod = time.Second
-
 // stock keeps the pool of spare segments at its size.
 func (k *worker) stock(quit <-chan struct{}) {
 	pool := k.writer.pool
@@ -230,9 +227,6 @@ func (k *worker) stock(quit <-chan struct{}) {
 			retry = time.After(pause.next())
 		} else {
 			pause = 0
-			if pool.isCopy && pool.space().Allowance > 0 {
-				retry = time.After(surveyPeriod)
-			}
 		}
 		if changed {
 			pool.wake.raise()

@@ -90,6 +90,8 @@ func (c *conn) send(size int) {
 func (c *conn) begin(now time.Time) {
 	if c.sending { // The request came behind the last one.
 		c.sent()
+	}
+	if c.idle { // All of it had come by then, or all but its line ends.
 		c.arrive()
 	}
 	c.mu.Lock()

@@ -111,3 +111,21 @@ func TestABlankLineStartsNoTimeout(t *testing.T) {
 		time.Sleep(2 * testTimeout)
 	})
 }
+
+func TestAPipelinedRequestThatEndsInALateLineEndHasItsOwnTimeout(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		ended := make(chan error, 2)
+		conn := pipeTo(t, testServer(func(_ http.ResponseWriter, r *http.Request) {
+			if ended <- r.Context().Err(); r.URL.Path == "/slow" {
+				time.Sleep(time.Second)
+			}
+		}, new(fakeSocket)))
+		go func() { _, _ = io.Copy(io.Discard, conn) }()
+		must(io.WriteString(conn, "GET /slow HTTP/1.1\r\nHost: h\r\n\r\nPOST / HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\nConnect-Timeout-Ms: 999\r\n\r\na"))
+		must(io.WriteString(conn, "\n"))
+		if err := errors.Join(<-ended, <-ended); err != nil {
+			t.Errorf("a handler's context has %v", err)
+		}
+		time.Sleep(2 * testTimeout)
+	})
+}
