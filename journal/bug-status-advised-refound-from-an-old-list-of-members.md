@@ -13,4 +13,7 @@
 **Beside steward machines.** A second model tester got "No replica is left", and 180% again, while edges still hosted the steward beyond a cut (`advice-ignores-edges-beside-steward-machines.py`).
 The machines were draining, or had just been added, and the advice counted only machines as hosts. It now names every silent node, machines first. `TestStatusNamesSilentEdgesBesideStewardMachinesWhenItAdvisesRefounding` fails without that.
 
+That made status name running edges in a fleet of over 64, which a third model tester found (`status-names-running-edges-as-silent.py`). Status asks only that many of those that another steward hears, and took the unknown health of the rest for silence.
+It no longer does, and `TestStatusTakesNoEdgeOfUnknownHealthForSilent` fails without that. The other tests' silent nodes had no health, and now have the one that status gives them.
+
 **Cost.** The advice is longer, and names any dead edge.
