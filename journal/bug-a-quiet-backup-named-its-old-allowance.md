@@ -1,4 +1,4 @@
-# A backup went on naming its old allowance after space was added
+# A quiet backup goes on naming its old allowance after space was added
 
 **Found by** a model tester, on real processes (`space-added-while-down.py`, with the backups left running).
 
@@ -6,10 +6,7 @@
 
 **Cause.** A pool looked at the disk only when it was woken, and nothing wakes a quiet one.
 
-**Fix.** A copy that has an allowance looks again every second (`wal/worker.go`).
+**Tried and undone.** A copy that had an allowance looked again every second. A model tester found that it then noticed passing files too: 15 s of them cost an idle edge 47,000 of its 60,100 events (`passing-file-on-quiet-backups.py`).
+That is no better than the old bug. Looking only for more room was not built.
 
-**Test.** `TestAQuietCopyLosesItsAllowanceOnceSpaceIsAdded` fails without it.
-
-**Cost.** Each copy on a tight disk asks for the free space twice a second.
-
-**What is left.** An edge still learns of the space only from its backups' receipts, which takes some seconds.
+**Test.** `TestKnownIssueAQuietCopyKeepsItsAllowanceOnceSpaceIsAdded` is expected to fail. Restarting the backup cures it.
