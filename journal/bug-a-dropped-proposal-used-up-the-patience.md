@@ -6,10 +6,13 @@
 
 **Cause.** By those logs, a plan of over 4 MiB keeps a busy leader quiet for long enough to start an election, which drops the proposal. The former leader then waited 10 s for it, which is all of the command's patience.
 
-**Fix** (`operator/dropped_proposal.go`). The wait ends about a second after the term has changed, unless the Arbiter has ordered the plan. The answer is still `unavailable`, with an open outcome, so the command tries again by the usual rules.
+**Fix** (`operator/dropped_proposal.go`). The wait ends about a second after the node has heard a leader of a later term, unless the Arbiter has ordered the plan. The answer is still `unavailable`, with an open outcome, so the command tries again by the usual rules.
 
 **Test.** `TestAProposalIsWaitedForUnlessAnElectionHasDroppedIt` fails without it. The end-to-end test's limits are unchanged.
 Beside busy loops it passed 12 of 12 both before and after. Two of the runs before took 10 s longer than the rest, and none after.
+
+**A regression.** At first any change of term ended the wait. A model tester cut the former leader off just then (`election-loses-the-log-line.py`): its proposal was committed after all, and no edge logged `cluster changed`.
+The test's case "its successor is not heard yet" fails without the condition that a leader is heard.
 
 **Wrong guess.** The first five failures were put down to the overload alone.
 

@@ -10,7 +10,7 @@ import (
 const lookEvery = 500 * time.Millisecond
 
 // watchProposal returns a function that reports whether an election seems to have dropped a proposal of some term:
-// at two looks in a row, the Arbiter was in another term and had not ordered it. The command can then try again.
+// at two looks in a row, the Arbiter had a leader in another term and had not ordered it. The command can then try again.
 func (s *Service) watchProposal(current, next *plan.Plan, term unit.Term) (dropped func() bool) {
 	lookAt, misses := time.Now().Add(lookEvery), 0
 	return func() bool {
@@ -19,8 +19,10 @@ func (s *Service) watchProposal(current, next *plan.Plan, term unit.Term) (dropp
 		}
 		lookAt = time.Now().Add(lookEvery)
 		s.node.Do(func(c Core) {
-			if books, _ := c.Steward(plan.Arbiter, false); books.Term != term && next.Rank().After(books.Ordered) {
+			if books, _ := c.Steward(plan.Arbiter, false); books.HasLeader && books.Term != term && next.Rank().After(books.Ordered) {
 				misses++
+			} else {
+				misses = 0
 			}
 		})
 		return misses >= 2

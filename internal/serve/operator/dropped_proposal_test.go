@@ -14,6 +14,7 @@ import (
 func TestAProposalIsWaitedForUnlessAnElectionHasDroppedIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		elections  bool
+		leaderless bool
 		ordered    bool
 		adoptAfter time.Duration
 		want       codes.Code
@@ -22,12 +23,13 @@ func TestAProposalIsWaitedForUnlessAnElectionHasDroppedIt(t *testing.T) {
 		"the new leader commits it":      {elections: true, adoptAfter: lookEvery, want: codes.OK},
 		"it is committed, and not saved": {elections: true, ordered: true, adoptAfter: changeTimeout / 2, want: codes.OK},
 		"the leader is only slow":        {adoptAfter: changeTimeout / 2, want: codes.OK},
+		"its successor is not heard yet": {elections: true, leaderless: true, adoptAfter: changeTimeout / 2, want: codes.OK},
 	} {
 		atDesk(t, func(d *desk) {
 			next := placement.Amend(d.plan, func(p *plan.Plan) { p.Lease *= 2 })
 			d.arbiter.proposed = func() {
 				books := d.arbiter.stewards[plan.Arbiter]
-				if c.elections {
+				if books.HasLeader = !c.leaderless; c.elections {
 					books.Term++
 				}
 				if c.ordered {
