@@ -14,6 +14,7 @@
 The machines were draining, or had just been added, and the advice counted only machines as hosts. It now names every silent node, machines first. `TestStatusNamesSilentEdgesBesideStewardMachinesWhenItAdvisesRefounding` fails without that.
 
 That made status name running edges in a fleet of over 64, which a third model tester found (`status-names-running-edges-as-silent.py`). Status asks only that many of those that another steward hears, and took the unknown health of the rest for silence.
-It no longer does, and `TestStatusTakesNoEdgeOfUnknownHealthForSilent` fails without that. The other tests' silent nodes had no health, and now have the one that status gives them.
+Leaving those edges out was tried and undone: a fourth tester then got "No replica is left" while five of them led the steward beyond a cut (`status-omits-cut-off-members.py`).
+Naming too many is the safer error. It is open, and `TestKnownIssueStatusAdvisesReconnectingEdgesThatItHasNotAsked` shows it. Asking every edge would cure both, and was not built.
 
 **Cost.** The advice is longer, and names any dead edge.

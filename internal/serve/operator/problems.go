@@ -68,13 +68,10 @@ func falseLast(b bool) int {
 	return 1
 }
 
-// heardOf is the health of a node that some steward hears from. It is unknown if another has no leader and the node was not asked.
-var heardOf = []v1.Health{v1.Health_HEALTH_OK, v1.Health_HEALTH_FENCED, v1.Health_HEALTH_UNSPECIFIED}
-
 // silent names the nodes that do not answer.
 func silent(nodes []*v1.EdgeSummary) (names []string) {
 	for _, n := range nodes {
-		if !n.Answers && !slices.Contains(heardOf, n.Health) {
+		if !n.Answers && n.Health != v1.Health_HEALTH_OK && n.Health != v1.Health_HEALTH_FENCED {
 			names = append(names, n.Id)
 		}
 	}
