@@ -12,6 +12,7 @@
 Beside busy loops it passed 12 of 12 both before and after. Two of the runs before took 10 s longer than the rest, and none after.
 
 **A regression.** At first any change of term ended the wait. A model tester cut the former leader off just then (`election-loses-the-log-line.py`): its proposal was committed after all, and no edge logged `cluster changed`.
+A command that could reach only that node also failed without saying that its change might still be made (`open-outcome-is-not-said.py`). Both scripts now hold.
 The test's case "its successor is not heard yet" fails without the condition that a leader is heard.
 
 **Wrong guess.** The first five failures were put down to the overload alone.

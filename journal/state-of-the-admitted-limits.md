@@ -36,7 +36,7 @@ A model went through every row of ../shared/known-limits.md at 3512014d.
 | KB12 | No draining, no swap | **Not reached.** They need refused renewals, and a move that two stewards agree on. | `…ALoweredLinkStaysOverItsCapacityWhileCallersRenew`, `…ReservationsThatEachNeedTheOthersRoomDoNotChangePlaces` |
 | KB13 | Smaller ones | (a) to (d) are fixed, and (e) for a late message. No fix for a call whose headers are late too: it was held up, or just sent. (f) was **not reached**. | Ran `kb13a` and `kb13c`: held. (b) `bug-session-guesses-from-terms.md`. (d) `bug-fault-lacks-the-edge-prefix.md`. (e) `bug-a-call-is-served-after-its-timeout.md`. (f) `…AChannelCountsOnceForEachEdge`: it only counts too much. |
 | KH1 | Seed 20000035740 | Fixed | `bug-no-leader-after-clones.md`. The seed passes, which shows little, as changes redraw it. |
-| KH2 | More seeds will fail | Still possible | `the-last-sweep.md`: ten of 60,000 failed, nine by one real bug, and then none of 55,000. |
+| KH2 | More seeds will fail | Still possible | `the-last-sweep.md`: ten of 60,000 failed, nine by one real bug, and then none of 55,000. Two of a later 60,000 failed, by two bugs that are open. |
 | KH3 | One lost disk stops a steward | No fix for a lost majority, which may have granted more or not. A pair whose other disk is whole was **not reached**. | `…OneLostDiskStopsAStewardOfTwo` |
 | KH4 | A move needs `attest` | Fixed for moves in turn. No fix for most members at once. | Ran `kh4`: held. `…TwoOfThreeThatAreMovedAtOnceNeedAttest` |
 | KH5 | Rebooted members wait | No fix: a disk went back and only the dark nodes know, or none did. | `trusted-replicas.md`, `…ThreeRebootedMembersOfFiveWaitForAFourth`, `…ARebootedEdgeWaitsForABackup` |

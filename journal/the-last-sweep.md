@@ -37,3 +37,8 @@ A model that wrote neither change read both.
 | --- | --- |
 | f4bf71ba, the audit of copies | As strict. Two stamped records match as before, and two events must now share a revision and an expiry, where any two matched. The one new match is an event with a stamped record of the same revision and expiry. That is the same reservation on the same terms, and a caller's Release must still follow it. |
 | 0c5ec359, late extensions | Stricter. It only adds conditions to the excuse, runs the check of cuts that was skipped, and counts a rate that was not counted. The checker before it passes seven of its bad histories. |
+
+## A later sweep
+
+After further fixes, 60,000 more seeds were run: 20,000 from 51000000 at 6179505b, and 40,000 from 52000000 at 022a58b4. Two failed, and both fail at f1c698f0 too.
+Each has a cloned lone steward machine, and each is open: [an `apply` that goes with the clone](bug-apply-goes-with-a-superseded-clone.md), and [an epoch that the steward has lost](bug-an-edge-keeps-an-epoch-that-its-steward-lost.md).
