@@ -22,78 +22,72 @@ import (
 
 // Signal is what an edge tells a steward about its demand on one link.
 type Signal struct {
-	_         struct{}  `cbor:",toarray"`
-	Requests  uint32    // in a thousand seconds, rejected ones included
-	Freed     unit.Kbps // by releases and expiries, in a second
-	Refill    Micros    // how long its slack must last; longer than Trip while an answer is late
-	Trip      Micros    // what a refill usually takes
-	Idle      Micros    // since the last request
-	Contested uint8     // the percentage of recent requests that were Contested
-	Trusted   bool      // the edge's disk is believed after a reboot
-	Sizes     Sizes
-	Timing    Timing
-	Need      unit.Kbps // slack that rejected requests will come back for
-	Least     unit.Kbps // the smallest of those requests
-	Want      unit.Kbps // slack that the edge wants until it says otherwise
-	WantLeast unit.Kbps // the smallest part of that which is of use
+	Requests  uint32    `pb:"1"` // in a thousand seconds, rejected ones included
+	Freed     unit.Kbps `pb:"2"` // by releases and expiries, in a second
+	Refill    Micros    `pb:"3"` // how long its slack must last; longer than Trip while an answer is late
+	Trip      Micros    `pb:"4"` // what a refill usually takes
+	Idle      Micros    `pb:"5"` // since the last request
+	Contested uint8     `pb:"6"` // the percentage of recent requests that were Contested
+	Trusted   bool      `pb:"7"` // the edge's disk is believed after a reboot
+	Sizes     Sizes     `pb:"8"`
+	Timing    Timing    `pb:"9"`
+	Need      unit.Kbps `pb:"10"` // slack that rejected requests will come back for
+	Least     unit.Kbps `pb:"11"` // the smallest of those requests
+	Want      unit.Kbps `pb:"12"` // slack that the edge wants until it says otherwise
+	WantLeast unit.Kbps `pb:"13"` // the smallest part of that which is of use
 }
 
 // Sizes sums up an edge's recent requests.
 type Sizes struct {
-	_         struct{} `cbor:",toarray"`
-	Samples   uint16
-	Mean      unit.Kbps
-	Sample    unit.Kbps // one of them, and another in the next Signal
-	Large     unit.Kbps // covers nearly all
-	Peak      unit.Kbps
-	PeakEvery uint16 // one request in so many comes near Peak
-	Recurs    bool   // more than one has
+	Samples   uint16    `pb:"1"`
+	Mean      unit.Kbps `pb:"2"`
+	Sample    unit.Kbps `pb:"3"` // one of them, and another in the next Signal
+	Large     unit.Kbps `pb:"4"` // covers nearly all
+	Peak      unit.Kbps `pb:"5"`
+	PeakEvery uint16    `pb:"6"` // one request in so many comes near Peak
+	Recurs    bool      `pb:"7"` // more than one has
 }
 
 // Timing says when an edge's requests have come since its last Signal.
 type Timing struct {
-	_            struct{} `cbor:",toarray"`
-	AfterRequest Gaps
-	AfterRelease Gaps
-	Burst        uint8 // requests of the latest burst so far
-	Thirds       uint8 // requests that were at least the third within one refill
-	Lasting      uint8 // requests whose burst had already lasted longer than one
+	AfterRequest Gaps  `pb:"1"`
+	AfterRelease Gaps  `pb:"2"`
+	Burst        uint8 `pb:"3"` // requests of the latest burst so far
+	Thirds       uint8 `pb:"4"` // requests that were at least the third within one refill
+	Lasting      uint8 `pb:"5"` // requests whose burst had already lasted longer than one
 }
 
 // Gaps counts events by the time from each to the next request.
 type Gaps struct {
-	_       struct{} `cbor:",toarray"`
-	Count   uint8
-	ByClass [gapClasses]uint8 // longer gaps are in no class
+	Count   uint8             `pb:"1"`
+	ByClass [gapClasses]uint8 `pb:"2"` // longer gaps are in no class
 }
 
 // Advice is what a steward tells an edge about one link. The zero Advice says nothing.
 type Advice struct {
-	_ struct{} `cbor:",toarray"`
-
 	// These give the band for the edge's slack.
-	Low    unit.Kbps // ask below this
-	Keep   unit.Kbps // what an ask or a return brings it to
-	High   unit.Kbps // hand back above this
-	Boost  unit.Kbps // the whole band lies this much higher after a request
-	Linger Micros    // for this long
-	Retain Micros    // keep what a release has freed for this long
-	Trim   bool      // hand back what is above Keep now
+	Low    unit.Kbps `pb:"1"` // ask below this
+	Keep   unit.Kbps `pb:"2"` // what an ask or a return brings it to
+	High   unit.Kbps `pb:"3"` // hand back above this
+	Boost  unit.Kbps `pb:"4"` // the whole band lies this much higher after a request
+	Linger Micros    `pb:"5"` // for this long
+	Retain Micros    `pb:"6"` // keep what a release has freed for this long
+	Trim   bool      `pb:"7"` // hand back what is above Keep now
 
 	// These say which needs stand. A recall takes the slack that the edge keeps for any others.
-	Declined bool      // the steward is not serving all of the Need and Want that it has heard
-	Served   unit.Kbps // it is serving this much of them
+	Declined bool      `pb:"8"` // the steward is not serving all of the Need and Want that it has heard
+	Served   unit.Kbps `pb:"9"` // it is serving this much of them
 
 	// These give the state of the link.
-	TooLarge unit.Kbps // so much would not fit beside the other edges' wants; never zero
-	Promised unit.Kbps // the link is past the promised fill once this much more is used; may be negative
-	Turnover unit.Kbps // what all edges free in a second
-	Trip     Micros    // what a refill takes for the slower of them
-	Scarce   bool      // slack goes by rate, so the edge should say when that changes
-	Refused  bool      // the retries that the edge told of do not fit
-	Full     bool      // the steward will say when this ends
-	Rationed bool      // requests that lack slack are to be told, within a limit, that the link is full
-	Shed     unit.Kbps // if not zero, admit a request with the probability exp(-rate/Shed)
+	TooLarge unit.Kbps `pb:"10"` // so much would not fit beside the other edges' wants; never zero
+	Promised unit.Kbps `pb:"11"` // the link is past the promised fill once this much more is used; may be negative
+	Turnover unit.Kbps `pb:"12"` // what all edges free in a second
+	Trip     Micros    `pb:"13"` // what a refill takes for the slower of them
+	Scarce   bool      `pb:"14"` // slack goes by rate, so the edge should say when that changes
+	Refused  bool      `pb:"15"` // the retries that the edge told of do not fit
+	Full     bool      `pb:"16"` // the steward will say when this ends
+	Rationed bool      `pb:"17"` // requests that lack slack are to be told, within a limit, that the link is full
+	Shed     unit.Kbps `pb:"18"` // if not zero, admit a request with the probability exp(-rate/Shed)
 }
 
 // Micros is a short time in a message, in microseconds.

@@ -7,22 +7,20 @@ import (
 
 // Ping asks a peer for its time. It and its Pong also compare plans.
 type Ping struct {
-	_       struct{} `cbor:",toarray"`
-	Nonce   uint64
-	Sent    unit.Mono
-	Plan    plan.Rank
-	Started bool // The sender has just started, and may have missed a question.
+	Nonce   uint64    `pb:"1"`
+	Sent    unit.Mono `pb:"2"`
+	Plan    plan.Rank `pb:"3"`
+	Started bool      `pb:"4"` // The sender has just started, and may have missed a question.
 }
 
 // Pong answers a Ping.
 type Pong struct {
-	_       struct{} `cbor:",toarray"`
-	Nonce   uint64
-	Sent    unit.Mono
-	Plan    plan.Rank
-	Time    unit.Time
-	Trusted bool      // The sender's own peers have confirmed Time.
-	Wall    unit.Time // This is its wall clock, whatever it thinks of that.
+	Nonce   uint64    `pb:"1"`
+	Sent    unit.Mono `pb:"2"`
+	Plan    plan.Rank `pb:"3"`
+	Time    unit.Time `pb:"4"`
+	Trusted bool      `pb:"5"` // The sender's own peers have confirmed Time.
+	Wall    unit.Time `pb:"6"` // This is its wall clock, whatever it thinks of that.
 }
 
 // HungUp is not sent by a node. The transport delivers it in a node's name when the last connection with that

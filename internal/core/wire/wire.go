@@ -6,8 +6,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"headroom/internal/core/codec"
 )
 
 // MaxBytes bounds an encoded message.
@@ -55,6 +58,9 @@ func Append(b []byte, m Message) []byte {
 	if bundle, ok := m.(*Bundle); ok {
 		return appendBundle(b, bundle)
 	}
+	if numbered(m) {
+		return codec.Append(append(b, byte(m.kind())), m)
+	}
 	buf := bytes.NewBuffer(append(b, byte(m.kind())))
 	if err := cbor.MarshalToBuffer(m, buf); err != nil {
 		panic(err) // Only a type that cannot be encoded gets here.
@@ -75,6 +81,9 @@ func Decode(b []byte) (Message, error) {
 		return nil, fmt.Errorf("peer message is of unknown kind %d", b[0])
 	}
 	m := create()
+	if numbered(m) {
+		return m, codec.Unmarshal(b[1:], m)
+	}
 	return m, Unmarshal(b[1:], m)
 }
 
@@ -89,3 +98,9 @@ func Marshal(v any) []byte {
 
 // Unmarshal is the inverse of Marshal.
 func Unmarshal(b []byte, v any) error { return cbor.Unmarshal(b, v) }
+
+// numbered reports whether all of a message's fields have numbers yet. It goes once every message's have.
+func numbered(m Message) (ok bool) {
+	defer func() { _ = recover() }()
+	return codec.LayoutOf(reflect.TypeOf(m).Elem()) != nil
+}

@@ -1,0 +1,193 @@
+// Package codec encodes the core's own structs as Protocol Buffers, so that each message is defined once
+// and keeps its real types. A field's tag gives its number:
+//
+//	type Amount struct {
+//		Link unit.LinkID `pb:"1"`
+//		Kbps unit.Kbps   `pb:"2"`
+//	}
+//
+// Every exported field has a number, or `pb:"-"` if it is not encoded. A field may be a bool, an integer,
+// a float64, a string, a slice or array of bytes, or a struct; a pointer to one of those; or a slice of either.
+// Zero values take no room, an empty slice comes back nil, and equal values have equal encodings.
+package codec
+
+import (
+	"encoding"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strconv"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// ErrUnknown marks data that has a field which this program lacks.
+var ErrUnknown = errors.New("a later release of headroom wrote it")
+
+// Marshal encodes a struct, given a pointer to it.
+func Marshal(v any) []byte { return Append(nil, v) }
+
+// Append is Marshal onto b.
+func Append(b []byte, v any) []byte {
+	value := reflect.ValueOf(v).Elem()
+	return LayoutOf(value.Type()).append(b, value)
+}
+
+// Unmarshal sets the struct that v points to, which then does not refer to b. It fails with ErrUnknown
+// rather than drop a field.
+func Unmarshal(b []byte, v any) error { return decoder{}.unmarshal(b, v) }
+
+// Skim is Unmarshal for a reader that only shows what it reads. It skips the fields that it does not know.
+func Skim(b []byte, v any) error { return decoder{skim: true}.unmarshal(b, v) }
+
+// Kind is how one value is encoded.
+type Kind uint8
+
+// The kinds. Those up to Float are packed when they are repeated.
+const (
+	Bool Kind = iota
+	Unsigned
+	Signed
+	Float
+	String
+	Bytes
+	ByteArray
+	Opaque // This is a struct with a MarshalBinary and an UnmarshalBinary of its own.
+	Struct
+)
+
+func (k Kind) packs() bool { return k <= Float }
+
+func (k Kind) wireType() protowire.Type {
+	switch k {
+	case Bool, Unsigned, Signed:
+		return protowire.VarintType
+	case Float:
+		return protowire.Fixed64Type
+	default:
+		return protowire.BytesType
+	}
+}
+
+// Count is how many values a field holds.
+type Count uint8
+
+// The counts.
+const (
+	One      Count = iota
+	Optional       // The field is a pointer.
+	Repeated       // The field is a slice.
+)
+
+// Layout is how a struct is encoded.
+type Layout struct {
+	Type   reflect.Type
+	Fields []*Field // Sorted by number.
+
+	byNumber []*Field
+}
+
+// Field is one field of a Layout.
+type Field struct {
+	Name   string
+	Number protowire.Number
+	Count  Count
+	Kind   Kind
+	Type   reflect.Type // This is the type of one value.
+	Layout *Layout      // Set for a Struct.
+
+	index    int
+	tag      uint64
+	indirect bool // The slice holds pointers, none of them nil.
+}
+
+type opaque interface {
+	encoding.BinaryMarshaler
+	encoding.BinaryUnmarshaler
+}
+
+const maxNumber = 2047 // A tag then fits two bytes.
+
+var layouts sync.Map
+
+// LayoutOf panics if the struct cannot be encoded, which is a mistake in the program. No struct may contain itself.
+func LayoutOf(t reflect.Type) *Layout {
+	if l, ok := layouts.Load(t); ok {
+		return l.(*Layout)
+	}
+	l := &Layout{Type: t}
+	for f := range t.Fields() {
+		if (f.IsExported() || f.Anonymous) && f.Tag.Get("pb") != "-" {
+			l.add(f)
+		}
+	}
+	slices.SortFunc(l.Fields, func(a, b *Field) int { return int(a.Number - b.Number) })
+	layouts.Store(t, l)
+	return l
+}
+
+func (l *Layout) add(from reflect.StructField) {
+	number, err := strconv.Atoi(from.Tag.Get("pb"))
+	if err != nil || number < 1 || number > maxNumber || l.field(protowire.Number(number)) != nil {
+		panic(fmt.Sprintf("%v.%s needs a pb tag with a number of its own, from 1 to %d", l.Type, from.Name, maxNumber))
+	}
+	f := &Field{Name: from.Name, Number: protowire.Number(number), Type: from.Type, index: from.Index[0]}
+	switch t := from.Type; {
+	case t.Kind() == reflect.Pointer:
+		f.Count, f.Type = Optional, t.Elem()
+	case t.Kind() == reflect.Slice && t.Elem().Kind() != reflect.Uint8:
+		f.Count, f.Type, f.indirect = Repeated, t.Elem(), t.Elem().Kind() == reflect.Pointer
+		if f.indirect {
+			f.Type = f.Type.Elem()
+		}
+	}
+	var ok bool
+	if f.Kind, ok = kindOf(f.Type); !ok {
+		panic(fmt.Sprintf("%v.%s is a %v, which cannot be encoded", l.Type, f.Name, from.Type))
+	}
+	if f.Kind == Struct {
+		f.Layout = LayoutOf(f.Type)
+	}
+	f.tag = protowire.EncodeTag(f.Number, f.Kind.wireType())
+	if f.Count == Repeated {
+		f.tag = protowire.EncodeTag(f.Number, protowire.BytesType)
+	}
+	l.Fields = append(l.Fields, f)
+	l.byNumber = append(l.byNumber, make([]*Field, max(0, number+1-len(l.byNumber)))...)
+	l.byNumber[number] = f
+}
+
+func (l *Layout) field(n protowire.Number) *Field {
+	if int(n) < len(l.byNumber) {
+		return l.byNumber[n]
+	}
+	return nil
+}
+
+func kindOf(t reflect.Type) (Kind, bool) {
+	switch t.Kind() {
+	case reflect.Bool:
+		return Bool, true
+	case reflect.Uint, reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64:
+		return Unsigned, true
+	case reflect.Int, reflect.Int8, reflect.Int16, reflect.Int32, reflect.Int64:
+		return Signed, true
+	case reflect.Float64:
+		return Float, true
+	case reflect.String:
+		return String, true
+	case reflect.Slice:
+		return Bytes, t.Elem().Kind() == reflect.Uint8
+	case reflect.Array:
+		return ByteArray, t.Elem().Kind() == reflect.Uint8
+	case reflect.Struct:
+		if reflect.PointerTo(t).Implements(reflect.TypeFor[opaque]()) {
+			return Opaque, true
+		}
+		return Struct, true
+	default:
+		return 0, false
+	}
+}
