@@ -153,13 +153,14 @@ type Reservation struct {
 	Links       []string      // The list is shared, and must not be modified.
 	LinkIDs     []unit.LinkID // So is this one, which is set if the caller gave links.
 	Rate        unit.Kbps
+	Began       unit.Time // It was admitted then. It is zero if the log that has it does not say.
 	Expires     unit.Time
 	Class       string // The last class if the request gave none, and empty if the plan has none.
 	Group       string
 	Owner       string
 	Revision    Revision
 	Incarnation unit.IncarnationID // It is zero in pages, and at an edge that has never restored anything.
-	Unconfirmed bool               // It was read from a disk or backup that may be out of date.
+	Unconfirmed bool               // The edge is not known to hold quota for it until it expires.
 	Stranded    bool               // One of its links is down.
 }
 

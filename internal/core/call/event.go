@@ -33,6 +33,7 @@ func (k EventKind) Ends() bool { return k >= Released }
 
 // Event is one change to a reservation.
 type Event struct {
+	Sequence    uint64 // With the edge, it names the event for good. It rises by one, and leaps at a break.
 	Kind        EventKind
 	At          unit.Time   // The edge recorded it then, which for an expiry is a little after Reservation.Expires.
 	Reservation Reservation // As the change left it, or as it stood when it ended.
@@ -41,7 +42,7 @@ type Event struct {
 // EventCursor is a place in an edge's events. The zero cursor is before the oldest that is kept.
 type EventCursor struct {
 	Stream uint64 // It names an unbroken sequence of events. A lost disk begins another.
-	Next   uint64 // The number of the next event.
+	Next   uint64 // The place of the next event in the log.
 }
 
 // ErrCursor means that a text is not one that EventCursor.String gives.

@@ -7,11 +7,11 @@ type Kind uint8
 
 // The kinds of log.
 const (
-	Edge    Kind = iota + 1 // It holds this edge's reservations. N is zero.
-	Plan                    // It holds the newest plan. N is zero.
-	Replica                 // It holds the Raft state of steward N.
-	Backup                  // It holds a copy of node N's log.
-	Tip                     // It holds a second copy of the edge log's position. N is zero.
+	Edge         Kind = iota + 1 // It holds this edge's reservations. N is zero.
+	Plan                         // It holds the newest plan. N is zero.
+	Replica                      // It holds the Raft state of steward N.
+	Backup                       // It holds a copy of node N's log, by turns with SecondBackup.
+	SecondBackup                 // So one copy stays whole while the next arrives.
 
 	// These name entries of the boot mark only.
 	Account // It holds the edge's standing with steward N.
@@ -19,14 +19,13 @@ const (
 	Shares  // It holds a page of the edge's quota with one steward.
 	Resumed // How many processes have continued another's run. N is zero.
 	Witness // It holds the last promise that steward N has made the edge.
+	Run     // It holds the last run that home checked in, and whether a process may resume it. N is zero.
 
-	Unsynced  // It holds a frame of the edge's log that may have been shipped before its sync.
-	Allowance // It holds the limit that backup N last set on its copy.
-	Silence   // It holds whether all backups have left the edge without an answer since then. N is zero.
+	Hosting // This log holds what the replicas remember of the node: its disk's age, and its bars. N is zero.
 )
 
 // Lazy reports whether a log of this kind is written at once, but synced up to a second later.
-func (k Kind) Lazy() bool { return k == Backup || k == Tip }
+func (k Kind) Lazy() bool { return k == Backup || k == SecondBackup }
 
 // LogID names one log of a node.
 type LogID struct {
@@ -41,13 +40,13 @@ type LogID struct {
 // still true in that frame and the following ones, and sets Trim on the last of them. Once
 // that one is saved, the frames before the latest Base are dropped. One frame may have both.
 type Frame struct {
-	_    struct{} `cbor:",toarray"`
-	Base bool
-	Trim bool
-	Data []byte
+	Base bool   `pb:"1"`
+	Trim bool   `pb:"2"`
+	Data []byte `pb:"3"`
 
-	Prompt  bool `cbor:"-"` // A lazy log is synced at once after this frame.
-	Reserve int  `cbor:"-"` // From here on, the log is to have so much Space.Spare at least, as far as the disk allows.
+	Prompt  bool `pb:"-"` // A lazy log is synced at once after this frame.
+	Twice   bool `pb:"-"` // The frame is written twice under one sync, so that one lost write can be repaired.
+	Reserve int  `pb:"-"` // From here on, the log is to have so much Space.Spare at least, as far as the disk allows.
 }
 
 // Contents is a log as found at start.

@@ -29,6 +29,9 @@ type Env interface {
 	// disk.Boot. It takes effect whole, and before any later call. The value is valid only during the call.
 	Remember(key disk.LogID, value []byte)
 
+	// Bind says that all which the node has made of its disk.Origin is synced, so later starts are to find disk.Own.
+	Bind()
+
 	// Answer replies to a request, once. The answer is valid only during the call.
 	Answer(t call.Ticket, a *call.Answer)
 

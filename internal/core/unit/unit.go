@@ -68,21 +68,3 @@ type Term uint64
 
 // Epoch numbers the periods of an account. Totals start from zero in each; the first is 1.
 type Epoch uint32
-
-// IncarnationID names an unbroken history of one edge's disk. It is never zero. Package lineage makes and orders them.
-type IncarnationID uint64
-
-// RunID names one start of one edge's process. It is random and never zero.
-type RunID uint64
-
-// Position counts the frames of an edge's log.
-type Position uint64
-
-// Mark is a point in an edge's history, as a witness remembers it. The zero Mark means
-// that the witness has heard nothing.
-type Mark struct {
-	_           struct{} `cbor:",toarray"`
-	Incarnation IncarnationID
-	Run         RunID
-	Pos         Position
-}

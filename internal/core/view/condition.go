@@ -19,25 +19,27 @@ var Release = func() string {
 // Condition is what an edge says of itself with each renewal, so that operators can see a whole
 // fleet by asking only the stewards' leaders. No grant rests on it.
 type Condition struct {
-	Release      string        `cbor:"1,keyasint,omitempty"`
-	Features     plan.Features `cbor:"2,keyasint,omitempty"` // The highest version that the edge supports.
-	Rejects      Rejects       `cbor:"3,keyasint"`
-	Refused      []Refusal     `cbor:"4,keyasint,omitempty"` // It lists only links of the steward that is told.
-	DiskStalled  bool          `cbor:"5,keyasint,omitempty"`
-	ClockSuspect bool          `cbor:"6,keyasint,omitempty"`
-	InDoubt      bool          `cbor:"8,keyasint,omitempty"` // An unknown id may be one that was lost.
-	DiskTrusted  bool          `cbor:"7,keyasint,omitempty"` // A start after a power loss would believe the disk.
-	Plan         plan.Rank     `cbor:"20,keyasint"`          // The edge has saved this plan, and follows it.
+	Release      string        `pb:"1"`
+	Features     plan.Features `pb:"2"` // The highest version that the edge supports.
+	Rejects      Rejects       `pb:"3"`
+	Refused      []Refusal     `pb:"4"` // It lists only links of the steward that is told.
+	DiskStalled  bool          `pb:"5"`
+	ClockSuspect bool          `pb:"6"`
+	InDoubt      bool          `pb:"7"` // An unknown id may be one that was lost.
+	Overdrawn    int           `pb:"8"` // These three are as in Edge.
+	Paths        int           `pb:"9"`
+	FencedPaths  int           `pb:"10"`
+	DiskTrusted  bool          `pb:"11"` // A start after a power loss would believe the disk.
+	Plan         plan.Rank     `pb:"12"` // The edge has saved this plan, and follows it.
 
-	BackupsUnsaving []unit.NodeID `cbor:"30,keyasint,omitempty"` // These answer, and their disks save nothing of the edge's log.
-	BackupsBehind   []unit.NodeID `cbor:"31,keyasint,omitempty"` // These have long failed to keep up for another reason.
+	BackupsUnsaving []unit.NodeID `pb:"13"` // These answer, and their disks save nothing of the edge's log.
+	BackupsBehind   []unit.NodeID `pb:"14"` // These have long failed to keep up for another reason.
 }
 
 // Refusal is the sum of the rates that an edge has refused on one link in the last minute.
 type Refusal struct {
-	_    struct{} `cbor:",toarray"`
-	Link unit.LinkID
-	Rate unit.Kbps
+	Link unit.LinkID `pb:"1"`
+	Rate unit.Kbps   `pb:"2"`
 }
 
 // MeterWindow is how far back a Meter looks.

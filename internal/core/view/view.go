@@ -14,49 +14,6 @@ import (
 // Rejects counts an edge's rejections in this run, indexed by call.Reason.
 type Rejects [call.Reasons]uint64
 
-// Edge is one edge's own state.
-type Edge struct {
-	Node         unit.NodeID
-	Plan         plan.Version
-	Ready        bool          // The edge has checked in with every steward, so it can admit on every path.
-	Waiting      string        // This says what the edge is waiting for, if it is not ready.
-	Stage        string        // This is the name of a recovery.Stage.
-	Proof        string        // This is the name of a recovery.Proof.
-	Start        string        // This is the verdict on the start, in words.
-	DiskTrusted  bool          // A start after a power loss would believe the disk.
-	DiskTrustWhy string        // This says why it would not.
-	BootMark     bool          // A start after a crash of the process would go on at once.
-	RestoredTo   unit.Time     // In doubt, the restored log reaches this time for every fence.
-	Unread       []unit.NodeID // In doubt, these backups have not given their copies, which may hold more.
-	EndingFences bool          // An operator's order to end the fences is under way.
-	Fences       []Fence       // The stewards hold these for its earlier incarnations, oldest first.
-	FormerCopies []unit.NodeID // This node keeps copies of their logs until their new backups are complete.
-	Clock        Clock
-	Saved        unit.Mark // Its synced log ends here.
-	DiskStalled  bool
-	DiskCrowded  bool // It is stalled only for new ids.
-	Live         int  // It has this many reservations, the Restored among them.
-	Restored     int
-	Stranded     int           // This many lie on a link that is down, or off their path.
-	DoubtUntil   unit.Time     // Until then, an unknown id may be one that was lost with a disk.
-	Blind        time.Duration // For so long it admits only sessions that it has lost, since it may have lost releases too.
-	Admits       uint64
-	Rejects      Rejects
-	Admitted     unit.Kbps // The sum of all rates that this process has admitted.
-	Moved        unit.Kbps // The sum of all quota that this process has received and returned.
-	Memory       int64     // The process may use this many bytes. Zero means no limit.
-	Refills      Refills
-	Accounts     []Account
-	Backups      []Backup
-
-	AdmitsInPart  bool // It is not Ready only because some stewards are away, and admits on the links of the others.
-	Unwitnessed   bool // It is in doubt, and no other node has joined one of its stewards.
-	PlanUnsure    bool // It has yet to hear that its plan is the current one.
-	PlanBehind    bool // A peer has a later one.
-	PlanUnheard   bool // It has peers, and none has named its plan to this process.
-	FencesUnheard bool // Some steward has yet to tell this process what is fenced, so Fences may lack some.
-}
-
 // Clock is a node's opinion of the time.
 type Clock struct {
 	Now     unit.Time
@@ -86,7 +43,7 @@ type Fence struct {
 	Until      unit.Time
 	LastHeard  unit.Time // The incarnation last renewed its horizon at about this time. It is zero if nobody knows.
 	RestoredTo unit.Time // The log has the incarnation's records up to this time. It is zero if nobody knows.
-	Earlier    bool      // It may hold admits that were lost before the start which caused the present doubt.
+	Earlier    bool      // An earlier break than the last one made it, or a refounding that followed such a break.
 }
 
 // Share is an edge's part of one link.

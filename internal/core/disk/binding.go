@@ -1,0 +1,22 @@
+package disk
+
+// Origin is what the host has found out about the data folder, before any log is read.
+type Origin uint8
+
+// The origins. Any but Own is found again by every start, until the node calls Env.Bind.
+const (
+	Own     Origin = iota // Nothing speaks against it. A blank disk is Own too.
+	Founder               // It is as init or apply made it.
+	Touched               // Its files were written over or changed in place after an unclean stop. A boot mark that matches outweighs that.
+	Foreign               // It is a copy, or is on another disk or machine.
+	PutBack               // An operator has declared that it was put back.
+)
+
+// Binding is an Origin, with the reason in an operator's words.
+type Binding struct {
+	Origin Origin
+	Why    string
+}
+
+// Stayed reports whether nothing speaks against the disk. One that is also trusted is bound.
+func (b Binding) Stayed() bool { return b.Origin == Own || b.Origin == Founder }

@@ -1,0 +1,104 @@
+package view
+
+import (
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// Stage is how far an edge's process has got. The API shows these names.
+type Stage string
+
+// The stages.
+const (
+	Judging    Stage = "unvouched"   // The start has no verdict yet, and may still continue with its own log.
+	Restoring  Stage = "restoring"   // The start is choosing a log, or saving the one that it chose.
+	Judged     Stage = "vouched"     // The start has its verdict, and home has yet to check it in.
+	CheckingIn Stage = "checking-in" // The edge answers, and some steward has yet to check it in.
+	Serving    Stage = "serving"
+	InDoubt    Stage = "in-doubt" // It is serving, and what it lost in a break may still be in use.
+	Closed     Stage = "closed"
+	Superseded Stage = "superseded"
+)
+
+// Verdict is how a start ended. The API shows these names as its proof.
+type Verdict string
+
+// The verdicts.
+const (
+	Undecided Verdict = ""
+	Resumed   Verdict = "same-boot"    // The process took up the run of one that crashed in this boot.
+	ClosedLog Verdict = "closed"       // A new run continues a closed log.
+	BoundDisk Verdict = "trusted-disk" // A new run continues the log of a bound disk.
+	Broke     Verdict = "none"         // A new incarnation has begun, and the old quota is fenced.
+)
+
+// Obstacle is what keeps an edge from being ready.
+type Obstacle uint8
+
+// The obstacles.
+const (
+	NoObstacle Obstacle = iota
+	Ended               // Its run is closed or superseded.
+	AwaitsDisk
+	AwaitsClock
+	AwaitsPlan
+	AwaitsHome
+	AwaitsWitnesses // This wait ends by itself, within seconds.
+	AwaitsBackups
+	AwaitsSteward // It answers, and admits on the links of the other stewards.
+)
+
+// Edge is one edge's own state.
+type Edge struct {
+	Node     unit.NodeID
+	Plan     plan.Version
+	Ready    bool // The edge has checked in with every steward.
+	Obstacle Obstacle
+	Waiting  string // This is the Obstacle in words.
+	Stage    Stage
+	Clock    Clock
+
+	Run     unit.RunNumber // It is zero until home has given the process one.
+	Verdict Verdict
+	Start   string        // This is the reason for the Verdict.
+	From    unit.Mark     // The log that the process began with ended here.
+	Written unit.Mark     // The last frame that was handed to the disk ends here.
+	Saved   unit.Mark     // The synced log ends here.
+	Awaited []unit.NodeID // The start cannot choose a log until these backups answer, or are given up.
+
+	InDoubt       bool      // An id that is not live may be one that was lost in a break.
+	DoubtUntil    unit.Time // The doubt ends by itself no earlier.
+	RestoredTo    unit.Time // In doubt, the restored log reaches this time for every fence.
+	Fences        []Fence   // The stewards hold these for its earlier incarnations, oldest first.
+	FencesUnheard bool      // Some steward has yet to tell this process what is fenced, so Fences may lack some.
+	EndingFences  bool      // An operator's order to end fences is under way.
+	Links         int       // Its paths cross so many links.
+	Overdrawn     int       // On so many, its reservations take more than its quota, so it admits and renews nothing there.
+	Paths         int       // It has so many paths.
+	FencedPaths   int       // So many admit nothing, because a link is overdrawn, or is full while the edge has a fence on it.
+	Unwitnessed   bool      // It is in doubt and only renews, since no other node has joined one of its stewards.
+
+	DiskTrusted  bool   // A start after a power loss would believe the disk.
+	DiskTrustWhy string // This says why it would not.
+	BootMark     bool   // A start after a crash of the process would go on at once.
+	DiskStalled  bool
+	DiskCrowded  bool          // It is stalled only for new ids.
+	FormerCopies []unit.NodeID // This node keeps copies of their logs until their new backups are complete.
+	Memory       int64         // The process may use this many bytes. Zero means no limit.
+
+	Live        int // It has this many reservations.
+	Unconfirmed int // Its quota is not known to cover so many of them.
+	Stranded    int // This many lie on a link that is down, or off their path.
+	Admits      uint64
+	Rejects     Rejects
+	Admitted    unit.Kbps // The sum of all rates that this process has admitted.
+	Moved       unit.Kbps // The sum of all quota that this process has received and returned.
+	Refills     Refills
+	Accounts    []Account
+	Backups     []Backup
+
+	AdmitsInPart bool // It is not Ready only because some stewards are away, and admits on the links of the others.
+	PlanUnsure   bool // It has yet to hear that its plan is the current one.
+	PlanBehind   bool // A peer has a later one.
+	PlanUnheard  bool // It has peers, and none has named its plan to this process.
+}
