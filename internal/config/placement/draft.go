@@ -52,6 +52,7 @@ func (d *draft) follow(t *topology.Topology) error {
 func (d *draft) place(now unit.Time) {
 	d.assignStewards()
 	d.reuseNumbers()
+	d.next.AssignHomes()
 	d.next.DeriveLimits(d.old)
 	d.seatStewards()
 	d.foundStewards(now)
@@ -71,7 +72,7 @@ func (d *draft) followNodes(t *topology.Topology, linkIDs []unit.LinkID) error {
 		id, ok := known[e.ID]
 		if !ok {
 			id = len(d.next.Nodes)
-			d.next.Nodes = append(d.next.Nodes, plan.Node{Name: e.ID, StewardMachine: machine, Tracked: true})
+			d.next.Nodes = append(d.next.Nodes, plan.Node{Name: e.ID, StewardMachine: machine})
 		}
 		n := &d.next.Nodes[id]
 		if n.StewardMachine != machine {

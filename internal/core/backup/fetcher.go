@@ -20,15 +20,14 @@ const (
 	longestQueue = 4 * absentAfter // A chunk that takes longer still is made smaller, whatever has delayed it.
 )
 
-// Fetcher gets an edge's log back from one backup.
+// fetcher gets one whole copy back from one backup.
 //
 // It asks for each chunk once, and then only polls. The answer to a poll travels behind the chunk, so if it
 // comes first the chunk is lost. However slow the line, it never carries a chunk twice.
-type Fetcher struct {
-	Node   unit.NodeID
-	Copy   unit.Mark // The copy ends here.
-	Frames []disk.Frame
-	Done   bool
+type fetcher struct {
+	Copy
+	run  unit.RunNumber
+	done bool
 
 	next    wire.Place
 	bytes   int
@@ -42,28 +41,23 @@ type Fetcher struct {
 	took    time.Duration // The last chunk did.
 }
 
-// NewFetcher starts a fetch.
-func NewFetcher(now unit.Mono, node unit.NodeID) *Fetcher {
-	return &Fetcher{Node: node, heardAt: now, bytes: leastChunk, delay: absentAfter}
+func newFetcher(now unit.Mono, run unit.RunNumber, node unit.NodeID, end unit.Mark) *fetcher {
+	return &fetcher{Copy: Copy{From: node, End: end}, run: run, heardAt: now, bytes: leastChunk, delay: absentAfter}
 }
 
-// Hear takes a backup's answer.
-func (f *Fetcher) Hear(now unit.Mono, c *wire.Chunk) {
+func (f *fetcher) hear(now unit.Mono, c *wire.Chunk) {
 	switch {
-	case f.Done:
+	case f.done:
 	case c.Note == wire.ChunkComing:
 		f.heardAt = now
 	case c.Note == wire.ChunkSent:
 		f.asked = f.asked && c.Request != f.request
-	case c.Copy == f.Copy && c.From == f.next:
-		f.take(now, c)
-	case c.Copy != f.Copy && c.From == wire.Place{}:
-		f.Copy, f.Frames, f.next = c.Copy, nil, wire.Place{}
+	case c.Copy == f.End && c.From == f.next:
 		f.take(now, c)
 	}
 }
 
-func (f *Fetcher) take(now unit.Mono, c *wire.Chunk) {
+func (f *fetcher) take(now unit.Mono, c *wire.Chunk) {
 	frames := c.Frames
 	if f.next.Byte > 0 && len(frames) > 0 {
 		last := &f.Frames[f.next.Frame]
@@ -75,13 +69,16 @@ func (f *Fetcher) take(now unit.Mono, c *wire.Chunk) {
 		f.next = wire.Place{Frame: last, Byte: len(f.Frames[last].Data)}
 	}
 	f.resize(now.Sub(f.askedAt))
-	f.Done, f.asked, f.heardAt = c.Last, false, now
+	f.done, f.asked, f.heardAt = c.Last, false, now
+	if f.done { // The backup's seals are frames too, with nothing of the edge's in them.
+		f.Frames = slices.DeleteFunc(f.Frames, func(frame disk.Frame) bool { return len(frame.Data) == 0 })
+	}
 }
 
 // resize sizes the next chunk by the time that the last one took. If half the bytes were hardly quicker, their size is not the cause.
 // A longer queue than absentAfter is believed only of the least chunk, and only while it lasts. Otherwise two fetches
 // that share a line could each take the other's chunks for its queue, and go on growing.
-func (f *Fetcher) resize(took time.Duration) {
+func (f *fetcher) resize(took time.Duration) {
 	switch {
 	case f.bytes == leastChunk && took > absentAfter:
 		f.delay = longestQueue
@@ -99,35 +96,30 @@ func (f *Fetcher) resize(took time.Duration) {
 	}
 }
 
-// Stuck reports whether the backup has stopped answering. A line that has carried chunks may have slowed down
+// stuck reports whether the backup has stopped answering. A line that has carried chunks may have slowed down
 // under the next, however quick those were, and all else that the backup says waits behind that chunk.
-func (f *Fetcher) Stuck(now unit.Mono) bool {
+func (f *fetcher) stuck(now unit.Mono) bool {
 	patience := absentAfter
 	if len(f.Frames) > 0 {
 		patience += 2 * longestQueue
 	}
-	return !f.Done && now.Sub(f.heardAt) > patience
+	return !f.done && now.Sub(f.heardAt) > patience
 }
 
-// Discount leaves a pause of this process out of the backup's silence.
-func (f *Fetcher) Discount(now unit.Mono, pause time.Duration) {
-	f.heardAt = min(now, f.heardAt.Add(pause))
-}
-
-// Flush asks for the next chunk or polls when that is due, and returns when to call it again.
-func (f *Fetcher) Flush(now unit.Mono, e env.Env) unit.Mono {
-	if f.Done {
+// flush asks for the next chunk or polls when that is due, and returns when to call it again.
+func (f *fetcher) flush(now unit.Mono, e env.Env) unit.Mono {
+	if f.done {
 		return unit.Never
 	}
 	if f.asked && now < f.pollAt {
 		return f.pollAt
 	}
-	m := &wire.Fetch{Copy: f.Copy, From: f.next}
+	m := &wire.Fetch{Number: f.run, Copy: f.End, From: f.next}
 	if !f.asked {
 		f.request++
 		f.asked, f.askedAt, m.Bytes = true, now, f.bytes
 	}
 	m.Request, f.pollAt = f.request, now.Add(fetchPoll)
-	e.Send(f.Node, m)
+	e.Send(f.From, m)
 	return f.pollAt
 }

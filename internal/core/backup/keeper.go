@@ -1,36 +1,30 @@
-// Package backup copies an edge's log to other nodes, off the answer path. A Shipper sends
-// the log, a Keeper stores other edges' logs without reading them, and a Fetcher gets one back.
+// Package backup copies an edge's log to other nodes, off the answer path. A Shipper sends the log,
+// a Keeper stores other edges' logs without reading them, and a Search finds the best copy for a start.
 //
-// Recovery rests on three invariants:
+// A start that has no log to trust rests on four invariants:
 //
 //  1. A copy has no gap after its last base, because a Keeper takes frames only where its copy ends.
-//  2. A copy is never written over until its edge has said that it needs nothing from it, and never
-//     erased until its edge has whole copies elsewhere.
-//  3. A backup hears of a run only once that run is vouched for, or continues what the backup already
-//     holds. Otherwise it would later seem to be a witness for a disk that was old.
+//  2. A whole copy stays until the next is whole and synced, or until its node has left home's list.
+//  3. A node that home does not list is sent nothing, and one that it lists as stopped has been sent nothing past that point.
+//  4. A backup that has heard of a run takes nothing more from an earlier one.
 //
 // Whether a copy is whole is stored with it and given in its receipts. No edge goes by what it has sent.
 package backup
 
 import (
 	"fmt"
+	"maps"
 	"slices"
-	"time"
 
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
-	"headroom/internal/core/invariant"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
-const (
-	maxUnsaved = 24 << 20 // This many bytes of all copies together may wait for a slow disk.
-
-	// OfferPeriod is how often a former backup offers its copy.
-	OfferPeriod = 500 * time.Millisecond
-)
+// maxUnsaved is how many bytes of all copies together may wait for a slow disk.
+const maxUnsaved = 24 << 20
 
 // Keeper holds this node's copies of other edges' logs.
 type Keeper struct {
@@ -38,183 +32,240 @@ type Keeper struct {
 	self     unit.NodeID
 	plan     *plan.Plan
 	copies   map[unit.NodeID]*stored
-	lent     []*stored // These copies are being fetched.
+	lent     []*slot // These are being fetched.
 	offerAt  unit.Mono
 	rereadAt unit.Mono
-	space    func(disk.LogID) disk.Space
-	now      unit.Mono // It is the time of the last Flush.
 }
 
-// stored is the copy of one edge's log.
+// stored is all that is kept of one edge's log. A stream that cannot go on from its end begins
+// again in the other slot, so the last whole copy stays meanwhile, and an abandoned attempt takes no room.
 type stored struct {
-	extent
-	lending
-	log          disk.LogID
-	synced       extent
-	unsaved      []unsavedFrame
-	unsavedBytes int
-	owed         *wire.Attempt // This stream waits to hear that the whole copy is synced.
-	runsUntil    unit.Mono     // Its edge counts as running, with a log of its own that has all of this, until then.
-	called       bool          // Its edge has been asked whether it still runs.
-	starvedAt    unit.Mono     // From then on it counts as stopped for want of room. It is zero while it has some.
-
-	unread, rereading bool // The disk has yet to give the copy's end, and has been asked again.
-}
-
-type unsavedFrame struct {
-	extent
-	size int
+	front, back *slot // The stream goes into the front one.
+	seal        unit.RunNumber
+	fed         bool          // This process has put frames of the stream into the front slot.
+	owed        *wire.Attempt // This stream waits to hear that all of it is synced.
+	runsUntil   unit.Mono     // Its edge counts as running, and needing nothing of this, until then.
+	called      bool          // Its edge has been asked whether it still runs.
 }
 
 // NewKeeper returns a keeper of the backup logs found on disk.
 func NewKeeper(self unit.NodeID, p *plan.Plan, e env.Env, logs map[disk.LogID]disk.Contents) (*Keeper, error) {
 	k := &Keeper{env: e, self: self, plan: p, copies: map[unit.NodeID]*stored{}}
-	for id, c := range logs {
-		if id.Kind != disk.Backup || len(c.Frames) == 0 && !c.Unread {
+	for id, found := range logs {
+		if id.Kind != disk.Backup && id.Kind != disk.SecondBackup {
 			continue
 		}
-		x, err := lastExtent(c)
+		h, err := lastHeader(found)
 		if err != nil {
 			return nil, fmt.Errorf("backup of node %d: %w", id.N, err)
 		}
-		k.copies[unit.NodeID(id.N)] = &stored{log: id, extent: x, synced: x, unread: c.Unread}
-		if c.Unread {
-			e.Note("the disk fails to read a copy of another edge's log; it is kept and tried again until that edge can do without it", "edge", id.N)
+		c := k.open(unit.NodeID(id.N))
+		s := c.slot(id)
+		s.unread = found.Unread
+		c.recall(s, h)
+	}
+	for _, owner := range k.owners() {
+		if k.copies[owner].unread() {
+			e.Note("the disk fails to read a copy of another edge's log; it is kept and tried again until that edge has sent a new one", "edge", owner)
 		}
 	}
 	return k, nil
 }
 
-// SetPlan adopts a plan. A copy that it no longer asks for is kept until its edge has new ones.
+func (k *Keeper) owners() []unit.NodeID { return slices.Sorted(maps.Keys(k.copies)) }
+
+func (k *Keeper) open(owner unit.NodeID) *stored {
+	if k.copies[owner] == nil {
+		logs := Logs(owner)
+		k.copies[owner] = &stored{front: &slot{log: logs[0]}, back: &slot{log: logs[1]}}
+	}
+	return k.copies[owner]
+}
+
+func (c *stored) slot(log disk.LogID) *slot {
+	if c.front.log == log {
+		return c.front
+	}
+	return c.back
+}
+
+// recall takes what an earlier process left in a slot.
+func (c *stored) recall(s *slot, h header) {
+	s.extent, s.synced, c.seal = h.extent(), h.extent(), max(c.seal, h.Seal)
+	if !c.fed && c.back.end.Compare(c.front.end) > 0 {
+		c.turn()
+	}
+}
+
+func (c *stored) turn() { c.front, c.back = c.back, c.front }
+
+func (c *stored) unread() bool { return c.front.unread || c.back.unread }
+
+func (c *stored) empty() bool { return c.front.empty() && c.back.empty() }
+
+// wholeCopy returns the slot with the latest whole copy, or nil.
+func (c *stored) wholeCopy() *slot {
+	switch {
+	case c.front.whole:
+		return c.front
+	case c.back.whole:
+		return c.back
+	}
+	return nil
+}
+
+// SetPlan adopts a plan. A copy that it no longer asks for is kept until its edge lets go of it.
 func (k *Keeper) SetPlan(p *plan.Plan) { k.plan, k.offerAt = p, 0 }
-
-// Former lists the edges whose copies this node keeps although it is no longer their backup.
-func (k *Keeper) Former() (owners []unit.NodeID) {
-	for owner, s := range k.copies {
-		if int(owner) < len(k.plan.Nodes) && !k.keeps(owner) && (s.unread || s.end != unit.Mark{}) {
-			owners = append(owners, owner)
-		}
-	}
-	slices.Sort(owners)
-	return owners
-}
-
-// Discard erases a former, unreadable or stopped copy that its edge no longer needs.
-func (k *Keeper) Discard(owner unit.NodeID, m *wire.Discard) {
-	if s := k.copies[owner]; s != nil && (s.unread || !k.keeps(owner) || k.mayRestart(s)) && s.end == m.Has {
-		k.erase(s)
-	}
-}
-
-func (k *Keeper) erase(s *stored) {
-	s.unread, s.synced.whole = false, false // The erasure is as good as synced, so no edge may count on what comes before it.
-	s.starvedAt = 0
-	for i := range s.unsaved {
-		s.unsaved[i].whole = false
-	}
-	k.write(s, extent{}, disk.Frame{Base: true, Trim: true})
-}
-
-// Flush offers the former copies to their edges, frees the copies that nobody is fetching any more,
-// and returns when to call it again.
-func (k *Keeper) Flush(now unit.Mono) unit.Mono {
-	k.now = now
-	k.endLoans(now)
-	return min(k.offer(now), k.reread(now))
-}
-
-func (k *Keeper) offer(now unit.Mono) unit.Mono {
-	if now < k.offerAt {
-		return k.offerAt
-	}
-	k.offerAt = unit.Never
-	for _, owner := range k.Former() {
-		if s := k.copies[owner]; k.plan.Nodes[owner].State == plan.Retired {
-			k.erase(s)
-		} else if !s.unread {
-			k.env.Send(owner, &wire.FormerCopy{Has: s.end, Plan: k.plan.Rank()})
-			k.offerAt = now.Add(OfferPeriod)
-		}
-	}
-	return k.offerAt
-}
 
 func (k *Keeper) keeps(owner unit.NodeID) bool {
 	return int(owner) < len(k.plan.Nodes) && slices.Contains(k.plan.Nodes[owner].Backups, k.self)
 }
 
-// Store takes frames from their edge.
-func (k *Keeper) Store(owner unit.NodeID, m *wire.Ship) {
+// Receive takes an edge's message about the copy of its own log.
+func (k *Keeper) Receive(now unit.Mono, owner unit.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Ship:
+		k.store(now, owner, m)
+	case *wire.Seal:
+		k.seal(owner, m.Number)
+	case *wire.Fetch:
+		k.lend(now, owner, m)
+	case *wire.Discard:
+		k.discard(owner, m)
+	}
+}
+
+// Flush offers the former copies to their edges, frees the copies that nobody is fetching any more,
+// and returns when to call it again.
+func (k *Keeper) Flush(now unit.Mono) unit.Mono {
+	k.endLoans(now)
+	return min(k.offer(now), k.reread(now))
+}
+
+// seal shuts earlier runs out, and says what there is. It does not wait for the disk, which may be full and still
+// have the only copy. If a power loss undoes it, an earlier run can add only what the start has done without.
+func (k *Keeper) seal(owner unit.NodeID, run unit.RunNumber) {
+	m := &wire.Sealed{Number: run, Seal: run}
+	if k.copies[owner] != nil || k.keeps(owner) {
+		c := k.open(owner)
+		k.raiseSeal(c, run)
+		if c.unread() {
+			return
+		}
+		m.Seal, m.Has = c.seal, c.front.end
+		if s := c.wholeCopy(); s != nil {
+			m.Whole = s.end
+		}
+	}
+	k.env.Send(owner, m)
+}
+
+func (k *Keeper) raiseSeal(c *stored, run unit.RunNumber) {
+	if run <= c.seal {
+		return
+	}
+	c.seal = run
+	if !c.front.unread {
+		k.write(c, c.front, c.front.extent, disk.Frame{Prompt: true})
+	}
+}
+
+// store takes frames from their edge.
+func (k *Keeper) store(now unit.Mono, owner unit.NodeID, m *wire.Ship) {
 	if !k.keeps(owner) {
 		return
 	}
-	s := k.copies[owner]
-	if s == nil {
-		s = &stored{log: disk.LogID{Kind: disk.Backup, N: uint32(owner)}}
-		k.copies[owner] = s
-	}
-	if s.unread {
+	c := k.open(owner)
+	if c.front.unread && c.back.unread { // Either may be the whole copy.
 		return
 	}
-	refused := m.Prev != s.end || len(m.Parts) > 0 && k.full(s)
-	if !refused {
-		whole := s.whole && !m.Gap
-		for _, part := range m.Parts {
-			// A whole copy is as good untrimmed, so a fetch of it goes on, and the next trim frees the space.
-			if whole && s.loan.holds(k.now) {
-				part.Frame.Trim = false
-			}
-			whole = whole || part.Frame.Trim
-			part.Frame.Prompt = m.Sync || k.halfFills(s, part.Frame)
-			k.write(s, extent{part.End, whole}, part.Frame)
-		}
+	k.raiseSeal(c, m.Number)
+	superseded := m.Number < c.seal
+	mustWait := len(m.Parts) > 0 && k.full(c) || m.Gap && c.turning()
+	refused := superseded || mustWait || m.Prev != c.front.end
+	if !superseded {
+		c.noteOwner(now, m)
 	}
-	s.noteOwner(k.now, m)
-	if m.Sync && !refused && s.synced != s.extent {
-		s.owed = &m.Attempt
+	if !refused {
+		k.take(c, m)
 	}
 	if refused || m.Confirm {
-		r := k.receipt(s, m.Attempt)
-		r.SentAt, r.Refused = m.SentAt, refused
-		k.tellAllowance(owner, s)
+		r := k.receipt(c, m.Attempt)
+		r.SentAt, r.Refused, r.Full = m.SentAt, refused, r.Full || mustWait
 		k.env.Send(owner, r)
-		k.askForRoom(owner, s)
 	}
 }
 
-func (k *Keeper) full(s *stored) bool {
-	return s.unsavedBytes > maxUnsaved/len(k.copies) || s.starved(k.now)
+func (k *Keeper) take(c *stored, m *wire.Ship) {
+	if m.Gap && len(m.Parts) > 0 {
+		k.beginAgain(c)
+	}
+	for _, part := range m.Parts {
+		completes := part.Frame.Trim && !c.front.whole
+		part.Frame.Prompt = m.Sync || completes || k.halfFills(c, part.Frame)
+		k.write(c, c.front, extent{part.End, c.front.whole || completes}, part.Frame)
+		c.fed = true
+	}
+	if m.Sync && c.front.synced != c.front.extent {
+		c.owed = &m.Attempt
+	}
 }
+
+// turning reports whether both slots are needed: one for the latest whole copy, and one for the latest that would outlast a power loss.
+func (c *stored) turning() bool { return c.front.whole && !c.front.synced.whole && !c.back.empty() }
+
+// beginAgain puts an empty slot in front, and keeps the one that has a whole copy, or else may have one.
+func (k *Keeper) beginAgain(c *stored) {
+	if c.front.whole || c.front.unread && !c.back.whole {
+		c.turn()
+	}
+	k.erase(c, c.front)
+}
+
+func (k *Keeper) erase(c *stored, s *slot) {
+	if s.empty() {
+		return
+	}
+	s.unread, s.synced.whole = false, false // The erasure is as good as synced, so no edge may count on what comes before it.
+	for i := range s.unsaved {
+		s.unsaved[i].whole = false
+	}
+	k.write(c, s, extent{}, disk.Frame{Base: true, Trim: true})
+}
+
+func (k *Keeper) full(c *stored) bool { return c.unsavedBytes() > maxUnsaved/len(k.copies) }
+
+func (c *stored) unsavedBytes() int { return c.front.unsavedBytes + c.back.unsavedBytes }
 
 // halfFills reports whether a frame takes a copy past half of what may wait for the disk. Its stream would soon stop for a lazy sync.
-func (k *Keeper) halfFills(s *stored, f disk.Frame) bool {
-	left := maxUnsaved/len(k.copies)/2 - s.unsavedBytes
-	return left >= 0 && left < headerSize+len(f.Data)
+func (k *Keeper) halfFills(c *stored, f disk.Frame) bool {
+	left := maxUnsaved/len(k.copies)/2 - c.unsavedBytes()
+	return left >= 0 && left < len(f.Data)
 }
 
-func (k *Keeper) receipt(s *stored, a wire.Attempt) *wire.Receipt {
-	return &wire.Receipt{Attempt: a, Has: s.end, Whole: s.whole, Synced: s.synced.end, SyncedWhole: s.synced.whole, Full: k.full(s)}
+func (k *Keeper) receipt(c *stored, a wire.Attempt) *wire.Receipt {
+	s := c.front
+	return &wire.Receipt{Attempt: a, Seal: c.seal, Has: s.end, Whole: s.whole, Synced: s.synced.end, SyncedWhole: s.synced.whole, Full: k.full(c)}
 }
 
-func (k *Keeper) write(s *stored, x extent, f disk.Frame) {
+func (k *Keeper) write(c *stored, s *slot, x extent, f disk.Frame) {
 	if f.Trim {
 		s.loan = nil
 	}
-	f.Data = x.wrap(f.Data)
+	f.Data = header{x.end, x.whole, c.seal}.wrap(f.Data)
 	s.extent, s.unsaved, s.unsavedBytes = x, append(s.unsaved, unsavedFrame{x, len(f.Data)}), s.unsavedBytes+len(f.Data)
 	k.env.Write(s.log, f)
 }
 
 // Saved notes that frames of a copy are synced.
 func (k *Keeper) Saved(log disk.LogID, frames int) {
-	s := k.copies[unit.NodeID(log.N)]
-	invariant.Check(frames <= len(s.unsaved), "only written frames are synced")
-	for _, f := range s.unsaved[:frames] {
-		s.synced, s.unsavedBytes = f.extent, s.unsavedBytes-f.size
+	c := k.copies[unit.NodeID(log.N)]
+	c.slot(log).saved(frames)
+	if c.fed && c.front.synced.whole {
+		k.erase(c, c.back)
 	}
-	s.unsaved, s.starvedAt = s.unsaved[frames:], 0
-	if s.owed != nil && len(s.unsaved) == 0 {
-		k.env.Send(unit.NodeID(log.N), k.receipt(s, *s.owed))
-		s.owed = nil
+	if c.owed != nil && len(c.front.unsaved) == 0 {
+		k.env.Send(unit.NodeID(log.N), k.receipt(c, *c.owed))
+		c.owed = nil
 	}
 }

@@ -17,7 +17,7 @@ func (s *Shipper) keepsUp(now unit.Mono, t *target) bool {
 
 // noteLag counts a backup as lagging while it does not keep up, or is more than a tail behind.
 func (s *Shipper) noteLag(now unit.Mono, t *target) {
-	if !s.vouched || s.keepsUp(now, t) && s.unconfirmed(t) <= TailBytes {
+	if s.keepsUp(now, t) && s.unconfirmed(t) <= TailBytes {
 		t.lagsAt = 0
 	} else {
 		t.lagsAt = cmp.Or(t.lagsAt, now.Add(lagAfter))

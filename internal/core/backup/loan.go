@@ -15,15 +15,13 @@ const (
 	chunkBytes  = 256 << 10
 	windowBytes = 8 * chunkBytes   // So much of a copy is in memory at a time.
 	loanTime    = 10 * time.Second // A loan lasts this long after its last Fetch.
-	holdTime    = time.Second      // It keeps its copy from being trimmed for this long after one.
 	readTime    = time.Minute      // An edge is told to wait for a read of the disk for this long.
 )
 
-// loan is a copy as it was when its edge began to fetch it. It does not grow with the copy, so a fetch always ends.
+// loan is the part of a sealed copy that is in memory while its edge fetches it.
 type loan struct {
 	end     unit.Mark
 	askedAt unit.Mono
-	given   bool // Its last chunk has been sent.
 
 	first  int // The window begins with this frame.
 	window []disk.Frame
@@ -38,25 +36,22 @@ type lending struct {
 	failing   bool // The last read failed.
 }
 
-// holds reports whether a fetch is under way that a trim would undo.
-func (l *loan) holds(now unit.Mono) bool {
-	return l != nil && !l.given && now.Sub(l.askedAt) < holdTime
-}
-
-// Lend answers an edge that wants its log back, reading from disk first if need be.
-func (k *Keeper) Lend(now unit.Mono, owner unit.NodeID, m *wire.Fetch) {
-	s := k.copies[owner]
-	if s != nil && (s.unread || s.rereading) {
-		return
+// lend answers an edge that wants its log back, reading from disk first if need be.
+// If the copy is no longer what the edge was told, it is told again.
+func (k *Keeper) lend(now unit.Mono, owner unit.NodeID, m *wire.Fetch) {
+	var s *slot
+	if c := k.copies[owner]; c != nil && c.seal == m.Number {
+		s = c.wholeCopy()
 	}
-	if s == nil || s.end == (unit.Mark{}) {
-		k.env.Send(owner, &wire.Chunk{Last: true})
+	if s == nil || s.end != m.Copy {
+		k.seal(owner, m.Number)
 		return
 	}
 	if s.loan != nil {
 		s.loan.askedAt = now
 	}
 	switch {
+	case s.rereading:
 	case s.waiting != nil:
 		if now < s.waitUntil && !s.failing {
 			k.env.Send(owner, &wire.Chunk{Note: wire.ChunkComing})
@@ -68,19 +63,19 @@ func (k *Keeper) Lend(now unit.Mono, owner unit.NodeID, m *wire.Fetch) {
 	}
 }
 
-func (k *Keeper) serve(now unit.Mono, s *stored, m wire.Fetch) {
-	if s.loan == nil || s.loan.end != m.Copy && s.loan.end != s.end {
+func (k *Keeper) serve(now unit.Mono, s *slot, m wire.Fetch) {
+	if s.loan == nil || s.loan.end != s.end {
 		s.loan = &loan{end: s.end, askedAt: now}
 		if !slices.Contains(k.lent, s) {
 			k.lent = append(k.lent, s)
 		}
 	}
 	l := s.loan
-	if m.Copy != l.end || m.From.Frame < 0 || m.From.Byte < 0 {
-		m.Copy, m.From = l.end, wire.Place{}
+	if m.From.Frame < 0 || m.From.Byte < 0 {
+		m.From = wire.Place{}
 	}
 	if i := m.From.Frame - l.first; i >= 0 && i < len(l.window) {
-		k.env.Send(unit.NodeID(s.log.N), l.chunk(&m))
+		k.env.Send(s.owner(), l.chunk(&m))
 		return
 	}
 	l.first, l.window, l.last = m.From.Frame, nil, false
@@ -88,11 +83,12 @@ func (k *Keeper) serve(now unit.Mono, s *stored, m wire.Fetch) {
 	k.env.ReadWindow(s.log, disk.Window{From: l.first, Bytes: windowBytes})
 }
 
-// Loaded takes a window that Lend asked the disk for. If it answers nothing, the edge asks again.
+// Loaded takes a window that lend asked the disk for. If it answers nothing, the edge asks again.
 func (k *Keeper) Loaded(now unit.Mono, log disk.LogID, c disk.Contents) {
-	s := k.copies[unit.NodeID(log.N)]
+	kept := k.copies[unit.NodeID(log.N)]
+	s := kept.slot(log)
 	if s.rereading {
-		k.reopened(s, c)
+		k.reopened(kept, s, c)
 		return
 	}
 	l, m := s.loan, s.waiting
@@ -104,15 +100,15 @@ func (k *Keeper) Loaded(now unit.Mono, log disk.LogID, c disk.Contents) {
 	for _, f := range c.Frames {
 		x, data, err := unwrap(f.Data)
 		f.Data, c.Damaged = data, err != nil
-		if l.window, l.last = append(l.window, f), x.end == l.end; l.last || c.Damaged {
+		if l.window, l.last = append(l.window, f), x.End == l.end; l.last || c.Damaged {
 			break
 		}
 	}
 	switch {
 	case c.Damaged:
-		k.erase(s)
+		k.erase(kept, s)
 	case len(l.window) > 0:
-		k.env.Send(unit.NodeID(log.N), l.chunk(m))
+		k.env.Send(s.owner(), l.chunk(m))
 	}
 }
 
@@ -127,12 +123,11 @@ func (l *loan) chunk(m *wire.Fetch) *wire.Chunk {
 		c.Frames, room = append(c.Frames, f), room-len(f.Data)
 	}
 	c.Last = l.last && i == len(l.window) && !c.Cut
-	l.given = c.Last
 	return c
 }
 
 func (k *Keeper) endLoans(now unit.Mono) {
-	k.lent = slices.DeleteFunc(k.lent, func(s *stored) bool {
+	k.lent = slices.DeleteFunc(k.lent, func(s *slot) bool {
 		if s.loan != nil && now.Sub(s.loan.askedAt) >= loanTime {
 			s.loan = nil
 		}

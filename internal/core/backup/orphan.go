@@ -1,15 +1,12 @@
 package backup
 
 import (
-	"maps"
-	"slices"
-
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
-// noteOwner takes a shipment for a sign of life, unless it ends the log or comes from a run that has yet to read the copy.
+// noteOwner takes a shipment for a sign of life, unless it ends the log.
 func (s *stored) noteOwner(now unit.Mono, m *wire.Ship) {
 	if s.called && m.Fed && !m.Called { // It may have waited since before the call.
 		return
@@ -22,7 +19,7 @@ func (s *stored) noteOwner(now unit.Mono, m *wire.Ship) {
 
 // Leave begins a stop. From now on an edge counts as running only if it says so again, which each is asked to do.
 func (k *Keeper) Leave() {
-	for _, owner := range slices.Sorted(maps.Keys(k.copies)) {
+	for _, owner := range k.owners() {
 		if s := k.copies[owner]; s.runsUntil != 0 { // Even after a long silence, old shipments may be on their way.
 			s.runsUntil, s.called = 0, k.keeps(owner)
 			r := k.receipt(s, wire.Attempt{})
@@ -44,8 +41,8 @@ func (k *Keeper) Calling() bool {
 
 // Orphan finds an edge whose copy this node keeps, and which is not known to run. Its disk may be gone, and the other copy too.
 func (k *Keeper) Orphan(now unit.Mono) (owner unit.NodeID, found bool) {
-	for _, owner := range slices.Sorted(maps.Keys(k.copies)) {
-		if s := k.copies[owner]; k.mayAdmit(owner) && (s.unread || s.end != unit.Mark{}) && now >= s.runsUntil {
+	for _, owner := range k.owners() {
+		if s := k.copies[owner]; k.mayAdmit(owner) && !s.empty() && now >= s.runsUntil {
 			return owner, true
 		}
 	}

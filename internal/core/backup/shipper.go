@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"headroom/internal/core/env"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -30,14 +32,15 @@ const (
 
 // Shipper streams an edge's synced frames to its backups.
 type Shipper struct {
-	env         env.Env
-	run         unit.RunID
-	incarnation unit.IncarnationID // A stream may begin only with a frame of this incarnation.
-	vouched     bool               // The edge's disk is known to be current.
-	targets     []*target
-	limits      map[unit.NodeID]int // The boot mark holds these allowances.
-	silent      bool                // It also holds this: there is a limit, and no backup answers.
-	wasSilent   bool                // That was so when the last process ended.
+	env  env.Env
+	self unit.NodeID
+	plan *plan.Plan
+	home func() (wire.Group, unit.NodeID)
+
+	begun   bool
+	head    unit.Mark // No backup has been sent anything past this.
+	roll    roll
+	targets []*target // These are the plan's backups. Each is asked where its copy ends, but only a cleared one is sent frames.
 
 	tail    []wire.Part // These are the log's last frames, with no gap.
 	offsets []int       // Each frame of the tail had this many bytes appended before it.
@@ -46,7 +49,6 @@ type Shipper struct {
 
 	room    int           // The tail may be this much longer for a backup that is answering.
 	trimmed unit.Position // The last trim is in this frame.
-	floor   unit.Position // No stream begins at a base before this frame.
 
 	now      unit.Mono // It is the time of the last Flush.
 	hurrying bool
@@ -57,11 +59,7 @@ type Shipper struct {
 type target struct {
 	node        unit.NodeID
 	attempt     uint32
-	heard       bool // The backup has answered this run.
-	knew        bool // It had a copy when it first answered.
-	cleared     bool // The edge needs nothing more from the copy, so it may be written to.
-	shelved     bool // The edge has read the copy, and can take it in only once it has checked in.
-	knewAll     bool // That copy was whole.
+	heard       bool // The backup has answered this run, and has not been stopped since.
 	stale       bool // What it has said may no longer hold, and it has been asked again.
 	full        bool // It takes nothing until its disk has saved more.
 	has         unit.Mark
@@ -71,8 +69,6 @@ type target struct {
 	lagsAt      unit.Mono // It counts as lagging from then on. It is zero while it keeps up.
 	pace        pace
 	backlog     backlog
-	allowance   int       // Its copy can count on so many bytes.
-	allowedAt   unit.Mono // It said so then.
 
 	partial bool          // The copy is not whole even if all has arrived.
 	gap     bool          // The next shipment does not follow the copy's end.
@@ -83,30 +79,39 @@ type target struct {
 
 	shipAt, askAt unit.Mono
 	askedAt       unit.Mono // The oldest unanswered request for a receipt left then. It is Never if there is none.
+	asks          int       // So many of those requests were made because the time for one had come.
 	calledUntil   unit.Mono // Shipments answer a backup that is leaving until then.
 	probe         time.Duration
 }
 
-// NewShipper returns a shipper with no backups and an empty tail.
-func NewShipper(e env.Env) *Shipper { return &Shipper{env: e, limits: map[unit.NodeID]int{}} }
-
-// Begin starts over for a new run: every backup must be heard again.
-func (s *Shipper) Begin(head unit.Mark, backups []unit.NodeID) {
-	s.run, s.incarnation, s.targets, s.vouched = head.Run, head.Incarnation, nil, false
-	s.SetBackups(backups)
+// NewShipper returns a shipper with an empty tail. The function names the edge's home, and the node that is likely to lead it.
+func NewShipper(e env.Env, self unit.NodeID, p *plan.Plan, home func() (wire.Group, unit.NodeID)) *Shipper {
+	return &Shipper{env: e, self: self, plan: p, home: home}
 }
 
-// SetBackups changes the backups, leaving streams to those that stay as they are.
-func (s *Shipper) SetBackups(backups []unit.NodeID) {
-	targets := make([]*target, len(backups))
-	for i, node := range backups {
-		targets[i] = s.target(node)
-		if targets[i] == nil {
-			targets[i] = &target{node: node, probe: firstProbe, askedAt: unit.Never, allowance: s.recalled(node, backups)}
-		}
+// Begin starts the streams of a run that home has checked in, from the log's synced end and the last List that the run has logged.
+func (s *Shipper) Begin(head unit.Mark, l List) {
+	s.begun, s.head, s.roll, s.targets = true, head, roll{List: l}, nil
+	if n := len(s.tail); n > 0 && s.tail[n-1].End.Compare(head) > 0 {
+		s.head = s.tail[n-1].End
+	}
+	s.SetPlan(s.plan)
+}
+
+// SetPlan changes the backups, leaving streams to those that stay as they are.
+func (s *Shipper) SetPlan(p *plan.Plan) {
+	if s.plan = p; !s.begun {
+		return
+	}
+	var targets []*target
+	for _, node := range s.Backups() {
+		targets = append(targets, cmp.Or(s.target(node), &target{node: node, probe: firstProbe, askedAt: unit.Never}))
 	}
 	s.targets = targets
 }
+
+// Backups lists the nodes that the plan asks to copy the log.
+func (s *Shipper) Backups() []unit.NodeID { return s.plan.Nodes[s.self].Backups }
 
 func (s *Shipper) target(node unit.NodeID) *target {
 	if i := slices.IndexFunc(s.targets, func(t *target) bool { return t.node == node }); i >= 0 {
@@ -115,14 +120,29 @@ func (s *Shipper) target(node unit.NodeID) *target {
 	return nil
 }
 
-// Hear takes a backup's receipt. If it returns true, the stream is stopped until Clear.
-func (s *Shipper) Hear(now unit.Mono, from unit.NodeID, r *wire.Receipt) (stopped bool) {
+// Receive takes what backups and home say of the copies. Whatever a receipt describes will be written over,
+// so the edge must first have found that it does not contradict the log.
+func (s *Shipper) Receive(now unit.Mono, from unit.NodeID, m wire.Message) {
+	if !s.begun {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Receipt:
+		s.hearReceipt(now, from, m)
+	case *wire.FormerCopy:
+		s.hearFormer(from, m)
+	case *wire.BackupsListed:
+		s.hearHome(m)
+	}
+}
+
+func (s *Shipper) hearReceipt(now unit.Mono, from unit.NodeID, r *wire.Receipt) {
 	t := s.target(from)
 	if t != nil && r.Leaving {
 		t.askAt, t.calledUntil = now, now.Add(absentAfter)
 	}
-	if t == nil || r.Attempt != (wire.Attempt{Run: s.run, N: t.attempt}) {
-		return false
+	if t == nil || r.Attempt != (wire.Attempt{Run: s.head.Run, N: t.attempt}) || r.Seal > s.head.Number {
+		return
 	}
 	if t.askedAt != unit.Never {
 		t.trip = max(now.Sub(t.askedAt), t.trip/2, 1)
@@ -132,8 +152,7 @@ func (s *Shipper) Hear(now unit.Mono, from unit.NodeID, r *wire.Receipt) (stoppe
 	}
 	unconfirmed := s.unconfirmed(t)
 	t.has, t.synced, t.full, t.stale = r.Has, extent{r.Synced, r.SyncedWhole}, r.Full, false
-	t.heardAt, t.askedAt, t.probe = now, unit.Never, firstProbe
-	s.markAllowance(t)
+	t.heardAt, t.askedAt, t.asks, t.probe = now, unit.Never, 0, firstProbe
 	if t.full && t.saving() { // It will have room after one sync.
 		t.askAt = min(t.askAt, now.Add(firstProbe))
 	}
@@ -142,14 +161,10 @@ func (s *Shipper) Hear(now unit.Mono, from unit.NodeID, r *wire.Receipt) (stoppe
 		t.pace.confirm(trip, queueTime, bytes, unconfirmed)
 		t.backlog.confirm(trip, backlogQueueTime, bytes, unconfirmed)
 	}
-	if !t.heard {
-		t.knew, t.knewAll = r.Has != unit.Mark{}, r.Whole
-	}
 	if r.Refused || !t.heard {
-		t.heard, t.cleared, t.shelved, t.sent, t.next, t.partial, t.gap = true, false, false, r.Has, 0, !r.Whole, false
+		t.heard, t.sent, t.next, t.partial, t.gap = true, r.Has, 0, !r.Whole, false
 		t.attempt++
 	}
-	return !t.cleared
 }
 
 // Retry asks a backup again at once, and believes nothing that it has said until it answers.
@@ -172,80 +187,8 @@ func (s *Shipper) Unanswered(now unit.Mono) (count int) {
 	return count
 }
 
-// Clear lets the stream to a backup go on, writing over whatever else its copy holds.
-func (s *Shipper) Clear(node unit.NodeID) {
-	if t := s.target(node); t != nil && t.heard {
-		t.cleared = true
-	}
-}
-
-// SetFloor keeps a copy from being written over by a log that stops short of a frame. Zero lifts that.
-func (s *Shipper) SetFloor(pos unit.Position) { s.floor = pos }
-
-// End returns where a stopped stream would go on from, which is where the backup last said that its copy ends.
-// It is zero for a node that has not answered this run, or is no backup.
-func (s *Shipper) End(node unit.NodeID) unit.Mark {
-	if t := s.target(node); t != nil {
-		return t.sent
-	}
-	return unit.Mark{}
-}
-
-// Shelve lets a backup's word count as if it were cleared, while its copy stays as it is.
-func (s *Shipper) Shelve(node unit.NodeID) {
-	if t := s.target(node); t != nil && t.heard {
-		t.shelved = true
-	}
-}
-
-// Vouch lets the streams begin to backups that had no copy of the incarnation, which now has its final name.
-func (s *Shipper) Vouch(incarnation unit.IncarnationID) { s.incarnation, s.vouched = incarnation, true }
-
-// feeds reports whether a backup may be sent frames. One that had no copy must not get a disk
-// that may be old, or at the next start it would seem to be a witness for that disk. And none
-// may hear of a new incarnation before it is dated.
-func (s *Shipper) feeds(t *target) bool {
-	return t.cleared && (s.vouched || t.knew && t.has.Incarnation == s.incarnation)
-}
-
-// Cleared counts the backups that have answered this run and been cleared or shelved, and those that have not.
-func (s *Shipper) Cleared() (yes, no int) {
-	for _, t := range s.targets {
-		if t.cleared || t.shelved {
-			yes++
-		}
-	}
-	return yes, len(s.targets) - yes
-}
-
-// Witnessed reports whether a backup that is cleared or shelved remembered anything of this edge.
-func (s *Shipper) Witnessed() bool {
-	return slices.ContainsFunc(s.targets, func(t *target) bool { return (t.cleared || t.shelved) && t.knew })
-}
-
-// AllWitnessed reports whether every backup has answered, and remembered this edge.
-func (s *Shipper) AllWitnessed() bool {
-	return !slices.ContainsFunc(s.targets, func(t *target) bool { return !t.knew })
-}
-
-// WitnessedWhole reports whether a backup had a whole copy when it first answered.
-func (s *Shipper) WitnessedWhole() bool {
-	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.knewAll })
-}
-
-// Synced counts the backups that have synced a frame of a run, those of them that remembered the edge from before, and all.
-func (s *Shipper) Synced(run unit.RunID) (synced, witnesses, all int) {
-	for _, t := range s.targets {
-		if t.synced.end.Run != run {
-			continue
-		}
-		synced++
-		if t.knew {
-			witnesses++
-		}
-	}
-	return synced, witnesses, len(s.targets)
-}
+// feeds reports whether a backup may be sent frames.
+func (s *Shipper) feeds(t *target) bool { return t.heard && slices.Contains(s.roll.Cleared, t.node) }
 
 func (t *target) absent(now unit.Mono) bool { return now.Sub(t.askedAt) > absentAfter }
 
@@ -267,16 +210,13 @@ func (s *Shipper) Finish() { s.finished = true }
 
 // holds reports whether a backup has said that it has synced a whole copy of this incarnation's log, up to a position at least.
 func (s *Shipper) holds(t *target, pos unit.Position) bool {
-	return s.vouched && t.cleared && !t.stale && t.synced.whole && t.synced.end.Incarnation == s.incarnation && t.synced.end.Pos >= pos
-}
-
-// Covers reports whether every backup has synced a whole copy that reaches a position.
-func (s *Shipper) Covers(pos unit.Position) bool {
-	return s.vouched && !slices.ContainsFunc(s.targets, func(t *target) bool { return !s.holds(t, pos) })
+	return s.feeds(t) && !t.stale && t.synced.whole && t.synced.end.Incarnation == s.head.Incarnation && t.synced.end.Pos >= pos
 }
 
 // Complete reports whether every backup has synced a whole copy. After Finish, each must have the last frame too.
-func (s *Shipper) Complete() bool { return s.Covers(s.last()) }
+func (s *Shipper) Complete() bool {
+	return s.begun && !slices.ContainsFunc(s.targets, func(t *target) bool { return !s.holds(t, s.last()) })
+}
 
 // Secured is Complete for one backup at least.
 func (s *Shipper) Secured() bool {
@@ -304,14 +244,18 @@ func (t *target) saving() bool { return t.heardAt.Sub(t.savingSince) <= absentAf
 // Flush sends what is due, and returns when more will be.
 func (s *Shipper) Flush(now unit.Mono) unit.Mono {
 	s.now = now
-	s.markSilence()
 	wake := unit.Never
+	if s.begun && !s.finished {
+		s.reviewList(now)
+		wake = s.tellHome(now)
+	}
 	for _, t := range s.targets {
 		if s.feeds(t) && len(s.tail) > 0 {
 			wake = min(wake, s.ship(now, t))
 		}
 		s.noteLag(now, t)
 		if now >= t.askAt {
+			t.asks++
 			s.send(now, t, nil, true)
 		}
 		wake = min(wake, t.askAt)
@@ -355,7 +299,7 @@ func (s *Shipper) nextShipment(now unit.Mono, t *target) unit.Mono {
 func (s *Shipper) resume(t *target) {
 	t.next = 0
 	i := s.index(t.sent.Pos)
-	if t.sent.Incarnation == s.incarnation && (i == -1 && t.sent == s.before || i >= 0 && i < len(s.tail) && t.sent == s.tail[i].End) {
+	if t.sent.Incarnation == s.head.Incarnation && (i == -1 && t.sent == s.before || i >= 0 && i < len(s.tail) && t.sent == s.tail[i].End) {
 		t.next = t.sent.Pos + 1
 	} else if base, trimmed := s.bestBase(); base != 0 && (s.finished && trimmed || !s.finished && !t.absent(s.now)) {
 		t.next, t.partial, t.gap = base, true, true
@@ -367,7 +311,7 @@ func (s *Shipper) resume(t *target) {
 func (s *Shipper) bestBase() (base unit.Position, trimmed bool) {
 	for _, p := range slices.Backward(s.tail) {
 		switch {
-		case !p.Frame.Base || p.End.Incarnation != s.incarnation || p.End.Pos < s.floor:
+		case !p.Frame.Base || p.End.Incarnation != s.head.Incarnation:
 		case p.End.Pos <= s.trimmed:
 			return p.End.Pos, true
 		case base == 0:
@@ -378,11 +322,9 @@ func (s *Shipper) bestBase() (base unit.Position, trimmed bool) {
 }
 
 func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool) {
-	// While a steward is away, a new run releases nothing until a backup has synced one of its frames.
-	begins := t.knew && len(parts) > 0 && parts[len(parts)-1].End.Run != t.sent.Run
 	s.env.Send(t.node, &wire.Ship{
-		Attempt: wire.Attempt{Run: s.run, N: t.attempt}, Prev: t.sent, Parts: parts, SentAt: now, Gap: t.gap, Confirm: confirm, Sync: s.finished || begins,
-		Fed: s.vouched && t.cleared && !s.finished, Called: now < t.calledUntil,
+		Attempt: wire.Attempt{Run: s.head.Run, N: t.attempt}, Prev: t.sent, Parts: parts, SentAt: now, Gap: t.gap, Confirm: confirm, Sync: s.finished,
+		Number: s.head.Number, Fed: t.heard && !s.finished, Called: now < t.calledUntil,
 	})
 	for _, p := range parts {
 		t.sent, t.gap, t.partial = p.End, false, t.partial && !p.Frame.Trim
@@ -393,7 +335,7 @@ func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool
 	switch {
 	case !t.heard, t.stale:
 		t.askAt, t.probe = now.Add(t.probe), min(2*t.probe, confirmPeriod)
-	case t.synced.end == t.sent && t.cleared && t.askedAt == unit.Never:
+	case t.synced.end == t.sent && t.askedAt == unit.Never:
 		t.askAt = now.Add(idlePeriod)
 	default:
 		t.askAt = now.Add(confirmPeriod)

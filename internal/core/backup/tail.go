@@ -12,7 +12,7 @@ import (
 // Append takes the log's next synced frame. If its data lies in the spare capacity of the frame
 // before, right behind it, the two are shipped as one.
 func (s *Shipper) Append(p wire.Part) {
-	// No stream runs on across either: an inherited log goes on from a later position, by way of a provisional incarnation.
+	// No stream runs on across a break, or into a log that was taken from a backup.
 	if n := len(s.tail); n > 0 && (p.End.Pos != s.tail[n-1].End.Pos+1 || p.End.Incarnation != s.tail[n-1].End.Incarnation) {
 		s.tail, s.offsets, s.before = nil, nil, unit.Mark{}
 	}
@@ -20,6 +20,7 @@ func (s *Shipper) Append(p wire.Part) {
 		s.trimmed = p.End.Pos
 	}
 	s.tail, s.offsets = append(s.tail, p), append(s.offsets, s.total)
+	s.head = p.End
 	s.total += len(p.Frame.Data)
 	for len(s.tail) > 1 && !s.keepsFirst() {
 		s.before, s.tail[0] = s.tail[0].End, wire.Part{}
@@ -39,13 +40,13 @@ func (s *Shipper) keepsFirst() bool {
 		return !s.everywhere(pos)
 	}
 	return bytes+partBytes*len(s.tail) <= TailBytes+s.room && slices.ContainsFunc(s.targets, func(t *target) bool {
-		resuming := t.next == 0 && t.sent.Incarnation == s.incarnation && t.sent.Pos+1 == pos
+		resuming := t.next == 0 && t.sent.Incarnation == s.head.Incarnation && t.sent.Pos+1 == pos
 		return !t.absent(s.now) && (resuming || t.next >= pos && t.confirmed() < pos)
 	})
 }
 
 func (s *Shipper) everywhere(pos unit.Position) bool {
-	return s.run != 0 && !slices.ContainsFunc(s.targets, func(t *target) bool { return t.confirmed() < pos })
+	return s.begun && !slices.ContainsFunc(s.targets, func(t *target) bool { return t.confirmed() < pos })
 }
 
 // confirmed is the last frame that the backup does not need.

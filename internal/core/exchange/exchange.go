@@ -22,16 +22,15 @@ const (
 
 // Header leads every message.
 type Header struct {
-	_      struct{} `cbor:",toarray"`
-	Seq    uint64
-	Ack    uint64 // This is the highest Seq received.
-	Full   bool   // The message says everything, and not only what has changed.
-	Urgent bool   // The receiver must answer now.
-	Resend bool   // The receiver must answer with a full message.
+	Seq    uint64 `pb:"1"`
+	Ack    uint64 `pb:"2"` // This is the highest Seq received.
+	Full   bool   `pb:"3"` // The message says everything, and not only what has changed.
+	Urgent bool   `pb:"4"` // The receiver must answer now.
+	Resend bool   `pb:"5"` // The receiver must answer with a full message.
 
 	// Deferred is for how long the sender chose to keep this message back. It does not count toward the
 	// round trip, which should show how quickly the sender can answer when it must.
-	Deferred time.Duration
+	Deferred time.Duration `pb:"6"`
 }
 
 // End is one side's state. The zero End has sent and heard nothing.

@@ -16,7 +16,7 @@ func (l *Ledger) adopt(a *Adopt) bool {
 		return false
 	}
 	first, awaited := len(l.Links) == 0, map[unit.NodeID][]unit.LinkID{}
-	l.Begun = a.Plan
+	l.Begun, l.Features = a.Plan, max(l.Features, a.Features)
 	if !a.More {
 		l.Plan = a.Plan
 	}

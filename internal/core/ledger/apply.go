@@ -9,15 +9,14 @@ import (
 
 // Apply performs an operation if the rules allow it, and reports whether it did.
 func (l *Ledger) Apply(op Op) (ok bool) {
-	l.effect = effect{links: l.effect.links[:0], drawn: l.effect.drawn[:0]}
-	if op.format1 != nil {
-		ok = l.replay(op.format1)
-	} else {
-		ok = l.perform(op)
+	if op.Restate != nil {
+		*l = *op.Restate.Clone()
+		return true
 	}
+	l.effect = effect{links: l.effect.links[:0], drawn: l.effect.drawn[:0]}
+	ok = l.perform(op)
 	l.check()
 	if ok {
-		l.date(op)
 		l.Applied++
 		l.number(&op)
 	}
@@ -44,6 +43,10 @@ func (l *Ledger) perform(op Op) bool {
 		return l.renew(op.Renew)
 	case op.CheckIn != nil:
 		return l.checkIn(op.CheckIn)
+	case op.TakeNumber != nil:
+		return l.takeNumber(op.TakeNumber)
+	case op.List != nil:
+		return l.list(op.List)
 	case op.Reclaim != nil:
 		return l.reclaim(op.Reclaim)
 	case op.Lapse != nil:
@@ -72,10 +75,10 @@ func (l *Ledger) perform(op Op) bool {
 	return false
 }
 
-// Current returns the caller's account if the caller is its current epoch and run, or else nil.
+// Current returns the caller's account if the caller is its current epoch and run, and no later run is known, or else nil.
 func (l *Ledger) Current(c Caller) *Account {
 	a := l.Account(c.Node)
-	if a == nil || !a.Open || a.Epoch != c.Epoch || a.Mark.Run != c.Run {
+	if a == nil || !a.Open || a.Epoch != c.Epoch || a.Mark.Run != c.Run || l.superseded(c.Node, a.Mark) {
 		return nil
 	}
 	return a
@@ -108,19 +111,8 @@ func (l *Ledger) renew(r *Renew) bool {
 	if a == nil {
 		return false
 	}
-	a.Mark.Pos = max(a.Mark.Pos, r.Caller.Pos)
+	a.Mark.Pos, a.Renewed = max(a.Mark.Pos, r.Caller.Pos), r.Term.Now
 	return l.raise(&a.Charge, nil, l.deadline(r.Term), fromPool)
-}
-
-// date notes when an operation that has been applied renewed a horizon.
-func (l *Ledger) date(op Op) {
-	switch {
-	case op.undated:
-	case op.Renew != nil:
-		l.Account(op.Renew.Caller.Node).Renewed = op.Renew.Term.Now
-	case op.CheckIn != nil:
-		l.Account(op.CheckIn.Node).Renewed = op.CheckIn.Term.Now
-	}
 }
 
 func (l *Ledger) deadline(t Term) Deadline {
@@ -134,19 +126,19 @@ func (l *Ledger) checkIn(c *CheckIn) bool {
 		a = l.Accounts[i]
 	}
 	r := &c.Request
-	if a.Epoch != r.SeenEpoch || a.Mark != r.SeenMark || r.Mark.Run == 0 || r.Mark.Incarnation == wire.BeforeRefounding ||
-		r.Forfeited != slices.Contains(l.Forfeited, c.Node) {
-		return false
-	}
 	switch {
+	case r.Mark.Run == 0, r.Mark.Incarnation == wire.BeforeRefounding, l.superseded(c.Node, r.Mark):
+		return false
+	case a.Epoch != r.SeenEpoch, a.Mark != r.SeenMark, r.Forfeited != slices.Contains(l.Forfeited, c.Node):
+		return false // The edge has judged its log by something else than the account now says.
 	case !known:
 		l.Accounts = slices.Insert(l.Accounts, i, a)
 		a.Epoch = 1
 		l.declare(a, c)
 	case a.Mark.Incarnation != r.Mark.Incarnation:
-		l.fence(a, a.Mark.Incarnation)
+		l.fence(a)
 	}
-	a.Mark, a.Open = r.Mark, true
+	a.Mark, a.Open, a.Renewed = r.Mark, true, c.Term.Now
 	l.withdrawOffer(c.Node)
 	l.dropBequest(c.Node)
 	l.Forfeited = slices.DeleteFunc(l.Forfeited, func(n unit.NodeID) bool { return n == c.Node })

@@ -95,7 +95,7 @@ func (l *Ledger) BequestFor(node unit.NodeID) unit.Mark {
 }
 
 func (l *Ledger) bequeath(b lineage.LastRun) bool {
-	if l.Account(b.Node) != nil || !lineage.Before(l.BequestFor(b.Node), b.Mark) {
+	if l.Account(b.Node) != nil || b.Mark.Compare(l.BequestFor(b.Node)) <= 0 {
 		return false
 	}
 	l.dropBequest(b.Node)

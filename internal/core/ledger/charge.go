@@ -21,21 +21,20 @@ import (
 
 // Charge is what is held for one incarnation of an edge, and until when.
 type Charge struct {
-	Node     unit.NodeID
-	Fence    bool
-	Deadline Deadline
-	Totals   []Total // Sorted by link.
+	Node     unit.NodeID `pb:"1"`
+	Fence    bool        `pb:"2"`
+	Deadline Deadline    `pb:"3"`
+	Totals   []Total     `pb:"4"` // Sorted by link.
 
 	// Renewed is when the incarnation last asked for a horizon, or zero. It is only shown to operators.
-	Renewed unit.Time `cbor:"-"`
+	Renewed unit.Time `pb:"5"`
 }
 
 // Total is the running totals of one charge on one link.
 type Total struct {
-	_        struct{} `cbor:",toarray"`
-	Link     unit.LinkID
-	Granted  unit.Kbps
-	Returned unit.Kbps
+	Link     unit.LinkID `pb:"1"`
+	Granted  unit.Kbps   `pb:"2"`
+	Returned unit.Kbps   `pb:"3"`
 }
 
 // Quota is the amount of the charge, which for a fence may be wire.Unknown.

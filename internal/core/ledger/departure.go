@@ -13,9 +13,9 @@ import (
 
 // Offer is a closed run's word that it needs only some of its quota, and for how long. It stands until another run checks in.
 type Offer struct {
-	Closing
-	At       time.Duration // The stopwatch read this when it was made.
-	Accepted bool
+	Closing  `pb:"1"`
+	At       time.Duration `pb:"2"` // The stopwatch read this when it was made.
+	Accepted bool          `pb:"3"`
 }
 
 func (l *Ledger) findOffer(node unit.NodeID) (int, bool) {

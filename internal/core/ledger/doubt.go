@@ -13,21 +13,21 @@ import (
 
 // Seating is who the voters are.
 type Seating struct {
-	Voters []unit.NodeID
-	Lasts  time.Duration // Whatever a disk has forgotten by now has expired after this long.
+	Voters []unit.NodeID `pb:"1"`
+	Lasts  time.Duration `pb:"2"` // Whatever a disk has forgotten by now has expired after this long.
 }
 
 // Disowning is an operator's word that the disk of a present or former voter was put back.
 type Disowning struct {
-	Node unit.NodeID
-	Seating
+	Node    unit.NodeID `pb:"1"`
+	Seating `pb:"2"`
 }
 
 // Doubt follows a set of voters, from when it changed or one of them was disowned.
 type Doubt struct {
-	Believed []unit.NodeID // These have not been disowned.
-	Needed   int           // So many share a member with every majority of the set.
-	Until    time.Duration // The doubt ends when the stopwatch reads this.
+	Believed []unit.NodeID `pb:"1"` // These have not been disowned.
+	Needed   int           `pb:"2"` // So many share a member with every majority of the set.
+	Until    time.Duration `pb:"3"` // The doubt ends when the stopwatch reads this.
 }
 
 // Believed lists the nodes whose declarations would still count when the stopwatch has some reading.

@@ -54,10 +54,10 @@ func (l *Ledger) dropFence(f *Fence, why evidence) bool {
 	return true
 }
 
-// fence ends the epoch of an account whose edge has started in doubt. Nobody knows how its quota was
+// fence ends the epoch of an account whose edge has begun another incarnation. Nobody knows how its quota was
 // last spent, so all of it stays held.
-func (l *Ledger) fence(a *Account, name unit.IncarnationID) {
-	l.addFence(name, &a.Charge)
+func (l *Ledger) fence(a *Account) {
+	l.addFence(a.Mark.Incarnation, &a.Charge)
 	l.endEpoch(a, evidence{kind: moved})
 }
 
@@ -98,27 +98,24 @@ func (l *Ledger) lapse(due Lapse) (changed bool) {
 	return changed
 }
 
-// attest takes an operator's word that nothing under the named fences is in use but what the edge keeps.
-// That moves from each fence to the account, and the rest is freed. A refounding's fence only shrinks to
-// it: what the edge restored may have been returned long ago and be another's by now, so it has yet to fit.
+// attest takes an operator's word that nothing under the named fences is in use but what the running edge has in its book.
+// Each then becomes that edge's quota. A refounding's fence has no amount to give, so it only shrinks to what the edge
+// lists: that may have been returned long ago and be another's by now, so it has yet to fit.
 func (l *Ledger) attest(w *Attestation) (changed bool) {
 	a := l.Current(w.Caller)
 	if a == nil || l.OfferOf(a.Node) != nil {
 		return false
 	}
-	need := l.measure(w.Keep)
 	fences := slices.Clone(l.FencesOf(a.Node))
 	for _, f := range slices.Backward(fences) {
 		switch {
 		case !slices.Contains(w.Fences, f.Name):
 		case f.Name == wire.BeforeRefounding:
-			spare := f.amounts(need.beyond)
+			spare := f.amounts(l.measure(w.Keep).beyond)
 			changed = len(spare) > 0 && l.lower(&f.Charge, spare, f.Deadline, evidence{kind: attested}) || changed
 		default:
-			kept := f.amounts(need.upTo)
-			l.raise(&a.Charge, kept, a.Deadline, &f.Charge)
+			l.raise(&a.Charge, f.amounts(whole), a.Deadline, &f.Charge)
 			l.dropFence(f, evidence{kind: attested})
-			need.take(kept)
 			changed = true
 		}
 	}
@@ -163,9 +160,3 @@ func (l *Ledger) measure(list []wire.Amount) needs {
 func (n needs) upTo(link unit.LinkID, held unit.Kbps) unit.Kbps { return min(held, n[link]) }
 
 func (n needs) beyond(link unit.LinkID, held unit.Kbps) unit.Kbps { return held - n[link] }
-
-func (n needs) take(list []wire.Amount) {
-	for _, a := range list {
-		n[a.Link] -= a.Kbps
-	}
-}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/codec"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -18,38 +19,36 @@ import (
 // Allowance is how long after a horizon its quota stays untouched, to cover clock error.
 const Allowance = time.Second
 
-// format versions snapshots and entries.
-const format = 3
-
 // Ledger is the whole replicated state. Only Apply changes it.
 type Ledger struct {
-	Format    int
-	Applied   uint64 // This many operations have been applied.
-	Plan      plan.Rank
-	Begun     plan.Rank         // Some of this plan has been adopted, which no older one may undo.
-	Links     []*Link           // Sorted by id, so the class limits come last.
-	Accounts  []*Account        // Sorted by node.
-	Fences    []*Fence          // Sorted by node, and then oldest first.
-	Offers    []Offer           `cbor:",omitempty"` // Sorted by node.
-	Forfeited []unit.NodeID     `cbor:",omitempty"` // These edges have yet to hear that their quota was freed.
-	Bequests  []lineage.LastRun `cbor:",omitempty"` // These have yet to hear that an earlier generation freed it.
-	States    []wire.LinkState  `cbor:",omitempty"` // Each link that has ever been declared down or up has one.
+	Features  plan.Features     `pb:"1"` // It only rises. A later operation, or a changed rule, applies only once this allows it.
+	Applied   uint64            `pb:"2"` // This many operations have been applied.
+	Plan      plan.Rank         `pb:"3"`
+	Begun     plan.Rank         `pb:"4"`  // Some of this plan has been adopted, which no older one may undo.
+	Links     []*Link           `pb:"5"`  // Sorted by id, so the class limits come last.
+	Accounts  []*Account        `pb:"6"`  // Sorted by node.
+	Registers []*Register       `pb:"7"`  // Sorted by node.
+	Fences    []*Fence          `pb:"8"`  // Sorted by node, and then oldest first.
+	Offers    []Offer           `pb:"9"`  // Sorted by node.
+	Forfeited []unit.NodeID     `pb:"10"` // These edges have yet to hear that their quota was freed.
+	Bequests  []lineage.LastRun `pb:"11"` // These have yet to hear that an earlier generation freed it.
+	States    []wire.LinkState  `pb:"12"` // Each link that has ever been declared down or up has one.
 
 	// Stopwatch is time that leaders have seen pass on their monotonic clocks. It may run
 	// slow, as when every replica is down, but never fast.
-	Stopwatch time.Duration
+	Stopwatch time.Duration `pb:"13"`
 
 	// Ordered is the newest plan, on the Arbiter only.
-	Ordered *wire.Order
+	Ordered *wire.Order `pb:"14"`
 	// Founders are the disks that it has let found the stewards that were added.
-	Founders []wire.Founder `cbor:",omitempty"`
+	Founders []wire.Founder `pb:"15"`
 
-	Inherited Inheritance `cbor:",omitzero"`
+	Inherited Inheritance `pb:"16"`
 
-	Promises []wire.Promise `cbor:",omitempty"` // The last to each edge, by node.
-	Voters   []unit.NodeID  `cbor:",omitempty"` // A leader has last noted these.
-	Doubts   []Doubt        `cbor:",omitempty"`
-	Void     bool           `cbor:",omitempty"` // The ledger has forgotten something, and takes no more operations.
+	Promises []wire.Promise `pb:"17"` // The last to each edge, by node.
+	Voters   []unit.NodeID  `pb:"18"` // A leader has last noted these.
+	Doubts   []Doubt        `pb:"19"`
+	Void     bool           `pb:"20"` // The ledger has forgotten something, and takes no more operations.
 
 	changedAt map[unit.NodeID]uint64
 	effect    effect
@@ -57,16 +56,15 @@ type Ledger struct {
 
 // Link is the books of a link, or of a class's limit on one.
 type Link struct {
-	_        struct{} `cbor:",toarray"`
-	ID       unit.LinkID
-	Of       unit.LinkID // A limit is on this link. A link has its own id here.
-	Capacity unit.Kbps
-	Quota    unit.Kbps // The sum over the accounts.
-	Fenced   unit.Kbps // The sum over the fences of known amount.
-	Unknown  int       // So many fences hold an unknown amount.
+	ID       unit.LinkID `pb:"1"`
+	Of       unit.LinkID `pb:"2"` // A limit is on this link. A link has its own id here.
+	Capacity unit.Kbps   `pb:"3"`
+	Quota    unit.Kbps   `pb:"4"` // The sum over the accounts.
+	Fenced   unit.Kbps   `pb:"5"` // The sum over the fences of known amount.
+	Unknown  int         `pb:"6"` // So many fences hold an unknown amount.
 
 	// Lowered keeps a link draining for as long as an unknown amount hides whether it fits a lower capacity.
-	Lowered bool
+	Lowered bool `pb:"7"`
 }
 
 // Frozen is what the fences keep from being granted. An unknown amount takes all that is left.
@@ -87,9 +85,8 @@ func (l *Link) fits() bool { return l.Unknown == 0 && l.Quota+l.Fenced <= l.Capa
 
 // Deadline is a horizon by both clocks.
 type Deadline struct {
-	_         struct{} `cbor:",toarray"`
-	Horizon   unit.Time
-	Stopwatch time.Duration
+	Horizon   unit.Time     `pb:"1"`
+	Stopwatch time.Duration `pb:"2"`
 }
 
 // Left is how long until the deadline and the allowance have passed by both clocks.
@@ -107,68 +104,34 @@ func (d Deadline) orSooner(e Deadline) Deadline {
 
 // Account is one edge's standing, and the charge for its current incarnation.
 type Account struct {
-	_ struct{} `cbor:",toarray"`
-	Charge
-	Epoch unit.Epoch
-	Mark  unit.Mark // This run checked in last, and its log had got this far.
-	Open  bool      // False from a reclaim until the next check-in.
+	Charge `pb:"1"`
+	Epoch  unit.Epoch `pb:"2"`
+	Mark   unit.Mark  `pb:"3"` // This run checked in last, and its log had got this far.
+	Open   bool       `pb:"4"` // False from a reclaim until the next check-in.
 }
 
 // Fence is the charge for an incarnation that has ended.
 type Fence struct {
-	_ struct{} `cbor:",toarray"`
-	Charge
-	Name unit.IncarnationID // The incarnation, or wire.BeforeRefounding.
+	Charge `pb:"1"`
+	Name   unit.IncarnationID `pb:"2"` // The incarnation, or wire.BeforeRefounding.
 }
 
 // New returns the ledger of a steward that has just been founded.
-func New() *Ledger { return &Ledger{Format: format, changedAt: map[unit.NodeID]uint64{}} }
+func New() *Ledger { return &Ledger{changedAt: map[unit.NodeID]uint64{}} }
 
-// image is a snapshot. A charge is stored as an array of fixed length, so what it has gained since stands beside it.
-type image struct {
-	*Ledger
-	Renewed []unit.Time `cbor:",omitempty"` // It has one for each charge, or none.
-	Doubt   *Doubt      `cbor:",omitempty"` // An earlier version kept only this one. It is never written.
-}
+// StoredTypes lists the roots of what replicas store of a ledger.
+func StoredTypes() []any { return []any{new(Ledger), new(entry)} }
 
 // Snapshot encodes the ledger.
-func (l *Ledger) Snapshot() []byte {
-	s := image{Ledger: l}
-	for c := range l.charges {
-		s.Renewed = append(s.Renewed, c.Renewed)
-	}
-	return wire.Marshal(s)
-}
-
-func (l *Ledger) restore(snapshot []byte) error {
-	s := image{Ledger: l}
-	if err := wire.Unmarshal(snapshot, &s); err != nil {
-		return err
-	}
-	l.Format = format
-	if s.Doubt != nil {
-		l.Doubts = []Doubt{*s.Doubt}
-	}
-	for c := range l.charges {
-		if len(s.Renewed) > 0 {
-			c.Renewed, s.Renewed = s.Renewed[0], s.Renewed[1:]
-		}
-	}
-	return nil
-}
+func (l *Ledger) Snapshot() []byte { return codec.Marshal(l) }
 
 // Restore decodes a snapshot.
 func Restore(snapshot []byte) (*Ledger, error) {
-	var stored struct{ Format int }
-	l, err := New(), wire.Unmarshal(snapshot, &stored)
-	switch {
-	case err != nil:
-	case stored.Format == format, stored.Format == 2:
-		err = l.restore(snapshot)
-	case stored.Format == 1:
-		err = l.restoreFormat1(snapshot)
-	default:
-		err = fmt.Errorf("it has format %d; this release reads formats 1 to %d", stored.Format, format)
+	l := &Ledger{}
+	err := codec.Unmarshal(snapshot, l)
+	l.changedAt = map[unit.NodeID]uint64{}
+	if err == nil {
+		err = supported(l.Features)
 	}
 	if err == nil {
 		err = l.Audit()
@@ -183,7 +146,7 @@ func Restore(snapshot []byte) (*Ledger, error) {
 func (l *Ledger) Clone() *Ledger {
 	c := *l
 	c.Offers, c.Forfeited, c.Promises = slices.Clone(l.Offers), slices.Clone(l.Forfeited), slices.Clone(l.Promises)
-	c.Bequests = slices.Clone(l.Bequests)
+	c.Bequests, c.Registers = slices.Clone(l.Bequests), cloneEach(l.Registers)
 	c.Links, c.Accounts, c.Fences = cloneEach(l.Links), cloneEach(l.Accounts), cloneEach(l.Fences)
 	c.changedAt, c.effect = map[unit.NodeID]uint64{}, effect{}
 	for charge := range c.charges {

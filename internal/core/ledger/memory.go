@@ -21,13 +21,6 @@ func (op *Op) promisee() (edge unit.NodeID, promises bool) {
 	return 0, false
 }
 
-// Number returns the operation, marked so that the ledger numbers it if it is a promise. The operations of earlier releases lack the mark
-// and are never numbered, or a replica that replayed them would differ from one that has them in a snapshot.
-func (op Op) Number() Op {
-	_, op.Numbered = op.promisee()
-	return op
-}
-
 // Promised returns the number of the last promise to an edge. Each follows a request from that edge, so a ledger that
 // has lost some cannot catch up with an edge's number before it hears from that edge, however much else it commits.
 func (l *Ledger) Promised(edge unit.NodeID) wire.Promise {
@@ -38,7 +31,7 @@ func (l *Ledger) Promised(edge unit.NodeID) wire.Promise {
 }
 
 func (l *Ledger) number(op *Op) {
-	if edge, promises := op.promisee(); promises && op.Numbered {
+	if edge, promises := op.promisee(); promises {
 		l.Promises = append(l.Promises, make([]wire.Promise, max(0, int(edge)+1-len(l.Promises)))...)
 		l.Promises[edge] = wire.Promise(l.Applied)
 	}
@@ -46,8 +39,8 @@ func (l *Ledger) number(op *Op) {
 
 // Testimony is an edge's word for the last promise that it was made.
 type Testimony struct {
-	Node    unit.NodeID
-	Promise wire.Promise
+	Node    unit.NodeID  `pb:"1"`
+	Promise wire.Promise `pb:"2"`
 }
 
 func (l *Ledger) refute(t *Testimony) bool {

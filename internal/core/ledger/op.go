@@ -1,11 +1,12 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
+	"headroom/internal/core/codec"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -14,160 +15,167 @@ import (
 
 // Op is one change to the ledger. Exactly one pointer is set.
 type Op struct {
-	Grant    *Transfer        `cbor:"1,keyasint,omitempty"`
-	Return   *Transfer        `cbor:"2,keyasint,omitempty"`
-	Tick     *time.Duration   `cbor:"3,keyasint,omitempty"` // Set the stopwatch to this reading.
-	Renew    *Renew           `cbor:"4,keyasint,omitempty"`
-	CheckIn  *CheckIn         `cbor:"5,keyasint,omitempty"`
-	Reclaim  *Reclaim         `cbor:"6,keyasint,omitempty"`
-	Adopt    *Adopt           `cbor:"9,keyasint,omitempty"`
-	Order    *wire.Order      `cbor:"10,keyasint,omitempty"` // Make this the next plan.
-	Offer    *Closing         `cbor:"12,keyasint,omitempty"` // Note that this run has closed.
-	Accept   *Caller          `cbor:"13,keyasint,omitempty"` // Take the slack that this closed run offered.
-	Forfeit  *Forfeit         `cbor:"14,keyasint,omitempty"`
-	SetState *wire.LinkState  `cbor:"20,keyasint,omitempty"`
-	Attest   *Attestation     `cbor:"21,keyasint,omitempty"`
-	Keep     *Caller          `cbor:"22,keyasint,omitempty"` // Make quota of what an Attestation left of a refounding's fence.
-	Lapse    *Lapse           `cbor:"23,keyasint,omitempty"`
-	Bequeath *lineage.LastRun `cbor:"40,keyasint,omitempty"` // Pass an earlier generation's forfeit on to its edge.
-	Refute   *Testimony       `cbor:"60,keyasint,omitempty"` // Void the ledger if it lacks this promise.
-	Disown   *Disowning       `cbor:"61,keyasint,omitempty"`
-	Seat     *Seating         `cbor:"63,keyasint,omitempty"`
-	Choose   *wire.Founder    `cbor:"64,keyasint,omitempty"` // Give a founder's place to this disk, unless it is taken.
-
-	Numbered bool `cbor:"62,keyasint,omitempty"` // It goes with one of the others. See Number.
-
-	format1 *format1Op
-	undated bool // Its release kept no Charge.Renewed, so a replica that began from one of its snapshots has none either.
+	Grant      *Transfer        `pb:"1"`
+	Return     *Transfer        `pb:"2"`
+	Tick       *time.Duration   `pb:"3"` // Set the stopwatch to this reading.
+	Renew      *Renew           `pb:"4"`
+	CheckIn    *CheckIn         `pb:"5"`
+	Reclaim    *Reclaim         `pb:"6"`
+	Adopt      *Adopt           `pb:"7"`
+	Order      *wire.Order      `pb:"8"`  // Make this the next plan.
+	Offer      *Closing         `pb:"9"`  // Note that this run has closed.
+	Accept     *Caller          `pb:"10"` // Take the slack that this closed run offered.
+	Forfeit    *Forfeit         `pb:"11"`
+	SetState   *wire.LinkState  `pb:"12"`
+	Attest     *Attestation     `pb:"13"`
+	Keep       *Caller          `pb:"14"` // Make quota of what an Attestation left of a refounding's fence.
+	Lapse      *Lapse           `pb:"15"`
+	Bequeath   *lineage.LastRun `pb:"16"` // Pass an earlier generation's forfeit on to its edge.
+	Refute     *Testimony       `pb:"17"` // Void the ledger if it lacks this promise.
+	Disown     *Disowning       `pb:"18"`
+	Seat       *Seating         `pb:"19"`
+	Choose     *wire.Founder    `pb:"20"` // Give a founder's place to this disk, unless it is taken.
+	TakeNumber *Numbering       `pb:"21"`
+	List       *Listing         `pb:"22"`
+	Restate    *Ledger          `pb:"23"` // Become this ledger. It stands for an entry of an earlier release, whose rules are gone.
 }
 
 // Caller is the run that an operation is for. Operations for any but an account's current
 // epoch and run do nothing.
 type Caller struct {
-	_     struct{} `cbor:",toarray"`
-	Node  unit.NodeID
-	Epoch unit.Epoch
-	Run   unit.RunID
-	Pos   unit.Position // Its log is known to have got this far.
+	Node  unit.NodeID   `pb:"1"`
+	Epoch unit.Epoch    `pb:"2"`
+	Run   unit.RunID    `pb:"3"`
+	Pos   unit.Position `pb:"4"` // Its log is known to have got this far.
 }
 
 // Transfer raises a running total.
 type Transfer struct {
-	_      struct{} `cbor:",toarray"`
-	Caller Caller
-	Link   unit.LinkID
-	Total  unit.Kbps
+	Caller Caller      `pb:"1"`
+	Link   unit.LinkID `pb:"2"`
+	Total  unit.Kbps   `pb:"3"`
 }
 
 // Term is a horizon, given as a length from the leader's time.
 type Term struct {
-	_      struct{} `cbor:",toarray"`
-	Now    unit.Time
-	Length time.Duration
+	Now    unit.Time     `pb:"1"`
+	Length time.Duration `pb:"2"`
 }
 
 // Renew raises a horizon.
 type Renew struct {
-	_      struct{} `cbor:",toarray"`
-	Caller Caller
-	Term   Term
+	Caller Caller `pb:"1"`
+	Term   Term   `pb:"2"`
 }
 
 // CheckIn makes a run the account's current one, if the account is still as the edge saw it.
 type CheckIn struct {
-	Node    unit.NodeID
-	Request wire.CheckIn
-	Term    Term
+	Node    unit.NodeID  `pb:"1"`
+	Request wire.CheckIn `pb:"2"`
+	Term    Term         `pb:"3"`
 
 	// Outlasts has a refounding's fence that stays last for the Term, since the edge has reservations which expire after it.
-	Outlasts bool `cbor:",omitempty"`
+	Outlasts bool `pb:"4"`
 }
 
 // Reclaim ends a silent edge's epoch, if its horizon is still this one and has passed.
 type Reclaim struct {
-	Node    unit.NodeID
-	Horizon unit.Time
-	Now     unit.Time
+	Node    unit.NodeID `pb:"1"`
+	Horizon unit.Time   `pb:"2"`
+	Now     unit.Time   `pb:"3"`
 }
 
 // Lapse ends those of an edge's fences whose deadline has passed.
 type Lapse struct {
-	Node unit.NodeID
-	Now  unit.Time
+	Node unit.NodeID `pb:"1"`
+	Now  unit.Time   `pb:"2"`
 }
 
 // Keeping names a run, and what its reservations need of each link.
 type Keeping struct {
-	Caller Caller
-	Keep   []wire.Amount
+	Caller Caller        `pb:"1"`
+	Keep   []wire.Amount `pb:"2"`
 }
 
-// Attestation is an operator's word that nothing under some fences is in use, but for what the edge keeps.
+// Attestation is an operator's word that nothing under some fences is in use, but for what the running edge has in its book.
 type Attestation struct {
-	Keeping
-	Fences []unit.IncarnationID
+	Keeping `pb:"1"`
+	Fences  []unit.IncarnationID `pb:"2"`
 }
 
 // Closing is a closed run's Keeping. All that it keeps has expired by the end of the Term, unless that is zero.
 type Closing struct {
-	Keeping
-	Term Term
+	Keeping `pb:"1"`
+	Term    Term `pb:"2"`
 }
 
 // Forfeit frees all that is held for a dead edge, on an operator's word, if its epoch is still this one.
 type Forfeit struct {
-	Node  unit.NodeID
-	Epoch unit.Epoch
+	Node  unit.NodeID `pb:"1"`
+	Epoch unit.Epoch  `pb:"2"`
 }
 
 // Adopt makes some of the changes that a plan means for the steward.
 type Adopt struct {
-	Plan    plan.Rank
-	Links   []Setting
-	Limits  []Limit       `cbor:",omitempty"` // Sorted by id.
-	Dropped []unit.LinkID `cbor:",omitempty"` // These limits are gone. Sorted.
-	More    bool          `cbor:",omitempty"` // The ledger has the plan only after a later operation.
-	Term    Term          // At a refounding, the old ledger's reservations can last this long.
+	Plan     plan.Rank     `pb:"1"`
+	Features plan.Features `pb:"2"`
+	Links    []Setting     `pb:"3"`
+	Limits   []Limit       `pb:"4"` // Sorted by id.
+	Dropped  []unit.LinkID `pb:"5"` // These limits are gone. Sorted.
+	More     bool          `pb:"6"` // The ledger has the plan only after a later operation.
+	Term     Term          `pb:"7"` // At a refounding, the old ledger's reservations can last this long.
 }
 
 // Setting is a link as a plan has it.
 type Setting struct {
-	_        struct{} `cbor:",toarray"`
-	Link     unit.LinkID
-	Capacity unit.Kbps
-	Awaited  []unit.NodeID // At a refounding, these edges may hold quota from the old ledger.
+	Link     unit.LinkID   `pb:"1"`
+	Capacity unit.Kbps     `pb:"2"`
+	Awaited  []unit.NodeID `pb:"3"` // At a refounding, these edges may hold quota from the old ledger.
 }
 
 // Limit is a class's limit as a plan has it.
 type Limit struct {
-	_        struct{} `cbor:",toarray"`
-	ID       unit.LinkID
-	Of       unit.LinkID
-	Capacity unit.Kbps
+	ID       unit.LinkID `pb:"1"`
+	Of       unit.LinkID `pb:"2"`
+	Capacity unit.Kbps   `pb:"3"`
+}
+
+type entry struct {
+	Ops []Op `pb:"1"`
 }
 
 // Encode packs operations into a Raft entry.
-func Encode(ops []Op) []byte { return append([]byte{format}, wire.Marshal(ops)...) }
+func Encode(ops []Op) []byte { return codec.Marshal(&entry{ops}) }
 
-// Decode unpacks a Raft entry.
-func Decode(entry []byte) (ops []Op, err error) {
+// Decode unpacks a Raft entry. It fails unless this program can apply all of it, since a replica that skipped some would differ from the others.
+func Decode(data []byte) ([]Op, error) {
+	var e entry
+	if err := codec.Unmarshal(data, &e); err != nil {
+		return nil, fmt.Errorf("ledger entry: %w", err)
+	}
+	for i := range e.Ops {
+		if err := e.Ops[i].check(); err != nil {
+			return nil, fmt.Errorf("ledger entry: %w", err)
+		}
+	}
+	return e.Ops, nil
+}
+
+func (op *Op) check() error {
 	switch {
-	case len(entry) > 0 && (entry[0] == format || entry[0] == 2):
-		err = wire.Unmarshal(entry[1:], &ops)
-	case len(entry) > 0 && entry[0] == 1:
-		ops, err = decodeFormat1(entry[1:])
-	default:
-		err = fmt.Errorf("ledger entry is not of formats 1 to %d", format)
+	case *op == Op{}:
+		return errors.New("an operation is empty")
+	case op.Adopt != nil:
+		return supported(op.Adopt.Features)
+	case op.Restate != nil:
+		return cmp.Or(supported(op.Restate.Features), op.Restate.Audit())
 	}
-	if err != nil {
-		return nil, err
+	return nil
+}
+
+func supported(f plan.Features) error {
+	if f > plan.SupportedFeatures {
+		return fmt.Errorf("it needs feature version %d: %w", f, codec.ErrUnknown)
 	}
-	// Decoding drops the fields that it does not know, and a replica that skipped one would differ from the others.
-	if slices.Contains(ops, Op{}) {
-		return nil, errors.New("ledger entry holds an operation that this release does not know; upgrade this node")
-	}
-	for i := range ops {
-		ops[i].undated = entry[0] < 3
-	}
-	return ops, nil
+	return nil
 }

@@ -10,21 +10,21 @@ import (
 
 // Change is what differs between two versions of a plan. Its size does not depend on the fleet's.
 type Change struct {
-	From, To Rank
-	Head     Plan // The later version without its long lists, so that a field which is added later is covered too.
-	Nodes    []Entry[Node]
-	Links    []Entry[Link]
-	Stewards []Entry[Steward]
+	From     Rank             `pb:"1"`
+	To       Rank             `pb:"2"`
+	Head     Plan             `pb:"3"` // The later version without its long lists, so that a field which is added later is covered too.
+	Nodes    []Entry[Node]    `pb:"4"`
+	Links    []Entry[Link]    `pb:"5"`
+	Stewards []Entry[Steward] `pb:"6"`
 
-	NewLimits bool         // Limits replaces the limits. Otherwise they stay.
-	Limits    packedLimits `cbor:",omitempty"`
+	NewLimits bool         `pb:"7"` // Limits replaces the limits. Otherwise they stay.
+	Limits    packedLimits `pb:"8"`
 }
 
 // Entry is a new or altered element of a list.
 type Entry[T any] struct {
-	_     struct{} `cbor:",toarray"`
-	At    uint32
-	Value T
+	At    uint32 `pb:"1"`
+	Value T      `pb:"2"`
 }
 
 // ChangeTo returns the change that makes next of p. Both must be whole, and next must follow p.

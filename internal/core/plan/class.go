@@ -29,8 +29,8 @@ func (s Share) Of(capacity unit.Kbps) unit.Kbps {
 // Class is one priority of traffic. UpTo is what it and all later classes may hold of a link
 // together, as in RFC 4127.
 type Class struct {
-	Name string
-	UpTo Share
+	Name string `pb:"1"`
+	UpTo Share  `pb:"2"`
 }
 
 // ClassNamed returns a class's place in Plan.Classes. The empty name is the last class. Places

@@ -17,10 +17,10 @@ const FirstLimit unit.LinkID = 1 << 31
 // An id always stands for the same link, and is never reused. It never comes to bind a class that was free
 // of it, so an edge with an older plan charges it with all that a newer plan would.
 type Limit struct {
-	ID       unit.LinkID
-	Link     unit.LinkID
-	Class    int // The place in Plan.Classes of the first class that the limit binds.
-	Capacity unit.Kbps
+	ID       unit.LinkID `pb:"1"`
+	Link     unit.LinkID `pb:"2"`
+	Class    int         `pb:"3"` // The place in Plan.Classes of the first class that the limit binds.
+	Capacity unit.Kbps   `pb:"4"`
 }
 
 // IsLimit reports whether an id is a limit's rather than a link's.

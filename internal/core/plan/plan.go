@@ -14,33 +14,37 @@ const Arbiter unit.StewardID = 0
 // Plan is one version of the description. It is never modified once shared. A later version
 // only appends to Nodes, Links and Stewards, so ids stay valid.
 //
-// Plans are stored by field name. A field that is added must be omitted when empty, and its zero
-// value must mean what plans meant before it existed.
+// The zero value of a field that is added must mean what plans meant before it existed.
 type Plan struct {
-	Cluster  string // A random identity that init made.
-	Version  Version
-	MaxTTL   time.Duration
-	Lease    time.Duration
-	Reach    time.Duration // The greatest MaxTTL+Lease of any earlier version.
-	Nodes    []Node
-	Links    []Link
-	Stewards []Steward
+	Cluster  string        `pb:"1"` // A random identity that init made.
+	Version  Version       `pb:"2"`
+	MaxTTL   time.Duration `pb:"3"`
+	Lease    time.Duration `pb:"4"`
+	Reach    time.Duration `pb:"5"` // The greatest MaxTTL+Lease of any earlier version.
+	Nodes    []Node        `pb:"6"`
+	Links    []Link        `pb:"7"`
+	Stewards []Steward     `pb:"8"`
 
-	Features   Features `cbor:",omitempty" json:",omitempty"` // Read it with FeatureVersion.
-	Classes    []Class  `cbor:",omitempty" json:",omitempty"` // The most important comes first.
-	Limits     []Limit  `cbor:",omitempty" json:",omitempty"` // Sorted by id. DeriveLimits sets them.
-	LimitsMade uint32   `cbor:",omitempty" json:",omitempty"` // It counts the limits that any version has had.
-	Tokens     []Token  `cbor:",omitempty" json:",omitempty"` // Sorted by name. Read them with Keyring.
-	Keys       Keys     `cbor:",omitzero" json:",omitzero"`   // It says which certificates peers accept.
-	Author     string   `cbor:",omitempty" json:",omitempty"` // It names the token with which this version was made.
+	Features   Features `pb:"9" json:",omitempty"`  // Read it with FeatureVersion.
+	Classes    []Class  `pb:"10" json:",omitempty"` // The most important comes first.
+	Limits     []Limit  `pb:"11" json:",omitempty"` // Sorted by id. DeriveLimits sets them.
+	LimitsMade uint32   `pb:"12" json:",omitempty"` // It counts the limits that any version has had.
+	Tokens     []Token  `pb:"13" json:",omitempty"` // Sorted by name. Read them with Keyring.
+	Keys       Keys     `pb:"14" json:",omitzero"`  // It says which certificates peers accept.
+	Author     string   `pb:"15" json:",omitempty"` // It names the token with which this version was made.
 
 	// ReachEnds is when all that a greater Reach allowed is over. It is zero until every node is known to have the present limits.
-	ReachEnds unit.Time `cbor:",omitempty" json:",omitempty"`
+	ReachEnds unit.Time `pb:"16" json:",omitempty"`
 
-	Wait time.Duration `cbor:",omitempty" json:",omitempty"` // For a Reserve or Modify that gives none.
+	Wait time.Duration `pb:"17" json:",omitempty"` // For a Reserve or Modify that gives none.
+
+	CopyBytes int `pb:"18" json:",omitempty"` // Read it with CopySize.
+
+	// MachinesOnly says that no edge is a member of any steward, so that no edge need be believed when it speaks for one.
+	MachinesOnly bool `pb:"19" json:",omitempty"`
 
 	// Outline marks what OutlineFor returns. It is encoded, so that no node accepts a plan that was made from one.
-	Outline bool `cbor:",omitempty" json:",omitempty"`
+	Outline bool `pb:"20" json:",omitempty"`
 }
 
 // Version orders plans. Each change adds one; the first is 1.
@@ -58,35 +62,34 @@ const (
 
 // Node is one process: an edge, or a steward machine.
 type Node struct {
-	Name     string
-	Region   string
-	PeerAddr string // host:port
-	APIAddr  string // host:port
-	State    NodeState
-	Paths    []Path        // Sorted by name.
-	Backups  []unit.NodeID // They hold copies of its log, and witness it.
-	Peers    []unit.NodeID // They compare clocks and plan versions with it, and include the Backups.
+	Name     string        `pb:"1"`
+	Region   string        `pb:"2"`
+	PeerAddr string        `pb:"3"` // host:port
+	APIAddr  string        `pb:"4"` // host:port
+	State    NodeState     `pb:"5"`
+	Paths    []Path        `pb:"6"` // Sorted by name.
+	Backups  []unit.NodeID `pb:"7"` // They hold copies of its log, and witness it.
+	Peers    []unit.NodeID `pb:"8"` // They compare clocks and plan versions with it, and include the Backups.
 
-	TrustDisk Trust      `cbor:",omitempty" json:",omitempty"` // The edge's own setting, or else the topology's.
-	Steward   Preference `cbor:",omitempty" json:",omitempty"`
-	Labels    []Label    `cbor:",omitempty" json:",omitempty"` // Sorted by key.
+	Home *unit.StewardID `pb:"9" json:",omitempty"` // It never changes once set. Read it with Plan.Home.
+
+	TrustDisk Trust      `pb:"10" json:",omitempty"` // The edge's own setting, or else the topology's.
+	Steward   Preference `pb:"11" json:",omitempty"`
+	Labels    []Label    `pb:"12" json:",omitempty"` // Sorted by key.
 
 	// FormerPeers are its last few peer addresses, newest first. A node that has missed a change still listens at one of them.
-	FormerPeers []string `cbor:",omitempty" json:",omitempty"`
+	FormerPeers []string `pb:"13" json:",omitempty"`
 	// FormerAPIs are the same for its API.
-	FormerAPIs []string `cbor:",omitempty" json:",omitempty"`
+	FormerAPIs []string `pb:"14" json:",omitempty"`
 
-	// FormerBackups are those that have not retired, newest first. Each keeps its copy until the present ones have all that is in it.
-	FormerBackups []unit.NodeID `cbor:",omitempty" json:",omitempty"`
+	// FormerBackups are those that have not retired, newest first. A refounded home has lost its list, and takes each of them to have a copy.
+	FormerBackups []unit.NodeID `pb:"15" json:",omitempty"`
 
 	// Returns counts the times that it was put to use after draining, for the node itself, which may have missed those plans.
-	Returns int `cbor:",omitempty" json:",omitempty"`
-
-	// Tracked means that every node whose backup this one has ever been names it. The fifth release kept no such record.
-	Tracked bool `cbor:",omitempty" json:",omitempty"`
+	Returns int `pb:"16" json:",omitempty"`
 
 	// A steward machine keeps ledgers, has no paths and takes no requests. A node never changes its kind.
-	StewardMachine bool `cbor:",omitempty" json:",omitempty"`
+	StewardMachine bool `pb:"17" json:",omitempty"`
 }
 
 // Kind is what messages call the node.
@@ -119,15 +122,16 @@ const (
 
 // Label is free text that an operator keeps on a link or an edge.
 type Label struct {
-	Key, Value string
+	Key   string `pb:"1"`
+	Value string `pb:"2"`
 }
 
 // Path is a named route from an edge.
 type Path struct {
-	Name  string
-	Links []unit.LinkID
+	Name  string        `pb:"1"`
+	Links []unit.LinkID `pb:"2"`
 	// Protect is where the path's reservations move while one of Links is down. It may be empty.
-	Protect []unit.LinkID `cbor:",omitempty" json:",omitempty"`
+	Protect []unit.LinkID `pb:"3" json:",omitempty"`
 }
 
 // MaxListed bounds each list in a plan. It is the longest that nodes decode.
@@ -136,18 +140,18 @@ const MaxListed = 1 << 17
 // Link is one shared resource. A removed link keeps its name until it has drained. It is then
 // forgotten, and its number may go to a new link of the same steward.
 type Link struct {
-	Name     string    `cbor:",omitempty"`
-	Capacity unit.Kbps `cbor:",omitempty"` // Zero once the link is removed.
-	Steward  unit.StewardID
-	Sharers  []unit.NodeID `cbor:",omitempty"` // These edges have a path or a protection path over it. They are sorted.
-	Former   []unit.NodeID `cbor:",omitempty"` // These edges once had one, and are not retired. They are sorted.
+	Name     string         `pb:"1"`
+	Capacity unit.Kbps      `pb:"2"` // Zero once the link is removed.
+	Steward  unit.StewardID `pb:"3"`
+	Sharers  []unit.NodeID  `pb:"4"` // These edges have a path or a protection path over it. They are sorted.
+	Former   []unit.NodeID  `pb:"5"` // These edges once had one, and are not retired. They are sorted.
 
-	FirstName string   `cbor:",omitempty" json:",omitempty"` // Set once the link has been renamed.
-	Was       string   `cbor:",omitempty" json:",omitempty"` // The name before the latest rename.
-	Between   []string `cbor:",omitempty" json:",omitempty"` // Its other former names, each once.
-	Reuses    uint32   `cbor:",omitempty" json:",omitempty"` // It counts the links with this number that were forgotten.
-	UpTo      []Class  `cbor:",omitempty" json:",omitempty"` // These replace the plan's limits. Read them with ClassLimits.
-	Labels    []Label  `cbor:",omitempty" json:",omitempty"` // Sorted by key.
+	FirstName string   `pb:"6" json:",omitempty"`  // Set once the link has been renamed.
+	Was       string   `pb:"7" json:",omitempty"`  // The name before the latest rename.
+	Between   []string `pb:"8" json:",omitempty"`  // Its other former names, each once.
+	Reuses    uint32   `pb:"9" json:",omitempty"`  // It counts the links with this number that were forgotten.
+	UpTo      []Class  `pb:"10" json:",omitempty"` // These replace the plan's limits. Read them with ClassLimits.
+	Labels    []Label  `pb:"11" json:",omitempty"` // Sorted by key.
 }
 
 // Forgotten reports whether no link has this number at present.
@@ -155,15 +159,15 @@ func (l *Link) Forgotten() bool { return l.Name == "" }
 
 // Steward is one Raft group and the ledger that it keeps.
 type Steward struct {
-	Name       string
-	Region     string // Empty for a core steward.
-	Generation unit.Generation
-	Founders   []unit.NodeID // This generation's first members.
-	FoundedAt  unit.Time     // This generation was ordered then. It is never zero.
+	Name       string          `pb:"1"`
+	Region     string          `pb:"2"` // Empty for a core steward.
+	Generation unit.Generation `pb:"3"`
+	Founders   []unit.NodeID   `pb:"4"` // This generation's first members.
+	FoundedAt  unit.Time       `pb:"5"` // This generation was ordered then. It is never zero.
 
 	// Seats are the steward machines that should be its members, in the order in which they should lead.
 	// There are none in a cluster without such machines.
-	Seats []unit.NodeID `cbor:",omitempty" json:",omitempty"`
+	Seats []unit.NodeID `pb:"6" json:",omitempty"`
 }
 
 // FirstFounding is the FoundedAt of a cluster's first stewards. Only the disks that init made are

@@ -12,9 +12,8 @@ import (
 
 // Rank orders plans. Refounding the Arbiter outranks whatever its old members may have committed.
 type Rank struct {
-	_       struct{} `cbor:",toarray"`
-	Arbiter unit.Generation
-	Version Version
+	Arbiter unit.Generation `pb:"1"`
+	Version Version         `pb:"2"`
 }
 
 // Rank returns the plan's place in the order.
@@ -96,6 +95,9 @@ func (l *Link) follows(old *Link) bool {
 func (p *Plan) closed(nodes, links []int) bool {
 	for _, i := range nodes {
 		n := &p.Nodes[i]
+		if n.Home != nil && int(*n.Home) >= len(p.Stewards) {
+			return false
+		}
 		if !below(n.Backups, len(p.Nodes)) || !below(n.FormerBackups, len(p.Nodes)) || !below(n.Peers, len(p.Nodes)) ||
 			slices.ContainsFunc(n.Paths, func(r Path) bool { return !below(r.Links, len(p.Links)) || !below(r.Protect, len(p.Links)) }) {
 			return false

@@ -53,9 +53,9 @@ const (
 
 // Token is a named credential for the API.
 type Token struct {
-	Name   string
-	Role   Role   // A revoked founding token stays listed with RoleNone, as does a spent rescue token. Others are dropped.
-	Digest string // The SHA-256 of the token, in hexadecimal.
+	Name   string `pb:"1"`
+	Role   Role   `pb:"2"` // A revoked founding token stays listed with RoleNone, as does a spent rescue token. Others are dropped.
+	Digest string `pb:"3"` // The SHA-256 of the token, in hexadecimal.
 }
 
 // SpentToken is the entry that ends a rescue token, which edges take on the word of a file in their own folders.

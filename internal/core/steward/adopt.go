@@ -42,7 +42,7 @@ func (l *leader) adoptNow() {
 func (l *leader) refound() {
 	p := l.plan
 	l.tick()
-	op := &ledger.Adopt{Plan: p.Rank(), Term: ledger.Term{Now: l.site.Clock.Now(), Length: l.reach()}}
+	op := &ledger.Adopt{Plan: p.Rank(), Features: p.Features, Term: ledger.Term{Now: l.site.Clock.Now(), Length: l.reach()}}
 	for i := range p.Links {
 		if link := &p.Links[i]; link.Steward == l.name.Steward {
 			op.Links = append(op.Links, ledger.Setting{Link: unit.LinkID(i), Capacity: link.Capacity, Awaited: link.Holders()})
@@ -147,7 +147,7 @@ func (a *adoption) sendIfFull() {
 }
 
 func (a *adoption) sendPiece() {
-	a.piece.Plan = a.plan.Rank()
+	a.piece.Plan, a.piece.Features = a.plan.Rank(), a.plan.Features
 	a.site.Pacer.Spend(adoptCost(a.piece, a.ahead))
 	a.do(ledger.Op{Adopt: a.piece})
 	a.piece = &ledger.Adopt{}

@@ -9,12 +9,7 @@ import (
 )
 
 // endFencesOf carries out an operator's order, which the edge repeats until it is done.
-func (l *leader) endFencesOf(s *session, a *ledger.Account, order *wire.FenceEnd) {
-	if a.Deadline.Horizon < order.Until && l.site.Clock.Trusted() {
-		l.tick()
-		now := l.site.Clock.Now()
-		l.do(ledger.Op{Renew: &ledger.Renew{Caller: s.caller, Term: ledger.Term{Now: now, Length: order.Until.Sub(now)}}})
-	}
+func (l *leader) endFencesOf(s *session, order *wire.FenceEnd) {
 	word := &ledger.Attestation{Keeping: ledger.Keeping{Caller: s.caller, Keep: order.Amounts}, Fences: order.Fences}
 	if l.free(ledger.Op{Attest: word}) {
 		l.unfenced(s)
@@ -60,7 +55,7 @@ func (l *leader) describeFences(a *ledger.Account, withAmounts bool) (list []wir
 		told := wire.Fence{Name: f.Name, Until: f.Deadline.Horizon, Renewed: f.Renewed}
 		if withAmounts {
 			for _, t := range f.Totals {
-				told.Lines = append(told.Lines, wire.FenceLine{Link: t.Link, Kbps: t.Quota(), Granted: a.Total(t.Link).Granted})
+				told.Lines = append(told.Lines, wire.FenceLine{Link: t.Link, Kbps: t.Quota()})
 			}
 		}
 		list = append(list, told)

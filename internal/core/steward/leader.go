@@ -91,7 +91,6 @@ func (l *leader) do(op ledger.Op) bool {
 
 // doWithin is do for an operation that may wait so long before it is proposed.
 func (l *leader) doWithin(op ledger.Op, wait time.Duration) bool {
-	op = op.Number()
 	if !l.ahead.Apply(op) {
 		return false
 	}

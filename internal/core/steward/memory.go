@@ -17,6 +17,8 @@ func (l *leader) crossExamine(edge unit.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
 		remembered = m.Promise
+	case *wire.TakeNumber:
+		remembered = m.Promise
 	case *wire.CheckIn:
 		remembered = m.Promise
 	case *wire.Report:

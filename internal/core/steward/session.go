@@ -1,13 +1,10 @@
 package steward
 
 import (
-	"cmp"
 	"slices"
 
 	"headroom/internal/core/exchange"
 	"headroom/internal/core/ledger"
-	"headroom/internal/core/lineage"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -30,7 +27,6 @@ type session struct {
 	keeping       ledger.Caller // This run waits for what it keeps of a refounding's fence to fit.
 	ordering      bool          // Its last report had an order to end fences.
 	condition     view.Condition
-	closedUnsaved unit.RunID // This run has said that it has closed, without an offer.
 
 	listed  bool // The session is in leader.due.
 	news    bool // Some link has news for the edge.
@@ -66,9 +62,11 @@ func (l *leader) receive(from unit.NodeID, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Hello:
-		s := l.session(from)
-		s.closedUnsaved = cmp.Or(m.Closed, s.closedUnsaved)
-		l.sendStanding(s)
+		l.sendStanding(l.session(from))
+	case *wire.TakeNumber:
+		l.takeNumber(l.session(from), m)
+	case *wire.ListBackups:
+		l.listBackups(l.session(from), m)
 	case *wire.CheckIn:
 		l.checkIn(l.session(from), m)
 	case *wire.Report:
@@ -81,29 +79,16 @@ func (l *leader) receive(from unit.NodeID, m wire.Message) {
 func (l *leader) sendStanding(s *session) { l.send(s, l.standing(s)) }
 
 func (l *leader) standing(s *session) *wire.Standing {
-	m := &wire.Standing{Group: l.name, Term: l.term, Voters: append([]unit.NodeID(nil), l.group.Voters()...)}
+	m := &wire.Standing{Group: l.name, Term: l.term, Voters: slices.Clone(l.group.Voters()), Newest: l.ahead.Newest(s.node), DistrustedIn: l.distrustedIn(s.node)}
 	if a := l.ahead.Account(s.node); a != nil {
 		m.Epoch, m.Mark, m.Open, m.Horizon = a.Epoch, a.Mark, a.Open, a.Deadline.Horizon
-		m.ClosedUnsaved = s.closedUnsaved == a.Mark.Run
 		if s.caller.Run == a.Mark.Run {
 			m.Heard = s.caller.Pos
 		}
 	}
 	m.Closed, m.Forfeited = l.ahead.OfferOf(s.node) != nil, slices.Contains(l.ahead.Forfeited, s.node)
 	m.ForfeitedUpTo = l.ahead.BequestFor(s.node)
-	if p := l.site.Plan; int(s.node) < len(p.Nodes) && p.Nodes[s.node].TrustDisk != plan.TrustAlways {
-		m.DistrustedIn = p.Rank()
-	}
 	return m
-}
-
-// refuseToConfirm tells a new run that a refounded steward has no memory to confirm its proof by. That
-// costs the edge a fence, so the answer waits for a commit, which a leader that has been deposed cannot make.
-func (l *leader) refuseToConfirm(s *session, run unit.RunID) {
-	l.tick()
-	m := l.standing(s)
-	m.Unconfirmable = run
-	l.sendAfter(l.ahead.Applied, s, m)
 }
 
 func (l *leader) checkIn(s *session, m *wire.CheckIn) {
@@ -111,15 +96,7 @@ func (l *leader) checkIn(s *session, m *wire.CheckIn) {
 		return
 	}
 	a := l.ahead.Account(s.node)
-	if a != nil && lineage.Precedes(m.Mark.Incarnation, a.Mark.Incarnation) {
-		l.sendStanding(s) // An incarnation never takes the account back from a later one.
-		return
-	}
-	if a == nil && m.Unconfirmed && l.ahead.RefoundingFence(s.node) != nil {
-		l.refuseToConfirm(s, m.Mark.Run)
-		return
-	}
-	if a == nil || !a.Open || a.Mark.Run != m.Mark.Run {
+	if repeat := a != nil && l.ahead.Current(ledger.Caller{Node: s.node, Epoch: a.Epoch, Run: m.Mark.Run}) != nil; !repeat {
 		l.tick()
 		if !l.free(ledger.Op{CheckIn: &ledger.CheckIn{Node: s.node, Request: *m, Term: l.horizonCovering(m.Until), Outlasts: l.outlastsFence(s.node, m.Until)}}) {
 			l.sendStanding(s)
@@ -165,7 +142,7 @@ func (l *leader) hear(s *session, m *wire.Report) {
 	}
 	s.ordering = m.EndFences != nil
 	if s.ordering {
-		l.endFencesOf(s, a, m.EndFences)
+		l.endFencesOf(s, m.EndFences)
 	}
 	term := l.horizon()
 	if m.Header.Urgent && l.site.Clock.Trusted() && term.Now.Add(term.Length).Sub(a.Deadline.Horizon) >= l.plan.Renewal()/2 && (!l.withholds(s.node) || a.Empty()) {

@@ -75,7 +75,7 @@ func (s *Steward) Apply(entry []byte) error {
 func (s *Steward) apply(ops []ledger.Op) {
 	for _, op := range ops {
 		s.committed.Apply(op)
-		if op.Tick != nil {
+		if op.Tick != nil || op.Restate != nil {
 			s.tickedAt = s.group.HeldSince()
 		}
 		if op.Adopt != nil {

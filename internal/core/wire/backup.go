@@ -2,77 +2,87 @@ package wire
 
 import (
 	"headroom/internal/core/disk"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
 // Ship carries synced frames of an edge's log to a backup, which takes them only if its copy
 // ends at Prev. With no parts it just asks where the copy ends.
 type Ship struct {
-	_       struct{} `cbor:",toarray"`
-	Attempt Attempt
-	Prev    unit.Mark
-	Parts   []Part
-	SentAt  unit.Mono // The Receipt gives it back.
-	Gap     bool      // The parts begin at a base, and the log has frames between Prev and that.
-	Confirm bool      // The backup sends a Receipt even if all is well.
-	Sync    bool      // The backup syncs the parts at once, and sends a Receipt when it has.
-	Fed     bool      // The edge runs, and needs nothing from the copy.
-	Called  bool      // The edge has just heard that the backup is Leaving.
+	Attempt Attempt        `pb:"1"`
+	Number  unit.RunNumber `pb:"2"` // It is the sender's, and seals the copy as a Seal does.
+	Prev    unit.Mark      `pb:"3"`
+	Parts   []Part         `pb:"4"`
+	SentAt  unit.Mono      `pb:"5"`  // The Receipt gives it back.
+	Gap     bool           `pb:"6"`  // The parts begin at a base, and the log has frames between Prev and that.
+	Confirm bool           `pb:"7"`  // The backup sends a Receipt even if all is well.
+	Sync    bool           `pb:"8"`  // The backup syncs the parts at once, and sends a Receipt when it has.
+	Fed     bool           `pb:"9"`  // The edge runs, and needs nothing from the copy.
+	Called  bool           `pb:"10"` // The edge has just heard that the backup is Leaving.
 }
 
 // Attempt lets an edge tell answers to its current stream from older ones.
 type Attempt struct {
-	_   struct{} `cbor:",toarray"`
-	Run unit.RunID
-	N   uint32
+	Run unit.RunID `pb:"1"`
+	N   uint32     `pb:"2"`
 }
 
 // Part is a stretch of a log and the point at which it ends.
 type Part struct {
-	_     struct{} `cbor:",toarray"`
-	End   unit.Mark
-	Frame disk.Frame
+	End   unit.Mark  `pb:"1"`
+	Frame disk.Frame `pb:"2"`
 }
 
 // Receipt is a backup's word on where its copy ends.
 type Receipt struct {
-	_       struct{} `cbor:",toarray"`
-	Attempt Attempt
-	Has     unit.Mark
-	Synced  unit.Mark // This much of the copy would outlast a power loss.
-	SentAt  unit.Mono // That of the Ship, or zero if the receipt has waited for the disk.
+	Attempt Attempt        `pb:"1"`
+	Seal    unit.RunNumber `pb:"2"` // The backup takes nothing from a run with a lower number.
+	Has     unit.Mark      `pb:"3"`
+	Synced  unit.Mark      `pb:"4"` // This much of the copy would outlast a power loss.
+	SentAt  unit.Mono      `pb:"5"` // That of the Ship, or zero if the receipt has waited for the disk.
 
-	Whole       bool // The copy has all of the log up to Has.
-	SyncedWhole bool // What is synced has all of it up to Synced.
-	Refused     bool
-	Full        bool // The backup takes no parts for now: its disk is behind, or its copy is being fetched.
-	Leaving     bool // The backup is stopping, and wants a Ship as a sign of life.
+	Whole       bool `pb:"6"` // The copy has all of the log up to Has.
+	SyncedWhole bool `pb:"7"` // What is synced has all of it up to Synced.
+	Refused     bool `pb:"8"`
+	Full        bool `pb:"9"`  // The backup takes no parts for now, because its disk is behind.
+	Leaving     bool `pb:"10"` // The backup is stopping, and wants a Ship as a sign of life.
 }
 
 // FormerCopy is a former backup's word that it still has a copy, and where that ends.
 type FormerCopy struct {
-	Has  unit.Mark
-	Plan plan.Rank // It is no backup in this plan.
+	Has unit.Mark `pb:"1"`
 }
 
 // Discard lets a former backup erase its copy, if that still ends where it said.
 type Discard struct {
-	Has unit.Mark
+	Has unit.Mark `pb:"1"`
+}
+
+// Seal asks a backup what it has, and to take nothing more from a run with a lower number.
+type Seal struct {
+	Number unit.RunNumber `pb:"1"`
+}
+
+// Sealed answers a Seal, or a Fetch of a copy that the backup no longer has.
+type Sealed struct {
+	Number unit.RunNumber `pb:"1"` // This run has asked.
+	Seal   unit.RunNumber `pb:"2"` // This is the highest that the backup has heard of.
+	Has    unit.Mark      `pb:"3"` // The backup has been sent the log up to here.
+	Whole  unit.Mark      `pb:"4"` // Its whole copy ends here. It is zero if there is none.
 }
 
 // Place is a byte in one of a copy's frames.
 type Place struct {
-	_           struct{} `cbor:",toarray"`
-	Frame, Byte int
+	Frame int `pb:"1"`
+	Byte  int `pb:"2"`
 }
 
-// Fetch is an edge that lost its disk asking a backup for a piece of its copy.
+// Fetch is an edge asking a backup for a piece of the whole copy that it has sealed.
 type Fetch struct {
-	Copy    unit.Mark // The pieces so far were of the copy that ends here.
-	From    Place
-	Bytes   int // Zero only polls for what has become of the request.
-	Request uint32
+	Number  unit.RunNumber `pb:"1"`
+	Copy    unit.Mark      `pb:"2"` // The copy ends here.
+	From    Place          `pb:"3"`
+	Bytes   int            `pb:"4"` // Zero only polls for what has become of the request.
+	Request uint32         `pb:"5"`
 }
 
 // ChunkNote is what a backup says in place of frames.
@@ -86,14 +96,14 @@ const (
 
 // Chunk answers a Fetch.
 type Chunk struct {
-	Copy   unit.Mark // The whole copy ends here. Chunks of different copies do not combine.
-	From   Place
-	Frames []disk.Frame
-	Cut    bool // The last of the frames goes on in the next chunk.
-	Last   bool
+	Copy   unit.Mark    `pb:"1"` // The whole copy ends here. Chunks of different copies do not combine.
+	From   Place        `pb:"2"`
+	Frames []disk.Frame `pb:"3"`
+	Cut    bool         `pb:"4"` // The last of the frames goes on in the next chunk.
+	Last   bool         `pb:"5"`
 
-	Note    ChunkNote
-	Request uint32 // The note is about this one.
+	Note    ChunkNote `pb:"6"`
+	Request uint32    `pb:"7"` // The note is about this one.
 }
 
 // BeginsChunk reports whether some bytes are the start of an encoded Chunk.
@@ -106,6 +116,8 @@ func init() {
 	register[Chunk]()
 	register[FormerCopy]()
 	register[Discard]()
+	register[Seal]()
+	register[Sealed]()
 }
 
 func (*Ship) kind() kind       { return 20 }
@@ -114,6 +126,14 @@ func (*Fetch) kind() kind      { return 22 }
 func (*Chunk) kind() kind      { return 23 }
 func (*FormerCopy) kind() kind { return 24 }
 func (*Discard) kind() kind    { return 25 }
+func (*Seal) kind() kind       { return 27 }
+func (*Sealed) kind() kind     { return 28 }
+
+// Class implements Message.
+func (*Seal) Class() Class { return ClassBackup }
+
+// Class implements Message.
+func (*Sealed) Class() Class { return ClassBackup }
 
 // Class implements Message.
 func (*Ship) Class() Class { return ClassBackup }

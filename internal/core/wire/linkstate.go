@@ -9,11 +9,10 @@ import (
 // later wins. Stewards and edges both keep them and tell each other in every full exchange, so a
 // state outlasts a lost disk on either side, and a refounding too.
 type LinkState struct {
-	_      struct{} `cbor:",toarray"`
-	Link   unit.LinkID
-	Down   bool
-	At     unit.Time
-	Reuses uint32 // The plan.Link's, and so tells the link from a later one with its id.
+	Link   unit.LinkID `pb:"1"`
+	Down   bool        `pb:"2"`
+	At     unit.Time   `pb:"3"`
+	Reuses uint32      `pb:"4"` // The plan.Link's, and so tells the link from a later one with its id.
 }
 
 // DownIn reports whether the link that a plan has under the state's id is down.

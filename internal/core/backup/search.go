@@ -1,0 +1,179 @@
+package backup
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// Search is what one start asks of the backups that home lists. It seals them all, and on request fetches the best whole copy.
+type Search struct {
+	env     env.Env
+	plan    *plan.Plan
+	run     unit.RunNumber
+	sources []*source
+	sealAt  unit.Mono
+	probe   time.Duration
+	now     unit.Mono // It is the time of the last Flush or Receive.
+
+	choosing bool
+	best     unit.Mark // The highest whole log that is known ends here, the disk's own included.
+	fetch    *fetcher  // It gets that log, unless that is the disk's own.
+}
+
+// source is one listed backup.
+type source struct {
+	wire.Listing
+	said    *wire.Sealed // It is nil until the backup has answered.
+	stuck   bool         // It has left a fetch unanswered, and said nothing since.
+	givenUp bool
+}
+
+// Copy is a whole log. One without frames is the disk's own, or the empty log if it ends at the zero mark.
+type Copy struct {
+	From   unit.NodeID
+	End    unit.Mark
+	Frames []disk.Frame
+}
+
+// NewSearch begins the search of the run that a register has just numbered.
+func NewSearch(e env.Env, p *plan.Plan, r *wire.Register) *Search {
+	s := &Search{env: e, plan: p, run: r.Newest.Number, probe: firstProbe}
+	for _, l := range r.Backups {
+		s.sources = append(s.sources, &source{Listing: l})
+	}
+	return s
+}
+
+// SetPlan adopts a plan, which may have retired a backup.
+func (s *Search) SetPlan(p *plan.Plan) { s.plan = p }
+
+func (s *Search) counts(b *source) bool { return !b.givenUp && !s.plan.Retired(b.Node) }
+
+func (s *Search) source(node unit.NodeID) *source {
+	if i := slices.IndexFunc(s.sources, func(b *source) bool { return b.Node == node }); i >= 0 {
+		return s.sources[i]
+	}
+	return nil
+}
+
+// Receive takes a backup's answer. One that a later run has sealed tells this one nothing.
+func (s *Search) Receive(now unit.Mono, from unit.NodeID, m wire.Message) {
+	s.now = now
+	switch m := m.(type) {
+	case *wire.Sealed:
+		if b := s.source(from); b != nil && m.Number == s.run && m.Seal == s.run {
+			b.said = m
+		}
+	case *wire.Chunk:
+		if s.fetch != nil && s.fetch.From == from {
+			s.fetch.hear(now, m)
+			s.source(from).stuck = s.fetch.stuck(now)
+		}
+	}
+}
+
+// Flush sends what is due, and returns when more will be.
+func (s *Search) Flush(now unit.Mono) unit.Mono {
+	s.now = now
+	if now >= s.sealAt {
+		s.sealAt, s.probe = now.Add(s.probe), min(2*s.probe, confirmPeriod)
+		for _, b := range s.sources {
+			if b.said == nil && s.counts(b) {
+				s.env.Send(b.Node, &wire.Seal{Number: s.run})
+			}
+		}
+	}
+	if s.fetch == nil {
+		return s.sealAt
+	}
+	return min(s.sealAt, s.fetch.flush(now, s.env))
+}
+
+// Witnesses returns how far the backups have said that the log got, and whether all have that are not stopped.
+func (s *Search) Witnesses() (heard []unit.Mark, all bool) {
+	all = true
+	for _, b := range s.sources {
+		switch {
+		case !s.counts(b):
+		case b.said != nil:
+			heard = append(heard, b.said.Has)
+		case !b.Stopped:
+			all = false
+		}
+	}
+	return heard, all
+}
+
+// Choose returns the whole log that ranks highest, once no backup that may have a higher one is left to wait for.
+// It is given the end of the disk's own log, or the zero mark if that is not whole. A Flush must follow until it is done.
+func (s *Search) Choose(own unit.Mark) (c Copy, done bool) {
+	s.choosing, s.best = true, own
+	for _, b := range s.sources {
+		if b.said != nil && s.counts(b) && b.said.Whole.Compare(s.best) > 0 {
+			s.best = b.said.Whole
+		}
+	}
+	if s.best == own {
+		s.fetch = nil
+		return Copy{End: own}, len(s.Awaited()) == 0
+	}
+	s.aim()
+	if !s.fetch.done || len(s.Awaited()) > 0 {
+		return Copy{}, false
+	}
+	return s.fetch.Copy, true
+}
+
+// aim points the fetch at a backup that has the best copy. If several do, they take turns until one answers.
+func (s *Search) aim() {
+	holders := slices.DeleteFunc(slices.Clone(s.sources), func(b *source) bool { return b.said == nil || !s.counts(b) || b.said.Whole != s.best })
+	asked := slices.IndexFunc(holders, func(b *source) bool { return s.fetch != nil && s.fetch.From == b.Node && s.fetch.End == s.best })
+	stuck := asked >= 0 && s.fetch.stuck(s.now)
+	if stuck {
+		holders[asked].stuck = true
+	}
+	if asked < 0 || stuck && len(holders) > 1 {
+		s.fetch = newFetcher(s.now, s.run, holders[(asked+1)%len(holders)].Node, s.best)
+	}
+}
+
+// Awaited lists the silent backups without which Choose cannot finish.
+func (s *Search) Awaited() (nodes []unit.NodeID) {
+	for _, b := range s.sources {
+		mayHaveMore := b.said == nil && (!b.Stopped || b.At.Compare(s.best) > 0)
+		if s.choosing && s.counts(b) && (mayHaveMore || s.withholds(b)) {
+			nodes = append(nodes, b.Node)
+		}
+	}
+	return nodes
+}
+
+// withholds reports whether a backup has fallen silent while it was asked for the best copy, which is still missing.
+func (s *Search) withholds(b *source) bool {
+	return s.fetch != nil && !s.fetch.done && b.stuck && b.said.Whole == s.best
+}
+
+// GiveUp does without a backup's copy, and reports whether the node is listed.
+func (s *Search) GiveUp(node unit.NodeID) bool {
+	b := s.source(node)
+	if b != nil {
+		b.givenUp, b.Listing = true, wire.Listing{Node: node, Stopped: true}
+	}
+	return b != nil
+}
+
+// List returns the list that the run begins with. A backup that was given up is stopped at the zero mark,
+// so no later start waits for it unless it has been sent something again.
+func (s *Search) List() List {
+	var backups []wire.Listing
+	for _, b := range s.sources {
+		backups = append(backups, b.Listing)
+	}
+	return List{Wanted: wire.BackupList{Backups: backups}, Cleared: notStopped(backups)}
+}

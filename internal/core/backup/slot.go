@@ -1,0 +1,102 @@
+package backup
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"headroom/internal/core/codec"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/invariant"
+	"headroom/internal/core/unit"
+)
+
+// Logs names the two logs that take turns to hold the copy of an edge's log.
+func Logs(owner unit.NodeID) [2]disk.LogID {
+	return [2]disk.LogID{{Kind: disk.Backup, N: uint32(owner)}, {Kind: disk.SecondBackup, N: uint32(owner)}}
+}
+
+// slot is one of those logs.
+type slot struct {
+	extent
+	lending
+	log          disk.LogID
+	synced       extent
+	unsaved      []unsavedFrame
+	unsavedBytes int
+
+	unread, rereading bool // The disk has yet to give the slot's end, and has been asked again.
+}
+
+// extent is what a slot holds.
+type extent struct {
+	end   unit.Mark
+	whole bool // It has a base, its trim and every frame since.
+}
+
+type unsavedFrame struct {
+	extent
+	size int
+}
+
+func (s *slot) owner() unit.NodeID { return unit.NodeID(s.log.N) }
+
+func (s *slot) empty() bool { return !s.unread && s.end == unit.Mark{} }
+
+func (s *slot) saved(frames int) {
+	invariant.Check(frames <= len(s.unsaved), "only written frames are synced")
+	for _, f := range s.unsaved[:frames] {
+		s.synced, s.unsavedBytes = f.extent, s.unsavedBytes-f.size
+	}
+	s.unsaved = s.unsaved[frames:]
+}
+
+// header leads each frame of a slot, so the last frame alone says what the slot holds.
+type header struct {
+	End   unit.Mark      `pb:"1"`
+	Whole bool           `pb:"2"`
+	Seal  unit.RunNumber `pb:"3"`
+}
+
+// StoredTypes lists the roots of what this package has stored.
+func StoredTypes() []any { return []any{new(header), new(List)} }
+
+func (h header) extent() extent { return extent{h.End, h.Whole} }
+
+func (h header) wrap(data []byte) []byte {
+	return slices.Concat(protowire.AppendBytes(nil, codec.Marshal(&h)), data)
+}
+
+func unwrap(stored []byte) (h header, data []byte, err error) {
+	encoded, n := protowire.ConsumeBytes(stored)
+	if n < 0 {
+		return h, nil, protowire.ParseError(n)
+	}
+	err = codec.Unmarshal(encoded, &h)
+	return h, stored[n:], err
+}
+
+func lastHeader(c disk.Contents) (h header, err error) {
+	if len(c.Frames) > 0 {
+		h, _, err = unwrap(c.Frames[len(c.Frames)-1].Data)
+	}
+	return h, err
+}
+
+// Stored returns one of an edge's frames as a backup stores it, given where it ends and whether the copy is whole up to there.
+func Stored(end unit.Mark, whole bool, f disk.Frame) disk.Frame {
+	f.Data = header{end, whole, end.Number}.wrap(f.Data)
+	return f
+}
+
+// EndOf returns the point in its edge's history at which a frame of a copy ends.
+func EndOf(f disk.Frame) (unit.Mark, error) {
+	h, _, err := unwrap(f.Data)
+	return h.End, err
+}
+
+// Whole reports whether a copy that ends in this frame has all of its edge's log up to there.
+func Whole(f disk.Frame) bool {
+	h, _, _ := unwrap(f.Data)
+	return h.Whole
+}

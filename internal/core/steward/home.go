@@ -1,0 +1,80 @@
+package steward
+
+import (
+	"slices"
+
+	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// This file is the leader's part in the registers of the edges whose home it is.
+
+func (l *leader) isHomeOf(node unit.NodeID) bool {
+	home, has := l.plan.Home(node)
+	return has && home == l.name.Steward
+}
+
+func (l *leader) takeNumber(s *session, m *wire.TakeNumber) {
+	if !l.isHomeOf(s.node) {
+		return
+	}
+	r := l.ahead.Register(s.node)
+	if repeat := r != nil && r.Numbered.ID == m.Run; !repeat {
+		l.do(ledger.Op{TakeNumber: &ledger.Numbering{
+			Node: s.node, Run: m.Run, Seen: m.Seen, Generation: l.name.Generation, Heard: s.caller, Presumed: l.presumedBackups(s.node),
+		}})
+	}
+	if s.inTouch && l.ahead.Current(s.caller) == nil {
+		l.loseTouch(s)
+	}
+	l.send(s, l.register(s.node))
+	if !s.inTouch && l.ahead.Newest(s.node).ID == m.Run { // This saves the run a round trip before its check-in.
+		l.sendStanding(s)
+	}
+}
+
+// presumedBackups lists the nodes that may have a copy of which this ledger was never told.
+// An edge ships only once it has checked in at home, so one that never has can have none.
+func (l *leader) presumedBackups(node unit.NodeID) (list []wire.Listing) {
+	neverCheckedIn := l.name.Generation == 0 && l.ahead.Account(node) == nil
+	if neverCheckedIn || l.ahead.Register(node) != nil {
+		return nil
+	}
+	for _, keeper := range l.plan.Keepers(node) {
+		list = append(list, wire.Listing{Node: keeper})
+	}
+	return list
+}
+
+func (l *leader) register(node unit.NodeID) *wire.Register {
+	m := &wire.Register{Group: l.name, Term: l.term, Voters: slices.Clone(l.group.Voters()), Newest: l.ahead.Newest(node), DistrustedIn: l.distrustedIn(node)}
+	if a := l.ahead.Account(node); a != nil {
+		m.Heard = a.Mark
+	} else {
+		m.Forgotten = l.name.Generation > 0
+	}
+	if r := l.ahead.Register(node); r != nil {
+		m.Backups = r.List.Backups
+	}
+	return m
+}
+
+// distrustedIn returns the node's plan if that does not trust an edge's disk. An old disk has an old plan, which may.
+func (l *leader) distrustedIn(node unit.NodeID) plan.Rank {
+	if p := l.site.Plan; int(node) < len(p.Nodes) && p.Nodes[node].TrustDisk != plan.TrustAlways {
+		return p.Rank()
+	}
+	return plan.Rank{}
+}
+
+func (l *leader) listBackups(s *session, m *wire.ListBackups) {
+	if !l.isHomeOf(s.node) || len(m.List.Backups) > len(l.plan.Nodes) {
+		return
+	}
+	l.do(ledger.Op{List: &ledger.Listing{Node: s.node, Run: m.Run, List: m.List}})
+	if r := l.ahead.Register(s.node); r != nil && r.ListedBy == m.Run {
+		l.send(s, &wire.BackupsListed{Group: l.name, Term: l.term, Run: m.Run, Change: r.List.Change})
+	}
+}

@@ -1,0 +1,91 @@
+package wire
+
+import (
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// This file has what an edge says only to its home, which is the steward that numbers its runs and lists its backups.
+
+// Run is one of an edge's runs. It keeps its id if a refounded home gives it another number.
+type Run struct {
+	Number unit.RunNumber `pb:"1"`
+	ID     unit.RunID     `pb:"2"`
+}
+
+// TakeNumber asks home for the next run number. It is refused if home has given a higher one than Seen,
+// so a late repeat cannot supersede the run that has followed its sender.
+type TakeNumber struct {
+	Group   Group          `pb:"1"`
+	Run     unit.RunID     `pb:"2"`
+	Seen    unit.RunNumber `pb:"3"`
+	Promise Promise        `pb:"4"` // The edge remembers this one.
+}
+
+// Register answers a TakeNumber with all that home has committed of the edge.
+type Register struct {
+	Group   Group         `pb:"1"`
+	Term    unit.Term     `pb:"2"`
+	Voters  []unit.NodeID `pb:"3"`
+	Newest  Run           `pb:"4"` // Home serves no other run.
+	Heard   unit.Mark     `pb:"5"` // The last run that checked in had got this far.
+	Backups []Listing     `pb:"6"`
+
+	// Forgotten means that home has been refounded, and that no run has checked in since.
+	Forgotten bool `pb:"7"`
+
+	// DistrustedIn is the leader's plan, if that does not trust the edge's disk.
+	DistrustedIn plan.Rank `pb:"8"`
+}
+
+// Listing is a node that may hold a copy of an edge's log.
+type Listing struct {
+	Node    unit.NodeID `pb:"1"`
+	Stopped bool        `pb:"2"` // It is sent nothing.
+	At      unit.Mark   `pb:"3"` // If it is stopped, a log that ranks this high needs nothing of its copy.
+}
+
+// BackupList is one version of the nodes that may hold a copy. A run counts its changes from the list in its Register.
+type BackupList struct {
+	Change  uint32    `pb:"1"`
+	Backups []Listing `pb:"2"`
+}
+
+// ListBackups asks home to keep a list, unless it has a later one or another run is the newest.
+type ListBackups struct {
+	Group Group      `pb:"1"`
+	Run   unit.RunID `pb:"2"`
+	List  BackupList `pb:"3"`
+}
+
+// BackupsListed says which of a run's lists home has committed.
+type BackupsListed struct {
+	Group  Group      `pb:"1"`
+	Term   unit.Term  `pb:"2"`
+	Run    unit.RunID `pb:"3"`
+	Change uint32     `pb:"4"`
+}
+
+func init() {
+	register[TakeNumber]()
+	register[Register]()
+	register[ListBackups]()
+	register[BackupsListed]()
+}
+
+func (*TakeNumber) kind() kind    { return 50 }
+func (*Register) kind() kind      { return 51 }
+func (*ListBackups) kind() kind   { return 52 }
+func (*BackupsListed) kind() kind { return 53 }
+
+// Class implements Message.
+func (*TakeNumber) Class() Class { return ClassUpkeep }
+
+// Class implements Message.
+func (*Register) Class() Class { return ClassUpkeep }
+
+// Class implements Message.
+func (*ListBackups) Class() Class { return ClassUpkeep }
+
+// Class implements Message.
+func (*BackupsListed) Class() Class { return ClassUpkeep }
