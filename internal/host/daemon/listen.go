@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -41,9 +42,9 @@ func listen(flag, advertised string, log *slog.Logger) (*listener, error) {
 	var socket net.Listener
 	var err error
 	if flag != "" {
-		socket, err = net.Listen("tcp", flag)
+		socket, err = bindAlone(flag)
 	} else {
-		socket, err = listenAs(advertised)
+		socket, err = listenAs(advertised, bindAlone)
 		l.addresses = map[string]bool{advertised: true}
 	}
 	switch {
@@ -61,11 +62,11 @@ func listen(flag, advertised string, log *slog.Logger) (*listener, error) {
 // listenAs listens on every interface if the machine does not have the address. It may have
 // moved, and must be reachable to hear of the plan that says so. A loopback address asks for
 // this machine alone, and is never widened.
-func listenAs(advertised string) (net.Listener, error) {
-	socket, err := net.Listen("tcp", listenAddress(advertised))
+func listenAs(advertised string, bind func(address string) (net.Listener, error)) (net.Listener, error) {
+	socket, err := bind(listenAddress(advertised))
 	if _, port, _ := net.SplitHostPort(advertised); errors.Is(err, syscall.EADDRNOTAVAIL) && !nodedir.IsLoopback(advertised) {
-		if everywhere, err := net.Listen("tcp", ":"+port); err == nil {
-			return everywhere, nil
+		if everywhere, err := bind(":" + port); err == nil || errors.Is(err, errCovered) {
+			return everywhere, err
 		}
 	}
 	return socket, err
@@ -86,10 +87,13 @@ func (l *listener) follow(advertised string) error {
 	if l.addresses == nil || l.addresses[advertised] {
 		return nil
 	}
-	if to, _ := netip.ParseAddrPort(advertised); l.covers(to.Port()) {
+	if l.plain && !nodedir.IsLoopback(advertised) {
+		return fmt.Errorf("refusing to serve the API on %s without TLS", advertised)
+	}
+	socket, err := listenAs(advertised, l.bind)
+	if errors.Is(err, errCovered) {
 		return nil
 	}
-	socket, err := listenAs(advertised)
 	if err != nil {
 		return err
 	}
@@ -102,9 +106,52 @@ func (l *listener) follow(advertised string) error {
 	return nil
 }
 
-func (l *listener) covers(port uint16) bool {
-	at, _ := netip.ParseAddrPort(l.Addr().String())
-	return at.Addr().IsUnspecified() && at.Port() == port
+var errCovered = errors.New("the listener has that address already")
+
+func bindAlone(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+
+// bind opens a socket beside the listener's others. The kernel lets none for every interface share a port
+// with one for a single address, so those make way for it, and come back if it cannot be had.
+func (l *listener) bind(address string) (net.Listener, error) {
+	wanted, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	covers := func(wide, narrow *net.TCPAddr) bool {
+		return wide.Port == narrow.Port && (wide.IP == nil || wide.IP.IsUnspecified() || wide.IP.Equal(narrow.IP))
+	}
+	l.mu.Lock()
+	sockets := slices.Clone(l.sockets)
+	l.mu.Unlock()
+	var displaced []string
+	for _, socket := range sockets {
+		switch at := socket.Addr().(*net.TCPAddr); {
+		case covers(at, wanted):
+			return nil, errCovered
+		case covers(wanted, at):
+			displaced = append(displaced, at.String())
+			l.drop(socket)
+		}
+	}
+	socket, err := bindAlone(address)
+	if err == nil {
+		return socket, nil
+	}
+	for _, address := range displaced {
+		back, lost := bindAlone(address)
+		if err = errors.Join(err, lost); lost == nil {
+			l.run(back)
+		}
+	}
+	return nil, err
+}
+
+// drop closes one socket. The connections that it has accepted stay.
+func (l *listener) drop(socket net.Listener) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sockets = slices.DeleteFunc(l.sockets, func(s net.Listener) bool { return s == socket })
+	_ = socket.Close() // Nothing is lost with a listening socket.
 }
 
 func (l *listener) run(socket net.Listener) {
@@ -118,6 +165,9 @@ func (l *listener) run(socket net.Listener) {
 	go func() {
 		for {
 			conn, err := socket.Accept()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
 			select {
 			case l.arrivals <- arrival{conn, err}:
 			case <-l.closing:

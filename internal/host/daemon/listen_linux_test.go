@@ -56,7 +56,7 @@ func TestALoopbackAddressThatIsMissingIsNotWidened(t *testing.T) {
 			done <- err
 			return
 		}
-		socket, err := listenAs("[::1]:0") // Loopback is down in a new namespace.
+		socket, err := listenAs("[::1]:0", bindAlone) // Loopback is down in a new namespace.
 		if err == nil {
 			defer socket.Close()
 			t.Errorf("it listens on %v", socket.Addr())
