@@ -14,7 +14,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"net"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -179,10 +179,14 @@ func (a *Authority) Issue(s Subject, validity time.Duration) ([]byte, error) {
 		template.Subject.OrganizationalUnit = append(template.Subject.OrganizationalUnit, revocationsUnit+strconv.Itoa(s.Revocations))
 	}
 	for _, host := range s.Hosts {
-		if ip := net.ParseIP(host); ip != nil {
-			template.IPAddresses = append(template.IPAddresses, ip)
-		} else {
-			template.DNSNames = append(template.DNSNames, host)
+		name := strings.ToLower(strings.TrimSuffix(host, ".")) // A certificate's names have no final dot.
+		switch ip, err := netip.ParseAddr(host); {
+		case err == nil:
+			template.IPAddresses = append(template.IPAddresses, ip.AsSlice())
+		case strings.HasSuffix(name, nodeDomain):
+			return nil, fmt.Errorf("certificate for %s: the host %s would let it pass for another node", s.Name, host)
+		default:
+			template.DNSNames = append(template.DNSNames, name)
 		}
 	}
 	leaf, err := sign(template, validity, a)
