@@ -39,7 +39,8 @@ type Options struct {
 	// Patience is how long a call may keep retrying. A negative value turns retries off.
 	// It does not cut an attempt short: the context does that.
 	Patience time.Duration
-	// Dial opens the connection to host:port. Nil leaves that to gRPC, which obeys HTTPS_PROXY.
+	// Dial opens the connection to host:port. Nil obeys HTTPS_PROXY, and otherwise goes on
+	// using a name's last addresses while the name servers are slow or away.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
 
@@ -63,7 +64,7 @@ func ParseAddress(address string) (*url.URL, error) {
 	text := strings.TrimSuffix(strings.TrimSpace(address), "/")
 	bare := !strings.Contains(text, "://")
 	if bare {
-		text = "https://" + text
+		text = (&url.URL{Scheme: "https", Host: text}).String() // The % of an IPv6 zone needs escaping.
 	}
 	u, err := url.Parse(text)
 	if err != nil || u.Port() == "" || u.Path != "" || (u.Scheme != "http" && u.Scheme != "https") {
@@ -120,14 +121,10 @@ func New(address string, o Options) (*Client, error) {
 	if o.Token != "" {
 		dial = append(dial, grpc.WithPerRPCCredentials(bearer{"authorization": "Bearer " + o.Token}))
 	}
-	if o.Dial != nil {
-		dial = append(dial, grpc.WithContextDialer(o.Dial))
-	} else {
-		dial = append(dial, nameProxy(u.Host)...)
-	}
+	dial = append(dial, reach(u.Host, o)...)
 	dial = append(dial, grpc.WithChainUnaryInterceptor(resendAfterGoAway)) // It comes last, to see an error before any note is added.
 	connect := func() (*grpc.ClientConn, error) {
-		return grpc.NewClient("passthrough:///"+net.JoinHostPort(u.Hostname(), u.Port()), dial...)
+		return grpc.NewClient("passthrough:///"+url.PathEscape(u.Host), dial...)
 	}
 	conn, err := connect()
 	if err != nil {

@@ -23,11 +23,7 @@ func ProxyNote(hostPort string) string {
 }
 
 // nameProxy returns options that add the ProxyNote to the errors that a proxy can cause.
-func nameProxy(hostPort string) []grpc.DialOption {
-	note := ProxyNote(hostPort)
-	if note == "" {
-		return nil
-	}
+func nameProxy(note string) []grpc.DialOption {
 	annotate := func(err error) error {
 		if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
 			return remarkedError{err, note}

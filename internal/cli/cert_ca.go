@@ -284,17 +284,11 @@ func (a *admin) dropOldCA(folder *nodedir.Cluster, force bool) error {
 func requireCertificatesFrom(ctx context.Context, p *plan.Plan, ca *x509.Certificate) error {
 	ids, failures := p.Unretired(), make([]error, len(p.Nodes))
 	_ = nodedir.EachNode(ids, func(id unit.NodeID) error { // Each failure is kept apart.
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
 		address := p.Nodes[id].APIAddr
 		if isLocal(&p.Nodes[id]) { // Such an API has no TLS.
 			address = p.Nodes[id].PeerAddr
 		}
-		dialer := tls.Dialer{Config: pki.SignedBy(ca, id)}
-		c, err := dialer.DialContext(ctx, "tcp", address)
-		if failures[id] = err; err == nil {
-			_ = c.Close() // The handshake has shown all that is needed.
-		}
+		failures[id] = shakeHands(ctx, address, pki.SignedBy(ca, id))
 		return nil
 	})
 	var old, silent []string

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -21,6 +22,7 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/host/names"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
 )
@@ -31,6 +33,25 @@ const (
 	probedEdges  = 12
 	mostProbed   = 256
 )
+
+// probeContext gives the node at some addresses probeTimeout to answer, however long its name takes to look up.
+func probeContext(ctx context.Context, addresses ...string) (context.Context, context.CancelFunc) {
+	names.Await(ctx, addresses...)
+	return context.WithTimeout(ctx, probeTimeout)
+}
+
+// shakeHands connects to an address only to have its certificate judged.
+func shakeHands(ctx context.Context, address string, config *tls.Config) error {
+	ctx, cancel := probeContext(ctx, address)
+	defer cancel()
+	raw, err := names.Dial(ctx, address)
+	if err != nil {
+		return err
+	}
+	c := tls.Client(raw, config)
+	defer c.Close()
+	return c.HandshakeContext(ctx)
+}
 
 // target says which running edge a command talks to, and with what credential.
 type target struct {
@@ -65,6 +86,7 @@ type connection struct {
 	*client.Client
 	name       string
 	url        string
+	address    string // host:port
 	options    client.Options
 	credential pki.Credential
 }
@@ -75,7 +97,7 @@ func (t *target) dial(name, address string) (*connection, error) {
 	if err != nil {
 		return nil, usageError{err}
 	}
-	c := &connection{name: name, url: u.String()}
+	c := &connection{name: name, url: u.String(), address: u.Host}
 	if u.Scheme == "https" && t.hasSpare() && !isFile(filepath.Join(t.dir, t.credentialName)) {
 		t.credentialName = nodedir.AdminFile
 	}
@@ -174,11 +196,14 @@ func refusesToken(err error) bool {
 
 func (t *target) dialWithSpare(name, address string) (*connection, error) {
 	c, err := t.dial(name, address)
-	if err != nil || c.options.Token == "" || !t.hasSpare() {
-		return c, err
+	if err != nil {
+		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	ctx, cancel := probeContext(context.Background(), c.address) // The command's own time begins after the lookup too.
 	defer cancel()
+	if c.options.Token == "" || !t.hasSpare() {
+		return c, nil
+	}
 	if _, err := c.edgeOnceStarted(ctx); !refusesToken(err) {
 		return c, nil // The command's own call explains any other failure.
 	}
@@ -188,13 +213,13 @@ func (t *target) dialWithSpare(name, address string) (*connection, error) {
 }
 
 func (t *target) namedEdge(folder *nodedir.Cluster) (*plan.Node, error) {
-	names := edgeNames(folder.Plan)
-	if t.edge == "" && len(names) > 1 {
-		return nil, usagef("say which edge with --edge: %s", someOf(names))
+	edges := edgeNames(folder.Plan)
+	if t.edge == "" && len(edges) > 1 {
+		return nil, usagef("say which edge with --edge: %s", someOf(edges))
 	}
-	id, ok := folder.NodeNamed(cmp.Or(t.edge, names[0]))
+	id, ok := folder.NodeNamed(cmp.Or(t.edge, edges[0]))
 	if !ok {
-		return nil, usagef("the cluster in %s has no edge %q; it has %s", t.dir, t.edge, someOf(names))
+		return nil, usagef("the cluster in %s has no edge %q; it has %s", t.dir, t.edge, someOf(edges))
 	}
 	return &folder.Plan.Nodes[id], nil
 }
@@ -290,7 +315,7 @@ type probed struct {
 }
 
 func (t *target) probe(ctx context.Context, nodes []*plan.Node) (probed, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var asked []probed
 	for _, n := range nodes {
@@ -306,6 +331,8 @@ func (t *target) probe(ctx context.Context, nodes []*plan.Node) (probed, error) 
 		}
 		go func() {
 			defer c.Close()
+			ctx, cancel := probeContext(ctx, o.address)
+			defer cancel()
 			o.edge, o.err = c.edgeOnceStarted(ctx)
 			if refusesToken(o.err) { // The edge is up, and the command's own call may be one that the token is good for.
 				o.edge, o.refused, o.err = &v1.GetEdgeResponse{}, true, nil
