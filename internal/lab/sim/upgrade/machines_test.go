@@ -35,3 +35,42 @@ func TestOperatorsOrdersStandAfterTheUpgrade(t *testing.T) {
 	}
 	c.expect(2, reserve("over", "p", 7*unit.Gbps), call.Rejected)
 }
+
+// The folders of 36f29d99-machines are those of five edges and three steward machines, with no trusted disk and two
+// named tokens. A change of regions gave the edges other backups. Then e0 lost its disk and e2 lost power, and each read
+// all its backups. All were stopped cleanly.
+func TestFencesAndFormerBackupsStandAfterTheUpgrade(t *testing.T) {
+	c := unpack(t, "36f29d99-machines")
+	c.restart((*world.Machine).PowerOff)
+	for id, fenced := range []bool{true, false, true, false, false} {
+		c.expectListed(unit.NodeID(id), fenced)
+		c.expectEvents(unit.NodeID(id))
+		if fences := c.node(unit.NodeID(id)).Edge().Fences; (len(fences) == 1) != fenced {
+			t.Errorf("e%d has the fences %+v", id, fences)
+		}
+	}
+	p := c.node(5).Plan()
+	if !slices.ContainsFunc(p.Nodes, func(n plan.Node) bool { return len(n.FormerBackups) > 0 }) {
+		t.Error("the plan has no former backups")
+	}
+	if !slices.ContainsFunc(p.Tokens, func(t plan.Token) bool { return t.Name == "for-operate" && t.Role == plan.RoleOperate }) {
+		t.Errorf("the plan has the tokens %+v", p.Tokens)
+	}
+}
+
+// In these folders, of three edges and three steward machines, e0 lost its disk, restored its log in doubt and released
+// "early-r0". In 36f29d99-unread its backup e2 had been stopped before that. All were stopped cleanly.
+func TestAnEdgeInDoubtKeepsWhatItHasRestored(t *testing.T) {
+	for _, folders := range []string{"36f29d99-doubt", "36f29d99-unread"} {
+		t.Run(folders, func(t *testing.T) {
+			c := unpack(t, folders)
+			c.restart((*world.Machine).PowerOff)
+			c.expectListed(0, true)
+			c.expectEvents(0)
+			c.expectListed(1, false)
+			if fences := c.node(0).Edge().Fences; len(fences) != 1 {
+				t.Errorf("e0 has the fences %+v", fences)
+			}
+		})
+	}
+}

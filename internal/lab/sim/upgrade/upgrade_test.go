@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"archive/zip"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -27,8 +28,11 @@ import (
 // ids that begin "early-" and "late-". e1 holds 6 of the 10 Gbps of the link core. listed.json is what
 // they listed last.
 //
+// 36f29d99 has trusted disks. In its two other archives no disk is trusted, and all three edges were
+// stopped cleanly or all were killed. They also have the cluster's folder, the last events and the boot marks.
+//
 // Never write one again: a later release gets a file of its own.
-var releases = []string{"7ac18fb", "791aa89", "14e712e", "cadb773"}
+var releases = []string{"7ac18fb", "791aa89", "14e712e", "cadb773", "36f29d99", "36f29d99-stopped"}
 
 func forEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	for _, release := range releases {
@@ -42,6 +46,12 @@ type listed struct {
 	Links           []string
 	Kbps            unit.Kbps
 	ExpiresAt       time.Time
+	Revision        call.Revision `json:",string"`
+}
+
+type listedEvent struct {
+	At          time.Time
+	Reservation listed
 }
 
 type cluster struct {
@@ -49,6 +59,7 @@ type cluster struct {
 	t       *testing.T
 	folders []*nodedir.Node
 	listed  map[string][]listed
+	events  map[string][]listedEvent
 	answer  *call.Answer
 	ticket  call.Ticket
 }
@@ -70,12 +81,13 @@ func unpack(t *testing.T, release string) *cluster {
 	var last struct {
 		Killed time.Time
 		Edges  map[string][]listed
+		Events map[string][]listedEvent
 	}
 	text, err := os.ReadFile(filepath.Join(dir, "listed.json"))
 	check(t, err)
 	check(t, json.Unmarshal(text, &last))
 
-	c := &cluster{t: t, listed: last.Edges}
+	c := &cluster{t: t, listed: last.Edges, events: last.Events}
 	quick := world.Span{Min: time.Millisecond}
 	c.World = world.New(world.Config{
 		Sync: quick, BackupSync: quick,
@@ -187,12 +199,31 @@ func (c *cluster) expectListed(id unit.NodeID, unconfirmed bool) {
 		}
 		want = append(want, fmt.Sprintf("%+v", call.Reservation{
 			ID: l.ID, Path: l.Path, Class: l.Class, Group: l.Group, Owner: l.Owner, Links: l.Links, LinkIDs: ids, Rate: l.Kbps,
-			Expires: unit.TimeOf(l.ExpiresAt), Unconfirmed: unconfirmed, Revision: call.Unrevised,
+			Expires: unit.TimeOf(l.ExpiresAt), Unconfirmed: unconfirmed, Revision: cmp.Or(l.Revision, call.Unrevised),
 		}))
 	}
 	slices.Sort(got)
 	if slices.Sort(want); len(want) == 0 || !slices.Equal(got, want) {
 		c.t.Errorf("e%d lists\n%s\nwant\n%s", id, strings.Join(got, "\n"), strings.Join(want, "\n"))
+	}
+}
+
+// expectEvents wants an edge's events to end with those that it last listed, if the archive has them.
+func (c *cluster) expectEvents(id unit.NodeID) {
+	c.t.Helper()
+	var got, want []string
+	for r, more := (call.Request{Op: call.ListEvents, Limit: call.MaxPageSize}), true; more; {
+		page := c.ask(id, r).Page
+		for _, e := range page.Events {
+			got = append(got, fmt.Sprintln(e.At, e.Reservation.ID, e.Reservation.Rate, e.Reservation.Owner))
+		}
+		r.After, more = page.After, len(page.Events) > 0
+	}
+	for _, e := range c.events[c.folders[id].Name()] {
+		want = append(want, fmt.Sprintln(unit.TimeOf(e.At), e.Reservation.ID, e.Reservation.Kbps, e.Reservation.Owner))
+	}
+	if got = got[max(0, len(got)-len(want)):]; !slices.Equal(got, want) {
+		c.t.Errorf("the events of e%d end with\n%s\nwant\n%s", id, got, want)
 	}
 }
 
@@ -219,6 +250,9 @@ func openWhole(t *testing.T, release string) {
 			}
 			c.expectBooks(m.ID)
 		}
+	}
+	for _, m := range c.Machines {
+		c.expectEvents(m.ID)
 	}
 	c.expect(2, reserve("over", "p", 4*unit.Gbps), call.Rejected)
 	c.expect(1, call.Request{Op: call.Release, ID: "big"}, call.OK)
@@ -253,7 +287,8 @@ func TestReleasedBackupsRestoreAWipedEdge(t *testing.T) {
 			c := unpack(t, release)
 			c.Machines[id].Disk.Wipe()
 			c.restart((*world.Machine).PowerOff)
-			c.expectListed(id, true)
+			closed := release == "36f29d99-stopped" || release == "36f29d99" && id == 2
+			c.expectListed(id, !closed)
 		}
 	})
 }
