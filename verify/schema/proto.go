@@ -45,7 +45,7 @@ func collect(layouts map[string]*codec.Layout, l *codec.Layout) {
 }
 
 var (
-	labels     = [...]string{codec.One: "", codec.Optional: "optional ", codec.Repeated: "repeated "}
+	labels     = [...]string{codec.One: "", codec.Optional: "optional ", codec.Repeated: "repeated ", codec.Fixed: "repeated "}
 	importPath = regexp.MustCompile(`[\w/]+/`)
 	word       = regexp.MustCompile(`\w+`)
 )

@@ -7,12 +7,14 @@
 //	}
 //
 // Every exported field has a number, or `pb:"-"` if it is not encoded. A field may be a bool, an integer,
-// a float64, a string, a slice or array of bytes, or a struct; a pointer to one of those; or a slice of either.
+// a float64, a string, a slice or array of bytes, or a struct; a pointer to one of those; a slice of either; or an array of numbers.
 // Zero values take no room, an empty slice comes back nil, and equal values have equal encodings.
+//
+// A field that is added later also has a tag such as `since:"6"`, and stays zero until the cluster runs at that feature version.
+// See journal/schema.md.
 package codec
 
 import (
-	"encoding"
 	"errors"
 	"fmt"
 	"reflect"
@@ -54,7 +56,6 @@ const (
 	String
 	Bytes
 	ByteArray
-	Opaque // This is a struct with a MarshalBinary and an UnmarshalBinary of its own.
 	Struct
 )
 
@@ -79,6 +80,7 @@ const (
 	One      Count = iota
 	Optional       // The field is a pointer.
 	Repeated       // The field is a slice.
+	Fixed          // The field is an array of numbers. Its last zeros are left out, so it can grow.
 )
 
 // Layout is how a struct is encoded.
@@ -97,15 +99,12 @@ type Field struct {
 	Kind   Kind
 	Type   reflect.Type // This is the type of one value.
 	Layout *Layout      // Set for a Struct.
+	Since  uint32       // The feature version that added the field, or zero if the first had it.
 
 	index    int
 	tag      uint64
-	indirect bool // The slice holds pointers, none of them nil.
-}
-
-type opaque interface {
-	encoding.BinaryMarshaler
-	encoding.BinaryUnmarshaler
+	latest   uint32 // This is the highest Since of the field and of all within it.
+	indirect bool   // The slice holds pointers, none of them nil.
 }
 
 const maxNumber = 2047 // A tag then fits two bytes.
@@ -137,21 +136,31 @@ func (l *Layout) add(from reflect.StructField) {
 	switch t := from.Type; {
 	case t.Kind() == reflect.Pointer:
 		f.Count, f.Type = Optional, t.Elem()
+	case t.Kind() == reflect.Array && t.Elem().Kind() != reflect.Uint8:
+		f.Count, f.Type = Fixed, t.Elem()
 	case t.Kind() == reflect.Slice && t.Elem().Kind() != reflect.Uint8:
 		f.Count, f.Type, f.indirect = Repeated, t.Elem(), t.Elem().Kind() == reflect.Pointer
 		if f.indirect {
 			f.Type = f.Type.Elem()
 		}
 	}
+	if since, added := from.Tag.Lookup("since"); added {
+		if _, err := fmt.Sscan(since, &f.Since); err != nil {
+			panic(fmt.Sprintf("the since tag of %v.%s is no feature version", l.Type, f.Name))
+		}
+	}
 	var ok bool
-	if f.Kind, ok = kindOf(f.Type); !ok {
+	if f.Kind, ok = kindOf(f.Type); !ok || f.Count == Fixed && !f.Kind.packs() {
 		panic(fmt.Sprintf("%v.%s is a %v, which cannot be encoded", l.Type, f.Name, from.Type))
 	}
-	if f.Kind == Struct {
+	if f.latest = f.Since; f.Kind == Struct {
 		f.Layout = LayoutOf(f.Type)
+		for _, inner := range f.Layout.Fields {
+			f.latest = max(f.latest, inner.latest)
+		}
 	}
 	f.tag = protowire.EncodeTag(f.Number, f.Kind.wireType())
-	if f.Count == Repeated {
+	if f.Count == Repeated || f.Count == Fixed {
 		f.tag = protowire.EncodeTag(f.Number, protowire.BytesType)
 	}
 	l.Fields = append(l.Fields, f)
@@ -183,11 +192,34 @@ func kindOf(t reflect.Type) (Kind, bool) {
 	case reflect.Array:
 		return ByteArray, t.Elem().Kind() == reflect.Uint8
 	case reflect.Struct:
-		if reflect.PointerTo(t).Implements(reflect.TypeFor[opaque]()) {
-			return Opaque, true
-		}
 		return Struct, true
 	default:
 		return 0, false
 	}
+}
+
+// Since returns the latest feature version that added a field which is set in a struct, given a pointer to it.
+// A program that supports less could not decode it.
+func Since(v any) uint32 {
+	value := reflect.ValueOf(v).Elem()
+	return LayoutOf(value.Type()).since(value)
+}
+
+func (l *Layout) since(v reflect.Value) (latest uint32) {
+	for _, f := range l.Fields {
+		value := v.Field(f.index)
+		if f.latest <= latest || value.IsZero() || f.Count == Repeated && value.Len() == 0 {
+			continue
+		}
+		switch latest = max(latest, f.Since); {
+		case f.Kind != Struct:
+		case f.Count == Repeated:
+			for i := range value.Len() {
+				latest = max(latest, f.Layout.since(reflect.Indirect(value.Index(i))))
+			}
+		default:
+			latest = max(latest, f.Layout.since(reflect.Indirect(value)))
+		}
+	}
+	return latest
 }

@@ -60,6 +60,8 @@ func (d decoder) field(b []byte, wireType protowire.Type, f *Field, v reflect.Va
 	case f.Count == Optional:
 		v.Set(reflect.New(f.Type))
 		return d.value(b, f, v.Elem())
+	case f.Count == Fixed:
+		return d.array(b, f, v)
 	case f.Kind.packs():
 		return d.packed(b, f, v)
 	}
@@ -78,6 +80,21 @@ func (d decoder) packed(b []byte, f *Field, list reflect.Value) (int, error) {
 			return 0, err
 		}
 		b = b[n:]
+	}
+	return size, protowire.ParseError(size)
+}
+
+func (d decoder) array(b []byte, f *Field, array reflect.Value) (int, error) {
+	b, size := protowire.ConsumeBytes(b)
+	for i := 0; i < array.Len() && len(b) > 0; i++ {
+		n, err := d.value(b, f, array.Index(i))
+		if err != nil {
+			return 0, err
+		}
+		b = b[n:]
+	}
+	if len(b) > 0 && !d.skim {
+		return 0, ErrUnknown
 	}
 	return size, protowire.ParseError(size)
 }
@@ -128,8 +145,6 @@ func (d decoder) setBytes(data []byte, f *Field, v reflect.Value) error {
 			return errRange
 		}
 		copy(v.Bytes(), data)
-	case Opaque:
-		return v.Addr().Interface().(opaque).UnmarshalBinary(data)
 	default:
 		return d.fields(data, f.Layout, v)
 	}

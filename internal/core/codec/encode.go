@@ -18,7 +18,13 @@ func (l *Layout) append(b []byte, v reflect.Value) []byte {
 				b = f.appendValue(binary.AppendUvarint(b, f.tag), value.Elem())
 			}
 		case Repeated:
-			b = f.appendList(b, value)
+			b = f.appendList(b, value, value.Len())
+		case Fixed:
+			n := value.Len()
+			for n > 0 && value.Index(n-1).IsZero() {
+				n--
+			}
+			b = f.appendList(b, value, n)
 		}
 	}
 	return b
@@ -45,16 +51,17 @@ func (f *Field) appendUnlessZero(b []byte, v reflect.Value) []byte {
 	return b
 }
 
-func (f *Field) appendList(b []byte, list reflect.Value) []byte {
-	if f.Kind.packs() && list.Len() > 0 {
+// appendList encodes the first n of a list.
+func (f *Field) appendList(b []byte, list reflect.Value, n int) []byte {
+	if f.Kind.packs() && n > 0 {
 		b = openLength(binary.AppendUvarint(b, f.tag))
 		start := len(b)
-		for i := range list.Len() {
+		for i := range n {
 			b = f.appendValue(b, reflect.Indirect(list.Index(i)))
 		}
 		return closeLength(b, start)
 	}
-	for i := range list.Len() {
+	for i := range n {
 		b = f.appendValue(binary.AppendUvarint(b, f.tag), reflect.Indirect(list.Index(i)))
 	}
 	return b
@@ -70,12 +77,6 @@ func (f *Field) appendValue(b []byte, v reflect.Value) []byte {
 		return protowire.AppendString(b, v.String())
 	case Bytes, ByteArray:
 		return protowire.AppendBytes(b, v.Bytes())
-	case Opaque:
-		data, err := v.Addr().Interface().(opaque).MarshalBinary()
-		if err != nil {
-			panic(err) // Only a type that cannot be encoded gets here.
-		}
-		return protowire.AppendBytes(b, data)
 	default:
 		b = openLength(b)
 		return closeLength(f.Layout.append(b, v), len(b))

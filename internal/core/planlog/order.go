@@ -24,8 +24,7 @@ func Propose(old, next *plan.Plan) (*Proposal, error) {
 	case old.Version/wholeEvery != next.Version/wholeEvery:
 	case old.HasStewardMachines() && !next.HasStewardMachines(): // An edge with only an outline may now have to host stewards.
 	default:
-		before := &wire.NewPlan{Plan: old}
-		change := &wire.NewPlan{Change: &wire.PlanChange{Before: before.Digest(), After: whole.Digest(), Change: old.ChangeTo(next)}}
+		change := &wire.NewPlan{Change: wire.ChangeOf(&wire.NewPlan{Plan: old}, whole)}
 		if size := len(change.Encoded()); size <= mostGrowth(len(order.Whole)) && size+len(order.Whole) < wire.MaxBytes-SmallPlan {
 			order.Change = change.Encoded()
 		}
@@ -47,8 +46,8 @@ func (l *Log) Obey(o *wire.Order) *wire.NewPlan {
 		encodings = encodings[1:]
 	}
 	for _, encoded := range encodings {
-		m := new(wire.NewPlan)
-		if !l.accepts(o.Rank, m.UnmarshalBinary(encoded)) {
+		m, err := wire.DecodePlan(encoded)
+		if !l.accepts(o.Rank, err) {
 			break
 		}
 		if l.Hear(m) {

@@ -8,6 +8,7 @@
 package planlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -49,6 +50,8 @@ type Config struct {
 // Log is one node's plan.
 type Log struct {
 	Config
+	supported plan.Features
+
 	current *plan.Plan
 	saving  []*plan.Plan // One for each frame in flight.
 	since   unit.Mono    // The oldest of those has waited for the disk since then.
@@ -68,10 +71,11 @@ type Log struct {
 }
 
 // Open finds the newer of the folder's plan and the log's. Start must follow.
-func Open(folder *plan.Plan, stored disk.Contents) (*Log, error) {
-	l := &Log{current: folder, damaged: stored.Damaged}
+// The log takes no plan of a later feature version than its node supports.
+func Open(folder *plan.Plan, stored disk.Contents, supported plan.Features) (*Log, error) {
+	l := &Log{current: folder, supported: supported, damaged: stored.Damaged}
 	if len(stored.Frames) == 0 {
-		return l, folder.Supported()
+		return l, supported.Check(folder.Features)
 	}
 	logged, err := replay(stored.Frames)
 	switch {
@@ -80,16 +84,15 @@ func Open(folder *plan.Plan, stored disk.Contents) (*Log, error) {
 	case logged.current.Cluster != folder.Cluster:
 		return nil, errors.New("the data folder belongs to another cluster")
 	case !folder.Rank().After(logged.current.Rank()):
-		l = logged
+		l, logged.supported = logged, supported
 	}
-	return l, l.current.Supported()
+	return l, supported.Check(l.current.Features)
 }
 
 func replay(frames []disk.Frame) (*Log, error) {
 	l := &Log{inLog: true}
 	for _, f := range frames {
-		m := new(wire.NewPlan)
-		err := m.UnmarshalBinary(f.Data)
+		m, err := wire.DecodePlan(f.Data)
 		switch {
 		case err != nil:
 		case m.Change == nil && len(m.Plan.Stewards) > 0:
@@ -158,7 +161,7 @@ func (l *Log) wants(r plan.Rank) bool { return r.After(l.Newest().Rank()) && r !
 func (l *Log) Hear(m *wire.NewPlan) bool {
 	old, next := l.Newest(), m.Plan
 	if m.Change == nil {
-		if next == nil || len(next.Stewards) == 0 || !l.wants(next.Rank()) || !l.accepts(next.Rank(), next.Follows(old)) {
+		if next == nil || len(next.Stewards) == 0 || !l.wants(next.Rank()) || !l.accepts(next.Rank(), cmp.Or(l.supported.Check(next.Features), next.Follows(old))) {
 			return false
 		}
 		if next.Version <= old.Version {
@@ -177,7 +180,7 @@ func (l *Log) Hear(m *wire.NewPlan) bool {
 		return false // The peer sends the whole plan when it finds this node still behind.
 	}
 	next, err := old.Apply(&m.Change.Change, l.Self)
-	if !l.accepts(m.Change.To, err) {
+	if !l.accepts(m.Change.To, cmp.Or(l.supported.Check(m.Change.Head.Features), err)) {
 		return false
 	}
 	l.save(next, m)

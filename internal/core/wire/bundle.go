@@ -38,7 +38,6 @@ func Parts(m Message) []Message {
 const partHeader = 4 // A part's length comes first.
 
 func appendBundle(b []byte, bundle *Bundle) []byte {
-	b = append(b, byte(bundleKind))
 	for _, m := range bundle.Parts {
 		start := len(b) + partHeader
 		b = Append(append(b, make([]byte, partHeader)...), m)

@@ -3,10 +3,10 @@ package wire
 import (
 	"bytes"
 	"errors"
-	"fmt"
 
 	"github.com/zeebo/xxh3"
 
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -24,27 +24,29 @@ type NewPlan struct {
 // PlanChange is a change to exactly one plan. Ranks alone would not do, since operators on two sides
 // of a partition can each refound the Arbiter, and so make two plans of one rank.
 type PlanChange struct {
-	Before, After Digest
-	plan.Change
+	Before      Digest `pb:"1"`
+	After       Digest `pb:"2"`
+	plan.Change `pb:"3"`
 }
 
 // Digest is a hash of a whole plan's encoding.
 type Digest uint64
 
-// The first byte of a NewPlan's encoding.
-const (
-	wholePlan  = 1
-	planChange = 2
-)
+// planNews is a NewPlan as it is encoded.
+type planNews struct {
+	Plan   *plan.Plan  `pb:"1"`
+	Change *PlanChange `pb:"2"`
+}
+
+// ChangeOf returns the change that makes next of old. Both must be whole.
+func ChangeOf(old, next *NewPlan) *PlanChange {
+	return &PlanChange{Before: old.Digest(), After: next.Digest(), Change: old.Plan.ChangeTo(next.Plan)}
+}
 
 // Encoded returns the encoding, which must not be changed.
 func (m *NewPlan) Encoded() []byte {
-	switch {
-	case m.encoded != nil:
-	case m.Change != nil:
-		m.encoded = append([]byte{planChange}, Marshal(m.Change)...)
-	default:
-		m.encoded = append([]byte{wholePlan}, Marshal(m.Plan)...)
+	if m.encoded == nil {
+		m.encoded = codec.Marshal(&planNews{Plan: m.Plan, Change: m.Change})
 	}
 	return m.encoded
 }
@@ -73,49 +75,24 @@ func (m *NewPlan) Retires(node unit.NodeID) bool {
 	return false
 }
 
-// MarshalBinary implements encoding.BinaryMarshaler.
-func (m *NewPlan) MarshalBinary() ([]byte, error) { return m.Encoded(), nil }
-
-// UnmarshalBinary implements encoding.BinaryUnmarshaler.
-func (m *NewPlan) UnmarshalBinary(b []byte) error {
-	if len(b) == 0 {
-		return errors.New("it is empty")
+// DecodePlan is the inverse of NewPlan.Encoded. The result does not refer to b.
+func DecodePlan(b []byte) (*NewPlan, error) {
+	var news planNews
+	if err := codec.Unmarshal(b, &news); err != nil {
+		return nil, err
 	}
-	switch m.encoded = bytes.Clone(b); b[0] {
-	case wholePlan:
-		m.Plan = new(plan.Plan)
-		m.Digest() // The transport decodes outside the node's lock.
-		return Unmarshal(b[1:], m.Plan)
-	case planChange:
-		m.Change = new(PlanChange)
-		return Unmarshal(b[1:], m.Change)
+	if (news.Plan == nil) == (news.Change == nil) {
+		return nil, errors.New("it must hold either a plan or a change")
 	}
-	return fmt.Errorf("it is of format %d, and this headroom knows only up to %d", b[0], planChange)
+	m := &NewPlan{Plan: news.Plan, Change: news.Change, encoded: bytes.Clone(b)}
+	m.Digest() // The transport decodes outside the node's lock.
+	return m, nil
 }
 
 // Order is a plan as the Arbiter commits it. Its parts are the encodings of NewPlans, which Raft copies without
 // reading them. A member that has the version before reads only the change.
 type Order struct {
-	_      struct{} `cbor:",toarray"`
-	Rank   plan.Rank
-	Whole  []byte
-	Change []byte // It may be empty.
-}
-
-// UnmarshalCBOR also reads the bare plan that earlier releases committed.
-func (o *Order) UnmarshalCBOR(b []byte) error {
-	const majorType, mapType = 0xe0, 0xa0
-	if b[0]&majorType != mapType {
-		type plain Order
-		return Unmarshal(b, (*plain)(o))
-	}
-	var p plan.Plan
-	if err := Unmarshal(b, &p); err != nil {
-		return err
-	}
-	if len(p.Stewards) == 0 {
-		return errors.New("an ordered plan has no stewards")
-	}
-	*o = Order{Rank: p.Rank(), Whole: append([]byte{wholePlan}, b...)}
-	return nil
+	Rank   plan.Rank `pb:"1"`
+	Whole  []byte    `pb:"2"`
+	Change []byte    `pb:"3"` // It may be empty.
 }

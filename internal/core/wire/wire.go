@@ -3,14 +3,13 @@
 package wire
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"reflect"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"headroom/internal/core/codec"
+	"headroom/internal/core/plan"
 )
 
 // MaxBytes bounds an encoded message.
@@ -36,7 +35,7 @@ const (
 
 func (c Class) String() string { return [...]string{"rebalance", "upkeep", "raft", "backup"}[c] }
 
-// kind is a message's first byte. A changed layout takes a new kind.
+// kind is a message's first byte. Package codec encodes the rest.
 type kind byte
 
 // blank makes an empty message of each kind.
@@ -55,17 +54,14 @@ func register[T any, P interface {
 
 // Append encodes m onto b.
 func Append(b []byte, m Message) []byte {
-	if bundle, ok := m.(*Bundle); ok {
-		return appendBundle(b, bundle)
+	b = append(b, byte(m.kind()))
+	switch m := m.(type) {
+	case *Bundle:
+		return appendBundle(b, m)
+	case *NewPlan:
+		return append(b, m.Encoded()...)
 	}
-	if numbered(m) {
-		return codec.Append(append(b, byte(m.kind())), m)
-	}
-	buf := bytes.NewBuffer(append(b, byte(m.kind())))
-	if err := cbor.MarshalToBuffer(m, buf); err != nil {
-		panic(err) // Only a type that cannot be encoded gets here.
-	}
-	return buf.Bytes()
+	return codec.Append(b, m)
 }
 
 // Decode reads one message. The result does not refer to b.
@@ -73,18 +69,43 @@ func Decode(b []byte) (Message, error) {
 	if len(b) == 0 || len(b) > MaxBytes {
 		return nil, errors.New("peer message is empty or too large")
 	}
-	if kind(b[0]) == bundleKind {
+	switch kind(b[0]) {
+	case bundleKind:
 		return decodeBundle(b[1:])
+	case (*NewPlan)(nil).kind():
+		return DecodePlan(b[1:])
 	}
 	create, ok := blank[kind(b[0])]
 	if !ok {
-		return nil, fmt.Errorf("peer message is of unknown kind %d", b[0])
+		return nil, fmt.Errorf("peer message of kind %d: %w", b[0], codec.ErrUnknown)
 	}
 	m := create()
-	if numbered(m) {
-		return m, codec.Unmarshal(b[1:], m)
+	return m, codec.Unmarshal(b[1:], m)
+}
+
+// Bodies returns a pointer to an empty struct of what follows each kind's byte, but for a Bundle's.
+func Bodies() map[byte]any {
+	bodies := map[byte]any{}
+	for k, create := range blank {
+		bodies[byte(k)] = bodyOf(create())
 	}
-	return m, Unmarshal(b[1:], m)
+	return bodies
+}
+
+func bodyOf(m Message) any {
+	if m, ok := m.(*NewPlan); ok {
+		return &planNews{Plan: m.Plan, Change: m.Change}
+	}
+	return m
+}
+
+// Needs returns the lowest feature version whose nodes can decode a message.
+func Needs(m Message) plan.Features {
+	needs := plan.BaseFeatures
+	for _, part := range Parts(m) {
+		needs = max(needs, plan.Features(codec.Since(bodyOf(part))))
+	}
+	return needs
 }
 
 // Marshal encodes one of the protocol's own structures, for a message or a log.
@@ -98,9 +119,3 @@ func Marshal(v any) []byte {
 
 // Unmarshal is the inverse of Marshal.
 func Unmarshal(b []byte, v any) error { return cbor.Unmarshal(b, v) }
-
-// numbered reports whether all of a message's fields have numbers yet. It goes once every message's have.
-func numbered(m Message) (ok bool) {
-	defer func() { _ = recover() }()
-	return codec.LayoutOf(reflect.TypeOf(m).Elem()) != nil
-}
