@@ -24,3 +24,9 @@ func (f Features) Check(inForce Features) error {
 	}
 	return nil
 }
+
+// Supported is about to go.
+func (p *Plan) Supported() error { return SupportedFeatures.Check(p.Features) }
+
+// FeatureVersion is about to go.
+func (p *Plan) FeatureVersion() Features { return p.Features }

@@ -49,7 +49,7 @@ func (k *keeper) sync() {
 func (k *keeper) restart(t *testing.T) *keeper {
 	t.Helper()
 	var err error
-	if k.Log, err = planlog.Open(k.folder, disk.Contents{Frames: k.frames}); err != nil {
+	if k.Log, err = planlog.Open(k.folder, disk.Contents{Frames: k.frames}, plan.SupportedFeatures); err != nil {
 		t.Fatal(err)
 	}
 	k.Start(planlog.Config{Self: k.self, Env: k, Now: func() unit.Mono { return 0 }, Hosts: func() bool { return false }}, false)
@@ -231,8 +231,8 @@ func TestANodeDoesNotStartOnAPlanOfLaterFeatures(t *testing.T) {
 		later := *first
 		later.Version, later.Features = 2, features
 		stored := disk.Contents{Frames: []disk.Frame{{Data: append([]byte{1}, wire.Marshal(&later)...)}}}
-		_, fromLog := planlog.Open(first, stored)
-		_, fromFolder := planlog.Open(&later, disk.Contents{})
+		_, fromLog := planlog.Open(first, stored, plan.SupportedFeatures)
+		_, fromFolder := planlog.Open(&later, disk.Contents{}, plan.SupportedFeatures)
 		for _, err := range []error{fromLog, fromFolder} {
 			if (err != nil) != refused || refused && !strings.Contains(err.Error(), "feature version") {
 				t.Errorf("feature version %d gave %v", features, err)

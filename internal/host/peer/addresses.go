@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
 )
 
 // A new plan needs a Raft commit, and that needs nodes that can reach each other. When every address
@@ -20,6 +20,18 @@ import (
 
 // suggestionLife is how long suggested addresses are dialled. The plan that holds them commits within seconds.
 const suggestionLife = 10 * time.Minute
+
+type suggestions struct {
+	Moved []suggestion `pb:"1"`
+}
+
+type suggestion struct {
+	Node    unit.NodeID `pb:"1"`
+	Address string      `pb:"2"`
+}
+
+// SentTypes lists what the transport itself encodes, for the schema.
+func SentTypes() []any { return []any{new(suggestions)} }
 
 // addressBook says where to dial each node. It is never modified once it is shared.
 type addressBook struct {
@@ -71,7 +83,11 @@ func (t *Transport) SuggestAddresses(addresses map[unit.NodeID]string) {
 		return
 	}
 	t.takeSuggestion(moved)
-	table := parcel{class: classCall, body: append([]byte{byte(kindAddresses)}, wire.Marshal(moved)...), shared: true}
+	var list suggestions
+	for node, address := range moved {
+		list.Moved = append(list.Moved, suggestion{Node: node, Address: address})
+	}
+	table := parcel{class: classCall, body: codec.Append([]byte{byte(kindAddresses)}, &list), shared: true}
 	for _, id := range p.Unretired() {
 		if id != t.identity.Node() && t.canReach(id) {
 			t.link(id).send(table)
@@ -80,9 +96,13 @@ func (t *Transport) SuggestAddresses(addresses map[unit.NodeID]string) {
 }
 
 func (t *Transport) receiveAddresses(table []byte) error {
-	var moved map[unit.NodeID]string
-	if wire.Unmarshal(table, &moved) != nil {
+	var list suggestions
+	if codec.Unmarshal(table, &list) != nil {
 		return errBadFrame
+	}
+	moved := map[unit.NodeID]string{}
+	for _, s := range list.Moved {
+		moved[s.Node] = s.Address
 	}
 	t.takeSuggestion(moved)
 	return nil
