@@ -3,6 +3,7 @@ package replica
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -12,28 +13,22 @@ import (
 // So the nodes that it canvasses do. Each promises to heed no leader below a new term, as it says what it has heeded so far.
 //
 // The invariant is that once such a voter has recovered, its log holds every promise that an edge has taken or will take from an
-// earlier leader. A leader that meets a bar recovers in its turn. See journal/bug-lone-member-cloned.md.
+// earlier leader. A leader that meets a bar recovers in its turn.
 
 // barStep puts a bar out of reach of the original, which gains a term at each restart that its boot mark proves.
 const barStep = 1000
 
 // barAbove is the term that a probe asks for, given the highest that it knows of. It is zero if it needs none.
 func (g *Group) barAbove(term unit.Term) unit.Term {
-	if g.state != Recovering || len(g.roster.Voters) > 1 || !g.votes() || g.moved() || g.slot.foundedFirst() || len(g.host.plan.Unretired()) == 1 {
+	if g.state != Recovering || len(g.roster.Voters) > 1 || !g.votes() || g.aside() || g.slot.foundedFirst() || len(g.host.plan.Unretired()) == 1 {
 		return 0
 	}
 	return (term/barStep + 2) * barStep
 }
 
-// outbid begins the probe again if a node has promised its term, or a later one, to another process. It reports whether it has.
-func (p *probe) outbid(m *wire.RaftNotice) bool {
-	g := p.g
-	if p.bar == 0 || m.Nonce != p.nonce || m.Bar.Term < p.bar || m.Bar == (wire.Bar{Term: p.bar, For: g.incarnation()}) {
-		return false
-	}
-	g.reachTerm(m.Bar.Term)
-	g.probe = newProbe(g, 0)
-	return true
+// outbid reports whether a node has promised the probe's term, or a later one, to another process.
+func (p *probe) outbid(theirs wire.Bar) bool {
+	return p.bar != 0 && theirs.Term >= p.bar && theirs != wire.Bar{Term: p.bar, For: p.g.incarnation()}
 }
 
 // canvassAgain repeats the canvass once all have the bar. A node that was wiped after its answer may have asked some that lacked it.
@@ -52,10 +47,13 @@ func (h *Host) foundedByLoneMachine(id unit.StewardID) bool {
 // barAdded extends this node's bar for the Arbiter to such stewards, from the first that a plan has just added. Each begins in the term
 // of the Arbiter that gave it leave. So a barred original founds none that is heeded, and no canvass need wait for a dark node.
 func (h *Host) barAdded(first unit.StewardID) {
-	bar := h.bar(h.arbiter(), wire.Bar{})
+	arbiter := h.hosting.of(h.present(plan.Arbiter))
 	for id := first; int(id) < len(h.plan.Stewards); id++ {
+		added := h.hosting.of(h.present(id))
+		added.Missed, added.Unmet = arbiter.Missed, arbiter.Unmet && h.foundedByLoneMachine(id)
+		h.hosting.set(added)
 		if h.foundedByLoneMachine(id) {
-			h.bar(wire.Group{Steward: id}, bar)
+			h.bar(added.Group, arbiter.Bar)
 		}
 	}
 }
@@ -68,25 +66,9 @@ func (s *slot) foundUnder(arbiter *Group) {
 	s.group.probe = newProbe(s.group, 0)
 }
 
-// raiseBar gives the promise that a message asks for, if it can, and returns the one that is in force.
-func (s *slot) raiseBar(m wire.RaftMessage) wire.Bar {
-	var asked wire.Bar
-	if probe, ok := m.(*wire.RaftProbe); ok {
-		asked = wire.Bar{Term: probe.Bar, For: probe.Incarnation}
-	}
-	g := wire.Group{Steward: s.steward, Generation: s.generation}
-	s.host.bar(g, asked)
-	bar := s.host.knownBar(g)
-	if asked.Term == 0 && s.host.missed(g) {
-		bar.For = maybeOutdated
-	}
-	return bar
-}
-
 // knownBar bars every leader that a finished canvass has. It is zero if there may have been one without this disk.
 func (h *Host) knownBar(g wire.Group) wire.Bar {
-	unmet := h.unmet(g) || h.foundedByLoneMachine(g.Steward) && h.unmet(h.arbiter())
-	if bar := h.bar(g, wire.Bar{}); bar.Term != 0 || h.newcomer() || unmet {
+	if bar := h.hosting.of(g).Bar; bar.Term != 0 || h.unmet(g) {
 		return bar
 	}
 	bar := leastBar
@@ -96,34 +78,32 @@ func (h *Host) knownBar(g wire.Group) wire.Bar {
 	return bar
 }
 
-func (h *Host) arbiter() wire.Group {
-	return wire.Group{Steward: plan.Arbiter, Generation: h.plan.Rank().Arbiter}
-}
-
-func (h *Host) bar(g wire.Group, asked wire.Bar) wire.Bar {
-	if h.RaiseBar == nil {
-		return asked
+// bar remembers a bar if it is higher than the last.
+func (h *Host) bar(g wire.Group, asked wire.Bar) {
+	if known := h.hosting.of(g); asked.Term > known.Bar.Term {
+		known.Bar = asked
+		h.hosting.set(known)
+		h.Env.Remember(barKey(g.Steward), codec.Marshal(&known))
 	}
-	return h.RaiseBar(g, asked)
 }
 
 // Bars reports whether this node must ignore a leader, which it then tells so.
 func (h *Host) Bars(leader unit.NodeID, g wire.Group, term unit.Term) bool {
-	bar := h.bar(g, wire.Bar{})
-	if term < bar.Term {
-		h.Env.Send(leader, &wire.Barred{Group: g, Term: bar.Term})
+	barred := term < h.hosting.of(g).Bar.Term
+	if barred {
+		h.tellBarred(leader, g)
 	}
-	return term < bar.Term
+	return barred
+}
+
+func (h *Host) tellBarred(leader unit.NodeID, g wire.Group) {
+	h.Env.Send(leader, &wire.Barred{Group: g, Term: h.hosting.of(g).Bar.Term})
 }
 
 // barsEntries keeps such a leader from growing into a group that needs no canvass.
-func (h *Host) barsEntries(m wire.RaftMessage) bool {
+func (h *Host) barsEntries(g wire.Group, m wire.RaftMessage) bool {
 	raft, ok := m.(*wire.Raft)
-	if !ok || pb.MessageType(raft.Type) != pb.MsgApp && pb.MessageType(raft.Type) != pb.MsgSnap {
-		return false
-	}
-	r := raft.Route
-	return h.Bars(r.From.Node(), wire.Group{Steward: r.Steward, Generation: r.Generation}, raft.Term)
+	return ok && (pb.MessageType(raft.Type) == pb.MsgApp || pb.MessageType(raft.Type) == pb.MsgSnap) && raft.Term < h.hosting.of(g).Bar.Term
 }
 
 // Barred deposes a leader that a node no longer heeds. If it has other voters, the bar was for a disk from before they joined.
@@ -134,6 +114,6 @@ func (h *Host) Barred(m *wire.Barred) {
 	}
 	if g.reachTerm(m.Term); len(g.roster.Voters) == 1 {
 		g.slot.founded = false
-		g.recoverAgain()
+		g.yieldToTwin()
 	}
 }

@@ -13,7 +13,6 @@ import (
 // its empty replica with a random number, and leaves it dormant. It bids that number to the Arbiter, which commits the first bid for each place.
 //
 // The invariant is that no two disks run a founder's replica, unless one was copied from the other after it had saved its bid.
-// See journal/bug-added-steward-founded-twice.md.
 
 const (
 	firstBidAgain = 100 * time.Millisecond
@@ -39,8 +38,8 @@ func (s *slot) bid() wire.Founder {
 }
 
 // drawBid is the recovery state of a replica that has yet to be chosen.
-func (s *slot) drawBid(id wire.ReplicaID) recoveryState {
-	return recoveryState{Suspicion: unchosen, Incarnations: wire.Incarnations{{Replica: id, Incarnation: wire.Incarnation(s.host.Rand.Uint64())}}}
+func (s *slot) drawBid(id wire.ReplicaID) RecoveryState {
+	return RecoveryState{Suspicion: unchosen, Incarnations: wire.Incarnations{{Replica: id, Incarnation: wire.Incarnation(s.host.Rand.Uint64())}}}
 }
 
 // pressBid sends a bid that is saved, and returns when to do so again.
@@ -83,7 +82,7 @@ func (h *Host) Chosen(winner wire.Founder) {
 		return
 	}
 	d := s.dormant
-	s.dormant, d.recovery = nil, recoveryState{}
+	s.dormant, d.recovery = nil, RecoveryState{Suspicion: unproven}
 	s.start(d, false)
 	if arbiter := h.Group(plan.Arbiter); arbiter != nil && h.foundedByLoneMachine(s.steward) {
 		s.foundUnder(arbiter)

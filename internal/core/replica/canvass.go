@@ -20,10 +20,20 @@ type canvass map[unit.NodeID]bool
 
 // replied notes an answer. A node with a later plan may know of nodes that this one would fail to ask,
 // so it counts only once that plan has arrived here.
-func (c canvass) replied(h *Host, m *wire.RaftNotice) {
+func (c canvass) replied(h *Host, m *wire.RaftTestimony) {
 	if !m.Plan.After(h.plan.Rank()) {
 		c[m.Route.From.Node()] = true
 	}
+}
+
+// answerCanvass gives the promise that is asked for, if it can, and says what this node knows of the group.
+func (s *slot) answerCanvass(m *wire.RaftCanvass) {
+	h, g := s.host, s.host.present(s.steward)
+	h.bar(g, m.Bar)
+	s.answer(&wire.RaftTestimony{
+		Route: m.Route.Back(), Nonce: m.Nonce, Settled: s.known(), Plan: h.plan.Rank(), PutBack: s.putBack,
+		Bar: h.knownBar(g), BarUnsure: h.hosting.of(g).Missed,
+	})
 }
 
 // uncanvassed lists the nodes that a probe must yet hear from, once its voters have said all that they can.
@@ -50,6 +60,6 @@ func (p *probe) calls(state plan.NodeState) bool {
 // foundedFirst reports whether this process founded the replica, and was running before that was
 // ordered. No other state of this disk can then have been part of the group, unless each had leave from an Arbiter of its own: see barAdded.
 func (s *slot) foundedFirst() bool {
-	started := s.host.Past.Started
+	started := s.host.started
 	return s.founded && started != 0 && started < s.host.plan.Stewards[s.steward].FoundedAt
 }

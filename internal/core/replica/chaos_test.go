@@ -35,6 +35,82 @@ func TestChaosInAPair(t *testing.T) {
 	}
 }
 
+// On bound disks, any majority must elect a leader after any mix of faults, while the rest stay dark.
+func TestChaosOnBoundDisks(t *testing.T) {
+	layouts := append([]string{"a", "ab"}, layouts...)
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := running(t, seed, layouts[seed%9], trusted, anyShape)
+			for range 5 {
+				c.worsen()
+				for range 12 {
+					c.randomFault()
+					c.run(c.upTo([]time.Duration{5 * ms, 50 * ms, time.Second, 3 * time.Second}[c.rand.IntN(4)]))
+				}
+				c.heal()
+				c.darkenAMinority()
+				c.run(3 * time.Second) // the longest that a stall or a delayed message lasts
+				c.awaitCommit(5 * time.Second)
+			}
+			for _, n := range c.nodes {
+				if slices.ContainsFunc(n.discards, func(why string) bool { return why != removal }) {
+					t.Fatalf("a member gave up its data\n%s", c)
+				}
+			}
+		})
+	}
+}
+
+// darkenAMinority cuts the power of as many nodes as leave a majority of every roster that may be in force, and reboots some of the rest.
+func (c *cluster) darkenAMinority() {
+	var rosters []wire.Roster
+	for _, n := range c.nodes {
+		if g := n.group(); g != nil {
+			rosters = append(append(rosters, g.roster), g.pendingRosters()...)
+		}
+	}
+	for _, i := range c.rand.Perm(len(c.nodes)) {
+		n := c.nodes[i]
+		absent := func(id wire.ReplicaID) bool {
+			g := c.nodes[id.Node()].group()
+			return id.Node() == n.id || g == nil || g.id != id
+		}
+		needed := slices.ContainsFunc(rosters, func(r wire.Roster) bool {
+			return len(slices.DeleteFunc(slices.Clone(r.Voters), absent)) < majority(len(r.Voters))
+		})
+		if !needed {
+			n.crash()
+		} else if c.rand.IntN(2) == 0 {
+			n.crash()
+			n.start()
+		}
+	}
+}
+
+func trusted(c *cluster) {
+	for _, n := range c.nodes {
+		n.trusted = true
+	}
+}
+
+func anyShape(c *cluster) {
+	c.padding, c.proposeEvery = c.rand.IntN(2)*3000, 30*ms
+	if c.rand.IntN(2) == 0 {
+		backedUpOutside(c)
+	}
+	if c.rand.IntN(2) == 0 {
+		regional(c)
+	}
+}
+
+// worsen draws a network and disks for a round of faults.
+func (c *cluster) worsen() {
+	c.loss = []float64{0, 0.05, 0.3}[c.rand.IntN(3)]
+	c.spread, c.syncTime, c.refuses = c.upTo(60*ms), c.upTo(30*ms), c.rand.IntN(2) == 0
+	c.twinsShare = c.rand.IntN(2) == 0
+}
+
 func TestASeedReplays(t *testing.T) {
 	if a, b := chaos(t, 3, layouts[3]), chaos(t, 3, layouts[3]); a.trace != b.trace {
 		t.Fatal("two runs of one seed sent different messages")
@@ -44,20 +120,13 @@ func TestASeedReplays(t *testing.T) {
 // chaos runs rounds of random faults, each with at most one spoilt disk, and demands
 // a whole group after each.
 func chaos(t *testing.T, seed uint64, regions string) *cluster {
-	c := running(t, seed, regions, func(c *cluster) {
-		c.padding, c.proposeEvery = c.rand.IntN(2)*3000, 30*ms
-		if c.rand.IntN(2) == 0 {
-			backedUpOutside(c)
-		}
-		if c.rand.IntN(2) == 0 {
-			regional(c)
-		}
-	})
+	c := running(t, seed, regions, anyShape)
 	for range 3 {
-		c.loss = []float64{0, 0.05, 0.3}[c.rand.IntN(3)]
-		c.spread, c.syncTime, c.refuses = c.upTo(60*ms), c.upTo(30*ms), c.rand.IntN(2) == 0
-		c.twinsShare = c.rand.IntN(2) == 0
+		c.worsen()
 		victim := c.nodes[c.rand.IntN(len(c.nodes))]
+		for _, n := range c.nodes {
+			n.trusted = n != victim && seed>>n.id&1 == 1
+		}
 		old, spoilAt := victim.frames, c.rand.IntN(20)
 		var lost bool
 		for step := range 20 {

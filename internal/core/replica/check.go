@@ -20,13 +20,21 @@ func plausible(m wire.RaftMessage) bool {
 	case *wire.Raft:
 		return validID(m.Route.From) && validIncarnations(m.Incarnation, m.Known) && plausibleRaft(m)
 	case *wire.RaftProbe:
-		return max(m.Jump, m.Bar) < maxCounter && validIncarnations(m.Incarnation, nil)
+		return m.Jump < maxCounter && validIncarnations(m.Incarnation, nil)
 	case *wire.RaftProbeReply:
 		invalid := func(r wire.Roster) bool { return !validRoster(r) }
-		return m.Term < maxCounter && m.Last.Term <= m.Term && validRoster(m.Settled.Roster) && validIncarnations(m.Incarnation, m.Known) &&
+		return m.Term < maxCounter && m.Last.Term <= m.Term && m.Settled.Entry.Term < maxCounter && validRoster(m.Settled.Roster) && validIncarnations(m.Incarnation, m.Known) &&
 			len(m.Pending) <= maxMembers && !slices.ContainsFunc(m.Pending, invalid)
-	case *wire.RaftNotice:
-		return m.Latest < maxCounter && m.Bar.Term < maxCounter && (m.Settled.Roster.Index == 0 || validRoster(m.Settled.Roster))
+	case *wire.RaftCanvass:
+		return m.Bar.Term < maxCounter
+	case *wire.RaftTestimony:
+		return m.Bar.Term < maxCounter && validSettled(m.Settled)
+	case *wire.RaftGone:
+		return validSettled(m.Settled)
+	case *wire.RaftMembers:
+		return validSettled(m.Settled)
+	case *wire.RaftSuperseded:
+		return m.Latest < maxCounter
 	case *wire.RaftInvite:
 		return validRoster(m.Settled.Roster)
 	}
@@ -60,6 +68,11 @@ func plausibleRaft(m *wire.Raft) bool {
 func validIncarnations(own wire.Incarnation, known wire.Incarnations) bool {
 	return own < maxCounter && len(known) <= 2*maxMembers &&
 		!slices.ContainsFunc(known, func(k wire.ReplicaIncarnation) bool { return k.Incarnation >= maxCounter })
+}
+
+// validSettled allows for a sender that knows no members.
+func validSettled(s wire.Settled) bool {
+	return s.Entry.Term < maxCounter && (s.Roster.Index == 0 || validRoster(s.Roster))
 }
 
 func validSnapshot(s *wire.RaftSnapshot) bool {

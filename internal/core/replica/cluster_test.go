@@ -77,7 +77,7 @@ func (q *events) Pop() any {
 func newCluster(t testing.TB, seed uint64, regions string, adjust ...func(*cluster)) *cluster {
 	c := &cluster{
 		t: t, rand: rand.New(rand.NewPCG(seed, 0)), delay: 2 * ms, spread: 2 * ms, syncTime: ms, proposeEvery: 20 * ms,
-		plan:    &plan.Plan{Version: 1, Stewards: []plan.Steward{{FoundedAt: 1}}},
+		plan:    &plan.Plan{Version: 1, Stewards: []plan.Steward{{FoundedAt: plan.FirstFounding}}},
 		history: map[unit.Generation][]uint64{}, leaders: map[[2]uint64]unit.NodeID{},
 	}
 	for i, region := range regions {
@@ -214,10 +214,12 @@ type testNode struct {
 	id   unit.NodeID
 	host *Host // nil while down
 
-	born            unit.Time
+	used            bool // The folder is not as init made it.
+	trusted         bool
 	copied, damaged bool
 	contradicted    bool
-	moved           bool          // The copy was closed cleanly.
+	witnessed       wire.EntryID  // Its edge remembers this.
+	hosting         []disk.Frame  // This log is synced at once.
 	syncTime        time.Duration // It adds to the cluster's.
 	proven          bool          // The next start is in the same boot, after one that had recovered.
 	twin            *testNode     // This process runs from a clone of the disk, or is the original.
@@ -253,19 +255,35 @@ func (n *testNode) propose() {
 }
 
 func (n *testNode) start() {
-	c, proven, contradicted := n.c, n.proven, n.contradicted
-	n.proven, n.contradicted = false, false
+	c := n.c
+	origin, mark := Stayed, Unmarked
+	switch {
+	case n.copied:
+		origin = Foreign
+	case n.trusted:
+		origin = Bound
+	}
+	switch {
+	case n.contradicted:
+		mark = Contradicted
+	case n.proven:
+		mark = Proven
+	}
 	h, err := Open(Config{
-		Self: n.id, Env: n, Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Past: Past{Born: n.born}, Copied: n.copied, Moved: n.moved,
-		Proven:       func(unit.StewardID) bool { return proven },
-		Contradicted: func(unit.StewardID) bool { return contradicted },
-		NewMachine:   func(g *Group) Machine { return &testMachine{n: n, generation: g.Generation()} },
-	}, c.plan, map[disk.LogID]disk.Contents{replicaLog: {Frames: n.frames, Damaged: n.damaged}}, c.now)
+		Self: n.id, Env: n, Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Origin: origin, Founder: !n.used,
+		Mark:       func(disk.LogID) Mark { return mark },
+		Witnessed:  func(wire.Group) wire.Witness { return wire.Witness{Entry: n.witnessed} },
+		NewMachine: func(g *Group) Machine { return &testMachine{n: n, generation: g.Generation()} },
+	}, c.plan, map[disk.LogID]disk.Contents{replicaLog: {Frames: n.frames, Damaged: n.damaged}, hostingLog: {Frames: n.hosting}}, c.now)
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	n.host, n.copied, n.moved, n.damaged, n.wake = h, false, false, false, unit.Never
-	n.handle(func() {})
+	n.host, n.proven, n.contradicted, n.damaged, n.wake = h, false, false, false, unit.Never
+	n.handle(func() {
+		if n.used || n.copied {
+			h.SetStarted(unit.Time(c.now) + plan.FirstFounding)
+		}
+	})
 }
 
 // crashInBoot ends only the process, so the log is proven if the replica had recovered.
@@ -279,7 +297,7 @@ func (n *testNode) crashInBoot() {
 
 // clone starts the node on another machine from a copy of its disk, and leaves the original running as its twin.
 func (n *testNode) clone(frames []disk.Frame) *testNode {
-	clone := &testNode{c: n.c, id: n.id, born: n.born, frames: slices.Clone(frames), twin: n}
+	clone := &testNode{c: n.c, id: n.id, used: n.used, hosting: n.hosting, frames: slices.Clone(frames), twin: n}
 	n.c.nodes[n.id], n.twin = clone, clone
 	clone.start()
 	return clone
@@ -297,7 +315,7 @@ func (n *testNode) crash() {
 
 func (n *testNode) wipe() {
 	n.crash()
-	n.frames, n.born = nil, unit.Time(n.c.now)+2
+	n.frames, n.hosting, n.used = nil, nil, true
 }
 
 func (n *testNode) resume() {
@@ -329,7 +347,9 @@ func (n *testNode) handle(do func()) {
 	}
 	h.Advance(c.now)
 	do()
-	if wake := h.Flush(); wake < n.wake {
+	wake := h.Flush()
+	n.copied = n.copied && h.Opening()
+	if wake < n.wake {
 		n.wake = wake
 		c.after(max(wake.Sub(c.now), time.Microsecond), func() {
 			if n.host == h && n.wake == wake {
@@ -401,7 +421,12 @@ func (n *testNode) kill() {
 	}
 }
 
-func (n *testNode) Write(_ disk.LogID, f disk.Frame) {
+func (n *testNode) Write(log disk.LogID, f disk.Frame) {
+	if log == hostingLog {
+		n.hosting = []disk.Frame{f}
+		n.host.Saved(log, 1)
+		return
+	}
 	n.unsynced = append(n.unsynced, f)
 	n.c.after(0, n.sync)
 }
@@ -469,17 +494,15 @@ func (m *testMachine) Apply(entry []byte) error {
 }
 
 func (m *testMachine) Snapshot() []byte {
-	return append(wire.Marshal([2]uint64{m.count, m.sum}), make([]byte, m.n.c.snapshotPadding)...)
+	return append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, m.count), m.sum), make([]byte, m.n.c.snapshotPadding)...)
 }
 
 func (m *testMachine) Restore(snapshot []byte) error {
 	if m.leading {
 		m.n.c.t.Fatalf("leader %d was restored", m.n.id)
 	}
-	var state [2]uint64
-	err := wire.Unmarshal(snapshot[:len(snapshot)-m.n.c.snapshotPadding], &state)
-	m.count, m.sum = state[0], state[1]
-	return err
+	m.count, m.sum = binary.BigEndian.Uint64(snapshot), binary.BigEndian.Uint64(snapshot[8:])
+	return nil
 }
 
 func (m *testMachine) Lead(term unit.Term) {
@@ -501,3 +524,4 @@ func (m *testMachine) Follow() {
 }
 
 func (*testNode) Remember(disk.LogID, []byte) {}
+func (*testNode) Bind()                       {}

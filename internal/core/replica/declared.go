@@ -51,13 +51,13 @@ func (l *leadership) askFormerVoters() {
 	l.askFormerAt = h.now.Add(askFormerEvery)
 	for _, node := range g.machine.Believed() {
 		if !slices.Contains(g.Voters(), node) && h.node(node).State != plan.Retired {
-			h.Env.Send(node, &wire.RaftProbe{Route: g.route(anyReplicaOn(node)), Incarnation: g.incarnation(), Roster: g.roster.Index})
+			h.Env.Send(node, &wire.RaftCanvass{Route: g.route(anyReplicaOn(node))})
 		}
 	}
 }
 
-// formerVoterGone takes the answer to that. The question is repeated until it has taken effect.
-func (l *leadership) formerVoterGone(m *wire.RaftNotice) {
+// formerVoterTestified takes the answer to that. The question is repeated until it has taken effect.
+func (l *leadership) formerVoterTestified(m *wire.RaftTestimony) {
 	if node := m.Route.From.Node(); m.PutBack && l.announced && !slices.Contains(l.g.Voters(), node) {
 		l.g.machine.Disown(node)
 	}

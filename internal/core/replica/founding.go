@@ -10,7 +10,7 @@ import (
 // not wait for it, since its answer to their probes is all that they need.
 //
 // The members can tell the two apart. One that knew the founder's present incarnation while its own log was empty could
-// have answered then, with nothing to show. So its word proves no loss, and nor does an edge's, which knows no members.
+// have answered then, with nothing to show. So its word proves no loss, and nor does a node's answer to the canvass.
 // On such a word the founder asks the members again, and stays only if one of them holds the entry.
 
 // founding is what this process has seen of its group's beginning.
@@ -30,21 +30,22 @@ func (g *Group) foundedWith(m *wire.RaftProbe) bool {
 	return incarnationOf(g.founding.cofounders, m.Route.From) == m.Incarnation
 }
 
-// foundEmpty takes an answer that may show an empty founder that the group is running, and reports whether that has ended the probe.
-func (p *probe) foundEmpty(known wire.Settled, cofounder bool) bool {
-	switch g := p.g; {
-	case g.state != Recovering || !g.empty() || known.Entry.Index <= foundingIndex:
-		return false
-	case known.Roster.Index != 0 && !cofounder:
+// suspectsLoss reports whether an answer suggests that an empty founder is a lost disk. One that is intact is only behind.
+func (p *probe) suspectsLoss(known wire.Settled, proof bool) bool {
+	g := p.g
+	running := g.state == Recovering && g.empty() && !g.intact() && known.Entry.Index > foundingIndex
+	return running && (proof || g.founding.rumour.Index == 0)
+}
+
+// foundEmpty acts on such an answer, which ends the probe.
+func (g *Group) foundEmpty(known wire.Settled, proof bool) {
+	if proof {
 		g.discardEmpty(known)
-	case g.founding.rumour.Index == 0:
-		g.founding.rumour = known.Entry
-		g.store.hearOf(known.Entry)
-		g.probe = newProbe(g, 0)
-	default:
-		return false
+		return
 	}
-	return true
+	g.founding.rumour = known.Entry
+	g.store.hearOf(known.Entry)
+	g.probe = newProbe(g, 0)
 }
 
 // unconfirmed reports whether the members have had their say, and none holds the entry that an empty founder has heard of.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/invariant"
 	"headroom/internal/core/unit"
@@ -50,7 +52,10 @@ func FuzzReplay(f *testing.F) {
 	f.Fuzz(func(t *testing.T, at uint8, data []byte) {
 		defer allowViolation()
 		spoilt := append([]disk.Frame(nil), frames...)
-		spoilt[int(at)%len(spoilt)].Data = append([]byte{recordFormat + at%recoveryFormat}, data[min(len(data), 1):]...)
+		spoilt[int(at)%len(spoilt)].Data = data
+		if _, err := replay(spoilt); errors.Is(err, codec.ErrUnknown) {
+			return // The node does not start on a later version's log.
+		}
 		c := newCluster(t, 1, "a", func(c *cluster) { c.nodes[0].frames, c.tolerant = spoilt, true })
 		c.run(100 * ms)
 		if _, err := replay(spoilt); err != nil {
@@ -101,6 +106,22 @@ func (r nonsense) roster() (out wire.Roster) {
 
 func (r nonsense) settled() wire.Settled { return wire.Settled{Entry: r.entry(), Roster: r.roster()} }
 
+func (r nonsense) notice(route wire.Route) wire.Message {
+	var nonce uint64
+	if r.g.probe != nil {
+		nonce = r.g.probe.nonce
+	}
+	all := []wire.Message{
+		&wire.RaftMembers{Route: route, Settled: r.settled()},
+		&wire.RaftSuperseded{Route: route, Latest: wire.Incarnation(r.near(uint64(r.g.incarnation())))},
+		&wire.RaftGone{Route: route, Settled: r.settled()},
+		&wire.RaftUnfounded{Route: route, Nonce: nonce},
+		&wire.RaftCanvass{Route: route, Bar: wire.Bar{Term: r.term()}},
+		&wire.RaftTestimony{Route: route, Nonce: nonce, Settled: r.settled(), Bar: wire.Bar{Term: r.term()}},
+	}
+	return all[r.IntN(len(all))]
+}
+
 func (r nonsense) message(from unit.NodeID) wire.Message {
 	route := wire.Route{From: wire.NewReplicaID(from, r.near(founderNumber)), To: r.g.id}
 	switch r.IntN(30) {
@@ -113,7 +134,7 @@ func (r nonsense) message(from unit.NodeID) wire.Message {
 		}
 		return m
 	case 2:
-		return &wire.RaftNotice{Route: route, Gone: r.IntN(2) == 0, Latest: wire.Incarnation(r.near(uint64(r.g.incarnation()))), Settled: r.settled()}
+		return r.notice(route)
 	case 3:
 		return &wire.RaftInvite{Route: route, Settled: r.settled()}
 	case 4:
@@ -129,7 +150,7 @@ func (r nonsense) message(from unit.NodeID) wire.Message {
 		m.Entries = append(m.Entries, wire.RaftEntry{Term: r.term(), Change: r.IntN(2) == 0, Data: change[r.IntN(2):]})
 	}
 	if r.IntN(2) == 0 {
-		m.Snapshot = &wire.RaftSnapshot{Last: r.entry(), Roster: r.roster(), State: wire.Marshal([2]uint64{})}
+		m.Snapshot = &wire.RaftSnapshot{Last: r.entry(), Roster: r.roster(), State: make([]byte, 16)}
 	}
 	return m
 }

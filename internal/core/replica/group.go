@@ -42,12 +42,15 @@ type Group struct {
 	founding   founding
 	leadership *leadership // Set just while Leading.
 
+	bound      bool // Its disk is trusted and nothing speaks against it, or an operator has vouched for it.
+	vouchedFor bool // It has joined, or has recovered from members that needed no recovery, in this process.
+
 	succeedsUntil unit.Mono // It was handed the leadership, and one stuck sync does not move that on before then.
 }
 
 // newGroup returns a Blank replica around what its log holds.
 func newGroup(s *slot, d *durable) *Group {
-	g := &Group{host: s.host, slot: s, generation: d.generation, id: d.id, roster: d.snapshot.Roster}
+	g := &Group{host: s.host, slot: s, generation: d.generation, id: d.id, roster: d.snapshot.Roster, bound: s.host.Origin == Bound}
 	g.store = newStore(s, d)
 	g.election = election{g: g, voteNonce: s.host.Rand.Uint64()}
 	g.arrivals.add(0, s.host.nodeTime())
@@ -130,26 +133,28 @@ func (g *Group) receive(m wire.RaftMessage) {
 	if g.state == Discarded {
 		return
 	}
-	from := m.Routing().From
 	switch m := m.(type) {
 	case *wire.Raft:
-		if g.state == Recovering {
-			g.election.keepEarly(m)
-		} else if !g.turnAway(from, m.Roster) && g.admit(from, m.Incarnation, m.Known) {
-			g.receiveRaft(m)
-		}
+		g.receiveRaft(m)
 	case *wire.RaftProbe:
-		if g.state != Blank && !g.turnAway(from, m.Roster) && g.admit(from, m.Incarnation, nil) && !g.failsTrial(m.Recovering) && !g.standsAside(m) {
-			g.answerProbe(m)
-		}
+		g.receiveProbe(m)
 	case *wire.RaftProbeReply:
-		g.rollCall.hear(m)
-		if g.probe != nil && m.Nonce == g.probe.nonce && !g.removedBy(m.Settled) && g.admit(from, m.Incarnation, m.Known) && !g.failsTrial(!m.Recovered) {
-			g.probe.replied(m)
+		g.receiveProbeReply(m)
+	case *wire.RaftGone:
+		g.receiveGone(m)
+	case *wire.RaftTestimony:
+		g.receiveTestimony(m)
+	case *wire.RaftMembers:
+		if g.removedBy(m.Settled) {
+			g.slot.discard(removal, m.Settled)
 		}
-	case *wire.RaftNotice:
-		if !g.removedBy(m.Settled) {
-			g.noticed(m)
+	case *wire.RaftSuperseded:
+		if m.Latest > g.incarnation() {
+			g.superseded(m.Latest)
+		}
+	case *wire.RaftUnfounded:
+		if g.probe != nil {
+			g.probe.declinedBy(m)
 		}
 	case *wire.RaftOffer:
 		if g.state == Leading {
@@ -158,7 +163,74 @@ func (g *Group) receive(m wire.RaftMessage) {
 	}
 }
 
+func (g *Group) receiveProbe(m *wire.RaftProbe) {
+	switch from := m.Route.From; {
+	case g.state == Blank:
+	case g.hasRemoved(from, m.Roster):
+		g.tellMembers(from)
+	case g.knowsLater(from, m.Incarnation):
+		g.tellSuperseded(from)
+	case g.contradicted() && m.Recovering:
+		g.slot.discard(contradiction, g.settled())
+	default:
+		g.learnIncarnation(from, m.Incarnation)
+		g.answerProbe(m)
+	}
+}
+
+func (g *Group) receiveProbeReply(m *wire.RaftProbeReply) {
+	g.rollCall.hear(m)
+	switch from := m.Route.From; {
+	case g.probe == nil || m.Nonce != g.probe.nonce:
+	case g.removedBy(m.Settled):
+		g.slot.discard(removal, m.Settled)
+	case g.knowsLater(from, m.Incarnation):
+		g.tellSuperseded(from)
+	case g.contradicted() && !m.Recovered:
+		g.slot.discard(contradiction, g.settled())
+	default:
+		g.learnIncarnations(from, m.Incarnation, m.Known)
+		g.probe.replied(m)
+	}
+}
+
+func (g *Group) receiveGone(m *wire.RaftGone) {
+	switch {
+	case g.removedBy(m.Settled):
+		g.slot.discard(removal, m.Settled)
+	case g.state == Leading:
+		g.leadership.memberGone(m)
+	case g.probe != nil:
+		g.probe.repliedGone(m)
+	}
+}
+
+func (g *Group) receiveTestimony(m *wire.RaftTestimony) {
+	switch {
+	case g.removedBy(m.Settled):
+		g.slot.discard(removal, m.Settled)
+	case g.state == Leading:
+		g.leadership.formerVoterTestified(m)
+	case g.probe != nil:
+		g.probe.testified(m)
+	}
+}
+
 func (g *Group) receiveRaft(m *wire.Raft) {
+	switch from := m.Route.From; {
+	case g.state == Recovering:
+		g.election.keepEarly(m)
+	case g.hasRemoved(from, m.Roster):
+		g.tellMembers(from)
+	case g.knowsLater(from, m.Incarnation):
+		g.tellSuperseded(from)
+	default:
+		g.learnIncarnations(from, m.Incarnation, m.Known)
+		g.routeRaft(m)
+	}
+}
+
+func (g *Group) routeRaft(m *wire.Raft) {
 	switch pb.MessageType(m.Type) {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
 		g.fromLeader(m)
@@ -193,25 +265,6 @@ func (g *Group) fromLeader(m *wire.Raft) {
 	if current && g.leader == m.Route.From {
 		g.election.heardLeader(m.Calm)
 		g.election.early = nil
-	}
-}
-
-func (g *Group) noticed(m *wire.RaftNotice) {
-	if m.Latest > g.incarnation() {
-		g.superseded(m.Latest)
-	}
-	if m.Gone && g.state == Leading {
-		g.leadership.memberGone(m)
-		g.leadership.formerVoterGone(m)
-	}
-	switch {
-	case g.probe == nil:
-	case m.Gone:
-		g.probe.repliedGone(m)
-	case m.Route.From == anyReplicaOn(m.Route.From.Node()):
-		g.probe.putOff(m)
-	default:
-		g.probe.declinedBy(m)
 	}
 }
 

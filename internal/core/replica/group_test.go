@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -301,18 +302,25 @@ func TestRefoundingDropsTheOldGroup(t *testing.T) {
 }
 
 func TestOnlyADiskOlderThanTheOrderFounds(t *testing.T) {
-	c := newCluster(t, 1, "a", func(c *cluster) { c.nodes[0].born, c.plan.Stewards[0].FoundedAt = Unborn, 100 })
-	n := c.nodes[0]
-	if n.handle(func() { n.host.SetPast(Past{Born: 100}) }); n.group() != nil {
-		t.Fatal("a later disk founded the group")
+	for born, founds := range map[unit.Time]bool{99: true, 100: false} {
+		c := newCluster(t, 1, "a", func(c *cluster) { c.plan.Stewards[0].Founders = nil })
+		n := c.nodes[0]
+		n.wipe()
+		c.run(time.Duration(born - plan.FirstFounding))
+		n.start()
+		c.run(time.Second)
+		n.crash() // The disk's age outlasts the process.
+		n.start()
+		c.changePlan(func(p *plan.Plan) { p.Stewards[0] = plan.Steward{Founders: []unit.NodeID{0}, FoundedAt: 100} })
+		if c.run(time.Second); n.leading() != founds {
+			t.Errorf("a disk from time %d leads: %v", born, !founds)
+		}
 	}
-	n.handle(func() { n.host.SetPast(Past{Born: 99}) })
-	c.awaitCommit(time.Second)
 }
 
 func TestALaterFormatIsRefused(t *testing.T) {
-	logs := map[disk.LogID]disk.Contents{replicaLog: {Frames: []disk.Frame{{Data: []byte{recoveryFormat + 1}}}}}
-	if _, err := Open(Config{}, &plan.Plan{}, logs, 0); !errors.Is(err, errVersion) {
+	logs := map[disk.LogID]disk.Contents{replicaLog: {Frames: []disk.Frame{{Data: []byte{15 << 3, 1}}}}}
+	if _, err := Open(Config{}, &plan.Plan{}, logs, 0); !errors.Is(err, codec.ErrUnknown) {
 		t.Fatalf("got %v", err)
 	}
 }

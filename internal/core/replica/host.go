@@ -6,17 +6,17 @@
 //
 //   - state.go names a replica's states, and group.go routes inputs by them.
 //   - ready.go drives the Raft library, and store.go saves its state before anything rests on it.
-//   - probe.go recovers what an unproven disk may have forgotten, and outside.go what a whole region may.
-//   - witnesses.go asks the edges what all the members may have, and summons.go lets an edge catch up before it answers.
-//   - founding.go tells a founder that is late from one that has lost its disk, and unfounded.go does without one that cannot save.
+//   - origin.go judges a log at a start, and aside.go keeps one that is a copy.
+//   - probe.go recovers what an unproven disk may have forgotten, and verdict.go says when it has heard enough.
+//   - outside.go asks what a whole region may have forgotten, and witnesses.go what all the members may.
 //   - canvass.go finds a group that has left an old roster behind.
-//   - contradicted.go keeps a log that is known to be old, where no other could take its place.
+//   - founding.go tells a founder that is late from one that has lost its disk, and unfounded.go does without one that cannot save.
 //   - declared.go brings the leader an operator's word that a disk was put back.
-//   - moved.go sees a steward through a planned move.
+//   - leaving.go tells a stopping node when it can be spared.
 //   - incarnation.go silences the original of a clone, and bar.go does where there is no other voter. inquiry.go spreads its bars.
 //   - election.go keeps the timers, because the library's cannot be seeded.
 //   - leader.go sends entries, handover.go chooses a better leader, and repair.go replaces and moves members.
-//   - order.go lets only one machine of a node found a refounded steward, and bid.go one that is added.
+//   - hosting.go keeps the node's bars and its disk's age. With bid.go, it lets only one disk of a node found a steward.
 //   - slot.go founds, starts and discards replicas. One that is stale or empty gives up its id for good, and remains.go keeps a little of its state.
 package replica
 
@@ -24,7 +24,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -57,50 +56,17 @@ type Machine interface {
 	Believed() []unit.NodeID
 }
 
-// Unborn is the Born of a disk whose age is not known yet. It founds nothing.
-const Unborn = unit.Time(math.MaxInt64)
-
-// Past is what a node knows of its disk and its process.
-type Past struct {
-	// Born is when this disk's history began. A disk founds only
-	// the groups ordered after that, since an earlier disk may have founded the others.
-	Born    unit.Time
-	Started unit.Time // This process began no later. It is zero until the clock is trusted.
-	// Behind means that the edge may yet learn from its backups of promises that its disk lacks.
-	Behind  bool
-	Unheard bool // No backup has answered it.
-	Reading bool // A copy that holds more than the disk is on its way.
-}
-
 // Config is what a Host needs from its node.
 type Config struct {
-	Self   unit.NodeID
-	Env    env.Env
-	Rand   *rand.Rand // It must differ at every start, since replica ids come from it.
-	Past   Past
-	Copied bool // The disk is a copy, so every replica on it is stale.
-	Moved  bool // But it was closed cleanly first, so they are only on trial.
-	// Proven reports that a steward's log is just as the last process of this boot left it, while that
-	// process had it as Recovered. Nil proves nothing.
-	Proven func(unit.StewardID) bool
-	// Contradicted reports that a steward's log lacks something that a process of this boot had saved.
-	// Nil contradicts nothing.
-	Contradicted func(unit.StewardID) bool
-	// PutBack means that the disk is Copied because an operator has declared that it was put back.
-	PutBack bool
-	// Witnessed returns what this node's edge remembers of a steward. Nil remembers nothing.
+	Self    unit.NodeID
+	Env     env.Env
+	Rand    *rand.Rand // It must differ at every start, since replica ids come from it.
+	Origin  Origin
+	Founder bool // The folder is as init made it.
+	Boot    disk.Boot
+	Mark    func(disk.LogID) Mark // Nil means that every log is Unmarked.
+	// Witnessed returns what this node's edge remembers of a steward, from the start of the process on. Nil remembers nothing.
 	Witnessed func(wire.Group) wire.Witness
-	// RaiseBar has this node remember a bar if it is higher than the last, and returns the one in force. Nil remembers nothing.
-	RaiseBar func(wire.Group, wire.Bar) wire.Bar
-	// Newcomer reports that this node's disk began empty, and its edge has not been served since. Nil means that it has.
-	Newcomer func() bool
-	// Unmet reports that a steward ran while this node was a newcomer, and did not serve it then. Nil means none.
-	Unmet func(wire.Group) bool
-	// Missed reports that this node's bar for a steward may be from before it was draining, until CatchUp is called. Nil means never.
-	Missed  func(wire.Group) bool
-	CatchUp func(wire.Group)
-	// HasPeersPlan reports that a peer has named its plan, and none a later one than this node's. Nil means so.
-	HasPeersPlan func() bool
 	// UnsavedPlan reports whether a newer plan waits for the disk, and since when. Nil means that none does.
 	UnsavedPlan func() (since unit.Mono, unsaved bool)
 	// FirstState is the snapshot that a steward which is founded here begins with. Nil, or none, means an empty machine.
@@ -139,7 +105,9 @@ type Host struct {
 	groups  []*Group    // These are the replicas that hold data, sorted by steward.
 	ordered []unit.Time // This process was given the order for the refounded stewards with these FoundedAt.
 
-	summons summons
+	hosting   hostingStore
+	started   unit.Time // This process began no later. It is zero until the clock is trusted.
+	heardPlan plan.Rank // This is the newest that a peer has named.
 
 	// The host's clock leaves out the time for which the process was paused. What it did not
 	// hear meanwhile says nothing of its peers, and must not start elections or replacements.
@@ -151,7 +119,9 @@ type Host struct {
 // It fails only on a log written by a later version of the program.
 func Open(c Config, p *plan.Plan, logs map[disk.LogID]disk.Contents, now unit.Mono) (*Host, error) {
 	h := &Host{Config: c, plan: p, hosts: p.Hosts(), now: now, wake: unit.Never}
-	h.summons.began = now
+	if err := h.recoverHosting(logs[hostingLog]); err != nil {
+		return nil, fmt.Errorf("the log of the node's bars: %w", err)
+	}
 	byNumber := func(a, b disk.LogID) int { return cmp.Compare(a.N, b.N) }
 	for _, id := range slices.SortedFunc(maps.Keys(logs), byNumber) {
 		if id.Kind != disk.Replica {
@@ -176,6 +146,7 @@ func (h *Host) SetPlan(p *plan.Plan) {
 		h.plan, h.hosts = p, p.Hosts()
 		h.barAdded(known)
 	}
+	h.noteReturn()
 	for _, s := range h.slots {
 		if s.unburied && newer {
 			s.bury(false)
@@ -186,14 +157,6 @@ func (h *Host) SetPlan(p *plan.Plan) {
 		if _, ok := h.find(id); ok || slices.Contains(p.Stewards[i].Founders, h.Self) {
 			h.slot(id).obey(&p.Stewards[i])
 		}
-	}
-}
-
-// SetPast sets Config.Past.
-func (h *Host) SetPast(past Past) {
-	if past != h.Past {
-		h.Past = past
-		h.SetPlan(h.plan)
 	}
 }
 
@@ -226,11 +189,15 @@ func (h *Host) Receive(from unit.NodeID, m wire.Message) {
 		return
 	}
 	r := routed.Routing()
-	if from == h.Self || r.From.Node() != from || r.To.Node() != h.Self || !plausible(routed) || h.declines(routed) ||
-		int(r.Steward) >= len(h.plan.Stewards) || r.Generation != h.plan.Stewards[r.Steward].Generation {
-		return
-	}
-	if !h.barsEntries(routed) && !h.putsOff(routed) {
+	group := wire.Group{Steward: r.Steward, Generation: r.Generation}
+	switch probe, asks := m.(*wire.RaftProbe); {
+	case from == h.Self || r.From.Node() != from || r.To.Node() != h.Self || !plausible(routed):
+	case asks && h.cannotFound(r):
+		h.Env.Send(from, &wire.RaftUnfounded{Route: r.Back(), Nonce: probe.Nonce})
+	case !h.planned(group):
+	case h.barsEntries(group, routed):
+		h.tellBarred(from, group)
+	default:
 		h.slot(r.Steward).receive(routed)
 	}
 }
@@ -244,6 +211,9 @@ func (h *Host) HungUp(node unit.NodeID) {
 
 // Saved reports that more frames of a log are synced.
 func (h *Host) Saved(log disk.LogID, frames int) {
+	if log == hostingLog {
+		h.hosting.saved += frameCount(frames)
+	}
 	if i, ok := h.find(unit.StewardID(log.N)); ok && log.Kind == disk.Replica {
 		s := h.slots[i]
 		s.saved += frameCount(frames)
@@ -259,18 +229,28 @@ func (h *Host) Recovered(id unit.StewardID) bool {
 	return g != nil && g.state != Recovering && g.store.saved(g.store.floorFrame)
 }
 
-// Opening reports whether some log has yet to save its first frame of this run.
-// A moved replica counts from the start, although it writes that it is on trial only in Flush.
+// Opening reports whether what this start has made of the disk's Origin has yet to be saved.
 func (h *Host) Opening() bool {
-	return slices.ContainsFunc(h.slots, func(s *slot) bool {
-		return s.saved == 0 && (s.written > 0 || s.group != nil && s.group.moved())
-	})
+	return h.hosting.saved == 0 && h.hosting.latestFrame() > 0 ||
+		slices.ContainsFunc(h.slots, func(s *slot) bool { return s.saved == 0 && s.latestFrame() > 0 })
+}
+
+// WatchSaves returns a function that reports whether all that has been done so far is synced.
+func (h *Host) WatchSaves() func() bool {
+	hosting, slots, latest := h.hosting.latestFrame(), slices.Clone(h.slots), make(map[*slot]frameCount, len(h.slots))
+	for _, s := range slots {
+		latest[s] = s.latestFrame()
+	}
+	return func() bool {
+		return h.hosting.saved >= hosting && !slices.ContainsFunc(slots, func(s *slot) bool { return s.saved < latest[s] })
+	}
 }
 
 // Flush runs timers, applies what is committed, and emits writes and messages.
 // It returns when it next has work to do.
 func (h *Host) Flush() unit.Mono {
-	h.wake = h.answerSummons()
+	h.wake = unit.Never
+	h.writeHosting()
 	for _, s := range h.slots {
 		if s.group != nil {
 			h.wake = min(h.wake, s.group.flush())
@@ -317,6 +297,15 @@ func (h *Host) slot(id unit.StewardID) *slot {
 		h.slots = slices.Insert(h.slots, i, &slot{host: h, steward: id})
 	}
 	return h.slots[i]
+}
+
+// planned reports whether a group is the plan's present generation of its steward.
+func (h *Host) planned(g wire.Group) bool {
+	return int(g.Steward) < len(h.plan.Stewards) && g == h.present(g.Steward)
+}
+
+func (h *Host) present(id unit.StewardID) wire.Group {
+	return wire.Group{Steward: id, Generation: h.plan.Stewards[id].Generation}
 }
 
 // node describes a node. One that only a newer plan knows is taken to be active.

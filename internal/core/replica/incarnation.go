@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"headroom/internal/core/wire"
@@ -72,20 +71,23 @@ func (g *Group) reincarnate(above wire.Incarnation) {
 	g.probe = newProbe(g, 0)
 }
 
-// admit learns the incarnations that a message shows, and reports whether its sender is the latest
-// of its id. One that is not is told so.
-func (g *Group) admit(from wire.ReplicaID, own wire.Incarnation, known wire.Incarnations) bool {
-	if latest := incarnationOf(g.store.recovery.Incarnations, from); own < latest {
-		g.store.sendAfter(g.store.rosterFrame, &wire.RaftNotice{Route: g.route(from), Latest: latest})
-		return false
-	}
+// knowsLater reports whether a sender is not the latest incarnation of its id.
+func (g *Group) knowsLater(from wire.ReplicaID, own wire.Incarnation) bool {
+	return own < incarnationOf(g.store.recovery.Incarnations, from)
+}
+
+func (g *Group) tellSuperseded(id wire.ReplicaID) {
+	g.store.sendAfter(g.store.rosterFrame, &wire.RaftSuperseded{Route: g.route(id), Latest: incarnationOf(g.store.recovery.Incarnations, id)})
+}
+
+// learnIncarnations takes those that a message shows.
+func (g *Group) learnIncarnations(from wire.ReplicaID, own wire.Incarnation, known wire.Incarnations) {
 	g.learnIncarnation(from, own)
 	for _, k := range known {
 		if k.Replica != g.id {
 			g.learnIncarnation(k.Replica, k.Incarnation)
 		}
 	}
-	return true
 }
 
 // learnIncarnation stops counting on what an earlier incarnation has said in a vote or a probe under way.
@@ -110,17 +112,13 @@ func (g *Group) superseded(latest wire.Incarnation) {
 			g.reincarnate(latest)
 		}
 	case Following, Leading:
-		if g.role != raft.StateFollower {
-			g.reachTerm(g.Term() + 1)
-		}
-		g.recoverAgain()
+		g.yieldToTwin()
 	case Blank, Discarded:
 	}
 }
 
-func (g *Group) recoverAgain() {
-	g.enter(Recovering)
-	g.probe = newProbe(g, 0)
+func (g *Group) yieldToTwin() {
+	g.recoverAgain()
 	g.probe.postpone(supersededPause)
 	g.host.Env.Note("another process has run this replica; it will recover again", "steward", g.ID())
 }

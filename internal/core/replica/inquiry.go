@@ -13,13 +13,10 @@ import (
 // of them for theirs, before it first heeds a steward machine that is the only voter.
 //
 // It waits only briefly for those that are dark, if some bar is known by then, or if its disk was there for every canvass of that steward.
-// Otherwise it needs most of them. Either way it first catches up with the plan, which says who they are. See journal/bug-new-node-heeds-the-original.md.
+// Otherwise it needs most of them. Either way it first catches up with the plan, which says who they are.
 
 // leastBar bars no leader. It shows that its holder has asked, or has served and so need not.
 var leastBar = wire.Bar{Term: 1}
-
-// maybeOutdated is no process's. An answer that gives it as a bar's owner says that a canvass may have set a higher bar.
-const maybeOutdated wire.Incarnation = maxCounter
 
 // waitForStrangers is how long a wiped node waits whose plan names nobody to ask. Its peers in any later plan ping it by then.
 const waitForStrangers = 5 * time.Second
@@ -55,36 +52,74 @@ func (h *Host) Inquires(leader unit.NodeID, g wire.Group, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Standing:
 		return len(m.Voters) == 1 && h.inquires(leader, g, m.Epoch != 0)
+	case *wire.Register:
+		return len(m.Voters) == 1 && h.inquires(leader, g, m.Heard != unit.Mark{})
 	case *wire.Statement:
-		if !m.Lone { // Its term is past any bar, and the edge is about to witness it.
-			h.catchUp(g)
+		if m.Lone {
+			if asking := h.inquires(leader, g, false); asking {
+				return true
+			}
 		}
-		return m.Lone && h.inquires(leader, g, false)
+		h.noteServed(g) // The leader's term is past any bar, and the edge is about to witness it.
 	}
 	return false
 }
 
-func (h *Host) newcomer() bool { return h.Newcomer != nil && h.Newcomer() }
+// noteServed takes the news that this node heeds a steward. The first time, it notes the others that have run without this disk.
+func (h *Host) noteServed(g wire.Group) {
+	if !h.hosting.Served && h.hasPeersPlan() {
+		h.hosting.Served, h.hosting.dirty = true, true
+		h.noteOfAll(func(a *Acquaintance) { a.Unmet = true })
+	}
+	h.hosting.set(Acquaintance{Group: g, Bar: h.hosting.of(g).Bar})
+}
 
-func (h *Host) unmet(g wire.Group) bool { return h.Unmet != nil && h.Unmet(g) }
-
-func (h *Host) missed(g wire.Group) bool { return h.Missed != nil && h.Missed(g) }
-
-func (h *Host) catchUp(g wire.Group) {
-	if h.missed(g) {
-		h.CatchUp(g)
+// noteReturn looks whether the node has been put to use after draining. No canvass waits for a node that drains.
+func (h *Host) noteReturn() {
+	if returns := h.node(h.Self).Returns; returns != h.hosting.Returns {
+		h.hosting.Returns, h.hosting.dirty = returns, true
+		h.noteOfAll(func(a *Acquaintance) { a.Missed = true })
 	}
 }
 
-func (h *Host) hasPeersPlan() bool { return h.HasPeersPlan == nil || h.HasPeersPlan() }
+func (h *Host) noteOfAll(note func(*Acquaintance)) {
+	for id := range unit.StewardID(len(h.plan.Stewards)) {
+		known := h.hosting.of(h.present(id))
+		note(&known)
+		h.hosting.set(known)
+	}
+}
+
+// unmet reports whether a steward may have canvassed before this disk was there.
+func (h *Host) unmet(g wire.Group) bool { return !h.hosting.Served || h.hosting.of(g).Unmet }
+
+func (h *Host) missed(g wire.Group) bool { return h.hosting.of(g).Missed }
+
+// catchUp takes the news that a bar is up to date.
+func (h *Host) catchUp(g wire.Group) {
+	known := h.hosting.of(g)
+	known.Missed = false
+	h.hosting.set(known)
+}
+
+// HeardPlan takes the news of the plan that a peer has.
+func (h *Host) HeardPlan(theirs plan.Rank) {
+	if theirs.After(h.heardPlan) {
+		h.heardPlan = theirs
+	}
+}
+
+// hasPeersPlan reports whether a peer has named its plan, and none a later one than this node's.
+func (h *Host) hasPeersPlan() bool {
+	return h.heardPlan != plan.Rank{} && !h.heardPlan.After(h.plan.Rank())
+}
 
 // inquires is Inquires for a leader that is the only voter, which may show that this node has run before.
 func (h *Host) inquires(leader unit.NodeID, g wire.Group, ranBefore bool) bool {
-	if leader == h.Self || !h.node(leader).StewardMachine ||
-		int(g.Steward) >= len(h.plan.Stewards) || g.Generation != h.plan.Stewards[g.Steward].Generation {
+	if leader == h.Self || !h.node(leader).StewardMachine || !h.planned(g) {
 		return false
 	}
-	if arbiter := h.arbiter(); g != arbiter && h.hasPeersPlan() && (h.newcomer() || h.unmet(arbiter)) {
+	if arbiter := h.present(plan.Arbiter); g != arbiter && h.hasPeersPlan() && h.unmet(arbiter) {
 		h.inquire(leader, arbiter, ranBefore) // Nothing waits for this bar, but a later plan may extend it while most nodes are dark.
 	}
 	h.inquireAfterUnmet(leader, g, ranBefore)
@@ -93,9 +128,9 @@ func (h *Host) inquires(leader unit.NodeID, g wire.Group, ranBefore bool) bool {
 
 // inquireAfterUnmet asks for the bars of the lone machine's other stewards while some node can still give them. Nothing waits for these.
 func (h *Host) inquireAfterUnmet(leader unit.NodeID, but wire.Group, ranBefore bool) {
-	for id := range h.plan.Stewards {
-		g := wire.Group{Steward: unit.StewardID(id), Generation: h.plan.Stewards[id].Generation}
-		if g != but && h.hasPeersPlan() && (h.missed(g) || h.unmet(g) && h.knownBar(g).Term == 0) && len(h.plan.Hosts()) == 1 {
+	for id := range unit.StewardID(len(h.plan.Stewards)) {
+		g := h.present(id)
+		if g != but && h.hasPeersPlan() && (h.missed(g) || h.hosting.of(g).Unmet && h.knownBar(g).Term == 0) && len(h.plan.Hosts()) == 1 {
 			h.inquire(leader, g, ranBefore)
 		}
 	}
@@ -113,7 +148,7 @@ func (h *Host) inquire(leader unit.NodeID, g wire.Group, ranBefore bool) bool {
 	asked := slices.DeleteFunc(h.informants(), func(n unit.NodeID) bool { return n == leader })
 	silent := slices.DeleteFunc(slices.Clone(asked), func(n unit.NodeID) bool { return slices.Contains(q.answered, n) })
 	enough := h.knownBar(g).Term != 0 && !h.missed(g) || 2*len(silent) <= len(asked)
-	listening := len(asked) == 0 && ranBefore && h.newcomer() && h.now.Sub(q.began) < waitForStrangers
+	listening := len(asked) == 0 && ranBefore && !h.hosting.Served && h.now.Sub(q.began) < waitForStrangers
 	if listening || !h.hasPeersPlan() {
 		h.Env.Send(leader, &wire.Ping{Plan: h.plan.Rank()})
 	} else if len(silent) == 0 || enough && h.now.Sub(q.began) >= waitForWitnesses {
@@ -131,7 +166,7 @@ func (h *Host) inquire(leader unit.NodeID, g wire.Group, ranBefore bool) bool {
 	}
 	for _, node := range silent {
 		route := wire.Route{Steward: g.Steward, Generation: g.Generation, From: anyReplicaOn(h.Self), To: anyReplicaOn(node)}
-		h.Env.Send(node, &wire.RaftProbe{Route: route, Nonce: q.nonce})
+		h.Env.Send(node, &wire.RaftCanvass{Route: route, Nonce: q.nonce})
 	}
 	return true
 }
@@ -157,7 +192,7 @@ func (h *Host) Inquiring() (unit.StewardID, []unit.NodeID) {
 }
 
 // hearBar takes an answer to the inquiry.
-func (s *slot) hearBar(m *wire.RaftNotice) {
+func (s *slot) hearBar(m *wire.RaftTestimony) {
 	q, node := &s.inquiry, m.Route.From.Node()
 	if q.nonce == 0 || m.Nonce != q.nonce {
 		return
@@ -165,7 +200,7 @@ func (s *slot) hearBar(m *wire.RaftNotice) {
 	if !slices.Contains(q.answered, node) {
 		q.answered = append(q.answered, node)
 	}
-	if m.Bar.For == maybeOutdated && !q.over { // If this node took it now, it would pass for one that is known.
+	if m.BarUnsure && !q.over { // If this node took it now, it would pass for one that is known.
 		q.least = max(q.least, m.Bar.Term)
 		return
 	}

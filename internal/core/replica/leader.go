@@ -169,7 +169,7 @@ func (l *leadership) restarted(id wire.ReplicaID) {
 
 // memberGone takes a node's word that it has no such replica. If it never had that one, it may be a machine that
 // has been replaced, while the member runs on the new one. So that word counts only once the member has fallen silent.
-func (l *leadership) memberGone(m *wire.RaftNotice) {
+func (l *leadership) memberGone(m *wire.RaftGone) {
 	f := l.follower(m.Route.From)
 	if f != nil && (isMember(m.Settled.Roster, f.id) || l.g.since(f.heardAt) >= liveWithin) {
 		f.gone, f.putBack, l.repairAt = true, f.putBack || m.PutBack, l.g.host.now

@@ -66,6 +66,11 @@ func compareLogs(a, b wire.EntryID) int {
 	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
 }
 
+func later(a, b wire.EntryID) wire.EntryID { return slices.MaxFunc([]wire.EntryID{a, b}, compareLogs) }
+func earlier(a, b wire.EntryID) wire.EntryID {
+	return slices.MinFunc([]wire.EntryID{a, b}, compareLogs)
+}
+
 // storage shows a group to the library. Unlike raft.MemoryStorage it keeps no copy of the machine:
 // a snapshot is made when one is wanted, and so always names the learner that it is for.
 type storage struct{ g *Group }

@@ -8,7 +8,6 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
 )
 
 // stopCleanly ends a process as a clean stop does, and returns how long it had to linger.
@@ -22,7 +21,7 @@ func (n *testNode) stopCleanly() time.Duration {
 }
 
 func (n *testNode) startMoved() {
-	n.copied, n.moved = true, true
+	n.copied = true
 	n.start()
 }
 
@@ -36,7 +35,7 @@ func (c *cluster) wantNoDiscards() {
 // wantAllBack demands a full group in which no replica is on trial.
 func (c *cluster) wantAllBack() {
 	c.t.Helper()
-	onTrial := func(n *testNode) bool { return len(n.host.OnTrial()) > 0 }
+	onTrial := func(n *testNode) bool { return len(n.host.Aside()) > 0 }
 	c.awaitVoters(3*time.Second, func(v []unit.NodeID) bool {
 		return len(v) == min(len(c.nodes), plan.Members) && !slices.ContainsFunc(c.nodes, onTrial)
 	})
@@ -186,16 +185,6 @@ func TestAMovedFolderWhoseOriginalRunsAgainCountsOnlyAsEmptied(t *testing.T) {
 		c.run(5 * time.Second) // The cluster fails the test if a committed entry is replaced.
 		c.blocked = nil
 		c.awaitCommit(3 * time.Second)
-	}
-}
-
-func TestTheFlagOfEarlierReleasesReadsAsContradicted(t *testing.T) {
-	for flag, want := range map[bool]suspicion{false: unsuspected, true: contradicted} {
-		floor, known := voteFloor{Term: 3, Log: wire.EntryID{Term: 2, Index: 7}}, wire.Incarnations{{Replica: 1, Incarnation: 5}}
-		got, err := decodeFrame(append([]byte{earlierFormat}, wire.Marshal([]any{record{}, []any{floor, known, flag}})...))
-		if err != nil || got.Recovery.Suspicion != want || got.Recovery.Floor != floor || !slices.Equal(got.Recovery.Incarnations, known) {
-			t.Errorf("%v reads as %+v, %v", flag, got.Recovery, err)
-		}
 	}
 }
 

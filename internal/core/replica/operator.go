@@ -6,19 +6,19 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// Vouch lets every replica that waits for other members go on without them, on an operator's word
-// that this disk has lost nothing and has not been cloned. It returns the stewards that were waiting.
+// Vouch takes an operator's word that this disk has lost nothing and has not been cloned. Every replica
+// that waits for other members goes on without them. It returns the stewards that were waiting.
 func (h *Host) Vouch() (ended []unit.StewardID) {
 	for _, g := range h.groups {
-		if g.state == Recovering && g.store.recovery.Suspicion != contradicted { // Evidence outranks the operator's word.
+		if g.contradicted() { // Evidence outranks the operator's word.
+			continue
+		}
+		g.bound = true
+		if r := &g.store.recovery; g.state == Recovering {
 			ended = append(ended, g.ID())
 			h.Env.Note("an operator has vouched for this replica's disk", "steward", g.ID(), "silent", g.Awaited())
-			// The floor of an earlier probe still holds, since the disk has lost nothing.
-			floor, earlier := g.probe.floor(), g.store.recovery.Floor
-			floor.Term = max(floor.Term, earlier.Term)
-			if compareLogs(earlier.Log, floor.Log) > 0 {
-				floor.Log = earlier.Log
-			}
+			floor := g.probe.floor()
+			floor.Log, r.Suspicion = later(floor.Log, r.Owed), unsuspected // The word does not cover what was lost before an earlier start.
 			g.probe.end(floor)
 		}
 	}
@@ -27,6 +27,7 @@ func (h *Host) Vouch() (ended []unit.StewardID) {
 
 // Disown discards every replica, on an operator's word that this disk was put back to an earlier state.
 func (h *Host) Disown() {
+	h.forgetAge()
 	for _, s := range h.slots {
 		switch {
 		case s.holdsData():
@@ -53,8 +54,8 @@ func (g *Group) Awaited() []unit.NodeID {
 		return nil
 	}
 	awaited := g.probe.unanswered()
-	if g.moved() { // It also waits for those that were moved too, and if it is alone, for an operator.
-		awaited = append(slices.Concat(awaited, g.probe.gone), g.id)
+	if g.aside() { // It also waits for those that are set aside too, and if it is alone, for an operator.
+		awaited = append(slices.Concat(awaited, g.probe.gone, g.probe.aside), g.id)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(nodesOf(awaited))))
 }

@@ -30,14 +30,13 @@ const (
 	reprobeEvery   = time.Second            // A follower with no leader probes again this often.
 )
 
-// voteFloor limits what a replica may vote for, itself included. The zero floor allows everything.
-type voteFloor struct {
-	_    struct{} `cbor:",toarray"`
-	Term unit.Term
-	Log  wire.EntryID
+// VoteFloor limits what a replica may vote for, itself included. The zero floor allows everything.
+type VoteFloor struct {
+	Term unit.Term    `pb:"1"`
+	Log  wire.EntryID `pb:"2"`
 }
 
-func (f voteFloor) allows(term unit.Term, log wire.EntryID) bool {
+func (f VoteFloor) allows(term unit.Term, log wire.EntryID) bool {
 	return term > f.Term && compareLogs(log, f.Log) >= 0
 }
 
@@ -53,6 +52,7 @@ type probe struct {
 	askedAt, askAt unit.Mono
 
 	live, gone []wire.ReplicaID        // These have answered, with their data or without.
+	aside      []wire.ReplicaID        // These have answered that they are set aside, which an operator may change.
 	recovered  []wire.ReplicaID        // These of the live ones were not recovering themselves.
 	unfounded  []wire.ReplicaID        // These founders cannot start, because their disks do not save.
 	down       []unit.NodeID           // These have hung up, and not spoken since.
@@ -73,6 +73,7 @@ type probe struct {
 func newProbe(g *Group, jump unit.Term) *probe {
 	now := g.host.now
 	p := &probe{g: g, nonce: g.host.Rand.Uint64(), jump: jump, began: now, heardAt: now, askAt: now, term: g.Term(), settled: g.slot.testify(g.settled()), canvass: canvass{}}
+	p.cleared = map[wire.ReplicaID]bool{}
 	if g.state == Recovering && jump == 0 && !g.slot.foundedFirst() {
 		p.outside = newOutsideWitnesses(g.host, g.roster.Voters)
 	}
@@ -90,9 +91,12 @@ func (p *probe) postpone(d time.Duration) {
 
 // answerProbe answers once the prober's incarnation, and any jump of the term, are saved.
 func (g *Group) answerProbe(m *wire.RaftProbe) {
-	if g.moved() {
-		g.answerAsMoved(m)
+	if g.aside() {
+		g.answerFromAside(m)
 		return
+	}
+	if !m.Recovering && g.slot.stalled() {
+		return // It can save no term to campaign in, so an answer would keep a follower's vote floor at a log that can never win.
 	}
 	wasLeading := g.state == Leading
 	if wasLeading && m.Recovering {
@@ -139,7 +143,7 @@ func (p *probe) hungUp(node unit.NodeID) {
 
 // answered counts a voter on a retired node as gone. It can never say so, and the canvass finds whoever has taken its place.
 func (p *probe) answered(id wire.ReplicaID) bool {
-	return slices.Contains(p.live, id) || slices.Contains(p.gone, id) || p.g.host.node(id.Node()).State == plan.Retired
+	return slices.Contains(p.live, id) || slices.Contains(p.gone, id) || slices.Contains(p.aside, id) || p.g.host.node(id.Node()).State == plan.Retired
 }
 
 // discount forgets that a member has answered, so that its later incarnation is asked.
@@ -149,16 +153,31 @@ func (p *probe) discount(id wire.ReplicaID) {
 
 func (p *probe) replied(m *wire.RaftProbeReply) {
 	from := m.Route.From
-	switch {
-	case p.answered(from), p.acquitted(m):
-		return
-	case m.Moved:
-		p.gone = append(p.gone, from)
-		p.learn(m.Settled)
-		return
-	case m.Term < p.jump, p.foundEmpty(m.Settled, m.Cofounder), p.g.moved() && !m.Led:
+	if !m.Aside {
+		p.aside = without(p.aside, from)
+	}
+	if p.answered(from) {
 		return
 	}
+	p.weigh(m)
+	switch {
+	case p.acquitted():
+		p.g.acquit()
+	case m.Aside:
+		p.aside = append(p.aside, from)
+		p.learn(m.Settled)
+	case m.Term < p.jump:
+	case p.suspectsLoss(m.Settled, !m.Cofounder):
+		p.g.foundEmpty(m.Settled, !m.Cofounder)
+	case p.g.aside() && !m.Led: // It is asked again until it has a leader.
+	default:
+		p.count(m)
+	}
+}
+
+// count takes the answer of a member that has its data.
+func (p *probe) count(m *wire.RaftProbeReply) {
+	from := m.Route.From
 	p.live = append(p.live, from)
 	if m.Recovered {
 		p.recovered = append(p.recovered, from)
@@ -175,16 +194,33 @@ func (p *probe) replied(m *wire.RaftProbeReply) {
 }
 
 // repliedGone takes an answer from a node that has no such replica.
-func (p *probe) repliedGone(m *wire.RaftNotice) {
-	from := m.Route.From
-	if p.answered(from) || p.foundEmpty(m.Settled, false) || p.outbid(m) {
+func (p *probe) repliedGone(m *wire.RaftGone) {
+	from, wasMember := m.Route.From, m.Settled.Roster.Index != 0
+	p.aside = without(p.aside, from)
+	switch {
+	case p.answered(from):
+	case p.suspectsLoss(m.Settled, wasMember):
+		p.g.foundEmpty(m.Settled, wasMember)
+	default:
+		p.gone = append(p.gone, from)
+		p.outside.replied(from.Node())
+		p.learn(m.Settled)
+	}
+}
+
+// testified takes a node's answer to the canvass. What it knows to be committed holds even if the answer is to an earlier round.
+func (p *probe) testified(m *wire.RaftTestimony) {
+	if p.suspectsLoss(m.Settled, false) {
+		p.g.foundEmpty(m.Settled, false)
 		return
 	}
-	if from != anyReplicaOn(from.Node()) {
-		p.gone = append(p.gone, from)
+	if m.Nonce == p.nonce && p.outbid(m.Bar) {
+		p.g.reachTerm(m.Bar.Term)
+		p.g.probe = newProbe(p.g, 0)
+		return
 	}
 	if m.Nonce == p.nonce {
-		p.outside.replied(from.Node())
+		p.outside.replied(m.Route.From.Node())
 		p.canvass.replied(p.g.host, m)
 		p.witnessReplied(m)
 	}
@@ -207,12 +243,9 @@ func (p *probe) learn(known wire.Settled) {
 	p.judge()
 }
 
-// floor is the vote floor that the answers so far call for.
-func (p *probe) floor() voteFloor {
-	if compareLogs(p.settled.Entry, p.log) > 0 {
-		return voteFloor{Term: p.term, Log: p.settled.Entry}
-	}
-	return voteFloor{Term: p.term, Log: p.log}
+// floor is the vote floor that the answers so far call for. An edge's entry shows a term too.
+func (p *probe) floor() VoteFloor {
+	return VoteFloor{Term: max(p.term, p.settled.Entry.Term), Log: later(p.log, p.settled.Entry)}
 }
 
 // electorates lists the memberships under which this replica's forgotten word may count.
@@ -265,126 +298,16 @@ func (p *probe) pursue() {
 	if lastCall := p.lastCall(); now < lastCall {
 		p.askAt = min(p.askAt, lastCall)
 	}
-	for _, id := range p.unanswered() {
-		if id.Node() == g.host.Self {
+	for _, id := range slices.Concat(p.unanswered(), p.aside) {
+		switch node := id.Node(); {
+		case node == g.host.Self:
 			p.gone = append(p.gone, id) // It was an earlier replica in this same slot.
-			continue
+		case id == anyReplicaOn(node):
+			g.host.Env.Send(node, &wire.RaftCanvass{Route: g.route(id), Nonce: p.nonce, Bar: wire.Bar{Term: p.bar, For: g.incarnation()}})
+		default:
+			g.host.Env.Send(node, &wire.RaftProbe{
+				Route: g.route(id), Incarnation: g.incarnation(), Nonce: p.nonce, Roster: g.roster.Index, Jump: p.jump, Recovering: g.state == Recovering,
+			})
 		}
-		recovering := g.state == Recovering && (id != anyReplicaOn(id.Node()) || p.wantsEveryBackup(id.Node()))
-		g.host.Env.Send(id.Node(), &wire.RaftProbe{
-			Route: g.route(id), Incarnation: g.incarnation(), Nonce: p.nonce, Roster: g.roster.Index, Jump: p.jump, Bar: p.bar, Recovering: recovering,
-		})
 	}
-}
-
-// lastCall is when the probe stops waiting to hear from everyone.
-func (p *probe) lastCall() unit.Mono {
-	g := p.g
-	onItsWay := func(id wire.ReplicaID) bool {
-		return id != g.id && !p.answered(id) && !slices.Contains(p.down, id.Node())
-	}
-	switch {
-	case p.witnesses.until != 0: // They are called only after it.
-		return p.began
-	case g.state == Recovering && g.empty():
-		return p.began.Add(waitForFounder)
-	case g.state != Recovering || p.led:
-		return p.began.Add(waitForLast)
-	case slices.ContainsFunc(g.roster.Voters, onItsWay):
-		// An election is needed anyway. The wait is only for an answer that is on its way, since a
-		// second round would upset the campaign of a member that has heard everyone.
-		return p.heardAt.Add(stagger)
-	default:
-		return p.heardAt
-	}
-}
-
-// answers sums up what the other voters have said. Each field holds only if it does in every electorate.
-type answers struct {
-	allLive     bool // All have answered with their data.
-	allAnswered bool // All have answered, with their data or without.
-	majority    bool // Those with data are a majority by themselves.
-	blocking    bool // Those with data are more than a minority, and so share a member with every majority.
-	vouched     bool // So are those that need no recovery, by themselves.
-}
-
-func (p *probe) tally() answers {
-	a := answers{allLive: true, allAnswered: true, majority: true, blocking: true, vouched: true}
-	for _, r := range p.electorates() {
-		others, live, recovered, answered := without(r.Voters, p.g.id), 0, 0, 0
-		for _, id := range others {
-			live += one(slices.Contains(p.live, id))
-			recovered += one(slices.Contains(p.recovered, id))
-			answered += one(p.answered(id))
-		}
-		a.allLive = a.allLive && live == len(others)
-		a.allAnswered = a.allAnswered && answered == len(others)
-		a.majority = a.majority && live >= majority(len(r.Voters))
-		minority := len(r.Voters) - majority(len(r.Voters))
-		a.blocking, a.vouched = a.blocking && live > minority, a.vouched && recovered > minority
-	}
-	return a
-}
-
-// judge ends the round if it has heard enough.
-func (p *probe) judge() {
-	if p.unconfirmed() {
-		p.g.discardEmpty(p.settled)
-		return
-	}
-	if p.g.moved() {
-		p.judgeMove()
-		return
-	}
-	p.canvassAgain()
-	g, following, count := p.g, p.g.state != Recovering, p.tally()
-	// Once everyone has answered there is nothing more to learn, even if some had lost their data.
-	conclusive := count.blocking || count.allAnswered && len(p.uncanvassed()) == 0 || p.lacksOnlyUnfounded()
-	needsWitnesses := p.needsWitnesses(count)
-	if needsWitnesses && (count.allAnswered || g.host.now >= p.lastCall()) {
-		p.callWitnesses()
-	}
-	switch {
-	case g.failsTrial(conclusive && !count.blocking), !p.outside.satisfied():
-	case needsWitnesses && p.awaitsWitnesses(), !following && !count.vouched && g.host.behind(p.wantsEveryBackup(g.host.Self)):
-	case conclusive && (count.allLive || p.jump != 0):
-		p.end(p.floor())
-	case !count.allAnswered && g.host.now < p.lastCall():
-	case following && (p.led || !p.awaitsLostLog()):
-		p.end(g.store.recovery.Floor) // A new floor is not worth an election.
-	case conclusive:
-		// A candidate is at most one term ahead of a majority, so two is past it.
-		g.probe = newProbe(g, p.term+2)
-		g.probe.settled, g.probe.canvass = p.settled, p.canvass
-	case following && g.since(p.began) > reprobeEvery:
-		p.end(g.store.recovery.Floor) // The next probe starts from fresh answers.
-	}
-}
-
-// awaitsLostLog tells whether the vote floor names a log that nobody within reach has.
-func (p *probe) awaitsLostLog() bool {
-	needed := p.g.store.recovery.Floor.Log
-	return compareLogs(p.g.store.log.last(), needed) < 0 && compareLogs(p.floor().Log, needed) < 0
-}
-
-func (p *probe) end(floor voteFloor) {
-	g := p.g
-	g.probe, g.election.reprobeAt = nil, g.host.now.Add(reprobeEvery)
-	if own := &g.store.recovery.Floor; g.state != Recovering {
-		// Nothing has been forgotten since the replica recovered, so a later probe can only lower the floor.
-		if compareLogs(floor.Log, own.Log) < 0 {
-			own.Log = floor.Log
-			g.store.recoveryChanged()
-		}
-		return
-	}
-	g.store.recovery.Floor, g.store.recovery.Suspicion = floor, unsuspected
-	g.slot.knewAtClose = nil
-	g.store.recoveryChanged()
-	g.store.floorFrame = g.store.recoveryFrame
-	g.enter(Following)
-	g.reachTerm(floor.Term)
-	// Only a holder of the best log can win an election.
-	ownIsBest := compareLogs(g.store.log.last(), p.log) > 0
-	g.election.begin(p.led, func(id wire.ReplicaID) bool { return !ownIsBest && slices.Contains(p.holders, id) })
 }

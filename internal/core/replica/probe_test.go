@@ -17,11 +17,11 @@ func isType(m wire.Message, t pb.MessageType) bool {
 }
 
 // The two rules that the probe improves on, as a replica would apply them to what it has heard.
-func noProbe(g *Group) { g.probe.end(voteFloor{}) }
+func noProbe(g *Group) { g.probe.end(VoteFloor{}) }
 
 func threeOfFour(g *Group) {
 	if s := g.probe; len(s.live) >= 3 {
-		s.end(voteFloor{Term: s.term, Log: s.log})
+		s.end(VoteFloor{Term: s.term, Log: s.log})
 	}
 }
 

@@ -78,7 +78,7 @@ func (g *Group) takeState(rd *raft.Ready) {
 		g.role, g.leader = rd.RaftState, wire.ReplicaID(rd.Lead)
 	}
 	if hs := rd.HardState; hs != nil {
-		if g.store.setHard(hardState{Term: unit.Term(hs.GetTerm()), Vote: wire.ReplicaID(hs.GetVote()), Commit: hs.GetCommit()}) {
+		if g.store.setHard(HardState{Term: unit.Term(hs.GetTerm()), Vote: wire.ReplicaID(hs.GetVote()), Commit: hs.GetCommit()}) {
 			g.election.termChanged()
 		}
 	}
@@ -87,7 +87,7 @@ func (g *Group) takeState(rd *raft.Ready) {
 	}
 	if g.state != Leading && g.role == raft.StateLeader {
 		g.enter(Leading)
-		g.leadership = newLeadership(g)
+		g.leadership, g.probe = newLeadership(g), nil
 	}
 }
 
@@ -110,6 +110,7 @@ func (g *Group) install(s *wire.RaftSnapshot) {
 	g.store.install(s)
 	if g.state == Blank {
 		g.enter(Following) // A new id has nothing to have forgotten.
+		g.vouchedFor = true
 	}
 	g.arrivals = nil
 	g.restore(s)

@@ -46,7 +46,7 @@ func TestAGroupFollowsTheClusterUpAndDown(t *testing.T) {
 	c := running(t, 1, "a")
 	c.changePlan(func(p *plan.Plan) { p.Nodes = append(p.Nodes, make([]plan.Node, 4)...) })
 	for i := range unit.NodeID(4) {
-		c.nodes = append(c.nodes, &testNode{c: c, id: i + 1, born: 5})
+		c.nodes = append(c.nodes, &testNode{c: c, id: i + 1, used: true})
 		c.nodes[i+1].start()
 	}
 	left := []unit.NodeID{0, 1, 2, 3, 4}
@@ -137,7 +137,7 @@ func TestAStewardComesHomeAfterItsRegionHeals(t *testing.T) {
 func TestLostAndStaleDisksRejoinUnderNewIDs(t *testing.T) {
 	for why, spoil := range map[string]func(n *testNode){
 		"":        func(n *testNode) { n.wipe() },
-		"copy":    func(n *testNode) { n.copied = true },
+		"aside":   func(n *testNode) { n.copied = true },
 		"damaged": func(n *testNode) { n.frames, n.damaged = nil, true },
 		"older":   func(n *testNode) { n.contradicted = true },
 		"empty":   func(n *testNode) { n.frames = nil },

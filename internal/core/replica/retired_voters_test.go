@@ -25,7 +25,7 @@ func TestARecoveringReplicaDoesNotWaitForRetiredVoters(t *testing.T) {
 		for _, n := range c.nodes[:5] {
 			n.wipe()
 		}
-		behind.frames, behind.born = old, 0
+		behind.frames, behind.used = old, false
 		c.run(time.Second)
 		for _, n := range c.nodes[:3] {
 			n.start()

@@ -89,27 +89,21 @@ func settledIn(s *wire.RaftSnapshot) wire.Settled {
 	return wire.Settled{Entry: s.Last, Roster: s.Roster}
 }
 
-// removedBy discards this replica if another's roster shows that it has been removed. A replica
-// never does so on its own word: until some other knows of the change, they may need its vote.
+const removal = "it was removed from the group"
+
+// removedBy reports whether another's roster shows that this replica has been removed. A replica is never
+// discarded on its own word: until some other knows of the change, they may need its vote.
 func (g *Group) removedBy(s wire.Settled) bool {
-	if g.state == Blank || s.Roster.Index < g.roster.Index || isMember(s.Roster, g.id) {
-		return false
-	}
-	g.slot.discard("it was removed from the group", s)
-	return true
+	return g.state != Blank && s.Roster.Index >= g.roster.Index && !isMember(s.Roster, g.id)
 }
 
-// turnAway tells a sender that it has been removed, if that is certain from the index of its
+// hasRemoved reports whether a sender has been removed, as far as that is certain from the index of its
 // roster. A stranger with a later roster than ours joined in entries that we have yet to apply.
-func (g *Group) turnAway(from wire.ReplicaID, roster uint64) bool {
-	if roster > g.roster.Index || isMember(g.roster, from) {
-		return false
-	}
-	g.tellMembers(from)
-	return true
+func (g *Group) hasRemoved(from wire.ReplicaID, roster uint64) bool {
+	return roster <= g.roster.Index && !isMember(g.roster, from)
 }
 
 // tellMembers tells a replica who the members are, once that is saved.
 func (g *Group) tellMembers(to wire.ReplicaID) {
-	g.store.sendAfter(g.store.rosterFrame, &wire.RaftNotice{Route: g.route(to), Settled: g.settled()})
+	g.store.sendAfter(g.store.rosterFrame, &wire.RaftMembers{Route: g.route(to), Settled: g.settled()})
 }

@@ -6,38 +6,38 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// A moved replica is on trial because the originals of the moved members might be running as a majority. They cannot be if this
-// one's folder had heard of the other moves before it was closed: its original refuses theirs, as it does any earlier incarnation.
-// Every majority since then has had a member that was not moved, so an ordinary recovery will do. See journal/bug-second-move-needs-attest.md.
+// A moved replica is set aside because the originals of the moved members might be running as a majority. They cannot be if this
+// one's folder had heard of the other moves before it was copied: its original refuses theirs, as it does any earlier incarnation.
+// Every majority since then has had a member that was not moved, so an ordinary recovery will do.
 
 // clears reports whether a voter's answer fits that account. One that was moved must still be the very process that the folder had heard from.
 func (g *Group) clears(m *wire.RaftProbeReply) bool {
-	if m.Moved {
-		return m.Incarnation != 0 && m.Incarnation == incarnationOf(g.slot.knewAtClose, m.Route.From)
+	if m.Aside {
+		return m.Incarnation != 0 && m.Incarnation == incarnationOf(g.slot.knewAtCopy, m.Route.From)
 	}
 	return m.Recovered && !m.Led && m.Settled.Roster.Index == g.roster.Index && len(m.Pending) == 0
 }
 
-// acquitted takes an answer to a moved replica's probe, and reports whether that has ended its trial.
-// It does so only for a replica that the members which were not moved need for a majority.
-func (p *probe) acquitted(m *wire.RaftProbeReply) bool {
-	g := p.g
-	if !g.moved() || !g.clears(m) || !slices.Contains(g.roster.Voters, m.Route.From) {
-		return false
+// weigh takes an answer to the probe of a replica that is set aside.
+func (p *probe) weigh(m *wire.RaftProbeReply) {
+	if g := p.g; g.aside() && g.clears(m) && slices.Contains(g.roster.Voters, m.Route.From) {
+		p.cleared[m.Route.From] = !m.Aside
 	}
-	if p.cleared == nil {
-		p.cleared = map[wire.ReplicaID]bool{}
-	}
-	p.cleared[m.Route.From] = !m.Moved
-	unmoved := 0
+}
+
+// acquitted reports whether all the answers fit, and the members that were not moved need just this one for a majority.
+func (p *probe) acquitted() bool {
+	g, unmoved := p.g, 0
 	for _, stayed := range p.cleared {
 		unmoved += one(stayed)
 	}
-	if voters := len(g.roster.Voters); !g.votes() || len(p.cleared) < voters-1 || voters < 3 || unmoved+1 != majority(voters) || len(g.pendingRosters()) > 0 {
-		return false
-	}
-	g.store.recovery.Suspicion, g.slot.knewAtClose = unsuspected, nil
+	voters := len(g.roster.Voters)
+	return voters >= 3 && len(p.cleared) == voters-1 && unmoved+1 == majority(voters) && g.votes() && len(g.pendingRosters()) == 0
+}
+
+// acquit lets the replica recover like one that has stayed on its machine.
+func (g *Group) acquit() {
+	g.store.recovery.Suspicion, g.slot.knewAtCopy = unproven, nil
 	g.store.recoveryChanged()
 	g.probe = newProbe(g, 0)
-	return true
 }

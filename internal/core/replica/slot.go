@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -33,7 +34,7 @@ type slot struct {
 	lastVote wire.ReplicaID // The replica had voted for this one when it was started. As a rule, that is the last leader.
 
 	used       bool // The log holds a replica or a tombstone of this generation.
-	arrived    bool // This process found the replica in a folder that had been moved.
+	arrived    bool // This process found the replica in a folder that is a copy.
 	founded    bool // This process has founded the replica of this generation.
 	putBack    bool // The log holds a tombstone, and an operator has declared the disk put back since its replica last ran.
 	unburied   bool // The log is damaged, and has no tombstone yet.
@@ -41,7 +42,7 @@ type slot struct {
 	tombstone  wire.Settled // This is what a discarded replica last knew.
 	remains    []byte       // And this is what is kept of its machine.
 
-	knewAtClose wire.Incarnations // The replica that has arrived knew these before it was on trial.
+	knewAtCopy wire.Incarnations // The replica that has arrived knew these before it was set aside.
 
 	written, saved frameCount
 	waitingSince   unit.Mono
@@ -54,7 +55,7 @@ func (s *slot) recover(c disk.Contents, planLost bool) error {
 		return nil
 	}
 	d, err := replay(c.Frames)
-	if errors.Is(err, errVersion) {
+	if errors.Is(err, codec.ErrUnknown) {
 		return err
 	}
 	if err != nil {
@@ -67,32 +68,8 @@ func (s *slot) recover(c disk.Contents, planLost bool) error {
 	} else {
 		s.dormant = d
 	}
-	switch {
-	case s.host.PutBack:
-		s.disown(settledIn(&d.snapshot))
-	case d.id == 0:
-		s.tombstone, s.putBack = settledIn(&d.snapshot), d.recovery.Suspicion == declared
-	case s.host.Copied && s.host.Moved && s.current() && d.recovery.Suspicion != contradicted && d.recovery.Suspicion != unchosen:
-		if d.recovery.Suspicion == unsuspected {
-			s.knewAtClose = d.recovery.Incarnations
-		}
-		s.arrived, d.recovery.Suspicion = true, movedHere
-	case s.host.Copied:
-		s.discard("its data folder is a copy", settledIn(&d.snapshot))
-	case s.host.Contradicted != nil && s.host.Contradicted(s.steward):
-		if !s.host.pair() || d.recovery.Suspicion == unchosen {
-			s.discard(contradiction, settledIn(&d.snapshot))
-			break
-		}
-		d.recovery.Suspicion = contradicted
-	}
+	s.judge(d)
 	return nil
-}
-
-// current reports whether the replica starts at once, and so saves what this start has found out about it.
-func (s *slot) current() bool {
-	stewards := s.host.plan.Stewards
-	return int(s.steward) < len(stewards) && stewards[s.steward].Generation == s.generation
 }
 
 // bury gives up a damaged log, which may have been of any generation that the node knew of.
@@ -104,7 +81,7 @@ func (s *slot) bury(planLost bool) {
 	s.used, s.unburied = true, planLost
 	switch {
 	case planLost:
-	case s.host.PutBack:
+	case s.host.Origin == PutBack:
 		s.disown(wire.Settled{})
 	default:
 		s.discard("its log is damaged", wire.Settled{})
@@ -125,7 +102,7 @@ func (s *slot) obey(st *plan.Steward) {
 	case s.dormant != nil:
 		d := s.dormant
 		s.dormant = nil
-		s.start(d, d.recovery.Suspicion == unsuspected && s.host.Proven != nil && s.host.Proven(s.steward))
+		s.start(d, d.recovery.Suspicion == unsuspected && s.host.mark(s.steward) == Proven)
 	case s.unfounded(st) && s.host.mayFound(st):
 		s.found(st)
 	}
@@ -144,17 +121,18 @@ func (s *slot) found(st *plan.Steward) {
 		first.State = s.host.FirstState(s.steward)
 	}
 	id := wire.NewReplicaID(s.host.Self, founderNumber)
-	d := &durable{generation: st.Generation, id: id, hard: hardState{Term: 1, Commit: foundingIndex}, snapshot: first}
+	d := &durable{generation: st.Generation, id: id, hard: HardState{Term: 1, Commit: foundingIndex}, snapshot: first}
 	d.log.reset(first.Last)
-	f := &frame{Record: record{Generation: d.generation, ID: id, Hard: d.hard, Snapshot: &first}}
+	f := &Record{Generation: d.generation, ID: id, Hard: d.hard, Snapshot: &first, Recovery: &d.recovery}
 	s.founded = true
 	if s.added(st) {
-		s.dormant, d.recovery, f.Recovery = d, s.drawBid(id), &d.recovery
+		s.dormant, d.recovery = d, s.drawBid(id)
 		s.write(f)
 		return
 	}
+	d.recovery.Suspicion = unproven // The disk may have been put back to how init made it.
 	s.write(f)
-	s.start(d, false) // The disk may have been put back to how init made it.
+	s.start(d, false)
 }
 
 // start runs a replica from its log. Unless that is proven, the replica may have forgotten something.
@@ -184,30 +162,38 @@ func (s *slot) discard(why string, last wire.Settled) { s.entomb(why, last, nil)
 
 // disown is discard on an operator's word. The tombstone keeps that word for the group's leader.
 func (s *slot) disown(last wire.Settled) {
-	s.entomb("an operator has declared that its disk was put back", last, &recoveryState{Suspicion: declared})
+	s.entomb("an operator has declared that its disk was put back", last, &RecoveryState{Suspicion: declared})
 }
 
-func (s *slot) entomb(why string, last wire.Settled, declaration *recoveryState) {
+func (s *slot) entomb(why string, last wire.Settled, declaration *RecoveryState) {
 	s.salvage()
 	if s.group != nil {
 		s.group.follow()
 		s.group.enter(Discarded)
 	}
-	s.group, s.dormant, s.founded, s.tombstone, s.knewAtClose = nil, nil, false, last, nil
-	s.write(&frame{Record: record{Generation: s.generation, Snapshot: &wire.RaftSnapshot{Last: last.Entry, Roster: last.Roster, State: s.remains}}, Recovery: declaration})
+	s.group, s.dormant, s.founded, s.tombstone, s.knewAtCopy = nil, nil, false, last, nil
+	s.write(&Record{Generation: s.generation, Snapshot: &wire.RaftSnapshot{Last: last.Entry, Roster: last.Roster, State: s.remains}, Recovery: declaration})
 	s.host.relist()
 	s.host.Env.Note("replica discarded", "steward", s.steward, "why", why)
 }
 
 // write appends a frame to the log. One with a snapshot replaces all before it.
-func (s *slot) write(f *frame) {
+func (s *slot) write(f *Record) {
 	if s.written == s.saved {
 		s.waitingSince = s.host.now
 	}
 	s.used, s.unburied, s.putBack = true, false, f.Recovery != nil && f.Recovery.Suspicion == declared
 	s.written++
-	whole, data := f.Record.Snapshot != nil, f.encode()
-	s.host.Env.Write(disk.LogID{Kind: disk.Replica, N: uint32(s.steward)}, disk.Frame{Base: whole, Trim: whole, Data: data})
+	whole, data := f.Snapshot != nil, codec.Marshal(f)
+	s.host.Env.Write(logOf(s.steward), disk.Frame{Base: whole, Trim: whole, Data: data})
+}
+
+// latestFrame is the frame that holds the slot's present state. It may not be written yet.
+func (s *slot) latestFrame() frameCount {
+	if s.group != nil {
+		return s.group.store.latestFrame()
+	}
+	return s.written
 }
 
 // fitness is the node's, made worse if it is leaving or this log's disk has stalled.
@@ -229,31 +215,40 @@ func (s *slot) receive(m wire.RaftMessage) {
 	if s.generation != r.Generation {
 		return
 	}
-	if invite, ok := m.(*wire.RaftInvite); ok {
-		s.invited(invite)
-		return
+	if s.holds(r.To) {
+		s.group.receive(m) // That may discard it.
 	}
-	if s.group != nil && s.group.id == r.To {
-		s.group.receive(m)
+	switch m := m.(type) {
+	case *wire.RaftInvite:
+		s.invited(m)
+	case *wire.RaftCanvass:
+		s.answerCanvass(m)
+	case *wire.RaftTestimony:
+		s.hearBar(m)
+	case *wire.Raft, *wire.RaftProbe, *wire.RaftProbeReply, *wire.RaftOffer:
+		mayYetFound := (s.bids() || s.unfounded(st) && s.host.hosting.Born == 0) && r.To == wire.NewReplicaID(s.host.Self, founderNumber)
+		if !s.holds(r.To) && !mayYetFound {
+			s.answer(&wire.RaftGone{Route: r.Back(), Settled: s.known(), PutBack: s.putBack})
+		}
 	}
-	heard, isNotice := m.(*wire.RaftNotice)
-	if isNotice {
-		s.hearBar(heard)
-	}
-	mayYetFound := (s.bids() || s.unfounded(st) && s.host.Past.Born == Unborn) && r.To == wire.NewReplicaID(s.host.Self, founderNumber)
-	if isNotice || mayYetFound || s.group != nil && s.group.id == r.To {
-		return
-	}
-	r.From, r.To = r.To, r.From
-	notice := &wire.RaftNotice{Route: r, Gone: true, Settled: s.testify(s.tombstone), Plan: s.host.plan.Rank(), PutBack: s.putBack, Bar: s.raiseBar(m)}
-	if probe, ok := m.(*wire.RaftProbe); ok {
-		notice.Nonce = probe.Nonce
-	}
+}
+
+func (s *slot) holds(id wire.ReplicaID) bool { return s.group != nil && s.group.id == id }
+
+// known is the most that this node knows to be committed.
+func (s *slot) known() wire.Settled {
 	if s.holdsData() {
-		notice.Settled = s.testify(s.group.settled())
-		s.group.store.sendAfter(s.group.store.rosterFrame, notice)
+		return s.testify(s.group.settled())
+	}
+	return s.testify(s.tombstone)
+}
+
+// answer sends a message once the roster that it may name is saved.
+func (s *slot) answer(m wire.RaftMessage) {
+	if s.holdsData() {
+		s.group.store.sendAfter(s.group.store.rosterFrame, m)
 	} else {
-		s.host.Env.Send(r.To.Node(), notice)
+		s.host.Env.Send(m.Routing().To.Node(), m)
 	}
 }
 
@@ -261,11 +256,16 @@ func (s *slot) receive(m wire.RaftMessage) {
 // memory until it has data, so no message can ever talk it into an id that it used before.
 func (s *slot) invited(m *wire.RaftInvite) {
 	h := s.host
-	if s.holdsData() && !s.group.removedBy(m.Settled) || s.fitness() == Unfit {
+	if s.holdsData() && s.group.removedBy(m.Settled) {
+		s.discard(removal, m.Settled)
+	}
+	if s.holdsData() || s.fitness() == Unfit {
 		return
 	}
-	if len(m.Settled.Roster.Voters) == 1 && h.inquires(m.Route.From.Node(), wire.Group{Steward: s.steward, Generation: s.generation}, false) {
-		return
+	if len(m.Settled.Roster.Voters) == 1 {
+		if asking := h.inquires(m.Route.From.Node(), h.present(s.steward), false); asking {
+			return
+		}
 	}
 	if s.bids() {
 		s.discard("the group runs without it", m.Settled)

@@ -26,20 +26,20 @@ type store struct {
 	generation unit.Generation
 	id         wire.ReplicaID
 
-	hard     hardState
+	hard     HardState
 	log      entryLog
-	recovery recoveryState
+	recovery RecoveryState
 
 	blank         bool   // The replica has no data. It promises nothing, and its id ends with the process.
 	dirty         bool   // Something is not in any frame.
 	unwritten     uint64 // The entries after this index are not in any frame.
 	needsSnapshot bool   // The next frame must hold a snapshot.
-	needsRecovery bool   // The next frame must hold the recoveryState.
+	needsRecovery bool   // The next frame must hold the RecoveryState.
 	grown, size   int    // These are the bytes since the last snapshot, and of it.
 
 	termFrame     frameCount // This frame holds the current term and vote.
 	rosterFrame   frameCount // This frame holds the commit index of the current roster.
-	recoveryFrame frameCount // This frame holds the current recoveryState.
+	recoveryFrame frameCount // This frame holds the current RecoveryState.
 	floorFrame    frameCount // This frame holds the outcome of the recovery probe.
 	held          []heldMessage
 }
@@ -84,7 +84,7 @@ func (s *store) latestFrame() frameCount {
 func (s *store) saved(frame frameCount) bool { return frame <= s.slot.saved }
 
 // setHard reports whether the term or the vote has changed.
-func (s *store) setHard(next hardState) bool {
+func (s *store) setHard(next HardState) bool {
 	was := s.hard
 	invariant.Check(next.Term >= was.Term && next.Commit >= was.Commit, "a replica's term and commit index never go back")
 	invariant.Check(next.Term > was.Term || was.Vote == 0 || next.Vote == was.Vote, "a replica votes once in a term")
@@ -139,16 +139,16 @@ func (s *store) hearOf(committed wire.EntryID) {
 
 // write puts everything that has changed into one frame.
 func (s *store) write(applied uint64, snapshot func() *wire.RaftSnapshot) {
-	f := frame{Record: record{Generation: s.generation, ID: s.id, Hard: s.hard, After: s.unwritten}}
-	if r := &f.Record; s.needsSnapshot || s.grown > max(compactAfter, compactFactor*s.size) {
-		r.Snapshot, r.After = snapshot(), applied
-		s.needsSnapshot, s.needsRecovery, s.grown, s.size = false, true, 0, len(r.Snapshot.State)
+	f := Record{Generation: s.generation, ID: s.id, Hard: s.hard, After: s.unwritten}
+	if s.needsSnapshot || s.grown > max(compactAfter, compactFactor*s.size) {
+		f.Snapshot, f.After = snapshot(), applied
+		s.needsSnapshot, s.needsRecovery, s.grown, s.size = false, true, 0, len(f.Snapshot.State)
 		s.log.forget(applied - min(applied, keptEntries))
 	}
 	if s.needsRecovery {
 		f.Recovery = &s.recovery
 	}
-	f.Record.Entries = toWireEntries(s.log.after(f.Record.After))
+	f.Entries = toWireEntries(s.log.after(f.After))
 	s.slot.write(&f)
 	s.dirty, s.needsRecovery, s.unwritten = false, false, s.log.last().Index
 }

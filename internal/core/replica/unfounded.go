@@ -3,7 +3,6 @@ package replica
 import (
 	"slices"
 
-	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
@@ -11,21 +10,15 @@ import (
 // This is worth less than a notice that the replica is gone, since the founder may yet start, and must then hear from one that knows the prober.
 //
 // The invariant is that it helps only a process that has founded its own replica first, and that makes a majority with those
-// which have saved its incarnation. See journal/bug-full-disk-stops-a-new-steward.md.
+// which have saved its incarnation.
 
-// declines answers a question to a founder that this node's disk keeps from starting, and reports whether it has.
-// The answer is a notice in the founder's name that says nothing else.
-func (h *Host) declines(m wire.RaftMessage) bool {
-	probe, ok := m.(*wire.RaftProbe)
-	if !ok || probe.Route.To != wire.NewReplicaID(h.Self, founderNumber) || probe.Route.Generation != 0 || !h.cannotFound(probe.Route.Steward) {
+// cannotFound reports whether a message is for a founder that cannot start: the disk has stalled
+// over this node's bid, or over a plan while the node knows no such steward.
+func (h *Host) cannotFound(r wire.Route) bool {
+	id := r.Steward
+	if r.To != wire.NewReplicaID(h.Self, founderNumber) || r.Generation != 0 {
 		return false
 	}
-	h.sendBareNotice(probe)
-	return true
-}
-
-// cannotFound reports whether the disk has stalled over this node's bid for a steward, or over a plan while the node knows no such steward.
-func (h *Host) cannotFound(id unit.StewardID) bool {
 	if i, ok := h.find(id); ok {
 		return h.slots[i].bids() && h.slots[i].stalled()
 	}
@@ -37,7 +30,7 @@ func (h *Host) cannotFound(id unit.StewardID) bool {
 }
 
 // declinedBy takes such an answer. The founder is asked again, like one that is silent.
-func (p *probe) declinedBy(m *wire.RaftNotice) {
+func (p *probe) declinedBy(m *wire.RaftUnfounded) {
 	if m.Nonce == p.nonce && !slices.Contains(p.unfounded, m.Route.From) {
 		p.unfounded = append(p.unfounded, m.Route.From)
 		p.judge()

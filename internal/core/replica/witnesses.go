@@ -17,7 +17,7 @@ import (
 // fetches any later plan that an answer names, and then asks the edges that are new in it.
 //
 // It waits for them only briefly, since a blackout must end without those that stay dark. An edge that
-// it misses stops the steward with its first message. See journal/forgetful-stewards.md.
+// it misses stops the steward with its first message.
 
 const (
 	waitForWitnesses = time.Second // This leaves time for a handshake across the world.
@@ -33,7 +33,7 @@ type witnesses struct {
 }
 
 // witnessReplied notes an answer. A node with a later plan is awaited until that has arrived, or it falls silent.
-func (p *probe) witnessReplied(m *wire.RaftNotice) {
+func (p *probe) witnessReplied(m *wire.RaftTestimony) {
 	h, w, node := p.g.host, &p.witnesses, m.Route.From.Node()
 	switch i := slices.Index(w.silent, node); {
 	case i < 0:

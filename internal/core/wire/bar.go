@@ -4,15 +4,14 @@ import "headroom/internal/core/unit"
 
 // Bar is a node's promise to a steward's only member, that it heeds no leader of an earlier term.
 type Bar struct {
-	_    struct{} `cbor:",toarray"`
-	Term unit.Term
-	For  Incarnation // This process of the member asked first.
+	Term unit.Term   `pb:"1"`
+	For  Incarnation `pb:"2"` // This process of the member asked first.
 }
 
 // Barred tells a leader that its term is below a node's Bar.
 type Barred struct {
-	Group Group
-	Term  unit.Term // This is the Bar's.
+	Group Group     `pb:"1"`
+	Term  unit.Term `pb:"2"` // This is the Bar's.
 }
 
 func init() { register[Barred]() }

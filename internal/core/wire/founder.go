@@ -4,21 +4,20 @@ import "headroom/internal/core/unit"
 
 // Founder is one disk's bid for its node's place among the founders of a steward that a change of the plan has added.
 type Founder struct {
-	_       struct{} `cbor:",toarray"`
-	Steward unit.StewardID
-	Node    unit.NodeID
-	Disk    Incarnation // The disk drew this when it first saw that plan.
+	Steward unit.StewardID `pb:"1"`
+	Node    unit.NodeID    `pb:"2"`
+	Disk    Incarnation    `pb:"3"` // The disk drew this when it first saw that plan.
 }
 
 // FounderBid asks the Arbiter for the place.
 type FounderBid struct {
-	Arbiter unit.Generation
-	Founder Founder
+	Arbiter unit.Generation `pb:"1"`
+	Founder Founder         `pb:"2"`
 }
 
 // FounderChosen answers a FounderBid with the bid that the Arbiter has committed for that place.
 type FounderChosen struct {
-	Founder Founder
+	Founder Founder `pb:"1"`
 }
 
 func init() {

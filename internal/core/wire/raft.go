@@ -11,16 +11,26 @@ const (
 	kindRaft kind = 32 + iota
 	kindRaftProbe
 	kindRaftProbeReply
-	kindRaftNotice
+	kindRaftGone
 	kindRaftInvite
 	kindRaftOffer
+	kindRaftMembers
+	kindRaftSuperseded
+	kindRaftUnfounded
+	kindRaftCanvass
+	kindRaftTestimony
 )
 
 func init() {
 	register[Raft]()
 	register[RaftProbe]()
 	register[RaftProbeReply]()
-	register[RaftNotice]()
+	register[RaftMembers]()
+	register[RaftSuperseded]()
+	register[RaftGone]()
+	register[RaftUnfounded]()
+	register[RaftCanvass]()
+	register[RaftTestimony]()
 	register[RaftInvite]()
 	register[RaftOffer]()
 }
@@ -49,9 +59,8 @@ type Incarnations []ReplicaIncarnation
 
 // ReplicaIncarnation is one entry of Incarnations.
 type ReplicaIncarnation struct {
-	_           struct{} `cbor:",toarray"`
-	Replica     ReplicaID
-	Incarnation Incarnation
+	Replica     ReplicaID   `pb:"1"`
+	Incarnation Incarnation `pb:"2"`
 }
 
 // RaftMessage is any message of ClassRaft.
@@ -63,129 +72,153 @@ type RaftMessage interface {
 // Route says which group a message belongs to, and which of its replicas it passes between.
 // The receiver checks From against the node that the transport authenticated.
 type Route struct {
-	_          struct{} `cbor:",toarray"`
-	Steward    unit.StewardID
-	Generation unit.Generation
-	From, To   ReplicaID
+	Steward    unit.StewardID  `pb:"1"`
+	Generation unit.Generation `pb:"2"`
+	From       ReplicaID       `pb:"3"`
+	To         ReplicaID       `pb:"4"`
+}
+
+// Back is the route of an answer.
+func (r Route) Back() Route {
+	r.From, r.To = r.To, r.From
+	return r
 }
 
 // Roster is a group's committed membership.
 type Roster struct {
-	_        struct{} `cbor:",toarray"`
-	Index    uint64   // The entry at this index made the roster. It is zero if none is known.
-	Voters   []ReplicaID
-	Learners []ReplicaID
+	Index    uint64      `pb:"1"` // The entry at this index made the roster. It is zero if none is known.
+	Voters   []ReplicaID `pb:"2"`
+	Learners []ReplicaID `pb:"3"`
 }
 
 // EntryID identifies an entry of a Raft log, and so the whole log up to it.
 type EntryID struct {
-	_     struct{} `cbor:",toarray"`
-	Term  unit.Term
-	Index uint64
+	Term  unit.Term `pb:"1"`
+	Index uint64    `pb:"2"`
 }
 
 // Settled is what a replica knows to be committed. It stays true whatever becomes of the replica.
 type Settled struct {
-	_      struct{} `cbor:",toarray"`
-	Entry  EntryID
-	Roster Roster
+	Entry  EntryID `pb:"1"`
+	Roster Roster  `pb:"2"`
 }
 
 // RaftEntry is a log entry. Its index follows from its place.
 type RaftEntry struct {
-	_      struct{} `cbor:",toarray"`
-	Term   unit.Term
-	Change bool // The entry changes the members.
-	Data   []byte
+	Term   unit.Term `pb:"1"`
+	Change bool      `pb:"2"` // The entry changes the members.
+	Data   []byte    `pb:"3"`
 }
 
 // RaftSnapshot stands for a log up to Last.
 type RaftSnapshot struct {
-	_      struct{} `cbor:",toarray"`
-	Last   EntryID
-	Roster Roster
-	State  []byte
+	Last   EntryID `pb:"1"`
+	Roster Roster  `pb:"2"`
+	State  []byte  `pb:"3"`
 }
 
 // Raft carries one message of the Raft library.
 type Raft struct {
-	_        struct{} `cbor:",toarray"`
-	Route    Route
-	Type     uint8 // This is a raftpb.MessageType.
-	Term     unit.Term
-	Entry    EntryID // In a heartbeat, this is the last entry that the receiver has acknowledged.
-	Commit   uint64
-	Reject   bool
-	Hint     uint64
-	Entries  []RaftEntry
-	Snapshot *RaftSnapshot
+	Route    Route         `pb:"1"`
+	Type     uint8         `pb:"2"` // This is a raftpb.MessageType.
+	Term     unit.Term     `pb:"3"`
+	Entry    EntryID       `pb:"4"` // In a heartbeat, this is the last entry that the receiver has acknowledged.
+	Commit   uint64        `pb:"5"`
+	Reject   bool          `pb:"6"`
+	Hint     uint64        `pb:"7"`
+	Entries  []RaftEntry   `pb:"8"`
+	Snapshot *RaftSnapshot `pb:"9"`
 
-	Roster      uint64        // This is the Index of the sender's roster.
-	Fitness     uint8         // This is the sender's fitness to lead.
-	Sync        time.Duration // The slowest of the sender's last few syncs.
-	Incarnation Incarnation   // This is the sender's own.
-	Known       Incarnations  // Votes, snapshots and changes of members carry what the sender knows.
-	VoteNonce   uint64        // A vote repeats its request's nonce, which tells the candidate's processes apart.
-	Calm        bool          // The leader sends heartbeats at the slower pace.
-	Quiet       bool          // The heartbeat needs no answer.
-	Pair        bool          // The heartbeat's sender has only one other voter, and so cannot replace it.
+	Roster      uint64        `pb:"10"` // This is the Index of the sender's roster.
+	Fitness     uint8         `pb:"11"` // This is the sender's fitness to lead.
+	Sync        time.Duration `pb:"12"` // The slowest of the sender's last few syncs.
+	Incarnation Incarnation   `pb:"13"` // This is the sender's own.
+	Known       Incarnations  `pb:"14"` // Votes, snapshots and changes of members carry what the sender knows.
+	VoteNonce   uint64        `pb:"15"` // A vote repeats its request's nonce, which tells the candidate's processes apart.
+	Calm        bool          `pb:"16"` // The leader sends heartbeats at the slower pace.
+	Quiet       bool          `pb:"17"` // The heartbeat needs no answer.
+	Pair        bool          `pb:"18"` // The heartbeat's sender has only one other voter, and so cannot replace it.
 }
 
-// RaftProbe asks a replica how far it has come. One whose Route.To has the number zero asks a node
-// what it knows of the group, and is answered by a RaftNotice.
+// RaftProbe asks a replica how far it has come.
 type RaftProbe struct {
-	_           struct{} `cbor:",toarray"`
-	Route       Route
-	Incarnation Incarnation // This is the sender's own.
-	Nonce       uint64
-	Roster      uint64    // This is the Index of the sender's roster.
-	Jump        unit.Term // The receiver must reach this term, and save it, before it answers.
-	Recovering  bool      // The sender's own log is not proven.
-	Bar         unit.Term // The sender is the only voter, and asks the node to heed no leader of an earlier term.
+	Route       Route       `pb:"1"`
+	Incarnation Incarnation `pb:"2"` // This is the sender's own.
+	Nonce       uint64      `pb:"3"`
+	Roster      uint64      `pb:"4"` // This is the Index of the sender's roster.
+	Jump        unit.Term   `pb:"5"` // The receiver must reach this term, and save it, before it answers.
+	Recovering  bool        `pb:"6"` // The sender's own log is not proven.
 }
 
 // RaftProbeReply answers a RaftProbe.
 type RaftProbeReply struct {
-	_           struct{} `cbor:",toarray"`
-	Route       Route
-	Incarnation Incarnation // This is the sender's own.
-	Known       Incarnations
-	Nonce       uint64
-	Term        unit.Term
-	Last        EntryID // This is the end of the sender's log, or zero unless it is a voter.
-	Led         bool    // The sender has a live leader.
-	Recovered   bool    // The sender is not itself waiting for the end of a recovery probe. To a prober that is not recovering, it also says that its vote can be counted on.
-	Moved       bool    // The sender is on trial after a move, and its log counts as lost.
-	Cofounder   bool    // The sender knew the prober's incarnation before its own log held any entry.
-	Settled     Settled
-	Pending     []Roster // The changes that are still unapplied in the sender's log lead to these.
+	Route       Route        `pb:"1"`
+	Incarnation Incarnation  `pb:"2"` // This is the sender's own.
+	Known       Incarnations `pb:"3"`
+	Nonce       uint64       `pb:"4"`
+	Term        unit.Term    `pb:"5"`
+	Last        EntryID      `pb:"6"`  // This is the end of the sender's log, or zero unless it is a voter.
+	Led         bool         `pb:"7"`  // The sender has a live leader.
+	Recovered   bool         `pb:"8"`  // The sender is not itself waiting for the end of a recovery probe. To a prober that is not recovering, it also says that its vote can be counted on.
+	Aside       bool         `pb:"9"`  // The sender is set aside, and its log counts as lost.
+	Cofounder   bool         `pb:"10"` // The sender knew the prober's incarnation before its own log held any entry.
+	Settled     Settled      `pb:"11"`
+	Pending     []Roster     `pb:"12"` // The changes that are still unapplied in the sender's log lead to these.
 }
 
-// RaftNotice corrects a replica that is out of date about who the members are.
-type RaftNotice struct {
-	_       struct{} `cbor:",toarray"`
-	Route   Route
-	Gone    bool        // The replica Route.From no longer exists.
-	Settled Settled     // This is the most that the sending node knows.
-	Nonce   uint64      // This is the nonce of the RaftProbe that the notice answers, if any.
-	Latest  Incarnation // This is the highest that the sender knows of the replica Route.To.
-	Plan    plan.Rank   // With Gone, this is the sending node's.
-	PutBack bool        // With Gone, an operator has declared that the replica's disk was put back.
-	Bar     Bar         // With Gone, this is the sending node's.
+// RaftMembers tells a replica that has been removed who the members are.
+type RaftMembers struct {
+	Route   Route   `pb:"1"`
+	Settled Settled `pb:"2"`
+}
+
+// RaftSuperseded tells a replica that another process has run it since.
+type RaftSuperseded struct {
+	Route  Route       `pb:"1"`
+	Latest Incarnation `pb:"2"`
+}
+
+// RaftGone says that the replica Route.From does not exist.
+type RaftGone struct {
+	Route   Route   `pb:"1"`
+	Settled Settled `pb:"2"` // This is the most that its node knows.
+	PutBack bool    `pb:"3"` // An operator has declared that its disk was put back.
+}
+
+// RaftUnfounded answers a RaftProbe for the founder Route.From, which cannot start because its disk does not save.
+type RaftUnfounded struct {
+	Route Route  `pb:"1"`
+	Nonce uint64 `pb:"2"`
+}
+
+// RaftCanvass asks the node of Route.To what it knows of the group.
+type RaftCanvass struct {
+	Route Route  `pb:"1"`
+	Nonce uint64 `pb:"2"`
+	Bar   Bar    `pb:"3"` // If it has a term, the sender is the only voter, and asks for this promise.
+}
+
+// RaftTestimony answers a RaftCanvass.
+type RaftTestimony struct {
+	Route     Route     `pb:"1"`
+	Nonce     uint64    `pb:"2"`
+	Settled   Settled   `pb:"3"` // This is the most that the node knows.
+	Plan      plan.Rank `pb:"4"`
+	PutBack   bool      `pb:"5"` // An operator has declared that the disk of the node's last replica was put back.
+	Bar       Bar       `pb:"6"` // It is zero if the node may have come after a canvass.
+	BarUnsure bool      `pb:"7"` // A canvass may have set a higher bar while the node was draining.
 }
 
 // RaftInvite asks the node of Route.To for a new replica.
 type RaftInvite struct {
-	_       struct{} `cbor:",toarray"`
-	Route   Route
-	Settled Settled
+	Route   Route   `pb:"1"`
+	Settled Settled `pb:"2"`
 }
 
 // RaftOffer answers a RaftInvite: Route.From is an empty replica, ready to be a learner.
 type RaftOffer struct {
-	_       struct{} `cbor:",toarray"`
-	Route   Route
-	PutBack bool // An operator has declared that the disk of the node's last replica was put back.
+	Route   Route `pb:"1"`
+	PutBack bool  `pb:"2"` // An operator has declared that the disk of the node's last replica was put back.
 }
 
 // Class implements Message.
@@ -210,11 +243,46 @@ func (*RaftProbeReply) kind() kind   { return kindRaftProbeReply }
 func (m *RaftProbeReply) Routing() Route { return m.Route }
 
 // Class implements Message.
-func (*RaftNotice) Class() Class { return ClassRaft }
-func (*RaftNotice) kind() kind   { return kindRaftNotice }
+func (*RaftMembers) Class() Class { return ClassRaft }
+func (*RaftMembers) kind() kind   { return kindRaftMembers }
 
 // Routing implements RaftMessage.
-func (m *RaftNotice) Routing() Route { return m.Route }
+func (m *RaftMembers) Routing() Route { return m.Route }
+
+// Class implements Message.
+func (*RaftSuperseded) Class() Class { return ClassRaft }
+func (*RaftSuperseded) kind() kind   { return kindRaftSuperseded }
+
+// Routing implements RaftMessage.
+func (m *RaftSuperseded) Routing() Route { return m.Route }
+
+// Class implements Message.
+func (*RaftGone) Class() Class { return ClassRaft }
+func (*RaftGone) kind() kind   { return kindRaftGone }
+
+// Routing implements RaftMessage.
+func (m *RaftGone) Routing() Route { return m.Route }
+
+// Class implements Message.
+func (*RaftUnfounded) Class() Class { return ClassRaft }
+func (*RaftUnfounded) kind() kind   { return kindRaftUnfounded }
+
+// Routing implements RaftMessage.
+func (m *RaftUnfounded) Routing() Route { return m.Route }
+
+// Class implements Message.
+func (*RaftCanvass) Class() Class { return ClassRaft }
+func (*RaftCanvass) kind() kind   { return kindRaftCanvass }
+
+// Routing implements RaftMessage.
+func (m *RaftCanvass) Routing() Route { return m.Route }
+
+// Class implements Message.
+func (*RaftTestimony) Class() Class { return ClassRaft }
+func (*RaftTestimony) kind() kind   { return kindRaftTestimony }
+
+// Routing implements RaftMessage.
+func (m *RaftTestimony) Routing() Route { return m.Route }
 
 // Class implements Message.
 func (*RaftInvite) Class() Class { return ClassRaft }

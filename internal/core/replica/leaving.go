@@ -7,50 +7,13 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// A copy of a folder that was closed cleanly is, as a rule, a planned move. But it may be an old backup, or its original may
-// run again. So a moved replica is on trial, and takes no part. If a majority has a leader without it, it is discarded, and its node
-// joins afresh. If not, its data may be the only way back, and it goes on when an operator vouches for it.
-//
-// The invariant is that nothing rests on a moved replica without an operator's word, or the proof in second_move.go. The folder that it left is on trial too,
-// once it hears of the move. See journal/planned-moves.md.
-
-// moveLeap is what a move adds to a replica's incarnation. No number of mere restarts comes near it.
-const moveLeap = 1 << 48
-
-func (g *Group) moved() bool { return g.store.recovery.Suspicion == movedHere }
-
-// answerAsMoved lets a prober go on as if this replica had lost its data.
-func (g *Group) answerAsMoved(m *wire.RaftProbe) {
-	reply := &wire.RaftProbeReply{Route: g.route(m.Route.From), Incarnation: g.incarnation(), Nonce: m.Nonce, Settled: g.settled(), Moved: true}
-	g.store.sendAfter(g.store.recoveryFrame, reply)
-}
-
-// judgeMove discards a moved replica once the others have shown that they can replace it.
-func (p *probe) judgeMove() {
-	switch g := p.g; {
-	case p.tally().majority:
-		g.slot.discard("its folder was moved, and the group runs without it", p.settled)
-	case p.tally().allAnswered && g.since(p.heardAt) > waitForLast:
-		p.live = nil // They are asked again, since the members may have changed.
-	}
-}
-
-// noticeMove puts a replica on trial that has been moved away from this disk. Otherwise the old machines
-// of a cluster that was moved one by one would, if they were all started again, form a second group.
-func (g *Group) noticeMove(latest wire.Incarnation) {
-	if r := &g.store.recovery; latest-g.incarnation() >= moveLeap/2 && r.Suspicion == unsuspected {
-		r.Suspicion = movedHere
-		g.store.recoveryChanged()
-	}
-}
-
 // rollCall asks the other voters of a stopping node's group whether they could do without it. If one was moved
 // just before, the group needs this node until it has replaced that one.
 type rollCall struct {
 	nonce   uint64
 	answers map[wire.ReplicaID]uint64 // Each member that has recovered has applied the roster with this index.
 	askAt   unit.Mono
-	moved   bool // Some member has answered that it was moved.
+	moved   bool // Some member has answered that it is set aside.
 }
 
 // Leave begins a clean stop. The node goes on as a member until Spared.
@@ -111,7 +74,7 @@ func (h *Host) Replacing() bool {
 }
 
 func (r *rollCall) hear(m *wire.RaftProbeReply) {
-	r.moved = r.moved || m.Moved && m.Nonce == r.nonce
+	r.moved = r.moved || m.Aside && m.Nonce == r.nonce
 	if r.nonce != 0 && m.Nonce == r.nonce && m.Recovered {
 		r.answers[m.Route.From] = max(r.answers[m.Route.From], m.Settled.Roster.Index)
 	}
@@ -123,24 +86,8 @@ func (g *Group) shirks(m *wire.RaftProbe) bool {
 	return !m.Recovering && g.slot.fitness() == Unfit
 }
 
-// standsAside reports whether a follower's probe must go unanswered. This replica can save no term to campaign in,
-// so an answer would keep the follower's vote floor at a log that can never win.
-func (g *Group) standsAside(m *wire.RaftProbe) bool {
-	return !m.Recovering && g.slot.stalled() && !g.moved()
-}
-
 // present reports whether a member has answered, and knows the same roster. Otherwise it would go by another majority.
 func (g *Group) present(id wire.ReplicaID) bool { return g.rollCall.answers[id] == g.roster.Index }
-
-// OnTrial lists the stewards whose replicas were moved here, and have yet to recover.
-func (h *Host) OnTrial() (ids []unit.StewardID) {
-	for _, g := range h.groups {
-		if g.moved() {
-			ids = append(ids, g.ID())
-		}
-	}
-	return ids
-}
 
 // Indispensable lists the stewards that have not shown a majority without this node, since Leave.
 // If its folder is moved or replaced, they may need an operator.

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"headroom/internal/core/codec"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -75,14 +76,14 @@ func fromWireEntries(after uint64, entries []wire.RaftEntry) []*pb.Entry {
 // The library's snapshot carries ours whole, as it has no place for the roster's order and index.
 func fromWireSnapshot(s *wire.RaftSnapshot) *pb.Snapshot {
 	return &pb.Snapshot{
-		Data:     wire.Marshal(s),
+		Data:     codec.Marshal(s),
 		Metadata: &pb.SnapshotMetadata{Term: new(uint64(s.Last.Term)), Index: new(s.Last.Index), ConfState: confState(s.Roster)},
 	}
 }
 
 func toWireSnapshot(s *pb.Snapshot) *wire.RaftSnapshot {
 	var out wire.RaftSnapshot
-	if err := wire.Unmarshal(s.GetData(), &out); err != nil {
+	if err := codec.Unmarshal(s.GetData(), &out); err != nil {
 		panic(err) // This process encoded it, in fromWireSnapshot.
 	}
 	return &out

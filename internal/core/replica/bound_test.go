@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// withEdge makes the last node an edge of the steward, and the others its steward machines.
+func withEdge(c *cluster) {
+	edge := len(c.nodes) - 1
+	c.plan.Links = []plan.Link{{Sharers: []unit.NodeID{unit.NodeID(edge)}}}
+	c.plan.Stewards[0].Founders = c.plan.Stewards[0].Founders[:edge]
+	for i := range edge {
+		c.plan.Nodes[i].StewardMachine = true
+	}
+}
+
+// blackout cuts the power of every node, and starts some again.
+func (c *cluster) blackout(back ...unit.NodeID) {
+	for _, n := range c.nodes {
+		n.crash()
+	}
+	c.run(time.Second)
+	for _, id := range back {
+		c.nodes[id].start()
+	}
+}
+
+func TestABareMajorityOfBoundReplicasGoesOnAfterABlackout(t *testing.T) {
+	for regions, back := range map[string][]unit.NodeID{"aa": {0}, "abca": {1, 2}, "aabbca": {2, 3, 4}, "aaabbb": {0, 1, 2}} {
+		for _, edgeReturns := range []bool{false, true} {
+			c := running(t, 1, regions, trusted, withEdge, backedUpOutside)
+			if c.blackout(back...); edgeReturns {
+				c.nodes[len(regions)-1].start()
+			}
+			if took := c.awaitCommit(1500 * ms); took < waitForAll && len(back) > 1 {
+				t.Errorf("%s: the members gave the rest only %v", regions, took)
+			}
+			c.wantNoDiscards()
+		}
+	}
+}
+
+func TestOneBoundReplicaRebootsWhileAMinorityIsDark(t *testing.T) {
+	c := running(t, 1, "aabbc", trusted)
+	for _, n := range c.nodes[2:] {
+		n.crash()
+	}
+	c.run(time.Minute)
+	c.nodes[2].start()
+	c.awaitCommit(1500 * ms)
+}
+
+// lagging returns a group in which node 1 lacks entries that nodes 0 and 2 have committed, and how many frames node 2 had before those.
+func lagging(t *testing.T) (c *cluster, frames int) {
+	c = running(t, 1, "abca", trusted, withEdge)
+	frames = len(c.nodes[2].frames)
+	c.isolate(1)
+	c.nodes[0].crashInBoot()
+	c.nodes[0].start()
+	c.run(2 * time.Second)
+	c.nodes[3].witnessed = c.leader().group().Committed()
+	c.blackout(3)
+	c.blocked = nil
+	return c, frames
+}
+
+func TestABoundReplicaThatIsBehindAnEdgeKeepsItsData(t *testing.T) {
+	c, _ := lagging(t)
+	c.blackout(1, 2, 3)
+	c.awaitCommit(1500 * ms)
+	c.wantNoDiscards()
+}
+
+func TestABoundFounderThatHasHeldNoEntryKeepsItsPlace(t *testing.T) {
+	c := running(t, 1, "abc", trusted, func(c *cluster) {
+		c.blocked = func(_, to unit.NodeID, m wire.Message) bool { return to == 2 && isType(m, pb.MsgApp) }
+	})
+	c.blackout(1, 2)
+	c.blocked = nil
+	c.awaitCommit(1500 * ms)
+}
+
+func TestAnEdgeStopsABareMajorityWhoseTrustIsMisplaced(t *testing.T) {
+	c, frames := lagging(t)
+	c.nodes[2].frames = c.nodes[2].frames[:frames]
+	c.blackout(1, 2, 3)
+	c.wantNoCommit(5 * time.Second)
+	if got, heard := c.nodes[2].group().Term(), c.nodes[3].witnessed.Term; got < heard {
+		t.Errorf("the replica is in term %d, and would acknowledge a leader from before term %d", got, heard)
+	}
+	c.blackout(1, 2) // What the edge has said outlasts it.
+	c.wantNoCommit(5 * time.Second)
+	c.nodes[0].start()
+	c.awaitCommit(3 * time.Second)
+}
+
+func TestABareMajorityOfBoundReplicasLowersAVoteFloor(t *testing.T) {
+	c := running(t, 1, "abc", trusted)
+	c.proposeEvery = 0
+	c.run(time.Second)
+	c.blocked = func(_, _ unit.NodeID, m wire.Message) bool { return isType(m, pb.MsgApp) }
+	c.nodes[0].handle(c.nodes[0].propose)
+	c.rollBack(c.nodes[1], len(c.nodes[1].frames), shipped) // It learns of an entry that only the leader has.
+	c.nodes[0].crash()
+	c.blocked, c.proposeEvery = nil, 20*ms
+	c.awaitCommit(3 * time.Second)
+}
+
+// Node 2 is put back while it is not trusted. It starts once, and is trusted only from its next start on.
+func TestTrustDoesNotSettleWhatAnEarlierStartLeftInDoubt(t *testing.T) {
+	for name, first := range map[string][]unit.NodeID{"it had not recovered": {2}, "it had not caught up": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			c, frames := lagging(t)
+			n := c.nodes[2]
+			n.frames, n.trusted, c.nodes[3].witnessed = n.frames[:frames], false, wire.EntryID{}
+			c.blocked = func(from, to unit.NodeID, m wire.Message) bool {
+				if reply, ok := m.(*wire.RaftProbeReply); ok && from == 0 && to == 2 { // It does not know how far its log is committed.
+					reply.Settled.Entry = wire.EntryID{}
+					c.after(ms, func() { c.deliver(from, to, wire.Append(nil, reply)) })
+					return true
+				}
+				_, raft := m.(*wire.Raft)
+				return raft || from == 0
+			}
+			c.blackout(first...)
+			c.run(3 * time.Second)
+			n.trusted = true
+			c.blackout(1, 2)
+			c.blocked = nil
+			c.wantNoCommit(10 * time.Second)
+			c.nodes[0].start()
+			c.awaitCommit(5 * time.Second)
+		})
+	}
+}
+
+func TestReplicasStopWhenTheirEdgeLearnsThatTheDiskWentBack(t *testing.T) {
+	c, frames := lagging(t)
+	n := c.nodes[2]
+	n.frames = n.frames[:frames]
+	c.blackout(1, 2)
+	c.run(100 * ms)
+	n.handle(func() { n.host.SetAside("a backup has more") })
+	c.wantNoCommit(5 * time.Second)
+	c.blackout(1, 2)
+	c.wantNoCommit(5 * time.Second)
+	c.wantNoDiscards()
+	c.nodes[0].start()
+	c.awaitCommit(5 * time.Second)
+	c.awaitVoters(3*time.Second, exactly(0, 1, 2))
+	c.wantDiscard(2, "aside")
+}
+
+func TestOneMemberThatWentBackNeedsNoOperator(t *testing.T) {
+	for _, regions := range []string{"ab", "abc", "aabbc"} {
+		for _, alone := range []bool{false, true} {
+			c := running(t, 1, regions, trusted)
+			n := c.nodes[1]
+			old := slices.Clone(n.frames)
+			c.run(time.Second)
+			for _, other := range c.nodes {
+				if other == n || !alone {
+					other.crash()
+				}
+			}
+			n.frames = old
+			c.heal()
+			c.run(time.Second)
+			n.handle(func() { n.host.SetAside("a backup has more") })
+			c.run(100 * ms)
+			c.wantAllBack()
+		}
+	}
+}
+
+// Most machines' identifiers change at once, while the group runs.
+func TestForeignReplicasKeepTheirDataUntilAnOperatorVouches(t *testing.T) {
+	c := running(t, 1, "abc", trusted)
+	c.nodes[0].crash()
+	c.nodes[1].crash()
+	c.nodes[0].copied, c.nodes[1].copied = true, true
+	c.blackout(0, 1, 2)
+	c.wantNoCommit(5 * time.Second)
+	c.blackout(1, 2) // The disk is bound to its new machine by now.
+	c.wantNoCommit(5 * time.Second)
+	c.nodes[1].handle(func() { c.nodes[1].host.Vouch() })
+	c.awaitCommit(3 * time.Second)
+	c.wantNoDiscards()
+}

@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"slices"
+
+	"headroom/internal/core/codec"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// A node remembers a little about every steward, whether or not it holds a replica. That has a log of one frame, which is seldom rewritten.
+// Nothing waits for its sync, so that a full disk cannot hold up a canvass. The boot mark keeps the bars meanwhile.
+
+var hostingLog = disk.LogID{Kind: disk.Hosting}
+
+// Hosting is what that log holds.
+type Hosting struct {
+	// Born is when this disk's history began, or zero until the clock is trusted. A disk founds
+	// only the groups that were ordered after that, since an earlier disk may have founded the others.
+	Born     unit.Time      `pb:"1"`
+	Served   bool           `pb:"2"` // Some steward has served this disk. It has been there for every canvass since.
+	Returns  int            `pb:"3"` // This is the node's plan.Node.Returns, as last seen.
+	Stewards []Acquaintance `pb:"4"`
+}
+
+// Acquaintance is what a node knows of one generation of a steward.
+type Acquaintance struct {
+	Group  wire.Group `pb:"1"`
+	Bar    wire.Bar   `pb:"2"`
+	Unmet  bool       `pb:"3"` // The steward ran before this disk was served, and has not served it.
+	Missed bool       `pb:"4"` // It may have canvassed without this node, which was draining.
+}
+
+// hostingStore is a Hosting, and how far it is saved.
+type hostingStore struct {
+	Hosting
+	dirty          bool
+	written, saved frameCount
+}
+
+func barKey(id unit.StewardID) disk.LogID { return disk.LogID{Kind: disk.Hosting, N: uint32(id)} }
+
+// recoverHosting takes in the log as it was found at start. One that is damaged counts as empty, which claims the least.
+func (h *Host) recoverHosting(c disk.Contents) error {
+	s := &h.hosting
+	if len(c.Frames) > 0 {
+		if err := codec.Unmarshal(c.Frames[len(c.Frames)-1].Data, &s.Hosting); err != nil {
+			return err
+		}
+	} else {
+		s.Returns, s.dirty = h.node(h.Self).Returns, true
+		if h.Founder && !c.Damaged {
+			s.Born = plan.FirstFounding - 1
+		}
+	}
+	wentBack := h.Origin == Foreign || h.Origin == PutBack
+	for id := range unit.StewardID(len(h.plan.Stewards)) {
+		wentBack = wentBack || h.mark(id) == Contradicted
+		var marked Acquaintance
+		if codec.Unmarshal(h.Boot.Marks[barKey(id)], &marked) == nil {
+			h.bar(marked.Group, marked.Bar)
+		}
+	}
+	if wentBack {
+		h.forgetAge()
+	}
+	return nil
+}
+
+// of returns what is known of a steward.
+func (s *hostingStore) of(g wire.Group) Acquaintance {
+	if i := slices.IndexFunc(s.Stewards, func(a Acquaintance) bool { return a.Group == g }); i >= 0 {
+		return s.Stewards[i]
+	}
+	return Acquaintance{Group: g}
+}
+
+// set replaces what is known of a steward, and forgets its earlier generations.
+func (s *hostingStore) set(a Acquaintance) {
+	if a == s.of(a.Group) {
+		return
+	}
+	replaced := func(old Acquaintance) bool {
+		return old.Group.Steward == a.Group.Steward && old.Group.Generation <= a.Group.Generation
+	}
+	s.Stewards, s.dirty = append(slices.DeleteFunc(s.Stewards, replaced), a), true
+}
+
+// latestFrame is the frame that holds the present state.
+func (s *hostingStore) latestFrame() frameCount { return s.written + frameCount(one(s.dirty)) }
+
+func (h *Host) writeHosting() {
+	if s := &h.hosting; s.dirty && s.saved == s.written {
+		s.dirty, s.written = false, s.written+1
+		h.Env.Write(hostingLog, disk.Frame{Base: true, Trim: true, Data: codec.Marshal(&s.Hosting)})
+	}
+}
+
+// SetStarted gives a time by which this process had begun, once the clock is trusted.
+func (h *Host) SetStarted(at unit.Time) {
+	if at == h.started {
+		return
+	}
+	if h.started = at; h.hosting.Born == 0 {
+		h.forgetAge()
+	}
+	h.SetPlan(h.plan)
+}
+
+// forgetAge makes the disk as old as this process.
+func (h *Host) forgetAge() { h.hosting.Born, h.hosting.dirty = h.started, true }
+
+// TakeOrder notes that an operator has shown a plan to this very process.
+func (h *Host) TakeOrder(next *plan.Plan) {
+	for _, st := range next.Refounded(h.plan) {
+		h.ordered = append(h.ordered, st.FoundedAt)
+	}
+}
+
+// mayFound reports whether no other disk of this node can have founded a steward. Two machines may both take themselves for one node,
+// as when one that was replaced is booted again. So only the process that was given the order founds a steward that is refounded.
+func (h *Host) mayFound(st *plan.Steward) bool {
+	born := h.hosting.Born
+	return born != 0 && born < st.FoundedAt && (st.Generation == 0 || slices.Contains(h.ordered, st.FoundedAt))
+}

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"time"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/unit"
+)
+
+// A replica judges its own log at a start, from its disk's Origin and the boot mark. It never waits for its node's edge.
+//
+//	The log is                       The replica
+//	proven by the boot mark          goes on at once.
+//	on a Bound disk                  probes, and makes do with a bare majority after waitForAll.
+//	on a disk that has Stayed        probes until enough others have answered to block every majority.
+//	on a Foreign disk                is set aside.
+//	PutBack, contradicted or damaged is known to lack something, and is discarded.
+//
+// A bound replica has forgotten nothing, and so needs no probe. It makes one in case the operator's trust is misplaced.
+
+// Origin is what a start has found out about the node's disk, without asking any peer.
+type Origin uint8
+
+// The origins of a disk.
+const (
+	Stayed  Origin = iota // Nothing speaks against it, but it is not trusted.
+	Bound                 // It is trusted, and nothing speaks against it.
+	Foreign               // It is a copy, or has changed machines.
+	PutBack               // An operator has declared that it was put back.
+)
+
+// Mark is what the boot mark says of a replica's log.
+type Mark uint8
+
+// The verdicts of the boot mark.
+const (
+	Unmarked     Mark = iota
+	Proven            // The log is just as the last process of this boot left it, while that had it as Recovered.
+	Contradicted      // It lacks something that a process of this boot had saved.
+)
+
+// waitForAll is how long a bound replica tries for the answers that one which is not bound would need.
+const waitForAll = time.Second
+
+const contradiction = "its log is older than what this boot had saved"
+
+func logOf(id unit.StewardID) disk.LogID { return disk.LogID{Kind: disk.Replica, N: uint32(id)} }
+
+func (h *Host) mark(id unit.StewardID) Mark {
+	if h.Mark == nil {
+		return Unmarked
+	}
+	return h.Mark(logOf(id))
+}
+
+// judge decides what becomes of a replica or a tombstone that was found on disk.
+func (s *slot) judge(d *durable) {
+	h, r, last := s.host, &d.recovery, settledIn(&d.snapshot)
+	old := r.Suspicion == contradicted || h.mark(s.steward) == Contradicted
+	switch {
+	case h.Origin == PutBack:
+		s.disown(last)
+	case d.id == 0:
+		s.tombstone, s.putBack = last, r.Suspicion == declared
+	case h.Origin == Foreign && (!s.current() || r.Suspicion == contradicted || r.Suspicion == unchosen):
+		s.discard("its data folder is a copy", last) // No operator could vouch for it.
+	case h.Origin == Foreign:
+		if r.Suspicion != aside {
+			s.knewAtCopy = r.Incarnations
+		}
+		s.arrived, r.Suspicion = true, aside
+	case old && (!h.pair() || r.Suspicion == unchosen):
+		s.discard(contradiction, last)
+	case old:
+		r.Suspicion = contradicted
+	case r.Suspicion == unsuspected && h.Origin == Stayed && h.mark(s.steward) != Proven:
+		r.Suspicion = unproven
+	}
+}
+
+// current reports whether the replica starts at once, and so saves what this start has found out about it.
+func (s *slot) current() bool {
+	stewards := s.host.plan.Stewards
+	return int(s.steward) < len(stewards) && stewards[s.steward].Generation == s.generation
+}
+
+// intact reports whether the log holds all that the replica has ever acknowledged, if its disk deserves the trust.
+// A binding speaks only for the time since the last start, and so does not settle what an earlier one left in doubt.
+func (g *Group) intact() bool {
+	r := &g.store.recovery
+	return g.bound && r.Suspicion == unsuspected && compareLogs(g.store.log.last(), r.Owed) >= 0
+}
+
+// contradicted reports whether the log is known to be old. Only one of a pair is kept in that state, since the other could not replace it.
+// It recovers only from a member that needs no recovery, and none recovers from it, or two that went back together would pass.
+func (g *Group) contradicted() bool { return g.store.recovery.Suspicion == contradicted }
