@@ -13,7 +13,6 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/chunk"
-	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
 )
@@ -41,10 +40,9 @@ type Entry struct {
 	Route    Route
 	Expires  unit.Time
 	Terms    uint64        // A hash of the first request's terms
-	Stamp    lineage.Stamp // Its last change, which decides between rival histories.
+	Began    unit.Time     // Zero if it is from a log that does not say.
 	Revision call.Revision // Zero if it is from a log that has none. See Revised.
 	Asked    uint16        // A hash of the last Modify, if the edge needs one to know a repeat of it.
-	Restored bool          // It was admitted by an earlier incarnation, and its bandwidth is behind a fence.
 	Stranded bool          // The edge has recorded that it lies on a link that is down.
 	GroupLen uint8         // See Split.
 	OwnerLen uint8
@@ -69,7 +67,7 @@ type slot struct {
 	rate     unit.Kbps
 	expires  unit.Time
 	terms    uint64
-	stamp    lineage.Stamp
+	began    unit.Time
 	revision call.Revision
 	route    Route
 	text     textRef // In a vacant slot it is the next vacant slot's number plus one.
@@ -77,20 +75,19 @@ type slot struct {
 	asked    uint16
 	groupLen uint8
 	ownerLen uint8
-	restored bool
 	stranded bool
 }
 
 func (s *slot) entry() Entry {
 	return Entry{
-		Rate: s.rate, Route: s.route, Expires: s.expires, Terms: s.terms, Stamp: s.stamp, Revision: s.revision, Asked: s.asked,
-		Restored: s.restored, Stranded: s.stranded, GroupLen: s.groupLen, OwnerLen: s.ownerLen,
+		Rate: s.rate, Route: s.route, Expires: s.expires, Terms: s.terms, Began: s.began, Revision: s.revision, Asked: s.asked,
+		Stranded: s.stranded, GroupLen: s.groupLen, OwnerLen: s.ownerLen,
 	}
 }
 
 func (s *slot) set(e Entry) {
-	s.rate, s.route, s.expires, s.terms, s.restored = e.Rate, e.Route, e.Expires, e.Terms, e.Restored
-	s.stamp, s.stranded, s.groupLen, s.ownerLen = e.Stamp, e.Stranded, e.GroupLen, e.OwnerLen
+	s.rate, s.route, s.expires, s.terms = e.Rate, e.Route, e.Expires, e.Terms
+	s.began, s.stranded, s.groupLen, s.ownerLen = e.Began, e.Stranded, e.GroupLen, e.OwnerLen
 	s.revision, s.asked = e.Revision, e.Asked
 }
 
@@ -261,14 +258,6 @@ func (b *Book) End(k Key, until unit.Time) {
 	b.index.set(p, deadRef(b.dead.add(k, until)))
 }
 
-// Drop removes k if it is live, and leaves no tombstone.
-func (b *Book) Drop(k Key) {
-	if p, r := b.locate(k); r != nowhere && !r.dead() {
-		b.vacate(r.number())
-		b.index.remove(p)
-	}
-}
-
 // Unend removes k's tombstone, if it has one.
 func (b *Book) Unend(k Key) {
 	if p, r := b.locate(k); r.dead() {
@@ -300,7 +289,7 @@ func (b *Book) Forget(now unit.Time, most int) (more bool) {
 // and ends it. It may visit none and still have more to come. An entry that is live throughout a
 // scan is visited exactly once. A cursor means nothing to another book, but does no harm there.
 //
-// The text is valid only during the visit, which may Put, End or Drop the visited key.
+// The text is valid only during the visit, which may Put or End the visited key.
 func (b *Book) Scan(cursor uint64, most int, visit func(k Key, text []byte, e Entry)) (next uint64) {
 	return b.scan(cursor, most, func(slot uint32) { b.visit(b.slots.At(slot), visit) })
 }

@@ -5,32 +5,28 @@ import (
 	"errors"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 )
 
-// A record's first byte is its kind. Times and hashes are little-endian words, as varints would be
-// longer. An entry is written as its text, its rate and route as varints, and its expiry.
+// A record's first byte is its kind. Times and hashes are little-endian words, as varints would be longer.
+// An entry is written as its flags, its id's length, what the flags announce, its text, its rate and route as varints, and its expiry.
 const (
-	recordPut       = iota + 1 // id length, entry, terms
-	recordRestored             // the same, for a Restored entry
+	recordPut       = iota + 1 // entry, terms
 	recordEnd                  // key, until
 	recordNote                 // tag, length as a varint, body
-	recordFullPut              // flags, lengths, entry, terms
-	recordEvent                // event kind, flags, lengths, entry, and then terms, or until if the event ends the entry
+	recordEvent                // event kind, entry, and then terms, or until if the event ends the entry
 	recordPastEvent            // the same with the event's number in place of the terms, and then its time
 	recordEndEvent             // event kind, key, until
 )
 
-// The flags of an entry. Its lengths are the id's, and if it is labelled then the group's and the owner's.
+// The flags of an entry. They are a varint, so a further field takes the next flag and leaves every stored record as it is.
 const (
-	flagRestored = 1 << iota
-	flagStranded
-	flagLabelled
-	flagStamped // A varint follows the lengths.
-	flagRevised // Then comes a word.
-	flagAsked   // Then comes a varint.
-	allFlags    = 1<<iota - 1
+	flagStranded = 1 << iota
+	flagLabelled // The lengths of the group and the owner follow that of the id.
+	flagBegan    // Then comes a word.
+	flagRevised  // Then comes a word.
+	flagAsked    // Then comes a varint.
+	allFlags     = 1<<iota - 1
 )
 
 // The usual sizes of records, apart from the text.
@@ -41,7 +37,7 @@ const (
 	// EndBytes is that of a tombstone, and about that of the end of an entry which is Stated.
 	EndBytes = 25
 	// EventBytes is that of a restated event.
-	EventBytes = 40
+	EventBytes = 48
 )
 
 // Event is what a record says of a change, beside the entry that it leaves.
@@ -62,15 +58,7 @@ var ErrMalformed = errors.New("malformed reservation record")
 
 // AppendPut appends the record of a Put that is no event.
 func AppendPut[T string | []byte](buf []byte, text T, e Entry) []byte {
-	switch flags := e.flags(); flags {
-	case 0:
-		buf = append(buf, recordPut, byte(len(text)))
-	case flagRestored:
-		buf = append(buf, recordRestored, byte(len(text)))
-	default:
-		buf = e.appendHead(append(buf, recordFullPut), len(text))
-	}
-	return e.appendFigures(append(buf, text...), e.Terms)
+	return e.appendFigures(append(e.appendHead(append(buf, recordPut), len(text)), text...), e.Terms)
 }
 
 // AppendEvent appends the record of an event, which also stands for the Put or End that it implies.
@@ -93,18 +81,15 @@ func AppendEndEvent(buf []byte, k Key, v Event) []byte {
 	return appendEnding(append(buf, recordEndEvent, byte(v.Kind)), k, v.Until)
 }
 
-func (e *Entry) flags() (flags byte) {
-	if e.Restored {
-		flags |= flagRestored
-	}
+func (e *Entry) flags() (flags uint64) {
 	if e.Stranded {
 		flags |= flagStranded
 	}
 	if e.GroupLen|e.OwnerLen != 0 {
 		flags |= flagLabelled
 	}
-	if e.Stamp != 0 {
-		flags |= flagStamped
+	if e.Began != 0 {
+		flags |= flagBegan
 	}
 	if e.Revision != 0 {
 		flags |= flagRevised
@@ -117,12 +102,12 @@ func (e *Entry) flags() (flags byte) {
 
 func (e *Entry) appendHead(buf []byte, textLen int) []byte {
 	flags := e.flags()
-	buf = append(buf, flags, byte(textLen-int(e.GroupLen)-int(e.OwnerLen)))
+	buf = append(binary.AppendUvarint(buf, flags), byte(textLen-int(e.GroupLen)-int(e.OwnerLen)))
 	if flags&flagLabelled != 0 {
 		buf = append(buf, e.GroupLen, e.OwnerLen)
 	}
-	if flags&flagStamped != 0 {
-		buf = binary.AppendUvarint(buf, uint64(e.Stamp))
+	if flags&flagBegan != 0 {
+		buf = binary.LittleEndian.AppendUint64(buf, uint64(e.Began))
 	}
 	if flags&flagRevised != 0 {
 		buf = binary.LittleEndian.AppendUint64(buf, uint64(e.Revision))
@@ -236,11 +221,7 @@ type decoder struct {
 func (d *decoder) record(c *record) bool {
 	switch c.kind = d.byte(); c.kind {
 	case recordPut:
-		d.entry(c, 0)
-	case recordRestored:
-		d.entry(c, flagRestored)
-	case recordFullPut:
-		d.entry(c, d.byte())
+		d.entry(c)
 	case recordEvent, recordPastEvent:
 		d.event(c)
 	case recordEndEvent:
@@ -257,13 +238,14 @@ func (d *decoder) record(c *record) bool {
 	return !d.bad
 }
 
-func (d *decoder) entry(c *record, flags byte) {
-	e, idLen := Entry{Restored: flags&flagRestored != 0, Stranded: flags&flagStranded != 0}, d.byte()
+func (d *decoder) entry(c *record) {
+	flags := d.varint()
+	e, idLen := Entry{Stranded: flags&flagStranded != 0}, d.byte()
 	if flags&flagLabelled != 0 {
 		e.GroupLen, e.OwnerLen = d.byte(), d.byte()
 	}
-	if flags&flagStamped != 0 {
-		e.Stamp = lineage.Stamp(d.varint())
+	if flags&flagBegan != 0 {
+		e.Began = unit.Time(d.word())
 	}
 	if flags&flagRevised != 0 {
 		e.Revision = call.Revision(d.word())
@@ -283,7 +265,7 @@ func (d *decoder) entry(c *record, flags byte) {
 
 func (d *decoder) event(c *record) {
 	v := Event{Kind: call.EventKind(d.byte())}
-	d.entry(c, d.byte())
+	d.entry(c)
 	if last := &c.entry.Terms; c.kind == recordPastEvent {
 		v.Number, v.At, *last = *last, unit.Time(d.word()), 0
 		d.bad = d.bad || v.Number == 0

@@ -1,6 +1,10 @@
 package call
 
-import "headroom/internal/core/unit"
+import (
+	"time"
+
+	"headroom/internal/core/unit"
+)
 
 // Revision names the terms of one reservation. Only Reserve and Modify move it. Logs store revisions.
 //
@@ -19,6 +23,12 @@ const (
 	lifeShift = 20        // Two reservations of one id are confused once in 8 million times.
 )
 
+// A revision dates its change, and its reservation's admit, this finely.
+const (
+	RevisionGrain time.Duration = 1 << tickShift
+	AdmitGrain    time.Duration = 1 << lifeShift
+)
+
 // FirstRevision is that of a reservation which is admitted now.
 func FirstRevision(now unit.Time) Revision {
 	return ((Revision(now>>lifeShift) & lifeMask) << tickBits).Next(now)
@@ -32,8 +42,11 @@ func (r Revision) Next(now unit.Time) Revision {
 // SameLife reports whether two revisions are of one reservation.
 func (r Revision) SameLife(other Revision) bool { return r.Life() == other.Life() }
 
+// Made returns the time of the change, rounded down. Many quick changes take it ahead of the clock.
+func (r Revision) Made() unit.Time { return unit.Time(r&tickMask) << tickShift }
+
 // Passed returns when the clock overtakes the revision, which has surely been given out by then.
-func (r Revision) Passed() unit.Time { return unit.Time(r&tickMask+1) << tickShift }
+func (r Revision) Passed() unit.Time { return r.Made().Add(RevisionGrain) }
 
 // Admitted returns a time by which the reservation had surely had its first revision. It is exact to a millisecond
 // if that was less than 2.4 hours before Passed, after which the bits of a life repeat.
@@ -43,11 +56,6 @@ func (r Revision) Admitted() unit.Time {
 	}
 	age := (uint64(r.Passed()>>lifeShift) - 1 - r.Life()) & lifeMask
 	return r.Passed() - unit.Time(age)<<lifeShift
-}
-
-// Moved reports whether a Modify or a regain has followed the reservation's first revision. It is as exact as Admitted.
-func (r Revision) Moved() bool {
-	return r != Unrevised && r != FirstRevision(r.Admitted()-1)
 }
 
 // Life returns the bits that tell the reservation from others with its id.

@@ -1,4 +1,4 @@
-package recovery
+package trail
 
 import (
 	"bytes"
@@ -22,7 +22,7 @@ func (m *machine) Remember(key disk.LogID, value []byte) { m.marks[key] = bytes.
 func (m *machine) Write(_ disk.LogID, f disk.Frame)      { m.frames = append(m.frames, f) }
 
 func (m *machine) open(frames int) *Trail {
-	return NewTrail(m, m.marks, map[disk.LogID]disk.Contents{edgeLog: {Frames: m.frames[:frames]}})
+	return New(m, m.marks, map[disk.LogID]disk.Contents{edgeLog: {Frames: m.frames[:frames]}})
 }
 
 // expect checks what a process would find if the log had kept none of its frames, one, and so on.
@@ -71,13 +71,13 @@ func TestATrimmedLogStillMatches(t *testing.T) {
 
 func TestDamageMatchesOnlyFromItsAcceptanceUntilAFrameIsSaved(t *testing.T) {
 	id, m := disk.LogID{Kind: disk.Plan}, &machine{marks: map[disk.LogID][]byte{}}
-	open := func() *Trail { return NewTrail(m, m.marks, map[disk.LogID]disk.Contents{id: {Damaged: true}}) }
+	open := func() *Trail { return New(m, m.marks, map[disk.LogID]disk.Contents{id: {Damaged: true}}) }
 	expect := func(when string, want Evidence) {
 		if got := open().Found(id); got != want {
 			t.Errorf("%s: the evidence is %v; want %v", when, got, want)
 		}
 	}
-	whole := NewTrail(m, m.marks, nil)
+	whole := New(m, m.marks, nil)
 	whole.Believe(id, true)
 	whole.AcceptDamage(id)
 	expect("after a run with an empty log", Contradicts)

@@ -1,4 +1,5 @@
-package recovery
+// Package trail lets a process tell whether its logs are as the last process of the same boot left them.
+package trail
 
 import (
 	"encoding/binary"
@@ -18,6 +19,16 @@ const (
 	damagedEnd = ^uint64(0)
 )
 
+// Evidence is what the boot mark says of a log.
+type Evidence uint8
+
+// The kinds of evidence. The values are stored in the boot mark.
+const (
+	Unmarked    Evidence = iota // The machine has rebooted, or the log's last writer had not proven it.
+	Matches                     // The log is as a process of this boot left it.
+	Contradicts                 // A process of this boot wrote what the log lacks.
+)
+
 // Trail is an Env that keeps the boot mark in step with the logs that are written through it.
 //
 // For each log the mark lists the points at which a crash of the process can leave it: the last
@@ -28,31 +39,23 @@ type Trail struct {
 	logs    map[disk.LogID]*track
 	found   map[disk.LogID]Evidence
 	scratch []byte
-
-	slots        slot // So many entries for unsynced frames are in use or vacant.
-	vacant       []slot
-	carriedBytes int
 }
 
 // track is one log's entry in the mark.
 type track struct {
 	points   []point // The first is the last synced frame.
 	believed bool    // Frames written now prove the log to the next process.
-	strict   bool    // Every frame may leave the machine as soon as it is written.
-	carried  int     // So many of those in flight may have left, and the log must not end before them.
 }
 
 // point is a possible end of a log, and what it would tell the next process to find it there.
 type point struct {
 	digest   uint64
 	evidence Evidence
-	damaged  bool       // The log was found so, and has no frames.
-	frame    disk.Frame // It leads here, and is kept while it is in flight.
-	slot     slot
+	damaged  bool // The log was found so, and has no frames.
 }
 
-// NewTrail compares the logs with the marks that the last process of this boot left.
-func NewTrail(e env.Env, marks map[disk.LogID][]byte, logs map[disk.LogID]disk.Contents) *Trail {
+// New compares the logs with the marks that the last process of this boot left.
+func New(e env.Env, marks map[disk.LogID][]byte, logs map[disk.LogID]disk.Contents) *Trail {
 	t := &Trail{Env: e, logs: map[disk.LogID]*track{}, found: map[disk.LogID]Evidence{}}
 	for id := range logs {
 		t.open(id, marks, logs[id])
@@ -122,6 +125,9 @@ func (t *Trail) track(id disk.LogID) *track {
 // Found returns what the mark said of a log when this process started.
 func (t *Trail) Found(id disk.LogID) Evidence { return t.found[id] }
 
+// Says returns what the mark says of a log as it is synced now.
+func (t *Trail) Says(id disk.LogID) Evidence { return t.track(id).points[0].evidence }
+
 // BelieveWrites makes the frames that are written from now on prove the log. It suits a log whose
 // first new frame records what the process made of the old ones.
 func (t *Trail) BelieveWrites(id disk.LogID) { t.track(id).believed = true }
@@ -156,23 +162,11 @@ func (k *track) evidence() Evidence {
 	return Unmarked
 }
 
-// Void contradicts the log wherever it may end so far.
-func (t *Trail) Void(id disk.LogID) {
-	k := t.track(id)
-	for i := range k.points {
-		k.points[i].evidence = Contradicts
-	}
-	t.publish(id, k)
-}
-
 // Write implements env.Env.
 func (t *Trail) Write(id disk.LogID, f disk.Frame) {
 	if tracked(id) {
 		k := t.track(id)
-		k.points = append(k.points, point{digest: digest(k.points[len(k.points)-1].digest, f), evidence: k.evidence(), frame: f})
-		if k.strict {
-			t.carry(k)
-		}
+		k.points = append(k.points, point{digest: digest(k.points[len(k.points)-1].digest, f), evidence: k.evidence()})
 		t.publish(id, k)
 	}
 	t.Env.Write(id, f)
@@ -181,16 +175,13 @@ func (t *Trail) Write(id disk.LogID, f disk.Frame) {
 // Saved notes that frames are synced. It must be called before their owner hears of that.
 func (t *Trail) Saved(id disk.LogID, frames int) {
 	if k := t.logs[id]; k != nil {
-		t.release(k.points[1 : 1+frames])
-		k.carried = max(k.carried-frames, 0)
 		k.points = slices.Delete(k.points, 0, frames)
 		t.publish(id, k)
 	}
 }
 
 func (t *Trail) publish(id disk.LogID, k *track) {
-	points := k.points[k.carried:]
-	points = points[:min(len(points), maxPoints)]
+	points := k.points[:min(len(k.points), maxPoints)]
 	t.scratch = t.scratch[:0]
 	for _, p := range points {
 		t.scratch = binary.LittleEndian.AppendUint64(append(t.scratch, byte(p.evidence)), p.digest)

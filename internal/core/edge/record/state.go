@@ -1,0 +1,122 @@
+package record
+
+import (
+	"cmp"
+	"slices"
+
+	"headroom/internal/core/backup"
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// State is what an edge's log says beside its reservations and events. A run's first is its start record.
+type State struct {
+	Lineage   lineage.Lineage `pb:"1"`
+	Closed    bool            `pb:"2"` // The run has ended, and the log has all that it did.
+	TakenAt   unit.Time       `pb:"3"` // The log that the run began with reached this time.
+	Plan      plan.Rank       `pb:"4"` // The newest that the log was written under. The log can outlast the disk that held that plan.
+	Breaks    Breaks          `pb:"5"`
+	Backups   backup.List     `pb:"6"`
+	Stewards  []Dealings      `pb:"7"` // They are sorted by steward.
+	Witnessed Witnesses       `pb:"8"`
+}
+
+// Breaks is what is left of an edge's breaks.
+type Breaks struct {
+	Gaps     lineage.Gaps `pb:"1"`
+	InDoubt  bool         `pb:"2"` // What a tail admitted may still be in use.
+	PutBack  bool         `pb:"3"` // An operator declared the disk put back, so the stewards' may have gone back too.
+	Attested unit.Time    `pb:"4"` // An operator has ended every fence of the gaps that end by then.
+}
+
+// Dealings is what must be remembered of one steward, through all of its generations.
+type Dealings struct {
+	Steward unit.StewardID `pb:"1"`
+	Leader  *unit.NodeID   `pb:"2"` // It is only a hint, and nil if a new account would look there anyway.
+	// Settled is the last incarnation whose use was seen to fit its quota there, with no fence standing. The first needs no such proof.
+	Settled unit.IncarnationID `pb:"3"`
+	Ending  FenceOrder         `pb:"4"`
+	Forfeit Forfeit            `pb:"5"` // This is the last that the edge has acted on.
+	Cleared unit.Mark          `pb:"6"` // Any forfeit of a run before this point has been acted on.
+}
+
+// FenceOrder is an operator's word to end some fences, which a steward has yet to carry out.
+type FenceOrder struct {
+	Generation unit.Generation      `pb:"1"`
+	Fences     []unit.IncarnationID `pb:"2"`
+}
+
+// Forfeit tells one occasion on which an operator freed a dead edge's quota from others.
+type Forfeit struct {
+	Made       bool            `pb:"1"`
+	Generation unit.Generation `pb:"2"`
+	Epoch      unit.Epoch      `pb:"3"`
+}
+
+// With returns the dealings with a steward. The pointer is valid until the next call.
+func (s *State) With(id unit.StewardID) *Dealings {
+	i, found := slices.BinarySearchFunc(s.Stewards, id, func(d Dealings, id unit.StewardID) int { return cmp.Compare(d.Steward, id) })
+	if !found {
+		s.Stewards = slices.Insert(s.Stewards, i, Dealings{Steward: id})
+	}
+	return &s.Stewards[i]
+}
+
+// Refutation says that the next run must begin with a break. It has a frame of its own, with no position, so it lifts no log's rank.
+type Refutation struct {
+	Why     string `pb:"1"` // It is empty if the log is not refuted.
+	PutBack bool   `pb:"2"`
+	Late    bool   `pb:"3"` // The last run began without what is missing, so that may be as old as State.TakenAt.
+}
+
+// Witness is the last promise that one generation of a steward has made the edge.
+type Witness struct {
+	Group wire.Group   `pb:"1"`
+	Last  wire.Witness `pb:"2"`
+}
+
+// Witnesses has one for each steward, of the latest generation that has promised anything.
+type Witnesses []Witness
+
+// Take keeps a witness if it is later than the one that is known, and reports whether it is.
+func (list *Witnesses) Take(w Witness) bool {
+	i := slices.IndexFunc(*list, func(old Witness) bool { return old.Group.Steward == w.Group.Steward })
+	switch {
+	case w.Last.Promise == 0:
+		return false
+	case i < 0:
+		*list = append(*list, w)
+	case w.follows((*list)[i]):
+		(*list)[i] = w
+	default:
+		return false
+	}
+	return true
+}
+
+func (w Witness) follows(old Witness) bool {
+	return cmp.Or(cmp.Compare(w.Group.Generation, old.Group.Generation), cmp.Compare(w.Last.Promise, old.Last.Promise)) > 0
+}
+
+// Of returns the zero Witness if the steward is not known to have promised anything.
+func (list *Witnesses) Of(g wire.Group) wire.Witness {
+	if i := slices.IndexFunc(*list, func(w Witness) bool { return w.Group == g }); i >= 0 {
+		return (*list)[i].Last
+	}
+	return wire.Witness{}
+}
+
+// Events says where the events stand. They are numbered from 1 by their places in the log, which a break uses again.
+type Events struct {
+	Next    uint64   `pb:"1"`
+	Streams []Stream `pb:"2"` // Oldest first.
+}
+
+// Stream is the events of one incarnation.
+type Stream struct {
+	ID       uint64 `pb:"1"` // It is random and not zero. Cursors name it.
+	First    uint64 `pb:"2"` // This is the number of its first event,
+	Sequence uint64 `pb:"3"` // which callers know by this.
+}

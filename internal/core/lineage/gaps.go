@@ -1,0 +1,71 @@
+package lineage
+
+import (
+	"slices"
+	"sort"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+// maxGaps bounds the gaps through a loop of breaks.
+const maxGaps = 32
+
+// Gap is the time of a break's tail: what the edge did after the end of the log that the break took.
+type Gap struct {
+	Taken unit.IncarnationID `pb:"1"` // The log was this incarnation's. It is zero if there was none.
+	From  unit.Time          `pb:"2"`
+	To    unit.Time          `pb:"3"` // It names the incarnation that the break began.
+}
+
+// Gaps lists an edge's latest breaks, oldest first.
+type Gaps []Gap
+
+// Add returns the gaps with one more.
+func (gs Gaps) Add(g Gap) Gaps { return append(slices.Clone(gs[max(0, len(gs)-maxGaps+1):]), g) }
+
+// Last returns the zero Gap if the edge has never broken.
+func (gs Gaps) Last() Gap {
+	if len(gs) == 0 {
+		return Gap{}
+	}
+	return gs[len(gs)-1]
+}
+
+func (gs Gaps) overlap(from, to unit.Time) bool {
+	return slices.ContainsFunc(gs, func(g Gap) bool { return g.From < to && from <= g.To })
+}
+
+// Made reports whether a revision may have been given out in a tail.
+func (gs Gaps) Made(r call.Revision) bool { return gs.overlap(r.Made(), r.Passed()) }
+
+// Admitted reports whether a revision may be of a reservation that only a tail has held.
+func (gs Gaps) Admitted(r call.Revision) bool {
+	return gs.Made(r) && gs.overlap(r.Admitted().Add(-call.AdmitGrain), r.Admitted())
+}
+
+// Hide reports whether a revision of a live reservation was lost in a tail, given the one that it has now.
+// The log has all that led to that one, so an earlier one is lost only if a break came between them.
+func (gs Gaps) Hide(named, present call.Revision) bool {
+	if len(gs) == 0 || named == present {
+		return false
+	}
+	before := sort.Search(len(gs), func(i int) bool { return gs[i].To >= present.Made() })
+	return present.Before(named) || gs[:before].Made(named)
+}
+
+// Precede reports whether a revision is from after the last break.
+func (gs Gaps) Precede(r call.Revision) bool { return gs.Last().To < r.Made() }
+
+// After returns the time to make a revision by. A gap ends a little after its break, to allow for the clocks' errors.
+func (gs Gaps) After(now unit.Time) unit.Time { return max(now, gs.Last().To.Add(call.RevisionGrain)) }
+
+// Reach returns the time up to which the log has the records of a fenced incarnation, or zero.
+func (gs Gaps) Reach(fence unit.IncarnationID) (t unit.Time) {
+	for _, g := range gs {
+		if g.Taken.Began() <= fence.Began() {
+			t = max(t, g.From)
+		}
+	}
+	return t
+}
