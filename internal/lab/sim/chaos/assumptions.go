@@ -7,7 +7,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
+	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -32,31 +32,21 @@ func (t *trial) maySuspend(m *world.Machine) bool {
 	return !t.lonely && !slices.ContainsFunc(t.Others(m.ID), func(id unit.NodeID) bool { return t.nodes[id].stepped })
 }
 
-// refuterOf is the one assumption about an edge's own disk. One that is trusted goes back only within
-// a boot, or to before what each backup that has a copy has synced. Any other disk may go back at will.
-func (t *trial) refuterOf(m *world.Machine, im *image, reboot bool) (by refuter, allowed bool) {
-	switch {
-	case !t.Trusts(m):
-		return nothingToRefute, true
-	case t.nodes[m.ID].refuter != nothingToRefute:
-		return nothingToRefute, false
-	case reboot && t.witnessed(m.ID, im):
-		return backups, true
-	}
-	return bootMark, m.Booted()
+// caughtAfterReboot limits the logs that go back in place. On a trusted disk that makes an operator's word false,
+// and a start then catches only what a node that answers has heard past. Home always answers an edge, but
+// a replica may go on with a bare majority. Any other disk may go back at will.
+func (t *trial) caughtAfterReboot(m *world.Machine, logs []disk.LogID, edgeLogTo unit.Mark, allAnswer bool) bool {
+	return !t.Trusts(m) || (allAnswer || len(replicasIn(logs)) == 0) && (!slices.Contains(logs, edgeLog) || t.homeHasHeardPast(m.ID, edgeLogTo))
+}
+
+func (t *trial) homeHasHeardPast(id unit.NodeID, end unit.Mark) bool {
+	home, has := t.Plan().Home(id)
+	return has && slices.ContainsFunc(t.Check.Ledger(home).Edges, func(s view.Standing) bool { return s.Node == id && s.Heard.Compare(end) > 0 })
 }
 
 // mayReboot keeps the boot mark while it alone shows that a trusted disk is old.
 func (t *trial) mayReboot(m *world.Machine) bool {
-	return t.states[m].refuter != bootMark && !t.mayLackBar(m)
-}
-
-// tipIsCurrent is false only before a run can admit, and for one sync after a plan has made a disk trusted.
-// The disk must not lose both its power and its tail just then.
-func (t *trial) tipIsCurrent(m *world.Machine) bool {
-	var tip unit.Mark
-	frames, saved := m.Disk.Synced(disk.LogID{Kind: disk.Tip}), t.nodes[m.ID].saved
-	return len(frames) > 0 && wire.Unmarshal(frames[len(frames)-1].Data, &tip) == nil && tip.Run == saved.Run && tip.Pos >= saved.Pos
+	return !t.states[m].unnoticed && !t.mayLackBar(m)
 }
 
 // mayReplace allows a few machines to be replaced. A clone of a
@@ -67,7 +57,7 @@ func (t *trial) mayReplace(m *world.Machine) bool {
 	const most = 6
 	n := t.nodes[m.ID]
 	planSafe := !t.offered.After(t.Plan().Rank()) || t.arbiterSurvives(m)
-	return len(t.Originals) < most && !t.lonely && !t.aboutToFoundAlone(m) && planSafe && t.mayLoseDisks(m) && n.refuter == nothingToRefute
+	return len(t.Originals) < most && !t.lonely && !t.aboutToFoundAlone(m) && planSafe && t.mayLoseDisks(m) && !n.unnoticed
 }
 
 func (t *trial) arbiterSurvives(lost ...*world.Machine) bool {
@@ -133,7 +123,7 @@ func (t *trial) settled() bool { return !t.proposed.After(t.Plan().Rank()) }
 // mayCloneAlone allows a steward's only member to be cloned if it is no edge. The other nodes then stand in for a
 // majority: each must be known to the clone, and run on one machine.
 func (t *trial) mayCloneAlone(m *world.Machine) bool {
-	return t.Plan().Nodes[m.ID].StewardMachine && len(t.Originals) == 0 && !t.lostData && t.settled() && t.nodes[m.ID].plan == t.Plan().Rank()
+	return t.Plan().Nodes[m.ID].StewardMachine && !t.Trusts(m) && len(t.Originals) == 0 && !t.lostData && t.settled() && t.nodes[m.ID].plan == t.Plan().Rank()
 }
 
 // loneOriginalRuns reports whether only the other nodes' bars keep the original of such a member from granting. A node that then
@@ -144,7 +134,7 @@ func (t *trial) loneOriginalRuns() bool {
 
 // mayLackBar reports whether a power loss could take a machine back so.
 func (t *trial) mayLackBar(m *world.Machine) bool {
-	return t.loneOriginalRuns() && (!m.Running() || m.Disk.Unsynced(edgeLog) > 0)
+	return t.loneOriginalRuns() && (!m.Running() || m.Disk.Unsynced(disk.LogID{Kind: disk.Hosting}) > 0)
 }
 
 // barsSurvive reports whether most of a plan's nodes would keep their bars, which those that are wiped or added must learn from them.
@@ -185,6 +175,12 @@ func (t *trial) mayVouchFor(m *world.Machine) bool {
 	return !m.Replaced() && !t.nodes[m.ID].cloned
 }
 
+// mayVouchForLog is what an operator attests of an edge's log.
+func (t *trial) mayVouchForLog(m *world.Machine) bool {
+	n := t.nodes[m.ID]
+	return n.losses == n.madeUp
+}
+
 // outvoted reports whether the members that are spoilt would be a minority, also once the steward's learners are promoted.
 func (t *trial) outvoted(s unit.StewardID, more ...*world.Machine) bool {
 	roster, more := t.roster(s), slices.Clone(more)
@@ -197,17 +193,6 @@ func (t *trial) outvoted(s unit.StewardID, more ...*world.Machine) bool {
 		}
 	}
 	return holds(roster.Voters) && holds(slices.Concat(roster.Voters, roster.Learners))
-}
-
-func (t *trial) witnessed(id unit.NodeID, im *image) (some bool) {
-	for _, keeper := range im.backups {
-		has := t.BackedUp(id, keeper)
-		if (has != unit.Mark{} || im.Founder()) && t.custody.of(id).copiedTo(t.Machines[keeper].Disk.Synced(copyLog(id))) <= im.saves {
-			return false
-		}
-		some = some || has != unit.Mark{}
-	}
-	return some && t.settled() && slices.Equal(im.backups, t.Plan().Nodes[id].Backups) // A change may take its backups away.
 }
 
 // mayLoseDisks keeps all that true until a rolled-back node has noticed, or caught up.
@@ -229,23 +214,19 @@ func (t *trial) mayWipe(lost ...*world.Machine) bool {
 	p := t.Plan()
 	planKept := p.Version == 1 || t.Check.Ledger(plan.Arbiter).Ordered == p.Rank() && t.arbiterSurvives(lost...)
 	for id, n := range t.nodes {
-		isLost := func(id unit.NodeID) bool { return slices.Contains(lost, t.Machines[id]) }
-		if n.refuter == backups && slices.ContainsFunc(p.Nodes[id].Backups, isLost) {
-			return false
-		}
-		planKept = planKept || n.plan == p.Rank() && p.Nodes[id].State != plan.Retired && !isLost(unit.NodeID(id))
+		planKept = planKept || n.plan == p.Rank() && p.Nodes[id].State != plan.Retired && !slices.Contains(lost, t.Machines[id])
 	}
 	return planKept
 }
 
-// mayPropose keeps the backups and peers that those rules count on.
+// mayPropose keeps the members and peers that those rules count on.
 func (t *trial) mayPropose(next *plan.Plan) bool {
 	refounds := len(next.Refounded(t.Plan())) > 0 // Only one machine of each founder takes that order.
 	silenced := refounds || !t.outvotedByClones(next)
 	if t.loneOriginalRuns() {
 		silenced = next.HasStewardMachines() && t.barsSurvive(next)
 	}
-	return silenced && !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.refuter == backups || n.clockWrong() && lonely(next) })
+	return silenced && !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.clockWrong() && lonely(next) })
 }
 
 // outvotedByClones reports whether the nodes that may be running twice could become a majority of a

@@ -55,24 +55,26 @@ type trial struct {
 	calm     bool    // the faults are over
 	quiet    bool    // so is the load
 
-	unaided    bool // what is going on must need no refounding
+	unaided    bool          // what is going on must need no refounding
+	dark       []unit.NodeID // These are not started.
 	happenings happenings
 	custody    *custody
 
-	first      *plan.Plan
-	calmAt     time.Duration
-	lullUntil  time.Duration // No fault strikes before then.
-	loneCloned bool          // A steward's only member has been.
-	proposed   plan.Rank     // the highest that an operator has sent
-	offered    plan.Rank     // the highest that a node has taken as a proposal
-	lonely     bool          // some plan has left a node without peers
-	lostData   bool          // some disk has lost something
-	noted      bool          // a node has made a note in the present step
-	rosters    map[founding]view.Steward
-	destroyed  map[founding]bool
-	harmed     map[replica]harm
-	emptied    map[replica]bool           // harmed, or since removed without getting data again
-	leaderless map[founding]time.Duration // since when, after the faults
+	first        *plan.Plan
+	calmAt       time.Duration
+	lullUntil    time.Duration // No fault strikes before then.
+	loneCloned   bool          // A steward's only member has been.
+	proposed     plan.Rank     // the highest that an operator has sent
+	offered      plan.Rank     // the highest that a node has taken as a proposal
+	lonely       bool          // some plan has left a node without peers
+	lostData     bool          // some disk has lost something
+	noted        bool          // a node has made a note in the present step
+	fewestVoters int           // that any steward has had
+	rosters      map[founding]view.Steward
+	destroyed    map[founding]bool
+	harmed       map[replica]harm
+	emptied      map[replica]bool           // harmed, or since removed without getting data again
+	leaderless   map[founding]time.Duration // since when, after the faults
 }
 
 // machineState is what the clients and faults remember of one machine.
@@ -103,7 +105,9 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 		leaderless: map[founding]time.Duration{}, destroyed: map[founding]bool{},
 	}
 	t.focus = pick(r, 0, 0, 0, 0, 0, disks, disks, clones, clones, clocks, members, members, refoundings, refoundings, refoundings, medleys, medleys, medleys, medleys)
-	if t.chance(0.01) {
+	if t.chance(0.2) {
+		t.focus = trusted
+	} else if t.chance(0.015) {
 		t.focus = vigil
 	}
 	t.features = t.drawFeatures()
@@ -117,7 +121,8 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 		Received:   t.received,
 		Trace:      trace,
 	})
-	t.Watch, t.Check.Blind, t.LostSessions = t.watch, t.blind, true
+	t.Watch, t.Check.Blind = t.watch, t.blind
+	t.fewestVoters = len(t.voters(plan.Arbiter))
 	t.custody = newCustody(t.Cluster, t.counts)
 	t.Auditor = t.custody
 	if t.uses(littleMemory) {
@@ -135,21 +140,20 @@ func (t *trial) script() {
 	t.enrol(t.Machines, t.millis(1, 100, 1000))
 	if t.focus == vigil {
 		t.keepVigil()
-		t.bringCopyLate()
 		t.heal()
 		return
 	}
 	t.startClients()
 
 	length := t.between(4*time.Second, 20*time.Second)
-	if t.focus != 0 && t.focus != medleys {
+	if t.focus != 0 && t.focus != medleys && t.focus != trusted {
 		length /= 2
 	}
 	if t.chance(0.03) {
 		length += time.Minute // long enough for ended ids to be forgotten
 	}
 	first := t.millis(0, 1000, 1000, 1000)
-	if len(t.Plan().Hosts()) == 1 && t.chance(0.5) { // Most other faults would rule it out.
+	if len(t.Plan().Hosts()) == 1 && t.focus != trusted && t.chance(0.5) { // Most other faults would rule it out.
 		first = t.between(500*time.Millisecond, 2*time.Second)
 		t.After(first, func() { t.inflict(fault{name: "clone of a lone member", strike: (*trial).cloneLoneMember}) })
 	}
@@ -166,7 +170,7 @@ func (t *trial) enrol(machines []*world.Machine, within time.Duration) {
 		t.states[m] = t.nodes[m.ID]
 		m.Clock.Skew = t.drawSkew()
 		m.Clock.Drift = pick(t.rand, -maxDrift, maxDrift, t.rand.Int64N(2*maxDrift+1)-maxDrift, t.rand.Int64N(201)-100)
-		t.After(world.Span{Max: within}.Draw(t.rand), func() { t.Start(m.ID) })
+		t.After(world.Span{Max: within}.Draw(t.rand), func() { t.start(m.ID) })
 	}
 }
 
@@ -205,10 +209,20 @@ func (t *trial) watch(m *world.Machine) {
 func (t *trial) received(m *world.Machine, from unit.NodeID, message wire.Message) {
 	t.heard(m, from, message)
 	for _, part := range wire.Parts(message) {
-		if s, ok := part.(*wire.Standing); ok && s.Epoch == 0 {
-			t.Check.ToldUnknown(m, s.Group.Steward)
+		if s, ok := part.(*wire.Standing); ok && t.mustHeed(m, s) {
+			t.Check.HeardOfRun(m, s.Newest.Number, s.Newest.ID)
 		}
 	}
+}
+
+// mustHeed reports whether a message is from the latest leader of an edge's home. A lone member's may be barred.
+func (t *trial) mustHeed(m *world.Machine, s *wire.Standing) bool {
+	p := rig.NodeOn(m).Plan()
+	if home, has := p.Home(m.ID); !has || home != s.Group.Steward || p.Stewards[home].Generation != s.Group.Generation {
+		return false
+	}
+	latest := t.rosters[founding{s.Group.Steward, s.Group.Generation}]
+	return s.Term >= latest.Term && len(latest.Voters) > 1
 }
 
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }

@@ -70,6 +70,8 @@ func (t *trial) send(m *world.Machine, r request) {
 		case a.Page != nil && a.Page.Next != 0:
 			r.Cursor = a.Page.Next
 			t.send(m, r)
+		case a.Outcome == call.MaybeLost && r.Op != call.Reserve && t.chance(0.5):
+			t.reserveAgain(m, r.ID)
 		case a.Reason == call.QuotaOnItsWay && t.chance(0.7):
 			t.After(a.RetryAfter, func() { t.send(m, r) })
 		}

@@ -55,7 +55,7 @@ func (t *trial) wipeBarred() {
 
 // putBackBarred has a node go back to an image from before that bar.
 func (t *trial) putBackBarred(m *world.Machine, im *image) {
-	if t.mayPutBackBarred(m) && t.putBack(m, im, t.moment()) {
+	if t.mayPutBackBarred(m) && t.putBack(m, im, t.moment(), true) {
 		t.lullUntil = t.Now() + lull
 		t.mendAll()
 		t.counts[barsPutBack]++

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"headroom/internal/core/recovery"
+	"headroom/internal/core/view"
 )
 
 // Counts says how often each thing happened, by a name fit for people.
@@ -23,9 +23,10 @@ const (
 	forfeits       = "quotas forfeited"
 	movedInTurn    = "edges moved in turn"
 	vigils         = "edges left alone for many minutes"
-	lateCopies     = "copies that came minutes late"
+	darkMinorities = "blackouts that left a minority dark"
+	replacedAlone  = "edges replaced in good order"
 	wholeCopies    = "whole copies checked"
-	handedOn       = "live records dropped from a copy and found elsewhere"
+	handedOn       = "copies handed on to another backup"
 	outdated       = "modifies from an earlier revision"
 	barsWiped      = "nodes wiped after a lone member's clone"
 	barsPutBack    = "nodes put back after a lone member's clone"
@@ -56,20 +57,23 @@ func (t *trial) tally() {
 		"messages lost":               t.Net.Lost,
 		"messages repeated":           t.Net.Repeated,
 		"messages delayed":            t.Net.Delayed,
-		"restored and renewed":        seen.Renewed,
+		"breaks":                      seen.Breaks,
+		"ids changed in a lost tail":  seen.Undone,
+		"calls that name a lost tail": seen.TailCalls,
+		"confirmations after a break": seen.Fits,
 		"admits into a flowing group": seen.Joins,
 		"admits at a later option":    seen.Fallbacks,
 		"answers after a wait":        seen.Waits,
 		"moves to other links":        seen.Moves,
 		"events read":                 seen.Events,
-		"restored and compared":       seen.Restored,
+		"reservations restored":       seen.Restored,
 		"restored and kept":           seen.Kept,
 	})
-	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, vigils, lateCopies, wholeCopies, handedOn, outdated} {
+	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, vigils, darkMinorities, replacedAlone, wholeCopies, handedOn, outdated} {
 		t.counts[name] += 0
 	}
-	for proof := range recovery.TrustedDisk + 1 {
-		t.counts[proofPrefix+proof.String()] += 0
+	for _, verdict := range []view.Verdict{view.Resumed, view.ClosedLog, view.BoundDisk, view.Broke} {
+		t.counts[proofPrefix+string(verdict)] += 0
 	}
 	for _, f := range slices.Concat(faults, medleyChanges, medleyCommands, medleyBlows) {
 		t.counts[faultPrefix+f.name] += 0

@@ -6,8 +6,8 @@ import (
 
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
@@ -19,47 +19,31 @@ const keptImages = 4
 
 // diskState is what the faults remember of one disk.
 type diskState struct {
-	plan   plan.Rank // that it holds
-	losses int       // of its edge log
-	starts int
-	saved  unit.Mark
-
-	serves, servedBefore service // the last two incarnations that were ready
+	plan    plan.Rank // that it holds
+	losses  int       // of its edge log
+	madeUp  int       // The edge was last ready after so many.
+	judged  int       // the last start that had a verdict
+	written unit.Mark // Its edge log has never reached further.
 
 	asMade      *image // by init
 	images      []image
 	imageWanted bool
-	refuter     refuter   // until the node has noticed an older edge log that it would otherwise trust
+	unnoticed   bool      // It is trusted and has gone back, which only the boot mark shows so far.
 	aloneIn     plan.Rank // the last plan that was offered with this node as a new steward's only founder
 	cloned      bool
 	arbiter     unit.Generation // the latest of which its replica has applied an entry
 }
-
-// service is an incarnation, and how often the edge log had been lost when it began to serve.
-type service struct {
-	name   unit.IncarnationID
-	losses int
-}
-
-// refuter is what will show a start that its trusted disk is old.
-type refuter uint8
-
-const (
-	nothingToRefute refuter = iota
-	bootMark
-	backups
-)
 
 // image is a disk as it once was.
 type image struct {
 	*world.Image
 	logs     []disk.LogID
 	edge     []disk.Frame
-	backups  []unit.NodeID // by its plan, if that was the newest
-	losses   int           // how often its edge log had been lost
-	saves    int           // the number of the last frame of its edge log
-	lonely   bool          // the cluster had been down to one edge
-	attested bool          // an operator has since sworn that its replicas are gone
+	losses   int       // how often its edge log had been lost
+	written  unit.Mark // Its edge log reaches no further.
+	running  bool      // Its node had not been told to stop.
+	lonely   bool      // the cluster had been down to one edge
+	attested bool      // an operator has since sworn that its replicas are gone
 }
 
 // current reports whether the machine's edge log is still as in the image.
@@ -88,14 +72,10 @@ func (t *trial) takeImage(m *world.Machine) {
 
 func (t *trial) imageOf(m *world.Machine) *image {
 	n := t.nodes[m.ID]
-	im := &image{
+	return &image{
 		Image: m.Disk.Image(), logs: m.Disk.Logs(), edge: m.Disk.Synced(edgeLog),
-		losses: n.losses, saves: t.custody.of(m.ID).numberOf(m.Disk.Synced(edgeLog)), lonely: t.lonely,
+		losses: n.losses, written: n.written, running: m.Up() && !m.Stopping(), lonely: t.lonely,
 	}
-	if n.plan == t.Plan().Rank() || t.Plan().Version == 1 {
-		im.backups = t.Plan().Nodes[m.ID].Backups
-	}
-	return im
 }
 
 func (t *trial) breakDisk(h world.Health) bool {
@@ -165,7 +145,11 @@ func (t *trial) copyBack(m *world.Machine, im *image, down time.Duration) bool {
 	t.takeDown(m, down)
 	t.Logf("n%d gets an old copy of its disk", m.ID)
 	t.lose(m, append(m.Disk.Logs(), edgeLog), nil)
-	m.Disk.Restore(im.Image)
+	if im.running && !m.Booted() && t.chance(0.5) {
+		m.Disk.Overwrite(im.Image)
+	} else {
+		m.Disk.Restore(im.Image)
+	}
 	return true
 }
 
@@ -189,20 +173,22 @@ func (t *trial) rollBackTo(m *world.Machine, im *image, down time.Duration) bool
 	if !t.mayPutBackReplicas(m, im) {
 		return false
 	}
-	return t.putBack(m, im, down)
+	return t.putBack(m, im, down, false)
 }
 
-// putBack reverts a disk in place, across a reboot if the assumptions allow that.
-func (t *trial) putBack(m *world.Machine, im *image, down time.Duration) bool {
-	n, lost, reboot := t.nodes[m.ID], t.touchedBy(m, im), !m.Booted() || t.chance(0.7)
+// putBack reverts a disk in place, across a reboot if the assumptions allow that. In a lull, every node is sure to answer its start.
+func (t *trial) putBack(m *world.Machine, im *image, down time.Duration, inLull bool) bool {
+	lost := t.touchedBy(m, im)
 	if !t.current(m, im) {
-		by, ok := t.refuterOf(m, im, reboot)
-		if !ok {
+		lost = append(lost, edgeLog)
+	}
+	if !t.caughtAfterReboot(m, lost, im.written, inLull) {
+		if !m.Booted() {
 			return false
 		}
-		lost, n.refuter, reboot = append(lost, edgeLog), by, reboot && by != bootMark
+		t.nodes[m.ID].unnoticed = true
 	}
-	t.end(m, reboot && t.mayReboot(m))
+	t.end(m, t.chance(0.7) && t.mayReboot(m))
 	t.Logf("n%d has its disk put back in place", m.ID)
 	t.lose(m, lost, im)
 	m.Disk.RollBack(im.Image)
@@ -219,16 +205,16 @@ func (t *trial) zeroTail() bool {
 	t.later(unheard, func() {
 		logs := append(slices.DeleteFunc(m.Disk.Logs(), func(l disk.LogID) bool { return l.Kind != disk.Replica }), edgeLog, edgeLog)
 		log, im := pick(t.rand, logs...), t.imageOf(m)
-		if !t.mayLoseDisks(m) || t.nodes[m.ID].refuter != nothingToRefute || log != edgeLog && !t.mayPutBackReplicas(m, im) {
+		if !t.mayLoseDisks(m) || log != edgeLog && !t.mayPutBackReplicas(m, im) {
 			return
 		}
 		t.end(m, false)
-		if t.startAfter(m, t.moment()); log == edgeLog && t.Trusts(m) && !t.tipIsCurrent(m) {
+		if t.startAfter(m, t.moment()); !t.caughtAfterReboot(m, []disk.LogID{log}, im.written, false) {
 			if !m.Booted() {
 				return
 			}
-			t.nodes[m.ID].refuter = bootMark
-		} else if t.chance(0.7) {
+			t.nodes[m.ID].unnoticed = true
+		} else if t.chance(0.7) && t.mayReboot(m) {
 			m.PowerOff()
 		}
 		if zeroed := m.Disk.ZeroTail(log, 1+t.rand.IntN(8)); zeroed > 0 {
@@ -260,6 +246,7 @@ func (t *trial) replaceDeadDisk() bool {
 // lose notes that logs of a machine that is down are gone, or as in an image that it will take for current.
 func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
 	t.lostData = true
+	t.custody.harm(m.ID)
 	t.sawIf(inPlace == nil, diskLost)
 	t.sawIf(inPlace != nil, diskPutBack)
 	if slices.Contains(logs, planLog) {
@@ -281,25 +268,25 @@ func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
 // watchDisk follows a node's edge log, and sees when it has noticed a rollback.
 func (t *trial) watchDisk(m *world.Machine) {
 	n, e := t.nodes[m.ID], t.Check.Edge(m.ID)
-	n.plan = t.Node(m.ID).Plan().Rank()
-	if n.starts != m.Starts {
-		n.starts = m.Starts
-		t.counts[proofPrefix+e.Proof]++
+	n.plan, n.written = t.Node(m.ID).Plan().Rank(), later(n.written, e.Written)
+	if n.judged != m.Starts && e.Verdict != view.Undecided {
+		n.judged = m.Starts
+		t.counts[proofPrefix+string(e.Verdict)]++
 	}
-	n.saved = e.Saved
-	if e.Ready && e.Saved.Incarnation != n.serves.name {
-		n.servedBefore, n.serves = n.serves, service{e.Saved.Incarnation, n.losses}
-	}
-	if e.Ready || t.hasBeenVouchedFor(m) {
-		n.refuter = nothingToRefute
+	if e.Ready {
+		n.madeUp, n.unnoticed = n.losses, n.unnoticed && !t.hasMadeUp(m)
 	}
 	if n.imageWanted {
 		t.takeImage(m)
 	}
 }
 
-// hasBeenVouchedFor reports whether a run has heard its backups, and its disk says what it made of them.
-func (t *trial) hasBeenVouchedFor(m *world.Machine) bool {
-	stage := t.Check.View(m).Stage
-	return (stage == recovery.Vouched.String() || stage == recovery.CheckingIn.String()) && m.Disk.Unsynced(edgeLog) == 0 && !m.Holding()
+// hasMadeUp reports whether all of a node's replicas have got over their losses.
+func (t *trial) hasMadeUp(m *world.Machine) bool {
+	for r := range t.harmed {
+		if r.node == m.ID {
+			return false
+		}
+	}
+	return true
 }

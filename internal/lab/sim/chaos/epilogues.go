@@ -1,11 +1,13 @@
 package chaos
 
 import (
+	"fmt"
 	"time"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/recovery"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
@@ -45,12 +47,42 @@ func (t *trial) moveInTurn() {
 		if !t.Await(patience, eager, func() bool { return t.Status(id).GetReady() }) {
 			t.Check.Fail(check.Stuck, "n%d was moved as planned, and is waiting for %s", id, t.Status(id).GetWaiting())
 		}
-		if shown := t.Status(id); shown.GetProof() != recovery.SealedLog.String() {
-			t.Check.Fail(check.NeedlessDoubt, "n%d was moved as planned, but %s", id, shown.GetVerdict())
+		if shown := t.Status(id); shown.GetProof() != string(view.ClosedLog) && !t.Plan().Nodes[id].StewardMachine {
+			t.Check.Fail(check.NeedlessBreak, "n%d was moved as planned, but %s", id, shown.GetVerdict())
 		}
 		t.counts[movedInTurn]++
 		t.audit(m)
 	}
+	t.awaitOrder()
+}
+
+// replaceAlone starts an edge on an empty disk while its old machine runs. That one must stop, and one
+// 'fence end' must end the doubt.
+func (t *trial) replaceAlone() {
+	const eager = 5 * time.Millisecond
+	old := t.Machines[t.anyEdge()]
+	t.admitOnEachLink(old)
+	t.Run(t.moment())
+	if t.Plan().Nodes[old.ID].State != plan.Active || t.isMember(old.ID) || !t.replace(old, nil) {
+		return
+	}
+	m := t.Machines[old.ID]
+	t.Logf("FAULT %v is replaced", m)
+	t.counts[replacedAlone]++
+	t.StartOn(m)
+	if !t.Await(patience, eager, func() bool { return !old.Up() && t.Check.View(m).Ready }) {
+		t.Check.Fail(check.Stuck, "%v has not taken over: it waits for %q, and its old machine is %q", m, t.Check.View(m).Waiting, t.Check.View(old).Stage)
+	}
+	old.PowerOff()
+	t.audit(m)
+	t.EndFences(m.ID, func(error) {}) // The fences may have run out.
+	t.await(operatorWait, "the end of a fence", func() string {
+		if e := t.Check.View(m); e.InDoubt || e.Unconfirmed > 0 {
+			return fmt.Sprintf("%v is %s, with %d unconfirmed", m, e.Stage, e.Unconfirmed)
+		}
+		return ""
+	})
+	t.audit(m)
 	t.awaitOrder()
 }
 

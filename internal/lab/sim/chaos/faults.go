@@ -184,7 +184,7 @@ func (t *trial) end(m *world.Machine, reboot bool) {
 // startAfter starts a process after d, and has its clients read back what they had.
 func (t *trial) startAfter(m *world.Machine, d time.Duration) {
 	t.After(d, func() {
-		if m.Up() || m.Replaced() && !m.Booted() {
+		if m.Up() || m.Replaced() && !m.Booted() || slices.Contains(t.dark, m.ID) {
 			return
 		}
 		t.StartOn(m)
@@ -211,11 +211,22 @@ func (t *trial) stopThen(m *world.Machine, then func()) bool {
 	t.saw(stoppedCleanly)
 	m.Stop(func() {
 		if t.calm {
-			t.Start(m.ID)
+			t.start(m.ID)
 		} else if !m.Up() && !m.Replaced() {
 			then()
 			t.startAfter(t.Machines[m.ID], t.spell())
 		}
 	})
 	return true
+}
+
+// cutStopShort cuts the power of a machine at some point of a clean stop.
+func (t *trial) cutStopShort() bool {
+	m := t.victim()
+	t.later(t.between(100*time.Microsecond, time.Second), func() {
+		if m.Stopping() {
+			t.end(m, t.mayReboot(m))
+		}
+	})
+	return t.stopThen(m, func() {})
 }

@@ -51,7 +51,7 @@ func (t *trial) putSnapshotBack(s *snapshot) bool {
 	}
 	t.Logf("FAULT the disks of %v are put back", s.nodes)
 	for _, m := range s.machines {
-		t.putBack(m, s.images[m], t.moment())
+		t.putBack(m, s.images[m], t.moment(), true)
 	}
 	return true
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/check"
@@ -38,6 +37,9 @@ func (t *trial) heal() {
 	for _, m := range t.Originals {
 		m.PowerOff()
 	}
+	if t.focus == trusted && t.settled() && t.chance(0.6) {
+		t.leaveMinorityDark()
+	}
 	t.mendAll()
 	drained := t.Net.LastArrival
 	for _, m := range t.Machines {
@@ -53,6 +55,12 @@ func (t *trial) heal() {
 	if t.Now() <= drained { // A message that a fault has delayed may yet show an edge that its disk is old.
 		t.RunUntil(drained + poll)
 		t.awaitOrder()
+	}
+	if t.focus == trusted {
+		t.demandNoBreak()
+	}
+	if t.focus != vigil && t.chance(0.1) {
+		t.replaceAlone()
 	}
 	if t.focus != vigil && t.chance(0.15) && t.putRegionBack() {
 		t.counts[regionBack]++
@@ -95,7 +103,7 @@ func (t *trial) heal() {
 // and members meanwhile. An edge may be upset only by a quiet backup, which shows that it is superseded or that its disk is old.
 func (t *trial) awaitOrder() {
 	disorder := func() string {
-		return cmp.Or(t.Disorder(), t.Weakness(), t.leaverAway(), t.copyUnread(), t.stopUnderWay())
+		return cmp.Or(t.Disorder(), t.Weakness(), t.leaverAway(), t.stopUnderWay())
 	}
 	for left := patience; t.Check.Violation() == nil; {
 		began := t.Now()
@@ -135,7 +143,7 @@ func (t *trial) edgeUpset(edges []unit.NodeID) string {
 // incarnations names that of each node, or has zero for one that has stopped.
 func (t *trial) incarnations() (names []unit.IncarnationID) {
 	for _, m := range t.Machines {
-		if e := t.Check.View(m); e.Stage == recovery.Superseded.String() {
+		if e := t.Check.View(m); e.Stage == view.Superseded {
 			names = append(names, 0)
 		} else {
 			names = append(names, e.Saved.Incarnation)
@@ -179,13 +187,13 @@ func (t *trial) mend(m *world.Machine) {
 	m.SetTrap(nil)
 	m.Disk.SetHealth(world.Healthy)
 	m.Resume()
-	t.Start(m.ID)
+	t.start(m.ID)
 }
 
 func (t *trial) await(limit time.Duration, what string, lacking func() string) {
 	var last string
 	if !t.Await(limit, poll, func() bool { last = lacking(); return last == "" }) {
-		t.Check.Fail(check.Stuck, "%v after the faults ended, still waiting for %s: %s", patience, what, last)
+		t.Check.Fail(check.Stuck, "%v after the faults ended, still waiting for %s: %s", limit, what, last)
 	}
 }
 

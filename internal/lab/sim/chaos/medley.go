@@ -116,7 +116,7 @@ func (t *trial) failOverInVain() bool {
 	t.startAfter(second, t.moment())
 	t.later(serves/2, func() {
 		if t.chance(0.5) {
-			t.endFenceOf(second.ID, true)
+			t.endFenceOf(second.ID)
 		}
 		for _, r := range t.states[second].recent {
 			change := request{Op: pick(t.rand, call.Modify, call.Modify, call.Release), ID: r.ID, Rate: t.drawRate(), Wait: serves / 4}

@@ -18,7 +18,8 @@ const (
 	members                       // replicas and plans
 	refoundings                   // all that may befall one edge while its steward forgets it
 	medleys                       // see medley.go
-	vigil                         // one edge is alone for many minutes, and then gets a copy of its log as late
+	vigil                         // one edge is alone for many minutes
+	trusted                       // see trusted.go
 )
 
 // oneEdge reports whether the seed keeps to one edge, which holds no replica if that can be helped.
@@ -40,15 +41,17 @@ var refoundingPlots = []fault{
 }
 
 var faults = append([]fault{
-	{"bad network", 3, clones | disks | clocks | members | refoundings, (*trial).badNetwork},
-	{"partition", 4, clones | disks | clocks | members | refoundings, (*trial).partition},
-	{"one-way partition", 3, clones | disks | members | refoundings, (*trial).oneWayPartition},
-	{"pause", 3, clocks, (*trial).pause},
-	{"pause in mid-step", 3, members, (*trial).pauseInStep},
-	{"crash", 4, clones | disks | clocks | members | refoundings, (*trial).crash},
-	{"crash in mid-step", 4, clones | disks | members, (*trial).crashInStep},
-	{"crash of many", 1, disks | members, (*trial).crashMany},
-	{"clean stop", 2, clones | disks | members | refoundings, (*trial).stop},
+	{"bad network", 3, clones | disks | clocks | members | refoundings | trusted, (*trial).badNetwork},
+	{"partition", 4, clones | disks | clocks | members | refoundings | trusted, (*trial).partition},
+	{"one-way partition", 3, clones | disks | members | refoundings | trusted, (*trial).oneWayPartition},
+	{"pause", 3, clocks | trusted, (*trial).pause},
+	{"pause in mid-step", 3, members | trusted, (*trial).pauseInStep},
+	{"crash", 4, clones | disks | clocks | members | refoundings | trusted, (*trial).crash},
+	{"crash in mid-step", 4, clones | disks | members | trusted, (*trial).crashInStep},
+	{"crash of many", 1, disks | members | trusted, (*trial).crashMany},
+	{"clean stop", 2, clones | disks | members | refoundings | trusted, (*trial).stop},
+	{"power loss in a clean stop", 2, clones | members | trusted, (*trial).cutStopShort},
+	{"blackout", 2, clocks | members | trusted, (*trial).blackout},
 	{"stalled disk", 2, members, func(t *trial) bool { return t.breakDisk(world.Stalled) }},
 	{"full disk", 2, 0, func(t *trial) bool { return t.breakDisk(world.Full) }},
 	{"corrupt log", 2, disks | members, (*trial).corrupt},
@@ -63,23 +66,24 @@ var faults = append([]fault{
 	{"two starts from one closed disk", 3, clones | refoundings, (*trial).startTwice},
 	{"crash behind a stalled disk", 4, clones | disks | members, (*trial).crashUnsynced},
 	{"messages that outlive a run", 4, clones | disks | refoundings, (*trial).outliveRun},
-	{"return that outlives a run", 3, 0, (*trial).returnLate},
+	{"return that outlives a run", 3, trusted, (*trial).returnLate},
 	{"wipe while cut off", 2, disks | refoundings, (*trial).wipeUnshipped},
 	{"incarnations that backups miss", 2, disks | refoundings, (*trial).liveUnseen},
 	{"rollback that changes sides", 3, members, (*trial).forgetCommits},
 	{"rollback while cut off", 3, disks, (*trial).undoChanges},
 	{"clock step", 3, disks | clocks, (*trial).stepClock},
 	{"clock slew", 3, clocks, (*trial).slewClock},
-	{"sound clocks corrected", 2, clocks, (*trial).wander},
+	{"sound clocks corrected", 2, clocks | trusted, (*trial).wander},
 	{"suspension", 2, clocks, (*trial).suspend},
 	{"suspension of many", 1, clocks, (*trial).suspendMany},
 	{"freezes under a wrong clock", 3, clocks, (*trial).freezeOften},
-	{"fibre cut", 6, disks | clones | members | refoundings, (*trial).cutFibre},
-	{"plan change", 4, disks | members | refoundings, (*trial).changePlan},
+	{"fibre cut", 6, disks | clones | members | refoundings | trusted, (*trial).cutFibre},
+	{"plan change", 4, disks | members | refoundings | trusted, (*trial).changePlan},
 	{"retirement", 3, members | refoundings, (*trial).retire},
 	{"fence ended", 4, clones | disks | members | refoundings, (*trial).endFence},
 	{"dead edge freed", 1, clones | disks | refoundings, (*trial).forfeit},
 	{"disks vouched for", 2, disks | members, (*trial).vouchForDisks},
+	{"dark backups given up", 3, clones | disks | refoundings, (*trial).giveUpBackups},
 	{"disk declared put back", 1, disks | members, (*trial).declarePutBack},
 	{"refounding", 1, disks | members | refoundings, (*trial).destroyAndRefound},
 	{"failover and back", 4, clones | refoundings, (*trial).failOverAndBack},
@@ -87,7 +91,7 @@ var faults = append([]fault{
 	{"two runs with different witnesses", 3, clones | disks | refoundings, (*trial).splitWitnesses},
 	{"monotonic clock shifted", 2, clocks, (*trial).shiftClock},
 	{"backup that answers late", 2, disks | refoundings, (*trial).fetchLate},
-	{"narrow line", 3, clones | disks | members, (*trial).narrowLine},
+	{"narrow line", 3, clones | disks | members | trusted, (*trial).narrowLine},
 	{"copy over a narrow line", 2, clones | disks, (*trial).copyOverNarrowLine},
 	{"copies that cannot be read", 3, clones | disks, (*trial).failReads},
 	{"plan that cannot be read", 1, members | refoundings, (*trial).failPlanReads},

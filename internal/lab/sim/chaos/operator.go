@@ -114,34 +114,53 @@ func (t *trial) holdsNothing(id unit.NodeID) bool {
 	return true
 }
 
-// endFence ends the doubt of one edge, or of all that have a fence.
+// endFence ends fences of one edge, or of all that have any.
 func (t *trial) endFence() (struck bool) {
-	all, keep := t.chance(0.3), t.chance(0.7)
+	all := t.chance(0.3)
 	for _, i := range t.rand.Perm(len(t.Machines)) {
 		if !struck || all {
-			struck = t.endFenceOf(unit.NodeID(i), keep) || struck
+			struck = t.endFenceOf(unit.NodeID(i)) || struck
 		}
 	}
 	return struck
 }
 
-func (t *trial) endFenceOf(id unit.NodeID, keep bool) bool {
+func (t *trial) endFenceOf(id unit.NodeID) bool {
 	if !t.ShowsFence(id) {
 		return false
 	}
-	choice := operator.FenceChoice{KeepRestored: keep, Every: t.chance(0.3)}
+	choice := operator.FenceChoice{Every: t.chance(0.3)}
 	if fences := t.Status(id).Fences; len(fences) > 1 && t.chance(0.5) {
 		choice.Named = []string{pick(t.rand, fences...).Name}
 	}
-	n := t.nodes[id]
-	t.EndChosenFences(id, choice, !n.cloned && n.servedBefore.losses == n.losses && n.servedBefore.name != 0, func(err error) {
+	t.EndChosenFences(id, choice, func(err error) {
 		if err == nil {
 			t.counts[fencesEnded]++
-			t.sawIf(keep, restoredKept)
-			t.sawIf(!keep, restoredDropped)
+			t.saw(fenceEnded)
 		}
 	})
 	return true
+}
+
+// giveUpBackups has every break go on without the backups that it waits for.
+func (t *trial) giveUpBackups() (struck bool) {
+	for _, m := range t.Machines {
+		if awaited := t.Check.View(m).Awaited; len(awaited) > 0 {
+			struck = true
+			t.giveUp(m, awaited...)
+		}
+	}
+	return struck
+}
+
+func (t *trial) giveUp(m *world.Machine, backups ...unit.NodeID) {
+	m.Do(func() {
+		if gone := rig.NodeOn(m).GiveUpBackups(backups); len(gone) > 0 {
+			t.Logf("an operator has %v give up its backups %v", m, gone)
+			t.saw(backupGivenUp)
+			t.custody.giveUp(m, gone)
+		}
+	})
 }
 
 // forfeit cuts an edge's power, and has its quota freed once the stewards have missed it.
@@ -190,7 +209,7 @@ func (t *trial) vouchForDisks() bool {
 					t.saw(diskVouchedFor)
 					t.Logf("an operator vouches for the replicas of %v on %v", stewards, m)
 				}
-				if t.nodes[m.ID].losses == 0 && rig.NodeOn(m).VouchForEdge() {
+				if t.mayVouchForLog(m) && rig.NodeOn(m).AttestDisk() {
 					t.saw(diskVouchedFor)
 					t.Logf("an operator vouches for the edge on %v", m)
 				}

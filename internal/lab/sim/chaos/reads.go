@@ -1,10 +1,10 @@
 package chaos
 
 import (
-	"fmt"
+	"slices"
 
+	"headroom/internal/core/backup"
 	"headroom/internal/core/disk"
-	"headroom/internal/core/recovery"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -14,14 +14,15 @@ import (
 // Their keepers may restart meanwhile, and the edge may lose its disk.
 func (t *trial) failReads() (struck bool) {
 	m := t.target()
+	logs := backup.Logs(m.ID)
 	for _, keeper := range t.backupsOf(m) {
 		if t.chance(0.3) {
 			continue
 		}
 		if struck = true; t.chance(0.3) {
-			t.spoilReads(keeper, copyLog(m.ID))
+			t.spoilReads(keeper, logs[:]...)
 		} else {
-			t.later(t.spell(), t.spoilReads(keeper, copyLog(m.ID)))
+			t.later(t.spell(), t.spoilReads(keeper, logs[:]...))
 		}
 		if t.chance(0.5) {
 			t.end(keeper, false)
@@ -42,43 +43,39 @@ func (t *trial) failPlanReads() bool {
 
 var planLog = disk.LogID{Kind: disk.Plan}
 
-func (t *trial) spoilReads(m *world.Machine, log disk.LogID) (mend func()) {
-	t.Logf("%v fails to read %s", m, world.LogName(log))
-	m.Disk.SetUnreadable(log, true)
-	return func() { t.mendReads(m, log) }
+func (t *trial) spoilReads(m *world.Machine, logs ...disk.LogID) (mend func()) {
+	for _, log := range logs {
+		t.Logf("%v fails to read %s", m, world.LogName(log))
+		m.Disk.SetUnreadable(log, true)
+	}
+	return func() { t.mendReads(m, logs...) }
 }
 
-func (t *trial) mendReads(m *world.Machine, log disk.LogID) {
-	if m.Disk.Unreadable(log) {
-		t.Logf("%v can read %s again", m, world.LogName(log))
-		m.Disk.SetUnreadable(log, false)
+func (t *trial) mendReads(m *world.Machine, logs ...disk.LogID) {
+	for _, log := range logs {
+		if m.Disk.Unreadable(log) {
+			t.Logf("%v can read %s again", m, world.LogName(log))
+			m.Disk.SetUnreadable(log, false)
+		}
 	}
 }
 
-// A copy may stay unreadable after the faults, and must then be replaced with no command. But to an edge
-// that cannot start without its backups' word, such a backup is away, and somebody has to bring it back.
+// A copy may stay unreadable after the faults, and must then be replaced with no command. But to a break
+// such a backup is dark, so an operator brings it back or gives it up.
 func (t *trial) mendAwaitedCopies() {
 	if t.Now() < t.calmAt+operatorWait {
 		return
 	}
 	for _, edge := range t.Machines {
-		if stage := t.Check.Edge(edge.ID).Stage; stage != recovery.Restoring.String() && stage != recovery.Unvouched.String() {
-			continue
-		}
-		for _, keeper := range t.backupsOf(edge) {
-			t.mendReads(keeper, copyLog(edge.ID))
-		}
-	}
-}
-
-// copyUnread names an unreadable copy that must be kept for now, or is empty.
-func (t *trial) copyUnread() string {
-	for _, edge := range t.Machines {
-		for _, keeper := range t.backupsOf(edge) {
-			if keeper.Disk.Unreadable(copyLog(edge.ID)) && t.Check.Edge(edge.ID).Stage == recovery.InDoubt.String() {
-				return fmt.Sprintf("%v is in doubt, and %v cannot read its copy", edge, keeper)
+		logs := backup.Logs(edge.ID)
+		for _, id := range t.Check.View(edge).Awaited {
+			switch keeper := t.Machines[id]; {
+			case !slices.ContainsFunc(logs[:], keeper.Disk.Unreadable):
+			case t.chance(0.5):
+				t.mendReads(keeper, logs[:]...)
+			default:
+				t.giveUp(edge, id)
 			}
 		}
 	}
-	return ""
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"headroom/internal/config/placement"
+	"headroom/internal/core/backup"
 	"headroom/internal/core/disk"
-	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/world"
@@ -57,7 +57,7 @@ func servesIn(p *plan.Plan, s unit.StewardID, id unit.NodeID) bool {
 	return slices.ContainsFunc(p.Links, func(l plan.Link) bool { return l.Steward == s && slices.Contains(l.Sharers, id) })
 }
 
-// keepAcrossRefounding has an edge's stewards refounded while it is told to keep its restored reservations.
+// keepAcrossRefounding has an edge's stewards refounded while its fence is being ended.
 func (t *trial) keepAcrossRefounding() bool {
 	m := t.target()
 	if !t.mayReboot(m) {
@@ -73,9 +73,9 @@ func (t *trial) keepAcrossRefounding() bool {
 		}
 		if t.chance(0.5) {
 			t.refoundStewardsOf(m.ID)
-			t.endFenceOf(m.ID, true)
+			t.endFenceOf(m.ID)
 		} else {
-			t.EndFences(m.ID, true, func(error) {
+			t.EndFences(m.ID, func(error) {
 				t.later(t.between(time.Millisecond, 50*time.Millisecond), func() { t.refoundStewardsOf(m.ID) })
 			})
 		}
@@ -129,7 +129,7 @@ func (t *trial) destroy(s unit.StewardID, onlyReplicas bool) bool {
 // refound first powers off every machine that another has replaced, as the operator must attest.
 func (t *trial) refound(s unit.StewardID, generation unit.Generation) {
 	for _, old := range t.Originals {
-		if m := t.Machines[old.ID]; m.Booted() && t.mayReboot(m) && lineage.Precedes(t.states[m].saved.Incarnation, t.states[old].saved.Incarnation) {
+		if m := t.Machines[old.ID]; m.Booted() && t.mayReboot(m) && t.states[m].written.CompareRuns(t.states[old].written) < 0 {
 			t.end(m, true) // The old machine's start was the later, so this is the one that has been replaced.
 			t.startAfter(m, t.moment())
 		}
@@ -223,17 +223,19 @@ func (t *trial) restartFromSealed() bool {
 
 // dropCopies has an edge's backups lose its log, and nothing else.
 func (t *trial) dropCopies(id unit.NodeID) {
-	log := disk.LogID{Kind: disk.Backup, N: uint32(id)}
-	for _, keeper := range t.Plan().Nodes[id].Backups {
-		if m := t.Machines[keeper]; slices.Contains(m.Disk.Logs(), log) && t.mayLoseDisks(m) {
-			t.end(m, false)
-			t.corruptLog(m, log)
-			t.startAfter(m, t.moment())
+	for _, m := range t.backupsOf(t.Machines[id]) {
+		if !t.mayLoseDisks(m) {
+			continue
 		}
+		t.end(m, false)
+		for _, log := range backup.Logs(id) {
+			t.corruptLog(m, log)
+		}
+		t.startAfter(m, t.moment())
 	}
 }
 
-// fetchLate takes an edge's disk while one of its backups cannot answer, so that its copy comes late.
+// fetchLate takes an edge's disk while one of its backups cannot answer, so that the break waits for it, or for an operator.
 func (t *trial) fetchLate() bool {
 	m := t.target()
 	backups := t.Plan().Nodes[m.ID].Backups
@@ -246,6 +248,7 @@ func (t *trial) fetchLate() bool {
 	t.later(missed, func() {
 		if t.mayLoseDisks(m) {
 			t.later(t.between(300*time.Millisecond, 4*time.Second), t.Cut(late, edge))
+			t.later(t.between(300*time.Millisecond, 8*time.Second), func() { t.giveUp(m, late...) })
 			t.takeDown(m, t.moment())
 			t.wipeDisk(m)
 		}

@@ -78,7 +78,7 @@ func (t *trial) watchRosters(m *world.Machine) {
 		if slices.ContainsFunc(v.Voters, func(id unit.NodeID) bool { return !slices.Contains(old.Voters, id) }) {
 			t.counts[replaced]++
 		}
-		t.rosters[founding{s, v.Generation}] = v
+		t.rosters[founding{s, v.Generation}], t.fewestVoters = v, min(t.fewestVoters, len(v.Voters))
 	}
 }
 
@@ -98,7 +98,7 @@ func (t *trial) replicaOn(m *world.Machine, s unit.StewardID) (view.Steward, boo
 // watchOriginal follows a machine that has been replaced. Whatever its replicas go on to commit,
 // the new machine lacks.
 func (t *trial) watchOriginal(m *world.Machine) {
-	t.states[m].saved = t.Check.View(m).Saved
+	t.states[m].written = later(t.states[m].written, t.Check.View(m).Written)
 	for _, s := range rig.NodeOn(m).Hosted() {
 		r, v := replica{s, m.ID}, t.Check.Ledger(s)
 		h := t.harmed[r]

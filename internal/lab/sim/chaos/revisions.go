@@ -35,3 +35,13 @@ func (t *trial) noteRevision(m *world.Machine, r request, a *call.Answer) {
 	t.send(m, request{Op: call.Modify, ID: r.ID, Revision: shown, Rate: pick(t.rand, a.Reservation.Rate, t.drawRate())})
 	t.later(t.between(time.Millisecond, 2*time.Second), func() { t.AskOn(t.Machines[m.ID], r, nil) })
 }
+
+// reserveAgain does as a session that is told data_loss: it repeats its Reserve, with a revision that it has seen.
+func (t *trial) reserveAgain(m *world.Machine, id string) {
+	recent := t.states[m].recent
+	if i := slices.IndexFunc(recent, func(r request) bool { return r.ID == id }); i >= 0 {
+		again := recent[i]
+		again.Revision = t.drawRevision(id)
+		t.send(m, again)
+	}
+}

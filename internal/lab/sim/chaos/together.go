@@ -26,8 +26,8 @@ const (
 	edgeAdded
 	edgeRemoved
 
-	restoredKept
-	restoredDropped
+	fenceEnded
+	backupGivenUp
 	deadEdgeFreed
 	refounded
 	diskVouchedFor
@@ -50,7 +50,7 @@ const (
 
 var kindNames = [kinds]string{
 	"capacity lowered", "capacity raised", "max_ttl lowered", "max_ttl raised", "limit tightened", "limit loosened", "path changed", "edge added", "edge removed",
-	"fence end --keep-restored", "fence end", "dead edge freed", "refound", "attest", "put-back", "link-down",
+	"fence end", "backup given up", "dead edge freed", "refound", "attest", "put-back", "link-down",
 	"partition", "crash", "power loss", "pause", "stalled disk", "lost disk", "disk put back", "machine replaced", "clean stop", "wrong clock",
 }
 

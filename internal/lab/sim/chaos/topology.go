@@ -77,6 +77,9 @@ func (t *trial) addLink(net *topology.Topology) unit.LinkID {
 }
 
 func (t *trial) drawTrust() plan.Trust {
+	if t.focus == trusted {
+		return plan.TrustAlways
+	}
 	usual := plan.TrustUnset
 	if t.chance(t.trusting) {
 		usual = plan.TrustAlways

@@ -18,8 +18,11 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 	}
 	c.ops[t] = nil
 	c.settle(o, a.Waited)
+	// Unavailable is also what an edge says of a change that is waiting on a stalled disk.
+	o.saved, o.void = o.process.savedBy(), a.Outcome != call.OK && a.Outcome != call.Unavailable
 	if a.Outcome == call.OK || a.Outcome == call.NotFound || a.Outcome == call.Ended {
 		o.process.answered = max(o.process.answered, o.order)
+		c.checkRegistered(o)
 	}
 	r := o.about
 	switch {
@@ -40,23 +43,30 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 			c.absent(o, r)
 		}
 	case call.Exists:
-		if r.terms != nil && r.terms.order < o.order && sameTerms(r.terms, o) && !o.unsure {
+		if r.terms != nil && r.terms.order < o.order && sameTerms(r.terms, o) {
 			c.Fail(RepeatDiffers, "n%d calls a repeat of %s other terms", o.edge.id, r.id)
 		}
 	case call.Rejected:
 		c.rejected(o, a)
-	case call.MaybeLost, call.Frozen:
-		c.doubted(o, a)
+	case call.MaybeLost:
+		if c.Counts.Doubts++; !o.namesUnknown() {
+			c.missing(o, r, "is in doubt")
+		}
+	case call.Frozen:
+		if !slices.ContainsFunc(o.decidedUnder(), r.onFormerLink) {
+			c.Fail(EndedEarly, "%s on n%d cannot be changed, though its links are on the edge's paths", r.id, o.edge.id)
+		}
 	}
-	// Unavailable is also what an edge says of a change that is waiting on a stalled disk.
+	c.checkTail(o, a)
 	if a.Outcome != call.Unavailable && !o.endedNamed {
 		r.open = slices.DeleteFunc(r.open, func(other *op) bool { return other == o })
 	}
 	c.recount(r)
+	r.keepVersion(o.process)
 }
 
 // rejected checks that a rejected Reserve holds nothing. Only the reason CatchingUp says nothing
-// of earlier attempts, and it is the only one that an edge in doubt may give.
+// of earlier attempts, and a live id gets it only from an edge that cannot confirm it.
 func (c *Checker) rejected(o *op, a *call.Answer) {
 	c.Counts.Rejects++
 	switch {
@@ -66,26 +76,8 @@ func (c *Checker) rejected(o *op, a *call.Answer) {
 		for _, earlier := range o.about.open {
 			earlier.refused = earlier.refused || earlier.ticket < o.ticket && earlier.process == o.process
 		}
-	case !o.unsure:
+	case o.ready && !o.in.broke && !o.edge.forfeited:
 		c.missing(o, o.about, "is rejected when repeated")
-	}
-}
-
-// doubted checks an answer that is rightly given only in doubt, or for a link that has left the edge's paths.
-func (c *Checker) doubted(o *op, a *call.Answer) {
-	r := o.about
-	if a.Outcome == call.Frozen && slices.ContainsFunc(o.decidedUnder(), r.mayBeFrozen) {
-		return
-	}
-	c.Counts.Doubts++
-	if o.Op == call.Get {
-		c.checkNotRestored(o, r)
-	}
-	if !o.unsure && (a.Outcome != call.MaybeLost || !o.namesLostHolder()) {
-		c.missing(o, r, "is in doubt")
-	}
-	if !o.edge.excused {
-		c.Fail(NeedlessDoubt, "n%d never lost its disk, but says of %s: %s", o.edge.id, r.id, a.Cause)
 	}
 }
 
@@ -96,11 +88,6 @@ func (o *op) decidedUnder() []*plan.Plan {
 	}
 	o.process.readPlan()
 	return o.process.plans[slices.Index(o.process.plans, o.plan):]
-}
-
-// mayBeFrozen is onFormerLink for a reservation that may have been restored from another incarnation.
-func (r *reservation) mayBeFrozen(p *plan.Plan) bool {
-	return r.onFormerLink(p) || r.claim == nil && slices.ContainsFunc(r.namesakes(), func(other *reservation) bool { return other.onFormerLink(p) })
 }
 
 // onFormerLink reports whether the id may be live on a link that is no longer on its edge's paths.
@@ -115,7 +102,7 @@ func (r *reservation) onFormerLink(p *plan.Plan) bool {
 			return true
 		}
 	}
-	return r.tornDown || r.claim != nil && (slices.ContainsFunc(r.claim.routes, former) || slices.ContainsFunc(r.in.edge.everyRoute(r.claim.path), former))
+	return r.claim != nil && (slices.ContainsFunc(r.claim.routes, former) || slices.ContainsFunc(r.in.edge.everyRoute(r.claim.path), former))
 }
 
 func sameTerms(a, b *op) bool {
@@ -132,9 +119,7 @@ func (c *Checker) succeeded(o *op, a *call.Answer) {
 		if o.endedNamed = o.mayMissHolder(); o.endedNamed || o.sparesHolder() {
 			return
 		}
-		if !r.released {
-			r.released, r.changed, r.changedBy = true, o.process.stamp(), o.ticket
-		}
+		r.released = true
 		r.end(o)
 		return
 	case call.Extend:
@@ -145,7 +130,10 @@ func (c *Checker) succeeded(o *op, a *call.Answer) {
 	case call.Get:
 		c.Counts.Reads++
 	}
-	if c.present(o, r, &a.Reservation) && o.Op == call.Reserve {
+	if admits(o) && a.Reservation.Unconfirmed {
+		c.Fail(Overdrawn, "n%d admits %s, and does not confirm it", o.edge.id, r.id)
+	}
+	if c.present(o, r, &a.Reservation); o.Op == call.Reserve && o.Revision == 0 {
 		if r.terms == nil {
 			r.terms = o
 		} else if c.Counts.Repeats++; !sameTerms(r.terms, o) {
@@ -177,9 +165,7 @@ func (c *Checker) absent(o *op, r *reservation) {
 // denied is missing for an answer that speaks for earlier incarnations too.
 func (c *Checker) denied(o *op, r *reservation, how string) {
 	c.missing(o, r, how)
-	if k := r.inherited(o); k != nil {
-		c.Fail(Lost, "%s on n%d %s, though an earlier incarnation admitted it and it has %v to run", r.id, o.edge.id, how, k.expires.Sub(o.at))
-	}
+	c.checkDenial(o, r, how)
 }
 
 // missing fails if the id had to be live when o was decided.
@@ -188,90 +174,52 @@ func (c *Checker) missing(o *op, r *reservation, how string) {
 	if k == nil || k.first > o.order || o.decided.Add(Allowance) >= k.expires {
 		return
 	}
-	if r.mayBe(call.Release, o.order) || r.released && r.ended.order < o.order {
+	if r.mayBe(call.Release, o.order) || r.released && r.ended.order < o.order || r.mayBeForfeit() {
 		return
 	}
 	name := EndedEarly
-	if o.edge.crashes > k.crashes {
+	if o.edge.crashes > k.crashes || r.unvouched {
 		name = Lost
 	}
 	c.Fail(name, "%s on n%d %s with %v to run", r.id, o.edge.id, how, k.expires.Sub(o.at))
 }
 
-// present handles an answer that shows the id as live, and reports whether the edge vouches for it.
-func (c *Checker) present(o *op, r *reservation, got *call.Reservation) bool {
-	known := r.claim != nil || r.in.number == 0 && !r.tornDown
+// present handles an answer that shows the id as live.
+func (c *Checker) present(o *op, r *reservation, got *call.Reservation) {
 	switch {
-	case got.Unconfirmed && o.unsure:
-		// It may come from an old disk, as the edge has said.
 	case r.ended != nil && r.ended.order < o.order:
 		c.Fail(Revived, "%s on n%d reads as live after request %.0f showed it ended", r.id, o.edge.id, r.ended.order)
 	case r.releasedByName(o, got):
 		c.Fail(Revived, "%s on n%d reads as live at revision %d after a Release that named it", r.id, o.edge.id, got.Revision)
 	case !got.Unconfirmed && o.at.Sub(got.Expires) > Allowance+o.blind:
 		c.Fail(Revived, "%s on n%d reads as live %v after its expiry", r.id, o.edge.id, o.at.Sub(got.Expires))
-	case got.Unconfirmed && (!known || r.claim == nil && (r.reused || len(r.namesakes()) > 0 && !r.mayBe(call.Reserve, anyTurn))):
-		c.checkRestored(o, r, got) // It may be one that was restored, which the record of its own incarnation counts.
-		c.countLengthened(o, r, got)
-	case r.claim != nil && r.claim.latest > o.order:
-		return true // A later answer has overtaken it.
-	case !known && (r.tornDown || len(r.namesakes()) > 0 && (r.renewed || r.in.kept)):
-		c.takeOver(o, r, got)
-	case !known && !r.mayBe(call.Reserve, o.order+1):
-		c.Fail(StaleDisk, "n%d vouches for %s, which it knows only from an earlier incarnation", o.edge.id, r.id)
+	case r.claim != nil && r.claim.latest > o.order: // A later answer has overtaken it.
 	case r.claim == nil && r.mayBe(call.Reserve, anyTurn) && !slices.ContainsFunc(r.open, (*op).mayAdmit):
 		c.Fail(RepeatDiffers, "n%d admits %s after it has rejected a repeat", o.edge.id, r.id)
 	default:
 		c.restate(o, r, got)
-		return true
 	}
-	return false
 }
 
 func (o *op) mayAdmit() bool { return o.Op == call.Reserve && !o.refused }
-
-// takeOver records a reservation that an incarnation has made its own, on the terms that it states.
-func (c *Checker) takeOver(o *op, r *reservation, got *call.Reservation) {
-	switch {
-	case o.Op == call.Extend && got.Expires < o.earliest():
-		c.Fail(Shortened, "%s on n%d is renewed for %v too little", r.id, o.edge.id, o.earliest().Sub(got.Expires))
-	case r.tornDown:
-	case r.in.kept:
-		c.Counts.Kept++
-	default:
-		c.Counts.Renewed++
-	}
-	c.record(o, r, c.linksShown(o, got, append(r.namesakes(), r)...), got)
-	r.claim.carried = o.Op != call.Extend || got.Expires >= o.latest(c.world.Time())
-}
 
 // restate checks a reservation against the changes that may have been made, and records it.
 func (c *Checker) restate(o *op, r *reservation, got *call.Reservation) {
 	routes := slices.DeleteFunc(c.linksShown(o, got, r), func(route []unit.LinkID) bool {
 		return !c.possible(o, r, &charge{route, got.Rate, got.Class, got.Group}, got)
 	})
-	earliest, latest := c.expiryRange(o, r)
-	var elsewhere grants
-	if got.Expires > latest {
-		elsewhere = c.grantedElsewhere(o, r, got)
-	}
-	late := len(elsewhere) > 0
-	switch {
-	case got.Expires > latest && !late || len(routes) == 0:
-		c.Fail(Altered, "%s on n%d reads as %+v, which no request made it", r.id, o.edge.id, *got)
+	switch earliest, latest := c.expiryRange(o, r); {
+	case got.Expires > latest || len(routes) == 0:
+		c.Fail(Altered, "%s on n%d reads as %+v, which no request in its log made it", r.id, o.edge.id, *got)
 		return
 	case got.Expires < earliest:
 		c.Fail(Shortened, "%s on n%d expires %v too soon", r.id, o.edge.id, earliest.Sub(got.Expires))
 	}
-	c.checkCuts(o, r, routes, got, late)
+	c.checkCuts(o, r, routes, got)
 	c.checkRevision(o, r, got)
-	if got.Unconfirmed && elsewhere.cover(sharedLinks(routes), got) { // It may have lapsed and been restored, and the other incarnation's record counts it.
-		return
+	if c.record(o, r, routes, got); !got.Unconfirmed {
+		c.checkConfirmed(o, r)
 	}
-	if k := r.claim; k != nil && !late && got.Expires != k.expires {
-		k.carried = false
-	}
-	c.record(o, r, routes, got)
 }
 
 func (c *Checker) expiryRange(o *op, r *reservation) (earliest, latest unit.Time) {
@@ -336,8 +284,8 @@ func (ch choice) allows(route []unit.LinkID) bool {
 	return slices.ContainsFunc(ch.routes, func(allowed []unit.LinkID) bool { return sameLinks(allowed, route) })
 }
 
-// checkCuts fails if a request was given anything new on a link that the edge knew to be down. An expiry that a late copy brought is not new.
-func (c *Checker) checkCuts(o *op, r *reservation, routes [][]unit.LinkID, got *call.Reservation, late bool) {
+// checkCuts fails if a request was given anything new on a link that the edge knew to be down.
+func (c *Checker) checkCuts(o *op, r *reservation, routes [][]unit.LinkID, got *call.Reservation) {
 	firstDown := func(route []unit.LinkID) int {
 		return slices.IndexFunc(route, func(l unit.LinkID) bool { return slices.Contains(o.down, l) })
 	}
@@ -345,7 +293,7 @@ func (c *Checker) checkCuts(o *op, r *reservation, routes [][]unit.LinkID, got *
 	if slices.ContainsFunc(routes, up) || o.Wait > 0 || len(r.open) != 1 || r.open[0] != o {
 		return
 	}
-	if k := r.claim; k == nil || got.Expires > k.expires && !late || got.Rate > k.rate {
+	if k := r.claim; k == nil || got.Expires > k.expires || got.Rate > k.rate {
 		c.Fail(AdmittedOnCut, "n%d knows that %s is down, but grants %s on it", o.edge.id, got.Links[firstDown(routes[0])], r.id)
 	}
 }
@@ -366,17 +314,17 @@ func sameLinks(a, b []unit.LinkID) bool {
 
 func (c *Checker) record(o *op, r *reservation, routes [][]unit.LinkID, got *call.Reservation) {
 	route := sharedLinks(routes)
+	c.noteOrigin(r, got.Revision)
 	if r.claim == nil {
 		c.tallyAdmit(o, route, got)
-		r.claim, r.touched, r.tornDown = &claim{first: o.order, crashes: o.edge.crashes}, true, false
-		c.dropKept(r)
+		r.claim, r.touched = &claim{first: o.order, crashes: o.edge.crashes}, true
 	}
 	k := r.claim
-	if got.Expires != k.expires || got.Rate != k.rate || got.Group != k.group {
-		r.changed, r.changedBy = o.process.stamp(), o.ticket
+	if !got.Unconfirmed {
+		r.unvouched, k.confirmedBy = false, o.ticket
 	}
 	if got.Expires != k.expires {
-		c.world.After(got.Expires.Sub(c.world.Time()), func() { c.recount(r) })
+		c.recountAt(r, got.Expires)
 	}
 	k.charge, k.path, k.owner = charge{route, got.Rate, got.Class, got.Group}, got.Path, got.Owner
 	k.routes, k.names, k.revision = routes, slices.Clone(got.Links), got.Revision

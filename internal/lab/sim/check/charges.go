@@ -18,12 +18,26 @@ type charge struct {
 // load is bandwidth by class. Each entry includes all later classes, so the first is the whole.
 type load [plan.MaxClasses]unit.Kbps
 
-// recount brings a claim's share of the links' live totals up to date. A change that has not
-// been answered may have been made, so only what holds either way counts.
+// recount brings a claim's share of the links' live totals up to date.
 func (c *Checker) recount(r *reservation) {
+	switch {
+	case r.claim == nil:
+	case r.unvouched:
+		c.count(r.in.edge, r.claim, charge{})
+	default:
+		c.count(r.in.edge, r.claim, c.sure(r))
+	}
+}
+
+func (c *Checker) recountAt(r *reservation, expiry unit.Time) {
+	c.world.After(expiry.Sub(c.world.Time()), func() { c.recount(r) })
+}
+
+// sure is what a claim takes at least. A change that has not been answered may have been made, so only what holds either way counts.
+func (c *Checker) sure(r *reservation) charge {
 	k := r.claim
-	if k == nil {
-		return
+	if r.released || r.mayBe(call.Release, anyTurn) || c.world.Time() >= k.expires {
+		return charge{}
 	}
 	sure := k.charge
 	sure.within(c.routesSince(r.in.edge, k.path, k.plan))
@@ -36,10 +50,7 @@ func (c *Checker) recount(r *reservation) {
 			sure.within(c.routesSince(r.in.edge, to.path, o.takenUnder))
 		}
 	}
-	if r.released || r.mayBe(call.Release, anyTurn) || c.world.Time() >= k.expires {
-		sure = charge{}
-	}
-	c.count(r.in.edge, k, sure)
+	return sure
 }
 
 // narrow lowers a charge to what it is at least, whichever choice of a Modify is granted.
@@ -114,9 +125,7 @@ type stream struct {
 func (c *Checker) regroup(s *stake, group string, members []*claim) {
 	now := stream{members: members}
 	for _, k := range members {
-		for class, rate := range k.load {
-			now.load[class] = max(now.load[class], rate)
-		}
+		now.load = now.load.atLeast(k.load)
 	}
 	if s.groups == nil {
 		s.groups = map[string]stream{}
@@ -143,4 +152,11 @@ func (l *load) add(other load, sign unit.Kbps) {
 	for class, rate := range other {
 		l[class] += sign * rate
 	}
+}
+
+func (l load) atLeast(other load) load {
+	for class, rate := range other {
+		l[class] = max(l[class], rate)
+	}
+	return l
 }

@@ -10,7 +10,6 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/world"
@@ -32,10 +31,14 @@ type Node interface {
 // Counts are the things that the checker saw happen.
 type Counts struct {
 	Admits, Rejects, Repeats, Releases, Extends, Modifies, Reads, Doubts uint64
-	Transfers, Reclaims, Fences, Drains                                  uint64
-	Renewed, Kept                                                        uint64 // restored reservations that became ordinary
-	Restored                                                             uint64 // readings of restored reservations that were held against the log that they came from
+	Transfers, Reclaims, Fences, Drains, Breaks                          uint64
 	Joins, Fallbacks, Waits, Moves, Events                               uint64
+
+	Restored  uint64 // reservations that a break had to keep
+	Undone    uint64 // ids with an answered change in a tail
+	Kept      uint64 // restored reservations that outlived their fence on an operator's word
+	Fits      uint64 // confirmations after a break, each held to the quota alone
+	TailCalls uint64 // calls that named a revision from a tail
 }
 
 // Checker watches one world. The first violation halts it.
@@ -59,6 +62,7 @@ type Checker struct {
 	proposed    []*plan.Plan
 	refoundedAt unit.Time // a refounded steward last committed its first entry then
 	dormant     map[*world.Machine]*process
+	excuses     map[*world.Machine]*excuse
 	unclear     []*reservation // those whose claims have several routes
 	trial       bool           // this is a copy that tries one of them, and halts nothing
 }
@@ -68,48 +72,47 @@ type edge struct {
 	id           unit.NodeID
 	processes    []*process // more than one while a clone runs beside its original
 	incarnations []*incarnation
-	lives        []*life
+	sequences    map[uint64]call.Event // the events of every incarnation
+	origins      map[revisionOf]*origin
 	routes       map[string][]pastRoute     // by path
-	planned      plan.Version               // the highest that any of its processes has had
+	plans        []*plan.Plan               // all that its processes have had
+	planned      plan.Version               // the highest of those
 	wentBack     bool                       // one has had a lower since
 	taken        call.Ticket                // its latest request
 	held         map[*plan.Plan]call.Ticket // what that was when each plan was last seen
-	streams      map[uint64]*eventRecord
-	closed       map[unit.RunID]*incarnation // the runs that have begun a clean stop
+	runs         map[unit.RunID]run
+	newest       unit.RunNumber               // the highest of those
+	closed       map[unit.RunID]*incarnation  // the runs that have begun a clean stop
+	registered   map[unit.RunID]bool          // the runs that home has checked in
+	machines     map[*world.Machine]unit.Time // when a process was last seen on each
 	crashes      int
-	excused      bool      // something has happened to it that may rightly put it in doubt
-	excusedAt    unit.Time // the last time that it did, or that the edge was seen on another machine
-	settled      bool      // an incarnation that began after that has checked in everywhere
-	lastSeen     *world.Machine
-	switchedAt   unit.Time // lastSeen last changed then
-	forfeited    bool      // an operator has had its quota taken
-	stewardless  bool      // it has served with no steward to confirm its log
-
-	damagedAt       unit.Time // it last had an excuse that is more than a power loss then
-	mayLackReleases bool      // it has yet to recover from that
-	onTrust         bool      // it has yet to serve after RestsOnTrust
+	forfeited    bool        // an operator has had its quota taken,
+	forfeitedAt  call.Ticket // last before this request
 }
 
 // process is what the checker knows of one running process.
 type process struct {
-	edge         *edge
-	machine      *world.Machine
-	incarnation  *incarnation // the last in which it could show reservations, or else its edge's latest
-	node         Node
-	plans        []*plan.Plan // all that it has been seen with, in order
-	view         view.Edge
-	began        unit.Time
-	applied      map[unit.StewardID]position
-	strangers    []unit.StewardID // see ToldUnknown
-	listing      *listing
-	answered     turn // the latest that has had an answer which rests on the log
-	life         *life
-	acknowledged *unit.Time // see stamp
+	edge        *edge
+	machine     *world.Machine
+	incarnation *incarnation // one that is no part of the edge's history, until its verdict
+	node        Node
+	plans       []*plan.Plan // all that it has been seen with, in order
+	view        view.Edge
+	began       unit.Time
+	applied     map[unit.StewardID]position
+	listing     *listing
+	answered    turn       // the latest that has had an answer which rests on the log
+	saved       *unit.Mark // see savedBy
+	outrun      unit.RunID // see HeardOfRun
+	needs       []need     // see checkConfirmed
 }
 
 // New returns a checker for a cluster founded with p.
 func New(w *world.World, p *plan.Plan) *Checker {
-	c := &Checker{world: w, linkIDs: map[string]unit.LinkID{}, committed: map[unit.LinkID]bool{}, dormant: map[*world.Machine]*process{}}
+	c := &Checker{
+		world: w, linkIDs: map[string]unit.LinkID{}, committed: map[unit.LinkID]bool{},
+		dormant: map[*world.Machine]*process{}, excuses: map[*world.Machine]*excuse{},
+	}
 	c.adopt(p)
 	return c
 }
@@ -136,9 +139,9 @@ func (c *Checker) edge(id unit.NodeID) *edge {
 	for int(id) >= len(c.edges) {
 		e := &edge{
 			id: unit.NodeID(len(c.edges)), routes: map[string][]pastRoute{}, held: map[*plan.Plan]call.Ticket{},
-			streams: map[uint64]*eventRecord{}, closed: map[unit.RunID]*incarnation{},
+			sequences: map[uint64]call.Event{}, origins: map[revisionOf]*origin{}, closed: map[unit.RunID]*incarnation{},
+			runs: map[unit.RunID]run{}, registered: map[unit.RunID]bool{}, machines: map[*world.Machine]unit.Time{},
 		}
-		e.begin(0)
 		c.edges = append(c.edges, e)
 	}
 	return c.edges[id]
@@ -157,7 +160,7 @@ func (c *Checker) process(m *world.Machine) *process {
 	p := c.find(m)
 	if p == nil {
 		e := c.edge(m.ID)
-		p = &process{edge: e, machine: m, began: c.world.Time(), incarnation: e.incarnations[len(e.incarnations)-1], applied: map[unit.StewardID]position{}}
+		p = &process{edge: e, machine: m, began: c.world.Time(), incarnation: newIncarnation(e), applied: map[unit.StewardID]position{}}
 		e.processes = append(e.processes, p)
 	}
 	return p
@@ -167,19 +170,15 @@ func (c *Checker) process(m *world.Machine) *process {
 func (c *Checker) observe(m *world.Machine, n Node) *process {
 	c.followPlan(m.ID, n.Plan())
 	p := c.process(m)
-	before := p.view
 	p.node, p.view = n, n.Edge()
 	c.notePlan(p.edge, p.readPlan().Version)
-	if p.at(recovery.Restoring) && c.lostItsWitness(p, &before) {
-		c.Excuse(m.ID)
+	if p.saved != nil {
+		*p.saved, p.saved = p.view.Saved, nil
 	}
+	c.checkNeeds(p)
 	c.follow(p)
-	c.checkBlindness(p, &before)
-	p.incarnation.seen(c.world.Time())
-	if p.confirmed() {
-		p.incarnation.confirmedTo = p.edge.taken
-	}
-	p.age()
+	c.followRun(p)
+	c.checkExit(p)
 	return p
 }
 
@@ -189,6 +188,9 @@ func (p *process) readPlan() *plan.Plan {
 	if len(p.plans) == 0 || p.plans[len(p.plans)-1] != now {
 		p.plans = append(p.plans, now)
 	}
+	if _, known := p.edge.held[now]; !known {
+		p.edge.plans = append(p.edge.plans, now)
+	}
 	p.edge.held[now] = p.edge.taken
 	return now
 }
@@ -196,7 +198,7 @@ func (p *process) readPlan() *plan.Plan {
 // Stepped checks promises 1 and 4 after a step of one process.
 func (c *Checker) Stepped(m *world.Machine, n Node) {
 	p := c.observe(m, n)
-	if p.at(recovery.Closed) {
+	if c.checkStopped(p); p.closed() {
 		p.edge.closed[p.view.Saved.Run] = p.incarnation
 	}
 	for _, s := range n.Hosted() {

@@ -7,7 +7,6 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/check"
@@ -40,7 +39,9 @@ func newHistory() *history {
 	}}
 	h.Add()
 	h.Add()
-	h.checker, h.edge = check.New(h.World, h.plan), view.Edge{Stage: recovery.Serving.String(), Saved: unit.Mark{Incarnation: 1}}
+	h.checker, h.edge = check.New(h.World, h.plan), view.Edge{Stage: view.Serving, Verdict: view.ClosedLog, Ready: true}
+	h.edge.Written = unit.Mark{Incarnation: 1}
+	h.beginRun()
 	h.commit(60, 40)
 	return h
 }
@@ -79,7 +80,7 @@ func (h *history) lowerHorizon(to unit.Time) {
 
 // close has edge 0 stop cleanly.
 func (h *history) close() {
-	h.edge.Stage = recovery.Closed.String()
+	h.edge.Stage = view.Closed
 	h.checker.Stepped(h.Machines[0], h)
 }
 
@@ -205,9 +206,23 @@ func (h *history) send(id unit.NodeID, r call.Request) call.Ticket {
 	return h.checker.Submitted(h.Machines[id], h, r)
 }
 
+// call has a request answered once a frame has been synced for it.
 func (h *history) call(id unit.NodeID, r call.Request, a call.Answer) {
-	h.checker.Answered(h.send(id, r), &a)
+	ticket := h.send(id, r)
+	h.sync()
+	h.checker.Answered(ticket, &a)
 	h.checker.Stepped(h.Machines[id], h)
+}
+
+func (h *history) sync() {
+	h.edge.Written.Pos++
+	h.edge.Saved = h.edge.Written
+}
+
+func (h *history) beginRun() {
+	h.edge.Run++
+	h.edge.Written.Number, h.edge.Written.Run = h.edge.Run, unit.RunID(h.edge.Run)
+	h.sync()
 }
 
 func reserve(rate unit.Kbps) call.Request {
@@ -224,48 +239,6 @@ func (h *history) admit(id unit.NodeID, rate unit.Kbps) {
 }
 
 func (h *history) get(a call.Answer) { h.call(0, call.Request{Op: call.Get, ID: "r"}, a) }
-
-// loseDisk has edge 0 start in doubt, as a new incarnation.
-func (h *history) loseDisk() {
-	h.checker.Crashed(h.Machines[0])
-	h.checker.Excuse(0)
-	h.edge.Saved.Incarnation++
-	h.checker.Stepped(h.Machines[0], h)
-}
-
-// clone has a second machine start as edge 0 in doubt, while the original goes on.
-func (h *history) clone() {
-	h.Replace(h.Machines[0])
-	h.checker.Excuse(0)
-	h.edge.Saved.Incarnation++
-	h.checker.Stepped(h.Machines[0], h)
-}
-
-// readmitAtClone has the original release the id and a clone admit it, after which the original may take another step.
-func (h *history) readmitAtClone(originalGoesOn bool) {
-	original := h.Machines[0]
-	h.call(0, release, ok)
-	h.Run(time.Second)
-	h.clone()
-	h.admit(0, 50)
-	if h.Run(time.Second); originalGoesOn {
-		h.edge.Saved.Incarnation--
-		h.checker.Stepped(original, h)
-		h.edge.Saved.Incarnation++
-	}
-	h.checker.Crashed(original)
-}
-
-func (h *history) keep(kept ...call.Reservation) {
-	h.checker.Attested(h.Machines[0], check.Word{Every: true, Kept: kept})
-}
-
-// attest has edge 0 lose its disk, and nearly all its quota freed on an operator's word.
-func (h *history) attest(w check.Word) {
-	h.loseDisk()
-	h.checker.Attested(h.Machines[0], w)
-	h.commit(1, 99)
-}
 
 // split shows a later ledger, in which part of the charge of edge 0 ends after a while.
 func (h *history) split(part unit.Kbps, lasts time.Duration) {
@@ -291,14 +264,6 @@ func (h *history) rejectRepeat(reason call.Reason) {
 	h.checker.Answered(ticket, &admitted)
 }
 
-// restore has edge 0 lose its disk a little later, and say that it has restored its log up to then.
-func (h *history) restore() {
-	h.edge.Clock.Now += 2
-	h.checker.Stepped(h.Machines[0], h)
-	h.edge.RestoredTo = h.edge.Clock.Now
-	h.loseDisk()
-}
-
 func (h *history) unconfirmed(rate unit.Kbps) call.Answer {
 	a := shown(rate, h.expires)
 	a.Reservation.Unconfirmed = true
@@ -317,21 +282,10 @@ func (h *history) events(after uint64, events ...call.Event) {
 	if after > 0 {
 		r.After = call.EventCursor{Stream: 1, Next: after}
 	}
-	h.call(0, r, call.Answer{Outcome: call.OK, Page: &call.Page{Events: events, After: call.EventCursor{Stream: 1, Next: after + uint64(len(events))}}})
-}
-
-// readBeforeLoss has the admit's event read, the rate lowered to 40 at the time 5, and the disk lost.
-func (h *history) readBeforeLoss() {
-	h.events(0, h.event(call.Admitted, 50))
-	h.edge.Clock.Now = 5
-	h.call(0, call.Request{Op: call.Modify, ID: "r", Rate: 40}, shown(40, h.expires))
-	h.loseDisk()
-}
-
-func (h *history) changeAt(at unit.Time, rate unit.Kbps) call.Event {
-	event := h.event(call.Changed, rate)
-	event.At = at
-	return event
+	for i := range events {
+		events[i].Sequence += after + uint64(i)
+	}
+	h.call(0, r, call.Answer{Outcome: call.OK, Page: &call.Page{Events: events, After: call.EventCursor{Stream: uint64(h.edge.Written.Incarnation), Next: after + uint64(len(events))}}})
 }
 
 func (h *history) event(kind call.EventKind, rate unit.Kbps) call.Event {
@@ -466,7 +420,8 @@ var histories = []story{
 	}},
 	{"that name in the renewal of a restored reservation", "", func(h *history) {
 		h.commit(100)
-		h.loseDisk()
+		h.breakAt(h.edge.Saved)
+		h.hold(50)
 		h.rename(0, "m", "l")
 		h.call(0, call.Request{Op: call.Extend, ID: "r", Until: h.expires}, h.on("", "l"))
 		h.get(h.on("", "m"))
@@ -593,19 +548,6 @@ var histories = []story{
 	{"an admit with no event", check.BadEvents, func(h *history) { h.events(0) }},
 	{"an event that changes", check.BadEvents, func(h *history) { h.events(0, h.event(call.Admitted, 50)); h.events(0, h.event(call.Admitted, 49)) }},
 	{"an event told twice", check.BadEvents, func(h *history) { h.events(0, h.event(call.Admitted, 50), h.event(call.Admitted, 50)) }},
-	{"a lost disk's events that stop early", "", func(h *history) {
-		h.readBeforeLoss()
-		h.events(1, h.changeAt(0, 50))
-		h.call(0, call.Request{Op: call.ListEvents, After: call.EventCursor{Stream: 1, Next: 2}}, call.Answer{Outcome: call.OutOfRange})
-	}},
-	{"a lost disk's events that pass over a change", check.BadEvents, func(h *history) { h.readBeforeLoss(); h.events(1, h.changeAt(9, 50)) }},
-	{"a lost disk's events that hold a change", "", func(h *history) { h.readBeforeLoss(); h.events(1, h.changeAt(9, 40)) }},
-	{"a lost disk's events that seem to be all", check.BadEvents, func(h *history) { h.readBeforeLoss(); h.events(1) }},
-	{"a lost disk's events that go on after their end", check.BadEvents, func(h *history) {
-		h.readBeforeLoss()
-		h.events(1, h.changeAt(9, 40))
-		h.events(2, h.changeAt(9, 40))
-	}},
 	{"a Modify that names its path and stays where that no longer lies", check.Altered, func(h *history) {
 		h.get(h.on("p", "l"))
 		h.rename(1, "l", "x")
@@ -645,52 +587,6 @@ var histories = []story{
 	{"an admit after its repeat was rejected", check.RepeatDiffers, func(h *history) { h.rejectRepeat(call.LinkFull) }},
 	{"an admit after its repeat was told to catch up", "", func(h *history) { h.rejectRepeat(call.CatchingUp) }},
 	{"two answers", check.BadAnswer, func(h *history) { h.checker.Answered(0, &ok) }},
-
-	{"in doubt after a lost disk", "", func(h *history) { h.loseDisk(); h.get(maybeLost) }},
-	{"restored as it was", "", func(h *history) { h.restore(); h.get(h.unconfirmed(50)) }},
-	{"restored with other terms", check.BadMerge, func(h *history) { h.restore(); h.get(h.unconfirmed(49)) }},
-	{"missing from the restored log", check.BadMerge, func(h *history) { h.restore(); h.get(maybeLost) }},
-	{"restored after its release", check.BadMerge, func(h *history) { h.call(0, release, ok); h.restore(); h.get(h.unconfirmed(50)) }},
-	{"a fence freed on a word about another", check.EarlyReclaim, func(h *history) { h.attest(check.Word{Fences: []unit.IncarnationID{7}}) }},
-	{"a fence freed on a word about it", "", func(h *history) { h.attest(check.Word{Fences: []unit.IncarnationID{1}}) }},
-	{"a list that was taken to be whole", check.EarlyReclaim, func(h *history) { h.attest(check.Word{Every: true, Unchecked: true}) }},
-	{"not found after a lost disk", check.Lost, func(h *history) { h.loseDisk(); h.get(notFound) }},
-	{"confirmed after a lost disk", check.StaleDisk, func(h *history) { h.loseDisk(); h.get(shown(50, h.expires)) }},
-	{"its bandwidth used after a lost disk", check.Overbooked, func(h *history) { h.loseDisk(); h.admit(1, 51) }},
-	{"a fence ended on an operator's word", "", func(h *history) { h.loseDisk(); h.keep(); h.commit(1, 99) }},
-	{"a kept reservation whose fence is freed", check.EarlyReclaim, func(h *history) {
-		h.loseDisk()
-		h.keep(shown(50, h.expires).Reservation)
-		h.commit(1, 99)
-	}},
-	{"a kept reservation that becomes ordinary", "", func(h *history) {
-		h.loseDisk()
-		h.keep(shown(50, h.expires).Reservation)
-		h.get(shown(50, h.expires))
-	}},
-	{"a restored reservation renewed free of charge", check.UnbackedQuota, func(h *history) {
-		h.loseDisk()
-		h.call(0, call.Request{Op: call.Extend, ID: "r", Until: h.expires + 1}, shown(50, h.expires+1))
-	}},
-	{"a full link after a lost disk", check.Lost, func(h *history) {
-		h.loseDisk()
-		h.call(0, reserve(50), call.Answer{Outcome: call.Rejected, Reason: call.LinkFull})
-	}},
-	{"an old disk that is believed", check.Lost, func(h *history) { h.checker.Crashed(h.Machines[0]); h.checker.Excuse(0); h.get(maybeLost) }},
-	{"a clone that spends what its original has", check.UnbackedQuota, func(h *history) { h.believe(0, 10); h.clone(); h.believe(0, 10) }},
-	{"not found after a release at a twin", "", func(h *history) { h.readmitAtClone(true); h.loseDisk(); h.get(notFound) }},
-	{"not found after a release before the clone began", check.Lost, func(h *history) { h.readmitAtClone(false); h.loseDisk(); h.get(notFound) }},
-	{"a start in doubt for no reason", check.NeedlessDoubt, func(h *history) { h.edge.Stage = recovery.Restoring.String(); h.believe(0, 0) }},
-	{"a second doubt on one excuse", check.NeedlessDoubt, func(h *history) {
-		h.checker.Excuse(0)
-		h.Run(time.Second)
-		h.edge.Saved.Incarnation, h.edge.Proof = 2, recovery.NoProof.String()
-		h.believe(0, 0)
-		h.believe(0, 0)
-		h.edge.Stage = recovery.Restoring.String()
-		h.believe(0, 0)
-	}},
-	{"in doubt with a sound disk", check.NeedlessDoubt, func(h *history) { h.call(1, call.Request{Op: call.Get, ID: "x"}, maybeLost) }},
 }
 
 func TestHistoriesAreJudgedByName(t *testing.T) { judge(t, histories) }
@@ -712,4 +608,17 @@ func judge(t *testing.T, histories []story) {
 			}
 		})
 	}
+}
+
+func TestAModifyStaysOnlyOnTermsThatItHadTogether(t *testing.T) {
+	raise := func(h *history, links ...string) {
+		h.reroute("p")
+		h.send(0, call.Request{Op: call.Modify, ID: "r", Links: links, Rate: 55})
+		h.checker.Crashed(h.Machines[0])
+		h.restate(55, "l", true)
+	}
+	judge(t, []story{
+		{"the rate of an unanswered raise", "", func(h *history) { raise(h) }},
+		{"the rate of an unanswered move", check.Altered, func(h *history) { raise(h, "y") }},
+	})
 }

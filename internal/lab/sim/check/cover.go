@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/world"
@@ -119,7 +118,7 @@ func (c *Checker) dropHands(p *process) {
 // readSlack takes from a process's view what it could admit now.
 func (c *Checker) readSlack(p *process) {
 	c.dropHands(p)
-	if p.at(recovery.Closed, recovery.Superseded) {
+	if p.closed() || p.superseded() {
 		return
 	}
 	for i := range p.view.Accounts {

@@ -1,132 +1,167 @@
 package check
 
 import (
+	"maps"
 	"reflect"
+	"slices"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
 )
 
-// eventRecord is what an edge has shown of one stream of events. A new stream begins whenever
-// reservations change without events, as they do in and after a doubt.
+// eventRecord is what is known of the events in one incarnation's log. A break keeps those before the tail, with their numbers.
 type eventRecord struct {
-	in    *incarnation          // It was first read from this one.
-	shown map[uint64]call.Event // by number
-	// The events up to next have been played in order, and live is what they leave.
-	next  uint64
-	whole bool // they began with the edge's first admit
-	live  map[string]call.Reservation
+	shown   map[uint64]shownEvent           // by number
+	cursors map[call.EventCursor]*unit.Mark // Each was given out when the log was synced so far.
 
-	ends map[*incarnation]streamEnd // Later incarnations have ended the stream here.
+	// The events from first to next have been played in order, and live is what they leave.
+	first, next uint64
+	whole       bool // They begin with the edge's first admit.
+	live        map[string]call.Reservation
 }
 
-// streamEnd is where a short page stopped, and when it was asked for.
-type streamEnd struct {
-	next  uint64
-	order turn
+type shownEvent struct {
+	call.Event
+	saved *unit.Mark
 }
 
-// oneStream reports whether nothing has happened after which the edge may begin a new stream.
-func (e *edge) oneStream() bool { return !e.excused && !e.forfeited && !e.stewardless }
+func newEventRecord() eventRecord {
+	return eventRecord{shown: map[uint64]shownEvent{}, cursors: map[call.EventCursor]*unit.Mark{}, live: map[string]call.Reservation{}}
+}
+
+func (c *Checker) restoreEvents(in *incarnation) {
+	v, old := &in.events, &in.parent.events
+	maps.Copy(v.shown, old.shown)
+	maps.DeleteFunc(v.shown, func(_ uint64, event shownEvent) bool { return !in.holds(event.saved) })
+	maps.Copy(v.cursors, old.cursors)
+	maps.DeleteFunc(v.cursors, func(_ call.EventCursor, saved *unit.Mark) bool { return !in.holds(saved) })
+	if len(v.cursors) > 0 {
+		v.first, v.next, v.whole = old.first, old.first, old.whole
+		c.play(in)
+	}
+}
 
 // eventsListed checks that events never change once shown, that each follows from those before
 // it, and that a reader who has caught up has heard of all that was acknowledged.
 func (c *Checker) eventsListed(o *op, a *call.Answer) {
-	if a.Outcome == call.OutOfRange && o.edge.oneStream() && !c.FewEvents {
+	v, fromStart := &o.in.events, o.After == call.EventCursor{}
+	if a.Outcome == call.OutOfRange && !c.FewEvents && (fromStart || v.cursors[o.After] != nil) {
 		c.Fail(BadEvents, "n%d has lost the events after %+v", o.edge.id, o.After)
 	}
-	if a.Outcome != call.OK || o.unsure || o.process.incarnation != o.in {
+	if a.Outcome != call.OK {
 		return
 	}
 	page, first := a.Page, a.Page.After.Next-uint64(len(a.Page.Events))
-	stream := page.After.Stream
-	v := o.edge.streams[stream]
-	if v == nil {
-		v = &eventRecord{in: o.in, shown: map[uint64]call.Event{}, next: first, live: map[string]call.Reservation{}, ends: map[*incarnation]streamEnd{}}
-		v.whole = !o.edge.excused && !c.FewEvents && o.After == call.EventCursor{}
-		o.edge.streams[stream] = v
-	}
-	if len(o.edge.streams) > 1 && o.edge.oneStream() || o.After != (call.EventCursor{}) && o.After != (call.EventCursor{Stream: stream, Next: first}) {
+	if !fromStart && o.After.Next != first {
 		c.Fail(BadEvents, "n%d answers the cursor %+v with %d events up to %+v", o.edge.id, o.After, len(page.Events), page.After)
 		return
 	}
-	if end, ended := v.ends[o.in]; ended && end.order < o.order && (first >= end.next || page.After.Next > end.next) {
-		c.Fail(BadEvents, "n%d has ended an earlier incarnation's events at %d, but goes on to %+v and does not say out_of_range", o.edge.id, end.next, page.After)
+	if whole := fromStart && !c.FewEvents; len(v.cursors) == 0 || whole && !v.whole {
+		v.first, v.next, v.whole, v.live = first, first, whole, map[string]call.Reservation{}
+	}
+	if !fromStart {
+		c.vouchForCursor(o, o.After)
 	}
 	for i, event := range page.Events {
-		number := first + uint64(i)
-		// A link may have been renamed since, and a reservation's flags depend on when it is shown.
-		event.Reservation.Links, event.Reservation.Unconfirmed, event.Reservation.Stranded = nil, false, false
-		before, again := v.shown[number]
-		if c.sameClass(before.Reservation.Class, event.Reservation.Class) {
-			before.Reservation.Class = event.Reservation.Class
-		}
-		if again && !reflect.DeepEqual(before, event) {
-			c.Fail(BadEvents, "event %d of n%d was %+v, and is now %+v", number, o.edge.id, before, event)
-		}
-		if v.shown[number] = event; number == v.next {
-			c.play(o, v, &event)
-		}
+		c.showEvent(o, first+uint64(i), event)
 	}
-	withheld := len(page.Events) > 0 && o.checkingIn // The run's own events wait for every steward.
-	if len(page.Events) == o.Limit || page.After.Next != v.next || withheld || !v.whole || o.edge.forfeited {
-		return
+	c.vouchForCursor(o, page.After)
+	c.play(o.in)
+	if len(page.Events) != o.Limit && page.After.Next == v.next && v.whole {
+		c.compareEvents(o)
 	}
-	if v.in == o.in {
-		c.compareEvents(o, v)
-		return
-	}
-	if len(page.Events) == 0 {
-		c.Fail(BadEvents, "n%d lets a reader of an earlier incarnation's events believe that it has caught up", o.edge.id)
-	}
-	v.ends[o.in] = streamEnd{v.next, o.order}
-	c.compareFormerEvents(o, v)
 }
 
-func (c *Checker) play(o *op, v *eventRecord, event *call.Event) {
-	c.Counts.Events++
-	id := event.Reservation.ID
-	_, live := v.live[id]
-	switch previous := v.shown[v.next-1]; {
-	case event.At < previous.At:
-		c.Fail(BadEvents, "event %d of n%d is dated before the one that it follows", v.next, o.edge.id)
-	case event.Kind == call.Admitted && live, event.Kind != call.Admitted && !live && v.whole:
-		c.Fail(BadEvents, "event %d of n%d, %+v, does not follow from those before it", v.next, o.edge.id, *event)
-	case event.Kind.Ends():
-		delete(v.live, id)
-	default:
-		v.live[id] = event.Reservation
+// vouchForCursor takes an edge's word that a reader who has a cursor, from whichever incarnation, has read only events that its log has.
+func (c *Checker) vouchForCursor(o *op, cursor call.EventCursor) {
+	if o.in.events.cursors[cursor] != nil {
+		return
 	}
-	v.next++
+	for _, other := range o.edge.incarnations {
+		if other.events.cursors[cursor] == nil {
+			continue
+		}
+		for _, number := range slices.Sorted(maps.Keys(other.events.shown)) {
+			if number < cursor.Next {
+				c.showEvent(o, number, other.events.shown[number].Event)
+			}
+		}
+	}
+	o.in.events.cursors[cursor] = o.saved
+}
+
+func (c *Checker) showEvent(o *op, number uint64, event call.Event) {
+	// A link may have been renamed since, and a reservation's flags depend on when it is shown.
+	event.Reservation.Links, event.Reservation.Unconfirmed, event.Reservation.Stranded = nil, false, false
+	if before, again := o.in.events.shown[number]; !again {
+		o.in.events.shown[number] = shownEvent{event, o.saved}
+	} else if !c.sameEvent(before.Event, event) {
+		c.Fail(BadEvents, "event %d of n%d was %+v, and is now %+v", number, o.edge.id, before.Event, event)
+	}
+	if before, again := o.edge.sequences[event.Sequence]; again && !c.sameEvent(before, event) {
+		c.Fail(BadEvents, "n%d gives one sequence to %+v and to %+v", o.edge.id, before, event)
+	}
+	o.edge.sequences[event.Sequence] = event
+}
+
+func (c *Checker) sameEvent(a, b call.Event) bool {
+	if c.sameClass(a.Reservation.Class, b.Reservation.Class) {
+		a.Reservation.Class = b.Reservation.Class
+	}
+	return reflect.DeepEqual(a, b)
+}
+
+// followsInSequence reports whether an event's sequence is one above the last, or has leapt at a break.
+func (in *incarnation) followsInSequence(number uint64) bool {
+	previous, known := in.events.shown[number-1]
+	event := in.events.shown[number]
+	if !known || event.Sequence == previous.Sequence+1 {
+		return true
+	}
+	for ; in != nil && event.Sequence > previous.Sequence; in = in.parent {
+		if in.broke && previous.At <= in.began.Add(Allowance) && in.began <= event.At.Add(Allowance) {
+			return true
+		}
+	}
+	return false
+}
+
+// play goes through the events that have been shown, as far as they have no gap.
+func (c *Checker) play(in *incarnation) {
+	v := &in.events
+	for ; v.shown[v.next].Kind != 0; v.next++ {
+		c.Counts.Events++
+		event := v.shown[v.next].Event
+		id := event.Reservation.ID
+		switch _, live := v.live[id]; {
+		case event.At < v.shown[v.next-1].At:
+			c.Fail(BadEvents, "event %d of n%d is dated before the one that it follows", v.next, in.edge.id)
+		case !in.followsInSequence(v.next):
+			c.Fail(BadEvents, "event %d of n%d has the sequence %d, after %d", v.next, in.edge.id, event.Sequence, v.shown[v.next-1].Sequence)
+		case event.Kind == call.Admitted && live, event.Kind != call.Admitted && !live && v.whole:
+			c.Fail(BadEvents, "event %d of n%d, %+v, does not follow from those before it", v.next, in.edge.id, event)
+		case event.Kind.Ends():
+			delete(v.live, id)
+		default:
+			v.live[id] = event.Reservation
+		}
+	}
 }
 
 // compareEvents holds what the events leave against what was acknowledged before they were asked for.
-func (c *Checker) compareEvents(o *op, v *eventRecord) {
+func (c *Checker) compareEvents(o *op) {
+	v := &o.in.events
 	for _, r := range o.in.order {
 		got, live := v.live[r.id]
 		switch k := r.claim; {
+		case k == nil && live && len(r.changes) == 0 && r.ended == nil:
+			c.Fail(BadEvents, "the events of n%d leave %s live, which its log cannot have", o.edge.id, r.id)
 		case k == nil || k.latest > o.order:
 		case r.released && r.ended.order < o.order && live && got.Expires > o.decided.Add(Allowance) && !r.mayBe(call.Reserve, anyTurn):
 			c.Fail(BadEvents, "the events of n%d lack the release of %s", o.edge.id, r.id)
-		case r.ended != nil || len(r.open) > 0 || o.decided.Add(Allowance) >= k.expires:
+		case r.ended != nil || len(r.open) > 0 || o.decided.Add(Allowance) >= k.expires || !live && r.mayBeForfeit():
 		case !live || got.Rate != k.rate || got.Expires != k.expires || got.Group != k.group:
 			c.Fail(BadEvents, "the events of n%d leave %s as %+v, but it was acknowledged as %+v", o.edge.id, r.id, got, *k)
-		}
-	}
-}
-
-// compareFormerEvents holds what an earlier incarnation's events leave against what that had acknowledged before the last of them.
-// Its later events may be lost with its disk, but a power loss takes only those of a run that was never confirmed.
-func (c *Checker) compareFormerEvents(o *op, v *eventRecord) {
-	reach := v.shown[v.next-1].At
-	for _, r := range v.in.order {
-		got, live := v.live[r.id]
-		switch k := r.claim; {
-		case k == nil || r.changed == nil || *r.changed >= reach && (o.edge.damagedAt != 0 || r.changedBy > v.in.confirmedTo):
-		case r.released && r.ended.Op == call.Release && live && !r.mayBe(call.Reserve, anyTurn):
-			c.Fail(BadEvents, "the earlier events of n%d lack the release of %s", o.edge.id, r.id)
-		case r.released || len(r.open) > 0 || reach.Add(Allowance) >= k.expires:
-		case !live || got.Rate != k.rate || got.Expires != k.expires || got.Group != k.group:
-			c.Fail(BadEvents, "the earlier events of n%d leave %s as %+v, but it was acknowledged as %+v", o.edge.id, r.id, got, *k)
 		}
 	}
 }

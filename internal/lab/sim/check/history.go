@@ -7,7 +7,6 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/world"
 )
@@ -27,21 +26,22 @@ type op struct {
 	at      unit.Time     // when it was taken
 	decided unit.Time     // no earlier than it was decided; zero while it may still be waiting
 	blind   time.Duration // see Checker.Blind
+	after   unit.Mark     // Whatever it changes is written after this point of the log,
+	saved   *unit.Mark    // and its answer, once it has one, rests on nothing after this.
 
 	edge       *edge
 	process    *process
 	in         *incarnation
-	plan       *plan.Plan    // the edge's, at the time
-	unsure     bool          // a witness may yet show the process that its disk is old
-	takenUnder plan.Version  // that of its first plan, if it waits for another
-	restoredTo unit.Time     // the process said that its restored log reaches this time
-	refused    bool          // a later Reserve of its id has been told that no attempt holds anything
-	endedNamed bool          // see mayMissHolder
-	waited     bool          // it may have been decided under a later plan than its first
-	checkingIn bool          // some steward had yet to check the run in
-	inDoubt    bool          // the process was in doubt when it took or decided it
-	down       []unit.LinkID // the links that the edge knew to be down
-	about      *reservation  // nil for List and ListEvents
+	plan       *plan.Plan     // the edge's, at the time
+	accounts   []view.Account // so are these
+	ready      bool           // and this
+	takenUnder plan.Version   // that of its first plan, if it waits for another
+	void       bool           // its answer says that it changed nothing
+	refused    bool           // a later Reserve of its id has been told that no attempt holds anything
+	endedNamed bool           // see mayMissHolder
+	waited     bool           // it may have been decided under a later plan than its first
+	down       []unit.LinkID  // the links that the edge knew to be down
+	about      *reservation   // nil for List and ListEvents
 	choices    []choice
 }
 
@@ -75,43 +75,40 @@ type claim struct {
 	path, owner string
 	names       []string // of its links
 	expires     unit.Time
-	grants      grants // all that it has been shown with, since a copy may end at any
 	revision    call.Revision
 	first       turn // of the earliest request whose answer showed it
 	latest      turn
 	ticket      call.Ticket  // of the latest
 	plan        plan.Version // under which the latest was taken
 	crashes     int          // of its edge, when it was first shown
-	carried     bool         // it was taken over from another incarnation, and no Extend is known to have moved its expiry since
+	confirmedBy call.Ticket  // of the latest that did not show it as unconfirmed
 
 	counted charge // how it now counts as live
 	load    load   // the same, by class
 }
 
-// reservation is all that is known of one id in one incarnation.
+// reservation is the record of one id in one incarnation.
 type reservation struct {
-	id    string
-	in    *incarnation
+	id string
+	in *incarnation
+	knowledge
+
+	changes  []*op // all that have been offered to it
+	versions []version
+
+	touched   bool // This incarnation has itself admitted or released the id.
+	unvouched bool // Its claim does not count as traffic: it was restored, or an operator stopped it, and no answer has confirmed it since.
+}
+
+// knowledge is what the answers so far say of an id.
+type knowledge struct {
 	claim *claim
 	terms *op   // a Reserve that was answered OK
 	open  []*op // changes that may or may not have been made
 
-	changed   *unit.Time  // when an answer first showed it as it is, by the process's own clock
-	changedBy call.Ticket // that answer's request
-
 	ended    *op // the first request whose answer showed that it had ended
 	released bool
 	endedAt  unit.Time // no later than it ended
-
-	keepers []*incarnation // an operator has had these later incarnations take the claim over
-
-	touched      bool // this incarnation has admitted or released the id
-	renewed      bool // an Extend or a Modify may have made a restored one ordinary
-	reused       bool // the id was dead for so long that the edge may have forgotten it
-	onceReleased bool // this incarnation acknowledged a Release of the id before that
-	tornDown     bool // an operator has ended it without this incarnation's knowledge
-	wasChanged   bool // this incarnation may have changed it before that
-	wasRewritten bool // and not only by a Release
 }
 
 func (r *reservation) mayBe(kind call.Op, before turn) bool {
@@ -124,9 +121,9 @@ func (c *Checker) Submitted(m *world.Machine, n Node, req call.Request) call.Tic
 	c.edge(m.ID).taken = ticket
 	p := c.observe(m, n)
 	o := &op{
-		Request: req, ticket: ticket, order: turn(ticket), at: c.world.Time(),
-		edge: p.edge, process: p, in: p.incarnation, plan: n.Plan(), unsure: p.unsure(), down: p.linksDown(),
-		restoredTo: p.view.RestoredTo, takenUnder: n.Plan().Version, checkingIn: p.at(recovery.CheckingIn), inDoubt: p.at(recovery.InDoubt),
+		Request: req, ticket: ticket, order: turn(ticket), at: c.world.Time(), after: p.view.Written,
+		edge: p.edge, process: p, in: p.incarnation, plan: n.Plan(), takenUnder: n.Plan().Version,
+		accounts: p.view.Accounts, ready: p.view.Ready, down: p.linksDown(),
 	}
 	c.ops = append(c.ops, o)
 	if req.Wait == 0 {
@@ -135,31 +132,26 @@ func (c *Checker) Submitted(m *world.Machine, n Node, req call.Request) call.Tic
 	if c.Blind != nil {
 		o.blind = c.Blind(m)
 	}
-	if req.Op == call.List || req.Op == call.ListEvents {
-		return ticket
+	if req.Op != call.List && req.Op != call.ListEvents {
+		o.about, o.choices = o.in.reservation(req.ID), c.choicesOf(o)
+		c.offer(o, o.about)
 	}
-	r := o.in.reservation(req.ID)
-	o.about, o.choices = r, c.choicesOf(o)
-	switch req.Op {
-	case call.Get:
-		return ticket
-	case call.Reserve:
-		if r.deadLongEnough(o.at.Add(req.Wait)) {
-			c.count(p.edge, cmp.Or(r.claim, new(claim)), charge{})
-			*r = reservation{id: r.id, in: r.in, touched: r.touched, reused: true, onceReleased: r.onceReleased || r.released}
-		}
-	case call.Extend:
-		r.renewed = true
-	case call.Modify:
-		r.renewed = true
-		c.dropKept(r)
-	case call.Release:
-		r.touched = true
-		c.dropKept(r)
-	}
-	r.open = append(r.open, o)
-	c.recount(r)
 	return ticket
+}
+
+// offer notes that a request may change a record.
+func (c *Checker) offer(o *op, r *reservation) {
+	switch {
+	case o.Op == call.Get:
+		return
+	case o.Op == call.Release:
+		r.touched = true
+	case o.Op == call.Reserve && r.deadLongEnough(o.at.Add(o.Wait)):
+		c.count(o.edge, cmp.Or(r.claim, new(claim)), charge{})
+		r.knowledge = knowledge{}
+	}
+	r.open, r.changes = append(r.open, o), append(r.changes, o)
+	c.recount(r)
 }
 
 // settle notes that a request is waiting no longer. Answers that rest on the log leave in the order
@@ -169,10 +161,10 @@ func (c *Checker) settle(o *op, waited bool) {
 		return
 	}
 	p := o.process
-	o.waited, o.inDoubt = waited, o.inDoubt || p.at(recovery.InDoubt)
-	o.decided, o.unsure, o.choices = c.world.Time(), o.unsure || p.unsure(), c.choicesOf(o)
-	if o.in != p.incarnation && o.about != nil && p.at(recovery.CheckingIn, recovery.Serving, recovery.InDoubt) {
-		o.in, o.about = p.incarnation, p.incarnation.reservation(o.ID)
+	o.waited = waited
+	o.decided, o.choices = c.world.Time(), c.choicesOf(o)
+	if o.in = p.incarnation; o.about != nil {
+		o.about = o.in.reservation(o.ID)
 	}
 	if waited && p.answered > o.order {
 		const between = 1.0 / 1024

@@ -27,7 +27,7 @@ type steward struct {
 	lone     *world.Machine // It was the last of this generation to show the latest with one voter.
 	branches map[*world.Machine]*branch
 	digests  map[position]uint64
-	opened   map[unit.NodeID]unit.Time // when this generation first had each edge's account
+	opened   map[unit.NodeID]unit.Time // when this generation first checked each edge in
 }
 
 // readLedger compares a replica's ledger with the others', if it has moved.
@@ -56,8 +56,11 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 			s.lone, c.refoundedAt = nil, c.world.Time()
 		}
 		for _, e := range v.Edges {
-			if _, known := s.opened[e.Node]; !known {
+			if _, known := s.opened[e.Node]; !known && e.Heard != (unit.Mark{}) {
 				s.opened[e.Node] = c.world.Time()
+			}
+			if home, has := c.plan.Home(e.Node); has && home == id {
+				c.edge(e.Node).registered[e.Heard.Run] = true
 			}
 		}
 		if s.at, s.view = at, v; len(v.Voters) == 1 {
@@ -126,6 +129,7 @@ func (c *Checker) compare(old, v *view.Steward) {
 		case now.Epoch == was.Epoch || was.Quota == 0:
 		case now.Fenced:
 			c.Counts.Fences++
+			c.checkFence(v.Steward, c.edge(now.Node))
 		case c.world.Time() >= was.Horizon:
 			c.Counts.Reclaims++
 		case now.Heard == was.Heard && !c.edge(now.Node).forfeited:
@@ -163,11 +167,9 @@ func (c *Checker) checkGains(old, v *view.Steward, before, after []view.Link) {
 // lastExpiry is how long an incarnation needs its quota at a steward if it admits nothing more.
 func (c *Checker) lastExpiry(closed *incarnation, id unit.StewardID) (last unit.Time) {
 	stewarded := func(l unit.LinkID) bool { return c.plan.Links[l].Steward == id }
-	for _, in := range closed.edge.incarnations {
-		for _, r := range in.order {
-			if k := r.claim; k != nil && (in == closed || len(r.keepers) > 0) && slices.ContainsFunc(k.counted.route, stewarded) {
-				last = max(last, k.expires)
-			}
+	for _, r := range closed.order {
+		if k := r.claim; k != nil && slices.ContainsFunc(k.counted.route, stewarded) {
+			last = max(last, k.expires)
 		}
 	}
 	return last

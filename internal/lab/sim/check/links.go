@@ -129,7 +129,6 @@ func (c *Checker) followPlan(node unit.NodeID, p *plan.Plan) {
 }
 
 func (c *Checker) adopt(p *plan.Plan) {
-	c.excuseDistrusted(p)
 	c.plan = p
 	for i, pl := range p.Links {
 		if i == len(c.links) {

@@ -25,7 +25,9 @@ func (c *Checker) listed(o *op, a *call.Answer) {
 		if !asked || o.Owner != "" && got.Owner != o.Owner {
 			c.Fail(Altered, "n%d lists %q, which nobody asked for", o.edge.id, got.ID)
 		}
-		c.present(o, o.in.reservation(got.ID), got)
+		r := o.in.reservation(got.ID)
+		c.present(o, r, got)
+		r.keepVersion(p)
 	}
 	if o.Cursor == 0 {
 		p.listing = &listing{first: o.order, owner: o.Owner, seen: map[string]bool{}}
@@ -54,7 +56,7 @@ func (l *listing) covers(r *reservation) bool {
 
 // leftOut takes a whole listing as the edge's word that nothing else is live.
 func (c *Checker) leftOut(o *op, l *listing) {
-	for _, in := range o.edge.incarnations[:o.in.number+1] {
+	for _, in := range append(slices.Clone(o.in.earlier()), o.in) {
 		for _, old := range in.order {
 			if l.seen[old.id] || !l.covers(old) {
 				continue

@@ -87,9 +87,9 @@ func (c *Checker) LinkCut(id unit.LinkID) {
 // A reservation keeps its links' old names until the edge has recorded their renaming, and by then other links may
 // have those names. So the names in an answer are all of one plan, but the answer does not say which.
 
-// linksShown lists the routes that an answer may mean: those to which the records can have come under the names shown.
+// linksShown lists the routes that an answer may mean: those to which the record can have come under the names shown.
 // If there is none, the names are read by the present plan. There are several only if nothing in the answer tells them apart.
-func (c *Checker) linksShown(o *op, got *call.Reservation, records ...*reservation) (routes [][]unit.LinkID) {
+func (c *Checker) linksShown(o *op, got *call.Reservation, r *reservation) (routes [][]unit.LinkID) {
 	add := func(route []unit.LinkID) {
 		if !(choice{routes: routes}).allows(route) && c.fitsPath(o, got, route) {
 			routes = append(routes, route)
@@ -97,15 +97,13 @@ func (c *Checker) linksShown(o *op, got *call.Reservation, records ...*reservati
 	}
 	for _, p := range o.namingPlans() {
 		route, whole := routeNamed(p, got.Links)
-		if whole && o.grants(p, got, route) && slices.ContainsFunc(records, func(r *reservation) bool { return c.leadsTo(o, r, p, got, route) }) {
+		if whole && o.grants(p, got, route) && c.leadsTo(o, r, p, got, route) {
 			add(route)
 		}
 	}
-	for _, r := range records {
-		if k := r.claim; k != nil && k.path == got.Path && slices.Equal(k.names, got.Links) && o.mayKeepRoute(got) {
-			for _, route := range k.routes {
-				add(route)
-			}
+	if k := r.claim; k != nil && k.path == got.Path && slices.Equal(k.names, got.Links) && o.mayKeepRoute(got) {
+		for _, route := range k.routes {
+			add(route)
 		}
 	}
 	if routes == nil {
@@ -117,11 +115,9 @@ func (c *Checker) linksShown(o *op, got *call.Reservation, records ...*reservati
 // namingPlans lists the plans that the edge had before it decided a request.
 func (o *op) namingPlans() []*plan.Plan {
 	plans := slices.Clone(o.decidedUnder())
-	for _, l := range o.edge.lives {
-		for _, p := range l.process.plans {
-			if (p.Version < o.plan.Version || o.edge.wentBack) && !slices.Contains(plans, p) {
-				plans = append(plans, p)
-			}
+	for _, p := range o.edge.plans {
+		if (p.Version < o.plan.Version || o.edge.wentBack) && !slices.Contains(plans, p) {
+			plans = append(plans, p)
 		}
 	}
 	return plans
@@ -140,7 +136,7 @@ func (o *op) grants(p *plan.Plan, got *call.Reservation, route []unit.LinkID) bo
 
 // leadsTo reports whether a reservation can have been on a route, and on the path shown, while its edge had a plan.
 func (c *Checker) leadsTo(o *op, r *reservation, p *plan.Plan, got *call.Reservation, route []unit.LinkID) bool {
-	oldLog := r.in != o.in && o.edge.wentBack // It may have been restored under any names.
+	oldLog := r.in.broke && o.edge.wentBack // It may have been restored under any names.
 	from := func(start choice, taken call.Ticket, since plan.Version) bool {
 		return start.path == got.Path && (o.edge.held[p] >= taken || oldLog) &&
 			(start.allows(route) || choice{routes: c.routesSince(o.edge, start.path, since)}.allows(route))

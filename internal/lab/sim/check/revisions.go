@@ -26,17 +26,13 @@ func (c *Checker) checkRevision(o *op, r *reservation, got *call.Reservation) {
 // namesAnother reports whether a request is about another reservation than the one that has its id.
 func (o *op) namesAnother() bool {
 	holder := o.about.claim
-	if holder == nil {
-		holder = o.about.inherited(o)
-	}
-	return (o.Op == call.Modify || o.Op == call.Extend) && o.Revision != 0 && holder != nil && !o.Revision.SameLife(holder.revision)
+	return o.Revision != 0 && holder != nil && !o.Revision.SameLife(holder.revision)
 }
 
-// namesLostHolder is namesAnother for a reservation that another incarnation admitted. Doubt about that says nothing of the id's present holder.
-func (o *op) namesLostHolder() bool {
-	return o.inDoubt && !o.about.onceReleased && o.namesAnother() && slices.ContainsFunc(o.about.namesakes(), func(other *reservation) bool {
-		return other.claim != nil && other.claim.revision.SameLife(o.Revision)
-	})
+// namesUnknown reports whether a request may name a revision that its edge's log lacks. Doubt about that says nothing of the id's present holder.
+func (o *op) namesUnknown() bool {
+	holder := o.about.claim
+	return o.Revision != 0 && holder != nil && o.Revision != holder.revision
 }
 
 // checkExtended fails if an Extend has renewed another reservation than it names.

@@ -21,7 +21,8 @@ func TestARequestTouchesOnlyTheReservationThatItNames(t *testing.T) {
 		h.call(0, call.Request{Op: op, ID: "r", Revision: named, Until: h.expires}, a)
 	}
 	releaseRestored := func(h *history, named call.Revision) {
-		h.restore()
+		h.get(live(h))
+		h.breakAt(h.edge.Saved)
 		h.call(0, call.Request{Op: call.Release, ID: "r", Revision: named}, ok)
 		a := live(h)
 		a.Reservation.Unconfirmed = true

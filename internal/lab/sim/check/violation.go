@@ -27,12 +27,26 @@ const (
 	Shortened     Name = "shortened"       // an expiry is earlier than was asked for or stated
 	Altered       Name = "altered"         // a reservation reads as no request made it
 	RepeatDiffers Name = "repeat-differs"  // a repeated Reserve was not answered as the first was
-	StaleDisk     Name = "stale-disk"      // an edge vouches for what it read from an old disk
-	BadMerge      Name = "bad-merge"       // a restored reservation is not as the log that it came from left it
-	NeedlessDoubt Name = "needless-doubt"  // an edge that never lost its disk acts as if it had
 	AdmittedOnCut Name = "admitted-on-cut" // an edge gave out more of a link that it knew to be down
 	BadEvents     Name = "bad-events"      // events changed, came out of order, or left out a change
 	BadAnswer     Name = "bad-answer"      // a request was answered twice or never, or a listing repeats
+)
+
+// Starts and breaks.
+const (
+	NeedlessBreak Name = "needless-break" // an edge broke, was fenced or was superseded, and no fault calls for that
+	NeedlessDoubt Name = "needless-doubt" // it says data_loss where it may not
+	HiddenLoss    Name = "hidden-loss"    // it does not say so where it must
+	Overdrawn     Name = "overdrawn"      // it confirms a reservation while its use exceeds its quota
+	Unregistered  Name = "unregistered"   // a run answers before home has checked it in
+	Usurper       Name = "usurper"        // a process goes on after it has heard of a later run
+)
+
+// The copies of an edge's log.
+const (
+	WorseLog   Name = "worse-log"   // a break took a log, and a whole one that ranks higher had survived
+	FalseCopy  Name = "false-copy"  // a copy is said to be whole or synced, and the disk shows that it is not
+	CopyErased Name = "copy-erased" // a backup let go of its whole copy before a later one had replaced it
 )
 
 // Promise 4.

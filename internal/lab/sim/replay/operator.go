@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"headroom/internal/core/node"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/workload"
@@ -36,7 +35,7 @@ func (p *player) insist(e workload.Event, try func() bool, done func()) {
 	again()
 }
 
-// endFences does what 'headroom fence end --keep-restored' does, and reports whether no doubt is left.
+// endFences does what 'headroom fence end' does, and reports whether no doubt is left.
 func (p *player) endFences(edges []unit.NodeID) bool {
 	done := true
 	for _, id := range edges {
@@ -47,11 +46,15 @@ func (p *player) endFences(edges []unit.NodeID) bool {
 		}
 		n := m.Process.(*node.Node)
 		state := n.Edge()
-		if state.Ready && state.Restored == 0 && !slices.ContainsFunc(state.Accounts, func(a view.Account) bool { return a.Fenced }) {
+		if state.Ready && !state.InDoubt && !slices.ContainsFunc(state.Accounts, func(a view.Account) bool { return a.Fenced }) {
 			continue
 		}
 		if done = false; !state.EndingFences {
-			m.Do(func() { _ = n.EndDoubt(recovery.FenceEnd{Start: state.Saved.Incarnation, KeepRestored: true}) }) // it is tried again
+			var names []unit.IncarnationID
+			for _, f := range state.Fences {
+				names = append(names, f.Name)
+			}
+			m.Do(func() { _ = n.EndFences(state.Saved.Incarnation, names) }) // it is tried again
 		}
 	}
 	return done

@@ -24,8 +24,8 @@ func describeRequest(r *call.Request) string {
 	case call.ListEvents:
 		return fmt.Sprintf("%s after %+v, %d at most, wait=%v", name, r.After, r.Limit, r.Wait)
 	default:
-		return fmt.Sprintf("%s %s path=%q links=%v kbps=%d ttl=%v until=%v class=%q group=%q leave=%t options=%v wait=%v",
-			name, r.ID, r.Path, r.Links, r.Rate, r.TTL, sinceOrigin(r.Until), r.Class, r.Group, r.LeaveGroup, r.Options, r.Wait)
+		return fmt.Sprintf("%s %s path=%q links=%v kbps=%d ttl=%v until=%v class=%q group=%q leave=%t options=%v wait=%v revision=%d",
+			name, r.ID, r.Path, r.Links, r.Rate, r.TTL, sinceOrigin(r.Until), r.Class, r.Group, r.LeaveGroup, r.Options, r.Wait, r.Revision)
 	}
 }
 
@@ -37,8 +37,8 @@ func describeAnswer(a *call.Answer) string {
 	case a.Page != nil:
 		return fmt.Sprintf("%s %+v", name, *a.Page)
 	case r.ID != "":
-		return fmt.Sprintf("%s %s %v kbps=%d expires=%v group=%q unconfirmed=%t stranded=%t",
-			name, r.ID, r.Links, r.Rate, sinceOrigin(r.Expires), r.Group, r.Unconfirmed, r.Stranded)
+		return fmt.Sprintf("%s %s %v kbps=%d expires=%v group=%q unconfirmed=%t stranded=%t revision=%d",
+			name, r.ID, r.Links, r.Rate, sinceOrigin(r.Expires), r.Group, r.Unconfirmed, r.Stranded, r.Revision)
 	}
 	return name + " " + a.Cause
 }

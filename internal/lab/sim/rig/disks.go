@@ -4,15 +4,24 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/node"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/world"
 )
 
-// This file tells the checker which events may rightly put an edge in doubt.
+// This file tells the checker which events may rightly make an edge break.
 
 // EdgeLog is the log of an edge's reservations.
 var EdgeLog = disk.LogID{Kind: disk.Edge}
+
+// ending is how far a machine's last process got with a clean stop.
+type ending uint8
+
+const (
+	unclosed ending = iota
+	stalled         // It was stopping on a disk that saved nothing, so its backups may have more than the disk.
+	closed          // It has synced a close record.
+)
 
 // Trusts reports whether a start after a reboot takes the machine's disk at its word.
 func (c *Cluster) Trusts(m *world.Machine) bool { return trusts(c.Plan(), m) }
@@ -21,11 +30,20 @@ func trusts(p *plan.Plan, m *world.Machine) bool {
 	return p.Nodes[m.ID].TrustDisk == plan.TrustAlways
 }
 
-// crashed notes a process that ended after it had given up its run, but before its close was on disk.
+func (c *Cluster) watchStop(m *world.Machine) {
+	switch {
+	case !m.Stopping():
+	case NodeOn(m).Stopped() && m.Disk.Unsynced(EdgeLog) == 0 && !m.Holding():
+		c.endings[m] = closed
+	case m.Disk.Health() != world.Healthy:
+		c.endings[m] = stalled
+	}
+}
+
 func (c *Cluster) crashed(m *world.Machine) {
-	if c.Check.View(m).Stage == recovery.Closed.String() && !c.closed[m] {
-		c.cutShort[m] = true
+	if c.Check.View(m).Stage == view.Closed && c.endings[m] == stalled {
 		c.UnsavedCloses++
+		c.Check.ExcuseOn(m)
 	}
 	c.Check.Crashed(m)
 	if next, err := m.Rehearse(); err == nil { // A start that fails is reported when it is really tried.
@@ -38,32 +56,42 @@ func (c *Cluster) rebooted(m *world.Machine) {
 	c.LostMark(m)
 }
 
+// starting excuses a machine for what its disk shows.
+func (c *Cluster) starting(m *world.Machine) {
+	if m.Disk.Damaged(disk.LogID{Kind: disk.Plan}) { // It stays so until a newer plan comes.
+		c.LostPlan(m)
+	}
+	if found := m.Disk.Binding(); found.Origin == disk.PutBack || !found.Stayed() && c.endings[m] != closed {
+		c.Check.ExcuseOn(m)
+	}
+	delete(c.endings, m)
+	c.Check.Forget(m)
+}
+
 // LostPlan is LostMark for a machine that starts from its folder's plan, which may not trust the disk although a later one does.
 func (c *Cluster) LostPlan(m *world.Machine) {
-	c.Check.Damaged(m.ID)
-	if c.LostMark(m); !trusts(c.folders[m.ID], m) && !c.closed[m] {
-		c.Check.Excuse(m.ID)
+	if c.LostMark(m); !trusts(c.folders[m.ID], m) && c.endings[m] != closed {
+		c.Check.ExcuseOn(m)
 	}
 }
 
-// LostMark excuses a machine that cannot resume its run, unless its log is closed, or its disk is trusted and has all that it shipped.
+// LostMark excuses a machine that cannot resume its run, unless its log is closed or its disk is trusted.
 func (c *Cluster) LostMark(m *world.Machine) {
 	switch {
-	case c.cutShort[m]:
-		c.Check.Excuse(m.ID)
-	case c.closed[m]:
+	case c.endings[m] == closed:
 	case c.Trusts(m):
-		c.Check.RestsOnTrust(m.ID)
+		c.Check.RestsOnTrust(m)
 	default:
-		c.Check.ExcusePowerLoss(m.ID)
+		c.Check.ExcuseOn(m)
 	}
 }
 
 // Replace gives a node to a new machine with an empty disk. The old machine goes on as it was.
 func (c *Cluster) Replace(id unit.NodeID) *world.Machine {
-	c.Check.Excuse(id)
 	c.Originals = append(c.Originals, c.Machines[id])
-	return c.World.Replace(c.Machines[id])
+	m := c.World.Replace(c.Machines[id])
+	c.Check.ExcuseOn(m)
+	return m
 }
 
 // Move starts a node that has stopped cleanly on a new machine, with a copy of its folder. That excuses nothing.
@@ -72,6 +100,7 @@ func (c *Cluster) Move(id unit.NodeID) *world.Machine {
 	old.PowerOff()
 	m := c.World.Replace(old)
 	m.Disk.Restore(old.Disk.Image())
+	c.endings[m] = c.endings[old]
 	return m
 }
 

@@ -16,7 +16,6 @@ const fillTick = 50 * time.Millisecond
 // kilobit in its pool, so quota that is stranded anywhere fails it. Each edge reserves the slack
 // that it has, and one asks for the rest: how readily a policy moves slack is not the point here.
 func (c *Cluster) FillEveryLink(limit time.Duration) {
-	c.OutwaitBlindness(c.Active()...)
 	p := c.Plan()
 	var open []unit.LinkID
 	for id, l := range p.Links {

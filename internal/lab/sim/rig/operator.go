@@ -6,10 +6,8 @@ import (
 	"strconv"
 
 	v1 "headroom/api/headroomv1"
-	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
 	"headroom/internal/serve/operator"
 )
@@ -47,19 +45,18 @@ func (c *Cluster) Status(id unit.NodeID) *v1.GetEdgeResponse {
 // ShowsFence reports whether 'headroom fence end' would offer to end a fence of the edge.
 func (c *Cluster) ShowsFence(id unit.NodeID) bool {
 	edge := c.Status(id)
-	return edge.GetReady() && (edge.Restored > 0 || edge.DoubtUntil != nil || len(edge.Fences) > 0)
+	return edge.GetReady() && len(edge.Fences) > 0
 }
 
 // EndFences is EndChosenFences for every fence that the edge has.
-func (c *Cluster) EndFences(id unit.NodeID, keep bool, then func(error)) {
-	c.EndChosenFences(id, operator.FenceChoice{KeepRestored: keep, Every: true}, false, then)
+func (c *Cluster) EndFences(id unit.NodeID, then func(error)) {
+	c.EndChosenFences(id, operator.FenceChoice{Every: true}, then)
 }
 
-// EndChosenFences does as an operator who attests truthfully to what 'fence end' asks. The edge's old machines lose power.
-// All that was admitted under the fences which it marks as ending is torn down, except what the edge lists if that is to be kept.
-// After a mere power loss, the command says that its default leaves nothing to tear down, and the operator believes it.
-func (c *Cluster) EndChosenFences(id unit.NodeID, choice operator.FenceChoice, merePowerLoss bool, then func(error)) {
-	m, shown, keep := c.Machines[id], c.Status(id), choice.KeepRestored
+// EndChosenFences does as an operator who attests truthfully to what 'fence end' asks. The edge's old machines lose power,
+// and all that was admitted under the fences which it marks as ending is stopped, except what the edge has.
+func (c *Cluster) EndChosenFences(id unit.NodeID, choice operator.FenceChoice, then func(error)) {
+	m, shown := c.Machines[id], c.Status(id)
 	if shown == nil {
 		then(errors.New("the edge does not answer"))
 		return
@@ -69,35 +66,18 @@ func (c *Cluster) EndChosenFences(id unit.NodeID, choice operator.FenceChoice, m
 		then(errors.New("none of the edge's fences is chosen"))
 		return
 	}
-	c.PowerOffOriginals(id)
-	var kept []call.Reservation
-	end := func() {
+	m.Do(func() {
 		if m.Replaced() {
 			then(errors.New("the edge has moved"))
 			return
 		}
+		c.PowerOffOriginals(id)
 		err := GiveOrder(m, order)
-		if c.Logf("an operator ends the fences %v of %v's %d, keeping %d: %v", order.Fences, m, len(shown.Fences), len(kept), err); err == nil {
-			unchecked := merePowerLoss && keep && !choice.Every && choice.Named == nil
-			c.Check.Attested(m, check.Word{Every: !keep, Fences: incarnations(order.Fences), Kept: kept, Unchecked: unchecked})
+		if c.Logf("an operator ends the fences %v of %v's %d: %v", order.Fences, m, len(shown.Fences), err); err == nil {
+			c.Check.Attested(m, incarnations(order.Fences))
 		}
 		then(err)
-	}
-	var list func(*call.Answer)
-	list = func(a *call.Answer) {
-		if a.Outcome != call.OK {
-			then(errors.New(a.Cause))
-		} else if kept = append(kept, a.Page.Reservations...); a.Page.Next != 0 {
-			c.AskOn(m, call.Request{Op: call.List, Cursor: a.Page.Next}, list)
-		} else {
-			m.Do(end)
-		}
-	}
-	if keep {
-		c.AskOn(m, call.Request{Op: call.List}, list)
-	} else {
-		m.Do(end)
-	}
+	})
 }
 
 // GiveOrder hands an order to end fences to a machine's service. It must be called within a step of the machine.

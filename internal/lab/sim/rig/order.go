@@ -11,6 +11,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/world"
 )
 
 // Others lists every machine but the given ones.
@@ -100,12 +101,28 @@ func (c *Cluster) unbacked(wanted map[unit.NodeID]unit.Mark) string {
 	return ""
 }
 
-// BackedUp is how far a node's disk holds another edge's log, or zero if it has none of it.
-func (c *Cluster) BackedUp(id, keeper unit.NodeID) (has unit.Mark) {
-	if frames := c.Machines[keeper].Disk.Synced(disk.LogID{Kind: disk.Backup, N: uint32(id)}); len(frames) > 0 {
-		has, _ = backup.EndOf(frames[len(frames)-1])
+// BackedUp is CopyOn for the machine that has a keeper's address.
+func (c *Cluster) BackedUp(id, keeper unit.NodeID) unit.Mark { return CopyOn(c.Machines[keeper], id) }
+
+// CopyOn is how far a machine's disk holds an edge's log whole, or zero if it does not.
+func CopyOn(m *world.Machine, edge unit.NodeID) (has unit.Mark) {
+	for _, log := range backup.Logs(edge) {
+		if end := WholeTo(m.Disk.Synced(log)); end.Compare(has) > 0 {
+			has = end
+		}
 	}
 	return has
+}
+
+// WholeTo is the end of the last of a copy's stored frames that is marked as whole, or zero.
+func WholeTo(stored []disk.Frame) (end unit.Mark) {
+	for _, f := range slices.Backward(stored) {
+		if backup.Whole(f) {
+			end, _ = backup.EndOf(f)
+			break
+		}
+	}
+	return end
 }
 
 // Share is an edge's own view of its part of a link.

@@ -50,7 +50,6 @@ func (c *Cluster) DrawCallers(count int) (callers []Caller) {
 // ServeRetries demands that while some caller's request fits within the promised fill, one is admitted within limit.
 // The cluster must be in order. It returns once no request is left that fits on empty links.
 func (c *Cluster) ServeRetries(limit time.Duration, callers []Caller) {
-	c.OutwaitBlindness(c.Active()...)
 	c.listAll()
 	k := &contest{Cluster: c, since: c.Now()}
 	for i := range callers {
@@ -84,7 +83,7 @@ func (c *Cluster) listAll() {
 		})
 	}
 	for _, m := range c.Machines {
-		if m.Running() {
+		if m.Running() && !c.Plan().Nodes[m.ID].StewardMachine {
 			list(m, 0)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
-	"headroom/internal/core/disk"
 	"headroom/internal/core/node"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -29,25 +28,22 @@ type Cluster struct {
 
 	// Memory is what each process that starts may use, in bytes. Zero means no limit.
 	Memory int64
-	// UnsavedCloses counts the processes that ended during a clean stop, before their close was on disk.
+	// UnsavedCloses counts the processes that ended during a clean stop on a stalled disk, before their close was on disk.
 	UnsavedCloses int
 	// Originals are the machines whose nodes have been given to others.
 	Originals []*world.Machine
 
-	lostSessions
-
-	closed   map[*world.Machine]bool // its last process has synced a close record
-	cutShort map[*world.Machine]bool // only its boot mark may have the last frames that it shipped
-	folders  []*plan.Plan            // the plan that each node's folder was made with
-	cuts     map[route]int
-	waiting  map[call.Ticket]func(*call.Answer)
+	endings map[*world.Machine]ending
+	folders []*plan.Plan // the plan that each node's folder was made with
+	cuts    map[route]int
+	waiting map[call.Ticket]func(*call.Answer)
 }
 
 type route struct{ from, to unit.NodeID }
 
 // New founds a cluster, with every machine still down. It sets the config's hooks itself.
 func New(t *topology.Topology, config world.Config) *Cluster {
-	c := &Cluster{closed: map[*world.Machine]bool{}, cutShort: map[*world.Machine]bool{}, cuts: map[route]int{}, waiting: map[call.Ticket]func(*call.Answer){}}
+	c := &Cluster{endings: map[*world.Machine]ending{}, cuts: map[route]int{}, waiting: map[call.Ticket]func(*call.Answer){}}
 	config.Open, config.Answered, config.Stepped = c.open, c.answered, c.stepped
 	config.MidStep, config.Crashed, config.Rebooted = c.midStep, c.crashed, c.rebooted
 	c.World = world.New(config)
@@ -93,14 +89,7 @@ func (c *Cluster) StartOn(m *world.Machine) {
 	if m.Up() {
 		return
 	}
-	if m.Disk.Damaged(disk.LogID{Kind: disk.Plan}) { // It stays so until a newer plan comes.
-		c.LostPlan(m)
-	}
-	if c.cutShort[m] && len(m.Disk.Synced(EdgeLog)) == 0 { // The disk that the mark could complete has been replaced.
-		c.Check.Excuse(m.ID)
-	}
-	delete(c.closed, m)
-	c.Check.Forget(m)
+	c.starting(m)
 	if err := m.Start(); err != nil {
 		c.Check.Fail(check.Stuck, "%v does not start: %v", m, err)
 	}
@@ -108,12 +97,7 @@ func (c *Cluster) StartOn(m *world.Machine) {
 
 func (c *Cluster) stepped(m *world.Machine) {
 	n := NodeOn(m)
-	if c.cutShort[m] && m.Disk.Unsynced(EdgeLog) == 0 {
-		delete(c.cutShort, m)
-	}
-	if m.Stopping() {
-		c.closed[m] = n.Stopped() && m.Disk.Unsynced(EdgeLog) == 0 && !m.Holding()
-	}
+	c.watchStop(m)
 	if cost := n.StepCost(); cost > work.StepBudget {
 		c.Check.Fail(check.LongStep, "a step of %v cost %d, over the budget of %d", m, cost, work.StepBudget)
 	}
@@ -154,7 +138,6 @@ func (c *Cluster) submit(m *world.Machine, r call.Request, then func(*call.Answe
 	if then != nil {
 		c.waiting[t] = then
 	}
-	c.asLostSession(m, t, &r)
 	n.Submit(t, &r)
 }
 
@@ -163,7 +146,6 @@ func (c *Cluster) answered(m *world.Machine, t call.Ticket, a *call.Answer) {
 		c.Logf("%v answers #%d %s", m, t, describeAnswer(a))
 	}
 	c.Check.Answered(t, a)
-	c.untrace(t, a)
 	if then := c.waiting[t]; then != nil {
 		delete(c.waiting, t)
 		kept := *a

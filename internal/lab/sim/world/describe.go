@@ -41,8 +41,10 @@ func LogName(id disk.LogID) string {
 		return "its edge log"
 	case disk.Plan:
 		return "its plan log"
-	case disk.Tip:
-		return "its tip log"
+	case disk.Hosting:
+		return "its hosting log"
+	case disk.SecondBackup:
+		return fmt.Sprintf("its second backup of n%d", id.N)
 	case disk.Replica:
 		return fmt.Sprintf("its replica of s%d", id.N)
 	default:

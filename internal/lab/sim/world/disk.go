@@ -22,9 +22,9 @@ type Disk struct {
 	machine *Machine
 	logs    []*log // sorted by id
 	health  Health
-	founder bool
-	copied  bool
-	// PutBack is an operator's word that the disk is old. It stands until the edge has saved a frame.
+	origin  disk.Origin
+	binding bool // The process has asked for the disk to be bound, and the stamp is not yet saved.
+	// PutBack is an operator's word that the disk is old. It stands until the disk is bound again.
 	PutBack bool
 }
 
@@ -115,9 +115,7 @@ func (d *Disk) finishSync(l *log, frames int) {
 		return
 	}
 	d.persist(l, frames)
-	if l.prompt = false; l.id.Kind == disk.Edge {
-		d.founder, d.copied, d.PutBack = false, false, false
-	}
+	l.prompt = false
 	d.startSync(l)
 	d.machine.give(&input{log: l, count: frames})
 }
@@ -160,6 +158,7 @@ func (d *Disk) read(id disk.LogID) disk.Contents {
 
 // crash keeps, of each log's unsynced frames that reached the cache, as many as keep says.
 func (d *Disk) crash(keep Keep) {
+	d.binding = false
 	for i, l := range d.logs {
 		d.persist(l, keep(l.id, l.taken))
 		l.retired = true
@@ -171,7 +170,7 @@ func (d *Disk) crash(keep Keep) {
 func (d *Disk) contents() map[disk.LogID]disk.Contents {
 	logs := make(map[disk.LogID]disk.Contents, len(d.logs))
 	for _, l := range d.logs {
-		if l.unread && len(l.saved) > 0 && l.id.Kind == disk.Backup {
+		if l.unread && len(l.saved) > 0 && l.id.Kind.Lazy() {
 			logs[l.id] = failedRead
 		} else if l.damaged || len(l.saved) > 0 {
 			logs[l.id] = disk.Contents{Frames: slices.Clone(l.saved), Damaged: l.damaged}
@@ -180,9 +179,34 @@ func (d *Disk) contents() map[disk.LogID]disk.Contents {
 	return logs
 }
 
+// Binding is what a start would find out about the disk.
+func (d *Disk) Binding() disk.Binding {
+	if d.PutBack {
+		return disk.Binding{Origin: disk.PutBack, Why: "an operator has declared that the disk was put back"}
+	}
+	why := map[disk.Origin]string{disk.Touched: "the folder was written over in place", disk.Foreign: "the folder is a copy"}
+	return disk.Binding{Origin: d.origin, Why: why[d.origin]}
+}
+
+// startBinding saves the stamp, which takes a sync of its own. The process is not told.
+func (d *Disk) startBinding() {
+	if w := d.machine.world; d.binding && d.health == Healthy {
+		w.After(w.Sync.Draw(w.Rand), func() {
+			if d.binding && d.health == Healthy {
+				w.Logf("%v has bound its disk", d.machine)
+				d.origin, d.binding, d.PutBack = disk.Own, false, false
+			}
+		})
+	}
+}
+
+// Health is how the disk treats writes now.
+func (d *Disk) Health() Health { return d.health }
+
 // SetHealth breaks or mends the disk.
 func (d *Disk) SetHealth(h Health) {
 	d.health = h
+	d.startBinding()
 	for _, l := range d.logs {
 		d.startSync(l)
 	}
@@ -232,7 +256,7 @@ func (d *Disk) Corrupt(id disk.LogID) {
 	l.saved, l.damaged = nil, true
 }
 
-// ZeroTail makes up to so many of a log's last frames read back as zeros, which looks as if they
+// ZeroTail has the drive drop up to so many of a log's last syncs, second copies included, which looks as if they
 // had never been written. It stops at the last compaction, and returns how many it took. The machine must be down.
 func (d *Disk) ZeroTail(id disk.LogID, frames int) (taken int) {
 	l := d.open(id)
@@ -247,18 +271,17 @@ func (d *Disk) Wipe() { *d = Disk{machine: d.machine} }
 
 // Image is the synced contents of a disk at one instant.
 type Image struct {
-	logs    []log
-	founder bool
-	copied  bool
+	logs   []log
+	origin disk.Origin
 }
 
 // Founder reports whether the folder had never been started. A copy of such a folder is how
 // every node is installed, so putting one back is the same as a rollback in place.
-func (im *Image) Founder() bool { return im.founder }
+func (im *Image) Founder() bool { return im.origin == disk.Founder }
 
 // Image copies the disk.
 func (d *Disk) Image() *Image {
-	im := &Image{founder: d.founder, copied: d.copied}
+	im := &Image{origin: d.origin}
 	for _, l := range d.logs {
 		im.logs = append(im.logs, log{id: l.id, saved: slices.Clip(l.saved), damaged: l.damaged})
 	}
@@ -268,7 +291,7 @@ func (d *Disk) Image() *Image {
 // RollBack puts an image in place block by block, as reverting or cloning a virtual machine does,
 // so that the folder's identity is unchanged. The machine must be down.
 func (d *Disk) RollBack(im *Image) {
-	*d = Disk{machine: d.machine, founder: im.founder, copied: im.copied}
+	*d = Disk{machine: d.machine, origin: im.origin}
 	for _, l := range im.logs {
 		d.logs = append(d.logs, &l)
 	}
@@ -276,9 +299,15 @@ func (d *Disk) RollBack(im *Image) {
 
 // Restore replaces the folder with a copy of an image, which the node can tell from the
 // original. The machine must be down.
-func (d *Disk) Restore(im *Image) {
-	d.RollBack(im)
-	d.copied = !d.founder
+func (d *Disk) Restore(im *Image) { d.copyIn(im, disk.Foreign) }
+
+// Overwrite is Restore for a copy over the files that are there, which only their ctimes show.
+func (d *Disk) Overwrite(im *Image) { d.copyIn(im, disk.Touched) }
+
+func (d *Disk) copyIn(im *Image, as disk.Origin) {
+	if d.RollBack(im); !im.Founder() {
+		d.origin = max(d.origin, as)
+	}
 }
 
 // Install puts in logs that were written elsewhere, as if this machine had written them. It must be down.

@@ -90,6 +90,15 @@ func (e effects) Remember(key disk.LogID, value []byte) {
 	e.marks[key] = append(e.marks[key][:0], value...)
 }
 
+func (e effects) Bind() {
+	if e.sprung() {
+		e.held = append(e.held, e.Bind)
+		return
+	}
+	e.Disk.binding = true
+	e.Disk.startBinding()
+}
+
 func (e effects) Read(log disk.LogID) { e.ReadWindow(log, disk.Everything) }
 
 func (e effects) ReadWindow(log disk.LogID, window disk.Window) {
@@ -136,6 +145,7 @@ type noEffects struct{}
 func (noEffects) Send(unit.NodeID, wire.Message)     {}
 func (noEffects) Write(disk.LogID, disk.Frame)       {}
 func (noEffects) Remember(disk.LogID, []byte)        {}
+func (noEffects) Bind()                              {}
 func (noEffects) Read(disk.LogID)                    {}
 func (noEffects) ReadWindow(disk.LogID, disk.Window) {}
 func (noEffects) Answer(call.Ticket, *call.Answer)   {}

@@ -58,9 +58,7 @@ func (m *Machine) boot(e env.Env, r *rand.Rand) Boot {
 	return Boot{
 		Self:      m.ID,
 		Rand:      r,
-		Founder:   m.Disk.founder,
-		Copied:    m.Disk.copied,
-		PutBack:   m.Disk.PutBack,
+		Disk:      m.Disk.Binding(),
 		Marks:     cloneMarks(m.marks),
 		Contested: m.beside != nil && m.beside.Up(),
 		Env:       e,

@@ -35,9 +35,7 @@ type Process interface {
 type Boot struct {
 	Self      unit.NodeID
 	Rand      *rand.Rand
-	Founder   bool
-	Copied    bool
-	PutBack   bool
+	Disk      disk.Binding
 	Contested bool                  // another process of the node holds the boot mark
 	Marks     map[disk.LogID][]byte // what earlier processes of this boot left in the boot mark
 	Env       env.Env
@@ -48,7 +46,7 @@ type Boot struct {
 // Config is the configuration of a node whose folder holds the plan p.
 func (b Boot) Config(p *plan.Plan) node.Config {
 	return node.Config{
-		Self: b.Self, Plan: p, Rand: b.Rand, Founder: b.Founder, Copied: b.Copied, PutBack: b.PutBack,
+		Self: b.Self, Plan: p, Rand: b.Rand, Disk: b.Disk,
 		Boot: disk.Boot{Marks: b.Marks, Contested: b.Contested},
 	}
 }
@@ -120,7 +118,7 @@ func New(c Config) *World {
 // Add makes the next machine. It is down, and its disk is as init leaves it.
 func (w *World) Add() *Machine {
 	m := w.newMachine(unit.NodeID(len(w.Machines)))
-	m.Disk.founder = true
+	m.Disk.origin = disk.Founder
 	w.Machines = append(w.Machines, m)
 	return m
 }

@@ -1,0 +1,95 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+)
+
+// After a break an account may be overdrawn, and the fence would hide that from the invariant in cover.go.
+// So an answer that confirms a reservation is also held to the quota alone: all that its incarnation has
+// live, restored or not, must fit on each of the reservation's links and class limits, within the horizon.
+
+// need is what an answer says that a process's quota on one link covers.
+type need struct {
+	id      string
+	link    unit.LinkID
+	own     load // the reservation's
+	use     load
+	expires unit.Time
+}
+
+// checkConfirmed tries the quota that the process had when it took the request. Failing that, the present step must end with enough.
+func (c *Checker) checkConfirmed(o *op, r *reservation) {
+	if !r.in.broke {
+		return
+	}
+	c.Counts.Fits++
+	for _, l := range c.sure(r).route {
+		n := need{id: r.id, link: l, own: c.loadOf(&r.claim.charge), use: c.use(r.in, l, o.order), expires: r.claim.expires}
+		if c.shortOf(&n, o.accounts) != "" && c.shortOf(&n, o.process.view.Accounts) != "" {
+			o.process.needs = append(o.process.needs, n)
+		}
+	}
+}
+
+func (c *Checker) checkNeeds(p *process) {
+	for i := range p.needs {
+		if lack := c.shortOf(&p.needs[i], p.view.Accounts); lack != "" {
+			c.Fail(Overdrawn, "%v confirms %s, but on %s %s", p.machine, p.needs[i].id, c.plan.Links[p.needs[i].link].Name, lack)
+		}
+	}
+	p.needs = nil
+}
+
+// use is the least that an incarnation had live on a link when it decided a request.
+func (c *Checker) use(in *incarnation, link unit.LinkID, by turn) (sum load) {
+	groups := map[string]load{}
+	for _, r := range in.order {
+		if r.claim == nil || r.claim.latest > by || r.mayBeForfeit() || !slices.Contains(r.claim.route, link) {
+			continue
+		}
+		switch sure := c.sure(r); {
+		case !slices.Contains(sure.route, link):
+		case sure.group == "":
+			sum.add(c.loadOf(&sure), 1)
+		default:
+			groups[sure.group] = groups[sure.group].atLeast(c.loadOf(&sure))
+		}
+	}
+	for _, stream := range groups {
+		sum.add(stream, 1)
+	}
+	return sum
+}
+
+// shortOf says how some accounts fail to meet a need, or is empty.
+func (c *Checker) shortOf(n *need, accounts []view.Account) string {
+	for i := range accounts {
+		a := &accounts[i]
+		at := slices.IndexFunc(a.Links, func(s view.Share) bool { return s.Link == n.link })
+		switch {
+		case at < 0:
+			continue
+		case !a.CheckedIn:
+			return "it has not checked in"
+		case n.expires > a.Horizon:
+			return fmt.Sprintf("that expires %v after the horizon", n.expires.Sub(a.Horizon))
+		case n.use[0] > a.Links[at].Quota:
+			return fmt.Sprintf("it has %d kbps live, and a quota of %d", n.use[0], a.Links[at].Quota)
+		}
+		for _, share := range a.Limits {
+			limit := c.plan.Limit(share.Link)
+			if limit != nil && limit.Link == n.link && n.own[limit.Class] > 0 && n.use[limit.Class] > share.Quota {
+				return fmt.Sprintf("it has %d kbps live under the limit of %s, and a quota of %d", n.use[limit.Class], c.plan.Classes[limit.Class].Name, share.Quota)
+			}
+		}
+		return ""
+	}
+	return "it has no quota"
+}
+
+func admits(o *op) bool { return o.Op == call.Reserve || o.Op == call.Extend || o.Op == call.Modify }

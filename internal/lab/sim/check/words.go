@@ -1,0 +1,58 @@
+package check
+
+import (
+	"slices"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/world"
+)
+
+// An operator's word changes what is in use, and never what an edge must remember. Traffic that an operator has
+// stopped counts again from the answer that confirms its reservation.
+
+// Attested notes that an operator has ended some fences of a process's edge, and has first stopped all that was
+// admitted under them, except what the process has on the same terms.
+func (c *Checker) Attested(m *world.Machine, fences []unit.IncarnationID) {
+	present := c.process(m).incarnation
+	for _, in := range present.edge.incarnations {
+		ended := slices.Contains(fences, in.name) || slices.Contains(fences, wire.BeforeRefounding) && in.began <= c.refoundedAt
+		if in == present || !ended {
+			continue
+		}
+		for _, old := range in.order {
+			if r := present.ids[old.id]; r != nil && r.unvouched && r.sameAs(old) && old.claim.counted.rate > 0 {
+				c.Counts.Kept++
+				r.unvouched = false
+				c.recount(r)
+			}
+			old.unvouched = true
+			c.recount(old)
+		}
+	}
+}
+
+// sameAs reports whether two records surely have an id live on the same terms.
+func (r *reservation) sameAs(other *reservation) bool {
+	a, b := r.claim, other.claim
+	if a == nil || b == nil || len(r.open)+len(other.open) > 0 || r.ended != nil {
+		return false
+	}
+	return a.rate == b.rate && a.expires == b.expires && a.group == b.group && a.path == b.path && sameLinks(a.route, b.route)
+}
+
+// Forfeited notes that an operator has stopped all the traffic of a dark edge, and has had its quota freed.
+func (c *Checker) Forfeited(id unit.NodeID) {
+	e := c.edge(id)
+	e.forfeited, e.forfeitedAt = true, call.Ticket(len(c.ops))
+	for _, in := range e.incarnations {
+		for _, r := range in.order {
+			r.unvouched = true
+			c.recount(r)
+		}
+	}
+}
+
+// mayBeForfeit reports whether the edge may have dropped the reservation. It keeps those whose stewards freed nothing.
+func (r *reservation) mayBeForfeit() bool { return r.claim.confirmedBy < r.in.edge.forfeitedAt }
