@@ -26,9 +26,9 @@ func (d *draft) assignNeighbours() {
 	nodes, active := d.next.Nodes, activeNodes(d.next)
 	isActive := func(id unit.NodeID) bool { return nodes[id].State == plan.Active }
 	for id := range nodes {
-		nodes[id].Backups = keep(nodes[id].Backups, isActive)
+		nodes[id].Backups = keep(nodes[id].Backups, func(b unit.NodeID) bool { return isActive(b) && !nodes[id].StewardMachine })
 	}
-	d.complete(active, Backups, 0, func(n *plan.Node) *[]unit.NodeID { return &n.Backups })
+	d.complete(active, backupsOf, 0, func(n *plan.Node) *[]unit.NodeID { return &n.Backups })
 	d.moveBackupsOut(active)
 	d.noteFormerBackups()
 
@@ -50,7 +50,15 @@ func (d *draft) assignNeighbours() {
 		}
 		n.Peers = list
 	}
-	d.complete(active, peers, peers/2, func(n *plan.Node) *[]unit.NodeID { return &n.Peers })
+	d.complete(active, func(*plan.Node) int { return peers }, peers/2, func(n *plan.Node) *[]unit.NodeID { return &n.Peers })
+}
+
+// backupsOf is how many backups a node should have. A steward machine has no log to copy.
+func backupsOf(n *plan.Node) int {
+	if n.StewardMachine {
+		return 0
+	}
+	return Backups
 }
 
 // moveBackupsOut replaces backups in a node's own region, which it was given when there was no other. A former backup
@@ -95,7 +103,7 @@ func hasBackupOutside(p *plan.Plan, n plan.Node) bool {
 
 // complete fills a list of every node that is not retired, with so many from its own region and the
 // rest from as many others as it can. It takes the nodes that are on the fewest such lists.
-func (d *draft) complete(active []unit.NodeID, size, fromOwnRegion int, listOf func(*plan.Node) *[]unit.NodeID) {
+func (d *draft) complete(active []unit.NodeID, size func(*plan.Node) int, fromOwnRegion int, listOf func(*plan.Node) *[]unit.NodeID) {
 	nodes := d.next.Nodes
 	chosen := make([]int, len(nodes))
 	region := make([]int, len(nodes))
@@ -109,20 +117,20 @@ func (d *draft) complete(active []unit.NodeID, size, fromOwnRegion int, listOf f
 	}
 	// Two nodes that choose each other share one connection. That leaves an edge room for the steward machines'.
 	mutual := d.next.HasStewardMachines()
-	for length := range size {
+	for length := range max(Backups, peers) {
 		for i := range nodes {
 			list, self := listOf(&nodes[i]), unit.NodeID(i)
-			if nodes[i].State == plan.Retired || len(*list) > length {
+			if nodes[i].State == plan.Retired || len(*list) > length || length >= size(&nodes[i]) {
 				continue
 			}
 			inside := len(keep(*list, func(id unit.NodeID) bool { return region[id] == region[self] }))
 			wantInside := inside < fromOwnRegion
-			unserved := !slices.ContainsFunc(*list, d.runs) // A node admits nothing until a backup has answered.
+			unserved := !slices.ContainsFunc(*list, d.runs)
 			id, found := cheapest(active, append([]unit.NodeID{self}, *list...), func(id unit.NodeID) cost {
 				misplaced := (region[id] == region[self]) != wantInside
 				repeated := slices.ContainsFunc(*list, func(other unit.NodeID) bool { return region[other] == region[id] })
 				stranger := mutual && !slices.Contains(*listOf(&nodes[id]), self)
-				cannotReturn := stranger && len(*listOf(&nodes[id])) > length
+				cannotReturn := stranger && (len(*listOf(&nodes[id])) > length || size(&nodes[id]) == 0)
 				return cost{ties: ties{one(chosen[id] >= mostChosen), one(d.isSilent(id)), one(unserved && !d.runs(id)),
 					one(misplaced), one(repeated), one(stranger), one(cannotReturn), chosen[id], mix(self, id)}}
 			})

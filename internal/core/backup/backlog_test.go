@@ -10,6 +10,21 @@ import (
 	"headroom/internal/core/wire"
 )
 
+// shipperTo returns a shipper whose backups home has cleared, and the end of its empty log.
+func shipperTo(e env.Env, backups ...unit.NodeID) (*Shipper, unit.Mark) {
+	s := NewShipper(e, owner, planWith(backups...), func() (wire.Group, unit.NodeID) { return wire.Group{}, home })
+	s.Begin(unit.Mark{Incarnation: 1, Run: 1}, List{})
+	s.reviewList(0)
+	agree(s)
+	return s, s.head
+}
+
+// agree has the list logged and confirmed at once.
+func agree(s *Shipper) {
+	s.Receive(0, home, &wire.BackupsListed{Run: s.head.Run, Change: s.List().Wanted.Change})
+	s.Logged(0)
+}
+
 // refillLine carries shipments to one backup at a fixed rate.
 type refillLine struct {
 	bytesPerSecond int
@@ -43,13 +58,11 @@ func (r *refill) Send(to unit.NodeID, m wire.Message) {
 }
 
 func (r *refill) run(slices unit.Position, d time.Duration) {
-	s, end := NewShipper(r), unit.Mark{Incarnation: 1, Run: 1}
-	s.Begin(end, []unit.NodeID{0, 1})
-	s.Vouch(end.Incarnation)
+	s, end := shipperTo(r, 0, 1)
 	s.SetRoom(64 << 20)
 	for r.now = 1; r.now.Sub(0) < d; r.now = r.now.Add(time.Millisecond) {
 		s.Hurry(end.Pos < slices)
-		if heard, _ := s.Cleared(); heard == len(r.lines) && end.Pos < slices && !s.Congested(r.now) {
+		if s.target(0).heard && s.target(1).heard && end.Pos < slices && !s.Congested(r.now) {
 			end.Pos++
 			s.Append(wire.Part{End: end, Frame: disk.Frame{Data: make([]byte, 32<<10), Base: end.Pos == 1, Trim: end.Pos == slices}})
 		}
@@ -60,8 +73,8 @@ func (r *refill) run(slices unit.Position, d time.Duration) {
 				for _, p := range ship.Parts {
 					l.has = p.End
 				}
-				if ship.Confirm && s.Hear(r.now, unit.NodeID(i), &wire.Receipt{Attempt: ship.Attempt, Has: l.has, SentAt: ship.SentAt}) {
-					s.Clear(unit.NodeID(i))
+				if ship.Confirm {
+					s.Receive(r.now, unit.NodeID(i), &wire.Receipt{Attempt: ship.Attempt, Has: l.has, SentAt: ship.SentAt})
 				}
 			}
 		}
@@ -98,12 +111,12 @@ type heldLine struct {
 
 func (l *heldLine) Send(_ unit.NodeID, m wire.Message) { l.ships = append(l.ships, m.(*wire.Ship)) }
 
+func (*heldLine) Note(string, ...any) {}
+
 func TestACutLeavesOneGapInACopy(t *testing.T) {
 	const cutAt, healAt, frames, cycle, trimAt = 100, 2100, 2400, 50, 10
 	line := &heldLine{}
-	s, end := NewShipper(line), unit.Mark{Incarnation: 1, Run: 1}
-	s.Begin(end, []unit.NodeID{0})
-	s.Vouch(end.Incarnation)
+	s, end := shipperTo(line, 0)
 	s.SetRoom(TailBytes)
 	var now unit.Mono
 	var has unit.Mark
@@ -116,6 +129,7 @@ func TestACutLeavesOneGapInACopy(t *testing.T) {
 			size *= 9
 		}
 		s.Hurry(compacting)
+		agree(s)
 		s.Append(wire.Part{End: end, Frame: disk.Frame{Data: make([]byte, size), Base: i%cycle == 0, Trim: i%cycle == trimAt}})
 		for s.Flush(now); len(line.ships) > 0 && (i < cutAt || i >= healAt); line.ships = line.ships[1:] {
 			ship := line.ships[0]
@@ -125,8 +139,8 @@ func TestACutLeavesOneGapInACopy(t *testing.T) {
 			for _, p := range ship.Parts {
 				has = p.End
 			}
-			if ship.Confirm && s.Hear(now, 0, &wire.Receipt{Attempt: ship.Attempt, Has: has}) {
-				s.Clear(0)
+			if ship.Confirm {
+				s.Receive(now, 0, &wire.Receipt{Attempt: ship.Attempt, Has: has})
 			}
 		}
 	}

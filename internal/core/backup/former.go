@@ -26,7 +26,7 @@ func (k *Keeper) offer(now unit.Mono) unit.Mono {
 	}
 	k.offerAt = unit.Never
 	for _, owner := range k.Former() {
-		if c := k.copies[owner]; k.plan.Retired(owner) {
+		if c := k.copies[owner]; !k.mayAdmit(owner) {
 			k.eraseBoth(c)
 		} else {
 			k.env.Send(owner, &wire.FormerCopy{Has: c.front.end})

@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 
+	"headroom/internal/core/codec"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -45,7 +47,15 @@ func TestEveryOperationSurvivesEncodingAndNoOtherIsSkipped(t *testing.T) {
 	if ops, err := Decode(Encode(zeros)); err != nil || len(ops) != len(zeros) {
 		t.Errorf("operations on node 0 decode as %v, %v", ops, err)
 	}
-	if _, err := Decode(append([]byte{format}, wire.Marshal([]map[int]int{{99: 1}})...)); err == nil {
-		t.Error("an operation of a later release was skipped")
+	type laterOp struct {
+		Later bool `pb:"99"`
+	}
+	type laterEntry struct {
+		Ops []laterOp `pb:"1"`
+	}
+	for _, entry := range [][]byte{codec.Marshal(&laterEntry{[]laterOp{{true}}}), Encode([]Op{{}}), Encode([]Op{{Adopt: &Adopt{Features: plan.SupportedFeatures + 1}}})} {
+		if ops, err := Decode(entry); err == nil {
+			t.Errorf("an operation of a later release was taken for %+v", ops)
+		}
 	}
 }

@@ -26,15 +26,19 @@ func refounded(t *testing.T, nodes ...unit.NodeID) *Ledger {
 	return l
 }
 
-func TestKeptReservationsTakeNoMoreThanTheFenceHeld(t *testing.T) {
-	for need, pool := range map[unit.Kbps]unit.Kbps{0: 1000, 250: 750, 900: 400} {
+func TestAnEndedFenceBecomesTheRunningEdgesQuota(t *testing.T) {
+	for _, need := range []unit.Kbps{0, 250, 900} {
 		l := holding(t)
-		earlier := caller(l, 1)
-		expect(t, l, checkIn(l, 1, 2, 2), true, "a new incarnation")
+		earlier, next := caller(l, 1), checkIn(l, 1, 2, 2)
+		next.CheckIn.Term.Length = time.Second
+		expect(t, l, next, true, "a new incarnation")
 		expect(t, l, attest(earlier, need, 1), false, "an order from the fenced run")
 		expect(t, l, attest(caller(l, 1), need, 1), true, "the order")
 		expect(t, l, attest(caller(l, 1), need, 1), false, "its repeat")
-		expectPool(t, l, pool)
+		if a := l.Account(1); a.Total(0).Quota() != 600 || a.Deadline.Horizon != start.Add(reach) {
+			t.Errorf("with a need of %d, the account is %+v", need, a)
+		}
+		expectPool(t, l, 400)
 	}
 }
 
@@ -46,10 +50,10 @@ func TestAFenceEndsOnlyByItsOwnName(t *testing.T) {
 	both := l.Clone()
 	expect(t, l, attest(caller(l, 1), 0, 6), false, "an order about no fence")
 	expect(t, l, attest(caller(l, 1), 0, 2), true, "an order about the later fence")
-	expectPool(t, l, 400)
-
 	expect(t, both, attest(caller(both, 1), 250, 1, 2), true, "an order about both")
-	expectPool(t, both, 750)
+	if l.Link(0).Fenced != 600 || l.Link(0).Quota != 100 || both.Link(0).Fenced != 0 || both.Link(0).Quota != 700 {
+		t.Errorf("the link reads %+v after the one, and %+v after both", l.Link(0), both.Link(0))
+	}
 }
 
 func TestWhatARefoundingsFenceKeepsWaitsUntilAllIsKnownAndFits(t *testing.T) {

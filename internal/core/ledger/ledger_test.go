@@ -128,7 +128,7 @@ func TestLowerCapacityDrains(t *testing.T) {
 func TestRefoundingWaitsForEveryClaim(t *testing.T) {
 	claim := func(l *Ledger, node unit.NodeID, used unit.Kbps, inDoubt bool) {
 		op := checkIn(l, node, 1, 1)
-		op.CheckIn.Request.Claims, op.CheckIn.Request.InDoubt = []wire.Claim{{Used: used}}, inDoubt
+		op.CheckIn.Request.Claims, op.CheckIn.Request.InDoubt = []wire.Claim{{Used: used, Quota: used}}, inDoubt
 		expect(t, l, op, true, "a claim")
 	}
 	for inDoubt, want := range map[bool]unit.Kbps{false: 500, true: 0} {

@@ -46,7 +46,7 @@ func TestRandomOperationsKeepTheRule(t *testing.T) {
 			}
 		}
 	}
-	if len(applied) != 13 {
+	if len(applied) != 15 {
 		t.Errorf("only these were ever applied: %v", applied)
 	}
 }
@@ -66,7 +66,8 @@ func randomOp(rng *rand.Rand, l *Ledger, elapsed time.Duration) (kind string, op
 	if a == nil || rng.IntN(8) == 0 {
 		op = checkIn(l, node, unit.IncarnationID(1+rng.IntN(3)), unit.RunID(rng.Uint64()|1))
 		r := &op.CheckIn.Request
-		r.Claims, r.InDoubt, r.Forfeited = []wire.Claim{{Used: amount}}, rng.IntN(2) == 0, rng.IntN(3) == 0
+		r.Claims, r.InDoubt, r.Forfeited = []wire.Claim{{Used: amount, Quota: unit.Kbps(rng.IntN(500))}}, rng.IntN(2) == 0, rng.IntN(3) == 0
+		r.Mark.Number = l.Newest(node).Number + unit.RunNumber(rng.IntN(2))
 		return "check-in", op
 	}
 	c, link := caller(l, node), l.Links[rng.IntN(len(l.Links))].ID
@@ -89,9 +90,11 @@ func randomOp(rng *rand.Rand, l *Ledger, elapsed time.Duration) (kind string, op
 		{"plan", next},
 		{"tick", tick(elapsed)},
 		{"accept", Op{Accept: &c}},
+		{"list", Op{List: &Listing{Node: node, Run: c.Run, List: wire.BackupList{Change: rng.Uint32N(4), Backups: []wire.Listing{{Node: node + 1}}}}}},
+		{"number", Op{TakeNumber: &Numbering{Node: node, Run: c.Run + unit.RunID(rng.IntN(2)), Seen: a.Mark.Number, Heard: c}}},
 		{"offer", Op{Offer: &Closing{Keeping: *keeping(c, amount), Term: Term{Now: now}}}},
 		{"forfeit", Op{Forfeit: &Forfeit{Node: node, Epoch: c.Epoch}}},
 	}
-	choice := choices[rng.IntN(len(choices)-2*min(1, rng.IntN(5)))] // The last two silence an edge, so they are rarer.
+	choice := choices[rng.IntN(len(choices)-3*min(1, rng.IntN(5)))] // The last three silence an edge, so they are rarer.
 	return choice.kind, choice.op
 }

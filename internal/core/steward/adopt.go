@@ -81,7 +81,7 @@ type adoption struct {
 func (a *adoption) job() work.Job {
 	return work.InOrder(
 		a.eachLink(a.openLink), work.Each(a.plan.Limits, a.setLimit), a.eachLink(a.resizeLink),
-		work.Each(append([]*ledger.Link(nil), a.ahead.Limits()...), a.dropLimit), a.finish,
+		work.Each(append([]*ledger.Link(nil), a.ahead.Limits()...), a.dropLimit), a.eachResident(), a.finish,
 	)
 }
 
@@ -94,6 +94,19 @@ func (a *adoption) eachLink(visit func(unit.LinkID, *plan.Link)) work.Job {
 		}
 		next++
 		return next >= len(links)
+	}
+}
+
+// eachResident opens a session with each edge whose home this is, even if it has no link here.
+func (a *adoption) eachResident() work.Job {
+	next := 0
+	return func() bool {
+		a.site.Pacer.Spend(work.Glance)
+		if node := unit.NodeID(next); a.isHomeOf(node) {
+			a.session(node)
+		}
+		next++
+		return next >= len(a.plan.Nodes)
 	}
 }
 
