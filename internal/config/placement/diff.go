@@ -54,7 +54,7 @@ func Compare(old, next *plan.Plan) Diff {
 	d.altered("setting", "lease", "", topology.FormatDuration(old.Lease), topology.FormatDuration(next.Lease))
 	d.altered("setting", "wait", "", topology.FormatDuration(old.Wait), topology.FormatDuration(next.Wait))
 	d.altered("setting", "classes", "", classesText(old.Classes), classesText(next.Classes))
-	d.altered("setting", "feature version", "", fmt.Sprint(old.FeatureVersion()), fmt.Sprint(next.FeatureVersion()))
+	d.altered("setting", "feature version", "", fmt.Sprint(old.Features), fmt.Sprint(next.Features))
 	if next.ReachEnds != 0 && next.ReachEnds != old.ReachEnds {
 		d.add(Alter, "setting", "earlier max_ttl", "lapses at "+next.ReachEnds.Std().UTC().Format(time.RFC3339))
 	}

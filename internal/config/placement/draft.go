@@ -21,7 +21,7 @@ type draft struct {
 func newDraft(old *plan.Plan) *draft {
 	next := *old
 	next.Version++
-	next.Features, next.Author = old.FeatureVersion(), ""
+	next.Author = ""
 	next.Reach = max(old.Reach, old.MaxTTL+old.Lease)
 	next.Nodes = slices.Clone(old.Nodes)
 	next.Links = slices.Clone(old.Links)

@@ -116,6 +116,7 @@ func TestARefoundedHomeIsToldTheListAgain(t *testing.T) {
 func TestRandomFaultsLoseNothingThatABackupHas(t *testing.T) {
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			w, rng := backedUp(t, first, second), rand.New(rand.NewPCG(seed, 0))
 			w.rng = rng
 			for range 60 {

@@ -131,9 +131,6 @@ func Restore(snapshot []byte) (*Ledger, error) {
 	err := codec.Unmarshal(snapshot, l)
 	l.changedAt = map[unit.NodeID]uint64{}
 	if err == nil {
-		err = supported(l.Features)
-	}
-	if err == nil {
 		err = l.Audit()
 	}
 	if err != nil {

@@ -45,7 +45,7 @@ func TestARefoundedStewardHoldsALimitUntilEveryEdgeHasClaimed(t *testing.T) {
 	expect(t, l, limited(1, 800, 1, 2), true, "the first plan")
 	for i, pool := range []unit.Kbps{0, 200} {
 		op := checkIn(l, unit.NodeID(i+1), 1, 1)
-		op.CheckIn.Request.Claims = []wire.Claim{{Used: 300}}
+		op.CheckIn.Request.Claims = []wire.Claim{{Used: 300, Quota: 300}}
 		if expect(t, l, op, true, "a claim"); l.Link(plan.FirstLimit).Pool() != pool {
 			t.Fatalf("after %d claims the limit is %+v", i+1, l.Link(plan.FirstLimit))
 		}
@@ -57,7 +57,7 @@ func TestARefoundedStewardGrantsNoneOfALimitThatNobodyHasClaimed(t *testing.T) {
 	l := New()
 	expect(t, l, limited(1, 300, 1, 2), true, "the first plan")
 	op := checkIn(l, 1, 1, 1)
-	op.CheckIn.Request.Claims = []wire.Claim{{Used: 900}, {Link: plan.FirstLimit, Used: 50}}
+	op.CheckIn.Request.Claims = []wire.Claim{{Used: 900, Quota: 900}, {Link: plan.FirstLimit, Used: 50, Quota: 50}}
 	expect(t, l, op, true, "a claim of most of the link, and little of the limit")
 	transfer := func(total unit.Kbps) *Transfer {
 		return &Transfer{Caller: caller(l, 1), Link: plan.FirstLimit, Total: total}
@@ -100,7 +100,7 @@ func TestALimitAddedWhileAnEdgeIsAwaitedCountsWhatThatEdgeMayHold(t *testing.T) 
 	first.Adopt.Limits = nil
 	expect(t, l, first, true, "the first plan")
 	op := checkIn(l, 1, 1, 1)
-	op.CheckIn.Request.Claims = []wire.Claim{{Used: 500}}
+	op.CheckIn.Request.Claims = []wire.Claim{{Used: 500, Quota: 500}}
 	expect(t, l, op, true, "a claim of half the link")
 	expect(t, l, limited(2, 500), true, "a new limit, all of which the silent edge may be using")
 	expect(t, l, Op{Return: &Transfer{Caller: caller(l, 1), Link: plan.FirstLimit, Total: 500}}, true, "a return")

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -161,21 +160,22 @@ func Decode(data []byte) ([]Op, error) {
 	return e.Ops, nil
 }
 
+// Needs returns the feature version that a replica must support to apply some operations.
+func Needs(ops []Op) (f plan.Features) {
+	for i := range ops {
+		if adopt := ops[i].Adopt; adopt != nil {
+			f = max(f, adopt.Features)
+		}
+	}
+	return f
+}
+
 func (op *Op) check() error {
 	switch {
 	case *op == Op{}:
 		return errors.New("an operation is empty")
-	case op.Adopt != nil:
-		return supported(op.Adopt.Features)
 	case op.Restate != nil:
-		return cmp.Or(supported(op.Restate.Features), op.Restate.Audit())
-	}
-	return nil
-}
-
-func supported(f plan.Features) error {
-	if f > plan.SupportedFeatures {
-		return fmt.Errorf("it needs feature version %d: %w", f, codec.ErrUnknown)
+		return op.Restate.Audit()
 	}
 	return nil
 }

@@ -60,9 +60,6 @@ func (p *Plan) Follows(old *Plan) error {
 
 // followsIn is Follows for a plan whose nodes and links differ from old's only at these places.
 func (p *Plan) followsIn(old *Plan, nodes, links []int) error {
-	if err := p.Supported(); err != nil {
-		return err
-	}
 	if p.Cluster != old.Cluster {
 		return errors.New("the plan belongs to another cluster")
 	}

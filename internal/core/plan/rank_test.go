@@ -26,7 +26,6 @@ func TestFollows(t *testing.T) {
 		"another cluster": func(p *Plan) { p.Cluster = "d" },
 		"drops":           func(p *Plan) { p.Links = nil },
 		"another link":    func(p *Plan) { p.Links[0].Name = "metro" },
-		"feature version": func(p *Plan) { p.Features = SupportedFeatures + 1 },
 		"malformed":       func(p *Plan) { p.Nodes[0].Backups = []unit.NodeID{1} },
 	} {
 		next := sample()

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/clock"
 	"headroom/internal/core/env"
 	"headroom/internal/core/exchange"
+	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -159,5 +160,16 @@ func TestASilentEdgeIsReclaimedSoonAfterItsHorizonAndNotBefore(t *testing.T) {
 	}
 	if o.pass(5 * time.Second); o.steward.committed.Account(1).Open {
 		t.Error("the account is still open")
+	}
+}
+
+func TestAReplicaAppliesNothingOfAFeatureVersionThatItLacks(t *testing.T) {
+	o := newOffice(t)
+	o.steward.Follow()
+	applied, later := o.steward.Applied(), ledger.New()
+	later.Features = o.site.Features + 1
+	entry := ledger.Encode([]ledger.Op{{Tick: new(time.Hour)}, {Adopt: &ledger.Adopt{Plan: plan.Rank{Version: 2}, Features: later.Features}}})
+	if o.steward.Apply(entry) == nil || o.steward.Restore(later.Snapshot()) == nil || o.steward.Applied() != applied {
+		t.Error("it went on")
 	}
 }

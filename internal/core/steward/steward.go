@@ -40,6 +40,7 @@ type Site struct {
 	Plan  *plan.Plan // The node's current plan.
 
 	Self       unit.NodeID
+	Features   plan.Features        // The node supports up to this version.
 	InDoubt    func() bool          // It says whether the node's own edge is in doubt. Nil means never.
 	LostBefore func(unit.Time) bool // It says whether that edge last started in doubt before a time.
 }
@@ -67,6 +68,9 @@ func (s *Steward) Apply(entry []byte) error {
 	}
 	ops, err := ledger.Decode(entry)
 	if err == nil {
+		err = s.site.Features.Check(ledger.Needs(ops))
+	}
+	if err == nil {
 		s.apply(ops)
 	}
 	return err
@@ -93,6 +97,9 @@ func (s *Steward) Snapshot() []byte { return s.committed.Snapshot() }
 // Restore implements replica.Machine.
 func (s *Steward) Restore(snapshot []byte) error {
 	l, err := ledger.Restore(snapshot)
+	if err == nil {
+		err = s.site.Features.Check(l.Features)
+	}
 	if err == nil {
 		s.committed, s.tickedAt = l, s.site.Clock.Mono()
 	}
