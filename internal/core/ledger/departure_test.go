@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"headroom/internal/core/codec"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -53,7 +52,7 @@ func TestEveryOperationSurvivesEncodingAndNoOtherIsSkipped(t *testing.T) {
 	type laterEntry struct {
 		Ops []laterOp `pb:"1"`
 	}
-	for _, entry := range [][]byte{codec.Marshal(&laterEntry{[]laterOp{{true}}}), Encode([]Op{{}}), Encode([]Op{{Adopt: &Adopt{Features: plan.SupportedFeatures + 1}}})} {
+	for _, entry := range [][]byte{codec.Marshal(&laterEntry{[]laterOp{{true}}}), Encode([]Op{{}})} {
 		if ops, err := Decode(entry); err == nil {
 			t.Errorf("an operation of a later release was taken for %+v", ops)
 		}

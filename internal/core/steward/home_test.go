@@ -45,8 +45,10 @@ func (o *office) takeNumber(edge unit.NodeID, run unit.RunID, seen unit.RunNumbe
 func TestHomeAnswersOnlyWhatItHasCommitted(t *testing.T) {
 	o := newHome(t, 0)
 	o.stalled = true
-	if o.takeNumber(resident, 7, 0) != nil || o.takeNumber(resident, 7, 0) != nil {
-		t.Fatal("a number was given before its commit")
+	for range 2 {
+		if o.takeNumber(resident, 7, 0) != nil {
+			t.Fatal("a number was given before its commit")
+		}
 	}
 	o.stalled = false
 	for _, r := range []*wire.Register{last[*wire.Register](o, resident), o.takeNumber(resident, 7, 1), o.takeNumber(resident, 8, 0)} {
