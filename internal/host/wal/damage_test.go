@@ -94,6 +94,15 @@ func TestVerdictLastsUntilAFrameIsSaved(t *testing.T) {
 	}
 }
 
+func TestADamagedLogsFilesMakeRoomOnceAQuotaIsUsedUp(t *testing.T) {
+	r := threeSegments(t)
+	r.fs.find(r.w.live[1].path).cache[100] ^= 1
+	r.fs.quota = r.fs.root.bytes()
+	r.expectDamage()
+	r.give(100, false, false)
+	r.mustSave()
+}
+
 func TestNewerFormatIsAnErrorAndIsLeftAlone(t *testing.T) {
 	r := threeSegments(t)
 	clear(r.fs.find(r.w.live[0].path).cache[:segmentOverhead])

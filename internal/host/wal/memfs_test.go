@@ -23,6 +23,7 @@ type memFS struct {
 	rand  *rand.Rand
 	root  *inode
 	space int // zero for no limit
+	quota int // likewise; as on ext4, Free does not show it
 	ops   int
 	fault func(op int, name string) error // nil for none; an operation that fails may be partly done
 }
@@ -193,6 +194,9 @@ func (n *inode) Put(b []byte, at int) error {
 		if grow := at + len(b) - len(n.cache); grow > 0 {
 			if n.fs.space > 0 && n.fs.root.bytes()+grow > n.fs.space {
 				return syscall.ENOSPC
+			}
+			if n.fs.quota > 0 && n.fs.root.bytes()+grow > n.fs.quota {
+				return syscall.EDQUOT
 			}
 			n.cache = append(n.cache, make([]byte, grow)...)
 		}

@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -208,7 +207,7 @@ func (p *pool) grow(size int, rest func()) (*segment, error) {
 		p.dirMade = true
 	}
 	s, err := p.create(size, rest)
-	if errors.Is(err, syscall.ENOSPC) && p.dropEvidence() == nil {
+	if isFull(err) && p.dropEvidence() == nil {
 		return p.create(minSegment, rest)
 	}
 	return s, err

@@ -49,9 +49,12 @@ func (p *pool) waits() bool {
 	return p.wanted > room
 }
 
+// isFull reports whether an error says that the disk, or this user's quota of it, is used up.
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
 // starved reports whether the disk has no room for what the pool needs.
 func (p *pool) starved() bool {
-	return errors.Is(p.failure, syscall.ENOSPC) && (p.waits() || p.owned() < p.need())
+	return isFull(p.failure) && (p.waits() || p.owned() < p.need())
 }
 
 func (p *pool) survey() outlook {
