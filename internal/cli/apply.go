@@ -35,8 +35,8 @@ func newApplyCommand() *cobra.Command {
 It is safe to interrupt and to repeat. If someone else's change comes first, nothing is done.
 
 It asks before it removes an edge, a link or a class, before it would end sessions or demote a class, and if
-the file looks cut short or seems to rename a link without 'was'. Without a terminal it refuses such a change,
-unless it is given --yes. FILE may be - for standard input.
+the file looks cut short, seems to rename a link without 'was', or leaves out trust_disk for a trusted disk.
+Without a terminal it refuses such a change, unless it is given --yes. FILE may be - for standard input.
 
 --dry-run also lists, from live use, the links that the change would overfill and what would be stranded.
 
@@ -84,10 +84,12 @@ func (p *proposal) derive(old *plan.Plan, _ []string) (*plan.Plan, error) {
 	if p.next != nil {
 		p.drained = nil
 	}
-	if id, has := placement.NodeNamed(old, topology.AllEdges); !has || old.Nodes[id].State == plan.Retired {
-		if err := p.wanted.CheckNewIDs(); err != nil {
-			return nil, err
-		}
+	var running []topology.Edge
+	for _, id := range old.Unretired() {
+		running = append(running, topology.Edge{ID: old.Nodes[id].Name, Region: old.Nodes[id].Region})
+	}
+	if err := p.wanted.CheckNewNames(running); err != nil {
+		return nil, err
 	}
 	next, err := p.admin.placeOnRunning(old, placement.Survey{Drained: p.drained}, func(s placement.Survey) (*plan.Plan, error) {
 		next, _, err := s.Change(old, p.wanted, unit.TimeOf(time.Now()))
@@ -151,9 +153,8 @@ func (a *admin) apply(wanted *topology.Topology, dryRun, yes bool) error {
 		return a.commit(p, placement.Diff{})
 	}
 	diff := placement.Compare(p.old, p.next)
-	a.result.Hazards = append(placement.Hazards(p.old, p.next, wanted), loopbackHazards(p.old, p.next)...)
+	a.result.Hazards = slices.Concat(placement.Hazards(p.old, p.next, wanted), loopbackHazards(p.old, p.next), trustHazards(p.old, p.next), p.returningDown())
 	effect := ""
-	a.result.Hazards = append(a.result.Hazards, p.returningDown()...)
 	if dryRun || !yes && p.needsRehearsal() {
 		if p.frozen, err = a.frozenIn(p.old); err != nil {
 			return err

@@ -26,7 +26,8 @@ the cluster, and client.json makes reservations.
 Each edge needs a peer and an api address in the topology. If none has one off loopback, the
 missing ones are free ports on this machine.
 
-If the topology does not set trust_disk, this asks about it on a terminal. Otherwise no disk is trusted.`,
+A topology with an address off loopback must state trust_disk, for all nodes or for each.
+` + howToChooseTrust,
 		Example: "  headroom init --topology network.yaml --dir prod",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -34,14 +35,14 @@ If the topology does not set trust_disk, this asks about it on a terminal. Other
 			if err != nil {
 				return err
 			}
-			if err := t.CheckNewIDs(); err != nil {
-				return err
-			}
-			if err := settleTrust(cmd, t, file, atTerminal(cmd)); err != nil {
+			if err := t.CheckNewNames(nil); err != nil {
 				return err
 			}
 			p := placement.Found(t, nodedir.NewClusterID())
 			if err := local.AssignAddresses(nil, p); err != nil {
+				return err
+			}
+			if err := requireStatedTrust(p, file); err != nil {
 				return err
 			}
 			if err := placement.CheckSize(p); err != nil {

@@ -33,7 +33,7 @@ are written to cluster.json in the folder. Each edge logs to nodes/EDGE/edge.log
 				}
 				// A folder that has a cluster is resumed, whatever its edges are called.
 				if _, missing := nodedir.OpenCluster(config.Dir); missing != nil {
-					if err := config.Topology.CheckNewIDs(); err != nil {
+					if err := config.Topology.CheckNewNames(nil); err != nil {
 						return err
 					}
 				}

@@ -56,7 +56,8 @@ func TestDeployFromInit(t *testing.T) {
 	for i, n := range spareAddresses(t, 3) {
 		keys = append(keys, fmt.Sprintf("peer: %q, api: 'e%d.example:7101'", n.PeerAddr, i))
 	}
-	dir, file := t.TempDir(), writeFile(t, oneLink(keys...))
+	dir, file := t.TempDir(), writeFile(t, trusted+"\n"+oneLink(keys...))
+	fails(t, "does not state trust_disk", "init", "--dir", dir, "--topology", writeFile(t, oneLink(keys...)))
 	fails(t, "needs both a peer and an api address", "init", "--dir", dir, "--topology", writeFile(t, oneLink(keys[0], "")))
 	succeeds(t, "init", "--dir", dir, "--topology", file)
 	fails(t, "not empty", "init", "--dir", dir, "--topology", file)

@@ -54,7 +54,7 @@ func small(t *testing.T, name string, duration time.Duration) *workload.Workload
 func TestPartsCutFibresAndEndFences(t *testing.T) {
 	tr := &trial{cluster: &cluster{t: t}, load: small(t, "primetime", 8*time.Second)}
 	tr.at(0.5, "edge-005", workload.Stop, workload.Restart)
-	tr.at(1, "edge-006", workload.PowerOff, workload.Restart, workload.Unfence)
+	tr.at(1, "edge-006", workload.PowerOff, workload.Wipe, workload.Restart, workload.Unfence)
 	slices.SortStableFunc(tr.load.Events, func(a, b workload.Event) int { return cmp.Compare(a.At, b.At) })
 	res, _ := inParts(t, tr.load)
 	check(t, unless(len(res.Cuts) == 2 && res.Cuts[0].Moved > 0 && res.Cuts[1].Moved > 0, "the cuts: %+v", res.Cuts))

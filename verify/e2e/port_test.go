@@ -36,7 +36,7 @@ func startSecuredEdge(t *testing.T, initFlags ...string) securedEdge {
 	t.Helper()
 	dir := t.TempDir()
 	// The API's address is off loopback, which is what turns on TLS. Nothing connects to it.
-	network := oneLink(fmt.Sprintf("peer: %q, api: 'e0.example:7101'", spareAddresses(t, 1)[0].PeerAddr))
+	network := trusted + "\n" + oneLink(fmt.Sprintf("peer: %q, api: 'e0.example:7101'", spareAddresses(t, 1)[0].PeerAddr))
 	succeeds(t, append([]string{"init", "--dir", dir, "--topology", writeFile(t, network)}, initFlags...)...)
 	_, address := startEdge(t, filepath.Join(dir, "nodes", "e0"))
 	return securedEdge{address, dir}

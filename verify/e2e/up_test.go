@@ -131,8 +131,7 @@ func TestFaultCommand(t *testing.T) {
 	_, err = first.Reserve(t.Context(), request("r1", "iptv"))
 	check(t, err)
 
-	// Whether a power loss is free depends on this machine, but it is never taken for a crash.
-	for action, proofs := range map[string]string{"kill": "same-boot", "stop": "closed", "power-off": "trusted-disk none"} {
+	for action, proof := range map[string]string{"kill": "same-boot", "stop": "closed", "power-off": "trusted-disk"} {
 		succeeds(t, "fault", action, "edge-001", "--dir", dir)
 		check(t, unless(!listening(edges[0]), "the edge still listens after %s", action))
 		succeeds(t, "fault", "restart", "edge-001", "--dir", dir)
@@ -141,7 +140,7 @@ func TestFaultCommand(t *testing.T) {
 			state, err = first.Status.GetEdge(t.Context(), &v1.GetEdgeRequest{})
 			return errors.Join(err, unless(state.GetReady(), "it is not ready after %s", action))
 		})
-		check(t, unless(slices.Contains(strings.Fields(proofs), state.Proof), "after %s its proof is %s", action, state.Proof))
+		check(t, unless(state.Proof == proof, "after %s its proof is %s", action, state.Proof))
 	}
 }
 

@@ -1,5 +1,6 @@
 # The network that `headroom up` starts when it is given no file.
 max_ttl: 4h
+trust_disk: true
 links:
   - {id: up-001, capacity: 200Gbps}
   - {id: up-002, capacity: 200Gbps}

@@ -61,7 +61,7 @@ func ParseInventory(name string, data []byte) (*Inventory, error) {
 		problem.Cause = strings.Replace(problem.Cause, "links and edges", "nodes, circuits and services", 1)
 		return nil, &FileError{File: name, Problems: []Problem{problem}}
 	}
-	p := inventoryParser{parser: newParser(), sites: map[string]SiteID{}, siteLines: map[string]int{}, serviceLines: map[string]int{}}
+	p := inventoryParser{parser: newParser(), sites: map[string]SiteID{}, siteLines: map[string]int{}, serviceLines: map[string]int{}, ducts: newSpellings()}
 	p.inventory(root)
 	if err := p.fileError(name); err != nil {
 		return nil, err
@@ -77,6 +77,7 @@ type inventoryParser struct {
 	sites        map[string]SiteID
 	siteLines    map[string]int
 	serviceLines map[string]int
+	ducts        spellings
 }
 
 func (p *inventoryParser) inventory(root *node) {
@@ -142,6 +143,9 @@ func (p *inventoryParser) circuit(n *node) {
 		name, _ := p.checked(duct, "duct", CheckName)
 		if duct == f["ducts"] && strings.Contains(name, ",") {
 			p.fail(duct, "ducts %.70q may be one duct or several; put several in brackets, and one that has a comma in quotes and brackets", name)
+		}
+		if other := p.ducts.add(name); other != "" {
+			p.fail(duct, "duct %.70q is also spelt %.70q, and a cut of one would miss the other's circuits; spell them alike, or give them clearly different names", name, other)
 		}
 		c.Ducts = append(c.Ducts, name)
 	}

@@ -3,20 +3,13 @@ package topology
 import (
 	"errors"
 	"fmt"
-	"net"
-	"net/netip"
 	"regexp"
-	"slices"
-	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 )
 
-var (
-	edgeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
-	hostPattern   = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
-)
+var edgeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
 // A command's TARGET is an edge's id, with or without EdgePrefix, or a region, or AllEdges.
 const (
@@ -34,11 +27,22 @@ func TargetOf(id string) string {
 	return id
 }
 
-// CheckNewIDs refuses an id that commands would misread. Parse lets it pass, because a cluster that has
-// such a node must still be able to apply its topology.
-func (t *Topology) CheckNewIDs() error {
-	if slices.ContainsFunc(slices.Concat(t.Edges, t.Stewards), func(e Edge) bool { return e.ID == AllEdges }) {
-		return fmt.Errorf("a new edge or steward machine cannot have the id %q, which commands take to mean every edge", AllEdges)
+// CheckNewNames refuses an id that commands would misread, and a second spelling of a region. What the running
+// nodes have already may stay, so that their cluster can still apply its topology. That is why Parse lets both pass.
+func (t *Topology) CheckNewNames(running []Edge) error {
+	ids, regions := map[string]bool{}, map[string]bool{}
+	for _, n := range running {
+		ids[n.ID], regions[n.Region] = true, true
+	}
+	spelt := newSpellings()
+	for _, n := range t.Nodes() {
+		other := spelt.add(n.Region)
+		switch bothRun := regions[n.Region] && regions[other]; {
+		case n.ID == AllEdges && !ids[n.ID]:
+			return fmt.Errorf("a new edge or steward machine cannot have the id %q, which commands take to mean every edge", AllEdges)
+		case other != "" && !bothRun:
+			return fmt.Errorf("%s has the region %q and another node has %q, which would count as two regions that never fail together; spell them alike, or give them clearly different names", n.ID, n.Region, other)
+		}
 	}
 	return nil
 }
@@ -75,20 +79,6 @@ func checkLabel(text string) error {
 		return fmt.Errorf("is longer than %d bytes", MaxLabelBytes)
 	case strings.ContainsFunc(text, unicode.IsControl):
 		return errors.New("has a line break or another control character")
-	}
-	return nil
-}
-
-func checkAddress(addr string) error {
-	host, port, err := net.SplitHostPort(addr)
-	if err != nil {
-		return errors.New("must be host:port, such as 10.0.0.7:7100")
-	}
-	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
-		return errors.New("needs a port from 1 to 65535")
-	}
-	if _, err := netip.ParseAddr(host); err != nil && !hostPattern.MatchString(host) {
-		return errors.New("needs a host name or an IP address before the port")
 	}
 	return nil
 }

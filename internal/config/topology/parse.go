@@ -83,14 +83,14 @@ func Parse(name string, data []byte) (*Topology, error) {
 
 type parser struct {
 	walker
-	out          Topology
-	links        map[string]unit.LinkID
-	linkLines    []int
-	edgeLines    map[string]int // by id in lower case, since some file systems ignore case
-	addressLines map[string]int
-	wasLines     map[string]int
-	hops         int
-	regionless   []nodeEntry
+	out        Topology
+	links      map[string]unit.LinkID
+	linkLines  []int
+	edgeLines  map[string]int // by id in lower case, since some file systems ignore case
+	peers      []peerEntry
+	wasLines   map[string]int
+	hops       int
+	regionless []nodeEntry
 }
 
 // nodeEntry is where a file describes an edge or a steward machine.
@@ -100,7 +100,7 @@ type nodeEntry struct {
 }
 
 func newParser() *parser {
-	return &parser{links: map[string]unit.LinkID{}, edgeLines: map[string]int{}, addressLines: map[string]int{}, wasLines: map[string]int{}}
+	return &parser{links: map[string]unit.LinkID{}, edgeLines: map[string]int{}, wasLines: map[string]int{}}
 }
 
 func (p *parser) file(root *node) {
@@ -135,6 +135,7 @@ func (p *parser) machines(f map[string]*node) {
 	for _, n := range p.list(f["stewards"], "stewards", MaxStewards) {
 		p.stewardMachine(n)
 	}
+	p.checkPeers()
 	// A forgotten region would quietly become one of its own, with stewards and backups to match.
 	if len(p.regionless) < len(p.out.Edges)+len(p.out.Stewards) {
 		for _, r := range p.regionless {
@@ -221,11 +222,12 @@ func (p *parser) node(n *node, kind string, f map[string]*node) Edge {
 		p.regionless = append(p.regionless, nodeEntry{n, kind})
 	}
 	region, _ := p.checked(f["region"], "region", CheckName)
+	api, _ := p.checked(f["api"], "api address", checkAddress)
 	return Edge{
 		ID:     id,
 		Region: cmp.Or(region, DefaultRegion),
-		Peer:   p.address(f["peer"], "peer address"),
-		API:    p.address(f["api"], "api address"),
+		Peer:   p.peerAddress(f["peer"]),
+		API:    api,
 
 		TrustDisk: p.trust(f["trust_disk"]),
 		Labels:    p.labels(f["labels"]),
@@ -280,15 +282,6 @@ func (p *parser) unique(lines map[string]int, key string, n *node, what, typed s
 	} else {
 		lines[key] = n.Line()
 	}
-}
-
-func (p *parser) address(n *node, what string) string {
-	addr, ok := p.checked(n, what, checkAddress)
-	// Peers dial a peer address, so it names one node. Every machine may serve its API on 0.0.0.0:7101.
-	if ok && what == "peer address" {
-		p.unique(p.addressLines, strings.ToLower(addr), n, what, addr)
-	}
-	return addr
 }
 
 func (p *parser) paths(n *node) []Path {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/workload"
 )
@@ -110,7 +111,7 @@ func (b *builder) topology() *topology.Topology {
 	if b.placed != nil {
 		return b.placed
 	}
-	t := &topology.Topology{MaxTTL: maxTTL, Lease: topology.DefaultLease}
+	t := &topology.Topology{MaxTTL: maxTTL, Lease: topology.DefaultLease, TrustDisk: plan.TrustAlways}
 	for r, edges := range b.regions {
 		for _, e := range edges {
 			t.Edges = append(t.Edges, topology.Edge{ID: b.edgeID(e), Region: regionName(r)})

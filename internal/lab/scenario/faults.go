@@ -50,7 +50,7 @@ func (b *builder) addFaults() {
 }
 
 // outages has what a site and its operator do to machines: a planned move, a loss of power, and a
-// machine that is destroyed. The operator ends each fence soon after.
+// machine that is destroyed. Only the last leaves a fence, which the operator ends soon after.
 func outages(b *builder) {
 	b.tree()
 	victims := b.byShare()[b.Edges/2-1:]
@@ -63,7 +63,6 @@ func outages(b *builder) {
 	do(9, workload.Restart, moved)
 	do(15, workload.PowerOff, unplugged)
 	do(18, workload.Restart, unplugged)
-	do(24, workload.Unfence, unplugged)
 	do(30, workload.PowerOff, destroyed)
 	do(31, workload.Wipe, destroyed)
 	do(33, workload.Restart, destroyed)
