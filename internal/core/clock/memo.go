@@ -14,14 +14,13 @@ const memoPeriod = time.Second
 // Memo is what a trusted clock leaves for the next process of the same boot, so that a node which
 // restarts while it is cut off still knows the time. The zero Memo says nothing.
 type Memo struct {
-	_            struct{} `cbor:",toarray"`
-	At           unit.Mono
-	Origin       unit.Time
-	Wall         unit.Time
-	Lowest       unit.Time
-	AgreedAt     unit.Mono
-	AgreedOrigin unit.Time
-	Rate         Rate
+	At           unit.Mono `pb:"1"`
+	Origin       unit.Time `pb:"2"`
+	Wall         unit.Time `pb:"3"`
+	Lowest       unit.Time `pb:"4"`
+	AgreedAt     unit.Mono `pb:"5"`
+	AgreedOrigin unit.Time `pb:"6"`
+	Rate         Rate      `pb:"7"`
 }
 
 // Memo changes when Trusted does or either clock is set, and otherwise once in a memoPeriod.

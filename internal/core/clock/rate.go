@@ -35,9 +35,8 @@ func Least(reading unit.Mono) time.Duration {
 
 // Rate is a measurement of the monotonic clock. The zero Rate says that there is none yet.
 type Rate struct {
-	_    struct{} `cbor:",toarray"`
-	Gain PPM
-	Span time.Duration
+	Gain PPM           `pb:"1"`
+	Span time.Duration `pb:"2"`
 }
 
 // worst is the most that the clock may gain, or with a negative sign lose. Safety rests on it, so a

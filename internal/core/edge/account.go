@@ -4,8 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/edge/contact"
+	"headroom/internal/core/edge/record"
 	"headroom/internal/core/exchange"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -19,9 +20,12 @@ const maxOutbox = 16
 // fetches it from the ledger, which from then on ignores earlier runs, and the boot mark keeps it
 // for the run's next process.
 type account struct {
-	group  wire.Group
+	contact.Contact
 	shares []*share
-	contact
+
+	standing *wire.Standing // This has yet to be answered with a check-in.
+	heard    *wire.Standing // This is the last standing that was heard.
+	heardAt  unit.Mono
 
 	checkedIn bool
 	stocked   bool // The steward has answered the first report.
@@ -33,7 +37,6 @@ type account struct {
 	fences fenceList
 
 	carriedUntil unit.Time // This was the horizon under the steward's previous generation, if that is known.
-	carriedFence unit.Time // That generation's last fence for this edge lasted until then.
 
 	end     exchange.End
 	refill  refillTimer
@@ -53,28 +56,16 @@ type outgoing struct {
 	message wire.Message
 }
 
-// reset forgets all but which links the account covers.
-func (a *account) reset(p *plan.Plan, id unit.StewardID) {
-	s := &p.Stewards[id]
-	*a = account{
-		group: wire.Group{Steward: id, Generation: s.Generation}, shares: a.shares, lines: a.lines,
-		contact: contact{leader: s.Likely()[0], voters: s.Likely()},
-	}
-	a.enter(0)
-}
-
 // refound moves the account to its steward's new generation, to which it will claim its old quota.
-// What is set aside is left out, because the new steward's fence stands for that.
-func (a *account) refound(p *plan.Plan) {
-	horizon, fenced := a.horizon, max(a.carriedFence, a.fences.until())
+func (a *account) refound(c contact.Contact) {
 	for _, s := range a.shares {
-		s.carried = max(0, s.quota()-s.setAside())
+		s.carried = s.quota()
 		if s.draining {
 			s.fitted = wire.Unknown
 		}
 	}
-	a.reset(p, a.group.Steward)
-	a.carriedUntil, a.carriedFence = horizon, fenced
+	*a = account{Contact: c, shares: a.shares, lines: a.lines, carriedUntil: a.horizon}
+	a.enter(0)
 }
 
 // enter begins an epoch, whose totals start from zero.
@@ -83,7 +74,7 @@ func (a *account) enter(epoch unit.Epoch) {
 	a.fences = fenceList{}
 	for _, s := range a.shares {
 		s.granted, s.returned, s.sent, s.draining, s.gauge = 0, 0, 0, false, policy.Estimator{}
-		s.fence = fencePart{need: s.fence.need}
+		s.inherits = false
 	}
 }
 
@@ -161,15 +152,15 @@ func (a *account) post(to unit.NodeID, m wire.Message) {
 
 // report sends the account's news. A further page also goes on with a restatement.
 func (q *quota) report(now unit.Mono, a *account, further bool) {
-	r := &wire.Report{Group: a.group, Epoch: a.epoch, Run: q.recovery.Head().Run, EndFences: q.fencing.fenceOrder(a)}
-	r.Promise = q.edge.Witnessed(a.group).Promise
+	r := &wire.Report{Group: a.Group, Epoch: a.epoch, Run: q.head().Run, EndFences: q.fenceOrder(a)}
+	r.Promise = q.promise(a)
 	if a.offering {
 		r.Closing = q.edge.offer(a)
 	}
 	r.Pos = max(q.log.Synced(), a.gate) // Synced by the time the report leaves, and is past the releases behind its returns.
 	// A renewal that is nearly due rides on an urgent report, which is answered anyway.
 	urgent := a.urgent || further
-	renew, to := now >= a.renewAt || urgent && now >= a.renewAt.Add(-q.plan.Renewal()/4), a.leader
+	renew, to := now >= a.renewAt || urgent && now >= a.renewAt.Add(-q.plan.Renewal()/4), a.Leader
 	if renew {
 		// The spread keeps edges that started together from renewing together.
 		period := q.plan.Renewal()
@@ -177,7 +168,7 @@ func (q *quota) report(now unit.Mono, a *account, further bool) {
 		r.Routine = !a.news && !a.end.Due(now)
 	}
 	if a.end.Overdue(now) {
-		to = q.nextContact(a, a.end.Tries())
+		to = a.Next(q.plan, a.end.Tries(), true)
 	}
 	if further {
 		r.Header = a.end.NextPage(now)
@@ -229,24 +220,23 @@ func (a *account) takeLines(now unit.Mono, restating bool) (lines []wire.ReportL
 func (q *quota) commonRenewal(a *account) unit.Mono {
 	const instants, phases = 10, 61
 	step := q.plan.Renewal() / instants
-	phase := step * time.Duration(a.group.Steward%phases) / phases
+	phase := step * time.Duration(a.Group.Steward%phases) / phases
 	at := q.clock.Now().Add(a.renewAt.Sub(q.clock.Mono()) + phase)
 	return a.renewAt.Add(-time.Duration(at) % step)
 }
 
-// PutOff takes the news of a statement that the edge may not heed yet.
-func (e *Edge) PutOff(m *wire.Statement) {
-	if a := e.quota.account(m.Group); a != nil && m.Run == e.recovery.Head().Run {
-		a.end.PutOff(e.clock.Mono(), m.Header)
+func (q *quota) putOff(m *wire.Statement) {
+	if a := q.account(m.Group); a != nil && m.Run == q.head().Run {
+		a.end.PutOff(q.clock.Mono(), m.Header)
 	}
 }
 
 func (q *quota) hearStatement(from unit.NodeID, m *wire.Statement) {
 	a := q.account(m.Group)
-	if a == nil || m.Run != q.recovery.Head().Run || m.Epoch < a.epoch || m.Term < a.term {
+	if a == nil || m.Run != q.head().Run || m.Epoch < a.epoch || m.Term < a.Term {
 		return
 	}
-	q.edge.bearWitness(witness{Group: a.group, Last: m.Witness})
+	q.bearWitness(record.Witness{Group: a.Group, Last: m.Witness})
 	q.edge.hearLinkStates(m.States)
 	if !q.knowsLimit(m.NewestLimit) {
 		return
@@ -258,7 +248,7 @@ func (q *quota) hearStatement(from unit.NodeID, m *wire.Statement) {
 		return
 	}
 	now := q.clock.Mono()
-	if a.follow(from, m.Term) || !a.checkedIn {
+	if a.Follow(from, m.Term, nil) || !a.checkedIn {
 		a.end.Restart()
 	}
 	fresh, answered := a.end.Receive(now, m.Header)
@@ -280,6 +270,7 @@ func (q *quota) hearStatement(from unit.NodeID, m *wire.Statement) {
 			q.moved += max(0, l.Granted-s.granted)
 		}
 		s.granted, s.returned, s.sent = max(s.granted, l.Granted), max(s.returned, l.Returned), max(s.sent, l.Returned)
+		s.inherits = false
 		a.mark.note(s)
 		q.touch(s)
 		if fresh {
@@ -289,9 +280,10 @@ func (q *quota) hearStatement(from unit.NodeID, m *wire.Statement) {
 	}
 	a.refill.heard(now, m, q.moved > moved, &q.refills)
 	if m.Header.Full {
-		q.edge.rememberLeaders()
+		q.rememberLeader(a)
 	}
 	if !a.checkedIn {
 		q.welcome(a)
 	}
+	q.settle(a)
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"headroom/internal/core/edge/contact"
+	"headroom/internal/core/edge/start"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
@@ -38,11 +40,11 @@ type linkChange struct {
 	nest    []*share      // It has the link's share and then one for each limit, if there are any.
 }
 
-// SetPlan begins to adopt a plan, which must already be saved.
-func (e *Edge) SetPlan(p *plan.Plan) { e.adoption = e.newAdoption(p) }
+// setPlan begins to adopt a plan, which must already be saved.
+func (e *Edge) setPlan(p *plan.Plan) { e.adoption = e.newAdoption(p) }
 
-// Adopt gives the adoption a turn, and returns the plan that the node is to follow.
-func (e *Edge) Adopt() *plan.Plan {
+// adopt gives the adoption a turn, and returns the plan that the node is to follow.
+func (e *Edge) adopt() *plan.Plan {
 	if a := e.adoption; a != nil && e.log.Sealed() {
 		return a.plan // A run that has ended stays as it is.
 	}
@@ -52,10 +54,8 @@ func (e *Edge) Adopt() *plan.Plan {
 				break
 			}
 			e.adoption = nil
-			e.shipper.SetBackups(a.plan.Nodes[e.self].Backups)
+			e.shipper.SetPlan(a.plan)
 			e.switchTo(a)
-			e.records.saveState()
-			e.saveTip(e.synced)
 		}
 	}
 	for turn := e.pacer.Turn(); e.dropped.Len() > 0 && turn.Lasts(); {
@@ -99,9 +99,7 @@ func (e *Edge) newAdoption(p *plan.Plan) *adoption {
 
 // mayHold reports whether the edge needs an account for a link.
 func (a *adoption) mayHold(link unit.LinkID) bool {
-	_, sharer := slices.BinarySearch(a.plan.Links[link].Sharers, a.self)
-	_, former := slices.BinarySearch(a.plan.Links[link].Former, a.self)
-	return sharer || former || a.shares[link] != nil
+	return start.MayHold(&a.plan.Links[link], a.self) || a.shares[link] != nil
 }
 
 // compareLink notes a link if the plan changes it. The shares that it makes have no account yet, and so take no part.
@@ -141,10 +139,12 @@ func (s *share) limits() []*share { return s.nest[min(1, len(s.nest)):] }
 
 // switchTo makes a plan the present one.
 func (e *Edge) switchTo(a *adoption) {
-	e.noteDraining(a.plan)
-	e.plan, e.quota.plan, e.records.plan = a.plan, a.plan, a.plan.Rank()
+	e.plan, e.quota.plan = a.plan, a.plan
+	if a.plan.Rank().After(e.state.Plan) {
+		e.state.Plan = a.plan.Rank()
+		e.records.saveState()
+	}
 	e.usage.Rerank()
-	e.restored.table.Rerank()
 	for i := range a.changes { // Links may swap their names, so all the old ones go first.
 		if c := &a.changes[i]; c.renames() && e.linkIDs[c.share.name] == c.share.link {
 			delete(e.linkIDs, c.share.name)
@@ -158,14 +158,11 @@ func (e *Edge) switchTo(a *adoption) {
 		if e.dropped.Len() > dropped {
 			account.shares = slices.DeleteFunc(account.shares, func(s *share) bool { return s.account == nil })
 		}
-		if account.group.Generation != e.plan.Stewards[account.group.Steward].Generation {
-			account.refound(e.plan)
+		if account.Group.Generation != e.plan.Stewards[account.Group.Steward].Generation {
+			account.refound(contact.New(e.plan, e.self, account.Group.Steward, nil))
 		}
 		account.end.Resync(e.clock.Mono())
 		account.wake, account.renewAt = 0, 0 // A renewal says which plan the edge follows.
-	}
-	if e.state.Ending != nil {
-		e.fencing.setNeeds()
 	}
 	e.quota.touchAll()
 	e.bindLinkStates()
@@ -197,6 +194,7 @@ func (e *Edge) changeLink(c *linkChange) {
 	for i, limit := range s.limits() {
 		if limit.account == nil {
 			s.account.add(limit)
+			limit.inherits = s.checkedIn() && !s.overdrawn()
 		}
 		planned := c.limits[i]
 		limit.name, limit.leaving, limit.band, limit.standby, limit.standbyWanted = s.name, s.leaving, 0, 0, 0

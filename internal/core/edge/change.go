@@ -5,7 +5,7 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
-	"headroom/internal/core/recovery"
+	"headroom/internal/core/edge/record"
 	"headroom/internal/core/unit"
 )
 
@@ -44,137 +44,65 @@ func hashRoute(path string, links []string) uint64 {
 }
 
 func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
-	k, asked := book.KeyOf(r.ID), fingerprint(r)
+	k, asked, now := book.KeyOf(r.ID), fingerprint(r), e.clock.Now()
 	entry, state := e.find(k)
 	if state == book.Live && repeatsReserve(r, asked, &entry) {
-		if e.blindTo(r) && e.predatesLoss(&entry) {
-			return &mayBeReleased
-		}
-		return e.describe(r.ID, k, &entry)
-	}
-	r, refusal := e.onLastTerms(r, k)
-	if refusal != nil {
-		return refusal
+		return e.reaffirm(r.ID, k, &entry)
 	}
 	r = e.withoutRemovedPath(r, "")
 	if _, known := e.plan.ClassNamed(r.Class); !known {
 		return e.outsidePlan("the topology has no class %.130q", r.Class)
 	}
 	choices, refusal := e.listChoices(r, &defaults{
-		entry: book.Entry{Expires: e.clock.Now().Add(r.TTL), Terms: asked, Revision: admittedAs(r, e.clock.Now())}, class: r.Class, owner: r.Owner,
-		regains: r.Revision != 0,
+		entry: book.Entry{Began: now, Expires: now.Add(r.TTL), Terms: asked, Revision: admittedAs(r, e.revisionTime())}, class: r.Class, owner: r.Owner,
 	})
-	switch may := e.rules(); {
+	switch {
 	case refusal != nil:
 		return refusal
 	case r.TTL > e.plan.MaxTTL:
 		return e.outsidePlan("ttl %v is above max_ttl, %v", r.TTL, e.plan.MaxTTL)
-	case !may.Reserve, state == book.Live && !may.Show, may.Absent == recovery.CannotKnow && !e.surelyEnded(k, state) && (state == book.Dead || state != book.Live && e.lapsed(k)):
-		return e.catchingUp() // The disk may be from before the admit, a release or an extension.
-	case state == book.Live && outlived(r, &entry):
-		if e.endings.holderEnded(k, r.Revision) {
-			return &reused
-		}
 	case state == book.Live:
 		return &exists
-	case r.Revision != 0:
-		if refusal := e.unregainable(r, k, state); refusal != nil {
-			return refusal
-		}
-	case may.Absent == recovery.MaybeLost && (e.hasRestoredExpiry(k, &entry) || e.lapsed(k)):
-		return &maybeLost // It has expired as far as a backup knew, but may have been extended.
-	case state == book.Dead, e.lapsed(k):
+	case r.Revision != 0 && (state == book.Dead || !e.state.Breaks.Gaps.Admitted(r.Revision)):
+		return e.absent(r, state) // The log has had this reservation, so it has ended.
+	case state == book.Dead:
 		return &ended
-	case e.blindTo(r):
-		return e.blindRejection(choices[0].route)
 	case e.crowded():
 		return e.outOfMemory()
-	case e.endsFull(k, admitsStop):
-		return e.outOfEndings()
-	}
-	if s := e.unaskedOption(choices); s != nil {
-		return s.rejection(call.CatchingUp, retryCatchingUp)
 	}
 	e.replaced = holding{}
 	c, refusal := e.choose(k, choices, &e.replaced, book.Entry{}, patient)
 	if refusal != nil {
 		return refusal
 	}
-	if state == book.Live {
-		e.evict(k, entry)
-	}
-	delete(e.lastTerms, holderIDOf(k, r.Revision))
 	e.admits++
 	e.admitted += c.rate
 	e.put(k, c, &e.replaced, book.Entry{}, call.Admitted)
 	return e.describe(r.ID, k, &c.entry)
 }
 
-// unaskedOption returns a share of some option whose steward may know of another run from this log, or nil.
-// That run may have admitted the same request by that option.
-func (e *Edge) unaskedOption(choices []choice) *share {
-	if len(choices) == 1 || e.recovery.Confirmed() {
-		return nil
-	}
-	for i := range choices {
-		for _, s := range choices[i].route.shares {
-			if !s.checkedIn() {
-				return s
-			}
-		}
-	}
-	return nil
-}
-
 func (e *Edge) release(r *call.Request) *call.Answer {
 	k := book.KeyOf(r.ID)
 	switch entry, state := e.book.Find(k); {
-	case !e.recovery.Known():
-		return e.catchingUp()
-	case state == book.Unknown && e.rules().Absent == recovery.CannotKnow && !e.fullyBacked():
-		return e.catchingUp() // Another start from this log could admit the id through a steward that has not heard of this one.
-	case state == book.Live && !means(r, &entry) && !outlived(r, &entry):
-		if !e.recovery.Confirms(entry.Stamp) {
-			return e.catchingUp()
+	case state != book.Live:
+		if refusal := e.countUnknown(); refusal != nil {
+			return refusal
 		}
-		return e.releaseAnother(r, k)
-	case state == book.Live && entry.Restored && e.namesOneHolder(r):
-		e.endRestoredHolder(r, k, entry)
-		return &done
-	case state == book.Live:
-		kind := call.Released
-		if !entry.Restored && e.expired(entry) {
-			kind = call.Expired // Clients have seen it end already, although its bandwidth was not yet freed.
-		}
-		e.recordEnd(k, &entry)
-		e.end(k, entry, kind, e.deadUntil())
-		return &done
+		e.endID(k) // Even an id that is dead already stays so for a minute from this answer.
+	case !means(r, &entry): // The reservation that it names is not live, and another has the id.
+	case e.expired(entry): // Clients have seen it end already, although its bandwidth was not yet freed.
+		e.end(k, entry, call.Expired, e.deadUntil())
+	default:
+		e.end(k, entry, call.Released, e.deadUntil())
 	}
-	if refusal := e.refuseUnknownEnd(k); refusal != nil {
-		return refusal
-	}
-	if e.mayHaveAnotherHolder(r, k) {
-		e.endHolder(r, k)
-		return &done
-	}
-	e.recordEnd(k, &book.Entry{})
-	e.endID(k) // Even an id that is dead already stays so for a minute from this answer.
 	return &done
-}
-
-// refuseUnknownEnd refuses the Release of something that the book lacks, if there is no room to remember it.
-func (e *Edge) refuseUnknownEnd(k book.Key) *call.Answer {
-	if e.endsFull(k, allStops) {
-		return e.outOfEndings()
-	}
-	return e.countUnknown()
 }
 
 // endID leaves a tombstone for an id that is not live.
 func (e *Edge) endID(k book.Key) {
 	until := e.deadUntil()
 	e.End(k, until)
-	e.log.Append(book.AppendEnd(e.log.Spare(), k, until))
+	e.records.Encoder.End(k, until)
 }
 
 // deadUntil is how long an id that ends now must stay dead.
@@ -210,16 +138,12 @@ func (e *Edge) extend(r *call.Request) *call.Answer {
 	}
 	k := book.KeyOf(r.ID)
 	old, state := e.find(k)
-	if state != book.Live || !e.rules().Show {
-		return e.absent(k, state)
+	if state != book.Live {
+		return e.absent(r, state)
 	}
-	if !means(r, &old) {
-		return e.another(r, &old)
+	if refusal := e.mistaken(r, &old); refusal != nil {
+		return refusal
 	}
-	if e.renewsForgottenTerms(r, &old) {
-		return e.routeOf(&old).shares[0].rejection(call.CatchingUp, retryCatchingUp)
-	}
-	e.noteLostChange(r, k, &old)
 	c, until := e.choiceFrom(k, old), r.Until
 	if r.TTL > 0 {
 		if refusal := e.untimely(c); refusal != nil {
@@ -242,22 +166,22 @@ func (e *Edge) modify(r *call.Request, patient bool) *call.Answer {
 	}
 	k := book.KeyOf(r.ID)
 	old, state := e.find(k)
-	d := defaults{entry: book.Entry{Rate: 1}, route: &route{routeNames: &routeNames{}}} // These let the request be checked even if the id is not live.
+	d := defaults{entry: book.Entry{Rate: 1}, route: &route{Names: &record.Names{}}} // These let the request be checked even if the id is not live.
 	if state == book.Live {
 		_, group, owner := book.Split(e.book.Text(k), &old)
 		d = defaults{entry: old, route: e.routeOf(&old), owner: string(owner)}
-		d.class = d.route.class
+		d.class = d.route.Class
 		if !r.LeaveGroup {
 			d.group = string(group)
 		}
 	}
-	r = e.withoutRemovedPath(r, d.route.path)
+	r = e.withoutRemovedPath(r, d.route.Path)
 	choices, refusal := e.listChoices(r, &d)
 	switch {
 	case refusal != nil:
 		return refusal
-	case state != book.Live || !e.rules().Show:
-		return e.absent(k, state)
+	case state != book.Live:
+		return e.absent(r, state)
 	}
 	if choices, refusal = e.order(r, k, choices, old); refusal != nil {
 		return refusal
@@ -266,11 +190,7 @@ func (e *Edge) modify(r *call.Request, patient bool) *call.Answer {
 }
 
 // change replaces a live reservation with the first choice that fits, or leaves it as it is.
-// A restored reservation's bandwidth is behind a fence, so changing it is charged as a new admit.
 func (e *Edge) change(r *call.Request, k book.Key, choices []choice, old book.Entry, patient bool) *call.Answer {
-	if !e.recovery.Confirms(old.Stamp) {
-		return e.catchingUp() // Another run may have released it.
-	}
 	if e.router.outdated && !e.routeOf(&old).named {
 		return &planBehind // A new route would have the older plan's names.
 	}

@@ -10,8 +10,8 @@ import (
 )
 
 // This file keeps the shares' use in step with the book. A share's use is always the sum of the rates
-// of the entries that cross it, with each group counted once, and with restored entries left out
-// because a fence covers them. Every change to an entry goes through put or end, which also record it.
+// of the entries that cross it, with each group counted once.
+// Every change to an entry goes through put or end, which also record it.
 
 // holding is what a reservation takes of its links. The zero holding takes nothing.
 type holding struct {
@@ -26,14 +26,6 @@ func (h *holding) member() usage.Member {
 
 // holdingOf returns what a live entry takes.
 func (e *Edge) holdingOf(text []byte, entry *book.Entry) holding {
-	if entry.Restored {
-		return holding{}
-	}
-	return e.termsOf(text, entry)
-}
-
-// termsOf returns what a live entry would take if it were not restored.
-func (e *Edge) termsOf(text []byte, entry *book.Entry) holding {
 	_, name, _ := book.Split(text, entry)
 	return holding{route: e.routeOf(entry), rate: entry.Rate, group: e.groupNamed(name)}
 }
@@ -72,7 +64,7 @@ func (e *Edge) put(k book.Key, c *choice, was *holding, old book.Entry, kind cal
 		} else {
 			e.quota.use(s, k, more)
 		}
-		invariant.Check(more <= 0 || s.used <= s.quota(), "an edge uses no more than its quota")
+		invariant.Check(s.covers(0), "whatever is admitted fits the quota")
 	}
 	if was.route != nil && was.route != c.route {
 		for _, s := range was.route.shares {
@@ -81,67 +73,38 @@ func (e *Edge) put(k book.Key, c *choice, was *holding, old book.Entry, kind cal
 			}
 		}
 	}
-	e.noteCarried(k, &c.entry, &old)
 	e.store(k, c, was, old, kind)
 }
 
 // store puts a choice into the book in place of old, once the shares have been charged for it.
 func (e *Edge) store(k book.Key, c *choice, was *holding, old book.Entry, kind call.EventKind) {
-	c.entry.Rate, c.entry.Restored, c.entry.Stamp = c.rate, false, e.recovery.Stamp()
-	e.rewrite(k, c, was, old, kind)
-}
-
-// rewrite is store for an entry that is just as the choice has it, on the choice's route.
-func (e *Edge) rewrite(k book.Key, c *choice, was *holding, old book.Entry, kind call.EventKind) {
-	c.entry.Route = e.routes.file(c.route).number
+	c.entry.Rate, c.entry.Route = c.rate, e.routes.file(c.route).number
 	e.enlist(c.text, &c.entry)
 	if old.Rate != 0 {
-		e.delist(k, was, &old)
+		e.delist(was, &old)
 	}
 	e.book.PutBytes(k, c.text, c.entry)
-	e.records.recordEvent(k, book.Event{Kind: kind}, c.text, c.entry, c.route.routeNames)
+	e.records.recordEvent(k, book.Event{Kind: kind}, c.text, c.entry, c.route.Names)
 }
 
 // end frees what a live entry takes, and leaves its id dead until the given time.
 func (e *Edge) end(k book.Key, entry book.Entry, kind call.EventKind, until unit.Time) {
-	if entry.Restored && kind != call.Dropped && entry.Expires > e.recovery.Record().LostAt { // Its caller had the chance to renew it.
-		e.restored.unrenewed++
-	}
-	e.remove(k, entry, kind, until)
-}
-
-// remove is end, but concludes nothing about how many callers renew.
-func (e *Edge) remove(k book.Key, entry book.Entry, kind call.EventKind, until unit.Time) {
 	text, r := e.book.Text(k), e.routeOf(&entry)
 	was := e.holdingOf(text, &entry)
-	switch {
-	case entry.Restored:
-	case !was.group.exists():
-		for _, s := range r.shares {
-			e.quota.vacate(s, entry.Rate)
-		}
-	default:
-		for _, s := range r.shares {
+	for _, s := range r.shares {
+		if was.group.exists() {
 			e.quota.use(s, k, -was.frees(s))
+		} else {
+			e.quota.vacate(s, entry.Rate)
 		}
 	}
 	if until != undated { // Quick changes take a revision ahead of the clock, and the id's next holder must begin above it.
 		until = max(until, min(entry.Revised().Passed(), until.Add(e.plan.MaxTTL)))
 	}
 	v := book.Event{Kind: kind, Until: until}
-	e.records.recordEvent(k, v, text, entry, r.routeNames)
-	e.delist(k, &was, &entry)
-	e.bury(k, entry, v)
-}
-
-// confirm makes a restored entry ordinary, with an event. The caller has seen to it that the quota is there.
-func (e *Edge) confirm(k book.Key, entry book.Entry) {
-	c := e.choiceFrom(k, entry)
-	for _, s := range c.route.shares {
-		s.used += c.more(s, &holding{}) // The policy must not take this for a surge of requests.
-		e.quota.touch(s)
-	}
-	e.store(k, c, &holding{}, entry, call.Changed)
+	e.records.recordEvent(k, v, text, entry, r.Names)
+	e.delist(&was, &entry)
+	e.End(k, until)
 }
 
 // enlist counts an entry on its route and its links.
@@ -150,34 +113,15 @@ func (e *Edge) enlist(text []byte, entry *book.Entry) {
 	r.span.Number = uint32(r.number)
 	before := r.span.Load()
 	_, name, _ := book.Split(text, entry)
-	key := groupKey(name)
-	e.restored.countFlowing(e.usage, r, key, -1)
-	if entry.Restored {
-		e.restored.add(r, key, entry)
-	} else {
-		e.usage.Add(usage.Member{Group: key, Span: r.span, Rate: entry.Rate})
-	}
-	e.restored.countFlowing(e.usage, r, key, 1)
+	e.usage.Add(usage.Member{Group: groupKey(name), Span: r.span, Rate: entry.Rate})
 	e.tally(r, entry, 1, before)
 }
 
 // delist undoes enlist, for an entry that is still in the book.
-func (e *Edge) delist(k book.Key, was *holding, entry *book.Entry) {
+func (e *Edge) delist(was *holding, entry *book.Entry) {
 	r := e.routeOf(entry)
 	before := r.span.Load()
-	key := was.group.key
-	if entry.Restored {
-		_, name, _ := book.Split(e.book.Text(k), entry)
-		key = groupKey(name)
-	}
-	e.restored.countFlowing(e.usage, r, key, -1)
-	if entry.Restored {
-		e.restored.remove(r, key, entry)
-		e.fencing.lowerNeeds(r.shares)
-	} else {
-		e.usage.Remove(was.member())
-	}
-	e.restored.countFlowing(e.usage, r, key, 1)
+	e.usage.Remove(was.member())
 	e.tally(r, entry, -1, before)
 	if r.live == 0 {
 		r.move = nil
@@ -204,26 +148,22 @@ func (e *Edge) tally(r *route, entry *book.Entry, one int, before usage.Load) {
 	}
 }
 
-// recount works out everything that follows from the book. It reads every entry, so it is for starts
-// and lost disks only.
+// recount works out everything that follows from the book. It reads every entry, so it is for starts only.
 func (e *Edge) recount() {
 	e.forgetCounts()
 	e.each(func(_ book.Key, text []byte, entry book.Entry) { e.enlist(text, &entry) })
-	e.book.Unstate() // Entries may have been put that the log does not hold.
 	e.recharge()
 	e.planMoves()
 }
 
 func (e *Edge) forgetCounts() {
 	rank := func(class string) int { return rankOf(e.plan, class) }
-	e.restored = newRestoredSums(rank)
-	e.fencing.restored = e.restored
 	e.usage = usage.New(func(number uint32) *usage.Span { return e.routes.byNumber[number].span }, rank)
 	e.mover.reset()
 	for r := range e.routes.all {
 		r.live, r.stranded, r.move, r.span = 0, 0, nil, nil
 	}
-	e.router = router{self: e.self, routes: &e.routes, usage: e.usage, share: e.quota.share, mover: &e.mover, clock: e.clock, pacer: &e.pacer, restored: e.restored}
+	e.router = router{self: e.self, routes: &e.routes, usage: e.usage, share: e.quota.share, mover: &e.mover, clock: e.clock, pacer: &e.pacer}
 	e.router.rebind(e.plan, e.state.Plan)
 }
 

@@ -2,45 +2,19 @@ package edge
 
 import (
 	"slices"
-	"time"
 
+	"headroom/internal/core/edge/contact"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
-
-const (
-	firstHello = 100 * time.Millisecond
-	slowHello  = 800 * time.Millisecond
-)
-
-// contact is what an edge knows of where a steward's leader is.
-type contact struct {
-	leader unit.NodeID
-	term   unit.Term
-	voters []unit.NodeID
-	search
-
-	standing *wire.Standing // This has yet to be answered with a check-in.
-	heard    *wire.Standing // This is the last standing that was heard.
-	heardAt  unit.Mono
-	hellos   int
-	helloAt  unit.Mono
-}
-
-// follow notes that a node leads in a term, and reports whether the term is new.
-func (c *contact) follow(leader unit.NodeID, term unit.Term) (elected bool) {
-	elected = term > c.term
-	c.leader, c.term, c.deaf = leader, term, false
-	return elected
-}
 
 // repeats reports whether a standing only says again what was heard a moment ago. At a start, a leader
 // answers several greetings and announces itself too, and has no time for a check-in after each.
-func (c *contact) repeats(now unit.Mono, m *wire.Standing) bool {
-	old := c.heard
-	return old != nil && now.Sub(c.heardAt) < firstHello && old.Term == m.Term && old.Epoch == m.Epoch && old.Mark == m.Mark && old.Open == m.Open && old.Forfeited == m.Forfeited
+func (a *account) repeats(now unit.Mono, m *wire.Standing) bool {
+	old := a.heard
+	return old != nil && now.Sub(a.heardAt) < contact.FirstGreeting && old.Term == m.Term && old.Epoch == m.Epoch && old.Mark == m.Mark && old.Open == m.Open && old.Forfeited == m.Forfeited
 }
 
 func (q *quota) hearStanding(from unit.NodeID, m *wire.Standing) {
@@ -52,31 +26,15 @@ func (q *quota) hearStanding(from unit.NodeID, m *wire.Standing) {
 		q.drain(a)
 		return
 	}
-	finding, stands := q.recoverer.hear(unit.Mark{Incarnation: m.Mark.Incarnation, Run: m.Mark.Run, Pos: max(m.Mark.Pos, m.Heard)})
-	if !stands {
+	if m.Term < a.Term || m.Epoch < a.epoch {
 		return
-	}
-	if finding != recovery.Consistent && m.Open && !a.checkedIn {
-		q.recovery.DoubtUntil(m.Horizon)
-	}
-	if m.Term < a.term || m.Epoch < a.epoch {
-		return
-	}
-	if m.Unconfirmable == q.recovery.Head().Run {
-		q.recoverer.loseWitness()
-	}
-	if m.DistrustedIn.After(q.plan.Rank()) {
-		q.edge.loseTrust()
 	}
 	now := q.clock.Mono()
 	if a.repeats(now, m) {
 		return
 	}
 	a.heard, a.heardAt = m, now
-	a.follow(from, m.Term)
-	if len(m.Voters) > 0 {
-		a.voters = m.Voters
-	}
+	a.Follow(from, m.Term, m.Voters)
 	if m.Epoch > a.epoch {
 		a.enter(m.Epoch)
 	}
@@ -90,65 +48,67 @@ func (q *quota) hearStanding(from unit.NodeID, m *wire.Standing) {
 
 // checkIn takes the next step toward being the account's current run, and returns when to take another.
 func (q *quota) checkIn(now unit.Mono, a *account) unit.Mono {
+	head := q.head()
 	switch {
-	case a.standing != nil && !q.recovery.Stage().Rules().Show:
-		return unit.Never // The account is woken when a backup has vouched.
-	case a.standing != nil && a.standing.Epoch == 0 && a.group.Generation > 0 && !q.edge.caughtUpOnExpiry():
+	case a != q.home && !q.registered:
+		return unit.Never
+	case a == q.home && head.Number.Generation() < a.Group.Generation:
+		ask := &wire.TakeNumber{Group: a.Group, Run: head.Run, Seen: head.Number, Promise: q.promise(a)}
+		return a.Greet(now, q.plan, func(to unit.NodeID) { a.post(to, ask) })
+	case a.standing == nil:
+		hello := &wire.Hello{Group: a.Group, Promise: q.promise(a)}
+		return a.Greet(now, q.plan, func(to unit.NodeID) { a.post(to, hello) })
+	case a.standing.Epoch == 0 && a.Group.Generation > 0 && !q.edge.caughtUpOnExpiry():
 		// What has expired may be another's by now, and would turn into slack if it were declared.
 		return now.Add(expiryGrain)
-	case a.standing != nil && q.edge.holdsExpired(q.givenAway(a)):
+	case q.edge.holdsExpired(q.givenAway(a)):
 		// The edge may be behind the time, and would pass such a reservation off under its new horizon.
 		return now.Add(expiryGrain)
-	case a.standing != nil && a.standing.Epoch == 0 && q.lacksWitness():
-		return now.Add(firstHello)
-	case a.standing != nil && q.fencing.owesForfeit(a):
+	case q.owesForfeit(a):
 		return q.edge.beginForfeit(now, a)
-	case a.standing != nil:
-		c := &wire.CheckIn{
-			Group: a.group, SeenEpoch: a.standing.Epoch, SeenMark: a.standing.Mark,
-			Mark: q.recovery.Head(), Forfeited: a.standing.Forfeited, Until: q.edge.lastExpiry(), Promise: q.edge.Witnessed(a.group).Promise,
-			Unconfirmed: q.recovery.Record().Unconfirmed && a.carriedUntil == 0, // The last generation confirmed a run to which it gave a horizon.
-		}
-		if c.SeenEpoch == 0 {
-			q.declare(a, c)
-			q.judgeStrangers()
-		}
-		// The run must be on disk before anyone hears of it, and so must the releases behind the claims.
-		// The position is past the frame that unsealed the log, so a copy from before it is found out.
-		a.gate, a.standing = q.log.Latest(), nil
-		c.Mark.Pos = a.gate
-		a.post(a.leader, c)
-		a.helloAt = now.Add(slowHello / 2)
-	case now >= a.helloAt:
-		if a.hellos == 0 {
-			q.askPeers(a)
-		}
-		a.post(q.nextContact(a, a.hellos), q.hello(a))
-		a.helloAt = now.Add(min(firstHello<<min(a.hellos/2, 3), slowHello))
-		a.hellos++
 	}
-	return a.helloAt
+	c := &wire.CheckIn{
+		Group: a.Group, SeenEpoch: a.standing.Epoch, SeenMark: a.standing.Mark,
+		Mark: head, Forfeited: a.standing.Forfeited, Until: q.edge.lastExpiry(), Promise: q.promise(a),
+	}
+	if c.SeenEpoch == 0 {
+		q.declare(a, c)
+	}
+	// The run must be on disk before anyone hears of it, and so must the releases behind the claims.
+	// The position is at or past the start record, so another copy of the log that the run began with is found out.
+	a.gate, a.standing = q.log.Latest(), nil
+	c.Mark.Pos = a.gate
+	a.post(a.Leader, c)
+	a.GreetAt = now.Add(contact.SlowGreeting / 2)
+	return a.GreetAt
 }
 
-func (q *quota) hello(a *account) *wire.Hello {
-	return &wire.Hello{Group: a.group, Promise: q.edge.Witnessed(a.group).Promise}
-}
-
-// lacksWitness reports whether a steward that has never heard of the edge must wait for one that has. An earlier run from
-// the same log may have served with all of its own stewards, and released ids, before a later plan added this one.
-func (q *quota) lacksWitness() bool {
-	checkedIn := func(a *account) bool { return a.checkedIn }
-	silent := func(a *account) bool { return a.heard == nil }
-	return q.plan.Version > 1 && !q.recovery.Confirmed() && !slices.ContainsFunc(q.accounts, checkedIn) && slices.ContainsFunc(q.accounts, silent)
+// hearRegister takes the number that a refounded home has given the run.
+func (q *quota) hearRegister(from unit.NodeID, m *wire.Register) {
+	head := q.head()
+	if a := q.account(m.Group); a != nil && m.Newest.ID == head.Run && m.Newest.Number > head.Number {
+		head.Number = m.Newest.Number
+		q.state.Lineage = q.state.Lineage.Begin(head)
+		q.save()
+		a.Follow(from, m.Term, m.Voters)
+		a.Greetings, a.GreetAt, a.wake = 0, 0, 0
+	}
 }
 
 // declare tells a steward that may have been refounded what the edge holds. The edge has stopped
 // hearing the previous generation, so that is all that it can ever spend of the old quota.
+//
+// Use counts as quota only if it is known to have fitted. A restored reservation may have been released, and its room be another's.
 func (q *quota) declare(a *account, c *wire.CheckIn) {
-	c.InDoubt, c.OldHorizon = q.mayBeFenced(a), a.carriedUntil
+	settled := q.settled(a)
+	c.InDoubt, c.OldHorizon = !settled || q.clock.Earliest() < q.outlastsLedgers(q.state.Breaks.PutBackAt), a.carriedUntil
 	for _, s := range a.shares {
-		if max(s.used, s.carried) > 0 || plan.IsLimit(s.link) {
-			c.Claims = append(c.Claims, wire.Claim{Link: s.link, Used: s.used, Quota: s.carried})
+		claim := wire.Claim{Link: s.link, Used: s.used, Quota: s.carried}
+		if settled {
+			claim.Quota = max(s.carried, s.used)
+		}
+		if claim.Quota > 0 || plan.IsLimit(s.link) {
+			c.Claims = append(c.Claims, claim)
 		}
 		if s.capacity < s.fitted {
 			c.Draining = append(c.Draining, s.link)
@@ -156,27 +116,37 @@ func (q *quota) declare(a *account, c *wire.CheckIn) {
 	}
 }
 
-// mayBeFenced reports whether the previous generation may have held more for this edge than it can declare.
-func (q *quota) mayBeFenced(a *account) bool {
-	stage := q.recovery.Stage()
-	switch {
-	case q.recovery.Doubtful(), q.clock.Earliest() < a.carriedFence:
-		return true
-	case q.fencing.order() != nil:
-		return true // What is being kept is not yet in use.
-	}
-	// Until this incarnation has checked in, a replaced machine may go on renewing its horizon.
-	return q.recovery.Record().Lost && a.carriedUntil == 0 && (stage == recovery.Vouched || stage == recovery.CheckingIn)
-}
-
 // welcome completes a check-in.
 func (q *quota) welcome(a *account) {
-	a.checkedIn, a.standing, a.hellos, a.renewAt, a.carriedFence = true, nil, 0, 0, 0
+	a.checkedIn, a.standing, a.Greetings, a.renewAt = true, nil, 0, 0
 	q.touchAll()
-	q.recovery.Judged()
-	all := q.unchecked() == nil
-	if all {
-		q.edge.settleIn()
+	runs := q.state.Lineage
+	began := runs[slices.IndexFunc(runs, func(m unit.Mark) bool { return m.Run == q.head().Run })]
+	began.Pos = 0
+	q.clearForfeits(a, began)
+}
+
+// register lets the run check in with the stewards other than its home.
+func (q *quota) register() {
+	q.registered = true
+	q.wakeAccounts()
+}
+
+func (q *quota) rememberLeader(a *account) {
+	d, hint := q.state.With(a.Group.Steward), a.Hint(q.plan)
+	if (hint == nil) != (d.Leader == nil) || hint != nil && *hint != *d.Leader {
+		d.Leader = hint
+		q.save()
 	}
-	q.recovery.CheckedIn(all)
+}
+
+// drain stops the spending of an account's slack, until a refounded steward has seen that all claims on a link fit.
+func (q *quota) drain(a *account) {
+	q.pacer.Spend(work.Cost(len(a.shares)) * work.Glance)
+	for _, s := range a.shares {
+		s.draining = true
+		a.mark.note(s)
+	}
+	a.wake = 0
+	q.touchAll()
 }

@@ -24,7 +24,6 @@ type choice struct {
 	entry    book.Entry // Its rate and route are set only when it is admitted.
 	text     []byte
 	sentHome bool   // The edge chose its route, to follow the path.
-	regains  bool   // It carries on a reservation that the edge has lost.
 	gives    fields // Its option has these. The rest are the reservation's.
 
 	// These say how it was weighed.
@@ -36,7 +35,7 @@ type choice struct {
 func (e *Edge) choiceFrom(k book.Key, entry book.Entry) *choice {
 	c := &e.choices[0]
 	c.entry, c.text = entry, append(c.text[:0], e.book.Text(k)...)
-	c.holding, c.sentHome, c.regains, c.gives = e.termsOf(c.text, &entry), false, false, 0
+	c.holding, c.sentHome, c.gives = e.holdingOf(c.text, &entry), false, 0
 	return c
 }
 
@@ -46,7 +45,6 @@ type defaults struct {
 	route        *route // Nil for a Reserve.
 	class        string
 	group, owner string
-	regains      bool
 }
 
 // listChoices returns the choices that a request gives, best first, or else the error to answer with.
@@ -89,7 +87,7 @@ func (d *defaults) waysOut(r *call.Request) int {
 		if !namesRoute(o) {
 			o.Path, o.Links = r.Path, r.Links
 		}
-		if namesRoute(o) && (o.Path != d.route.path || len(o.Links) > 0) {
+		if namesRoute(o) && (o.Path != d.route.Path || len(o.Links) > 0) {
 			return i + 1
 		}
 	}
@@ -109,7 +107,7 @@ func putStrandedLast(choices []choice) {
 }
 
 func (e *Edge) fillChoice(c *choice, id string, o *call.Option, d *defaults, mayStay bool) (refusal *call.Answer) {
-	c.entry, c.holding, c.sentHome, c.regains = d.entry, holding{route: d.route, rate: d.entry.Rate}, false, d.regains
+	c.entry, c.holding, c.sentHome = d.entry, holding{route: d.route, rate: d.entry.Rate}, false
 	if o.Rate != 0 {
 		c.rate = o.Rate
 	}
@@ -147,11 +145,10 @@ func (e *Edge) choose(k book.Key, choices []choice, was *holding, old book.Entry
 	for i := range choices {
 		c := &choices[i]
 		if old.Rate != 0 && e.changesNothing(k, c, old) {
-			c.verdict, c.refusal = policy.Fits, nil
-		} else if c.refusal = e.barred(k, c, was, old); c.refusal == nil {
+			c.verdict, c.refusal = policy.Fits, e.unconfirmable(&old)
+		} else if c.refusal = e.barred(c, was, old); c.refusal == nil {
 			c.refusal = c.behindMoves(c.listNeeds(was))
 			if c.refusal == nil {
-				e.putRenewalsFirst(k, c, &old)
 				e.quota.weigh(k, &c.weighing)
 			}
 		}
@@ -192,7 +189,7 @@ func neverFits(a *call.Answer) bool {
 }
 
 func (e *Edge) changesNothing(k book.Key, c *choice, old book.Entry) bool {
-	return !old.Restored && c.entry.Expires == old.Expires && c.entry.Revision == old.Revision && e.sameTerms(k, c, &old)
+	return c.entry.Expires == old.Expires && c.entry.Revision == old.Revision && e.sameTerms(k, c, &old)
 }
 
 func (e *Edge) sameTerms(k book.Key, c *choice, old *book.Entry) bool {
@@ -201,7 +198,7 @@ func (e *Edge) sameTerms(k book.Key, c *choice, old *book.Entry) bool {
 
 // barred returns the answer to a choice that no amount of slack would let in, or nil. On every link a
 // reservation must use quota of the current epoch, and expire by the horizon.
-func (e *Edge) barred(k book.Key, c *choice, was *holding, old book.Entry) *call.Answer {
+func (e *Edge) barred(c *choice, was *holding, old book.Entry) *call.Answer {
 	if !e.clock.Trusted() {
 		return e.untimely(c)
 	}
@@ -221,24 +218,18 @@ func (e *Edge) barred(k book.Key, c *choice, was *holding, old book.Entry) *call
 			return s.rejection(call.LinkDown, retryLater)
 		case c.entry.Expires > s.account.horizon:
 			return s.rejection(call.CutOff, retryLater)
-		case c.group.exists() && s.used > s.quota() && (c.group != was.group || c.rate > was.rateOn(s)):
-			// The members that it would share with may have expired under an earlier epoch, and hold no quota.
-			return s.rejection(call.CatchingUp, retryCatchingUp)
-		}
-	}
-	if was.route != nil { // A change is charged only for what it adds, so the rest must be covered already.
-		if s := was.route.uncovered(&old); s != nil {
+		case s.overdrawn() && !s.covers(c.more(s, was)): // The policy weighs only what a choice adds.
 			return s.rejection(call.CatchingUp, retryCatchingUp)
 		}
 	}
 	if old.Rate != 0 && !e.affords(c, &old) {
 		return e.outOfMemory()
 	}
-	return e.leaveRoomForTheForgotten(k, c, &old)
+	return e.leaveRoomForTheForgotten(c, was)
 }
 
 // outlasts reports whether the choice would hold quota for longer than the entry that it replaces does.
-func (c *choice) outlasts(old book.Entry) bool { return old.Restored || c.entry.Expires > old.Expires }
+func (c *choice) outlasts(old book.Entry) bool { return c.entry.Expires > old.Expires }
 
 // raises reports whether the choice would have a higher rate on a share, or add to its use as one that leaves a group does.
 func (c *choice) raises(s *share, was *holding) bool {

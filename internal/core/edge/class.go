@@ -51,7 +51,7 @@ func (s *share) keepStandby() {
 		if outer.draining {
 			outer.standby = 0
 		} else {
-			outer.standby = min(wanted, max(0, outer.quota()-outer.used-outer.setAside()))
+			outer.standby = min(wanted, max(0, outer.quota()-outer.used))
 		}
 	}
 }
@@ -88,6 +88,9 @@ func (q *quota) restock(s *share) {
 	}
 	if s.claims != nil {
 		amount += s.claims.amount(s.claims.wanted)
+	}
+	if s.overdrawn() { // Nothing can be admitted or renewed until all of it is there.
+		amount, least = s.overdraft(), s.overdraft()
 	}
 	if amount > 0 || s.wanting {
 		s.gauge.Want(amount, min(least, amount))

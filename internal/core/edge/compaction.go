@@ -34,7 +34,6 @@ type compaction struct {
 	last    bool // The run was closing when this one began. A backup that keeps falling behind must not put the close off again.
 	phase   phase
 	cursor  uint64
-	endings int       // So many endings are still to be restated.
 	events  uint64    // The events before this one are still to be restated.
 	sliceAt unit.Mono // A hurried compaction takes its next slice then.
 
@@ -55,8 +54,7 @@ const (
 	resting phase = iota
 	restatingLive
 	restatingDead
-	restatingEndings
-	restatingRemainder // It stands for the three phases before it.
+	restatingRemainder // It stands for the two phases before it.
 	restatingEvents
 )
 
@@ -98,12 +96,11 @@ func (e *Edge) planCompaction(now unit.Mono) {
 	s := &e.compaction
 	worth, events := e.worth(), e.history.records
 	e.shipper.SetRoom(longestLog*worth + events)
-	e.countDisplacing()
 	// An unhurried compaction ends with the log at four or five times its worth.
 	tooLong := func() bool { return s.logBytes > min(6*worth, e.logRoom())+4*events+2*slackBytes }
 	hurry := s.wanted || e.shipper.NeedsTrim() || !e.closing.begun && (tooLong() || e.pressed()) // A close waits for whatever is hurried.
 	s.hurried = s.phase != resting && (s.hurried || hurry)
-	trimming := e.unshipped.Frame.Trim
+	trimming := e.trimming()
 	switch {
 	case e.log.Pending() > 0, s.resumed(), !e.baseFits():
 		return
@@ -116,14 +113,7 @@ func (e *Edge) planCompaction(now unit.Mono) {
 		return
 	}
 	*s = compaction{base: true, hurried: hurry, last: e.closing.begun, phase: restatingLive, events: e.history.next, sliceAt: now, unfinished: s.unfinished, logBytes: s.logBytes}
-	e.records.saveState()
 	e.records.beginEra()
-	if e.unconfirmed != 0 {
-		e.records.setUnconfirmed(e.unconfirmed)
-	}
-	if e.redating {
-		e.records.setRedating(true)
-	}
 }
 
 // advanceCompaction restates a frame's share of the book, and reports whether that was the last.
@@ -174,21 +164,14 @@ func (e *Edge) restateSlice(room int) (done bool) {
 		s.phase = restatingDead
 	}
 	if s.phase == restatingDead {
-		s.cursor = e.book.ScanDead(s.cursor, room*e.book.Dead()/(dead+1)+1, e.records.restateTombstone)
+		s.cursor = e.book.ScanDead(s.cursor, room*e.book.Dead()/(dead+1)+1, e.records.Encoder.End)
 		if s.cursor != 0 {
-			return false
-		}
-		s.phase, s.endings = restatingEndings, e.endings.count()
-	}
-	if s.phase == restatingEndings {
-		s.endings = e.records.restateEndings(s.endings, room)
-		if s.endings != 0 {
 			return false
 		}
 		s.phase = restatingEvents
 	}
 	if before := e.log.Pending(); e.eventsCut() {
-		e.env.Note("the disk is full, here or at every backup, so the oldest events will not outlast a restart", "events", s.events-e.history.first)
+		e.env.Note("the log has filled its disk or copy_size, so the oldest events will not outlast a restart", "events", s.events-e.history.first)
 	} else {
 		s.events = e.records.restateEvents(s.events, e.eventSlice(room))
 		s.eventBytes += e.log.Pending() - before
@@ -197,19 +180,11 @@ func (e *Edge) restateSlice(room int) (done bool) {
 		}
 	}
 	s.phase, s.hurried, s.remainder = resting, false, nil
-	if !s.wanted {
-		e.recoverer.copies.compacted()
-	}
 	return true
 }
 
 func (rec *recorder) restateEntry(text []byte, entry book.Entry) {
-	entry.Route = rec.logged(rec.routes.byNumber[entry.Route].routeNames)
-	rec.log.Append(book.AppendPut(rec.log.Spare(), text, entry))
-}
-
-func (rec *recorder) restateTombstone(k book.Key, until unit.Time) {
-	rec.log.Append(book.AppendEnd(rec.log.Spare(), k, until))
+	rec.Encoder.Put(text, entry, rec.spendOn(rec.routes.byNumber[entry.Route].Names))
 }
 
 // restateEvents restates some of the events before one, the newest first, and returns the oldest that it reached.
@@ -217,9 +192,7 @@ func (rec *recorder) restateEvents(before uint64, room int) uint64 {
 	before = min(before, rec.history.next)
 	for end := rec.log.Pending() + room; before > rec.history.first && rec.log.Pending() <= end; {
 		before--
-		v, r, text, entry := rec.history.at(before)
-		entry.Route = rec.logged(r)
-		rec.log.Append(book.AppendEvent(rec.log.Spare(), text, &entry, book.Event{Kind: v.kind, At: v.at, Number: before}))
+		rec.history.restate(&rec.Encoder, before)
 	}
 	return before
 }

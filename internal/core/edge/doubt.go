@@ -1,105 +1,66 @@
 package edge
 
 import (
-	"math"
+	"errors"
+	"slices"
 
-	"headroom/internal/core/book"
-	"headroom/internal/core/lineage"
-	"headroom/internal/core/recovery"
+	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/work"
 )
 
-// This file hands the whole book over to the fence of the incarnation that admitted it.
+// After a break, what the lost tail admitted may still be in use. The stewards know for how long, since they fence its quota.
+// But their ledgers may have gone back with the edge's disk, if an operator has declared that put back, or if the edge is a
+// cluster of one. The doubt then also lasts until all has expired. See journal/bug-cluster-of-one-is-put-back.md.
 
-// doubtJob makes every reservation Restored in a running edge, which answers nothing meanwhile. The log says so only
-// at the end, since a compaction may restate an entry as ordinary until then. A start before that is in doubt anyway.
-func (e *Edge) doubtJob() work.Job {
-	record := e.recovery.Record()
-	end := commonEndOf(&record)
-	return work.InOrder(
-		scanning(e.book.Scan, func(k book.Key, text []byte, entry book.Entry) {
-			if !entry.Restored {
-				was, restored := e.holdingOf(text, &entry), entry
-				restored.Restored = true
-				e.enlist(text, &restored)
-				e.delist(k, &was, &entry)
-				e.book.PutBytes(k, text, restored)
-			}
-		}),
-		scanning(e.book.ScanDead, func(k book.Key, until unit.Time) {
-			if !isLapsedKey(k) { // A compaction that is under way restates neither of the two keys now.
-				e.records.restateTombstone(e.doubtTombstone(k, until, end), until)
-			}
-		}),
-		func() bool {
-			e.book.Unstate() // Entries have been put that the log does not hold.
-			e.recharge()
-			e.noteDoubt(e.commonEvents)
-			return true
-		},
-	)
+// reviewDoubt ends the doubt if that is due, and returns when to look again.
+func (e *Edge) reviewDoubt() unit.Mono {
+	b, fenced := &e.state.Breaks, func(a *account) bool { return !a.unfenced() }
+	if !b.InDoubt || !e.quota.registered || !e.planCurrent() || slices.ContainsFunc(e.quota.accounts, fenced) {
+		return unit.Never
+	}
+	if until := e.unfencedUntil(); e.clock.Now() < until {
+		return e.clock.At(until)
+	}
+	b.InDoubt = false
+	e.records.saveState()
+	return unit.Never
 }
 
-func (e *Edge) noteDoubt(commonEvents uint64) {
-	e.records.note(noteDoubt, nil)
-	e.records.breakStream(commonEvents)
-	e.compaction.wanted = true
+// unfencedUntil is how long a lost reservation may last that no fence covers.
+func (e *Edge) unfencedUntil() unit.Time {
+	if e.onlyRenews() {
+		return e.quota.outlastsLedgers(e.state.Breaks.Gaps.Last().To)
+	}
+	return e.quota.outlastsLedgers(e.state.Breaks.PutBackAt)
 }
 
-// doubtAll is doubtJob for a start or a replay, when nothing has been counted yet.
-func (m *image) doubtAll(record *recovery.Record) {
-	m.markRestored()
-	end := commonEndOf(record)
-	visit := func(k book.Key, until unit.Time) {
-		if !isLapsedKey(k) {
-			m.doubtTombstone(k, until, end)
+func (e *Edge) onlyRenews() bool {
+	return e.state.Breaks.InDoubt && (e.unwitnessed || e.plan.Alone(e.self))
+}
+
+// leaveRoomForTheForgotten has such an edge reject any choice but one that carries a reservation on, in its group, at no higher rate on any link.
+// A caller that still renews one has not released it, in any history.
+func (e *Edge) leaveRoomForTheForgotten(c *choice, was *holding) *call.Answer {
+	if !e.onlyRenews() {
+		return nil
+	}
+	leavesGroup := was.group.exists() && c.group != was.group
+	for _, s := range c.route.shares {
+		if leavesGroup || c.rate > was.rateOn(s) {
+			return s.rejection(call.CatchingUp, retryLater)
 		}
 	}
-	for cursor := m.book.ScanDead(0, math.MaxInt32, visit); cursor != 0; {
-		cursor = m.book.ScanDead(cursor, math.MaxInt32, visit)
+	return nil
+}
+
+func (e *Edge) endFences(shown unit.IncarnationID, names []unit.IncarnationID) error {
+	switch {
+	case shown != e.quota.head().Incarnation:
+		return errors.New("the edge has started in doubt again since it was shown; look at it again")
+	case e.router.outdated:
+		return errors.New("the edge is waiting for the cluster's current plan, without which it cannot list every restored reservation")
+	case e.quota.fencesUnheard():
+		return errors.New("the edge has yet to hear from every steward what is fenced")
 	}
-}
-
-// historyEnd is the point of an ancestry at which a book's tombstones hold.
-type historyEnd struct {
-	at   unit.Mark
-	runs lineage.Index
-}
-
-func commonEndOf(inDoubt *recovery.Record) historyEnd {
-	return historyEnd{inDoubt.CommonUpTo(inDoubt.Basis), inDoubt.Lineage.Index()}
-}
-
-// doubtTombstone makes an ended id a lapsed one. It stays dead, but cannot be called so for
-// certain: an incarnation that lacked this image may have admitted it again. It returns the tombstone's new key.
-func (m *image) doubtTombstone(k book.Key, until unit.Time, end historyEnd) book.Key {
-	m.book.Unend(k)
-	if m.endings.unsure(k) {
-		m.End(overdueKey(k), until)
-		return overdueKey(k)
-	}
-	m.End(lapsedKey(k), until)
-	id := endedIDOf(k)
-	if at, found := m.endings.find(id); m.endings.fits(id, endedBefore) && (!found || lineage.Before(end.runs.Mark(at), end.at)) {
-		m.endings.put(ending{id, lineage.StampAt(end.at)})
-	}
-	return lapsedKey(k)
-}
-
-func (m *image) markRestored() {
-	m.each(func(k book.Key, text []byte, e book.Entry) {
-		e.Restored = true
-		m.book.PutBytes(k, text, e)
-	})
-}
-
-// keepAll replays noteKeep, which formats 1 and 2 wrote in place of an event for each reservation.
-func (m *image) keepAll(stamp lineage.Stamp) {
-	m.each(func(k book.Key, text []byte, e book.Entry) {
-		if e.Restored {
-			e.Restored, e.Stamp = false, stamp
-			m.book.PutBytes(k, text, e)
-		}
-	})
+	return e.quota.endFences(names)
 }

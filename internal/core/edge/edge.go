@@ -1,117 +1,146 @@
 // Package edge is one access node's admission state machine. It answers requests from the
 // quota that it holds, and from nothing else. In the background it trades quota with stewards
 // and ships its log to backups.
-//
-// It has four parts. Admission (request.go and the files that it uses) decides requests against the book.
-// Quota (quota.go, account.go, checkin.go) deals with the stewards. The log (package commitlog, record.go,
-// commit.go, compaction.go) makes the book durable. Recovery (package recovery, recoverer.go, fence.go) decides
-// what the log is worth. Admission sees recovery only through the row of rules that Edge.rules returns.
 package edge
 
 import (
-	"math/rand/v2"
-
 	"headroom/internal/core/backup"
-	"headroom/internal/core/clock"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/commitlog"
-	"headroom/internal/core/env"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/edge/record"
+	"headroom/internal/core/edge/start"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
-// Edge is the state machine.
+// Edge is one run in one process. It begins with a whole log, which nothing but its own work changes.
 type Edge struct {
+	*site
 	*image
 	admission
+	plan *plan.Plan
 
-	self  unit.NodeID
-	plan  *plan.Plan
-	env   env.Env
-	rand  *rand.Rand
-	clock *clock.Clock
-
-	unsavedPlan func() (since unit.Mono, unsaved bool) // It may be nil.
+	verdict     start.Verdict
+	from        unit.Mark // The log that the start took ended here.
+	startRecord unit.Position
+	registered  unit.Mark // The log was synced this far when home checked the run in. It is zero until then.
 
 	log        *commitlog.Log
 	records    recorder
-	synced     unit.Mark   // The log is synced up to here, as far as this process has seen.
-	inFlight   []unit.Mark // The frames that are not yet synced end at these marks.
-	unshipped  wire.Part   // This frame goes to the backups once it is synced.
+	synced     unit.Mark
+	inFlight   []wire.Part // These frames are not yet synced.
+	shipped    int         // So many of them have gone to the backups all the same.
 	compaction compaction
-	space      space
+	space      disk.Space
 	shipper    *backup.Shipper
-
-	recovery  *recovery.Machine
-	trail     *recovery.Trail
-	disk      diskTrust
-	recoverer recoverer
-	orders    orderWork
-	unsure    unsurePass
-	closing   closing
-	leap      leap
+	closing    closing
+	leap       leap
 
 	quota   quota
-	fencing fencing
+	forfeit work.Job // It ends the reservations whose quota an operator has freed.
 }
 
-// Clock returns the node's clock, which starts from this edge's log.
-func (e *Edge) Clock() *clock.Clock { return e.clock }
+// openEdge begins or resumes the run that a start has decided on.
+func openEdge(s *site, p *plan.Plan, out *start.Outcome[*replayed], boot disk.Boot) *Edge {
+	e := &Edge{site: s, image: out.Log.image, plan: p, verdict: out.Verdict, from: out.From, synced: out.From}
+	e.log = commitlog.New(e.env, e.state.Lineage.Head().Pos)
+	e.records = recorder{Encoder: record.NewEncoder(e.log), image: e.image, log: e.log, clock: e.clock, pacer: &e.pacer, outOfSpace: e.outOfSpace}
+	e.quota = quota{
+		edge: e, state: e.state, save: e.records.saveState, shares: map[unit.LinkID]*share{},
+		self: e.self, plan: p, env: e.env, rand: e.rand, clock: e.clock, log: e.log, pacer: &e.pacer,
+	}
+	if home, ok := p.Home(e.self); ok {
+		e.quota.home = e.quota.openAccount(home)
+	}
+	e.mover = mover{books: e, quota: &e.quota, records: &e.records, pacer: &e.pacer}
+	e.waits = waits{clock: e.clock, pacer: &e.pacer, decide: e.decide, conclude: e.conclude}
+	e.shipper = backup.NewShipper(e.env, e.self, p, func() (wire.Group, unit.NodeID) { return e.quota.home.Group, e.quota.home.Leader })
+	for i, f := range out.Log.frames {
+		e.compaction.recall(f)
+		if record.Shippable(f) {
+			e.shipper.Append(wire.Part{End: out.Log.ends[i], Frame: f})
+		}
+	}
 
-// Born is when this disk's history began, or zero while that is not known.
-func (e *Edge) Born() unit.Time { return e.recovery.Record().Born }
+	resumed := out.Kind == view.Resumed
+	switch {
+	case out.Rewritten:
+		e.synced, e.compaction.wanted = e.state.Lineage.Head(), true // No copy can go on from those frames.
+	case !resumed:
+		e.startRecord = e.log.Next()
+	}
+	e.watchReleases(resumed && e.clock.Trusted())
+	e.measureSpace()
+	e.resumeCompaction(out.Log.frames, e.clock.Mono())
+	e.planCompaction(e.clock.Mono())
+	e.records.beginEra()
+	e.openAdmission()
+	if resumed {
+		e.quota.resumeAccounts(boot)
+		e.register()
+	}
+	for _, s := range out.Standings {
+		if !e.state.Lineage.Lacks(start.Testimony(s.Standing)) { // One that came after the verdict will come again.
+			e.quota.hearStanding(s.From, s.Standing)
+		}
+	}
+	return e
+}
 
-// Standbys lists the nodes that are next in line to lead this edge's stewards.
-func (e *Edge) Standbys() []unit.NodeID { return e.quota.standbys() }
+func (e *Edge) run() wire.Run {
+	head := e.state.Lineage.Head()
+	return wire.Run{Number: head.Number, ID: head.Run}
+}
 
-// Leader returns a steward's leader, if this edge is in touch with it.
-func (e *Edge) Leader(g wire.Group) (unit.NodeID, bool) { return e.quota.leader(g) }
+// register lets the run answer, ship and check in elsewhere. Any later start must now hear of it.
+func (e *Edge) register() {
+	e.registered = e.synced
+	e.markRun(true)
+	e.quota.register()
+	if e.quota.home != nil {
+		e.shipper.Begin(e.synced, e.state.Backups)
+	}
+}
 
-// rules says what requests may be answered just now.
-func (e *Edge) rules() recovery.Rules { return e.recovery.Stage().Rules() }
+func (e *Edge) markRun(resumable bool) {
+	if e.quota.registered {
+		e.env.Remember(runKey, codec.Marshal(&start.Run{Mark: e.registered, Resumable: resumable}))
+	}
+}
 
-// Receive takes a message from a steward or a backup.
-func (e *Edge) Receive(from unit.NodeID, m wire.Message) {
+// serves reports whether requests may be decided.
+func (e *Edge) serves() bool { return e.quota.registered && !e.closing.begun }
+
+// receive takes a message that does not speak against the run.
+func (e *Edge) receive(from unit.NodeID, m wire.Message) {
 	if e.log.Sealed() {
-		e.hearClosed(from, m)
-		return
+		e.quota.hearClosed(from, m)
+	} else {
+		e.quota.receive(from, m)
 	}
-	if e.compaction.finishingFirst() {
-		return
-	}
-	switch m := m.(type) {
-	case *wire.Statement:
-		e.quota.hearStatement(from, m)
-	case *wire.Standing:
-		e.quota.hearStanding(from, m)
-	case *wire.Redirect:
-		e.quota.hearRedirect(m)
-	case *wire.Receipt:
-		e.recoverer.hearReceipt(from, m)
-	case *wire.FormerCopy:
-		e.recoverer.hearFormerCopy(from, m)
-	case *wire.Unreadable:
-		e.recoverer.hearUnreadable(from)
-	case *wire.NoRoom:
-		e.recoverer.hearNoRoom(from, m, e.copyBytes())
-	case *wire.Allowance:
-		e.shipper.HearAllowance(e.clock.Mono(), from, m)
-	case *wire.Chunk:
-		e.recoverer.hearChunk(from, m)
-	}
+	e.shipper.Receive(e.clock.Mono(), from, m)
 }
 
-// Flush does what is due, starts the next write, and returns when to call it again.
-func (e *Edge) Flush() unit.Mono {
+// flush does what is due, starts the next write, and returns when to call it again.
+func (e *Edge) flush() unit.Mono {
 	now := e.clock.Mono()
 	if e.log.Sealed() {
 		return e.flushClosed(now)
 	}
-	if e.space.update(); e.compaction.finishingFirst() {
-		return e.commit(now)
+	if home := e.quota.home; !e.quota.registered && e.log.Synced() >= e.startRecord && (home == nil || home.checkedIn) {
+		e.register()
 	}
-	wake := min(e.recover(now), e.work(now), e.quota.review(now), e.quota.flush(now))
-	wake = min(wake, e.shipper.Flush(now))
+	e.measureSpace()
+	e.advance(&e.forfeit)
+	wake := min(e.reviewDoubt(), e.work(now), e.quota.review(now), e.quota.flush(now), e.shipper.Flush(now))
+	if e.shipper.Changed() {
+		e.state.Backups = e.shipper.List()
+		e.records.saveState()
+		e.shipper.Logged(e.log.Latest())
+	}
 	return min(wake, e.commit(now))
 }

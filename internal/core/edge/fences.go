@@ -2,8 +2,11 @@ package edge
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+	"sort"
 
+	"headroom/internal/core/edge/record"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -17,13 +20,14 @@ type fenceList struct {
 	sums  map[unit.LinkID]unit.Kbps // It is nil until known has been asked about this list.
 }
 
-// hear takes a statement's list, and reports whether it had news. Within an epoch fences only end, so
+// hear takes a statement's list. Within an epoch fences only end, so
 // a late statement brings none back.
-func (l *fenceList) hear(told []wire.Fence) (changed bool) {
+func (l *fenceList) hear(told []wire.Fence) {
 	if !l.heard {
 		l.heard, l.list, l.sums = true, slices.Clone(told), nil
-		return true
+		return
 	}
+	changed := false
 	left := l.list[:0]
 	for _, f := range l.list {
 		i := slices.IndexFunc(told, func(t wire.Fence) bool { return t.Name == f.Name && t.Until == f.Until })
@@ -39,15 +43,6 @@ func (l *fenceList) hear(told []wire.Fence) (changed bool) {
 	if l.list = left; changed {
 		l.sums = nil
 	}
-	return changed
-}
-
-// until is when the last fence ends, or zero.
-func (l *fenceList) until() (last unit.Time) {
-	for _, f := range l.list {
-		last = max(last, f.Until)
-	}
-	return last
 }
 
 // known sums the amounts on each link, and leaves out those that are unknown.
@@ -69,17 +64,101 @@ func (l *fenceList) known() map[unit.LinkID]unit.Kbps {
 // fenced is what this edge's fences are known to hold of a share that has an account.
 func (s *share) fenced() unit.Kbps { return s.account.fences.known()[s.link] }
 
-// covered lists the fences that an order ends.
-func (l *fenceList) covered(order *fenceEnd) []wire.Fence {
-	return slices.DeleteFunc(slices.Clone(l.list), func(f wire.Fence) bool { return !order.ends(f.Name) })
+func (q *quota) hearFences(a *account, told []wire.Fence) {
+	a.fences.hear(told)
+	if b := &q.state.Breaks; len(a.fences.list) > 0 && !b.InDoubt { // The plan by which the doubt ended lacked this steward.
+		b.InDoubt = true
+		q.save()
+	}
+	if d := q.state.With(a.Group.Steward); d.Ending.Fences != nil && !slices.ContainsFunc(q.ending(a), a.fences.has) {
+		d.Ending = record.FenceOrder{}
+		q.save()
+	}
 }
 
-func (q *quota) hearFences(a *account, told []wire.Fence) {
-	if !a.fences.hear(told) {
-		return
+func (l *fenceList) has(name unit.IncarnationID) bool {
+	return slices.ContainsFunc(l.list, func(f wire.Fence) bool { return f.Name == name })
+}
+
+// unfenced reports whether the steward has said that it holds no fence for the edge.
+func (a *account) unfenced() bool { return a.checkedIn && a.fences.heard && len(a.fences.list) == 0 }
+
+// settled reports whether all that is in use of an account's links is in the book, and has been covered by quota.
+func (q *quota) settled(a *account) bool {
+	incarnation := q.head().Incarnation
+	return incarnation.Began() == 0 || q.state.With(a.Group.Steward).Settled == incarnation
+}
+
+func (q *quota) settle(a *account) {
+	if !q.settled(a) && a.unfenced() && !slices.ContainsFunc(a.shares, (*share).overdrawn) {
+		q.state.With(a.Group.Steward).Settled = q.head().Incarnation
+		q.save()
 	}
-	q.recovery.DoubtUntil(a.fences.until())
-	q.fencing.setCover(a)
+}
+
+// outlastsLedgers is when all has expired that was lost in a gap which ends at some time, even if no ledger remembers its quota.
+func (q *quota) outlastsLedgers(gapEnd unit.Time) unit.Time {
+	if gapEnd <= q.state.Breaks.Attested {
+		return 0
+	}
+	return gapEnd.Add(max(q.plan.MaxTTL, q.plan.EarlierReach(q.clock.Earliest())))
+}
+
+// ending lists the fences that an account's steward has been told to end, and is not known to have.
+func (q *quota) ending(a *account) []unit.IncarnationID {
+	if order := q.state.With(a.Group.Steward).Ending; order.Generation == a.Group.Generation {
+		return order.Fences
+	}
+	return nil
+}
+
+// fenceOrder is what a report must ask of the account's steward, or nil.
+func (q *quota) fenceOrder(a *account) *wire.FenceEnd {
+	names := q.ending(a)
+	if names == nil {
+		return nil
+	}
+	a.gate = q.log.Latest()
+	return &wire.FenceEnd{Fences: names, Keep: *a.keep((*share).overdraft)}
+}
+
+func (a *account) keep(amount func(*share) unit.Kbps) *wire.Keep {
+	keep := &wire.Keep{}
+	for _, s := range a.shares {
+		keep.Amounts = append(keep.Amounts, wire.Amount{Link: s.link, Kbps: amount(s)})
+	}
+	return keep
+}
+
+// endFences logs an operator's order, which the reports then repeat until it has been carried out.
+func (q *quota) endFences(names []unit.IncarnationID) error {
+	fences := q.describeFences()
+	if len(names) == 0 {
+		for _, f := range fences {
+			if !f.Earlier {
+				names = append(names, f.Name)
+			}
+		}
+	}
+	if len(names) == 0 && len(fences) > 0 {
+		return errors.New("none of the edge's fences was named, and each is older than its last break; look at it again")
+	}
+	all := true
+	for _, a := range q.accounts {
+		order := record.FenceOrder{Generation: a.Group.Generation}
+		for _, f := range a.fences.list {
+			if slices.Contains(names, f.Name) || slices.Contains(q.ending(a), f.Name) {
+				order.Fences = append(order.Fences, f.Name)
+			}
+		}
+		all = all && len(order.Fences) == len(a.fences.list)
+		q.state.With(a.Group.Steward).Ending, a.renewAt, a.wake = order, 0, 0
+	}
+	if all {
+		q.state.Breaks.Attested = q.state.Breaks.Gaps.Last().To
+	}
+	q.save()
+	return nil
 }
 
 func (q *quota) fencesUnheard() bool {
@@ -100,14 +179,14 @@ func (q *quota) describeFences() (shown []view.Fence) {
 	if len(shown) == 0 {
 		return nil
 	}
-	last, record := q.lastDoubt(shown), q.recovery.Record()
+	previous := q.previousBreak(shown)
 	for i := range shown {
 		f := &shown[i]
-		// A refounding's fence stands for every incarnation, so also for the one before that doubt.
-		f.Earlier = last != 0 && (f.Name == wire.BeforeRefounding || lineage.Precedes(f.Name, last))
-		f.RestoredTo = record.Reaches(f.Name)
+		// A refounding's fence stands for every incarnation, so also for the one before that break.
+		f.Earlier = f.Name.Began() < previous
+		f.RestoredTo = q.state.Breaks.Gaps.Reach(f.Name)
 		if f.Name == wire.BeforeRefounding {
-			f.RestoredTo = record.ReachesForAll()
+			f.RestoredTo = q.restoredTo()
 		}
 	}
 	slices.SortFunc(shown, func(a, b view.Fence) int {
@@ -116,23 +195,31 @@ func (q *quota) describeFences() (shown []view.Fence) {
 	return shown
 }
 
-// lastDoubt returns the latest incarnation before this one that itself began in doubt, or zero
-// if none is fenced or recent enough for what it had lost to be live. A doubt that an operator has ended does not count.
-func (q *quota) lastDoubt(fences []view.Fence) (last unit.IncarnationID) {
-	self := q.recovery.Head().Incarnation
-	recently := q.clock.Earliest().Add(-max(q.plan.Reach, q.plan.MaxTTL+q.plan.Lease))
-	for _, run := range q.recovery.Record().Lineage {
-		if run.Incarnation != self && lineage.DatedAfter(run.Incarnation, recently) {
-			last = max(last, run.Incarnation)
-		}
+// openGaps lists the gaps whose tails may still be in use.
+func (q *quota) openGaps() lineage.Gaps {
+	b := &q.state.Breaks
+	since := max(b.Attested, q.clock.Earliest().Add(-max(q.plan.Reach, q.plan.MaxTTL+q.plan.Lease)))
+	return b.Gaps[sort.Search(len(b.Gaps), func(i int) bool { return b.Gaps[i].To > since }):]
+}
+
+// restoredTo is the time up to which the log has all that may still be in use.
+func (q *quota) restoredTo() unit.Time {
+	if open := q.openGaps(); len(open) > 0 {
+		return open[0].From
+	}
+	return q.state.Breaks.Gaps.Last().From
+}
+
+// previousBreak returns the time of the break before the last, unless it is too old to matter or an operator has ended its fences.
+// The log may lack that break, and a fence still tell of it.
+func (q *quota) previousBreak(fences []view.Fence) (at unit.Time) {
+	if open := q.openGaps(); len(open) > 1 {
+		at = open[len(open)-2].To
 	}
 	for _, f := range fences {
-		if lineage.DatedAfter(f.Name, 0) {
-			last = max(last, f.Name)
+		if f.Name.Began() > q.state.Breaks.Attested {
+			at = max(at, f.Name.Began())
 		}
 	}
-	if last <= q.recovery.Record().Word.Before {
-		return 0
-	}
-	return last
+	return at
 }

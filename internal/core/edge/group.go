@@ -5,8 +5,7 @@ import (
 	"headroom/internal/core/usage"
 )
 
-// group is a group that has members. The zero group has none. Restored reservations are not members,
-// since a fence covers them.
+// group is a group that has members. The zero group has none.
 type group struct {
 	key   usage.Group
 	table *usage.Table

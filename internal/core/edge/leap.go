@@ -6,14 +6,12 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/clock"
+	"headroom/internal/core/edge/record"
 	"headroom/internal/core/unit"
 )
 
 // After a freeze that stopped both clocks, an edge goes on by its old time until a peer answers. An id that ends
 // meanwhile is dated by that time, and would be forgotten as the time leaps. So a leap begins every id's minute afresh.
-
-// noteRedating holds 1 from a leap until every tombstone has its fresh date, and then 0.
-const noteRedating byte = 25
 
 // leap watches for that.
 type leap struct {
@@ -25,13 +23,13 @@ type leap struct {
 	confirmedAt unit.Mono // The log has been told of the peers' answers up to then.
 
 	steppedAt, readBy unit.Mono
-	wasBlind          bool // The edge was blind when it had last read everything, or has been since.
 }
 
 func (e *Edge) origin() unit.Time { return e.clock.Now().Add(-time.Duration(e.clock.Mono())) }
 
 // noticeLeap comes before anything stores the time, so that no start finds the new time without word of the leap.
-func (e *Edge) noticeLeap() {
+// It reports whether a crash would leave a log that knows of the last leap.
+func (e *Edge) noticeLeap() (saved bool) {
 	l, origin := &e.leap, e.origin()
 	if l.origin != 0 && origin.Sub(l.origin) > clock.Accuracy && e.book.Dead() > 0 {
 		e.records.setRedating(true)
@@ -40,18 +38,16 @@ func (e *Edge) noticeLeap() {
 	if l.origin != 0 || e.clock.Trusted() {
 		l.origin = origin
 	}
+	return l.notedAt <= e.log.Synced()
 }
-
-// leapUnsaved reports whether a crash would leave a log that knows nothing of the last leap.
-func (e *Edge) leapUnsaved() bool { return e.leap.notedAt > e.log.Synced() }
 
 func (rec *recorder) setRedating(underWay bool) {
 	rec.redating = underWay
-	body := []byte{0}
+	var word uint64
 	if underWay {
-		body[0] = 1
+		word = 1
 	}
-	rec.note(noteRedating, body)
+	rec.Word(record.NoteRedating, word)
 }
 
 // outlastLeap does its share of dating the tombstones afresh, and reports whether any may be forgotten.
@@ -81,7 +77,7 @@ func (e *Edge) unreadFor() time.Duration {
 // noteStep is called in each step, and returns unreadFor.
 func (e *Edge) noteStep() time.Duration {
 	l, now, unread := &e.leap, e.clock.Mono(), e.unreadFor()
-	l.steppedAt, l.readBy, l.wasBlind = now, now.Add(unread), e.blindFor() > 0
+	l.steppedAt, l.readBy = now, now.Add(unread)
 	return unread
 }
 

@@ -3,6 +3,7 @@ package edge
 import (
 	"slices"
 
+	"headroom/internal/core/edge/record"
 	"headroom/internal/core/wire"
 )
 
@@ -29,7 +30,7 @@ func (e *Edge) hearLinkStates(states []wire.LinkState) {
 	news := false
 	for _, state := range states {
 		if e.links.take(state) {
-			e.records.noteLinkState(state)
+			e.records.Encoder.Note(record.NoteLinkState, &state)
 			news = true
 		}
 	}
@@ -41,7 +42,7 @@ func (e *Edge) hearLinkStates(states []wire.LinkState) {
 // linkStates returns what the edge knows of a steward's links, shared or not, in case that has forgotten.
 func (e *Edge) linkStates(a *account) (states []wire.LinkState) {
 	for _, state := range e.links {
-		if int(state.Link) < len(e.plan.Links) && e.plan.Links[state.Link].Steward == a.group.Steward {
+		if int(state.Link) < len(e.plan.Links) && e.plan.Links[state.Link].Steward == a.Group.Steward {
 			states = append(states, state)
 		}
 	}

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"headroom/internal/core/clock"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/edge/start"
 	"headroom/internal/core/exchange"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -12,7 +14,7 @@ import (
 	"headroom/internal/core/work"
 )
 
-// This file keeps what a later start judges the log by, and what lets a crashed process go on.
+// This file keeps what lets a crashed process go on.
 //
 // The quota is in the boot mark and not in the log, since only a process of the same boot may spend
 // it without a check-in. The marked quota never exceeds the ledger's: a grant is marked after it is
@@ -21,86 +23,16 @@ import (
 var (
 	resumedKey = disk.LogID{Kind: disk.Resumed}
 	clockKey   = disk.LogID{Kind: disk.Clock}
-	tipLog     = disk.LogID{Kind: disk.Tip} // It also names the boot mark's copy of the position.
+	runKey     = disk.LogID{Kind: disk.Run}
 )
-
-// diskTrust is the state of proving the disk to later starts.
-type diskTrust struct {
-	tip  unit.Position // The tip log has been given this position.
-	memo clock.Memo    // The boot mark holds this.
-
-	// These count the log's frames since the process began: those on disk, those that need no more tips, and those passed to Saved.
-	synced, proven, saved int
-	tips                  []int // So many were on disk when each tip that is in flight was written.
-}
-
-// distrust says why a start after a power loss would not believe the disk, or nothing if it would.
-func distrust(p *plan.Plan, self unit.NodeID) string {
-	switch p.Nodes[self].TrustDisk {
-	case plan.TrustAlways:
-		return ""
-	case plan.TrustNever:
-		return "trust_disk is false"
-	}
-	return "the topology does not say trust_disk: true"
-}
-
-// Synced takes the news that more frames of the log, or of its tip, are on disk. On a trusted disk a frame counts as saved only
-// once the tip has its position too, so that no answer rests on a frame whose loss would not show.
-func (e *Edge) Synced(log disk.LogID, frames int) {
-	d := &e.disk
-	if log == tipLog {
-		d.proven, d.tips = d.tips[frames-1], slices.Delete(d.tips, 0, frames)
-	} else {
-		d.synced += frames
-		e.saveTip(e.inFlight[d.synced-d.saved-1])
-	}
-	if len(d.tips) == 0 {
-		d.proven = d.synced
-	}
-	if more := d.proven - d.saved; more > 0 {
-		d.saved = d.proven
-		e.Saved(more)
-	}
-}
-
-// saveTip copies a synced position to a second file, where it shows if the log's end is ever
-// lost. Only a trusted disk needs that, since any other is in doubt after a reboot anyway.
-func (e *Edge) saveTip(synced unit.Mark) {
-	if d := &e.disk; distrust(e.plan, e.self) == "" && d.tip < synced.Pos && synced.Run == e.recovery.Record().Vouched {
-		d.tip, d.tips = synced.Pos, append(d.tips, d.synced)
-		e.env.Write(tipLog, disk.Frame{Base: true, Trim: true, Prompt: true, Data: wire.Marshal(synced)})
-	}
-}
-
-// readTip returns the zero Mark if the tip log says nothing, as when it is itself damaged.
-func readTip(c disk.Contents) (tip unit.Mark) {
-	if n := len(c.Frames); n == 0 || wire.Unmarshal(c.Frames[n-1].Data, &tip) != nil {
-		return unit.Mark{}
-	}
-	return tip
-}
 
 // recall returns an entry of the boot mark, or the zero value if there is none.
 func recall[T any](b disk.Boot, key disk.LogID) (value T) {
-	if wire.Unmarshal(b.Marks[key], &value) != nil {
+	if codec.Unmarshal(b.Marks[key], &value) != nil {
 		var none T
 		return none
 	}
 	return value
-}
-
-// markClock leaves the time for the next process of this boot, but not a time that has leapt before the log says so.
-func (e *Edge) markClock() {
-	e.noticeLeap()
-	memo := e.clock.Memo()
-	if e.leapUnsaved() {
-		memo = clock.Memo{}
-	}
-	if memo != e.disk.memo {
-		e.disk.memo = memo
-		e.env.Remember(clockKey, wire.Marshal(memo))
-	}
 }
 
 // accountMark is how far the boot mark is behind an account.
@@ -111,19 +43,17 @@ type accountMark struct {
 
 // markedAccount is an account as the boot mark holds it, apart from its shares.
 type markedAccount struct {
-	_         struct{} `cbor:",toarray"`
-	Of        markedEpoch
-	CheckedIn bool
-	Horizon   unit.Time
-	Leader    unit.NodeID
+	Of        markedEpoch `pb:"1"`
+	CheckedIn bool        `pb:"2"`
+	Horizon   unit.Time   `pb:"3"`
+	Leader    unit.NodeID `pb:"4"`
 }
 
 // markedEpoch says which totals these are. A page that is left from any others is ignored.
 type markedEpoch struct {
-	_     struct{} `cbor:",toarray"`
-	Group wire.Group
-	Run   unit.RunID
-	Epoch unit.Epoch
+	Group wire.Group `pb:"1"`
+	Run   unit.RunID `pb:"2"`
+	Epoch unit.Epoch `pb:"3"`
 }
 
 // sharePage numbers a stretch of links, whose shares and limits are marked together. It goes by the links'
@@ -136,25 +66,34 @@ const (
 )
 
 type markedPage struct {
-	_      struct{} `cbor:",toarray"`
-	Of     markedEpoch
-	Shares []markedShare
+	Of     markedEpoch   `pb:"1"`
+	Shares []markedShare `pb:"2"`
 }
 
 type markedShare struct {
-	_        struct{} `cbor:",toarray"`
-	Link     unit.LinkID
-	Granted  unit.Kbps
-	Returned unit.Kbps
-	Draining bool
+	Link     unit.LinkID `pb:"1"`
+	Granted  unit.Kbps   `pb:"2"`
+	Returned unit.Kbps   `pb:"3"`
+	Draining bool        `pb:"4"`
+	Inherits bool        `pb:"5"`
+}
+
+// resumptions counts the processes that have resumed a run in this boot.
+type resumptions struct {
+	Count exchange.Resumption `pb:"1"`
+}
+
+// StoredTypes lists the structs that the boot mark holds for the edge.
+func StoredTypes() []any {
+	return []any{new(markedAccount), new(markedPage), new(resumptions), new(start.Run), new(clock.Memo)}
 }
 
 func (a *account) markKey() disk.LogID {
-	return disk.LogID{Kind: disk.Account, N: uint32(a.group.Steward)}
+	return disk.LogID{Kind: disk.Account, N: uint32(a.Group.Steward)}
 }
 
 func (a *account) pageKey(p sharePage) disk.LogID {
-	return disk.LogID{Kind: disk.Shares, N: uint32(a.group.Steward)*pagesPerSteward + uint32(p)}
+	return disk.LogID{Kind: disk.Shares, N: uint32(a.Group.Steward)*pagesPerSteward + uint32(p)}
 }
 
 func (s *share) page() sharePage { return sharePage(s.of.link / linksPerPage) }
@@ -167,16 +106,16 @@ func (m *accountMark) note(s *share) {
 
 // markAccount writes what has changed of an account.
 func (q *quota) markAccount(a *account) {
-	of := markedEpoch{Group: a.group, Run: q.recovery.Head().Run, Epoch: a.epoch}
+	of := markedEpoch{Group: a.Group, Run: q.head().Run, Epoch: a.epoch}
 	for _, p := range a.mark.pages {
 		page := markedPage{Of: of, Shares: q.markedShares(a, p)}
 		q.pacer.Spend(linksPerPage*work.Glance + work.Cost(len(page.Shares))*work.Lookup)
-		q.env.Remember(a.pageKey(p), wire.Marshal(&page))
+		q.env.Remember(a.pageKey(p), codec.Marshal(&page))
 	}
 	a.mark.pages = a.mark.pages[:0]
-	if m := (markedAccount{Of: of, CheckedIn: a.checkedIn, Horizon: a.horizon, Leader: a.leader}); m != a.mark.written {
+	if m := (markedAccount{Of: of, CheckedIn: a.checkedIn, Horizon: a.horizon, Leader: a.Leader}); m != a.mark.written {
 		a.mark.written = m
-		q.env.Remember(a.markKey(), wire.Marshal(&a.mark.written))
+		q.env.Remember(a.markKey(), codec.Marshal(&a.mark.written))
 	}
 }
 
@@ -191,35 +130,25 @@ func (q *quota) markedShares(a *account, p sharePage) (marked []markedShare) {
 			shares = []*share{link}
 		}
 		for _, s := range shares {
-			marked = append(marked, markedShare{Link: s.link, Granted: s.granted, Returned: s.sent, Draining: s.draining})
+			marked = append(marked, markedShare{Link: s.link, Granted: s.granted, Returned: s.sent, Draining: s.draining, Inherits: s.inherits})
 		}
 	}
 	return marked
 }
 
-// resume takes up the run where its last process left it.
-func (e *Edge) resume(b disk.Boot) {
-	if !e.rules().Show {
-		return
-	}
-	e.shipper.Vouch(e.recovery.Head().Incarnation)
-	e.quota.resumeAccounts(b)
-}
-
 func (q *quota) resumeAccounts(b disk.Boot) {
-	nth := recall[exchange.Resumption](b, resumedKey) + 1
-	q.env.Remember(resumedKey, wire.Marshal(nth))
+	nth := recall[resumptions](b, resumedKey).Count + 1
+	q.env.Remember(resumedKey, codec.Marshal(&resumptions{nth}))
 	for _, a := range q.accounts {
 		a.end.Resume(nth)
-		q.edge.bearWitness(recall[witness](b, witnessKey(a.group)))
 		m := recall[markedAccount](b, a.markKey())
-		if !m.CheckedIn || m.Of.Group != a.group || m.Of.Run != q.recovery.Head().Run {
+		if !m.CheckedIn || m.Of.Group != a.Group || m.Of.Run != q.head().Run {
 			continue
 		}
 		// A check-in would fetch the ledger's totals, which lack the returns that are still on their way under this run.
 		a.epoch, a.horizon, a.stocked = m.Of.Epoch, m.Horizon, true
 		if int(m.Leader) < len(q.plan.Nodes) { // Otherwise it joined in a plan that has yet to arrive.
-			a.leader = m.Leader
+			a.Leader = m.Leader
 		}
 		for p := range sharePage(len(q.plan.Links)/linksPerPage + 1) {
 			if page := recall[markedPage](b, a.pageKey(p)); page.Of == m.Of {
@@ -234,13 +163,10 @@ func (q *quota) resumeShares(a *account, shares []markedShare) {
 	for _, marked := range shares {
 		if s := q.shares[marked.Link]; s != nil && s.account == a {
 			s.granted, s.returned, s.sent, s.draining = marked.Granted, marked.Returned, marked.Returned, marked.Draining
+			s.inherits = marked.Inherits
+			for _, limit := range s.limits() { // Any that the mark has come next.
+				limit.inherits = !s.overdrawn()
+			}
 		}
 	}
-}
-
-// OutdatesMark reports whether a run has served from this folder since the boot mark was last kept, as with another folder for
-// the mark. The logs then differ from the mark because they are newer. It holds only until the start has written anything.
-func (e *Edge) OutdatesMark(b disk.Boot) bool {
-	marked, r := recall[unit.Mark](b, tipLog), e.replayed
-	return r != nil && marked.Pos > 0 && r.Lineage.Includes(marked) && r.Vouched != 0 && r.Vouched != marked.Run
 }

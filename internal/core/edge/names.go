@@ -1,11 +1,11 @@
 package edge
 
 import (
-	"cmp"
 	"slices"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/edge/record"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -14,34 +14,18 @@ import (
 // names, and so do the events that refer to them. Its reservations go over to a route with the new names,
 // each with an event, so a reader of events never falls out of step with List.
 
-// routeNames is what tells one route from another, and how callers see it. It never changes, so answers
-// and events share it.
-type routeNames struct {
-	path       string // Empty if the caller gave the links.
-	class      string // As the caller gave it.
-	links      []unit.LinkID
-	linkNames  []string
-	shownClass string // The class that the route counts in: the last, unless the plan has the one given.
-
-	// The log has numbers of its own for routes, which begin again at each base and each start.
-	notedIn uint32 // The routeTable.era in which these names were last noted.
-	notedAs book.Route
-	onPage  uint8 // They were last given this place among the routes of a page of events.
-	pages   int32 // They have so many such places in the events that are kept.
-}
-
 // cost is about how many bytes the names take in memory, and in the log.
-func (n *routeNames) cost() (memory, record int) {
-	texts := len(n.path) + len(n.class) + len(n.shownClass)
-	return 128 + 24*len(n.links) + texts, 8 + 2*len(n.links) + texts
+func cost(n *record.Names) (memory, record int) {
+	texts := len(n.Path) + len(n.Class) + len(n.ShownClass)
+	return 128 + 24*len(n.Links) + texts, 8 + 2*len(n.Links) + texts
 }
 
-func (n *routeNames) present(to *call.Reservation, text string, entry *book.Entry) {
+func present(n *record.Names, to *call.Reservation, text string, entry *book.Entry) {
 	to.ID, to.Group, to.Owner = book.Split(text, entry)
-	to.Path, to.Links, to.Class, to.Rate, to.Expires = n.path, n.linkNames, n.shownClass, entry.Rate, entry.Expires
-	to.Revision, to.LinkIDs = entry.Revised(), nil
-	if n.path == "" {
-		to.LinkIDs = n.links
+	to.Path, to.Links, to.Class, to.Rate, to.Expires = n.Path, n.LinkNames, n.ShownClass, entry.Rate, entry.Expires
+	to.Began, to.Revision, to.LinkIDs = entry.Began, entry.Revised(), nil
+	if n.Path == "" {
+		to.LinkIDs = n.Links
 	}
 }
 
@@ -91,17 +75,10 @@ func shownClass(p *plan.Plan, class string) string {
 // compareNames sets whether the plan knows a route's links, and whether it calls anything otherwise.
 // An outdated plan renames nothing: where it differs, the route's names may be the newer ones.
 func (r *route) compareNames(p *plan.Plan, outdated bool) {
-	if slices.Contains(r.linkNames, "") { // A log of format 1 has no names, so these are the first that anyone sees.
-		filled := &routeNames{path: r.path, class: r.class, links: r.links, shownClass: r.shownClass}
-		for i, l := range r.links {
-			filled.linkNames = append(filled.linkNames, cmp.Or(r.linkNames[i], plannedName(p, l)))
-		}
-		r.routeNames = filled
-	}
-	r.named, r.renamed = true, r.shownClass != shownClass(p, r.class)
-	for i, l := range r.links {
+	r.named, r.renamed = true, r.ShownClass != shownClass(p, r.Class)
+	for i, l := range r.Links {
 		r.named = r.named && plannedName(p, l) != ""
-		r.renamed = r.renamed || plannedName(p, l) != r.linkNames[i]
+		r.renamed = r.renamed || plannedName(p, l) != r.LinkNames[i]
 	}
 	if outdated && r.renamed {
 		r.named = false

@@ -18,8 +18,7 @@ type need struct {
 	more      unit.Kbps // it takes nothing unless this is positive
 	spare     unit.Kbps // the slack that this request may use
 	verdict   policy.Fit
-	contested bool      // as in policy.Request
-	renewals  unit.Kbps // what restored reservations may yet ask for, which goes first
+	contested bool // as in policy.Request
 }
 
 func (n *need) request(k book.Key) policy.Request {
@@ -31,9 +30,6 @@ func (n *need) pastPromise() bool { return n.more > 0 && n.share.gauge.PastPromi
 // decide says whether the link can take on the need.
 func (n *need) decide(now unit.Mono, k book.Key) policy.Fit {
 	if n.more <= 0 {
-		if n.behindRenewals(now) {
-			return policy.NoRoom
-		}
 		return policy.Fits
 	}
 	v := policy.NoRoom
@@ -42,8 +38,6 @@ func (n *need) decide(now unit.Mono, k book.Key) policy.Fit {
 		v = n.share.gauge.Decide(now, n.request(k), n.spare)
 	}
 	switch {
-	case n.behindRenewals(now):
-		return max(v, policy.NoRoom)
 	case n.more <= n.spare:
 		return v
 	case n.share.used+n.more > n.share.capacity:
@@ -90,8 +84,6 @@ func (w *weighing) refuse(now unit.Mono, k book.Key, touch func(*share)) *call.A
 		case n.verdict == policy.Fits:
 		case n.share.account.end.Silent(now):
 			reason, blame, retry = call.CutOff, i, max(retry, retryLater)
-		case n.behindRenewals(now): // No refill will cure that.
-			retry = max(retry, retryLater)
 		default:
 			retry = max(retry, n.share.gauge.RetryAfter())
 		}

@@ -6,8 +6,9 @@ import (
 	"sort"
 
 	"headroom/internal/core/book"
+	"headroom/internal/core/codec"
+	"headroom/internal/core/edge/record"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
 )
 
 // notedRoutes is what a replay knows of the routes that its log has named. Any later record may use any of them,
@@ -25,10 +26,9 @@ type notedRoutes struct {
 
 type notedRoute struct {
 	body    []byte
-	names   *routeNames
+	names   *record.Names
 	serial  uint32     // So many routes were noted before it.
 	filedAs book.Route // It may have left the table since.
-	tag     byte
 }
 
 // linkName holds for the routes from a serial on.
@@ -41,16 +41,12 @@ func newNotedRoutes(table *routeTable) *notedRoutes {
 	return &notedRoutes{table: table, byNumber: map[book.Route]*notedRoute{}, linkNames: map[unit.LinkID][]linkName{}}
 }
 
-func (t *notedRoutes) replayLinkName(body []byte) error {
-	var n linkNameNote
-	err := wire.Unmarshal(body, &n)
+func (t *notedRoutes) replayLinkName(n record.LinkName) {
 	if t.linkName(n.Link, t.notes) != n.Name {
 		t.linkNames[n.Link] = append(t.linkNames[n.Link], linkName{t.notes, n.Name})
 	}
-	return err
 }
 
-// linkName is empty for a log of format 1, which has no names, and no events that would need them.
 func (t *notedRoutes) linkName(l unit.LinkID, serial uint32) string {
 	names := t.linkNames[l]
 	if i := sort.Search(len(names), func(i int) bool { return names[i].since > serial }); i > 0 {
@@ -59,8 +55,8 @@ func (t *notedRoutes) linkName(l unit.LinkID, serial uint32) string {
 	return ""
 }
 
-func (t *notedRoutes) replayRoute(tag byte, body []byte) error {
-	n := &notedRoute{tag: tag, body: body, serial: t.notes}
+func (t *notedRoutes) replayRoute(body []byte) error {
+	n := &notedRoute{body: body, serial: t.notes}
 	number, err := t.decode(n)
 	t.byNumber[number] = n
 	t.notes++
@@ -69,21 +65,17 @@ func (t *notedRoutes) replayRoute(tag byte, body []byte) error {
 
 // decode gives a note its names, and returns its number in the log.
 func (t *notedRoutes) decode(n *notedRoute) (book.Route, error) {
-	var note classRouteNote
-	into := any(&note)
-	if n.tag == noteRoute {
-		into = &note.Route
-	}
-	if err := wire.Unmarshal(n.body, into); err != nil {
+	var note record.RouteNote
+	if err := codec.Unmarshal(n.body, &note); err != nil {
 		return 0, err
 	}
 	t.forgetUnused()
-	n.names = &routeNames{path: note.Route.Path, class: note.Class, links: note.Route.Links, shownClass: note.ShownClass, linkNames: make([]string, len(note.Route.Links))}
-	for i, l := range n.names.links {
-		n.names.linkNames[i] = t.linkName(l, n.serial)
+	n.names = &record.Names{Path: note.Path, Class: note.Class, Links: note.Links, ShownClass: note.ShownClass, LinkNames: make([]string, len(note.Links))}
+	for i, l := range n.names.Links {
+		n.names.LinkNames[i] = t.linkName(l, n.serial)
 	}
 	t.decoded = append(t.decoded, n)
-	return note.Route.Number, nil
+	return note.Number, nil
 }
 
 // forgetUnused drops the names that nothing needs, whenever those may have come to a fifth of all.
@@ -93,7 +85,7 @@ func (t *notedRoutes) forgetUnused() {
 		return
 	}
 	t.decoded = slices.DeleteFunc(t.decoded, func(n *notedRoute) bool {
-		if n.names.pages == 0 && t.filed(n) == nil {
+		if n.names.Pages == 0 && t.filed(n) == nil {
 			n.names = nil
 		}
 		return n.names == nil
@@ -103,7 +95,7 @@ func (t *notedRoutes) forgetUnused() {
 
 // filed returns a decoded note's route, if that is still in the table.
 func (t *notedRoutes) filed(n *notedRoute) *route {
-	if routes := t.table.byNumber; int(n.filedAs) < len(routes) && routes[n.filedAs] != nil && routes[n.filedAs].routeNames == n.names {
+	if routes := t.table.byNumber; int(n.filedAs) < len(routes) && routes[n.filedAs] != nil && routes[n.filedAs].Names == n.names {
 		return routes[n.filedAs]
 	}
 	return nil
@@ -126,9 +118,9 @@ func (t *notedRoutes) join(n *notedRoute) book.Route {
 	if r == nil {
 		r = t.table.lookUp(n.names)
 		if !r.filed {
-			r.routeNames = n.names
+			r.Names = n.names
 		}
-		n.names, n.filedAs = r.routeNames, t.table.file(r).number
+		n.names, n.filedAs = r.Names, t.table.file(r).number
 	}
 	r.live++
 	return r.number

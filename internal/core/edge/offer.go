@@ -25,11 +25,11 @@ func (q *quota) offering() bool {
 
 func (q *quota) hearOfferTaken(from unit.NodeID, m *wire.Standing) {
 	a := q.account(m.Group)
-	if a == nil || m.Void || m.Term < a.term || m.Epoch < a.epoch {
+	if a == nil || m.Void || m.Term < a.Term || m.Epoch < a.epoch {
 		return
 	}
 	a.offering = a.offering && !m.Closed && m.Epoch == a.epoch
-	if a.follow(from, m.Term) {
+	if a.Follow(from, m.Term, m.Voters) {
 		a.end.Restart()
 		a.wake = 0
 	}
@@ -46,4 +46,13 @@ func (q *quota) flushOffers(now unit.Mono) unit.Mono {
 		}
 	}
 	return wake
+}
+
+func (q *quota) hearClosed(from unit.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Redirect:
+		q.hearRedirect(m)
+	case *wire.Standing:
+		q.hearOfferTaken(from, m)
+	}
 }

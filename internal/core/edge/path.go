@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/clock"
+	"headroom/internal/core/edge/record"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
@@ -26,8 +27,6 @@ type router struct {
 	mover  *mover
 	clock  *clock.Clock
 	pacer  *work.Pacer
-
-	restored *restoredSums
 
 	plan     *plan.Plan
 	outdated bool             // The log was written under a later plan.
@@ -102,7 +101,7 @@ func (rt *router) path(name string) *path {
 // so past a small part of the memory a route lasts no longer than its reservations.
 func (rt *router) pathRoute(p *path, class string) *route {
 	for _, r := range p.routes {
-		if r.class == class {
+		if r.Class == class {
 			return r
 		}
 	}
@@ -116,20 +115,12 @@ func (rt *router) pathRoute(p *path, class string) *route {
 // route returns the bound route with these links, under their present names. It is not filed if it is
 // new, so a request that is refused leaves nothing behind.
 func (rt *router) route(path, class string, links []unit.LinkID) *route {
-	names := routeNames{path: path, class: class, shownClass: shownClass(rt.plan, class), links: links, linkNames: make([]string, 0, 16)}
+	names := record.Names{Path: path, Class: class, ShownClass: shownClass(rt.plan, class), Links: links, LinkNames: make([]string, 0, 16)}
 	for _, l := range links {
-		names.linkNames = append(names.linkNames, plannedName(rt.plan, l))
+		names.LinkNames = append(names.LinkNames, plannedName(rt.plan, l))
 	}
 	rt.pacer.Spend(2 * work.Lookup)
 	return rt.bound(rt.routes.find(&names))
-}
-
-// restoredRoute is route for one of another log's. It keeps that log's names if they may be newer than the plan's.
-func (rt *router) restoredRoute(r *routeNames) *route {
-	if rt.outdated {
-		return rt.bound(rt.routes.find(r))
-	}
-	return rt.route(r.path, r.class, r.links)
 }
 
 func (rt *router) bound(r *route) *route {
@@ -141,10 +132,10 @@ func (rt *router) bound(r *route) *route {
 
 // bind looks up a route's links and limits, and where its reservations belong.
 func (rt *router) bind(r *route) {
-	rt.pacer.Spend(work.Change + work.Cost(len(r.links))*work.Lookup)
-	r.boundIn, r.rank = rt.routes.binding, rankOf(rt.plan, r.class)
+	rt.pacer.Spend(work.Change + work.Cost(len(r.Links))*work.Lookup)
+	r.boundIn, r.rank = rt.routes.binding, rankOf(rt.plan, r.Class)
 	if r.span == nil {
-		r.span = rt.usage.NewSpan(r.links, r.class)
+		r.span = rt.usage.NewSpan(r.Links, r.Class)
 	}
 	r.compareNames(rt.plan, rt.outdated)
 	rt.bindShares(r)
@@ -153,29 +144,28 @@ func (rt *router) bind(r *route) {
 		rt.stranded -= r.live
 	}
 	r.home, r.astray, r.former = nil, r.down, false
-	switch p := rt.path(r.path); {
-	case r.path == "": // The caller chose the links.
+	switch p := rt.path(r.Path); {
+	case r.Path == "": // The caller chose the links.
 	case !r.named: // The plan is older than the reservations, and so is its idea of the path.
 	case p == nil: // The path is gone. Its reservations may stay for as long as their links do.
 		r.astray = r.down || slices.ContainsFunc(r.shares, func(s *share) bool { return s.leaving })
-	case !slices.Equal(p.links, r.links):
-		r.home, r.astray = rt.routes.pin(rt.pathRoute(p, r.class)), true
-		r.former = !slices.Equal(p.planned.Links, r.links) && !slices.Equal(p.planned.Protect, r.links)
+	case !slices.Equal(p.links, r.Links):
+		r.home, r.astray = rt.routes.pin(rt.pathRoute(p, r.Class)), true
+		r.former = !slices.Equal(p.planned.Links, r.Links) && !slices.Equal(p.planned.Protect, r.Links)
 	}
 	if r.astray {
 		rt.stranded += r.live
 	}
 	rt.mover.assign(r, rt.clock.Mono())
-	rt.restored.follow(r)
 }
 
 func (rt *router) bindShares(r *route) {
 	r.shares, r.down = r.shares[:0], false
-	for _, l := range r.links {
+	for _, l := range r.Links {
 		s := rt.share(l)
 		r.shares, r.down = append(r.shares, s), r.down || s.down
 	}
-	for _, link := range r.shares[:len(r.links)] {
+	for _, link := range r.shares[:len(r.Links)] {
 		for _, s := range slices.Backward(link.limits()) { // Of several full limits, a rejection names the first.
 			if s.rank <= r.rank {
 				r.shares = append(r.shares, s)

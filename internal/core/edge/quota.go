@@ -7,10 +7,11 @@ import (
 
 	"headroom/internal/core/clock"
 	"headroom/internal/core/commitlog"
+	"headroom/internal/core/edge/contact"
+	"headroom/internal/core/edge/record"
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -24,30 +25,22 @@ type quotaHolder interface {
 	linkStates(a *account) []wire.LinkState
 	offer(a *account) *wire.Closing
 
-	// These log what a statement says.
+	// This logs what a statement says.
 	hearLinkStates(states []wire.LinkState)
-	rememberLeaders()
-	bearWitness(all ...witness)
-
-	// Every message to a steward says this.
-	Witnessed(g wire.Group) wire.Witness
 
 	// A check-in waits for these.
 	lastExpiry() unit.Time
 	caughtUpOnExpiry() bool
 	holdsExpired(by unit.Time) bool
-	loseTrust()
-	settleIn()
 	beginForfeit(now unit.Mono, a *account) unit.Mono
 }
 
 // quota is the edge's accounts with its stewards, and its share of each link. It checks in, asks for quota
 // and hands it back. It never sees a reservation: admission tells it only how much of a share is in use.
 type quota struct {
-	edge      quotaHolder
-	fencing   *fencing
-	recoverer *recoverer
-	recovery  *recovery.Machine
+	edge  quotaHolder
+	state *record.State
+	save  func() // It logs the state.
 
 	self  unit.NodeID
 	plan  *plan.Plan
@@ -57,12 +50,14 @@ type quota struct {
 	log   *commitlog.Log
 	pacer *work.Pacer
 
-	accounts []*account // Sorted by steward.
-	shares   map[unit.LinkID]*share
-	unlogged witnesses
-	logAt    unit.Mono // They need a frame from then on.
-	reviews  reviews
-	activity policy.Activity
+	home       *account   // It is nil for an edge that has never had a link.
+	registered bool       // Home has checked the run in.
+	accounts   []*account // Sorted by steward.
+	shares     map[unit.LinkID]*share
+	unlogged   record.Witnesses
+	logAt      unit.Mono // They need a frame from then on.
+	reviews    reviews
+	activity   policy.Activity
 
 	refills view.Refills
 	moved   unit.Kbps
@@ -78,12 +73,12 @@ func (q *quota) share(link unit.LinkID) *share {
 }
 
 func (q *quota) findAccount(id unit.StewardID) (int, bool) {
-	return slices.BinarySearchFunc(q.accounts, id, func(a *account, id unit.StewardID) int { return cmp.Compare(a.group.Steward, id) })
+	return slices.BinarySearchFunc(q.accounts, id, func(a *account, id unit.StewardID) int { return cmp.Compare(a.Group.Steward, id) })
 }
 
 // account returns the account with this generation of a steward, or nil.
 func (q *quota) account(g wire.Group) *account {
-	if i, ok := q.findAccount(g.Steward); ok && q.accounts[i].group == g {
+	if i, ok := q.findAccount(g.Steward); ok && q.accounts[i].Group == g {
 		return q.accounts[i]
 	}
 	return nil
@@ -93,8 +88,7 @@ func (q *quota) account(g wire.Group) *account {
 func (q *quota) openAccount(steward unit.StewardID) *account {
 	at, ok := q.findAccount(steward)
 	if !ok {
-		q.accounts = slices.Insert(q.accounts, at, &account{})
-		q.accounts[at].reset(q.plan, steward)
+		q.accounts = slices.Insert(q.accounts, at, &account{Contact: contact.New(q.plan, q.self, steward, q.state.With(steward).Leader)})
 	}
 	return q.accounts[at]
 }
@@ -123,3 +117,61 @@ func (q *quota) refusals(a *account) (list []view.Refusal) {
 	}
 	return list
 }
+
+// standbys lists the nodes that are next in line to lead this edge's stewards and lead none of them now.
+// If there is none, it lists one leader.
+func (q *quota) standbys() []unit.NodeID {
+	var next []unit.NodeID
+	for _, a := range q.accounts {
+		id := a.Second(q.plan)
+		if !slices.Contains(next, id) && !slices.ContainsFunc(q.accounts, func(other *account) bool { return other.Leader == id }) {
+			next = append(next, id)
+		}
+	}
+	if len(next) == 0 && len(q.accounts) > 0 {
+		return []unit.NodeID{q.accounts[0].Leader}
+	}
+	return next
+}
+
+// leader returns a steward's leader, if this edge is in touch with it.
+func (q *quota) leader(g wire.Group) (unit.NodeID, bool) {
+	a := q.account(g)
+	if a == nil || !a.checkedIn || a.Term == 0 || a.end.Tries() > 0 {
+		return 0, false
+	}
+	return a.Leader, true
+}
+
+func (q *quota) members(g wire.Group) []unit.NodeID {
+	if a := q.account(g); a != nil {
+		return a.Members(q.plan)
+	}
+	return nil
+}
+
+func (q *quota) hearRedirect(m *wire.Redirect) {
+	a := q.account(m.Group)
+	if a == nil {
+		return
+	}
+	if followed := a.Redirect(q.plan, m.Leader); followed {
+		a.wake = 0
+		a.end.Hurry(q.clock.Mono())
+	}
+}
+
+func (q *quota) receive(from unit.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Statement:
+		q.hearStatement(from, m)
+	case *wire.Standing:
+		q.hearStanding(from, m)
+	case *wire.Register:
+		q.hearRegister(from, m)
+	case *wire.Redirect:
+		q.hearRedirect(m)
+	}
+}
+
+func (q *quota) head() unit.Mark { return q.state.Lineage.Head() }

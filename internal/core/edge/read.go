@@ -6,7 +6,6 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/work"
 )
 
@@ -14,10 +13,11 @@ import (
 
 var (
 	notFound   = call.Answer{Outcome: call.NotFound, Cause: "no live reservation has this id"}
+	untimed    = call.Answer{Outcome: call.Unavailable, Cause: "the edge cannot know yet: it is waiting for a peer to confirm its clock"}
 	planBehind = call.Answer{Outcome: call.Unavailable, Cause: "the edge cannot know yet: it is waiting for the cluster's current plan"}
-	maybeLost  = call.Answer{Outcome: call.MaybeLost, Cause: "this edge lost its disk, and the id may have been lost with it; its bandwidth stays held until it would have expired"}
+	maybeLost  = call.Answer{Outcome: call.MaybeLost, Cause: "this edge could not prove that its log is complete, and the id may have been lost; its bandwidth stays held until it would have expired"}
 	tooOld     = call.Answer{Outcome: call.OutOfRange, Cause: "the edge no longer keeps the events after this cursor; List gives a cursor to start again from"}
-	elsewhere  = call.Answer{Outcome: call.OutOfRange, Cause: "this cursor is another edge's, or from before this edge started in doubt or dropped its restored reservations; pass it to List as after, which gives a cursor to go on from"}
+	elsewhere  = call.Answer{Outcome: call.OutOfRange, Cause: "this cursor is another edge's, or follows events that this edge has lost; pass it to List as after, which gives a cursor to go on from"}
 )
 
 // find looks a key up as clients are to see it: an expired entry is dead, although its
@@ -42,27 +42,23 @@ func (e *Edge) expired(entry book.Entry) bool {
 }
 
 // absent answers for an id that is not live, saying "not found" only if that is certain.
-func (e *Edge) absent(k book.Key, state book.State) *call.Answer {
-	absence := e.rules().Absent
-	if absence == recovery.CannotKnow && !e.surelyEnded(k, state) {
-		return e.catchingUp()
-	}
-	// A restored entry that has expired may have been extended in what was lost.
-	if entry, _ := e.book.Find(k); absence == recovery.MaybeLost && (e.hasRestoredExpiry(k, &entry) || (state == book.Unknown || e.lapsed(k)) && !e.endedHere(k)) {
+func (e *Edge) absent(r *call.Request, state book.State) *call.Answer {
+	switch b := &e.state.Breaks; {
+	case r.Revision != 0 && b.Gaps.Made(r.Revision):
 		return &maybeLost
+	case !b.InDoubt:
+		return &notFound
+	case state == book.Dead && b.Gaps.Precede(r.Revision): // Without the tombstone, it might be from a machine that ran on after it was replaced.
+		return &notFound
 	}
-	return &notFound
-}
-
-func (e *Edge) catchingUp() *call.Answer {
-	return &call.Answer{Outcome: call.Unavailable, Cause: e.unavailable()}
+	return &maybeLost
 }
 
 func (e *Edge) get(r *call.Request) *call.Answer {
 	k := book.KeyOf(r.ID)
 	entry, state := e.find(k)
 	if state != book.Live {
-		return e.absent(k, state)
+		return e.absent(r, state)
 	}
 	return e.describe(r.ID, k, &entry)
 }
@@ -70,8 +66,8 @@ func (e *Edge) get(r *call.Request) *call.Answer {
 // describe answers with a live reservation.
 func (e *Edge) describe(id string, k book.Key, entry *book.Entry) *call.Answer {
 	switch {
-	case entry.Expires <= e.clock.Latest() || !e.rules().Show:
-		return e.catchingUp()
+	case entry.Expires <= e.clock.Latest():
+		return &untimed
 	case !e.routeOf(entry).named:
 		return &planBehind
 	}
@@ -87,7 +83,7 @@ func (e *Edge) describe(id string, k book.Key, entry *book.Entry) *call.Answer {
 // present shows a live entry.
 func (e *Edge) present(to *call.Reservation, text string, entry *book.Entry) {
 	r := e.routeOf(entry)
-	r.present(to, text, entry)
+	present(r.Names, to, text, entry)
 	to.Stranded = r.astray
 	to.Unconfirmed = !e.vouchesFor(entry)
 }
@@ -106,14 +102,11 @@ func (p *pageTexts) add(text []byte, expected int) string {
 // list pages through the book. A cursor's upper half names the process, as the order changes at a restart.
 func (e *Edge) list(r *call.Request) *call.Answer {
 	const half = 1<<32 - 1
-	switch {
-	case r.Cursor != 0 && r.Cursor&^half != e.listing&^half:
+	if r.Cursor != 0 && r.Cursor&^half != e.listing&^half {
 		return invalid("the page token is from before the edge restarted; list again from the start")
-	case !e.rules().Show:
-		return e.catchingUp()
 	}
 	limit, latest := cmp.Or(r.Limit, call.MaxPageSize), e.clock.Latest()
-	page := &call.Page{Incomplete: e.rules().Absent != recovery.NotFound || !e.clock.Trusted()}
+	page := &call.Page{Incomplete: e.state.Breaks.InDoubt || !e.clock.Trusted()}
 	if r.Cursor == 0 {
 		page.After = e.history.resume(r.After)
 	}
@@ -144,41 +137,26 @@ func (e *Edge) list(r *call.Request) *call.Answer {
 	return &call.Answer{Outcome: call.OK, Page: page}
 }
 
-func (e *Edge) eventCursor(next uint64) call.EventCursor {
-	return call.EventCursor{Stream: e.history.stream, Next: next}
-}
-
 // listEvents answers with the events after a cursor. Like any answer it waits for the sync of all that
 // it shows, so no reader sees an event that a restart would take back.
 func (e *Edge) listEvents(r *call.Request) *call.Answer {
-	h, from := &e.history, cmp.Or(r.After, e.eventCursor(e.history.first))
-	end := h.next
-	if !e.recovery.Confirmed() {
-		end = e.commonEvents
-	}
-	foreign := from.Stream != h.stream || from.Next > h.next
-	if broken := h.formerEnd(from.Stream); from.Next < broken {
-		foreign, end = false, min(end, broken)
-	}
+	h := &e.history
+	from := cmp.Or(r.After, h.cursor(h.first))
 	switch {
-	case !e.rules().Release, foreign && e.rules().Absent == recovery.CannotKnow:
-		return e.catchingUp()
-	case !e.recovery.Confirmed() && from.Next >= end:
-		return e.catchingUp() // Another run from the same log may have shown other events from here on.
-	case foreign:
+	case from.Next > h.endOf(from.Stream):
 		return &elsewhere
 	case from.Next < h.first:
 		return &tooOld
 	}
-	page := &call.Page{Events: make([]call.Event, min(uint64(cmp.Or(r.Limit, call.MaxPageSize)), end-from.Next))}
+	page := &call.Page{Events: make([]call.Event, min(uint64(cmp.Or(r.Limit, call.MaxPageSize)), h.next-from.Next))}
 	e.pacer.Spend(work.Change + work.Cost(len(page.Events))*work.Lookup)
 	var texts pageTexts
 	for i := range page.Events {
 		v, names, text, entry := h.at(from.Next + uint64(i))
 		to := &page.Events[i]
-		names.present(&to.Reservation, texts.add(text, len(page.Events)), &entry)
-		to.Kind, to.At, to.Reservation.Stranded, to.Reservation.Unconfirmed = v.kind, v.at, entry.Stranded, entry.Restored
+		present(names, &to.Reservation, texts.add(text, len(page.Events)), &entry)
+		to.Sequence, to.Kind, to.At, to.Reservation.Stranded = h.sequence(from.Next+uint64(i)), v.kind, v.at, entry.Stranded
 	}
-	page.After = call.EventCursor{Stream: from.Stream, Next: from.Next + uint64(len(page.Events))}
+	page.After = h.cursor(from.Next + uint64(len(page.Events)))
 	return &call.Answer{Outcome: call.OK, Page: page}
 }

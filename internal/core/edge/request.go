@@ -7,7 +7,6 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/commitlog"
-	"headroom/internal/core/recovery"
 )
 
 // A handler returns an answer that is valid until the next request, and that its caller must not modify.
@@ -26,8 +25,7 @@ func invalid(format string, args ...any) *call.Answer {
 	return &call.Answer{Outcome: call.Invalid, Cause: fmt.Sprintf(format, args...)}
 }
 
-// Expect makes requests that are about to be submitted quicker. It changes nothing.
-func (e *Edge) Expect(requests []call.Request) {
+func (e *Edge) expect(requests []call.Request) {
 	if len(requests) < 2 {
 		return
 	}
@@ -38,9 +36,9 @@ func (e *Edge) Expect(requests []call.Request) {
 	e.book.Warm(keys)
 }
 
-// Submit decides a request. The answer follows once all that it rests on is synced. It reports whether the
+// submit decides a request. The answer follows once all that it rests on is synced. It reports whether the
 // request has been kept instead, to wait for something other than the disk.
-func (e *Edge) Submit(t call.Ticket, r *call.Request) (kept bool) {
+func (e *Edge) submit(t call.Ticket, r *call.Request) (kept bool) {
 	defer e.pacer.Served(e.pacer.Spent())
 	if r.Follows && e.waits.keepBehind(t, r) {
 		return true
@@ -73,9 +71,6 @@ func (e *Edge) dismissWaiting() {
 func (e *Edge) decide(r *call.Request, patient bool) *call.Answer {
 	if refusal := e.screen(r); refusal != nil {
 		return refusal
-	}
-	if e.recoverer.copies.behind() && e.rules().Show && e.restsOnEarlierRuns(r) {
-		return &copyComing
 	}
 	switch r.Op {
 	case call.Reserve:
@@ -118,11 +113,12 @@ func (e *Edge) conclude(t call.Ticket, r *call.Request, a *call.Answer) {
 }
 
 func (e *Edge) countRejection(r *call.Request, a *call.Answer) *call.Answer {
-	if link, ok := e.linkIDs[a.Link]; ok && a.Reason != call.CatchingUp && a.Reason != call.ClockSuspect && !neverFits(a) {
+	unmet := a.Reason == call.LinkFull && !neverFits(a) || a.Reason == call.CutOff || a.Reason == call.LinkDown // The other reasons ask for a retry, and blame no link.
+	if link, ok := e.linkIDs[a.Link]; ok && unmet {
 		s := e.quota.shares[link]
 		s.refused.Add(e.clock.Mono(), max(0, e.refused-e.replaced.rateOn(s)))
 	}
-	if r.Op == call.Reserve && e.rules().Absent != recovery.NotFound {
+	if r.Op == call.Reserve && e.state.Breaks.InDoubt {
 		e.reply = *a
 		e.reply.Reason = call.CatchingUp // Any other reason would say that the id holds nothing.
 		e.reply.RetryAfter = cmp.Or(a.RetryAfter, retryCatchingUp)
@@ -138,10 +134,10 @@ func (e *Edge) screen(r *call.Request) *call.Answer {
 		return refusal
 	}
 	switch waiting := e.log.Waiting(); {
-	case (r.Op == call.Reserve || r.Op == call.Extend || r.Op == call.Modify) && e.Stalled(), r.Op == call.Release && e.compactionFirst():
+	case (r.Op == call.Reserve || r.Op == call.Extend || r.Op == call.Modify) && e.stalled(), r.Op == call.Release && e.compactionFirst():
 		return &commitlog.NotSaving
-	case e.rules() == recovery.Rules{}:
-		return e.catchingUp()
+	case e.dismissal != nil:
+		return e.dismissal
 	case waiting >= maxWaitingReleases, e.log.Pending() > maxUnwritten, waiting >= maxWaiting && r.Op != call.Release:
 		return &overloaded
 	}

@@ -7,13 +7,14 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/edge/record"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
 )
 
 // route is a list of links and a class, shared by all the reservations that have them.
 type route struct {
-	*routeNames
+	*record.Names
 	key string
 
 	// A route is in the table while it has reservations or pins. Its path pins it, and so does each route whose home it is.
@@ -43,12 +44,12 @@ type route struct {
 }
 
 // memory is about how many bytes a route takes, with its names.
-func (r *route) memory() int { return 544 + 72*len(r.links) + len(r.key) }
+func (r *route) memory() int { return 544 + 72*len(r.Links) + len(r.key) }
 
 // meantBy reports whether an option that names the path of a stranded route means that route, for a reservation with
 // some rate. It may always keep or lower that where it lies. More is had only on links that the plan gives the path, under their present names.
 func (r *route) meantBy(o *call.Option, held unit.Kbps) bool {
-	return r != nil && r.astray && o.Path == r.path && len(o.Links) == 0 && (o.Rate <= held || !r.former && !r.renamed)
+	return r != nil && r.astray && o.Path == r.Path && len(o.Links) == 0 && (o.Rate <= held || !r.former && !r.renamed)
 }
 
 func (r *route) crosses(s *share) bool { return slices.Contains(r.shares, s) }
@@ -65,31 +66,27 @@ type routeTable struct {
 	pathRoom int // Paths may pin routes that take this many bytes.
 	binding  binding
 	scratch  []byte
-
-	era        uint32
-	noted      book.Route             // It counts the routes that were noted in this era.
-	notedNames map[unit.LinkID]string // The log last gave the links these names in this era.
 }
 
 // find returns the route in the table, or else a new one that is not filed yet. It keeps nothing of
 // its argument, whose strings may be a caller's.
-func (t *routeTable) find(n *routeNames) *route {
+func (t *routeTable) find(n *record.Names) *route {
 	r := t.lookUp(n)
 	if !r.filed {
-		r.routeNames = &routeNames{
-			path: strings.Clone(n.path), class: strings.Clone(n.class), shownClass: strings.Clone(n.shownClass),
-			links: slices.Clone(n.links), linkNames: slices.Clone(n.linkNames),
+		r.Names = &record.Names{
+			Path: strings.Clone(n.Path), Class: strings.Clone(n.Class), ShownClass: strings.Clone(n.ShownClass),
+			Links: slices.Clone(n.Links), LinkNames: slices.Clone(n.LinkNames),
 		}
 	}
 	return r
 }
 
 // lookUp is find, except that a new route has no names yet.
-func (t *routeTable) lookUp(n *routeNames) *route {
+func (t *routeTable) lookUp(n *record.Names) *route {
 	text := func(key []byte, s string) []byte { return append(binary.AppendUvarint(key, uint64(len(s))), s...) }
-	key := text(text(text(t.scratch[:0], n.path), n.class), n.shownClass)
-	for i, l := range n.links {
-		key = text(binary.AppendUvarint(key, uint64(l)), n.linkNames[i])
+	key := text(text(text(t.scratch[:0], n.Path), n.Class), n.ShownClass)
+	for i, l := range n.Links {
+		key = text(binary.AppendUvarint(key, uint64(l)), n.LinkNames[i])
 	}
 	t.scratch = key
 	if r := t.byKey[string(key)]; r != nil {

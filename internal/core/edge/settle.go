@@ -13,7 +13,7 @@ import (
 // This file brings single reservations to where they belong. A move takes quota and is logged exactly as
 // a Modify is, so the promises hold for it in the same way.
 
-// planMoves has the mover look at the whole book afresh, after entries were put or confirmed in bulk.
+// planMoves has the mover look at the whole book afresh, after entries were put in bulk.
 func (e *Edge) planMoves() {
 	e.router.rebind(e.plan, e.state.Plan)
 	e.mover.unfound = true
@@ -36,7 +36,7 @@ func (e *Edge) settle(m *move, keys []book.Key) {
 		if state != book.Live || old.Expires <= e.clock.Now() || e.routeOf(&old).move != m {
 			continue
 		}
-		if m.movable && !old.Restored && e.tryMove(m, k, old) { // A move would make a restored one ordinary, on terms that the edge is not sure of.
+		if m.movable && e.tryMove(m, k, old) {
 			continue
 		}
 		e.recordStanding(m, k, old)
@@ -57,14 +57,11 @@ func (e *Edge) tryMove(m *move, k book.Key, old book.Entry) (moved bool) {
 	for _, s := range c.route.shares {
 		s.keepStandby()
 		more := c.more(s, &was)
-		if e.displacesRestored(c, s, more) {
-			return false // It lacks no quota that it could have, so it claims none.
-		}
 		if more > max(0, s.roomToMove(m.rank)) {
 			lacks = max(lacks, more)
 		}
 	}
-	switch refusal := e.barred(k, c, &was, old); {
+	switch refusal := e.barred(c, &was, old); {
 	case refusal == nil && lacks == 0:
 		e.put(k, c, &was, old, call.Moved)
 		m.movedAt = e.clock.Mono()
@@ -94,13 +91,13 @@ func (e *Edge) recordStanding(m *move, k book.Key, old book.Entry) {
 	c, kind := e.choiceFrom(k, old), call.Changed
 	was := e.holdingOf(c.text, &old)
 	if r.renamed {
-		c.route = e.router.route(r.path, r.class, r.links)
+		c.route = e.router.route(r.Path, r.Class, r.Links)
 	}
 	if stranded && !old.Stranded {
 		kind = call.Stranded
 	}
 	c.entry.Stranded = stranded
-	e.rewrite(k, c, &was, old, kind)
+	e.store(k, c, &was, old, kind)
 	if m.movable && c.route.move == nil {
 		c.route.enrol(m)
 	}
@@ -114,7 +111,7 @@ func (c *choice) goHome() {
 // The entry is the book's. The change is in the same frame, and comes first if the new links never held the old terms.
 func (e *Edge) announceMove(k book.Key, c *choice, entry book.Entry) {
 	entry.Stranded = c.entry.Stranded
-	e.records.recordEvent(k, book.Event{Kind: call.Moved}, e.book.Text(k), entry, c.route.routeNames)
+	e.records.recordEvent(k, book.Event{Kind: call.Moved}, e.book.Text(k), entry, c.route.Names)
 }
 
 // holdsAllOf reports whether a choice keeps an entry's group, and at least its rate.

@@ -16,7 +16,7 @@ type share struct {
 	returned unit.Kbps
 	used     unit.Kbps
 	standby  unit.Kbps // This unused quota is kept for the more important classes.
-	fence    fencePart
+	inherits bool      // It is a limit that was made while its link's quota covered all use. The ledger copies that quota, which stands in until a statement has its own.
 	capacity unit.Kbps
 	sharers  int
 	leaving  bool // No path uses the link any more.
@@ -48,8 +48,23 @@ type share struct {
 func (s *share) quota() unit.Kbps { return s.granted - s.returned }
 
 // taken is the part of the quota that the policy may neither spend nor hand back.
-func (s *share) taken() unit.Kbps { return s.used + s.standby + s.setAside() }
+func (s *share) taken() unit.Kbps { return s.used + s.standby }
 
-func (s *share) slack() unit.Kbps { return s.quota() - s.taken() }
+func (s *share) slack() unit.Kbps { return max(0, s.quota()-s.taken()) }
+
+// covers is the fit test: it reports whether the quota would cover the use, if that changed by so much.
+func (s *share) covers(more unit.Kbps) bool {
+	return s.used+more <= s.quota() || s.inherits && more <= 0
+}
+
+// overdrawn reports whether the reservations take more than the quota, as restored ones may.
+func (s *share) overdrawn() bool { return !s.covers(0) }
+
+func (s *share) overdraft() unit.Kbps {
+	if !s.overdrawn() {
+		return 0
+	}
+	return s.used - s.quota()
+}
 
 func (s *share) checkedIn() bool { return s.account != nil && s.account.checkedIn }

@@ -4,6 +4,7 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
 )
 
 // Only a compaction frees space in the log, and it must write before it frees any. So the edge has its disk hold
@@ -16,29 +17,39 @@ const spaceMargin = 192 << 10
 // noLimit is more bytes than any disk has.
 const noLimit = 1 << 50
 
-var diskCrowded = call.Answer{Outcome: call.Unavailable, Cause: "the edge's disk is full, and takes no more reservations until some have ended or space is freed"}
+var diskCrowded = call.Answer{Outcome: call.Unavailable, Cause: "the edge's disk is full, or its log has reached copy_size; it takes no more reservations until some have ended or space is freed"}
 
-// space is what the disk last said of the log.
-type space struct {
-	disk.Space
-	ask func() disk.Space // It is nil for a disk without limit.
+// spaceFor returns what a log of some length has of the disk. What would take it past the size of a copy counts as claimed,
+// so the edge compacts for that and refuses new reservations, but does not stall.
+func (s *site) spaceFor(p *plan.Plan, length int) disk.Space {
+	space := disk.Space{Spare: noLimit}
+	if s.diskSpace != nil {
+		space = s.diskSpace()
+	}
+	if len(p.Nodes[s.self].Backups) > 0 {
+		space.Claimed = max(space.Claimed, space.Spare-(p.CopySize()-length))
+	}
+	return space
 }
 
-func (s *space) update() {
-	s.Space = disk.Space{Spare: noLimit}
-	if s.ask != nil {
-		s.Space = s.ask()
+func (e *Edge) measureSpace() { e.space = e.spaceFor(e.plan, e.compaction.logBytes-e.unsynced()) }
+
+// unsynced is how many bytes are on their way to the disk.
+func (e *Edge) unsynced() (bytes int) {
+	for i := range e.inFlight[e.shipped:] {
+		bytes += len(e.inFlight[e.shipped+i].Frame.Data)
 	}
+	return bytes
 }
 
 // padded is how much space to allow for restating so many bytes.
 func padded(bytes int) int { return bytes + bytes/4 + spaceMargin }
 
 // owedToEnds is how many bytes it takes to end every live entry, and to restate its tombstone.
-func (e *Edge) owedToEnds() int { return 2 * book.EndBytes * e.book.Live() }
+func (m *image) owedToEnds() int { return 2 * book.EndBytes * m.book.Live() }
 
 // owed is how many bytes let the edge compact with no help from a trim, and keep no end waiting meanwhile.
-func (e *Edge) owed() int { return e.worth() + e.owedToEnds() }
+func (m *image) owed() int { return m.worth() + m.owedToEnds() }
 
 // baseCost is the most that restating the tables takes.
 func (e *Edge) baseCost() int { return e.worth() + book.PutExcess*e.book.Live() }
@@ -51,7 +62,7 @@ func (e *Edge) spaceWanted() int {
 }
 
 // unwritten is how many bytes of records the disk has yet to count.
-func (e *Edge) unwritten() int { return e.log.Pending() + len(e.unshipped.Frame.Data) }
+func (e *Edge) unwritten() int { return e.log.Pending() + e.unsynced() }
 
 func (e *Edge) spare() int { return e.space.Spare - e.unwritten() }
 
@@ -61,13 +72,12 @@ func (e *Edge) unclaimed() int { return e.spare() - e.space.Claimed }
 
 // surplus is what the log has of the disk, beyond those claims and what it takes to hold the reservations twice.
 func (e *Edge) surplus() int {
-	return e.space.Spare - e.space.Claimed + e.compaction.logBytes - len(e.unshipped.Frame.Data) - 2*padded(e.owed())
+	return e.space.Spare - e.space.Claimed + e.compaction.logBytes - e.unsynced() - 2*padded(e.owed())
 }
 
 // eventRoom is how many bytes of events a compaction may restate.
 func (e *Edge) eventRoom() int {
-	_, events := e.copyLimit()
-	return min(eventsIn(e.surplus()), events, e.history.records)
+	return min(eventsIn(e.surplus()), e.history.records)
 }
 
 // eventsIn is how many bytes of events fit some space. They too are padded, and must fit twice.
@@ -80,7 +90,7 @@ func (e *Edge) fillsDisk() bool { return e.surplus() < 0 || e.downTo(e.owed()) }
 func (e *Edge) takesTombstones() bool { return e.surplus() > -spaceMargin/2 && !e.downTo(e.owed()) }
 
 // trimAwaited reports whether a compaction has begun, and has yet to free any space.
-func (e *Edge) trimAwaited() bool { return e.compaction.phase != resting || e.unshipped.Frame.Trim }
+func (e *Edge) trimAwaited() bool { return e.compaction.phase != resting || e.trimming() }
 
 // restated is how many bytes a compaction has restated, until its trim has freed the space. Entries that have
 // ended meanwhile do not count: they are no longer part of its cost, and their tombstones are still to come.
@@ -114,12 +124,12 @@ func (e *Edge) compactionGains() bool {
 
 // spaceTight reports whether a compaction must be sparing with what it and the records beside it write.
 func (e *Edge) spaceTight() bool {
-	return e.unclaimed() < 2*padded(e.owed()+e.history.records) || e.spareInCopies() < 2*padded(e.worth()+e.history.records)
+	return e.unclaimed() < 2*padded(e.owed()+e.history.records)
 }
 
 // pressed reports whether the log must be compacted at once for the sake of space.
 func (e *Edge) pressed() bool {
-	short := e.unclaimed() < padded(e.owed()+e.eventRoom())-e.restated() || e.pressedByCopies()
+	short := e.unclaimed() < padded(e.owed()+e.eventRoom())-e.restated()
 	return short && (e.compaction.phase != resting || e.compactionGains())
 }
 

@@ -1,26 +1,23 @@
 package edge
 
 import (
-	"encoding/binary"
 	"time"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/edge/record"
 	"headroom/internal/core/unit"
 )
 
 // Any release may have been dated just after a freeze. A running edge finds that out when a peer next answers, but a start
 // with no clock to go on from cannot. So the log says which releases no peer's answer has followed, and such a start dates those afresh.
 
-// noteUnconfirmed holds the time from which that is true of releases, or zero if it is true of none.
-const noteUnconfirmed byte = 24
-
 // replyAge is the longest that a reply which confirms the time can have been on its way. It may have left before a freeze.
 const replyAge = 500 * time.Millisecond
 
 func (rec *recorder) setUnconfirmed(since unit.Time) {
 	rec.unconfirmed = since
-	rec.note(noteUnconfirmed, binary.LittleEndian.AppendUint64(nil, uint64(since)))
+	rec.Word(record.NoteUnconfirmed, uint64(since))
 }
 
 // noteRelease takes the news that a release is about to be acknowledged.

@@ -5,7 +5,6 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/disk"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 )
 
@@ -15,9 +14,7 @@ import (
 
 // remainder is what the log lacks from its latest base on.
 type remainder struct {
-	keys    []book.Key // These are of live entries and of tombstones.
-	endings []uint32   // These are places in their table.
-	alone   bool       // The edge does nothing else meanwhile.
+	keys []book.Key // These are of live entries and of tombstones.
 }
 
 // resumeCompaction goes on with the compaction that the replayed frames leave unfinished, if that is called for.
@@ -33,15 +30,12 @@ func (e *Edge) resumeCompaction(frames []disk.Frame, now unit.Mono) {
 	s.phase, s.hurried, s.sliceAt, s.events = restatingRemainder, true, now, stated.history.first
 	s.restated, s.eventBytes = stated.worth()+stated.history.records, stated.history.records
 	s.remainder = e.lackedBy(stated)
-	// A start in doubt needs a base of its own before it may admit or inherit. It has answered nothing, and so can wait.
-	s.remainder.alone = e.recovery.Stage() == recovery.Restoring
-	s.wanted = s.remainder.alone
+	s.wanted = false
 }
 
 // sinceBase replays what a trim would leave of a log. It returns nil if that could not be read by itself.
 func (e *Edge) sinceBase(frames []disk.Frame) *image {
-	m := newImage()
-	m.endings.room, m.history.room, m.routes.pathRoom = e.endings.room, e.history.room, e.routes.pathRoom
+	m := newImage(e.site)
 	base := len(frames) - 1
 	for !frames[base].Base {
 		base--
@@ -69,40 +63,19 @@ func (m *image) lackedBy(part *image) *remainder {
 			r.keys = append(r.keys, k)
 		}
 	})
-	for place := range m.endings.list.Len() {
-		end := m.endings.list.At(place)
-		if stated, _ := part.endings.get(end.id); stated != *end {
-			r.endings = append(r.endings, place)
-		}
-	}
 	return r
 }
 
 // restateRemainder restates about so many bytes of it as they are now, and reports whether they were the last.
 func (rec *recorder) restateRemainder(r *remainder, room int) (done bool) {
 	end := rec.log.Pending() + room
-	for looks := room/endingBytes + 1; len(r.keys) > 0 && looks > 0 && rec.log.Pending() <= end; looks-- {
+	for looks := room/book.EndBytes + 1; len(r.keys) > 0 && looks > 0 && rec.log.Pending() <= end; looks-- {
 		last := len(r.keys) - 1
-		rec.book.RestateKey(r.keys[last], rec.restateEntry, rec.restateTombstone)
+		rec.book.RestateKey(r.keys[last], rec.restateEntry, rec.Encoder.End)
 		r.keys = r.keys[:last]
 	}
-	var body []byte
-	for ; len(r.endings) > 0 && rec.log.Pending()+len(body) <= end; r.endings = r.endings[1:] {
-		if place := r.endings[0]; place < rec.endings.list.Len() { // Otherwise the doubt has ended.
-			body = rec.endings.list.At(place).appendTo(body)
-		}
-	}
-	if len(body) > 0 {
-		rec.note(noteEndings, body)
-	}
-	return len(r.keys)+len(r.endings) == 0
+	return len(r.keys) == 0
 }
 
 // resumed reports whether a compaction of an earlier process is being finished.
 func (s *compaction) resumed() bool { return s.remainder != nil }
-
-// finishingFirst reports whether the start waits for that.
-func (s *compaction) finishingFirst() bool { return s.resumed() && s.remainder.alone }
-
-// abandon gives up the compaction that is under way, since the book that it is of has been replaced.
-func (s *compaction) abandon() { s.phase, s.hurried, s.remainder = resting, false, nil }

@@ -5,8 +5,8 @@ import (
 	"headroom/internal/core/work"
 )
 
-// Uses returns a page of what the edge's routes carry, from a cursor that is zero at first.
-func (e *Edge) Uses(cursor int) view.Uses {
+// uses returns a page of what the edge's routes carry, from a cursor that is zero at first.
+func (e *Edge) uses(cursor int) view.Uses {
 	const pageSize = 1000
 	routes := e.routes.byNumber[min(max(cursor, 0), len(e.routes.byNumber)):]
 	page := view.Uses{Streams: e.usage.Streams()}
@@ -17,7 +17,7 @@ func (e *Edge) Uses(cursor int) view.Uses {
 		if r != nil && r.live > 0 {
 			e.pacer.Spend(work.Lookup)
 			load := r.span.Load()
-			page.Routes = append(page.Routes, view.Use{Path: r.path, Class: r.class, Links: r.links, Count: r.live, Plain: load.Plain, Streams: load.Streams})
+			page.Routes = append(page.Routes, view.Use{Path: r.Path, Class: r.Class, Links: r.Links, Count: r.live, Plain: load.Plain, Streams: load.Streams})
 		}
 	}
 	return page

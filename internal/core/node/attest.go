@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 )
 
@@ -13,8 +12,11 @@ import (
 // ErrNotStewardLeader means that another node must be asked, or this one a little later.
 var ErrNotStewardLeader = errors.New("this node does not lead that steward")
 
-// EndDoubt ends this edge's doubt and its fences. That is done once the edge's view no longer shows EndingFences.
-func (n *Node) EndDoubt(order recovery.FenceEnd) error { return n.edge.EndFences(order) }
+// EndFences makes quota of some of this edge's fences, if its incarnation is still the one that the operator was shown.
+// No names means all that are not view.Fence.Earlier. It is done once the edge's view no longer shows EndingFences.
+func (n *Node) EndFences(shown unit.IncarnationID, names []unit.IncarnationID) error {
+	return n.edge.EndFences(shown, names)
+}
 
 // Forfeit frees all that a steward holds for a dead edge, if the edge's epoch is still the one that was seen.
 func (n *Node) Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch) error {
@@ -32,13 +34,24 @@ func (n *Node) TakeOrder(next *plan.Plan) { n.host.TakeOrder(next) }
 // stewards. The operator attests that this disk has lost nothing and has not been cloned.
 func (n *Node) VouchForReplicas() []unit.StewardID { return n.host.Vouch() }
 
-// VouchForEdge lets this node's edge start without its backups, on the same word, and reports whether it was waiting for them.
-func (n *Node) VouchForEdge() bool { return n.edge.Attest() }
+// AttestDisk lets this node's edge continue with its own log, on the same word, unless a witness contradicts that.
+// It reports whether the edge's start had yet to give its verdict.
+func (n *Node) AttestDisk() bool { return n.edge.AttestDisk() }
+
+// GiveUpBackups lets the edge's start do without some backups' copies, and returns those that it was waiting for.
+func (n *Node) GiveUpBackups(backups []unit.NodeID) (givenUp []unit.NodeID) {
+	for _, b := range backups {
+		if awaited := n.edge.GiveUp(b); awaited {
+			givenUp = append(givenUp, b)
+		}
+	}
+	return givenUp
+}
 
 // DeclarePutBack treats this node's disk as one that was put back to an earlier state. Its edge
-// goes into doubt, and its replicas are discarded.
+// breaks, and its replicas are discarded.
 func (n *Node) DeclarePutBack() {
-	n.edge.Distrust()
+	n.edge.DeclarePutBack()
 	n.host.Disown()
 }
 

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"slices"
 
 	"headroom/internal/core/clock"
@@ -28,7 +27,7 @@ func (n *Node) handedOver() bool {
 func (n *Node) updateDuty() {
 	d, fitness := &n.duty, replica.Fit
 	switch {
-	case d.stopping || n.edge.Stalled() || n.clock.Disputed():
+	case d.stopping || n.Stalled() || n.clock.Disputed():
 		fitness = replica.Unfit
 	case !n.clock.Trusted(), n.Plan().Outline: // It could check nobody in, renew no horizon and reclaim nothing.
 		fitness = replica.Unready
@@ -37,7 +36,10 @@ func (n *Node) updateDuty() {
 		d.fitness = fitness
 		n.host.SetFitness(fitness)
 	}
-	n.host.SetPast(n.past())
+	if c := n.clock; d.started == 0 && c.Trusted() {
+		d.started = c.Now().Add(c.Lag() + clock.Accuracy - c.Mono().Sub(d.openedAt))
+		n.host.SetStarted(d.started)
+	}
 	n.noteWitnesses()
 }
 
@@ -46,13 +48,4 @@ func unwitnessed(g *replica.Group) bool { return stewardOf(g).Unwitnessed() }
 // noteWitnesses tells the edge whether some ledger may have gone back with it, unseen.
 func (n *Node) noteWitnesses() {
 	n.edge.SetUnwitnessed(slices.ContainsFunc(n.host.Groups(), unwitnessed))
-}
-
-// past is what the replicas may conclude about this disk and process.
-func (n *Node) past() replica.Past {
-	d, c := &n.duty, n.clock
-	if d.started == 0 && c.Trusted() {
-		d.started = c.Now().Add(c.Lag() + clock.Accuracy - c.Mono().Sub(d.openedAt))
-	}
-	return replica.Past{Born: cmp.Or(n.edge.Born(), replica.Unborn), Started: d.started, Behind: n.edge.Behind(), Unheard: n.edge.Unheard(), Reading: n.edge.Reading()}
 }

@@ -5,6 +5,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -13,37 +14,33 @@ import (
 	"headroom/internal/core/backup"
 	"headroom/internal/core/call"
 	"headroom/internal/core/clock"
-	"headroom/internal/core/commitlog"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/edge"
 	"headroom/internal/core/env"
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/replica"
 	"headroom/internal/core/steward"
+	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
 )
 
 // Config is what a node is started with.
 type Config struct {
-	Self    unit.NodeID
-	Plan    *plan.Plan // It comes from the node's folder. A newer one in the log wins.
-	Rand    *rand.Rand // It must differ at every start.
-	Founder bool       // The data folder is as init made it, and has never been started.
-	Copied  bool       // The data folder is a copy.
+	Self     unit.NodeID
+	Plan     *plan.Plan // It comes from the node's folder. A newer one in the log wins.
+	Rand     *rand.Rand // It must differ at every start.
+	Disk     disk.Binding
+	Features plan.Features // The node supports no later version. Zero means plan.SupportedFeatures.
 
-	PutBack    bool // An operator has declared that the disk was put back.
 	Boot       disk.Boot
 	NoBootMark bool  // Env.Remember keeps nothing, so a crash of the process costs what a power loss does.
 	Memory     int64 // The process may use this many bytes. Zero means no limit.
 
-	Space     func() disk.Space           // It says what the edge's log has of the disk. Nil means no limit.
-	CopySpace func(disk.LogID) disk.Space // It says the same of a copy.
+	Space func() disk.Space // It says what the edge's log has of the disk. Nil means no limit.
 
 	SharedPlan bool // Many nodes share the memory of Plan, so none gains by encoding it or cutting it down at its start.
 
@@ -53,24 +50,26 @@ type Config struct {
 
 // Node is the state machine.
 type Node struct {
-	self    unit.NodeID
-	env     env.Env
-	trail   *recovery.Trail
-	marked  bool // The boot mark is being kept.
-	clock   *clock.Clock
-	pacer   *work.Pacer
-	site    *steward.Site
-	edge    *edge.Edge
-	host    *replica.Host
-	keeper  *backup.Keeper
-	post    *bundler
-	plans   *planlog.Log
-	duty    duty
-	reach   reach
-	alone   bool      // The whole cluster is stopping.
-	closing bool      // The stop has waited for the stewards.
-	stopAt  unit.Mono // A stopping node closes its run by then, whether or not it still leads.
-	copied  bool      // The folder is a copy, and its replicas are still on disk.
+	self     unit.NodeID
+	env      env.Env
+	trail    *trail.Trail
+	saves    *saves
+	features plan.Features
+	unbound  bool // The next start would find the same against the disk as this one did.
+	marked   bool // The boot mark is being kept.
+	clock    *clock.Clock
+	pacer    *work.Pacer
+	site     *steward.Site
+	edge     *edge.Runner
+	host     *replica.Host
+	keeper   *backup.Keeper
+	post     *bundler
+	plans    *planlog.Log
+	duty     duty
+	reach    reach
+	alone    bool      // The whole cluster is stopping.
+	closing  bool      // The stop has waited for the stewards.
+	stopAt   unit.Mono // A stopping node closes its run by then, whether or not it still leads.
 
 	neededBy []unit.StewardID // When the run closed, these had shown no majority without this node.
 
@@ -86,7 +85,8 @@ type Node struct {
 
 // Open starts a node on the logs that its disk holds.
 func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Node, error) {
-	plans, err := planlog.Open(c.Plan, logs[planlog.ID])
+	c.Features = cmp.Or(c.Features, plan.SupportedFeatures)
+	plans, err := planlog.Open(c.Plan, logs[planlog.ID], c.Features)
 	if err != nil {
 		return nil, err
 	}
@@ -99,12 +99,12 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 			return nil, err
 		}
 	}
-	c.Copied = c.Copied || c.PutBack // Either way, no replica on the disk can be believed.
 	post := newBundler(e, c.Self, p)
-	trail := recovery.NewTrail(post, c.Boot.Marks, logs)
-	trail.Believe(planlog.ID, true)
-	e = trail
-	n := &Node{self: c.Self, env: e, post: post, trail: trail, marked: !c.NoBootMark && !c.Boot.Contested, copied: c.Copied, plans: plans, memory: c.Memory}
+	saves := &saves{Env: post}
+	marks := trail.New(saves, c.Boot.Marks, logs)
+	marks.Believe(planlog.ID, true)
+	e = marks
+	n := &Node{self: c.Self, env: e, post: post, trail: marks, saves: saves, features: c.Features, marked: !c.NoBootMark && !c.Boot.Contested, unbound: c.Disk.Origin != disk.Own, plans: plans, memory: c.Memory}
 	n.spreading.behind = map[unit.NodeID]straggler{}
 	n.inherited = map[unit.StewardID]ledger.Inheritance{}
 	hosted := slices.ContainsFunc(slices.Collect(maps.Keys(logs)), func(id disk.LogID) bool { return id.Kind == disk.Replica })
@@ -112,43 +112,32 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	plans.Start(planlog.Config{Self: c.Self, Env: e, Now: func() unit.Mono { return n.clock.Mono() }, Hosts: hosts}, c.SharedPlan)
 	p = plans.Current()
 	post.plan, c.Plan = p, nil // The closures below would keep the folder's plan in memory.
-	config := edge.Config{Self: c.Self, Plan: p, Trail: trail, Boot: c.Boot, Rand: c.Rand, Founder: c.Founder, Copied: c.Copied, PutBack: c.PutBack, Memory: c.Memory, Space: c.Space}
+	config := edge.Config{
+		Self: c.Self, Plan: p, Trail: marks, Boot: c.Boot, Disk: c.Disk, Rand: c.Rand, Features: c.Features, Memory: c.Memory,
+		Space: c.Space, UnsavedPlan: plans.Unsaved, WentBack: func(why string) { n.host.SetAside(why) },
+	}
 	if n.edge, err = edge.Open(config, logs, now); err != nil {
 		return nil, err
-	}
-	if len(logs[commitlog.ID].Frames) == 0 {
-		n.edge.BeginAsNewcomer()
 	}
 	if n.keeper, err = backup.NewKeeper(c.Self, p, e, logs); err != nil {
 		return nil, err
 	}
-	n.keeper.WatchSpace(c.CopySpace)
-	n.edge.WatchPlans(plans.Unsaved)
 	n.clock, n.pacer = n.edge.Clock(), n.edge.Pacer()
 	n.pacer.Dedicated = p.Nodes[c.Self].StewardMachine
 	n.clock.SetPeers(p.Nodes[c.Self].Peers)
-	n.site = &steward.Site{Env: e, Clock: n.clock, Pacer: n.pacer, Plan: p, Self: c.Self, InDoubt: n.edge.InDoubt, LostBefore: n.edge.LostBefore}
+	n.site = &steward.Site{Env: e, Clock: n.clock, Pacer: n.pacer, Plan: p, Self: c.Self, Features: c.Features, InDoubt: n.edge.InDoubt, LostBefore: n.edge.LostBefore}
 	n.duty.openedAt = now.Mono
 	n.defunct = p.Nodes[c.Self].State == plan.Retired
-	outdated := n.edge.OutdatesMark(c.Boot)
 	n.host, err = replica.Open(replica.Config{
-		Self: c.Self, Env: e, Rand: c.Rand, Past: n.past(), Copied: c.Copied, Moved: n.edge.FromClosedLog(),
-		Proven:       func(id unit.StewardID) bool { return !c.Copied && trail.Found(replicaLog(id)) == recovery.Matches },
-		Contradicted: func(id unit.StewardID) bool { return !outdated && trail.Found(replicaLog(id)) == recovery.Contradicts },
-		PutBack:      c.PutBack,
-		Witnessed:    n.edge.Witnessed,
-		RaiseBar:     n.edge.RaiseBar,
-		Newcomer:     n.edge.Newcomer,
-		Unmet:        n.edge.Unmet,
-		Missed:       n.edge.Missed,
-		CatchUp:      n.edge.CatchUp,
-		HasPeersPlan: n.edge.HasPeersPlan,
-		UnsavedPlan:  plans.Unsaved,
-		FirstState:   n.firstState,
-		Remains:      ledger.Remains,
-		StaysAlone:   unwitnessed,
-		MissedBy:     n.reach.missedBy,
-		NewMachine:   func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
+		Self: c.Self, Env: e, Rand: c.Rand, Origin: n.origin(c.Disk), Founder: c.Disk.Origin == disk.Founder, Boot: c.Boot,
+		Mark:        n.markOf,
+		Witnessed:   n.edge.Witnessed,
+		UnsavedPlan: plans.Unsaved,
+		FirstState:  n.firstState,
+		Remains:     ledger.Remains,
+		StaysAlone:  unwitnessed,
+		MissedBy:    n.reach.missedBy,
+		NewMachine:  func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
 	}, p, logs, now.Mono)
 	if err == nil {
 		n.noteWitnesses()
@@ -191,6 +180,10 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.forSteward(from, m.Group, m)
 	case *wire.Report:
 		n.forSteward(from, m.Group, m)
+	case *wire.TakeNumber:
+		n.forSteward(from, m.Group, m)
+	case *wire.ListBackups:
+		n.forSteward(from, m.Group, m)
 	case *wire.FounderBid:
 		n.hearBid(from, m)
 	case *wire.FounderChosen:
@@ -198,6 +191,10 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 	case *wire.Standing:
 		n.fromLeader(from, m.Group, m.Term, m)
 	case *wire.Statement:
+		n.fromLeader(from, m.Group, m.Term, m)
+	case *wire.Register:
+		n.fromLeader(from, m.Group, m.Term, m)
+	case *wire.BackupsListed:
 		n.fromLeader(from, m.Group, m.Term, m)
 	case *wire.Barred:
 		n.host.Barred(m)
@@ -228,14 +225,8 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.host.HungUp(from)
 	case *wire.NewPlan:
 		n.hearPlan(m)
-	case *wire.Ship:
-		n.keeper.Store(from, m)
-	case *wire.AskCopy:
-		n.keeper.Tell(from)
-	case *wire.Discard:
-		n.keeper.Discard(from, m)
-	case *wire.Fetch:
-		n.keeper.Lend(n.clock.Mono(), from, m)
+	case *wire.Ship, *wire.Seal, *wire.Fetch, *wire.Discard:
+		n.keeper.Receive(n.clock.Mono(), from, m)
 	default:
 		if m.Class() == wire.ClassRaft {
 			n.host.Receive(from, m)
@@ -254,12 +245,10 @@ func stewardOf(g *replica.Group) *steward.Steward {
 // Saved tells the node that more frames of a log are synced.
 func (n *Node) Saved(log disk.LogID, frames int) {
 	n.trail.Saved(log, frames)
+	n.saves.saved(log, frames)
 	switch log.Kind {
-	case disk.Edge, disk.Tip:
-		if log.Kind == disk.Edge && n.edge.Known() { // A crash can now resume only this run, which has done without the lost plans.
-			n.trail.AcceptDamage(planlog.ID)
-		}
-		n.edge.Synced(log, frames)
+	case disk.Edge:
+		n.edge.Saved(frames)
 	case disk.Plan:
 		if n.plans.Saved(frames) {
 			n.adoptPlan()
@@ -267,17 +256,24 @@ func (n *Node) Saved(log disk.LogID, frames int) {
 	case disk.Replica:
 		n.host.Saved(log, frames)
 		n.trail.Believe(log, n.host.Recovered(unit.StewardID(log.N)))
-	case disk.Backup:
+	case disk.Hosting:
+		n.host.Saved(log, frames)
+	case disk.Backup, disk.SecondBackup:
 		n.keeper.Saved(log, frames)
 	}
 }
 
 // Loaded delivers a log that the node asked to read.
 func (n *Node) Loaded(log disk.LogID, c disk.Contents) {
-	if log != planlog.ID {
+	switch log.Kind {
+	case disk.Edge:
+		n.edge.Loaded(c)
+	case disk.Plan:
+		if current := n.plans.Loaded(c); current {
+			n.adoptPlan()
+		}
+	default:
 		n.keeper.Loaded(n.clock.Mono(), log, c)
-	} else if n.plans.Loaded(c) {
-		n.adoptPlan()
 	}
 }
 
@@ -285,12 +281,10 @@ func (n *Node) Loaded(log disk.LogID, c disk.Contents) {
 func (n *Node) Flush() unit.Mono {
 	n.pacer.Open(n.edge.AnswersWait())
 	n.followEdge()
-	wake := n.stop()
-	// Once the edge has saved a frame, the folder stops counting as a copy. The copy's replicas
-	// must be discarded or on trial on disk by then, or a crash would bring them back as current.
-	n.copied = n.copied && n.host.Opening()
-	if !n.copied {
-		wake = min(wake, n.edge.Flush())
+	wake := min(n.stop(), n.edge.Flush())
+	n.bind()
+	if n.edge.Serves() { // A crash can now resume only this run, which has done without any lost plans.
+		n.trail.AcceptDamage(planlog.ID)
 	}
 	if !n.announced {
 		n.announce()
@@ -312,7 +306,7 @@ func (n *Node) Flush() unit.Mono {
 		raftWake = n.host.Flush()
 	}
 	n.post.flush()
-	return min(wake, raftWake, n.fillOutline(), n.pacer.Close())
+	return min(wake, raftWake, n.fillOutline(), n.saves.watch(n.clock.Mono()), n.pacer.Close())
 }
 
 // StepCost is the work done since Advance, apart from deciding requests.
@@ -334,47 +328,8 @@ func (n *Node) ping(to unit.NodeID, p *wire.Ping) {
 	n.env.Send(to, p)
 }
 
-// Edge describes this node's edge.
-func (n *Node) Edge() view.Edge {
-	v := n.edge.View()
-	if !v.Ready {
-		v.Waiting += n.awaitedBars()
-	}
-	if moved := n.host.OnTrial(); len(moved) > 0 && !v.Ready {
-		v.Waiting += fmt.Sprintf("; its folder was moved, so if steward %s has no majority without moved members, run 'headroom attest all'", n.Plan().Stewards[moved[0]].Name)
-	}
-	v.BootMark, v.FormerCopies, v.Memory = n.marked, n.keeper.Former(), n.memory
-	return v
-}
+// SetWallDisputed says whether the host has learnt, without any message, that a peer disagrees with the wall clock.
+func (n *Node) SetWallDisputed(disputed bool) { n.clock.SetWallDisputed(disputed) }
 
-// Hosted lists the stewards that have a replica here.
-func (n *Node) Hosted() (ids []unit.StewardID) {
-	for _, g := range n.host.Groups() {
-		ids = append(ids, g.ID())
-	}
-	return ids
-}
-
-// Applied is view.Steward's Generation and Applied, without the cost of the rest.
-func (n *Node) Applied(id unit.StewardID) (unit.Generation, uint64) {
-	g := n.host.Group(id)
-	if g == nil {
-		return 0, 0
-	}
-	return g.Generation(), stewardOf(g).Applied()
-}
-
-// Steward describes this node's replica of a steward, if it has one.
-func (n *Node) Steward(id unit.StewardID, holders bool) (view.Steward, bool) {
-	g := n.host.Group(id)
-	if g == nil {
-		return view.Steward{}, false
-	}
-	v := stewardOf(g).View(holders)
-	v.Term, v.Voters, v.Learners = g.Term(), append(v.Voters, g.Voters()...), append(v.Learners, g.Learners()...)
-	v.Leader, v.HasLeader = g.Leader()
-	v.WaitsFor = g.Awaited()
-	v.Needs, v.Holds = g.Needs()
-	v.Roster, v.Missed = g.RosterIndex(), n.reach.missed(id, v.Voters)
-	return v, true
-}
+// SetMarked takes the news that the boot mark has been lost, or written again.
+func (n *Node) SetMarked(kept bool) { n.marked = kept }

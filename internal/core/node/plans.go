@@ -48,9 +48,6 @@ func (n *Node) Plan() *plan.Plan { return n.site.Plan }
 // returns nil until the rest has been read from disk, which then takes one long step.
 func (n *Node) WholePlan() *plan.Plan { return n.plans.Whole() }
 
-// Stalled reports whether the disk has stopped saving, so that a newer plan may not become current for long.
-func (n *Node) Stalled() bool { return n.edge.Stalled() }
-
 // ProposePlan asks that next follow the current plan. It has, once Plan returns it; a racing
 // proposal may win instead. Only the Arbiter's leader can be asked, except for a plan that
 // refounds the Arbiter, which has nobody left to order it.
@@ -89,6 +86,7 @@ func (n *Node) Propose(p *planlog.Proposal) error {
 
 func (n *Node) comparePlans(peer unit.NodeID, theirs plan.Rank) {
 	n.edge.HearOfPlan(theirs)
+	n.host.HeardPlan(theirs)
 	p, now := n.Plan(), n.clock.Mono()
 	if !p.Rank().After(theirs) {
 		delete(n.spreading.behind, peer)

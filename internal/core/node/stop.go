@@ -16,6 +16,12 @@ const handOverPatience = 2 * time.Second
 // rejoinPatience is how much longer it serves while a member that was moved just before rejoins. If it were then moved too, the steward would need an operator.
 const rejoinPatience = 4 * time.Second
 
+// Why a process has ended.
+var (
+	ErrUnbacked   = edge.ErrUnbacked
+	ErrSuperseded = edge.ErrSuperseded
+)
+
 // Stop begins a clean stop: the node hands over its stewards, and then closes its run. It must be
 // driven as before until Stopped.
 func (n *Node) Stop() {
@@ -69,11 +75,7 @@ func (n *Node) stop() unit.Mono {
 		n.warnOfMove()
 	}
 	n.closing = true
-	if n.alone {
-		n.edge.CloseAlone()
-	} else {
-		n.edge.Close()
-	}
+	n.edge.Close(n.alone)
 	return unit.Never
 }
 

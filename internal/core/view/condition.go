@@ -1,20 +1,11 @@
 package view
 
 import (
-	"runtime/debug"
 	"time"
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
-
-// Release is the tag or commit that the Go toolchain stamped into this program.
-var Release = func() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
-}()
 
 // Condition is what an edge says of itself with each renewal, so that operators can see a whole
 // fleet by asking only the stewards' leaders. No grant rests on it.

@@ -29,6 +29,7 @@ const (
 	Resumed   Verdict = "same-boot"    // The process took up the run of one that crashed in this boot.
 	ClosedLog Verdict = "closed"       // A new run continues a closed log.
 	BoundDisk Verdict = "trusted-disk" // A new run continues the log of a bound disk.
+	MarkedLog Verdict = "boot-mark"    // A new run continues a log that is as this boot left it.
 	Broke     Verdict = "none"         // A new incarnation has begun, and the old quota is fenced.
 )
 

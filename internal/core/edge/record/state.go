@@ -25,10 +25,10 @@ type State struct {
 
 // Breaks is what is left of an edge's breaks.
 type Breaks struct {
-	Gaps     lineage.Gaps `pb:"1"`
-	InDoubt  bool         `pb:"2"` // What a tail admitted may still be in use.
-	PutBack  bool         `pb:"3"` // An operator declared the disk put back, so the stewards' may have gone back too.
-	Attested unit.Time    `pb:"4"` // An operator has ended every fence of the gaps that end by then.
+	Gaps      lineage.Gaps `pb:"1"`
+	InDoubt   bool         `pb:"2"` // What a tail admitted may still be in use.
+	PutBackAt unit.Time    `pb:"3"` // The last gap that an operator declared ends then. The stewards' disks may have gone back too.
+	Attested  unit.Time    `pb:"4"` // An operator has ended every fence of the gaps that end by then.
 }
 
 // Dealings is what must be remembered of one steward, through all of its generations.

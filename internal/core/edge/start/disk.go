@@ -1,0 +1,101 @@
+package start
+
+import (
+	"cmp"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/edge/record"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/trail"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+)
+
+// Disk is all that a start knows of its disk before it hears from any other node.
+type Disk struct {
+	disk.Binding
+	Trusted bool // The plan says that it never goes back in place.
+
+	Damaged  bool // The log was unreadable.
+	Littered bool // It has frames of another log, which a start did not finish saving.
+	Refuted  record.Refutation
+
+	// The boot mark says these.
+	Log          trail.Evidence
+	PlanWentBack bool
+	Contested    bool // Another process of this node is alive on the machine.
+	Last         Run
+
+	attested bool
+}
+
+// Run is the last run that served on this machine, as the boot mark has it.
+type Run struct {
+	Mark      unit.Mark `pb:"1"`
+	Resumable bool      `pb:"2"` // Home has checked it in, and no other node has heard of anything that its disk may lack.
+}
+
+// Verdict is what a start has made of a log, with the reason in an operator's words.
+type Verdict struct {
+	Kind view.Verdict
+	Why  string
+}
+
+// PutBack is an operator's word against a disk. The witnesses may have gone back with it, so not even a closed log outweighs it.
+var PutBack = record.Refutation{Why: "an operator declared that the disk was put back", PutBack: true}
+
+// Distrust says why a start after a power loss would not believe an edge's disk, or nothing if it would.
+func Distrust(p *plan.Plan, edge unit.NodeID) string {
+	switch p.Nodes[edge].TrustDisk {
+	case plan.TrustAlways:
+		return ""
+	case plan.TrustNever:
+		return "trust_disk is false"
+	}
+	return "the topology does not say trust_disk: true"
+}
+
+func (d *Disk) refutation() record.Refutation {
+	if d.Origin == disk.PutBack {
+		return PutBack
+	}
+	return d.Refuted
+}
+
+// unchanged reports whether the log is just as a process of this boot left it.
+func (d *Disk) unchanged() bool {
+	return d.Log == trail.Matches && !d.Contested && (d.Stayed() || d.Origin == disk.Touched)
+}
+
+func (d *Disk) resumes(own *record.State) bool {
+	sameRun := d.Last.Resumable && d.Last.Mark.Run == own.Lineage.Head().Run
+	return sameRun && d.unchanged() && !d.PlanWentBack && !own.Closed && d.Refuted.Why == ""
+}
+
+// judge gives the verdict on the disk's own log, as far as no witness objects.
+func (d *Disk) judge(own *record.State) Verdict {
+	empty := len(own.Lineage) == 0
+	switch {
+	case d.refutation().Why != "":
+		return Verdict{view.Broke, d.refutation().Why}
+	case own.Closed:
+		return Verdict{view.ClosedLog, "the last run stopped cleanly"}
+	case d.Contested:
+		return Verdict{view.Broke, "another process of this edge is alive on this machine"}
+	case empty && (d.Origin != disk.Founder || d.Damaged):
+		return Verdict{view.Broke, "the disk is empty or its log is unreadable"}
+	case d.Log == trail.Contradicts:
+		return Verdict{view.Broke, "the log is not as this machine's last process left it"}
+	case empty:
+		return Verdict{view.ClosedLog, "it was the first from this folder"}
+	case d.unchanged():
+		return Verdict{view.MarkedLog, "the log is as the last process in this boot of the machine left it"}
+	case d.attested:
+		return Verdict{view.BoundDisk, "an operator attested that the disk has lost nothing"}
+	case !d.Stayed():
+		return Verdict{view.Broke, "the last run did not stop cleanly, and " + cmp.Or(d.Why, "the data folder is a copy")}
+	case d.Trusted:
+		return Verdict{view.BoundDisk, "the last run did not stop cleanly, but the disk is trusted"}
+	}
+	return Verdict{view.Broke, "the last run did not stop cleanly, the boot mark is gone, and the disk is not trusted"}
+}

@@ -1,0 +1,386 @@
+// Package start takes an edge from the log on its disk to one outcome: it continues a whole log, or it breaks, and
+// goes on from one whole log as a new incarnation whose old quota the stewards fence. Nothing is ever merged.
+//
+//	resume?  --no-->  take a number  -->  judge the disk's log  --fails-->  choose a log  -->  save it
+//	   | yes            (at home)               | passes                   (among the backups')    |
+//	   v                                        v                                                  v
+//	same run                                continue                    continue if it is closed, or else break
+//
+// Until the outcome the edge answers nothing, and its log gains no position. See journal/continue-or-break.md.
+package start
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"headroom/internal/core/backup"
+	"headroom/internal/core/clock"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/edge/record"
+	"headroom/internal/core/env"
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
+)
+
+const (
+	// witnessWait is how long a log that nothing contradicts waits for the backups and the other stewards.
+	witnessWait = 2 * time.Second
+	// maxUnsaved bounds the frames of a chosen log that wait for the disk.
+	maxUnsaved = 16
+)
+
+// Log is a log in memory, be it the disk's or a backup's copy.
+type Log interface {
+	Replay(disk.Frame) error
+	State() *record.State
+	Watermark() unit.Time
+	// BeginStream has the events from here on belong to a new incarnation.
+	BeginStream(id, sequence uint64)
+	// Rewrite returns the job of making frames that replace whatever log the disk has.
+	Rewrite(emit func(disk.Frame)) work.Job
+}
+
+// Config is what a start works with.
+type Config[L Log] struct {
+	Self  unit.NodeID
+	Plan  *plan.Plan
+	Env   env.Env
+	Clock *clock.Clock
+	Pacer *work.Pacer
+	Rand  *rand.Rand
+
+	Disk  Disk
+	Own   L
+	Empty func() L
+
+	Write      func(disk.Frame) // It appends to the edge's log.
+	Unsaved    func() int       // So many frames of that log wait for the disk.
+	PlanBehind func() bool      // A peer has a later plan.
+	WentBack   func(why string) // It takes the news that a witness has heard past the disk.
+}
+
+// Outcome is how a start has ended. The log's state already names the run.
+type Outcome[L Log] struct {
+	Log L
+	Verdict
+	From      unit.Mark // The log that was taken ended here.
+	Rewritten bool      // The disk has the start record. Otherwise that is the next frame.
+	Standings []Standing
+}
+
+// Standing is the last word of one steward.
+type Standing struct {
+	From unit.NodeID
+	*wire.Standing
+}
+
+type phase uint8
+
+const (
+	numbering phase = iota
+	judging
+	choosing
+	reading
+	weighing
+	saving
+	done
+	superseded
+)
+
+// Machine is one start.
+type Machine[L Log] struct {
+	c     Config[L]
+	phase phase
+	run   wire.Run
+	began plan.Rank // The plan that Disk.Trusted is from.
+
+	witnesses
+	wentBack bool // The node has been told so.
+	chosen   backup.Copy
+	job      work.Job // It saves the chosen log.
+	out      Outcome[L]
+}
+
+// New begins a start. One that resumes a run has its outcome at once.
+func New[L Log](c Config[L]) *Machine[L] {
+	own := c.Own.State()
+	m := &Machine[L]{c: c, run: wire.Run{ID: unit.RunID(c.Rand.Uint64() | 1)}, began: c.Plan.Rank(), out: Outcome[L]{Log: c.Own, From: own.Lineage.Head()}}
+	m.witnesses = witnesses{self: c.Self, env: c.Env, own: own, marked: c.Disk.Last.Mark, seen: max(m.out.From.Number, c.Disk.Last.Mark.Number)}
+	m.SetPlan(c.Plan)
+	awaitsNumber := m.home != nil && m.out.From.Number == 0
+	if c.Disk.resumes(own) && !awaitsNumber {
+		m.phase, m.out.Verdict = done, Verdict{view.Resumed, "the process was restarted within one boot of the machine"}
+	}
+	return m
+}
+
+// Outcome returns the outcome, once there is one.
+func (m *Machine[L]) Outcome() (_ *Outcome[L], ok bool) { return &m.out, m.phase == done }
+
+// Superseded reports whether a later start has taken a number.
+func (m *Machine[L]) Superseded() bool { return m.phase == superseded }
+
+// Attest takes an operator's word that the disk is bound, and reports whether that came before the verdict.
+func (m *Machine[L]) Attest() bool {
+	if m.phase >= saving {
+		return false
+	}
+	m.c.Disk.attested, m.phase = true, min(m.phase, judging)
+	return true
+}
+
+// GiveUp takes an operator's word to do without a backup, and reports whether the start was waiting for it.
+func (m *Machine[L]) GiveUp(node unit.NodeID) bool {
+	return slices.Contains(m.awaited(), node) && m.search.GiveUp(node)
+}
+
+func (m *Machine[L]) awaited() []unit.NodeID {
+	if m.phase != choosing || m.search == nil {
+		return nil
+	}
+	return m.search.Awaited()
+}
+
+// Receive takes a message from a steward or a backup.
+func (m *Machine[L]) Receive(from unit.NodeID, message wire.Message) {
+	m.hear(m.c.Clock.Mono(), from, message, m.run.ID)
+	if m.phase == numbering && m.register != nil {
+		m.phase, m.run = judging, m.register.Newest
+	}
+	if m.register != nil && Supersedes(message, m.run) {
+		m.phase = superseded
+	}
+	if own := m.own.Lineage; m.phase < saving && !m.wentBack && len(own) > 0 && m.contradict(own) {
+		m.wentBack = true
+		m.c.WentBack(Contradicted)
+	}
+}
+
+// Flush goes as far as it can, and returns when to call it again.
+func (m *Machine[L]) Flush() unit.Mono {
+	now := m.c.Clock.Mono()
+	m.now = now
+	for stuck := false; !stuck; {
+		next := m.step()
+		stuck, m.phase = next == m.phase, next
+	}
+	if m.phase >= saving {
+		return unit.Never
+	}
+	return m.ask(m.run.ID)
+}
+
+// step does what the phase calls for, and returns the phase to be in.
+func (m *Machine[L]) step() phase {
+	switch m.phase {
+	case numbering:
+		return m.number()
+	case judging:
+		return m.judge()
+	case choosing:
+		return m.choose()
+	case reading:
+		return m.read()
+	case weighing:
+		return m.weigh()
+	case saving:
+		return m.save()
+	default:
+		return m.phase
+	}
+}
+
+// number lets an edge that has never had a link start alone, unless it may only be its plan that is old.
+func (m *Machine[L]) number() phase {
+	if m.home == nil && m.seen == 0 && m.c.Clock.Trusted() && !m.c.PlanBehind() {
+		return judging
+	}
+	return numbering
+}
+
+func (m *Machine[L]) judge() phase {
+	own, d := m.c.Own.State(), &m.c.Disk
+	d.Trusted = d.Trusted && Distrust(m.plan, m.self) == "" && (m.register == nil || !m.register.DistrustedIn.After(m.began))
+	m.out.Log, m.out.Verdict = m.c.Own, m.crossExamine(d.judge(own), own)
+	switch {
+	case m.out.Kind == view.Broke:
+		return choosing
+	case !m.heardEnough(), !m.c.Clock.Trusted():
+		return judging
+	}
+	return m.conclude(true)
+}
+
+// crossExamine lets the witnesses overturn a verdict in a log's favour.
+func (m *Machine[L]) crossExamine(v Verdict, log *record.State) Verdict {
+	switch {
+	case v.Kind == view.Broke:
+	case m.register != nil && m.register.Forgotten:
+		return Verdict{view.Broke, "its home was refounded, and cannot say that no other run followed this log"}
+	case m.contradict(log.Lineage):
+		return Verdict{view.Broke, Contradicted}
+	}
+	return v
+}
+
+func (m *Machine[L]) choose() phase {
+	m.chosen, m.out.Log = backup.Copy{}, m.c.Own
+	if m.search != nil {
+		var found bool
+		if m.chosen, found = m.search.Choose(m.c.Own.State().Lineage.Head()); !found {
+			return choosing
+		}
+	}
+	if m.chosen.Frames == nil {
+		return weighing
+	}
+	m.out.Log = m.c.Empty()
+	return reading
+}
+
+func (m *Machine[L]) read() phase {
+	for turn := m.c.Pacer.Turn(); len(m.chosen.Frames) > 0; m.chosen.Frames = m.chosen.Frames[1:] {
+		if !turn.Lasts() {
+			return reading
+		}
+		m.c.Pacer.Spend(work.Glance)
+		if err := m.out.Log.Replay(m.chosen.Frames[0]); err != nil {
+			m.env.Note("a backup's copy is unreadable, and is done without", "backup", m.plan.Nodes[m.chosen.From].Name, "error", err)
+			m.search.GiveUp(m.chosen.From)
+			return choosing
+		}
+	}
+	return weighing
+}
+
+// weigh gives the verdict on the log that was chosen.
+func (m *Machine[L]) weigh() phase {
+	log, own := m.out.Log.State(), m.c.Own.State()
+	inherited := m.crossExamine(Verdict{view.ClosedLog, "a backup holds the log of a run that stopped cleanly"}, log)
+	inherits := log.Closed && m.c.Disk.refutation().Why == "" && inherited.Kind != view.Broke
+	if !m.c.Clock.Trusted() || inherits && !m.heardEnough() {
+		return weighing
+	}
+	if inherits {
+		m.out.Verdict = inherited
+	}
+	return m.conclude(log == own)
+}
+
+// conclude makes the log's state the run's start record.
+func (m *Machine[L]) conclude(isOwn bool) phase {
+	log, own, reaches := m.out.Log.State(), m.c.Own.State(), m.out.Log.Watermark()
+	m.c.Clock.NotBefore(reaches) // Whatever the log saw expire must not be live again, since its quota may have been returned.
+	m.out.From = log.Lineage.Head()
+	m.out.Rewritten = !isOwn || len(log.Lineage) == 0 || m.c.Disk.Littered
+
+	head := unit.Mark{Incarnation: m.out.From.Incarnation, Number: m.run.Number, Run: m.run.ID, Pos: m.out.From.Pos}
+	switch {
+	case m.out.Kind == view.Broke:
+		head.Incarnation = m.beginIncarnation()
+	case head.Incarnation == 0:
+		head.Incarnation = unit.FirstIncarnation(m.c.Rand.Uint64())
+		m.out.Log.BeginStream(m.c.Rand.Uint64()|1, 1)
+	}
+	log.Lineage, log.Closed, log.TakenAt, log.Backups = log.Lineage.Begin(head), false, reaches, m.backups()
+	if own.Plan.After(log.Plan) {
+		log.Plan = own.Plan
+	}
+	for _, w := range own.Witnessed {
+		log.Witnessed.Take(w)
+	}
+	if !m.out.Rewritten {
+		return m.finish()
+	}
+	log.Lineage.Reach(head.Pos + 1)
+	m.c.Own, m.own, m.search = m.out.Log, log, nil // The other logs can leave memory.
+	m.job = m.out.Log.Rewrite(m.c.Write)
+	return saving
+}
+
+// leastIncarnation keeps two incarnations' names apart by more than the events that the first can ever make.
+const leastIncarnation = time.Second
+
+// beginIncarnation records a break, and names what follows it.
+func (m *Machine[L]) beginIncarnation() unit.IncarnationID {
+	log, c, refuted := m.out.Log.State(), m.c.Clock, m.c.Disk.refutation()
+	gap := lineage.Gap{Taken: m.out.From.Incarnation, From: m.out.Log.Watermark(), To: c.Now().Add(c.Lag() + clock.MaxLead)}
+	if refuted.Late {
+		gap.From = log.TakenAt
+	}
+	for _, earlier := range append(m.heard(), m.out.From) {
+		gap.To = max(gap.To, earlier.Incarnation.Began().Add(leastIncarnation))
+	}
+	name := unit.IncarnationAt(gap.To)
+	gap.To = name.Began()
+
+	b := &log.Breaks
+	b.Gaps, b.InDoubt = b.Gaps.Add(gap), true
+	if refuted.PutBack {
+		b.PutBackAt = gap.To
+	}
+	m.out.Log.BeginStream(m.c.Rand.Uint64()|1, uint64(name))
+	m.env.Note("this start is a break, so the old quota is fenced", "because", m.out.Why, "log", m.source())
+	return name
+}
+
+func (m *Machine[L]) source() string {
+	switch {
+	case m.chosen.Frames != nil:
+		return "the copy of " + m.plan.Nodes[m.chosen.From].Name
+	case m.out.From == unit.Mark{}:
+		return "none"
+	}
+	return "the disk's own"
+}
+
+func (m *Machine[L]) save() phase {
+	for turn := m.c.Pacer.LongTurn(work.Change); m.job != nil && m.c.Unsaved() < maxUnsaved && turn.Lasts(); {
+		m.c.Pacer.Spend(work.Glance)
+		if finished := m.job(); finished {
+			m.job = nil
+		}
+	}
+	if m.job != nil || m.c.Unsaved() > 0 {
+		return saving
+	}
+	return m.finish()
+}
+
+func (m *Machine[L]) finish() phase {
+	for _, s := range m.stewards {
+		if s.said.Standing != nil {
+			m.out.Standings = append(m.out.Standings, s.said)
+		}
+	}
+	return done
+}
+
+// Describe says how far the start has got.
+func (m *Machine[L]) Describe(v *view.Edge) {
+	v.Stage, v.Run, v.Awaited = view.Judging, m.run.Number, m.awaited()
+	if m.phase > judging {
+		v.Stage, v.Start = view.Restoring, m.out.Why
+	}
+	switch {
+	case m.phase >= saving:
+		v.Verdict, v.From, v.Written = m.out.Kind, m.out.From, m.out.Log.State().Lineage.Head()
+		v.Obstacle, v.Waiting = view.AwaitsDisk, "its disk to save the log that it has taken"
+	case m.phase == numbering && (m.home == nil || m.seen.Generation() > m.home.Group.Generation):
+		v.Obstacle, v.Waiting = view.AwaitsPlan, "the cluster's current plan"
+	case m.phase == numbering:
+		v.Obstacle, v.Waiting = view.AwaitsHome, fmt.Sprintf("steward %s, its home, to check it in", m.plan.Stewards[m.home.Group.Steward].Name)
+	case len(v.Awaited) > 0:
+		v.Obstacle, v.Waiting = view.AwaitsBackups, fmt.Sprintf("backup %s, which may hold the best copy of its log", m.plan.Nodes[v.Awaited[0]].Name)
+	case m.phase == choosing, m.phase == reading:
+		v.Obstacle, v.Waiting = view.AwaitsBackups, "a backup to restore its reservations"
+	default:
+		v.Obstacle, v.Waiting = view.AwaitsWitnesses, "its backups and stewards to confirm that its log is current"
+	}
+}

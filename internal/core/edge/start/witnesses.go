@@ -1,0 +1,225 @@
+package start
+
+import (
+	"slices"
+
+	"headroom/internal/core/backup"
+	"headroom/internal/core/edge/contact"
+	"headroom/internal/core/edge/record"
+	"headroom/internal/core/env"
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// Contradicted is the reason for a break that a witness has forced.
+const Contradicted = "another node has heard from this edge what its log lacks"
+
+// Testimony returns how far a message says that the edge's log has got. It is the zero Mark for any message but a witness's.
+func Testimony(message wire.Message) unit.Mark {
+	switch m := message.(type) {
+	case *wire.Standing:
+		heard := m.Mark
+		heard.Pos = max(heard.Pos, m.Heard)
+		return heard
+	case *wire.Receipt:
+		return m.Has
+	case *wire.FormerCopy:
+		return m.Has
+	}
+	return unit.Mark{}
+}
+
+// Supersedes reports whether a message tells of a later run than one that has its number.
+func Supersedes(message wire.Message, run wire.Run) bool {
+	var newest wire.Run
+	switch m := message.(type) {
+	case *wire.Register:
+		newest = m.Newest
+	case *wire.Standing:
+		newest = m.Newest
+	case *wire.Sealed:
+		newest.Number = m.Seal
+	case *wire.Receipt:
+		newest.Number = m.Seal
+	}
+	return newest.Number > run.Number && newest.ID != run.ID
+}
+
+// witnesses is what a start asks of other nodes, and what they have said.
+type witnesses struct {
+	self unit.NodeID
+	plan *plan.Plan
+	env  env.Env
+	own  *record.State // It has what the disk remembers of the stewards.
+	now  unit.Mono
+
+	stewards []*steward
+	home     *steward       // It is nil for an edge that has never had a link.
+	marked   unit.Mark      // A run got this far on this machine, in this boot.
+	seen     unit.RunNumber // This is the highest that is known to have been given.
+
+	// These come with the run's number.
+	register  *wire.Register
+	search    *backup.Search
+	waitUntil unit.Mono
+}
+
+type steward struct {
+	contact.Contact
+	said Standing
+}
+
+// SetPlan adopts a plan, in which the edge's home must be as it was.
+func (w *witnesses) SetPlan(p *plan.Plan) {
+	w.plan = p
+	w.stewards = slices.DeleteFunc(w.stewards, func(s *steward) bool { return s.Group.Generation != p.Stewards[s.Group.Steward].Generation })
+	if home, ok := p.Home(w.self); ok {
+		w.home = w.meet(home)
+	}
+	for i := range p.Links {
+		if l := &p.Links[i]; MayHold(l, w.self) {
+			w.meet(l.Steward)
+		}
+	}
+	if w.search != nil {
+		w.search.SetPlan(p)
+	}
+}
+
+// MayHold reports whether an edge has a path over a link, or once had one.
+func MayHold(l *plan.Link, edge unit.NodeID) bool {
+	_, sharer := slices.BinarySearch(l.Sharers, edge)
+	_, former := slices.BinarySearch(l.Former, edge)
+	return sharer || former
+}
+
+func (w *witnesses) meet(id unit.StewardID) *steward {
+	s := w.steward(wire.Group{Steward: id, Generation: w.plan.Stewards[id].Generation})
+	if s == nil {
+		s = &steward{Contact: contact.New(w.plan, w.self, id, w.own.With(id).Leader)}
+		w.stewards = append(w.stewards, s)
+	}
+	return s
+}
+
+func (w *witnesses) steward(g wire.Group) *steward {
+	if i := slices.IndexFunc(w.stewards, func(s *steward) bool { return s.Group == g }); i >= 0 {
+		return w.stewards[i]
+	}
+	return nil
+}
+
+// Members lists the nodes that may be members of a steward, if the edge deals with it.
+func (w *witnesses) Members(g wire.Group) []unit.NodeID {
+	if s := w.steward(g); s != nil {
+		return s.Members(w.plan)
+	}
+	return nil
+}
+
+func (w *witnesses) hear(now unit.Mono, from unit.NodeID, message wire.Message, run unit.RunID) {
+	switch m := message.(type) {
+	case *wire.Redirect:
+		if s := w.steward(m.Group); s != nil {
+			s.Redirect(w.plan, m.Leader)
+		}
+	case *wire.Standing:
+		w.hearStanding(from, m)
+	case *wire.Register:
+		w.hearRegister(now, from, m, run)
+	default:
+		if w.search != nil {
+			w.search.Receive(now, from, m)
+		}
+	}
+}
+
+func (w *witnesses) hearStanding(from unit.NodeID, m *wire.Standing) {
+	s := w.steward(m.Group)
+	if s == nil || m.Void {
+		return
+	}
+	if s.said.Standing == nil || Testimony(m).Compare(Testimony(s.said.Standing)) >= 0 {
+		s.said = Standing{from, m}
+	}
+	if m.Term > s.Term {
+		s.Follow(from, m.Term, m.Voters)
+		s.GreetAt = 0
+	}
+}
+
+func (w *witnesses) hearRegister(now unit.Mono, from unit.NodeID, m *wire.Register, run unit.RunID) {
+	switch {
+	case w.register != nil, w.home == nil, m.Group != w.home.Group:
+	case m.Newest.ID == run:
+		w.register, w.search, w.waitUntil = m, backup.NewSearch(w.env, w.plan, m), now.Add(witnessWait)
+	case m.Newest.Number > w.seen:
+		w.home.Follow(from, m.Term, m.Voters)
+		w.seen = m.Newest.Number
+		w.takeNumber(from, run)
+	}
+}
+
+func (w *witnesses) takeNumber(at unit.NodeID, run unit.RunID) {
+	w.env.Send(at, &wire.TakeNumber{Group: w.home.Group, Run: run, Seen: w.seen, Promise: w.own.Witnessed.Of(w.home.Group).Promise})
+}
+
+// ask sends the questions that are due, and returns when there is more to do.
+func (w *witnesses) ask(run unit.RunID) unit.Mono {
+	wake := unit.Never
+	for _, s := range w.stewards {
+		switch {
+		case s == w.home && w.register == nil:
+			wake = min(wake, s.Greet(w.now, w.plan, func(to unit.NodeID) { w.takeNumber(to, run) }))
+		case w.unheard(s):
+			hello := &wire.Hello{Group: s.Group, Promise: w.own.Witnessed.Of(s.Group).Promise}
+			wake = min(wake, s.Greet(w.now, w.plan, func(to unit.NodeID) { w.env.Send(to, hello) }))
+		}
+	}
+	if w.search != nil {
+		wake = min(wake, w.search.Flush(w.now))
+	}
+	if w.now < w.waitUntil {
+		wake = min(wake, w.waitUntil)
+	}
+	return wake
+}
+
+func (w *witnesses) unheard(s *steward) bool { return s != w.home && s.said.Standing == nil }
+
+// heardEnough reports whether every witness has spoken, or has had its time to.
+func (w *witnesses) heardEnough() bool {
+	if w.now >= w.waitUntil {
+		return true
+	}
+	_, all := w.search.Witnesses()
+	return all && !slices.ContainsFunc(w.stewards, w.unheard)
+}
+
+// heard lists how far each witness says that the log got.
+func (w *witnesses) heard() (marks []unit.Mark) {
+	if w.register != nil {
+		marks, _ = w.search.Witnesses()
+		marks = append(marks, w.register.Heard)
+	}
+	for _, s := range w.stewards {
+		if s.said.Standing != nil {
+			marks = append(marks, Testimony(s.said.Standing))
+		}
+	}
+	return append(marks, w.marked)
+}
+
+func (w *witnesses) contradict(log lineage.Lineage) bool {
+	return slices.ContainsFunc(w.heard(), log.Lacks)
+}
+
+// backups returns the list that the run begins with.
+func (w *witnesses) backups() backup.List {
+	if w.search == nil {
+		return backup.List{}
+	}
+	return w.search.List()
+}
