@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"io"
 	"os"
 	"sync"
 	"syscall"
@@ -28,18 +27,18 @@ type courier struct {
 	sent   bool
 
 	// These keep what the errand names open, alive and off the stack, which may move.
-	file *os.File
-	data []byte
+	file  *os.File
+	spans [2]span
 }
 
 // errand holds no pointers, as the thread runs without the collector's write barriers. The kernel's
 // handling of the two eventfds orders each side's use of it.
 type errand struct {
-	fd, data, length, offset uintptr
-	sync                     bool
+	fd     uintptr
+	writes [2]struct{ data, length, offset uintptr }
+	sync   bool
 
-	written uintptr
-	errno   syscall.Errno
+	errno syscall.Errno
 }
 
 // idleCouriers has as many as there have ever been calls at once.
@@ -61,7 +60,7 @@ func takeCourier() (*courier, error) {
 }
 
 func (c *courier) dismiss() {
-	c.file, c.data = nil, nil
+	c.file, c.spans = nil, [2]span{}
 	idleCouriers.Lock()
 	defer idleCouriers.Unlock()
 	idleCouriers.stack = append(idleCouriers.stack, c)
@@ -100,10 +99,16 @@ func (c *courier) serve() {
 		if _, _, errno := syscall.RawSyscall6(syscall.SYS_READ, c.start, uintptr(unsafe.Pointer(&count)), 8, 0, 0, 0); errno != 0 {
 			continue // A signal has cut the wait short.
 		}
-		if e.length > 0 {
-			e.written, _, e.errno = syscall.RawSyscall6(syscall.SYS_PWRITE64, e.fd, e.data, e.length, e.offset, 0, 0)
+		for i := range e.writes {
+			for w := &e.writes[i]; w.length > 0 && e.errno == 0; {
+				var n uintptr
+				if n, _, e.errno = syscall.RawSyscall6(syscall.SYS_PWRITE64, e.fd, w.data, w.length, w.offset, 0, 0); n == 0 {
+					e.errno = syscall.EIO
+				}
+				w.data, w.length, w.offset = w.data+n, w.length-n, w.offset+n
+			}
 		}
-		if e.sync && e.errno == 0 && e.written == e.length {
+		if e.sync && e.errno == 0 {
 			// This leaves out the file's times, which would cost a second write to the disk.
 			_, _, e.errno = syscall.RawSyscall6(syscall.SYS_FDATASYNC, e.fd, 0, 0, 0, 0, 0)
 		}
@@ -123,38 +128,39 @@ func (c *courier) sendThenCollect(uintptr) bool {
 	return err == nil
 }
 
-// carry writes b, and then syncs the file if asked to.
-func (f osFile) carry(b []byte, offset int, sync bool) error {
+// carry writes the spans in order, and then syncs the file if asked to.
+func (f osFile) carry(spans [2]span, sync bool) error {
 	c, err := takeCourier()
 	if err != nil {
 		return err
 	}
 	defer c.dismiss()
-	c.file, c.data = f.File, b
-	data := unsafe.Pointer(unsafe.SliceData(b))
-	for done := uintptr(0); ; {
-		c.errand, c.sent = errand{fd: f.Fd(), data: uintptr(data) + done, length: uintptr(len(b)) - done, offset: uintptr(offset) + done, sync: sync}, false
-		if err := c.poller.Read(c.step); err != nil {
-			panic(err) // The eventfd is never closed and has no deadline. The errand may be under way, so there is no going on.
-		}
-		switch e := &c.errand; {
-		case e.errno != 0:
-			return &os.PathError{Op: "save", Path: f.Name(), Err: e.errno}
-		case e.written == e.length:
-			return nil
-		case e.written == 0:
-			return io.ErrShortWrite
-		default:
-			done += e.written
-		}
+	c.file, c.spans = f.File, spans
+	c.errand, c.sent = errand{fd: f.Fd(), sync: sync}, false
+	for i, s := range spans {
+		w := &c.errand.writes[i]
+		w.data, w.length, w.offset = uintptr(unsafe.Pointer(unsafe.SliceData(s.data))), uintptr(len(s.data)), uintptr(s.offset)
 	}
+	if err := c.poller.Read(c.step); err != nil {
+		panic(err) // The eventfd is never closed and has no deadline. The errand may be under way, so there is no going on.
+	}
+	if c.errand.errno != 0 {
+		return &os.PathError{Op: "save", Path: f.Name(), Err: c.errand.errno}
+	}
+	return nil
 }
 
-func (f osFile) Put(b []byte, offset int) error  { return f.carry(b, offset, false) }
-func (f osFile) Save(b []byte, offset int) error { return f.carry(b, offset, true) }
+func (f osFile) Put(s span) error              { return f.carry([2]span{s}, false) }
+func (f osFile) Save(first, second span) error { return f.carry([2]span{first, second}, true) }
 
 // WriteOut neither waits nor flushes the disk's cache. The next Save reports whether the writes failed.
 func (f osFile) WriteOut() { _ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) }
+
+// Dirty needs Linux 6.5.
+func (f osFile) Dirty() bool {
+	var pages unix.Cachestat_t
+	return unix.Cachestat(uint(f.Fd()), &unix.CachestatRange{}, &pages, 0) == nil && pages.Dirty > 0
+}
 
 // The runtime keeps this for use from outside: see go.dev/issue/67401.
 //

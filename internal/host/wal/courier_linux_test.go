@@ -28,8 +28,8 @@ func TestCouriersHoldUpNeitherOneProcessorNorTheCollector(t *testing.T) {
 			var want []byte
 			for i := range 10 {
 				part := bytes.Repeat([]byte{byte(n), byte(i)}, 1+i*i*100)
-				err = errors.Join(err, f.Put(part, len(want)), f.Save(bytes.Clone(part), len(want)+len(part)))
-				want = append(append(want, part...), part...)
+				err = errors.Join(err, f.Put(span{part, len(want)}), f.Save(span{bytes.Clone(part), len(want) + 2*len(part)}, span{part, len(want) + len(part)}))
+				want = append(want, bytes.Repeat(part, 3)...)
 				runtime.GC()
 			}
 			got, readErr := os.ReadFile(path)
@@ -46,13 +46,13 @@ func TestACourierBringsBackTheErrorOfEitherCall(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := full.Save([]byte("x"), 0); !errors.Is(err, syscall.ENOSPC) {
+	if err := full.Save(span{}, span{data: []byte("x")}); !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("a write that fails gave %v", err)
 	}
-	if err := full.Save(nil, 0); !errors.Is(err, syscall.EINVAL) {
+	if err := full.Save(span{}, span{}); !errors.Is(err, syscall.EINVAL) {
 		t.Errorf("a sync that fails gave %v", err)
 	}
-	if err := errors.Join(full.Close(), full.Put([]byte("x"), 0)); !errors.Is(err, syscall.EBADF) {
+	if err := errors.Join(full.Close(), full.Put(span{data: []byte("x")})); !errors.Is(err, syscall.EBADF) {
 		t.Errorf("a closed file gave %v", err)
 	}
 }

@@ -33,12 +33,20 @@ type rig struct {
 	given  []disk.Frame
 	saved  int
 	serial int
-	lost   bool // Damaged has been reported, and must be until a frame is saved
+	lost   bool        // Damaged has been reported, and must be until a frame is saved
+	twice  func() bool // It says whether the next frame is written twice. Nil means never.
 }
 
 func newRig(t *testing.T, seed uint64) *rig {
 	r := &rig{T: t, story: fmt.Sprint("seed ", seed), fs: newMemFS(seed), rand: rand.New(rand.NewPCG(seed, 3))}
 	r.mustOpen()
+	return r
+}
+
+// newMixedRig writes its frames once, twice, or each way by turns, as the seed has it.
+func newMixedRig(t *testing.T, seed uint64) *rig {
+	r := newRig(t, seed)
+	r.twice = func() bool { return seed%4 == 2 || seed%4 == 3 && r.serial/5%2 == 0 }
 	return r
 }
 
@@ -84,7 +92,7 @@ func (r *rig) mustOpen() {
 func (r *rig) give(size int, base, trim bool) {
 	r.serial++
 	data := fmt.Appendf(nil, "<frame %d>", r.serial)
-	f := disk.Frame{Base: base, Trim: trim, Data: bytes.Repeat(data, size/len(data)+1)[:size]}
+	f := disk.Frame{Base: base, Trim: trim, Data: bytes.Repeat(data, size/len(data)+1)[:size], Twice: r.twice != nil && r.twice()}
 	r.given, r.w.unsaved = append(r.given, f), append(r.w.unsaved, f)
 }
 
@@ -96,7 +104,7 @@ func (r *rig) giveAny() {
 // turn does a round of the worker's job, and reports whether any of it is left.
 func (r *rig) turn() (more bool, err error) {
 	n := 0
-	if err = r.w.stage(); err == nil && r.w.written > 0 {
+	if err = r.w.stage(); err == nil && r.w.syncDue() {
 		n, err = r.w.sync()
 		r.saved += n
 	}
@@ -171,12 +179,12 @@ func TestFaultAtEachOperation(t *testing.T) {
 	for name, f := range faults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(2) {
-				dry := newRig(t, seed)
+			for seed := range uint64(4) {
+				dry := newMixedRig(t, seed)
 				first := dry.fs.ops + 1
 				dry.work(batches)
 				for op := first; op <= dry.fs.ops; op++ {
-					r := newRig(t, seed)
+					r := newMixedRig(t, seed)
 					r.story += fmt.Sprint(", operation ", op)
 					r.fs.rand = rand.New(rand.NewPCG(seed, uint64(op)))
 					r.fs.fault = faultAt(op, f.failures, f.life)
@@ -221,8 +229,9 @@ func (r *rig) useEverySpare() {
 }
 
 func TestFaultsOnTopOfFaults(t *testing.T) {
-	for seed := range uint64(60) {
-		r := newRig(t, seed)
+	t.Parallel()
+	for seed := range uint64(120) {
+		r := newMixedRig(t, seed)
 		for range 25 {
 			end := r.fs.ops + r.rand.IntN(60)
 			r.fs.fault = func(op int, name string) error {

@@ -107,7 +107,7 @@ func TestNewerFormatIsAnErrorAndIsLeftAlone(t *testing.T) {
 	r := threeSegments(t)
 	clear(r.fs.find(r.w.live[0].path).cache[:segmentOverhead])
 	copy(r.fs.find(r.w.live[2].path).cache, segmentHeader(formatVersion+1, marker{}, 0))
-	if _, err := r.load(); !errors.Is(err, ErrNewerFormat) || r.fs.find(testLog+damagedSuffix) != nil {
+	if _, err := r.load(); !errors.Is(err, ErrFormat) || r.fs.find(testLog+damagedSuffix) != nil {
 		t.Fatalf("open: %v; the folders are %v", err, r.fs.find("logs").names())
 	}
 }
@@ -133,7 +133,7 @@ func FuzzOverwrite(f *testing.F) {
 		}
 		s := r.w.current()
 		copy(r.fs.find(s.path).cache[at:], patch)
-		if c, err := r.load(); errors.Is(err, ErrNewerFormat) || c.Damaged && len(c.Frames) == 0 {
+		if c, err := r.load(); errors.Is(err, ErrFormat) || c.Damaged && len(c.Frames) == 0 {
 			return
 		}
 		if int(at)+len(patch) > s.end && int(at) < s.end {

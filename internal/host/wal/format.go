@@ -8,7 +8,8 @@ import (
 	"hash/crc32"
 )
 
-// A segment is a header, then pieces. Numbers are little-endian, and checksums are CRC-32C.
+// A segment is a header, then pieces, and may end in the two slots that mirror.go describes.
+// Numbers are little-endian, and checksums are CRC-32C.
 //
 // The header is written once, before the file gets its name:
 //
@@ -31,7 +32,7 @@ import (
 //	44  attempt u32: how many writes or syncs of this run had failed
 //	48  data
 const (
-	formatVersion   = 1
+	formatVersion   = 2
 	segmentMagic    = "headroom"
 	segmentOverhead = 32
 	pieceOverhead   = 48
@@ -39,8 +40,8 @@ const (
 	maxPieceData    = maxPiece - pieceOverhead
 )
 
-// ErrNewerFormat means that the folder was written by a later release.
-var ErrNewerFormat = errors.New("written in a newer format")
+// ErrFormat means that the folder was written by a later release, or by an earlier one and has not been converted.
+var ErrFormat = errors.New("written in another format")
 
 // errDamaged starts every explanation of why saved frames cannot be read.
 var errDamaged = errors.New("damaged")
@@ -63,8 +64,8 @@ func segmentHeader(version uint32, m marker, size int) []byte {
 
 func parseSegmentHeader(file []byte) (marker, error) {
 	summed := func(n int) bool { return len(file) >= n+4 && le.Uint32(file[n:]) == checksum(file[:n]) }
-	if summed(12) && le.Uint32(file[8:]) > formatVersion {
-		return marker{}, fmt.Errorf("%w (%d; this release reads %d)", ErrNewerFormat, le.Uint32(file[8:]), formatVersion)
+	if summed(12) && le.Uint32(file[8:]) != formatVersion {
+		return marker{}, fmt.Errorf("%w (%d; this release reads %d)", ErrFormat, le.Uint32(file[8:]), formatVersion)
 	}
 	if !summed(28) {
 		if m, proven := provenMarker(file); proven {
@@ -88,9 +89,10 @@ type pieceName struct {
 type flags uint16
 
 const (
-	flagBase flags = 1 << iota // Set on a frame's first piece.
-	flagTrim                   // Set on a frame's last piece.
-	flagMore                   // Set on all but a frame's last piece.
+	flagBase  flags = 1 << iota // Set on a frame's first piece.
+	flagTrim                    // Set on a frame's last piece.
+	flagMore                    // Set on all but a frame's last piece.
+	flagTwice                   // Set on every piece of a frame that is written twice.
 )
 
 type piece struct {
@@ -132,9 +134,9 @@ func parsePiece(b []byte) (piece, bool) {
 	}, true
 }
 
-// scanPieces visits every sound piece in a segment, old or new, wherever it lies.
+// scanPieces visits every sound piece in a segment or a part of one, old or new, wherever it lies.
 func scanPieces(file []byte, m marker, visit func(p piece, offset int)) {
-	for at := segmentOverhead; at < len(file); {
+	for at := 0; at < len(file); {
 		skip := bytes.Index(file[at:], m[:])
 		if skip < 0 {
 			return

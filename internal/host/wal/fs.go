@@ -25,9 +25,24 @@ type fileSystem interface {
 
 type file interface {
 	io.Closer
-	Put(b []byte, offset int) error
-	Save(b []byte, offset int) error // Put, which may be of nothing, and then a sync of the whole file.
-	WriteOut()                       // It starts what Save would write, and promises nothing.
+	Put(s span) error
+	Save(first, second span) error // Put of each, which may be empty, and then a sync of the whole file.
+	WriteOut()                     // It starts what Save would write, and promises nothing.
+	Dirty() bool                   // Some of the file is known to be in the page cache alone.
+}
+
+// span is some bytes, and their place in a file.
+type span struct {
+	data   []byte
+	offset int
+}
+
+func (s span) end() int { return s.offset + len(s.data) }
+
+// cut returns the part of a span that lies between two places in the file.
+func (s span) cut(from, to int) span {
+	from, to = max(from, s.offset), min(to, s.end())
+	return span{s.data[from-s.offset : to-s.offset], from}
 }
 
 // makeDir makes sure that dir exists, also after a power cut.

@@ -1,12 +1,14 @@
 package wal
 
-func (f osFile) Put(b []byte, offset int) error {
-	_, err := f.WriteAt(b, int64(offset))
+import "errors"
+
+func (f osFile) Put(s span) error {
+	_, err := f.WriteAt(s.data, int64(s.offset))
 	return err
 }
 
-func (f osFile) Save(b []byte, offset int) error {
-	if err := f.Put(b, offset); err != nil {
+func (f osFile) Save(first, second span) error {
+	if err := errors.Join(f.Put(first), f.Put(second)); err != nil {
 		return err
 	}
 	return f.Sync()
@@ -14,3 +16,5 @@ func (f osFile) Save(b []byte, offset int) error {
 
 // WriteOut does nothing. macOS has only a sync, which would take an error that the next Save must report.
 func (osFile) WriteOut() {}
+
+func (osFile) Dirty() bool { return false }

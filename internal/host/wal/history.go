@@ -33,9 +33,13 @@ type history struct {
 	shelves map[pieceName]*shelf // Each is under the name of its first piece.
 	run     uint32               // This is the newest run.
 	synced  pieceName            // That run called everything up to this piece synced.
+
+	restored map[*segment][]span // These came from slots, and may be nowhere else on the disk.
 }
 
-func newHistory() *history { return &history{shelves: map[pieceName]*shelf{}} }
+func newHistory() *history {
+	return &history{shelves: map[pieceName]*shelf{}, restored: map[*segment][]span{}}
+}
 
 // shelved returns which shelf a piece belongs on, and where.
 func (n pieceName) shelved() (first pieceName, place uint64) {

@@ -22,8 +22,10 @@ type memFS struct {
 	mu    sync.Mutex
 	rand  *rand.Rand
 	root  *inode
-	space int // zero for no limit
-	quota int // likewise; as on ext4, Free does not show it
+	space int  // zero for no limit
+	quota int  // likewise; as on ext4, Free does not show it
+	ruins bool // A power cut may garble all of a block that is being written.
+	onPut func(*inode, span)
 	ops   int
 	fault func(op int, name string) error // nil for none; an operation that fails may be partly done
 }
@@ -186,8 +188,12 @@ func (m *memFS) SyncDir(path string) error {
 
 func (n *inode) Close() error { return nil }
 
-func (n *inode) Put(b []byte, at int) error {
+func (n *inode) Put(s span) error {
+	b, at := s.data, s.offset
 	return n.fs.do("write", func(failing bool) error {
+		if n.fs.onPut != nil {
+			n.fs.onPut(n, s)
+		}
 		if failing {
 			b = b[:n.fs.rand.IntN(len(b)+1)]
 		}
@@ -208,9 +214,12 @@ func (n *inode) Put(b []byte, at int) error {
 	})
 }
 
-func (n *inode) Save(b []byte, at int) error {
-	if len(b) > 0 {
-		if err := n.Put(b, at); err != nil {
+func (n *inode) Save(first, second span) error {
+	for _, s := range []span{first, second} {
+		if len(s.data) == 0 {
+			continue
+		}
+		if err := n.Put(s); err != nil {
 			return err
 		}
 	}
@@ -222,6 +231,8 @@ func (n *inode) Save(b []byte, at int) error {
 
 // WriteOut may do nothing, and losePower already keeps any part of what is unsynced.
 func (*inode) WriteOut() {}
+
+func (n *inode) Dirty() bool { return len(n.dirty) > 0 }
 
 // writeBack saves all dirty sectors, or else none, most or a few of them.
 func (n *inode) writeBack(all bool) {
@@ -238,7 +249,10 @@ func (n *inode) writeBack(all bool) {
 // losePower keeps what was synced, and any subset of the rest.
 func (n *inode) losePower() {
 	if n.entries == nil {
-		n.writeBack(false)
+		unsynced := slices.Sorted(maps.Keys(n.dirty))
+		if n.writeBack(false); n.fs.ruins {
+			n.ruinSome(unsynced)
+		}
 		n.cache = slices.Clone(n.disk)
 		return
 	}
@@ -250,5 +264,16 @@ func (n *inode) losePower() {
 	n.entries, n.changes = maps.Clone(n.durable), nil
 	for _, name := range n.names() {
 		n.entries[name].losePower()
+	}
+}
+
+func (n *inode) ruinSome(sectors []int) {
+	for i := range sectors {
+		sectors[i] = blockStart(sectors[i] * sector)
+	}
+	for _, block := range slices.Compact(sectors) {
+		if n.fs.rand.IntN(2) == 0 && block < len(n.disk) {
+			clear(n.disk[block:min(block+blockSize, len(n.disk))])
+		}
 	}
 }

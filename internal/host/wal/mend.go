@@ -13,17 +13,27 @@ func provenMarker(file []byte) (marker, bool) {
 	if len(file) < minSegment {
 		return marker{}, false
 	}
-	header, body := file[:segmentOverhead], file[segmentOverhead:]
 	m, found := markerByChecksum(file)
 	if !found {
-		m, found = markerOneByteAway(header, len(file))
+		m, found = markerOneByteAway(file[:segmentOverhead], len(file))
 	}
-	return m, found && (bytes.HasPrefix(body, m[:]) || bytes.Count(body, []byte{0}) == len(body))
+	body := file[firstPiece(file):]
+	return m, found && (bytes.HasPrefix(body, m[:]) || isZero(body))
+}
+
+func isZero(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
+
+// firstPiece returns where a segment's pieces begin. That is the second block, if it has only ever been mirrored.
+func firstPiece(file []byte) int {
+	if isZero(file[segmentOverhead:blockSize]) {
+		return blockSize
+	}
+	return segmentOverhead
 }
 
 // markerByChecksum tries the header's copy of the marker and the first piece's.
 func markerByChecksum(file []byte) (marker, bool) {
-	for _, m := range []marker{marker(file[16:]), marker(file[segmentOverhead:])} {
+	for _, m := range []marker{marker(file[16:]), marker(file[firstPiece(file):])} {
 		if bytes.Equal(segmentHeader(formatVersion, m, len(file))[28:], file[28:segmentOverhead]) {
 			return m, true
 		}

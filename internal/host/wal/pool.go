@@ -27,25 +27,25 @@ type pool struct {
 	dir  string
 	wake signal
 
-	neighbours *neighbours // It is nil for the logs that stay small.
-	leaves     int         // So many bytes of the disk are not for spares.
-	isCopy     bool
+	shared *sharedDisk // It is nil for the logs that stay small.
+	tenant tenant
+	isCopy bool
 
 	// For tend alone.
 	lastNumber uint64
 	dirMade    bool
-	wasStarved bool
 
-	mu      sync.Mutex
-	spares  []*segment // The oldest is first.
-	used    int        // The writer holds this many bytes of segments.
-	peak    int        // It held this many before the last trim. It is zero until there is one.
-	wanted  int        // The writer is waiting for this many bytes.
-	reserve int        // The log's owner wants this many spare.
-	left    int        // The writer's segments had room for this many at the last sync, or have been taken since.
-	erasing bool       // The frame that the writer waits with frees all the rest.
-	outlook outlook
-	failure error
+	mu       sync.Mutex
+	spares   []*segment // The oldest is first.
+	used     int        // The writer holds this many bytes of segments.
+	peak     int        // It held this many before the last trim. It is zero until there is one.
+	wanted   int        // The writer is waiting for this many bytes.
+	reserve  int        // The log's owner wants this many spare.
+	left     int        // The writer's segments had room for this many at the last sync, or have been taken since.
+	erasing  bool       // The frame that the writer waits with frees all the rest.
+	mirrored bool       // Segments are taken with their slots in use.
+	outlook  outlook
+	failure  error
 }
 
 func sizeOf(segments []*segment) (size int) {
@@ -57,10 +57,10 @@ func sizeOf(segments []*segment) (size int) {
 
 func (p *pool) owned() int { return p.used + sizeOf(p.spares) }
 
-func (p *pool) goal() int { return max(max(p.used+p.wanted, p.peak)*3/2, p.used+p.reserve) }
+func (p *pool) goal() int { return max(max(p.used+p.wanted, p.peak)*3/2, p.used+p.gross(p.reserve)) }
 
 // need is the part of the goal that no other log may take. An edge can compact in two thirds of its reserve.
-func (p *pool) need() int { return p.used + max(p.wanted*3/2, p.reserve*2/3) }
+func (p *pool) need() int { return p.used + max(p.wanted*3/2, p.gross(p.reserve)*2/3) }
 
 // claim hands the writer the segments that it had before a restart.
 func (p *pool) claim(live []*segment) {
@@ -74,12 +74,12 @@ func (p *pool) take(pieces int, erasing bool) []*segment {
 	defer p.mu.Unlock()
 	room := 0
 	for i, s := range p.spares {
-		s.end, s.last = segmentOverhead, 0
+		s.begin(p.mirrored)
 		if room += s.room() / maxPiece; room >= pieces {
 			taken := slices.Clone(p.spares[:i+1])
 			p.spares = slices.Delete(p.spares, 0, i+1)
 			p.used, p.wanted = p.used+sizeOf(taken), 0
-			p.left += capacityOf(taken)
+			p.left += p.capacityOf(taken)
 			p.wake.raise()
 			return taken
 		}
@@ -109,10 +109,12 @@ func (p *pool) give(segments []*segment) {
 	p.used -= sizeOf(segments)
 }
 
-// trim takes back the segments that a compaction has freed.
-func (p *pool) trim(segments []*segment) {
+// trim takes back the segments that a compaction has freed. A copy that was emptied is not going to need as many again.
+func (p *pool) trim(segments []*segment, emptied bool) {
 	p.mu.Lock()
-	p.peak = p.used
+	if p.peak = p.used; emptied && p.isCopy {
+		p.peak -= sizeOf(segments)
+	}
 	p.mu.Unlock()
 	p.give(segments)
 	p.wake.raise()
@@ -140,6 +142,7 @@ func (p *pool) pause() time.Duration {
 // tend makes or deletes one segment, if need be. It calls rest between the steps of a long job.
 func (p *pool) tend(rest func()) (changed bool, err error) {
 	var made *segment
+	before := p.err()
 	size, surplus := p.review(p.survey().most)
 	switch {
 	case size > 0:
@@ -149,14 +152,14 @@ func (p *pool) tend(rest func()) (changed bool, err error) {
 		err = errors.Join(p.fs.RemoveAll(surplus.path), p.fs.SyncDir(p.dir))
 	}
 	changed = err == nil && (made != nil || surplus != nil)
-	if turned := p.record(made, err); changed || turned {
-		p.neighbours.tell(p)
+	if p.record(made, err); changed || errors.Is(err, errNoRoom) && !errors.Is(before, errNoRoom) {
+		p.shared.tell(p)
 	}
 	return changed, err
 }
 
-// record notes what tend has done, and reports whether the pool has begun or ceased to starve.
-func (p *pool) record(made *segment, err error) (turned bool) {
+// record notes what tend has done.
+func (p *pool) record(made *segment, err error) {
 	o := p.survey()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -166,8 +169,6 @@ func (p *pool) record(made *segment, err error) (turned bool) {
 	if p.outlook, p.failure = o, err; errors.Is(err, errClaimed) {
 		p.failure = nil
 	}
-	turned, p.wasStarved = p.wasStarved != p.starved(), p.starved()
-	return turned
 }
 
 // review returns the size of a segment to make, or takes out one to delete. The pool owns no more than most, unless it needs to.
@@ -177,6 +178,9 @@ func (p *pool) review(most int) (size int, surplus *segment) {
 	most = max(most, p.need())
 	goal := min(p.goal(), most)
 	size = min((goal/8/minSegment+1)*minSegment, maxSegment)
+	if p.mirrored {
+		size = max(size, mirroredSegment)
+	}
 
 	// Large segments from a busier time are replaced, or the log could never shrink below two of them.
 	outgrown := func(s *segment) bool { return p.peak > 0 && s.size > 2*size }
@@ -214,7 +218,7 @@ func (p *pool) grow(size int, rest func()) (*segment, error) {
 }
 
 func (p *pool) create(size int, rest func()) (*segment, error) {
-	size, done, err := p.neighbours.allot(p, size)
+	size, done, err := p.shared.allot(p, size)
 	if err != nil {
 		return nil, err
 	}

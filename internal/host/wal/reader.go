@@ -40,9 +40,21 @@ func (r *reader) read(path string) (_ []byte, err error) {
 	return nil, fmt.Errorf("%w: %w", errDamaged, err)
 }
 
+// segment is read for a segment that is open. Its content has what only the slots have on the disk.
+func (r *reader) segment(s *segment) ([]byte, error) {
+	if s.path == r.path {
+		return r.content, nil
+	}
+	content, err := r.read(s.path)
+	if err == nil && len(content) == s.size {
+		s.restore(content)
+	}
+	return content, err
+}
+
 // piece reads a piece again. Its data is valid until the next call.
 func (r *reader) piece(f *found) (piece, error) {
-	content, err := r.read(f.segment.path)
+	content, err := r.segment(f.segment)
 	if err != nil {
 		return piece{}, err
 	}

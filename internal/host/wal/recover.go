@@ -84,8 +84,7 @@ func (w *writer) recover(skim bool) ([]disk.Frame, error) {
 	if err := w.pool.settle(r, h, chain); err != nil {
 		return nil, err
 	}
-	w.resume(h.run+1, chain)
-	return frames, nil
+	return frames, w.resume(h.run+1, chain)
 }
 
 // load opens the named files as spares, and reads them.
@@ -112,6 +111,7 @@ func (p *pool) load(r *reader, names []string) (*history, error) {
 			return nil, err
 		default:
 			p.spares = append(p.spares, s)
+			h.restored[s], s.turn = s.restore(content)
 			h.add(s, content)
 		}
 	}
@@ -120,9 +120,9 @@ func (p *pool) load(r *reader, names []string) (*history, error) {
 
 // settle makes the disk agree with what was read, which may have come from the page cache.
 // Pieces not known to be synced are written again first: after a sync that failed, the cache
-// goes on showing them but no longer means to save them.
+// goes on showing them but no longer means to save them. So is all that a slot has.
 //
-// Only the log's end is synced. A sync costs a flush of the device even if its file is clean.
+// Only those files are synced, and the last. A sync costs a flush of the device even if its file is clean.
 func (p *pool) settle(r *reader, h *history, chain []*found) error {
 	var buf []byte
 	var unsettled []*segment
@@ -133,15 +133,23 @@ func (p *pool) settle(r *reader, h *history, chain []*found) error {
 				return err
 			}
 			buf = again.appendTo(buf[:0], f.segment.marker)
-			if err := f.segment.file.Put(buf, int(f.offset)); err != nil {
+			if err := f.segment.file.Put(span{buf, int(f.offset)}); err != nil {
 				return err
 			}
 		}
-		if (h.unproven(f.name) || i == len(chain)-1) && !slices.Contains(unsettled, f.segment) {
+		if lastHere := i == len(chain)-1 || chain[i+1].segment != f.segment; !lastHere || slices.Contains(unsettled, f.segment) {
+			continue
+		}
+		if h.unproven(f.name) || i == len(chain)-1 || len(h.restored[f.segment]) > 0 {
 			unsettled = append(unsettled, f.segment)
 		}
 	}
 	for _, s := range unsettled {
+		for _, part := range h.restored[s] {
+			if err := s.file.Put(part); err != nil {
+				return err
+			}
+		}
 		if err := s.sync(); err != nil {
 			return err
 		}
@@ -150,7 +158,7 @@ func (p *pool) settle(r *reader, h *history, chain []*found) error {
 }
 
 // resume takes the chain's segments out of the pool, and goes on after its last piece.
-func (w *writer) resume(run uint32, chain []*found) {
+func (w *writer) resume(run uint32, chain []*found) error {
 	w.run = run
 	for _, f := range chain {
 		s := f.segment
@@ -163,5 +171,9 @@ func (w *writer) resume(run uint32, chain []*found) {
 	slices.SortFunc(w.live, func(a, b *segment) int { return cmp.Compare(a.last, b.last) })
 	w.pool.claim(w.live)
 	w.commit()
+	if len(chain) > 0 && chain[len(chain)-1].flags&flagTwice != 0 {
+		return w.setMirrored(true)
+	}
 	w.seal()
+	return nil
 }

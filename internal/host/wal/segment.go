@@ -31,6 +31,9 @@ type segment struct {
 
 	end  int    // The next piece goes here.
 	last uint64 // None of the log's pieces in the segment has a higher number.
+
+	mirrored bool // Its slots are in use.
+	mirror
 }
 
 func segmentName(number uint64) string { return fmt.Sprintf("%06d%s", number, segmentSuffix) }
@@ -40,10 +43,25 @@ func segmentNumber(name string) (uint64, bool) {
 	return n, err == nil && name == segmentName(n)
 }
 
-// room always leaves space for a seal.
-func (s *segment) room() int { return s.size - s.end - pieceOverhead }
+// begin empties the segment.
+func (s *segment) begin(mirrored bool) {
+	s.end, _ = s.bounds(mirrored)
+	s.last, s.mirrored, s.tail = 0, mirrored, nil
+}
 
-func (s *segment) sync() error { return s.file.Save(nil, 0) }
+// room always leaves space for a seal.
+func (s *segment) room() int {
+	_, limit := s.bounds(s.mirrored)
+	return limit - s.end - pieceOverhead
+}
+
+// roomIfEmpty is what room would be after begin.
+func (s *segment) roomIfEmpty(mirrored bool) int {
+	first, limit := s.bounds(mirrored)
+	return limit - first - pieceOverhead
+}
+
+func (s *segment) sync() error { return s.file.Save(span{}, span{}) }
 
 // close ignores errors: all that matters was synced before.
 func (s *segment) close() { _ = s.file.Close() }
@@ -71,7 +89,7 @@ func createSegment(fs fileSystem, path string, size int, rest func()) (*segment,
 }
 
 func (s *segment) fill(rest func()) error {
-	if err := s.file.Put(segmentHeader(formatVersion, s.marker, s.size), 0); err != nil {
+	if err := s.file.Put(span{data: segmentHeader(formatVersion, s.marker, s.size)}); err != nil {
 		return err
 	}
 	for at := 0; at < s.size; at += fillStep {
@@ -82,7 +100,7 @@ func (s *segment) fill(rest func()) error {
 			rest()
 		}
 		from := max(at, segmentOverhead)
-		if err := s.file.Put(zeros[:min(at+fillStep, s.size)-from], from); err != nil {
+		if err := s.file.Put(span{zeros[:min(at+fillStep, s.size)-from], from}); err != nil {
 			return err
 		}
 	}

@@ -4,12 +4,46 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/core/unit"
 )
 
 const sharedRoom = 12 << 20
+
+var (
+	otherCopy = disk.LogID{Kind: disk.Backup, N: 8}
+	twoCopies = []disk.LogID{backupLog, otherCopy}
+)
+
+// give writes so many bytes to a log, lets the store settle, and returns how many frames were written.
+func (u *user) give(log disk.LogID, bytes int) (frames int) {
+	const each = 32 << 10
+	for range bytes / each {
+		u.Write(log, disk.Frame{Data: make([]byte, each)})
+	}
+	time.Sleep(time.Minute)
+	return bytes / each
+}
+
+func (u *user) saved() (frames int) {
+	for len(u.saves) > 0 {
+		frames += <-u.saves
+	}
+	return frames
+}
+
+func onDiskOf(t *testing.T, space int, test func(*testing.T, *memFS, *user)) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := newMemFS(1)
+		fs.space = leftToOthers + space
+		u := openAs(t, fs, "data")
+		defer u.Close()
+		test(t, fs, u)
+	})
+}
 
 // onSharedDisks runs a test for each of some seeds, on a disk with an edge's log and two to six copies.
 func onSharedDisks(t *testing.T, test func(*testing.T, *rand.Rand, *memFS, *user, []disk.LogID)) {
@@ -28,44 +62,146 @@ func onSharedDisks(t *testing.T, test func(*testing.T, *rand.Rand, *memFS, *user
 	}
 }
 
-// keep has the store keep some copies, each of which gets a frame.
-func (u *user) keep(copies []disk.LogID) {
-	u.SetLayout(Layout{Copies: copies})
+// keep has the store keep some copies, each of which gets a frame. No disk here has room for their size.
+func (u *user) keep(copies []disk.LogID) { u.keepOfSize(copies, 1<<30) }
+
+func (u *user) keepOfSize(copies []disk.LogID, size int) {
+	layout := Layout{CopySize: size}
+	for _, log := range copies {
+		layout.Owners = append(layout.Owners, unit.NodeID(log.N))
+	}
+	u.SetLayout(layout)
 	for _, log := range copies {
 		u.Write(log, disk.Frame{})
 	}
 	time.Sleep(time.Minute)
 }
 
-func (u *user) owns(log disk.LogID) int { return u.neighbours.find(log).holding(false).owned }
-
-func (u *user) spares(log disk.LogID) int {
-	p := u.neighbours.find(log)
+func (u *user) poolHas(log disk.LogID, measure func(*pool) int) int {
+	p := u.worker(log).writer.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return sizeOf(p.spares)
+	return measure(p)
 }
 
-func TestNoCopyStopsShortOfItsKeptPartWhileRoomIsFree(t *testing.T) {
+func (u *user) owns(log disk.LogID) int { return u.poolHas(log, (*pool).owned) }
+
+func (u *user) spares(log disk.LogID) int {
+	return u.poolHas(log, func(p *pool) int { return sizeOf(p.spares) })
+}
+
+// mustSave wants a log to save so many more bytes.
+func (u *user) mustSave(t *testing.T, log disk.LogID, bytes int) {
+	t.Helper()
+	u.saved()
+	if given, saved := u.give(log, bytes), u.saved(); saved != given {
+		t.Errorf("%s saved %d of %d frames", nameOf(log), saved, given)
+	}
+}
+
+func (u *user) erase(log disk.LogID) {
+	u.Write(log, disk.Frame{Base: true, Trim: true})
+	time.Sleep(time.Minute)
+}
+
+func TestNoLogTakesTheRoomForTwoOfEachCopy(t *testing.T) {
+	onSharedDisks(t, func(t *testing.T, r *rand.Rand, _ *memFS, u *user, copies []disk.LogID) {
+		size := (sharedRoom/(1+len(copies))/2 - onDisk(0)) * 3 / 4
+		u.keepOfSize(copies, size)
+		if r.IntN(2) == 0 {
+			u.Write(edgeLog, disk.Frame{Reserve: 2 * sharedRoom})
+		}
+		u.give(copies[0], r.IntN(2*sharedRoom))
+		for _, log := range copies[1:] {
+			u.mustSave(t, log, size)
+			u.mustSave(t, disk.LogID{Kind: disk.SecondBackup, N: log.N}, size)
+		}
+	})
+}
+
+func TestASmallDiskGivesEachLogAnEqualPart(t *testing.T) {
 	onSharedDisks(t, func(t *testing.T, r *rand.Rand, fs *memFS, u *user, copies []disk.LogID) {
-		for kept, step := 1, 0; step < 12; step++ {
-			kept = min(kept+r.IntN(2), len(copies))
-			u.keep(copies[:kept])
-			switch log := copies[r.IntN(kept)]; r.IntN(5) {
-			case 0:
-				u.Write(edgeLog, disk.Frame{Reserve: 1 + r.IntN(sharedRoom)})
-			case 1:
-				u.Write(log, disk.Frame{Base: true, Trim: true})
-			default:
-				u.give(log, r.IntN(sharedRoom/2))
+		part := sharedRoom / (1 + len(copies))
+		u.keep(copies)
+		u.Write(edgeLog, disk.Frame{Reserve: 1 + r.IntN(sharedRoom)})
+		u.give(copies[0], r.IntN(2*sharedRoom))
+		for _, log := range append(copies[1:], edgeLog) {
+			u.mustSave(t, log, part*3/4)
+		}
+		if free := fs.Free(""); free < leftToOthers*7/8 {
+			t.Errorf("%d bytes are left for a plan", free)
+		}
+	})
+}
+
+func TestTheEdgeIsToldWhatIsSetAsideForCopies(t *testing.T) {
+	for size, want := range map[int]int{1 << 20: sharedRoom - 4*onDisk(1<<20), 1 << 30: sharedRoom / 3} {
+		onDiskOf(t, sharedRoom, func(t *testing.T, _ *memFS, u *user) {
+			u.keepOfSize(twoCopies, size)
+			if space := u.Space(); space.Spare-space.Claimed > want || space.Spare-space.Claimed < want*7/8 {
+				t.Errorf("beside two copies of %d bytes, the edge has %+v", size, space)
 			}
+		})
+	}
+}
+
+func TestSparesAreGivenUpToANewCopy(t *testing.T) {
+	for _, hoarder := range []disk.LogID{edgeLog, otherCopy} {
+		onDiskOf(t, 18<<20, func(t *testing.T, _ *memFS, u *user) {
+			u.give(hoarder, 12<<20)
+			u.Write(hoarder, disk.Frame{Base: true})
+			u.Write(hoarder, disk.Frame{Trim: true})
 			time.Sleep(time.Minute)
-			least, free := sharedRoom/(2*(1+kept)), fs.Free("")-leftToOthers
-			for _, log := range copies[:kept] {
-				if u.Space(log).Starved && u.owns(log)+minSegment <= least && free >= minSegment {
-					t.Fatalf("%s has stopped at %d bytes of the %d kept for it, with %d free", nameOf(log), u.owns(log), least, free)
-				}
-			}
+			u.keep(twoCopies)
+			u.mustSave(t, backupLog, 5<<20)
+		})
+	}
+}
+
+func TestNoSparesAreGivenUpOnADiskThatSomethingElseHasFilled(t *testing.T) {
+	onDiskOf(t, 64<<20, func(t *testing.T, fs *memFS, u *user) {
+		const reserve = 6 << 20
+		u.keep(twoCopies)
+		u.Write(edgeLog, disk.Frame{Base: true, Reserve: reserve})
+		u.give(backupLog, 1<<20)
+		for range 10 {
+			fs.limit(fs.space - fs.Free(""))
+			u.give(backupLog, 1<<20)
+		}
+		if space := u.Space(); space.Spare < reserve*7/8 || !isFull(u.Err()) {
+			t.Errorf("the edge has %+v, and the copy says %v", space, u.Err())
+		}
+	})
+}
+
+func TestTheTwoLogsOfACopyTakeTurnsInOneRoom(t *testing.T) {
+	onDiskOf(t, sharedRoom, func(t *testing.T, _ *memFS, u *user) {
+		u.keep(twoCopies)
+		filling, whole := backupLog, disk.LogID{Kind: disk.SecondBackup, N: backupLog.N}
+		for range 4 {
+			u.mustSave(t, filling, sharedRoom/3*3/8)
+			u.erase(whole)
+			filling, whole = whole, filling
+		}
+	})
+}
+
+func TestACopyThatHasFilledItsDiskCanBeErasedAndWrittenAgain(t *testing.T) {
+	onDiskOf(t, 4<<20, func(t *testing.T, fs *memFS, u *user) {
+		given := u.give(backupLog, 8<<20)
+		if !isFull(u.Err()) {
+			t.Fatalf("the copy says %v", u.Err())
+		}
+		u.erase(backupLog)
+		again := u.give(backupLog, 3<<20)
+		if saved := u.saved(); saved != given+1+again || u.Err() != nil {
+			t.Fatalf("%d of %d frames are saved: %v", saved, given+1+again, u.Err())
+		}
+		u.mustClose(t)
+		reopened := openAs(t, fs, "data")
+		defer reopened.Close()
+		if c := reopened.logs[backupLog]; c.Damaged || len(c.Frames) != 1+again {
+			t.Errorf("the copy has %d frames of %d", len(c.Frames), 1+again)
 		}
 	})
 }
@@ -94,7 +230,7 @@ func TestErasedFormerCopiesClaimNothing(t *testing.T) {
 			}
 		}
 		u.give(copies[0], sharedRoom)
-		if got, want := u.owns(copies[0]), room*3/4-2*minSegment; got < want || got < sharedRoom/2 {
+		if got, want := u.owns(copies[0]), room/2-2*minSegment; got < want || got < sharedRoom*2/5 {
 			t.Errorf("the only live copy gets %d bytes of %d", got, room)
 		}
 	})
@@ -117,58 +253,6 @@ func TestAFormerCopyKeepsAndSavesItsFrames(t *testing.T) {
 	})
 }
 
-var twoCopies = []disk.LogID{{Kind: disk.Backup, N: 0}, {Kind: disk.Backup, N: 1}}
-
-// planned is how much more the edge would write to its log.
-func (u *user) planned() int { return u.Space(edgeLog).Spare - u.Space(edgeLog).Claimed }
-
-// An edge drops the events that do not fit what it plans for, even those that an earlier release saved.
-func TestAnEdgePlansForTheRoomThatQuietCopiesLeave(t *testing.T) {
-	onDiskOf(t, sharedRoom, func(t *testing.T, _ *memFS, u *user) {
-		u.Write(edgeLog, disk.Frame{Base: true})
-		u.keep(twoCopies)
-		if planned := u.planned(); planned <= sharedRoom/3 {
-			t.Errorf("the edge plans for %d bytes of %d", planned, sharedRoom)
-		}
-	})
-}
-
-func TestAnEdgeGetsAReserveBeyondAnEqualPartBesideQuietCopies(t *testing.T) {
-	onDiskOf(t, sharedRoom, func(t *testing.T, _ *memFS, u *user) {
-		const reserve = sharedRoom * 3 / 8
-		u.keep(twoCopies)
-		u.Write(edgeLog, disk.Frame{Base: true, Reserve: reserve})
-		time.Sleep(time.Minute)
-		if spares := u.spares(edgeLog); spares < reserve {
-			t.Errorf("the edge asks for %d bytes, and gets %d", reserve, spares)
-		}
-	})
-}
-
-// Three edges of one region have the same backups, and the copies on their own disks are quiet.
-// Only events give way to a backup's allowance, so reservations can still take all that an edge plans for.
-func TestKnownIssueEdgesPlanForMoreThanFitsACrowdedBackupsEqualDisk(t *testing.T) {
-	var planned int
-	onDiskOf(t, sharedRoom, func(_ *testing.T, _ *memFS, edge *user) {
-		edge.Write(edgeLog, disk.Frame{Base: true})
-		edge.keep(twoCopies)
-		planned = edge.planned()
-	})
-	onDiskOf(t, sharedRoom, func(t *testing.T, _ *memFS, backup *user) {
-		copies, given := append([]disk.LogID{{Kind: disk.Backup, N: 2}}, twoCopies...), 0
-		backup.Write(edgeLog, disk.Frame{Base: true})
-		backup.keep(copies)
-		backup.saved()
-		for _, log := range copies {
-			given += backup.give(log, planned)
-		}
-		if backup.saved() == given {
-			t.Fatal("the copies save all that their edges plan for, so this is no longer a known issue")
-		}
-		t.Log("expected to fail: a copy stops on a disk as large as its edge's")
-	})
-}
-
 func TestATrimLeavesACopyLittleThatIsDead(t *testing.T) {
 	onDiskOf(t, 2*sharedRoom, func(t *testing.T, _ *memFS, u *user) {
 		const part, base = 2 * sharedRoom / 3, 2 << 20
@@ -187,53 +271,17 @@ func TestATrimLeavesACopyLittleThatIsDead(t *testing.T) {
 	})
 }
 
-func TestBusyCopiesCanAllSaveWhatTheyAreAllowed(t *testing.T) {
-	onSharedDisks(t, func(t *testing.T, r *rand.Rand, _ *memFS, u *user, copies []disk.LogID) {
-		u.keep(copies)
+func TestACopyThatWasErasedForGoodCanBeginAgain(t *testing.T) {
+	onDiskOf(t, 24<<20, func(t *testing.T, _ *memFS, u *user) {
+		u.give(backupLog, 1<<20)
+		u.keep([]disk.LogID{otherCopy})
+		u.Write(backupLog, disk.Frame{Base: true, Trim: true})
+		time.Sleep(time.Minute)
+		u.keep([]disk.LogID{backupLog, otherCopy})
+		u.give(otherCopy, 32<<20)
 		u.saved()
-		busy, given := copies[:1+r.IntN(len(copies))], 0
-		first := sharedRoom / 4 / len(busy)
-		for _, log := range busy {
-			given += u.give(log, first)
-		}
-		for _, log := range busy {
-			allowance := u.Space(log).Allowance
-			if allowance < sharedRoom/(1+len(copies)) {
-				t.Fatalf("one of %d copies is allowed %d bytes", len(copies), allowance)
-			}
-			given += u.give(log, allowance*7/8-first)
-		}
-		if saved := u.saved(); saved != given {
-			t.Errorf("%d of %d frames are saved", saved, given)
-		}
-	})
-}
-
-func TestARoomyDiskSetsNoAllowance(t *testing.T) {
-	onDiskOf(t, 1<<30, func(t *testing.T, _ *memFS, u *user) {
-		u.keep(twoCopies)
-		if u.give(twoCopies[0], 1<<20); u.Space(twoCopies[0]).Allowance != 0 {
-			t.Errorf("the copy has %+v", u.Space(twoCopies[0]))
-		}
-	})
-}
-
-// See journal/bug-a-quiet-backup-named-its-old-allowance.md.
-func TestKnownIssueAQuietCopyKeepsItsAllowanceOnceSpaceIsAdded(t *testing.T) {
-	onDiskOf(t, sharedRoom, func(t *testing.T, fs *memFS, u *user) {
-		log := twoCopies[0]
-		u.keep(twoCopies)
-		u.give(log, 1<<20)
-		if u.saved(); u.Space(log).Allowance == 0 {
-			t.Fatal("the disk is roomy from the start")
-		}
-		fs.limit(1 << 30)
-		if time.Sleep(5 * time.Second); u.Space(log).Allowance == 0 {
-			t.Fatal("the copy has noticed the space, so this is no longer a known issue")
-		}
-		t.Logf("expected to fail: the copy has %+v", u.Space(log))
-		if u.give(log, 4<<20); u.Space(log).Allowance != 0 {
-			t.Errorf("a busy copy has %+v", u.Space(log))
+		if given, saved := u.give(backupLog, 4<<20), u.saved(); saved != given {
+			t.Errorf("it saved %d of %d frames", saved, given)
 		}
 	})
 }

@@ -9,25 +9,22 @@ import (
 )
 
 func TestAllTheSpareSpaceOfAFullDiskCanBeWritten(t *testing.T) {
-	for _, size := range []int{100, 5000, 33 << 10, 100 << 10} {
-		synctest.Test(t, func(t *testing.T) {
-			const reserve = 1 << 20
-			fs := newMemFS(1)
-			fs.space = leftToOthers + reserve*3/2
-			u := openAs(t, fs, "data")
-			defer u.Close()
-			u.Write(edgeLog, disk.Frame{Base: true, Reserve: reserve})
-			time.Sleep(time.Minute)
-			fs.limit(1) // Something else fills the disk.
-			u.Write(edgeLog, disk.Frame{Reserve: 2 * reserve})
-			time.Sleep(time.Minute)
-			u.await(2)
-			space := u.Space(edgeLog)
-			if space.Spare < reserve*7/8 {
-				t.Fatalf("a log that asked for %d bytes in time has %+v", reserve, space)
-			}
-			u.useUp(t, space, size)
-		})
+	const reserve = 1 << 20
+	for _, twice := range []bool{false, true} {
+		for _, size := range []int{100, 5000, 33 << 10, 100 << 10} {
+			onDiskOf(t, reserve*2, func(t *testing.T, fs *memFS, u *user) {
+				u.Write(edgeLog, disk.Frame{Base: true, Twice: twice, Reserve: reserve})
+				time.Sleep(time.Minute)
+				fs.limit(1) // Something else fills the disk.
+				u.Write(edgeLog, disk.Frame{Twice: twice, Reserve: 2 * reserve})
+				time.Sleep(time.Minute)
+				u.await(2)
+				if space := u.Space(); space.Spare < reserve*7/8 {
+					t.Fatalf("a log that asked for %d bytes in time has %+v", reserve, space)
+				}
+				u.useUp(t, size, twice)
+			})
+		}
 	}
 }
 
@@ -38,11 +35,12 @@ func (m *memFS) limit(space int) {
 }
 
 // useUp writes as many frames of a size as the space should hold, and expects them to be saved.
-func (u *user) useUp(t *testing.T, space disk.Space, size int) {
+func (u *user) useUp(t *testing.T, size int, twice bool) {
 	t.Helper()
+	space := u.Space()
 	frames := space.Spare / (size + piecesFor(size)*pieceOverhead)
 	for range frames {
-		u.Write(edgeLog, disk.Frame{Data: make([]byte, size)})
+		u.Write(edgeLog, disk.Frame{Data: make([]byte, size), Twice: twice})
 	}
 	time.Sleep(time.Minute)
 	for len(u.saves) > 0 {
@@ -60,12 +58,23 @@ func TestALogKnowsTheEndOfItsDiskBeforeItHasMadeASegment(t *testing.T) {
 		fs.space = leftToOthers + room
 		u := openAs(t, fs, "data")
 		defer u.Close()
-		space := u.Space(edgeLog)
+		space := u.Space()
 		if space.Spare < room*7/8 || space.Spare > room {
 			t.Fatalf("a new log that may take %d bytes has %+v", room, space)
 		}
-		u.useUp(t, space, 33<<10)
+		u.useUp(t, 33<<10, false)
 	})
+}
+
+func TestAMirroredLogCountsNoSlotAsSpare(t *testing.T) {
+	for _, room := range []int{700 << 10, 3 << 20, 8 << 20} {
+		onDiskOf(t, room, func(t *testing.T, _ *memFS, u *user) {
+			u.Write(edgeLog, disk.Frame{Base: true, Twice: true})
+			u.await(1)
+			time.Sleep(time.Minute)
+			u.useUp(t, 5000, true)
+		})
+	}
 }
 
 func TestAnEdgesReserveLeavesRoomForANewPlan(t *testing.T) {

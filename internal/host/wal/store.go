@@ -2,10 +2,11 @@
 //
 // Each log is a folder of segments. A segment is filled with zeros before it is used, and used again
 // once its frames are trimmed, so saving a frame changes no metadata and claims no new space.
-// format.go describes the bytes, and history.go how a torn end is told from damage.
+// format.go describes the bytes, history.go how a torn end is told from damage, and mirror.go how a frame is written twice.
 //
 // The package assumes that a sync which succeeds has saved what was written since the last one,
-// and that a power cut in mid-write does not harm a sector's other bytes.
+// and that a power cut in mid-write does not harm a sector's other bytes. The last frames of
+// a log that is written twice also survive one lost write, and the ruin of the blocks that were being written.
 package wal
 
 import (
@@ -42,7 +43,7 @@ type Store struct {
 	fs     fileSystem
 	done   sync.WaitGroup
 
-	neighbours neighbours
+	shared sharedDisk
 
 	mu      sync.Mutex
 	workers map[disk.LogID]*worker
@@ -65,13 +66,13 @@ func open(c Config, fs fileSystem) (*Store, map[disk.LogID]disk.Contents, error)
 		return nil, nil, fmt.Errorf("opening logs: %w", err)
 	}
 	s := &Store{config: c, fs: fs, workers: map[disk.LogID]*worker{}}
-	s.neighbours.pools = map[disk.LogID]*pool{}
+	s.shared.pools = map[disk.LogID]*pool{}
 	logs := map[disk.LogID]disk.Contents{}
 	writers := map[disk.LogID]*writer{}
 	var opening errgroup.Group // One log is read while another waits for the disk.
 	for id := range ids {
 		opening.Go(func() error {
-			w, contents, err := openLog(fs, s.dirOf(id), c.SkimBackups && id.Kind == disk.Backup, c.Log)
+			w, contents, err := openLog(fs, s.dirOf(id), c.SkimBackups && isCopy(id), c.Log)
 			if err != nil {
 				return fmt.Errorf("opening log %s: %w", nameOf(id), err)
 			}
@@ -112,7 +113,10 @@ func listLogs(fs fileSystem, dir string) (map[disk.LogID]bool, error) {
 	return ids, fs.SyncDir(dir)
 }
 
-var kindNames = map[disk.Kind]string{disk.Edge: "edge", disk.Plan: "plan", disk.Replica: "replica", disk.Backup: "backup", disk.Tip: "tip"}
+var kindNames = map[disk.Kind]string{
+	disk.Edge: "edge", disk.Plan: "plan", disk.Replica: "replica", disk.Hosting: "hosting",
+	disk.Backup: "backup", disk.SecondBackup: "backup2",
+}
 
 func nameOf(id disk.LogID) string { return fmt.Sprintf("%s-%d", kindNames[id.Kind], id.N) }
 
@@ -131,7 +135,7 @@ func (s *Store) dirOf(id disk.LogID) string { return filepath.Join(s.config.Dir,
 
 func (s *Store) start(id disk.LogID, w *writer) {
 	if id.Kind == disk.Edge {
-		s.neighbours.join(id, w.pool)
+		s.shared.join(id, w.pool)
 	}
 	k := newWorker(id, w, s.config)
 	s.workers[id] = k
@@ -139,8 +143,8 @@ func (s *Store) start(id disk.LogID, w *writer) {
 		if !k.awaitOpen() {
 			return
 		}
-		if id.Kind == disk.Backup { // One that could not be read gets its pool only now.
-			s.neighbours.join(id, k.writer.pool)
+		if isCopy(id) { // One that could not be read gets its pool only now.
+			s.shared.join(id, k.writer.pool)
 		}
 		k.run()
 	})
@@ -178,6 +182,19 @@ func (s *Store) ReadWindow(log disk.LogID, window disk.Window) {
 	if k := s.worker(log); k != nil {
 		k.read(window)
 	}
+}
+
+// Run rises each time that a log is opened and then written to. It begins again if the log is damaged.
+type Run uint32
+
+// EdgeRun returns the run of the last saved frame of the edge's log, or zero if there is none.
+func (s *Store) EdgeRun() Run {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if k := s.workers[disk.LogID{Kind: disk.Edge}]; k != nil {
+		return Run(k.writer.savedRun.Load())
+	}
+	return 0
 }
 
 // Err says why frames are not being saved just now. It is nil when all is well.

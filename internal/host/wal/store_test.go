@@ -59,7 +59,7 @@ func (u *user) mustClose(t *testing.T) {
 
 func text(s string) disk.Frame { return disk.Frame{Data: []byte(s)} }
 
-// sampleLogs is what the folder in testdata/format1.zip was given.
+// sampleLogs is what the folder in testdata/format2.zip was given.
 func sampleLogs() map[disk.LogID][]disk.Frame {
 	return map[disk.LogID][]disk.Frame{
 		edgeLog: {
@@ -105,9 +105,9 @@ func TestRealFiles(t *testing.T) {
 	expectLogs(t, dir, logs)
 }
 
-// The archive was written by the first release of format 1, over several runs. Never regenerate it.
-func TestFormat1StaysReadable(t *testing.T) {
-	archive, err := zip.OpenReader("testdata/format1.zip")
+// The archive was written by the first release of format 2, over several runs, and with the edge's frames twice. Never regenerate it.
+func TestFormat2StaysReadable(t *testing.T) {
+	archive, err := zip.OpenReader("testdata/format2.zip")
 	if err != nil {
 		t.Fatal(err)
 	}

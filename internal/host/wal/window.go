@@ -17,7 +17,7 @@ type index struct {
 func (w *writer) makeIndex() (*index, disk.Contents, error) {
 	x, h := &index{reader: &reader{fs: w.pool.fs}}, newHistory()
 	for _, s := range w.live[:w.savedLive] {
-		content, err := x.reader.read(s.path)
+		content, err := x.reader.segment(s)
 		if err != nil {
 			return nil, disk.Contents{Damaged: true, Unread: true}, err
 		}

@@ -148,8 +148,8 @@ func (k *worker) step(now time.Time) time.Duration {
 	w := k.writer
 	err := w.stage()
 	switch {
-	case err != nil || w.written == 0:
-	case !now.Before(k.nextSync) || w.writtenBytes >= lazySyncBytes || w.unsaved[w.written-1].Prompt:
+	case err != nil || !w.syncDue():
+	case w.owesSeal || !now.Before(k.nextSync) || w.writtenBytes >= lazySyncBytes || w.unsaved[w.written-1].Prompt:
 		k.nextSync, k.sealAt = now.Add(k.syncGap), now.Add(sealAfter)
 		err = k.sync()
 	default:
@@ -244,8 +244,8 @@ func (k *worker) stock(quit <-chan struct{}) {
 func (k *worker) finish() {
 	w := k.writer
 	var err error
-	for err == nil && len(w.unsaved) > 0 {
-		if err = w.stage(); err == nil && w.written > 0 {
+	for err == nil && (len(w.unsaved) > 0 || w.syncDue()) {
+		if err = w.stage(); err == nil && w.syncDue() {
 			err = k.sync()
 		} else if err == nil {
 			_, err = w.pool.tend(func() {})

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"headroom/internal/core/disk"
 )
@@ -37,7 +38,7 @@ type writer struct {
 	unsaved      []disk.Frame
 	written      int // This many of the unsaved frames are in segments.
 	writtenBytes int
-	skipped      int // So many frames before the unsaved ones were dropped. They count as saved with the first of those.
+	unreported   int // So many frames before the unsaved ones were dropped or wait for a seal. The next sync reports them.
 	progress
 	live  []*segment // The last is being filled.
 	dirty []*segment
@@ -47,8 +48,15 @@ type writer struct {
 	saved     progress
 	savedLive int
 	savedEnd  int
+	savedTail []byte
+	savedRun  atomic.Uint32 // Any goroutine may read it.
 
 	index *index // It is nil unless a log is being read by windows.
+
+	mirrored bool   // Frames are being written twice.
+	single   bool   // Some of the staged bytes are going to be in no slot.
+	owesSeal bool   // Some of the synced bytes are in none.
+	slot     []byte // It is a buffer.
 
 	sealed  bool
 	suspect bool // The last segment has failed, so another is preferred.
@@ -59,6 +67,14 @@ func newWriter(fs fileSystem, dir string) *writer {
 }
 
 func (w *writer) current() *segment { return w.live[len(w.live)-1] }
+
+// room is how many bytes of the next frames fit the last segment.
+func (w *writer) room() int {
+	if len(w.live) == 0 || w.current().mirrored != w.mirrored {
+		return 0
+	}
+	return w.current().room()
+}
 
 // stage gives unsaved frames their places in segments, for as long as there is room. Their last bytes
 // stay in the buffer, so that sync can write and save them in one errand.
@@ -80,7 +96,7 @@ func (w *writer) skip() bool {
 		return false
 	}
 	n := 1 + slices.IndexFunc(w.unsaved[1:], erases)
-	w.unsaved, w.skipped = slices.Delete(w.unsaved, 0, n), w.skipped+n
+	w.unsaved, w.unreported = slices.Delete(w.unsaved, 0, n), w.unreported+n
 	if n > 0 && w.attempt > 0 {
 		w.run++ // A failed write may have left pieces of them, and other data must not take their names.
 	}
@@ -100,12 +116,20 @@ func (w *writer) rewindOn(err error) error {
 // writeFrame starts a frame in a new segment unless all of it or a whole piece fits the current one,
 // so that most frames need only one file synced, and little of a segment goes unused.
 func (w *writer) writeFrame(f disk.Frame) (room bool, err error) {
+	if f.Twice != w.mirrored {
+		if w.written > 0 {
+			return false, nil
+		}
+		if err := w.setMirrored(f.Twice); err != nil {
+			return false, err
+		}
+	}
 	pieces := piecesFor(len(f.Data))
-	fits := len(w.live) > 0 && len(f.Data)+pieces*pieceOverhead <= w.current().room()
+	fits := len(f.Data)+pieces*pieceOverhead <= w.room()
 	var fresh []*segment
 	here := 0 // So many pieces go before the first fresh segment.
-	if !fits && !w.suspect && len(w.live) > 0 {
-		here = w.current().room() / maxPiece
+	if !fits && !w.suspect {
+		here = w.room() / maxPiece
 	}
 	if !fits || w.suspect {
 		if fresh = w.pool.take(pieces-here, erases(f)); fresh == nil && !fits {
@@ -142,6 +166,9 @@ func (w *writer) addPiece(f disk.Frame, i, pieces int) {
 	if f.Base && i == 0 {
 		p.flags |= flagBase
 	}
+	if f.Twice {
+		p.flags |= flagTwice
+	}
 	if i < pieces-1 {
 		p.flags |= flagMore
 	} else if f.Trim {
@@ -157,31 +184,71 @@ func (w *writer) flush() error {
 	if len(w.buf) == 0 {
 		return nil
 	}
+	w.single = true
 	return w.current().file.Put(w.takeBuffer())
 }
 
 // takeBuffer empties the buffer, and returns its bytes and their place in the last segment.
-func (w *writer) takeBuffer() (b []byte, offset int) {
+func (w *writer) takeBuffer() span {
 	s, b := w.current(), w.buf
 	if !slices.Contains(w.dirty, s) {
 		w.dirty = append(w.dirty, s)
 	}
 	w.buf, w.sealed = b[:0], false
-	return b, s.end - len(b)
+	if s.mirrored {
+		fits := s.extend(b, s.slotSize())
+		w.single = w.single || !fits
+	}
+	return span{b, s.end - len(b)}
 }
 
-// sync saves the staged frames, of which there must be some, and returns how many they were.
-func (w *writer) sync() (int, error) {
-	err := w.current().file.Save(w.takeBuffer())
+// save writes the buffer, and syncs every segment that has staged frames.
+func (w *writer) save() error {
+	last, pieces := w.current(), w.takeBuffer()
+	if w.mirrored && !w.single {
+		slot := last.slot(w.slot, nil)
+		if err := last.file.Save(slot, pieces); err != nil {
+			return err
+		}
+		w.slot, last.turn = slot.data, 1-last.turn
+		return nil
+	}
+	err := last.file.Save(pieces, span{})
 	for _, s := range w.dirty {
-		if err == nil && s != w.current() {
+		if err == nil && s != last {
 			err = s.sync()
 		}
 	}
-	if err != nil {
-		return 0, w.rewindOn(err)
+	return err
+}
+
+// syncDue reports whether sync has anything to do.
+func (w *writer) syncDue() bool { return w.written > 0 || w.owesSeal }
+
+// sync saves the staged frames, and returns how many more may be reported. Mirrored frames that no one slot holds wait
+// for a seal to be synced too. A lost write among them cannot be repaired, but then shows as damage.
+func (w *writer) sync() (frames int, err error) {
+	if w.written > 0 {
+		if err := w.save(); err != nil {
+			return 0, w.rewindOn(err)
+		}
+		w.owesSeal = w.mirrored && w.single
+		w.release()
 	}
+	if w.owesSeal {
+		if err := w.saveSeal(w.current()); err != nil {
+			w.suspect = true // The frames stay where they are, since the seal may have reached the disk.
+			return 0, err
+		}
+	}
+	frames, w.unreported, w.owesSeal = w.unreported, 0, false
+	return frames, nil
+}
+
+// release lets go of the staged frames, which are synced, and of the segments that they have trimmed.
+func (w *writer) release() {
 	frames, left, trimmed := w.written, w.savedLive-1, w.start > w.saved.start
+	emptied := slices.ContainsFunc(w.unsaved[:frames], erases)
 	w.unsaved, w.lost = slices.Delete(w.unsaved, 0, frames), false
 	w.saved = w.progress
 	if left >= 0 && w.live[left] != w.current() {
@@ -191,24 +258,26 @@ func (w *writer) sync() (int, error) {
 	if trimmed {
 		w.index = nil
 		freed := slices.IndexFunc(w.live, func(s *segment) bool { return s.last >= w.start })
-		w.pool.trim(w.live[:freed])
+		w.pool.trim(w.live[:freed], emptied)
 		w.live = slices.Delete(w.live, 0, freed)
 	}
 	w.commit()
 	if len(w.unsaved) == 0 {
 		w.pool.satisfy()
 	}
-	frames, w.skipped = frames+w.skipped, 0
-	return frames, nil
+	w.unreported += frames
 }
 
 // commit makes the present state the one to rewind to.
 func (w *writer) commit() {
 	w.saved, w.savedLive = w.progress, len(w.live)
-	w.written, w.writtenBytes, w.dirty = 0, 0, w.dirty[:0]
+	w.savedRun.Store(w.tip.run)
+	w.written, w.writtenBytes, w.dirty, w.single = 0, 0, w.dirty[:0], false
 	if len(w.live) > 0 {
-		w.savedEnd = w.current().end
-		w.pool.leave(w.current().room())
+		s := w.current()
+		s.shorten()
+		w.savedEnd, w.savedTail = s.end, s.tail
+		w.pool.leave(w.room())
 	}
 }
 
@@ -218,7 +287,8 @@ func (w *writer) rewind() {
 	w.pool.give(w.live[w.savedLive:])
 	w.live = w.live[:w.savedLive]
 	if len(w.live) > 0 {
-		w.current().end, w.current().last = w.savedEnd, w.saved.tip.seq
+		s := w.current()
+		s.end, s.tail, s.last = w.savedEnd, w.savedTail, w.saved.tip.seq
 	}
 	w.progress, w.buf, w.suspect = w.saved, w.buf[:0], true
 	w.attempt++
@@ -235,9 +305,16 @@ func (w *writer) seal() {
 }
 
 // sealIn needs no sync and ignores errors, since a log is whole without its seals.
-func (w *writer) sealIn(s *segment) {
-	p := piece{name: pieceName{run: w.run}, synced: w.saved.tip}
-	_ = s.file.Put(p.appendTo(w.buf, s.marker), s.end)
+func (w *writer) sealIn(s *segment) { _ = s.file.Put(w.sealOf(s)) }
+
+// sealOf returns the write that seals a segment. A mirrored one is sealed in a slot, which leaves the log's last block alone.
+func (w *writer) sealOf(s *segment) span {
+	seal := piece{name: pieceName{run: w.run}, synced: w.saved.tip, attempt: w.attempt}
+	if !s.mirrored {
+		return span{seal.appendTo(w.buf, s.marker), s.end}
+	}
+	s.shorten()
+	return s.slot(w.slot, &seal)
 }
 
 func (w *writer) syncSeal() error {

@@ -1,0 +1,151 @@
+package wal
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+)
+
+func newMirroredRig(t *testing.T, seed uint64) *rig {
+	r := newRig(t, seed)
+	r.twice = func() bool { return true }
+	return r
+}
+
+// saveSmall saves frames that any slot holds, one at a time.
+func (r *rig) saveSmall(frames int) {
+	for range frames {
+		r.give([]int{0, 60, 60, 700, 3000}[r.rand.IntN(5)], r.rand.IntN(30) == 0, r.rand.IntN(30) == 0)
+		r.mustSave()
+	}
+}
+
+// writesOf does something, and returns a way to take each of its writes to a segment off the disk again.
+func (r *rig) writesOf(do func()) (losses []func()) {
+	r.fs.onPut = func(n *inode, s span) {
+		if s.end() <= len(n.disk) { // Otherwise the segment is being made.
+			old := bytes.Clone(n.disk[s.offset:s.end()])
+			losses = append(losses, func() { copy(n.disk[s.offset:], old) })
+		}
+	}
+	do()
+	r.fs.onPut = nil
+	return losses
+}
+
+// syncOnly saves what has been given and stops there, as a power cut just after the answer would.
+func (r *rig) syncOnly() {
+	for r.saved < len(r.given) {
+		err := r.w.stage()
+		if n := 0; err == nil && r.w.syncDue() {
+			n, err = r.w.sync()
+			r.saved += n
+		} else if err == nil {
+			_, err = r.w.pool.tend(func() {})
+		}
+		if err != nil {
+			r.failf("saving: %v", err)
+		}
+	}
+}
+
+func TestAFrameIsWrittenTwiceUnderOneSync(t *testing.T) {
+	r := newMirroredRig(t, 1)
+	r.saveSmall(3)
+	var ops []string
+	r.fs.fault = func(_ int, name string) error { ops = append(ops, name); return nil }
+	r.give(100, false, false)
+	if r.syncOnly(); !slices.Equal(ops, []string{"write", "write", "sync"}) {
+		t.Errorf("a frame took %v", ops)
+	}
+}
+
+func TestEitherLostWriteOfTheLastFrameIsRepairedForGood(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		r := newMirroredRig(t, seed)
+		for range 40 {
+			r.saveSmall(r.rand.IntN(20))
+			r.give(r.rand.IntN(9000), false, false)
+			losses := r.writesOf(r.syncOnly)
+			losses[r.rand.IntN(len(losses))]()
+			r.fs.root.losePower()
+			r.fs.fault = faultAt(r.fs.ops+r.rand.IntN(30), r.rand.IntN(2), 1) // The repair itself may fail.
+			_ = r.open()
+			r.mustOpen()
+		}
+		r.restartEveryWay()
+	}
+}
+
+func TestALostWriteOfAFrameThatNoSlotHoldsIsNoticed(t *testing.T) {
+	noticed := 0
+	for seed := range uint64(60) {
+		r := newMirroredRig(t, seed)
+		r.saveSmall(r.rand.IntN(100))
+		r.give(maxSlot+r.rand.IntN(mirroredSegment), false, false)
+		losses := r.writesOf(r.syncOnly)
+		losses[r.rand.IntN(len(losses))]()
+		r.fs.root.losePower()
+		switch c, err := r.load(); {
+		case c.Damaged:
+			noticed++
+		case err != nil || !sameFrames(c.Frames, afterTrim(r.given)):
+			r.failf("the log passes for whole with %d of %d frames: %v", len(c.Frames), len(afterTrim(r.given)), err)
+		}
+	}
+	if noticed == 0 {
+		t.Error("no write of a frame was lost")
+	}
+}
+
+func TestPowerCutsThatRuinWholeBlocksCostAMirroredLogNothing(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(60) {
+		r := newMirroredRig(t, seed)
+		r.fs.ruins = true
+		for life := range 40 {
+			r.story = fmt.Sprint("seed ", seed, ", life ", life)
+			r.fs.fault = faultAt(r.fs.ops+r.rand.IntN(100), 0, 0)
+			if r.open() == nil {
+				r.work(100)
+			}
+			if r.rand.IntN(3) > 0 {
+				r.fs.root.losePower()
+			}
+		}
+		r.restartEveryWay()
+	}
+}
+
+// The first of two frames is torn, so a start drops both. Its own first frame then has the same number, length and place.
+func TestASlotBringsBackNoFrameThatAnEarlierRunDropped(t *testing.T) {
+	r := newMirroredRig(t, 1)
+	r.saveSmall(3)
+	s := r.w.current()
+	file, at := r.fs.find(s.path), s.slotOffset(s.turn)
+	before, given := bytes.Clone(file.disk), len(r.given)
+	r.give(100, false, false)
+	r.give(100, false, false)
+	r.syncOnly()
+	dropped := bytes.Clone(file.disk[at:][:s.slotSize()])
+	file.disk, r.given, r.saved = before, r.given[:given], given
+	r.fs.root.losePower()
+	r.mustOpen()
+	r.give(100, false, false)
+	r.syncOnly()
+	copy(file.disk[s.slotOffset(r.w.current().turn):], dropped)
+	r.fs.root.losePower()
+	r.mustOpen()
+	r.restartEveryWay()
+}
+
+func TestADamagedHeaderByteLosesNothingOfAMirroredLog(t *testing.T) {
+	for at := range segmentOverhead {
+		r := newMirroredRig(t, 1)
+		r.saveSmall(5)
+		r.fs.find(r.w.current().path).cache[at] ^= 0x55
+		r.mustOpen()
+	}
+}
