@@ -99,3 +99,22 @@ func TestTooManyValuesAreRefusedBeforeATreeIsBuilt(t *testing.T) {
 		t.Errorf("%.0f allocations, %v", allocations, err)
 	}
 }
+
+func TestCopySizeIsReadAsTypedAndWrittenExactly(t *testing.T) {
+	for typed, want := range map[string]string{
+		"256MiB": "copy_size: 256MiB", "1.5 gib": "copy_size: 1536MiB", "2000MB": "copy_size: 2GB", "1048577B": "copy_size: 1048577B",
+		"256": "with a unit", "256Mbps": "with a unit", "1MB": "not between 1MiB and 1TiB", "9999999999999TiB": "not between",
+	} {
+		var said strings.Builder
+		net, err := Parse("net", []byte("max_ttl: 1h\nlinks: [{id: l, capacity: 1G}]\nedges: [{id: a}]\ncopy_size: "+typed))
+		if err == nil {
+			err = net.Write(&said)
+		}
+		if err != nil {
+			said.WriteString(err.Error())
+		}
+		if !strings.Contains(said.String(), want) {
+			t.Errorf("%s gives: %s", typed, &said)
+		}
+	}
+}

@@ -117,7 +117,7 @@ func (p *parser) file(root *node) {
 
 // These optional keys are the same in a topology and in an inventory.
 var (
-	sharedKeys = []string{"lease", "wait", "trust_disk", "classes", "stewards"}
+	sharedKeys = []string{"lease", "wait", "trust_disk", "copy_size", "classes", "stewards"}
 	edgeKeys   = []string{"region", "peer", "api", "trust_disk", "steward", "labels"}
 	linkKeys   = []string{"was", "up_to", "labels"}
 )
@@ -127,6 +127,12 @@ func (p *parser) settings(f map[string]*node) {
 	p.out.Lease = cmp.Or(p.duration(f["lease"], "lease"), DefaultLease)
 	p.out.TrustDisk = p.trust(f["trust_disk"])
 	p.out.Wait = p.wait(f["wait"])
+	if text, given := p.text(f["copy_size"], "copy_size"); given {
+		var err error
+		if p.out.CopySize, err = parseCopySize(text); err != nil {
+			p.fail(f["copy_size"], "copy_size: %v", err)
+		}
+	}
 	p.classes(f["classes"])
 }
 

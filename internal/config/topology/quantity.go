@@ -80,6 +80,33 @@ func unitOf(k unit.Kbps) (size unit.Kbps, name string) {
 	return 1, "kbps"
 }
 
+var (
+	sizePattern = regexp.MustCompile(`^([0-9]{1,13}(?:\.[0-9]{1,3})?)[\s\p{Zs}]*([A-Za-z]+)$`)
+	bytesInUnit = map[string]float64{"b": 1, "kb": 1e3, "mb": 1e6, "gb": 1e9, "tb": 1e12, "kib": 1 << 10, "mib": 1 << 20, "gib": 1 << 30, "tib": 1 << 40}
+)
+
+func parseCopySize(s string) (int, error) {
+	m := sizePattern.FindStringSubmatch(strings.ToLower(s))
+	if m == nil || bytesInUnit[m[2]] == 0 {
+		return 0, fmt.Errorf("%.40q is not a number of bytes with a unit, such as 256MiB or 2GB", s)
+	}
+	size, _ := strconv.ParseFloat(m[1], 64) // The pattern admits only decimals.
+	if size *= bytesInUnit[m[2]]; size < MinCopySize || size > MaxCopySize {
+		return 0, fmt.Errorf("%q is not between %s and %s", s, FormatSize(MinCopySize), FormatSize(MaxCopySize))
+	}
+	return int(size), nil
+}
+
+// FormatSize writes a number of bytes exactly, in the largest unit that divides it.
+func FormatSize(bytes int) string {
+	for _, name := range []string{"TiB", "TB", "GiB", "GB", "MiB", "MB", "KiB", "kB"} {
+		if size := int(bytesInUnit[strings.ToLower(name)]); bytes%size == 0 {
+			return strconv.Itoa(bytes/size) + name
+		}
+	}
+	return strconv.Itoa(bytes) + "B"
+}
+
 var sharePattern = regexp.MustCompile(`^([0-9]{1,3}(?:\.[0-9]{0,4})?)[\s\p{Zs}]*%$`)
 
 // ParseShare reads a part of a link, such as 90% or 99.5%. It refuses a bare number, since 0.9 may

@@ -28,6 +28,8 @@ const (
 	MaxLabels      = 32  // of one link or edge
 	MaxLabelBytes  = 256 // of a label's key, and of its value
 	MaxCapacity    = call.MaxRate
+	MinCopySize    = 1 << 20
+	MaxCopySize    = 1 << 40
 	MinDuration    = time.Second
 	MaxDuration    = 366 * 24 * time.Hour
 )
@@ -50,6 +52,7 @@ type Topology struct {
 	Edges     []Edge
 
 	Wait     time.Duration // For a Reserve or Modify that gives none.
+	CopySize int           // The most bytes that an edge's log may have, or zero for the default.
 	Stewards []Edge        // The steward machines, which have no Paths and no Steward.
 }
 

@@ -94,6 +94,9 @@ func (t *Topology) tree() *yaml.Node {
 		setText(root, "wait", FormatDuration(t.Wait))
 	}
 	setTrust(root, t.TrustDisk)
+	if t.CopySize > 0 {
+		setText(root, "copy_size", FormatSize(t.CopySize))
+	}
 	setUnlessEmpty(root, "classes", classesNode(t.Classes))
 	setUnlessEmpty(root, "stewards", stewards)
 	set(root, "links", links)
