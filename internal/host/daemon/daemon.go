@@ -12,9 +12,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"headroom/internal/core/commitlog"
-	"headroom/internal/core/disk"
-	"headroom/internal/core/edge"
 	"headroom/internal/core/node"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/peer"
@@ -31,10 +28,10 @@ const (
 )
 
 // ErrSuperseded ends a run that must not be restarted.
-var ErrSuperseded = edge.ErrSuperseded
+var ErrSuperseded = node.ErrSuperseded
 
 // ErrUnbacked ends a run whose folder may hold the only copy of a log.
-var ErrUnbacked = edge.ErrUnbacked
+var ErrUnbacked = node.ErrUnbacked
 
 // ErrRetired refuses the start of a node that has left its cluster.
 var ErrRetired = errors.New("has been retired from its cluster")
@@ -134,23 +131,16 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 		stop:         stop,
 		unflushed:    make(chan struct{}, 1),
 		closing:      make(chan struct{}),
-		data:         data,
 		timings:      metrics.NewTimings(),
 		due:          unset,
-	}
-	putBack, err := folder.PutBack()
-	if err != nil {
-		return nil, err
-	}
-	if putBack {
-		d.forgetPutBack = folder.ForgetPutBack
 	}
 	memory := limitMemory() // It must be in force while the logs are read.
 	store, logs, err := wal.Open(wal.Config{Dir: data.LogDir(), Saved: d.saved, Loaded: d.loaded, Synced: d.timings.Synced, Log: log, SkimBackups: true})
 	if err != nil {
 		return nil, err
 	}
-	d.store = store
+	d.store, d.binder = store, &binder{data: data, store: store, log: log, asked: make(chan struct{}, 1)}
+	data.CheckLog(store.EdgeRun())
 	mark, boot := openMark(folder, log)
 	d.mark, d.marked = mark, mark != nil && mark.Intact()
 	d.mu.Lock()
@@ -160,12 +150,9 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 		Self:       folder.ID,
 		Plan:       folder.Plan,
 		Rand:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Founder:    data.Founder,
-		Copied:     data.Copied,
+		Disk:       data.Binding,
 		Memory:     memory,
-		PutBack:    putBack,
-		Space:      func() disk.Space { return store.Space(commitlog.ID) },
-		CopySpace:  store.Space,
+		Space:      store.Space,
 		Boot:       boot,
 		NoBootMark: !d.marked,
 		Planned:    ports.open,
@@ -177,9 +164,10 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 	}
 	d.timer = time.AfterFunc(time.Hour, d.wake)
 	d.setPlan(d.node.Plan())
-	opened := d.node.Edge()
+	d.binder.update(data.Stamp) // Nothing leaves the node before this.
+	d.binding.Go(func() { d.binder.run(d.closing) })
 	d.mu.Unlock()
-	log.Info("opened", "plan", d.Plan().Version, "proof", opened.Proof, "because", opened.Start)
+	log.Info("opened", "plan", d.Plan().Version)
 	return d, nil
 }
 
@@ -205,31 +193,6 @@ func (d *driver) serve(folder *nodedir.Node, ports *ports) (err error) {
 	}()
 	d.log.Info("listening", "peer", peers.Addr().String(), "api", clients.Addr().String(), "tls", config.TLS != nil)
 	return nil
-}
-
-// stamp lets the data folder forget its past, now that the node has saved what it made of it.
-// If that past matters, the node hears of its first sync only after this: a crash must not make
-// it act on the same past twice, with answers given in between.
-func (d *driver) stamp() {
-	if d.forgetPutBack != nil {
-		if err := d.forgetPutBack(); err != nil {
-			d.log.Warn("the next start will count the disk as put back again", "error", err)
-		}
-	}
-	for warned := false; ; warned = true {
-		err := d.data.Stamp()
-		if err != nil && !warned {
-			d.log.Warn("cannot stamp the data folder", "error", err)
-		}
-		if err == nil || d.data.Stamped {
-			return
-		}
-		select {
-		case <-time.After(100 * time.Millisecond):
-		case <-d.closing:
-			return
-		}
-	}
 }
 
 func watchCertificate(ctx context.Context, identity *pki.Identity, log *slog.Logger) {
@@ -261,5 +224,8 @@ func (d *driver) shutDown() error {
 	d.close()
 	err := d.store.Close()
 	d.transport.Close()
+	if d.binding.Wait(); err == nil {
+		d.binder.update(d.binder.data.StampStopped)
+	}
 	return err
 }

@@ -18,7 +18,6 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/host/bootmark"
-	"headroom/internal/host/nodedir"
 	"headroom/internal/host/peer"
 	"headroom/internal/host/pki"
 	"headroom/internal/host/wal"
@@ -39,20 +38,19 @@ const (
 type driver struct {
 	self      unit.NodeID
 	log       *slog.Logger
-	data      *nodedir.Data
+	binder    *binder
 	store     *wal.Store
 	transport *peer.Transport
 	identity  *pki.Identity
 	api       *server.Server
 	timings   *metrics.Timings
 
-	plan          atomic.Pointer[plan.Plan]
-	newPlan       chan struct{} // The channel is signalled when plan changes.
-	newAddresses  chan struct{} // So is this, for the listeners.
-	unflushed     chan struct{} // The channel is signalled by endSoon.
-	closing       chan struct{}
-	forgetPutBack func() error // Nil unless an operator has declared the disk put back.
-	firstSync     sync.Once
+	plan         atomic.Pointer[plan.Plan]
+	newPlan      chan struct{} // The channel is signalled when plan changes.
+	newAddresses chan struct{} // So is this, for the listeners.
+	unflushed    chan struct{} // The channel is signalled by endSoon.
+	closing      chan struct{}
+	binding      sync.WaitGroup // It waits for the binder.
 
 	mu      sync.Mutex
 	node    *node.Node
@@ -176,9 +174,6 @@ const unset unit.Mono = -1
 
 func (d *driver) saved(log disk.LogID, frames int) {
 	defer exitOnPanic()
-	if log.Kind == disk.Edge {
-		d.firstSync.Do(d.stamp)
-	}
 	d.begin()
 	if log.Kind == disk.Edge {
 		d.yielder.unsaved -= frames

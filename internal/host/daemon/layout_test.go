@@ -19,11 +19,8 @@ func TestTheLayoutOfADiskFollowsThePlan(t *testing.T) {
 		{Backups: []unit.NodeID{3, 4}}, {Backups: []unit.NodeID{4, 3}}, {State: plan.Retired},
 		{Backups: []unit.NodeID{1, 4}}, {Backups: []unit.NodeID{1}, FormerBackups: []unit.NodeID{3}},
 	}}
-	for self, want := range map[unit.NodeID]wal.Layout{
-		0: {},
-		3: {Copies: []disk.LogID{{Kind: disk.Backup, N: 0}, {Kind: disk.Backup, N: 1}}},
-	} {
-		if got := layoutOf(p, self); !reflect.DeepEqual(got, want) {
+	for self, want := range map[unit.NodeID][]unit.NodeID{0: nil, 3: {0, 1}} {
+		if got := layoutOf(p, self); !reflect.DeepEqual(got, wal.Layout{Owners: want, CopySize: p.CopySize()}) {
 			t.Errorf("node %d has %+v", self, got)
 		}
 	}
@@ -53,7 +50,7 @@ func TestOnlyTheCopiesOfTheDriversPlanClaimSpace(t *testing.T) {
 		<-saved
 		(&driver{transport: transport, store: store}).setPlan(p)
 		// The edge's log is made only now, so its first look at the disk follows the plan.
-		if claimed := store.Space(disk.LogID{Kind: disk.Edge}).Claimed; (claimed > 0) != (backups != nil) {
+		if claimed := store.Space().Claimed; (claimed > 0) != (backups != nil) {
 			t.Errorf("with the backups %v, the copy claims %d bytes", backups, claimed)
 		}
 		transport.Close()

@@ -8,44 +8,43 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
-	"headroom/internal/core/unit"
+	"headroom/internal/core/disk"
+	"headroom/internal/host/wal"
 )
 
-// stamp says whose a data folder is, and records the identity of the very file that holds it,
-// which no copy shares. Each run writes a new file, so a copy from an earlier run is seen even
-// when it is written over the files in place.
-type stamp struct {
+const (
+	// putBackFile in a node's folder is an operator's word that its data is from an earlier time.
+	putBackFile = "put-back"
+	// originFile in the data folder keeps what a start has found, until the node has acted on it.
+	originFile = "origin.json"
+)
+
+type storedOrigin struct {
 	versioned
-	Cluster string       `json:"cluster"`
-	Node    unit.NodeID  `json:"node"`
-	Founder bool         `json:"founder,omitempty"`
-	File    fileIdentity `json:"file,omitzero"`
-	Device  string       `json:"device,omitempty"` // The disk's serial tells a copy of its blocks from the original.
+	Origin disk.Origin `json:"origin"`
+	Why    string      `json:"why,omitempty"`
 }
 
-// fileIdentity leaves out the device number, which may change at a reboot. The birth time
-// tells apart files that were given the same inode; it is zero where the file system has none.
-type fileIdentity struct {
-	Inode uint64    `json:"inode"`
-	Born  unit.Time `json:"born"`
-}
-
-// Data is a node's data folder, locked against other processes.
+// Data is a node's data folder, locked against other processes. It is not safe for concurrent use.
 type Data struct {
-	Founder bool // it is as init or apply made it, and has never been started
-	Copied  bool // it is not the folder that this node last wrote to
-	Stamped bool // it has a stamp from an earlier run, and is no copy
+	Binding disk.Binding
 
-	dir  string
-	mine stamp
-	lock *os.File
+	node    *Node
+	dir     string
+	lock    *os.File
+	machine func() machine
+
+	stamp     stamp        // This is the latest that was read or written.
+	stampFile fileIdentity // It is zero until this process has written a stamp.
+	logDir    fileIdentity // The logs were in this folder then.
 }
 
-// OpenData locks the data folder, which it makes if it is missing.
-func (n *Node) OpenData() (*Data, error) {
-	d := &Data{dir: DataDir(n.Dir), mine: stamp{versioned: current(), Cluster: n.Plan.Cluster, Node: n.ID}}
+// OpenData locks the data folder, which it makes if it is missing, and finds out where it comes from. It changes no file.
+func (n *Node) OpenData() (*Data, error) { return n.openData(watchMachine(DataDir(n.Dir))) }
+
+func (n *Node) openData(machine func() machine) (*Data, error) {
+	d := &Data{node: n, dir: DataDir(n.Dir), machine: machine}
+	d.stamp = stamp{versioned: current(), Cluster: n.Plan.Cluster, Node: n.ID}
 	err := os.MkdirAll(d.dir, 0o700)
 	if err == nil {
 		d.lock, err = Lock(d.dir)
@@ -53,62 +52,87 @@ func (n *Node) OpenData() (*Data, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(d.inspect(), syncDir(n.Dir)); err != nil {
+	if err := errors.Join(d.recallOrigin(), d.checkStamp(), d.checkPutBack(), syncDir(n.Dir)); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil
 }
 
-func (d *Data) inspect() error {
-	var err error
-	if d.mine.Device, err = serialOf(d.dir); err != nil {
-		return err
+// find notes an origin, unless a graver one is known.
+func (d *Data) find(origin disk.Origin, why string) {
+	if origin > d.Binding.Origin {
+		d.Binding = disk.Binding{Origin: origin, Why: why}
 	}
-	path := filepath.Join(d.dir, stampFile)
-	var found stamp
-	var unread *fs.PathError
-	switch err := load(path, json.Unmarshal, &found); {
-	case errors.Is(err, errFormat), errors.As(err, &unread) && !errors.Is(err, fs.ErrNotExist):
-		return err // An error may pass, while calling the folder a copy would fence its quota for hours.
-	case err != nil:
-		// Nothing vouches for whatever logs are here.
-		empty, err := IsEmpty(d.LogDir())
-		d.Copied = !empty
-		return err
-	case found.Cluster != d.mine.Cluster || found.Node != d.mine.Node:
-		return fmt.Errorf("%s is the data of another node or cluster", d.dir)
-	case found.Founder:
-		d.Founder = true
+}
+
+func (d *Data) recallOrigin() error {
+	var earlier storedOrigin
+	err := load(filepath.Join(d.dir, originFile), json.Unmarshal, &earlier)
+	if errors.Is(err, errDamaged) {
+		d.find(disk.Foreign, originFile+" is damaged")
 		return nil
 	}
-	actual, err := identify(path)
-	d.Copied = actual != found.File || found.Device != "" && d.mine.Device != "" && found.Device != d.mine.Device
-	d.Stamped = !d.Copied
-	return err
+	d.find(earlier.Origin, earlier.Why)
+	return unlessMissing(err)
+}
+
+func (d *Data) checkPutBack() error {
+	_, err := os.Stat(filepath.Join(d.node.Dir, putBackFile))
+	if err == nil {
+		d.find(disk.PutBack, "an operator has declared that the disk was put back")
+	}
+	return unlessMissing(err)
+}
+
+// CheckLog adds to the Binding what the run of the edge's log shows. An empty log speaks for itself.
+func (d *Data) CheckLog(run wal.Run) {
+	if run != 0 && run < d.stamp.LogRun {
+		d.find(disk.Foreign, "the edge's log is older than the rest of its data folder")
+	}
 }
 
 // LogDir is where the node keeps its logs.
-func (d *Data) LogDir() string { return filepath.Join(d.dir, logDir) }
+func (d *Data) LogDir() string { return LogDir(d.node.Dir) }
 
-// Stamp makes the folder this node's own: the next start finds it neither Founder nor Copied.
-// Call it once the node has saved what it makes of those two.
-func (d *Data) Stamp() error {
-	f, err := renameio.NewPendingFile(filepath.Join(d.dir, stampFile), renameio.WithTempDir(d.dir), renameio.WithPermissions(private))
-	if err != nil {
-		return err
+// keepOrigin lets the next start find the Binding, although a new stamp no longer shows it.
+func (d *Data) keepOrigin() error {
+	if d.Binding.Origin == disk.Own {
+		return nil
 	}
-	defer func() { _ = f.Cleanup() }()
-	if d.mine.File, err = identify(f.Name()); err != nil {
-		return err
+	return save(d.dir, file{originFile, private, jsonOf(storedOrigin{current(), d.Binding.Origin, d.Binding.Why})})
+}
+
+// Bind makes a stamped folder the node's own. Call it once the node has saved what it makes of the Binding.
+func (d *Data) Bind() error {
+	if d.Binding.Origin == disk.Own {
+		return nil
 	}
-	if _, err := f.Write(jsonOf(d.mine)); err != nil {
-		return err
+	err := errors.Join(
+		unlessMissing(os.Remove(filepath.Join(d.dir, originFile))), unlessMissing(os.Remove(filepath.Join(d.node.Dir, putBackFile))),
+		d.lock.Sync(), syncDir(d.node.Dir))
+	if err == nil {
+		d.Binding = disk.Binding{}
 	}
-	if err := f.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	return d.lock.Sync()
+	return err
 }
 
 // Close unlocks the folder.
 func (d *Data) Close() error { return d.lock.Close() }
+
+// DeclarePutBack makes the node's next start disbelieve its data. It gives ErrLocked if the node runs, since that would not notice.
+func (n *Node) DeclarePutBack() error {
+	switch lock, err := Lock(DataDir(n.Dir)); {
+	case err == nil:
+		defer lock.Close()
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	}
+	return save(n.Dir, file{putBackFile, public, fmt.Appendln(nil, "This node's data was put back to an earlier state. Its next start removes this file.")})
+}
+
+func unlessMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

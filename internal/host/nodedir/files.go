@@ -7,7 +7,7 @@
 //	  ca.crt ca.key                      ca.crt
 //	  admin.json admin.token             node.pem   key and certificate
 //	  client.json client.token           data/      all that the node writes
-//	  nodes/EDGE/    node folders          stamp.json, log/
+//	  nodes/EDGE/    node folders          stamp.json, anchor, log/
 package nodedir
 
 import (
@@ -53,7 +53,10 @@ const (
 // format is the version of every file's layout here.
 const format = 1
 
-var errFormat = errors.New("written by another version of headroom")
+var (
+	errFormat  = errors.New("written by another version of headroom")
+	errDamaged = errors.New("damaged")
+)
 
 // versioned starts each stored structure.
 type versioned struct {
@@ -73,7 +76,7 @@ func load(path string, unmarshal func([]byte, any) error, v any) error {
 		return fmt.Errorf("%s was %w: it has format %d, and this one reads %d", path, errFormat, head.Format, format)
 	}
 	if err = errors.Join(err, unmarshal(b, v)); err != nil || head.Format != format {
-		return fmt.Errorf("%s is damaged", path)
+		return fmt.Errorf("%s is %w", path, errDamaged)
 	}
 	return nil
 }

@@ -66,6 +66,9 @@ func (n *Node) Identity(log *slog.Logger) (*pki.Identity, error) {
 // DataDir returns the part of a node's folder that the node writes to.
 func DataDir(nodeDir string) string { return filepath.Join(nodeDir, dataDir) }
 
+// LogDir returns where a node keeps its logs.
+func LogDir(nodeDir string) string { return filepath.Join(nodeDir, dataDir, logDir) }
+
 // IsLoopback reports whether a host:port can only be reached from its own machine.
 func IsLoopback(addr string) bool {
 	host, _, err := net.SplitHostPort(addr)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/host/pki"
 )
@@ -39,56 +40,6 @@ func named(name string) plan.Node {
 func found(t *testing.T) *Cluster {
 	p := &plan.Plan{Cluster: NewClusterID(), Version: 1, Nodes: []plan.Node{named("a"), named("b")}, Stewards: make([]plan.Steward, 1)}
 	return must(Found(t.TempDir(), p, time.Hour))
-}
-
-type past struct{ founder, copied bool }
-
-// run opens a node's data as a start does, and leaves a log behind.
-func run(dir string, stamp bool) past {
-	d := must(must(OpenNode(dir)).OpenData())
-	defer d.Close()
-	check(save(d.LogDir(), file{"edge", private, []byte("frames")}))
-	if stamp {
-		check(d.Stamp())
-	}
-	return past{d.Founder, d.Copied}
-}
-
-func TestDataKnowsItsPast(t *testing.T) {
-	dir := filepath.Join(t.TempDir(), "machine")
-	check(os.CopyFS(dir, os.DirFS(found(t).NodeDir(0))))
-	data, stampPath := DataDir(dir), filepath.Join(DataDir(dir), stampFile)
-	saved := t.TempDir()
-	expect := func(what string, stamp bool, want past) {
-		t.Helper()
-		if got := run(dir, stamp); got != want {
-			t.Errorf("%s: got %+v, want %+v", what, got, want)
-		}
-	}
-	expect("a fresh folder, copied to its machine", false, past{founder: true})
-	expect("after a crash before the first sync", true, past{founder: true})
-	expect("a restart", true, past{})
-
-	check(os.CopyFS(saved, os.DirFS(data)))
-	expect("after being backed up", true, past{})
-	check(os.WriteFile(stampPath, must(os.ReadFile(filepath.Join(saved, stampFile))), private))
-	expect("an earlier run's copy, written in place", false, past{copied: true})
-	expect("the same after a crash", true, past{copied: true})
-
-	check(os.RemoveAll(data))
-	check(os.CopyFS(data, os.DirFS(saved)))
-	expect("a restored copy", true, past{copied: true})
-
-	check(os.WriteFile(stampPath, []byte("\x00\x00"), private))
-	expect("a damaged stamp", true, past{copied: true})
-	check(os.Remove(stampPath))
-	expect("logs without a stamp", true, past{copied: true})
-	check(os.RemoveAll(data))
-	expect("a wiped disk", true, past{})
-
-	check(os.Rename(dir, dir+"2"))
-	dir += "2"
-	expect("a renamed folder", true, past{})
 }
 
 func TestDataIsRefused(t *testing.T) {
@@ -157,8 +108,9 @@ func TestLaterFolders(t *testing.T) {
 	for _, dir := range append(made, spare) {
 		must(must(OpenNode(dir)).Identity(slog.Default()))
 		// An added edge has no past, but a replacement has one that it cannot see.
-		if got := run(dir, true); got != (past{founder: dir != spare}) {
-			t.Errorf("%s: got %+v", dir, got)
+		d := must(must(OpenNode(dir)).OpenData())
+		if check(d.Close()); (d.Binding.Origin == disk.Founder) != (dir != spare) {
+			t.Errorf("%s: got %+v", dir, d.Binding)
 		}
 	}
 }

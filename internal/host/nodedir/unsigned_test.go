@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
 )
 
@@ -21,7 +22,9 @@ func TestAFolderWithoutItsKeyKeepsUpWithAddedNodes(t *testing.T) {
 	}
 	check(os.Rename(away, key))
 	must(c.Renew([]unit.NodeID{2}, time.Hour))
-	if got := run(c.NodeDir(2), true); !got.founder {
+	data := must(must(OpenNode(c.NodeDir(2))).OpenData())
+	defer data.Close()
+	if got := data.Binding; got.Origin != disk.Founder {
 		t.Errorf("the new node starts as %+v", got)
 	}
 }

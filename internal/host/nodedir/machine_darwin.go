@@ -13,5 +13,8 @@ func identify(path string) (fileIdentity, error) {
 	if err := unix.Stat(path, &s); err != nil {
 		return fileIdentity{}, &os.PathError{Op: "stat", Path: path, Err: err}
 	}
-	return fileIdentity{s.Ino, unit.Time(s.Btim.Nano())}, nil
+	return fileIdentity{s.Ino, unit.Time(s.Btim.Nano()), unit.Time(s.Ctim.Nano())}, nil
 }
+
+// watchMachine reads no identifier. On macOS a cluster is a local one.
+func watchMachine(string) func() machine { return func() machine { return machine{} } }

@@ -1,3 +1,0 @@
-package nodedir
-
-func serialOf(string) (string, error) { return "", nil }
