@@ -21,7 +21,7 @@ region:NAME or all. Nodes started with 'headroom edge' accept no such command.
 
   kill       end the process at once; it stays down until restart
   stop       end it cleanly, as SIGTERM does
-  power-off  as kill, and its next start is in a new boot of its machine
+  power-off  as kill, but what it has not synced is lost, and its next start is in a new boot
   restart    start it again, killing it first if it runs; returns once it listens
   pause      freeze the process, until resume
   cut        drop its traffic with nodes outside the target, until heal; clients still reach it.

@@ -19,6 +19,7 @@ import (
 	"headroom/internal/host/bootmark"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/tether"
+	"headroom/internal/host/wal"
 	"headroom/internal/lab/workload"
 )
 
@@ -56,8 +57,7 @@ func (c *Cluster) do(ctx context.Context, event workload.Event, ids []unit.NodeI
 		c.endAll(ids, func(p *process) { p.end(syscall.SIGTERM) })
 		return nil
 	case workload.PowerOff:
-		c.kill(ids)
-		return c.endBoots(ids)
+		return c.powerOff(ctx, ids)
 	case workload.Unfence:
 		return c.endFences(ctx, ids)
 	case workload.LinkDown, workload.LinkUp:
@@ -66,7 +66,7 @@ func (c *Cluster) do(ctx context.Context, event workload.Event, ids []unit.NodeI
 		c.kill(ids)
 		return c.launch(ids)
 	case workload.Pause:
-		return c.eachRunning(ids, func(p *process) error { _, err := p.pause(ctx); return err })
+		return c.pause(ctx, ids)
 	case workload.Resume:
 		return c.eachRunning(ids, func(p *process) error { p.resume(); return p.obeyed(ctx) })
 	case workload.Cut, workload.Heal, workload.Slow:
@@ -114,6 +114,21 @@ func (c *Cluster) endAll(ids []unit.NodeID, tell func(*process)) {
 	for _, p := range ending {
 		p.wait()
 	}
+}
+
+// powerOff freezes the nodes before it kills them, so that all stop together, and none in the middle of a write.
+func (c *Cluster) powerOff(ctx context.Context, ids []unit.NodeID) error {
+	if err := c.pause(ctx, ids); err != nil {
+		return err
+	}
+	c.kill(ids)
+	return errors.Join(c.endBoots(ids), nodedir.EachNode(ids, func(id unit.NodeID) error {
+		return wal.DropUnsynced(nodedir.LogDir(c.folder.NodeDir(id)))
+	}))
+}
+
+func (c *Cluster) pause(ctx context.Context, ids []unit.NodeID) error {
+	return c.eachRunning(ids, func(p *process) error { _, err := p.pause(ctx); return err })
 }
 
 // endBoots makes the next start of each edge one in a new boot. All share this machine's real
