@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
@@ -129,7 +130,7 @@ func randomEdit(r *rand.Rand) func(*plan.Plan) {
 	}
 }
 
-func same(a, b *plan.Plan) bool { return bytes.Equal(wire.Marshal(a), wire.Marshal(b)) }
+func same(a, b *plan.Plan) bool { return bytes.Equal(codec.Marshal(a), codec.Marshal(b)) }
 
 func TestChangesLeadToTheVeryPlanThroughRestarts(t *testing.T) {
 	r, p := rand.New(rand.NewPCG(1, 1)), fleet(20, 1)
@@ -168,7 +169,7 @@ func TestAnEdgeOfALargeFleetKeepsAnOutlineAndCanReadTheRest(t *testing.T) {
 			t.Errorf("version %d took %d bytes", p.Version, written)
 		}
 	}
-	if kept := len(wire.Marshal(peer.restart(t).Current())); kept > planlog.OutlineFrom/20 || peer.Whole() != nil {
+	if kept := len(codec.Marshal(peer.restart(t).Current())); kept > planlog.OutlineFrom/20 || peer.Whole() != nil {
 		t.Fatalf("after a restart the edge keeps %d bytes", kept)
 	}
 	if origin.originate(edited(peer.Current(), func(*plan.Plan) {})) != nil {
@@ -230,7 +231,7 @@ func TestANodeDoesNotStartOnAPlanOfLaterFeatures(t *testing.T) {
 	for features, refused := range map[plan.Features]bool{0: false, plan.SupportedFeatures: false, plan.SupportedFeatures + 1: true} {
 		later := *first
 		later.Version, later.Features = 2, features
-		stored := disk.Contents{Frames: []disk.Frame{{Data: append([]byte{1}, wire.Marshal(&later)...)}}}
+		stored := disk.Contents{Frames: []disk.Frame{{Data: (&wire.NewPlan{Plan: &later}).Encoded()}}}
 		_, fromLog := planlog.Open(first, stored, plan.SupportedFeatures)
 		_, fromFolder := planlog.Open(&later, disk.Contents{}, plan.SupportedFeatures)
 		for _, err := range []error{fromLog, fromFolder} {
@@ -241,17 +242,12 @@ func TestANodeDoesNotStartOnAPlanOfLaterFeatures(t *testing.T) {
 	}
 }
 
-func TestAPlanThatAnEarlierReleaseOrderedIsObeyed(t *testing.T) {
+func TestANodeTakesNoPlanOfLaterFeatures(t *testing.T) {
 	p := fleet(3, 1)
-	next, k := edited(p, func(p *plan.Plan) { p.Lease++ }), start(t, machine, p)
-	var read, again struct{ Order *wire.Order }
-	if err := wire.Unmarshal(wire.Marshal(struct{ Order *plan.Plan }{next}), &read); err != nil {
-		t.Fatal(err)
-	}
-	if err := wire.Unmarshal(wire.Marshal(read), &again); err != nil {
-		t.Fatal(err)
-	}
-	if k.Obey(again.Order) == nil || !same(k.Newest(), next) {
-		t.Errorf("the node has version %d", k.Newest().Version)
+	whole := &wire.NewPlan{Plan: edited(p, func(p *plan.Plan) { p.Features = plan.SupportedFeatures + 1 })}
+	for _, m := range []*wire.NewPlan{whole, {Change: wire.ChangeOf(&wire.NewPlan{Plan: p}, whole)}} {
+		if k := start(t, machine, p); k.hear(t, m) || k.notes != 1 {
+			t.Errorf("the node has version %d, and said why not %d times", k.Newest().Version, k.notes)
+		}
 	}
 }

@@ -93,7 +93,7 @@ func TestAnotherReleaseIsNamedAsTheCause(t *testing.T) {
 			_ = tls.Server(raw, old).Handshake()
 		}
 	}()
-	if err := c.nodes[0].link(1).connect(t.Context(), l.Addr().String()); !errors.Is(err, errOtherRelease) {
+	if err := c.nodes[0].link(1).connect(t.Context(), l.Addr().String()); !errors.Is(err, ErrOtherRelease) {
 		t.Errorf("dialling an old node: %v", err)
 	}
 
@@ -102,7 +102,7 @@ func TestAnotherReleaseIsNamedAsTheCause(t *testing.T) {
 	raw := must(net.Dial("tcp", l.Addr().String()))
 	defer raw.Close()
 	go func() { _ = tls.Client(raw, caller).Handshake() }()
-	if err := c.nodes[0].welcome(must(l.Accept()), c.nodes[0].acceptConfig()); !errors.Is(err, errOtherRelease) {
+	if err := c.nodes[0].welcome(must(l.Accept()), c.nodes[0].acceptConfig()); !errors.Is(err, ErrOtherRelease) {
 		t.Errorf("called by an old node: %v", err)
 	}
 }

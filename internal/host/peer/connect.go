@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"slices"
-	"strings"
 	"time"
 
 	"headroom/internal/host/pki"
@@ -26,7 +25,7 @@ const (
 	handshakeTimeout = 30 * time.Second
 
 	// A connection is dead once the other machine's kernel has acknowledged nothing for this long.
-	// A process that is merely slow or paused does not count.
+	// A process that is merely slow or paused does not count: see window.go.
 	deadInHandshake = 5 * time.Second
 	deadAfter       = 1500 * time.Millisecond
 
@@ -42,7 +41,7 @@ const (
 
 func (t *Transport) acceptConfig() *tls.Config {
 	config := t.identity.AcceptConfig()
-	config.NextProtos, config.GetConfigForClient = []string{protocol}, t.queueCaller
+	config.NextProtos, config.GetConfigForClient = t.protocols, t.queueCaller
 	return config
 }
 
@@ -137,31 +136,16 @@ func (t *Transport) handshake(raw net.Conn, dialled bool, config *tls.Config, sl
 	tune(quiet, deadInHandshake)
 	_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probeEvery, Interval: probeEvery, Count: int(deadInHandshake/probeEvery) - 1})
 	if err := secure.HandshakeContext(ctx); err != nil {
-		return nil, explainRefusal(err, paced.offered)
+		return nil, t.explainRefusal(err, paced.offered)
 	}
-	if secure.ConnectionState().NegotiatedProtocol != protocol {
-		return nil, errors.New("it does not speak " + protocol)
+	if !t.speaks(secure.ConnectionState().NegotiatedProtocol) {
+		return nil, errors.New("it does not speak the peer protocol")
 	}
 	// From here on messages find a dead connection. The accepting end keeps package net's rare probes.
 	_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: !dialled})
 	tune(quiet, deadAfter)
 	paced.slicer = nil
 	return &conn{tls: secure, socket: quiet, dialled: dialled, in: newInbox(secure)}, nil
-}
-
-// errOtherRelease is why two nodes with different peer protocols do not connect.
-var errOtherRelease = errors.New("it runs a release with another peer protocol than " + protocol +
-	"; stop every edge and start them all on one release")
-
-// explainRefusal names the cause of a handshake that failed because the two ends share no protocol.
-func explainRefusal(err error, offered []string) error {
-	const noApplicationProtocol = tls.AlertError(120) // RFC 7301; crypto/tls exposes a received alert only as text
-	var remote *net.OpError
-	refused := errors.As(err, &remote) && remote.Err.Error() == noApplicationProtocol.Error()
-	if refused || slices.ContainsFunc(offered, func(p string) bool { return strings.HasPrefix(p, protocolFamily) }) && !slices.Contains(offered, protocol) {
-		return errOtherRelease
-	}
-	return err
 }
 
 // tune sets the options that only make failures quicker to see, so it reports no error.

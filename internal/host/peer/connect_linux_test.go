@@ -107,3 +107,43 @@ func TestQuickProbesEndWithTheHandshake(t *testing.T) {
 		t.Errorf("the other end probes after %d s", idle)
 	}
 }
+
+func TestAPeerThatStopsReadingForAWhileKeepsItsConnection(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	sender, paused := c.nodes[0], c.nodes[1]
+	reach(t, sender, 1, paused)
+	for len(paused.arrivals) < cap(paused.arrivals) { // It stops reading once nobody takes its messages.
+		paused.arrivals <- arrival{}
+	}
+	sender.Send(1, &wire.Ping{})
+	sender.Send(1, &wire.Raft{Snapshot: &wire.RaftSnapshot{State: make([]byte, wire.MaxBytes/2)}})
+	select {
+	case <-sender.hangUps:
+		t.Fatal("the connection was dropped")
+	case <-time.After(3 * deadAfter):
+	}
+	for arrived := false; !arrived; {
+		_, arrived = next(t, paused.arrivals).message.(*wire.Raft)
+	}
+}
+
+func TestAConnectionThatIsCutIsDropped(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	far := listen()
+	defer far.Close()
+	done := make(chan error, 1)
+	go func() { done <- c.nodes[0].link(1).connect(t.Context(), far.Addr().String()) }()
+	accepted := must(far.Accept()).(*net.TCPConn)
+	if err := errors.Join(c.nodes[1].welcome(accepted, c.nodes[1].acceptConfig()), next(t, done)); err != nil {
+		t.Fatal(err)
+	}
+	cutOff(t, accepted)
+	cut := c.nodes[0].link(1).conns[0]
+	c.nodes[0].Send(1, &wire.Raft{Snapshot: &wire.RaftSnapshot{State: make([]byte, 1<<20)}})
+	await(t, "the kernel saw the cut", func() bool {
+		cut.pulse.heard.Store(true) // Otherwise it would be closed as stalled.
+		return len(c.nodes[0].hangUps) > 0
+	})
+}

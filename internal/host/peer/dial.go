@@ -10,6 +10,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"headroom/internal/host/names"
 )
 
 // dial makes one attempt to connect. It gives way if the other node connects first, even while it waits
@@ -67,7 +69,7 @@ func (l *link) dialFailed(err error) {
 		l.reportHangUp()
 	}
 	level := slog.LevelInfo
-	if errors.Is(err, errOtherRelease) {
+	if errors.Is(err, ErrOtherRelease) {
 		level = slog.LevelWarn
 	}
 	// A node that was down may come back on another release, which deserves a line of its own.
@@ -105,7 +107,7 @@ func (l *link) connect(ctx context.Context, address string) error {
 		return errors.Join(ctx.Err(), raw.Close())
 	}
 	config := l.t.identity.DialConfig(l.peer)
-	config.NextProtos = []string{protocol}
+	config.NextProtos = l.t.protocols
 	if l.raft.Load() || l.t.isNeighbour(l.peer) {
 		config.NextProtos = append(config.NextProtos, fromNeighbour)
 	}
@@ -142,8 +144,8 @@ func dialEagerly(ctx context.Context, address string, awaitSlice func()) (net.Co
 		err  error
 	}
 	results := make(chan result)
-	attempt := func(patience time.Duration, last bool) {
-		c, err := (&net.Dialer{Timeout: patience, KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	attempt := func(patience context.Context, last bool) {
+		c, err := names.Dial(patience, address)
 		if err != nil && !last {
 			return
 		}
@@ -155,7 +157,7 @@ func dialEagerly(ctx context.Context, address string, awaitSlice func()) (net.Co
 			}
 		}
 	}
-	go attempt(0, true)
+	go attempt(ctx, true)
 	tick := time.NewTicker(redialEvery)
 	defer tick.Stop()
 	for {
@@ -167,7 +169,9 @@ func dialEagerly(ctx context.Context, address string, awaitSlice func()) (net.Co
 		case <-tick.C:
 			go func() {
 				awaitSlice() // Peers that died together are dialled together.
-				attempt(redialEvery, false)
+				brief, cancel := context.WithTimeout(ctx, redialEvery)
+				defer cancel()
+				attempt(brief, false)
 			}()
 		}
 	}

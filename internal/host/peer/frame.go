@@ -10,13 +10,6 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// The protocol's name is offered in the TLS handshake, and nodes whose names differ refuse each other.
-// The number rises with any change, here or in package wire, that an earlier release would misread.
-const (
-	protocolFamily = "headroom-peer/"
-	protocol       = protocolFamily + "4"
-)
-
 // A connection is a sequence of frames: a shape byte, a two-byte length, and that many bytes.
 // A small body is one frame. A large one is cut into pieces, between which small ones may pass.
 type shape byte

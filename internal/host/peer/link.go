@@ -36,6 +36,7 @@ type conn struct {
 	dialled bool        // This end dialled.
 	used    atomic.Bool // Something has passed since the idle reaper last looked.
 	pulse   pulse
+	window  window
 	writing sync.Mutex // The pump holds this from picking the connection until its write is done.
 
 	// Only its reader uses these.
@@ -133,6 +134,7 @@ func (l *link) pump() {
 
 		c.used.Store(true)
 		c.pulse.wrote.Store(true)
+		c.watchWindow(len(*data))
 		_, err := c.tls.Write(*data)
 		writeBuffers.Put(data)
 		if c.writing.Unlock(); err != nil {
@@ -262,6 +264,7 @@ func (l *link) read(c *conn) {
 		c.used.Store(true)
 		if err == nil {
 			c.pulse.heard.Store(true)
+			c.window.unanswered.Store(0)
 		}
 		switch {
 		case body == nil && err == nil && c.in.midChunk() && l.t.canReach(l.peer): // On a slow line the backup would seem silent.

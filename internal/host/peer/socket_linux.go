@@ -11,3 +11,14 @@ func setSocketOptions(fd int, dead time.Duration) {
 	// Pieces wait in the outbox, where a small message can pass them, and not in the kernel.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*pieceBytes)
 }
+
+func sendStateOf(fd int) sendState {
+	switch info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); {
+	case err != nil:
+	case info.Unacked > 0:
+		return sending
+	case info.Notsent_bytes > 0:
+		return windowClosed
+	}
+	return allSent
+}

@@ -61,13 +61,14 @@ type counters struct{ sent, received, sentBytes, dropped atomic.Uint64 }
 
 // Transport is one node's end of all its connections.
 type Transport struct {
-	identity *pki.Identity
-	log      *slog.Logger
-	handler  Handler
-	gathered chan Arrival  // Nil unless this is a steward machine.
-	started  chan struct{} // The channel is closed once handler is set.
-	ctx      context.Context
-	cancel   context.CancelFunc
+	identity  *pki.Identity
+	log       *slog.Logger
+	protocols []string
+	handler   Handler
+	gathered  chan Arrival  // Nil unless this is a steward machine.
+	started   chan struct{} // The channel is closed once handler is set.
+	ctx       context.Context
+	cancel    context.CancelFunc
 
 	// A leader may have to talk to a thousand nodes at once, and its edge's clients must not wait for
 	// that. Handshakes have a queue of their own, so that they do not hold up heartbeats either.
@@ -94,6 +95,7 @@ type Transport struct {
 // New makes a transport. It can send at once, and receives from Start on.
 func New(c Config) (*Transport, error) {
 	t := &Transport{identity: c.Identity, log: c.Log, started: make(chan struct{}), retired: make(chan struct{}), links: map[unit.NodeID]*link{}}
+	t.protocols = protocolsOf(plan.SupportedFeatures)
 	traffic := trafficAtOnce
 	if t.isStewardMachine(c.Plan) {
 		traffic = math.MaxInt // No client waits behind it.

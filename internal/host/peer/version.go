@@ -1,0 +1,53 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// Two nodes agree on a version in the TLS handshake. Each offers the feature version that it supports and the one before, so
+// neighbouring releases connect and others do not. What they may then send each other is set by the plan's feature version.
+const protocolFamily = "headroom-peer/"
+
+// protocolsOf lists what a node speaks, the newest first.
+func protocolsOf(supported plan.Features) (protocols []string) {
+	for v := supported; v >= max(supported-1, plan.BaseFeatures); v-- {
+		protocols = append(protocols, fmt.Sprint(protocolFamily, v))
+	}
+	return slices.Clip(protocols)
+}
+
+// ErrOtherRelease is why two nodes that share no version do not connect.
+var ErrOtherRelease = errors.New("it runs a release that shares no version of the peer protocol with this one; the changelog says how to upgrade")
+
+// explainRefusal names the cause of a handshake that failed because the two ends share no protocol.
+func (t *Transport) explainRefusal(err error, offered []string) error {
+	const noApplicationProtocol = tls.AlertError(120) // RFC 7301; crypto/tls exposes a received alert only as text
+	if remote, ok := errors.AsType[*net.OpError](err); ok && remote.Err.Error() == noApplicationProtocol.Error() {
+		return ErrOtherRelease
+	}
+	isNode := slices.ContainsFunc(offered, func(p string) bool { return strings.HasPrefix(p, protocolFamily) })
+	if isNode && !slices.ContainsFunc(offered, t.speaks) {
+		return ErrOtherRelease
+	}
+	return err
+}
+
+func (t *Transport) speaks(protocol string) bool { return slices.Contains(t.protocols, protocol) }
+
+// Greet returns nil if a node has agreed on a version with this one. It dials once unless they are connected, and sends nothing.
+func (t *Transport) Greet(ctx context.Context, id unit.NodeID) error {
+	l := t.link(id)
+	if l.connections() > 0 {
+		return nil
+	}
+	return l.connect(ctx, t.plan.Load().Nodes[id].PeerAddr)
+}

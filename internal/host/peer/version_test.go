@@ -1,0 +1,41 @@
+package peer
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"testing"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+func TestEachReleaseSpeaksItsOwnVersionAndTheOneBefore(t *testing.T) {
+	c := newCluster(t, 0)
+	var nodes []*Transport
+	listeners := []net.Listener{listen(), listen(), listen(), listen()}
+	for _, l := range listeners {
+		c.plan.Nodes = append(c.plan.Nodes, plan.Node{PeerAddr: l.Addr().String()})
+	}
+	for i, supported := range []plan.Features{5, 6, 7, 7} {
+		n := must(New(Config{Identity: c.identity(unit.NodeID(i)), Plan: c.plan, Log: slog.New(slog.DiscardHandler)}))
+		n.protocols = protocolsOf(supported)
+		n.Start(listeners[i], &testNode{hangUps: make(chan unit.NodeID, 16)})
+		t.Cleanup(n.Close)
+		nodes = append(nodes, n)
+	}
+	for _, pair := range []struct {
+		from, to unit.NodeID
+		agreed   string
+	}{{0, 1, "5"}, {2, 1, "6"}, {2, 3, "7"}, {0, 2, ""}, {3, 0, ""}} {
+		switch err := nodes[pair.from].Greet(t.Context(), pair.to); {
+		case pair.agreed == "" && errors.Is(err, ErrOtherRelease):
+		case err != nil:
+			t.Errorf("%+v: %v", pair, err)
+		default:
+			if got := nodes[pair.from].link(pair.to).conns[0].tls.ConnectionState().NegotiatedProtocol; got != protocolFamily+pair.agreed {
+				t.Errorf("%+v agreed on %q", pair, got)
+			}
+		}
+	}
+}
