@@ -17,8 +17,8 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/wire"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
 )
@@ -138,14 +138,9 @@ func callOn[A, Q any](ctx context.Context, l *line, token, method string, reques
 	return answer.Msg, nil
 }
 
-// getBasis asks for the state that an order is to be made against. An edge of an earlier release gives none. It does
-// not know the call, and so refuses it to all but admins. A token that is truly refused is refused the order too.
+// getBasis asks for the state that an order is to be made against.
 func (a *admin) getBasis(timeout time.Duration, request *v1.GetBasisRequest) (*v1.GetBasisResponse, error) {
-	answer, err := adminCallWithin[v1.GetBasisResponse](a, timeout, v1.AdminService_GetBasis_FullMethodName, request)
-	if code := status.Code(err); code == codes.Unimplemented || code == codes.PermissionDenied {
-		return &v1.GetBasisResponse{}, nil
-	}
-	return answer, err
+	return adminCallWithin[v1.GetBasisResponse](a, timeout, v1.AdminService_GetBasis_FullMethodName, request)
 }
 
 // persist repeats attempt for a while, as long as it fails with one of the given codes.
@@ -169,20 +164,15 @@ func (a *admin) fetchPlan(request *v1.GetPlanRequest) (*plan.Plan, *v1.GetPlanRe
 		return nil, nil, err
 	}
 	p := new(plan.Plan)
-	if err := wire.Unmarshal(answer.Plan, p); err != nil {
-		return nil, nil, err
+	if err := codec.Skim(answer.Plan, p); err != nil { // A plan with unknown fields has a later feature version, which says more.
+		return nil, nil, fmt.Errorf("the cluster's plan cannot be read, so it probably runs a release from before 0.7; use that release's command: %w", err)
 	}
-	return p, answer, p.Supported()
+	return p, answer, plan.SupportedFeatures.Check(p.Features)
 }
 
 func (a *admin) getPlan(survey bool) (p *plan.Plan, unreachable []string, err error) {
 	p, answer, err := a.fetchPlan(&v1.GetPlanRequest{Survey: survey})
 	return p, answer.GetUnreachable(), err
-}
-
-// hasOlderNodes reports whether a survey found a node of a release that knows less than this one.
-func hasOlderNodes(fleet *v1.GetPlanResponse) bool {
-	return fleet != nil && plan.Features(fleet.SupportedFeatures) < plan.SupportedFeatures
 }
 
 // awaitSpread waits a moment for the newest plan to reach every edge that answers, and returns the last survey.

@@ -10,6 +10,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/wire"
 )
@@ -79,7 +80,8 @@ func (c *planChange) attempt() error {
 	if c.next, err = c.derive(old, answer.Unreachable); err != nil {
 		return err
 	}
-	request := &v1.ProposePlanRequest{Plan: wire.Marshal(c.next), Basis: answer.Basis, SupportedFeatures: uint32(plan.SupportedFeatures), DiskLost: c.diskLost}
+	change := wire.ChangeOf(&wire.NewPlan{Plan: old}, &wire.NewPlan{Plan: c.next})
+	request := &v1.ProposePlanRequest{Change: codec.Marshal(change), Basis: answer.Basis, DiskLost: c.diskLost}
 	if c.next == old {
 		if len(answer.Basis) > 0 { // This voids any proposal that an earlier command has given up on.
 			_, err = adminCall[v1.ProposePlanResponse](c.admin, v1.AdminService_ProposePlan_FullMethodName, request)
@@ -87,9 +89,6 @@ func (c *planChange) attempt() error {
 		return err
 	}
 	if err := c.checkStillDue(old); err != nil {
-		return err
-	}
-	if err := old.CheckAllowed(c.next); err != nil && c.next.Version == old.Version+1 { // What a refounding carries was allowed once.
 		return err
 	}
 	c.proposed = true

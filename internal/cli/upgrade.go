@@ -42,7 +42,7 @@ func (a *admin) finishUpgrade() error {
 		return placement.Amend(old, func(next *plan.Plan) { next.Features = wanted }), nil
 	})
 	if err == nil {
-		a.say("The feature version is %d, the highest that every edge and this command support.\n", p.FeatureVersion())
+		a.say("The feature version is %d, the highest that every edge and this command support.\n", p.Features)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/view"
 )
 
@@ -15,7 +16,7 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print this binary's version",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "headroom %s %s %s/%s\n", view.Release, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "headroom %s %s %s/%s (feature version %d)\n", view.Release, runtime.Version(), runtime.GOOS, runtime.GOARCH, plan.SupportedFeatures)
 			return err
 		},
 	}

@@ -75,6 +75,11 @@ func Run(ctx context.Context, c Config) error {
 	defer stop(nil)
 	ports := &ports{config: c, self: folder.ID, identity: identity, log: log}
 	defer ports.close()
+	if err := upgrade(ctx, folder, data, ports, &order, orders); errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	d, err := open(folder, data, ports, order, stop, log)
 	if err != nil {
 		return err

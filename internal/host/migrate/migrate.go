@@ -96,9 +96,9 @@ func (f *Folder) read(id disk.LogID) (disk.Contents, error) {
 	return disk.Contents{}, nil
 }
 
-// Home returns the steward without which the node cannot start, and its members as far as the folder knows them.
+// home returns the steward without which the node cannot start, and its members as far as the folder knows them.
 // For a node that has no home, that is the steward which orders the plans.
-func (f *Folder) Home() (home unit.StewardID, members []unit.NodeID, _ error) {
+func (f *Folder) home() (home unit.StewardID, members []unit.NodeID, _ error) {
 	home, has := f.Plan.Home(f.self)
 	if !has {
 		home = plan.Arbiter
@@ -112,7 +112,9 @@ func (f *Folder) Home() (home unit.StewardID, members []unit.NodeID, _ error) {
 		return home, f.Plan.Stewards[home].Likely(), err
 	}
 	for _, voter := range r.Snapshot.Roster.Voters {
-		members = append(members, voter.Node())
+		if int(voter.Node()) < len(f.Plan.Nodes) { // Otherwise a plan that this node has missed has its address.
+			members = append(members, voter.Node())
+		}
 	}
 	return home, members, nil
 }

@@ -42,7 +42,7 @@ func restore(data []byte) (books, error) {
 	if s.Begun.Version != 0 { // A ledger gets its feature version with its first plan.
 		s.Features = plan.BaseFeatures
 	}
-	l, err := ledger.Restore(codec.Marshal(&s), plan.BaseFeatures)
+	l, err := ledger.Restore(codec.Marshal(&s))
 	return books{l}, err
 }
 

@@ -16,6 +16,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/host/migrate"
 	"headroom/internal/host/pki"
 )
 
@@ -145,11 +146,19 @@ func (c *Cluster) Adopt(p *plan.Plan) ([]string, error) {
 		}
 		made = append(made, next.NodeDir(id))
 	}
-	if err := save(c.Dir, file{planFile, public, copies.encoded}); err != nil {
+	if err := c.savePlan(copies.encoded); err != nil {
 		return nil, err
 	}
 	*c = next
 	return made, nil
+}
+
+// savePlan replaces the folder's plan, be it in an earlier release's file.
+func (c *Cluster) savePlan(encoded []byte) error {
+	if err := save(c.Dir, file{planFile, public, encoded}); err != nil {
+		return err
+	}
+	return unlessMissing(os.Remove(filepath.Join(c.Dir, migrate.PlanFile)))
 }
 
 // enroll makes an added node's folder, unless `apply` and `up` raced and the other has.

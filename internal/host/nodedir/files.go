@@ -3,7 +3,7 @@
 //
 //	cluster folder                     node folder
 //	  headroom.json  identity            node.json  identity
-//	  plan.cbor      newest plan seen    plan.cbor  the plan when the folder was made
+//	  plan.pb        newest plan seen    plan.pb    the plan when the folder was made
 //	  ca.crt ca.key                      ca.crt
 //	  admin.json admin.token             node.pem   key and certificate
 //	  client.json client.token           data/      all that the node writes
@@ -22,8 +22,10 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/wire"
+	"headroom/internal/host/migrate"
 	"headroom/internal/host/pki"
 )
 
@@ -37,7 +39,7 @@ const (
 const (
 	clusterFile = "headroom.json"
 	nodeFile    = "node.json"
-	planFile    = "plan.cbor"
+	planFile    = "plan.pb"
 	caCertFile  = pki.AuthoritiesFile
 	caKeyFile   = "ca.key"
 	certFile    = "node.pem"
@@ -89,12 +91,7 @@ func jsonOf(v any) []byte {
 	return append(b, '\n')
 }
 
-type storedPlan struct {
-	versioned
-	Plan plan.Plan
-}
-
-func encodePlan(p *plan.Plan) []byte { return wire.Marshal(storedPlan{current(), *p}) }
+func encodePlan(p *plan.Plan) []byte { return (&wire.NewPlan{Plan: p}).Encoded() }
 
 // planCopies puts one plan in many nodes' folders. They share it as hard links, because a plan grows
 // with the fleet, and copies would grow with its square. Nothing writes to the file again, and a
@@ -122,15 +119,32 @@ func (p *planCopies) saveIn(dir string) error {
 }
 
 func loadPlan(dir, cluster string) (*plan.Plan, error) {
-	var stored storedPlan
+	p, err := readPlan(dir)
+	if err == nil && p.Cluster != cluster {
+		return nil, fmt.Errorf("the plan in %s belongs to another cluster", dir)
+	}
+	return p, err
+}
+
+func readPlan(dir string) (*plan.Plan, error) {
 	path := filepath.Join(dir, planFile)
-	if err := load(path, wire.Unmarshal, &stored); err != nil {
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if p, err := migrate.PlanIn(dir); !errors.Is(err, fs.ErrNotExist) {
+			return p, err
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
-	if stored.Plan.Cluster != cluster {
-		return nil, fmt.Errorf("%s belongs to another cluster", path)
+	switch stored, err := wire.DecodePlan(encoded); {
+	case errors.Is(err, codec.ErrUnknown):
+		return nil, fmt.Errorf("%s is damaged, or was %w", path, errFormat)
+	case err != nil, stored.Plan == nil:
+		return nil, fmt.Errorf("%s is damaged", path)
+	default:
+		return stored.Plan, nil
 	}
-	return &stored.Plan, nil
 }
 
 type file struct {

@@ -49,7 +49,7 @@ func (c *Cluster) CatchUp(p *plan.Plan) error {
 		return errors.New("the edge that answered belongs to another cluster")
 	}
 	c.Plan = p
-	return save(c.Dir, file{planFile, public, encodePlan(p)})
+	return c.savePlan(encodePlan(p))
 }
 
 // NewTokens returns the tokens in the folder's admin and client credentials, and makes those that are missing.

@@ -12,6 +12,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
 	"headroom/internal/core/unit"
@@ -42,9 +43,9 @@ func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPla
 	if err != nil {
 		return nil, err
 	}
-	out := &v1.GetPlanResponse{Plan: wire.Marshal(p)}
+	out := &v1.GetPlanResponse{Plan: codec.Marshal(p)}
 	if !r.Survey {
-		out.Basis = wire.Marshal(source.Basis)
+		out.Basis = codec.Marshal(source.Basis)
 	}
 	for _, h := range all {
 		if h.err != nil {
@@ -136,37 +137,84 @@ func (s *Service) awaitPlan(ctx context.Context, wanted func(*plan.Plan) bool) b
 	return wanted(s.node.Plan())
 }
 
+var errOlderCommand = status.Errorf(codes.InvalidArgument, "this headroom command is older than the cluster; use %s, which the edges run", view.Release)
+
 // ProposePlan implements AdminService.
 func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v1.ProposePlanResponse, error) {
-	next := new(plan.Plan)
-	if err := wire.Unmarshal(r.Plan, next); err != nil {
-		return nil, status.Errorf(codes.InvalidArgument, "the plan cannot be read: %v", err)
-	}
-	if err := next.Supported(); err != nil {
-		return nil, status.Errorf(codes.FailedPrecondition, "edge %q cannot take this plan: %v", nodeName(s.node.Plan(), s.node.Self()), err)
-	}
 	own := s.node.Plan()
-	if next.Cluster != own.Cluster || len(next.Stewards) == 0 {
-		return nil, status.Error(codes.InvalidArgument, "the plan is not one of this cluster's")
+	change, err := s.readChange(r.Change, own)
+	if err != nil {
+		return nil, err
 	}
-
 	b, err := parseBasis(r.Basis)
 	if err != nil {
 		return nil, err
 	}
 	var to heard
-	if next.Refounds(own, plan.Arbiter) {
+	if change.To.Arbiter > own.Rank().Arbiter {
 		to.from = s.newest(s.survey(ctx))
 	} else if to, err = s.arbiter(ctx); err != nil {
 		return nil, err
 	}
+	current, err := s.planOf(ctx, to.from, change.From)
+	if err != nil {
+		return nil, err
+	}
+	next, err := applyChange(current, change)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, 4*changeTimeout)
 	defer cancel()
-	order := question{Topic: topicPropose, Plan: next, Features: plan.Features(r.SupportedFeatures), DiskLost: r.DiskLost, Basis: b, Token: tokenOf(ctx)}
+	order := question{Topic: topicPropose, Plan: next, DiskLost: r.DiskLost, Basis: b, Token: tokenOf(ctx)}
 	if _, err := s.ask(ctx, to.from, order); err != nil {
 		return nil, err
 	}
 	return &v1.ProposePlanResponse{}, nil
+}
+
+func (s *Service) readChange(encoded []byte, own *plan.Plan) (*wire.PlanChange, error) {
+	change := new(wire.PlanChange)
+	switch err := codec.Unmarshal(encoded, change); {
+	case len(encoded) == 0:
+		return nil, errOlderCommand // It has sent a whole plan.
+	case err != nil:
+		return nil, status.Errorf(codes.InvalidArgument, "the change cannot be read: %v", err)
+	case change.Head.Cluster != own.Cluster:
+		return nil, status.Error(codes.InvalidArgument, "the plan is not one of this cluster's")
+	}
+	if err := plan.SupportedFeatures.Check(change.Head.Features); err != nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "edge %q cannot take this plan: %v", nodeName(own, s.node.Self()), err)
+	}
+	return change, nil
+}
+
+// applyChange returns the plan that a command wants, which is the current one if that is so already. The change names by their
+// digests the plan that the command read and the one that it made. So a command that has missed some field changes nothing.
+func applyChange(current *plan.Plan, c *wire.PlanChange) (*plan.Plan, error) {
+	digest := func(p *plan.Plan) wire.Digest { return (&wire.NewPlan{Plan: p}).Digest() }
+	if current.Rank() != c.From {
+		made := *current
+		if made.Author = c.Head.Author; digest(&made) != c.After {
+			return nil, cameFirst(current)
+		}
+		return &made, nil
+	}
+	if digest(current) != c.Before {
+		return nil, status.Error(codes.Aborted, "the change was made from another plan than the one in force, or from only a part of it")
+	}
+	next, err := current.Apply(&c.Change, 0)
+	switch {
+	case err != nil:
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	case digest(next) != c.After:
+		return nil, status.Error(codes.InvalidArgument, "the change does not give the plan that it names")
+	}
+	return next, nil
+}
+
+func cameFirst(p *plan.Plan) error {
+	return status.Errorf(codes.Aborted, "another change to the cluster came first: version %d, by token %q", p.Version, p.Author)
 }
 
 // commit runs on the node that can adopt the plan. The node's ProposePlan is the compare-and-swap; this adds the checks
@@ -246,8 +294,8 @@ func (s *Service) checkInForce(ctx context.Context, p *plan.Plan) error {
 	}
 	wanted := *p
 	wanted.Author = now.Author
-	if !bytes.Equal(wire.Marshal(now), wire.Marshal(&wanted)) {
-		return status.Errorf(codes.Aborted, "another change to the cluster came first: version %d, by token %q", now.Version, now.Author)
+	if !bytes.Equal(codec.Marshal(now), codec.Marshal(&wanted)) {
+		return cameFirst(now)
 	}
 	return nil
 }
@@ -274,8 +322,8 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan, q question)
 	}
 	sameKind := func(was, is plan.Node) bool { return was.StewardMachine == is.StewardMachine }
 	switch {
-	case current.StrippedIn(next, q.Features), q.Features < plan.MachineFeatures && placement.Forgets(current, next):
-		return status.Errorf(codes.InvalidArgument, "this headroom command is older than the cluster; use %s, which the edges run", view.Release)
+	case next.Features < current.Features:
+		return errOlderCommand
 	case !slices.EqualFunc(current.Nodes, next.Nodes[:len(current.Nodes)], sameKind):
 		return status.Error(codes.InvalidArgument, "the plan moves a node between edges and stewards")
 	case carries(current, next):
@@ -305,7 +353,7 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan, q question)
 
 // vetFeatures lets the feature version rise only when every node says that it supports the new one.
 func (s *Service) vetFeatures(ctx context.Context, current, next *plan.Plan) error {
-	if next.Features == current.FeatureVersion() {
+	if next.Features == current.Features {
 		return nil
 	}
 	return checkSupport(current, next.Features, s.survey(ctx))

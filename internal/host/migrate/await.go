@@ -1,0 +1,137 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/host/peer"
+)
+
+const (
+	greetPatience = 10 * time.Second
+
+	// A member is greeted again after a pause that doubles from the first to the last.
+	firstPause = 50 * time.Millisecond
+	lastPause  = time.Second
+)
+
+// Await returns nil once the folder may be converted, since most members of its home speak this release's protocol.
+// Until then the earlier release can come back. It answers handshakes meanwhile, so nodes that wait for each other
+// all go on, and it calls tell whenever what it waits for has changed. The transport must not have been started.
+func (f *Folder) Await(ctx context.Context, t *peer.Transport, l net.Listener, tell func(waiting string)) error {
+	var peers eavesdropper
+	t.Start(l, &peers)
+	home, members, err := f.home()
+	if err != nil {
+		return err
+	}
+	var greeters sync.WaitGroup
+	defer greeters.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	call, greetings := rollCall{}, make(chan greeting)
+	for _, id := range members {
+		if id == f.self {
+			call[id] = upgraded
+			continue
+		}
+		call[id] = ungreeted
+		greeters.Go(func() { greet(ctx, t, id, greetings) })
+	}
+	for told := ""; !call.suffices(peers.heard.Load()); {
+		if waiting := f.describe(home, members, call); waiting != told {
+			told = waiting
+			tell(waiting)
+		}
+		select {
+		case g := <-greetings:
+			call[g.member] = g.answer
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// answer is what the latest greeting has shown of a member.
+type answer uint8
+
+const (
+	ungreeted answer = iota
+	upgraded
+	notUpgraded
+	silent
+)
+
+type greeting struct {
+	member unit.NodeID
+	answer answer
+}
+
+func greet(ctx context.Context, t *peer.Transport, member unit.NodeID, greetings chan<- greeting) {
+	for pause := firstPause; ; pause = min(2*pause, lastPause) {
+		attempt, cancel := context.WithTimeout(ctx, greetPatience)
+		g := greeting{member, silent}
+		switch err := t.Greet(attempt, member); {
+		case err == nil:
+			g.answer = upgraded
+		case errors.Is(err, peer.ErrOtherRelease):
+			g.answer = notUpgraded
+		}
+		cancel()
+		select {
+		case greetings <- g:
+		case <-ctx.Done():
+			return
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+type rollCall map[unit.NodeID]answer
+
+// suffices takes a peer that runs this release for proof that the cluster has been upgraded, unless a member says otherwise.
+// The members that a folder knows of may have been replaced long ago.
+func (c rollCall) suffices(peerRuns bool) bool {
+	count := map[answer]int{}
+	for _, a := range c {
+		count[a]++
+	}
+	return count[upgraded] > len(c)/2 || peerRuns && count[notUpgraded]+count[ungreeted] == 0
+}
+
+func (f *Folder) describe(home unit.StewardID, members []unit.NodeID, call rollCall) string {
+	words := [...]string{ungreeted: "is being asked", upgraded: "runs it", notUpgraded: "runs an earlier one", silent: "does not answer"}
+	var each []string
+	for _, id := range members {
+		each = append(each, f.Plan.Nodes[id].Name+" "+words[call[id]])
+	}
+	return fmt.Sprintf("most members of steward %s to run this release: %s", f.Plan.Stewards[home].Name, strings.Join(each, ", "))
+}
+
+// eavesdropper is a peer.Handler that only notes whether any peer runs. One that is waiting sends nothing.
+type eavesdropper struct {
+	heard atomic.Bool
+}
+
+func (e *eavesdropper) Receive(_ unit.NodeID, batch []wire.Message) {
+	if _, own := batch[0].(*wire.HungUp); !own {
+		e.heard.Store(true)
+	}
+}
+
+func (*eavesdropper) ServePeer(context.Context, unit.NodeID, []byte) ([]byte, error) {
+	return nil, errors.New("it is waiting to convert the folder of an earlier release")
+}
