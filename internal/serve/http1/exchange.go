@@ -123,21 +123,22 @@ func (c *conn) handle(w http.ResponseWriter, r *http.Request) (ok bool) {
 		}
 	}()
 	ctx := c.ctx
-	if timeout, named := timeoutOf(r.Header); named { // A handler would count it only from now, when a small body has already come.
+	// A handler refuses a malformed timeout, but would count a sound one only from now, when a small body has already come.
+	if deadline, _ := intake.Deadline(c.arrived, timeoutOf(r.Header)); !deadline.IsZero() {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, c.arrived.Add(timeout))
+		ctx, cancel = context.WithDeadline(ctx, deadline)
 		defer cancel()
 	}
 	c.server.config.Handler.ServeHTTP(w, r.WithContext(ctx))
 	return true
 }
 
-// timeoutOf returns the timeout that a Connect or gRPC-Web request names.
-func timeoutOf(h http.Header) (time.Duration, bool) {
+// timeoutOf returns the timeout that a Connect or gRPC-Web request names, in gRPC's form.
+func timeoutOf(h http.Header) string {
 	if milliseconds := h.Get("Connect-Timeout-Ms"); milliseconds != "" {
-		return intake.ParseTimeout(milliseconds + "m")
+		return milliseconds + "m"
 	}
-	return intake.ParseTimeout(h.Get("Grpc-Timeout"))
+	return h.Get("Grpc-Timeout")
 }
 
 func (x *Exchange) abandon(status int) {

@@ -5,22 +5,31 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 const timeoutLetters = "HMSmun"
 
 var timeoutUnits = [len(timeoutLetters)]time.Duration{time.Hour, time.Minute, time.Second, time.Millisecond, time.Microsecond, time.Nanosecond}
 
-// ParseTimeout reads a timeout in gRPC's form. It reports false for one that is missing, malformed or endless.
-func ParseTimeout(text string) (time.Duration, bool) {
-	if text == "" {
-		return 0, false
+// ErrBadTimeout refuses a call whose timeout cannot be read, with the code that gRPC's own servers give.
+var ErrBadTimeout = status.Error(codes.Internal, `malformed grpc-timeout: it must be a whole number and one of the units H, M, S, m, u and n, as in "500m"`)
+
+// Deadline adds a timeout in gRPC's form to a time. It is zero for a timeout that is missing or endless.
+func Deadline(from time.Time, timeout string) (time.Time, error) {
+	if timeout == "" {
+		return time.Time{}, nil
 	}
-	last := len(text) - 1
-	unit := strings.IndexByte(timeoutLetters, text[last])
-	count, err := strconv.ParseUint(text[:last], 10, 63)
-	if unit < 0 || err != nil || time.Duration(count) > math.MaxInt64/timeoutUnits[unit] {
-		return 0, false
+	last := len(timeout) - 1
+	unit := strings.IndexByte(timeoutLetters, timeout[last])
+	count, err := strconv.ParseUint(timeout[:last], 10, 63)
+	switch {
+	case unit < 0, err != nil:
+		return time.Time{}, ErrBadTimeout
+	case time.Duration(count) > math.MaxInt64/timeoutUnits[unit]:
+		return time.Time{}, nil
 	}
-	return time.Duration(count) * timeoutUnits[unit], true
+	return from.Add(time.Duration(count) * timeoutUnits[unit]), nil
 }

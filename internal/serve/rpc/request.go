@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -62,7 +63,7 @@ func (c *conn) open(h *head) error {
 	}
 	m, refusal := c.route(h)
 	call := &Call{conn: c, id: h.id, method: m, web: !isGRPC(h.contentType), zipped: h.encoding == gzip.Name, requested: h.last, expected: h.length}
-	call.deadline = deadlineAfter(h.timeout)
+	refusal = cmp.Or(refusal, call.startClock(h.timeout))
 	if m.shortcut != nil {
 		call.plain = &plainHead{h.path, h.header("Host"), h.contentType, h.authorization, h.length}
 	}

@@ -8,13 +8,15 @@ import (
 
 // A client cancels a call at its deadline, but the reset comes behind a message that was held up on its way.
 
-// deadlineAfter counts a grpc-timeout from now. It is zero if there is none.
-func deadlineAfter(text string) time.Time {
-	timeout, ok := intake.ParseTimeout(text)
-	if !ok {
-		return time.Time{}
+// startClock counts a grpc-timeout from now. A malformed one is left to the handler of a call that is not gRPC.
+func (c *Call) startClock(timeout string) (err error) {
+	if timeout == "" {
+		return nil
 	}
-	return time.Now().Add(timeout)
+	if c.deadline, err = intake.Deadline(time.Now(), timeout); c.web {
+		return nil
+	}
+	return err
 }
 
 func (c *Call) overdue() bool { return !c.deadline.IsZero() && time.Until(c.deadline) <= 0 }
