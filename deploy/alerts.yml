@@ -80,8 +80,9 @@ groups:
           summary: "A backup of {{ $labels.instance }} is not caught up."
 
       - alert: HeadroomOverloaded
-        expr: rate(headroom_answers_total{outcome="overloaded"}[1m]) > 0
-        for: 2m
+        # A window must hold two scrapes, which may be a minute apart, and one burst must leave it before the alert fires.
+        expr: rate(headroom_answers_total{outcome="overloaded"}[3m]) > 0
+        for: 4m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is shedding requests."

@@ -135,10 +135,10 @@ tests:
             exp_annotations: {summary: "A backup of a is not caught up."}
 
   - name: "HeadroomOverloaded: b was overloaded once"
-    interval: 15s
+    interval: 1m
     input_series:
       - {series: 'headroom_answers_total{job="headroom", instance="a", outcome="overloaded"}', values: 0+100x80}
-      - {series: 'headroom_answers_total{job="headroom", instance="b", outcome="overloaded"}', values: 100x80}
+      - {series: 'headroom_answers_total{job="headroom", instance="b", outcome="overloaded"}', values: 0x15 100x15}
     alert_rule_test:
       - alertname: HeadroomOverloaded
         eval_time: 19m
