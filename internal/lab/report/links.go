@@ -13,7 +13,7 @@ import (
 // because it was cut, would gain nothing from more.
 func upgrade(res *judge.Result) string {
 	i := slices.IndexFunc(res.PerLink, func(l judge.Link) bool {
-		return l.Full > l.False || l.Refused > 0 && l.IdealPeak >= topology.PromisedFill
+		return l.Full > l.False || l.Refused > l.False && l.IdealPeak >= topology.PromisedFill
 	})
 	if i < 0 {
 		return "No link refused requests for want of capacity."

@@ -97,7 +97,7 @@ func TestTheLinkToUpgradeComesFirstAndIsOneThatWasFull(t *testing.T) {
 	res, _ := results()
 	res.PerLink = []judge.Link{
 		{Name: "cut", Refused: 90, IdealPeak: 0.5},
-		{Name: "badly shared", Refused: 80, Full: 80, False: 80, IdealPeak: 0.5},
+		{Name: "badly shared", Refused: 80, Full: 80, False: 80, IdealPeak: 1},
 		{Name: "class at its limit", Refused: 70, Full: 70, IdealPeak: 0.5},
 	}
 	if second := strings.Split(render(t, res, Text), "\n")[1]; !strings.HasPrefix(second, "Upgrade first: class at its limit") {
