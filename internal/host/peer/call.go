@@ -66,10 +66,29 @@ func (t *Transport) Call(ctx context.Context, to unit.NodeID, request []byte) ([
 	case r := <-done:
 		return r.data, r.err
 	case <-ctx.Done():
+		t.calls.finish(id, reply{})
+		t.link(to).abandonCalls()
 		return nil, ctx.Err()
 	case <-t.ctx.Done():
 		return nil, errHungUp
 	}
+}
+
+// abandonCalls ends a dial that only calls were waiting for, once all of those have been given up. Otherwise asking
+// many silent nodes in turn would leave a dial running for each.
+func (l *link) abandonCalls() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.conns) > 0 || l.t.calls.await(l.peer) {
+		return
+	}
+	for class := range classCall {
+		if l.out.inExpress[class]+l.out.inBulk[class] > 0 {
+			return
+		}
+	}
+	l.discard()
+	l.endDial()
 }
 
 func callParcel(k kind, number uint64, data []byte) parcel {
@@ -135,6 +154,18 @@ func (c *calls) finish(id callID, r reply) {
 		delete(c.waiting, id)
 		done <- r
 	}
+}
+
+// await reports whether any call waits for a node.
+func (c *calls) await(node unit.NodeID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id := range c.waiting {
+		if id.node == node {
+			return true
+		}
+	}
+	return false
 }
 
 // fail ends every call to one node.

@@ -59,7 +59,7 @@ func (c *conn) afterWrite(f func()) {
 type link struct {
 	t         *Transport
 	peer      unit.NodeID
-	connected chan struct{} // The channel is signalled when conns gains one.
+	connected chan struct{} // The channel is signalled by endDial.
 	down      atomic.Bool   // A dial has failed since the last connection was made.
 
 	// raft is set once the two nodes have talked as replicas. Followers are silent to each other until
@@ -167,14 +167,19 @@ func (l *link) adopt(c *conn) {
 	}
 	l.conns = append(l.conns, c)
 	l.dropTwin()
-	select {
-	case l.connected <- struct{}{}:
-	default:
-	}
+	l.endDial()
 	if l.down.Swap(false) {
 		l.t.log.Info("reached a peer again", "peer", l.t.name(l.peer))
 	}
 	go l.watch(c)
+}
+
+// endDial tells the pump that the dial which it may be making is no longer needed.
+func (l *link) endDial() {
+	select {
+	case l.connected <- struct{}{}:
+	default:
+	}
 }
 
 // dropTwin ends one connection if both nodes have dialled, as they do when a leader is new. The
