@@ -432,9 +432,11 @@ func (x *GetClusterResponse) GetTimeConfirmed() bool {
 
 // Address is where a node serves its API and its live page.
 type Address struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Url   string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	// Its machine refuses connections to its peer port, as when its process is not running.
+	Refuses       bool `protobuf:"varint,3,opt,name=refuses,proto3" json:"refuses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +483,13 @@ func (x *Address) GetUrl() string {
 		return x.Url
 	}
 	return ""
+}
+
+func (x *Address) GetRefuses() bool {
+	if x != nil {
+		return x.Refuses
+	}
+	return false
 }
 
 // Problem is something wrong with the cluster, in sentences for people.
@@ -566,7 +575,9 @@ type Steward struct {
 	// Without a leader: the voters that answer, but have lost their replica.
 	Lost []string `protobuf:"bytes,8,rep,name=lost,proto3" json:"lost,omitempty"`
 	// Without a leader: no replica that answers holds all that the steward is known to have decided, as after disks were put back.
-	Forgetful     bool `protobuf:"varint,12,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
+	Forgetful bool `protobuf:"varint,12,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
+	// Without a leader: so many of the nodes that can hold it were not asked in time, so it may have one after all.
+	Unasked       uint32 `protobuf:"varint,13,opt,name=unasked,proto3" json:"unasked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +675,13 @@ func (x *Steward) GetForgetful() bool {
 	return false
 }
 
+func (x *Steward) GetUnasked() uint32 {
+	if x != nil {
+		return x.Unasked
+	}
+	return 0
+}
+
 type EdgeSummary struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -692,8 +710,10 @@ type EdgeSummary struct {
 	AwaitedBackups []string `protobuf:"bytes,15,rep,name=awaited_backups,json=awaitedBackups,proto3" json:"awaited_backups,omitempty"`
 	// It keeps ledgers, and takes no requests.
 	StewardMachine bool `protobuf:"varint,16,opt,name=steward_machine,json=stewardMachine,proto3" json:"steward_machine,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The stewards' word leaves its health open, and there were too many such nodes to ask each. It may be well.
+	Unasked       bool `protobuf:"varint,17,opt,name=unasked,proto3" json:"unasked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EdgeSummary) Reset() {
@@ -834,6 +854,13 @@ func (x *EdgeSummary) GetAwaitedBackups() []string {
 func (x *EdgeSummary) GetStewardMachine() bool {
 	if x != nil {
 		return x.StewardMachine
+	}
+	return false
+}
+
+func (x *EdgeSummary) GetUnasked() bool {
+	if x != nil {
+		return x.Unasked
 	}
 	return false
 }
@@ -2084,14 +2111,15 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\vfrozen_kbps\x18\x11 \x01(\x01R\n" +
 	"frozenKbps\x12!\n" +
 	"\ffrozen_links\x18\x12 \x01(\rR\vfrozenLinks\x12%\n" +
-	"\x0etime_confirmed\x18\x13 \x01(\bR\rtimeConfirmed\"+\n" +
+	"\x0etime_confirmed\x18\x13 \x01(\bR\rtimeConfirmed\"E\n" +
 	"\aAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
-	"\x03url\x18\x02 \x01(\tR\x03url\"Q\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +
+	"\arefuses\x18\x03 \x01(\bR\arefuses\"Q\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n" +
 	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12\x1a\n" +
-	"\bcritical\x18\x03 \x01(\bR\bcritical\"\xe8\x01\n" +
+	"\bcritical\x18\x03 \x01(\bR\bcritical\"\x82\x02\n" +
 	"\aSteward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
@@ -2101,7 +2129,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x04dark\x18\x06 \x03(\tR\x04dark\x12\x18\n" +
 	"\awaiting\x18\a \x03(\tR\awaiting\x12\x12\n" +
 	"\x04lost\x18\b \x03(\tR\x04lost\x12\x1c\n" +
-	"\tforgetful\x18\f \x01(\bR\tforgetful\"\xa4\x05\n" +
+	"\tforgetful\x18\f \x01(\bR\tforgetful\x12\x18\n" +
+	"\aunasked\x18\r \x01(\rR\aunasked\"\xbe\x05\n" +
 	"\vEdgeSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12+\n" +
@@ -2122,7 +2151,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"last_heard\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\tlastHeard\x12\x18\n" +
 	"\aawaited\x18\x0e \x01(\bR\aawaited\x12'\n" +
 	"\x0fawaited_backups\x18\x0f \x03(\tR\x0eawaitedBackups\x12'\n" +
-	"\x0fsteward_machine\x18\x10 \x01(\bR\x0estewardMachine\x1a9\n" +
+	"\x0fsteward_machine\x18\x10 \x01(\bR\x0estewardMachine\x12\x18\n" +
+	"\aunasked\x18\x11 \x01(\bR\aunasked\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x01\n" +

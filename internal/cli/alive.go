@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"net"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -22,10 +23,10 @@ func (a *admin) answersDirectly(p *plan.Plan, name string) bool {
 	if !ok {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(a.cmd.Context(), probeTimeout)
-	defer cancel()
 	n := &p.Nodes[id]
 	addresses := append(peer.OtherAddresses(n.APIAddr, n.FormerAPIs), n.APIAddr)
+	ctx, cancel := probeContext(a.cmd.Context(), addresses...)
+	defer cancel()
 	found := make(chan bool, len(addresses))
 	for _, address := range addresses {
 		to := *a.to // Dialling may change it.
@@ -59,8 +60,8 @@ func answersAt(ctx context.Context, to *target, n *plan.Node, address string) bo
 
 // certifiedName returns the name in the certificate that an address shows, whoever has signed it, or else nothing.
 func certifiedName(ctx context.Context, address string) string {
-	dialer := tls.Dialer{Config: &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS13}}
-	_, err := dialer.DialContext(ctx, "tcp", address) // It trusts nobody, so no connection is left to close.
+	host, _, _ := net.SplitHostPort(address) // The dial fails too if this does.
+	err := shakeHands(ctx, address, &tls.Config{RootCAs: x509.NewCertPool(), ServerName: host, MinVersion: tls.VersionTLS13})
 	if untrusted, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return untrusted.UnverifiedCertificates[0].Subject.CommonName
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"slices"
 	"strings"
 	"syscall"
@@ -16,6 +15,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/topology"
+	"headroom/internal/host/names"
 	"headroom/internal/host/nodedir"
 )
 
@@ -61,7 +61,14 @@ With EDGE, show what that edge holds of each link, and why it would reject a req
 			if len(args) > 0 {
 				return edgeStatus(cmd, &to, args[0])
 			}
-			return queryWith(cmd, &to, lookAtCluster,
+			var links uint32
+			if !all && !to.json {
+				links = statusLinks
+			}
+			return queryWith(cmd, &to,
+				func(ctx context.Context, l *lines) (*v1.GetClusterResponse, error) {
+					return lookAtCluster(ctx, l, links)
+				},
 				func(w io.Writer, cluster *v1.GetClusterResponse) error { return printCluster(w, cluster, all) })
 		},
 	}
@@ -72,12 +79,12 @@ With EDGE, show what that edge holds of each link, and why it would reject a req
 }
 
 // lookAtCluster gets the remedies for dead machines from a cut-off view only if it finds that they are dead.
-func lookAtCluster(ctx context.Context, all *lines) (*v1.GetClusterResponse, error) {
-	view, err := widestView(ctx, all, &v1.GetClusterRequest{})
+func lookAtCluster(ctx context.Context, all *lines, links uint32) (*v1.GetClusterResponse, error) {
+	view, err := widestView(ctx, all, &v1.GetClusterRequest{Links: links})
 	if err != nil || !view.CutOff || !areNotRunning(ctx, view.Unreached) {
 		return view, err
 	}
-	return widestView(ctx, all, &v1.GetClusterRequest{UnreachedAreDown: true})
+	return widestView(ctx, all, &v1.GetClusterRequest{Links: links, UnreachedAreDown: true})
 }
 
 // areNotRunning reports whether each node's machine says that nothing listens at its address. Silence would
@@ -85,7 +92,9 @@ func lookAtCluster(ctx context.Context, all *lines) (*v1.GetClusterResponse, err
 func areNotRunning(ctx context.Context, nodes []*v1.Address) bool {
 	_, err := forEach(nodes, (*v1.Address).GetId, func(n *v1.Address) error {
 		_, address, _ := strings.Cut(n.Url, "://")
-		conn, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", address)
+		ctx, cancel := probeContext(ctx, address)
+		defer cancel()
+		conn, err := names.Dial(ctx, address)
 		switch {
 		case errors.Is(err, syscall.ECONNREFUSED):
 			return nil
@@ -193,7 +202,7 @@ func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 	}
 	err = errors.Join(err, printEdges(w, edges[:show(len(edges), statusEdges, "edges")], len(releases) > 1))
 	fmt.Fprintln(w)
-	err = errors.Join(err, printLinks(w, c.Links[:show(len(c.Links), statusLinks, "links")]))
+	err = errors.Join(err, printLinks(w, c.Links[:show(int(c.MatchingLinks), statusLinks, "links")]))
 	if len(c.MostRefused) > 0 {
 		fmt.Fprintln(w)
 		err = errors.Join(err, printRefusing(w, c.MostRefused[:show(len(c.MostRefused), statusLinks, "refusing links")]))

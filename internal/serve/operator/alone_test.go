@@ -66,7 +66,7 @@ func TestStatusSaysThatAClusterOfOneInDoubtAdmitsNothingNew(t *testing.T) {
 		}
 		for _, fenced := range []bool{false, true} {
 			known := []standing{{Condition: view.Condition{InDoubt: doubt > 0}, accounts: 1, fenced: fenced}}
-			problems := describeCluster(n.Plan(), 0, nil, known).Problems
+			problems := describeCluster(n.Plan(), 0, nil, nil, known).Problems
 			says := func(p *v1.Problem) bool {
 				return p.Critical && strings.Contains(p.Text, "e0 admits nothing new") && strings.Contains(p.Remedy, "fence end e0 --keep-restored")
 			}

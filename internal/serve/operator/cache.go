@@ -2,23 +2,27 @@ package operator
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// cache holds one costly value for a while. Callers that arrive while it is being made wait
-// and share it.
+// cache holds one costly value for clusterMaxAge. Callers that arrive while it is being made wait and share it.
 type cache[T any] struct {
 	mu    sync.Mutex
-	value T
-	made  time.Time
+	value atomic.Pointer[T]
+	begun time.Time
 }
 
-func (c *cache[T]) get(maxAge time.Duration, produce func() T) T {
+// get returns a value whose making began after a time, or with the zero time any that it holds.
+func (c *cache[T]) get(after time.Time, produce func() *T) *T {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.made.IsZero() || time.Since(c.made) >= maxAge {
-		c.value = produce()
-		c.made = time.Now()
+	if held := c.value.Load(); held != nil && c.begun.After(after) {
+		return held
 	}
-	return c.value
+	c.begun = time.Now()
+	made := produce()
+	c.value.Store(made)
+	time.AfterFunc(clusterMaxAge, func() { c.value.CompareAndSwap(made, nil) })
+	return made
 }

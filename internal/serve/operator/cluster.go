@@ -3,9 +3,9 @@ package operator
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -26,12 +26,12 @@ const (
 
 // GetCluster implements StatusService.
 func (s *Service) GetCluster(ctx context.Context, r *v1.GetClusterRequest) (*v1.GetClusterResponse, error) {
-	maxAge := clusterMaxAge
+	var after time.Time
 	if r.Fresh {
-		maxAge = 0
+		after = time.Now()
 	}
 	// Others share the result, so this caller's leaving must not spoil it.
-	all := s.cluster.get(maxAge, func() overview { return s.look(context.WithoutCancel(ctx)) })
+	all := s.cluster.get(after, func() *overview { return s.look(context.WithoutCancel(ctx)) })
 	return all.answer(r), nil
 }
 
@@ -42,25 +42,30 @@ type overview struct {
 	machines reach // Of the steward machines alone. It is measured only if a steward has no leader in reach.
 }
 
-func (s *Service) look(ctx context.Context) overview {
+// lookTime keeps a look, with the search for a steward machine before it, within the time that commands and the page wait.
+const lookTime = 6 * time.Second
+
+func (s *Service) look(ctx context.Context) *overview {
+	ctx, cancel := context.WithTimeout(ctx, lookTime)
+	defer cancel()
 	p := s.node.Plan()
-	stewards := s.gather(ctx, p)
+	f := s.searchForAll(p)
+	f.run(ctx)
 	s.Pause()
-	edges := standingsOf(p, stewards)
-	var o overview
-	var beside sync.WaitGroup
-	leaderless := slices.ContainsFunc(stewards, func(h heard) bool { return h.Books == nil })
-	if leaderless || slices.ContainsFunc(edges, func(e standing) bool { return e.silent }) {
-		beside.Go(func() { o.reach = s.measureReach(ctx, p, p.Unretired()) })
+	edges := standingsOf(p, f.books())
+	var fleet, machines []unit.NodeID
+	if len(f.missing) > 0 || slices.ContainsFunc(edges, func(e standing) bool { return e.silent }) {
+		fleet = p.Unretired()
 	}
-	if leaderless && p.HasStewardMachines() {
-		beside.Go(func() { o.machines = s.measureReach(ctx, p, p.Hosts()) })
+	if len(f.missing) > 0 && p.HasStewardMachines() {
+		machines = p.Hosts()
 	}
-	s.askUnheard(ctx, p, edges)
-	s.askDoubters(ctx, edges)
-	beside.Wait()
+	f.budget = max(f.budget, smallFleet)
+	f.hearOut(ctx, slices.Concat(crossSection(p, fleet), crossSection(p, machines), worthAsking(p, edges)))
+	o := &overview{reach: f.measureReach(ctx, fleet), machines: f.measureReach(ctx, machines)}
+	addOwnWords(f, edges)
 	s.Pause()
-	o.GetClusterResponse = describeCluster(p, s.node.Self(), stewards, edges)
+	o.GetClusterResponse = describeCluster(p, s.node.Self(), f.books(), f.words, edges)
 	now, confirmed := s.now()
 	o.GatheredAt, o.TimeConfirmed = timestamppb.New(now), confirmed
 	return o
@@ -104,7 +109,7 @@ func rankRefusing(links []*v1.Link) []*v1.Link {
 	return refusing[:min(len(refusing), mostRefused)]
 }
 
-func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, edges []standing) *v1.GetClusterResponse {
+func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, words map[unit.NodeID]heard, edges []standing) *v1.GetClusterResponse {
 	out := &v1.GetClusterResponse{
 		Cluster:        p.Cluster,
 		SeenFrom:       nodeName(p, self),
@@ -120,7 +125,7 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, edges []s
 	}
 	silent := slices.DeleteFunc(p.Hosts(), func(id unit.NodeID) bool { return edges[id].answers() })
 	for i, h := range stewards {
-		out.Stewards = append(out.Stewards, describeSteward(p, unit.StewardID(i), h, silent))
+		out.Stewards = append(out.Stewards, describeSteward(p, unit.StewardID(i), h, words, silent))
 		if h.Books != nil {
 			out.Links = append(out.Links, DescribeLinks(p, h.Books)...)
 		}
@@ -150,7 +155,7 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, edges []s
 }
 
 // describeSteward says, of a steward without a leader, what has become of each member. The silent nodes are those that could be members.
-func describeSteward(p *plan.Plan, id unit.StewardID, h heard, silent []unit.NodeID) *v1.Steward {
+func describeSteward(p *plan.Plan, id unit.StewardID, h heard, words map[unit.NodeID]heard, silent []unit.NodeID) *v1.Steward {
 	out := &v1.Steward{Id: p.Stewards[id].Name}
 	if h.Books != nil {
 		out.Leader, out.PlanVersion = nodeName(p, h.from), uint32(h.Books.Plan)
@@ -162,8 +167,12 @@ func describeSteward(p *plan.Plan, id unit.StewardID, h heard, silent []unit.Nod
 	voters, newest := slices.DeleteFunc(slices.Clone(p.Stewards[id].Founders), retired), replica{}
 	replicas := map[unit.NodeID]*replica{}
 	var needed, held uint64
-	for _, other := range h.others {
-		r := other.Replica
+	for _, node := range slices.Sorted(maps.Keys(words)) {
+		other := words[node]
+		if other.err != nil {
+			continue
+		}
+		r := other.replicaOf(id)
 		if r != nil && r.Generation != p.Stewards[id].Generation {
 			r = nil
 		}
@@ -174,8 +183,17 @@ func describeSteward(p *plan.Plan, id unit.StewardID, h heard, silent []unit.Nod
 			voters, newest = r.Voters, *r
 		}
 	}
+	isUnasked := func(node unit.NodeID) bool {
+		_, asked := words[node]
+		return !asked && int(node) < len(p.Nodes) && !retired(node)
+	}
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.Hosts(), voters)))) {
+		if isUnasked(node) {
+			out.Unasked++
+		}
+	}
 	// The founders may have been replaced long ago. Only if no other node could hold a replica are they known to have lost theirs.
-	if newest.Voters == nil && slices.ContainsFunc(silent, func(id unit.NodeID) bool { return !slices.Contains(voters, id) }) {
+	if newest.Voters == nil && (out.Unasked > 0 || slices.ContainsFunc(silent, func(id unit.NodeID) bool { return !slices.Contains(voters, id) })) {
 		return out
 	}
 	if newest.Voters == nil && len(p.Stewards[id].Seats) > 0 { // An edge that founded it has handed its replica over, and not lost it.
@@ -187,6 +205,7 @@ func describeSteward(p *plan.Plan, id unit.StewardID, h heard, silent []unit.Nod
 	var dark, waiting, lost []unit.NodeID
 	for _, member := range voters {
 		switch r, answered := replicas[member]; {
+		case isUnasked(member):
 		case !answered && retired(member):
 			lost = append(lost, member)
 		case !answered:
@@ -200,6 +219,16 @@ func describeSteward(p *plan.Plan, id unit.StewardID, h heard, silent []unit.Nod
 	out.Voters, out.Dark, out.Waiting, out.Lost = nodeNames(p, voters), nodeNames(p, dark), nodeNames(p, waiting), nodeNames(p, lost)
 	out.Forgetful = held < needed
 	return out
+}
+
+// replicaOf is nil unless the node has a replica of the steward.
+func (r *reply) replicaOf(id unit.StewardID) *replica {
+	for _, seen := range r.Sightings {
+		if seen.Steward == id && seen.Replica != nil {
+			return seen.Replica
+		}
+	}
+	return nil
 }
 
 func describeRejects(r view.Rejects) *v1.Rejects {

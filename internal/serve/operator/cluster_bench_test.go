@@ -36,7 +36,7 @@ func BenchmarkRefresh(b *testing.B) {
 		return all
 	}
 	all := decode()
-	cluster := describeCluster(p, 0, all, standingsOf(p, all))
+	cluster := describeCluster(p, 0, all, nil, standingsOf(p, all))
 	cluster.Links = cluster.Links[:30]
 	b.Run("decode", func(b *testing.B) {
 		for b.Loop() {
@@ -45,7 +45,7 @@ func BenchmarkRefresh(b *testing.B) {
 	})
 	b.Run("describe", func(b *testing.B) {
 		for b.Loop() {
-			describeCluster(p, 0, all, standingsOf(p, all))
+			describeCluster(p, 0, all, nil, standingsOf(p, all))
 		}
 	})
 	b.Run("json", func(b *testing.B) {

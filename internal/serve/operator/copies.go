@@ -18,9 +18,7 @@ import (
 const mostAsked = 64
 
 func (s *Service) askEdge(ctx context.Context, node unit.NodeID) (*view.Edge, error) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	r, err := s.ask(ctx, node, question{Topic: topicEdge})
+	r, err := s.askWithin(ctx, askTimeout, node, question{Topic: topicEdge})
 	return r.Edge, err
 }
 

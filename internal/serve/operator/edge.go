@@ -22,9 +22,7 @@ func (s *Service) GetEdge(ctx context.Context, r *v1.GetEdgeRequest) (*v1.GetEdg
 			return nil, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	answer, err := s.ask(ctx, id, question{Topic: topicEdge})
+	answer, err := s.askWithin(ctx, askTimeout, id, question{Topic: topicEdge})
 	if err != nil {
 		return nil, err
 	}

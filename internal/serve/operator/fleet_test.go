@@ -27,10 +27,14 @@ import (
 type fleet struct {
 	nodes []*fakeNode
 	calls atomic.Int64
+
+	mu             sync.Mutex
+	open, mostOpen int // Questions that wait for a dead node.
 }
 
 type fakeNode struct {
 	ordered atomic.Bool
+	asked   atomic.Int64
 	*Service
 	fleet             *fleet
 	id                unit.NodeID
@@ -50,7 +54,7 @@ type fakeNode struct {
 func (n *fakeNode) Self() unit.NodeID        { return n.id }
 func (n *fakeNode) Plan() *plan.Plan         { return n.plan.Load() }
 func (n *fakeNode) Edge() view.Edge          { return n.edge }
-func (n *fakeNode) Hosted() []unit.StewardID { return nil }
+func (n *fakeNode) Hosted() []unit.StewardID { return slices.Sorted(maps.Keys(n.stewards)) }
 
 func (n *fakeNode) SuggestAddresses(map[unit.NodeID]string) {}
 
@@ -140,11 +144,21 @@ func (c fakeCore) Propose(p *planlog.Proposal) error {
 
 func (n *fakeNode) Call(ctx context.Context, to unit.NodeID, question []byte) ([]byte, error) {
 	n.fleet.calls.Add(1)
+	n.asked.Add(1)
 	if n.fleet.nodes[to].dead {
+		n.fleet.countOpen(1)
+		defer n.fleet.countOpen(-1)
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
 	return n.fleet.nodes[to].ServePeer(ctx, question)
+}
+
+func (f *fleet) countOpen(change int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.open += change
+	f.mostOpen = max(f.mostOpen, f.open)
 }
 
 // newFleet has 60 edges, e0 to e59, in one region, with an uplink each and the link "shared".
@@ -164,10 +178,7 @@ func newFleet(t *testing.T) (*fleet, *plan.Plan) {
 	for i := range p.Nodes {
 		n := &fakeNode{fleet: f, id: unit.NodeID(i), stewards: map[unit.StewardID]view.Steward{}, states: map[unit.LinkID]wire.LinkState{}}
 		n.plan.Store(p)
-		n.Service = NewService(n, func(token string) plan.Token {
-			role, _ := plan.RoleNamed(token)
-			return plan.Token{Name: token, Role: role}
-		})
+		n.Service = NewService(n, tokenOfItsRole)
 		f.nodes = append(f.nodes, n)
 	}
 	return f, p
@@ -197,3 +208,8 @@ func outsiders(p *plan.Plan) []unit.NodeID {
 }
 
 func (fakeCore) Uses(int) view.Uses { return view.Uses{} }
+
+func tokenOfItsRole(token string) plan.Token {
+	role, _ := plan.RoleNamed(token)
+	return plan.Token{Name: token, Role: role}
+}

@@ -108,9 +108,7 @@ func (s *Service) Forfeit(ctx context.Context, r *v1.ForfeitRequest) (*v1.Forfei
 	if err != nil {
 		return nil, err
 	}
-	probe, cancel := context.WithTimeout(ctx, unheardTimeout)
-	defer cancel()
-	if _, err := s.ask(probe, id, question{Topic: topicEdge}); err == nil {
+	if _, err := s.askWithin(ctx, unheardTimeout, id, question{Topic: topicEdge}); err == nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "edge %q is running", r.Edge)
 	}
 	accounts, err := s.accountsOf(ctx, p, id)

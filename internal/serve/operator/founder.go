@@ -29,7 +29,10 @@ func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Pl
 		if !next.Refounds(current, id) || id != plan.Arbiter && carries(current, next) {
 			continue
 		}
-		all := s.askAll(ctx, question{Topic: topicLeader, Steward: id, Bequests: true})
+		all, err := s.askAll(ctx, question{Topic: topicLeader, Steward: id, Bequests: true})
+		if err != nil {
+			return err
+		}
 		if leader, ok := leaderAmong(all); ok {
 			return status.Errorf(codes.FailedPrecondition, "steward %q has a leader, %q, so it needs no refounding",
 				current.Stewards[id].Name, nodeName(current, leader.from))

@@ -41,7 +41,7 @@ func fleetOf(p *plan.Plan) *fleet {
 		n := &fakeNode{fleet: f, id: unit.NodeID(i), stewards: map[unit.StewardID]view.Steward{}}
 		n.edge = view.Edge{Node: n.id, Ready: true, Clock: view.Clock{Trusted: true}}
 		n.plan.Store(p)
-		n.Service = NewService(n, nil)
+		n.Service = NewService(n, tokenOfItsRole)
 		f.nodes = append(f.nodes, n)
 	}
 	return f

@@ -13,11 +13,11 @@ import (
 // adviceFor is the remedy for a steward without a leader, all of whose nodes answer. Those without a replica are nil.
 func adviceFor(replicas ...*replica) string {
 	p := &plan.Plan{Stewards: []plan.Steward{{Name: "s1"}}, Nodes: make([]plan.Node, len(replicas))}
-	var h heard
+	words := map[unit.NodeID]heard{}
 	for id, r := range replicas {
-		h.others = append(h.others, heard{from: unit.NodeID(id), reply: reply{Replica: r}})
+		words[unit.NodeID(id)] = heard{from: unit.NodeID(id), reply: reply{Sightings: []sighting{{Replica: r}}}}
 	}
-	return leaderless(describeSteward(p, 0, h, nil), &v1.GetClusterResponse{}).Remedy
+	return leaderless(describeSteward(p, 0, heard{}, words, nil), &v1.GetClusterResponse{}, nil).Remedy
 }
 
 func TestStatusGoesByTheLatestMembers(t *testing.T) {

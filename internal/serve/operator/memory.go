@@ -2,8 +2,8 @@ package operator
 
 import (
 	"context"
+	"slices"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -12,10 +12,8 @@ import (
 	"headroom/internal/core/unit"
 )
 
-const (
-	leastMemory  = 64 << 20 // Every node has this much, so most changes ask none of them.
-	askingAtOnce = 64
-)
+// leastMemory is what every node has, so that most changes ask none of them.
+const leastMemory = 64 << 20
 
 // vetMemory refuses a change after which a node would run out of memory, as would each that took over its
 // stewards. A node that does not answer is not held against it, and nor is a need that does not grow.
@@ -25,25 +23,27 @@ func (s *Service) vetMemory(ctx context.Context, current, next *plan.Plan) error
 			return nil // A repair is never refused: the steward is down anyway.
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	var asking errgroup.Group
-	asking.SetLimit(askingAtOnce)
 	after := next.NodeMemory()
+	var growing []unit.NodeID
 	for i, before := range current.NodeMemory() {
-		id, needs := unit.NodeID(i), after[i]
-		if needs <= max(before, leastMemory) {
-			continue
+		if after[i] > max(before, leastMemory) {
+			growing = append(growing, unit.NodeID(i))
 		}
-		asking.Go(func() error {
-			if r, err := s.ask(ctx, id, question{Topic: topicEdge}); err == nil && r.Edge.Memory > 0 {
-				return placement.CheckMemory(&next.Nodes[id], needs, r.Edge.Memory)
-			}
-			return nil
-		})
 	}
-	if err := asking.Wait(); err != nil {
-		return status.Error(codes.FailedPrecondition, err.Error())
+	// Steward machines first, since a search of a large fleet does not get to every edge.
+	slices.SortStableFunc(mixed(growing), func(a, b unit.NodeID) int {
+		return falseLast(current.Nodes[a].StewardMachine) - falseLast(current.Nodes[b].StewardMachine)
+	})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	f := s.newSearch(current, nil, question{})
+	f.hearOut(ctx, growing)
+	for _, id := range growing {
+		if h := f.words[id]; f.presence[id] == answered && h.Edge.Memory > 0 {
+			if err := placement.CheckMemory(&next.Nodes[id], after[id], h.Edge.Memory); err != nil {
+				return status.Error(codes.FailedPrecondition, err.Error())
+			}
+		}
 	}
 	return nil
 }

@@ -13,7 +13,7 @@ func TestStatusSaysWhatToDoIfAWaitingMemberIsAnOldCopy(t *testing.T) {
 		true:  {Id: "core-s1", Voters: []string{"a", "b"}, Waiting: []string{"b"}},
 		false: {Id: "core-s1", Voters: []string{"a", "b", "c"}, Waiting: []string{"b"}, Dark: []string{"c"}},
 	} {
-		remedy := leaderless(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}}).Remedy
+		remedy := adviseOn(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}}).Remedy
 		before, _, refounds := strings.Cut(remedy, "headroom refound")
 		if !refounds || !strings.Contains(before, "headroom attest") || !strings.Contains(before, "start its original") ||
 			strings.HasPrefix(before, "Power up c") == allAnswer || strings.Contains(before, "gone for good too (c)") == allAnswer {
@@ -25,14 +25,14 @@ func TestStatusSaysWhatToDoIfAWaitingMemberIsAnOldCopy(t *testing.T) {
 func TestStatusNamesTheDeadEdgeThatWaitingMembersAsk(t *testing.T) {
 	s := &v1.Steward{Id: "core-s1", Voters: []string{"a", "b", "c"}, Waiting: []string{"a"}, Lost: []string{"b"}}
 	nodes := []*v1.EdgeSummary{{Id: "a", StewardMachine: true, Answers: true}, {Id: "dead-edge"}}
-	if remedy := leaderless(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}, Edges: nodes}).Remedy; !strings.Contains(remedy, "reconnect dead-edge") {
+	if remedy := adviseOn(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}, Edges: nodes}).Remedy; !strings.Contains(remedy, "reconnect dead-edge") {
 		t.Errorf("the advice is: %s", remedy)
 	}
 }
 
 func TestADeadEdgeHidesNoAdviceForAPlannedMove(t *testing.T) {
 	s := &v1.Steward{Id: "core-s1", Voters: []string{"a", "b", "c"}, Waiting: []string{"a", "b"}, Lost: []string{"c"}}
-	remedy := leaderless(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}, Edges: []*v1.EdgeSummary{{Id: "dead-edge"}}}).Remedy
+	remedy := adviseOn(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}, Edges: []*v1.EdgeSummary{{Id: "dead-edge"}}}).Remedy
 	if !strings.Contains(remedy, "After a planned move") || !strings.Contains(remedy, "Never attest an old copy") {
 		t.Errorf("the advice is: %s", remedy)
 	}
@@ -41,7 +41,7 @@ func TestADeadEdgeHidesNoAdviceForAPlannedMove(t *testing.T) {
 func TestStatusNamesTheDeadEdgeThatALoneMemberAsks(t *testing.T) {
 	s := &v1.Steward{Id: "core-s1", Voters: []string{"a"}, Waiting: []string{"a"}}
 	nodes := []*v1.EdgeSummary{{Id: "a", StewardMachine: true, Answers: true}, {Id: "dead-edge"}}
-	if remedy := leaderless(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}, Edges: nodes}).Remedy; !strings.Contains(remedy, "reconnect dead-edge") {
+	if remedy := adviseOn(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}, Edges: nodes}).Remedy; !strings.Contains(remedy, "reconnect dead-edge") {
 		t.Errorf("the advice is: %s", remedy)
 	}
 }
@@ -55,7 +55,7 @@ func TestStatusNamesEveryPossibleSuccessorBeforeItAdvisesRefounding(t *testing.T
 			list := []*[]string{&s.Dark, &s.Lost, &s.Waiting, new([]string)}[states>>(2*i)&3]
 			*list = append(*list, member)
 		}
-		remedy := leaderless(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}, Edges: nodes}).Remedy
+		remedy := adviseOn(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}, Edges: nodes}).Remedy
 		if before, _, refounds := strings.Cut(remedy, "headroom refound"); refounds && !strings.Contains(before, "successor") {
 			t.Errorf("for %v, the advice is: %s", s, remedy)
 		}
@@ -66,20 +66,13 @@ func TestStatusNamesEveryPossibleSuccessorBeforeItAdvisesRefounding(t *testing.T
 func TestStatusNamesSilentEdgesBesideStewardMachinesWhenItAdvisesRefounding(t *testing.T) {
 	nodes := []*v1.EdgeSummary{{Id: "m", StewardMachine: true, Answers: true}, {Id: "cut-off-edge"}}
 	for _, s := range []*v1.Steward{{Id: "core-s1"}, {Id: "core-s1", Voters: []string{"m"}, Lost: []string{"m"}}} {
-		remedy := leaderless(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}, Edges: nodes}).Remedy
+		remedy := adviseOn(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}, Edges: nodes}).Remedy
 		if before, _, refounds := strings.Cut(remedy, "headroom refound"); !refounds || !strings.Contains(before, "cut-off-edge") || strings.Contains(before, "No replica is left") {
 			t.Errorf("for %v, the advice is: %s", s, remedy)
 		}
 	}
 }
 
-// Status asks only some of the edges that another steward hears from. The health of the rest is unknown.
-func TestKnownIssueStatusAdvisesReconnectingEdgesThatItHasNotAsked(t *testing.T) {
-	s := &v1.Steward{Id: "core-s1", Voters: []string{"m"}, Lost: []string{"m"}}
-	nodes := []*v1.EdgeSummary{{Id: "m", StewardMachine: true, Answers: true}, {Id: "not-asked"}}
-	remedy := leaderless(s, &v1.GetClusterResponse{Stewards: []*v1.Steward{s}, Edges: nodes}).Remedy
-	if !strings.Contains(remedy, "reconnect not-asked") {
-		t.Fatalf("this is no longer a known issue: %s", remedy)
-	}
-	t.Logf("expected to fail: %s", remedy)
+func adviseOn(s *v1.Steward, c *v1.GetClusterResponse) *v1.Problem {
+	return leaderless(s, c, silent(c.Edges))
 }

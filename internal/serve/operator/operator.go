@@ -23,6 +23,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/host/names"
 )
 
 // Node is the running node. Its methods are safe for concurrent use.
@@ -75,6 +76,7 @@ var ErrNotAdmin = status.Error(codes.Unauthenticated, `this call needs the admin
 // Service is StatusService and AdminService.
 type Service struct {
 	v1.UnimplementedStatusServiceServer
+	v1.UnimplementedAdminServiceServer
 
 	// Log gets a line for each change to the cluster that this node makes, with the name of the token
 	// that asked for it. It may be replaced before the first call.
@@ -82,10 +84,13 @@ type Service struct {
 	// Pause is called before each slice of work that grows with the fleet. It too may be replaced.
 	Pause func()
 
-	node   Node
-	tokens Tokens
+	node       Node
+	tokens     Tokens
+	awaitNames func(ctx context.Context, addresses ...string)
 
-	leaders    sync.Map // It maps a unit.StewardID to the unit.NodeID that last answered as its leader.
+	leaders    sync.Map                    // It maps a unit.StewardID to the unit.NodeID that last answered as its leader.
+	machine    atomic.Pointer[unit.NodeID] // This steward machine last served a call for this edge.
+	turns      chan struct{}
 	committing sync.Mutex
 	settled    atomic.Uint64 // It counts the times that this node has confirmed the plan in force to a command.
 	attested   attestations
@@ -97,7 +102,14 @@ type Tokens = func(token string) plan.Token
 
 // NewService makes the service for a node.
 func NewService(node Node, tokens Tokens) *Service {
-	return &Service{Log: slog.New(slog.DiscardHandler), Pause: func() {}, node: node, tokens: tokens, attested: attestations{process: rand.Uint64()}}
+	turns := turnsOnAnEdge
+	if node.Plan().Nodes[node.Self()].StewardMachine {
+		turns = turnsOnAMachine
+	}
+	return &Service{
+		Log: slog.New(slog.DiscardHandler), Pause: func() {},
+		node: node, tokens: tokens, awaitNames: names.Await, turns: make(chan struct{}, turns), attested: attestations{process: rand.Uint64()},
+	}
 }
 
 type tokenKey struct{}

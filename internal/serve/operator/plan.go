@@ -33,7 +33,9 @@ func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPla
 	var source heard
 	var err error
 	if r.Survey {
-		all = s.survey(ctx)
+		if all, err = s.survey(ctx); err != nil {
+			return nil, err
+		}
 		source.from = s.newest(all)
 	} else if source, err = s.sureArbiter(ctx); err != nil {
 		return nil, err
@@ -90,7 +92,11 @@ func (s *Service) arbiter(ctx context.Context) (heard, error) {
 	if err == nil {
 		return h, nil
 	}
-	if leader, ok := leaderAmong(s.survey(ctx)); ok {
+	all, unsurveyed := s.survey(ctx)
+	if unsurveyed != nil {
+		return heard{}, unsurveyed
+	}
+	if leader, ok := leaderAmong(all); ok {
 		s.leaders.Store(plan.Arbiter, leader.from)
 		return leader, nil
 	}
@@ -156,7 +162,11 @@ func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v
 	}
 	var to heard
 	if next.Refounds(own, plan.Arbiter) {
-		to.from = s.newest(s.survey(ctx))
+		all, err := s.survey(ctx)
+		if err != nil {
+			return nil, err
+		}
+		to.from = s.newest(all)
 	} else if to, err = s.arbiter(ctx); err != nil {
 		return nil, err
 	}
@@ -308,7 +318,11 @@ func (s *Service) vetFeatures(ctx context.Context, current, next *plan.Plan) err
 	if next.Features == current.FeatureVersion() {
 		return nil
 	}
-	return checkSupport(current, next.Features, s.survey(ctx))
+	all, err := s.survey(ctx)
+	if err != nil {
+		return err
+	}
+	return checkSupport(current, next.Features, all)
 }
 
 func checkSupport(p *plan.Plan, wanted plan.Features, all []heard) error {

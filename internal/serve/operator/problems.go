@@ -15,9 +15,10 @@ import (
 // findProblems turns a cluster's state into what an operator should do, most urgent first. The
 // command line and the live page both show these sentences.
 func findProblems(c *v1.GetClusterResponse, doubts ...edgeProblem) (problems []*v1.Problem) {
+	dark := silent(c.Edges)
 	for _, s := range c.Stewards {
 		if s.Leader == "" {
-			problems = append(problems, leaderless(s, c))
+			problems = append(problems, leaderless(s, c, dark))
 		}
 	}
 	for _, e := range c.Edges {
@@ -68,18 +69,39 @@ func falseLast(b bool) int {
 	return 1
 }
 
-// silent names the nodes that do not answer.
-func silent(nodes []*v1.EdgeSummary) (names []string) {
+// silent names the nodes that were asked and do not answer, with the steward machines first.
+func silent(nodes []*v1.EdgeSummary) []string {
+	var machines, edges []string
 	for _, n := range nodes {
-		if !n.Answers && n.Health != v1.Health_HEALTH_OK && n.Health != v1.Health_HEALTH_FENCED {
-			names = append(names, n.Id)
+		switch {
+		case n.Answers, n.Unasked, n.Health == v1.Health_HEALTH_OK, n.Health == v1.Health_HEALTH_FENCED:
+		case n.StewardMachine:
+			machines = append(machines, n.Id)
+		default:
+			edges = append(edges, n.Id)
 		}
 	}
-	return names
+	return append(machines, edges...)
+}
+
+// unfound is about a steward whose search did not get to every node that may hold it.
+func unfound(s *v1.Steward) *v1.Problem {
+	p := &v1.Problem{
+		Text:     fmt.Sprintf("No leader of steward %s was found, so its links are not shown. It may well have one, since %d of the nodes that can hold it were not asked in time.", s.Id, s.Unasked),
+		Remedy:   "Look again, from a steward machine if there is one.",
+		Critical: true,
+	}
+	if len(s.Dark) > 0 {
+		p.Remedy = "Power up or reconnect the members that do not answer: " + placement.SomeOf(s.Dark) + ". " + p.Remedy
+	}
+	return p
 }
 
 // leaderless says what would give a steward its leader back.
-func leaderless(s *v1.Steward, c *v1.GetClusterResponse) *v1.Problem {
+func leaderless(s *v1.Steward, c *v1.GetClusterResponse, silent []string) *v1.Problem {
+	if s.Unasked > 0 && len(s.Waiting) == 0 {
+		return unfound(s)
+	}
 	p := &v1.Problem{Text: "Steward " + s.Id + " has no leader, so no quota moves on its links and they are not shown.", Critical: true}
 	for _, part := range []struct {
 		members []string
@@ -95,8 +117,7 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse) *v1.Problem {
 	const oldCopy = " Never attest an old copy: stop it, and start its original. If too many originals are lost for that"
 	// The replica that named the members may itself have been replaced while it was down.
 	// Even beside steward machines an edge may be a member, until they have taken over or once they are draining.
-	machinesFirst := slices.SortedStableFunc(slices.Values(c.Edges), func(a, b *v1.EdgeSummary) int { return falseLast(a.StewardMachine) - falseLast(b.StewardMachine) })
-	others := slices.DeleteFunc(silent(machinesFirst), func(name string) bool { return slices.Contains(s.Voters, name) })
+	others := slices.DeleteFunc(slices.Clone(silent), func(name string) bool { return slices.Contains(s.Voters, name) })
 	unlessReplaced := refound
 	if len(others) > 0 {
 		unlessReplaced = fmt.Sprintf("power up or reconnect %s, which may have replaced those members and be leading it. If it has no leader even then, or they are gone for good too, %s",
@@ -127,8 +148,8 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse) *v1.Problem {
 		p.Remedy = fmt.Sprintf("Power up %s; one may be enough. Otherwise %s%s, and the members that do not answer are gone for good too (%s), %s", dark, attest, oldCopy, dark, lastResort)
 	case len(s.Waiting) > 0:
 		reach := "check that they reach each other's peer ports."
-		if away := silent(c.Edges); (len(s.Lost) > 0 || len(s.Voters) == 1) && len(away) > 0 {
-			reach = fmt.Sprintf("power up or reconnect %s: with so few replicas left, they ask every node.", placement.SomeOf(away))
+		if (len(s.Lost) > 0 || len(s.Voters) == 1) && len(silent) > 0 {
+			reach = fmt.Sprintf("power up or reconnect %s: with so few replicas left, they ask every node.", placement.SomeOf(silent))
 		}
 		p.Remedy = "After a planned move, 'headroom attest all' finishes it. If they have only rebooted and this lasts, " + reach + " Otherwise " + attest + oldCopy + ", " + lastResort
 	case len(s.Dark) > 0:
@@ -180,7 +201,7 @@ type edgeProblem struct {
 
 // silentProblems tells the dark edges that freeze quota from those whose quota has returned or been freed.
 func silentProblems(unsure bool) []edgeProblem {
-	dark := func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_SILENT && !e.Answers }
+	dark := func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_SILENT && !e.Answers && !e.Unasked }
 	holds := func(e *v1.EdgeSummary) bool { return unsure || e.QuotaKbps > 0 || e.Fenced || e.Awaited }
 	return []edgeProblem{{
 		has:  func(e *v1.EdgeSummary) bool { return dark(e) && holds(e) },
@@ -193,6 +214,10 @@ func silentProblems(unsure bool) []edgeProblem {
 		has:  func(e *v1.EdgeSummary) bool { return dark(e) && !holds(e) },
 		text: "These edges are silent", cost: "No quota is held for them, and their callers cannot reserve.", critical: true,
 		remedy: fixed("Power up or reconnect them, or remove them with 'headroom retire'."),
+	}, {
+		has:  func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_SILENT && e.Unasked },
+		text: "A steward does not hear from these edges, which were too many to ask", cost: "Their quota is frozen, but they may be running.", critical: true, freezes: true,
+		remedy: fixed("'headroom status EDGE' asks one of them."),
 	}}
 }
 
@@ -319,8 +344,9 @@ func linkProblems(links []*v1.Link) (problems []*v1.Problem) {
 	}
 	if len(down) > 0 {
 		problems = append(problems, &v1.Problem{
-			Text:   "These links have been declared down: " + placement.SomeOf(down) + ". They admit and extend nothing, and what is still reserved on them is stranded.",
-			Remedy: fmt.Sprintf("Once the fibre is mended, run 'headroom link-up %s'.", target(down, "LINK")),
+			Text:     "These links have been declared down: " + placement.SomeOf(down) + ". They admit and extend nothing, and what is still reserved on them is stranded.",
+			Remedy:   fmt.Sprintf("Once the fibre is mended, run 'headroom link-up %s'.", target(down, "LINK")),
+			Critical: true,
 		})
 	}
 	if len(over) > 0 {

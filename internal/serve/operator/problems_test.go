@@ -102,7 +102,7 @@ func TestLinksAreRankedByWhatAllEdgesRefused(t *testing.T) {
 			refusing(2, true, view.Refusal{Link: 2, Rate: 99}),
 		},
 	}
-	ranked := describeCluster(p, 0, stewards, standingsOf(p, stewards)).MostRefused
+	ranked := describeCluster(p, 0, stewards, nil, standingsOf(p, stewards)).MostRefused
 	if len(ranked) != 2 || ranked[0].Id != "up0" || ranked[1].Id != "shared" || ranked[1].RefusedKbps != 60 {
 		t.Errorf("got %v", ranked)
 	}

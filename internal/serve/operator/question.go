@@ -2,8 +2,10 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -17,7 +19,7 @@ import (
 
 type topic uint8
 
-// The topics from topicPropose on change something, and need the token of an admin or an operator.
+// The topics from topicPropose to topicLinkState change something, and need the token of an admin or an operator.
 const (
 	topicLeader    topic = iota + 1 // Do you lead Steward, and which plan have you?
 	topicBooks                      // The same, with the ledger if you do.
@@ -37,6 +39,8 @@ const (
 	topicIntact                     // Your disk has lost nothing.
 	topicPutBack                    // Your disk was put back.
 	topicLinkState                  // The links in Basis are Down, or are up.
+	topicNode                       // How are you, and what do you know of Stewards?
+	topicRelayed                    // Serve this call.
 )
 
 // question is what one node asks another on an operator's behalf.
@@ -47,6 +51,8 @@ type question struct {
 	Plan    *plan.Plan
 	Token   string
 
+	Stewards     []unit.StewardID `cbor:",omitempty"`
+	Relayed      *relayed         `cbor:",omitempty"`
 	Rank         plan.Rank
 	Start        string               `cbor:",omitempty"`
 	Fences       []unit.IncarnationID `cbor:",omitempty"`
@@ -67,20 +73,29 @@ type reply struct {
 	Code    codes.Code // With Message, the answer is this error.
 	Message string
 
-	Rank     plan.Rank
-	Ordered  plan.Rank     // The node's replica of the Arbiter has committed this plan.
-	Features plan.Features // The highest feature version that the node supports.
-	Release  string        `cbor:",omitempty"`
-	Leading  bool
-	Hints    []unit.NodeID // These nodes may lead, or know who does.
-	Replica  *replica      // Set by a member that does not lead.
-	Books    *view.Steward
-	Edge     *view.Edge
-	Uses     view.Uses `cbor:",omitzero"`
-	Plan     *plan.Plan
-	Basis    basis             `cbor:",omitzero"`
-	Forfeits []lineage.LastRun `cbor:",omitempty"` // The node's replica knows of these, or did when it was discarded.
-	Runs     []lineage.LastRun `cbor:",omitempty"` // These are the last that it knew of each edge.
+	Rank      plan.Rank
+	Ordered   plan.Rank     // The node's replica of the Arbiter has committed this plan.
+	Features  plan.Features // The highest feature version that the node supports.
+	Release   string        `cbor:",omitempty"`
+	Leading   bool
+	Sightings []sighting `cbor:",omitempty"`
+	Answer    []byte     `cbor:",omitempty"` // To a relayed call.
+	Replica   *replica   // Set by a member that does not lead.
+	Books     *view.Steward
+	Edge      *view.Edge
+	Uses      view.Uses `cbor:",omitzero"`
+	Plan      *plan.Plan
+	Basis     basis             `cbor:",omitzero"`
+	Forfeits  []lineage.LastRun `cbor:",omitempty"` // The node's replica knows of these, or did when it was discarded.
+	Runs      []lineage.LastRun `cbor:",omitempty"` // These are the last that it knew of each edge.
+}
+
+// sighting is what a node knows of one steward.
+type sighting struct {
+	Steward unit.StewardID
+	Leading bool
+	Hints   []unit.NodeID // These nodes may lead, or know who does.
+	Replica *replica      // Set by a member.
 }
 
 // replica is what a member that does not lead says of itself.
@@ -108,12 +123,41 @@ func (s *Service) ask(ctx context.Context, to unit.NodeID, q question) (reply, e
 		err = wire.Unmarshal(b, &r)
 	}
 	if err != nil {
-		return r, status.Errorf(codes.Unavailable, "edge %q does not answer: %v", nodeName(s.node.Plan(), to), err)
+		return r, unanswered{nodeName(s.node.Plan(), to), err}
 	}
 	if r.Code == codes.OK && !r.answers(q) {
 		return r, status.Errorf(codes.Internal, "edge %q sent an incomplete reply", nodeName(s.node.Plan(), to))
 	}
 	return r, status.Error(r.Code, r.Message)
+}
+
+// unanswered is the failure of a question to reach a node, or of its reply to come back.
+type unanswered struct {
+	node  string
+	cause error
+}
+
+func (u unanswered) Error() string {
+	return fmt.Sprintf("edge %q does not answer: %v", u.node, u.cause)
+}
+func (u unanswered) Unwrap() error              { return u.cause }
+func (u unanswered) GRPCStatus() *status.Status { return status.New(codes.Unavailable, u.Error()) }
+
+// askWithin gives a node some time to answer, and gives it that again if it was spent waiting for a name server.
+func (s *Service) askWithin(ctx context.Context, patience time.Duration, to unit.NodeID, q question) (reply, error) {
+	attempt := func() (reply, error) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return s.ask(ctx, to, q)
+	}
+	r, err := attempt()
+	if nodes := s.node.Plan().Nodes; errors.Is(err, context.DeadlineExceeded) && int(to) < len(nodes) {
+		began := time.Now()
+		if s.awaitNames(ctx, nodes[to].PeerAddr); time.Since(began) > waveDelay {
+			return attempt()
+		}
+	}
+	return r, err
 }
 
 // answers reports whether r has the part that q asks for.
@@ -123,7 +167,7 @@ func (r *reply) answers(q question) bool {
 		return !r.Leading || r.Books != nil
 	case topicSureBooks:
 		return r.Books != nil
-	case topicEdge:
+	case topicEdge, topicNode:
 		return r.Edge != nil
 	case topicPlan:
 		return r.Plan != nil
@@ -150,6 +194,10 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 	switch q.Topic {
 	case topicLeader, topicBooks, topicLink:
 		return s.aboutSteward(q), nil
+	case topicNode:
+		return s.aboutNode(q.Stewards), nil
+	case topicRelayed:
+		return s.serveRelayed(ctx, q)
 	case topicSure, topicSureBooks:
 		return s.aboutStewardSurely(ctx, q)
 	case topicLinkBasis:
@@ -241,7 +289,8 @@ func (s *Service) aboutSteward(q question) reply {
 	})
 	r.Leading, r.Ordered = hosted && books.Leading, books.Ordered
 	if hosted && !r.Leading {
-		r.Replica = &replica{books.Generation, books.Roster, slices.Clone(books.Voters), len(books.WaitsFor) > 0, books.Needs, books.Holds, states}
+		r.Replica = replicaOf(&books)
+		r.Replica.States = states
 	}
 	switch {
 	case r.Leading && q.Topic == topicBooks:
@@ -250,16 +299,50 @@ func (s *Service) aboutSteward(q question) reply {
 		books.Edges = slices.DeleteFunc(books.Edges, func(e view.Standing) bool { return len(e.Condition.Refused) == 0 })
 		books.Links = slices.DeleteFunc(books.Links, func(l view.Link) bool { return l.Link != q.Link })
 		r.Books = &books
-	case r.Leading:
-	case hosted && books.HasLeader:
-		r.Hints = []unit.NodeID{books.Leader}
-	default:
-		r.Hints = slices.Clone(books.Voters)
-		for _, account := range s.edge().Accounts {
-			if account.Steward == q.Steward {
-				r.Hints = append(r.Hints, account.Leader)
-			}
+	}
+	return r
+}
+
+func replicaOf(books *view.Steward) *replica {
+	return &replica{Generation: books.Generation, Roster: books.Roster, Voters: books.Voters, Waiting: len(books.WaitsFor) > 0, Needs: books.Needs, Holds: books.Holds}
+}
+
+// aboutNode leaves out the edge's shares, since one search keeps the replies of hundreds of nodes.
+func (s *Service) aboutNode(stewards []unit.StewardID) reply {
+	edge := s.edge()
+	r := reply{Rank: s.node.Plan().Rank(), Release: view.Release, Edge: &edge}
+	var hosted []unit.StewardID
+	s.node.Do(func(c Core) { hosted = c.Hosted() })
+	for _, id := range hosted {
+		if slices.Contains(stewards, id) {
+			r.Sightings = append(r.Sightings, s.sightOwn(id))
+		}
+	}
+	edge.Accounts = slices.Clone(edge.Accounts)
+	for i := range edge.Accounts {
+		account := &edge.Accounts[i]
+		account.Links, account.Limits = nil, nil
+		if slices.Contains(stewards, account.Steward) {
+			r.Sightings = append(r.Sightings, sighting{Steward: account.Steward, Hints: []unit.NodeID{account.Leader}})
 		}
 	}
 	return r
+}
+
+func (s *Service) sightOwn(id unit.StewardID) sighting {
+	var (
+		books  view.Steward
+		hosted bool
+	)
+	s.Pause()
+	s.node.Do(func(c Core) { books, hosted = c.Steward(id, false) })
+	switch {
+	case !hosted:
+		return sighting{Steward: id}
+	case books.Leading:
+		return sighting{Steward: id, Replica: replicaOf(&books), Leading: true}
+	case books.HasLeader:
+		return sighting{Steward: id, Replica: replicaOf(&books), Hints: append([]unit.NodeID{books.Leader}, books.Voters...)}
+	}
+	return sighting{Steward: id, Replica: replicaOf(&books), Hints: books.Voters}
 }

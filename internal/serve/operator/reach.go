@@ -3,10 +3,11 @@ package operator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
-	"sync"
+	"syscall"
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
@@ -31,11 +32,13 @@ type reach struct {
 
 func (r reach) isCutOff() bool { return r.asked > 0 && 2*len(r.unreached) >= r.asked }
 
-// measureReach asks a sample of the nodes, and all of them if that leaves the answer open.
-func (s *Service) measureReach(ctx context.Context, p *plan.Plan, nodes []unit.NodeID) reach {
-	r := s.reachOf(ctx, p, crossSection(p, nodes))
+// measureReach goes by a sample of the nodes, and by as many as it can ask if that leaves the answer open.
+func (f *search) measureReach(ctx context.Context, nodes []unit.NodeID) reach {
+	r := f.reachOf(ctx, crossSection(f.p, nodes))
 	if r.asked < len(nodes) && min(len(r.unreached), r.asked-len(r.unreached)) > clearMinority {
-		return s.reachOf(ctx, p, nodes)
+		if wider := f.reachOf(ctx, mixed(nodes)); wider.asked > r.asked {
+			return wider
+		}
 	}
 	return r
 }
@@ -53,20 +56,21 @@ func crossSection(p *plan.Plan, nodes []unit.NodeID) []unit.NodeID {
 	return picked
 }
 
-func (s *Service) reachOf(ctx context.Context, p *plan.Plan, nodes []unit.NodeID) reach {
-	ctx, cancel := context.WithTimeout(ctx, timeToAsk(len(nodes)))
-	defer cancel()
-	missing := make([]*v1.Address, len(nodes))
-	var group sync.WaitGroup
-	for i, id := range nodes {
-		group.Go(func() {
-			if _, err := s.ask(ctx, id, question{Topic: topicLeader, Steward: plan.Arbiter}); err != nil {
-				missing[i] = addressOf(p, id)
-			}
-		})
+// reachOf stops at the first node that it cannot afford to ask. Any later ones were asked for being silent, and are no fair sample.
+func (f *search) reachOf(ctx context.Context, nodes []unit.NodeID) (r reach) {
+	f.budget = max(f.budget, reachSample)
+	f.hearOut(ctx, nodes)
+	if end := slices.IndexFunc(nodes, func(id unit.NodeID) bool { return f.presence[id] < answered }); end >= 0 {
+		nodes = nodes[:end]
 	}
-	group.Wait()
-	return reach{len(missing), slices.DeleteFunc(missing, func(a *v1.Address) bool { return a == nil })}
+	for _, id := range slices.Sorted(slices.Values(nodes)) {
+		if r.asked++; f.presence[id] == mute {
+			address := addressOf(f.p, id)
+			address.Refuses = errors.Is(f.words[id].err, syscall.ECONNREFUSED)
+			r.unreached = append(r.unreached, address)
+		}
+	}
+	return r
 }
 
 func addressOf(p *plan.Plan, id unit.NodeID) *v1.Address {

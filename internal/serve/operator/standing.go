@@ -2,9 +2,7 @@ package operator
 
 import (
 	"cmp"
-	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -15,15 +13,6 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
-
-// unheardTimeout is short, because every look at a cluster with a dead edge waits for it.
-const unheardTimeout = askTimeout / 2
-
-// timeToAsk allows for a first connection to each of many nodes, since handshakes take turns.
-func timeToAsk(nodes int) time.Duration {
-	const each, most = 2 * time.Millisecond, 2 * askTimeout
-	return min(unheardTimeout+time.Duration(max(nodes-maxParallel, 0))*each, most)
-}
 
 // standing is all that is known of one edge: its accounts taken together, and its own word if it was asked.
 type standing struct {
@@ -95,57 +84,44 @@ func (s *standing) add(e view.Standing) {
 // answers reports whether the node is known to run.
 func (s *standing) answers() bool { return s.own != nil || s.accounts > 0 && !s.silent && !s.asked }
 
-// askUnheard asks the nodes that some steward does not hear from, to tell the dark from the stuck.
-func (s *Service) askUnheard(ctx context.Context, p *plan.Plan, edges []standing) {
-	var nodes, others []unit.NodeID
-	for _, id := range p.Unretired() {
-		if e := &edges[id]; e.accounts == 0 || e.silent {
-			nodes = append(nodes, id)
-		} else if e.leaderless {
-			others = append(others, id)
+// isUnclear reports whether the stewards' word leaves it open whether the node runs, or whether it admits.
+func (s *standing) isUnclear() bool { return s.accounts == 0 || s.silent || s.leaderless }
+
+// worthAsking lists the nodes whose own word would add to the stewards', with those first of which least is known.
+func worthAsking(p *plan.Plan, edges []standing) []unit.NodeID {
+	var machines, unheard, doubted, unsure []unit.NodeID
+	for _, id := range mixed(p.Unretired()) {
+		switch e := &edges[id]; {
+		case p.Nodes[id].StewardMachine:
+			machines = append(machines, id)
+		case e.accounts == 0, e.silent:
+			unheard = append(unheard, id)
+		case e.doubted():
+			doubted = append(doubted, id)
+		case e.leaderless:
+			unsure = append(unsure, id)
 		}
 	}
-	// Some steward hears from these, so they are known to run. The health of those that are not asked is shown as unknown.
-	nodes = append(nodes, others[:min(len(others), maxParallel)]...)
-	ctx, cancel := context.WithTimeout(ctx, timeToAsk(len(nodes)))
-	defer cancel()
-	var group sync.WaitGroup
-	for _, id := range nodes {
-		e := &edges[id]
-		e.asked = true
-		group.Go(func() {
-			if r, err := s.ask(ctx, id, question{Topic: topicEdge}); err == nil {
-				e.own = r.Edge
-				e.Release, e.Rejects = r.Release, r.Edge.Rejects
-				e.DiskStalled, e.DiskTrusted, e.ClockSuspect = r.Edge.DiskStalled, r.Edge.DiskTrusted, !r.Edge.Clock.Trusted
-				if !p.Nodes[id].StewardMachine {
-					e.hearDoubt(r.Edge)
-				}
-			}
-		})
-	}
-	group.Wait()
+	return slices.Concat(machines, unheard, doubted, unsure)
 }
 
-// askDoubters asks some of the edges that are fenced or in doubt, and that askUnheard did not, about their fences.
-func (s *Service) askDoubters(ctx context.Context, edges []standing) {
-	ctx, cancel := context.WithTimeout(ctx, unheardTimeout)
-	defer cancel()
-	var group sync.WaitGroup
-	asked := 0
-	for id := range edges {
+// addOwnWords adds what a search has heard from the nodes themselves, which tells the dark from the stuck.
+func addOwnWords(f *search, edges []standing) {
+	for id, h := range f.words {
 		e := &edges[id]
-		if asked == maxParallel || e.asked || e.silent || !e.doubted() {
+		e.asked = e.isUnclear()
+		if h.err != nil {
 			continue
 		}
-		asked++
-		group.Go(func() {
-			if r, err := s.ask(ctx, unit.NodeID(id), question{Topic: topicEdge}); err == nil {
-				e.hearDoubt(r.Edge)
-			}
-		})
+		if !f.p.Nodes[id].StewardMachine && (e.asked || e.doubted()) {
+			e.hearDoubt(h.Edge)
+		}
+		if e.asked {
+			e.own = h.Edge
+			e.Release, e.Rejects = h.Release, h.Edge.Rejects
+			e.DiskStalled, e.DiskTrusted, e.ClockSuspect = h.Edge.DiskStalled, h.Edge.DiskTrusted, !h.Edge.Clock.Trusted
+		}
 	}
-	group.Wait()
 }
 
 func (s *standing) hearDoubt(e *view.Edge) {
@@ -163,7 +139,7 @@ func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.Edg
 	out := &v1.EdgeSummary{
 		Id: n.Name, Region: n.Region, Labels: describeLabels(n.Labels), Health: s.health(n), Version: s.Release,
 		QuotaKbps: float64(s.quota), Fenced: s.fenced, Awaited: s.awaited, Horizon: timestamp(s.horizon), Rejects: describeRejects(s.Rejects),
-		StewardMachine: n.StewardMachine,
+		StewardMachine: n.StewardMachine, Unasked: s.isUnclear() && !s.asked,
 	}
 	if s.Release != "" && !n.StewardMachine { // Such a machine has no quota to fence.
 		out.PowerLoss = describePowerLoss(s.DiskTrusted)

@@ -147,7 +147,7 @@ func TestAnEdgeInDoubtIsNeverOKAndIsToldWhatEndsIt(t *testing.T) {
 		edges := make([]standing, len(p.Nodes))
 		s.accounts = 1
 		edges[0] = s
-		if c := describeCluster(p, 0, nil, edges); c.Edges[0].Health != v1.Health_HEALTH_FENCED || !strings.Contains(advice(c), want) {
+		if c := describeCluster(p, 0, nil, nil, edges); c.Edges[0].Health != v1.Health_HEALTH_FENCED || !strings.Contains(advice(c), want) {
 			t.Errorf("want %q; it is %v, and says:\n%s", want, c.Edges[0].Health, advice(c))
 		}
 	}

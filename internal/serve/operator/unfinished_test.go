@@ -24,7 +24,7 @@ func TestStatusTellsOfAnOrderThatStandsAndACopyThatIsUnread(t *testing.T) {
 		edges := make([]standing, len(p.Nodes))
 		edges[0] = standing{accounts: 1, awaited: true}
 		edges[0].hearDoubt(&edge)
-		if got := advice(describeCluster(p, 0, nil, edges)); !strings.Contains(got, want) {
+		if got := advice(describeCluster(p, 0, nil, nil, edges)); !strings.Contains(got, want) {
 			t.Errorf("want %q, and it says:\n%s", want, got)
 		}
 	}

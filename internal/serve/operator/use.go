@@ -14,9 +14,7 @@ func (s *Service) GetUse(ctx context.Context, r *v1.GetUseRequest) (*v1.GetUseRe
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	answer, err := s.ask(ctx, id, question{Topic: topicUse, Cursor: int(r.Cursor)})
+	answer, err := s.askWithin(ctx, askTimeout, id, question{Topic: topicUse, Cursor: int(r.Cursor)})
 	if err != nil {
 		return nil, err
 	}

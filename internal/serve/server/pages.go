@@ -94,14 +94,7 @@ func (b *background) readerOptions() connect.HandlerOption {
 
 // servePages serves a method that answers with a page.
 func servePages[Q any, A pageMessage](a *admission, s *rpc.Server, r routes, name string, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) A) {
-	read := func(ctx context.Context, m *Q, header http.Header) (*rpc.Encoded, error) {
-		select {
-		case a.pages <- struct{}{}:
-			defer func() { <-a.pages }()
-		case <-ctx.Done():
-			return nil, cutShort(ctx)
-		}
-		a.background.pause()
+	serveReaders(s, r, a.background, name, a.pages, func(ctx context.Context, m *Q, header http.Header) (*rpc.Encoded, error) {
 		request, flaw := convert(m)
 		answer, err := a.await(ctx, request, flaw)
 		if err != nil {
@@ -109,6 +102,20 @@ func servePages[Q any, A pageMessage](a *admission, s *rpc.Server, r routes, nam
 		}
 		time.Sleep(a.background.listed(len(answer.Page.Reservations)+len(answer.Page.Events), wantsJSON(header)))
 		return newResponse(a.background, answer, respond).encodedFor(header)
+	})
+}
+
+// serveReaders serves a method whose answer may be large. A call keeps one of the places until its answer is encoded.
+func serveReaders[Q any](s *rpc.Server, r routes, b *background, name string, places chan struct{}, answer func(context.Context, *Q, http.Header) (*rpc.Encoded, error)) {
+	read := func(ctx context.Context, m *Q, header http.Header) (*rpc.Encoded, error) {
+		select {
+		case places <- struct{}{}:
+			defer func() { <-places }()
+		case <-ctx.Done():
+			return nil, cutShort(ctx)
+		}
+		b.pause()
+		return answer(ctx, m, header)
 	}
 	s.RegisterUnary(name, func(stream *rpc.Stream) error {
 		m := new(Q)
@@ -124,5 +131,5 @@ func servePages[Q any, A pageMessage](a *admission, s *rpc.Server, r routes, nam
 	forClients(r, name, func(ctx context.Context, m *Q) (*rpc.Encoded, error) {
 		info, _ := connect.CallInfoForHandlerContext(ctx)
 		return read(ctx, m, info.RequestHeader())
-	}, a.background.readerOptions())
+	}, b.readerOptions())
 }

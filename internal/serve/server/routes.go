@@ -53,8 +53,8 @@ func forClients[Q, A any](routes routes, name string, method func(context.Contex
 
 // forAdmin adds a method of AdminService. Its bodies are not counted, since a plan can be larger than any
 // client's share, and only an operator can send one.
-func forAdmin[Q, A any](routes routes, name string, method func(context.Context, *Q) (*A, error)) {
-	handler := unary(name, method, maxAdminBytes, options)
+func forAdmin[Q, A any](routes routes, o *operator.Service, name string, method func(context.Context, *Q) (*A, error)) {
+	handler := unary(name, operator.Front(o, name, method), maxAdminBytes, options)
 	routes.post(name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		handler.ServeHTTP(w, r.WithContext(operator.WithToken(r.Context(), bearerToken(r.Header.Get("Authorization")))))
 	}))

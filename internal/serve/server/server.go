@@ -118,11 +118,10 @@ func New(c Config) (*Server, error) {
 		Log:            c.Log,
 	})
 
-	v1.RegisterStatusServiceServer(s.http2, s.operator)
 	healthpb.RegisterHealthServer(s.http2, health)
 	reflection.Register(s.http2)
 	admission.register(s.http2, routes)
-	routes.operator(s.operator, background)
+	routes.operator(s.http2, s.operator, background)
 	routes.health(health)
 	routes.mux.Handle("GET /metrics", guard.protect("/metrics", registry.Handler()))
 	page.Register(routes.mux)
