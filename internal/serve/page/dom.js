@@ -12,7 +12,9 @@ export function element(tag, attributes, ...children) {
 // fill gives an element these children, and touches only what differs. Replacing them would clear the
 // reader's selection and focus at every refresh.
 export function fill(id, ...children) {
+  const focused = document.activeElement;
   patch(byId(id), element("div", {}, ...children));
+  if (document.activeElement !== focused) focused.focus({ preventScroll: true }); // a row loses it when it moves up
 }
 
 const keyOf = (node) => node.dataset?.key ?? "";
@@ -28,10 +30,19 @@ function patch(old, next) {
     }
     if (!have) old.append(want);
     else if (have.isEqualNode(want)) return;
-    else if (have.nodeName !== want.nodeName || have.nodeType === Node.TEXT_NODE || !sameAttributes(have, want)) have.replaceWith(want);
-    else patch(have, want);
+    else if (have.nodeName !== want.nodeName || have.nodeType === Node.TEXT_NODE) have.replaceWith(want);
+    else {
+      copyAttributes(want, have);
+      patch(have, want);
+    }
   });
   while (old.childNodes.length > wanted.length) old.lastChild.remove();
 }
 
-const sameAttributes = (a, b) => a.cloneNode().isEqualNode(b.cloneNode());
+function copyAttributes(from, to) {
+  for (const name of to.getAttributeNames()) if (!from.hasAttribute(name)) to.removeAttribute(name);
+  for (const { name, value } of from.attributes) {
+    if (name === "style") to.style.cssText = value; // the page's policy forbids setting it as an attribute
+    else to.setAttribute(name, value);
+  }
+}

@@ -3,7 +3,6 @@ import { recentRejects } from "./rejects.js";
 
 const linksAtFirst = 30;
 const shownProblems = 8;
-const shownRefusing = 10;
 const shownHolders = 20;
 
 const reasons = {
@@ -15,7 +14,7 @@ const reasons = {
   linkDown: "Link down",
 };
 
-const wanted = { links: linksAtFirst, linkFilter: "", openLink: null };
+const wanted = { links: linksAtFirst, linkFilter: "", openLink: null, allHolders: false };
 
 const count = new Intl.NumberFormat("en", { maximumFractionDigits: 1 }).format;
 const counted = (n, thing) => `${count(n)} ${thing}${n === 1 ? "" : "s"}`;
@@ -50,7 +49,7 @@ function linkName(link) {
 
 // Slack is drawn as free, since any edge that needs it can have it.
 function linkRow(link) {
-  const bar = element("div", { class: "bar free" });
+  const bar = element("div", { class: link.down ? "bar down" : "bar free" });
   for (const name of ["reserved", "frozen"]) {
     const part = tile(name);
     part.style.width = `${(100 * link[`${name}Kbps`]) / (link.capacityKbps + link.excessKbps)}%`;
@@ -58,7 +57,8 @@ function linkRow(link) {
   }
   const name = element("button", { value: link.id, "aria-expanded": link.id === wanted.openLink }, linkName(link));
   return element("tr", { "data-key": `link ${link.id}`, title: labelled(`${link.id}, kept by steward ${link.steward}`, link) },
-    cell(name, bar), figure(link.capacityKbps ? rate(link.capacityKbps) : "removed"), figure(share(link.reservedKbps, link)), figure(share(link.frozenKbps, link)));
+    cell(name, bar), figure(link.capacityKbps ? rate(link.capacityKbps) : "removed"), figure(share(link.reservedKbps, link)), figure(share(link.frozenKbps, link)),
+    figure(link.refusedKbps ? rate(link.refusedKbps) : "–"));
 }
 
 function holderRow(holder) {
@@ -69,18 +69,19 @@ function holderRow(holder) {
 
 function holdersOf({ link, leader, holders, limits }) {
   const frozenFirst = (a, b) => (health(a) === "ok") - (health(b) === "ok") || b.reservedKbps - a.reservedKbps;
+  const shown = wanted.allHolders ? holders.length : shownHolders;
   const head = row(element("th", { class: "name" }, "Holder"), element("th", {}, "Quota"), element("th", {}, "Reserved"));
   return [
     note(`Of what is free, ${rate(link.slackKbps)} is ready at edges and ${rate(link.poolKbps)} is in the pool. Steward ${link.steward} keeps the books, led by ${leader}.`),
     ...limits.map((limit) => note(`Class ${limit.class} and those after it hold ${rate(limit.reservedKbps)}, and may hold ${rate(limit.limitKbps)}.`)),
-    element("table", {}, head, ...holders.toSorted(frozenFirst).slice(0, shownHolders).map(holderRow)),
-    ...(holders.length > shownHolders ? [note(`Showing ${shownHolders} of ${count(holders.length)} holders.`)] : []),
+    element("table", {}, head, ...holders.toSorted(frozenFirst).slice(0, shown).map(holderRow)),
+    ...(holders.length > shownHolders ? [element("button", { id: "all-holders", "aria-expanded": wanted.allHolders }, `All ${count(holders.length)} holders`)] : []),
   ];
 }
 
 function showLinks(cluster, open) {
   const details = (link) =>
-    element("tr", { class: "holders", "data-key": `holders ${link.id}` }, element("td", { colspan: 4 }, ...(open.link ? holdersOf(open) : [note(open.message)])));
+    element("tr", { class: "holders", "data-key": `holders ${link.id}` }, element("td", { colspan: 5 }, ...(open.link ? holdersOf(open) : [note(open.message)])));
   fill("links", ...cluster.links.flatMap((link) => (link.id === open?.id ? [linkRow(link), details(link)] : [linkRow(link)])));
   fill("frozen", cluster.frozenLinks ? `frozen by silent edges or fences: ${rate(cluster.frozenKbps)} on ${counted(cluster.frozenLinks, "link")}` : "frozen: nothing");
   fill("shown", cluster.matchingLinks ? `Showing ${count(cluster.links.length)} of ${counted(cluster.matchingLinks, "link")}.` : "No link to show.");
@@ -90,9 +91,12 @@ function showLinks(cluster, open) {
 // Odd parts are the commands that a remedy quotes, which one click then selects whole.
 const withCommands = (text) => text.split(/'(headroom (?:\\.|[^'\\])*)'/).map((part, i) => (i % 2 ? element("code", {}, part) : part));
 
-function stateOf({ cutOff, seenFrom, problems, edges }) {
+function stateOf({ cutOff, refusing, seenFrom, problems, edges }) {
   const critical = problems.filter((problem) => problem.critical).length;
-  if (cutOff) return ["critical", `This node, ${seenFrom}, is cut off. Open the page on one that it does not reach.`];
+  if (cutOff) return ["critical", `Half of the nodes or more do not answer ${seenFrom}. Either it is cut off, or they are down. If one of them serves this page, go by that.`];
+  if (refusing) {
+    return ["critical", `${counted(critical, "problem")} to mend. Half of the nodes or more refuse connections, so they are taken to be stopped. If a firewall refuses for them, look from beyond it.`];
+  }
   if (critical) return ["critical", `${counted(critical, "problem")} to mend.`];
   if (problems.length) return ["", `Nothing is critical, but see ${problems.length === 1 ? "this note" : "these notes"}.`];
   if (edges.some((edge) => health(edge) !== "ok")) return ["", "No problem is known, but some nodes have not been heard yet."];
@@ -112,7 +116,7 @@ function showProblems(cluster) {
 }
 
 function showRefused({ mostRefused }) {
-  fill("refused", ...mostRefused.slice(0, shownRefusing).map((link) => row(cell(linkName(link)), figure(rate(link.refusedKbps)), figure(share(link.reservedKbps, link)))));
+  fill("refused", ...mostRefused.map((link) => row(cell(linkName(link)), figure(rate(link.refusedKbps)), figure(share(link.reservedKbps, link)))));
   byId("refusing").hidden = mostRefused.length === 0;
 }
 
@@ -144,7 +148,7 @@ function show(cluster, open) {
     `Topology version ${cluster.planVersion}. Seen from ${cluster.seenFrom} at ${time(cluster.gatheredAt)}.`);
   showProblems(cluster);
   showRejects(cluster);
-  byId("cluster").hidden = cluster.cutOff; // it would show a healthy cluster as dead
+  byId("nodes").hidden = cluster.cutOff; // it would show healthy nodes as dead; links come from their leaders, and are right from anywhere
   showLinks(cluster, open);
   showRefused(cluster);
   showEdges(edges);
@@ -161,15 +165,22 @@ function ask(method, request) {
   return fetch(`headroom.v1.StatusService/${method}`, { method: "POST", headers, body: JSON.stringify(request), signal: AbortSignal.timeout(10_000) });
 }
 
+// A machine that refuses a connection is in reach, so a node that only such machines fail is not cut off.
+async function lookAtCluster(request) {
+  const response = await ask("GetCluster", request);
+  const body = response.status === 401 ? {} : await response.json();
+  if (body.cutOff && body.unreached.every((node) => node.refuses)) return lookAtCluster({ ...request, unreachedAreDown: true });
+  return [response, { ...body, refusing: request.unreachedAreDown }];
+}
+
 async function refresh() {
   const { links, linkFilter, openLink: id } = wanted;
-  const [response, open] = await Promise.all([
-    ask("GetCluster", { links, linkFilter }),
+  const [[response, body], open] = await Promise.all([
+    lookAtCluster({ links, linkFilter }),
     id === null ? null : ask("GetLink", { id }).then(async (answer) => ({ id, ...(await answer.json()) })),
   ]);
   byId("login").hidden = response.status !== 401;
   if (response.status === 401) return token ? "That token was refused." : "This edge needs a token. One with the role read is enough.";
-  const body = await response.json();
   if (!response.ok) return `The edge answered with an error: ${body.message}`;
   show(body, open);
   refreshMs = Math.max(1000, 5 * (body.edges.length + body.links.length)); // a refresh costs the edge CPU in proportion
@@ -194,7 +205,8 @@ byId("login").addEventListener("submit", (event) => {
 byId("search").addEventListener("input", ({ target }) => want({ linkFilter: target.value.trim(), links: linksAtFirst }));
 byId("more").addEventListener("click", () => want({ links: 4 * wanted.links }));
 byId("links").addEventListener("click", ({ target }) => {
-  if (target.matches("button")) want({ openLink: target.value === wanted.openLink ? null : target.value });
+  if (target.id === "all-holders") want({ allHolders: !wanted.allHolders });
+  else if (target.matches("button")) want({ openLink: target.value === wanted.openLink ? null : target.value, allHolders: false });
 });
 
 async function poll() {

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -74,14 +75,14 @@ onload = async () => {
 };
 </script>`
 
-// serve answers GetCluster with what look makes of the request and its number, and GetLink with two holders.
+// serve answers GetCluster with what look makes of the request and its number, and GetLink with 25 holders.
 func serve(look func(r *v1.GetClusterRequest, n int) *v1.GetClusterResponse) http.HandlerFunc {
 	var looks atomic.Int64
 	return func(w http.ResponseWriter, r *http.Request) {
-		var answer proto.Message = &v1.GetLinkResponse{Link: &v1.Link{}, Holders: []*v1.Holder{
+		var answer proto.Message = &v1.GetLinkResponse{Link: &v1.Link{}, Holders: append([]*v1.Holder{
 			{Edge: "a", QuotaKbps: 9e3, ReservedKbps: 8e3, Health: v1.Health_HEALTH_OK},
 			{Edge: markup, QuotaKbps: 5e3, Health: v1.Health_HEALTH_SILENT},
-		}}
+		}, slices.Repeat([]*v1.Holder{{Edge: "idle", Health: v1.Health_HEALTH_OK}}, 23)...)}
 		if r.URL.Path == v1.StatusService_GetCluster_FullMethodName {
 			request := new(v1.GetClusterRequest)
 			body, _ := io.ReadAll(r.Body)
@@ -175,13 +176,46 @@ func TestAnIdleNetworkIsHealthyAndItsBarsAreEmpty(t *testing.T) {
 	wantAll(t, document, "Healthy:", `<div class="bar free"><i class="reserved" style="width: 0%;"></i><i class="frozen" style="width: 0%;"></i></div>`)
 }
 
-func TestACutOffNodeShowsOnlyThatAndLinksToOthers(t *testing.T) {
-	document := render(t, serve(func(*v1.GetClusterRequest, int) *v1.GetClusterResponse {
+func halfUnreached(refuses bool) http.HandlerFunc {
+	return serve(func(r *v1.GetClusterRequest, _ int) *v1.GetClusterResponse {
 		c := smallCluster()
-		c.CutOff, c.Unreached = true, []*v1.Address{{Id: "b", Url: "https://b.example:7101"}}
+		if r.UnreachedAreDown {
+			c.Problems = []*v1.Problem{{Text: "These edges are silent: b.", Critical: true}}
+		} else {
+			c.CutOff, c.Unreached = true, []*v1.Address{{Id: "b", Url: "https://b.example:7101", Refuses: refuses}}
+		}
 		return c
-	}), "")
-	wantAll(t, document, "This node, a, is cut off", `<a href="https://b.example:7101/">b</a>`, `<main id="cluster" hidden`)
+	})
+}
+
+func TestANodeThatMayBeCutOffShowsItsLinksButJudgesNoNode(t *testing.T) {
+	wantAll(t, render(t, halfUnreached(false), ""),
+		"Either it is cut off, or they are down", `<a href="https://b.example:7101/">b</a>`, `<main id="cluster">`, "idle</button>", `<div id="nodes" hidden`)
+}
+
+func TestNodesThatRefuseConnectionsAreShownAsDead(t *testing.T) {
+	wantAll(t, render(t, halfUnreached(true), ""), "These edges are silent: b.", "taken to be stopped", `aria-label="Other nodes"></nav>`, `<div id="nodes">`)
+}
+
+func TestEveryRefusalAndHolderCanBeSeenAndTheKeyboardKeepsItsPlace(t *testing.T) {
+	document := render(t, serve(func(_ *v1.GetClusterRequest, n int) *v1.GetClusterResponse {
+		c := bigCluster()
+		c.Edges, c.MostRefused = c.Edges[990:], slices.Clone(c.Links)
+		c.Links[29].RefusedKbps, c.Links[29].Down = 7e3, true
+		if n%2 == 0 {
+			slices.Reverse(c.Links)
+		}
+		return c
+	}), `const link = () => page.querySelector("button[value=link-29]");
+		link().focus();
+		link().click();
+		await sleep(4);
+		const kept = page.activeElement === link();
+		byId("all-holders")?.click();
+		await sleep(1);
+		return ["focus " + kept, link().closest("tr").textContent, link().nextSibling.className,
+			byId("refused").rows.length + " refuse", page.querySelector(".holders table").rows.length - 1 + " hold"].join("|")`)
+	wantAll(t, document, "focus true|", "7 Mbps|bar down|", "|30 refuse|", "|25 hold")
 }
 
 func TestOnAPhoneALinkIsFoundAndOpenedAndACommandStaysSelected(t *testing.T) {
