@@ -104,7 +104,7 @@ func TestOnlyASideWithAtMostHalfIsCutOff(t *testing.T) {
 	}
 }
 
-// seatWith gives every steward a leader on the last node, and an account for each edge that shares its links.
+// seatWith gives every steward a leader on the last host, and an account for each edge that shares its links.
 func (f *fleet) seatWith(p *plan.Plan, account func(unit.NodeID) view.Standing) {
 	for id := range p.Stewards {
 		books := view.Steward{Steward: unit.StewardID(id)}
@@ -113,7 +113,7 @@ func (f *fleet) seatWith(p *plan.Plan, account func(unit.NodeID) view.Standing) 
 			e.Node = node
 			books.Edges = append(books.Edges, e)
 		}
-		f.seat(unit.NodeID(len(f.nodes)-1), books)
+		f.seat(slices.Max(p.Hosts()), books)
 	}
 }
 
