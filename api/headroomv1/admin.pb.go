@@ -27,7 +27,7 @@ type Disk int32
 
 const (
 	Disk_DISK_UNSPECIFIED Disk = 0
-	// It has lost nothing and has not been cloned, so its replicas need not wait for other members.
+	// It has lost nothing and has not been cloned, so its replicas need not wait for other members, and its edge may go on with its log.
 	Disk_DISK_INTACT Disk = 1
 	// It was put back to an earlier state, so nothing on it is to be believed.
 	Disk_DISK_PUT_BACK Disk = 2
@@ -552,13 +552,18 @@ func (x *SuggestAddressesResponse) GetMoved() uint32 {
 
 type ProposePlanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Proposing the plan in force voids every basis that GetPlan has given so far.
+	// Ignored.
+	//
+	// Deprecated: Marked as deprecated in headroom/v1/admin.proto.
 	Plan  []byte `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	Basis []byte `protobuf:"bytes,2,opt,name=basis,proto3" json:"basis,omitempty"`
 	// The highest feature version that the program which made the plan supports. It drops what it does not know.
 	SupportedFeatures uint32 `protobuf:"varint,3,opt,name=supported_features,json=supportedFeatures,proto3" json:"supported_features,omitempty"`
 	// The operator's word that the disks of the silent nodes that the plan retires are lost, with any copies of others' logs.
-	DiskLost      bool `protobuf:"varint,4,opt,name=disk_lost,json=diskLost,proto3" json:"disk_lost,omitempty"`
+	DiskLost bool `protobuf:"varint,4,opt,name=disk_lost,json=diskLost,proto3" json:"disk_lost,omitempty"`
+	// The change, which names exactly the plan that it was made from and the one that it gives.
+	// A change of nothing voids every basis that GetPlan has given so far.
+	Change        []byte `protobuf:"bytes,5,opt,name=change,proto3" json:"change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +598,7 @@ func (*ProposePlanRequest) Descriptor() ([]byte, []int) {
 	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
+// Deprecated: Marked as deprecated in headroom/v1/admin.proto.
 func (x *ProposePlanRequest) GetPlan() []byte {
 	if x != nil {
 		return x.Plan
@@ -619,6 +625,13 @@ func (x *ProposePlanRequest) GetDiskLost() bool {
 		return x.DiskLost
 	}
 	return false
+}
+
+func (x *ProposePlanRequest) GetChange() []byte {
+	if x != nil {
+		return x.Change
+	}
+	return nil
 }
 
 type ProposePlanResponse struct {
@@ -660,9 +673,9 @@ func (*ProposePlanResponse) Descriptor() ([]byte, []int) {
 type EndFencesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Edge  string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
-	// The restored reservations take their bandwidth from the fence. Without this they are dropped.
+	// Ignored: a running edge keeps its reservations in any case.
 	KeepRestored bool `protobuf:"varint,2,opt,name=keep_restored,json=keepRestored,proto3" json:"keep_restored,omitempty"`
-	// GetEdge's start, as the operator saw it. The call fails if the edge has been in doubt again since.
+	// GetEdge's start, as the operator saw it. The call fails if the edge has been fenced again since.
 	// Empty means whichever start it has now.
 	Start string `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	// Answer once the edge has taken the order. GetEdge then shows when it has been carried out.
@@ -872,10 +885,12 @@ func (*ForfeitResponse) Descriptor() ([]byte, []int) {
 }
 
 type AttestRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Edge          string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
-	Disk          Disk                   `protobuf:"varint,2,opt,name=disk,proto3,enum=headroom.v1.Disk" json:"disk,omitempty"`
-	Basis         []byte                 `protobuf:"bytes,3,opt,name=basis,proto3" json:"basis,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Edge  string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	Disk  Disk                   `protobuf:"varint,2,opt,name=disk,proto3,enum=headroom.v1.Disk" json:"disk,omitempty"`
+	Basis []byte                 `protobuf:"bytes,3,opt,name=basis,proto3" json:"basis,omitempty"`
+	// The edge's start does without these backups' copies, and loses whatever only they have.
+	GiveUpBackups []string `protobuf:"bytes,4,rep,name=give_up_backups,json=giveUpBackups,proto3" json:"give_up_backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -927,6 +942,13 @@ func (x *AttestRequest) GetDisk() Disk {
 func (x *AttestRequest) GetBasis() []byte {
 	if x != nil {
 		return x.Basis
+	}
+	return nil
+}
+
+func (x *AttestRequest) GetGiveUpBackups() []string {
+	if x != nil {
+		return x.GiveUpBackups
 	}
 	return nil
 }
@@ -1110,12 +1132,13 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +
 	"\x18SuggestAddressesResponse\x12\x14\n" +
-	"\x05moved\x18\x01 \x01(\rR\x05moved\"\x8a\x01\n" +
-	"\x12ProposePlanRequest\x12\x12\n" +
-	"\x04plan\x18\x01 \x01(\fR\x04plan\x12\x14\n" +
+	"\x05moved\x18\x01 \x01(\rR\x05moved\"\xa6\x01\n" +
+	"\x12ProposePlanRequest\x12\x16\n" +
+	"\x04plan\x18\x01 \x01(\fB\x02\x18\x01R\x04plan\x12\x14\n" +
 	"\x05basis\x18\x02 \x01(\fR\x05basis\x12-\n" +
 	"\x12supported_features\x18\x03 \x01(\rR\x11supportedFeatures\x12\x1b\n" +
-	"\tdisk_lost\x18\x04 \x01(\bR\bdiskLost\"\x15\n" +
+	"\tdisk_lost\x18\x04 \x01(\bR\bdiskLost\x12\x16\n" +
+	"\x06change\x18\x05 \x01(\fR\x06change\"\x15\n" +
 	"\x13ProposePlanResponse\"\x92\x01\n" +
 	"\x10EndFencesRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12#\n" +
@@ -1128,11 +1151,12 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12=\n" +
 	"\fsilent_since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vsilentSince\x12\x14\n" +
 	"\x05basis\x18\x03 \x01(\fR\x05basis\"\x11\n" +
-	"\x0fForfeitResponse\"`\n" +
+	"\x0fForfeitResponse\"\x88\x01\n" +
 	"\rAttestRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12%\n" +
 	"\x04disk\x18\x02 \x01(\x0e2\x11.headroom.v1.DiskR\x04disk\x12\x14\n" +
-	"\x05basis\x18\x03 \x01(\fR\x05basis\"\x10\n" +
+	"\x05basis\x18\x03 \x01(\fR\x05basis\x12&\n" +
+	"\x0fgive_up_backups\x18\x04 \x03(\tR\rgiveUpBackups\"\x10\n" +
 	"\x0eAttestResponse\"i\n" +
 	"\x13SetLinkStateRequest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x12\n" +

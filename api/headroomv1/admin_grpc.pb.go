@@ -55,12 +55,12 @@ type AdminServiceClient interface {
 	// SuggestAddresses has edges try other peer addresses for a while, beside those in the plan.
 	// That is how a cluster whose machines have moved can commit the plan that says so.
 	SuggestAddresses(ctx context.Context, in *SuggestAddressesRequest, opts ...grpc.CallOption) (*SuggestAddressesResponse, error)
-	// EndFences ends the fence on a running edge's old quota, and answers once it has ended.
+	// EndFences gives a running edge its fenced quota back, and answers once it has that.
 	EndFences(ctx context.Context, in *EndFencesRequest, opts ...grpc.CallOption) (*EndFencesResponse, error)
 	// Forfeit returns a dead edge's quota and fences to the pools. It fails with failed_precondition
 	// if the edge answers, or if a steward hears from it.
 	Forfeit(ctx context.Context, in *ForfeitRequest, opts ...grpc.CallOption) (*ForfeitResponse, error)
-	// Attest passes on an operator's word about one running edge's disk.
+	// Attest passes on an operator's word about one running edge's disk, or about the backups that it waits for.
 	Attest(ctx context.Context, in *AttestRequest, opts ...grpc.CallOption) (*AttestResponse, error)
 	// SetLinkState declares links cut or mended, and answers once their stewards have committed that.
 	// If a name is unknown, nothing changes. It fails with aborted if a link was declared otherwise since the basis.
@@ -190,12 +190,12 @@ type AdminServiceServer interface {
 	// SuggestAddresses has edges try other peer addresses for a while, beside those in the plan.
 	// That is how a cluster whose machines have moved can commit the plan that says so.
 	SuggestAddresses(context.Context, *SuggestAddressesRequest) (*SuggestAddressesResponse, error)
-	// EndFences ends the fence on a running edge's old quota, and answers once it has ended.
+	// EndFences gives a running edge its fenced quota back, and answers once it has that.
 	EndFences(context.Context, *EndFencesRequest) (*EndFencesResponse, error)
 	// Forfeit returns a dead edge's quota and fences to the pools. It fails with failed_precondition
 	// if the edge answers, or if a steward hears from it.
 	Forfeit(context.Context, *ForfeitRequest) (*ForfeitResponse, error)
-	// Attest passes on an operator's word about one running edge's disk.
+	// Attest passes on an operator's word about one running edge's disk, or about the backups that it waits for.
 	Attest(context.Context, *AttestRequest) (*AttestResponse, error)
 	// SetLinkState declares links cut or mended, and answers once their stewards have committed that.
 	// If a name is unknown, nothing changes. It fails with aborted if a link was declared otherwise since the basis.

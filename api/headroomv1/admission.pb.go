@@ -1564,7 +1564,11 @@ type Event struct {
 	Kind  Kind                   `protobuf:"varint,1,opt,name=kind,proto3,enum=headroom.v1.Kind" json:"kind,omitempty"`
 	At    *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
 	// The reservation just after the change, or as it last stood if it has ended.
-	Reservation   *Reservation `protobuf:"bytes,3,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	Reservation *Reservation `protobuf:"bytes,3,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	// With the edge's id, it names the event for good. It rises by one, and leaps where the edge may have lost events.
+	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Set on an end: when the reservation was admitted. Unset if a release that did not record this admitted it.
+	BeganAt       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1616,6 +1620,20 @@ func (x *Event) GetAt() *timestamppb.Timestamp {
 func (x *Event) GetReservation() *Reservation {
 	if x != nil {
 		return x.Reservation
+	}
+	return nil
+}
+
+func (x *Event) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Event) GetBeganAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.BeganAt
 	}
 	return nil
 }
@@ -2176,11 +2194,13 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\"T\n" +
 	"\x12ListEventsResponse\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.headroom.v1.EventR\x06events\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\x96\x01\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xe9\x01\n" +
 	"\x05Event\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.headroom.v1.KindR\x04kind\x12*\n" +
 	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12:\n" +
-	"\vreservation\x18\x03 \x01(\v2\x18.headroom.v1.ReservationR\vreservation\"e\n" +
+	"\vreservation\x18\x03 \x01(\v2\x18.headroom.v1.ReservationR\vreservation\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x125\n" +
+	"\bbegan_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\abeganAt\"e\n" +
 	"\fBatchRequest\x126\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x16.headroom.v1.OperationR\n" +
@@ -2308,43 +2328,44 @@ var file_headroom_v1_admission_proto_depIdxs = []int32{
 	1,  // 20: headroom.v1.Event.kind:type_name -> headroom.v1.Kind
 	25, // 21: headroom.v1.Event.at:type_name -> google.protobuf.Timestamp
 	2,  // 22: headroom.v1.Event.reservation:type_name -> headroom.v1.Reservation
-	22, // 23: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
-	23, // 24: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
-	5,  // 25: headroom.v1.Operation.reserve:type_name -> headroom.v1.ReserveRequest
-	7,  // 26: headroom.v1.Operation.release:type_name -> headroom.v1.ReleaseRequest
-	9,  // 27: headroom.v1.Operation.extend:type_name -> headroom.v1.ExtendRequest
-	11, // 28: headroom.v1.Operation.modify:type_name -> headroom.v1.ModifyRequest
-	13, // 29: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
-	2,  // 30: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
-	3,  // 31: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
-	8,  // 32: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
-	2,  // 33: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
-	24, // 34: headroom.v1.Result.error:type_name -> headroom.v1.Error
-	5,  // 35: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
-	7,  // 36: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
-	9,  // 37: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
-	11, // 38: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
-	13, // 39: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
-	15, // 40: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
-	20, // 41: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
-	20, // 42: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
-	17, // 43: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
-	17, // 44: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
-	6,  // 45: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
-	8,  // 46: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
-	10, // 47: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
-	12, // 48: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
-	14, // 49: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
-	16, // 50: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
-	21, // 51: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
-	21, // 52: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
-	18, // 53: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
-	18, // 54: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
-	45, // [45:55] is the sub-list for method output_type
-	35, // [35:45] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	25, // 23: headroom.v1.Event.began_at:type_name -> google.protobuf.Timestamp
+	22, // 24: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
+	23, // 25: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
+	5,  // 26: headroom.v1.Operation.reserve:type_name -> headroom.v1.ReserveRequest
+	7,  // 27: headroom.v1.Operation.release:type_name -> headroom.v1.ReleaseRequest
+	9,  // 28: headroom.v1.Operation.extend:type_name -> headroom.v1.ExtendRequest
+	11, // 29: headroom.v1.Operation.modify:type_name -> headroom.v1.ModifyRequest
+	13, // 30: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
+	2,  // 31: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
+	3,  // 32: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
+	8,  // 33: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
+	2,  // 34: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
+	24, // 35: headroom.v1.Result.error:type_name -> headroom.v1.Error
+	5,  // 36: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
+	7,  // 37: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
+	9,  // 38: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
+	11, // 39: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
+	13, // 40: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
+	15, // 41: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
+	20, // 42: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
+	20, // 43: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
+	17, // 44: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
+	17, // 45: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
+	6,  // 46: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
+	8,  // 47: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
+	10, // 48: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
+	12, // 49: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
+	14, // 50: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
+	16, // 51: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
+	21, // 52: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
+	21, // 53: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
+	18, // 54: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
+	18, // 55: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
+	46, // [46:56] is the sub-list for method output_type
+	36, // [36:46] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_admission_proto_init() }

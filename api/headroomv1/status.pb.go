@@ -499,7 +499,7 @@ type Problem struct {
 	Text string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	// Which machines to power up or which command to run, and what that command attests.
 	Remedy string `protobuf:"bytes,2,opt,name=remedy,proto3" json:"remedy,omitempty"`
-	// It freezes capacity, or stops an edge or a steward.
+	// It freezes capacity, or stops an edge, a steward or a link.
 	Critical      bool `protobuf:"varint,3,opt,name=critical,proto3" json:"critical,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -706,12 +706,16 @@ type EdgeSummary struct {
 	LastHeard *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
 	// A refounded steward keeps its links fenced, because it does not know what this edge holds.
 	Awaited bool `protobuf:"varint,14,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	// If it waits for one of its backups, these are they.
+	// The backups for whose copies its start waits.
 	AwaitedBackups []string `protobuf:"bytes,15,rep,name=awaited_backups,json=awaitedBackups,proto3" json:"awaited_backups,omitempty"`
 	// It keeps ledgers, and takes no requests.
 	StewardMachine bool `protobuf:"varint,16,opt,name=steward_machine,json=stewardMachine,proto3" json:"steward_machine,omitempty"`
 	// The stewards' word leaves its health open, and there were too many such nodes to ask each. It may be well.
-	Unasked       bool `protobuf:"varint,17,opt,name=unasked,proto3" json:"unasked,omitempty"`
+	Unasked bool `protobuf:"varint,17,opt,name=unasked,proto3" json:"unasked,omitempty"`
+	// It runs, but can admit nothing new on any path.
+	AdmitsNothing bool `protobuf:"varint,18,opt,name=admits_nothing,json=admitsNothing,proto3" json:"admits_nothing,omitempty"`
+	// Its home steward, if it answers nothing until that has checked it in.
+	AwaitedHome   string `protobuf:"bytes,19,opt,name=awaited_home,json=awaitedHome,proto3" json:"awaited_home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -863,6 +867,20 @@ func (x *EdgeSummary) GetUnasked() bool {
 		return x.Unasked
 	}
 	return false
+}
+
+func (x *EdgeSummary) GetAdmitsNothing() bool {
+	if x != nil {
+		return x.AdmitsNothing
+	}
+	return false
+}
+
+func (x *EdgeSummary) GetAwaitedHome() string {
+	if x != nil {
+		return x.AwaitedHome
+	}
+	return ""
 }
 
 // Rejects counts rejections by reason since an edge last started.
@@ -1432,7 +1450,7 @@ type GetEdgeResponse struct {
 	ClockOffset  *durationpb.Duration `protobuf:"bytes,6,opt,name=clock_offset,json=clockOffset,proto3" json:"clock_offset,omitempty"`
 	DiskStalled  bool                 `protobuf:"varint,7,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	Reservations uint32               `protobuf:"varint,8,opt,name=reservations,proto3" json:"reservations,omitempty"`
-	// Those among them that were restored from a backup.
+	// Those among them that read as unconfirmed, since its quota is not known to cover them.
 	Restored uint32 `protobuf:"varint,9,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Set while an unknown id may be one that was lost with a disk.
 	DoubtUntil *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=doubt_until,json=doubtUntil,proto3" json:"doubt_until,omitempty"`
@@ -1446,7 +1464,7 @@ type GetEdgeResponse struct {
 	PowerLoss PowerLoss         `protobuf:"varint,17,opt,name=power_loss,json=powerLoss,proto3,enum=headroom.v1.PowerLoss" json:"power_loss,omitempty"`
 	// A crash of its process would cost nothing, because it keeps a mark in the machine's memory.
 	KeepsMark bool `protobuf:"varint,18,opt,name=keeps_mark,json=keepsMark,proto3" json:"keeps_mark,omitempty"`
-	// What let it believe its disk when it started: same-boot, closed, trusted-disk or none.
+	// What let it believe its disk when it started: same-boot, boot-mark, closed, trusted-disk or none. Empty until it has decided.
 	Proof string `protobuf:"bytes,19,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Names the start whose fence `headroom fence end` ends.
 	Start string `protobuf:"bytes,20,opt,name=start,proto3" json:"start,omitempty"`
@@ -1468,12 +1486,21 @@ type GetEdgeResponse struct {
 	StewardMachine bool `protobuf:"varint,27,opt,name=steward_machine,json=stewardMachine,proto3" json:"steward_machine,omitempty"`
 	// What its stewards hold for its earlier starts, oldest first.
 	Fences []*Fence `protobuf:"bytes,50,rep,name=fences,proto3" json:"fences,omitempty"`
-	// In doubt: the backups whose copies it has yet to read. They may hold reservations that it does not list.
+	// Always empty: an edge reads its backups before it answers.
+	//
+	// Deprecated: Marked as deprecated in headroom/v1/status.proto.
 	UnreadBackups []string `protobuf:"bytes,51,rep,name=unread_backups,json=unreadBackups,proto3" json:"unread_backups,omitempty"`
-	// Its backups, if it admits nothing until one of them answers.
+	// It answers nothing until each of these backups has answered, or is given up.
 	AwaitedBackups []string `protobuf:"bytes,80,rep,name=awaited_backups,json=awaitedBackups,proto3" json:"awaited_backups,omitempty"`
-	// Set while the edge admits no new ids, since it may have lost releases with its disk, or is a cluster of one in doubt.
+	// Set while the edge admits no new ids, since it is fenced and no other node knows what it held.
 	NoNewIdsUntil *timestamppb.Timestamp `protobuf:"bytes,81,opt,name=no_new_ids_until,json=noNewIdsUntil,proto3" json:"no_new_ids_until,omitempty"`
+	// Its home steward, if it answers nothing until that has checked it in.
+	AwaitedHome string `protobuf:"bytes,82,opt,name=awaited_home,json=awaitedHome,proto3" json:"awaited_home,omitempty"`
+	// What /healthz says, if the edge can admit nothing new on any path.
+	WhyItAdmitsNothing string `protobuf:"bytes,83,opt,name=why_it_admits_nothing,json=whyItAdmitsNothing,proto3" json:"why_it_admits_nothing,omitempty"`
+	Paths              uint32 `protobuf:"varint,84,opt,name=paths,proto3" json:"paths,omitempty"`
+	// So many of them admit nothing until its fence ends, for want of room beside it.
+	FencedPaths   uint32 `protobuf:"varint,85,opt,name=fenced_paths,json=fencedPaths,proto3" json:"fenced_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1711,6 +1738,7 @@ func (x *GetEdgeResponse) GetFences() []*Fence {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in headroom/v1/status.proto.
 func (x *GetEdgeResponse) GetUnreadBackups() []string {
 	if x != nil {
 		return x.UnreadBackups
@@ -1732,7 +1760,35 @@ func (x *GetEdgeResponse) GetNoNewIdsUntil() *timestamppb.Timestamp {
 	return nil
 }
 
-// Fence is the quota of an edge from one start in doubt to the next.
+func (x *GetEdgeResponse) GetAwaitedHome() string {
+	if x != nil {
+		return x.AwaitedHome
+	}
+	return ""
+}
+
+func (x *GetEdgeResponse) GetWhyItAdmitsNothing() string {
+	if x != nil {
+		return x.WhyItAdmitsNothing
+	}
+	return ""
+}
+
+func (x *GetEdgeResponse) GetPaths() uint32 {
+	if x != nil {
+		return x.Paths
+	}
+	return 0
+}
+
+func (x *GetEdgeResponse) GetFencedPaths() uint32 {
+	if x != nil {
+		return x.FencedPaths
+	}
+	return 0
+}
+
+// Fence is the quota that an edge held before a start that could not continue its log.
 type Fence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "refounding" stands for all that the edge admitted before a steward was refounded.
@@ -1741,7 +1797,7 @@ type Fence struct {
 	LastHeard *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
 	// When it ends by itself.
 	Until *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
-	// It may hold admits that an earlier doubt lost, so it is ended only by name.
+	// It may hold admits that an earlier such start lost, so it is ended only by name.
 	Earlier bool `protobuf:"varint,4,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	// The time of the last record that the edge has of that start, or of one before it.
 	RestoredTo    *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=restored_to,json=restoredTo,proto3" json:"restored_to,omitempty"`
@@ -2130,7 +2186,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\awaiting\x18\a \x03(\tR\awaiting\x12\x12\n" +
 	"\x04lost\x18\b \x03(\tR\x04lost\x12\x1c\n" +
 	"\tforgetful\x18\f \x01(\bR\tforgetful\x12\x18\n" +
-	"\aunasked\x18\r \x01(\rR\aunasked\"\xbe\x05\n" +
+	"\aunasked\x18\r \x01(\rR\aunasked\"\x88\x06\n" +
 	"\vEdgeSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12+\n" +
@@ -2152,7 +2208,9 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\aawaited\x18\x0e \x01(\bR\aawaited\x12'\n" +
 	"\x0fawaited_backups\x18\x0f \x03(\tR\x0eawaitedBackups\x12'\n" +
 	"\x0fsteward_machine\x18\x10 \x01(\bR\x0estewardMachine\x12\x18\n" +
-	"\aunasked\x18\x11 \x01(\bR\aunasked\x1a9\n" +
+	"\aunasked\x18\x11 \x01(\bR\aunasked\x12%\n" +
+	"\x0eadmits_nothing\x18\x12 \x01(\bR\radmitsNothing\x12!\n" +
+	"\fawaited_home\x18\x13 \x01(\tR\vawaitedHome\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x01\n" +
@@ -2209,8 +2267,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"returns_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\treturnsAt\x12\x18\n" +
 	"\aunknown\x18\x06 \x01(\bR\aunknown\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xfe\n" +
-	"\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x91\f\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x14\n" +
@@ -2246,10 +2303,14 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x15why_power_loss_fences\x18\x1a \x01(\tR\x12whyPowerLossFences\x12+\n" +
 	"\x0fclock_drift_ppm\x18( \x01(\x11H\x00R\rclockDriftPpm\x88\x01\x01\x12'\n" +
 	"\x0fsteward_machine\x18\x1b \x01(\bR\x0estewardMachine\x12*\n" +
-	"\x06fences\x182 \x03(\v2\x12.headroom.v1.FenceR\x06fences\x12%\n" +
-	"\x0eunread_backups\x183 \x03(\tR\runreadBackups\x12'\n" +
+	"\x06fences\x182 \x03(\v2\x12.headroom.v1.FenceR\x06fences\x12)\n" +
+	"\x0eunread_backups\x183 \x03(\tB\x02\x18\x01R\runreadBackups\x12'\n" +
 	"\x0fawaited_backups\x18P \x03(\tR\x0eawaitedBackups\x12C\n" +
-	"\x10no_new_ids_until\x18Q \x01(\v2\x1a.google.protobuf.TimestampR\rnoNewIdsUntil\x1a9\n" +
+	"\x10no_new_ids_until\x18Q \x01(\v2\x1a.google.protobuf.TimestampR\rnoNewIdsUntil\x12!\n" +
+	"\fawaited_home\x18R \x01(\tR\vawaitedHome\x121\n" +
+	"\x15why_it_admits_nothing\x18S \x01(\tR\x12whyItAdmitsNothing\x12\x14\n" +
+	"\x05paths\x18T \x01(\rR\x05paths\x12!\n" +
+	"\ffenced_paths\x18U \x01(\rR\vfencedPaths\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,70 +15,90 @@ import (
 
 func newAttestCommand() *cobra.Command {
 	var (
-		to  target
-		yes bool
+		to          target
+		intact, yes bool
 	)
 	cmd := &cobra.Command{
 		Use:   "attest TARGET",
-		Short: "Let rebooted or moved edges go on without the ones that they wait for",
-		Long: `After a reboot a steward's member cannot tell whether its disk has lost anything, so it waits to hear from
-more of the others than a majority. If too few come back, the steward has no leader. An edge likewise
-waits for one of its two backups. Powering up a dark machine is the safe way out. This is the other: you
-attest that the waiting edges' disks are intact.
+		Short: "Let nodes that have started go on without the ones that they wait for",
+		Long: `A node that cannot prove that its disk is current waits to hear from others. Powering up the dark machines
+is the safe way out, and this is the other.
 
-It also finishes a planned move in a cluster of one or two, or of most of a steward's members at once. No majority is
-then left to say that their folders are not old backups. Nothing is fenced.
+A steward's member waits for more of the others than a majority. You attest that its disk is intact. That also
+finishes a planned move in a cluster of one or two, or of most of a steward's members at once.
 
-TARGET is a steward, an edge, region:NAME or all. Only edges that are waiting are affected.
+An edge waits for its backups' copies of its log. You give those up, with whatever only they have, and its old
+quota is fenced. With --disk-intact you attest its own disk as well, and it goes on with that, unfenced.
+
+TARGET is a steward, an edge, region:NAME or all. Only nodes that are waiting are affected.
 For a name that both a node and a steward have, write edge:NAME or steward:NAME.`,
-		Example: "  headroom attest north-s1",
+		Example: "  headroom attest north-s1\n  headroom attest edge-003",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return withAdmin(cmd, &to, func(a *admin) error { return a.attestIntact(args[0], yes) })
+			return withAdmin(cmd, &to, func(a *admin) error { return a.endWaits(args[0], intact, yes) })
 		},
 	}
 	cmd.ValidArgsFunction = complete(&to.dir, stewardNames)
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
+	cmd.Flags().BoolVar(&intact, "disk-intact", false, "attest the disks of edges that wait for backups, too")
 	cmd.Flags().BoolVar(&yes, "yes", false, "attest without being asked")
 	return cmd
 }
 
-func (a *admin) attestIntact(target string, yes bool) error {
+func (a *admin) endWaits(target string, intact, yes bool) error {
 	cluster, err := a.getCluster()
 	if err != nil {
 		return err
 	}
-	waiting, err := a.waitingEdges(cluster, target)
+	orders, err := a.draftAttestations(cluster, target, intact)
 	if err != nil {
 		return err
 	}
-	if len(waiting) == 0 {
-		a.say("No edge of the target %s is waiting. 'headroom status' says what a steward without a leader needs.\n", target)
+	if len(orders) == 0 {
+		a.say("No edge of the target %s is waiting for members or backups. 'headroom status' says what a steward without a leader needs.\n", target)
 		return nil
 	}
-	orders, unheard := a.draftAttestations(waiting, v1.Disk_DISK_INTACT)
-	err = a.attest(yes, target, fmt.Sprintf(`These edges have rebooted or been moved, and too few others can vouch for them: %s.
-You attest that each of their disks:
-  - has lost nothing that it had synced, and was not put back to a snapshot or restored from a backup;
-  - is not a copy whose original may run elsewhere.
-After a mere power loss, both are so. After a move, they are if the old folder is never started again. If either is untrue, links can be overbooked.
-An edge on a new folder waits no longer for a copy of its clean stop. It is then fenced, and its events are lost.`, someOf(waiting)))
-	if err != nil {
+	orders, unheard := a.addBases(orders)
+	if len(orders) == 0 {
+		return unheard
+	}
+	if err := a.attest(yes, target, attestStatement(orders)); err != nil {
 		return err
 	}
-	done, err := a.attestDisks(orders, "its disk is intact")
+	done, err := a.attestDisks(orders)
 	if len(done) > 0 {
 		a.say("%s go on. 'headroom status' shows when they are ready.\n", someOf(done))
 	}
 	return errors.Join(unheard, err)
 }
 
-// draftAttestations ties an order to each edge's present process. It comes before the operator's word, which says
-// nothing of a later start. The error is about the edges that get no order.
-func (a *admin) draftAttestations(edges []string, disk v1.Disk) (orders []*v1.AttestRequest, _ error) {
-	for _, name := range edges {
-		orders = append(orders, &v1.AttestRequest{Edge: name, Disk: disk})
+func attestStatement(orders []*v1.AttestRequest) string {
+	var vouched, restoring, parts []string
+	for _, order := range orders {
+		if order.Disk == v1.Disk_DISK_INTACT {
+			vouched = append(vouched, order.Edge)
+		}
+		if len(order.GiveUpBackups) > 0 {
+			restoring = append(restoring, fmt.Sprintf("%s (on %s)", order.Edge, strings.Join(order.GiveUpBackups, " and ")))
+		}
 	}
+	if len(restoring) > 0 {
+		parts = append(parts, fmt.Sprintf(`These edges give up copies of their logs: %s.
+Each goes on with the newest log that it can read. The reservations, changes and events that only those copies have are lost for good.`, someOf(restoring)))
+	}
+	if len(vouched) > 0 {
+		parts = append(parts, fmt.Sprintf(`These nodes have rebooted or been moved, and too few others can vouch for them: %s.
+You attest that each of their disks:
+  - has lost nothing that it had synced, and was not put back to a snapshot or restored from a backup;
+  - is not a copy whose original may run elsewhere.
+After a mere power loss, both are so. After a move, they are if the old folder is never started again. If either is untrue, links can be overbooked.`, someOf(vouched)))
+	}
+	return strings.Join(parts, "\n")
+}
+
+// addBases ties each order to its edge's present process. It comes before the operator's word, which says
+// nothing of a later start. The error is about the edges that get no order.
+func (a *admin) addBases(orders []*v1.AttestRequest) ([]*v1.AttestRequest, error) {
 	heard, err := forEach(orders, (*v1.AttestRequest).GetEdge, func(order *v1.AttestRequest) error {
 		seen, err := a.getBasis(adminTimeout, &v1.GetBasisRequest{Attest: order.Edge})
 		order.Basis = seen.GetBasis()
@@ -86,14 +107,22 @@ func (a *admin) draftAttestations(edges []string, disk v1.Disk) (orders []*v1.At
 	return slices.DeleteFunc(orders, func(order *v1.AttestRequest) bool { return !slices.Contains(heard, order.Edge) }), err
 }
 
+var attestedInWords = map[v1.Disk]string{
+	v1.Disk_DISK_UNSPECIFIED: "its dark backups are given up",
+	v1.Disk_DISK_INTACT:      "its disk is intact",
+	v1.Disk_DISK_PUT_BACK:    "its disk was put back",
+}
+
 // attestDisks returns the edges that have taken the operator's word.
-func (a *admin) attestDisks(orders []*v1.AttestRequest, detail string) ([]string, error) {
+func (a *admin) attestDisks(orders []*v1.AttestRequest) ([]string, error) {
 	done, err := forEach(orders, (*v1.AttestRequest).GetEdge, func(order *v1.AttestRequest) error {
 		_, err := adminCall[v1.AttestResponse](a, v1.AdminService_Attest_FullMethodName, order)
 		return err
 	})
-	for _, name := range done {
-		a.result.Changes = append(a.result.Changes, placement.Step{Verb: placement.Alter, Kind: "edge", Name: name, Detail: detail})
+	for _, order := range orders {
+		if slices.Contains(done, order.Edge) {
+			a.result.Changes = append(a.result.Changes, placement.Step{Verb: placement.Alter, Kind: "edge", Name: order.Edge, Detail: attestedInWords[order.Disk]})
+		}
 	}
 	a.result.Applied = len(done) > 0
 	return done, err

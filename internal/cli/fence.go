@@ -24,18 +24,29 @@ import (
 const silencePatience = 30 * time.Second
 
 const (
-	keepStatement = `The restored reservations will stand, and the rest of each fence marked "ends" will be freed. You attest that:
-  - the machine that ran each of those starts has been powered off or rebooted since;
-  - no traffic flows under any reservation that they admitted, but for those that the edge lists.
+	runningStatement = `Each fence marked "ends" becomes its edge's quota again, and no reservation is dropped. You attest that:
+  - the machine that held that quota has been powered off or rebooted since;
+  - no traffic flows under any reservation that it admitted, but for those that the edge lists.
 After a mere power loss, both are so. After a lost disk, any admit later than the restored log may be missing,
 and an edge that was cut off may have gone on admitting long after it was last heard.
 A fence named "refounding" is for all that the edge ever admitted before a steward was refounded.
-If either is untrue, links can be overbooked.`
-	dropStatement = `All quota marked "ends" will be freed, and the reservations that it was held for will end. You attest that:
-  - the machine that ran each edge before has been powered off or rebooted since, and a dead edge's is off;
-  - no traffic flows under any reservation that it admitted, listed or not.
-If either is untrue, links can be overbooked. To keep the traffic of running edges, give --keep-restored.`
+`
+	deadStatement = `The quota of each edge that does not answer is freed, and its reservations end. You attest that:
+  - its machine is off;
+  - no traffic flows under any reservation that it admitted.
+To leave those edges alone, give --keep-restored.
+`
 )
+
+func statementFor(found []frozen) (statement string) {
+	if slices.ContainsFunc(found, func(f frozen) bool { return f.running != nil }) {
+		statement += runningStatement
+	}
+	if slices.ContainsFunc(found, func(f frozen) bool { return f.dead != nil }) {
+		statement += deadStatement
+	}
+	return statement + "If any of this is untrue, links can be overbooked."
+}
 
 func newFenceCommand() *cobra.Command {
 	var (
@@ -45,19 +56,18 @@ func newFenceCommand() *cobra.Command {
 	)
 	end := &cobra.Command{
 		Use:   "end TARGET",
-		Short: "Free the quota that is frozen for edges in doubt, or for dead ones",
+		Short: "Give fenced edges their quota back, or free that of dead ones",
 		Long: `An edge that starts without proof that its disk is current cannot know how its quota was last spent.
 That quota is fenced until all that it could have admitted has expired. This ends the fence now.
 TARGET is an edge, region:NAME or all.
 
-With --keep-restored no traffic stops: the reservations that the edge lists take their bandwidth from
-the fence, and the rest is freed. Without it they are dropped, and the quota of the target's dead
-edges is freed too.
+A running edge gets the quota back, and keeps every reservation that it lists. A dead edge's quota is
+freed, and its reservations end.
 
 Headroom cannot check that this is safe, so it shows what it knows and asks you to attest it.
-Each start in doubt leaves a fence of its own. --keep-restored ends only the latest, since an earlier
+Each such start leaves a fence of its own. --keep-restored ends only the latest, since an earlier
 one may be for admits that a lost disk took with it. --fence or --every-fence ends those too.`,
-		Example: "  headroom fence end edge-003 --keep-restored\n  headroom fence end region:north",
+		Example: "  headroom fence end edge-003\n  headroom fence end region:north --keep-restored",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return withAdmin(cmd, &to, func(a *admin) error { return a.endFences(args[0], choice, yes) })
@@ -65,7 +75,7 @@ one may be for admits that a lost disk took with it. --fence or --every-fence en
 	}
 	end.ValidArgsFunction = complete(&to.dir, edgeNames)
 	to.register(end, nodedir.AdminFile, anyEdgeUsage)
-	end.Flags().BoolVar(&choice.KeepRestored, "keep-restored", false, "let the restored reservations stand, and leave dead edges alone")
+	end.Flags().BoolVar(&choice.KeepRestored, "keep-restored", false, "end no reservation: leave dead edges alone, and the fences of earlier starts")
 	end.Flags().BoolVar(&choice.Every, "every-fence", false, "with --keep-restored, end the fences of earlier starts too")
 	end.Flags().StringSliceVar(&choice.Named, "fence", nil, "end only the fence with this `name`, and leave dead edges alone; may be repeated")
 	end.MarkFlagsMutuallyExclusive("fence", "every-fence")
@@ -73,7 +83,7 @@ one may be for admits that a lost disk took with it. --fence or --every-fence en
 	return commandGroup("fence", "Free frozen quota early", end)
 }
 
-// frozen is one edge for which quota is frozen. It either runs in doubt or is dead.
+// frozen is one edge for which quota is frozen. It either runs behind a fence or is dead.
 type frozen struct {
 	name    string
 	running *v1.GetEdgeResponse
@@ -98,11 +108,7 @@ func (a *admin) endFences(target string, choice operator.FenceChoice, yes bool) 
 	if err := printFrozen(a, found); err != nil {
 		return err
 	}
-	statement := dropStatement
-	if choice.KeepRestored {
-		statement = keepStatement
-	}
-	if err := a.attest(yes, target, statement); err != nil {
+	if err := a.attest(yes, target, statementFor(found)); err != nil {
 		return err
 	}
 	// All edges get their orders first, because a refounded steward lets none keep anything until it knows about all.
@@ -150,7 +156,7 @@ func chooseFences(found []frozen, choice operator.FenceChoice) (chosen []frozen,
 		}
 	}
 	if len(passed) > 0 && len(choice.Named) == 0 {
-		err = fmt.Errorf("these edges have only fences that may hold admits lost in an earlier doubt: %s; to end them, give --fence or --every-fence", someOf(passed))
+		err = fmt.Errorf("these edges have only fences that may hold admits that an earlier start lost: %s; to end them, give --fence or --every-fence", someOf(passed))
 	}
 	return chosen, err
 }
@@ -170,7 +176,7 @@ func (a *admin) findFrozen(target string, keep bool) (found []frozen, skipped, e
 	if isOneEdge(target) {
 		edge, err := a.getReadyEdge(strings.TrimPrefix(target, topology.EdgePrefix))
 		if status.Code(err) != codes.Unavailable {
-			f, err := inDoubt(edge, err)
+			f, err := fencesOf(edge, err)
 			return f, nil, err
 		}
 		if keep {
@@ -203,7 +209,7 @@ func (a *admin) findFrozen(target string, keep bool) (found []frozen, skipped, e
 }
 
 func (a *admin) lookAt(p *plan.Plan, cluster *v1.GetClusterResponse, e *v1.EdgeSummary, keep bool) ([]frozen, error) {
-	if keep && !e.Answers && (e.Health == v1.Health_HEALTH_SILENT || e.Health == v1.Health_HEALTH_STOPPED) && !e.Fenced {
+	if keep && !e.Answers && !e.Unasked && (e.Health == v1.Health_HEALTH_SILENT || e.Health == v1.Health_HEALTH_STOPPED) && !e.Fenced {
 		return nil, nil
 	}
 	// What a steward without a leader holds for the edge is not in its summary.
@@ -211,7 +217,7 @@ func (a *admin) lookAt(p *plan.Plan, cluster *v1.GetClusterResponse, e *v1.EdgeS
 	edge, err := a.getReadyEdge(e.Id)
 	switch {
 	case status.Code(err) != codes.Unavailable:
-		return inDoubt(edge, err)
+		return fencesOf(edge, err)
 	case keep && e.Fenced:
 		return nil, needsItRunning(err)
 	case keep:
@@ -245,7 +251,7 @@ func (a *admin) getReadyEdge(name string) (edge *v1.GetEdgeResponse, err error) 
 	return edge, err
 }
 
-func inDoubt(edge *v1.GetEdgeResponse, err error) ([]frozen, error) {
+func fencesOf(edge *v1.GetEdgeResponse, err error) ([]frozen, error) {
 	switch {
 	case err != nil:
 		return nil, err
@@ -253,14 +259,14 @@ func inDoubt(edge *v1.GetEdgeResponse, err error) ([]frozen, error) {
 		return nil, nil
 	case !edge.Ready:
 		return nil, fmt.Errorf("%s cannot tell yet what is fenced: it is waiting for %s", edge.Id, edge.Waiting)
-	case edge.Restored == 0 && edge.DoubtUntil == nil && len(edge.Fences) == 0:
+	case edge.DoubtUntil == nil && len(edge.Fences) == 0:
 		return nil, nil
 	}
 	return []frozen{{name: edge.Id, running: edge}}, nil
 }
 
 func printFrozen(a *admin, found []frozen) error {
-	t := newTable(a.cmd.ErrOrStderr(), "EDGE", "STATE", "RESTORED", "RESTORED LOG REACHES", "FENCE", "LAST HEARD BEFORE", "FREED ANYWAY", "NOW")
+	t := newTable(a.cmd.ErrOrStderr(), "EDGE", "STATE", "RESERVATIONS", "RESTORED LOG REACHES", "FENCE", "LAST HEARD BEFORE", "FREED ANYWAY", "NOW")
 	for _, f := range found {
 		e := f.running
 		if e == nil {
@@ -268,20 +274,17 @@ func printFrozen(a *admin, found []frozen) error {
 			continue
 		}
 		if len(e.Fences) == 0 {
-			t.row(f.name, "in doubt", fmt.Sprint(e.Restored), pastMoment(e.RestoredTo), "none", "-", "-", "ends")
+			t.row(f.name, "fenced", fmt.Sprint(e.Reservations), pastMoment(e.RestoredTo), "none", "-", "-", "ends")
 		}
 		for _, fence := range e.Fences {
 			fate := "stays"
 			if slices.Contains(f.order.Fences, fence.Name) {
 				fate = "ends"
 			}
-			t.row(f.name, "in doubt", fmt.Sprint(e.Restored), pastMoment(fence.RestoredTo), fence.Name, pastMoment(fence.LastHeard), moment(fence.Until), fate)
+			t.row(f.name, "fenced", fmt.Sprint(e.Reservations), pastMoment(fence.RestoredTo), fence.Name, pastMoment(fence.LastHeard), moment(fence.Until), fate)
 		}
 	}
 	err := t.end()
-	for _, f := range found {
-		printUnread(a.cmd.ErrOrStderr(), f.running)
-	}
 	a.cmd.PrintErrln()
 	return err
 }

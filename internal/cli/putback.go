@@ -25,8 +25,8 @@ func newPutBackCommand() *cobra.Command {
 		Use:   "put-back TARGET | --node-dir DIR",
 		Short: "Declare that edges' disks were put back to a snapshot",
 		Long: `Edges notice when some disks are put back to an earlier state, because the others remember more. If a whole
-fleet is put back together, nobody is left to notice. This says so. Each such edge then doubts its disk and
-discards its stewards' replicas. Declare all of them before you refound a steward.
+fleet is put back together, nobody is left to notice. This says so. Each such edge then has its quota fenced, and
+sets its stewards' replicas aside. Declare all of them before you refound a steward. 'headroom attest' says the opposite.
 
 Use --node-dir on each machine before its edge starts, so that nothing is ever admitted from the old state.
 For edges that run already, give a TARGET: an edge, region:NAME or all.`,
@@ -65,17 +65,18 @@ func (a *admin) putBack(target string, yes bool) error {
 		return err
 	}
 	var names []string
+	var orders []*v1.AttestRequest
 	for _, e := range edges {
-		names = append(names, e.Id)
+		names, orders = append(names, e.Id), append(orders, &v1.AttestRequest{Edge: e.Id, Disk: v1.Disk_DISK_PUT_BACK})
 	}
-	orders, unheard := a.draftAttestations(names, v1.Disk_DISK_PUT_BACK)
+	orders, unheard := a.addBases(orders)
 	err = a.attest(yes, target, fmt.Sprintf(`This cannot overbook a link, but it stops service, and cannot be undone. On %s:
   - all quota is fenced, until you end the fences or max_ttl plus the lease has passed;
-  - every replica is discarded, and a steward that loses most of its members must be refounded.`, someOf(names)))
+  - every replica is set aside, and a steward that loses most of its members must be refounded.`, someOf(names)))
 	if err != nil {
 		return err
 	}
-	done, err := a.attestDisks(orders, "its disk was put back")
+	done, err := a.attestDisks(orders)
 	if len(done) > 0 {
 		a.say("These edges no longer believe their disks: %s.\n%s\n", someOf(done), afterPutBack)
 	}

@@ -52,7 +52,7 @@ ones first), the fullest links, and the links that have refused the most bandwid
 group of nodes that keeps the books of some links, and deals their capacity to the edges.
 
 Of a link's capacity, RESERVED is under reservations as edges last reported, SLACK is ready
-at edges, POOL is held by none, and FROZEN is held by silent edges or fenced after a start in doubt.
+at edges, POOL is held by none, and FROZEN is held by silent edges or fenced.
 
 With EDGE, show what that edge holds of each link, and why it would reject a request there.`,
 		Example: "  headroom status\n  headroom status edge-001",
@@ -124,13 +124,13 @@ func printCutOff(w io.Writer, c *v1.GetClusterResponse) error {
 	return t.end()
 }
 
-// healthOf keeps the word "silent" for a node that does not answer at all, and "fenced" for one that has a fence.
+// healthOf keeps the word "silent" for a node that does not answer at all.
 func healthOf(n *v1.EdgeSummary) string {
 	if n.Health == v1.Health_HEALTH_SILENT && n.Answers {
 		return "out of touch"
 	}
-	if n.Health == v1.Health_HEALTH_FENCED && !n.Fenced && !n.Awaited {
-		return "in doubt"
+	if n.Health == v1.Health_HEALTH_FENCED && n.AdmitsNothing {
+		return "fenced and admitting nothing"
 	}
 	return healthInWords[n.Health]
 }

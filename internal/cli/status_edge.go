@@ -25,8 +25,11 @@ func edgeStatus(cmd *cobra.Command, to *target, name string) error {
 
 func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 	state := "ready"
-	if !e.Ready {
+	switch {
+	case !e.Ready:
 		state = "not ready: it is waiting for " + e.Waiting
+	case e.WhyItAdmitsNothing != "":
+		state = "fenced, and admits nothing new"
 	}
 	fmt.Fprintf(w, "%s is %s. Topology version %d. Release %s.\n%s", e.Id, state, e.PlanVersion, printable(e.Version), labelsInWords(e.Labels))
 	if e.StewardMachine {
@@ -44,7 +47,7 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 	}
 	fmt.Fprintf(w, "Reservations: %d", e.Reservations)
 	if e.Restored > 0 {
-		fmt.Fprintf(w, ", of which %d restored and unconfirmed", e.Restored)
+		fmt.Fprintf(w, ", of which %d unconfirmed", e.Restored)
 	}
 	if e.Stranded > 0 {
 		fmt.Fprintf(w, ", with %d stranded on a link that is down or off their path", e.Stranded)
@@ -90,32 +93,25 @@ func printMachine(w io.Writer, e *v1.GetEdgeResponse) error {
 
 func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 	fmt.Fprintf(w, "Its start: %s.\n", e.Verdict)
-	command := "headroom fence end " + topology.TargetOf(e.Id) + " --keep-restored"
-	earlier := slices.ContainsFunc(e.Fences, (*v1.Fence).GetEarlier)
-	if earlier {
-		command += " --every-fence"
+	command := "headroom fence end " + topology.TargetOf(e.Id)
+	if len(e.AwaitedBackups) > 0 {
+		fmt.Fprintf(w, "Power up or reconnect %s. Otherwise 'headroom attest %s' gives up whatever only they have.\n", someOf(e.AwaitedBackups), topology.TargetOf(e.Id))
 	}
-	renewals := "Renewals go on"
-	if !e.Ready {
-		renewals = "Once it is ready, renewals go on"
+	if e.AwaitedHome != "" {
+		fmt.Fprintf(w, "It goes on by itself once it reaches a leader of steward %s. 'headroom status' says whether that has one.\n", e.AwaitedHome)
 	}
-	switch {
-	case e.NoNewIdsUntil == nil:
-	case e.DoubtUntil != nil && (len(e.Backups) == 0 || e.NoNewIdsUntil.AsTime().Equal(e.DoubtUntil.AsTime())):
-		fmt.Fprintf(w, "It admits nothing new until %s, since no other node can say that its disk is current. %s, but no raise or move. After a mere power loss, run '%s'.\n",
-			moment(e.NoNewIdsUntil), renewals, command)
-	default:
-		fmt.Fprintf(w, "It admits no new ids until %s, since it may have lost releases with its disk. %s.\n", moment(e.NoNewIdsUntil), renewals)
+	if e.NoNewIdsUntil != nil {
+		fmt.Fprintf(w, "It admits nothing new until %s, since no other node can say that its disk is current. Renewals go on, but no raise or move. After a mere power loss, run '%s'.\n",
+			moment(e.NoNewIdsUntil), command)
 	}
-	if e.DoubtUntil != nil {
-		fmt.Fprintf(w, "It is in doubt. Until %s an unknown id may be one that was lost, unless '%s' ends that.\n", moment(e.DoubtUntil), command)
+	if e.FencedPaths > 0 {
+		fmt.Fprintf(w, "It admits nothing on %d of its %d paths, whose links have no room beside its fence.\n", e.FencedPaths, e.Paths)
 	}
 	if e.FencedUntil != nil {
-		fmt.Fprintf(w, "Its old quota is fenced until %s; '%s' frees it sooner.\n", moment(e.FencedUntil), command)
+		fmt.Fprintf(w, "Its old quota is fenced until %s; '%s' gives it back sooner. Until then an unknown id may be one that was lost.\n", moment(e.FencedUntil), command)
 		fmt.Fprintf(w, "Its restored log reaches %s. Before this start it was last heard at about %s.\n", pastMoment(e.RestoredTo), pastMoment(e.LastHeard))
 	}
-	printUnread(w, e)
-	if earlier {
+	if slices.ContainsFunc(e.Fences, (*v1.Fence).GetEarlier) {
 		fmt.Fprintln(w, "It has a fence of an earlier start, which may hold admits that are missing if a disk was lost then.")
 	}
 	if e.PowerLoss == v1.PowerLoss_POWER_LOSS_FREE {
@@ -144,12 +140,4 @@ func shareState(s *v1.Share) string {
 		state += "; " + roundedRate(s.FencedKbps) + " of old quota is fenced"
 	}
 	return state
-}
-
-// printUnread warns that an edge in doubt may not list all that its backups hold.
-func printUnread(w io.Writer, e *v1.GetEdgeResponse) {
-	if unread := e.GetUnreadBackups(); len(unread) > 0 {
-		fmt.Fprintf(w, "%s has an unread copy of its log on %s. If its disk was lost or put back, that may hold admits which it does not list, and ending its fence gives those up.\n",
-			e.Id, strings.Join(unread, " and "))
-	}
 }

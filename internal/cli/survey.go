@@ -21,7 +21,8 @@ func (a *admin) silentNodes(p *plan.Plan) (silent []unit.NodeID, _ error) {
 	}
 	answers := map[string]bool{}
 	for _, n := range cluster.Edges {
-		answers[n.Id] = n.Answers || !slices.Contains(unheard, n.Health)
+		heardBySome := n.Health == v1.Health_HEALTH_UNSPECIFIED && n.Version != ""
+		answers[n.Id] = n.Answers || heardBySome || !slices.Contains(unheard, n.Health)
 	}
 	return slices.DeleteFunc(p.Unretired(), func(id unit.NodeID) bool { return answers[p.Nodes[id].Name] }), nil
 }

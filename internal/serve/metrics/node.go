@@ -16,25 +16,28 @@ var reasonNames = [call.Reasons]string{
 }
 
 var (
-	info         = gauge("edge_info", "Always 1; names this edge and its release.", "edge", "region", "version")
-	features     = gauge("feature_version", "The feature version in force at this node.")
-	diskTrusted  = gauge("disk_trusted", "1 if a start after a power loss would believe the disk, and so fence nothing.")
-	keepsMark    = gauge("keeps_mark", "1 if a start after a crash of the process would go on at once.")
-	stranded     = gauge("reservations_stranded", "Live reservations that lie on a link that is down, or off their path.")
-	planVersion  = gauge("plan_version", "Version of the topology that this node follows.")
-	ready        = gauge("ready", "1 once the edge has checked in with all of its stewards.")
-	diskStalled  = gauge("disk_stalled", "1 while the edge's disk is not saving.")
-	clockTrusted = gauge("clock_trusted", "1 while the clock agrees with the peers'.")
-	clockDrift   = gauge("clock_drift_ratio", "How much this node's oscillator gains in a second, in seconds. Absent until measured.")
-	clockOffset  = gauge("clock_offset_seconds", "The peers' time less this node's.")
-	reservations = gauge("reservations", "Live reservations.")
-	restored     = gauge("reservations_restored", "Live reservations that were restored from a backup.")
-	admits       = counter("admits_total", "Requests admitted.")
-	rejects      = counter("rejects_total", "Requests rejected.", "reason")
-	admitted     = counter("admitted_kbps_total", "Sum of the rates admitted.")
-	moved        = counter("quota_moved_kbps_total", "Sum of the quota received and returned.")
-	backups      = gauge("backups", "Nodes that should keep a copy of this edge's log.")
-	backupsOK    = gauge("backups_caught_up", "Those among them that are up to date.")
+	info          = gauge("edge_info", "Always 1; names this edge and its release.", "edge", "region", "version")
+	features      = gauge("feature_version", "The feature version in force at this node.")
+	diskTrusted   = gauge("disk_trusted", "1 if a start after a power loss would believe the disk, and so fence nothing.")
+	keepsMark     = gauge("keeps_mark", "1 if a start after a crash of the process would go on at once.")
+	stranded      = gauge("reservations_stranded", "Live reservations that lie on a link that is down, or off their path.")
+	planVersion   = gauge("plan_version", "Version of the topology that this node follows.")
+	ready         = gauge("ready", "1 once the edge has checked in with all of its stewards.")
+	diskStalled   = gauge("disk_stalled", "1 while the edge's disk is not saving.")
+	clockTrusted  = gauge("clock_trusted", "1 while the clock agrees with the peers'.")
+	clockDrift    = gauge("clock_drift_ratio", "How much this node's oscillator gains in a second, in seconds. Absent until measured.")
+	clockOffset   = gauge("clock_offset_seconds", "The peers' time less this node's.")
+	reservations  = gauge("reservations", "Live reservations.")
+	restored      = gauge("reservations_restored", "Live reservations that read as unconfirmed, since the edge's quota is not known to cover them.")
+	overdrawn     = gauge("links_overdrawn", "Links on which the edge's reservations exceed its quota, so that it admits and renews nothing there.")
+	fencedPaths   = gauge("paths_fenced", "Paths that admit nothing until the edge's fence ends.")
+	admitsNothing = gauge("admits_nothing", "1 while the edge can admit nothing new on any path, for this cause.", "cause")
+	admits        = counter("admits_total", "Requests admitted.")
+	rejects       = counter("rejects_total", "Requests rejected.", "reason")
+	admitted      = counter("admitted_kbps_total", "Sum of the rates admitted.")
+	moved         = counter("quota_moved_kbps_total", "Sum of the quota received and returned.")
+	backups       = gauge("backups", "Nodes that should keep a copy of this edge's log.")
+	backupsOK     = gauge("backups_caught_up", "Those among them that are up to date.")
 
 	cutOff  = gauge("account_cut_off", "1 while the steward does not answer this edge.", "steward")
 	fenced  = gauge("account_fenced", "1 while the steward holds a fence for this edge.", "steward")
@@ -79,7 +82,7 @@ func (n nodeCollector) Collect(out chan<- prometheus.Metric) {
 
 func collectEdge(out chan<- prometheus.Metric, p *plan.Plan, e *view.Edge) {
 	emit(out, info, 1, p.Nodes[e.Node].Name, p.Nodes[e.Node].Region, view.Release)
-	emit(out, features, int(p.FeatureVersion()))
+	emit(out, features, int(p.Features))
 	emit(out, diskTrusted, bit(e.DiskTrusted))
 	emit(out, keepsMark, bit(e.BootMark))
 	emit(out, stranded, e.Stranded)
@@ -92,7 +95,14 @@ func collectEdge(out chan<- prometheus.Metric, p *plan.Plan, e *view.Edge) {
 		emit(out, clockDrift, float64(e.Clock.GainPPM)/1e6)
 	}
 	emit(out, reservations, e.Live)
-	emit(out, restored, e.Restored)
+	emit(out, restored, e.Unconfirmed)
+	emit(out, overdrawn, e.Overdrawn)
+	emit(out, fencedPaths, e.FencedPaths)
+	if !p.Nodes[e.Node].StewardMachine {
+		for _, cause := range operator.Hindrances {
+			emit(out, admitsNothing, bit(operator.HindranceOf(e) == cause), string(cause))
+		}
+	}
 	emit(out, admits, e.Admits)
 	for reason := call.LinkFull; reason < call.Reasons; reason++ {
 		emit(out, rejects, e.Rejects[reason], reasonNames[reason])

@@ -8,16 +8,11 @@ import (
 
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
 
-// A cluster of one that is in doubt only renews, since its ledger may lack grants. See journal/bug-cluster-of-one-is-put-back.md.
-
-func onlyRenews(p *plan.Plan, e *view.Edge) bool {
-	return e.DoubtUntil > e.Clock.Now && (e.Unwitnessed || p.Alone(e.Node))
-}
+// A cluster of one that is fenced only renews, since its ledger may lack grants.
 
 // vetAlone keeps such a cluster to its one node, since another would believe the ledger and be granted what it has forgotten.
 // It also keeps its paths where they are, since no reservation could follow one.
@@ -27,13 +22,13 @@ func (s *Service) vetAlone(current, next *plan.Plan) error {
 	if !own.Unwitnessed && !current.Alone(s.node.Self()) {
 		return nil
 	}
-	if undated := own.Stage == recovery.Restoring.String(); !undated && !onlyRenews(current, &own) {
+	if mayBreak := own.Stage == view.Restoring; !mayBreak && !own.Unwitnessed {
 		return nil
 	}
 	refusal := func(subject, change string) error {
 		name := nodeName(current, own.Node)
-		return status.Errorf(codes.FailedPrecondition, "%q cannot be %s while %q, the only node, is in doubt, since its books may lack reservations; "+
-			"'headroom status %s' says when the doubt ends, and how to end it sooner", subject, change, name, topology.ShellWord(name))
+		return status.Errorf(codes.FailedPrecondition, "%q cannot be %s while %q, the only node, is fenced, since its books may lack reservations; "+
+			"'headroom status %s' says when the fence ends, and how to end it sooner", subject, change, name, topology.ShellWord(name))
 	}
 	for i := range next.Nodes {
 		if n := &next.Nodes[i]; n.State == plan.Active && (i >= len(current.Nodes) || current.Nodes[i].State != plan.Active) {
@@ -53,10 +48,10 @@ func (s *Service) vetAlone(current, next *plan.Plan) error {
 func costOfBeingAlone(p *plan.Plan, edges []standing) string {
 	for i := range edges {
 		if edges[i].unwitnessed && !p.Alone(unit.NodeID(i)) {
-			return " No other node had joined the stewards of " + p.Nodes[i].Name + ", so until its doubt ends it only renews, and they check in no other edge."
+			return " No other node had joined the stewards of " + p.Nodes[i].Name + ", so until its fence ends it only renews, and they check in no other edge."
 		}
 		if edges[i].InDoubt && p.Nodes[i].State == plan.Active && p.Alone(unit.NodeID(i)) {
-			return " As a cluster of one, " + p.Nodes[i].Name + " admits nothing new until its doubt ends, and only renews."
+			return " As a cluster of one, " + p.Nodes[i].Name + " admits nothing new until its fence ends, and only renews."
 		}
 	}
 	return ""

@@ -49,7 +49,7 @@ func TestAClusterOfOneGainsNoNodeWhileItIsInDoubt(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			err = n.commit(t.Context(), question{Plan: next, Features: next.FeatureVersion()}, "admin")
+			err = n.commit(t.Context(), question{Plan: next, Features: next.Features}, "admin")
 			if status.Code(err) != c.want {
 				t.Errorf("%+v: got %v", c, err)
 			}

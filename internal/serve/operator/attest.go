@@ -7,13 +7,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
-	"headroom/internal/core/wire"
+	"headroom/internal/core/codec"
 )
 
 // diskBasis names one process, and how many words about its disk it has taken. A later process may run from another disk.
 type diskBasis struct {
-	Process uint64
-	Taken   int
+	Process uint64 `pb:"1"`
+	Taken   int    `pb:"2"`
 }
 
 // attestations is what this process has been told of its disk. It is used only within Node.Do.
@@ -45,7 +45,7 @@ func (s *Service) basisToAttest(ctx context.Context, edge string) (*v1.GetBasisR
 		return nil, err
 	}
 	r, err := s.askPatiently(ctx, id, question{Topic: topicDiskBasis})
-	return &v1.GetBasisResponse{Basis: wire.Marshal(r.Basis)}, err
+	return &v1.GetBasisResponse{Basis: codec.Marshal(&r.Basis)}, err
 }
 
 func (s *Service) ownDiskBasis() (b basis) {
@@ -55,20 +55,29 @@ func (s *Service) ownDiskBasis() (b basis) {
 
 // Attest implements AdminService.
 func (s *Service) Attest(ctx context.Context, r *v1.AttestRequest) (*v1.AttestResponse, error) {
-	topic, ok := map[v1.Disk]topic{v1.Disk_DISK_INTACT: topicIntact, v1.Disk_DISK_PUT_BACK: topicPutBack}[r.Disk]
-	if !ok {
-		return nil, status.Error(codes.InvalidArgument, "say what is attested of the disk")
+	topic, ok := map[v1.Disk]topic{v1.Disk_DISK_UNSPECIFIED: topicGiveUp, v1.Disk_DISK_INTACT: topicIntact, v1.Disk_DISK_PUT_BACK: topicPutBack}[r.Disk]
+	if !ok || topic == topicGiveUp && len(r.GiveUpBackups) == 0 {
+		return nil, status.Error(codes.InvalidArgument, "say what is attested of the disk, or which backups are given up")
+	}
+	q := question{Topic: topic}
+	for _, name := range r.GiveUpBackups {
+		id, err := findNode(s.node.Plan(), name)
+		if err != nil {
+			return nil, err
+		}
+		q.Backups = append(q.Backups, id)
 	}
 	b, err := parseBasis(r.Basis)
 	if err != nil || len(r.Basis) > 0 && b.Disk == nil {
 		return nil, errWrongBasis
 	}
-	return &v1.AttestResponse{}, s.order(ctx, r.Edge, question{Topic: topic, Basis: b})
+	q.Basis = b
+	return &v1.AttestResponse{}, s.order(ctx, r.Edge, q)
 }
 
 // attestOwnDisk confirms a put-back only once it is saved. A crash would lose it, and the next start would believe the disk.
 func (s *Service) attestOwnDisk(ctx context.Context, q question, author string) (err error) {
-	var change string
+	var changes []string
 	s.node.Do(func(c Core) {
 		if q.Topic == topicPutBack && c.RunEnded() {
 			err = status.Error(codes.Unavailable, "it is stopping, and can save no declaration; give it with --node-dir before the next start, or again after it")
@@ -77,16 +86,20 @@ func (s *Service) attestOwnDisk(ctx context.Context, q question, author string) 
 		var due bool
 		switch due, err = s.attested.take(q.Topic, q.Basis.Disk); {
 		case !due:
+			return
 		case q.Topic == topicPutBack:
 			c.DeclarePutBack()
-			change = "declare that this edge's disk was put back"
-		default:
+			changes = append(changes, "declare that this edge's disk was put back")
+		case q.Topic == topicIntact:
 			c.VouchForReplicas()
-			c.VouchForEdge()
-			change = "attest that this edge's disk has lost nothing"
+			c.AttestDisk()
+			changes = append(changes, "attest that this edge's disk has lost nothing")
+		}
+		for _, id := range c.GiveUpBackups(q.Backups) {
+			changes = append(changes, "give up the copy of this edge's log on "+nodeName(c.Plan(), id))
 		}
 	})
-	if change != "" {
+	for _, change := range changes {
 		s.logChange(author, change)
 	}
 	if err != nil || q.Topic != topicPutBack {

@@ -1,20 +1,89 @@
 package operator
 
 import (
+	"fmt"
 	"slices"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
 )
 
-// reachBackups advises on an edge that waits for one of its backups. Only one that is not known to run can be powered up.
-func reachBackups(c *v1.GetClusterResponse, e *v1.EdgeSummary) string {
-	runs := func(name string) bool {
-		i := slices.IndexFunc(c.Edges, func(b *v1.EdgeSummary) bool { return b.Id == name })
-		return i >= 0 && (c.Edges[i].Answers || c.Edges[i].Health == v1.Health_HEALTH_OK)
+// This file advises on the edges that a start has left waiting or fenced.
+
+// waitProblems are about the edges that answer nothing until other nodes do.
+func waitProblems(c *v1.GetClusterResponse) []edgeProblem {
+	var homes, backups []string
+	for _, e := range c.Edges {
+		backups = append(backups, e.AwaitedBackups...)
+		if e.AwaitedHome != "" {
+			homes = append(homes, e.AwaitedHome)
+		}
 	}
-	if dark := slices.DeleteFunc(slices.Clone(e.AwaitedBackups), runs); len(dark) > 0 {
-		return "Power up or reconnect one of its backups: " + placement.SomeOf(dark) + "."
+	slices.Sort(homes)
+	slices.Sort(backups)
+	return []edgeProblem{{
+		has:  func(e *v1.EdgeSummary) bool { return e.AwaitedHome != "" },
+		text: "These edges have started, and wait for their home stewards", cost: "They admit and renew nothing meanwhile.", critical: true,
+		remedy: func([]string) string { return reachHomes(c, slices.Compact(homes)) },
+	}, {
+		has:  func(e *v1.EdgeSummary) bool { return len(e.AwaitedBackups) > 0 },
+		text: "These edges wait for their backups' copies of their logs", cost: "They admit and renew nothing meanwhile.", critical: true,
+		remedy: func(names []string) string {
+			return fmt.Sprintf("%s Otherwise 'headroom attest %s' gives those copies up, with whatever only they have.",
+				reachBackups(c, slices.Compact(backups)), attestTarget(c, topology.EdgePrefix, edgeTarget(names, topology.AllEdges)))
+		},
+	}}
+}
+
+func reachHomes(c *v1.GetClusterResponse, homes []string) string {
+	isLed := func(name string) bool {
+		return slices.ContainsFunc(c.Stewards, func(s *v1.Steward) bool { return s.Id == name && s.Leader != "" })
 	}
-	return "Its backups run: " + placement.SomeOf(e.AwaitedBackups) + ". See that one of them reaches it, and that its disk can read its copy."
+	if unled := slices.DeleteFunc(slices.Clone(homes), isLed); len(unled) > 0 {
+		return "They go on by themselves once these stewards have leaders: " + placement.SomeOf(unled) + "."
+	}
+	return "If this lasts, mend the network between them and the members of " + placement.SomeOf(homes) + "."
+}
+
+// reachBackups advises powering up only the backups that were asked and do not answer.
+func reachBackups(c *v1.GetClusterResponse, backups []string) string {
+	if dark := slices.DeleteFunc(silent(c.Edges), func(name string) bool { return !slices.Contains(backups, name) }); len(dark) > 0 {
+		return "Power up or reconnect " + placement.SomeOf(dark) + "."
+	}
+	return "See that these backups run, reach them, and can read their disks: " + placement.SomeOf(backups) + "."
+}
+
+// fenceProblems are about the running edges that have a fence. They need more than an edge's summary has.
+func fenceProblems(p *plan.Plan, edges []standing) []edgeProblem {
+	named := map[string]*standing{}
+	for _, id := range p.Unretired() {
+		named[p.Nodes[id].Name] = &edges[id]
+	}
+	needsOrder := func(e *v1.EdgeSummary) bool {
+		fenced := e.Fenced || e.Awaited && named[e.Id].InDoubt || named[e.Id].unwitnessed
+		runs := e.Answers || e.LastHeard == nil && e.Health != v1.Health_HEALTH_SILENT
+		return fenced && runs && !named[e.Id].ordered
+	}
+	// --keep-restored keeps the command away from the dead edges of a wide target.
+	remedy := func(names []string) string {
+		command := edgeTarget(names, topology.AllEdges+" --keep-restored --every-fence")
+		return "'headroom fence end " + command + "' gives the quota back, and stops no traffic. It attests that the machine that ran before has been " +
+			"powered off or rebooted since, and that nothing is in use but what the edge lists. After a mere power loss that is so."
+	}
+	return []edgeProblem{{
+		has:  func(e *v1.EdgeSummary) bool { return needsOrder(e) && e.AdmitsNothing },
+		text: "These edges admit nothing new, because their old quota is fenced", critical: true, remedy: remedy,
+		cost: "Reservations that their new quota does not cover are not renewed." + costOfBeingAlone(p, edges),
+	}, {
+		has:  func(e *v1.EdgeSummary) bool { return needsOrder(e) && !e.AdmitsNothing },
+		text: "These edges started without proof that their disks are current", critical: true, remedy: remedy,
+		cost: "Their old quota is fenced, so they admit and renew only where a link has room beside it.",
+	}, {
+		has:  func(e *v1.EdgeSummary) bool { return named[e.Id].ordered },
+		text: "These edges have an order to end their fences that is not carried out", critical: true,
+		cost:   "A steward has no leader, or was refounded and what its edges list does not fit a link.",
+		remedy: fixed("Give it a leader, or see in 'headroom link LINK' by how much that is over, and release that much or raise its capacity."),
+	}}
 }

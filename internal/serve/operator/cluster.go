@@ -115,7 +115,7 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, words map
 		SeenFrom:       nodeName(p, self),
 		GatheredAt:     timestamppb.Now(),
 		PlanVersion:    uint32(p.Version),
-		FeatureVersion: uint32(p.FeatureVersion()),
+		FeatureVersion: uint32(p.Features),
 		LongestFreeze:  durationpb.New(p.MaxTTL + p.Lease),
 	}
 	for i := range p.Links {
@@ -149,7 +149,7 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, words map
 		}
 	}
 	out.Rejects = describeRejects(total)
-	out.Problems = findProblems(withFaultsOfDraining(out, p, edges), append(doubtProblems(p, edges), backupProblems(p, edges)...)...)
+	out.Problems = findProblems(withFaultsOfDraining(out, p, edges), append(fenceProblems(p, edges), backupProblems(p, edges)...)...)
 	out.Problems = append(out.Problems, missedProblems(p, stewards, silent)...)
 	return out
 }
@@ -187,7 +187,7 @@ func describeSteward(p *plan.Plan, id unit.StewardID, h heard, words map[unit.No
 		_, asked := words[node]
 		return !asked && int(node) < len(p.Nodes) && !retired(node)
 	}
-	for _, node := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.Hosts(), voters)))) {
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(possibleHosts(p), voters)))) {
 		if isUnasked(node) {
 			out.Unasked++
 		}

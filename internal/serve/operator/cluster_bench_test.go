@@ -6,9 +6,9 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"headroom/internal/config/placement"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
-	"headroom/internal/core/wire"
 	"headroom/internal/lab/scenario"
 )
 
@@ -26,12 +26,12 @@ func BenchmarkRefresh(b *testing.B) {
 		for _, id := range sharers(p, books.Steward) {
 			books.Edges = append(books.Edges, view.Standing{Node: id, Horizon: 2e18, Quota: unit.Gbps, SilentFor: 5e9, Condition: view.Condition{Release: "v0.0.0-20300501120000-0123456789ab", Features: 1}})
 		}
-		replies[i] = wire.Marshal(reply{Leading: true, Books: &books})
+		replies[i] = codec.Marshal(reply{Leading: true, Books: &books})
 	}
 	decode := func() []heard {
 		all := make([]heard, len(replies))
 		for i := range all {
-			must(0, wire.Unmarshal(replies[i], &all[i].reply))
+			must(0, codec.Unmarshal(replies[i], &all[i].reply))
 		}
 		return all
 	}

@@ -11,10 +11,10 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
-	"headroom/internal/core/wire"
 )
 
 // retirement is a fleet with a drained keeper, in which every edge has a backup that has caught up.
@@ -64,7 +64,7 @@ func retirementAfter(t *testing.T, past history) retirement {
 		t.Helper()
 		propose(t, f.nodes[others[0]], "admin", retired, code, cause)
 	}, func() error {
-		return failure(f.nodes[others[0]].ProposePlan(WithToken(t.Context(), "admin"), &v1.ProposePlanRequest{Plan: wire.Marshal(retired), DiskLost: true}))
+		return failure(f.nodes[others[0]].ProposePlan(WithToken(t.Context(), "admin"), &v1.ProposePlanRequest{Plan: codec.Marshal(retired), DiskLost: true}))
 	}}
 }
 

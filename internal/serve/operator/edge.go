@@ -28,7 +28,7 @@ func (s *Service) GetEdge(ctx context.Context, r *v1.GetEdgeRequest) (*v1.GetEdg
 	}
 	out := describeEdge(p, answer.Edge)
 	out.Version, out.Labels = answer.Release, describeLabels(p.Nodes[id].Labels)
-	out.StewardMachine, out.AwaitedBackups = p.Nodes[id].StewardMachine, awaitedBackups(p, id, answer.Edge)
+	out.StewardMachine = p.Nodes[id].StewardMachine
 	return out, nil
 }
 
@@ -42,29 +42,30 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 		ClockOffset:        durationpb.New(e.Clock.Offset),
 		DiskStalled:        e.DiskStalled,
 		Reservations:       uint32(e.Live),
-		Restored:           uint32(e.Restored),
+		Restored:           uint32(e.Unconfirmed),
 		Admits:             float64(e.Admits),
 		Rejects:            describeRejects(e.Rejects),
 		PowerLoss:          describePowerLoss(e.DiskTrusted),
 		WhyPowerLossFences: e.DiskTrustWhy,
 		KeepsMark:          e.BootMark,
-		Proof:              e.Proof,
+		Proof:              string(e.Verdict),
 		Verdict:            e.Start,
 		Start:              startName(e),
 		RestoredTo:         timestamp(e.RestoredTo),
-		UnreadBackups:      nodeNames(p, e.Unread),
+		AwaitedBackups:     nodeNames(p, e.Awaited),
+		AwaitedHome:        awaitedHome(p, e),
+		WhyItAdmitsNothing: WhyItAdmitsNothing(p, e),
+		Paths:              uint32(e.Paths),
+		FencedPaths:        uint32(e.FencedPaths),
 		Stranded:           uint32(e.Stranded),
 	}
 	if e.Clock.Measured {
 		out.ClockDriftPpm = new(int32(e.Clock.GainPPM))
 	}
-	if e.Blind > 0 {
-		out.NoNewIdsUntil = timestamp(e.Clock.Now.Add(e.Blind))
+	if e.Unwitnessed {
+		out.NoNewIdsUntil = timestamp(e.DoubtUntil)
 	}
-	if onlyRenews(p, e) {
-		out.NoNewIdsUntil = timestamp(max(e.DoubtUntil, e.Clock.Now.Add(e.Blind)))
-	}
-	if e.DoubtUntil > e.Clock.Now {
+	if e.InDoubt {
 		out.DoubtUntil = timestamp(e.DoubtUntil)
 	}
 	for _, a := range e.Accounts {

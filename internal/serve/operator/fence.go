@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -40,7 +39,7 @@ func checkShown(start string, e *view.Edge) error {
 	case start == startName(e)+fencesUnheard:
 		return errors.New("it had yet to hear of all its fences when it was shown; run the command again")
 	case start != startName(e):
-		return errors.New("it has started in doubt again since it was shown; run the command again")
+		return errors.New("it has been fenced again since it was shown; run the command again")
 	}
 	return nil
 }
@@ -77,7 +76,7 @@ func describeFences(out *v1.GetEdgeResponse, fences []view.Fence) {
 
 // FenceChoice is what an operator asks of 'fence end'.
 type FenceChoice struct {
-	KeepRestored bool
+	KeepRestored bool     // Dead edges and earlier fences are left alone.
 	Every        bool     // Earlier fences end too.
 	Named        []string // Only these end, unless it is empty.
 }
@@ -85,7 +84,7 @@ type FenceChoice struct {
 // Order returns the request for an edge, which names every fence that the operator is to be asked about.
 // It is nil if the edge has fences, and none of them is chosen.
 func (c FenceChoice) Order(edge *v1.GetEdgeResponse) *v1.EndFencesRequest {
-	r := &v1.EndFencesRequest{Edge: edge.Id, KeepRestored: c.KeepRestored, Start: edge.Start, NoWait: true}
+	r := &v1.EndFencesRequest{Edge: edge.Id, Start: edge.Start, NoWait: true}
 	for _, f := range edge.Fences {
 		if c.chooses(f) {
 			r.Fences = append(r.Fences, f.Name)
@@ -101,7 +100,7 @@ func (c FenceChoice) chooses(f *v1.Fence) bool {
 	switch {
 	case len(c.Named) > 0:
 		return slices.Contains(c.Named, f.Name)
-	case c.Every, !c.KeepRestored: // Whoever drops the reservations attests that none of any start is in use.
+	case c.Every, !c.KeepRestored:
 		return true
 	}
 	return !f.Earlier
@@ -109,7 +108,7 @@ func (c FenceChoice) chooses(f *v1.Fence) bool {
 
 // EndFences implements AdminService.
 func (s *Service) EndFences(ctx context.Context, r *v1.EndFencesRequest) (*v1.EndFencesResponse, error) {
-	q := question{Topic: topicEndFences, Start: r.Start, KeepRestored: r.KeepRestored, NoWait: r.NoWait}
+	q := question{Topic: topicEndFences, Start: r.Start, NoWait: r.NoWait}
 	for _, name := range r.Fences {
 		fence, err := parseFenceName(name)
 		if err != nil {
@@ -130,16 +129,12 @@ func (s *Service) endOwnFences(ctx context.Context, q question, author string) e
 		if err = checkShown(q.Start, &e); err != nil {
 			return
 		}
-		err = c.EndDoubt(recovery.FenceEnd{Start: e.Saved.Incarnation, KeepRestored: q.KeepRestored, Fences: q.Fences})
+		err = c.EndFences(e.Saved.Incarnation, q.Fences)
 	})
 	if err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
-	if q.KeepRestored {
-		s.logChange(author, "end this edge's fence, and keep its restored reservations")
-	} else {
-		s.logChange(author, "end this edge's fence, and drop its restored reservations")
-	}
+	s.logChange(author, "end this edge's fence")
 	if q.NoWait {
 		return nil
 	}
@@ -157,7 +152,7 @@ func (s *Service) endOwnFences(ctx context.Context, q question, author string) e
 	return nil
 }
 
-var errOrderVoid = status.Error(codes.FailedPrecondition, "it has started in doubt again, which voids the order; run the command again")
+var errOrderVoid = status.Error(codes.FailedPrecondition, "it has been fenced again, which voids the order; run the command again")
 
 // CheckEnded returns nil if an edge shows that it has carried out an order, and codes.Unavailable if it may yet.
 func CheckEnded(order *v1.EndFencesRequest, edge *v1.GetEdgeResponse) error {
@@ -168,7 +163,7 @@ func CheckEnded(order *v1.EndFencesRequest, edge *v1.GetEdgeResponse) error {
 		return errOrderVoid
 	case unheard:
 		return status.Error(codes.Unavailable, "it has yet to hear from every steward whether the fences have ended")
-	case edge.Restored > 0 || slices.ContainsFunc(edge.Fences, ordered):
+	case slices.ContainsFunc(edge.Fences, ordered):
 		return status.Error(codes.Unavailable, "the order stands, but a steward has not carried it out yet. It needs a leader. After a refounding it also needs "+
 			"an order for every edge that it awaits, which 'headroom status' names, and all that they keep must fit")
 	}

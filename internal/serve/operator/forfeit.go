@@ -12,21 +12,21 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
-	"headroom/internal/core/wire"
 )
 
 // accountBasis is an edge's account as one steward has committed it. When the edge was last heard is only in a
 // leader's memory, but it cannot come back and admit without moving one of these.
 type accountBasis struct {
-	Steward    unit.StewardID
-	Generation unit.Generation
-	Node       unit.NodeID
-	Epoch      unit.Epoch
-	Run        unit.RunID
-	Horizon    unit.Time
+	Steward    unit.StewardID  `pb:"1"`
+	Generation unit.Generation `pb:"2"`
+	Node       unit.NodeID     `pb:"3"`
+	Epoch      unit.Epoch      `pb:"4"`
+	Run        unit.RunID      `pb:"5"`
+	Horizon    unit.Time       `pb:"6"`
 }
 
 // account is what a leader says of one edge.
@@ -57,6 +57,9 @@ func (a account) checkAgainst(p *plan.Plan, seen accountBasis) error {
 // accountsOf returns an edge's account with each steward that may hold something for it.
 func (s *Service) accountsOf(ctx context.Context, p *plan.Plan, id unit.NodeID) ([]account, error) {
 	var stewards []unit.StewardID
+	if home, has := p.Home(id); has {
+		stewards = append(stewards, home)
+	}
 	for _, l := range p.Links {
 		if slices.Contains(l.Holders(), id) && !slices.Contains(stewards, l.Steward) {
 			stewards = append(stewards, l.Steward)
@@ -98,7 +101,7 @@ func (s *Service) basisToForfeit(ctx context.Context, edge string) (*v1.GetBasis
 	for _, a := range accounts {
 		b.Accounts = append(b.Accounts, a.accountBasis)
 	}
-	return &v1.GetBasisResponse{Basis: wire.Marshal(b), Held: slices.ContainsFunc(accounts, func(a account) bool { return a.held })}, nil
+	return &v1.GetBasisResponse{Basis: codec.Marshal(&b), Held: slices.ContainsFunc(accounts, func(a account) bool { return a.held })}, nil
 }
 
 // Forfeit implements AdminService. It frees nothing unless every steward that may hold something for

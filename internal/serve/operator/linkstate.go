@@ -12,18 +12,18 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
 )
 
 // linkBasis is a link, and the latest word on it that an order has seen.
 type linkBasis struct {
-	Name       string
-	Link       unit.LinkID
-	Reuses     uint32
-	Generation unit.Generation
-	DeclaredAt unit.Time
+	Name       string          `pb:"1"`
+	Link       unit.LinkID     `pb:"2"`
+	Reuses     uint32          `pb:"3"`
+	Generation unit.Generation `pb:"4"`
+	DeclaredAt unit.Time       `pb:"5"`
 }
 
 // linkOrder is some links of one steward.
@@ -68,7 +68,7 @@ func (s *Service) basisToDeclare(ctx context.Context, names []string) (*v1.GetBa
 		return out, nil
 	}
 	b, err := s.lookAtLinks(ctx, parts[0])
-	out.Basis = wire.Marshal(b)
+	out.Basis = codec.Marshal(&b)
 	return out, err
 }
 

@@ -18,7 +18,6 @@ import (
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -54,10 +53,11 @@ type Core interface {
 	Steward(id unit.StewardID, holders bool) (view.Steward, bool)
 	Propose(p *planlog.Proposal) error
 	TakeOrder(next *plan.Plan)
-	EndDoubt(order recovery.FenceEnd) error
+	EndFences(shown unit.IncarnationID, names []unit.IncarnationID) error
 	Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch) error
 	VouchForReplicas() []unit.StewardID
-	VouchForEdge() bool
+	AttestDisk() bool
+	GiveUpBackups(backups []unit.NodeID) (givenUp []unit.NodeID)
 	DeclarePutBack()
 	RunEnded() bool
 	WatchSaves() func() bool

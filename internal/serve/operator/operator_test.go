@@ -12,10 +12,10 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
-	"headroom/internal/core/wire"
 )
 
 func must[T any](value T, err error) T {
@@ -105,7 +105,7 @@ func TestClusterShowsWhatAnswersAndIsCached(t *testing.T) {
 
 func propose(t *testing.T, via *fakeNode, token string, next *plan.Plan, want codes.Code, cause string) {
 	t.Helper()
-	_, err := via.ProposePlan(WithToken(t.Context(), token), &v1.ProposePlanRequest{Plan: wire.Marshal(next)})
+	_, err := via.ProposePlan(WithToken(t.Context(), token), &v1.ProposePlanRequest{Plan: codec.Marshal(next)})
 	if status.Code(err) != want || !strings.Contains(status.Convert(err).Message(), cause) {
 		t.Errorf("got %v, want %v with %q", err, want, cause)
 	}
@@ -171,7 +171,7 @@ func TestRefoundingBuildsOnTheNewestPlanAndNeedsNoLeader(t *testing.T) {
 
 		answer := must(via.GetPlan(t.Context(), &v1.GetPlanRequest{Survey: true}))
 		var newest plan.Plan
-		if err := wire.Unmarshal(answer.Plan, &newest); err != nil || newest.Version != 2 || len(answer.Unreachable) != 5 {
+		if err := codec.Unmarshal(answer.Plan, &newest); err != nil || newest.Version != 2 || len(answer.Unreachable) != 5 {
 			t.Fatalf("version %d, unreachable %v, %v", newest.Version, answer.Unreachable, err)
 		}
 		next := must(placement.Refound(&newest, plan.Arbiter, p.Stewards[plan.Arbiter].Founders, 3))

@@ -8,9 +8,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
 )
 
 // Every order keeps to three rules. See journal/orders-name-their-basis.md.
@@ -26,17 +26,17 @@ const (
 
 // basis is the state that an order is made against. Only the part for its kind of order is set.
 type basis struct {
-	Plan     *planBasis     `cbor:",omitempty"`
-	Links    []linkBasis    `cbor:",omitempty"`
-	Accounts []accountBasis `cbor:",omitempty"`
-	Disk     *diskBasis     `cbor:",omitempty"`
+	Plan     *planBasis     `pb:"1"`
+	Links    []linkBasis    `pb:"2"`
+	Accounts []accountBasis `pb:"3"`
+	Disk     *diskBasis     `pb:"4"`
 }
 
 var errWrongBasis = status.Error(codes.InvalidArgument, "the basis is not one for this order")
 
 // parseBasis returns the zero basis if a call gives none.
 func parseBasis(encoded []byte) (b basis, _ error) {
-	if len(encoded) > 0 && wire.Unmarshal(encoded, &b) != nil {
+	if len(encoded) > 0 && codec.Unmarshal(encoded, &b) != nil {
 		return b, errWrongBasis
 	}
 	return b, nil

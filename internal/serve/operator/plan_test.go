@@ -10,9 +10,9 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/view"
-	"headroom/internal/core/wire"
 )
 
 func TestANewLeaderGivesNoPlanOlderThanTheOneCommitted(t *testing.T) {
@@ -27,7 +27,7 @@ func TestANewLeaderGivesNoPlanOlderThanTheOneCommitted(t *testing.T) {
 
 		time.AfterFunc(time.Second, func() { leader.plan.Store(next) })
 		var got plan.Plan
-		if err := wire.Unmarshal(must(via.GetPlan(t.Context(), &v1.GetPlanRequest{})).Plan, &got); err != nil || got.Version != next.Version {
+		if err := codec.Unmarshal(must(via.GetPlan(t.Context(), &v1.GetPlanRequest{})).Plan, &got); err != nil || got.Version != next.Version {
 			t.Errorf("got version %d, %v; want %d", got.Version, err, next.Version)
 		}
 	})

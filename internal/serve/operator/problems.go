@@ -9,32 +9,20 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
-	"headroom/internal/core/plan"
 )
 
 // findProblems turns a cluster's state into what an operator should do, most urgent first. The
 // command line and the live page both show these sentences.
-func findProblems(c *v1.GetClusterResponse, doubts ...edgeProblem) (problems []*v1.Problem) {
+func findProblems(c *v1.GetClusterResponse, more ...edgeProblem) (problems []*v1.Problem) {
 	dark := silent(c.Edges)
 	for _, s := range c.Stewards {
 		if s.Leader == "" {
 			problems = append(problems, leaderless(s, c, dark))
 		}
 	}
-	for _, e := range c.Edges {
-		if len(e.AwaitedBackups) > 0 && !e.StewardMachine && e.Health != v1.Health_HEALTH_DRAINING {
-			problems = append(problems, &v1.Problem{
-				Text: e.Id + " admits nothing, because it is waiting for " + e.Waiting + ".",
-				Remedy: fmt.Sprintf("%s Otherwise 'headroom attest %s' attests that its disk lost nothing and was not cloned. "+
-					"A new folder then waits no longer for a copy of its clean stop, and is fenced.",
-					reachBackups(c, e), attestTarget(c, topology.EdgePrefix, topology.TargetOf(e.Id))),
-				Critical: true,
-			})
-		}
-	}
 	// A steward without a leader may hold quota for any edge.
 	unsure := slices.ContainsFunc(c.Stewards, func(s *v1.Steward) bool { return s.Leader == "" })
-	for _, kind := range slices.Concat(silentProblems(unsure), doubts, edgeProblems, machineProblems) {
+	for _, kind := range slices.Concat(waitProblems(c), silentProblems(unsure), more, edgeProblems, machineProblems) {
 		var names []string
 		var horizon time.Time
 		for _, e := range c.Edges {
@@ -233,7 +221,7 @@ var edgeProblems = []edgeProblem{{
 	remedy: fixed("Mend their time synchronisation."),
 }, {
 	has: func(e *v1.EdgeSummary) bool {
-		return e.Health == v1.Health_HEALTH_WAITING && len(e.AwaitedBackups) == 0
+		return e.Health == v1.Health_HEALTH_WAITING && len(e.AwaitedBackups) == 0 && e.AwaitedHome == ""
 	},
 	text: "These edges run, but are not ready", cost: "They reject on some or all paths.", critical: true,
 	remedy: func(names []string) string {
@@ -273,54 +261,6 @@ var machineProblems = []edgeProblem{{
 
 func finishRemoval(names []string) string {
 	return fmt.Sprintf("'headroom retire %s' finishes the removal.", target(names, "EDGE"))
-}
-
-// doubtProblems are about the running edges that are in doubt. They need more than an edge's summary has.
-func doubtProblems(p *plan.Plan, edges []standing) []edgeProblem {
-	named := map[string]*standing{}
-	for _, id := range p.Unretired() {
-		named[p.Nodes[id].Name] = &edges[id]
-	}
-	alone := costOfBeingAlone(p, edges)
-	return []edgeProblem{{
-		has: func(e *v1.EdgeSummary) bool {
-			fenced := e.Fenced || e.Awaited && named[e.Id].InDoubt
-			return fenced && !named[e.Id].ordered && (e.Answers || e.LastHeard == nil && e.Health != v1.Health_HEALTH_SILENT)
-		},
-		text: "These edges started without proof that their disks are current", cost: "Their old quota is fenced." + alone, critical: true,
-		remedy: func(names []string) string {
-			flag, caveat := "", ""
-			switch {
-			case slices.ContainsFunc(names, func(name string) bool { return named[name].earlierFence }):
-				flag, caveat = " --every-fence", " This ends the fences of earlier starts too, which may hold admits that are missing if a disk was lost then."
-			case slices.ContainsFunc(names, func(name string) bool { return !named[name].fencesKnown }):
-				caveat = " Not every edge has told its fences. One that was in doubt already needs --every-fence too."
-			}
-			if slices.ContainsFunc(names, func(name string) bool { return named[name].unreadCopy }) {
-				caveat += " A backup's copy is still unread. If a disk was lost, start that backup first: 'headroom status EDGE' names it."
-			}
-			return fmt.Sprintf("'headroom fence end %s --keep-restored%s' frees it and stops no traffic. It attests that the machine that ran before has been "+
-				"powered off or rebooted since, and that nothing is in use but what the edge lists. After a mere power loss that is so.%s",
-				edgeTarget(names, topology.AllEdges), flag, caveat)
-		},
-	}, {
-		has:  func(e *v1.EdgeSummary) bool { return named[e.Id].ordered },
-		text: "These edges have an order to end their fences that is not carried out", critical: true,
-		cost: "A steward has no leader, or what they are to keep does not fit a link. Until then those reservations may not be renewed.",
-		remedy: func(names []string) string {
-			return fmt.Sprintf("'headroom link LINK' shows by how much it is over. Release that much or raise its capacity, or drop the restored reservations with 'headroom fence end %s'.", edgeTarget(names, "EDGE"))
-		},
-	}, {
-		// A forfeit leaves an edge so.
-		has: func(e *v1.EdgeSummary) bool {
-			return named[e.Id].InDoubt && !e.Fenced && !e.Awaited && e.Health == v1.Health_HEALTH_FENCED
-		},
-		text: "These edges are in doubt, with nothing fenced", cost: "They answer data_loss for unknown ids, and every rejection reads CATCHING_UP." + alone,
-		critical: alone != "",
-		remedy: func(names []string) string {
-			return fmt.Sprintf("'headroom fence end %s --keep-restored' attests that nothing is in use but what the edge lists, and ends the doubt.", edgeTarget(names, "EDGE"))
-		},
-	}}
 }
 
 // drainRemedy promises no end, because renewals can keep a link overfull for good.

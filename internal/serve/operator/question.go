@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"headroom/internal/core/codec"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -19,7 +20,7 @@ import (
 
 type topic uint8
 
-// The topics from topicPropose to topicLinkState change something, and need the token of an admin or an operator.
+// The topics that obey takes change something, and need the token of an admin or an operator.
 const (
 	topicLeader    topic = iota + 1 // Do you lead Steward, and which plan have you?
 	topicBooks                      // The same, with the ledger if you do.
@@ -41,71 +42,73 @@ const (
 	topicLinkState                  // The links in Basis are Down, or are up.
 	topicNode                       // How are you, and what do you know of Stewards?
 	topicRelayed                    // Serve this call.
+	topicGiveUp                     // Start without the copies on Backups.
 )
 
 // question is what one node asks another on an operator's behalf.
 type question struct {
-	Topic   topic
-	Steward unit.StewardID
-	Link    unit.LinkID
-	Plan    *plan.Plan
-	Token   string
+	Topic   topic          `pb:"1"`
+	Steward unit.StewardID `pb:"2"`
+	Link    unit.LinkID    `pb:"3"`
+	Plan    *plan.Plan     `pb:"4"`
+	Token   string         `pb:"5"`
 
-	Stewards     []unit.StewardID `cbor:",omitempty"`
-	Relayed      *relayed         `cbor:",omitempty"`
-	Rank         plan.Rank
-	Start        string               `cbor:",omitempty"`
-	Fences       []unit.IncarnationID `cbor:",omitempty"`
-	KeepRestored bool                 `cbor:",omitempty"`
-	NoWait       bool                 `cbor:",omitempty"`
-	DiskLost     bool                 `cbor:",omitempty"`
-	Basis        basis                `cbor:",omitzero"`
-	States       []wire.LinkState     `cbor:",omitempty"`
-	Forfeits     []lineage.LastRun    `cbor:",omitempty"`
-	Runs         []lineage.LastRun    `cbor:",omitempty"`
-	Bequests     bool                 `cbor:",omitempty"` // The reply is to have Forfeits and Runs.
-	Features     plan.Features        `cbor:",omitempty"` // The program that made Plan supports these.
-	Down         bool                 `cbor:",omitempty"`
-	Cursor       int                  `cbor:",omitempty"`
+	Stewards []unit.StewardID     `pb:"6"`
+	Relayed  *relayed             `pb:"7"`
+	Rank     plan.Rank            `pb:"8"`
+	Start    string               `pb:"9"`
+	Fences   []unit.IncarnationID `pb:"10"`
+	NoWait   bool                 `pb:"12"`
+	DiskLost bool                 `pb:"13"`
+	Basis    basis                `pb:"14"`
+	States   []wire.LinkState     `pb:"15"`
+	Forfeits []lineage.LastRun    `pb:"16"`
+	Runs     []lineage.LastRun    `pb:"17"`
+	Bequests bool                 `pb:"18"` // The reply is to have Forfeits and Runs.
+	Features plan.Features        `pb:"19"` // The program that made Plan supports these.
+	Down     bool                 `pb:"20"`
+	Cursor   int                  `pb:"21"`
+	Backups  []unit.NodeID        `pb:"22"` // These are given up.
 }
 
 type reply struct {
-	Code    codes.Code // With Message, the answer is this error.
-	Message string
+	Code    codes.Code `pb:"1"` // With Message, the answer is this error.
+	Message string     `pb:"2"`
 
-	Rank      plan.Rank
-	Ordered   plan.Rank     // The node's replica of the Arbiter has committed this plan.
-	Features  plan.Features // The highest feature version that the node supports.
-	Release   string        `cbor:",omitempty"`
-	Leading   bool
-	Sightings []sighting `cbor:",omitempty"`
-	Answer    []byte     `cbor:",omitempty"` // To a relayed call.
-	Replica   *replica   // Set by a member that does not lead.
-	Books     *view.Steward
-	Edge      *view.Edge
-	Uses      view.Uses `cbor:",omitzero"`
-	Plan      *plan.Plan
-	Basis     basis             `cbor:",omitzero"`
-	Forfeits  []lineage.LastRun `cbor:",omitempty"` // The node's replica knows of these, or did when it was discarded.
-	Runs      []lineage.LastRun `cbor:",omitempty"` // These are the last that it knew of each edge.
+	Rank      plan.Rank         `pb:"3"`
+	Ordered   plan.Rank         `pb:"4"` // The node's replica of the Arbiter has committed this plan.
+	Features  plan.Features     `pb:"5"` // The highest feature version that the node supports.
+	Release   string            `pb:"6"`
+	Leading   bool              `pb:"7"`
+	Sightings []sighting        `pb:"8"`
+	Answer    []byte            `pb:"9"`  // To a relayed call.
+	Replica   *replica          `pb:"10"` // Set by a member that does not lead.
+	Books     *view.Steward     `pb:"11"`
+	Edge      *view.Edge        `pb:"12"`
+	Uses      view.Uses         `pb:"13"`
+	Plan      *plan.Plan        `pb:"14"`
+	Basis     basis             `pb:"15"`
+	Forfeits  []lineage.LastRun `pb:"16"` // The node's replica knows of these, or did when it was discarded.
+	Runs      []lineage.LastRun `pb:"17"` // These are the last that it knew of each edge.
 }
 
 // sighting is what a node knows of one steward.
 type sighting struct {
-	Steward unit.StewardID
-	Leading bool
-	Hints   []unit.NodeID // These nodes may lead, or know who does.
-	Replica *replica      // Set by a member.
+	Steward unit.StewardID `pb:"1"`
+	Leading bool           `pb:"2"`
+	Hints   []unit.NodeID  `pb:"3"` // These nodes may lead, or know who does.
+	Replica *replica       `pb:"4"` // Set by a member.
 }
 
 // replica is what a member that does not lead says of itself.
 type replica struct {
-	Generation   unit.Generation
-	Roster       uint64
-	Voters       []unit.NodeID
-	Waiting      bool             // It has rebooted, and takes no part until it has heard from more members.
-	Needs, Holds uint64           // As in view.Steward.
-	States       []wire.LinkState `cbor:",omitempty"`
+	Generation unit.Generation  `pb:"1"`
+	Roster     uint64           `pb:"2"`
+	Voters     []unit.NodeID    `pb:"3"`
+	Waiting    bool             `pb:"4"` // It has rebooted, and takes no part until it has heard from more members.
+	Needs      uint64           `pb:"5"`
+	Holds      uint64           `pb:"6"` // As in view.Steward.
+	States     []wire.LinkState `pb:"7"`
 }
 
 // after reports whether r knows the members as of a later time than other does.
@@ -117,10 +120,10 @@ func (s *Service) ask(ctx context.Context, to unit.NodeID, q question) (reply, e
 		return s.answer(ctx, q)
 	}
 	var r reply
-	b, err := s.node.Call(ctx, to, wire.Marshal(q))
+	b, err := s.node.Call(ctx, to, codec.Marshal(&q))
 	if err == nil {
 		s.Pause()
-		err = wire.Unmarshal(b, &r)
+		err = q.readReply(b, &r)
 	}
 	if err != nil {
 		return r, unanswered{nodeName(s.node.Plan(), to), err}
@@ -130,6 +133,17 @@ func (s *Service) ask(ctx context.Context, to unit.NodeID, q question) (reply, e
 	}
 	return r, status.Error(r.Code, r.Message)
 }
+
+// readReply passes over what a later release has added, except in a plan, from which a command makes the next.
+func (q question) readReply(encoded []byte, r *reply) error {
+	if q.Topic == topicPlan {
+		return codec.Unmarshal(encoded, r)
+	}
+	return codec.Skim(encoded, r)
+}
+
+// SentTypes lists what this service sends to other nodes and to commands.
+func SentTypes() []any { return []any{new(question), new(reply), new(basis), new(view.Uses)} }
 
 // unanswered is the failure of a question to reach a node, or of its reply to come back.
 type unanswered struct {
@@ -179,7 +193,7 @@ func (r *reply) answers(q question) bool {
 // ServePeer answers another node's question.
 func (s *Service) ServePeer(ctx context.Context, encoded []byte) ([]byte, error) {
 	var q question
-	if err := wire.Unmarshal(encoded, &q); err != nil {
+	if err := codec.Unmarshal(encoded, &q); err != nil {
 		return nil, fmt.Errorf("reading a peer's question: %w", err)
 	}
 	r, err := s.answer(ctx, q)
@@ -187,7 +201,7 @@ func (s *Service) ServePeer(ctx context.Context, encoded []byte) ([]byte, error)
 		r = reply{Code: status.Code(err), Message: status.Convert(err).Message()}
 	}
 	s.Pause()
-	return wire.Marshal(r), nil
+	return codec.Marshal(&r), nil
 }
 
 func (s *Service) answer(ctx context.Context, q question) (reply, error) {
@@ -244,7 +258,7 @@ func (s *Service) obey(ctx context.Context, q question, author string) error {
 		return s.forfeit(ctx, q, author)
 	case topicLinkState:
 		return s.setLinkState(ctx, q, author)
-	case topicIntact, topicPutBack:
+	case topicIntact, topicPutBack, topicGiveUp:
 		return s.attestOwnDisk(ctx, q, author)
 	default:
 		return status.Errorf(codes.Unimplemented, "unknown question %d", q.Topic)

@@ -9,13 +9,13 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/view"
-	"headroom/internal/core/wire"
 )
 
 func (d *desk) propose(p *plan.Plan, features plan.Features) error {
-	return failure(d.via.ProposePlan(d.ctx, &v1.ProposePlanRequest{Plan: wire.Marshal(p), SupportedFeatures: uint32(features)}))
+	return failure(d.via.ProposePlan(d.ctx, &v1.ProposePlanRequest{Plan: codec.Marshal(p), SupportedFeatures: uint32(features)}))
 }
 
 func TestARefoundingCarriesANewerPlanButFoundsOnlyTheArbiter(t *testing.T) {

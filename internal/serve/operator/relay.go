@@ -22,8 +22,8 @@ const smallFleet = 128
 
 // relayed is an operator's call that an edge passes to a steward machine.
 type relayed struct {
-	Method  string
-	Request []byte
+	Method  string `pb:"1"`
+	Request []byte `pb:"2"`
 }
 
 func (s *Service) leavesToMachines(p *plan.Plan) bool {

@@ -105,9 +105,13 @@ func (f *search) waves() []func() []unit.NodeID {
 			})
 		},
 		func() []unit.NodeID { return mixed(p.Hosts()) },
-		// Edges host a steward until new steward machines have taken it over.
-		func() []unit.NodeID { return mixed(p.Unretired()) },
+		func() []unit.NodeID { return mixed(possibleHosts(p)) },
 	}
+}
+
+// possibleHosts has the edges too, until steward machines are known to have taken every steward over.
+func possibleHosts(p *plan.Plan) []unit.NodeID {
+	return slices.DeleteFunc(p.Unretired(), func(id unit.NodeID) bool { return p.MachinesOnly && !p.Nodes[id].StewardMachine })
 }
 
 type stepOutcome uint8

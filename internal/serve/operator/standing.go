@@ -9,7 +9,6 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
@@ -27,9 +26,8 @@ type standing struct {
 	asked bool
 	own   *view.Edge // Set if the edge answered.
 
-	fencesKnown, earlierFence bool // Only the edge can tell whether --keep-restored alone would leave a fence.
-	unwitnessed               bool // It is in doubt, and is the only voter of some steward.
-	unreadCopy, ordered       bool // It has a backup yet to read, and an order to end fences that is not carried out.
+	unwitnessed bool // It is fenced, and is the only voter of some steward.
+	ordered     bool // It has an order to end fences that is not carried out.
 }
 
 func standingsOf(p *plan.Plan, stewards []heard) []standing {
@@ -89,20 +87,20 @@ func (s *standing) isUnclear() bool { return s.accounts == 0 || s.silent || s.le
 
 // worthAsking lists the nodes whose own word would add to the stewards', with those first of which least is known.
 func worthAsking(p *plan.Plan, edges []standing) []unit.NodeID {
-	var machines, unheard, doubted, unsure []unit.NodeID
+	var machines, unheard, fenced, unsure []unit.NodeID
 	for _, id := range mixed(p.Unretired()) {
 		switch e := &edges[id]; {
 		case p.Nodes[id].StewardMachine:
 			machines = append(machines, id)
 		case e.accounts == 0, e.silent:
 			unheard = append(unheard, id)
-		case e.doubted():
-			doubted = append(doubted, id)
+		case e.isFenced():
+			fenced = append(fenced, id)
 		case e.leaderless:
 			unsure = append(unsure, id)
 		}
 	}
-	return slices.Concat(machines, unheard, doubted, unsure)
+	return slices.Concat(machines, unheard, fenced, unsure)
 }
 
 // addOwnWords adds what a search has heard from the nodes themselves, which tells the dark from the stuck.
@@ -113,9 +111,8 @@ func addOwnWords(f *search, edges []standing) {
 		if h.err != nil {
 			continue
 		}
-		if !f.p.Nodes[id].StewardMachine && (e.asked || e.doubted()) {
-			e.hearDoubt(h.Edge)
-		}
+		e.unwitnessed, e.ordered = h.Edge.Unwitnessed, h.Edge.EndingFences && len(h.Edge.Fences) > 0
+		e.InDoubt, e.Paths, e.FencedPaths = h.Edge.InDoubt, h.Edge.Paths, h.Edge.FencedPaths
 		if e.asked {
 			e.own = h.Edge
 			e.Release, e.Rejects = h.Release, h.Edge.Rejects
@@ -124,15 +121,8 @@ func addOwnWords(f *search, edges []standing) {
 	}
 }
 
-func (s *standing) hearDoubt(e *view.Edge) {
-	s.InDoubt, s.fencesKnown = e.DoubtUntil > e.Clock.Now, !e.FencesUnheard
-	s.unwitnessed = e.Unwitnessed
-	s.unreadCopy, s.ordered = len(e.Unread) > 0, e.EndingFences && len(e.Fences) > 0
-	s.earlierFence = slices.ContainsFunc(e.Fences, func(f view.Fence) bool { return f.Earlier })
-}
-
-// doubted reports whether the edge has a fence of any kind, or is in doubt without one.
-func (s *standing) doubted() bool { return s.fenced || s.accounts > 0 && (s.awaited || s.InDoubt) }
+// isFenced reports whether the edge has a fence of any kind, or has yet to hear that it has none.
+func (s *standing) isFenced() bool { return s.fenced || s.accounts > 0 && (s.awaited || s.InDoubt) }
 
 func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.EdgeSummary {
 	n := &p.Nodes[id]
@@ -145,20 +135,15 @@ func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.Edg
 		out.PowerLoss = describePowerLoss(s.DiskTrusted)
 	}
 	if s.own != nil {
-		out.Answers, out.Waiting, out.AwaitedBackups = true, s.own.Waiting, awaitedBackups(p, id, s.own)
+		out.Answers, out.Waiting, out.AwaitedBackups, out.AwaitedHome = true, s.own.Waiting, nodeNames(p, s.own.Awaited), awaitedHome(p, s.own)
+		out.AdmitsNothing = !n.StewardMachine && HindranceOf(s.own) != Unhindered
+	} else if !s.silent {
+		out.AdmitsNothing = s.DiskStalled || s.ClockSuspect || s.unwitnessed || isFencedIn(s.FencedPaths, s.Paths)
 	}
 	if s.silent && s.silentFor > 0 {
 		out.LastHeard = timestamppb.New(now.Add(-s.silentFor))
 	}
 	return out
-}
-
-// awaitedBackups names the backups of a node that waits for one of them.
-func awaitedBackups(p *plan.Plan, id unit.NodeID, e *view.Edge) []string {
-	if e.Clock.Trusted && (e.Stage == recovery.Restoring.String() || e.Stage == recovery.Unvouched.String()) {
-		return nodeNames(p, p.Nodes[id].Backups)
-	}
-	return nil
 }
 
 func (s *standing) health(n *plan.Node) v1.Health {
@@ -182,7 +167,7 @@ func (s *standing) condition() v1.Health {
 		return v1.Health_HEALTH_STOPPED
 	case s.silent || s.asked && s.own == nil:
 		return v1.Health_HEALTH_SILENT
-	case s.doubted():
+	case s.isFenced():
 		return v1.Health_HEALTH_FENCED
 	case s.leaderless && s.own == nil:
 	case s.accounts > 0:

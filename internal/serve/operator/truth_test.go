@@ -11,10 +11,10 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
-	"headroom/internal/core/wire"
 )
 
 func advice(c *v1.GetClusterResponse) (text string) {
@@ -127,7 +127,7 @@ func TestTheRoleOperateChangesNoPlan(t *testing.T) {
 				f.seatAll(p)
 			}
 			c.also(next)
-			_, err := f.nodes[0].ProposePlan(WithToken(t.Context(), "operate"), &v1.ProposePlanRequest{Plan: wire.Marshal(next)})
+			_, err := f.nodes[0].ProposePlan(WithToken(t.Context(), "operate"), &v1.ProposePlanRequest{Plan: codec.Marshal(next)})
 			if status.Code(err) != c.want {
 				t.Errorf("%s: %v", name, err)
 			}

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/view"
-	"headroom/internal/core/wire"
 )
 
 // GetUse implements AdminService.
@@ -18,7 +18,7 @@ func (s *Service) GetUse(ctx context.Context, r *v1.GetUseRequest) (*v1.GetUseRe
 	if err != nil {
 		return nil, err
 	}
-	return &v1.GetUseResponse{Page: wire.Marshal(answer.Uses)}, nil
+	return &v1.GetUseResponse{Page: codec.Marshal(&answer.Uses)}, nil
 }
 
 func (s *Service) uses(cursor int) (page view.Uses) {

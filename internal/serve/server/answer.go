@@ -149,7 +149,10 @@ func listEventsResponse(a *call.Answer) *v1.ListEventsResponse {
 	events := make([]*v1.Event, len(a.Page.Events))
 	for i := range events {
 		e := &a.Page.Events[i]
-		events[i] = &v1.Event{Kind: kinds[e.Kind], At: timestamppb.New(e.At.Std()), Reservation: reservation(&e.Reservation, a.Plan)}
+		events[i] = &v1.Event{Kind: kinds[e.Kind], At: timestamppb.New(e.At.Std()), Reservation: reservation(&e.Reservation, a.Plan), Sequence: e.Sequence}
+		if began := e.Reservation.Began; e.Kind.Ends() && began != 0 {
+			events[i].BeganAt = timestamppb.New(began.Std())
+		}
 	}
 	return &v1.ListEventsResponse{Events: events, Next: a.Page.After.String()}
 }

@@ -15,6 +15,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/view"
+	"headroom/internal/serve/operator"
 )
 
 const (
@@ -53,19 +54,7 @@ func (h *health) problem() string {
 	}
 	var edge view.Edge
 	h.backend.Do(func(c Core) { edge = c.Edge() })
-	return problemOf(&edge)
-}
-
-func problemOf(edge *view.Edge) string {
-	switch {
-	case edge.DiskStalled && !edge.DiskCrowded: // Callers must still reach a crowded edge, to renew and to make room.
-		return "the disk is not saving"
-	case !edge.Ready && !edge.AdmitsInPart:
-		return "not ready: it is waiting for " + edge.Waiting
-	case !edge.Clock.Trusted:
-		return "the clock disagrees with the peers'"
-	}
-	return ""
+	return operator.WhyItAdmitsNothing(h.backend.Plan(), &edge)
 }
 
 func (h *health) ServeHTTP(w http.ResponseWriter, _ *http.Request) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/serve/operator"
 )
 
 const (
@@ -35,7 +36,7 @@ func (n *planNews) look() (s planState) {
 	if !n.known.Load() {
 		n.backend.Do(func(c Core) {
 			if v := c.Edge(); v.PlanUnsure {
-				s = planState{true, v.PlanBehind, problemOf(&v)}
+				s = planState{true, v.PlanBehind, operator.WhyItAdmitsNothing(c.Plan(), &v)}
 			} else {
 				n.known.Store(true)
 			}
