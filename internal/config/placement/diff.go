@@ -53,6 +53,7 @@ func Compare(old, next *plan.Plan) Diff {
 	d.altered("setting", "max_ttl", "", topology.FormatDuration(old.MaxTTL), topology.FormatDuration(next.MaxTTL))
 	d.altered("setting", "lease", "", topology.FormatDuration(old.Lease), topology.FormatDuration(next.Lease))
 	d.altered("setting", "wait", "", topology.FormatDuration(old.Wait), topology.FormatDuration(next.Wait))
+	d.altered("setting", "copy_size", "", topology.FormatSize(old.CopySize()), topology.FormatSize(next.CopySize()))
 	d.altered("setting", "classes", "", classesText(old.Classes), classesText(next.Classes))
 	d.altered("setting", "feature version", "", fmt.Sprint(old.Features), fmt.Sprint(next.Features))
 	if next.ReachEnds != 0 && next.ReachEnds != old.ReachEnds {

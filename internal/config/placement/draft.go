@@ -31,7 +31,7 @@ func newDraft(old *plan.Plan) *draft {
 
 // follow copies what the operator decides.
 func (d *draft) follow(t *topology.Topology) error {
-	d.next.MaxTTL, d.next.Lease, d.next.Wait = t.MaxTTL, t.Lease, t.Wait
+	d.next.MaxTTL, d.next.Lease, d.next.Wait, d.next.CopyBytes = t.MaxTTL, t.Lease, t.Wait, t.CopySize
 	if t.MaxTTL+t.Lease != d.old.MaxTTL+d.old.Lease {
 		d.next.ReachEnds = 0
 	}

@@ -36,3 +36,13 @@ func TestAStewardMachineHasNoBackupsAndMayBeOne(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSizeOfCopiesIsASetting(t *testing.T) {
+	network := regions(3)
+	old := placement.Found(network, "c")
+	network.CopySize = 64 << 20
+	next, diff, err := placement.Change(old, network, 1)
+	if err != nil || len(diff) != 1 || next.CopySize() != network.CopySize || placement.Topology(next).CopySize != network.CopySize {
+		t.Errorf("the change is %v (%v)", diff, err)
+	}
+}

@@ -9,8 +9,8 @@ import (
 
 // This file says who remembers an edge's history for it: its home, and the nodes that copy its log.
 
-// DefaultCopyBytes is the CopySize of a topology that states none.
-const DefaultCopyBytes = 256 << 20
+// DefaultCopyBytes is the CopySize of a topology that states none. It holds an hour's admits and ends at 1,400 admits a second.
+const DefaultCopyBytes = 2 << 30
 
 // CopySize is how long an edge's log may get, and so a copy of it. A backup sets aside room for two.
 func (p *Plan) CopySize() int { return cmp.Or(p.CopyBytes, DefaultCopyBytes) }
