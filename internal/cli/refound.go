@@ -137,9 +137,6 @@ func (r *refounding) consultFolder(seen *plan.Plan, fleet *v1.GetPlanResponse) e
 	if err := folder.Plan.Follows(seen); err != nil {
 		return fmt.Errorf("%s, which it cannot replace: %w; to go on from theirs, give --api and no --dir", newer, err)
 	}
-	if hasOlderNodes(fleet) {
-		return fmt.Errorf("%s, and their earlier release cannot take it up in a refounding; upgrade them first, or to go on from theirs, give --api and no --dir", newer)
-	}
 	if err := r.checkDropped(seen, folder.Plan, fleet.Unreachable); err != nil {
 		return fmt.Errorf("%s; %w", newer, err)
 	}
