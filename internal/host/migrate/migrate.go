@@ -156,7 +156,8 @@ func finish(dir string) error {
 	}
 	waiting, err := exists(dir + newSuffix)
 	if waiting {
-		err = rename(dir+newSuffix, dir)
+		// An earlier release may have started since, as on an empty disk. If it got anywhere, its witnesses will say so.
+		err = errors.Join(os.RemoveAll(dir), rename(dir+newSuffix, dir))
 	}
 	if err != nil {
 		return err

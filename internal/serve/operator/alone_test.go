@@ -49,7 +49,7 @@ func TestAClusterOfOneGainsNoNodeWhileItIsInDoubt(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			err = n.commit(t.Context(), question{Plan: next, Features: next.FeatureVersion()}, "admin")
+			err = n.commit(t.Context(), question{Plan: next, Features: next.Features}, "admin")
 			if status.Code(err) != c.want {
 				t.Errorf("%+v: got %v", c, err)
 			}
@@ -66,7 +66,7 @@ func TestStatusSaysThatAClusterOfOneInDoubtAdmitsNothingNew(t *testing.T) {
 		}
 		for _, fenced := range []bool{false, true} {
 			known := []standing{{Condition: view.Condition{InDoubt: doubt > 0}, accounts: 1, fenced: fenced}}
-			problems := describeCluster(n.Plan(), 0, nil, known).Problems
+			problems := describeCluster(n.Plan(), 0, nil, nil, known).Problems
 			says := func(p *v1.Problem) bool {
 				return p.Critical && strings.Contains(p.Text, "e0 admits nothing new") && strings.Contains(p.Remedy, "fence end e0 --keep-restored")
 			}

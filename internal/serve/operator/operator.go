@@ -18,11 +18,11 @@ import (
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/host/names"
 )
 
 // Node is the running node. Its methods are safe for concurrent use.
@@ -53,10 +53,11 @@ type Core interface {
 	Steward(id unit.StewardID, holders bool) (view.Steward, bool)
 	Propose(p *planlog.Proposal) error
 	TakeOrder(next *plan.Plan)
-	EndDoubt(order recovery.FenceEnd) error
+	EndFences(shown unit.IncarnationID, names []unit.IncarnationID) error
 	Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch) error
 	VouchForReplicas() []unit.StewardID
-	VouchForEdge() bool
+	AttestDisk() bool
+	GiveUpBackups(backups []unit.NodeID) (givenUp []unit.NodeID)
 	DeclarePutBack()
 	RunEnded() bool
 	WatchSaves() func() bool
@@ -75,6 +76,7 @@ var ErrNotAdmin = status.Error(codes.Unauthenticated, `this call needs the admin
 // Service is StatusService and AdminService.
 type Service struct {
 	v1.UnimplementedStatusServiceServer
+	v1.UnimplementedAdminServiceServer
 
 	// Log gets a line for each change to the cluster that this node makes, with the name of the token
 	// that asked for it. It may be replaced before the first call.
@@ -82,10 +84,13 @@ type Service struct {
 	// Pause is called before each slice of work that grows with the fleet. It too may be replaced.
 	Pause func()
 
-	node   Node
-	tokens Tokens
+	node       Node
+	tokens     Tokens
+	awaitNames func(ctx context.Context, addresses ...string)
 
-	leaders    sync.Map // It maps a unit.StewardID to the unit.NodeID that last answered as its leader.
+	leaders    sync.Map                    // It maps a unit.StewardID to the unit.NodeID that last answered as its leader.
+	machine    atomic.Pointer[unit.NodeID] // This steward machine last served a call for this edge.
+	turns      chan struct{}
 	committing sync.Mutex
 	settled    atomic.Uint64 // It counts the times that this node has confirmed the plan in force to a command.
 	attested   attestations
@@ -97,7 +102,14 @@ type Tokens = func(token string) plan.Token
 
 // NewService makes the service for a node.
 func NewService(node Node, tokens Tokens) *Service {
-	return &Service{Log: slog.New(slog.DiscardHandler), Pause: func() {}, node: node, tokens: tokens, attested: attestations{process: rand.Uint64()}}
+	turns := turnsOnAnEdge
+	if node.Plan().Nodes[node.Self()].StewardMachine {
+		turns = turnsOnAMachine
+	}
+	return &Service{
+		Log: slog.New(slog.DiscardHandler), Pause: func() {},
+		node: node, tokens: tokens, awaitNames: names.Await, turns: make(chan struct{}, turns), attested: attestations{process: rand.Uint64()},
+	}
 }
 
 type tokenKey struct{}

@@ -9,31 +9,20 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
-	"headroom/internal/core/plan"
 )
 
 // findProblems turns a cluster's state into what an operator should do, most urgent first. The
 // command line and the live page both show these sentences.
-func findProblems(c *v1.GetClusterResponse, doubts ...edgeProblem) (problems []*v1.Problem) {
+func findProblems(c *v1.GetClusterResponse, more ...edgeProblem) (problems []*v1.Problem) {
+	dark := silent(c.Edges)
 	for _, s := range c.Stewards {
 		if s.Leader == "" {
-			problems = append(problems, leaderless(s, c))
-		}
-	}
-	for _, e := range c.Edges {
-		if len(e.AwaitedBackups) > 0 && !e.StewardMachine && e.Health != v1.Health_HEALTH_DRAINING {
-			problems = append(problems, &v1.Problem{
-				Text: e.Id + " admits nothing, because it is waiting for " + e.Waiting + ".",
-				Remedy: fmt.Sprintf("%s Otherwise 'headroom attest %s' attests that its disk lost nothing and was not cloned. "+
-					"A new folder then waits no longer for a copy of its clean stop, and is fenced.",
-					reachBackups(c, e), attestTarget(c, topology.EdgePrefix, topology.TargetOf(e.Id))),
-				Critical: true,
-			})
+			problems = append(problems, leaderless(s, c, dark))
 		}
 	}
 	// A steward without a leader may hold quota for any edge.
 	unsure := slices.ContainsFunc(c.Stewards, func(s *v1.Steward) bool { return s.Leader == "" })
-	for _, kind := range slices.Concat(silentProblems(unsure), doubts, edgeProblems, machineProblems) {
+	for _, kind := range slices.Concat(waitProblems(c), silentProblems(unsure), more, edgeProblems, machineProblems) {
 		var names []string
 		var horizon time.Time
 		for _, e := range c.Edges {
@@ -68,18 +57,39 @@ func falseLast(b bool) int {
 	return 1
 }
 
-// silent names the nodes that do not answer.
-func silent(nodes []*v1.EdgeSummary) (names []string) {
+// silent names the nodes that were asked and do not answer, with the steward machines first.
+func silent(nodes []*v1.EdgeSummary) []string {
+	var machines, edges []string
 	for _, n := range nodes {
-		if !n.Answers && n.Health != v1.Health_HEALTH_OK && n.Health != v1.Health_HEALTH_FENCED {
-			names = append(names, n.Id)
+		switch {
+		case n.Answers, n.Unasked, n.Health == v1.Health_HEALTH_OK, n.Health == v1.Health_HEALTH_FENCED:
+		case n.StewardMachine:
+			machines = append(machines, n.Id)
+		default:
+			edges = append(edges, n.Id)
 		}
 	}
-	return names
+	return append(machines, edges...)
+}
+
+// unfound is about a steward whose search did not get to every node that may hold it.
+func unfound(s *v1.Steward) *v1.Problem {
+	p := &v1.Problem{
+		Text:     fmt.Sprintf("No leader of steward %s was found, so its links are not shown. It may well have one, since %d of the nodes that can hold it were not asked in time.", s.Id, s.Unasked),
+		Remedy:   "Look again, from a steward machine if there is one.",
+		Critical: true,
+	}
+	if len(s.Dark) > 0 {
+		p.Remedy = "Power up or reconnect the members that do not answer: " + placement.SomeOf(s.Dark) + ". " + p.Remedy
+	}
+	return p
 }
 
 // leaderless says what would give a steward its leader back.
-func leaderless(s *v1.Steward, c *v1.GetClusterResponse) *v1.Problem {
+func leaderless(s *v1.Steward, c *v1.GetClusterResponse, silent []string) *v1.Problem {
+	if s.Unasked > 0 && len(s.Waiting) == 0 {
+		return unfound(s)
+	}
 	p := &v1.Problem{Text: "Steward " + s.Id + " has no leader, so no quota moves on its links and they are not shown.", Critical: true}
 	for _, part := range []struct {
 		members []string
@@ -95,8 +105,7 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse) *v1.Problem {
 	const oldCopy = " Never attest an old copy: stop it, and start its original. If too many originals are lost for that"
 	// The replica that named the members may itself have been replaced while it was down.
 	// Even beside steward machines an edge may be a member, until they have taken over or once they are draining.
-	machinesFirst := slices.SortedStableFunc(slices.Values(c.Edges), func(a, b *v1.EdgeSummary) int { return falseLast(a.StewardMachine) - falseLast(b.StewardMachine) })
-	others := slices.DeleteFunc(silent(machinesFirst), func(name string) bool { return slices.Contains(s.Voters, name) })
+	others := slices.DeleteFunc(slices.Clone(silent), func(name string) bool { return slices.Contains(s.Voters, name) })
 	unlessReplaced := refound
 	if len(others) > 0 {
 		unlessReplaced = fmt.Sprintf("power up or reconnect %s, which may have replaced those members and be leading it. If it has no leader even then, or they are gone for good too, %s",
@@ -127,8 +136,8 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse) *v1.Problem {
 		p.Remedy = fmt.Sprintf("Power up %s; one may be enough. Otherwise %s%s, and the members that do not answer are gone for good too (%s), %s", dark, attest, oldCopy, dark, lastResort)
 	case len(s.Waiting) > 0:
 		reach := "check that they reach each other's peer ports."
-		if away := silent(c.Edges); (len(s.Lost) > 0 || len(s.Voters) == 1) && len(away) > 0 {
-			reach = fmt.Sprintf("power up or reconnect %s: with so few replicas left, they ask every node.", placement.SomeOf(away))
+		if (len(s.Lost) > 0 || len(s.Voters) == 1) && len(silent) > 0 {
+			reach = fmt.Sprintf("power up or reconnect %s: with so few replicas left, they ask every node.", placement.SomeOf(silent))
 		}
 		p.Remedy = "After a planned move, 'headroom attest all' finishes it. If they have only rebooted and this lasts, " + reach + " Otherwise " + attest + oldCopy + ", " + lastResort
 	case len(s.Dark) > 0:
@@ -180,7 +189,7 @@ type edgeProblem struct {
 
 // silentProblems tells the dark edges that freeze quota from those whose quota has returned or been freed.
 func silentProblems(unsure bool) []edgeProblem {
-	dark := func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_SILENT && !e.Answers }
+	dark := func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_SILENT && !e.Answers && !e.Unasked }
 	holds := func(e *v1.EdgeSummary) bool { return unsure || e.QuotaKbps > 0 || e.Fenced || e.Awaited }
 	return []edgeProblem{{
 		has:  func(e *v1.EdgeSummary) bool { return dark(e) && holds(e) },
@@ -193,6 +202,10 @@ func silentProblems(unsure bool) []edgeProblem {
 		has:  func(e *v1.EdgeSummary) bool { return dark(e) && !holds(e) },
 		text: "These edges are silent", cost: "No quota is held for them, and their callers cannot reserve.", critical: true,
 		remedy: fixed("Power up or reconnect them, or remove them with 'headroom retire'."),
+	}, {
+		has:  func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_SILENT && e.Unasked },
+		text: "A steward does not hear from these edges, which were too many to ask", cost: "Their quota is frozen, but they may be running.", critical: true, freezes: true,
+		remedy: fixed("'headroom status EDGE' asks one of them."),
 	}}
 }
 
@@ -208,7 +221,7 @@ var edgeProblems = []edgeProblem{{
 	remedy: fixed("Mend their time synchronisation."),
 }, {
 	has: func(e *v1.EdgeSummary) bool {
-		return e.Health == v1.Health_HEALTH_WAITING && len(e.AwaitedBackups) == 0
+		return e.Health == v1.Health_HEALTH_WAITING && len(e.AwaitedBackups) == 0 && e.AwaitedHome == ""
 	},
 	text: "These edges run, but are not ready", cost: "They reject on some or all paths.", critical: true,
 	remedy: func(names []string) string {
@@ -250,54 +263,6 @@ func finishRemoval(names []string) string {
 	return fmt.Sprintf("'headroom retire %s' finishes the removal.", target(names, "EDGE"))
 }
 
-// doubtProblems are about the running edges that are in doubt. They need more than an edge's summary has.
-func doubtProblems(p *plan.Plan, edges []standing) []edgeProblem {
-	named := map[string]*standing{}
-	for _, id := range p.Unretired() {
-		named[p.Nodes[id].Name] = &edges[id]
-	}
-	alone := costOfBeingAlone(p, edges)
-	return []edgeProblem{{
-		has: func(e *v1.EdgeSummary) bool {
-			fenced := e.Fenced || e.Awaited && named[e.Id].InDoubt
-			return fenced && !named[e.Id].ordered && (e.Answers || e.LastHeard == nil && e.Health != v1.Health_HEALTH_SILENT)
-		},
-		text: "These edges started without proof that their disks are current", cost: "Their old quota is fenced." + alone, critical: true,
-		remedy: func(names []string) string {
-			flag, caveat := "", ""
-			switch {
-			case slices.ContainsFunc(names, func(name string) bool { return named[name].earlierFence }):
-				flag, caveat = " --every-fence", " This ends the fences of earlier starts too, which may hold admits that are missing if a disk was lost then."
-			case slices.ContainsFunc(names, func(name string) bool { return !named[name].fencesKnown }):
-				caveat = " Not every edge has told its fences. One that was in doubt already needs --every-fence too."
-			}
-			if slices.ContainsFunc(names, func(name string) bool { return named[name].unreadCopy }) {
-				caveat += " A backup's copy is still unread. If a disk was lost, start that backup first: 'headroom status EDGE' names it."
-			}
-			return fmt.Sprintf("'headroom fence end %s --keep-restored%s' frees it and stops no traffic. It attests that the machine that ran before has been "+
-				"powered off or rebooted since, and that nothing is in use but what the edge lists. After a mere power loss that is so.%s",
-				edgeTarget(names, topology.AllEdges), flag, caveat)
-		},
-	}, {
-		has:  func(e *v1.EdgeSummary) bool { return named[e.Id].ordered },
-		text: "These edges have an order to end their fences that is not carried out", critical: true,
-		cost: "A steward has no leader, or what they are to keep does not fit a link. Until then those reservations may not be renewed.",
-		remedy: func(names []string) string {
-			return fmt.Sprintf("'headroom link LINK' shows by how much it is over. Release that much or raise its capacity, or drop the restored reservations with 'headroom fence end %s'.", edgeTarget(names, "EDGE"))
-		},
-	}, {
-		// A forfeit leaves an edge so.
-		has: func(e *v1.EdgeSummary) bool {
-			return named[e.Id].InDoubt && !e.Fenced && !e.Awaited && e.Health == v1.Health_HEALTH_FENCED
-		},
-		text: "These edges are in doubt, with nothing fenced", cost: "They answer data_loss for unknown ids, and every rejection reads CATCHING_UP." + alone,
-		critical: alone != "",
-		remedy: func(names []string) string {
-			return fmt.Sprintf("'headroom fence end %s --keep-restored' attests that nothing is in use but what the edge lists, and ends the doubt.", edgeTarget(names, "EDGE"))
-		},
-	}}
-}
-
 // drainRemedy promises no end, because renewals can keep a link overfull for good.
 const drainRemedy = "Renewals still succeed, so this lasts until callers release enough or stop renewing. 'headroom link LINK' shows which edges hold it."
 
@@ -319,8 +284,9 @@ func linkProblems(links []*v1.Link) (problems []*v1.Problem) {
 	}
 	if len(down) > 0 {
 		problems = append(problems, &v1.Problem{
-			Text:   "These links have been declared down: " + placement.SomeOf(down) + ". They admit and extend nothing, and what is still reserved on them is stranded.",
-			Remedy: fmt.Sprintf("Once the fibre is mended, run 'headroom link-up %s'.", target(down, "LINK")),
+			Text:     "These links have been declared down: " + placement.SomeOf(down) + ". They admit and extend nothing, and what is still reserved on them is stranded.",
+			Remedy:   fmt.Sprintf("Once the fibre is mended, run 'headroom link-up %s'.", target(down, "LINK")),
+			Critical: true,
 		})
 	}
 	if len(over) > 0 {

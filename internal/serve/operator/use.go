@@ -4,8 +4,8 @@ import (
 	"context"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/view"
-	"headroom/internal/core/wire"
 )
 
 // GetUse implements AdminService.
@@ -14,13 +14,11 @@ func (s *Service) GetUse(ctx context.Context, r *v1.GetUseRequest) (*v1.GetUseRe
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	answer, err := s.ask(ctx, id, question{Topic: topicUse, Cursor: int(r.Cursor)})
+	answer, err := s.askWithin(ctx, askTimeout, id, question{Topic: topicUse, Cursor: int(r.Cursor)})
 	if err != nil {
 		return nil, err
 	}
-	return &v1.GetUseResponse{Page: wire.Marshal(answer.Uses)}, nil
+	return &v1.GetUseResponse{Page: codec.Marshal(&answer.Uses)}, nil
 }
 
 func (s *Service) uses(cursor int) (page view.Uses) {
