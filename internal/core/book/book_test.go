@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 )
 
@@ -48,7 +47,7 @@ func (w *twin) change(k Key) {
 	_, dead := w.dead[k]
 	switch n := w.rand.IntN(10); {
 	case n < 5:
-		e := Entry{unit.Kbps(w.rand.Int64()), Route(w.rand.Uint32()), w.now + unit.Time(w.rand.IntN(9999)), w.rand.Uint64(), lineage.Stamp(w.rand.Uint64() >> w.rand.IntN(80)), call.Revision(w.rand.Uint64() >> w.rand.IntN(80)), uint16(w.rand.Uint32() >> w.rand.IntN(64)), n == 0, n == 1, 0, 0}
+		e := Entry{unit.Kbps(w.rand.Int64()), Route(w.rand.Uint32()), w.now + unit.Time(w.rand.IntN(9999)), w.rand.Uint64(), unit.Time(w.rand.Uint64() >> w.rand.IntN(80)), call.Revision(w.rand.Uint64() >> w.rand.IntN(80)), uint16(w.rand.Uint32() >> w.rand.IntN(64)), n == 1, 0, 0}
 		group, owner := strings.Repeat("g", max(0, w.rand.IntN(3*call.MaxGroupBytes)-2*call.MaxGroupBytes)), owners[w.rand.IntN(len(owners))]
 		w.text[k] = string(AppendText(nil, &e, w.name[k], group, owner))
 		w.book.Put(k, w.text[k], e)
@@ -66,7 +65,7 @@ func (w *twin) change(k Key) {
 			w.left(k)
 		}
 	default:
-		w.book.Drop(k)
+		w.book.drop(k)
 		if live {
 			delete(w.live, k)
 			w.left(k)
@@ -203,7 +202,7 @@ func (w *twin) expire() {
 			if want, live := w.live[k]; !live || e != want || e.Expires > w.now {
 				w.Fatalf("Expire gave %v at %d; the entry is %v", e, w.now, want)
 			}
-			w.book.Drop(k)
+			w.book.drop(k)
 			delete(w.live, k)
 		})
 	}
@@ -222,7 +221,7 @@ func (w *twin) drain() {
 			w.Fatalf("Earliest = %v, %v after %d; the entry is %v", e, ok, last, w.live[k])
 		}
 		last = e.Expires
-		w.book.Drop(k)
+		w.book.drop(k)
 		delete(w.live, k)
 	}
 	w.now += unit.Time(w.ids + 20)
@@ -262,7 +261,7 @@ func TestExpireVisitsAllThatIsDueAndNoMore(t *testing.T) {
 	}
 	for by := unit.Time(-1); by < 5000; by += unit.Time(1 + random.IntN(300)) {
 		for next, ok := b.NextExpiry(); ok && next <= by; next, ok = b.NextExpiry() {
-			b.Expire(by, func(k Key, _ Entry) { b.Drop(k) })
+			b.Expire(by, func(k Key, _ Entry) { b.drop(k) })
 		}
 		if _, first, _ := b.Earliest(); b.Live() != 4999-int(by) || b.Live() > 0 && first.Expires != by+1 {
 			t.Fatalf("by %d: %d are left, from %d on", by, b.Live(), first.Expires)
@@ -426,7 +425,7 @@ func TestTextsOfAnotherLengthReuseMemory(t *testing.T) {
 			b.Put(Key{i}, strings.Repeat("x", length), Entry{})
 		}
 		for i := range uint64(live) {
-			b.Drop(Key{i})
+			b.drop(Key{i})
 		}
 		if first = cmp.Or(first, len(b.texts.pages)); len(b.texts.pages) > first {
 			t.Fatalf("ids of %d bytes took the store from %d pages to %d", length, first, len(b.texts.pages))
@@ -576,3 +575,11 @@ func (plainReader) Event(Key, []byte, Entry, Event) error { return nil }
 func (plainReader) EndEvent(Key, Event) {}
 
 func (plainReader) Note(byte, []byte) error { return nil }
+
+// drop removes k if it is live, and leaves no tombstone.
+func (b *Book) drop(k Key) {
+	if _, state := b.Find(k); state == Live {
+		b.End(k, 0)
+		b.Unend(k)
+	}
+}

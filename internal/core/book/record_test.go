@@ -46,29 +46,29 @@ func (w *rewriter) Note(tag byte, body []byte) error {
 func samples() [][]byte {
 	return [][]byte{
 		AppendPut(nil, "r1", Entry{Rate: 8000, Route: 3, Expires: 0x0102, Terms: 0x0304}),
-		AppendPut(nil, []byte("r2"), Entry{Rate: 1, Route: 300, Expires: -1, Restored: true}),
+		AppendPut(nil, []byte("r2"), Entry{Rate: 1, Route: 300, Expires: -1, Began: 8}),
 		AppendEnd(nil, Key{5, 6}, 7),
 		AppendNote(nil, 9, []byte("hi")),
 		AppendPut(nil, "r3goo", Entry{Rate: 1, Route: 2, Expires: 3, Terms: 4, Stranded: true, GroupLen: 1, OwnerLen: 2}),
 		AppendEvent(nil, []byte("r4"), &Entry{Rate: 1, Route: 2, Expires: 3, Terms: 4}, Event{Kind: call.Admitted}),
 		AppendEvent(nil, []byte("r5o"), &Entry{Rate: 1, Route: 2, Expires: 3, OwnerLen: 1}, Event{Kind: call.Expired, Until: 6}),
-		AppendEvent(nil, []byte("r6"), &Entry{Rate: 1, Route: 2, Expires: 3, Restored: true}, Event{Kind: call.Released, At: 5, Number: 7}),
+		AppendEvent(nil, []byte("r6"), &Entry{Rate: 1, Route: 2, Expires: 3, Began: 8}, Event{Kind: call.Released, At: 5, Number: 7}),
 		AppendEndEvent(nil, Key{5, 6}, Event{Kind: call.Released, Until: 7}),
 		AppendPut(nil, "r7", Entry{Rate: 1, Route: 2, Expires: 3, Terms: 4, Revision: 0x0506, Asked: 7}),
 	}
 }
 
 func TestRecordFormatIsStable(t *testing.T) {
-	const want = "01027231c03e0302010000000000000403000000000000" +
-		"0202723201ac02ffffffffffffffff0000000000000000" +
-		"03050000000000000006000000000000000700000000000000" +
-		"0409026869" +
-		"05060201027233676f6f010203000000000000000400000000000000" +
-		"060100027234010203000000000000000400000000000000" +
-		"06060402000172356f010203000000000000000600000000000000" +
-		"0705010272360102030000000000000007000000000000000500000000000000" +
-		"0805050000000000000006000000000000000700000000000000" +
-		"0530020605000000000000077237010203000000000000000400000000000000"
+	const want = "0100027231c03e0302010000000000000403000000000000" +
+		"0104020800000000000000723201ac02ffffffffffffffff0000000000000000" +
+		"02050000000000000006000000000000000700000000000000" +
+		"0309026869" +
+		"01030201027233676f6f010203000000000000000400000000000000" +
+		"040100027234010203000000000000000400000000000000" +
+		"04060202000172356f010203000000000000000600000000000000" +
+		"05050402080000000000000072360102030000000000000007000000000000000500000000000000" +
+		"0605050000000000000006000000000000000700000000000000" +
+		"0118020605000000000000077237010203000000000000000400000000000000"
 	data := bytes.Join(samples(), nil)
 	var w rewriter
 	if err := New().Replay(data, &w); err != nil || hex.EncodeToString(data) != want || !bytes.Equal(w.out, data) {

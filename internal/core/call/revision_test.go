@@ -19,17 +19,3 @@ func TestARevisionNeverDatesItsAdmitTooEarly(t *testing.T) {
 		}
 	}
 }
-
-func TestARevisionShowsWhetherItHasMoved(t *testing.T) {
-	const noon unit.Time = 1.8e18
-	for step := range 10_000 {
-		admit := noon.Add(time.Duration(step) * 100_003 * time.Microsecond)
-		first := FirstRevision(admit)
-		if first.Moved() || !first.Next(admit).Moved() || !first.Next(admit.Add(3*time.Hour)).Moved() {
-			t.Fatalf("the revisions of an admit at %d are confused", admit)
-		}
-	}
-	if Unrevised.Moved() || !Unrevised.Next(noon).Moved() {
-		t.Error("those of a log that has none are confused")
-	}
-}

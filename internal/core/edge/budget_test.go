@@ -9,7 +9,6 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
@@ -111,12 +110,8 @@ func TestNoStepIsLongForTheNumberOfReservationsAndGroups(t *testing.T) {
 	c.wipe(0)
 	c.withinBudget()
 	c.Run(time.Second)
-	c.Machines[0].Do(func() {
-		if err := c.node(0).EndDoubt(recovery.FenceEnd{Start: c.node(0).Edge().Saved.Incarnation, KeepRestored: true}); err != nil {
-			t.Error(err)
-		}
-	})
-	c.within(10*time.Second, "all are kept", func() bool { return c.node(0).Edge().Restored == 0 })
+	c.endFences(0)
+	c.within(10*time.Second, "all are kept", func() bool { return c.node(0).Edge().Unconfirmed == 0 })
 	if live := c.node(0).Edge().Live; live != manyReservations {
 		t.Fatalf("%d are live", live)
 	}

@@ -10,6 +10,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/node"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -359,4 +360,60 @@ func rejected(t testing.TB, a call.Answer, reason call.Reason, link, class strin
 	if a.Outcome != call.Rejected || a.Reason != reason || a.Link != link || a.Class != class {
 		t.Fatalf("the answer is %+v; want reason %d on link %q and class %q", a, reason, link, class)
 	}
+}
+
+// loseDiskAfter wipes the edge just after some calls that no backup hears of.
+func (c *cluster) loseDiskAfter(calls func() call.Reservation) call.Reservation {
+	c.cutOff[0] = true
+	c.Run(10 * time.Millisecond)
+	r := calls()
+	c.Machines[0].PowerOff()
+	c.cutOff[0] = false
+	c.wipe(0)
+	return r
+}
+
+// stopCleanly stops the first edge, and waits until it has gone.
+func (c *cluster) stopCleanly() {
+	c.t.Helper()
+	c.Machines[0].Stop(func() {})
+	c.within(10*time.Second, "it stops", func() bool { return !c.Machines[0].Up() })
+}
+
+// doubt starts the first edge on an empty disk, once its backups have all of its log.
+func (c *cluster) doubt() {
+	c.t.Helper()
+	c.Run(2 * time.Second)
+	c.Machines[0].PowerOff()
+	c.Machines[0].Disk.Wipe()
+	c.start(0)
+	c.ready(0)
+	c.Run(time.Second)
+}
+
+// admitMany gives the first edge so many reservations of 8 kbps.
+func (c *cluster) admitMany(count int, edit func(r *call.Request, n int)) {
+	c.t.Helper()
+	for n := 0; n < count; {
+		var batch []call.Request
+		for ; len(batch) < 500 && n < count; n++ {
+			batch = append(batch, c.reserve("tv", 8, waiting, func(r *call.Request) { edit(r, n) }))
+		}
+		if slices.ContainsFunc(c.askAll(0, batch...), func(a call.Answer) bool { return a.Outcome != call.OK }) {
+			c.t.Fatal("a reservation was refused")
+		}
+	}
+}
+
+var firstCopy = disk.LogID{Kind: disk.Backup}
+
+// endFences ends an edge's fences, and waits until that is done.
+func (c *cluster) endFences(id unit.NodeID) {
+	c.t.Helper()
+	var err error
+	c.Machines[id].Do(func() { err = c.node(id).EndFences(c.node(id).Edge().Saved.Incarnation, nil) })
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.within(5*time.Second, "the fences end", func() bool { return !c.node(id).Edge().EndingFences })
 }

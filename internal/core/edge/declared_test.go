@@ -1,7 +1,6 @@
 package edge_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/node"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/world"
 )
@@ -178,7 +176,7 @@ func TestKnownIssueANewDiskThatIsNotDeclaredWithItsFleetBelievesAnOldClosedCopy(
 }
 
 func TestADeclarationStandsAtEveryMomentOfTakingOverAClosedCopy(t *testing.T) {
-	for after, inherited := time.Duration(0), false; !inherited; after += tick / 2 {
+	for after, inherited := time.Duration(0), false; !inherited; after += 2 * tick {
 		c := newCluster(t, network{untrusted: true, edges: 3})
 		crowd := make([]call.Request, 5000)
 		for i := range crowd {
@@ -190,106 +188,11 @@ func TestADeclarationStandsAtEveryMomentOfTakingOverAClosedCopy(t *testing.T) {
 		c.Machines[0].Disk.Wipe()
 		c.start(0)
 		c.Run(after)
-		inherited = c.node(0).Edge().Stage != recovery.Restoring.String()
+		inherited = c.node(0).Edge().Ready
 		c.declare(c.Machines[0])
 		c.ready(0)
 		c.expectAbsence(call.Reservation{ID: "unknown"}, call.MaybeLost)
 	}
-}
-
-// loseARaiseThatOneBackupHas is loseARaise, except that one backup is not put back and stays off. The first edge may be declared before it starts.
-func (c *cluster) loseARaiseThatOneBackupHas(declared bool) (kept *plan.Plan, lost call.Reservation, late unit.NodeID) {
-	late = c.node(0).Plan().Nodes[0].Backups[0]
-	rest := slices.Delete(slices.Clone(c.Machines), int(late), int(late)+1)
-	snapshot := images{}.take(rest...)
-	c.apply(network{untrusted: true, edges: len(c.Machines)})
-	c.Run(time.Second)
-	kept, lost = c.node(0).Plan(), c.must(0, c.reserve("bare", 600*mbps))
-	c.Run(time.Second)
-	c.Machines[late].PowerOff()
-	snapshot.putBack()
-	c.Machines[0].Disk.PutBack = declared
-	for _, m := range rest {
-		c.start(m.ID)
-	}
-	c.ready(0)
-	return kept, lost, late
-}
-
-// eachReopenedDoubt tells a story in which a declared doubt runs out, another follows, and a late backup returns. The calls are made in the first doubt.
-func eachReopenedDoubt(t *testing.T, calls, check func(*cluster, call.Reservation)) {
-	for name, reopen := range map[string]func(*cluster, *plan.Plan, unit.NodeID){
-		"a refounding": func(c *cluster, kept *plan.Plan, late unit.NodeID) { c.refoundStewards(kept, late) },
-		"a power loss": func(c *cluster, _ *plan.Plan, _ unit.NodeID) {
-			c.Machines[0].PowerOff()
-			c.start(0)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := briefCluster(t, 12)
-			kept, lost, late := c.loseARaiseThatOneBackupHas(true)
-			calls(c, lost)
-			c.Run(2 * call.DeadTime)
-			c.expectAbsence(lost, call.NotFound)
-			reopen(c, kept, late)
-			c.ready(0)
-			c.start(late)
-			c.Run(5 * time.Second)
-			check(c, lost)
-		})
-	}
-}
-
-func TestALateBackupRestoresWhatADeclaredDoubtThatRanOutHadLost(t *testing.T) {
-	eachReopenedDoubt(t, func(*cluster, call.Reservation) {}, (*cluster).expectRestoredAs)
-}
-
-// The endings went with the first doubt. See journal/bug-reopened-doubt-undoes-releases.md.
-func TestKnownIssueALateBackupUndoesAReleaseOfADeclaredDoubtThatRanOut(t *testing.T) {
-	release := func(c *cluster, lost call.Reservation) { c.release(0, call.Reservation{ID: lost.ID}) }
-	eachReopenedDoubt(t, release, func(c *cluster, released call.Reservation) {
-		if a := c.ask(0, naming(call.Get, released)); a.Outcome != call.OK {
-			c.t.Fatalf("it reads as %+v, so this is no longer a known issue", a)
-		}
-		c.t.Log("expected to fail: the released reservation is live again")
-	})
-}
-
-// Nothing told the edge that its first doubt was too short. See journal/bug-reopened-doubt-undoes-releases.md.
-func TestKnownIssueALateBackupUndoesAReleaseOfADoubtThatRanOutBeforeItsDeclaration(t *testing.T) {
-	c := briefCluster(t, 12)
-	kept, released, late := c.loseARaiseThatOneBackupHas(false)
-	c.release(0, released)
-	c.Run(2 * call.DeadTime)
-	c.expectAbsence(released, call.NotFound)
-	c.declare(c.Machines[0])
-	c.refoundStewards(kept, late)
-	c.ready(0)
-	c.start(late)
-	c.Run(5 * time.Second)
-	if a := c.ask(0, naming(call.Get, released)); a.Outcome != call.OK {
-		t.Fatalf("it reads as %+v, so this is no longer a known issue", a)
-	}
-	t.Log("expected to fail: the released reservation is live again")
-}
-
-func TestALateBackupThatIsReadFirstOutlastsTheCopyOfAReopenedDoubt(t *testing.T) {
-	c := briefCluster(t, 12)
-	kept, lost, late := c.loseARaiseThatOneBackupHas(true)
-	c.Run(2 * call.DeadTime)
-	c.refoundStewards(kept, late)
-	c.ready(0)
-	own := c.must(0, c.reserve("alt", mbps))
-	c.Run(time.Second)
-	c.Machines[0].PowerOff()
-	c.cutOff[kept.Nodes[0].Backups[1]] = true
-	c.start(late)
-	c.wipe(0)
-	c.expectRestoredAs(lost)
-	clear(c.cutOff)
-	c.Run(3 * call.DeadTime)
-	c.expectRestoredAs(lost)
-	c.expectRestoredAs(own)
 }
 
 func TestAnOldDeclarationDoesNotReopenALaterDoubt(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/recovery"
 )
 
 func TestAGroupIsChargedOnceAtItsHighestRateOnEachLink(t *testing.T) {
@@ -58,12 +57,8 @@ func TestARestoredGroupIsKeptAsOneStream(t *testing.T) {
 	}
 	c.uses(0, 0, 0, 0)
 	c.Run(time.Second)
-	c.Machines[0].Do(func() {
-		if err := c.node(0).EndDoubt(recovery.FenceEnd{Start: c.node(0).Edge().Saved.Incarnation, KeepRestored: true}); err != nil {
-			t.Error(err)
-		}
-	})
-	c.within(5*time.Second, "the reservations are ordinary", func() bool { return c.node(0).Edge().Restored == 0 })
+	c.endFences(0)
+	c.within(5*time.Second, "the reservations are ordinary", func() bool { return c.node(0).Edge().Unconfirmed == 0 })
 	c.uses(0, 25*mbps, 25*mbps, 0)
 }
 

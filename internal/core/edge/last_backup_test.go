@@ -40,31 +40,3 @@ func TestADrainingBackupKeepsTheOnlyCopyThroughAReadError(t *testing.T) {
 		t.Error("the only copy is erased")
 	}
 }
-
-// inDoubtWithOnlyCopy has the first edge lose power, so that its reservations are restored behind a fence.
-func inDoubtWithOnlyCopy(t *testing.T) *cluster {
-	c := withLastBackupDraining(t)
-	c.reboot()
-	c.Run(10 * time.Second)
-	return c
-}
-
-func TestTheOnlyCopyGoesOnceAFenceEndHasDroppedEveryReservation(t *testing.T) {
-	for _, keep := range []bool{false, true} {
-		c := inDoubtWithOnlyCopy(t)
-		c.endFences(0, keep)
-		if stays := c.onlyCopyStays(); stays != keep {
-			t.Errorf("the reservations are kept: %t; the copy stays: %t", keep, stays)
-		}
-	}
-}
-
-func TestKnownIssueTheOnlyCopyOutlastsAFenceEndThatLeavesAReservation(t *testing.T) {
-	c := inDoubtWithOnlyCopy(t)
-	c.endFences(0, false)
-	c.must(0, c.reserve("tv", mbps, lasting(hour)))
-	if !c.onlyCopyStays() {
-		t.Fatal("the copy is erased, so this is no longer a known issue")
-	}
-	t.Log("expected to fail: the copy still has the dropped reservations, and a lost disk would bring them back")
-}

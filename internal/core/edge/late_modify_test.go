@@ -21,7 +21,8 @@ func TestAModifyFromBeforeALostDiskHidesNoLostChange(t *testing.T) {
 		late := from(shown, 2*mbps)
 		own := c.loseDiskAfter(func() call.Reservation { return c.must(0, from(shown, 7*mbps)) })
 		c.expectOutcome(late, call.Outdated)
-		restored := c.must(0, extending(own))
+		c.expectOutcome(extending(own), call.MaybeLost)
+		restored := c.must(0, regaining(own))
 		c.expectOutcome(late, call.Outdated)
 		if restored.Revision >= own.Revision {
 			t.Fatalf("the renewal shows %+v", restored)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 )
 
@@ -129,11 +128,7 @@ func TestARestoredSessionRenewsOnItsPathsCurrentLinks(t *testing.T) {
 	if r := c.get(0, kept.ID); !r.Stranded || !r.Unconfirmed {
 		t.Fatalf("the other is %+v", r)
 	}
-	c.Machines[0].Do(func() {
-		if err := c.node(0).EndDoubt(recovery.FenceEnd{Start: c.node(0).Edge().Saved.Incarnation, KeepRestored: true}); err != nil {
-			t.Error(err)
-		}
-	})
+	c.endFences(0)
 	c.Run(3 * time.Second)
 	c.uses(0, 0, 0, 12*mbps)
 }

@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -103,4 +104,25 @@ func TestARegainKeepsAClassThatItsEdgeHasYetToHearOf(t *testing.T) {
 	if got := c.must(0, regain); got.Class != "call" {
 		t.Errorf("it is regained as %+v", got)
 	}
+}
+
+func solePaths(t *testing.T, paths string) *topology.Topology {
+	return soleTopology(t, "", paths)
+}
+
+func soleTopology(t *testing.T, settings, paths string) *topology.Topology {
+	text := settings + "\nmax_ttl: 2h\nlinks:\n"
+	for _, name := range append(linkNames, "other") {
+		text += fmt.Sprintf("  - {id: %s, capacity: 1Gbps}\n", name)
+	}
+	var edges strings.Builder
+	for i := 1; i < usualEdges; i++ {
+		fmt.Fprintf(&edges, "  - {id: e%d, paths: {tv: [other]}}\n", i)
+	}
+	text += "edges:\n  - {id: e0, paths: {" + paths + "}}\n" + edges.String()
+	parsed, err := topology.Parse("test", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return parsed
 }

@@ -125,44 +125,35 @@ func TestARevisionKeepsAFormerHolderFromAReusedID(t *testing.T) {
 	c.expectOutcome(naming(call.Get, current), call.NotFound)
 }
 
-func TestAReservationWhoseExtensionIsLostCanBeRegainedUnlessItWasReleased(t *testing.T) {
+func TestAReservationThatHasEndedInTheRestoredLogStaysEnded(t *testing.T) {
 	c := newCluster(t, network{})
 	request := c.reserve("tv", 8*mbps, lasting(5*time.Second))
-	kept, released := c.must(0, request), c.must(0, c.reserve("tv", 8*mbps))
+	lapsed, released := c.must(0, request), c.must(0, c.reserve("tv", 8*mbps))
+	c.Run(time.Second)
 	c.release(0, released)
 	c.Run(time.Second)
-	c.cutOff[0] = true
-	kept = c.must(0, extending(kept))
-	c.Run(6 * time.Second)
-	c.Machines[0].PowerOff()
-	c.cutOff[0] = false
-	c.wipe(0)
-	c.Run(time.Second)
-
-	c.expectOutcome(extending(kept), call.MaybeLost)
-	c.expectOutcome(request, call.MaybeLost)
-	c.expectOutcome(regaining(released), call.NotFound)
-	regained := c.must(0, regaining(kept))
-	c.must(0, regaining(kept))
-	c.expectStanding(regained)
-	c.must(0, extending(kept))
-
-	c.release(0, kept)
-	c.expectOutcome(regaining(kept), call.NotFound)
+	c.loseDiskAfter(func() call.Reservation {
+		defer c.Run(6 * time.Second)
+		return c.must(0, extending(lapsed))
+	})
+	c.expectOutcome(request, call.Ended)
+	for _, wait := range []time.Duration{0, 2 * call.DeadTime} {
+		c.Run(wait)
+		for _, r := range []call.Reservation{lapsed, released} {
+			c.expectOutcome(extending(r), call.MaybeLost)
+			c.expectOutcome(regaining(r), call.MaybeLost)
+		}
+	}
 }
 
-func TestAnEdgeInDoubtRemembersWhatItHasEnded(t *testing.T) {
+func TestAnEdgeInDoubtIsSureOfWhatItHasAdmittedAndEndedSince(t *testing.T) {
 	c := newCluster(t, network{})
-	restored := c.must(0, c.reserve("tv", 8*mbps))
+	c.must(0, c.reserve("tv", 8*mbps))
 	c.wipe(0)
-	c.Run(call.DeadTime)
 	own := c.must(0, c.reserve("tv", 8*mbps))
-	c.release(0, restored, own)
-	c.Run(call.DeadTime + 5*time.Second)
-	for _, r := range []call.Reservation{restored, own} {
-		c.expectOutcome(extending(r), call.NotFound)
-		c.expectOutcome(regaining(r), call.NotFound)
-	}
+	c.release(0, own)
+	c.expectOutcome(extending(own), call.NotFound)
+	c.expectOutcome(regaining(own), call.NotFound)
 	c.expectOutcome(call.Request{Op: call.Get, ID: "unknown"}, call.MaybeLost)
 }
 
@@ -181,7 +172,7 @@ func TestAnOutdatedModifyLeavesARestoredReservationAsItIs(t *testing.T) {
 	first := c.must(0, c.reserve("tv", 8*mbps))
 	lowered := c.must(0, rated(first, 4*mbps))
 	c.wipe(0)
-	if a := c.ask(0, rated(first, 4*mbps)); a.Outcome != call.OK || !a.Stale || a.Reservation.Revision != lowered.Revision || !a.Reservation.Unconfirmed {
+	if a := c.ask(0, rated(first, 4*mbps)); a.Outcome != call.OK || !a.Stale || a.Reservation.Revision != lowered.Revision || a.Reservation.Unconfirmed {
 		t.Errorf("a late copy is answered %+v after %+v", a, lowered)
 	}
 	c.must(0, rated(lowered, 2*mbps))

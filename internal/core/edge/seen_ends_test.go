@@ -41,7 +41,7 @@ func TestAReleasedReservationWhoseRevisionRanAheadIsNotRegained(t *testing.T) {
 		c.Run(time.Second)
 		lose()
 		c.Run(2 * call.DeadTime)
-		c.expectOutcome(regaining(released), call.NotFound)
+		c.expectOutcome(regaining(released), call.MaybeLost)
 	})
 }
 
@@ -52,7 +52,7 @@ func TestAnExpiryThatWasSeenJustBeforeALossIsNotUndone(t *testing.T) {
 		lose()
 		for _, wait := range []time.Duration{time.Second, 2 * call.DeadTime} {
 			c.Run(wait)
-			c.expectOutcome(regaining(expired), call.NotFound)
+			c.expectOutcome(regaining(expired), call.MaybeLost)
 		}
 	})
 }

@@ -40,10 +40,10 @@ func TestAReaderThatSleepsThroughManyDoubtsGetsEachEventOnce(t *testing.T) {
 		c.Run(time.Second)
 	}
 	all, _ := c.events(call.EventCursor{})
-	if len(all) != 2*doubts || c.readToBreak(cursor) != cursor.Next+1 {
-		t.Fatalf("the edge keeps %d events, and %+v gives those before number %d", len(all), cursor, c.readToBreak(cursor))
+	if len(all) != 2*doubts {
+		t.Fatalf("the edge keeps %d events", len(all))
 	}
-	if got, breaks := c.follow(cursor); !reflect.DeepEqual(got, all[doubts:]) || breaks != doubts {
+	if got, breaks := c.follow(cursor); !reflect.DeepEqual(got, all[doubts:]) || breaks != 0 {
 		t.Errorf("the reader is told of %d breaks, and gets %+v", breaks, got)
 	}
 }
@@ -60,7 +60,7 @@ func TestAListAfterADoubtLeadsToTheEventsSinceThen(t *testing.T) {
 			c.Run(time.Second)
 			fault(c)
 			c.release(0, held)
-			if got, breaks := c.follow(cursor); len(got) != 1 || got[0].Kind != call.Released || breaks == 0 {
+			if got, breaks := c.follow(cursor); len(got) != 1 || got[0].Kind != call.Released || breaks != 0 {
 				t.Errorf("the reader is told of %d breaks, and gets %+v", breaks, got)
 			}
 			if got, _ := c.events(c.ask(0, call.Request{Op: call.List}).Page.After); len(got) > 0 {

@@ -49,12 +49,6 @@ func TestTheMarkAcceptsJustWhatACrashCanLeave(t *testing.T) {
 	trail.Saved(edgeLog, 1)
 	trail.Write(edgeLog, disk.Frame{Data: []byte("same")})
 	m.expect(t, "with a frame in flight", Contradicts, Contradicts, Matches, Matches)
-
-	trail.Insist(edgeLog)
-	m.expect(t, "once that frame may have left", Contradicts, Contradicts, Contradicts, Matches)
-
-	trail.Void(edgeLog)
-	m.expect(t, "once superseded", Contradicts, Contradicts, Contradicts, Contradicts)
 }
 
 func TestATrimmedLogStillMatches(t *testing.T) {

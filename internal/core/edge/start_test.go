@@ -1,0 +1,184 @@
+package edge_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
+)
+
+func (c *cluster) expectVerdict(want view.Verdict) {
+	c.t.Helper()
+	c.ready(0)
+	if v := c.node(0).Edge(); v.Verdict != want {
+		c.t.Fatalf("the verdict is %q and not %q, because %s", v.Verdict, want, v.Start)
+	}
+}
+
+func (c *cluster) expectNoFence() {
+	c.t.Helper()
+	for _, m := range c.Machines {
+		c.ready(m.ID)
+		if v := c.node(m.ID).Edge(); len(v.Fences) > 0 || v.Verdict == view.Broke {
+			c.t.Errorf("e%d has broken, because %s", m.ID, v.Start)
+		}
+	}
+}
+
+// hold drops the first edge's messages of one type, until the function that it returns is called.
+func hold[M wire.Message](c *cluster) (release func()) {
+	usual := c.Net.Blocked
+	c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		_, held := m.(M)
+		return from == 0 && held || usual(from, to, m)
+	}
+	return func() { c.Net.Blocked = usual }
+}
+
+func TestABlackoutOfTheWholeFleetCostsNothing(t *testing.T) {
+	c := newCluster(t, network{})
+	held := c.must(0, c.reserve("tv", 900*mbps))
+	for _, m := range c.Machines {
+		c.cutOff[m.ID] = true
+	}
+	c.Run(20 * time.Second)
+	held = c.must(0, rated(held, 800*mbps))
+	for _, m := range c.Machines {
+		m.PowerOff()
+		c.start(m.ID)
+	}
+	clear(c.cutOff)
+	c.expectNoFence()
+	c.expectStanding(held)
+	c.atOnce(0, extending(held))
+}
+
+func TestAnOldFolderDoesNotOutrankItsBackupsHoweverOftenItStarts(t *testing.T) {
+	c := newCluster(t, network{})
+	m := c.Machines[0]
+	old := m.Disk.Image()
+	held := c.must(0, c.reserve("tv", mbps))
+	c.Run(2 * time.Second)
+	m.PowerOff()
+	m.Disk.Restore(old)
+	release := hold[*wire.Seal](c)
+	for range 3 {
+		m.PowerOff()
+		c.start(0)
+		c.Run(5 * time.Second)
+		c.expectOutcome(naming(call.Get, held), call.Unavailable)
+	}
+	release()
+	c.expectVerdict(view.Broke)
+	c.expectStanding(held)
+}
+
+func TestASecondCopyOfAClosedLogDoesNotContinue(t *testing.T) {
+	c := newCluster(t, network{})
+	m := c.Machines[0]
+	c.stopCleanly()
+	closed := m.Disk.Image()
+	hold[*wire.Ship](c)
+	for _, want := range []view.Verdict{view.ClosedLog, view.Broke} {
+		m.PowerOff()
+		m.Disk.Restore(closed)
+		c.start(0)
+		c.expectVerdict(want)
+	}
+}
+
+func TestANewDiskContinuesAClosedCopy(t *testing.T) {
+	c := newCluster(t, network{untrusted: true})
+	held := c.must(0, c.reserve("tv", 900*mbps))
+	for range 2 {
+		c.stopCleanly()
+		c.wipe(0)
+		c.expectNoFence()
+		c.atOnce(0, extending(held))
+		c.Run(5 * time.Second)
+	}
+}
+
+func TestABreakIsFencedEvenIfAnotherRunChecksItIn(t *testing.T) {
+	c := newCluster(t, network{})
+	held := c.must(0, c.reserve("tv", 100*mbps))
+	c.Run(2 * time.Second)
+	c.Machines[0].PowerOff()
+	c.Machines[0].Disk.Wipe()
+	release := hold[*wire.CheckIn](c)
+	c.start(0)
+	c.Run(10 * time.Second)
+	c.Machines[0].Kill()
+	c.start(0)
+	c.expectOutcome(naming(call.Release, held), call.Unavailable)
+	release()
+	c.reboot()
+	if c.expectVerdict(view.BoundDisk); c.share(0, mainLink).Fenced < held.Rate {
+		t.Errorf("the link has %+v", c.share(0, mainLink))
+	}
+}
+
+func TestABreakWaitsForADarkBackupUntilItIsGivenUp(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	m, backups := c.Machines[0], c.node(0).Plan().Nodes[0].Backups
+	away := backups[0]
+	c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		return from == 0 && to == away && m.Class() == wire.ClassBackup
+	}
+	lost := c.must(0, c.reserve("tv", mbps))
+	c.Run(2 * time.Second)
+	m.PowerOff()
+	m.Disk.Wipe()
+	away = backups[1]
+	c.start(0)
+	c.Run(time.Minute)
+	if v := c.node(0).Edge(); v.Obstacle != view.AwaitsBackups || !slices.Equal(v.Awaited, backups[1:]) {
+		t.Fatalf("it waits for %s", v.Waiting)
+	}
+	m.Do(func() { c.node(0).GiveUpBackups(backups) })
+	c.expectVerdict(view.Broke)
+
+	// The copy that was done without is of an earlier incarnation, so it forces no further break.
+	incarnation := c.node(0).Edge().Saved.Incarnation
+	away = 0
+	c.Run(10 * time.Second)
+	c.reboot()
+	if v := c.node(0).Edge(); v.Saved.Incarnation != incarnation {
+		t.Errorf("it broke again, because %s", v.Start)
+	}
+	c.expectOutcome(extending(lost), call.MaybeLost)
+}
+
+func TestAWitnessThatSpeaksLateForcesABreak(t *testing.T) {
+	c := newCluster(t, network{})
+	m, held := c.Machines[0], c.must(0, c.reserve("tv", 100*mbps))
+	c.Run(2 * time.Second)
+	release := hold[*wire.Report](c)
+	c.Run(time.Second)
+	old := m.Disk.Image()
+	c.must(0, extending(held))
+	c.Run(2 * time.Second)
+	m.PowerOff()
+	m.Disk.RollBack(old)
+	release()
+	release = hold[*wire.Seal](c)
+	hold[*wire.Ship](c)
+	c.start(0)
+	c.expectVerdict(view.BoundDisk)
+	release()
+	c.Run(5 * time.Second)
+	c.expectVerdict(view.Broke)
+}
+
+func TestAnAttestedDiskContinues(t *testing.T) {
+	c := newCluster(t, network{untrusted: true})
+	c.must(0, c.reserve("tv", mbps))
+	c.Machines[0].PowerOff()
+	c.start(0)
+	c.Machines[0].Do(func() { c.node(0).AttestDisk() })
+	c.expectNoFence()
+}

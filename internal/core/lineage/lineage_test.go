@@ -1,0 +1,60 @@
+package lineage_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/unit"
+)
+
+func mark(incarnation unit.IncarnationID, number unit.RunNumber, pos unit.Position) unit.Mark {
+	return unit.Mark{Incarnation: incarnation, Number: number, Run: unit.RunID(1000 + number), Pos: pos}
+}
+
+func TestWhatAWitnessSaysOfALog(t *testing.T) {
+	log := lineage.Lineage{mark(1, 2, 50)}.Begin(mark(100, 4, 60)).Begin(mark(100, 6, 70))
+	for name, c := range map[string]struct {
+		heard unit.Mark
+		lacks bool
+	}{
+		"nothing":                      {unit.Mark{}, false},
+		"its end":                      {mark(100, 6, 70), false},
+		"a later frame":                {mark(100, 6, 71), true},
+		"more of an earlier run":       {mark(100, 4, 61), true},
+		"a rival run that is shorter":  {mark(100, 5, 61), true},
+		"the tail that its break lost": {mark(1, 3, 900), false},
+		"a run of the old incarnation from after the break": {mark(1, 5, 51), true},
+	} {
+		if log.Lacks(c.heard) != c.lacks {
+			t.Errorf("%s: it lacks that: %t", name, !c.lacks)
+		}
+	}
+}
+
+func TestNoNumberOfRebootsMakesAWitnessObject(t *testing.T) {
+	var log lineage.Lineage
+	for n := range unit.RunNumber(2000) {
+		log = log.Begin(mark(1, n+1, unit.Position(n+1)))
+	}
+	if log.Lacks(mark(1, 1, 1)) || len(log) > 1000 {
+		t.Errorf("a log that lists %d runs lacks its first", len(log))
+	}
+}
+
+func TestAGapTellsItsRevisionsFromThoseAroundIt(t *testing.T) {
+	at := func(d time.Duration) unit.Time { return unit.Time(1_800_000_000 * time.Second).Add(d) }
+	gaps := lineage.Gaps{{From: at(time.Second), To: at(3 * time.Second)}}
+	before, within := call.FirstRevision(at(0)), call.FirstRevision(at(2*time.Second))
+	lost, after := before.Next(at(2*time.Second)), before.Next(gaps.After(at(2900*time.Millisecond)))
+	if gaps.Made(before) || !gaps.Made(lost) || gaps.Made(after) || !gaps.Precede(after) {
+		t.Error("a change is put on the wrong side of the gap")
+	}
+	if gaps.Admitted(lost) || !gaps.Admitted(within) {
+		t.Error("an admit is put on the wrong side of the gap")
+	}
+	if !gaps.Hide(lost, before) || !gaps.Hide(lost, after) || gaps.Hide(before, after) || gaps.Hide(lost, lost) {
+		t.Error("a live reservation's revisions are misjudged")
+	}
+}
