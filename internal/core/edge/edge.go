@@ -76,7 +76,6 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome[*replayed], boot disk.Bo
 	e.watchReleases(resumed && e.clock.Trusted())
 	e.measureSpace()
 	e.resumeCompaction(out.Log.frames, e.clock.Mono())
-	e.planCompaction(e.clock.Mono())
 	e.records.beginEra()
 	e.openAdmission()
 	if resumed {
