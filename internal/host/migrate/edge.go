@@ -43,7 +43,7 @@ func (c *conversion) edge(frames []disk.Frame) error {
 	case s.restoring():
 		refuted := record.Refutation{Why: "the last start had not finished restoring", PutBack: s.Declared, Late: true}
 		c.write(edgeLog, append(m.restate(s.Basis, c.self, false), refuted.Frame())...)
-	case s.lacks(tip):
+	case tip.Incarnation == s.head().Incarnation && !s.holds(tip):
 		refuted := record.Refutation{Why: "the end of the log is missing"}
 		c.write(edgeLog, append(m.restate(*s.head(), c.self, false), refuted.Frame())...)
 	default:
@@ -76,11 +76,6 @@ func (c *conversion) tip() (tip mark, _ error) {
 		err = cbor.Unmarshal(stored.Frames[n-1].Data, &tip)
 	}
 	return tip, err
-}
-
-func (s *state) lacks(tip mark) bool {
-	holds := func(run mark) bool { return run.Run == tip.Run && run.Pos >= tip.Pos }
-	return tip.Incarnation == s.head().Incarnation && !slices.ContainsFunc(s.Lineage, holds)
 }
 
 func (c *conversion) warnOfUnread(s *state) {
@@ -121,13 +116,13 @@ func (c *conversion) copy(owner unit.NodeID, stored []disk.Frame) error {
 // a format and the mark at which it ends. Format 2 then says whether the copy is whole up to there.
 func wholePart(stored []disk.Frame) (part []disk.Frame, _ error) {
 	var frames []disk.Frame
-	var last unit.Position
+	var last mark
 	whole := false
 	for _, f := range stored {
 		r := reader{rest: f.Data}
-		format, _, _, end := r.byte(), r.word(), r.word(), unit.Position(r.word())
+		format, end := r.byte(), mark{Incarnation: unit.IncarnationID(r.word()), Run: unit.RunID(r.word()), Pos: unit.Position(r.word())}
 		if format == 1 {
-			whole = f.Trim || whole && end == last+1
+			whole = f.Trim || whole && (!f.Base || continues(r.rest, last))
 		} else {
 			whole = r.byte() == 1
 		}
@@ -140,6 +135,17 @@ func wholePart(stored []disk.Frame) (part []disk.Frame, _ error) {
 		}
 	}
 	return part, nil
+}
+
+// continues reports whether a base begins at the very mark at which a copy ended. It leads with the edge's state.
+func continues(base []byte, end mark) bool {
+	r := reader{rest: base}
+	kind, tag, body := r.byte(), r.byte(), r.bytes(r.varint())
+	var s state
+	if kind != recordNote || tag != noteState || cbor.Unmarshal(body, &s) != nil {
+		return false
+	}
+	return s.holds(end) && s.head().Pos == end.Pos
 }
 
 // restate returns a whole log of today that ends at the same mark, so that what witnesses remember still fits.

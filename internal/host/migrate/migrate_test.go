@@ -173,14 +173,15 @@ func TestOldFilesAmongConvertedOnesAreRefused(t *testing.T) {
 }
 
 func TestADamagedLogStaysDamaged(t *testing.T) {
-	for name, at := range map[string]int{"header": 20, "first piece": segmentOverhead + pieceOverhead} {
+	for name, at := range map[string]int{"header": 20, "piece": 1000} {
 		k := unpackKilled(t)
-		path := filepath.Join(k.logs, "edge-0", "000001.seg")
-		segment := must(os.ReadFile(path))
-		segment[at]++
-		check(t, os.WriteFile(path, segment, 0o600))
+		for _, path := range must(listSegments(filepath.Join(k.logs, "edge-0"))) {
+			segment := must(os.ReadFile(path))
+			segment[at]++
+			check(t, os.WriteFile(path, segment, 0o600))
+		}
 		if logs := k.start(t); !logs[edgeLog].Damaged || len(logs[planLog].Frames) == 0 {
-			t.Errorf("with a bad %s, the edge's log is %+v", name, logs[edgeLog])
+			t.Errorf("with a bad %s, the edge's log has %d frames", name, len(logs[edgeLog].Frames))
 		}
 	}
 }

@@ -39,7 +39,6 @@ type state struct {
 	Leaders   []lastLeader
 	Ending    *struct{ Only []unit.IncarnationID } // An order to end fences. None are named if it is for all.
 	Forfeits  []obeyedForfeit
-	Word      struct{ Forfeits []clearedForfeit }
 	Witnessed []witness
 
 	Newcomer      bool
@@ -71,12 +70,8 @@ type obeyedForfeit struct {
 	Epoch unit.Epoch
 }
 
-type clearedForfeit struct {
-	_        struct{} `cbor:",toarray"`
-	Steward  unit.StewardID
-	Before   mark
-	WholeRun bool
-}
+// earlierGeneration is the epoch of a forfeit that was made before its steward was refounded.
+const earlierGeneration = ^unit.Epoch(0)
 
 type witness struct {
 	_     struct{} `cbor:",toarray"`
@@ -131,6 +126,10 @@ func (s *state) bearWitness(w witness) {
 }
 
 func (s *state) head() *mark { return &s.Lineage[len(s.Lineage)-1] }
+
+func (s *state) holds(m mark) bool {
+	return slices.ContainsFunc(s.Lineage, func(run mark) bool { return run.Run == m.Run && run.Pos >= m.Pos })
+}
 
 // restoring reports whether the last start had no proof, and ended before it had begun a new incarnation.
 func (s *state) restoring() bool {
@@ -204,13 +203,13 @@ func (s *state) deal(d *record.Dealings, generation unit.Generation) {
 		}
 	}
 	for _, f := range s.Forfeits {
-		if f.Group.Steward == d.Steward {
+		switch {
+		case f.Group.Steward != d.Steward:
+		case f.Epoch == earlierGeneration:
+			d.Cleared = recast[unit.Mark](*s.head())
+			d.Cleared.Pos++
+		default:
 			d.Forfeit = record.Forfeit{Made: true, Generation: f.Group.Generation, Epoch: f.Epoch}
-		}
-	}
-	for _, f := range s.Word.Forfeits {
-		if f.Steward == d.Steward {
-			d.Cleared = recast[unit.Mark](f.Before)
 		}
 	}
 }

@@ -1,11 +1,11 @@
 package upgrade
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/world"
 )
@@ -31,7 +31,7 @@ func TestARecoveryGoesOnAfterTheUpgrade(t *testing.T) {
 
 	for _, m := range c.Machines[1:] {
 		n := c.node(m.ID)
-		m.Do(func() { check(t, n.EndDoubt(recovery.FenceEnd{Start: n.Edge().Saved.Incarnation, KeepRestored: true})) })
+		m.Do(func() { check(t, n.EndFences(n.Edge().Saved.Incarnation, nil)) })
 	}
 	c.Run(5 * time.Second)
 	for _, m := range c.Machines {
@@ -46,4 +46,46 @@ func TestARecoveryGoesOnAfterTheUpgrade(t *testing.T) {
 	c.expect(2, ofClass("tv", 2500*unit.Mbps), call.OK)
 	c.expect(1, ofClass("call", 3100*unit.Mbps), call.Rejected)
 	c.expect(1, ofClass("call", 2500*unit.Mbps), call.OK)
+}
+
+// In each of these folders e0 lost its disk while its backup e2 was stopped, restored the copy on e1, and then confirmed the
+// release of "released". Only the copy on e2 has "kept", and it also has "released" live. All were stopped cleanly:
+//
+//   - cadb773-new-doubt, seconds later;
+//   - cadb773-old-doubt, after the ten minutes for which that release took copies;
+//   - cadb773-reused-id, where the restored copy has "released" and "reused" ended, and both had been admitted again;
+//   - cadb773-reused-id-two-losses, where e0 then lost power too.
+func TestAnEdgeThatIsUpgradedWithAnUnreadCopyGoesOnWithWhatItHas(t *testing.T) {
+	const late = 2
+	wipe := func(m *world.Machine) { m.PowerOff(); m.Disk.Wipe() }
+	kill := (*world.Machine).Kill
+	for _, folders := range []string{"cadb773-new-doubt", "cadb773-old-doubt", "cadb773-reused-id", "cadb773-reused-id-two-losses"} {
+		for name, faults := range map[string][]func(*world.Machine){
+			"a crash after it":      {kill, kill},
+			"a power loss after it": {kill, (*world.Machine).PowerOff},
+			"a lost disk after it":  {kill, wipe},
+			"a lost disk during it": {wipe, kill},
+		} {
+			t.Run(folders+"/"+name, func(t *testing.T) {
+				c := unpack(t, folders)
+				if !strings.Contains(c.said.String(), "goes on with what it has") {
+					t.Errorf("the conversion said only %q", &c.said)
+				}
+				for _, fault := range faults {
+					fault(c.Machines[0])
+					for _, m := range c.Machines {
+						if m.ID != late && !m.Up() {
+							check(t, m.Start())
+						}
+					}
+					c.Run(15 * time.Second)
+				}
+				check(t, c.Machines[late].Start())
+				c.Run(20 * time.Second)
+				for _, id := range []string{"released", "kept"} {
+					c.expect(0, call.Request{Op: call.Get, ID: id}, call.MaybeLost)
+				}
+			})
+		}
+	}
 }

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"headroom/internal/core/call"
@@ -64,6 +65,9 @@ func TestAnEdgeInDoubtKeepsWhatItHasRestored(t *testing.T) {
 	for _, folders := range []string{"36f29d99-doubt", "36f29d99-unread"} {
 		t.Run(folders, func(t *testing.T) {
 			c := unpack(t, folders)
+			if strings.Contains(c.said.String(), "backups=[e2]") != (folders == "36f29d99-unread") {
+				t.Errorf("the conversion said %q", &c.said)
+			}
 			c.restart((*world.Machine).PowerOff)
 			c.expectListed(0, true)
 			c.expectEvents(0)

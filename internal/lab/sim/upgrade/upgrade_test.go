@@ -2,9 +2,12 @@ package upgrade
 
 import (
 	"archive/zip"
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +20,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/node"
 	"headroom/internal/core/unit"
+	"headroom/internal/host/migrate"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/wal"
 	"headroom/internal/lab/sim/world"
@@ -32,7 +36,7 @@ import (
 // stopped cleanly or all were killed. They also have the cluster's folder, the last events and the boot marks.
 //
 // Never write one again: a later release gets a file of its own.
-var releases = []string{"7ac18fb", "791aa89", "14e712e", "cadb773", "36f29d99", "36f29d99-stopped"}
+var releases = []string{"7ac18fb", "791aa89", "14e712e", "cadb773", "36f29d99", "36f29d99-stopped", "36f29d99-killed"}
 
 func forEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	for _, release := range releases {
@@ -60,6 +64,7 @@ type cluster struct {
 	folders []*nodedir.Node
 	listed  map[string][]listed
 	events  map[string][]listedEvent
+	said    strings.Builder // The conversions have logged this.
 	answer  *call.Answer
 	ticket  call.Ticket
 }
@@ -103,26 +108,22 @@ func unpack(t *testing.T, release string) *cluster {
 		c.folders = append(c.folders, folder)
 		m := c.Add()
 		m.Clock.Step = unit.TimeOf(last.Killed.Add(time.Second)).Sub(world.Origin)
-		logs := readLogs(t, folder)
-		kinds := map[disk.Kind]bool{}
-		for id := range logs {
-			kinds[id.Kind] = true
-		}
-		// A trusted disk has a fifth kind. Beside steward machines, a node may have only its own log.
-		if len(kinds) < 4 && !folder.Plan.HasStewardMachines() {
-			t.Fatalf("%s has only these kinds of log: %v", folder.Name(), kinds)
-		}
-		m.Disk.Install(logs)
+		m.Disk.Install(c.convert(folder))
 	}
 	return c
 }
 
-func readLogs(t *testing.T, folder *nodedir.Node) map[disk.LogID]disk.Contents {
+// convert does to a folder what a start does, and returns its logs. Unpacking it does not count as a copy.
+func (c *cluster) convert(folder *nodedir.Node) map[disk.LogID]disk.Contents {
+	t, dir := c.t, nodedir.LogDir(folder.Dir)
 	t.Helper()
-	data, err := folder.OpenData()
+	old, err := migrate.Open(dir, folder.ID, folder.Plan)
 	check(t, err)
-	defer data.Close()
-	store, logs, err := wal.Open(wal.Config{Dir: data.LogDir()})
+	check(t, old.Convert(migrate.Machine{
+		Marks: readMark(folder.Dir + ".mark"), Remember: func(disk.LogID, []byte) error { return nil },
+		Log: slog.New(slog.NewTextHandler(&c.said, nil)),
+	}))
+	store, logs, err := wal.Open(wal.Config{Dir: dir})
 	check(t, err)
 	check(t, store.Close())
 	for id, contents := range logs {
@@ -133,8 +134,20 @@ func readLogs(t *testing.T, folder *nodedir.Node) map[disk.LogID]disk.Contents {
 	return logs
 }
 
-// restart ends every process in the given way, if there is one, and starts it again. The machines
-// are virtual, so no disk is trusted.
+// readMark returns the values in a boot mark's file, if there is one. Package bootmark would take it for another boot's.
+func readMark(path string) map[disk.LogID][]byte {
+	const head = 13
+	file, _ := os.ReadFile(path)
+	_, rest, _ := bytes.Cut(file, []byte("\n"))
+	marks := map[disk.LogID][]byte{}
+	for len(rest) > 0 {
+		end := head + binary.LittleEndian.Uint32(rest[4:])
+		marks[disk.LogID{Kind: disk.Kind(rest[8]), N: binary.LittleEndian.Uint32(rest[9:])}], rest = rest[head:end], rest[end:]
+	}
+	return marks
+}
+
+// restart ends every process in the given way, if there is one, and starts it again.
 func (c *cluster) restart(end func(*world.Machine)) {
 	c.t.Helper()
 	for _, m := range c.Machines {
@@ -177,15 +190,16 @@ func reserve(id, path string, rate unit.Kbps) call.Request {
 }
 
 // expectListed compares an edge's reservations with those that it last listed.
-func (c *cluster) expectListed(id unit.NodeID, unconfirmed bool) {
+func (c *cluster) expectListed(id unit.NodeID, inDoubt bool) {
 	c.t.Helper()
 	var got, want []string
 	for r, more := (call.Request{Op: call.List, Limit: call.MaxPageSize}), true; more; more = r.Cursor != 0 {
 		a := c.ask(id, r)
-		if a.Outcome != call.OK || a.Page.Incomplete != (unconfirmed && !c.node(id).Edge().EndingFences) {
+		if a.Outcome != call.OK || a.Page.Incomplete != inDoubt {
 			c.t.Fatalf("e%d answers a listing with %+v", id, a)
 		}
 		for _, live := range a.Page.Reservations {
+			live.Unconfirmed = live.Unconfirmed && !inDoubt // That depends on the room beside its fence.
 			got = append(got, fmt.Sprintf("%+v", live))
 		}
 		r.Cursor = a.Page.Next
@@ -199,7 +213,7 @@ func (c *cluster) expectListed(id unit.NodeID, unconfirmed bool) {
 		}
 		want = append(want, fmt.Sprintf("%+v", call.Reservation{
 			ID: l.ID, Path: l.Path, Class: l.Class, Group: l.Group, Owner: l.Owner, Links: l.Links, LinkIDs: ids, Rate: l.Kbps,
-			Expires: unit.TimeOf(l.ExpiresAt), Unconfirmed: unconfirmed, Revision: cmp.Or(l.Revision, call.Unrevised),
+			Expires: unit.TimeOf(l.ExpiresAt), Revision: cmp.Or(l.Revision, call.Unrevised),
 		}))
 	}
 	slices.Sort(got)
@@ -289,6 +303,7 @@ func TestReleasedBackupsRestoreAWipedEdge(t *testing.T) {
 			c.restart((*world.Machine).PowerOff)
 			closed := release == "36f29d99-stopped" || release == "36f29d99" && id == 2
 			c.expectListed(id, !closed)
+			c.expectEvents(id)
 		}
 	})
 }
