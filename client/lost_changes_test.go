@@ -83,7 +83,7 @@ func (k pathless) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchR
 	return k.keeper.Batch(ctx, batch)
 }
 
-func TestASessionRegainsARemovedPathByItsLinks(t *testing.T) {
+func TestASessionReservesARemovedPathAgainByItsLinks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := pathless{new(keeper)}
 		s := startSession(t, k)
@@ -156,7 +156,7 @@ func TestNoModifyIsConfirmedThatTheSessionsOwnMendHasUndone(t *testing.T) {
 	}
 }
 
-func TestAModifyThatLandsAfterTheSessionsOwnRegainIsConfirmed(t *testing.T) {
+func TestAModifyThatLandsAfterTheSessionsOwnReserveIsConfirmed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := &forgetful{keeper: new(keeper)}
 		s := startSession(t, k)

@@ -69,7 +69,7 @@ func (k lapsing) Modify(ctx context.Context, r *v1.ModifyRequest) (*v1.ModifyRes
 	return answer, err
 }
 
-func TestAModifyThatBringsARestoredExpiryEndsNoSessionThatCanBeRegained(t *testing.T) {
+func TestAModifyThatBringsARestoredExpiryEndsNoSessionThatCanReserveAgain(t *testing.T) {
 	for _, refusal := range []v1.Reason{0, v1.Reason_REASON_CATCHING_UP} {
 		synctest.Test(t, func(t *testing.T) {
 			k := lapsing{new(keeper), refusal}

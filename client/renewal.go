@@ -54,7 +54,7 @@ type renewal struct {
 	unseen         []uint64        // One from each of these revisions may too. A shutOut has to wait until a renewal shows their terms.
 	outdated       bool            // The step that is under way may show the reservation from before the owner's Modify.
 	modifying      bool            // The owner's Modify is under way, and a shutOut would pass for somebody else's change.
-	crossed        bool            // A regain or putBack has gone out during that Modify, with the terms from before it.
+	crossed        bool            // A reserveAgain or putBack has gone out during that Modify, with the terms from before it.
 	shutPause      time.Duration   // How long to rest after the next renewal, if open is still set.
 
 	queue   *queue // Nil while a step is under way, and after the end.
@@ -125,9 +125,18 @@ func (s *Session) settle(sent time.Time, shown *v1.Reservation, err error) time.
 	return s.renewed(r.extended)
 }
 
-// lacksChange reports whether the edge shows an earlier revision than it had shown before the step was sent.
+// lacksChange reports whether the session must state its terms again.
 func (r *renewal) lacksChange(shown *v1.Reservation) bool {
-	return shown.Revision < r.named && r.named == r.terms.Revision
+	switch {
+	case r.named != r.terms.Revision: // The owner has set them since the step was sent.
+		return false
+	case shown.Revision < r.named:
+		return true
+	case r.modifying, r.open != nil: // Other terms may be the owner's own.
+		return false
+	}
+	// A late copy of an old Modify may have landed on the restored reservation, with a revision that looks new.
+	return r.terms.mayBeLostIn(shown) && !r.terms.areThoseOf(shown)
 }
 
 // afterLook picks the next step. A Get names no revision, so it may show another holder's reservation, which an extend finds out.

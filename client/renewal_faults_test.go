@@ -162,7 +162,7 @@ func (k *keyed) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchRes
 	return applyBatch(ctx, k, batch), nil
 }
 
-func TestASessionRegainsItsLinksByTheirKey(t *testing.T) {
+func TestASessionReservesItsLinksAgainByTheirKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := &keyed{keeper: new(keeper)}
 		startSession(t, k)

@@ -349,8 +349,9 @@ func (n *renewer) take(s *Session, sent time.Time, result *v1.Result) {
 	case shown == nil && err == nil:
 		err = errors.New("the edge neither admitted nor rejected")
 	}
+	ended := status.Code(err) == codes.NotFound || status.Code(err) == codes.DataLoss && s.renewal.step == reserveAgain
 	pause := s.settle(sent, shown, err)
-	if status.Code(err) == codes.NotFound {
+	if ended {
 		s.lose(err)
 		return
 	}

@@ -25,7 +25,7 @@ var errAnothers = status.Error(codes.NotFound, "the revision is not one of this 
 // Session keeps one reservation live until Release. It renews the reservation for its ttl whenever
 // about a third of that has passed. If the edge has lost the reservation or a change to it with its
 // disk, the session asks again for the latest terms. It goes along with a change that somebody else makes,
-// and never touches another reservation that has come to have its id.
+// unless it first sees that after such a loss, and never touches another reservation that has come to have its id.
 //
 // A client's sessions renew together, in batches, and those nearest their expiry go first.
 //

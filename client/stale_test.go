@@ -71,7 +71,7 @@ func TestAModifyWhoseAnswerWasLostIsMadeOnce(t *testing.T) {
 	})
 }
 
-func TestASessionRegainsALostReservationByItsRevision(t *testing.T) {
+func TestASessionReservesALostReservationAgainByItsRevision(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &lenient{proxied: &proxied{keeper: new(keeper)}}
 		s := l.session(t)

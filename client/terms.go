@@ -19,7 +19,16 @@ func (t terms) sameRoute(r *v1.Reservation) bool {
 
 // metBy reports whether a reservation is this one, with the same terms, at this revision or a later one.
 func (t terms) metBy(r *v1.Reservation) bool {
-	return call.Revision(r.Revision).SameLife(call.Revision(t.Revision)) && r.Revision >= t.Revision && r.Kbps == t.Kbps && r.Group == t.Group && t.sameRoute(r)
+	return call.Revision(r.Revision).SameLife(call.Revision(t.Revision)) && r.Revision >= t.Revision && t.areThoseOf(r)
+}
+
+func (t terms) areThoseOf(r *v1.Reservation) bool {
+	return r.Kbps == t.Kbps && r.Group == t.Group && t.sameRoute(r)
+}
+
+// mayBeLostIn reports whether the edge that shows a reservation may have lost these terms with the end of its log.
+func (t terms) mayBeLostIn(r *v1.Reservation) bool {
+	return r.Revision < t.Revision || r.Revision > t.Revision && r.GetIncarnation() > t.GetIncarnation()
 }
 
 func (t terms) extension(ttl time.Duration) *v1.ExtendRequest {
@@ -37,7 +46,7 @@ func (t terms) reserveAgain(ttl time.Duration) *v1.ReserveRequest {
 // these terms wherever the request gives none.
 func (t terms) change(from *v1.Reservation, r *v1.ModifyRequest) *v1.ModifyRequest {
 	r = startingAt(from, r)
-	if from.Revision >= t.Revision {
+	if !t.mayBeLostIn(from) {
 		return r
 	}
 	if r.Kbps == nil {

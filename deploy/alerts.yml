@@ -17,6 +17,26 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not checked in with all of its stewards."
 
+      - alert: HeadroomEdgeWaitsForHome
+        expr: headroom_admits_nothing{cause="home"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} admits nothing until it reaches a majority of its home steward. Power up or reconnect the members."
+
+      - alert: HeadroomEdgeWaitsForBackup
+        expr: headroom_admits_nothing{cause="backups"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} admits nothing until a dark backup answers. Power that up, or run 'headroom attest'."
+
+      - alert: HeadroomEdgeFencedIn
+        expr: headroom_admits_nothing{cause="fence"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} admits nothing new while its old quota is fenced. Run 'headroom fence end'."
+
       - alert: HeadroomDiskStalled
         expr: headroom_disk_stalled == 1
         for: 30s
@@ -49,7 +69,7 @@ groups:
         expr: max without (steward) (headroom_account_fenced) == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} started in doubt, and its old quota is fenced."
+          summary: "{{ $labels.instance }} could not prove that its disk is current, so its old quota is fenced."
 
       - alert: HeadroomNoBootMark
         expr: headroom_keeps_mark == 0

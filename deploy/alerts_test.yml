@@ -85,7 +85,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: critical}
-            exp_annotations: {summary: "a started in doubt, and its old quota is fenced."}
+            exp_annotations: {summary: "a could not prove that its disk is current, so its old quota is fenced."}
 
   - name: "HeadroomNoBootMark and HeadroomStranded"
     interval: 1m
@@ -133,6 +133,30 @@ tests:
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: warning}
             exp_annotations: {summary: "A backup of a is not caught up."}
+
+  - name: "Each cause of admitting nothing has its own alert: d waited only for a moment"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_admits_nothing{job="headroom", instance="a", cause="home"}', values: 1x30}
+      - {series: 'headroom_admits_nothing{job="headroom", instance="b", cause="backups"}', values: 1x30}
+      - {series: 'headroom_admits_nothing{job="headroom", instance="c", cause="fence"}', values: 1x30}
+      - {series: 'headroom_admits_nothing{job="headroom", instance="d", cause="home"}', values: 0x18 1 0}
+    alert_rule_test:
+      - alertname: HeadroomEdgeWaitsForHome
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: a, severity: critical, cause: home}
+            exp_annotations: {summary: "a admits nothing until it reaches a majority of its home steward. Power up or reconnect the members."}
+      - alertname: HeadroomEdgeWaitsForBackup
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: b, severity: critical, cause: backups}
+            exp_annotations: {summary: "b admits nothing until a dark backup answers. Power that up, or run 'headroom attest'."}
+      - alertname: HeadroomEdgeFencedIn
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: c, severity: critical, cause: fence}
+            exp_annotations: {summary: "c admits nothing new while its old quota is fenced. Run 'headroom fence end'."}
 
   - name: "HeadroomOverloaded: b was overloaded once"
     interval: 1m

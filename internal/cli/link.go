@@ -30,7 +30,7 @@ func newLinkCommand() *cobra.Command {
 What is reserved is exact for a link with up to 64 holders that all answer, and otherwise up to 10 s old.
 
 A silent edge keeps its quota until it reports, or until all that it could have admitted has
-expired. A fence is the quota of an edge that started in doubt. Both return to the pool at the
+expired. A fence is the quota of an edge that could not prove its disk current. Both return to the pool at the
 time shown, later only if the steward was down.`,
 		Example: "  headroom link core-1",
 		Args:    cobra.ExactArgs(1),
@@ -138,7 +138,7 @@ func linkOutlook(l *v1.Link) string {
 		return frozen + "It is down, and admits and extends nothing until 'headroom link-up " + topology.ShellWord(l.Id) + "'. What is reserved on it is stranded."
 	case l.Unknown:
 		return frozen + "Its steward was refounded, and does not know what some edges hold. Until it does, the link grants nothing, and may be above a lowered capacity.\n" +
-			"Start those edges, and use 'headroom fence end' for any that is in doubt or dead."
+			"Start those edges, and use 'headroom fence end' for any that is fenced or dead."
 	case l.ExcessKbps > 0:
 		return frozen + "Edges hold " + roundedRate(l.ExcessKbps) + " more than the capacity. New requests are rejected until it fits.\n" + renewalsStand
 	case len(l.FullClasses) > 0 && l.ReservedKbps < topology.PromisedFill*l.CapacityKbps:

@@ -35,7 +35,7 @@ func newRefoundCommand() *cobra.Command {
 		Short: "Start a steward afresh after it has lost most of its members for good",
 		Long: `A steward without a majority grants nothing. If its members cannot be brought back, this founds
 it again on edges that answer. It rebuilds its books from their reports. A link grants nothing
-more while any of its edges is silent or in doubt, until all that edge could have admitted has expired
+more while any of its edges is silent or fenced, until all that edge could have admitted has expired
 or 'headroom fence end' ends its fence. The other edges keep what they hold meanwhile.
 
 It is refused while the steward has a leader. The first steward in 'headroom status' orders all
@@ -85,7 +85,7 @@ func (a *admin) refound(name string, yes bool) error {
 	}
 	err = a.attest(yes, name, fmt.Sprintf(`This discards the books of steward %s and rebuilds them from its edges' reports.
 Edges that do not answer: %s.
-A link that one of them shares, or that an edge in doubt does, grants nothing more until
+A link that one of them shares, or that a fenced edge does, grants nothing more until
 that edge has reported or its fence has ended, or for max_ttl plus the lease.
 You attest that:
   - most of the steward's members are gone for good, and not merely cut off from here;

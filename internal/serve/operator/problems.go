@@ -212,7 +212,7 @@ func silentProblems(unsure bool) []edgeProblem {
 var edgeProblems = []edgeProblem{{
 	has:  (*v1.EdgeSummary).GetAwaited,
 	text: "A refounded steward does not know what these edges hold", cost: "Their links grant nothing, and may be above a lowered capacity.", critical: true,
-	remedy: fixed("Start those that are down, and end the fences of those in doubt or dead with the commands given for them. Otherwise it ends max_ttl plus lease after the refounding."),
+	remedy: fixed("Start those that are down, and end the fences of those that are fenced or dead with the commands given for them. Otherwise it ends max_ttl plus lease after the refounding."),
 }, {
 	has: is(v1.Health_HEALTH_DISK_STALLED), text: "These edges' disks are not saving", cost: "They confirm nothing.", critical: true,
 	remedy: fixed("Free space or mend the disk. To replace it, stop the edge cleanly first, and nothing is fenced."),

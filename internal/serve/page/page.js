@@ -21,7 +21,7 @@ const counted = (n, thing) => `${count(n)} ${thing}${n === 1 ? "" : "s"}`;
 const time = (stamp) => new Date(stamp).toLocaleTimeString();
 function health(node) {
   if (node.answers && node.health === "HEALTH_SILENT") return "out-of-touch";
-  if (node.health === "HEALTH_FENCED" && node.fenced === false && !node.awaited) return "in-doubt"; // a link's holder has no such field
+  if (node.health === "HEALTH_FENCED" && node.admitsNothing) return "admits-nothing";
   return node.health.replace("HEALTH_", "").replace("UNSPECIFIED", "unknown").replace("_", "-").toLowerCase();
 }
 const labelled = (text, { labels }) => [text, ...Object.entries(labels).map(([key, value]) => `${key}: ${value}`)].join("\n");

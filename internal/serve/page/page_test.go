@@ -120,7 +120,7 @@ func bigCluster() *v1.GetClusterResponse {
 	}
 	c.Edges[7].Id, c.Edges[7].Region, c.Edges[7].Rejects = markup, markup, c.Rejects
 	c.Edges[7].Health, c.Edges[250].Health, c.Edges[600].Health = v1.Health_HEALTH_SILENT, v1.Health_HEALTH_FENCED, v1.Health_HEALTH_DRAINING
-	c.Edges[250].Fenced = true
+	c.Edges[251].Health, c.Edges[251].AdmitsNothing = v1.Health_HEALTH_FENCED, true
 	for i := range 30 {
 		reserved, slack := float64(380-5*i)*1e6, float64(random.IntN(8+2*i))*1e6
 		c.Links = append(c.Links, &v1.Link{
@@ -145,10 +145,10 @@ func TestShowsAThousandEdgesAndKeepsNamesAsText(t *testing.T) {
 
 	const escaped = "&lt;img src=x onerror=alert(1)&gt;"
 	wantAll(t, strings.ReplaceAll(document, ` class="figure"`, ""),
-		"1,000 edges, 5,000 links, 2 stewards on 1 machine", "997 ok", "1 silent", "1 fenced", "<td>machine-1</td>", "1 problem to mend",
+		"1,000 edges, 5,000 links, 2 stewards on 1 machine", "996 ok", "1 silent", "1 fenced", "1 admits-nothing", "<td>machine-1</td>", "1 problem to mend",
 		escaped+"</button>", `class="frozen" style="width: 22.5%;"`, "<td>75.0%</td><td>22.5%</td>", "90 Gbps on 1 link", "Showing 30 of 5,000 links",
 		"<td>Link full</td><td>12,345</td>", "Silent: "+escaped+".</strong> Power it up.", "<td>lowered</td><td>25 Gbps</td><td>141.0%</td>")
-	if tiles := strings.Count(document, `<i class="ok" title=`); tiles != 997 {
+	if tiles := strings.Count(document, `<i class="ok" title=`); tiles != 996 {
 		t.Errorf("%d tiles are ok", tiles)
 	}
 	if strings.Contains(document, `<img src="x"`) {
