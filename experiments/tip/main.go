@@ -1,6 +1,6 @@
-// Command tip measures what it costs an answer to keep a second copy of the log's position: none at
-// all, one that is synced lazily (which ships), and one that is synced before the answer (which lost).
-// journal/recovery-verdict.md has the figures.
+// Command tip measures what it costs a commit to survive a lost write: nothing done about it, each frame written twice
+// under one sync (which ships), and the log's position synced to a second file before the answer (which lost).
+// journal/one-sync.md has the figures.
 //
 //	go run ./experiments/tip FOLDER
 package main
@@ -26,27 +26,24 @@ func main() {
 	if len(os.Args) != 2 {
 		log.Fatal("usage: tip FOLDER")
 	}
-	saved := map[disk.Kind]chan int{disk.Edge: make(chan int, 1), disk.Plan: make(chan int, 1)}
-	store, _, err := wal.Open(wal.Config{Dir: os.Args[1], Saved: func(id disk.LogID, n int) {
-		if c := saved[id.Kind]; c != nil {
-			c <- n
-		}
-	}})
+	saved := make(chan int)
+	store, _, err := wal.Open(wal.Config{Dir: os.Args[1], Saved: func(_ disk.LogID, n int) { saved <- n }})
 	if err != nil {
 		log.Fatal(err)
 	}
-	write := func(kind disk.Kind) {
-		store.Write(disk.LogID{Kind: kind}, disk.Frame{Base: true, Trim: true, Data: make([]byte, 64)})
+	save := func(kind disk.Kind, twice bool) {
+		store.Write(disk.LogID{Kind: kind}, disk.Frame{Base: true, Trim: true, Twice: twice, Data: make([]byte, 64)})
+		<-saved
 	}
 	variants := []struct {
 		name   string
 		commit func()
 		times  []time.Duration
 	}{
-		{name: "no copy", commit: func() { write(disk.Edge); <-saved[disk.Edge] }},
-		{name: "lazy copy", commit: func() { write(disk.Edge); <-saved[disk.Edge]; write(disk.Tip) }},
-		// The copy may not be ahead of the log, so its sync cannot overlap the log's.
-		{name: "synced copy", commit: func() { write(disk.Edge); <-saved[disk.Edge]; write(disk.Plan); <-saved[disk.Plan] }},
+		{name: "once", commit: func() { save(disk.Replica, false) }},
+		{name: "twice", commit: func() { save(disk.Edge, true) }},
+		// The position may not be ahead of the log, so its sync cannot overlap the log's.
+		{name: "second sync", commit: func() { save(disk.Replica, false); save(disk.Plan, false) }},
 	}
 	for range rounds {
 		for i := range variants {

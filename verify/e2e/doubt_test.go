@@ -29,8 +29,6 @@ func inEachBoot(t *testing.T, northern int, test func(s *site, end workload.Acti
 	}
 }
 
-func logDir(folder string) string { return filepath.Join(nodedir.DataDir(folder), "log") }
-
 // snapshot is a copy of all the blocks of an edge's disk at one instant.
 type snapshot struct{ folder, copy string }
 
@@ -46,7 +44,7 @@ func (s *site) snapshot(edge string) snapshot {
 // putBack leaves the data folder's identity as it is, so that nothing on the disk shows the change.
 func (image snapshot) putBack(t *testing.T) {
 	t.Helper()
-	check(t, errors.Join(os.RemoveAll(logDir(image.folder)), os.CopyFS(logDir(image.folder), os.DirFS(logDir(image.copy)))))
+	check(t, errors.Join(os.RemoveAll(nodedir.LogDir(image.folder)), os.CopyFS(nodedir.LogDir(image.folder), os.DirFS(nodedir.LogDir(image.copy)))))
 }
 
 // disguise makes the copy look as one of blocks does, whose files keep their identities.
@@ -57,7 +55,7 @@ func (image snapshot) disguise(t *testing.T) {
 	check(t, err)
 	data, err := node.OpenData()
 	check(t, err)
-	check(t, errors.Join(data.Stamp(), data.Close()))
+	check(t, errors.Join(data.Stamp(0), data.Bind(), data.Close()))
 }
 
 func TestASnapshotPutBackInPlace(t *testing.T) {
@@ -91,7 +89,6 @@ func (s *site) goBackUnheard(end workload.Action) {
 	s.admit(victim, 3)
 	s.do(end, victim)
 	image.putBack(s.t)
-	s.allowMinute(victim)
 }
 
 func (s *site) pressNorth() {
@@ -102,7 +99,7 @@ func (s *site) pressNorth() {
 
 // logFiles reads the files of an edge's own log.
 func (s *site) logFiles(edge string) map[string][]byte {
-	paths, err := filepath.Glob(filepath.Join(logDir(s.folderOf(edge)), "edge-0", "*"))
+	paths, err := filepath.Glob(filepath.Join(nodedir.LogDir(s.folderOf(edge)), "edge-0", "*"))
 	check(s.t, errors.Join(err, unless(len(paths) > 0, "found no log of %s", edge)))
 	files := map[string][]byte{}
 	for _, path := range paths {
@@ -127,7 +124,6 @@ func TestALogWhoseTailReadsBackAsZeros(t *testing.T) {
 			clear(data[len(bytes.TrimRight(before[path], "\x00")):])
 			check(s.t, os.WriteFile(path, data, 0o600))
 		}
-		s.allowMinute(victim)
 		s.do(workload.Heal, victim)
 		s.restart(victim)
 		s.pressNorth()
@@ -142,7 +138,6 @@ func TestARegionGoesBackTogether(t *testing.T) {
 			s.admit(edge, 14)
 		}
 		s.do(end, north)
-		s.allowMinute(region...)
 	}
 	t.Run("to a snapshot", func(t *testing.T) {
 		inEachBoot(t, len(region), func(s *site, end workload.Action) {
@@ -204,8 +199,7 @@ func TestACloneStartsWhileItsOriginalGoesOn(t *testing.T) {
 				}
 				_, address := startEdgeWith(t, env, image.copy, "--peer-listen", "127.0.0.1:0")
 				s.clients["clone"] = connect(t, address, client.Options{})
-				s.allowMinute("clone")
-				eventually(t, func() error { _, err := s.askAs("clone", lostSession()); return err })
+				eventually(t, func() error { _, err := s.ask("clone"); return err })
 				s.press("clone", rival)
 				check(t, original.Process.Signal(syscall.SIGCONT))
 				if admitted := s.press(victim); how == workload.Cut && admitted == 0 {

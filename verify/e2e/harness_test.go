@@ -198,8 +198,6 @@ type cluster struct {
 	dir     string
 	names   []string
 	clients map[string]*client.Client
-
-	mayBeBlind []string
 }
 
 // failer fails its test with whatever is written to it.
@@ -259,4 +257,15 @@ func (c *cluster) link(through, id string) (*v1.GetLinkResponse, error) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
 	defer cancel()
 	return c.clients[through].Status.GetLink(ctx, &v1.GetLinkRequest{Id: id})
+}
+
+// awaitBackups returns once an edge's backups have all that it has acknowledged.
+func (c *cluster) awaitBackups(edge string) { //nolint:unparam // its callers read better for naming the edge
+	c.t.Helper()
+	time.Sleep(500 * time.Millisecond) // a backup counts as caught up while it lags by less
+	eventually(c.t, func() error {
+		state, err := c.state(edge)
+		behind := slices.ContainsFunc(state.GetBackups(), func(b *v1.Backup) bool { return !b.CaughtUp })
+		return errors.Join(err, unless(!behind, "the backups of %s are behind", edge))
+	})
 }

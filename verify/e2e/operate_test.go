@@ -48,19 +48,11 @@ func (c console) prints(want, line string, more ...string) error {
 
 func (c console) admits(id, edge, rate string) {
 	c.t.Helper()
-	c.eventuallyAdmits(edge, func() error { return c.prints(id, "reserve --path p --ttl 1h --rate "+rate+" --edge "+edge, id) })
+	eventually(c.t, func() error { return c.prints(id, "reserve --path p --ttl 1h --rate "+rate+" --edge "+edge, id) })
 }
 
 func (c console) rejects(edge, rate string) {
 	c.t.Helper()
-	if c.blindFor(edge) > 0 {
-		kbps, err := topology.ParseCapacity(rate)
-		check(c.t, err)
-		if answer, err := c.reserve(edge, &v1.ReserveRequest{Id: "lost", Kbps: uint32(kbps), Revision: lostSession()}); answer.GetRejected().GetLink() != "shared" {
-			c.t.Errorf("%s answers a lost session of %s with %v, %v", edge, rate, answer, err)
-		}
-		c.outwait(edge)
-	}
 	fails(c.t, "rejected at link shared", c.args("reserve --path p --ttl 1h --rate "+rate+" --edge "+edge)...)
 }
 
@@ -223,7 +215,6 @@ func TestASoleEdgeThatLosesItsDiskIsToldToRefound(t *testing.T) {
 		check(t, c.prints("is refounded", "refound --yes", steward))
 	}
 	check(t, c.awaitReady())
-	c.allowMinute("e1")
 	c.rejects("e1", "1Mbps")
 	check(t, c.prints("10Gbps is frozen", "link shared"))
 }

@@ -55,7 +55,6 @@ func TestOneCommandEndsTheDoubtOfADestroyedMachine(t *testing.T) {
 		t.Fatalf("the edge is not in doubt, and has %v", found)
 	}
 	eventually(t, func() error { return s.extend(last) })
-	s.allowMinute(victim)
 	s.admit(victim, 1)
 	succeeds(t, s.args("fence end "+victim+" --keep-restored --yes")...)
 	s.nothingLost()

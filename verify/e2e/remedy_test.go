@@ -132,7 +132,6 @@ func TestAFleetThatIsDeclaredPutBackSpendsNothingTwice(t *testing.T) {
 		check(t, c.prints("is refounded", "refound --yes", steward))
 	}
 	check(t, c.awaitReady())
-	c.allowMinute("e2")
 	c.rejects("e2", "9Gbps")
 	check(t, c.prints("have ended", "fence end all --yes"))
 	c.admits("after", "e2", "9Gbps")

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/topology"
@@ -81,14 +83,11 @@ func siteOn(c *cluster) *site {
 // ask makes one try for one more viewer, and fails the test if that overbooks the link.
 func (s *site) ask(edge string) (*v1.ReserveResponse, error) {
 	s.t.Helper()
-	return s.askAs(edge, 0)
-}
-
-func (s *site) askAs(edge string, revision uint64) (*v1.ReserveResponse, error) {
-	s.t.Helper()
 	s.asked++
 	id := fmt.Sprint("viewer-", s.asked)
-	answer, err := s.reserve(edge, &v1.ReserveRequest{Id: id, Kbps: viewerKbps, Revision: revision})
+	ctx, cancel := context.WithTimeout(s.t.Context(), hung)
+	defer cancel()
+	answer, err := s.clients[edge].Admission.Reserve(ctx, &v1.ReserveRequest{Id: id, Path: "p", Kbps: viewerKbps, Ttl: durationpb.New(30 * time.Minute)})
 	if answer.GetAdmitted() == nil {
 		return answer, errors.Join(err, fmt.Errorf("%s answered %v, with %d viewers on the link", edge, answer, len(s.viewers)))
 	}
@@ -102,33 +101,20 @@ func (s *site) askAs(edge string, revision uint64) (*v1.ReserveResponse, error) 
 func (s *site) admit(edge string, viewers int) {
 	s.t.Helper()
 	for range viewers {
-		s.eventuallyAdmits(edge, func() error { _, err := s.ask(edge); return err })
+		eventually(s.t, func() error { _, err := s.ask(edge); return err })
 	}
 }
 
 // press asks edges for viewers until none has admitted one for a second, and returns how many they did.
-// An edge that refuses new ids is asked for lost sessions, and then all are pressed again once its minute is over.
 func (s *site) press(edges ...string) int {
 	s.t.Helper()
-	before, refused := len(s.viewers), false
+	before := len(s.viewers)
 	for last := time.Now(); time.Since(last) < time.Second; time.Sleep(5 * time.Millisecond) {
 		for _, edge := range edges {
-			answer, err := s.ask(edge)
-			if answer.GetRejected().GetReason() == v1.Reason_REASON_CATCHING_UP && s.blindFor(edge) > 0 {
-				refused = true
-				_, err = s.askAs(edge, lostSession())
-			}
-			if err == nil {
+			if _, err := s.ask(edge); err == nil {
 				last = time.Now()
 			}
 		}
-	}
-	if refused {
-		for _, edge := range edges {
-			s.outwait(edge)
-		}
-		time.Sleep(time.Second) // A minute's last second does not show.
-		s.press(edges...)
 	}
 	return len(s.viewers) - before
 }
@@ -192,17 +178,6 @@ func (s *site) backupsOf(edge string) (names []string) { //nolint:unparam // its
 		names = append(names, s.names[b])
 	}
 	return names
-}
-
-// awaitBackups returns once an edge's backups have all that it has acknowledged.
-func (s *site) awaitBackups(edge string) {
-	s.t.Helper()
-	time.Sleep(500 * time.Millisecond) // a backup counts as caught up while it lags by less
-	eventually(s.t, func() error {
-		state, err := s.state(edge)
-		behind := slices.ContainsFunc(state.GetBackups(), func(b *v1.Backup) bool { return !b.CaughtUp })
-		return errors.Join(err, unless(!behind, "the backups of %s are behind", edge))
-	})
 }
 
 func (s *site) doAll(action workload.Action, targets ...string) {
