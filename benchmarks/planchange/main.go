@@ -71,7 +71,7 @@ func run(edges int) error {
 		return err
 	}
 	p, self := placement.Found(w.Topology, "timed"), unit.NodeID(edges/2)
-	origin, err := planlog.Open(p, disk.Contents{})
+	origin, err := planlog.Open(p, disk.Contents{}, plan.SupportedFeatures)
 	if err != nil {
 		return err
 	}
