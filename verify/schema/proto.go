@@ -15,10 +15,7 @@ import (
 
 // Proto returns a file with a message for each root, given as a pointer, and for every struct that those hold.
 func Proto(pkg string, roots ...any) string {
-	layouts := map[string]*codec.Layout{}
-	for _, root := range roots {
-		collect(layouts, codec.LayoutOf(reflect.TypeOf(root).Elem()))
-	}
+	layouts := layoutsOf(roots)
 	var b strings.Builder
 	fmt.Fprintf(&b, "// Code generated from Go structs by verify/schema. DO NOT EDIT.\n\nsyntax = \"proto3\";\n\npackage %s;\n", pkg)
 	for _, name := range slices.Sorted(maps.Keys(layouts)) {
@@ -31,8 +28,16 @@ func Proto(pkg string, roots ...any) string {
 	return b.String()
 }
 
+func layoutsOf(roots []any) map[string]*codec.Layout {
+	layouts := map[string]*codec.Layout{}
+	for _, root := range roots {
+		collect(layouts, codec.LayoutOf(reflect.TypeOf(root).Elem()))
+	}
+	return layouts
+}
+
 func collect(layouts map[string]*codec.Layout, l *codec.Layout) {
-	name := MessageName(l.Type)
+	name := messageName(l.Type)
 	if other, ok := layouts[name]; ok && other.Type != l.Type {
 		panic(fmt.Sprintf("%v and %v would both be the message %s", other.Type, l.Type, name))
 	}
@@ -50,8 +55,8 @@ var (
 	word       = regexp.MustCompile(`\w+`)
 )
 
-// MessageName makes PlanEntryPlanNode of plan.Entry[plan.Node].
-func MessageName(t reflect.Type) (name string) {
+// messageName makes PlanEntryPlanNode of plan.Entry[plan.Node].
+func messageName(t reflect.Type) (name string) {
 	for _, w := range word.FindAllString(importPath.ReplaceAllString(t.String(), ""), -1) {
 		name += strings.ToUpper(w[:1]) + w[1:]
 	}
@@ -71,7 +76,7 @@ func typeName(f *codec.Field) string {
 	case codec.String:
 		return "string"
 	case codec.Struct:
-		return MessageName(f.Type)
+		return messageName(f.Type)
 	default:
 		return "bytes"
 	}

@@ -1,0 +1,334 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	rpc "connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+	"headroom/internal/core/plan"
+	"headroom/internal/host/nodedir"
+)
+
+// fleet is edges and steward machines that are started by hand, each with a program of its own.
+type fleet struct {
+	t               *testing.T
+	dir             string
+	edges, machines []*host
+}
+
+type host struct {
+	name, dir, api string
+	process        *background
+	client         *client.Client // A steward machine has none.
+	turns          atomic.Int64   // It counts the stops and the starts, so it is odd during a restart.
+}
+
+// tightSeats is how many viewers fit on a fleet's link "tight". Its link "wide" is never full.
+const tightSeats = 10
+
+func startFleet(t *testing.T, program string) *fleet {
+	const edges, machines = 4, 3
+	f := &fleet{t: t, dir: t.TempDir()}
+	text := untrusted + "\nmax_ttl: 1h\nlinks: [{id: wide, capacity: 100Gbps}, {id: tight, capacity: 100Mbps}]\nedges:\n"
+	for i, n := range spareAddresses(t, edges+machines) {
+		h, paths := &host{name: fmt.Sprint("n", i), api: "http://" + n.APIAddr}, ""
+		if h.dir = filepath.Join(f.dir, "nodes", h.name); i < edges {
+			f.edges, h.client, paths = append(f.edges, h), connect(t, h.api, client.Options{}), ", paths: {wide: [wide], tight: [tight]}"
+		} else {
+			f.machines = append(f.machines, h)
+		}
+		if i == edges {
+			text += "stewards:\n"
+		}
+		text += fmt.Sprintf("  - {id: %s, region: r%d, peer: %q, api: %q%s}\n", h.name, i%3, n.PeerAddr, n.APIAddr, paths)
+	}
+	f.command(program, "init", "--topology", writeFile(t, text))
+	f.start(program, f.all()...)
+	f.awaitServing(f.all()...)
+	return f
+}
+
+func (f *fleet) all() []*host { return slices.Concat(f.edges, f.machines) }
+
+func (f *fleet) try(program string, args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), hung)
+	defer cancel()
+	out, err := exec.CommandContext(ctx, program, append(args, "--dir", f.dir)...).CombinedOutput()
+	return string(out), unless(err == nil, "%s %v: %v\n%s", program, args, err, out)
+}
+
+func (f *fleet) command(program string, args ...string) string {
+	f.t.Helper()
+	out, err := f.try(program, args...)
+	check(f.t, err)
+	return out
+}
+
+func (f *fleet) start(program string, hosts ...*host) {
+	for _, h := range hosts {
+		h.process = spawnWith(f.t, func(b *background) { b.Path = program }, "edge", "--dir", h.dir)
+	}
+}
+
+// stop ignores the exit status, which is 4 for most nodes of a cluster that stops whole.
+func (f *fleet) stop(hosts ...*host) {
+	var all sync.WaitGroup
+	for _, h := range hosts {
+		all.Go(func() { _ = h.process.stop(syscall.SIGTERM) })
+	}
+	all.Wait()
+}
+
+// awaitServing waits as the manual tells an operator to.
+func (f *fleet) awaitServing(hosts ...*host) {
+	f.t.Helper()
+	for _, h := range hosts {
+		eventually(f.t, func() error {
+			answer, err := http.Get(h.api + "/healthz")
+			if err != nil {
+				return err
+			}
+			return errors.Join(answer.Body.Close(), unless(answer.StatusCode == http.StatusOK, "%s answers %s", h.name, answer.Status))
+		})
+	}
+}
+
+func (f *fleet) roll(program string, hosts ...*host) {
+	f.t.Helper()
+	for _, h := range hosts {
+		began := time.Now()
+		h.turns.Add(1)
+		check(f.t, h.process.stop(syscall.SIGTERM))
+		f.start(program, h)
+		f.awaitServing(h)
+		h.turns.Add(1)
+		f.t.Logf("%s restarted in %v", h.name, time.Since(began).Round(time.Millisecond))
+	}
+}
+
+func (f *fleet) startSessions(each int, ttl time.Duration) (sessions map[*client.Session]*host) {
+	sessions = map[*client.Session]*host{}
+	for _, h := range f.edges {
+		for i := range each {
+			s, err := h.client.StartSession(f.t.Context(), &v1.ReserveRequest{
+				Id: fmt.Sprint("session-", i), Path: "wide", Kbps: viewerKbps, Ttl: durationpb.New(ttl), Wait: durationpb.New(time.Second),
+			})
+			check(f.t, err)
+			sessions[s] = h
+		}
+	}
+	return sessions
+}
+
+func (f *fleet) expectHeld(sessions map[*client.Session]*host) {
+	f.t.Helper()
+	for s, h := range sessions {
+		if found, err := h.client.Get(f.t.Context(), s.Reservation().Id); err != nil || s.Err() != nil || found.Unconfirmed {
+			f.t.Fatalf("a session at %s says %v, and reads as %v: %v", h.name, s.Err(), found, err)
+		}
+	}
+	for _, h := range f.edges {
+		if state, err := h.client.Status.GetEdge(f.t.Context(), &v1.GetEdgeRequest{}); err != nil || len(state.Fences) > 0 {
+			f.t.Errorf("%s has the fences %v: %v", h.name, state.GetFences(), err)
+		}
+	}
+}
+
+// probe wants every first try on the wide link admitted, unless it overlaps the edge's own restart.
+func (f *fleet) probe(ctx context.Context, h *host) {
+	once := rpc.NewClient[v1.ReserveRequest, v1.ReserveResponse](&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, h.api+v1.AdmissionService_Reserve_FullMethodName)
+	for i := 0; ctx.Err() == nil; i++ {
+		turns := h.turns.Load()
+		answer, err := once.CallUnary(f.t.Context(), rpc.NewRequest(&v1.ReserveRequest{
+			Id: fmt.Sprint("probe-", i), Path: "wide", Kbps: 1000, Ttl: durationpb.New(time.Second), Wait: durationpb.New(time.Second),
+		}))
+		restarting := turns%2 == 1 || h.turns.Load() != turns
+		if refused := err != nil || answer.Msg.GetAdmitted() == nil; refused && !restarting && ctx.Err() == nil {
+			f.t.Errorf("%s refused while it was not restarting: %v, %v", h.name, answer, err)
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// crowd counts the viewers on the tight link, each from its admit until just before its release.
+type crowd struct {
+	held, admits atomic.Int64
+	filled       atomic.Bool
+}
+
+// contend has an edge want half of the tight link, and give a seat up now and then, so that quota keeps moving.
+func (f *fleet) contend(ctx context.Context, h *host, c *crowd) {
+	var ids []string
+	for i := 0; ctx.Err() == nil; i++ {
+		id := fmt.Sprint("viewer-", i)
+		if _, err := h.client.Reserve(ctx, &v1.ReserveRequest{Id: id, Path: "tight", Kbps: viewerKbps, Ttl: durationpb.New(time.Hour)}); err == nil {
+			ids = append(ids, id)
+			c.admits.Add(1)
+			switch held := c.held.Add(1); {
+			case held > tightSeats:
+				f.t.Errorf("%s overbooked the link", h.name)
+			case held == tightSeats:
+				c.filled.Store(true)
+			}
+		}
+		if len(ids) > tightSeats/2 || len(ids) > 0 && i%8 == 0 {
+			c.held.Add(-1)
+			if err := h.client.Release(ctx, ids[0]); err != nil && ctx.Err() == nil {
+				f.t.Error(err)
+			}
+			ids = ids[1:]
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// newestAfter returns this commit's program and its feature version. If it has no feature that the
+// cluster lacks, it is built to claim the next version, so that there is an upgrade to finish.
+func newestAfter(t *testing.T, inForce plan.Features) (string, plan.Features) {
+	if plan.SupportedFeatures > inForce {
+		return binary, plan.SupportedFeatures
+	}
+	source, err := filepath.Abs("../../internal/core/plan/features.go")
+	check(t, err)
+	text, err := os.ReadFile(source)
+	check(t, err)
+	raised := regexp.MustCompile(`(?m)^\tSupportedFeatures .*$`).ReplaceAllString(string(text), fmt.Sprint("SupportedFeatures Features = ", inForce+1))
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{source: writeFile(t, raised)}})
+	check(t, err)
+	program := filepath.Join(t.TempDir(), "headroom")
+	check(t, build(".", program, "-overlay", writeFile(t, string(overlay))))
+	return program, inForce + 1
+}
+
+func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
+	t.Parallel()
+	commit, err := os.ReadFile("../schema/released/commit")
+	check(t, err)
+	base := buildRelease(t, strings.TrimSpace(string(commit)))
+	f := startFleet(t, base)
+	founded, err := nodedir.OpenCluster(f.dir)
+	check(t, err)
+	newest, version := newestAfter(t, founded.Plan.Features)
+
+	sessions := f.startSessions(100, 30*time.Second)
+	var load sync.WaitGroup
+	var viewers crowd
+	ctx, unload := context.WithCancel(t.Context())
+	defer load.Wait()
+	defer unload()
+	for _, h := range f.edges {
+		load.Go(func() { f.probe(ctx, h) })
+		load.Go(func() { f.contend(ctx, h, &viewers) })
+	}
+
+	half := slices.Concat(f.machines[:2], f.edges[:2])
+	f.roll(newest, half...)
+	f.command(newest, "token", "add", "by-the-newest", "--role", "read")
+	f.command(base, "token", "add", "by-the-base", "--role", "read")
+	if out, _ := f.try(newest, "finish-upgrade"); !strings.Contains(out, f.edges[3].name) {
+		t.Errorf("halfway, finish-upgrade says: %s", out)
+	}
+	f.roll(base, half...)
+	f.roll(newest, f.all()...)
+	if out := f.command(newest, "finish-upgrade"); !strings.Contains(out, fmt.Sprint("version is ", version)) {
+		t.Errorf("finish-upgrade says: %s", out)
+	}
+	f.roll(newest, f.machines[0], f.edges[0])
+
+	unload()
+	load.Wait()
+	f.expectHeld(sessions)
+	if !viewers.filled.Load() || viewers.admits.Load() < 2*tightSeats {
+		t.Errorf("the tight link had only %d admits, or was never full", viewers.admits.Load())
+	}
+	if out := f.command(newest, "token", "list"); strings.Count(out, "by-the-") != 2 {
+		t.Errorf("the tokens are:\n%s", out)
+	}
+	if out, err := f.try(base, "token", "revoke", "by-the-base"); err == nil || !strings.Contains(out, "supports only up to") {
+		t.Errorf("after the upgrade, the base's command says: %s", out)
+	}
+	last := f.edges[0]
+	f.stop(last)
+	f.start(base, last)
+	if last.process.exit() == nil {
+		t.Error("the base ran after the upgrade was finished")
+	}
+	check(t, logHas(last.process.log, "supports only up to"))
+}
+
+func contentsOf(t *testing.T, dir string) map[string]string {
+	files := map[string]string{}
+	check(t, filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
+		var content []byte
+		if err == nil && !d.IsDir() {
+			content, err = os.ReadFile(path)
+		}
+		files[path] = string(content)
+		return err
+	}))
+	return files
+}
+
+func TestAFolderIsNotConvertedBeforeItsHomeIsUpgraded(t *testing.T) {
+	t.Parallel()
+	old := buildRelease(t, "36f29d99")
+	f := startFleet(t, old)
+	sessions := f.startSessions(20, time.Hour)
+
+	early := []*host{f.edges[0], f.machines[0]}
+	f.stop(early...)
+	before := []map[string]string{contentsOf(t, early[0].dir), contentsOf(t, early[1].dir)}
+	f.start(binary, early...)
+	for _, h := range early {
+		eventually(t, func() error {
+			log := h.process.log
+			return errors.Join(logHas(log, "n4 runs it"), logHas(log, "n5 runs an earlier one"), logHas(log, "n6 runs an earlier one"))
+		})
+	}
+	for i, h := range early {
+		if check(t, h.process.stop(syscall.SIGTERM)); !maps.Equal(before[i], contentsOf(t, h.dir)) {
+			t.Errorf("the folder of %s has changed", h.name)
+		}
+	}
+	f.start(old, early...)
+	f.awaitServing(early...)
+	f.expectHeld(sessions)
+
+	// One edge is killed rather than stopped, and one steward machine stays down.
+	_ = f.edges[1].process.stop(syscall.SIGKILL)
+	f.stop(f.all()...)
+	most := slices.Concat(f.edges, f.machines[:2])
+	f.start(binary, most...)
+	f.awaitServing(f.edges...)
+	f.expectHeld(sessions)
+	f.command(binary, "token", "add", "afterwards", "--role", "read")
+	f.start(binary, f.machines[2])
+	f.awaitServing(f.machines[2])
+
+	f.stop(early[0])
+	converted := contentsOf(t, early[0].dir)
+	if f.start(old, early[0]); early[0].process.exit() == nil || !maps.Equal(converted, contentsOf(t, early[0].dir)) {
+		t.Error("the earlier release did not leave a converted folder alone")
+	}
+}
