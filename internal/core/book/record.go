@@ -37,7 +37,7 @@ const (
 	// EndBytes is that of a tombstone, and about that of the end of an entry which is Stated.
 	EndBytes = 25
 	// EventBytes is that of a restated event.
-	EventBytes = 48
+	EventBytes = 44
 )
 
 // Event is what a record says of a change, beside the entry that it leaves.

@@ -141,7 +141,7 @@ func (s *share) limits() []*share { return s.nest[min(1, len(s.nest)):] }
 func (e *Edge) switchTo(a *adoption) {
 	e.plan, e.quota.plan = a.plan, a.plan
 	if a.plan.Rank().After(e.state.Plan) {
-		e.state.Plan = a.plan.Rank()
+		e.state.Plan, e.state.Trusted = a.plan.Rank(), start.Distrust(a.plan, e.self) == ""
 		e.records.saveState()
 	}
 	e.usage.Rerank()

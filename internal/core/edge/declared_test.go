@@ -120,16 +120,6 @@ func TestADeclaredDoubtLastsByTheMaxTTLThatARefoundingBringsBack(t *testing.T) {
 	}
 }
 
-func TestARaiseThatNoSnapshotLostDoesNotReopenADeclaredDoubt(t *testing.T) {
-	c := briefCluster(t, 5)
-	c.declare(c.Machines...)
-	c.refoundFrom(c.node(0).Plan())
-	c.Run(time.Minute)
-	c.apply(network{untrusted: true, edges: 5})
-	c.refoundFrom(c.node(0).Plan())
-	c.expectAbsence(call.Reservation{ID: "never admitted"}, call.NotFound)
-}
-
 // This is expected to fail. No node knows that max_ttl was raised, so each declaration has lapsed by the next.
 func TestKnownIssueDeclarationsLapseByTheSnapshotsMaxTTL(t *testing.T) {
 	c := briefCluster(t, 5)

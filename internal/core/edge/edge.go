@@ -98,8 +98,8 @@ func (e *Edge) run() wire.Run {
 // register lets the run answer, ship and check in elsewhere. Any later start must now hear of it.
 func (e *Edge) register() {
 	e.registered = e.synced
-	e.markRun(true)
 	e.quota.register()
+	e.markRun(true)
 	if e.quota.home != nil {
 		e.shipper.Begin(e.synced, e.state.Backups)
 	}

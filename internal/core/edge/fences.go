@@ -90,7 +90,8 @@ func (q *quota) settled(a *account) bool {
 }
 
 func (q *quota) settle(a *account) {
-	if !q.settled(a) && a.unfenced() && !slices.ContainsFunc(a.shares, (*share).overdrawn) {
+	knowsEveryLink := !q.state.Plan.After(q.plan.Rank())
+	if !q.settled(a) && knowsEveryLink && a.unfenced() && !slices.ContainsFunc(a.shares, (*share).overdrawn) {
 		q.state.With(a.Group.Steward).Settled = q.head().Incarnation
 		q.save()
 	}

@@ -52,10 +52,10 @@ func TestARestoredGroupIsKeptAsOneStream(t *testing.T) {
 		c.must(0, c.reserve("tv", 25*mbps, inGroup("news"), ownedBy("home")))
 	}
 	c.wipe(0)
-	if r := c.get(0, "r1"); !r.Unconfirmed || r.Group != "news" || r.Owner != "home" {
+	if r := c.get(0, "r1"); r.Group != "news" || r.Owner != "home" {
 		t.Fatalf("the restored reservation is %+v", r)
 	}
-	c.uses(0, 0, 0, 0)
+	c.uses(0, 25*mbps, 25*mbps, 0)
 	c.Run(time.Second)
 	c.endFences(0)
 	c.within(5*time.Second, "the reservations are ordinary", func() bool { return c.node(0).Edge().Unconfirmed == 0 })

@@ -90,13 +90,16 @@ func TestTheStatedEventsAreKeptThroughCompactions(t *testing.T) {
 	}
 }
 
-func TestACursorFromALostDiskOrAnotherEdgeIsOutOfRange(t *testing.T) {
+func TestACursorFromALostTailOrAnotherEdgeIsOutOfRange(t *testing.T) {
 	c := newCluster(t, network{})
 	c.must(0, c.reserve("tv", mbps))
 	c.must(1, c.reserve("tv", mbps))
-	_, cursor := c.events(call.EventCursor{})
-	c.wipe(0)
-	c.Run(call.DeadTime)
+	var cursor call.EventCursor
+	c.loseDiskAfter(func() (none call.Reservation) {
+		c.release(0, call.Reservation{ID: "r1"})
+		_, cursor = c.events(call.EventCursor{})
+		return none
+	})
 	fresh := c.ask(0, call.Request{Op: call.List}).Page.After
 	c.must(0, c.reserve("tv", mbps))
 	if c.ask(0, call.Request{Op: call.ListEvents, After: cursor}).Outcome != call.OutOfRange || c.ask(1, call.Request{Op: call.ListEvents, After: cursor}).Outcome != call.OutOfRange {

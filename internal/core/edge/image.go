@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -84,6 +85,9 @@ func (m *image) Put(k book.Key, text []byte, e book.Entry) error {
 
 // Event implements book.Reader.
 func (m *image) Event(k book.Key, text []byte, e book.Entry, v book.Event) error {
+	if v.Kind == call.Admitted {
+		e.Began = cmp.Or(v.At, m.now)
+	}
 	n, err := m.noted.find(e.Route)
 	switch {
 	case err != nil:
@@ -94,9 +98,6 @@ func (m *image) Event(k book.Key, text []byte, e book.Entry, v book.Event) error
 	case v.Ends():
 		m.noted.leave(m.book.Find(k))
 		m.End(k, v.Until)
-	case v.Kind == call.Admitted:
-		e.Began = m.now
-		m.replayPut(k, text, e, n)
 	default:
 		m.replayPut(k, text, e, n)
 	}

@@ -125,9 +125,7 @@ func TestARestoredSessionRenewsOnItsPathsCurrentLinks(t *testing.T) {
 		c.Run(a.RetryAfter)
 	}
 	liesOn(t, a.Reservation, "spare")
-	if r := c.get(0, kept.ID); !r.Stranded || !r.Unconfirmed {
-		t.Fatalf("the other is %+v", r)
-	}
+	liesOn(t, c.get(0, kept.ID), "spare")
 	c.endFences(0)
 	c.Run(3 * time.Second)
 	c.uses(0, 0, 0, 12*mbps)

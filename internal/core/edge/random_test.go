@@ -71,7 +71,7 @@ func (c *cluster) checkUse(live map[string]call.Reservation) {
 	want := func(link unit.LinkID, fromClass int) (sum unit.Kbps) {
 		streams := map[string]unit.Kbps{}
 		for _, r := range live {
-			if class, _ := p.ClassNamed(r.Class); !r.Unconfirmed && class >= fromClass && slices.Contains(r.Links, linkNames[link]) {
+			if class, _ := p.ClassNamed(r.Class); class >= fromClass && slices.Contains(r.Links, linkNames[link]) {
 				stream := r.Group
 				if stream == "" {
 					stream = r.ID
@@ -104,12 +104,6 @@ func TestUseAndEventsAlwaysAgreeWithTheListing(t *testing.T) {
 					c.reboot()
 				case 1:
 					c.wipe(0)
-					clear(followed)
-					page := c.ask(0, call.Request{Op: call.List}).Page
-					for _, r := range page.Reservations {
-						followed[r.ID] = r
-					}
-					cursor = page.After
 				case 2, 3, 4:
 					c.setDown(pick(c, mainLink, spare), pick(c, true, false))
 				case 5, 6:
@@ -143,6 +137,7 @@ func (c *cluster) settledListing() map[string]call.Reservation {
 		listed, live := c.list(0, ""), map[string]call.Reservation{}
 		for _, r := range listed {
 			if r.Expires > c.Time().Add(margin) {
+				r.Unconfirmed = false // That is no change to the reservation, and has no event.
 				live[r.ID] = r
 			}
 		}

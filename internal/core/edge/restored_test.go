@@ -79,6 +79,7 @@ func (c *cluster) restoreWhatWasGivenAway() call.Reservation {
 	usual := c.Net.Blocked
 	c.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { return from == 0 && m.Class() == wire.ClassBackup }
 	c.release(0, released)
+	c.Run(3 * time.Second)
 	c.must(1, c.reserve("bare", 600*mbps))
 	c.Machines[0].PowerOff()
 	c.Net.Blocked = usual

@@ -109,7 +109,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runne
 	}
 	r.env.twice = start.Distrust(r.plan, r.self) == ""
 	r.disk = start.Disk{
-		Binding: c.Disk, Trusted: r.env.twice, Contested: c.Boot.Contested, Last: recall[start.Run](c.Boot, runKey),
+		Binding: c.Disk, Contested: c.Boot.Contested, Last: recall[start.Run](c.Boot, runKey),
 		Log: c.Trail.Found(commitlog.ID), PlanWentBack: c.Trail.Found(disk.LogID{Kind: disk.Plan}) == trail.Contradicts,
 	}
 	own, err := r.replay(logs[commitlog.ID])

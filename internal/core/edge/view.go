@@ -114,6 +114,7 @@ func (q *quota) describe(v *view.Edge) {
 		if v.Obstacle == view.NoObstacle && !a.stocked {
 			v.Obstacle, v.Waiting = view.AwaitsSteward, "its first quota from steward "+q.name(a)
 		}
+		v.EndingFences = v.EndingFences || q.ending(a) != nil
 		shown := view.Account{
 			Steward: a.Group.Steward, Leader: a.Leader, CheckedIn: a.checkedIn, CutOff: a.end.Silent(q.clock.Mono()),
 			Epoch: a.epoch, Horizon: a.horizon, Fenced: len(a.fences.list) > 0, Links: make([]view.Share, len(a.shares)),

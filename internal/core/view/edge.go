@@ -51,55 +51,55 @@ const (
 
 // Edge is one edge's own state.
 type Edge struct {
-	Node     unit.NodeID
-	Plan     plan.Version
-	Ready    bool // The edge has checked in with every steward.
-	Obstacle Obstacle
-	Waiting  string // This is the Obstacle in words.
-	Stage    Stage
-	Clock    Clock
+	Node     unit.NodeID  `pb:"1"`
+	Plan     plan.Version `pb:"2"`
+	Ready    bool         `pb:"3"` // The edge has checked in with every steward.
+	Obstacle Obstacle     `pb:"4"`
+	Waiting  string       `pb:"5"` // This is the Obstacle in words.
+	Stage    Stage        `pb:"6"`
+	Clock    Clock        `pb:"7"`
 
-	Run     unit.RunNumber // It is zero until home has given the process one.
-	Verdict Verdict
-	Start   string        // This is the reason for the Verdict.
-	From    unit.Mark     // The log that the process began with ended here.
-	Written unit.Mark     // The last frame that was handed to the disk ends here.
-	Saved   unit.Mark     // The synced log ends here.
-	Awaited []unit.NodeID // The start cannot choose a log until these backups answer, or are given up.
+	Run     unit.RunNumber `pb:"8"` // It is zero until home has given the process one.
+	Verdict Verdict        `pb:"9"`
+	Start   string         `pb:"10"` // This is the reason for the Verdict.
+	From    unit.Mark      `pb:"11"` // The log that the process began with ended here.
+	Written unit.Mark      `pb:"12"` // The last frame that was handed to the disk ends here.
+	Saved   unit.Mark      `pb:"13"` // The synced log ends here.
+	Awaited []unit.NodeID  `pb:"14"` // The start cannot choose a log until these backups answer, or are given up.
 
-	InDoubt       bool      // An id that is not live may be one that was lost in a break.
-	DoubtUntil    unit.Time // The doubt ends by itself no earlier.
-	RestoredTo    unit.Time // In doubt, the restored log reaches this time for every fence.
-	Fences        []Fence   // The stewards hold these for its earlier incarnations, oldest first.
-	FencesUnheard bool      // Some steward has yet to tell this process what is fenced, so Fences may lack some.
-	EndingFences  bool      // An operator's order to end fences is under way.
-	Links         int       // Its paths cross so many links.
-	Overdrawn     int       // On so many, its reservations take more than its quota, so it admits and renews nothing there.
-	Paths         int       // It has so many paths.
-	FencedPaths   int       // So many admit nothing, because a link is overdrawn, or is full while the edge has a fence on it.
-	Unwitnessed   bool      // It is in doubt and only renews, since no other node has joined one of its stewards.
+	InDoubt       bool      `pb:"15"` // An id that is not live may be one that was lost in a break.
+	DoubtUntil    unit.Time `pb:"16"` // The doubt ends by itself no earlier.
+	RestoredTo    unit.Time `pb:"17"` // In doubt, the restored log reaches this time for every fence.
+	Fences        []Fence   `pb:"18"` // The stewards hold these for its earlier incarnations, oldest first.
+	FencesUnheard bool      `pb:"19"` // Some steward has yet to tell this process what is fenced, so Fences may lack some.
+	EndingFences  bool      `pb:"20"` // An operator's order to end fences is under way.
+	Links         int       `pb:"21"` // Its paths cross so many links.
+	Overdrawn     int       `pb:"22"` // On so many, its reservations take more than its quota, so it admits and renews nothing there.
+	Paths         int       `pb:"23"` // It has so many paths.
+	FencedPaths   int       `pb:"24"` // So many admit nothing, because a link is overdrawn, or is full while the edge has a fence on it.
+	Unwitnessed   bool      `pb:"25"` // It is in doubt and only renews, since no other node has joined one of its stewards.
 
-	DiskTrusted  bool   // A start after a power loss would believe the disk.
-	DiskTrustWhy string // This says why it would not.
-	BootMark     bool   // A start after a crash of the process would go on at once.
-	DiskStalled  bool
-	DiskCrowded  bool          // It is stalled only for new ids.
-	FormerCopies []unit.NodeID // This node keeps copies of their logs until their new backups are complete.
-	Memory       int64         // The process may use this many bytes. Zero means no limit.
+	DiskTrusted  bool          `pb:"26"` // A start after a power loss would believe the disk.
+	DiskTrustWhy string        `pb:"27"` // This says why it would not.
+	BootMark     bool          `pb:"28"` // A start after a crash of the process would go on at once.
+	DiskStalled  bool          `pb:"29"`
+	DiskCrowded  bool          `pb:"30"` // It is stalled only for new ids.
+	FormerCopies []unit.NodeID `pb:"31"` // This node keeps copies of their logs until their new backups are complete.
+	Memory       int64         `pb:"32"` // The process may use this many bytes. Zero means no limit.
 
-	Live        int // It has this many reservations.
-	Unconfirmed int // Its quota is not known to cover so many of them.
-	Stranded    int // This many lie on a link that is down, or off their path.
-	Admits      uint64
-	Rejects     Rejects
-	Admitted    unit.Kbps // The sum of all rates that this process has admitted.
-	Moved       unit.Kbps // The sum of all quota that this process has received and returned.
-	Refills     Refills
-	Accounts    []Account
-	Backups     []Backup
+	Live        int       `pb:"33"` // It has this many reservations.
+	Unconfirmed int       `pb:"34"` // Its quota is not known to cover so many of them.
+	Stranded    int       `pb:"35"` // This many lie on a link that is down, or off their path.
+	Admits      uint64    `pb:"36"`
+	Rejects     Rejects   `pb:"37"`
+	Admitted    unit.Kbps `pb:"38"` // The sum of all rates that this process has admitted.
+	Moved       unit.Kbps `pb:"39"` // The sum of all quota that this process has received and returned.
+	Refills     Refills   `pb:"40"`
+	Accounts    []Account `pb:"41"`
+	Backups     []Backup  `pb:"42"`
 
-	AdmitsInPart bool // It is not Ready only because some stewards are away, and admits on the links of the others.
-	PlanUnsure   bool // It has yet to hear that its plan is the current one.
-	PlanBehind   bool // A peer has a later one.
-	PlanUnheard  bool // It has peers, and none has named its plan to this process.
+	AdmitsInPart bool `pb:"43"` // It is not Ready only because some stewards are away, and admits on the links of the others.
+	PlanUnsure   bool `pb:"44"` // It has yet to hear that its plan is the current one.
+	PlanBehind   bool `pb:"45"` // A peer has a later one.
+	PlanUnheard  bool `pb:"46"` // It has peers, and none has named its plan to this process.
 }

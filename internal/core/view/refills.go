@@ -8,8 +8,8 @@ import (
 // Refills is a histogram of the times from an edge's ask for quota to the grant that answers it. Its
 // buckets are a fifth wide, so that a median can be set against the floor of two round trips and a sync.
 type Refills struct {
-	Within [RefillBuckets]uint32 // Each counts those up to its RefillBound, and above the one before. The last has all that are longer too.
-	Sum    time.Duration
+	Within [RefillBuckets]uint32 `pb:"1"` // Each counts those up to its RefillBound, and above the one before. The last has all that are longer too.
+	Sum    time.Duration         `pb:"2"`
 }
 
 // RefillBuckets reach from half a millisecond to two seconds.

@@ -193,13 +193,16 @@ func (c *Encoder) End(k book.Key, until unit.Time) {
 
 // PastEvent restates an event, which has a number and a time. They are restated from the newest back.
 func (c *Encoder) PastEvent(text []byte, entry book.Entry, r *Names, v book.Event) {
-	entry.Route = c.number(r)
-	c.to.Append(book.AppendEvent(c.to.Spare(), text, &entry, v))
+	c.event(text, entry, r, v)
 }
 
 // Event appends a change that is happening now.
 func (c *Encoder) Event(now unit.Time, text []byte, entry book.Entry, r *Names, v book.Event) {
 	c.date(now)
+	c.event(text, entry, r, v)
+}
+
+func (c *Encoder) event(text []byte, entry book.Entry, r *Names, v book.Event) {
 	if v.Kind == call.Admitted {
 		entry.Began = 0 // It is the event's time.
 	}

@@ -21,6 +21,7 @@ type State struct {
 	Backups   backup.List     `pb:"6"`
 	Stewards  []Dealings      `pb:"7"` // They are sorted by steward.
 	Witnessed Witnesses       `pb:"8"`
+	Trusted   bool            `pb:"9"` // The plan trusted the disk while the run wrote. Trust that comes later says nothing of the time before.
 }
 
 // Breaks is what is left of an edge's breaks.
@@ -64,12 +65,15 @@ func (s *State) With(id unit.StewardID) *Dealings {
 	return &s.Stewards[i]
 }
 
-// Refutation says that the next run must begin with a break. It has a frame of its own, with no position, so it lifts no log's rank.
+// Refutation says that no run may continue the log. It has a frame of its own, with no position, so it lifts no log's rank.
 type Refutation struct {
 	Why     string `pb:"1"` // It is empty if the log is not refuted.
 	PutBack bool   `pb:"2"`
 	Late    bool   `pb:"3"` // The last run began without what is missing, so that may be as old as State.TakenAt.
 }
+
+// ForcesBreak reports whether the next run may not continue a closed copy either.
+func (r Refutation) ForcesBreak() bool { return r.PutBack || r.Late }
 
 // Witness is the last promise that one generation of a steward has made the edge.
 type Witness struct {

@@ -14,7 +14,6 @@ import (
 // Disk is all that a start knows of its disk before it hears from any other node.
 type Disk struct {
 	disk.Binding
-	Trusted bool // The plan says that it never goes back in place.
 
 	Damaged  bool // The log was unreadable.
 	Littered bool // It has frames of another log, which a start did not finish saving.
@@ -73,7 +72,7 @@ func (d *Disk) resumes(own *record.State) bool {
 }
 
 // judge gives the verdict on the disk's own log, as far as no witness objects.
-func (d *Disk) judge(own *record.State) Verdict {
+func (d *Disk) judge(own *record.State, trusted bool) Verdict {
 	empty := len(own.Lineage) == 0
 	switch {
 	case d.refutation().Why != "":
@@ -94,7 +93,7 @@ func (d *Disk) judge(own *record.State) Verdict {
 		return Verdict{view.BoundDisk, "an operator attested that the disk has lost nothing"}
 	case !d.Stayed():
 		return Verdict{view.Broke, "the last run did not stop cleanly, and " + cmp.Or(d.Why, "the data folder is a copy")}
-	case d.Trusted:
+	case own.Trusted && trusted:
 		return Verdict{view.BoundDisk, "the last run did not stop cleanly, but the disk is trusted"}
 	}
 	return Verdict{view.Broke, "the last run did not stop cleanly, the boot mark is gone, and the disk is not trusted"}

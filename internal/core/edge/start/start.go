@@ -22,6 +22,7 @@ import (
 	"headroom/internal/core/env"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -98,7 +99,6 @@ type Machine[L Log] struct {
 	c     Config[L]
 	phase phase
 	run   wire.Run
-	began plan.Rank // The plan that Disk.Trusted is from.
 
 	witnesses
 	wentBack bool // The node has been told so.
@@ -110,7 +110,7 @@ type Machine[L Log] struct {
 // New begins a start. One that resumes a run has its outcome at once.
 func New[L Log](c Config[L]) *Machine[L] {
 	own := c.Own.State()
-	m := &Machine[L]{c: c, run: wire.Run{ID: unit.RunID(c.Rand.Uint64() | 1)}, began: c.Plan.Rank(), out: Outcome[L]{Log: c.Own, From: own.Lineage.Head()}}
+	m := &Machine[L]{c: c, run: wire.Run{ID: unit.RunID(c.Rand.Uint64() | 1)}, out: Outcome[L]{Log: c.Own, From: own.Lineage.Head()}}
 	m.witnesses = witnesses{self: c.Self, env: c.Env, own: own, marked: c.Disk.Last.Mark, seen: max(m.out.From.Number, c.Disk.Last.Mark.Number)}
 	m.SetPlan(c.Plan)
 	awaitsNumber := m.home != nil && m.out.From.Number == 0
@@ -159,6 +159,15 @@ func (m *Machine[L]) Receive(from unit.NodeID, message wire.Message) {
 	if own := m.own.Lineage; m.phase < saving && !m.wentBack && len(own) > 0 && m.contradict(own) {
 		m.wentBack = true
 		m.c.WentBack(Contradicted)
+		m.refute(Contradicted)
+	}
+}
+
+// refute logs that a witness has spoken against the disk's log, since that one may be gone by the next start.
+func (m *Machine[L]) refute(why string) {
+	if d := &m.c.Disk; d.Refuted.Why == "" {
+		d.Refuted.Why = why
+		m.c.Write(d.Refuted.Frame())
 	}
 }
 
@@ -206,10 +215,13 @@ func (m *Machine[L]) number() phase {
 
 func (m *Machine[L]) judge() phase {
 	own, d := m.c.Own.State(), &m.c.Disk
-	d.Trusted = d.Trusted && Distrust(m.plan, m.self) == "" && (m.register == nil || !m.register.DistrustedIn.After(m.began))
-	m.out.Log, m.out.Verdict = m.c.Own, m.crossExamine(d.judge(own), own)
+	trusted := Distrust(m.plan, m.self) == "" && (m.register == nil || !m.register.DistrustedIn.After(m.plan.Rank()))
+	m.out.Log, m.out.Verdict = m.c.Own, m.crossExamine(d.judge(own, trusted), own)
 	switch {
 	case m.out.Kind == view.Broke:
+		if d.Log == trail.Contradicts {
+			m.refute(m.out.Why)
+		}
 		return choosing
 	case !m.heardEnough(), !m.c.Clock.Trusted():
 		return judging
@@ -263,8 +275,8 @@ func (m *Machine[L]) read() phase {
 func (m *Machine[L]) weigh() phase {
 	log, own := m.out.Log.State(), m.c.Own.State()
 	inherited := m.crossExamine(Verdict{view.ClosedLog, "a backup holds the log of a run that stopped cleanly"}, log)
-	inherits := log.Closed && m.c.Disk.refutation().Why == "" && inherited.Kind != view.Broke
-	if !m.c.Clock.Trusted() || inherits && !m.heardEnough() {
+	inherits := log != own && log.Closed && !m.c.Disk.refutation().ForcesBreak() && inherited.Kind != view.Broke
+	if !m.c.Clock.Trusted() || m.c.Unsaved() > 0 || inherits && !m.heardEnough() {
 		return weighing
 	}
 	if inherits {
@@ -289,6 +301,7 @@ func (m *Machine[L]) conclude(isOwn bool) phase {
 		m.out.Log.BeginStream(m.c.Rand.Uint64()|1, 1)
 	}
 	log.Lineage, log.Closed, log.TakenAt, log.Backups = log.Lineage.Begin(head), false, reaches, m.backups()
+	log.Trusted = Distrust(m.plan, m.self) == ""
 	if own.Plan.After(log.Plan) {
 		log.Plan = own.Plan
 	}
