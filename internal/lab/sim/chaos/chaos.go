@@ -59,6 +59,7 @@ type trial struct {
 	dark       []unit.NodeID // These are not started.
 	happenings happenings
 	custody    *custody
+	upgrade    upgrade
 
 	first        *plan.Plan
 	calmAt       time.Duration
@@ -112,7 +113,11 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 	}
 	t.features = t.drawFeatures()
 	t.trusting = pick(t.rand, 0, 0, 0.5, 1, 1)
-	t.Cluster = rig.New(t.drawTopology(), world.Config{
+	version := plan.SupportedFeatures
+	if t.uses(mixedReleases) {
+		version = olderRelease
+	}
+	t.Cluster = rig.NewAt(version, t.drawTopology(), world.Config{
 		Seed:       seed,
 		Sync:       world.Span{Min: 200 * time.Microsecond, Max: t.millis(1, 1, 5, 40)},
 		BackupSync: world.Span{Min: time.Millisecond, Max: t.millis(50, 1000)},
@@ -125,6 +130,9 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 	t.fewestVoters = len(t.voters(plan.Arbiter))
 	t.custody = newCustody(t.Cluster, t.counts)
 	t.Auditor = t.custody
+	if t.uses(mixedReleases) {
+		t.Release, t.upgrade.installed = t.release, map[unit.NodeID]plan.Features{}
+	}
 	if t.uses(littleMemory) {
 		t.Memory, t.Check.FewEvents = 256<<10, true
 	}
@@ -158,6 +166,9 @@ func (t *trial) script() {
 		t.After(first, func() { t.inflict(fault{name: "clone of a lone member", strike: (*trial).cloneLoneMember}) })
 	}
 	t.After(first, t.startFaults)
+	if t.uses(mixedReleases) {
+		t.every(t.millis(200, 500, 1000), &t.calm, t.moveUpgrade)
+	}
 	t.Run(length)
 	t.heal()
 }
@@ -208,6 +219,7 @@ func (t *trial) watch(m *world.Machine) {
 
 func (t *trial) received(m *world.Machine, from unit.NodeID, message wire.Message) {
 	t.heard(m, from, message)
+	t.checkVersion(from, message)
 	for _, part := range wire.Parts(message) {
 		if s, ok := part.(*wire.Standing); ok && t.mustHeed(m, s) {
 			t.Check.HeardOfRun(m, s.Newest.Number, s.Newest.ID)

@@ -25,6 +25,7 @@ const (
 	vigils         = "edges left alone for many minutes"
 	darkMinorities = "blackouts that left a minority dark"
 	replacedAlone  = "edges replaced in good order"
+	rolledBack     = "nodes given the older release again"
 	wholeCopies    = "whole copies checked"
 	handedOn       = "copies handed on to another backup"
 	outdated       = "modifies from an earlier revision"
@@ -53,6 +54,7 @@ func (t *trial) tally() {
 		"fences":                      seen.Fences,
 		"drains":                      seen.Drains,
 		"seeds with steward machines": count(t.Plan().HasStewardMachines()),
+		"upgrades finished":           count(t.Plan().Features > t.first.Features),
 		"plans adopted":               uint64(t.Plan().Version - 1),
 		"messages lost":               t.Net.Lost,
 		"messages repeated":           t.Net.Repeated,
@@ -69,7 +71,7 @@ func (t *trial) tally() {
 		"reservations restored":       seen.Restored,
 		"restored and kept":           seen.Kept,
 	})
-	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, vigils, darkMinorities, replacedAlone, wholeCopies, handedOn, outdated} {
+	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, vigils, darkMinorities, replacedAlone, wholeCopies, handedOn, outdated, rolledBack} {
 		t.counts[name] += 0
 	}
 	for _, verdict := range []view.Verdict{view.Resumed, view.ClosedLog, view.BoundDisk, view.Broke} {

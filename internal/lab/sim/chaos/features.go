@@ -26,10 +26,11 @@ const (
 	revisions
 	longNames // A copy then takes several frames and chunks, as a real one does.
 	littleMemory
+	mixedReleases
 )
 
 func (t *trial) drawFeatures() (f features) {
-	for one, share := groups, pick(t.rand, 0, 0.3, 0.3, 0.8); one <= littleMemory; one <<= 1 {
+	for one, share := groups, pick(t.rand, 0, 0.3, 0.3, 0.8); one <= mixedReleases; one <<= 1 {
 		if t.chance(share) {
 			f |= one
 		}

@@ -329,7 +329,6 @@ func (c *Checker) record(o *op, r *reservation, routes [][]unit.LinkID, got *cal
 	k.charge, k.path, k.owner = charge{route, got.Rate, got.Class, got.Group}, got.Path, got.Owner
 	k.routes, k.names, k.revision = routes, slices.Clone(got.Links), got.Revision
 	k.expires, k.latest, k.ticket, k.plan = got.Expires, o.order, o.ticket, o.takenUnder
-	k.noteGrant()
 	if len(routes) > 1 && !slices.Contains(c.unclear, r) {
 		c.unclear = append(c.unclear, r)
 	}

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/world"
 )
 

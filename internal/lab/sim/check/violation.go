@@ -63,6 +63,7 @@ const (
 	Stuck     Name = "stuck"      // the healed cluster did not come back into order
 	Leaked    Name = "leaked"     // the healed cluster cannot use all of a link
 	NoBackup  Name = "no-backup"  // a backup in the healed cluster did not catch up
+	TooNew    Name = "too-new"    // a node sent what the feature version does not allow yet
 	EmptyPass Name = "empty-pass" // too little happened for a pass to mean anything
 )
 

@@ -28,6 +28,8 @@ type Cluster struct {
 
 	// Memory is what each process that starts may use, in bytes. Zero means no limit.
 	Memory int64
+	// Release, if set, gives the highest feature version that a node's next process supports.
+	Release func(unit.NodeID) plan.Features
 	// UnsavedCloses counts the processes that ended during a clean stop on a stalled disk, before their close was on disk.
 	UnsavedCloses int
 	// Originals are the machines whose nodes have been given to others.
@@ -43,12 +45,19 @@ type route struct{ from, to unit.NodeID }
 
 // New founds a cluster, with every machine still down. It sets the config's hooks itself.
 func New(t *topology.Topology, config world.Config) *Cluster {
+	return NewAt(plan.SupportedFeatures, t, config)
+}
+
+// NewAt is New for a cluster of some feature version.
+func NewAt(features plan.Features, t *topology.Topology, config world.Config) *Cluster {
+	first := placement.Found(t, "simulated")
+	first.Features = features
 	c := &Cluster{endings: map[*world.Machine]ending{}, cuts: map[route]int{}, waiting: map[call.Ticket]func(*call.Answer){}}
 	config.Open, config.Answered, config.Stepped = c.open, c.answered, c.stepped
 	config.MidStep, config.Crashed, config.Rebooted = c.midStep, c.crashed, c.rebooted
 	c.World = world.New(config)
 	c.Net.Blocked = c.blocked
-	c.Check = check.New(c.World, placement.Found(t, "simulated"))
+	c.Check = check.New(c.World, first)
 	c.Grow()
 	return c
 }
@@ -77,7 +86,9 @@ func NodeOn(m *world.Machine) *node.Node {
 
 func (c *Cluster) open(b world.Boot) (world.Process, error) {
 	config := b.Config(c.folders[b.Self])
-	config.Memory = c.Memory
+	if config.Memory = c.Memory; c.Release != nil {
+		config.Features = c.Release(b.Self)
+	}
 	return node.Open(config, b.Env, b.Logs, b.Now)
 }
 
