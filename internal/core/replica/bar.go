@@ -71,11 +71,8 @@ func (h *Host) knownBar(g wire.Group) wire.Bar {
 	if bar := h.hosting.of(g).Bar; bar.Term != 0 || h.unmet(g) {
 		return bar
 	}
-	bar := leastBar
-	if h.Witnessed != nil { // A leader with other voters is heeded unasked, but its term is past any bar from before they joined.
-		bar.Term = max(bar.Term, h.Witnessed(g).Entry.Term)
-	}
-	return bar
+	// A leader with other voters is heeded unasked, but its term is past any bar from before they joined.
+	return wire.Bar{Term: max(leastBar.Term, h.witnessed(g).Entry.Term)}
 }
 
 // bar remembers a bar if it is higher than the last.

@@ -9,6 +9,7 @@
 //   - origin.go judges a log at a start, and aside.go keeps one that is a copy.
 //   - probe.go recovers what an unproven disk may have forgotten, and verdict.go says when it has heard enough.
 //   - outside.go asks what a whole region may have forgotten, and witnesses.go what all the members may.
+//   - hearsay.go has an edge's backups bear witness for it.
 //   - canvass.go finds a group that has left an old roster behind.
 //   - founding.go tells a founder that is late from one that has lost its disk, and unfounded.go does without one that cannot save.
 //   - declared.go brings the leader an operator's word that a disk was put back.
@@ -106,6 +107,7 @@ type Host struct {
 	ordered []unit.Time // This process was given the order for the refounded stewards with these FoundedAt.
 
 	hosting   hostingStore
+	hearsay   hearsay
 	started   unit.Time // This process began no later. It is zero until the clock is trusted.
 	heardPlan plan.Rank // This is the newest that a peer has named.
 
@@ -249,7 +251,7 @@ func (h *Host) WatchSaves() func() bool {
 // Flush runs timers, applies what is committed, and emits writes and messages.
 // It returns when it next has work to do.
 func (h *Host) Flush() unit.Mono {
-	h.wake = unit.Never
+	h.wake = h.spreadHearsay()
 	h.writeHosting()
 	for _, s := range h.slots {
 		if s.group != nil {

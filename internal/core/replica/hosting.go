@@ -27,10 +27,11 @@ type Hosting struct {
 
 // Acquaintance is what a node knows of one generation of a steward.
 type Acquaintance struct {
-	Group  wire.Group `pb:"1"`
-	Bar    wire.Bar   `pb:"2"`
-	Unmet  bool       `pb:"3"` // The steward ran before this disk was served, and has not served it.
-	Missed bool       `pb:"4"` // It may have canvassed without this node, which was draining.
+	Group  wire.Group   `pb:"1"`
+	Bar    wire.Bar     `pb:"2"`
+	Unmet  bool         `pb:"3"` // The steward ran before this disk was served, and has not served it.
+	Missed bool         `pb:"4"` // It may have canvassed without this node, which was draining.
+	Heard  wire.EntryID `pb:"5"` // Another edge has witnessed this entry.
 }
 
 // hostingStore is a Hosting, and how far it is saved.
@@ -79,13 +80,18 @@ func (s *hostingStore) of(g wire.Group) Acquaintance {
 
 // set replaces what is known of a steward, and forgets its earlier generations.
 func (s *hostingStore) set(a Acquaintance) {
-	if a == s.of(a.Group) {
-		return
+	if a != s.of(a.Group) {
+		s.keep(a)
+		s.dirty = true
 	}
+}
+
+// keep is set for a change that may wait for the next frame.
+func (s *hostingStore) keep(a Acquaintance) {
 	replaced := func(old Acquaintance) bool {
 		return old.Group.Steward == a.Group.Steward && old.Group.Generation <= a.Group.Generation
 	}
-	s.Stewards, s.dirty = append(slices.DeleteFunc(s.Stewards, replaced), a), true
+	s.Stewards = append(slices.DeleteFunc(s.Stewards, replaced), a)
 }
 
 // latestFrame is the frame that holds the present state.

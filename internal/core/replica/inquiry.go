@@ -61,6 +61,7 @@ func (h *Host) Inquires(leader unit.NodeID, g wire.Group, m wire.Message) bool {
 			}
 		}
 		h.noteServed(g) // The leader's term is past any bar, and the edge is about to witness it.
+		h.notePromise(g, m.Witness)
 	}
 	return false
 }
@@ -71,7 +72,9 @@ func (h *Host) noteServed(g wire.Group) {
 		h.hosting.Served, h.hosting.dirty = true, true
 		h.noteOfAll(func(a *Acquaintance) { a.Unmet = true })
 	}
-	h.hosting.set(Acquaintance{Group: g, Bar: h.hosting.of(g).Bar})
+	known := h.hosting.of(g)
+	known.Unmet, known.Missed = false, false
+	h.hosting.set(known)
 }
 
 // noteReturn looks whether the node has been put to use after draining. No canvass waits for a node that drains.

@@ -85,6 +85,9 @@ func (p *probe) callWitnesses() {
 		called = slices.DeleteFunc(called, func(n unit.NodeID) bool { _, old := slices.BinarySearch(known, n); return old })
 	}
 	h.Rand.Shuffle(len(called), func(i, j int) { called[i], called[j] = called[j], called[i] })
+	for _, edge := range called { // Where edges are few, their backups are asked too.
+		called = append(called, h.node(edge).Backups...)
+	}
 	called = called[:min(len(called), mostWitnesses)]
 	outsider := func(n unit.NodeID) bool { return !slices.Contains(p.g.Voters(), n) }
 	if first && (len(called) > 0 || slices.ContainsFunc(h.informants(), outsider)) { // A member's own answer names no plan.
@@ -111,7 +114,7 @@ func (h *Host) informants() []unit.NodeID {
 	return sample
 }
 
-// edgesOf lists, in order, the nodes that may hold quota from a steward.
+// edgesOf lists, in order, the nodes that may hold quota from a steward, or have it as their home.
 func edgesOf(p *plan.Plan, steward unit.StewardID) (edges []unit.NodeID) {
 	listed := make([]bool, len(p.Nodes))
 	for i := range p.Links {
@@ -122,7 +125,7 @@ func edgesOf(p *plan.Plan, steward unit.StewardID) (edges []unit.NodeID) {
 		}
 	}
 	for node, holds := range listed {
-		if holds && p.Nodes[node].State != plan.Retired {
+		if home, has := p.Home(unit.NodeID(node)); (holds || has && home == steward) && p.Nodes[node].State != plan.Retired {
 			edges = append(edges, unit.NodeID(node))
 		}
 	}
@@ -131,17 +134,10 @@ func edgesOf(p *plan.Plan, steward unit.StewardID) (edges []unit.NodeID) {
 
 // testify adds to what a replica or a tombstone knows to be committed whatever else this node has heard of.
 func (s *slot) testify(known wire.Settled) wire.Settled {
-	var heard [2]wire.EntryID
+	g := wire.Group{Steward: s.steward, Generation: s.generation}
+	known.Entry = later(known.Entry, later(s.host.witnessed(g).Entry, s.host.hosting.of(g).Heard))
 	if s.group != nil {
-		heard[0] = s.group.store.recovery.HeardOf
-	}
-	if s.host.Witnessed != nil {
-		heard[1] = s.host.Witnessed(wire.Group{Steward: s.steward, Generation: s.generation}).Entry
-	}
-	for _, entry := range heard {
-		if compareLogs(entry, known.Entry) > 0 {
-			known.Entry = entry
-		}
+		known.Entry = later(known.Entry, s.group.store.recovery.HeardOf)
 	}
 	return known
 }
