@@ -26,7 +26,9 @@ func (q *quota) hearStanding(from unit.NodeID, m *wire.Standing) {
 		q.drain(a)
 		return
 	}
-	if m.Term < a.Term || m.Epoch < a.epoch {
+	// A later leader lacks an epoch only if it is a lone member's clone. Until a statement has come, nothing rests on that epoch.
+	lost := m.Term > a.Term && !a.checkedIn
+	if m.Term < a.Term || m.Epoch < a.epoch && !lost {
 		return
 	}
 	now := q.clock.Mono()
@@ -35,7 +37,10 @@ func (q *quota) hearStanding(from unit.NodeID, m *wire.Standing) {
 	}
 	a.heard, a.heardAt = m, now
 	a.Follow(from, m.Term, m.Voters)
-	if m.Epoch > a.epoch {
+	if m.Epoch < a.epoch {
+		a.outbox = nil // As after a crash, no report must count under a number that is used again.
+	}
+	if m.Epoch != a.epoch {
 		a.enter(m.Epoch)
 	}
 	a.wake = 0
