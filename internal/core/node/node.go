@@ -196,6 +196,8 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.fromLeader(from, m.Group, m.Term, m)
 	case *wire.BackupsListed:
 		n.fromLeader(from, m.Group, m.Term, m)
+	case *wire.Hearsay:
+		n.host.Hear(m)
 	case *wire.Barred:
 		n.host.Barred(m)
 	case *wire.Redirect:
@@ -304,6 +306,9 @@ func (n *Node) Flush() unit.Mono {
 	}
 	if leading {
 		raftWake = n.host.Flush()
+	}
+	if n.pacer.Behind() {
+		n.host.NoteBacklog()
 	}
 	n.post.flush()
 	return min(wake, raftWake, n.fillOutline(), n.saves.watch(n.clock.Mono()), n.pacer.Close())

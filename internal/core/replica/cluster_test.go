@@ -39,6 +39,7 @@ type cluster struct {
 	refuses                 bool // a message to a node that is down brings a hang-up
 	blocked                 func(from, to unit.NodeID, m wire.Message) bool
 	reaches                 func(from, to *testNode) bool // It can tell twins apart.
+	onLead                  func(*testNode)
 	proposeEvery            time.Duration
 	unreadable              bool // No machine understands the entries.
 	padding                 int
@@ -226,6 +227,7 @@ type testNode struct {
 	frames          []disk.Frame  // synced
 	unsynced        []disk.Frame
 	syncing         bool
+	busyUntil       unit.Mono // Until then its core is full, and its messages and syncs get out only now and then.
 	stalledUntil    unit.Mono
 
 	paused   bool
@@ -348,6 +350,9 @@ func (n *testNode) handle(do func()) {
 	h.Advance(c.now)
 	do()
 	wake := h.Flush()
+	if c.now < n.busyUntil {
+		h.NoteBacklog()
+	}
 	n.copied = n.copied && h.Opening()
 	if wake < n.wake {
 		n.wake = wake
@@ -360,6 +365,8 @@ func (n *testNode) handle(do func()) {
 	}
 }
 
+func (n *testNode) lag() time.Duration { return max(n.busyUntil.Sub(n.c.now), 0) % (300 * ms) }
+
 func (n *testNode) Send(to unit.NodeID, m wire.Message) {
 	c, encoded := n.c, wire.Append(nil, m)
 	c.sent++
@@ -371,7 +378,7 @@ func (n *testNode) Send(to unit.NodeID, m wire.Message) {
 		if c.rand.Float64() < c.loss {
 			return
 		}
-		delay := c.delay + time.Duration(c.rand.Int64N(int64(c.spread)))
+		delay := n.lag() + c.delay + time.Duration(c.rand.Int64N(int64(c.spread)))
 		if c.rand.Float64() < c.loss/4 {
 			delay += time.Duration(c.rand.Int64N(int64(2 * time.Second)))
 			copies += c.rand.IntN(2)
@@ -437,7 +444,7 @@ func (n *testNode) sync() {
 		return
 	}
 	n.syncing = true
-	c.after(max(c.syncTime+n.syncTime, n.stalledUntil.Sub(c.now)), func() {
+	c.after(max(c.syncTime+n.syncTime+n.lag(), n.stalledUntil.Sub(c.now)), func() {
 		if n.host == h {
 			n.keep(frames)
 			n.syncing = false
@@ -511,6 +518,9 @@ func (m *testMachine) Lead(term unit.Term) {
 		c.violate("two leaders: %d and %d in term %d", other, m.n.id, term)
 	}
 	c.leaders[office], m.leading, m.proposed = m.n.id, true, nil
+	if c.onLead != nil {
+		c.onLead(m.n)
+	}
 }
 
 func (*testMachine) Disown(unit.NodeID) bool { return true }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -91,6 +92,18 @@ func (e *election) beat() time.Duration {
 	return e.tempo().beat
 }
 
+// patience is how long a leader may be silent and still count as live.
+func (e *election) patience() time.Duration {
+	usual := missedBeats * e.beat()
+	return max(usual, missedBeats*onMachines.beat+e.g.host.forbearance)
+}
+
+// outranks reports whether a rival with as good a log should win: the one with the earlier seat, or else the lower id.
+func (e *election) outranks(rival wire.ReplicaID) bool {
+	g, st := e.g, e.g.steward()
+	return cmp.Or(cmp.Compare(st.Seat(rival.Node()), st.Seat(g.id.Node())), cmp.Compare(rival, g.id)) < 0
+}
+
 // inOrder lists the voters in the order in which they campaign.
 func (e *election) inOrder() []wire.ReplicaID {
 	st, voters := e.g.steward(), e.g.roster.Voters
@@ -102,7 +115,7 @@ func (e *election) inOrder() []wire.ReplicaID {
 
 // led tells whether the group has a live leader. While it does, no rival is helped.
 func (e *election) led() bool {
-	return e.g.state == Leading || e.g.leader != 0 && e.g.since(e.heardAt) < missedBeats*e.beat()
+	return e.g.state == Leading || e.g.leader != 0 && e.g.since(e.heardAt) < e.patience()
 }
 
 func (e *election) campaigning() bool { return e.campaigned && !e.withdrawn }
@@ -133,14 +146,14 @@ func (e *election) heardLeader(calm bool) {
 	if g.leader != 0 {
 		e.lastLeader = g.leader
 	}
-	e.schedule(missedBeats*e.beat()+e.tempo().stagger, e.inOrder(), func(id wire.ReplicaID) bool { return id != g.leader })
+	e.schedule(e.patience()+e.tempo().stagger, e.inOrder(), func(id wire.ReplicaID) bool { return id != g.leader })
 }
 
 // hungUp takes the hint that a node is dead. If it led, all its followers campaign at once, and give
 // way to the best. Should it live after all, those that still hear it ignore the rest.
 func (e *election) hungUp(node unit.NodeID) {
 	if g := e.g; e.led() && g.leader.Node() == node {
-		e.heardAt = g.host.now.Add(-missedBeats * e.beat())
+		e.heardAt = g.host.now.Add(-e.patience())
 		e.campaignAt = min(e.campaignAt, g.host.now.Add(reluctance[g.fitness()]))
 		e.answerEarly()
 	}
@@ -255,7 +268,7 @@ func (e *election) fromCandidate(m *wire.Raft) {
 		g.send(g.store.termFrame, &pb.Message{Type: answer.Enum(), To: new(uint64(m.Route.From)), Term: new(uint64(g.Term())), Reject: new(true)})
 	default:
 		if order := compareLogs(m.Entry, g.store.log.last()); m.Term > g.Term() && order >= 0 {
-			e.giveWay(order > 0 || m.Route.From < g.id)
+			e.giveWay(order > 0 || e.outranks(m.Route.From))
 		}
 		g.stepPeer(m)
 	}

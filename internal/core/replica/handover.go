@@ -15,39 +15,7 @@ const (
 	// A leader that cannot serve stays only as long as it takes to learn who can. The time of a node that has just
 	// started is confirmed within a round trip. Edges need longer to tell a new leader whom else they cannot reach.
 	unreadyTenure, missedTenure = 300 * time.Millisecond, 3 * time.Second
-
-	// No commit is quicker than the leader's own sync. A disk is slow beside another if it takes
-	// slowFactor times as long, and long enough to matter beside a round trip.
-	slowSync   = 10 * time.Millisecond
-	slowFactor = 4
-	// One sync that takes this long has cost more than a handover does.
-	stuckSync = 50 * time.Millisecond
 )
-
-// syncTimes is how long a log's last few syncs took. One that is a little slow says little of a disk.
-type syncTimes [3]time.Duration
-
-func (t *syncTimes) add(d time.Duration)  { *t = syncTimes{d, t[0], t[1]} }
-func (t *syncTimes) best() time.Duration  { return slices.Min(t[:]) }
-func (t *syncTimes) worst() time.Duration { return slices.Max(t[:]) }
-
-func slower(a, b time.Duration) bool { return a > slowSync && a > slowFactor*b }
-
-// stuckAt is when the sync under way will have taken too long.
-func (s *slot) stuckAt() unit.Mono {
-	if s.saved == s.written {
-		return unit.Never
-	}
-	return s.waitingSince.Add(stuckSync)
-}
-
-// slowestSync also counts the one that is under way.
-func (s *slot) slowestSync() time.Duration {
-	if s.saved == s.written {
-		return s.syncs.worst()
-	}
-	return max(s.syncs.worst(), s.host.now.Sub(s.waitingSince))
-}
 
 // diskDue is when to look at the sync under way, unless that has been done.
 func (l *leadership) diskDue() unit.Mono {
@@ -89,33 +57,47 @@ func (l *leadership) service(f *follower) service { return l.g.service(f.id.Node
 // considerHandover passes the leadership on if another voter would lead better.
 func (l *leadership) considerHandover() {
 	g, disk := l.g, &l.g.slot.syncs
-	fitness, seat := g.fitness(), g.steward().Seat(g.host.Self)
+	fitness := g.fitness()
 	l.consideredAt = g.host.now
 	// Where every disk stalls in turn, a successor that passed the leadership on as quickly would send it round and round.
 	stuck := g.host.now >= max(g.slot.stuckAt(), g.succeedsUntil)
 	own := g.service(g.host.Self, fitness)
-	l.handOver(func(f *follower) bool {
+	costly := disk.slowFor+g.slot.syncing() >= g.host.priceOfLeaving()
+	quicker := func(f *follower) bool {
+		ahead := stuck && f.acked > g.applied // It has saved what this disk has not.
+		return costly && (slower(disk.best(), f.sync) || ahead && slower(g.slot.slowestSync(), f.sync))
+	}
+	successor := l.handOver(func(f *follower) bool {
 		switch order := l.service(f).compare(own); {
 		case fitness == Unfit:
 			return true
 		case order != 0:
 			return order < 0 && g.since(l.began) >= own.tenure()
-		case slower(disk.best(), f.sync):
-			return true
-		case stuck && f.acked > g.applied && slower(g.slot.slowestSync(), f.sync): // It has saved what this disk has not.
+		case quicker(f):
 			return true
 		case g.since(l.began) < minTenure, slower(2*f.sync, disk.worst()): // The margin keeps a slow disk from winning it back.
 			return false
 		}
-		return cmp.Or(cmp.Compare(f.fitness, fitness), cmp.Compare(g.steward().Seat(f.id.Node()), seat)) < 0
+		return f.fitness < fitness || f.fitness == fitness && g.betterSeated(f.id.Node())
 	})
+	if successor != nil && quicker(successor) {
+		g.slot.remorse.begin(g.host.now, g.slot.slowestSync())
+	}
 }
 
-// handOver passes the leadership to the best of the voters that keep up and are wanted, if there is one.
-func (l *leadership) handOver(wanted func(*follower) bool) {
+// betterSeated reports whether a machine's seat is worth a takeover. The first seat is, since the plan has spread
+// those evenly. So is an earlier one that brings the lead back to the steward's region.
+func (g *Group) betterSeated(node unit.NodeID) bool {
+	h, st := g.host, g.steward()
+	homecoming := h.node(node).Region == st.Region && h.node(h.Self).Region != st.Region
+	return st.Seat(node) < st.Seat(h.Self) && (st.Seat(node) == 0 || homecoming)
+}
+
+// handOver passes the leadership to the best of the voters that keep up and are wanted, and returns that one, or nil.
+func (l *leadership) handOver(wanted func(*follower) bool) *follower {
 	g, now := l.g, l.g.host.now
 	if now < l.handoverAt {
-		return
+		return nil
 	}
 	var able []*follower
 	for _, f := range l.followers {
@@ -124,7 +106,7 @@ func (l *leadership) handOver(wanted func(*follower) bool) {
 		}
 	}
 	if len(able) == 0 {
-		return
+		return nil
 	}
 	g.host.Rand.Shuffle(len(able), func(i, j int) { able[i], able[j] = able[j], able[i] })
 	successor := slices.MinFunc(able, func(a, b *follower) int {
@@ -137,4 +119,5 @@ func (l *leadership) handOver(wanted func(*follower) bool) {
 	})
 	l.handingOver, l.abortAt, l.handoverAt = true, now.Add(handoverTimeout), now.Add(handoverRetry)
 	g.raft.TransferLeader(uint64(successor.id))
+	return successor
 }

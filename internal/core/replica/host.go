@@ -16,6 +16,7 @@
 //   - leaving.go tells a stopping node when it can be spared.
 //   - incarnation.go silences the original of a clone, and bar.go does where there is no other voter. inquiry.go spreads its bars.
 //   - election.go keeps the timers, because the library's cannot be seeded.
+//   - pace.go keeps the work of one change of leader from causing the next.
 //   - leader.go sends entries, handover.go chooses a better leader, and repair.go replaces and moves members.
 //   - hosting.go keeps the node's bars and its disk's age. With bid.go, it lets only one disk of a node found a steward.
 //   - slot.go founds, starts and discards replicas. One that is stale or empty gives up its id for good, and remains.go keeps a little of its state.
@@ -111,6 +112,10 @@ type Host struct {
 	started   unit.Time // This process began no later. It is zero until the clock is trusted.
 	heardPlan plan.Rank // This is the newest that a peer has named.
 
+	takeovers   []time.Duration // By steward.
+	forbearance time.Duration
+	backlogAt   unit.Mono // The node last had more work than fits into a step then.
+
 	// The host's clock leaves out the time for which the process was paused. What it did not
 	// hear meanwhile says nothing of its peers, and must not start elections or replacements.
 	now, wake unit.Mono
@@ -120,7 +125,8 @@ type Host struct {
 // Open recovers the replicas in logs, and founds those that the plan orders.
 // It fails only on a log written by a later version of the program.
 func Open(c Config, p *plan.Plan, logs map[disk.LogID]disk.Contents, now unit.Mono) (*Host, error) {
-	h := &Host{Config: c, plan: p, hosts: p.Hosts(), now: now, wake: unit.Never}
+	h := &Host{Config: c, now: now, wake: unit.Never, backlogAt: now - 1}
+	h.follow(p)
 	if err := h.recoverHosting(logs[hostingLog]); err != nil {
 		return nil, fmt.Errorf("the log of the node's bars: %w", err)
 	}
@@ -145,7 +151,7 @@ func (h *Host) SetPlan(p *plan.Plan) {
 			h.askAgain()
 		}
 		known := unit.StewardID(len(h.plan.Stewards))
-		h.plan, h.hosts = p, p.Hosts()
+		h.follow(p)
 		h.barAdded(known)
 	}
 	h.noteReturn()
@@ -160,6 +166,11 @@ func (h *Host) SetPlan(p *plan.Plan) {
 			h.slot(id).obey(&p.Stewards[i])
 		}
 	}
+}
+
+func (h *Host) follow(p *plan.Plan) {
+	h.plan, h.hosts, h.takeovers = p, p.Hosts(), takeovers(p)
+	h.forbearance = forbearanceFor(h.takeovers)
 }
 
 // SetFitness says how suitable this node is to lead.
@@ -218,8 +229,10 @@ func (h *Host) Saved(log disk.LogID, frames int) {
 	}
 	if i, ok := h.find(unit.StewardID(log.N)); ok && log.Kind == disk.Replica {
 		s := h.slots[i]
+		if s.timesSync() {
+			s.syncs.add(s.syncing())
+		}
 		s.saved += frameCount(frames)
-		s.syncs.add(h.now.Sub(s.waitingSince))
 		s.waitingSince = h.now
 	}
 }

@@ -47,6 +47,7 @@ type slot struct {
 	written, saved frameCount
 	waitingSince   unit.Mono
 	syncs          syncTimes
+	remorse        remorse
 }
 
 // recover takes in the log as it was found at start.
