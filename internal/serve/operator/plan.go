@@ -23,9 +23,9 @@ import (
 // planBasis names the Arbiter's leader, and how often it had confirmed the plan in force. A change moves the plan's
 // version, and this moves when a command finds nothing to do, so that no abandoned proposal lands after either.
 type planBasis struct {
-	Generation unit.Generation
-	Term       unit.Term
-	Settled    uint64
+	Generation unit.Generation `pb:"1"`
+	Term       unit.Term       `pb:"2"`
+	Settled    uint64          `pb:"3"`
 }
 
 // GetPlan implements AdminService.
