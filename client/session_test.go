@@ -328,3 +328,35 @@ func TestAModifyThatWaitsDoesNotHoldUpRenewals(t *testing.T) {
 		}
 	})
 }
+
+func TestASessionStatesItsTermsAgainWhenItSeesANewIncarnation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := new(keeper)
+		s := startSession(t, k)
+		// First an old Modify lands late on the restored reservation, and then somebody else makes a change.
+		for _, want := range []uint32{8000, 500} {
+			k.with(func() { k.held.Kbps, k.held.Revision, k.held.Incarnation = 500, k.next(), new(uint64(7)) })
+			time.Sleep(sessionTTL)
+			if got := s.Reservation().Kbps; got != want || s.Err() != nil {
+				t.Errorf("it holds %d kbps, and not %d: %v", got, want, s.Err())
+			}
+		}
+	})
+}
+
+// forgetful cannot tell whether its reservation was released.
+type forgetful struct{ *keeper }
+
+func (forgetful) Batch(_ context.Context, r *v1.BatchRequest) (*v1.BatchResponse, error) {
+	lost := &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(codes.DataLoss)}}}
+	return &v1.BatchResponse{Results: slices.Repeat([]*v1.Result{lost}, len(r.Operations))}, nil
+}
+
+func TestASessionEndsAtOnceIfItCannotBeReservedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSession(t, forgetful{new(keeper)})
+		if time.Sleep(sessionTTL / 2); !errors.Is(s.Err(), client.ErrLost) {
+			t.Errorf("its error is %v", s.Err())
+		}
+	})
+}

@@ -557,7 +557,9 @@ type ProposePlanRequest struct {
 	// Deprecated: Marked as deprecated in headroom/v1/admin.proto.
 	Plan  []byte `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	Basis []byte `protobuf:"bytes,2,opt,name=basis,proto3" json:"basis,omitempty"`
-	// The highest feature version that the program which made the plan supports. It drops what it does not know.
+	// Ignored.
+	//
+	// Deprecated: Marked as deprecated in headroom/v1/admin.proto.
 	SupportedFeatures uint32 `protobuf:"varint,3,opt,name=supported_features,json=supportedFeatures,proto3" json:"supported_features,omitempty"`
 	// The operator's word that the disks of the silent nodes that the plan retires are lost, with any copies of others' logs.
 	DiskLost bool `protobuf:"varint,4,opt,name=disk_lost,json=diskLost,proto3" json:"disk_lost,omitempty"`
@@ -613,6 +615,7 @@ func (x *ProposePlanRequest) GetBasis() []byte {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in headroom/v1/admin.proto.
 func (x *ProposePlanRequest) GetSupportedFeatures() uint32 {
 	if x != nil {
 		return x.SupportedFeatures
@@ -1132,11 +1135,11 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +
 	"\x18SuggestAddressesResponse\x12\x14\n" +
-	"\x05moved\x18\x01 \x01(\rR\x05moved\"\xa6\x01\n" +
+	"\x05moved\x18\x01 \x01(\rR\x05moved\"\xaa\x01\n" +
 	"\x12ProposePlanRequest\x12\x16\n" +
 	"\x04plan\x18\x01 \x01(\fB\x02\x18\x01R\x04plan\x12\x14\n" +
-	"\x05basis\x18\x02 \x01(\fR\x05basis\x12-\n" +
-	"\x12supported_features\x18\x03 \x01(\rR\x11supportedFeatures\x12\x1b\n" +
+	"\x05basis\x18\x02 \x01(\fR\x05basis\x121\n" +
+	"\x12supported_features\x18\x03 \x01(\rB\x02\x18\x01R\x11supportedFeatures\x12\x1b\n" +
 	"\tdisk_lost\x18\x04 \x01(\bR\bdiskLost\x12\x16\n" +
 	"\x06change\x18\x05 \x01(\fR\x06change\"\x15\n" +
 	"\x13ProposePlanResponse\"\x92\x01\n" +

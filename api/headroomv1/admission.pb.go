@@ -35,7 +35,7 @@ const (
 	// The edge cannot reach the link's steward, and has run out of quota or may not promise so
 	// late an expiry. A smaller or shorter request may be admitted.
 	Reason_REASON_CUT_OFF Reason = 3
-	// The edge has just started and has not yet checked in with the link's steward, or is in doubt.
+	// The edge has just started and has not yet checked in with the link's steward, or has a fence.
 	Reason_REASON_CATCHING_UP Reason = 4
 	// The edge's clock disagrees with its peers'.
 	Reason_REASON_CLOCK_SUSPECT Reason = 5
@@ -106,7 +106,7 @@ const (
 	Kind_KIND_STRANDED Kind = 4
 	Kind_KIND_RELEASED Kind = 5
 	Kind_KIND_EXPIRED  Kind = 6
-	// An operator ended it, with `fence end`. Its caller did not release it.
+	// An operator ended it, with `fence end` while its edge was dead. Its caller did not release it.
 	Kind_KIND_DROPPED Kind = 7
 )
 
@@ -172,8 +172,8 @@ type Reservation struct {
 	Kbps uint32 `protobuf:"varint,4,opt,name=kbps,proto3" json:"kbps,omitempty"`
 	// The bandwidth is held until this time, unless it is released first.
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
-	// It was read from a disk or backup that may be out of date, so it may have been changed or
-	// released since.
+	// The edge has restored it, and is not known to hold quota for it. It cannot be extended or changed until
+	// the edge does.
 	Unconfirmed bool `protobuf:"varint,6,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The next three are as they were given, but a class that was removed reads as the last one.
 	Class string `protobuf:"bytes,7,opt,name=class,proto3" json:"class,omitempty"`
@@ -484,8 +484,8 @@ type ReserveRequest struct {
 	// If quota is on its way, the edge repeats the request for up to this long, at most 10 seconds.
 	// If it is not given, the topology's applies. Without either, no answer waits for the network.
 	Wait *durationpb.Duration `protobuf:"bytes,10,opt,name=wait,proto3" json:"wait,omitempty"`
-	// After data_loss, the last revision that was seen of the lost reservation. It is then
-	// admitted as the same reservation, unless the edge knows that it has ended: that gives
+	// After data_loss, the last revision that was seen of the lost reservation. The call is then a repeat if
+	// that is live, and admits it again if the edge has lost its admit. Any other gives data_loss for good, or
 	// not_found. Otherwise leave this out.
 	Revision uint64 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Beside links that are asked for again, the links_key that came with them. It decides which
@@ -1383,7 +1383,7 @@ type ListResponse struct {
 	Reservations []*Reservation `protobuf:"bytes,1,rep,name=reservations,proto3" json:"reservations,omitempty"`
 	// Empty after the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// The edge is catching up or in doubt, so some reservations may be missing.
+	// The edge is catching up or has a fence, so some reservations may be missing.
 	Incomplete bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// The first page has this cursor for ListEvents and WatchEvents. The events after it cover
 	// every change that the listing may have missed.

@@ -50,12 +50,12 @@ const (
 //	                     lengthen or raise the reservation on a link that has left the edge's paths.
 //	not_found            Get, Extend, Modify: the edge knows that the id is not live.
 //	aborted              Modify: the reservation is not at the revision that the request names.
-//	data_loss            The edge is in doubt of its disk, and cannot know whether the id is live.
+//	data_loss            The edge may have lost the id, or the revision that was named, with the end of its log.
 //	unavailable          The edge is catching up, stopping, or cannot save. Try again.
 //	resource_exhausted   The edge is overloaded or out of memory (try again later), or the
 //	                     message is over 256 KiB.
 //	out_of_range         ListEvents, WatchEvents: some events after the cursor are gone, as
-//	                     it is too old, from another edge, or from before a start in doubt.
+//	                     it is too old, from another edge, or follows events that the edge has lost.
 //	unauthenticated      The token is missing, wrong or revoked.
 //	permission_denied    The token's role does not allow the call.
 //
@@ -232,12 +232,12 @@ type AdmissionService_WatchEventsClient = grpc.ServerStreamingClient[ListEventsR
 //	                     lengthen or raise the reservation on a link that has left the edge's paths.
 //	not_found            Get, Extend, Modify: the edge knows that the id is not live.
 //	aborted              Modify: the reservation is not at the revision that the request names.
-//	data_loss            The edge is in doubt of its disk, and cannot know whether the id is live.
+//	data_loss            The edge may have lost the id, or the revision that was named, with the end of its log.
 //	unavailable          The edge is catching up, stopping, or cannot save. Try again.
 //	resource_exhausted   The edge is overloaded or out of memory (try again later), or the
 //	                     message is over 256 KiB.
 //	out_of_range         ListEvents, WatchEvents: some events after the cursor are gone, as
-//	                     it is too old, from another edge, or from before a start in doubt.
+//	                     it is too old, from another edge, or follows events that the edge has lost.
 //	unauthenticated      The token is missing, wrong or revoked.
 //	permission_denied    The token's role does not allow the call.
 //

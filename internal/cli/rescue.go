@@ -28,7 +28,7 @@ func newRescueBeginCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "begin NODE_FOLDER",
 		Short: "Start the new folder from a copy of any edge's",
-		Long: `Start a new cluster folder from any edge's node.json, plan.cbor and ca.crt. It holds a file named
+		Long: `Start a new cluster folder from any edge's node.json, plan.pb (or plan.cbor) and ca.crt. It holds a file named
 ` + nodedir.RescueFile + `. Copy that into every edge's folder, which proves that the machines are yours, and
 then run 'headroom rescue finish'. No edge needs a restart.`,
 		Example: "  headroom rescue begin copy-of-edge-001 --dir prod",

@@ -25,7 +25,7 @@ func clusterOfOne(doubt time.Duration) *fakeNode {
 	f := fleetOf(p)
 	f.seatAll(p)
 	now := unit.TimeOf(time.Now())
-	f.nodes[0].edge = view.Edge{Ready: true, Clock: view.Clock{Now: now, Trusted: true}, DoubtUntil: now.Add(doubt)}
+	f.nodes[0].edge = view.Edge{Ready: true, Clock: view.Clock{Now: now, Trusted: true}, DoubtUntil: now.Add(doubt), InDoubt: doubt > 0, Unwitnessed: doubt > 0}
 	return f.nodes[0]
 }
 
@@ -49,7 +49,7 @@ func TestAClusterOfOneGainsNoNodeWhileItIsInDoubt(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			err = n.commit(t.Context(), question{Plan: next, Features: next.Features}, "admin")
+			err = n.commit(t.Context(), question{Plan: next}, "admin")
 			if status.Code(err) != c.want {
 				t.Errorf("%+v: got %v", c, err)
 			}
@@ -65,10 +65,10 @@ func TestStatusSaysThatAClusterOfOneInDoubtAdmitsNothingNew(t *testing.T) {
 			t.Errorf("with a doubt of %v, it admits no new ids until %v", doubt, until)
 		}
 		for _, fenced := range []bool{false, true} {
-			known := []standing{{Condition: view.Condition{InDoubt: doubt > 0}, accounts: 1, fenced: fenced}}
+			known := []standing{{Condition: view.Condition{InDoubt: doubt > 0}, accounts: 1, fenced: fenced, unwitnessed: doubt > 0}}
 			problems := describeCluster(n.Plan(), 0, nil, nil, known).Problems
 			says := func(p *v1.Problem) bool {
-				return p.Critical && strings.Contains(p.Text, "e0 admits nothing new") && strings.Contains(p.Remedy, "fence end e0 --keep-restored")
+				return p.Critical && strings.Contains(p.Text, "e0 admits nothing new") && strings.Contains(p.Remedy, "fence end e0'")
 			}
 			if slices.ContainsFunc(problems, says) != (doubt > 0) {
 				t.Errorf("with a doubt of %v, the problems are %v", doubt, problems)

@@ -31,7 +31,7 @@ func waitProblems(c *v1.GetClusterResponse) []edgeProblem {
 		has:  func(e *v1.EdgeSummary) bool { return len(e.AwaitedBackups) > 0 },
 		text: "These edges wait for their backups' copies of their logs", cost: "They admit and renew nothing meanwhile.", critical: true,
 		remedy: func(names []string) string {
-			return fmt.Sprintf("%s Otherwise 'headroom attest %s' gives those copies up, with whatever only they have.",
+			return fmt.Sprintf("%s Otherwise 'headroom attest %s' gives those copies up, with whatever only they have, and the old quota is fenced.",
 				reachBackups(c, slices.Compact(backups)), attestTarget(c, topology.EdgePrefix, edgeTarget(names, topology.AllEdges)))
 		},
 	}}

@@ -9,8 +9,8 @@ import (
 
 func TestNobodyIsToldToPowerUpABackupThatRuns(t *testing.T) {
 	for health, want := range map[v1.Health]string{
-		v1.Health_HEALTH_OK:     "Its backups run: ",
-		v1.Health_HEALTH_SILENT: "Power up or reconnect one of its backups: c.",
+		v1.Health_HEALTH_OK:     "See that these backups run",
+		v1.Health_HEALTH_SILENT: "Power up or reconnect c.",
 	} {
 		c := &v1.GetClusterResponse{Edges: []*v1.EdgeSummary{
 			{Id: "a", AwaitedBackups: []string{"b", "c"}}, {Id: "b", Health: v1.Health_HEALTH_OK}, {Id: "c", Health: health},

@@ -26,7 +26,7 @@ func BenchmarkRefresh(b *testing.B) {
 		for _, id := range sharers(p, books.Steward) {
 			books.Edges = append(books.Edges, view.Standing{Node: id, Horizon: 2e18, Quota: unit.Gbps, SilentFor: 5e9, Condition: view.Condition{Release: "v0.0.0-20300501120000-0123456789ab", Features: 1}})
 		}
-		replies[i] = codec.Marshal(reply{Leading: true, Books: &books})
+		replies[i] = codec.Marshal(&reply{Leading: true, Books: &books})
 	}
 	decode := func() []heard {
 		all := make([]heard, len(replies))

@@ -11,7 +11,6 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
-	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -39,11 +38,6 @@ func neverABackup(p *plan.Plan, keeper, _ unit.NodeID) {
 	}
 }
 
-func drainedByTheFifthRelease(p *plan.Plan, keeper, owner unit.NodeID) {
-	neverABackup(p, keeper, owner)
-	p.Nodes[keeper].Tracked = false
-}
-
 func newRetirement(t *testing.T) retirement { return retirementAfter(t, onRecord) }
 
 func retirementAfter(t *testing.T, past history) retirement {
@@ -64,7 +58,7 @@ func retirementAfter(t *testing.T, past history) retirement {
 		t.Helper()
 		propose(t, f.nodes[others[0]], "admin", retired, code, cause)
 	}, func() error {
-		return failure(f.nodes[others[0]].ProposePlan(WithToken(t.Context(), "admin"), &v1.ProposePlanRequest{Plan: codec.Marshal(retired), DiskLost: true}))
+		return failure(f.nodes[others[0]].ProposePlan(WithToken(t.Context(), "admin"), &v1.ProposePlanRequest{Change: f.changeTo(retired), DiskLost: true}))
 	}}
 }
 
@@ -79,7 +73,7 @@ func TestASilentKeeperIsRetiredAtOnceOnlyIfEveryLogIsElsewhere(t *testing.T) {
 	for name, spoil := range map[string]func(owner *fakeNode){
 		"the owner is dead":             func(n *fakeNode) { n.dead = true },
 		"its backups are behind":        func(n *fakeNode) { n.edge.Backups = []view.Backup{{}} },
-		"it has yet to read the keeper": func(n *fakeNode) { n.edge.Unread = []unit.NodeID{outsiders(n.plan.Load())[1]} },
+		"it has yet to read the keeper": func(n *fakeNode) { n.edge.Stage = view.Restoring },
 		"it speaks of former backups":   func(n *fakeNode) { n.edge.Plan-- },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -96,16 +90,6 @@ func TestASilentKeeperIsRetiredAtOnceOnlyIfEveryLogIsElsewhere(t *testing.T) {
 	}
 }
 
-func TestAnOwnerInDoubtMayNeedAKeeperThatThePlanHasNoRecordOf(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := retirementAfter(t, drainedByTheFifthRelease)
-		r.keeper.dead, r.owner.edge.DoubtUntil = true, 1
-		r.expect(codes.FailedPrecondition, "may keep the last copy")
-		r.owner.edge.DoubtUntil = 0
-		r.expect(codes.OK, "")
-	})
-}
-
 func TestANodeThatWasNeverABackupWaitsForNoEdge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := retirementAfter(t, neverABackup)
@@ -115,13 +99,8 @@ func TestANodeThatWasNeverABackupWaitsForNoEdge(t *testing.T) {
 }
 
 func TestNoSilenceGivesAKeeperUp(t *testing.T) {
-	t.Run("on record", func(t *testing.T) { outwaitSilence(t, onRecord) })
-	t.Run("drained by the fifth release", func(t *testing.T) { outwaitSilence(t, drainedByTheFifthRelease) })
-}
-
-func outwaitSilence(t *testing.T, past history) {
 	synctest.Test(t, func(t *testing.T) {
-		r := retirementAfter(t, past)
+		r := newRetirement(t)
 		r.keeper.edge.FormerCopies = []unit.NodeID{r.owner.id}
 		r.keeper.dead, r.owner.dead = true, true
 		r.expectWaitFor(5 * time.Minute)
@@ -166,9 +145,9 @@ func TestAKeeperIsRetiredWithTheOnlyCopyOnceItsOwnerLacksNothing(t *testing.T) {
 		r.keeper.edge.FormerCopies, r.owner.edge.Backups = []unit.NodeID{r.owner.id}, nil
 		r.owner.dead = true
 		r.expect(codes.FailedPrecondition, "keeps a copy")
-		r.owner.dead, r.owner.edge.Unread = false, []unit.NodeID{r.keeper.id}
+		r.owner.dead, r.owner.edge.Stage = false, view.Restoring
 		r.expect(codes.FailedPrecondition, "keeps a copy")
-		r.owner.edge.Unread = nil
+		r.owner.edge.Stage = view.Serving
 		r.expect(codes.OK, "")
 	})
 }

@@ -40,7 +40,7 @@ func TestAProposalIsWaitedForUnlessAnElectionHasDroppedIt(t *testing.T) {
 				}
 			}
 			began := time.Now()
-			if d.expect(name, c.want, d.propose(next, plan.SupportedFeatures)); time.Since(began) >= changeTimeout {
+			if d.expect(name, c.want, d.propose(next)); time.Since(began) >= changeTimeout {
 				d.Errorf("%s: the wait has used up the command's patience", name)
 			}
 		})

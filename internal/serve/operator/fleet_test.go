@@ -13,6 +13,7 @@ import (
 
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
 	"headroom/internal/core/steward"
@@ -47,6 +48,7 @@ type fakeNode struct {
 	proposed          func() // If set, it runs in place of the commit of a proposal.
 	states            map[unit.LinkID]wire.LinkState
 	vouches, putBacks int
+	givenUp           []unit.NodeID
 	runEnded          bool
 }
 
@@ -61,7 +63,7 @@ func (c fakeCore) Stalled() bool { return c.edge.DiskStalled }
 
 func (c fakeCore) WholePlan() *plan.Plan { return c.Plan() }
 
-func (c fakeCore) EndDoubt(recovery.FenceEnd) error {
+func (c fakeCore) EndFences(unit.IncarnationID, []unit.IncarnationID) error {
 	c.edge.Accounts = nil
 	return nil
 }
@@ -85,7 +87,7 @@ type fakeCore struct {
 }
 
 func (c fakeCore) VouchForReplicas() []unit.StewardID { return nil }
-func (c fakeCore) VouchForEdge() bool                 { c.vouches++; return true }
+func (c fakeCore) AttestDisk() bool                   { c.vouches++; return true }
 func (c fakeCore) DeclarePutBack()                    { c.putBacks++ }
 func (c fakeCore) RunEnded() bool                     { return c.runEnded }
 
@@ -211,4 +213,20 @@ func (fakeCore) Uses(int) view.Uses { return view.Uses{} }
 func tokenOfItsRole(token string) plan.Token {
 	role, _ := plan.RoleNamed(token)
 	return plan.Token{Name: token, Role: role}
+}
+
+func (c fakeCore) GiveUpBackups(backups []unit.NodeID) []unit.NodeID {
+	c.givenUp = append(c.givenUp, backups...)
+	return backups
+}
+
+// changeTo is what a command sends for a plan. That was made from the one before it, or else is the one in force.
+func (f *fleet) changeTo(next *plan.Plan) []byte {
+	old := next
+	for _, n := range f.nodes {
+		if p := n.Plan(); p.Version < next.Version && (old == next || p.Version > old.Version) {
+			old = p
+		}
+	}
+	return codec.Marshal(wire.ChangeOf(&wire.NewPlan{Plan: old}, &wire.NewPlan{Plan: next}))
 }

@@ -124,7 +124,7 @@ func TestAWaitingEdgeIsSeenBehindManyDarkOnes(t *testing.T) {
 		for _, n := range f.nodes[:80] {
 			n.dead = true
 		}
-		f.nodes[80].edge.Ready, f.nodes[80].edge.Stage = false, recovery.Unvouched.String()
+		f.nodes[80].edge.Ready, f.nodes[80].edge.Awaited = false, p.Nodes[80].Backups
 		if text := advice(must(f.nodes[199].GetCluster(t.Context(), &v1.GetClusterRequest{}))); !strings.Contains(text, "'headroom attest e80'") {
 			t.Error(text)
 		}

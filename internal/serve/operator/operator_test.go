@@ -105,7 +105,7 @@ func TestClusterShowsWhatAnswersAndIsCached(t *testing.T) {
 
 func propose(t *testing.T, via *fakeNode, token string, next *plan.Plan, want codes.Code, cause string) {
 	t.Helper()
-	_, err := via.ProposePlan(WithToken(t.Context(), token), &v1.ProposePlanRequest{Plan: codec.Marshal(next)})
+	_, err := via.ProposePlan(WithToken(t.Context(), token), &v1.ProposePlanRequest{Change: via.fleet.changeTo(next)})
 	if status.Code(err) != want || !strings.Contains(status.Convert(err).Message(), cause) {
 		t.Errorf("got %v, want %v with %q", err, want, cause)
 	}

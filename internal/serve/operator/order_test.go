@@ -12,7 +12,6 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
-	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -68,7 +67,7 @@ func TestADeposedLeaderConfirmsNothing(t *testing.T) {
 		d.leader.deposed, d.arbiter.deposed, d.edge.dead = true, true, true
 		d.expect("link-down of a link that it has as down", codes.Unavailable, again())
 		d.expect("the plan", codes.Unavailable, failure(d.via.GetPlan(d.ctx, &v1.GetPlanRequest{})))
-		d.expect("the plan that it has", codes.Unavailable, failure(d.via.ProposePlan(d.ctx, &v1.ProposePlanRequest{Plan: codec.Marshal(d.plan)})))
+		d.expect("the plan that it has", codes.Unavailable, failure(d.via.ProposePlan(d.ctx, &v1.ProposePlanRequest{Change: d.changeTo(d.plan)})))
 		d.expect("a forfeit of nothing", codes.Unavailable, failure(d.via.Forfeit(d.ctx, &v1.ForfeitRequest{Edge: d.edgeName()})))
 	})
 }
@@ -100,7 +99,7 @@ func TestALinkIsDeclaredOnlyUnderTheNameThatItsStewardKnows(t *testing.T) {
 func TestConfirmingThePlanVoidsAnAbandonedProposal(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		draft := func(p *plan.Plan) *v1.ProposePlanRequest {
-			return &v1.ProposePlanRequest{Plan: codec.Marshal(p), Basis: must(d.via.GetPlan(d.ctx, &v1.GetPlanRequest{})).Basis}
+			return &v1.ProposePlanRequest{Change: d.changeTo(p), Basis: must(d.via.GetPlan(d.ctx, &v1.GetPlanRequest{})).Basis}
 		}
 		next := placement.Amend(d.plan, func(p *plan.Plan) { p.MaxTTL *= 2 })
 		abandoned := draft(next)

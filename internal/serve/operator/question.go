@@ -65,7 +65,6 @@ type question struct {
 	Forfeits []lineage.LastRun    `pb:"16"`
 	Runs     []lineage.LastRun    `pb:"17"`
 	Bequests bool                 `pb:"18"` // The reply is to have Forfeits and Runs.
-	Features plan.Features        `pb:"19"` // The program that made Plan supports these.
 	Down     bool                 `pb:"20"`
 	Cursor   int                  `pb:"21"`
 	Backups  []unit.NodeID        `pb:"22"` // These are given up.

@@ -11,7 +11,6 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
-	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -127,28 +126,10 @@ func TestTheRoleOperateChangesNoPlan(t *testing.T) {
 				f.seatAll(p)
 			}
 			c.also(next)
-			_, err := f.nodes[0].ProposePlan(WithToken(t.Context(), "operate"), &v1.ProposePlanRequest{Plan: codec.Marshal(next)})
+			_, err := f.nodes[0].ProposePlan(WithToken(t.Context(), "operate"), &v1.ProposePlanRequest{Change: f.changeTo(next)})
 			if status.Code(err) != c.want {
 				t.Errorf("%s: %v", name, err)
 			}
 		})
-	}
-}
-
-func TestAnEdgeInDoubtIsNeverOKAndIsToldWhatEndsIt(t *testing.T) {
-	_, p := newFleet(t)
-	doubtful := view.Condition{InDoubt: true}
-	for want, s := range map[string]standing{
-		"with nothing fenced: e0":                          {Condition: doubtful},
-		"'headroom fence end e0 --keep-restored' frees it": {Condition: doubtful, awaited: true, fencesKnown: true},
-		"--keep-restored --every-fence' frees it":          {fenced: true, fencesKnown: true, earlierFence: true},
-		"Not every edge has told its fences":               {fenced: true},
-	} {
-		edges := make([]standing, len(p.Nodes))
-		s.accounts = 1
-		edges[0] = s
-		if c := describeCluster(p, 0, nil, nil, edges); c.Edges[0].Health != v1.Health_HEALTH_FENCED || !strings.Contains(advice(c), want) {
-			t.Errorf("want %q; it is %v, and says:\n%s", want, c.Edges[0].Health, advice(c))
-		}
 	}
 }
