@@ -344,17 +344,17 @@ func TestASessionStatesItsTermsAgainWhenItSeesANewIncarnation(t *testing.T) {
 	})
 }
 
-// forgetful cannot tell whether its reservation was released.
-type forgetful struct{ *keeper }
+// unsure cannot tell whether its reservation was released.
+type unsure struct{ *keeper }
 
-func (forgetful) Batch(_ context.Context, r *v1.BatchRequest) (*v1.BatchResponse, error) {
+func (unsure) Batch(_ context.Context, r *v1.BatchRequest) (*v1.BatchResponse, error) {
 	lost := &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(codes.DataLoss)}}}
 	return &v1.BatchResponse{Results: slices.Repeat([]*v1.Result{lost}, len(r.Operations))}, nil
 }
 
 func TestASessionEndsAtOnceIfItCannotBeReservedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := startSession(t, forgetful{new(keeper)})
+		s := startSession(t, unsure{new(keeper)})
 		if time.Sleep(sessionTTL / 2); !errors.Is(s.Err(), client.ErrLost) {
 			t.Errorf("its error is %v", s.Err())
 		}

@@ -39,7 +39,7 @@ func TestAKeyIsNotRevokedIfTheArbiterNeedsItsEdgeForMembersThatAreAway(t *testin
 			for _, id := range c.stalled {
 				f.nodes[id].edge.DiskStalled = true
 			}
-			err := leader.commit(t.Context(), question{Plan: placement.RevokeKeys(p, 0), Features: plan.SupportedFeatures}, "admin")
+			err := leader.commit(t.Context(), question{Plan: placement.RevokeKeys(p, 0)}, "admin")
 			if revoked := leader.Plan().Keys.RevocationsOf(0) > 0; status.Code(err) != c.want || revoked != (c.want == codes.OK) {
 				t.Errorf("%+v: the plan has %+v, with %v", c, leader.Plan().Keys, err)
 			}
