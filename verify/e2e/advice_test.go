@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"net/http"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/topology"
@@ -21,12 +23,12 @@ func startConsoleOf(t *testing.T, text string) console {
 	return console{startCluster(t, network)}
 }
 
-// fenceAdvice waits for a status to advise keeping the restored reservations, and returns that command.
+// fenceAdvice waits for a status to advise ending a running edge's fence, and returns that command.
 func (c console) fenceAdvice(status string) (command string) {
 	c.t.Helper()
 	eventually(c.t, func() error {
 		out, err := headroom(c.args(status)...)
-		found := regexp.MustCompile(`'headroom (fence end \S+ --keep-restored[^']*)'`).FindStringSubmatch(out)
+		found := regexp.MustCompile(`'headroom (fence end [^']+)' gives`).FindStringSubmatch(out)
 		if found != nil {
 			command = found[1]
 		}
@@ -133,10 +135,46 @@ func TestAClusterThatHasAnEdgeNamedAllGoesOn(t *testing.T) {
 	c.do(workload.Restart, "region:default")
 	check(t, c.awaitReady())
 	check(t, c.prints("The fences of all have ended", c.fenceAdvice("status all")+" --yes"))
-	check(t, c.prints("unconfirmed", "list --edge e2"))
+	check(t, c.prints("Its old quota is fenced", "status e2"))
 
 	check(t, c.Stop())
 	up := spawn(t, c.args("up --topology", writeFile(t, network("20Gbps")))...)
 	eventually(t, func() error { return logHas(up.log, "Live page") })
 	check(t, c.prints("kept", "list --edge all"))
+}
+
+func TestARebootedEdgeSaysThatItWaitsForItsHome(t *testing.T) {
+	c := startConsoleOf(t, trusted+"\n"+edgesOnOneLink(3, "10Gbps")+"stewards: [{id: m1}, {id: m2}, {id: m3}]\n")
+	c.do(workload.Kill, "m1")
+	c.do(workload.Kill, "m2")
+	c.do(workload.PowerOff, "e1")
+	c.do(workload.Restart, "e1")
+	eventually(t, func() error {
+		return c.serves("e1", "/metrics", http.StatusOK, `headroom_admits_nothing{cause="home"} 1`)
+	})
+	check(t, c.serves("e1", "/healthz", http.StatusServiceUnavailable, "give that steward a majority"))
+	eventually(t, func() error { return c.prints("wait for their home stewards: e1.", "status") })
+	c.do(workload.Restart, "m1")
+	c.admits("after", "e1", "1Gbps")
+}
+
+func TestARequestThatIsAdmittedOnceItsQuotaHasComeIsNotCountedAsRefused(t *testing.T) {
+	c := startConsoleOf(t, "lease: 2s\n"+edgesOnOneLink(3, "10Gbps"))
+	c.admits("large", "e1", "9.6Gbps")
+	c.rejects("e1", "500Mbps")
+	if link := c.awaitStatus(func(s *v1.GetClusterResponse) bool { return s.Rejects.LinkFull > 0 }).Links[0]; link.RefusedKbps == 0 || link.RefusedKbps > 500_000 {
+		t.Errorf("%v kbps count as refused", link.RefusedKbps)
+	}
+}
+
+func TestEventsHaveASequenceAndAnEndSaysWhenItsReservationBegan(t *testing.T) {
+	c := startConsole(t, 1)
+	c.admits("r1", "e1", "1Mbps")
+	check(t, c.clients["e1"].Release(t.Context(), "r1"))
+	page, err := c.clients["e1"].Admission.ListEvents(t.Context(), &v1.ListEventsRequest{})
+	check(t, err)
+	admit, end := page.Events[0], page.Events[1]
+	if admit.Sequence == 0 || end.Sequence != admit.Sequence+1 || end.BeganAt.AsTime().Sub(admit.At.AsTime()).Abs() > time.Second {
+		t.Errorf("the events are %v", page.Events)
+	}
 }

@@ -48,7 +48,7 @@ func (c console) awaitFullMembership() {
 	})
 }
 
-func TestOneCommandEndsAFleetsDoubtAndKeepsItsTraffic(t *testing.T) {
+func TestOneCommandEndsAFleetsFencesAndKeepsItsTraffic(t *testing.T) {
 	c := startTrusting(t, 3, "false")
 	c.admits("one", "e1", "4Gbps")
 	c.admits("two", "e2", "4Gbps")
@@ -56,7 +56,7 @@ func TestOneCommandEndsAFleetsDoubtAndKeepsItsTraffic(t *testing.T) {
 	c.do(workload.PowerOff, "all")
 	c.do(workload.Restart, "all")
 	check(t, c.awaitReady())
-	c.advises("fence end all --keep-restored")
+	c.advises("fence end all --keep-restored --every-fence")
 	check(t, c.prints("unconfirmed", "list --edge e1"))
 	fails(t, "RESTORED LOG REACHES", c.args("fence end all --keep-restored")...)
 
@@ -90,7 +90,7 @@ func TestADeadEdgesQuotaIsFreedButACutOffOnesIsNot(t *testing.T) {
 }
 
 func TestStatusNamesTheDarkMembersAndAttestingGoesOnWithoutThem(t *testing.T) {
-	c := startTrusting(t, 5, "true")
+	c := startTrusting(t, 5, "false")
 	c.awaitFullMembership()
 	// Each steward commits something with the three that will return, so all three have saved a log.
 	c.do(workload.PowerOff, "e4")
@@ -135,4 +135,21 @@ func TestAFleetThatIsDeclaredPutBackSpendsNothingTwice(t *testing.T) {
 	c.rejects("e2", "9Gbps")
 	check(t, c.prints("have ended", "fence end all --yes"))
 	c.admits("after", "e2", "9Gbps")
+}
+
+func TestAnEdgeSaysThatItWaitsForADarkBackup(t *testing.T) {
+	s := startSite(t, 3, trusted)
+	s.admit(victim, 3)
+	dark := s.backupsOf(victim)[0]
+	s.doAll(workload.PowerOff, dark, victim)
+	s.do(workload.Wipe, victim)
+	s.do(workload.Restart, victim)
+	eventually(t, func() error {
+		return s.serves(victim, "/healthz", http.StatusServiceUnavailable, "power up "+dark+", or")
+	})
+	s.advises("attest " + victim)
+	fails(t, victim+" (on "+dark+")", s.args("attest", victim)...)
+	check(t, s.prints(victim+" go on", "attest --yes", victim))
+	s.admit(victim, 1)
+	s.nothingDenied()
 }
