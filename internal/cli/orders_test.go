@@ -18,10 +18,10 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
-	"headroom/internal/core/wire"
 	"headroom/internal/host/nodedir"
 )
 
@@ -185,7 +185,7 @@ func TestApplyAsksBeforeItMayStrandSessions(t *testing.T) {
 		e, a := newScriptedEdge(t)
 		if c.path != "" {
 			serve(e, v1.AdminService_GetUse_FullMethodName, func(*v1.GetUseRequest) (*v1.GetUseResponse, error) {
-				return &v1.GetUseResponse{Page: wire.Marshal(view.Uses{Routes: []view.Use{{Path: c.path, Links: []unit.LinkID{0}, Count: 9, Plain: 9 * unit.Mbps}}})}, nil
+				return &v1.GetUseResponse{Page: codec.Marshal(view.Uses{Routes: []view.Use{{Path: c.path, Links: []unit.LinkID{0}, Count: 9, Plain: 9 * unit.Mbps}}})}, nil
 			})
 		}
 		found := func(paths string) *plan.Plan {

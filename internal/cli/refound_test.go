@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	v1 "headroom/api/headroomv1"
-	"headroom/internal/core/wire"
+	"headroom/internal/core/codec"
 )
 
 func TestRefoundOutwaitsALeaderThatHasLostItsMajority(t *testing.T) {
@@ -17,7 +17,7 @@ func TestRefoundOutwaitsALeaderThatHasLostItsMajority(t *testing.T) {
 		e.ServeMux = http.NewServeMux()
 		e.Handle("/", others)
 		serve(e, v1.AdminService_GetPlan_FullMethodName, func(*v1.GetPlanRequest) (*v1.GetPlanResponse, error) {
-			return &v1.GetPlanResponse{Plan: wire.Marshal(e.plan), Unreachable: strings.Fields(silent)}, nil
+			return &v1.GetPlanResponse{Plan: codec.Marshal(e.plan), Unreachable: strings.Fields(silent)}, nil
 		})
 		var looks atomic.Int32
 		name := e.plan.Stewards[0].Name
