@@ -40,7 +40,7 @@ type member struct {
 }
 
 // boot may run beside the shard's thread, which leaves a dead member alone.
-func (m *member) boot(founder bool) error {
+func (m *member) boot(origin disk.Origin) error {
 	opened, err := m.open(founder)
 	if err != nil {
 		return err
@@ -58,7 +58,7 @@ func (m *member) open(founder bool) (_ *node.Node, err error) {
 	}
 	now := c.now()
 	m.now = now.Mono
-	config := node.Config{Self: m.id, Plan: c.plan, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), Founder: founder, SharedPlan: true, Boot: disk.Boot{Marks: maps.Clone(m.marks)}}
+	config := node.Config{Self: m.id, Plan: c.plan, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), Disk: disk.Binding{Origin: origin}, SharedPlan: true, Boot: disk.Boot{Marks: maps.Clone(m.marks)}}
 	return node.Open(config, m, m.logs, now)
 }
 
@@ -169,3 +169,5 @@ func (m *member) Remember(key disk.LogID, value []byte) {
 		m.marks[key] = slices.Clone(value)
 	}
 }
+
+func (*member) Bind() {}

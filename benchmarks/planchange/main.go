@@ -35,6 +35,7 @@ func (host) Read(disk.LogID)                    {}
 func (host) ReadWindow(disk.LogID, disk.Window) {}
 func (host) Answer(call.Ticket, *call.Answer)   {}
 func (host) Note(string, ...any)                {}
+func (host) Bind()                              {}
 func (host) Remember(disk.LogID, []byte)        {}
 
 func main() {
@@ -112,7 +113,7 @@ func openEdge(encoded []byte, self unit.NodeID) (*node.Node, error) {
 		return nil, err
 	}
 	now := unit.Instant{Wall: unit.TimeOf(time.Now()), Mono: unit.Mono(time.Hour)}
-	n, err := node.Open(node.Config{Self: self, Plan: folder, Rand: rand.New(rand.NewPCG(1, 1)), Founder: true}, host{}, nil, now)
+	n, err := node.Open(node.Config{Self: self, Plan: folder, Rand: rand.New(rand.NewPCG(1, 1)), Disk: disk.Binding{Origin: disk.Founder}}, host{}, nil, now)
 	if err == nil && len(encoded) > planlog.SmallPlan {
 		n.Saved(planlog.ID, 1)
 	}

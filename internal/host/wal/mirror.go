@@ -116,6 +116,16 @@ func piecesUnder(over span, content []byte, m marker) (pieces []placed) {
 	return pieces
 }
 
+// endOfFrames leaves out a last seal, since the next frame takes its place.
+func endOfFrames(pieces []placed) (end int) {
+	for _, p := range pieces {
+		if p.name.seq != 0 {
+			end = p.to
+		}
+	}
+	return end
+}
+
 // restore puts the slots' pieces into a segment's content. It returns what must be written back, which leaves out a sound
 // block that its slot has only a part of, and which slot is the older. A slot may be left from before the segment was
 // used again, or from a write that failed, so a piece never replaces a later one.
@@ -124,14 +134,16 @@ func (s *segment) restore(content []byte) (restored []span, turn int) {
 	for slot := range 2 {
 		repeated := s.readSlot(content, slot)
 		present := piecesUnder(span{content[repeated.offset:repeated.end()], repeated.offset}, content, s.marker)
-		for _, p := range piecesUnder(repeated, content, s.marker) {
+		pieces := piecesUnder(repeated, content, s.marker)
+		whole := blockStart(endOfFrames(pieces))
+		for _, p := range pieces {
 			if slices.ContainsFunc(present, func(q placed) bool { return q.from < p.to && p.from < q.to && q.compare(p) > 0 }) {
 				continue
 			}
 			part := repeated.cut(p.from, p.to)
 			differs := !bytes.Equal(part.data, content[part.offset:part.end()])
 			copy(content[part.offset:], part.data)
-			switch whole := blockStart(repeated.end()); {
+			switch {
 			case p.name.seq == 0: // A seal is as good in its slot.
 			case differs:
 				restored = append(restored, part)

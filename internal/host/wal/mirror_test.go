@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 )
 
@@ -102,7 +103,7 @@ func TestALostWriteOfAFrameThatNoSlotHoldsIsNoticed(t *testing.T) {
 
 func TestPowerCutsThatRuinWholeBlocksCostAMirroredLogNothing(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(60) {
+	for seed := range uint64(200) {
 		r := newMirroredRig(t, seed)
 		r.fs.ruins = true
 		for life := range 40 {
@@ -147,5 +148,25 @@ func TestADamagedHeaderByteLosesNothingOfAMirroredLog(t *testing.T) {
 		r.saveSmall(5)
 		r.fs.find(r.w.current().path).cache[at] ^= 0x55
 		r.mustOpen()
+	}
+}
+
+// After a failed sync the page cache goes on showing the repair, so the next start finds nothing amiss.
+func TestARepairThatFailedToSyncIsMadeAgain(t *testing.T) {
+	for seed := range uint64(10) {
+		r := newMirroredRig(t, seed)
+		r.saveSmall(3)
+		r.give(2*blockSize, false, false)
+		const inLog = 1
+		r.writesOf(r.syncOnly)[inLog]()
+		r.fs.root.losePower()
+		r.fs.fault = func(_ int, name string) error { return map[string]error{"sync": syscall.EIO}[name] }
+		if r.open() == nil {
+			r.failf("the log opened with no sync")
+		}
+		r.mustOpen()
+		r.give(maxSlot, false, false)
+		r.mustSave()
+		r.restartEveryWay()
 	}
 }
