@@ -112,7 +112,7 @@ func (c *crowd) now() unit.Instant {
 func (c *crowd) boot() error {
 	for _, s := range c.shards {
 		for _, m := range s.members {
-			if err := m.boot(true); err != nil {
+			if err := m.boot(disk.Founder); err != nil {
 				return err
 			}
 		}
@@ -167,7 +167,7 @@ func (c *crowd) killTenth(zero time.Time, third time.Duration) {
 		if m != nil && m.logs != nil {
 			m.shard.post(c.mono(zero.Add(third)), m.die)
 			time.AfterFunc(time.Until(zero.Add(2*third)), func() {
-				if err := m.boot(false); err != nil {
+				if err := m.boot(disk.Own); err != nil {
 					panic(err)
 				}
 			})

@@ -82,10 +82,10 @@ pack() {
   "$folder/$founder" init --topology "$scratch/topology.yaml" --dir "$scratch/cluster" </dev/null >"$scratch/said" 2>&1 ||
     { cat "$scratch/said" >&2 && exit 1; }
   # Every node has the same plan, which would be nearly all of the bundle.
-  rm "$scratch"/cluster/nodes/*/plan.cbor
+  rm "$scratch"/cluster/nodes/*/plan.pb
   printf '%s\n' "$bench" "$edge" ${BARE:+bare} >"$scratch/programs"
   printf '%s\n' --scenario "$scenario" "$@" >"$scratch/options"
-  tar -czf "$folder/$run.tar.gz" -C "$scratch" judge edges programs options cluster/{admin.json,client.json,plan.cbor,nodes}
+  tar -czf "$folder/$run.tar.gz" -C "$scratch" judge edges programs options cluster/{admin.json,client.json,plan.pb,nodes}
   echo "$run: $(wc -l <"$scratch/edges") nodes on $(machines <"$scratch/edges") machines, judged at $(<"$scratch/judge")"
 }
 
@@ -144,8 +144,8 @@ part() {
     ((${#nodes[@]})) || continue
     mkdir -p "$dir"
     rm -rf "$dir/cluster"
-    tar -xzf "$here/$run.tar.gz" -C "$dir" judge programs options cluster/{admin.json,client.json,plan.cbor} "${nodes[@]}"
-    for node in "${nodes[@]}"; do cp "$dir/cluster/plan.cbor" "$dir/$node"; done
+    tar -xzf "$here/$run.tar.gz" -C "$dir" judge programs options cluster/{admin.json,client.json,plan.pb} "${nodes[@]}"
+    for node in "${nodes[@]}"; do cp "$dir/cluster/plan.pb" "$dir/$node"; done
     mapfile -t options <"$dir/options"
     mapfile -t programs <"$dir/programs"
     # shellcheck disable=SC2086 # BENCH holds several options
