@@ -15,6 +15,7 @@ import (
 
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
