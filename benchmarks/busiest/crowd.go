@@ -15,6 +15,7 @@ import (
 
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -112,7 +113,7 @@ func (c *crowd) now() unit.Instant {
 func (c *crowd) boot() error {
 	for _, s := range c.shards {
 		for _, m := range s.members {
-			if err := m.boot(true); err != nil {
+			if err := m.boot(disk.Founder); err != nil {
 				return err
 			}
 		}
@@ -167,7 +168,7 @@ func (c *crowd) killTenth(zero time.Time, third time.Duration) {
 		if m != nil && m.logs != nil {
 			m.shard.post(c.mono(zero.Add(third)), m.die)
 			time.AfterFunc(time.Until(zero.Add(2*third)), func() {
-				if err := m.boot(false); err != nil {
+				if err := m.boot(disk.Own); err != nil {
 					panic(err)
 				}
 			})
