@@ -158,6 +158,9 @@ func (s *state) restoredTo() unit.Time {
 // convert returns the state of a log that ends at a mark. An edge that was in doubt has finished a break.
 func (s *state) convert(end mark, p *plan.Plan, self unit.NodeID) record.State {
 	out := record.State{Plan: recast[plan.Rank](s.Plan)}
+	if int(self) < len(p.Nodes) { // A backup may have a copy from an edge that only a later plan has.
+		out.Trusted = p.Nodes[self].TrustDisk == plan.TrustAlways
+	}
 	for _, run := range s.Lineage {
 		if run.Incarnation == end.Incarnation && run.Run != end.Run {
 			out.Lineage = append(out.Lineage, recast[unit.Mark](run))
