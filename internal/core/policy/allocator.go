@@ -16,10 +16,11 @@ import (
 //
 // Allocate looks only at the edges that are waiting, and at all of them only in a rebalance pass.
 type Allocator struct {
-	edges  []*edgeState
-	byNode map[unit.NodeID]*edgeState
-	queue  []*edgeState // heard since the last Allocate, or waiting for the pool
-	senior *edgeState   // its retry is served first; nil unless one has waited too long
+	edges   []*edgeState
+	byNode  map[unit.NodeID]*edgeState
+	regions map[string]*region
+	queue   []*edgeState // heard since the last Allocate, or waiting for the pool
+	senior  *edgeState   // its retry is served first; nil unless one has waited too long
 	traffic
 	sums
 
@@ -195,6 +196,7 @@ func (a *Allocator) tell(s *edgeState, grant unit.Kbps, send Urgency) {
 	s.quota += grant
 	a.link.pool -= grant
 	s.told, s.answer, s.recalled = a.advise(s), false, s.recalled || send == Urgent
+	a.noteSpread(s)
 	o := &a.orders[s.order]
 	o.Grant, o.Send, o.Advice = o.Grant+grant, max(o.Send, send), s.told
 	o.Advice.Trim = s.recalled // this line may overtake the recall, or replace it

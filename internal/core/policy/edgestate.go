@@ -14,6 +14,8 @@ type edgeState struct {
 	quota, used unit.Kbps
 	signal      Signal
 	heardAt     unit.Mono
+	bounds      Bounds
+	region      *region // nil unless its bounds name one
 
 	appraised    bool // the curve is for this signal
 	demand       demand
@@ -33,7 +35,8 @@ type edgeState struct {
 	waitingSince unit.Mono
 
 	told     Advice
-	recalled bool // it has been recalled, and has not answered yet
+	spread   unit.Kbps // the part of that which counts against its region
+	recalled bool      // it has been recalled, and has not answered yet
 	queued   bool
 	answer   bool // it is owed an Order
 	ordered  bool // it has an Order among those being made
@@ -142,5 +145,6 @@ func (t *sums) count(s *edgeState, sign unit.Kbps) {
 		t.asked += sign * kbps(s.demand.requests*s.demand.mean)
 		t.turnover += sign * kbps(s.demand.freed)
 		t.market.add(&s.curve, sign)
+		s.region.add(s, sign)
 	}
 }

@@ -61,7 +61,7 @@ func (e *Estimator) Decide(now unit.Mono, r Request, slack unit.Kbps) Fit {
 	switch {
 	case fits:
 		return Fits
-	case e.NoRoom(now, r.Rate), e.wantLeast < e.advice.TooLarge && e.NoRoom(now, r.Rate+e.want):
+	case e.NoRoom(now, r.room()), e.wantLeast < e.advice.TooLarge && e.NoRoom(now, r.room()+e.want):
 		return NoRoom
 	case !takesTurn || !e.advice.Rationed:
 		return Short
@@ -155,7 +155,8 @@ func (e *Estimator) Missed(now unit.Mono, r Request) {
 // Want asks for slack of the given amount, ahead of any edge's band, until it is next called.
 // Less is of use if it is at least least.
 func (e *Estimator) Want(amount, least unit.Kbps) {
-	e.news = e.news || amount > e.told.Want || amount == 0 && e.told.Want > 0
+	nowFits := least < e.advice.TooLarge && e.told.WantLeast >= e.advice.TooLarge
+	e.news = e.news || nowFits || amount > e.told.Want || amount == 0 && e.told.Want > 0
 	e.want, e.wantLeast = amount, min(least, amount)
 }
 

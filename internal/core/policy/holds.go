@@ -24,7 +24,7 @@ func (h *holds) add(next hold) (added bool) {
 	if len(h.list) == mostHolds {
 		return false
 	}
-	h.list, h.total = append(h.list, next), h.total+next.Rate
+	h.list, h.total = append(h.list, next), h.total+next.room()
 	return true
 }
 
@@ -43,7 +43,7 @@ func (h *holds) claim(now unit.Mono, r Request) bool {
 	if i < 0 {
 		return false
 	}
-	h.total -= h.list[i].Rate
+	h.total -= h.list[i].room()
 	h.list, h.spurned = slices.Delete(h.list, i, i+1), false
 	return true
 }
@@ -51,8 +51,8 @@ func (h *holds) claim(now unit.Mono, r Request) bool {
 // dueBy sums the holds whose retries are due by the given time, leaving out any that slack does not cover.
 func (h *holds) dueBy(at unit.Mono, slack unit.Kbps) (sum unit.Kbps) {
 	for _, x := range h.list {
-		if x.due <= at && sum+x.Rate <= slack {
-			sum += x.Rate
+		if x.due <= at && sum+x.room() <= slack {
+			sum += x.room()
 		}
 	}
 	return sum
@@ -63,7 +63,7 @@ func (h *holds) need() unit.Kbps {
 	var promised unit.Kbps
 	for _, x := range h.list {
 		if !x.plea {
-			promised += x.Rate
+			promised += x.room()
 		}
 	}
 	return max(promised, h.least())
@@ -72,7 +72,7 @@ func (h *holds) need() unit.Kbps {
 func (h *holds) least() unit.Kbps {
 	least := h.total
 	for _, x := range h.list {
-		least = min(least, x.Rate)
+		least = min(least, x.room())
 	}
 	return least
 }
@@ -84,7 +84,7 @@ func (h *holds) expire(now unit.Mono) unit.Mono {
 		if x.until > now {
 			next, kept = min(next, x.until), append(kept, x)
 		} else {
-			h.total, h.spurned = h.total-x.Rate, true
+			h.total, h.spurned = h.total-x.room(), true
 		}
 	}
 	h.list = kept

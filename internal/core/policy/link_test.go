@@ -36,12 +36,13 @@ type edge struct {
 	quota, used unit.Kbps
 	ledger      unit.Kbps // its quota as the steward has it
 	cut, owes   bool
+	bounds      Bounds
 
 	asked, admitted unit.Kbps
 	wrongly         int // rejected below 95%
 }
 
-func (e *edge) slack() unit.Kbps { return e.quota - e.used }
+func (e *edge) slack() unit.Kbps { return max(e.quota-e.used, 0) }
 
 func newLink(t testing.TB, capacity unit.Kbps, sharers int) *link {
 	l := &link{
@@ -159,6 +160,8 @@ func (l *link) review(e *edge) {
 	l.send(e, func() {
 		e.ledger, l.pool, l.dealAt = e.ledger-m.Return, l.pool+m.Return, l.now
 		began := time.Now()
+		e.bounds.Overdrawn = used > e.ledger
+		l.allocator.Bound(e.node, e.bounds)
 		l.allocator.Hear(l.now, e.node, signal, used, e.ledger, m.Send == Urgent)
 		l.heard, l.dealing = l.heard+1, l.dealing+time.Since(began)
 	})

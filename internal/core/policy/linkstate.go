@@ -83,22 +83,29 @@ func (a *Allocator) advise(s *edgeState) Advice {
 	if l.sharers == 1 {
 		advice.Low, advice.Keep, advice.High = l.soleBand(s)
 		advice.Boost = 0
-		return advice
+	} else {
+		advice.Low, advice.Keep, advice.High = a.sharedBand(s)
 	}
+	s.bound(&advice)
+	return advice
+}
+
+func (a *Allocator) sharedBand(s *edgeState) (low, keep, high unit.Kbps) {
+	l, at := &a.link, a.priceIn(s.region)
 	limit := l.limit(&s.demand)
-	stock := min(s.curve.stock(l.price), limit)
+	stock := min(s.curve.stock(at), limit)
 	room := float64(min(max(l.capacity/8-s.floor, 0), limit-stock))
-	half := min(l.price.half(&s.curve), room)
-	// An idle edge may wake, so its buffer is that of one a little busy, at the pool's expense.
-	requests := max(s.curve.requests, a.market.requests/float64(a.live)/3)
-	buffer := min(l.price.buffer*requests, room-half)
+	half := min(at.half(&s.curve), room)
+	buffer := min(at.buffer*max(s.curve.requests, a.leastRequests()), room-half)
 	// Keep is half and the buffer above the stock. What lies below Low serves a surge, and what lies
 	// within the band saves messages, which is worth less the wider the band is.
 	below := half*half/(half+12*s.demand.large)/2 + 0.75*buffer
-	advice.Low, advice.Keep = stock+kbps(below), stock+kbps(half+buffer)
-	advice.High = 2*advice.Keep - advice.Low
-	return advice
+	low, keep = stock+kbps(below), stock+kbps(half+buffer)
+	return low, keep, 2*keep - low
 }
+
+// leastRequests is the rate by which an idle edge gets its buffer, at the pool's expense, since it may wake.
+func (a *Allocator) leastRequests() float64 { return a.market.requests / float64(a.live) / 3 }
 
 // worthSending reports whether raising an edge's slack between two figures prevents enough rejects,
 // before its next request would bring that anyway, to be worth a message.

@@ -31,7 +31,7 @@ func (a *Allocator) roomFor(s *edgeState) unit.Kbps {
 // already being served waits its turn, or each might hold a part for ever.
 func (a *Allocator) weighNeed(now unit.Mono, s *edgeState) {
 	sig := &s.signal
-	if now.Sub(s.heardAt) > 2*retryAfter(a.trip, a.trip)+longestGrace {
+	if now.Sub(s.heardAt) > 2*retryAfter(a.trip, a.trip)+longestGrace || s.insolvent() {
 		sig.Need, sig.Least = 0, 0
 	}
 	least := sane(sig.Least)
@@ -52,7 +52,7 @@ func (a *Allocator) weighNeed(now unit.Mono, s *edgeState) {
 	}
 	a.needs, s.need = a.needs+need-s.need, need
 	var boosted unit.Kbps
-	if s.idle(now) < s.boost.linger {
+	if s.idle(now) < s.boost.linger && !s.insolvent() {
 		boosted = a.boostFor(s)
 	}
 	a.setBoosted(s, boosted)

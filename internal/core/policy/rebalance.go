@@ -15,6 +15,7 @@ type passes struct {
 	due           bool
 	audit         bool      // the next pass is to ask for fresh figures
 	polling       bool      // a pass has left some of those to the next
+	glutted       bool      // a region holds more slack than it should
 	lowPool       unit.Kbps // the least since the last pass
 	refreshedFree unit.Kbps
 	unasked       int // lines that this pass has wanted to send
@@ -56,7 +57,7 @@ func (a *Allocator) rebalanceIfDue(now unit.Mono, short unit.Kbps, due bool) uni
 	a.lowPool = min(a.lowPool, l.pool)
 	low := short > 0 || l.pool < l.reserve/4
 	grown := l.pool > l.reserve && l.pool-a.lowPool > max(l.free/8, a.common.Mean/2)
-	a.due = a.due || due || low || grown || a.audit
+	a.due = a.due || due || low || grown || a.audit || a.glutted
 	if a.due && now >= a.nextPass {
 		a.unasked = 0
 		if low {
@@ -66,6 +67,9 @@ func (a *Allocator) rebalanceIfDue(now unit.Mono, short unit.Kbps, due bool) uni
 			a.poll(now)
 		}
 		a.push()
+		if a.glutted {
+			a.trimRegions()
+		}
 		a.nextPass, a.lowPool, a.due = now.Add(time.Duration(len(a.edges))*passGap), l.pool, a.unasked > mostUnasked
 		if a.due {
 			a.nextPass = max(a.nextPass, now.Add(burstGap))

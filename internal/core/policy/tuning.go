@@ -30,6 +30,8 @@ const (
 	// So much of a band is given even if one request would cross it. It saves no messages, but serves
 	// requests much smaller than any seen so far.
 	sliver = 1.0 / 32
+	// The bands and buffers of one region take at most this share of a link that other regions use too.
+	regionSpread = 0.06
 	// A contested request counts for something, since the other link may ease.
 	contestedWeight = 0.1
 	contestMemory   = 3   // requests

@@ -15,17 +15,18 @@ import (
 
 // allocation is the leader's soft state for one link.
 type allocation struct {
-	link      *ledger.Link
-	allocator policy.Allocator
-	sharers   int
-	reuses    uint32 // the plan.Link's, as of when the allocator last began afresh
-	holders   map[unit.NodeID]*holder
-	draining  bool
-	toldEarly bool // a line has shown a change of draining ahead of the deal, which may find it undone
-	frozen    bool
-	listed    bool // it is in dealing.due
-	gone      bool // the ledger no longer has the link
-	alarm     work.Alarm
+	link         *ledger.Link
+	allocator    policy.Allocator
+	sharers      int
+	spansRegions bool   // its sharers are not all in one
+	reuses       uint32 // the plan.Link's, as of when the allocator last began afresh
+	holders      map[unit.NodeID]*holder
+	draining     bool
+	toldEarly    bool // a line has shown a change of draining ahead of the deal, which may find it undone
+	frozen       bool
+	listed       bool // it is in dealing.due
+	gone         bool // the ledger no longer has the link
+	alarm        work.Alarm
 }
 
 // holder is one edge that shares one link.
@@ -72,7 +73,7 @@ func (l *leader) setAllocations() {
 	}
 	redealAll := work.Each(slices.Clone(l.ahead.Links), func(link *ledger.Link) {
 		t := l.allocation(link.ID)
-		t.sharers = len(l.plan.Sharers(link.ID))
+		l.countSharers(t)
 		l.redeal(t)
 	})
 	d.all = work.InOrder(forgetGone, redealAll, work.Each(l.roster, l.restate))
@@ -107,7 +108,8 @@ func (l *leader) allocation(id unit.LinkID) *allocation {
 		return nil
 	}
 	l.site.Pacer.Spend(4*work.Change + work.Cost(len(l.ahead.Accounts))*work.Glance)
-	t := &allocation{link: link, holders: map[unit.NodeID]*holder{}, sharers: len(l.plan.Sharers(id))}
+	t := &allocation{link: link, holders: map[unit.NodeID]*holder{}}
+	l.countSharers(t)
 	l.allocations[id], l.dealing.known = t, append(l.dealing.known, t)
 	l.addHolders(t)
 	return t
@@ -182,6 +184,7 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 	case line.Leaving, !l.meansSameLink(line):
 		t.allocator.Assume(s.node, quota)
 	default:
+		t.allocator.Bound(s.node, l.bounds(t, s, line, quota))
 		t.allocator.Hear(now, s.node, line.Signal, taken, quota, line.Urgent)
 	}
 	l.redeal(t)

@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/exchange"
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -18,6 +19,9 @@ type session struct {
 	end     exchange.End
 	holders []*holder
 	lines   exchange.Lines[*holder]
+
+	spendable   map[unit.LinkID]unit.Kbps // As plan.Spendable gave it
+	spendableIn plan.Rank                 // for this plan.
 
 	inTouch       bool
 	heardAt       unit.Mono
