@@ -103,6 +103,10 @@ func (c *stored) unread() bool { return c.front.unread || c.back.unread }
 
 func (c *stored) empty() bool { return c.front.empty() && c.back.empty() }
 
+func (c *stored) heard() unit.Mark {
+	return slices.MaxFunc([]unit.Mark{c.front.heard(), c.back.heard()}, unit.Mark.Compare)
+}
+
 // wholeCopy returns the slot with the latest whole copy, or nil.
 func (c *stored) wholeCopy() *slot {
 	switch {
@@ -152,7 +156,7 @@ func (k *Keeper) seal(owner unit.NodeID, run unit.RunNumber) {
 		if c.unread() {
 			return
 		}
-		m.Seal, m.Has = c.seal, c.front.end
+		m.Seal, m.Heard = c.seal, c.heard()
 		if s := c.wholeCopy(); s != nil {
 			m.Whole = s.end
 		}
@@ -203,7 +207,7 @@ func (k *Keeper) take(c *stored, m *wire.Ship) {
 	for _, part := range m.Parts {
 		completes := part.Frame.Trim && !c.front.whole
 		part.Frame.Prompt = m.Sync || completes || k.halfFills(c, part.Frame)
-		k.write(c, c.front, extent{part.End, c.front.whole || completes}, part.Frame)
+		k.write(c, c.front, c.front.plus(part), part.Frame)
 		c.fed = true
 	}
 	if m.Sync && c.front.synced != c.front.extent {
@@ -245,14 +249,14 @@ func (k *Keeper) halfFills(c *stored, f disk.Frame) bool {
 
 func (k *Keeper) receipt(c *stored, a wire.Attempt) *wire.Receipt {
 	s := c.front
-	return &wire.Receipt{Attempt: a, Seal: c.seal, Has: s.end, Whole: s.whole, Synced: s.synced.end, SyncedWhole: s.synced.whole, Full: k.full(c)}
+	return &wire.Receipt{Attempt: a, Seal: c.seal, Has: s.end, Heard: c.heard(), Whole: s.whole, Synced: s.synced.end, SyncedWhole: s.synced.whole, Full: k.full(c)}
 }
 
 func (k *Keeper) write(c *stored, s *slot, x extent, f disk.Frame) {
 	if f.Trim {
 		s.loan = nil
 	}
-	f.Data = header{x.end, x.whole, c.seal}.wrap(f.Data)
+	f.Data = header{x.end, x.whole, c.seal, x.ahead}.wrap(f.Data)
 	s.extent, s.unsaved, s.unsavedBytes = x, append(s.unsaved, unsavedFrame{x, len(f.Data)}), s.unsavedBytes+len(f.Data)
 	k.env.Write(s.log, f)
 }

@@ -102,7 +102,7 @@ func (s *Search) Witnesses() (heard []unit.Mark, all bool) {
 		switch {
 		case !s.counts(b):
 		case b.said != nil:
-			heard = append(heard, b.said.Has)
+			heard = append(heard, b.said.Heard)
 		case !b.Stopped:
 			all = false
 		}

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 // uneven returns a start whose second backup has one frame more than its first.
@@ -108,5 +109,21 @@ func TestALargeCopyIsLentAWindowAtATime(t *testing.T) {
 	w.expectRestored(w.end)
 	if n := w.hosts[first].largest; n*w.size > 3<<20 {
 		t.Errorf("%d frames were read at once", n)
+	}
+}
+
+func TestWhatAStalledDiskShippedRanksAndIsNoEvidenceAgainstIt(t *testing.T) {
+	w := backedUp(t, first)
+	synced := w.end
+	for range 2 {
+		w.end.Pos++
+		w.shipper.Append(wire.Part{End: w.end, Frame: disk.Frame{Data: w.dataAt(w.end)}, Unsynced: true})
+	}
+	w.run(time.Second)
+	w.hosts[first].start()
+	w.takeNumber()
+	w.expectRestored(w.end)
+	if heard, _ := w.search.Witnesses(); !slices.Equal(heard, []unit.Mark{synced}) {
+		t.Errorf("the backup has heard %+v, and the disk synced %+v", heard, synced)
 	}
 }

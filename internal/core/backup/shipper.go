@@ -151,7 +151,7 @@ func (s *Shipper) hearReceipt(now unit.Mono, from unit.NodeID, r *wire.Receipt) 
 		t.savingSince = now
 	}
 	unconfirmed := s.unconfirmed(t)
-	t.has, t.synced, t.full, t.stale = r.Has, extent{r.Synced, r.SyncedWhole}, r.Full, false
+	t.has, t.synced, t.full, t.stale = r.Has, extent{end: r.Synced, whole: r.SyncedWhole}, r.Full, false
 	t.heardAt, t.askedAt, t.asks, t.probe = now, unit.Never, 0, firstProbe
 	if t.full && t.saving() { // It will have room after one sync.
 		t.askAt = min(t.askAt, now.Add(firstProbe))

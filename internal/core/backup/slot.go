@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/invariant"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 // Logs names the two logs that take turns to hold the copy of an edge's log.
@@ -31,7 +32,23 @@ type slot struct {
 // extent is what a slot holds.
 type extent struct {
 	end   unit.Mark
-	whole bool // It has a base, its trim and every frame since.
+	whole bool          // It has a base, its trim and every frame since.
+	ahead unit.Position // So many of its last frames were shipped before the edge had synced them.
+}
+
+// plus returns what the slot holds after one more part.
+func (x extent) plus(p wire.Part) extent {
+	next := extent{end: p.End, whole: x.whole || p.Frame.Trim}
+	if p.Unsynced {
+		next.ahead = p.End.Pos - x.heard().Pos
+	}
+	return next
+}
+
+// heard is how far the slot shows that the edge's own disk had the log.
+func (x extent) heard() unit.Mark {
+	x.end.Pos -= x.ahead
+	return x.end
 }
 
 type unsavedFrame struct {
@@ -56,12 +73,13 @@ type header struct {
 	End   unit.Mark      `pb:"1"`
 	Whole bool           `pb:"2"`
 	Seal  unit.RunNumber `pb:"3"`
+	Ahead unit.Position  `pb:"4"`
 }
 
 // StoredTypes lists the roots of what this package has stored.
 func StoredTypes() []any { return []any{new(header), new(List)} }
 
-func (h header) extent() extent { return extent{h.End, h.Whole} }
+func (h header) extent() extent { return extent{h.End, h.Whole, h.Ahead} }
 
 func (h header) wrap(data []byte) []byte {
 	return slices.Concat(protowire.AppendBytes(nil, codec.Marshal(&h)), data)
@@ -85,7 +103,7 @@ func lastHeader(c disk.Contents) (h header, err error) {
 
 // Stored returns one of an edge's frames as a backup stores it, given where it ends and whether the copy is whole up to there.
 func Stored(end unit.Mark, whole bool, f disk.Frame) disk.Frame {
-	f.Data = header{end, whole, end.Number}.wrap(f.Data)
+	f.Data = header{End: end, Whole: whole, Seal: end.Number}.wrap(f.Data)
 	return f
 }
 

@@ -93,7 +93,7 @@ func (s *Shipper) gather(t *target) (parts []wire.Part) {
 func join(p *wire.Part, next wire.Part) bool {
 	data, more := p.Frame.Data, next.Frame.Data
 	behind := data[len(data):cap(data)]
-	if p.Frame.Trim || next.Frame.Base || len(more) == 0 || len(behind) < len(more) || &behind[0] != &more[0] {
+	if p.Frame.Trim || next.Frame.Base || p.Unsynced != next.Unsynced || len(more) == 0 || len(behind) < len(more) || &behind[0] != &more[0] {
 		return false
 	}
 	p.End, p.Frame.Trim, p.Frame.Data = next.End, next.Frame.Trim, data[:len(data)+len(more)]

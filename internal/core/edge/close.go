@@ -67,6 +67,9 @@ func (e *Edge) bypassDisk(now unit.Mono) unit.Mono {
 		return unit.Never
 	}
 	e.markRun(false)
+	for i := range e.inFlight {
+		e.inFlight[i].Unsynced = true
+	}
 	e.ship(len(e.inFlight))
 	e.closing.sealedAt = now
 	return now

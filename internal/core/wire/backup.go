@@ -30,6 +30,9 @@ type Attempt struct {
 type Part struct {
 	End   unit.Mark  `pb:"1"`
 	Frame disk.Frame `pb:"2"`
+
+	// Unsynced marks what a stop ships because its disk has stalled. Nothing in it was answered, and that disk may lack it.
+	Unsynced bool `pb:"3"`
 }
 
 // Receipt is a backup's word on where its copy ends.
@@ -45,11 +48,15 @@ type Receipt struct {
 	Refused     bool `pb:"8"`
 	Full        bool `pb:"9"`  // The backup takes no parts for now, because its disk is behind.
 	Leaving     bool `pb:"10"` // The backup is stopping, and wants a Ship as a sign of life.
+
+	Heard unit.Mark `pb:"11"` // The edge's own disk is known to have had the log up to here.
 }
 
 // FormerCopy is a former backup's word that it still has a copy, and where that ends.
 type FormerCopy struct {
 	Has unit.Mark `pb:"1"`
+
+	Heard unit.Mark `pb:"2"` // The edge's own disk is known to have had the log up to here.
 }
 
 // Discard lets a former backup erase its copy, if that still ends where it said.
@@ -66,8 +73,9 @@ type Seal struct {
 type Sealed struct {
 	Number unit.RunNumber `pb:"1"` // This run has asked.
 	Seal   unit.RunNumber `pb:"2"` // This is the highest that the backup has heard of.
-	Has    unit.Mark      `pb:"3"` // The backup has been sent the log up to here.
 	Whole  unit.Mark      `pb:"4"` // Its whole copy ends here. It is zero if there is none.
+
+	Heard unit.Mark `pb:"5"` // The edge's own disk is known to have had the log up to here.
 }
 
 // Place is a byte in one of a copy's frames.

@@ -24,9 +24,9 @@ func Testimony(message wire.Message) unit.Mark {
 		heard.Pos = max(heard.Pos, m.Heard)
 		return heard
 	case *wire.Receipt:
-		return m.Has
+		return m.Heard
 	case *wire.FormerCopy:
-		return m.Has
+		return m.Heard
 	}
 	return unit.Mark{}
 }
