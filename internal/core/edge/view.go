@@ -65,8 +65,8 @@ func (r *Runner) View() view.Edge {
 
 func (e *Edge) describeRun(v *view.Edge) {
 	head := e.quota.head()
-	v.Run, v.Verdict, v.Start, v.From, v.Written, v.Saved = head.Number, e.verdict.Kind, e.verdict.Why, e.from, head, head
-	v.Saved.Pos, v.InDoubt = e.log.Synced(), e.state.Breaks.InDoubt
+	v.Run, v.Verdict, v.Start, v.From, v.Written, v.Saved = head.Number, e.verdict.Kind, e.verdict.Why, e.from, head, e.synced
+	v.InDoubt = e.state.Breaks.InDoubt
 	switch a := e.quota.unchecked(); {
 	case !e.quota.registered && e.quota.home == nil:
 		v.Stage, v.Obstacle, v.Waiting = view.Judged, view.AwaitsDisk, "its disk to save"
