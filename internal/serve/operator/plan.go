@@ -47,7 +47,7 @@ func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPla
 	}
 	out := &v1.GetPlanResponse{Plan: codec.Marshal(p)}
 	if !r.Survey {
-		out.Basis = codec.Marshal(source.Basis)
+		out.Basis = codec.Marshal(&source.Basis)
 	}
 	for _, h := range all {
 		if h.err != nil {
