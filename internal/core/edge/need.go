@@ -22,8 +22,10 @@ type need struct {
 }
 
 func (n *need) request(k book.Key) policy.Request {
-	return policy.Request{ID: k[0], Rate: n.more, Contested: n.contested}
+	return policy.Request{ID: k[0], Rate: n.more, Standby: n.standby(), Contested: n.contested}
 }
+
+func (n *need) standby() unit.Kbps { return max(n.spare-n.share.slack(), 0) }
 
 func (n *need) pastPromise() bool { return n.more > 0 && n.share.gauge.PastPromise(n.share.taken()) }
 

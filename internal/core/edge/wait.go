@@ -107,7 +107,7 @@ func (ws *waits) noteLack(w *keptRequest, a *call.Answer) {
 	w.retryAt, w.lacking = min(w.deadline, ws.clock.Mono().Add(a.RetryAfter)), w.lacking[:0]
 	for _, n := range ws.lacking {
 		if n.verdict != policy.Fits {
-			w.lacking = append(w.lacking, lack{n.share, n.more, n.share.slack() + max(n.more-n.spare, 1)})
+			w.lacking = append(w.lacking, lack{n.share, n.more - n.standby(), n.share.slack() + max(n.more-n.spare, 1)})
 		}
 	}
 }
