@@ -280,7 +280,7 @@ func (r *Runner) Flush() unit.Mono {
 // markClock leaves the time for the next process of this boot, but not a time that has leapt before the log says so.
 func (r *Runner) markClock() {
 	memo := r.clock.Memo()
-	if r.edge != nil {
+	if r.edge != nil && !r.edge.log.Sealed() {
 		if saved := r.edge.noticeLeap(); !saved {
 			memo = clock.Memo{}
 		}
