@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"headroom/internal/config/topology"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -57,7 +58,7 @@ const maxPlanBytes = wire.MaxBytes - 2<<20
 
 // CheckSize refuses a plan that nodes could not send each other.
 func CheckSize(p *plan.Plan) error {
-	switch size := len(wire.Marshal(p)); {
+	switch size := len(codec.Marshal(p)); {
 	case len(p.Links) > plan.MaxListed:
 		return fmt.Errorf("with the removed links that are still draining, the cluster would have %d links, and the limit is %d; add the new ones once those have drained", len(p.Links), plan.MaxListed)
 	case len(p.Limits) > plan.MaxListed:
