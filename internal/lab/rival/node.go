@@ -160,7 +160,8 @@ func (n *Node) reserve(key book.Key, r *call.Request) call.Answer {
 }
 
 func (n *Node) end(key book.Key, e book.Entry) {
-	n.book.Drop(key)
+	n.book.End(key, 0)
+	n.book.Unend(key)
 	for _, s := range n.routes[e.Route] {
 		s.used -= e.Rate
 		n.mover.freed(s, e.Rate)

@@ -44,6 +44,9 @@ func (t *trial) homeHasHeardPast(id unit.NodeID, end unit.Mark) bool {
 	return has && slices.ContainsFunc(t.Check.Ledger(home).Edges, func(s view.Standing) bool { return s.Node == id && s.Heard.Compare(end) > 0 })
 }
 
+// marked reports whether a machine's boot mark says where its logs end, so that it shows any that go back.
+func (t *trial) marked(m *world.Machine) bool { return m.Booted() && t.nodes[m.ID].readyIn == m.Boots }
+
 // mayReboot keeps the boot mark while it alone shows that a trusted disk is old.
 func (t *trial) mayReboot(m *world.Machine) bool {
 	return !t.states[m].unnoticed && !t.mayLackBar(m)

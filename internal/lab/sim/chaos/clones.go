@@ -129,7 +129,7 @@ func (t *trial) giveNodeAway(old *world.Machine, im *image, exact bool) {
 	t.saw(machineReplaced)
 	n := &machineState{recent: slices.Clone(was.recent), cursor: was.cursor, diskState: was.diskState}
 	n.stepped, n.suspended = was.stepped, was.suspended
-	n.images, n.cloned = slices.Clone(n.images), true
+	n.images, n.cloned, n.readyIn = slices.Clone(n.images), true, 0
 	t.nodes[m.ID], t.states[m] = n, n
 	switch lost = append(lost, edgeLog); {
 	case exact:

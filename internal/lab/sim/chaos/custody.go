@@ -233,7 +233,7 @@ func (c *custody) stepped(m *world.Machine) {
 		delete(c.starts, m)
 		c.checkChoice(s, shown)
 	}
-	if f := e.of(lastOf(m.Disk.Synced(edgeLog))); f != nil && shown.Verdict != view.Undecided && shown.Saved.Run == shown.Written.Run && f.position() == shown.Saved.Pos {
+	if f := e.of(lastOf(m.Disk.Synced(edgeLog))); f != nil && shown.Saved.Pos > shown.From.Pos && f.position() == shown.Saved.Pos {
 		f.end = shown.Saved
 	}
 	for _, b := range shown.Backups {
@@ -265,6 +265,9 @@ func (e *custodyOf) ownLog(m *world.Machine) unit.Mark {
 // checkChoice holds a verdict to the logs that there were to choose from.
 func (c *custody) checkChoice(s *start, shown *view.Edge) {
 	edge := s.on.ID
+	if s.own.Run == shown.From.Run { // A run may have taken a new number before its log said so.
+		s.own.Number = shown.From.Number
+	}
 	if s.own.Compare(shown.From) > 0 {
 		c.cluster.Check.Fail(check.WorseLog, "%v starts from %+v, though its own disk had %+v", s.on, shown.From, s.own)
 	}

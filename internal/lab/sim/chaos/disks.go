@@ -22,6 +22,7 @@ type diskState struct {
 	plan    plan.Rank // that it holds
 	losses  int       // of its edge log
 	madeUp  int       // The edge was last ready after so many.
+	readyIn int       // It was last ready in this boot.
 	judged  int       // the last start that had a verdict
 	written unit.Mark // Its edge log has never reached further.
 
@@ -183,7 +184,7 @@ func (t *trial) putBack(m *world.Machine, im *image, down time.Duration, inLull 
 		lost = append(lost, edgeLog)
 	}
 	if !t.caughtAfterReboot(m, lost, im.written, inLull) {
-		if !m.Booted() {
+		if !t.marked(m) {
 			return false
 		}
 		t.nodes[m.ID].unnoticed = true
@@ -210,7 +211,7 @@ func (t *trial) zeroTail() bool {
 		}
 		t.end(m, false)
 		if t.startAfter(m, t.moment()); !t.caughtAfterReboot(m, []disk.LogID{log}, im.written, false) {
-			if !m.Booted() {
+			if !t.marked(m) {
 				return
 			}
 			t.nodes[m.ID].unnoticed = true
@@ -274,7 +275,7 @@ func (t *trial) watchDisk(m *world.Machine) {
 		t.counts[proofPrefix+string(e.Verdict)]++
 	}
 	if e.Ready {
-		n.madeUp, n.unnoticed = n.losses, n.unnoticed && !t.hasMadeUp(m)
+		n.madeUp, n.readyIn, n.unnoticed = n.losses, m.Boots, n.unnoticed && !t.hasMadeUp(m)
 	}
 	if n.imageWanted {
 		t.takeImage(m)

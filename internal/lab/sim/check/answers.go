@@ -155,7 +155,13 @@ func (r *reservation) end(o *op) {
 
 // absent handles an answer that says the id is not live.
 func (c *Checker) absent(o *op, r *reservation) {
-	c.denied(o, r, "reads as ended")
+	c.gone(o, r)
+	c.checkDenial(o, r, "reads as ended")
+}
+
+// gone handles an answer that says the id is not live in the edge's own log.
+func (c *Checker) gone(o *op, r *reservation) {
+	c.missing(o, r, "reads as ended")
 	if r.claim != nil && r.claim.first < o.order {
 		r.released = r.released || r.mayBe(call.Release, o.order)
 		r.end(o)

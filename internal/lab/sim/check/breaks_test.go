@@ -206,6 +206,10 @@ func TestEachBreakAndEachExitNeedsAFault(t *testing.T) {
 		{"an original that stops", "", func(h *history) { hearOfClone(h, view.Superseded) }},
 		{"one that goes on", check.Usurper, func(h *history) { hearOfClone(h, view.Serving) }},
 		{"a clone that spends what its original has", check.UnbackedQuota, func(h *history) { h.believe(0, 10); clone(h); h.believe(0, 10) }},
-		{"an answer before home's check-in", check.Unregistered, func(h *history) { h.plan.Nodes[0].Home = new(unit.StewardID); h.get(shown(50, h.expires)) }},
+		{"an answer before home's check-in", check.Unregistered, func(h *history) {
+			h.plan.Nodes[0].Home = new(unit.StewardID)
+			h.beginRun()
+			h.get(shown(50, h.expires))
+		}},
 	})
 }

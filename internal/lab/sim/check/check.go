@@ -5,6 +5,7 @@ package check
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -103,6 +104,7 @@ type process struct {
 	listing     *listing
 	answered    turn       // the latest that has had an answer which rests on the log
 	saved       *unit.Mark // see savedBy
+	run         unit.RunID // the last that it has shown
 	outrun      unit.RunID // see HeardOfRun
 	needs       []need     // see checkConfirmed
 }
@@ -170,12 +172,16 @@ func (c *Checker) process(m *world.Machine) *process {
 func (c *Checker) observe(m *world.Machine, n Node) *process {
 	c.followPlan(m.ID, n.Plan())
 	p := c.process(m)
+	before := p.view.Written
 	p.node, p.view = n, n.Edge()
 	c.notePlan(p.edge, p.readPlan().Version)
-	if p.saved != nil {
-		*p.saved, p.saved = p.view.Saved, nil
+	if p.view.Written.Run == before.Run {
+		p.noteSaved(p.view.Saved)
+		c.checkNeeds(p)
+	} else { // The run has ended in this step, and nothing shows how far it got.
+		before.Pos, p.needs = math.MaxUint64, nil
+		p.noteSaved(before)
 	}
-	c.checkNeeds(p)
 	c.follow(p)
 	c.followRun(p)
 	c.checkExit(p)

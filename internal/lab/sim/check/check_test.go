@@ -54,7 +54,7 @@ func (h *history) commit(quotas ...unit.Kbps) {
 	for id, quota := range quotas {
 		link.Quota += quota
 		link.Holders = append(link.Holders, view.Holder{Node: unit.NodeID(id), Quota: quota, Horizon: world.Origin.Add(2 * time.Minute)})
-		standing := view.Standing{Node: unit.NodeID(id), Epoch: 1, Quota: quota, Horizon: world.Origin.Add(time.Minute)}
+		standing := view.Standing{Node: unit.NodeID(id), Epoch: 1, Heard: unit.Mark{Run: 1}, Quota: quota, Horizon: world.Origin.Add(time.Minute)}
 		if quota == 0 {
 			standing.Epoch++
 		}

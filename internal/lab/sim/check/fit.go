@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
@@ -15,6 +16,7 @@ import (
 
 // need is what an answer says that a process's quota on one link covers.
 type need struct {
+	edge    unit.NodeID
 	id      string
 	link    unit.LinkID
 	own     load // the reservation's
@@ -29,7 +31,7 @@ func (c *Checker) checkConfirmed(o *op, r *reservation) {
 	}
 	c.Counts.Fits++
 	for _, l := range c.sure(r).route {
-		n := need{id: r.id, link: l, own: c.loadOf(&r.claim.charge), use: c.use(r.in, l, o.order), expires: r.claim.expires}
+		n := need{edge: o.edge.id, id: r.id, link: l, own: c.loadOf(&r.claim.charge), use: c.use(r.in, l, o.order), expires: r.claim.expires}
 		if c.shortOf(&n, o.accounts) != "" && c.shortOf(&n, o.process.view.Accounts) != "" {
 			o.process.needs = append(o.process.needs, n)
 		}
@@ -83,13 +85,21 @@ func (c *Checker) shortOf(n *need, accounts []view.Account) string {
 		}
 		for _, share := range a.Limits {
 			limit := c.plan.Limit(share.Link)
-			if limit != nil && limit.Link == n.link && n.own[limit.Class] > 0 && n.use[limit.Class] > share.Quota {
+			if limit != nil && limit.Link == n.link && n.own[limit.Class] > 0 && n.use[limit.Class] > share.Quota && !c.startsWith(limit, n) {
 				return fmt.Sprintf("it has %d kbps live under the limit of %s, and a quota of %d", n.use[limit.Class], c.plan.Classes[limit.Class].Name, share.Quota)
 			}
 		}
 		return ""
 	}
 	return "it has no quota"
+}
+
+// startsWith reports whether a need is met by a limit's quota that the edge may not have been told of. A new limit starts as a copy of its link's charges.
+func (c *Checker) startsWith(limit *plan.Limit, n *need) bool {
+	enough := func(h view.Holder) bool { return h.Node == n.edge && !h.Fence && h.Quota >= n.use[limit.Class] }
+	return !c.committed[limit.ID] || slices.ContainsFunc(c.links[limit.Link].books, func(b books) bool {
+		return b.id == limit.ID && slices.ContainsFunc(b.charges, enough)
+	})
 }
 
 func admits(o *op) bool { return o.Op == call.Reserve || o.Op == call.Extend || o.Op == call.Modify }

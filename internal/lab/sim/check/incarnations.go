@@ -115,6 +115,12 @@ func (p *process) savedBy() *unit.Mark {
 	return p.saved
 }
 
+func (p *process) noteSaved(to unit.Mark) {
+	if p.saved != nil {
+		*p.saved, p.saved = to, nil
+	}
+}
+
 // holds reports whether the log that the incarnation took reaches a point.
 func (in *incarnation) holds(saved *unit.Mark) bool { return saved.Compare(in.from) <= 0 }
 
@@ -141,6 +147,7 @@ func (c *Checker) restore(r, old *reservation) {
 		left.refused, left.endedNamed = false, i < len(last.open) && o.endedNamed && r.in.holds(o.saved)
 		c.offer(&left, r)
 	}
+	r.versions = []version{{r.clone(), new(unit.Mark), len(r.changes)}}
 	if r.touched = false; r.claim != nil {
 		c.Counts.Restored++
 		c.recountAt(r, r.claim.expires)

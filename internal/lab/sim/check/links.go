@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"slices"
 
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
-	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/world"
 	"headroom/internal/serve/operator"
 )
@@ -120,9 +120,9 @@ func (c *Checker) followPlan(node unit.NodeID, p *plan.Plan) {
 		return
 	}
 	if p.Outline {
-		outline := wire.Marshal(p)
+		outline := codec.Marshal(p)
 		p = c.proposed[slices.IndexFunc(c.proposed, func(whole *plan.Plan) bool {
-			return whole.Rank() == p.Rank() && int(node) < len(whole.Nodes) && bytes.Equal(wire.Marshal(whole.OutlineFor(node)), outline)
+			return whole.Rank() == p.Rank() && int(node) < len(whole.Nodes) && bytes.Equal(codec.Marshal(whole.OutlineFor(node)), outline)
 		})]
 	}
 	c.adopt(p)

@@ -12,6 +12,8 @@ type listing struct {
 	next  uint64
 	owner string
 	seen  map[string]bool
+
+	incomplete bool
 }
 
 func (c *Checker) listed(o *op, a *call.Answer) {
@@ -33,7 +35,7 @@ func (c *Checker) listed(o *op, a *call.Answer) {
 		p.listing = &listing{first: o.order, owner: o.Owner, seen: map[string]bool{}}
 	}
 	l := p.listing
-	if l == nil || l.next != o.Cursor || l.owner != o.Owner || a.Page.Incomplete {
+	if l == nil || l.next != o.Cursor || l.owner != o.Owner {
 		p.listing = nil
 		return
 	}
@@ -43,6 +45,7 @@ func (c *Checker) listed(o *op, a *call.Answer) {
 		}
 		l.seen[got.ID] = true
 	}
+	l.incomplete = l.incomplete || a.Page.Incomplete
 	if l.next = a.Page.Next; l.next == 0 {
 		p.listing = nil
 		c.leftOut(o, l)
@@ -54,15 +57,20 @@ func (l *listing) covers(r *reservation) bool {
 	return r.claim != nil && r.claim.first < l.first && (l.owner == "" || l.owner == r.claim.owner)
 }
 
-// leftOut takes a whole listing as the edge's word that nothing else is live.
+// leftOut takes a listing as the edge's word that its log has nothing else live, and one that is complete as its word that no tail has.
 func (c *Checker) leftOut(o *op, l *listing) {
-	for _, in := range append(slices.Clone(o.in.earlier()), o.in) {
+	for _, r := range o.in.order {
+		if !l.seen[r.id] && l.covers(r) {
+			c.gone(o, r)
+		}
+	}
+	if l.incomplete {
+		return
+	}
+	for _, in := range o.in.earlier() {
 		for _, old := range in.order {
-			if l.seen[old.id] || !l.covers(old) {
-				continue
-			}
-			if r := o.in.reservation(old.id); r == old || r.claim == nil {
-				c.absent(o, r)
+			if !l.seen[old.id] && l.covers(old) {
+				c.checkDenial(o, o.in.reservation(old.id), "is left out of a complete listing")
 			}
 		}
 	}

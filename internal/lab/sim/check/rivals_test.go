@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
 )

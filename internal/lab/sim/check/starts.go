@@ -54,8 +54,8 @@ func (c *Checker) followRun(p *process) {
 			}
 		}
 	}
-	e.newest = max(e.newest, now.Number)
-	if had := c.excuses[p.machine]; had != nil && e.runs[now.Run].serial >= had.runs && p.view.Saved.Run == now.Run && now.Number == e.newest {
+	p.run, e.newest = now.Run, max(e.newest, now.Number)
+	if had := c.excuses[p.machine]; had != nil && e.runs[now.Run].serial >= had.runs && p.view.Saved.Pos > p.view.From.Pos && now.Number == e.newest {
 		delete(c.excuses, p.machine)
 	}
 }
@@ -88,7 +88,7 @@ func (c *Checker) checkExit(p *process) {
 		return
 	}
 	since := p.began
-	if own, known := p.edge.runs[p.view.Written.Run]; known && p.decided() {
+	if own, known := p.edge.runs[p.run]; known {
 		since = own.began
 	}
 	for m, seen := range p.edge.machines {

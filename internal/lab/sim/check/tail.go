@@ -98,14 +98,23 @@ func (r *reservation) unknownBut(o *op) bool {
 }
 
 // checkDenial fails if an answer says that an id holds nothing, while a caller of an earlier incarnation holds it.
-// An incarnation that has itself admitted or released the id speaks for it.
+// An incarnation that has itself admitted the id speaks for it, and so does a log that has its Release.
 func (c *Checker) checkDenial(o *op, r *reservation, how string) {
 	if r.touched || r.mayBe(call.Reserve, o.order) || o.namesLater() {
 		return
 	}
 	for _, in := range r.in.earlier() {
-		if old := in.ids[r.id]; old != nil && old.claim != nil && old.claim.counted.route != nil && o.decided.Add(Allowance) < old.claim.expires {
+		switch old := in.ids[r.id]; {
+		case old == nil || old.claim == nil || old.claim.counted.route == nil:
+		case r.releasedAfter(old.claim.first):
+		case o.decided.Add(Allowance) < old.claim.expires:
 			c.Fail(Lost, "%s on n%d %s, though an earlier incarnation admitted it and it has %v to run", r.id, o.edge.id, how, old.claim.expires.Sub(o.at))
 		}
 	}
+}
+
+// releasedAfter reports whether the log may have a Release of the id from after some request.
+func (r *reservation) releasedAfter(admit turn) bool {
+	later := func(o *op) bool { return o.Op == call.Release && o.order > admit }
+	return r.released && r.ended.order > admit || slices.ContainsFunc(r.open, later)
 }

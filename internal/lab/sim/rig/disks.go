@@ -88,8 +88,10 @@ func (c *Cluster) LostMark(m *world.Machine) {
 
 // Replace gives a node to a new machine with an empty disk. The old machine goes on as it was.
 func (c *Cluster) Replace(id unit.NodeID) *world.Machine {
-	c.Originals = append(c.Originals, c.Machines[id])
-	m := c.World.Replace(c.Machines[id])
+	old := c.Machines[id]
+	m := c.World.Replace(old)
+	c.Originals = append(c.Originals, old)
+	c.Check.ExcuseOn(old)
 	c.Check.ExcuseOn(m)
 	return m
 }

@@ -129,8 +129,8 @@ func TestWhatACrashKeeps(t *testing.T) {
 			m.Crash(func(_ disk.LogID, unsynced int) int { return min(c.keep, unsynced) })
 			m.Disk.SetHealth(world.Healthy)
 			p := start(t, m)
-			if w.Run(time.Second); found(p) != c.want || p.saved != 0 || p.Founder {
-				t.Errorf("found %q, with %d saves reported and Founder %t; want %q", found(p), p.saved, p.Founder, c.want)
+			if w.Run(time.Second); found(p) != c.want || p.saved != 0 {
+				t.Errorf("found %q, with %d saves reported; want %q", found(p), p.saved, c.want)
 			}
 		})
 	}
@@ -140,23 +140,26 @@ func TestOldDisks(t *testing.T) {
 	w := newWorld(t, 1)
 	m := w.Machines[0]
 	write(m, "a")
+	m.Do(of(m).Env.Bind)
 	w.Run(time.Second)
 	image := m.Disk.Image()
 	for _, c := range []struct {
-		harm            func()
-		want            string
-		copied, damaged bool
+		harm    func()
+		want    string
+		origin  disk.Origin
+		damaged bool
 	}{
-		{func() { m.Disk.RollBack(image) }, "a", false, false},
-		{func() { m.Disk.Restore(image) }, "a", true, false},
-		{func() { m.Disk.Corrupt(edgeLog) }, "", false, true},
-		{m.Disk.Wipe, "", false, false},
+		{func() { m.Disk.RollBack(image) }, "a", disk.Own, false},
+		{func() { m.Disk.Restore(image) }, "a", disk.Foreign, false},
+		{func() { m.Disk.Overwrite(image) }, "a", disk.Touched, false},
+		{func() { m.Disk.Corrupt(edgeLog) }, "", disk.Touched, true},
+		{m.Disk.Wipe, "", disk.Own, false},
 	} {
 		write(m, "later")
 		w.Run(time.Second)
 		m.Kill()
 		c.harm()
-		if p := start(t, m); found(p) != c.want || p.Copied != c.copied || p.Logs[edgeLog].Damaged != c.damaged || p.Founder {
+		if p := start(t, m); found(p) != c.want || p.Disk.Origin != c.origin || p.Logs[edgeLog].Damaged != c.damaged {
 			t.Errorf("the process found %+v, want %+v", p.Boot, c)
 		}
 	}
