@@ -2,14 +2,13 @@
 //
 //	go run .
 //
-// After a change to messages.go, `go run . proto >generated/messages.proto` and `buf generate` make generated/ again.
+// After a change to generated/messages.proto, `buf generate` makes the code beside it again.
 package main
 
 import (
 	"bytes"
 	"fmt"
 	"log"
-	"os"
 	"reflect"
 	"runtime"
 	"slices"
@@ -20,7 +19,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"headroom/internal/core/codec"
-	"headroom/verify/schema"
 )
 
 // A candidate encodes one sample into a buffer that it is given, and decodes it into a new value.
@@ -31,10 +29,6 @@ type candidate struct {
 }
 
 func main() {
-	if len(os.Args) > 1 {
-		fmt.Print(schema.Proto("schemas", new(Report), new(Statement), new(Raft), new(Ship), new(Entry), new(Plan)))
-		return
-	}
 	runtime.GOMAXPROCS(1)
 	fmt.Println("| Sample | Encoding | Bytes | Encode, µs | Decode, µs | Slowest round of both, µs | Allocations |\n| --- | --- | --: | --: | --: | --: | --: |")
 	compare("Report, 2 lines", report(2), toReport, fromReport)
