@@ -122,7 +122,7 @@ func TestProposalsAreCheckedWhereTheyTakeEffect(t *testing.T) {
 		malformed.Nodes = malformed.Nodes[:1]
 
 		propose(t, via, "client", first, codes.Unauthenticated, "admin token")
-		propose(t, via, "admin", &malformed, codes.InvalidArgument, "drops")
+		propose(t, via, "admin", &malformed, codes.InvalidArgument, "does not give the plan")
 		propose(t, via, "admin", first, codes.OK, "")
 		propose(t, via, "admin", first, codes.OK, "")
 		propose(t, via, "admin", rival, codes.Aborted, "came first")

@@ -58,7 +58,7 @@ func TestAnAnswerShowsEveryField(t *testing.T) {
 			return call.Answer{Outcome: call.Rejected, Reason: call.LinkDown, Link: "x", Class: "c"}
 		}
 		return call.Answer{Outcome: call.OK, Reservation: r, Page: &call.Page{
-			Reservations: []call.Reservation{r}, Events: []call.Event{{Kind: call.Moved, At: unit.TimeOf(expiry), Reservation: r}}, After: cursor,
+			Reservations: []call.Reservation{r}, Events: []call.Event{{Sequence: 7, Kind: call.Moved, At: unit.TimeOf(expiry), Reservation: r}}, After: cursor,
 		}}
 	})
 	_, body := f.post("Batch", `{"tag":7,"operations":[{"get":{"id":"a"}},{"modify":{"id":"a"}},{"reserve":`+goodReserve+`}]}`)
@@ -66,7 +66,7 @@ func TestAnAnswerShowsEveryField(t *testing.T) {
 	_, body = f.post("List", "")
 	sameJSON(t, body, `{"reservations":[`+shown+`],"nextPageToken":"","incomplete":false,"eventCursor":"`+cursor.String()+`"}`)
 	_, body = f.post("ListEvents", "")
-	sameJSON(t, body, `{"events":[{"kind":"KIND_MOVED","at":"2030-05-01T12:00:00Z","reservation":`+shown+`}],"next":"`+cursor.String()+`"}`)
+	sameJSON(t, body, `{"events":[{"kind":"KIND_MOVED","sequence":"7","at":"2030-05-01T12:00:00Z","reservation":`+shown+`}],"next":"`+cursor.String()+`"}`)
 }
 
 func TestRequestsReachTheEdgeAsGiven(t *testing.T) {
