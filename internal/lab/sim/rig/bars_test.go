@@ -46,7 +46,7 @@ func TestALoneMemberBarsADrainingNodeButDoesNotNeedIt(t *testing.T) {
 		s.propose(next)
 		s.Run(2 * time.Second)
 		s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
-			notice, ok := m.(*wire.RaftNotice)
+			notice, ok := m.(*wire.RaftTestimony)
 			barred = barred || ok && from == rival && notice.Bar.Term > 0
 			return false
 		}

@@ -61,7 +61,6 @@ func TestAForfeitAfterARefoundingOutlastsTheNextAndEndsNothingLater(t *testing.T
 				var later []string
 				if c.returned {
 					e.restart()
-					e.OutwaitBlindness(e.id)
 					later = e.viewers(e.id, 3)
 					e.Machines[e.id].PowerOff()
 				}

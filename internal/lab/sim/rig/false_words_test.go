@@ -26,7 +26,6 @@ func TestKnownIssueAReplacedMachineThatReportsFirstLiftsARefoundingsFence(t *tes
 		replacement := s.Replace(twice)
 		s.Start(twice)
 		s.within(10*time.Second, "the replacement is ready", s.ready(twice))
-		s.OutwaitBlindness(twice)
 		s.obtain(2*time.Second, "it books most of the link", twice, s.request("out", most, time.Hour))
 		s.Run(2 * time.Second)
 

@@ -23,7 +23,7 @@ func (s *stage) cloneLoneMember() (original *world.Machine) {
 	s.Start(id)
 	_, before, _ := s.Leader(plan.Arbiter)
 	s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
-		return from == id && to == holder && !is[*wire.RaftProbe](m)
+		return from == id && to == holder && !is[*wire.RaftCanvass](m)
 	}
 	s.within(5*time.Second, "the clone leads", func() bool {
 		v, _ := s.Node(id).Steward(plan.Arbiter, false)

@@ -36,7 +36,7 @@ func TestANewEdgeFindsTheFewThatHaveServedAmongManyThatAreDark(t *testing.T) {
 		first := s.Grow()[0].ID
 		s.startAll(append([]unit.NodeID{first}, s.Plan().Nodes[first].Backups...)...)
 		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
-			return from > first && to == first && is[*wire.RaftNotice](m)
+			return from > first && to == first && is[*wire.RaftTestimony](m)
 		}
 		s.within(10*time.Second, "the first new edge is ready", s.ready(first))
 	})

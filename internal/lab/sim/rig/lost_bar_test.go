@@ -9,8 +9,8 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 )
@@ -214,7 +214,7 @@ func TestANodeThatInheritsAClosedLogKeepsTheBarThatItHasJustGiven(t *testing.T) 
 		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
 			return m.Class() != wire.ClassBackup && cutOffWithTheOriginal(from, to, m)
 		}
-		s.within(10*time.Second, "the holder inherits", func() bool { return s.Node(holder).Edge().Proof == recovery.SealedLog.String() })
+		s.within(10*time.Second, "the holder inherits", func() bool { return s.Node(holder).Edge().Verdict == view.ClosedLog })
 		original.Resume()
 		s.expectOneGrant(holder)
 	})

@@ -79,7 +79,6 @@ func (s *stage) expectWhole() {
 // The follower's replica is reported gone, and then comes back to acknowledge its own removal.
 func TestAPairDoesNotShrinkToAMemberThatCanBeCloned(t *testing.T) {
 	scriptOn(t, oneRegion(2), 3, func(s *stage) {
-		s.LostSessions = true
 		leader, follower := s.members(regional)[0], s.members(regional)[1]
 		m := s.Machines[follower]
 		m.PowerOff()
@@ -105,7 +104,6 @@ func TestAPairDoesNotShrinkToAMemberThatCanBeCloned(t *testing.T) {
 
 func TestASnapshotFromBeforeTheSecondMemberJoinedDoesNotLeadAlone(t *testing.T) {
 	scriptOn(t, oneRegion(1), 3, func(s *stage) {
-		s.LostSessions = true
 		s.change(func(net *topology.Topology) { net.Edges = oneRegion(2)().Edges })
 		s.Grow()
 		image := s.Machines[0].Disk.Image()
@@ -124,7 +122,6 @@ func TestASnapshotFromBeforeTheSecondMemberJoinedDoesNotLeadAlone(t *testing.T) 
 // The member that leaves may be wiped as soon as it has given up its replica.
 func TestARemovalLeavesNoCommitOnOneDiskAlone(t *testing.T) {
 	scriptOn(t, oneRegion(3), 3, func(s *stage) {
-		s.LostSessions = true
 		members := s.members(regional)
 		leader, leaving, slow := members[0], members[1], members[2]
 		image := s.Machines[leader].Disk.Image()

@@ -42,7 +42,7 @@ func TestTheOriginalOfALoneMemberDoesNotFoundAnAddedStewardToo(t *testing.T) {
 		s.Net.Blocked, clone.Shuns = nil, nil
 		next, added := s.withAddedSteward(0)
 		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
-			return from == clone.ID && to == holder && !is[*wire.RaftProbe](m)
+			return from == clone.ID && to == holder && !is[*wire.RaftCanvass](m)
 		}
 		s.propose(next)
 		s.expectLeader(added)

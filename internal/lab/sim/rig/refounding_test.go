@@ -10,8 +10,8 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/world"
 )
@@ -89,7 +89,7 @@ func TestAnOldSealedLogDoesNotLiftARefoundedStewardsFence(t *testing.T) {
 			m.Disk.Restore(sealed)
 			s.Net.Blocked = func(_, to unit.NodeID, m2 wire.Message) bool { return to == m.ID && is[*wire.Standing](m2) }
 			s.Start(m.ID)
-			s.within(time.Second, "it is vouched for", s.inStage(m.ID, recovery.Vouched))
+			s.within(time.Second, "it is vouched for", s.inStage(m.ID, view.Judged))
 			s.Run(100 * time.Millisecond)
 			m.Kill()
 			s.Net.Blocked = nil
@@ -203,7 +203,7 @@ func TestQuotaThatIsSetAsideIsNotSpentAfterARefounding(t *testing.T) {
 
 func (s *stage) keepRestored(edge unit.NodeID) {
 	s.t.Helper()
-	s.EndFences(edge, true, func(err error) {
+	s.EndFences(edge, func(err error) {
 		if err != nil {
 			s.t.Error(err)
 		}

@@ -21,7 +21,7 @@ func TestAMemberIsNotRemovedOnTheWordOfAMachineThatNeverHeldIt(t *testing.T) {
 				route := raft.Route
 				route.From, route.To = route.To, route.From
 				s.After(0, func() {
-					s.Machines[leader].Do(func() { s.Node(leader).Receive(member, &wire.RaftNotice{Route: route, Gone: true}) })
+					s.Machines[leader].Do(func() { s.Node(leader).Receive(member, &wire.RaftGone{Route: route}) })
 				})
 			}
 			return false

@@ -36,7 +36,7 @@ func (s *stage) cloneAndAddStranger() (original *world.Machine, stranger unit.No
 	})
 	stranger = s.Grow()[0].ID
 	s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
-		notice, ok := m.(*wire.RaftNotice)
+		notice, ok := m.(*wire.RaftTestimony)
 		return ok && to == stranger && notice.Route.Steward == plan.Arbiter
 	}
 	s.Start(stranger)
