@@ -100,7 +100,8 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 		}
 	}
 	post := newBundler(e, c.Self, p)
-	saves := &saves{Env: post}
+	teller := &teller{Env: post}
+	saves := &saves{Env: teller}
 	marks := trail.New(saves, c.Boot.Marks, logs)
 	marks.Believe(planlog.ID, true)
 	e = marks
@@ -140,6 +141,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 		NewMachine:  func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
 	}, p, logs, now.Mono)
 	if err == nil {
+		teller.host = n.host
 		n.noteWitnesses()
 	}
 	return n, err
@@ -196,8 +198,6 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.fromLeader(from, m.Group, m.Term, m)
 	case *wire.BackupsListed:
 		n.fromLeader(from, m.Group, m.Term, m)
-	case *wire.Hearsay:
-		n.host.Hear(m)
 	case *wire.Barred:
 		n.host.Barred(m)
 	case *wire.Redirect:
@@ -227,7 +227,10 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.host.HungUp(from)
 	case *wire.NewPlan:
 		n.hearPlan(m)
-	case *wire.Ship, *wire.Seal, *wire.Fetch, *wire.Discard:
+	case *wire.Ship:
+		n.host.Hear(m.Commits)
+		n.keeper.Receive(n.clock.Mono(), from, m)
+	case *wire.Seal, *wire.Fetch, *wire.Discard:
 		n.keeper.Receive(n.clock.Mono(), from, m)
 	default:
 		if m.Class() == wire.ClassRaft {

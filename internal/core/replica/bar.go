@@ -111,6 +111,7 @@ func (h *Host) Barred(m *wire.Barred) {
 	}
 	if g.reachTerm(m.Term); len(g.roster.Voters) == 1 {
 		g.slot.founded = false
+		g.noticeTwin()
 		g.yieldToTwin()
 	}
 }

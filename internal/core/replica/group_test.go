@@ -320,7 +320,7 @@ func TestOnlyADiskOlderThanTheOrderFounds(t *testing.T) {
 
 func TestALaterFormatIsRefused(t *testing.T) {
 	logs := map[disk.LogID]disk.Contents{replicaLog: {Frames: []disk.Frame{{Data: []byte{15 << 3, 1}}}}}
-	if _, err := Open(Config{}, &plan.Plan{}, logs, 0); !errors.Is(err, codec.ErrUnknown) {
+	if _, err := Open(Config{Env: new(testNode)}, &plan.Plan{}, logs, 0); !errors.Is(err, codec.ErrUnknown) {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -107,10 +107,11 @@ type Host struct {
 	groups  []*Group    // These are the replicas that hold data, sorted by steward.
 	ordered []unit.Time // This process was given the order for the refounded stewards with these FoundedAt.
 
-	hosting   hostingStore
-	hearsay   hearsay
-	started   unit.Time // This process began no later. It is zero until the clock is trusted.
-	heardPlan plan.Rank // This is the newest that a peer has named.
+	hosting      hostingStore
+	hearsay      hearsay
+	started      unit.Time // This process began no later. It is zero until the clock is trusted.
+	markOutdated bool      // The logs are newer than the boot mark, which therefore says nothing of them.
+	heardPlan    plan.Rank // This is the newest that a peer has named.
 
 	takeovers   []time.Duration // By steward.
 	forbearance time.Duration
@@ -126,6 +127,7 @@ type Host struct {
 // It fails only on a log written by a later version of the program.
 func Open(c Config, p *plan.Plan, logs map[disk.LogID]disk.Contents, now unit.Mono) (*Host, error) {
 	h := &Host{Config: c, now: now, wake: unit.Never, backlogAt: now - 1}
+	h.hearsay.untold = map[unit.NodeID][]wire.Group{}
 	h.follow(p)
 	if err := h.recoverHosting(logs[hostingLog]); err != nil {
 		return nil, fmt.Errorf("the log of the node's bars: %w", err)
@@ -264,7 +266,7 @@ func (h *Host) WatchSaves() func() bool {
 // Flush runs timers, applies what is committed, and emits writes and messages.
 // It returns when it next has work to do.
 func (h *Host) Flush() unit.Mono {
-	h.wake = h.spreadHearsay()
+	h.wake = h.saveHearsay()
 	h.writeHosting()
 	for _, s := range h.slots {
 		if s.group != nil {

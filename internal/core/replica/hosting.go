@@ -23,6 +23,7 @@ type Hosting struct {
 	Served   bool           `pb:"2"` // Some steward has served this disk. It has been there for every canvass since.
 	Returns  int            `pb:"3"` // This is the node's plan.Node.Returns, as last seen.
 	Stewards []Acquaintance `pb:"4"`
+	Starts   uint64         `pb:"5"` // Each process counts one more.
 }
 
 // Acquaintance is what a node knows of one generation of a steward.
@@ -41,7 +42,18 @@ type hostingStore struct {
 	written, saved frameCount
 }
 
-func barKey(id unit.StewardID) disk.LogID { return disk.LogID{Kind: disk.Hosting, N: uint32(id)} }
+// barKey is the boot mark's entry for a steward. The log's own has the count of starts.
+func barKey(id unit.StewardID) disk.LogID { return disk.LogID{Kind: disk.Hosting, N: 1 + uint32(id)} }
+
+// countStart also finds out whether some process has run on this disk since the boot mark was last written.
+func (h *Host) countStart() {
+	s, marked := &h.hosting, Hosting{}
+	if entry, found := h.Boot.Marks[hostingLog]; found && codec.Unmarshal(entry, &marked) == nil {
+		h.markOutdated = s.Starts > marked.Starts
+	}
+	s.Starts, s.dirty = max(s.Starts, marked.Starts)+1, true
+	h.Env.Remember(hostingLog, codec.Marshal(&Hosting{Starts: s.Starts}))
+}
 
 // recoverHosting takes in the log as it was found at start. One that is damaged counts as empty, which claims the least.
 func (h *Host) recoverHosting(c disk.Contents) error {
@@ -56,6 +68,7 @@ func (h *Host) recoverHosting(c disk.Contents) error {
 			s.Born = plan.FirstFounding - 1
 		}
 	}
+	h.countStart()
 	wentBack := h.Origin == Foreign || h.Origin == PutBack
 	for id := range unit.StewardID(len(h.plan.Stewards)) {
 		wentBack = wentBack || h.mark(id) == Contradicted

@@ -25,8 +25,8 @@ const (
 	// Each incarnation is above the last by a random step of up to this, so two clones draw different ones.
 	incarnationStep = 1 << 32
 
-	// A replica that has been superseded waits this long before it takes its id back. If it is the
-	// original of a clone, its node will have learned so by then, and stopped.
+	// A replica that has been superseded waits this long before it takes its id back, so that two twins
+	// which both run do not keep the other members busy.
 	supersededPause = time.Second
 )
 
@@ -105,6 +105,7 @@ func (g *Group) learnIncarnation(id wire.ReplicaID, latest wire.Incarnation) {
 // superseded handles word that another process has run this replica, or has at least tried to.
 // This one then lacks whatever that one promised, just as if its disk had been put back.
 func (g *Group) superseded(latest wire.Incarnation) {
+	g.noticeTwin()
 	g.noticeMove(latest)
 	switch g.state {
 	case Recovering:
@@ -114,6 +115,14 @@ func (g *Group) superseded(latest wire.Incarnation) {
 	case Following, Leading:
 		g.yieldToTwin()
 	case Blank, Discarded:
+	}
+}
+
+// noticeTwin takes evidence that another process has run this replica, which shows that any trust in its disk is misplaced.
+func (g *Group) noticeTwin() {
+	if r := &g.store.recovery; r.Suspicion == unsuspected && g.state != Blank {
+		r.Suspicion = unproven
+		g.store.recoveryChanged()
 	}
 }
 

@@ -47,7 +47,7 @@ const contradiction = "its log is older than what this boot had saved"
 func logOf(id unit.StewardID) disk.LogID { return disk.LogID{Kind: disk.Replica, N: uint32(id)} }
 
 func (h *Host) mark(id unit.StewardID) Mark {
-	if h.Mark == nil {
+	if h.Mark == nil || h.markOutdated {
 		return Unmarked
 	}
 	return h.Mark(logOf(id))

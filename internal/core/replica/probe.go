@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -49,6 +50,7 @@ type probe struct {
 	bar            unit.Term // Zero unless the replica is the only voter.
 	began, heardAt unit.Mono
 	asked          bool
+	claimFrame     frameCount // An intact replica asks only once this frame is saved.
 	askedAt, askAt unit.Mono
 
 	live, gone []wire.ReplicaID        // These have answered, with their data or without.
@@ -215,6 +217,7 @@ func (p *probe) testified(m *wire.RaftTestimony) {
 		return
 	}
 	if m.Nonce == p.nonce && p.outbid(m.Bar) {
+		p.g.noticeTwin()
 		p.g.reachTerm(m.Bar.Term)
 		p.g.probe = newProbe(p.g, 0)
 		return
@@ -285,6 +288,15 @@ func (p *probe) unanswered() (ids []wire.ReplicaID) {
 // pursue asks those who have not answered.
 func (p *probe) pursue() {
 	g, now := p.g, p.g.host.now
+	if g.state == Recovering && g.intact() && !p.asked && now >= p.began {
+		// No power loss may make it forget an incarnation or a bar that others have heard, or a higher one would not show a twin.
+		g.reachTerm(p.bar)
+		p.claimFrame = cmp.Or(p.claimFrame, g.store.latestFrame())
+		if p.postpone(0); !g.store.saved(p.claimFrame) {
+			p.askAt = unit.Never
+			return
+		}
+	}
 	if now >= p.began {
 		p.judge()
 	}

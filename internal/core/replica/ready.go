@@ -48,6 +48,9 @@ func (g *Group) release() {
 	if g.election.awaitingDisk && g.store.saved(g.store.termFrame) {
 		g.election.termSaved()
 	}
+	if p := g.probe; p != nil && p.askAt == unit.Never && g.store.saved(p.claimFrame) {
+		p.askAt = g.host.now
+	}
 	g.store.release(g.stepLater)
 }
 

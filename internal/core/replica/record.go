@@ -50,7 +50,7 @@ const (
 	aside                  // It is a copy, a copy of it has run since, or its disk has gone back.
 	declared               // An operator has said that the disk was put back. Only a tombstone has this.
 	unchosen               // A founder has yet to hear that the Arbiter has chosen its disk. Its incarnation is its bid.
-	unproven               // It was founded, or started on a disk that was not bound, and has not recovered since.
+	unproven               // It was founded, started on a disk that was not bound, or heard of a twin, and has not recovered since.
 )
 
 // durable is what a log's records add up to.

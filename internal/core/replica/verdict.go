@@ -77,7 +77,7 @@ func (p *probe) judge() {
 	conclusive := count.blocking || count.allAnswered && len(p.uncanvassed()) == 0 || p.lacksOnlyUnfounded()
 	waited := count.allAnswered || g.host.now >= p.lastCall()
 	wantsFloor := !following || !p.led && p.awaitsLostLog()
-	onTrust := g.intact() && count.quorum && wantsFloor && (!conclusive || !p.outside.satisfied())
+	onTrust := g.intact() && p.asked && count.quorum && wantsFloor && (!conclusive || !p.outside.satisfied())
 	needsWitnesses := onTrust || p.needsWitnesses(count)
 	if needsWitnesses && waited {
 		p.callWitnesses()

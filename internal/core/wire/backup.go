@@ -18,6 +18,8 @@ type Ship struct {
 	Sync    bool           `pb:"8"`  // The backup syncs the parts at once, and sends a Receipt when it has.
 	Fed     bool           `pb:"9"`  // The edge runs, and needs nothing from the copy.
 	Called  bool           `pb:"10"` // The edge has just heard that the backup is Leaving.
+
+	Commits []Commit `pb:"11"` // The edge has witnessed these since its last Ship, and the backup's node bears witness to them too.
 }
 
 // Attempt lets an edge tell answers to its current stream from older ones.

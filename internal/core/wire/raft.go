@@ -97,6 +97,12 @@ type EntryID struct {
 	Index uint64    `pb:"2"`
 }
 
+// Commit is an entry that a steward has committed.
+type Commit struct {
+	Group Group   `pb:"1"`
+	Entry EntryID `pb:"2"`
+}
+
 // Settled is what a replica knows to be committed. It stays true whatever becomes of the replica.
 type Settled struct {
 	Entry  EntryID `pb:"1"`

@@ -4,15 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
 // loseFirstCheckIn clones the only steward machine. The original checks a new edge in, and is powered off before the clone starts.
-// The edge gets no statement from the original, so it is no witness. It may get a standing that names its epoch.
-func (s *stage) loseFirstCheckIn(hearsEpoch bool) (added unit.NodeID) {
+// The edge gets no statement from the original, so it is no witness. It does get a standing that names its epoch.
+func (s *stage) loseFirstCheckIn() (added unit.NodeID) {
 	s.edit(addEdge)
 	s.Run(time.Second)
 	id := s.Plan().Hosts()[0]
@@ -33,7 +32,7 @@ func (s *stage) loseFirstCheckIn(hearsEpoch bool) (added unit.NodeID) {
 			standing, ok := part.(*wire.Standing)
 			namesEpoch := to == added && ok && standing.Epoch != 0
 			checkedIn = checkedIn || namesEpoch
-			lost = lost || to == added && is[*wire.Statement](part) || namesEpoch && !hearsEpoch
+			lost = lost || to == added && is[*wire.Statement](part)
 		}
 		return lost
 	}
@@ -47,16 +46,15 @@ func (s *stage) loseFirstCheckIn(hearsEpoch bool) (added unit.NodeID) {
 	return added
 }
 
-func TestKnownIssueAnEdgeThatHeardAnEpochWhichItsStewardLostIsNotCheckedIn(t *testing.T) {
-	knownBreach(t, func() *topology.Topology { return oneLinkWith(1) }, refused, func(s *stage, hearsEpoch bool) {
-		added := s.loseFirstCheckIn(hearsEpoch)
-		s.promise(s.Await(time.Minute, tick, s.ready(added)), refused, "the edge still waits to be checked in")
+func TestAnEdgeThatHeardAnEpochWhichItsStewardLostIsCheckedIn(t *testing.T) {
+	forgetful(t, 1, func(s *stage) {
+		s.within(10*time.Second, "the edge is ready", s.ready(s.loseFirstCheckIn()))
 	})
 }
 
 func TestARestartChecksInAnEdgeThatHeardAnEpochWhichItsStewardLost(t *testing.T) {
 	forgetful(t, 1, func(s *stage) {
-		added := s.loseFirstCheckIn(true)
+		added := s.loseFirstCheckIn()
 		s.Machines[added].Kill()
 		s.Start(added)
 		s.within(10*time.Second, "the edge is ready", s.ready(added))

@@ -1,23 +1,34 @@
 package rig_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
-
-	"headroom/internal/config/topology"
 )
 
-// See journal/bug-one-reboot-stops-a-steward-whose-minority-is-dark.md.
-func TestKnownIssueOneRebootedMemberOfFiveWaitsWhileTwoAreDark(t *testing.T) {
-	knownBreach(t, func() *topology.Topology { return oneLinkWith(5) }, refused, func(s *stage, twoAreDark bool) {
+func TestOneRebootedMemberOfFiveGoesOnWhileTwoAreDark(t *testing.T) {
+	forgetful(t, 5, func(s *stage) {
 		members := s.Plan().Hosts()
-		if s.Machines[members[4]].PowerOff(); twoAreDark {
-			s.Machines[members[3]].PowerOff()
-		}
+		s.cutPower(members[3:])
 		s.Run(time.Minute)
 		s.Machines[members[0]].PowerOff()
 		s.Start(members[0])
-		s.Run(time.Minute)
-		s.promise(s.admitsMost(holder), refused, "a majority with whole disks grants nothing")
+		s.obtain(3*time.Second, "a majority with trusted disks grants", holder, s.request("out", most, time.Hour))
 	})
+}
+
+func TestAnEdgeServesWithinThreeSecondsOfABlackoutThatLeavesABareMajority(t *testing.T) {
+	t.Parallel()
+	for _, machines := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint(machines), func(t *testing.T) {
+			forgetful(t, machines, func(s *stage) {
+				booked := s.bookMost()
+				s.cutPower(s.Others())
+				s.startAll(append(s.Plan().Hosts()[machines/2:], holder, rival)...)
+				s.within(3*time.Second, "the holder is ready", s.ready(holder))
+				s.expectOrdinary(holder, []string{booked.ID})
+				s.expectNoRoom()
+			})
+		})
+	}
 }

@@ -1,0 +1,26 @@
+package node
+
+import (
+	"headroom/internal/core/env"
+	"headroom/internal/core/replica"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// teller is an Env that adds to the edge's shipments what it has lately witnessed of its stewards.
+type teller struct {
+	env.Env
+	host *replica.Host
+}
+
+// Send implements env.Env.
+func (t *teller) Send(to unit.NodeID, m wire.Message) {
+	if ship, ok := m.(*wire.Ship); ok && t.host != nil {
+		if commits := t.host.Tell(to); commits != nil {
+			told := *ship
+			told.Commits = commits
+			m = &told
+		}
+	}
+	t.Env.Send(to, m)
+}
