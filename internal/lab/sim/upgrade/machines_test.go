@@ -78,3 +78,17 @@ func TestAnEdgeInDoubtKeepsWhatItHasRestored(t *testing.T) {
 		})
 	}
 }
+
+// In 36f29d99-restoring, e0 lost power on a disk that is not trusted, and e1 lost its disk. The others were stopped
+// cleanly. Each of the two was then started alone, and stopped before it had heard from any backup.
+func TestAStartThatWasStillRestoringBreaksAfterTheUpgrade(t *testing.T) {
+	c := unpack(t, "36f29d99-restoring")
+	c.restart((*world.Machine).PowerOff)
+	for id, broke := range []bool{true, true, false} {
+		c.expectListed(unit.NodeID(id), broke)
+		c.expectEvents(unit.NodeID(id))
+		if fences := c.node(unit.NodeID(id)).Edge().Fences; (len(fences) == 1) != broke {
+			t.Errorf("e%d has the fences %+v", id, fences)
+		}
+	}
+}
