@@ -100,9 +100,9 @@ func TestABrowserSignsInToThePageOverTLS(t *testing.T) {
 	identity, err := tls.X509KeyPair(pem, pem)
 	check(t, err)
 	key := sha256.Sum256(identity.Leaf.RawSubjectPublicKeyInfo)
-	profile, err := os.MkdirTemp("", "headroom-browser")
+	profile, err := os.MkdirTemp("", "headroom-browser") //nolint:usetesting // The browser's helpers may still write there, which must not fail the test.
 	check(t, err)
-	t.Cleanup(func() { _ = os.RemoveAll(profile) }) // The browser's helpers may still be writing there.
+	t.Cleanup(func() { _ = os.RemoveAll(profile) })
 
 	b := openPage(t, "https://"+edge.address, "--user-data-dir="+profile, "--ignore-certificate-errors-spki-list="+base64.StdEncoding.EncodeToString(key[:]))
 	b.shows("This edge needs a token")
