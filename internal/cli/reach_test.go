@@ -43,17 +43,15 @@ func TestAnEarlierMaxTTLIsDatedOnlyOnceEveryNodeHasTheLower(t *testing.T) {
 	}
 }
 
-func TestNoDateIsProposedToNodesThatWouldDropIt(t *testing.T) {
-	for features, want := range map[plan.Features]bool{plan.BaseFeatures: false, plan.SupportedFeatures: true} {
-		e, a := newScriptedEdge(t)
-		lowered, _, err := placement.Change(e.plan, parseTopology(t, strings.Replace(oneEdge, "1h", "1m", 1)), 1)
-		if err != nil {
-			t.Fatal(err)
-		}
-		e.plan = lowered
-		serveStatus(t, a, scriptedStatus{steward: func() *v1.Steward { return &v1.Steward{PlanVersion: uint32(lowered.Version)} }})
-		if err := a.dateReach(lowered, &v1.GetPlanResponse{SupportedFeatures: uint32(features)}); err != nil || (e.plan != lowered) != want {
-			t.Errorf("with feature version %d it made version %d from %d, and gave %v", features, e.plan.Version, lowered.Version, err)
-		}
+func TestALoweredMaxTTLIsDatedByAChangeOfItsOwn(t *testing.T) {
+	e, a := newScriptedEdge(t)
+	lowered, _, err := placement.Change(e.plan, parseTopology(t, strings.Replace(oneEdge, "1h", "1m", 1)), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	e.plan = lowered
+	serveStatus(t, a, scriptedStatus{steward: func() *v1.Steward { return &v1.Steward{PlanVersion: uint32(lowered.Version)} }})
+	if err := a.dateReach(lowered, &v1.GetPlanResponse{}); err != nil || e.plan.ReachEnds == 0 {
+		t.Errorf("it made version %d from %d, and gave %v", e.plan.Version, lowered.Version, err)
 	}
 }
