@@ -2,6 +2,7 @@
 package call
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -197,4 +198,9 @@ type Page struct {
 	// After is where ListEvents goes on from. List sets it on its first page only: the events after it
 	// include every change that the listing may have missed.
 	After EventCursor
+}
+
+// Invalidf returns the answer to a request that is wrong in itself.
+func Invalidf(format string, args ...any) *Answer {
+	return &Answer{Outcome: Invalid, Cause: fmt.Sprintf(format, args...)}
 }

@@ -155,7 +155,7 @@ func (q *quota) report(now unit.Mono, a *account, further bool) {
 	r := &wire.Report{Group: a.Group, Epoch: a.epoch, Run: q.head().Run, EndFences: q.fenceOrder(a)}
 	r.Promise = q.promise(a)
 	if a.offering {
-		r.Closing = q.edge.offer(a)
+		r.Closing = &wire.Closing{Keep: *a.keep(func(s *share) unit.Kbps { return s.used }), From: q.closing.From, Lasts: q.closing.Lasts}
 	}
 	r.Pos = max(q.log.Synced(), a.gate) // Synced by the time the report leaves, and is past the releases behind its returns.
 	// A renewal that is nearly due rides on an urgent report, which is answered anyway.
@@ -176,11 +176,11 @@ func (q *quota) report(now unit.Mono, a *account, further bool) {
 		r.Header = a.end.Next(now, renew || urgent)
 	}
 	if renew || r.Header.Full {
-		r.Condition = q.edge.condition(a)
+		r.Condition = q.conditionFor(a)
 	}
 	switch {
 	case r.Header.Full:
-		r.States = q.edge.linkStates(a)
+		r.States = q.edge.linkStates(a.Group.Steward)
 		a.lines.Restate(len(a.shares))
 	case renew:
 		q.pacer.Spend(work.Cost(len(a.shares)) * work.Glance)
@@ -285,5 +285,5 @@ func (q *quota) hearStatement(from unit.NodeID, m *wire.Statement) {
 	if !a.checkedIn {
 		q.welcome(a)
 	}
-	q.settle(a)
+	q.trySettle(a)
 }

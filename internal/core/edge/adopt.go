@@ -5,18 +5,16 @@ import (
 	"slices"
 
 	"headroom/internal/core/edge/contact"
-	"headroom/internal/core/edge/start"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
+	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
 )
 
 // A new plan is compared with the shares in slices, while the edge goes on under the old one, as it would
 // if the plan had come a little later. One step then makes just the changes that were found. So nothing
 // else ever sees a mixture of two plans.
-
-// promptAdoption is enough work to adopt a usual plan in the step that brings it.
-const promptAdoption = 400 * work.Change
 
 // adoption is a plan that the edge is getting ready for.
 type adoption struct {
@@ -40,46 +38,8 @@ type linkChange struct {
 	nest    []*share      // It has the link's share and then one for each limit, if there are any.
 }
 
-// setPlan begins to adopt a plan, which must already be saved.
-func (e *Edge) setPlan(p *plan.Plan) { e.adoption = e.newAdoption(p) }
-
-// adopt gives the adoption a turn, and returns the plan that the node is to follow.
-func (e *Edge) adopt() *plan.Plan {
-	if a := e.adoption; a != nil && e.log.Sealed() {
-		return a.plan // A run that has ended stays as it is.
-	}
-	for turn := e.pacer.LongTurn(promptAdoption); e.adoption != nil && turn.Lasts(); {
-		if a := e.adoption; a.prepare() {
-			if !turn.Fresh() { // The switch and the report that follows it leave no room for a slice.
-				break
-			}
-			e.adoption = nil
-			e.shipper.SetPlan(a.plan)
-			e.switchTo(a)
-		}
-	}
-	for turn := e.pacer.Turn(); e.dropped.Len() > 0 && turn.Lasts(); {
-		e.pacer.Spend(work.Lookup)
-		if s := e.dropped.Pop(); e.quota.shares[s.link] == s {
-			delete(e.quota.shares, s.link)
-		}
-	}
-	return e.plan
-}
-
-// bindPlan makes the shares and routes follow the present plan at once, for an edge that is not serving yet.
-func (e *Edge) bindPlan() {
-	a := e.newAdoption(e.plan)
-	for !a.prepare() {
-	}
-	e.switchTo(a)
-	if e.adoption != nil { // It has compared itself with shares that may just have changed.
-		e.adoption = e.newAdoption(e.adoption.plan)
-	}
-}
-
-func (e *Edge) newAdoption(p *plan.Plan) *adoption {
-	a := &adoption{plan: p, self: e.self, shares: e.quota.shares, share: e.quota.share, pacer: &e.pacer, limitsOn: map[unit.LinkID][]*plan.Limit{}}
+func (q *quota) newAdoption(p *plan.Plan) *adoption {
+	a := &adoption{plan: p, self: q.self, shares: q.shares, share: q.share, pacer: q.pacer, limitsOn: map[unit.LinkID][]*plan.Limit{}}
 	a.prepare = work.InOrder(
 		work.Count(len(p.Limits), func(i int) {
 			a.pacer.Spend(work.Lookup)
@@ -99,7 +59,7 @@ func (e *Edge) newAdoption(p *plan.Plan) *adoption {
 
 // mayHold reports whether the edge needs an account for a link.
 func (a *adoption) mayHold(link unit.LinkID) bool {
-	return start.MayHold(&a.plan.Links[link], a.self) || a.shares[link] != nil
+	return contact.MayHold(&a.plan.Links[link], a.self) || a.shares[link] != nil
 }
 
 // compareLink notes a link if the plan changes it. The shares that it makes have no account yet, and so take no part.
@@ -138,56 +98,50 @@ func (c *linkChange) changesNothing(p *plan.Plan) bool {
 func (s *share) limits() []*share { return s.nest[min(1, len(s.nest)):] }
 
 // switchTo makes a plan the present one.
-func (e *Edge) switchTo(a *adoption) {
-	e.plan, e.quota.plan = a.plan, a.plan
-	if a.plan.Rank().After(e.state.Plan) {
-		e.state.Plan, e.state.Trusted = a.plan.Rank(), start.Distrust(a.plan, e.self) == ""
-		e.records.saveState()
-	}
-	e.usage.Rerank()
+func (q *quota) switchTo(a *adoption, use *usage.Table) {
+	q.plan = a.plan
 	for i := range a.changes { // Links may swap their names, so all the old ones go first.
-		if c := &a.changes[i]; c.renames() && e.linkIDs[c.share.name] == c.share.link {
-			delete(e.linkIDs, c.share.name)
+		if c := &a.changes[i]; c.renames() && q.linkIDs[c.share.name] == c.share.link {
+			delete(q.linkIDs, c.share.name)
 		}
 	}
-	dropped := e.dropped.Len()
+	dropped := q.dropped.Len()
 	for i := range a.changes {
-		e.changeLink(&a.changes[i])
+		q.changeLink(&a.changes[i], use)
 	}
-	for _, account := range e.quota.accounts {
-		if e.dropped.Len() > dropped {
+	for _, account := range q.accounts {
+		if q.dropped.Len() > dropped {
 			account.shares = slices.DeleteFunc(account.shares, func(s *share) bool { return s.account == nil })
 		}
-		if account.Group.Generation != e.plan.Stewards[account.Group.Steward].Generation {
-			account.refound(contact.New(e.plan, e.self, account.Group.Steward, nil))
+		if account.Group.Generation != q.plan.Stewards[account.Group.Steward].Generation {
+			account.refound(contact.New(q.plan, q.self, account.Group.Steward, nil))
 		}
-		account.end.Resync(e.clock.Mono())
+		account.end.Resync(q.clock.Mono())
 		account.wake, account.renewAt = 0, 0 // A renewal says which plan the edge follows.
 	}
-	e.quota.touchAll()
-	e.bindLinkStates()
+	q.touchAll()
 }
 
 func (c *linkChange) renames() bool {
 	return c.share.leaving != c.leaving || c.share.name != c.planned.Name
 }
 
-func (e *Edge) changeLink(c *linkChange) {
+func (q *quota) changeLink(c *linkChange, use *usage.Table) {
 	s := c.share
-	e.pacer.Spend(work.Lookup * work.Cost(1+len(c.limits)))
+	q.pacer.Spend(work.Lookup * work.Cost(1+len(c.limits)))
 	if c.renames() && !c.leaving {
-		e.pacer.Spend(work.Lookup)
-		e.linkIDs[c.planned.Name] = s.link
+		q.pacer.Spend(work.Lookup)
+		q.linkIDs[c.planned.Name] = s.link
 	}
 	s.leaving, s.name, s.capacity, s.sharers = c.leaving, c.planned.Name, c.planned.Capacity, len(c.planned.Sharers)
 	s.reuses = c.planned.Reuses
 	if s.account == nil {
-		e.quota.openAccount(c.planned.Steward).add(s)
+		q.openAccount(c.planned.Steward).add(s)
 	}
 	for _, old := range s.limits() {
 		if !slices.Contains(c.nest, old) {
 			old.account = nil
-			e.dropped.Push(old)
+			q.dropped.Push(old)
 		}
 	}
 	s.nest, s.band, s.standby, s.standbyWanted = c.nest, 0, 0, 0
@@ -198,10 +152,29 @@ func (e *Edge) changeLink(c *linkChange) {
 		}
 		planned := c.limits[i]
 		limit.name, limit.leaving, limit.band, limit.standby, limit.standbyWanted = s.name, s.leaving, 0, 0, 0
-		limit.capacity, limit.rank, limit.class = planned.Capacity, planned.Class, e.plan.Classes[planned.Class].Name
-		limit.used = e.usage.Use(e.usage.Link(s.link), limit.rank)
+		limit.capacity, limit.rank, limit.class = planned.Capacity, planned.Class, q.plan.Classes[planned.Class].Name
+		limit.used = use.Use(use.Link(s.link), limit.rank)
 	}
 	s.sizeBands()
 }
 
 func (a *account) add(s *share) { s.account, a.shares = a, append(a.shares, s) }
+
+// forgetDropped does a slice of forgetting the limits that the plan no longer has.
+func (q *quota) forgetDropped() {
+	for turn := q.pacer.Turn(); q.dropped.Len() > 0 && turn.Lasts(); {
+		q.pacer.Spend(work.Lookup)
+		if s := q.dropped.Pop(); q.shares[s.link] == s {
+			delete(q.shares, s.link)
+		}
+	}
+}
+
+// markDown marks the shares of the links that are down.
+func (q *quota) markDown(states []wire.LinkState) {
+	for _, state := range states {
+		if s := q.shares[state.Link]; s != nil {
+			s.down = state.DownIn(q.plan)
+		}
+	}
+}

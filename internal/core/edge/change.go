@@ -6,7 +6,6 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/edge/record"
-	"headroom/internal/core/unit"
 )
 
 // This file holds the handlers of the requests that change reservations.
@@ -43,181 +42,153 @@ func hashRoute(path string, links []string) uint64 {
 	return sum
 }
 
-func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
-	k, asked, now := book.KeyOf(r.ID), fingerprint(r), e.clock.Now()
-	entry, state := e.find(k)
+func (d *desk) reserve(r *call.Request, patient bool) *call.Answer {
+	k, asked, now := book.KeyOf(r.ID), fingerprint(r), d.clock.Now()
+	entry, state := d.find(k)
 	if state == book.Live && repeatsReserve(r, asked, &entry) {
-		return e.reaffirm(r.ID, k, &entry)
+		return d.reaffirm(r.ID, k, &entry)
 	}
-	r = e.withoutRemovedPath(r, "")
-	if _, known := e.plan.ClassNamed(r.Class); !known {
-		return e.outsidePlan("the topology has no class %.130q", r.Class)
+	r = d.withoutRemovedPath(r, "")
+	if _, known := d.router.plan.ClassNamed(r.Class); !known {
+		return d.outsidePlan("the topology has no class %.130q", r.Class)
 	}
-	choices, refusal := e.listChoices(r, &defaults{
-		entry: book.Entry{Began: now, Expires: now.Add(r.TTL), Terms: asked, Revision: admittedAs(r, e.revisionTime())}, class: r.Class, owner: r.Owner,
+	choices, refusal := d.listChoices(r, &defaults{
+		entry: book.Entry{Began: now, Expires: now.Add(r.TTL), Terms: asked, Revision: admittedAs(r, d.revisionTime())}, class: r.Class, owner: r.Owner,
 	})
 	switch {
 	case refusal != nil:
 		return refusal
-	case r.TTL > e.plan.MaxTTL:
-		return e.outsidePlan("ttl %v is above max_ttl, %v", r.TTL, e.plan.MaxTTL)
+	case r.TTL > d.router.plan.MaxTTL:
+		return d.outsidePlan("ttl %v is above max_ttl, %v", r.TTL, d.router.plan.MaxTTL)
 	case state == book.Live:
 		return &exists
-	case r.Revision != 0 && (state == book.Dead || !e.state.Breaks.Gaps.Admitted(r.Revision)):
-		return e.absent(r, state) // The log has had this reservation, so it has ended.
+	case r.Revision != 0 && (state == book.Dead || !d.mode().gaps.Admitted(r.Revision)):
+		return d.absent(r, state) // The log has had this reservation, so it has ended.
 	case state == book.Dead:
 		return &ended
-	case e.crowded():
-		return e.outOfMemory()
+	case d.crowded():
+		return d.outOfMemory()
 	}
-	e.replaced = holding{}
-	c, refusal := e.choose(k, choices, &e.replaced, book.Entry{}, patient)
+	d.replaced = holding{}
+	c, refusal := d.choose(k, choices, &d.replaced, book.Entry{}, patient)
 	if refusal != nil {
 		return refusal
 	}
-	e.admits++
-	e.admitted += c.rate
-	e.put(k, c, &e.replaced, book.Entry{}, call.Admitted)
-	return e.describe(r.ID, k, &c.entry)
+	d.admits++
+	d.admitted += c.rate
+	d.admit(k, &c.change, &d.replaced, book.Entry{}, call.Admitted)
+	return d.describe(r.ID, k, &c.entry)
 }
 
-func (e *Edge) release(r *call.Request) *call.Answer {
+func (d *desk) release(r *call.Request) *call.Answer {
 	k := book.KeyOf(r.ID)
-	switch entry, state := e.book.Find(k); {
+	switch entry, state := d.book.Find(k); {
 	case state != book.Live:
-		if refusal := e.countUnknown(); refusal != nil {
+		if refusal := d.countUnknown(); refusal != nil {
 			return refusal
 		}
-		e.endID(k) // Even an id that is dead already stays so for a minute from this answer.
+		d.endID(k) // Even an id that is dead already stays so for a minute from this answer.
 	case !means(r, &entry): // The reservation that it names is not live, and another has the id.
-	case e.expired(entry): // Clients have seen it end already, although its bandwidth was not yet freed.
-		e.end(k, entry, call.Expired, e.deadUntil())
+	case d.expired(entry): // Clients have seen it end already, although its bandwidth was not yet freed.
+		d.free(k, entry, call.Expired, d.deadUntil())
 	default:
-		e.end(k, entry, call.Released, e.deadUntil())
+		d.free(k, entry, call.Released, d.deadUntil())
 	}
 	return &done
 }
 
-// endID leaves a tombstone for an id that is not live.
-func (e *Edge) endID(k book.Key) {
-	until := e.deadUntil()
-	e.End(k, until)
-	e.records.Encoder.End(k, until)
-}
-
-// deadUntil is how long an id that ends now must stay dead.
-func (e *Edge) deadUntil() unit.Time {
-	if !e.clock.Trusted() {
-		return undated
-	}
-	return e.clock.Now().Add(call.DeadTime)
-}
-
-// dateTombstone gives a time to one that was made while the clock was not trusted.
-func (e *Edge) dateTombstone() (done bool) {
-	k := e.undated[0]
-	if _, state := e.book.Find(k); state == book.Dead {
-		e.endID(k)
-	}
-	e.undated = e.undated[1:]
-	if len(e.undated) == 0 {
-		e.undated = nil
-	}
-	return e.undated == nil
-}
-
-func (e *Edge) extend(r *call.Request) *call.Answer {
-	now := e.clock.Now()
+func (d *desk) extend(r *call.Request) *call.Answer {
+	now := d.clock.Now()
 	switch {
 	case (r.TTL == 0) == (r.Until == 0):
-		return invalid("give a ttl or a time to expire at, but not both")
-	case r.TTL > e.plan.MaxTTL:
-		return e.outsidePlan("ttl %v is above max_ttl, %v", r.TTL, e.plan.MaxTTL)
-	case e.clock.Trusted() && r.Until > now.Add(e.plan.MaxTTL):
-		return e.outsidePlan("the time to expire at is more than max_ttl, %v, from now", e.plan.MaxTTL)
+		return call.Invalidf("give a ttl or a time to expire at, but not both")
+	case r.TTL > d.router.plan.MaxTTL:
+		return d.outsidePlan("ttl %v is above max_ttl, %v", r.TTL, d.router.plan.MaxTTL)
+	case d.clock.Trusted() && r.Until > now.Add(d.router.plan.MaxTTL):
+		return d.outsidePlan("the time to expire at is more than max_ttl, %v, from now", d.router.plan.MaxTTL)
 	}
 	k := book.KeyOf(r.ID)
-	old, state := e.find(k)
+	old, state := d.find(k)
 	if state != book.Live {
-		return e.absent(r, state)
+		return d.absent(r, state)
 	}
-	if refusal := e.mistaken(r, &old); refusal != nil {
+	if refusal := d.mistaken(r, &old); refusal != nil {
 		return refusal
 	}
-	c, until := e.choiceFrom(k, old), r.Until
+	c, until := d.choiceFrom(k, old), r.Until
 	if r.TTL > 0 {
-		if refusal := e.untimely(c); refusal != nil {
+		if refusal := d.untimely(c); refusal != nil {
 			return refusal // There is no telling whether it already has that long to run.
 		}
 		until = now.Add(r.TTL)
 	}
 	c.entry.Expires = max(old.Expires, until)
-	return e.change(r, k, e.choices[:1], old, false)
+	return d.change(r, k, d.choices[:1], old, false)
 }
 
-func (e *Edge) modify(r *call.Request, patient bool) *call.Answer {
+func (d *desk) modify(r *call.Request, patient bool) *call.Answer {
 	switch {
 	case r.Class != "" || r.Owner != "":
-		return invalid("a reservation's class and owner cannot be changed")
+		return call.Invalidf("a reservation's class and owner cannot be changed")
 	case r.LeaveGroup && r.Group != "":
-		return invalid("give a group or leave the group, not both")
+		return call.Invalidf("give a group or leave the group, not both")
 	case r.Rate == 0 && r.Path == "" && len(r.Links) == 0 && r.Group == "" && !r.LeaveGroup && len(r.Options) == 0:
-		return invalid("give a rate above zero, a path, links, a group or options")
+		return call.Invalidf("give a rate above zero, a path, links, a group or options")
 	}
 	k := book.KeyOf(r.ID)
-	old, state := e.find(k)
-	d := defaults{entry: book.Entry{Rate: 1}, route: &route{Names: &record.Names{}}} // These let the request be checked even if the id is not live.
+	old, state := d.find(k)
+	given := defaults{entry: book.Entry{Rate: 1}, route: &route{Names: &record.Names{}}} // These let the request be checked even if the id is not live.
 	if state == book.Live {
-		_, group, owner := book.Split(e.book.Text(k), &old)
-		d = defaults{entry: old, route: e.routeOf(&old), owner: string(owner)}
-		d.class = d.route.Class
+		_, group, owner := book.Split(d.book.Text(k), &old)
+		given = defaults{entry: old, route: d.router.routeOf(&old), owner: string(owner)}
+		given.class = given.route.Class
 		if !r.LeaveGroup {
-			d.group = string(group)
+			given.group = string(group)
 		}
 	}
-	r = e.withoutRemovedPath(r, d.route.Path)
-	choices, refusal := e.listChoices(r, &d)
+	r = d.withoutRemovedPath(r, given.route.Path)
+	choices, refusal := d.listChoices(r, &given)
 	switch {
 	case refusal != nil:
 		return refusal
 	case state != book.Live:
-		return e.absent(r, state)
+		return d.absent(r, state)
 	}
-	if choices, refusal = e.order(r, k, choices, old); refusal != nil {
+	if choices, refusal = d.order(r, k, choices, old); refusal != nil {
 		return refusal
 	}
-	return e.change(r, k, choices, old, patient)
+	return d.change(r, k, choices, old, patient)
 }
 
 // change replaces a live reservation with the first choice that fits, or leaves it as it is.
-func (e *Edge) change(r *call.Request, k book.Key, choices []choice, old book.Entry, patient bool) *call.Answer {
-	if e.router.outdated && !e.routeOf(&old).named {
+func (d *desk) change(r *call.Request, k book.Key, choices []choice, old book.Entry, patient bool) *call.Answer {
+	if d.router.outdated && !d.router.routeOf(&old).named {
 		return &planBehind // A new route would have the older plan's names.
 	}
-	e.replaced = e.holdingOf(e.book.Text(k), &old)
+	d.replaced = d.holdingOf(d.book.Text(k), &old)
 	for i := range choices {
-		choices[i].followPath(&e.replaced, old)
+		choices[i].followPath(&d.replaced, old)
 	}
-	if e.routeOf(&old).astray {
+	if d.router.routeOf(&old).astray {
 		putStrandedLast(choices)
 	}
-	c, refusal := e.choose(k, choices, &e.replaced, old, patient)
+	c, refusal := d.choose(k, choices, &d.replaced, old, patient)
 	switch {
 	case refusal != nil:
 		return refusal
-	case e.changesNothing(k, c, old):
-		return e.describe(r.ID, k, &old)
+	case d.changesNothing(k, c, old):
+		return d.describe(r.ID, k, &old)
 	}
-	movesFirst := c.sentHome && c.holdsAllOf(e.book.Text(k), &old)
+	movesFirst := c.sentHome && c.holdsAllOf(d.book.Text(k), &old)
 	if movesFirst {
-		e.announceMove(k, c, old)
+		d.announceMove(k, c, old)
 	}
 	if r.Op == call.Modify {
-		e.revise(r, k, c, &old)
+		d.revise(r, k, c, &old)
 	}
-	e.put(k, c, &e.replaced, old, call.Changed)
+	d.admit(k, &c.change, &d.replaced, old, call.Changed)
 	if c.sentHome && !movesFirst {
-		e.announceMove(k, c, c.entry)
+		d.announceMove(k, c, c.entry)
 	}
-	return e.describe(r.ID, k, &c.entry)
+	return d.describe(r.ID, k, &c.entry)
 }

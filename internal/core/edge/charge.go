@@ -6,12 +6,34 @@ import (
 	"headroom/internal/core/invariant"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
-	"headroom/internal/core/work"
 )
 
 // This file keeps the shares' use in step with the book. A share's use is always the sum of the rates
 // of the entries that cross it, with each group counted once.
-// Every change to an entry goes through put or end, which also record it.
+// Every change to an entry goes through Admit, Restate or Free, which also record it.
+
+// charged is the edge's reservations, with the shares that they are charged to.
+type charged struct {
+	*recorder
+	quota  *quota
+	router *router
+	usage  *usage.Table
+}
+
+// newCharged charges every live entry. It reads them all at once, so it is for starts only.
+func newCharged(rec *recorder, q *quota, rt *router) *charged {
+	rec.each(func(_ book.Key, text []byte, entry book.Entry) { rt.enlist(text, &entry) })
+	q.recharge(rt.usage)
+	return &charged{recorder: rec, quota: q, router: rt, usage: rt.usage}
+}
+
+// change is a reservation as it is about to stand.
+type change struct {
+	holding
+	entry    book.Entry // Its rate and route are set only when it is admitted.
+	text     []byte
+	sentHome bool // The edge chose its route, to follow the path.
+}
 
 // holding is what a reservation takes of its links. The zero holding takes nothing.
 type holding struct {
@@ -25,9 +47,9 @@ func (h *holding) member() usage.Member {
 }
 
 // holdingOf returns what a live entry takes.
-func (e *Edge) holdingOf(text []byte, entry *book.Entry) holding {
+func (b *charged) holdingOf(text []byte, entry *book.Entry) holding {
 	_, name, _ := book.Split(text, entry)
-	return holding{route: e.routeOf(entry), rate: entry.Rate, group: e.groupNamed(name)}
+	return holding{route: b.router.routeOf(entry), rate: entry.Rate, group: b.groupNamed(name)}
 }
 
 // rateOn is the reservation's own rate on a share, whatever its group takes.
@@ -54,123 +76,54 @@ func (h *holding) more(s *share, was *holding) unit.Kbps {
 	return max(0, h.rate-h.group.charge(s, was)) - was.frees(s)
 }
 
-// put admits a choice that fits, in place of old, which is zero for a new reservation.
-func (e *Edge) put(k book.Key, c *choice, was *holding, old book.Entry, kind call.EventKind) {
+// admit admits a choice that fits, in place of old, which is zero for a new reservation.
+func (b *charged) admit(k book.Key, c *change, was *holding, old book.Entry, kind call.EventKind) {
 	for _, s := range c.route.shares {
 		more := c.more(s, was)
 		if c.sentHome && c.rate <= old.Rate && more > 0 {
-			s.used += more // The policy must not take a move for a surge of requests.
-			e.quota.touch(s)
+			b.quota.moveIn(s, more)
 		} else {
-			e.quota.use(s, k, more)
+			b.quota.use(s, k, more)
 		}
 		invariant.Check(s.covers(0), "whatever is admitted fits the quota")
 	}
 	if was.route != nil && was.route != c.route {
 		for _, s := range was.route.shares {
 			if !c.route.crosses(s) {
-				e.quota.use(s, k, -was.frees(s))
+				b.quota.use(s, k, -was.frees(s))
 			}
 		}
 	}
-	e.store(k, c, was, old, kind)
+	b.restate(k, c, was, old, kind)
 }
 
-// store puts a choice into the book in place of old, once the shares have been charged for it.
-func (e *Edge) store(k book.Key, c *choice, was *holding, old book.Entry, kind call.EventKind) {
-	c.entry.Rate, c.entry.Route = c.rate, e.routes.file(c.route).number
-	e.enlist(c.text, &c.entry)
+// restate puts a choice into the book in place of old, once the shares have been charged for it.
+func (b *charged) restate(k book.Key, c *change, was *holding, old book.Entry, kind call.EventKind) {
+	c.entry.Rate, c.entry.Route = c.rate, b.routes.file(c.route).number
+	b.router.enlist(c.text, &c.entry)
 	if old.Rate != 0 {
-		e.delist(was, &old)
+		b.router.delist(was.member(), &old)
 	}
-	e.book.PutBytes(k, c.text, c.entry)
-	e.records.recordEvent(k, book.Event{Kind: kind}, c.text, c.entry, c.route.Names)
+	b.book.PutBytes(k, c.text, c.entry)
+	b.recordEvent(k, book.Event{Kind: kind}, c.text, c.entry, c.route.Names)
 }
 
-// end frees what a live entry takes, and leaves its id dead until the given time.
-func (e *Edge) end(k book.Key, entry book.Entry, kind call.EventKind, until unit.Time) {
-	text, r := e.book.Text(k), e.routeOf(&entry)
-	was := e.holdingOf(text, &entry)
+// free frees what a live entry takes, and leaves its id dead until the given time.
+func (b *charged) free(k book.Key, entry book.Entry, kind call.EventKind, until unit.Time) {
+	text, r := b.book.Text(k), b.router.routeOf(&entry)
+	was := b.holdingOf(text, &entry)
 	for _, s := range r.shares {
 		if was.group.exists() {
-			e.quota.use(s, k, -was.frees(s))
+			b.quota.use(s, k, -was.frees(s))
 		} else {
-			e.quota.vacate(s, entry.Rate)
+			b.quota.vacate(s, entry.Rate)
 		}
 	}
 	if until != undated { // Quick changes take a revision ahead of the clock, and the id's next holder must begin above it.
-		until = max(until, min(entry.Revised().Passed(), until.Add(e.plan.MaxTTL)))
+		until = max(until, min(entry.Revised().Passed(), until.Add(b.router.plan.MaxTTL)))
 	}
 	v := book.Event{Kind: kind, Until: until}
-	e.records.recordEvent(k, v, text, entry, r.Names)
-	e.delist(&was, &entry)
-	e.End(k, until)
-}
-
-// enlist counts an entry on its route and its links.
-func (e *Edge) enlist(text []byte, entry *book.Entry) {
-	r := e.routeOf(entry)
-	r.span.Number = uint32(r.number)
-	before := r.span.Load()
-	_, name, _ := book.Split(text, entry)
-	e.usage.Add(usage.Member{Group: groupKey(name), Span: r.span, Rate: entry.Rate})
-	e.tally(r, entry, 1, before)
-}
-
-// delist undoes enlist, for an entry that is still in the book.
-func (e *Edge) delist(was *holding, entry *book.Entry) {
-	r := e.routeOf(entry)
-	before := r.span.Load()
-	e.usage.Remove(was.member())
-	e.tally(r, entry, -1, before)
-	if r.live == 0 {
-		r.move = nil
-	}
-	e.routes.forgetUnused(r)
-}
-
-// tally adds or takes away one entry in the counts, once its route's load has changed from what it was before.
-func (e *Edge) tally(r *route, entry *book.Entry, one int, before usage.Load) {
-	cost := work.Cost(len(r.shares)) * work.Glance
-	if entry.GroupLen > 0 {
-		cost *= 2 * work.Lookup
-	}
-	e.pacer.Spend(cost)
-	r.live += one
-	if entry.Stranded {
-		r.stranded += one
-	}
-	if r.astray {
-		e.router.stranded += one
-	}
-	if r.move != nil {
-		r.move.add(one, r.span.Load().Minus(before))
-	}
-}
-
-// recount works out everything that follows from the book. It reads every entry, so it is for starts only.
-func (e *Edge) recount() {
-	e.forgetCounts()
-	e.each(func(_ book.Key, text []byte, entry book.Entry) { e.enlist(text, &entry) })
-	e.recharge()
-	e.planMoves()
-}
-
-func (e *Edge) forgetCounts() {
-	rank := func(class string) int { return rankOf(e.plan, class) }
-	e.usage = usage.New(func(number uint32) *usage.Span { return e.routes.byNumber[number].span }, rank)
-	e.mover.reset()
-	for r := range e.routes.all {
-		r.live, r.stranded, r.move, r.span = 0, 0, nil, nil
-	}
-	e.router = router{self: e.self, routes: &e.routes, usage: e.usage, share: e.quota.share, mover: &e.mover, clock: e.clock, pacer: &e.pacer}
-	e.router.rebind(e.plan, e.state.Plan)
-}
-
-// recharge works out the shares' use from the sums of their links.
-func (e *Edge) recharge() {
-	for _, s := range e.quota.shares {
-		e.pacer.Spend(work.Lookup)
-		s.used = e.usage.Use(e.usage.Link(s.of.link), s.rank)
-	}
+	b.recordEvent(k, v, text, entry, r.Names)
+	b.router.delist(was.member(), &entry)
+	b.End(k, until)
 }

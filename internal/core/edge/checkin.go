@@ -2,6 +2,7 @@ package edge
 
 import (
 	"slices"
+	"time"
 
 	"headroom/internal/core/edge/contact"
 	"headroom/internal/core/plan"
@@ -65,12 +66,12 @@ func (q *quota) checkIn(now unit.Mono, a *account) unit.Mono {
 		return a.Greet(now, q.plan, func(to unit.NodeID) { a.post(to, hello) })
 	case a.standing.Epoch == 0 && a.Group.Generation > 0 && !q.edge.caughtUpOnExpiry():
 		// What has expired may be another's by now, and would turn into slack if it were declared.
-		return now.Add(expiryGrain)
+		return now.Add(expiryPoll)
 	case q.edge.holdsExpired(q.givenAway(a)):
 		// The edge may be behind the time, and would pass such a reservation off under its new horizon.
-		return now.Add(expiryGrain)
+		return now.Add(expiryPoll)
 	case q.owesForfeit(a):
-		return q.edge.beginForfeit(now, a)
+		return q.beginForfeit(now, a)
 	}
 	c := &wire.CheckIn{
 		Group: a.Group, SeenEpoch: a.standing.Epoch, SeenMark: a.standing.Mark,
@@ -154,4 +155,19 @@ func (q *quota) drain(a *account) {
 	}
 	a.wake = 0
 	q.touchAll()
+}
+
+// expiryPoll is how often a check-in looks whether the expiries that it waits for are done.
+const expiryPoll = 10 * time.Millisecond
+
+// givenAway is the time up to which a steward may have taken the edge's reservations for expired, and granted their bandwidth
+// to others. It goes by the standing that is to be answered, and so does not rest on the edge's own clock.
+func (q *quota) givenAway(a *account) unit.Time {
+	switch m := a.standing; {
+	case m.Epoch == 0 && a.Group.Generation > 0:
+		return q.plan.Stewards[a.Group.Steward].FoundedAt
+	case m.Epoch > 0 && !m.Open && !m.Forfeited:
+		return m.Horizon
+	}
+	return 0
 }

@@ -8,23 +8,18 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/policy"
-	"headroom/internal/core/unit"
 )
 
 // When to try again after a rejection that no refill will cure.
 const (
 	retryCatchingUp               = 100 * time.Millisecond
-	retryLater                    = time.Second
 	retryNever      time.Duration = 0 // The rate is above a whole capacity or limit.
 )
 
 // choice is one way in which a reservation could stand. A request without options has one.
 type choice struct {
-	holding
-	entry    book.Entry // Its rate and route are set only when it is admitted.
-	text     []byte
-	sentHome bool   // The edge chose its route, to follow the path.
-	gives    fields // Its option has these. The rest are the reservation's.
+	change
+	gives fields // Its option has these. The rest are the reservation's.
 
 	// These say how it was weighed.
 	refusal *call.Answer // Set if something other than quota bars it.
@@ -32,10 +27,10 @@ type choice struct {
 }
 
 // choiceFrom returns the first choice, set to leave a live entry as it is.
-func (e *Edge) choiceFrom(k book.Key, entry book.Entry) *choice {
-	c := &e.choices[0]
-	c.entry, c.text = entry, append(c.text[:0], e.book.Text(k)...)
-	c.holding, c.sentHome, c.gives = e.holdingOf(c.text, &entry), false, 0
+func (d *desk) choiceFrom(k book.Key, entry book.Entry) *choice {
+	c := &d.choices[0]
+	c.entry, c.text = entry, append(c.text[:0], d.book.Text(k)...)
+	c.holding, c.sentHome, c.gives = d.holdingOf(c.text, &entry), false, 0
 	return c
 }
 
@@ -48,18 +43,18 @@ type defaults struct {
 }
 
 // listChoices returns the choices that a request gives, best first, or else the error to answer with.
-func (e *Edge) listChoices(r *call.Request, d *defaults) ([]choice, *call.Answer) {
-	links, refusal := e.linksMeant(r)
+func (d *desk) listChoices(r *call.Request, given *defaults) ([]choice, *call.Answer) {
+	links, refusal := d.linksMeant(r)
 	if refusal != nil {
 		return nil, refusal
 	}
 	own := call.Option{Path: r.Path, Links: links, Rate: r.Rate, Group: r.Group}
 	if len(r.Options) == 0 {
-		return e.choices[:1], e.fillChoice(&e.choices[0], r.ID, &own, d, true)
+		return d.choices[:1], d.fillChoice(&d.choices[0], r.ID, &own, given, true)
 	}
-	ways := d.waysOut(r)
+	ways := given.waysOut(r)
 	for i, o := range r.Options {
-		e.choices[i].gives = givenBy(r, o)
+		d.choices[i].gives = givenBy(r, o)
 		if !namesRoute(o) {
 			o.Path, o.Links = own.Path, own.Links
 		}
@@ -69,25 +64,25 @@ func (e *Edge) listChoices(r *call.Request, d *defaults) ([]choice, *call.Answer
 		if o.Group == "" {
 			o.Group = own.Group
 		}
-		if refusal := e.fillChoice(&e.choices[i], r.ID, &o, d, i >= ways); refusal != nil {
+		if refusal := d.fillChoice(&d.choices[i], r.ID, &o, given, i >= ways); refusal != nil {
 			refusal.Cause = fmt.Sprintf("option %d: %s", i+1, refusal.Cause)
 			return nil, refusal
 		}
 	}
-	return e.choices[:len(r.Options)], nil
+	return d.choices[:len(r.Options)], nil
 }
 
 // waysOut counts a stranded reservation's options up to the last that names a route other than its path. Otherwise it is zero.
 // Staying always fits, so among these its own path must not stand for that.
-func (d *defaults) waysOut(r *call.Request) int {
-	if d.route == nil || !d.route.astray {
+func (given *defaults) waysOut(r *call.Request) int {
+	if given.route == nil || !given.route.astray {
 		return 0
 	}
 	for i, o := range slices.Backward(r.Options) {
 		if !namesRoute(o) {
 			o.Path, o.Links = r.Path, r.Links
 		}
-		if namesRoute(o) && (o.Path != d.route.Path || len(o.Links) > 0) {
+		if namesRoute(o) && (o.Path != given.route.Path || len(o.Links) > 0) {
 			return i + 1
 		}
 	}
@@ -106,68 +101,69 @@ func putStrandedLast(choices []choice) {
 	slices.SortStableFunc(choices, func(a, b choice) int { return rank(&a) - rank(&b) })
 }
 
-func (e *Edge) fillChoice(c *choice, id string, o *call.Option, d *defaults, mayStay bool) (refusal *call.Answer) {
-	c.entry, c.holding, c.sentHome = d.entry, holding{route: d.route, rate: d.entry.Rate}, false
+func (d *desk) fillChoice(c *choice, id string, o *call.Option, given *defaults, mayStay bool) (refusal *call.Answer) {
+	c.entry, c.holding, c.sentHome = given.entry, holding{route: given.route, rate: given.entry.Rate}, false
 	if o.Rate != 0 {
 		c.rate = o.Rate
 	}
 	switch {
 	case c.rate <= 0:
-		return invalid("kbps must be above zero")
+		return call.Invalidf("kbps must be above zero")
 	case c.rate > call.MaxRate:
-		return invalid("kbps is above the limit of %d", call.MaxRate)
+		return call.Invalidf("kbps is above the limit of %d", call.MaxRate)
 	case len(o.Group) > call.MaxGroupBytes:
-		return invalid("group has %d bytes, more than the limit of %d", len(o.Group), call.MaxGroupBytes)
-	case mayStay && c.route.meantBy(o, d.entry.Rate): // Naming its own path asks for no move.
+		return call.Invalidf("group has %d bytes, more than the limit of %d", len(o.Group), call.MaxGroupBytes)
+	case mayStay && c.route.meantBy(o, given.entry.Rate): // Naming its own path asks for no move.
 	case c.route == nil || o.Path != "" || len(o.Links) > 0:
-		c.route, refusal = e.router.resolve(o, d.class, e.linkIDs, e.outsidePlan)
+		c.route, refusal = d.router.resolve(o, given.class, d.outsidePlan)
 		if refusal != nil {
 			return refusal
 		}
 	}
-	group := d.group
+	group := given.group
 	if o.Group != "" {
 		group = o.Group
 	}
-	if c.route != d.route { // A caller is given a route that is down only if the mover would have none better.
+	if c.route != given.route { // A caller is given a route that is down only if the mover would have none better.
 		c.entry.Stranded = c.route.down
 	}
-	c.text = book.AppendText(c.text[:0], &c.entry, id, group, d.owner)
+	c.text = book.AppendText(c.text[:0], &c.entry, id, group, given.owner)
 	_, name, _ := book.Split(c.text, &c.entry)
-	c.group = e.groupNamed(name)
+	c.group = d.groupNamed(name)
 	return nil
 }
 
 // choose returns the first choice that fits in place of old, or else the answer that refuses them all.
 // A patient caller is refused rather than given a worse choice while quota for a better one is on its way.
-func (e *Edge) choose(k book.Key, choices []choice, was *holding, old book.Entry, patient bool) (*choice, *call.Answer) {
+func (d *desk) choose(k book.Key, choices []choice, was *holding, old book.Entry, patient bool) (*choice, *call.Answer) {
 	var coming *choice // The best that lacks only quota which the links have room for.
 	for i := range choices {
 		c := &choices[i]
-		if old.Rate != 0 && e.changesNothing(k, c, old) {
-			c.verdict, c.refusal = policy.Fits, e.unconfirmable(&old)
-		} else if c.refusal = e.barred(c, was, old); c.refusal == nil {
-			c.refusal = c.behindMoves(c.listNeeds(was))
+		if old.Rate != 0 && d.changesNothing(k, c, old) {
+			c.verdict, c.refusal = policy.Fits, d.unconfirmable(&old)
+		} else if c.refusal = d.barred(c, was, old); c.refusal == nil {
+			c.listNeeds(was)
+			c.refusal = c.behindMoves(c.route.rank)
 			if c.refusal == nil {
-				e.quota.weigh(k, &c.weighing)
+				d.quota.weigh(k, &c.weighing)
 			}
 		}
 		switch {
 		case c.refusal != nil:
 		case c.verdict == policy.Fits:
 			if coming != nil {
-				coming.miss(e.clock.Mono(), k, e.quota.touch)
+				coming.miss(d.clock.Mono(), k, d.quota.touch)
 			}
 			return c, nil
-		case c.verdict == policy.Short && coming == nil && !c.cutOff(e.clock.Mono()):
+		case c.verdict == policy.Short && coming == nil && !c.cutOff(d.clock.Mono()):
 			coming = c
 			if patient {
-				return nil, e.rejectChoice(k, c)
+				return nil, d.rejectChoice(k, c)
 			}
 		}
 	}
 	if coming != nil {
-		return nil, e.rejectChoice(k, coming)
+		return nil, d.rejectChoice(k, coming)
 	}
 	// Only this reason leaves open whether an earlier attempt holds anything, so it must not be hidden.
 	for i := range choices {
@@ -178,7 +174,7 @@ func (e *Edge) choose(k book.Key, choices []choice, was *holding, old book.Entry
 	last := len(choices) - 1 // If any choice could ever fit, the caller must hear when to try again.
 	for i := last; i >= 0; i-- {
 		if !neverFits(choices[i].refusal) {
-			return nil, e.rejectChoice(k, &choices[i])
+			return nil, d.rejectChoice(k, &choices[i])
 		}
 	}
 	return nil, choices[last].refusal
@@ -188,19 +184,19 @@ func neverFits(a *call.Answer) bool {
 	return a != nil && a.Reason == call.LinkFull && a.RetryAfter == retryNever
 }
 
-func (e *Edge) changesNothing(k book.Key, c *choice, old book.Entry) bool {
-	return c.entry.Expires == old.Expires && c.entry.Revision == old.Revision && e.sameTerms(k, c, &old)
+func (d *desk) changesNothing(k book.Key, c *choice, old book.Entry) bool {
+	return c.entry.Expires == old.Expires && c.entry.Revision == old.Revision && d.sameTerms(k, c, &old)
 }
 
-func (e *Edge) sameTerms(k book.Key, c *choice, old *book.Entry) bool {
-	return c.rate == old.Rate && c.route == e.routes.byNumber[old.Route] && c.entry.GroupLen == old.GroupLen && string(c.text) == string(e.book.Text(k))
+func (d *desk) sameTerms(k book.Key, c *choice, old *book.Entry) bool {
+	return c.rate == old.Rate && c.route == d.routes.byNumber[old.Route] && c.entry.GroupLen == old.GroupLen && string(c.text) == string(d.book.Text(k))
 }
 
 // barred returns the answer to a choice that no amount of slack would let in, or nil. On every link a
 // reservation must use quota of the current epoch, and expire by the horizon.
-func (e *Edge) barred(c *choice, was *holding, old book.Entry) *call.Answer {
-	if !e.clock.Trusted() {
-		return e.untimely(c)
+func (d *desk) barred(c *choice, was *holding, old book.Entry) *call.Answer {
+	if !d.clock.Trusted() {
+		return d.untimely(c)
 	}
 	later := c.outlasts(old)
 	for _, s := range c.route.shares {
@@ -216,16 +212,16 @@ func (e *Edge) barred(c *choice, was *holding, old book.Entry) *call.Answer {
 			return s.rejection(call.CatchingUp, retryCatchingUp)
 		case s.down && (later || c.raises(s, was)):
 			return s.rejection(call.LinkDown, retryLater)
-		case c.entry.Expires > s.account.horizon:
+		case c.entry.Expires > s.horizon():
 			return s.rejection(call.CutOff, retryLater)
 		case s.overdrawn() && !s.covers(c.more(s, was)): // The policy weighs only what a choice adds.
 			return s.rejection(call.CatchingUp, retryCatchingUp)
 		}
 	}
-	if old.Rate != 0 && !e.affords(c, &old) {
-		return e.outOfMemory()
+	if old.Rate != 0 && !d.affords(c, &old) {
+		return d.outOfMemory()
 	}
-	return e.leaveRoomForTheForgotten(c, was)
+	return d.leaveRoomForTheForgotten(c, was)
 }
 
 // outlasts reports whether the choice would hold quota for longer than the entry that it replaces does.
@@ -237,72 +233,49 @@ func (c *choice) raises(s *share, was *holding) bool {
 }
 
 // untimely returns the rejection of a choice while the clock is not trusted, or nil.
-func (e *Edge) untimely(c *choice) *call.Answer {
+func (d *desk) untimely(c *choice) *call.Answer {
 	switch {
-	case e.clock.Trusted():
+	case d.clock.Trusted():
 		return nil
-	case e.clock.Disputed():
+	case d.clock.Disputed():
 		return c.route.shares[0].rejection(call.ClockSuspect, retryLater)
 	}
 	return c.route.shares[0].rejection(call.CatchingUp, retryCatchingUp)
 }
 
 // listNeeds says what the choice would take of each share, and how much slack it may use there.
-func (c *choice) listNeeds(was *holding) []need {
+func (c *choice) listNeeds(was *holding) {
 	c.needs = c.needs[:0]
 	ahead := c.route.rank + 1 // The claims of this many classes go first.
 	if was.route != nil && was.route.home == c.route {
 		ahead-- // Its own class's claim is made for it too.
 	}
 	for _, s := range c.route.shares {
-		more := c.more(s, was)
-		if s.nest != nil {
-			s.keepStandby()
-		}
-		standby := s.standbyFor(c.route.rank)
-		if more <= standby {
-			more = 0 // The policy's rationing does not apply to a reserved band.
-		}
-		spare := s.slack() + standby
-		if s.claims != nil {
-			spare = max(standby, spare-s.claims.before(ahead))
-		}
-		c.needs = append(c.needs, need{share: s, more: more, spare: spare})
+		c.addNeed(s, c.more(s, was), c.route.rank, ahead)
 	}
-	return c.needs
-}
-
-// behindMoves rejects a choice that lacks quota of a full link which stranded reservations wait for.
-// Whatever comes of that link will go to them.
-func (c *choice) behindMoves(needs []need) *call.Answer {
-	for i := range needs {
-		if n := &needs[i]; n.more > n.spare && n.more > 0 && n.share.claims.before(c.route.rank+1) > 0 && n.share.full() {
-			return n.share.rejection(call.LinkFull, retryLater)
-		}
-	}
-	return nil
-}
-
-// cutOff reports whether the choice lacks quota from a steward that does not answer.
-func (c *choice) cutOff(now unit.Mono) bool {
-	for _, n := range c.needs {
-		if n.verdict != policy.Fits && n.share.account.end.Silent(now) {
-			return true
-		}
-	}
-	return false
 }
 
 // rejectChoice answers with the reason why a choice does not fit, and fetches quota for its retry.
-func (e *Edge) rejectChoice(k book.Key, c *choice) *call.Answer {
-	e.refused = c.rate
+func (d *desk) rejectChoice(k book.Key, c *choice) *call.Answer {
+	d.refused = c.rate
 	if c.refusal != nil {
 		return c.refusal
 	}
-	e.waits.lacking = c.needs
-	return c.refuse(e.clock.Mono(), k, e.quota.touch)
+	d.waits.lacking = c.needs
+	return c.refuse(d.clock.Mono(), k, d.quota.touch)
 }
 
-func (s *share) rejection(reason call.Reason, retry time.Duration) *call.Answer {
-	return &call.Answer{Outcome: call.Rejected, Reason: reason, Link: s.name, Class: s.class, RetryAfter: retry}
+// leaveRoomForTheForgotten has an edge that only renews reject any choice but one that carries a reservation on, in its group, at no higher rate on any link.
+// A caller that still renews one has not released it, in any history.
+func (d *desk) leaveRoomForTheForgotten(c *choice, was *holding) *call.Answer {
+	if !d.mode().onlyRenews {
+		return nil
+	}
+	leavesGroup := was.group.exists() && c.group != was.group
+	for _, s := range c.route.shares {
+		if leavesGroup || c.rate > was.rateOn(s) {
+			return s.rejection(call.CatchingUp, retryLater)
+		}
+	}
+	return nil
 }

@@ -4,57 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
 )
 
-// While reservations wait for a link's quota they have a claim on it, and new requests of the same
-// or a later class get only the slack beyond that claim.
+// This file says what each move claims of the shares that it lacks.
 
 // A move that has got nowhere for this long asks for more only of the links that it is short of.
 const moveLull = 300 * time.Millisecond
-
-// claims is what the moves lack of one share.
-type claims struct {
-	byRank [plan.MaxClasses]usage.Load
-	wanted usage.Load // The steward is asked for this.
-	moves  int
-	// A channel is in the load of every route that it takes, but needs a link only once. So all the
-	// streams together claim no more than this.
-	mostStreams unit.Kbps
-
-	// Less quota than least is of no use to any move. It is worked out afresh in each round.
-	least, leastInRound unit.Kbps
-	round               uint64
-}
-
-// stake is one move's part of a share's claims.
-type stake struct {
-	claim, want usage.Load
-	made        bool
-}
-
-func (c *claims) amount(l usage.Load) unit.Kbps { return l.Plain + min(l.Streams, c.mostStreams) }
-
-// before is the sum of the claims of the classes before a rank.
-func (c *claims) before(rank int) unit.Kbps {
-	if c == nil {
-		return 0
-	}
-	var sum usage.Load
-	for _, claim := range c.byRank[:rank] {
-		sum = sum.Plus(claim)
-	}
-	return c.amount(sum)
-}
-
-func (s *share) roomToMove(rank int) unit.Kbps {
-	if s.draining {
-		return 0
-	}
-	return s.slack() + s.standbyFor(rank) - s.claims.before(rank)
-}
 
 // room is the least quota that any of the shares that the move needs could give it now.
 func (m *move) room() unit.Kbps {
@@ -107,44 +64,7 @@ func (w *mover) restake(now unit.Mono, m *move) {
 		if !was.made && !is.made {
 			continue
 		}
-		if s.claims == nil {
-			s.claims = &claims{least: noRate, leastInRound: noRate, round: w.round}
-		}
-		c := s.claims
-		c.replace(m.rank, was, is)
-		if is.made {
-			c.noteLeast(w.round, m.least)
-		}
-		c.mostStreams = w.books.notFlowing(s)
-		if c.least != noRate { // A group may flow on the link already, and still be new to a limit.
-			c.mostStreams = max(c.mostStreams, c.least)
-		}
-		w.quota.touch(s)
-		if c.moves == 0 {
-			s.claims = nil
-		}
+		w.quota.restake(s, claimant{rank: m.rank, round: w.round, least: m.least, notFlowing: w.books.notFlowing(s)}, was, is)
 		m.stakes[i] = is
 	}
-}
-
-func (c *claims) replace(rank int, was, is stake) {
-	c.byRank[rank] = c.byRank[rank].Minus(was.claim).Plus(is.claim)
-	c.wanted = c.wanted.Minus(was.want).Plus(is.want)
-	switch {
-	case is.made && !was.made:
-		c.moves++
-	case was.made && !is.made:
-		c.moves--
-	}
-}
-
-func (c *claims) noteLeast(round uint64, least unit.Kbps) {
-	switch {
-	case c.moves == 1:
-		c.least, c.leastInRound = noRate, noRate
-	case c.round != round:
-		c.least, c.leastInRound = c.leastInRound, noRate
-	}
-	c.round = round
-	c.least, c.leastInRound = min(c.least, least), min(c.leastInRound, least)
 }

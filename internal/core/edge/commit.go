@@ -10,90 +10,90 @@ import (
 )
 
 // saved takes the news that more frames are synced.
-func (e *Edge) saved(frames int) {
-	e.ship(frames)
-	e.synced, e.shipped = e.inFlight[frames-1].End, e.shipped-frames
-	e.inFlight = slices.Delete(e.inFlight, 0, frames)
-	e.measureSpace()
-	e.log.Saved(frames)
-	e.quota.saved()
+func (l *durableLog) saved(frames int) {
+	l.ship(frames)
+	l.synced, l.shipped = l.inFlight[frames-1].End, l.shipped-frames
+	l.inFlight = slices.Delete(l.inFlight, 0, frames)
+	l.measureSpace()
+	l.log.Saved(frames)
 }
 
 // ship passes the first so many frames in flight to the backups.
-func (e *Edge) ship(frames int) {
-	for ; e.shipped < frames; e.shipped++ {
-		e.shipper.Append(e.inFlight[e.shipped])
+func (l *durableLog) ship(frames int) {
+	for ; l.shipped < frames; l.shipped++ {
+		l.shipper.Append(l.inFlight[l.shipped])
 	}
-	if e.closeShipped() {
-		e.shipper.Finish()
+	if l.closeShipped() {
+		l.shipper.Finish()
 	}
 }
 
 // trimming reports whether the last frame in flight ends a compaction.
-func (e *Edge) trimming() bool {
-	return len(e.inFlight) > e.shipped && e.inFlight[len(e.inFlight)-1].Frame.Trim
+func (l *durableLog) trimming() bool {
+	return len(l.inFlight) > l.shipped && l.inFlight[len(l.inFlight)-1].Frame.Trim
 }
 
-func (e *Edge) stalled() bool { return e.planStalled() || e.logStalled() || e.outOfSpace() }
+func (l *durableLog) stalled() bool { return l.planStalled() || l.logStalled() || l.outOfSpace() }
 
-func (e *Edge) logStalled() bool { return e.clock.Mono() >= e.log.StallsAt() }
+func (l *durableLog) logStalled() bool { return l.clock.Mono() >= l.log.StallsAt() }
 
-// commit writes the next frame if there is anything to write. One frame is in flight at a time,
+// commit writes the next frame if there is anything to write, or if it is frameAt or later.
+// One frame is in flight at a time,
 // except while the run closes, when the backups must not have to wait for a disk that has stalled.
-func (e *Edge) commit(now unit.Mono) unit.Mono {
-	if e.logStalled() {
-		e.log.Abandon(&commitlog.NotSaving)
+func (l *durableLog) commit(now, frameAt unit.Mono) unit.Mono {
+	if l.logStalled() {
+		l.log.Abandon(&commitlog.NotSaving)
 	}
-	wake := min(e.log.Watch(now), e.bypassDisk(now))
-	if e.log.Busy() && !e.closing.begun {
+	wake := min(l.log.Watch(now), l.bypassDisk(now))
+	if l.log.Busy() && !l.closing.begun {
 		return wake
 	}
-	e.planCompaction(now)
-	e.shipper.Hurry(e.compaction.hurried)
-	if e.closing.begun {
-		at := e.sealAt(now)
+	l.planCompaction(now)
+	l.shipper.Hurry(l.compaction.hurried)
+	if l.closing.begun {
+		at := l.sealAt(now)
 		if now >= at {
-			e.seal(now)
+			l.seal(now)
 			return now
 		}
-		refills := e.logStalled() && e.compactionNeeded(now)
-		if wake = min(wake, at); e.log.Busy() && !refills {
+		frameAt = unit.Never
+		refills := l.logStalled() && l.compactionNeeded(now)
+		if wake = min(wake, at); l.log.Busy() && !refills {
 			return wake
 		}
 	}
-	if due := min(e.ownFrameAt(now), e.witnessFrameAt()); !e.log.Due() && now < due {
+	if due := min(l.ownFrameAt(now), frameAt); !l.log.Due() && now < due {
 		return min(wake, due)
 	}
-	if at := e.gatherUntil(); now < at {
+	if at := l.gatherUntil(); now < at {
 		return min(wake, at)
 	}
-	e.wroteAt = now
-	e.writeFrame(now, e.compaction.phase != resting)
-	e.planCompaction(now)
-	if e.closing.begun {
+	l.wroteAt = now
+	l.writeFrame(now, l.compaction.phase != resting)
+	l.planCompaction(now)
+	if l.closing.begun {
 		return now
 	}
-	return e.log.Watch(now)
+	return l.log.Watch(now)
 }
 
-func (e *Edge) writeFrame(now unit.Mono, compacting bool) {
-	base := e.compaction.base
-	e.compaction.base = false
-	trim := compacting && e.advanceCompaction(now)
-	e.logWitnesses()
-	end := e.records.endFrame()
-	e.log.Reserve(e.spaceWanted())
-	f := e.log.Write(now, base, trim)
-	e.compaction.count(f)
-	e.inFlight = append(e.inFlight, wire.Part{End: end, Frame: f})
+func (l *durableLog) writeFrame(now unit.Mono, compacting bool) {
+	base := l.compaction.base
+	l.compaction.base = false
+	trim := compacting && l.advanceCompaction(now)
+	end := l.records.endFrame(l.witnesses())
+	l.log.Reserve(l.spaceWanted())
+	f := l.log.Write(now, base, trim)
+	l.compaction.count(f)
+	l.inFlight = append(l.inFlight, wire.Part{End: end, Frame: f})
 }
 
 // gatherUntil is how long the records of sliced work may wait for a request's frame. With a sync for each slice
 // the disk would never rest, and every admit would wait for the end of one before its own.
-func (e *Edge) gatherUntil() unit.Mono {
+func (l *durableLog) gatherUntil() unit.Mono {
 	const longest, largest = 5 * time.Millisecond, 64 << 10
-	if !e.pacer.Behind() || e.log.Waiting() > 0 || e.closing.begun || e.compaction.hurried || e.log.Pending() > largest {
+	if !l.pacer.Behind() || l.log.Waiting() > 0 || l.closing.begun || l.compaction.hurried || l.log.Pending() > largest {
 		return 0
 	}
-	return e.wroteAt.Add(longest)
+	return l.wroteAt.Add(longest)
 }

@@ -3,7 +3,6 @@ package edge
 import (
 	"time"
 
-	"headroom/internal/core/book"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
 )
@@ -66,8 +65,8 @@ func (s *compaction) recall(f disk.Frame) {
 }
 
 // compactionNeeded reports whether the log or a backup's copy is incomplete until a compaction has ended.
-func (e *Edge) compactionNeeded(now unit.Mono) bool {
-	return e.compaction.wanted || e.compaction.hurried || e.compaction.base || !e.compaction.last && e.shipper.NeedsBase(now)
+func (l *durableLog) compactionNeeded(now unit.Mono) bool {
+	return l.compaction.wanted || l.compaction.hurried || l.compaction.base || !l.compaction.last && l.shipper.NeedsBase(now)
 }
 
 func (s *compaction) count(f disk.Frame) {
@@ -83,8 +82,8 @@ func (s *compaction) count(f disk.Frame) {
 
 // ownFrameAt is when a compaction that is under way needs a frame, even if nothing else does.
 // The backups pace only these frames, so none of them can keep the log from being shortened as it grows.
-func (e *Edge) ownFrameAt(now unit.Mono) unit.Mono {
-	if s := &e.compaction; s.base || s.hurried && !e.shipper.Congested(now) {
+func (l *durableLog) ownFrameAt(now unit.Mono) unit.Mono {
+	if s := &l.compaction; s.base || s.hurried && !l.shipper.Congested(now) {
 		return s.sliceAt
 	}
 	return unit.Never
@@ -92,107 +91,93 @@ func (e *Edge) ownFrameAt(now unit.Mono) unit.Mono {
 
 // planCompaction begins a compaction if one is called for. That can happen only at the start of a frame:
 // records ahead of the base would rest on notes that the trim is going to drop.
-func (e *Edge) planCompaction(now unit.Mono) {
-	s := &e.compaction
-	worth, events := e.worth(), e.history.records
-	e.shipper.SetRoom(longestLog*worth + events)
+func (l *durableLog) planCompaction(now unit.Mono) {
+	s := &l.compaction
+	worth, events := l.records.worth(), l.records.history.records
+	l.shipper.SetRoom(longestLog*worth + events)
 	// An unhurried compaction ends with the log at four or five times its worth.
-	tooLong := func() bool { return s.logBytes > min(6*worth, e.logRoom())+4*events+2*slackBytes }
-	hurry := s.wanted || e.shipper.NeedsTrim() || !e.closing.begun && (tooLong() || e.pressed()) // A close waits for whatever is hurried.
+	tooLong := func() bool { return s.logBytes > min(6*worth, l.records.logRoom(l.sums()))+4*events+2*slackBytes }
+	hurry := s.wanted || l.shipper.NeedsTrim() || !l.closing.begun && (tooLong() || l.pressed()) // A close waits for whatever is hurried.
 	s.hurried = s.phase != resting && (s.hurried || hurry)
-	trimming := e.trimming()
+	trimming := l.trimming()
 	switch {
-	case e.log.Pending() > 0, s.resumed(), !e.baseFits():
+	case l.log.Pending() > 0, s.resumed(), !l.baseFits():
 		return
 	case s.wanted:
 	case s.hurried, trimming:
 		return
-	case !s.last && e.shipper.NeedsBase(now):
+	case !s.last && l.shipper.NeedsBase(now):
 		hurry = true
-	case s.phase != resting, !hurry && (e.closing.begun || s.logBytes < 2*worth+events+slackBytes):
+	case s.phase != resting, !hurry && (l.closing.begun || s.logBytes < 2*worth+events+slackBytes):
 		return
 	}
-	*s = compaction{base: true, hurried: hurry, last: e.closing.begun, phase: restatingLive, events: e.history.next, sliceAt: now, unfinished: s.unfinished, logBytes: s.logBytes}
-	e.records.beginEra()
+	*s = compaction{base: true, hurried: hurry, last: l.closing.begun, phase: restatingLive, events: l.records.history.next, sliceAt: now, unfinished: s.unfinished, logBytes: s.logBytes}
+	l.records.beginEra()
 }
 
 // advanceCompaction restates a frame's share of the book, and reports whether that was the last.
-func (e *Edge) advanceCompaction(now unit.Mono) (done bool) {
-	s := &e.compaction
-	if !s.hurried || now < e.ownFrameAt(now) {
-		return e.restateSlice(e.usualSlice())
+func (l *durableLog) advanceCompaction(now unit.Mono) (done bool) {
+	s := &l.compaction
+	if !s.hurried || now < l.ownFrameAt(now) {
+		return l.restateSlice(l.usualSlice())
 	}
 	// Only one frame is in flight, so with one slice in each the time of a sync would set the pace.
 	due := min(1+now.Sub(s.sliceAt)/compactionRest, frameSlices)
 	s.sliceAt = now.Add(compactionRest)
-	done = e.restateSlice(max(e.usualSlice(), compactionSlice))
-	for room := e.shipper.Room(now); due > 1 && !done && e.log.Pending()+compactionSlice <= room; due-- {
-		done = e.restateSlice(compactionSlice)
+	done = l.restateSlice(max(l.usualSlice(), compactionSlice))
+	for room := l.shipper.Room(now); due > 1 && !done && l.log.Pending()+compactionSlice <= room; due-- {
+		done = l.restateSlice(compactionSlice)
 	}
 	return done
 }
 
 // usualSlice is how many bytes are restated in a frame that is being written anyway.
-func (e *Edge) usualSlice() int {
-	room := e.log.Pending() + frameOverhead
-	if e.compaction.hurried && e.spaceTight() { // New records must take little of the space that it needs.
+func (l *durableLog) usualSlice() int {
+	room := l.log.Pending() + frameOverhead
+	if l.compaction.hurried && l.spaceTight() { // New records must take little of the space that it needs.
 		return max(room, min(frameSlices*room, longestSlice))
 	}
-	if live, dead := e.book.RecordBytes(); e.compaction.phase != restatingLive || dead > tombstoneShare*live {
+	if live, dead := l.records.book.RecordBytes(); l.compaction.phase != restatingLive || dead > tombstoneShare*live {
 		return room / tombstoneShare
 	}
 	return room
 }
 
 // restateSlice restates about so many bytes, and reports whether they were the last.
-func (e *Edge) restateSlice(room int) (done bool) {
-	s := &e.compaction
-	live, dead := e.book.RecordBytes()
+func (l *durableLog) restateSlice(room int) (done bool) {
+	s := &l.compaction
+	live, dead := l.records.book.RecordBytes()
 	s.mostLive = max(s.mostLive, live)
-	defer func(before int) { s.restated += e.log.Pending() - before }(e.log.Pending())
+	defer func(before int) { s.restated += l.log.Pending() - before }(l.log.Pending())
 	if s.phase == restatingRemainder {
-		if done := e.records.restateRemainder(s.remainder, room); !done {
+		if done := l.records.restateRemainder(s.remainder, room); !done {
 			return false
 		}
 		s.phase = restatingEvents
 	}
 	if s.phase == restatingLive {
-		s.cursor = e.book.Restate(s.cursor, room*e.book.Live()/(live+1)+1, e.records.restateEntry)
+		s.cursor = l.records.book.Restate(s.cursor, room*l.records.book.Live()/(live+1)+1, l.records.restateEntry)
 		if s.cursor != 0 {
 			return false
 		}
 		s.phase = restatingDead
 	}
 	if s.phase == restatingDead {
-		s.cursor = e.book.ScanDead(s.cursor, room*e.book.Dead()/(dead+1)+1, e.records.Encoder.End)
+		s.cursor = l.records.book.ScanDead(s.cursor, room*l.records.book.Dead()/(dead+1)+1, l.records.restateTombstone)
 		if s.cursor != 0 {
 			return false
 		}
 		s.phase = restatingEvents
 	}
-	if before := e.log.Pending(); e.eventsCut() {
-		e.env.Note("the log has filled its disk or copy_size, so the oldest events will not outlast a restart", "events", s.events-e.history.first)
+	if before := l.log.Pending(); l.eventsCut() {
+		l.env.Note("the log has filled its disk or copy_size, so the oldest events will not outlast a restart", "events", s.events-l.records.history.first)
 	} else {
-		s.events = e.records.restateEvents(s.events, e.eventSlice(room))
-		s.eventBytes += e.log.Pending() - before
-		if s.events > e.history.first {
+		s.events = l.records.restateEvents(s.events, l.eventSlice(room))
+		s.eventBytes += l.log.Pending() - before
+		if s.events > l.records.history.first {
 			return false
 		}
 	}
 	s.phase, s.hurried, s.remainder = resting, false, nil
 	return true
-}
-
-func (rec *recorder) restateEntry(text []byte, entry book.Entry) {
-	rec.Encoder.Put(text, entry, rec.spendOn(rec.routes.byNumber[entry.Route].Names))
-}
-
-// restateEvents restates some of the events before one, the newest first, and returns the oldest that it reached.
-func (rec *recorder) restateEvents(before uint64, room int) uint64 {
-	before = min(before, rec.history.next)
-	for end := rec.log.Pending() + room; before > rec.history.first && rec.log.Pending() <= end; {
-		before--
-		rec.history.restate(&rec.Encoder, before)
-	}
-	return before
 }

@@ -1,10 +1,6 @@
 package edge
 
 import (
-	"errors"
-	"slices"
-
-	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
 )
 
@@ -14,8 +10,8 @@ import (
 
 // reviewDoubt ends the doubt if that is due, and returns when to look again.
 func (e *Edge) reviewDoubt() unit.Mono {
-	b, fenced := &e.state.Breaks, func(a *account) bool { return !a.unfenced() }
-	if !b.InDoubt || !e.quota.registered || !e.planCurrent() || slices.ContainsFunc(e.quota.accounts, fenced) {
+	b := &e.state.Breaks
+	if !b.InDoubt || !e.isRegistered() || !e.planCurrent() || !e.quota.unfencedEverywhere() {
 		return unit.Never
 	}
 	if until := e.unfencedUntil(); e.clock.Now() < until {
@@ -38,29 +34,10 @@ func (e *Edge) onlyRenews() bool {
 	return e.state.Breaks.InDoubt && (e.unwitnessed || e.plan.Alone(e.self))
 }
 
-// leaveRoomForTheForgotten has such an edge reject any choice but one that carries a reservation on, in its group, at no higher rate on any link.
-// A caller that still renews one has not released it, in any history.
-func (e *Edge) leaveRoomForTheForgotten(c *choice, was *holding) *call.Answer {
-	if !e.onlyRenews() {
-		return nil
+func (e *Edge) mode() mode {
+	b := &e.state.Breaks
+	return mode{
+		refusal: e.dismissal, inDoubt: b.InDoubt, onlyRenews: e.onlyRenews(), planCurrent: e.planCurrent(),
+		gaps: b.Gaps, incarnation: unit.IncarnationAt(e.state.Lineage.Head().Incarnation.Began()),
 	}
-	leavesGroup := was.group.exists() && c.group != was.group
-	for _, s := range c.route.shares {
-		if leavesGroup || c.rate > was.rateOn(s) {
-			return s.rejection(call.CatchingUp, retryLater)
-		}
-	}
-	return nil
-}
-
-func (e *Edge) endFences(shown unit.IncarnationID, names []unit.IncarnationID) error {
-	switch {
-	case shown != e.quota.head().Incarnation:
-		return errors.New("the edge has started in doubt again since it was shown; look at it again")
-	case e.router.outdated:
-		return errors.New("the edge is waiting for the cluster's current plan, without which it cannot list every restored reservation")
-	case e.quota.fencesUnheard():
-		return errors.New("the edge has yet to hear from every steward what is fenced")
-	}
-	return e.quota.endFences(names)
 }

@@ -40,11 +40,11 @@ func givenBy(r *call.Request, o call.Option) fields {
 }
 
 // changedBy returns the fields in which a choice differs from a live entry. Following its path is no change of route.
-func (e *Edge) changedBy(k book.Key, c *choice, old *book.Entry) fields {
-	was := e.routeOf(old)
+func (d *desk) changedBy(k book.Key, c *choice, old *book.Entry) fields {
+	was := d.router.routeOf(old)
 	return c.gives & (routeField.when(c.route.Path != was.Path || was.Path == "" && c.route != was) |
 		rateField.when(c.rate != old.Rate) |
-		groupField.when(!bytes.Equal(c.text, e.book.Text(k))))
+		groupField.when(!bytes.Equal(c.text, d.book.Text(k))))
 }
 
 // driftMark is a short fingerprint of a Modify that has several options, and otherwise zero.

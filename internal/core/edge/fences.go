@@ -89,7 +89,7 @@ func (q *quota) settled(a *account) bool {
 	return incarnation.Began() == 0 || q.state.With(a.Group.Steward).Settled == incarnation
 }
 
-func (q *quota) settle(a *account) {
+func (q *quota) trySettle(a *account) {
 	knowsEveryLink := !q.state.Plan.After(q.plan.Rank())
 	if !q.settled(a) && knowsEveryLink && a.unfenced() && !slices.ContainsFunc(a.shares, (*share).overdrawn) {
 		q.state.With(a.Group.Steward).Settled = q.head().Incarnation
@@ -223,4 +223,9 @@ func (q *quota) previousBreak(fences []view.Fence) (at unit.Time) {
 		}
 	}
 	return at
+}
+
+// unfencedEverywhere reports whether every steward has said that it holds no fence for the edge.
+func (q *quota) unfencedEverywhere() bool {
+	return !slices.ContainsFunc(q.accounts, func(a *account) bool { return !a.unfenced() })
 }

@@ -6,7 +6,9 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
 // This file keeps each share's policy up to date, and acts for it. Safety rests on two lines of it: a return
@@ -98,5 +100,19 @@ func (q *quota) advise(now unit.Mono, s *share, l *wire.StatementLine, refill ti
 	s.gauge.Advised(now, l.Advice, refill)
 	if l.Urgent {
 		s.mention(false)
+	}
+}
+
+// moveIn is use for a move, which the policy must not take for a surge of requests.
+func (q *quota) moveIn(s *share, more unit.Kbps) {
+	s.used += more
+	q.touch(s)
+}
+
+// recharge works out the shares' use from the sums of their links.
+func (q *quota) recharge(sums *usage.Table) {
+	for _, s := range q.shares {
+		q.pacer.Spend(work.Lookup)
+		s.used = sums.Use(sums.Link(s.of.link), s.rank)
 	}
 }

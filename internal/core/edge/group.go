@@ -12,18 +12,11 @@ type group struct {
 }
 
 // groupNamed returns the zero group for an empty name, and for a group whose first member is yet to be admitted.
-func (e *Edge) groupNamed(name []byte) group {
-	if key := groupKey(name); key != (usage.Group{}) && e.usage.Has(key) {
-		return group{key, e.usage}
+func (b *charged) groupNamed(name []byte) group {
+	if key := groupKey(name); key != (usage.Group{}) && b.usage.Has(key) {
+		return group{key, b.usage}
 	}
 	return group{}
-}
-
-func groupKey(name []byte) usage.Group {
-	if len(name) == 0 {
-		return usage.Group{}
-	}
-	return usage.GroupNamed(name)
 }
 
 func (g group) exists() bool { return g.table != nil }

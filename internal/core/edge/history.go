@@ -3,6 +3,7 @@ package edge
 import (
 	"slices"
 	"sort"
+	"strings"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
@@ -214,4 +215,45 @@ func (h *history) resume(read call.EventCursor) call.EventCursor {
 		next = h.next
 	}
 	return h.cursor(next)
+}
+
+// cost is about how many bytes the names take in memory, and in the log.
+func cost(n *record.Names) (memory, record int) {
+	texts := len(n.Path) + len(n.Class) + len(n.ShownClass)
+	return 128 + 24*len(n.Links) + texts, 8 + 2*len(n.Links) + texts
+}
+
+// present shows an entry on a route with some names.
+func present(n *record.Names, to *call.Reservation, text string, entry *book.Entry) {
+	to.ID, to.Group, to.Owner = book.Split(text, entry)
+	to.Path, to.Links, to.Class, to.Rate, to.Expires = n.Path, n.LinkNames, n.ShownClass, entry.Rate, entry.Expires
+	to.Began, to.Revision, to.LinkIDs = entry.Began, entry.Revised(), nil
+	if n.Path == "" {
+		to.LinkIDs = n.Links
+	}
+}
+
+// pageTexts lets the texts of a page share an allocation.
+type pageTexts struct{ strings.Builder }
+
+func (p *pageTexts) keep(text []byte, expected int) string {
+	if p.Len() == 0 {
+		p.Grow(len(text) * expected)
+	}
+	p.Write(text)
+	return p.String()[p.Len()-len(text):]
+}
+
+// read returns up to so many events, from one that is kept or is the next.
+func (h *history) read(from uint64, limit int) *call.Page {
+	page := &call.Page{Events: make([]call.Event, min(uint64(limit), h.next-from))}
+	var texts pageTexts
+	for i := range page.Events {
+		v, names, text, entry := h.at(from + uint64(i))
+		to := &page.Events[i]
+		present(names, &to.Reservation, texts.keep(text, len(page.Events)), &entry)
+		to.Sequence, to.Kind, to.At, to.Reservation.Stranded = h.sequence(from+uint64(i)), v.kind, v.at, entry.Stranded
+	}
+	page.After = h.cursor(from + uint64(len(page.Events)))
+	return page
 }

@@ -31,7 +31,8 @@ type image struct {
 	refuted   record.Refutation
 	watermark unit.Time  // Reservations that expire by this time have ended.
 	undated   []book.Key // These tombstones wait for a trusted clock.
-	room      int        // Its reservations and ended ids may count as so many bytes of memory.
+	memory    memory
+	room      int // Its reservations and ended ids may count as so many bytes of memory.
 
 	unconfirmed unit.Time // No peer has confirmed the time since the releases from then on. It is zero if there are none.
 	redating    bool      // The time has leapt, and some tombstones may still have their dates from before.
@@ -41,10 +42,11 @@ type image struct {
 	now   unit.Time // This is the time of the next event.
 }
 
-func newImage(s *site) *image {
-	m := &image{book: book.New(), routes: routeTable{byKey: map[string]*route{}}, history: newHistory(), listed: listedRoutes{}, state: new(record.State)}
+// newImage returns that of an empty log.
+func newImage(has memory) *image {
+	m := &image{book: book.New(), routes: newTable(), history: newHistory(), listed: listedRoutes{}, state: new(record.State)}
 	m.noted = newNotedRoutes(&m.routes)
-	m.fit(s)
+	m.fit(has)
 	return m
 }
 
@@ -194,3 +196,33 @@ func (m *image) replayWords(tag byte, body []byte) error {
 	}
 	return nil
 }
+
+// linkStates is the operators' latest word on each link that has ever been declared down or up.
+// The log holds it, so that an edge which restarts while cut off still knows.
+type linkStates []wire.LinkState
+
+// take keeps a state if it is news, and reports whether it is.
+func (l *linkStates) take(state wire.LinkState) bool {
+	i := slices.IndexFunc(*l, func(known wire.LinkState) bool { return known.Link == state.Link })
+	switch {
+	case i < 0:
+		*l = append(*l, state)
+	case state.At > (*l)[i].At:
+		(*l)[i] = state
+	default:
+		return false
+	}
+	return true
+}
+
+// worth is how many bytes it takes to restate the tables.
+func (m *image) worth() int {
+	live, dead := m.book.RecordBytes()
+	return live + dead + m.routes.memory/8
+}
+
+// owedToEnds is how many bytes it takes to end every live entry, and to restate its tombstone.
+func (m *image) owedToEnds() int { return 2 * book.EndBytes * m.book.Live() }
+
+// owed is how many bytes let the edge compact with no help from a trim, and keep no end waiting meanwhile.
+func (m *image) owed() int { return m.worth() + m.owedToEnds() }

@@ -7,7 +7,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"headroom/internal/core/edge/record"
-	"headroom/internal/core/work"
 )
 
 // A brief cut has no events of its own, but a listing shows it. So the log says which routes a listing may have shown
@@ -28,19 +27,18 @@ func (l listedRoutes) replayNote(tag byte, body []byte) {
 	}
 }
 
-// markListed notes that a listing shows a reservation of a route as stranded, which is not recorded so.
-func (rec *recorder) markListed(r *route) {
-	if !r.listed {
-		r.listed, rec.listed[r.mark()] = true, r
-		rec.Marks(record.NoteListed, r.mark())
+// list returns a route's mark, if that is new.
+func (l listedRoutes) list(r *route) []record.RouteMark {
+	if r.listed {
+		return nil
 	}
+	r.listed, l[r.mark()] = true, r
+	return []record.RouteMark{r.mark()}
 }
 
-// unmarkRetracted forgets the routes that owe no more events. Every route must be bound.
-func (rec *recorder) unmarkRetracted() {
-	var done []record.RouteMark
-	rec.pacer.Spend(work.Glance * work.Cost(len(rec.listed)))
-	for mark, r := range rec.listed {
+// retracted forgets the routes that owe no more events, and returns their marks. Every route must be bound.
+func (l listedRoutes) retracted() (done []record.RouteMark) {
+	for mark, r := range l {
 		switch {
 		case r == nil:
 		case r.live == 0, r.retracting && (r.move == nil || r.move.dropped):
@@ -48,17 +46,17 @@ func (rec *recorder) unmarkRetracted() {
 		default:
 			continue
 		}
-		delete(rec.listed, mark)
+		delete(l, mark)
 		done = append(done, mark)
 	}
-	rec.Marks(record.NoteUnlisted, done...)
+	return done
 }
 
-// recallListed gives the marks of a replayed log to their routes, before those are bound.
-func (m *image) recallListed() {
-	for r := range m.routes.all {
-		if _, r.listed = m.listed[r.mark()]; r.listed {
-			m.listed[r.mark()] = r
+// recall gives the marks of a replayed log to their routes, before those are bound.
+func (l listedRoutes) recall(t *routeTable) {
+	for r := range t.all {
+		if _, r.listed = l[r.mark()]; r.listed {
+			l[r.mark()] = r
 		}
 	}
 }

@@ -3,12 +3,11 @@ package edge
 import (
 	"slices"
 
-	"headroom/internal/core/clock"
 	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
-	"headroom/internal/core/edge/start"
 	"headroom/internal/core/exchange"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
@@ -20,20 +19,7 @@ import (
 // it without a check-in. The marked quota never exceeds the ledger's: a grant is marked after it is
 // committed, and a return before it is sent.
 
-var (
-	resumedKey = disk.LogID{Kind: disk.Resumed}
-	clockKey   = disk.LogID{Kind: disk.Clock}
-	runKey     = disk.LogID{Kind: disk.Run}
-)
-
-// recall returns an entry of the boot mark, or the zero value if there is none.
-func recall[T any](b disk.Boot, key disk.LogID) (value T) {
-	if codec.Unmarshal(b.Marks[key], &value) != nil {
-		var none T
-		return none
-	}
-	return value
-}
+var resumedKey = disk.LogID{Kind: disk.Resumed}
 
 // accountMark is how far the boot mark is behind an account.
 type accountMark struct {
@@ -83,9 +69,9 @@ type resumptions struct {
 	Count exchange.Resumption `pb:"1"`
 }
 
-// StoredTypes lists the structs that the boot mark holds for the edge.
-func StoredTypes() []any {
-	return []any{new(markedAccount), new(markedPage), new(resumptions), new(start.Run), new(clock.Memo)}
+// markedTypes lists the structs that the boot mark holds for the accounts.
+func markedTypes() []any {
+	return []any{new(markedAccount), new(markedPage), new(resumptions)}
 }
 
 func (a *account) markKey() disk.LogID {
@@ -137,11 +123,11 @@ func (q *quota) markedShares(a *account, p sharePage) (marked []markedShare) {
 }
 
 func (q *quota) resumeAccounts(b disk.Boot) {
-	nth := recall[resumptions](b, resumedKey).Count + 1
+	nth := trail.Recall[resumptions](b, resumedKey).Count + 1
 	q.env.Remember(resumedKey, codec.Marshal(&resumptions{nth}))
 	for _, a := range q.accounts {
 		a.end.Resume(nth)
-		m := recall[markedAccount](b, a.markKey())
+		m := trail.Recall[markedAccount](b, a.markKey())
 		if !m.CheckedIn || m.Of.Group != a.Group || m.Of.Run != q.head().Run {
 			continue
 		}
@@ -151,7 +137,7 @@ func (q *quota) resumeAccounts(b disk.Boot) {
 			a.Leader = m.Leader
 		}
 		for p := range sharePage(len(q.plan.Links)/linksPerPage + 1) {
-			if page := recall[markedPage](b, a.pageKey(p)); page.Of == m.Of {
+			if page := trail.Recall[markedPage](b, a.pageKey(p)); page.Of == m.Of {
 				q.resumeShares(a, page.Shares)
 			}
 		}

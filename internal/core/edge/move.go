@@ -2,7 +2,6 @@ package edge
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 	"time"
 
@@ -35,8 +34,6 @@ const (
 	// One piece of work finds or settles this many reservations.
 	findPiece   = 128
 	settlePiece = 4
-
-	noRate unit.Kbps = math.MaxInt64
 )
 
 // books is what the mover needs of the edge.
@@ -46,14 +43,17 @@ type books interface {
 	// settle tries to move reservations, and puts those that must wait back into the move's queue.
 	settle(m *move, keys []book.Key)
 	notFlowing(s *share) unit.Kbps
+	// backlogged reports whether work that can wait should, for the disk.
+	backlogged() bool
+	// unmarkRetracted is called once moves have ended, while every route is bound.
+	unmarkRetracted()
 }
 
 // mover is the work that changes to paths, links' states and names have made.
 type mover struct {
-	books   books
-	quota   *quota
-	records *recorder
-	pacer   *work.Pacer
+	books books
+	quota *quota
+	pacer *work.Pacer
 
 	moves []*move
 	byKey map[string]*move
@@ -153,7 +153,7 @@ func (w *mover) moveFor(r *route, movable bool) *move {
 
 func (m *move) stagger() (d time.Duration) {
 	for _, s := range m.gains {
-		d = max(d, s.gauge.RetryAfter())
+		d = max(d, s.refillTime())
 	}
 	return min(d, longestStagger)
 }
@@ -177,7 +177,7 @@ func (w *mover) flush(now unit.Mono, bound bool) unit.Mono {
 	}
 	if w.finished && bound && w.next == 0 {
 		w.finished = false
-		w.records.unmarkRetracted()
+		w.books.unmarkRetracted()
 	}
 	return wake
 }
@@ -272,7 +272,7 @@ func (m *move) due() unit.Mono {
 func (w *mover) pass(now unit.Mono) unit.Mono {
 	wake, turn := unit.Never, w.pacer.Turn()
 	for rank := range w.passing {
-		for len(w.passing[rank]) > 0 && !w.records.backlogged() && turn.Lasts() {
+		for len(w.passing[rank]) > 0 && !w.books.backlogged() && turn.Lasts() {
 			m := w.passing[rank][0]
 			keys := m.waiting.pop(min(m.left, settlePiece))
 			w.books.settle(m, keys)
@@ -285,17 +285,6 @@ func (w *mover) pass(now unit.Mono) unit.Mono {
 		}
 	}
 	return wake
-}
-
-// reset forgets every move, with its claims.
-func (w *mover) reset() {
-	for _, m := range w.moves {
-		for _, s := range m.gains {
-			s.claims = nil
-			w.quota.touch(s)
-		}
-	}
-	*w = mover{books: w.books, quota: w.quota, records: w.records, pacer: w.pacer, byKey: map[string]*move{}}
 }
 
 // keyQueue is a queue in short pieces, so that a million keys need no large allocation.

@@ -113,3 +113,40 @@ func (w *weighing) miss(now unit.Mono, k book.Key, touch func(*share)) {
 		}
 	}
 }
+
+// cutOff reports whether the request lacks quota from a steward that does not answer.
+func (w *weighing) cutOff(now unit.Mono) bool {
+	for _, n := range w.needs {
+		if n.verdict != policy.Fits && n.share.account.end.Silent(now) {
+			return true
+		}
+	}
+	return false
+}
+
+// addNeed notes that the request would take so much more of a share. It is of the class with some rank, and the claims of so many classes go first.
+func (w *weighing) addNeed(s *share, more unit.Kbps, rank, ahead int) {
+	if s.nest != nil {
+		s.keepStandby()
+	}
+	standby := s.standbyFor(rank)
+	if more <= standby {
+		more = 0 // The policy's rationing does not apply to a reserved band.
+	}
+	spare := s.slack() + standby
+	if s.claims != nil {
+		spare = max(standby, spare-s.claims.before(ahead))
+	}
+	w.needs = append(w.needs, need{share: s, more: more, spare: spare})
+}
+
+// behindMoves rejects a request that lacks quota of a full link which stranded reservations wait for.
+// Whatever comes of that link will go to them.
+func (w *weighing) behindMoves(rank int) *call.Answer {
+	for i := range w.needs {
+		if n := &w.needs[i]; n.more > n.spare && n.more > 0 && n.share.claims.before(rank+1) > 0 && n.share.full() {
+			return n.share.rejection(call.LinkFull, retryLater)
+		}
+	}
+	return nil
+}

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"slices"
+	"time"
 
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -9,7 +10,9 @@ import (
 
 // A run that has closed offers its slack to each steward, until that one has taken the offer.
 
-func (q *quota) beginOffers() {
+// beginOffers is told for how long the reservations last. A clock that is not trusted cannot say, and gives zeros.
+func (q *quota) beginOffers(from unit.Time, lasts time.Duration) {
+	q.closing = wire.Closing{From: from, Lasts: lasts}
 	for _, a := range q.accounts {
 		a.offering = a.checkedIn
 		if a.offering {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/clock"
 	"headroom/internal/core/edge/record"
@@ -20,13 +19,9 @@ import (
 // A change to the plan or to a link's state only begins a new binding. Each route is bound again when it is
 // next used, or when a sweep reaches it, so no step takes longer for the number of paths.
 type router struct {
-	self   unit.NodeID
-	routes *routeTable
-	usage  *usage.Table
-	share  func(unit.LinkID) *share
-	mover  *mover
-	clock  *clock.Clock
-	pacer  *work.Pacer
+	routerConfig
+	usage *usage.Table
+	mover *mover
 
 	plan     *plan.Plan
 	outdated bool             // The log was written under a later plan.
@@ -45,11 +40,6 @@ type path struct {
 	planned *plan.Path
 	links   []unit.LinkID // Its current links.
 	routes  []*route      // New reservations take these, one for each class that was asked for while there was room.
-}
-
-// routeOf returns a live entry's route, bound.
-func (e *Edge) routeOf(entry *book.Entry) *route {
-	return e.router.bound(e.routes.byNumber[entry.Route])
 }
 
 // rebind begins a new binding, given the newest plan that the log was written under.
@@ -91,7 +81,7 @@ func (rt *router) path(name string) *path {
 	if !ok {
 		return nil
 	}
-	p := &path{name: planned[i].Name, planned: &planned[i], links: planned[i].Current(func(l unit.LinkID) bool { return rt.share(l).down })}
+	p := &path{name: planned[i].Name, planned: &planned[i], links: planned[i].Current(func(l unit.LinkID) bool { return rt.quota.share(l).down })}
 	rt.pacer.Spend(work.Change)
 	rt.paths[p.name] = p
 	return p
@@ -162,7 +152,7 @@ func (rt *router) bind(r *route) {
 func (rt *router) bindShares(r *route) {
 	r.shares, r.down = r.shares[:0], false
 	for _, l := range r.Links {
-		s := rt.share(l)
+		s := rt.quota.share(l)
 		r.shares, r.down = append(r.shares, s), r.down || s.down
 	}
 	for _, link := range r.shares[:len(r.Links)] {
@@ -174,33 +164,62 @@ func (rt *router) bindShares(r *route) {
 	}
 }
 
-// resolve finds the route that a caller names, or else the error to answer with. It is given the links of the edge's paths,
-// and the maker of the error for a name that the plan lacks.
-func (rt *router) resolve(o *call.Option, class string, linkIDs map[string]unit.LinkID, unknown func(string, ...any) *call.Answer) (*route, *call.Answer) {
+// resolve finds the route that a caller names, or else the error to answer with. It is given
+// the maker of the error for a name that the plan lacks.
+func (rt *router) resolve(o *call.Option, class string, unknown func(string, ...any) *call.Answer) (*route, *call.Answer) {
 	edge := rt.plan.Nodes[rt.self].Name
 	switch {
 	case o.Path != "" && len(o.Links) > 0:
-		return nil, invalid("give a path or links, not both")
+		return nil, call.Invalidf("give a path or links, not both")
 	case o.Path != "":
 		if p := rt.path(o.Path); p != nil {
 			return rt.pathRoute(p, class), nil
 		}
 		return nil, unknown("edge %s has no path %.130q", edge, o.Path)
 	case len(o.Links) == 0:
-		return nil, invalid("give a path or links")
+		return nil, call.Invalidf("give a path or links")
 	case len(o.Links) > call.MaxLinks:
-		return nil, invalid("%d links are more than the limit of %d", len(o.Links), call.MaxLinks)
+		return nil, call.Invalidf("%d links are more than the limit of %d", len(o.Links), call.MaxLinks)
 	}
 	links := make([]unit.LinkID, 0, call.MaxLinks)
 	for _, name := range o.Links {
-		id, ok := linkIDs[name]
-		if !ok {
+		s := rt.quota.linkNamed(name)
+		if s == nil {
 			return nil, unknown("link %.130q is on none of edge %s's paths", name, edge)
 		}
-		if slices.Contains(links, id) {
-			return nil, invalid("link %q is given twice", name)
+		if slices.Contains(links, s.link) {
+			return nil, call.Invalidf("link %q is given twice", name)
 		}
-		links = append(links, id)
+		links = append(links, s.link)
 	}
 	return rt.route("", class, links), nil
 }
+
+// routerConfig is what a router works with.
+type routerConfig struct {
+	self   unit.NodeID
+	routes *routeTable
+	quota  *quota
+	books  books
+	clock  *clock.Clock
+	pacer  *work.Pacer
+}
+
+// newRouter takes over the routes of a replayed log, and counts no entry on them yet. It must be bound before it is used.
+func newRouter(c routerConfig) *router {
+	rt := &router{routerConfig: c, mover: &mover{books: c.books, quota: c.quota, pacer: c.pacer, byKey: map[string]*move{}, unfound: true}}
+	rt.usage = usage.New(func(number uint32) *usage.Span { return c.routes.byNumber[number].span }, func(class string) int { return rankOf(rt.plan, class) })
+	for r := range c.routes.all {
+		r.live = 0
+	}
+	return rt
+}
+
+// follow makes a plan the present one, which may rank the classes otherwise. A new binding must follow.
+func (rt *router) follow(p *plan.Plan) {
+	rt.plan = p
+	rt.usage.Rerank()
+}
+
+// moveSome does a slice of the mover's work, and returns when to call it again.
+func (rt *router) moveSome(now unit.Mono, bound bool) unit.Mono { return rt.mover.flush(now, bound) }

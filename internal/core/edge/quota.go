@@ -18,12 +18,11 @@ import (
 	"headroom/internal/core/work"
 )
 
-// quotaHolder is what the accounts need of the rest of the edge.
+// quotaHolder is what the accounts need to know of the reservations and the log.
 type quotaHolder interface {
 	// These fill in a report.
-	condition(a *account) *view.Condition
-	linkStates(a *account) []wire.LinkState
-	offer(a *account) *wire.Closing
+	condition() *view.Condition
+	linkStates(of unit.StewardID) []wire.LinkState
 
 	// This logs what a statement says.
 	hearLinkStates(states []wire.LinkState)
@@ -32,7 +31,33 @@ type quotaHolder interface {
 	lastExpiry() unit.Time
 	caughtUpOnExpiry() bool
 	holdsExpired(by unit.Time) bool
-	beginForfeit(now unit.Mono, a *account) unit.Mono
+	forfeit(of unit.StewardID, done func()) (begun bool)
+}
+
+// quotaConfig is what the accounts work with.
+type quotaConfig struct {
+	holder quotaHolder
+	state  *record.State
+	save   func() // It logs the state.
+	self   unit.NodeID
+	plan   *plan.Plan
+	env    env.Env
+	rand   *rand.Rand
+	clock  *clock.Clock
+	log    *commitlog.Log
+	pacer  *work.Pacer
+}
+
+// newQuota returns accounts that have no shares until a plan is adopted.
+func newQuota(c quotaConfig) *quota {
+	q := &quota{
+		edge: c.holder, state: c.state, save: c.save, self: c.self, plan: c.plan, env: c.env, rand: c.rand, clock: c.clock, log: c.log, pacer: c.pacer,
+		shares: map[unit.LinkID]*share{}, linkIDs: map[string]unit.LinkID{},
+	}
+	if home, ok := c.plan.Home(c.self); ok {
+		q.home = q.openAccount(home)
+	}
+	return q
 }
 
 // quota is the edge's accounts with its stewards, and its share of each link. It checks in, asks for quota
@@ -54,15 +79,20 @@ type quota struct {
 	registered bool       // Home has checked the run in.
 	accounts   []*account // Sorted by steward.
 	shares     map[unit.LinkID]*share
-	unlogged   record.Witnesses
-	logAt      unit.Mono // They need a frame from then on.
-	reviews    reviews
-	activity   policy.Activity
+	linkIDs    map[string]unit.LinkID // These are the links of its paths.
+	dropped    work.Queue[*share]     // The plan no longer has these limits.
+	closing    wire.Closing           // A closed run offers its slack on these terms.
+
+	unlogged record.Witnesses
+	logAt    unit.Mono // They need a frame from then on.
+	reviews  reviews
+	activity policy.Activity
 
 	refills view.Refills
 	moved   unit.Kbps
 }
 
+// share returns the edge's share of a link, which has no account unless the plan lists the edge there.
 func (q *quota) share(link unit.LinkID) *share {
 	s := q.shares[link]
 	if s == nil {
@@ -175,3 +205,17 @@ func (q *quota) receive(from unit.NodeID, m wire.Message) {
 }
 
 func (q *quota) head() unit.Mark { return q.state.Lineage.Head() }
+
+// linkNamed returns the share of a link on the edge's paths, or nil.
+func (q *quota) linkNamed(name string) *share {
+	if id, ok := q.linkIDs[name]; ok {
+		return q.shares[id]
+	}
+	return nil
+}
+
+// homeLeader names the edge's home, which it must have, and the node that is likely to lead that.
+func (q *quota) homeLeader() (wire.Group, unit.NodeID) { return q.home.Group, q.home.Leader }
+
+// awaitsHome reports whether the edge has a home that has yet to check the run in.
+func (q *quota) awaitsHome() bool { return q.home != nil && !q.home.checkedIn }

@@ -6,30 +6,31 @@ import (
 	"headroom/internal/core/commitlog"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
 )
 
 // recorder writes the records that image.go replays.
 type recorder struct {
-	record.Encoder
 	*image
+	enc   record.Encoder
+	leap  leap
 	log   *commitlog.Log
 	clock *clock.Clock
 	pacer *work.Pacer
 
-	outOfSpace func() bool
-	stateDue   bool // The next frame must have the state.
+	stateDue bool // The next frame must have the state.
 }
 
 // beginEra lets the records from here on be read without any before them, as at a base or a start.
 func (rec *recorder) beginEra() {
 	rec.book.Unstate()
-	rec.BeginEra(rec.head())
+	rec.enc.BeginEra(rec.head())
 }
 
 // spendOn counts the work of noting a route, if a record that names it has to.
 func (rec *recorder) spendOn(r *record.Names) *record.Names {
-	if !rec.Knows(r) {
+	if !rec.enc.Knows(r) {
 		rec.pacer.Spend(2 * work.Change)
 	}
 	return r
@@ -41,15 +42,12 @@ func (rec *recorder) recordEvent(k book.Key, v book.Event, text []byte, entry bo
 	rec.pacer.Spend(work.Change / 2)
 	now := rec.clock.Now()
 	if v.Ends() && rec.book.Stated(k) {
-		rec.Encoder.EndEvent(now, k, v)
+		rec.enc.EndEvent(now, k, v)
 	} else {
-		rec.Encoder.Event(now, text, entry, rec.spendOn(r), v)
+		rec.enc.Event(now, text, entry, rec.spendOn(r), v)
 	}
 	rec.history.add(v.Kind, now, text, &entry, r)
 }
-
-// backlogged reports whether work which can wait should, for the disk or for a compaction to make space on it.
-func (rec *recorder) backlogged() bool { return rec.overfull() || rec.outOfSpace() }
 
 // overfull reports whether the next frame is long enough.
 func (rec *recorder) overfull() bool {
@@ -64,13 +62,45 @@ func (rec *recorder) saveState() {
 }
 
 // endFrame appends a frame's last records, and returns where it ends.
-func (rec *recorder) endFrame() unit.Mark {
+func (rec *recorder) endFrame(witnesses record.Witnesses) unit.Mark {
+	for i := range witnesses {
+		rec.enc.Note(record.NoteWitness, &witnesses[i])
+	}
 	if rec.stateDue {
 		rec.stateDue = false
-		rec.Encoder.Note(record.NoteState, rec.state)
+		rec.enc.Note(record.NoteState, rec.state)
 	}
 	rec.state.Lineage.Reach(rec.log.Next())
 	rec.watermark = rec.clock.Now()
-	rec.EndFrame(rec.log.Next(), rec.watermark)
+	rec.enc.EndFrame(rec.log.Next(), rec.watermark)
 	return rec.state.Lineage.Head()
+}
+
+// openRecorder readies a replayed image for a run.
+func openRecorder(m *image, log *commitlog.Log, c *clock.Clock, pacer *work.Pacer, sameClock bool) *recorder {
+	rec := &recorder{image: m, enc: record.NewEncoder(log), log: log, clock: c, pacer: pacer}
+	rec.watchReleases(sameClock)
+	m.noted = nil
+	m.listed.recall(&m.routes)
+	return rec
+}
+
+// markListed notes that a listing shows a reservation of a route as stranded, which is not recorded so.
+func (rec *recorder) markListed(r *route) { rec.enc.Marks(record.NoteListed, rec.listed.list(r)...) }
+
+// unmarkRetracted forgets the routes that owe no more events. Every route must be bound.
+func (rec *recorder) unmarkRetracted() {
+	rec.pacer.Spend(work.Glance * work.Cost(len(rec.listed)))
+	rec.enc.Marks(record.NoteUnlisted, rec.listed.retracted()...)
+}
+
+// takeLinkStates logs those that are news, and reports whether any is.
+func (rec *recorder) takeLinkStates(states []wire.LinkState) (news bool) {
+	for _, state := range states {
+		if taken := rec.links.take(state); taken {
+			rec.enc.Note(record.NoteLinkState, &state)
+			news = true
+		}
+	}
+	return news
 }

@@ -11,12 +11,12 @@ import (
 
 // withoutRemovedPath returns a request that names its PathLinks in place of a removed path, or no route if its reservation
 // lies on that path already. Names that may have passed to other links stand in for nothing.
-func (e *Edge) withoutRemovedPath(r *call.Request, liesOn string) *call.Request {
-	if r.Revision == 0 || len(r.PathLinks) == 0 || r.Path == "" || !e.pathRemoved(r.Path) {
+func (d *desk) withoutRemovedPath(r *call.Request, liesOn string) *call.Request {
+	if r.Revision == 0 || len(r.PathLinks) == 0 || r.Path == "" || !d.pathRemoved(r.Path) {
 		return r
 	}
 	stays := r.Path == liesOn
-	if !stays && slices.ContainsFunc(r.PathLinks, e.router.givenUp) {
+	if !stays && slices.ContainsFunc(r.PathLinks, d.router.givenUp) {
 		return r
 	}
 	meant := *r
@@ -26,20 +26,29 @@ func (e *Edge) withoutRemovedPath(r *call.Request, liesOn string) *call.Request 
 	return &meant
 }
 
-func (e *Edge) pathRemoved(name string) bool { return e.planCurrent() && e.router.path(name) == nil }
+func (d *desk) pathRemoved(name string) bool {
+	return d.mode().planCurrent && d.router.path(name) == nil
+}
 
-// givenUp reports whether some link has had a name, and now has another.
-func (rt *router) givenUp(name string) bool {
-	if rt.formerNames == nil {
-		rt.formerNames = map[string]bool{}
-		for i := range rt.plan.Links {
-			l := &rt.plan.Links[i]
-			for _, former := range namesOf(l) {
-				if former != l.Name {
-					rt.formerNames[former] = true
-				}
-			}
+// linksMeant returns the present names of the links that a request gives, or else the error to answer with.
+func (d *desk) linksMeant(r *call.Request) ([]string, *call.Answer) {
+	if len(r.LinksKey) == 0 {
+		return r.Links, nil
+	}
+	names := make([]string, len(r.LinksKey))
+	for i, l := range r.LinksKey {
+		if names[i] = plannedName(d.router.plan, l.ID); names[i] == "" || d.router.plan.Links[l.ID].Reuses != l.Reuses {
+			return nil, d.outsidePlan("linksKey stands for a link that the topology does not have")
 		}
 	}
-	return rt.formerNames[name]
+	return names, nil
+}
+
+// outsidePlan is invalid for a request that a later plan might allow, and may have admitted.
+func (d *desk) outsidePlan(format string, args ...any) *call.Answer {
+	a := call.Invalidf(format, args...)
+	if !d.mode().planCurrent {
+		a.Outcome, a.Cause = call.Unavailable, planBehind.Cause+"; by the one that it has, "+a.Cause
+	}
+	return a
 }

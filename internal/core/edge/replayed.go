@@ -45,19 +45,14 @@ func (l *replayed) Rewrite(emit func(disk.Frame)) work.Job {
 		kept = kept * room / h.records
 	}
 	return work.InOrder(
-		scanning(l.book.Restate, func(text []byte, entry book.Entry) { w.Put(text, entry, l.routes.byNumber[entry.Route].Names) }),
-		scanning(l.book.ScanDead, w.End),
+		work.Scanning(l.book.Restate, func(text []byte, entry book.Entry) { w.Put(text, entry, l.routes.byNumber[entry.Route].Names) }),
+		work.Scanning(l.book.ScanDead, w.End),
 		work.Count(kept, func(i int) { h.restate(&w.Encoder, h.next-1-uint64(i)) }),
 		func() bool { w.Finish(); return true },
 	)
 }
 
-// scanning is the job of one of the book's scans.
-func scanning[V any](scan func(cursor uint64, most int, visit V) uint64, visit V) work.Job {
-	const piece = 8
-	var cursor uint64
-	return func() bool {
-		cursor = scan(cursor, piece, visit)
-		return cursor == 0
-	}
+// newReplayed returns an empty log.
+func newReplayed(has memory, space func() disk.Space) *replayed {
+	return &replayed{image: newImage(has), space: space}
 }

@@ -1,7 +1,7 @@
 package edge
 
 import (
-	"headroom/internal/core/edge/start"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
 )
@@ -75,7 +75,7 @@ func (q *quota) review(now unit.Mono) unit.Mono {
 func (q *quota) reviewOne(s *share) {
 	q.pacer.Spend(reviewCost)
 	q.restock(s)
-	s.gauge.Edge, s.gauge.Trusted = &q.activity, start.Distrust(q.plan, q.self) == ""
+	s.gauge.Edge, s.gauge.Trusted = &q.activity, q.plan.Nodes[q.self].TrustDisk == plan.TrustAlways
 	next, now := unit.Never, q.clock.Mono()
 	if s.checkedIn() {
 		next = max(q.reviewShare(now, s), now+1)

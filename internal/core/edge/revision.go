@@ -29,11 +29,11 @@ func namesAnother(r *call.Request, entry *book.Entry) bool {
 }
 
 // mistaken refuses a change that names another reservation than its id's live entry, or terms that a break has undone.
-func (e *Edge) mistaken(r *call.Request, entry *book.Entry) *call.Answer {
+func (d *desk) mistaken(r *call.Request, entry *book.Entry) *call.Answer {
 	switch {
 	case r.Revision == 0:
 		return nil
-	case e.state.Breaks.Gaps.Hide(r.Revision, entry.Revised()):
+	case d.mode().gaps.Hide(r.Revision, entry.Revised()):
 		return &undone
 	case !means(r, entry):
 		return &reused
@@ -41,7 +41,7 @@ func (e *Edge) mistaken(r *call.Request, entry *book.Entry) *call.Answer {
 	return nil
 }
 
-func (e *Edge) revisionTime() unit.Time { return e.state.Breaks.Gaps.After(e.clock.Now()) }
+func (d *desk) revisionTime() unit.Time { return d.mode().gaps.After(d.clock.Now()) }
 
 // repeatsReserve reports whether a live entry is what a Reserve with some fingerprint asks for.
 func repeatsReserve(r *call.Request, asked uint64, entry *book.Entry) bool {
@@ -59,45 +59,40 @@ func admittedAs(r *call.Request, now unit.Time) call.Revision {
 	return call.FirstRevision(now)
 }
 
-// shownIncarnation tells what this edge shows from all that it showed before its last break. It is zero if there has been none.
-func (e *Edge) shownIncarnation() unit.IncarnationID {
-	return unit.IncarnationAt(e.quota.head().Incarnation.Began())
-}
-
 // order returns the choices that a Modify is left with, or else its answer. One from an earlier revision changes nothing.
-func (e *Edge) order(r *call.Request, k book.Key, choices []choice, old book.Entry) ([]choice, *call.Answer) {
+func (d *desk) order(r *call.Request, k book.Key, choices []choice, old book.Entry) ([]choice, *call.Answer) {
 	met := func() bool {
-		return slices.ContainsFunc(choices, func(c choice) bool { return e.sameTerms(k, &c, &old) })
+		return slices.ContainsFunc(choices, func(c choice) bool { return d.sameTerms(k, &c, &old) })
 	}
 	current := old.Revised()
 	stale := namesAnother(r, &old)
-	switch refusal := e.mistaken(r, &old); {
+	switch refusal := d.mistaken(r, &old); {
 	case refusal != nil:
 		return nil, refusal
 	case stale && (current.Before(r.Revision) || !met()):
 		return nil, &outdated
-	case stale && !e.sameTerms(k, &choices[0], &old) && !cameLast(r, &old):
+	case stale && !d.sameTerms(k, &choices[0], &old) && !cameLast(r, &old):
 		return nil, &outdated // Somebody else chose these terms, and nobody has weighed the better options.
 	case stale:
-		standing := e.reaffirm(r.ID, k, &old)
+		standing := d.reaffirm(r.ID, k, &old)
 		if standing.Outcome == call.OK {
 			standing.Stale = true
 		}
 		return nil, standing
-	case r.Revision != 0 && r.NamesIncarnation && r.Incarnation != e.shownIncarnation():
+	case r.Revision != 0 && r.NamesIncarnation && r.Incarnation != d.mode().incarnation:
 		return nil, &preLoss // The change that was to shut it out may have been lost.
 	case changedBefore(r, &old) != 0 && met():
 		choices = thoseGiving(choices, changedBefore(r, &old))
 	}
 	if r.Revision == current { // It moves the revision even if the terms stay, to shut out any earlier Modify that is still on its way.
 		for i := range choices {
-			choices[i].entry.Revision = current.Next(e.revisionTime())
+			choices[i].entry.Revision = current.Next(d.revisionTime())
 		}
 	}
 	return choices, nil
 }
 
 // revise marks a choice that a Modify is about to put in place of old.
-func (e *Edge) revise(r *call.Request, k book.Key, c *choice, old *book.Entry) {
-	c.entry.Revision, c.entry.Asked = old.Revised().Next(e.revisionTime()), driftMark(r, changedBefore(r, old)|e.changedBy(k, c, old))
+func (d *desk) revise(r *call.Request, k book.Key, c *choice, old *book.Entry) {
+	c.entry.Revision, c.entry.Asked = old.Revised().Next(d.revisionTime()), driftMark(r, changedBefore(r, old)|d.changedBy(k, c, old))
 }

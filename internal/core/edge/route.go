@@ -144,3 +144,6 @@ func (t *routeTable) all(yield func(*route) bool) {
 		}
 	}
 }
+
+// newTable returns an empty table.
+func newTable() routeTable { return routeTable{byKey: map[string]*route{}} }

@@ -2,7 +2,6 @@ package edge
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -47,13 +46,12 @@ type site struct {
 	clock *clock.Clock
 	pacer work.Pacer
 
-	features      plan.Features
-	memory        int64
-	stewardMemory int // The replicas on this node may need so many bytes.
-	diskSpace     func() disk.Space
-	unsavedPlan   func() (since unit.Mono, unsaved bool)
-	heardPlan     plan.Rank // This is the newest that a peer has.
-	unwitnessed   bool      // The edge is in doubt, and is the only voter of some steward.
+	features    plan.Features
+	memory      memory
+	diskSpace   func() disk.Space
+	unsavedPlan func() (since unit.Mono, unsaved bool)
+	heardPlan   plan.Rank // This is the newest that a peer has.
+	unwitnessed bool      // The edge is in doubt, and is the only voter of some steward.
 }
 
 // logWatch is an Env that counts the frames of the edge's log.
@@ -71,6 +69,14 @@ func (w *logWatch) Write(log disk.LogID, f disk.Frame) {
 }
 
 func (w *logWatch) unsaved() int { return w.written - w.saved }
+
+var (
+	clockKey = disk.LogID{Kind: disk.Clock}
+	runKey   = disk.LogID{Kind: disk.Run}
+)
+
+// StoredTypes lists the structs that the boot mark holds for the edge.
+func StoredTypes() []any { return append(markedTypes(), new(start.Run), new(clock.Memo)) }
 
 // rereadPeriod spaces the reads of a log that the disk fails to give.
 const rereadPeriod = time.Second
@@ -100,8 +106,8 @@ type Runner struct {
 // Open reads what the disk holds, and begins the first start.
 func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runner, error) {
 	r := &Runner{
-		site: &site{self: c.Self, env: &logWatch{Env: c.Trail}, rand: c.Rand, features: c.Features, memory: c.Memory, diskSpace: c.Space, unsavedPlan: c.UnsavedPlan},
-		plan: c.Plan, trail: c.Trail, boot: c.Boot, wentBack: c.WentBack, memo: recall[clock.Memo](c.Boot, clockKey), state: new(record.State), readAt: unit.Never,
+		site: &site{self: c.Self, env: &logWatch{Env: c.Trail}, rand: c.Rand, features: c.Features, memory: memory{limit: c.Memory}, diskSpace: c.Space, unsavedPlan: c.UnsavedPlan},
+		plan: c.Plan, trail: c.Trail, boot: c.Boot, wentBack: c.WentBack, memo: trail.Recall[clock.Memo](c.Boot, clockKey), state: new(record.State), readAt: unit.Never,
 	}
 	if r.idle() {
 		r.clock = clock.Resume(now, 0, r.memo, c.Rand)
@@ -109,7 +115,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runne
 	}
 	r.env.twice = start.Distrust(r.plan, r.self) == ""
 	r.disk = start.Disk{
-		Binding: c.Disk, Contested: c.Boot.Contested, Last: recall[start.Run](c.Boot, runKey),
+		Binding: c.Disk, Contested: c.Boot.Contested, Last: trail.Recall[start.Run](c.Boot, runKey),
 		Log: c.Trail.Found(commitlog.ID), PlanWentBack: c.Trail.Found(disk.LogID{Kind: disk.Plan}) == trail.Contradicts,
 	}
 	own, err := r.replay(logs[commitlog.ID])
@@ -119,9 +125,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runne
 	if runs, last := own.state.Lineage, r.disk.Last.Mark; r.disk.Log == trail.Contradicts && last.Pos > 0 && !runs.Lacks(last) && runs.Head().Run != last.Run {
 		r.outdatesMark, r.disk.Log = true, trail.Unmarked
 	}
-	for id := range r.plan.Stewards {
-		own.state.Witnessed.Take(recall[record.Witness](c.Boot, witnessKey(unit.StewardID(id))))
-	}
+	r.state.Witnessed = recallWitnesses(c.Boot, r.plan)
 	r.clock = clock.Resume(now, own.watermark, r.memo, c.Rand)
 	r.begin(own)
 	return r, nil
@@ -130,7 +134,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runne
 func (r *Runner) idle() bool { return r.plan.Nodes[r.self].StewardMachine }
 
 func (r *Runner) emptyLog() *replayed {
-	return &replayed{image: newImage(r.site), space: func() disk.Space { return r.spaceFor(r.plan, 0) }}
+	return newReplayed(r.memory, func() disk.Space { return spaceFor(r.diskSpace, r.plan, r.self, 0) })
 }
 
 func (r *Runner) replay(c disk.Contents) (*replayed, error) {
@@ -198,13 +202,6 @@ func (r *Runner) refute(why record.Refutation) {
 	r.env.Write(commitlog.ID, why.Frame())
 }
 
-// DeclarePutBack takes an operator's word that the disk was put back.
-func (r *Runner) DeclarePutBack() {
-	if !r.idle() && !r.RunEnded() {
-		r.refute(start.PutBack)
-	}
-}
-
 // Loaded delivers the log that a restart has asked for.
 func (r *Runner) Loaded(c disk.Contents) {
 	superfluous := r.ended != "" || r.readAt != unit.Never
@@ -232,20 +229,14 @@ func (r *Runner) Receive(from unit.NodeID, m wire.Message) {
 			r.standDown()
 		}
 	case e == nil:
-	case !e.closing.begun && start.Supersedes(m, e.run()):
+	case !e.frames.isClosing() && start.Supersedes(m, e.run()):
 		r.standDown()
 	case !e.state.Lineage.Lacks(start.Testimony(m)):
 		e.receive(from, m)
-	case !e.closing.begun: // Otherwise the same witness will judge the next start.
+	case !e.frames.isClosing(): // Otherwise the same witness will judge the next start.
 		r.wentBack(start.Contradicted)
 		r.refute(record.Refutation{Why: start.Contradicted})
 	}
-}
-
-func (r *Runner) standDown() {
-	r.env.Note("this run has been superseded, and stops for good")
-	r.drop(&superseded)
-	r.ended = view.Superseded
 }
 
 // Saved takes the news that more frames of the log are synced.
@@ -281,7 +272,7 @@ func (r *Runner) Flush() unit.Mono {
 func (r *Runner) markClock() {
 	memo := r.clock.Memo()
 	if r.edge != nil && !r.edge.log.Sealed() {
-		if saved := r.edge.noticeLeap(); !saved {
+		if saved := r.edge.records.noticeLeap(); !saved {
 			memo = clock.Memo{}
 		}
 	}
@@ -329,7 +320,7 @@ func (r *Runner) Adopt() *plan.Plan {
 // request has been kept instead, to wait for something other than the disk.
 func (r *Runner) Submit(t call.Ticket, request *call.Request) (kept bool) {
 	if r.Serves() {
-		return r.edge.submit(t, request)
+		return r.edge.desk.submit(t, request)
 	}
 	a := malformed(request)
 	if a == nil {
@@ -342,185 +333,8 @@ func (r *Runner) Submit(t call.Ticket, request *call.Request) (kept bool) {
 // Expect makes requests that are about to be submitted quicker. It changes nothing.
 func (r *Runner) Expect(requests []call.Request) {
 	if r.edge != nil {
-		r.edge.expect(requests)
+		r.edge.desk.expect(requests)
 	}
-}
-
-// Close stops the answering of requests, and begins to end the run. A close that is alone waits for no backup.
-func (r *Runner) Close(alone bool) {
-	if r.edge != nil {
-		r.edge.close(alone)
-	} else {
-		r.drop(nil)
-	}
-	r.ended = cmp.Or(r.ended, view.Closed)
-}
-
-// RunEnded reports whether the run is closed or superseded, so that nothing can change it any more.
-func (r *Runner) RunEnded() bool { return r.ended != "" }
-
-// Sealed reports whether the process has written its last frame.
-func (r *Runner) Sealed() bool { return r.RunEnded() && (r.edge == nil || r.edge.log.Sealed()) }
-
-// Closed reports whether a stopping process has nothing more to wait for.
-func (r *Runner) Closed() bool { return r.RunEnded() && (r.edge == nil || r.edge.closed()) }
-
-// Unbacked returns ErrUnbacked if the process is stopping, and a new folder could not take over from it.
-func (r *Runner) Unbacked() error {
-	_, hasHome := r.plan.Home(r.self)
-	backed := r.edge != nil && r.edge.closeShipped() && r.edge.shipper.Secured()
-	if r.ended != view.Closed || backed || !hasHome || len(r.state.Lineage) == 0 {
-		return nil
-	}
-	return fmt.Errorf("%w: no backup has confirmed a whole copy of the closed log, so a new folder would be fenced and may lack reservations", ErrUnbacked)
-}
-
-// Superseded returns ErrSuperseded once the process must stop.
-func (r *Runner) Superseded() error {
-	if r.ended == view.Superseded {
-		return ErrSuperseded
-	}
-	return nil
-}
-
-// AttestDisk takes an operator's word that the disk is bound, and reports whether a start had yet to judge it.
-func (r *Runner) AttestDisk() bool { return r.starting != nil && r.starting.Attest() }
-
-// GiveUp takes an operator's word to do without a backup, and reports whether a start was waiting for it.
-func (r *Runner) GiveUp(backup unit.NodeID) bool {
-	return r.starting != nil && r.starting.GiveUp(backup)
-}
-
-// EndFences has the stewards make quota of some fences, or with no names of all that are not view.Fence.Earlier. The operator attests
-// that those incarnations' machines have been powered off or rebooted since, and that nothing is in use but what the edge lists.
-func (r *Runner) EndFences(shown unit.IncarnationID, names []unit.IncarnationID) error {
-	if v := r.progress(); r.edge == nil || v.Obstacle != view.NoObstacle {
-		return errors.New("the edge is waiting for " + v.Waiting)
-	}
-	return r.edge.endFences(shown, names)
-}
-
-// Judged reports whether the disk has all that the edge makes of its disk.Origin.
-func (r *Runner) Judged() bool {
-	return r.idle() || r.edge != nil && r.edge.log.Synced() >= r.edge.startRecord
-}
-
-// Bound takes the news that later starts will find nothing against the disk.
-func (r *Runner) Bound() { r.disk.Binding = disk.Binding{} }
-
-// OutdatesMark reports whether a run has begun from this folder since the boot mark was last kept, as with another folder for
-// the mark. The logs then differ from the mark because they are newer.
-func (r *Runner) OutdatesMark() bool { return r.outdatesMark }
-
-// Clock returns the node's clock, which starts from the edge's log.
-func (r *Runner) Clock() *clock.Clock { return r.clock }
-
-// Pacer returns the pacer that the whole node shares.
-func (r *Runner) Pacer() *work.Pacer { return &r.pacer }
-
-// HearOfPlan takes the news of the plan that a peer has.
-func (r *Runner) HearOfPlan(theirs plan.Rank) {
-	if theirs.After(r.heardPlan) {
-		r.heardPlan = theirs
-	}
-}
-
-// SetStewardMemory leaves so many bytes to the stewards on this node.
-func (r *Runner) SetStewardMemory(bytes int) {
-	r.stewardMemory = bytes
-	if r.edge != nil {
-		r.edge.fit(r.site)
-	}
-}
-
-// SetUnwitnessed says whether the edge is still a cluster of one to some steward, whatever nodes the plan names.
-func (r *Runner) SetUnwitnessed(unwitnessed bool) { r.unwitnessed = unwitnessed }
-
-// InDoubt reports whether a reservation that the edge knows nothing of may still be live. That is so of any start until its verdict.
-func (r *Runner) InDoubt() bool { return r.edge == nil || r.state.Breaks.InDoubt }
-
-// LostBefore reports whether the edge's last break is known to have been before a time.
-func (r *Runner) LostBefore(t unit.Time) bool {
-	at := r.state.Breaks.Gaps.Last().To
-	return r.edge != nil && at != 0 && at < t
-}
-
-// Witnessed returns the last promise that a steward is known to have made this edge, or the zero Witness.
-func (r *Runner) Witnessed(g wire.Group) wire.Witness { return r.state.Witnessed.Of(g) }
-
-// AnswersWait reports whether any answer waits for the disk.
-func (r *Runner) AnswersWait() bool { return r.edge != nil && r.edge.log.Waiting() > 0 }
-
-// Stalled reports whether the disk has stopped saving a run's log, or the plan.
-func (r *Runner) Stalled() bool { return r.planStalled() || r.edge != nil && r.edge.stalled() }
-
-// planStalled matters even on a full disk, where the log goes on in the space that it has reserved: the edge
-// knows that its paths, capacities and link numbers may have changed.
-func (s *site) planStalled() bool {
-	since, unsaved := s.unsavedPlan()
-	return unsaved && s.clock.Mono().Sub(since) >= commitlog.StallAfter
-}
-
-// Standbys lists the nodes that are next in line to lead this edge's stewards.
-func (r *Runner) Standbys() []unit.NodeID {
-	if r.edge != nil {
-		return r.edge.quota.standbys()
-	}
-	if home, ok := r.plan.Home(r.self); ok {
-		return r.plan.Stewards[home].Likely()[:1]
-	}
-	return nil
-}
-
-// Leader returns a steward's leader, if this edge is in touch with it.
-func (r *Runner) Leader(g wire.Group) (unit.NodeID, bool) {
-	if r.edge == nil {
-		return 0, false
-	}
-	return r.edge.quota.leader(g)
-}
-
-// Members lists the nodes that may be members of a steward, in order. It is empty unless this edge deals with that steward.
-func (r *Runner) Members(g wire.Group) []unit.NodeID {
-	switch {
-	case r.starting != nil:
-		return r.starting.Members(g)
-	case r.edge != nil:
-		return r.edge.quota.members(g)
-	}
-	return nil
-}
-
-// PutOff takes the news of a statement that the edge may not heed yet.
-func (r *Runner) PutOff(m *wire.Statement) {
-	if r.edge != nil {
-		r.edge.quota.putOff(m)
-	}
-}
-
-// Uses returns a page of what the edge's routes carry, from a cursor that is zero at first.
-func (r *Runner) Uses(cursor int) view.Uses {
-	if r.edge == nil {
-		return view.Uses{}
-	}
-	return r.edge.uses(cursor)
-}
-
-// Retry takes the news that a node has started. If it is a backup, it may have missed a question.
-func (r *Runner) Retry(node unit.NodeID) {
-	if r.edge != nil {
-		r.edge.shipper.Retry(node)
-	}
-}
-
-// WatchSaves returns a function that reports whether every change so far is synced, or has been given up with its run.
-func (r *Runner) WatchSaves() func() bool {
-	written, e := r.env.written, r.edge
-	if e == nil {
-		return func() bool { return r.env.saved >= written }
-	}
-	latest := e.log.Latest()
-	return func() bool { return e.log.Synced() >= latest || r.edge != e }
 }
 
 // Serves reports whether requests may be decided.

@@ -13,33 +13,27 @@ import (
 // This file brings single reservations to where they belong. A move takes quota and is logged exactly as
 // a Modify is, so the promises hold for it in the same way.
 
-// planMoves has the mover look at the whole book afresh, after entries were put in bulk.
-func (e *Edge) planMoves() {
-	e.router.rebind(e.plan, e.state.Plan)
-	e.mover.unfound = true
-}
-
-func (e *Edge) scanMoves(cursor uint64, most int, visit func(book.Key, *move)) (next uint64) {
-	return e.book.Scan(cursor, most, func(k book.Key, _ []byte, entry book.Entry) {
-		if m := e.routeOf(&entry).move; m != nil {
+func (d *desk) scanMoves(cursor uint64, most int, visit func(book.Key, *move)) (next uint64) {
+	return d.book.Scan(cursor, most, func(k book.Key, _ []byte, entry book.Entry) {
+		if m := d.router.routeOf(&entry).move; m != nil {
 			visit(k, m)
 		}
 	})
 }
 
-func (e *Edge) notFlowing(s *share) unit.Kbps { return e.usage.NotFlowing(e.usage.Link(s.of.link)) }
+func (d *desk) notFlowing(s *share) unit.Kbps { return d.usage.NotFlowing(d.usage.Link(s.of.link)) }
 
-func (e *Edge) settle(m *move, keys []book.Key) {
-	e.book.Warm(keys)
+func (d *desk) settle(m *move, keys []book.Key) {
+	d.book.Warm(keys)
 	for _, k := range keys {
-		old, state := e.book.Find(k)
-		if state != book.Live || old.Expires <= e.clock.Now() || e.routeOf(&old).move != m {
+		old, state := d.book.Find(k)
+		if state != book.Live || old.Expires <= d.clock.Now() || d.router.routeOf(&old).move != m {
 			continue
 		}
-		if m.movable && e.tryMove(m, k, old) {
+		if m.movable && d.tryMove(m, k, old) {
 			continue
 		}
-		e.recordStanding(m, k, old)
+		d.recordStanding(m, k, old)
 		if m.movable {
 			m.waiting.push(k)
 		}
@@ -48,11 +42,11 @@ func (e *Edge) settle(m *move, keys []book.Key) {
 
 // tryMove moves a reservation to its path's current links if it fits there. It does not ask the policy,
 // whose rationing is for new requests.
-func (e *Edge) tryMove(m *move, k book.Key, old book.Entry) (moved bool) {
-	c := e.choiceFrom(k, old)
+func (d *desk) tryMove(m *move, k book.Key, old book.Entry) (moved bool) {
+	c := d.choiceFrom(k, old)
 	was := c.holding
 	c.goHome()
-	e.pacer.Spend(c.weighingCost())
+	d.pacer.Spend(c.weighingCost())
 	var lacks unit.Kbps
 	for _, s := range c.route.shares {
 		s.keepStandby()
@@ -61,10 +55,10 @@ func (e *Edge) tryMove(m *move, k book.Key, old book.Entry) (moved bool) {
 			lacks = max(lacks, more)
 		}
 	}
-	switch refusal := e.barred(c, &was, old); {
+	switch refusal := d.barred(c, &was, old); {
 	case refusal == nil && lacks == 0:
-		e.put(k, c, &was, old, call.Moved)
-		m.movedAt = e.clock.Mono()
+		d.admit(k, &c.change, &was, old, call.Moved)
+		m.movedAt = d.clock.Mono()
 		return true
 	case lacks > 0 && (refusal == nil || refusal.Reason == call.CatchingUp): // A new link's steward has yet to answer.
 		m.lacking = min(m.lacking, lacks)
@@ -82,22 +76,22 @@ func (c *choice) weighingCost() work.Cost {
 
 // recordStanding gives an event to a reservation that stays on its links, if it has become stranded, is so
 // no longer, may have been listed so, or goes by other names.
-func (e *Edge) recordStanding(m *move, k book.Key, old book.Entry) {
-	r := e.routeOf(&old)
+func (d *desk) recordStanding(m *move, k book.Key, old book.Entry) {
+	r := d.router.routeOf(&old)
 	stranded := r.astray && (old.Stranded || m.overdue)
 	if stranded == old.Stranded && !r.renamed && !r.retracting {
 		return
 	}
-	c, kind := e.choiceFrom(k, old), call.Changed
-	was := e.holdingOf(c.text, &old)
+	c, kind := d.choiceFrom(k, old), call.Changed
+	was := d.holdingOf(c.text, &old)
 	if r.renamed {
-		c.route = e.router.route(r.Path, r.Class, r.Links)
+		c.route = d.router.route(r.Path, r.Class, r.Links)
 	}
 	if stranded && !old.Stranded {
 		kind = call.Stranded
 	}
 	c.entry.Stranded = stranded
-	e.store(k, c, &was, old, kind)
+	d.restate(k, &c.change, &was, old, kind)
 	if m.movable && c.route.move == nil {
 		c.route.enrol(m)
 	}
@@ -109,9 +103,9 @@ func (c *choice) goHome() {
 
 // announceMove gives an event of its own to a move that comes with a change of terms, since a move changes only links.
 // The entry is the book's. The change is in the same frame, and comes first if the new links never held the old terms.
-func (e *Edge) announceMove(k book.Key, c *choice, entry book.Entry) {
+func (d *desk) announceMove(k book.Key, c *choice, entry book.Entry) {
 	entry.Stranded = c.entry.Stranded
-	e.records.recordEvent(k, book.Event{Kind: call.Moved}, e.book.Text(k), entry, c.route.Names)
+	d.recordEvent(k, book.Event{Kind: call.Moved}, d.book.Text(k), entry, c.route.Names)
 }
 
 // holdsAllOf reports whether a choice keeps an entry's group, and at least its rate.

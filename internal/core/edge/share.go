@@ -1,6 +1,9 @@
 package edge
 
 import (
+	"time"
+
+	"headroom/internal/core/call"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -68,3 +71,22 @@ func (s *share) overdraft() unit.Kbps {
 }
 
 func (s *share) checkedIn() bool { return s.account != nil && s.account.checkedIn }
+
+// horizon is the time by which whatever is admitted on a share that is checked in must expire.
+func (s *share) horizon() unit.Time { return s.account.horizon }
+
+// keptBy reports whether a steward keeps the share's books.
+func (s *share) keptBy(id unit.StewardID) bool {
+	return s.account != nil && s.account.Group.Steward == id
+}
+
+// refillTime is about how long it takes to fetch quota.
+func (s *share) refillTime() time.Duration { return s.gauge.RetryAfter() }
+
+// rejection is the answer that blames the share.
+func (s *share) rejection(reason call.Reason, retry time.Duration) *call.Answer {
+	return &call.Answer{Outcome: call.Rejected, Reason: reason, Link: s.name, Class: s.class, RetryAfter: retry}
+}
+
+// retryLater is when to try again after a rejection that no refill will cure.
+const retryLater = time.Second

@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/work"
 )
 
 // Any release may have been dated just after a freeze. A running edge finds that out when a peer next answers, but a start
@@ -17,28 +18,28 @@ const replyAge = 500 * time.Millisecond
 
 func (rec *recorder) setUnconfirmed(since unit.Time) {
 	rec.unconfirmed = since
-	rec.Word(record.NoteUnconfirmed, uint64(since))
+	rec.enc.Word(record.NoteUnconfirmed, uint64(since))
 }
 
 // noteRelease takes the news that a release is about to be acknowledged.
-func (e *Edge) noteRelease() {
-	e.leap.releasedAt = e.clock.Mono()
-	if e.unconfirmed == 0 && e.clock.Trusted() { // Otherwise its tombstone is undated anyway.
-		e.records.setUnconfirmed(e.clock.Now())
+func (rec *recorder) noteRelease() {
+	rec.leap.releasedAt = rec.clock.Mono()
+	if rec.unconfirmed == 0 && rec.clock.Trusted() { // Otherwise its tombstone is undated anyway.
+		rec.setUnconfirmed(rec.clock.Now())
 	}
 }
 
 // confirmReleases logs that peers have answered since some releases, or all.
-func (e *Edge) confirmReleases() {
-	agreedAt := e.clock.AgreedAt()
-	if e.unconfirmed == 0 || agreedAt.Sub(e.leap.confirmedAt) < replyAge || !e.clock.Trusted() || e.redating || len(e.undated) > 0 {
+func (rec *recorder) confirmReleases() {
+	agreedAt := rec.clock.AgreedAt()
+	if rec.unconfirmed == 0 || agreedAt.Sub(rec.leap.confirmedAt) < replyAge || !rec.clock.Trusted() || rec.redating || len(rec.undated) > 0 {
 		return
 	}
-	e.leap.confirmedAt = agreedAt
-	if confirmed := agreedAt.Add(-replyAge); confirmed > e.leap.releasedAt {
-		e.records.setUnconfirmed(0)
-	} else if since := e.clock.Now().Add(confirmed.Sub(e.clock.Mono())); since > e.unconfirmed {
-		e.records.setUnconfirmed(since)
+	rec.leap.confirmedAt = agreedAt
+	if confirmed := agreedAt.Add(-replyAge); confirmed > rec.leap.releasedAt {
+		rec.setUnconfirmed(0)
+	} else if since := rec.clock.Now().Add(confirmed.Sub(rec.clock.Mono())); since > rec.unconfirmed {
+		rec.setUnconfirmed(since)
 	}
 }
 
@@ -48,17 +49,17 @@ func (m *image) mayBeMisdated(until unit.Time) bool {
 }
 
 // watchReleases takes over the unconfirmed releases of a log. Unless the clock goes on from the one that dated them, they lose their dates.
-func (e *Edge) watchReleases(sameClock bool) {
-	e.leap.releasedAt, e.leap.cursor = e.clock.Mono(), 0
+func (rec *recorder) watchReleases(sameClock bool) {
+	rec.leap.releasedAt, rec.leap.cursor = rec.clock.Mono(), 0
 	if sameClock {
-		e.leap.origin = e.origin()
+		rec.leap.origin = rec.origin()
 	}
-	if sameClock || e.unconfirmed == 0 {
+	if sameClock || rec.unconfirmed == 0 {
 		return
 	}
 	var keys []book.Key
-	scan := scanning(e.book.ScanDead, func(k book.Key, until unit.Time) {
-		if e.mayBeMisdated(until) {
+	scan := work.Scanning(rec.book.ScanDead, func(k book.Key, until unit.Time) {
+		if rec.mayBeMisdated(until) {
 			keys = append(keys, k)
 		}
 	})
@@ -66,7 +67,7 @@ func (e *Edge) watchReleases(sameClock bool) {
 		done = scan()
 	}
 	for _, k := range keys {
-		e.book.Unend(k)
-		e.End(k, undated)
+		rec.book.Unend(k)
+		rec.End(k, undated)
 	}
 }

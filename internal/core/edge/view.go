@@ -2,14 +2,11 @@ package edge
 
 import (
 	"fmt"
-	"slices"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/edge/start"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
-	"headroom/internal/core/wire"
 )
 
 // unavailable answers a request that no run can decide.
@@ -64,16 +61,16 @@ func (r *Runner) View() view.Edge {
 }
 
 func (e *Edge) describeRun(v *view.Edge) {
-	head := e.quota.head()
-	v.Run, v.Verdict, v.Start, v.From, v.Written, v.Saved = head.Number, e.verdict.Kind, e.verdict.Why, e.from, head, e.synced
+	head := e.state.Lineage.Head()
+	v.Run, v.Verdict, v.Start, v.From, v.Written, v.Saved = head.Number, e.verdict.Kind, e.verdict.Why, e.from, head, e.frames.end()
 	v.InDoubt = e.state.Breaks.InDoubt
-	switch a := e.quota.unchecked(); {
-	case !e.quota.registered && e.quota.home == nil:
+	switch steward := e.quota.awaited(); {
+	case !e.isRegistered() && steward == "":
 		v.Stage, v.Obstacle, v.Waiting = view.Judged, view.AwaitsDisk, "its disk to save"
-	case !e.quota.registered:
-		v.Stage, v.Obstacle, v.Waiting = view.Judged, view.AwaitsHome, fmt.Sprintf("steward %s, its home, to check it in", e.quota.name(e.quota.home))
-	case a != nil:
-		v.Stage, v.Obstacle, v.Waiting = view.CheckingIn, view.AwaitsSteward, fmt.Sprintf("steward %s to check it in", e.quota.name(a))
+	case !e.isRegistered():
+		v.Stage, v.Obstacle, v.Waiting = view.Judged, view.AwaitsHome, fmt.Sprintf("steward %s, its home, to check it in", steward)
+	case steward != "":
+		v.Stage, v.Obstacle, v.Waiting = view.CheckingIn, view.AwaitsSteward, fmt.Sprintf("steward %s to check it in", steward)
 	case v.InDoubt:
 		v.Stage = view.InDoubt
 	default:
@@ -81,12 +78,10 @@ func (e *Edge) describeRun(v *view.Edge) {
 	}
 }
 
-func (q *quota) name(a *account) string { return q.plan.Stewards[a.Group.Steward].Name }
-
 func (e *Edge) describeHoldings(v *view.Edge) {
-	v.Live, v.Admits, v.Rejects, v.Admitted = e.book.Live(), e.admits, e.rejects, e.admitted
-	v.Backups, v.Unwitnessed = e.shipper.View(e.clock.Mono()), e.unwitnessed && v.InDoubt
-	v.DiskCrowded = !v.DiskStalled && e.fillsDisk()
+	e.desk.count(v)
+	v.Backups, v.Unwitnessed = e.frames.shipper.View(e.clock.Mono()), e.unwitnessed && v.InDoubt
+	v.DiskCrowded = !v.DiskStalled && e.frames.fillsDisk()
 	v.DiskStalled = v.DiskStalled || v.DiskCrowded
 	e.quota.describe(v)
 	if v.InDoubt {
@@ -98,72 +93,15 @@ func (e *Edge) describeHoldings(v *view.Edge) {
 			v.DoubtUntil, v.RestoredTo = max(v.DoubtUntil, f.Until), v.Fences[0].RestoredTo
 		}
 	}
-	for r := range e.routes.all {
-		if slices.ContainsFunc(r.shares, func(s *share) bool { return !s.checkedIn() || s.overdrawn() }) {
-			v.Unconfirmed += r.live
-		}
-	}
-	e.describeAdmission(v)
+	v.PlanUnsure = !e.planConfirmed && !e.planCurrent()
 }
 
-func (q *quota) describe(v *view.Edge) {
-	v.Moved, v.Refills, v.Fences, v.FencesUnheard = q.moved, q.refills, q.describeFences(), q.fencesUnheard()
-	v.Paths = len(q.plan.Nodes[q.self].Paths)
-	v.Overdrawn, v.FencedPaths = q.blocked()
-	for _, a := range q.accounts {
-		if v.Obstacle == view.NoObstacle && !a.stocked {
-			v.Obstacle, v.Waiting = view.AwaitsSteward, "its first quota from steward "+q.name(a)
-		}
-		v.EndingFences = v.EndingFences || q.ending(a) != nil
-		shown := view.Account{
-			Steward: a.Group.Steward, Leader: a.Leader, CheckedIn: a.checkedIn, CutOff: a.end.Silent(q.clock.Mono()),
-			Epoch: a.epoch, Horizon: a.horizon, Fenced: len(a.fences.list) > 0, Links: make([]view.Share, len(a.shares)),
-		}
-		for i, s := range a.shares {
-			shown.Links[i] = view.Share{Link: s.link, Quota: s.quota(), Used: s.used, Fenced: s.fenced(), Full: s.full()}
-			if s.of == s && !s.leaving {
-				v.Links++
-			}
-		}
-		v.Accounts = append(v.Accounts, shown)
-	}
-}
-
-// blocked counts the links that a break has left overdrawn, and the paths on which it lets nothing be admitted.
-func (q *quota) blocked() (links, paths int) {
-	barred := map[unit.LinkID]bool{}
-	for _, a := range q.accounts {
-		if !a.checkedIn || q.settled(a) && len(a.fences.list) == 0 {
-			continue
-		}
-		for _, s := range a.shares {
-			switch {
-			case s.of != s:
-			case s.overdrawn():
-				links, barred[s.link] = links+1, true
-			case s.full() && s.slack() == 0 && (s.fenced() > 0 || a.fences.has(wire.BeforeRefounding)):
-				barred[s.link] = true
-			}
-		}
-	}
-	if len(barred) == 0 {
-		return 0, 0
-	}
-	for _, p := range q.plan.Nodes[q.self].Paths {
-		if slices.ContainsFunc(p.Current(func(l unit.LinkID) bool { return q.share(l).down }), func(l unit.LinkID) bool { return barred[l] }) {
-			paths++
-		}
-	}
-	return links, paths
-}
-
-// condition is what the edge says of itself to an account's steward.
-func (e *Edge) condition(a *account) *view.Condition {
+// condition is what the edge says of itself to its stewards.
+func (e *Edge) condition() *view.Condition {
 	c := &view.Condition{
-		Release: view.Release, Features: e.features, Plan: e.plan.Rank(), Rejects: e.rejects, Refused: e.quota.refusals(a), Paths: len(e.plan.Nodes[e.self].Paths),
-		DiskStalled: e.stalled() || e.fillsDisk(), ClockSuspect: !e.clock.Trusted(), DiskTrusted: start.Distrust(e.plan, e.self) == "", InDoubt: e.state.Breaks.InDoubt,
+		Release: view.Release, Features: e.features, Plan: e.plan.Rank(), Rejects: e.desk.rejects,
+		DiskStalled: e.frames.stalled() || e.frames.fillsDisk(), ClockSuspect: !e.clock.Trusted(), DiskTrusted: start.Distrust(e.plan, e.self) == "", InDoubt: e.state.Breaks.InDoubt,
 	}
-	c.BackupsUnsaving, c.BackupsBehind = e.shipper.Lagging(e.clock.Mono())
-	c.Overdrawn, c.FencedPaths = e.quota.blocked()
+	c.BackupsUnsaving, c.BackupsBehind = e.frames.shipper.Lagging(e.clock.Mono())
 	return c
 }

@@ -6,6 +6,8 @@ import (
 	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/edge/record"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -31,19 +33,26 @@ func (q *quota) bearWitness(w record.Witness) {
 }
 
 // witnessFrameAt is when the new witnesses need a frame, even if nothing else does.
-func (e *Edge) witnessFrameAt() unit.Mono {
-	if len(e.quota.unlogged) == 0 || e.closing.begun {
+func (q *quota) witnessFrameAt() unit.Mono {
+	if len(q.unlogged) == 0 {
 		return unit.Never
 	}
-	return e.quota.logAt
+	return q.logAt
 }
 
-// logWitnesses adds the new ones to a frame that is about to be written.
-func (e *Edge) logWitnesses() {
-	for i := range e.quota.unlogged {
-		e.records.Encoder.Note(record.NoteWitness, &e.quota.unlogged[i])
+// takeWitnesses returns the new ones, for a frame that is about to be written.
+func (q *quota) takeWitnesses() record.Witnesses {
+	taken := q.unlogged
+	if len(taken) > 0 {
+		q.unlogged, q.logAt = nil, q.clock.Mono().Add(witnessFrameEvery)
 	}
-	if len(e.quota.unlogged) > 0 {
-		e.quota.unlogged, e.quota.logAt = e.quota.unlogged[:0], e.clock.Mono().Add(witnessFrameEvery)
+	return taken
+}
+
+// recallWitnesses returns those that the boot mark has.
+func recallWitnesses(b disk.Boot, p *plan.Plan) (all record.Witnesses) {
+	for id := range p.Stewards {
+		all.Take(trail.Recall[record.Witness](b, witnessKey(unit.StewardID(id))))
 	}
+	return all
 }

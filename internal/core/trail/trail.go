@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
 )
@@ -194,4 +195,13 @@ func (t *Trail) publish(id disk.LogID, k *track) {
 func (t *Trail) FoundUnchanged() bool {
 	found := slices.Collect(maps.Values(t.found))
 	return slices.Contains(found, Matches) && !slices.Contains(found, Contradicts)
+}
+
+// Recall returns an entry of the boot mark, or the zero value if there is none.
+func Recall[T any](b disk.Boot, key disk.LogID) (value T) {
+	if codec.Unmarshal(b.Marks[key], &value) != nil {
+		var none T
+		return none
+	}
+	return value
 }

@@ -223,3 +223,13 @@ func InOrder(jobs ...Job) Job {
 		return len(jobs) == 0
 	}
 }
+
+// Scanning is the job of a scan that goes on from a cursor, which is zero at its start and its end.
+func Scanning[V any](scan func(cursor uint64, most int, visit V) uint64, visit V) Job {
+	const piece = 8
+	var cursor uint64
+	return func() bool {
+		cursor = scan(cursor, piece, visit)
+		return cursor == 0
+	}
+}

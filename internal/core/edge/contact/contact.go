@@ -139,3 +139,10 @@ func (c *Contact) Members(p *plan.Plan) []unit.NodeID {
 	slices.Sort(members)
 	return slices.Compact(members)
 }
+
+// MayHold reports whether an edge has a path over a link, or once had one, and so must deal with its steward.
+func MayHold(l *plan.Link, edge unit.NodeID) bool {
+	_, sharer := slices.BinarySearch(l.Sharers, edge)
+	_, former := slices.BinarySearch(l.Former, edge)
+	return sharer || former
+}

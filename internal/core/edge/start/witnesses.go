@@ -79,20 +79,13 @@ func (w *witnesses) SetPlan(p *plan.Plan) {
 		w.home = w.meet(home)
 	}
 	for i := range p.Links {
-		if l := &p.Links[i]; MayHold(l, w.self) {
+		if l := &p.Links[i]; contact.MayHold(l, w.self) {
 			w.meet(l.Steward)
 		}
 	}
 	if w.search != nil {
 		w.search.SetPlan(p)
 	}
-}
-
-// MayHold reports whether an edge has a path over a link, or once had one.
-func MayHold(l *plan.Link, edge unit.NodeID) bool {
-	_, sharer := slices.BinarySearch(l.Sharers, edge)
-	_, former := slices.BinarySearch(l.Former, edge)
-	return sharer || former
 }
 
 func (w *witnesses) meet(id unit.StewardID) *steward {

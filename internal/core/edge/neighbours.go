@@ -1,0 +1,137 @@
+package edge
+
+import (
+	"headroom/internal/core/clock"
+	"headroom/internal/core/commitlog"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
+)
+
+// This file is what the other parts of a node tell its edge, and ask of it.
+
+// Judged reports whether the disk has all that the edge makes of its disk.Origin.
+func (r *Runner) Judged() bool {
+	return r.idle() || r.edge != nil && r.edge.log.Synced() >= r.edge.startRecord
+}
+
+// Bound takes the news that later starts will find nothing against the disk.
+func (r *Runner) Bound() { r.disk.Binding = disk.Binding{} }
+
+// OutdatesMark reports whether a run has begun from this folder since the boot mark was last kept, as with another folder for
+// the mark. The logs then differ from the mark because they are newer.
+func (r *Runner) OutdatesMark() bool { return r.outdatesMark }
+
+// Clock returns the node's clock, which starts from the edge's log.
+func (r *Runner) Clock() *clock.Clock { return r.clock }
+
+// Pacer returns the pacer that the whole node shares.
+func (r *Runner) Pacer() *work.Pacer { return &r.pacer }
+
+// HearOfPlan takes the news of the plan that a peer has.
+func (r *Runner) HearOfPlan(theirs plan.Rank) {
+	if theirs.After(r.heardPlan) {
+		r.heardPlan = theirs
+	}
+}
+
+// SetStewardMemory leaves so many bytes to the stewards on this node.
+func (r *Runner) SetStewardMemory(bytes int) {
+	r.memory.stewards = bytes
+	if r.edge != nil {
+		r.edge.records.fit(r.memory)
+	}
+}
+
+// SetUnwitnessed says whether the edge is still a cluster of one to some steward, whatever nodes the plan names.
+func (r *Runner) SetUnwitnessed(unwitnessed bool) { r.unwitnessed = unwitnessed }
+
+// InDoubt reports whether a reservation that the edge knows nothing of may still be live. That is so of any start until its verdict.
+func (r *Runner) InDoubt() bool { return r.edge == nil || r.state.Breaks.InDoubt }
+
+// LostBefore reports whether the edge's last break is known to have been before a time.
+func (r *Runner) LostBefore(t unit.Time) bool {
+	at := r.state.Breaks.Gaps.Last().To
+	return r.edge != nil && at != 0 && at < t
+}
+
+// Witnessed returns the last promise that a steward is known to have made this edge, or the zero Witness.
+func (r *Runner) Witnessed(g wire.Group) wire.Witness { return r.state.Witnessed.Of(g) }
+
+// AnswersWait reports whether any answer waits for the disk.
+func (r *Runner) AnswersWait() bool { return r.edge != nil && r.edge.log.Waiting() > 0 }
+
+// Stalled reports whether the disk has stopped saving a run's log, or the plan.
+func (r *Runner) Stalled() bool { return r.planStalled() || r.edge != nil && r.edge.frames.stalled() }
+
+// planStalled matters even on a full disk, where the log goes on in the space that it has reserved: the edge
+// knows that its paths, capacities and link numbers may have changed.
+func (s *site) planStalled() bool {
+	since, unsaved := s.unsavedPlan()
+	return unsaved && s.clock.Mono().Sub(since) >= commitlog.StallAfter
+}
+
+// Standbys lists the nodes that are next in line to lead this edge's stewards.
+func (r *Runner) Standbys() []unit.NodeID {
+	if r.edge != nil {
+		return r.edge.quota.standbys()
+	}
+	if home, ok := r.plan.Home(r.self); ok {
+		return r.plan.Stewards[home].Likely()[:1]
+	}
+	return nil
+}
+
+// Leader returns a steward's leader, if this edge is in touch with it.
+func (r *Runner) Leader(g wire.Group) (unit.NodeID, bool) {
+	if r.edge == nil {
+		return 0, false
+	}
+	return r.edge.quota.leader(g)
+}
+
+// Members lists the nodes that may be members of a steward, in order. It is empty unless this edge deals with that steward.
+func (r *Runner) Members(g wire.Group) []unit.NodeID {
+	switch {
+	case r.starting != nil:
+		return r.starting.Members(g)
+	case r.edge != nil:
+		return r.edge.quota.members(g)
+	}
+	return nil
+}
+
+// PutOff takes the news of a statement that the edge may not heed yet.
+func (r *Runner) PutOff(m *wire.Statement) {
+	if r.edge != nil {
+		r.edge.quota.putOff(m)
+	}
+}
+
+// Uses returns a page of what the edge's routes carry, from a cursor that is zero at first.
+func (r *Runner) Uses(cursor int) view.Uses {
+	if r.edge == nil {
+		return view.Uses{}
+	}
+	return r.edge.desk.router.uses(cursor)
+}
+
+// Retry takes the news that a node has started. If it is a backup, it may have missed a question.
+func (r *Runner) Retry(node unit.NodeID) {
+	if r.edge != nil {
+		r.edge.frames.shipper.Retry(node)
+	}
+}
+
+// WatchSaves returns a function that reports whether every change so far is synced, or has been given up with its run.
+func (r *Runner) WatchSaves() func() bool {
+	written, e := r.env.written, r.edge
+	if e == nil {
+		return func() bool { return r.env.saved >= written }
+	}
+	latest := e.log.Latest()
+	return func() bool { return e.log.Synced() >= latest || r.edge != e }
+}
