@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"headroom/internal/core/edge/admit"
 	"headroom/internal/core/unit"
 )
 
@@ -11,33 +12,33 @@ import (
 // reviewDoubt ends the doubt if that is due, and returns when to look again.
 func (e *Edge) reviewDoubt() unit.Mono {
 	b := &e.state.Breaks
-	if !b.InDoubt || !e.isRegistered() || !e.planCurrent() || !e.quota.unfencedEverywhere() {
+	if !b.InDoubt || !e.isRegistered() || !e.planCurrent() || !e.quota.UnfencedEverywhere() {
 		return unit.Never
 	}
 	if until := e.unfencedUntil(); e.clock.Now() < until {
 		return e.clock.At(until)
 	}
 	b.InDoubt = false
-	e.records.saveState()
+	e.records.SaveState()
 	return unit.Never
 }
 
 // unfencedUntil is how long a lost reservation may last that no fence covers.
 func (e *Edge) unfencedUntil() unit.Time {
 	if e.onlyRenews() {
-		return e.quota.outlastsLedgers(e.state.Breaks.Gaps.Last().To)
+		return e.quota.OutlastsLedgers(e.state.Breaks.Gaps.Last().To)
 	}
-	return e.quota.outlastsLedgers(e.state.Breaks.PutBackAt)
+	return e.quota.OutlastsLedgers(e.state.Breaks.PutBackAt)
 }
 
 func (e *Edge) onlyRenews() bool {
 	return e.state.Breaks.InDoubt && (e.unwitnessed || e.plan.Alone(e.self))
 }
 
-func (e *Edge) mode() mode {
+func (e *Edge) mode() admit.Mode {
 	b := &e.state.Breaks
-	return mode{
-		refusal: e.dismissal, inDoubt: b.InDoubt, onlyRenews: e.onlyRenews(), planCurrent: e.planCurrent(),
-		gaps: b.Gaps, incarnation: unit.IncarnationAt(e.state.Lineage.Head().Incarnation.Began()),
+	return admit.Mode{
+		Refusal: e.dismissal, InDoubt: b.InDoubt, OnlyRenews: e.onlyRenews(), PlanCurrent: e.planCurrent(),
+		Gaps: b.Gaps, Incarnation: unit.IncarnationAt(e.state.Lineage.Head().Incarnation.Began()),
 	}
 }

@@ -40,9 +40,9 @@ func (r *Runner) HearOfPlan(theirs plan.Rank) {
 
 // SetStewardMemory leaves so many bytes to the stewards on this node.
 func (r *Runner) SetStewardMemory(bytes int) {
-	r.memory.stewards = bytes
+	r.memory.Stewards = bytes
 	if r.edge != nil {
-		r.edge.records.fit(r.memory)
+		r.edge.records.Fit(r.memory)
 	}
 }
 
@@ -65,7 +65,7 @@ func (r *Runner) Witnessed(g wire.Group) wire.Witness { return r.state.Witnessed
 func (r *Runner) AnswersWait() bool { return r.edge != nil && r.edge.log.Waiting() > 0 }
 
 // Stalled reports whether the disk has stopped saving a run's log, or the plan.
-func (r *Runner) Stalled() bool { return r.planStalled() || r.edge != nil && r.edge.frames.stalled() }
+func (r *Runner) Stalled() bool { return r.planStalled() || r.edge != nil && r.edge.frames.Stalled() }
 
 // planStalled matters even on a full disk, where the log goes on in the space that it has reserved: the edge
 // knows that its paths, capacities and link numbers may have changed.
@@ -77,7 +77,7 @@ func (s *site) planStalled() bool {
 // Standbys lists the nodes that are next in line to lead this edge's stewards.
 func (r *Runner) Standbys() []unit.NodeID {
 	if r.edge != nil {
-		return r.edge.quota.standbys()
+		return r.edge.quota.Standbys()
 	}
 	if home, ok := r.plan.Home(r.self); ok {
 		return r.plan.Stewards[home].Likely()[:1]
@@ -90,7 +90,7 @@ func (r *Runner) Leader(g wire.Group) (unit.NodeID, bool) {
 	if r.edge == nil {
 		return 0, false
 	}
-	return r.edge.quota.leader(g)
+	return r.edge.quota.Leader(g)
 }
 
 // Members lists the nodes that may be members of a steward, in order. It is empty unless this edge deals with that steward.
@@ -99,7 +99,7 @@ func (r *Runner) Members(g wire.Group) []unit.NodeID {
 	case r.starting != nil:
 		return r.starting.Members(g)
 	case r.edge != nil:
-		return r.edge.quota.members(g)
+		return r.edge.quota.Members(g)
 	}
 	return nil
 }
@@ -107,7 +107,7 @@ func (r *Runner) Members(g wire.Group) []unit.NodeID {
 // PutOff takes the news of a statement that the edge may not heed yet.
 func (r *Runner) PutOff(m *wire.Statement) {
 	if r.edge != nil {
-		r.edge.quota.putOff(m)
+		r.edge.quota.PutOff(m)
 	}
 }
 
@@ -116,13 +116,13 @@ func (r *Runner) Uses(cursor int) view.Uses {
 	if r.edge == nil {
 		return view.Uses{}
 	}
-	return r.edge.desk.router.uses(cursor)
+	return r.edge.desk.Router.Uses(cursor)
 }
 
 // Retry takes the news that a node has started. If it is a backup, it may have missed a question.
 func (r *Runner) Retry(node unit.NodeID) {
 	if r.edge != nil {
-		r.edge.frames.shipper.Retry(node)
+		r.edge.frames.Shipper.Retry(node)
 	}
 }
 

@@ -40,8 +40,8 @@ func (e *Edge) endFences(shown unit.IncarnationID, names []unit.IncarnationID) e
 		return errors.New("the edge has started in doubt again since it was shown; look at it again")
 	case e.state.Plan.After(e.plan.Rank()):
 		return errors.New("the edge is waiting for the cluster's current plan, without which it cannot list every restored reservation")
-	case e.quota.fencesUnheard():
+	case e.quota.FencesUnheard():
 		return errors.New("the edge has yet to hear from every steward what is fenced")
 	}
-	return e.quota.endFences(names)
+	return e.quota.EndFences(names)
 }

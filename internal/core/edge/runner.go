@@ -11,8 +11,12 @@ import (
 	"headroom/internal/core/codec"
 	"headroom/internal/core/commitlog"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/edge/admit"
+	"headroom/internal/core/edge/durable"
+	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/edge/start"
+	"headroom/internal/core/edge/store"
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/trail"
@@ -47,7 +51,7 @@ type site struct {
 	pacer work.Pacer
 
 	features    plan.Features
-	memory      memory
+	memory      store.Memory
 	diskSpace   func() disk.Space
 	unsavedPlan func() (since unit.Mono, unsaved bool)
 	heardPlan   plan.Rank // This is the newest that a peer has.
@@ -76,7 +80,7 @@ var (
 )
 
 // StoredTypes lists the structs that the boot mark holds for the edge.
-func StoredTypes() []any { return append(markedTypes(), new(start.Run), new(clock.Memo)) }
+func StoredTypes() []any { return append(quota.StoredTypes(), new(start.Run), new(clock.Memo)) }
 
 // rereadPeriod spaces the reads of a log that the disk fails to give.
 const rereadPeriod = time.Second
@@ -94,7 +98,7 @@ type Runner struct {
 	outdatesMark bool
 
 	// At most one of these is set. With neither, the log is being read again, or the runner has ended.
-	starting *start.Machine[*replayed]
+	starting *start.Machine
 	edge     *Edge
 
 	state   *record.State // It is that of the latest log.
@@ -106,7 +110,7 @@ type Runner struct {
 // Open reads what the disk holds, and begins the first start.
 func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runner, error) {
 	r := &Runner{
-		site: &site{self: c.Self, env: &logWatch{Env: c.Trail}, rand: c.Rand, features: c.Features, memory: memory{limit: c.Memory}, diskSpace: c.Space, unsavedPlan: c.UnsavedPlan},
+		site: &site{self: c.Self, env: &logWatch{Env: c.Trail}, rand: c.Rand, features: c.Features, memory: store.Memory{Limit: c.Memory}, diskSpace: c.Space, unsavedPlan: c.UnsavedPlan},
 		plan: c.Plan, trail: c.Trail, boot: c.Boot, wentBack: c.WentBack, memo: trail.Recall[clock.Memo](c.Boot, clockKey), state: new(record.State), readAt: unit.Never,
 	}
 	if r.idle() {
@@ -122,41 +126,41 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runne
 	if err != nil {
 		return nil, fmt.Errorf("reservation log: %w", err)
 	}
-	if runs, last := own.state.Lineage, r.disk.Last.Mark; r.disk.Log == trail.Contradicts && last.Pos > 0 && !runs.Lacks(last) && runs.Head().Run != last.Run {
+	if runs, last := own.State.Lineage, r.disk.Last.Mark; r.disk.Log == trail.Contradicts && last.Pos > 0 && !runs.Lacks(last) && runs.Head().Run != last.Run {
 		r.outdatesMark, r.disk.Log = true, trail.Unmarked
 	}
-	r.state.Witnessed = recallWitnesses(c.Boot, r.plan)
-	r.clock = clock.Resume(now, own.watermark, r.memo, c.Rand)
+	r.state.Witnessed = quota.RecallWitnesses(c.Boot, r.plan)
+	r.clock = clock.Resume(now, own.Watermark, r.memo, c.Rand)
 	r.begin(own)
 	return r, nil
 }
 
 func (r *Runner) idle() bool { return r.plan.Nodes[r.self].StewardMachine }
 
-func (r *Runner) emptyLog() *replayed {
-	return newReplayed(r.memory, func() disk.Space { return spaceFor(r.diskSpace, r.plan, r.self, 0) })
+func (r *Runner) emptyLog() *durable.Replayed {
+	return durable.NewReplayed(r.memory, func() disk.Space { return durable.SpaceFor(r.diskSpace, r.plan, r.self, 0) })
 }
 
-func (r *Runner) replay(c disk.Contents) (*replayed, error) {
+func (r *Runner) replay(c disk.Contents) (*durable.Replayed, error) {
 	own, frames := r.emptyLog(), record.Finished(c.Frames)
 	for _, f := range frames {
 		if err := own.Replay(f); err != nil {
 			return nil, err
 		}
 	}
-	r.disk.Damaged, r.disk.Littered, r.disk.Refuted = r.disk.Damaged || c.Damaged, len(frames) < len(c.Frames), own.refuted
+	r.disk.Damaged, r.disk.Littered, r.disk.Refuted = r.disk.Damaged || c.Damaged, len(frames) < len(c.Frames), own.Refuted
 	return own, nil
 }
 
-func (r *Runner) begin(own *replayed) {
+func (r *Runner) begin(own *durable.Replayed) {
 	for _, w := range r.state.Witnessed {
-		own.state.Witnessed.Take(w)
+		own.State.Witnessed.Take(w)
 	}
-	r.state, r.starting = own.state, start.New(start.Config[*replayed]{
+	r.state, r.starting = own.State, start.New(start.Config{
 		Self: r.self, Plan: r.plan, Env: r.env, Clock: r.clock, Pacer: &r.pacer, Rand: r.rand, Disk: r.disk, Own: own,
-		Empty: func() *replayed {
+		Empty: func() *durable.Replayed {
 			log := r.emptyLog()
-			log.book.CountIn(&r.pacer)
+			log.Book.CountIn(&r.pacer)
 			return log
 		},
 		Write: func(f disk.Frame) {
@@ -174,7 +178,7 @@ func (r *Runner) begin(own *replayed) {
 func (r *Runner) follow() {
 	if out, ok := r.starting.Outcome(); ok {
 		r.trail.BelieveWrites(commitlog.ID)
-		r.starting, r.state, r.edge = nil, out.Log.state, openEdge(r.site, r.plan, out, r.boot)
+		r.starting, r.state, r.edge = nil, out.Log.State, openEdge(r.site, r.plan, out, r.boot)
 	}
 }
 
@@ -229,11 +233,11 @@ func (r *Runner) Receive(from unit.NodeID, m wire.Message) {
 			r.standDown()
 		}
 	case e == nil:
-	case !e.frames.isClosing() && start.Supersedes(m, e.run()):
+	case !e.frames.IsClosing() && start.Supersedes(m, e.run()):
 		r.standDown()
 	case !e.state.Lineage.Lacks(start.Testimony(m)):
 		e.receive(from, m)
-	case !e.frames.isClosing(): // Otherwise the same witness will judge the next start.
+	case !e.frames.IsClosing(): // Otherwise the same witness will judge the next start.
 		r.wentBack(start.Contradicted)
 		r.refute(record.Refutation{Why: start.Contradicted})
 	}
@@ -272,7 +276,7 @@ func (r *Runner) Flush() unit.Mono {
 func (r *Runner) markClock() {
 	memo := r.clock.Memo()
 	if r.edge != nil && !r.edge.log.Sealed() {
-		if saved := r.edge.records.noticeLeap(); !saved {
+		if saved := r.edge.records.NoticeLeap(); !saved {
 			memo = clock.Memo{}
 		}
 	}
@@ -320,9 +324,9 @@ func (r *Runner) Adopt() *plan.Plan {
 // request has been kept instead, to wait for something other than the disk.
 func (r *Runner) Submit(t call.Ticket, request *call.Request) (kept bool) {
 	if r.Serves() {
-		return r.edge.desk.submit(t, request)
+		return r.edge.desk.Submit(t, request)
 	}
-	a := malformed(request)
+	a := admit.Malformed(request)
 	if a == nil {
 		a = r.unavailable()
 	}
@@ -333,7 +337,7 @@ func (r *Runner) Submit(t call.Ticket, request *call.Request) (kept bool) {
 // Expect makes requests that are about to be submitted quicker. It changes nothing.
 func (r *Runner) Expect(requests []call.Request) {
 	if r.edge != nil {
-		r.edge.desk.expect(requests)
+		r.edge.desk.Expect(requests)
 	}
 }
 

@@ -43,13 +43,13 @@ func (r *Runner) Sealed() bool { return r.RunEnded() && (r.edge == nil || r.edge
 
 // Closed reports whether a stopping process has nothing more to wait for.
 func (r *Runner) Closed() bool {
-	return r.RunEnded() && (r.edge == nil || r.edge.frames.closed(r.edge.quota.offering()))
+	return r.RunEnded() && (r.edge == nil || r.edge.frames.Closed(r.edge.quota.Offering()))
 }
 
 // Unbacked returns ErrUnbacked if the process is stopping, and a new folder could not take over from it.
 func (r *Runner) Unbacked() error {
 	_, hasHome := r.plan.Home(r.self)
-	backed := r.edge != nil && r.edge.frames.secured()
+	backed := r.edge != nil && r.edge.frames.Secured()
 	if r.ended != view.Closed || backed || !hasHome || len(r.state.Lineage) == 0 {
 		return nil
 	}

@@ -62,9 +62,9 @@ func (r *Runner) View() view.Edge {
 
 func (e *Edge) describeRun(v *view.Edge) {
 	head := e.state.Lineage.Head()
-	v.Run, v.Verdict, v.Start, v.From, v.Written, v.Saved = head.Number, e.verdict.Kind, e.verdict.Why, e.from, head, e.frames.end()
+	v.Run, v.Verdict, v.Start, v.From, v.Written, v.Saved = head.Number, e.verdict.Kind, e.verdict.Why, e.from, head, e.frames.End()
 	v.InDoubt = e.state.Breaks.InDoubt
-	switch steward := e.quota.awaited(); {
+	switch steward := e.quota.Awaited(); {
 	case !e.isRegistered() && steward == "":
 		v.Stage, v.Obstacle, v.Waiting = view.Judged, view.AwaitsDisk, "its disk to save"
 	case !e.isRegistered():
@@ -79,15 +79,15 @@ func (e *Edge) describeRun(v *view.Edge) {
 }
 
 func (e *Edge) describeHoldings(v *view.Edge) {
-	e.desk.count(v)
-	v.Backups, v.Unwitnessed = e.frames.shipper.View(e.clock.Mono()), e.unwitnessed && v.InDoubt
-	v.DiskCrowded = !v.DiskStalled && e.frames.fillsDisk()
+	e.desk.Count(v)
+	v.Backups, v.Unwitnessed = e.frames.Shipper.View(e.clock.Mono()), e.unwitnessed && v.InDoubt
+	v.DiskCrowded = !v.DiskStalled && e.frames.FillsDisk()
 	v.DiskStalled = v.DiskStalled || v.DiskCrowded
-	e.quota.describe(v)
+	e.quota.Describe(v)
 	if v.InDoubt {
-		v.DoubtUntil, v.RestoredTo = e.unfencedUntil(), e.quota.restoredTo()
+		v.DoubtUntil, v.RestoredTo = e.unfencedUntil(), e.quota.RestoredTo()
 		if v.FencesUnheard {
-			v.DoubtUntil = e.quota.outlastsLedgers(e.state.Breaks.Gaps.Last().To)
+			v.DoubtUntil = e.quota.OutlastsLedgers(e.state.Breaks.Gaps.Last().To)
 		}
 		for _, f := range v.Fences {
 			v.DoubtUntil, v.RestoredTo = max(v.DoubtUntil, f.Until), v.Fences[0].RestoredTo
@@ -96,12 +96,12 @@ func (e *Edge) describeHoldings(v *view.Edge) {
 	v.PlanUnsure = !e.planConfirmed && !e.planCurrent()
 }
 
-// condition is what the edge says of itself to its stewards.
-func (e *Edge) condition() *view.Condition {
+// Condition is what the edge says of itself to its stewards.
+func (e *Edge) Condition() *view.Condition {
 	c := &view.Condition{
-		Release: view.Release, Features: e.features, Plan: e.plan.Rank(), Rejects: e.desk.rejects,
-		DiskStalled: e.frames.stalled() || e.frames.fillsDisk(), ClockSuspect: !e.clock.Trusted(), DiskTrusted: start.Distrust(e.plan, e.self) == "", InDoubt: e.state.Breaks.InDoubt,
+		Release: view.Release, Features: e.features, Plan: e.plan.Rank(), Rejects: e.desk.Rejects,
+		DiskStalled: e.frames.Stalled() || e.frames.FillsDisk(), ClockSuspect: !e.clock.Trusted(), DiskTrusted: start.Distrust(e.plan, e.self) == "", InDoubt: e.state.Breaks.InDoubt,
 	}
-	c.BackupsUnsaving, c.BackupsBehind = e.frames.shipper.Lagging(e.clock.Mono())
+	c.BackupsUnsaving, c.BackupsBehind = e.frames.Shipper.Lagging(e.clock.Mono())
 	return c
 }

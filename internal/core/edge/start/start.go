@@ -18,6 +18,7 @@ import (
 	"headroom/internal/core/backup"
 	"headroom/internal/core/clock"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/edge/durable"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/env"
 	"headroom/internal/core/lineage"
@@ -36,19 +37,8 @@ const (
 	maxUnsaved = 16
 )
 
-// Log is a log in memory, be it the disk's or a backup's copy.
-type Log interface {
-	Replay(disk.Frame) error
-	State() *record.State
-	Watermark() unit.Time
-	// BeginStream has the events from here on belong to a new incarnation.
-	BeginStream(id, sequence uint64)
-	// Rewrite returns the job of making frames that replace whatever log the disk has.
-	Rewrite(emit func(disk.Frame)) work.Job
-}
-
 // Config is what a start works with.
-type Config[L Log] struct {
+type Config struct {
 	Self  unit.NodeID
 	Plan  *plan.Plan
 	Env   env.Env
@@ -57,8 +47,8 @@ type Config[L Log] struct {
 	Rand  *rand.Rand
 
 	Disk  Disk
-	Own   L
-	Empty func() L
+	Own   *durable.Replayed
+	Empty func() *durable.Replayed
 
 	Write      func(disk.Frame) // It appends to the edge's log.
 	Unsaved    func() int       // So many frames of that log wait for the disk.
@@ -67,8 +57,8 @@ type Config[L Log] struct {
 }
 
 // Outcome is how a start has ended. The log's state already names the run.
-type Outcome[L Log] struct {
-	Log L
+type Outcome struct {
+	Log *durable.Replayed
 	Verdict
 	From      unit.Mark // The log that was taken ended here.
 	Rewritten bool      // The disk has the start record. Otherwise that is the next frame.
@@ -95,8 +85,8 @@ const (
 )
 
 // Machine is one start.
-type Machine[L Log] struct {
-	c     Config[L]
+type Machine struct {
+	c     Config
 	phase phase
 	run   wire.Run
 
@@ -104,13 +94,13 @@ type Machine[L Log] struct {
 	wentBack bool // The node has been told so.
 	chosen   backup.Copy
 	job      work.Job // It saves the chosen log.
-	out      Outcome[L]
+	out      Outcome
 }
 
 // New begins a start. One that resumes a run has its outcome at once.
-func New[L Log](c Config[L]) *Machine[L] {
-	own := c.Own.State()
-	m := &Machine[L]{c: c, run: wire.Run{ID: unit.RunID(c.Rand.Uint64() | 1)}, out: Outcome[L]{Log: c.Own, From: own.Lineage.Head()}}
+func New(c Config) *Machine {
+	own := c.Own.State
+	m := &Machine{c: c, run: wire.Run{ID: unit.RunID(c.Rand.Uint64() | 1)}, out: Outcome{Log: c.Own, From: own.Lineage.Head()}}
 	m.witnesses = witnesses{self: c.Self, env: c.Env, own: own, marked: c.Disk.Last.Mark, seen: max(m.out.From.Number, c.Disk.Last.Mark.Number)}
 	m.SetPlan(c.Plan)
 	awaitsNumber := m.home != nil && m.out.From.Number == 0
@@ -121,13 +111,13 @@ func New[L Log](c Config[L]) *Machine[L] {
 }
 
 // Outcome returns the outcome, once there is one.
-func (m *Machine[L]) Outcome() (_ *Outcome[L], ok bool) { return &m.out, m.phase == done }
+func (m *Machine) Outcome() (_ *Outcome, ok bool) { return &m.out, m.phase == done }
 
 // Superseded reports whether a later start has taken a number.
-func (m *Machine[L]) Superseded() bool { return m.phase == superseded }
+func (m *Machine) Superseded() bool { return m.phase == superseded }
 
 // Attest takes an operator's word that the disk is bound, and reports whether that came before the verdict.
-func (m *Machine[L]) Attest() bool {
+func (m *Machine) Attest() bool {
 	if m.phase >= saving {
 		return false
 	}
@@ -136,11 +126,11 @@ func (m *Machine[L]) Attest() bool {
 }
 
 // GiveUp takes an operator's word to do without a backup, and reports whether the start was waiting for it.
-func (m *Machine[L]) GiveUp(node unit.NodeID) bool {
+func (m *Machine) GiveUp(node unit.NodeID) bool {
 	return slices.Contains(m.awaited(), node) && m.search.GiveUp(node)
 }
 
-func (m *Machine[L]) awaited() []unit.NodeID {
+func (m *Machine) awaited() []unit.NodeID {
 	if m.phase != choosing || m.search == nil {
 		return nil
 	}
@@ -148,7 +138,7 @@ func (m *Machine[L]) awaited() []unit.NodeID {
 }
 
 // Receive takes a message from a steward or a backup.
-func (m *Machine[L]) Receive(from unit.NodeID, message wire.Message) {
+func (m *Machine) Receive(from unit.NodeID, message wire.Message) {
 	m.hear(m.c.Clock.Mono(), from, message, m.run.ID)
 	if m.phase == numbering && m.register != nil {
 		m.phase, m.run = judging, m.register.Newest
@@ -164,7 +154,7 @@ func (m *Machine[L]) Receive(from unit.NodeID, message wire.Message) {
 }
 
 // refute logs that a witness has spoken against the disk's log, since that one may be gone by the next start.
-func (m *Machine[L]) refute(why string) {
+func (m *Machine) refute(why string) {
 	if d := &m.c.Disk; d.Refuted.Why == "" {
 		d.Refuted.Why = why
 		m.c.Write(d.Refuted.Frame())
@@ -172,7 +162,7 @@ func (m *Machine[L]) refute(why string) {
 }
 
 // Flush goes as far as it can, and returns when to call it again.
-func (m *Machine[L]) Flush() unit.Mono {
+func (m *Machine) Flush() unit.Mono {
 	now := m.c.Clock.Mono()
 	m.now = now
 	for stuck := false; !stuck; {
@@ -186,7 +176,7 @@ func (m *Machine[L]) Flush() unit.Mono {
 }
 
 // step does what the phase calls for, and returns the phase to be in.
-func (m *Machine[L]) step() phase {
+func (m *Machine) step() phase {
 	switch m.phase {
 	case numbering:
 		return m.number()
@@ -206,15 +196,15 @@ func (m *Machine[L]) step() phase {
 }
 
 // number lets an edge that has never had a link start alone, unless it may only be its plan that is old.
-func (m *Machine[L]) number() phase {
+func (m *Machine) number() phase {
 	if m.home == nil && m.seen == 0 && m.c.Clock.Trusted() && !m.c.PlanBehind() {
 		return judging
 	}
 	return numbering
 }
 
-func (m *Machine[L]) judge() phase {
-	own, d := m.c.Own.State(), &m.c.Disk
+func (m *Machine) judge() phase {
+	own, d := m.c.Own.State, &m.c.Disk
 	trusted := Distrust(m.plan, m.self) == "" && (m.register == nil || !m.register.DistrustedIn.After(m.plan.Rank()))
 	m.out.Log, m.out.Verdict = m.c.Own, m.crossExamine(d.judge(own, trusted), own)
 	switch {
@@ -230,7 +220,7 @@ func (m *Machine[L]) judge() phase {
 }
 
 // crossExamine lets the witnesses overturn a verdict in a log's favour.
-func (m *Machine[L]) crossExamine(v Verdict, log *record.State) Verdict {
+func (m *Machine) crossExamine(v Verdict, log *record.State) Verdict {
 	switch {
 	case v.Kind == view.Broke:
 	case m.register != nil && m.register.Forgotten:
@@ -241,11 +231,11 @@ func (m *Machine[L]) crossExamine(v Verdict, log *record.State) Verdict {
 	return v
 }
 
-func (m *Machine[L]) choose() phase {
+func (m *Machine) choose() phase {
 	m.chosen, m.out.Log = backup.Copy{}, m.c.Own
 	if m.search != nil {
 		var found bool
-		if m.chosen, found = m.search.Choose(m.c.Own.State().Lineage.Head()); !found {
+		if m.chosen, found = m.search.Choose(m.c.Own.State.Lineage.Head()); !found {
 			return choosing
 		}
 	}
@@ -256,7 +246,7 @@ func (m *Machine[L]) choose() phase {
 	return reading
 }
 
-func (m *Machine[L]) read() phase {
+func (m *Machine) read() phase {
 	for turn := m.c.Pacer.Turn(); len(m.chosen.Frames) > 0; m.chosen.Frames = m.chosen.Frames[1:] {
 		if !turn.Lasts() {
 			return reading
@@ -272,8 +262,8 @@ func (m *Machine[L]) read() phase {
 }
 
 // weigh gives the verdict on the log that was chosen.
-func (m *Machine[L]) weigh() phase {
-	log, own := m.out.Log.State(), m.c.Own.State()
+func (m *Machine) weigh() phase {
+	log, own := m.out.Log.State, m.c.Own.State
 	inherited := m.crossExamine(Verdict{view.ClosedLog, "a backup holds the log of a run that stopped cleanly"}, log)
 	inherits := log != own && log.Closed && !m.c.Disk.refutation().ForcesBreak() && inherited.Kind != view.Broke
 	if !m.c.Clock.Trusted() || m.c.Unsaved() > 0 || inherits && !m.heardEnough() {
@@ -286,8 +276,8 @@ func (m *Machine[L]) weigh() phase {
 }
 
 // conclude makes the log's state the run's start record.
-func (m *Machine[L]) conclude(isOwn bool) phase {
-	log, own, reaches := m.out.Log.State(), m.c.Own.State(), m.out.Log.Watermark()
+func (m *Machine) conclude(isOwn bool) phase {
+	log, own, reaches := m.out.Log.State, m.c.Own.State, m.out.Log.Watermark
 	m.c.Clock.NotBefore(reaches) // Whatever the log saw expire must not be live again, since its quota may have been returned.
 	m.out.From = log.Lineage.Head()
 	m.out.Rewritten = !isOwn || len(log.Lineage) == 0 || m.c.Disk.Littered
@@ -298,7 +288,7 @@ func (m *Machine[L]) conclude(isOwn bool) phase {
 		head.Incarnation = m.beginIncarnation()
 	case head.Incarnation == 0:
 		head.Incarnation = unit.FirstIncarnation(m.c.Rand.Uint64())
-		m.out.Log.BeginStream(m.c.Rand.Uint64()|1, 1)
+		m.out.Log.History.BeginStream(m.c.Rand.Uint64()|1, 1)
 	}
 	log.Lineage, log.Closed, log.TakenAt, log.Backups = log.Lineage.Begin(head), false, reaches, m.backups()
 	log.Trusted = Distrust(m.plan, m.self) == ""
@@ -321,9 +311,9 @@ func (m *Machine[L]) conclude(isOwn bool) phase {
 const leastIncarnation = time.Second
 
 // beginIncarnation records a break, and names what follows it.
-func (m *Machine[L]) beginIncarnation() unit.IncarnationID {
-	log, c, refuted := m.out.Log.State(), m.c.Clock, m.c.Disk.refutation()
-	gap := lineage.Gap{Taken: m.out.From.Incarnation, From: m.out.Log.Watermark(), To: c.Now().Add(c.Lag() + clock.MaxLead)}
+func (m *Machine) beginIncarnation() unit.IncarnationID {
+	log, c, refuted := m.out.Log.State, m.c.Clock, m.c.Disk.refutation()
+	gap := lineage.Gap{Taken: m.out.From.Incarnation, From: m.out.Log.Watermark, To: c.Now().Add(c.Lag() + clock.MaxLead)}
 	if refuted.Late {
 		gap.From = log.TakenAt
 	}
@@ -338,12 +328,12 @@ func (m *Machine[L]) beginIncarnation() unit.IncarnationID {
 	if refuted.PutBack {
 		b.PutBackAt = gap.To
 	}
-	m.out.Log.BeginStream(m.c.Rand.Uint64()|1, uint64(name))
+	m.out.Log.History.BeginStream(m.c.Rand.Uint64()|1, uint64(name))
 	m.env.Note("this start is a break, so the old quota is fenced", "because", m.out.Why, "log", m.source())
 	return name
 }
 
-func (m *Machine[L]) source() string {
+func (m *Machine) source() string {
 	switch {
 	case m.chosen.Frames != nil:
 		return "the copy of " + m.plan.Nodes[m.chosen.From].Name
@@ -353,7 +343,7 @@ func (m *Machine[L]) source() string {
 	return "the disk's own"
 }
 
-func (m *Machine[L]) save() phase {
+func (m *Machine) save() phase {
 	for turn := m.c.Pacer.LongTurn(work.Change); m.job != nil && m.c.Unsaved() < maxUnsaved && turn.Lasts(); {
 		m.c.Pacer.Spend(work.Glance)
 		if finished := m.job(); finished {
@@ -366,7 +356,7 @@ func (m *Machine[L]) save() phase {
 	return m.finish()
 }
 
-func (m *Machine[L]) finish() phase {
+func (m *Machine) finish() phase {
 	for _, s := range m.stewards {
 		if s.said.Standing != nil {
 			m.out.Standings = append(m.out.Standings, s.said)
@@ -376,14 +366,14 @@ func (m *Machine[L]) finish() phase {
 }
 
 // Describe says how far the start has got.
-func (m *Machine[L]) Describe(v *view.Edge) {
+func (m *Machine) Describe(v *view.Edge) {
 	v.Stage, v.Run, v.Awaited = view.Judging, m.run.Number, m.awaited()
 	if m.phase > judging {
 		v.Stage, v.Start = view.Restoring, m.out.Why
 	}
 	switch {
 	case m.phase >= saving:
-		v.Verdict, v.From, v.Written = m.out.Kind, m.out.From, m.out.Log.State().Lineage.Head()
+		v.Verdict, v.From, v.Written = m.out.Kind, m.out.From, m.out.Log.State.Lineage.Head()
 		v.Obstacle, v.Waiting = view.AwaitsDisk, "its disk to save the log that it has taken"
 	case m.phase == numbering && (m.home == nil || m.seen.Generation() > m.home.Group.Generation):
 		v.Obstacle, v.Waiting = view.AwaitsPlan, "the cluster's current plan"

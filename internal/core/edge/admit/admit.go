@@ -1,0 +1,135 @@
+// Package admit decides an edge's requests. It sends no message, and knows of starts and breaks only by a Mode.
+package admit
+
+import (
+	"slices"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/clock"
+	"headroom/internal/core/commitlog"
+	"headroom/internal/core/edge/charge"
+	"headroom/internal/core/edge/events"
+	"headroom/internal/core/edge/quota"
+	"headroom/internal/core/edge/routes"
+	"headroom/internal/core/edge/store"
+	"headroom/internal/core/env"
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/work"
+)
+
+// Mode is all that a decision knows of how the run began, and how it stands.
+type Mode struct {
+	Refusal     *call.Answer // If it is set, no request is decided.
+	InDoubt     bool         // What a break has lost may still be in use.
+	OnlyRenews  bool         // No fence need cover that, so nothing new is taken on.
+	PlanCurrent bool         // The plan is as new as any that the edge has answered under, or has heard of.
+	Gaps        lineage.Gaps
+	Incarnation unit.IncarnationID // It is zero if the edge has never broken.
+}
+
+// diskRoom is what a decision must know of the disk.
+type diskRoom interface {
+	Stalled() bool
+	OutOfSpace() bool
+	FillsDisk() bool
+	TakesTombstones() bool
+	CompactionFirst() bool
+}
+
+// Config is what a desk works with.
+type Config struct {
+	Env     env.Env
+	Clock   *clock.Clock
+	Pacer   *work.Pacer
+	Log     *commitlog.Log
+	Disk    diskRoom
+	Mode    func() Mode
+	Listing uint64 // It is random, and tells page tokens from those of an earlier process.
+}
+
+// Desk decides requests. None of its state is logged.
+type Desk struct {
+	Config
+	*charge.Books
+	readers    events.Readers
+	waits      waits
+	budget     budget
+	replayedTo unit.Time // An earlier run may have freed whatever expired by then.
+	forfeiting work.Job  // It ends the reservations whose quota an operator has freed.
+
+	// These are reused by each request.
+	choices  [call.MaxOptions]choice
+	replaced charge.Holding // The reservation that it would change takes this.
+	refused  unit.Kbps      // The choice that its rejection is about has this rate.
+	reply    call.Answer
+
+	admits   uint64
+	Rejects  view.Rejects
+	admitted unit.Kbps
+}
+
+// Open charges a replayed log's reservations to the shares of the plan that the accounts have adopted.
+func Open(c Config, self unit.NodeID, p *plan.Plan, rec *store.Store, q *quota.Accounts) *Desk {
+	d := &Desk{Config: c, replayedTo: rec.Watermark}
+	d.waits = waits{clock: c.Clock, pacer: c.Pacer, decide: d.decide, conclude: d.conclude}
+	d.readers = events.Readers{Pacer: c.Pacer, Answer: func(t call.Ticket, r *call.Request) { d.conclude(t, r, d.decide(r, false)) }}
+	rt := routes.NewRouter(routes.Config{Self: self, Routes: &rec.Routes, Quota: q, Books: d, Clock: c.Clock, Pacer: c.Pacer})
+	rt.Rebind(p, rec.State.Plan)
+	d.Books = charge.New(rec, q, rt)
+	rt.Rebind(p, rec.State.Plan) // Which routes need a move depends on what has now been counted on them.
+	return d
+}
+
+// Work does what is due beside requests, and returns when there is more.
+func (d *Desk) Work(now unit.Mono) unit.Mono {
+	bound := d.Router.Sweep()
+	d.DateTombstones()
+	wake := min(d.expire(), d.Router.MoveSome(now, bound))
+	if len(d.waits.kept) > 0 {
+		wake = min(wake, d.waits.repeatKept(now))
+	}
+	return min(wake, d.readers.AnswerDue(now, d.History.Cursor(d.History.Next)))
+}
+
+// Backlogged reports whether work which can wait should, for the disk or for a compaction to make space on it.
+func (d *Desk) Backlogged() bool { return d.Overfull() || d.Disk.OutOfSpace() }
+
+// BeginForfeit starts to end the reservations on a steward's links, unless another forfeit is under way. Each gets its event,
+// and is ended by itself, so requests are decided in between, and a restart goes on from wherever the log ends.
+func (d *Desk) BeginForfeit(steward unit.StewardID, done func()) (begun bool) {
+	if d.forfeiting != nil {
+		return false
+	}
+	d.forfeiting = work.InOrder(
+		work.Scanning(d.Book.Scan, func(k book.Key, _ []byte, entry book.Entry) {
+			if slices.ContainsFunc(d.Router.RouteOf(&entry).Shares, func(s *quota.Share) bool { return s.KeptBy(steward) }) {
+				d.Free(k, entry, call.Dropped, d.DeadUntil())
+			}
+		}),
+		func() bool { done(); return true },
+	)
+	return true
+}
+
+// AdvanceForfeit does a slice of that. The log wakes the edge when it has caught up.
+func (d *Desk) AdvanceForfeit() {
+	if d.forfeiting == nil {
+		return
+	}
+	for turn := d.Pacer.Turn(); d.forfeiting != nil && !d.Backlogged() && turn.Lasts(); {
+		d.Pacer.Spend(work.Glance)
+		if done := d.forfeiting(); done {
+			d.forfeiting = nil
+		}
+	}
+}
+
+// Count adds the desk's figures to a view.
+func (d *Desk) Count(v *view.Edge) {
+	v.Live, v.Unconfirmed, v.Stranded = d.Book.Live(), d.Router.CountUnconfirmed(), d.Router.Stranded
+	v.Admits, v.Rejects, v.Admitted = d.admits, d.Rejects, d.admitted
+}

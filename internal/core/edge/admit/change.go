@@ -1,0 +1,196 @@
+package admit
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/edge/charge"
+	"headroom/internal/core/edge/record"
+	"headroom/internal/core/edge/routes"
+)
+
+// This file holds the handlers of the requests that change reservations.
+
+var (
+	done   = call.Answer{Outcome: call.OK}
+	ended  = call.Answer{Outcome: call.Ended, Cause: "this id has been released or has expired; use a new id"}
+	exists = call.Answer{Outcome: call.Exists, Cause: "this id is reserved with other terms"}
+)
+
+// fingerprint identifies what a Reserve asked for, so that its repeats can be told from other
+// requests. Logs hold fingerprints, so that of any given request must never change.
+func fingerprint(r *call.Request) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	sum := (hashRoute(r.Path, r.Links)^uint64(r.Rate))*odd + uint64(r.TTL)
+	if r.Class == "" && r.Group == "" && r.Owner == "" && len(r.Options) == 0 {
+		return sum
+	}
+	for _, text := range [...]string{r.Class, r.Group, r.Owner} {
+		sum = xxh3.HashStringSeed(text, sum)
+	}
+	for _, o := range r.Options {
+		sum = xxh3.HashStringSeed(o.Group, (sum^hashRoute(o.Path, o.Links))*odd+uint64(o.Rate))
+	}
+	return sum
+}
+
+// hashRoute gives the same hash whatever the order of the links.
+func hashRoute(path string, links []string) uint64 {
+	sum := xxh3.HashString(path)
+	for _, l := range links {
+		sum += xxh3.HashString(l)
+	}
+	return sum
+}
+
+func (d *Desk) reserve(r *call.Request, patient bool) *call.Answer {
+	k, asked, now := book.KeyOf(r.ID), fingerprint(r), d.Clock.Now()
+	entry, state := d.find(k)
+	if state == book.Live && repeatsReserve(r, asked, &entry) {
+		return d.reaffirm(r.ID, k, &entry)
+	}
+	r = d.withoutRemovedPath(r, "")
+	if _, known := d.Router.Plan.ClassNamed(r.Class); !known {
+		return d.outsidePlan("the topology has no class %.130q", r.Class)
+	}
+	choices, refusal := d.listChoices(r, &defaults{
+		entry: book.Entry{Began: now, Expires: now.Add(r.TTL), Terms: asked, Revision: admittedAs(r, d.revisionTime())}, class: r.Class, owner: r.Owner,
+	})
+	switch {
+	case refusal != nil:
+		return refusal
+	case r.TTL > d.Router.Plan.MaxTTL:
+		return d.outsidePlan("ttl %v is above max_ttl, %v", r.TTL, d.Router.Plan.MaxTTL)
+	case state == book.Live:
+		return &exists
+	case r.Revision != 0 && (state == book.Dead || !d.Mode().Gaps.Admitted(r.Revision)):
+		return d.absent(r, state) // The log has had this reservation, so it has ended.
+	case state == book.Dead:
+		return &ended
+	case d.crowded():
+		return d.outOfMemory()
+	}
+	d.replaced = charge.Holding{}
+	c, refusal := d.choose(k, choices, &d.replaced, book.Entry{}, patient)
+	if refusal != nil {
+		return refusal
+	}
+	d.admits++
+	d.admitted += c.Rate
+	d.Admit(k, &c.Change, &d.replaced, book.Entry{}, call.Admitted)
+	return d.describe(r.ID, k, &c.Entry)
+}
+
+func (d *Desk) release(r *call.Request) *call.Answer {
+	k := book.KeyOf(r.ID)
+	switch entry, state := d.Book.Find(k); {
+	case state != book.Live:
+		if refusal := d.countUnknown(); refusal != nil {
+			return refusal
+		}
+		d.EndID(k) // Even an id that is dead already stays so for a minute from this answer.
+	case !means(r, &entry): // The reservation that it names is not live, and another has the id.
+	case d.expired(entry): // Clients have seen it end already, although its bandwidth was not yet freed.
+		d.Free(k, entry, call.Expired, d.DeadUntil())
+	default:
+		d.Free(k, entry, call.Released, d.DeadUntil())
+	}
+	return &done
+}
+
+func (d *Desk) extend(r *call.Request) *call.Answer {
+	now := d.Clock.Now()
+	switch {
+	case (r.TTL == 0) == (r.Until == 0):
+		return call.Invalidf("give a ttl or a time to expire at, but not both")
+	case r.TTL > d.Router.Plan.MaxTTL:
+		return d.outsidePlan("ttl %v is above max_ttl, %v", r.TTL, d.Router.Plan.MaxTTL)
+	case d.Clock.Trusted() && r.Until > now.Add(d.Router.Plan.MaxTTL):
+		return d.outsidePlan("the time to expire at is more than max_ttl, %v, from now", d.Router.Plan.MaxTTL)
+	}
+	k := book.KeyOf(r.ID)
+	old, state := d.find(k)
+	if state != book.Live {
+		return d.absent(r, state)
+	}
+	if refusal := d.mistaken(r, &old); refusal != nil {
+		return refusal
+	}
+	c, until := d.choiceFrom(k, old), r.Until
+	if r.TTL > 0 {
+		if refusal := d.untimely(c); refusal != nil {
+			return refusal // There is no telling whether it already has that long to run.
+		}
+		until = now.Add(r.TTL)
+	}
+	c.Entry.Expires = max(old.Expires, until)
+	return d.change(r, k, d.choices[:1], old, false)
+}
+
+func (d *Desk) modify(r *call.Request, patient bool) *call.Answer {
+	switch {
+	case r.Class != "" || r.Owner != "":
+		return call.Invalidf("a reservation's class and owner cannot be changed")
+	case r.LeaveGroup && r.Group != "":
+		return call.Invalidf("give a group or leave the group, not both")
+	case r.Rate == 0 && r.Path == "" && len(r.Links) == 0 && r.Group == "" && !r.LeaveGroup && len(r.Options) == 0:
+		return call.Invalidf("give a rate above zero, a path, links, a group or options")
+	}
+	k := book.KeyOf(r.ID)
+	old, state := d.find(k)
+	given := defaults{entry: book.Entry{Rate: 1}, route: &routes.Route{Names: &record.Names{}}} // These let the request be checked even if the id is not live.
+	if state == book.Live {
+		_, group, owner := book.Split(d.Book.Text(k), &old)
+		given = defaults{entry: old, route: d.Router.RouteOf(&old), owner: string(owner)}
+		given.class = given.route.Class
+		if !r.LeaveGroup {
+			given.group = string(group)
+		}
+	}
+	r = d.withoutRemovedPath(r, given.route.Path)
+	choices, refusal := d.listChoices(r, &given)
+	switch {
+	case refusal != nil:
+		return refusal
+	case state != book.Live:
+		return d.absent(r, state)
+	}
+	if choices, refusal = d.order(r, k, choices, old); refusal != nil {
+		return refusal
+	}
+	return d.change(r, k, choices, old, patient)
+}
+
+// change replaces a live reservation with the first choice that fits, or leaves it as it is.
+func (d *Desk) change(r *call.Request, k book.Key, choices []choice, old book.Entry, patient bool) *call.Answer {
+	if d.Router.Outdated && !d.Router.RouteOf(&old).Named {
+		return &planBehind // A new route would have the older plan's names.
+	}
+	d.replaced = d.HoldingOf(d.Book.Text(k), &old)
+	for i := range choices {
+		choices[i].followPath(&d.replaced, old)
+	}
+	if d.Router.RouteOf(&old).Astray {
+		putStrandedLast(choices)
+	}
+	c, refusal := d.choose(k, choices, &d.replaced, old, patient)
+	switch {
+	case refusal != nil:
+		return refusal
+	case d.changesNothing(k, c, old):
+		return d.describe(r.ID, k, &old)
+	}
+	movesFirst := c.SentHome && c.holdsAllOf(d.Book.Text(k), &old)
+	if movesFirst {
+		d.announceMove(k, c, old)
+	}
+	if r.Op == call.Modify {
+		d.revise(r, k, c, &old)
+	}
+	d.Admit(k, &c.Change, &d.replaced, old, call.Changed)
+	if c.SentHome && !movesFirst {
+		d.announceMove(k, c, c.Entry)
+	}
+	return d.describe(r.ID, k, &c.Entry)
+}

@@ -1,0 +1,43 @@
+package admit
+
+import (
+	"time"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/clock"
+	"headroom/internal/core/unit"
+)
+
+const expiryGrain = 10 * time.Millisecond // Expiries this close together share a wake-up and a sync.
+
+// expire frees what has expired, and returns when to look again. Clients see a reservation end
+// without it, by the watermark of any later frame.
+func (d *Desk) expire() unit.Mono {
+	d.ForgetTombstones(d.Backlogged())
+	now := d.Clock.Now()
+	allowance := d.Clock.Lead() // Capacity stays held for this long, in case the clock is ahead.
+	for turn := d.Pacer.Turn(); ; {
+		next, ok := d.Book.NextExpiry()
+		switch due := next.Add(allowance); {
+		case !ok:
+			return unit.Never
+		case due > now:
+			return d.Clock.At(due).Add(expiryGrain)
+		case d.Overfull(), d.Disk.CompactionFirst(), !turn.Lasts(): // The sync or the pacer wakes the edge.
+			return unit.Never
+		}
+		d.Book.Expire(now.Add(-allowance), d.lapse)
+	}
+}
+
+func (d *Desk) lapse(k book.Key, entry book.Entry) {
+	d.Free(k, entry, call.Expired, entry.Expires.Add(clock.MaxLead+call.DeadTime))
+}
+
+// CaughtUpOnExpiry reports whether use is free of all that has expired. After a start it is not:
+// the log holds everything since its last base.
+func (d *Desk) CaughtUpOnExpiry() bool {
+	next, ok := d.Book.NextExpiry()
+	return !ok || d.Clock.Trusted() && next > d.replayedTo && next.Add(d.Clock.Lead()) > d.Clock.Now()
+}

@@ -1,0 +1,143 @@
+package admit
+
+import (
+	"cmp"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/edge/events"
+	"headroom/internal/core/work"
+)
+
+// This file holds the handlers of the requests that change nothing.
+
+var (
+	notFound   = call.Answer{Outcome: call.NotFound, Cause: "no live reservation has this id"}
+	untimed    = call.Answer{Outcome: call.Unavailable, Cause: "the edge cannot know yet: it is waiting for a peer to confirm its clock"}
+	planBehind = call.Answer{Outcome: call.Unavailable, Cause: "the edge cannot know yet: it is waiting for the cluster's current plan"}
+	maybeLost  = call.Answer{Outcome: call.MaybeLost, Cause: "this edge could not prove that its log is complete, and the id may have been lost; its bandwidth stays held until it would have expired"}
+	tooOld     = call.Answer{Outcome: call.OutOfRange, Cause: "the edge no longer keeps the events after this cursor; List gives a cursor to start again from"}
+	elsewhere  = call.Answer{Outcome: call.OutOfRange, Cause: "this cursor is another edge's, or follows events that this edge has lost; pass it to List as after, which gives a cursor to go on from"}
+)
+
+// find looks a key up as clients are to see it: an expired entry is dead, although its
+// capacity is freed a little later.
+func (d *Desk) find(k book.Key) (book.Entry, book.State) {
+	entry, state := d.Book.Find(k)
+	if state == book.Live && d.expired(entry) {
+		return entry, book.Dead
+	}
+	return entry, state
+}
+
+// expired reports whether an entry has ended. If so, it sees to it that a restart will agree.
+func (d *Desk) expired(entry book.Entry) bool {
+	if entry.Expires > d.Clock.Now() {
+		return false
+	}
+	if entry.Expires > d.Watermark {
+		d.Log.Touch()
+	}
+	return true
+}
+
+// absent answers for an id that is not live, saying "not found" only if that is certain.
+func (d *Desk) absent(r *call.Request, state book.State) *call.Answer {
+	switch m := d.Mode(); {
+	case r.Revision != 0 && m.Gaps.Made(r.Revision):
+		return &maybeLost
+	case !m.InDoubt:
+		return &notFound
+	case state == book.Dead && m.Gaps.Precede(r.Revision): // Without the tombstone, it might be from a machine that ran on after it was replaced.
+		return &notFound
+	}
+	return &maybeLost
+}
+
+func (d *Desk) get(r *call.Request) *call.Answer {
+	k := book.KeyOf(r.ID)
+	entry, state := d.find(k)
+	if state != book.Live {
+		return d.absent(r, state)
+	}
+	return d.describe(r.ID, k, &entry)
+}
+
+// describe answers with a live reservation.
+func (d *Desk) describe(id string, k book.Key, entry *book.Entry) *call.Answer {
+	switch {
+	case entry.Expires <= d.Clock.Latest():
+		return &untimed
+	case !d.Router.RouteOf(entry).Named:
+		return &planBehind
+	}
+	if entry.GroupLen|entry.OwnerLen != 0 {
+		id = string(d.Book.Text(k))
+	}
+	d.reply = call.Answer{Outcome: call.OK, Left: entry.Expires.Sub(d.Clock.Latest())}
+	d.present(&d.reply.Reservation, id, entry)
+	d.reply.Reservation.Incarnation = d.Mode().Incarnation
+	return &d.reply
+}
+
+// present shows a live entry.
+func (d *Desk) present(to *call.Reservation, text string, entry *book.Entry) {
+	r := d.Router.RouteOf(entry)
+	events.Present(r.Names, to, text, entry)
+	to.Stranded = r.Astray
+	to.Unconfirmed = !d.vouchesFor(entry)
+}
+
+// list pages through the book. A cursor's upper half names the process, as the order changes at a restart.
+func (d *Desk) list(r *call.Request) *call.Answer {
+	const half = 1<<32 - 1
+	if r.Cursor != 0 && r.Cursor&^half != d.Listing&^half {
+		return call.Invalidf("the page token is from before the edge restarted; list again from the start")
+	}
+	limit, latest := cmp.Or(r.Limit, call.MaxPageSize), d.Clock.Latest()
+	page := &call.Page{Incomplete: d.Mode().InDoubt || !d.Clock.Trusted()}
+	if r.Cursor == 0 {
+		page.After = d.History.Resume(r.After)
+	}
+	var texts events.PageTexts
+	visit := func(_ book.Key, text []byte, entry book.Entry) {
+		switch on := d.Router.RouteOf(&entry); {
+		case d.expired(entry), entry.Expires <= latest:
+		case !on.Named:
+			page.Incomplete = true
+		default:
+			if on.Astray && !entry.Stranded {
+				d.MarkListed(on)
+			}
+			d.Pacer.Spend(work.Lookup)
+			page.Reservations = append(page.Reservations, call.Reservation{})
+			d.present(&page.Reservations[len(page.Reservations)-1], texts.Keep(text, cap(page.Reservations)), &entry)
+		}
+	}
+	if r.Owner == "" {
+		page.Reservations = make([]call.Reservation, 0, min(limit, d.Book.Live()))
+		page.Next = d.Book.Scan(r.Cursor&half, limit, visit)
+	} else {
+		page.Next = d.Book.ScanOwner(r.Owner, r.Cursor&half, limit, visit)
+	}
+	if page.Next != 0 {
+		page.Next |= d.Listing &^ half
+	}
+	return &call.Answer{Outcome: call.OK, Page: page}
+}
+
+// listEvents answers with the events after a cursor. Like any answer it waits for the sync of all that
+// it shows, so no reader sees an event that a restart would take back.
+func (d *Desk) listEvents(r *call.Request) *call.Answer {
+	h := &d.History
+	from := cmp.Or(r.After, h.Cursor(h.First))
+	switch {
+	case from.Next > h.EndOf(from.Stream):
+		return &elsewhere
+	case from.Next < h.First:
+		return &tooOld
+	}
+	page := h.Read(from.Next, cmp.Or(r.Limit, call.MaxPageSize))
+	d.Pacer.Spend(work.Change + work.Cost(len(page.Events))*work.Lookup)
+	return &call.Answer{Outcome: call.OK, Page: page}
+}

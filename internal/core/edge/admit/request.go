@@ -1,0 +1,168 @@
+package admit
+
+import (
+	"cmp"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/commitlog"
+)
+
+// A handler returns an answer that is valid until the next request, and that its caller must not modify.
+
+// Limits on the work that waits for the disk. Releases get more room than the rest, since they relieve the edge.
+// The API has the limits that callers meet, and these lie beyond all that it lets in.
+const (
+	maxWaiting         = call.MaxUnanswered
+	maxWaitingReleases = 2 * call.MaxUnanswered
+	maxUnwritten       = 32 << 20
+)
+
+var overloaded = call.Answer{Outcome: call.Overloaded, Cause: "the edge is past its limit; try again shortly"}
+
+func (d *Desk) Expect(requests []call.Request) {
+	if len(requests) < 2 {
+		return
+	}
+	keys := make([]book.Key, 0, 128)
+	for i := range requests {
+		keys = append(keys, book.KeyOf(requests[i].ID))
+	}
+	d.Book.Warm(keys)
+}
+
+// Submit decides a request. The answer follows once all that it rests on is synced. It reports whether the
+// request has been kept instead, to wait for something other than the disk.
+func (d *Desk) Submit(t call.Ticket, r *call.Request) (kept bool) {
+	defer d.Pacer.Served(d.Pacer.Spent())
+	if r.Follows && d.waits.keepBehind(t, r) {
+		return true
+	}
+	if d.waits.endsWaitsFirst(r) {
+		d.waits.endWaits(r.ID)
+	}
+	patient := r.Wait > 0 && len(d.waits.kept) < maxKept
+	switch a := d.decide(r, patient); {
+	case patient && worthWaiting(a):
+		d.waits.keep(t, r, a)
+		return true
+	case d.readers.Keep(d.Clock.Mono(), t, r, a):
+		return true
+	default:
+		d.conclude(t, r, a)
+	}
+	if r.Op == call.Release {
+		d.waits.endWaits(r.ID) // Coming second, they find the id ended and take nothing.
+	}
+	return false
+}
+
+// DismissWaiting gives every waiting request and reader its last answer.
+func (d *Desk) DismissWaiting() {
+	d.waits.dismiss()
+	d.readers.Dismiss()
+}
+
+func (d *Desk) decide(r *call.Request, patient bool) *call.Answer {
+	if refusal := d.screen(r); refusal != nil {
+		return refusal
+	}
+	switch r.Op {
+	case call.Reserve:
+		return d.reserve(r, patient)
+	case call.Release:
+		return d.release(r)
+	case call.Extend:
+		return d.extend(r)
+	case call.Modify:
+		return d.modify(r, patient)
+	case call.Get:
+		return d.get(r)
+	case call.List:
+		return d.list(r)
+	case call.ListEvents:
+		return d.listEvents(r)
+	}
+	return call.Invalidf("unknown operation")
+}
+
+// conclude gives the answer to the request that was decided last.
+func (d *Desk) conclude(t call.Ticket, r *call.Request, a *call.Answer) {
+	switch a.Outcome {
+	case call.Invalid, call.Overloaded, call.Unavailable:
+		d.Env.Answer(t, a)
+		return
+	case call.Rejected:
+		a = d.countRejection(r, a)
+		if r.Op == call.Reserve {
+			d.Env.Answer(t, a) // It claims nothing about any reservation.
+			return
+		}
+	}
+	if r.Op == call.Release && a.Outcome == call.OK {
+		d.NoteRelease()
+	}
+	saved := *a
+	saved.Plan = d.Router.Plan
+	d.Log.AnswerSaved(d.Clock.Mono(), t, saved)
+}
+
+func (d *Desk) countRejection(r *call.Request, a *call.Answer) *call.Answer {
+	unmet := a.Reason == call.LinkFull && !neverFits(a) || a.Reason == call.CutOff || a.Reason == call.LinkDown // The other reasons ask for a retry, and blame no link.
+	if s := d.Quota.LinkNamed(a.Link); s != nil && unmet {
+		s.Refused.Add(d.Clock.Mono(), max(0, d.refused-d.replaced.RateOn(s)))
+	}
+	if r.Op == call.Reserve && d.Mode().InDoubt {
+		d.reply = *a
+		d.reply.Reason = call.CatchingUp // Any other reason would say that the id holds nothing.
+		d.reply.RetryAfter = cmp.Or(a.RetryAfter, retryCatchingUp)
+		a = &d.reply
+	}
+	d.Rejects[a.Reason]++
+	return a
+}
+
+// screen refuses what is malformed or too much, before anything is looked up.
+func (d *Desk) screen(r *call.Request) *call.Answer {
+	if refusal := Malformed(r); refusal != nil {
+		return refusal
+	}
+	switch waiting := d.Log.Waiting(); {
+	case (r.Op == call.Reserve || r.Op == call.Extend || r.Op == call.Modify) && d.Disk.Stalled(), r.Op == call.Release && d.Disk.CompactionFirst():
+		return &commitlog.NotSaving
+	case d.Mode().Refusal != nil:
+		return d.Mode().Refusal
+	case waiting >= maxWaitingReleases, d.Log.Pending() > maxUnwritten, waiting >= maxWaiting && r.Op != call.Release:
+		return &overloaded
+	}
+	return nil
+}
+
+// Malformed returns the error in a request that no state of the edge could excuse, or nil.
+func Malformed(r *call.Request) *call.Answer {
+	switch {
+	case r.ID == "" && r.Op != call.List && r.Op != call.ListEvents:
+		return call.Invalidf("id is missing")
+	case len(r.ID) > call.MaxIDBytes:
+		return call.Invalidf("id has %d bytes, more than the limit of %d", len(r.ID), call.MaxIDBytes)
+	case len(r.Group) > call.MaxGroupBytes:
+		return call.Invalidf("group has %d bytes, more than the limit of %d", len(r.Group), call.MaxGroupBytes)
+	case len(r.Owner) > call.MaxOwnerBytes:
+		return call.Invalidf("owner has %d bytes, more than the limit of %d", len(r.Owner), call.MaxOwnerBytes)
+	case len(r.Options) > call.MaxOptions:
+		return call.Invalidf("%d options are more than the limit of %d", len(r.Options), call.MaxOptions)
+	case r.Rate < 0, r.Rate == 0 && r.Op == call.Reserve && len(r.Options) == 0:
+		return call.Invalidf("kbps must be above zero")
+	case r.Rate > call.MaxRate:
+		return call.Invalidf("kbps is above the limit of %d", call.MaxRate)
+	case r.TTL < 0, r.TTL == 0 && r.Op == call.Reserve:
+		return call.Invalidf("ttl must be above zero")
+	case r.Wait < 0, r.Wait > call.MaxWait:
+		return call.Invalidf("wait must be between 0s and %v", call.MaxWait)
+	case r.Limit < 0, r.Limit > call.MaxPageSize:
+		return call.Invalidf("page size must be at most %d", call.MaxPageSize)
+	case r.Path != "" && len(r.Links) > 0:
+		return call.Invalidf("give a path or links, not both")
+	}
+	return nil
+}

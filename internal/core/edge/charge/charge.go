@@ -1,0 +1,133 @@
+// Package charge is the one way in which a live edge changes a reservation. It charges the shares, asserts that they cover it, and records it.
+package charge
+
+import (
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/edge/quota"
+	"headroom/internal/core/edge/routes"
+	"headroom/internal/core/edge/store"
+	"headroom/internal/core/invariant"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
+)
+
+// This file keeps the shares' use in step with the book. A share's use is always the sum of the rates
+// of the entries that cross it, with each group counted once.
+// Every change to an entry goes through Admit, Restate or Free, which also record it.
+
+// Books is the edge's reservations, with the shares that they are charged to.
+type Books struct {
+	*store.Store
+	Quota  *quota.Accounts
+	Router *routes.Router
+	Usage  *usage.Table
+}
+
+// New charges every live entry. It reads them all at once, so it is for starts only.
+func New(rec *store.Store, q *quota.Accounts, rt *routes.Router) *Books {
+	rec.Each(func(_ book.Key, text []byte, entry book.Entry) { rt.Enlist(text, &entry) })
+	q.Recharge(rt.Usage)
+	return &Books{Store: rec, Quota: q, Router: rt, Usage: rt.Usage}
+}
+
+// Change is a reservation as it is about to stand.
+type Change struct {
+	Holding
+	Entry    book.Entry // Its rate and route are set only when it is admitted.
+	Text     []byte
+	SentHome bool // The edge chose its route, to follow the path.
+}
+
+// Holding is what a reservation takes of its links. The zero holding takes nothing.
+type Holding struct {
+	Route *routes.Route
+	Rate  unit.Kbps
+	Group group // Zero outside a group, and for a group's first member until that is admitted.
+}
+
+func (h *Holding) member() usage.Member {
+	return usage.Member{Group: h.Group.Key, Span: h.Route.Span, Rate: h.Rate}
+}
+
+// HoldingOf returns what a live entry takes.
+func (b *Books) HoldingOf(text []byte, entry *book.Entry) Holding {
+	_, name, _ := book.Split(text, entry)
+	return Holding{Route: b.Router.RouteOf(entry), Rate: entry.Rate, Group: b.GroupNamed(name)}
+}
+
+// RateOn is the reservation's own rate on a share, whatever its group takes.
+func (h *Holding) RateOn(s *quota.Share) unit.Kbps {
+	if h.Route != nil && h.Route.Crosses(s) {
+		return h.Rate
+	}
+	return 0
+}
+
+// frees is how much of a share would be freed if the reservation ended.
+func (h *Holding) frees(s *quota.Share) unit.Kbps {
+	if !h.Group.Exists() {
+		return h.RateOn(s)
+	}
+	return h.Group.charge(s, &Holding{}) - h.Group.charge(s, h)
+}
+
+// More is how much the use of one of its shares rises if the holding takes the place of another.
+func (h *Holding) More(s *quota.Share, was *Holding) unit.Kbps {
+	if !h.Group.Exists() && was.Route == nil {
+		return h.Rate
+	}
+	return max(0, h.Rate-h.Group.charge(s, was)) - was.frees(s)
+}
+
+// Admit admits a choice that fits, in place of old, which is zero for a new reservation.
+func (b *Books) Admit(k book.Key, c *Change, was *Holding, old book.Entry, kind call.EventKind) {
+	for _, s := range c.Route.Shares {
+		more := c.More(s, was)
+		if c.SentHome && c.Rate <= old.Rate && more > 0 {
+			b.Quota.MoveIn(s, more)
+		} else {
+			b.Quota.Use(s, k, more)
+		}
+		invariant.Check(s.Covers(0), "whatever is admitted fits the quota")
+	}
+	if was.Route != nil && was.Route != c.Route {
+		for _, s := range was.Route.Shares {
+			if !c.Route.Crosses(s) {
+				b.Quota.Use(s, k, -was.frees(s))
+			}
+		}
+	}
+	b.Restate(k, c, was, old, kind)
+}
+
+// Restate puts a choice into the book in place of old, once the shares have been charged for it.
+func (b *Books) Restate(k book.Key, c *Change, was *Holding, old book.Entry, kind call.EventKind) {
+	c.Entry.Rate, c.Entry.Route = c.Rate, b.Routes.File(c.Route).Number
+	b.Router.Enlist(c.Text, &c.Entry)
+	if old.Rate != 0 {
+		b.Router.Delist(was.member(), &old)
+	}
+	b.Book.PutBytes(k, c.Text, c.Entry)
+	b.RecordEvent(k, book.Event{Kind: kind}, c.Text, c.Entry, c.Route.Names)
+}
+
+// Free frees what a live entry takes, and leaves its id dead until the given time.
+func (b *Books) Free(k book.Key, entry book.Entry, kind call.EventKind, until unit.Time) {
+	text, r := b.Book.Text(k), b.Router.RouteOf(&entry)
+	was := b.HoldingOf(text, &entry)
+	for _, s := range r.Shares {
+		if was.Group.Exists() {
+			b.Quota.Use(s, k, -was.frees(s))
+		} else {
+			b.Quota.Vacate(s, entry.Rate)
+		}
+	}
+	if until != store.Undated { // Quick changes take a revision ahead of the clock, and the id's next holder must begin above it.
+		until = max(until, min(entry.Revised().Passed(), until.Add(b.Router.Plan.MaxTTL)))
+	}
+	v := book.Event{Kind: kind, Until: until}
+	b.RecordEvent(k, v, text, entry, r.Names)
+	b.Router.Delist(was.member(), &entry)
+	b.End(k, until)
+}

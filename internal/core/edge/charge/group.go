@@ -1,0 +1,36 @@
+package charge
+
+import (
+	"headroom/internal/core/edge/quota"
+	"headroom/internal/core/edge/routes"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
+)
+
+// group is a group that has members. The zero group has none.
+type group struct {
+	Key   usage.Group
+	table *usage.Table
+}
+
+// GroupNamed returns the zero group for an empty name, and for a group whose first member is yet to be admitted.
+func (b *Books) GroupNamed(name []byte) group {
+	if key := routes.GroupKey(name); key != (usage.Group{}) && b.Usage.Has(key) {
+		return group{key, b.Usage}
+	}
+	return group{}
+}
+
+func (g group) Exists() bool { return g.table != nil }
+
+// charge is what the group takes of a share, leaving out one member if that belongs to it.
+func (g group) charge(s *quota.Share, without *Holding) unit.Kbps {
+	if !g.Exists() {
+		return 0
+	}
+	var absent usage.Member
+	if without.Group == g {
+		absent = without.member()
+	}
+	return g.table.Highest(g.Key, g.table.Link(s.Of.Link), s.Rank, absent)
+}

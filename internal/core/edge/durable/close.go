@@ -1,0 +1,103 @@
+package durable
+
+import (
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// This file ends a run cleanly.
+//
+// A close record says that the log is complete, so nothing is written after it, and no backup can be
+// refilled after it. It waits a little for the backups' word, and for the refills that this calls for.
+// That record and those refills go to the backups without the disk if that has stalled.
+// Nothing else does, since a copy that is ahead of the disk contradicts the next start.
+
+const (
+	hearPatience  = 500 * time.Millisecond // A close waits this long for a backup's word, or twice that if none has a whole copy.
+	sealPatience  = 4 * time.Second        // It waits this long for a refill.
+	closePatience = time.Second            // Once its record is on its own disk, it waits this long for the other nodes.
+)
+
+type closing struct {
+	begun    bool // The run is on its way to a close record.
+	begunAt  unit.Mono
+	hasty    bool      // It waits for no backup.
+	sealedAt unit.Mono // The record was written then.
+}
+
+// bypassDisk lets the backups have a close that the disk does not save. It returns the present if it gave them more.
+func (l *Frames) bypassDisk(now unit.Mono) unit.Mono {
+	if !l.closing.begun || !l.logStalled() || l.shipped == len(l.inFlight) {
+		return unit.Never
+	}
+	l.Bypassed()
+	for i := range l.inFlight {
+		l.inFlight[i].Unsynced = true
+	}
+	l.ship(len(l.inFlight))
+	l.closing.sealedAt = now
+	return now
+}
+
+// sealAt is when to write the close record, unless the backups answer first.
+func (l *Frames) sealAt(now unit.Mono) unit.Mono {
+	var patience time.Duration
+	switch {
+	case l.closing.hasty:
+	case l.compactionNeeded(now):
+		patience = sealPatience
+	case l.Shipper.Unanswered(now) == 0:
+	case l.Shipper.Secured():
+		patience = hearPatience
+	default:
+		patience = 2 * hearPatience
+	}
+	return l.closing.begunAt.Add(patience)
+}
+
+// BeginClose has the log wait for its backups, and then write its close record. One that is alone waits for none.
+func (l *Frames) BeginClose(alone bool) {
+	l.closing.hasty = l.closing.hasty || alone
+	if l.closing.begun {
+		return
+	}
+	l.closing.begun, l.closing.begunAt = true, l.Clock.Mono()
+	for _, node := range l.Shipper.Backups() {
+		l.Shipper.Retry(node)
+	}
+}
+
+// IsClosing reports whether the close has begun.
+func (l *Frames) IsClosing() bool { return l.closing.begun }
+
+func (l *Frames) seal(now unit.Mono) {
+	l.Records.State.Closed = true
+	l.Records.SaveState()
+	l.writeFrame(now, false)
+	l.Log.Seal()
+	l.closing.sealedAt = now
+}
+
+// Secured reports whether a backup has synced the whole log, with its close record.
+func (l *Frames) Secured() bool { return l.closeShipped() && l.Shipper.Secured() }
+
+// Closed reports whether a stopping process has nothing more to wait for. It waits a little for stewards that are being offered the slack.
+func (l *Frames) Closed(offering bool) bool {
+	switch {
+	case !l.Log.Sealed():
+		return false
+	case l.Log.Busy():
+		return l.closeShipped() && l.Shipper.Complete()
+	case !l.shipping:
+		return true
+	}
+	now := l.Clock.Mono()
+	if now.Sub(l.closing.sealedAt) >= closePatience {
+		return l.Shipper.Secured() || !l.Shipper.Securing(now, l.closing.sealedAt)
+	}
+	return l.Shipper.Complete() && !offering
+}
+
+// closeShipped reports whether the shipper has the close record.
+func (l *Frames) closeShipped() bool { return l.Log.Sealed() && l.shipped == len(l.inFlight) }

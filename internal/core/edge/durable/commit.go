@@ -1,0 +1,99 @@
+package durable
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/commitlog"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// Saved takes the news that more frames are synced.
+func (l *Frames) Saved(frames int) {
+	l.ship(frames)
+	l.synced, l.shipped = l.inFlight[frames-1].End, l.shipped-frames
+	l.inFlight = slices.Delete(l.inFlight, 0, frames)
+	l.MeasureSpace()
+	l.Log.Saved(frames)
+}
+
+// ship passes the first so many frames in flight to the backups.
+func (l *Frames) ship(frames int) {
+	for ; l.shipped < frames; l.shipped++ {
+		l.Shipper.Append(l.inFlight[l.shipped])
+	}
+	if l.closeShipped() {
+		l.Shipper.Finish()
+	}
+}
+
+// trimming reports whether the last frame in flight ends a compaction.
+func (l *Frames) trimming() bool {
+	return len(l.inFlight) > l.shipped && l.inFlight[len(l.inFlight)-1].Frame.Trim
+}
+
+func (l *Frames) Stalled() bool { return l.PlanStalled() || l.logStalled() || l.OutOfSpace() }
+
+func (l *Frames) logStalled() bool { return l.Clock.Mono() >= l.Log.StallsAt() }
+
+// Commit writes the next frame if there is anything to write, or if it is frameAt or later.
+// One frame is in flight at a time,
+// except while the run closes, when the backups must not have to wait for a disk that has stalled.
+func (l *Frames) Commit(now, frameAt unit.Mono) unit.Mono {
+	if l.logStalled() {
+		l.Log.Abandon(&commitlog.NotSaving)
+	}
+	wake := min(l.Log.Watch(now), l.bypassDisk(now))
+	if l.Log.Busy() && !l.closing.begun {
+		return wake
+	}
+	l.planCompaction(now)
+	l.Shipper.Hurry(l.compaction.hurried)
+	if l.closing.begun {
+		at := l.sealAt(now)
+		if now >= at {
+			l.seal(now)
+			return now
+		}
+		frameAt = unit.Never
+		refills := l.logStalled() && l.compactionNeeded(now)
+		if wake = min(wake, at); l.Log.Busy() && !refills {
+			return wake
+		}
+	}
+	if due := min(l.ownFrameAt(now), frameAt); !l.Log.Due() && now < due {
+		return min(wake, due)
+	}
+	if at := l.gatherUntil(); now < at {
+		return min(wake, at)
+	}
+	l.wroteAt = now
+	l.writeFrame(now, l.compaction.phase != resting)
+	l.planCompaction(now)
+	if l.closing.begun {
+		return now
+	}
+	return l.Log.Watch(now)
+}
+
+func (l *Frames) writeFrame(now unit.Mono, compacting bool) {
+	base := l.compaction.base
+	l.compaction.base = false
+	trim := compacting && l.advanceCompaction(now)
+	end := l.Records.EndFrame(l.Witnesses())
+	l.Log.Reserve(l.spaceWanted())
+	f := l.Log.Write(now, base, trim)
+	l.compaction.count(f)
+	l.inFlight = append(l.inFlight, wire.Part{End: end, Frame: f})
+}
+
+// gatherUntil is how long the records of sliced work may wait for a request's frame. With a sync for each slice
+// the disk would never rest, and every admit would wait for the end of one before its own.
+func (l *Frames) gatherUntil() unit.Mono {
+	const longest, largest = 5 * time.Millisecond, 64 << 10
+	if !l.Pacer.Behind() || l.Log.Waiting() > 0 || l.closing.begun || l.compaction.hurried || l.Log.Pending() > largest {
+		return 0
+	}
+	return l.wroteAt.Add(longest)
+}

@@ -1,0 +1,98 @@
+// Package durable gets an edge's records onto its disk and to its backups, and keeps the log short enough for both.
+package durable
+
+import (
+	"headroom/internal/core/backup"
+	"headroom/internal/core/clock"
+	"headroom/internal/core/commitlog"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/edge/record"
+	"headroom/internal/core/edge/store"
+	"headroom/internal/core/env"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
+	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
+)
+
+// Config is what a log works with.
+type Config struct {
+	Self    unit.NodeID
+	Plan    *plan.Plan
+	Env     env.Env
+	Clock   *clock.Clock
+	Pacer   *work.Pacer
+	Log     *commitlog.Log
+	Records *store.Store
+
+	DiskSpace   func() disk.Space // It is nil for a disk without limit.
+	PlanStalled func() bool
+	Sums        func() *usage.Table
+	Home        func() (wire.Group, unit.NodeID)
+	Witnesses   func() record.Witnesses // It returns those that the next frame must have.
+	Bypassed    func()                  // It is called before the backups get a frame that the disk may lack.
+}
+
+// Frames is the edge's log as a run writes it.
+type Frames struct {
+	Config
+	synced     unit.Mark
+	inFlight   []wire.Part // These frames are not yet synced.
+	shipped    int         // So many of them have gone to the backups all the same.
+	wroteAt    unit.Mono   // The last frame was written then.
+	compaction compaction
+	space      disk.Space
+	Shipper    *backup.Shipper
+	shipping   bool
+	closing    closing
+}
+
+// Open goes on with the log that a start has taken. Its next frame is the start record, unless the disk has that.
+func Open(c Config, taken *Replayed, rewritten bool) *Frames {
+	l := &Frames{Config: c, Shipper: backup.NewShipper(c.Env, c.Self, c.Plan, c.Home)}
+	for i, f := range taken.frames {
+		l.compaction.recall(f)
+		l.synced = taken.ends[i]
+		if record.Shippable(f) {
+			l.Shipper.Append(wire.Part{End: taken.ends[i], Frame: f})
+		}
+	}
+	if rewritten {
+		l.compaction.wanted = true // No copy can go on from those frames.
+	}
+	l.MeasureSpace()
+	l.resumeCompaction(taken.frames, l.Clock.Mono())
+	l.Records.BeginEra()
+	return l
+}
+
+// End is where the synced log ends.
+func (l *Frames) End() unit.Mark { return l.synced }
+
+// BeginShipping is for a run that home has checked in.
+func (l *Frames) BeginShipping() {
+	if _, l.shipping = l.Plan.Home(l.Self); l.shipping {
+		l.Shipper.Begin(l.synced, l.Records.State.Backups)
+	}
+}
+
+// SetPlan adopts a plan.
+func (l *Frames) SetPlan(p *plan.Plan) {
+	l.Plan = p
+	l.Shipper.SetPlan(p)
+}
+
+// FeedBackups sends them what is due, logs any change to their list, and returns when to call it again.
+func (l *Frames) FeedBackups(now unit.Mono) unit.Mono {
+	if l.Log.Sealed() {
+		return min(l.Log.Watch(now), l.bypassDisk(now), l.Shipper.Flush(now))
+	}
+	wake := l.Shipper.Flush(now)
+	if l.Shipper.Changed() {
+		l.Records.State.Backups = l.Shipper.List()
+		l.Records.SaveState()
+		l.Shipper.Logged(l.Log.Latest())
+	}
+	return wake
+}

@@ -1,0 +1,51 @@
+package durable
+
+import (
+	"headroom/internal/core/book"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/edge/record"
+	"headroom/internal/core/edge/store"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/work"
+)
+
+// Replayed is a log as a start has it: its image, and the frames that the disk would hold of it.
+type Replayed struct {
+	*store.Image
+	frames []disk.Frame
+	ends   []unit.Mark
+	space  func() disk.Space
+}
+
+// Replay applies the log's next frame.
+func (l *Replayed) Replay(f disk.Frame) error {
+	err := l.Image.Replay(f)
+	l.frames, l.ends = append(l.frames, f), append(l.ends, l.State.Lineage.Head())
+	return err
+}
+
+// Rewrite returns the job of making frames that replace whatever log the disk has.
+// The oldest events give way if the disk is short of space.
+func (l *Replayed) Rewrite(emit func(disk.Frame)) work.Job {
+	l.frames, l.ends = nil, nil
+	w := record.NewWriter(l.Head(), func(f disk.Frame) {
+		l.frames, l.ends = append(l.frames, f), append(l.ends, l.State.Lineage.Head())
+		emit(f)
+	})
+	h, space := &l.History, l.space()
+	kept := int(h.Next - h.First)
+	if room := eventsIn(space.Spare - space.Claimed - 2*padded(l.Owed())); room < h.Records {
+		kept = kept * room / h.Records
+	}
+	return work.InOrder(
+		work.Scanning(l.Book.Restate, func(text []byte, entry book.Entry) { w.Put(text, entry, l.Routes.ByNumber[entry.Route].Names) }),
+		work.Scanning(l.Book.ScanDead, w.End),
+		work.Count(kept, func(i int) { h.Restate(&w.Encoder, h.Next-1-uint64(i)) }),
+		func() bool { w.Finish(); return true },
+	)
+}
+
+// NewReplayed returns an empty log.
+func NewReplayed(has store.Memory, space func() disk.Space) *Replayed {
+	return &Replayed{Image: store.NewImage(has), space: space}
+}

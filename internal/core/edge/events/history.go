@@ -1,0 +1,260 @@
+// Package events keeps an edge's latest events, and the readers that wait for more.
+package events
+
+import (
+	"slices"
+	"sort"
+	"strings"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/edge/record"
+	"headroom/internal/core/unit"
+)
+
+// The log has one record for each event, which is also the record of the change itself. So an event
+// is saved by the same sync as its change, and a replay counts the events again in the same order.
+// Compaction restates the events that are kept, the newest first. Readers only hold cursors, so a
+// slow one costs the edge nothing.
+
+// History is the latest events. They are numbered from 1.
+type History struct {
+	Streams []record.Stream
+	First   uint64 // The number of the oldest event that is kept.
+	Next    uint64
+
+	pages   []*eventPage // The first holds the event numbered first.
+	spare   *eventPage
+	memory  int
+	Records int // About how many bytes it takes to restate the events.
+	Room    int // The most memory that they may take.
+}
+
+const (
+	eventsPerPage = 128
+	eventMemory   = 60 // An event takes this many bytes, apart from its text.
+)
+
+// eventPage holds the events whose numbers have one quotient by eventsPerPage.
+type eventPage struct {
+	texts   []byte
+	routes  []*record.Names // The events refer to these by place, and so hold no pointers for the collector to follow.
+	memory  int
+	records int
+	events  [eventsPerPage]event
+}
+
+// event is a change, with the entry that it left.
+type event struct {
+	at, began, expires unit.Time
+	rate               unit.Kbps
+	revision           call.Revision
+	textAt, textLen    uint16
+	groupLen, ownerLen uint8
+	route              uint8
+	kind               call.EventKind
+	stranded           bool
+}
+
+func NewHistory() History { return History{First: 1, Next: 1, Room: call.KeptEventBytes} }
+
+func (h *History) page(number uint64) *eventPage {
+	return h.pages[number/eventsPerPage-h.First/eventsPerPage]
+}
+
+// at returns an event that is kept, with its route, its text and its entry. The entry's own route is not set.
+func (h *History) at(number uint64) (*event, *record.Names, []byte, book.Entry) {
+	p := h.page(number)
+	v := &p.events[number%eventsPerPage]
+	return v, p.routes[v.route], p.texts[v.textAt:][:v.textLen], book.Entry{
+		Rate: v.rate, Expires: v.expires, Revision: v.revision, Began: v.began, Stranded: v.stranded, GroupLen: v.groupLen, OwnerLen: v.ownerLen,
+	}
+}
+
+// Add appends the next event.
+func (h *History) Add(kind call.EventKind, at unit.Time, text []byte, entry *book.Entry, r *record.Names) {
+	if len(h.pages) == 0 || h.Next%eventsPerPage == 0 {
+		h.trim()
+		h.pages = append(h.pages, h.newPage())
+	}
+	h.store(h.pages[len(h.pages)-1], h.Next, kind, at, text, entry, r)
+	h.Next++
+}
+
+// AddPast takes a restated event, if it is the one just before those that are kept.
+func (h *History) AddPast(v book.Event, text []byte, entry *book.Entry, r *record.Names) {
+	if v.Number != h.First-1 || h.Next-h.First >= call.KeptEvents+2*eventsPerPage {
+		return
+	}
+	if len(h.pages) == 0 || h.First%eventsPerPage == 0 {
+		h.pages = append([]*eventPage{h.newPage()}, h.pages...)
+	}
+	h.First--
+	h.store(h.pages[0], h.First, v.Kind, v.At, text, entry, r)
+}
+
+func (h *History) store(p *eventPage, number uint64, kind call.EventKind, at unit.Time, text []byte, entry *book.Entry, r *record.Names) {
+	if int(r.OnPage) >= len(p.routes) || p.routes[r.OnPage] != r {
+		r.OnPage, p.routes = uint8(len(p.routes)), append(p.routes, r)
+		h.hold(r)
+	}
+	p.events[number%eventsPerPage] = event{
+		at: at, expires: entry.Expires, rate: entry.Rate, revision: entry.Revision, route: r.OnPage, textAt: uint16(len(p.texts)), textLen: uint16(len(text)),
+		groupLen: entry.GroupLen, ownerLen: entry.OwnerLen, kind: kind, began: entry.Began, stranded: entry.Stranded,
+	}
+	p.texts = append(p.texts, text...)
+	memory, record := eventMemory+len(text), book.EventBytes+len(text)
+	p.memory, p.records = p.memory+memory, p.records+record
+	h.memory, h.Records = h.memory+memory, h.Records+record
+}
+
+// hold counts a page's use of some names. The events may be all that keeps those in memory, and pay for them once.
+func (h *History) hold(r *record.Names) {
+	r.Pages++
+	if r.Pages == 1 {
+		memory, record := cost(r)
+		h.memory, h.Records = h.memory+memory, h.Records+record
+	}
+}
+
+// drop undoes all that a page has counted.
+func (h *History) drop(p *eventPage) {
+	h.memory, h.Records = h.memory-p.memory, h.Records-p.records
+	for _, r := range p.routes {
+		r.Pages--
+		if r.Pages == 0 {
+			memory, record := cost(r)
+			h.memory, h.Records = h.memory-memory, h.Records-record
+		}
+	}
+}
+
+func (h *History) newPage() *eventPage {
+	p := h.spare
+	h.spare = nil
+	if p == nil {
+		return new(eventPage)
+	}
+	clear(p.routes)
+	p.texts, p.routes, p.memory, p.records = p.texts[:0], p.routes[:0], 0, 0
+	return p
+}
+
+// trim drops the oldest pages, as far as the stated retention allows. It keeps the newest page.
+func (h *History) trim() {
+	for len(h.pages) > 1 {
+		oldest, second := h.pages[0], h.First-h.First%eventsPerPage+eventsPerPage
+		if h.Next-second < call.KeptEvents && h.memory-oldest.memory < h.Room {
+			return
+		}
+		h.drop(oldest)
+		h.First, h.spare, h.pages[0] = second, oldest, nil
+		h.pages = h.pages[1:]
+	}
+}
+
+// SkipTo forgets every event, and gives the next one a number.
+func (h *History) SkipTo(next uint64) {
+	for _, p := range h.pages {
+		h.drop(p)
+	}
+	*h = History{Streams: h.Streams, First: next, Next: next, Room: h.Room}
+}
+
+func (h *History) ReplayNote(n record.Events) {
+	if n.Next != h.Next {
+		h.SkipTo(n.Next)
+	}
+	h.Streams = n.Streams
+}
+
+func (h *History) Restate(to *record.Encoder, number uint64) {
+	v, names, text, entry := h.at(number)
+	to.PastEvent(text, entry, names, book.Event{Kind: v.kind, At: v.at, Number: number})
+}
+
+// BeginStream gives the events from here on another name and other sequences, since a lost tail may have had their numbers.
+func (h *History) BeginStream(id, sequence uint64) {
+	oldest := h.streamOf(h.First - 1)
+	h.Streams = append(slices.Clone(h.Streams[oldest:]), record.Stream{ID: id, First: h.Next, Sequence: sequence})
+}
+
+// streamOf returns the place of the stream that has an event, or will have.
+func (h *History) streamOf(number uint64) int {
+	return max(0, sort.Search(len(h.Streams), func(i int) bool { return h.Streams[i].First > number })-1)
+}
+
+func (h *History) sequence(number uint64) uint64 {
+	s := &h.Streams[h.streamOf(number)]
+	return s.Sequence + number - s.First
+}
+
+// Cursor returns the place before an event.
+func (h *History) Cursor(next uint64) call.EventCursor {
+	return call.EventCursor{Stream: h.Streams[h.streamOf(next)].ID, Next: next}
+}
+
+// EndOf returns the number up to which the log has a stream's events, or zero if the stream is unknown.
+func (h *History) EndOf(stream uint64) uint64 {
+	switch i := slices.IndexFunc(h.Streams, func(s record.Stream) bool { return s.ID == stream }); i {
+	case -1:
+		return 0
+	case len(h.Streams) - 1:
+		return h.Next
+	default:
+		return h.Streams[i+1].First
+	}
+}
+
+// Resume returns where a reader goes on, if it has read up to a cursor and now lists the reservations.
+func (h *History) Resume(read call.EventCursor) call.EventCursor {
+	next := h.First // Nothing says which events the reader of an unknown stream has had.
+	if end := h.EndOf(read.Stream); end != 0 {
+		next = min(read.Next, end)
+	}
+	if read == (call.EventCursor{}) || next < h.First { // On a busy edge the oldest event would be gone by the end of each listing.
+		next = h.Next
+	}
+	return h.Cursor(next)
+}
+
+// cost is about how many bytes the names take in memory, and in the log.
+func cost(n *record.Names) (memory, record int) {
+	texts := len(n.Path) + len(n.Class) + len(n.ShownClass)
+	return 128 + 24*len(n.Links) + texts, 8 + 2*len(n.Links) + texts
+}
+
+// Present shows an entry on a route with some names.
+func Present(n *record.Names, to *call.Reservation, text string, entry *book.Entry) {
+	to.ID, to.Group, to.Owner = book.Split(text, entry)
+	to.Path, to.Links, to.Class, to.Rate, to.Expires = n.Path, n.LinkNames, n.ShownClass, entry.Rate, entry.Expires
+	to.Began, to.Revision, to.LinkIDs = entry.Began, entry.Revised(), nil
+	if n.Path == "" {
+		to.LinkIDs = n.Links
+	}
+}
+
+// PageTexts lets the texts of a page share an allocation.
+type PageTexts struct{ strings.Builder }
+
+func (p *PageTexts) Keep(text []byte, expected int) string {
+	if p.Len() == 0 {
+		p.Grow(len(text) * expected)
+	}
+	p.Write(text)
+	return p.String()[p.Len()-len(text):]
+}
+
+// Read returns up to so many events, from one that is kept or is the next.
+func (h *History) Read(from uint64, limit int) *call.Page {
+	page := &call.Page{Events: make([]call.Event, min(uint64(limit), h.Next-from))}
+	var texts PageTexts
+	for i := range page.Events {
+		v, names, text, entry := h.at(from + uint64(i))
+		to := &page.Events[i]
+		Present(names, &to.Reservation, texts.Keep(text, len(page.Events)), &entry)
+		to.Sequence, to.Kind, to.At, to.Reservation.Stranded = h.sequence(from+uint64(i)), v.kind, v.at, entry.Stranded
+	}
+	page.After = h.Cursor(from + uint64(len(page.Events)))
+	return page
+}

@@ -1,0 +1,106 @@
+package quota
+
+import (
+	"math"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
+)
+
+// While reservations wait for a link's quota they have a claim on it, and new requests of the same
+// or a later class get only the slack beyond that claim.
+
+// NoRate is more than any rate.
+const NoRate unit.Kbps = math.MaxInt64
+
+// claims is what the moves lack of one share.
+type claims struct {
+	byRank [plan.MaxClasses]usage.Load
+	wanted usage.Load // The steward is asked for this.
+	moves  int
+	// A channel is in the load of every route that it takes, but needs a link only once. So all the
+	// streams together claim no more than this.
+	mostStreams unit.Kbps
+
+	// Less quota than least is of no use to any move. It is worked out afresh in each round.
+	least, leastInRound unit.Kbps
+	round               uint64
+}
+
+// Stake is one move's part of a share's claims.
+type Stake struct {
+	Claim, Want usage.Load
+	Made        bool
+}
+
+func (c *claims) amount(l usage.Load) unit.Kbps { return l.Plain + min(l.Streams, c.mostStreams) }
+
+// before is the sum of the claims of the classes before a rank.
+func (c *claims) before(rank int) unit.Kbps {
+	if c == nil {
+		return 0
+	}
+	var sum usage.Load
+	for _, claim := range c.byRank[:rank] {
+		sum = sum.Plus(claim)
+	}
+	return c.amount(sum)
+}
+
+func (s *Share) RoomToMove(rank int) unit.Kbps {
+	if s.draining {
+		return 0
+	}
+	return s.Slack() + s.standbyFor(rank) - s.claims.before(rank)
+}
+
+func (c *claims) replace(rank int, was, is Stake) {
+	c.byRank[rank] = c.byRank[rank].Minus(was.Claim).Plus(is.Claim)
+	c.wanted = c.wanted.Minus(was.Want).Plus(is.Want)
+	switch {
+	case is.Made && !was.Made:
+		c.moves++
+	case was.Made && !is.Made:
+		c.moves--
+	}
+}
+
+func (c *claims) noteLeast(round uint64, least unit.Kbps) {
+	switch {
+	case c.moves == 1:
+		c.least, c.leastInRound = NoRate, NoRate
+	case c.round != round:
+		c.least, c.leastInRound = c.leastInRound, NoRate
+	}
+	c.round = round
+	c.least, c.leastInRound = min(c.least, least), min(c.leastInRound, least)
+}
+
+// Claimant is the move that a stake is for.
+type Claimant struct {
+	Rank       int
+	Round      uint64
+	Least      unit.Kbps // Less quota is of no use to it.
+	NotFlowing unit.Kbps // The edge's groups would need so much more to all flow on the link.
+}
+
+// Restake replaces a move's stake on a share, and has that reviewed.
+func (q *Accounts) Restake(s *Share, by Claimant, was, is Stake) {
+	if s.claims == nil {
+		s.claims = &claims{least: NoRate, leastInRound: NoRate, round: by.Round}
+	}
+	c := s.claims
+	c.replace(by.Rank, was, is)
+	if is.Made {
+		c.noteLeast(by.Round, by.Least)
+	}
+	c.mostStreams = by.NotFlowing
+	if c.least != NoRate { // A group may flow on the link already, and still be new to a limit.
+		c.mostStreams = max(c.mostStreams, c.least)
+	}
+	q.Touch(s)
+	if c.moves == 0 {
+		s.claims = nil
+	}
+}

@@ -1,0 +1,99 @@
+package quota
+
+import (
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// A class's limit on a link is escrowed like a further link, so no class can pass its limit for the
+// same reason that no link can be overbooked. A link's shares nest: the link's own binds every class,
+// and each limit binds fewer than the one before.
+//
+// What lies between two of those capacities is a band, which only the more important classes may use.
+// A band is of no use to an edge that holds none of it, so each edge keeps a standby of every band,
+// whether or not it has had such a request. The policy sees the standby as used, and never takes it back.
+// Safety does not rest on the standby.
+
+// The standbys of all edges together are standbyShare of a link, because they count against the last 5% that
+// may lie idle. An edge's standby is raised to two calls if its band allows, as far as they all stay within mostStandby.
+const (
+	standbyShare, mostStandby           = 2 * plan.Percent, 4 * plan.Percent
+	twoCalls                  unit.Kbps = 128
+)
+
+// sizeBands works out this edge's part of each of a link's bands.
+func (s *Share) sizeBands() {
+	if s.nest == nil || s.Leaving {
+		return
+	}
+	edges, bands := unit.Kbps(s.sharers), unit.Kbps(len(s.nest)-1)
+	each := min(max(standbyShare.Of(s.Capacity)/bands/edges, twoCalls), mostStandby.Of(s.Capacity)/bands/edges)
+	for i, inner := range s.nest[1:] {
+		if outer := s.nest[i]; inner.Rank > outer.Rank {
+			outer.band = min((outer.Capacity-inner.Capacity)/edges, each)
+		}
+	}
+}
+
+// knowsLimit reports whether the plan is new enough to have had a limit. The zero id stands for no limit.
+func (q *Accounts) knowsLimit(id unit.LinkID) bool {
+	return id < plan.FirstLimit+unit.LinkID(q.plan.LimitsMade)
+}
+
+// KeepStandby sets the standbys of a link's shares from their present quota and use. The standby of
+// a band shrinks as its own classes use it, and is needed on every share that binds those classes.
+func (s *Share) KeepStandby() {
+	var wanted unit.Kbps
+	for i := len(s.nest) - 2; i >= 0; i-- {
+		outer, inner := s.nest[i], s.nest[i+1]
+		wanted += max(0, outer.band-(outer.used-inner.used))
+		outer.standbyWanted = wanted
+		if outer.draining {
+			outer.standby = 0
+		} else {
+			outer.standby = min(wanted, max(0, outer.quota()-outer.used))
+		}
+	}
+}
+
+// standbyFor is how much of a share's standby a class may use: all but what more important classes lack.
+func (s *Share) standbyFor(rank int) unit.Kbps {
+	if s.standby == 0 {
+		return 0
+	}
+	own := s.Of
+	for _, inner := range s.Of.nest {
+		if inner.Rank <= rank {
+			own = inner
+		}
+	}
+	return max(0, s.standby-(s.standbyWanted-own.standbyWanted))
+}
+
+// restock brings the standbys of a share's link up to date, and asks for the quota that the share's standby
+// and the moves lack, ahead of any edge's band. It runs before the policy reviews the share.
+func (q *Accounts) restock(s *Share) {
+	if s.Of.nest != nil {
+		s.Of.KeepStandby()
+		for _, sibling := range s.Of.nest {
+			if sibling.standby != sibling.standbyShown && sibling != s {
+				q.Touch(sibling)
+			}
+			sibling.standbyShown = sibling.standby
+		}
+	}
+	amount, least := s.standbyWanted-s.standby, unit.Kbps(1)
+	if s.claims != nil && amount == 0 {
+		least = s.claims.least
+	}
+	if s.claims != nil {
+		amount += s.claims.amount(s.claims.wanted)
+	}
+	if s.Overdrawn() { // Nothing can be admitted or renewed until all of it is there.
+		amount, least = s.overdraft(), s.overdraft()
+	}
+	if amount > 0 || s.wanting {
+		s.gauge.Want(amount, min(least, amount))
+		s.wanting = amount > 0
+	}
+}

@@ -1,0 +1,48 @@
+package quota
+
+import (
+	"slices"
+
+	"headroom/internal/core/edge/record"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// This file keeps a run from checking in with reservations whose quota an operator freed while the edge was dead.
+
+// owesForfeit reports whether the standing that is to be answered tells of a forfeit which the log does not reflect.
+// The word of an earlier generation may be from a replica that was behind, so it counts only if no later run has checked in.
+func (q *Accounts) owesForfeit(a *account) bool {
+	m, d := a.standing, q.state.With(a.Group.Steward)
+	acted := d.Forfeit.Made && d.Forfeit.Generation == a.Group.Generation && d.Forfeit.Epoch >= m.Epoch
+	bequeathed := m.ForfeitedUpTo != unit.Mark{} && m.ForfeitedUpTo.Compare(d.Cleared) >= 0
+	return m.Forfeited && !acted || bequeathed
+}
+
+// forfeited logs that the edge has acted on a standing.
+func (q *Accounts) forfeited(a *account, m *wire.Standing) {
+	if m.Forfeited {
+		q.state.With(a.Group.Steward).Forfeit = record.Forfeit{Made: true, Generation: m.Group.Generation, Epoch: m.Epoch}
+	}
+	past := slices.MaxFunc([]unit.Mark{q.head(), m.ForfeitedUpTo}, unit.Mark.Compare)
+	past.Pos++
+	q.clearForfeits(a, past)
+	q.save()
+	q.wakeAccounts()
+}
+
+func (q *Accounts) clearForfeits(a *account, before unit.Mark) {
+	if d := q.state.With(a.Group.Steward); before.Compare(d.Cleared) > 0 {
+		d.Cleared = before
+		q.save()
+	}
+}
+
+// beginForfeit returns when the account should next be served. The end of any forfeit wakes it.
+func (q *Accounts) beginForfeit(now unit.Mono, a *account) unit.Mono {
+	standing := a.standing
+	if begun := q.edge.Forfeit(a.Group.Steward, func() { q.forfeited(a, standing) }); begun {
+		return now
+	}
+	return unit.Never
+}

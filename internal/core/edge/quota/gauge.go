@@ -1,0 +1,118 @@
+package quota
+
+import (
+	"time"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/policy"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
+	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
+)
+
+// This file keeps each share's policy up to date, and acts for it. Safety rests on two lines of it: a return
+// never exceeds slack, and it waits for the sync of the releases and expiries that made it slack.
+
+// Weigh counts a request in the edge's activity, and decides it.
+func (q *Accounts) Weigh(k book.Key, w *Weighing) {
+	now := q.clock.Mono()
+	if changed := q.activity.Request(now); changed {
+		q.touchAll()
+	}
+	w.weigh(now, k)
+}
+
+// Hopeless reports whether the link is known to have no room for the rate, whoever held its quota.
+func (s *Share) Hopeless(now unit.Mono, rate unit.Kbps) bool {
+	return s.draining || s.gauge.NoRoom(now, rate)
+}
+
+func (s *Share) Full() bool { return s.draining || s.gauge.Full() }
+
+// Use changes what a reservation takes of a link.
+func (q *Accounts) Use(s *Share, k book.Key, more unit.Kbps) {
+	switch {
+	case more > 0:
+		s.used += more
+		s.gauge.Admitted(q.clock.Mono(), policy.Request{ID: k[0], Rate: more})
+		q.Touch(s)
+	case more < 0:
+		q.Vacate(s, -more)
+	}
+}
+
+func (q *Accounts) Vacate(s *Share, less unit.Kbps) {
+	s.used -= less
+	s.gauge.Freed(q.clock.Mono(), less)
+	q.log.NoteFreed()
+	q.Touch(s)
+}
+
+// reviewShare returns when the share wants its next review.
+func (q *Accounts) reviewShare(now unit.Mono, s *Share) unit.Mono {
+	move := policy.Move{Return: s.Slack(), Next: unit.Never}
+	if !s.Leaving && !s.draining {
+		s.gauge.Timed(now, s.account.end.Trip())
+		move = s.gauge.Review(now, s.taken(), s.Slack())
+	} else if move.Return > 0 {
+		move.Send = policy.Urgent // nobody is going to recall it if the message is lost
+	}
+	if back := min(move.Return, s.Slack()); back > 0 {
+		s.returned += back
+		q.moved += back
+		s.account.gate = max(s.account.gate, q.log.LastFree())
+		move.Send = max(move.Send, policy.Quiet)
+	}
+	if move.Send != policy.Silent {
+		s.mention(move.Send == policy.Urgent)
+	}
+	return move.Next
+}
+
+// mention puts the share in its account's next report.
+func (s *Share) mention(urgent bool) {
+	a := s.account
+	s.queueLine()
+	s.urgent, a.urgent, a.news, a.wake = s.urgent || urgent, a.urgent || urgent, true, 0
+}
+
+func (s *Share) queueLine() {
+	if !s.pending {
+		s.pending = true
+		s.account.lines.Add(s)
+	}
+}
+
+// line is the share's part of a report.
+func (s *Share) line(now unit.Mono) wire.ReportLine {
+	l := wire.ReportLine{
+		Link: s.Link, Reuses: s.reuses, Returned: s.returned, Used: s.taken(), Standby: s.standby, Leaving: s.Leaving, Urgent: s.urgent,
+		Signal: s.gauge.Signal(now, s.taken()),
+	}
+	s.pending, s.urgent, s.told = false, false, s.used
+	return l
+}
+
+// advise takes the soft part of a statement's line. refill is the round trip, if this answers an urgent report.
+func (q *Accounts) advise(now unit.Mono, s *Share, l *wire.StatementLine, refill time.Duration) {
+	s.draining = l.Draining
+	s.gauge.Advised(now, l.Advice, refill)
+	if l.Urgent {
+		s.mention(false)
+	}
+}
+
+// MoveIn is use for a move, which the policy must not take for a surge of requests.
+func (q *Accounts) MoveIn(s *Share, more unit.Kbps) {
+	s.used += more
+	q.Touch(s)
+}
+
+// Recharge works out the shares' use from the sums of their links.
+func (q *Accounts) Recharge(sums *usage.Table) {
+	for _, s := range q.shares {
+		q.pacer.Spend(work.Lookup)
+		s.used = sums.Use(sums.Link(s.Of.Link), s.Rank)
+	}
+}

@@ -1,0 +1,158 @@
+package quota
+
+import (
+	"slices"
+
+	"headroom/internal/core/codec"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/exchange"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/trail"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
+)
+
+// This file keeps what lets a crashed process go on.
+//
+// The quota is in the boot mark and not in the log, since only a process of the same boot may spend
+// it without a check-in. The marked quota never exceeds the ledger's: a grant is marked after it is
+// committed, and a return before it is sent.
+
+var resumedKey = disk.LogID{Kind: disk.Resumed}
+
+// accountMark is how far the boot mark is behind an account.
+type accountMark struct {
+	written markedAccount
+	pages   []sharePage // These have changed.
+}
+
+// markedAccount is an account as the boot mark holds it, apart from its shares.
+type markedAccount struct {
+	Of        markedEpoch `pb:"1"`
+	CheckedIn bool        `pb:"2"`
+	Horizon   unit.Time   `pb:"3"`
+	Leader    unit.NodeID `pb:"4"`
+}
+
+// markedEpoch says which totals these are. A page that is left from any others is ignored.
+type markedEpoch struct {
+	Group wire.Group `pb:"1"`
+	Run   unit.RunID `pb:"2"`
+	Epoch unit.Epoch `pb:"3"`
+}
+
+// sharePage numbers a stretch of links, whose shares and limits are marked together. It goes by the links'
+// ids, which never change, so no share can leave an older copy of its totals on another page.
+type sharePage uint32
+
+const (
+	linksPerPage    = 64
+	pagesPerSteward = plan.MaxListed / linksPerPage
+)
+
+type markedPage struct {
+	Of     markedEpoch   `pb:"1"`
+	Shares []markedShare `pb:"2"`
+}
+
+type markedShare struct {
+	Link     unit.LinkID `pb:"1"`
+	Granted  unit.Kbps   `pb:"2"`
+	Returned unit.Kbps   `pb:"3"`
+	Draining bool        `pb:"4"`
+	Inherits bool        `pb:"5"`
+}
+
+// resumptions counts the processes that have resumed a run in this boot.
+type resumptions struct {
+	Count exchange.Resumption `pb:"1"`
+}
+
+// StoredTypes lists the structs that the boot mark holds for the accounts.
+func StoredTypes() []any {
+	return []any{new(markedAccount), new(markedPage), new(resumptions)}
+}
+
+func (a *account) markKey() disk.LogID {
+	return disk.LogID{Kind: disk.Account, N: uint32(a.Group.Steward)}
+}
+
+func (a *account) pageKey(p sharePage) disk.LogID {
+	return disk.LogID{Kind: disk.Shares, N: uint32(a.Group.Steward)*pagesPerSteward + uint32(p)}
+}
+
+func (s *Share) page() sharePage { return sharePage(s.Of.Link / linksPerPage) }
+
+func (m *accountMark) note(s *Share) {
+	if !slices.Contains(m.pages, s.page()) {
+		m.pages = append(m.pages, s.page())
+	}
+}
+
+// markAccount writes what has changed of an account.
+func (q *Accounts) markAccount(a *account) {
+	of := markedEpoch{Group: a.Group, Run: q.head().Run, Epoch: a.epoch}
+	for _, p := range a.mark.pages {
+		page := markedPage{Of: of, Shares: q.markedShares(a, p)}
+		q.pacer.Spend(linksPerPage*work.Glance + work.Cost(len(page.Shares))*work.Lookup)
+		q.env.Remember(a.pageKey(p), codec.Marshal(&page))
+	}
+	a.mark.pages = a.mark.pages[:0]
+	if m := (markedAccount{Of: of, CheckedIn: a.checkedIn, Horizon: a.horizon, Leader: a.Leader}); m != a.mark.written {
+		a.mark.written = m
+		q.env.Remember(a.markKey(), codec.Marshal(&a.mark.written))
+	}
+}
+
+func (q *Accounts) markedShares(a *account, p sharePage) (marked []markedShare) {
+	for i := range unit.LinkID(linksPerPage) {
+		link := q.shares[unit.LinkID(p)*linksPerPage+i]
+		if link == nil || link.account != a {
+			continue
+		}
+		shares := link.nest
+		if shares == nil {
+			shares = []*Share{link}
+		}
+		for _, s := range shares {
+			marked = append(marked, markedShare{Link: s.Link, Granted: s.granted, Returned: s.sent, Draining: s.draining, Inherits: s.inherits})
+		}
+	}
+	return marked
+}
+
+func (q *Accounts) ResumeAccounts(b disk.Boot) {
+	nth := trail.Recall[resumptions](b, resumedKey).Count + 1
+	q.env.Remember(resumedKey, codec.Marshal(&resumptions{nth}))
+	for _, a := range q.accounts {
+		a.end.Resume(nth)
+		m := trail.Recall[markedAccount](b, a.markKey())
+		if !m.CheckedIn || m.Of.Group != a.Group || m.Of.Run != q.head().Run {
+			continue
+		}
+		// A check-in would fetch the ledger's totals, which lack the returns that are still on their way under this run.
+		a.epoch, a.horizon, a.stocked = m.Of.Epoch, m.Horizon, true
+		if int(m.Leader) < len(q.plan.Nodes) { // Otherwise it joined in a plan that has yet to arrive.
+			a.Leader = m.Leader
+		}
+		for p := range sharePage(len(q.plan.Links)/linksPerPage + 1) {
+			if page := trail.Recall[markedPage](b, a.pageKey(p)); page.Of == m.Of {
+				q.resumeShares(a, page.Shares)
+			}
+		}
+		q.welcome(a)
+	}
+}
+
+func (q *Accounts) resumeShares(a *account, shares []markedShare) {
+	for _, marked := range shares {
+		if s := q.shares[marked.Link]; s != nil && s.account == a {
+			s.granted, s.returned, s.sent, s.draining = marked.Granted, marked.Returned, marked.Returned, marked.Draining
+			s.inherits = marked.Inherits
+			for _, limit := range s.Limits() { // Any that the mark has come next.
+				limit.inherits = !s.Overdrawn()
+			}
+		}
+	}
+}

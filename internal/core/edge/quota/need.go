@@ -1,0 +1,152 @@
+package quota
+
+import (
+	"time"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/policy"
+	"headroom/internal/core/unit"
+)
+
+// This file puts a request to the policy of each of its links. Safety rests on one thing in it:
+// decide never allows more than slack.
+
+// Need is what a request would take of one link.
+type Need struct {
+	Share     *Share
+	More      unit.Kbps // it takes nothing unless this is positive
+	Spare     unit.Kbps // the slack that this request may use
+	Verdict   policy.Fit
+	contested bool // as in policy.Request
+}
+
+func (n *Need) request(k book.Key) policy.Request {
+	return policy.Request{ID: k[0], Rate: n.More, Standby: n.Standby(), Contested: n.contested}
+}
+
+func (n *Need) Standby() unit.Kbps { return max(n.Spare-n.Share.Slack(), 0) }
+
+func (n *Need) pastPromise() bool { return n.More > 0 && n.Share.gauge.PastPromise(n.Share.taken()) }
+
+// decide says whether the link can take on the need.
+func (n *Need) decide(now unit.Mono, k book.Key) policy.Fit {
+	if n.More <= 0 {
+		return policy.Fits
+	}
+	v := policy.NoRoom
+	n.Share.gauge.Timed(now, n.Share.account.end.Trip())
+	if !n.Share.draining {
+		v = n.Share.gauge.Decide(now, n.request(k), n.Spare)
+	}
+	switch {
+	case n.More <= n.Spare:
+		return v
+	case n.Share.used+n.More > n.Share.Capacity:
+		return max(v, policy.NoRoom) // The edge's own reservations leave no room, whatever the steward last said.
+	}
+	return max(v, policy.Short)
+}
+
+// Weighing is what a request would take of all of its links, and their answer.
+type Weighing struct {
+	Needs   []Need
+	Verdict policy.Fit // the worst
+	blame   int        // the need whose link a rejection names
+}
+
+// weigh decides every need.
+func (w *Weighing) weigh(now unit.Mono, k book.Key) {
+	past := 0
+	for i := range w.Needs {
+		if w.Needs[i].pastPromise() {
+			past++
+		}
+	}
+	w.Verdict, w.blame = policy.Fits, 0
+	for i := range w.Needs {
+		n := &w.Needs[i]
+		n.contested = past > 1 || past == 1 && !n.pastPromise()
+		n.Verdict = n.decide(now, k)
+		if n.Verdict > w.Verdict {
+			w.Verdict, w.blame = n.Verdict, i
+		}
+	}
+}
+
+// Refuse notes that the request is rejected, so that quota is fetched for its retry, and returns the answer.
+// touch gets each share that then has news.
+func (w *Weighing) Refuse(now unit.Mono, k book.Key, touch func(*Share)) *call.Answer {
+	reason, blame, retry := call.QuotaOnItsWay, w.blame, time.Duration(0)
+	if w.Verdict.Full() {
+		reason = call.LinkFull
+	}
+	for i, n := range w.Needs {
+		switch {
+		case n.Verdict == policy.Fits:
+		case n.Share.account.end.Silent(now):
+			reason, blame, retry = call.CutOff, i, max(retry, RetryLater)
+		default:
+			retry = max(retry, n.Share.gauge.RetryAfter())
+		}
+	}
+	for _, n := range w.Needs {
+		worst := w.Verdict
+		if reason == call.CutOff && !n.Share.account.end.Silent(now) {
+			worst = max(worst, policy.NoRoom) // A link whose steward is silent stops the retry as surely as a full one.
+		}
+		if n.More > 0 {
+			n.Share.gauge.Rejected(now, n.request(k), n.Verdict, worst, retry)
+			touch(n.Share)
+		}
+	}
+	return w.Needs[blame].Share.Rejection(reason, retry)
+}
+
+// Miss notes that this option lacked slack and that a worse one was admitted. No retry will come,
+// but the next caller should find slack of this size.
+func (w *Weighing) Miss(now unit.Mono, k book.Key, touch func(*Share)) {
+	for _, n := range w.Needs {
+		if n.Verdict == policy.Short {
+			n.Share.gauge.Missed(now, n.request(k))
+			touch(n.Share)
+		}
+	}
+}
+
+// CutOff reports whether the request lacks quota from a steward that does not answer.
+func (w *Weighing) CutOff(now unit.Mono) bool {
+	for _, n := range w.Needs {
+		if n.Verdict != policy.Fits && n.Share.account.end.Silent(now) {
+			return true
+		}
+	}
+	return false
+}
+
+// AddNeed notes that the request would take so much more of a share. It is of the class with some rank, and the claims of so many classes go first.
+func (w *Weighing) AddNeed(s *Share, more unit.Kbps, rank, ahead int) {
+	if s.nest != nil {
+		s.KeepStandby()
+	}
+	standby := s.standbyFor(rank)
+	if more <= standby {
+		more = 0 // The policy's rationing does not apply to a reserved band.
+	}
+	spare := s.Slack() + standby
+	if s.claims != nil {
+		spare = max(standby, spare-s.claims.before(ahead))
+	}
+	w.Needs = append(w.Needs, Need{Share: s, More: more, Spare: spare})
+}
+
+// BehindMoves rejects a request that lacks quota of a full link which stranded reservations wait for.
+// Whatever comes of that link will go to them.
+func (w *Weighing) BehindMoves(rank int) *call.Answer {
+	for i := range w.Needs {
+		if n := &w.Needs[i]; n.More > n.Spare && n.More > 0 && n.Share.claims.before(rank+1) > 0 && n.Share.Full() {
+			return n.Share.Rejection(call.LinkFull, RetryLater)
+		}
+	}
+	return nil
+}

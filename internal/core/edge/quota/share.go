@@ -1,0 +1,92 @@
+package quota
+
+import (
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/policy"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/work"
+)
+
+// Share is this edge's part of one link, or of one class's limit on a link.
+type Share struct {
+	Link     unit.LinkID
+	reuses   uint32   // The plan.Link's.
+	account  *account // Nil while the plan does not list this edge on the link.
+	granted  unit.Kbps
+	returned unit.Kbps
+	used     unit.Kbps
+	standby  unit.Kbps // This unused quota is kept for the more important classes.
+	inherits bool      // It is a limit that was made while its link's quota covered all use. The ledger copies that quota, which stands in until a statement has its own.
+	Capacity unit.Kbps
+	sharers  int
+	Leaving  bool // No path uses the link any more.
+	draining bool
+	Down     bool
+	touched  bool    // It waits for a review.
+	wanting  bool    // It has asked for quota for its standby or its claims.
+	claims   *claims // Nil unless reservations wait to move onto it.
+
+	Of            *Share    // This is the link's own share, which may be this one.
+	nest          []*Share  // A link with limits lists its own share and then theirs, the widest first.
+	Rank          int       // A limit binds the classes from this place in the plan on.
+	Name, class   string    // A rejection names these.
+	band          unit.Kbps // This is the edge's part of what this share allows and the next in the nest does not.
+	standbyWanted unit.Kbps
+	standbyShown  unit.Kbps // The policy has seen this standby.
+
+	gauge   policy.Estimator
+	alarm   work.Alarm // Set for the next review.
+	pending bool       // In its account's next report.
+	urgent  bool       // That report wants an answer.
+	told    unit.Kbps  // The last report gave this as its use.
+	sent    unit.Kbps  // This much of returned has left in reports, or is known to the steward.
+	carried unit.Kbps  // It had this quota under the steward's previous generation.
+	fitted  unit.Kbps  // The link is not known to fit a capacity below this. It outlasts a refounding.
+	Refused view.Meter
+}
+
+func (s *Share) quota() unit.Kbps { return s.granted - s.returned }
+
+// taken is the part of the quota that the policy may neither spend nor hand back.
+func (s *Share) taken() unit.Kbps { return s.used + s.standby }
+
+func (s *Share) Slack() unit.Kbps { return max(0, s.quota()-s.taken()) }
+
+// Covers is the fit test: it reports whether the quota would cover the use, if that changed by so much.
+func (s *Share) Covers(more unit.Kbps) bool {
+	return s.used+more <= s.quota() || s.inherits && more <= 0
+}
+
+// Overdrawn reports whether the reservations take more than the quota, as restored ones may.
+func (s *Share) Overdrawn() bool { return !s.Covers(0) }
+
+func (s *Share) overdraft() unit.Kbps {
+	if !s.Overdrawn() {
+		return 0
+	}
+	return s.used - s.quota()
+}
+
+func (s *Share) CheckedIn() bool { return s.account != nil && s.account.checkedIn }
+
+// Horizon is the time by which whatever is admitted on a share that is checked in must expire.
+func (s *Share) Horizon() unit.Time { return s.account.horizon }
+
+// KeptBy reports whether a steward keeps the share's books.
+func (s *Share) KeptBy(id unit.StewardID) bool {
+	return s.account != nil && s.account.Group.Steward == id
+}
+
+// RefillTime is about how long it takes to fetch quota.
+func (s *Share) RefillTime() time.Duration { return s.gauge.RetryAfter() }
+
+// Rejection is the answer that blames the share.
+func (s *Share) Rejection(reason call.Reason, retry time.Duration) *call.Answer {
+	return &call.Answer{Outcome: call.Rejected, Reason: reason, Link: s.Name, Class: s.class, RetryAfter: retry}
+}
+
+// RetryLater is when to try again after a rejection that no refill will cure.
+const RetryLater = time.Second

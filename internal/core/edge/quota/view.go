@@ -1,0 +1,97 @@
+package quota
+
+import (
+	"slices"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
+)
+
+func (q *Accounts) name(a *account) string { return q.plan.Stewards[a.Group.Steward].Name }
+
+// Describe adds the accounts to a view.
+func (q *Accounts) Describe(v *view.Edge) {
+	v.AdmitsInPart = q.admitsInPart() && v.Obstacle != view.Ended
+	v.Moved, v.Refills, v.Fences, v.FencesUnheard = q.moved, q.refills, q.describeFences(), q.FencesUnheard()
+	v.Paths = len(q.plan.Nodes[q.self].Paths)
+	v.Overdrawn, v.FencedPaths = q.blocked()
+	for _, a := range q.accounts {
+		if v.Obstacle == view.NoObstacle && !a.stocked {
+			v.Obstacle, v.Waiting = view.AwaitsSteward, "its first quota from steward "+q.name(a)
+		}
+		v.EndingFences = v.EndingFences || q.ending(a) != nil
+		shown := view.Account{
+			Steward: a.Group.Steward, Leader: a.Leader, CheckedIn: a.checkedIn, CutOff: a.end.Silent(q.clock.Mono()),
+			Epoch: a.epoch, Horizon: a.horizon, Fenced: len(a.fences.list) > 0,
+		}
+		for _, s := range a.shares {
+			line := view.Share{Link: s.Link, Quota: s.quota(), Used: s.used, Fenced: s.fenced(), Full: s.Full(), Down: s.Down}
+			if s.Of != s {
+				shown.Limits = append(shown.Limits, line)
+				continue
+			}
+			shown.Links = append(shown.Links, line)
+			if !s.Leaving {
+				v.Links++
+			}
+		}
+		v.Accounts = append(v.Accounts, shown)
+	}
+}
+
+// blocked counts the links that a break has left overdrawn, and the paths on which it lets nothing be admitted.
+func (q *Accounts) blocked() (links, paths int) {
+	barred := map[unit.LinkID]bool{}
+	for _, a := range q.accounts {
+		if !a.checkedIn || q.settled(a) && len(a.fences.list) == 0 {
+			continue
+		}
+		for _, s := range a.shares {
+			switch {
+			case s.Of != s:
+			case s.Overdrawn():
+				links, barred[s.Link] = links+1, true
+			case s.Full() && s.Slack() == 0 && (s.fenced() > 0 || a.fences.has(wire.BeforeRefounding)):
+				barred[s.Link] = true
+			}
+		}
+	}
+	if len(barred) == 0 {
+		return 0, 0
+	}
+	for _, p := range q.plan.Nodes[q.self].Paths {
+		if slices.ContainsFunc(p.Current(func(l unit.LinkID) bool { return q.Share(l).Down }), func(l unit.LinkID) bool { return barred[l] }) {
+			paths++
+		}
+	}
+	return links, paths
+}
+
+// Awaited names the first steward that has yet to check the run in, or nothing.
+func (q *Accounts) Awaited() string {
+	a := q.unchecked()
+	if !q.registered {
+		a = q.home
+	}
+	if a == nil {
+		return ""
+	}
+	return q.name(a)
+}
+
+// conditionFor is what the edge says of itself to an account's steward.
+func (q *Accounts) conditionFor(a *account) *view.Condition {
+	c := q.edge.Condition()
+	c.Refused, c.Paths = q.refusals(a), len(q.plan.Nodes[q.self].Paths)
+	c.Overdrawn, c.FencedPaths = q.blocked()
+	return c
+}
+
+// admitsInPart reports whether the edge admits on some links, and waits only for stewards that are away.
+func (q *Accounts) admitsInPart() bool {
+	const patience = 10 // So many greetings take about four seconds, which is more than an election does.
+	return q.registered && !slices.ContainsFunc(q.accounts, func(a *account) bool {
+		return a.checkedIn && !a.stocked || !a.checkedIn && a.Greetings < patience
+	})
+}

@@ -1,0 +1,315 @@
+package routes
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/edge/quota"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
+	"headroom/internal/core/work"
+)
+
+// The mover decides when each reservation that is not where it belongs gets its turn, and what is claimed
+// for it meanwhile. settle.go does the moving. None of the mover's state is logged: a start works it out
+// again from the book, the plan and the links' states. See journal/following-paths.md.
+
+const (
+	// Each class asks for quota one refill later than the class before it, so that the stewards serve
+	// the important classes of all edges first. Very slow refills are not waited for in full.
+	longestStagger = 100 * time.Millisecond
+	// What has not moved this long after its class began is recorded as stranded.
+	movePatience = time.Second
+
+	// A round looks for room for every move. Rounds are this far apart, or further if there are many moves.
+	roundRest   = 2 * time.Millisecond
+	restPerMove = 10 * time.Microsecond
+	// Once reservations are stranded, each pass over them is followed by this much rest for each.
+	restPerStranded = 2 * time.Microsecond
+	// A pass is made this often even without new room, since a horizon or a group may have changed.
+	passPeriod = time.Second
+
+	// One piece of work finds or settles this many reservations.
+	findPiece   = 128
+	settlePiece = 4
+)
+
+// books is what the mover needs of the edge.
+type books interface {
+	// ScanMoves visits some reservations whose routes have a move, as book.Scan does.
+	ScanMoves(cursor uint64, most int, visit func(book.Key, *Move)) (next uint64)
+	// Settle tries to move reservations, and puts those that must wait back into the move's queue.
+	Settle(m *Move, keys []book.Key)
+	NotFlowing(s *quota.Share) unit.Kbps
+	// Backlogged reports whether work that can wait should, for the disk.
+	Backlogged() bool
+	// UnmarkRetracted is called once moves have ended, while every route is bound.
+	UnmarkRetracted()
+}
+
+// mover is the work that changes to paths, links' states and names have made.
+type mover struct {
+	books books
+	quota *quota.Accounts
+	pacer *work.Pacer
+
+	moves []*Move
+	byKey map[string]*Move
+	key   []byte
+
+	// An index from routes to entries would tax every Reserve for a rare event, so a scan finds them.
+	unfound bool // Some move lacks its keys.
+	scans   uint64
+	cursor  uint64 // Zero unless a scan is under way.
+
+	finished bool // A move has been dropped since the listed routes were last looked at.
+
+	round   uint64
+	next    int // The round has looked at this many moves.
+	roundAt unit.Mono
+	dueAt   unit.Mono                // No move needs a pass before this, unless quota arrives.
+	passing [plan.MaxClasses][]*Move // These are in a pass, by rank.
+}
+
+// Move is the reservations of one class that need the same shares, however many routes they lie on.
+type Move struct {
+	key     string
+	Rank    int
+	Movable bool           // Otherwise its reservations only have something to record.
+	gains   []*quota.Share // These are the shares that they lack.
+	stakes  []quota.Stake  // There is one for each gain.
+	live    int
+	load    usage.Load
+	dropped bool // Its work is done.
+
+	startAt unit.Mono
+	MovedAt unit.Mono // It last moved a reservation then.
+	progress
+}
+
+// progress is how far a move has got since its keys were found.
+type progress struct {
+	foundIn  uint64 // The mover's scan that found them.
+	Waiting  keyQueue
+	left     int  // The present pass has yet to look at this many.
+	Overdue  bool // Passes record what they cannot move as stranded.
+	passed   bool
+	passedAt unit.Mono
+	least    unit.Kbps // The smallest amount of quota that the last pass lacked, or noRate.
+	Lacking  unit.Kbps // The same for the present pass.
+}
+
+func (m *Move) add(live int, load usage.Load) { m.live, m.load = m.live+live, m.load.Plus(load) }
+
+// Enrol makes a route part of a move, or of none.
+func (r *Route) Enrol(m *Move) {
+	if r.Move != nil {
+		r.Move.add(-r.live, usage.Load{}.Minus(r.Span.Load()))
+	}
+	if m != nil {
+		m.add(r.live, r.Span.Load())
+	}
+	r.Move = m
+}
+
+// assign gives a route that has just been bound to the move that it needs.
+func (w *mover) assign(r *Route, now unit.Mono) {
+	movable := r.Home != nil && !r.Home.Down
+	r.Retracting = r.listed && !r.Astray
+	unrecorded := r.Renamed || r.Retracting || r.Astray && r.stranded < r.live || !r.Astray && r.stranded > 0
+	if r.live == 0 || !movable && !unrecorded {
+		r.Enrol(nil)
+		return
+	}
+	m := w.moveFor(r, movable)
+	if m != r.Move {
+		m.startAt = max(m.startAt, now.Add(time.Duration(m.Rank)*m.stagger()))
+	}
+	w.unfound = w.unfound || m != r.Move || !movable
+	w.roundAt = 0
+	r.Enrol(m)
+}
+
+func (w *mover) moveFor(r *Route, movable bool) *Move {
+	gains := make([]*quota.Share, 0, 16)
+	w.key = w.key[:0]
+	if movable {
+		gains = slices.DeleteFunc(append(gains, r.Home.Shares...), r.Crosses)
+		w.key = append(w.key, byte(r.Rank))
+	}
+	for _, s := range gains {
+		w.key = binary.AppendUvarint(w.key, uint64(s.Link))
+	}
+	if m := w.byKey[string(w.key)]; m != nil {
+		return m
+	}
+	m := &Move{key: string(w.key), Rank: r.Rank, Movable: movable, gains: slices.Clone(gains), stakes: make([]quota.Stake, len(gains))}
+	m.least = 1
+	w.byKey[m.key], w.moves = m, append(w.moves, m)
+	return m
+}
+
+func (m *Move) stagger() (d time.Duration) {
+	for _, s := range m.gains {
+		d = max(d, s.RefillTime())
+	}
+	return min(d, longestStagger)
+}
+
+// pause gives up a scan that is under way, since routes are about to change their moves.
+func (w *mover) pause() { w.cursor = 0 }
+
+// flush does a slice of the mover's work, and returns when to call it again. Until all routes are bound
+// it only claims.
+func (w *mover) flush(now unit.Mono, bound bool) unit.Mono {
+	if len(w.moves) == 0 {
+		return unit.Never
+	}
+	if bound && w.unfound && w.pacer.Run(w.find) {
+		w.unfound, w.roundAt = false, 0
+	}
+	found := bound && !w.unfound
+	wake := w.goRound(now, found)
+	if found {
+		wake = min(wake, w.pass(now))
+	}
+	if w.finished && bound && w.next == 0 {
+		w.finished = false
+		w.books.UnmarkRetracted()
+	}
+	return wake
+}
+
+// find is the job of collecting the moves' keys.
+func (w *mover) find() (done bool) {
+	if w.cursor == 0 {
+		w.scans, w.passing = w.scans+1, [plan.MaxClasses][]*Move{}
+	}
+	w.cursor = w.books.ScanMoves(w.cursor, findPiece, func(k book.Key, m *Move) {
+		if m.foundIn != w.scans {
+			m.progress = progress{foundIn: w.scans, least: 1}
+		}
+		m.Waiting.Push(k)
+	})
+	return w.cursor == 0
+}
+
+// goRound renews each move's claims, drops those that are done, and begins the passes that are due.
+func (w *mover) goRound(now unit.Mono, found bool) unit.Mono {
+	whole := w.next == 0
+	if whole {
+		if now < w.roundAt {
+			return w.roundAt
+		}
+		w.round, w.dueAt = w.round+1, unit.Never
+	}
+	for turn := w.pacer.Turn(); w.next < len(w.moves); {
+		if !turn.Lasts() {
+			return unit.Never
+		}
+		m := w.moves[w.next]
+		w.tend(now, m)
+		if m.live == 0 || found && !m.Movable && m.Waiting.len == 0 {
+			w.dropNext()
+			w.finished = true
+			continue
+		}
+		if found {
+			w.consider(now, m)
+		}
+		w.next++
+	}
+	w.next, w.roundAt = 0, now.Add(max(roundRest, time.Duration(len(w.moves))*restPerMove))
+	if !whole { // Quota may have come for a move that the round had passed.
+		return w.roundAt
+	}
+	return max(w.dueAt, w.roundAt)
+}
+
+func (w *mover) tend(now unit.Mono, m *Move) {
+	w.pacer.Spend(work.Lookup * work.Cost(1+len(m.gains)))
+	w.restake(now, m)
+}
+
+func (w *mover) dropNext() {
+	last := len(w.moves) - 1
+	w.moves[w.next].dropped = true
+	delete(w.byKey, w.moves[w.next].key)
+	w.moves[w.next], w.moves[last] = w.moves[last], nil
+	w.moves = w.moves[:last]
+}
+
+// consider begins a move's pass if that is due.
+func (w *mover) consider(now unit.Mono, m *Move) {
+	if m.left > 0 || m.Waiting.len == 0 {
+		return
+	}
+	if due := m.due(); due > now {
+		w.dueAt = min(w.dueAt, due)
+		return
+	}
+	m.left, m.Lacking, m.Overdue = m.Waiting.len, quota.NoRate, !m.Movable || now >= m.startAt.Add(movePatience)
+	w.passing[m.Rank] = append(w.passing[m.Rank], m)
+}
+
+// due is when the move's next pass should begin, if no quota arrives before.
+func (m *Move) due() unit.Mono {
+	rested := m.passedAt.Add(time.Duration(m.Waiting.len) * restPerStranded)
+	switch {
+	case !m.passed, !m.Overdue && m.room() >= m.least:
+		return m.startAt
+	case !m.Overdue:
+		return m.startAt.Add(movePatience)
+	case m.room() >= m.least:
+		return rested
+	}
+	return rested.Add(passPeriod)
+}
+
+// pass goes on with the passes, the most important class first, and returns when a round should follow.
+func (w *mover) pass(now unit.Mono) unit.Mono {
+	wake, turn := unit.Never, w.pacer.Turn()
+	for rank := range w.passing {
+		for len(w.passing[rank]) > 0 && !w.books.Backlogged() && turn.Lasts() {
+			m := w.passing[rank][0]
+			keys := m.Waiting.pop(min(m.left, settlePiece))
+			w.books.Settle(m, keys)
+			m.left -= len(keys)
+			if m.left == 0 {
+				m.passed, m.passedAt, m.least = true, now, m.Lacking
+				w.passing[rank], wake = w.passing[rank][1:], max(w.roundAt, now)
+			}
+			w.tend(now, m)
+		}
+	}
+	return wake
+}
+
+// keyQueue is a queue in short pieces, so that a million keys need no large allocation.
+type keyQueue struct {
+	pieces [][]book.Key
+	len    int
+}
+
+func (q *keyQueue) Push(k book.Key) {
+	const longest = 1024
+	if n := len(q.pieces); n == 0 || len(q.pieces[n-1]) >= longest {
+		q.pieces = append(q.pieces, make([]book.Key, 0, min(q.len+1, longest)))
+	}
+	last := &q.pieces[len(q.pieces)-1]
+	*last = append(*last, k)
+	q.len++
+}
+
+// pop takes at least one key of a queue that is not empty.
+func (q *keyQueue) pop(most int) []book.Key {
+	keys := q.pieces[0][:min(most, len(q.pieces[0]))]
+	q.pieces[0], q.len = q.pieces[0][len(keys):], q.len-len(keys)
+	if len(q.pieces[0]) == 0 {
+		q.pieces[0], q.pieces = nil, q.pieces[1:]
+	}
+	return keys
+}

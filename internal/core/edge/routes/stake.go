@@ -1,0 +1,71 @@
+package routes
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/edge/quota"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
+)
+
+// This file says what each move claims of the shares that it lacks.
+
+// A move that has got nowhere for this long asks for more only of the links that it is short of.
+const moveLull = 300 * time.Millisecond
+
+// room is the least quota that any of the shares that the move needs could give it now.
+func (m *Move) room() unit.Kbps {
+	room := quota.NoRate - 1
+	for _, s := range m.gains {
+		room = min(room, s.RoomToMove(m.Rank))
+	}
+	return room
+}
+
+// stakeOn says what a move claims and wants of a share.
+func (m *Move) stakeOn(now unit.Mono, s *quota.Share, stuck bool) quota.Stake {
+	whole := quota.Stake{Claim: m.load, Want: m.load, Made: true}
+	switch {
+	case m.load == usage.Load{}, m.Overdue && m.least == quota.NoRate: // Quota is not what it lacks.
+		return quota.Stake{}
+	case now < m.startAt:
+		return quota.Stake{Claim: m.load, Made: true}
+	case !stuck:
+		return whole
+	case m.limitedWithin(now, s):
+		return quota.Stake{}
+	case !m.heldUpBy(now, s): // More of this link would only lie idle.
+		part := m.load.UpTo(max(m.room(), m.least))
+		return quota.Stake{Claim: part, Want: part, Made: true}
+	case s.Hopeless(now, m.least) && !s.Full(): // Smaller requests must not be refused on a link with room.
+		return quota.Stake{Want: m.load, Made: true}
+	}
+	return whole
+}
+
+// heldUpBy reports whether a share is unlikely to give the move all that it needs soon.
+func (m *Move) heldUpBy(now unit.Mono, s *quota.Share) bool {
+	return s.Full() || s.RoomToMove(m.Rank) < m.least && (now.Sub(m.MovedAt) > moveLull || s.Hopeless(now, m.least))
+}
+
+// limitedWithin reports whether a narrower limit on a share's link has no room for the move. What is
+// left of the share is then a band of the more important classes, and the move must not hold any of it.
+func (m *Move) limitedWithin(now unit.Mono, s *quota.Share) bool {
+	return slices.ContainsFunc(m.gains, func(limit *quota.Share) bool {
+		return limit.Of == s.Of && limit.Capacity < s.Capacity && limit.RoomToMove(m.Rank) < m.least && m.heldUpBy(now, limit)
+	})
+}
+
+// restake brings a move's claims up to date, and has their shares reviewed.
+func (w *mover) restake(now unit.Mono, m *Move) {
+	stuck := m.Overdue && slices.ContainsFunc(m.gains, func(s *quota.Share) bool { return m.heldUpBy(now, s) })
+	for i, s := range m.gains {
+		was, is := m.stakes[i], m.stakeOn(now, s, stuck)
+		if !was.Made && !is.Made {
+			continue
+		}
+		w.quota.Restake(s, quota.Claimant{Rank: m.Rank, Round: w.round, Least: m.least, NotFlowing: w.books.NotFlowing(s)}, was, is)
+		m.stakes[i] = is
+	}
+}

@@ -1,0 +1,230 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/codec"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/edge/events"
+	"headroom/internal/core/edge/record"
+	"headroom/internal/core/edge/routes"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// Undated is the time of a tombstone that was made while the clock was not trusted.
+const Undated unit.Time = 0
+
+// Image is everything that a log rebuilds, be it this disk's or a backup's copy.
+type Image struct {
+	Book      *book.Book
+	Routes    routes.Table
+	History   events.History
+	Links     linkStates
+	listed    routes.Listed
+	State     *record.State
+	Refuted   record.Refutation
+	Watermark unit.Time  // Reservations that expire by this time have ended.
+	undated   []book.Key // These tombstones wait for a trusted clock.
+	Memory    Memory
+	Room      int // Its reservations and ended ids may count as so many bytes of memory.
+
+	unconfirmed unit.Time // No peer has confirmed the time since the releases from then on. It is zero if there are none.
+	redating    bool      // The time has leapt, and some tombstones may still have their dates from before.
+
+	// These are used only while a log is replayed.
+	noted *routes.Notes
+	now   unit.Time // This is the time of the next event.
+}
+
+// NewImage returns that of an empty log.
+func NewImage(has Memory) *Image {
+	m := &Image{Book: book.New(), Routes: routes.NewTable(), History: events.NewHistory(), listed: routes.Listed{}, State: new(record.State)}
+	m.noted = routes.NewNotedRoutes(&m.Routes)
+	m.Fit(has)
+	return m
+}
+
+func (m *Image) Head() *record.Head {
+	return &record.Head{
+		State: *m.State, Watermark: m.Watermark, Events: record.Events{Next: m.History.Next, Streams: m.History.Streams},
+		Links: m.Links, Listed: slices.Collect(maps.Keys(m.listed)), Unconfirmed: m.unconfirmed, Redating: m.redating,
+	}
+}
+
+// Replay applies a frame. It forgets ended ids as the edge that wrote the log did, since a long
+// log may name many more of them than were ever in memory together.
+func (m *Image) Replay(f disk.Frame) error {
+	if err := m.Book.Replay(f.Data, m); err != nil {
+		return err
+	}
+	if len(m.undated) == 0 && !m.redating {
+		m.Book.Forget(m.Watermark, math.MaxInt)
+	}
+	return nil
+}
+
+// replayPut puts an entry into the book, on the route of a note.
+func (m *Image) replayPut(k book.Key, text []byte, e book.Entry, n *routes.Noted) {
+	e.Route = m.noted.Join(n)
+	m.noted.Leave(m.Book.Find(k))
+	m.Book.PutBytes(k, text, e)
+}
+
+// Put implements book.Reader.
+func (m *Image) Put(k book.Key, text []byte, e book.Entry) error {
+	n, err := m.noted.Find(e.Route)
+	if err == nil {
+		m.replayPut(k, text, e, n)
+	}
+	return err
+}
+
+// Event implements book.Reader.
+func (m *Image) Event(k book.Key, text []byte, e book.Entry, v book.Event) error {
+	if v.Kind == call.Admitted {
+		e.Began = cmp.Or(v.At, m.now)
+	}
+	n, err := m.noted.Find(e.Route)
+	switch {
+	case err != nil:
+		return err
+	case v.Number != 0:
+		m.History.AddPast(v, text, &e, n.Names)
+		return nil
+	case v.Ends():
+		m.noted.Leave(m.Book.Find(k))
+		m.End(k, v.Until)
+	default:
+		m.replayPut(k, text, e, n)
+	}
+	m.History.Add(v.Kind, m.now, text, &e, n.Names)
+	return nil
+}
+
+// EndEvent implements book.Reader.
+func (m *Image) EndEvent(k book.Key, v book.Event) {
+	e, state := m.Book.Find(k)
+	if state == book.Live {
+		m.History.Add(v.Kind, m.now, m.Book.Text(k), &e, m.Routes.ByNumber[e.Route].Names)
+	} else { // No log should lack the entry. If one does, readers of events are told, and the reservations still open.
+		m.History.SkipTo(m.History.Next + 1)
+	}
+	m.noted.Leave(e, state)
+	m.End(k, v.Until)
+}
+
+// End implements book.Reader.
+func (m *Image) End(k book.Key, until unit.Time) {
+	m.Book.End(k, until)
+	if until == Undated {
+		m.undated = append(m.undated, k)
+	}
+}
+
+// Each visits every live entry at once, so it is for starts and lost disks only.
+func (m *Image) Each(visit func(k book.Key, text []byte, e book.Entry)) {
+	for cursor := m.Book.Scan(0, math.MaxInt32, visit); cursor != 0; {
+		cursor = m.Book.Scan(cursor, math.MaxInt32, visit)
+	}
+}
+
+// Note implements book.Reader.
+func (m *Image) Note(tag byte, body []byte) error {
+	switch tag {
+	case record.NoteState:
+		return m.replayState(body)
+	case record.NoteRoute:
+		return m.noted.ReplayRoute(body)
+	case record.NoteLinkName:
+		return decoding(body, m.noted.ReplayLinkName)
+	case record.NoteLinkState:
+		return decoding(body, func(state wire.LinkState) { m.Links.take(state) })
+	case record.NoteEvents:
+		return decoding(body, m.History.ReplayNote)
+	case record.NoteWitness:
+		return decoding(body, func(w record.Witness) { m.State.Witnessed.Take(w) })
+	case record.NoteRefutation:
+		return codec.Unmarshal(body, &m.Refuted)
+	case record.NoteWhole:
+		return nil
+	}
+	return m.replayWords(tag, body)
+}
+
+func decoding[T any](body []byte, take func(T)) error {
+	var v T
+	err := codec.Unmarshal(body, &v)
+	if err == nil {
+		take(v)
+	}
+	return err
+}
+
+func (m *Image) replayState(body []byte) error {
+	run := m.State.Lineage.Head().Run
+	err := codec.Unmarshal(body, m.State)
+	if m.State.Lineage.Head().Run != run {
+		m.Refuted = record.Refutation{}
+	}
+	return err
+}
+
+func (m *Image) replayWords(tag byte, body []byte) error {
+	word := func(i int) uint64 { return binary.LittleEndian.Uint64(body[i*record.WordBytes:]) }
+	switch words := len(body) / record.WordBytes; {
+	case len(body)%record.WordBytes != 0:
+		return fmt.Errorf("note %d is unknown or malformed", tag)
+	case tag == record.NoteTime && words == 1:
+		m.now = unit.Time(word(0))
+	case tag == record.NoteFrameEnd && words == 2 && len(m.State.Lineage) > 0:
+		m.State.Lineage.Reach(unit.Position(word(0)))
+		m.Watermark = max(m.Watermark, unit.Time(word(1)))
+	case tag == record.NoteUnconfirmed && words == 1:
+		m.unconfirmed = unit.Time(word(0))
+	case tag == record.NoteRedating && words == 1:
+		m.redating = word(0) != 0
+	case tag == record.NoteListed, tag == record.NoteUnlisted:
+		m.listed.ReplayNote(tag, body)
+	default:
+		return fmt.Errorf("note %d is unknown or out of place", tag)
+	}
+	return nil
+}
+
+// linkStates is the operators' latest word on each link that has ever been declared down or up.
+// The log holds it, so that an edge which restarts while cut off still knows.
+type linkStates []wire.LinkState
+
+// take keeps a state if it is news, and reports whether it is.
+func (l *linkStates) take(state wire.LinkState) bool {
+	i := slices.IndexFunc(*l, func(known wire.LinkState) bool { return known.Link == state.Link })
+	switch {
+	case i < 0:
+		*l = append(*l, state)
+	case state.At > (*l)[i].At:
+		(*l)[i] = state
+	default:
+		return false
+	}
+	return true
+}
+
+// Worth is how many bytes it takes to restate the tables.
+func (m *Image) Worth() int {
+	live, dead := m.Book.RecordBytes()
+	return live + dead + m.Routes.Memory/8
+}
+
+// OwedToEnds is how many bytes it takes to end every live entry, and to restate its tombstone.
+func (m *Image) OwedToEnds() int { return 2 * book.EndBytes * m.Book.Live() }
+
+// Owed is how many bytes let the edge compact with no help from a trim, and keep no end waiting meanwhile.
+func (m *Image) Owed() int { return m.Worth() + m.OwedToEnds() }

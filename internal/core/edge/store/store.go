@@ -1,0 +1,110 @@
+// Package store is what an edge's log rebuilds, and records each change to that so that a replay repeats it.
+package store
+
+import (
+	"headroom/internal/core/book"
+	"headroom/internal/core/clock"
+	"headroom/internal/core/commitlog"
+	"headroom/internal/core/edge/record"
+	"headroom/internal/core/edge/routes"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
+)
+
+// Store writes the records that image.go replays.
+type Store struct {
+	*Image
+	enc   record.Encoder
+	leap  leap
+	log   *commitlog.Log
+	clock *clock.Clock
+	pacer *work.Pacer
+
+	stateDue bool // The next frame must have the state.
+}
+
+// BeginEra lets the records from here on be read without any before them, as at a base or a start.
+func (rec *Store) BeginEra() {
+	rec.Book.Unstate()
+	rec.enc.BeginEra(rec.Head())
+}
+
+// spendOn counts the work of noting a route, if a record that names it has to.
+func (rec *Store) spendOn(r *record.Names) *record.Names {
+	if !rec.enc.Knows(r) {
+		rec.pacer.Spend(2 * work.Change)
+	}
+	return r
+}
+
+// RecordEvent logs a change that is happening now, and adds it to the history. An entry that the
+// event ends must still be in the book.
+func (rec *Store) RecordEvent(k book.Key, v book.Event, text []byte, entry book.Entry, r *record.Names) {
+	rec.pacer.Spend(work.Change / 2)
+	now := rec.clock.Now()
+	if v.Ends() && rec.Book.Stated(k) {
+		rec.enc.EndEvent(now, k, v)
+	} else {
+		rec.enc.Event(now, text, entry, rec.spendOn(r), v)
+	}
+	rec.History.Add(v.Kind, now, text, &entry, r)
+}
+
+// Overfull reports whether the next frame is long enough.
+func (rec *Store) Overfull() bool {
+	const backlog = 256 << 10
+	return rec.log.Pending() > backlog
+}
+
+// SaveState has the next frame say what the state is by then.
+func (rec *Store) SaveState() {
+	rec.stateDue = true
+	rec.log.Touch()
+}
+
+// EndFrame appends a frame's last records, and returns where it ends.
+func (rec *Store) EndFrame(witnesses record.Witnesses) unit.Mark {
+	for i := range witnesses {
+		rec.enc.Note(record.NoteWitness, &witnesses[i])
+	}
+	if rec.stateDue {
+		rec.stateDue = false
+		rec.enc.Note(record.NoteState, rec.State)
+	}
+	rec.State.Lineage.Reach(rec.log.Next())
+	rec.Watermark = rec.clock.Now()
+	rec.enc.EndFrame(rec.log.Next(), rec.Watermark)
+	return rec.State.Lineage.Head()
+}
+
+// Open readies a replayed image for a run.
+func Open(m *Image, log *commitlog.Log, c *clock.Clock, pacer *work.Pacer, sameClock bool) *Store {
+	rec := &Store{Image: m, enc: record.NewEncoder(log), log: log, clock: c, pacer: pacer}
+	rec.watchReleases(sameClock)
+	m.noted = nil
+	m.listed.Recall(&m.Routes)
+	return rec
+}
+
+// MarkListed notes that a listing shows a reservation of a route as stranded, which is not recorded so.
+func (rec *Store) MarkListed(r *routes.Route) {
+	rec.enc.Marks(record.NoteListed, rec.listed.List(r)...)
+}
+
+// UnmarkRetracted forgets the routes that owe no more events. Every route must be bound.
+func (rec *Store) UnmarkRetracted() {
+	rec.pacer.Spend(work.Glance * work.Cost(len(rec.listed)))
+	rec.enc.Marks(record.NoteUnlisted, rec.listed.Retracted()...)
+}
+
+// TakeLinkStates logs those that are news, and reports whether any is.
+func (rec *Store) TakeLinkStates(states []wire.LinkState) (news bool) {
+	for _, state := range states {
+		if taken := rec.Links.take(state); taken {
+			rec.enc.Note(record.NoteLinkState, &state)
+			news = true
+		}
+	}
+	return news
+}
