@@ -18,7 +18,7 @@ import (
 //
 //  1. A copy that is said to be whole and synced up to some point is so.
 //  2. A backup's whole copy gives way only to a later one: its own, or another backup's once the plan has dropped it.
-//  3. No whole log that has survived ranks above the one that a start takes, unless an operator gave it up.
+//  3. No whole log that has survived ranks above the one that a break takes, unless an operator gave it up.
 //
 // So a break undoes only a tail that no surviving whole copy had.
 
@@ -230,8 +230,9 @@ func (c *custody) stepped(m *world.Machine) {
 		c.starts[m] = &start{process: processOn(m), own: e.ownLog(m)}
 	case shown.Verdict == view.Undecided:
 	case starting:
-		delete(c.starts, m)
-		c.checkChoice(s, shown)
+		if delete(c.starts, m); shown.Verdict == view.Broke { // One that continues is held to all that was ever answered.
+			c.checkChoice(s, shown)
+		}
 	}
 	if f := e.of(lastOf(m.Disk.Synced(edgeLog))); f != nil && shown.Saved.Pos > shown.From.Pos && f.position() == shown.Saved.Pos {
 		f.end = shown.Saved
@@ -262,7 +263,7 @@ func (e *custodyOf) ownLog(m *world.Machine) unit.Mark {
 	return unit.Mark{}
 }
 
-// checkChoice holds a verdict to the logs that there were to choose from.
+// checkChoice holds a break to the logs that there were to choose from.
 func (c *custody) checkChoice(s *start, shown *view.Edge) {
 	edge := s.on.ID
 	if s.own.Run == shown.From.Run { // A run may have taken a new number before its log said so.

@@ -75,7 +75,8 @@ func (t *trial) replaceAlone() {
 	}
 	old.PowerOff()
 	t.audit(m)
-	t.EndFences(m.ID, func(error) {}) // The fences may have run out.
+	ended := false // The command is refused while a plan is spreading.
+	t.every(poll, &ended, func() { t.EndFences(m.ID, func(err error) { ended = ended || err == nil || !t.ShowsFence(m.ID) }) })
 	t.await(operatorWait, "the end of a fence", func() string {
 		if e := t.Check.View(m); e.InDoubt || e.Unconfirmed > 0 {
 			return fmt.Sprintf("%v is %s, with %d unconfirmed", m, e.Stage, e.Unconfirmed)

@@ -36,6 +36,7 @@ type op struct {
 	plan       *plan.Plan     // the edge's, at the time
 	accounts   []view.Account // so are these
 	ready      bool           // and this
+	knewTime   bool           // and this
 	takenUnder plan.Version   // that of its first plan, if it waits for another
 	void       bool           // its answer says that it changed nothing
 	refused    bool           // a later Reserve of its id has been told that no attempt holds anything
@@ -124,7 +125,7 @@ func (c *Checker) Submitted(m *world.Machine, n Node, req call.Request) call.Tic
 	o := &op{
 		Request: req, ticket: ticket, order: turn(ticket), at: c.world.Time(), after: p.view.Written,
 		edge: p.edge, process: p, in: p.incarnation, plan: n.Plan(), takenUnder: n.Plan().Version,
-		accounts: p.view.Accounts, ready: p.view.Ready, down: p.linksDown(),
+		accounts: p.view.Accounts, ready: p.view.Ready, knewTime: p.view.Clock.Trusted, down: p.linksDown(),
 	}
 	c.ops = append(c.ops, o)
 	if req.Wait == 0 {

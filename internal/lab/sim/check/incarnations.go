@@ -56,7 +56,11 @@ func (e *edge) named(name unit.IncarnationID) *incarnation {
 // follow moves a process to the record of the incarnation that it declares.
 func (c *Checker) follow(p *process) {
 	name := p.view.Written.Incarnation
-	if !p.decided() || name == p.incarnation.name {
+	if name == p.incarnation.name {
+		return
+	}
+	if !p.decided() { // Its run has ended.
+		p.incarnation = newIncarnation(p.edge)
 		return
 	}
 	if p.incarnation = p.edge.named(name); p.incarnation == nil {

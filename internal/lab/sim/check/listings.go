@@ -35,7 +35,7 @@ func (c *Checker) listed(o *op, a *call.Answer) {
 		p.listing = &listing{first: o.order, owner: o.Owner, seen: map[string]bool{}}
 	}
 	l := p.listing
-	if l == nil || l.next != o.Cursor || l.owner != o.Owner {
+	if l == nil || l.next != o.Cursor || l.owner != o.Owner || a.Page.Incomplete && !o.knewTime { // It cannot tell what has expired.
 		p.listing = nil
 		return
 	}

@@ -50,10 +50,11 @@ func (in *incarnation) inTail(made *origin) bool {
 	return made.in == in.parent && in.undoes(made.after) && made.shown.Add(2*Allowance) < in.began
 }
 
-// namesLater reports whether a request may name a reservation that was admitted after its edge's break.
+// namesLater reports whether a request may name a reservation that was admitted after its edge's break, or a revision that
+// the present incarnation has made. Its caller then knows of no terms from the tail.
 func (o *op) namesLater() bool {
 	made := o.named()
-	return made != nil && made.admitted.shown.Add(2*Allowance) >= o.in.began
+	return made != nil && (made.in == o.in || made.admitted.shown.Add(2*Allowance) >= o.in.began)
 }
 
 // fenced reports whether a steward that has checked the incarnation in still holds a fence for an earlier one.

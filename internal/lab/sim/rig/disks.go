@@ -43,7 +43,6 @@ func (c *Cluster) watchStop(m *world.Machine) {
 func (c *Cluster) crashed(m *world.Machine) {
 	if c.Check.View(m).Stage == view.Closed && c.endings[m] == stalled {
 		c.UnsavedCloses++
-		c.Check.ExcuseOn(m)
 	}
 	c.Check.Crashed(m)
 	if next, err := m.Rehearse(); err == nil { // A start that fails is reported when it is really tried.
