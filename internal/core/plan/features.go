@@ -30,3 +30,6 @@ func (p *Plan) Supported() error { return SupportedFeatures.Check(p.Features) }
 
 // FeatureVersion is about to go.
 func (p *Plan) FeatureVersion() Features { return p.Features }
+
+// CheckAllowed is about to go.
+func (*Plan) CheckAllowed(*Plan) error { return nil }
