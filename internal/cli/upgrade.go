@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
+	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/host/nodedir"
@@ -23,8 +26,15 @@ answers and supports it. From then on an earlier release refuses to run, and its
 	return cmd
 }
 
-// finishUpgrade leaves it to the cluster to ask every node, and to name those that are not ready.
 func (a *admin) finishUpgrade() error {
+	switch _, fleet, err := a.fetchPlan(&v1.GetPlanRequest{Survey: true}); {
+	case err != nil:
+		return err
+	case len(fleet.Unreachable) > 0:
+		return fmt.Errorf("every node must say what it supports, and these do not answer: %s; start or retire them", someOf(fleet.Unreachable))
+	case plan.Features(fleet.SupportedFeatures) < plan.SupportedFeatures:
+		return fmt.Errorf("some nodes still run a release that supports only feature version %d; 'headroom status' counts them", fleet.SupportedFeatures)
+	}
 	p, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {
 		if old.Allows(plan.SupportedFeatures) {
 			return old, nil

@@ -34,6 +34,7 @@ type fleet struct {
 	t               *testing.T
 	dir             string
 	edges, machines []*host
+	viewers         crowd
 }
 
 type host struct {
@@ -113,6 +114,7 @@ func (f *fleet) awaitServing(hosts ...*host) {
 	}
 }
 
+// roll restarts nodes one at a time, and after each lets the tight link admit as many viewers as it holds.
 func (f *fleet) roll(program string, hosts ...*host) {
 	f.t.Helper()
 	for _, h := range hosts {
@@ -123,6 +125,10 @@ func (f *fleet) roll(program string, hosts ...*host) {
 		f.awaitServing(h)
 		h.turns.Add(1)
 		f.t.Logf("%s restarted in %v", h.name, time.Since(began).Round(time.Millisecond))
+		before := f.viewers.admits.Load()
+		eventually(f.t, func() error {
+			return unless(f.viewers.admits.Load() > before+tightSeats, "the tight link admits nobody")
+		})
 	}
 }
 
@@ -138,6 +144,19 @@ func (f *fleet) startSessions(each int, ttl time.Duration) (sessions map[*client
 		}
 	}
 	return sessions
+}
+
+func (f *fleet) awaitRenewals(sessions map[*client.Session]*host) {
+	f.t.Helper()
+	expiries := map[*client.Session]time.Time{}
+	for s := range sessions {
+		expiries[s] = s.Reservation().ExpiresAt.AsTime()
+	}
+	for s, h := range sessions {
+		eventually(f.t, func() error {
+			return unless(s.Reservation().ExpiresAt.AsTime().After(expiries[s]), "a session at %s is not renewed: %v", h.name, s.Err())
+		})
+	}
 }
 
 func (f *fleet) expectHeld(sessions map[*client.Session]*host) {
@@ -178,7 +197,8 @@ type crowd struct {
 }
 
 // contend has an edge want half of the tight link, and give a seat up now and then, so that quota keeps moving.
-func (f *fleet) contend(ctx context.Context, h *host, c *crowd) {
+func (f *fleet) contend(ctx context.Context, h *host) {
+	c := &f.viewers
 	var ids []string
 	for i := 0; ctx.Err() == nil; i++ {
 		id := fmt.Sprint("viewer-", i)
@@ -231,22 +251,22 @@ func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	check(t, err)
 	newest, version := newestAfter(t, founded.Plan.Features)
 
-	sessions := f.startSessions(100, 30*time.Second)
+	sessions := f.startSessions(100, 15*time.Second)
 	var load sync.WaitGroup
-	var viewers crowd
 	ctx, unload := context.WithCancel(t.Context())
 	defer load.Wait()
 	defer unload()
 	for _, h := range f.edges {
 		load.Go(func() { f.probe(ctx, h) })
-		load.Go(func() { f.contend(ctx, h, &viewers) })
+		load.Go(func() { f.contend(ctx, h) })
 	}
 
 	half := slices.Concat(f.machines[:2], f.edges[:2])
 	f.roll(newest, half...)
+	f.awaitRenewals(sessions)
 	f.command(newest, "token", "add", "by-the-newest", "--role", "read")
 	f.command(base, "token", "add", "by-the-base", "--role", "read")
-	if out, _ := f.try(newest, "finish-upgrade"); !strings.Contains(out, f.edges[3].name) {
+	if out, err := f.try(newest, "finish-upgrade"); err == nil || !strings.Contains(out, "some nodes still run") {
 		t.Errorf("halfway, finish-upgrade says: %s", out)
 	}
 	f.roll(base, half...)
@@ -255,12 +275,13 @@ func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 		t.Errorf("finish-upgrade says: %s", out)
 	}
 	f.roll(newest, f.machines[0], f.edges[0])
+	f.awaitRenewals(sessions)
 
 	unload()
 	load.Wait()
 	f.expectHeld(sessions)
-	if !viewers.filled.Load() || viewers.admits.Load() < 2*tightSeats {
-		t.Errorf("the tight link had only %d admits, or was never full", viewers.admits.Load())
+	if !f.viewers.filled.Load() {
+		t.Error("the tight link was never full")
 	}
 	if out := f.command(newest, "token", "list"); strings.Count(out, "by-the-") != 2 {
 		t.Errorf("the tokens are:\n%s", out)

@@ -200,12 +200,11 @@ func (all *pieces) chainTo(name pieceName) (chain []piece, whole bool) {
 func framesOf(chain []piece) (frames []disk.Frame) {
 	more := false
 	for _, p := range chain {
-		if more {
-			frames[len(frames)-1].Data = append(frames[len(frames)-1].Data, p.data...)
-		} else {
-			frames = append(frames, disk.Frame{Base: p.flags&pieceBase != 0, Data: p.data})
+		if !more {
+			frames = append(frames, disk.Frame{Base: p.flags&pieceBase != 0})
 		}
-		frames[len(frames)-1].Trim, more = p.flags&pieceTrim != 0, p.flags&pieceMore != 0
+		f := &frames[len(frames)-1] // It gets a copy, so that the files do not stay in memory.
+		f.Data, f.Trim, more = append(f.Data, p.data...), p.flags&pieceTrim != 0, p.flags&pieceMore != 0
 	}
 	return frames
 }
