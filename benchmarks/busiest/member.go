@@ -41,7 +41,7 @@ type member struct {
 
 // boot may run beside the shard's thread, which leaves a dead member alone.
 func (m *member) boot(origin disk.Origin) error {
-	opened, err := m.open(founder)
+	opened, err := m.open(origin == disk.Founder)
 	if err != nil {
 		return err
 	}

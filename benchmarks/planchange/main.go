@@ -16,6 +16,7 @@ import (
 
 	"headroom/internal/config/placement"
 	"headroom/internal/core/call"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/node"
@@ -78,7 +79,7 @@ func run(edges int) error {
 	}
 	origin.Start(planlog.Config{Self: unit.NodeID(len(p.Nodes) - 1), Env: host{}, Now: func() unit.Mono { return 0 }, Hosts: func() bool { return true }}, false)
 
-	encoded, before := wire.Marshal(p), heap()
+	encoded, before := codec.Marshal(p), heap()
 	n, err := openEdge(encoded, self)
 	if err != nil {
 		return err
@@ -109,7 +110,7 @@ func heap() float64 {
 
 func openEdge(encoded []byte, self unit.NodeID) (*node.Node, error) {
 	folder := new(plan.Plan)
-	if err := wire.Unmarshal(encoded, folder); err != nil {
+	if err := codec.Unmarshal(encoded, folder); err != nil {
 		return nil, err
 	}
 	now := unit.Instant{Wall: unit.TimeOf(time.Now()), Mono: unit.Mono(time.Hour)}

@@ -159,6 +159,9 @@ func TestARepairThatFailedToSyncIsMadeAgain(t *testing.T) {
 		r.give(2*blockSize, false, false)
 		const inLog = 1
 		r.writesOf(r.syncOnly)[inLog]()
+		if err := r.w.saveSeal(r.w.current()); err != nil { // A frame that is not known to be synced is written again anyway.
+			r.failf("sealing: %v", err)
+		}
 		r.fs.root.losePower()
 		r.fs.fault = func(_ int, name string) error { return map[string]error{"sync": syscall.EIO}[name] }
 		if r.open() == nil {
