@@ -52,7 +52,7 @@ These are false rejects over six seeds, before and after. A cut-off edge gets ab
 | Of 2,000 times, for 0.1 s | 0, 198 | **75, 841** | 990, 1,012 |
 
 So a cut-off edge on a roomy link can grow about half as much as before. That is the trade itself: what an edge can spend while it is cut off is just what it freezes if it is dead.
-My first workload showed no cost at all. It loaded the edge that was to be cut off before all the others, so that edge began with an untypical band.
+My first workload showed no cost at all. It loaded the edge that was to be cut off before all the others, and the cost appeared once that order was shuffled.
 
 Sixteen scenarios at 24 edges, on two seeds, had 1,017 false rejects before and 983 after. Their rebalancing messages changed by between 5% fewer and 9% more.
 `evening`, `longtail`, `kickoff` and `stadium` at 150 edges had 5,051 and 5,039, with messages within 4%.
