@@ -180,9 +180,6 @@ func (k *Keeper) store(now unit.Mono, owner unit.NodeID, m *wire.Ship) {
 		return
 	}
 	c := k.open(owner)
-	if c.front.unread && c.back.unread { // Either may be the whole copy.
-		return
-	}
 	k.raiseSeal(c, m.Number)
 	superseded := m.Number < c.seal
 	mustWait := len(m.Parts) > 0 && k.full(c) || m.Gap && c.turning()
@@ -249,7 +246,10 @@ func (k *Keeper) halfFills(c *stored, f disk.Frame) bool {
 
 func (k *Keeper) receipt(c *stored, a wire.Attempt) *wire.Receipt {
 	s := c.front
-	return &wire.Receipt{Attempt: a, Seal: c.seal, Has: s.end, Heard: c.heard(), Whole: s.whole, Synced: s.synced.end, SyncedWhole: s.synced.whole, Full: k.full(c)}
+	return &wire.Receipt{
+		Attempt: a, Seal: c.seal, Has: s.end, Heard: c.heard(), Whole: s.whole, Synced: s.synced.end, SyncedWhole: s.synced.whole,
+		Full: k.full(c), Unreadable: s.unread && c.back.unread,
+	}
 }
 
 func (k *Keeper) write(c *stored, s *slot, x extent, f disk.Frame) {

@@ -196,3 +196,30 @@ func TestAnUnreadableCopyIsWaitedForUntilItIsReadOrReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestBackupsThatCanReadNeitherLogAreRefilledOneAtATime(t *testing.T) {
+	w := backedUp(t, first, second)
+	w.takeNumber()
+	w.begin(w.end)
+	w.restate(2)
+	w.run(time.Second)
+	had := w.end
+	for _, id := range w.shipper.Backups() {
+		h := w.hosts[id]
+		h.files[0].unreadable, h.files[1].unreadable = true, true
+		h.start()
+	}
+	w.dark[second] = true
+	if w.serve(7 * time.Second); w.hosts[first].durable() != had {
+		t.Fatal("a copy was risked while the other backup was dark")
+	}
+	w.dark[second], w.hosts[first].stalled = false, true
+	if w.serve(7 * time.Second); w.hosts[second].durable() != had {
+		t.Fatal("both copies were risked at once")
+	}
+	w.hosts[first].stalled = false
+	w.serve(7 * time.Second)
+	w.run(time.Second)
+	w.takeNumber()
+	w.expectRestored(w.end)
+}

@@ -63,6 +63,7 @@ type target struct {
 	stale       bool // What it has said may no longer hold, and it has been asked again.
 	full        bool // It takes nothing until its disk has saved more.
 	has         unit.Mark
+	unreadable  *unit.Mark // It cannot read its copy, which ends no later than here.
 	synced      extent
 	savingSince unit.Mono // Its disk has had something to save, and saved nothing, since then.
 	heardAt     unit.Mono
@@ -151,7 +152,8 @@ func (s *Shipper) hearReceipt(now unit.Mono, from unit.NodeID, r *wire.Receipt) 
 		t.savingSince = now
 	}
 	unconfirmed := s.unconfirmed(t)
-	t.has, t.synced, t.full, t.stale = r.Has, extent{end: r.Synced, whole: r.SyncedWhole}, r.Full, false
+	t.has, t.synced, t.full, t.stale = r.Has, extent{end: r.Synced, whole: r.SyncedWhole && !r.Unreadable}, r.Full, false
+	s.noteUnreadable(t, r.Unreadable)
 	t.heardAt, t.askedAt, t.asks, t.probe = now, unit.Never, 0, firstProbe
 	if t.full && t.saving() { // It will have room after one sync.
 		t.askAt = min(t.askAt, now.Add(firstProbe))
@@ -188,7 +190,9 @@ func (s *Shipper) Unanswered(now unit.Mono) (count int) {
 }
 
 // feeds reports whether a backup may be sent frames.
-func (s *Shipper) feeds(t *target) bool { return t.heard && slices.Contains(s.roll.Cleared, t.node) }
+func (s *Shipper) feeds(t *target) bool {
+	return t.heard && slices.Contains(s.roll.Cleared, t.node) && s.mayRisk(t)
+}
 
 func (t *target) absent(now unit.Mono) bool { return now.Sub(t.askedAt) > absentAfter }
 
@@ -210,7 +214,7 @@ func (s *Shipper) Finish() { s.finished = true }
 
 // holds reports whether a backup has said that it has synced a whole copy of this incarnation's log, up to a position at least.
 func (s *Shipper) holds(t *target, pos unit.Position) bool {
-	return s.feeds(t) && !t.stale && t.synced.whole && t.synced.end.Incarnation == s.head.Incarnation && t.synced.end.Pos >= pos
+	return t.synced.whole && s.feeds(t) && !t.stale && t.synced.end.Incarnation == s.head.Incarnation && t.synced.end.Pos >= pos
 }
 
 // Complete reports whether every backup has synced a whole copy. After Finish, each must have the last frame too.

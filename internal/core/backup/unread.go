@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"slices"
 	"time"
 
 	"headroom/internal/core/disk"
@@ -41,4 +42,20 @@ func (k *Keeper) reopened(c *stored, s *slot, found disk.Contents) {
 		s.unread = false
 		c.recall(s, h)
 	}
+}
+
+func (s *Shipper) noteUnreadable(t *target, unreadable bool) {
+	switch {
+	case !unreadable:
+		t.unreadable = nil
+	case t.unreadable == nil:
+		t.unreadable = new(s.head)
+	}
+}
+
+// mayRisk reports whether a backup may be refilled even if it cannot tell which of its logs has the whole copy.
+// Another backup must have all of that. If none can read its copy, the first begins afresh, and the others wait for it.
+func (s *Shipper) mayRisk(t *target) bool {
+	readable := func(t *target) bool { return t.unreadable == nil }
+	return readable(t) || s.covered(*t.unreadable) || t == s.targets[0] && !slices.ContainsFunc(s.targets, readable)
 }

@@ -50,6 +50,7 @@ type Receipt struct {
 	Refused     bool `pb:"8"`
 	Full        bool `pb:"9"`  // The backup takes no parts for now, because its disk is behind.
 	Leaving     bool `pb:"10"` // The backup is stopping, and wants a Ship as a sign of life.
+	Unreadable  bool `pb:"12"` // Its disk fails to read both logs of the copy, so a refill may destroy the whole one.
 
 	Heard unit.Mark `pb:"11"` // The edge's own disk is known to have had the log up to here.
 }
