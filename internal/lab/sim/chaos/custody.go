@@ -224,7 +224,9 @@ func (c *custody) giveUp(m *world.Machine, keepers []unit.NodeID) {
 func (c *custody) stepped(m *world.Machine) {
 	e, shown, s := c.of(m.ID), c.cluster.Check.View(m), c.starts[m]
 	starting := s != nil && s.process == processOn(m)
-	c.followPlan(m)
+	if c.followPlan(m); m.Replaced() { // Either of its node's machines may answer a start.
+		c.harm(m.ID)
+	}
 	switch {
 	case shown.Verdict == view.Undecided && !starting:
 		c.starts[m] = &start{process: processOn(m), own: e.ownLog(m)}

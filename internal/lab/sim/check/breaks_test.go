@@ -155,7 +155,7 @@ func TestEventsGoOnAcrossABreak(t *testing.T) {
 		{"one that is refused", check.BadEvents, func(h *history) { read(h); refuse(h, 1) }},
 		{"a cursor from the tail that is refused", "", func(h *history) { read(h); refuse(h, 2) }},
 		{"one that goes on", check.BadEvents, func(h *history) { read(h); h.events(2) }},
-		{"a sequence that leaps", "", func(h *history) { read(h); end(h, 100) }},
+		{"a sequence that leaps", "", func(h *history) { read(h); end(h, uint64(h.edge.Written.Incarnation)-1) }},
 		{"one that the tail has had", check.BadEvents, func(h *history) { read(h); end(h, 0) }},
 		{"one that leaps with no break", check.BadEvents, func(h *history) { h.events(0, h.event(call.Admitted, 50)); end(h, 100) }},
 		{"a restored log without its events", check.BadEvents, func(h *history) { h.breakAt(h.edge.Saved); h.events(0) }},

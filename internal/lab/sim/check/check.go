@@ -83,7 +83,7 @@ type edge struct {
 	held         map[*plan.Plan]call.Ticket // what that was when each plan was last seen
 	runs         map[unit.RunID]run
 	newest       unit.RunNumber               // the highest of those
-	closed       map[unit.RunID]*incarnation  // the runs that have begun a clean stop
+	closed       map[unit.RunID]*closing      // the runs that have begun a clean stop
 	registered   map[unit.RunID]bool          // the runs that home has checked in
 	machines     map[*world.Machine]unit.Time // when a process was last seen on each
 	crashes      int
@@ -141,7 +141,7 @@ func (c *Checker) edge(id unit.NodeID) *edge {
 	for int(id) >= len(c.edges) {
 		e := &edge{
 			id: unit.NodeID(len(c.edges)), routes: map[string][]pastRoute{}, held: map[*plan.Plan]call.Ticket{},
-			sequences: map[uint64]call.Event{}, origins: map[revisionOf]*origin{}, closed: map[unit.RunID]*incarnation{},
+			sequences: map[uint64]call.Event{}, origins: map[revisionOf]*origin{}, closed: map[unit.RunID]*closing{},
 			runs: map[unit.RunID]run{}, registered: map[unit.RunID]bool{}, machines: map[*world.Machine]unit.Time{},
 		}
 		c.edges = append(c.edges, e)
@@ -205,7 +205,7 @@ func (p *process) readPlan() *plan.Plan {
 func (c *Checker) Stepped(m *world.Machine, n Node) {
 	p := c.observe(m, n)
 	if c.checkStopped(p); p.closed() {
-		p.edge.closed[p.view.Saved.Run] = p.incarnation
+		p.edge.closed[p.view.Saved.Run] = &closing{p.incarnation, p.incarnation.lastExpiry(func(unit.LinkID) bool { return true })}
 	}
 	for _, s := range n.Hosted() {
 		c.readLedger(p, n, s)

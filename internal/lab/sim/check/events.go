@@ -111,7 +111,7 @@ func (c *Checker) sameEvent(a, b call.Event) bool {
 	return reflect.DeepEqual(a, b)
 }
 
-// followsInSequence reports whether an event's sequence is one above the last, or has leapt at a break.
+// followsInSequence reports whether an event's sequence is one above the last, or has leapt to the time of a break.
 func (in *incarnation) followsInSequence(number uint64) bool {
 	previous, known := in.events.shown[number-1]
 	event := in.events.shown[number]
@@ -119,7 +119,7 @@ func (in *incarnation) followsInSequence(number uint64) bool {
 		return true
 	}
 	for ; in != nil && event.Sequence > previous.Sequence; in = in.parent {
-		if in.broke && previous.At <= in.began.Add(Allowance) && in.began <= event.At.Add(Allowance) {
+		if in.broke && event.Sequence == uint64(in.name) {
 			return true
 		}
 	}

@@ -99,6 +99,7 @@ type reservation struct {
 	versions []version
 
 	touched   bool // This incarnation has itself admitted or released the id.
+	kept      bool // It counts on an operator's word, and no answer has confirmed it since.
 	unvouched bool // Its claim does not count as traffic: it was restored, or an operator stopped it, and no answer has confirmed it since.
 }
 

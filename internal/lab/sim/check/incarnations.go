@@ -155,6 +155,7 @@ func (c *Checker) restore(r, old *reservation) {
 	if r.touched = false; r.claim != nil {
 		c.Counts.Restored++
 		c.recountAt(r, r.claim.expires)
+		c.passOn(old, r)
 	}
 	if slices.ContainsFunc(old.changes, func(o *op) bool { return o.saved != nil && !o.void && r.in.undoes(o.after) }) {
 		c.Counts.Undone++

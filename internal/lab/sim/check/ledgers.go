@@ -121,7 +121,8 @@ func (c *Checker) compare(old, v *view.Steward) {
 		}
 		was := old.Edges[i]
 		if closed := c.edge(now.Node).closed[was.Heard.Run]; closed != nil {
-			was.Horizon = min(was.Horizon, c.lastExpiry(closed, v.Steward))
+			stewarded := func(l unit.LinkID) bool { return c.plan.Links[l].Steward == v.Steward }
+			was.Horizon = min(was.Horizon, closed.until, closed.in.lastExpiry(stewarded))
 		}
 		switch {
 		case now.Epoch == was.Epoch && now.Horizon < was.Horizon:
@@ -164,11 +165,16 @@ func (c *Checker) checkGains(old, v *view.Steward, before, after []view.Link) {
 	}
 }
 
-// lastExpiry is how long an incarnation needs its quota at a steward if it admits nothing more.
-func (c *Checker) lastExpiry(closed *incarnation, id unit.StewardID) (last unit.Time) {
-	stewarded := func(l unit.LinkID) bool { return c.plan.Links[l].Steward == id }
-	for _, r := range closed.order {
-		if k := r.claim; k != nil && slices.ContainsFunc(k.counted.route, stewarded) {
+// closing is a clean stop.
+type closing struct {
+	in    *incarnation
+	until unit.Time // All that was live at the time has expired by then.
+}
+
+// lastExpiry is how long an incarnation needs its quota on some links if it admits nothing more.
+func (in *incarnation) lastExpiry(on func(unit.LinkID) bool) (last unit.Time) {
+	for _, r := range in.order {
+		if k := r.claim; k != nil && slices.ContainsFunc(k.counted.route, on) {
 			last = max(last, k.expires)
 		}
 	}

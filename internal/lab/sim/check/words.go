@@ -24,12 +24,21 @@ func (c *Checker) Attested(m *world.Machine, fences []unit.IncarnationID) {
 		for _, old := range in.order {
 			if r := present.ids[old.id]; r != nil && r.unvouched && r.sameAs(old) && old.claim.counted.rate > 0 {
 				c.Counts.Kept++
-				r.unvouched = false
+				r.unvouched, r.kept = false, true
 				c.recount(r)
 			}
 			old.unvouched = true
 			c.recount(old)
 		}
+	}
+}
+
+// passOn has a restored record count in place of one that was only kept. The log that has the reservation also has the operator's word.
+func (c *Checker) passOn(old, r *reservation) {
+	if old.kept && !old.unvouched {
+		old.unvouched, r.unvouched, r.kept = true, !r.sameAs(old), true
+		c.recount(old)
+		c.recount(r)
 	}
 }
 
