@@ -107,7 +107,11 @@ func TestALoopOfCrashesDoesNotLengthenTheLog(t *testing.T) {
 			if n := c.askEach(live, call.Request{Op: call.Get}); n != len(live) {
 				t.Errorf("%d of %d reservations are left", n, len(live))
 			}
-			if n := c.countOutcome(released, call.Request{Op: call.Reserve, Path: "alt", Rate: 1, TTL: hour, Wait: time.Second}, call.Ended); n != len(released) {
+			dead := call.Ended
+			if name == "starts in doubt" {
+				dead = call.MaybeLost // An id that is live gives Exists, and a forgotten one is admitted.
+			}
+			if n := c.countOutcome(released, call.Request{Op: call.Reserve, Path: "alt", Rate: 1, TTL: hour, Wait: time.Second}, dead); n != len(released) {
 				t.Errorf("%d of %d released ids are dead within their minute", n, len(released))
 			}
 			if kept, _ := c.events(call.EventCursor{}); !slices.EqualFunc(kept, events, sameChange) {

@@ -21,10 +21,6 @@ func (r *Runner) Judged() bool {
 // Bound takes the news that later starts will find nothing against the disk.
 func (r *Runner) Bound() { r.disk.Binding = disk.Binding{} }
 
-// OutdatesMark reports whether a run has begun from this folder since the boot mark was last kept, as with another folder for
-// the mark. The logs then differ from the mark because they are newer.
-func (r *Runner) OutdatesMark() bool { return r.outdatesMark }
-
 // Clock returns the node's clock, which starts from the edge's log.
 func (r *Runner) Clock() *clock.Clock { return r.clock }
 

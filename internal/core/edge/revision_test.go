@@ -136,7 +136,7 @@ func TestAReservationThatHasEndedInTheRestoredLogStaysEnded(t *testing.T) {
 		defer c.Run(6 * time.Second)
 		return c.must(0, extending(lapsed))
 	})
-	c.expectOutcome(request, call.Ended)
+	c.expectOutcome(request, call.MaybeLost)
 	for _, wait := range []time.Duration{0, 2 * call.DeadTime} {
 		c.Run(wait)
 		for _, r := range []call.Reservation{lapsed, released} {

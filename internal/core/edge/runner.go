@@ -89,13 +89,12 @@ const rereadPeriod = time.Second
 // If that run cannot go on, the runner reads the log again and makes another start. On a steward machine it runs neither.
 type Runner struct {
 	*site
-	plan         *plan.Plan // This is the newest that is saved. An Edge may still be adopting it.
-	trail        *trail.Trail
-	boot         disk.Boot
-	disk         start.Disk
-	wentBack     func(why string)
-	memo         clock.Memo // The boot mark holds this.
-	outdatesMark bool
+	plan     *plan.Plan // This is the newest that is saved. An Edge may still be adopting it.
+	trail    *trail.Trail
+	boot     disk.Boot
+	disk     start.Disk
+	wentBack func(why string)
+	memo     clock.Memo // The boot mark holds this.
 
 	// At most one of these is set. With neither, the log is being read again, or the runner has ended.
 	starting *start.Machine
@@ -125,9 +124,6 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runne
 	own, err := r.replay(logs[commitlog.ID])
 	if err != nil {
 		return nil, fmt.Errorf("reservation log: %w", err)
-	}
-	if runs, last := own.State.Lineage, r.disk.Last.Mark; r.disk.Log == trail.Contradicts && last.Pos > 0 && !runs.Lacks(last) && runs.Head().Run != last.Run {
-		r.outdatesMark, r.disk.Log = true, trail.Unmarked
 	}
 	r.state.Witnessed = quota.RecallWitnesses(c.Boot, r.plan)
 	r.clock = clock.Resume(now, own.Watermark, r.memo, c.Rand)

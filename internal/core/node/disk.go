@@ -31,7 +31,7 @@ func (n *Node) markOf(log disk.LogID) replica.Mark {
 	switch found := n.trail.Found(log); {
 	case found == trail.Matches:
 		return replica.Proven
-	case found == trail.Contradicts && !n.edge.OutdatesMark():
+	case found == trail.Contradicts:
 		return replica.Contradicted
 	}
 	return replica.Unmarked
@@ -70,7 +70,7 @@ const looksToStall = 4
 func (s *saves) Write(log disk.LogID, f disk.Frame) {
 	if i := s.find(log); i >= 0 {
 		s.waits[i].frames++
-	} else if log.Kind == disk.Replica || log.Kind == disk.Hosting {
+	} else if log.Kind == disk.Replica {
 		s.waits = append(s.waits, wait{log: log, frames: 1})
 	}
 	s.Env.Write(log, f)

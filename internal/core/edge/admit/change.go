@@ -66,6 +66,8 @@ func (d *Desk) reserve(r *call.Request, patient bool) *call.Answer {
 		return &exists
 	case r.Revision != 0 && (state == book.Dead || !d.Mode().Gaps.Admitted(r.Revision)):
 		return d.absent(r, state) // The log has had this reservation, so it has ended.
+	case state == book.Dead && d.Mode().InDoubt:
+		return &maybeLost // It may have expired only for want of an extension that was lost.
 	case state == book.Dead:
 		return &ended
 	case d.crowded():

@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/disk"
 	"headroom/internal/core/edge/record"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
@@ -97,4 +98,11 @@ func (d *Disk) judge(own *record.State, trusted bool) Verdict {
 		return Verdict{view.BoundDisk, "the last run did not stop cleanly, but the disk is trusted"}
 	}
 	return Verdict{view.Broke, "the last run did not stop cleanly, the boot mark is gone, and the disk is not trusted"}
+}
+
+// outdatesMark reports whether a run has begun from the log since the boot mark was last kept, as with another folder for
+// the mark. The log then differs from the mark because it is newer.
+func (d *Disk) outdatesMark(runs lineage.Lineage) bool {
+	last := d.Last.Mark
+	return d.Log == trail.Contradicts && last.Pos > 0 && !runs.Lacks(last) && runs.Head().Run != last.Run
 }

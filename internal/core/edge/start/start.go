@@ -31,8 +31,10 @@ import (
 )
 
 const (
-	// witnessWait is how long a log that nothing contradicts waits for the backups and the other stewards.
+	// A log that nothing contradicts waits for the backups and the other stewards until witnessWait after the start.
+	// The backups can be asked only with a number, so they get leastWait at least.
 	witnessWait = 2 * time.Second
+	leastWait   = time.Second
 	// maxUnsaved bounds the frames of a chosen log that wait for the disk.
 	maxUnsaved = 16
 )
@@ -100,8 +102,11 @@ type Machine struct {
 // New begins a start. One that resumes a run has its outcome at once.
 func New(c Config) *Machine {
 	own := c.Own.State
+	if c.Disk.outdatesMark(own.Lineage) {
+		c.Disk.Log = trail.Unmarked
+	}
 	m := &Machine{c: c, run: wire.Run{ID: unit.RunID(c.Rand.Uint64() | 1)}, out: Outcome{Log: c.Own, From: own.Lineage.Head()}}
-	m.witnesses = witnesses{self: c.Self, env: c.Env, own: own, marked: c.Disk.Last.Mark, seen: max(m.out.From.Number, c.Disk.Last.Mark.Number)}
+	m.witnesses = witnesses{waitUntil: c.Clock.Mono().Add(witnessWait), self: c.Self, env: c.Env, own: own, marked: c.Disk.Last.Mark, seen: max(m.out.From.Number, c.Disk.Last.Mark.Number)}
 	m.SetPlan(c.Plan)
 	awaitsNumber := m.home != nil && m.out.From.Number == 0
 	if c.Disk.resumes(own) && !awaitsNumber {
@@ -253,7 +258,7 @@ func (m *Machine) read() phase {
 		}
 		m.c.Pacer.Spend(work.Glance)
 		if err := m.out.Log.Replay(m.chosen.Frames[0]); err != nil {
-			m.env.Note("a backup's copy is unreadable, and is done without", "backup", m.plan.Nodes[m.chosen.From].Name, "error", err)
+			m.env.Note("a backup's copy is unreadable, and is done without", "backup", m.name(m.chosen.From), "error", err)
 			m.search.GiveUp(m.chosen.From)
 			return choosing
 		}
@@ -336,7 +341,7 @@ func (m *Machine) beginIncarnation() unit.IncarnationID {
 func (m *Machine) source() string {
 	switch {
 	case m.chosen.Frames != nil:
-		return "the copy of " + m.plan.Nodes[m.chosen.From].Name
+		return "the copy of " + m.name(m.chosen.From)
 	case m.out.From == unit.Mark{}:
 		return "none"
 	}
@@ -380,7 +385,7 @@ func (m *Machine) Describe(v *view.Edge) {
 	case m.phase == numbering:
 		v.Obstacle, v.Waiting = view.AwaitsHome, fmt.Sprintf("steward %s, its home, to check it in", m.plan.Stewards[m.home.Group.Steward].Name)
 	case len(v.Awaited) > 0:
-		v.Obstacle, v.Waiting = view.AwaitsBackups, fmt.Sprintf("backup %s, which may hold the best copy of its log", m.plan.Nodes[v.Awaited[0]].Name)
+		v.Obstacle, v.Waiting = view.AwaitsBackups, fmt.Sprintf("backup %s, which may hold the best copy of its log", m.name(v.Awaited[0]))
 	case m.phase == choosing, m.phase == reading:
 		v.Obstacle, v.Waiting = view.AwaitsBackups, "a backup to restore its reservations"
 	default:

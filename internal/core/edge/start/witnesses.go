@@ -1,6 +1,7 @@
 package start
 
 import (
+	"fmt"
 	"slices"
 
 	"headroom/internal/core/backup"
@@ -147,7 +148,7 @@ func (w *witnesses) hearRegister(now unit.Mono, from unit.NodeID, m *wire.Regist
 	switch {
 	case w.register != nil, w.home == nil, m.Group != w.home.Group:
 	case m.Newest.ID == run:
-		w.register, w.search, w.waitUntil = m, backup.NewSearch(w.env, w.plan, m), now.Add(witnessWait)
+		w.register, w.search, w.waitUntil = m, backup.NewSearch(w.env, w.plan, m), max(w.waitUntil, now.Add(leastWait))
 	case m.Newest.Number > w.seen:
 		w.home.Follow(from, m.Term, m.Voters)
 		w.seen = m.Newest.Number
@@ -184,7 +185,7 @@ func (w *witnesses) unheard(s *steward) bool { return s != w.home && s.said.Stan
 
 // heardEnough reports whether every witness has spoken, or has had its time to.
 func (w *witnesses) heardEnough() bool {
-	if w.now >= w.waitUntil {
+	if w.search == nil || w.now >= w.waitUntil {
 		return true
 	}
 	_, all := w.search.Witnesses()
@@ -215,4 +216,12 @@ func (w *witnesses) backups() backup.List {
 		return backup.List{}
 	}
 	return w.search.List()
+}
+
+// name allows for a backup that joined in a later plan than this one.
+func (w *witnesses) name(node unit.NodeID) string {
+	if int(node) >= len(w.plan.Nodes) {
+		return fmt.Sprint("number ", node)
+	}
+	return w.plan.Nodes[node].Name
 }
