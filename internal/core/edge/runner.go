@@ -168,6 +168,10 @@ func (r *Runner) begin(own *durable.Replayed) {
 		Unsaved: r.env.unsaved, WentBack: r.wentBack, PlanBehind: func() bool { return r.heardPlan.After(r.plan.Rank()) },
 	})
 	r.follow()
+	if last := &r.disk.Last; r.edge == nil && last.Resumable { // The number that this start takes supersedes that run.
+		last.Resumable = false
+		r.env.Remember(runKey, codec.Marshal(last))
+	}
 }
 
 // follow opens the run, if the start has its outcome.
