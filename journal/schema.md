@@ -19,7 +19,7 @@ the median of five rounds on one core of a shared Xeon. Allocations are in brack
 | Plan of 10,000 edges, in ms | 194 (850,000) | 201 (850,000) | 172 (1,700,000) | 187 (570,000) |
 | Bytes of a short Report, a Statement, the operations | 197, 170, 242 | 231, 175, 291 | 206, 149, 272 | 206, 149, 272 |
 | MB of the plan | 8.7 | 8.9 | 7.9 | 7.9 |
-| Lines to keep, for these 32 of about 170 structs | none | none | 296 of .proto, 441 of conversion, 13,500 generated | about 500, for any number |
+| Lines to keep, for these 32 of about 180 structs | none | none | 296 of .proto, 441 of conversion, 13,500 generated | about 500, for any number |
 
 A second run, with all 32 cores busy, took 1.3 to 2.2 times as long. It put the two protobufs level on the long Report (90 and 89), and vtprotobuf further ahead on the plan (242 and 282 ms).
 The plan was really stored by field name, so the first column flatters it.

@@ -13,12 +13,11 @@ stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
 
 cd "$root"
+version=$(go run -buildvcs=auto ./cmd/headroom version | awk '{ print $2 }')
 archives=
 for platform; do
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
 		go build -buildvcs=auto -trimpath -ldflags=-s -o "$stage/headroom" ./cmd/headroom
-	# The toolchain stamps the tag or commit into the binary, and `headroom version` prints the same.
-	version=$(go version -m "$stage/headroom" | awk '$1 == "mod" { print $3 }' | tr -d '()')
 	name=headroom-$version-${platform%/*}-${platform#*/}
 	mkdir "$stage/$name"
 	mv "$stage/headroom" "$stage/$name/"
