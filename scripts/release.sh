@@ -13,7 +13,7 @@ stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
 
 cd "$root"
-version=$(go run -buildvcs=auto ./cmd/headroom version | awk '{ print $2 }')
+version=$(go run ./cmd/headroom version | awk '{ print $2 }')
 archives=
 for platform; do
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \

@@ -90,16 +90,18 @@ func TestAnEdgeThatIsUpgradedWithAnUnreadCopyGoesOnWithWhatItHas(t *testing.T) {
 	}
 }
 
-// In f8b4096-fences-ended, e0 and then e1 lost their disks. An operator ended the fence of each, which dropped what
-// e0 had restored and kept what e1 had. Both admitted more, and all were stopped cleanly.
+// In these folders e0 lost its disk, and an operator ended its fence, which dropped what it had restored. In those of f8b4096
+// the same then befell e1, which was told to keep what it had restored. Both admitted more, and all were stopped cleanly.
 func TestFencesThatWereEndedStaySo(t *testing.T) {
-	c := unpack(t, "f8b4096-fences-ended")
-	c.restart((*world.Machine).PowerOff)
-	for _, m := range c.Machines {
-		c.expectListed(m.ID, false)
-		c.expectEvents(m.ID)
-		if fences := c.node(m.ID).Edge().Fences; len(fences) > 0 {
-			t.Errorf("e%d has the fences %+v", m.ID, fences)
+	for _, release := range []string{"14e712e", "f8b4096"} {
+		c := unpack(t, release+"-fences-ended")
+		c.restart((*world.Machine).PowerOff)
+		for _, m := range c.Machines {
+			c.expectListed(m.ID, false)
+			c.expectEvents(m.ID)
+			if fences := c.node(m.ID).Edge().Fences; len(fences) > 0 {
+				t.Errorf("e%d of %s has the fences %+v", m.ID, release, fences)
+			}
 		}
 	}
 }
