@@ -35,7 +35,8 @@ type custodyOf struct {
 	writings
 	parts   map[*byte]*part // by the bytes that a keeper has stored
 	keepers map[unit.NodeID]*keeping
-	aloneTo unit.Mark // A plan gave it no backups when it had written so far, so its own disk is all that this is meant to have.
+	reached map[syncedBy]bool // It is true where the copy was whole.
+	aloneTo unit.Mark         // A plan gave it no backups when it had written so far, so its own disk is all that this is meant to have.
 }
 
 // keeping is one node's part in that.
@@ -43,9 +44,6 @@ type keeping struct {
 	best    unit.Mark      // It has at some time synced a whole copy so far.
 	dropped bool           // The edge has had a plan without it since it first held a copy.
 	givenUp unit.RunNumber // An operator has given up what it has of earlier runs than this.
-
-	process process
-	reached map[unit.Mark]bool // That process has had a copy synced up to these points, and whole at those that are true.
 }
 
 // process names one process for all time.
@@ -55,6 +53,12 @@ type process struct {
 }
 
 func processOn(m *world.Machine) process { return process{m, m.Starts} }
+
+// syncedBy says that a process has had a copy synced up to a point. A fault may have taken what an earlier process had.
+type syncedBy struct {
+	process
+	end unit.Mark
+}
 
 // start is a process that has no verdict yet.
 type start struct {
@@ -76,14 +80,14 @@ func newCustody(c *rig.Cluster, counts Counts) *custody {
 
 func (c *custody) of(edge unit.NodeID) *custodyOf {
 	if c.edges[edge] == nil {
-		c.edges[edge] = &custodyOf{writings: writings{}, parts: map[*byte]*part{}, keepers: map[unit.NodeID]*keeping{}}
+		c.edges[edge] = &custodyOf{writings: writings{}, parts: map[*byte]*part{}, keepers: map[unit.NodeID]*keeping{}, reached: map[syncedBy]bool{}}
 	}
 	return c.edges[edge]
 }
 
 func (e *custodyOf) keeper(id unit.NodeID) *keeping {
 	if e.keepers[id] == nil {
-		e.keepers[id] = &keeping{reached: map[unit.Mark]bool{}}
+		e.keepers[id] = new(keeping)
 	}
 	return e.keepers[id]
 }
@@ -149,22 +153,17 @@ func (c *custody) Synced(m *world.Machine, log disk.LogID, held, added []disk.Fr
 		e.reach(m, f)
 	}
 	had, has := later(rig.WholeTo(held), rig.WholeTo(added)), rig.CopyOn(m, edge)
-	if has.Compare(had) < 0 && !c.relieved(edge, m.ID, had) {
+	if has.Compare(had) < 0 && !m.Disk.Unreadable(log) && !c.relieved(edge, m.ID, had) {
 		c.cluster.Check.Fail(check.CopyErased, "%v had a whole copy of n%d up to %+v, and is left with %+v", m, edge, had, has)
 	}
 }
 
 // reach notes that a copy is synced up to a stored frame.
 func (e *custodyOf) reach(m *world.Machine, f disk.Frame) {
-	k := e.keeper(m.ID)
-	if k.process != processOn(m) { // A fault may have taken what an earlier process synced.
-		k.process = processOn(m)
-		clear(k.reached)
-	}
 	end, _ := backup.EndOf(f)
-	whole := e.part(f).whole
-	if k.reached[end] = k.reached[end] || whole; whole {
-		k.best = later(k.best, end)
+	at, whole := syncedBy{processOn(m), end}, e.part(f).whole
+	if e.reached[at] = e.reached[at] || whole; whole {
+		e.keeper(m.ID).best = later(e.keeper(m.ID).best, end)
 	}
 }
 
@@ -200,7 +199,7 @@ func (c *custody) receipted(m *world.Machine, edge unit.NodeID, r *wire.Receipt)
 	for _, log := range backup.Logs(edge) {
 		e.reach(m, lastOf(m.Disk.Synced(log)))
 	}
-	if whole, synced := e.keeper(m.ID).reached[r.Synced]; !synced && r.Synced != (unit.Mark{}) || r.SyncedWhole && !whole {
+	if whole, synced := e.reached[syncedBy{processOn(m), r.Synced}]; !synced && r.Synced != (unit.Mark{}) || r.SyncedWhole && !whole {
 		c.cluster.Check.Fail(check.FalseCopy, "%v tells n%d %+v, but its disk has no such copy", m, edge, *r)
 	}
 }

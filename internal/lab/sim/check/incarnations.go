@@ -65,6 +65,8 @@ func (c *Checker) follow(p *process) {
 	}
 	if p.incarnation = p.edge.named(name); p.incarnation == nil {
 		p.incarnation = c.begin(p)
+	} else if p.broke() {
+		c.Fail(HiddenLoss, "%v breaks, and takes the name that an earlier incarnation has", p.machine)
 	}
 	for _, o := range c.ops { // A request that is waiting may be decided by the new incarnation.
 		if o != nil && o.process == p && o.decided == 0 && o.about != nil {

@@ -22,7 +22,7 @@ func (c *Checker) Attested(m *world.Machine, fences []unit.IncarnationID) {
 			continue
 		}
 		for _, old := range in.order {
-			if r := present.ids[old.id]; r != nil && r.unvouched && r.sameAs(old) && old.claim.counted.rate > 0 {
+			if r := present.ids[old.id]; r != nil && r.unvouched && r.sameAs(old) {
 				c.Counts.Kept++
 				r.unvouched, r.kept = false, true
 				c.recount(r)
@@ -42,10 +42,10 @@ func (c *Checker) passOn(old, r *reservation) {
 	}
 }
 
-// sameAs reports whether two records surely have an id live on the same terms.
+// sameAs reports whether a record surely has an id live on the terms with which another counts it.
 func (r *reservation) sameAs(other *reservation) bool {
 	a, b := r.claim, other.claim
-	if a == nil || b == nil || len(r.open)+len(other.open) > 0 || r.ended != nil {
+	if a == nil || b == nil || len(r.open)+len(other.open) > 0 || r.ended != nil || b.counted.rate == 0 {
 		return false
 	}
 	return a.rate == b.rate && a.expires == b.expires && a.group == b.group && a.path == b.path && sameLinks(a.route, b.route)

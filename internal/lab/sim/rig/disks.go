@@ -32,11 +32,15 @@ func trusts(p *plan.Plan, m *world.Machine) bool {
 
 func (c *Cluster) watchStop(m *world.Machine) {
 	switch {
+	case c.Check.View(m).Verdict == view.Undecided: // It leaves the log as it was.
 	case !m.Stopping():
+		c.endings[m] = unclosed
 	case NodeOn(m).Stopped() && m.Disk.Unsynced(EdgeLog) == 0 && !m.Holding():
 		c.endings[m] = closed
 	case m.Disk.Health() != world.Healthy:
 		c.endings[m] = stalled
+	default:
+		c.endings[m] = unclosed
 	}
 }
 
@@ -63,7 +67,6 @@ func (c *Cluster) starting(m *world.Machine) {
 	if found := m.Disk.Binding(); found.Origin == disk.PutBack || !found.Stayed() && c.endings[m] != closed {
 		c.Check.ExcuseOn(m)
 	}
-	delete(c.endings, m)
 	c.Check.Forget(m)
 }
 

@@ -108,11 +108,11 @@ func (c *Cluster) StartOn(m *world.Machine) {
 
 func (c *Cluster) stepped(m *world.Machine) {
 	n := NodeOn(m)
-	c.watchStop(m)
 	if cost := n.StepCost(); cost > work.StepBudget {
 		c.Check.Fail(check.LongStep, "a step of %v cost %d, over the budget of %d", m, cost, work.StepBudget)
 	}
 	c.Check.Stepped(m, n)
+	c.watchStop(m)
 	if c.Watch != nil {
 		c.Watch(m)
 	}
