@@ -16,6 +16,7 @@ import (
 
 	"headroom/internal/config/placement"
 	"headroom/internal/core/call"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/node"
@@ -35,6 +36,7 @@ func (host) Read(disk.LogID)                    {}
 func (host) ReadWindow(disk.LogID, disk.Window) {}
 func (host) Answer(call.Ticket, *call.Answer)   {}
 func (host) Note(string, ...any)                {}
+func (host) Bind()                              {}
 func (host) Remember(disk.LogID, []byte)        {}
 
 func main() {
@@ -71,13 +73,13 @@ func run(edges int) error {
 		return err
 	}
 	p, self := placement.Found(w.Topology, "timed"), unit.NodeID(edges/2)
-	origin, err := planlog.Open(p, disk.Contents{})
+	origin, err := planlog.Open(p, disk.Contents{}, plan.SupportedFeatures)
 	if err != nil {
 		return err
 	}
 	origin.Start(planlog.Config{Self: unit.NodeID(len(p.Nodes) - 1), Env: host{}, Now: func() unit.Mono { return 0 }, Hosts: func() bool { return true }}, false)
 
-	encoded, before := wire.Marshal(p), heap()
+	encoded, before := codec.Marshal(p), heap()
 	n, err := openEdge(encoded, self)
 	if err != nil {
 		return err
@@ -108,11 +110,11 @@ func heap() float64 {
 
 func openEdge(encoded []byte, self unit.NodeID) (*node.Node, error) {
 	folder := new(plan.Plan)
-	if err := wire.Unmarshal(encoded, folder); err != nil {
+	if err := codec.Unmarshal(encoded, folder); err != nil {
 		return nil, err
 	}
 	now := unit.Instant{Wall: unit.TimeOf(time.Now()), Mono: unit.Mono(time.Hour)}
-	n, err := node.Open(node.Config{Self: self, Plan: folder, Rand: rand.New(rand.NewPCG(1, 1)), Founder: true}, host{}, nil, now)
+	n, err := node.Open(node.Config{Self: self, Plan: folder, Rand: rand.New(rand.NewPCG(1, 1)), Disk: disk.Binding{Origin: disk.Founder}}, host{}, nil, now)
 	if err == nil && len(encoded) > planlog.SmallPlan {
 		n.Saved(planlog.ID, 1)
 	}

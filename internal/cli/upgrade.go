@@ -16,9 +16,9 @@ func newFinishUpgradeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "finish-upgrade",
 		Short: "Turn on the features of a release, once every edge runs it",
-		Long: `Edges use only the features of the cluster's feature version, so old and new releases can run side by
-side, and an edge can go back. This raises that version to the highest that every edge supports.
-Every edge must answer. From then on a release that lacks those features refuses to run.`,
+		Long: `Nodes use only the features of the cluster's feature version, so a release and the one before it can run side by
+side, and a node can go back. This raises that version to this command's own, and fails unless every node
+answers and supports it. From then on an earlier release refuses to run, and its command to change the cluster.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return withAdmin(cmd, &to, (*admin).finishUpgrade) },
 	}
@@ -27,22 +27,22 @@ Every edge must answer. From then on a release that lacks those features refuses
 }
 
 func (a *admin) finishUpgrade() error {
-	_, fleet, err := a.fetchPlan(&v1.GetPlanRequest{Survey: true})
-	if err != nil {
+	switch _, fleet, err := a.fetchPlan(&v1.GetPlanRequest{Survey: true}); {
+	case err != nil:
 		return err
+	case len(fleet.Unreachable) > 0:
+		return fmt.Errorf("every node must say what it supports, and these do not answer: %s; start or retire them", someOf(fleet.Unreachable))
+	case plan.Features(fleet.SupportedFeatures) < plan.SupportedFeatures:
+		return fmt.Errorf("some nodes still run a release that supports only feature version %d; 'headroom status' counts them", fleet.SupportedFeatures)
 	}
-	if len(fleet.Unreachable) > 0 {
-		return fmt.Errorf("every edge must say what it supports, and these do not answer: %s; start or retire them", someOf(fleet.Unreachable))
-	}
-	wanted := min(plan.Features(fleet.SupportedFeatures), plan.SupportedFeatures)
 	p, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {
-		if old.Allows(wanted) {
+		if old.Allows(plan.SupportedFeatures) {
 			return old, nil
 		}
-		return placement.Amend(old, func(next *plan.Plan) { next.Features = wanted }), nil
+		return placement.Amend(old, func(next *plan.Plan) { next.Features = plan.SupportedFeatures }), nil
 	})
 	if err == nil {
-		a.say("The feature version is %d, the highest that every edge and this command support.\n", p.FeatureVersion())
+		a.say("The feature version is %d, the highest that this command supports.\n", p.Features)
 	}
 	return err
 }

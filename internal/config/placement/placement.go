@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"headroom/internal/config/topology"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -57,7 +58,7 @@ const maxPlanBytes = wire.MaxBytes - 2<<20
 
 // CheckSize refuses a plan that nodes could not send each other.
 func CheckSize(p *plan.Plan) error {
-	switch size := len(wire.Marshal(p)); {
+	switch size := len(codec.Marshal(p)); {
 	case len(p.Links) > plan.MaxListed:
 		return fmt.Errorf("with the removed links that are still draining, the cluster would have %d links, and the limit is %d; add the new ones once those have drained", len(p.Links), plan.MaxListed)
 	case len(p.Limits) > plan.MaxListed:
@@ -152,7 +153,7 @@ func Refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now uni
 
 // Topology returns the network that a plan describes, without what has been removed from it.
 func Topology(p *plan.Plan) *topology.Topology {
-	t := &topology.Topology{MaxTTL: p.MaxTTL, Lease: p.Lease, Wait: p.Wait, Classes: p.Classes}
+	t := &topology.Topology{MaxTTL: p.MaxTTL, Lease: p.Lease, Wait: p.Wait, CopySize: p.CopyBytes, Classes: p.Classes}
 	indexes := make([]unit.LinkID, len(p.Links))
 	for id, l := range p.Links {
 		if l.Capacity > 0 {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/recovery"
 )
 
 func TestAGroupIsChargedOnceAtItsHighestRateOnEachLink(t *testing.T) {
@@ -53,17 +52,13 @@ func TestARestoredGroupIsKeptAsOneStream(t *testing.T) {
 		c.must(0, c.reserve("tv", 25*mbps, inGroup("news"), ownedBy("home")))
 	}
 	c.wipe(0)
-	if r := c.get(0, "r1"); !r.Unconfirmed || r.Group != "news" || r.Owner != "home" {
+	if r := c.get(0, "r1"); r.Group != "news" || r.Owner != "home" {
 		t.Fatalf("the restored reservation is %+v", r)
 	}
-	c.uses(0, 0, 0, 0)
+	c.uses(0, 25*mbps, 25*mbps, 0)
 	c.Run(time.Second)
-	c.Machines[0].Do(func() {
-		if err := c.node(0).EndDoubt(recovery.FenceEnd{Start: c.node(0).Edge().Saved.Incarnation, KeepRestored: true}); err != nil {
-			t.Error(err)
-		}
-	})
-	c.within(5*time.Second, "the reservations are ordinary", func() bool { return c.node(0).Edge().Restored == 0 })
+	c.endFences(0)
+	c.within(5*time.Second, "the reservations are ordinary", func() bool { return c.node(0).Edge().Unconfirmed == 0 })
 	c.uses(0, 25*mbps, 25*mbps, 0)
 }
 

@@ -36,6 +36,7 @@ type conn struct {
 	dialled bool        // This end dialled.
 	used    atomic.Bool // Something has passed since the idle reaper last looked.
 	pulse   pulse
+	window  window
 	writing sync.Mutex // The pump holds this from picking the connection until its write is done.
 
 	// Only its reader uses these.
@@ -59,7 +60,7 @@ func (c *conn) afterWrite(f func()) {
 type link struct {
 	t         *Transport
 	peer      unit.NodeID
-	connected chan struct{} // The channel is signalled when conns gains one.
+	connected chan struct{} // The channel is signalled by endDial.
 	down      atomic.Bool   // A dial has failed since the last connection was made.
 
 	// raft is set once the two nodes have talked as replicas. Followers are silent to each other until
@@ -133,6 +134,7 @@ func (l *link) pump() {
 
 		c.used.Store(true)
 		c.pulse.wrote.Store(true)
+		c.watchWindow(len(*data))
 		_, err := c.tls.Write(*data)
 		writeBuffers.Put(data)
 		if c.writing.Unlock(); err != nil {
@@ -167,14 +169,19 @@ func (l *link) adopt(c *conn) {
 	}
 	l.conns = append(l.conns, c)
 	l.dropTwin()
-	select {
-	case l.connected <- struct{}{}:
-	default:
-	}
+	l.endDial()
 	if l.down.Swap(false) {
 		l.t.log.Info("reached a peer again", "peer", l.t.name(l.peer))
 	}
 	go l.watch(c)
+}
+
+// endDial tells the pump that the dial which it may be making is no longer needed.
+func (l *link) endDial() {
+	select {
+	case l.connected <- struct{}{}:
+	default:
+	}
 }
 
 // dropTwin ends one connection if both nodes have dialled, as they do when a leader is new. The
@@ -262,6 +269,7 @@ func (l *link) read(c *conn) {
 		c.used.Store(true)
 		if err == nil {
 			c.pulse.heard.Store(true)
+			c.window.unanswered.Store(0)
 		}
 		switch {
 		case body == nil && err == nil && c.in.midChunk() && l.t.canReach(l.peer): // On a slow line the backup would seem silent.

@@ -13,9 +13,9 @@ import (
 
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -27,10 +27,14 @@ import (
 type fleet struct {
 	nodes []*fakeNode
 	calls atomic.Int64
+
+	mu             sync.Mutex
+	open, mostOpen int // Questions that wait for a dead node.
 }
 
 type fakeNode struct {
 	ordered atomic.Bool
+	asked   atomic.Int64
 	*Service
 	fleet             *fleet
 	id                unit.NodeID
@@ -44,13 +48,14 @@ type fakeNode struct {
 	proposed          func() // If set, it runs in place of the commit of a proposal.
 	states            map[unit.LinkID]wire.LinkState
 	vouches, putBacks int
+	givenUp           []unit.NodeID
 	runEnded          bool
 }
 
 func (n *fakeNode) Self() unit.NodeID        { return n.id }
 func (n *fakeNode) Plan() *plan.Plan         { return n.plan.Load() }
 func (n *fakeNode) Edge() view.Edge          { return n.edge }
-func (n *fakeNode) Hosted() []unit.StewardID { return nil }
+func (n *fakeNode) Hosted() []unit.StewardID { return slices.Sorted(maps.Keys(n.stewards)) }
 
 func (n *fakeNode) SuggestAddresses(map[unit.NodeID]string) {}
 
@@ -58,7 +63,7 @@ func (c fakeCore) Stalled() bool { return c.edge.DiskStalled }
 
 func (c fakeCore) WholePlan() *plan.Plan { return c.Plan() }
 
-func (c fakeCore) EndDoubt(recovery.FenceEnd) error {
+func (c fakeCore) EndFences(unit.IncarnationID, []unit.IncarnationID) error {
 	c.edge.Accounts = nil
 	return nil
 }
@@ -82,7 +87,7 @@ type fakeCore struct {
 }
 
 func (c fakeCore) VouchForReplicas() []unit.StewardID { return nil }
-func (c fakeCore) VouchForEdge() bool                 { c.vouches++; return true }
+func (c fakeCore) AttestDisk() bool                   { c.vouches++; return true }
 func (c fakeCore) DeclarePutBack()                    { c.putBacks++ }
 func (c fakeCore) RunEnded() bool                     { return c.runEnded }
 
@@ -140,11 +145,21 @@ func (c fakeCore) Propose(p *planlog.Proposal) error {
 
 func (n *fakeNode) Call(ctx context.Context, to unit.NodeID, question []byte) ([]byte, error) {
 	n.fleet.calls.Add(1)
+	n.asked.Add(1)
 	if n.fleet.nodes[to].dead {
+		n.fleet.countOpen(1)
+		defer n.fleet.countOpen(-1)
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
 	return n.fleet.nodes[to].ServePeer(ctx, question)
+}
+
+func (f *fleet) countOpen(change int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.open += change
+	f.mostOpen = max(f.mostOpen, f.open)
 }
 
 // newFleet has 60 edges, e0 to e59, in one region, with an uplink each and the link "shared".
@@ -164,10 +179,7 @@ func newFleet(t *testing.T) (*fleet, *plan.Plan) {
 	for i := range p.Nodes {
 		n := &fakeNode{fleet: f, id: unit.NodeID(i), stewards: map[unit.StewardID]view.Steward{}, states: map[unit.LinkID]wire.LinkState{}}
 		n.plan.Store(p)
-		n.Service = NewService(n, func(token string) plan.Token {
-			role, _ := plan.RoleNamed(token)
-			return plan.Token{Name: token, Role: role}
-		})
+		n.Service = NewService(n, tokenOfItsRole)
 		f.nodes = append(f.nodes, n)
 	}
 	return f, p
@@ -197,3 +209,24 @@ func outsiders(p *plan.Plan) []unit.NodeID {
 }
 
 func (fakeCore) Uses(int) view.Uses { return view.Uses{} }
+
+func tokenOfItsRole(token string) plan.Token {
+	role, _ := plan.RoleNamed(token)
+	return plan.Token{Name: token, Role: role}
+}
+
+func (c fakeCore) GiveUpBackups(backups []unit.NodeID) []unit.NodeID {
+	c.givenUp = append(c.givenUp, backups...)
+	return backups
+}
+
+// changeTo is what a command sends for a plan. That was made from the one before it, or else is the one in force.
+func (f *fleet) changeTo(next *plan.Plan) []byte {
+	old := next
+	for _, n := range f.nodes {
+		if p := n.Plan(); p.Version < next.Version && (old == next || p.Version > old.Version) {
+			old = p
+		}
+	}
+	return codec.Marshal(wire.ChangeOf(&wire.NewPlan{Plan: old}, &wire.NewPlan{Plan: next}))
+}

@@ -11,7 +11,6 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
@@ -41,7 +40,7 @@ func fleetOf(p *plan.Plan) *fleet {
 		n := &fakeNode{fleet: f, id: unit.NodeID(i), stewards: map[unit.StewardID]view.Steward{}}
 		n.edge = view.Edge{Node: n.id, Ready: true, Clock: view.Clock{Trusted: true}}
 		n.plan.Store(p)
-		n.Service = NewService(n, nil)
+		n.Service = NewService(n, tokenOfItsRole)
 		f.nodes = append(f.nodes, n)
 	}
 	return f
@@ -104,7 +103,7 @@ func TestOnlyASideWithAtMostHalfIsCutOff(t *testing.T) {
 	}
 }
 
-// seatWith gives every steward a leader on the last node, and an account for each edge that shares its links.
+// seatWith gives every steward a leader on the last host, and an account for each edge that shares its links.
 func (f *fleet) seatWith(p *plan.Plan, account func(unit.NodeID) view.Standing) {
 	for id := range p.Stewards {
 		books := view.Steward{Steward: unit.StewardID(id)}
@@ -113,7 +112,7 @@ func (f *fleet) seatWith(p *plan.Plan, account func(unit.NodeID) view.Standing) 
 			e.Node = node
 			books.Edges = append(books.Edges, e)
 		}
-		f.seat(unit.NodeID(len(f.nodes)-1), books)
+		f.seat(slices.Max(p.Hosts()), books)
 	}
 }
 
@@ -125,7 +124,7 @@ func TestAWaitingEdgeIsSeenBehindManyDarkOnes(t *testing.T) {
 		for _, n := range f.nodes[:80] {
 			n.dead = true
 		}
-		f.nodes[80].edge.Ready, f.nodes[80].edge.Stage = false, recovery.Unvouched.String()
+		f.nodes[80].edge.Ready, f.nodes[80].edge.Awaited = false, p.Nodes[80].Backups
 		if text := advice(must(f.nodes[199].GetCluster(t.Context(), &v1.GetClusterRequest{}))); !strings.Contains(text, "'headroom attest e80'") {
 			t.Error(text)
 		}

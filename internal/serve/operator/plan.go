@@ -12,6 +12,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
 	"headroom/internal/core/unit"
@@ -22,9 +23,9 @@ import (
 // planBasis names the Arbiter's leader, and how often it had confirmed the plan in force. A change moves the plan's
 // version, and this moves when a command finds nothing to do, so that no abandoned proposal lands after either.
 type planBasis struct {
-	Generation unit.Generation
-	Term       unit.Term
-	Settled    uint64
+	Generation unit.Generation `pb:"1"`
+	Term       unit.Term       `pb:"2"`
+	Settled    uint64          `pb:"3"`
 }
 
 // GetPlan implements AdminService.
@@ -33,7 +34,9 @@ func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPla
 	var source heard
 	var err error
 	if r.Survey {
-		all = s.survey(ctx)
+		if all, err = s.survey(ctx); err != nil {
+			return nil, err
+		}
 		source.from = s.newest(all)
 	} else if source, err = s.sureArbiter(ctx); err != nil {
 		return nil, err
@@ -42,9 +45,9 @@ func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPla
 	if err != nil {
 		return nil, err
 	}
-	out := &v1.GetPlanResponse{Plan: wire.Marshal(p)}
+	out := &v1.GetPlanResponse{Plan: codec.Marshal(p)}
 	if !r.Survey {
-		out.Basis = wire.Marshal(source.Basis)
+		out.Basis = codec.Marshal(&source.Basis)
 	}
 	for _, h := range all {
 		if h.err != nil {
@@ -90,7 +93,11 @@ func (s *Service) arbiter(ctx context.Context) (heard, error) {
 	if err == nil {
 		return h, nil
 	}
-	if leader, ok := leaderAmong(s.survey(ctx)); ok {
+	all, unsurveyed := s.survey(ctx)
+	if unsurveyed != nil {
+		return heard{}, unsurveyed
+	}
+	if leader, ok := leaderAmong(all); ok {
 		s.leaders.Store(plan.Arbiter, leader.from)
 		return leader, nil
 	}
@@ -136,37 +143,88 @@ func (s *Service) awaitPlan(ctx context.Context, wanted func(*plan.Plan) bool) b
 	return wanted(s.node.Plan())
 }
 
+var errOlderCommand = status.Errorf(codes.InvalidArgument, "this headroom command is older than the cluster; use %s, which the edges run", view.Release)
+
 // ProposePlan implements AdminService.
 func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v1.ProposePlanResponse, error) {
-	next := new(plan.Plan)
-	if err := wire.Unmarshal(r.Plan, next); err != nil {
-		return nil, status.Errorf(codes.InvalidArgument, "the plan cannot be read: %v", err)
-	}
-	if err := next.Supported(); err != nil {
-		return nil, status.Errorf(codes.FailedPrecondition, "edge %q cannot take this plan: %v", nodeName(s.node.Plan(), s.node.Self()), err)
-	}
 	own := s.node.Plan()
-	if next.Cluster != own.Cluster || len(next.Stewards) == 0 {
-		return nil, status.Error(codes.InvalidArgument, "the plan is not one of this cluster's")
+	change, err := s.readChange(r.Change, own)
+	if err != nil {
+		return nil, err
 	}
-
 	b, err := parseBasis(r.Basis)
 	if err != nil {
 		return nil, err
 	}
 	var to heard
-	if next.Refounds(own, plan.Arbiter) {
-		to.from = s.newest(s.survey(ctx))
+	if change.To.Arbiter > own.Rank().Arbiter {
+		all, err := s.survey(ctx)
+		if err != nil {
+			return nil, err
+		}
+		to.from = s.newest(all)
 	} else if to, err = s.arbiter(ctx); err != nil {
+		return nil, err
+	}
+	current, err := s.planOf(ctx, to.from, change.From)
+	if err != nil {
+		return nil, err
+	}
+	next, err := applyChange(current, change)
+	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 4*changeTimeout)
 	defer cancel()
-	order := question{Topic: topicPropose, Plan: next, Features: plan.Features(r.SupportedFeatures), DiskLost: r.DiskLost, Basis: b, Token: tokenOf(ctx)}
+	order := question{Topic: topicPropose, Plan: next, DiskLost: r.DiskLost, Basis: b, Token: tokenOf(ctx)}
 	if _, err := s.ask(ctx, to.from, order); err != nil {
 		return nil, err
 	}
 	return &v1.ProposePlanResponse{}, nil
+}
+
+func (s *Service) readChange(encoded []byte, own *plan.Plan) (*wire.PlanChange, error) {
+	change := new(wire.PlanChange)
+	switch err := codec.Unmarshal(encoded, change); {
+	case len(encoded) == 0:
+		return nil, errOlderCommand // It has sent a whole plan.
+	case err != nil:
+		return nil, status.Errorf(codes.InvalidArgument, "the change cannot be read: %v", err)
+	case change.Head.Cluster != own.Cluster:
+		return nil, status.Error(codes.InvalidArgument, "the plan is not one of this cluster's")
+	}
+	if err := plan.SupportedFeatures.Check(change.Head.Features); err != nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "edge %q cannot take this plan: %v", nodeName(own, s.node.Self()), err)
+	}
+	return change, nil
+}
+
+// applyChange returns the plan that a command wants, which is the current one if that is so already. The change names by their
+// digests the plan that the command read and the one that it made. So a command that has missed some field changes nothing.
+func applyChange(current *plan.Plan, c *wire.PlanChange) (*plan.Plan, error) {
+	digest := func(p *plan.Plan) wire.Digest { return (&wire.NewPlan{Plan: p}).Digest() }
+	if current.Rank() != c.From {
+		made := *current
+		if made.Author = c.Head.Author; digest(&made) != c.After {
+			return nil, cameFirst(current)
+		}
+		return &made, nil
+	}
+	if digest(current) != c.Before {
+		return nil, status.Error(codes.Aborted, "the change was made from another plan than the one in force, or from only a part of it")
+	}
+	next, err := current.Apply(&c.Change, 0)
+	switch {
+	case err != nil:
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	case digest(next) != c.After:
+		return nil, status.Error(codes.InvalidArgument, "the change does not give the plan that it names")
+	}
+	return next, nil
+}
+
+func cameFirst(p *plan.Plan) error {
+	return status.Errorf(codes.Aborted, "another change to the cluster came first: version %d, by token %q", p.Version, p.Author)
 }
 
 // commit runs on the node that can adopt the plan. The node's ProposePlan is the compare-and-swap; this adds the checks
@@ -246,8 +304,8 @@ func (s *Service) checkInForce(ctx context.Context, p *plan.Plan) error {
 	}
 	wanted := *p
 	wanted.Author = now.Author
-	if !bytes.Equal(wire.Marshal(now), wire.Marshal(&wanted)) {
-		return status.Errorf(codes.Aborted, "another change to the cluster came first: version %d, by token %q", now.Version, now.Author)
+	if !bytes.Equal(codec.Marshal(now), codec.Marshal(&wanted)) {
+		return cameFirst(now)
 	}
 	return nil
 }
@@ -274,8 +332,8 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan, q question)
 	}
 	sameKind := func(was, is plan.Node) bool { return was.StewardMachine == is.StewardMachine }
 	switch {
-	case current.StrippedIn(next, q.Features), q.Features < plan.MachineFeatures && placement.Forgets(current, next):
-		return status.Errorf(codes.InvalidArgument, "this headroom command is older than the cluster; use %s, which the edges run", view.Release)
+	case next.Features < current.Features:
+		return errOlderCommand
 	case !slices.EqualFunc(current.Nodes, next.Nodes[:len(current.Nodes)], sameKind):
 		return status.Error(codes.InvalidArgument, "the plan moves a node between edges and stewards")
 	case carries(current, next):
@@ -305,10 +363,14 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan, q question)
 
 // vetFeatures lets the feature version rise only when every node says that it supports the new one.
 func (s *Service) vetFeatures(ctx context.Context, current, next *plan.Plan) error {
-	if next.Features == current.FeatureVersion() {
+	if next.Features == current.Features {
 		return nil
 	}
-	return checkSupport(current, next.Features, s.survey(ctx))
+	all, err := s.survey(ctx)
+	if err != nil {
+		return err
+	}
+	return checkSupport(current, next.Features, all)
 }
 
 func checkSupport(p *plan.Plan, wanted plan.Features, all []heard) error {

@@ -2,12 +2,15 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"headroom/internal/core/codec"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -17,7 +20,7 @@ import (
 
 type topic uint8
 
-// The topics from topicPropose on change something, and need the token of an admin or an operator.
+// The topics that obey takes change something, and need the token of an admin or an operator.
 const (
 	topicLeader    topic = iota + 1 // Do you lead Steward, and which plan have you?
 	topicBooks                      // The same, with the ledger if you do.
@@ -37,60 +40,74 @@ const (
 	topicIntact                     // Your disk has lost nothing.
 	topicPutBack                    // Your disk was put back.
 	topicLinkState                  // The links in Basis are Down, or are up.
+	topicNode                       // How are you, and what do you know of Stewards?
+	topicRelayed                    // Serve this call.
+	topicGiveUp                     // Start without the copies on Backups.
 )
 
 // question is what one node asks another on an operator's behalf.
 type question struct {
-	Topic   topic
-	Steward unit.StewardID
-	Link    unit.LinkID
-	Plan    *plan.Plan
-	Token   string
+	Topic   topic          `pb:"1"`
+	Steward unit.StewardID `pb:"2"`
+	Link    unit.LinkID    `pb:"3"`
+	Plan    *plan.Plan     `pb:"4"`
+	Token   string         `pb:"5"`
 
-	Rank         plan.Rank
-	Start        string               `cbor:",omitempty"`
-	Fences       []unit.IncarnationID `cbor:",omitempty"`
-	KeepRestored bool                 `cbor:",omitempty"`
-	NoWait       bool                 `cbor:",omitempty"`
-	DiskLost     bool                 `cbor:",omitempty"`
-	Basis        basis                `cbor:",omitzero"`
-	States       []wire.LinkState     `cbor:",omitempty"`
-	Forfeits     []lineage.LastRun    `cbor:",omitempty"`
-	Runs         []lineage.LastRun    `cbor:",omitempty"`
-	Bequests     bool                 `cbor:",omitempty"` // The reply is to have Forfeits and Runs.
-	Features     plan.Features        `cbor:",omitempty"` // The program that made Plan supports these.
-	Down         bool                 `cbor:",omitempty"`
-	Cursor       int                  `cbor:",omitempty"`
+	Stewards []unit.StewardID     `pb:"6"`
+	Relayed  *relayed             `pb:"7"`
+	Rank     plan.Rank            `pb:"8"`
+	Start    string               `pb:"9"`
+	Fences   []unit.IncarnationID `pb:"10"`
+	NoWait   bool                 `pb:"12"`
+	DiskLost bool                 `pb:"13"`
+	Basis    basis                `pb:"14"`
+	States   []wire.LinkState     `pb:"15"`
+	Forfeits []lineage.LastRun    `pb:"16"`
+	Runs     []lineage.LastRun    `pb:"17"`
+	Bequests bool                 `pb:"18"` // The reply is to have Forfeits and Runs.
+	Down     bool                 `pb:"20"`
+	Cursor   int                  `pb:"21"`
+	Backups  []unit.NodeID        `pb:"22"` // These are given up.
 }
 
 type reply struct {
-	Code    codes.Code // With Message, the answer is this error.
-	Message string
+	Code    codes.Code `pb:"1"` // With Message, the answer is this error.
+	Message string     `pb:"2"`
 
-	Rank     plan.Rank
-	Ordered  plan.Rank     // The node's replica of the Arbiter has committed this plan.
-	Features plan.Features // The highest feature version that the node supports.
-	Release  string        `cbor:",omitempty"`
-	Leading  bool
-	Hints    []unit.NodeID // These nodes may lead, or know who does.
-	Replica  *replica      // Set by a member that does not lead.
-	Books    *view.Steward
-	Edge     *view.Edge
-	Uses     view.Uses `cbor:",omitzero"`
-	Plan     *plan.Plan
-	Basis    basis             `cbor:",omitzero"`
-	Forfeits []lineage.LastRun `cbor:",omitempty"` // The node's replica knows of these, or did when it was discarded.
-	Runs     []lineage.LastRun `cbor:",omitempty"` // These are the last that it knew of each edge.
+	Rank      plan.Rank         `pb:"3"`
+	Ordered   plan.Rank         `pb:"4"` // The node's replica of the Arbiter has committed this plan.
+	Features  plan.Features     `pb:"5"` // The highest feature version that the node supports.
+	Release   string            `pb:"6"`
+	Leading   bool              `pb:"7"`
+	Sightings []sighting        `pb:"8"`
+	Answer    []byte            `pb:"9"`  // To a relayed call.
+	Replica   *replica          `pb:"10"` // Set by a member that does not lead.
+	Books     *view.Steward     `pb:"11"`
+	Edge      *view.Edge        `pb:"12"`
+	Uses      view.Uses         `pb:"13"`
+	Plan      *plan.Plan        `pb:"14"`
+	Basis     basis             `pb:"15"`
+	Forfeits  []lineage.LastRun `pb:"16"` // The node's replica knows of these, or did when it was discarded.
+	Runs      []lineage.LastRun `pb:"17"` // These are the last that it knew of each edge.
+}
+
+// sighting is what a node knows of one steward.
+type sighting struct {
+	Steward unit.StewardID `pb:"1"`
+	Leading bool           `pb:"2"`
+	Hints   []unit.NodeID  `pb:"3"` // These nodes may lead, or know who does.
+	Replica *replica       `pb:"4"` // Set by a member.
 }
 
 // replica is what a member that does not lead says of itself.
 type replica struct {
-	Generation   unit.Generation
-	Roster       uint64
-	Voters       []unit.NodeID
-	Waiting      bool             // It has rebooted, and takes no part until it has heard from more members.
-	Needs, Holds uint64           // As in view.Steward.
-	States       []wire.LinkState `cbor:",omitempty"`
+	Generation unit.Generation  `pb:"1"`
+	Roster     uint64           `pb:"2"`
+	Voters     []unit.NodeID    `pb:"3"`
+	Waiting    bool             `pb:"4"` // It has rebooted, and takes no part until it has heard from more members.
+	Needs      uint64           `pb:"5"`
+	Holds      uint64           `pb:"6"` // As in view.Steward.
+	States     []wire.LinkState `pb:"7"`
 }
 
 // after reports whether r knows the members as of a later time than other does.
@@ -102,18 +119,58 @@ func (s *Service) ask(ctx context.Context, to unit.NodeID, q question) (reply, e
 		return s.answer(ctx, q)
 	}
 	var r reply
-	b, err := s.node.Call(ctx, to, wire.Marshal(q))
+	b, err := s.node.Call(ctx, to, codec.Marshal(&q))
 	if err == nil {
 		s.Pause()
-		err = wire.Unmarshal(b, &r)
+		err = q.readReply(b, &r)
 	}
 	if err != nil {
-		return r, status.Errorf(codes.Unavailable, "edge %q does not answer: %v", nodeName(s.node.Plan(), to), err)
+		return r, unanswered{nodeName(s.node.Plan(), to), err}
 	}
 	if r.Code == codes.OK && !r.answers(q) {
 		return r, status.Errorf(codes.Internal, "edge %q sent an incomplete reply", nodeName(s.node.Plan(), to))
 	}
 	return r, status.Error(r.Code, r.Message)
+}
+
+// readReply passes over what a later release has added, except in a plan, from which a command makes the next.
+func (q question) readReply(encoded []byte, r *reply) error {
+	if q.Topic == topicPlan {
+		return codec.Unmarshal(encoded, r)
+	}
+	return codec.Skim(encoded, r)
+}
+
+// SentTypes lists what this service sends to other nodes and to commands.
+func SentTypes() []any { return []any{new(question), new(reply), new(basis), new(view.Uses)} }
+
+// unanswered is the failure of a question to reach a node, or of its reply to come back.
+type unanswered struct {
+	node  string
+	cause error
+}
+
+func (u unanswered) Error() string {
+	return fmt.Sprintf("edge %q does not answer: %v", u.node, u.cause)
+}
+func (u unanswered) Unwrap() error              { return u.cause }
+func (u unanswered) GRPCStatus() *status.Status { return status.New(codes.Unavailable, u.Error()) }
+
+// askWithin gives a node some time to answer, and gives it that again if it was spent waiting for a name server.
+func (s *Service) askWithin(ctx context.Context, patience time.Duration, to unit.NodeID, q question) (reply, error) {
+	attempt := func() (reply, error) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return s.ask(ctx, to, q)
+	}
+	r, err := attempt()
+	if nodes := s.node.Plan().Nodes; errors.Is(err, context.DeadlineExceeded) && int(to) < len(nodes) {
+		began := time.Now()
+		if s.awaitNames(ctx, nodes[to].PeerAddr); time.Since(began) > waveDelay {
+			return attempt()
+		}
+	}
+	return r, err
 }
 
 // answers reports whether r has the part that q asks for.
@@ -123,7 +180,7 @@ func (r *reply) answers(q question) bool {
 		return !r.Leading || r.Books != nil
 	case topicSureBooks:
 		return r.Books != nil
-	case topicEdge:
+	case topicEdge, topicNode:
 		return r.Edge != nil
 	case topicPlan:
 		return r.Plan != nil
@@ -135,7 +192,7 @@ func (r *reply) answers(q question) bool {
 // ServePeer answers another node's question.
 func (s *Service) ServePeer(ctx context.Context, encoded []byte) ([]byte, error) {
 	var q question
-	if err := wire.Unmarshal(encoded, &q); err != nil {
+	if err := codec.Unmarshal(encoded, &q); err != nil {
 		return nil, fmt.Errorf("reading a peer's question: %w", err)
 	}
 	r, err := s.answer(ctx, q)
@@ -143,13 +200,17 @@ func (s *Service) ServePeer(ctx context.Context, encoded []byte) ([]byte, error)
 		r = reply{Code: status.Code(err), Message: status.Convert(err).Message()}
 	}
 	s.Pause()
-	return wire.Marshal(r), nil
+	return codec.Marshal(&r), nil
 }
 
 func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 	switch q.Topic {
 	case topicLeader, topicBooks, topicLink:
 		return s.aboutSteward(q), nil
+	case topicNode:
+		return s.aboutNode(q.Stewards), nil
+	case topicRelayed:
+		return s.serveRelayed(ctx, q)
 	case topicSure, topicSureBooks:
 		return s.aboutStewardSurely(ctx, q)
 	case topicLinkBasis:
@@ -196,7 +257,7 @@ func (s *Service) obey(ctx context.Context, q question, author string) error {
 		return s.forfeit(ctx, q, author)
 	case topicLinkState:
 		return s.setLinkState(ctx, q, author)
-	case topicIntact, topicPutBack:
+	case topicIntact, topicPutBack, topicGiveUp:
 		return s.attestOwnDisk(ctx, q, author)
 	default:
 		return status.Errorf(codes.Unimplemented, "unknown question %d", q.Topic)
@@ -241,7 +302,8 @@ func (s *Service) aboutSteward(q question) reply {
 	})
 	r.Leading, r.Ordered = hosted && books.Leading, books.Ordered
 	if hosted && !r.Leading {
-		r.Replica = &replica{books.Generation, books.Roster, slices.Clone(books.Voters), len(books.WaitsFor) > 0, books.Needs, books.Holds, states}
+		r.Replica = replicaOf(&books)
+		r.Replica.States = states
 	}
 	switch {
 	case r.Leading && q.Topic == topicBooks:
@@ -250,16 +312,50 @@ func (s *Service) aboutSteward(q question) reply {
 		books.Edges = slices.DeleteFunc(books.Edges, func(e view.Standing) bool { return len(e.Condition.Refused) == 0 })
 		books.Links = slices.DeleteFunc(books.Links, func(l view.Link) bool { return l.Link != q.Link })
 		r.Books = &books
-	case r.Leading:
-	case hosted && books.HasLeader:
-		r.Hints = []unit.NodeID{books.Leader}
-	default:
-		r.Hints = slices.Clone(books.Voters)
-		for _, account := range s.edge().Accounts {
-			if account.Steward == q.Steward {
-				r.Hints = append(r.Hints, account.Leader)
-			}
+	}
+	return r
+}
+
+func replicaOf(books *view.Steward) *replica {
+	return &replica{Generation: books.Generation, Roster: books.Roster, Voters: books.Voters, Waiting: len(books.WaitsFor) > 0, Needs: books.Needs, Holds: books.Holds}
+}
+
+// aboutNode leaves out the edge's shares, since one search keeps the replies of hundreds of nodes.
+func (s *Service) aboutNode(stewards []unit.StewardID) reply {
+	edge := s.edge()
+	r := reply{Rank: s.node.Plan().Rank(), Release: view.Release, Edge: &edge}
+	var hosted []unit.StewardID
+	s.node.Do(func(c Core) { hosted = c.Hosted() })
+	for _, id := range hosted {
+		if slices.Contains(stewards, id) {
+			r.Sightings = append(r.Sightings, s.sightOwn(id))
+		}
+	}
+	edge.Accounts = slices.Clone(edge.Accounts)
+	for i := range edge.Accounts {
+		account := &edge.Accounts[i]
+		account.Links, account.Limits = nil, nil
+		if slices.Contains(stewards, account.Steward) {
+			r.Sightings = append(r.Sightings, sighting{Steward: account.Steward, Hints: []unit.NodeID{account.Leader}})
 		}
 	}
 	return r
+}
+
+func (s *Service) sightOwn(id unit.StewardID) sighting {
+	var (
+		books  view.Steward
+		hosted bool
+	)
+	s.Pause()
+	s.node.Do(func(c Core) { books, hosted = c.Steward(id, false) })
+	switch {
+	case !hosted:
+		return sighting{Steward: id}
+	case books.Leading:
+		return sighting{Steward: id, Replica: replicaOf(&books), Leading: true}
+	case books.HasLeader:
+		return sighting{Steward: id, Replica: replicaOf(&books), Hints: append([]unit.NodeID{books.Leader}, books.Voters...)}
+	}
+	return sighting{Steward: id, Replica: replicaOf(&books), Hints: books.Voters}
 }

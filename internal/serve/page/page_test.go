@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -74,14 +75,14 @@ onload = async () => {
 };
 </script>`
 
-// serve answers GetCluster with what look makes of the request and its number, and GetLink with two holders.
+// serve answers GetCluster with what look makes of the request and its number, and GetLink with 25 holders.
 func serve(look func(r *v1.GetClusterRequest, n int) *v1.GetClusterResponse) http.HandlerFunc {
 	var looks atomic.Int64
 	return func(w http.ResponseWriter, r *http.Request) {
-		var answer proto.Message = &v1.GetLinkResponse{Link: &v1.Link{}, Holders: []*v1.Holder{
+		var answer proto.Message = &v1.GetLinkResponse{Link: &v1.Link{}, Holders: append([]*v1.Holder{
 			{Edge: "a", QuotaKbps: 9e3, ReservedKbps: 8e3, Health: v1.Health_HEALTH_OK},
 			{Edge: markup, QuotaKbps: 5e3, Health: v1.Health_HEALTH_SILENT},
-		}}
+		}, slices.Repeat([]*v1.Holder{{Edge: "idle", Health: v1.Health_HEALTH_OK}}, 23)...)}
 		if r.URL.Path == v1.StatusService_GetCluster_FullMethodName {
 			request := new(v1.GetClusterRequest)
 			body, _ := io.ReadAll(r.Body)
@@ -119,7 +120,7 @@ func bigCluster() *v1.GetClusterResponse {
 	}
 	c.Edges[7].Id, c.Edges[7].Region, c.Edges[7].Rejects = markup, markup, c.Rejects
 	c.Edges[7].Health, c.Edges[250].Health, c.Edges[600].Health = v1.Health_HEALTH_SILENT, v1.Health_HEALTH_FENCED, v1.Health_HEALTH_DRAINING
-	c.Edges[250].Fenced = true
+	c.Edges[251].Health, c.Edges[251].AdmitsNothing = v1.Health_HEALTH_FENCED, true
 	for i := range 30 {
 		reserved, slack := float64(380-5*i)*1e6, float64(random.IntN(8+2*i))*1e6
 		c.Links = append(c.Links, &v1.Link{
@@ -144,10 +145,10 @@ func TestShowsAThousandEdgesAndKeepsNamesAsText(t *testing.T) {
 
 	const escaped = "&lt;img src=x onerror=alert(1)&gt;"
 	wantAll(t, strings.ReplaceAll(document, ` class="figure"`, ""),
-		"1,000 edges, 5,000 links, 2 stewards on 1 machine", "997 ok", "1 silent", "1 fenced", "<td>machine-1</td>", "1 problem to mend",
+		"1,000 edges, 5,000 links, 2 stewards on 1 machine", "996 ok", "1 silent", "1 fenced", "1 admits-nothing", "<td>machine-1</td>", "1 problem to mend",
 		escaped+"</button>", `class="frozen" style="width: 22.5%;"`, "<td>75.0%</td><td>22.5%</td>", "90 Gbps on 1 link", "Showing 30 of 5,000 links",
 		"<td>Link full</td><td>12,345</td>", "Silent: "+escaped+".</strong> Power it up.", "<td>lowered</td><td>25 Gbps</td><td>141.0%</td>")
-	if tiles := strings.Count(document, `<i class="ok" title=`); tiles != 997 {
+	if tiles := strings.Count(document, `<i class="ok" title=`); tiles != 996 {
 		t.Errorf("%d tiles are ok", tiles)
 	}
 	if strings.Contains(document, `<img src="x"`) {
@@ -175,13 +176,46 @@ func TestAnIdleNetworkIsHealthyAndItsBarsAreEmpty(t *testing.T) {
 	wantAll(t, document, "Healthy:", `<div class="bar free"><i class="reserved" style="width: 0%;"></i><i class="frozen" style="width: 0%;"></i></div>`)
 }
 
-func TestACutOffNodeShowsOnlyThatAndLinksToOthers(t *testing.T) {
-	document := render(t, serve(func(*v1.GetClusterRequest, int) *v1.GetClusterResponse {
+func halfUnreached(refuses bool) http.HandlerFunc {
+	return serve(func(r *v1.GetClusterRequest, _ int) *v1.GetClusterResponse {
 		c := smallCluster()
-		c.CutOff, c.Unreached = true, []*v1.Address{{Id: "b", Url: "https://b.example:7101"}}
+		if r.UnreachedAreDown {
+			c.Problems = []*v1.Problem{{Text: "These edges are silent: b.", Critical: true}}
+		} else {
+			c.CutOff, c.Unreached = true, []*v1.Address{{Id: "b", Url: "https://b.example:7101", Refuses: refuses}}
+		}
 		return c
-	}), "")
-	wantAll(t, document, "This node, a, is cut off", `<a href="https://b.example:7101/">b</a>`, `<main id="cluster" hidden`)
+	})
+}
+
+func TestANodeThatMayBeCutOffShowsItsLinksButJudgesNoNode(t *testing.T) {
+	wantAll(t, render(t, halfUnreached(false), ""),
+		"Either it is cut off, or they are down", `<a href="https://b.example:7101/">b</a>`, `<main id="cluster">`, "idle</button>", `<div id="nodes" hidden`)
+}
+
+func TestNodesThatRefuseConnectionsAreShownAsDead(t *testing.T) {
+	wantAll(t, render(t, halfUnreached(true), ""), "These edges are silent: b.", "taken to be stopped", `aria-label="Other nodes"></nav>`, `<div id="nodes">`)
+}
+
+func TestEveryRefusalAndHolderCanBeSeenAndTheKeyboardKeepsItsPlace(t *testing.T) {
+	document := render(t, serve(func(_ *v1.GetClusterRequest, n int) *v1.GetClusterResponse {
+		c := bigCluster()
+		c.Edges, c.MostRefused = c.Edges[990:], slices.Clone(c.Links)
+		c.Links[29].RefusedKbps, c.Links[29].Down = 7e3, true
+		if n%2 == 0 {
+			slices.Reverse(c.Links)
+		}
+		return c
+	}), `const link = () => page.querySelector("button[value=link-29]");
+		link().focus();
+		link().click();
+		await sleep(4);
+		const kept = page.activeElement === link();
+		byId("all-holders")?.click();
+		await sleep(1);
+		return ["focus " + kept, link().closest("tr").textContent, link().nextSibling.className,
+			byId("refused").rows.length + " refuse", page.querySelector(".holders table").rows.length - 1 + " hold"].join("|")`)
+	wantAll(t, document, "focus true|", "7 Mbps|bar down|", "|30 refuse|", "|25 hold")
 }
 
 func TestOnAPhoneALinkIsFoundAndOpenedAndACommandStaysSelected(t *testing.T) {

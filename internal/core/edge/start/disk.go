@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/disk"
 	"headroom/internal/core/edge/record"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
@@ -14,7 +15,6 @@ import (
 // Disk is all that a start knows of its disk before it hears from any other node.
 type Disk struct {
 	disk.Binding
-	Trusted bool // The plan says that it never goes back in place.
 
 	Damaged  bool // The log was unreadable.
 	Littered bool // It has frames of another log, which a start did not finish saving.
@@ -73,7 +73,7 @@ func (d *Disk) resumes(own *record.State) bool {
 }
 
 // judge gives the verdict on the disk's own log, as far as no witness objects.
-func (d *Disk) judge(own *record.State) Verdict {
+func (d *Disk) judge(own *record.State, trusted bool) Verdict {
 	empty := len(own.Lineage) == 0
 	switch {
 	case d.refutation().Why != "":
@@ -94,8 +94,15 @@ func (d *Disk) judge(own *record.State) Verdict {
 		return Verdict{view.BoundDisk, "an operator attested that the disk has lost nothing"}
 	case !d.Stayed():
 		return Verdict{view.Broke, "the last run did not stop cleanly, and " + cmp.Or(d.Why, "the data folder is a copy")}
-	case d.Trusted:
+	case own.Trusted && trusted:
 		return Verdict{view.BoundDisk, "the last run did not stop cleanly, but the disk is trusted"}
 	}
 	return Verdict{view.Broke, "the last run did not stop cleanly, the boot mark is gone, and the disk is not trusted"}
+}
+
+// outdatesMark reports whether a run has begun from the log since the boot mark was last kept, as with another folder for
+// the mark. The log then differs from the mark because it is newer.
+func (d *Disk) outdatesMark(runs lineage.Lineage) bool {
+	last := d.Last.Mark
+	return d.Log == trail.Contradicts && last.Pos > 0 && !runs.Lacks(last) && runs.Head().Run != last.Run
 }

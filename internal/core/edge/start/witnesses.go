@@ -1,6 +1,7 @@
 package start
 
 import (
+	"fmt"
 	"slices"
 
 	"headroom/internal/core/backup"
@@ -24,9 +25,9 @@ func Testimony(message wire.Message) unit.Mark {
 		heard.Pos = max(heard.Pos, m.Heard)
 		return heard
 	case *wire.Receipt:
-		return m.Has
+		return m.Heard
 	case *wire.FormerCopy:
-		return m.Has
+		return m.Heard
 	}
 	return unit.Mark{}
 }
@@ -79,20 +80,13 @@ func (w *witnesses) SetPlan(p *plan.Plan) {
 		w.home = w.meet(home)
 	}
 	for i := range p.Links {
-		if l := &p.Links[i]; MayHold(l, w.self) {
+		if l := &p.Links[i]; contact.MayHold(l, w.self) {
 			w.meet(l.Steward)
 		}
 	}
 	if w.search != nil {
 		w.search.SetPlan(p)
 	}
-}
-
-// MayHold reports whether an edge has a path over a link, or once had one.
-func MayHold(l *plan.Link, edge unit.NodeID) bool {
-	_, sharer := slices.BinarySearch(l.Sharers, edge)
-	_, former := slices.BinarySearch(l.Former, edge)
-	return sharer || former
 }
 
 func (w *witnesses) meet(id unit.StewardID) *steward {
@@ -154,7 +148,7 @@ func (w *witnesses) hearRegister(now unit.Mono, from unit.NodeID, m *wire.Regist
 	switch {
 	case w.register != nil, w.home == nil, m.Group != w.home.Group:
 	case m.Newest.ID == run:
-		w.register, w.search, w.waitUntil = m, backup.NewSearch(w.env, w.plan, m), now.Add(witnessWait)
+		w.register, w.search, w.waitUntil = m, backup.NewSearch(w.env, w.plan, m), max(w.waitUntil, now.Add(leastWait))
 	case m.Newest.Number > w.seen:
 		w.home.Follow(from, m.Term, m.Voters)
 		w.seen = m.Newest.Number
@@ -191,7 +185,7 @@ func (w *witnesses) unheard(s *steward) bool { return s != w.home && s.said.Stan
 
 // heardEnough reports whether every witness has spoken, or has had its time to.
 func (w *witnesses) heardEnough() bool {
-	if w.now >= w.waitUntil {
+	if w.search == nil || w.now >= w.waitUntil {
 		return true
 	}
 	_, all := w.search.Witnesses()
@@ -222,4 +216,12 @@ func (w *witnesses) backups() backup.List {
 		return backup.List{}
 	}
 	return w.search.List()
+}
+
+// name allows for a backup that joined in a later plan than this one.
+func (w *witnesses) name(node unit.NodeID) string {
+	if int(node) >= len(w.plan.Nodes) {
+		return fmt.Sprint("number ", node)
+	}
+	return w.plan.Nodes[node].Name
 }

@@ -155,7 +155,13 @@ func (r *reservation) end(o *op) {
 
 // absent handles an answer that says the id is not live.
 func (c *Checker) absent(o *op, r *reservation) {
-	c.denied(o, r, "reads as ended")
+	c.gone(o, r)
+	c.checkDenial(o, r, "reads as ended")
+}
+
+// gone handles an answer that says the id is not live in the edge's own log.
+func (c *Checker) gone(o *op, r *reservation) {
+	c.missing(o, r, "reads as ended")
 	if r.claim != nil && r.claim.first < o.order {
 		r.released = r.released || r.mayBe(call.Release, o.order)
 		r.end(o)
@@ -321,7 +327,7 @@ func (c *Checker) record(o *op, r *reservation, routes [][]unit.LinkID, got *cal
 	}
 	k := r.claim
 	if !got.Unconfirmed {
-		r.unvouched, k.confirmedBy = false, o.ticket
+		r.unvouched, r.kept, k.confirmedBy = false, false, o.ticket
 	}
 	if got.Expires != k.expires {
 		c.recountAt(r, got.Expires)
@@ -329,7 +335,6 @@ func (c *Checker) record(o *op, r *reservation, routes [][]unit.LinkID, got *cal
 	k.charge, k.path, k.owner = charge{route, got.Rate, got.Class, got.Group}, got.Path, got.Owner
 	k.routes, k.names, k.revision = routes, slices.Clone(got.Links), got.Revision
 	k.expires, k.latest, k.ticket, k.plan = got.Expires, o.order, o.ticket, o.takenUnder
-	k.noteGrant()
 	if len(routes) > 1 && !slices.Contains(c.unclear, r) {
 		c.unclear = append(c.unclear, r)
 	}

@@ -5,6 +5,7 @@ package check
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -82,7 +83,7 @@ type edge struct {
 	held         map[*plan.Plan]call.Ticket // what that was when each plan was last seen
 	runs         map[unit.RunID]run
 	newest       unit.RunNumber               // the highest of those
-	closed       map[unit.RunID]*incarnation  // the runs that have begun a clean stop
+	closed       map[unit.RunID]*closing      // the runs that have begun a clean stop
 	registered   map[unit.RunID]bool          // the runs that home has checked in
 	machines     map[*world.Machine]unit.Time // when a process was last seen on each
 	crashes      int
@@ -103,6 +104,7 @@ type process struct {
 	listing     *listing
 	answered    turn       // the latest that has had an answer which rests on the log
 	saved       *unit.Mark // see savedBy
+	run         unit.RunID // the last that it has shown
 	outrun      unit.RunID // see HeardOfRun
 	needs       []need     // see checkConfirmed
 }
@@ -139,7 +141,7 @@ func (c *Checker) edge(id unit.NodeID) *edge {
 	for int(id) >= len(c.edges) {
 		e := &edge{
 			id: unit.NodeID(len(c.edges)), routes: map[string][]pastRoute{}, held: map[*plan.Plan]call.Ticket{},
-			sequences: map[uint64]call.Event{}, origins: map[revisionOf]*origin{}, closed: map[unit.RunID]*incarnation{},
+			sequences: map[uint64]call.Event{}, origins: map[revisionOf]*origin{}, closed: map[unit.RunID]*closing{},
 			runs: map[unit.RunID]run{}, registered: map[unit.RunID]bool{}, machines: map[*world.Machine]unit.Time{},
 		}
 		c.edges = append(c.edges, e)
@@ -170,12 +172,16 @@ func (c *Checker) process(m *world.Machine) *process {
 func (c *Checker) observe(m *world.Machine, n Node) *process {
 	c.followPlan(m.ID, n.Plan())
 	p := c.process(m)
+	before := p.view.Written
 	p.node, p.view = n, n.Edge()
 	c.notePlan(p.edge, p.readPlan().Version)
-	if p.saved != nil {
-		*p.saved, p.saved = p.view.Saved, nil
+	if p.view.Written.Run == before.Run {
+		p.noteSaved(p.view.Saved)
+		c.checkNeeds(p)
+	} else { // The run has ended in this step, and nothing shows how far it got.
+		before.Pos, p.needs = math.MaxUint64, nil
+		p.noteSaved(before)
 	}
-	c.checkNeeds(p)
 	c.follow(p)
 	c.followRun(p)
 	c.checkExit(p)
@@ -199,7 +205,7 @@ func (p *process) readPlan() *plan.Plan {
 func (c *Checker) Stepped(m *world.Machine, n Node) {
 	p := c.observe(m, n)
 	if c.checkStopped(p); p.closed() {
-		p.edge.closed[p.view.Saved.Run] = p.incarnation
+		p.edge.closed[p.view.Saved.Run] = &closing{p.incarnation, p.incarnation.lastExpiry(func(unit.LinkID) bool { return true })}
 	}
 	for _, s := range n.Hosted() {
 		c.readLedger(p, n, s)

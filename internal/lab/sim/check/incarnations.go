@@ -56,11 +56,17 @@ func (e *edge) named(name unit.IncarnationID) *incarnation {
 // follow moves a process to the record of the incarnation that it declares.
 func (c *Checker) follow(p *process) {
 	name := p.view.Written.Incarnation
-	if !p.decided() || name == p.incarnation.name {
+	if name == p.incarnation.name {
+		return
+	}
+	if !p.decided() { // Its run has ended.
+		p.incarnation = newIncarnation(p.edge)
 		return
 	}
 	if p.incarnation = p.edge.named(name); p.incarnation == nil {
 		p.incarnation = c.begin(p)
+	} else if p.broke() {
+		c.Fail(HiddenLoss, "%v breaks, and takes the name that an earlier incarnation has", p.machine)
 	}
 	for _, o := range c.ops { // A request that is waiting may be decided by the new incarnation.
 		if o != nil && o.process == p && o.decided == 0 && o.about != nil {
@@ -115,6 +121,12 @@ func (p *process) savedBy() *unit.Mark {
 	return p.saved
 }
 
+func (p *process) noteSaved(to unit.Mark) {
+	if p.saved != nil {
+		*p.saved, p.saved = to, nil
+	}
+}
+
 // holds reports whether the log that the incarnation took reaches a point.
 func (in *incarnation) holds(saved *unit.Mark) bool { return saved.Compare(in.from) <= 0 }
 
@@ -141,9 +153,11 @@ func (c *Checker) restore(r, old *reservation) {
 		left.refused, left.endedNamed = false, i < len(last.open) && o.endedNamed && r.in.holds(o.saved)
 		c.offer(&left, r)
 	}
+	r.versions = []version{{r.clone(), new(unit.Mark), len(r.changes)}}
 	if r.touched = false; r.claim != nil {
 		c.Counts.Restored++
 		c.recountAt(r, r.claim.expires)
+		c.passOn(old, r)
 	}
 	if slices.ContainsFunc(old.changes, func(o *op) bool { return o.saved != nil && !o.void && r.in.undoes(o.after) }) {
 		c.Counts.Undone++

@@ -22,9 +22,9 @@ func (c *Checker) Attested(m *world.Machine, fences []unit.IncarnationID) {
 			continue
 		}
 		for _, old := range in.order {
-			if r := present.ids[old.id]; r != nil && r.unvouched && r.sameAs(old) && old.claim.counted.rate > 0 {
+			if r := present.ids[old.id]; r != nil && r.unvouched && r.sameAs(old) {
 				c.Counts.Kept++
-				r.unvouched = false
+				r.unvouched, r.kept = false, true
 				c.recount(r)
 			}
 			old.unvouched = true
@@ -33,10 +33,19 @@ func (c *Checker) Attested(m *world.Machine, fences []unit.IncarnationID) {
 	}
 }
 
-// sameAs reports whether two records surely have an id live on the same terms.
+// passOn has a restored record count in place of one that was only kept. The log that has the reservation also has the operator's word.
+func (c *Checker) passOn(old, r *reservation) {
+	if old.kept && !old.unvouched {
+		old.unvouched, r.unvouched, r.kept = true, !r.sameAs(old), true
+		c.recount(old)
+		c.recount(r)
+	}
+}
+
+// sameAs reports whether a record surely has an id live on the terms with which another counts it.
 func (r *reservation) sameAs(other *reservation) bool {
 	a, b := r.claim, other.claim
-	if a == nil || b == nil || len(r.open)+len(other.open) > 0 || r.ended != nil {
+	if a == nil || b == nil || len(r.open)+len(other.open) > 0 || r.ended != nil || b.counted.rate == 0 {
 		return false
 	}
 	return a.rate == b.rate && a.expires == b.expires && a.group == b.group && a.path == b.path && sameLinks(a.route, b.route)

@@ -32,18 +32,21 @@ func trusts(p *plan.Plan, m *world.Machine) bool {
 
 func (c *Cluster) watchStop(m *world.Machine) {
 	switch {
+	case c.Check.View(m).Verdict == view.Undecided: // It leaves the log as it was.
 	case !m.Stopping():
+		c.endings[m] = unclosed
 	case NodeOn(m).Stopped() && m.Disk.Unsynced(EdgeLog) == 0 && !m.Holding():
 		c.endings[m] = closed
 	case m.Disk.Health() != world.Healthy:
 		c.endings[m] = stalled
+	default:
+		c.endings[m] = unclosed
 	}
 }
 
 func (c *Cluster) crashed(m *world.Machine) {
 	if c.Check.View(m).Stage == view.Closed && c.endings[m] == stalled {
 		c.UnsavedCloses++
-		c.Check.ExcuseOn(m)
 	}
 	c.Check.Crashed(m)
 	if next, err := m.Rehearse(); err == nil { // A start that fails is reported when it is really tried.
@@ -64,7 +67,6 @@ func (c *Cluster) starting(m *world.Machine) {
 	if found := m.Disk.Binding(); found.Origin == disk.PutBack || !found.Stayed() && c.endings[m] != closed {
 		c.Check.ExcuseOn(m)
 	}
-	delete(c.endings, m)
 	c.Check.Forget(m)
 }
 
@@ -88,8 +90,10 @@ func (c *Cluster) LostMark(m *world.Machine) {
 
 // Replace gives a node to a new machine with an empty disk. The old machine goes on as it was.
 func (c *Cluster) Replace(id unit.NodeID) *world.Machine {
-	c.Originals = append(c.Originals, c.Machines[id])
-	m := c.World.Replace(c.Machines[id])
+	old := c.Machines[id]
+	m := c.World.Replace(old)
+	c.Originals = append(c.Originals, old)
+	c.Check.ExcuseOn(old)
 	c.Check.ExcuseOn(m)
 	return m
 }

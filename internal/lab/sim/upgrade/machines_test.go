@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"headroom/internal/core/call"
@@ -64,6 +65,9 @@ func TestAnEdgeInDoubtKeepsWhatItHasRestored(t *testing.T) {
 	for _, folders := range []string{"36f29d99-doubt", "36f29d99-unread"} {
 		t.Run(folders, func(t *testing.T) {
 			c := unpack(t, folders)
+			if strings.Contains(c.said.String(), "backups=[e2]") != (folders == "36f29d99-unread") {
+				t.Errorf("the conversion said %q", &c.said)
+			}
 			c.restart((*world.Machine).PowerOff)
 			c.expectListed(0, true)
 			c.expectEvents(0)
@@ -72,5 +76,19 @@ func TestAnEdgeInDoubtKeepsWhatItHasRestored(t *testing.T) {
 				t.Errorf("e0 has the fences %+v", fences)
 			}
 		})
+	}
+}
+
+// In 36f29d99-restoring, e0 lost power on a disk that is not trusted, and e1 lost its disk. The others were stopped
+// cleanly. Each of the two was then started alone, and stopped before it had heard from any backup.
+func TestAStartThatWasStillRestoringBreaksAfterTheUpgrade(t *testing.T) {
+	c := unpack(t, "36f29d99-restoring")
+	c.restart((*world.Machine).PowerOff)
+	for id, broke := range []bool{true, true, false} {
+		c.expectListed(unit.NodeID(id), broke)
+		c.expectEvents(unit.NodeID(id))
+		if fences := c.node(unit.NodeID(id)).Edge().Fences; (len(fences) == 1) != broke {
+			t.Errorf("e%d has the fences %+v", id, fences)
+		}
 	}
 }
