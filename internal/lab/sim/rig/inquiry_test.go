@@ -217,7 +217,10 @@ func TestAReplacedEdgeTakesTheWordOfOneThatHasServedAfterARefounding(t *testing.
 		s.Start(holder)
 		s.Run(3 * time.Second)
 		s.refound(plan.Arbiter, lost...)
-		s.within(10*time.Second, "the holder is ready", s.ready(holder))
+		s.within(10*time.Second, "the holder is ready", func() bool {
+			s.Machines[holder].Do(func() { s.Node(holder).GiveUpBackups(lost) })
+			return s.ready(holder)()
+		})
 	})
 }
 

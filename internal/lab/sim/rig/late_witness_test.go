@@ -26,7 +26,7 @@ func (s *stage) lag(member unit.NodeID) {
 }
 
 // grantsTwiceBesideLateCopies puts the holder back with the members, but for one that lags if there are several.
-// Only the copies of the holder's log then remember its grant, and are made late.
+// Only the holder's backups then remember its grant, and their copies are made late.
 func (s *stage) grantsTwiceBesideLateCopies(makeLate func(*stage)) bool {
 	back := append(s.Plan().Hosts(), holder)
 	if keeper := s.Plan().Nodes[holder].Backups[1]; len(s.Plan().Hosts()) > 1 {
@@ -62,7 +62,7 @@ func slowLine(bytesPerSecond int) func(*stage) {
 	return func(s *stage) { s.Net.Blocked, s.Machines[holder].In.BytesPerSecond = nil, bytesPerSecond }
 }
 
-func expectCopiesAreRead(t *testing.T, makeLate func(*stage)) {
+func expectBackupsBearWitness(t *testing.T, makeLate func(*stage)) {
 	t.Parallel()
 	for name, machines := range map[string]int{"one member": 1, "a member lags": 3} {
 		t.Run(name, func(t *testing.T) {
@@ -75,28 +75,19 @@ func expectCopiesAreRead(t *testing.T, makeLate func(*stage)) {
 	}
 }
 
-func TestAnEdgeThatIsPutBackReadsItsBackupsBeforeItBearsWitness(t *testing.T) {
-	expectCopiesAreRead(t, darkBackups(100*time.Millisecond))
+func TestTheBackupsOfAnEdgeThatIsPutBackBearWitnessForIt(t *testing.T) {
+	expectBackupsBearWitness(t, darkBackups(3*time.Second))
 }
 
-func TestAnEdgeThatIsPutBackFinishesReadingASlowCopyBeforeItBearsWitness(t *testing.T) {
-	expectCopiesAreRead(t, slowLine(60_000))
+func TestBackupsBearWitnessHoweverSlowlyTheirEdgeReadsItsCopy(t *testing.T) {
+	expectBackupsBearWitness(t, slowLine(12_000))
 }
 
-func TestAnEdgeThatIsPutBackReadsOneBackupAlthoughTheOtherIsASilentMember(t *testing.T) {
+func TestOneBackupBearsWitnessAlthoughTheOtherIsASilentMember(t *testing.T) {
 	forgetful(t, 5, func(s *stage) {
 		s.cutPower(s.Plan().Nodes[holder].Backups[:1])
 		if s.grantsTwiceBesideLateCopies(darkBackups(500 * time.Millisecond)) {
 			s.failf(check.Overbooked, "the link is granted twice")
 		}
 	})
-}
-
-// To the holder and the member, this is a power loss while the holder's backups are dark.
-func TestKnownIssueAnEdgeThatIsPutBackAndHearsNoBackupForASecondBearsFalseWitness(t *testing.T) {
-	knownIssue(t, oneLinkWith(1), func(s *stage) bool { return s.grantsTwiceBesideLateCopies(darkBackups(3 * time.Second)) })
-}
-
-func TestKnownIssueAnEdgeThatIsPutBackAndReadsACopyForOverFiveSecondsBearsFalseWitness(t *testing.T) {
-	knownIssue(t, oneLinkWith(1), func(s *stage) bool { return s.grantsTwiceBesideLateCopies(slowLine(12_000)) })
 }

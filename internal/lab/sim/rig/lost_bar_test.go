@@ -32,7 +32,7 @@ func cutOffWithTheOriginal(from, to unit.NodeID, _ wire.Message) bool {
 	return to == holder && from <= rival+1 && from != holder
 }
 
-// loseTheBar has the holder start on a disk from before the bar, or on an empty one.
+// loseTheBar has the holder start on a disk from before the bar, or on an empty one. It can read its copies, so only a bar holds it up.
 func (s *stage) loseTheBar(wiped bool, blocked func(from, to unit.NodeID, m wire.Message) bool) {
 	s.Run(backupLimit)
 	putBack := s.snapshot(holder)
@@ -42,7 +42,9 @@ func (s *stage) loseTheBar(wiped bool, blocked func(from, to unit.NodeID, m wire
 	if putBack(); wiped {
 		s.Machines[holder].Disk.Wipe()
 	}
-	s.stopBackups(blocked)
+	s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		return m.Class() != wire.ClassBackup && blocked(from, to, m)
+	}
 	s.Start(holder)
 	original.Resume()
 }
@@ -178,10 +180,10 @@ func TestACanvassFindsANodeThatWasWipedAfterItAnswered(t *testing.T) {
 		clone.Shuns = s.Others()
 		s.snapshot(holder)()
 		s.Machines[holder].Disk.Wipe()
-		s.stopBackups(nothing)
+		s.Net.Blocked = nil
 		s.Start(holder)
 		original.Resume()
-		s.within(10*time.Second, "the original serves the holder", func() bool { return s.Node(holder).Edge().Accounts[0].CheckedIn })
+		s.within(10*time.Second, "the original serves the holder", s.ready(holder))
 		original.PowerOff()
 		clone.Shuns = nil
 		if s.Await(3*time.Second, tick, func() bool { _, _, led := s.Leader(plan.Arbiter); return led }) {
@@ -242,7 +244,9 @@ func TestKnownIssueMostNodesThatAreWipedAndReachOnlyTheOriginalOfALoneMemberHeed
 			s.Machines[id].Disk.Wipe()
 		}
 		s.Machines[original.ID].Shuns, original.Shuns = []unit.NodeID{holder, third}, []unit.NodeID{rival}
-		s.Net.Blocked = func(from, to unit.NodeID, _ wire.Message) bool { return from == rival && (to == holder || to == third) }
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			return from == rival && (to == holder || to == third) && m.Class() != wire.ClassBackup
+		}
 		s.startAll(holder, third)
 		original.Resume()
 		return s.bothGrant(holder)

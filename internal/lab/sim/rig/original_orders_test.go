@@ -30,6 +30,10 @@ func (s *stage) withAddedSteward(edges int) (*plan.Plan, unit.StewardID) {
 	added := unit.StewardID(len(next.Stewards))
 	next.Links[1].Steward = added
 	next.Stewards = append(slices.Clone(next.Stewards), plan.Steward{Name: "added", Founders: next.Hosts(), FoundedAt: s.Time()})
+	for id := len(s.Plan().Nodes); id < len(next.Nodes); id++ {
+		next.Nodes[id].Home = nil
+	}
+	next.AssignHomes()
 	return next, added
 }
 
@@ -95,6 +99,10 @@ func (s *stage) withLink(change func(*topology.Topology, unit.LinkID)) *plan.Pla
 	})
 	next.Links[link].Steward = unit.StewardID(len(next.Stewards))
 	next.Stewards = append(slices.Clone(next.Stewards), plan.Steward{Name: name, Founders: next.Hosts(), FoundedAt: s.Time()})
+	for id := len(s.Plan().Nodes); id < len(next.Nodes); id++ {
+		next.Nodes[id].Home = nil
+	}
+	next.AssignHomes()
 	return next
 }
 
