@@ -24,6 +24,9 @@ func (n *Node) handedOver() bool {
 	})
 }
 
+// Saturated reports whether this is a steward machine whose last Flush left work undone.
+func (n *Node) Saturated() bool { return n.pacer.Dedicated && n.pacer.Behind() }
+
 func (n *Node) updateDuty() {
 	d, fitness := &n.duty, replica.Fit
 	switch {

@@ -166,7 +166,7 @@ func (d *driver) wake() {
 	d.begin()
 	d.due = unset
 	d.yielder.offer(d.now.Mono)
-	d.end()
+	d.endInput()
 }
 
 // unset differs from every time that the node may ask to be woken at.
@@ -180,7 +180,7 @@ func (d *driver) saved(log disk.LogID, frames int) {
 		d.transport.Foreground().End()
 	}
 	d.node.Saved(log, frames)
-	d.end()
+	d.endInput()
 }
 
 func (d *driver) loaded(log disk.LogID, c disk.Contents) {

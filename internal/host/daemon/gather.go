@@ -11,5 +11,15 @@ func (d *driver) ReceiveAll(arrivals []peer.Arrival) {
 			d.node.Receive(a.From, m)
 		}
 	}
-	d.end()
+	d.endInput()
+}
+
+// endInput is end, unless this is a steward machine with a backlog. Each flush then takes a long slice, and an input
+// that waited for one slice for each goroutine ahead of it would be late enough to cost the machine its stewards.
+func (d *driver) endInput() {
+	if d.node.Saturated() {
+		d.endSoon()
+	} else {
+		d.end()
+	}
 }
