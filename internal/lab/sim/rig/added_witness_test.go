@@ -33,7 +33,7 @@ func (s *stage) grantsTwiceBesideAnAddedEdge(known bool, old []unit.NodeID, mean
 }
 
 func TestMembersThatArePutBackAskAnAddedEdgeThatTheyKnowOf(t *testing.T) {
-	forgetful(t, 3, func(s *stage) {
+	onEitherDisk(t, 3, func(s *stage) {
 		if s.grantsTwiceBesideAnAddedEdge(true, s.Active(), func() {}) {
 			s.fatalf("the link is granted twice")
 		}
@@ -67,7 +67,9 @@ func TestMembersThatArePutBackLearnOfAnAddedEdgeFromANodeThatStays(t *testing.T)
 
 // No node that the members know of has heard of the added edge, and it has yet to speak. The checker ends the story when they commit a second history.
 func TestKnownIssueMembersThatArePutBackToBeforeTheirOnlyWitnessWasAddedRewriteTheLedger(t *testing.T) {
-	knownIssue(t, oneLinkWith(3), func(s *stage) bool { return s.grantsTwiceBesideAnAddedEdge(false, s.Active(), func() {}) })
+	knownIssue(t, oneLinkWith(3), func(s *stage) bool {
+		return s.grantsTwiceBesideAnAddedEdge(false, s.Active(), func() { s.Run(10 * tick) })
+	})
 }
 
 // The edges that know better answer questions, but their reports are late.

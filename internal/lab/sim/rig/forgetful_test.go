@@ -35,6 +35,23 @@ func forgetful(t *testing.T, machines int, story func(s *stage)) {
 	scriptOn(t, func() *topology.Topology { return oneLinkWith(machines) }, 3, story)
 }
 
+// onEitherDisk plays a story with untrusted steward machines, and with machines that are trusted although their disks go back or are cloned.
+func onEitherDisk(t *testing.T, machines int, story func(s *stage)) {
+	t.Parallel()
+	t.Run("trusted", func(t *testing.T) { forgetful(t, machines, story) })
+	t.Run("untrusted", func(t *testing.T) { onUntrustedMachines(t, machines, story) })
+}
+
+func onUntrustedMachines(t *testing.T, machines int, story func(s *stage)) {
+	scriptOn(t, func() *topology.Topology {
+		net := oneLinkWith(machines)
+		for i := range net.Stewards {
+			net.Stewards[i].TrustDisk = plan.TrustNever
+		}
+		return net
+	}, 3, story)
+}
+
 // snapshot copies some disks, and returns how to power their machines off and put them back.
 func (s *stage) snapshot(nodes ...unit.NodeID) (putBack func()) {
 	images := map[unit.NodeID]*world.Image{}

@@ -51,7 +51,7 @@ func TestAWipedNodeAsksTheNodesOfTheLatestPlan(t *testing.T) {
 		s.delay(3*time.Second, func(_, to unit.NodeID, m wire.Message) bool { return to == holder && is[*wire.NewPlan](m) })
 		s.Start(holder)
 		original.Resume()
-		if s.admitsALostSession(holder) {
+		if s.admitsMost(holder) {
 			s.fatalf("the original has granted to the holder")
 		}
 	})
@@ -184,7 +184,7 @@ func hearsOnly(id unit.NodeID) func(from, to unit.NodeID, m wire.Message) bool {
 func TestAWipedNodeThatKnowsNobodyToAskGivesLaterNodesTimeToSpeak(t *testing.T) {
 	scriptOn(t, onlyEdge, 10, func(s *stage) {
 		s.reimageAfterGrowth(false, nothing)
-		if s.admitsALostSession(holder) {
+		if s.admitsMost(holder) {
 			s.fatalf("the original has granted to the holder")
 		}
 	})
@@ -193,7 +193,7 @@ func TestAWipedNodeThatKnowsNobodyToAskGivesLaterNodesTimeToSpeak(t *testing.T) 
 func TestAWipedNodeTakesNoBarFromTheOriginalsClosedCopy(t *testing.T) {
 	forgetful(t, 1, func(s *stage) {
 		s.reimageAfterGrowth(true, hearsOnly(s.Plan().Hosts()[0]))
-		if s.admitsALostSession(holder) {
+		if s.admitsMost(holder) {
 			s.fatalf("the original has granted to the holder")
 		}
 	})
@@ -203,7 +203,7 @@ func TestAWipedNodeTakesNoBarFromTheOriginalsClosedCopy(t *testing.T) {
 func TestKnownIssueAWipedNodeHeedsTheOriginalIfNeitherKnowsOfAnyOther(t *testing.T) {
 	knownIssue(t, onlyEdge(), func(s *stage) bool {
 		s.reimageAfterGrowth(false, hearsOnly(s.Plan().Hosts()[0]))
-		return s.admitsALostSession(holder)
+		return s.admitsMost(holder)
 	})
 }
 

@@ -12,6 +12,7 @@ func TestKnownIssueAMemberThatLagsVouchesForThoseThatArePutBack(t *testing.T) {
 		s.stop(lagging)
 		s.bookMost()
 		putBack()
+		s.Run(10 * tick) // No shipment is still on its way.
 		s.startAll(append(rest, lagging)...)
 		return s.admitsMost(rival)
 	})

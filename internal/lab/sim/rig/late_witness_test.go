@@ -66,7 +66,7 @@ func expectBackupsBearWitness(t *testing.T, makeLate func(*stage)) {
 	t.Parallel()
 	for name, machines := range map[string]int{"one member": 1, "a member lags": 3} {
 		t.Run(name, func(t *testing.T) {
-			forgetful(t, machines, func(s *stage) {
+			onEitherDisk(t, machines, func(s *stage) {
 				if s.grantsTwiceBesideLateCopies(makeLate) {
 					s.failf(check.Overbooked, "the link is granted twice")
 				}
@@ -84,7 +84,7 @@ func TestBackupsBearWitnessHoweverSlowlyTheirEdgeReadsItsCopy(t *testing.T) {
 }
 
 func TestOneBackupBearsWitnessAlthoughTheOtherIsASilentMember(t *testing.T) {
-	forgetful(t, 5, func(s *stage) {
+	onEitherDisk(t, 5, func(s *stage) {
 		s.cutPower(s.Plan().Nodes[holder].Backups[:1])
 		if s.grantsTwiceBesideLateCopies(darkBackups(500 * time.Millisecond)) {
 			s.failf(check.Overbooked, "the link is granted twice")

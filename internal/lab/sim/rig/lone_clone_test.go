@@ -49,7 +49,7 @@ func (s *stage) expectOnlyTheCloneGrants() {
 }
 
 func TestTheOriginalOfALoneMembersCloneGrantsNothing(t *testing.T) {
-	forgetful(t, 1, func(s *stage) {
+	onEitherDisk(t, 1, func(s *stage) {
 		s.cloneLoneMember()
 		s.expectOnlyTheCloneGrants()
 	})
@@ -59,7 +59,7 @@ func TestAnEdgeBarsTheOriginalAfterItsOwnRestart(t *testing.T) {
 	t.Parallel()
 	for name, end := range map[string]func(*world.Machine){"crash": (*world.Machine).Kill, "power loss": (*world.Machine).PowerOff} {
 		t.Run(name, func(t *testing.T) {
-			forgetful(t, 1, func(s *stage) {
+			onEitherDisk(t, 1, func(s *stage) {
 				original := s.cloneLoneMember()
 				original.Pause()
 				s.Run(10 * tick)
@@ -74,7 +74,7 @@ func TestAnEdgeBarsTheOriginalAfterItsOwnRestart(t *testing.T) {
 
 // The third edge admits nothing, and has only had its horizon renewed since the snapshot.
 func TestAnIdleEdgeBearsWitnessAfterAPowerLoss(t *testing.T) {
-	forgetful(t, 3, func(s *stage) {
+	onEitherDisk(t, 3, func(s *stage) {
 		putBack := s.snapshot(s.Plan().Hosts()...)
 		s.bookMost()
 		s.Run(2 * s.Plan().Renewal())

@@ -7,23 +7,15 @@ import (
 
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
-	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/world"
 )
 
 // In these stories a steward's only member is cloned, and the original then reaches just one node, which lacks the clone's bar.
 
-// stopBackups keeps the holder from all backups but the steward machine, whose original has a copy from before the bar.
-func (s *stage) stopBackups(also func(from, to unit.NodeID, m wire.Message) bool) {
-	machine := s.Plan().Hosts()[0]
-	s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
-		return to == holder && from != machine && m.Class() == wire.ClassBackup || also(from, to, m)
-	}
-}
 
 func nothing(_, _ unit.NodeID, _ wire.Message) bool { return false }
 
@@ -51,18 +43,9 @@ func (s *stage) loseTheBar(wiped bool, blocked func(from, to unit.NodeID, m wire
 
 func (s *stage) bothGrant(edge unit.NodeID) bool {
 	s.obtain(2*time.Second, "the clone grants most of the link", rival, s.request("out", most, time.Hour))
-	return s.admitsALostSession(edge)
+	return s.admitsMost(edge)
 }
 
-// admitsALostSession asks for most of the link with a revision, since an edge that has lost its disk refuses other new ids.
-func (s *stage) admitsALostSession(edge unit.NodeID) (admitted bool) {
-	r := s.request("out", most, time.Hour)
-	r.Revision = 1
-	return s.Await(10*time.Second, 100*time.Millisecond, func() bool {
-		s.Ask(edge, r, func(a *call.Answer) { admitted = admitted || a.Outcome == call.OK })
-		return admitted
-	})
-}
 
 func (s *stage) expectOneGrant(edge unit.NodeID) {
 	s.t.Helper()
@@ -75,7 +58,7 @@ func TestANodeThatHasLostItsBarLearnsItFromTheOthers(t *testing.T) {
 	t.Parallel()
 	for name, wiped := range map[string]bool{"wiped": true, "put back": false} {
 		t.Run(name, func(t *testing.T) {
-			forgetful(t, 1, func(s *stage) {
+			onEitherDisk(t, 1, func(s *stage) {
 				s.loseTheBar(wiped, nothing)
 				s.expectOneGrant(holder)
 			})
@@ -84,7 +67,7 @@ func TestANodeThatHasLostItsBarLearnsItFromTheOthers(t *testing.T) {
 }
 
 func TestAWipedNodeThatReachesOnlyTheOriginalWaits(t *testing.T) {
-	forgetful(t, 1, func(s *stage) {
+	onEitherDisk(t, 1, func(s *stage) {
 		s.loseTheBar(true, cutOffWithTheOriginal)
 		s.expectOneGrant(holder)
 	})
@@ -122,7 +105,7 @@ func (s *stage) edit(change func(*topology.Topology)) {
 
 // The clone's canvass has gone on without the holder, which was draining and out of its reach.
 func TestANodeThatComesBackFromDrainingLearnsTheBarFromTheOthers(t *testing.T) {
-	forgetful(t, 1, func(s *stage) {
+	onEitherDisk(t, 1, func(s *stage) {
 		listed := placement.Topology(s.Plan()).Edges
 		s.edit(func(net *topology.Topology) { net.Edges = net.Edges[1:] })
 		s.Run(3 * time.Second)
@@ -146,7 +129,7 @@ func TestANodeThatComesBackFromDrainingLearnsTheBarFromTheOthers(t *testing.T) {
 }
 
 func TestANodeThatIsAddedLearnsTheBarFromTheOthers(t *testing.T) {
-	forgetful(t, 1, func(s *stage) {
+	onEitherDisk(t, 1, func(s *stage) {
 		original := s.cloneLoneMember()
 		original.Pause()
 		clone := s.Machines[original.ID]
@@ -166,7 +149,7 @@ func TestANodeThatIsAddedLearnsTheBarFromTheOthers(t *testing.T) {
 
 // The holder answers the clone and is wiped, and asks the others before the clone has reached them.
 func TestACanvassFindsANodeThatWasWipedAfterItAnswered(t *testing.T) {
-	forgetful(t, 1, func(s *stage) {
+	onUntrustedMachines(t, 1, func(s *stage) {
 		id := s.Plan().Hosts()[0]
 		original := s.Machines[id]
 		image := original.Disk.Image()
@@ -192,38 +175,22 @@ func TestACanvassFindsANodeThatWasWipedAfterItAnswered(t *testing.T) {
 	})
 }
 
-// The holder gives the clone its bar while it waits for its backups, whose closed log has an earlier one.
-func TestANodeThatInheritsAClosedLogKeepsTheBarThatItHasJustGiven(t *testing.T) {
-	forgetful(t, 1, func(s *stage) {
-		id := s.Plan().Hosts()[0]
-		s.stop(holder)
-		s.Move(holder)
-		s.Machines[holder].Disk.Wipe()
-		s.Check.Excuse(holder)
-		s.Run(10 * time.Second)
-		original := s.Machines[id]
-		image := original.Disk.Image()
+func TestAnEdgeWhoseDiskIsFullKeepsItsBarThroughACrash(t *testing.T) {
+	onEitherDisk(t, 1, func(s *stage) {
+		s.Machines[holder].Disk.SetHealth(world.Full)
+		original := s.cloneLoneMember()
 		original.Pause()
-		clone := s.Replace(id)
-		clone.Disk.RollBack(image)
-		original.Shuns = s.Others(holder)
-		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
-			return to == holder && m.Class() == wire.ClassBackup || from == id && to == holder && is[*wire.Standing](m)
-		}
-		s.startAll(holder, id)
-		s.within(10*time.Second, "the clone leads", func() bool { v, _ := s.Node(id).Steward(plan.Arbiter, false); return v.Leading })
-		clone.Shuns = []unit.NodeID{holder}
-		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
-			return m.Class() != wire.ClassBackup && cutOffWithTheOriginal(from, to, m)
-		}
-		s.within(10*time.Second, "the holder inherits", func() bool { return s.Node(holder).Edge().Verdict == view.ClosedLog })
+		s.Machines[holder].Kill()
+		s.Machines[holder].Disk.SetHealth(world.Healthy)
+		s.Net.Blocked = cutOffWithTheOriginal
+		s.Start(holder)
 		original.Resume()
 		s.expectOneGrant(holder)
 	})
 }
 
 func TestANodeThatWaitsForTheOthersBarsSaysSo(t *testing.T) {
-	forgetful(t, 1, func(s *stage) {
+	onEitherDisk(t, 1, func(s *stage) {
 		s.loseTheBar(true, cutOffWithTheOriginal)
 		s.Run(5 * time.Second)
 		if waiting := s.Node(holder).Edge().Waiting; !strings.Contains(waiting, "edge-1, edge-2") {

@@ -108,7 +108,7 @@ func (s *stage) withLink(change func(*topology.Topology, unit.LinkID)) *plan.Pla
 
 // The clone runs before the steward is ordered, but its Arbiter bars the original only after that has founded it.
 func TestACloneThatWasCutOffDoesNotFoundAnAddedStewardAgain(t *testing.T) {
-	forgetful(t, 1, func(s *stage) {
+	onUntrustedMachines(t, 1, func(s *stage) {
 		id := s.Plan().Hosts()[0]
 		original := s.Machines[id]
 		image := original.Disk.Image()

@@ -41,6 +41,7 @@ func TestAStewardThatIsRefoundedOnEdgesWithOutlinesFencesEveryLink(t *testing.T)
 			s.Check.Proposed(next)
 			s.propose(next)
 			s.within(5*time.Second, "the steward is refounded", func() bool { return s.Check.Ledger(id).Generation > 0 })
+			s.within(5*time.Second, "the next founder has the plan", func() bool { return s.Node(northern[i+1]).Plan().Version == next.Version })
 		}
 		s.expectRefused(rival, func() call.Request { return s.request("home", 6*unit.Gbps, time.Second) })
 		s.obtain(2*time.Second, "an admit on a link whose edges have all reported", northern[0], s.request("home", 6*unit.Gbps, time.Second))
