@@ -7,23 +7,15 @@ import (
 
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
-	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/world"
 )
 
 // In these stories a steward's only member is cloned, and the original then reaches just one node, which lacks the clone's bar.
 
-// stopBackups keeps the holder from all backups but the steward machine, whose original has a copy from before the bar.
-func (s *stage) stopBackups(also func(from, to unit.NodeID, m wire.Message) bool) {
-	machine := s.Plan().Hosts()[0]
-	s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
-		return to == holder && from != machine && m.Class() == wire.ClassBackup || also(from, to, m)
-	}
-}
 
 func nothing(_, _ unit.NodeID, _ wire.Message) bool { return false }
 
@@ -32,7 +24,7 @@ func cutOffWithTheOriginal(from, to unit.NodeID, _ wire.Message) bool {
 	return to == holder && from <= rival+1 && from != holder
 }
 
-// loseTheBar has the holder start on a disk from before the bar, or on an empty one.
+// loseTheBar has the holder start on a disk from before the bar, or on an empty one. It can read its copies, so only a bar holds it up.
 func (s *stage) loseTheBar(wiped bool, blocked func(from, to unit.NodeID, m wire.Message) bool) {
 	s.Run(backupLimit)
 	putBack := s.snapshot(holder)
@@ -42,25 +34,18 @@ func (s *stage) loseTheBar(wiped bool, blocked func(from, to unit.NodeID, m wire
 	if putBack(); wiped {
 		s.Machines[holder].Disk.Wipe()
 	}
-	s.stopBackups(blocked)
+	s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		return m.Class() != wire.ClassBackup && blocked(from, to, m)
+	}
 	s.Start(holder)
 	original.Resume()
 }
 
 func (s *stage) bothGrant(edge unit.NodeID) bool {
 	s.obtain(2*time.Second, "the clone grants most of the link", rival, s.request("out", most, time.Hour))
-	return s.admitsALostSession(edge)
+	return s.admitsMost(edge)
 }
 
-// admitsALostSession asks for most of the link with a revision, since an edge that has lost its disk refuses other new ids.
-func (s *stage) admitsALostSession(edge unit.NodeID) (admitted bool) {
-	r := s.request("out", most, time.Hour)
-	r.Revision = 1
-	return s.Await(10*time.Second, 100*time.Millisecond, func() bool {
-		s.Ask(edge, r, func(a *call.Answer) { admitted = admitted || a.Outcome == call.OK })
-		return admitted
-	})
-}
 
 func (s *stage) expectOneGrant(edge unit.NodeID) {
 	s.t.Helper()
@@ -73,7 +58,7 @@ func TestANodeThatHasLostItsBarLearnsItFromTheOthers(t *testing.T) {
 	t.Parallel()
 	for name, wiped := range map[string]bool{"wiped": true, "put back": false} {
 		t.Run(name, func(t *testing.T) {
-			forgetful(t, 1, func(s *stage) {
+			onEitherDisk(t, 1, func(s *stage) {
 				s.loseTheBar(wiped, nothing)
 				s.expectOneGrant(holder)
 			})
@@ -82,7 +67,7 @@ func TestANodeThatHasLostItsBarLearnsItFromTheOthers(t *testing.T) {
 }
 
 func TestAWipedNodeThatReachesOnlyTheOriginalWaits(t *testing.T) {
-	forgetful(t, 1, func(s *stage) {
+	onEitherDisk(t, 1, func(s *stage) {
 		s.loseTheBar(true, cutOffWithTheOriginal)
 		s.expectOneGrant(holder)
 	})
@@ -120,7 +105,7 @@ func (s *stage) edit(change func(*topology.Topology)) {
 
 // The clone's canvass has gone on without the holder, which was draining and out of its reach.
 func TestANodeThatComesBackFromDrainingLearnsTheBarFromTheOthers(t *testing.T) {
-	forgetful(t, 1, func(s *stage) {
+	onEitherDisk(t, 1, func(s *stage) {
 		listed := placement.Topology(s.Plan()).Edges
 		s.edit(func(net *topology.Topology) { net.Edges = net.Edges[1:] })
 		s.Run(3 * time.Second)
@@ -144,7 +129,7 @@ func TestANodeThatComesBackFromDrainingLearnsTheBarFromTheOthers(t *testing.T) {
 }
 
 func TestANodeThatIsAddedLearnsTheBarFromTheOthers(t *testing.T) {
-	forgetful(t, 1, func(s *stage) {
+	onEitherDisk(t, 1, func(s *stage) {
 		original := s.cloneLoneMember()
 		original.Pause()
 		clone := s.Machines[original.ID]
@@ -164,7 +149,7 @@ func TestANodeThatIsAddedLearnsTheBarFromTheOthers(t *testing.T) {
 
 // The holder answers the clone and is wiped, and asks the others before the clone has reached them.
 func TestACanvassFindsANodeThatWasWipedAfterItAnswered(t *testing.T) {
-	forgetful(t, 1, func(s *stage) {
+	onUntrustedMachines(t, 1, func(s *stage) {
 		id := s.Plan().Hosts()[0]
 		original := s.Machines[id]
 		image := original.Disk.Image()
@@ -178,10 +163,10 @@ func TestACanvassFindsANodeThatWasWipedAfterItAnswered(t *testing.T) {
 		clone.Shuns = s.Others()
 		s.snapshot(holder)()
 		s.Machines[holder].Disk.Wipe()
-		s.stopBackups(nothing)
+		s.Net.Blocked = nil
 		s.Start(holder)
 		original.Resume()
-		s.within(10*time.Second, "the original serves the holder", func() bool { return s.Node(holder).Edge().Accounts[0].CheckedIn })
+		s.within(10*time.Second, "the original serves the holder", s.ready(holder))
 		original.PowerOff()
 		clone.Shuns = nil
 		if s.Await(3*time.Second, tick, func() bool { _, _, led := s.Leader(plan.Arbiter); return led }) {
@@ -190,38 +175,22 @@ func TestACanvassFindsANodeThatWasWipedAfterItAnswered(t *testing.T) {
 	})
 }
 
-// The holder gives the clone its bar while it waits for its backups, whose closed log has an earlier one.
-func TestANodeThatInheritsAClosedLogKeepsTheBarThatItHasJustGiven(t *testing.T) {
-	forgetful(t, 1, func(s *stage) {
-		id := s.Plan().Hosts()[0]
-		s.stop(holder)
-		s.Move(holder)
-		s.Machines[holder].Disk.Wipe()
-		s.Check.Excuse(holder)
-		s.Run(10 * time.Second)
-		original := s.Machines[id]
-		image := original.Disk.Image()
+func TestAnEdgeWhoseDiskIsFullKeepsItsBarThroughACrash(t *testing.T) {
+	onEitherDisk(t, 1, func(s *stage) {
+		s.Machines[holder].Disk.SetHealth(world.Full)
+		original := s.cloneLoneMember()
 		original.Pause()
-		clone := s.Replace(id)
-		clone.Disk.RollBack(image)
-		original.Shuns = s.Others(holder)
-		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
-			return to == holder && m.Class() == wire.ClassBackup || from == id && to == holder && is[*wire.Standing](m)
-		}
-		s.startAll(holder, id)
-		s.within(10*time.Second, "the clone leads", func() bool { v, _ := s.Node(id).Steward(plan.Arbiter, false); return v.Leading })
-		clone.Shuns = []unit.NodeID{holder}
-		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
-			return m.Class() != wire.ClassBackup && cutOffWithTheOriginal(from, to, m)
-		}
-		s.within(10*time.Second, "the holder inherits", func() bool { return s.Node(holder).Edge().Verdict == view.ClosedLog })
+		s.Machines[holder].Kill()
+		s.Machines[holder].Disk.SetHealth(world.Healthy)
+		s.Net.Blocked = cutOffWithTheOriginal
+		s.Start(holder)
 		original.Resume()
 		s.expectOneGrant(holder)
 	})
 }
 
 func TestANodeThatWaitsForTheOthersBarsSaysSo(t *testing.T) {
-	forgetful(t, 1, func(s *stage) {
+	onEitherDisk(t, 1, func(s *stage) {
 		s.loseTheBar(true, cutOffWithTheOriginal)
 		s.Run(5 * time.Second)
 		if waiting := s.Node(holder).Edge().Waiting; !strings.Contains(waiting, "edge-1, edge-2") {
@@ -242,7 +211,9 @@ func TestKnownIssueMostNodesThatAreWipedAndReachOnlyTheOriginalOfALoneMemberHeed
 			s.Machines[id].Disk.Wipe()
 		}
 		s.Machines[original.ID].Shuns, original.Shuns = []unit.NodeID{holder, third}, []unit.NodeID{rival}
-		s.Net.Blocked = func(from, to unit.NodeID, _ wire.Message) bool { return from == rival && (to == holder || to == third) }
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			return from == rival && (to == holder || to == third) && m.Class() != wire.ClassBackup
+		}
 		s.startAll(holder, third)
 		original.Resume()
 		return s.bothGrant(holder)

@@ -30,6 +30,10 @@ func (s *stage) withAddedSteward(edges int) (*plan.Plan, unit.StewardID) {
 	added := unit.StewardID(len(next.Stewards))
 	next.Links[1].Steward = added
 	next.Stewards = append(slices.Clone(next.Stewards), plan.Steward{Name: "added", Founders: next.Hosts(), FoundedAt: s.Time()})
+	for id := len(s.Plan().Nodes); id < len(next.Nodes); id++ {
+		next.Nodes[id].Home = nil
+	}
+	next.AssignHomes()
 	return next, added
 }
 
@@ -95,12 +99,16 @@ func (s *stage) withLink(change func(*topology.Topology, unit.LinkID)) *plan.Pla
 	})
 	next.Links[link].Steward = unit.StewardID(len(next.Stewards))
 	next.Stewards = append(slices.Clone(next.Stewards), plan.Steward{Name: name, Founders: next.Hosts(), FoundedAt: s.Time()})
+	for id := len(s.Plan().Nodes); id < len(next.Nodes); id++ {
+		next.Nodes[id].Home = nil
+	}
+	next.AssignHomes()
 	return next
 }
 
 // The clone runs before the steward is ordered, but its Arbiter bars the original only after that has founded it.
 func TestACloneThatWasCutOffDoesNotFoundAnAddedStewardAgain(t *testing.T) {
-	forgetful(t, 1, func(s *stage) {
+	onUntrustedMachines(t, 1, func(s *stage) {
 		id := s.Plan().Hosts()[0]
 		original := s.Machines[id]
 		image := original.Disk.Image()
