@@ -41,16 +41,16 @@ type member struct {
 
 // boot may run beside the shard's thread, which leaves a dead member alone.
 func (m *member) boot(origin disk.Origin) error {
-	opened, err := m.open(origin == disk.Founder)
+	opened, err := m.open(origin)
 	if err != nil {
 		return err
 	}
 	return m.listen(opened)
 }
 
-func (m *member) open(founder bool) (_ *node.Node, err error) {
+func (m *member) open(origin disk.Origin) (_ *node.Node, err error) {
 	c := m.shard.crowd
-	if founder && (c.restarts > 0 || c.kill && c.mortal(m.id)) {
+	if origin == disk.Founder && (c.restarts > 0 || c.kill && c.mortal(m.id)) {
 		m.logs, m.marks = map[disk.LogID]disk.Contents{}, map[disk.LogID][]byte{}
 	}
 	if m.transport, err = peer.New(peer.Config{Identity: m.identity, Plan: c.plan, Log: slog.New(slog.DiscardHandler)}); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"headroom/internal/core/disk"
 	"headroom/internal/core/node"
 )
 
@@ -56,7 +57,7 @@ func (c *crowd) timeRestart(edge measured) error {
 	opened := make([]*node.Node, len(members))
 	var group errgroup.Group
 	for i, m := range members {
-		group.Go(func() (err error) { opened[i], err = m.open(false); return err })
+		group.Go(func() (err error) { opened[i], err = m.open(disk.Own); return err })
 	}
 	if err := group.Wait(); err != nil {
 		return err

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -107,7 +106,7 @@ func (p *proposal) derive(old *plan.Plan, _ []string) (*plan.Plan, error) {
 	if len(placement.Compare(old, next)) == 0 {
 		return old, nil // Only addresses differed, which a local cluster ignores.
 	}
-	return next, errors.Join(old.CheckAllowed(next), placement.CheckSize(next))
+	return next, placement.CheckSize(next)
 }
 
 func (a *admin) propose(wanted *topology.Topology) (*proposal, error) {

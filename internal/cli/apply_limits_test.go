@@ -6,8 +6,8 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/view"
-	"headroom/internal/core/wire"
 )
 
 const oneLink = "max_ttl: 1h\nlinks: [{id: a, capacity: 1Gbps}]\nedges: [{id: e0, peer: '127.0.0.1:1', api: 'API', paths: {p: [a]}}]\nclasses: "
@@ -26,7 +26,7 @@ func asksBefore(t *testing.T, before, after string, frozenKbps float64, answers 
 	})
 	if answers {
 		serve(e, v1.AdminService_GetUse_FullMethodName, func(*v1.GetUseRequest) (*v1.GetUseResponse, error) {
-			return &v1.GetUseResponse{Page: wire.Marshal(view.Uses{})}, nil
+			return &v1.GetUseResponse{Page: codec.Marshal(&view.Uses{})}, nil
 		})
 	}
 	a.cmd.SetIn(strings.NewReader(""))

@@ -11,10 +11,10 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/rehearsal"
 	"headroom/internal/config/topology"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
-	"headroom/internal/core/wire"
 )
 
 // whatIf is what a change would do to the live reservations.
@@ -146,7 +146,7 @@ func (a *admin) useOf(p *plan.Plan, edge unit.NodeID) (all view.Uses, _ error) {
 			return all, err
 		}
 		var page view.Uses
-		if err := wire.Unmarshal(answer.Page, &page); err != nil {
+		if err := codec.Skim(answer.Page, &page); err != nil {
 			return all, err
 		}
 		for _, u := range page.Routes {

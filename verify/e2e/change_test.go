@@ -120,7 +120,7 @@ func TestNamedTokensChangeTheClusterUnderTheirNames(t *testing.T) {
 	for _, edge := range c.names {
 		check(t, logHas(c.logOf(edge), "version=4 by=alice"))
 	}
-	check(t, c.prints("feature version is 2", "finish-upgrade --credential", alice))
+	check(t, c.prints(fmt.Sprint("feature version is ", plan.SupportedFeatures), "finish-upgrade --credential", alice))
 }
 
 func TestApplyIsEnoughWhenEveryPeerAddressHasChanged(t *testing.T) {

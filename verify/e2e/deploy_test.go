@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
@@ -111,9 +110,8 @@ func TestForeignNodeIsTurnedAway(t *testing.T) {
 	_, stranger := startEdge(t, filepath.Join(theirs, "nodes", "e1"), "--peer-listen", "127.0.0.1:0")
 	eventually(t, func() error { return logHas(ours.logOf("e0"), "turned a peer away") })
 	answer, err := connect(t, stranger, client.Options{}).Admission.Reserve(t.Context(), request("r2", "p"))
-	check(t, err)
-	if answer.GetRejected().GetReason() != v1.Reason_REASON_CATCHING_UP {
-		t.Errorf("a node that was turned away answered %v", answer)
+	if status.Code(err) != codes.Unavailable {
+		t.Errorf("a node that was turned away answered %v, %v", answer, err)
 	}
 	_, err = ours.clients["e1"].Reserve(t.Context(), request("r1", "p"))
 	check(t, err)

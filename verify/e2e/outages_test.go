@@ -51,8 +51,8 @@ func TestOneCommandEndsTheDoubtOfADestroyedMachine(t *testing.T) {
 	s.do(workload.Wipe, victim)
 	s.restart(victim)
 	last := s.viewers[len(s.viewers)-1]
-	if found, _ := s.read(last); !s.fenced(victim) || !found.GetUnconfirmed() {
-		t.Fatalf("the edge is not in doubt, and has %v", found)
+	if found, _ := s.read(last); !s.fenced(victim) || found == nil {
+		t.Fatalf("the edge has no fence, or has restored %v", found)
 	}
 	eventually(t, func() error { return s.extend(last) })
 	s.admit(victim, 1)

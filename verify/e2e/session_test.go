@@ -32,7 +32,10 @@ func TestASessionReservesAgainAfterALostDisk(t *testing.T) {
 	})
 	check(t, session.Err())
 	check(t, session.Release(t.Context()))
-	if _, err := s.clients[victim].Get(t.Context(), "kept"); status.Code(err) != codes.NotFound {
+	// While a fence stands, only a call that names the reservation can be told that it has ended.
+	if _, err := s.clients[victim].Extend(t.Context(), &v1.ExtendRequest{
+		Id: "kept", Revision: session.Reservation().Revision, Until: &v1.ExtendRequest_Ttl{Ttl: durationpb.New(time.Minute)},
+	}); status.Code(err) != codes.NotFound {
 		t.Errorf("after the release it reads as %v", err)
 	}
 }
