@@ -110,7 +110,7 @@ func TestNoStepIsLongForTheNumberOfReservationsAndGroups(t *testing.T) {
 	c.wipe(0)
 	c.withinBudget()
 	c.Run(time.Second)
-	c.endFences(0)
+	c.endFences()
 	c.within(10*time.Second, "all are kept", func() bool { return c.node(0).Edge().Unconfirmed == 0 })
 	if live := c.node(0).Edge().Live; live != manyReservations {
 		t.Fatalf("%d are live", live)

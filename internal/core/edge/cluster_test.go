@@ -407,8 +407,9 @@ func (c *cluster) admitMany(count int, edit func(r *call.Request, n int)) {
 
 var firstCopy = disk.LogID{Kind: disk.Backup}
 
-// endFences ends an edge's fences, and waits until that is done.
-func (c *cluster) endFences(id unit.NodeID) {
+// endFences ends the first edge's fences, and waits until that is done.
+func (c *cluster) endFences() {
+	const id = 0
 	c.t.Helper()
 	var err error
 	c.Machines[id].Do(func() { err = c.node(id).EndFences(c.node(id).Edge().Saved.Incarnation, nil) })

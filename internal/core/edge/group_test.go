@@ -57,7 +57,7 @@ func TestARestoredGroupIsKeptAsOneStream(t *testing.T) {
 	}
 	c.uses(0, 25*mbps, 25*mbps, 0)
 	c.Run(time.Second)
-	c.endFences(0)
+	c.endFences()
 	c.within(5*time.Second, "the reservations are ordinary", func() bool { return c.node(0).Edge().Unconfirmed == 0 })
 	c.uses(0, 25*mbps, 25*mbps, 0)
 }

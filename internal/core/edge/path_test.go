@@ -126,7 +126,7 @@ func TestARestoredSessionRenewsOnItsPathsCurrentLinks(t *testing.T) {
 	}
 	liesOn(t, a.Reservation, "spare")
 	liesOn(t, c.get(0, kept.ID), "spare")
-	c.endFences(0)
+	c.endFences()
 	c.Run(3 * time.Second)
 	c.uses(0, 0, 0, 12*mbps)
 }

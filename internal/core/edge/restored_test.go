@@ -61,7 +61,7 @@ func TestEndingAFenceDropsNothingAndMakesNoEvent(t *testing.T) {
 	c := newCluster(t, network{classes: threeClasses})
 	_, held := c.overdraw()
 	_, cursor := c.events(call.EventCursor{})
-	c.endFences(0)
+	c.endFences()
 	if events, _ := c.events(cursor); len(events) > 0 {
 		t.Errorf("the events are %+v", events)
 	}
@@ -84,7 +84,7 @@ func (c *cluster) restoreWhatWasGivenAway() call.Reservation {
 	c.Machines[0].PowerOff()
 	c.Net.Blocked = usual
 	c.doubt()
-	c.endFences(0)
+	c.endFences()
 	return released
 }
 
@@ -114,7 +114,7 @@ func TestTheTailIsUndoneWholeAndItsCallersCanTell(t *testing.T) {
 			return c.must(0, c.reserve("tv", mbps))
 		})
 		if ended {
-			c.endFences(0)
+			c.endFences()
 		}
 		c.expectStanding(kept)
 		c.expectStanding(released)

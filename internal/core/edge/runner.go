@@ -17,7 +17,6 @@ import (
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/edge/start"
 	"headroom/internal/core/edge/store"
-	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
@@ -30,7 +29,7 @@ import (
 type Config struct {
 	Self     unit.NodeID
 	Plan     *plan.Plan
-	Trail    *trail.Trail // The edge's Env.
+	Trail    *trail.Trail // The edge asks it about the logs, and sends its notes there.
 	Boot     disk.Boot
 	Disk     disk.Binding
 	Rand     *rand.Rand
@@ -45,7 +44,7 @@ type Config struct {
 // site is what lasts as long as the process, through any number of starts.
 type site struct {
 	self  unit.NodeID
-	env   *logWatch
+	env   *Ready
 	rand  *rand.Rand
 	clock *clock.Clock
 	pacer work.Pacer
@@ -57,22 +56,6 @@ type site struct {
 	heardPlan   plan.Rank // This is the newest that a peer has.
 	unwitnessed bool      // The edge is in doubt, and is the only voter of some steward.
 }
-
-// logWatch is an Env that counts the frames of the edge's log.
-type logWatch struct {
-	env.Env
-	written, saved int
-	twice          bool // The disk is trusted, so no start would notice a lost write.
-}
-
-// Write implements env.Env.
-func (w *logWatch) Write(log disk.LogID, f disk.Frame) {
-	w.written++
-	f.Twice = w.twice
-	w.Env.Write(log, f)
-}
-
-func (w *logWatch) unsaved() int { return w.written - w.saved }
 
 var (
 	clockKey = disk.LogID{Kind: disk.Clock}
@@ -109,7 +92,7 @@ type Runner struct {
 // Open reads what the disk holds, and begins the first start.
 func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runner, error) {
 	r := &Runner{
-		site: &site{self: c.Self, env: &logWatch{Env: c.Trail}, rand: c.Rand, features: c.Features, memory: store.Memory{Limit: c.Memory}, diskSpace: c.Space, unsavedPlan: c.UnsavedPlan},
+		site: &site{self: c.Self, env: &Ready{notes: c.Trail}, rand: c.Rand, features: c.Features, memory: store.Memory{Limit: c.Memory}, diskSpace: c.Space, unsavedPlan: c.UnsavedPlan},
 		plan: c.Plan, trail: c.Trail, boot: c.Boot, wentBack: c.WentBack, memo: trail.Recall[clock.Memo](c.Boot, clockKey), state: new(record.State), readAt: unit.Never,
 	}
 	if r.idle() {
@@ -161,7 +144,7 @@ func (r *Runner) begin(own *durable.Replayed) {
 		},
 		Write: func(f disk.Frame) {
 			if f.Trim {
-				r.trail.BelieveWrites(commitlog.ID)
+				r.env.proves = true
 			}
 			r.env.Write(commitlog.ID, f)
 		},
@@ -177,7 +160,7 @@ func (r *Runner) begin(own *durable.Replayed) {
 // follow opens the run, if the start has its outcome.
 func (r *Runner) follow() {
 	if out, ok := r.starting.Outcome(); ok {
-		r.trail.BelieveWrites(commitlog.ID)
+		r.env.proves = true
 		r.starting, r.state, r.edge = nil, out.Log.State, openEdge(r.site, r.plan, out, r.boot)
 	}
 }

@@ -155,6 +155,52 @@ func TestABreakWaitsForADarkBackupUntilItIsGivenUp(t *testing.T) {
 
 func TestAWitnessThatSpeaksLateForcesABreak(t *testing.T) {
 	c := newCluster(t, network{})
+	c.revertBehindTheBackups()
+	release := hold[*wire.Seal](c)
+	hold[*wire.Ship](c)
+	c.start(0)
+	c.expectVerdict(view.BoundDisk)
+	release()
+	c.Run(5 * time.Second)
+	c.expectVerdict(view.Broke)
+}
+
+func TestTrustThatComesDuringAStartDoesNotSpeakForTheDisk(t *testing.T) {
+	c := newCluster(t, network{untrusted: true})
+	c.must(0, c.reserve("tv", mbps))
+	release := hold[*wire.Seal](c)
+	c.Machines[0].PowerOff()
+	c.start(0)
+	c.apply(network{})
+	c.Machines[0].PowerOff()
+	release()
+	c.start(0)
+	c.expectVerdict(view.Broke)
+}
+
+func TestAContradictionOutlastsTheStartThatHeardIt(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	m, backups := c.Machines[0], c.node(0).Plan().Nodes[0].Backups
+	c.revertBehindTheBackups()
+	usual := c.Net.Blocked
+	c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		return from == 0 && to == backups[1] && m.Class() == wire.ClassBackup
+	}
+	c.start(0)
+	c.Run(10 * time.Second)
+	m.PowerOff()
+	c.Net.Blocked = usual
+	hold[*wire.Seal](c)
+	hold[*wire.Ship](c)
+	c.start(0)
+	c.Run(10 * time.Second)
+	if v := c.node(0).Edge(); v.Obstacle != view.AwaitsBackups {
+		t.Errorf("it is %s, because %s", v.Stage, v.Start)
+	}
+}
+
+// revertBehindTheBackups puts the first edge's trusted disk back to a point that only its backups have heard past.
+func (c *cluster) revertBehindTheBackups() {
 	m, held := c.Machines[0], c.must(0, c.reserve("tv", 100*mbps))
 	c.Run(2 * time.Second)
 	release := hold[*wire.Report](c)
@@ -165,13 +211,6 @@ func TestAWitnessThatSpeaksLateForcesABreak(t *testing.T) {
 	m.PowerOff()
 	m.Disk.RollBack(old)
 	release()
-	release = hold[*wire.Seal](c)
-	hold[*wire.Ship](c)
-	c.start(0)
-	c.expectVerdict(view.BoundDisk)
-	release()
-	c.Run(5 * time.Second)
-	c.expectVerdict(view.Broke)
 }
 
 func TestAnAttestedDiskContinues(t *testing.T) {

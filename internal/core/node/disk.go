@@ -28,13 +28,7 @@ func (n *Node) origin(b disk.Binding) replica.Origin {
 }
 
 func (n *Node) markOf(log disk.LogID) replica.Mark {
-	switch found := n.trail.Found(log); {
-	case found == trail.Matches:
-		return replica.Proven
-	case found == trail.Contradicts:
-		return replica.Contradicted
-	}
-	return replica.Unmarked
+	return [...]replica.Mark{trail.Unmarked: replica.Unmarked, trail.Matches: replica.Proven, trail.Contradicts: replica.Contradicted}[n.trail.Found(log)]
 }
 
 // bind lets the host forget what spoke against the disk, once the edge and the replicas have saved what they make of it.

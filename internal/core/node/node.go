@@ -170,7 +170,9 @@ func (n *Node) Take(t call.Ticket, r *call.Request) (kept bool) {
 		n.env.Answer(t, &call.Answer{Outcome: call.Unavailable, Cause: "the edge is retired"})
 		return false
 	}
-	return n.edge.Submit(t, r)
+	kept = n.edge.Submit(t, r)
+	n.edge.Deliver()
+	return kept
 }
 
 // Receive takes a message from another node, or from this one.
@@ -254,6 +256,7 @@ func (n *Node) Saved(log disk.LogID, frames int) {
 	switch log.Kind {
 	case disk.Edge:
 		n.edge.Saved(frames)
+		n.edge.Deliver() // The answers must not wait for the rest of the step.
 	case disk.Plan:
 		if n.plans.Saved(frames) {
 			n.adoptPlan()
@@ -287,6 +290,7 @@ func (n *Node) Flush() unit.Mono {
 	n.pacer.Open(n.edge.AnswersWait())
 	n.followEdge()
 	wake := min(n.stop(), n.edge.Flush())
+	n.edge.Deliver()
 	n.bind()
 	if n.edge.Serves() { // A crash can now resume only this run, which has done without any lost plans.
 		n.trail.AcceptDamage(planlog.ID)

@@ -152,6 +152,11 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 			}
 		}
 		switch {
+		case c.refusal != nil && c.refusal.Reason == call.CatchingUp && patient:
+			if wait := c.AwaitCover(d.Clock.Mono(), c.Route.Shares); wait != nil {
+				d.waits.lacking = c.Needs
+				return nil, wait
+			}
 		case c.refusal != nil:
 		case c.Verdict == policy.Fits:
 			if coming != nil {

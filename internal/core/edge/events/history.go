@@ -56,6 +56,7 @@ type event struct {
 	stranded           bool
 }
 
+// NewHistory returns one without events.
 func NewHistory() History { return History{First: 1, Next: 1, Room: call.KeptEventBytes} }
 
 func (h *History) page(number uint64) *eventPage {

@@ -24,6 +24,7 @@ type Notes struct {
 	needed  int      // So many of them were in use when that was last looked at.
 }
 
+// Noted is one route that a log has named.
 type Noted struct {
 	body    []byte
 	Names   *record.Names
@@ -37,7 +38,8 @@ type linkName struct {
 	name  string
 }
 
-func NewNotedRoutes(table *Table) *Notes {
+// NewNotes returns the notes of an empty log, whose routes go into a table.
+func NewNotes(table *Table) *Notes {
 	return &Notes{table: table, byNumber: map[book.Route]*Noted{}, linkNames: map[unit.LinkID][]linkName{}}
 }
 

@@ -47,7 +47,7 @@ type Image struct {
 // NewImage returns that of an empty log.
 func NewImage(has Memory) *Image {
 	m := &Image{Book: book.New(), Routes: routes.NewTable(), History: events.NewHistory(), listed: routes.Listed{}, State: new(record.State)}
-	m.noted = routes.NewNotedRoutes(&m.Routes)
+	m.noted = routes.NewNotes(&m.Routes)
 	m.Fit(has)
 	return m
 }
