@@ -14,7 +14,7 @@ import (
 )
 
 // The mover decides when each reservation that is not where it belongs gets its turn, and what is claimed
-// for it meanwhile. settle.go does the moving. None of the mover's state is logged: a start works it out
+// for it meanwhile. Its Books do the moving. None of the mover's state is logged: a start works it out
 // again from the book, the plan and the links' states. See journal/following-paths.md.
 
 const (

@@ -25,7 +25,7 @@ type Route struct {
 	pinnedIn binding // The pins count only in this one.
 	Number   book.Route
 
-	// These follow the plan and the links' states. Edge.routeOf brings them up to date.
+	// These follow the plan and the links' states. Router.RouteOf brings them up to date.
 	boundIn binding
 	Shares  []*quota.Share // The links' shares come first, and then those of the limits that bind the class, the narrowest first.
 	Rank    int            // The class's place in the plan.

@@ -313,7 +313,7 @@ func (m *Machine) conclude(isOwn bool) phase {
 }
 
 // leastIncarnation keeps two incarnations' names apart by more than the events that the first can ever make.
-const leastIncarnation = time.Second
+const leastIncarnation = time.Second / 2
 
 // beginIncarnation records a break, and names what follows it.
 func (m *Machine) beginIncarnation() unit.IncarnationID {
@@ -322,8 +322,9 @@ func (m *Machine) beginIncarnation() unit.IncarnationID {
 	if refuted.Late {
 		gap.From = log.TakenAt
 	}
+	apart := leastIncarnation + time.Duration(m.c.Rand.Int64N(int64(leastIncarnation))) // An unheard start may have heard the same.
 	for _, earlier := range append(m.heard(), m.out.From) {
-		gap.To = max(gap.To, earlier.Incarnation.Began().Add(leastIncarnation))
+		gap.To = max(gap.To, earlier.Incarnation.Began().Add(apart))
 	}
 	name := unit.IncarnationAt(gap.To)
 	gap.To = name.Began()
@@ -391,4 +392,5 @@ func (m *Machine) Describe(v *view.Edge) {
 	default:
 		v.Obstacle, v.Waiting = view.AwaitsWitnesses, "its backups and stewards to confirm that its log is current"
 	}
+	v.Awaited = slices.DeleteFunc(v.Awaited, func(n unit.NodeID) bool { return int(n) >= len(m.plan.Nodes) }) // A view names only nodes of its plan.
 }
