@@ -24,12 +24,3 @@ func (f Features) Check(inForce Features) error {
 	}
 	return nil
 }
-
-// Supported is about to go.
-func (p *Plan) Supported() error { return SupportedFeatures.Check(p.Features) }
-
-// FeatureVersion is about to go.
-func (p *Plan) FeatureVersion() Features { return p.Features }
-
-// CheckAllowed is about to go.
-func (*Plan) CheckAllowed(*Plan) error { return nil }

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 )
@@ -107,15 +105,3 @@ func Needs(m Message) plan.Features {
 	}
 	return needs
 }
-
-// Marshal encodes one of the protocol's own structures, for a message or a log.
-func Marshal(v any) []byte {
-	b, err := cbor.Marshal(v)
-	if err != nil {
-		panic(err) // Only a type that cannot be encoded gets here.
-	}
-	return b
-}
-
-// Unmarshal is the inverse of Marshal.
-func Unmarshal(b []byte, v any) error { return cbor.Unmarshal(b, v) }

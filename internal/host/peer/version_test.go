@@ -33,9 +33,12 @@ func TestEachReleaseSpeaksItsOwnVersionAndTheOneBefore(t *testing.T) {
 		case err != nil:
 			t.Errorf("%+v: %v", pair, err)
 		default:
-			if got := nodes[pair.from].link(pair.to).conns[0].tls.ConnectionState().NegotiatedProtocol; got != protocolFamily+pair.agreed {
+			l := nodes[pair.from].link(pair.to)
+			l.mu.Lock()
+			if got := l.conns[0].tls.ConnectionState().NegotiatedProtocol; got != protocolFamily+pair.agreed {
 				t.Errorf("%+v agreed on %q", pair, got)
 			}
+			l.mu.Unlock()
 		}
 	}
 }
