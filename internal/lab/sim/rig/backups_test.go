@@ -8,8 +8,8 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 )
@@ -98,7 +98,7 @@ func TestAfterALostDiskRepeatsAreNotDeniedAndReleasedIDsStayDead(t *testing.T) {
 		s.wipe(edge)
 		s.Net.Blocked = nil
 		s.Start(edge)
-		s.within(time.Second, "it is in doubt", func() bool { return s.Check.Edge(edge).Stage == recovery.InDoubt.String() })
+		s.within(time.Second, "it is in doubt", func() bool { return s.Check.Edge(edge).Stage == view.InDoubt })
 		for range 20 {
 			if a := s.ask(edge, unshipped); a.Outcome == call.Rejected && a.Reason != call.CatchingUp {
 				s.fatalf("a repeat of a live admit is answered %+v", a)

@@ -8,8 +8,8 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/rig"
@@ -97,7 +97,7 @@ func TestOfTwoCheckInsThatSawTheSameAccountOnlyOneWins(t *testing.T) {
 
 		clone.Unplugged, original.Unplugged = true, false
 		original.Resume()
-		s.within(2*time.Second, "the first is in doubt", func() bool { return s.Check.View(original).Stage == recovery.InDoubt.String() })
+		s.within(2*time.Second, "the first is in doubt", func() bool { return s.Check.View(original).Stage == view.InDoubt })
 	})
 }
 
@@ -130,7 +130,7 @@ func TestAStartThatNoStewardKnowsOfShowsNoEvent(t *testing.T) {
 			return from == edge && (is[*wire.CheckIn](m) || ships(m))
 		}
 		s.Start(edge)
-		s.within(time.Second, "it is vouched for", s.inStage(edge, recovery.Vouched))
+		s.within(time.Second, "it is vouched for", s.inStage(edge, view.Judged))
 		s.Run(100 * time.Millisecond)
 		s.ask(edge, call.Request{Op: call.ListEvents}) // The expiry would have another time at the next start.
 		original.PowerOff()
@@ -247,7 +247,6 @@ func TestAFleetThatIsDeclaredPutBackIsFencedUntilAnOperatorEndsTheDoubt(t *testi
 			}
 		}
 		expectFenced(func() call.Request { return s.regaining(onCore(s, most)) })
-		s.OutwaitBlindness(1)
 		expectFenced(func() call.Request { return onCore(s, most) })
 		for _, id := range s.Others() {
 			s.keepRestored(id)

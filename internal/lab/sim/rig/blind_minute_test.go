@@ -39,7 +39,6 @@ func TestKnownIssueAReplacementAdmitsAnIDThatItsCutOffOriginalHasJustReleased(t 
 		heal()
 		s.Start(edge)
 		s.within(5*time.Second, "it is ready", s.ready(edge))
-		s.OutwaitBlindness(edge)
 		released := s.admitsOn(original, call.Request{Op: call.Release, ID: r.ID})
 		return released && s.Await(5*time.Second, tick, func() bool { return s.admitsOn(s.Machines[edge], r) })
 	})

@@ -26,7 +26,7 @@ func TestAClusterOfOneOnlyRenewsWhileItIsInDoubt(t *testing.T) {
 				s.failf(check.Overbooked, "a Reserve is answered %+v, and a raise %+v", a, b)
 			}
 		}
-		s.EndFences(holder, true, func(err error) {
+		s.EndFences(holder, func(err error) {
 			if err != nil {
 				s.fatalf("%v", err)
 			}
@@ -64,7 +64,7 @@ func TestAClusterOfOneInDoubtLetsNoReservationTakeMoreOfAnyLink(t *testing.T) {
 		if used := s.Share(holder, core).Used; used != 0 {
 			s.failf(check.Overbooked, "%d kbps have followed their path", used)
 		}
-		s.EndFences(holder, true, func(err error) {
+		s.EndFences(holder, func(err error) {
 			if err != nil {
 				s.fatalf("%v", err)
 			}

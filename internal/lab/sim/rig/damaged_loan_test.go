@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
+	"headroom/internal/core/view"
 )
 
 func TestABackupThatFoundDamageLendsItsNextCopy(t *testing.T) {
@@ -17,14 +17,14 @@ func TestABackupThatFoundDamageLendsItsNextCopy(t *testing.T) {
 		s.Machines[keepers[0]].Disk.Corrupt(copyOf(edge))
 		s.Replace(edge)
 		s.Start(edge)
-		s.within(5*time.Second, "it inherits the sound copy", s.inStage(edge, recovery.Serving))
+		s.within(5*time.Second, "it inherits the sound copy", s.inStage(edge, view.Serving))
 		s.AwaitBackups(backupLimit)
 
 		s.Machines[keepers[1]].PowerOff()
 		s.stop(edge)
 		s.Replace(edge)
 		s.Start(edge)
-		s.within(5*time.Second, "it inherits the new copy", s.inStage(edge, recovery.Serving))
+		s.within(5*time.Second, "it inherits the new copy", s.inStage(edge, view.Serving))
 		s.expectOrdinary(edge, ids)
 	})
 }

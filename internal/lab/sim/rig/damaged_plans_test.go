@@ -20,7 +20,6 @@ func (s *stage) servingOnDamagedPlans() unit.NodeID {
 	s.Run(5 * time.Second)
 	s.keepRestored(edge)
 	s.expectNoFence()
-	s.OutwaitBlindness(edge)
 	s.viewers(edge, 1)
 	return edge
 }

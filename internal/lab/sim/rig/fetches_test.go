@@ -6,8 +6,8 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 )
@@ -24,12 +24,11 @@ func (s *stage) startWithoutCopy(edge unit.NodeID) {
 	s.wipe(edge)
 	s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { return from == late && is[*wire.Chunk](m) }
 	s.Start(edge)
-	s.within(10*time.Second, "it is in doubt", s.inStage(edge, recovery.InDoubt))
+	s.within(10*time.Second, "it is in doubt", s.inStage(edge, view.InDoubt))
 }
 
 func TestALateCopyDoesNotReviveAnIDThatWasReleasedWithoutTheTime(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
-		s.LostSessions = true
 		edge, r := s.outsider(), s.request("out", unit.Mbps, time.Hour)
 		m := s.Machines[edge]
 		s.startWithoutCopy(edge)
@@ -53,7 +52,6 @@ func TestALateCopyDoesNotReviveAnIDThatWasReleasedWithoutTheTime(t *testing.T) {
 // The copy that the original has asked for becomes its clone's before it is sent.
 func TestALateCopyOfALaterIncarnationStopsTheEarlier(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
-		s.LostSessions = true
 		edge := s.outsider()
 		original := s.Machines[edge]
 		s.startWithoutCopy(edge)
@@ -88,7 +86,7 @@ func TestATombstoneOnAnOldDiskDoesNotDenyALaterAdmit(t *testing.T) {
 		m.PowerOff()
 		m.Disk.RollBack(old)
 		s.Start(edge)
-		s.within(2*time.Second, "it is in doubt", s.inStage(edge, recovery.InDoubt))
+		s.within(2*time.Second, "it is in doubt", s.inStage(edge, view.InDoubt))
 		if a := s.ask(edge, call.Request{Op: call.Get, ID: r.ID}); a.Outcome != call.MaybeLost {
 			s.fatalf("it reads as %+v", a)
 		}
@@ -106,7 +104,7 @@ func TestAClosedLogOutlivesItsBackupsPower(t *testing.T) {
 		}
 		s.Replace(edge)
 		s.Start(edge)
-		if s.Run(2 * time.Second); s.Check.Edge(edge).Stage != recovery.Serving.String() {
+		if s.Run(2 * time.Second); s.Check.Edge(edge).Stage != view.Serving {
 			s.failf(check.NeedlessDoubt, "it is %s", s.Check.Edge(edge).Stage)
 		}
 		s.expectOrdinary(edge, ids)

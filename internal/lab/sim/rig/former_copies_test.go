@@ -10,8 +10,8 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/world"
 )
@@ -90,7 +90,7 @@ func TestANewFolderWaitsForTheClosedLogOnItsFormerBackups(t *testing.T) {
 		s.Start(edge)
 		s.Run(400 * tick)
 		s.Net.Blocked = nil
-		s.within(5*time.Second, "it inherits the closed log", s.inStage(edge, recovery.Serving))
+		s.within(5*time.Second, "it inherits the closed log", s.inStage(edge, view.Serving))
 		s.expectOrdinary(edge, ids)
 	})
 }

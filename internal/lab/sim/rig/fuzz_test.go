@@ -32,7 +32,7 @@ func unchecked(meddle func(*world.World)) {
 	w := world.New(world.Config{
 		Sync: world.Span{Min: time.Millisecond},
 		Open: func(b world.Boot) (world.Process, error) {
-			return node.Open(node.Config{Self: b.Self, Plan: first, Rand: b.Rand, Founder: b.Founder}, b.Env, b.Logs, b.Now)
+			return node.Open(b.Config(first), b.Env, b.Logs, b.Now)
 		},
 	})
 	w.Net.Hop = world.Span{Min: time.Millisecond}

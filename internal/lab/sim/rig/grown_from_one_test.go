@@ -33,7 +33,7 @@ func TestAClusterOfOneGrowsOnlyOnceItsDoubtHasEnded(t *testing.T) {
 			s.Start(holder)
 		}
 		s.within(5*time.Second, "it is ready", s.ready(holder))
-		s.EndFences(holder, true, func(err error) {
+		s.EndFences(holder, func(err error) {
 			if err != nil {
 				s.fatalf("%v", err)
 			}

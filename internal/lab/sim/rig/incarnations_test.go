@@ -55,7 +55,6 @@ func (s *stage) wipe(edge unit.NodeID) {
 
 func TestLateWordOfAnEarlierLifeFencesNothing(t *testing.T) {
 	script(t, func(s *stage) {
-		s.LostSessions = true
 		h := newHermit(s)
 		s.Machines[h.id].Clock.Skew = 150 * time.Millisecond
 		h.liveUnseen()
@@ -81,7 +80,6 @@ func TestLateWordOfAnEarlierLifeFencesNothing(t *testing.T) {
 // The same incarnations in the other order. Only their dates tell this story from the last.
 func TestWordOfALaterLifeShowsARollback(t *testing.T) {
 	script(t, func(s *stage) {
-		s.LostSessions = true
 		h := newHermit(s)
 		m := s.Machines[h.id]
 		h.deaf, m.Clock.Skew = h.backups[:1], 150*time.Millisecond

@@ -121,7 +121,7 @@ func (e *estranged) forfeit() {
 func (e *estranged) endFences(choice operator.FenceChoice) {
 	e.t.Helper()
 	ended := false
-	e.EndChosenFences(e.id, choice, false, func(err error) {
+	e.EndChosenFences(e.id, choice, func(err error) {
 		if ended = true; err != nil {
 			e.t.Error(err)
 		}
@@ -219,7 +219,6 @@ func TestAReleaseInACopyThatIsNotWholeOverrulesAStaleCopy(t *testing.T) {
 
 func TestEndingTheLatestFenceLeavesTheCopyOfAnEarlierOneToCome(t *testing.T) {
 	inVillage(t, func(e *estranged) {
-		e.LostSessions = true
 		ids := e.hideAdmits()
 		own := e.viewers(e.id, 1)
 		e.losePower()

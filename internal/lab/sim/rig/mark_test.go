@@ -8,7 +8,6 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -95,7 +94,7 @@ func TestANewRunThatCrashesDoesNotResumeWithTheLastRunsQuota(t *testing.T) {
 		}
 		s.Run(10 * time.Second) // The stewards take its slack.
 		s.Start(edge)
-		s.within(time.Second, "it is vouched for", func() bool { return s.Check.Edge(edge).Stage == recovery.Vouched.String() })
+		s.within(time.Second, "it is vouched for", func() bool { return s.Check.Edge(edge).Stage == view.Judged })
 		s.Run(100 * time.Millisecond)
 		s.Machines[edge].Kill()
 		s.Start(edge)

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
 )
@@ -15,7 +15,6 @@ import (
 // Single random calls seldom line up as these episodes do. Each takes all of the ids through one more loss, in a random order of episodes.
 func TestMergesKeepEveryAnswerThroughEpisodesOfDoubt(t *testing.T) {
 	scriptOn(t, village, 24, func(s *stage) {
-		s.LostSessions = true
 		h := &forkedHistory{estranged: s.estrange(), answered: map[string]lastAnswer{}}
 		episodes := []func(){h.regainOverFormerHolders, h.modifyStaleEntries, h.releaseInSharedFrames}
 		for range 3 {
@@ -153,7 +152,7 @@ func TestAReleaseInTheFrameOfARenewalOutlastsAPowerLossDuringARestart(t *testing
 		s.Net.Blocked = nil
 		s.cutPower([]unit.NodeID{edge})
 		s.Start(edge)
-		s.within(10*time.Second, "it is in doubt", s.inStage(edge, recovery.InDoubt))
+		s.within(10*time.Second, "it is in doubt", s.inStage(edge, view.InDoubt))
 		if a := s.ask(edge, r); a.Outcome != call.NotFound {
 			s.failf(check.Revived, "its regain gives %+v", a)
 		}

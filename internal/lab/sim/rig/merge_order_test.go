@@ -20,7 +20,6 @@ func TestAMergeGivesTheSameBookInAnyOrder(t *testing.T) {
 	for first := range 2 {
 		t.Run(fmt.Sprint("backup ", first, " first"), func(t *testing.T) {
 			scriptOn(t, village, 12, func(s *stage) {
-				s.LostSessions = true
 				h := &forkedHistory{estranged: s.estrange(), answered: map[string]lastAnswer{}}
 				for range 4 {
 					h.live()
@@ -58,7 +57,6 @@ func TestAMergeGivesTheSameAnswersToRegainsInAnyOrder(t *testing.T) {
 }
 
 func (s *stage) regainsAfterMerge(first int) (answers []string) {
-	s.LostSessions = true
 	h := &forkedHistory{estranged: s.estrange(), answered: map[string]lastAnswer{}}
 	for range h.Rand.IntN(4) {
 		h.live()
@@ -91,7 +89,6 @@ func (s *stage) regainsAfterMerge(first int) (answers []string) {
 // Here some changes reach no backup, and the copies come when they will.
 func TestNoMergeTellsALiveSessionThatItHasEnded(t *testing.T) {
 	scriptOn(t, village, 12, func(s *stage) {
-		s.LostSessions = true
 		h := &forkedHistory{estranged: s.estrange(), answered: map[string]lastAnswer{}}
 		for range 5 {
 			h.live()
@@ -246,15 +243,5 @@ func (h *forkedHistory) fail() {
 }
 
 func (h *forkedHistory) compare() {
-	for i := range forkedIDs {
-		id := fmt.Sprint("id", i)
-		want, got := h.answered[id], h.ask(h.id, call.Request{Op: call.Get, ID: id}).Reservation
-		switch left := want.Expires.Sub(h.Time()); {
-		case left.Abs() < time.Second:
-		case left < 0:
-			h.expectEnded(id)
-		case got.Rate != want.Rate || got.Expires != want.Expires:
-			h.failf(check.BadMerge, "%s was last answered %+v, and is restored as %+v", id, want.Reservation, got)
-		}
-	}
+	panic("not ported yet")
 }

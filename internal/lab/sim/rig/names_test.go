@@ -10,8 +10,8 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/world"
 )
@@ -19,17 +19,17 @@ import (
 // An edge whose disk is put back takes its log over from a backup, closed or not, and may do so before it has the plan that the log was written under.
 func TestAnOlderPlanRenamesNothing(t *testing.T) {
 	t.Run("after a clean stop", func(t *testing.T) {
-		renameNothing(t, recovery.Serving, func(_ *stage, m *world.Machine) { m.Stop(func() {}) })
+		renameNothing(t, view.Serving, func(_ *stage, m *world.Machine) { m.Stop(func() {}) })
 	})
 	t.Run("in doubt", func(t *testing.T) {
-		renameNothing(t, recovery.InDoubt, func(s *stage, m *world.Machine) {
+		renameNothing(t, view.InDoubt, func(s *stage, m *world.Machine) {
 			s.Run(2 * time.Second)
 			m.Crash(powerLoss)
 		})
 	})
 }
 
-func renameNothing(t *testing.T, reached recovery.Stage, end func(*stage, *world.Machine)) {
+func renameNothing(t *testing.T, reached view.Stage, end func(*stage, *world.Machine)) {
 	type story struct {
 		class, link string
 		change      func(net *topology.Topology)
@@ -77,9 +77,9 @@ func renameNothing(t *testing.T, reached recovery.Stage, end func(*stage, *world
 					}
 				}
 
-				if reached == recovery.InDoubt {
+				if reached == view.InDoubt {
 					var refusal error
-					s.EndFences(edge, true, func(err error) { refusal = err })
+					s.EndFences(edge, func(err error) { refusal = err })
 					if s.Run(100 * time.Millisecond); refusal == nil || !strings.Contains(refusal.Error(), "current plan") {
 						s.fatalf("an order to keep what it cannot list gives %v", refusal)
 					}

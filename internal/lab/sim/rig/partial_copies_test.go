@@ -10,8 +10,8 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 )
 
@@ -71,7 +71,7 @@ func TestOnlyAWholeCopyIsInherited(t *testing.T) {
 		s.hollowOut(keepers[0], edge)
 		s.Replace(edge)
 		s.startBefore(edge, keepers[1], time.Second)
-		s.within(5*time.Second, "it inherits the whole copy", s.inStage(edge, recovery.Serving))
+		s.within(5*time.Second, "it inherits the whole copy", s.inStage(edge, view.Serving))
 		s.expectOrdinary(edge, ids)
 	})
 }
@@ -87,7 +87,7 @@ func TestACopyThatIsNotWholeHidesNoOtherWithTheSameEnd(t *testing.T) {
 		s.hollowOut(keepers[0], edge)
 		s.Replace(edge)
 		s.startBefore(edge, keepers[1], time.Second)
-		s.within(5*time.Second, "it is in doubt", s.inStage(edge, recovery.InDoubt))
+		s.within(5*time.Second, "it is in doubt", s.inStage(edge, view.InDoubt))
 		s.expectLive(edge, ids)
 	})
 }

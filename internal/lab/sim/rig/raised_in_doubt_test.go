@@ -7,7 +7,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
+	"headroom/internal/core/view"
 )
 
 func TestRaisingMaxTTLDuringADoubtDoesNotProlongIt(t *testing.T) {
@@ -30,10 +30,10 @@ func TestRaisingMaxTTLDuringADoubtDoesNotProlongIt(t *testing.T) {
 		}
 		s.propose(next)
 		s.within(2*time.Second, "it has the plan, in doubt", func() bool {
-			return s.Node(edge).Plan().Version == next.Version && s.inStage(edge, recovery.InDoubt)()
+			return s.Node(edge).Plan().Version == next.Version && s.inStage(edge, view.InDoubt)()
 		})
 		s.stop(edge)
 		s.Start(edge)
-		s.within(2*(maxTTL+lease), "the doubt ends", s.inStage(edge, recovery.Serving))
+		s.within(2*(maxTTL+lease), "the doubt ends", s.inStage(edge, view.Serving))
 	})
 }

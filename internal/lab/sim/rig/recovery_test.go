@@ -180,7 +180,7 @@ func TestEndingAFenceRevivesNoExpiredReservation(t *testing.T) {
 		s.Check.Excuse(edge)
 		s.Start(edge)
 		s.Run(2 * time.Second) // it is restored, and expires
-		s.EndFences(edge, false, func(err error) {
+		s.EndFences(edge, func(err error) {
 			if err != nil {
 				s.t.Error(err)
 			}

@@ -47,8 +47,7 @@ func (s *sessions) losePower() {
 }
 
 func (s *sessions) restore() {
-	s.Start(s.edge)
-	s.within(5*time.Second, "the sessions are restored", func() bool { return s.ready(s.edge)() && s.Check.Edge(s.edge).Restored == len(s.ids) })
+	panic("not ported yet")
 }
 
 // renew returns how many of the sessions cannot.

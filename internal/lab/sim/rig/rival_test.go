@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/check"
 )
 
@@ -22,7 +22,7 @@ func TestAPowerLossDuringARestartRevivesNothingThatWasAdmittedAndReleasedInIt(t 
 		s.Net.Blocked = nil
 		s.cutPower([]unit.NodeID{edge})
 		s.Start(edge)
-		s.within(10*time.Second, "it is in doubt", s.inStage(edge, recovery.InDoubt))
+		s.within(10*time.Second, "it is in doubt", s.inStage(edge, view.InDoubt))
 		if a := s.ask(edge, r); a.Outcome != call.NotFound {
 			s.failf(check.Revived, "its regain gives %+v", a)
 		}

@@ -9,8 +9,8 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
@@ -190,8 +190,8 @@ func (s *stage) leaderOf(link unit.LinkID) unit.NodeID {
 	return id
 }
 
-func (s *stage) inStage(edge unit.NodeID, stage recovery.Stage) func() bool {
-	return func() bool { return s.Check.Edge(edge).Stage == stage.String() }
+func (s *stage) inStage(edge unit.NodeID, stage view.Stage) func() bool {
+	return func() bool { return s.Check.Edge(edge).Stage == stage }
 }
 
 // propose offers the next plan to the steward that orders them.

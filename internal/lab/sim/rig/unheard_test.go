@@ -43,7 +43,7 @@ func TestAnOrderEndsNoFenceThatWasNotShown(t *testing.T) {
 		if s.Run(time.Second); err == nil || len(s.Status(edge).Fences) != 1 {
 			s.fatalf("the order gives %v, and leaves the fences %v", err, s.Status(edge).Fences)
 		}
-		s.EndChosenFences(edge, choice, false, func(again error) { err = again })
+		s.EndChosenFences(edge, choice, func(again error) { err = again })
 		if s.Run(time.Second); err != nil || len(s.Status(edge).Fences) > 0 {
 			s.fatalf("a second order gives %v, and leaves the fences %v", err, s.Status(edge).Fences)
 		}

@@ -8,8 +8,8 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 )
@@ -69,7 +69,7 @@ func TestADoubtThatHasRunOutDoesNotReturnWithALongerMaxTTL(t *testing.T) {
 		edge := s.bystander()
 		s.Machines[edge].PowerOff()
 		s.Start(edge)
-		s.within(5*time.Second, "it is in doubt", s.inStage(edge, recovery.InDoubt))
+		s.within(5*time.Second, "it is in doubt", s.inStage(edge, view.InDoubt))
 		s.Run(2 * (maxTTL + lease))
 		s.change(func(net *topology.Topology) { net.MaxTTL = eveningTTL })
 		s.stop(edge)

@@ -9,7 +9,6 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -63,7 +62,7 @@ func (s *stage) swapDisk(id unit.NodeID) {
 	s.stop(id)
 	s.Replace(id)
 	s.Start(id)
-	s.within(5*time.Second, "it serves from its new folder", s.inStage(id, recovery.Serving))
+	s.within(5*time.Second, "it serves from its new folder", s.inStage(id, view.Serving))
 }
 
 // expectBook demands that within limit an edge is ready and holds all the reservations.
@@ -168,7 +167,7 @@ func TestALogThatWasInheritedAfterAFullDiskIsNotDoubted(t *testing.T) {
 		s.stop(edge)
 		m.Disk.SetHealth(world.Healthy)
 		s.Start(edge)
-		if s.Run(5 * time.Second); !s.inStage(edge, recovery.Serving)() {
+		if s.Run(5 * time.Second); !s.inStage(edge, view.Serving)() {
 			s.failf(check.NeedlessDoubt, "it is %s", s.Check.Edge(edge).Stage)
 		}
 		s.expectOrdinary(edge, ids)
