@@ -60,7 +60,7 @@ func (s *Service) look(ctx context.Context) *overview {
 	if len(f.missing) > 0 && p.HasStewardMachines() {
 		machines = p.Hosts()
 	}
-	f.budget = max(f.budget, smallFleet)
+	f.budget = max(f.budget, smallFleet/2)
 	f.hearOut(ctx, slices.Concat(crossSection(p, fleet), crossSection(p, machines), worthAsking(p, edges)))
 	o := &overview{reach: f.measureReach(ctx, fleet), machines: f.measureReach(ctx, machines)}
 	addOwnWords(f, edges)

@@ -49,7 +49,10 @@ type claimed struct {
 // newSearch takes a plan that may be newer than this node's.
 func (s *Service) newSearch(p *plan.Plan, stewards []unit.StewardID, forLeader question) *search {
 	budget := mostSought
-	if p.HasStewardMachines() {
+	switch {
+	case s.leavesToMachines(p): // None has answered it.
+		budget = smallFleet / 2
+	case p.HasStewardMachines():
 		budget += len(p.Hosts())
 	}
 	return &search{
