@@ -8,7 +8,6 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/wire"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
 )
@@ -37,7 +36,7 @@ func TestAnAddedNodesFolderHasThePlanJustAsTheClusterHasIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if !bytes.Equal(codec.Marshal(added.Plan), wire.Marshal(e.plan)) {
+	if !bytes.Equal(codec.Marshal(added.Plan), codec.Marshal(e.plan)) {
 		t.Errorf("the folder has version %d by %q, and the cluster %d by %q", added.Plan.Version, added.Plan.Author, e.plan.Version, e.plan.Author)
 	}
 }

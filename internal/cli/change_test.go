@@ -18,6 +18,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/wire"
 )
@@ -52,11 +53,15 @@ func newScriptedEdge(t *testing.T) (*scriptedEdge, *admin) {
 	e := &scriptedEdge{ServeMux: http.NewServeMux(), features: plan.SupportedFeatures, plan: placement.Found(parseTopology(t, oneEdge), "test")}
 	e.propose = func(next *plan.Plan) error { e.plan = next; return nil }
 	serve(e, v1.AdminService_GetPlan_FullMethodName, func(*v1.GetPlanRequest) (*v1.GetPlanResponse, error) {
-		return &v1.GetPlanResponse{Plan: wire.Marshal(e.plan), SupportedFeatures: uint32(e.features), Unreachable: e.unreachable}, nil
+		return &v1.GetPlanResponse{Plan: codec.Marshal(e.plan), SupportedFeatures: uint32(e.features), Unreachable: e.unreachable}, nil
 	})
 	serve(e, v1.AdminService_ProposePlan_FullMethodName, func(r *v1.ProposePlanRequest) (*v1.ProposePlanResponse, error) {
-		next := new(plan.Plan)
-		if err := wire.Unmarshal(r.Plan, next); err != nil {
+		var change wire.PlanChange
+		if err := codec.Unmarshal(r.Change, &change); err != nil {
+			return nil, err
+		}
+		next, err := e.plan.Apply(&change.Change, 0)
+		if err != nil {
 			return nil, err
 		}
 		return &v1.ProposePlanResponse{}, e.propose(next)

@@ -26,7 +26,7 @@ func startManaged(t *testing.T) *managed {
 	network, err := topology.Parse("network", []byte(oneLink("", "", "", "", "")))
 	check(t, err)
 	m := &managed{cluster: startCluster(t, network), operator: t.TempDir()}
-	m.copy(m.dir, m.operator, "headroom.json", "plan.cbor", "ca.crt", "ca.key", nodedir.AdminFile, nodedir.ClientFile)
+	m.copy(m.dir, m.operator, "headroom.json", "plan.pb", "ca.crt", "ca.key", nodedir.AdminFile, nodedir.ClientFile)
 	return m
 }
 
@@ -75,7 +75,7 @@ func (m *managed) awaitRefusal(leaked, why string) {
 
 func (m *managed) leak(edge string) string {
 	leaked := m.t.TempDir()
-	m.copy(m.folderOf(edge), leaked, "node.json", "plan.cbor", "ca.crt", "node.pem")
+	m.copy(m.folderOf(edge), leaked, "node.json", "plan.pb", "ca.crt", "node.pem")
 	return leaked
 }
 

@@ -1,10 +1,10 @@
 package e2e
 
 import (
-	"io"
 	"net/http"
-	"strings"
 	"testing"
+
+	"headroom/internal/lab/workload"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,15 +13,7 @@ import (
 func TestAnIdleEdgeWithADeadDiskIsNotHealthy(t *testing.T) {
 	s := startSite(t, 1, untrusted)
 	says := func(want int, text string) func() error {
-		return func() error {
-			response, err := http.Get("http://" + s.plan.Nodes[0].APIAddr + "/healthz")
-			if err != nil {
-				return err
-			}
-			defer response.Body.Close()
-			body, _ := io.ReadAll(response.Body)
-			return unless(response.StatusCode == want && strings.Contains(string(body), text), "/healthz says %s: %s", response.Status, body)
-		}
+		return func() error { return s.serves(victim, "/healthz", want, text) }
 	}
 	eventually(t, says(http.StatusOK, "ok"))
 	var before unix.Rlimit
@@ -31,4 +23,12 @@ func TestAnIdleEdgeWithADeadDiskIsNotHealthy(t *testing.T) {
 	eventually(t, says(http.StatusServiceUnavailable, "disk"))
 	check(t, unix.Prlimit(s.PID(victim), unix.RLIMIT_FSIZE, &before, nil))
 	eventually(t, says(http.StatusOK, "ok"))
+}
+
+func TestAStewardMachineWithADeadDiskIsNotShownAsOK(t *testing.T) {
+	c := startConsoleOf(t, withMachines(edgesOnOneLink(3, "10Gbps"), 1, 2, 3))
+	check(t, unix.Prlimit(c.PID("m3"), unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+	c.admits("large", "e1", "9Gbps") // Its grant gives every member something to save.
+	eventually(t, func() error { return c.prints("These steward machines' disks are not saving: m3.", "status") })
+	c.do(workload.Kill, "m3")
 }
