@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/planlog"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -220,4 +221,39 @@ func TestAnAttestedDiskContinues(t *testing.T) {
 	c.start(0)
 	c.Machines[0].Do(func() { c.node(0).AttestDisk() })
 	c.expectNoFence()
+}
+
+func TestNoProcessResumesARunAfterAnotherHasTakenANumber(t *testing.T) {
+	c := newCluster(t, network{})
+	m := c.Machines[0]
+	c.apply(network{spare: "2Gbps"})
+	c.Run(time.Second)
+	m.Kill()
+	sound := m.Disk.Image()
+	m.Disk.Corrupt(planlog.ID)
+	release := hold[*wire.Seal](c)
+	c.start(0)
+	c.within(5*time.Second, "it has a number", func() bool { return c.node(0).Edge().Run == 2 })
+	m.Kill()
+	m.Disk.RollBack(sound)
+	release()
+	c.start(0)
+	c.expectVerdict(view.MarkedLog)
+}
+
+func TestALogThatOutgrowsItsCopiesRefusesOnlyNewReservations(t *testing.T) {
+	net := network{}.parse(t)
+	net.CopySize = 2 << 20
+	c := foundCluster(t, net, 0, 1)
+	var ids []string
+	for more := c.batch(); len(more) > 0; more = c.batch() {
+		if ids = append(ids, more...); len(ids) > net.CopySize/40 {
+			t.Fatal("it admits more than a copy could hold")
+		}
+	}
+	for range 10 {
+		if n := c.askEach(ids, call.Request{Op: call.Extend, TTL: hour}); n != len(ids) || n == 0 || c.logBytes() > net.CopySize {
+			t.Fatalf("%d of %d are renewed, in a log of %d bytes", n, len(ids), c.logBytes())
+		}
+	}
 }
