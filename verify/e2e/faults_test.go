@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -173,12 +174,12 @@ func TestCorruptionInMidLog(t *testing.T) {
 	tr := newTrial(t, "steady", 5*time.Second)
 	tr.at(2, tr.names[0], workload.Kill, workload.Wipe, workload.Restart)
 	tr.instead[workload.Wipe] = func(edge string) error {
-		// One bit near the start of each file of the edge's own log, where no slot repairs it.
+		// One bit in the middle of what each file of the edge's own log holds. Its last eighth is for slots.
 		paths, err := filepath.Glob(filepath.Join(nodedir.DataDir(tr.folderOf(edge)), "log", "edge-0", "*"))
 		for _, path := range paths {
 			data, readErr := os.ReadFile(path)
-			if early := 4096 + 100; len(data) > early {
-				data[early] ^= 1
+			if used := len(bytes.TrimRight(data[:len(data)*7/8], "\x00")); used > 1000 {
+				data[used/2] ^= 1
 			}
 			err = errors.Join(err, readErr, os.WriteFile(path, data, 0o600))
 		}

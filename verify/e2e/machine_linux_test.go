@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -8,8 +9,11 @@ import (
 	"slices"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"headroom/internal/core/unit"
 	"headroom/internal/host/bootmark"
+	"headroom/internal/host/nodedir"
 	"headroom/internal/lab/workload"
 )
 
@@ -53,4 +57,47 @@ func TestARestartInAnotherTimeNamespaceEndsNothingEarly(t *testing.T) {
 	s.restart(victim)
 	s.nothingLost()
 	s.press(victim, rival)
+}
+
+// No other node hears of the admits after the snapshot, and the copy keeps every inode.
+func TestACopyWrittenOverATrustedDiskIsNoticed(t *testing.T) {
+	s := startSite(t, 3, trusted)
+	data, image := nodedir.DataDir(s.folderOf(victim)), t.TempDir()
+	s.admit(victim, 10)
+	s.awaitSlack()
+	s.do(workload.Cut, victim)
+	s.do(workload.Pause, victim)
+	check(t, exec.CommandContext(t.Context(), "cp", "-a", data+"/.", image).Run())
+	s.do(workload.Resume, victim)
+	s.admit(victim, 3)
+	s.do(workload.PowerOff, victim)
+	check(t, exec.CommandContext(t.Context(), "cp", "-a", image+"/.", data).Run())
+	s.do(workload.Heal, victim)
+	s.restart(victim)
+	s.pressNorth()
+}
+
+func TestATrustedDiskIsBoundAgainAfterItsModesAreChanged(t *testing.T) {
+	t.Parallel()
+	for name, crashed := range map[string]bool{"while it runs": false, "after a crash": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startSite(t, 3, trusted)
+			data := nodedir.DataDir(s.folderOf(victim))
+			if s.admit(victim, 10); crashed {
+				s.do(workload.Kill, victim)
+			}
+			var anchor unix.Stat_t
+			check(t, errors.Join(os.Chmod(data+"/anchor", 0o640), os.Chmod(data+"/stamp.json", 0o640), unix.Stat(data+"/anchor", &anchor)))
+			if crashed {
+				s.restart(victim)
+			}
+			eventually(t, func() error {
+				_, missing := os.Stat(data + "/origin.json")
+				return errors.Join(logHas(data+"/stamp.json", fmt.Sprint(anchor.Ctim.Nano())), unless(missing != nil, "the start's finding is still kept"))
+			})
+			s.do(workload.PowerOff, victim)
+			s.restart(victim)
+			s.nothingLost()
+		})
+	}
 }
