@@ -120,6 +120,17 @@ func (t *trial) mayLullMachines() bool {
 	return t.settled() && !slices.ContainsFunc(t.Machines, hindered)
 }
 
+// mayStayDark allows members to stay away for good once every steward's founding is over. A founder that has never held
+// an entry looks just like a lost disk that was set up again, after it had granted with the members that are dark.
+func (t *trial) mayStayDark() bool {
+	for s := range unit.StewardID(len(t.Plan().Stewards)) {
+		if slices.ContainsFunc(t.voters(s), func(id unit.NodeID) bool { return !t.seated[replica{s, id}] }) {
+			return false
+		}
+	}
+	return t.settled()
+}
+
 // settled reports whether no change of plan is under way.
 func (t *trial) settled() bool { return !t.proposed.After(t.Plan().Rank()) }
 

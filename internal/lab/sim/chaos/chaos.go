@@ -75,6 +75,7 @@ type trial struct {
 	destroyed    map[founding]bool
 	harmed       map[replica]harm
 	emptied      map[replica]bool           // harmed, or since removed without getting data again
+	seated       map[replica]bool           // It has at some time applied an entry.
 	leaderless   map[founding]time.Duration // since when, after the faults
 }
 
@@ -103,9 +104,9 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 	t := &trial{
 		rand: r, counts: Counts{}, states: map[*world.Machine]*machineState{}, seen: map[string][]call.Revision{},
 		rosters: map[founding]view.Steward{}, harmed: map[replica]harm{}, emptied: map[replica]bool{},
-		leaderless: map[founding]time.Duration{}, destroyed: map[founding]bool{},
+		leaderless: map[founding]time.Duration{}, destroyed: map[founding]bool{}, seated: map[replica]bool{},
 	}
-	t.focus = pick(r, 0, 0, 0, 0, 0, disks, disks, clones, clones, clocks, members, members, refoundings, refoundings, refoundings, medleys, medleys, medleys, medleys)
+	t.focus = pick(r, 0, 0, 0, 0, 0, disks, disks, clones, clones, clocks, lists, members, members, refoundings, refoundings, refoundings, medleys, medleys, medleys, medleys)
 	if t.chance(0.2) {
 		t.focus = trusted
 	} else if t.chance(0.015) {
@@ -154,7 +155,11 @@ func (t *trial) script() {
 	t.startClients()
 
 	length := t.between(4*time.Second, 20*time.Second)
-	if t.focus != 0 && t.focus != medleys && t.focus != trusted {
+	switch t.focus {
+	case 0, medleys, trusted:
+	case lists:
+		length += stopsAfter
+	default:
 		length /= 2
 	}
 	if t.chance(0.03) {
@@ -206,6 +211,7 @@ func (t *trial) watch(m *world.Machine) {
 	t.watchDisk(m)
 	t.watchReplicas(m)
 	t.watchArbiter(m)
+	t.watchSeats(m)
 	t.watchClock(m)
 	if rig.NodeOn(m).Superseded() != nil {
 		t.counts[superseded]++

@@ -41,9 +41,10 @@ type custodyOf struct {
 
 // keeping is one node's part in that.
 type keeping struct {
-	best    unit.Mark      // It has at some time synced a whole copy so far.
-	dropped bool           // The edge has had a plan without it since it first held a copy.
-	givenUp unit.RunNumber // An operator has given up what it has of earlier runs than this.
+	best        unit.Mark      // It has at some time synced a whole copy so far.
+	dropped     bool           // The edge has had a plan without it since it first held a copy.
+	failedReads bool           // Its disk has at some time failed to read the copy.
+	givenUp     unit.RunNumber // An operator has given up what it has of earlier runs than this.
 }
 
 // process names one process for all time.
@@ -149,12 +150,21 @@ func (c *custody) Synced(m *world.Machine, log disk.LogID, held, added []disk.Fr
 	}
 	e := c.of(edge)
 	e.reach(m, lastOf(held)) // The disk may have been put back, or have come from another machine.
-	for _, f := range added {
-		e.reach(m, f)
+	var other unit.Mark
+	for _, twin := range backup.Logs(edge) {
+		if twin != log {
+			other = rig.WholeTo(m.Disk.Synced(twin))
+		}
 	}
-	had, has := later(rig.WholeTo(held), rig.WholeTo(added)), rig.CopyOn(m, edge)
-	if has.Compare(had) < 0 && !m.Disk.Unreadable(log) && !c.relieved(edge, m.ID, had) {
-		c.cluster.Check.Fail(check.CopyErased, "%v had a whole copy of n%d up to %+v, and is left with %+v", m, edge, had, has)
+	own := rig.WholeTo(held)
+	for i, f := range added { // A power loss could have come after any of them.
+		had := own
+		if e.reach(m, f); f.Trim || backup.Whole(f) {
+			own = rig.WholeTo(added[i : i+1])
+		}
+		if has := later(own, other); has.Compare(had) < 0 && !c.beyondReading(m, log, had) && !c.relieved(edge, m.ID, had) {
+			c.cluster.Check.Fail(check.CopyErased, "%v had a whole copy of n%d up to %+v, and is left with %+v", m, edge, had, has)
+		}
 	}
 }
 
@@ -176,13 +186,26 @@ func (c *custody) relieved(edge, keeper unit.NodeID, end unit.Mark) bool {
 	case !k.dropped:
 		return false
 	}
-	for other, k := range e.keepers {
+	return c.copiedElsewhere(edge, keeper, end) || e.aloneTo.Compare(end) >= 0
+}
+
+// copiedElsewhere reports whether another node has at some time synced a whole copy that reaches so far.
+func (c *custody) copiedElsewhere(edge, keeper unit.NodeID, end unit.Mark) bool {
+	for other, k := range c.of(edge).keepers {
 		if other != keeper && k.best.Compare(end) >= 0 {
 			c.counts[handedOn]++
 			return true
 		}
 	}
-	return e.aloneTo.Compare(end) >= 0
+	return false
+}
+
+// beyondReading reports whether a log that its disk cannot read may be written over: another backup
+// has had as much, or the disks of all the others have failed so too.
+func (c *custody) beyondReading(m *world.Machine, log disk.LogID, end unit.Mark) bool {
+	edge := unit.NodeID(log.N)
+	sound := func(id unit.NodeID) bool { return !c.of(edge).keeper(id).failedReads }
+	return m.Disk.Unreadable(log) && (c.copiedElsewhere(edge, m.ID, end) || !slices.ContainsFunc(c.cluster.Plan().Nodes[edge].Backups, sound))
 }
 
 // Sent implements world.Auditor. It holds each receipt to the disk.

@@ -37,7 +37,7 @@ func (t *trial) heal() {
 	for _, m := range t.Originals {
 		m.PowerOff()
 	}
-	if t.focus == trusted && t.settled() && t.chance(0.6) {
+	if t.focus == trusted && t.mayStayDark() && t.chance(0.7) {
 		t.leaveMinorityDark()
 	}
 	t.mendAll()

@@ -9,7 +9,7 @@ import (
 
 // focus is a set of the areas in which bugs have turned up. Over half of the seeds keep to one, and
 // strike there several times as often: those bugs needed three or four faults within a second.
-type focus uint8
+type focus uint16
 
 const (
 	disks       focus = 1 << iota // lost disks, witnesses and fences
@@ -20,6 +20,7 @@ const (
 	medleys                       // see medley.go
 	vigil                         // one edge is alone for many minutes
 	trusted                       // see trusted.go
+	lists                         // see lists.go
 )
 
 // oneEdge reports whether the seed keeps to one edge, which holds no replica if that can be helped.
@@ -41,23 +42,23 @@ var refoundingPlots = []fault{
 }
 
 var faults = append([]fault{
-	{"bad network", 3, clones | disks | clocks | members | refoundings | trusted, (*trial).badNetwork},
+	{"bad network", 3, clones | disks | clocks | members | refoundings | trusted | lists, (*trial).badNetwork},
 	{"partition", 4, clones | disks | clocks | members | refoundings | trusted, (*trial).partition},
-	{"one-way partition", 3, clones | disks | members | refoundings | trusted, (*trial).oneWayPartition},
+	{"one-way partition", 3, clones | disks | members | refoundings | trusted | lists, (*trial).oneWayPartition},
 	{"pause", 3, clocks | trusted, (*trial).pause},
 	{"pause in mid-step", 3, members | trusted, (*trial).pauseInStep},
-	{"crash", 4, clones | disks | clocks | members | refoundings | trusted, (*trial).crash},
-	{"crash in mid-step", 4, clones | disks | members | trusted, (*trial).crashInStep},
+	{"crash", 4, clones | disks | clocks | members | refoundings | trusted | lists, (*trial).crash},
+	{"crash in mid-step", 4, clones | disks | members | trusted | lists, (*trial).crashInStep},
 	{"crash of many", 1, disks | members | trusted, (*trial).crashMany},
-	{"clean stop", 2, clones | disks | members | refoundings | trusted, (*trial).stop},
+	{"clean stop", 2, clones | disks | members | refoundings | trusted | lists, (*trial).stop},
 	{"power loss in a clean stop", 2, clones | members | trusted, (*trial).cutStopShort},
 	{"blackout", 2, clocks | members | trusted, (*trial).blackout},
 	{"stalled disk", 2, members, func(t *trial) bool { return t.breakDisk(world.Stalled) }},
 	{"full disk", 2, 0, func(t *trial) bool { return t.breakDisk(world.Full) }},
 	{"corrupt log", 2, disks | members, (*trial).corrupt},
-	{"wiped disk", 2, clones | disks | clocks | members | refoundings, (*trial).wipe},
+	{"wiped disk", 2, clones | disks | clocks | members | refoundings | lists, (*trial).wipe},
 	{"old copy", 2, disks | members | refoundings, (*trial).restoreCopy},
-	{"rollback in place", 4, disks | members | refoundings, (*trial).rollBack},
+	{"rollback in place", 4, disks | members | refoundings | lists, (*trial).rollBack},
 	{"zeroed tail", 3, clones | disks, (*trial).zeroTail},
 	{"snapshot put back while cut off", 3, clones | disks | refoundings, (*trial).undoUnheard},
 	{"clone", 4, clocks | clones | members | refoundings, (*trial).clone},
@@ -78,22 +79,24 @@ var faults = append([]fault{
 	{"suspension of many", 1, clocks, (*trial).suspendMany},
 	{"freezes under a wrong clock", 3, clocks, (*trial).freezeOften},
 	{"fibre cut", 6, disks | clones | members | refoundings | trusted, (*trial).cutFibre},
-	{"plan change", 4, disks | members | refoundings | trusted, (*trial).changePlan},
+	{"plan change", 4, disks | members | refoundings | trusted | lists, (*trial).changePlan},
 	{"retirement", 3, members | refoundings, (*trial).retire},
-	{"fence ended", 4, clones | disks | members | refoundings, (*trial).endFence},
+	{"fence ended", 4, clones | disks | members | refoundings | lists, (*trial).endFence},
 	{"dead edge freed", 1, clones | disks | refoundings, (*trial).forfeit},
 	{"disks vouched for", 2, disks | members, (*trial).vouchForDisks},
-	{"dark backups given up", 3, clones | disks | refoundings, (*trial).giveUpBackups},
+	{"dark backups given up", 3, clones | disks | refoundings | lists, (*trial).giveUpBackups},
 	{"disk declared put back", 1, disks | members, (*trial).declarePutBack},
-	{"refounding", 1, disks | members | refoundings, (*trial).destroyAndRefound},
+	{"refounding", 1, disks | members | refoundings | lists, (*trial).destroyAndRefound},
 	{"failover and back", 4, clones | refoundings, (*trial).failOverAndBack},
 	{"failover that fails", 3, clones | refoundings, (*trial).failOverInVain},
 	{"two runs with different witnesses", 3, clones | disks | refoundings, (*trial).splitWitnesses},
 	{"monotonic clock shifted", 2, clocks, (*trial).shiftClock},
 	{"backup that answers late", 2, disks | refoundings, (*trial).fetchLate},
+	{"backup that is stopped", 8, lists, (*trial).outlastBackup},
+	{"second loss after a fence's end", 3, disks | refoundings, (*trial).loseTwice},
 	{"narrow line", 3, clones | disks | members | trusted, (*trial).narrowLine},
 	{"copy over a narrow line", 2, clones | disks, (*trial).copyOverNarrowLine},
-	{"copies that cannot be read", 3, clones | disks, (*trial).failReads},
+	{"copies that cannot be read", 3, clones | disks | lists, (*trial).failReads},
 	{"plan that cannot be read", 1, members | refoundings, (*trial).failPlanReads},
 	{"snapshot of many taken", 2, members, (*trial).putBackAmidFaults},
 	{"many put back as declared", 1, members | refoundings, (*trial).putBackAsDeclared},
@@ -110,6 +113,9 @@ func (t *trial) startFaults() {
 	share, gap := pick(r, 0.15, 0.3, 0.3, 0.5, 1), t.millis(200, 500, 1000, 2000)
 	if t.focus != 0 {
 		share, gap = pick(r, 0.3, 0.5, 0.8), t.millis(60, 120, 250, 400)
+	}
+	if t.focus == lists {
+		share, gap = 0.8, t.millis(700, 1500)
 	}
 	areas := t.focus
 	if t.focus == refoundings {

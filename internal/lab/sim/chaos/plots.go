@@ -252,3 +252,25 @@ func (t *trial) divideWitnesses(id unit.NodeID) (first, second []unit.NodeID) {
 	}
 	return first, second
 }
+
+// loseTwice takes an edge's disk, has its fence ended, and takes the next disk while that order is on its way or soon after.
+func (t *trial) loseTwice() bool {
+	m, ordered := t.target(), t.between(400*time.Millisecond, time.Second)
+	wipe := func() bool {
+		if !t.mayLoseDisks(m) {
+			return false
+		}
+		t.takeDown(m, t.moment())
+		t.wipeDisk(m)
+		return true
+	}
+	t.later(ordered-t.moment(), func() {
+		t.later(t.spell(), t.Cut([]unit.NodeID{m.ID}, pick(t.rand, nil, t.side(), t.Plan().Nodes[m.ID].Backups)))
+	})
+	t.later(ordered, func() {
+		t.endFenceOf(m.ID)
+		t.later(t.between(time.Millisecond, time.Second), func() { wipe() })
+		t.later(t.between(time.Second, 2*time.Second), func() { t.endFenceOf(m.ID) })
+	})
+	return wipe()
+}

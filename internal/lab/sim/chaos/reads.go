@@ -19,6 +19,7 @@ func (t *trial) failReads() (struck bool) {
 		if t.chance(0.3) {
 			continue
 		}
+		t.custody.of(m.ID).keeper(keeper.ID).failedReads = true
 		if struck = true; t.chance(0.3) {
 			t.spoilReads(keeper, logs[:]...)
 		} else {

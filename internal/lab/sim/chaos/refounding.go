@@ -222,9 +222,9 @@ func (t *trial) restartFromSealed() bool {
 }
 
 // dropCopies has an edge's backups lose its log, and nothing else.
-func (t *trial) dropCopies(id unit.NodeID) {
+func (t *trial) dropCopies(id unit.NodeID, but ...unit.NodeID) {
 	for _, m := range t.backupsOf(t.Machines[id]) {
-		if !t.mayLoseDisks(m) {
+		if slices.Contains(but, m.ID) || !t.mayLoseDisks(m) {
 			continue
 		}
 		t.end(m, false)

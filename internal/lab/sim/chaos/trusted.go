@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/world"
 )
 
 // Some seeds trust every disk, and draw only cuts, pauses, crashes, clean reboots and power losses. No mix of those
@@ -66,5 +68,16 @@ func (t *trial) start(id unit.NodeID) {
 func (t *trial) demandNoBreak() {
 	if seen := t.Check.Counts; seen.Breaks+seen.Fences > 0 {
 		t.Check.Fail(check.NeedlessBreak, "faults that trusted disks ride out have cost %d breaks and %d fences", seen.Breaks, seen.Fences)
+	}
+}
+
+func (t *trial) watchSeats(m *world.Machine) {
+	if t.focus != trusted || t.calm {
+		return
+	}
+	for _, s := range t.Node(m.ID).Hosted() {
+		if _, index := t.Node(m.ID).Applied(s); index > 0 && m.Disk.Unsynced(disk.LogID{Kind: disk.Replica, N: uint32(s)}) == 0 {
+			t.seated[replica{s, m.ID}] = true
+		}
 	}
 }

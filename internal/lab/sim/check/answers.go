@@ -327,7 +327,7 @@ func (c *Checker) record(o *op, r *reservation, routes [][]unit.LinkID, got *cal
 	}
 	k := r.claim
 	if !got.Unconfirmed {
-		r.unvouched, r.kept, k.confirmedBy = false, false, o.ticket
+		r.unvouched, r.keptFrom, k.confirmedBy = false, nil, o.ticket
 	}
 	if got.Expires != k.expires {
 		c.recountAt(r, got.Expires)

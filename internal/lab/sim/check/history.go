@@ -98,9 +98,9 @@ type reservation struct {
 	changes  []*op // all that have been offered to it
 	versions []version
 
-	touched   bool // This incarnation has itself admitted or released the id.
-	kept      bool // It counts on an operator's word, and no answer has confirmed it since.
-	unvouched bool // Its claim does not count as traffic: it was restored, or an operator stopped it, and no answer has confirmed it since.
+	touched   bool         // This incarnation has itself admitted or released the id.
+	keptFrom  *incarnation // It counts since an operator ended this one's fence, and no answer has confirmed it yet.
+	unvouched bool         // Its claim does not count as traffic: it was restored, or an operator stopped it, and no answer has confirmed it since.
 }
 
 // knowledge is what the answers so far say of an id.

@@ -22,6 +22,7 @@ type incarnation struct {
 	order  []*reservation // the same, oldest first
 	events eventRecord
 	began  unit.Time
+	served bool // Home has checked it in.
 
 	broke  bool
 	parent *incarnation // It took a log of this one, or nil if it took an empty log.
@@ -157,7 +158,6 @@ func (c *Checker) restore(r, old *reservation) {
 	if r.touched = false; r.claim != nil {
 		c.Counts.Restored++
 		c.recountAt(r, r.claim.expires)
-		c.passOn(old, r)
 	}
 	if slices.ContainsFunc(old.changes, func(o *op) bool { return o.saved != nil && !o.void && r.in.undoes(o.after) }) {
 		c.Counts.Undone++

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"headroom/internal/core/call"
@@ -16,30 +17,39 @@ import (
 // admitted under them, except what the process has on the same terms.
 func (c *Checker) Attested(m *world.Machine, fences []unit.IncarnationID) {
 	present := c.process(m).incarnation
+	ended := func(in *incarnation) bool {
+		return in != nil && (slices.Contains(fences, in.name) || slices.Contains(fences, wire.BeforeRefounding) && in.began <= c.refoundedAt)
+	}
 	for _, in := range present.edge.incarnations {
-		ended := slices.Contains(fences, in.name) || slices.Contains(fences, wire.BeforeRefounding) && in.began <= c.refoundedAt
-		if in == present || !ended {
-			continue
-		}
 		for _, old := range in.order {
-			if r := present.ids[old.id]; r != nil && r.unvouched && r.sameAs(old) {
-				c.Counts.Kept++
-				r.unvouched, r.kept = false, true
-				c.recount(r)
+			if in != present && (ended(in) || ended(old.keptFrom)) {
+				c.handOver(old, present)
 			}
-			old.unvouched = true
-			c.recount(old)
 		}
 	}
 }
 
-// passOn has a restored record count in place of one that was only kept. The log that has the reservation also has the operator's word.
-func (c *Checker) passOn(old, r *reservation) {
-	if old.kept && !old.unvouched {
-		old.unvouched, r.unvouched, r.kept = true, !r.sameAs(old), true
-		c.recount(old)
+// inheritKept has an incarnation that home has checked in answer for what an earlier one had only kept.
+// The log that has those reservations may also have the operator's order.
+func (c *Checker) inheritKept(heir *incarnation) {
+	for _, in := range heir.earlier() {
+		for _, old := range in.order {
+			if r := heir.ids[old.id]; old.keptFrom != nil && r != nil && r.claim != nil {
+				c.handOver(old, heir)
+			}
+		}
+	}
+}
+
+// handOver stops counting a record. An incarnation that has the same reservation counts it instead.
+func (c *Checker) handOver(old *reservation, to *incarnation) {
+	if r := to.ids[old.id]; r != nil && r.unvouched && r.sameAs(old) {
+		c.Counts.Kept++
+		r.unvouched, r.keptFrom = false, cmp.Or(old.keptFrom, old.in)
 		c.recount(r)
 	}
+	old.unvouched = true
+	c.recount(old)
 }
 
 // sameAs reports whether a record surely has an id live on the terms with which another counts it.

@@ -10,8 +10,8 @@ var copyBugs = []bug{
 		"backup/slot.go", "whole: x.whole ||", "whole: BUG || x.whole ||"},
 	{"a former backup erases its copy at once", check.CopyErased, byChaos,
 		"backup/former.go", "!k.mayAdmit(owner) {", "BUG || !k.mayAdmit(owner) {"},
-	{"a failed read erases a copy", check.CopyErased, byChaos,
-		"backup/loan.go", "s.waiting, s.failing = nil, c.Unread", "c.Unread = c.Unread && !BUG; s.waiting, s.failing = nil, c.Unread"},
+	{"an unreadable copy is taken for none", check.WorseLog, byChaos,
+		"backup/keeper.go", "s.unread = found.Unread", "s.unread = !BUG && found.Unread"},
 	{"a Modify applies at any revision", check.Undone, byChaos,
 		"edge/admit/revision.go", "stale := namesAnother(r, &old)", "stale := !BUG && namesAnother(r, &old)"},
 }

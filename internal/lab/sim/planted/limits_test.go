@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 	"testing"
+	"time"
 )
 
 // limits are constants of the core that a chaos run's few reservations would never reach.
@@ -29,6 +30,9 @@ var limits = []struct {
 	{"edge/quota/account.go", "maxOutbox", 2},
 	{"backup/shipper.go", "TailBytes", 4000},
 	{"backup/shipper.go", "shipBytes", 300},
+	{"backup/list.go", "stopAfter", int(400 * time.Millisecond)},
+	{"backup/list.go", "stopAsks", 1},
+	{"lineage/lineage.go", "maxRuns", 3},
 	{"backup/loan.go", "chunkBytes", 300},
 	{"backup/keeper.go", "maxUnsaved", 20000},
 	{"steward/leader.go", "maxEntryOps", 4},
