@@ -205,7 +205,7 @@ func (c *custody) copiedElsewhere(edge, keeper unit.NodeID, end unit.Mark) bool 
 func (c *custody) beyondReading(m *world.Machine, log disk.LogID, end unit.Mark) bool {
 	edge := unit.NodeID(log.N)
 	sound := func(id unit.NodeID) bool { return !c.of(edge).keeper(id).failedReads }
-	return m.Disk.Unreadable(log) && (c.copiedElsewhere(edge, m.ID, end) || !slices.ContainsFunc(c.cluster.Plan().Nodes[edge].Backups, sound))
+	return !sound(m.ID) && (c.copiedElsewhere(edge, m.ID, end) || !slices.ContainsFunc(c.cluster.Plan().Nodes[edge].Backups, sound))
 }
 
 // Sent implements world.Auditor. It holds each receipt to the disk.

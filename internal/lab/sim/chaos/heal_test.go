@@ -39,15 +39,15 @@ func upsetFor(d time.Duration, silent func(edge, keeper *world.Machine) *world.M
 		if silent != nil {
 			run.nodes[silent(edge, keeper).ID].silentUntil = run.Now() + 2*time.Second
 		}
-		run.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return m.Class() == wire.ClassBackup }
+		run.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { _, is := m.(*wire.Ship); return is && from == edge.ID }
 		run.reserveLeast(edge, "r")
 		run.Run(time.Second)
 		run.After(time.Second, func() {
-			edge.PowerOff()
-			run.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { _, is := m.(*wire.CheckIn); return is }
-			run.StartOn(edge)
+			edge.Disk.SetHealth(world.Stalled)
+			run.reserveLeast(edge, "unsaved")
 		})
-		run.After(d, func() { run.Net.Blocked = nil })
+		run.After(4*time.Second, func() { run.Net.Blocked = nil })
+		run.After(d, func() { edge.Disk.SetHealth(world.Healthy) })
 		run.awaitOrder()
 	})
 }

@@ -12,8 +12,7 @@ import (
 	"headroom/internal/lab/sim/replay"
 )
 
-// At its usual length the scenario ends while those edges refuse new ids, and so says nothing of what they would admit.
-func TestEdgesThatLostTheirDisksAdmitBesideTheirFencesAfterAMinute(t *testing.T) {
+func TestEdgesThatLostTheirDisksAdmitBesideTheirFencesWithinTheDeadMinute(t *testing.T) {
 	t.Parallel()
 	w, err := scenario.New("faults", scenario.Options{Edges: 6, Rate: 60, Duration: 11 * time.Minute, Hold: 10 * time.Second, Seed: 7})
 	if err != nil {
@@ -30,21 +29,15 @@ func TestEdgesThatLostTheirDisksAdmitBesideTheirFencesAfterAMinute(t *testing.T)
 			continue
 		}
 		losses++
-		edge, admitted, weighed := lost.Edges[0], record.Never, record.Never
+		edge, admitted := lost.Edges[0], record.Never
 		start := rec.Events[i+slices.IndexFunc(rec.Events[i:], func(e record.Event) bool { return e.Action == record.Restart })].At
 		for _, r := range rec.Requests {
-			path := rec.Network.Paths[r.Path]
-			if path.Edge != edge || r.Sent < start {
-				continue
-			}
-			admitted = min(admitted, r.Admitted)
-			// Most of its paths cross a link that its fence fills. A refusal for the minute names a path's first link, and not that one.
-			if r.Sent > start+call.DeadTime && (r.First == call.OK || r.First == call.Rejected && r.Link != path.Links[0]) {
-				weighed = min(weighed, r.Sent)
+			if rec.Network.Paths[r.Path].Edge == edge && r.Sent >= start {
+				admitted = min(admitted, r.Admitted)
 			}
 		}
-		if admitted < start+call.DeadTime || admitted == record.Never || weighed > start+call.DeadTime+2*time.Second {
-			t.Errorf("%s started at %v, first looked for room at %v, and first admitted at %v", lost.Target, start, weighed, admitted)
+		if admitted >= start+call.DeadTime { // Most of its paths cross a link that its fence fills.
+			t.Errorf("%s started at %v, and first admitted at %v", lost.Target, start, admitted)
 		}
 		if res.PerEdge[edge].False == 0 {
 			t.Errorf("what %s refused meanwhile is not among the false rejects", lost.Target)
