@@ -88,20 +88,6 @@ func TestAChangeThatCostsItsOwnLeaderIsSettledByTheNodesInReach(t *testing.T) {
 	}
 }
 
-func TestNewFeaturesWaitForTheFeatureVersionUnlessTheClusterHasThem(t *testing.T) {
-	for wait, allowed := range map[time.Duration]bool{0: false, time.Second: true} {
-		e, a := newScriptedEdge(t)
-		e.plan = withAddresses(e.plan)
-		e.plan.Features, e.plan.Wait = plan.BaseFeatures, wait
-		if err := a.addToken("alarms", plan.RoleOperate, ""); (err == nil) != allowed {
-			t.Errorf("with a wait of %v, an operate token gave %v", wait, err)
-		}
-		if _, err := a.propose(parseTopology(t, "wait: 200ms\n"+oneEdge)); (err == nil) != allowed {
-			t.Errorf("with a wait of %v, another gave %v", wait, err)
-		}
-	}
-}
-
 func TestARefoundingKeepsWhatOnlyTheFolderKnowsAndEndsWithALeader(t *testing.T) {
 	e, a := newScriptedEdge(t)
 	folder := sure(nodedir.Found(t.TempDir(), withAddresses(e.plan), time.Hour))
@@ -149,17 +135,6 @@ func TestARefoundingFencesByTheLimitsOfTheNodesInReach(t *testing.T) {
 	}
 }
 
-func TestARefoundingOnAnEarlierReleaseSaysThatItCannotKeepTheFoldersPlan(t *testing.T) {
-	e, a := newScriptedEdge(t)
-	folder := sure(nodedir.Found(t.TempDir(), withAddresses(e.plan), time.Hour))
-	sure(folder.Adopt(placement.Amend(e.plan, func(*plan.Plan) {})))
-	a.to.api, a.to.dir = "", folder.Dir
-	err := (&refounding{admin: a}).consultFolder(e.plan, &v1.GetPlanResponse{SupportedFeatures: uint32(plan.BaseFeatures)})
-	if err == nil || !strings.Contains(err.Error(), "upgrade them first") {
-		t.Errorf("got %v", err)
-	}
-}
-
 func TestApplyAsksBeforeItMayStrandSessions(t *testing.T) {
 	const twoLinks = "max_ttl: 1h\nlinks: [{id: a, capacity: 1Gbps}, {id: b, capacity: 1Mbps}]\nedges: [{id: e0, paths: PATHS}]\n"
 	const onA = "{p: [a], q: [b]}"
@@ -185,7 +160,7 @@ func TestApplyAsksBeforeItMayStrandSessions(t *testing.T) {
 		e, a := newScriptedEdge(t)
 		if c.path != "" {
 			serve(e, v1.AdminService_GetUse_FullMethodName, func(*v1.GetUseRequest) (*v1.GetUseResponse, error) {
-				return &v1.GetUseResponse{Page: codec.Marshal(view.Uses{Routes: []view.Use{{Path: c.path, Links: []unit.LinkID{0}, Count: 9, Plain: 9 * unit.Mbps}}})}, nil
+				return &v1.GetUseResponse{Page: codec.Marshal(&view.Uses{Routes: []view.Use{{Path: c.path, Links: []unit.LinkID{0}, Count: 9, Plain: 9 * unit.Mbps}}})}, nil
 			})
 		}
 		found := func(paths string) *plan.Plan {

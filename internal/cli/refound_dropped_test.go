@@ -61,7 +61,7 @@ func TestARefoundingCarriesNoPlanThatWouldLoseCountOfLiveReservations(t *testing
 			if c.uses == nil {
 				return nil, errors.New("no answer")
 			}
-			return &v1.GetUseResponse{Page: codec.Marshal(view.Uses{Routes: c.uses})}, nil
+			return &v1.GetUseResponse{Page: codec.Marshal(&view.Uses{Routes: c.uses})}, nil
 		})
 		folder := sure(nodedir.Found(t.TempDir(), e.plan, time.Hour))
 		sure(folder.Adopt(c.since(e.plan)))

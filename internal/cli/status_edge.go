@@ -100,7 +100,7 @@ func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 	if e.AwaitedHome != "" {
 		fmt.Fprintf(w, "It goes on by itself once it reaches a leader of steward %s. 'headroom status' says whether that has one.\n", e.AwaitedHome)
 	}
-	if e.NoNewIdsUntil != nil {
+	if e.NoNewIdsUntil != nil && e.Ready {
 		fmt.Fprintf(w, "It admits nothing new until %s, since no other node can say that its disk is current. Renewals go on, but no raise or move. After a mere power loss, run '%s'.\n",
 			moment(e.NoNewIdsUntil), command)
 	}

@@ -138,7 +138,7 @@ func (h *history) apply(ev *record.Event, e unit.NodeID, net *record.Network) {
 		}
 		h.losses[e] = append(h.losses[e], loss)
 	}
-	// A start is in doubt unless a clean stop came before it, or it can trust its disk after a loss of power.
+	// A start is fenced unless a clean stop came before it, or it can trust its disk after a loss of power.
 	if !clean && (lost || ev.Action == record.PowerOff && !net.Edges[e].TrustDisk) {
 		h.spells[e] = append(h.spells[e], spell{window: window{ev.At, ev.End() + net.MaxTTL + net.Lease}, fault: fenced})
 	}

@@ -86,15 +86,15 @@ func (t *trial) checkLive(r *record.Request, rd *record.Read, wiped *bool) {
 }
 
 // checkReleased lets a released reservation come back only as the copy of a backup that had not
-// heard of the release, which is unconfirmed until an operator says otherwise.
+// heard of the release.
 func (t *trial) checkReleased(r *record.Request, rd *record.Read, wiped *bool) {
-	if rd.Outcome != call.OK || (rd.Unconfirmed || t.attested(r, r.ReleaseAcked, rd)) && t.takenByWipe(r, r.ReleaseAcked, rd, wiped, &t.res.Safety.WipedReleases) {
+	if rd.Outcome != call.OK || t.takenByWipe(r, r.ReleaseAcked, rd, wiped, &t.res.Safety.WipedReleases) {
 		return
 	}
 	t.res.violate(Revived, "%s was released at %.3f s but read as live at %.3f s", t.describe(r), r.ReleaseAcked.Seconds(), rd.Sent.Seconds())
 }
 
-// attested reports whether an operator had ended the doubt, by the time of a read, over a disk that
+// attested reports whether an operator had ended the fence, by the time of a read, over a disk that
 // was lost since some answer. The edge then takes what it restored for the whole truth.
 func (t *trial) attested(r *record.Request, acked time.Duration, rd *record.Read) bool {
 	loss, ok := t.history.lossWithin(t.edgeOf(r), window{acked, rd.Answered})

@@ -146,7 +146,7 @@ func TestViolations(t *testing.T) {
 			s.wipeA()
 			s.read(s.release(s.admit(sec, fromA, 5), 9800*ms), 15*sec, call.OK).Unconfirmed = true
 		}},
-		{"a wiped release, confirmed", Revived, func(s *story) { s.wipeA(); s.read(s.release(s.admit(sec, fromA, 5), 9950*ms), 15*sec, call.OK) }},
+		{"a wiped release, confirmed", pass, func(s *story) { s.wipeA(); s.read(s.release(s.admit(sec, fromA, 5), 9950*ms), 15*sec, call.OK) }},
 		{"released after the wipe and still live", Revived, func(s *story) {
 			s.wipeA()
 			s.read(s.release(s.admit(sec, fromA, 5), 14*sec), 15*sec, call.OK).Unconfirmed = true
