@@ -42,8 +42,7 @@ var stallEvents = []stallEvent{
 	{"cut-9000", homes(9000, 0), standing(90_000, tenChannels), cut},
 	{"classes", homes(4000, 0), standing(40_000, tenChannels), addClasses},
 	{"groups", homes(1, 0), standing(700_000, ownGroup), idleFor(10 * time.Second)},
-	{"merge", fiveEdges, inOrder(standing(1_500_000, nil), loseDiskAndABackup), mergeLateBackup},
-	{"keep", homes(1, 0), inOrder(standing(1_500_000, nil), loseDisk), keepRestored},
+	{"fence-end", homes(1, 0), inOrder(standing(1_500_000, nil), loseDisk), endFence},
 	{"plan", homes(1, 0), growFleet, addToken},
 	{"list", homes(1, 0), standing(15_000, nil), listAsJSON},
 	{"watchers", homes(1, 0), standing(15_000, nil), watchAsJSON},
@@ -194,52 +193,12 @@ func loseDisk(ctx context.Context, s *site) error {
 	if err := errors.Join(s.powerOff(0), os.RemoveAll(filepath.Join(s.nodeFolder(0), "data")), s.start(0)); err != nil {
 		return err
 	}
-	return errors.Join(s.awaitReady(ctx, 0), s.awaitEdge(ctx, "it has restored", func(e *v1.GetEdgeResponse) bool { return e.Restored > 0 }))
+	return errors.Join(s.awaitReady(ctx, 0), s.awaitEdge(ctx, "it shows its fence", func(e *v1.GetEdgeResponse) bool { return slices.ContainsFunc(e.Shares, (*v1.Share).GetFenced) }))
 }
 
-// fiveEdges has a steward that outlasts the loss of a disk and a backup together.
-func fiveEdges() *topology.Topology {
-	t := homes(1, 0)()
-	for _, id := range []string{"edge-3", "edge-4"} {
-		t.Edges = append(t.Edges, topology.Edge{ID: id, Region: topology.DefaultRegion, Paths: t.Edges[1].Paths})
-	}
-	return t
-}
-
-const lateID = "only the late backup has this"
-
-// loseDiskAndABackup leaves a backup down that holds more than the other does.
-func loseDiskAndABackup(ctx context.Context, s *site) error {
-	state, err := s.client.Status.GetEdge(ctx, &v1.GetEdgeRequest{})
-	if err != nil {
-		return err
-	}
-	backup := func(i int) int {
-		return slices.IndexFunc(s.network.Edges, func(e topology.Edge) bool { return e.ID == state.Backups[i].Edge })
-	}
-	time.Sleep(time.Second) // The backups catch up.
-	s.kill(backup(0))
-	err = placeAll(ctx, s.client, 1, time.Now().Add(time.Hour), func(int) *v1.Operation {
-		op := reserve(lateID, 0, 0)
-		op.GetReserve().Path = probePath
-		return op
-	})
-	time.Sleep(2 * time.Second)
-	s.kill(0)
-	s.kill(backup(1))
-	return errors.Join(err, s.start(backup(0)), s.awaitReady(ctx, backup(0)), loseDisk(ctx, s))
-}
-
-func mergeLateBackup(ctx context.Context, s *site) error {
-	return errors.Join(s.start(slices.Index(s.processes, nil)), await(ctx, "the late copy is merged", func() bool {
-		_, err := s.client.Admission.Get(ctx, &v1.GetRequest{Id: lateID})
-		return err == nil
-	}), idleFor(3*time.Second)(ctx, s))
-}
-
-func keepRestored(ctx context.Context, s *site) error {
-	return errors.Join(s.command(ctx, "fence", "end", "edge-0", "--keep-restored", "--yes"),
-		s.awaitEdge(ctx, "all are kept", func(e *v1.GetEdgeResponse) bool { return e.Restored == 0 }))
+func endFence(ctx context.Context, s *site) error {
+	return errors.Join(s.command(ctx, "fence", "end", "edge-0", "--yes"),
+		s.awaitEdge(ctx, "its fence has ended", func(e *v1.GetEdgeResponse) bool { return !slices.ContainsFunc(e.Shares, (*v1.Share).GetFenced) }))
 }
 
 const readFor = 4 * time.Second

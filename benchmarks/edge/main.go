@@ -54,7 +54,7 @@ const usage = `Usage: edge -binary HEADROOM [flags] EXPERIMENT
   restart    from kill -9 to the first admit, and the admits after it
   overload   a flood of reserves, and the releases beside it
   footprint  memory and CPU at an average edge's load, and when idle
-  stalls     admits during cuts, changes of plan, merges, mass expiry and heavy readers; it has its own clusters
+  stalls     admits during cuts, changes of plan, the end of a fence, mass expiry and heavy readers; it has its own clusters
 
 `
 

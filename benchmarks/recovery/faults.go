@@ -91,6 +91,34 @@ func (c *cluster) note(what string, d time.Duration) {
 	c.times[what] = append(c.times[what], d.Round(time.Millisecond))
 }
 
+// outages times the return to full service after losses of power, from just before the processes start.
+func (c *cluster) outages(ctx context.Context) error {
+	edge := c.network.Edges[0]
+	for _, o := range []struct {
+		what, target string
+		cutFor       time.Duration
+	}{
+		{"ready after an edge's power loss", edge.ID, 0},
+		{"ready after a region's cut and blackout", workload.RegionPrefix + edge.Region, 20 * time.Second},
+		{"ready after the fleet's power loss", workload.All, 0},
+	} {
+		var err error
+		if o.cutFor > 0 {
+			err = c.do(ctx, workload.Cut, o.target)
+			time.Sleep(o.cutFor)
+		}
+		err = errors.Join(err, c.do(ctx, workload.PowerOff, o.target), c.do(ctx, workload.Heal, o.target))
+		time.Sleep(2 * time.Second)
+		started := time.Now()
+		if err = errors.Join(err, c.do(ctx, workload.Restart, o.target), c.AwaitReady(ctx)); err != nil {
+			return err
+		}
+		c.note(o.what, time.Since(started))
+		time.Sleep(2 * time.Second)
+	}
+	return nil
+}
+
 func (c *cluster) round(ctx context.Context) error {
 	for _, f := range []struct {
 		what        string
@@ -118,7 +146,7 @@ func (c *cluster) round(ctx context.Context) error {
 		}
 		time.Sleep(2 * time.Second)
 	}
-	return nil
+	return c.outages(ctx)
 }
 
 // reclaim kills an edge, and records how long after its horizon the link lists it no more.

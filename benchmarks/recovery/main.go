@@ -3,7 +3,7 @@
 //	go build -o /tmp/headroom ./cmd/headroom
 //	go run ./benchmarks/recovery -binary /tmp/headroom
 //
-// Leaders die and cuts heal under the steady scenario's load, which is judged. A probe asks an
+// Leaders die, cuts heal and power fails under the steady scenario's load, which is judged. A probe asks an
 // edge for more than its quota on a link of its own, so its first admit shows that refills work.
 package main
 
@@ -33,7 +33,7 @@ import (
 const (
 	probe = "zz-probe" // the link and its path; the name sorts after the scenario's paths
 
-	roundLength = 16 * time.Second
+	roundLength = time.Minute
 )
 
 func main() {
