@@ -14,6 +14,12 @@ import (
 // This file is every limit on the faults, and so everything that the promises are assumed to need.
 // Whatever is not ruled out here may happen, in any number and order: crashes, reboots, pauses,
 // partitions, and disks that stall, die, lose their tails, or are wiped, cloned or put back.
+//
+// Each limit has one of three reasons:
+//
+//   - Clocks. The guarantees allow one wrong wall clock, which its peers outvote.
+//   - A false word. An operator has said what is not so, and trust_disk is such a word.
+//   - No witness. Every node that answers would say the same in a history where nothing went back.
 
 // Sound clocks are a little wrong, and their errors may change at any time.
 const (
@@ -52,10 +58,10 @@ func (t *trial) mayReboot(m *world.Machine) bool {
 	return !t.states[m].unnoticed && !t.mayLackBar(m)
 }
 
-// mayReplace allows a few machines to be replaced. A clone of a
-// trusted disk is always one that the node can tell from the original. A cluster of one is left
-// alone, since its two machines would be two clusters. So is a steward of one that is being refounded.
-// A plan that is on its way might reach only the old machines, so the Arbiter must then survive with the new ones.
+// mayReplace allows a node to be given to another machine, while the old one may run on. There would be no witness
+// in a cluster of one, or for a steward that is being refounded on this node alone: each machine would be a whole cluster.
+// A plan that is on its way might reach only the old machines, and a refounding would then rest on a false word.
+// So the Arbiter must survive with the new ones. The count only bounds a seed's cost.
 func (t *trial) mayReplace(m *world.Machine) bool {
 	const most = 6
 	n := t.nodes[m.ID]
@@ -63,17 +69,23 @@ func (t *trial) mayReplace(m *world.Machine) bool {
 	return len(t.Originals) < most && !t.lonely && !t.aboutToFoundAlone(m) && planSafe && t.mayLoseDisks(m) && !n.unnoticed
 }
 
+// mayCloneExactly allows a copy that keeps every identifier of its machine. On a trusted disk that would make the operator's word false.
+func (t *trial) mayCloneExactly(m *world.Machine, im *image) bool {
+	return !t.Trusts(m) && t.mayPutBackReplicas(m, im)
+}
+
 func (t *trial) arbiterSurvives(lost ...*world.Machine) bool {
 	voters := t.voters(plan.Arbiter)
 	return t.spoilt(plan.Arbiter, voters, slices.Concat(lost, t.emptyArbiters())) <= survivorsAllowed(len(voters))
 }
 
-// mayPutBackReplicas limits the replicas that go back in place or are cloned, while others may be silent, and so may every edge that would know.
+// mayPutBackReplicas limits the replicas that go back in place or are cloned unnoticed, while any minority of the members and
+// every edge may be silent. A probe must then still hear from one member that has each commit, or there is no witness.
 //
-//   - Of a steward's replicas, only one at a time has gone back. If others have lost their data
-//     too, they and it are a minority.
+//   - Of a steward's replicas, only one at a time has gone back. Two of five may have made a majority with the one
+//     that is silent. If others have lost their data too, they and it are a minority.
 //   - It is not the steward's only voter, nor the one that the steward is shrinking to, and it is not from a cluster of one.
-//   - It brings back no replica that an operator has attested is gone.
+//   - It brings back no replica that an operator has attested is gone, which would make that word false.
 func (t *trial) mayPutBackReplicas(m *world.Machine, im *image) bool {
 	if t.aboutToFoundAlone(m) {
 		return false
@@ -209,8 +221,8 @@ func (t *trial) outvoted(s unit.StewardID, more ...*world.Machine) bool {
 	return holds(roster.Voters) && holds(slices.Concat(roster.Voters, roster.Learners))
 }
 
-// mayLoseDisks keeps all that true until a rolled-back node has noticed, or caught up.
-// If the Arbiter may have to be refounded, it leaves the newest plan on some node, as the operator attests.
+// mayLoseDisks allows any disks to be lost but the witnesses against a replica that has gone back, until that has caught up.
+// If the Arbiter may have to be refounded, it leaves the newest plan on some node, or the operator's word would be false.
 func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
 	return !t.loneOriginalRuns() && t.mayWipe(lost...)
 }
@@ -233,7 +245,7 @@ func (t *trial) mayWipe(lost ...*world.Machine) bool {
 	return planKept
 }
 
-// mayPropose keeps the members and peers that those rules count on.
+// mayPropose allows any plan but one that takes away a wrong clock's last peer, or the witnesses against a clone.
 func (t *trial) mayPropose(next *plan.Plan) bool {
 	refounds := len(next.Refounded(t.Plan())) > 0 // Only one machine of each founder takes that order.
 	silenced := refounds || !t.outvotedByClones(next)
@@ -271,7 +283,7 @@ func lonely(p *plan.Plan) bool {
 // Operators attest truthfully:
 //
 //   - Before ending a fence, they have powered off the edge's old machines, and torn down all that those
-//     admitted but what is kept.
+//     admitted but what the edge lists.
 //   - They retire only an edge that holds no quota, fenced or not, and no replica.
 //   - Before refounding, they have powered off every machine that was replaced. Such a machine boots
 //     again only if it holds no replica (refounding.go).

@@ -112,7 +112,7 @@ func (t *trial) replace(old *world.Machine, im *image) bool {
 		return false
 	}
 	exact := im != nil && (im.Founder() || t.chance(0.7) && !t.Trusts(old))
-	if exact && (!t.mayPutBackReplicas(old, im) || t.Trusts(old)) {
+	if exact && !t.mayCloneExactly(old, im) {
 		return false
 	}
 	t.giveNodeAway(old, im, exact)

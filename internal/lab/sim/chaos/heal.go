@@ -103,7 +103,7 @@ func (t *trial) heal() {
 // and members meanwhile. An edge may be upset only by a quiet backup, which shows that it is superseded or that its disk is old.
 func (t *trial) awaitOrder() {
 	disorder := func() string {
-		return cmp.Or(t.Disorder(), t.Weakness(), t.leaverAway(), t.stopUnderWay())
+		return cmp.Or(t.Disorder(), t.Weakness(), t.leaverAway(), t.doubtLeft(), t.stopUnderWay())
 	}
 	for left := patience; t.Check.Violation() == nil; {
 		began := t.Now()
@@ -162,6 +162,16 @@ func (t *trial) leaverAway() string {
 	return ""
 }
 
+// doubtLeft names an edge that is still in doubt, or is empty.
+func (t *trial) doubtLeft() string {
+	for _, id := range t.Active() {
+		if t.Check.Edge(id).InDoubt {
+			return fmt.Sprintf("n%d is still in doubt", id)
+		}
+	}
+	return ""
+}
+
 // stopUnderWay names a node that has been told to stop, or is empty. It serves for some seconds more, and then restarts.
 func (t *trial) stopUnderWay() string {
 	if id := slices.IndexFunc(t.Machines, (*world.Machine).Stopping); id >= 0 {
@@ -210,7 +220,7 @@ func (t *trial) rescue() {
 		if _, v, ok := t.Leader(s); ok && v.Generation == st.Generation || t.leaderless[watched] == 0 {
 			t.leaderless[watched] = t.Now()
 		}
-		if t.Now()-t.leaderless[watched] < operatorWait || !t.mayHaveLost() || t.hasMajority(s) {
+		if t.Now()-t.leaderless[watched] < operatorWait || !t.lostData || t.hasMajority(s) {
 			continue
 		}
 		t.Logf("s%d has lost its majority", s)
@@ -231,9 +241,6 @@ func (t *trial) repeatRefounding() {
 		t.proposeTo(t.Machines[id], p)
 	}
 }
-
-// mayHaveLost reports whether any fault could have cost a steward a replica.
-func (t *trial) mayHaveLost() bool { return t.lostData || t.UnsavedCloses > 0 }
 
 // hasMajority reports whether most of a steward's voters have their data. If the leader died with
 // the news of a change of members, the survivors can only go by the members that they know.

@@ -11,7 +11,7 @@ import (
 	"headroom/internal/lab/sim/world"
 )
 
-// Some seeds trust every disk, and draw only cuts, pauses, crashes, clean reboots and power losses. No mix of those
+// Some seeds trust every disk, and draw only cuts, pauses, stalls, crashes, clean reboots and power losses. No mix of those
 // may lose a record, fence anything or need a command, and a majority of each steward must be enough to go on.
 
 // bareMajorityPatience covers a start, its probes, an election and a check-in, on the slowest network and disks.

@@ -31,8 +31,11 @@ func (o *op) namesAnother() bool {
 
 // namesUnknown reports whether a request may name a revision that its edge's log lacks. Doubt about that says nothing of the id's present holder.
 func (o *op) namesUnknown() bool {
-	holder := o.about.claim
-	return o.Revision != 0 && holder != nil && o.Revision != holder.revision
+	holder, made := o.about.claim, o.named()
+	if o.Revision == 0 || holder == nil || o.Revision == holder.revision {
+		return false
+	}
+	return made == nil || made.in != o.in || o.namesAnother()
 }
 
 // checkExtended fails if an Extend has renewed another reservation than it names.

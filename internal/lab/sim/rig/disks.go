@@ -14,15 +14,6 @@ import (
 // EdgeLog is the log of an edge's reservations.
 var EdgeLog = disk.LogID{Kind: disk.Edge}
 
-// ending is how far a machine's last process got with a clean stop.
-type ending uint8
-
-const (
-	unclosed ending = iota
-	stalled         // It was stopping on a disk that saved nothing, so its backups may have more than the disk.
-	closed          // It has synced a close record.
-)
-
 // Trusts reports whether a start after a reboot takes the machine's disk at its word.
 func (c *Cluster) Trusts(m *world.Machine) bool { return trusts(c.Plan(), m) }
 
@@ -30,24 +21,14 @@ func trusts(p *plan.Plan, m *world.Machine) bool {
 	return p.Nodes[m.ID].TrustDisk == plan.TrustAlways
 }
 
+// watchStop notes whether a machine's log is closed. A process with no verdict leaves it as it was.
 func (c *Cluster) watchStop(m *world.Machine) {
-	switch {
-	case c.Check.View(m).Verdict == view.Undecided: // It leaves the log as it was.
-	case !m.Stopping():
-		c.endings[m] = unclosed
-	case NodeOn(m).Stopped() && m.Disk.Unsynced(EdgeLog) == 0 && !m.Holding():
-		c.endings[m] = closed
-	case m.Disk.Health() != world.Healthy:
-		c.endings[m] = stalled
-	default:
-		c.endings[m] = unclosed
+	if c.Check.View(m).Verdict != view.Undecided {
+		c.closed[m] = m.Stopping() && NodeOn(m).Stopped() && m.Disk.Unsynced(EdgeLog) == 0 && !m.Holding()
 	}
 }
 
 func (c *Cluster) crashed(m *world.Machine) {
-	if c.Check.View(m).Stage == view.Closed && c.endings[m] == stalled {
-		c.UnsavedCloses++
-	}
 	c.Check.Crashed(m)
 	if next, err := m.Rehearse(); err == nil { // A start that fails is reported when it is really tried.
 		c.Check.Dormant(m, next.(*node.Node)) //nolint:forcetypeassert // open makes nothing else
@@ -64,7 +45,7 @@ func (c *Cluster) starting(m *world.Machine) {
 	if m.Disk.Damaged(disk.LogID{Kind: disk.Plan}) { // It stays so until a newer plan comes.
 		c.LostPlan(m)
 	}
-	if found := m.Disk.Binding(); found.Origin == disk.PutBack || !found.Stayed() && c.endings[m] != closed {
+	if found := m.Disk.Binding(); found.Origin == disk.PutBack || !found.Stayed() && !c.closed[m] {
 		c.Check.ExcuseOn(m)
 	}
 	c.Check.Forget(m)
@@ -72,7 +53,7 @@ func (c *Cluster) starting(m *world.Machine) {
 
 // LostPlan is LostMark for a machine that starts from its folder's plan, which may not trust the disk although a later one does.
 func (c *Cluster) LostPlan(m *world.Machine) {
-	if c.LostMark(m); !trusts(c.folders[m.ID], m) && c.endings[m] != closed {
+	if c.LostMark(m); !trusts(c.folders[m.ID], m) && !c.closed[m] {
 		c.Check.ExcuseOn(m)
 	}
 }
@@ -80,7 +61,7 @@ func (c *Cluster) LostPlan(m *world.Machine) {
 // LostMark excuses a machine that cannot resume its run, unless its log is closed or its disk is trusted.
 func (c *Cluster) LostMark(m *world.Machine) {
 	switch {
-	case c.endings[m] == closed:
+	case c.closed[m]:
 	case c.Trusts(m):
 		c.Check.RestsOnTrust(m)
 	default:
@@ -104,7 +85,7 @@ func (c *Cluster) Move(id unit.NodeID) *world.Machine {
 	old.PowerOff()
 	m := c.World.Replace(old)
 	m.Disk.Restore(old.Disk.Image())
-	c.endings[m] = c.endings[old]
+	c.closed[m] = c.closed[old]
 	return m
 }
 

@@ -30,13 +30,11 @@ type Cluster struct {
 	Memory int64
 	// Release, if set, gives the highest feature version that a node's next process supports.
 	Release func(unit.NodeID) plan.Features
-	// UnsavedCloses counts the processes that ended during a clean stop on a stalled disk, before their close was on disk.
-	UnsavedCloses int
 	// Originals are the machines whose nodes have been given to others.
 	Originals []*world.Machine
 
-	endings map[*world.Machine]ending
-	folders []*plan.Plan // the plan that each node's folder was made with
+	closed  map[*world.Machine]bool // Its log ends with a synced close record.
+	folders []*plan.Plan            // the plan that each node's folder was made with
 	cuts    map[route]int
 	waiting map[call.Ticket]func(*call.Answer)
 }
@@ -52,7 +50,7 @@ func New(t *topology.Topology, config world.Config) *Cluster {
 func NewAt(features plan.Features, t *topology.Topology, config world.Config) *Cluster {
 	first := placement.Found(t, "simulated")
 	first.Features = features
-	c := &Cluster{endings: map[*world.Machine]ending{}, cuts: map[route]int{}, waiting: map[call.Ticket]func(*call.Answer){}}
+	c := &Cluster{closed: map[*world.Machine]bool{}, cuts: map[route]int{}, waiting: map[call.Ticket]func(*call.Answer){}}
 	config.Open, config.Answered, config.Stepped = c.open, c.answered, c.stepped
 	config.MidStep, config.Crashed, config.Rebooted = c.midStep, c.crashed, c.rebooted
 	c.World = world.New(config)
