@@ -67,3 +67,17 @@ So it gets all that it lacks, or nothing. The estimator reported a want only whe
 With classes, a request for 99% of an edge's own link was refused. I suspected advice that outlived a release, but the very first request failed too.
 An edge keeps 2% of a link as a standby for its important classes, and the steward counts that as used. A request of such a class may take the standby, and still asked for room for its whole rate.
 It now asks only for the rest.
+
+## Lean slack stays
+
+An edge that has a link to itself holds little slack there, so that a fence leaves room for its sessions. That was built for the old doubt, and I expected to delete it.
+But a break needs the same room: restored reservations renew only once a second quota covers them all. These are the sessions that lapse in
+`go run ./benchmarks/recovery/outages -only '^power-loss-untrusted$' -seed 101 -fill F`, where nobody acts.
+
+| | 30% full | 44% | 50% | 60% | 90% |
+| --- | --- | --- | --- | --- | --- |
+| **Lean up to 45% on any disk, and beyond that on one that is not trusted** | 0 | 0 | 0 | 1,300 | 3,084 |
+| Lean only up to 45% | 0 | 0 | 2,359 | 2,496 | 3,081 |
+| Never lean | 995 | 2,079 | 2,252 | 2,634 | 3,082 |
+
+Without it, a power loss on a link that is two thirds empty would drop sessions. So both parts stay.

@@ -7,7 +7,7 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// A start in doubt fences all of an edge's quota, and its sessions must fit beside that up to a fill of 45%.
+// A break fences all of an edge's quota, and its sessions must fit beside that up to a fill of 45%.
 func TestASoleSharerLeavesRoomToRenewAtEveryFillUnderTheBound(t *testing.T) {
 	l := newLink(t, 100*unit.Gbps, 1)
 	e := l.edges[0]

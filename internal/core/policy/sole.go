@@ -4,7 +4,7 @@ import "headroom/internal/core/unit"
 
 // This file is the band of a link's only sharer, whose slack no other edge could use.
 //
-// A start in doubt fences all of the edge's quota, and its sessions must then renew out of the rest. So up to
+// A break fences all of the edge's quota, and its sessions must then renew out of the rest. So up to
 // the survivable fill its quota is no more than what such a fill leaves free. That holds for a trusted disk
 // too, which can be lost. A request that is larger than that slack is fetched when it comes. If such requests keep
 // coming, the edge holds one, since it must not reject them for ever on a link that has room.
@@ -28,7 +28,7 @@ func (l *linkState) soleBand(s *edgeState) (low, keep, high unit.Kbps) {
 
 func leanBand(keep, step unit.Kbps) (low, _, high unit.Kbps) { return keep - keep/3, keep, keep + step }
 
-// fullerBand is for a link on which not every session could renew. An edge that a mere reboot puts in doubt stays lean, so that
+// fullerBand is for a link on which not every session could renew. An edge that breaks after a mere power loss stays lean, so that
 // more can. Otherwise the pool keeps a quarter of what is free, with which the edge starts again if a lost disk fences the rest.
 // It gives that up too when the edge's requests are so large that they could need it.
 func (l *linkState) fullerBand(s *edgeState, lean, step unit.Kbps) (low, keep, high unit.Kbps) {

@@ -53,7 +53,7 @@ const (
 
 // A link's only sharer. These are shares of what the link's fences leave.
 const (
-	survivableFill = 0.45 // Up to this, all of its sessions can renew after a start in doubt.
+	survivableFill = 0.45 // Up to this, all of its sessions can renew after a break.
 	leanStep       = 0.03 // It hands back this much at a time.
 )
 
