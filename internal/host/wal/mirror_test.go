@@ -39,7 +39,8 @@ func (r *rig) writesOf(do func()) (losses []func()) {
 func (r *rig) syncOnly() {
 	for r.saved < len(r.given) {
 		err := r.w.stage()
-		if n := 0; err == nil && r.w.syncDue() {
+		if err == nil && r.w.syncDue() {
+			var n int
 			n, err = r.w.sync()
 			r.saved += n
 		} else if err == nil {
