@@ -332,7 +332,11 @@ func (c *Checker) record(o *op, r *reservation, routes [][]unit.LinkID, got *cal
 	if got.Expires != k.expires {
 		c.recountAt(r, got.Expires)
 	}
-	k.charge, k.path, k.owner = charge{route, got.Rate, got.Class, got.Group}, got.Path, got.Owner
+	shown := charge{route, got.Rate, got.Class, got.Group}
+	if r.in.broke && (shown.rate > k.rate || !sameLinks(route, k.route)) {
+		c.mayTake(r.in, &shown)
+	}
+	k.charge, k.path, k.owner = shown, got.Path, got.Owner
 	k.routes, k.names, k.revision = routes, slices.Clone(got.Links), got.Revision
 	k.expires, k.latest, k.ticket, k.plan = got.Expires, o.order, o.ticket, o.takenUnder
 	if len(routes) > 1 && !slices.Contains(c.unclear, r) {

@@ -31,10 +31,24 @@ func (c *Checker) checkConfirmed(o *op, r *reservation) {
 	}
 	c.Counts.Fits++
 	for _, l := range c.sure(r).route {
-		n := need{edge: o.edge.id, id: r.id, link: l, own: c.loadOf(&r.claim.charge), use: c.use(r.in, l, o.order), expires: r.claim.expires}
-		if c.shortOf(&n, o.accounts) != "" && c.shortOf(&n, o.process.view.Accounts) != "" {
+		n := need{edge: o.edge.id, id: r.id, link: l, own: c.loadOf(&r.claim.charge), use: r.in.mayUse[l], expires: r.claim.expires}
+		met := func() bool { return c.shortOf(&n, o.accounts) == "" || c.shortOf(&n, o.process.view.Accounts) == "" }
+		if met() {
+			continue
+		}
+		n.use, r.in.mayUse[l] = c.use(r.in, l, o.order)
+		if !met() {
 			o.process.needs = append(o.process.needs, n)
 		}
+	}
+}
+
+// mayTake adds a charge to an incarnation's bound on its use, which spares most answers a walk through its whole record.
+func (c *Checker) mayTake(in *incarnation, ch *charge) {
+	for _, l := range ch.route {
+		sum := in.mayUse[l]
+		sum.add(c.loadOf(ch), 1)
+		in.mayUse[l] = sum
 	}
 }
 
@@ -47,15 +61,16 @@ func (c *Checker) checkNeeds(p *process) {
 	p.needs = nil
 }
 
-// use is the least that an incarnation had live on a link when it decided a request.
-func (c *Checker) use(in *incarnation, link unit.LinkID, by turn) (sum load) {
+// use is the least that an incarnation had live on a link when it decided a request, and the most that its claims so far can come to.
+func (c *Checker) use(in *incarnation, link unit.LinkID, by turn) (sum, most load) {
 	groups := map[string]load{}
 	for _, r := range in.order {
-		if r.claim == nil || r.claim.latest > by || r.mayBeForfeit() || !slices.Contains(r.claim.route, link) {
+		if r.claim == nil || r.released || c.world.Time() >= r.claim.expires || !slices.Contains(r.claim.route, link) {
 			continue
 		}
+		most.add(c.loadOf(&r.claim.charge), 1)
 		switch sure := c.sure(r); {
-		case !slices.Contains(sure.route, link):
+		case r.claim.latest > by, r.mayBeForfeit(), !slices.Contains(sure.route, link):
 		case sure.group == "":
 			sum.add(c.loadOf(&sure), 1)
 		default:
@@ -65,7 +80,7 @@ func (c *Checker) use(in *incarnation, link unit.LinkID, by turn) (sum load) {
 	for _, stream := range groups {
 		sum.add(stream, 1)
 	}
-	return sum
+	return sum, most
 }
 
 // shortOf says how some accounts fail to meet a need, or is empty.

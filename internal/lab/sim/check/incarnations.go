@@ -21,6 +21,7 @@ type incarnation struct {
 	ids    map[string]*reservation
 	order  []*reservation // the same, oldest first
 	events eventRecord
+	mayUse map[unit.LinkID]load // see mayTake
 	began  unit.Time
 	served bool // Home has checked it in.
 
@@ -30,7 +31,7 @@ type incarnation struct {
 }
 
 func newIncarnation(e *edge) *incarnation {
-	return &incarnation{edge: e, ids: map[string]*reservation{}, events: newEventRecord()}
+	return &incarnation{edge: e, ids: map[string]*reservation{}, events: newEventRecord(), mayUse: map[unit.LinkID]load{}}
 }
 
 func (in *incarnation) reservation(id string) *reservation {
@@ -157,6 +158,7 @@ func (c *Checker) restore(r, old *reservation) {
 	r.versions = []version{{r.clone(), new(unit.Mark), len(r.changes)}}
 	if r.touched = false; r.claim != nil {
 		c.Counts.Restored++
+		c.mayTake(r.in, &r.claim.charge)
 		c.recountAt(r, r.claim.expires)
 	}
 	if slices.ContainsFunc(old.changes, func(o *op) bool { return o.saved != nil && !o.void && r.in.undoes(o.after) }) {
