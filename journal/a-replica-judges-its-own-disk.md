@@ -58,15 +58,31 @@ Such an edge used to put off its answer until it had read its backups. It cannot
 | --- | --- |
 | Answer from the old disk | A link is granted twice in the three stories of `rig/late_witness_test.go`. |
 | Read a copy before the seal, only for this | A second way to read copies, and an election that waits for a slow line. |
-| **Tell the backups as promises come** (`hearsay.go`) | Nothing waits. A slow copy, or backups that the edge cannot hear, no longer matter. |
+| Tell the backups in a message of its own, once a second | Built first. Two of those stories still failed, since their snapshot is under a second old, and it cost two messages a second. |
+| **Tell them in the log's shipments** (`hearsay.go`) | Nothing waits, and no message is added. A slow copy, or backups that the edge cannot hear, no longer matter, which ends two known issues. |
 
-It costs an edge at most two small messages a second, and a backup one small frame in 10 s. A backup that loses power forgets up to 10 s of it, which matters only for a snapshot that young.
-The entries could ride in the edge's shipments, if those messages come to matter.
+It costs a shipment about 12 bytes for each steward that has promised anything since the last, and a backup one small frame in 10 s. A backup that restarts without a clean stop forgets up to 10 s of it, where its copy would not have.
+That matters only if the snapshot is that young, and it is the one way in which this is weaker than before.
+
+## A twin ends the trust
+
+The first version let a bound replica go on after a second whatever it had heard. Seven stories of a cloned lone member then granted twice: the original met the clone's bar, canvassed the one edge that it reached, and outbid it.
+The operator's word was false there, but a node that answered knew better.
+
+A higher incarnation or bar could not simply count as evidence, since a replica used to ask before it had saved them, and a power loss left the same trace. A bound replica now saves first, which costs a start one sync.
+One that then hears of a twin is `unproven` until it has recovered in full.
+
+## A founding still needs its founders
+
+Chaos found eight seeds in which a blackout came before some founder had finished its first probe, and the bare majority that returned never elected. We left that.
+Such a disk is exactly a lost one that was set up again from `init`'s files and rebooted, after it had granted with the members that are dark. It waits for one of those, or for `attest`.
 
 ## Bars and the disk's age
 
 These moved from the edge's log into a log of one frame, which the replicas own. A disk used to count as present for later canvasses once all of its stewards had checked it in. It now does from its first statement,
 and each other steward of that plan counts as unmet until it sends one. A return from draining is read from the plan's count alone.
+
+The edge's log used to show when the boot mark was older than the disk. Without one, a steward machine discarded sound replicas for such a mark. The new log and the mark now both count starts.
 
 ## Messages
 

@@ -1,6 +1,6 @@
 # An edge keeps an epoch that its steward has lost
 
-**Open.** It is a refusal: the run shows no lost data and no wrong answer. It has been seen only in the simulator.
+**Fixed.** It was a refusal: the run shows no lost data and no wrong answer. It has been seen only in the simulator.
 
 **Found by** `headroom sim --chaos --trace --seed 52007828`, and diagnosed by a model. It also fails on f1c698f0.
 
@@ -21,14 +21,7 @@ The clone raises the epoch only at a check-in, which the edge sends only in answ
 
 By reading, an edge whose account the clone does have can hear a later epoch in the same way. It would wait until the clone has reclaimed that account.
 
-**What to do.** Restart the edge's process. The boot mark restores an epoch only if the account was checked in.
+**Fix.** An account that is not checked in enters the epoch of a standing from a later term, even a lower one. The check-in is a compare-and-swap, and a ledger that lacks a witnessed promise is still void.
+An epoch's number can then be used twice, so the account's outbox is emptied. That leaves the edge just as a restart did, which was the remedy.
 
-**Known issues.** No earlier row of the README covers it. Those about a cloned lone member are about granting twice or losing an `apply`.
-
-**What a fix would be.** An account that is not checked in enters the epoch of a standing from a later term, even a lower one. The check-in is a compare-and-swap, and a ledger that lacks a witnessed promise is still void.
-With that rule in a trial build, the seed passes and the edge in the test below checks in. Nothing else was run on it, and the product was frozen, so it is not applied.
-It would need a look at an epoch's number being used twice: by messages in the outbox, by the boot mark's pages and by a logged forfeiture.
-
-**Tests.** `TestKnownIssueAnEdgeThatHeardAnEpochWhichItsStewardLostIsNotCheckedIn` in the rig is expected to fail. In its control the standing is lost too, and the edge checks in.
-The original is powered off there before the clone starts, so that precaution does not suffice if the original ran on after its disk was copied.
-`TestARestartChecksInAnEdgeThatHeardAnEpochWhichItsStewardLost` shows the remedy.
+**Test.** `TestAnEdgeThatHeardAnEpochWhichItsStewardLostIsCheckedIn` in the rig was the known issue's test.

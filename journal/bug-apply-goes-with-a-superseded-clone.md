@@ -1,6 +1,6 @@
 # An apply went with a superseded clone
 
-**Open.** A model's sweep found it, with `headroom sim --chaos --seed 51007322`. It was not run on real processes.
+**Fixed while the clone runs.** A model's sweep found it, with `headroom sim --chaos --seed 51007322`. It was not run on real processes.
 
 **How it showed.** `over-limit`: an edge had 52,000 kbps in hand for a class whose limit was 30,000. The cluster had one edge and one steward machine.
 
@@ -22,7 +22,7 @@ The check is right: the clone's ledger showed that the limit was in force with n
 
 In this seed the edge also lost power before it had written the clone's bar, so both machines led in term 4001. That is a [known gap](bug-lone-member-cloned.md), and not the cause: the story below loses no bar.
 
-**Why it is not fixed.** To the original and the edge, this is a reboot with no clone and no `apply`. None of these was built:
+**Why it was not fixed at first.** To the original and the edge, this is a reboot with no clone and no `apply`. None of these was built:
 
 | Option | Verdict |
 | --- | --- |
@@ -32,6 +32,8 @@ In this seed the edge also lost power before it had written the clone's bar, so 
 
 `apply` names the running nodes that have not saved a change. Repeating it restores the lost one, but evicts nothing that was admitted meanwhile.
 
-**Test.** `TestKnownIssueAnApplyThatNoEdgeSavedGoesWithASupersededClone` halves a link through the clone, and the original then grants 80% of the old capacity. With room on the edges' disks, the promise is kept.
+**What changed.** A steward machine no longer runs an edge, so nothing stops the clone when the original starts. It loses the lead, but goes on offering its plan.
+`TestAnApplyThatNoEdgeSavedOutlastsTheReturnOfAClonesOriginal` was the known issue's story.
 
-**What is left.** All of it. Chaos and the checks are unchanged, so this seed still fails, and others can.
+**What is left.** If the clone is powered off before any other node has saved the plan, no disk or process that remains differs from a plain reboot's. Only refusing the `apply` could help, which is the first option above.
+`TestKnownIssueAnApplyThatNoEdgeSavedGoesWithAMachineThatIsPoweredOff` shows it.

@@ -1,5 +1,7 @@
 # Three rebooted members on trusted disks
 
+[A later entry](a-replica-judges-its-own-disk.md) reverses this decision.
+
 ## The problem
 
 A recovery probe needs three of the other four members. When the only region lost power and two members stayed dark, the other three waited for `attest`, and

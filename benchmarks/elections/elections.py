@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Counts the elections that one steward machine's crash causes, on real processes under a moving hot spot.
 
-    unshare -rn benchmarks/elections/elections.py ./headroom --links 50000 --cores 0,1
+    unshare -rn benchmarks/elections/elections.py ./headroom --links 50000 --busy
 
 It needs a network namespace of its own, since it takes fixed ports.
 """
@@ -65,7 +65,7 @@ def admitted(answers, start, end):
     return 100 * sum(a[1] for a in within) / sum(a[2] for a in within)
 
 
-def run(work, logs):
+def run(work, marks, logs):
     network, cores, running, answers, over = topology(), itertools.cycle(args.cores.split(",")), [], [], threading.Event()
     (work / "topology.json").write_text(json.dumps(network))
     subprocess.run([args.binary, "init", "--topology", work / "topology.json", "--dir", work / "c"], check=True, stdout=subprocess.DEVNULL)
@@ -74,7 +74,7 @@ def run(work, logs):
             pin = [] if "paths" in node else ["taskset", "-c", next(cores)]
             with open(logs / f"{node['id']}.log", "w") as log:
                 command = [*pin, args.binary, "edge", "--dir", work / "c/nodes" / node["id"]]
-                running.append(subprocess.Popen(command, env=os.environ | {"HEADROOM_RUN_DIR": work, "GOMAXPROCS": "1"}, stderr=log))
+                running.append(subprocess.Popen(command, env=os.environ | {"HEADROOM_RUN_DIR": marks, "GOMAXPROCS": "1"}, stderr=log))
         for core in args.cores.split(",") if args.busy else []:
             running.append(subprocess.Popen(["taskset", "-c", core, "sh", "-c", "while :; do :; done"]))
         for i, edge in enumerate(network["edges"]):
@@ -97,5 +97,5 @@ def run(work, logs):
 
 
 subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-with tempfile.TemporaryDirectory() as folder:
-    run(pathlib.Path(folder), args.logs or pathlib.Path(folder))
+with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
+    run(pathlib.Path(folder), memory, args.logs or pathlib.Path(folder))

@@ -194,9 +194,11 @@ func (e *estranged) churn(ids int) {
 func TestRestoredTombstonesTakeMemoryOnlyForTheirMinute(t *testing.T) {
 	inSmallVillage(t, func(e *estranged) {
 		e.churn(700)
-		e.loseDisk(0)
-		e.withBoth()
-		e.endFences(operator.FenceChoice{KeepRestored: true})
+		e.Run(backupLimit)
+		e.Machines[e.id].PowerOff()
+		e.Replace(e.id)
+		e.restart()
+		e.endFences(operator.FenceChoice{})
 		e.Run(pastDead)
 		e.churn(700)
 	})
