@@ -365,7 +365,7 @@ func (n *testNode) handle(do func()) {
 	}
 }
 
-func (n *testNode) lag() time.Duration { return max(n.busyUntil.Sub(n.c.now), 0) % (300 * ms) }
+func (n *testNode) lag() time.Duration { return max(n.busyUntil.Sub(n.c.now), 0) % (900 * ms) }
 
 func (n *testNode) Send(to unit.NodeID, m wire.Message) {
 	c, encoded := n.c, wire.Append(nil, m)

@@ -36,6 +36,7 @@ type election struct {
 	g          *Group
 	lastLeader wire.ReplicaID
 	calm       bool      // The leader has had little to do lately.
+	strained   bool      // Its node has had too much.
 	heardAt    unit.Mono // The leader last spoke then.
 	campaignAt unit.Mono
 	reprobeAt  unit.Mono
@@ -95,7 +96,7 @@ func (e *election) beat() time.Duration {
 // patience is how long a leader may be silent and still count as live.
 func (e *election) patience() time.Duration {
 	usual := missedBeats * e.beat()
-	return max(usual, missedBeats*onMachines.beat+e.g.host.forbearance)
+	return max(usual, missedBeats*onMachines.beat+e.g.host.forbearance(e.strained))
 }
 
 // outranks reports whether a rival with as good a log should win: the one with the earlier seat, or else the lower id.

@@ -263,6 +263,7 @@ func (g *Group) fromLeader(m *wire.Raft) {
 		g.stepPeer(m)
 	}
 	if current && g.leader == m.Route.From {
+		g.election.strained = m.Strained
 		g.election.heardLeader(m.Calm)
 		g.election.early = nil
 	}

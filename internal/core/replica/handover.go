@@ -78,7 +78,7 @@ func (l *leadership) considerHandover() {
 		case g.since(l.began) < minTenure, slower(2*f.sync, disk.worst()): // The margin keeps a slow disk from winning it back.
 			return false
 		}
-		return f.fitness < fitness || f.fitness == fitness && g.betterSeated(f.id.Node())
+		return f.fitness < fitness || f.fitness == fitness && !f.strained && g.betterSeated(f.id.Node())
 	})
 	if successor != nil && quicker(successor) {
 		g.slot.remorse.begin(g.host.now, g.slot.slowestSync())

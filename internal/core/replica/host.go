@@ -113,9 +113,10 @@ type Host struct {
 	markOutdated bool      // The logs are newer than the boot mark, which therefore says nothing of them.
 	heardPlan    plan.Rank // This is the newest that a peer has named.
 
-	takeovers   []time.Duration // By steward.
-	forbearance time.Duration
-	backlogAt   unit.Mono // The node last had more work than fits into a step then.
+	takeovers       []time.Duration // By steward.
+	longestTakeover time.Duration
+	strainedUntil   unit.Mono
+	backlogAt       unit.Mono // The node last had more work than fits into a step then.
 
 	// The host's clock leaves out the time for which the process was paused. What it did not
 	// hear meanwhile says nothing of its peers, and must not start elections or replacements.
@@ -126,7 +127,7 @@ type Host struct {
 // Open recovers the replicas in logs, and founds those that the plan orders.
 // It fails only on a log written by a later version of the program.
 func Open(c Config, p *plan.Plan, logs map[disk.LogID]disk.Contents, now unit.Mono) (*Host, error) {
-	h := &Host{Config: c, now: now, wake: unit.Never, backlogAt: now - 1}
+	h := &Host{Config: c, now: now, wake: unit.Never, backlogAt: now - 1, strainedUntil: now}
 	h.hearsay.untold = map[unit.NodeID][]wire.Group{}
 	h.follow(p)
 	if err := h.recoverHosting(logs[hostingLog]); err != nil {
@@ -172,7 +173,7 @@ func (h *Host) SetPlan(p *plan.Plan) {
 
 func (h *Host) follow(p *plan.Plan) {
 	h.plan, h.hosts, h.takeovers = p, p.Hosts(), takeovers(p)
-	h.forbearance = forbearanceFor(h.takeovers)
+	h.longestTakeover = slices.Max(append(h.takeovers, 0))
 }
 
 // SetFitness says how suitable this node is to lead.

@@ -66,6 +66,7 @@ type follower struct {
 	gone         bool
 	putBack      bool // It is gone because an operator has declared its disk put back.
 	fitness      Fitness
+	strained     bool
 	fitAt        unit.Mono     // It was last not Unfit then.
 	sync         time.Duration // The slowest of its last few syncs.
 	sentAt       unit.Mono     // The last entries were sent to it then.
@@ -75,7 +76,7 @@ func newLeadership(g *Group) *leadership {
 	now := g.host.now
 	l := &leadership{
 		g: g, term: g.Term(), began: now, beatIndex: g.store.log.last().Index, busyUntil: now.Add(2 * calmAfter),
-		beatAt: now.Add(g.election.tempo().beat), quorumAt: now.Add(quorumEvery), repairAt: unit.Never,
+		beatAt: now.Add(g.election.tempo().beat), quorumAt: now.Add(g.host.quorumPeriod()), repairAt: unit.Never,
 	}
 	l.repairer = repairer{g: g, l: l}
 	g.election.calm, g.election.lastLeader = false, g.id
@@ -141,7 +142,7 @@ func (l *leadership) fromFollower(m *wire.Raft) bool {
 		return false
 	}
 	f.heardAt, f.answered, f.gone, f.fitness, f.sync = now, true, false, min(Fitness(m.Fitness), Unfit), m.Sync
-	if f.fitness != Unfit {
+	if f.strained = m.Strained; f.fitness != Unfit {
 		f.fitAt = now
 	}
 	switch {
@@ -187,12 +188,14 @@ func (l *leadership) rosterChanged(change *pb.ConfChange) {
 	g.host.Env.Note("members changed", "steward", g.ID(), "voters", g.Voters(), "learners", g.Learners())
 }
 
+func (h *Host) quorumPeriod() time.Duration { return max(quorumEvery, h.forbearance(h.strained())) }
+
 func (l *leadership) due() unit.Mono { return min(l.beatAt, l.repairAt, l.diskDue()) }
 
 func (l *leadership) runTimers() {
 	g, now := l.g, l.g.host.now
 	if now >= l.quorumAt {
-		l.quorumAt = now.Add(quorumEvery)
+		l.quorumAt = now.Add(g.host.quorumPeriod())
 		g.stepTimer(pb.MsgCheckQuorum)
 		if g.state == Leading && l.repairer.blocked() {
 			g.reachTerm(g.Term() + 1)

@@ -15,7 +15,8 @@ import (
 //  1. A sync says nothing of the disk if the node had a backlog of work meanwhile.
 //  2. A leader leaves a slow disk only once that has cost as much time as the takeovers would.
 //  3. A member that has left one wins the lead back later each time.
-//  4. The longer a takeover may last, the longer followers wait for a heartbeat.
+//  4. The longer a takeover may last, the longer followers wait for a heartbeat, and far longer while the leader says that it is strained.
+//  5. A strained leader waits as long for their answers, and a strained member is not handed the lead for its seat.
 
 const (
 	// No commit is quicker than the leader's own sync. A disk is slow beside another if it takes
@@ -27,6 +28,7 @@ const (
 
 	takeoverPerShare = 25 * time.Microsecond  // A takeover needs this much of a core for each edge on each link.
 	mostForbearance  = 450 * time.Millisecond // Refills must resume within a second of a leader's vanishing.
+	longestStrain    = 5 * time.Second        // Unless it vanishes in the middle of a large takeover.
 	longestRemorse   = 5 * time.Minute
 )
 
@@ -41,13 +43,24 @@ func takeovers(p *plan.Plan) []time.Duration {
 	return all
 }
 
-// forbearanceFor is how much later than usual a live leader's heartbeat may be. Its node may be taking over any other steward.
-func forbearanceFor(takeovers []time.Duration) time.Duration {
-	return min(slices.Max(append(takeovers, 0))/2, mostForbearance)
+// forbearance is how much later than usual a live member's message may be. Its node may be taking over any steward.
+func (h *Host) forbearance(strained bool) time.Duration {
+	if strained { // It may have only a small part of a core.
+		return min(3*h.longestTakeover, longestStrain)
+	}
+	return min(h.longestTakeover/2, mostForbearance)
 }
 
+// strained reports whether this node has lately had a backlog, or has just been given the cause of one.
+func (h *Host) strained() bool { return h.now < h.strainedUntil }
+
+func (h *Host) noteStrain() { h.strainedUntil = h.now.Add(h.forbearance(true)) }
+
 // NoteBacklog says that the node has ended a step with work left to do.
-func (h *Host) NoteBacklog() { h.backlogAt = h.now }
+func (h *Host) NoteBacklog() {
+	h.backlogAt = h.now
+	h.noteStrain()
+}
 
 // priceOfLeaving is the work that others would have if this node handed over all that it leads.
 func (h *Host) priceOfLeaving() (price time.Duration) {

@@ -90,6 +90,7 @@ func (g *Group) takeState(rd *raft.Ready) {
 	}
 	if g.state != Leading && g.role == raft.StateLeader {
 		g.enter(Leading)
+		g.host.noteStrain()
 		g.leadership, g.probe = newLeadership(g), nil
 	}
 }
@@ -191,7 +192,7 @@ func (g *Group) dispatch(m *pb.Message) {
 func (g *Group) send(frame frameCount, m *pb.Message) {
 	w := toWire(m)
 	w.Route, w.Roster, w.Incarnation = g.route(wire.ReplicaID(m.GetTo())), g.roster.Index, g.incarnation()
-	w.Fitness, w.Sync, w.Calm = uint8(g.fitness()), g.slot.admittedSync(), g.election.calm
+	w.Fitness, w.Sync, w.Calm, w.Strained = uint8(g.fitness()), g.slot.admittedSync(), g.election.calm, g.host.strained()
 	// Nothing counts as committed until the leader has saved it too, which it has if it is applied.
 	// So the leader's reply to a probe shows every entry that a forgotten ack has helped to commit.
 	w.Commit = min(w.Commit, g.applied)

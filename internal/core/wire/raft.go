@@ -144,6 +144,7 @@ type Raft struct {
 	Calm        bool          `pb:"16"` // The leader sends heartbeats at the slower pace.
 	Quiet       bool          `pb:"17"` // The heartbeat needs no answer.
 	Pair        bool          `pb:"18"` // The heartbeat's sender has only one other voter, and so cannot replace it.
+	Strained    bool          `pb:"19"` // The sender's node has lately had more work than it could do, so its next message may be late.
 }
 
 // RaftProbe asks a replica how far it has come.
