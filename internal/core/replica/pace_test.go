@@ -64,3 +64,16 @@ func TestADiskThatIsSlowOnlyWhileItLeadsWinsTheLeadBackEverLater(t *testing.T) {
 	c.run(2 * time.Minute)
 	c.wantLeaders(9) // It leaves, and then tries again after 5, 10, 20 and 40 s.
 }
+
+func TestALargeStewardWaitsOutALongStepButReplacesAVanishedLeaderWithinASecond(t *testing.T) {
+	c := large(t, 1)
+	first := c.leader()
+	first.paused = true
+	c.run(300 * ms)
+	first.resume()
+	c.run(time.Second)
+	c.wantLeaders(0)
+	first.crash()
+	c.run(5 * ms)
+	c.awaitCommit(700 * ms)
+}
