@@ -16,7 +16,7 @@ func newCertCommand() *cobra.Command {
 		newCertRenewCommand(), newCertIssueCommand(), newCertRevokeCommand(), newCertNewCACommand(), newCertDropOldCACommand(), newCertTrustCommand())
 }
 
-// certFlags are those of the commands that sign certificates without asking the cluster.
+// certFlags are those of the commands that sign certificates whether or not the cluster runs.
 type certFlags struct {
 	dir  string
 	days uint16
@@ -41,6 +41,9 @@ No certificate outlasts the CA. If that ends within 30 days, the command says so
 		RunE: func(cmd *cobra.Command, edges []string) error {
 			cluster, ids, err := f.open(edges)
 			if err != nil {
+				return err
+			}
+			if err := catchUpKeys(cmd, cluster); err != nil {
 				return err
 			}
 			if len(ids) == 0 {

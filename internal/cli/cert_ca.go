@@ -284,11 +284,7 @@ func (a *admin) dropOldCA(folder *nodedir.Cluster, force bool) error {
 func requireCertificatesFrom(ctx context.Context, p *plan.Plan, ca *x509.Certificate) error {
 	ids, failures := p.Unretired(), make([]error, len(p.Nodes))
 	_ = nodedir.EachNode(ids, func(id unit.NodeID) error { // Each failure is kept apart.
-		address := p.Nodes[id].APIAddr
-		if isLocal(&p.Nodes[id]) { // Such an API has no TLS.
-			address = p.Nodes[id].PeerAddr
-		}
-		failures[id] = shakeHands(ctx, address, pki.SignedBy(ca, id))
+		failures[id] = shakeHands(ctx, certifiedAddress(&p.Nodes[id]), pki.SignedBy(ca, id))
 		return nil
 	})
 	var old, silent []string

@@ -168,3 +168,15 @@ func parseRoots(text []byte) (*x509.CertPool, error) {
 
 // withoutBOM drops the mark that some editors put at the start of a file.
 func withoutBOM(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\ufeff")) }
+
+// TrustingNobody ends every handshake in a *tls.CertificateVerificationError, which holds the certificate that was shown.
+func TrustingNobody() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: x509.NewCertPool(), ServerName: nodeDomain[1:]}
+}
+
+// FromUnknownAuthority reports whether a certificate of a cluster names none of the known authorities as its issuer, and is no older
+// than any of them. An older one may be from an authority that was dropped. It checks no signature.
+func FromUnknownAuthority(leaf *x509.Certificate, cluster string, known []*x509.Certificate) bool {
+	explains := func(ca *x509.Certificate) bool { return issuedBy(leaf, ca) || leaf.NotBefore.Before(ca.NotBefore) }
+	return unitOf(leaf, clusterUnit) == cluster && !slices.ContainsFunc(known, explains)
+}

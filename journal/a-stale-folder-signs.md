@@ -1,0 +1,14 @@
+# A cluster's folder from a backup signs bad certificates
+
+A folder that was restored from before a `cert revoke` signed certificates that were already revoked. One from before a change of CA signed with the dropped CA.
+A running node keeps its old certificate, so nothing showed until its next start, perhaps months after an unattended `cert renew`.
+
+| Option | Outcome |
+| --- | --- |
+| `cert renew` needs the cluster's answer. | Not built. It could not mend a cluster whose certificates have all expired. |
+| A node keeps its last good key on its data disk. | Not built. It puts the key into every copy of that disk, and only puts the failure off. |
+| **`cert renew` asks up to twelve nodes, and goes on if none answers.** | Chosen. It takes the running plan's counts of revocations, and refuses if all that answer show a CA that is newer than any in the folder. |
+
+Only the counts are taken from the answer, never its authorities, so no node can put a CA into the operator's files. One node that shows a known CA is enough to go on, so that a single machine cannot block renewals.
+
+`cert issue` still asks nobody: its node is started at once, and its error names the way out. Both known-issue tests stay for that case and for a cluster that is dark.
