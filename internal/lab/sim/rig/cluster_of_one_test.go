@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
@@ -76,31 +77,118 @@ func TestAClusterOfOneInDoubtLetsNoReservationTakeMoreOfAnyLink(t *testing.T) {
 func TestAClusterOfOneInDoubtRenewsNoTermsThatItsCallerHasLeftBehind(t *testing.T) {
 	scriptOn(t, firstEdges(1, plan.TrustNever), 1, func(s *stage) {
 		id := s.viewers(holder, 1)[0]
-		restored := s.ask(holder, call.Request{Op: call.Get, ID: id}).Reservation.Revision
+		restored := s.get(holder, id).Reservation.Revision
 		s.cutPower([]unit.NodeID{holder})
 		s.Start(holder)
 		s.within(5*time.Second, "it is ready", s.ready(holder))
 		renew := call.Request{Op: call.Extend, ID: id, TTL: time.Hour, Revision: restored.Next(s.Time())}
-		if s.Await(2*time.Second, 10*tick, func() bool { return s.ask(holder, renew).Outcome != call.Rejected }) {
-			s.failf(check.Overbooked, "a renewal that names a lost change is not rejected")
+		if s.Await(2*time.Second, 10*tick, func() bool { return s.ask(holder, renew).Outcome != call.MaybeLost }) {
+			s.failf(check.Overbooked, "a renewal that names a lost change is not told so")
 		}
 		s.obtain(time.Second, "the lost lowering", holder, call.Request{Op: call.Modify, ID: id, Rate: unit.Mbps, Revision: restored})
+		renew.Revision = s.get(holder, id).Reservation.Revision
 		s.obtain(time.Second, "a renewal after it", holder, renew)
 	})
 }
 
-// The caller names no revision, so the edge cannot tell that it had lowered its rate since the snapshot.
-func TestKnownIssueAClusterOfOneThatIsPutBackRenewsARateThatWasGivenUp(t *testing.T) {
-	knownIssue(t, firstEdges(1, plan.TrustNever)(), func(s *stage) bool {
-		id := s.viewers(holder, 1)[0]
-		putBack := s.snapshot(holder)
-		s.obtain(time.Second, "a lower rate", holder, call.Request{Op: call.Modify, ID: id, Rate: unit.Mbps})
-		putBack()
-		s.Start(holder)
-		renewed := false
-		return s.Await(5*time.Second, 100*tick, func() bool {
-			s.Ask(holder, call.Request{Op: call.Extend, ID: id, TTL: time.Hour}, func(a *call.Answer) { renewed = renewed || a.Reservation.Rate > unit.Mbps })
-			return renewed
+// The edge cannot tell this power loss from a put-back, and its peer has seen nothing. The checker would object to an old ledger at once.
+func TestAClusterOfOneGrowsOnlyOnceItsDoubtHasEnded(t *testing.T) {
+	scriptOn(t, firstEdges(1, plan.TrustNever), 3, func(s *stage) {
+		kept := s.viewers(holder, 1)[0]
+		s.edit(addEdge)
+		added := s.Grow()[0].ID
+		s.cutPower([]unit.NodeID{holder})
+		s.startAll(holder, added)
+		small := func(edge unit.NodeID) func() bool {
+			r := s.request("out", unit.Mbps, time.Hour)
+			return func() bool { return s.ask(edge, r).Outcome == call.OK }
+		}
+		for range 2 {
+			s.within(5*time.Second, "it is ready", s.ready(holder))
+			if s.Await(3*time.Second, 100*tick, small(holder)) || s.Await(3*time.Second, 100*tick, small(added)) {
+				s.failf(check.Overbooked, "something new is admitted")
+			}
+			s.obtain(time.Second, "a renewal", holder, call.Request{Op: call.Extend, ID: kept, TTL: time.Hour})
+			s.Machines[holder].Crash(powerLoss)
+			s.Start(holder)
+		}
+		s.within(5*time.Second, "it is ready", s.ready(holder))
+		s.EndFences(holder, func(err error) {
+			if err != nil {
+				s.fatalf("%v", err)
+			}
 		})
+		s.within(10*time.Second, "the cluster has grown", func() bool { return s.Disorder() == "" })
+		s.within(5*time.Second, "the first edge admits", small(holder))
+		s.within(5*time.Second, "the second admits", small(added))
+	})
+}
+
+// The plan that a refounding carries is not vetted for growth. After a declared put-back it need not be,
+// since the old ledgers go, and the edge declares its doubt.
+func TestAClusterOfOneThatGrowsByARefoundingGrantsNothingThatItHasForgotten(t *testing.T) {
+	scriptOn(t, firstEdges(1, plan.TrustNever), 3, func(s *stage) {
+		putBack := s.snapshot(holder)
+		s.bookMost()
+		s.edit(addEdge)
+		added := s.Grow()[0].ID
+		s.Run(time.Second)
+		putBack()
+		s.Machines[holder].Disk.PutBack = true
+		s.Start(holder)
+		s.Run(time.Second)
+		next, err := placement.Refound(s.Plan(), plan.Arbiter, nil, s.Time())
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		s.Start(added)
+		s.propose(next)
+		for id := plan.Arbiter + 1; int(id) < len(next.Stewards); id++ {
+			s.Run(2 * time.Second)
+			if next, err = placement.Refound(s.Plan(), id, nil, s.Time()); err != nil {
+				s.fatalf("%v", err)
+			}
+			s.propose(next)
+		}
+		s.within(10*time.Second, "the new edge checks in", s.ready(added))
+		if s.admitsMost(added) {
+			s.failf(check.Overbooked, "the link is granted twice")
+		}
+	})
+}
+
+func TestADoubtThatBeginsAfterARefoundingHasNoWitness(t *testing.T) {
+	scriptOn(t, firstEdges(1, plan.TrustNever), 3, func(s *stage) {
+		s.refoundAll()
+		s.cutPower([]unit.NodeID{holder})
+		s.Start(holder)
+		s.within(5*time.Second, "it is ready", s.ready(holder))
+		if !s.Node(holder).Edge().Unwitnessed {
+			s.fatalf("its ledger is believed")
+		}
+	})
+}
+
+// Once the rival's quota is freed, the ledger names no other edge. But it is younger than the holder's doubt, and so has forgotten nothing.
+func TestAStewardThatIsRefoundedOnAnEdgeInDoubtServesAReplacedOne(t *testing.T) {
+	scriptOn(t, firstEdges(2, plan.TrustNever), 3, func(s *stage) {
+		s.cutPower([]unit.NodeID{holder})
+		s.Start(holder)
+		s.within(10*time.Second, "the holder is ready", s.ready(holder))
+		s.snapshot(rival)()
+		s.Machines[rival].Disk.Wipe()
+		s.Run(5 * time.Second)
+		s.refoundAll(rival)
+		for id := range unit.StewardID(len(s.Plan().Stewards)) {
+			freed := false
+			s.within(time.Minute, "the rival's quota is freed", func() bool {
+				s.Machines[holder].Do(func() { freed = freed || s.Node(holder).Forfeit(id, rival, 0) == nil })
+				return freed
+			})
+		}
+		s.Run(time.Second)
+		s.Machines[holder].Kill()
+		s.startAll(holder, rival)
+		s.within(10*time.Second, "the rival is ready", s.ready(rival))
 	})
 }

@@ -7,13 +7,8 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
 )
-
-func (s *stage) frames(edge unit.NodeID) []disk.Frame {
-	return s.Machines[edge].Disk.Synced(disk.LogID{Kind: disk.Edge})
-}
 
 // compacting reports whether an edge's log has a base that no trim has completed.
 func (s *stage) compacting(edge unit.NodeID) bool {
@@ -94,20 +89,10 @@ func TestABackupThatJoinsDuringACompactionGetsAWholeCopy(t *testing.T) {
 				s.Machines[edge].Disk.Wipe()
 				s.Check.Excuse(edge)
 				s.Start(edge)
+				s.giveUp(time.Second, edge, backups[1])
 				s.expectLive(edge, ids)
 			})
 		})
-	}
-}
-
-func (s *stage) expectLive(edge unit.NodeID, ids []string) {
-	s.t.Helper()
-	get := func(id string) *call.Answer { return s.ask(edge, call.Request{Op: call.Get, ID: id}) }
-	s.within(time.Second, "the edge answers", func() bool { return get(ids[0]).Outcome != call.Unavailable })
-	for i, id := range ids {
-		if a := get(id); a.Outcome != call.OK {
-			s.fatalf("reservation %d reads as %+v", i, a)
-		}
 	}
 }
 

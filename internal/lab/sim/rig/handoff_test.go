@@ -5,13 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/world"
 )
 
-const most = capacity * 6 / 10 // two edges cannot both have this much
+// In these stories quota changes hands while its holder or its steward is paused, dead or cut off.
 
 // grantOf matches a statement that tells an edge of at least this much quota on the core.
 func grantOf(least unit.Kbps) func(wire.Message) bool {
@@ -21,20 +23,6 @@ func grantOf(least unit.Kbps) func(wire.Message) bool {
 			return l.Link == core && l.Granted-l.Returned >= least
 		})
 	}
-}
-
-func onCore(s *stage, rate unit.Kbps) call.Request {
-	r := s.request("", rate, maxTTL)
-	r.Links = []string{"core"}
-	return r
-}
-
-// keepAlive extends a reservation for as long as the script runs.
-func keepAlive(s *stage, edge unit.NodeID, id string) {
-	s.After(maxTTL/2, func() {
-		s.Ask(edge, call.Request{Op: call.Extend, ID: id, TTL: maxTTL}, nil)
-		keepAlive(s, edge, id)
-	})
 }
 
 // A holder is paused with a grant on its way. It sleeps through its horizon, its quota goes to
@@ -173,5 +161,129 @@ func TestPausedLeaderWakesWithAGrantUncommitted(t *testing.T) {
 		}
 		s.Ask(other, call.Request{Op: call.Release, ID: wanted.ID}, nil)
 		s.conclude()
+	})
+}
+
+func TestRefillsResumeWithinASecondOfALeadersDeath(t *testing.T) {
+	script(t, func(s *stage) {
+		edge := s.bystander()
+		busy := s.demand("out", s.Others()...)
+		s.Run(2 * time.Second)
+
+		// The edge asks for more than it has, so only a new leader's grant can admit it.
+		want := onCore(s, s.Share(edge, core).Quota+100*unit.Mbps)
+		s.Machines[s.leaderOf(core)].Crash(powerLoss)
+		s.obtain(time.Second, "a refill", edge, want)
+		busy.stopped = true
+	})
+}
+
+func TestACutOffEdgeKeepsAdmittingAndAHealEndsItsRejects(t *testing.T) {
+	t.Parallel()
+	t.Run("untrusted disk", func(t *testing.T) { cutOffAndHealed(t, plan.TrustNever, 1) })
+	t.Run("trusted disk", func(t *testing.T) { cutOffAndHealed(t, plan.TrustAlways, 2) })
+}
+
+// cutOffAndHealed is for a disk on which a commit takes so many syncs.
+func cutOffAndHealed(t *testing.T, trust plan.Trust, syncs int) {
+	net := func() *topology.Topology {
+		net := network()
+		net.TrustDisk = trust
+		return net
+	}
+	scriptOn(t, net, 5, func(s *stage) {
+		edge := s.bystander()
+		own := s.demand("out", edge)
+		s.Run(5 * time.Second)
+
+		// For the lease it recycles its quota, and waits for nothing but its own disk.
+		cutAt, heal := s.Now(), s.Isolate([]unit.NodeID{edge})
+		s.Run(lease)
+		if refused := own.refusedSince(cutAt); refused > 0 || own.slowest > time.Duration(2*syncs)*s.Sync.Max {
+			s.fatalf("cut off, it refused %d requests and took up to %v", refused, own.slowest)
+		}
+
+		// By its horizon it has to stop, and its quota is reclaimed.
+		s.Run(maxTTL + 3*time.Second)
+		if a := s.ask(edge, s.request("out", 1, time.Millisecond)); a.Reason != call.CutOff {
+			s.fatalf("past its horizon it answers %+v", a)
+		}
+
+		heal()
+		settled := s.Now() + 2*time.Second
+		s.RunUntil(settled + 3*time.Second)
+		if refused := own.refusedSince(settled); refused > 0 {
+			s.fatalf("it refused %d requests more than 2 s after the heal", refused)
+		}
+		s.t.Logf("its last reject was %v after the heal", own.refused[len(own.refused)-1]-settled+2*time.Second)
+		own.stopped = true
+		s.conclude()
+	})
+}
+
+func TestACutOffRegionKeepsRebalancingItsOwnLink(t *testing.T) {
+	script(t, func(s *stage) {
+		heal := s.Isolate(northEdges)
+
+		// Most of the link goes round the region, for longer than any horizon.
+		for began := s.Now(); s.Now()-began < 2*(maxTTL+lease); {
+			for _, edge := range northEdges {
+				r := s.request("home", most, maxTTL)
+				s.obtain(2*time.Second, "the link moves to the next edge", edge, r)
+				s.Run(time.Second)
+				s.ask(edge, call.Request{Op: call.Release, ID: r.ID})
+			}
+		}
+		heal()
+		s.conclude()
+	})
+}
+
+func TestADeadEdgesQuotaReturnsWithinTwoSecondsOfItsHorizonAndNeverBefore(t *testing.T) {
+	for name, leaderDies := range map[string]bool{"under one leader": false, "across an election": true} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(s *stage) {
+				edge := s.bystander()
+				s.obtain(time.Second, "an admit", edge, onCore(s, most))
+				s.Machines[edge].Crash(powerLoss)
+				s.Run(lease)
+				if leaderDies {
+					s.Machines[s.leaderOf(core)].Crash(powerLoss)
+				}
+				quota, horizon := s.held(edge)
+				s.RunUntil(s.Now() + horizon.Sub(s.Time()))
+				if still, _ := s.held(edge); quota < most || still != quota {
+					s.fatalf("at its horizon the dead edge holds %d of its %d", still, quota)
+				}
+				s.within(2*time.Second, "its quota returns", func() bool {
+					still, _ := s.held(edge)
+					return still == 0
+				})
+			})
+		})
+	}
+}
+
+// The last reading of the stopwatch is committed only after the outage, but it was taken before.
+func TestAStewardsOutageWithoutRestartsDelaysNoReclaim(t *testing.T) {
+	script(t, func(s *stage) {
+		dead := s.bystander()
+		s.obtain(time.Second, "a first admit", dead, onCore(s, unit.Gbps))
+		s.Machines[dead].Crash(powerLoss)
+		s.Run(time.Second)
+		_, horizon := s.held(dead)
+
+		leader := []unit.NodeID{s.leaderOf(core)}
+		s.Cut(s.Others(leader...), leader) // its entries reach the others, and it never hears so
+		s.Run(lease / 2)
+		for _, id := range s.Others() {
+			s.Isolate([]unit.NodeID{id})
+		}
+		s.Run(horizon.Sub(s.Time()) - time.Second)
+		s.HealAll()
+		s.within(horizon.Sub(s.Time())+2*time.Second, "the dead edge's quota is back", func() bool {
+			quota, _ := s.held(dead)
+			return quota == 0
+		})
 	})
 }

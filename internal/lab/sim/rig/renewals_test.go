@@ -11,7 +11,7 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// These stories are about the room that sessions need to renew on an edge's own link of 1 Gbps, after a start in doubt.
+// These stories are about the room that sessions need to renew on an edge's own link of 1 Gbps, after a break.
 
 const sessionRate = 10 * unit.Mbps
 
@@ -47,7 +47,8 @@ func (s *sessions) losePower() {
 }
 
 func (s *sessions) restore() {
-	panic("not ported yet")
+	s.Start(s.edge)
+	s.within(5*time.Second, "the sessions are restored", func() bool { return s.ready(s.edge)() && s.Check.Edge(s.edge).Live == len(s.ids) })
 }
 
 // renew returns how many of the sessions cannot.
@@ -90,14 +91,9 @@ func TestSessionsRenewAfterASecondPowerLoss(t *testing.T) {
 }
 
 func TestSessionsRenewAfterATrustedDiskIsLost(t *testing.T) {
-	trusted := func() *topology.Topology {
-		net := withUplinks()
-		net.TrustDisk = plan.TrustAlways
-		return net
-	}
 	for _, before := range []int{0, 30} { // The link may have been fuller, and the band wider.
 		t.Run(fmt.Sprint(before), func(t *testing.T) {
-			scriptOn(t, trusted, 2, func(s *stage) {
+			scriptOn(t, withTrust(plan.TrustAlways, withUplinks), 2, func(s *stage) {
 				open := s.openSessions(44 + before)
 				open.drainTo(44)
 				s.Replace(open.edge)
@@ -169,40 +165,77 @@ func TestRenewalsComeFirstOnTheLinksThatTheirPathHasMovedTo(t *testing.T) {
 	})
 }
 
-// A fence and the renewals each count in full, so these have no room. See journal/bug-no-room-to-renew.md.
+func TestAPowerLossDropsNoSessionOnAnUplinkUnder45PercentFull(t *testing.T) {
+	for _, rate := range []unit.Kbps{2 * unit.Mbps, 8 * unit.Mbps, 25 * unit.Mbps} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			scriptOn(t, withUplinks, 2, func(s *stage) {
+				edge := s.bystander()
+				var sessions []call.Request
+				for range (450*unit.Mbps - 1) / rate {
+					sessions = append(sessions, s.request("out", rate, time.Minute))
+					s.obtain(time.Second, "an admit", edge, sessions[len(sessions)-1])
+				}
+				s.Run(time.Second)
+				s.Machines[edge].PowerOff()
+				s.Start(edge)
+				s.within(2*time.Second, "it is ready", s.ready(edge))
+				if v := s.Check.Edge(edge); v.Live != len(sessions) {
+					s.fatalf("it has restored %d of %d sessions", v.Live, len(sessions))
+				}
 
-func TestKnownIssueSessionsLapseAtHalfOfTheirClassLimit(t *testing.T) {
-	limited := func() *topology.Topology {
-		net := withUplinks()
-		net.Classes = []plan.Class{{Name: "call", UpTo: plan.Whole}, {Name: "tv", UpTo: 80 * plan.Percent}}
-		return net
+				for range 2 * len(sessions) { // Newcomers get there first.
+					s.ask(edge, s.request("out", rate, time.Hour))
+					s.Run(5 * tick)
+				}
+				for _, r := range sessions {
+					s.obtain(time.Second, "a renewal", edge, call.Request{Op: call.Extend, ID: r.ID, TTL: time.Hour})
+				}
+			})
+		})
 	}
-	scriptOn(t, limited, 1, func(s *stage) {
-		open := s.openSessions(44)
-		open.losePower()
-		open.expectLapses()
+}
+
+func withLimitedTV() *topology.Topology {
+	net := withUplinks()
+	net.Classes = []plan.Class{{Name: "call", UpTo: plan.Whole}, {Name: "tv", UpTo: 30 * plan.Percent}}
+	return net
+}
+
+func addFirstClass(net *topology.Topology) {
+	net.Classes = append([]plan.Class{{Name: "emergency", UpTo: plan.Whole}}, net.Classes...)
+}
+
+func TestALimitThatIsKeptBindsTheSameClassesAtItsNewPlace(t *testing.T) {
+	scriptOn(t, withLimitedTV, 2, func(s *stage) {
+		open := s.openSessions(25)
+		s.change(addFirstClass)
+		for _, class := range []string{"emergency", "call"} {
+			r := s.request("out", 200*unit.Mbps, time.Minute)
+			r.Class = class
+			s.obtain(time.Second, "an admit of "+class, open.edge, r)
+		}
+		tooMuch := s.request("out", 51*unit.Mbps, time.Minute)
+		if s.Await(2*time.Second, 10*tick, func() bool { return s.ask(open.edge, tooMuch).Outcome == call.OK }) {
+			s.fatalf("tv is above its limit")
+		}
+		s.obtain(time.Second, "the rest of the limit", open.edge, s.request("out", 50*unit.Mbps, time.Minute))
 	})
 }
 
-func TestKnownIssueSessionsLapseAfterASecondPowerLossOnAFullerLink(t *testing.T) {
-	scriptOn(t, withUplinks, 1, func(s *stage) {
-		open := s.openSessions(40)
-		open.losePower()
-		open.renewAll()
-		open.losePower()
-		open.expectLapses()
-	})
-}
-
-// An edge that is cut off keeps what is released, to admit from, and all of that is fenced. See journal/bug-a-cut-before-a-power-loss.md.
-func TestKnownIssueSessionsLapseOnALinkThatDrainedWhileItsEdgeWasCutOff(t *testing.T) {
-	scriptOn(t, withUplinks, 1, func(s *stage) {
-		open := s.openSessions(90)
-		heal := s.Isolate([]unit.NodeID{open.edge})
-		open.drainTo(30)
+func TestSessionsRenewAfterAClassIsAddedWhileTheirEdgeIsOff(t *testing.T) {
+	scriptOn(t, withLimitedTV, 2, func(s *stage) {
+		open := s.openSessions(5)
+		for range 25 {
+			r := s.request("out", sessionRate, time.Minute)
+			r.Class = "call"
+			s.obtain(time.Second, "a call", open.edge, r)
+			open.ids = append(open.ids, r.ID)
+		}
+		s.Run(2 * time.Second)
 		s.Machines[open.edge].PowerOff()
-		heal()
+		s.edit(addFirstClass)
+		s.Run(time.Second)
 		open.restore()
-		open.expectLapses()
+		open.renewAll()
 	})
 }

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/rig"
@@ -87,5 +89,33 @@ func TestRequestsThatAreCutOffOnOneLinkHoldNothingOfAnother(t *testing.T) {
 		s.pester(edge, "out", unit.Gbps)
 		s.Run(3500 * tick)
 		s.ServeRetries(100*tick, []rig.Caller{{Edge: 6, Links: []unit.LinkID{core}, Rate: 9400 * unit.Mbps}})
+	})
+}
+
+func TestACallerIsOwedNoRoomThatAnUnansweredReserveHolds(t *testing.T) {
+	script(t, func(s *stage) {
+		r := s.request("home", 6*unit.Gbps, 3*time.Second)
+		r.Wait = time.Second
+		s.Ask(0, r, func(*call.Answer) { s.fatalf("it is answered") })
+		s.Await(time.Second, tick/100, func() bool { return s.Share(0, north).Used == r.Rate && s.Machines[0].Disk.Unsynced(rig.EdgeLog) > 0 })
+		s.Machines[0].Kill()
+		s.Start(0)
+		s.within(time.Second, "it holds the reservation", func() bool { return s.Share(0, north).Used == r.Rate && s.Check.Live(north) == 0 })
+		s.ServeRetries(time.Second, []rig.Caller{{Edge: 1, Links: []unit.LinkID{north}, Rate: 6 * unit.Gbps}})
+	})
+}
+
+func TestIdleStandbysLeaveThePromisedFillOfASmallLink(t *testing.T) {
+	const small = 32 * unit.Mbps
+	withClasses := func() *topology.Topology {
+		net := network()
+		net.Links[core].Capacity = small
+		net.Classes = []plan.Class{{Name: "emergency", UpTo: plan.Whole}, {Name: "call", UpTo: 98 * plan.Percent}, {Name: "tv", UpTo: 90 * plan.Percent}}
+		return net
+	}
+	scriptOn(t, withClasses, 1, func(s *stage) {
+		r := s.request("out", small*95/100, time.Second)
+		r.Class = "emergency"
+		s.obtain(time.Second, "the top class fills the link", 0, r)
 	})
 }

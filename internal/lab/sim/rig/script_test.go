@@ -229,3 +229,85 @@ func (s *stage) conclude() {
 	s.AwaitBackups(backupLimit)
 	s.FillEveryLink(time.Minute)
 }
+
+// refused is a breach that the checker does not look for during a fault, so the story reports it.
+const refused check.Name = "refused"
+
+// knownBreach plays a story twice. With its trigger it is expected to end in one breach, and without it there must be none.
+func knownBreach(t *testing.T, net func() *topology.Topology, breach check.Name, story func(s *stage, triggered bool)) {
+	t.Parallel()
+	play := func(triggered bool) *check.Violation {
+		s := stageOn(t, net(), 1)
+		return s.Play(func() { s.begin(); story(s, triggered) })
+	}
+	if v := play(false); v != nil {
+		t.Fatalf("without the trigger: %v", v)
+	}
+	switch v := play(true); {
+	case v == nil:
+		t.Fatal("the promise is kept, so this is no longer a known issue")
+	case v.Name != breach:
+		t.Fatalf("in place of %s: %v", breach, v)
+	default:
+		t.Logf("expected to fail: %v", v)
+	}
+}
+
+// promise ends the story in a breach unless it is kept. That does not fail the test.
+func (s *stage) promise(kept bool, breach check.Name, otherwise string) {
+	if !kept {
+		s.Check.Fail(breach, "%s", otherwise)
+	}
+}
+
+func evening(t *testing.T, trust plan.Trust, story func(s *stage)) {
+	scriptOn(t, eveningNetwork(trust), 2, story)
+}
+
+// setting is a kind of disk, and whether a fault includes a reboot.
+type setting struct {
+	name   string
+	trust  plan.Trust
+	reboot bool
+}
+
+var (
+	virtualSameBoot = setting{"untrusted disk, same boot", plan.TrustNever, false}
+	virtualReboot   = setting{"untrusted disk, reboot", plan.TrustNever, true}
+	trustedSameBoot = setting{"trusted disk, same boot", plan.TrustAlways, false}
+	trustedReboot   = setting{"trusted disk, reboot", plan.TrustAlways, true}
+	everySetting    = []setting{virtualSameBoot, virtualReboot, trustedSameBoot, trustedReboot}
+)
+
+// evenings plays a story in each setting. The story ends its processes with end.
+func evenings(t *testing.T, settings []setting, story func(s *stage, end func(...unit.NodeID))) {
+	t.Parallel()
+	for _, set := range settings {
+		t.Run(set.name, func(t *testing.T) {
+			evening(t, set.trust, func(s *stage) {
+				story(s, func(edges ...unit.NodeID) {
+					for _, id := range edges {
+						s.Machines[id].Kill()
+						if s.Machines[id].HangUp(); set.reboot {
+							s.Machines[id].PowerOff()
+						}
+					}
+				})
+			})
+		})
+	}
+}
+
+// knownIssue plays a story that is expected to fail, and fails once the story no longer does.
+func knownIssue(t *testing.T, net *topology.Topology, story func(s *stage) (broken bool)) {
+	t.Parallel()
+	s, broken := stageOn(t, net, 1), false
+	v := s.Play(func() { s.begin(); broken = story(s) })
+	if v == nil && !broken {
+		t.Fatal("the promise is kept, so this is no longer a known issue")
+	}
+	if v != nil && (v.Name == check.Panic || v.Name == check.Stuck) {
+		t.Fatal(v)
+	}
+	t.Logf("expected to fail: %v", v)
+}

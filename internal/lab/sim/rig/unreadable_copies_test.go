@@ -1,161 +1,209 @@
 package rig_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"headroom/internal/core/backup"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
-	"headroom/internal/serve/operator"
 )
 
-// badSectors has some machines fail to read an edge's copy, until it is mended or written afresh.
-type badSectors struct {
-	*estranged
-	failing map[unit.NodeID]bool
-}
+// In these stories a backup's disk fails to read a copy whose bytes may be sound.
 
-type badSectorEnv struct {
+// badReads is a machine whose first reads of a log fail, although the bytes on its disk are sound.
+type badReads struct {
 	env.Env
-	*badSectors
-	m *world.Machine
+	s    *stage
+	m    *world.Machine
+	left int
+
+	failed *bool
 }
 
-var failedRead = disk.Contents{Damaged: true, Unread: true}
-
-func (b *badSectors) log() disk.LogID { return disk.LogID{Kind: disk.Backup, N: uint32(b.id)} }
-
-func (e badSectorEnv) Read(log disk.LogID) { e.ReadWindow(log, disk.Everything) }
-
-func (e badSectorEnv) ReadWindow(log disk.LogID, w disk.Window) {
-	if log != e.log() || !e.failing[e.m.ID] {
+func (e *badReads) ReadWindow(log disk.LogID, w disk.Window) {
+	if e.left == 0 {
 		e.Env.ReadWindow(log, w)
 		return
 	}
-	e.After(tick, func() { e.m.Do(func() { e.m.Process.Loaded(log, failedRead) }) })
+	e.left, *e.failed = e.left-1, true
+	e.s.After(tick, func() { e.m.Do(func() { e.m.Process.Loaded(log, disk.Contents{Damaged: true, Unread: true}) }) })
 }
 
-func (e badSectorEnv) Write(log disk.LogID, f disk.Frame) {
-	if log == e.log() && f.Trim {
-		delete(e.failing, e.m.ID)
-	}
-	e.Env.Write(log, f)
-}
-
-// spoil restarts some keepers on such disks.
-func (e *estranged) spoil(keepers ...unit.NodeID) *badSectors {
-	b, open := &badSectors{e, map[unit.NodeID]bool{}}, e.Open
-	e.Open = func(boot world.Boot) (world.Process, error) {
-		boot.Env = badSectorEnv{boot.Env, b, e.Machines[boot.Self]}
-		if b.failing[boot.Self] {
-			boot.Logs[b.log()] = failedRead
+func TestAFailedReadErasesNoCopy(t *testing.T) {
+	failReads := func(s *stage) {
+		open, failed := s.Open, false
+		s.t.Cleanup(func() {
+			if !failed {
+				s.t.Error("no read has failed, so the run shows nothing")
+			}
+		})
+		s.Open = func(b world.Boot) (world.Process, error) {
+			b.Env = &badReads{b.Env, s, s.Machines[b.Self], 3, &failed}
+			return open(b)
 		}
-		return open(boot)
 	}
+	scriptOn(t, eveningNetwork(plan.TrustNever), 2, func(s *stage) {
+		edge := s.outsider()
+		ids := s.viewers(edge, 5)
+		s.swapDisk(edge)
+		s.expectOrdinary(edge, ids)
+	}, failReads)
+}
+
+// spoil restarts some keepers on disks that fail to read the edge's copy, and returns how to demand that those copies are still there.
+func (e *estranged) spoil(keepers ...unit.NodeID) (expectKept func()) {
+	had := map[unit.NodeID]unit.Mark{}
 	for _, keeper := range keepers {
-		b.failing[keeper] = true
 		e.stop(keeper)
+		had[keeper] = e.BackedUp(e.id, keeper)
+		e.setUnreadable(keeper, true)
 		e.Start(keeper)
 		e.within(10*time.Second, "the keeper serves", e.ready(keeper))
 	}
-	return b
-}
-
-func (b *badSectors) expectKept(keeper unit.NodeID) {
-	if !b.failing[keeper] {
-		b.failf(check.Lost, "n%d has written over a copy that may be the only one", keeper)
+	return func() {
+		for keeper, end := range had {
+			if e.BackedUp(e.id, keeper).Compare(end) < 0 {
+				e.failf(check.CopyErased, "n%d has written over a copy that may be the only one", keeper)
+			}
+		}
 	}
 }
 
 func TestTheOnlyCopyOutlastsFailedReadsAtItsKeepersStart(t *testing.T) {
-	t.Skip("not ported yet")
-}
-
-func TestACopyThatNeverReadsHoldsUpNothingAndIsReplacedAfterTheDoubt(t *testing.T) {
-	inVillage(t, func(e *estranged) {
-		ids := e.viewers(e.id, 3)
-		e.settle()
+	unreadableCopies(t, func(e *estranged) {
+		stale, expect := e.onlyInSecondCopy()
 		e.Machines[e.id].PowerOff()
-		bad := e.spoil(e.keepers[0])
-		e.viewers(e.keepers[0], 1)
-		e.Replace(e.id)
-		e.restart()
-		e.expectLive(e.id, ids)
-		e.settle()
-		bad.expectKept(e.keepers[0])
-		e.endFences(operator.FenceChoice{Every: true})
-		e.AwaitBackups(backupLimit)
+		expectKept := e.spoil(e.keepers[1])
+		e.replace()
+		e.expectSilent(quarterHour, e.id, stale)
+		expectKept()
+		e.setUnreadable(e.keepers[1], false)
+		expect()
 	})
 }
 
 func TestAnUnreadableCopyIsKeptUntilTheOtherBackupHasAWholeOne(t *testing.T) {
-	inVillage(t, func(e *estranged) {
+	unreadableCopies(t, func(e *estranged) {
 		e.settle()
 		e.onlyWith(0)
-		e.viewers(e.id, 3)
+		e.audience(e.id, 1000)
 		e.settle()
-		bad := e.spoil(e.keepers[0])
+		mend, expectKept := e.neverWhole(), e.spoil(e.keepers[0])
 		e.Run(time.Minute)
-		bad.expectKept(e.keepers[0])
+		expectKept()
+		mend()
 		e.withBoth()
 		e.AwaitBackups(backupLimit)
 	})
 }
 
 func TestAnUnreadableCopyIsKeptBesideABackupThatHasJustDied(t *testing.T) {
-	inVillage(t, func(e *estranged) {
-		e.viewers(e.id, 3)
+	unreadableCopies(t, func(e *estranged) {
+		e.audience(e.id, 1000)
 		e.Run(time.Minute)
 		e.away = e.keepers[:1]
-		bad := e.spoil(e.keepers[0])
+		expectKept := e.spoil(e.keepers[0])
 		e.Run(time.Minute)
 		e.Machines[e.keepers[1]].PowerOff()
+		e.neverWhole()
 		e.withBoth()
-		bad.expectKept(e.keepers[0])
+		expectKept()
 	})
 }
 
 func TestTwoUnreadableCopiesOfASoundLogAreReplaced(t *testing.T) {
-	inVillage(t, func(e *estranged) {
+	unreadableCopies(t, func(e *estranged) {
+		ids := e.viewers(e.id, 3)
 		e.away = e.keepers
-		bad := e.spoil(e.keepers...)
+		e.spoil(e.keepers...)
 		e.withBoth()
 		e.AwaitBackups(backupLimit)
-		if len(bad.failing) > 0 {
-			e.failf(check.Stuck, "%v still have copies that cannot be read", bad.failing)
+		for _, keeper := range e.keepers {
+			if log, _ := e.copyOf(e.id, keeper); e.Machines[keeper].Disk.Unreadable(log) {
+				e.failf(check.Stuck, "n%d still has a copy that cannot be read", keeper)
+			}
 		}
+		e.expectRestored(e.id, ids)
 	})
 }
 
 func TestAnEdgeWhoseDiskHasFailedLetsNoUnreadableCopyGo(t *testing.T) {
-	inVillage(t, func(e *estranged) {
+	unreadableCopies(t, func(e *estranged) {
 		ids := e.viewers(e.id, 3)
 		e.settle()
 		e.Machines[e.id].Disk.SetHealth(world.Full)
 		e.away = e.keepers
-		bad := e.spoil(e.keepers...)
+		expectKept := e.spoil(e.keepers...)
 		e.withBoth()
 		e.Run(time.Minute)
-		bad.expectKept(e.keepers[0])
-		bad.expectKept(e.keepers[1])
-		delete(bad.failing, e.keepers[1])
+		expectKept()
+		e.setUnreadable(e.keepers[1], false)
 		e.loseDisk(1)
 		e.expectLive(e.id, ids)
 	})
 }
 
-func TestAStartSaysWhichBackupCannotRead(t *testing.T) {
-	inVillage(t, func(e *estranged) {
+func (e *estranged) setUnreadable(keeper unit.NodeID, fails bool) {
+	for _, log := range backup.Logs(e.id) {
+		e.Machines[keeper].Disk.SetUnreadable(log, fails)
+	}
+}
+
+// unreadableCopies plays a story twice: a backup has used one of its two logs, or both, and so cannot tell which has the copy.
+func unreadableCopies(t *testing.T, story func(*estranged)) {
+	t.Parallel()
+	t.Run("one log", func(t *testing.T) { inVillage(t, story) })
+	t.Run("both logs", func(t *testing.T) {
+		inVillage(t, func(e *estranged) {
+			e.swapDisk(e.id)
+			e.settle()
+			story(e)
+		})
+	})
+}
+
+// neverWhole lets refills begin, and not end.
+func (e *estranged) neverWhole() (mend func()) {
+	usual := e.Net.Blocked
+	e.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		ship, ok := m.(*wire.Ship)
+		return usual(from, to, m) || ok && from == e.id && slices.ContainsFunc(ship.Parts, func(p wire.Part) bool { return p.Frame.Trim })
+	}
+	return func() { e.Net.Blocked = usual }
+}
+
+func TestACopyThatNeverReadsIsNamedAndIsReplacedOnceItIsGivenUp(t *testing.T) {
+	unreadableCopies(t, func(e *estranged) {
+		ids := e.viewers(e.id, 3)
+		e.settle()
+		e.Machines[e.id].PowerOff()
+		e.spoil(e.keepers[0])
+		e.viewers(e.keepers[0], 1)
+		e.replace()
+		if e.settle(); !strings.Contains(e.Check.Edge(e.id).Waiting, e.Plan().Nodes[e.keepers[0]].Name) {
+			e.fatalf("it waits for %s", e.Check.Edge(e.id).Waiting)
+		}
+		e.giveUp(0, e.id, e.keepers[0])
+		e.expectBook(time.Second, e.id, ids)
+		e.AwaitBackups(backupLimit)
+	})
+}
+
+func TestUnreadableCopiesHoldUpNoRestart(t *testing.T) {
+	unreadableCopies(t, func(e *estranged) {
 		e.settle()
 		e.stop(e.id)
 		e.spoil(e.keepers...)
 		e.Start(e.id)
-		e.within(10*time.Second, "it names the disk", func() bool {
-			return strings.Contains(e.Check.Edge(e.id).Waiting, "the disk of "+e.Plan().Nodes[e.keepers[0]].Name+" fails to read")
-		})
+		e.expectVerdict(e.id, view.ClosedLog)
 	})
 }

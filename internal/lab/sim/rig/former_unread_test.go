@@ -1,9 +1,0 @@
-package rig_test
-
-import (
-	"testing"
-)
-
-func TestRestoredReservationsAreNotKeptWhileAFormerBackupIsUnread(t *testing.T) {
-	t.Skip("not ported yet")
-}

@@ -1,0 +1,208 @@
+package rig_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
+)
+
+// In these stories an edge answers from its own state, which lacks what would change the answer. All are expected to fail.
+
+func TestKnownIssueAnEdgeThatIsCutOffAdmitsOnALinkThatIsDown(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.outsider()
+		heal := s.stock(edge, 10)
+		s.SetLinkDown(core, true)
+		s.Run(5 * time.Second)
+		s.knownIssue(s.admitsOn(s.Machines[edge], s.request("out", unit.Mbps, time.Second)), "it admits on the link 5 s after the order")
+		s.SetLinkDown(core, false)
+		heal()
+	})
+}
+
+func TestKnownIssueAModifyWithNoRevisionUndoesALaterOne(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.outsider()
+		id := s.viewers(edge, 1)[0]
+		earlier := call.Request{Op: call.Modify, ID: id, Rate: 5 * unit.Mbps}
+		s.obtain(time.Second, "the earlier change", edge, earlier)
+		s.obtain(time.Second, "the later change", edge, call.Request{Op: call.Modify, ID: id, Rate: 10 * unit.Mbps})
+		s.knownIssue(s.ask(edge, earlier).Outcome == call.OK, "a copy of the earlier change, held up on its way, is applied")
+	})
+}
+
+func TestKnownIssueAReserveThatIsOverAMinuteLateRevivesItsID(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge, r := s.outsider(), s.request("out", unit.Mbps, time.Minute)
+		s.obtain(time.Second, "an admit", edge, r)
+		s.obtain(time.Second, "a release", edge, call.Request{Op: call.Release, ID: r.ID})
+		s.Run(3 * time.Minute)
+		s.knownIssue(s.Await(2*time.Second, tick, func() bool { return s.ask(edge, r).Outcome == call.OK }), "a copy of the Reserve is admitted")
+	})
+}
+
+// An edge does not know what has been read, and refuses no request for the sake of an event.
+func TestKnownIssueEventsThatNobodyHasReadMakeWayForNewOnes(t *testing.T) {
+	scriptWithFewEvents(t, func(s *stage) {
+		s.Check.FewEvents = true
+		cursor := s.ask(holder, call.Request{Op: call.List}).Page.After
+		for range 1000 {
+			r := s.request("out", unit.Mbps, time.Second)
+			s.Await(time.Second, tick, func() bool { return s.ask(holder, r).Outcome == call.OK })
+			s.ask(holder, call.Request{Op: call.Release, ID: r.ID})
+		}
+		s.knownIssue(s.ask(holder, call.Request{Op: call.ListEvents, After: cursor}).Outcome == call.OutOfRange, "the oldest events are gone")
+	})
+}
+
+// The disk is the same as if the edge had been idle while it was cut off, and had then lost power.
+func TestKnownIssueAnOldImageThatNobodyHeardPastAdmitsAReleasedID(t *testing.T) {
+	knownIssue(t, eveningNetwork(plan.TrustNever)(), func(s *stage) bool {
+		edge, r := s.outsider(), s.request("out", unit.Mbps, time.Hour)
+		heal, putBack := s.stock(edge, 10), s.snapshot(edge)
+		s.obtain(time.Second, "an admit", edge, r)
+		s.obtain(time.Second, "a release", edge, call.Request{Op: call.Release, ID: r.ID})
+		putBack()
+		s.Check.Excuse(edge)
+		heal()
+		s.Start(edge)
+		return s.Await(5*time.Second, tick, func() bool { return s.admitsOn(s.Machines[edge], r) })
+	})
+}
+
+// The new machine hears the same as if the old one had died, and the id had never been used.
+func TestKnownIssueAReplacementAdmitsAnIDThatItsCutOffOriginalHasJustReleased(t *testing.T) {
+	knownIssue(t, eveningNetwork(plan.TrustNever)(), func(s *stage) bool {
+		edge, r := s.outsider(), s.request("out", unit.Mbps, time.Hour)
+		heal, original := s.stock(edge, 10), s.Machines[edge]
+		s.obtain(time.Second, "an admit", edge, r)
+		original.Unplugged = true
+		s.Replace(edge)
+		heal()
+		s.Start(edge)
+		s.within(5*time.Second, "it is ready", s.ready(edge))
+		released := s.admitsOn(original, call.Request{Op: call.Release, ID: r.ID})
+		return released && s.Await(5*time.Second, tick, func() bool { return s.admitsOn(s.Machines[edge], r) })
+	})
+}
+
+// This is expected to fail. Only the node that is asked checks the admin token of a refounding, and its peers take
+// the plan on that node's word, whatever else it changes. An ordinary change at the same edge is refused.
+func TestKnownIssueOneEdgesWordChangesTheTokensOfEveryNode(t *testing.T) {
+	const unauthorized check.Name = "unauthorized"
+	knownBreach(t, withOneMachine, unauthorized, func(s *stage, refounds bool) {
+		next, err := placement.AddToken(s.Plan(), plan.Token{Name: "added", Role: plan.RoleAdmin, Digest: strings.Repeat("0", 64)})
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		if refounds {
+			tokens := next.Tokens
+			if next, err = placement.Refound(s.Plan(), plan.Arbiter, nil, s.Time()); err != nil {
+				s.fatalf("%v", err)
+			}
+			next.Tokens = tokens
+		}
+		s.Machines[holder].Do(func() { _ = s.Node(holder).ProposePlan(next) })
+		s.Run(5 * time.Second)
+		spared := slices.ContainsFunc(s.Active(), func(id unit.NodeID) bool { return !slices.Equal(s.Node(id).Plan().Tokens, next.Tokens) })
+		s.promise(spared, unauthorized, "every node has taken an admin token from an edge that keeps no ledger")
+	})
+}
+
+// No node that is left can tell this from a history without the Release, in which the session must go on.
+func TestKnownIssueAReleaseThatNoBackupHadIsUndone(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		id := e.viewers(e.id, 1)[0]
+		e.loseTail(func() { e.release(id) })
+		e.knownIssue(e.get(e.id, id).Outcome == call.OK, "a released reservation is restored")
+	})
+}
+
+// A late copy of its Reserve is the same request to the same disks as a new caller's.
+func TestKnownIssueAReleaseThatNoBackupHadKeepsNoIDDead(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		r := e.request("out", unit.Mbps, time.Hour)
+		e.loseTail(func() {
+			e.obtain(time.Second, "an admit", e.id, r)
+			e.release(r.ID)
+		})
+		e.knownIssue(e.admitsSoon(e.id, r), "the id is admitted within a minute of its Release")
+	})
+}
+
+// The edge cannot tell this reservation from one that was released, and whose tombstone has gone.
+func TestKnownIssueASessionWhoseLostRenewalWasItsLastEndsAtTheRestoredExpiry(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		r := e.session(e.id, e.request("out", 1, 30*time.Second))
+		e.loseTail(func() {
+			e.obtain(time.Second, "a renewal", e.id, call.Request{Op: call.Extend, ID: r.ID, TTL: time.Hour})
+		})
+		e.Run(r.TTL)
+		e.knownIssue(e.ask(e.id, r).Outcome == call.MaybeLost, "its Reserve gives data_loss, an hour before the expiry that it was told")
+	})
+}
+
+// Home may have heard that both were stopped, and a break would then wait for neither.
+func TestKnownIssueBackupsThatReturnGetNothingUntilHomeDoes(t *testing.T) {
+	knownBreach(t, village, check.Lost, func(s *stage, homeIsAway bool) {
+		e := s.estrange()
+		usual := e.Net.Blocked
+		e.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			return usual(from, to, m) || homeIsAway && is[*wire.ListBackups](m)
+		}
+		e.away = e.keepers
+		id := e.viewers(e.id, 1)[0]
+		e.Run(time.Minute)
+		e.withBoth()
+		e.settle()
+		e.replace()
+		e.restart()
+		e.promise(e.get(e.id, id).Outcome == call.OK, check.Lost, "an admit goes with the disk, 14 s after both backups were back")
+	})
+}
+
+// The copy that was given up is then the best whole log that is left.
+func TestKnownIssueATailThatWasGivenUpReturnsWithASecondLostDisk(t *testing.T) {
+	knownBreach(t, village, check.Revived, func(s *stage, unshipped bool) {
+		e := s.estrange()
+		usual := e.Net.Blocked
+		e.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			return usual(from, to, m) || unshipped && from == e.id && to == e.keepers[0] && ships(m)
+		}
+		lost := e.hideAdmits()[0]
+		e.expectEnded(lost)
+		e.settle()
+		e.away = e.keepers[:1]
+		e.After(time.Second, func() { e.away = nil })
+		e.replace(e.keepers[0])
+		e.restart()
+		e.promise(e.get(e.id, lost).Outcome != call.OK, check.Revived, "a reservation that was called lost is live")
+	})
+}
+
+// A revision tells when it was made, and not by which machine.
+func TestKnownIssueAModifyAtAReplacedMachineIsHiddenByOneAtItsReplacement(t *testing.T) {
+	knownBreach(t, village, check.HiddenLoss, func(s *stage, modifiedAgain bool) {
+		e := s.estrange()
+		id, original := e.viewers(e.id, 1)[0], e.Machines[e.id]
+		e.settle()
+		original.Unplugged = true
+		e.Replace(e.id)
+		e.restart()
+		e.settle()
+		renewal := call.Request{Op: call.Extend, ID: id, TTL: eveningTTL}
+		e.AskOn(original, call.Request{Op: call.Modify, ID: id, Rate: unit.Mbps}, func(a *call.Answer) { renewal.Revision = a.Reservation.Revision })
+		if e.Run(time.Second); modifiedAgain {
+			e.obtain(time.Second, "another caller's change", e.id, call.Request{Op: call.Modify, ID: id, Rate: 2 * unit.Mbps})
+		}
+		e.promise(e.ask(e.id, renewal).Outcome == call.MaybeLost, check.HiddenLoss, "a renewal that names the lost change is not told data_loss")
+	})
+}
