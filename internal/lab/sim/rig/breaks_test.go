@@ -48,7 +48,7 @@ func TestALogThatWasInheritedAfterAFullDiskIsNotDoubted(t *testing.T) {
 		m.Disk.SetHealth(world.Healthy)
 		s.Start(edge)
 		if s.Run(5 * time.Second); !s.inStage(edge, view.Serving)() {
-			s.failf(check.NeedlessDoubt, "it is %s", s.Check.Edge(edge).Stage)
+			s.failf(check.NeedlessBreak, "it is %s", s.Check.Edge(edge).Stage)
 		}
 		s.expectOrdinary(edge, ids)
 		s.expectNoFence()
@@ -85,7 +85,7 @@ func TestAClosedLogOutlivesItsBackupsPower(t *testing.T) {
 		s.Replace(edge)
 		s.Start(edge)
 		if s.Run(2 * time.Second); s.Check.Edge(edge).Stage != view.Serving {
-			s.failf(check.NeedlessDoubt, "it is %s", s.Check.Edge(edge).Stage)
+			s.failf(check.NeedlessBreak, "it is %s", s.Check.Edge(edge).Stage)
 		}
 		s.expectOrdinary(edge, ids)
 	})
@@ -355,12 +355,13 @@ func TestACopyThatIsNotWholeHidesNoWholeLog(t *testing.T) {
 	}
 }
 
-// The log is longer than the frames that may wait for a disk, and only one backup has it.
+// The log takes many frames to save, and only one backup has it.
 func TestARestoreThatIsCutShortLosesNothing(t *testing.T) {
+	firstFrame := func(_ disk.LogID, unsynced int) int { return min(1, unsynced) }
 	for name, then := range map[string]func(e *estranged, m *world.Machine){
 		"the disk heals":                      func(*estranged, *world.Machine) {},
-		"the process crashes":                 func(_ *estranged, m *world.Machine) { m.Kill() },
-		"the power fails":                     func(_ *estranged, m *world.Machine) { m.PowerOff() },
+		"the process crashes":                 func(_ *estranged, m *world.Machine) { m.KillKeeping(firstFrame) },
+		"the power fails":                     func(_ *estranged, m *world.Machine) { m.Crash(firstFrame) },
 		"the disk is lost":                    func(e *estranged, _ *world.Machine) { e.wipe(e.id) },
 		"the machine is stopped and replaced": func(e *estranged, m *world.Machine) { m.Stop(nil); e.Run(11 * time.Second); e.replace() },
 	} {

@@ -574,11 +574,9 @@ func TestACopyRevivesNothingOfAForfeitedEdge(t *testing.T) {
 		named := e.session(e.id, r)
 		e.settle()
 		e.forfeit()
-		for range 2 { // The second start takes the same copy, from before the forfeit.
-			e.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { return from == e.id && ships(m) }
-			e.replace()
-			e.restart()
-			e.Run(time.Second)
+		for keeper := range 2 {
+			e.loseDisk(keeper)
+			e.withBoth()
 			e.expectEnded(r.ID)
 			for _, repeat := range []call.Request{r, named} {
 				if a := e.ask(e.id, repeat); a.Outcome == call.OK {

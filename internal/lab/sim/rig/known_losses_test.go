@@ -180,7 +180,6 @@ func TestKnownIssueATailThatWasGivenUpReturnsWithASecondLostDisk(t *testing.T) {
 		lost := e.hideAdmits()[0]
 		e.expectEnded(lost)
 		e.settle()
-		e.away = e.keepers[:1]
 		e.After(time.Second, func() { e.away = nil })
 		e.replace(e.keepers[0])
 		e.restart()

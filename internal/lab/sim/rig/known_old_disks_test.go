@@ -138,7 +138,10 @@ func TestKnownIssueAClusterOfOneThatIsPutBackOnATrustedDiskGrantsTwice(t *testin
 
 func TestKnownIssueMembersThatArePutBackOutOfReachOfEveryWitnessGrantTwice(t *testing.T) {
 	knownIssue(t, oneLinkWith(3), func(s *stage) bool {
-		return s.grantsTwice(rival, func() { s.Isolate([]unit.NodeID{holder}) }, append(s.Plan().Hosts(), rival, rival+1)...)
+		return s.grantsTwice(rival, func() {
+			s.Isolate([]unit.NodeID{holder})
+			s.Run(10 * tick) // What it has sent arrives.
+		}, append(s.Plan().Hosts(), rival, rival+1)...)
 	})
 }
 

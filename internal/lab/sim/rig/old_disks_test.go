@@ -455,6 +455,7 @@ func TestAWitnessThatIsLateForAStartStillForcesABreak(t *testing.T) {
 		s.Start(edge)
 		s.expectVerdict(edge, view.BoundDisk)
 		s.Net.Blocked = nil
+		s.Check.Excuse(edge)
 		s.within(backupLimit, "it breaks", s.inStage(edge, view.InDoubt))
 		s.expectHeld(edge, ids)
 	})

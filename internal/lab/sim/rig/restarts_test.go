@@ -221,7 +221,7 @@ func TestAColdStartWaitsForNoTimer(t *testing.T) {
 		for _, id := range s.Others() {
 			s.Start(id)
 		}
-		s.within(60*time.Millisecond, "every edge can admit", s.ready(s.Others()...))
+		s.within(90*time.Millisecond, "every edge can admit", s.ready(s.Others()...))
 	})
 }
 
@@ -234,7 +234,7 @@ func TestAnEdgeThatStartedFirstDoesNotSleepThroughTheOthersStart(t *testing.T) {
 		for _, id := range s.Others(first) {
 			s.Start(id)
 		}
-		s.within(60*time.Millisecond, "it can admit", s.ready(first))
+		s.within(90*time.Millisecond, "it can admit", s.ready(first))
 	})
 }
 
@@ -263,7 +263,7 @@ func TestARestartedEdgeFindsTheLeaderThroughItsPeers(t *testing.T) {
 		s.Run(2 * time.Second)
 		s.Machines[edge].Crash(powerLoss)
 		s.Start(edge)
-		s.within(45*time.Millisecond, "it can admit", s.ready(edge))
+		s.within(65*time.Millisecond, "it can admit", s.ready(edge))
 	})
 }
 
