@@ -125,7 +125,7 @@ func (c *Checker) checkFence(s unit.StewardID, e *edge) {
 // checkRegistered fails an answer from a run that its home has never checked in.
 func (c *Checker) checkRegistered(o *op) {
 	p := o.process
-	if _, has := o.plan.Home(o.edge.id); has && p.view.Verdict != view.Resumed && !o.edge.registered[p.view.Written.Run] && !o.edge.registered[o.after.Run] {
+	if _, has := o.plan.Home(o.edge.id); has && !o.edge.registered[p.view.Written.Run] && !o.edge.registered[o.after.Run] {
 		c.Fail(Unregistered, "%v answers request %d before its home has checked it in", p.machine, o.ticket)
 	}
 }

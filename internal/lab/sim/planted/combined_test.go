@@ -5,12 +5,14 @@ import "headroom/internal/lab/sim/check"
 // These put back wrong answers that a release gave only when several features met.
 var combinedBugs = []bug{
 	{"what is kept gets no later deadline", check.Outlasts, "TestKeptReservationsOutlastALoweredMaxTTL",
-		"ledger/fence.go", "case f.Name == wire.BeforeRefounding:", "case func() bool { if BUG { f.Deadline = a.Deadline }; return false }():\ncase f.Name == wire.BeforeRefounding:"},
+		"ledger/fence.go", "until = f.Deadline", "if !BUG { until = f.Deadline }"},
+	{"what is kept gets no later deadline", "", "",
+		"edge/quota/checkin.go", "Until: q.edge.LastExpiry()", "Until: func() unit.Time { if BUG { return 0 }; return q.edge.LastExpiry() }()"},
 	{"an unknown amount shows nothing to drain", check.Overbooked, byChaos,
 		"../serve/operator/link.go", "case l.Unknown > 0:", "case !BUG && l.Unknown > 0:"},
 	{"a ledger that lags the plan shows nothing to drain", check.OverGranted, "TestALinkIsNotDrainedUntilItsStewardHasThePlan",
 		"../serve/operator/link.go", "case l.Capacity > planned:", "case !BUG && l.Capacity > planned:"},
-	{"one word ends every fence", check.EarlyReclaim, "TestEndingTheLatestFenceLeavesAnEarlierOne",
+	{"one word ends every fence", check.UnbackedQuota, "TestEndingTheLatestFenceLeavesAnEarlierOne",
 		"ledger/fence.go", "case !slices.Contains(w.Fences, f.Name):", "case !BUG && !slices.Contains(w.Fences, f.Name):"},
 	{"a new limit's quota is sent before its commit", check.UnbackedQuota, byChaos,
 		"ledger/adopt.go", "l.raise(c, copies, c.Deadline, c)", "was := l.changedAt[c.Node]; if l.raise(c, copies, c.Deadline, c); BUG { l.changedAt[c.Node] = was }"},

@@ -16,6 +16,8 @@ var memberBugs = []bug{
 		"replica/group.go", "if m.Pair {", "if !BUG && m.Pair {"},
 	{"two contradicted replicas recover from each other", check.LedgersDiffer, "TestTwoEdgesPutBackWithinOneBootDoNotVouchForEachOther",
 		"replica/origin.go", "contradicted() bool { return ", "contradicted() bool { return !BUG && "},
+	{"two contradicted replicas recover from each other", "", "",
+		"replica/witnesses.go", "testify(known wire.Settled) wire.Settled {", "testify(known wire.Settled) wire.Settled {\nif BUG { return known }"},
 	{"a removal does not wait for those who stay", check.LedgersDiffer, "TestARemovalLeavesNoCommitOnOneDiskAlone",
 		"replica/repair.go", "if r.l.announced && !r.changing {", "if BUG || r.l.announced && !r.changing {"},
 	{"a removal does not wait for those who stay", "", "",

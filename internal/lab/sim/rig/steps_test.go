@@ -88,7 +88,7 @@ func (s *stage) expectHeld(edge unit.NodeID, ids []string) {
 	s.within(5*time.Second, "it is ready", s.ready(edge))
 	need := unit.Kbps(len(ids)) * 25 * unit.Mbps
 	if books := s.Books(core); books.Fenced < need {
-		s.fatalf("%d kbps are live, but the core has %+v", need, books)
+		s.failf(check.EarlyReclaim, "%d kbps are live, but the core has %+v", need, books)
 	}
 	for _, id := range ids {
 		if a := s.get(edge, id); a.Outcome != call.MaybeLost && a.Outcome != call.OK {
