@@ -12,6 +12,7 @@ import (
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/replica"
+	"headroom/internal/core/shelf"
 	"headroom/internal/core/wire"
 	"headroom/internal/host/peer"
 	"headroom/internal/serve/operator"
@@ -23,7 +24,7 @@ const versionLine = "// Feature version %d.\n"
 func roots() []any {
 	return slices.Concat(
 		slices.Collect(maps.Values(wire.Bodies())), peer.SentTypes(), operator.SentTypes(),
-		ledger.StoredTypes(), replica.StoredTypes(), backup.StoredTypes(), edge.StoredTypes(), record.StoredTypes())
+		ledger.StoredTypes(), replica.StoredTypes(), backup.StoredTypes(), edge.StoredTypes(), record.StoredTypes(), shelf.StoredTypes())
 }
 
 // Current returns this program's schema.

@@ -42,8 +42,9 @@ const (
 
 // Event is what a record says of a change, beside the entry that it leaves.
 type Event struct {
-	Kind  call.EventKind
-	Until unit.Time // If the event ends the entry, its id stays dead until then.
+	Kind    call.EventKind
+	Renewal bool      // It changes nothing but the expiry.
+	Until   unit.Time // If the event ends the entry, its id stays dead until then.
 
 	// These are set in an event that is only restated, and changes no entry. The first event is number 1.
 	Number uint64
@@ -52,6 +53,33 @@ type Event struct {
 
 // Ends reports whether the event ends its entry.
 func (v Event) Ends() bool { return v.Kind.Ends() }
+
+// renewalBit shares a byte with an event's kind.
+const renewalBit = 1 << 7
+
+func (v Event) tag() byte {
+	if v.Renewal {
+		return byte(v.Kind) | renewalBit
+	}
+	return byte(v.Kind)
+}
+
+// Renews reports whether an entry differs from another only by a later expiry.
+func (e *Entry) Renews(old Entry) bool {
+	later := e.Expires > old.Expires
+	old.Expires = e.Expires
+	return later && *e == old
+}
+
+// ParsePastEvent reads just the record of one restated event. The text points into the data.
+func ParsePastEvent(data []byte) (text []byte, e Entry, v Event, err error) {
+	var c record
+	d := decoder{rest: data}
+	if formed := d.record(&c); !formed || c.kind != recordPastEvent {
+		return nil, Entry{}, Event{}, ErrMalformed
+	}
+	return c.text, c.entry, c.event, nil
+}
 
 // ErrMalformed means that data is not a sequence of whole records.
 var ErrMalformed = errors.New("malformed reservation record")
@@ -69,7 +97,7 @@ func AppendEvent(buf, text []byte, e *Entry, v Event) []byte {
 	} else if v.Ends() {
 		last = uint64(v.Until)
 	}
-	buf = e.appendFigures(append(e.appendHead(append(buf, kind, byte(v.Kind)), len(text)), text...), last)
+	buf = e.appendFigures(append(e.appendHead(append(buf, kind, v.tag()), len(text)), text...), last)
 	if kind == recordPastEvent {
 		buf = binary.LittleEndian.AppendUint64(buf, uint64(v.At))
 	}
@@ -264,7 +292,8 @@ func (d *decoder) entry(c *record) {
 }
 
 func (d *decoder) event(c *record) {
-	v := Event{Kind: call.EventKind(d.byte())}
+	tag := d.byte()
+	v := Event{Kind: call.EventKind(tag &^ renewalBit), Renewal: tag&renewalBit != 0}
 	d.entry(c)
 	if last := &c.entry.Terms; c.kind == recordPastEvent {
 		v.Number, v.At, *last = *last, unit.Time(d.word()), 0

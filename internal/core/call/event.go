@@ -4,14 +4,17 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"time"
 
 	"headroom/internal/core/unit"
 )
 
 // An edge keeps its latest KeptEvents events, or as many as fit into KeptEventBytes if that is fewer.
+// All but renewals also stay on its disk for KeptEventsFor, within the size of a copy.
 const (
 	KeptEvents     = 100_000
 	KeptEventBytes = 16 << 20
+	KeptEventsFor  = 2 * time.Hour
 )
 
 // EventKind is what happened to a reservation. The values are written to logs.

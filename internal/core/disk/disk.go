@@ -22,7 +22,14 @@ const (
 	Run     // It holds the last run that home checked in, and whether a process may resume it. N is zero.
 
 	Hosting // This log holds what the replicas remember of the node: its disk's age, and its bars. N is zero.
+
+	// Volume N holds one frame, which each write replaces. One without data erases it.
+	// A start may be given only the first VolumeHead bytes of that frame.
+	Volume
 )
+
+// VolumeHead is how much of a Volume a start is sure to be given.
+const VolumeHead = 256
 
 // Lazy reports whether a log of this kind is written at once, but synced up to a second later.
 func (k Kind) Lazy() bool { return k == Backup || k == SecondBackup }

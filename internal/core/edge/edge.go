@@ -8,7 +8,7 @@
 //	contact  finding a steward's leader
 //	quota    the accounts with the stewards, and the shares of links
 //	routes   where reservations lie, and their moves
-//	events   the latest events, and their readers
+//	events   the events, in memory and in volumes, and their readers
 //	store    what a log rebuilds, and the recording of each change to that
 //	durable  frames, compaction, space, backups and the close
 //	start    the verdict: continue or break
@@ -24,6 +24,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/edge/admit"
 	"headroom/internal/core/edge/durable"
+	"headroom/internal/core/edge/events"
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/edge/start"
@@ -80,7 +81,10 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome, boot disk.Boot) *Edge {
 		done = first.Prepare()
 	}
 	e.switchTo(first, usage.New(nil, nil))
-	e.desk = admit.Open(admit.Config{Env: e.env, Clock: e.clock, Pacer: &e.pacer, Log: e.log, Disk: e.frames, Mode: e.mode, Listing: e.rand.Uint64()}, e.self, p, e.records, e.quota)
+	e.desk = admit.Open(admit.Config{
+		Archive: events.OpenArchive(&e.records.History, e.shelf, e.log, &e.pacer),
+		Env:     e.env, Clock: e.clock, Pacer: &e.pacer, Log: e.log, Disk: e.frames, Mode: e.mode, Listing: e.rand.Uint64(),
+	}, e.self, p, e.records, e.quota)
 
 	if resumed {
 		e.quota.ResumeAccounts(boot)

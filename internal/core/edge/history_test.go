@@ -65,14 +65,13 @@ func (c *cluster) churn(events int) {
 
 func TestTheStatedEventsAreKeptThroughCompactions(t *testing.T) {
 	c := newCluster(t, network{})
-	start := c.ask(0, call.Request{Op: call.List}).Page.After
 	for range 4 {
 		c.churn(call.KeptEvents * 3 / 4)
 		before, cursor := c.events(call.EventCursor{})
 		c.reboot()
 		after, again := c.events(call.EventCursor{})
-		kept := min(2*c.ids, call.KeptEvents)
-		if len(before) < kept || len(after) < kept || len(after) > call.KeptEvents+1000 || again != cursor {
+		kept := 2 * c.ids
+		if len(before) != kept || len(after) != kept || again != cursor {
 			t.Fatalf("%d events were kept, and %d after a restart", len(before), len(after))
 		}
 		if !reflect.DeepEqual(before[len(before)-kept:], after[len(after)-kept:]) {
@@ -81,12 +80,6 @@ func TestTheStatedEventsAreKeptThroughCompactions(t *testing.T) {
 	}
 	if frames := c.Machines[0].Disk.Synced(commitlog.ID); len(frames) >= 2*c.ids/500 {
 		t.Fatalf("the log was never compacted, and has %d frames", len(frames))
-	}
-	if a := c.ask(0, call.Request{Op: call.ListEvents, After: start}); a.Outcome != call.OutOfRange {
-		t.Fatalf("a cursor that is too old is answered %+v", a.Outcome)
-	}
-	if events, breaks := c.follow(start); len(events) > 0 || breaks != 1 {
-		t.Fatalf("it reaches the present by %d listings and %d events", breaks, len(events))
 	}
 }
 

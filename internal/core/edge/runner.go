@@ -18,6 +18,7 @@ import (
 	"headroom/internal/core/edge/start"
 	"headroom/internal/core/edge/store"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/shelf"
 	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -30,6 +31,7 @@ type Config struct {
 	Self     unit.NodeID
 	Plan     *plan.Plan
 	Trail    *trail.Trail // The edge asks it about the logs, and sends its notes there.
+	Shelf    *shelf.Shelf
 	Boot     disk.Boot
 	Disk     disk.Binding
 	Rand     *rand.Rand
@@ -48,6 +50,7 @@ type site struct {
 	rand  *rand.Rand
 	clock *clock.Clock
 	pacer work.Pacer
+	shelf *shelf.Shelf
 
 	features    plan.Features
 	memory      store.Memory
@@ -92,7 +95,7 @@ type Runner struct {
 // Open reads what the disk holds, and begins the first start.
 func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runner, error) {
 	r := &Runner{
-		site: &site{self: c.Self, env: &Ready{notes: c.Trail}, rand: c.Rand, features: c.Features, memory: store.Memory{Limit: c.Memory}, diskSpace: c.Space, unsavedPlan: c.UnsavedPlan},
+		site: &site{self: c.Self, env: &Ready{notes: c.Trail}, rand: c.Rand, shelf: c.Shelf, features: c.Features, memory: store.Memory{Limit: c.Memory}, diskSpace: c.Space, unsavedPlan: c.UnsavedPlan},
 		plan: c.Plan, trail: c.Trail, boot: c.Boot, wentBack: c.WentBack, memo: trail.Recall[clock.Memo](c.Boot, clockKey), state: new(record.State), readAt: unit.Never,
 	}
 	if r.idle() {

@@ -21,6 +21,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
 	"headroom/internal/core/replica"
+	"headroom/internal/core/shelf"
 	"headroom/internal/core/steward"
 	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
@@ -63,6 +64,7 @@ type Node struct {
 	edge     *edge.Runner
 	host     *replica.Host
 	keeper   *backup.Keeper
+	shelf    *shelf.Shelf
 	post     *bundler
 	plans    *planlog.Log
 	duty     duty
@@ -113,8 +115,9 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	plans.Start(planlog.Config{Self: c.Self, Env: e, Now: func() unit.Mono { return n.clock.Mono() }, Hosts: hosts}, c.SharedPlan)
 	p = plans.Current()
 	post.plan, c.Plan = p, nil // The closures below would keep the folder's plan in memory.
+	n.shelf = shelf.Open(shelf.Config{Self: c.Self, Plan: p, Env: e, Space: c.Space}, logs, now.Mono)
 	config := edge.Config{
-		Self: c.Self, Plan: p, Trail: marks, Boot: c.Boot, Disk: c.Disk, Rand: c.Rand, Features: c.Features, Memory: c.Memory,
+		Self: c.Self, Plan: p, Trail: marks, Shelf: n.shelf, Boot: c.Boot, Disk: c.Disk, Rand: c.Rand, Features: c.Features, Memory: c.Memory,
 		Space: c.Space, UnsavedPlan: plans.Unsaved, WentBack: func(why string) { n.host.SetAside(why) },
 	}
 	if n.edge, err = edge.Open(config, logs, now); err != nil {
@@ -152,6 +155,7 @@ func (n *Node) Advance(now unit.Instant) {
 	n.clock.Advance(now)
 	n.pacer.Begin(now.Mono)
 	n.host.Advance(now.Mono)
+	n.shelf.Advance(now.Mono, n.clock.Now())
 }
 
 // Expect makes requests that are about to be submitted quicker. It changes nothing.
@@ -225,6 +229,8 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.reach.answered(from)
 		n.comparePlans(from, m.Plan)
 		n.plans.Tidy()
+	case *wire.Inventory, *wire.Catalogue, *wire.AskPiece, *wire.Piece:
+		n.shelf.Receive(from, m)
 	case *wire.HungUp:
 		n.host.HungUp(from)
 	case *wire.NewPlan:
@@ -264,6 +270,8 @@ func (n *Node) Saved(log disk.LogID, frames int) {
 	case disk.Replica:
 		n.host.Saved(log, frames)
 		n.trail.Believe(log, n.host.Recovered(unit.StewardID(log.N)))
+	case disk.Volume:
+		n.shelf.Saved(frames)
 	case disk.Hosting:
 		n.host.Saved(log, frames)
 	case disk.Backup, disk.SecondBackup:
@@ -276,6 +284,8 @@ func (n *Node) Loaded(log disk.LogID, c disk.Contents) {
 	switch log.Kind {
 	case disk.Edge:
 		n.edge.Loaded(c)
+	case disk.Volume:
+		n.shelf.Loaded(log, c)
 	case disk.Plan:
 		if current := n.plans.Loaded(c); current {
 			n.adoptPlan()
@@ -298,7 +308,7 @@ func (n *Node) Flush() unit.Mono {
 	if !n.announced {
 		n.announce()
 	}
-	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.keepWarm(), n.watchReach(), n.keeper.Flush(n.clock.Mono()))
+	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.keepWarm(), n.watchReach(), n.keeper.Flush(n.clock.Mono()), n.shelf.Flush())
 	n.updateDuty()
 	n.budgetStewards()
 	raftWake := n.host.Flush()

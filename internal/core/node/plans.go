@@ -176,6 +176,7 @@ func (n *Node) followEdge() {
 	}
 	n.site.Plan, n.post.plan = p, p
 	n.keeper.SetPlan(p)
+	n.shelf.SetPlan(p)
 	n.host.SetPlan(p)
 	// A retired node has no peers, but is no cluster of one, which may trust its wall clock alone.
 	if self := &p.Nodes[n.self]; self.State != plan.Retired {

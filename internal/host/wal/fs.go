@@ -18,6 +18,7 @@ type fileSystem interface {
 	Create(path string) (file, error)
 	Open(path string) (file, error)
 	ReadFile(path string, into []byte) ([]byte, error) // It overwrites into, if that has room.
+	ReadHead(path string, bytes int) ([]byte, error)   // It gives fewer only if the file has no more.
 	Rename(from, to string) error
 	RemoveAll(path string) error
 	Free(dir string) int // So many more bytes fit on its disk.
@@ -74,6 +75,15 @@ func (osFileSystem) ReadFile(path string, into []byte) ([]byte, error) {
 	into = slices.Grow(into[:0], int(info.Size()))[:info.Size()]
 	_, err = io.ReadFull(f, into)
 	return into, err
+}
+
+func (osFileSystem) ReadHead(path string, bytes int) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(io.LimitReader(f, int64(bytes)))
 }
 
 func (osFileSystem) List(dir string) ([]string, error) {

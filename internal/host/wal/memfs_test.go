@@ -169,6 +169,11 @@ func (m *memFS) ReadFile(path string, into []byte) ([]byte, error) {
 	return into, err
 }
 
+func (m *memFS) ReadHead(path string, bytes int) ([]byte, error) {
+	all, err := m.ReadFile(path, nil)
+	return all[:min(bytes, len(all))], err
+}
+
 func (m *memFS) Free(string) int {
 	m.mu.Lock()
 	defer m.mu.Unlock()

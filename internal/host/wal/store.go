@@ -43,7 +43,8 @@ type Store struct {
 	fs     fileSystem
 	done   sync.WaitGroup
 
-	shared sharedDisk
+	shared  sharedDisk
+	volumes *volumes
 
 	mu      sync.Mutex
 	workers map[disk.LogID]*worker
@@ -93,6 +94,8 @@ func open(c Config, fs fileSystem) (*Store, map[disk.LogID]disk.Contents, error)
 	for id, w := range writers {
 		s.start(id, w)
 	}
+	s.volumes = openVolumes(fs, c, logs)
+	s.done.Go(s.volumes.run)
 	return s, logs, nil
 }
 
@@ -166,7 +169,9 @@ func (s *Store) worker(id disk.LogID) *worker {
 // Write queues a frame, and never blocks. Config.Saved reports it once it is synced, however
 // many tries that takes. The caller must not change the frame's data.
 func (s *Store) Write(log disk.LogID, f disk.Frame) {
-	if k := s.worker(log); k != nil {
+	if log.Kind == disk.Volume {
+		s.volumes.write(log.N, f.Data)
+	} else if k := s.worker(log); k != nil {
 		if f.Reserve > 0 {
 			k.writer.pool.hold(f.Reserve)
 		}
@@ -179,7 +184,9 @@ func (s *Store) Read(log disk.LogID) { s.ReadWindow(log, disk.Everything) }
 
 // ReadWindow is Read for some of those frames.
 func (s *Store) ReadWindow(log disk.LogID, window disk.Window) {
-	if k := s.worker(log); k != nil {
+	if log.Kind == disk.Volume {
+		s.volumes.read(log.N)
+	} else if k := s.worker(log); k != nil {
 		k.read(window)
 	}
 }
@@ -217,6 +224,7 @@ func (s *Store) Close() error {
 		k.stop()
 	}
 	s.mu.Unlock()
+	s.volumes.stop()
 	s.done.Wait()
 	return s.Err()
 }

@@ -46,6 +46,7 @@ type Config struct {
 	Clock   *clock.Clock
 	Pacer   *work.Pacer
 	Log     *commitlog.Log
+	Archive *events.Archive
 	Disk    diskRoom
 	Mode    func() Mode
 	Listing uint64 // It is random, and tells page tokens from those of an earlier process.
@@ -56,6 +57,7 @@ type Desk struct {
 	Config
 	*charge.Books
 	readers    events.Readers
+	laggards   work.Queue[*laggard]
 	waits      waits
 	budget     budget
 	replayedTo unit.Time // An earlier run may have freed whatever expired by then.
@@ -92,7 +94,7 @@ func (d *Desk) Work(now unit.Mono) unit.Mono {
 	if len(d.waits.kept) > 0 {
 		wake = min(wake, d.waits.repeatKept(now))
 	}
-	return min(wake, d.readers.AnswerDue(now, d.History.Cursor(d.History.Next)))
+	return min(wake, d.Archive.Flush(now), d.answerLaggards(now), d.readers.AnswerDue(now, d.History.Cursor(d.History.Next)))
 }
 
 // Backlogged reports whether work which can wait should, for the disk or for a compaction to make space on it.

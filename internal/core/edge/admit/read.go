@@ -97,7 +97,7 @@ func (d *Desk) list(r *call.Request) *call.Answer {
 	limit, latest := cmp.Or(r.Limit, call.MaxPageSize), d.Clock.Latest()
 	page := &call.Page{Incomplete: d.Mode().InDoubt || !d.Clock.Trusted()}
 	if r.Cursor == 0 {
-		page.After = d.History.Resume(r.After)
+		page.After = d.Archive.Resume(r.After)
 	}
 	var texts events.PageTexts
 	visit := func(_ book.Key, text []byte, entry book.Entry) {
@@ -123,21 +123,5 @@ func (d *Desk) list(r *call.Request) *call.Answer {
 	if page.Next != 0 {
 		page.Next |= d.Listing &^ half
 	}
-	return &call.Answer{Outcome: call.OK, Page: page}
-}
-
-// listEvents answers with the events after a cursor. Like any answer it waits for the sync of all that
-// it shows, so no reader sees an event that a restart would take back.
-func (d *Desk) listEvents(r *call.Request) *call.Answer {
-	h := &d.History
-	from := cmp.Or(r.After, h.Cursor(h.First))
-	switch {
-	case from.Next > h.EndOf(from.Stream):
-		return &elsewhere
-	case from.Next < h.First:
-		return &tooOld
-	}
-	page := h.Read(from.Next, cmp.Or(r.Limit, call.MaxPageSize))
-	d.Pacer.Spend(work.Change + work.Cost(len(page.Events))*work.Lookup)
 	return &call.Answer{Outcome: call.OK, Page: page}
 }

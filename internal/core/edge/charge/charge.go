@@ -109,7 +109,7 @@ func (b *Books) Restate(k book.Key, c *Change, was *Holding, old book.Entry, kin
 		b.Router.Delist(was.member(), &old)
 	}
 	b.Book.PutBytes(k, c.Text, c.Entry)
-	b.RecordEvent(k, book.Event{Kind: kind}, c.Text, c.Entry, c.Route.Names)
+	b.RecordEvent(k, book.Event{Kind: kind, Renewal: c.Entry.Renews(old)}, c.Text, c.Entry, c.Route.Names)
 }
 
 // Free frees what a live entry takes, and leaves its id dead until the given time.

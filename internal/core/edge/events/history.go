@@ -1,4 +1,4 @@
-// Package events keeps an edge's latest events, and the readers that wait for more.
+// Package events keeps an edge's latest events in memory and its older ones in volumes, and the readers that wait for either.
 package events
 
 import (
@@ -53,7 +53,7 @@ type event struct {
 	groupLen, ownerLen uint8
 	route              uint8
 	kind               call.EventKind
-	stranded           bool
+	stranded, renewal  bool
 }
 
 // NewHistory returns one without events.
@@ -73,12 +73,13 @@ func (h *History) at(number uint64) (*event, *record.Names, []byte, book.Entry) 
 }
 
 // Add appends the next event.
-func (h *History) Add(kind call.EventKind, at unit.Time, text []byte, entry *book.Entry, r *record.Names) {
+func (h *History) Add(v book.Event, at unit.Time, text []byte, entry *book.Entry, r *record.Names) {
 	if len(h.pages) == 0 || h.Next%eventsPerPage == 0 {
 		h.trim()
 		h.pages = append(h.pages, h.newPage())
 	}
-	h.store(h.pages[len(h.pages)-1], h.Next, kind, at, text, entry, r)
+	v.Number, v.At = h.Next, at
+	h.store(h.pages[len(h.pages)-1], v, text, entry, r)
 	h.Next++
 }
 
@@ -91,17 +92,17 @@ func (h *History) AddPast(v book.Event, text []byte, entry *book.Entry, r *recor
 		h.pages = append([]*eventPage{h.newPage()}, h.pages...)
 	}
 	h.First--
-	h.store(h.pages[0], h.First, v.Kind, v.At, text, entry, r)
+	h.store(h.pages[0], v, text, entry, r)
 }
 
-func (h *History) store(p *eventPage, number uint64, kind call.EventKind, at unit.Time, text []byte, entry *book.Entry, r *record.Names) {
+func (h *History) store(p *eventPage, v book.Event, text []byte, entry *book.Entry, r *record.Names) {
 	if int(r.OnPage) >= len(p.routes) || p.routes[r.OnPage] != r {
 		r.OnPage, p.routes = uint8(len(p.routes)), append(p.routes, r)
 		h.hold(r)
 	}
-	p.events[number%eventsPerPage] = event{
-		at: at, expires: entry.Expires, rate: entry.Rate, revision: entry.Revision, route: r.OnPage, textAt: uint16(len(p.texts)), textLen: uint16(len(text)),
-		groupLen: entry.GroupLen, ownerLen: entry.OwnerLen, kind: kind, began: entry.Began, stranded: entry.Stranded,
+	p.events[v.Number%eventsPerPage] = event{
+		at: v.At, expires: entry.Expires, rate: entry.Rate, revision: entry.Revision, route: r.OnPage, textAt: uint16(len(p.texts)), textLen: uint16(len(text)),
+		groupLen: entry.GroupLen, ownerLen: entry.OwnerLen, kind: v.Kind, renewal: v.Renewal, began: entry.Began, stranded: entry.Stranded,
 	}
 	p.texts = append(p.texts, text...)
 	memory, record := eventMemory+len(text), book.EventBytes+len(text)
@@ -171,12 +172,13 @@ func (h *History) ReplayNote(n record.Events) {
 
 func (h *History) Restate(to *record.Encoder, number uint64) {
 	v, names, text, entry := h.at(number)
-	to.PastEvent(text, entry, names, book.Event{Kind: v.kind, At: v.at, Number: number})
+	to.PastEvent(text, entry, names, book.Event{Kind: v.kind, Renewal: v.renewal, At: v.at, Number: number})
 }
 
 // BeginStream gives the events from here on another name and other sequences, since a lost tail may have had their numbers.
 func (h *History) BeginStream(id, sequence uint64) {
-	oldest := h.streamOf(h.First - 1)
+	const most = 256
+	oldest := max(0, len(h.Streams)-most+1)
 	h.Streams = append(slices.Clone(h.Streams[oldest:]), record.Stream{ID: id, First: h.Next, Sequence: sequence})
 }
 
@@ -205,18 +207,6 @@ func (h *History) EndOf(stream uint64) uint64 {
 	default:
 		return h.Streams[i+1].First
 	}
-}
-
-// Resume returns where a reader goes on, if it has read up to a cursor and now lists the reservations.
-func (h *History) Resume(read call.EventCursor) call.EventCursor {
-	next := h.First // Nothing says which events the reader of an unknown stream has had.
-	if end := h.EndOf(read.Stream); end != 0 {
-		next = min(read.Next, end)
-	}
-	if read == (call.EventCursor{}) || next < h.First { // On a busy edge the oldest event would be gone by the end of each listing.
-		next = h.Next
-	}
-	return h.Cursor(next)
 }
 
 // cost is about how many bytes the names take in memory, and in the log.

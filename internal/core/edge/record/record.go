@@ -34,7 +34,7 @@ const (
 
 // StoredTypes lists the structs that notes hold.
 func StoredTypes() []any {
-	return []any{new(State), new(RouteNote), new(LinkName), new(wire.LinkState), new(Events), new(Witness), new(Refutation)}
+	return []any{new(State), new(RouteNote), new(LinkName), new(wire.LinkState), new(Events), new(Witness), new(Refutation), new(VolumeRoute)}
 }
 
 // RouteNote gives a route its number in the log.
@@ -44,6 +44,12 @@ type RouteNote struct {
 	Links      []unit.LinkID `pb:"3"`
 	Class      string        `pb:"4"`
 	ShownClass string        `pb:"5"`
+}
+
+// VolumeRoute is a route as a volume of events has it.
+type VolumeRoute struct {
+	Route     RouteNote `pb:"1"`
+	LinkNames []string  `pb:"2"`
 }
 
 // LinkName is what a link is called.

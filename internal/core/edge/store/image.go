@@ -105,7 +105,7 @@ func (m *Image) Event(k book.Key, text []byte, e book.Entry, v book.Event) error
 	default:
 		m.replayPut(k, text, e, n)
 	}
-	m.History.Add(v.Kind, m.now, text, &e, n.Names)
+	m.History.Add(v, m.now, text, &e, n.Names)
 	return nil
 }
 
@@ -113,7 +113,7 @@ func (m *Image) Event(k book.Key, text []byte, e book.Entry, v book.Event) error
 func (m *Image) EndEvent(k book.Key, v book.Event) {
 	e, state := m.Book.Find(k)
 	if state == book.Live {
-		m.History.Add(v.Kind, m.now, m.Book.Text(k), &e, m.Routes.ByNumber[e.Route].Names)
+		m.History.Add(v, m.now, m.Book.Text(k), &e, m.Routes.ByNumber[e.Route].Names)
 	} else { // No log should lack the entry. If one does, readers of events are told, and the reservations still open.
 		m.History.SkipTo(m.History.Next + 1)
 	}

@@ -48,7 +48,7 @@ func (rec *Store) RecordEvent(k book.Key, v book.Event, text []byte, entry book.
 	} else {
 		rec.enc.Event(now, text, entry, rec.spendOn(r), v)
 	}
-	rec.History.Add(v.Kind, now, text, &entry, r)
+	rec.History.Add(v, now, text, &entry, r)
 }
 
 // Overfull reports whether the next frame is long enough.

@@ -41,6 +41,8 @@ func LogName(id disk.LogID) string {
 		return "its edge log"
 	case disk.Plan:
 		return "its plan log"
+	case disk.Volume:
+		return fmt.Sprint("its volume ", id.N)
 	case disk.Hosting:
 		return "its hosting log"
 	case disk.SecondBackup:

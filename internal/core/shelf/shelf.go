@@ -1,0 +1,322 @@
+// Package shelf keeps the volumes of older events on a node's disk: its own edge's, and those of the edges that it backs up.
+//
+// A volume never changes, and says itself which events it has. So no log lists the volumes, no start reads them, and
+// nothing waits for them but a reader of events. An edge and its backups each fetch what the other has. See journal/events-on-disk.md.
+package shelf
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/codec"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// MaxBytes bounds a volume.
+const MaxBytes = 1 << 20
+
+const (
+	maxUnsaved = 8               // So many volumes may wait for the disk.
+	maxOpen    = 6               // So many stay in memory after they were written or read,
+	openFor    = 5 * time.Second // for so long after their last use.
+	tidyPeriod = time.Second
+)
+
+// Config is what a shelf works with.
+type Config struct {
+	Self  unit.NodeID
+	Plan  *plan.Plan
+	Env   env.Env
+	Space func() disk.Space // It says what the edge's log has of the disk. Nil means no limit.
+}
+
+// Shelf is a node's volumes.
+type Shelf struct {
+	c    Config
+	now  unit.Mono
+	time unit.Time
+
+	rows    []*row
+	slots   uint32 // So many have been used.
+	vacant  []uint32
+	unsaved int
+
+	open        []*opened // The least recently used comes first.
+	reading     []place
+	tidyAt      unit.Mono
+	expectUntil unit.Mono // The edge waits this long to hear what its backups have.
+}
+
+// row is the volumes of one edge.
+type row struct {
+	owner   unit.NodeID
+	volumes []wire.Volume // The oldest comes first.
+	held    map[beginning]place
+	bytes   int
+	digest  uint64
+	peers   []*peer
+}
+
+// beginning is where a volume begins. Of two with one beginning, the longer has all that is in the other.
+type beginning struct{ stream, first uint64 }
+
+func beginningOf(v wire.Volume) beginning { return beginning{v.Stream, v.First} }
+
+// label leads a volume on disk.
+type label struct {
+	Owner  unit.NodeID `pb:"1"`
+	Volume wire.Volume `pb:"2"`
+}
+
+// StoredTypes lists the roots of what this package has stored.
+func StoredTypes() []any { return []any{new(label)} }
+
+// place is where a volume lies.
+type place struct {
+	label
+	slot uint32
+}
+
+func (p place) log() disk.LogID { return disk.LogID{Kind: disk.Volume, N: p.slot} }
+
+type opened struct {
+	label
+	data   []byte
+	usedAt unit.Mono
+}
+
+// Open finds the volumes among a node's logs.
+func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Mono) *Shelf {
+	s := &Shelf{c: c, now: now}
+	for id := range logs {
+		if id.Kind == disk.Volume {
+			s.slots = max(s.slots, id.N+1)
+		}
+	}
+	s.row(c.Self)
+	for slot := range s.slots {
+		p := place{slot: slot}
+		var labelled bool
+		if p.label, _, labelled = unwrap(logs[p.log()]); labelled && s.row(p.Owner).lacks(p.Volume) {
+			s.file(p)
+		} else {
+			s.vacant = append(s.vacant, slot)
+		}
+	}
+	return s
+}
+
+func unwrap(c disk.Contents) (l label, data []byte, ok bool) {
+	if len(c.Frames) == 0 {
+		return l, nil, false
+	}
+	stored := c.Frames[len(c.Frames)-1].Data
+	head, n := protowire.ConsumeBytes(stored)
+	if n < 0 || codec.Unmarshal(head, &l) != nil {
+		return l, nil, false
+	}
+	return l, stored[n:], true
+}
+
+func sound(v wire.Volume, data []byte) bool { return len(data) == v.Bytes && xxh3.Hash(data) == v.Sum }
+
+func (s *Shelf) row(owner unit.NodeID) *row {
+	if i := slices.IndexFunc(s.rows, func(r *row) bool { return r.owner == owner }); i >= 0 {
+		return s.rows[i]
+	}
+	r := &row{owner: owner, held: map[beginning]place{}}
+	s.rows = append(s.rows, r)
+	s.meet(r)
+	return r
+}
+
+func (r *row) lacks(v wire.Volume) bool { return r.held[beginningOf(v)].Volume.Next < v.Next }
+
+func byAge(a, b wire.Volume) int {
+	return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Next, b.Next), cmp.Compare(a.First, b.First), cmp.Compare(a.Stream, b.Stream))
+}
+
+// file lists a volume, in place of any with its beginning.
+func (s *Shelf) file(p place) {
+	r, v := s.row(p.Owner), p.Volume
+	if shorter, found := r.held[beginningOf(v)]; found {
+		r.unlist(shorter.Volume)
+		if shorter.slot != p.slot {
+			s.vacant = append(s.vacant, shorter.slot)
+		}
+	}
+	at, _ := slices.BinarySearchFunc(r.volumes, v, byAge)
+	r.volumes, r.held[beginningOf(v)] = slices.Insert(r.volumes, at, v), p
+	r.bytes, r.digest = r.bytes+v.Bytes, r.digest+v.Sum+v.Next
+}
+
+func (r *row) unlist(v wire.Volume) {
+	at, _ := slices.BinarySearchFunc(r.volumes, v, byAge)
+	r.volumes = slices.Delete(r.volumes, at, at+1)
+	r.bytes, r.digest = r.bytes-v.Bytes, r.digest-v.Sum-v.Next
+	delete(r.held, beginningOf(v))
+}
+
+func (s *Shelf) erase(r *row, v wire.Volume) {
+	p := r.held[beginningOf(v)]
+	r.unlist(v)
+	s.vacant = append(s.vacant, p.slot)
+	s.write(p, nil)
+}
+
+func (s *Shelf) write(p place, stored []byte) {
+	s.unsaved++
+	s.c.Env.Write(p.log(), disk.Frame{Base: true, Trim: true, Data: stored})
+}
+
+// Saved takes the news that so many more writes are synced.
+func (s *Shelf) Saved(frames int) { s.unsaved -= frames }
+
+// Busy reports whether a further volume should wait for the disk.
+func (s *Shelf) Busy() bool { return s.unsaved >= maxUnsaved }
+
+// Put adds a volume of the node's own edge, unless it is too old or there is no room. It fills in the size and the sum, and keeps the data.
+func (s *Shelf) Put(v wire.Volume, data []byte) {
+	v.Bytes, v.Sum = len(data), xxh3.Hash(data)
+	r := s.rows[0]
+	if !s.wants(r, v) {
+		return
+	}
+	s.store(r, v, data)
+	s.keepOpen(label{r.owner, v}, data)
+	for _, p := range r.peers {
+		s.c.Env.Send(p.node, &wire.Catalogue{Owner: r.owner, Volumes: []wire.Volume{v}})
+	}
+}
+
+func (s *Shelf) store(r *row, v wire.Volume, data []byte) {
+	p, replaces := r.held[beginningOf(v)]
+	switch last := len(s.vacant) - 1; {
+	case replaces:
+	case last >= 0:
+		p.slot, s.vacant = s.vacant[last], s.vacant[:last]
+	default:
+		p.slot, s.slots = s.slots, s.slots+1
+	}
+	p.label = label{r.owner, v}
+	s.write(p, slices.Concat(protowire.AppendBytes(nil, codec.Marshal(&p.label)), data))
+	s.file(p)
+	s.tidy()
+}
+
+// excess is by how much the volumes take more than they leave to the edge's log.
+func (s *Shelf) excess() (bytes int) {
+	if s.c.Space == nil {
+		return math.MinInt / 2
+	}
+	for _, r := range s.rows {
+		bytes += r.bytes
+	}
+	space := s.c.Space()
+	return (bytes - (space.Spare - space.Claimed)) / 2
+}
+
+func (s *Shelf) expired(v wire.Volume) bool { return v.At.Add(call.KeptEventsFor) < s.time }
+
+// wants reports whether a volume would be added to a row, and would not be the first to give way.
+func (s *Shelf) wants(r *row, v wire.Volume) bool {
+	if !r.lacks(v) || s.expired(v) || v.Bytes < 0 || v.Bytes > MaxBytes {
+		return false
+	}
+	displaces := len(r.volumes) > 0 && byAge(r.volumes[0], v) < 0
+	return displaces || r.bytes+v.Bytes <= s.c.Plan.CopySize() && s.excess()+v.Bytes <= 0
+}
+
+// tidy lets the oldest volumes give way. If the disk is short, the edge that has most gives way first.
+func (s *Shelf) tidy() {
+	const most = 64
+	left := most
+	for _, r := range s.rows {
+		for ; left > 0 && len(r.volumes) > 0 && (s.expired(r.volumes[0]) || r.bytes > s.c.Plan.CopySize()); left-- {
+			s.erase(r, r.volumes[0])
+		}
+	}
+	for ; left > 0; left-- {
+		fullest := slices.MaxFunc(s.rows, func(a, b *row) int { return cmp.Compare(a.bytes, b.bytes) })
+		if fullest.bytes == 0 || s.excess() <= 0 {
+			break
+		}
+		s.erase(fullest, fullest.volumes[0])
+	}
+	s.tidyAt = unit.Never
+	if slices.ContainsFunc(s.rows, func(r *row) bool { return len(r.volumes) > 0 }) {
+		s.tidyAt = s.now.Add(tidyPeriod)
+	}
+}
+
+// Own lists the volumes of the node's edge, oldest first. The list is valid until the shelf next changes.
+func (s *Shelf) Own() []wire.Volume { return s.rows[0].volumes }
+
+// Load returns one of those if it is in memory. Otherwise it has the disk read, unless that is being done for others.
+func (s *Shelf) Load(v wire.Volume) (data []byte, ok bool) {
+	return s.load(s.rows[0].held[beginningOf(v)])
+}
+
+func (s *Shelf) load(p place) (data []byte, ok bool) {
+	if i := slices.IndexFunc(s.open, func(o *opened) bool { return o.label == p.label }); i >= 0 {
+		data = s.open[i].data
+		s.keepOpen(p.label, data)
+		return data, true
+	}
+	if len(s.reading) < maxOpen/2 && !slices.Contains(s.reading, p) {
+		s.reading = append(s.reading, p)
+		s.c.Env.Read(p.log())
+	}
+	return nil, false
+}
+
+func (s *Shelf) keepOpen(l label, data []byte) {
+	s.open = append(slices.DeleteFunc(s.open, func(o *opened) bool { return o.label == l }), &opened{l, data, s.now})
+	s.open = slices.Delete(s.open, 0, max(0, len(s.open)-maxOpen))
+}
+
+// Loaded delivers a volume that was read. One that is not sound is erased, and so fetched again from whoever has it.
+func (s *Shelf) Loaded(log disk.LogID, c disk.Contents) {
+	i := slices.IndexFunc(s.reading, func(p place) bool { return p.slot == log.N })
+	p := s.reading[i]
+	s.reading = slices.Delete(s.reading, i, i+1)
+	r := s.row(p.Owner)
+	switch found, data, _ := unwrap(c); {
+	case r.held[beginningOf(p.Volume)] != p: // It has given way meanwhile.
+	case found == p.label && sound(p.Volume, data):
+		s.keepOpen(p.label, data)
+	default:
+		s.c.Env.Note("a volume of older events is unreadable, and is fetched again if another node has it", "edge", p.Owner)
+		s.erase(r, p.Volume)
+		s.askAfresh(r)
+	}
+}
+
+// Advance tells the shelf the time.
+func (s *Shelf) Advance(now unit.Mono, t unit.Time) { s.now, s.time = now, t }
+
+// Flush does what is due, and returns when to call it again.
+func (s *Shelf) Flush() unit.Mono {
+	if s.now >= s.tidyAt {
+		s.open = slices.DeleteFunc(s.open, func(o *opened) bool { return s.now.Sub(o.usedAt) >= openFor })
+		s.tidy()
+	}
+	wake := s.tidyAt
+	for _, r := range s.rows {
+		for _, p := range r.peers {
+			s.lend(r, p)
+			wake = min(wake, s.inquire(r, p), s.fetch(r, p))
+		}
+	}
+	return wake
+}

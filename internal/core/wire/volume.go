@@ -1,0 +1,65 @@
+package wire
+
+import "headroom/internal/core/unit"
+
+// This file has what an edge and its backups say about the volumes of its older events. Either side may lack some, and asks the other.
+
+// Volume names some consecutive events of one stream.
+type Volume struct {
+	Stream uint64    `pb:"1"`
+	First  uint64    `pb:"2"`
+	Next   uint64    `pb:"3"` // It stands for the events from First up to this one.
+	Rest   uint64    `pb:"4"` // Those from this one on are all renewals, so it holds none of them.
+	At     unit.Time `pb:"5"` // The last that it stands for happened then.
+	Bytes  int       `pb:"6"`
+	Sum    uint64    `pb:"7"` // This is the hash of those bytes.
+}
+
+// Inventory asks for a Catalogue of an edge's volumes, unless the receiver has just the same as the sender.
+type Inventory struct {
+	Owner  unit.NodeID `pb:"1"` // In each of these messages, it is the sender or the receiver.
+	Digest uint64      `pb:"2"`
+}
+
+// Catalogue lists volumes that the sender has, and that the receiver may lack. The oldest comes first.
+type Catalogue struct {
+	Owner   unit.NodeID `pb:"1"`
+	Volumes []Volume    `pb:"2"`
+}
+
+// AskPiece asks for a volume's bytes from some place on.
+type AskPiece struct {
+	Owner  unit.NodeID `pb:"1"`
+	Volume Volume      `pb:"2"`
+	From   int         `pb:"3"`
+}
+
+// Piece answers an AskPiece. It has no data if the volume is gone.
+type Piece struct {
+	Asked AskPiece `pb:"1"`
+	Data  []byte   `pb:"2"`
+}
+
+func init() {
+	register[Inventory]()
+	register[Catalogue]()
+	register[AskPiece]()
+	register[Piece]()
+}
+
+func (*Inventory) kind() kind { return 140 }
+func (*Catalogue) kind() kind { return 141 }
+func (*AskPiece) kind() kind  { return 142 }
+func (*Piece) kind() kind     { return 143 }
+
+// Class implements Message.
+func (*Inventory) Class() Class { return ClassBackup }
+
+// Class implements Message.
+func (*Catalogue) Class() Class { return ClassBackup }
+
+// Class implements Message.
+func (*AskPiece) Class() Class { return ClassBackup }
+
+// Class implements Message.
+func (*Piece) Class() Class { return ClassBackup }

@@ -1,0 +1,176 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"headroom/internal/core/disk"
+)
+
+const (
+	volumesDir   = "events"
+	volumeSuffix = ".volume"
+)
+
+// volumes keeps the logs of kind disk.Volume. There are thousands, and each is written whole, so they are plain files with one goroutine for all.
+type volumes struct {
+	fs     fileSystem
+	dir    string
+	config Config
+	wake   signal
+	made   bool // The folder is known to be there.
+
+	mu       sync.Mutex
+	unsaved  map[uint32]unsavedVolume
+	reads    []uint32
+	stopping bool
+}
+
+// unsavedVolume is the last of so many writes, which replaces the others.
+type unsavedVolume struct {
+	data   []byte
+	writes int
+}
+
+func volumeID(n uint32) disk.LogID { return disk.LogID{Kind: disk.Volume, N: n} }
+
+func (v *volumes) path(n uint32) string { return filepath.Join(v.dir, fmt.Sprint(n, volumeSuffix)) }
+
+// openVolumes adds the head of each volume to the logs. An edge can serve without them, so no error ends the start.
+func openVolumes(fs fileSystem, c Config, logs map[disk.LogID]disk.Contents) *volumes {
+	v := &volumes{fs: fs, dir: filepath.Join(c.Dir, volumesDir), config: c, wake: newSignal(), unsaved: map[uint32]unsavedVolume{}}
+	names, err := fs.List(v.dir)
+	if err = unlessMissing(err); err != nil {
+		c.Log.Error("the older events cannot be listed", "cause", err)
+	}
+	const together = 16
+	var reading errgroup.Group
+	reading.SetLimit(together)
+	for _, name := range names {
+		n, err := strconv.ParseUint(strings.TrimSuffix(name, volumeSuffix), 10, 24)
+		if err != nil {
+			continue
+		}
+		reading.Go(func() error {
+			contents := asVolume(fs.ReadHead(v.path(uint32(n)), disk.VolumeHead))
+			v.mu.Lock()
+			defer v.mu.Unlock()
+			logs[volumeID(uint32(n))] = contents
+			return nil
+		})
+	}
+	_ = reading.Wait() // None returns an error.
+	return v
+}
+
+func asVolume(data []byte, err error) disk.Contents {
+	if err != nil {
+		return disk.Contents{Damaged: true}
+	}
+	return disk.Contents{Frames: []disk.Frame{{Base: true, Trim: true, Data: data}}}
+}
+
+func (v *volumes) change(f func()) {
+	v.mu.Lock()
+	f()
+	v.mu.Unlock()
+	v.wake.raise()
+}
+
+func (v *volumes) write(n uint32, data []byte) {
+	v.change(func() { v.unsaved[n] = unsavedVolume{data, v.unsaved[n].writes + 1} })
+}
+
+func (v *volumes) read(n uint32) { v.change(func() { v.reads = append(v.reads, n) }) }
+
+func (v *volumes) stop() { v.change(func() { v.stopping = true }) }
+
+func (v *volumes) run() {
+	for pause := backoff(0); ; {
+		v.mu.Lock()
+		unsaved, reads, stopping := maps.Clone(v.unsaved), v.reads, v.stopping
+		v.reads = nil
+		v.mu.Unlock()
+
+		for _, n := range reads {
+			if u, waits := unsaved[n]; waits {
+				v.config.Loaded(volumeID(n), asVolume(u.data, nil))
+			} else {
+				v.config.Loaded(volumeID(n), asVolume(v.fs.ReadFile(v.path(n), nil)))
+			}
+		}
+		var failure error
+		for n, u := range unsaved { // One that fails holds up no other, which may be going to make room.
+			failure = cmp.Or(v.save(n, u), failure)
+		}
+		var retry <-chan time.Time
+		switch {
+		case stopping:
+			return
+		case failure == nil:
+			pause = 0
+		default:
+			if pause == 0 {
+				v.config.Log.Error("the disk is not saving older events", "cause", failure)
+			}
+			retry = time.After(pause.next())
+		}
+		select {
+		case <-v.wake:
+		case <-retry:
+		}
+	}
+}
+
+func (v *volumes) save(n uint32, u unsavedVolume) error {
+	if err := v.replace(v.path(n), u.data); err != nil {
+		return err
+	}
+	if err := v.fs.SyncDir(v.dir); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	if later := v.unsaved[n]; later.writes == u.writes {
+		delete(v.unsaved, n)
+	} else {
+		v.unsaved[n] = unsavedVolume{later.data, later.writes - u.writes}
+	}
+	v.mu.Unlock()
+	v.config.Saved(volumeID(n), u.writes)
+	return nil
+}
+
+// replace syncs a part at a time, since a larger sync would hold up the edge's own log.
+func (v *volumes) replace(path string, data []byte) error {
+	if !v.made {
+		if err := makeDir(v.fs, v.dir); err != nil {
+			return err
+		}
+		v.made = true
+	}
+	if len(data) == 0 {
+		return v.fs.RemoveAll(path)
+	}
+	unfinished := filepath.Join(v.dir, "next"+unfinishedSuffix)
+	f, err := v.fs.Create(unfinished)
+	if err != nil {
+		v.made = false
+		return err
+	}
+	for at := 0; at < len(data) && err == nil; at += lazySyncBytes {
+		err = f.Save(span{data, 0}.cut(at, at+lazySyncBytes), span{})
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		return errors.Join(err, v.fs.RemoveAll(unfinished))
+	}
+	return v.fs.Rename(unfinished, path)
+}

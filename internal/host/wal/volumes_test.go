@@ -1,0 +1,60 @@
+package wal
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"testing"
+
+	"headroom/internal/core/disk"
+)
+
+func volumeOf(fill byte) disk.Frame {
+	return disk.Frame{Base: true, Trim: true, Data: bytes.Repeat([]byte{fill}, lazySyncBytes+1000)}
+}
+
+func TestAVolumeIsTheOldOneOrTheNewWhereverThePowerFails(t *testing.T) {
+	for last := 1; ; last++ {
+		fs := newMemFS(uint64(last))
+		u := openAs(t, fs, "log")
+		u.Write(volumeID(3), volumeOf('a'))
+		u.await(1)
+		fs.mu.Lock()
+		before := fs.ops
+		fs.fault = func(op int, _ string) error { return map[bool]error{true: errKilled}[op >= before+last] }
+		fs.mu.Unlock()
+		u.Write(volumeID(3), volumeOf('b'))
+		u.mustClose(t)
+		finished := fs.ops < before+last
+		fs.fault = nil
+		fs.root.losePower()
+
+		u = openAs(t, fs, "log")
+		u.Read(volumeID(3))
+		head, whole := u.logs[volumeID(3)].Frames[0].Data, (<-u.loaded).Frames[0].Data
+		u.mustClose(t)
+		if len(head) != disk.VolumeHead || !bytes.Equal(whole, volumeOf(head[0]).Data) || finished && head[0] != 'b' {
+			t.Fatalf("a cut at operation %d leaves %d bytes of %c", last, len(whole), head[0])
+		}
+		if finished {
+			return
+		}
+	}
+}
+
+func TestAVolumeThatFindsNoRoomHoldsUpNoErasure(t *testing.T) {
+	fs := newMemFS(1)
+	fs.space = len(volumeOf(0).Data) * 3 / 2
+	u := openAs(t, fs, "log")
+	u.Write(volumeID(0), volumeOf('a'))
+	u.await(1)
+	u.Write(volumeID(1), volumeOf('b'))
+	u.Write(volumeID(0), disk.Frame{Base: true, Trim: true})
+	u.await(2)
+	u.mustClose(t)
+	u = openAs(t, fs, "log")
+	defer u.mustClose(t)
+	if _, kept := u.logs[volumeID(1)]; !kept || len(u.logs) != 1 {
+		t.Errorf("it finds %v", slices.Collect(maps.Keys(u.logs)))
+	}
+}
