@@ -46,6 +46,8 @@ var stallEvents = []stallEvent{
 	{"plan", homes(1, 0), growFleet, addToken},
 	{"list", homes(1, 0), standing(15_000, nil), listAsJSON},
 	{"watchers", homes(1, 0), standing(15_000, nil), watchAsJSON},
+	{"backlog", homes(1, 0), busiestHour, readBacklog},
+	{"backlog-restored", homes(1, 0), inOrder(busiestHour, timed("a start after kill -9", restartFirst), timed("a lost disk", loseDisk)), readBacklog},
 	{"cut-1M", homes(1, 0), standing(1_000_000, nil), cut},
 	{"expiry", homes(1, 0), standUntilSoon, awaitMassExpiry},
 	{"limits", homes(4000, plan.MaxClasses), standing(0, nil), idleFor(10 * time.Second)},

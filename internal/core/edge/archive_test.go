@@ -165,8 +165,11 @@ func TestOldVolumesGiveWay(t *testing.T) {
 	const size = 2 << 20
 	for name, displace := range map[string]func(*cluster){
 		"to time":       func(c *cluster) { c.Run(call.KeptEventsFor) },
-		"to newer ones": func(c *cluster) { c.sessions(20_000) },
-		"to the log":    func(c *cluster) { c.limitDisk(c.logBytes() + 100<<10); c.Run(5 * time.Second) },
+		"to newer ones": func(c *cluster) { c.sessions(12_000) },
+		"to the log": func(c *cluster) {
+			c.watchDisk(&disk.Space{Spare: 100 << 20, Claimed: 99 << 20})
+			c.Run(5 * time.Second)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -174,7 +177,7 @@ func TestOldVolumesGiveWay(t *testing.T) {
 			net.CopySize = size
 			c := foundCluster(t, net, littleMemory, 1)
 			_, cursor := c.events(call.EventCursor{})
-			c.sessions(5000)
+			c.sessions(12_000)
 			c.expectOutcome(call.Request{Op: call.ListEvents, After: cursor}, call.OK)
 			displace(c)
 			c.expectOutcome(call.Request{Op: call.ListEvents, After: cursor}, call.OutOfRange)
