@@ -2,7 +2,9 @@ package wal
 
 import (
 	"bytes"
+	"errors"
 	"maps"
+	"os"
 	"slices"
 	"testing"
 
@@ -56,5 +58,22 @@ func TestAVolumeThatFindsNoRoomHoldsUpNoErasure(t *testing.T) {
 	defer u.mustClose(t)
 	if _, kept := u.logs[volumeID(1)]; !kept || len(u.logs) != 1 {
 		t.Errorf("it finds %v", slices.Collect(maps.Keys(u.logs)))
+	}
+}
+
+// A node has this many if it and both edges that it backs up are at the default size.
+func BenchmarkOpenVolumes(b *testing.B) {
+	const most = 3 * 4096
+	c := Config{Dir: b.TempDir(), Log: quiet}
+	v := openVolumes(osFileSystem{}, c, nil)
+	err := v.fs.MkdirAll(v.dir)
+	for n := range uint32(most) {
+		err = errors.Join(err, os.WriteFile(v.path(n), make([]byte, 4096), 0o600))
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
+	for b.Loop() {
+		openVolumes(osFileSystem{}, c, map[disk.LogID]disk.Contents{})
 	}
 }
