@@ -110,7 +110,7 @@ func (s *Search) Witnesses() (heard []unit.Mark, all bool) {
 	return heard, all
 }
 
-// Choose returns the whole log that ranks highest, once no backup that may have a higher one is left to wait for.
+// Choose returns the whole log that ranks highest so far, once that has come. It is done when no backup that may have a higher one is left to wait for.
 // It is given the end of the disk's own log, or the zero mark if that is not whole. A Flush must follow until it is done.
 func (s *Search) Choose(own unit.Mark) (c Copy, done bool) {
 	s.choosing, s.best = true, own
@@ -124,10 +124,10 @@ func (s *Search) Choose(own unit.Mark) (c Copy, done bool) {
 		return Copy{End: own}, len(s.Awaited()) == 0
 	}
 	s.aim()
-	if !s.fetch.done || len(s.Awaited()) > 0 {
+	if !s.fetch.done {
 		return Copy{}, false
 	}
-	return s.fetch.Copy, true
+	return s.fetch.Copy, len(s.Awaited()) == 0
 }
 
 // aim points the fetch at a backup that has the best copy. If several do, they take turns until one answers.

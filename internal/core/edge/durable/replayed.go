@@ -1,6 +1,8 @@
 package durable
 
 import (
+	"slices"
+
 	"headroom/internal/core/book"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/edge/record"
@@ -48,4 +50,9 @@ func (l *Replayed) Rewrite(emit func(disk.Frame)) work.Job {
 // NewReplayed returns an empty log.
 func NewReplayed(has store.Memory, space func() disk.Space) *Replayed {
 	return &Replayed{Image: store.NewImage(has), space: space}
+}
+
+// Whole reports whether the frames begin with a base, and have the end of a compaction.
+func (l *Replayed) Whole() bool {
+	return len(l.frames) > 0 && l.frames[0].Base && slices.ContainsFunc(l.frames, func(f disk.Frame) bool { return f.Trim })
 }

@@ -10,6 +10,7 @@
 package start
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -80,7 +81,6 @@ const (
 	judging
 	choosing
 	reading
-	weighing
 	saving
 	done
 	superseded
@@ -111,6 +111,10 @@ func New(c Config) *Machine {
 	awaitsNumber := m.home != nil && m.out.From.Number == 0
 	if c.Disk.resumes(own) && !awaitsNumber {
 		m.phase, m.out.Verdict = done, Verdict{view.Resumed, "the process was restarted within one boot of the machine"}
+		m.noteVerdict()
+	}
+	if markObjects := c.Disk.Log == trail.Contradicts || c.Disk.Contested; markObjects && !own.Closed {
+		m.refute(c.Disk.judge(own, false).Why)
 	}
 	return m
 }
@@ -191,8 +195,6 @@ func (m *Machine) step() phase {
 		return m.choose()
 	case reading:
 		return m.read()
-	case weighing:
-		return m.weigh()
 	case saving:
 		return m.save()
 	default:
@@ -214,9 +216,7 @@ func (m *Machine) judge() phase {
 	m.out.Log, m.out.Verdict = m.c.Own, m.crossExamine(d.judge(own, trusted), own)
 	switch {
 	case m.out.Kind == view.Broke:
-		if d.Log == trail.Contradicts {
-			m.refute(m.out.Why)
-		}
+		m.chosen = backup.Copy{}
 		return choosing
 	case !m.heardEnough(), !m.c.Clock.Trusted():
 		return judging
@@ -236,43 +236,52 @@ func (m *Machine) crossExamine(v Verdict, log *record.State) Verdict {
 	return v
 }
 
+// choose reads the best copy as soon as it has come, since a closed one need not wait for dark backups.
 func (m *Machine) choose() phase {
-	m.chosen, m.out.Log = backup.Copy{}, m.c.Own
+	best, final := backup.Copy{}, true
 	if m.search != nil {
-		var found bool
-		if m.chosen, found = m.search.Choose(m.c.Own.State.Lineage.Head()); !found {
-			return choosing
-		}
+		best, final = m.search.Choose(m.c.Own.State.Lineage.Head())
 	}
-	if m.chosen.Frames == nil {
-		return weighing
+	switch {
+	case best.Frames == nil:
+		m.chosen, m.out.Log = backup.Copy{}, m.c.Own
+	case best.End != m.chosen.End:
+		m.chosen, m.out.Log = best, m.c.Empty()
+		return reading
 	}
-	m.out.Log = m.c.Empty()
-	return reading
+	return m.weigh(final)
 }
 
 func (m *Machine) read() phase {
-	for turn := m.c.Pacer.Turn(); len(m.chosen.Frames) > 0; m.chosen.Frames = m.chosen.Frames[1:] {
+	var err error
+	for turn := m.c.Pacer.Turn(); len(m.chosen.Frames) > 0 && err == nil; m.chosen.Frames = m.chosen.Frames[1:] {
 		if !turn.Lasts() {
 			return reading
 		}
 		m.c.Pacer.Spend(work.Glance)
-		if err := m.out.Log.Replay(m.chosen.Frames[0]); err != nil {
-			m.env.Note("a backup's copy is unreadable, and is done without", "backup", m.name(m.chosen.From), "error", err)
-			m.search.GiveUp(m.chosen.From)
-			return choosing
-		}
+		err = m.out.Log.Replay(m.chosen.Frames[0])
 	}
-	return weighing
+	if err == nil && (!m.out.Log.Whole() || m.out.Log.State.Lineage.Head() != m.chosen.End) {
+		err = errors.New("it lacks its beginning or its end")
+	}
+	if err != nil {
+		m.env.Note("a backup's copy is unreadable, and is done without", "backup", m.name(m.chosen.From), "error", err)
+		m.search.GiveUp(m.chosen.From)
+		m.chosen = backup.Copy{}
+	}
+	return choosing
 }
 
-// weigh gives the verdict on the log that was chosen.
-func (m *Machine) weigh() phase {
+// weigh gives the verdict on the best log so far. A break waits until no better one can come.
+func (m *Machine) weigh(final bool) phase {
 	log, own := m.out.Log.State, m.c.Own.State
 	inherited := m.crossExamine(Verdict{view.ClosedLog, "a backup holds the log of a run that stopped cleanly"}, log)
 	inherits := log != own && log.Closed && !m.c.Disk.refutation().ForcesBreak() && inherited.Kind != view.Broke
-	if !m.c.Clock.Trusted() || m.c.Unsaved() > 0 || inherits && !m.heardEnough() {
-		return weighing
+	if inherits {
+		final = m.heardEnough()
+	}
+	if !final || !m.c.Clock.Trusted() || m.c.Unsaved() > 0 {
+		return choosing
 	}
 	if inherits {
 		m.out.Verdict = inherited
@@ -286,6 +295,8 @@ func (m *Machine) conclude(isOwn bool) phase {
 	m.c.Clock.NotBefore(reaches) // Whatever the log saw expire must not be live again, since its quota may have been returned.
 	m.out.From = log.Lineage.Head()
 	m.out.Rewritten = !isOwn || len(log.Lineage) == 0 || m.c.Disk.Littered
+
+	m.noteVerdict()
 
 	head := unit.Mark{Incarnation: m.out.From.Incarnation, Number: m.run.Number, Run: m.run.ID, Pos: m.out.From.Pos}
 	switch {
@@ -335,8 +346,15 @@ func (m *Machine) beginIncarnation() unit.IncarnationID {
 		b.PutBackAt = gap.To
 	}
 	m.out.Log.History.BeginStream(m.c.Rand.Uint64()|1, uint64(name))
-	m.env.Note("this start is a break, so the old quota is fenced", "because", m.out.Why, "log", m.source())
 	return name
+}
+
+func (m *Machine) noteVerdict() {
+	event := "this start continues its log"
+	if m.out.Kind == view.Broke {
+		event = "this start is a break, so the old quota is fenced"
+	}
+	m.env.Note(event, "proof", string(m.out.Kind), "because", m.out.Why, "log", m.source())
 }
 
 func (m *Machine) source() string {

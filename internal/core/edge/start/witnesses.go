@@ -120,7 +120,7 @@ func (w *witnesses) hear(now unit.Mono, from unit.NodeID, message wire.Message, 
 			s.Redirect(w.plan, m.Leader)
 		}
 	case *wire.Standing:
-		w.hearStanding(from, m)
+		w.hearStanding(from, m, run)
 	case *wire.Register:
 		w.hearRegister(now, from, m, run)
 	default:
@@ -130,7 +130,7 @@ func (w *witnesses) hear(now unit.Mono, from unit.NodeID, message wire.Message, 
 	}
 }
 
-func (w *witnesses) hearStanding(from unit.NodeID, m *wire.Standing) {
+func (w *witnesses) hearStanding(from unit.NodeID, m *wire.Standing, run unit.RunID) {
 	s := w.steward(m.Group)
 	if s == nil || m.Void {
 		return
@@ -140,7 +140,9 @@ func (w *witnesses) hearStanding(from unit.NodeID, m *wire.Standing) {
 	}
 	if m.Term > s.Term {
 		s.Follow(from, m.Term, m.Voters)
-		s.GreetAt = 0
+		if s == w.home && w.register == nil {
+			w.takeNumber(from, run)
+		}
 	}
 }
 
