@@ -65,7 +65,7 @@ func (c *cluster) checkPlaces(live map[string]call.Reservation) {
 }
 
 // checkUse compares an edge's use of its links and limits with a plain sum over its listing.
-func (c *cluster) checkUse(live map[string]call.Reservation) {
+func (c *cluster) checkUse(live map[string]call.Reservation, found map[unit.LinkID]unit.Kbps) {
 	c.t.Helper()
 	p := c.node(0).Plan()
 	want := func(link unit.LinkID, fromClass int) (sum unit.Kbps) {
@@ -83,7 +83,7 @@ func (c *cluster) checkUse(live map[string]call.Reservation) {
 	}
 	c.uses(0, want(up, 0), want(mainLink, 0), want(spare, 0))
 	for _, l := range p.Limits {
-		if used := c.share(0, l.ID).Used; used != want(l.Link, l.Class) || used > l.Capacity {
+		if used := c.share(0, l.ID).Used; used != want(l.Link, l.Class) || used > max(l.Capacity, found[l.ID]) {
 			c.t.Fatalf("the edge uses %d of %+v; its reservations take %d", used, l, want(l.Link, l.Class))
 		}
 	}
@@ -95,6 +95,7 @@ func TestUseAndEventsAlwaysAgreeWithTheListing(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			c := startCluster(t, network{spare: "300Mbps", classes: threeClasses}, 0, seed)
 			followed, cursor := map[string]call.Reservation{}, call.EventCursor{}
+			found := map[unit.LinkID]unit.Kbps{} // The last change of the classes found so much under each limit, which ends nothing.
 			for range 60 {
 				for range 20 {
 					c.askAll(0, c.randomRequest(), c.randomRequest())
@@ -108,10 +109,13 @@ func TestUseAndEventsAlwaysAgreeWithTheListing(t *testing.T) {
 					c.setDown(pick(c, mainLink, spare), pick(c, true, false))
 				case 5, 6:
 					c.applyRandomChange()
+					for _, l := range c.node(0).Plan().Limits {
+						found[l.ID] = c.share(0, l.ID).Used
+					}
 				}
 				c.Run(2 * time.Second)
 				live := c.settledListing()
-				c.checkUse(live)
+				c.checkUse(live, found)
 				c.checkPlaces(live)
 				var events []call.Event
 				events, cursor = c.events(cursor)
