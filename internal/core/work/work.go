@@ -180,7 +180,7 @@ func (t Turn) Lasts() bool {
 // Fresh reports whether the turn has taken nothing of the step's slice, and the step's inputs have cost little, so that a piece which is
 // longer than a slice may follow. After a refusal the node is woken, as it is by Lasts.
 func (t Turn) Fresh() bool {
-	fresh := t.pacer.spent < t.end && t.pacer.Step() < StepBudget/4
+	fresh := t.pacer.spent < t.end && t.pacer.Step() < StepBudget/8
 	t.pacer.behind = t.pacer.behind || !fresh
 	return fresh
 }
