@@ -166,6 +166,9 @@ func TestReservationsThatAreBeingKeptOutliveARefounding(t *testing.T) {
 		s.keepRestored(edge)
 		s.Run(100 * time.Millisecond)
 		s.refoundAll()
+		s.within(5*time.Second, "the order is over", func() bool { return s.ready(edge)() && !s.Check.Edge(edge).EndingFences })
+		s.expectHeld(edge, ids) // The order did not name the refounding's fence.
+		s.keepRestored(edge)
 		s.expectNoFence()
 		s.expectOrdinary(edge, ids)
 	})
