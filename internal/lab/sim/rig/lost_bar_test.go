@@ -16,7 +16,6 @@ import (
 
 // In these stories a steward's only member is cloned, and the original then reaches just one node, which lacks the clone's bar.
 
-
 func nothing(_, _ unit.NodeID, _ wire.Message) bool { return false }
 
 // cutOffWithTheOriginal leaves the holder no other node.
@@ -45,7 +44,6 @@ func (s *stage) bothGrant(edge unit.NodeID) bool {
 	s.obtain(2*time.Second, "the clone grants most of the link", rival, s.request("out", most, time.Hour))
 	return s.admitsMost(edge)
 }
-
 
 func (s *stage) expectOneGrant(edge unit.NodeID) {
 	s.t.Helper()
