@@ -36,13 +36,6 @@ func TestKnownIssueAThinLinkRejectsWhileItHasRoom(t *testing.T) {
 	})
 }
 
-// extends reports whether a reservation can be made to last two hours from now, within ten seconds of tries.
-func (s *stage) extends(edge unit.NodeID, id string) bool {
-	return s.Await(10*time.Second, 100*time.Millisecond, func() bool {
-		return s.ask(edge, call.Request{Op: call.Extend, ID: id, TTL: 2 * time.Hour}).Outcome == call.OK
-	})
-}
-
 func TestKnownIssueALoweredLinkStaysOverItsCapacityWhileCallersRenew(t *testing.T) {
 	knownBreach(t, network, check.Overbooked, func(s *stage, renews bool) {
 		r := onCore(s, most)
@@ -191,4 +184,9 @@ func TestKnownIssueClumpsAreRejectedOnALinkThatIsNotThin(t *testing.T) {
 		rejected := round()
 		s.promise(rejected == 0, refused, fmt.Sprintf("after 16 s of steady demand, %d of %d requests are rejected", rejected, sharers*clump))
 	})
+}
+
+// extends reports whether a reservation can be made to last two hours from now, within ten seconds of tries.
+func (s *stage) extends(edge unit.NodeID, id string) bool {
+	return s.admitsSoon(edge, call.Request{Op: call.Extend, ID: id, TTL: 2 * time.Hour})
 }

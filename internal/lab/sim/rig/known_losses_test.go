@@ -12,6 +12,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/world"
 )
 
 // In these stories an edge answers from its own state, which lacks what would change the answer. All are expected to fail.
@@ -203,5 +204,41 @@ func TestKnownIssueAModifyAtAReplacedMachineIsHiddenByOneAtItsReplacement(t *tes
 			e.obtain(time.Second, "another caller's change", e.id, call.Request{Op: call.Modify, ID: id, Rate: 2 * unit.Mbps})
 		}
 		e.promise(e.ask(e.id, renewal).Outcome == call.MaybeLost, check.HiddenLoss, "a renewal that names the lost change is not told data_loss")
+	})
+}
+
+func TestKnownIssueAdmitsThatNoBackupHasRoomForGoWithTheDisk(t *testing.T) {
+	knownBreach(t, village, check.Lost, func(s *stage, full bool) {
+		e := s.estrange()
+		e.settle()
+		for _, keeper := range e.keepers {
+			if full {
+				e.Machines[keeper].Disk.SetHealth(world.Full)
+			}
+			e.After(time.Minute, func() { // Until now it has had the admit in its memory.
+				e.Machines[keeper].Kill()
+				e.Machines[keeper].Disk.SetHealth(world.Healthy)
+				e.Start(keeper)
+			})
+		}
+		id := e.viewers(e.id, 1)[0]
+		e.Run(time.Minute - time.Second)
+		e.Machines[e.id].PowerOff()
+		e.settle()
+		e.replace()
+		e.restart()
+		e.promise(e.get(e.id, id).Outcome == call.OK, check.Lost, "an admit that is a minute old goes with the disk")
+	})
+}
+
+// All that the run has done counts as its tail, although the log has it.
+func TestKnownIssueAPutBackOfARunningEdgeAdmitsReleasedSessionsAgain(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		r := e.session(e.id, e.request("out", unit.Mbps, time.Hour))
+		e.release(r.ID)
+		e.Run(2 * call.DeadTime)
+		e.Check.Excuse(e.id)
+		e.Machines[e.id].Do(e.Node(e.id).DeclarePutBack)
+		e.knownIssue(e.admitsSoon(e.id, r), "a released session is admitted again")
 	})
 }

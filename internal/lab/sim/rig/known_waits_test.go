@@ -10,6 +10,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/world"
+	"headroom/internal/serve/operator"
 )
 
 // In these stories a fault has requests refused although there is room for them. All are expected to fail.
@@ -217,4 +218,50 @@ func TestKnownIssueSessionsLapseAfterABreakOnALinkOverHalfFull(t *testing.T) {
 		s.keepRestored(open.edge)
 		open.renewAll()
 	})
+}
+
+// The edge does not know that the session exists until it asks.
+func TestKnownIssueNewcomersTakeTheRoomOfASessionOfTheTail(t *testing.T) {
+	knownBreach(t, village, refused, func(s *stage, newcomers bool) {
+		e := s.estrange()
+		lost := e.request("out", unit.Gbps, time.Hour)
+		e.loseTail(func() { lost = e.session(e.id, lost) })
+		for room := newcomers; room; {
+			room = e.admitsSoon(e.id, e.request("out", unit.Gbps, time.Hour))
+		}
+		e.promise(e.admitsSoon(e.id, lost), refused, "the session is rejected, although the fence holds its bandwidth")
+	})
+}
+
+// The new home cannot say that no other run has followed the log.
+func TestKnownIssueAnEdgeThatWasStoppedWhileItsHomeWasRefoundedBreaks(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		ids := e.viewers(e.id, 3)
+		e.stop(e.id)
+		e.refoundAll(e.id)
+		e.restart()
+		e.expectLive(e.id, ids)
+		e.knownIssue(!e.admitsSoon(e.id, call.Request{Op: call.Extend, ID: ids[0], TTL: eveningTTL}), "it renews nothing")
+		e.endFences(operator.FenceChoice{})
+		e.expectOrdinary(e.id, ids)
+	})
+}
+
+// Its disk may have gone back, and only the dark nodes might know that.
+func TestKnownIssueAnUntrustedMemberThatLostPowerWaitsForDarkNodes(t *testing.T) {
+	for name, machines := range map[string]int{"one of three waits for a member": 3, "the only one waits for an edge": 1} {
+		t.Run(name, func(t *testing.T) {
+			net := withTrust(plan.TrustNever, func() *topology.Topology { return oneLinkWith(machines) })
+			knownBreach(t, net, refused, func(s *stage, oneIsDark bool) {
+				nodes := append(s.Plan().Hosts(), rival)
+				if oneIsDark {
+					s.Machines[nodes[1]].PowerOff()
+				}
+				s.Machines[nodes[0]].PowerOff()
+				s.Start(nodes[0])
+				s.Run(time.Minute)
+				s.promise(s.admitsMost(holder), refused, "a majority with whole disks grants nothing")
+			})
+		})
+	}
 }

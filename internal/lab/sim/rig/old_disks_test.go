@@ -500,3 +500,24 @@ func TestRunsAreOrderedByHomeAndNotByTheirClocks(t *testing.T) {
 		})
 	}
 }
+
+func TestAPutBackCountsAsSavedOnlyOnceTheDiskHasIt(t *testing.T) {
+	scriptOn(t, withMachines(1, 2, 3), 3, func(s *stage) {
+		for _, id := range []unit.NodeID{s.outsider(), s.leaderOf(core)} {
+			m, heal := s.Machines[id], s.Isolate([]unit.NodeID{id})
+			m.Disk.SetHealth(world.Stalled)
+			s.Check.Excuse(id)
+			var saved func() bool
+			m.Do(func() {
+				s.Node(id).DeclarePutBack()
+				saved = s.Node(id).WatchSaves()
+			})
+			if s.Run(time.Second); saved() {
+				s.fatalf("the stalled disk of n%d counts as having saved it", id)
+			}
+			m.Disk.SetHealth(world.Healthy)
+			s.within(time.Second, "it is saved with no peer in reach", saved)
+			heal()
+		}
+	})
+}

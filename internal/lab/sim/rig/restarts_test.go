@@ -446,3 +446,12 @@ func TestATrustedDiskThatIsPutBackWhileCutOffRejectsNoLiveID(t *testing.T) {
 		s.expectBook(5*time.Second, holder, []string{booked.ID})
 	})
 }
+
+func TestTheOnlyStewardMachineRebootsBesideADeadEdge(t *testing.T) {
+	scriptOn(t, withOneMachine, 2, func(s *stage) {
+		machine := s.Plan().Hosts()[0]
+		s.cutPower([]unit.NodeID{rival, machine})
+		s.Start(machine)
+		s.obtain(10*time.Second, "a refill", holder, s.request("out", most, time.Hour))
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/world"
 	"headroom/internal/serve/operator"
 )
 
@@ -215,4 +216,58 @@ func TestAReleaseWithAStewardAwayOutlastsAPowerLoss(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only the tail has the former holder's Release, and the successor's admit.
+func TestALostSuccessorIsNotToldThatItHasEndedWhateverTheFormerHolderDoes(t *testing.T) {
+	for name, c := range map[string]struct{ age, ttl, wait time.Duration }{
+		"it is modified when its revisions have begun to repeat": {146 * time.Minute, eveningTTL, 0},
+		"it is modified and expires":                             {0, 4 * time.Minute, 4 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inVillage(t, func(e *estranged) {
+				r := e.request("out", unit.Mbps, c.ttl)
+				e.obtain(time.Second, "the former holder's admit", e.id, r)
+				e.Run(c.age)
+				e.loseTail(func() {
+					e.release(r.ID)
+					e.Run(pastDead)
+					r.TTL = time.Hour
+					r = e.session(e.id, r)
+				})
+				e.obtain(time.Second, "a change", e.id, call.Request{Op: call.Modify, ID: r.ID, Rate: 1})
+				e.Run(c.wait)
+				e.expectOutcome(e.id, call.Request{Op: call.Extend, ID: r.ID, Revision: r.Revision, TTL: r.TTL}, call.MaybeLost)
+				if a := e.ask(e.id, r); a.Outcome != call.OK && a.Outcome != call.Exists {
+					e.failf(check.Lost, "the successor's Reserve is answered %+v", a)
+				}
+			})
+		})
+	}
+}
+
+func TestAFirstFolderThatEveryStewardHasForgottenAdmitsNoReleasedSession(t *testing.T) {
+	script(t, func(s *stage) {
+		edge := s.bystander()
+		released, backups := s.session(edge, s.request("out", unit.Mbps, maxTTL)), s.Plan().Nodes[edge].Backups
+		s.ask(edge, call.Request{Op: call.Release, ID: released.ID})
+		s.Run(2 * call.DeadTime)
+		s.Machines[edge].PowerOff()
+		s.Machines[edge].Disk.Restore(world.New(world.Config{}).Add().Disk.Image())
+		s.wipe(backups[0])
+		s.Start(backups[0])
+		s.refoundAll(edge)
+		s.Run(2 * (maxTTL + lease)) // The refoundings' fences lapse.
+
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			return to == edge && from == backups[1] && m.Class() == wire.ClassBackup
+		}
+		s.Start(edge)
+		s.expectSilent(10*time.Second, edge, released.ID)
+		s.Net.Blocked = nil
+		s.within(backupLimit, "it is ready", s.ready(edge))
+		if a := s.ask(edge, released); a.Outcome != call.NotFound && a.Outcome != call.MaybeLost {
+			s.failf(check.Revived, "a released session is answered %+v", a)
+		}
+	})
 }

@@ -1,0 +1,128 @@
+# What became of the 81 known issues
+
+The README of 36f29d99 listed 81 known issues, with 136 tests that were expected to fail. Recovery was then [rebuilt](continue-or-break.md) to remove their commonest cause.
+A model that wrote none of the new code played the old scripted stories on it, and went through the rows in the README's order. [The present list](../docs/known-issues.md) is the result.
+
+@SUMMARY@
+
+- **No fix** means that two histories look the same to every node that can be heard. Most of those arguments are from earlier entries, and were not checked again.
+- A name that begins with `…` is a `TestKnownIssue…`. A row that stays names one of its tests, and the present list names all.
+- A deleted test shows nothing by itself. So where a test had gone with its mechanism and its trigger could still be staged, the story was written again. Rows 2, 13, 16 and 32 still showed their bugs.
+
+## Lost data and wrong answers
+
+| # | Issue | Fate | Evidence |
+| --- | --- | --- | --- |
+| 1 | Sessions lapse behind a fence | Changed | Rarer, since `init` demands a choice of `trust_disk`. Worse when it happens: no session on the link renews, where some did. No fix for all of them: the old run may have released each and given its room to another. `…SessionsLapseAfterABreakOnALinkOverHalfFull` |
+| 2 | Newcomers and moves take the renewals' room | Changed | Restored reservations count before anything new: `TestNothingIsCalledAdmittedOnAnOverdrawnLink`. A session of the tail can still find the link full. No fix, since the edge does not know of it: `…NewcomersTakeTheRoomOfASessionOfTheTail` |
+| 3 | Moves take the room of a path that returns | Gone | Room is no longer set aside by a reckoning of its own. `TestRenewalsComeFirstOnTheLinksThatTheirPathHasMovedTo`. What any two moves can do to each other is row 48. |
+| 4 | A trusted disk goes back unheard | Changed | A copy or a changed machine is now [noticed](binding-a-disk.md), and a witness has 2 s, not 250 ms. A dropped sync [no longer is](one-sync.md). No fix: a revert during a cut looks like a power loss. `…ATrustedDiskThatIsPutBackUnheardForgets`, `…ATrustedDriveThatDropsASyncUnheardForgets` |
+| 5 | A fleet or a majority is put back | Changed | An edge that went back too no longer bears false witness: `TestBackupsBearWitnessHoweverSlowlyTheirEdgeReadsItsCopy`. No fix with no witness: they were off, or they ran. `…MembersThatArePutBackOutOfReachOfEveryWitnessGrantTwice` |
+| 6 | A cluster of one renews old terms | Stays | [Refusing was tried](bug-cluster-of-one-is-put-back.md), and ends such sessions at every power loss. `…AClusterOfOneThatIsPutBackRenewsARateThatWasGivenUp` |
+| 7 | A put-back is declared in part, or too slowly | Changed | No late backup undoes a release: `TestACopyThatWasGivenUpChangesNothingWhenItsBackupReturns`. An undeclared new disk has no fix, as it looks like a swap. Longer declarations were not tried. `…ANewDiskThatIsNotDeclaredWithItsFleetBelievesAnOldClosedCopy` |
+| 8 | A lapsed `max_ttl` shortens a fence | Stays | Not tried. `…ASilentEdgeThatWasPutBackToALapsedMaxTTLIsFencedTooBriefly` |
+| 9 | A retired edge is put back | Stays | Not tried: ledgers would have to fence edges that no plan lists. `…AnEdgeThatWasPutBackToBeforeItsRetirementIsNotFenced` |
+| 10 | A node runs twice | Stays | No fix for a fork or a lone member: each copy sees what the only one would. The founder's case was not tried. `…AMachineThatIsForkedWithItsMemorySpendsItsQuotaTwice` |
+| 11 | A lone member's original takes an `apply` | Stays | No fix: it sees a cluster whose edges are dark, for which `apply` is the remedy. `…TheOriginalOfALoneMemberTakesAppliesThatUndoTheClones` |
+| 12 | An `apply` goes with a clone | Changed | It outlasts the original's return: `TestAnApplyThatNoEdgeSavedOutlastsTheReturnOfAClonesOriginal`. No fix once the clone is off, as nothing left knows of it. `…AnApplyThatNoEdgeSavedGoesWithAMachineThatIsPoweredOff` |
+| 13 | The tail is lost, and all events | Changed | Events are restored: `TestEventsThatABackupHasOutlastTheDisk`. The tail has no fix while an edge decides alone. Its releases now keep no id dead, which is the price of rows 66 and 67. `…AReleaseThatNoBackupHadIsUndone`, `…AReleaseThatNoBackupHadKeepsNoIDDead` |
+| 14 | A damaged spare condemns its log | Stays | Not tried: [it takes another sync](bug-a-damaged-spare-condemns-its-log.md). `…ASpareThatLosesItsFirstSectorSetsItsWholeLogAside` |
+| 15 | A release is undone after 1,000 restarts | Gone | Logs rank by run number, not ancestry. `TestNoNumberOfRebootsMakesAWitnessObject`, `TestBreaksKeepEveryAnswerThatABackupHas` |
+| 16 | A log outgrows its backups' disks | Changed | Each backup [sets room aside](room-for-copies.md): `TestNoLogTakesTheRoomForTwoOfEachCopy`. A disk that is too small for that still stops its copy. Refusing admits then was not tried. `…AdmitsThatNoBackupHasRoomForGoWithTheDisk` |
+| 17 | A log outgrows the tighter backup | Gone | One size bounds the log, whichever backup runs. `TestALogThatOutgrowsItsCopiesRefusesOnlyNewReservations`. A disk below that size is row 16. |
+| 18 | A late copy's extension is lost | Gone | `TestABreakWaitsForADarkBackupAndLosesNothing` |
+| 19 | A late copy undoes a raise | Gone | `TestBreaksKeepEveryAnswerThatABackupHas` |
+| 20 | A former holder keeps an id | Changed | The successor is never told `not_found`: `TestALostSuccessorIsNotToldThatItHasEndedWhateverTheFormerHolderDoes`. No fix for the id, which is promised to both. `…ARestoredFormerHolderThatRenewsKeepsTheIDFromItsSuccessor` |
+| 21 | A released successor evicts a holder | Gone | `TestBreaksKeepEveryAnswerThatABackupHas` has every released holder ask again. |
+| 22 | Another caller's change hides a lost one | Gone | `TestAnotherCallersModifyHidesNoLostOne`, `TestAnotherCallersShorterExtendHidesNoLostOne` |
+| 23 | A delayed `Reserve` hides a lost `Modify` | Stays | Not tried. `…ALateRegainHidesALostModify` |
+| 24 | A regain takes a superseded `Modify` | Gone | A lapsed reservation is never regained: `TestAReservationThatHasEndedInTheRestoredLogStaysEnded`. That is a new limit, below. |
+| 25 | An old lowering loses to a renewal | Gone | `TestBreaksKeepEveryAnswerThatABackupHas` |
+| 26 | A regain undoes a `Modify` | Gone | As row 24. |
+| 27 | A regain takes a reused link | Gone | As row 24. |
+| 28 | A lost session names an unheard path | Stays | Not tried: a plan would have to keep its former paths. `…ARegainTakesANewPathThatItsEdgeHasYetToHearOfForARemovedOne` |
+| 29 | A first folder revives a session | Gone | `TestAFirstFolderThatEveryStewardHasForgottenAdmitsNoReleasedSession` |
+| 30 | A replaced machine runs on | Changed | Its lowering reaches no later log: `TestAnOldDiskThatReturnsUndoesNothingThatItsReplacementDid`. Its releases have no fix: it is dead, or cut off. `…AReplacementAdmitsAnIDThatItsCutOffOriginalHasJustReleased` |
+| 31 | An upgrade in doubt buries an id | Gone | The unread copy is never merged, so what only it has is tail. `TestAnEdgeInDoubtKeepsWhatItHasRestored` |
+| 32 | `put-back` of a running edge revives sessions | Stays | Not tried. The gap is dated from the run's start, so it covers what the run itself admitted and released. `…APutBackOfARunningEdgeAdmitsReleasedSessionsAgain` |
+| 33 | A put-back forgets a `link-down` | Stays | No fix: no disk has the order. `…AFleetThatIsPutBackForgetsALinkDown` |
+| 34 | A refounding forgets a `fence end` | Stays | No fix: no disk that answers has the order. `…AForfeitThatNoSurvivorKnowsOfIsLostAtARefounding` |
+| 35 | A draining backup undoes a `fence end` | Gone | `TestEndingAFenceDropsNothingAndMakesNoEvent` |
+| 36 | A tight backup costs events | Gone | No backup's room limits the log. As row 17. |
+| 37 | Added space is not noticed | Gone | As row 17. |
+| 38 | A cursor gives `out_of_range` | Changed | Only a slow reader's does: `TestACursorOutlastsTheRestartOfAnEdgeThatNeverHadPaths`. Refusing calls for a reader's sake was not tried. `…EventsThatNobodyHasReadMakeWayForNewOnes` |
+| 39 | A release reads as dropped | Gone | A restore makes up no event. `TestARestoreKeepsTheEventsAndReusesNoSequence` |
+| 40 | A refounding loses a change | Stays | No fix: nothing that is left has it. `…AChangeThatOnlyLostDisksHadIsGoneAfterARefounding` |
+| 41 | A delayed request undoes a later one | Stays | No fix: it was held up, or has just been sent. `…AModifyWithNoRevisionUndoesALaterOne` |
+| 42 | A cut-off edge misses a change | Stays | No fix: the order was given, or was not. `…AnEdgeThatIsCutOffAdmitsOnALinkThatIsDown` |
+| 43 | Callers accept a dropped intermediate | Stays | Not tried. `…ACallerThatTrustsTheRootAcceptsADroppedCA` |
+| 44 | A session outlasts its expiry after a freeze | Stays | No fix: the edge was frozen, or the caller's clock is ahead. `…AClientsOnlySessionOutlastsItsExpiryAfterAFreeze` |
+| 45 | An operator's word is false | Stays | No fix: the word is asked for because no node can know. `…EndingTheFenceOfAnEdgeThatIsOnlyCutOffFreesWhatItUses` |
+| 46 | Two clocks are fast | Stays | No fix: the time passed, or the clocks are wrong. `…TwoFastClocksOfThreeEndReservationsEarly` |
+| 47 | A cut-off edge's clocks freeze or gain | Stays | No fix: it has no third clock. `…ATTLFallsShortAfterAFreezeOfBothClocks` |
+| 48 | A busy link is lowered, cut or swapped | Stays | Not tried. `…ALoweredLinkStaysOverItsCapacityWhileCallersRenew` |
+| 49 | Traffic leaves its booked path | Stays | Not tried. `…OneProtectListIsWrongForAnotherCut` |
+| 50 | A node's key leaks | Changed | With steward machines, [an edge's key changes no plan](an-edges-key.md). The rest was not tried. `…OneEdgesWordChangesTheTokensOfEveryNode` |
+| 51 | Callers are not kept apart | Stays | Not tried. `…AnyReserveTokenReleasesAnothersReservation` |
+
+## Refusals, waits and missed aims
+
+| # | Issue | Fate | Evidence |
+| --- | --- | --- | --- |
+| 52 | A restart while cut off admits nothing | Stays | No fix: a copy of its folder may have taken over meanwhile. `…AnEdgeThatIsRestartedCleanlyWhileCutOffAdmitsNothing` |
+| 53 | A close reaches too few disks | Changed | `TestAPowerLossWhileACloseWaitsForABackupFencesNoTrustedDisk`. No fix for an untrusted disk, which looks like a clone. `…ACloseThatNoDiskHasIsLostAtAReboot` |
+| 54 | A closed copy comes too late | Gone | The start waits. `TestAStartThatWaitsLongForItsBackupsInheritsTheirLog` |
+| 55 | A hung backup holds up a start | Changed | Worse: the wait ends only with the read or with `attest`, not after a minute. No fix that loses nothing: `TestADiskThatHangsForAWhileUndoesNoRelease` is the other history. `…AHungBackupThatHoldsMoreHoldsUpAStart` |
+| 56 | No room to compact | Stays | Not tried: it needs a log that is freed in parts. `…AnEdgeWithNoRoomToCompactStopsRenewing` |
+| 57 | Overdue ids fill an edge | Gone | Nothing outlasts its tombstone. `TestIDsThatEndDuringADoubtDoNotFillTheMemory` |
+| 58 | A renewed channel counts twice | Gone | `TestARestoredGroupIsKeptAsOneStream` |
+| 59 | A restart with a steward away | Changed | Gone unless that steward is home: `TestWithAStewardAwayAnEdgeEndsIDsAndSaysSo`. Worse if it is: the edge answers nothing, where it served its other links. No fix while one register orders the runs. `…ARebootedEdgeWaitsForItsHome` |
+| 60 | New events wait for witnesses | Gone | `TestAReaderGetsTheSavedEventsAfterAPowerLossWithAStewardAway` |
+| 61 | Two of three are moved at once | Stays | No fix: their originals could be running together. `…TwoOfThreeThatAreMovedAtOnceNeedAttest` |
+| 62 | A founder dies | Stays | Not tried. `…ANewStewardOfThreeWaitsForAFounderThatHasJustDied` |
+| 63 | A founder has yet to join | Stays | Not tried. `…AStewardThatAFounderHasYetToJoinSurvivesNoLostDisk` |
+| 64 | A lost session forgets its first `Reserve` | Stays | Not tried. `…ARegainedReservationDoesNotKnowItsFirstReserve` |
+| 65 | A lost session's class or path is removed | Stays | [A fix was undone](bug-regain-names-what-is-removed.md), since it put an emergency call in the last class. `…ARemovedClassIsNotRegained` |
+| 66 | A session without revisions waits a minute | Gone | `TestASessionOfTheTailIsAdmittedAgainAtOnce` |
+| 67 | An issued folder waits a minute | Gone | `TestAnEdgeThatFirstStartsFromAnIssuedFolderAdmitsAtOnce` |
+| 68 | A stale folder signs revoked certificates | Changed | [`cert renew` asks the cluster](a-stale-folder-signs.md): `TestAFolderFromBeforeARevocationSignsGoodCertificates`. Not tried for `cert issue`. `…AFolderFromBeforeARevocationSignsRevokedCertificates` |
+| 69 | A stale folder signs with a dropped CA | Changed | As row 68. `TestAFolderFromBeforeAChangeOfCASignsNothing`, `…AFolderFromBeforeAChangeOfCASignsWithTheDroppedOne` |
+| 70 | HAProxy shares a connection | Stays | No fix in the edge: the proxy's own window stalls. `…ASlowWatcherStallsOthersOnAConnectionThatHAProxyShares` |
+| 71 | A client starves some sessions | Stays | [Two orders of renewal were tried](bug-refused-sessions-starve-sound-ones.md), and saved none. `…SessionsWhoseLinkIsBackStarveBetweenDoomedAndSoundOnes` |
+| 72 | Lost disks or reboots stop a steward or an edge | Changed | Trusted reboots stop neither: `TestThreeRebootedMembersOfFiveNeedNoFourth`, `TestARebootedEdgeNeedsNoBackup`. No fix for a lost majority, which may have granted more. A pair was not tried. `…OneLostDiskStopsAStewardOfTwo` |
+| 73 | Steward machines wait for every edge | @73@ |
+| 74 | `status` advises on edges that it has not asked | Gone | `TestStatusAdvisesReconnectingOnlyEdgesThatItHasAsked` |
+| 75 | An edge keeps a lost epoch | Gone | `TestAnEdgeThatHeardAnEpochWhichItsStewardLostIsCheckedIn` |
+| 76 | A cut-off edge's clock steps, or its disk goes back | Changed | `TestATrustedDiskThatIsPutBackWhileCutOffRejectsNoLiveID`. No fix for the step: the clock is wrong, or the machine was frozen. `…ACutOffEdgeWhoseClockIsSteppedForwardAdmitsNothing` |
+| 77 | A dead edge holds quota | Stays | No fix: it has spent that, or has not. Counting a steward's blackout by wall clocks was not tried. `…ADeadEdgesSlackIsRefusedToOthers` |
+| 78 | Thin links and clumps | Stays | No fix for a thin link, where not every edge can hold a request's room. Clumps were not tried. `…AThinLinkRejectsWhileItHasRoom` |
+| 79 | A group counts for each edge | Stays | Not tried. `…AChannelCountsOnceForEachEdge` |
+| 80 | Over 10,000 edges | Stays | Not tried. `…AFleetOfOverTenThousandEdgesIsRefused` |
+| 81 | Busy machines miss 5 ms | Stays | Not measured again. It takes separate machines, so it has no test. |
+
+## What the new design adds
+
+| Limit | Why | Test |
+| --- | --- | --- |
+| A break waits for a dark backup. | It may have more. Going on without it is what made merging necessary. | `…ABreakWaitsForABackupThatWentDarkWithIt` |
+| A session whose last renewal was lost ends at its restored expiry. | Once its tombstone has gone, it looks like a released one. Remembering every end caused rows 24, 26, 27 and 57. | `…ASessionWhoseLostRenewalWasItsLastEndsAtTheRestoredExpiry` |
+| A stopped backup gets nothing until home has cleared it. | A break would not wait for what it got. | `…BackupsThatReturnGetNothingUntilHomeDoes` |
+| A tail that was given up can return. | Its copy is the best that is left. The models found this. | `…ATailThatWasGivenUpReturnsWithASecondLostDisk` |
+| A replaced machine's `Modify` can be hidden. | A revision has a time, and no machine. The models found this too. | `…AModifyAtAReplacedMachineIsHiddenByOneAtItsReplacement` |
+| A stopped edge breaks if its home is refounded. | The register is gone. | `…AnEdgeThatWasStoppedWhileItsHomeWasRefoundedBreaks` |
+| Trust does not move with a folder whose start had no verdict. | Such a start writes no close. | `…AFolderThatIsMovedBeforeItsStartHasReachedHomeIsFenced` |
+
+## Old bugs that came back
+
+Of some 400 stories, 110 failed on the new code. Most relied on a start that went on without a backup. Six showed faults that the first sweeps of chaos had not:
+
+| Story | Fault |
+| --- | --- |
+| `TestTheBootMarkRemembersThatALogWasFoundShort` | The boot mark's word against a log was saved only once home had answered. A power loss before that left a trusted disk that overbooked. |
+| `TestABackupThatFoundDamageLendsItsNextCopy` | A copy that read back without its base was taken for an empty log, although the other backup was sound. |
+| `TestAClosedCopyIsInheritedBesideABackupThatHasJustDied` | A planned change of disk waited for an operator. |
+| `TestAColdStartWaitsForNoTimer` | A start took 180 ms, not 55, because it asked a peer for its number when the leader had just spoken. |
+| `TestSessionsRenewAfterATrustedDiskIsLost` | An edge that drained to 44% kept 84% of its uplink, and all of that was fenced. The release passed only because its first report came later. |
+| `TestAnUnreadableCopyIsKeptBesideABackupThatHasJustDied` | A backup that had just died counted as having a copy. |
+
+Three limits were raised. A start now takes a number and seals its backups, which is about 20 ms at a round trip of 5 ms. So 60 ms became 90 in two stories, and 45 became 65 in one. All stay below the 100 ms timer that they guard against.
