@@ -3,7 +3,11 @@
 The README of 36f29d99 listed 81 known issues, with 136 tests that were expected to fail. Recovery was then [rebuilt](continue-or-break.md) to remove their commonest cause.
 A model that wrote none of the new code played the old scripted stories on it, and went through the rows in the README's order. [The present list](../docs/known-issues.md) is the result.
 
-@SUMMARY@
+| Gone | Changed | Stay | New limits |
+| --- | --- | --- | --- |
+| 25 | 20 | 36 | 7 |
+
+Of the 136 tests, 57 are gone or renamed. With 17 new ones, 96 are left. The aim was about half, and that is missed: most that stay are about clocks, keys, links, or faults outside the model.
 
 - **No fix** means that two histories look the same to every node that can be heard. Most of those arguments are from earlier entries, and were not checked again.
 - A name that begins with `…` is a `TestKnownIssue…`. A row that stays names one of its tests, and the present list names all.
@@ -90,7 +94,7 @@ A model that wrote none of the new code played the old scripted stories on it, a
 | 70 | HAProxy shares a connection | Stays | No fix in the edge: the proxy's own window stalls. `…ASlowWatcherStallsOthersOnAConnectionThatHAProxyShares` |
 | 71 | A client starves some sessions | Stays | [Two orders of renewal were tried](bug-refused-sessions-starve-sound-ones.md), and saved none. `…SessionsWhoseLinkIsBackStarveBetweenDoomedAndSoundOnes` |
 | 72 | Lost disks or reboots stop a steward or an edge | Changed | Trusted reboots stop neither: `TestThreeRebootedMembersOfFiveNeedNoFourth`, `TestARebootedEdgeNeedsNoBackup`. No fix for a lost majority, which may have granted more. A pair was not tried. `…OneLostDiskStopsAStewardOfTwo` |
-| 73 | Steward machines wait for every edge | @73@ |
+| 73 | Steward machines wait for every edge | Changed | Not on trusted disks: `TestAnEmptiedAndARebootedMachineDoNotWaitForADeadEdge`, `TestTheOnlyStewardMachineRebootsBesideADeadEdge`. No fix on others: the disk went back and only the dark node knows, or it did not. `…AnUntrustedMemberThatLostPowerWaitsForDarkNodes` |
 | 74 | `status` advises on edges that it has not asked | Gone | `TestStatusAdvisesReconnectingOnlyEdgesThatItHasAsked` |
 | 75 | An edge keeps a lost epoch | Gone | `TestAnEdgeThatHeardAnEpochWhichItsStewardLostIsCheckedIn` |
 | 76 | A cut-off edge's clock steps, or its disk goes back | Changed | `TestATrustedDiskThatIsPutBackWhileCutOffRejectsNoLiveID`. No fix for the step: the clock is wrong, or the machine was frozen. `…ACutOffEdgeWhoseClockIsSteppedForwardAdmitsNothing` |

@@ -180,18 +180,12 @@ func TestRefillsResumeWithinASecondOfALeadersDeath(t *testing.T) {
 
 func TestACutOffEdgeKeepsAdmittingAndAHealEndsItsRejects(t *testing.T) {
 	t.Parallel()
-	t.Run("untrusted disk", func(t *testing.T) { cutOffAndHealed(t, plan.TrustNever, 1) })
-	t.Run("trusted disk", func(t *testing.T) { cutOffAndHealed(t, plan.TrustAlways, 2) })
+	t.Run("untrusted disk", func(t *testing.T) { cutOffAndHealed(t, plan.TrustNever) })
+	t.Run("trusted disk", func(t *testing.T) { cutOffAndHealed(t, plan.TrustAlways) })
 }
 
-// cutOffAndHealed is for a disk on which a commit takes so many syncs.
-func cutOffAndHealed(t *testing.T, trust plan.Trust, syncs int) {
-	net := func() *topology.Topology {
-		net := network()
-		net.TrustDisk = trust
-		return net
-	}
-	scriptOn(t, net, 5, func(s *stage) {
+func cutOffAndHealed(t *testing.T, trust plan.Trust) {
+	scriptOn(t, withTrust(trust, network), 5, func(s *stage) {
 		edge := s.bystander()
 		own := s.demand("out", edge)
 		s.Run(5 * time.Second)
@@ -199,7 +193,7 @@ func cutOffAndHealed(t *testing.T, trust plan.Trust, syncs int) {
 		// For the lease it recycles its quota, and waits for nothing but its own disk.
 		cutAt, heal := s.Now(), s.Isolate([]unit.NodeID{edge})
 		s.Run(lease)
-		if refused := own.refusedSince(cutAt); refused > 0 || own.slowest > time.Duration(2*syncs)*s.Sync.Max {
+		if refused := own.refusedSince(cutAt); refused > 0 || own.slowest > 2*s.Sync.Max {
 			s.fatalf("cut off, it refused %d requests and took up to %v", refused, own.slowest)
 		}
 

@@ -200,6 +200,12 @@ func TestAPowerLossWhileACloseWaitsForABackupFencesNoTrustedDisk(t *testing.T) {
 }
 
 func TestAFrameThatIsBegunDuringACloseWaitsForTheDiskToo(t *testing.T) {
+for _, after := range []time.Duration{125*tick, 275*tick, 425*tick} { // Each is just before a sync ends.
+t.Run(after.String(), func(t *testing.T) { losePowerBetweenFramesOfAClose(t, after) })
+}
+}
+
+func losePowerBetweenFramesOfAClose(t *testing.T, after time.Duration) {
 	evening(t, plan.TrustAlways, func(s *stage) {
 		e := s.estrange()
 		id, m := e.viewers(e.id, 1)[0], e.Machines[e.id]
@@ -211,7 +217,7 @@ func TestAFrameThatIsBegunDuringACloseWaitsForTheDiskToo(t *testing.T) {
 			e.Run(5 * time.Millisecond)
 		}
 		m.Stop(nil)
-		e.Run(425 * time.Millisecond) // A frame takes two syncs on a trusted disk.
+		e.Run(after)
 		m.Crash(func(disk.LogID, int) int { return 0 })
 		e.away, e.Sync = nil, quick
 		e.restart()
