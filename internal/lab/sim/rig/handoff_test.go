@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"

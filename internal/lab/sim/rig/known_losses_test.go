@@ -112,7 +112,7 @@ func TestKnownIssueOneEdgesWordChangesTheTokensOfEveryNode(t *testing.T) {
 			next.Tokens = tokens
 		}
 		edge := s.outsider()
-s.Machines[edge].Do(func() { _ = s.Node(edge).ProposePlan(next) })
+		s.Machines[edge].Do(func() { _ = s.Node(edge).ProposePlan(next) })
 		s.Run(5 * time.Second)
 		spared := slices.ContainsFunc(s.Active(), func(id unit.NodeID) bool { return !slices.Equal(s.Node(id).Plan().Tokens, next.Tokens) })
 		s.promise(spared, unauthorized, "every node has taken an admin token from an edge that keeps no ledger")

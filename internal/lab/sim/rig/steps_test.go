@@ -346,13 +346,11 @@ func (s *stage) session(edge unit.NodeID, r call.Request) call.Request {
 	return r
 }
 
-func (s *stage) expectOutcome(edge unit.NodeID, r call.Request, want call.Outcome) *call.Answer {
+func (s *stage) expectOutcome(edge unit.NodeID, r call.Request, want call.Outcome) {
 	s.t.Helper()
-	a := s.ask(edge, r)
-	if a.Outcome != want {
+	if a := s.ask(edge, r); a.Outcome != want {
 		s.fatalf("%+v should have the outcome %d, and is answered %+v", r, want, a)
 	}
-	return a
 }
 
 // expectVerdict demands that an edge is soon ready, and that its start ended in one way.

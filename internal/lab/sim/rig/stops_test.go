@@ -200,9 +200,9 @@ func TestAPowerLossWhileACloseWaitsForABackupFencesNoTrustedDisk(t *testing.T) {
 }
 
 func TestAFrameThatIsBegunDuringACloseWaitsForTheDiskToo(t *testing.T) {
-for _, after := range []time.Duration{125*tick, 275*tick, 425*tick} { // Each is just before a sync ends.
-t.Run(after.String(), func(t *testing.T) { losePowerBetweenFramesOfAClose(t, after) })
-}
+	for _, after := range []time.Duration{125 * tick, 275 * tick, 425 * tick} { // Each is just before a sync ends.
+		t.Run(after.String(), func(t *testing.T) { losePowerBetweenFramesOfAClose(t, after) })
+	}
 }
 
 func losePowerBetweenFramesOfAClose(t *testing.T, after time.Duration) {
