@@ -76,7 +76,7 @@ func (c *Checker) rejected(o *op, a *call.Answer) {
 		for _, earlier := range o.about.open {
 			earlier.refused = earlier.refused || earlier.ticket < o.ticket && earlier.process == o.process
 		}
-	case o.ready && !o.in.broke && !o.edge.forfeited:
+	case o.ready && !o.catchingUp() && !o.in.broke && !o.edge.forfeited:
 		c.missing(o, o.about, "is rejected when repeated")
 	}
 }

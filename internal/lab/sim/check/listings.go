@@ -35,7 +35,7 @@ func (c *Checker) listed(o *op, a *call.Answer) {
 		p.listing = &listing{first: o.order, owner: o.Owner, seen: map[string]bool{}}
 	}
 	l := p.listing
-	if l == nil || l.next != o.Cursor || l.owner != o.Owner || a.Page.Incomplete && !o.knewTime { // It cannot tell what has expired.
+	if l == nil || l.next != o.Cursor || l.owner != o.Owner || a.Page.Incomplete && o.catchingUp() {
 		p.listing = nil
 		return
 	}
@@ -51,6 +51,9 @@ func (c *Checker) listed(o *op, a *call.Answer) {
 		c.leftOut(o, l)
 	}
 }
+
+// catchingUp reports whether the edge could not tell what had expired, or could not name the links of a later plan.
+func (o *op) catchingUp() bool { return !o.knewTime || o.plan.Version < o.edge.planned }
 
 // covers reports whether a reservation was admitted before the listing began, and passes its filter.
 func (l *listing) covers(r *reservation) bool {

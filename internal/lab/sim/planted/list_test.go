@@ -23,7 +23,7 @@ var escrowBugs = []bug{
 	{"no epoch or run check at the edge", check.UnbackedQuota, byChaos,
 		"edge/quota/account.go", "m.Run != q.head().Run || m.Epoch < a.epoch", "!BUG && (m.Run != q.head().Run || m.Epoch < a.epoch)"},
 	{"no epoch or run check in the ledger", check.EarlyReclaim, "TestAReturnThatOutlivesItsRunTakesNothingBack",
-		"ledger/apply.go", "a.Epoch != c.Epoch || a.Mark.Run != c.Run", "!BUG && (a.Epoch != c.Epoch || a.Mark.Run != c.Run)"},
+		"ledger/apply.go", "a.Epoch != c.Epoch || a.Mark.Run != c.Run", "(!BUG || c.Pos == 0) && (a.Epoch != c.Epoch || a.Mark.Run != c.Run)"},
 	{"totals outlive their epoch", check.UnbackedQuota, byChaos,
 		"edge/quota/account.go", "enter(epoch unit.Epoch) {", "enter(epoch unit.Epoch) {\nif BUG && epoch > 1 { a.epoch, a.checkedIn = epoch, false; return }"},
 	{"no tombstone", check.Revived, byChaos,

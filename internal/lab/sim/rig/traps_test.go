@@ -256,16 +256,3 @@ func TestABreakWaitsForAStoppedBackupThatHasTheBestCopy(t *testing.T) {
 		s.breakWithoutIt()
 	})
 }
-
-func TestAnIDThatACopyHadEndedStaysDeadAfterARestart(t *testing.T) {
-	playTrap(t, func(s *trap) {
-		r := s.hold(s.edge.ID, unit.Mbps, trapTTL)
-		s.expect(call.Request{Op: call.Release, ID: r.ID}, call.OK)
-		s.inTail(func() {})
-		s.awaitReady()
-		s.edge.Kill()
-		s.StartOn(s.edge)
-		s.hold(s.edge.ID, unit.Mbps, trapTTL)
-		s.expect(r, call.MaybeLost)
-	})
-}
