@@ -508,6 +508,9 @@ func (m *testMachine) Restore(snapshot []byte) error {
 	if m.leading {
 		m.n.c.t.Fatalf("leader %d was restored", m.n.id)
 	}
+	if len(snapshot) < 16 {
+		return errors.New("the snapshot is cut short")
+	}
 	m.count, m.sum = binary.BigEndian.Uint64(snapshot), binary.BigEndian.Uint64(snapshot[8:])
 	return nil
 }

@@ -270,7 +270,10 @@ func TestTwoEdgesPutBackWithinOneBootDoNotVouchForEachOther(t *testing.T) {
 			m.Kill()
 		}
 		s.startAll(0, 1)
-		if s.Run(3 * time.Second); slices.Contains(slices.Concat(s.Node(0).Hosted(), s.Node(1).Hosted()), regional) {
+		if s.Await(3*time.Second, tick, func() bool { _, _, led := s.Leader(regional); return led }) {
+			s.failf(check.LedgersDiffer, "a replica that is known to be old leads")
+		}
+		if slices.Contains(slices.Concat(s.Node(0).Hosted(), s.Node(1).Hosted()), regional) {
 			s.fatalf("a replica is left")
 		}
 	})
