@@ -48,7 +48,7 @@ var limits = []struct {
 func TestPromisesHoldWithTinyLimits(t *testing.T) {
 	altered := sources{}
 	for _, l := range limits {
-		altered.replace(t, l.file, `\b`+l.name+`( [\w.]+)? += .*`, fmt.Sprint(l.name, " = ", l.value))
+		altered.replace(t, l.file, `\b`+l.name+`( [\w.]+)? += `, fmt.Sprint(l.name, " = ", l.value, " + 0*"))
 	}
 	out, err := exec.CommandContext(t.Context(), altered.build(t, "hunt", "build", "./testdata/hunt"), "-seeds", fmt.Sprint(cmp.Or(*census, 150))).CombinedOutput()
 	if t.Logf("%s", out); err != nil {

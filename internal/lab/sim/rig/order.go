@@ -77,28 +77,42 @@ func (c *Cluster) Weakness() string {
 	return ""
 }
 
-// AwaitBackups demands that within limit each edge's backups have synced all that the edge has synced by now.
+// AwaitBackups demands that within limit each edge's backups have synced all that the edge has synced by now,
+// and that a copy which is being refilled is whole within as long again.
 func (c *Cluster) AwaitBackups(limit time.Duration) {
 	wanted := map[unit.NodeID]unit.Mark{}
 	for _, id := range c.Active() {
 		wanted[id] = c.Check.Edge(id).Saved
 	}
-	var lacking string
-	if !c.Await(limit, fillTick, func() bool { lacking = c.unbacked(wanted); return lacking == "" }) {
-		c.Check.Fail(check.NoBackup, "after %v, %s", limit, lacking)
+	for _, copied := range []func(id, keeper unit.NodeID) unit.Mark{c.received, c.BackedUp} {
+		var lacking string
+		if !c.Await(limit, fillTick, func() bool { lacking = c.unbacked(wanted, copied); return lacking == "" }) {
+			c.Check.Fail(check.NoBackup, "after %v, %s", limit, lacking)
+		}
 	}
 }
 
-func (c *Cluster) unbacked(wanted map[unit.NodeID]unit.Mark) string {
+func (c *Cluster) unbacked(wanted map[unit.NodeID]unit.Mark, copied func(id, keeper unit.NodeID) unit.Mark) string {
 	for _, id := range c.Active() {
 		for _, keeper := range c.Plan().Nodes[id].Backups {
-			has, want := c.BackedUp(id, keeper), wanted[id]
+			has, want := copied(id, keeper), wanted[id]
 			if now := c.Check.Edge(id).Saved; has.Run != now.Run || has.Run == want.Run && has.Pos < want.Pos {
 				return fmt.Sprintf("n%d has synced %+v of the log of n%d, which had reached %+v", keeper, has, id, want)
 			}
 		}
 	}
 	return ""
+}
+
+// received is how far a keeper's disk holds an edge's log, whole or not.
+func (c *Cluster) received(id, keeper unit.NodeID) (has unit.Mark) {
+	for _, log := range backup.Logs(id) {
+		if stored := c.Machines[keeper].Disk.Synced(log); len(stored) > 0 {
+			end, _ := backup.EndOf(stored[len(stored)-1])
+			has = slices.MaxFunc([]unit.Mark{has, end}, unit.Mark.Compare)
+		}
+	}
+	return has
 }
 
 // BackedUp is CopyOn for the machine that has a keeper's address.
