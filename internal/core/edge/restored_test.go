@@ -3,6 +3,7 @@ package edge_test
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,6 +71,21 @@ func TestEndingAFenceDropsNothingAndMakesNoEvent(t *testing.T) {
 	}
 	c.must(0, c.reserve("bare", 100*mbps))
 	c.expectOutcome(call.Request{Op: call.Get, ID: "unknown"}, call.NotFound)
+}
+
+func TestEventsTakeBackWhatAListingShowedAsUnconfirmed(t *testing.T) {
+	c := newCluster(t, network{})
+	c.must(0, c.reserve("alt", mbps))
+	_, held := c.overdraw()
+	cursor := c.ask(0, call.Request{Op: call.List}).Page.After
+	c.reboot()
+	c.endFences()
+	c.Run(time.Second)
+	c.reboot()
+	events, _ := c.events(cursor)
+	if len(events) != len(held) || slices.ContainsFunc(events, func(v call.Event) bool { return v.Kind != call.Changed || v.Reservation.Unconfirmed }) {
+		t.Errorf("the events are %+v", events)
+	}
 }
 
 // restoreWhatWasGivenAway has the first edge restore a reservation whose release no backup heard of, and whose room another edge has taken.

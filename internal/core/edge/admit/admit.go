@@ -60,6 +60,7 @@ type Desk struct {
 	laggards   work.Queue[*laggard]
 	waits      waits
 	budget     budget
+	announcing work.Job
 	replayedTo unit.Time // An earlier run may have freed whatever expired by then.
 	forfeiting work.Job  // It ends the reservations whose quota an operator has freed.
 
@@ -90,6 +91,7 @@ func Open(c Config, self unit.NodeID, p *plan.Plan, rec *store.Store, q *quota.A
 func (d *Desk) Work(now unit.Mono) unit.Mono {
 	bound := d.Router.Sweep()
 	d.DateTombstones()
+	d.announceCover()
 	wake := min(d.expire(), d.Router.MoveSome(now, bound))
 	if len(d.waits.kept) > 0 {
 		wake = min(wake, d.waits.repeatKept(now))

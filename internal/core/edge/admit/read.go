@@ -112,6 +112,9 @@ func (d *Desk) list(r *call.Request) *call.Answer {
 			d.Pacer.Spend(work.Lookup)
 			page.Reservations = append(page.Reservations, call.Reservation{})
 			d.present(&page.Reservations[len(page.Reservations)-1], texts.Keep(text, cap(page.Reservations)), &entry)
+			if page.Reservations[len(page.Reservations)-1].Unconfirmed {
+				d.noteOverdrafts(on)
+			}
 		}
 	}
 	if r.Owner == "" {

@@ -30,6 +30,8 @@ type Breaks struct {
 	InDoubt   bool         `pb:"2"` // What a tail admitted may still be in use.
 	PutBackAt unit.Time    `pb:"3"` // The last gap that an operator declared ends then. The stewards' disks may have gone back too.
 	Attested  unit.Time    `pb:"4"` // An operator has ended every fence of the gaps that end by then.
+
+	Listed []unit.LinkID `pb:"5"` // A listing has shown reservations as unconfirmed for want of these links and limits.
 }
 
 // Dealings is what must be remembered of one steward, through all of its generations.
