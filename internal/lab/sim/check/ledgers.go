@@ -34,7 +34,7 @@ type steward struct {
 func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 	var at position
 	at.generation, at.index = n.Applied(id)
-	if at.index == 0 || p.applied[id] == at {
+	if at.index == 0 || p.applied[id] == at && !c.stewards[id].hasRival(p.machine) {
 		return
 	}
 	p.applied[id] = at

@@ -33,10 +33,16 @@ func (s *steward) branchOf(m *world.Machine) *branch {
 	return s.branches[m]
 }
 
+// hasRival reports whether another machine of the same node has shown the latest ledger alone.
+// A later term then makes this one's ledger count, even if it has not moved.
+func (s *steward) hasRival(m *world.Machine) bool {
+	return s.lone != nil && s.lone != m && s.lone.ID == m.ID
+}
+
 // rivals reports whether a ledger and the latest one come from two machines of a steward's only member.
 // They stay apart once the clone has gained voters, for as long as its original leads in no later term.
 func (s *steward) rivals(m *world.Machine, v *view.Steward) bool {
-	if s.lone == nil || s.lone == m || s.lone.ID != m.ID || len(v.Voters) != 1 || v.Generation != s.view.Generation {
+	if !s.hasRival(m) || len(v.Voters) != 1 || v.Generation != s.view.Generation {
 		return false
 	}
 	leftAlone := m.Replaced() && slices.Equal(s.branchOf(m).shared.view.Voters, []unit.NodeID{m.ID})

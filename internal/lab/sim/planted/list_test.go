@@ -115,5 +115,5 @@ var trafficBugs = []bug{
 	{"a link that is down admits", check.AdmittedOnCut, byChaos,
 		"edge/admit/choice.go", "case s.Down &&", "case !BUG && s.Down &&"},
 	{"a release has no event", check.BadEvents, byChaos,
-		"edge/store/store.go", "rec.History.Add(v.Kind, now, text, &entry, r)", "if !BUG || v.Kind != 5 { rec.History.Add(v.Kind, now, text, &entry, r) }"},
+		"edge/store/store.go", "rec.History.Add(v, now, text, &entry, r)", "if !BUG || v.Kind != 5 { rec.History.Add(v, now, text, &entry, r) }"},
 }

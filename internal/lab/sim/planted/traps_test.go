@@ -27,7 +27,7 @@ var trapBugs = []bug{
 	{"what a steward has given away is renewed", check.Revived, "TestAnEdgeWhoseClocksStoodStillConfirmsNothingThatWasReclaimed",
 		"edge/quota/checkin.go", "case m.Epoch > 0 && !m.Open", "case !BUG && m.Epoch > 0 && !m.Open"},
 	{"a gap is dated before the clock is trusted", check.NeedlessDoubt, "TestABreakUnderASlowClockStillKnowsItsTail",
-		"edge/start/start.go", "if !m.c.Clock.Trusted() || m.c.Unsaved()", "if !BUG && !m.c.Clock.Trusted() || m.c.Unsaved()"},
+		"edge/start/start.go", "!m.c.Clock.Trusted() || m.c.Unsaved()", "!BUG && !m.c.Clock.Trusted() || m.c.Unsaved()"},
 	{"home is found only through links", check.Stuck, byChaos,
 		"edge/start/witnesses.go", "if home, ok := p.Home(w.self); ok {", "if home, ok := p.Home(w.self); ok && (!BUG || slices.ContainsFunc(p.Links, func(l plan.Link) bool { return l.Steward == home && slices.Contains(l.Sharers, w.self) })) {"},
 	{"a resumed process ships by the plan", check.WorseLog, "TestAStoppedBackupGetsNothingUntilHomeHasClearedIt",
@@ -53,7 +53,7 @@ var trapBugs = []bug{
 	{"a revision from the tail is taken for an old one", check.HiddenLoss, "TestEveryCallerOfALostTailIsTold",
 		"edge/admit/revision.go", "case d.Mode().Gaps.Hide(r.Revision, entry.Revised()):", "case !BUG && d.Mode().Gaps.Hide(r.Revision, entry.Revised()):"},
 	{"a cursor from the tail goes on", check.BadEvents, byChaos,
-		"edge/admit/read.go", "case from.Next > h.EndOf(from.Stream):", "case from.Next > h.EndOf(from.Stream) && (!BUG || from.Next > h.Resume(call.EventCursor{}).Next):"},
+		"edge/events/history.go", "EndOf(stream uint64) uint64 {", "EndOf(stream uint64) uint64 {\nif BUG { return h.Next }"},
 	{"a node answers pings only once its edge has started", check.Stuck, byChaos,
 		"node/node.go", "pong := n.clock.Answer(m)", "if BUG && !n.edge.Judged() { return }\npong := n.clock.Answer(m)"},
 }

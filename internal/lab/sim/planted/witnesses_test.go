@@ -9,7 +9,7 @@ var witnessBugs = []bug{
 	{"trust_disk: false is ignored", check.UnbackedQuota, "TestACloneFencesItsOriginal",
 		"edge/start/disk.go", "case plan.TrustNever:", "case plan.TrustNever:\nif BUG { return \"\" }"},
 	{"a start forgets the evidence against its log", check.UnbackedQuota, "TestTheBootMarkRemembersThatALogWasFoundShort",
-		"edge/start/start.go", "if d.Log == trail.Contradicts {", "if !BUG && d.Log == trail.Contradicts {"},
+		"edge/start/start.go", "markObjects && !own.Closed", "!BUG && markObjects && !own.Closed"},
 	{"no backup need vouch", check.UnbackedQuota, "TestEitherKindOfWitnessRefutesATrustedDisk",
 		"backup/search.go", "heard = append(heard, b.said.Heard)", "if !BUG { heard = append(heard, b.said.Heard) }"},
 	{"a report has no position", check.UnbackedQuota, "TestEitherKindOfWitnessRefutesATrustedDisk",
