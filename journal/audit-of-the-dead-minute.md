@@ -1,6 +1,6 @@
 # Checks that the dead minute had emptied
 
-An edge that has lost its disk refuses new ids for a minute ([why](bug-released-id-revives.md)). The audit's `disks` trial then exited with 3, for 2,109 false rejects and four slow restarts.
+An edge that has lost its disk refuses new ids for a minute ([why](bugs/released-id-revives.md)). The audit's `disks` trial then exited with 3, for 2,109 false rejects and four slow restarts.
 That was the visible half. Its trials ended 15 s after their last lost disk, so no replaced edge admitted anything new, and a fence that held nothing back would have passed.
 
 ## What the audit does now

@@ -20,7 +20,7 @@
 
 What has ended is for the checker to say, and not for a log, so a wrong tombstone excuses nothing. Five planted bugs show that each rule catches what it should, the rarest in about 200 seeds.
 
-It found [one bug](bug-erased-copy-is-vouched-for.md) at once, and [another](bug-twin-cleared-before-the-merge-is-saved.md) in some 20,000 seeds.
+It found [one bug](bugs/erased-copy-is-vouched-for.md) at once, and [another](bugs/twin-cleared-before-the-merge-is-saved.md) in some 20,000 seeds.
 
 ### What it lets pass
 
@@ -46,7 +46,7 @@ It found [one bug](bug-erased-copy-is-vouched-for.md) at once, and [another](bug
 - **A witness must be in the plan that the members go back to.** All five members went back to how `init` made them, and the only edges that remembered had been added since. The members founded the steward again, and led for 60 ms until one was heard.
   To them that is the first founding, and only a wait at every founding would narrow it. The same goes for a snapshot of every node of the old plan, whose lone member knows nothing of one that has joined it since.
 - **A witness must remember more than any member that is left.** Three of four went back, with the only edges that had been served while the fourth was down. The fourth's log was believed, and no surviving node knew better.
-- **While the original of a lone member runs, no disk goes back, and most nodes keep their disks.** The other nodes' [bars](bug-new-node-heeds-the-original.md) are all that silences it.
+- **While the original of a lone member runs, no disk goes back, and most nodes keep their disks.** The other nodes' [bars](bugs/new-node-heeds-the-original.md) are all that silences it.
 
 ## Mistakes of the checker
 

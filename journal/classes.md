@@ -30,7 +30,7 @@ A new ledger entry starts empty, so it would hand the whole limit out again on t
 
 That left one hole. An edge with the old plan could take a further grant of the link and spend it on television. So a statement names the
 steward's newest limit, and an edge that does not know it takes nothing until its plan arrives. Editing the list of classes makes a new limit
-only where the old one [would bind other reservations](bug-new-class-blocks-renewals.md).
+only where the old one [would bind other reservations](bugs/new-class-blocks-renewals.md).
 
 ## The standby
 

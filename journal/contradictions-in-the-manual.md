@@ -17,8 +17,8 @@ Each stands as a known issue beside the old promise.
 | D5 | Reassigning quota | The same, for promise 4. |
 | D6 | Local decisions | The wait after a clean stop or a reboot [has no fix](what-nobody-can-notice.md), and is a known issue. The page on steward machines now names the topology's `wait`. |
 | D7 | 5 ms | The promise stays, and the guarantees say who misses it. Known issue. The README's sample run is left as it was measured. |
-| D8 | Confirmed data | Records that no backup had, and events, are a known issue. Deploy says what a lost disk takes. A power loss [no longer skips events](bug-events-skipped-after-power-loss.md). |
-| D9 | Catching up first | The guarantees add that what cannot be checked is marked `unconfirmed`. A [lost last write](bug-trusted-tail-is-lost.md) is now noticed, and a trusted disk that is put back is a known issue. |
+| D8 | Confirmed data | Records that no backup had, and events, are a known issue. Deploy says what a lost disk takes. A power loss [no longer skips events](bugs/events-skipped-after-power-loss.md). |
+| D9 | Catching up first | The guarantees add that what cannot be checked is marked `unconfirmed`. A [lost last write](bugs/trusted-tail-is-lost.md) is now noticed, and a trusted disk that is put back is a known issue. |
 | D10 | Lowered capacity | The guarantees say that lowering evicts nothing, and that renewals can keep a link above it. The behaviour is unchanged: refusing them would end sessions. |
 | D11 | Replacing a disk | Deploy was right: events outlast a clean stop. The API page says so, and Deploy names exit status 4. |
 | D12 | What a stop costs | Deploy now says that it fences and loses nothing, but that the edge waits for other nodes. |

@@ -43,7 +43,7 @@ The first turns a power loss with one backup away into an outage, and the second
 | Of an id that this incarnation admitted or renewed | An eighth: 420,000 ids for each GiB of memory |
 | A tombstone of a whole log | A thirty-second |
 
-Past that, a lost id that was admitted again and ended over a minute ago can return from a late copy. It reads as unconfirmed, and its bandwidth is still fenced. That was [later fixed](bug-ends-forgotten-in-doubt.md).
+Past that, a lost id that was admitted again and ended over a minute ago can return from a late copy. It reads as unconfirmed, and its bandwidth is still fenced. That was [later fixed](bugs/ends-forgotten-in-doubt.md).
 Endings count in the budget, so an edge that is over about 70% of it can be refused admits late in a doubt. The refusal says so, and `fence end` frees them.
 
 ## Things that were not obvious
@@ -54,4 +54,4 @@ Endings count in the budget, so an edge that is over about 70% of it can be refu
 
 ## Later
 
-The bound above gave wrong answers, and the edge now [refuses instead](bug-ends-forgotten-in-doubt.md) while a copy is to come.
+The bound above gave wrong answers, and the edge now [refuses instead](bugs/ends-forgotten-in-doubt.md) while a copy is to come.

@@ -22,7 +22,7 @@ Of the 136 tests, 57 are gone or renamed. With 17 new ones, 96 are left. The aim
 | 3 | Moves take the room of a path that returns | Gone | Room is no longer set aside by a reckoning of its own. `TestRenewalsComeFirstOnTheLinksThatTheirPathHasMovedTo`. What any two moves can do to each other is row 48. |
 | 4 | A trusted disk goes back unheard | Changed | A copy or a changed machine is now [noticed](binding-a-disk.md), and a witness has 2 s, not 250 ms. A dropped sync [no longer is](one-sync.md). No fix: a revert during a cut looks like a power loss. `…ATrustedDiskThatIsPutBackUnheardForgets`, `…ATrustedDriveThatDropsASyncUnheardForgets` |
 | 5 | A fleet or a majority is put back | Changed | An edge that went back too no longer bears false witness: `TestBackupsBearWitnessHoweverSlowlyTheirEdgeReadsItsCopy`. No fix with no witness: they were off, or they ran. `…MembersThatArePutBackOutOfReachOfEveryWitnessGrantTwice` |
-| 6 | A cluster of one renews old terms | Stays | [Refusing was tried](bug-cluster-of-one-is-put-back.md), and ends such sessions at every power loss. `…AClusterOfOneThatIsPutBackRenewsARateThatWasGivenUp` |
+| 6 | A cluster of one renews old terms | Stays | [Refusing was tried](bugs/cluster-of-one-is-put-back.md), and ends such sessions at every power loss. `…AClusterOfOneThatIsPutBackRenewsARateThatWasGivenUp` |
 | 7 | A put-back is declared in part, or too slowly | Changed | No late backup undoes a release: `TestACopyThatWasGivenUpChangesNothingWhenItsBackupReturns`. An undeclared new disk has no fix, as it looks like a swap. Longer declarations were not tried. `…ANewDiskThatIsNotDeclaredWithItsFleetBelievesAnOldClosedCopy` |
 | 8 | A lapsed `max_ttl` shortens a fence | Stays | Not tried. `…ASilentEdgeThatWasPutBackToALapsedMaxTTLIsFencedTooBriefly` |
 | 9 | A retired edge is put back | Stays | Not tried: ledgers would have to fence edges that no plan lists. `…AnEdgeThatWasPutBackToBeforeItsRetirementIsNotFenced` |
@@ -30,7 +30,7 @@ Of the 136 tests, 57 are gone or renamed. With 17 new ones, 96 are left. The aim
 | 11 | A lone member's original takes an `apply` | Stays | No fix: it sees a cluster whose edges are dark, for which `apply` is the remedy. `…TheOriginalOfALoneMemberTakesAppliesThatUndoTheClones` |
 | 12 | An `apply` goes with a clone | Changed | It outlasts the original's return: `TestAnApplyThatNoEdgeSavedOutlastsTheReturnOfAClonesOriginal`. No fix once the clone is off, as nothing left knows of it. `…AnApplyThatNoEdgeSavedGoesWithAMachineThatIsPoweredOff` |
 | 13 | The tail is lost, and all events | Changed | Events are restored: `TestEventsThatABackupHasOutlastTheDisk`. The tail has no fix while an edge decides alone. Its releases now keep no id dead, which is the price of rows 66 and 67. `…AReleaseThatNoBackupHadIsUndone`, `…AReleaseThatNoBackupHadKeepsNoIDDead` |
-| 14 | A damaged spare condemns its log | Stays | Not tried: [it takes another sync](bug-a-damaged-spare-condemns-its-log.md). `…ASpareThatLosesItsFirstSectorSetsItsWholeLogAside` |
+| 14 | A damaged spare condemns its log | Stays | Not tried: [it takes another sync](bugs/a-damaged-spare-condemns-its-log.md). `…ASpareThatLosesItsFirstSectorSetsItsWholeLogAside` |
 | 15 | A release is undone after 1,000 restarts | Gone | Logs rank by run number, not ancestry. `TestNoNumberOfRebootsMakesAWitnessObject`, `TestBreaksKeepEveryAnswerThatABackupHas` |
 | 16 | A log outgrows its backups' disks | Changed | Each backup [sets room aside](room-for-copies.md): `TestNoLogTakesTheRoomForTwoOfEachCopy`. A disk that is too small for that still stops its copy. Refusing admits then was not tried. `…AdmitsThatNoBackupHasRoomForGoWithTheDisk` |
 | 17 | A log outgrows the tighter backup | Gone | One size bounds the log, whichever backup runs. `TestALogThatOutgrowsItsCopiesRefusesOnlyNewReservations`. A disk below that size is row 16. |
@@ -86,13 +86,13 @@ Of the 136 tests, 57 are gone or renamed. With 17 new ones, 96 are left. The aim
 | 62 | A founder dies | Stays | Not tried. `…ANewStewardOfThreeWaitsForAFounderThatHasJustDied` |
 | 63 | A founder has yet to join | Stays | Not tried. `…AStewardThatAFounderHasYetToJoinSurvivesNoLostDisk` |
 | 64 | A lost session forgets its first `Reserve` | Stays | Not tried. `…ARegainedReservationDoesNotKnowItsFirstReserve` |
-| 65 | A lost session's class or path is removed | Stays | [A fix was undone](bug-regain-names-what-is-removed.md), since it put an emergency call in the last class. `…ARemovedClassIsNotRegained` |
+| 65 | A lost session's class or path is removed | Stays | [A fix was undone](bugs/regain-names-what-is-removed.md), since it put an emergency call in the last class. `…ARemovedClassIsNotRegained` |
 | 66 | A session without revisions waits a minute | Gone | `TestASessionOfTheTailIsAdmittedAgainAtOnce` |
 | 67 | An issued folder waits a minute | Gone | `TestAnEdgeThatFirstStartsFromAnIssuedFolderAdmitsAtOnce` |
 | 68 | A stale folder signs revoked certificates | Changed | [`cert renew` asks the cluster](a-stale-folder-signs.md): `TestAFolderFromBeforeARevocationSignsGoodCertificates`. Not tried for `cert issue`. `…AFolderFromBeforeARevocationSignsRevokedCertificates` |
 | 69 | A stale folder signs with a dropped CA | Changed | As row 68. `TestAFolderFromBeforeAChangeOfCASignsNothing`, `…AFolderFromBeforeAChangeOfCASignsWithTheDroppedOne` |
 | 70 | HAProxy shares a connection | Stays | No fix in the edge: the proxy's own window stalls. `…ASlowWatcherStallsOthersOnAConnectionThatHAProxyShares` |
-| 71 | A client starves some sessions | Stays | [Two orders of renewal were tried](bug-refused-sessions-starve-sound-ones.md), and saved none. `…SessionsWhoseLinkIsBackStarveBetweenDoomedAndSoundOnes` |
+| 71 | A client starves some sessions | Stays | [Two orders of renewal were tried](bugs/refused-sessions-starve-sound-ones.md), and saved none. `…SessionsWhoseLinkIsBackStarveBetweenDoomedAndSoundOnes` |
 | 72 | Lost disks or reboots stop a steward or an edge | Changed | Trusted reboots stop neither: `TestThreeRebootedMembersOfFiveNeedNoFourth`, `TestARebootedEdgeNeedsNoBackup`. No fix for a lost majority, which may have granted more. A pair was not tried. `…OneLostDiskStopsAStewardOfTwo` |
 | 73 | Steward machines wait for every edge | Changed | Not on trusted disks: `TestAnEmptiedAndARebootedMachineDoNotWaitForADeadEdge`, `TestTheOnlyStewardMachineRebootsBesideADeadEdge`. No fix on others: the disk went back and only the dark node knows, or it did not. `…AnUntrustedMemberThatLostPowerWaitsForDarkNodes` |
 | 74 | `status` advises on edges that it has not asked | Gone | `TestStatusAdvisesReconnectingOnlyEdgesThatItHasAsked` |

@@ -6,7 +6,7 @@ The edges can: each has been told of the commits that concern it.
 ## What an edge keeps
 
 For each steward, one `Witness`: the number of the last **promise** that it was made (a check-in, a grant or a renewal), and a Raft entry that was committed by then.
-It goes into the boot mark at once, and into the log with the next frame, so it is as durable as any admit that rests on it. An idle edge [writes a frame for it](bug-idle-witness-is-forgotten.md). Backups' copies carry it.
+It goes into the boot mark at once, and into the log with the next frame, so it is as durable as any admit that rests on it. An idle edge [writes a frame for it](bugs/idle-witness-is-forgotten.md). Backups' copies carry it.
 
 ## Two lines
 
@@ -42,4 +42,4 @@ A fleet that goes back whole, edges included, still needs `put-back`.
 
 If more than 64 edges share the steward and the snapshot is younger than a renewal period, the first line can miss the only witness. The second then acts on its first report, a moment after the election.
 
-A clone of a lone member that is so fresh that nobody has been promised anything since passes the first line rightly. The nodes that it canvasses [bar its original](bug-lone-member-cloned.md).
+A clone of a lone member that is so fresh that nobody has been promised anything since passes the first line rightly. The nodes that it canvasses [bar its original](bugs/lone-member-cloned.md).

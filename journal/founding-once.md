@@ -30,6 +30,6 @@ The order is kept in memory. If most founders restart between taking it and hear
 Before, founders that were dark at the time founded the steward when they came back, and `TestFoundersThatLosePowerBeforeTheirFirstElectionFoundTheSteward` asserted that.
 The service now refuses such a refounding, so those two cases use a steward that `apply` adds, with the same faults and limits. `TestARefoundingWhoseFoundersLosePower` covers both sides of the window.
 
-A steward that `apply` adds is founded without an order, since `apply` must work while nodes are dark. Its founders [bid for their places](bug-added-steward-founded-twice.md) instead.
+A steward that `apply` adds is founded without an order, since `apply` must work while nodes are dark. Its founders [bid for their places](bugs/added-steward-founded-twice.md) instead.
 
 Chaos used to hold back a refounding while most founders ran twice. It no longer does.

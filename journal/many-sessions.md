@@ -15,7 +15,7 @@ failing, the edge was then met by all of them at once, and calls timed out in a 
 **What the design had to get right.**
 
 - Reserving again after `data_loss`, and putting back a lost `Modify`, are steps in the same batches. A lost disk sends every session down those paths at once, so leaving them as single calls would have kept the fault.
-- Only a failure of the whole edge starts the shared backoff. If any refusal did, the sessions on a cut link, which become the most urgent of all, would hold up the healthy ones. They wait a quarter of their remaining time instead, and [pay for the places that they use up](bug-refused-sessions-starve-sound-ones.md).
+- Only a failure of the whole edge starts the shared backoff. If any refusal did, the sessions on a cut link, which become the most urgent of all, would hold up the healthy ones. They wait a quarter of their remaining time instead, and [pay for the places that they use up](bugs/refused-sessions-starve-sound-ones.md).
 - Due times are rounded down to 10 ms. Otherwise a quick edge is sent batches of one.
 
 **Result.** In the same trial, on two cores, none of the 100,000 is lost. `client/renewer_test.go` replays an outage, a slow start, a lost disk and a cut link

@@ -21,7 +21,7 @@ A first reading took the copy's silence for a lost probe. But both others had an
 The first two were judged by reading, and not built. The fault was the simulated operator's, which steps in for a pair with a copied member, but counted two sound members of three here and did nothing.
 It now treats both alike. It refounds rather than attests, since its copies may be old.
 
-For a copy that really is old, `status` named only `attest`, here as for a pair, [until a later fix](bug-status-advises-attesting-an-old-copy.md).
+For a copy that really is old, `status` named only `attest`, here as for a pair, [until a later fix](bugs/status-advises-attesting-an-old-copy.md).
 
 Seed 5005009852 had the same symptom and another cause. The simulated operator's queued command ran on a machine that had been replaced meanwhile, so no new machine could find that plan.
 

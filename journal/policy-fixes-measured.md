@@ -1,7 +1,7 @@
 # What the fixes to the policy cost
 
-These are the six scenarios with `--edges 400 --seed 11`, one run each, on cadb773 and after the fixes for [retries](bug-retries-deadlock.md), [estimates](bug-spoiled-estimates.md),
-[renewals](bug-no-room-to-renew.md) and [returns](bug-cut-off-edge-returns-slack.md). Nothing was tuned for them.
+These are the six scenarios with `--edges 400 --seed 11`, one run each, on cadb773 and after the fixes for [retries](bugs/retries-deadlock.md), [estimates](bugs/spoiled-estimates.md),
+[renewals](bugs/no-room-to-renew.md) and [returns](bugs/cut-off-edge-returns-slack.md). Nothing was tuned for them.
 
 | Scenario | False rejects a million | Of those, on links that are not thin, in all | After one retry, in all | Rebalancing messages a request | All messages a request |
 | --- | --- | --- | --- | --- | --- |

@@ -77,7 +77,7 @@ It exists to show a tail that reads back as zeros on a trusted disk. `experiment
 
 The p99s (0.6-3.2 ms) were the machine's noise in every row. The synced copy makes every answer 60-70% slower, and cannot overlap the log's sync, because a copy that is ahead
 of the log would turn ordinary power cuts into doubt. It would also break "one sync", and with it the target of twice a bare sync. The hole that is left is a trusted disk that goes back while nobody can hear, which the guarantees state anyway.
-We later took the synced copy after all: see [bug-trusted-tail-is-lost.md](bug-trusted-tail-is-lost.md). An untrusted disk writes no second copy, as it is in doubt after a reboot in any case.
+We later took the synced copy after all: see [bugs/trusted-tail-is-lost.md](bugs/trusted-tail-is-lost.md). An untrusted disk writes no second copy, as it is in doubt after a reboot in any case.
 
 ## Who wins between two live copies
 

@@ -79,7 +79,7 @@ Two other seeds failed. Neither is excused or fixed, and both causes are from re
 | Seed | How it showed | Likely cause |
 | --- | --- | --- |
 | 33000570 | `unbacked-quota`. A restarted edge freed a reservation 8.5 ms before its true expiry. | Its time was 68 ms ahead, and that of the first peer to answer 108 ms, although both wall clocks were sound. `Clock.Lead` takes one of the two to be accurate. |
-| 34026783 | `stuck`. A draining edge ceased to be ready just after a restart of every node. | A lone member renews no horizon for it, so the new leader reclaimed its quota, and it had to check in again. That is [fixed since](bug-drained-edge-is-not-ready.md). |
+| 34026783 | `stuck`. A draining edge ceased to be ready just after a restart of every node. | A lone member renews no horizon for it, so the new leader reclaimed its quota, and it had to check in again. That is [fixed since](bugs/drained-edge-is-not-ready.md). |
 
 ## The last reading
 

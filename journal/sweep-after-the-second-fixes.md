@@ -4,7 +4,7 @@ Chaos ran 27,729 fresh seeds on 9ebe14e, from 72000000, and four failed. A seed 
 
 | Seed | Violation | What it was |
 | --- | --- | --- |
-| 72016800, 72020003 | `copy-erased` | A real bug, now fixed: [old word of a forfeit](bug-old-word-of-a-forfeit.md). Both pass with the fix. |
+| 72016800, 72020003 | `copy-erased` | A real bug, now fixed: [old word of a forfeit](bugs/old-word-of-a-forfeit.md). Both pass with the fix. |
 | 72000639 | `revived` | A trusted disk was wiped, and then put back to an image that ended exactly where its backup's copy and its steward's mark did. That is the known issue of a trusted disk that is put back unheard. Chaos means to stay clear of it, and took the backup for a witness. The image had been taken between a frame's sync and that of the log's tip, so it held one frame more than its node counted as saved. Our first guess, that the run in between had thrown the count off, was wrong. |
 | 72021058 | `bad-merge` | The checker wanted an id restored that a later incarnation had released, with the answer `ok`. The edge was right. An operator had ended that incarnation's fence, which clears the checker's record of the release. |
 

@@ -1,7 +1,7 @@
 # What fresh seeds found once the fixes were together
 
 The suite's fixed seeds passed on commits that had three bugs, each made by a fix of the same round:
-[a refounding by an outline](bug-refounded-by-an-outline.md), [a copy that waits for an order](bug-copy-waits-for-an-order.md) and [ignored receipts](bug-receipts-ignored-after-an-offer.md).
+[a refounding by an outline](bugs/refounded-by-an-outline.md), [a copy that waits for an order](bugs/copy-waits-for-an-order.md) and [ignored receipts](bugs/receipts-ignored-after-an-offer.md).
 The first is unsafe, and only the build with tiny limits reaches it: 9,000 seeds with the shipped limits did not. So sweep both builds:
 
 ```sh
@@ -17,4 +17,4 @@ Retrying callers were then timed while the fence stood. It now counts such a fen
 ## The tiny build missed two deadlines
 
 About one tiny seed in 2,000 ended in `no-backup` or `stuck` although it made steady progress, and passed with six times the wait. We first blamed the tiny limits, and left it.
-The waits are unchanged: a longer one would be less strict for the shipped build. [The system was slow](bug-slow-syncs-set-the-pace.md), and that is fixed.
+The waits are unchanged: a longer one would be less strict for the shipped build. [The system was slow](bugs/slow-syncs-set-the-pace.md), and that is fixed.

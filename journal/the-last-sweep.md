@@ -12,7 +12,7 @@ Each sweep ran `headroom sim --chaos` on seeds that had never been run. Replay o
 
 Seeds 46003671, 46005643, 46008345, 46008668, 46021208, 46024193, 46024538, 46025809 and 46025838 failed as `altered`.
 In each, a regain named the class `call` or `emergency` at an edge that had yet to hear of it, and was admitted without it. That was a regression from f3eba6ca.
-[That part is undone](bug-regain-names-what-is-removed.md), the same nine requests are now refused, and all nine seeds pass.
+[That part is undone](bugs/regain-names-what-is-removed.md), the same nine requests are now refused, and all nine seeds pass.
 
 ## One was a wrong check
 
@@ -22,7 +22,7 @@ Seed 46001016 failed as `ended-early`.
 2. The old image passed for a power loss, so a late repeat of the Reserve was admitted as a new reservation.
 3. A Modify named a revision of the lost reservation, and got `data_loss`. The checker took that for the end of the new one.
 
-The answer is true, and [is meant](bug-a-modified-former-holder-hid-a-loss.md): the edge never saw the named reservation end. A listing 0.9 s later shows the new one unchanged.
+The answer is true, and [is meant](bugs/a-modified-former-holder-hid-a-loss.md): the edge never saw the named reservation end. A listing 0.9 s later shows the new one unchanged.
 The seed has no regain of that id, and fails in the same way without fd306da3, which changed a regain's revision.
 
 The checker already read `not_found` as being about the reservation that a request names. It now reads `data_loss` so too, but only for a Modify or Extend that names a reservation which another incarnation is known to have admitted (`namesLostHolder`).
@@ -41,4 +41,4 @@ A model that wrote neither change read both.
 ## A later sweep
 
 After further fixes, 60,000 more seeds were run: 20,000 from 51000000 at 6179505b, and 40,000 from 52000000 at 022a58b4. Two failed, and both fail at f1c698f0 too.
-Each has a cloned lone steward machine, and each is open: [an `apply` that goes with the clone](bug-apply-goes-with-a-superseded-clone.md), and [an epoch that the steward has lost](bug-an-edge-keeps-an-epoch-that-its-steward-lost.md).
+Each has a cloned lone steward machine, and each is open: [an `apply` that goes with the clone](bugs/apply-goes-with-a-superseded-clone.md), and [an epoch that the steward has lost](bugs/an-edge-keeps-an-epoch-that-its-steward-lost.md).

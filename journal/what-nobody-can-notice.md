@@ -4,7 +4,7 @@ Each of these is two histories that are the same to every node that can be heard
 
 | Case | The harmless history | The harmful one | The only safe course, and why we do not take it |
 | --- | --- | --- | --- |
-| A cluster of one is put back to a clean stop, or on a trusted disk | It was off or idle since the snapshot. | It admitted more, and was put back. | Put every start in doubt. A start that is in doubt anyway [admits nothing new](bug-cluster-of-one-is-put-back.md). |
+| A cluster of one is put back to a clean stop, or on a trusted disk | It was off or idle since the snapshot. | It admitted more, and was put back. | Put every start in doubt. A start that is in doubt anyway [admits nothing new](bugs/cluster-of-one-is-put-back.md). |
 | Members are put back out of reach of every witness | See [forgetful-stewards.md](forgetful-stewards.md). | | Freeze each dark edge's links after a blackout. |
 | A trusted disk is put back unheard | It was cut off and idle, and lost power. | It admitted while cut off, and was put back. | Doubt it. That is `trust_disk: false`. |
 | An edge is restarted cleanly while cut off | Nothing happened in between. | In between its closed folder was copied and started elsewhere, or a backup's closed log was, and took the quota over unfenced. Or its offer of slack arrived, and only the answer was lost. | Wait, which is what it does. |
