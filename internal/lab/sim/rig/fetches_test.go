@@ -325,6 +325,7 @@ func TestWhatReachesABackupDuringAFetchIsPartOfTheTail(t *testing.T) {
 				}
 				s.Replace(edge)
 				s.Start(edge)
+				s.Run(time.Second) // The backups sync what they had.
 				keeper := s.Plan().Nodes[edge].Backups[0]
 				sealed := s.BackedUp(edge, keeper)
 				for _, held := range []*[]func(){&shipments, &chunks} {

@@ -52,7 +52,7 @@ func TestKnownIssueAReserveThatIsOverAMinuteLateRevivesItsID(t *testing.T) {
 
 // An edge does not know what has been read, and refuses no request for the sake of an event.
 func TestKnownIssueEventsThatNobodyHasReadMakeWayForNewOnes(t *testing.T) {
-	scriptWithFewEvents(t, func(s *stage) {
+	scriptOn(t, fewEdges(1), 1, func(s *stage) {
 		s.Check.FewEvents = true
 		cursor := s.ask(holder, call.Request{Op: call.List}).Page.After
 		for range 1000 {
@@ -60,8 +60,9 @@ func TestKnownIssueEventsThatNobodyHasReadMakeWayForNewOnes(t *testing.T) {
 			s.Await(time.Second, tick, func() bool { return s.ask(holder, r).Outcome == call.OK })
 			s.ask(holder, call.Request{Op: call.Release, ID: r.ID})
 		}
-		s.knownIssue(s.ask(holder, call.Request{Op: call.ListEvents, After: cursor}).Outcome == call.OutOfRange, "the oldest events are gone")
-	})
+		s.Run(2*time.Hour + quarterHour)
+		s.knownIssue(s.ask(holder, call.Request{Op: call.ListEvents, After: cursor}).Outcome == call.OutOfRange, "the oldest events are gone after two hours")
+	}, func(s *stage) { s.Memory = 2 << 20 })
 }
 
 // The disk is the same as if the edge had been idle while it was cut off, and had then lost power.

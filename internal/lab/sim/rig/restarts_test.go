@@ -85,13 +85,20 @@ func TestADestroyedMachinesReservationsRenewAndOneCommandEndsTheDoubt(t *testing
 }
 
 func TestSixOfEightEdgesAdmitWithinASecondOfABlackout(t *testing.T) {
+	for phase := range 4 { // A leader announces itself to silent edges every 2 s.
+		dark := time.Minute + time.Duration(phase)*time.Second/2
+		t.Run(dark.String(), func(t *testing.T) { returnFromABlackout(t, dark) })
+	}
+}
+
+func returnFromABlackout(t *testing.T, dark time.Duration) {
 	evening(t, plan.TrustAlways, func(s *stage) {
 		region, members := s.region("north"), s.Plan().Stewards[s.Plan().Links[north].Steward].Founders
 		for _, id := range region {
 			s.viewers(id, 5)
 			s.Machines[id].Crash(powerLoss)
 		}
-		s.Run(time.Minute)
+		s.Run(dark)
 		slices.SortStableFunc(region, func(a, b unit.NodeID) int { return slices.Index(members, b) - slices.Index(members, a) })
 		back, began := region[2:], s.Now() // The steward's members sort first, and stay dark.
 		s.startAll(back...)
