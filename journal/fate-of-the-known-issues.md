@@ -54,7 +54,7 @@ Of the 136 tests, 57 are gone or renamed. With 17 new ones, 96 are left. The aim
 | 35 | A draining backup undoes a `fence end` | Gone | `TestEndingAFenceDropsNothingAndMakesNoEvent` |
 | 36 | A tight backup costs events | Gone | No backup's room limits the log. As row 17. |
 | 37 | Added space is not noticed | Gone | As row 17. |
-| 38 | A cursor gives `out_of_range` | Changed | Only a slow reader's does: `TestACursorOutlastsTheRestartOfAnEdgeThatNeverHadPaths`. Refusing calls for a reader's sake was not tried. `…EventsThatNobodyHasReadMakeWayForNewOnes` |
+| 38 | A cursor gives `out_of_range` | Changed | Only for a reader that is [hours behind](events-on-disk.md), not minutes, and no longer at a restart: `TestACursorOutlastsTheRestartOfAnEdgeThatNeverHadPaths`. Refusing calls for a reader's sake was not tried. `…EventsThatNobodyHasReadMakeWayForNewOnes` |
 | 39 | A release reads as dropped | Gone | A restore makes up no event. `TestARestoreKeepsTheEventsAndReusesNoSequence` |
 | 40 | A refounding loses a change | Stays | No fix: nothing that is left has it. `…AChangeThatOnlyLostDisksHadIsGoneAfterARefounding` |
 | 41 | A delayed request undoes a later one | Stays | No fix: it was held up, or has just been sent. `…AModifyWithNoRevisionUndoesALaterOne` |
@@ -118,7 +118,7 @@ Of the 136 tests, 57 are gone or renamed. With 17 new ones, 96 are left. The aim
 
 ## Old bugs that came back
 
-Of some 400 stories, 110 failed on the new code. Most relied on a start that went on without a backup. Six showed faults that the first sweeps of chaos had not:
+Of some 400 stories, 110 failed on the new code. Most relied on a start that went on without a backup. Seven showed real faults, the last of them after a later change. All are fixed.
 
 | Story | Fault |
 | --- | --- |
@@ -128,5 +128,8 @@ Of some 400 stories, 110 failed on the new code. Most relied on a start that wen
 | `TestAColdStartWaitsForNoTimer` | A start took 180 ms, not 55, because it asked a peer for its number when the leader had just spoken. |
 | `TestSessionsRenewAfterATrustedDiskIsLost` | An edge that drained to 44% kept 84% of its uplink, and all of that was fenced. The release passed only because its first report came later. |
 | `TestAnUnreadableCopyIsKeptBesideABackupThatHasJustDied` | A backup that had just died counted as having a copy. |
+| `TestSixOfEightEdgesAdmitWithinASecondOfABlackout` | Edges that started together had only each other to ask for their home's new leader, and waited for its announcement. 8 of 120 runs took over a second, and none once the first to return hurried that. |
+
+Eight of the replacements were tried on planted faults: a break that waits for nobody, a backup that erases its whole copy first, and a `Reserve` that takes any revision for the tail's. Each failed, as it should.
 
 Three limits were raised. A start now takes a number and seals its backups, which is about 20 ms at a round trip of 5 ms. So 60 ms became 90 in two stories, and 45 became 65 in one. All stay below the 100 ms timer that they guard against.

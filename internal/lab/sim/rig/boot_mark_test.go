@@ -162,7 +162,7 @@ func (s *stage) servingOnDamagedPlans() unit.NodeID {
 	s.Machines[edge].Disk.Corrupt(planlog.ID)
 	s.Start(edge)
 	s.Run(5 * time.Second)
-	s.keepRestored(edge)
+	s.endEveryFence(edge)
 	s.expectNoFence()
 	s.viewers(edge, 1)
 	return edge

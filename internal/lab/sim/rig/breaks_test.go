@@ -221,7 +221,7 @@ func TestABreakWaitsForFormerBackups(t *testing.T) {
 				s.Net.Blocked = nil
 				s.within(backupLimit, "it is ready", s.ready(edge))
 				s.expectHeld(edge, ids)
-				s.keepRestored(edge)
+				s.endEveryFence(edge)
 				if s.expectNoFence(); hasCopy {
 					s.expectOrdinary(edge, ids)
 				}
@@ -277,7 +277,7 @@ func TestAnOldDiskThatReturnsUndoesNothingThatItsReplacementDid(t *testing.T) {
 						unheard = e.viewers(e.id, 1)[0]
 					})
 					if attested {
-						e.keepRestored(e.id)
+						e.endEveryFence(e.id)
 						e.expectNoFence()
 					}
 					e.obtain(2*time.Second, "a raise", e.id, call.Request{Op: call.Modify, ID: raised, Rate: after})

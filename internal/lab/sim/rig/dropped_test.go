@@ -178,11 +178,6 @@ func TestKnownIssueAForfeitThatNoSurvivorKnowsOfIsLostAtARefounding(t *testing.T
 	})
 }
 
-// inSmallVillage gives each edge room for about a thousand ended ids.
-func inSmallVillage(t *testing.T, story func(e *estranged)) {
-	scriptOn(t, village, 1, func(s *stage) { story(s.estrange()) }, func(s *stage) { s.Memory = 1 << 20 })
-}
-
 func (e *estranged) churn(ids int) {
 	for range ids {
 		r := e.request("out", 1, time.Hour)
@@ -202,13 +197,4 @@ func TestRestoredTombstonesTakeMemoryOnlyForTheirMinute(t *testing.T) {
 		e.Run(pastDead)
 		e.churn(700)
 	})
-}
-
-// knownIssue marks a test that is expected to fail, and fails it once the issue is gone.
-func (s *stage) knownIssue(shows bool, what string) {
-	s.t.Helper()
-	if !shows {
-		s.failf(check.Revived, "this is no longer a known issue: %s", what)
-	}
-	s.t.Logf("expected to fail: %s", what)
 }

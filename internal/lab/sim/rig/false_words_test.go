@@ -16,8 +16,6 @@ import (
 
 // In these stories an operator says what is not so, and no node that can be heard knows better. All are expected to fail.
 
-func withOneMachine() *topology.Topology { return oneLinkWith(1) }
-
 func TestKnownIssueAReplacedMachineThatReportsFirstLiftsARefoundingsFence(t *testing.T) {
 	knownBreach(t, withOneMachine, check.EarlyReclaim, func(s *stage, runsOn bool) {
 		const taker, twice unit.NodeID = 0, 1

@@ -51,7 +51,7 @@ func TestKeptReservationsOutlastALoweredMaxTTL(t *testing.T) {
 		s.Start(edge)
 		s.within(5*time.Second, "it is ready", s.ready(edge))
 		s.Run(time.Second)
-		s.keepRestored(edge)
+		s.endEveryFence(edge)
 		s.within(5*time.Second, "the order is carried out", func() bool { return s.Books(core).Fenced == 0 && !s.Check.Edge(edge).EndingFences })
 		s.expectOrdinary(edge, []string{long.ID})
 		s.Isolate([]unit.NodeID{edge})
@@ -111,7 +111,7 @@ func TestANewLimitCountsWhatIsBeingKept(t *testing.T) {
 			report, ok := m.(*wire.Report)
 			return ok && from == edge && report.Group.Steward != id
 		}
-		s.keepRestored(edge)
+		s.endEveryFence(edge)
 		s.within(time.Second, "the core's fence ends", func() bool { return s.Books(core).Fenced == 0 })
 		s.changeAnyway(withTV(60 * plan.Percent))
 		s.expectRefused(other, func() call.Request { return s.request("out", 2*unit.Gbps, time.Hour) })
@@ -136,7 +136,7 @@ func TestWhatIsKeptShrinksOnlyByReleasesThatAreSynced(t *testing.T) {
 					report, ok := m.(*wire.Report)
 					return ok && from == edge && (report.Group.Steward != id || !credited)
 				}
-				s.keepRestored(edge)
+				s.endEveryFence(edge)
 				s.Run(500 * time.Millisecond)
 				m.Disk.SetHealth(world.Stalled)
 				s.AskOn(m, call.Request{Op: call.Release, ID: kept.ID}, func(*call.Answer) {})
@@ -469,7 +469,7 @@ func TestEndingAFenceRevivesNoExpiredReservation(t *testing.T) {
 		s.wipe(edge)
 		s.Start(edge)
 		s.Run(2 * time.Second) // it is restored, and expires
-		s.keepRestored(edge)
+		s.endEveryFence(edge)
 		s.expectOutcome(edge, brief, call.MaybeLost)
 		s.within(time.Second, "the doubt ends", s.inStage(edge, view.Serving))
 		s.expectOutcome(edge, brief, call.Ended)
@@ -514,7 +514,7 @@ func TestRestoredReservationsThatExceedTheFenceAreNotConfirmed(t *testing.T) {
 		s.Net.Blocked = nil
 		s.Start(edge)
 		s.within(time.Second, "it is ready", s.ready(edge))
-		s.keepRestored(edge)
+		s.endEveryFence(edge)
 		s.expectNoFence()
 		s.Run(time.Second)
 		for _, again := range []call.Request{r, {Op: call.Extend, ID: r.ID, TTL: r.TTL}, {Op: call.Modify, ID: r.ID, Rate: most - 1}} {
@@ -534,7 +534,7 @@ func TestARefoundingsFenceEndsOnceTheRestoredReservationsFitTheLink(t *testing.T
 		e.refoundAll(e.id)
 		e.restart()
 		e.settle()
-		e.keepRestored(e.id)
+		e.endEveryFence(e.id)
 		e.settle()
 		renewal := call.Request{Op: call.Extend, ID: ids[0], TTL: eveningTTL}
 		e.expectOutcome(e.id, renewal, call.Rejected)

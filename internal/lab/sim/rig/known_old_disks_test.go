@@ -100,7 +100,7 @@ func TestKnownIssueAFleetThatIsPutBackForgetsALinkDown(t *testing.T) {
 		s.Run(2 * time.Second)
 		s.refoundAll()
 		for _, id := range all {
-			s.keepRestored(id)
+			s.endEveryFence(id)
 		}
 		s.Run(call.DeadTime)
 		r := s.request("out", unit.Mbps, time.Second)

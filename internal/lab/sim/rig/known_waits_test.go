@@ -215,7 +215,7 @@ func TestKnownIssueSessionsLapseAfterABreakOnALinkOverHalfFull(t *testing.T) {
 		open := s.openSessions(55)
 		open.losePower()
 		open.expectLapses()
-		s.keepRestored(open.edge)
+		s.endEveryFence(open.edge)
 		open.renewAll()
 	})
 }

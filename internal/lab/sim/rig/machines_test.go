@@ -8,23 +8,13 @@ import (
 	"time"
 
 	"headroom/internal/config/placement"
-	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
-// withMachines is the scripts' network with the steward machines of these numbers, each in a region of its own.
-func withMachines(numbers ...int) func() *topology.Topology {
-	return func() *topology.Topology {
-		t := network()
-		for _, n := range numbers {
-			t.Stewards = append(t.Stewards, topology.Edge{ID: fmt.Sprint("steward-", n), Region: fmt.Sprint("site-", n)})
-		}
-		return t
-	}
-}
+// In these stories stewards move between edges and steward machines.
 
 // unseated names a steward whose members or leader are not where the plan wants them, or is empty.
 func (s *stage) unseated() string {
@@ -129,5 +119,40 @@ func TestAnEdgeSendsOneMessageToAMachineForAllItsStewards(t *testing.T) {
 		if p := s.Plan(); p.Links[core].Steward == p.Links[north].Steward || len(sent) == 0 {
 			s.fatalf("the edge sent no bundle to the stewards %+v", p.Stewards)
 		}
+	})
+}
+
+func TestEdgesReplaceMembersUntilTheStewardMachinesStart(t *testing.T) {
+	for _, machines := range [][]int{{1}, {1, 2, 3, 4, 5}} {
+		t.Run(fmt.Sprint(len(machines)), func(t *testing.T) { replaceStandIns(t, machines) })
+	}
+}
+
+func replaceStandIns(t *testing.T, machines []int) {
+	scriptOn(t, network, 2, func(s *stage) {
+		listed := withMachines(machines...)()
+		listed.TrustDisk = plan.TrustAlways
+		next, _, err := placement.Change(s.Plan(), listed, s.Time())
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		s.propose(next)
+		s.within(5*time.Second, "the plan is taken", func() bool { return s.Plan().Version == next.Version })
+		unstarted := s.Grow()
+		var dead []unit.NodeID
+		for range 3 {
+			leader, _, _ := s.Leader(plan.Arbiter)
+			dead = append(dead, leader)
+			s.Machines[leader].Kill()
+			s.within(time.Minute, "an edge has taken the empty place", func() bool {
+				_, v, led := s.Leader(plan.Arbiter)
+				return led && len(v.Voters) == plan.Members && !slices.Contains(v.Voters, leader)
+			})
+		}
+		s.startAll(dead...)
+		for _, m := range unstarted {
+			s.Start(m.ID)
+		}
+		s.within(time.Minute, "the machines have their seats", func() bool { return s.unseated() == "" })
 	})
 }

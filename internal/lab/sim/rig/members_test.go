@@ -33,30 +33,12 @@ func oneRegion(edges int) func() *topology.Topology {
 	}
 }
 
-// members lists the voters of a steward, with its leader first.
-func (s *stage) members(id unit.StewardID) []unit.NodeID {
-	s.t.Helper()
-	leader, v, led := s.Leader(id)
-	if !led {
-		s.fatalf("s%d has no leader", id)
-	}
-	return append([]unit.NodeID{leader}, slices.DeleteFunc(v.Voters, func(id unit.NodeID) bool { return id == leader })...)
-}
-
 // withholdEntries keeps the Raft entries from some members, which still hear heartbeats.
 func (s *stage) withholdEntries(from ...unit.NodeID) {
 	s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
 		raft, ok := m.(*wire.Raft)
 		return ok && raft.Route.Steward == regional && len(raft.Entries) > 0 && slices.Contains(from, to)
 	}
-}
-
-// putBack reverts a machine's disk across a reboot.
-func (s *stage) putBack(id unit.NodeID, image *world.Image) {
-	s.Machines[id].PowerOff()
-	s.Machines[id].Disk.RollBack(image)
-	s.Check.Excuse(id)
-	s.Start(id)
 }
 
 // cloneBehindACut starts a copy of a machine's disk on another, while the original goes on alone.
@@ -275,6 +257,126 @@ func TestTwoEdgesPutBackWithinOneBootDoNotVouchForEachOther(t *testing.T) {
 		}
 		if slices.Contains(slices.Concat(s.Node(0).Hosted(), s.Node(1).Hosted()), regional) {
 			s.fatalf("a replica is left")
+		}
+	})
+}
+
+// The power fails just as the folder stops counting as a copy.
+func TestAMovedReplicaIsStillSetAsideAfterAPowerCutAtItsFirstStart(t *testing.T) {
+	script(t, func(s *stage) {
+		member := s.leaderOf(core)
+		s.stop(member)
+		m := s.Move(member)
+		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool { return to == member && m.Class() == wire.ClassRaft }
+		s.Start(member)
+		hosted := s.Node(member).Hosted()
+		if len(hosted) == 0 || !s.Await(3*time.Second, 10*time.Microsecond, func() bool { return m.Disk.Binding().Origin == disk.Own }) {
+			s.fatalf("n%d hosts %v, and must bind its disk", member, hosted)
+		}
+		m.Crash(func(disk.LogID, int) int { return 0 })
+
+		s.Start(member)
+		s.Run(time.Second)
+		for _, id := range hosted {
+			// Only a replica that is set aside waits for its own node.
+			if v, kept := s.Node(member).Steward(id, false); kept && !slices.Contains(v.WaitsFor, member) {
+				s.failf(check.LedgersDiffer, "n%d has forgotten that its replica of s%d came in a copy", member, id)
+			}
+		}
+		s.Net.Blocked = nil
+		s.conclude()
+	})
+}
+
+// A machine that has been replaced also gets the leader's messages, and says that it has no such replica.
+func TestAMemberIsNotRemovedOnTheWordOfAMachineThatNeverHeldIt(t *testing.T) {
+	forgetful(t, 3, func(s *stage) {
+		leader, before, _ := s.Leader(plan.Arbiter)
+		member := slices.DeleteFunc(slices.Clone(before.Voters), func(id unit.NodeID) bool { return id == leader })[0]
+		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
+			if raft, ok := m.(*wire.Raft); ok && to == member {
+				route := raft.Route
+				route.From, route.To = route.To, route.From
+				s.After(0, func() {
+					s.Machines[leader].Do(func() { s.Node(leader).Receive(member, &wire.RaftGone{Route: route}) })
+				})
+			}
+			return false
+		}
+		s.Run(5 * time.Second)
+		if _, after, _ := s.Leader(plan.Arbiter); after.Roster != before.Roster {
+			s.failf(check.Stuck, "a member that answers was removed: the members were last changed by entry %d", after.Roster)
+		}
+	})
+}
+
+// A second guard prevents the harm of breaking each of these rules, so the checker would not see that. The next stories test the rules themselves.
+
+// The follower's replica is reported gone, and then comes back in time to acknowledge a removal.
+func TestAPairNeverHasOneVoter(t *testing.T) {
+	scriptOn(t, oneRegion(2), 3, func(s *stage) {
+		leader, follower := s.members(regional)[0], s.members(regional)[1]
+		m := s.Machines[follower]
+		m.PowerOff()
+		image := m.Disk.Image()
+		m.Disk.Corrupt(disk.LogID{Kind: disk.Replica, N: uint32(regional)})
+		s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return is[*wire.RaftInvite](m) }
+		s.Start(follower)
+		s.Run(700 * time.Millisecond)
+		s.putBack(follower, image)
+		alone := func() bool {
+			v, _ := s.Node(leader).Steward(regional, false)
+			return len(v.Voters) == 1
+		}
+		if s.Await(5*time.Second, tick, alone) {
+			s.failf(check.LedgersDiffer, "the leader is the only voter, and so would its clone be")
+		}
+	})
+}
+
+// The reservation expires after the refounding, so only the edge's own clock can tell that it has.
+func TestAnEdgeWithoutTheTimeWaitsToClaimWhatMayHaveExpired(t *testing.T) {
+	script(t, func(s *stage) {
+		frozen := s.bystander()
+		s.obtain(time.Second, "an admit", frozen, s.request("out", most, 3*time.Second))
+		s.Machines[frozen].Suspend()
+		s.refound(s.Plan().Links[core].Steward, frozen)
+		s.Run(3 * time.Second)
+
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			if c, ok := m.(*wire.CheckIn); ok && from == frozen && c.Group.Generation > 0 {
+				s.Check.Fail(check.EarlyReclaim, "it claims %+v", c.Claims)
+			}
+			return to == frozen && is[*wire.Pong](m)
+		}
+		s.Machines[frozen].Resume()
+		s.Run(2 * time.Second)
+		s.Net.Blocked = nil
+		s.within(2*time.Second, "it checks in", s.ready(frozen))
+	})
+}
+
+func TestARetiredEdgeDoesNotTakeItselfForAClusterOfOne(t *testing.T) {
+	script(t, func(s *stage) {
+		edge := s.bystander()
+		s.Machines[edge].Suspend()
+		draining, err := placement.Survey{}.Drain(s.Plan(), edge, s.Time())
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		s.propose(draining)
+		s.Run(maxTTL + lease + 2*time.Second)
+		retired, err := placement.Retire(s.Plan(), edge)
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		s.propose(retired)
+		s.Run(time.Second)
+		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool { return to == edge && is[*wire.Pong](m) }
+		s.Machines[edge].Resume()
+		s.within(time.Second, "it learns that it is retired", func() bool { return s.Node(edge).Plan().Version == retired.Version })
+		if s.Run(time.Second); s.Check.Edge(edge).Clock.Trusted {
+			s.failf(check.Revived, "it trusts a time that no peer has confirmed since it was frozen")
 		}
 	})
 }

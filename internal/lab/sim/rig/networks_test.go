@@ -104,3 +104,34 @@ func withTrust(trust plan.Trust, net func() *topology.Topology) func() *topology
 		return t
 	}
 }
+
+const holder, rival unit.NodeID = 0, 1
+
+// oneLinkWith is a network of three edges and some steward machines.
+func oneLinkWith(machines int) *topology.Topology {
+	net := &topology.Topology{MaxTTL: eveningTTL, Lease: 10 * time.Minute, Links: []topology.Link{{ID: "core", Capacity: capacity}}}
+	for i := range 3 {
+		net.Edges = append(net.Edges, topology.Edge{ID: fmt.Sprint("edge-", i), Paths: []topology.Path{{Name: "out", Links: []unit.LinkID{core}}}})
+	}
+	for i := range machines {
+		net.Stewards = append(net.Stewards, topology.Edge{ID: fmt.Sprint("machine-", i)})
+	}
+	return net
+}
+
+func withOneMachine() *topology.Topology { return oneLinkWith(1) }
+
+// withMachines is the scripts' network with the steward machines of these numbers, each in a region of its own.
+func withMachines(numbers ...int) func() *topology.Topology {
+	return func() *topology.Topology {
+		t := network()
+		for _, n := range numbers {
+			t.Stewards = append(t.Stewards, topology.Edge{ID: fmt.Sprint("steward-", n), Region: fmt.Sprint("site-", n)})
+		}
+		return t
+	}
+}
+
+func addEdge(net *topology.Topology) {
+	net.Edges = append(net.Edges, topology.Edge{ID: "added", Paths: net.Edges[holder].Paths})
+}

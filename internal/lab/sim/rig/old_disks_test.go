@@ -204,7 +204,7 @@ func TestAFleetThatIsDeclaredPutBackIsFencedUntilAnOperatorEndsTheDoubt(t *testi
 			s.expectRefused(1, func() call.Request { return onCore(s, most) })
 		}
 		for _, id := range s.Others() {
-			s.keepRestored(id)
+			s.endEveryFence(id)
 		}
 		s.expectNoFence()
 		s.obtain(2*time.Second, "an admit", 1, onCore(s, most))

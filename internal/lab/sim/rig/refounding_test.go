@@ -9,57 +9,17 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
 )
 
-// A refounded steward knows only what the edges tell it. In these stories one of them would tell it too little.
-
-// refound gives a steward a new generation, whose founders are none of the edges that are away.
-func (s *stage) refound(id unit.StewardID, away ...unit.NodeID) {
-	s.t.Helper()
-	next, err := placement.Refound(s.Plan(), id, away, s.Time())
-	if err != nil {
-		s.fatalf("%v", err)
-	}
-	s.propose(next)
-	s.within(5*time.Second, "the steward is refounded", func() bool { return s.Check.Ledger(id).Generation >= next.Stewards[id].Generation })
-	s.Run(time.Second)
-}
-
-func (s *stage) refoundAll(away ...unit.NodeID) {
-	s.t.Helper()
-	for id := range unit.StewardID(len(s.Plan().Stewards)) {
-		s.refound(id, away...)
-	}
-}
-
-// is reports whether a message has a type.
-func is[M wire.Message](m wire.Message) bool {
-	_, ok := m.(M)
-	return ok
-}
-
-// ships reports whether a message gives a backup any of a log.
-func ships(m wire.Message) bool {
-	ship, ok := m.(*wire.Ship)
-	return ok && len(ship.Parts) > 0
-}
-
-// outsider is an edge that is no steward's member.
-func (s *stage) outsider() unit.NodeID {
-	s.t.Helper()
-	for _, id := range slices.Backward(s.Others()) {
-		if len(s.Node(id).Hosted()) == 0 {
-			return id
-		}
-	}
-	s.fatalf("every edge holds a replica")
-	return 0
-}
+// A refounded steward knows only what the edges and its founders tell it. In these stories they would tell it too little.
 
 // dropCopies has an edge's backups lose its log.
 func (s *stage) dropCopies(edge unit.NodeID) {
@@ -163,12 +123,12 @@ func TestReservationsThatAreBeingKeptOutliveARefounding(t *testing.T) {
 			report, ok := m.(*wire.Report)
 			return ok && from == edge && report.Group.Generation == 0
 		}
-		s.keepRestored(edge)
+		s.endEveryFence(edge)
 		s.Run(100 * time.Millisecond)
 		s.refoundAll()
 		s.within(5*time.Second, "the order is over", func() bool { return s.ready(edge)() && !s.Check.Edge(edge).EndingFences })
 		s.expectHeld(edge, ids) // The order did not name the refounding's fence.
-		s.keepRestored(edge)
+		s.endEveryFence(edge)
 		s.expectNoFence()
 		s.expectOrdinary(edge, ids)
 	})
@@ -188,7 +148,7 @@ func TestQuotaThatIsSetAsideIsNotSpentAfterARefounding(t *testing.T) {
 			report, ok := m.(*wire.Report)
 			return ok && from == edge && report.Group.Steward != id
 		}
-		s.keepRestored(edge)
+		s.endEveryFence(edge)
 		s.within(time.Second, "the core's fence ends", func() bool { return s.Books(core).Fenced == 0 })
 		s.Run(time.Second)
 		s.Machines[dead].Kill()
@@ -201,15 +161,6 @@ func TestQuotaThatIsSetAsideIsNotSpentAfterARefounding(t *testing.T) {
 		s.expectNoFence()
 		s.within(time.Second, "the order is carried out", func() bool { return !s.Check.Edge(edge).EndingFences })
 		s.expectOrdinary(edge, []string{kept.ID})
-	})
-}
-
-func (s *stage) keepRestored(edge unit.NodeID) {
-	s.t.Helper()
-	s.EndFences(edge, func(err error) {
-		if err != nil {
-			s.t.Error(err)
-		}
 	})
 }
 
@@ -272,5 +223,133 @@ func TestAFounderWhoseLogsWereDamagedDoesNotFoundAgain(t *testing.T) {
 		if slices.Contains(s.Node(edge).Hosted(), id) {
 			s.fatalf("it founded the steward a second time, with an empty log")
 		}
+	})
+}
+
+func TestARefoundedStewardTakesUpTheStatesThatItsFoundersWereGiven(t *testing.T) {
+	script(t, func(s *stage) {
+		id := s.Plan().Links[core].Steward
+		s.Check.LinkCut(core)
+		for _, m := range s.Machines {
+			m.Do(func() { s.Node(m.ID).InheritLinkStates(id, []wire.LinkState{{Link: core, Down: true, At: s.Time()}}) })
+		}
+		s.refound(id)
+		s.within(5*time.Second, "the edges hear that the link is down", func() bool { return s.Books(core).Down && s.Share(0, core).Down })
+	})
+}
+
+func TestFoundersThatLosePowerBeforeTheirFirstElectionKeepWhatTheyWereGiven(t *testing.T) {
+	script(t, func(s *stage) {
+		id := s.Plan().Links[north].Steward
+		forfeit := lineage.LastRun{Node: 0, Mark: s.Check.Edge(0).Saved}
+		next, err := placement.Refound(s.Plan(), id, append(s.members(plan.Arbiter), 0), s.Time())
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		founders := next.Stewards[id].Founders
+		s.Machines[0].PowerOff()
+		s.Check.LinkCut(north)
+		for _, founder := range founders {
+			s.Machines[founder].Do(func() {
+				s.Node(founder).InheritLinkStates(id, []wire.LinkState{{Link: north, Down: true, At: s.Time()}})
+				s.Node(founder).InheritForfeits(id, []lineage.LastRun{forfeit}, nil)
+			})
+		}
+		s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return is[*wire.RaftProbe](m) }
+		s.propose(next)
+		s.Run(1500 * time.Millisecond)
+		if s.Check.Ledger(id).Generation > 0 {
+			s.fatalf("the steward has had its first election")
+		}
+		s.cutPower(founders)
+		s.Net.Blocked = nil
+		s.startAll(founders...)
+		s.within(5*time.Second, "the new books have both words", func() bool {
+			books := s.Check.Ledger(id)
+			return books.Generation > 0 && s.Books(north).Down && slices.Contains(books.Forfeits, forfeit)
+		})
+	})
+}
+
+func TestMostMembersKnowAConfirmedOrderAfterARestartWithNoLeader(t *testing.T) {
+	scriptOn(t, withMachines(1, 2, 3), 1, func(s *stage) {
+		s.Run(5 * time.Second)
+		id, leader := s.Plan().Links[core].Steward, s.leaderOf(core)
+		members := s.members(id)
+		var confirmed steward.Confirmation
+		s.SetLinkDown(core, true)
+		s.Machines[leader].Do(func() { confirmed, _ = s.Node(leader).Confirm(id) })
+		s.within(time.Second, "the order is confirmed", func() (done bool) {
+			s.Machines[leader].Do(func() { done, _ = confirmed() })
+			return done
+		})
+		s.Net.Blocked = func(_, _ unit.NodeID, _ wire.Message) bool { return true }
+		s.cutPower(members)
+		knowing := 0
+		for _, m := range members {
+			s.Start(m)
+			s.Run(100 * time.Millisecond)
+			if slices.ContainsFunc(s.Node(m).LinkStates(id), func(l wire.LinkState) bool { return l.Link == core && l.Down }) {
+				knowing++
+			}
+		}
+		if 2*knowing <= len(members) {
+			s.fatalf("%d of %d members could tell a refounding", knowing, len(members))
+		}
+		s.Net.Blocked = nil
+	})
+}
+
+// No disk that is left differs from one of a cluster that was never changed.
+func TestKnownIssueAChangeThatOnlyLostDisksHadIsGoneAfterARefounding(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		before, members := s.Plan(), s.members(plan.Arbiter)
+		others := s.Others(members...)
+		heal := s.sever(members, others)
+		s.edit(func(net *topology.Topology) { net.Links[core].Capacity /= 2 })
+		for _, id := range members {
+			s.wipe(id)
+		}
+		heal()
+		next, err := placement.Refound(before, plan.Arbiter, members, s.Time())
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		s.OrderFounders(next)
+		s.Machines[others[0]].Do(func() { _ = s.Node(others[0]).ProposePlan(next) })
+		s.within(10*time.Second, "the steward is refounded", func() bool { return s.Check.Ledger(plan.Arbiter).Generation > 0 })
+		for _, id := range members {
+			s.Start(id)
+		}
+		s.Run(5 * time.Second)
+		cut := slices.ContainsFunc(s.Active(), func(id unit.NodeID) bool {
+			return s.Node(id).Plan().Links[core].Capacity != before.Links[core].Capacity
+		})
+		s.knownIssue(!cut, "every node has the capacity from before the change")
+	})
+}
+
+// The plan has retired an edge whose reservation is live, as when a newer plan spreads to nodes that were put back and have admitted.
+func TestKnownIssueAnEdgeThatWasPutBackToBeforeItsRetirementIsNotFenced(t *testing.T) {
+	long := func() *topology.Topology { n := network(); n.MaxTTL = time.Hour; return n }
+	knownBreach(t, long, check.EarlyReclaim, func(s *stage, retired bool) {
+		s.bookMost()
+		s.drainHolder()
+		s.Machines[holder].Pause()
+		s.Run(2 * time.Second)
+		if retired {
+			next, err := placement.Retire(s.Plan(), holder)
+			if err != nil {
+				s.fatalf("%v", err)
+			}
+			s.propose(next)
+			s.Run(2 * time.Second)
+		}
+		next, err := placement.Refound(s.Plan(), s.Plan().Links[core].Steward, []unit.NodeID{holder}, s.Time())
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		s.propose(next)
+		s.Run(5 * time.Second)
 	})
 }

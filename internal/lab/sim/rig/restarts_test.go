@@ -73,7 +73,7 @@ func TestADestroyedMachinesReservationsRenewAndOneCommandEndsTheDoubt(t *testing
 		busy := s.demand("out", edge)
 		s.Run(2 * time.Second)
 		began := s.Now() - time.Second // Its traffic must flow from before the command until after it.
-		s.keepRestored(edge)
+		s.endEveryFence(edge)
 		s.within(2*time.Second, "nothing is fenced or in doubt", func() bool { return s.Disorder() == "" && !s.Check.Edge(edge).InDoubt })
 		if s.Run(time.Second); busy.refusedSince(began) > 0 {
 			s.fatalf("it refused %d requests meanwhile", busy.refusedSince(began))

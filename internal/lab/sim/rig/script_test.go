@@ -311,3 +311,12 @@ func knownIssue(t *testing.T, net *topology.Topology, story func(s *stage) (brok
 	}
 	t.Logf("expected to fail: %v", v)
 }
+
+// knownIssue marks a test that is expected to fail, and fails it once the issue is gone.
+func (s *stage) knownIssue(shows bool, what string) {
+	s.t.Helper()
+	if !shows {
+		s.failf(check.Revived, "this is no longer a known issue: %s", what)
+	}
+	s.t.Logf("expected to fail: %s", what)
+}

@@ -241,7 +241,7 @@ func TestASlowBackupDoesNotHoldUpTheEndOfAFence(t *testing.T) {
 		s.within(5*time.Second, "it is ready", s.ready(edge))
 		s.awaitCaughtUp(edge)
 		s.Machines[s.Plan().Nodes[edge].Backups[0]].Lag = 1500 * tick
-		s.keepRestored(edge)
+		s.endEveryFence(edge)
 		s.within(time.Second, "the fence ends", func() bool { return !s.ShowsFence(edge) })
 		s.expectOrdinary(edge, ids)
 	})

@@ -10,15 +10,15 @@ import (
 	"headroom/internal/core/backup"
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
-	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
 
-// This file holds the steps and the demands that several stories share.
+// This file holds the requests, faults and orders that several stories share.
 
 func (s *stage) region(name string) []unit.NodeID {
 	return slices.DeleteFunc(s.Others(), func(id unit.NodeID) bool { return s.Plan().Nodes[id].Region != name })
@@ -63,47 +63,6 @@ func (s *stage) stop(edge unit.NodeID) {
 	s.within(5*time.Second, "it stops", func() bool { return !m.Up() })
 }
 
-// expectOrdinary demands that each reservation is live and confirmed.
-func (s *stage) expectOrdinary(edge unit.NodeID, ids []string) {
-	s.t.Helper()
-	for _, id := range ids {
-		if a := s.get(edge, id); a.Outcome != call.OK || a.Reservation.Unconfirmed {
-			s.fatalf("n%d reads %s as %+v", edge, id, a)
-		}
-	}
-}
-
-// expectNoFence demands that the cluster is soon in order, which no fence of an evening would allow.
-func (s *stage) expectNoFence() {
-	s.t.Helper()
-	if !s.Await(5*time.Second, tick, func() bool { return s.Disorder() == "" }) {
-		s.failf(check.Stuck, "%s", s.Disorder())
-	}
-}
-
-// expectHeld demands that the core's ledger fences the viewers' bandwidth, that nobody denies them,
-// and that the other edges cannot take it. The checker fails one that is confirmed without new quota.
-func (s *stage) expectHeld(edge unit.NodeID, ids []string) {
-	s.t.Helper()
-	s.within(5*time.Second, "it is ready", s.ready(edge))
-	need := unit.Kbps(len(ids)) * 25 * unit.Mbps
-	if books := s.Books(core); books.Fenced < need {
-		s.failf(check.EarlyReclaim, "%d kbps are live, but the core has %+v", need, books)
-	}
-	for _, id := range ids {
-		if a := s.get(edge, id); a.Outcome != call.MaybeLost && a.Outcome != call.OK {
-			s.fatalf("n%d reads %s as %+v", edge, id, a)
-		}
-	}
-	greedy, rest := s.region("west")[0], capacity-s.Check.Live(core)
-	for range 20 {
-		if a := s.ask(greedy, onCore(s, rest+1)); a.Outcome != call.Rejected {
-			s.fatalf("another edge is answered %+v", a)
-		}
-		s.Run(50 * time.Millisecond)
-	}
-}
-
 // change applies an edited topology, and waits until every edge has it.
 func (s *stage) change(edit func(*topology.Topology)) {
 	s.t.Helper()
@@ -112,33 +71,11 @@ func (s *stage) change(edit func(*topology.Topology)) {
 	s.within(5*time.Second, "every edge has the plan", func() bool { return s.Plan().Version == next.Version && s.Disorder() == "" })
 }
 
-func (s *stage) ready(edges ...unit.NodeID) func() bool {
-	return func() bool {
-		return !slices.ContainsFunc(edges, func(id unit.NodeID) bool { return !s.Node(id).Edge().Ready })
-	}
-}
-
-// expectRefused asks again and again, so that any quota that the request could fetch has time to come.
-func (s *stage) expectRefused(edge unit.NodeID, request func() call.Request) {
-	s.t.Helper()
-	for range 100 {
-		if a := s.ask(edge, request()); a.Outcome != call.Rejected {
-			s.fatalf("n%d answers %+v, while the core has %+v", edge, a, s.Books(core))
-		}
-		s.Run(20 * time.Millisecond)
-	}
-}
-
 // changeAnyway applies an edited topology, and does not wait for links to drain or for stewards to take it up.
 func (s *stage) changeAnyway(edit func(*topology.Topology)) {
 	s.t.Helper()
 	s.edit(edit)
 	s.Run(2 * time.Second)
-}
-
-// holds picks an edge's charges that are not empty.
-func holds(edge unit.NodeID) func(view.Holder) bool {
-	return func(h view.Holder) bool { return h.Node == edge && h.Quota > 0 }
 }
 
 type narrowLine struct {
@@ -174,19 +111,6 @@ func sizeOf(frames []disk.Frame) (size int) {
 	return size
 }
 
-// expectRestored wipes an edge, and demands that it gets the reservations back.
-func (s *stage) expectRestored(edge unit.NodeID, ids []string) {
-	s.t.Helper()
-	s.wipe(edge)
-	s.Start(edge)
-	s.Run(3 * time.Second)
-	for _, id := range ids {
-		if a := s.get(edge, id); a.Outcome != call.OK {
-			s.failf(check.Lost, "an old admit reads as %+v", a)
-		}
-	}
-}
-
 // audience is viewers for a book that takes many frames and shipments to restate: about 400 bytes for each.
 func (s *stage) audience(edge unit.NodeID, count int) (ids []string) {
 	s.t.Helper()
@@ -213,18 +137,6 @@ func (s *stage) audience(edge unit.NodeID, count int) (ids []string) {
 	return ids
 }
 
-func (s *stage) awaitCaughtUp(edge unit.NodeID) {
-	s.t.Helper()
-	s.AwaitBackups(backupLimit)
-	s.within(backupLimit, "status calls the backups caught up", s.caughtUp(edge))
-}
-
-func (s *stage) caughtUp(edge unit.NodeID) func() bool {
-	return func() bool {
-		return !slices.ContainsFunc(s.Node(edge).Edge().Backups, func(b view.Backup) bool { return !b.CaughtUp })
-	}
-}
-
 // swapDisk stops a node cleanly, and starts it from a new folder.
 func (s *stage) swapDisk(id unit.NodeID) {
 	s.t.Helper()
@@ -232,13 +144,6 @@ func (s *stage) swapDisk(id unit.NodeID) {
 	s.Replace(id)
 	s.Start(id)
 	s.within(5*time.Second, "it serves from its new folder", s.inStage(id, view.Serving))
-}
-
-// expectBook demands that within limit an edge is ready and holds all the reservations.
-func (s *stage) expectBook(limit time.Duration, edge unit.NodeID, ids []string) {
-	s.t.Helper()
-	s.within(limit, "it is ready", s.ready(edge))
-	s.expectLive(edge, ids)
 }
 
 // dismissBackups removes an edge's backups from the topology, and waits until they know it. They run on.
@@ -264,16 +169,6 @@ func (s *stage) frames(edge unit.NodeID) []disk.Frame {
 	return s.Machines[edge].Disk.Synced(disk.LogID{Kind: disk.Edge})
 }
 
-func (s *stage) expectLive(edge unit.NodeID, ids []string) {
-	s.t.Helper()
-	s.within(time.Second, "the edge answers", func() bool { return s.get(edge, ids[0]).Outcome != call.Unavailable })
-	for i, id := range ids {
-		if a := s.get(edge, id); a.Outcome != call.OK {
-			s.fatalf("reservation %d reads as %+v", i, a)
-		}
-	}
-}
-
 const most = capacity * 6 / 10 // two edges cannot both have this much
 
 func onCore(s *stage, rate unit.Kbps) call.Request {
@@ -292,13 +187,6 @@ func keepAlive(s *stage, edge unit.NodeID, id string) {
 
 func powerLoss(disk.LogID, int) int { return 0 }
 
-// admitsOn reports whether a machine admits a request, which the checker may take for a violation.
-func (s *stage) admitsOn(m *world.Machine, r call.Request) (admitted bool) {
-	s.AskOn(m, r, func(a *call.Answer) { admitted = a.Outcome == call.OK })
-	s.Run(100 * time.Millisecond)
-	return admitted
-}
-
 // readOn follows a cursor until it has caught up or is refused.
 func (s *stage) readOn(edge unit.NodeID, cursor call.EventCursor) (events []call.Event, outOfRange bool) {
 	s.within(time.Minute, "the reader is done", func() bool {
@@ -310,21 +198,6 @@ func (s *stage) readOn(edge unit.NodeID, cursor call.EventCursor) (events []call
 		return len(a.Page.Events) == 0
 	})
 	return events, outOfRange
-}
-
-func (s *stage) admitsMost(taker unit.NodeID) bool {
-	r := s.request("out", most, time.Hour)
-	admitted := false
-	s.Await(10*time.Second, 100*time.Millisecond, func() bool {
-		s.Ask(taker, r, func(a *call.Answer) { admitted = admitted || a.Outcome == call.OK })
-		return admitted
-	})
-	return admitted
-}
-
-// admitsSoon reports whether a request is admitted within ten seconds of tries.
-func (s *stage) admitsSoon(edge unit.NodeID, r call.Request) bool {
-	return s.Await(10*time.Second, 100*time.Millisecond, func() bool { return s.ask(edge, r).Outcome == call.OK })
 }
 
 func (s *stage) wipe(edge unit.NodeID) {
@@ -346,41 +219,11 @@ func (s *stage) session(edge unit.NodeID, r call.Request) call.Request {
 	return r
 }
 
-func (s *stage) expectOutcome(edge unit.NodeID, r call.Request, want call.Outcome) {
-	s.t.Helper()
-	if a := s.ask(edge, r); a.Outcome != want {
-		s.fatalf("%+v should have the outcome %d, and is answered %+v", r, want, a)
-	}
-}
-
-// expectVerdict demands that an edge is soon ready, and that its start ended in one way.
-func (s *stage) expectVerdict(edge unit.NodeID, want view.Verdict) {
-	s.t.Helper()
-	s.within(5*time.Second, "it is ready", s.ready(edge))
-	if v := s.Check.Edge(edge); v.Verdict != want {
-		s.fatalf("the verdict is %q, not %q: %s", v.Verdict, want, v.Start)
-	}
-}
-
-func (s *stage) awaits(edge, backup unit.NodeID) func() bool {
-	return func() bool { return slices.Contains(s.Node(edge).Edge().Awaited, backup) }
-}
-
 // giveUp has an operator give up a backup, which the edge must name within limit as one that it waits for.
 func (s *stage) giveUp(limit time.Duration, edge, backup unit.NodeID) {
 	s.t.Helper()
 	s.within(limit, "it names the backup that it waits for", s.awaits(edge, backup))
 	s.Machines[edge].Do(func() { s.Node(edge).GiveUpBackups([]unit.NodeID{backup}) })
-}
-
-// expectSilent demands that for some time an edge neither renews nor denies a reservation.
-func (s *stage) expectSilent(d time.Duration, edge unit.NodeID, id string) {
-	s.t.Helper()
-	const asks = 50
-	for range asks {
-		s.Run(d / asks)
-		s.expectOutcome(edge, call.Request{Op: call.Extend, ID: id, TTL: time.Second}, call.Unavailable)
-	}
 }
 
 // copyOf names the log that has a backup's whole copy, and returns its frames.
@@ -393,4 +236,126 @@ func (s *stage) copyOf(edge, keeper unit.NodeID) (disk.LogID, []disk.Frame) {
 	}
 	s.fatalf("n%d has no whole copy of the log of n%d", keeper, edge)
 	return disk.LogID{}, nil
+}
+
+// is reports whether a message has a type.
+func is[M wire.Message](m wire.Message) bool {
+	_, ok := m.(M)
+	return ok
+}
+
+// ships reports whether a message gives a backup any of a log.
+func ships(m wire.Message) bool {
+	ship, ok := m.(*wire.Ship)
+	return ok && len(ship.Parts) > 0
+}
+
+// outsider is an edge that is no steward's member.
+func (s *stage) outsider() unit.NodeID {
+	s.t.Helper()
+	for _, id := range slices.Backward(s.Others()) {
+		if len(s.Node(id).Hosted()) == 0 {
+			return id
+		}
+	}
+	s.fatalf("every edge holds a replica")
+	return 0
+}
+
+func (s *stage) endEveryFence(edge unit.NodeID) {
+	s.t.Helper()
+	s.EndFences(edge, func(err error) {
+		if err != nil {
+			s.t.Error(err)
+		}
+	})
+}
+
+// refound gives a steward a new generation, whose founders are none of the edges that are away.
+func (s *stage) refound(id unit.StewardID, away ...unit.NodeID) {
+	s.t.Helper()
+	next, err := placement.Refound(s.Plan(), id, away, s.Time())
+	if err != nil {
+		s.fatalf("%v", err)
+	}
+	s.propose(next)
+	s.within(5*time.Second, "the steward is refounded", func() bool { return s.Check.Ledger(id).Generation >= next.Stewards[id].Generation })
+	s.Run(time.Second)
+}
+
+func (s *stage) refoundAll(away ...unit.NodeID) {
+	s.t.Helper()
+	for id := range unit.StewardID(len(s.Plan().Stewards)) {
+		s.refound(id, away...)
+	}
+}
+
+// snapshot copies some disks, and returns how to power their machines off and put them back.
+func (s *stage) snapshot(nodes ...unit.NodeID) (putBack func()) {
+	images := map[unit.NodeID]*world.Image{}
+	for _, id := range nodes {
+		images[id] = s.Machines[id].Disk.Image()
+	}
+	return func() {
+		for _, id := range nodes {
+			s.Machines[id].PowerOff()
+			s.Machines[id].Disk.RollBack(images[id])
+			s.Check.Excuse(id)
+		}
+	}
+}
+
+// putBack reverts a machine's disk across a reboot.
+func (s *stage) putBack(id unit.NodeID, image *world.Image) {
+	s.Machines[id].PowerOff()
+	s.Machines[id].Disk.RollBack(image)
+	s.Check.Excuse(id)
+	s.Start(id)
+}
+
+func (s *stage) cutPower(nodes []unit.NodeID) {
+	for _, id := range nodes {
+		s.Machines[id].Crash(powerLoss)
+	}
+}
+
+// edit applies such a change, and waits for no node to follow it.
+func (s *stage) edit(change func(*topology.Topology)) {
+	next := s.edited(change)
+	s.propose(next)
+	s.within(5*time.Second, "the plan is taken", func() bool { return s.Plan().Version == next.Version })
+}
+
+// edited is the plan that follows the present one after a change of its topology.
+func (s *stage) edited(change func(*topology.Topology)) *plan.Plan {
+	net := placement.Topology(s.Plan())
+	change(net)
+	next, _, err := placement.Change(s.Plan(), net, s.Time())
+	if err != nil {
+		s.fatalf("%v", err)
+	}
+	return next
+}
+
+// members lists the voters of a steward, with its leader first.
+func (s *stage) members(id unit.StewardID) []unit.NodeID {
+	s.t.Helper()
+	leader, v, led := s.Leader(id)
+	if !led {
+		s.fatalf("s%d has no leader", id)
+	}
+	return append([]unit.NodeID{leader}, slices.DeleteFunc(v.Voters, func(id unit.NodeID) bool { return id == leader })...)
+}
+
+func (s *stage) bookMost() call.Request {
+	r := s.request("out", most, time.Hour)
+	s.obtain(2*time.Second, "most of the link is booked", holder, r)
+	return r
+}
+
+func (s *stage) refillOfCore(limit time.Duration, edge unit.NodeID) {
+	s.t.Helper()
+	r := s.request("", 6*unit.Gbps, 100*tick)
+	r.Links = []string{"core"}
+	s.obtain(limit, "a refill", edge, r)
 }

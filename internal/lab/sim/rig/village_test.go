@@ -156,3 +156,8 @@ func (e *estranged) crash() {
 	e.Machines[e.id].Kill()
 	e.restart()
 }
+
+// inSmallVillage gives each edge room for about a thousand ended ids.
+func inSmallVillage(t *testing.T, story func(e *estranged)) {
+	scriptOn(t, village, 1, func(s *stage) { story(s.estrange()) }, func(s *stage) { s.Memory = 1 << 20 })
+}

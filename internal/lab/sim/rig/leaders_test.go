@@ -5,9 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/core/plan"
+	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
+
+// These stories are about who leads a steward, and what a new leader knows.
 
 // keepsLead demands that for a while the core's steward stays in one term, and returns its leader.
 func (s *stage) keepsLead(d time.Duration) unit.NodeID {
@@ -30,13 +34,6 @@ func (s *stage) coreVoters() []unit.NodeID {
 func (s *stage) sever(some, others []unit.NodeID) (heal func()) {
 	out, in := s.Cut(some, others), s.Cut(others, some)
 	return func() { out(); in() }
-}
-
-func (s *stage) refillOfCore(limit time.Duration, edge unit.NodeID) {
-	s.t.Helper()
-	r := s.request("", 6*unit.Gbps, 100*tick)
-	r.Links = []string{"core"}
-	s.obtain(limit, "a refill", edge, r)
 }
 
 func TestALeaderThatEdgesCannotReachGivesWayUntilTheyCan(t *testing.T) {
@@ -110,5 +107,82 @@ func TestAMemberWhoseTimeNobodyConfirmsDoesNotTakeTheLead(t *testing.T) {
 		}
 		s.Net.Blocked = nil
 		s.within(10*time.Second, "the first seat leads again", func() bool { return s.unseated() == "" })
+	})
+}
+
+func TestALeaderNamesTheMemberThatOneEdgeMissesForAsLongAsItDoes(t *testing.T) {
+	scriptOn(t, withMachines(1, 2, 3, 4, 5), 2, func(s *stage) {
+		s.Run(5 * time.Second)
+		first := []unit.NodeID{s.leaderOf(core)}
+		names := func(want []unit.NodeID) func() bool {
+			return func() bool {
+				_, v, found := s.Leader(s.Plan().Links[core].Steward)
+				return found && slices.Equal(v.Missed, want)
+			}
+		}
+		heal := s.sever(first, []unit.NodeID{0})
+		s.refillOfCore(6*time.Second, 0)
+		s.Run(10 * time.Second)
+		s.within(time.Second, "the new leader names the old one", names(first))
+		heal()
+		s.within(5*time.Second, "it names nobody", names(nil))
+	})
+}
+
+// Status, and the reuse of a removed link's number, go by what the edges say of themselves.
+func TestANewLeaderKnowsTheConditionOfEveryEdgeThatIsInTouch(t *testing.T) {
+	scriptOn(t, eveningNetwork(plan.TrustNever), 3, func(s *stage) {
+		s.Run(5 * time.Second)
+		s.Machines[s.leaderOf(core)].Kill()
+		s.Run(3 * time.Second)
+		_, books, _ := s.Leader(s.Plan().Links[core].Steward)
+		inTouch := 0
+		for _, e := range books.Edges {
+			if e.Silent {
+				continue
+			}
+			if inTouch++; e.Condition.Plan != s.Plan().Rank() {
+				t.Errorf("of edge %d it knows: %+v", e.Node, e.Condition)
+			}
+		}
+		if inTouch == 0 {
+			t.Error("no edge is in touch with a new leader")
+		}
+	})
+}
+
+func TestADeposedLeadersWordOnALinkIsNeitherConfirmedNorSpread(t *testing.T) {
+	script(t, func(s *stage) {
+		declare := func(leader unit.NodeID, down bool) (committed bool) {
+			var confirmation steward.Confirmation
+			s.Machines[leader].Do(func() {
+				if err := s.Node(leader).SetLinkDown(core, down); err != nil {
+					s.t.Error(err)
+				}
+				confirmation, _ = s.Node(leader).Confirm(s.Plan().Links[core].Steward)
+			})
+			s.within(5*time.Second, "the order has an outcome", func() (deposed bool) {
+				if confirmation != nil {
+					committed, deposed = confirmation()
+				}
+				return committed || deposed
+			})
+			return committed
+		}
+		s.Check.LinkCut(core)
+		old := s.leaderOf(core)
+		if !declare(old, true) {
+			s.fatalf("a leader in office confirmed nothing")
+		}
+		s.Run(time.Second)
+		heal := s.sever([]unit.NodeID{old}, slices.DeleteFunc(s.coreVoters(), func(id unit.NodeID) bool { return id == old }))
+		if declare(old, false) {
+			s.fatalf("a leader without its members confirmed an order")
+		}
+		heal()
+		s.Run(5 * time.Second)
+		if !s.Books(core).Down {
+			s.fatalf("an order that was never committed has brought the link up")
+		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -14,7 +15,185 @@ import (
 	"headroom/internal/lab/sim/world"
 )
 
-// In these stories a steward's only member is cloned, and the original then reaches just one node, which lacks the clone's bar.
+// In these stories a steward's only member is moved or cloned.
+
+// cloneLoneMember starts an exact copy of the only steward machine. The holder hears the copy's probes and nothing
+// else from it, while the original hears only the holder, and nothing of its successor.
+func (s *stage) cloneLoneMember() (original *world.Machine) {
+	id := s.Plan().Hosts()[0]
+	original = s.Machines[id]
+	image := original.Disk.Image()
+	original.Pause()
+	s.Replace(id).Disk.RollBack(image)
+	s.Start(id)
+	_, before, _ := s.Leader(plan.Arbiter)
+	s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		return from == id && to == holder && !is[*wire.RaftCanvass](m)
+	}
+	s.within(5*time.Second, "the clone leads", func() bool {
+		v, _ := s.Node(id).Steward(plan.Arbiter, false)
+		return v.Leading && v.Term > before.Term
+	})
+	s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		return (from == id || to == id) && m.Class() == wire.ClassBackup
+	}
+	s.Machines[id].Shuns, original.Shuns = []unit.NodeID{holder}, s.Others(holder)
+	original.Resume()
+	return original
+}
+
+func (s *stage) expectOnlyTheCloneGrants() {
+	s.t.Helper()
+	s.obtain(2*time.Second, "the clone grants most of the link", rival, s.request("out", most, time.Hour))
+	r := s.request("out", most, time.Hour)
+	for range 30 {
+		if s.Run(100 * time.Millisecond); s.ask(holder, r).Outcome == call.OK {
+			s.failf(check.Overbooked, "the original has granted the link too")
+		}
+	}
+}
+
+func TestTheOriginalOfALoneMembersCloneGrantsNothing(t *testing.T) {
+	onEitherDisk(t, 1, func(s *stage) {
+		s.cloneLoneMember()
+		s.expectOnlyTheCloneGrants()
+	})
+}
+
+func TestAnEdgeBarsTheOriginalAfterItsOwnRestart(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*world.Machine){"crash": (*world.Machine).Kill, "power loss": (*world.Machine).PowerOff} {
+		t.Run(name, func(t *testing.T) {
+			onEitherDisk(t, 1, func(s *stage) {
+				original := s.cloneLoneMember()
+				original.Pause()
+				s.Run(10 * tick)
+				end(s.Machines[holder])
+				s.Start(holder)
+				original.Resume()
+				s.expectOnlyTheCloneGrants()
+			})
+		})
+	}
+}
+
+// The third edge admits nothing, and has only had its horizon renewed since the snapshot.
+func TestAnIdleEdgeBearsWitnessAfterAPowerLoss(t *testing.T) {
+	onEitherDisk(t, 3, func(s *stage) {
+		putBack := s.snapshot(s.Plan().Hosts()...)
+		s.bookMost()
+		s.Run(2 * s.Plan().Renewal())
+		s.Isolate([]unit.NodeID{holder})
+		putBack()
+		s.cutPower([]unit.NodeID{rival, rival + 1})
+		s.startAll(s.Others(holder)...)
+		s.expectNoRoom()
+	})
+}
+
+func (s *stage) arbiterLeads() bool {
+	_, _, led := s.Leader(plan.Arbiter)
+	return led
+}
+
+// The canvass after the power loss cannot end while an edge is dark, but the other edges have given their promises.
+func TestAMovedLoneMemberIsNotDeposedByItsOwnBar(t *testing.T) {
+	forgetful(t, 1, func(s *stage) {
+		member := s.Plan().Hosts()[0]
+		s.cutPower([]unit.NodeID{rival, member})
+		s.Start(member)
+		s.Run(2 * time.Second)
+		s.stop(member)
+		m := s.Move(member)
+		s.Start(member)
+		s.Run(2 * time.Second)
+		m.Do(func() { s.Node(member).VouchForReplicas() })
+		s.Run(10 * time.Second)
+		if !s.arbiterLeads() {
+			s.fatalf("the steward has no leader after the operator's word")
+		}
+		s.bookMost()
+	})
+}
+
+func TestALoneMemberBarsADrainingNodeButDoesNotNeedIt(t *testing.T) {
+	forgetful(t, 1, func(s *stage) {
+		member, barred := s.Plan().Hosts()[0], false
+		next, err := placement.Survey{}.Drain(s.Plan(), rival, s.Time())
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		s.propose(next)
+		s.Run(2 * time.Second)
+		s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
+			notice, ok := m.(*wire.RaftTestimony)
+			barred = barred || ok && from == rival && notice.Bar.Term > 0
+			return false
+		}
+		for _, off := range [][]unit.NodeID{{member}, {member, rival}} {
+			s.cutPower(off)
+			s.Start(member)
+			s.within(5*time.Second, "it leads again", s.arbiterLeads)
+			if !barred {
+				s.failf(check.Overbooked, "the draining edge would still heed an earlier leader")
+			}
+		}
+	})
+}
+
+// loseFirstCheckIn clones the only steward machine. The original checks a new edge in, and is powered off before the clone starts.
+// The edge gets no statement from the original, so it is no witness. It does get a standing that names its epoch.
+func (s *stage) loseFirstCheckIn() (added unit.NodeID) {
+	s.edit(addEdge)
+	s.Run(time.Second)
+	id := s.Plan().Hosts()[0]
+	original := s.Machines[id]
+	image := original.Disk.Image()
+	clone := s.Replace(id)
+	clone.Disk.RollBack(image)
+	added = s.Grow()[0].ID
+	clone.Shuns = s.Others()
+	checkedIn := false
+	s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
+		parts := []wire.Message{m}
+		if bundle, ok := m.(*wire.Bundle); ok {
+			parts = bundle.Parts
+		}
+		lost := false
+		for _, part := range parts {
+			standing, ok := part.(*wire.Standing)
+			namesEpoch := to == added && ok && standing.Epoch != 0
+			checkedIn = checkedIn || namesEpoch
+			lost = lost || to == added && is[*wire.Statement](part)
+		}
+		return lost
+	}
+	s.Start(added)
+	s.within(5*time.Second, "the original names the edge's epoch", func() bool { return checkedIn })
+	s.Run(10 * tick)
+	original.PowerOff()
+	s.Net.Blocked, clone.Shuns = nil, nil
+	s.Start(id)
+	s.expectLeader(plan.Arbiter)
+	return added
+}
+
+func TestAnEdgeThatHeardAnEpochWhichItsStewardLostIsCheckedIn(t *testing.T) {
+	forgetful(t, 1, func(s *stage) {
+		s.within(10*time.Second, "the edge is ready", s.ready(s.loseFirstCheckIn()))
+	})
+}
+
+func TestARestartChecksInAnEdgeThatHeardAnEpochWhichItsStewardLost(t *testing.T) {
+	forgetful(t, 1, func(s *stage) {
+		added := s.loseFirstCheckIn()
+		s.Machines[added].Kill()
+		s.Start(added)
+		s.within(10*time.Second, "the edge is ready", s.ready(added))
+	})
+}
+
+// In the next stories a steward's only member is cloned, and the original then reaches just one node, which lacks the clone's bar.
 
 func nothing(_, _ unit.NodeID, _ wire.Message) bool { return false }
 
@@ -77,28 +256,6 @@ func TestKnownIssueANodeThatIsPutBackAndReachesOnlyTheOriginalOfALoneMemberHeeds
 		s.loseTheBar(false, cutOffWithTheOriginal)
 		return s.bothGrant(holder)
 	})
-}
-
-func addEdge(net *topology.Topology) {
-	net.Edges = append(net.Edges, topology.Edge{ID: "added", Paths: net.Edges[holder].Paths})
-}
-
-// edited is the plan that follows the present one after a change of its topology.
-func (s *stage) edited(change func(*topology.Topology)) *plan.Plan {
-	net := placement.Topology(s.Plan())
-	change(net)
-	next, _, err := placement.Change(s.Plan(), net, s.Time())
-	if err != nil {
-		s.fatalf("%v", err)
-	}
-	return next
-}
-
-// edit applies such a change, and waits for no node to follow it.
-func (s *stage) edit(change func(*topology.Topology)) {
-	next := s.edited(change)
-	s.propose(next)
-	s.within(5*time.Second, "the plan is taken", func() bool { return s.Plan().Version == next.Version })
 }
 
 // The clone's canvass has gone on without the holder, which was draining and out of its reach.
