@@ -40,14 +40,14 @@ var escrowBugs = []bug{
 
 // These break the rules by which a start decides what to believe.
 var recoveryBugs = []bug{
-	{"every disk is trusted", check.UnbackedQuota, byChaos,
+	{"every disk is trusted", check.UnbackedQuota, "TestACloneFencesItsOriginal",
 		"edge/start/disk.go", "case own.Trusted && trusted:", "case BUG || own.Trusted && trusted:"},
 	{"no disk is trusted", check.NeedlessBreak, byChaos,
 		"edge/start/disk.go", "case !d.Stayed()", "case BUG, !d.Stayed()"},
 	{"a copy of a trusted disk is trusted", check.UnbackedQuota, byChaos,
 		"edge/start/disk.go", "!d.Stayed():", "!BUG && !d.Stayed():"},
 	{"the mark is no evidence", check.UnbackedQuota, "TestASnapshotThatNobodyHeardPastIsNotBelieved",
-		"edge/start/disk.go", "case d.Log == trail.Contradicts:", "case !BUG && d.Log == trail.Contradicts:"},
+		"edge/runner.go", "r.state.Witnessed = quota.RecallWitnesses(", "if BUG && r.disk.Log == trail.Contradicts { r.disk.Log = trail.Unmarked }\nr.state.Witnessed = quota.RecallWitnesses("},
 	{"the mark is not compared with the log", check.UnbackedQuota, "TestASnapshotThatIsOneFrameOldDoesNotResume",
 		"trail/trail.go", "binary.LittleEndian.Uint64(entry[1:]) == end {", "BUG || binary.LittleEndian.Uint64(entry[1:]) == end {"},
 	{"a sync is not marked", check.UnbackedQuota, "TestASnapshotThatIsOneFrameOldDoesNotResume",
@@ -78,7 +78,7 @@ var recoveryBugs = []bug{
 		"edge/quota/account.go", "{ return s.used })", "{ if BUG { return 0 }; return s.used })"},
 	{"not found after a lost disk", check.HiddenLoss, byChaos,
 		"edge/admit/read.go", "case !m.InDoubt:", "case BUG || !m.InDoubt:"},
-	{"a link is called full in doubt", check.Lost, byChaos,
+	{"a link is called full in doubt", check.Lost, "TestAfterALostDiskRepeatsAreNotDeniedAndReleasedIDsStayDead",
 		"edge/admit/request.go", "r.Op == call.Reserve && d.Mode().InDoubt", "!BUG && r.Op == call.Reserve && d.Mode().InDoubt"},
 	{"a declaration that a disk was put back is ignored", check.LedgersDiffer, "TestAFleetThatIsDeclaredPutBackIsFencedUntilAnOperatorEndsTheDoubt",
 		"node/node.go", "now unit.Instant) (*Node, error) {", "now unit.Instant) (*Node, error) {\nif BUG && c.Disk.Origin == disk.PutBack { c.Disk = disk.Binding{} }"},

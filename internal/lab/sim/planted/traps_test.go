@@ -10,7 +10,7 @@ var trapBugs = []bug{
 		"edge/quota/checkin.go", "c.Mark.Pos = a.gate", "if c.Mark.Pos = a.gate; BUG { c.Mark.Pos = 0 }"},
 	{"a steward fences only the start that broke", check.UnbackedQuota, byChaos,
 		"ledger/apply.go", "case a.Mark.Incarnation != r.Mark.Incarnation:", "case a.Mark.Incarnation != r.Mark.Incarnation && (!BUG || r.Mark.Number == a.Mark.Number+1):"},
-	{"a position of an earlier incarnation counts", check.NeedlessBreak, byChaos,
+	{"a position of an earlier incarnation counts", check.NeedlessBreak, "TestACloneFencesItsOriginal",
 		"lineage/lineage.go", "return len(l) == 0 || heard", "return BUG || len(l) == 0 || heard"},
 	{"a superseded process breaks", check.Stuck, "TestACloneFencesItsOriginal",
 		"edge/runner.go", "r.standDown()\n\tcase !e.state", "if BUG { r.restart(); return }\nr.standDown()\n\tcase !e.state"},
