@@ -257,3 +257,13 @@ func TestALogThatOutgrowsItsCopiesRefusesOnlyNewReservations(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEdgeIsReadyOnlyOnceItKnowsTheQuotaOfAllThatItHolds(t *testing.T) {
+	const paths = 1000 // Their lines take ten pages.
+	c := foundCluster(t, homes(t, paths, ""), 0, 1)
+	c.stand(paths, paths, func(*call.Request, int) {})
+	c.reboot()
+	if n := c.node(0).Edge().Unconfirmed; n > 0 {
+		t.Errorf("it is ready with %d reservations unconfirmed", n)
+	}
+}

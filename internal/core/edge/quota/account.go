@@ -28,7 +28,8 @@ type account struct {
 	heardAt  unit.Mono
 
 	checkedIn bool
-	stocked   bool // The steward has answered the first report.
+	answered  bool // The steward has answered the first report.
+	stocked   bool // It has also stated each share that is in use, which may take many pages.
 	epoch     unit.Epoch
 	horizon   unit.Time
 	mark      accountMark
@@ -74,7 +75,7 @@ func (a *account) enter(epoch unit.Epoch) {
 	a.fences = fenceList{}
 	for _, s := range a.shares {
 		s.granted, s.returned, s.sent, s.draining, s.gauge = 0, 0, 0, false, policy.Estimator{}
-		s.inherits = false
+		s.inherits, s.stated = false, false
 	}
 }
 
@@ -254,7 +255,7 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 	fresh, answered := a.end.Receive(now, m.Header)
 	var refill time.Duration
 	if answered {
-		refill, a.stocked = a.end.Trip(), true
+		refill = a.end.Trip()
 	}
 	a.horizon, a.wake = max(a.horizon, m.Horizon), 0
 	q.pacer.Spend(work.Cost(len(m.Lines)) * work.Change)
@@ -270,7 +271,7 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 			q.moved += max(0, l.Granted-s.granted)
 		}
 		s.granted, s.returned, s.sent = max(s.granted, l.Granted), max(s.returned, l.Returned), max(s.sent, l.Returned)
-		s.inherits = false
+		s.inherits, s.stated = false, true
 		a.mark.note(s)
 		q.Touch(s)
 		if fresh {
@@ -285,5 +286,8 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 	if !a.checkedIn {
 		q.welcome(a)
 	}
+	unstated := func(s *Share) bool { return !s.stated && !s.Leaving && s.Overdrawn() }
+	a.answered = a.answered || answered
+	a.stocked = a.stocked || a.answered && !slices.ContainsFunc(a.shares, unstated)
 	q.trySettle(a)
 }

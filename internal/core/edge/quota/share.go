@@ -39,6 +39,7 @@ type Share struct {
 
 	gauge   policy.Estimator
 	alarm   work.Alarm // Set for the next review.
+	stated  bool       // A statement of this epoch has had its line.
 	pending bool       // In its account's next report.
 	urgent  bool       // That report wants an answer.
 	told    unit.Kbps  // The last report gave this as its use.
