@@ -145,8 +145,11 @@ type GetPlanResponse struct {
 	DownLinks []uint32 `protobuf:"varint,7,rep,packed,name=down_links,json=downLinks,proto3" json:"down_links,omitempty"`
 	// With drained: the numbers of the stewards that have no leader in reach, so that their links may be down too.
 	UnheardStewards []uint32 `protobuf:"varint,8,rep,packed,name=unheard_stewards,json=unheardStewards,proto3" json:"unheard_stewards,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With survey: the edges that claim a newer plan than any steward machine has, and the highest version among those.
+	Ahead         []string `protobuf:"bytes,9,rep,name=ahead,proto3" json:"ahead,omitempty"`
+	AheadVersion  uint32   `protobuf:"varint,10,opt,name=ahead_version,json=aheadVersion,proto3" json:"ahead_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetPlanResponse) Reset() {
@@ -233,6 +236,20 @@ func (x *GetPlanResponse) GetUnheardStewards() []uint32 {
 		return x.UnheardStewards
 	}
 	return nil
+}
+
+func (x *GetPlanResponse) GetAhead() []string {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
+}
+
+func (x *GetPlanResponse) GetAheadVersion() uint32 {
+	if x != nil {
+		return x.AheadVersion
+	}
+	return 0
 }
 
 // GetBasisRequest has one of its fields set.
@@ -1104,7 +1121,7 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x17headroom/v1/admin.proto\x12\vheadroom.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"B\n" +
 	"\x0eGetPlanRequest\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\bR\x06survey\x12\x18\n" +
-	"\adrained\x18\x02 \x01(\bR\adrained\"\x93\x02\n" +
+	"\adrained\x18\x02 \x01(\bR\adrained\"\xce\x02\n" +
 	"\x0fGetPlanResponse\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12 \n" +
 	"\vunreachable\x18\x02 \x03(\tR\vunreachable\x12\x16\n" +
@@ -1114,7 +1131,10 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x05basis\x18\x06 \x01(\fR\x05basis\x12\x1d\n" +
 	"\n" +
 	"down_links\x18\a \x03(\rR\tdownLinks\x12)\n" +
-	"\x10unheard_stewards\x18\b \x03(\rR\x0funheardStewards\"Y\n" +
+	"\x10unheard_stewards\x18\b \x03(\rR\x0funheardStewards\x12\x14\n" +
+	"\x05ahead\x18\t \x03(\tR\x05ahead\x12#\n" +
+	"\rahead_version\x18\n" +
+	" \x01(\rR\faheadVersion\"Y\n" +
 	"\x0fGetBasisRequest\x12\x14\n" +
 	"\x05links\x18\x01 \x03(\tR\x05links\x12\x18\n" +
 	"\aforfeit\x18\x02 \x01(\tR\aforfeit\x12\x16\n" +

@@ -30,6 +30,7 @@ func (a *admin) answersDirectly(p *plan.Plan, name string) bool {
 	found := make(chan bool, len(addresses))
 	for _, address := range addresses {
 		to := *a.to // Dialling may change it.
+		to.tokenless = !p.HasAuthority(id)
 		go func() { found <- answersAt(ctx, &to, n, address) }()
 	}
 	for range addresses {

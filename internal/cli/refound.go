@@ -34,7 +34,7 @@ func newRefoundCommand() *cobra.Command {
 		Use:   "refound STEWARD",
 		Short: "Start a steward afresh after it has lost most of its members for good",
 		Long: `A steward without a majority grants nothing. If its members cannot be brought back, this founds
-it again on edges that answer. It rebuilds its books from their reports. A link grants nothing
+it again on nodes that answer. It rebuilds its books from their reports. A link grants nothing
 more while any of its edges is silent or fenced, until all that edge could have admitted has expired
 or 'headroom fence end' ends its fence. The other edges keep what they hold meanwhile.
 
@@ -63,7 +63,15 @@ type refounding struct {
 }
 
 func (a *admin) refound(name string, yes bool) error {
-	seen, fleet, err := a.fetchPlan(&v1.GetPlanRequest{Survey: true})
+	var (
+		seen  *plan.Plan
+		fleet *v1.GetPlanResponse
+	)
+	// Steward machines that have all lost their disks take no token until the edges have given them the plan.
+	err := persist(a.cmd.Context(), movePatience, func() (err error) {
+		seen, fleet, err = a.fetchPlan(&v1.GetPlanRequest{Survey: true})
+		return err
+	}, codes.Unavailable)
 	if err != nil {
 		return err
 	}
@@ -82,6 +90,10 @@ func (a *admin) refound(name string, yes bool) error {
 	r := &refounding{admin: a, id: unit.StewardID(id), name: name}
 	if err := r.consultFolder(seen, fleet); err != nil {
 		return err
+	}
+	if kept := cmp.Or(r.carried, seen).Version; plan.Version(fleet.AheadVersion) > kept {
+		a.cmd.PrintErrf("Warning: these edges claim version %d of the topology, which no steward machine has, and this goes on from version %d: %s. "+
+			"If a copy of the cluster's folder has it, run this with that.\n", fleet.AheadVersion, kept, someOf(fleet.Ahead))
 	}
 	err = a.attest(yes, name, fmt.Sprintf(`This discards the books of steward %s and rebuilds them from its edges' reports.
 Edges that do not answer: %s.

@@ -2,8 +2,11 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"strings"
 	"time"
@@ -17,10 +20,18 @@ import (
 // edgeStatus goes to the edge itself unless told otherwise, since one that is cut off from its
 // peers can still say so.
 func edgeStatus(cmd *cobra.Command, to *target, name string) error {
-	if to.api == "" {
-		to.edge = cmp.Or(to.edge, name)
+	ask := func(through target) error {
+		return query(cmd, &through, v1.StatusServiceClient.GetEdge, &v1.GetEdgeRequest{Id: name}, printEdge)
 	}
-	return query(cmd, to, v1.StatusServiceClient.GetEdge, &v1.GetEdgeRequest{Id: name}, printEdge)
+	if to.namesEdge() {
+		return ask(*to)
+	}
+	itself := *to
+	itself.edge = name
+	if to.hasSpare() && !to.hasSpareFor(name, "") && itself.refusesItsToken(cmd.Context()) { // A steward machine may be shown the spare.
+		return ask(*to)
+	}
+	return ask(itself)
 }
 
 func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
@@ -140,4 +151,16 @@ func shareState(s *v1.Share) string {
 		state += "; " + roundedRate(s.FencedKbps) + " of old quota is fenced"
 	}
 	return state
+}
+
+func (t *target) refusesItsToken(ctx context.Context) bool {
+	c, err := t.oneEdge()
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	defer c.Close()
+	ctx, cancel := probeContext(ctx, c.address)
+	defer cancel()
+	_, err = c.edgeOnceStarted(ctx)
+	return refusesToken(err)
 }

@@ -61,6 +61,7 @@ type target struct {
 	avoid          string             // The method anyEdge does not pick this edge.
 	failed         []string           // Nor these, or others of their regions, while it has a choice.
 	moving         *topology.Topology // The edges may be at its addresses already. It is set only by apply.
+	tokenless      bool               // No token is sent, since the node may be in other hands.
 	json           bool
 }
 
@@ -98,7 +99,7 @@ func (t *target) dial(name, address string) (*connection, error) {
 		return nil, usageError{err}
 	}
 	c := &connection{name: name, url: u.String(), address: u.Host}
-	if u.Scheme == "https" && t.hasSpare() && !isFile(filepath.Join(t.dir, t.credentialName)) {
+	if u.Scheme == "https" && !isFile(filepath.Join(t.dir, t.credentialName)) && t.hasSpareFor(name, u.Host) {
 		t.credentialName = nodedir.AdminFile
 	}
 	path := t.credential
@@ -110,6 +111,9 @@ func (t *target) dial(name, address string) (*connection, error) {
 			return nil, fmt.Errorf("this needs the cluster's %s, by --dir or --credential: %w", t.credentialName, err)
 		}
 		c.options = client.Options{TLS: c.credential.TLS(), Token: c.credential.Token}
+		if t.tokenless {
+			c.options.Token = ""
+		}
 		if name = cmp.Or(name, t.edgeAt(u.Hostname())); name != "" {
 			expectEdge(c.options.TLS, name, u.Hostname())
 		} else if u.Scheme == "https" {
@@ -173,6 +177,20 @@ func (t *target) hasSpare() bool {
 	return t.credential == "" && t.credentialName == nodedir.ClientFile && isFile(filepath.Join(t.dir, nodedir.AdminFile))
 }
 
+// hasSpareFor is false for an edge without authority, which could otherwise get the admin's token by refusing the callers'.
+func (t *target) hasSpareFor(name, address string) bool {
+	if !t.hasSpare() {
+		return false
+	}
+	folder, err := nodedir.OpenCluster(t.dir)
+	if err != nil || !folder.Plan.MachinesOnly {
+		return true
+	}
+	return slices.ContainsFunc(folder.Plan.Nodes, func(n plan.Node) bool {
+		return n.StewardMachine && (n.Name == name || name == "" && n.APIAddr == address)
+	})
+}
+
 func isFile(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
@@ -204,7 +222,7 @@ func (t *target) dialWithSpare(name, address string) (*connection, error) {
 	if c.options.Token == "" || !t.hasSpare() {
 		return c, nil
 	}
-	if _, err := c.edgeOnceStarted(ctx); !refusesToken(err) {
+	if _, err := c.edgeOnceStarted(ctx); !refusesToken(err) || !t.hasSpareFor(name, c.address) {
 		return c, nil // The command's own call explains any other failure.
 	}
 	_ = c.Close() // It has changed nothing.
@@ -224,8 +242,8 @@ func (t *target) namedEdge(folder *nodedir.Cluster) (*plan.Node, error) {
 	return &folder.Plan.Nodes[id], nil
 }
 
-// anyEdge is oneEdge if an edge is named. Otherwise it tries several at once, and prefers one
-// that is in touch with its stewards.
+// anyEdge is oneEdge if an edge is named. Otherwise it tries several at once, and prefers a steward machine, or else
+// an edge that is in touch with its stewards.
 func (t *target) anyEdge(ctx context.Context) (*connection, error) {
 	if t.api != "" || t.edge != "" && t.moving == nil {
 		return t.oneEdge()
@@ -238,6 +256,22 @@ func (t *target) anyEdge(ctx context.Context) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	machines := slices.DeleteFunc(slices.Clone(nodes), func(n *plan.Node) bool { return !n.StewardMachine })
+	edges := slices.DeleteFunc(nodes, func(n *plan.Node) bool { return n.StewardMachine })
+	if len(machines) == 0 {
+		return t.pick(ctx, edges)
+	}
+	c, err := t.pick(ctx, machines)
+	switch onlyCallersToken := t.credential == "" && t.credentialName == nodedir.ClientFile; {
+	case err == nil, len(edges) == 0:
+		return c, err
+	case folder.Plan.MachinesOnly && !onlyCallersToken:
+		return nil, fmt.Errorf("this token goes only to a steward machine, or to an edge that you name with --edge; start a machine, on a new folder if need be: %w", err)
+	}
+	return t.pick(ctx, edges)
+}
+
+func (t *target) pick(ctx context.Context, nodes []*plan.Node) (*connection, error) {
 	if far := t.farFromFailures(nodes); len(far) > 0 {
 		if c, err := t.firstOf(ctx, far[:min(len(far), probedEdges)]); err == nil {
 			return c, nil
@@ -272,7 +306,7 @@ func (t *target) firstOf(ctx context.Context, nodes []*plan.Node) (*connection, 
 		var best probed
 		best, last = t.probe(ctx, group)
 		switch code := status.Code(last); {
-		case last == nil && best.refused && t.hasSpare():
+		case last == nil && best.refused && t.hasSpareFor(best.name, best.address):
 			t.credentialName = nodedir.AdminFile
 			return t.firstOf(ctx, nodes)
 		case last == nil:
@@ -282,9 +316,9 @@ func (t *target) firstOf(ctx context.Context, nodes []*plan.Node) (*connection, 
 		}
 	}
 	if isLocal(nodes[0]) {
-		return nil, fmt.Errorf("no edge of the cluster in %s answers; 'headroom up' with the same --dir starts it", t.dir)
+		return nil, fmt.Errorf("no %s of the cluster in %s answers; 'headroom up' with the same --dir starts it", nodes[0].Kind(), t.dir)
 	}
-	return nil, fmt.Errorf("no edge of the cluster in %s can be reached; for example: %w. If they have moved, apply their new addresses, and until then give --api", t.dir, plainError(last))
+	return nil, fmt.Errorf("no %s of the cluster in %s can be reached; for example: %w. If they have moved, apply their new addresses, and until then give --api", nodes[0].Kind(), t.dir, plainError(last))
 }
 
 func isLocal(n *plan.Node) bool { return nodedir.IsLoopback(n.APIAddr) }
@@ -343,7 +377,7 @@ func (t *target) probe(ctx context.Context, nodes []*plan.Node) (probed, error) 
 	var best probed
 	for range asked {
 		o := <-outcomes
-		if o.edge.GetReady() && len(o.edge.Shares) > 0 && !slices.ContainsFunc(o.edge.Shares, (*v1.Share).GetCutOff) {
+		if o.edge.GetReady() && (o.edge.StewardMachine || len(o.edge.Shares) > 0) && !slices.ContainsFunc(o.edge.Shares, (*v1.Share).GetCutOff) {
 			return o, nil
 		}
 		if best.edge == nil {

@@ -15,6 +15,8 @@ import (
 
 // These tests hold what `headroom status` says against what is so.
 
+const threeMachines = "stewards: [{id: m1}, {id: m2}, {id: m3}]\n"
+
 func startConsoleOf(t *testing.T, text string) console {
 	t.Helper()
 	t.Parallel()
@@ -97,7 +99,7 @@ func TestEdgesThatReachNoStewardMachineSayWhereToLook(t *testing.T) {
 }
 
 func TestAStewardMachineHasNoFenceToEnd(t *testing.T) {
-	c := startConsoleOf(t, edgesOnOneLink(3, "10Gbps")+"stewards: [{id: m1}, {id: m2}, {id: m3}]\n")
+	c := startConsoleOf(t, edgesOnOneLink(3, "10Gbps")+threeMachines)
 	c.do(workload.PowerOff, "m1")
 	c.do(workload.Restart, "m1")
 	check(t, c.awaitReady())
@@ -144,7 +146,7 @@ func TestAClusterThatHasAnEdgeNamedAllGoesOn(t *testing.T) {
 }
 
 func TestARebootedEdgeSaysThatItWaitsForItsHome(t *testing.T) {
-	c := startConsoleOf(t, trusted+"\n"+edgesOnOneLink(3, "10Gbps")+"stewards: [{id: m1}, {id: m2}, {id: m3}]\n")
+	c := startConsoleOf(t, trusted+"\n"+edgesOnOneLink(3, "10Gbps")+threeMachines)
 	c.do(workload.Kill, "m1")
 	c.do(workload.Kill, "m2")
 	c.do(workload.PowerOff, "e1")

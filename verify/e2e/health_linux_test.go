@@ -26,7 +26,7 @@ func TestAnIdleEdgeWithADeadDiskIsNotHealthy(t *testing.T) {
 }
 
 func TestAStewardMachineWithADeadDiskIsNotShownAsOK(t *testing.T) {
-	c := startConsoleOf(t, withMachines(edgesOnOneLink(3, "10Gbps"), 1, 2, 3))
+	c := startConsoleOf(t, edgesOnOneLink(3, "10Gbps")+threeMachines)
 	check(t, unix.Prlimit(c.PID("m3"), unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
 	c.admits("large", "e1", "9Gbps") // Its grant gives every member something to save.
 	eventually(t, func() error { return c.prints("These steward machines' disks are not saving: m3.", "status") })

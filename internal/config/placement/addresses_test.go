@@ -33,8 +33,12 @@ func TestAPlanKeepsTheLastFewPeerAddresses(t *testing.T) {
 	}
 }
 
-func TestAStewardIsRefoundedOnEdgesIfNoMachineRuns(t *testing.T) {
+func TestAStewardIsRefoundedOnEdgesOnlyUntilTheMachinesHaveTakenOver(t *testing.T) {
 	p := Found(edgeAtPort(t, 1, "stewards: [{id: m0, peer: 'm:1', api: 'm:2'}]"), "test")
+	if _, err := Refound(p, plan.Arbiter, []unit.NodeID{1}, 1); err == nil {
+		t.Error("it is refounded on an edge that nobody would believe")
+	}
+	p.MachinesOnly = false
 	next, err := Refound(p, plan.Arbiter, []unit.NodeID{1}, 1)
 	if err != nil || !slices.Equal(next.Stewards[plan.Arbiter].Founders, []unit.NodeID{0}) {
 		t.Errorf("got %v, %v", next, err)

@@ -50,6 +50,7 @@ func (d *draft) follow(t *topology.Topology) error {
 
 // place decides the rest, for whatever lacks it.
 func (d *draft) place(now unit.Time) {
+	d.next.MachinesOnly = d.next.MachinesOnly && d.next.HasStewardMachines()
 	d.assignStewards()
 	d.reuseNumbers()
 	d.next.AssignHomes()

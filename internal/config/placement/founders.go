@@ -16,7 +16,7 @@ func (d *draft) foundStewards(now unit.Time) {
 	var candidates []unit.NodeID
 	for _, nodes := range [][]unit.NodeID{d.next.Hosts(), d.old.Hosts(), activeNodes(d.next)} {
 		if len(candidates) == 0 {
-			candidates = keep(nodes, d.runs)
+			candidates = keep(keep(nodes, d.runs), d.next.HasAuthority)
 		}
 	}
 	if len(candidates) == 0 {

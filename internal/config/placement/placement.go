@@ -21,6 +21,7 @@ func Found(t *topology.Topology, cluster string) *plan.Plan {
 	if err := d.follow(t); err != nil {
 		panic(err) // Only a rename can fail, and a new cluster has nothing to rename.
 	}
+	d.next.MachinesOnly = true
 	d.place(plan.FirstFounding)
 	return d.next
 }
@@ -138,6 +139,9 @@ func Refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now uni
 	s.Founders = nil // so that they do not count as load
 	runs := func(id unit.NodeID) bool { return !slices.Contains(dead, id) }
 	alive := keep(next.Hosts(), runs)
+	if len(alive) == 0 && next.MachinesOnly {
+		return nil, errors.New("no steward machine answers; start one, from a folder that 'headroom cert issue' makes if its disk is lost")
+	}
 	if len(alive) == 0 { // The edges then host it until a steward machine has joined.
 		alive = keep(activeNodes(next), runs)
 	}

@@ -77,6 +77,8 @@ type Node struct {
 
 	inherited map[unit.StewardID]ledger.Inheritance // It lasts as the order to refound does, until the founding saves it.
 	spreading spreading
+	fetching  fetching
+	permits   map[permit]bool
 	memory    int64
 	budget    stewardBudget
 	announced bool
@@ -181,7 +183,8 @@ func (n *Node) Take(t call.Ticket, r *call.Request) (kept bool) {
 
 // Receive takes a message from another node, or from this one.
 func (n *Node) Receive(from unit.NodeID, m wire.Message) {
-	switch m := m.(type) {
+	switch m := n.heed(from, m).(type) {
+	case nil:
 	case *wire.Hello:
 		n.forSteward(from, m.Group, m)
 	case *wire.CheckIn:
@@ -308,7 +311,7 @@ func (n *Node) Flush() unit.Mono {
 	if !n.announced {
 		n.announce()
 	}
-	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.keepWarm(), n.watchReach(), n.keeper.Flush(n.clock.Mono()), n.shelf.Flush())
+	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.fetchPlan(), n.keepWarm(), n.watchReach(), n.keeper.Flush(n.clock.Mono()), n.shelf.Flush())
 	n.updateDuty()
 	n.budgetStewards()
 	raftWake := n.host.Flush()

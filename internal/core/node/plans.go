@@ -65,7 +65,7 @@ func (n *Node) Propose(p *planlog.Proposal) error {
 	if p.Old.Rank() != current.Rank() {
 		return ErrStalePlan
 	}
-	if next.Rank().Arbiter > current.Rank().Arbiter {
+	if next.Rank().Arbiter > current.Rank().Arbiter && current.HasAuthority(n.self) {
 		n.savePlan(p.Order)
 		return nil
 	}
@@ -86,6 +86,7 @@ func (n *Node) Propose(p *planlog.Proposal) error {
 
 func (n *Node) comparePlans(peer unit.NodeID, theirs plan.Rank) {
 	n.edge.HearOfPlan(theirs)
+	n.wantPlan(theirs)
 	n.host.HeardPlan(theirs)
 	p, now := n.Plan(), n.clock.Mono()
 	if !p.Rank().After(theirs) {
@@ -150,7 +151,8 @@ func (n *Node) hearPlan(m *wire.NewPlan) {
 func (n *Node) bidFarewell(old *plan.Plan, m *wire.NewPlan) {
 	for i := range old.Nodes {
 		id, was := unit.NodeID(i), &old.Nodes[i]
-		if was.State == plan.Retired || !slices.Contains(was.Peers, n.self) || !m.Retires(id) {
+		responsible := slices.Contains(was.Peers, n.self) || was.State == plan.Draining && n.ordersPlans()
+		if was.State == plan.Retired || !responsible || !m.Retires(id) {
 			continue
 		}
 		// It may have missed earlier changes too, and has no later chance.
@@ -182,6 +184,7 @@ func (n *Node) followEdge() {
 	if self := &p.Nodes[n.self]; self.State != plan.Retired {
 		n.clock.SetPeers(self.Peers) // This pings them all, and so spreads the plan.
 	}
+	n.tellMachines()
 	clear(n.spreading.behind)
 	n.spreading.remindAt, n.warmAt = 0, min(n.warmAt, n.clock.Mono().Add(warmPeriod))
 	n.env.Note("adopted a plan", "version", p.Version, "by", p.Author)

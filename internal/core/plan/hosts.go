@@ -39,3 +39,8 @@ func (s *Steward) Likely() []unit.NodeID {
 	}
 	return s.Founders
 }
+
+// HasAuthority reports whether a node is believed when it speaks for a steward, gives a plan or asks for an operator's token.
+func (p *Plan) HasAuthority(id unit.NodeID) bool {
+	return !p.MachinesOnly || int(id) < len(p.Nodes) && p.Nodes[id].StewardMachine
+}

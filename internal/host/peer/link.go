@@ -322,7 +322,9 @@ func (l *link) open(body []byte, batch []wire.Message) ([]wire.Message, error) {
 	switch kind(body[0]) {
 	case kindMessage:
 	case kindRetired:
-		l.t.hearRetired()
+		if l.t.plan.Load().HasAuthority(l.peer) {
+			l.t.hearRetired()
+		}
 		return batch, nil
 	case kindAddresses:
 		return batch, l.t.receiveAddresses(body[1:])

@@ -84,6 +84,6 @@ func fenceProblems(p *plan.Plan, edges []standing) []edgeProblem {
 		has:  func(e *v1.EdgeSummary) bool { return named[e.Id].ordered },
 		text: "These edges have an order to end their fences that is not carried out", critical: true,
 		cost:   "A steward has no leader, or was refounded and what its edges list does not fit a link.",
-		remedy: fixed("Give it a leader, or see in 'headroom link LINK' by how much that is over, and release that much or raise its capacity."),
+		remedy: fixed("Give it a leader and repeat the command, or see in 'headroom link LINK' by how much that is over, and release that much or raise its capacity."),
 	}}
 }

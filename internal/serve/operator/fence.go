@@ -116,6 +116,9 @@ func (s *Service) EndFences(ctx context.Context, r *v1.EndFencesRequest) (*v1.En
 		}
 		q.Fences = append(q.Fences, fence)
 	}
+	if err := s.permitFenceEnd(ctx, r.Edge, q.Fences); err != nil {
+		return nil, err
+	}
 	return &v1.EndFencesResponse{}, s.order(ctx, r.Edge, q)
 }
 

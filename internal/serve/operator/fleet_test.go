@@ -48,6 +48,8 @@ type fakeNode struct {
 	proposed          func() // If set, it runs in place of the commit of a proposal.
 	states            map[unit.LinkID]wire.LinkState
 	vouches, putBacks int
+	overhear          func(question []byte)
+	permitted         []unit.NodeID
 	givenUp           []unit.NodeID
 	runEnded          bool
 }
@@ -146,13 +148,16 @@ func (c fakeCore) Propose(p *planlog.Proposal) error {
 func (n *fakeNode) Call(ctx context.Context, to unit.NodeID, question []byte) ([]byte, error) {
 	n.fleet.calls.Add(1)
 	n.asked.Add(1)
+	if overhear := n.fleet.nodes[to].overhear; overhear != nil {
+		overhear(question)
+	}
 	if n.fleet.nodes[to].dead {
 		n.fleet.countOpen(1)
 		defer n.fleet.countOpen(-1)
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	return n.fleet.nodes[to].ServePeer(ctx, question)
+	return n.fleet.nodes[to].ServePeer(ctx, n.id, question)
 }
 
 func (f *fleet) countOpen(change int) {
@@ -229,4 +234,8 @@ func (f *fleet) changeTo(next *plan.Plan) []byte {
 		}
 	}
 	return codec.Marshal(wire.ChangeOf(&wire.NewPlan{Plan: old}, &wire.NewPlan{Plan: next}))
+}
+
+func (c fakeCore) PermitFenceEnd(_ unit.StewardID, edge unit.NodeID, _ []unit.IncarnationID) {
+	c.permitted = append(c.permitted, edge)
 }

@@ -54,6 +54,7 @@ type Core interface {
 	Propose(p *planlog.Proposal) error
 	TakeOrder(next *plan.Plan)
 	EndFences(shown unit.IncarnationID, names []unit.IncarnationID) error
+	PermitFenceEnd(steward unit.StewardID, edge unit.NodeID, fences []unit.IncarnationID)
 	Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch) error
 	VouchForReplicas() []unit.StewardID
 	AttestDisk() bool

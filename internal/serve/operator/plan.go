@@ -54,6 +54,9 @@ func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPla
 			out.Unreachable = append(out.Unreachable, nodeName(p, h.from))
 			continue
 		}
+		if h.Rank.After(p.Rank()) {
+			out.Ahead, out.AheadVersion = append(out.Ahead, nodeName(p, h.from)), max(out.AheadVersion, uint32(h.Rank.Version))
+		}
 		if p.Rank().After(h.Rank) {
 			out.Behind = append(out.Behind, nodeName(p, h.from))
 		}
@@ -116,9 +119,9 @@ func (s *Service) sureArbiter(ctx context.Context) (heard, error) {
 // newest picks the first node that has the newest plan. Operators who race to refound the
 // Arbiter therefore meet at one node, which takes only one of their plans.
 func (s *Service) newest(all []heard) unit.NodeID {
-	best, rank := s.node.Self(), plan.Rank{}
+	p, best, rank := s.node.Plan(), s.node.Self(), plan.Rank{}
 	for _, h := range all {
-		if h.err == nil && h.Rank.After(rank) {
+		if h.err == nil && p.HasAuthority(h.from) && h.Rank.After(rank) {
 			best, rank = h.from, h.Rank
 		}
 	}
@@ -238,6 +241,9 @@ func (s *Service) commit(ctx context.Context, q question, author string) error {
 	s.committing.Lock()
 	defer s.committing.Unlock()
 	current := s.node.Plan()
+	if !current.HasAuthority(s.node.Self()) {
+		return s.errNoMachine(current)
+	}
 	if next.Version <= current.Version {
 		return s.settle(ctx, next)
 	}

@@ -43,6 +43,7 @@ const (
 	topicNode                       // How are you, and what do you know of Stewards?
 	topicRelayed                    // Serve this call.
 	topicGiveUp                     // Start without the copies on Backups.
+	topicPermit                     // Believe Edge when it ends Fences with Stewards.
 )
 
 // question is what one node asks another on an operator's behalf.
@@ -68,6 +69,8 @@ type question struct {
 	Down     bool                 `pb:"20"`
 	Cursor   int                  `pb:"21"`
 	Backups  []unit.NodeID        `pb:"22"` // These are given up.
+	Edge     unit.NodeID          `pb:"23"`
+	Author   string               `pb:"24"` // In place of Token: the sender has checked the token with this name.
 }
 
 type reply struct {
@@ -119,6 +122,10 @@ func (s *Service) ask(ctx context.Context, to unit.NodeID, q question) (reply, e
 		return s.answer(ctx, q)
 	}
 	var r reply
+	q, err := s.withholdToken(to, q)
+	if err != nil {
+		return r, err
+	}
 	b, err := s.node.Call(ctx, to, codec.Marshal(&q))
 	if err == nil {
 		s.Pause()
@@ -127,6 +134,7 @@ func (s *Service) ask(ctx context.Context, to unit.NodeID, q question) (reply, e
 	if err != nil {
 		return r, unanswered{nodeName(s.node.Plan(), to), err}
 	}
+	heedReply(s.node.Plan(), to, &r)
 	if r.Code == codes.OK && !r.answers(q) {
 		return r, status.Errorf(codes.Internal, "edge %q sent an incomplete reply", nodeName(s.node.Plan(), to))
 	}
@@ -190,11 +198,12 @@ func (r *reply) answers(q question) bool {
 }
 
 // ServePeer answers another node's question.
-func (s *Service) ServePeer(ctx context.Context, encoded []byte) ([]byte, error) {
+func (s *Service) ServePeer(ctx context.Context, from unit.NodeID, encoded []byte) ([]byte, error) {
 	var q question
 	if err := codec.Unmarshal(encoded, &q); err != nil {
 		return nil, fmt.Errorf("reading a peer's question: %w", err)
 	}
+	heedQuestion(s.node.Plan(), from, &q)
 	r, err := s.answer(ctx, q)
 	if err != nil {
 		r = reply{Code: status.Code(err), Message: status.Convert(err).Message()}
@@ -253,6 +262,9 @@ func (s *Service) obey(ctx context.Context, q question, author string) error {
 		return s.takeOrder(q)
 	case topicEndFences:
 		return s.endOwnFences(ctx, q, author)
+	case topicPermit:
+		s.takePermit(q)
+		return nil
 	case topicForfeit:
 		return s.forfeit(ctx, q, author)
 	case topicLinkState:

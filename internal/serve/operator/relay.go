@@ -35,14 +35,18 @@ func (s *Service) errNoMachine(p *plan.Plan) error {
 }
 
 // Front returns one of the service's methods as callers are to get it. On an edge of a large fleet, a steward
-// machine does the work if one answers.
+// machine does the work if one answers. So it does for an admin's call to any edge that has no authority.
 func Front[Q, A any](s *Service, name string, method func(context.Context, *Q) (*A, error)) func(context.Context, *Q) (*A, error) {
 	return func(ctx context.Context, request *Q) (*A, error) {
 		p := s.node.Plan()
-		if !s.leavesToMachines(p) || s.isAboutItself(p, request) {
+		lacksAuthority := !isStatus(name) && !p.HasAuthority(s.node.Self())
+		if !s.leavesToMachines(p) && !lacksAuthority || s.isAboutItself(p, request) {
 			return method(ctx, request)
 		}
 		machine, found := s.findMachine(ctx, p)
+		if !found && lacksAuthority && name == v1.AdminService_EndFences_FullMethodName { // No steward would believe it.
+			return nil, s.errNoMachine(p)
+		}
 		if !found {
 			return method(ctx, request)
 		}
@@ -57,7 +61,8 @@ func (s *Service) isAboutItself(p *plan.Plan, request any) bool {
 }
 
 // findMachine returns the steward machine that last served this edge, or else the first of a few others to answer.
-func (s *Service) findMachine(ctx context.Context, p *plan.Plan) (unit.NodeID, bool) {
+// One whose plan is older than this edge's comes last.
+func (s *Service) findMachine(ctx context.Context, p *plan.Plan) (machine unit.NodeID, found bool) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	c := s.newCanvass(p, question{Topic: topicNode}, reachSample+1)
@@ -76,17 +81,20 @@ func (s *Service) findMachine(ctx context.Context, p *plan.Plan) (unit.NodeID, b
 		case turns <- struct{}{}:
 			c.askNext(ctx)
 		case h := <-c.replies:
-			if c.note(h); h.err == nil && !p.Rank().After(h.Rank) {
+			if c.note(h); h.err != nil {
+				continue
+			}
+			if machine, found = h.from, true; !p.Rank().After(h.Rank) {
 				s.machine.Store(&h.from)
-				return h.from, true
+				return machine, true
 			}
 		case <-impatient:
 			c.queue, others = append(c.queue, others...), nil
 		case <-ctx.Done():
-			return 0, false
+			return machine, found
 		}
 	}
-	return 0, false
+	return machine, found
 }
 
 func (s *Service) relay(ctx context.Context, machine unit.NodeID, method string, request, answer proto.Message) error {

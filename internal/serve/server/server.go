@@ -142,6 +142,7 @@ func (s *Server) Serve(l net.Listener) error {
 	p.listener.Busy = s.busy
 	var web sync.WaitGroup
 	web.Go(func() { _ = s.http1.Serve(p.http1) }) // It returns only when the port closes its listener.
+	web.Go(func() { s.operator.WatchHandOver(s.stopping) })
 	p.run(s.stopping)
 	web.Wait()
 	return nil
@@ -158,6 +159,6 @@ func (s *Server) Shutdown(ctx context.Context) error {
 }
 
 // ServePeer answers another node's Backend.Call.
-func (s *Server) ServePeer(ctx context.Context, _ unit.NodeID, question []byte) ([]byte, error) {
-	return s.operator.ServePeer(ctx, question)
+func (s *Server) ServePeer(ctx context.Context, from unit.NodeID, question []byte) ([]byte, error) {
+	return s.operator.ServePeer(ctx, from, question)
 }

@@ -54,6 +54,7 @@ func (p *player) endFences(edges []unit.NodeID) bool {
 			for _, f := range state.Fences {
 				names = append(names, f.Name)
 			}
+			p.PermitFenceEnd(id, names)
 			m.Do(func() { _ = n.EndFences(state.Saved.Incarnation, names) }) // it is tried again
 		}
 	}

@@ -72,6 +72,7 @@ func (c *Cluster) EndChosenFences(id unit.NodeID, choice operator.FenceChoice, t
 			return
 		}
 		c.PowerOffOriginals(id)
+		c.PermitFenceEnd(id, incarnations(order.Fences))
 		err := GiveOrder(m, order)
 		if c.Logf("an operator ends the fences %v of %v's %d: %v", order.Fences, m, len(shown.Fences), err); err == nil {
 			c.Check.Attested(m, incarnations(order.Fences))

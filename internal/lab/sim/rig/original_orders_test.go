@@ -40,6 +40,7 @@ func (s *stage) withAddedSteward(edges int) (*plan.Plan, unit.StewardID) {
 // The original learns the plan from the holder before it meets that node's bar, and gives itself leave to found the steward.
 func TestTheOriginalOfALoneMemberDoesNotFoundAnAddedStewardToo(t *testing.T) {
 	forgetful(t, 1, func(s *stage) {
+		s.letEdgesSpeak()
 		original := s.cloneLoneMember()
 		original.Pause()
 		clone := s.Machines[original.ID]

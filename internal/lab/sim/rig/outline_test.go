@@ -23,6 +23,7 @@ func outlined() *topology.Topology {
 // An outline does not say who shares the links that its edge does not use.
 func TestAStewardThatIsRefoundedOnEdgesWithOutlinesFencesEveryLink(t *testing.T) {
 	scriptOn(t, outlined, 1, func(s *stage) {
+		s.letEdgesSpeak()
 		northern, southern := s.Plan().Links[north].Sharers, s.Plan().Links[south].Sharers
 		holder, rival := southern[0], southern[1]
 		s.obtain(2*time.Second, "an admit", holder, s.request("home", 6*unit.Gbps, maxTTL))

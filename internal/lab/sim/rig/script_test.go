@@ -199,7 +199,9 @@ func (s *stage) propose(next *plan.Plan) {
 	s.t.Helper()
 	var arbiter unit.NodeID
 	s.within(5*time.Second, "a node can take the plan", func() (led bool) {
-		arbiter, _, led = s.Leader(plan.Arbiter)
+		if arbiter, _, led = s.Leader(plan.Arbiter); !led && next.MachinesOnly {
+			arbiter = next.Stewards[plan.Arbiter].Founders[0]
+		}
 		return led || next.Rank().Arbiter > s.Plan().Rank().Arbiter
 	})
 	s.OrderFounders(next)

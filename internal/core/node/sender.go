@@ -1,0 +1,93 @@
+package node
+
+import (
+	"math"
+	"slices"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// This file keeps the holder of an edge's key from speaking for the cluster, once steward machines hold every steward.
+// See journal/an-edges-key.md.
+
+// heed returns as much of a message as its sender has the right to say, or nil. What is not listed is a steward's word.
+func (n *Node) heed(from unit.NodeID, m wire.Message) wire.Message {
+	p := n.Plan()
+	if p.HasAuthority(from) || from == n.self {
+		return m
+	}
+	var allowed bool
+	switch m := m.(type) {
+	case *wire.Ping, *wire.Pong, *wire.HungUp, *wire.Bundle: // A bundle's parts come here in turn.
+		allowed = true
+	case *wire.Hello, *wire.CheckIn, *wire.TakeNumber, *wire.ListBackups: // These are about the sender's own account.
+		allowed = true
+	case *wire.Ship, *wire.Seal, *wire.Fetch, *wire.Discard: // These are about its own log.
+		allowed = true
+	case *wire.Receipt, *wire.Sealed, *wire.Chunk, *wire.FormerCopy: // An edge takes these only from its own backups.
+		allowed = true
+	case *wire.Inventory, *wire.Catalogue, *wire.AskPiece, *wire.Piece: // These count only between an edge and its backups.
+		allowed = true
+	case *wire.RaftTestimony, *wire.RaftGone, *wire.Barred: // A witness can stop a steward, but cannot write its books.
+		allowed = true
+	case *wire.RaftCanvass:
+		allowed = m.Bar == wire.Bar{}
+	case *wire.Redirect:
+		allowed = p.HasAuthority(m.Leader)
+	case *wire.Unreached:
+		allowed = m.Edge == from
+	case *wire.NewPlan:
+		allowed = n.tallyPlan(from, m)
+	case *wire.Report:
+		return n.heedReport(from, m)
+	}
+	if !allowed {
+		return nil
+	}
+	return m
+}
+
+// heedReport leaves out the operator's words that an edge passes on, unless this node can confirm them.
+func (n *Node) heedReport(edge unit.NodeID, m *wire.Report) *wire.Report {
+	if m.EndFences == nil && len(m.States) == 0 {
+		return m
+	}
+	heeded := *m
+	isForged := func(fence unit.IncarnationID) bool { return !n.permits[permit{m.Group, edge, fence}] }
+	if m.EndFences != nil && slices.ContainsFunc(m.EndFences.Fences, isForged) {
+		heeded.EndFences = nil
+	}
+	lostBefore := n.statesLostBefore(m.Group.Steward)
+	heeded.States = slices.DeleteFunc(slices.Clone(m.States), func(s wire.LinkState) bool { return s.At >= lostBefore })
+	return &heeded
+}
+
+// statesLostBefore is the date of a steward's refounding while that still rebuilds its books from its edges, and otherwise the least time.
+func (n *Node) statesLostBefore(id unit.StewardID) unit.Time {
+	p := n.Plan()
+	if int(id) < len(p.Stewards) {
+		if s := &p.Stewards[id]; s.Generation > 0 && n.clock.Now().Sub(s.FoundedAt) < max(p.Reach, p.MaxTTL+p.Lease) {
+			return s.FoundedAt
+		}
+	}
+	return math.MinInt64
+}
+
+// permit is an operator's word that an edge may end one of its fences with one steward.
+type permit struct {
+	group wire.Group
+	edge  unit.NodeID
+	fence unit.IncarnationID
+}
+
+// PermitFenceEnd has this process believe an edge's report that an operator has ended some of its fences with a steward.
+func (n *Node) PermitFenceEnd(steward unit.StewardID, edge unit.NodeID, fences []unit.IncarnationID) {
+	if n.permits == nil {
+		n.permits = map[permit]bool{}
+	}
+	group := wire.Group{Steward: steward, Generation: n.Plan().Stewards[steward].Generation}
+	for _, fence := range fences {
+		n.permits[permit{group, edge, fence}] = true
+	}
+}
