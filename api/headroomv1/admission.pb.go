@@ -41,6 +41,8 @@ const (
 	Reason_REASON_CLOCK_SUSPECT Reason = 5
 	// An operator has declared the link down, and the route has no protection path that avoids it.
 	Reason_REASON_LINK_DOWN Reason = 6
+	// The link's room is owed to stranded reservations of a more important class.
+	Reason_REASON_KEPT Reason = 7
 )
 
 // Enum value maps for Reason.
@@ -53,6 +55,7 @@ var (
 		4: "REASON_CATCHING_UP",
 		5: "REASON_CLOCK_SUSPECT",
 		6: "REASON_LINK_DOWN",
+		7: "REASON_KEPT",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":      0,
@@ -62,6 +65,7 @@ var (
 		"REASON_CATCHING_UP":      4,
 		"REASON_CLOCK_SUSPECT":    5,
 		"REASON_LINK_DOWN":        6,
+		"REASON_KEPT":             7,
 	}
 )
 
@@ -2229,7 +2233,7 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\t_outdated\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage*\xaf\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage*\xc0\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_LINK_FULL\x10\x01\x12\x1b\n" +
@@ -2237,7 +2241,8 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x0eREASON_CUT_OFF\x10\x03\x12\x16\n" +
 	"\x12REASON_CATCHING_UP\x10\x04\x12\x18\n" +
 	"\x14REASON_CLOCK_SUSPECT\x10\x05\x12\x14\n" +
-	"\x10REASON_LINK_DOWN\x10\x06*\x9b\x01\n" +
+	"\x10REASON_LINK_DOWN\x10\x06\x12\x0f\n" +
+	"\vREASON_KEPT\x10\a*\x9b\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_ADMITTED\x10\x01\x12\x10\n" +

@@ -892,6 +892,7 @@ type Rejects struct {
 	CatchingUp    float64                `protobuf:"fixed64,4,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	ClockSuspect  float64                `protobuf:"fixed64,5,opt,name=clock_suspect,json=clockSuspect,proto3" json:"clock_suspect,omitempty"`
 	LinkDown      float64                `protobuf:"fixed64,6,opt,name=link_down,json=linkDown,proto3" json:"link_down,omitempty"`
+	Kept          float64                `protobuf:"fixed64,7,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +965,13 @@ func (x *Rejects) GetClockSuspect() float64 {
 func (x *Rejects) GetLinkDown() float64 {
 	if x != nil {
 		return x.LinkDown
+	}
+	return 0
+}
+
+func (x *Rejects) GetKept() float64 {
+	if x != nil {
+		return x.Kept
 	}
 	return 0
 }
@@ -2213,7 +2221,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\fawaited_home\x18\x13 \x01(\tR\vawaitedHome\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x01\n" +
 	"\aRejects\x12\x1b\n" +
 	"\tlink_full\x18\x01 \x01(\x01R\blinkFull\x12'\n" +
 	"\x10quota_on_its_way\x18\x02 \x01(\x01R\rquotaOnItsWay\x12\x17\n" +
@@ -2221,7 +2229,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\vcatching_up\x18\x04 \x01(\x01R\n" +
 	"catchingUp\x12#\n" +
 	"\rclock_suspect\x18\x05 \x01(\x01R\fclockSuspect\x12\x1b\n" +
-	"\tlink_down\x18\x06 \x01(\x01R\blinkDown\"\x89\x04\n" +
+	"\tlink_down\x18\x06 \x01(\x01R\blinkDown\x12\x12\n" +
+	"\x04kept\x18\a \x01(\x01R\x04kept\"\x89\x04\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asteward\x18\x02 \x01(\tR\asteward\x12#\n" +

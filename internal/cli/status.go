@@ -320,7 +320,7 @@ func rejectsInWords(r *v1.Rejects) string {
 		name  string
 	}{
 		{r.GetLinkFull(), "link full"}, {r.GetQuotaOnItsWay(), "quota on its way"}, {r.GetCutOff(), "cut off"},
-		{r.GetCatchingUp(), "catching up"}, {r.GetClockSuspect(), "clock suspect"}, {r.GetLinkDown(), "link down"},
+		{r.GetCatchingUp(), "catching up"}, {r.GetClockSuspect(), "clock suspect"}, {r.GetLinkDown(), "link down"}, {r.GetKept(), "room kept"},
 	} {
 		if reason.count > 0 {
 			parts = append(parts, wholeNumber(reason.count)+" "+reason.name)

@@ -171,7 +171,7 @@ func (t *trial) second(at time.Duration) int {
 }
 
 func reasonName(r *record.Request) string {
-	names := [...]string{"unknown", "link full", "quota on its way", "cut off", "catching up", "clock suspect", "link down"}
+	names := [...]string{"unknown", "link full", "quota on its way", "cut off", "catching up", "clock suspect", "link down", "room kept"}
 	switch r.First {
 	case call.Rejected:
 		return names[r.Reason]

@@ -12,6 +12,7 @@ const reasons = {
   catchingUp: "Catching up",
   clockSuspect: "Clock suspect",
   linkDown: "Link down",
+  kept: "Room kept",
 };
 
 const wanted = { links: linksAtFirst, linkFilter: "", openLink: null, allHolders: false };
