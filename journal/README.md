@@ -1,0 +1,205 @@
+# Journal
+
+Each entry records one decision as it was made: the problem, the options, their numbers and the wrong guesses. Its present tense means that time, and [the manual](../README.md#documents) says what holds today.
+An entry that is **superseded** describes a design that is gone.
+
+## Recovery
+
+- [Continue or break](continue-or-break.md)
+- [The register at an edge's home](the-register.md)
+- [Whole copies, and who may hold one](whole-copies.md)
+- [Room for copies on a shared disk](room-for-copies.md)
+- [Binding a disk to its machine](binding-a-disk.md)
+- [One sync on a trusted disk](one-sync.md)
+- [Stating `trust_disk`, and names that exist by being typed](stating-trust.md)
+- [What nobody can notice](what-nobody-can-notice.md)
+- [What a node may believe about its machine](believing-the-machine.md): **partly superseded** by [Binding a disk to its machine](binding-a-disk.md)
+- [What each outage costs](outage-costs.md): **partly superseded** by [Continue or break](continue-or-break.md)
+- [When addresses change, and when one node has two processes](moved-machines.md): **partly superseded** by [The register at an edge's home](the-register.md)
+- [Knowing that a data folder is a copy](data-folder-identity.md): **superseded** by [Binding a disk to its machine](binding-a-disk.md)
+- [Whose word a restart needs](lost-disks.md): **superseded** by [Continue or break](continue-or-break.md)
+- [One verdict for each start](recovery-verdict.md): **superseded** by [Continue or break](continue-or-break.md)
+- [When an edge's history forks](ordered-histories.md): **superseded** by [The register at an edge's home](the-register.md)
+- [Making doubt cheap to end](ending-doubt.md): **superseded** by [Continue or break](continue-or-break.md)
+- [A power loss with nobody awake](surviving-doubt.md): **superseded** by [Continue or break](continue-or-break.md)
+- [What outlasts a copy](endings.md): **superseded** by [Continue or break](continue-or-break.md)
+
+## Stewards and their books
+
+- [One rule for counting quota](one-rule-for-counting.md)
+- [Steward machines](steward-machines.md)
+- [Placing links on stewards](placement.md)
+- [Spreading a regional steward over the regions](spread-stewards.md)
+- [Edge and steward exchange no bare acknowledgements](no-acknowledgements.md)
+- [Reports and statements in pages](paged-exchanges.md)
+- [A refill at its floor](refills.md)
+- [Slow disks, seats, and the end of pacing](who-leads.md)
+- [Who knows that a leader cannot reach its edges](edges-bear-witness.md)
+- [Elections that did not end](elections-that-did-not-end.md)
+- [Election timers](replica-elections.md): **partly superseded** by [Elections that did not end](elections-that-did-not-end.md)
+- [A replica judges its own disk](a-replica-judges-its-own-disk.md)
+- [What a Raft replica must learn after a restart](replica-survey.md)
+- [Restarts and clones of a steward's members](cloned-members.md)
+- [One cloned or restored member, in a steward of any size](small-stewards.md)
+- [How a steward that has forgotten is found out](forgetful-stewards.md)
+- [Only one machine of a node founds a refounded steward](founding-once.md)
+- [A planned move puts its replicas on trial](planned-moves.md): **partly superseded** by [A replica judges its own disk](a-replica-judges-its-own-disk.md)
+- [Three rebooted members on trusted disks](trusted-replicas.md): **superseded** by [A replica judges its own disk](a-replica-judges-its-own-disk.md)
+- [A leader's load, and why a busy steward has two levels](leaders-load.md): **superseded** by [Steward machines](steward-machines.md)
+
+## Sharing links
+
+- [Slack goes where it prevents most false rejects](ladders.md)
+- [Slack in whole request sizes](whole-sizes.md)
+- [Making the one retry succeed](retries.md)
+- [A toll on full links](full-links.md)
+- [Thin links that are asked for more than they have](thin-links.md)
+- [False rejects on maps like real ones](real-maps.md)
+- [What is left to deal](what-is-left-to-deal.md)
+- [Cover against surges and elections](cover.md)
+- [Bursts and mass releases](sudden-changes.md)
+- [Behind a slow steward](slow-stewards.md)
+- [Starting without waiting for timers](cold-start.md)
+- [False rejects while edges are dead](dead-edges.md)
+- [What a dark region freezes](dark-regions.md)
+- [Rivals, and keeping them honest](rivals.md)
+
+## Reservations and callers
+
+- [A revision that requests can name](revisions.md)
+- [Groups without pointers](groups.md)
+- [Classes: each limit is one more link](classes.md)
+- [Fibre cuts](fibre-cuts.md)
+- [A reservation follows its path](following-paths.md)
+- [An hour of events](events-on-disk.md)
+- [Events without a second sync](events.md): **partly superseded** by [An hour of events](events-on-disk.md)
+- [Many sessions on one client](many-sessions.md)
+
+## Inside an edge
+
+- [One state machine a process, and a log that compacts itself](one-state-machine.md)
+- [The reservation table](reservation-table.md)
+- [Our own log, against pebble's framing and embedded stores](log-against-store.md)
+- [Compacting the log without a sync of its own](compaction.md)
+- [Holding no more than a restart can](memory-budget.md)
+- [Nothing may stall an admit](slices.md)
+- [Readers must not stall admits](readers.md)
+- [Driving the node on one core](one-core-scheduling.md)
+- [Chasing the tail on one busy core](busy-core.md)
+- [An edge's own path, beside a bare server](one-wake-up.md)
+- [Time: a lower bound, and whether to trust it](time.md)
+- [A clock that nothing slews](slewed-clocks.md)
+- [Giving the edge's parts types of their own](parts-of-the-edge.md): **superseded** by [Continue or break](continue-or-break.md)
+
+## Ports and connections
+
+- [One HTTP/2 server, and limits that cannot lock anyone out](one-http2-server.md)
+- [Which of the API's plumbing earns its place](plumbing.md)
+- [Is our own HTTP/2 server still worth having?](grpc-go-again.md)
+- [A second reading of the gRPC server](grpc-review.md)
+- [Rereading the API port](port-review.md)
+- [Winning back the stream after the hand-written codec went](stream-garbage.md)
+- [Why JSON was slow, and shedding a flood of it](json.md)
+- [How nodes talk: plain frames over TLS](peer-transport.md)
+- [Names and addresses](names-and-addresses.md)
+- [Why faults doubled the connections, and why 900 calls failed](searches.md)
+- [Stream, unary and JSON on one core, and shedding load](transports.md): **partly superseded** by [Why JSON was slow, and shedding a flood of it](json.md)
+- [One port for gRPC and JSON](one-port.md): **superseded** by [One HTTP/2 server, and limits that cannot lock anyone out](one-http2-server.md)
+
+## Topologies, formats and upgrades
+
+- [A schema that can grow](schema.md)
+- [One migration](migration.md)
+- [Sending changes of the plan](plan-changes.md)
+- [Reading topologies and traces](input-files.md)
+- [Reading a large topology cheaply](large-topologies.md)
+- [Memory and disk of `check`, `init` and `list`](command-memory.md)
+- [Routes from an inventory, and rehearsing a change](inventories.md)
+- [Renaming, removing and forgetting links](renaming-links.md)
+
+## Operators and credentials
+
+- [Status that names the remedy](telling-the-operator.md)
+- [Showing an edge that admits nothing](what-an-operator-says.md)
+- [What an operator's call may cost](bounded-status.md)
+- [Seeing and changing the cluster from any edge](seeing-the-cluster.md): **partly superseded** by [What an operator's call may cost](bounded-status.md)
+- [Every order names its basis](orders-name-their-basis.md)
+- [Repairs that need nothing broken, and advice that is true](repairs-and-advice.md)
+- [Credentials for clients and operators](credentials.md)
+- [An edge's key is not the cluster](an-edges-key.md)
+- [Replacing the CA, revoking a key, and a lost folder](replacing-keys.md)
+- [A cluster's folder from a backup signs bad certificates](a-stale-folder-signs.md)
+- [Trying the manual from a fresh clone](first-use.md)
+- [What a second user found](second-use.md)
+- [Contradictions in the manual](contradictions-in-the-manual.md)
+
+## Models, checkers and audits
+
+- [Modelling continue or break](continue-or-break-models.md)
+- [Making the model small enough to check](model.md)
+- [A model of the counting rule](counting-model.md)
+- [The simulator: what to check, how hard to hit, and what it found](simulator.md)
+- [One invariant, checked at its cause](one-invariant.md)
+- [Checking a recovery that continues or breaks](checking-continue-or-break.md)
+- [Finding the faults of refounding sooner](finding-refounding-faults.md)
+- [A check written from outside](audit.md)
+- [Auditing starts, clones and the new traffic from outside](auditing-recovery.md): **partly superseded** by [Continue or break](continue-or-break.md)
+- [The audit of the release with steward machines](audit-with-steward-machines.md)
+- [A second reading of the audit](second-reading-of-the-audit.md)
+- [A second reading of the replaced cases](second-reading-of-the-cases.md)
+- [A second reading of the checkers](second-reading-of-the-checkers.md)
+- [Tests that failed by chance](flaky-tests.md)
+- [What became of the 81 known issues](fate-of-the-known-issues.md)
+- [What became of the limits that the fifth release admitted](state-of-the-admitted-limits.md): **superseded** by [What became of the 81 known issues](fate-of-the-known-issues.md)
+- [Attacking the recovery rules in Spin](recovery-model.md): **superseded** by [Modelling continue or break](continue-or-break-models.md)
+- [A checker that is not told what was lost](checking-incarnations.md): **partly superseded** by [Checking a recovery that continues or breaks](checking-continue-or-break.md)
+- [Checking the copies at every step](checking-the-copies.md): **partly superseded** by [Checking a recovery that continues or breaks](checking-continue-or-break.md)
+- [Checks that the dead minute had emptied](audit-of-the-dead-minute.md): **superseded** by [Continue or break](continue-or-break.md)
+
+## Failed chaos seeds
+
+- [A check-in within a run gave back what had been returned](a-check-in-within-a-run.md)
+- [A move that becomes a clone](a-move-that-becomes-a-clone.md)
+- [A trial that a power cut erased](a-trial-that-a-power-cut-erased.md)
+- [A move while three members shrink to two](moves-while-shrinking.md)
+- [Which link a name in an answer means](reading-link-names.md)
+- [Chaos took a cluster to be in order while a node was still stopping](stops-that-outlast-the-faults.md)
+- [Three seeds that read as altered](three-altered-seeds.md)
+- [What an edge has not heard](what-an-edge-has-not-heard.md)
+- [What fresh seeds found once the fixes were together](sweeping-the-fixes.md)
+- [Fresh seeds after the checks of the copies](sweep-after-the-second-fixes.md)
+- [The last sweep of chaos seeds](the-last-sweep.md)
+- [A fence that lapses first is no cover](a-fence-that-lapses-first.md): **superseded** by [Continue or break](continue-or-break.md)
+- [The checker asked a merge to undo a Release](checker-lost-modify-of-a-released-id.md): **superseded** by [Checking a recovery that continues or breaks](checking-continue-or-break.md)
+
+## Benchmarks
+
+- [Making scenarios that stay full at any size](scenarios.md)
+- [Pacing the load, and judging it quickly](load-generator.md)
+- [Faults for a local cluster, and none for production](local-cluster.md)
+- [Faults on separate machines, and a tail that can be explained](parts.md)
+- [Judging overbooking from many clocks](clock-error.md)
+- [What a load generator does after "quota on its way"](judging-retries.md)
+- [Judging waits, groups, classes, options and fibre cuts from the clients' side](judging-waits-and-features.md)
+
+## Measurements of earlier releases
+
+- [The figures, as published with 36f29d99](figures-at-36f29d99.md)
+- [What the fixes cost one edge](what-the-fixes-cost-an-edge.md)
+- [What the fixes to the policy cost](policy-fixes-measured.md)
+- [400 edges beside steward machines, and the 1,000 that were not run](fleet-with-steward-machines.md)
+- [One edge on one core, against the release f8b4096](edge-against-f8b4096.md)
+- [What breaks first at 10,000 edges](ten-thousand-edges.md)
+- [400 and 1,000 machines, beside 14e712e](fleet-runs.md)
+- [A fleet's figures, as published with 14e712e](fleet-at-14e712e.md)
+- [One edge on one core, at the release 14e712e](edge-at-14e712e.md)
+- [False rejects at 14e712e](false-rejects-at-14e712e.md)
+- [Restarts and failovers on real machines](restart.md)
+- [The busiest node](busiest-node.md)
+- [Evidence for a fleet, from one machine](scale.md)
+- [The baseline: commit 666b45e](baseline.md)
+
+## Bug stories
+
+[bugs/](bugs) has one story for each bug, named for its symptom: how it was found, its cause and its fix.
+Those about merging or late copies, regains, endings, allowances, the room kept for renewals, and the minute's refusal of new ids are **superseded** by [Continue or break](continue-or-break.md), which deleted those mechanisms.
