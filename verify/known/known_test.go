@@ -8,21 +8,24 @@ import (
 	"testing"
 )
 
-// cases is a folder of scripts beside the checkout. Each takes the program's path, makes its own namespaces,
-// and exits with 0 if the promise held, 1 if its bug showed, and 2 if the run proved nothing.
-const cases = "../../../shared/bugs"
+const (
+	root   = "../.."
+	shared = "../shared/bugs" // It lies beside the checkout, and has the rigs that every case uses.
+)
 
+// open lists scripts by their paths from the root. Each takes the program's path, makes its own namespaces,
+// and exits with 0 if the promise held, 1 if its bug showed, and 2 if the run proved nothing.
 var open = []string{
-	"admission/restart-with-a-steward-away",
-	"record/restart-with-one-steward-away",
-	"record/kb1-power-loss-ends-sessions",
-	"record/kh6-restart-while-cut-off",
-	"known/ka3-trusted-disk-goes-back",
+	shared + "/record/kb1-power-loss-ends-sessions",
+	shared + "/record/power-loss-with-class-limit",
+	shared + "/record/kb3-released-id-revives",
+	shared + "/record/kh6-restart-while-cut-off",
+	"verify/known/cases/trusted-disk-goes-back-in-a-cut",
 }
 
 func TestKnownIssuesStillShow(t *testing.T) {
-	if _, err := os.Stat(cases); err != nil || os.Geteuid() != 0 {
-		t.Skipf("these need root, and the scripts in %s", cases)
+	if _, err := os.Stat(filepath.Join(root, shared)); err != nil || os.Geteuid() != 0 {
+		t.Skipf("these need root, and the scripts in %s", shared)
 	}
 	program := filepath.Join(t.TempDir(), "headroom")
 	build := exec.CommandContext(t.Context(), "go", "build", "-o", program, "headroom/cmd/headroom")
@@ -30,15 +33,11 @@ func TestKnownIssuesStillShow(t *testing.T) {
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	folder, err := filepath.Abs(cases)
-	if err != nil {
-		t.Fatal(err)
-	}
 	for _, name := range open {
-		t.Run(name, func(t *testing.T) {
+		t.Run(filepath.Base(name), func(t *testing.T) {
 			t.Parallel()
-			run := exec.CommandContext(t.Context(), "python3", "-B", filepath.Join(folder, name+".py"), program)
-			run.Dir = "../.."
+			run := exec.CommandContext(t.Context(), "python3", "-B", name+".py", program)
+			run.Dir = root
 			out, err := run.CombinedOutput()
 			switch exit, failed := errors.AsType[*exec.ExitError](err); {
 			case err == nil:

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""Replaces known/kh9-small-backup.py, whose disks of 1 GiB no longer hold its 1,300,000 reservations. These have 2 GiB, and nothing else differs.
+"""Replaces known/kh9-small-backup.py, whose disks of 1 GiB no longer hold its 1,300,000 reservations. These have 3 GiB, and nothing else differs.
 e1 has 300 MiB of memory and is a backup of e0, which loses its disk and fetches its log. e1 must not die of that. CONTROL=1 sets no limit."""
 import sys; sys.path.insert(0, "../shared/bugs/known")
 from rig import *
 
 def small(m):
     if m.node in (("e1", "e2") if MODE == "both" else ("e1",)) and not CONTROL: m.wrap = ["prlimit", "--data=%d" % (int(os.environ.get("MIB", 300)) << 20)]
-e0, e1, e2 = found(topology(["e0", "e1", "e2"], links={"core": "400Gbps"}), mib={e: 2048 for e in ("e0", "e1", "e2")}, prepare=small)
+e0, e1, e2 = found(topology(["e0", "e1", "e2"], links={"core": "400Gbps"}), mib={e: 3072 for e in ("e0", "e1", "e2")}, prepare=small)
 count = int(os.environ.get("COUNT", 1300000))
 need(e0.load(count, prefix="x" * int(os.environ.get("PAD", 90))) == count, "e0 was not filled")
 time.sleep(2)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """max_ttl is lowered, and all that the old value allowed has long expired. A refounding's fence, and the doubt after a power
 loss, still last for the old value. CONTROL=1 has the low value from the start.
-It replaces operator/old-max-ttl-outlives.py, which asks a replaced edge in its first minute. This one asks the survivor for more than its quota."""
+It is a stricter form of operator/old-max-ttl-outlives.py, which asks only a replaced edge. This one also asks the survivor for more than its quota."""
 import sys; sys.path.insert(0, "../shared/bugs/operator")
 from rig import *
 
@@ -22,5 +22,5 @@ need(ready(*E), "not ready after refound")
 say([p for p in problems("e2") if "does not know" in p])
 need(within(60, lambda: "admitted" in call("e2", "Reserve", id=uuid.uuid4().hex, path="p", kbps=ASKED, ttl="1s")), "the link never granted again")
 took = time.time() - since
-need(within(65, lambda: "admitted" in call("e0", "Reserve", id=uuid.uuid4().hex, path="p", kbps=1000, ttl="1s")), "the replacement never admitted")
+need(within(5, lambda: "admitted" in call("e0", "Reserve", id=uuid.uuid4().hex, path="p", kbps=1000, ttl="1s")), "the replacement never admitted")
 finish(1 if took > NEW + LEASE + 10 else 0, "the empty link granted nothing for %.1f s after the refounding; max_ttl plus lease is %d s" % (took, NEW + LEASE))

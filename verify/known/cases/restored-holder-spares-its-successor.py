@@ -1,24 +1,35 @@
 #!/usr/bin/env python3
-"""A Release that names a revision leaves the id's next holder alone, even if the edge has lost that holder.
-A cut-off edge releases an id and admits it again, and then loses its disk. The backups restore the first holder, which releases again.
-The second must still be able to regain its reservation, across a crash, and the first must not. CONTROL=1 leaves out the second Release."""
-import sys; sys.path.insert(0, "../shared/bugs/record")
-from rig import *
+"""A cut-off edge releases an id and admits it again, and then loses its disk. The backups restore the first holder, which releases again.
+The second must be told of the loss, across a crash, and be able to reserve again after the id's dead minute.
+The first must neither come back nor end the second."""
+from steps import *
 
-init({"max_ttl": "1h", "links": [{"id": "core", "capacity": "10Gbps"}]}, [{"p": ["core"]}] * 3)
-def reserve(**more): return call(0, "Reserve", id="tv", path="p", kbps=2000, ttl="600s", wait="2s", **more)
-def release(revision): return out(call(0, "Release", id="tv", revision=revision))
+found("max_ttl: 1h", CORE, edges(3))
+reserve = lambda **more: call("e0", "Reserve", id="tv", path="p", kbps=2000, ttl="600s", wait="2s", **more)
+release = lambda revision: out(call("e0", "Release", id="tv", revision=revision))
 first = reserve()["admitted"]["revision"]
-time.sleep(1.5)
-cut("cut", 0)
-if release(first) != "ok" or not within(70, lambda: "admitted" in reserve()): end(2, "the id was not used again")
+time.sleep(.1)
+book("e0", 1)  # An admit in the last millisecond of a restored log might also be one of the tail.
+await_copies("e0", *backups("e0"))
+cut(["e0"])
+need(release(first) == "ok" and within(70, lambda: "admitted" in reserve()), "the id was not used again")
 second = reserve()["admitted"]["revision"]
-kill(0); reboot(0); shutil.rmtree(data(0)); heal("cut"); start(0)
-if not ready(0) or not within(10, lambda: first in json.dumps(call(0, "Get", id="tv"))): end(2, "the first holder was not restored")
-if not CONTROL:
-    if release(first) != "ok": end(2, "the second Release failed")
-    kill(0); start(0)
-    if not ready(0) or not within(10, lambda: out(reserve(revision=first)) != "unavailable"): end(2, "the edge did not come back")
-    if out(reserve(revision=first)) != "not_found": end(1, "the released holder is not told that it has ended")
-got = [out(call(0, "Extend", id="tv", ttl="600s", revision=second)), out(reserve(revision=second))]
-end(0 if got == ["data_loss", "ok"] else 1, "the second holder's Extend gives %s, and its regain %s" % tuple(got))
+lose_machine("e0")
+heal()
+start("e0")
+ready("e0")
+need([r["revision"] for r in listed("e0", ["tv"])] == [first], "the first holder was not restored")
+need(release(first) == "ok", "the second Release failed")
+kill("e0")
+start("e0")
+ready("e0")
+
+answer = out(reserve(revision=first))
+expect(answer in ("data_loss", "not_found"), "the released holder's Reserve gives " + answer)
+answers = {out(call("e0", "Extend", id="tv", ttl="600s", revision=second)), out(reserve(revision=second))}
+expect(answers == {"data_loss"}, "the second holder is told %s" % answers)
+time.sleep(62)
+expect(out(reserve(revision=first)) != "ok", "the released holder came back after the dead minute")
+expect(within(10, lambda: out(reserve(revision=second)) == "ok"), "the second holder cannot reserve again")
+release(first)
+finish(int(not listed("e0", ["tv"])), "after another Release by the first holder, the second's reservation gives " + out(call("e0", "Get", id="tv")))

@@ -2,7 +2,7 @@
 """After the documented recovery from snapshots, the cluster's folder keeps the topology that was undone.
 `cert issue` then makes a disk that refuses the cluster's plan, and `apply` makes no folder for a new edge.
 CONTROL=1 makes the same changes before the snapshot, so that nothing is undone.
-It replaces operator/folder-keeps-undone-plan.py, and waits for the minute in which the edges refuse new ids. The first disk must serve, and no command may refuse."""
+It is a stricter form of operator/folder-keeps-undone-plan.py. The first disk must serve, and no command may refuse."""
 import sys; sys.path.insert(0, "../shared/bugs/operator")
 from rig import *
 
@@ -30,7 +30,6 @@ need(cli("apply", net("ABCDE"), lines=1).returncode == 0, "the changes could not
 need(cli("fence", "end", "all", "--keep-restored", "--yes", lines=1).returncode == 0, "fence end failed")
 need(within(15, lambda: not problems("e0")), "the cluster did not recover")
 say("status shows no problem")
-time.sleep(61)
 
 bad = []
 say("later, e2's disk is replaced as deploy.md says")

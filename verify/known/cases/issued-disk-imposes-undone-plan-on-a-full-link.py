@@ -2,7 +2,7 @@
 """core-s1 is refounded and the topology changed some time after a snapshot. The fleet is then put back as operating.md says, and the
 operator applies a capacity of 400 Mbps. Later one disk is replaced with `cert issue`. That folder carries the undone topology, which
 outranks the one in force and spreads to every node with no `apply`. CONTROL=1 restarts the edge in place of replacing its disk.
-It replaces operator/issued-disk-imposes-undone-plan.py, and waits for the minute in which the edges refuse new ids. The link must fill, and is pressed through the new disk's minute too."""
+It is a stricter form of operator/issued-disk-imposes-undone-plan.py. The link must fill, and is pressed for a minute."""
 import sys; sys.path.insert(0, "../shared/bugs/operator")
 from rig import *
 
@@ -25,7 +25,6 @@ for e in E: need(run("put-back", "--node-dir", home(e), quiet=True).returncode =
 start(*E); recover()
 need(cli("apply", net(400), "--yes", lines=2).returncode == 0, "apply failed")
 need(within(10, lambda: not problems("e0")), "the cluster did not recover")
-time.sleep(61)
 
 say("e2 is restarted" if CONTROL else "e2's disk is replaced")
 stop("e2")
