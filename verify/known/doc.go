@@ -1,3 +1,3 @@
-// Package known shows, on real processes, each bug that the README lists as a known issue. Its tests are
+// Package known shows some of the limits in docs/known-issues.md on real processes. Its tests are
 // expected failures: one fails if its bug has gone, or if its run proved nothing.
 package known

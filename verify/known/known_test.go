@@ -41,7 +41,7 @@ func TestKnownIssuesStillShow(t *testing.T) {
 			out, err := run.CombinedOutput()
 			switch exit, failed := errors.AsType[*exec.ExitError](err); {
 			case err == nil:
-				t.Errorf("the bug has gone, so take it off this list and out of the README:\n%s", out)
+				t.Errorf("the bug has gone, so take it off this list and out of docs/known-issues.md:\n%s", out)
 			case !failed || exit.ExitCode() != 1:
 				t.Errorf("the run proved nothing: %v\n%s", err, out)
 			default:
