@@ -6,7 +6,7 @@ None of those came to overbook, or to lose what a surviving whole copy holds.
 
 ## Results
 
-These are of 76c568f9, built with `CGO_ENABLED=0`, ten at a time on 32 cores whose load average was 60 to 90. The two long cases of the raw clock were left out.
+These are of 0465cf37, built with `CGO_ENABLED=0`, ten at a time on 32 cores whose load average was 60 to 90. The two long cases of the raw clock were left out.
 
 | Set | Cases | Held on 36f29d99 | Hold | Exit with 1 | Prove nothing |
 | --- | --- | --- | --- | --- | --- |
