@@ -52,6 +52,10 @@ func (c *Checker) eventsListed(o *op, a *call.Answer) {
 		return
 	}
 	page, first := a.Page, a.Page.After.Next-uint64(len(a.Page.Events))
+	if c.FewEvents && o.After.Next != first {
+		c.checkThinned(o, page.Events)
+		return
+	}
 	if !fromStart && o.After.Next != first {
 		c.Fail(BadEvents, "n%d answers the cursor %+v with %d events up to %+v", o.edge.id, o.After, len(page.Events), page.After)
 		return
@@ -90,14 +94,41 @@ func (c *Checker) vouchForCursor(o *op, cursor call.EventCursor) {
 	o.in.events.cursors[cursor] = o.saved
 }
 
+// checkThinned checks a page of older events, which may lack renewals. Only their sequences then tell their places.
+func (c *Checker) checkThinned(o *op, events []call.Event) {
+	for i, event := range events {
+		if c.noteSequence(o, event); i == 0 {
+			continue
+		}
+		last := events[i-1]
+		if event.Sequence <= last.Sequence || event.At < last.At {
+			c.Fail(BadEvents, "n%d shows %+v after %+v", o.edge.id, event, last)
+		}
+		if leapt := slices.ContainsFunc(o.edge.incarnations, func(in *incarnation) bool { return in.beginsWithin(last, event) }); leapt {
+			continue
+		}
+		for sequence := last.Sequence + 1; sequence < event.Sequence; sequence++ {
+			if left, known := o.edge.sequences[sequence]; known && left.Kind != call.Changed {
+				c.Fail(BadEvents, "n%d leaves out %+v, which is no renewal", o.edge.id, left)
+			}
+		}
+	}
+}
+
+func (in *incarnation) beginsWithin(after, upTo call.Event) bool {
+	return in.broke && after.Sequence < uint64(in.name) && uint64(in.name) <= upTo.Sequence
+}
+
 func (c *Checker) showEvent(o *op, number uint64, event call.Event) {
-	// A link may have been renamed since, and a reservation's flags depend on when it is shown.
-	event.Reservation.Links, event.Reservation.Unconfirmed, event.Reservation.Stranded = nil, false, false
+	c.noteSequence(o, event)
 	if before, again := o.in.events.shown[number]; !again {
 		o.in.events.shown[number] = shownEvent{event, o.saved}
 	} else if !c.sameEvent(before.Event, event) {
 		c.Fail(BadEvents, "event %d of n%d was %+v, and is now %+v", number, o.edge.id, before.Event, event)
 	}
+}
+
+func (c *Checker) noteSequence(o *op, event call.Event) {
 	if before, again := o.edge.sequences[event.Sequence]; again && !c.sameEvent(before, event) {
 		c.Fail(BadEvents, "n%d gives one sequence to %+v and to %+v", o.edge.id, before, event)
 	}
@@ -105,6 +136,10 @@ func (c *Checker) showEvent(o *op, number uint64, event call.Event) {
 }
 
 func (c *Checker) sameEvent(a, b call.Event) bool {
+	// A link may have been renamed since, and a reservation's flags depend on when it is shown.
+	for _, r := range []*call.Reservation{&a.Reservation, &b.Reservation} {
+		r.Links, r.Unconfirmed, r.Stranded = nil, false, false
+	}
 	if c.sameClass(a.Reservation.Class, b.Reservation.Class) {
 		a.Reservation.Class = b.Reservation.Class
 	}
