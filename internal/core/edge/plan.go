@@ -43,7 +43,11 @@ func (e *Edge) adopt() *plan.Plan {
 func (e *Edge) switchTo(a *quota.Adoption, use *usage.Table) {
 	e.plan = a.Plan
 	if e.plan.Rank().After(e.state.Plan) {
-		e.state.Plan, e.state.Trusted = e.plan.Rank(), start.Distrust(e.plan, e.self) == ""
+		e.state.Plan = e.plan.Rank()
+		e.records.SaveState()
+	}
+	if trusted := start.Distrust(e.plan, e.self) == ""; trusted != e.state.Trusted {
+		e.state.Trusted = trusted
 		e.records.SaveState()
 	}
 	e.frames.SetPlan(e.plan)

@@ -267,3 +267,25 @@ func TestAnEdgeIsReadyOnlyOnceItKnowsTheQuotaOfAllThatItHolds(t *testing.T) {
 		t.Errorf("it is ready with %d reservations unconfirmed", n)
 	}
 }
+
+func TestANewDiskIsTrustedByAPlanThatComesAfterItsVerdict(t *testing.T) {
+	c := newCluster(t, network{untrusted: true})
+	c.apply(network{})
+	c.must(0, c.reserve("tv", 900*mbps))
+	c.stopCleanly()
+	usual := c.Net.Blocked
+	c.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
+		_, isPlan := m.(*wire.NewPlan)
+		return to == 0 && (isPlan || m.Class() == wire.ClassRaft)
+	}
+	c.Machines[0].Disk.Wipe()
+	c.start(0)
+	c.within(5*time.Second, "it has its verdict", func() bool { return c.node(0).Edge().Verdict == view.ClosedLog })
+	if c.node(0).Plan().Version != 1 {
+		t.Fatal("it has not started by its folder's plan")
+	}
+	c.Net.Blocked = usual
+	c.Run(10 * time.Second)
+	c.reboot()
+	c.expectNoFence()
+}
