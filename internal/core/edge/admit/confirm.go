@@ -16,13 +16,18 @@ import (
 
 // noteOverdrafts is called for a route on which a listing shows an unconfirmed reservation.
 func (d *Desk) noteOverdrafts(on *routes.Route) {
-	b := &d.State.Breaks
 	for _, s := range on.Shares {
 		afterBreak := s.CheckedIn() || d.Mode().InDoubt // Any start lacks its quota for a moment.
-		if s.Overdrawn() && afterBreak && !slices.Contains(b.Listed, s.Link) {
-			b.Listed = append(b.Listed, s.Link)
-			d.SaveState()
+		if s.Overdrawn() && afterBreak {
+			d.noteOverdraft(s)
 		}
+	}
+}
+
+func (d *Desk) noteOverdraft(s *quota.Share) {
+	if b := &d.State.Breaks; !slices.Contains(b.Listed, s.Link) {
+		b.Listed = append(b.Listed, s.Link)
+		d.SaveState()
 	}
 }
 
@@ -56,7 +61,11 @@ func (d *Desk) announcement() work.Job {
 		work.Scanning(d.Book.Scan, func(k book.Key, _ []byte, entry book.Entry) {
 			shares := d.Router.RouteOf(&entry).Shares
 			concerned := slices.ContainsFunc(shares, func(s *quota.Share) bool { return isCovered(s.Link) })
-			if concerned && entry.Expires > d.Clock.Now() && !slices.ContainsFunc(shares, (*quota.Share).Overdrawn) {
+			switch overdrawn := slices.IndexFunc(shares, (*quota.Share).Overdrawn); {
+			case !concerned, entry.Expires <= d.Clock.Now():
+			case overdrawn >= 0: // The event is now owed for that share.
+				d.noteOverdraft(shares[overdrawn])
+			default:
 				c := d.choiceFrom(k, entry)
 				was := c.Holding
 				d.Restate(k, &c.Change, &was, entry, call.Changed)
