@@ -60,7 +60,7 @@ type Frame struct {
 type Contents struct {
 	Frames  []Frame // They start at the last Base that a Trim completed, or else at the beginning.
 	Damaged bool    // Saved frames were unreadable, so Frames is empty and the log starts afresh.
-	Unread  bool    // With Damaged, after Env.Read or for a Backup log: the read itself failed, so another may find the frames sound.
+	Unread  bool    // With Damaged, after Env.Read or for a copy or a volume: the read itself failed, so another may find the frames sound.
 }
 
 // Boot is what earlier processes have left in the boot mark, which is memory that outlives a

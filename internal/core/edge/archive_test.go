@@ -192,3 +192,97 @@ func TestOldVolumesGiveWay(t *testing.T) {
 		})
 	}
 }
+
+func TestAPassingReadErrorCostsNoVolume(t *testing.T) {
+	f := keenReader{cluster: startCluster(t, network{edges: 1}, littleMemory, 1)}
+	f.watch(6000)
+	f.reboot()
+	m := f.Machines[0]
+	logs, _ := volumesOn(m)
+	for _, log := range logs {
+		m.Disk.SetUnreadable(log, true)
+		f.After(2*time.Second, func() { m.Disk.SetUnreadable(log, false) })
+	}
+	f.expectEveryRecord()
+}
+
+func TestAVolumeThatNeverReadsIsFetchedAgain(t *testing.T) {
+	f := keenReader{cluster: startCluster(t, network{}, littleMemory, 1)}
+	f.watch(6000)
+	f.reboot()
+	logs, _ := volumesOn(f.Machines[0])
+	f.Machines[0].Disk.SetUnreadable(logs[0], true)
+	f.expectEveryRecord()
+}
+
+func TestAReaderWaitsForVolumesThatWereStillToComeAtACrash(t *testing.T) {
+	f := keenReader{cluster: startCluster(t, network{}, littleMemory, 1)}
+	f.watch(12_000)
+	m := f.Machines[0]
+	f.Run(time.Second)
+	usual, fetched := f.Net.Blocked, 0
+	f.Net.Blocked = func(_, _ unit.NodeID, message wire.Message) bool {
+		ask, asks := message.(*wire.AskPiece)
+		if asks && ask.From == 0 {
+			fetched++
+		}
+		return asks && fetched > 3
+	}
+	f.wipe(0)
+	f.Run(time.Second)
+	m.Kill()
+	f.Net.Blocked = usual
+	f.start(0)
+	f.expectEveryRecord()
+}
+
+// swapDisks gives the first edge's backups new disks in turn, and then the edge. Each stop is clean, and says that its folder may go.
+func (c *cluster) swapDisks(rest time.Duration) {
+	c.t.Helper()
+	for _, id := range append(slices.Clone(c.node(0).Plan().Nodes[0].Backups), 0) {
+		m, n := c.Machines[id], c.node(id)
+		m.Stop(func() {})
+		c.within(10*time.Second, "it stops", func() bool { return !m.Up() })
+		if err := n.Unbacked(); err != nil {
+			c.t.Fatal(err)
+		}
+		m.Disk.Wipe()
+		c.start(id)
+		c.ready(id)
+		c.Run(rest)
+	}
+}
+
+func TestEveryRecordOutlastsNewDisksInTurn(t *testing.T) {
+	f := keenReader{cluster: startCluster(t, network{}, littleMemory, 1)}
+	f.watch(6000)
+	f.swapDisks(2 * time.Second)
+	f.expectEveryRecord()
+}
+
+func TestKnownIssueNewDisksInTurnOutrunTheOlderEvents(t *testing.T) {
+	c := startCluster(t, network{}, littleMemory, 1)
+	_, cursor := c.events(call.EventCursor{})
+	c.sessions(6000)
+	release := hold[*wire.Piece](c) // The volumes take longer to copy than the disks do to change.
+	c.swapDisks(2 * time.Second)
+	release()
+	c.Run(time.Minute)
+	c.expectOutcome(call.Request{Op: call.ListEvents, After: cursor}, call.OutOfRange)
+}
+
+func TestAStartThatFailsToReadTheVolumesWritesOverNone(t *testing.T) {
+	f := keenReader{cluster: startCluster(t, network{edges: 1}, littleMemory, 1)}
+	f.watch(6000)
+	logs, _ := volumesOn(f.Machines[0])
+	open := f.Open
+	f.Open = func(b world.Boot) (world.Process, error) {
+		for _, log := range logs {
+			b.Logs[log] = disk.Contents{Damaged: true, Unread: true}
+		}
+		return open(b)
+	}
+	f.reboot()
+	f.watch(3000)
+	f.expectEveryRecord()
+}

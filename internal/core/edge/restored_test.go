@@ -197,7 +197,7 @@ func TestALogIsRestoredWholeWhereverThePowerFails(t *testing.T) {
 		if stage := c.node(0).Edge().Stage; stage != view.Restoring {
 			t.Fatalf("it is %s already", stage)
 		}
-		m.PowerOff()
+		m.Crash(func(disk.LogID, int) int { return 0 }) // The frames on their way might make the log whole.
 	}
 	c.start(0)
 	c.expectVerdict(view.Broke)

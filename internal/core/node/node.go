@@ -225,6 +225,7 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		if m.Started {
 			n.clock.Retry(from)
 			n.edge.Retry(from)
+			n.shelf.Retry(from)
 		}
 		n.comparePlans(from, m.Plan)
 	case *wire.Pong:

@@ -79,10 +79,15 @@ func (r *row) peer(node unit.NodeID) *peer {
 	return nil
 }
 
-// Expect takes the news that the edge has had events which its log no longer holds. If the disk has no volumes, the backups may.
-func (s *Shelf) Expect() {
-	if len(s.Own()) == 0 {
-		s.askAfresh(s.rows[0])
+// Expect takes the news that the edge has had events which this disk lacks. The backups may have them.
+func (s *Shelf) Expect() { s.askAfresh(s.rows[0]) }
+
+// Retry takes the news that a node has started. Its disk may be new.
+func (s *Shelf) Retry(node unit.NodeID) {
+	for _, r := range s.rows {
+		if p := r.peer(node); p != nil {
+			p.inquireAt = 0
+		}
 	}
 }
 
@@ -101,8 +106,8 @@ func (s *Shelf) expects(r *row, p *peer) bool {
 
 // Restoring reports whether more of the edge's own volumes may be on their way.
 func (s *Shelf) Restoring() bool {
-	own := s.rows[0]
-	return slices.ContainsFunc(own.peers, func(p *peer) bool { return s.expects(own, p) || p.fetching != nil || len(p.offers) > 0 })
+	own, rereading := s.rows[0], len(s.unread) > 0 && s.now < s.expectUntil
+	return rereading || slices.ContainsFunc(own.peers, func(p *peer) bool { return s.expects(own, p) || p.fetching != nil || len(p.offers) > 0 })
 }
 
 // inquire returns when to ask a peer what it has. A node without volumes waits to be asked.

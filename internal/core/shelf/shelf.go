@@ -49,6 +49,7 @@ type Shelf struct {
 	rows    []*row
 	slots   uint32 // So many have been used.
 	vacant  []uint32
+	unread  []*unreadSlot
 	unsaved int
 
 	open        []*opened // The least recently used comes first.
@@ -107,9 +108,12 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Mono) *Shelf {
 	for slot := range s.slots {
 		p := place{slot: slot}
 		var labelled bool
-		if p.label, _, labelled = unwrap(logs[p.log()]); labelled && s.row(p.Owner).lacks(p.Volume) {
+		switch p.label, _, labelled = unwrap(logs[p.log()]); {
+		case logs[p.log()].Unread:
+			s.setAside(slot, firstPatience)
+		case labelled && s.row(p.Owner).lacks(p.Volume):
 			s.file(p)
-		} else {
+		default:
 			s.vacant = append(s.vacant, slot)
 		}
 	}
@@ -170,6 +174,10 @@ func (r *row) unlist(v wire.Volume) {
 func (s *Shelf) erase(r *row, v wire.Volume) {
 	p := r.held[beginningOf(v)]
 	r.unlist(v)
+	s.vacate(p)
+}
+
+func (s *Shelf) vacate(p place) {
 	s.vacant = append(s.vacant, p.slot)
 	s.write(p, nil)
 }
@@ -222,8 +230,7 @@ func (s *Shelf) excess() (bytes int) {
 	for _, r := range s.rows {
 		bytes += r.bytes
 	}
-	space := s.c.Space()
-	return (bytes - (space.Spare - space.Claimed)) / 2
+	return (bytes - s.c.Space().Unused()) / 2
 }
 
 func (s *Shelf) expired(v wire.Volume) bool { return v.At.Add(call.KeptEventsFor) < s.time }
@@ -288,6 +295,10 @@ func (s *Shelf) keepOpen(l label, data []byte) {
 // Loaded delivers a volume that was read. One that is not sound is erased, and so fetched again from whoever has it.
 func (s *Shelf) Loaded(log disk.LogID, c disk.Contents) {
 	i := slices.IndexFunc(s.reading, func(p place) bool { return p.slot == log.N })
+	if i < 0 {
+		s.reopen(log.N, c)
+		return
+	}
 	p := s.reading[i]
 	s.reading = slices.Delete(s.reading, i, i+1)
 	r := s.row(p.Owner)
@@ -295,6 +306,11 @@ func (s *Shelf) Loaded(log disk.LogID, c disk.Contents) {
 	case r.held[beginningOf(p.Volume)] != p: // It has given way meanwhile.
 	case found == p.label && sound(p.Volume, data):
 		s.keepOpen(p.label, data)
+	case c.Unread:
+		s.c.Env.Note("the disk fails to read a volume of older events; it is kept and tried again", "edge", p.Owner)
+		r.unlist(p.Volume)
+		s.setAside(p.slot, firstPatience)
+		s.askAfresh(r)
 	default:
 		s.c.Env.Note("a volume of older events is unreadable, and is fetched again if another node has it", "edge", p.Owner)
 		s.erase(r, p.Volume)
@@ -311,7 +327,7 @@ func (s *Shelf) Flush() unit.Mono {
 		s.open = slices.DeleteFunc(s.open, func(o *opened) bool { return s.now.Sub(o.usedAt) >= openFor })
 		s.tidy()
 	}
-	wake := s.tidyAt
+	wake := min(s.tidyAt, s.reread())
 	for _, r := range s.rows {
 		for _, p := range r.peers {
 			s.lend(r, p)

@@ -53,10 +53,12 @@ func (p *pool) space() disk.Space {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	space := disk.Space{Spare: p.left + p.capacityOf(p.spares)}
-	if p.failure == nil {
+	switch free, unclaimed := p.net(p.outlook.free), p.net(p.outlook.free-p.outlook.claimed); {
+	case p.failure == nil:
 		// Callers can write faster than segments are made, so the end of the disk must be known before it is met.
-		free := p.net(p.outlook.free)
-		space.Spare, space.Claimed = space.Spare+free, free-p.net(p.outlook.free-p.outlook.claimed)
+		space.Spare, space.Claimed = space.Spare+free, free-unclaimed
+	case !isFull(p.failure):
+		space.Blocked = unclaimed
 	}
 	return space
 }

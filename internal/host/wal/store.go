@@ -95,7 +95,7 @@ func open(c Config, fs fileSystem) (*Store, map[disk.LogID]disk.Contents, error)
 		s.start(id, w)
 	}
 	s.volumes = openVolumes(fs, c, logs)
-	s.done.Go(s.volumes.run)
+	s.done.Go(func() { s.volumes.run(&s.shared) })
 	return s, logs, nil
 }
 

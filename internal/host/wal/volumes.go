@@ -74,7 +74,7 @@ func openVolumes(fs fileSystem, c Config, logs map[disk.LogID]disk.Contents) *vo
 
 func asVolume(data []byte, err error) disk.Contents {
 	if err != nil {
-		return disk.Contents{Damaged: true}
+		return disk.Contents{Damaged: true, Unread: unlessMissing(err) != nil}
 	}
 	return disk.Contents{Frames: []disk.Frame{{Base: true, Trim: true, Data: data}}}
 }
@@ -94,7 +94,8 @@ func (v *volumes) read(n uint32) { v.change(func() { v.reads = append(v.reads, n
 
 func (v *volumes) stop() { v.change(func() { v.stopping = true }) }
 
-func (v *volumes) run() {
+// run has the logs look at the disk again after each change, since the room for volumes is judged by what they see.
+func (v *volumes) run(shared *sharedDisk) {
 	for pause := backoff(0); ; {
 		v.mu.Lock()
 		unsaved, reads, stopping := maps.Clone(v.unsaved), v.reads, v.stopping
@@ -111,6 +112,9 @@ func (v *volumes) run() {
 		var failure error
 		for n, u := range unsaved { // One that fails holds up no other, which may be going to make room.
 			failure = cmp.Or(v.save(n, u), failure)
+		}
+		if len(unsaved) > 0 {
+			shared.tell(nil)
 		}
 		var retry <-chan time.Time
 		switch {

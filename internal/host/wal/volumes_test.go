@@ -6,7 +6,9 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
+	"time"
 
 	"headroom/internal/core/disk"
 )
@@ -58,6 +60,59 @@ func TestAVolumeThatFindsNoRoomHoldsUpNoErasure(t *testing.T) {
 	defer u.mustClose(t)
 	if _, kept := u.logs[volumeID(1)]; !kept || len(u.logs) != 1 {
 		t.Errorf("it finds %v", slices.Collect(maps.Keys(u.logs)))
+	}
+}
+
+func TestAVolumeThatFailsToReadMayReadLater(t *testing.T) {
+	fs := newMemFS(1)
+	u := openAs(t, fs, "log")
+	defer u.mustClose(t)
+	u.Write(volumeID(0), volumeOf('a'))
+	u.await(1)
+	u.Read(volumeID(1))
+	if missing := <-u.loaded; !missing.Damaged || missing.Unread {
+		t.Errorf("a missing volume reads as %+v", missing)
+	}
+	fs.failEvery("read", syscall.EMFILE)
+	u.Read(volumeID(0))
+	if failed := <-u.loaded; !failed.Unread {
+		t.Errorf("a failed read gives %+v", failed)
+	}
+}
+
+func (m *memFS) failEvery(operation string, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.fault = func(_ int, name string) error { return map[string]error{operation: err}[name] }
+}
+
+func TestAnIdleLogSeesTheSpaceThatVolumesTake(t *testing.T) {
+	onDiskOf(t, 64<<20, func(t *testing.T, _ *memFS, u *user) {
+		u.Write(edgeLog, disk.Frame{Base: true})
+		time.Sleep(time.Minute)
+		before := u.Space()
+		u.Write(volumeID(0), disk.Frame{Data: make([]byte, 1<<20)})
+		time.Sleep(time.Minute)
+		if after := u.Space(); before.Spare-after.Spare < 900<<10 {
+			t.Errorf("the log had %+v, and has %+v", before, after)
+		}
+	})
+}
+
+func TestOnlyAFullDiskAsksVolumesToGiveWay(t *testing.T) {
+	for failure, full := range map[error]bool{syscall.EMFILE: false, syscall.EDQUOT: true} {
+		onDiskOf(t, 64<<20, func(t *testing.T, fs *memFS, u *user) {
+			u.Write(edgeLog, disk.Frame{Base: true})
+			time.Sleep(time.Minute)
+			fs.failEvery("create", failure)
+			u.Write(edgeLog, disk.Frame{Reserve: 1 << 20})
+			time.Sleep(time.Minute)
+			if space := u.Space(); space.Spare > 1<<20 || (space.Unused() < 1<<20) != full {
+				t.Errorf("after %v the log has %+v", failure, space)
+			}
+			fs.failEvery("create", nil)
+			time.Sleep(time.Minute)
+		})
 	}
 }
 

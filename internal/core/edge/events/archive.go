@@ -57,7 +57,7 @@ func OpenArchive(h *History, s *shelf.Shelf, log *commitlog.Log, pacer *work.Pac
 		}
 	}
 	a.begin(next)
-	if h.First > 1 {
+	if a.oldest() > 1 {
 		s.Expect()
 	}
 	return a
