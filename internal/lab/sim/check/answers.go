@@ -62,7 +62,9 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 		r.open = slices.DeleteFunc(r.open, func(other *op) bool { return other == o })
 	}
 	c.recount(r)
-	r.keepVersion(o.process)
+	if a.Outcome != call.Unavailable && a.Outcome != call.Invalid { // A run that a later one has left behind still says these.
+		r.keepVersion(o.process)
+	}
 }
 
 // rejected checks that a rejected Reserve holds nothing. Only the reason CatchingUp says nothing
