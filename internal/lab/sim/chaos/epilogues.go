@@ -70,7 +70,7 @@ func (t *trial) replaceAlone() {
 	t.Logf("FAULT %v is replaced", m)
 	t.counts[replacedAlone]++
 	t.StartOn(m)
-	if !t.Await(patience, eager, func() bool { return !old.Up() && t.Check.View(m).Ready }) {
+	if !t.Await(patience, eager, func() bool { return !old.Up() && t.Check.View(m).Ready && !t.Check.View(m).PlanBehind }) {
 		t.Check.Fail(check.Stuck, "%v has not taken over: it waits for %q, and its old machine is %q", m, t.Check.View(m).Waiting, t.Check.View(old).Stage)
 	}
 	old.PowerOff()

@@ -106,6 +106,7 @@ type process struct {
 	saved       *unit.Mark // see savedBy
 	run         unit.RunID // the last that it has shown
 	outrun      unit.RunID // see HeardOfRun
+	waiting     []*op      // These were taken after a break, and may be waiting for quota.
 	needs       []need     // see checkConfirmed
 }
 
@@ -181,6 +182,9 @@ func (c *Checker) observe(m *world.Machine, n Node) *process {
 	} else { // The run has ended in this step, and nothing shows how far it got.
 		before.Pos, p.needs = math.MaxUint64, nil
 		p.noteSaved(before)
+	}
+	for _, o := range p.waiting {
+		o.accounts = append(o.accounts, p.view.Accounts)
 	}
 	c.follow(p)
 	c.followRun(p)

@@ -24,7 +24,7 @@ type need struct {
 	expires unit.Time
 }
 
-// checkConfirmed tries the quota that the process had when it took the request. Failing that, the present step must end with enough.
+// checkConfirmed tries each quota that the process has had when it may have decided the request. Failing that, the present step must end with enough.
 func (c *Checker) checkConfirmed(o *op, r *reservation) {
 	if !r.in.broke {
 		return
@@ -32,7 +32,8 @@ func (c *Checker) checkConfirmed(o *op, r *reservation) {
 	c.Counts.Fits++
 	for _, l := range c.sure(r).route {
 		n := need{edge: o.edge.id, id: r.id, link: l, own: c.loadOf(&r.claim.charge), use: r.in.mayUse[l], expires: r.claim.expires}
-		met := func() bool { return c.shortOf(&n, o.accounts) == "" || c.shortOf(&n, o.process.view.Accounts) == "" }
+		suffice := func(accounts []view.Account) bool { return c.shortOf(&n, accounts) == "" }
+		met := func() bool { return slices.ContainsFunc(o.accounts, suffice) || suffice(o.process.view.Accounts) }
 		if met() {
 			continue
 		}

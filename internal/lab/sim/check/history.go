@@ -33,18 +33,19 @@ type op struct {
 	edge       *edge
 	process    *process
 	in         *incarnation
-	plan       *plan.Plan     // the edge's, at the time
-	accounts   []view.Account // so are these
-	ready      bool           // and this
-	knewTime   bool           // and this
-	takenUnder plan.Version   // that of its first plan, if it waits for another
-	void       bool           // its answer says that it changed nothing
-	refused    bool           // a later Reserve of its id has been told that no attempt holds anything
-	endedNamed bool           // see mayMissHolder
-	waited     bool           // it may have been decided under a later plan than its first
-	down       []unit.LinkID  // the links that the edge knew to be down
-	about      *reservation   // nil for List and ListEvents
+	plan       *plan.Plan    // the edge's, at the time
+	ready      bool          // so is this
+	knewTime   bool          // and this
+	takenUnder plan.Version  // that of its first plan, if it waits for another
+	void       bool          // its answer says that it changed nothing
+	refused    bool          // a later Reserve of its id has been told that no attempt holds anything
+	endedNamed bool          // see mayMissHolder
+	waited     bool          // it may have been decided under a later plan than its first
+	down       []unit.LinkID // the links that the edge knew to be down
+	about      *reservation  // nil for List and ListEvents
 	choices    []choice
+
+	accounts [][]view.Account // All that the edge has shown from then until its answer, if it may wait.
 }
 
 // choice is one way in which a Reserve or a Modify may be granted. A Modify leaves alone what is zero here.
@@ -126,11 +127,13 @@ func (c *Checker) Submitted(m *world.Machine, n Node, req call.Request) call.Tic
 	o := &op{
 		Request: req, ticket: ticket, order: turn(ticket), at: c.world.Time(), after: p.view.Written,
 		edge: p.edge, process: p, in: p.incarnation, plan: n.Plan(), takenUnder: n.Plan().Version,
-		accounts: p.view.Accounts, ready: p.view.Ready, knewTime: p.view.Clock.Trusted, down: p.linksDown(),
+		accounts: [][]view.Account{p.view.Accounts}, ready: p.view.Ready, knewTime: p.view.Clock.Trusted, down: p.linksDown(),
 	}
 	c.ops = append(c.ops, o)
 	if req.Wait == 0 {
 		o.decided = o.at
+	} else if o.in.broke {
+		p.waiting = append(p.waiting, o)
 	}
 	if c.Blind != nil {
 		o.blind = c.Blind(m)
@@ -164,7 +167,7 @@ func (c *Checker) settle(o *op, waited bool) {
 		return
 	}
 	p := o.process
-	o.waited = waited
+	o.waited, p.waiting = waited, slices.DeleteFunc(p.waiting, func(other *op) bool { return other == o })
 	o.decided, o.choices = c.world.Time(), c.choicesOf(o)
 	if o.in = p.incarnation; o.about != nil {
 		o.about = o.in.reservation(o.ID)
