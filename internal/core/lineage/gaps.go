@@ -54,8 +54,10 @@ func (gs Gaps) Hide(named, present call.Revision) bool {
 	return present.Before(named) || gs[:before].Made(named)
 }
 
-// Precede reports whether a revision is from after the last break.
-func (gs Gaps) Precede(r call.Revision) bool { return gs.Last().To < r.Made() }
+// Precede reports whether a revision is of a reservation that was admitted after the last break.
+func (gs Gaps) Precede(r call.Revision) bool {
+	return gs.Last().To < min(r.Made(), r.Admitted().Add(-call.AdmitGrain))
+}
 
 // After returns the time to make a revision by. A gap ends a little after its break, to allow for the clocks' errors.
 func (gs Gaps) After(now unit.Time) unit.Time { return max(now, gs.Last().To.Add(call.RevisionGrain)) }

@@ -48,10 +48,10 @@ func TestAGapTellsItsRevisionsFromThoseAroundIt(t *testing.T) {
 	gaps := lineage.Gaps{{From: at(time.Second), To: at(3 * time.Second)}}
 	before, within := call.FirstRevision(at(0)), call.FirstRevision(at(2*time.Second))
 	lost, after := before.Next(at(2*time.Second)), before.Next(gaps.After(at(2900*time.Millisecond)))
-	if gaps.Made(before) || !gaps.Made(lost) || gaps.Made(after) || !gaps.Precede(after) {
+	if gaps.Made(before) || !gaps.Made(lost) || gaps.Made(after) {
 		t.Error("a change is put on the wrong side of the gap")
 	}
-	if gaps.Admitted(lost) || !gaps.Admitted(within) {
+	if gaps.Admitted(lost) || !gaps.Admitted(within) || gaps.Precede(after) || !gaps.Precede(call.FirstRevision(gaps.After(at(0)))) {
 		t.Error("an admit is put on the wrong side of the gap")
 	}
 	if !gaps.Hide(lost, before) || !gaps.Hide(lost, after) || gaps.Hide(before, after) || gaps.Hide(lost, lost) {

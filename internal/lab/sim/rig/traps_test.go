@@ -256,3 +256,21 @@ func TestABreakWaitsForAStoppedBackupThatHasTheBestCopy(t *testing.T) {
 		s.breakWithoutIt()
 	})
 }
+
+func TestARevisionThatAReplacedMachineMakesLaterIsNotDenied(t *testing.T) {
+	playTrap(t, func(s *trap) {
+		const brief = 15 * time.Second
+		r, original := s.hold(s.edge.ID, 2*unit.Mbps, brief), s.edge
+		s.AwaitBackups(backupLimit)
+		original.Unplugged = true
+		s.expect(call.Request{Op: call.Extend, ID: r.ID, TTL: trapTTL}, call.OK)
+		s.edge = s.Replace(original.ID)
+		s.StartOn(s.edge)
+		s.Run(brief)
+
+		var made call.Revision
+		s.AskOn(original, call.Request{Op: call.Modify, ID: r.ID, Rate: unit.Mbps}, func(a *call.Answer) { made = a.Reservation.Revision })
+		s.within(time.Second, "the original lowers it", func() bool { return made != 0 })
+		s.expect(call.Request{Op: call.Extend, ID: r.ID, TTL: time.Second, Revision: made}, call.MaybeLost)
+	})
+}
