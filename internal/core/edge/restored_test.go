@@ -9,6 +9,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/commitlog"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
