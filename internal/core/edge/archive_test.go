@@ -9,6 +9,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/world"
@@ -285,4 +286,42 @@ func TestAStartThatFailsToReadTheVolumesWritesOverNone(t *testing.T) {
 	f.reboot()
 	f.watch(3000)
 	f.expectEveryRecord()
+}
+
+func TestNoEndIsLostWhenEveryReservationExpiresAtOnce(t *testing.T) {
+	const count = 3 * call.KeptEvents
+	c := newCluster(t, network{edges: 1})
+	c.admitMany(count, func(r *call.Request, n int) { r.ID, r.Rate, r.TTL = fmt.Sprintf("%0100d", n), 1, time.Minute })
+	cursor := c.ask(0, call.Request{Op: call.List}).Page.After
+	c.Sync = world.Span{Min: 5 * tick}
+	c.Machines[0].Pause()
+	c.Run(2 * time.Minute)
+	c.Machines[0].Resume()
+	c.Run(10 * time.Second)
+	if ends := c.lag(cursor); len(ends) != count {
+		t.Errorf("the reader gets %d ends", len(ends))
+	}
+}
+
+// volumeDropper is a disk that never finishes the write of a volume.
+type volumeDropper struct{ env.Env }
+
+func (d volumeDropper) Write(log disk.LogID, f disk.Frame) {
+	if log.Kind != disk.Volume {
+		d.Env.Write(log, f)
+	}
+}
+
+func TestExpiryGoesOnWhileNoVolumeIsSaved(t *testing.T) {
+	c := startCluster(t, network{edges: 1}, littleMemory, 1)
+	open := c.Open
+	c.Open = func(b world.Boot) (world.Process, error) {
+		b.Env = volumeDropper{b.Env}
+		return open(b)
+	}
+	c.reboot()
+	for range 4 {
+		c.admitMany(5000, func(r *call.Request, _ int) { r.TTL = time.Second })
+		c.within(3*time.Second, "their capacity is freed", func() bool { return c.share(0, mainLink).Used == 0 })
+	}
 }

@@ -100,7 +100,9 @@ func (d *Desk) Work(now unit.Mono) unit.Mono {
 }
 
 // Backlogged reports whether work which can wait should, for the disk or for a compaction to make space on it.
-func (d *Desk) Backlogged() bool { return d.Overfull() || d.Disk.OutOfSpace() }
+func (d *Desk) Backlogged() bool { return d.aheadOfDisk() || d.Disk.OutOfSpace() }
+
+func (d *Desk) aheadOfDisk() bool { return d.Overfull() || d.Archive.Behind(d.Clock.Mono()) }
 
 // BeginForfeit starts to end the reservations on a steward's links, unless another forfeit is under way. Each gets its event,
 // and is ended by itself, so requests are decided in between, and a restart goes on from wherever the log ends.

@@ -24,7 +24,7 @@ func (d *Desk) expire() unit.Mono {
 			return unit.Never
 		case due > now:
 			return d.Clock.At(due).Add(expiryGrain)
-		case d.Overfull(), d.Disk.CompactionFirst(), !turn.Lasts(): // The sync or the pacer wakes the edge.
+		case d.aheadOfDisk(), d.Disk.CompactionFirst(), !turn.Lasts(): // The sync or the pacer wakes the edge.
 			return unit.Never
 		}
 		d.Book.Expire(now.Add(-allowance), d.lapse)

@@ -1,6 +1,7 @@
 package events
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,6 +33,9 @@ const (
 	// A step puts so many events into a volume, and twice as many as it has added.
 	leastTaken = 256
 	takingRest = time.Millisecond
+
+	// Other work waits this long at most for the volumes to catch up, since their disk may be failing.
+	longestHold = time.Second
 )
 
 // Archive is all the events that an edge keeps: the history, and before that the volumes on its shelf, which lack the renewals.
@@ -45,6 +49,8 @@ type Archive struct {
 	goal    uint64        // The draft is being filled up to this event. It is zero while too few wait.
 	savedAt unit.Position // The log has all of the draft once this frame is synced. It is zero until the draft is complete.
 	seen    uint64        // This was the history's next event in the last step.
+
+	holdUntil unit.Mono // It is zero while volumes have half of what memory holds.
 }
 
 // OpenArchive goes on from the last of the history's events that a volume has.
@@ -73,6 +79,29 @@ func (a *Archive) begin(first uint64) {
 
 // Flush puts events into volumes, and returns when to call it again.
 func (a *Archive) Flush(now unit.Mono) unit.Mono {
+	wake := a.fill(now)
+	if a.waitingPast(call.KeptEvents/2, a.history.Room/2) {
+		a.holdUntil = cmp.Or(a.holdUntil, now.Add(longestHold))
+	} else {
+		a.holdUntil = 0
+	}
+	if a.Behind(now) {
+		return min(wake, a.holdUntil)
+	}
+	return wake
+}
+
+// Behind reports whether events that can wait should, lest they push others out of memory before a volume has those.
+func (a *Archive) Behind(now unit.Mono) bool { return now < a.holdUntil }
+
+// waitingPast reports whether the events that no volume has are so many, or take about so much memory.
+func (a *Archive) waitingPast(count uint64, bytes int) bool {
+	h := a.history
+	waiting := h.Next - a.draft.Next
+	return waiting > 0 && (waiting >= count || int(waiting)*h.memory >= bytes*int(h.Next-h.First))
+}
+
+func (a *Archive) fill(now unit.Mono) unit.Mono {
 	h, d := a.history, &a.draft
 	most := leastTaken + 2*(h.Next-a.seen)
 	a.seen = h.Next
@@ -86,8 +115,7 @@ func (a *Archive) Flush(now unit.Mono) unit.Mono {
 		a.begin(h.First)
 	}
 	if a.goal == 0 {
-		waiting := h.Next - d.Next
-		if waiting == 0 || waiting < mostWaiting && int(waiting)*h.memory < h.Room/4*int(h.Next-h.First) {
+		if !a.waitingPast(mostWaiting, h.Room/4) {
 			return unit.Never
 		}
 		a.goal, d.routes = h.EndOf(d.Stream), map[*record.Names]book.Route{}
