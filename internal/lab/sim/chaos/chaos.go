@@ -5,6 +5,7 @@
 package chaos
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"math"
@@ -145,7 +146,7 @@ func (t *trial) script() {
 	t.Net.Ordered, t.Net.Encode = t.chance(0.4), t.chance(0.15)
 	t.brisk = t.chance(0.3) || t.focus != 0 && t.chance(0.6) || t.oneEdge()
 	t.first, t.lonely = t.Plan(), lonely(t.Plan())
-	t.Logf("plan %+v", *t.Plan())
+	t.logPlan("plan", t.Plan())
 	t.enrol(t.Machines, t.millis(1, 100, 1000))
 	if t.focus == vigil {
 		t.keepVigil()
@@ -241,6 +242,14 @@ func (t *trial) mustHeed(m *world.Machine, s *wire.Standing) bool {
 	}
 	latest := t.rosters[founding{s.Group.Steward, s.Group.Generation}]
 	return s.Term >= latest.Term && len(latest.Voters) > 1
+}
+
+// logPlan goes by way of JSON, since fmt would print the addresses of a plan's pointers.
+func (t *trial) logPlan(what string, p *plan.Plan) {
+	if t.Trace != nil {
+		text, _ := json.Marshal(p) // A plan holds only plain values.
+		t.Logf("%s %s", what, text)
+	}
 }
 
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }

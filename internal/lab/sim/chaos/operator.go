@@ -72,7 +72,7 @@ func (t *trial) proposeTo(m *world.Machine, next *plan.Plan) {
 			}
 			t.Check.Proposed(next)
 			t.noteSoleFounders(next)
-			t.Logf("n%d is offered plan %+v", m.ID, *next)
+			t.logPlan(m.String()+" is offered plan", next)
 		}
 	})
 }
