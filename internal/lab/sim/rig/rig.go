@@ -70,6 +70,9 @@ func (c *Cluster) Grow() []*world.Machine {
 	return c.Machines[had:]
 }
 
+// Reissue puts the newest plan into a node's folder, from which its next start takes it.
+func (c *Cluster) Reissue(id unit.NodeID) { c.folders[id] = c.Plan() }
+
 // Plan is the newest plan that any node has adopted.
 func (c *Cluster) Plan() *plan.Plan { return c.Check.Plan() }
 
