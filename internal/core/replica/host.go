@@ -112,6 +112,7 @@ type Host struct {
 	started      unit.Time // This process began no later. It is zero until the clock is trusted.
 	markOutdated bool      // The logs are newer than the boot mark, which therefore says nothing of them.
 	heardPlan    plan.Rank // This is the newest that a peer has named.
+	plannedAt    unit.Mono // The present plan was adopted then, or the process began.
 
 	takeovers       []time.Duration // By steward.
 	longestTakeover time.Duration
@@ -172,7 +173,7 @@ func (h *Host) SetPlan(p *plan.Plan) {
 }
 
 func (h *Host) follow(p *plan.Plan) {
-	h.plan, h.hosts, h.takeovers = p, p.Hosts(), takeovers(p)
+	h.plan, h.plannedAt, h.hosts, h.takeovers = p, h.now, p.Hosts(), takeovers(p)
 	h.longestTakeover = slices.Max(append(h.takeovers, 0))
 }
 

@@ -23,6 +23,8 @@ const (
 	waitForWitnesses = time.Second // This leaves time for a handshake across the world.
 	mostWitnesses    = 64          // Any edge that has renewed its horizon since the disks' time will do, and each costs a handshake.
 	mostInformants   = 16          // Any node that has not gone back will do.
+
+	waitForJury = 30 * time.Second // By then edges have offered a whole plan that no machine would give.
 )
 
 // witnesses is a probe's question to the steward's edges. The zero value has not been put.
@@ -70,7 +72,13 @@ func (p *probe) needsWitnesses(count answers) bool {
 
 // awaitsWitnesses reports whether some have yet to answer, or cannot be called because the plan does not list them.
 func (p *probe) awaitsWitnesses() bool {
-	return p.g.host.plan.Outline || len(p.awaitedWitnesses()) > 0
+	return p.g.host.plan.Outline || len(p.awaitedWitnesses()) > 0 || p.g.host.awaitsJury()
+}
+
+// awaitsJury reports whether a peer has named a later plan, which only several edges together may be able to give.
+// It may have refounded a steward, whose edges then answer no probe. One edge's word may be false, so the wait ends.
+func (h *Host) awaitsJury() bool {
+	return h.plan.MachinesOnly && h.heardPlan.After(h.plan.Rank()) && h.now.Sub(h.plannedAt) < waitForJury
 }
 
 // callWitnesses puts the question, and puts it again to the edges that a later plan has given the steward.

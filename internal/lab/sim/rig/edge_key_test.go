@@ -88,3 +88,25 @@ func (s *stage) letEdgesSpeak() {
 		return !slices.ContainsFunc(s.Others(), func(id unit.NodeID) bool { return s.Node(id).Plan().MachinesOnly })
 	})
 }
+
+// Edges of a later generation answer no probe, and a jury is slower than the wait for witnesses.
+func TestMachinesThatArePutBackToBeforeARefoundingWaitForTheJury(t *testing.T) {
+	scriptOn(t, withMachines(1, 2, 3), 2, func(s *stage) {
+		machines := s.Plan().Hosts()
+		putBack := s.snapshot(machines...)
+		s.refoundAll()
+		putBack()
+		s.startAll(machines...)
+		s.within(30*time.Second, "the machines have the plan", func() bool {
+			behind := slices.DeleteFunc(slices.Clone(machines), func(id unit.NodeID) bool { return s.Node(id).Plan().Rank() == s.Plan().Rank() })
+			for _, id := range behind {
+				for _, steward := range s.Node(id).Hosted() {
+					if v, _ := s.Node(id).Steward(steward, false); v.Leading {
+						s.fatalf("n%d leads generation %d of s%d", id, v.Generation, steward)
+					}
+				}
+			}
+			return len(behind) == 0
+		})
+	})
+}
