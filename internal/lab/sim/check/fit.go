@@ -16,7 +16,7 @@ import (
 
 // need is what an answer says that a process's quota on one link covers.
 type need struct {
-	edge    unit.NodeID
+	in      *incarnation
 	id      string
 	link    unit.LinkID
 	own     load // the reservation's
@@ -30,8 +30,9 @@ func (c *Checker) checkConfirmed(o *op, r *reservation) {
 		return
 	}
 	c.Counts.Fits++
+	c.takeUp(r)
 	for _, l := range c.sure(r).route {
-		n := need{edge: o.edge.id, id: r.id, link: l, own: c.loadOf(&r.claim.charge), use: r.in.mayUse[l], expires: r.claim.expires}
+		n := need{in: r.in, id: r.id, link: l, own: c.loadOf(&r.claim.charge), use: r.in.mayUse[l], expires: r.claim.expires}
 		suffice := func(accounts []view.Account) bool { return c.shortOf(&n, accounts) == "" }
 		met := func() bool { return slices.ContainsFunc(o.accounts, suffice) || suffice(o.process.view.Accounts) }
 		if met() {
@@ -112,7 +113,9 @@ func (c *Checker) shortOf(n *need, accounts []view.Account) string {
 
 // startsWith reports whether a need is met by a limit's quota that the edge may not have been told of. A new limit starts as a copy of its link's charges.
 func (c *Checker) startsWith(limit *plan.Limit, n *need) bool {
-	enough := func(h view.Holder) bool { return h.Node == n.edge && !h.Fence && h.Quota >= n.use[limit.Class] }
+	enough := func(h view.Holder) bool {
+		return h.Node == n.in.edge.id && (!h.Fence || h.Incarnation == n.in.name) && h.Quota >= n.use[limit.Class]
+	}
 	return !c.committed[limit.ID] || slices.ContainsFunc(c.links[limit.Link].books, func(b books) bool {
 		return b.id == limit.ID && slices.ContainsFunc(b.charges, enough)
 	})

@@ -156,6 +156,7 @@ func (c *Checker) offer(o *op, r *reservation) {
 		c.count(o.edge, cmp.Or(r.claim, new(claim)), charge{})
 		r.knowledge = knowledge{}
 	}
+	c.takeUp(r)
 	r.open, r.changes = append(r.open, o), append(r.changes, o)
 	c.recount(r)
 }

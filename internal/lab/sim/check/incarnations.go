@@ -23,7 +23,6 @@ type incarnation struct {
 	events eventRecord
 	mayUse map[unit.LinkID]load // see mayTake
 	began  unit.Time
-	served bool // Home has checked it in.
 
 	broke  bool
 	parent *incarnation // It took a log of this one, or nil if it took an empty log.

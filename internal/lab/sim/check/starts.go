@@ -55,10 +55,6 @@ func (c *Checker) followRun(p *process) {
 		}
 	}
 	p.run, e.newest = now.Run, max(e.newest, now.Number)
-	if in := p.incarnation; !in.served && e.registered[now.Run] {
-		in.served = true
-		c.inheritKept(in)
-	}
 	if had := c.excuses[p.machine]; had != nil && e.runs[now.Run].serial >= had.runs && p.view.Saved.Pos > p.view.From.Pos && now.Number == e.newest {
 		delete(c.excuses, p.machine)
 	}

@@ -29,14 +29,13 @@ func (c *Checker) Attested(m *world.Machine, fences []unit.IncarnationID) {
 	}
 }
 
-// inheritKept has an incarnation that home has checked in answer for what an earlier one had only kept.
-// The log that has those reservations may also have the operator's order.
-func (c *Checker) inheritKept(heir *incarnation) {
-	for _, in := range heir.earlier() {
-		for _, old := range in.order {
-			if r := heir.ids[old.id]; old.keptFrom != nil && r != nil && r.claim != nil {
-				c.handOver(old, heir)
-			}
+// takeUp stops counting what other incarnations have only kept of an id, once this one changes or confirms it.
+// That is the same traffic, and the log that has the reservation may also have the operator's order.
+func (c *Checker) takeUp(r *reservation) {
+	for _, in := range r.in.edge.incarnations {
+		if other := in.ids[r.id]; other != nil && other != r && other.keptFrom != nil {
+			other.unvouched = true
+			c.recount(other)
 		}
 	}
 }
