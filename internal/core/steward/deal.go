@@ -24,8 +24,9 @@ type allocation struct {
 	draining     bool
 	toldEarly    bool // a line has shown a change of draining ahead of the deal, which may find it undone
 	frozen       bool
-	listed       bool // it is in dealing.due
-	gone         bool // the ledger no longer has the link
+	listed       bool    // it is in dealing.due
+	gone         bool    // the ledger no longer has the link
+	relief       *relief // nil unless it is draining, or stranded reservations wait for it
 	alarm        work.Alarm
 }
 
@@ -35,6 +36,8 @@ type holder struct {
 	session    *session
 	used       unit.Kbps // as last reported
 	advice     policy.Advice
+	census     *policy.Census
+	relief     *policy.Relief
 	pending    bool // it is in the session's next statement
 	urgent     bool
 	recalled   bool // it has not answered an urgent line, so every restatement repeats that
@@ -140,7 +143,7 @@ func (l *leader) resetHolders(s *session) {
 	l.site.Pacer.Spend(work.Cost(len(s.holders)) * work.Lookup)
 	for _, holder := range s.holders {
 		holder.allocation.allocator.Remove(s.node)
-		holder.used, holder.advice = 0, policy.Advice{}
+		holder.used, holder.advice, holder.census = 0, policy.Advice{}, nil
 		l.redeal(holder.allocation)
 	}
 	if a := l.ahead.Account(s.node); a != nil {
@@ -173,6 +176,9 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 	taken := min(max(line.Used, 0), quota)
 	holder.recalled = holder.recalled && !fresh
 	holder.used = taken - min(max(line.Standby, 0), taken)
+	if fresh {
+		holder.hearCensus(now, line, quota)
+	}
 	switch {
 	case t.link.Unknown > 0: // Nothing can be granted, so the allocator has nothing to recall slack for.
 		t.frozen = true // The deal may come only after the thaw, and must still end this advice.
@@ -236,7 +242,7 @@ func (l *leader) dealLink(now unit.Mono, t *allocation) {
 	orders, next := t.allocator.Allocate(now, books, t.sharers, l.dealing.orders[:0])
 	l.site.Pacer.Spend(dealCost + work.Cost(len(orders))*work.Change)
 	l.dealing.orders = orders
-	l.dealing.timed.Set(&t.alarm, t, max(next, now+1))
+	l.dealing.timed.Set(&t.alarm, t, max(min(next, l.relieve(now, t)), now+1))
 	for _, o := range l.dealing.orders {
 		holder := t.holders[o.Node]
 		if s := holder.session; o.Grant > 0 {
@@ -265,7 +271,7 @@ func (s *holder) line(a *ledger.Account) wire.StatementLine {
 	total := a.Total(link.ID)
 	l := wire.StatementLine{
 		Link: total.Link, Granted: total.Granted, Returned: total.Returned,
-		Draining: link.Draining(), Urgent: s.urgent || s.recalled, Advice: s.advice,
+		Draining: link.Draining(), Urgent: s.urgent || s.recalled, Advice: s.advice, Relief: s.relief,
 	}
 	s.pending, s.urgent, s.recalled = false, false, l.Urgent
 	return l

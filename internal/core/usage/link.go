@@ -14,7 +14,7 @@ import (
 // shared by the two and 17 are television's own. A limit counts each layer that has a class which it binds.
 type Link struct {
 	number  linkNumber
-	own     []level
+	own     []owned
 	shared  []layer
 	streams unit.Kbps // The groups take this much of the whole.
 }
@@ -25,6 +25,12 @@ type linkNumber uint64
 type level struct {
 	class class
 	rate  unit.Kbps
+}
+
+// owned is what one class takes by itself.
+type owned struct {
+	level
+	pieces int
 }
 
 type layer struct {
@@ -50,10 +56,11 @@ func (l *Link) addOwn(c class, rate unit.Kbps) {
 	for i := range l.own {
 		if l.own[i].class == c {
 			l.own[i].rate += rate
+			l.own[i].pieces += cmp.Compare(rate, 0)
 			return
 		}
 	}
-	l.own = append(l.own, level{c, rate})
+	l.own = append(l.own, owned{level{c, rate}, 1})
 }
 
 // restream replaces a stream, given its highest rates in each class before and after.

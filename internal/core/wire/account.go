@@ -168,14 +168,15 @@ type Closing struct {
 
 // ReportLine is an edge's news of one link.
 type ReportLine struct {
-	Link     unit.LinkID   `pb:"1"`
-	Reuses   uint32        `pb:"2"` // The plan.Link's, and so tells the link from another with its id.
-	Returned unit.Kbps     `pb:"3"`
-	Used     unit.Kbps     `pb:"4"`
-	Standby  unit.Kbps     `pb:"5"` // This part of Used is only kept ready for important classes.
-	Leaving  bool          `pb:"6"` // The edge has no path over the link any more.
-	Urgent   bool          `pb:"7"` // The answer must have this link's line.
-	Signal   policy.Signal `pb:"8"`
+	Link     unit.LinkID    `pb:"1"`
+	Reuses   uint32         `pb:"2"` // The plan.Link's, and so tells the link from another with its id.
+	Returned unit.Kbps      `pb:"3"`
+	Used     unit.Kbps      `pb:"4"`
+	Standby  unit.Kbps      `pb:"5"` // This part of Used is only kept ready for important classes.
+	Leaving  bool           `pb:"6"` // The edge has no path over the link any more.
+	Urgent   bool           `pb:"7"` // The answer must have this link's line.
+	Signal   policy.Signal  `pb:"8"`
+	Census   *policy.Census `pb:"9"`
 }
 
 // Statement is what a steward tells a checked-in edge. All its totals are committed.
@@ -201,12 +202,13 @@ type Statement struct {
 
 // StatementLine is a steward's news of one link.
 type StatementLine struct {
-	Link     unit.LinkID   `pb:"1"`
-	Granted  unit.Kbps     `pb:"2"`
-	Returned unit.Kbps     `pb:"3"`
-	Draining bool          `pb:"4"` // The link is above a lowered capacity, so the edge must admit nothing and return all slack.
-	Urgent   bool          `pb:"5"` // This is a recall, and the answer must have this link's line.
-	Advice   policy.Advice `pb:"6"`
+	Link     unit.LinkID    `pb:"1"`
+	Granted  unit.Kbps      `pb:"2"`
+	Returned unit.Kbps      `pb:"3"`
+	Draining bool           `pb:"4"` // The link is above a lowered capacity, so the edge must admit nothing and return all slack.
+	Urgent   bool           `pb:"5"` // This is a recall, and the answer must have this link's line.
+	Advice   policy.Advice  `pb:"6"`
+	Relief   *policy.Relief `pb:"7"`
 }
 
 func init() {

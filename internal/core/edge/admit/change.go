@@ -127,7 +127,21 @@ func (d *Desk) extend(r *call.Request) *call.Answer {
 		until = now.Add(r.TTL)
 	}
 	c.Entry.Expires = max(old.Expires, until)
-	return d.change(r, k, d.choices[:1], old, false)
+	if !c.outlasts(old) {
+		return d.change(r, k, d.choices[:1], old, false)
+	}
+	if refusal := d.Quota.GiveWay(c.Route.Shares, c.Giver(k), c.Rate); refusal != nil {
+		d.refused, d.replaced = 0, charge.Holding{} // It asks for no more of the link.
+		return refusal
+	}
+	c.stays = c.Route.AwaitsRoom(c.Rate)
+	a := d.change(r, k, d.choices[:1], old, false)
+	if a.Outcome == call.OK {
+		for _, s := range c.Route.Shares {
+			s.Renewed(c.Route.Rank, until)
+		}
+	}
+	return a
 }
 
 func (d *Desk) modify(r *call.Request, patient bool) *call.Answer {

@@ -23,6 +23,7 @@ const (
 type choice struct {
 	charge.Change
 	gives fields // Its option has these. The rest are the reservation's.
+	stays bool   // It is stranded, and is extended where it lies so that it outlives those that give way for it.
 
 	// These say how it was weighed.
 	refusal *call.Answer // Set if something other than quota bars it.
@@ -33,7 +34,7 @@ type choice struct {
 func (d *Desk) choiceFrom(k book.Key, entry book.Entry) *choice {
 	c := &d.choices[0]
 	c.Entry, c.Text = entry, append(c.Text[:0], d.Book.Text(k)...)
-	c.Holding, c.SentHome, c.gives = d.HoldingOf(c.Text, &entry), false, 0
+	c.Holding, c.SentHome, c.stays, c.gives = d.HoldingOf(c.Text, &entry), false, false, 0
 	return c
 }
 
@@ -105,7 +106,7 @@ func putStrandedLast(choices []choice) {
 }
 
 func (d *Desk) fillChoice(c *choice, id string, o *call.Option, given *defaults, mayStay bool) (refusal *call.Answer) {
-	c.Entry, c.Holding, c.SentHome = given.entry, charge.Holding{Route: given.route, Rate: given.entry.Rate}, false
+	c.Entry, c.Holding, c.SentHome, c.stays = given.entry, charge.Holding{Route: given.route, Rate: given.entry.Rate}, false, false
 	if o.Rate != 0 {
 		c.Rate = o.Rate
 	}
@@ -206,7 +207,7 @@ func (d *Desk) barred(c *choice, was *charge.Holding, old book.Entry) *call.Answ
 	if !d.Clock.Trusted() {
 		return d.untimely(c)
 	}
-	later := c.outlasts(old)
+	later := c.outlasts(old) && !c.stays
 	for _, s := range c.Route.Shares {
 		if c.Rate > s.Capacity && !s.Leaving && s.CheckedIn() && c.More(s, was) > 0 {
 			return s.Rejection(call.LinkFull, retryNever)
@@ -226,10 +227,29 @@ func (d *Desk) barred(c *choice, was *charge.Holding, old book.Entry) *call.Answ
 			return s.Rejection(call.CatchingUp, retryCatchingUp)
 		}
 	}
+	if refusal := d.undoesRelief(c, was); refusal != nil {
+		return refusal
+	}
 	if old.Rate != 0 && !d.affords(c, &old) {
 		return d.outOfMemory()
 	}
 	return d.leaveRoomForTheForgotten(c, was)
+}
+
+// undoesRelief rejects a choice that would take room which is owed to the stranded, or join a stream that is giving way.
+func (d *Desk) undoesRelief(c *choice, was *charge.Holding) *call.Answer {
+	for _, s := range c.Route.Shares {
+		switch {
+		case !s.Relieved():
+		case s.KeptFrom(c.Route.Rank) && c.More(s, was) > 0:
+			return s.Rejection(call.Kept, quota.RetryLater)
+		case c.Group.Exists() && (c.Group != was.Group || was.RateOn(s) == 0):
+			if refusal := d.Quota.Refusal(s, c.Giver(book.Key{})); refusal != nil {
+				return refusal
+			}
+		}
+	}
+	return nil
 }
 
 // outlasts reports whether the choice would hold quota for longer than the entry that it replaces does.

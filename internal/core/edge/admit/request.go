@@ -112,7 +112,7 @@ func (d *Desk) conclude(t call.Ticket, r *call.Request, a *call.Answer) {
 }
 
 func (d *Desk) countRejection(r *call.Request, a *call.Answer) *call.Answer {
-	unmet := a.Reason == call.LinkFull && !neverFits(a) || a.Reason == call.CutOff || a.Reason == call.LinkDown // The other reasons ask for a retry, and blame no link.
+	unmet := a.Reason == call.LinkFull && !neverFits(a) || a.Reason == call.CutOff || a.Reason == call.LinkDown || a.Reason == call.Kept // The other reasons ask for a retry, and blame no link.
 	if s := d.Quota.LinkNamed(a.Link); s != nil && unmet {
 		s.Refused.Add(d.Clock.Mono(), max(0, d.refused-d.replaced.RateOn(s)))
 	}

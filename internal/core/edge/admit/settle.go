@@ -65,7 +65,7 @@ func (d *Desk) tryMove(m *routes.Move, k book.Key, old book.Entry) (moved bool) 
 		d.Admit(k, &c.Change, &was, old, call.Moved)
 		m.MovedAt = d.Clock.Mono()
 		return true
-	case lacks > 0 && (refusal == nil || refusal.Reason == call.CatchingUp): // A new link's steward has yet to answer.
+	case lacks > 0 && (refusal == nil || refusal.Reason == call.CatchingUp || refusal.Reason == call.Kept): // A new link's steward has yet to answer, or others go first.
 		m.Lacking = min(m.Lacking, lacks)
 	}
 	return false
@@ -122,7 +122,7 @@ func (c *choice) holdsAllOf(text []byte, entry *book.Entry) bool {
 // links that the path has left. One that only takes less may stay.
 func (c *choice) followPath(was *charge.Holding, old book.Entry) {
 	raises := func(s *quota.Share) bool { return c.raises(s, was) }
-	if c.Route.Home != nil && (c.outlasts(old) || slices.ContainsFunc(c.Route.Shares, raises)) {
+	if c.Route.Home != nil && !c.stays && (c.outlasts(old) || slices.ContainsFunc(c.Route.Shares, raises)) {
 		c.goHome()
 	}
 }

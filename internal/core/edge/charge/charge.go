@@ -99,6 +99,25 @@ func (b *Books) Admit(k book.Key, c *Change, was *Holding, old book.Entry, kind 
 		}
 	}
 	b.Restate(k, c, was, old, kind)
+	if was.Route != nil && (*was != c.Holding || c.Entry.GroupLen != old.GroupLen) {
+		b.recount(k, was, new(b.HoldingOf(c.Text, &c.Entry)))
+	}
+}
+
+// Giver names what the holding of a reservation would give way with.
+func (h *Holding) Giver(k book.Key) quota.Giver { return quota.GiverOf(k, h.Group.Key, h.Route.Rank) }
+
+// recount tells the shares that a reservation lay on what it takes of them now, in case it has been refused there.
+func (b *Books) recount(k book.Key, was, is *Holding) {
+	for _, s := range was.Route.Shares {
+		switch {
+		case !s.Yields():
+		case is.Group.Exists():
+			b.Quota.Recount(s, was.Giver(k), 0)
+		default:
+			b.Quota.Recount(s, was.Giver(k), is.RateOn(s))
+		}
+	}
 }
 
 // Restate puts a choice into the book in place of old, once the shares have been charged for it.
@@ -129,5 +148,6 @@ func (b *Books) Free(k book.Key, entry book.Entry, kind call.EventKind, until un
 	v := book.Event{Kind: kind, Until: until}
 	b.RecordEvent(k, v, text, entry, r.Names)
 	b.Router.Delist(was.member(), &entry)
+	b.recount(k, &was, &Holding{})
 	b.End(k, until)
 }

@@ -75,7 +75,7 @@ func (a *account) enter(epoch unit.Epoch) {
 	a.fences = fenceList{}
 	for _, s := range a.shares {
 		s.granted, s.returned, s.sent, s.draining, s.gauge = 0, 0, 0, false, policy.Estimator{}
-		s.inherits, s.stated = false, false
+		s.inherits, s.stated, s.yielding = false, false, nil
 	}
 }
 
@@ -191,7 +191,7 @@ func (q *Accounts) report(now unit.Mono, a *account, further bool) {
 			}
 		}
 	}
-	r.Lines = a.takeLines(now, r.Header.Full || further)
+	r.Lines = q.takeLines(now, a, r.Header.Full || further)
 	q.pacer.Spend(work.Cost(1+len(r.Lines)) * exchange.LineCost)
 	if renew && len(r.Lines) == 0 {
 		a.renewAt = q.commonRenewal(a)
@@ -201,16 +201,16 @@ func (q *Accounts) report(now unit.Mono, a *account, further bool) {
 	a.post(to, r)
 }
 
-func (a *account) takeLines(now unit.Mono, restating bool) (lines []wire.ReportLine) {
+func (q *Accounts) takeLines(now unit.Mono, a *account, restating bool) (lines []wire.ReportLine) {
 	if restating {
 		a.lines.TakeRestated(a.shares, func(s *Share) {
 			s.urgent = s.urgent || s.gauge.Asking() // It stands in for reports that were lost, and an ask may have been among them.
-			lines = append(lines, s.line(now))
+			lines = append(lines, q.line(now, s))
 		})
 	}
 	a.lines.TakeNews(func(s *Share) {
 		if s.pending && s.account == a {
-			lines = append(lines, s.line(now))
+			lines = append(lines, q.line(now, s))
 		}
 	})
 	return lines

@@ -19,6 +19,10 @@ type claims struct {
 	byRank [plan.MaxClasses]usage.Load
 	wanted usage.Load // The steward is asked for this.
 	moves  int
+
+	stranded [plan.MaxClasses]usage.Load // Lesser classes are to give way for this.
+	waiting  int                         // So many moves wait for them to.
+
 	// A channel is in the load of every route that it takes, but needs a link only once. So all the
 	// streams together claim no more than this.
 	mostStreams unit.Kbps
@@ -32,6 +36,9 @@ type claims struct {
 type Stake struct {
 	Claim, Want usage.Load
 	Made        bool
+
+	Waits    bool       // The share holds the move up, and has lesser classes than the move's.
+	Stranded usage.Load // So much could move if those gave way.
 }
 
 func (c *claims) amount(l usage.Load) unit.Kbps { return l.Plain + min(l.Streams, c.mostStreams) }
@@ -49,7 +56,7 @@ func (c *claims) before(rank int) unit.Kbps {
 }
 
 func (s *Share) RoomToMove(rank int) unit.Kbps {
-	if s.draining {
+	if s.draining || s.KeptFrom(rank) {
 		return 0
 	}
 	return s.Slack() + s.standbyFor(rank) - s.claims.before(rank)
@@ -58,12 +65,15 @@ func (s *Share) RoomToMove(rank int) unit.Kbps {
 func (c *claims) replace(rank int, was, is Stake) {
 	c.byRank[rank] = c.byRank[rank].Minus(was.Claim).Plus(is.Claim)
 	c.wanted = c.wanted.Minus(was.Want).Plus(is.Want)
-	switch {
-	case is.Made && !was.Made:
-		c.moves++
-	case was.Made && !is.Made:
-		c.moves--
+	c.stranded[rank] = c.stranded[rank].Minus(was.Stranded).Plus(is.Stranded)
+	c.moves, c.waiting = c.moves+one(is.Made)-one(was.Made), c.waiting+one(is.Waits)-one(was.Waits)
+}
+
+func one(counts bool) int {
+	if counts {
+		return 1
 	}
+	return 0
 }
 
 func (c *claims) noteLeast(round uint64, least unit.Kbps) {

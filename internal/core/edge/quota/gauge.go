@@ -67,7 +67,7 @@ func (q *Accounts) reviewShare(now unit.Mono, s *Share) unit.Mono {
 	if move.Send != policy.Silent {
 		s.mention(move.Send == policy.Urgent)
 	}
-	return move.Next
+	return min(move.Next, q.reviewRelief(now, s))
 }
 
 // mention puts the share in its account's next report.
@@ -85,10 +85,10 @@ func (s *Share) queueLine() {
 }
 
 // line is the share's part of a report.
-func (s *Share) line(now unit.Mono) wire.ReportLine {
+func (q *Accounts) line(now unit.Mono, s *Share) wire.ReportLine {
 	l := wire.ReportLine{
 		Link: s.Link, Reuses: s.reuses, Returned: s.returned, Used: s.taken(), Standby: s.standby, Leaving: s.Leaving, Urgent: s.urgent,
-		Signal: s.gauge.Signal(now, s.taken()),
+		Signal: s.gauge.Signal(now, s.taken()), Census: q.takeCensus(now, s),
 	}
 	s.pending, s.urgent, s.told = false, false, s.used
 	return l
@@ -97,6 +97,7 @@ func (s *Share) line(now unit.Mono) wire.ReportLine {
 // advise takes the soft part of a statement's line. refill is the round trip, if this answers an urgent report.
 func (q *Accounts) advise(now unit.Mono, s *Share, l *wire.StatementLine, refill time.Duration) {
 	s.draining = l.Draining
+	q.hearRelief(now, s, l.Relief)
 	s.gauge.Advised(now, l.Advice, refill)
 	if l.Urgent {
 		s.mention(false)
@@ -111,6 +112,7 @@ func (q *Accounts) MoveIn(s *Share, more unit.Kbps) {
 
 // Recharge works out the shares' use from the sums of their links.
 func (q *Accounts) Recharge(sums *usage.Table) {
+	q.sums = sums
 	for _, s := range q.shares {
 		q.pacer.Spend(work.Lookup)
 		s.used = sums.Use(sums.Link(s.Of.Link), s.Rank)

@@ -14,6 +14,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
@@ -80,6 +81,7 @@ type Accounts struct {
 	registered bool       // Home has checked the run in.
 	accounts   []*account // Sorted by steward.
 	shares     map[unit.LinkID]*Share
+	sums       *usage.Table           // The shares' use is by these.
 	linkIDs    map[string]unit.LinkID // These are the links of its paths.
 	dropped    work.Queue[*Share]     // The plan no longer has these limits.
 	closing    wire.Closing           // A closed run offers its slack on these terms.

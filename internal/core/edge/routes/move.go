@@ -83,7 +83,8 @@ type Move struct {
 	stakes  []quota.Stake  // There is one for each gain.
 	live    int
 	load    usage.Load
-	dropped bool // Its work is done.
+	reach   unit.Kbps // So much of it will fit once lesser classes have given way.
+	dropped bool      // Its work is done.
 
 	startAt unit.Mono
 	MovedAt unit.Mono // It last moved a reservation then.

@@ -29,6 +29,8 @@ func (m *Move) stakeOn(now unit.Mono, s *quota.Share, stuck bool) quota.Stake {
 	switch {
 	case m.load == usage.Load{}, m.Overdue && m.least == quota.NoRate: // Quota is not what it lacks.
 		return quota.Stake{}
+	case s.KeptFrom(m.Rank): // The steward serves wants whatever their class.
+		return quota.Stake{Made: true}
 	case now < m.startAt:
 		return quota.Stake{Claim: m.load, Made: true}
 	case !stuck:
@@ -57,11 +59,40 @@ func (m *Move) limitedWithin(now unit.Mono, s *quota.Share) bool {
 	})
 }
 
+// waits reports whether a move is stranded for want of room that lesser classes might give it. It does not stop for a little progress.
+func (w *mover) waits(m *Move, stuck bool) bool {
+	waited := len(m.stakes) > 0 && m.stakes[0].Waits
+	return (stuck || waited) && m.live > 0 && m.least != quota.NoRate && w.quota.HasClassAfter(m.Rank)
+}
+
+// attainable is how much of a move would fit if lesser classes gave way on all of its shares. They should do so
+// on none for the sake of what another will not let through.
+func (m *Move) attainable() unit.Kbps {
+	reach := quota.NoRate
+	for _, s := range m.gains {
+		reach = min(reach, s.Reach(m.Rank))
+	}
+	if reach < m.least {
+		return 0
+	}
+	return reach
+}
+
+// AwaitsRoom reports whether lesser classes are giving way so that a stranded reservation of some rate can follow its path.
+func (r *Route) AwaitsRoom(rate unit.Kbps) bool { return r.Move != nil && r.Move.reach >= rate }
+
 // restake brings a move's claims up to date, and has their shares reviewed.
 func (w *mover) restake(now unit.Mono, m *Move) {
 	stuck := m.Overdue && slices.ContainsFunc(m.gains, func(s *quota.Share) bool { return m.heldUpBy(now, s) })
+	waits := w.waits(m, stuck)
+	if m.reach = 0; waits {
+		m.reach = m.attainable()
+	}
 	for i, s := range m.gains {
 		was, is := m.stakes[i], m.stakeOn(now, s, stuck)
+		if waits {
+			is.Made, is.Waits, is.Stranded = true, true, m.load.UpTo(m.reach)
+		}
 		if !was.Made && !is.Made {
 			continue
 		}

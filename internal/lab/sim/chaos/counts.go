@@ -21,6 +21,7 @@ const (
 	retirements    = "edges retired"
 	fencesEnded    = "fences ended"
 	forfeits       = "quotas forfeited"
+	squeezes       = "links lowered under sessions"
 	movedInTurn    = "edges moved in turn"
 	vigils         = "edges left alone for many minutes"
 	darkMinorities = "blackouts that left a minority dark"
@@ -71,7 +72,7 @@ func (t *trial) tally() {
 		"reservations restored":       seen.Restored,
 		"restored and kept":           seen.Kept,
 	})
-	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, vigils, darkMinorities, replacedAlone, wholeCopies, handedOn, outdated, rolledBack} {
+	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, squeezes, vigils, darkMinorities, replacedAlone, wholeCopies, handedOn, outdated, rolledBack} {
 		t.counts[name] += 0
 	}
 	for _, verdict := range []view.Verdict{view.Resumed, view.ClosedLog, view.BoundDisk, view.Broke} {

@@ -97,6 +97,9 @@ func (t *trial) heal() {
 		}
 		return ""
 	})
+	if t.focus != vigil && t.chance(0.15) {
+		t.squeeze()
+	}
 }
 
 // awaitOrder demands order, before and after the backups catch up, within one spell of patience. Stewards may change leaders

@@ -71,6 +71,7 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 // of earlier attempts, and a live id gets it only from an edge that cannot confirm it.
 func (c *Checker) rejected(o *op, a *call.Answer) {
 	c.Counts.Rejects++
+	c.checkGaveWay(o, a)
 	switch {
 	case o.Op != call.Reserve:
 	case a.Reason != call.CatchingUp:
@@ -301,7 +302,10 @@ func (c *Checker) checkCuts(o *op, r *reservation, routes [][]unit.LinkID, got *
 	if slices.ContainsFunc(routes, up) || o.Wait > 0 || len(r.open) != 1 || r.open[0] != o {
 		return
 	}
-	if k := r.claim; k == nil || got.Expires > k.expires || got.Rate > k.rate {
+	// One that is stranded may be kept alive where it lies, while lesser classes give way on its path.
+	place, _ := o.plan.ClassNamed(got.Class)
+	mayWait := got.Stranded && got.Path != "" && place < len(o.plan.Classes)-1
+	if k := r.claim; k == nil || got.Expires > k.expires && !mayWait || got.Rate > k.rate {
 		c.Fail(AdmittedOnCut, "n%d knows that %s is down, but grants %s on it", o.edge.id, got.Links[firstDown(routes[0])], r.id)
 	}
 }

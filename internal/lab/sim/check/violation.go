@@ -28,6 +28,7 @@ const (
 	Altered       Name = "altered"         // a reservation reads as no request made it
 	RepeatDiffers Name = "repeat-differs"  // a repeated Reserve was not answered as the first was
 	AdmittedOnCut Name = "admitted-on-cut" // an edge gave out more of a link that it knew to be down
+	WrongWay      Name = "wrong-way"       // the wrong renewals gave way on a link that lacked room, or too many or too few
 	BadEvents     Name = "bad-events"      // events changed, came out of order, or left out a change
 	BadAnswer     Name = "bad-answer"      // a request was answered twice or never, or a listing repeats
 )

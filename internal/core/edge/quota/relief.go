@@ -1,0 +1,230 @@
+package quota
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/policy"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
+)
+
+// This file refuses the renewals that a steward has asked to give way, and remembers which those are.
+// It ends nothing and frees nothing, so safety rests on none of it, and none of it is logged.
+
+const (
+	// A census that has changed is sent this often while room is lacking, and otherwise less.
+	censusGap, idleCensusGap = 100 * time.Millisecond, time.Second
+	// refusalsLinger is how long refusals are remembered without a relief, since a new leader may ask for them again.
+	refusalsLinger = 5 * time.Second
+)
+
+// Giver is what gives way as one: a reservation, or else a group's members of one class, since their stream ends only with the last.
+type Giver struct {
+	key   book.Key
+	group usage.Group
+	rank  int
+}
+
+// GiverOf returns the giver that a reservation belongs to.
+func GiverOf(k book.Key, group usage.Group, rank int) Giver {
+	if group != (usage.Group{}) {
+		return Giver{group: group, rank: rank}
+	}
+	return Giver{key: k, rank: rank}
+}
+
+// yielding is a share's part in relieving its link.
+type yielding struct {
+	asked   *policy.Relief
+	askedAt unit.Mono // The last one was still in force then.
+
+	classes []plan.Class // The ranks are by this list.
+	refused map[Giver]unit.Kbps
+	sums    [plan.MaxClasses]unit.Kbps
+
+	told   *policy.Census
+	toldAt unit.Mono
+}
+
+func (y *yielding) set(g Giver, frees unit.Kbps) {
+	y.sums[g.rank] += frees - y.refused[g]
+	y.refused[g] = frees
+}
+
+func (y *yielding) drop(g Giver) {
+	y.sums[g.rank] -= y.refused[g]
+	delete(y.refused, g)
+}
+
+// yieldingOf returns a share's state, without any refusals from before the classes changed.
+func (q *Accounts) yieldingOf(s *Share) *yielding {
+	if s.yielding == nil {
+		s.yielding = &yielding{}
+	}
+	y := s.yielding
+	if y.refused == nil || !slices.EqualFunc(y.classes, q.plan.Classes, func(a, b plan.Class) bool { return a.Name == b.Name }) {
+		y.classes, y.refused, y.sums = q.plan.Classes, map[Giver]unit.Kbps{}, [plan.MaxClasses]unit.Kbps{}
+	}
+	return y
+}
+
+// relief returns what the steward asks. It is the zero Relief if that is nothing.
+func (s *Share) relief() policy.Relief {
+	if !s.Relieved() {
+		return policy.Relief{}
+	}
+	return *s.yielding.asked
+}
+
+// Relieved reports whether the steward is following the classes on the share's link.
+func (s *Share) Relieved() bool { return s.yielding != nil && s.yielding.asked != nil }
+
+// KeptFrom reports whether the share's room is owed to the stranded reservations of a class before a rank.
+func (s *Share) KeptFrom(rank int) bool {
+	return s.Relieved() && s.yielding.asked.Kept > 0 && rank >= s.yielding.asked.Kept
+}
+
+// Reach is how much of a share the stranded of a class could get if all lesser classes gave way, as far as the steward has said.
+func (s *Share) Reach(rank int) unit.Kbps {
+	if reach := s.relief().Reach; rank < len(reach) {
+		return min(reach[rank], s.Capacity) + s.standbyFor(rank)
+	}
+	return 0
+}
+
+// HasClassAfter reports whether the plan has a lesser class than the one with a rank.
+func (q *Accounts) HasClassAfter(rank int) bool { return rank+1 < len(q.plan.Classes) }
+
+// Refusal returns the answer to whatever would keep a giver on the share for longer, if that has been refused, or else nil.
+func (q *Accounts) Refusal(s *Share, g Giver) *call.Answer {
+	if !s.relief().Excess {
+		return nil
+	}
+	switch _, refused := q.yieldingOf(s).refused[g]; {
+	case !refused:
+		return nil
+	case s.KeptFrom(g.rank):
+		return s.Rejection(call.Kept, RetryLater)
+	}
+	return s.Rejection(call.LinkFull, RetryLater)
+}
+
+// GiveWay decides whether a renewal at some rate is refused on any of its shares. It then counts toward each share on which its class may have to go.
+func (q *Accounts) GiveWay(shares []*Share, g Giver, rate unit.Kbps) (refusal *call.Answer) {
+	refuses := func(s *Share) bool {
+		return s.relief().Excess && (q.Refusal(s, g) != nil || s.relief().Cut.Refuses(g.rank, q.frees(s, g, rate), q.useOf(s, g.rank)))
+	}
+	i := slices.IndexFunc(shares, refuses)
+	if i < 0 || g.rank < policy.FirstToGiveWay(len(q.plan.Classes)) {
+		return nil
+	}
+	for _, s := range shares {
+		if cut := s.relief().Cut; cut != nil && g.rank >= cut.Rank {
+			q.yieldingOf(s).set(g, q.frees(s, g, rate))
+			q.Touch(s)
+		}
+	}
+	return q.Refusal(shares[i], g)
+}
+
+func (q *Accounts) frees(s *Share, g Giver, rate unit.Kbps) unit.Kbps {
+	if g.group != (usage.Group{}) {
+		rate, _ = q.sums.GroupPartOf(g.group, q.sums.Link(s.Of.Link), g.rank, s.Rank)
+	}
+	return rate
+}
+
+// Renewed notes that a reservation of a class has been extended until some time.
+func (s *Share) Renewed(rank int, until unit.Time) {
+	s.renewedUntil[rank] = max(s.renewedUntil[rank], until)
+}
+
+// Yields reports whether anything on the share has been refused.
+func (s *Share) Yields() bool { return s.yielding != nil && len(s.yielding.refused) > 0 }
+
+// Recount follows a change to a giver that lay on a share, once the sums have it. A reservation now has some rate there by itself, or none.
+func (q *Accounts) Recount(s *Share, g Giver, rate unit.Kbps) {
+	y := q.yieldingOf(s)
+	for g.rank = range max(len(y.classes), 1) { // What one class frees of a stream depends on the others.
+		if _, refused := y.refused[g]; !refused {
+			continue
+		}
+		flows := rate > 0
+		if g.group != (usage.Group{}) {
+			rate, flows = q.sums.GroupPartOf(g.group, q.sums.Link(s.Of.Link), g.rank, s.Rank)
+		}
+		if y.drop(g); flows {
+			y.set(g, rate)
+		}
+	}
+}
+
+func (q *Accounts) useOf(s *Share, rank int) policy.ClassUse {
+	part := q.sums.PartOf(q.sums.Link(s.Of.Link), rank, s.Rank)
+	u := policy.ClassUse{
+		Used: part.Rate, Refused: q.yieldingOf(s).sums[rank], Grain: part.Rate / unit.Kbps(max(part.Pieces, 1)),
+		Renews: s.renewedUntil[rank] > q.clock.Now(),
+	}
+	if s.claims != nil {
+		u.Stranded = max(s.claims.amount(s.claims.stranded[rank])-s.standbyFor(rank), 0)
+	}
+	return u
+}
+
+// census is nil unless the steward needs one.
+func (q *Accounts) census(s *Share) *policy.Census {
+	waits := s.claims != nil && s.claims.waiting > 0
+	if !waits && !s.Relieved() {
+		return nil
+	}
+	c := &policy.Census{Standby: s.standbyWanted, Waits: waits}
+	for rank := range max(len(q.plan.Classes), 1) {
+		c.Classes = append(c.Classes, q.useOf(s, rank))
+	}
+	return c
+}
+
+// takeCensus is census for a line that is about to be sent.
+func (q *Accounts) takeCensus(now unit.Mono, s *Share) *policy.Census {
+	c := q.census(s)
+	if s.yielding != nil {
+		s.yielding.told, s.yielding.toldAt = c, now
+	}
+	return c
+}
+
+func (q *Accounts) hearRelief(now unit.Mono, s *Share, r *policy.Relief) {
+	if r != nil || s.Relieved() {
+		y := q.yieldingOf(s)
+		y.asked, y.askedAt = r, now
+	}
+}
+
+// reviewRelief keeps the steward's census up to date, and returns when to look again.
+func (q *Accounts) reviewRelief(now unit.Mono, s *Share) unit.Mono {
+	if s.Relieved() && !s.draining && s.account.end.Silent(now) { // What it freed could reach nobody.
+		q.hearRelief(now, s, nil)
+	}
+	census := q.census(s)
+	y, gap := s.yielding, idleCensusGap
+	if s.relief().Excess {
+		gap = censusGap
+	}
+	switch {
+	case y == nil:
+		return unit.Never
+	case census == nil && y.told == nil && now.Sub(y.askedAt) >= refusalsLinger:
+		s.yielding = nil
+		return unit.Never
+	case census.Equal(y.told):
+	case now < y.toldAt.Add(gap):
+		return y.toldAt.Add(gap)
+	default:
+		s.mention(true)
+	}
+	return now.Add(idleCensusGap)
+}

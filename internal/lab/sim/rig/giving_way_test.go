@@ -1,0 +1,273 @@
+package rig_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/rig"
+)
+
+const (
+	sessionTTL = 30 * time.Second
+
+	detour, bridge unit.LinkID = 1, 2
+)
+
+// ranked has six edges and three classes without limits. The path "out" is protected by the detour and then the bridge.
+func ranked() *topology.Topology {
+	t := &topology.Topology{
+		MaxTTL: time.Hour, Lease: time.Minute,
+		Links:   []topology.Link{{ID: "core", Capacity: capacity}, {ID: "detour", Capacity: capacity}, {ID: "bridge", Capacity: 2 * capacity}},
+		Classes: []plan.Class{{Name: "emergency", UpTo: plan.Whole}, {Name: "calls", UpTo: plan.Whole}, {Name: "tv", UpTo: plan.Whole}},
+	}
+	for i := range 6 {
+		t.Edges = append(t.Edges, topology.Edge{ID: fmt.Sprint("edge-", i), Region: fmt.Sprint("r", i%3), Paths: []topology.Path{
+			{Name: "far", Links: []unit.LinkID{bridge}},
+			{Name: "out", Links: []unit.LinkID{core}, Protect: []unit.LinkID{detour, bridge}},
+			{Name: "side", Links: []unit.LinkID{detour}},
+		}})
+	}
+	return t
+}
+
+// sessions opens so many, of one rate, on some edges in turn.
+func (s *stage) sessions(count int, class, path string, rate unit.Kbps, edges ...unit.NodeID) (opened []*rig.Session) {
+	for i := range count {
+		opened = append(opened, s.session(edges[i%len(edges)], call.Request{Class: class, Path: path, Rate: rate}))
+	}
+	return opened
+}
+
+func (s *stage) session(edge unit.NodeID, r call.Request) *rig.Session {
+	s.t.Helper()
+	r.TTL = sessionTTL
+	opened := s.OpenSession(edge, r)
+	if opened == nil {
+		s.fatalf("n%d refuses %+v", edge, r)
+	}
+	return opened
+}
+
+func (s *stage) lowerCore(to unit.Kbps) {
+	s.edit(func(net *topology.Topology) { net.Links[core].Capacity = to })
+}
+
+func (s *stage) expectCarried(what string, sessions []*rig.Session, want unit.Kbps) {
+	s.t.Helper()
+	if got := s.Carried(sessions); got != want {
+		s.t.Errorf("%s: %d kbps are left, want %d", what, got, want)
+	}
+}
+
+func everRefused(sessions []*rig.Session) (sum unit.Kbps) {
+	for _, s := range sessions {
+		if len(s.RefusedAt) > 0 {
+			sum += s.Rate
+		}
+	}
+	return sum
+}
+
+func TestALoweredLinkShedsItsLeastImportantSessionsAndNoMore(t *testing.T) {
+	const rate = 50 * unit.Mbps
+	for _, to := range []unit.Kbps{8 * unit.Gbps, 6 * unit.Gbps, 3 * unit.Gbps, unit.Gbps} {
+		t.Run(fmt.Sprint(to), func(t *testing.T) {
+			scriptOn(t, ranked, 2, func(s *stage) {
+				urgent, calls, tv := s.sessions(40, "emergency", "out", rate, 0, 1), s.sessions(60, "calls", "out", rate, 1, 2), s.sessions(80, "tv", "out", rate, 2, 3, 4, 4)
+				s.lowerCore(to)
+				began, all := s.Now(), slices.Concat(urgent, calls, tv)
+				s.ExpectRelief(all, nil, to, 0)
+				s.t.Logf("it fits after %v", s.Now()-began-sessionTTL)
+				s.expectCarried("emergency", urgent, 2*unit.Gbps)
+				s.expectCarried("calls", calls, min(max(to-2*unit.Gbps, 0), 3*unit.Gbps))
+				s.expectCarried("tv", tv, max(to-5*unit.Gbps, 0))
+				if refused, ended := everRefused(all), 9*unit.Gbps-s.Carried(all); refused != ended {
+					s.t.Errorf("%d kbps were refused, and %d had to end", refused, ended)
+				}
+			})
+		})
+	}
+}
+
+func TestOfSixLargeSessionsOnSixEdgesOnlyOneGivesWay(t *testing.T) {
+	classless := func() *topology.Topology {
+		t := ranked()
+		t.Classes = nil
+		return t
+	}
+	scriptOn(t, classless, 5, func(s *stage) {
+		all := s.sessions(6, "", "out", 1500*unit.Mbps, s.Active()...)
+		s.lowerCore(8 * unit.Gbps)
+		if s.ExpectRelief(all, nil, 8*unit.Gbps, 0); everRefused(all) != 1500*unit.Mbps {
+			s.t.Errorf("%d kbps were refused", everRefused(all))
+		}
+	})
+}
+
+func TestSmallSessionsGiveWayBeforeOneThatIsFarTooLarge(t *testing.T) {
+	scriptOn(t, ranked, 5, func(s *stage) {
+		large, small := s.sessions(1, "tv", "out", 8*unit.Gbps, 0), s.sessions(8, "tv", "out", 100*unit.Mbps, 0)
+		s.lowerCore(8300 * unit.Mbps)
+		s.Run(2 * sessionTTL)
+		s.expectCarried("all", append(large, small...), 8300*unit.Mbps)
+	})
+}
+
+func TestSessionsGiveWayInPlaceOfReservationsThatNobodyRenews(t *testing.T) {
+	scriptOn(t, ranked, 2, func(s *stage) {
+		for edge := range unit.NodeID(3) {
+			s.obtain(time.Second, "an admit", edge, s.request("out", 2*unit.Gbps, time.Hour))
+		}
+		tv := s.sessions(30, "tv", "out", 100*unit.Mbps, 3, 4)
+		s.lowerCore(7 * unit.Gbps)
+		s.ExpectRelief(tv, nil, unit.Gbps, 0)
+	})
+}
+
+func TestAClassGivesWayToItsLoweredLimit(t *testing.T) {
+	scriptOn(t, ranked, 2, func(s *stage) {
+		calls, tv := s.sessions(10, "calls", "out", 100*unit.Mbps, 0), s.sessions(70, "tv", "out", 100*unit.Mbps, 0, 1, 2)
+		s.edit(func(net *topology.Topology) {
+			net.Classes = append(slices.Clone(net.Classes[:2]), plan.Class{Name: "tv", UpTo: 40 * plan.Percent})
+		})
+		s.ExpectRelief(append(calls, tv...), s.Plan().ClassLimits(core), capacity, 0)
+		s.expectCarried("calls", calls, unit.Gbps)
+		s.expectCarried("tv", tv, 4*unit.Gbps)
+	})
+}
+
+func TestAChannelGivesWayWithAllOfItsViewersAndTakesNoMore(t *testing.T) {
+	scriptOn(t, ranked, 3, func(s *stage) {
+		var viewers []*rig.Session
+		for i := range 90 {
+			viewers = append(viewers, s.session(unit.NodeID(i%9/3), call.Request{Path: "out", Rate: unit.Gbps, Group: fmt.Sprint(i % 9)}))
+		}
+		viewers = append(viewers, s.session(0, call.Request{Path: "out", Rate: unit.Gbps, Group: "0", Class: "emergency"}))
+		s.lowerCore(5 * unit.Gbps)
+		s.Run(sessionTTL / 2)
+		refused := viewers[slices.IndexFunc(viewers, func(v *rig.Session) bool { return len(v.RefusedAt) > 0 })]
+		join := s.request("out", unit.Gbps, time.Hour)
+		if join.Group = refused.Group; s.ask(refused.Edge, join).Reason != call.LinkFull {
+			s.t.Error("a viewer has joined a channel that is giving way")
+		}
+		if join.Group = "0"; s.ask(0, join).Outcome != call.OK {
+			s.t.Error("a viewer cannot join a channel that stays")
+		}
+		s.ExpectRelief(viewers, nil, 5*unit.Gbps, 0)
+		if s.expectCarried("channels", viewers, 5*unit.Gbps); everRefused(viewers) != 40*unit.Gbps {
+			s.t.Errorf("%d viewers were refused", everRefused(viewers)/unit.Gbps)
+		}
+	})
+}
+
+func TestARefusalCountsOnEachLoweredLinkOfItsPath(t *testing.T) {
+	scriptOn(t, ranked, 2, func(s *stage) {
+		var all []*rig.Session
+		for i := range 90 {
+			all = append(all, s.session(unit.NodeID(i%3), call.Request{Links: []string{"core", "detour"}, Rate: 100 * unit.Mbps}))
+		}
+		s.edit(func(net *topology.Topology) {
+			net.Links[core].Capacity, net.Links[detour].Capacity = 6*unit.Gbps, 7*unit.Gbps
+		})
+		if s.ExpectRelief(all, nil, 6*unit.Gbps, 0); everRefused(all) != 3*unit.Gbps {
+			s.t.Errorf("%d kbps were refused", everRefused(all))
+		}
+	})
+}
+
+func TestRefusalsOutlastAnElectionAndEndWithTheExcess(t *testing.T) {
+	scriptOn(t, ranked, 3, func(s *stage) {
+		leader := s.leaderOf(core)
+		all := s.sessions(90, "tv", "out", 100*unit.Mbps, s.Others(leader)...)
+		s.lowerCore(6 * unit.Gbps)
+		s.Run(sessionTTL / 3)
+		s.Machines[leader].Kill()
+		s.Run(4 * time.Second)
+		if everRefused(all) != 3*unit.Gbps || slices.ContainsFunc(all, func(s *rig.Session) bool { return len(s.ResumedAt) > 0 }) {
+			s.t.Fatalf("%d kbps have been refused, or some were renewed since", everRefused(all))
+		}
+		spared := slices.DeleteFunc(slices.Clone(all), func(s *rig.Session) bool { return len(s.RefusedAt) > 0 })
+		s.HangUp(spared[:30]...)
+		s.Run(2 * sessionTTL)
+		s.expectCarried("after others have hung up", all, 6*unit.Gbps)
+	})
+}
+
+// The edge with the calls hears 2 s late, when the television of the others has filled the detour.
+func TestCallsOutliveTelevisionAfterACut(t *testing.T) {
+	for name, cut := range map[string]func(*stage){
+		"link-down": func(s *stage) { s.SetLinkDown(core, true) },
+		"apply": func(s *stage) {
+			s.edit(func(net *topology.Topology) {
+				for _, e := range net.Edges {
+					e.Paths[1].Links, e.Paths[1].Protect = e.Paths[1].Protect, nil
+				}
+			})
+		},
+	} {
+		for _, class := range []string{"emergency", "calls"} {
+			t.Run(name+"/"+class, func(t *testing.T) {
+				wide := func() *topology.Topology {
+					t := ranked()
+					t.Links[core].Capacity = 2 * capacity
+					return t
+				}
+				scriptOn(t, wide, 2, func(s *stage) {
+					late := s.Others(s.leaderOf(core), s.leaderOf(detour))[0]
+					calls, tv := s.sessions(600, class, "out", 5*unit.Mbps, late), s.sessions(240, "tv", "out", 50*unit.Mbps, s.Others(late)...)
+					s.Run(sessionTTL)
+					heal := s.Isolate([]unit.NodeID{late})
+					cut(s)
+					s.Run(2 * time.Second)
+					heal()
+					s.Run(5 * time.Second)
+					if a := s.ask(tv[0].Edge, s.request("side", unit.Mbps, time.Hour)); a.Reason != call.Kept {
+						s.t.Errorf("new television is answered %+v", a)
+					}
+					s.Run(2 * sessionTTL)
+					s.expectCarried("calls", calls, 3*unit.Gbps)
+					s.expectCarried("tv", tv, 7*unit.Gbps)
+					if slices.ContainsFunc(calls, func(c *rig.Session) bool { return c.Stranded }) {
+						s.t.Error("calls are still stranded")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestNobodyGivesWayForWhatAnotherLinkWouldStrandAnyway(t *testing.T) {
+	for _, room := range []unit.Kbps{0, unit.Gbps} {
+		t.Run(fmt.Sprint(room), func(t *testing.T) {
+			scriptOn(t, ranked, 2, func(s *stage) {
+				calls, tv := s.sessions(30, "calls", "out", 100*unit.Mbps, 0, 4, 5), s.sessions(100, "tv", "side", 100*unit.Mbps, 1, 2)
+				s.sessions(1, "calls", "far", 2*capacity-room, 3)
+				s.SetLinkDown(core, true)
+				s.Run(3 * sessionTTL)
+				if s.expectCarried("calls", calls, room); everRefused(tv) != room {
+					s.t.Errorf("%d kbps of television were refused", everRefused(tv))
+				}
+			})
+		})
+	}
+}
+
+func TestStrandedClassesOfSeveralEdgesGetTheRoomInTheirOrder(t *testing.T) {
+	scriptOn(t, ranked, 3, func(s *stage) {
+		const rate = 100 * unit.Mbps
+		urgent, calls := s.sessions(40, "emergency", "out", rate, 0, 1), s.sessions(50, "calls", "out", rate, 2, 3)
+		there, tv := s.sessions(30, "calls", "side", rate, 4), s.sessions(70, "tv", "side", rate, 3, 4, 5)
+		s.SetLinkDown(core, true)
+		s.Run(4 * sessionTTL)
+		s.expectCarried("emergency", urgent, 4*unit.Gbps)
+		s.expectCarried("the calls that were there", there, 3*unit.Gbps)
+		s.expectCarried("the calls that moved", calls, 3*unit.Gbps)
+		s.expectCarried("tv", tv, 0)
+	})
+}
