@@ -50,6 +50,9 @@ func (s *Shipper) noteUnreadable(t *target, unreadable bool) {
 		t.unreadable = nil
 	case t.unreadable == nil:
 		t.unreadable = new(s.head)
+		for _, other := range s.targets { // One may have died since it last spoke.
+			s.Retry(other.node)
+		}
 	}
 }
 

@@ -107,6 +107,7 @@ func (s *edgeState) bound(advice *Advice) {
 			advice.Low = 0
 		}
 	}
+	advice.Floor = min(advice.Floor, s.used+advice.Keep)
 }
 
 // insolvent reports whether the edge is overdrawn by more than the link has free.

@@ -221,7 +221,8 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	if a.TooLarge > 0 && spare > a.High || a.Trim && spare > a.Keep {
 		switch {
 		case e.unreviewed || now.Sub(e.advisedAt) < e.refillTime(): // Any later, it might be cut off, and lose this to nobody's gain.
-			m.Return, m.Send = spare-a.Keep, Quiet
+			m.Return, m.Send = min(spare-a.Keep, max(used+slack-sane(a.Floor), 0)), Quiet
+			e.news = e.news || spare-m.Return > a.High && !e.asking
 		case !e.asking:
 			e.news = true
 		case -unreported > spare/4*3:

@@ -82,7 +82,7 @@ func (a *Allocator) advise(s *edgeState) Advice {
 	}
 	if l.sharers == 1 {
 		advice.Low, advice.Keep, advice.High = l.soleBand(s)
-		advice.Boost = 0
+		advice.Boost, advice.Floor = 0, s.used+advice.Keep // That band is worked out for this quota.
 	} else {
 		advice.Low, advice.Keep, advice.High = a.sharedBand(s)
 	}

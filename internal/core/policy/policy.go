@@ -66,13 +66,14 @@ type Gaps struct {
 // Advice is what a steward tells an edge about one link. The zero Advice says nothing.
 type Advice struct {
 	// These give the band for the edge's slack.
-	Low    unit.Kbps `pb:"1"` // ask below this
-	Keep   unit.Kbps `pb:"2"` // what an ask or a return brings it to
-	High   unit.Kbps `pb:"3"` // hand back above this
-	Boost  unit.Kbps `pb:"4"` // the whole band lies this much higher after a request
-	Linger Micros    `pb:"5"` // for this long
-	Retain Micros    `pb:"6"` // keep what a release has freed for this long
-	Trim   bool      `pb:"7"` // hand back what is above Keep now
+	Low    unit.Kbps `pb:"1"`  // ask below this
+	Keep   unit.Kbps `pb:"2"`  // what an ask or a return brings it to
+	High   unit.Kbps `pb:"3"`  // hand back above this
+	Boost  unit.Kbps `pb:"4"`  // the whole band lies this much higher after a request
+	Linger Micros    `pb:"5"`  // for this long
+	Retain Micros    `pb:"6"`  // keep what a release has freed for this long
+	Trim   bool      `pb:"7"`  // hand back what is above Keep now
+	Floor  unit.Kbps `pb:"19"` // hand back no quota below this, whatever has been freed since the report
 
 	// These say which needs stand. A recall takes the slack that the edge keeps for any others.
 	Declined bool      `pb:"8"` // the steward is not serving all of the Need and Want that it has heard

@@ -222,26 +222,23 @@ func adjust(edges []*Holding, amount unit.Kbps) (rest unit.Kbps) {
 	return max(amount-goes-stays, 0)
 }
 
-// raise adds at least an amount to the shares, in proportion to what would stay of each edge's use. That is so much in all.
+// raise adds an amount to the shares, in proportion to what would stay of each edge's use. That is so much in all.
 func raise(edges []*Holding, more, all unit.Kbps) {
 	for _, e := range edges {
 		stays := e.use.staying() - e.goes
 		if more > 0 && stays > 0 {
 			grains := math.Ceil(float64(more) * (float64(stays) / float64(all)) / float64(e.use.Grain))
-			share := min(unit.Kbps(grains)*e.use.Grain, stays)
+			share := min(unit.Kbps(grains)*e.use.Grain, stays, more)
 			e.goes, more = e.goes+share, more-share
 		}
 		all -= stays
 	}
 }
 
-// lower takes at most an amount from the shares.
+// lower takes an amount from the shares.
 func lower(edges []*Holding, less unit.Kbps) {
 	for _, e := range edges {
-		share := e.goes
-		if share > less {
-			share = less - less%e.use.Grain
-		}
+		share := min(e.goes, less)
 		e.goes, less = e.goes-share, less-share
 	}
 }

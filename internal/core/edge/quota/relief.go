@@ -124,18 +124,35 @@ func (q *Accounts) GiveWay(shares []*Share, g Giver, rate unit.Kbps) (refusal *c
 	}
 	for _, s := range shares {
 		if cut := s.relief().Cut; cut != nil && g.rank >= cut.Rank {
-			q.yieldingOf(s).set(g, q.frees(s, g, rate))
-			q.Touch(s)
+			q.refuse(s, g, rate)
 		}
 	}
 	return q.Refusal(shares[i], g)
 }
 
-func (q *Accounts) frees(s *Share, g Giver, rate unit.Kbps) unit.Kbps {
+// refuse takes a group's lesser members with the giver, or their stream would keep its room.
+func (q *Accounts) refuse(s *Share, g Giver, rate unit.Kbps) {
+	y, last := q.yieldingOf(s), g.rank
 	if g.group != (usage.Group{}) {
-		rate, _ = q.sums.GroupPartOf(g.group, q.sums.Link(s.Of.Link), g.rank, s.Rank)
+		last = max(len(y.classes)-1, g.rank)
 	}
-	return rate
+	for ; g.rank <= last; g.rank++ {
+		y.set(g, q.frees(s, g, rate))
+	}
+	q.Touch(s)
+}
+
+// partOf returns what a giver's end would free of a share, and whether it lies there at all. A reservation by itself has some rate there.
+func (q *Accounts) partOf(s *Share, g Giver, rate unit.Kbps) (frees unit.Kbps, flows bool) {
+	if g.group != (usage.Group{}) {
+		return q.sums.GroupPartOf(g.group, q.sums.Link(s.Of.Link), g.rank, s.Rank)
+	}
+	return rate, rate > 0
+}
+
+func (q *Accounts) frees(s *Share, g Giver, rate unit.Kbps) unit.Kbps {
+	frees, _ := q.partOf(s, g, rate)
+	return frees
 }
 
 // Renewed notes that a reservation of a class has been extended until some time.
@@ -148,17 +165,15 @@ func (s *Share) Yields() bool { return s.yielding != nil && len(s.yielding.refus
 
 // Recount follows a change to a giver that lay on a share, once the sums have it. A reservation now has some rate there by itself, or none.
 func (q *Accounts) Recount(s *Share, g Giver, rate unit.Kbps) {
-	y := q.yieldingOf(s)
+	y, lasts := q.yieldingOf(s), false
 	for g.rank = range max(len(y.classes), 1) { // What one class frees of a stream depends on the others.
 		if _, refused := y.refused[g]; !refused {
 			continue
 		}
-		flows := rate > 0
-		if g.group != (usage.Group{}) {
-			rate, flows = q.sums.GroupPartOf(g.group, q.sums.Link(s.Of.Link), g.rank, s.Rank)
-		}
-		if y.drop(g); flows {
-			y.set(g, rate)
+		frees, flows := q.partOf(s, g, rate)
+		lasts = lasts || flows
+		if y.drop(g); lasts {
+			y.set(g, frees)
 		}
 	}
 }

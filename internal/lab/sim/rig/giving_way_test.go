@@ -39,12 +39,12 @@ func ranked() *topology.Topology {
 // sessions opens so many, of one rate, on some edges in turn.
 func (s *stage) sessions(count int, class, path string, rate unit.Kbps, edges ...unit.NodeID) (opened []*rig.Session) {
 	for i := range count {
-		opened = append(opened, s.session(edges[i%len(edges)], call.Request{Class: class, Path: path, Rate: rate}))
+		opened = append(opened, s.rankedSession(edges[i%len(edges)], call.Request{Class: class, Path: path, Rate: rate}))
 	}
 	return opened
 }
 
-func (s *stage) session(edge unit.NodeID, r call.Request) *rig.Session {
+func (s *stage) rankedSession(edge unit.NodeID, r call.Request) *rig.Session {
 	s.t.Helper()
 	r.TTL = sessionTTL
 	opened := s.OpenSession(edge, r)
@@ -146,9 +146,9 @@ func TestAChannelGivesWayWithAllOfItsViewersAndTakesNoMore(t *testing.T) {
 	scriptOn(t, ranked, 3, func(s *stage) {
 		var viewers []*rig.Session
 		for i := range 90 {
-			viewers = append(viewers, s.session(unit.NodeID(i%9/3), call.Request{Path: "out", Rate: unit.Gbps, Group: fmt.Sprint(i % 9)}))
+			viewers = append(viewers, s.rankedSession(unit.NodeID(i%9/3), call.Request{Path: "out", Rate: unit.Gbps, Group: fmt.Sprint(i % 9)}))
 		}
-		viewers = append(viewers, s.session(0, call.Request{Path: "out", Rate: unit.Gbps, Group: "0", Class: "emergency"}))
+		viewers = append(viewers, s.rankedSession(0, call.Request{Path: "out", Rate: unit.Gbps, Group: "0", Class: "emergency"}))
 		s.lowerCore(5 * unit.Gbps)
 		s.Run(sessionTTL / 2)
 		refused := viewers[slices.IndexFunc(viewers, func(v *rig.Session) bool { return len(v.RefusedAt) > 0 })]
@@ -170,7 +170,7 @@ func TestARefusalCountsOnEachLoweredLinkOfItsPath(t *testing.T) {
 	scriptOn(t, ranked, 2, func(s *stage) {
 		var all []*rig.Session
 		for i := range 90 {
-			all = append(all, s.session(unit.NodeID(i%3), call.Request{Links: []string{"core", "detour"}, Rate: 100 * unit.Mbps}))
+			all = append(all, s.rankedSession(unit.NodeID(i%3), call.Request{Links: []string{"core", "detour"}, Rate: 100 * unit.Mbps}))
 		}
 		s.edit(func(net *topology.Topology) {
 			net.Links[core].Capacity, net.Links[detour].Capacity = 6*unit.Gbps, 7*unit.Gbps

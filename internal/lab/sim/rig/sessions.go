@@ -97,57 +97,77 @@ func (c *Cluster) Carried(sessions []*Session) (sum unit.Kbps) {
 	return sum
 }
 
-// ExpectRelief follows the sessions on a link whose capacity or limit has just been lowered, and that carries nothing else.
-// They must fit within two ttls and a margin, unless the first of several classes is too much by itself. Only the least important may end, and no more of those than is needed.
-func (c *Cluster) ExpectRelief(sessions []*Session, limits []unit.Kbps, capacity unit.Kbps, margin time.Duration) {
-	rank := func(s *Session) int {
-		place, _ := c.Plan().ClassNamed(s.Class)
-		return place
-	}
-	those := func(are func(*Session) bool) []*Session {
-		return slices.DeleteFunc(slices.Clone(sessions), func(s *Session) bool { return !are(s) })
-	}
-	exempt := func(s *Session) bool { return len(c.Plan().Classes) > 1 && rank(s) == 0 }
-	var largest unit.Kbps
-	var ttl time.Duration
-	edges := map[unit.NodeID]bool{}
-	for _, s := range sessions {
-		largest, ttl, edges[s.Edge] = max(largest, s.Rate), max(ttl, s.ttl), true
-	}
-	from := make([][]*Session, max(len(c.Plan().Classes), 1)) // The sessions of each class and all later ones.
-	room := make([]unit.Kbps, len(from))
-	for r := range from {
-		from[r], room[r] = those(func(s *Session) bool { return rank(s) >= r }), capacity
-	}
-	copy(room, limits)
-	room[0] = max(room[0], c.Carried(those(exempt)))
-	// spare is the least that is free of the link and of the limits that bind a class.
-	spare := func(rank int) unit.Kbps {
-		least := call.MaxRate
-		for r := range rank + 1 {
-			least = min(least, room[r]-c.Carried(from[r]))
-		}
-		return least
-	}
-	if !c.Await(2*ttl+margin, 10*time.Millisecond, func() bool { return spare(len(from)-1) >= 0 }) {
-		c.Check.Fail(check.WrongWay, "sessions still carry %d kbps too much after two ttls of %v", -spare(len(from)-1), ttl)
-	}
-	fitAt := c.Now() - 10*time.Millisecond
-	c.Run(ttl + margin)
+// crowd is the sessions on a link, and the room that they have there.
+type crowd struct {
+	*Cluster
+	sessions []*Session
+	room     []unit.Kbps // by rank, for that class and all later ones
+}
 
-	for _, s := range those(func(s *Session) bool { return len(s.RefusedAt) > 0 || !c.Lives(s) }) {
-		sparedAndLesser := func(other *Session) bool {
-			return other.Group == "" && c.Lives(other) && len(other.RefusedAt) == 0 && rank(other) > rank(s)
+func (c *crowd) rank(s *Session) int {
+	place, _ := c.Plan().ClassNamed(s.Class)
+	return place
+}
+
+func (c *crowd) carriedBy(first, last int) unit.Kbps {
+	return c.Carried(slices.DeleteFunc(slices.Clone(c.sessions), func(s *Session) bool { return c.rank(s) < first || c.rank(s) > last }))
+}
+
+// spare is the least that would be free of the link and of the limits that bind a class, if all later classes left.
+func (c *crowd) spare(rank int) unit.Kbps {
+	least := call.MaxRate
+	for first := range rank + 1 {
+		least = min(least, c.room[first]-c.carriedBy(first, rank))
+	}
+	return least
+}
+
+// ExpectRelief follows the sessions on a link whose capacity or limits have just been lowered. They must fit within two ttls and a margin,
+// unless the first of several classes is too much by itself. Only the least important may end, and no more of those than is needed.
+func (c *Cluster) ExpectRelief(sessions []*Session, limits []unit.Kbps, capacity unit.Kbps, margin time.Duration) {
+	const step = 10 * time.Millisecond
+	k := &crowd{c, sessions, slices.Repeat([]unit.Kbps{capacity}, max(len(c.Plan().Classes), 1))}
+	last := len(k.room) - 1
+	if copy(k.room, limits); last > 0 {
+		k.room[0] = max(k.room[0], k.carriedBy(0, 0))
+	}
+	var mustGive []bool
+	for rank := range k.room {
+		mustGive = append(mustGive, k.spare(rank) < 0)
+	}
+	var ttl time.Duration
+	largest := map[unit.NodeID]unit.Kbps{}
+	for _, s := range sessions {
+		ttl, largest[s.Edge] = max(ttl, s.ttl), max(largest[s.Edge], s.Rate)
+	}
+	var rounding unit.Kbps // Each edge may round its share up to a whole reservation.
+	for _, rate := range largest {
+		rounding += rate
+	}
+
+	overAt := make([]time.Duration, len(k.room)) // The link or a limit was last seen to be exceeded then, or never.
+	fits := func() bool {
+		for first, room := range k.room {
+			if k.carriedBy(first, last) > room {
+				overAt[first] = c.Now()
+			}
 		}
-		switch {
-		case exempt(s):
-			c.Check.Fail(check.WrongWay, "%s on n%d is of the first class, and has given way", s.ID, s.Edge)
-		case len(s.ResumedAt) > 0 && s.ResumedAt[0] < fitAt:
-			c.Check.Fail(check.WrongWay, "%s on n%d was refused at %v and renewed at %v, before the link fitted at %v", s.ID, s.Edge, s.RefusedAt[0], s.ResumedAt[0], fitAt)
-		case !c.Lives(s) && spare(rank(s)) > unit.Kbps(len(edges))*largest: // Each edge may round its share up to a whole reservation.
-			c.Check.Fail(check.WrongWay, "%s on n%d has given way, and its class has %d kbps to spare", s.ID, s.Edge, spare(rank(s)))
-		case slices.ContainsFunc(sessions, sparedAndLesser):
-			c.Check.Fail(check.WrongWay, "%s on n%d is of class %s, and has given way before a lesser class", s.ID, s.Edge, s.Class)
+		return k.spare(last) >= 0
+	}
+	if !c.Await(2*ttl+margin, step, fits) {
+		c.Check.Fail(check.WrongWay, "sessions still carry %d kbps too much after two ttls of %v", -k.spare(last), ttl)
+	}
+	c.Run(ttl + margin)
+	for _, s := range sessions {
+		easedBefore := func(at time.Duration) bool { return at != 0 && at < s.ResumedAt[0] }
+		switch rank := k.rank(s); {
+		case len(s.RefusedAt) == 0 && c.Lives(s):
+		case !mustGive[rank]:
+			c.Check.Fail(check.WrongWay, "%s on n%d has given way, though its class %q need not", s.ID, s.Edge, s.Class)
+		case len(s.ResumedAt) > 0 && !slices.ContainsFunc(overAt[:rank+1], easedBefore):
+			c.Check.Fail(check.WrongWay, "%s on n%d was refused at %v and renewed at %v, while the excess lasted", s.ID, s.Edge, s.RefusedAt[0], s.ResumedAt[0])
+		case !c.Lives(s) && k.spare(rank) > rounding:
+			c.Check.Fail(check.WrongWay, "%s on n%d has given way, and its class has %d kbps to spare", s.ID, s.Edge, k.spare(rank))
 		}
 	}
 }
