@@ -118,7 +118,7 @@ Of the 136 tests, 57 are gone or renamed. With 17 new ones, 96 are left. The aim
 
 ## Old bugs that came back
 
-Of some 400 stories, 110 failed on the new code. Most relied on a start that went on without a backup. Seven showed real faults, the last of them after a later change. The first five are fixed, and the fixes of the last two have yet to land.
+Of some 400 stories, 110 failed on the new code. Most relied on a start that went on without a backup. Seven showed real faults, the last of them after a later change. All are fixed.
 
 | Story | Fault |
 | --- | --- |

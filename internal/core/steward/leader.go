@@ -56,8 +56,9 @@ type leader struct {
 	paging   work.Queue[*session] // These owe lines that did not fit into their last statements.
 	retryAt  unit.Mono            // No session must repeat itself before then.
 
-	patrolAt   unit.Mono
-	patrolling work.Job // Set while a round is under way.
+	patrolAt     unit.Mono
+	hurriedUntil unit.Mono // Until then, each patrol announces the leader to every edge that is out of touch.
+	patrolling   work.Job  // Set while a round is under way.
 
 	allocations map[unit.LinkID]*allocation
 	dealing     dealing

@@ -13,6 +13,8 @@ import (
 const (
 	firstAnnouncement = 250 * time.Millisecond
 	slowAnnouncement  = 2 * time.Second
+
+	quickAnnouncements = 3 // So many come before the interval is the longest.
 )
 
 // patrol looks for edges that have gone quiet, and for charges whose deadline has passed. It returns when to call it
@@ -60,12 +62,21 @@ func (l *leader) visit(s *session) (waiting bool) {
 		l.reclaim(s, a)
 		l.keep(s)
 	}
-	if !s.inTouch && now >= s.announceAt && int(s.node) < len(l.plan.Nodes) && l.plan.Nodes[s.node].State != plan.Retired {
+	if !s.inTouch && (now >= s.announceAt || now < l.hurriedUntil) && int(s.node) < len(l.plan.Nodes) && l.plan.Nodes[s.node].State != plan.Retired {
 		l.sendStanding(s)
-		s.announceAt = now.Add(min(firstAnnouncement<<min(s.announcements, 3), slowAnnouncement))
+		s.announceAt = now.Add(min(firstAnnouncement<<min(s.announcements, quickAnnouncements), slowAnnouncement))
 		s.announcements++
 	}
 	return waiting || len(l.ahead.FencesOf(s.node)) > 0
+}
+
+// noteStart brings the slow announcements forward when an edge returns from a long silence. The edges that went
+// dark with it may be starting too, and have only each other to ask who leads.
+func (l *leader) noteStart(s *session) {
+	now := l.site.Clock.Mono()
+	if s.announcements > quickAnnouncements && now >= l.hurriedUntil.Add(slowAnnouncement) {
+		l.hurriedUntil = now.Add(2 * firstAnnouncement)
+	}
 }
 
 // passed reports whether a deadline is certainly over, by the agreed time and by the stopwatch.

@@ -68,6 +68,7 @@ func (l *leader) receive(from unit.NodeID, m wire.Message) {
 	case *wire.Hello:
 		l.sendStanding(l.session(from))
 	case *wire.TakeNumber:
+		l.noteStart(l.session(from))
 		l.takeNumber(l.session(from), m)
 	case *wire.ListBackups:
 		l.listBackups(l.session(from), m)
