@@ -97,10 +97,10 @@ func (k *Keeper) Loaded(now unit.Mono, log disk.LogID, c disk.Contents) {
 		return
 	}
 	l.askedAt = now
-	for _, f := range c.Frames {
+	for _, f := range c.Frames { // The frames of a copy that was written in one piece all have its last mark.
 		x, data, err := unwrap(f.Data)
 		f.Data, c.Damaged = data, err != nil
-		if l.window, l.last = append(l.window, f), x.End == l.end; l.last || c.Damaged {
+		if l.window, l.last = append(l.window, f), x.End == l.end && x.Whole; l.last || c.Damaged {
 			break
 		}
 	}
