@@ -168,6 +168,8 @@ func TestEndingAFenceNeedsTheOperatorsWord(t *testing.T) {
 	eventually(t, func() error { return c.prints("is frozen", "link shared") })
 	fails(t, "not attested", c.args("fence end e1")...)
 	c.rejects("e2", "2Gbps")
+	succeeds(t, c.args("release held --edge e1")...) // A backup may have had it. Only the fence holds the link now.
+	c.rejects("e2", "2Gbps")
 
 	check(t, c.prints("have ended", "fence end e1 --yes"))
 	c.admits("after", "e2", "9Gbps")
