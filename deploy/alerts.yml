@@ -167,7 +167,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Link {{ $labels.link }} holds more than its lowered capacity, and renewals can keep it so."
+          summary: "Link {{ $labels.link }} holds more than its lowered capacity, until enough of its reservations end."
 
       - alert: HeadroomLinkFrozen
         expr: >

@@ -334,4 +334,4 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, link: core-1, severity: warning}
-            exp_annotations: {summary: "Link core-1 holds more than its lowered capacity, and renewals can keep it so."}
+            exp_annotations: {summary: "Link core-1 holds more than its lowered capacity, until enough of its reservations end."}

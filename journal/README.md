@@ -70,6 +70,7 @@ An entry that is **superseded** describes a design that is gone.
 - [Groups without pointers](groups.md)
 - [Classes: each limit is one more link](classes.md)
 - [Fibre cuts](fibre-cuts.md)
+- [Lesser classes give way at renewal](giving-way.md)
 - [A reservation follows its path](following-paths.md)
 - [An hour of events](events-on-disk.md)
 - [Events without a second sync](events.md): **partly superseded** by [An hour of events](events-on-disk.md)

@@ -64,7 +64,7 @@ Of the 136 tests, 57 are gone or renamed. With 17 new ones, 96 are left. The aim
 | 45 | An operator's word is false | Stays | No fix: the word is asked for because no node can know. `…EndingTheFenceOfAnEdgeThatIsOnlyCutOffFreesWhatItUses` |
 | 46 | Two clocks are fast | Stays | No fix: the time passed, or the clocks are wrong. `…TwoFastClocksOfThreeEndReservationsEarly` |
 | 47 | A cut-off edge's clocks freeze or gain | Stays | No fix: it has no third clock. `…ATTLFallsShortAfterAFreezeOfBothClocks` |
-| 48 | A busy link is lowered, cut or swapped | Stays | Not tried. `…ALoweredLinkStaysOverItsCapacityWhileCallersRenew` |
+| 48 | A busy link is lowered, cut or swapped | Changed | Lesser classes [give way](giving-way.md), but keep their stated expiry. A swap was not tried. `…ReservationsThatEachNeedTheOthersRoomDoNotChangePlaces` |
 | 49 | Traffic leaves its booked path | Stays | Not tried. `…OneProtectListIsWrongForAnotherCut` |
 | 50 | A node's key leaks | Changed | With steward machines, [an edge's key changes no plan](an-edges-key.md). The rest was not tried. `…OneEdgesWordChangesTheTokensOfEveryNode` |
 | 51 | Callers are not kept apart | Stays | Not tried. `…AnyReserveTokenReleasesAnothersReservation` |

@@ -39,7 +39,8 @@ Without a terminal it refuses such a change, unless it is given --yes. FILE may 
 
 --dry-run also lists, from live use, the links that the change would overfill and what would be stranded.
 
-No reservation is ever evicted. Those of a changed path move to its new links. A lowered or removed link drains as its reservations end. A removed
+No reservation is ever evicted. Those of a changed path move to its new links. A lowered or removed link drains as its reservations end,
+and the least important class is refused renewals until it fits. A removed
 edge admits nothing more and waits for 'headroom retire'. An added edge gets a folder in
 DIR/nodes to run from; 'headroom up' starts it by itself. Edges whose machines have moved are sought
 at the file's addresses too.`,
@@ -270,5 +271,5 @@ func (a *admin) reportUnfit(l *v1.Link) {
 	if l.ExcessKbps == 0 {
 		excess = "more than its new limit for " + someOf(l.DrainingClasses)
 	}
-	a.say("%s is still draining: edges hold %s. Renewals go on, so it drains only as sessions end. 'headroom link %s' follows it.\n", l.Id, excess, topology.ShellWord(l.Id))
+	a.say("%s is still draining: edges hold %s. It drains as reservations end. 'headroom link %s' follows it.\n", l.Id, excess, topology.ShellWord(l.Id))
 }

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	linkHolders   = 20
-	renewalsStand = "Renewals still succeed, so this lasts until callers release enough or stop renewing."
+	linkHolders = 20
+	howItDrains = "Renewals of the least important class are refused for as much as is needed, and nothing ends before its expiry. The first of several classes is always renewed."
 )
 
 func newLinkCommand() *cobra.Command {
@@ -85,7 +85,7 @@ func printLink(w io.Writer, l *v1.GetLinkResponse, all bool) error {
 	for _, limit := range l.Limits {
 		fmt.Fprintf(w, "Class %s and those after it hold %s, and may hold %s.\n", limit.Class, partOf(l.Link, limit.ReservedKbps), partOf(l.Link, limit.LimitKbps))
 		if excess := limit.ReservedKbps - limit.LimitKbps; excess > 0 {
-			fmt.Fprintf(w, "They are rejected until %s has been freed. %s\n", roundedRate(excess), renewalsStand)
+			fmt.Fprintf(w, "They are rejected until %s has been freed. %s\n", roundedRate(excess), howItDrains)
 		} else if slices.Contains(l.Link.DrainingClasses, limit.Class) {
 			fmt.Fprintf(w, "That counts only what edges in touch report. With the rest of their quota they may hold more than the limit, so they are still draining.\n")
 		}
@@ -140,7 +140,7 @@ func linkOutlook(l *v1.Link) string {
 		return frozen + "Its steward was refounded, and does not know what some edges hold. Until it does, the link grants nothing, and may be above a lowered capacity.\n" +
 			"Start those edges, and use 'headroom fence end' for any that is fenced or dead."
 	case l.ExcessKbps > 0:
-		return frozen + "Edges hold " + roundedRate(l.ExcessKbps) + " more than the capacity. New requests are rejected until it fits.\n" + renewalsStand
+		return frozen + "Edges hold " + roundedRate(l.ExcessKbps) + " more than the capacity. New requests are rejected until it fits.\n" + howItDrains
 	case len(l.FullClasses) > 0 && l.ReservedKbps < topology.PromisedFill*l.CapacityKbps:
 		return frozen + roundedRate(free) + " is free, but class " + l.FullClasses[0] + " is at its limit, so it and later ones may be rejected."
 	case free == 0 && l.FrozenKbps > 0:

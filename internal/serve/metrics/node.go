@@ -12,7 +12,7 @@ import (
 
 var reasonNames = [call.Reasons]string{
 	call.LinkFull: "link_full", call.QuotaOnItsWay: "quota_on_its_way", call.CutOff: "cut_off",
-	call.CatchingUp: "catching_up", call.ClockSuspect: "clock_suspect", call.LinkDown: "link_down",
+	call.CatchingUp: "catching_up", call.ClockSuspect: "clock_suspect", call.LinkDown: "link_down", call.Kept: "kept",
 }
 
 var (

@@ -239,6 +239,7 @@ func describeRejects(r view.Rejects) *v1.Rejects {
 		CatchingUp:    float64(r[call.CatchingUp]),
 		ClockSuspect:  float64(r[call.ClockSuspect]),
 		LinkDown:      float64(r[call.LinkDown]),
+		Kept:          float64(r[call.Kept]),
 	}
 }
 

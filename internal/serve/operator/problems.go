@@ -264,7 +264,7 @@ func finishRemoval(names []string) string {
 }
 
 // drainRemedy promises no end, because renewals can keep a link overfull for good.
-const drainRemedy = "Renewals still succeed, so this lasts until callers release enough or stop renewing. 'headroom link LINK' shows which edges hold it."
+const drainRemedy = "Renewals of the least important class are refused for as much as is needed, and nothing ends before its expiry. The first of several classes is always renewed. 'headroom link LINK' shows which edges hold it."
 
 func linkProblems(links []*v1.Link) (problems []*v1.Problem) {
 	var down, over, limited, full []string

@@ -36,6 +36,7 @@ var reasons = [call.Reasons]v1.Reason{
 	call.CatchingUp:    v1.Reason_REASON_CATCHING_UP,
 	call.ClockSuspect:  v1.Reason_REASON_CLOCK_SUSPECT,
 	call.LinkDown:      v1.Reason_REASON_LINK_DOWN,
+	call.Kept:          v1.Reason_REASON_KEPT,
 }
 
 var kinds = [...]v1.Kind{

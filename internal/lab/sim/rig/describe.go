@@ -14,7 +14,7 @@ var (
 	outcomeNames = [...]string{
 		"?", "ok", "rejected", "invalid", "exists", "ended", "frozen", "not found", "maybe lost", "unavailable", "overloaded", "out of range", "outdated",
 	}
-	reasonNames = [call.Reasons]string{"?", "is full", "has quota on its way", "is cut off", "is catching up", "has a suspect clock", "is down"}
+	reasonNames = [call.Reasons]string{"?", "is full", "has quota on its way", "is cut off", "is catching up", "has a suspect clock", "is down", "is kept for others"}
 )
 
 func describeRequest(r *call.Request) string {

@@ -271,3 +271,15 @@ func TestStrandedClassesOfSeveralEdgesGetTheRoomInTheirOrder(t *testing.T) {
 		s.expectCarried("tv", tv, 0)
 	})
 }
+
+func TestALoweredLinkFitsAlthoughItsOnlyCallerRenews(t *testing.T) {
+	scriptOn(t, network, 2, func(s *stage) {
+		r := onCore(s, most)
+		s.obtain(time.Second, "an admit", holder, r)
+		keepAlive(s, holder, r.ID)
+		s.lowerCore(most / 2)
+		if s.Run(3 * (maxTTL + lease)); s.Check.Live(core) > most/2 {
+			s.t.Error("the link carries twice its capacity after three times max_ttl + lease")
+		}
+	})
+}

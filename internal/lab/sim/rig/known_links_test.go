@@ -36,18 +36,6 @@ func TestKnownIssueAThinLinkRejectsWhileItHasRoom(t *testing.T) {
 	})
 }
 
-func TestKnownIssueALoweredLinkStaysOverItsCapacityWhileCallersRenew(t *testing.T) {
-	knownBreach(t, network, check.Overbooked, func(s *stage, renews bool) {
-		r := onCore(s, most)
-		if s.obtain(time.Second, "an admit", holder, r); renews {
-			keepAlive(s, holder, r.ID)
-		}
-		s.edit(func(net *topology.Topology) { net.Links[core].Capacity = most / 2 })
-		s.Run(3 * (maxTTL + lease))
-		s.promise(s.Check.Live(core) <= most/2, check.Overbooked, "the link carries twice its capacity after three times max_ttl + lease")
-	})
-}
-
 func TestKnownIssueReservationsThatEachNeedTheOthersRoomDoNotChangePlaces(t *testing.T) {
 	knownBreach(t, withSpare, refused, func(s *stage, large bool) {
 		rate := capacity - most
@@ -86,7 +74,11 @@ func TestKnownIssueALesserClassOfOneEdgeTakesTheProtectionFromAnothersCall(t *te
 		}
 		s.SetLinkDown(core, true)
 		s.Run(5 * time.Second)
-		s.promise(s.extends(rival, urgent.ID), refused, "the urgent one is stranded")
+		if !s.extends(rival, urgent.ID) {
+			s.t.Error("the urgent one is not kept alive while it waits")
+		}
+		stranded := s.ask(rival, call.Request{Op: call.Get, ID: urgent.ID}).Reservation.Stranded
+		s.promise(!stranded, refused, "the urgent one is stranded until the lesser one's hour is over")
 	})
 }
 
