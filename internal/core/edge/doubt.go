@@ -7,7 +7,7 @@ import (
 
 // After a break, what the lost tail admitted may still be in use. The stewards know for how long, since they fence its quota.
 // But their ledgers may have gone back with the edge's disk, if an operator has declared that put back, or if the edge is a
-// cluster of one. The doubt then also lasts until all has expired. See journal/bug-cluster-of-one-is-put-back.md.
+// cluster of one. The doubt then also lasts until all has expired. See journal/bugs/cluster-of-one-is-put-back.md.
 
 // reviewDoubt ends the doubt if that is due, and returns when to look again.
 func (e *Edge) reviewDoubt() unit.Mono {

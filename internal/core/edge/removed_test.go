@@ -75,7 +75,7 @@ func TestKnownIssueARemovedPathIsNotRegainedOnALinkThatHasBeenRenamed(t *testing
 	}
 }
 
-// A plan keeps no former paths. See journal/bug-regain-names-what-is-removed.md.
+// A plan keeps no former paths. See journal/bugs/regain-names-what-is-removed.md.
 func TestKnownIssueARegainTakesANewPathThatItsEdgeHasYetToHearOfForARemovedOne(t *testing.T) {
 	c := foundCluster(t, solePaths(t, "tv: [main], alt: [spare], side: [up]"), 0, 1)
 	c.must(0, c.reserve("tv", 10*mbps))

@@ -9,7 +9,7 @@ import (
 
 // This file counts operators' declarations that members' disks were put back. Whoever joins a steward has only the word of
 // the voters of that time. So declarations count against every recent set of voters, and in turn is the same as at once.
-// Clones of the ledger share these lists, so none is ever written to. See journal/bug-slow-put-back-is-not-counted.md.
+// Clones of the ledger share these lists, so none is ever written to. See journal/bugs/slow-put-back-is-not-counted.md.
 
 // Seating is who the voters are.
 type Seating struct {

@@ -11,7 +11,7 @@ import (
 // An edge that is its steward's only voter has had no witness, even if the plan names other nodes by now. When it starts in doubt,
 // the ledger may lack grants that were made to it. Until the doubt ends, that edge only renews, no other gets anything, and the
 // group gains no member. So the state needs no record: it lasts through restarts, and no other leader can follow.
-// See journal/bug-cluster-of-one-is-put-back.md.
+// See journal/bugs/cluster-of-one-is-put-back.md.
 
 // Unwitnessed reports whether the ledger is in that state. A steward that was refounded during the doubt, or on one edge of many, is not.
 func (s *Steward) Unwitnessed() bool { return s.site.unwitnessed(s.group, s.committed) }

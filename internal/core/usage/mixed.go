@@ -8,7 +8,7 @@ import (
 
 // A mixed group's members differ in span or rate. Only the highest rate on each span counts on that span's links.
 // A group with few spans is looked through, and so takes no memory for its links, whatever its members do.
-// A wide one has a flow on each link, which holds those highest rates. See journal/bug-groups-take-uncounted-memory.md.
+// A wide one has a flow on each link, which holds those highest rates. See journal/bugs/groups-take-uncounted-memory.md.
 
 // narrow is the most spans that a group without flows has.
 const narrow = 8

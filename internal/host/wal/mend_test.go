@@ -88,7 +88,7 @@ func TestASegmentThatMayHaveLostTheNewestFramesIsDamage(t *testing.T) {
 	}
 }
 
-// See journal/bug-a-damaged-spare-condemns-its-log.md.
+// See journal/bugs/a-damaged-spare-condemns-its-log.md.
 func TestKnownIssueASpareThatLosesItsFirstSectorSetsItsWholeLogAside(t *testing.T) {
 	r, spare := newestInItsOwnSegment(t, false)
 	_, inUse := newestInItsOwnSegment(t, true)

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// See journal/bug-a-skipped-frame-outlived-its-erasure.md.
+// See journal/bugs/a-skipped-frame-outlived-its-erasure.md.
 func TestAFrameThatFailedAndWasSkippedDoesNotFollowItsErasure(t *testing.T) {
 	for seed := range uint64(20) {
 		r := newRig(t, seed)

@@ -70,7 +70,7 @@ func TestAnAnswerDoesNotWaitForTheRequestBehindIt(t *testing.T) {
 	})
 }
 
-// fasthttp reads a small body before the handler runs. See journal/bug-a-call-is-served-after-its-timeout.md.
+// fasthttp reads a small body before the handler runs. See journal/bugs/a-call-is-served-after-its-timeout.md.
 func TestACallersTimeoutCountsFromItsRequestsFirstByte(t *testing.T) {
 	for header, want := range map[string]error{
 		"Connect-Timeout-Ms: 999": context.DeadlineExceeded, "grpc-timeout: 999m": context.DeadlineExceeded,

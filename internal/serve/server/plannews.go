@@ -58,7 +58,7 @@ func (n *planNews) mayLackTokens() bool {
 }
 
 // believes reports whether the plan's tokens count for a call. A node that nobody can tell is mended only through
-// operators' calls, so it takes those, as a node that is cut off does. See journal/bug-old-disk-takes-revoked-token.md.
+// operators' calls, so it takes those, as a node that is cut off does. See journal/bugs/old-disk-takes-revoked-token.md.
 func (n *planNews) believes(s planState, path string) bool {
 	return !s.unsure || s.yieldsInTime(path) && time.Now().After(n.patience)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A reservation outlives its path, so a caller that asks for it again after a loss may name one that has been removed.
-// See journal/bug-regain-names-what-is-removed.md.
+// See journal/bugs/regain-names-what-is-removed.md.
 
 // withoutRemovedPath returns a request that names its PathLinks in place of a removed path, or no route if its reservation
 // lies on that path already. Names that may have passed to other links stand in for nothing.

@@ -54,7 +54,7 @@ func TestKnownIssueSessionsLapseAfterASecondPowerLossOnAFullerLink(t *testing.T)
 	})
 }
 
-// An edge that is cut off keeps what is released, to admit from, and all of that is fenced. See journal/bug-a-cut-before-a-power-loss.md.
+// An edge that is cut off keeps what is released, to admit from, and all of that is fenced. See journal/bugs/a-cut-before-a-power-loss.md.
 func TestKnownIssueSessionsLapseOnALinkThatDrainedWhileItsEdgeWasCutOff(t *testing.T) {
 	scriptOn(t, withUplinks, 1, func(s *stage) {
 		open := s.openSessions(90)
