@@ -59,7 +59,16 @@ type renewal struct {
 
 	queue   *queue // Nil while a step is under way, and after the end.
 	index   int
+	line    *linkLine // Nil unless its queue has turns.
 	arrival *list.Element
+}
+
+// obstacle is the link that rejected the last step, or "".
+func (r *renewal) obstacle() string {
+	if rejected, ok := errors.AsType[*RejectedError](r.failure); ok {
+		return rejected.Link
+	}
+	return ""
 }
 
 // operation returns the next step. Each names a revision, so it may cross the owner's own Modify or Release.

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"container/heap"
-	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +46,7 @@ type renewer struct {
 	again   queue // and likewise those of them that have been refused.
 	refused queue // Those that the edge has turned away since it began to fail, by when it last did.
 	owed    int   // So many places in batches have gone to repeats that renewed nothing, and are owed to the other sessions.
+	futile  int   // The same count, but worked off only by places that go to refused sessions.
 	calls   int
 	batch   int // The most sessions in one call. It halves when a call fails, and doubles when one is answered.
 	alarm   *time.Timer
@@ -74,7 +74,7 @@ func newRenewer(edge v1.AdmissionServiceClient) *renewer {
 		batch:   streamBatch,
 		resting: queue{key: byDue},
 		ready:   queue{key: byExpiry},
-		again:   queue{key: byExpiry},
+		again:   queue{key: byExpiry, turns: newTurns()},
 		refused: queue{key: byDue},
 
 		suspended: timeSuspended,
@@ -228,15 +228,19 @@ func (n *renewer) lineUp(s *Session) {
 
 // next takes the session for the next place in a batch, which is usually the most urgent. But those that are refused
 // again and again become the most urgent of all, so each place that they use up earns one for those that have not been
-// refused. If none of these waits, every other such place goes to the longest wait, since that refusal may be over.
+// refused. And while repeats renew nothing, the links take turns at every other place of the refused, since one may be back.
 func (n *renewer) next() *Session {
 	q, index := n.line(), 0
 	if n.owed > 0 {
-		switch n.owed--; {
-		case n.ready.Len() > 0:
+		n.owed--
+		if n.ready.Len() > 0 {
 			q = &n.ready
-		case n.again.Len() > 0 && n.owed%2 == 0:
-			index = n.again.oldest()
+		}
+	}
+	if n.futile > 0 && q != &n.ready {
+		n.futile--
+		if q == &n.again && n.futile%2 == 0 {
+			index = q.turns.next().renewal.index
 		}
 	}
 	return heap.Remove(q, index).(*Session)
@@ -297,7 +301,7 @@ func (n *renewer) call(sessions []*Session, batch *v1.BatchRequest) {
 	}
 	n.note(err)
 	for i, s := range sessions {
-		repeat := s.renewal.refused
+		repeat, link := s.renewal.refused, s.renewal.obstacle()
 		switch {
 		case s.Err() != nil:
 		case !n.answers: // That says nothing of the session, which keeps its place.
@@ -308,11 +312,20 @@ func (n *renewer) call(sessions []*Session, batch *v1.BatchRequest) {
 		default:
 			n.take(s, sent, response.Results[i])
 		}
-		if n.answers && repeat && s.renewal.refused {
-			n.owed++
+		if n.answers && repeat {
+			n.noteRepeat(link, !s.renewal.refused)
 		}
 	}
 	n.send()
+}
+
+// noteRepeat takes the outcome of a step by a session that a link had refused.
+func (n *renewer) noteRepeat(link string, renewed bool) {
+	n.again.turns.heard(link, renewed)
+	if !renewed {
+		n.owed++
+		n.futile++
+	}
 }
 
 // edgeFailure finds a response which says only that the edge as a whole can do nothing now.
@@ -381,41 +394,4 @@ func (n *renewer) firstClock(reading, sent time.Time, seemsFrozen bool) (c edgeC
 	}
 	c.observe(reading, sent, now)
 	return c
-}
-
-// queue is a heap of sessions, the earliest first.
-type queue struct {
-	key      func(*renewal) time.Time
-	sessions []*Session
-	arrivals list.List // The same, in the order in which they came.
-}
-
-// oldest is the index of the session that has waited longest.
-func (q *queue) oldest() int { return q.arrivals.Front().Value.(*Session).renewal.index }
-
-func (q *queue) first() time.Time { return q.key(&q.sessions[0].renewal) }
-
-func (q *queue) Len() int { return len(q.sessions) }
-
-func (q *queue) Less(i, j int) bool {
-	return q.key(&q.sessions[i].renewal).Before(q.key(&q.sessions[j].renewal))
-}
-
-func (q *queue) Swap(i, j int) {
-	q.sessions[i], q.sessions[j] = q.sessions[j], q.sessions[i]
-	q.sessions[i].renewal.index, q.sessions[j].renewal.index = i, j
-}
-
-func (q *queue) Push(x any) {
-	s := x.(*Session)
-	s.renewal.queue, s.renewal.index, s.renewal.arrival = q, len(q.sessions), q.arrivals.PushBack(s)
-	q.sessions = append(q.sessions, s)
-}
-
-func (q *queue) Pop() any {
-	last := len(q.sessions) - 1
-	s := q.sessions[last]
-	q.arrivals.Remove(s.renewal.arrival)
-	q.sessions[last], q.sessions, s.renewal.queue = nil, q.sessions[:last], nil
-	return s
 }

@@ -238,8 +238,16 @@ func (c *crowd) refuse(letters string, rejected *v1.Rejection, err error) {
 	})
 }
 
+// cut takes down the links of the sessions with some letters, each of which has its own, and mends the others.
 func (c *crowd) cut(letters string) {
-	c.refuse(letters, rejection(v1.Reason_REASON_LINK_DOWN, time.Second), nil)
+	c.with(func() {
+		c.answer = func(id string) (down *v1.Rejection, _ error) {
+			if link := id[:1]; strings.Contains(letters, link) {
+				down = &v1.Rejection{Reason: v1.Reason_REASON_LINK_DOWN, Link: link, RetryAfter: durationpb.New(time.Second)}
+			}
+			return down, nil
+		}
+	})
 }
 
 func (c *crowd) lost(letter string) []*client.Session {
@@ -306,26 +314,20 @@ func TestRefusedSessionsRenewOnceTheirLinkIsBack(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSessionsWhoseLinkIsBackStarveBetweenDoomedAndSoundOnes(t *testing.T) {
-	story := func(c *crowd, doomed string) {
-		c.start("x", 4500, 12*time.Second)
-		c.start("s", 4500, 12*time.Second)
-		c.start("b", 200, 12500*time.Millisecond)
-		c.cut(doomed + "b")
-		time.Sleep(9 * time.Second)
-		c.cut(doomed)
-		time.Sleep(12 * time.Second)
+func TestSessionsWhoseLinkIsBackRenewBetweenDoomedAndSoundOnes(t *testing.T) {
+	for name, doomed := range map[string]string{"with one link down for good": "x", "with twenty": "ABCDEFGHIJKLMNOPQRST"} {
+		withCrowd(t, name, func(c *crowd) {
+			for _, link := range doomed {
+				c.start(string(link), 4500/len(doomed), 12*time.Second)
+			}
+			c.start("s", 4500, 12*time.Second)
+			c.start("b", 200, 12500*time.Millisecond)
+			c.cut(doomed + "b")
+			time.Sleep(9 * time.Second)
+			c.cut(doomed)
+			time.Sleep(12 * time.Second)
+			c.expectHeld("b")
+			c.expectHeld("s")
+		})
 	}
-	withCrowd(t, "with no link down for good", func(c *crowd) {
-		story(c, "")
-		c.expectHeld("b")
-	})
-	withCrowd(t, "with one", func(c *crowd) {
-		story(c, "x")
-		if lost := len(c.lost("b")); lost == 0 {
-			c.t.Error("this is no longer a known issue")
-		} else {
-			c.t.Logf("expected to fail: %d sessions were lost although their link was back", lost)
-		}
-	})
 }
