@@ -78,7 +78,8 @@ func newCertIssueCommand() *cobra.Command {
 		Use:   "issue EDGE NEW_FOLDER",
 		Short: "Make a fresh folder for an edge whose machine was lost",
 		Long: `Make a node's folder with a new certificate and no data. The edge restores what its backups have.
-Unless it had stopped cleanly, its old quota stays fenced until its horizon or 'headroom fence end'.`,
+Unless it had stopped cleanly, its old quota stays fenced for up to max_ttl plus the lease,
+or until 'headroom fence end'.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			cluster, ids, err := f.open(args[:1])

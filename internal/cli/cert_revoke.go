@@ -22,8 +22,8 @@ copied that to its machine the edge is cut off: it keeps its reservations, and a
 quota that it has. It is refused while the first steward needs the edge because other members are away,
 or their disks are not saving.
 
-Callers do not check for revocation. To keep the key from passing for the edge with them too,
-replace the CA.`,
+Commands that have this folder refuse the key too. Other callers do not check for revocation.
+To keep the key from passing for the edge with them, replace the CA.`,
 		Example: "  headroom cert revoke edge-007 --dir prod",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

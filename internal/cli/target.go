@@ -62,6 +62,7 @@ type target struct {
 	failed         []string           // Nor these, or others of their regions, while it has a choice.
 	moving         *topology.Topology // The edges may be at its addresses already. It is set only by apply.
 	tokenless      bool               // No token is sent, since the node may be in other hands.
+	revoked        *pki.Revoked       // Nil until revokedKeys has read it.
 	json           bool
 }
 
@@ -114,10 +115,8 @@ func (t *target) dial(name, address string) (*connection, error) {
 		if t.tokenless {
 			c.options.Token = ""
 		}
-		if name = cmp.Or(name, t.edgeAt(u.Hostname())); name != "" {
-			expectEdge(c.options.TLS, name, u.Hostname())
-		} else if u.Scheme == "https" {
-			expectNodeOf(c.options.TLS, t.dir, u.Hostname())
+		if u.Scheme == "https" {
+			t.expectServer(c.options.TLS, cmp.Or(name, t.edgeAt(u.Hostname())), u.Hostname())
 		}
 	}
 	c.Client, err = client.New(c.url, c.options)

@@ -9,37 +9,59 @@ import (
 	"headroom/internal/host/pki"
 )
 
-// expectEdge makes a TLS configuration know an edge by the name in its certificate, in place of the
+// checkEdge knows an edge by the name in its certificate, in place of the
 // host. That name stays right when the machine moves, and tells two edges apart that have swapped
 // addresses. A certificate that is no node's, such as a proxy's, must still be for the host.
-func expectEdge(config *tls.Config, name, host string) {
-	judgeSubject(config, func(leaf *x509.Certificate) error {
-		if _, err := pki.NodeOf(leaf); err != nil {
-			return leaf.VerifyHostname(host)
-		}
-		if leaf.Subject.CommonName != name {
-			return fmt.Errorf("%s answers there, not %s", leaf.Subject.CommonName, name)
-		}
-		return nil
-	})
+func checkEdge(leaf *x509.Certificate, name, host string) error {
+	if _, err := pki.NodeOf(leaf); err != nil {
+		return leaf.VerifyHostname(host)
+	}
+	if leaf.Subject.CommonName != name {
+		return fmt.Errorf("%s answers there, not %s", leaf.Subject.CommonName, name)
+	}
+	return nil
 }
 
-// expectNodeOf accepts a certificate for the host, or that of a node which has moved there. Only the cluster's
+// checkNodeOf accepts a certificate for the host, or that of a node which has moved there. Only the cluster's
 // folder in dir can say whose keys are still good, so without one the host's name must fit.
-func expectNodeOf(config *tls.Config, dir, host string) {
-	judgeSubject(config, func(leaf *x509.Certificate) error {
-		wrongHost := leaf.VerifyHostname(host)
-		if wrongHost == nil {
-			return nil
-		}
-		folder, err := nodedir.OpenCluster(dir)
-		if err != nil {
-			return fmt.Errorf("%w; if the node has moved, give the cluster's folder with --dir", wrongHost)
-		}
-		if err := pki.CheckMember(leaf, folder.Plan); err != nil {
-			return fmt.Errorf("%w, and %w", wrongHost, err)
-		}
+func checkNodeOf(leaf *x509.Certificate, dir, host string) error {
+	wrongHost := leaf.VerifyHostname(host)
+	if wrongHost == nil {
 		return nil
+	}
+	folder, err := nodedir.OpenCluster(dir)
+	if err != nil {
+		return fmt.Errorf("%w; if the node has moved, give the cluster's folder with --dir", wrongHost)
+	}
+	if err := pki.CheckMember(leaf, folder.Plan); err != nil {
+		return fmt.Errorf("%w, and %w", wrongHost, err)
+	}
+	return nil
+}
+
+// revokedKeys reads the cluster's folder once, however many nodes are dialled. A command with --api needs no folder,
+// and without one it knows of no revocation.
+func (t *target) revokedKeys() pki.Revoked {
+	if t.revoked == nil {
+		t.revoked = new(pki.Revoked)
+		if folder, err := nodedir.OpenCluster(t.dir); err == nil {
+			*t.revoked = pki.RevokedIn(folder.Plan)
+		}
+	}
+	return *t.revoked
+}
+
+// expectServer says whom an HTTPS address must show before it is sent a token: the edge with a name, or with "" any node.
+func (t *target) expectServer(config *tls.Config, name, host string) {
+	revoked, dir := t.revokedKeys(), t.dir
+	judgeSubject(config, func(leaf *x509.Certificate) error {
+		switch {
+		case revoked.Has(leaf):
+			return fmt.Errorf("the certificate of %q has been revoked; copy its new node.pem from %s to its machine", leaf.Subject.CommonName, dir)
+		case name != "":
+			return checkEdge(leaf, name, host)
+		}
+		return checkNodeOf(leaf, dir, host)
 	})
 }
 

@@ -57,6 +57,24 @@ func unitOf(c *x509.Certificate, prefix string) string {
 	return ""
 }
 
+// clusterOf returns the cluster that a node's certificate is for, or "". One from the first releases does not say,
+// but they signed only with an authority that was made for one cluster and named after it.
+func clusterOf(leaf *x509.Certificate) string {
+	if stated := unitOf(leaf, clusterUnit); stated != "" {
+		return stated
+	}
+	if cluster, ok := strings.CutPrefix(leaf.Issuer.CommonName, clusterUnit); ok {
+		return cluster
+	}
+	return ""
+}
+
+// revocationsOf returns the Subject.Revocations of a node's certificate.
+func revocationsOf(leaf *x509.Certificate) int {
+	stated, _ := strconv.Atoi(unitOf(leaf, revocationsUnit)) // None counts as zero.
+	return stated
+}
+
 // NodeName is the name in a certificate that says which node holds it.
 func NodeName(id unit.NodeID) string { return strconv.FormatUint(uint64(id), 10) + nodeDomain }
 
@@ -81,7 +99,7 @@ type Authority struct {
 func NewAuthority(cluster string) (*Authority, error) {
 	return sign(&x509.Certificate{
 		// Some TLS libraries cannot tell apart two trusted authorities of one name.
-		Subject:               pkix.Name{CommonName: "Headroom cluster " + cluster, SerialNumber: rand.Text()[:8]},
+		Subject:               pkix.Name{CommonName: clusterUnit + cluster, SerialNumber: rand.Text()[:8]},
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
 		BasicConstraintsValid: true,

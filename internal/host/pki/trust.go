@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"headroom/internal/core/plan"
@@ -71,10 +70,10 @@ func (t *trust) refusal(leaf *x509.Certificate) error {
 	if err != nil {
 		return err
 	}
-	if cluster := unitOf(leaf, clusterUnit); cluster != "" && t.cluster != "" && cluster != t.cluster {
+	if t.cluster != "" && clusterOf(leaf) != t.cluster {
 		return fmt.Errorf("the certificate of %q is not from this cluster", leaf.Subject.CommonName)
 	}
-	if stated, _ := strconv.Atoi(unitOf(leaf, revocationsUnit)); stated < t.keys.RevocationsOf(id) { // None counts as zero.
+	if revocationsOf(leaf) < t.keys.RevocationsOf(id) {
 		return fmt.Errorf("the certificate of %q has been revoked", leaf.Subject.CommonName)
 	}
 	return nil

@@ -55,6 +55,24 @@ func TestThePlanSaysWhichPeersAreAccepted(t *testing.T) {
 	}
 }
 
+func TestACertificateThatNamesNoClusterPassesOnlyUnderThatClustersOwnCA(t *testing.T) {
+	for name, c := range map[string]struct {
+		ca   *Authority
+		want bool
+	}{
+		"an operator's CA":                     {authorityUnder(authorityUnder(nil, "root"), "issuing"), false},
+		"one that is called as the cluster is": {authorityUnder(nil, "ours"), false},
+		"another cluster's":                    {must(NewAuthority("theirs")), false},
+		"the CA that the first releases made":  {authorityUnder(nil, "Headroom cluster ours"), true},
+	} {
+		judge, peer := holder(t, c.ca, c.ca, Subject{ID: 1, Cluster: "ours"}, plan.Keys{}), holder(t, c.ca, c.ca, Subject{ID: 2}, plan.Keys{})
+		called, calls := shake(t, peer.DialConfig(1), judge.AcceptConfig()), shake(t, judge.DialConfig(2), peer.AcceptConfig())
+		if starts := peer.Check() == nil; called != c.want || calls != c.want || starts != c.want {
+			t.Errorf("%s: accepted %v, dialled %v, starts %v; want %v", name, called, calls, starts, c.want)
+		}
+	}
+}
+
 func TestACertificateThatCameBeforeItsCAIsTakenUpLater(t *testing.T) {
 	old, next := must(NewAuthority("ours")), must(NewAuthority("ours"))
 	i := holder(t, old, old, Subject{ID: 1}, plan.Keys{})

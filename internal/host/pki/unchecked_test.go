@@ -25,19 +25,12 @@ func TestKnownIssueACallerAcceptsARevokedCertificate(t *testing.T) {
 	}
 }
 
-// The certificates that a cluster issues name that cluster. This one is signed for the same host name, and names none.
-func TestKnownIssueAnyCertificateThatTheCASignsForANodesNamePassesForThatNode(t *testing.T) {
-	root := authorityUnder(nil, "root")
-	own := authorityUnder(root, "issuing")
-	peer := identity(t, own, 2, day)
-	peer.SetKeys("ours", plan.Keys{})
-	passes := func(signer *Authority) bool {
-		return shake(t, peer.DialConfig(1), identity(t, signer, 1, day).APIConfig())
-	}
-	if passes(authorityUnder(root, "another")) {
-		t.Fatal("a certificate from another CA is accepted")
-	}
-	if !passes(own) {
+// Whoever gets an operator's CA to sign a subject of their choice has just what the cluster's folder would have made.
+func TestKnownIssueACertificateThatTheCASignsForANodeAndItsClusterPassesForThatNode(t *testing.T) {
+	own := authorityUnder(authorityUnder(nil, "root"), "issuing")
+	peer := holder(t, own, own, Subject{ID: 2, Cluster: "ours"}, plan.Keys{})
+	stranger := holder(t, own, own, Subject{ID: 1, Cluster: "ours", Name: "somebody else"}, plan.Keys{})
+	if !shake(t, peer.DialConfig(1), stranger.APIConfig()) {
 		t.Error("it is refused, so this is no longer a known issue")
 	}
 }
