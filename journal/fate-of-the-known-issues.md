@@ -5,9 +5,9 @@ A model that wrote none of the new code played the old scripted stories on it, a
 
 | Gone | Changed | Stay | New limits |
 | --- | --- | --- | --- |
-| 25 | 20 | 36 | 7 |
+| 26 | 20 | 35 | 7 |
 
-Of the 136 tests, 57 are gone or renamed. With 17 new ones, 96 are left. The aim was about half, and that is missed: most that stay are about clocks, keys, links, or faults outside the model.
+Of the 136 tests, 57 were gone or renamed after the rebuild. With 17 new ones, 96 were left. The aim was about half, and that is missed: most that stay are about clocks, keys, links, or faults outside the model.
 
 - **No fix** means that two histories look the same to every node that can be heard. Most of those arguments are from earlier entries, and were not checked again.
 - A name that begins with `…` is a `TestKnownIssue…`. A row that stays names one of its tests, and the present list names all.
@@ -59,14 +59,14 @@ Of the 136 tests, 57 are gone or renamed. With 17 new ones, 96 are left. The aim
 | 40 | A refounding loses a change | Stays | No fix: nothing that is left has it. `…AChangeThatOnlyLostDisksHadIsGoneAfterARefounding` |
 | 41 | A delayed request undoes a later one | Stays | No fix: it was held up, or has just been sent. `…AModifyWithNoRevisionUndoesALaterOne` |
 | 42 | A cut-off edge misses a change | Stays | No fix: the order was given, or was not. `…AnEdgeThatIsCutOffAdmitsOnALinkThatIsDown` |
-| 43 | Callers accept a dropped intermediate | Stays | Not tried. `…ACallerThatTrustsTheRootAcceptsADroppedCA` |
+| 43 | Callers accept a dropped intermediate | Stays | [No fix](bugs/own-ca.md): the root signed both chains, and Headroom has no part in that handshake. `…ACallerThatTrustsTheRootAcceptsADroppedCA` |
 | 44 | A session outlasts its expiry after a freeze | Stays | No fix: the edge was frozen, or the caller's clock is ahead. `…AClientsOnlySessionOutlastsItsExpiryAfterAFreeze` |
 | 45 | An operator's word is false | Stays | No fix: the word is asked for because no node can know. `…EndingTheFenceOfAnEdgeThatIsOnlyCutOffFreesWhatItUses` |
 | 46 | Two clocks are fast | Stays | No fix: the time passed, or the clocks are wrong. `…TwoFastClocksOfThreeEndReservationsEarly` |
 | 47 | A cut-off edge's clocks freeze or gain | Stays | No fix: it has no third clock. `…ATTLFallsShortAfterAFreezeOfBothClocks` |
 | 48 | A busy link is lowered, cut or swapped | Changed | Lesser classes [give way](giving-way.md), but keep their stated expiry. A swap was not tried. `…ReservationsThatEachNeedTheOthersRoomDoNotChangePlaces` |
 | 49 | Traffic leaves its booked path | Stays | Not tried. `…OneProtectListIsWrongForAnotherCut` |
-| 50 | A node's key leaks | Changed | With steward machines, [an edge's key changes no plan](an-edges-key.md). The rest was not tried. `…OneEdgesWordChangesTheTokensOfEveryNode` |
+| 50 | A node's key leaks | Changed | With steward machines, [an edge's key changes no plan](an-edges-key.md). Commands refuse a revoked key, and a certificate must name its cluster. The rest is [below](#credentials-clients-and-tools). `…OneEdgesWordChangesTheTokensOfEveryNode` |
 | 51 | Callers are not kept apart | Stays | Not tried. `…AnyReserveTokenReleasesAnothersReservation` |
 
 ## Refusals, waits and missed aims
@@ -91,8 +91,8 @@ Of the 136 tests, 57 are gone or renamed. With 17 new ones, 96 are left. The aim
 | 67 | An issued folder waits a minute | Gone | `TestAnEdgeThatFirstStartsFromAnIssuedFolderAdmitsAtOnce` |
 | 68 | A stale folder signs revoked certificates | Changed | [`cert renew` asks the cluster](a-stale-folder-signs.md): `TestAFolderFromBeforeARevocationSignsGoodCertificates`. Not tried for `cert issue`. `…AFolderFromBeforeARevocationSignsRevokedCertificates` |
 | 69 | A stale folder signs with a dropped CA | Changed | As row 68. `TestAFolderFromBeforeAChangeOfCASignsNothing`, `…AFolderFromBeforeAChangeOfCASignsWithTheDroppedOne` |
-| 70 | HAProxy shares a connection | Stays | No fix in the edge: the proxy's own window stalls. `…ASlowWatcherStallsOthersOnAConnectionThatHAProxyShares` |
-| 71 | A client starves some sessions | Stays | [Two orders of renewal were tried](bugs/refused-sessions-starve-sound-ones.md), and saved none. `…SessionsWhoseLinkIsBackStarveBetweenDoomedAndSoundOnes` |
+| 70 | HAProxy shares a connection | Stays | A GOAWAY at each watch [was tried](#credentials-clients-and-tools), and saved no open stream. `…ASlowWatcherStallsOthersOnAConnectionThatHAProxyShares` |
+| 71 | A client starves some sessions | Gone | [Links take turns](#credentials-clients-and-tools). `TestSessionsWhoseLinkIsBackRenewBetweenDoomedAndSoundOnes` |
 | 72 | Lost disks or reboots stop a steward or an edge | Changed | Trusted reboots stop neither: `TestThreeRebootedMembersOfFiveNeedNoFourth`, `TestARebootedEdgeNeedsNoBackup`. No fix for a lost majority, which may have granted more. A pair was not tried. `…OneLostDiskStopsAStewardOfTwo` |
 | 73 | Steward machines wait for every edge | Changed | Not on trusted disks: `TestAnEmptiedAndARebootedMachineDoNotWaitForADeadEdge`, `TestTheOnlyStewardMachineRebootsBesideADeadEdge`. No fix on others: the disk went back and only the dark node knows, or it did not. `…AnUntrustedMemberThatLostPowerWaitsForDarkNodes` |
 | 74 | `status` advises on edges that it has not asked | Gone | `TestStatusAdvisesReconnectingOnlyEdgesThatItHasAsked` |
@@ -103,6 +103,62 @@ Of the 136 tests, 57 are gone or renamed. With 17 new ones, 96 are left. The aim
 | 79 | A group counts for each edge | Stays | Not tried. `…AChannelCountsOnceForEachEdge` |
 | 80 | Over 10,000 edges | Stays | Not tried. `…AFleetOfOverTenThousandEdgesIsRefused` |
 | 81 | Busy machines miss 5 ms | Stays | Not measured again. It takes separate machines, so it has no test. |
+
+## Credentials, clients and tools
+
+The rebuild did not touch these rows, so they had a pass of their own.
+
+### Sessions on a mended link (row 71): fixed
+
+[Two earlier orders](bugs/refused-sessions-starve-sound-ones.md) failed because a session had to pass every doomed one that came before it. But a rejection names its link.
+So while repeats renew nothing, the links now take turns at every other place that goes to refused sessions, and a link keeps its turn for as long as its sessions renew. The sound sessions' share is unchanged.
+
+The stand-in edge renews 2,560 sessions a second, in simulated time. The client has 4,500 doomed and 4,500 sound ones, and a link is mended 3.5 s before its sessions expire. The table gives how many of those were lost, in three runs. No sound one ever was.
+
+| Links that stay down | Sessions on the mended link | Before | Plain turns | **A link that is back keeps its turn** |
+| --- | --- | --- | --- | --- |
+| 1 | 200 | 200 | 0 | 0 |
+| 1 | 1,000 | 1,000 | 2 to 3 | 0 |
+| 4 | 200 | 200 | 0 | 0 |
+| 20 | 200 | 200 | 82 to 83 | 0 |
+
+Counting all of a link's sessions as sound once one renews was weighed and not built. A full link renews a few and refuses the rest, so its crowd would take the sound sessions' places again and again.
+The turns are about a quarter of all places when both crowds wait, so more sessions than that can renew in the time left are still lost. Nothing was measured on real processes.
+
+### HAProxy's shared connection (row 70): tried, and undone
+
+The edge sent a GOAWAY whenever a watch began, so that HAProxy would put no later call on that connection. Each kind of caller ran three times, with HAProxy 2.6.12.
+
+| The other caller | Outcome |
+| --- | --- |
+| Makes single calls | It never stalled. In one run a call failed with `REFUSED_STREAM`. |
+| Has a `BatchStream` open | It stalled in all three, after 7,000 to 7,800 events. |
+
+So each new watch could fail a stranger's call, and the busiest callers would gain nothing. Nor can the edge end just the slow watch: the reset would wait behind the bytes that HAProxy has stopped reading.
+
+### A certificate that the CA signs for somebody else (row 50): narrowed
+
+A certificate that named no cluster passed, for the sake of the first two releases. But those could sign only with a CA that they made and named after the cluster, so the issuer's name now stands in. Under an operator's CA, a node's host name is no longer enough.
+Refusing all such certificates would have stopped old clusters at their upgrade. `TestACertificateThatNamesNoClusterPassesOnlyUnderThatClustersOwnCA` has both sides.
+
+A CA that also signs the cluster's name into the subject makes just what the cluster's folder makes, so no check of the certificate can tell: `…ACertificateThatTheCASignsForANodeAndItsClusterPassesForThatNode`.
+The plan could list each node's key. But each renewal would then need a leader, and a cluster whose certificates have expired has none.
+
+### A revoked certificate (row 50): fixed for the commands
+
+They consulted the folder only when the host's name did not fit. So a revoked key at its old address was still sent the admin's token. `TestACommandRefusesAKeyThatItsFolderKnowsToBeRevoked` failed for both `--edge` and `--api`.
+Only a revocation counts, and only for the folder's own cluster, since `--api` may lead to a proxy or to another cluster. `fence end` still takes such an edge for running, because it reads the name in a certificate that it refuses.
+
+Other callers have no fix. One has its credential and the server's certificate, and both are the same whether or not that key has been revoked since. It needs a new file, which replacing the CA gives it.
+
+### The others
+
+| Row | Why it stays |
+| --- | --- |
+| 44, a client's only session | A frozen edge's admit is the same as a sound edge's to a caller whose clock is ahead. Believing the wall clock would keep such a caller from starting any session shorter than its error. |
+| 50, a steward machine's key | Its holder is a Raft member, and can lead and write any books. Plans signed by the operator would guard the topology alone. Guarding the books takes consensus that bears liars, which was not tried. |
+| 68 and 69, a stale folder with no node in reach | No fix: the folder is current, or it is not, and nothing that knows answers. |
+| 68 and 69, `cert issue` | Weighed and not built. The check of `cert renew` cannot be used as it is. It puts the newer counts into the folder's plan in memory, and `issue` would write that out as a second plan with the same version. It also refuses once every node shows a newer CA, even while the old one is trusted and a lost machine could still be replaced. Keeping the counts apart from the plan should fix row 68. |
 
 ## What the new design adds
 

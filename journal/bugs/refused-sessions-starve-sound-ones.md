@@ -19,8 +19,8 @@ Always serving the sound ones first is simpler. But it loses urgent sessions who
 
 **What is left.** Refused sessions still fill whatever places are free, which is load on the edge.
 
-Sessions whose link is back can still starve, if their client has crowds of both doomed and sound ones. A model tester showed it on real processes (`mended-sessions-starve.py`):
+Sessions whose link was back could still starve, if their client had crowds of both doomed and sound ones. A model tester showed it on real processes (`mended-sessions-starve.py`):
 with 30,000 of each, a ttl of 12 s and a round trip of 100 ms, up to 287 of 2,000 on a mended link ended with a stale `LINK_DOWN`. A client of their own lost none.
-The sound sessions use up the owed places, and the rest go by expiry to the doomed. `TestKnownIssueSessionsWhoseLinkIsBackStarveBetweenDoomedAndSoundOnes` shows it.
-Giving the longest wait all the owed places that are left saved none in that test, nor did giving it every fourth ahead of the sound ones: it also has to pass every doomed session that came before.
-A fix would have to share places by link, so that one renewal speaks for the others that the same link has refused.
+The sound sessions used up the owed places, and the rest went by expiry to the doomed.
+Giving the longest wait all the owed places that are left saved none in a test of that, nor did giving it every fourth ahead of the sound ones: it also has to pass every doomed session that came before.
+The places for the longest wait are now [shared by link](../fate-of-the-known-issues.md#credentials-clients-and-tools), which fixed that.
