@@ -5,7 +5,7 @@ A model that wrote none of the new code played the old scripted stories on it, a
 
 | Gone | Changed | Stay | New limits |
 | --- | --- | --- | --- |
-| 26 | 20 | 35 | 7 |
+| 26 | 21 | 34 | 7 |
 
 Of the 136 tests, 57 were gone or renamed after the rebuild. With 17 new ones, 96 were left. The aim was about half, and that is missed: most that stay are about clocks, keys, links, or faults outside the model.
 
