@@ -1,7 +1,7 @@
 package policy
 
 import (
-	"math"
+	"cmp"
 	"slices"
 
 	"headroom/internal/core/unit"
@@ -223,12 +223,17 @@ func adjust(edges []*Holding, amount unit.Kbps) (rest unit.Kbps) {
 }
 
 // raise adds an amount to the shares, in proportion to what would stay of each edge's use. That is so much in all.
+// It rounds down for as long as edges with smaller reservations can give the rest.
 func raise(edges []*Holding, more, all unit.Kbps) {
+	slices.SortStableFunc(edges, func(a, b *Holding) int { return cmp.Compare(b.use.Grain, a.use.Grain) })
 	for _, e := range edges {
 		stays := e.use.staying() - e.goes
 		if more > 0 && stays > 0 {
-			grains := math.Ceil(float64(more) * (float64(stays) / float64(all)) / float64(e.use.Grain))
-			share := min(unit.Kbps(grains)*e.use.Grain, stays, more)
+			share := unit.Kbps(float64(more)*(float64(stays)/float64(all))/float64(e.use.Grain)) * e.use.Grain
+			if more-share > all-stays {
+				share += e.use.Grain
+			}
+			share = min(share, stays, more)
 			e.goes, more = e.goes+share, more-share
 		}
 		all -= stays

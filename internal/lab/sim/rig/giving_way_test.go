@@ -119,6 +119,25 @@ func TestSmallSessionsGiveWayBeforeOneThatIsFarTooLarge(t *testing.T) {
 	})
 }
 
+func TestSmallSessionsGiveWayBeforeAnotherEdgesOneThatIsFarTooLarge(t *testing.T) {
+	scriptOn(t, ranked, 2, func(s *stage) {
+		large, small := s.sessions(1, "tv", "out", 8*unit.Gbps, 0), s.sessions(8, "tv", "out", 100*unit.Mbps, 1, 2)
+		s.Run(sessionTTL)
+		s.lowerCore(8700 * unit.Mbps)
+		s.Run(2 * sessionTTL)
+		s.expectCarried("all", append(large, small...), 8700*unit.Mbps)
+	})
+}
+
+func TestKnownIssueSmallSessionsGiveWayInVainBeforeALargeOne(t *testing.T) {
+	scriptOn(t, ranked, 1, func(s *stage) {
+		large, small := s.sessions(1, "tv", "out", 8*unit.Gbps, 0), s.sessions(20, "tv", "out", 10*unit.Mbps, 0)
+		s.lowerCore(6 * unit.Gbps)
+		s.Run(3 * sessionTTL)
+		s.knownIssue(s.Carried(large) == 0 && s.Carried(small) < 200*unit.Mbps, "small sessions have ended, although the large one's end was enough")
+	})
+}
+
 func TestSessionsGiveWayInPlaceOfReservationsThatNobodyRenews(t *testing.T) {
 	scriptOn(t, ranked, 2, func(s *stage) {
 		for edge := range unit.NodeID(3) {
