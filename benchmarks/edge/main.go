@@ -23,6 +23,7 @@ import (
 	"strings"
 	"time"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/lab/bench"
 )
 
@@ -35,11 +36,19 @@ type options struct {
 	clients, live int
 	rates         []int
 	classes       bool
+	trust         bool
 	window        time.Duration
 	floods        floodOptions
 }
 
 func (o *options) skips(phase string) bool { return slices.Contains(strings.Split(o.skip, ","), phase) }
+
+func (o *options) trustDisk() plan.Trust {
+	if o.trust {
+		return plan.TrustAlways
+	}
+	return plan.TrustNever
+}
 
 var experiments = map[string]func(context.Context, *rig) error{
 	"top": top, "calls": calls, "restart": restart, "overload": overload, "footprint": footprint, "features": features, "cost": cost,
@@ -73,6 +82,7 @@ func main() {
 	var o options
 	flag.StringVar(&o.binary, "binary", "", "the headroom program")
 	flag.StringVar(&o.dir, "dir", os.TempDir(), "where the data goes; it must be a real disk")
+	flag.BoolVar(&o.trust, "trust", false, "set trust_disk for every edge")
 	flag.IntVar(&o.core, "core", 0, "the measured edge's core")
 	flag.StringVar((*string)(&o.transport), "transport", string(bench.Stream), "of the trace: stream, grpc or json; features takes a list, which may have json2 for HTTP/2")
 	flag.IntVar(&o.clients, "clients", 2, "generators that share the trace; one falls behind near 90,000 reserves/s")

@@ -50,6 +50,7 @@ func newRig(ctx context.Context, o options) (*rig, error) {
 		return nil, err
 	}
 	r := &rig{options: o, network: network(o.classes), folder: folder}
+	r.network.TrustDisk = o.trustDisk()
 	if r.cluster, err = local.Start(ctx, local.Config{Dir: folder, Topology: r.network}); err == nil {
 		r.client, err = r.dial()
 	}

@@ -37,6 +37,7 @@ func newSite(ctx context.Context, o options, network *topology.Topology) (_ *sit
 			s.close()
 		}
 	}()
+	network.TrustDisk = o.trustDisk()
 	for n := range s.processes {
 		network.Edges[n].Peer, network.Edges[n].API = fmt.Sprint("127.0.0.1:", o.port+2*n), fmt.Sprint("127.0.0.1:", o.port+2*n+1)
 	}
