@@ -166,7 +166,7 @@ func TestKnownIssueANewDiskThatIsNotDeclaredWithItsFleetBelievesAnOldClosedCopy(
 }
 
 func TestADeclarationStandsAtEveryMomentOfTakingOverAClosedCopy(t *testing.T) {
-	for after, inherited := time.Duration(0), false; !inherited; after += 2 * tick {
+	for after, inherited := time.Duration(0), false; !inherited; after += tick / 2 {
 		c := newCluster(t, network{untrusted: true, edges: 3})
 		crowd := make([]call.Request, 5000)
 		for i := range crowd {
@@ -198,4 +198,19 @@ func TestAnOldDeclarationDoesNotReopenALaterDoubt(t *testing.T) {
 	c.applyTopology(raised)
 	c.refoundFrom(c.node(0).Plan())
 	c.expectAbsence(call.Reservation{ID: "never admitted"}, call.NotFound)
+}
+
+// This is expected to fail. A put-back's doubt is reckoned by the present max_ttl, although the first refounding brought back any that was lost.
+func TestKnownIssueARaiseThatNoSnapshotLostReopensADeclaredDoubt(t *testing.T) {
+	for raised, want := range map[bool]call.Outcome{false: call.NotFound, true: call.MaybeLost} {
+		c := briefCluster(t, 5)
+		c.declare(c.Machines...)
+		c.refoundFrom(c.node(0).Plan())
+		c.Run(time.Minute)
+		if raised {
+			c.apply(network{untrusted: true, edges: 5})
+		}
+		c.refoundFrom(c.node(0).Plan())
+		c.expectAbsence(call.Reservation{ID: "never admitted"}, want)
+	}
 }

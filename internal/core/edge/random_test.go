@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -11,6 +12,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 )
 
 func pick[T any](c *cluster, from ...T) T { return from[c.Rand.IntN(len(from))] }
@@ -64,28 +66,30 @@ func (c *cluster) checkPlaces(live map[string]call.Reservation) {
 	}
 }
 
-// checkUse compares an edge's use of its links and limits with a plain sum over its listing.
-func (c *cluster) checkUse(live map[string]call.Reservation, found map[unit.LinkID]unit.Kbps) {
-	c.t.Helper()
-	p := c.node(0).Plan()
-	want := func(link unit.LinkID, fromClass int) (sum unit.Kbps) {
-		streams := map[string]unit.Kbps{}
-		for _, r := range live {
-			if class, _ := p.ClassNamed(r.Class); class >= fromClass && slices.Contains(r.Links, linkNames[link]) {
-				stream := r.Group
-				if stream == "" {
-					stream = r.ID
-				}
-				sum, streams[stream] = sum+max(0, r.Rate-streams[stream]), max(streams[stream], r.Rate)
-			}
+// listedUse is a plain sum of what some reservations take of a link, from one class of the present plan down.
+func (c *cluster) listedUse(live []call.Reservation, link unit.LinkID, fromClass int) (sum unit.Kbps) {
+	p, streams := c.node(0).Plan(), map[string]unit.Kbps{}
+	for _, r := range live {
+		class, known := p.ClassNamed(r.Class)
+		if (!known || class >= fromClass) && slices.Contains(r.Links, linkNames[link]) { // A removed class counts as the last.
+			stream := cmp.Or(r.Group, r.ID)
+			sum, streams[stream] = sum+max(0, r.Rate-streams[stream]), max(streams[stream], r.Rate)
 		}
-		return sum
 	}
-	c.uses(0, want(up, 0), want(mainLink, 0), want(spare, 0))
-	for _, l := range p.Limits {
-		if used := c.share(0, l.ID).Used; used != want(l.Link, l.Class) || used > max(l.Capacity, found[l.ID]) {
-			c.t.Fatalf("the edge uses %d of %+v; its reservations take %d", used, l, want(l.Link, l.Class))
+	return sum
+}
+
+// checkUse compares an edge's use of its links and limits with its listing.
+// Use may exceed a limit only as far as a change of classes found it so, and may then only fall.
+func (c *cluster) checkUse(live []call.Reservation, found map[unit.LinkID]unit.Kbps) {
+	c.t.Helper()
+	c.uses(0, c.listedUse(live, up, 0), c.listedUse(live, mainLink, 0), c.listedUse(live, spare, 0))
+	for _, l := range c.node(0).Plan().Limits {
+		used, want := c.share(0, l.ID).Used, c.listedUse(live, l.Link, l.Class)
+		if used != want || used > max(l.Capacity, found[l.ID]) {
+			c.t.Fatalf("the edge uses %d of %+v; its reservations take %d", used, l, want)
 		}
+		found[l.ID] = min(found[l.ID], used)
 	}
 }
 
@@ -108,14 +112,17 @@ func TestUseAndEventsAlwaysAgreeWithTheListing(t *testing.T) {
 				case 2, 3, 4:
 					c.setDown(pick(c, mainLink, spare), pick(c, true, false))
 				case 5, 6:
+					classes, before := c.node(0).Plan().Classes, c.list(0, "")
 					c.applyRandomChange()
-					for _, l := range c.node(0).Plan().Limits {
-						found[l.ID] = c.share(0, l.ID).Used
+					if p := c.node(0).Plan(); !slices.Equal(p.Classes, classes) {
+						for _, l := range p.Limits {
+							found[l.ID] = c.listedUse(before, l.Link, l.Class)
+						}
 					}
 				}
 				c.Run(2 * time.Second)
 				live := c.settledListing()
-				c.checkUse(live, found)
+				c.checkUse(slices.Collect(maps.Values(live)), found)
 				c.checkPlaces(live)
 				var events []call.Event
 				events, cursor = c.events(cursor)
@@ -141,7 +148,7 @@ func (c *cluster) settledListing() map[string]call.Reservation {
 		listed, live := c.list(0, ""), map[string]call.Reservation{}
 		for _, r := range listed {
 			if r.Expires > c.Time().Add(margin) {
-				r.Unconfirmed = false // That is no change to the reservation, and has no event.
+				r.Unconfirmed = r.Unconfirmed && !c.overdrawn() // An overdraft has no event.
 				live[r.ID] = r
 			}
 		}
@@ -149,4 +156,11 @@ func (c *cluster) settledListing() map[string]call.Reservation {
 			return live
 		}
 	}
+}
+
+// overdrawn reports whether the first edge uses more than its quota of some link or limit.
+func (c *cluster) overdrawn() bool {
+	return slices.ContainsFunc(c.node(0).Edge().Accounts, func(a view.Account) bool {
+		return slices.ContainsFunc(slices.Concat(a.Links, a.Limits), func(s view.Share) bool { return s.Used > s.Quota })
+	})
 }

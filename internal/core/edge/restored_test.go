@@ -225,3 +225,23 @@ func BenchmarkRestore(b *testing.B) {
 		})
 	}
 }
+
+func TestAReservationThatEndedBeforeALossIsNotAdmittedAgain(t *testing.T) {
+	for name, before := range map[string]func(*cluster){"the first loss": func(*cluster) {}, "a loss in doubt": func(c *cluster) { c.wipe(0); c.Run(call.DeadTime) }} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{})
+			before(c)
+			early, late := c.must(0, c.reserve("tv", 8*mbps)), c.must(0, c.reserve("tv", 8*mbps))
+			c.release(0, early)
+			c.Run(2 * call.DeadTime)
+			c.release(0, late)
+			c.Run(time.Second)
+			lost := c.loseDiskAfter(func() call.Reservation { return c.must(0, c.reserve("tv", mbps)) })
+			c.Run(2 * call.DeadTime)
+
+			c.expectOutcome(regaining(early), call.MaybeLost)
+			c.expectOutcome(regaining(late), call.MaybeLost)
+			c.must(0, regaining(lost))
+		})
+	}
+}

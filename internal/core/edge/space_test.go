@@ -155,3 +155,15 @@ func TestALogKeepsToItsPartUnderLargeBatches(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEdgeLeavesTheCopiesOnItsDiskTheirClaims(t *testing.T) {
+	c := newCluster(t, network{edges: 3})
+	fitted := c.watchDisk(&disk.Space{Spare: 9 << 20, Claimed: 6 << 20})
+	ids := c.fillDisk(fitted, hour)
+	for range 10 {
+		if n := c.askEach(ids, call.Request{Op: call.Extend, TTL: hour}); n != len(ids) {
+			t.Fatalf("%d of %d reservations are renewed", n, len(ids))
+		}
+	}
+	fitted()
+}

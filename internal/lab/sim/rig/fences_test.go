@@ -586,3 +586,34 @@ func TestACopyRevivesNothingOfAForfeitedEdge(t *testing.T) {
 		}
 	})
 }
+
+// The order is in the log that the break takes, but its operator has said nothing of the tail that follows it.
+func TestAnOrderThatNoStewardHasHeardEndsNoFenceOfALaterBreak(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		ids := e.viewers(e.id, 3)
+		e.losePower()
+		spare := e.viewers(e.id, 3)
+		e.settle()
+		apart, unheard := e.Net.Blocked, true
+		e.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			return unheard && from == e.id && is[*wire.Report](m) || apart(from, to, m)
+		}
+		e.EndChosenFences(e.id, operator.FenceChoice{}, func(error) {})
+		if e.Run(time.Second); !e.Check.Edge(e.id).EndingFences {
+			e.fatalf("no order stands")
+		}
+		ordered := e.Check.Edge(e.id).Saved.Incarnation
+		e.loseTail(func() {
+			for _, id := range spare {
+				e.release(id)
+			}
+			e.viewers(e.id, len(spare))
+			unheard = false // The machine is lost in this instant.
+		})
+		e.Run(time.Minute)
+		if fences := e.Check.Edge(e.id).Fences; len(fences) == 0 || fences[len(fences)-1].Name != ordered {
+			e.failf(check.EarlyReclaim, "the fences are %+v", fences)
+		}
+		e.expectLive(e.id, ids)
+	})
+}

@@ -109,36 +109,47 @@ func (s *stage) withLink(change func(*topology.Topology, unit.LinkID)) *plan.Pla
 	return next
 }
 
-// The clone runs before the steward is ordered, but its Arbiter bars the original only after that has founded it.
+// addStewardBesideACutOffClone reports whether a new link is granted twice. The clone runs before the link's steward is ordered,
+// but its Arbiter bars the original only after that has founded it.
+func (s *stage) addStewardBesideACutOffClone() bool {
+	id := s.Plan().Hosts()[0]
+	original := s.Machines[id]
+	image := original.Disk.Image()
+	clone := s.Replace(id)
+	clone.Disk.RollBack(image)
+	clone.Shuns = s.Others()
+	s.Start(id)
+	s.Run(time.Second)
+	next := s.withLink(func(net *topology.Topology, link unit.LinkID) {
+		net.Edges = append(net.Edges, topology.Edge{ID: "early", Paths: pathOver(link)}, topology.Edge{ID: "late", Paths: pathOver(link)})
+	})
+	original.Do(func() { _ = rig.NodeOn(original).ProposePlan(next) })
+	s.within(5*time.Second, "the plan is taken", func() bool { return s.Plan().Version == next.Version })
+	grown := s.Grow()
+	early, late := grown[0].ID, grown[1].ID
+	clone.Shuns = s.Others()
+	s.Start(early)
+	s.obtain(10*time.Second, "the original grants most of the link", early, s.request("out", most, time.Hour))
+	original.PowerOff()
+	s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { return from == early && m.Class() != wire.ClassRaft }
+	clone.Shuns = nil
+	s.Start(late)
+	s.expectLeader(plan.Arbiter)
+	s.Run(5 * time.Second)
+	return s.admitsMost(late)
+}
+
 func TestACloneThatWasCutOffDoesNotFoundAnAddedStewardAgain(t *testing.T) {
 	onUntrustedMachines(t, 1, func(s *stage) {
-		id := s.Plan().Hosts()[0]
-		original := s.Machines[id]
-		image := original.Disk.Image()
-		clone := s.Replace(id)
-		clone.Disk.RollBack(image)
-		clone.Shuns = s.Others()
-		s.Start(id)
-		s.Run(time.Second)
-		next := s.withLink(func(net *topology.Topology, link unit.LinkID) {
-			net.Edges = append(net.Edges, topology.Edge{ID: "early", Paths: pathOver(link)}, topology.Edge{ID: "late", Paths: pathOver(link)})
-		})
-		original.Do(func() { _ = rig.NodeOn(original).ProposePlan(next) })
-		s.within(5*time.Second, "the plan is taken", func() bool { return s.Plan().Version == next.Version })
-		grown := s.Grow()
-		early, late := grown[0].ID, grown[1].ID
-		clone.Shuns = s.Others()
-		s.Start(early)
-		s.obtain(10*time.Second, "the original grants most of the link", early, s.request("out", most, time.Hour))
-		original.PowerOff()
-		s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { return from == early && m.Class() != wire.ClassRaft }
-		clone.Shuns = nil
-		s.Start(late)
-		s.expectLeader(plan.Arbiter)
-		if s.Run(5 * time.Second); s.admitsMost(late) {
+		if s.addStewardBesideACutOffClone() {
 			s.fatalf("the clone has granted the link too")
 		}
 	})
+}
+
+// A clone of a trusted machine takes itself for a reboot, and goes on once no node has answered for a second.
+func TestKnownIssueATrustedCloneThatWasCutOffFoundsAnAddedStewardAgain(t *testing.T) {
+	knownIssue(t, oneLinkWith(1), (*stage).addStewardBesideACutOffClone)
 }
 
 // applyThroughAClone has a clone of the only steward machine halve the link, and then boots the original, which wins as the later start.
