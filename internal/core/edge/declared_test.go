@@ -69,8 +69,8 @@ func (c *cluster) refoundStewards(p *plan.Plan, away ...unit.NodeID) {
 
 const briefTTL = 10 * time.Second
 
-func briefCluster(t *testing.T, edges int) *cluster {
-	net := network{untrusted: true, edges: edges}.parse(t)
+func briefCluster(t *testing.T) *cluster {
+	net := network{untrusted: true, edges: 5}.parse(t)
 	net.MaxTTL, net.Lease = briefTTL, 2*time.Second
 	return foundCluster(t, net, 0, 1)
 }
@@ -101,7 +101,7 @@ func (c *cluster) expectFenced(lost call.Reservation) {
 
 func TestADeclaredDoubtLastsByTheMaxTTLThatARefoundingBringsBack(t *testing.T) {
 	for _, crashes := range []bool{false, true} {
-		c := briefCluster(t, 5)
+		c := briefCluster(t)
 		kept, lost := c.loseARaise()
 		c.declare(c.Machines[0])
 		c.Run(2 * call.DeadTime)
@@ -122,7 +122,7 @@ func TestADeclaredDoubtLastsByTheMaxTTLThatARefoundingBringsBack(t *testing.T) {
 
 // This is expected to fail. No node knows that max_ttl was raised, so each declaration has lapsed by the next.
 func TestKnownIssueDeclarationsLapseByTheSnapshotsMaxTTL(t *testing.T) {
-	c := briefCluster(t, 5)
+	c := briefCluster(t)
 	c.loseARaise()
 	for _, m := range c.Machines {
 		c.declare(m)
@@ -186,7 +186,7 @@ func TestADeclarationStandsAtEveryMomentOfTakingOverAClosedCopy(t *testing.T) {
 }
 
 func TestAnOldDeclarationDoesNotReopenALaterDoubt(t *testing.T) {
-	c := briefCluster(t, 5)
+	c := briefCluster(t)
 	c.declare(c.Machines[0])
 	c.Run(3 * time.Minute)
 	c.Machines[0].PowerOff()
@@ -203,7 +203,7 @@ func TestAnOldDeclarationDoesNotReopenALaterDoubt(t *testing.T) {
 // This is expected to fail. A put-back's doubt is reckoned by the present max_ttl, although the first refounding brought back any that was lost.
 func TestKnownIssueARaiseThatNoSnapshotLostReopensADeclaredDoubt(t *testing.T) {
 	for raised, want := range map[bool]call.Outcome{false: call.NotFound, true: call.MaybeLost} {
-		c := briefCluster(t, 5)
+		c := briefCluster(t)
 		c.declare(c.Machines...)
 		c.refoundFrom(c.node(0).Plan())
 		c.Run(time.Minute)
