@@ -110,8 +110,22 @@ func (h *Host) Barred(m *wire.Barred) {
 		return
 	}
 	if g.reachTerm(m.Term); len(g.roster.Voters) == 1 {
-		g.slot.founded = false
-		g.noticeTwin()
-		g.yieldToTwin()
+		g.canvassAfresh()
 	}
+}
+
+// outgrownBy reports whether a message shows that a twin has given the group other members, while this replica could still
+// elect itself alone. It must not just take that term, which may lie above its bar.
+func (g *Group) outgrownBy(m *wire.Raft) bool {
+	if len(g.roster.Voters) != 1 || m.Term <= g.Term() || isMember(g.roster, m.Route.From) {
+		return false
+	}
+	return g.votes() && len(g.pendingRosters()) == 0 && g.store.recovery.Floor.allows(m.Term, g.store.log.last())
+}
+
+// canvassAfresh is for an only voter that has met proof of a twin.
+func (g *Group) canvassAfresh() {
+	g.slot.founded = false
+	g.noticeTwin()
+	g.yieldToTwin()
 }

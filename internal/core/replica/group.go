@@ -224,6 +224,8 @@ func (g *Group) receiveRaft(m *wire.Raft) {
 		g.tellMembers(from)
 	case g.knowsLater(from, m.Incarnation):
 		g.tellSuperseded(from)
+	case g.outgrownBy(m):
+		g.canvassAfresh()
 	default:
 		g.learnIncarnations(from, m.Incarnation, m.Known)
 		g.routeRaft(m)

@@ -60,6 +60,20 @@ func TestTheOriginalOfALoneMembersCloneGrantsNothing(t *testing.T) {
 	})
 }
 
+// A member that the clone has added may come to lead, and a heartbeat for the clone then reach the original.
+func TestAStrayHeartbeatDoesNotLiftTheOriginalOverItsBar(t *testing.T) {
+	onEitherDisk(t, 1, func(s *stage) {
+		s.letEdgesSpeak()
+		original := s.cloneLoneMember()
+		clone, _ := s.Node(original.ID).Steward(plan.Arbiter, false)
+		const heartbeat = 8
+		route := wire.Route{From: wire.NewReplicaID(rival, 7), To: wire.NewReplicaID(original.ID, 1)}
+		beat := &wire.Raft{Route: route, Type: heartbeat, Term: clone.Term + 1, Entry: wire.EntryID{Term: clone.Term + 1, Index: 1000}, Roster: 999, Pair: true}
+		original.Do(func() { original.Process.Receive(rival, beat) })
+		s.expectOnlyTheCloneGrants()
+	})
+}
+
 func TestAnEdgeBarsTheOriginalAfterItsOwnRestart(t *testing.T) {
 	t.Parallel()
 	for name, end := range map[string]func(*world.Machine){"crash": (*world.Machine).Kill, "power loss": (*world.Machine).PowerOff} {
