@@ -115,7 +115,7 @@ e=$(leader); fault degrade is-not-heard "$e" "mute $e" "sleep 14" "each heal all
 fault degrade packet-loss all "each lossy all" "sleep 6; power_loss all 0.2 6" "each heal all" 5
 fault degrade full-disk south-1 "fill south-1" "sleep 4; power_loss south-1 0.2 2" "unfill south-1" 5
 e=$(leader); fault degrade stalled-disk "$e" "stall $e" "sleep 14" "unstall $e" 5
-fault disk-loss wipe west-1 "power_off west-1" "replace west-1" "start west-1" 66
+fault disk-loss wipe west-1 "power_off west-1" "replace west-1" "start west-1" 16
 
 kill -TERM "${pid[load]}"
 wait "${pid[load]}"

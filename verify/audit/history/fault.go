@@ -15,8 +15,8 @@ type FaultKind string
 
 // The kinds of fault.
 const (
-	Crash    FaultKind = "crash"     // ended, and started again with proof that its log is current
-	DiskLoss FaultKind = "disk-loss" // the same without proof, so that it is in doubt
+	Crash    FaultKind = "crash"     // ended, and started again so that it must continue
+	DiskLoss FaultKind = "disk-loss" // the same, so that it must break
 	Pause    FaultKind = "pause"
 	Cut      FaultKind = "cut"     // both ways, from all other edges
 	Degrade  FaultKind = "degrade" // anything else: a lossy or one-way network, a bad disk or clock
@@ -26,8 +26,8 @@ const (
 	BareMajority  FaultKind = "bare-majority"  // no fault: just enough members of Link's steward ran
 	Lowered       FaultKind = "lowered"        // Link had only Capacity, or else the class Ordinary only UpTo of every link
 	Replanned     FaultKind = "replanned"      // the topology became Plan; any Edges were retired
-	FenceEnded    FaultKind = "fence-ended"    // the traffic of all that Edges admitted before losing a disk stopped at Start
-	FenceKept     FaultKind = "fence-kept"     // the same, but only for what Edges have not restored
+	FenceEnded    FaultKind = "fence-ended"    // the traffic of all that Edges had lost with a disk stopped at Start
+	GaveUp        FaultKind = "gave-up"        // Edges were told to do without the backups that were silent
 	Forked        FaultKind = "forked"         // the original of a cloned edge ran on, unheard
 	LinkDown      FaultKind = "link-down"      // Link was declared cut
 	Refounded     FaultKind = "refounded"      // Link's steward was founded again
@@ -35,14 +35,12 @@ const (
 
 // The labels that a verdict reads. Any other only names its fault.
 const (
-	Kill              = "kill"                // a Crash of the process alone, in the same boot
-	Stop              = "stop"                // a Crash that is a clean stop; so is any label that begins with this
-	Reboot            = "reboot"              // a DiskLoss in which the disk, though doubted, has lost nothing
-	RollbackAndReboot = "rollback and reboot" // a DiskLoss that goes back in place to the last Snapshot, with no boot mark to show it
-	Snapshot          = "snapshot"            // a Pause in which the logs are copied
-	Corrupt           = "corrupt"             // a DiskLoss that may have hit no record of the edge's own
-	KeepLatest        = "keep the latest"     // a FenceKept that ends only the fence of each edge's last start
-	Slow              = "slow"                // a Degrade that delays what its edges send
+	Kill       = "kill"            // a Crash of the process alone, in the same boot
+	Stop       = "stop"            // a Crash that is a clean stop; so is any label that begins with this
+	Reboot     = "reboot"          // a DiskLoss in which the disk, though doubted, has lost nothing
+	Corrupt    = "corrupt"         // a DiskLoss that may have harmed no record of the edge's own, or one that it can repair
+	KeepLatest = "keep the latest" // a FenceEnded that ends only the fence of each edge's last start
+	Slow       = "slow"            // a Degrade that delays what its edges send
 )
 
 // Fault took hold between Start and Began, and its repair between Ending and Ended.
@@ -80,7 +78,7 @@ func (f Fault) Kills() bool { return f.Kind == Crash || f.Kind == DiskLoss }
 func (f Fault) Stops() bool { return f.Kind == Crash && strings.HasPrefix(f.Label, Stop) }
 
 // EndsFence reports whether an operator ended the fences of the fault's edges.
-func (f Fault) EndsFence() bool { return f.Kind == FenceEnded || f.Kind == FenceKept }
+func (f Fault) EndsFence() bool { return f.Kind == FenceEnded }
 
 // Silences reports whether nobody else could hear the fault's edges.
 func (f Fault) Silences() bool { return f.Kills() || f.Kind == Pause || f.Kind == Cut }
@@ -106,7 +104,7 @@ func (r *Record) ReadFaults(from io.Reader) error {
 		switch _, isLink := r.Network.Links[target]; {
 		case f.Kind == LinkDown && isLink:
 			f.Link = target
-		case !f.Silences() && f.Kind != Degrade && !f.EndsFence():
+		case !f.Silences() && f.Kind != Degrade && f.Kind != GaveUp && !f.EndsFence():
 			return fmt.Errorf("line %d: unknown kind %q", n, f.Kind)
 		case len(f.Edges) == 0:
 			return fmt.Errorf("line %d: unknown target %q", n, target)

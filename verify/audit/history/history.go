@@ -42,6 +42,7 @@ const (
 	NotFound  Outcome = "not_found"
 	Exists    Outcome = "already_exists"
 	Ended     Outcome = "failed_precondition"
+	Aborted   Outcome = "aborted"
 	DataLoss  Outcome = "data_loss"
 	Invalid   Outcome = "invalid_argument"
 	Shed      Outcome = "resource_exhausted"
@@ -66,6 +67,7 @@ type Reservation struct {
 	Tags
 	Stranded    bool
 	Expires     time.Duration
+	Revision    uint64
 	Unconfirmed bool
 	Astray      bool   // its links are not those of its path in Record.Network
 	Links       string // if Astray: its links, joined by commas
@@ -83,7 +85,7 @@ type Op struct {
 	TTL      time.Duration
 	Until    time.Duration // an Extend to a fixed time, in place of TTL
 	First    bool          // the first Reserve of an arrival in the open loop
-	Revision uint64        // a Reserve names it to pass for that of a lost session
+	Revision uint64        // if the call names one: the last that its caller was shown
 	Place    int           // from 1, among calls on this id that were sent at once and must apply in order
 	Original bool          // sent to the original of a cloned edge, and not to the clone
 	Repeated bool          // a Reserve that may wait, with a repeat right behind it on the same stream
@@ -94,14 +96,16 @@ type Op struct {
 	Outcome      Outcome
 	Got          Reservation
 	Reason, Link string // of a rejection; for an error, Reason is its message
-	RetryAfter   time.Duration
+	Incarnation  uint64 // beside Got
 }
 
 // CatchingUp is the reason of every rejection that an edge gives for want of knowledge.
 const CatchingUp = "REASON_CATCHING_UP"
 
-// RefusedForLong reports whether the answer is that of an edge in the minute after a lost disk, with over a second of it left.
-func (o Op) RefusedForLong() bool { return o.Reason == CatchingUp && o.RetryAfter > time.Second }
+// Decided reports whether the edge answered from its book.
+func (o Op) Decided() bool {
+	return o.Outcome != Uncertain && o.Outcome != Unsent && o.Outcome != Shed && o.Outcome != Invalid
+}
 
 // Choices are the terms that the call would accept, best first.
 func (o Op) Choices() []Terms {
@@ -120,7 +124,7 @@ func (o Op) String() string {
 		text += fmt.Sprintf(" ttl %.3f", o.TTL.Seconds())
 	}
 	if o.Revision != 0 {
-		text += " as a lost session"
+		text += fmt.Sprintf(" from revision %x", o.Revision)
 	}
 	if o.Until != 0 {
 		text += fmt.Sprintf(" until %.3f", o.Until.Seconds())
@@ -132,7 +136,7 @@ func (o Op) String() string {
 }
 
 func (r Reservation) String() string {
-	text := fmt.Sprintf("%v expires %.3f %s", r.Terms, r.Expires.Seconds(), r.Links)
+	text := fmt.Sprintf("%v revision %x expires %.3f %s", r.Terms, r.Revision, r.Expires.Seconds(), r.Links)
 	if r.Tags != (Tags{}) {
 		text += fmt.Sprintf(" %q", r.Tags)
 	}
@@ -159,9 +163,10 @@ type Listing struct {
 
 // Event is one that an edge gave, without the prefix of its kind.
 type Event struct {
-	Kind string
-	At   time.Duration
-	Got  Reservation
+	Sequence uint64
+	Kind     string
+	At       time.Duration
+	Got      Reservation
 }
 
 // The kinds of event that a verdict tells apart.
@@ -170,8 +175,6 @@ const (
 	WasReleased = "RELEASED"
 	Expired     = "EXPIRED"
 	Dropped     = "DROPPED"
-	Changed     = "CHANGED"
-	WasMoved    = "MOVED"
 )
 
 // Feed is what one reader got of an edge's events, from one cursor to the next without a gap.
@@ -180,8 +183,15 @@ type Feed struct {
 	From   time.Duration // it has every event after this
 	To     time.Duration // and every one before this
 	Broken time.Duration // when its cursor gave out_of_range, or zero
+	Whole  bool          // it was read last, from the oldest event that the edge had
 	Events []Event
 }
+
+// Exit is the end of a node's process that no fault asked for.
+type Exit struct{ Node, Status string }
+
+// Superseded is the Status of a process that has heard of a later start of its edge.
+const Superseded = "exit status 3"
 
 // EdgeStatus is what an edge said of itself.
 type EdgeStatus struct {
@@ -222,6 +232,7 @@ type Record struct {
 	Edges    []EdgeStatus
 	Links    []LinkStatus
 	Faults   []Fault
+	Exits    []Exit
 	Syncs    []time.Duration // how long syncs of a file on the edges' disk took meanwhile
 	Echoes   []Echo
 }

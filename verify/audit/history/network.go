@@ -33,8 +33,9 @@ const NewName = "-renamed"
 
 // Machine is a steward machine.
 type Machine struct {
-	ID     string `json:"id"`
-	Region string `json:"region"`
+	ID        string `json:"id"`
+	Region    string `json:"region"`
+	TrustDisk bool   `json:"trust_disk"`
 }
 
 // The classes of a network that has any.
@@ -67,8 +68,8 @@ type Edge struct {
 	Peer   string              `json:"peer,omitempty"`
 	API    string              `json:"api,omitempty"`
 	Paths  map[string][]string `json:"paths"`
-	// TrustDisk is the topology's trust_disk. Without it, an edge doubts its disk after a reboot.
-	TrustDisk bool `json:"trust_disk,omitempty"`
+	// TrustDisk is the topology's trust_disk. Without it, a power loss is a break.
+	TrustDisk bool `json:"trust_disk"`
 }
 
 // Reach is the longest that a silent edge's quota may stay out of use.
@@ -110,8 +111,11 @@ func (n Network) Machines(target string) []string {
 	return ids
 }
 
-// Trust sets trust_disk on the edges of a target.
+// Trust sets trust_disk on the nodes of a target.
 func (n Network) Trust(target string) {
+	for i, m := range n.Stewards {
+		n.Stewards[i].TrustDisk = slices.Contains(n.Machines(target), m.ID)
+	}
 	for i, e := range n.Edges {
 		n.Edges[i].TrustDisk = slices.Contains(n.Members(target), e.ID)
 	}

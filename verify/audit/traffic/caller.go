@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -66,13 +67,13 @@ func (c caller) request(op history.Op) *pb.Operation {
 			Group: op.Asked.Group, Options: options, Wait: wait, Class: op.Tags.Class, Owner: op.Tags.Owner, Revision: op.Revision,
 		}}}
 	case history.Modify:
-		modify := &pb.ModifyRequest{Id: op.ID, Path: op.Asked.Path, Kbps: &kbps, Options: options, Wait: wait}
+		modify := &pb.ModifyRequest{Id: op.ID, Path: op.Asked.Path, Kbps: &kbps, Options: options, Wait: wait, Revision: op.Revision}
 		if c.network.UpTo != 0 {
 			modify.Group = &op.Asked.Group
 		}
 		return &pb.Operation{Call: &pb.Operation_Modify{Modify: modify}}
 	case history.Extend:
-		extend := &pb.ExtendRequest{Id: op.ID, Until: &pb.ExtendRequest_Ttl{Ttl: durationpb.New(op.TTL)}}
+		extend := &pb.ExtendRequest{Id: op.ID, Revision: op.Revision, Until: &pb.ExtendRequest_Ttl{Ttl: durationpb.New(op.TTL)}}
 		if op.Until != 0 {
 			extend.Until = &pb.ExtendRequest_ExpiresAt{ExpiresAt: timestamppb.New(c.start.Add(op.Until))}
 		}
@@ -87,6 +88,7 @@ func (c caller) request(op history.Op) *pb.Operation {
 var definite = map[codes.Code]history.Outcome{
 	codes.NotFound: history.NotFound, codes.AlreadyExists: history.Exists, codes.FailedPrecondition: history.Ended,
 	codes.DataLoss: history.DataLoss, codes.InvalidArgument: history.Invalid, codes.ResourceExhausted: history.Shed,
+	codes.Aborted: history.Aborted,
 }
 
 func (c caller) read(op *history.Op, result *pb.Result, err error) {
@@ -101,19 +103,11 @@ func (c caller) read(op *history.Op, result *pb.Result, err error) {
 		}
 	case result.GetRejected() != nil:
 		op.Outcome, op.Reason, op.Link = history.Rejected, result.GetRejected().GetReason().String(), firstName(result.GetRejected().GetLink())
-		op.RetryAfter = result.GetRejected().GetRetryAfter().AsDuration()
-		if op.RefusedForLong() {
-			c.conn.refusesUntil.Store(int64(op.Done + op.RetryAfter))
-		}
 	case result.GetReleased() != nil:
 		op.Outcome = history.Released
-	case result.GetAdmitted() != nil:
-		op.Outcome, op.Got = history.Live, c.reservation(op.Edge, result.GetAdmitted())
-		if op.First {
-			c.revision.Store(result.GetAdmitted().GetRevision())
-		}
 	default:
-		op.Outcome, op.Got = history.Live, c.reservation(op.Edge, result.GetReservation())
+		shown := cmp.Or(result.GetAdmitted(), result.GetReservation())
+		op.Outcome, op.Got, op.Incarnation = history.Live, c.reservation(op.Edge, shown), shown.GetIncarnation()
 	}
 }
 
@@ -125,7 +119,7 @@ func (l *Load) reservation(edge string, r *pb.Reservation) history.Reservation {
 	got := history.Reservation{
 		ID: r.GetId(), Terms: history.Terms{Path: r.GetPath(), Kbps: history.Kbps(r.GetKbps()), Group: r.GetGroup()},
 		Tags: history.Tags{Class: r.GetClass(), Owner: r.GetOwner()}, Stranded: r.GetStranded(),
-		Expires: l.offset(r.GetExpiresAt()), Unconfirmed: r.GetUnconfirmed(),
+		Expires: l.offset(r.GetExpiresAt()), Revision: r.GetRevision(), Unconfirmed: r.GetUnconfirmed(),
 		Astray: !slices.Equal(links, l.network.Route(edge, r.GetPath())), Renamed: !slices.Equal(links, r.GetLinks()),
 	}
 	if got.Astray {

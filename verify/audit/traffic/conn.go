@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -52,9 +51,7 @@ type conn struct {
 	status           pb.StatusServiceClient
 	queue            chan streamed
 	line             *line
-	idle             atomic.Bool
-	refusesUntil     atomic.Int64 // on the record's clock
-	original         bool         // it reaches the original of an edge that has been cloned
+	original         bool // it reaches the original of an edge that has been cloned
 }
 
 func dial(edge string, access Access) (*conn, error) {

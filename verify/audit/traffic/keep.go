@@ -37,7 +37,7 @@ func (s *session) keep(path string) {
 		return
 	}
 	ttl := s.network.MaxTTL
-	answer := s.press(history.Op{Call: history.Reserve, Tags: s.reserve.Tags, Asked: history.Terms{Path: path, Kbps: 2000}, TTL: ttl})
+	answer := s.call(history.Op{Call: history.Reserve, Tags: s.reserve.Tags, Asked: history.Terms{Path: path, Kbps: 2000}, TTL: ttl})
 	if answer.Outcome == history.Rejected || answer.Outcome == history.Unsent {
 		return
 	}

@@ -24,7 +24,6 @@ type Load struct {
 	workers sync.WaitGroup
 
 	stopping, shifted atomic.Bool
-	revision          atomic.Uint64 // of the latest admit of a new id
 
 	mu     sync.Mutex
 	record history.Record
@@ -74,9 +73,6 @@ func (l *Load) Shift() {
 	l.NoteFault(history.Fault{Kind: history.Shift, Label: "shift", Start: now, Began: now, Ending: now, Ended: now})
 }
 
-// Idle stops or resumes the arrivals at one edge.
-func (l *Load) Idle(edge string, idle bool) { l.conns[edge].idle.Store(idle) }
-
 // NoteFault adds a fault to the record.
 func (l *Load) NoteFault(f history.Fault) {
 	l.note(func(r *history.Record) { r.Faults = append(r.Faults, f) })
@@ -87,6 +83,9 @@ func (l *Load) Stop() (*history.Record, error) {
 	length := l.Now()
 	l.stopping.Store(true)
 	l.sleep(time.Second)
+	if l.network.UpTo != 0 {
+		l.rereadEvents()
+	}
 	l.cancel()
 	l.workers.Wait()
 	l.record.Length, l.record.Ops = length, slices.Concat(append(l.filled, l.record.Ops)...)
@@ -106,9 +105,7 @@ func (l *Load) arrive(c *conn, rank int, mean float64, random *rand.Rand) {
 	for n := 0; l.sleep(due-l.Now()) && !l.stopping.Load(); n++ {
 		s := l.newSession(c, fmt.Sprint("r", n), random.Uint64())
 		at := due
-		if !c.idle.Load() {
-			l.workers.Go(func() { s.run(at) })
-		}
+		l.workers.Go(func() { s.run(at) })
 		weight := 1.5 - float64(rank)/2
 		if l.shifted.Load() {
 			weight = 2 - weight

@@ -72,16 +72,17 @@ func (s *session) vary(op *history.Op) {
 }
 
 // followEvents reads an edge's events until the load ends, by watching or by polling. After
-// out_of_range it begins another feed, from a listing's cursor.
+// out_of_range it begins another feed, from the cursor that a listing gives for the old one.
 func (l *Load) followEvents(c *conn, watches bool) {
+	request := &pb.ListEventsRequest{PageSize: 500}
 	for l.ctx.Err() == nil {
-		page, err := c.admission.List(l.ctx, &pb.ListRequest{PageSize: 1})
+		page, err := c.admission.List(l.ctx, &pb.ListRequest{PageSize: 1, After: request.GetAfter()})
 		if err != nil || page.GetIncomplete() && page.GetEventCursor() == "" {
 			l.sleep(50 * time.Millisecond)
 			continue
 		}
 		feed := history.Feed{Edge: c.edge, From: l.Now()}
-		request := &pb.ListEventsRequest{After: page.GetEventCursor(), PageSize: 500}
+		request.After = page.GetEventCursor()
 		for feed.Broken == 0 && l.sleep(50*time.Millisecond) {
 			if status.Code(l.readEvents(c, &feed, request, watches)) == codes.OutOfRange {
 				feed.Broken = l.Now()
@@ -91,12 +92,22 @@ func (l *Load) followEvents(c *conn, watches bool) {
 	}
 }
 
+// rereadEvents reads all the events that each edge still has. One that is down gives no feed.
+func (l *Load) rereadEvents() {
+	for _, c := range l.conns {
+		feed := history.Feed{Edge: c.edge, Whole: true}
+		if l.readEvents(c, &feed, &pb.ListEventsRequest{PageSize: 1000}, false) == nil {
+			l.note(func(r *history.Record) { r.Feeds = append(r.Feeds, feed) })
+		}
+	}
+}
+
 // readEvents watches for a second if it is to, and then polls until it has caught up.
 func (l *Load) readEvents(c *conn, feed *history.Feed, request *pb.ListEventsRequest, watches bool) error {
 	take := func(page *pb.ListEventsResponse) {
 		for _, e := range page.GetEvents() {
 			kind := strings.TrimPrefix(e.GetKind().String(), "KIND_")
-			feed.Events = append(feed.Events, history.Event{Kind: kind, At: l.offset(e.GetAt()), Got: l.reservation(c.edge, e.GetReservation())})
+			feed.Events = append(feed.Events, history.Event{Sequence: e.GetSequence(), Kind: kind, At: l.offset(e.GetAt()), Got: l.reservation(c.edge, e.GetReservation())})
 		}
 		request.After = page.GetNext()
 	}

@@ -74,14 +74,14 @@ func (s *session) run(due time.Duration) {
 	}
 	first := s.reserve
 	first.First, first.Due = first.Wait == 0, due
-	answer := s.press(first)
+	answer := s.call(first)
 	unsure := answer.Outcome == history.Uncertain
 	if (unsure || answer.Outcome == history.Rejected && s.chance(20)) && s.sleep(s.between(0, time.Second)) {
-		answer = s.press(s.reserve)
+		answer = s.call(s.reserve)
 	}
 	switch {
 	case answer.Outcome == history.Live:
-		s.hold(answer.Got.Expires)
+		s.hold(answer.Got)
 		s.afterwards()
 	case unsure || answer.Outcome == history.Uncertain:
 		s.release()
@@ -91,8 +91,10 @@ func (s *session) run(due time.Duration) {
 	}
 }
 
-// hold reads and changes the reservation until it is released or expires.
-func (s *session) hold(expires time.Duration) {
+// hold reads and changes the reservation until it is released or expires. Half of the sessions
+// name the last revision that they were shown, and ask for the reservation again with it after data_loss.
+func (s *session) hold(admitted history.Reservation) {
+	expires, revision, careful := admitted.Expires, admitted.Revision, s.chance(50)
 	releaseAt := history.Never
 	if s.chance(60) {
 		releaseAt = s.Now() + s.between(0, s.reserve.TTL)
@@ -114,9 +116,18 @@ func (s *session) hold(expires time.Duration) {
 		if !s.sleep(next - s.Now()) {
 			return
 		}
-		answer := s.call(s.nextCall(mayModify))
+		op := s.nextCall(mayModify)
+		if careful && (op.Call == history.Extend || op.Call == history.Modify) {
+			op.Revision = revision
+		}
+		answer := s.call(op)
+		if careful && answer.Outcome == history.DataLoss {
+			again := s.reserve
+			again.Revision = revision
+			answer = s.call(again)
+		}
 		if answer.Outcome == history.Live {
-			expires = answer.Got.Expires
+			expires, revision = answer.Got.Expires, answer.Got.Revision
 		}
 		if answer.Call == history.Modify && answer.Outcome == history.Uncertain {
 			mayModify = false // it could land after a later one
@@ -191,7 +202,7 @@ func (l *Load) passBaton(id string, link history.Link) {
 		edge := l.conns[link.Baton[n%2]]
 		c := caller{l, edge, edge.unary, fmt.Sprint(id, "-", n), 2 * time.Second}
 		for giveUp := l.Now() + 5*time.Second; l.Now() < giveUp && l.sleep(25*time.Millisecond); {
-			if c.press(reserve).Outcome == history.Live {
+			if c.call(reserve).Outcome == history.Live {
 				break
 			}
 		}

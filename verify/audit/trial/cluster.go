@@ -5,10 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -20,6 +23,7 @@ import (
 type cluster struct {
 	binary, dir, topology string
 	up                    *exec.Cmd
+	said                  strings.Builder // by up, to be read once it has stopped
 	clones                []*exec.Cmd
 	marks                 []string // the clones' run folders
 	access                traffic.Access
@@ -34,7 +38,7 @@ func startCluster(ctx context.Context, binary, dir string, network history.Netwo
 		return nil, err
 	}
 	c.up = exec.Command(binary, "up", "--topology", c.topology, "--dir", c.dir)
-	c.up.Stderr = os.Stderr
+	c.up.Stderr = io.MultiWriter(os.Stderr, &c.said)
 	if err := c.up.Start(); err != nil {
 		return nil, err
 	}
@@ -59,6 +63,16 @@ func (c *cluster) stop() error {
 		_ = os.RemoveAll(marks) // a few bytes, which a reboot removes too
 	}
 	return errors.Join(c.up.Process.Signal(syscall.SIGTERM), c.up.Wait())
+}
+
+var exitLine = regexp.MustCompile(`([\w-]+) exited \((.*?)\);`)
+
+// exits are those that a stopped cluster has told of.
+func (c *cluster) exits() (exits []history.Exit) {
+	for _, line := range exitLine.FindAllStringSubmatch(c.said.String(), -1) {
+		exits = append(exits, history.Exit{Node: line[1], Status: line[2]})
+	}
+	return exits
 }
 
 func (c *cluster) describe(network history.Network) error {

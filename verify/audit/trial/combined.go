@@ -35,7 +35,7 @@ var combined = []Trial{
 		s.change("rename back", func(n *history.Network) { n.Renamed = "" })
 		s.wait(settle + 2)
 	}},
-	{Name: "keeps", machines: true, rich: true, waits: true, spare: true, keeps: true, maxTTL: longTTL, Needs: []string{verdict.KeptReads, verdict.KeepEvents, verdict.DropEvents, verdict.AdmitsUnderLimit, verdict.MovesBack}, script: func(s *stage) {
+	{Name: "keeps", machines: true, rich: true, waits: true, spare: true, keeps: true, maxTTL: longTTL, Needs: []string{verdict.KeptReads, verdict.RestoredEvents, verdict.AdmitsUnderLimit, verdict.MovesBack}, script: func(s *stage) {
 		// Restored reservations are kept on a link that has been halved, under a lowered class limit, and off their paths.
 		s.reboot("south-1")
 		s.lowerAround("tight", func() { s.keepFence("south-1"); s.wait(8) })
@@ -113,20 +113,13 @@ var combined = []Trial{
 		s.wait(settle + 2)
 	}},
 	{Name: "renewals", machines: true, byHand: true, maxTTL: longTTL, Needs: []string{verdict.RenewalsFirst, verdict.Renewals}, script: func(s *stage) {
-		// New callers ask for all of a link before the restored reservations are renewed. The edge has
-		// no others, since it keeps less room once it sees most of them end without a renewal.
-		edges := []string{"south-1", "west-3"}
-		for _, edge := range edges {
-			s.Idle(edge, true)
-		}
-		s.wait(9)
+		// New callers ask for all of a link before the restored reservations are renewed.
 		for i, lose := range []func(string){s.reboot, s.wipe} {
-			edge, refusing := edges[i], time.Duration(i)*(time.Minute+2*time.Second) // Only the wipe has new ids refused.
-			restored := s.Place(edge, "old", 15, refusing+9*time.Second)
+			edge := []string{"south-1", "west-3"}[i]
+			restored := s.Place(edge, "old", 15, 9*time.Second)
 			s.wait(1)
 			lose(edge)
-			s.Idle(edge, false)
-			s.wait(refusing.Seconds() + 0.3)
+			s.wait(0.3)
 			s.Place(edge, "new", 100, 5*time.Second)
 			s.Renew(edge, restored, 5*time.Second)
 			s.keepFence(edge)
@@ -155,14 +148,14 @@ func (s *stage) detourAround(meanwhile func()) {
 // covet asks for most of the link ByHand, for 3 s at a time. An admit shows as overbooking.
 func (s *stage) covet(edge string, times int) {
 	for n := range times {
-		if answer, _ := s.Take(edge, fmt.Sprint("coveted-", n), 2*time.Second); s.Refuses(edge) > 0 {
-			s.must(fmt.Errorf("%s refuses every new id, which proves nothing: %v", edge, answer))
-		}
+		s.Take(edge, fmt.Sprint("coveted-", n), 2*time.Second)
 	}
 }
 
+const takenID = "by-hand"
+
 func (s *stage) take(edge string, ttl time.Duration) (expires time.Duration, release func()) {
-	answer, release := s.Take(edge, "by-hand", ttl)
+	answer, release := s.Take(edge, takenID, ttl)
 	if answer.Outcome != history.Live {
 		s.must(fmt.Errorf("%s could not take the link: %v", edge, answer))
 	}

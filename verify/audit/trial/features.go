@@ -10,7 +10,7 @@ var richEvidence = []string{verdict.Joins, verdict.UrgentAdmits, verdict.Waits, 
 
 // featured are the trials whose load uses every optional field.
 var featured = []Trial{
-	{Name: "features", rich: true, maxTTL: longTTL, Needs: append(richEvidence, verdict.KeptReads, verdict.KeepEvents), script: func(s *stage) {
+	{Name: "features", rich: true, maxTTL: longTTL, Needs: append(richEvidence, verdict.KeptReads, verdict.RestoredEvents), script: func(s *stage) {
 		s.cut("south-1", 3)
 		s.wait(settle)
 		s.kill("all", 0.2)

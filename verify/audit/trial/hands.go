@@ -1,7 +1,6 @@
 package trial
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -25,21 +24,25 @@ var handed = []Trial{
 		others := slices.DeleteFunc([]string{"south-1", "west-1", "north-1"}, func(edge string) bool { return edge == first || edge == s.Leader("tight") })
 		stop(others[0], func() { s.wait(7); s.kill(s.Leader("tight"), 0.2); s.wait(10) })
 	}},
-	{Name: "refusals", maxTTL: longTTL, byHand: true, trusted: true, keeps: true, Needs: []string{verdict.FrozenWindows}, script: func(s *stage) {
-		// A release is lost with the disk after another edge has had its bandwidth. To keep what is restored would overbook.
+	{Name: "overdrafts", maxTTL: longTTL, byHand: true, keeps: true, machines: true, Needs: []string{verdict.Overdrafts, verdict.FrozenWindows}, script: func(s *stage) {
+		// A release is lost with the disk after another edge has had its bandwidth. To confirm what is restored would overbook,
+		// also once the fence is ended.
 		const edge = "west-2"
-		expires, release := s.take(edge, 12*time.Second)
-		s.snapshot(edge)
+		_, release := s.take(edge, time.Minute)
+		s.wait(1)
 		taker := slices.DeleteFunc(s.network.Members("all"), func(id string) bool { return id == edge || slices.Contains(s.Backups(edge), id) })[0]
 		s.withoutBackups(edge, func() {
 			release()
 			s.take(taker, time.Minute)
-			s.spoilAcross("rollback", edge, true, func() { s.must(s.cluster.rollBack(edge)) })
+			s.wipe(edge)
 		})
-		s.wait((expires - s.Now()).Seconds() - 3)
-		if !s.keepFence(edge) {
-			s.must(errors.New("fence end --keep-restored did not refuse a reservation that exceeds the fence"))
-		}
+		s.wait(2)
+		s.Renew(edge, []string{takenID}, time.Minute)
+		s.endFence(edge)
+		s.Renew(edge, []string{takenID}, time.Minute)
+		s.kill(edge, 0.2)
+		s.wait(settle)
+		s.Renew(edge, []string{takenID}, time.Minute)
 		s.wait(settle)
 	}},
 }

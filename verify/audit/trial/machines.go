@@ -53,8 +53,8 @@ func (c *cluster) breakDisk(edge string) error {
 // startClone runs a copy of a paused edge's folder as another machine would, with a boot mark of its own.
 func (c *cluster) startClone(edge, peer, api string) error {
 	folder := filepath.Join(c.dir, "clone-"+edge)
-	if out, err := exec.Command("cp", "-a", c.folder(edge), folder).CombinedOutput(); err != nil {
-		return fmt.Errorf("cp: %w: %s", err, out)
+	if err := copyAll(c.folder(edge), folder); err != nil {
+		return err
 	}
 	log, err := os.Create(filepath.Join(folder, "edge.log"))
 	if err != nil {
@@ -79,6 +79,13 @@ func (c *cluster) startClone(edge, peer, api string) error {
 		time.Sleep(10 * time.Millisecond)
 	}
 	return errors.New("the clone of " + edge + " does not listen")
+}
+
+func copyAll(from, to string) error {
+	if out, err := exec.Command("cp", "-a", from, to).CombinedOutput(); err != nil {
+		return fmt.Errorf("cp: %w: %s", err, out)
+	}
+	return nil
 }
 
 // freeAddress is one on loopback that nothing listens at.

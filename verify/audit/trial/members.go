@@ -1,9 +1,11 @@
 package trial
 
 import (
+	"maps"
 	"slices"
 
 	"headroom/verify/audit/history"
+	"headroom/verify/audit/traffic"
 	"headroom/verify/audit/verdict"
 )
 
@@ -14,28 +16,25 @@ var bare = []Trial{
 			s.putBack(s.Leader("tight"), reboots)
 			s.expectLeader()
 			s.wait(pastHorizon - 2)
-			s.outwait()
 		}
 	}},
 	{Name: "trio", edges: 3, Needs: []string{verdict.StaleMajorities, verdict.OriginalAdmits}, script: func(s *stage) {
 		s.staleMajority("rollback")
 		s.wait(pastHorizon + 2)
-		s.outwait()
 		s.clone(s.Leader("tight"), 6)
 		s.wait(pastHorizon)
 	}},
 	{Name: "blackouts", trusted: true, keeps: true, Needs: []string{verdict.BareMajorities, verdict.StaleMajorities}, script: func(s *stage) {
-		// Three members come back on trusted disks, and go on without the other two on an operator's word.
+		// Three members come back on trusted disks, and go on without the other two, with no command.
 		dark := s.voters()[:2]
 		lit := slices.DeleteFunc(s.network.Members("all"), func(edge string) bool { return slices.Contains(dark, edge) })
 		restart := s.untilCalled(dark, s.powerOffAround)
 		s.untilCalled(lit, s.powerOffAround)()
-		s.wait(1.5)
-		s.must(s.cluster.command("attest", "all", "--yes"))
+		s.wait(1) // in which they may wait for the others
 		s.expectLeader()
 		restart()
 		s.wait(settle + 2)
-		// Without that word, a trusted disk that was put back must not make a majority.
+		// A trusted disk that was put back must not make a majority, since edges that have heard past it answer.
 		s.staleMajority("rollback")
 		s.wait(pastHorizon + 2)
 	}},
@@ -47,11 +46,14 @@ var bare = []Trial{
 		s.wait(3)
 		lost := s.lostWith(voters[:3])
 		restart := s.untilCalled(late, func(edge string, meanwhile func()) {
-			label, how := history.Reboot, "power-off"
-			if edge == late[1] {
-				label, how = "restore", "restore"
+			switch {
+			case edge == late[1]:
+				s.spoil("restore", edge, func() { s.do("restore", edge)(); meanwhile() })
+			case slices.ContainsFunc(lost, func(steward traffic.Steward) bool { return s.isHome(steward, edge) }):
+				s.spoil(history.Reboot, edge, func() { s.do("power-off", edge)(); meanwhile() })
+			default:
+				s.powerOffAround(edge, meanwhile)
 			}
-			s.spoil(label, edge, func() { s.do(how, edge)(); meanwhile() })
 		})
 		s.wipeEach(voters[:3])()
 		s.wait(2)
@@ -67,4 +69,10 @@ var bare = []Trial{
 // expectLeader watches for three seconds the steward of the link "tight", which has just enough members running.
 func (s *stage) expectLeader() {
 	s.record(history.Fault{Kind: history.BareMajority, Label: "bare majority", Link: "tight"}, func() {}, func() { s.wait(3) }, func() {})
+}
+
+// isHome reports whether a steward has the first link of an edge's first path.
+func (s *stage) isHome(steward traffic.Steward, edge string) bool {
+	paths := s.network.Edges[slices.Index(s.network.Members("all"), edge)].Paths
+	return slices.Contains(steward.Links, paths[slices.Sorted(maps.Keys(paths))[0]][0])
 }

@@ -30,7 +30,6 @@ var operated = []Trial{
 		s.record(history.Fault{Kind: history.StaleMajority, Label: "empty majority", Edges: s.network.Members("all"), Link: "tight"}, func() {}, func() { s.wait(2) }, func() {})
 		s.refound(lost)
 		s.wait(pastHorizon + 2)
-		s.outwait()
 
 		// The leader survives, the three stay down, and a holder that is no voter sleeps through it.
 		voters = s.voters()
@@ -47,7 +46,7 @@ var operated = []Trial{
 		s.kill("all", 0.3)
 		s.wait(pastHorizon + 2)
 	}},
-	{Name: "ruins", Needs: []string{verdict.Refoundings, verdict.DroppedReads, verdict.FrozenWindows}, script: func(s *stage) {
+	{Name: "ruins", Needs: []string{verdict.Refoundings, verdict.KeptReads, verdict.FrozenWindows}, script: func(s *stage) {
 		// Two stewards are lost at once, and refounded while a cut-off edge goes on admitting.
 		gone := []string{"north-1", "north-2", "west-1"}
 		lost := s.lostWith(gone)
@@ -67,9 +66,9 @@ var operated = []Trial{
 		s.refound(lost)
 		s.wait(pastHorizon + 2)
 	}},
-	{Name: "fences", Needs: []string{verdict.DroppedReads, verdict.FrozenWindows, verdict.OrderedCalls}, script: func(s *stage) {
+	{Name: "fences", Needs: []string{verdict.KeptReads, verdict.FrozenWindows, verdict.OrderedCalls}, script: func(s *stage) {
 		s.Chain()
-		// What was dropped stays so through a crash.
+		// A fence stays ended through a crash.
 		leader := s.Leader("tight")
 		s.wipe(leader)
 		s.endFence(leader)
@@ -186,11 +185,8 @@ func (s *stage) refuseToRefound() {
 func (s *stage) refound(stewards []traffic.Steward) {
 	for _, steward := range stewards {
 		f := history.Fault{Kind: history.Refounded, Label: "refounding"}
-		for _, link := range slices.Backward(steward.Links) { // An edge that refuses new ids passes no baton.
-			ends := s.network.Links[link].Baton
-			if ends != nil && (f.Link == "" || !slices.ContainsFunc(ends, func(edge string) bool { return s.Refuses(edge) > 0 })) {
-				f.Link = link
-			}
+		if i := slices.IndexFunc(steward.Links, func(link string) bool { return s.network.Links[link].Baton != nil }); i >= 0 {
+			f.Link = steward.Links[i]
 		}
 		s.operate(f, "refound", steward.ID, "--yes")
 	}

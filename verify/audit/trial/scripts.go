@@ -36,9 +36,9 @@ var Quiet = Trial{
 func Together(mixes uint64) []Trial {
 	trials := slices.Clone(scripted)
 	for n := range mixes {
-		trials = append(trials, mixed(n+1), storm(n+1))
+		trials = append(trials, mixed(n+1), storm(n+1), powerCuts(n+1))
 	}
-	return slices.Concat(trials, operated, started, featured, bare, handed, seated, combined)
+	return slices.Concat(trials, operated, started, recovered, featured, bare, handed, seated, combined)
 }
 
 // scripted are the trials of one fault at a time.
@@ -94,7 +94,7 @@ var scripted = []Trial{
 		s.rollBackCutOff("south-2", false)
 		s.wait(pastHorizon)
 	}},
-	{Name: "disks", keeps: true, Needs: []string{verdict.ReadsAfterDiskLoss, verdict.FrozenWindows, verdict.RenewalsInMinute, verdict.MinutesTimed}, script: func(s *stage) {
+	{Name: "disks", keeps: true, Needs: []string{verdict.ReadsAfterDiskLoss, verdict.FrozenWindows, verdict.Renewals}, script: func(s *stage) {
 		s.wipe(s.Leader("tight"))
 		s.wait(pastHorizon)
 		s.restore("south-1")
@@ -161,7 +161,7 @@ func (s *stage) drawFaults(n uint64, end time.Duration) {
 	for i, region := range traffic.Regions {
 		// Disks are lost in one region only, a few seconds apart: the guarantees assume
 		// that most of a steward's replicas keep theirs.
-		random, spoils := rand.New(rand.NewPCG(s.seed, n<<8|uint64(i))), i == int(n%3)
+		random, spoils := rand.New(rand.NewPCG(s.seed, n<<8|uint64(i))), i == int(n%3) && !s.network.Edges[0].TrustDisk
 		regions.Go(func() {
 			for s.Now() < end && s.ctx.Err() == nil {
 				s.wait(2 * random.Float64())
@@ -187,5 +187,9 @@ func (s *stage) drawFault(random *rand.Rand, region string, spoils bool) {
 	if random.IntN(5) == 0 {
 		seconds = 9 + 3*random.Float64() // repaired about when its quota is reclaimed
 	}
-	[]func(string, float64){s.kill, s.pause, s.cut, s.slow}[random.IntN(4)](target, seconds)
+	faults := []func(string, float64){s.kill, s.pause, s.cut, s.slow}
+	if s.network.Edges[0].TrustDisk {
+		faults = append(faults, s.darken, s.darken, s.darkenCutOff, s.rebootCleanly)
+	}
+	faults[random.IntN(len(faults))](target, seconds)
 }

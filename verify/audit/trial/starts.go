@@ -1,8 +1,9 @@
 package trial
 
 import (
+	"errors"
+	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"headroom/verify/audit/history"
@@ -46,11 +47,11 @@ var started = []Trial{
 		s.wait(settle)
 		s.powerOff("all")
 		s.wait(settle)
-		// What others have heard outranks the trust, and so does a missing end of the log.
+		// What others have heard outranks the trust.
 		s.putBack("west-1", true)
 		s.keepFence("west-1")
 		s.wait(settle)
-		s.cutAround("north-3", func() { s.wait(2); s.zeroTail("north-3", true); s.wait(1) })
+		s.cutAround("north-3", func() { s.copyOver("north-3"); s.wait(1) }) // only the binding shows this
 		s.keepFence("north-3")
 		s.wait(settle)
 		s.cutAround("north-1", func() { s.putBack("north-1", false); s.wait(0.5) }) // only the boot mark shows this
@@ -87,7 +88,7 @@ var started = []Trial{
 	{Name: "snapshots", keeps: true, Needs: []string{verdict.ReadsAfterDiskLoss, verdict.FrozenWindows}, script: func(s *stage) {
 		// Nobody hears what these edges admit, and their disks then forget it.
 		s.cutAround("south-1", func() { s.putBack("south-1", false); s.wait(0.5) })
-		s.cutAround("west-1", func() { s.wait(1.5); s.zeroTail("west-1", false); s.wait(0.5) })
+		s.cutAround("west-1", func() { s.wait(1.5); s.zeroTail("west-1"); s.wait(0.5) })
 		s.cutAround("north-2", func() { s.putBack("north-2", true); s.wait(0.5) })
 		s.rollBackCutOff("south-3", true)
 		s.wait(pastHorizon)
@@ -96,7 +97,7 @@ var started = []Trial{
 		s.putBack("region:north", true)
 		s.wait(pastHorizon + 1)
 	}},
-	{Name: "clones", maxTTL: longTTL, Needs: []string{verdict.OriginalAdmits, verdict.FrozenWindows}, script: func(s *stage) {
+	{Name: "clones", maxTTL: longTTL, trusted: true, Needs: []string{verdict.Supersessions, verdict.OriginalAdmits, verdict.FrozenWindows}, script: func(s *stage) {
 		for _, edge := range []string{"south-1", "west-2"} {
 			s.clone(edge, 6)
 			s.wait(7) // the original exits, and what it admitted expires
@@ -140,13 +141,21 @@ func (s *stage) putBack(target string, reboots bool) {
 			}
 		}
 	}
-	s.during(history.Pause, history.Snapshot, target, s.do("pause", target), each(s.cluster.snapshot), s.do("resume", target))
+	s.during(history.Pause, "snapshot", target, s.do("pause", target), each(s.cluster.snapshot), s.do("resume", target))
 	s.wait(2.5)
 	s.spoilAcross("rollback", target, reboots, each(s.cluster.rollBack))
 }
 
-func (s *stage) zeroTail(edge string, reboots bool) {
-	s.spoilAcross("zeroed tail", edge, reboots, func() { s.must(s.cluster.zeroTail(edge)) })
+func (s *stage) zeroTail(edge string) {
+	s.spoil("zeroed tail", edge, func() { s.must(s.cluster.zeroTail(edge)) })
+}
+
+// copyOver takes an edge back by 2.5 s across a reboot, by copying older files over its own.
+func (s *stage) copyOver(edge string) {
+	data, saved := s.cluster.folder(edge)+"/data", s.cluster.folder(edge)+"/data.saved"
+	s.during(history.Pause, "snapshot", edge, s.do("pause", edge), func() { s.must(copyAll(data, saved)) }, s.do("resume", edge))
+	s.wait(2.5)
+	s.spoilAcross("copy over", edge, true, func() { s.must(errors.Join(os.RemoveAll(s.cluster.logs(edge)), copyAll(saved+"/.", data))) })
 }
 
 func (s *stage) spoilAcross(label, target string, reboots bool, how func()) {
@@ -157,27 +166,14 @@ func (s *stage) spoilAcross(label, target string, reboots bool, how func()) {
 	s.spoil(label+" and reboot", target, func() { s.do("power-off", target)(); how() })
 }
 
-// keepFence leaves the edges a second and a half to restore and be fenced. It reports whether the command was refused at first.
-func (s *stage) keepFence(target string, flags ...string) (refused bool) {
+// keepFence leaves the edges a second and a half to restore and be fenced.
+func (s *stage) keepFence(target string, flags ...string) {
 	s.wait(1.5)
-	f := history.Fault{Kind: history.FenceKept, Label: history.KeepLatest, Edges: s.network.Members(target)}
+	f := history.Fault{Kind: history.FenceEnded, Label: history.KeepLatest, Edges: s.network.Members(target)}
 	if flags != nil {
 		f.Label = "keep with " + flags[0]
 	}
-	keep := func() error {
-		return s.cluster.command(append([]string{"fence", "end", target, "--keep-restored", "--yes"}, flags...)...)
-	}
-	s.record(f, func() {
-		err := keep()
-		// A baton whose release was lost with the disk is restored, though its quota had been returned.
-		// The command rightly refuses until that has expired.
-		if refused = err != nil && strings.Contains(err.Error(), "exceed the fence on baton"); refused {
-			s.wait(2)
-			err = keep()
-		}
-		s.must(err)
-	}, func() {}, func() {})
-	return refused
+	s.operate(f, append([]string{"fence", "end", target, "--keep-restored", "--yes"}, flags...)...)
 }
 
 // clone fails an edge over to a copy of its disk at new addresses. The original goes on unheard for

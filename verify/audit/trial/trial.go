@@ -99,13 +99,14 @@ func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*histo
 
 	s.wait(6) // the links fill
 	t.script(s)
-	s.outwait()
 
 	endProbe()
 	probe.Wait()
 	record, err := load.Stop()
 	record.Syncs, record.Echoes, record.Skew = syncs, echoes, 5*time.Millisecond
-	return record, errors.Join(s.err, err, c.stop(), ctx.Err())
+	err = errors.Join(s.err, err, c.stop(), ctx.Err())
+	record.Exits = c.exits()
+	return record, err
 }
 
 // stage is what a script acts on. It collects errors, so that a script reads as a list of faults.
@@ -132,18 +133,6 @@ func (s *stage) wait(seconds float64) {
 	select {
 	case <-time.After(time.Duration(seconds * float64(time.Second))):
 	case <-s.ctx.Done():
-	}
-}
-
-// outwait lets the minute pass in which edges that have lost a disk refuse new ids, and then lets them fill the links.
-// A refusal in that minute would hide whatever they might have overbooked.
-func (s *stage) outwait() {
-	var left time.Duration
-	for _, edge := range s.network.Members("all") {
-		left = max(left, s.Refuses(edge))
-	}
-	if left > 0 {
-		s.wait(min(left, time.Minute).Seconds() + settle + 2)
 	}
 }
 
@@ -231,6 +220,6 @@ func (s *stage) rollBackCutOff(edge string, reboots bool) {
 }
 
 func (s *stage) snapshot(edge string) {
-	s.during(history.Pause, history.Snapshot, edge, s.do("pause", edge), func() { s.must(s.cluster.snapshot(edge)) }, s.do("resume", edge))
+	s.during(history.Pause, "snapshot", edge, s.do("pause", edge), func() { s.must(s.cluster.snapshot(edge)) }, s.do("resume", edge))
 	s.wait(2.5)
 }

@@ -19,15 +19,7 @@ func (s *script) renamed() {
 func (s *script) twoFences(label string) {
 	s.fault(history.DiskLoss, "wipe", 2, 2.5)
 	s.fault(history.DiskLoss, history.Reboot, 3.5, 4)
-	s.event(history.Fault{Kind: history.FenceKept, Label: label, Edges: []string{"a"}}, 5)
-}
-
-// restoredUntil shows a1 restored, ends its fence at 4 s, and gives the events from after the restart.
-func (s *script) restoredUntil(end history.FaultKind, kinds ...string) {
-	s.fault(history.DiskLoss, "wipe", 2, 3)
-	s.event(history.Fault{Kind: end, Edges: []string{"a"}}, 4)
-	s.show(3.7, history.Get, "a1", 60, 6).Got.Unconfirmed = true
-	s.feed(kinds...).From = at(3.6)
+	s.event(history.Fault{Kind: history.FenceEnded, Label: label, Edges: []string{"a"}}, 5)
 }
 
 func (s *script) repeated(first history.Outcome) {
@@ -56,15 +48,6 @@ func (s *script) renewedBehind(renewal history.Outcome) {
 	op.Outcome, op.Link = renewal, history.ByHand
 }
 
-// onlyRenews has a, in doubt under a fence of so much, renew a1 and admit nothing new.
-func (s *script) onlyRenews(fence history.Kbps) {
-	s.fault(history.DiskLoss, history.Reboot, 2, 3)
-	s.Ops = s.Ops[:1]
-	s.Links = append(s.Links, history.LinkStatus{Link: "wide", Leader: "b", Sent: at(3.5), Done: at(3.5), FrozenKbps: fence})
-	s.show(4, history.Get, "a1", 60, 6).Got.Unconfirmed = true
-	s.show(4.5, history.Modify, "a1", 30, 6)
-}
-
 // failover kills the machine that leads the baton's steward, and has the baton passed on at the time.
 func (s *script) failover(next float64) {
 	s.Network.Stewards = []history.Machine{{ID: "m"}}
@@ -90,10 +73,6 @@ var changeCases = []example{
 	{"an earlier fence stays", right, func(s *script) { s.twoFences(history.KeepLatest); s.steward(7.5, 12) }},
 	{"an earlier fence goes with the latest", EarlyReclaim, func(s *script) { s.twoFences(history.KeepLatest); s.admit(7, "b1", 60, 9) }},
 
-	{"dropped with an event", right, func(s *script) { s.restoredUntil(history.FenceEnded, history.Dropped) }},
-	{"dropped as if released", WrongEvents, func(s *script) { s.restoredUntil(history.FenceEnded, history.WasReleased) }},
-	{"kept with an event", right, func(s *script) { s.restoredUntil(history.FenceKept, history.Changed, history.Expired) }},
-	{"kept without one", WrongEvents, func(s *script) { s.restoredUntil(history.FenceKept, history.Expired) }},
 	{"dropped by nobody", WrongEvents, func(s *script) { s.feed(history.Admitted, history.Dropped) }},
 
 	{"a repeat ends a wait", right, func(s *script) { s.repeated(history.Rejected) }},
@@ -107,9 +86,6 @@ var changeCases = []example{
 
 	{"a renewal comes first", right, func(s *script) { s.renewedBehind(history.Live) }},
 	{"a renewal comes second", Refused, func(s *script) { s.renewedBehind(history.Rejected) }},
-
-	{"only renewals fit beside a fence", right, func(s *script) { s.onlyRenews(41) }},
-	{"only renewals, with room for more", SlowRestart, func(s *script) { s.onlyRenews(40) }},
 
 	{"a machine takes over in time", right, func(s *script) { s.failover(2.42) }},
 	{"a machine takes over late", SlowRefill, func(s *script) { s.failover(2.43) }},

@@ -4,9 +4,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"headroom/verify/audit/history"
 )
+
+// keptEvents is how many of its latest events an edge keeps.
+const keptEvents = 100_000
 
 // checkFeeds matches an edge's events with the calls on each id that lived wholly within a feed.
 func (j *judge) checkFeeds(edge string, stories map[string]story) {
@@ -14,17 +18,13 @@ func (j *judge) checkFeeds(edge string, stories map[string]story) {
 		if feed.Edge != edge {
 			continue
 		}
-		until, intact := feed.To, feed.To
-		for _, l := range j.losses {
-			if l.edge == edge && l.Ended+recovery > feed.From {
-				until = min(until, l.Start)
-			}
-			if l.edge == edge && l.Began > feed.From {
-				intact = min(intact, l.Start)
-			}
+		j.checkSequence(feed)
+		j.checkCursor(feed)
+		if feed.Whole {
+			j.checkReread(feed)
 		}
-		if feed.Broken != 0 && !slices.ContainsFunc(j.losses, func(l loss) bool { return l.edge == edge && l.Overlaps(feed.From-recovery, feed.Broken) }) {
-			j.violate(WrongEvents, "%s lost no disk, yet its cursor was out of range at %.2f", edge, feed.Broken.Seconds())
+		if feed.Whole && len(feed.Events) >= keptEvents {
+			feed.From = feed.Events[0].At + j.Skew
 		}
 		byID := map[string][]history.Event{}
 		for _, e := range feed.Events {
@@ -34,14 +34,12 @@ func (j *judge) checkFeeds(edge string, stories map[string]story) {
 			}
 		}
 		for id, s := range stories {
-			if why := j.checkFenceEvents(s, byID[id], span{feed.From, intact}); why != "" {
-				j.violate(WrongEvents, "%s %s %s%v\n        %v", edge, id, why, s, byID[id])
-			}
-			if s[0].Sent < feed.From || s[0].Sent > until || s[len(s)-1].Sent > s[0].Sent+staysDead {
+			undone := slices.ContainsFunc(s, func(op *history.Op) bool { return op.Decided() && j.mayForget(op, &history.Op{Done: feed.To}) })
+			if s[0].Sent < feed.From || s[0].Sent > feed.To || s[len(s)-1].Sent > s[0].Sent+staysDead || undone {
 				continue
 			}
-			events := slices.DeleteFunc(byID[id], func(e history.Event) bool { return e.At > until+j.Skew && until < feed.To })
-			if why := j.checkEvents(s, events, span{feed.From, until}); why != "" {
+			events := byID[id]
+			if why := j.checkEvents(s, events, span{feed.From, feed.To}); why != "" {
 				var text strings.Builder
 				for _, e := range events {
 					fmt.Fprintf(&text, "\n        %.3f %s %v", e.At.Seconds(), e.Kind, e.Got)
@@ -52,51 +50,95 @@ func (j *judge) checkFeeds(edge string, stories map[string]story) {
 	}
 }
 
-func ends(e history.Event) bool {
-	return e.Kind == history.WasReleased || e.Kind == history.Expired || e.Kind == history.Dropped
+// mayLose reports whether a break between two times may have taken an event of the first.
+func (j *judge) mayLose(edge string, made, read time.Duration) bool {
+	return j.mayForget(&history.Op{Edge: edge, Sent: made - j.Skew, Done: made + j.Skew}, &history.Op{Done: read})
 }
 
-// checkFenceEvents wants an event when the end of a fence drops or keeps a restored reservation, and no other drop.
-func (j *judge) checkFenceEvents(s story, events []history.Event, read span) (why string) {
-	has := func(kinds ...string) bool {
-		return slices.ContainsFunc(events, func(e history.Event) bool {
-			return slices.Contains(kinds, e.Kind) && (e.Kind == history.Dropped || !e.Got.Unconfirmed)
-		})
+// checkSequence wants each event's number to be one more than the last, and to leap across a break.
+func (j *judge) checkSequence(feed history.Feed) {
+	for i := 1; i < len(feed.Events); i++ {
+		a, b := feed.Events[i-1], feed.Events[i]
+		across := func(matches func(history.Fault) bool) bool {
+			return slices.ContainsFunc(j.losses, func(l *loss) bool {
+				return l.edge == feed.Edge && matches(l.Fault) && a.At < l.Ending && l.Ending < b.At
+			})
+		}
+		if leaps := b.Sequence > a.Sequence+1; b.Sequence <= a.Sequence || leaps && !across(losesDisk) || !leaps && across(fences) {
+			j.violate(WrongEvents, "%s gave event %d of %.3f after %d of %.3f", feed.Edge, b.Sequence, b.At.Seconds(), a.Sequence, a.At.Seconds())
+			return
+		}
 	}
-	explained := false
-	for _, f := range j.Faults {
-		if !f.EndsFence() || !f.Hits(s[0].Edge) {
+}
+
+// checkCursor wants a cursor to go on, unless it follows an event of a tail.
+func (j *judge) checkCursor(feed history.Feed) {
+	if feed.Broken == 0 {
+		return
+	}
+	last := feed.From
+	if len(feed.Events) > 0 {
+		last = feed.Events[len(feed.Events)-1].At
+	}
+	j.Evidence[LostCursors]++
+	if !j.mayLose(feed.Edge, last, feed.Broken) {
+		j.violate(WrongEvents, "%s must have its events up to %.3f, yet that cursor was out of range at %.2f", feed.Edge, last.Seconds(), feed.Broken.Seconds())
+	}
+}
+
+// checkReread wants an edge to end with every event that its follower was given, under the same number, but for those of
+// a tail. The follower must have had each that survived once, and must have been told if it had one that did not.
+func (j *judge) checkReread(whole history.Feed) {
+	place := map[uint64]int{}
+	for i, e := range whole.Events {
+		place[e.Sequence] = i
+	}
+	last := -1
+	for _, feed := range j.Feeds {
+		if feed.Edge != whole.Edge || feed.Whole {
 			continue
 		}
-		explained = explained || f.Kind == history.FenceEnded && s[0].Sent < f.Start
-		restored := slices.ContainsFunc(s, func(op *history.Op) bool {
-			return op.Outcome == history.Live && op.Got.Unconfirmed && read.from < op.Sent && op.Done < f.Start && f.Ended+j.Skew < op.Got.Expires
-		})
-		touched := slices.ContainsFunc(s, func(op *history.Op) bool {
-			return (changes(op) || op.Call == history.Release && op.Reason != dropped) && mayHaveApplied(op) && op.Sent < f.Ended && j.lastLoss(op.Edge, f.Start) < op.Done
-		})
-		switch {
-		case !restored || touched || f.Ended+recovery > read.to || j.lastLoss(s[0].Edge, f.Start) < s[0].Sent:
-		case f.Kind == history.FenceEnded && (!has(history.Dropped) || events[len(events)-1].Kind != history.Dropped):
-			return "was dropped with a fence, and that is not its last event"
-		case f.Kind == history.FenceEnded:
-			j.Evidence[DropEvents]++
-		case !has(history.Changed):
-			return "was kept without an event"
-		default:
-			j.Evidence[KeepEvents]++
+		lost := false
+		for _, e := range feed.Events {
+			i, kept := place[e.Sequence]
+			why := ""
+			switch {
+			case !kept && e.At > whole.To-j.Skew:
+				return
+			case len(whole.Events) >= keptEvents && e.Sequence < whole.Events[0].Sequence:
+				continue
+			case !kept && !j.mayLose(feed.Edge, e.At, whole.To):
+				why = "no longer has"
+			case !kept:
+				lost = true
+				continue
+			case whole.Events[i] != e:
+				why = "has another under the number of"
+			case lost:
+				why = "let a cursor from a tail go on to"
+			case last >= 0 && i != last+1:
+				why = "skipped or repeated events before"
+			}
+			if why != "" {
+				j.violate(WrongEvents, "%s %s %v", feed.Edge, why, e)
+				return
+			}
+			last = i
+			if e.At < j.lastLoss(feed.Edge, whole.To) {
+				j.Evidence[RestoredEvents]++
+			}
 		}
 	}
-	if has(history.Dropped) && !explained {
-		return "was dropped, though no operator ended its fence"
-	}
-	return ""
+}
+
+func ends(e history.Event) bool {
+	return e.Kind == history.WasReleased || e.Kind == history.Expired
 }
 
 // checkEvents wants one life, which passes in order through every state that an answer showed.
 func (j *judge) checkEvents(s story, events []history.Event, read span) (why string) {
 	called := func(call history.Call) bool {
-		return slices.ContainsFunc(s, func(op *history.Op) bool { return op.Call == call && op.Reason != dropped && mayHaveApplied(op) })
+		return slices.ContainsFunc(s, func(op *history.Op) bool { return op.Call == call && op.Reason != abandoned && mayHaveApplied(op) })
 	}
 	for i, e := range events {
 		switch {
@@ -104,6 +146,8 @@ func (j *judge) checkEvents(s story, events []history.Event, read span) (why str
 			return "is not admitted once, and first"
 		case e.Kind == history.Admitted && !called(history.Reserve), e.Kind == history.WasReleased && !called(history.Release):
 			return "has an event that no call explains"
+		case e.Kind == history.Dropped:
+			return "was dropped on a running edge"
 		case ends(e) && i < len(events)-1:
 			return "has an event after its end"
 		case e.Kind == history.Expired && e.At < e.Got.Expires-rounding:
@@ -140,7 +184,7 @@ func (j *judge) checkEvents(s story, events []history.Event, read span) (why str
 	}
 	last := events[len(events)-1]
 	released := slices.ContainsFunc(s, func(op *history.Op) bool {
-		return op.Outcome == history.Released && op.Reason != dropped && op.Done < min(read.to, last.Got.Expires-j.Skew)
+		return op.Outcome == history.Released && op.Done < min(read.to, last.Got.Expires-j.Skew)
 	})
 	switch {
 	case released && last.Kind != history.WasReleased:

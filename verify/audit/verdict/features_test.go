@@ -34,8 +34,8 @@ func (s *script) waited(seconds float64) {
 // feed gives a's events, each of which shows a1 as it was admitted.
 func (s *script) feed(kinds ...string) *history.Feed {
 	feed := history.Feed{Edge: "a", To: at(20)}
-	for _, kind := range kinds {
-		feed.Events = append(feed.Events, history.Event{Kind: kind, At: at(6), Got: s.Ops[0].Got})
+	for i, kind := range kinds {
+		feed.Events = append(feed.Events, history.Event{Sequence: uint64(i + 1), Kind: kind, At: at(6), Got: s.Ops[0].Got})
 	}
 	s.Feeds = append(s.Feeds, feed)
 	return &s.Feeds[0]
@@ -108,7 +108,6 @@ var featureCases = []example{
 	{"expired early", WrongEvents, func(s *script) { s.feed(history.Admitted, history.Expired).Events[1].At = at(5) }},
 	{"a change without an event", WrongEvents, func(s *script) { s.show(2, history.Modify, "a1", 50, 6); s.feed(history.Admitted, history.Expired) }},
 	{"an event of an unknown id", WrongEvents, func(s *script) { s.feed(history.Admitted, history.Expired, history.Admitted).Events[2].Got.ID = "a9" }},
-	{"a cursor lost with a disk", right, func(s *script) { s.wiped(); s.feed(history.Admitted).Broken = at(3.1); s.Feeds[0].Events[0].At = at(1) }},
 	{"a cursor lost in a crash", WrongEvents, func(s *script) {
 		s.fault(history.Crash, history.Kill, 2, 3)
 		s.feed(history.Admitted, history.Expired).Broken = at(3.1)

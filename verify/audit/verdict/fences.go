@@ -8,8 +8,12 @@ import (
 	"headroom/verify/audit/history"
 )
 
-// dropped is the Reason of the Release that stands for the end of a fence.
-const dropped = "by the end of a fence"
+// abandoned is the Reason of a Release that nobody sent. It stands for the end of a lost reservation's traffic.
+const abandoned = "abandoned"
+
+func abandon(s story, at time.Duration) *history.Op {
+	return &history.Op{Call: history.Release, Edge: s[0].Edge, ID: s[0].ID, Sent: at, Done: at, Outcome: history.Uncertain, Reason: abandoned}
+}
 
 // endOfFence finds the operator's end to the fence that a lost disk began on an edge.
 func (j *judge) endOfFence(lost history.Fault, edge string) (end history.Fault, ok bool) {
@@ -43,44 +47,19 @@ func (j *judge) fenceEnds(f history.Fault) time.Duration {
 	return last
 }
 
-// withDrops adds a Release for each ended fence that covers the id. The operator has stopped its
-// traffic by the command's start, and it is dropped once the command returns. An admit that the
-// disk may have taken with it need not stay dead, so its Release counts as unanswered. A fence that keeps
-// what is restored ends only such an admit, or one whose last change the disk may have taken.
-func (j *judge) withDrops(s story) story {
+// withAbandons ends the traffic of what a tail may have admitted or changed, when an operator attests that by ending its fence.
+// That leaves all that the edge must have restored, or has shown since.
+func (j *judge) withAbandons(s story) story {
 	for _, l := range j.losses {
-		if l.edge != s[0].Edge {
+		inTail := slices.ContainsFunc(s, func(op *history.Op) bool { return op.Outcome == history.Live && !reads(op) && l.mayTake(op) })
+		if !inTail {
 			continue
 		}
 		end, ok := j.endOfFence(l.Fault, l.edge)
-		if !ok {
-			continue
-		}
-		drop := &history.Op{Call: history.Release, Edge: l.edge, ID: s[0].ID, Sent: end.Start, Done: end.Ended, Reason: dropped}
-		for _, op := range s {
-			switch old := op.Sent < l.Began; {
-			case op.Outcome != history.Live || op.Got.Expires < l.Began:
-			case end.Kind == history.FenceKept:
-				if old && op.Call != history.Get && op.Call != history.List && j.mayForget(op, drop) {
-					drop.Outcome = history.Uncertain
-				}
-			case !old && !op.Got.Unconfirmed && op.Done < end.Start: // it was renewed, and so is ordinary
-				drop.Outcome = history.Unsent
-			case drop.Outcome == history.Unsent:
-			case old && !j.mayForget(op, drop), !old && op.Got.Unconfirmed && op.Done < end.Start && s[0].Sent < l.Began:
-				drop.Outcome = history.Released
-			case old && drop.Outcome == "":
-				drop.Outcome = history.Uncertain
-			}
-		}
-		renewing := slices.ContainsFunc(s, func(op *history.Op) bool {
-			return changes(op) && mayHaveApplied(op) && l.Began < op.Done && op.Sent < end.Ended && (op.Outcome == history.Uncertain || !op.Got.Unconfirmed)
-		})
-		if drop.Outcome == history.Released && renewing {
-			drop.Outcome = history.Uncertain
-		}
-		if drop.Outcome != "" && drop.Outcome != history.Unsent {
-			s = append(s, drop)
+		if ok && !slices.ContainsFunc(s, func(op *history.Op) bool {
+			return op.Outcome == history.Live && l.Began < op.Sent && op.Sent < end.Start
+		}) {
+			s = append(s, abandon(s, end.Start))
 		}
 	}
 	return s
@@ -125,8 +104,7 @@ func (j *judge) checkRefounded(f history.Fault) {
 	if first < j.Length {
 		j.Evidence[Refoundings]++
 	}
-	due := max(j.fenceEnds(f), j.refusesUntil(j.Network.Links[f.Link].Baton, span{f.Ended, j.fenceEnds(f)}))
-	j.within(QuotaStuck, first-f.Ended, due-f.Ended+recovery, fmt.Sprintf("%v: first transfer after it", f))
+	j.within(QuotaStuck, first-f.Ended, j.fenceEnds(f)-f.Ended+recovery, fmt.Sprintf("%v: first transfer after it", f))
 }
 
 // checkEarlierStays reports whether the command had to leave a fence of an earlier start, and wants the stewards to go on showing that.

@@ -32,12 +32,15 @@ func (j *judge) addHolds(s story) {
 	live, held := span{history.Never, 0}, span{history.Never, 0}
 	var first *history.Op
 	for _, op := range s {
-		if op.Call == history.Reserve && mayHaveApplied(op) {
+		if op.Call == history.Reserve && mayHaveApplied(op) || op.Outcome == history.Live {
 			held.from = min(held.from, op.Sent)
 		}
 		if op.Outcome == history.Live {
 			first = cmp.Or(first, op)
-			live = span{min(live.from, op.Done), max(live.to, op.Got.Expires)}
+			live.to = max(live.to, op.Got.Expires)
+		}
+		if op.Outcome == history.Live && !op.Got.Unconfirmed {
+			live.from = min(live.from, op.Done)
 		}
 	}
 	if first == nil {
@@ -48,7 +51,7 @@ func (j *judge) addHolds(s story) {
 		if op.Call == history.Release && mayHaveApplied(op) {
 			live.to = min(live.to, op.Sent)
 		}
-		if op.Outcome == history.Released {
+		if op.Outcome == history.Released && !j.mayForget(op, &history.Op{Done: held.to}) {
 			held.to = min(held.to, op.Done)
 		}
 	}

@@ -35,25 +35,28 @@ func mayHaveApplied(op *history.Op) bool {
 
 func changes(op *history.Op) bool { return op.Call == history.Extend || op.Call == history.Modify }
 
+func reads(op *history.Op) bool { return op.Call == history.Get || op.Call == history.List }
+
 func (j *judge) checkIDs(edge string) {
 	stories := map[string]story{}
 	for _, op := range j.byEdge[edge] {
 		stories[op.ID] = append(stories[op.ID], op)
 	}
 	j.addListings(edge, stories)
+	for id, s := range stories {
+		stories[id] = j.withAbandons(s)
+		slices.SortStableFunc(stories[id], func(a, b *history.Op) int { return cmp.Compare(a.Sent, b.Sent) })
+	}
+	j.checkTails(edge, stories)
 	for _, id := range slices.Sorted(maps.Keys(stories)) {
-		s := j.withDrops(stories[id])
-		slices.SortStableFunc(s, func(a, b *history.Op) int { return cmp.Compare(a.Sent, b.Sent) })
-		for _, part := range j.splitAtRetirement(s) {
+		for _, part := range j.splitAtRetirement(stories[id]) {
 			j.checkStory(part)
 		}
-		stories[id] = s
 	}
 	j.checkFeeds(edge, stories)
 	for _, s := range stories {
 		j.checkRoutes(s)
 		j.checkRepeat(s)
-		j.checkRenewalsInMinute(s)
 	}
 	j.checkRenewalsFirst(edge, stories)
 }
@@ -62,9 +65,7 @@ func (j *judge) checkStory(s story) {
 	for _, op := range s {
 		if name, why := j.checkAnswer(s, op); name != "" {
 			j.violate(name, "%s %s: the %s at %.3f %s%v", op.Edge, op.ID, op.Call, op.Sent.Seconds(), why, s)
-			if !name.Documented() {
-				break // what follows would rest on a wrong answer
-			}
+			break // what follows would rest on a wrong answer
 		}
 	}
 	for _, life := range j.lives(s) {
@@ -72,18 +73,17 @@ func (j *judge) checkStory(s story) {
 	}
 }
 
-// lives parts a story where an id that a lost disk forgot is admitted afresh, after its stated expiry.
+// lives parts a story at the first answer that shows the id after a break which may have undone a change to it.
+// Its caller goes by what it was told before until then, and by that answer from then on.
 func (j *judge) lives(s story) (parts []story) {
-	var last *history.Op
 	from := 0
 	for i, op := range s {
-		if op.Outcome != history.Live {
-			continue
+		undone := func(o *history.Op) bool {
+			return !reads(o) && mayHaveApplied(o) && j.mayForget(o, op) && o.Sent < j.lastLoss(op.Edge, op.Sent)
 		}
-		if last != nil && op.Call == history.Reserve && last.Got.Expires < op.Sent && j.mayForget(last, op) {
-			parts, from = append(parts, s[from:i]), i
+		if op.Outcome == history.Live && slices.ContainsFunc(s[from:i], undone) {
+			parts, from = append(parts, append(slices.Clone(s[from:i]), abandon(s, op.Sent))), i
 		}
-		last = outlasting(last, op)
 	}
 	return append(parts, s[from:])
 }
@@ -136,6 +136,7 @@ func (j *judge) addListings(edge string, stories map[string]story) {
 type known struct {
 	asked     bool            // a Reserve may have been applied
 	releasing bool            // a Release may have been applied
+	abandoned bool            // an operator has said that what a tail took of it carries no traffic
 	promised  *history.Op     // the earlier answer with the latest expiry
 	kept      *history.Op     // the same, among those that no lost disk may have taken
 	ended     *history.Op     // an earlier answer that says that the id has ended
@@ -157,13 +158,14 @@ func (j *judge) know(s story, op *history.Op) known {
 			if o.Call == history.Reserve {
 				k.asked, candidates = true, append(candidates, o.Asked)
 			}
-			k.releasing = k.releasing || o.Call == history.Release
+			k.releasing = k.releasing || o.Call == history.Release && o.Reason != abandoned
+			k.abandoned = k.abandoned || o.Reason == abandoned
 		}
 		switch o.Outcome {
 		case history.Live:
 			k.ceiling = max(k.ceiling, o.Got.Expires)
-			if past && !o.Got.Unconfirmed {
-				if k.promised != nil && (changes(o) || o.Call == history.Reserve) && j.mayForget(k.promised, o) {
+			if past {
+				if k.promised != nil && j.mayForget(k.promised, o) {
 					k.promised = nil // the answer states the terms that hold from then on
 				}
 				k.promised = outlasting(k.promised, o)
@@ -178,7 +180,7 @@ func (j *judge) know(s story, op *history.Op) known {
 			if o.Call == history.Modify || makes {
 				k.terms = append(k.terms, chosen(o)...)
 			}
-			if makes && sure && !o.Got.Unconfirmed {
+			if makes && sure {
 				k.admitted = o.Asked
 			}
 		case history.Uncertain:
@@ -230,7 +232,11 @@ func (j *judge) checkAnswer(s story, op *history.Op) (Name, string) {
 		}
 		return WrongAnswer, "was valid"
 	case history.Rejected:
-		if op.Link == "" || op.Call == history.Reserve && !slices.Contains(slices.Concat(j.routes(op.Edge, op.Asked.Path, op.Done)...), op.Link) {
+		// A repeat is about the reservation as it stands, which a Modify may have moved.
+		if op.Link == "" || op.Call == history.Reserve && !slices.ContainsFunc(s, func(o *history.Op) bool {
+			meant := o == op || o.Call == history.Modify && mayHaveApplied(o) && !precedes(op, o)
+			return meant && slices.Contains(slices.Concat(j.routes(op.Edge, o.Asked.Path, op.Done)...), op.Link)
+		}) {
 			return WrongAnswer, "names no link of its path"
 		}
 	}
@@ -241,8 +247,8 @@ func (j *judge) checkAnswer(s story, op *history.Op) (Name, string) {
 	if k.ended != nil || k.kept != nil && op.Sent > k.ceiling {
 		j.Evidence[deadReads]++
 	}
-	if k.ended != nil && k.ended.Reason == dropped {
-		j.Evidence[DroppedReads]++
+	if name, why := j.checkRevision(s, op, k); name != "" {
+		return name, why
 	}
 	if op.Place > 1 {
 		j.Evidence[OrderedCalls]++
@@ -253,17 +259,13 @@ func (j *judge) checkAnswer(s story, op *history.Op) (Name, string) {
 	if op.Outcome != history.Live {
 		return j.checkDenial(s, op, k)
 	}
-	if name, why := j.checkLive(s, op, k); name != "" {
-		return name, why
-	}
-	return j.checkAdmitAfterLoss(s, op, k)
+	return j.checkLive(s, op, k)
 }
 
 // checkLive judges an answer that shows the id live.
 func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
-	// An edge that doubts its disk says so, but the promise is that it catches up before it answers.
 	orStale := func(name Name, earlier *history.Op) Name {
-		if op.Got.Unconfirmed && j.between(earlier, op, losesDisk) {
+		if j.between(earlier, op, losesDisk) {
 			return StaleAnswer
 		}
 		return name
@@ -275,6 +277,8 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 		return Phantom, "shows a reservation that was never admitted"
 	case !j.keepsTags(s, op):
 		return WrongTerms, "shows another class or owner than it was given"
+	case op.Got.Unconfirmed && !reads(op):
+		return WrongAnswer, "admits what it cannot confirm"
 	case reusable:
 		return "", ""
 	case k.ended != nil:
@@ -299,11 +303,17 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 	case op.Call == history.Reserve && !k.asked && !slices.Contains(op.Choices(), op.Got.Terms):
 		return WrongTerms, "was granted other terms than it asked"
 	}
-	if why := j.checkRestored(s, op, k); why != "" {
-		return WrongAnswer, why
+	if op.Got.Unconfirmed {
+		j.unconfirmed = append(j.unconfirmed, withheld{op, op})
 	}
 	if k.kept != nil {
 		j.Evidence[liveReads]++
+		if changes(op) && j.between(k.kept, op, fences) {
+			j.Evidence[Renewals]++
+		}
+		if j.between(k.kept, op, fences) && j.between(k.kept, op, history.Fault.EndsFence) {
+			j.Evidence[KeptReads]++
+		}
 		if j.between(k.kept, op, losesDisk) {
 			j.Evidence[ReadsAfterDiskLoss]++
 		} else if j.between(k.kept, op, history.Fault.Kills) {
@@ -331,15 +341,14 @@ func (s story) firstTry() *history.Op {
 	return s[max(0, slices.IndexFunc(s, func(o *history.Op) bool { return o.Call == history.Reserve && mayHaveApplied(o) }))]
 }
 
-// firstSign is the first try, or an answer that showed the id live before that try had ended.
-func (s story) firstSign() *history.Op {
-	first := s.firstTry()
+// lastShown is the last answer that showed the id before a call, or nil.
+func (s story) lastShown(op *history.Op) (last *history.Op) {
 	for _, o := range s {
-		if o.Outcome == history.Live && o.Done < first.Done {
-			first = o
+		if o.Outcome == history.Live && precedes(o, op) {
+			last = o
 		}
 	}
-	return first
+	return last
 }
 
 // checkDenial judges a rejection or a definite error.
@@ -347,23 +356,30 @@ func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 	live := func(answer *history.Op) bool {
 		return answer != nil && !k.releasing && op.Done < answer.Got.Expires-j.Skew
 	}
+	denies := op.Outcome == history.NotFound || op.Outcome == history.Ended && op.Call == history.Reserve
 	diskLost := j.between(s[0], op, losesDisk) || s[0].Original && !op.Original
 	switch {
 	case op.Outcome == history.Exists && op.Asked == k.admitted:
 		return WrongAnswer, "repeated the terms that were admitted"
 	case op.Outcome == history.Ended && op.Call == history.Reserve && !k.asked && !k.releasing:
 		return WrongAnswer, "says that an id has ended which nothing before it had used"
-	case op.Outcome == history.Exists, !live(k.promised), changes(op) && op.Outcome == history.Rejected:
+	case denies && op.Revision == 0 && !op.Original && j.surelyInDoubt(op):
+		return WrongNotFound, "denies an id that the edge cannot know about"
+	case op.Reason == history.CatchingUp && op.Call != history.Modify && live(k.kept):
+		j.unconfirmed = append(j.unconfirmed, withheld{op, s.lastShown(op)})
 		return "", ""
-	case changes(op) && op.Outcome == history.Ended && j.mayHaveDeparted(s, op):
+	case op.Outcome == history.Exists, op.Outcome == history.Aborted, !live(k.promised), changes(op) && op.Outcome == history.Rejected:
+		return "", ""
+	case changes(op) && op.Outcome == history.Ended && j.mayHaveDeparted(s, op), k.abandoned && !live(k.kept):
 		return "", ""
 	case diskLost && (op.Outcome == history.NotFound || op.Outcome == history.Ended):
 		return WrongNotFound, "denies a live id that the edge cannot know about"
+	case changes(op) && op.Outcome == history.DataLoss && j.mayNameLost(s, op):
+		j.Evidence[LostRevisions]++
+		return "", ""
 	case diskLost && (!live(k.kept) || s[0].Original):
 		j.Evidence[forgotten]++
 		return "", ""
-	case op.Reason == history.CatchingUp && j.rolledBackPast(s.firstSign(), op) && j.mayBeUnvouched(s, op):
-		return LimitRejectsLive, "rejects a live id that its old disk never saw"
 	case diskLost && op.Outcome == history.Rejected:
 		return StaleAnswer, "rejects a live id, as if nothing were reserved"
 	case diskLost:

@@ -42,55 +42,6 @@ func (j *judge) checkLinks() {
 // checkFrozen: what was live on the fault's edges as they fell silent was their quota. Nobody may
 // use it until they report or their horizon has passed, even though those reservations end sooner.
 func (j *judge) checkFrozen(link string, f history.Fault) {
-	watched, wrong := j.reclaimed(link, f, f.Ending)
-	if watched {
-		j.Evidence[FrozenWindows]++
-	}
-	if doubt, late := j.lateDoubt(link, f); late && wrong != "" {
-		_, wrong = j.reclaimed(link, f, doubt)
-	}
-	if wrong != "" {
-		j.violate(EarlyReclaim, "%s", wrong)
-	}
-}
-
-// lateDoubt is when an edge that rebooted on a trusted disk, and missed a refounding meanwhile, first showed doubt.
-// Until it hears from that steward, it may spend its old quota on the links of the others.
-func (j *judge) lateDoubt(link string, f history.Fault) (doubt time.Duration, ok bool) {
-	trusted := func(e history.Edge) bool { return e.TrustDisk && f.Hits(e.ID) }
-	if !losesDisk(f) || f.Label != history.Reboot || len(f.Edges) != 1 || !slices.ContainsFunc(j.Network.Edges, trusted) {
-		return 0, false
-	}
-	for _, o := range j.Faults {
-		if o.Kind == history.Refounded && o.Link == link {
-			return 0, false
-		}
-		ok = ok || o.Kind == history.Refounded && f.Began < o.Start && o.Ended < f.Ending
-	}
-	edge, doubt := f.Edges[0], history.Never
-	shown := func(at time.Duration, doubts bool) {
-		if doubts && at > f.Ending {
-			doubt = min(doubt, at)
-		}
-	}
-	for _, seen := range j.Links {
-		if seen.Link == link && seen.Unknown != nil { // only a refounded steward says that
-			return 0, false
-		}
-		shown(seen.Done, seen.Link == link && slices.Contains(seen.Fenced, edge))
-	}
-	for _, seen := range j.Edges {
-		shown(seen.Done, seen.Edge == edge && seen.Fenced)
-	}
-	for _, op := range j.byEdge[edge] {
-		shown(op.Done, op.Outcome == history.DataLoss)
-	}
-	return doubt, ok && doubt < f.Ended+recovery
-}
-
-// reclaimed finds a use of the quota that a fault froze. If it made a fence, all that its edges admitted
-// until they were in doubt is old quota too.
-func (j *judge) reclaimed(link string, f history.Fault, doubt time.Duration) (watched bool, wrong string) {
 	frozen := span{f.Began, f.Ending}
 	old := func(h hold) bool { return f.Hits(h.edge) }
 	if fences(f) { // the fence outlasts the restart
@@ -100,24 +51,17 @@ func (j *judge) reclaimed(link string, f history.Fault, doubt time.Duration) (wa
 				frozen.to = min(frozen.to, end.Start)
 			}
 		}
-		early := func(op *history.Op) bool { return op.Outcome == history.Live && op.Done <= doubt }
-		old = func(h hold) bool {
-			return f.Hits(h.edge) && (h.asked < f.Ending || h.story[0].Original || slices.ContainsFunc(h.story, early))
-		}
+		old = func(h hold) bool { return f.Hits(h.edge) && (h.asked < f.Began || h.story[0].Original) }
 	}
-	var theirs, spent, rest []hold
+	var theirs, rest []hold
 	holders := map[string]bool{}
 	for _, h := range j.holds[link] {
-		if old(h) && f.Began+j.Skew < h.live.to && !j.between(&history.Op{Sent: h.asked}, &history.Op{Edge: h.edge, Done: f.Start}, losesDisk) {
-			spent = append(spent, h)
-			if h.live.from < f.Start {
-				theirs = append(theirs, h)
-				holders[h.edge] = true
-			}
+		if old(h) && h.live.from < f.Start && f.Began+j.Skew < h.live.to && !j.between(&history.Op{Sent: h.asked}, &history.Op{Edge: h.edge, Done: f.Start}, losesDisk) {
+			theirs = append(theirs, h)
+			holders[h.edge] = true
 		}
-		if old(h) { // it takes new quota from when it is renewed
-			since := slices.DeleteFunc(slices.Clone(h.story), func(op *history.Op) bool { return op.Done <= doubt })
-			h.live.from = max(h.live.from, since.renewed(f))
+		if old(h) { // it takes new quota from when it is confirmed
+			h.live.from = max(h.live.from, h.story.confirmed(f))
 		}
 		rest = append(rest, h)
 	}
@@ -126,18 +70,13 @@ func (j *judge) reclaimed(link string, f history.Fault, doubt time.Duration) (wa
 		frozen.to = min(frozen.to, j.lastStatus(edge, f.Began).Horizons[link])
 	}
 	if quota == 0 || frozen.from >= frozen.to {
-		return false, ""
+		return
 	}
-	capacity, used := j.Network.Links[link].Capacity, sum(rest, whenLive)
-	others := used.peak(frozen)
-	if others.kbps+quota <= capacity && f.Ending < doubt && doubt < frozen.to {
-		quota = max(quota, sum(spent, whenLive).peak(span{f.Ending, doubt}).kbps)
-		others = used.peak(span{doubt, frozen.to})
-	}
+	j.Evidence[FrozenWindows]++
+	capacity, others := j.Network.Links[link].Capacity, sum(rest, whenLive).peak(frozen)
 	if others.kbps+quota > capacity {
-		wrong = fmt.Sprintf("%v froze %d kbps of %s until %v, yet others had %d of %d at %v", f, quota, link, frozen.to, others.kbps, capacity, others.at)
+		j.violate(EarlyReclaim, "%v froze %d kbps of %s until %v, yet others had %d of %d at %v", f, quota, link, frozen.to, others.kbps, capacity, others.at)
 	}
-	return true, wrong
 }
 
 // checkReturn times the reclaim of a silent edge's quota, by what the stewards show.
@@ -225,7 +164,7 @@ func (j *judge) checkAdmitsFit(f history.Fault) {
 		binds := span{j.heardBy(f.Began, edge.ID), f.Ending}
 		for _, op := range j.byEdge[edge.ID] {
 			charged := op.Got.Group == "" && (f.UpTo == 0 || op.Got.Class != history.Urgent) && slices.Contains(j.linksOf(op), f.Link)
-			if !op.First && op.Revision == 0 || op.Outcome != history.Live || !charged || !binds.has(op.Sent) || !binds.has(op.Done) {
+			if !op.First || op.Outcome != history.Live || !charged || !binds.has(op.Sent) || !binds.has(op.Done) {
 				continue
 			}
 			j.Evidence[AdmitsUnderLimit]++
@@ -241,7 +180,9 @@ func (j *judge) checkAdmitsFit(f history.Fault) {
 func (j *judge) checkVotes(f history.Fault) {
 	running := func(edge string) bool {
 		// A machine is asked nothing, but its restart has returned.
-		return j.Network.Machines(edge) != nil || j.lastStatus(edge, f.Ending).Done > f.Began
+		return j.Network.Machines(edge) != nil || slices.ContainsFunc(j.Edges, func(seen history.EdgeStatus) bool {
+			return seen.Edge == edge && span{f.Began, f.Ending}.has(seen.Done)
+		})
 	}
 	if !slices.ContainsFunc(f.Edges, func(edge string) bool { return !running(edge) }) {
 		j.Evidence[StaleMajorities]++
@@ -254,7 +195,7 @@ func (j *judge) checkVotes(f history.Fault) {
 	}
 }
 
-// checkElection wants a steward to have a leader soon after just enough of its members have started.
+// checkElection wants a steward to have a leader, and every edge that runs to admit, soon after just enough of its members have started.
 func (j *judge) checkElection(f history.Fault) {
 	first := f.Ending
 	for _, seen := range j.Links {
@@ -264,6 +205,8 @@ func (j *judge) checkElection(f history.Fault) {
 	}
 	j.Evidence[BareMajorities]++
 	j.within(SlowRefill, first-f.Began, recovery, fmt.Sprintf("%v: a leader was first seen after", f))
+	running := slices.DeleteFunc(j.Network.Members("all"), func(edge string) bool { return j.silent(edge, span{f.Began, f.Ending}) })
+	j.within(SlowRestart, j.resumed(history.Fault{Edges: running, Ending: f.Began}, "wide"), recovery, fmt.Sprintf("%v: every running edge had admitted after", f))
 }
 
 // checkThaw finds quota that stays frozen in settled time, whatever faults came before.

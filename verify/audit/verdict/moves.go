@@ -190,9 +190,9 @@ func (j *judge) checkMoves() {
 		key := [2]string{op.Edge, op.ID}
 		since := strandedSince[key]
 		strandedSince[key] = op
-		// What has just been kept has only now begun the second in which it is to find room.
+		// What a fence's end has just confirmed has only now begun the second in which it is to find room.
 		justKept := since != nil && slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
-			return f.Kind == history.FenceKept && f.Hits(op.Edge) && f.Overlaps(since.Sent-time.Second, since.Done)
+			return f.EndsFence() && f.Hits(op.Edge) && f.Overlaps(since.Sent-time.Second, since.Done)
 		})
 		if since == nil || justKept || since.Sent < now.from || since.Got.Terms != op.Got.Terms {
 			continue

@@ -52,18 +52,18 @@ func (s *script) inOrder(calls int) {
 }
 
 var operatorCases = []example{
-	{"quota used once its fence is ended", right, func(s *script) { s.unfenced("a"); s.admit(4.1, "b1", 100, 9) }},
+	{"quota used once its fence is ended", right, func(s *script) { s.unfenced("a"); s.admit(6.1, "b1", 100, 9) }},
 	{"quota used before its fence is ended", EarlyReclaim, func(s *script) {
 		s.unfenced("a")
 		s.call(3.2, history.Release, "a1", history.Released)
 		s.admit(3.9, "b1", 60, 9)
 	}},
 	{"quota used once another fence is ended", EarlyReclaim, func(s *script) { s.unfenced("c"); s.admit(7, "b1", 60, 9) }},
-	{"dropped with its fence", right, func(s *script) { s.unfenced("a"); s.call(4.1, history.Get, "a1", history.NotFound) }},
-	{"kept after its fence", Revived, func(s *script) { s.unfenced("a"); s.show(4.1, history.Get, "a1", 60, 6).Got.Unconfirmed = true }},
+	{"dropped with its fence", WrongNotFound, func(s *script) { s.unfenced("a"); s.call(4.1, history.Get, "a1", history.NotFound) }},
+	{"kept after its fence", right, func(s *script) { s.unfenced("a"); s.show(4.1, history.Get, "a1", 60, 6) }},
 	{"a new admit is dropped with the fence", EndedEarly, func(s *script) {
 		s.unfenced("a")
-		s.regain(3.7, "a2", 10, 8)
+		s.admit(3.7, "a2", 10, 8)
 		s.call(4.1, history.Get, "a2", history.NotFound)
 	}},
 	{"an ended fence stays", QuotaStuck, func(s *script) { s.unfenced("a"); s.steward(6.1, 12) }},

@@ -74,7 +74,7 @@ func (j *judge) checkSureAdmits() {
 		}
 	}
 	for _, op := range j.firsts(func(op *history.Op) bool { return op.Asked.Group != "" || op.Tags.Class == history.Urgent }) {
-		if op.Outcome != history.Live && op.Outcome != history.Rejected || !j.settled(op) && !j.freshlyCutOff(op) || j.refusedInMinute(op) {
+		if op.Outcome != history.Live && op.Outcome != history.Rejected || !j.settled(op) && !j.freshlyCutOff(op) {
 			continue
 		}
 		evidence := UrgentAdmits

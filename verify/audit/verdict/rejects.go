@@ -26,7 +26,7 @@ func (j *judge) settled(op *history.Op) bool {
 			return false
 		}
 	}
-	return op.Sent > recovery && !j.removed(op.Edge, op.Sent) && !j.justOutOfMinute(op)
+	return op.Sent > recovery && !j.removed(op.Edge, op.Sent)
 }
 
 // checkRejects counts first answers other than an admit of the best choice while every link of the path had room
@@ -59,7 +59,7 @@ func (j *judge) checkRejects() {
 		if !isThin && j.Network.Protect[op.Asked.Path] == nil && hadRoom(held) {
 			j.missed = append(j.missed, op)
 		}
-		if !j.settled(op) || j.refusedInMinute(op) {
+		if !j.settled(op) {
 			continue
 		}
 		if isThin {

@@ -11,85 +11,6 @@ import (
 // slackLimit is how soon after a clean stop the edge's slack is due back.
 const slackLimit = 10 * time.Second
 
-// renewed is when an answer first showed the id ordinary again after a fault that fenced it.
-func (s story) renewed(f history.Fault) time.Duration {
-	for _, op := range s {
-		if fences(f) && changes(op) && op.Outcome == history.Live && !op.Got.Unconfirmed && !op.Original && op.Sent > f.Ending {
-			return op.Done
-		}
-	}
-	return history.Never
-}
-
-// checkRestored judges an answer that shows a reservation from before a start in doubt. It is
-// unconfirmed and unchanged until it is renewed or an operator keeps it, and ordinary from then on.
-func (j *judge) checkRestored(s story, op *history.Op, k known) (why string) {
-	if k.kept == nil || s[0].Original {
-		return ""
-	}
-	for _, l := range slices.Backward(j.losses) {
-		// A call that was sent before the kill may have been answered before it too, however late that was read.
-		answeredAfter := l.Ending < op.Done && (op.Got.Unconfirmed || op.Sent > l.Began)
-		if l.edge != op.Edge || !answeredAfter {
-			continue
-		}
-		if !fences(l.Fault) || !slices.ContainsFunc(s, func(o *history.Op) bool {
-			return o.Outcome == history.Live && o.Sent < l.Began && l.Began < o.Got.Expires && !j.mayForget(o, op)
-		}) {
-			continue
-		}
-		end, ended := j.endOfFence(l.Fault, l.edge)
-		kept := ended && end.Kind == history.FenceKept
-		mayBeOrdinary := kept && end.Start < op.Done || slices.ContainsFunc(s, func(o *history.Op) bool {
-			return changes(o) && !precedes(op, o) && l.Began < o.Done && (o.Outcome == history.Uncertain || o.Outcome == history.Live && !o.Got.Unconfirmed)
-		})
-		// An edge that is catching up again may mark anything as unconfirmed. So may one that waits for a refounded steward's first answer.
-		catchingUp := slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
-			if f.Kind == history.Refounded {
-				return f.Start < op.Done && op.Sent < j.heardBy(f.Ended, op.Edge)
-			}
-			return f.Kills() && f.Hits(op.Edge) && l.Start < f.Start && f.Start < op.Done && !j.settled(op)
-		})
-		switch {
-		case !op.Got.Unconfirmed && !mayBeOrdinary:
-			return "vouches for what it has only from a backup"
-		case !op.Got.Unconfirmed && kept && end.Ended < op.Sent:
-			j.Evidence[KeptReads]++
-		case !op.Got.Unconfirmed && changes(op):
-			j.Evidence[Renewals]++
-		case !op.Got.Unconfirmed:
-		case op.Got.Expires > k.ceiling+rounding || !slices.Contains(k.terms, op.Got.Terms):
-			return "changed a restored reservation, and left it unconfirmed"
-		case !catchingUp && (kept && end.Ended < op.Sent || s.renewed(l.Fault) < op.Sent):
-			return "shows it unconfirmed after it became ordinary"
-		}
-		break
-	}
-	return ""
-}
-
-// checkDoubt finds an edge in doubt although every start of its had proof.
-func (j *judge) checkDoubt() {
-	excused := func(edge string, at time.Duration, byEndedFences bool) bool {
-		return slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
-			end, ended := j.endOfFence(f, edge)
-			over := ended && end.Ended+recovery < at && !byEndedFences
-			return f.Start < at && (f.Kind == history.Refounded || f.Hits(edge) && (losesDisk(f) && !over || f.Kind == history.Replanned))
-		})
-	}
-	for _, edge := range j.Network.Edges {
-		if i := slices.IndexFunc(j.byEdge[edge.ID], func(op *history.Op) bool {
-			return op.Outcome == history.DataLoss && !excused(edge.ID, op.Done, true)
-		}); i >= 0 {
-			j.violate(NeedlessDoubt, "%s lost no disk, yet answered %v", edge.ID, j.byEdge[edge.ID][i])
-		} else if i := slices.IndexFunc(j.Edges, func(seen history.EdgeStatus) bool {
-			return seen.Edge == edge.ID && seen.Fenced && !excused(edge.ID, seen.Done, false)
-		}); i >= 0 {
-			j.violate(NeedlessDoubt, "%s was fenced at %.2f, though it had proof of its disk", edge.ID, j.Edges[i].Done.Seconds())
-		}
-	}
-}
-
 // checkRenewalsFirst wants an edge in doubt to renew its restored reservations on a link that carries nothing
 // else, if it found room there for as much that is new. None of them ends unrenewed, so all the room is to be kept.
 func (j *judge) checkRenewalsFirst(edge string, stories map[string]story) {
@@ -200,4 +121,67 @@ func (j *judge) checkFork(f history.Fault) {
 		}
 	}
 	j.within(SlowPlan, last-f.Ended, recovery, fmt.Sprintf("%v: the original's last admit after it could be heard", f))
+}
+
+// checkExits wants the original of each cloned edge to exit as superseded, and no other process to end by itself.
+func (j *judge) checkExits() {
+	exits := slices.Clone(j.Exits)
+	for _, f := range j.Faults {
+		if f.Kind != history.Forked {
+			continue
+		}
+		i := slices.Index(exits, history.Exit{Node: f.Edges[0], Status: history.Superseded})
+		if i < 0 {
+			j.violate(WrongExit, "%v: the original did not end with %s", f, history.Superseded)
+			continue
+		}
+		j.Evidence[Supersessions]++
+		exits = slices.Delete(exits, i, i+1)
+	}
+	for _, exit := range exits {
+		j.violate(WrongExit, "%s ended by itself, with %s", exit.Node, exit.Status)
+	}
+}
+
+// checkWaitsForHome wants an edge that starts while it is cut off to answer nothing, unless only its process had crashed.
+func (j *judge) checkWaitsForHome() {
+	for _, f := range j.Faults {
+		if !f.Kills() || f.Label == history.Kill || f.Label == history.Corrupt {
+			continue
+		}
+		for _, edge := range f.Edges {
+			for _, cut := range j.Faults {
+				if cut.Kind == history.Cut && cut.Hits(edge) && cut.Began < f.Ending && f.Ended < cut.Ending {
+					j.expectSilence(f, edge, cut.Ending, HomeWaits)
+				}
+			}
+		}
+	}
+}
+
+// checkWaitsForBackups wants a break to wait for each silent backup that cannot have been stopped, until that is given up.
+func (j *judge) checkWaitsForBackups() {
+	for _, l := range j.losses {
+		givenUp := history.Never
+		for _, f := range j.Faults {
+			if f.Kind == history.GaveUp && f.Hits(l.edge) {
+				givenUp = min(givenUp, f.Start)
+			}
+		}
+		for _, backup := range l.backups {
+			mayBeStopped := slices.ContainsFunc(j.apart(l, backup), func(gap span) bool { return gap.from+stopsBackup < l.Began && l.Start < gap.to })
+			for _, dark := range j.Faults {
+				if until := min(dark.Ending, givenUp); fences(l.Fault) && !mayBeStopped && dark.Silences() && dark.Hits(backup) && !dark.Hits(l.edge) && dark.Began < l.Ending && l.Ended < until {
+					j.expectSilence(l.Fault, l.edge, until, BackupWaits)
+				}
+			}
+		}
+	}
+}
+
+func (j *judge) expectSilence(f history.Fault, edge string, until time.Duration, evidence string) {
+	j.Evidence[evidence]++
+	if first := j.firstAnswer(f, edge); first < until {
+		j.violate(StaleAnswer, "%v: %s answered at %.3f, but until %.3f it should be among the %s", f, edge, first.Seconds(), until.Seconds(), evidence)
+	}
 }

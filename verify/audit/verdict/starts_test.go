@@ -11,16 +11,7 @@ func (s *script) wiped() { s.fault(history.DiskLoss, "wipe", 2, 3) }
 // kept has a lose its disk at lost, and keeps what it restored at 4 s.
 func (s *script) kept(lost float64) {
 	s.fault(history.DiskLoss, "wipe", lost, 3)
-	s.event(history.Fault{Kind: history.FenceKept, Edges: []string{"a"}}, 4)
-}
-
-// unconfirmedAgain has a renew what it restored, a steward refounded at 4 s, and a show it unconfirmed.
-func (s *script) unconfirmedAgain(when float64) {
-	s.Network.Links["wide"] = history.Link{Capacity: 200} // The renewal needs room beside the fence.
-	s.wiped()
-	s.show(3.7, history.Extend, "a1", 60, 9)
-	s.event(history.Fault{Kind: history.Refounded}, 4)
-	s.show(when, history.Get, "a1", 60, 9).Got.Unconfirmed = true
+	s.event(history.Fault{Kind: history.FenceEnded, Edges: []string{"a"}}, 4)
 }
 
 // crashedCutOff kills a inside a cut. It admits again so long after its restart.
@@ -46,8 +37,11 @@ func (s *script) stoppedHolding(when float64) {
 		history.LinkStatus{Link: "wide", Sent: at(17), Done: at(17)})
 }
 
-// elected shows a leader of a steward that has had just enough members since 2 s.
-func (s *script) elected(when float64) {
+// elected shows a leader of a steward that has had just enough members since 2 s, and has each edge admit.
+func (s *script) elected(when, admitted float64) {
+	for _, id := range []string{"a2", "b2", "c2"} {
+		s.admit(admitted, id, 1, 9).First = true
+	}
 	s.Faults = append(s.Faults, history.Fault{Kind: history.BareMajority, Link: "wide", Start: at(2), Began: at(2), Ending: at(5), Ended: at(5)})
 	s.Links = append(s.Links, history.LinkStatus{Link: "wide", Leader: "a", Sent: at(when), Done: at(when)})
 }
@@ -56,6 +50,7 @@ func (s *script) elected(when float64) {
 func (s *script) forked(when float64) {
 	s.fault(history.DiskLoss, "clone", 2, 3)
 	s.Faults = append(s.Faults, history.Fault{Kind: history.Forked, Edges: []string{"a"}, Start: at(3.1), Began: at(3.1), Ending: at(7), Ended: at(7)})
+	s.Exits = []history.Exit{{Node: "a", Status: history.Superseded}}
 	s.admit(when, "ao", 60, when+3).Original = true
 }
 
@@ -63,29 +58,9 @@ func (s *script) fencedAt(when float64) {
 	s.Edges = append(s.Edges, history.EdgeStatus{Edge: "a", Done: at(when), Fenced: true, Horizons: map[string]time.Duration{}})
 }
 
-// latecomer reboots a on a trusted disk at 7 s, after another link's steward was refounded. It admits
-// 70 kbps for a moment, and shows doubt at 7.3 s.
-func (s *script) latecomer() { s.lateWith(70) }
-
-func (s *script) lateWith(kbps history.Kbps) {
-	s.Network.Edges[0].TrustDisk = true
-	s.fault(history.DiskLoss, history.Reboot, 2, 7)
-	s.event(history.Fault{Kind: history.Refounded}, 4)
-	s.admit(7.1, "a2", kbps, 7.4)
-	s.fencedAt(7.3)
-}
-
-// lateRepeat has a latecomer leave a Reserve unanswered before its doubt, and admit the repeat in doubt.
-func (s *script) lateRepeat(kbps history.Kbps) {
-	s.lateWith(10)
-	s.refuse(7.05, "a3", kbps, history.Uncertain)
-	s.admit(8, "a3", kbps, 9)
-}
-
 var startCases = []example{
-	{"unconfirmed until a refounded steward answers", right, func(s *script) { s.unconfirmedAgain(4.005) }},
-	{"unconfirmed before the refounding", WrongAnswer, func(s *script) { s.unconfirmedAgain(3.9) }},
-	{"unconfirmed long after it", WrongAnswer, func(s *script) { s.unconfirmedAgain(6.1) }},
+	{"unconfirmed until a refounded steward answers", right, func(s *script) { s.event(history.Fault{Kind: history.Refounded}, 4); s.unconfirmedAt(4.005) }},
+	{"unconfirmed before the refounding", Unconfirmed, func(s *script) { s.event(history.Fault{Kind: history.Refounded}, 4); s.unconfirmedAt(3.9) }},
 	{"reserved a minute after its last release", right, func(s *script) {
 		s.call(2, history.Release, "b1", history.Uncertain)
 		s.call(30, history.Release, "b1", history.Released)
@@ -103,16 +78,11 @@ var startCases = []example{
 		s.show(5, history.Get, "a1", 39, 6)
 	}},
 	{"renewed without new quota", EarlyReclaim, func(s *script) { s.wiped(); s.show(4, history.Extend, "a1", 60, 8) }},
-	{"unconfirmed once renewed", WrongAnswer, func(s *script) {
-		s.wiped()
-		s.show(4, history.Modify, "a1", 39, 6)
-		s.show(5, history.Get, "a1", 39, 6).Got.Unconfirmed = true
-	}},
 	{"a restored id cannot be renewed", WrongNotFound, func(s *script) { s.wiped(); s.call(4, history.Extend, "a1", history.Ended) }},
 	{"a lost extension ends with the terms of a renewal", right, func(s *script) {
 		s.show(1.95, history.Extend, "a1", 60, 7.9)
-		s.wiped()
-		s.show(4, history.Modify, "a1", 39, 6)
+		s.kept(2)
+		s.show(3.9, history.Modify, "a1", 39, 6)
 		s.call(7, history.Get, "a1", history.NotFound)
 	}},
 	{"a lost extension is denied", WrongNotFound, func(s *script) {
@@ -120,7 +90,7 @@ var startCases = []example{
 		s.wiped()
 		s.call(7, history.Get, "a1", history.NotFound)
 	}},
-	{"a renewal undoes an extension that a backup has", Shortened, func(s *script) {
+	{"a renewal undoes an extension that a backup has", StaleAnswer, func(s *script) {
 		s.show(1.5, history.Extend, "a1", 60, 7.5)
 		s.wiped()
 		s.show(4, history.Modify, "a1", 39, 6)
@@ -130,7 +100,7 @@ var startCases = []example{
 		s.admit(13, "b1", 100, 15)
 		s.admit(63.1, "a1", 60, 68.1)
 	}},
-	{"vouched for after a rollback", WrongAnswer, func(s *script) { s.fault(history.DiskLoss, "rollback", 2, 3); s.show(4, history.Get, "a1", 60, 6) }},
+	{"vouched for after a rollback", EarlyReclaim, func(s *script) { s.fault(history.DiskLoss, "rollback", 2, 3); s.show(4, history.Get, "a1", 60, 6) }},
 	{"a reboot takes the last 100 ms", NotRestored, func(s *script) {
 		s.fault(history.DiskLoss, history.Reboot, 1.05, 3)
 		s.call(4, history.Get, "a1", history.DataLoss)
@@ -138,7 +108,11 @@ var startCases = []example{
 
 	{"kept, and the rest freed", right, func(s *script) { s.kept(2); s.show(4.1, history.Get, "a1", 60, 6); s.admit(4.1, "b1", 40, 9) }},
 	{"kept, and freed too", Overbooked, func(s *script) { s.kept(2); s.admit(4.1, "b1", 41, 9) }},
-	{"kept, and still unconfirmed", WrongAnswer, func(s *script) { s.kept(2); s.show(4.1, history.Get, "a1", 60, 6).Got.Unconfirmed = true }},
+	{"kept, and still unconfirmed", Unconfirmed, func(s *script) {
+		s.show(1.5, history.Extend, "a1", 60, 7)
+		s.kept(2)
+		s.show(6.1, history.Get, "a1", 60, 7).Got.Unconfirmed = true
+	}},
 	{"dropped although kept", WrongNotFound, func(s *script) { s.kept(2); s.call(4.1, history.Get, "a1", history.NotFound) }},
 	{"lost with the disk, and freed by the operator's word", right, func(s *script) { s.kept(1.05); s.admit(4.1, "b1", 100, 9) }},
 	{"a kept fence stays", QuotaStuck, func(s *script) { s.kept(2); s.steward(6.1, 12) }},
@@ -151,38 +125,6 @@ var startCases = []example{
 		s.unfenced("a")
 		s.show(3.7, history.Modify, "a1", 39, 6)
 		s.call(4.1, history.Get, "a1", history.NotFound)
-	}},
-
-	{"a latecomer spends its old quota before its doubt", right, func(s *script) { s.latecomer(); s.admit(8, "b1", 30, 9) }},
-	{"what a latecomer spent is not fenced", EarlyReclaim, func(s *script) { s.latecomer(); s.admit(8, "b1", 31, 9) }},
-	{"a latecomer spends its old quota in doubt", EarlyReclaim, func(s *script) { s.latecomer(); s.admit(8, "a3", 31, 9) }},
-	{"a latecomer renews from its old quota in doubt", EarlyReclaim, func(s *script) { s.latecomer(); s.show(7.35, history.Extend, "a2", 70, 7.45) }},
-	{"a latecomer's repeat fits beside its fence", right, func(s *script) { s.lateRepeat(40) }},
-	{"a latecomer admits a repeat from its fence", EarlyReclaim, func(s *script) { s.lateRepeat(41) }},
-	{"a latecomer's repeat hides a use of its fence", EarlyReclaim, func(s *script) { s.lateRepeat(40); s.admit(8.5, "b1", 40, 9) }},
-	{"a latecomer admits across its doubt, unfenced", EarlyReclaim, func(s *script) {
-		s.lateWith(10)
-		s.admit(7.29, "a3", 80, 7.45).Done = at(7.31)
-		s.admit(8, "b1", 40, 9)
-	}},
-	{"a latecomer raises across its doubt, unfenced", EarlyReclaim, func(s *script) {
-		s.lateWith(10)
-		s.show(7.29, history.Modify, "a2", 90, 7.4).Done = at(7.31)
-		s.admit(8, "b1", 40, 9)
-	}},
-	{"a latecomer's quota is used before its doubt", EarlyReclaim, func(s *script) { s.latecomer(); s.admit(7.02, "b1", 41, 7.05) }},
-	{"a latecomer showed doubt before it admitted", EarlyReclaim, func(s *script) { s.latecomer(); s.fencedAt(7.09) }},
-	{"a latecomer never shows doubt", EarlyReclaim, func(s *script) { s.latecomer(); s.Edges = s.Edges[:1] }},
-	{"a latecomer's disk is not trusted", EarlyReclaim, func(s *script) { s.latecomer(); s.Network.Edges[0].TrustDisk = false }},
-	{"a latecomer's disk was put back", EarlyReclaim, func(s *script) {
-		s.latecomer()
-		s.Faults[0].Label, s.Ops[len(s.Ops)-1].Revision = "restore", 1
-	}},
-	{"a latecomer missed no refounding", EarlyReclaim, func(s *script) { s.latecomer(); s.Faults = s.Faults[:1] }},
-	{"a latecomer spends on the refounded link", EarlyReclaim, func(s *script) { s.latecomer(); s.Faults[1].Link = "wide" }},
-	{"a latecomer spends on another link of that steward", EarlyReclaim, func(s *script) {
-		s.latecomer()
-		s.Links = append(s.Links, history.LinkStatus{Link: "wide", Sent: at(5), Done: at(5), Unknown: []string{"a"}})
 	}},
 
 	{"fenced after a wipe", right, func(s *script) { s.wiped(); s.fencedAt(4) }},
@@ -198,16 +140,17 @@ var startCases = []example{
 	{"more than the slack given back", Unbacked, func(s *script) { s.stopped(59); s.Links[0].Sent, s.Links[0].Done = at(5), at(5) }},
 	{"the rest given back", right, func(s *script) { s.stoppedHolding(15.9) }},
 	{"the rest kept", QuotaStuck, func(s *script) { s.stoppedHolding(16.1) }},
-	{"a bare majority elects", right, func(s *script) { s.elected(3.9) }},
-	{"a bare majority waits", SlowRefill, func(s *script) { s.elected(4.1) }},
+	{"a bare majority elects", right, func(s *script) { s.elected(3.9, 3.9) }},
+	{"its edges wait", SlowRestart, func(s *script) { s.elected(3.9, 4.1) }},
+	{"a bare majority waits", SlowRefill, func(s *script) { s.elected(4.1, 3.9) }},
 	{"slack kept", QuotaStuck, func(s *script) { s.stopped(61) }},
 
 	{"the original reuses its quota", right, func(s *script) {
 		s.forked(6.5)
-		s.regain(6.5, "a2", 40, 9)
+		s.admit(6.5, "a2", 40, 9)
 		s.call(6.6, history.Get, "ao", history.DataLoss)
 	}},
-	{"both copies spend one quota", Overbooked, func(s *script) { s.Edges = nil; s.forked(6.5); s.regain(6.5, "a2", 41, 9) }},
+	{"both copies spend one quota", Overbooked, func(s *script) { s.Edges = nil; s.forked(6.5); s.admit(6.5, "a2", 41, 9) }},
 	{"the clone denies the original's admit", WrongNotFound, func(s *script) { s.forked(6.5); s.call(6.6, history.Get, "ao", history.NotFound) }},
 	{"the original goes on once heard", SlowPlan, func(s *script) { s.forked(9.1) }},
 }

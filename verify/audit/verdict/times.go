@@ -118,6 +118,9 @@ func (j *judge) checkFault(f history.Fault) {
 	case f.Kind == history.Forked:
 		j.checkFork(f)
 		return
+	case f.Kind == history.GaveUp:
+		j.checkResumes(f, "wide")
+		return
 	case f.EndsFence():
 		j.checkUnfenced(f)
 		return
@@ -172,46 +175,18 @@ func (j *judge) checkFault(f history.Fault) {
 	}
 }
 
-// resumed is how long after the repair the last of a fault's edges first admitted on a path. Where
-// renewals come first and may need all the room, a renewal counts too. So does a lost session in the minute after a lost
-// disk. Once the doubt is over, the edge can admit nothing for the rest of that minute. It is then timed twice: from the
-// repair to its first refusal, and from its last refusal to its first admit.
+// resumed is how long after the repair the last of a fault's edges first admitted a new id on a path.
 func (j *judge) resumed(f history.Fault, path string) (slowest time.Duration) {
-	crowded := j.crowdedByFences(f, path)
 	for _, edge := range f.Edges {
-		admitted, refused := j.Length, j.Length
+		admitted := j.Length
 		for _, op := range j.byEdge[edge] {
-			renewal := crowded && changes(op) && !op.Got.Unconfirmed
-			switch {
-			case op.Sent <= f.Ending:
-			case op.Outcome == history.Live && (op.First || op.Revision != 0 || renewal) && op.Got.Path == path:
+			if op.Sent > f.Ending && op.Outcome == history.Live && op.First && op.Got.Path == path {
 				admitted = min(admitted, op.Done)
-			case op.RefusedForLong() && j.refusedInMinute(op) && op.Asked.Path == path && j.undoubted(edge, op.Sent):
-				refused = min(refused, op.Done)
 			}
 		}
-		slowest = max(slowest, min(admitted, refused)-f.Ending)
-		if watched, ok := j.pastMinutes(f, []string{edge}, span{f.Ending, f.Ending + recovery}); ok && refused < admitted {
-			slowest = max(slowest, admitted-watched.from)
-		}
+		slowest = max(slowest, admitted-f.Ending)
 	}
 	return slowest
-}
-
-// undoubted reports whether the fences of all the disks that an edge had lost by a time may have ended.
-func (j *judge) undoubted(edge string, at time.Duration) bool {
-	return !slices.ContainsFunc(j.losses, func(l loss) bool { return l.edge == edge && l.Began < at && at < j.fenceEnds(l.Fault)-recovery })
-}
-
-// crowdedByFences reports whether a start in doubt left a link too little beside its fences for all that was live on it.
-func (j *judge) crowdedByFences(f history.Fault, link string) bool {
-	if !losesDisk(f) {
-		return false
-	}
-	live := sum(j.holds[link], whenLive).peak(span{f.Start, f.Start}).kbps
-	return slices.ContainsFunc(j.Links, func(seen history.LinkStatus) bool {
-		return seen.Link == link && span{f.Ended, f.Ended + recovery}.has(seen.Sent) && seen.FrozenKbps+live > j.Network.Links[link].Capacity
-	})
 }
 
 // checkResumes times each edge's first admit on a path after the repair.
@@ -238,7 +213,7 @@ func (j *judge) checkResumes(f history.Fault, path string) {
 func (j *judge) checkCutOff(f history.Fault) {
 	until := min(f.Ending, f.Began+j.Network.Lease/2)
 	asked := func(op *history.Op) bool {
-		return f.Hits(op.Edge) && op.Asked.Path == "wide" && f.Began < op.Sent && op.Sent < until && !j.refusedInMinute(op)
+		return f.Hits(op.Edge) && op.Asked.Path == "wide" && f.Began < op.Sent && op.Sent < until
 	}
 	tries := len(j.latencies(asked))
 	admits := j.latencies(func(op *history.Op) bool { return asked(op) && op.Outcome == history.Live })
@@ -279,7 +254,7 @@ func (j *judge) checkTransfers() {
 }
 
 // checkRefills finds the longest wait for a baton that a fault should not stop: one between two
-// other edges whose steward lost its leader. If one of them refuses new ids, the baton is timed from its last refusal.
+// other edges whose steward lost its leader.
 func (j *judge) checkRefills(f history.Fault) {
 	for _, id := range slices.Sorted(maps.Keys(j.Network.Links)) {
 		ends, leader := j.Network.Links[id].Baton, ""
@@ -294,19 +269,14 @@ func (j *judge) checkRefills(f history.Fault) {
 		if len(f.Nodes()) != 1 || !f.Hits(leader) || slices.Contains(ends, leader) {
 			continue
 		}
-		watched, ok := j.pastMinutes(f, ends, span{f.Began, f.Began + 2*refillLimit})
-		if !ok {
-			continue
-		}
+		watched := span{f.Began, f.Began + 2*refillLimit}
 		longest, last := time.Duration(0), watched.from
 		for _, at := range append(j.handovers(id), j.Length) {
 			if at > last && last < watched.to {
 				longest, last = max(longest, at-last), at
 			}
 		}
-		if watched.from == f.Began {
-			j.Evidence[LeaderLosses]++
-		}
+		j.Evidence[LeaderLosses]++
 		limit := refillLimit
 		if f.Machines != nil {
 			limit = machineRefillLimit

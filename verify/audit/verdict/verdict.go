@@ -26,6 +26,9 @@ const (
 	Shortened     Name = "shortened"
 	WrongNotFound Name = "wrong-not-found"
 	NotRestored   Name = "not-restored"
+	TornTail      Name = "torn-tail"
+	HiddenLoss    Name = "hidden-loss"
+	WrongExit     Name = "wrong-exit"
 	StaleAnswer   Name = "stale-answer"
 	WrongTerms    Name = "wrong-terms"
 	Phantom       Name = "phantom"
@@ -52,21 +55,18 @@ const (
 	SlowMove     Name = "slow-move"
 	SlowWait     Name = "slow-wait"
 	SlowPlan     Name = "slow-plan"
+	Unconfirmed  Name = "unconfirmed"
 )
 
-// Misses that the guarantees own up to. Each is drawn as narrowly as they draw it.
-const (
-	LimitRejectsLive Name = "limit:rejects-live"
-	LimitLostRelease Name = "limit:lost-release"
-	LimitLateQuota   Name = "limit:late-quota"
-)
+// LimitLateQuota is a miss that the guarantees own up to, drawn as narrowly as they draw it.
+const LimitLateQuota Name = "limit:late-quota"
 
 // Documented reports whether the guarantees state the miss as a limit.
 func (n Name) Documented() bool { return strings.HasPrefix(string(n), "limit:") }
 
 // OfTime reports whether a busy machine alone could cause the violation.
 func (n Name) OfTime() bool {
-	return slices.Contains([]Name{QuotaStuck, FalseRejects, SlowAnswers, SlowCutOff, StopsCutOff, SlowRefill, SlowRestart, SlowPlan, SlowMove, SlowWait}, n)
+	return slices.Contains([]Name{QuotaStuck, FalseRejects, SlowAnswers, SlowCutOff, StopsCutOff, SlowRefill, SlowRestart, SlowPlan, SlowMove, SlowWait, Unconfirmed}, n)
 }
 
 // Kinds of evidence that a check had something to judge.
@@ -76,8 +76,13 @@ const (
 	CutOffAdmits       = "admits while cut off"
 	CrashesOutOfReach  = "crashes out of reach timed"
 	Renewals           = "restored reservations renewed"
-	RenewalsInMinute   = "renewals while new ids were refused"
-	MinutesTimed       = "minutes after a lost disk timed"
+	Tails              = "tails seen undone whole"
+	LostRevisions      = "changes refused for a lost revision"
+	Readmits           = "lost admits asked for again"
+	HomeWaits          = "starts seen to wait for home"
+	BackupWaits        = "starts seen to wait for a backup"
+	Overdrafts         = "overdrafts seen to outlast a fence"
+	Supersessions      = "originals that exited with 3"
 	KeptReads          = "reads of what a fence's end kept"
 	CleanStops         = "clean stops whose slack was watched"
 	OriginalAdmits     = "admits by a cloned edge's original"
@@ -99,12 +104,11 @@ const (
 	CallsBehindWaits   = "reads behind a call that waited"
 	Drains             = "lowered links watched"
 	LatenciesJudged    = "latencies judged"
-	DroppedReads       = "calls on ids dropped with a fence"
 	Refoundings        = "refounded stewards that moved quota"
 	Departures         = "departed links watched"
 	MovesBack          = "moves back to a path's first links"
-	DropEvents         = "drops matched with their events"
-	KeepEvents         = "keeps matched with their events"
+	RestoredEvents     = "events read again after a lost disk"
+	LostCursors        = "cursors lost with a tail"
 	RenamedReads       = "reads of a renamed link"
 	RejectedRepeats    = "waits ended by a rejected repeat"
 	UnknownWindows     = "unknown fences watched"
@@ -133,15 +137,15 @@ type Verdict struct {
 type judge struct {
 	*history.Record
 	Verdict
-	byEdge   map[string][]*history.Op // in the order sent
-	holds    map[string][]hold        // by link
-	losses   []loss
-	minutes  []minute
-	plans    []plan
-	eras     map[string][]era  // by edge
-	stranded []*history.Op     // the answers that show a stranded reservation
-	missed   []*history.Op     // the false rejects, in settled time or not
-	overdue  map[string][]span // by link: when quota was frozen within LimitLateQuota
+	byEdge      map[string][]*history.Op // in the order sent
+	holds       map[string][]hold        // by link
+	losses      []*loss
+	plans       []plan
+	eras        map[string][]era // by edge
+	stranded    []*history.Op    // the answers that show a stranded reservation
+	unconfirmed []withheld
+	missed      []*history.Op     // the false rejects, in settled time or not
+	overdue     map[string][]span // by link: when quota was frozen within LimitLateQuota
 }
 
 // Judge checks the record. It is empty if it lacks any of the needed kinds of evidence.
@@ -159,11 +163,11 @@ func Judge(r *history.Record, needs ...string) Verdict {
 		j.Evidence[fmt.Sprint(op.Call, " ", op.Outcome)]++
 	}
 	j.findLosses()
-	j.findMinutes()
 	j.findPlans()
 	j.findEras()
 	for _, edge := range r.Network.Edges {
 		j.checkIDs(edge.ID)
+		j.checkIncarnations(edge.ID)
 	}
 	j.checkLinks()
 	j.checkMoves()
@@ -171,7 +175,10 @@ func Judge(r *history.Record, needs ...string) Verdict {
 	j.checkMachines()
 	j.checkUnknown()
 	j.checkDoubt()
-	j.checkMinutes()
+	j.checkUnconfirmed()
+	j.checkWaitsForHome()
+	j.checkWaitsForBackups()
+	j.checkExits()
 	j.checkSureAdmits()
 	j.checkRejects()
 	j.checkLatency()

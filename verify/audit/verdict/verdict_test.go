@@ -14,10 +14,13 @@ import (
 func at(seconds float64) time.Duration { return time.Duration(seconds*1000+0.5) * time.Millisecond }
 
 // script writes records by hand, for edges a, b and c on a link of 100 kbps. Calls take 1 ms.
-type script struct{ history.Record }
+type script struct {
+	history.Record
+	hidesBreaks bool
+}
 
 func newScript() *script {
-	s := &script{history.Record{Length: time.Minute, Skew: 5 * time.Millisecond, Network: history.Network{
+	s := &script{Record: history.Record{Length: time.Minute, Skew: 5 * time.Millisecond, Network: history.Network{
 		MaxTTL: 6 * time.Second, Lease: 4 * time.Second,
 		Links: map[string]history.Link{"wide": {Capacity: 100}, "baton": {Capacity: 100, Thin: true, Baton: []string{"b", "c"}}},
 	}}}
@@ -62,18 +65,6 @@ func (s *script) refuse(when float64, id string, kbps history.Kbps, outcome hist
 func (s *script) fault(kind history.FaultKind, label string, from, to float64) {
 	s.Faults = append(s.Faults, history.Fault{Kind: kind, Label: label, Edges: []string{"a"}, Start: at(from), Began: at(from + 0.01), Ending: at(to), Ended: at(to + 0.01)})
 	s.admit(to+0.5, fmt.Sprint("a-after-", to), 1, to+0.6).First = true
-	if slices.ContainsFunc(s.Faults, losesDisk) {
-		for i := range s.Ops {
-			if op := &s.Ops[i]; strings.HasPrefix(op.ID, "a-after-") {
-				op.First, op.Revision = false, 1
-			}
-		}
-	}
-}
-
-// regain admits a lost session, which is all that an edge takes in the minute after a lost disk.
-func (s *script) regain(when float64, id string, kbps history.Kbps, expires float64) {
-	s.admit(when, id, kbps, expires).Revision = 1
 }
 
 func (s *script) outage(from, to float64) {
@@ -81,25 +72,6 @@ func (s *script) outage(from, to float64) {
 	s.Faults[0].Edges = []string{"a", "b", "c"}
 	s.admit(to+0.5, "b-after", 1, to+0.6).First = true
 	s.admit(to+0.5, "c-after", 1, to+0.6).First = true
-}
-
-func (s *script) rolledBack(snapshot float64) {
-	s.Faults = append(s.Faults, history.Fault{Kind: history.Pause, Label: "snapshot", Edges: []string{"a"}, Start: at(snapshot), Began: at(snapshot), Ending: at(snapshot), Ended: at(snapshot)})
-	s.fault(history.DiskLoss, "rollback and reboot", 2, 3)
-	s.refuse(3.1, "a1", 60, history.Rejected).Reason = "REASON_CATCHING_UP"
-}
-
-// firstTry puts a Reserve of a1 before all the other calls.
-func (s *script) firstTry(outcome history.Outcome) {
-	try := *s.refuse(0.2, "a1", 60, outcome)
-	s.Ops = append([]history.Op{try}, s.Ops[:len(s.Ops)-1]...)
-}
-
-// hungTry puts a rejection before a1's admit, and then a Reserve that is given up at 1.8 s.
-func (s *script) hungTry() {
-	s.firstTry(history.Uncertain)
-	s.Ops[0].Sent, s.Ops[0].Done = at(0.3), at(1.8)
-	s.firstTry(history.Rejected)
 }
 
 func (s *script) steward(when, frozenUntil float64) {
@@ -132,6 +104,17 @@ func (s *script) batons(times ...float64) {
 	for i, when := range times {
 		op := s.admit(when, fmt.Sprint("bc"[i%2:i%2+1], i), 60, when+0.01)
 		op.Asked.Path, op.Got.Path = "baton", "baton"
+	}
+}
+
+// nameIncarnations has each answer name as many as its edge has had breaks.
+func (s *script) nameIncarnations() {
+	for i, op := range s.Ops {
+		for _, f := range s.Faults {
+			if fences(f) && f.Hits(op.Edge) && f.Began < op.Sent && !s.hidesBreaks {
+				s.Ops[i].Incarnation++
+			}
+		}
 	}
 }
 
@@ -196,29 +179,6 @@ var cases = []example{
 		s.call(4, history.Get, "a1", history.NotFound)
 	}},
 	{"repeat rejected after a wipe", StaleAnswer, func(s *script) { s.fault(history.DiskLoss, "wipe", 2, 3); s.refuse(3.1, "a1", 60, history.Rejected) }},
-	{"repeat rejected by an old disk that never saw it", LimitRejectsLive, func(s *script) { s.rolledBack(0.5) }},
-	{"repeat rejected by an old disk that saw only a rejection", LimitRejectsLive, func(s *script) { s.firstTry(history.Rejected); s.rolledBack(0.5) }},
-	{"repeat rejected by an old disk that may have an unanswered try", StaleAnswer, func(s *script) { s.firstTry(history.Uncertain); s.rolledBack(0.5) }},
-	{"repeat rejected by an old disk that has the second try", StaleAnswer, func(s *script) { s.firstTry(history.Rejected); s.rolledBack(1.5) }},
-	{"repeat rejected by an old disk that has it, while an earlier try hung", StaleAnswer, func(s *script) { s.hungTry(); s.rolledBack(1.5) }},
-	{"repeat rejected by an old disk that never saw it, while an earlier try hung", LimitRejectsLive, func(s *script) { s.hungTry(); s.rolledBack(0.5) }},
-	{"repeat rejected by an old disk that had shown it before the admit was answered", StaleAnswer, func(s *script) {
-		s.Ops[0].Done = at(1.8)
-		s.show(1.2, history.Get, "a1", 60, 6)
-		s.firstTry(history.Rejected)
-		s.rolledBack(1.5)
-	}},
-	{"repeat rejected by an old disk that has it", StaleAnswer, func(s *script) { s.rolledBack(1.5) }},
-	{"repeat rejected after a rollback within one boot", StaleAnswer, func(s *script) { s.rolledBack(0.5); s.Faults[1].Label = "rollback" }},
-	{"repeat rejected long after a rollback", StaleAnswer, func(s *script) {
-		s.rolledBack(0.5)
-		op := &s.Ops[len(s.Ops)-1]
-		op.Sent, op.Done = at(5.1), at(5.101)
-	}},
-	{"repeat rejected once it is restored", StaleAnswer, func(s *script) {
-		s.rolledBack(0.5)
-		s.show(3.05, history.Get, "a1", 60, 6).Got.Unconfirmed = true
-	}},
 	{"an old disk answers", StaleAnswer, func(s *script) {
 		s.call(1.5, history.Release, "a1", history.Released)
 		s.fault(history.DiskLoss, "rollback", 2, 3)
@@ -228,12 +188,12 @@ var cases = []example{
 		s.fault(history.DiskLoss, "wipe", 2, 3)
 		s.show(4, history.Get, "a1", 60, 6).Got.Unconfirmed = true
 	}},
-	{"restored and vouched for", WrongAnswer, func(s *script) { s.fault(history.DiskLoss, "wipe", 2, 3); s.show(4, history.Get, "a1", 60, 6) }},
+	{"restored and vouched for without room beside its fence", EarlyReclaim, func(s *script) { s.fault(history.DiskLoss, "wipe", 2, 3); s.show(4, history.Get, "a1", 60, 6) }},
 	{"vouched for before the wipe, and read late", right, func(s *script) {
 		s.fault(history.DiskLoss, "wipe", 2, 3)
 		s.show(2.009, history.Get, "a1", 60, 6).Done = at(3.1)
 	}},
-	{"vouched for in a call sent just after the kill", WrongAnswer, func(s *script) {
+	{"vouched for in a call sent just after the kill", EarlyReclaim, func(s *script) {
 		s.fault(history.DiskLoss, "wipe", 2, 3)
 		s.show(2.011, history.Get, "a1", 60, 6).Done = at(3.1)
 	}},
@@ -247,7 +207,7 @@ var cases = []example{
 	}},
 	{"a forgotten id is used with other terms", right, func(s *script) {
 		s.fault(history.DiskLoss, "wipe", 1.05, 2)
-		s.regain(3, "a1", 30, 8)
+		s.admit(3, "a1", 30, 8)
 		s.show(4, history.Get, "a1", 30, 8)
 	}},
 
@@ -307,7 +267,7 @@ var cases = []example{
 
 	{"quota used after the horizon", right, func(s *script) { s.fault(history.Pause, "pause", 2, 20); s.admit(12.1, "b1", 60, 15) }},
 	{"quota used before it", EarlyReclaim, func(s *script) { s.fault(history.Pause, "pause", 2, 20); s.admit(11.9, "b1", 60, 15) }},
-	{"fenced quota used by the new life", EarlyReclaim, func(s *script) { s.fault(history.DiskLoss, "wipe", 2, 3); s.regain(8, "a2", 60, 11) }},
+	{"fenced quota used by the new life", EarlyReclaim, func(s *script) { s.fault(history.DiskLoss, "wipe", 2, 3); s.admit(8, "a2", 60, 11) }},
 	{"shown back in time", right, func(s *script) {
 		s.fault(history.Crash, "kill", 2, 20)
 		s.steward(13, 12)
@@ -370,11 +330,12 @@ var cases = []example{
 }
 
 func TestNamesEachViolation(t *testing.T) {
-	for _, c := range slices.Concat(cases, operatorCases, startCases, featureCases, changeCases, minuteCases) {
+	for _, c := range slices.Concat(cases, operatorCases, startCases, featureCases, changeCases, tailCases) {
 		t.Run(c.name, func(t *testing.T) {
 			s := newScript()
 			s.admit(1, "a1", 60, 6)
 			c.write(s)
+			s.nameIncarnations()
 			found := Judge(&s.Record).Violations
 			delete(found, Empty)
 			var want []Name

@@ -1,0 +1,136 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+
+	"headroom/verify/audit/history"
+)
+
+// confirmed is when an answer first vouched for the id again after a fault that fenced it.
+func (s story) confirmed(f history.Fault) time.Duration {
+	first := history.Never
+	for _, op := range s {
+		if fences(f) && op.Outcome == history.Live && !op.Got.Unconfirmed && !op.Original && op.Sent > f.Began {
+			first = min(first, op.Done)
+		}
+	}
+	return first
+}
+
+// surelyInDoubt reports whether a call came after a break, and before its fence can have ended.
+func (j *judge) surelyInDoubt(op *history.Op) bool {
+	return slices.ContainsFunc(j.losses, func(l *loss) bool {
+		if l.edge != op.Edge || !fences(l.Fault) || op.Sent < l.Began || op.Done > l.Start+j.planAt(l.Start).MaxTTL {
+			return false
+		}
+		end, ended := j.endOfFence(l.Fault, l.edge)
+		return (!ended || op.Done < end.Start) && op.Done < j.lastStatus(l.edge, l.Began).Horizons["wide"]-j.Skew
+	})
+}
+
+// doubts gives the times in which an edge may have a fence. A steward's outage may lengthen one, as LimitLateQuota says.
+func (j *judge) doubts(edge string) (doubts []span) {
+	for _, f := range j.Faults {
+		end, ended := j.endOfFence(f, edge)
+		switch {
+		case f.Kind == history.Refounded, f.Hits(edge) && (losesDisk(f) && !ended || f.Kind == history.Replanned):
+			doubts = append(doubts, span{f.Start, j.heardBy(j.heardBy(f.Ended, edge)+j.Network.Reach()+j.outage(span{f.Start, j.Length}), edge)})
+		case f.Hits(edge) && losesDisk(f):
+			doubts = append(doubts, span{f.Start, j.heardBy(end.Ended, edge)})
+		}
+	}
+	return doubts
+}
+
+func overlapping(from, to time.Duration) func(span) bool {
+	return func(s span) bool { return s.from < to && from < s.to }
+}
+
+// checkDoubt finds an edge in doubt with no break to explain it, or after the fence of that has ended.
+func (j *judge) checkDoubt() {
+	for _, edge := range j.Network.Edges {
+		doubts := j.doubts(edge.ID)
+		if i := slices.IndexFunc(j.byEdge[edge.ID], func(op *history.Op) bool {
+			since := op.Sent
+			if op.Revision != 0 { // It stays lost.
+				since = 0
+			}
+			return op.Outcome == history.DataLoss && !slices.ContainsFunc(doubts, overlapping(since, op.Done))
+		}); i >= 0 {
+			j.violate(NeedlessDoubt, "%s had no fence to bear, yet answered %v", edge.ID, j.byEdge[edge.ID][i])
+		} else if i := slices.IndexFunc(j.Edges, func(seen history.EdgeStatus) bool {
+			return seen.Edge == edge.ID && seen.Fenced && !slices.ContainsFunc(doubts, overlapping(seen.Done, seen.Done))
+		}); i >= 0 {
+			j.violate(NeedlessDoubt, "%s was fenced at %.2f, which no fault calls for", edge.ID, j.Edges[i].Done.Seconds())
+		}
+	}
+}
+
+// checkIncarnations wants an edge's answers to name a new incarnation after each break, and at no other time.
+func (j *judge) checkIncarnations(edge string) {
+	var last *history.Op
+	for _, op := range j.byEdge[edge] {
+		if op.Outcome != history.Live || op.Original || last != nil && !precedes(last, op) {
+			continue
+		}
+		switch {
+		case last == nil:
+		case last.Incarnation != op.Incarnation && !j.between(last, op, func(f history.Fault) bool { return losesDisk(f) || f.Kind == history.Replanned }):
+			j.violate(NeedlessDoubt, "%s broke between %.3f and %.3f, which no fault calls for", edge, last.Sent.Seconds(), op.Done.Seconds())
+		case last.Incarnation == op.Incarnation && slices.ContainsFunc(j.losses, func(l *loss) bool {
+			return l.edge == edge && fences(l.Fault) && last.Done < l.Ending && l.Began < op.Sent
+		}):
+			j.violate(HiddenLoss, "%s named the same incarnation at %.3f as before its break", edge, op.Done.Seconds())
+		}
+		last = op
+	}
+}
+
+// withheld is an answer that does not vouch for a live reservation, with the last one that showed it.
+type withheld struct{ op, shown *history.Op }
+
+// checkUnconfirmed lets an edge withhold its word only until it has checked in after a start or a refounding,
+// or after a break, on a link that lacks room for what it has restored.
+func (j *judge) checkUnconfirmed() {
+	held, fenced, starting := map[string]level{}, map[string][]span{}, map[string][]span{}
+	for link := range j.Network.Links {
+		held[link] = sum(j.holds[link], whenHeld)
+	}
+	for _, edge := range j.Network.Edges {
+		fenced[edge.ID], starting[edge.ID] = j.doubts(edge.ID), j.checkIns(edge.ID)
+	}
+	for _, w := range j.unconfirmed {
+		op, links := w.op, j.linksOf(w.shown)
+		during := overlapping(op.Sent, op.Done)
+		// No fence is near half of the link "wide" unless several edges have broken.
+		roomy := slices.Equal(links, []string{"wide"}) && !slices.ContainsFunc(j.losses, func(l *loss) bool {
+			return l.Began != j.lastLoss(op.Edge, op.Done) && during(span{l.Start, j.fenceEnds(l.Fault) + recovery}) || len(l.Edges) > 1 && l.Start < op.Done
+		})
+		full := slices.ContainsFunc(links, func(link string) bool {
+			return held[link].peak(span{op.Sent - recovery, op.Done}).kbps*100 >= j.Network.Limit(link, history.Ordinary)*95 ||
+				slices.ContainsFunc(j.Faults, func(f history.Fault) bool { return f.Kind == history.Lowered && f.Overlaps(op.Sent-recovery, op.Done) })
+		})
+		switch {
+		case slices.ContainsFunc(starting[op.Edge], during):
+		case slices.ContainsFunc(fenced[op.Edge], during) && !roomy:
+		case full && slices.ContainsFunc(j.losses, func(l *loss) bool { return l.edge == op.Edge && l.Label != history.Reboot && l.Start < op.Done }):
+			j.Evidence[Overdrafts]++ // A tail may have released what is restored, and returned its quota.
+		default:
+			j.violate(Unconfirmed, "%s did not vouch for %s: %v", op.Edge, op.ID, op)
+		}
+	}
+}
+
+// checkIns gives the times in which some steward may have yet to check an edge in. A refounded one grants nothing while its own fence stands.
+func (j *judge) checkIns(edge string) (spans []span) {
+	for _, f := range j.Faults {
+		switch {
+		case f.Kind == history.Refounded:
+			spans = append(spans, span{f.Start, j.heardBy(j.fenceEnds(f), edge)})
+		case f.Kills() && f.Hits(edge):
+			spans = append(spans, span{f.Start, j.heardBy(j.firstAnswer(f, edge), edge)})
+		}
+	}
+	return spans
+}
