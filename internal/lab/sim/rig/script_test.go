@@ -199,7 +199,9 @@ func (s *stage) propose(next *plan.Plan) {
 	s.t.Helper()
 	var arbiter unit.NodeID
 	s.within(5*time.Second, "a node can take the plan", func() (led bool) {
-		arbiter, _, led = s.Leader(plan.Arbiter)
+		if arbiter, _, led = s.Leader(plan.Arbiter); !led && next.MachinesOnly {
+			arbiter = next.Stewards[plan.Arbiter].Founders[0]
+		}
 		return led || next.Rank().Arbiter > s.Plan().Rank().Arbiter
 	})
 	s.OrderFounders(next)
@@ -310,4 +312,13 @@ func knownIssue(t *testing.T, net *topology.Topology, story func(s *stage) (brok
 		t.Fatal(v)
 	}
 	t.Logf("expected to fail: %v", v)
+}
+
+// knownIssue marks a test that is expected to fail, and fails it once the issue is gone.
+func (s *stage) knownIssue(shows bool, what string) {
+	s.t.Helper()
+	if !shows {
+		s.failf(check.Revived, "this is no longer a known issue: %s", what)
+	}
+	s.t.Logf("expected to fail: %s", what)
 }
