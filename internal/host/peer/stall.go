@@ -18,9 +18,10 @@ type pulse struct {
 	asked        bool // Only the looker uses this.
 }
 
-// signal sends a body of one byte on this very connection, ahead of what is queued.
+// signal sends a body of one byte on this very connection, ahead of what is queued. TLS keeps each write whole.
+// It must not hold c.writing: the write may wait for the peer, and the pump takes that lock under the link's, which every Send needs.
 func (c *conn) signal(k kind) {
-	c.afterWrite(func() { _, _ = c.tls.Write(appendFrame(nil, shapeWhole, []byte{byte(k)})) }) // If this fails, so does the reading.
+	go func() { _, _ = c.tls.Write(appendFrame(nil, shapeWhole, []byte{byte(k)})) }() // If this fails, so does the reading.
 }
 
 func (l *link) closeStalled() {

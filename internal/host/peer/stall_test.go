@@ -1,7 +1,9 @@
 package peer
 
 import (
+	"crypto/tls"
 	"log/slog"
+	"net"
 	"testing"
 
 	"headroom/internal/core/plan"
@@ -37,7 +39,9 @@ func TestAConnectionThatIsOnlyWrittenToIsKept(t *testing.T) {
 	close(sender.started) // Only this test looks at its connections.
 	reach(t, &testNode{Transport: sender}, 1, c.nodes[1])
 	l := sender.link(1)
+	l.mu.Lock()
 	first := l.conns[0]
+	l.mu.Unlock()
 	for range 3 {
 		first.pulse.heard.Store(false)
 		sender.Send(1, &wire.Ping{})
@@ -49,6 +53,27 @@ func TestAConnectionThatIsOnlyWrittenToIsKept(t *testing.T) {
 	if l.connections() != 1 || l.conns[0] != first {
 		t.Error("the connection was closed")
 	}
+}
+
+// A node sends under its own lock, so a Send that waited for a paused peer would stop every decision.
+func TestASignalThatCannotBeWrittenHoldsUpNoSender(t *testing.T) {
+	c := newCluster(t, 2)
+	sender := must(New(Config{Identity: c.identity(0), Plan: c.plan, Log: slog.New(slog.DiscardHandler)}))
+	t.Cleanup(sender.Close)
+	reach(t, &testNode{Transport: sender}, 1, c.nodes[1])
+	near, far := net.Pipe()
+	defer far.Close()
+	l := sender.link(1)
+	l.mu.Lock()
+	full := &conn{tls: tls.Client(near, c.identity(0).DialConfig(1)), socket: l.conns[0].socket}
+	l.conns = []*conn{full}
+	l.mu.Unlock()
+
+	full.signal(kindAsk)
+	must(far.Read(make([]byte, 1))) // The write has begun, and cannot end.
+	sender.Send(1, &wire.Ping{})
+	await(t, "the pump let go of the link", full.pulse.wrote.Load)
+	sender.Send(1, &wire.Ping{})
 }
 
 func TestANodeThatMissedItsRetirementIsTold(t *testing.T) {
