@@ -98,6 +98,12 @@ func (j *judge) checkReread(whole history.Feed) {
 		if feed.Edge != whole.Edge || feed.Whole {
 			continue
 		}
+		// The next break may take a whole incarnation. Its reader must then begin again, and tell repeats by their sequence.
+		if len(feed.Events) > 0 && place[feed.Events[0].Sequence] == 0 && slices.ContainsFunc(j.losses, func(l *loss) bool {
+			return l.edge == feed.Edge && l.Ending < feed.From && l.safe < j.lastLoss(l.edge, l.Start)
+		}) {
+			last = -1
+		}
 		lost := false
 		for _, e := range feed.Events {
 			i, kept := place[e.Sequence]

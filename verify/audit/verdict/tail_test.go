@@ -78,6 +78,21 @@ func (s *script) lostRelease() {
 	s.unfenced("a")
 }
 
+// admitsAfterFence has a admit nothing new until a fence of so much is ended.
+func (s *script) admitsAfterFence(fence history.Kbps) {
+	s.fault(history.DiskLoss, history.Reboot, 2, 3)
+	s.Ops = s.Ops[:1]
+	s.Links = append(s.Links, history.LinkStatus{Link: "wide", Leader: "b", Sent: at(3.5), Done: at(3.5), FrozenKbps: fence})
+	s.event(history.Fault{Kind: history.FenceEnded, Edges: []string{"a"}}, 7)
+	s.admit(7.1, "a2", 1, 9).First = true
+}
+
+func (s *script) lateInPause(id string) {
+	s.fault(history.Pause, "pause", 2, 5)
+	op := s.refuse(2.5, id, 1, history.Uncertain)
+	op.First, op.Done = true, at(4.5)
+}
+
 var tailCases = []example{
 	{"a tail of two admits", right, func(s *script) { s.tailOfTwo() }},
 	{"a tail of one", right, func(s *script) { s.tailOfTwo("a2") }},
@@ -139,6 +154,16 @@ var tailCases = []example{
 		}
 	}},
 	{"it leaps without one", WrongEvents, func(s *script) { s.feed(history.Admitted, history.Expired).Events[1].Sequence++ }},
+
+	{"a follower is given an event twice", WrongEvents, func(s *script) {
+		follower, _ := s.rereads(1.5)
+		s.Feeds = append(s.Feeds, history.Feed{Edge: "a", From: at(3.1), Events: follower.Events[:1]})
+	}},
+
+	{"nothing new fits beside a fence", right, func(s *script) { s.admitsAfterFence(41) }},
+	{"nothing new is admitted, with room for it", SlowRestart, func(s *script) { s.admitsAfterFence(40) }},
+	{"a paused edge answers late", right, func(s *script) { s.lateInPause("a2") }},
+	{"its peer does", Stalled, func(s *script) { s.lateInPause("b1") }},
 
 	{"the original does not exit", WrongExit, func(s *script) { s.forked(6.5); s.Exits = nil }},
 	{"it exits as after a crash", WrongExit, func(s *script) { s.forked(6.5); s.Exits[0].Status = "exit status 1" }},

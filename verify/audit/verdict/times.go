@@ -12,6 +12,7 @@ import (
 const (
 	answerLimit  = 5 * time.Millisecond
 	refillLimit  = time.Second
+	stallLimit   = time.Second
 	restartLimit = time.Second
 	// On steward machines refills resume within 300 ms. A baton is held for 100 ms, and asked for every 25 ms.
 	machineRefillLimit = (300 + 125) * time.Millisecond
@@ -65,6 +66,20 @@ func (j *judge) checkLatency() {
 		delays = append(delays, op.Sent-op.Due)
 	}
 	j.figure("of which the load's own delay in sending: p99 %v", rounded(percentile(delays, 99)))
+}
+
+// checkStalls wants an edge that runs unharmed to go on answering, whatever has befallen the others.
+func (j *judge) checkStalls() {
+	for _, edge := range j.Network.Edges {
+		if i := slices.IndexFunc(j.byEdge[edge.ID], func(op *history.Op) bool {
+			return op.First && op.Done-op.Sent > stallLimit && !slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
+				harms := f.Kills() || f.Kind == history.Pause || f.Kind == history.Degrade && f.Label != history.Slow
+				return harms && f.Hits(edge.ID) && f.Overlaps(op.Sent, op.Done)
+			})
+		}); i >= 0 {
+			j.violate(Stalled, "%s had no fault of its own, yet took this long: %v", edge.ID, j.byEdge[edge.ID][i])
+		}
+	}
 }
 
 // alone reports whether no other fault was in force with f, or just before or after it.
@@ -189,7 +204,18 @@ func (j *judge) resumed(f history.Fault, path string) (slowest time.Duration) {
 	return slowest
 }
 
-// checkResumes times each edge's first admit on a path after the repair.
+// crowdedByFences reports whether a break left a link too little beside its fences for all that was live on it.
+func (j *judge) crowdedByFences(f history.Fault, link string) bool {
+	if !losesDisk(f) {
+		return false
+	}
+	live := sum(j.holds[link], whenLive).peak(span{f.Start, f.Start}).kbps
+	return slices.ContainsFunc(j.Links, func(seen history.LinkStatus) bool {
+		return seen.Link == link && span{f.Ended, f.Ended + recovery}.has(seen.Sent) && seen.FrozenKbps+live > j.Network.Links[link].Capacity
+	})
+}
+
+// checkResumes times each edge's first admit on a path after the repair, or after a fence that left it no room.
 func (j *judge) checkResumes(f history.Fault, path string) {
 	for _, edge := range f.Edges {
 		standing := map[string]bool{}
@@ -201,6 +227,9 @@ func (j *judge) checkResumes(f history.Fault, path string) {
 		if f.Kind == history.Crash && len(standing) >= 15_000 {
 			j.Evidence[BigRestarts]++
 		}
+	}
+	if j.crowdedByFences(f, path) {
+		f.Ending, f.Ended = j.fenceEnds(f), j.fenceEnds(f)
 	}
 	limit := recovery + f.Ended - f.Ending
 	if f.Kind == history.Crash && len(f.Edges) == 1 {

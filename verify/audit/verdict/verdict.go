@@ -48,6 +48,7 @@ const (
 	QuotaStuck   Name = "quota-stuck"
 	FalseRejects Name = "false-rejects"
 	SlowAnswers  Name = "slow-answers"
+	Stalled      Name = "stalled"
 	SlowCutOff   Name = "slow-cut-off"
 	StopsCutOff  Name = "stops-cut-off"
 	SlowRefill   Name = "slow-refill"
@@ -66,7 +67,7 @@ func (n Name) Documented() bool { return strings.HasPrefix(string(n), "limit:") 
 
 // OfTime reports whether a busy machine alone could cause the violation.
 func (n Name) OfTime() bool {
-	return slices.Contains([]Name{QuotaStuck, FalseRejects, SlowAnswers, SlowCutOff, StopsCutOff, SlowRefill, SlowRestart, SlowPlan, SlowMove, SlowWait, Unconfirmed}, n)
+	return slices.Contains([]Name{QuotaStuck, FalseRejects, SlowAnswers, Stalled, SlowCutOff, StopsCutOff, SlowRefill, SlowRestart, SlowPlan, SlowMove, SlowWait, Unconfirmed}, n)
 }
 
 // Kinds of evidence that a check had something to judge.
@@ -182,6 +183,7 @@ func Judge(r *history.Record, needs ...string) Verdict {
 	j.checkSureAdmits()
 	j.checkRejects()
 	j.checkLatency()
+	j.checkStalls()
 	j.checkTransfers()
 	for _, f := range r.Faults {
 		j.checkFault(f)
