@@ -9,6 +9,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/world"
@@ -190,5 +191,137 @@ func TestOldVolumesGiveWay(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAPassingReadErrorCostsNoVolume(t *testing.T) {
+	f := keenReader{cluster: startCluster(t, network{edges: 1}, littleMemory, 1)}
+	f.watch(6000)
+	f.reboot()
+	m := f.Machines[0]
+	logs, _ := volumesOn(m)
+	for _, log := range logs {
+		m.Disk.SetUnreadable(log, true)
+		f.After(2*time.Second, func() { m.Disk.SetUnreadable(log, false) })
+	}
+	f.expectEveryRecord()
+}
+
+func TestAVolumeThatNeverReadsIsFetchedAgain(t *testing.T) {
+	f := keenReader{cluster: startCluster(t, network{}, littleMemory, 1)}
+	f.watch(6000)
+	f.reboot()
+	logs, _ := volumesOn(f.Machines[0])
+	f.Machines[0].Disk.SetUnreadable(logs[0], true)
+	f.expectEveryRecord()
+}
+
+func TestAReaderWaitsForVolumesThatWereStillToComeAtACrash(t *testing.T) {
+	f := keenReader{cluster: startCluster(t, network{}, littleMemory, 1)}
+	f.watch(12_000)
+	m := f.Machines[0]
+	f.Run(time.Second)
+	usual, fetched := f.Net.Blocked, 0
+	f.Net.Blocked = func(_, _ unit.NodeID, message wire.Message) bool {
+		ask, asks := message.(*wire.AskPiece)
+		if asks && ask.From == 0 {
+			fetched++
+		}
+		return asks && fetched > 3
+	}
+	f.wipe(0)
+	f.Run(time.Second)
+	m.Kill()
+	f.Net.Blocked = usual
+	f.start(0)
+	f.expectEveryRecord()
+}
+
+// swapDisks gives the first edge's backups new disks in turn, and then the edge. Each stop is clean, and says that its folder may go.
+func (c *cluster) swapDisks(rest time.Duration) {
+	c.t.Helper()
+	for _, id := range append(slices.Clone(c.node(0).Plan().Nodes[0].Backups), 0) {
+		m, n := c.Machines[id], c.node(id)
+		m.Stop(func() {})
+		c.within(10*time.Second, "it stops", func() bool { return !m.Up() })
+		if err := n.Unbacked(); err != nil {
+			c.t.Fatal(err)
+		}
+		m.Disk.Wipe()
+		c.start(id)
+		c.ready(id)
+		c.Run(rest)
+	}
+}
+
+func TestEveryRecordOutlastsNewDisksInTurn(t *testing.T) {
+	f := keenReader{cluster: startCluster(t, network{}, littleMemory, 1)}
+	f.watch(6000)
+	f.swapDisks(2 * time.Second)
+	f.expectEveryRecord()
+}
+
+func TestKnownIssueNewDisksInTurnOutrunTheOlderEvents(t *testing.T) {
+	c := startCluster(t, network{}, littleMemory, 1)
+	_, cursor := c.events(call.EventCursor{})
+	c.sessions(6000)
+	release := hold[*wire.Piece](c) // The volumes take longer to copy than the disks do to change.
+	c.swapDisks(2 * time.Second)
+	release()
+	c.Run(time.Minute)
+	c.expectOutcome(call.Request{Op: call.ListEvents, After: cursor}, call.OutOfRange)
+}
+
+func TestAStartThatFailsToReadTheVolumesWritesOverNone(t *testing.T) {
+	f := keenReader{cluster: startCluster(t, network{edges: 1}, littleMemory, 1)}
+	f.watch(6000)
+	logs, _ := volumesOn(f.Machines[0])
+	open := f.Open
+	f.Open = func(b world.Boot) (world.Process, error) {
+		for _, log := range logs {
+			b.Logs[log] = disk.Contents{Damaged: true, Unread: true}
+		}
+		return open(b)
+	}
+	f.reboot()
+	f.watch(3000)
+	f.expectEveryRecord()
+}
+
+func TestNoEndIsLostWhenEveryReservationExpiresAtOnce(t *testing.T) {
+	const count = 3 * call.KeptEvents
+	c := newCluster(t, network{edges: 1})
+	c.admitMany(count, func(r *call.Request, n int) { r.ID, r.Rate, r.TTL = fmt.Sprintf("%0100d", n), 1, time.Minute })
+	cursor := c.ask(0, call.Request{Op: call.List}).Page.After
+	c.Sync = world.Span{Min: 5 * tick}
+	c.Machines[0].Pause()
+	c.Run(2 * time.Minute)
+	c.Machines[0].Resume()
+	c.Run(10 * time.Second)
+	if ends := c.lag(cursor); len(ends) != count {
+		t.Errorf("the reader gets %d ends", len(ends))
+	}
+}
+
+// volumeDropper is a disk that never finishes the write of a volume.
+type volumeDropper struct{ env.Env }
+
+func (d volumeDropper) Write(log disk.LogID, f disk.Frame) {
+	if log.Kind != disk.Volume {
+		d.Env.Write(log, f)
+	}
+}
+
+func TestExpiryGoesOnWhileNoVolumeIsSaved(t *testing.T) {
+	c := startCluster(t, network{edges: 1}, littleMemory, 1)
+	open := c.Open
+	c.Open = func(b world.Boot) (world.Process, error) {
+		b.Env = volumeDropper{b.Env}
+		return open(b)
+	}
+	c.reboot()
+	for range 4 {
+		c.admitMany(5000, func(r *call.Request, _ int) { r.TTL = time.Second })
+		c.within(3*time.Second, "their capacity is freed", func() bool { return c.share(0, mainLink).Used == 0 })
 	}
 }

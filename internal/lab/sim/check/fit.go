@@ -16,7 +16,7 @@ import (
 
 // need is what an answer says that a process's quota on one link covers.
 type need struct {
-	edge    unit.NodeID
+	in      *incarnation
 	id      string
 	link    unit.LinkID
 	own     load // the reservation's
@@ -24,15 +24,17 @@ type need struct {
 	expires unit.Time
 }
 
-// checkConfirmed tries the quota that the process had when it took the request. Failing that, the present step must end with enough.
+// checkConfirmed tries each quota that the process has had when it may have decided the request. Failing that, the present step must end with enough.
 func (c *Checker) checkConfirmed(o *op, r *reservation) {
 	if !r.in.broke {
 		return
 	}
 	c.Counts.Fits++
+	c.takeUp(r)
 	for _, l := range c.sure(r).route {
-		n := need{edge: o.edge.id, id: r.id, link: l, own: c.loadOf(&r.claim.charge), use: r.in.mayUse[l], expires: r.claim.expires}
-		met := func() bool { return c.shortOf(&n, o.accounts) == "" || c.shortOf(&n, o.process.view.Accounts) == "" }
+		n := need{in: r.in, id: r.id, link: l, own: c.loadOf(&r.claim.charge), use: r.in.mayUse[l], expires: r.claim.expires}
+		suffice := func(accounts []view.Account) bool { return c.shortOf(&n, accounts) == "" }
+		met := func() bool { return slices.ContainsFunc(o.accounts, suffice) || suffice(o.process.view.Accounts) }
 		if met() {
 			continue
 		}
@@ -111,7 +113,9 @@ func (c *Checker) shortOf(n *need, accounts []view.Account) string {
 
 // startsWith reports whether a need is met by a limit's quota that the edge may not have been told of. A new limit starts as a copy of its link's charges.
 func (c *Checker) startsWith(limit *plan.Limit, n *need) bool {
-	enough := func(h view.Holder) bool { return h.Node == n.edge && !h.Fence && h.Quota >= n.use[limit.Class] }
+	enough := func(h view.Holder) bool {
+		return h.Node == n.in.edge.id && (!h.Fence || h.Incarnation == n.in.name) && h.Quota >= n.use[limit.Class]
+	}
 	return !c.committed[limit.ID] || slices.ContainsFunc(c.links[limit.Link].books, func(b books) bool {
 		return b.id == limit.ID && slices.ContainsFunc(b.charges, enough)
 	})
