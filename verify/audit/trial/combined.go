@@ -154,10 +154,10 @@ func (s *stage) covet(edge string, times int) {
 
 const takenID = "by-hand"
 
-func (s *stage) take(edge string, ttl time.Duration) (expires time.Duration, release func()) {
+func (s *stage) take(edge string, ttl time.Duration) (release func()) {
 	answer, release := s.Take(edge, takenID, ttl)
 	if answer.Outcome != history.Live {
 		s.must(fmt.Errorf("%s could not take the link: %v", edge, answer))
 	}
-	return answer.Got.Expires, release
+	return release
 }

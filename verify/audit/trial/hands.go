@@ -28,7 +28,7 @@ var handed = []Trial{
 		// A release is lost with the disk after another edge has had its bandwidth. To confirm what is restored would overbook,
 		// also once the fence is ended.
 		const edge = "west-2"
-		_, release := s.take(edge, time.Minute)
+		release := s.take(edge, time.Minute)
 		s.wait(1)
 		taker := slices.DeleteFunc(s.network.Members("all"), func(id string) bool { return id == edge || slices.Contains(s.Backups(edge), id) })[0]
 		s.withoutBackups(edge, func() {

@@ -43,9 +43,9 @@ func (s *script) askAgain(outcome history.Outcome) {
 	op.Outcome, op.Revision = outcome, 1
 }
 
-// backupFault is one of b, which is a's backup.
-func (s *script) backupFault(kind history.FaultKind, label string, from, to float64) {
-	s.Faults = append(s.Faults, history.Fault{Kind: kind, Label: label, Edges: []string{"b"}, Start: at(from), Began: at(from), Ending: at(to), Ended: at(to)})
+// backupCrash is one of b, which is a's backup.
+func (s *script) backupCrash(label string, from, to float64) {
+	s.Faults = append(s.Faults, history.Fault{Kind: history.Crash, Label: label, Edges: []string{"b"}, Start: at(from), Began: at(from), Ending: at(to), Ended: at(to)})
 }
 
 // forgets has a wiped at 2.5 s, and then deny a1.
@@ -131,16 +131,16 @@ var tailCases = []example{
 
 	{"a rebooted edge waits for the heal", right, func(s *script) { s.fault(history.Cut, "cut", 1.5, 3.4); s.fault(history.Crash, "power-off", 2, 3) }},
 	{"it answers while cut off", StaleAnswer, func(s *script) { s.fault(history.Cut, "cut", 1.5, 3.6); s.fault(history.Crash, "power-off", 2, 3) }},
-	{"a break waits for a dark backup", right, func(s *script) { s.wiped(); s.backupFault(history.Crash, history.Kill, 1.5, 3.4) }},
-	{"it does not wait", StaleAnswer, func(s *script) { s.wiped(); s.backupFault(history.Crash, history.Kill, 1.5, 3.6) }},
-	{"it loses what the dark backup had", NotRestored, func(s *script) { s.forgets(); s.backupFault(history.Crash, history.Kill, 1.5, 3.4) }},
+	{"a break waits for a dark backup", right, func(s *script) { s.wiped(); s.backupCrash(history.Kill, 1.5, 3.4) }},
+	{"it does not wait", StaleAnswer, func(s *script) { s.wiped(); s.backupCrash(history.Kill, 1.5, 3.6) }},
+	{"it loses what the dark backup had", NotRestored, func(s *script) { s.forgets(); s.backupCrash(history.Kill, 1.5, 3.4) }},
 	{"it loses that once the backup is given up", right, func(s *script) {
 		s.forgets()
-		s.backupFault(history.Crash, history.Kill, 1.5, 9)
+		s.backupCrash(history.Kill, 1.5, 9)
 		s.event(history.Fault{Kind: history.GaveUp, Edges: []string{"a"}}, 3.4)
 	}},
-	{"the backup's power failed within a second", right, func(s *script) { s.forgets(); s.backupFault(history.Crash, "power-off", 2, 3.4) }},
-	{"it failed later", NotRestored, func(s *script) { s.forgets(); s.backupFault(history.Crash, "power-off", 2.2, 3.4) }},
+	{"the backup's power failed within a second", right, func(s *script) { s.forgets(); s.backupCrash("power-off", 2, 3.4) }},
+	{"it failed later", NotRestored, func(s *script) { s.forgets(); s.backupCrash("power-off", 2.2, 3.4) }},
 
 	{"events outlast a disk", right, func(s *script) { s.rereads(1.5) }},
 	{"an event goes with the tail", right, func(s *script) { s.losesEvent(1.95); s.Feeds[0].Broken = at(3.1) }},
