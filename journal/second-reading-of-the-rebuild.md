@@ -63,6 +63,16 @@ Of the cases on real processes, three ask less than their originals, each by a s
 `kh9-small-backup-on-larger-disks` has disks of 3 GiB where 2 sufficed, which is the cost of room for two copies.
 Eight more were compared and are as strict, but for a variant of 11 minutes that has no counterpart.
 
+## Giving way
+
+| Change | Verdict |
+| --- | --- |
+| The checker's `mayWait` lets a stranded reservation of any class but the last be extended on a link that is down. | **Wider than the guarantee**, which allows that only while lesser classes give way. Only stories hold the rest, such as `TestNobodyGivesWayForWhatAnotherLinkWouldStrandAnyway`. |
+| `ExpectRelief` lets a refused session renew once any one excess that binds it has ended. | **Looser than it need be.** Demanding that all have ended passes the stories, and 55 lowered links in chaos. |
+| `ExpectRelief` no longer fails a refusal while a lesser class is spared. | **It hides a small inversion.** The old demand passes the stories, but fails for four sessions in those 55. Sessions of 3.9 to 12.5 Mbps were refused while a lesser one never was, and their class would have had 11.6 Mbps to spare. That is within the allowance for rounding, which the manual did not mention. |
+| `TestEndingAFenceNeedsTheOperatorsWord` releases the reservation first. | **As strict.** `fence end` drops nothing now, and the test shows that the fence alone still rejects. |
+| Two known issues about links changed. | **As strict.** One is now `TestALoweredLinkFitsAlthoughItsOnlyCallerRenews`, with the same limits. The other also demands that the stranded call stays alive. |
+
 ## What was not read
 
 - The bodies of most deleted tests, nearly all of which were about merging, regains and allowances. They were judged by name and by their authors' reasons. Eight whose names suggested a living mechanism were opened, and six of those came back in some form, so there may be more.
@@ -72,4 +82,4 @@ Eight more were compared and are as strict, but for a variant of 11 minutes that
 - The checker's `check.go`, `history.go`, `paths.go` and `revisions.go`, and its new tests.
 - Eighteen of the thirty cases, and the original of `lost-tail-is-undone-whole`. No case was run.
 - The audit's verdicts, which had not changed yet.
-- Tables outside functions, and whatever came after 1d3cef53, which includes the tests of giving way.
+- Tables outside functions, and nearly all else that came after 1d3cef53.
