@@ -12,6 +12,7 @@ import (
 const (
 	answerLimit  = 5 * time.Millisecond
 	refillLimit  = time.Second
+	stallLimit   = time.Second
 	restartLimit = time.Second
 	// On steward machines refills resume within 300 ms. A baton is held for 100 ms, and asked for every 25 ms.
 	machineRefillLimit = (300 + 125) * time.Millisecond
@@ -67,6 +68,20 @@ func (j *judge) checkLatency() {
 	j.figure("of which the load's own delay in sending: p99 %v", rounded(percentile(delays, 99)))
 }
 
+// checkStalls wants an edge that runs unharmed to go on answering, whatever has befallen the others.
+func (j *judge) checkStalls() {
+	for _, edge := range j.Network.Edges {
+		if i := slices.IndexFunc(j.byEdge[edge.ID], func(op *history.Op) bool {
+			return op.First && op.Done-op.Sent > stallLimit && !slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
+				harms := f.Kills() || f.Kind == history.Pause || f.Kind == history.Degrade && f.Label != history.Slow
+				return harms && f.Hits(edge.ID) && f.Overlaps(op.Sent, op.Done)
+			})
+		}); i >= 0 {
+			j.violate(Stalled, "%s had no fault of its own, yet took this long: %v", edge.ID, j.byEdge[edge.ID][i])
+		}
+	}
+}
+
 // alone reports whether no other fault was in force with f, or just before or after it.
 func (j *judge) alone(f history.Fault) bool {
 	return !slices.ContainsFunc(j.Faults, func(o history.Fault) bool {
@@ -117,6 +132,9 @@ func (j *judge) checkFault(f history.Fault) {
 		return
 	case f.Kind == history.Forked:
 		j.checkFork(f)
+		return
+	case f.Kind == history.GaveUp:
+		j.checkResumes(f, "wide")
 		return
 	case f.EndsFence():
 		j.checkUnfenced(f)
@@ -172,38 +190,21 @@ func (j *judge) checkFault(f history.Fault) {
 	}
 }
 
-// resumed is how long after the repair the last of a fault's edges first admitted on a path. Where
-// renewals come first and may need all the room, a renewal counts too. So does a lost session in the minute after a lost
-// disk. Once the doubt is over, the edge can admit nothing for the rest of that minute. It is then timed twice: from the
-// repair to its first refusal, and from its last refusal to its first admit.
+// resumed is how long after the repair the last of a fault's edges first admitted a new id on a path.
 func (j *judge) resumed(f history.Fault, path string) (slowest time.Duration) {
-	crowded := j.crowdedByFences(f, path)
 	for _, edge := range f.Edges {
-		admitted, refused := j.Length, j.Length
+		admitted := j.Length
 		for _, op := range j.byEdge[edge] {
-			renewal := crowded && changes(op) && !op.Got.Unconfirmed
-			switch {
-			case op.Sent <= f.Ending:
-			case op.Outcome == history.Live && (op.First || op.Revision != 0 || renewal) && op.Got.Path == path:
+			if op.Sent > f.Ending && op.Outcome == history.Live && op.First && op.Got.Path == path {
 				admitted = min(admitted, op.Done)
-			case op.RefusedForLong() && j.refusedInMinute(op) && op.Asked.Path == path && j.undoubted(edge, op.Sent):
-				refused = min(refused, op.Done)
 			}
 		}
-		slowest = max(slowest, min(admitted, refused)-f.Ending)
-		if watched, ok := j.pastMinutes(f, []string{edge}, span{f.Ending, f.Ending + recovery}); ok && refused < admitted {
-			slowest = max(slowest, admitted-watched.from)
-		}
+		slowest = max(slowest, admitted-f.Ending)
 	}
 	return slowest
 }
 
-// undoubted reports whether the fences of all the disks that an edge had lost by a time may have ended.
-func (j *judge) undoubted(edge string, at time.Duration) bool {
-	return !slices.ContainsFunc(j.losses, func(l loss) bool { return l.edge == edge && l.Began < at && at < j.fenceEnds(l.Fault)-recovery })
-}
-
-// crowdedByFences reports whether a start in doubt left a link too little beside its fences for all that was live on it.
+// crowdedByFences reports whether a break left a link too little beside its fences for all that was live on it.
 func (j *judge) crowdedByFences(f history.Fault, link string) bool {
 	if !losesDisk(f) {
 		return false
@@ -214,7 +215,7 @@ func (j *judge) crowdedByFences(f history.Fault, link string) bool {
 	})
 }
 
-// checkResumes times each edge's first admit on a path after the repair.
+// checkResumes times each edge's first admit on a path after the repair, or after a fence that left it no room.
 func (j *judge) checkResumes(f history.Fault, path string) {
 	for _, edge := range f.Edges {
 		standing := map[string]bool{}
@@ -227,6 +228,9 @@ func (j *judge) checkResumes(f history.Fault, path string) {
 			j.Evidence[BigRestarts]++
 		}
 	}
+	if j.crowdedByFences(f, path) {
+		f.Ending, f.Ended = j.fenceEnds(f), j.fenceEnds(f)
+	}
 	limit := recovery + f.Ended - f.Ending
 	if f.Kind == history.Crash && len(f.Edges) == 1 {
 		limit = restartLimit
@@ -238,7 +242,7 @@ func (j *judge) checkResumes(f history.Fault, path string) {
 func (j *judge) checkCutOff(f history.Fault) {
 	until := min(f.Ending, f.Began+j.Network.Lease/2)
 	asked := func(op *history.Op) bool {
-		return f.Hits(op.Edge) && op.Asked.Path == "wide" && f.Began < op.Sent && op.Sent < until && !j.refusedInMinute(op)
+		return f.Hits(op.Edge) && op.Asked.Path == "wide" && f.Began < op.Sent && op.Sent < until
 	}
 	tries := len(j.latencies(asked))
 	admits := j.latencies(func(op *history.Op) bool { return asked(op) && op.Outcome == history.Live })
@@ -279,7 +283,7 @@ func (j *judge) checkTransfers() {
 }
 
 // checkRefills finds the longest wait for a baton that a fault should not stop: one between two
-// other edges whose steward lost its leader. If one of them refuses new ids, the baton is timed from its last refusal.
+// other edges whose steward lost its leader.
 func (j *judge) checkRefills(f history.Fault) {
 	for _, id := range slices.Sorted(maps.Keys(j.Network.Links)) {
 		ends, leader := j.Network.Links[id].Baton, ""
@@ -294,19 +298,14 @@ func (j *judge) checkRefills(f history.Fault) {
 		if len(f.Nodes()) != 1 || !f.Hits(leader) || slices.Contains(ends, leader) {
 			continue
 		}
-		watched, ok := j.pastMinutes(f, ends, span{f.Began, f.Began + 2*refillLimit})
-		if !ok {
-			continue
-		}
+		watched := span{f.Began, f.Began + 2*refillLimit}
 		longest, last := time.Duration(0), watched.from
 		for _, at := range append(j.handovers(id), j.Length) {
 			if at > last && last < watched.to {
 				longest, last = max(longest, at-last), at
 			}
 		}
-		if watched.from == f.Began {
-			j.Evidence[LeaderLosses]++
-		}
+		j.Evidence[LeaderLosses]++
 		limit := refillLimit
 		if f.Machines != nil {
 			limit = machineRefillLimit
