@@ -55,8 +55,9 @@ func (gs Gaps) Hide(named, present call.Revision) bool {
 }
 
 // Precede reports whether a revision is of a reservation that was admitted after the last break.
+// One that was lost in the tail and admitted again keeps the date of its first admit.
 func (gs Gaps) Precede(r call.Revision) bool {
-	return gs.Last().To < min(r.Made(), r.Admitted().Add(-call.AdmitGrain))
+	return gs.Last().To < r.Made() && gs.Last().From < r.Admitted().Add(-call.AdmitGrain)
 }
 
 // After returns the time to make a revision by. A gap ends a little after its break, to allow for the clocks' errors.

@@ -54,6 +54,9 @@ func TestAGapTellsItsRevisionsFromThoseAroundIt(t *testing.T) {
 	if gaps.Admitted(lost) || !gaps.Admitted(within) || gaps.Precede(after) || !gaps.Precede(call.FirstRevision(gaps.After(at(0)))) {
 		t.Error("an admit is put on the wrong side of the gap")
 	}
+	if gaps.Precede(within) || !gaps.Precede(within.Next(gaps.After(at(0)))) {
+		t.Error("a lost admit is not told from its repeat")
+	}
 	if !gaps.Hide(lost, before) || !gaps.Hide(lost, after) || gaps.Hide(before, after) || gaps.Hide(lost, lost) {
 		t.Error("a live reservation's revisions are misjudged")
 	}
