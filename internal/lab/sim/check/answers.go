@@ -79,7 +79,8 @@ func (c *Checker) rejected(o *op, a *call.Answer) {
 		for _, earlier := range o.about.open {
 			earlier.refused = earlier.refused || earlier.ticket < o.ticket && earlier.process == o.process
 		}
-	case o.ready && !o.catchingUp() && !o.in.broke && !o.edge.forfeited:
+	case o.in.broke && (o.mayDoubt() || o.overdrawn):
+	case o.ready && !o.catchingUp() && !o.edge.forfeited:
 		c.missing(o, o.about, "is rejected when repeated")
 	}
 }
@@ -200,7 +201,7 @@ func (c *Checker) present(o *op, r *reservation, got *call.Reservation) {
 		c.Fail(Revived, "%s on n%d reads as live after request %.0f showed it ended", r.id, o.edge.id, r.ended.order)
 	case r.releasedByName(o, got):
 		c.Fail(Revived, "%s on n%d reads as live at revision %d after a Release that named it", r.id, o.edge.id, got.Revision)
-	case !got.Unconfirmed && o.at.Sub(got.Expires) > Allowance+o.blind:
+	case (o.knewTime || !got.Unconfirmed) && o.at.Sub(got.Expires) > Allowance+o.blind:
 		c.Fail(Revived, "%s on n%d reads as live %v after its expiry", r.id, o.edge.id, o.at.Sub(got.Expires))
 	case r.claim != nil && r.claim.latest > o.order: // A later answer has overtaken it.
 	case r.claim == nil && r.mayBe(call.Reserve, anyTurn) && !slices.ContainsFunc(r.open, (*op).mayAdmit):

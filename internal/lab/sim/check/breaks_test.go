@@ -18,7 +18,7 @@ func (h *history) step() { h.checker.Stepped(h.Machines[0], h) }
 // restart has edge 0 begin a new incarnation a second later, from a log that ends at a mark.
 func (h *history) restart(from unit.Mark) {
 	h.Run(time.Second)
-	h.edge.Verdict, h.edge.From, h.edge.Accounts = view.Broke, from, nil
+	h.edge.Verdict, h.edge.From, h.edge.Accounts, h.edge.InDoubt = view.Broke, from, nil, true
 	h.edge.Written = unit.Mark{Incarnation: unit.IncarnationAt(h.Time()), Pos: from.Pos}
 	h.beginRun()
 	h.step()
@@ -131,6 +131,7 @@ func TestCallersCanTellThatATailWasLost(t *testing.T) {
 		}},
 		{"an unknown id while a fence stands", check.HiddenLoss, func(h *history) { h.breakAt(h.edge.Saved); h.fence(); h.call(0, unknown, notFound) }},
 		{"an unknown id with no fence", "", func(h *history) { h.breakAt(h.edge.Saved); h.call(0, unknown, notFound) }},
+		{"doubt that is over", check.NeedlessDoubt, func(h *history) { h.breakAt(h.edge.Saved); h.edge.InDoubt = false; h.call(0, unknown, maybeLost) }},
 		{"doubt with no break", check.NeedlessDoubt, func(h *history) { h.call(0, unknown, maybeLost) }},
 	})
 }
@@ -212,4 +213,18 @@ func TestEachBreakAndEachExitNeedsAFault(t *testing.T) {
 			h.get(shown(50, h.expires))
 		}},
 	})
+}
+
+func TestAPageOfOlderEventsLacksOnlyRenewals(t *testing.T) {
+	thin := func(revision call.Revision) func(*history) {
+		return func(h *history) {
+			h.checker.FewEvents = true
+			admitted, changed, released := h.event(call.Admitted, 50), h.event(call.Changed, 50), h.event(call.Released, 50)
+			changed.Reservation.Revision = revision
+			h.events(0, admitted, changed, released)
+			released.Sequence++
+			h.events(0, admitted, released)
+		}
+	}
+	judge(t, []story{{"a renewal", "", thin(0)}, {"a Modify", check.BadEvents, thin(7)}})
 }

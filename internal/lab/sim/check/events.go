@@ -52,7 +52,7 @@ func (c *Checker) eventsListed(o *op, a *call.Answer) {
 		return
 	}
 	page, first := a.Page, a.Page.After.Next-uint64(len(a.Page.Events))
-	if c.FewEvents && o.After.Next != first {
+	if c.FewEvents && (fromStart || o.After.Next != first) {
 		c.checkThinned(o, page.Events)
 		return
 	}
@@ -108,11 +108,21 @@ func (c *Checker) checkThinned(o *op, events []call.Event) {
 			continue
 		}
 		for sequence := last.Sequence + 1; sequence < event.Sequence; sequence++ {
-			if left, known := o.edge.sequences[sequence]; known && left.Kind != call.Changed {
+			if left, known := o.edge.sequences[sequence]; known && !o.edge.mayBeRenewal(left) {
 				c.Fail(BadEvents, "n%d leaves out %+v, which is no renewal", o.edge.id, left)
 			}
 		}
 	}
+}
+
+// mayBeRenewal reports whether an event is a change, and is not known to have moved its reservation's revision.
+func (e *edge) mayBeRenewal(event call.Event) bool {
+	for sequence := event.Sequence - 1; event.Kind == call.Changed; sequence-- {
+		if before, known := e.sequences[sequence]; !known || before.Reservation.ID == event.Reservation.ID {
+			return !known || before.Reservation.Revision == event.Reservation.Revision
+		}
+	}
+	return false
 }
 
 func (in *incarnation) beginsWithin(after, upTo call.Event) bool {

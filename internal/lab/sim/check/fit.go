@@ -116,9 +116,9 @@ func (c *Checker) startsWith(limit *plan.Limit, n *need) bool {
 	enough := func(h view.Holder) bool {
 		return h.Node == n.in.edge.id && (!h.Fence || h.Incarnation == n.in.name) && h.Quota >= n.use[limit.Class]
 	}
-	return !c.committed[limit.ID] || slices.ContainsFunc(c.links[limit.Link].books, func(b books) bool {
-		return b.id == limit.ID && slices.ContainsFunc(b.charges, enough)
-	})
+	all := c.links[limit.Link].books
+	at := slices.IndexFunc(all, func(b books) bool { return b.id == limit.ID })
+	return at < 0 || slices.ContainsFunc(all[at].charges, enough)
 }
 
 func admits(o *op) bool { return o.Op == call.Reserve || o.Op == call.Extend || o.Op == call.Modify }

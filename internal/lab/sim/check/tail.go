@@ -80,6 +80,10 @@ func (c *Checker) checkTail(o *op, a *call.Answer) {
 		c.Fail(NeedlessDoubt, "n%d answers a Release of %s with data_loss", o.edge.id, o.ID)
 	case lost && !o.in.broke:
 		c.Fail(NeedlessDoubt, "n%d has had no break, but says of %s: %s", o.edge.id, o.ID, a.Cause)
+	case lost && !o.mayDoubt() && (o.Revision == 0 || made != nil && made.in == o.in && made.after.Incarnation == o.in.name):
+		c.Fail(NeedlessDoubt, "the doubt of n%d is over, but it says of %s: %s", o.edge.id, o.ID, a.Cause)
+	case made != nil && o.in.inTail(made) && a.Outcome == call.OK && (o.Op == call.Extend || o.Op == call.Modify):
+		c.Fail(HiddenLoss, "n%d accepts the lost revision %d of %s", o.edge.id, o.Revision, o.ID)
 	case !c.fenced(o.in):
 	case a.Outcome == call.NotFound && !o.namesLater():
 		c.Fail(HiddenLoss, "n%d says that %s is not found, while a fence stands", o.edge.id, o.ID)
@@ -92,6 +96,9 @@ func (c *Checker) checkTail(o *op, a *call.Answer) {
 		c.Counts.TailCalls++
 	}
 }
+
+// mayDoubt reports whether the edge showed itself in doubt, or may have while the request waited.
+func (o *op) mayDoubt() bool { return o.inDoubt || o.waited }
 
 // unknownBut reports whether a request is all that the incarnation can have heard of the id.
 func (r *reservation) unknownBut(o *op) bool {

@@ -159,12 +159,11 @@ func (c *Cluster) ExpectRelief(sessions []*Session, limits []unit.Kbps, capacity
 	}
 	c.Run(ttl + margin)
 	for _, s := range sessions {
-		easedBefore := func(at time.Duration) bool { return at != 0 && at < s.ResumedAt[0] }
 		switch rank := k.rank(s); {
 		case len(s.RefusedAt) == 0 && c.Lives(s):
 		case !mustGive[rank]:
 			c.Check.Fail(check.WrongWay, "%s on n%d has given way, though its class %q need not", s.ID, s.Edge, s.Class)
-		case len(s.ResumedAt) > 0 && !slices.ContainsFunc(overAt[:rank+1], easedBefore):
+		case len(s.ResumedAt) > 0 && slices.Max(overAt[:rank+1]) >= s.ResumedAt[0]:
 			c.Check.Fail(check.WrongWay, "%s on n%d was refused at %v and renewed at %v, while the excess lasted", s.ID, s.Edge, s.RefusedAt[0], s.ResumedAt[0])
 		case !c.Lives(s) && k.spare(rank) > rounding:
 			c.Check.Fail(check.WrongWay, "%s on n%d has given way, and its class has %d kbps to spare", s.ID, s.Edge, k.spare(rank))
