@@ -73,13 +73,68 @@ Eight more were compared and are as strict, but for a variant of 11 minutes that
 | `TestEndingAFenceNeedsTheOperatorsWord` releases the reservation first. | **As strict.** `fence end` drops nothing now, and the test shows that the fence alone still rejects. |
 | Two known issues about links changed. | **As strict.** One is now `TestALoweredLinkFitsAlthoughItsOnlyCallerRenews`, with the same limits. The other also demands that the stranded call stays alive. |
 
+## The rest of the deleted tests
+
+The first pass opened eight deleted tests, and six came back. So a second pass read the bodies of all 352 whose names were gone at d0cb15c9, beside the names of the present tests and the guarantees.
+Most went rightly. But a file was often deleted for its subject, although some of its tests needed no merge or allowance. Nineteen tests came back, in three files of package `edge`, and take about 4 s together.
+
+| File | What it guards |
+| --- | --- |
+| `holders_test.go` | After a break, a Release ends only the holder that it names, and what has ended stays so through five kinds of start. The first of 32 tails is still known. Three fail if a Release ignores its revision, and one if 31 tails are kept. |
+| `beside_fence_test.go` | Raises, changes of channel and moves off a cut link cost no restored session its renewal. A restored channel counts once. |
+| `interrupted_test.go` | A new folder waits for the only closed copy through crashes and pauses. Crashes in a cut keep a log within `copy_size`. Copies whose disks were full catch up. |
+
+No bug was planted for the last two files. Three of the nineteen are known issues, since the product failed them. None overbooks.
+
+| `TestKnownIssue` and then | Cause |
+| --- | --- |
+| `ALostAdmitThatIsReleasedCanBeMadeAgainAfterAMinute` | A Reserve that names a revision asks only whether that lies in a gap. A Release after the break leaves just a tombstone, which the gap outlasts. The new rules allow that by their letter, but 36f29d99 remembered such a Release. |
+| `TheLastAdmitOfARestoredLogCanBeMadeAgainAfterItsRelease` | A gap begins in the millisecond of the log's last record, so a quiet edge's last admit passes for lost. The rules say that its `data_loss` is final. `restored-holder-spares-its-successor` had avoided this with one more admit, and two ported tests now do the same. |
+| `ARunningEdgeThatBreaksTakesOneLongStep` | After a `put-back` of a running edge with 40,000 reservations, the step that opens the new run costs 1,360,730, against a budget of 250,000. The deleted test allowed a quarter of the budget. The present test of budgets leaves starts out, but this node's replicas are running. |
+
+These old demands were not brought back.
+
+| Demand | Verdict |
+| --- | --- |
+| Restored sessions that cannot renew keep no room from those that move. | The port failed. **Warranted**, since restored reservations count against the new quota. |
+| A lost successor's Release also ends the restored former holder. | The port failed. **Warranted**, since the former's Release was in the tail. |
+| A draining backup erases the only copy once `fence end` has emptied the book. | The port, which released everything, failed. **Warranted**, since that command drops nothing. The copy stays until its node is retired. |
+| The first loss is remembered through any number of later ones. | It fails after 40 more. The manual states the limit of 32. |
+| A waiting edge says that a backup's disk fails to read. | **No rule calls for that loss**, which its author listed. Only the backup's log now gives the cause. |
+
+## The audit
+
+It is stricter on the whole. Two documented limits and the excuse for a late doubt are gone. It now checks that a tail is cut at one point, that events outlast a disk, that starts wait for home and backups, and how each process exits.
+
+| Change | Verdict |
+| --- | --- |
+| A restored reservation may read as confirmed, a tail's Release may be undone, and a new id is timed only from the end of a fence that left no room. | **Warranted.** Whatever is confirmed must still fit beside the fence. |
+| `refusals` became `overdrafts`. | **As strict.** The order is now taken, and the reservation must stay unconfirmed through it and a crash. |
+| A trusted disk's zeroed tail gave way to a copy over its files. | **Warranted** by the one sync. |
+| A needless `unconfirmed` was a wrong answer, and is now a miss of time. | **Weaker than it need be.** An edge that never confirms again gives "SLOW: every answer was right". After a refounding it is excused for the whole fence and not for 2 s, on every link. |
+| While a fence stands, `unconfirmed` is excused on every link but `wide`, and there too once a fault has broken several edges at once. | **Wider than the rules**, which excuse only an overdraft. The example "unconfirmed once renewed" has no counterpart. |
+
+## The simulator's checker, up to a6ec3248
+
+| Change | Verdict |
+| --- | --- |
+| A request that waited may have met any quota that its edge showed meanwhile. An `unavailable` or invalid answer keeps no version of a record. | **Sound.** |
+| The first class never gives way, and the four gaps above are closed. | **Stricter.** |
+| A page of older events is checked by its sequences. | **Looser than it need be.** Only gaps within a page are judged, so an admit that is skipped between the cursor and the page's first event passes. That holds only in runs with few events. `edge/archive_test.go` demands every record. |
+| Kept traffic stops counting once another incarnation takes its id up. | **Right in kind, but wide.** It goes by the id alone, and a request that is then refused is enough. The test of fit against quota is unaffected. |
+| A class limit that is missing from its link's books, or whose quota has just been fenced, covers a need. | **Slightly wider**, since the first was so only before the limit's first commit. The link's own quota is still checked. |
+
+## The remaining cases
+
+Each of these was read beside its original: the two of `attest`, the two of refills, the two of dark copies, `fence-end-*`, `late-fence-end-*`, `given-up-*`, `new-disk-*`, `unfit-keep-*`, `restored-sessions-*`, `trusted-disk-*`, `lost-tail-*`, `old-closed-*`, `follower-*`, `kept-*`, and the five that were edited.
+None is weaker than the rules allow, but for the added admit above. `lost-tail-is-undone-whole` rightly asks less. Several dropped a variant: a reroute by `apply`, and a lost disk or dark backups for the long wait.
+
 ## What was not read
 
-- The bodies of most deleted tests, nearly all of which were about merging, regains and allowances. They were judged by name and by their authors' reasons. Eight whose names suggested a living mechanism were opened, and six of those came back in some form, so there may be more.
-- Most stories that replace others under new names. Seven were read.
+- Most helpers of the deleted tests, and the bodies of most stories in `rig` that replace others. Those were matched by name and by their authors' lists. So were the replacements in `wal`, `cli`, `serve` and `client`.
 - The Spin sources and their bounds. Only the models' README was read, and no search was run.
 - The list of planted bugs, and most of chaos outside `assumptions.go` and `reissue.go`.
-- The checker's `check.go`, `history.go`, `paths.go` and `revisions.go`, and its new tests.
-- Eighteen of the thirty cases, and the original of `lost-tail-is-undone-whole`. No case was run.
-- The audit's verdicts, which had not changed yet.
-- Tables outside functions, and nearly all else that came after 1d3cef53.
+- The checker's `check.go`, `history.go`, `paths.go`, `revisions.go` and `tail.go`, but for some of their latest changes, and most of its new tests.
+- The audit's `traffic` and `history`, the bodies of its deleted `minute.go` and of that file's tests, and all of it that did not change. No trial was run.
+- The rigs that the cases share. No case was run.
+- Tables outside functions, and tests that changed under their own names after 1d3cef53.

@@ -1,0 +1,221 @@
+package edge_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/world"
+)
+
+const pastDead = call.DeadTime + 5*time.Second
+
+func (c *cluster) losePowerInARestart() {
+	c.stopCleanly()
+	c.cutOff[0] = true
+	c.start(0)
+	c.Run(2 * time.Second)
+	c.Machines[0].PowerOff()
+	c.cutOff[0] = false
+	c.reboot()
+}
+
+// eachStart runs a test with each kind of start that loses no record, and with none.
+func eachStart(t *testing.T, test func(c *cluster, start func())) {
+	t.Parallel()
+	for name, start := range map[string]func(*cluster){
+		"no start":                  func(*cluster) {},
+		"a crash":                   func(c *cluster) { c.Machines[0].Kill(); c.start(0); c.ready(0) },
+		"a power loss":              (*cluster).reboot,
+		"a power loss in a restart": (*cluster).losePowerInARestart,
+		"a lost disk":               func(c *cluster) { c.wipe(0) },
+		"its first folder": func(c *cluster) {
+			c.Run(time.Second)
+			c.Machines[0].PowerOff()
+			c.Machines[0].Disk.Restore(world.New(world.Config{}).Add().Disk.Image())
+			c.reboot()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{untrusted: true})
+			test(c, func() { start(c) })
+		})
+	}
+}
+
+// logOneMore has every copy of the first edge's log reach well past all that it has answered.
+func (c *cluster) logOneMore() {
+	c.Run(time.Second)
+	c.must(0, c.reserve("tv", 8*mbps))
+	c.Run(time.Second)
+}
+
+// admitUnheard returns a reservation whose admit the first edge has lost with its disk.
+func (c *cluster) admitUnheard() call.Reservation {
+	c.logOneMore() // It fetches the quota.
+	return c.loseDiskAfter(func() call.Reservation { return c.must(0, c.reserve("tv", mbps)) })
+}
+
+// expectOver demands that a reservation's holder is told for good that it has ended.
+func (c *cluster) expectOver(r call.Reservation) {
+	c.t.Helper()
+	if a := c.ask(0, regaining(r)); a.Outcome != call.NotFound && a.Outcome != call.MaybeLost {
+		c.t.Fatalf("the Reserve of an ended reservation is answered %+v", a)
+	}
+}
+
+func TestAFormerHolderWhoseRevisionRanAheadReleasesNoSuccessor(t *testing.T) {
+	c := newCluster(t, network{})
+	request := c.reserve("tv", 8*mbps)
+	c.must(0, request)
+	c.mustAll(30_000, func(i int) call.Request {
+		return call.Request{Op: call.Modify, ID: request.ID, Rate: 8*mbps - 1 - unit.Kbps(i%2)}
+	})
+	former := c.get(0, request.ID)
+	c.release(0, former)
+	c.Run(call.DeadTime)
+	for c.ask(0, request).Outcome == call.Ended {
+		c.Run(time.Second)
+	}
+	later := c.must(0, request)
+	c.wipe(0)
+	c.must(0, naming(call.Release, former))
+	c.must(0, extending(later))
+}
+
+func TestAReleaseInDoubtEndsOnlyTheLostHolderThatItNames(t *testing.T) {
+	c := newCluster(t, network{})
+	request := c.reserve("tv", 8*mbps, lasting(3*time.Second))
+	former := c.must(0, request)
+	c.logOneMore()
+	later := c.loseDiskAfter(func() call.Reservation {
+		c.Run(request.TTL + pastDead)
+		request.TTL = 5 * time.Minute
+		return c.must(0, request)
+	})
+	c.must(0, naming(call.Release, former))
+	c.expectOver(former)
+	c.Run(pastDead)
+	c.expectOver(former)
+	c.must(0, regaining(later))
+}
+
+// returnsAfterItsMinute releases a reservation, and reports whether its revision is admitted once its tombstone has gone.
+func (c *cluster) returnsAfterItsMinute(r call.Reservation, meanwhile func()) bool {
+	c.t.Helper()
+	c.must(0, naming(call.Release, r))
+	meanwhile()
+	c.expectOver(r)
+	c.Run(pastDead)
+	repeat := regaining(r)
+	waiting(&repeat)
+	return c.ask(0, repeat).Outcome == call.OK
+}
+
+// Only its tombstone records the release, and the tail is remembered for longer.
+func TestKnownIssueALostAdmitThatIsReleasedCanBeMadeAgainAfterAMinute(t *testing.T) {
+	eachStart(t, func(c *cluster, start func()) {
+		if !c.returnsAfterItsMinute(c.admitUnheard(), start) {
+			c.t.Fatal("it stays ended, so this is no longer a known issue")
+		}
+		c.t.Log("expected to fail: a released reservation is admitted again by its revision")
+	})
+}
+
+// A tail begins in the millisecond of the log's last record, so that record's revision passes for one of the tail.
+func TestKnownIssueTheLastAdmitOfARestoredLogCanBeMadeAgainAfterItsRelease(t *testing.T) {
+	returns := func(after func(*cluster)) bool {
+		c := newCluster(t, network{untrusted: true})
+		saved := c.must(0, c.reserve("tv", mbps))
+		after(c)
+		c.reboot()
+		return c.returnsAfterItsMinute(saved, func() {})
+	}
+	if returns((*cluster).logOneMore) {
+		t.Fatal("an earlier admit is made again")
+	}
+	if !returns(func(c *cluster) { c.Run(2 * time.Second) }) {
+		t.Fatal("it stays ended, so this is no longer a known issue")
+	}
+	t.Log("expected to fail: a released reservation is admitted again, although no record was lost")
+}
+
+func TestALostAdmitThatIsMadeAgainAndReleasedStaysEnded(t *testing.T) {
+	eachStart(t, func(c *cluster, start func()) {
+		anew := c.must(0, regaining(c.admitUnheard()))
+		c.must(0, naming(call.Release, anew))
+		c.Run(pastDead)
+		start()
+		c.expectOver(anew)
+	})
+}
+
+func TestALostSuccessorsReleaseSparesAFormerHolderThatWasModifiedSince(t *testing.T) {
+	c := newCluster(t, network{})
+	former, later := c.reuseUnheard(c.reserve("tv", 8*mbps))
+	former = c.must(0, rated(former, 2*mbps))
+	c.must(0, naming(call.Release, later))
+	c.expectStanding(former)
+}
+
+func TestARestoredHolderThatIsReleasedLeavesItsIDToALostSuccessorAfterAMinute(t *testing.T) {
+	eachStart(t, func(c *cluster, start func()) {
+		request := c.reserve("tv", 8*mbps)
+		c.must(0, request)
+		c.logOneMore()
+		former, later := c.reuseUnheard(request)
+		c.must(0, naming(call.Release, former))
+		released := c.Now()
+		start()
+		c.Run(released + call.DeadTime - time.Second - c.Now())
+		c.expectOutcome(request, call.MaybeLost)
+		c.Run(10 * time.Second)
+		c.expectOver(former)
+		c.expectOutcome(extending(later), call.MaybeLost)
+		anew := c.must(0, regaining(later))
+		c.must(0, naming(call.Release, former))
+		c.expectStanding(anew)
+	})
+}
+
+func TestWhatExpiredDuringARestartInDoubtStaysEnded(t *testing.T) {
+	eachStart(t, func(c *cluster, start func()) {
+		c.reboot()
+		expired := c.must(0, c.reserve("tv", mbps, lasting(10*time.Second)))
+		c.stopCleanly()
+		c.Run(15 * time.Second)
+		c.start(0)
+		c.ready(0)
+		c.expectOver(expired)
+		start()
+		c.expectOver(expired)
+		c.Run(pastDead)
+		c.expectOver(expired)
+	})
+}
+
+func TestWhatWasReleasedAfterAPutBackStaysEnded(t *testing.T) {
+	eachStart(t, func(c *cluster, start func()) {
+		c.Machines[0].Do(c.node(0).DeclarePutBack)
+		c.Run(time.Second)
+		c.ready(0)
+		released := c.must(0, c.reserve("tv", mbps))
+		c.release(0, released)
+		c.Run(pastDead)
+		start()
+		c.expectOver(released)
+	})
+}
+
+func TestALoopOfLossesKeepsTheTailOfTheFirst(t *testing.T) {
+	const rememberedTails = 32
+	c := newCluster(t, network{untrusted: true})
+	lost := c.admitUnheard()
+	for range rememberedTails - 1 {
+		c.reboot()
+		c.endFences() // They would fill the link.
+	}
+	c.expectOutcome(extending(lost), call.MaybeLost)
+	c.must(0, regaining(lost))
+}
