@@ -56,6 +56,11 @@ func (s *script) failover(next float64) {
 	s.Faults = append(s.Faults, history.Fault{Kind: history.Crash, Machines: []string{"m"}, Start: at(2), Began: at(2), Ending: at(5), Ended: at(5)})
 }
 
+func (s *script) givesWay() {
+	op := s.call(3, history.Extend, "a1", history.Rejected)
+	op.Reason, op.Link = "REASON_LINK_FULL", "wide"
+}
+
 var changeCases = []example{
 	{"moved home after link-up", right, func(s *script) { s.mended(); s.show(5.5, history.Get, "a1", 60, 6) }},
 	{"left on its protection after link-up", SlowMove, func(s *script) { s.mended(); onSpare(s.show(5.5, history.Get, "a1", 60, 6)) }},
@@ -84,6 +89,8 @@ var changeCases = []example{
 	{"admitted within a lowered link", right, func(s *script) { s.lowered(70); s.admit(4.1, "b1", 10, 5).First = true }},
 	{"admitted while it drains", Overbooked, func(s *script) { s.lowered(70); s.admit(4.1, "b1", 11, 5).First = true }},
 
+	{"a renewal gives way on a lowered link", right, func(s *script) { s.lowered(50); s.givesWay() }},
+	{"it gives way for nothing", Refused, func(s *script) { s.givesWay() }},
 	{"a renewal comes first", right, func(s *script) { s.renewedBehind(history.Live) }},
 	{"a renewal comes second", Refused, func(s *script) { s.renewedBehind(history.Rejected) }},
 

@@ -368,6 +368,8 @@ func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 	case op.Reason == history.CatchingUp && op.Call != history.Modify && live(k.kept):
 		j.unconfirmed = append(j.unconfirmed, withheld{op, s.lastShown(op)})
 		return "", ""
+	case op.Call == history.Extend && (op.Reason == "REASON_LINK_FULL" || op.Reason == "REASON_KEPT") && !j.mayGiveWay(s, op):
+		return Refused, "gave way, though nothing calls for that"
 	case op.Outcome == history.Exists, op.Outcome == history.Aborted, !live(k.promised), changes(op) && op.Outcome == history.Rejected:
 		return "", ""
 	case changes(op) && op.Outcome == history.Ended && j.mayHaveDeparted(s, op), k.abandoned && !live(k.kept):

@@ -95,6 +95,14 @@ func (j *judge) checkSureAdmits() {
 	}
 }
 
+// mayGiveWay reports whether an operator may have left too little room to extend a reservation that is not urgent.
+func (j *judge) mayGiveWay(s story, op *history.Op) bool {
+	return s.tags().Class != history.Urgent && slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
+		lowered := f.Kind == history.Lowered && (f.Link == op.Link || f.UpTo != 0) && op.Sent < j.heardBy(f.Ended, op.Edge)
+		return f.Start < op.Done && (lowered || f.Kind == history.LinkDown || f.Kind == history.Replanned)
+	})
+}
+
 // freshlyCutOff reports whether a call came in the first half of the lease of a cut that came alone.
 func (j *judge) freshlyCutOff(op *history.Op) bool {
 	return slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
