@@ -25,6 +25,9 @@ a dark backup, so the judge works out one time for each loss, before which nothi
 bounds where the log was cut: a missing admit, extension, change or release from above, and surviving terms from below. The bounds must not cross.
 That needs no look at a log. It also measures the tail, which was about 15 to 90 ms with backups in reach.
 
+**Unconfirmed.** An edge may withhold its word on a live reservation until it has checked in, or after a break on a link that reservations and frozen quota fill to 95%.
+A first version excused nearly every link under a fence, which a second reading found too loose. The second run's records pass the stricter rule too.
+
 **Gone.** The minute of refusals, `limit:rejects-live`, `limit:lost-release`, the latecomer that could spend its old quota, and drops by `fence end`.
 One step went too: zeroing the end of a trusted log during a cut is a false `trust_disk` that no witness can show. Copying old files over the folder took its place.
 

@@ -101,20 +101,16 @@ func (j *judge) checkUnconfirmed() {
 		fenced[edge.ID], starting[edge.ID] = j.doubts(edge.ID), j.checkIns(edge.ID)
 	}
 	for _, w := range j.unconfirmed {
-		op, links := w.op, j.linksOf(w.shown)
+		op := w.op
 		during := overlapping(op.Sent, op.Done)
-		// No fence is near half of the link "wide" unless several edges have broken.
-		roomy := slices.Equal(links, []string{"wide"}) && !slices.ContainsFunc(j.losses, func(l *loss) bool {
-			return l.Began != j.lastLoss(op.Edge, op.Done) && during(span{l.Start, j.fenceEnds(l.Fault) + recovery}) || len(l.Edges) > 1 && l.Start < op.Done
-		})
-		full := slices.ContainsFunc(links, func(link string) bool {
-			return held[link].peak(span{op.Sent - recovery, op.Done}).kbps*100 >= j.Network.Limit(link, history.Ordinary)*95 ||
-				slices.ContainsFunc(j.Faults, func(f history.Fault) bool { return f.Kind == history.Lowered && f.Overlaps(op.Sent-recovery, op.Done) })
-		})
+		full := func(link string) bool {
+			return j.lacksRoom(link, held[link], span{op.Sent - recovery, op.Done + sampling})
+		}
+		overdrawn := j.lastLoss(op.Edge, op.Done) != 0 && slices.ContainsFunc(j.linksOf(w.shown), full)
 		switch {
 		case slices.ContainsFunc(starting[op.Edge], during):
-		case slices.ContainsFunc(fenced[op.Edge], during) && !roomy:
-		case full && slices.ContainsFunc(j.losses, func(l *loss) bool { return l.edge == op.Edge && l.Label != history.Reboot && l.Start < op.Done }):
+		case overdrawn && slices.ContainsFunc(fenced[op.Edge], during):
+		case overdrawn && slices.ContainsFunc(j.losses, func(l *loss) bool { return l.edge == op.Edge && l.Label != history.Reboot && l.Start < op.Done }):
 			j.Evidence[Overdrafts]++ // A tail may have released what is restored, and returned its quota.
 		default:
 			j.violate(Unconfirmed, "%s did not vouch for %s: %v", op.Edge, op.ID, op)
@@ -122,12 +118,22 @@ func (j *judge) checkUnconfirmed() {
 	}
 }
 
-// checkIns gives the times in which some steward may have yet to check an edge in. A refounded one grants nothing while its own fence stands.
+// lacksRoom reports whether a link's reservations and frozen quota took 95% of it at some time, or may have.
+func (j *judge) lacksRoom(link string, held level, during span) bool {
+	room := j.Network.Limit(link, history.Ordinary)*95/100 - held.peak(during).kbps
+	return room <= 0 || slices.ContainsFunc(j.Links, func(seen history.LinkStatus) bool {
+		return during.has(seen.Sent) && seen.Link == link && (seen.FrozenKbps >= room || seen.Unknown != nil)
+	}) || slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
+		return f.Kind == history.Lowered && (f.Link == link || f.UpTo != 0) && f.Overlaps(during.from, during.to)
+	})
+}
+
+// checkIns gives the times in which some steward may have yet to check an edge in.
 func (j *judge) checkIns(edge string) (spans []span) {
 	for _, f := range j.Faults {
 		switch {
 		case f.Kind == history.Refounded:
-			spans = append(spans, span{f.Start, j.heardBy(j.fenceEnds(f), edge)})
+			spans = append(spans, span{f.Start, j.heardBy(f.Ended, edge)})
 		case f.Kills() && f.Hits(edge):
 			spans = append(spans, span{f.Start, j.heardBy(j.firstAnswer(f, edge), edge)})
 		}

@@ -10,6 +10,13 @@ func (s *script) unconfirmedAt(when float64) {
 	s.show(when, history.Get, "a1", 60, 6).Got.Unconfirmed = true
 }
 
+// unconfirmedLater has a show a1 unconfirmed at 6.5 s, while so much is frozen.
+func (s *script) unconfirmedLater(frozen history.Kbps) {
+	s.show(1.5, history.Extend, "a1", 60, 7)
+	s.Links = append(s.Links, history.LinkStatus{Link: "wide", Leader: "b", Sent: at(6), Done: at(6), FrozenKbps: frozen})
+	s.show(6.5, history.Get, "a1", 60, 7).Got.Unconfirmed = true
+}
+
 // tailOfTwo has a admit a2 and then a3 in the last 100 ms before a wipe, and restore the ones that are named.
 func (s *script) tailOfTwo(restored ...string) {
 	s.wiped()
@@ -125,6 +132,9 @@ var tailCases = []example{
 
 	{"a lost release outlasts the fence unconfirmed", right, func(s *script) { s.lostRelease(); s.unconfirmedAt(5) }},
 	{"the fence's end confirms it", Overbooked, func(s *script) { s.lostRelease(); s.show(5, history.Get, "a1", 60, 6) }},
+	{"unconfirmed for want of room beside its fence", right, func(s *script) { s.wiped(); s.unconfirmedLater(35) }},
+	{"unconfirmed with room beside it", Unconfirmed, func(s *script) { s.wiped(); s.unconfirmedLater(34) }},
+	{"unconfirmed long after a refounding", Unconfirmed, func(s *script) { s.event(history.Fault{Kind: history.Refounded}, 4); s.unconfirmedLater(35) }},
 	{"unconfirmed long after a power loss", Unconfirmed, func(s *script) { s.fault(history.Crash, "power-off", 2, 3); s.unconfirmedAt(5.6) }},
 	{"a repeat is put off after a break", right, func(s *script) { s.wiped(); s.refuse(4, "a1", 60, history.Rejected).Reason = history.CatchingUp }},
 	{"a repeat is put off for no reason", Unconfirmed, func(s *script) { s.refuse(4, "a1", 60, history.Rejected).Reason = history.CatchingUp }},

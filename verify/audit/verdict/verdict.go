@@ -36,6 +36,7 @@ const (
 	EarlyReclaim  Name = "early-reclaim"
 	StaleVote     Name = "stale-vote"
 	NeedlessDoubt Name = "needless-doubt"
+	Unconfirmed   Name = "unconfirmed"
 	WrongEvents   Name = "wrong-events"
 	WrongMove     Name = "wrong-move"
 	Refused       Name = "refused"
@@ -56,7 +57,6 @@ const (
 	SlowMove     Name = "slow-move"
 	SlowWait     Name = "slow-wait"
 	SlowPlan     Name = "slow-plan"
-	Unconfirmed  Name = "unconfirmed"
 )
 
 // LimitLateQuota is a miss that the guarantees own up to, drawn as narrowly as they draw it.
@@ -67,7 +67,7 @@ func (n Name) Documented() bool { return strings.HasPrefix(string(n), "limit:") 
 
 // OfTime reports whether a busy machine alone could cause the violation.
 func (n Name) OfTime() bool {
-	return slices.Contains([]Name{QuotaStuck, FalseRejects, SlowAnswers, Stalled, SlowCutOff, StopsCutOff, SlowRefill, SlowRestart, SlowPlan, SlowMove, SlowWait, Unconfirmed}, n)
+	return slices.Contains([]Name{QuotaStuck, FalseRejects, SlowAnswers, Stalled, SlowCutOff, StopsCutOff, SlowRefill, SlowRestart, SlowPlan, SlowMove, SlowWait}, n)
 }
 
 // Kinds of evidence that a check had something to judge.
