@@ -67,7 +67,16 @@ The reader misses 5 ms narrowly. A profile gives it 28% of the edge's time, most
 
 **The failed run lost events.** Its reader asked for the oldest, and got number 3,497,745. I guessed that the set-up, which is about a hundred times as fast as the busiest edge, had outrun the edge's own disk. That was wrong, at least for the second failure:
 a build that printed each such skip failed once in three runs, and had skipped nothing. More than ten scattered volumes of about 1,800 were missing after the restore. A reader begins after the newest gap, so those hid 97% of the hour.
-The busy machine passed all of seven runs. Backups fetch the newest volume first, so a lag would leave just such gaps. But in the one run in which I counted, which passed, they kept up. These runs do not settle the cause.
+The busy machine, whose set-up is slower, passed all of seven runs. Three more on the quiet one counted each node's volumes, and found that **the backups fall behind the flood**. They fetch the newest first, which scatters the gaps.
+
+| The backups' volumes, of 1,799, when the flood ended | When the disk was lost | The reader began at |
+| --- | --- | --- |
+| 1,798 and 1,758 | 1,799 and 1,799 | 1, with a p99 of **6.1** ms beside it |
+| 1,704 and 1,622 | The same | 8,592,735 |
+| 1,774 and 1,699 | The same | 9,632,308 |
+
+The edge is killed as the flood ends, and runs for one more second before it loses its disk. In the failed runs its backups fetched nothing in that second.
+By the code, `Shelf.Retry` leaves a transfer's back-off running when its peer has started again. I have not tested whether ending it would have been enough.
 
 ## A steward machine, and failover
 
