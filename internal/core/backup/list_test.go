@@ -70,6 +70,18 @@ func TestHomeHearsOfAStopOnlyOnceItIsLogged(t *testing.T) {
 	}
 }
 
+func TestABusyEdgeStopsASilentBackup(t *testing.T) {
+	w := backedUp(t, first, second)
+	w.dark[second] = true
+	for range (stopAfter + time.Second) / step {
+		w.append(disk.Frame{})
+		w.step()
+	}
+	if l, _ := w.listing(second); !l.Stopped {
+		t.Error("a silent backup was not stopped")
+	}
+}
+
 func TestAPauseOfTheEdgeStopsNoBackup(t *testing.T) {
 	w := backedUp(t, first)
 	list := w.shipper.List().Wanted.Change

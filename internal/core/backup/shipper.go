@@ -280,7 +280,11 @@ func (s *Shipper) ship(now unit.Mono, t *target) unit.Mono {
 		}
 		t.shipAt = s.nextShipment(now, t)
 		t.askAt = min(t.askAt, now.Add(confirmPeriod))
-		s.send(now, t, s.gather(t), bulk || s.finished || t.askAt.Sub(now) < 2*mostGather)
+		due := t.askAt.Sub(now) < 2*mostGather
+		if due {
+			t.asks++
+		}
+		s.send(now, t, s.gather(t), bulk || s.finished || due)
 	}
 	return unit.Never
 }
