@@ -123,8 +123,8 @@ func TestKnownIssueALostAdmitThatIsReleasedCanBeMadeAgainAfterAMinute(t *testing
 	})
 }
 
-// A tail begins in the millisecond of the log's last record, so that record's revision passes for one of the tail.
-func TestKnownIssueTheLastAdmitOfARestoredLogCanBeMadeAgainAfterItsRelease(t *testing.T) {
+// A tail begins in the millisecond of the log's last record, and that record's revision must not pass for one of the tail.
+func TestTheLastAdmitOfARestoredLogIsNotMadeAgainAfterItsRelease(t *testing.T) {
 	returns := func(after func(*cluster)) bool {
 		c := newCluster(t, network{untrusted: true})
 		saved := c.must(0, c.reserve("tv", mbps))
@@ -135,10 +135,9 @@ func TestKnownIssueTheLastAdmitOfARestoredLogCanBeMadeAgainAfterItsRelease(t *te
 	if returns((*cluster).logOneMore) {
 		t.Fatal("an earlier admit is made again")
 	}
-	if !returns(func(c *cluster) { c.Run(2 * time.Second) }) {
-		t.Fatal("it stays ended, so this is no longer a known issue")
+	if returns(func(c *cluster) { c.Run(2 * time.Second) }) {
+		t.Fatal("a released reservation is admitted again, although no record was lost")
 	}
-	t.Log("expected to fail: a released reservation is admitted again, although no record was lost")
 }
 
 func TestALostAdmitThatIsMadeAgainAndReleasedStaysEnded(t *testing.T) {

@@ -39,9 +39,11 @@ func (gs Gaps) overlap(from, to unit.Time) bool {
 // Made reports whether a revision may have been given out in a tail.
 func (gs Gaps) Made(r call.Revision) bool { return gs.overlap(r.Made(), r.Passed()) }
 
-// Admitted reports whether a revision may be of a reservation that only a tail has held.
+// Admitted reports whether a revision is of a reservation that only a tail has held. One from the very millisecond
+// in which the log ends is not: the log may have had it, and it may have been released since.
 func (gs Gaps) Admitted(r call.Revision) bool {
-	return gs.Made(r) && gs.overlap(r.Admitted().Add(-call.AdmitGrain), r.Admitted())
+	earliest := r.Admitted().Add(-call.AdmitGrain)
+	return gs.Made(r) && gs.overlap(earliest, earliest)
 }
 
 // Hide reports whether a revision of a live reservation was lost in a tail, given the one that it has now.
