@@ -179,6 +179,9 @@ func (t *trial) admitOnEachLink(m *world.Machine) {
 func (t *trial) audit(m *world.Machine) {
 	for _, r := range t.states[m].recent {
 		t.AskOn(m, pick(t.rand, r, request{Op: call.Get, ID: r.ID}, request{Op: call.Get, ID: r.ID}), nil)
+		if named := t.drawRevision(r.ID); named != 0 && t.Check.View(m).InDoubt { // Its session renews, perhaps from the tail.
+			t.send(m, request{Op: call.Extend, ID: r.ID, TTL: t.drawTTL(), Revision: named})
+		}
 	}
 	t.AskOn(m, request{Op: call.List, Limit: call.MaxPageSize}, nil)
 }

@@ -35,6 +35,9 @@ func (t *trial) drawFeatures() (f features) {
 			f |= one
 		}
 	}
+	if t.focus&(disks|clones|lists|medleys) != 0 && t.chance(0.7) {
+		f |= revisions
+	}
 	if t.oneEdge() && t.chance(0.3) {
 		f |= classes
 	}

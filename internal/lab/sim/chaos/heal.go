@@ -257,9 +257,9 @@ func (t *trial) hasMajority(s unit.StewardID) bool {
 		})
 		return 2*len(intact) > len(voters)
 	}
-	var known view.Steward // by the survivor that is furthest on
+	var known view.Steward // by the survivor that is furthest on, and is not set aside
 	for _, id := range t.voters(s) {
-		if v, hosted := t.replica(id, s); hosted && (known.Voters == nil || v.Roster > known.Roster) {
+		if v, hosted := t.replica(id, s); hosted && !slices.Contains(v.WaitsFor, id) && (known.Voters == nil || v.Roster > known.Roster) {
 			known = v
 		}
 	}

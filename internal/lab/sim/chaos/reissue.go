@@ -7,7 +7,7 @@ import (
 )
 
 // reissueMachines does as an operator whose steward machines have lost the plan, and can get it from nobody.
-// A machine believes only the machines that its own plan names, or most of that plan's edges.
+// A machine believes only the machines that its own plan names, or most of that plan's edges if those offer the same.
 func (t *trial) reissueMachines() {
 	if !t.calm {
 		return
@@ -29,7 +29,7 @@ func (t *trial) cannotLearnPlan(machine unit.NodeID) bool {
 	for _, id := range own.Unretired() {
 		switch {
 		case !own.Nodes[id].StewardMachine:
-			edges, witnesses = edges+1, witnesses+int(count(informed(id)))
+			edges, witnesses = edges+1, witnesses+int(count(informed(id) && t.Node(id).Plan().Rank() == t.Plan().Rank()))
 		case informed(id):
 			return false
 		}
