@@ -4,8 +4,8 @@
 
 The old checker could not know what a merge should produce, so it excused whatever one might. An id in a later incarnation
 was checked only if exactly one earlier log could have been its author, and a carried expiry, a late copy, a twin's release and
-the blind minute each had a rule of their own. Its checker was rewritten from the rules of the new recovery, before the
-code that it judges existed. Only the names of the view's fields were agreed beforehand.
+the blind minute each had a rule of their own. It was rewritten from the rules of the new recovery, before the
+code that it judges existed. Only the interfaces were known by then. It was corrected afterwards with the code in view, as the table below lists.
 
 ## The model
 
@@ -40,9 +40,21 @@ A founder that has never held an entry cannot be told from a lost disk that was 
 
 ## What it found
 
-Seeds are fresh from the third row on. A seed replays only on its own commit.
+No seed is in two rows. The code changed between them, and a seed replays only on its own commit.
 
-SWEEPS
+| Commit | First seed | Seeds | Failed | Of those, the product's |
+| --- | --- | --- | --- | --- |
+| 9ea99c85 | 0 | 3,000 | 42 | 15 |
+| dfe09963 | 3,000 | 3,000 | 19 | 6 |
+| 64742de7 | 6,000 | 6,000 | 15 | 6 |
+| Just before eb4f7ea6 | 12,000 | 8,000 | 8 | 0 |
+| 24096cfd | 100,000 | 20,000 | 2 | 0 |
+| 1b133b8b | 200,000 | 40,000 | 5 | 1 |
+| 1d3cef53, the first with the gate on senders | 300,000 | 45,000 | 17 | 4 |
+| 8c63d4fd | 400,000 | 10,000 | 1 | 0 |
+| a6ec3248 | 500,000 | 20,000 | 7 | 2 |
+
+In the first three rows, a few seeds of each kind were traced, and the rest were put down to the same cause by their message. From the fifth on, each was traced, or passed on its own commit with the fix.
 
 | Failure | Whose | Cause |
 | --- | --- | --- |
@@ -53,14 +65,24 @@ SWEEPS
 | `bad-events`, `altered` | Edge | Two breaks that had heard the same incarnation took the same name, so one sequence named two events. |
 | `no-backup` | Backup | A keeper that could read neither of its logs was never refilled. |
 | `lost`, with tiny limits | Edge | It was ready after the first page of a statement, and took the links of later pages for overdrawn. |
+| `lost` | Edge | A revision that a cut-off original made after the break was answered `not_found`, though its reservation was admitted before. |
+| `ledgers-differ` | Replica | Machines that were all put back led a steward's old generation, in the seconds for which the gate kept the edges' plan from them. |
+| `ledgers-differ` | Replica | A barred lone member took a term from a heartbeat that was meant for its clone, and elected itself above the bar. |
+| `leaked`, **open**: seed 519282 | Gate | Two edges remembered a link as down, and came back after a refounded steward had stopped taking that from edges. They refuse the link, and the ledger has it as up. The last step is read from the code. |
+| `wrong-way`, **open**: seed 519640 | Giving way | An excess of 42 kbps outlasted two ttls. The cause was not found. |
+| `stuck` | The operator | Behind the gate, a wiped machine needs a new folder if only nodes that it does not know, or too few edges, have the plan. The simulated operator now issues one. This is a new cost for real ones too. |
+| `stuck` | The operator | Three of five members lost their disks within 2 s, during a change of members. It took a replica that was set aside for the furthest survivor, and did not refound. |
 | `stuck` | The fault model | The founding, above. |
 | `altered`, `bad-events` | Checker | A second break found no version of an id that nobody had asked about since the first. |
 | `overdrawn`, `altered` | Checker | Answers in the step that ended a run were dated by the empty view after it. |
 | `worse-log` | Checker | It judged starts that continued, a run's new number as a later log, and the wrong machine of a cloned keeper. |
 | `false-copy`, `copy-erased` | Checker | It mixed up two machines of one keeper, and forgot that a read had failed once the disk was mended. |
 | `lost`, `revived`, `hidden-loss` | Checker | It was stricter than the rules: about a Release that an ancestor's log has, a revision made after the break, and an incomplete listing under an unsure clock or an old plan. |
-| `overdrawn` | Checker | A new class limit has no quota at the edge until its first statement. |
+| `overdrawn` | Checker | A new class limit has no quota at the edge until its first statement. The last of three such fixes, for seed 332258, was not replayed. |
 | `over-granted`, `unbacked-quota` | Checker | What `fence end` had kept went on counting in an incarnation whose heir had released it, or moved to an heir that never served. |
+| `lost`, `overdrawn` | Checker | An `unavailable` from a run that had been left behind dated a later run's admits. The first guess, a rival start that had never answered, was wrong. |
+| `overdrawn` | Checker | A request that waited met a quota which the edge had neither before nor after. |
+| `bad-events` | Checker | Pages of older events lack renewals, so it numbered them wrongly. |
 | `early-reclaim` | Checker | A barred lone member's offer was held to the reservations of later runs. |
 | `needless-break` | Rig | It did not excuse a replaced machine that had never started, and took a stop before the verdict for a close. |
 | `unbacked-quota`, `stuck` | Chaos | It put a trusted disk back under a boot mark that did not describe it yet, gave `fence end` only once, and killed a moved node before its disk was bound. |
@@ -71,4 +93,9 @@ A count also showed a fault that no check did: in the first 300 seeds no process
 
 ## Planted bugs
 
-PLANTED
+There are 122. Those that broke merging, the blind minute, the set-aside quota or the second copy of the position went with those, and about two dozen plant wrong readings of the new rules.
+Chaos caught about half of the new ones within 150 seeds. The others need a silence of 10 s, or a tail of one particular change, so each has a story in `rig`.
+The traps in the stamp file, the identifiers and the slots lie in the host, which the simulator fakes. None is planted for an edge that has never had a link.
+
+**Still thin.** A call that names a lost revision did not occur once in one range of 600 seeds. Sessions now renew after a break, which gives 30 such calls in 400 seeds, so the sweeps before e95b7ec4 say little about them.
+The checker also takes a revision for lost only if it was made half a second before the break.
