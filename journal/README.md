@@ -150,6 +150,8 @@ An entry that is **superseded** describes a design that is gone.
 - [A second reading of the replaced cases](second-reading-of-the-cases.md)
 - [A second reading of the checkers](second-reading-of-the-checkers.md)
 - [A second reading of the rebuild's tests](second-reading-of-the-rebuild.md)
+- [The audit of continue or break](audit-of-continue-or-break.md)
+- [What the rebuild costs](what-the-rebuild-costs.md)
 - [The cases on real processes, after the rebuild of recovery](the-cases-after-the-rebuild.md)
 - [Tests that failed by chance](flaky-tests.md)
 - [What became of the 81 known issues](fate-of-the-known-issues.md)
