@@ -66,3 +66,13 @@ Each of these exits with 1 on the program named, and for its own reason.
 | f8b4096 | `follower-sees-fence-end`, `kept-reservations-outlast-a-lowered-max-ttl` |
 
 The other six have not been seen to fail for their own reasons: the two of `attest`, the two of a refill, the long cut and the new class limit.
+
+## A second run, on 24b4a511
+
+All 234 ran again, now with orders taken only from steward machines, and with lesser classes giving way. Three differed.
+
+| Case | Now | Why |
+| --- | --- | --- |
+| `lag-member-loss-never-drains` | Holds | Renewals give way. |
+| `session-keeps-lost-rate` | Proves nothing | The script never saw the older rate. The edge held the session's confirmed one, so the session had probably put it back first. |
+| `fence-end-across-a-reboot` | Proves nothing | An edge that is cut off from the steward machines no longer gets the order, and the command fails at once. The set-up has yet to be replaced. |
