@@ -70,7 +70,10 @@ In the first three rows, a few seeds of each kind were traced, and the rest were
 | `ledgers-differ` | Replica | A barred lone member took a term from a heartbeat that was meant for its clone, and elected itself above the bar. |
 | `leaked`, **open**: seed 519282 | Gate | Two edges remembered a link as down, and came back after a refounded steward had stopped taking that from edges. They refuse the link, and the ledger has it as up. The last step is read from the code. |
 | `wrong-way`, **open**: seed 519640 | Giving way | An excess of 42 kbps outlasted two ttls. The cause was not found. |
-| `stuck` | The operator | Behind the gate, a wiped machine needs a new folder if only nodes that it does not know, or too few edges, have the plan. The simulated operator now issues one. This is a new cost for real ones too. |
+| `needless-doubt`, **open**: seeds 603450, 608920 | Edge | An admit in the tail, made at the same instant as the log's last frame, gets a final `data_loss`, and should be admitted again. Its session ends. |
+| `wrong-way`, **open**: seed 602199 | Not known | A refused session was renewed while some excess still lasted. That check had just been tightened, and may now be too strict. |
+| `false-copy` | Checker | Two machines wrote the same bytes at the same instant, after different frames. |
+| `stuck` | The operator | Behind the gate, a wiped machine needs a new folder if only nodes that it does not know, or too few edges, have the plan. Edges that offer different plans do not add up. The simulated operator now issues one. This is a new cost for real ones too. |
 | `stuck` | The operator | Three of five members lost their disks within 2 s, during a change of members. It took a replica that was set aside for the furthest survivor, and did not refound. |
 | `stuck` | The fault model | The founding, above. |
 | `altered`, `bad-events` | Checker | A second break found no version of an id that nobody had asked about since the first. |
@@ -78,7 +81,7 @@ In the first three rows, a few seeds of each kind were traced, and the rest were
 | `worse-log` | Checker | It judged starts that continued, a run's new number as a later log, and the wrong machine of a cloned keeper. |
 | `false-copy`, `copy-erased` | Checker | It mixed up two machines of one keeper, and forgot that a read had failed once the disk was mended. |
 | `lost`, `revived`, `hidden-loss` | Checker | It was stricter than the rules: about a Release that an ancestor's log has, a revision made after the break, and an incomplete listing under an unsure clock or an old plan. |
-| `overdrawn` | Checker | A new class limit has no quota at the edge until its first statement. The last of three such fixes, for seed 332258, was not replayed. |
+| `overdrawn` | Checker | A new class limit has no quota at the edge until its first statement. The ledger may by then hold its copy as a fence. |
 | `over-granted`, `unbacked-quota` | Checker | What `fence end` had kept went on counting in an incarnation whose heir had released it, or moved to an heir that never served. |
 | `lost`, `overdrawn` | Checker | An `unavailable` from a run that had been left behind dated a later run's admits. The first guess, a rival start that had never answered, was wrong. |
 | `overdrawn` | Checker | A request that waited met a quota which the edge had neither before nor after. |

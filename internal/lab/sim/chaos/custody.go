@@ -127,7 +127,7 @@ func (c *custody) stored(m *world.Machine, edge unit.NodeID, last, f disk.Frame)
 		p = part{}
 	}
 	for _, next := range e.split(f.Data, p.last) {
-		if next.parent != p.last {
+		if !slices.Contains(next.parents, p.last) {
 			p = part{}
 		}
 		p.last, p.based = next, p.based || next.Base

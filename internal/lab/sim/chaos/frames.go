@@ -15,8 +15,8 @@ import (
 // frame is one frame of an edge's log. Frames form a tree, since disks are cloned and put back.
 type frame struct {
 	disk.Frame
-	parent *frame    // It followed this one when it was first written.
-	end    unit.Mark // If it is not zero, a run has had a whole log that ended here.
+	parents []*frame  // It has followed these. Two machines can write the same bytes, and a restore does.
+	end     unit.Mark // If it is not zero, a run has had a whole log that ended here.
 }
 
 // frameEnd is the last bytes of a frame, which hold its position and its time.
@@ -44,21 +44,32 @@ func (w writings) of(f disk.Frame) *frame {
 	return nil
 }
 
-// add takes a frame that is being written after another. One that is restored from a copy is known already.
+// add takes a frame that is being written after another.
 func (w writings) add(last, written disk.Frame) {
-	if end := endOf(written.Data); len(written.Data) > 0 && w.of(written) == nil {
-		w[end] = append(w[end], &frame{Frame: written, parent: w.of(last)})
+	f, end := w.of(written), endOf(written.Data)
+	if f == nil {
+		f = &frame{Frame: written}
+		w[end] = append(w[end], f)
 	}
+	f.parents = append(f.parents, w.of(last))
+}
+
+// parentIn returns the frame that comes before this one in some bytes that end where it begins, or nil.
+func (f *frame) parentIn(before []byte) *frame {
+	if i := slices.IndexFunc(f.parents, func(p *frame) bool { return p != nil && bytes.HasSuffix(before, p.Data) }); i >= 0 {
+		return f.parents[i]
+	}
+	return nil
 }
 
 // split finds the frames that a stored part of a copy consists of. Where several fit, it prefers those that follow last.
 func (w writings) split(stored []byte, last *frame) (best []*frame) {
 	for _, f := range w[endOf(stored)] {
 		var found []*frame
-		for rest := stored; f != nil && bytes.HasSuffix(rest, f.Data); f = f.parent {
+		for rest := stored; f != nil && bytes.HasSuffix(rest, f.Data); f = f.parentIn(rest) {
 			found, rest = append(found, f), rest[:len(rest)-len(f.Data)]
 		}
-		if len(found) > len(best) || len(found) == len(best) && f == last {
+		if len(found) > len(best) || len(found) == len(best) && found != nil && slices.Contains(found[len(found)-1].parents, last) {
 			best = found
 		}
 	}

@@ -114,7 +114,8 @@ func (c *Checker) shortOf(n *need, accounts []view.Account) string {
 // startsWith reports whether a need is met by a limit's quota that the edge may not have been told of. A new limit starts as a copy of its link's charges.
 func (c *Checker) startsWith(limit *plan.Limit, n *need) bool {
 	enough := func(h view.Holder) bool {
-		return h.Node == n.in.edge.id && (!h.Fence || h.Incarnation == n.in.name) && h.Quota >= n.use[limit.Class]
+		own := !h.Fence || h.Unowned || h.Incarnation == n.in.name
+		return h.Node == n.in.edge.id && own && amountOf(&h) >= n.use[limit.Class]
 	}
 	all := c.links[limit.Link].books
 	at := slices.IndexFunc(all, func(b books) bool { return b.id == limit.ID })
