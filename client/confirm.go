@@ -37,7 +37,7 @@ func (n *renewer) lacksExtension(s *Session, shown *v1.Reservation) bool {
 	return s.Err() == nil && shown.Revision > own.Revision && shown.ExpiresAt.AsTime().Before(own.ExpiresAt.AsTime())
 }
 
-// renewModified renews or regains what a Modify has left with a restored expiry. The old terms are held until the session's
+// renewModified renews, or reserves again, what a Modify has left with a restored expiry. The old terms are held until the session's
 // own expiry, and the new ones only until that one, so the owner does not hear of them first, nor at all once it has passed.
 func (s *Session) renewModified(ctx context.Context, modified *v1.Reservation) (*v1.Reservation, error) {
 	renewed, err := decide(ctx, s.client, new(attempts), s.client.Admission.Extend, terms{modified}.extension(s.ttl))

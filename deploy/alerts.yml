@@ -42,7 +42,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} cannot save, so it confirms nothing."
+          summary: "{{ $labels.instance }} admits nothing new: its disk is not saving, or its log has filled the disk or copy_size."
 
       - alert: HeadroomClockSuspect
         expr: headroom_clock_trusted == 0

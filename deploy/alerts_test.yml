@@ -36,7 +36,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: critical}
-            exp_annotations: {summary: "a cannot save, so it confirms nothing."}
+            exp_annotations: {summary: "a admits nothing new: its disk is not saving, or its log has filled the disk or copy_size."}
 
   - name: "HeadroomClockSuspect"
     interval: 1m

@@ -1570,6 +1570,7 @@ type Event struct {
 	// The reservation just after the change, or as it last stood if it has ended.
 	Reservation *Reservation `protobuf:"bytes,3,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// With the edge's id, it names the event for good. It rises by one, and leaps where the edge may have lost events.
+	// A reader also sees it skip old renewals, which are not kept.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Set on an end: when the reservation was admitted. Unset if a release that did not record this admitted it.
 	BeganAt       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`

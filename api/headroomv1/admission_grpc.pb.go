@@ -56,6 +56,7 @@ const (
 //	                     message is over 256 KiB.
 //	out_of_range         ListEvents, WatchEvents: some events after the cursor are gone, as
 //	                     it is too old, from another edge, or follows events that the edge has lost.
+//	                     Old renewals are passed over with no error.
 //	unauthenticated      The token is missing, wrong or revoked.
 //	permission_denied    The token's role does not allow the call.
 //
@@ -238,6 +239,7 @@ type AdmissionService_WatchEventsClient = grpc.ServerStreamingClient[ListEventsR
 //	                     message is over 256 KiB.
 //	out_of_range         ListEvents, WatchEvents: some events after the cursor are gone, as
 //	                     it is too old, from another edge, or follows events that the edge has lost.
+//	                     Old renewals are passed over with no error.
 //	unauthenticated      The token is missing, wrong or revoked.
 //	permission_denied    The token's role does not allow the call.
 //

@@ -67,7 +67,7 @@ func (a *admin) endWaits(target string, intact, yes bool) error {
 	}
 	done, err := a.attestDisks(orders)
 	if len(done) > 0 {
-		a.say("%s go on. 'headroom status' shows when they are ready.\n", someOf(done))
+		a.say("The wait is over for %s. 'headroom status' shows which nodes are ready.\n", someOf(done))
 	}
 	return errors.Join(unheard, err)
 }

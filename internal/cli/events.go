@@ -110,7 +110,7 @@ const (
 	// fullPage is how many events the client asks for at a time.
 	fullPage = 1000
 	// Only an empty page says that the reader has caught up, but a busy edge always has a few more events. A page is also
-	// short where an edge that has just started holds events back, and at each break, of which a merge makes many.
+	// short where an edge that has just started holds events back, and at each break.
 	// So of this many short pages in a row one has reached the present, unless their stream has been broken.
 	lastShortPage = 3
 )

@@ -29,7 +29,8 @@ const (
   - no traffic flows under any reservation that it admitted, but for those that the edge lists.
 After a mere power loss, both are so. After a lost disk, any admit later than the restored log may be missing,
 and an edge that was cut off may have gone on admitting long after it was last heard.
-A fence named "refounding" is for all that the edge ever admitted before a steward was refounded.
+`
+	refoundingStatement = `A fence named "refounding" is for all that the edge ever admitted before a steward was refounded.
 `
 	deadStatement = `The quota of each edge that does not answer is freed, and its reservations end. You attest that:
   - its machine is off;
@@ -41,6 +42,10 @@ To leave those edges alone, give --keep-restored.
 func statementFor(found []frozen) (statement string) {
 	if slices.ContainsFunc(found, func(f frozen) bool { return f.running != nil }) {
 		statement += runningStatement
+	}
+	isRefounding := func(f *v1.Fence) bool { return f.Name == operator.RefoundingFence }
+	if slices.ContainsFunc(found, func(f frozen) bool { return slices.ContainsFunc(f.running.GetFences(), isRefounding) }) {
+		statement += refoundingStatement
 	}
 	if slices.ContainsFunc(found, func(f frozen) bool { return f.dead != nil }) {
 		statement += deadStatement

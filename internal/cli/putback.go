@@ -26,7 +26,7 @@ func newPutBackCommand() *cobra.Command {
 		Short: "Declare that edges' disks were put back to a snapshot",
 		Long: `Edges notice when some disks are put back to an earlier state, because the others remember more. If a whole
 fleet is put back together, nobody is left to notice. This says so. Each such edge then has its quota fenced, and
-sets its stewards' replicas aside. Declare all of them before you refound a steward. 'headroom attest' says the opposite.
+discards its stewards' replicas. Nothing undoes that. Declare all of them before you refound a steward.
 
 Use --node-dir on each machine before its edge starts, so that nothing is ever admitted from the old state.
 For edges that run already, give a TARGET: an edge, region:NAME or all.`,
@@ -72,7 +72,7 @@ func (a *admin) putBack(target string, yes bool) error {
 	orders, unheard := a.addBases(orders)
 	err = a.attest(yes, target, fmt.Sprintf(`This cannot overbook a link, but it stops service, and cannot be undone. On %s:
   - all quota is fenced, until you end the fences or max_ttl plus the lease has passed;
-  - every replica is set aside, and a steward that loses most of its members must be refounded.`, someOf(names)))
+  - every replica is discarded, and a steward that loses most of its members must be refounded.`, someOf(names)))
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/topology"
+	"headroom/internal/serve/operator"
 )
 
 // edgeStatus goes to the edge itself unless told otherwise, since one that is cut off from its
@@ -39,6 +40,8 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 	switch {
 	case !e.Ready:
 		state = "not ready: it is waiting for " + e.Waiting
+	case e.DiskStalled:
+		state = "running, but admits nothing new"
 	case e.WhyItAdmitsNothing != "":
 		state = "fenced, and admits nothing new"
 	}
@@ -47,8 +50,11 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 		return printMachine(w, e)
 	}
 	printRecovery(w, e)
-	if e.DiskStalled {
+	switch {
+	case e.WhyItAdmitsNothing == operator.DiskNotSaving:
 		fmt.Fprintln(w, "Its disk is not saving, so it confirms nothing.")
+	case e.DiskStalled:
+		fmt.Fprintln(w, "Its log has filled its disk or reached copy_size, so it takes no new reservation until some end. Add space, or raise copy_size.")
 	}
 	if !e.ClockTrusted {
 		fmt.Fprintf(w, "Its clock is not confirmed by its peers (offset %s), so it admits nothing.\n", e.ClockOffset.AsDuration().Round(time.Millisecond))
@@ -56,6 +62,13 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 	if e.ClockDriftPpm != nil {
 		fmt.Fprintf(w, "Its oscillator drifts by %+d ppm, which it allows for.\n", *e.ClockDriftPpm)
 	}
+	if hasTakenALog := e.Ready || e.Proof != ""; !hasTakenALog {
+		return nil
+	}
+	return printHoldings(w, e)
+}
+
+func printHoldings(w io.Writer, e *v1.GetEdgeResponse) error {
 	fmt.Fprintf(w, "Reservations: %d", e.Reservations)
 	if e.Restored > 0 {
 		fmt.Fprintf(w, ", of which %d unconfirmed", e.Restored)
@@ -103,16 +116,19 @@ func printMachine(w io.Writer, e *v1.GetEdgeResponse) error {
 }
 
 func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
-	fmt.Fprintf(w, "Its start: %s.\n", e.Verdict)
+	if e.Verdict != "" {
+		fmt.Fprintf(w, "Its start: %s.\n", e.Verdict)
+	}
 	command := "headroom fence end " + topology.TargetOf(e.Id)
 	if len(e.AwaitedBackups) > 0 {
-		fmt.Fprintf(w, "Power up or reconnect %s. Otherwise 'headroom attest %s' gives up whatever only they have.\n", someOf(e.AwaitedBackups), topology.TargetOf(e.Id))
+		fmt.Fprintf(w, "Power up or reconnect %s. Otherwise 'headroom attest %s' gives up whatever only they have.\n"+
+			"A backup that runs is awaited too while its disk fails to read the copy, which its log then says.\n", someOf(e.AwaitedBackups), topology.TargetOf(e.Id))
 	}
 	if e.AwaitedHome != "" {
 		fmt.Fprintf(w, "It goes on by itself once it reaches a leader of steward %s. 'headroom status' says whether that has one.\n", e.AwaitedHome)
 	}
 	if e.NoNewIdsUntil != nil && e.Ready {
-		fmt.Fprintf(w, "It admits nothing new until %s, since no other node can say that its disk is current. Renewals go on, but no raise or move. After a mere power loss, run '%s'.\n",
+		fmt.Fprintf(w, "It admits nothing new until %s, since no other node can say that its disk is current. Renewals go on only where a link has room beside the fence, with no raise or move. After a mere power loss, run '%s'.\n",
 			moment(e.NoNewIdsUntil), command)
 	}
 	if e.FencedPaths > 0 {

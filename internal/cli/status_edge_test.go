@@ -35,3 +35,45 @@ func TestStatusSaysThatRenewalsGoOnOnlyOfAnEdgeThatIsReady(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEdgesStatusSaysOnlyWhatIsSo(t *testing.T) {
+	const notSaving = "the disk is not saving"
+	for name, c := range map[string]struct {
+		edge  *v1.GetEdgeResponse
+		says  string
+		omits []string
+	}{
+		"it waits for home": {
+			&v1.GetEdgeResponse{AwaitedHome: "s1"}, "leader of steward s1", []string{"Its start", "Reservations", "Backups", "LINK"},
+		},
+		"it waits for a backup": {
+			&v1.GetEdgeResponse{Verdict: "the disk is empty", AwaitedBackups: []string{"e1"}}, "Its start: the disk is empty", []string{"Reservations", "Backups"},
+		},
+		"it has its log, and waits for another steward": {
+			&v1.GetEdgeResponse{Proof: "closed", Reservations: 3, Backups: []*v1.Backup{{Edge: "e1"}}}, "Reservations: 3", nil,
+		},
+		"it cannot save a new topology": {
+			&v1.GetEdgeResponse{Ready: true, DiskStalled: true, WhyItAdmitsNothing: notSaving}, "Its disk is not saving", []string{"is fenced", "is ready", "copy_size"},
+		},
+		"its log has reached copy_size": {
+			&v1.GetEdgeResponse{Ready: true, DiskStalled: true}, "copy_size", []string{"not saving", "confirms nothing"},
+		},
+		"it is fenced in": {
+			&v1.GetEdgeResponse{Ready: true, WhyItAdmitsNothing: "fenced"}, "is fenced", nil,
+		},
+		"it is alone, with no room beside its fence": {
+			&v1.GetEdgeResponse{Ready: true, NoNewIdsUntil: timestamppb.Now(), Restored: 1}, "only where a link has room", nil,
+		},
+	} {
+		var out strings.Builder
+		c.edge.ClockTrusted = true
+		if err := printEdge(&out, c.edge); err != nil || !strings.Contains(out.String(), c.says) {
+			t.Errorf("%s: %v: want %q in:\n%s", name, err, c.says, &out)
+		}
+		for _, text := range c.omits {
+			if strings.Contains(out.String(), text) {
+				t.Errorf("%s: it says %q:\n%s", name, text, &out)
+			}
+		}
+	}
+}

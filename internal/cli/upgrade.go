@@ -15,7 +15,7 @@ func newFinishUpgradeCommand() *cobra.Command {
 	var to target
 	cmd := &cobra.Command{
 		Use:   "finish-upgrade",
-		Short: "Turn on the features of a release, once every edge runs it",
+		Short: "Turn on the features of a release, once every node runs it",
 		Long: `Nodes use only the features of the cluster's feature version, so a release and the one before it can run side by
 side, and a node can go back. This raises that version to this command's own, and fails unless every node
 answers and supports it. From then on an earlier release refuses to run, and its command to change the cluster.`,

@@ -106,7 +106,7 @@ func TestStatusNamesTheDarkMembersAndAttestingGoesOnWithoutThem(t *testing.T) {
 	c.advises("attest core-s1")
 	fails(t, "not attested", c.args("attest all")...)
 
-	check(t, c.prints("e1, e2, e3 go on", "attest all --yes"))
+	check(t, c.prints("over for e1, e2, e3", "attest all --yes"))
 	c.awaitStatus(func(s *v1.GetClusterResponse) bool {
 		return !slices.ContainsFunc(s.Stewards, func(s *v1.Steward) bool { return s.Leader == "" })
 	})
@@ -149,7 +149,7 @@ func TestAnEdgeSaysThatItWaitsForADarkBackup(t *testing.T) {
 	})
 	s.advises("attest " + victim)
 	fails(t, victim+" (on "+dark+")", s.args("attest", victim)...)
-	check(t, s.prints(victim+" go on", "attest --yes", victim))
+	check(t, s.prints("over for "+victim, "attest --yes", victim))
 	s.admit(victim, 1)
 	s.nothingDenied()
 }

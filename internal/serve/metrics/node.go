@@ -23,7 +23,7 @@ var (
 	stranded      = gauge("reservations_stranded", "Live reservations that lie on a link that is down, or off their path.")
 	planVersion   = gauge("plan_version", "Version of the topology that this node follows.")
 	ready         = gauge("ready", "1 once the edge has checked in with all of its stewards.")
-	diskStalled   = gauge("disk_stalled", "1 while the edge's disk is not saving.")
+	diskStalled   = gauge("disk_stalled", "1 while the edge's disk is not saving, or its log has filled the disk or copy_size.")
 	clockTrusted  = gauge("clock_trusted", "1 while the clock agrees with the peers'.")
 	clockDrift    = gauge("clock_drift_ratio", "How much this node's oscillator gains in a second, in seconds. Absent until measured.")
 	clockOffset   = gauge("clock_offset_seconds", "The peers' time less this node's.")

@@ -45,6 +45,9 @@ func HindranceOf(e *view.Edge) Hindrance {
 
 func isFencedIn(fencedPaths, paths int) bool { return paths > 0 && fencedPaths == paths }
 
+// DiskNotSaving is ByDisk in words.
+const DiskNotSaving = "the disk is not saving"
+
 // WhyItAdmitsNothing gives an edge's hindrance in words, with the thing to do. It is empty if there is none.
 func WhyItAdmitsNothing(p *plan.Plan, e *view.Edge) string {
 	waiting, self := "not ready: it is waiting for "+e.Waiting, topology.TargetOf(nodeName(p, e.Node))
@@ -52,7 +55,7 @@ func WhyItAdmitsNothing(p *plan.Plan, e *view.Edge) string {
 	case Unhindered:
 		return ""
 	case ByDisk:
-		return "the disk is not saving"
+		return DiskNotSaving
 	case ByHome:
 		return waiting + "; give that steward a majority, and the edge a way to it"
 	case ByBackups:

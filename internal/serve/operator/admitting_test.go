@@ -58,3 +58,11 @@ func TestGivingUpABackupSaysNothingOfTheEdgesOwnDisk(t *testing.T) {
 		t.Errorf("its disk was attested %d times, and it gave up %v", n.vouches, n.givenUp)
 	}
 }
+
+func TestTheAdviceOnAStalledDiskAllowsForALogThatHasReachedCopySize(t *testing.T) {
+	c := &v1.GetClusterResponse{Edges: []*v1.EdgeSummary{{Id: "e0", Health: v1.Health_HEALTH_DISK_STALLED}}}
+	c.Problems = findProblems(c)
+	if said := advice(c); !strings.Contains(said, "copy_size") || !strings.Contains(said, "'headroom status e0'") {
+		t.Errorf("it blames the disk alone:\n%s", said)
+	}
+}

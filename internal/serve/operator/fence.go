@@ -44,18 +44,18 @@ func checkShown(start string, e *view.Edge) error {
 	return nil
 }
 
-// refoundingFence is the name of the fence for all that an edge admitted before a steward was refounded.
-const refoundingFence = "refounding"
+// RefoundingFence is the name of the fence for all that an edge admitted before a steward was refounded.
+const RefoundingFence = "refounding"
 
 func fenceName(name unit.IncarnationID) string {
 	if name == wire.BeforeRefounding {
-		return refoundingFence
+		return RefoundingFence
 	}
 	return strconv.FormatUint(uint64(name), 16)
 }
 
 func parseFenceName(name string) (unit.IncarnationID, error) {
-	if name == refoundingFence {
+	if name == RefoundingFence {
 		return wire.BeforeRefounding, nil
 	}
 	n, err := strconv.ParseUint(name, 16, 64)

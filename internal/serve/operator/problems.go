@@ -214,8 +214,11 @@ var edgeProblems = []edgeProblem{{
 	text: "A refounded steward does not know what these edges hold", cost: "Their links grant nothing, and may be above a lowered capacity.", critical: true,
 	remedy: fixed("Start those that are down, and end the fences of those that are fenced or dead with the commands given for them. Otherwise it ends max_ttl plus lease after the refounding."),
 }, {
-	has: is(v1.Health_HEALTH_DISK_STALLED), text: "These edges' disks are not saving", cost: "They confirm nothing.", critical: true,
-	remedy: fixed("Free space or mend the disk. To replace it, stop the edge cleanly first, and nothing is fenced."),
+	has: is(v1.Health_HEALTH_DISK_STALLED), text: "These edges' disks are not saving, or their logs are full", cost: "They admit nothing new.", critical: true,
+	remedy: func(names []string) string {
+		return fmt.Sprintf("'headroom status %s' says which. Free space, raise copy_size, or mend the disk. "+
+			"To replace it, stop the edge cleanly first, and nothing is fenced.", target(names, "EDGE"))
+	},
 }, {
 	has: is(v1.Health_HEALTH_CLOCK_SUSPECT), text: "No peer confirms the clocks of these edges", cost: "They admit nothing.", critical: true,
 	remedy: fixed("Mend their time synchronisation."),
