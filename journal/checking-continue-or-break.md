@@ -44,15 +44,15 @@ No seed is in two rows. The code changed between them, and a seed replays only o
 
 | Commit | First seed | Seeds | Failed | Of those, the product's |
 | --- | --- | --- | --- | --- |
-| 9ea99c85 | 0 | 3,000 | 42 | 15 |
-| dfe09963 | 3,000 | 3,000 | 19 | 6 |
-| 64742de7 | 6,000 | 6,000 | 15 | 6 |
-| Just before eb4f7ea6 | 12,000 | 8,000 | 8 | 0 |
-| 24096cfd | 100,000 | 20,000 | 2 | 0 |
-| 1b133b8b | 200,000 | 40,000 | 5 | 1 |
-| 1d3cef53, the first with the gate on senders | 300,000 | 45,000 | 17 | 4 |
-| 8c63d4fd | 400,000 | 10,000 | 1 | 0 |
-| a6ec3248 | 500,000 | 20,000 | 7 | 2 |
+| 309921c9 | 0 | 3,000 | 42 | 15 |
+| 67b4b78e | 3,000 | 3,000 | 19 | 6 |
+| f97b5b91 | 6,000 | 6,000 | 15 | 6 |
+| Just before e9129249 | 12,000 | 8,000 | 8 | 0 |
+| 2fae61a0 | 100,000 | 20,000 | 2 | 0 |
+| 78b9a8cb | 200,000 | 40,000 | 5 | 1 |
+| 601437e7, the first with the gate on senders | 300,000 | 45,000 | 17 | 4 |
+| a2252b6e | 400,000 | 10,000 | 1 | 0 |
+| 4630e507 | 500,000 | 20,000 | 7 | 2 |
 
 In the first three rows, a few seeds of each kind were traced, and the rest were put down to the same cause by their message. From the fifth on, each was traced, or passed on its own commit with the fix.
 
@@ -100,5 +100,5 @@ There are 122. Those that broke merging, the blind minute, the set-aside quota o
 Chaos caught about half of the new ones within 150 seeds. The others need a silence of 10 s, or a tail of one particular change, so each has a story in `rig`.
 The traps in the stamp file, the identifiers and the slots lie in the host, which the simulator fakes. None is planted for an edge that has never had a link.
 
-**Still thin.** A call that names a lost revision did not occur once in one range of 600 seeds. Sessions now renew after a break, which gives 30 such calls in 400 seeds, so the sweeps before e95b7ec4 say little about them.
+**Still thin.** A call that names a lost revision did not occur once in one range of 600 seeds. Sessions now renew after a break, which gives 30 such calls in 400 seeds, so the sweeps before c2b019e1 say little about them.
 The checker also takes a revision for lost only if it was made half a second before the break.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Continue or break](continue-or-break.md) replaced recovery, and its authors changed the tests that judge it. Of the 1,836 tests at 36f29d99, 352 names were gone at 1d3cef53.
+[Continue or break](continue-or-break.md) replaced recovery, and its authors changed the tests that judge it. Of the 1,836 tests at 36f29d99, 352 names were gone at 601437e7.
 A test may go only with its mechanism or its bug, and a replacement must be as strict as the new rules allow. A model that wrote none of the changes checked that, so the verdicts are model-labelled.
 
 The authors' lists were one source. The other was a comparison of every function in the test files with its namesake, wherever in its package that had moved. It showed 335 that differ.
@@ -25,7 +25,7 @@ The authors' lists were one source. The other was a comparison of every function
 ### A story that failed on one seed in a hundred
 
 `TestAnApplyThatNoEdgeSavedOutlastsTheReturnOfAClonesOriginal` gave `outlasts` on seed 12. The checker was wrong: it skipped a rival lone member's ledger when only the term had moved, and so held an edge to the loser's books.
-8e123675 had mended that meanwhile. With it undone, seed 12 alone of 300 fails, on trusted and on untrusted machines. With it, all 600 runs pass.
+17e2d41d had mended that meanwhile. With it undone, seed 12 alone of 300 fails, on trusted and on untrusted machines. With it, all 600 runs pass.
 
 A second story of twins was said to fail as often, but was not named. The stories of `lone_member_test.go`, and about ten more of clones, pass on 150 seeds each.
 
@@ -46,7 +46,7 @@ The other changed functions follow a rule or a renaming, or are stricter.
 
 ## The checkers, the guarantees and the cases
 
-The simulator's checker is stricter on the whole, since it holds a restored log to an exact record. At 1d3cef53 it had four gaps.
+The simulator's checker is stricter on the whole, since it holds a restored log to an exact record. At 601437e7 it had four gaps.
 
 - An `unconfirmed` reservation might read as live after its expiry, which only the old restored kind needed.
 - An Extend or Modify might succeed with a revision from the tail, once no fence stood.
@@ -75,7 +75,7 @@ Eight more were compared and are as strict, but for a variant of 11 minutes that
 
 ## The rest of the deleted tests
 
-The first pass opened eight deleted tests, and six came back. So a second pass read the bodies of all 352 whose names were gone at d0cb15c9, beside the names of the present tests and the guarantees.
+The first pass opened eight deleted tests, and six came back. So a second pass read the bodies of all 352 whose names were gone at 36b90d79, beside the names of the present tests and the guarantees.
 Most went rightly. But a file was often deleted for its subject, although some of its tests needed no merge or allowance. Nineteen tests came back, in three files of package `edge`, and take about 4 s together.
 
 | File | What it guards |
@@ -114,7 +114,7 @@ It is stricter on the whole. Two documented limits and the excuse for a late dou
 | A needless `unconfirmed` was a wrong answer, and is now a miss of time. | **Weaker than it need be.** An edge that never confirms again gives "SLOW: every answer was right". After a refounding it is excused for the whole fence and not for 2 s, on every link. |
 | While a fence stands, `unconfirmed` is excused on every link but `wide`, and there too once a fault has broken several edges at once. | **Wider than the rules**, which excuse only an overdraft. The example "unconfirmed once renewed" has no counterpart. |
 
-## The simulator's checker, up to a6ec3248
+## The simulator's checker, up to 4630e507
 
 | Change | Verdict |
 | --- | --- |
@@ -137,4 +137,4 @@ None is weaker than the rules allow, but for the added admit above. `lost-tail-i
 - The checker's `check.go`, `history.go`, `paths.go`, `revisions.go` and `tail.go`, but for some of their latest changes, and most of its new tests.
 - The audit's `traffic` and `history`, the bodies of its deleted `minute.go` and of that file's tests, and all of it that did not change. No trial was run.
 - The rigs that the cases share. No case was run.
-- Tables outside functions, and tests that changed under their own names after 1d3cef53.
+- Tables outside functions, and tests that changed under their own names after 601437e7.

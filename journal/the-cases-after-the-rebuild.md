@@ -6,7 +6,7 @@ None of those came to overbook, or to lose what a surviving whole copy holds.
 
 ## Results
 
-These are of 0465cf37, built with `CGO_ENABLED=0`, ten at a time on 32 cores whose load average was 60 to 90. The two long cases of the raw clock were left out.
+These are of 086c625a, built with `CGO_ENABLED=0`, ten at a time on 32 cores whose load average was 60 to 90. The two long cases of the raw clock were left out.
 
 | Set | Cases | Held on 36f29d99 | Hold | Exit with 1 | Prove nothing |
 | --- | --- | --- | --- | --- | --- |
@@ -67,7 +67,7 @@ Each of these exits with 1 on the program named, and for its own reason.
 
 The other six have not been seen to fail for their own reasons: the two of `attest`, the two of a refill, the long cut and the new class limit.
 
-## A second run, on 24b4a511
+## A second run, on 8bd78980
 
 All 234 ran again, now with orders taken only from steward machines, and with lesser classes giving way. Three differed.
 

@@ -2,7 +2,7 @@
 
 Since 36f29d99 the edge's recovery was rebuilt and split into packages, messages became protobuf, a trusted disk answers in one sync, events go to volumes, and slack is bounded by region.
 All of that had been timed only on an overloaded machine. So the release and the new code took turns on 32-core virtual machines that ran nothing else (AMD EPYC, ext4, no TLS on the API). Their hosts had other tenants.
-Each ran three times with no warm-up, and no run is left out. The new code is 627ea4f8, or a build up to half an hour older. Nothing in the product was changed for these runs.
+Each ran three times with no warm-up, and no run is left out. The new code is 02f27d84, or a build up to half an hour older. Nothing in the product was changed for these runs.
 
 ```sh
 CGO_ENABLED=0 go build -o bin/ ./cmd/headroom ./benchmarks/{edge,busiest,recovery}
