@@ -53,6 +53,7 @@ No seed is in two rows. The code changed between them, and a seed replays only o
 | 601437e7, the first with the gate on senders | 300,000 | 45,000 | 17 | 4 |
 | a2252b6e | 400,000 | 10,000 | 1 | 0 |
 | 4630e507 | 500,000 | 20,000 | 7 | 2 |
+| c2b019e1 | 600,000 | 19,000 | 8 | 5, and 2 not known |
 
 In the first three rows, a few seeds of each kind were traced, and the rest were put down to the same cause by their message. From the fifth on, each was traced, or passed on its own commit with the fix.
 
@@ -70,6 +71,8 @@ In the first three rows, a few seeds of each kind were traced, and the rest were
 | `ledgers-differ` | Replica | A barred lone member took a term from a heartbeat that was meant for its clone, and elected itself above the bar. |
 | `leaked`, **open**: seed 519282 | Gate | Two edges remembered a link as down, and came back after a refounded steward had stopped taking that from edges. They refuse the link, and the ledger has it as up. The last step is read from the code. |
 | `wrong-way`, **open**: seed 519640 | Giving way | An excess of 42 kbps outlasted two ttls. The cause was not found. |
+| `worse-log`, **open**: seed 614415 | Home | A lone member was cloned, and only its original then committed an edge's list of backups. The clone had an empty list, so the wiped edge took an empty log although a backup had a whole one. |
+| `stuck`, **open**: seed 613735 | Not known | An edge heard no leader for 4 s after the faults had ended, and was reclaimed. Messages that a fault had delayed may be the cause. |
 | `needless-doubt`, **open**: seeds 603450, 608920 | Edge | An admit in the tail, made at the same instant as the log's last frame, gets a final `data_loss`, and should be admitted again. Its session ends. |
 | `wrong-way`, **open**: seed 602199 | Not known | A refused session was renewed while some excess still lasted. That check had just been tightened, and may now be too strict. |
 | `false-copy` | Checker | Two machines wrote the same bytes at the same instant, after different frames. |
