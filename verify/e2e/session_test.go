@@ -28,7 +28,8 @@ func TestASessionReservesAgainAfterALostDisk(t *testing.T) {
 	}
 	eventually(t, func() error {
 		found, code := s.read(viewer{victim, "kept"})
-		return unless(code == codes.OK && !found.Unconfirmed && found.Owner == "home-17", "it reads as %v: %v, and the session says %v", code, found, session.Err())
+		heard := found.GetRevision() == session.Reservation().Revision // A read can overtake the session's own answer.
+		return unless(code == codes.OK && heard && !found.Unconfirmed && found.Owner == "home-17", "it reads as %v: %v, and the session says %v", code, found, session.Err())
 	})
 	check(t, session.Err())
 	check(t, session.Release(t.Context()))
