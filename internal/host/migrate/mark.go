@@ -39,6 +39,28 @@ func evidenceFor(points []byte, end uint64) trail.Evidence {
 	return evidence
 }
 
+// withUnsynced adds the frames that a stop let out before the disk had them, if they lead to an end that the mark lists.
+// The mark holds each behind the digest of the log that it follows, and a byte of flags.
+func withUnsynced(frames []disk.Frame, marks map[disk.LogID][]byte) []disk.Frame {
+	following := map[uint64]disk.Frame{}
+	for key, entry := range marks {
+		r := reader{rest: entry}
+		if before, flags := r.word(), r.byte(); key.Kind == unsyncedKind && r.err == nil {
+			following[before] = disk.Frame{Base: flags&pieceBase != 0, Trim: flags&pieceTrim != 0, Data: r.rest}
+		}
+	}
+	whole := slices.Clip(frames)
+	for end := digestOf(whole); evidenceFor(marks[edgeLog], end) == trail.Contradicts; end = digestOf(whole) {
+		next, found := following[end]
+		if !found {
+			return frames
+		}
+		delete(following, end)
+		whole = append(whole, next)
+	}
+	return whole
+}
+
 // markLogs has the boot mark say of each new log what it said of the old one. It keeps the old one's ends, in case
 // the conversion has to begin again. An end that it does not list is contradicted.
 func (c *conversion) markLogs() error {

@@ -209,6 +209,9 @@ func (c *conversion) writeLogs() (err error) {
 
 func (c *conversion) convert(id disk.LogID) error {
 	stored, err := c.read(id)
+	if id == edgeLog && !c.Copied && !stored.Damaged {
+		stored.Frames = withUnsynced(stored.Frames, c.Marks)
+	}
 	c.found[id] = evidenceFor(c.Marks[id], digestOf(stored.Frames))
 	switch {
 	case err != nil, id.Kind == tipKind:

@@ -36,7 +36,10 @@ const (
 	replicaKind disk.Kind = 3
 	backupKind  disk.Kind = 4
 	tipKind     disk.Kind = 5
-	witnessKind disk.Kind = 10 // Only the boot mark has it.
+
+	// Only the boot mark has these.
+	witnessKind  disk.Kind = 10
+	unsyncedKind disk.Kind = 11
 )
 
 var (
