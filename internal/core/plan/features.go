@@ -10,8 +10,10 @@ type Features uint32
 const (
 	// BaseFeatures is the first version whose formats can grow. The earlier ones each needed a full stop.
 	BaseFeatures Features = 5
+	// FrontDoorFeatures adds tenants, limits for owners and the edges' subscribers, and all else that their release writes or sends.
+	FrontDoorFeatures Features = 6
 	// SupportedFeatures is the highest version that this program understands. A new cluster starts at it.
-	SupportedFeatures = BaseFeatures
+	SupportedFeatures = FrontDoorFeatures
 )
 
 // Allows reports whether every node is known to understand a feature version.
