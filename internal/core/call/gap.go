@@ -1,0 +1,29 @@
+package call
+
+import "fmt"
+
+// GapKind is why a reader does not get some events.
+type GapKind uint8
+
+// The kinds of gap.
+const (
+	NotKept       GapKind = iota + 1 // The events happened. They have grown too old, made way for others, or gone with a disk.
+	LostTail                         // The edge went on from a copy of its log. Any events that the copy lacked are undone.
+	UnknownCursor                    // The edge's log knows nothing of the cursor, so the reader begins again. It has no sequences.
+)
+
+// Gap is a range of sequences that a reader passes without getting their events. Renewals that have given way make none.
+type Gap struct {
+	Kind        GapKind
+	First, Last uint64
+}
+
+func (g Gap) String() string {
+	switch g.Kind {
+	case NotKept:
+		return fmt.Sprintf("the edge no longer keeps the events %d to %d", g.First, g.Last)
+	case LostTail:
+		return fmt.Sprintf("the edge may have lost the tail of its log: any events from %d on were undone, and its events go on at %d", g.First, g.Last+1)
+	}
+	return "the cursor is another edge's, or follows events that this edge has lost"
+}
