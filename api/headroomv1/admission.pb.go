@@ -43,6 +43,8 @@ const (
 	Reason_REASON_LINK_DOWN Reason = 6
 	// The link's room is owed to stranded reservations of a more important class.
 	Reason_REASON_KEPT Reason = 7
+	// The owner or the tenant holds as much of the link at this edge as it may.
+	Reason_REASON_OVER_LIMIT Reason = 8
 )
 
 // Enum value maps for Reason.
@@ -56,6 +58,7 @@ var (
 		5: "REASON_CLOCK_SUSPECT",
 		6: "REASON_LINK_DOWN",
 		7: "REASON_KEPT",
+		8: "REASON_OVER_LIMIT",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":      0,
@@ -66,6 +69,7 @@ var (
 		"REASON_CLOCK_SUSPECT":    5,
 		"REASON_LINK_DOWN":        6,
 		"REASON_KEPT":             7,
+		"REASON_OVER_LIMIT":       8,
 	}
 )
 
@@ -94,6 +98,58 @@ func (x Reason) Number() protoreflect.EnumNumber {
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{0}
+}
+
+// Limit is a bound that the topology puts on what somebody may hold on one link of an edge.
+type Limit int32
+
+const (
+	Limit_LIMIT_UNSPECIFIED Limit = 0
+	// The topology's owner_limit.
+	Limit_LIMIT_OWNER Limit = 1
+	// The tenant's edge_limit.
+	Limit_LIMIT_TENANT Limit = 2
+)
+
+// Enum value maps for Limit.
+var (
+	Limit_name = map[int32]string{
+		0: "LIMIT_UNSPECIFIED",
+		1: "LIMIT_OWNER",
+		2: "LIMIT_TENANT",
+	}
+	Limit_value = map[string]int32{
+		"LIMIT_UNSPECIFIED": 0,
+		"LIMIT_OWNER":       1,
+		"LIMIT_TENANT":      2,
+	}
+)
+
+func (x Limit) Enum() *Limit {
+	p := new(Limit)
+	*p = x
+	return p
+}
+
+func (x Limit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Limit) Descriptor() protoreflect.EnumDescriptor {
+	return file_headroom_v1_admission_proto_enumTypes[1].Descriptor()
+}
+
+func (Limit) Type() protoreflect.EnumType {
+	return &file_headroom_v1_admission_proto_enumTypes[1]
+}
+
+func (x Limit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Limit.Descriptor instead.
+func (Limit) EnumDescriptor() ([]byte, []int) {
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{1}
 }
 
 // Kind is what an event did to its reservation.
@@ -149,11 +205,11 @@ func (x Kind) String() string {
 }
 
 func (Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_headroom_v1_admission_proto_enumTypes[1].Descriptor()
+	return file_headroom_v1_admission_proto_enumTypes[2].Descriptor()
 }
 
 func (Kind) Type() protoreflect.EnumType {
-	return &file_headroom_v1_admission_proto_enumTypes[1]
+	return &file_headroom_v1_admission_proto_enumTypes[2]
 }
 
 func (x Kind) Number() protoreflect.EnumNumber {
@@ -162,7 +218,7 @@ func (x Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Kind.Descriptor instead.
 func (Kind) EnumDescriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{1}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{2}
 }
 
 // Reservation is a live reservation as it now stands.
@@ -193,7 +249,11 @@ type Reservation struct {
 	LinksKey *string `protobuf:"bytes,12,opt,name=links_key,json=linksKey,proto3,oneof" json:"links_key,omitempty"`
 	// Set once the edge has restored reservations from a disk or backup, and new after each time.
 	// Listings and events leave it out.
-	Incarnation   *uint64 `protobuf:"varint,13,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
+	Incarnation *uint64 `protobuf:"varint,13,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
+	// Whose it is. Empty for the default tenant.
+	Tenant string `protobuf:"bytes,14,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The edge that holds it. Set only in a search of the fleet.
+	Edge          *string `protobuf:"bytes,15,opt,name=edge,proto3,oneof" json:"edge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +379,20 @@ func (x *Reservation) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *Reservation) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Reservation) GetEdge() string {
+	if x != nil && x.Edge != nil {
+		return *x.Edge
+	}
+	return ""
+}
+
 // Rejection says that this request took nothing, and why. After REASON_CATCHING_UP an earlier
 // attempt with the same id may still be live: repeat the request, or release the id.
 type Rejection struct {
@@ -330,7 +404,9 @@ type Rejection struct {
 	// that the request can never fit.
 	RetryAfter *durationpb.Duration `protobuf:"bytes,3,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	// With REASON_LINK_FULL, the class whose limit stood in the way. Empty if the whole link is full.
-	Class         string `protobuf:"bytes,4,opt,name=class,proto3" json:"class,omitempty"`
+	Class string `protobuf:"bytes,4,opt,name=class,proto3" json:"class,omitempty"`
+	// With REASON_OVER_LIMIT, whose limit is full.
+	Limit         *Limit `protobuf:"varint,5,opt,name=limit,proto3,enum=headroom.v1.Limit,oneof" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +467,13 @@ func (x *Rejection) GetClass() string {
 		return x.Class
 	}
 	return ""
+}
+
+func (x *Rejection) GetLimit() Limit {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return Limit_LIMIT_UNSPECIFIED
 }
 
 // Option is one choice of route and rate. What it leaves out comes from the request.
@@ -497,7 +580,9 @@ type ReserveRequest struct {
 	LinksKey string `protobuf:"bytes,12,opt,name=links_key,json=linksKey,proto3" json:"links_key,omitempty"`
 	// Beside a revision and a path that is asked for again, the links that came with it. They stand
 	// in for the path if that has been removed, unless another link has had one of their names.
-	PathLinks     []string `protobuf:"bytes,13,rep,name=path_links,json=pathLinks,proto3" json:"path_links,omitempty"`
+	PathLinks []string `protobuf:"bytes,13,rep,name=path_links,json=pathLinks,proto3" json:"path_links,omitempty"`
+	// Empty means the token's own tenant. Only a role that sees all tenants may name another.
+	Tenant        string `protobuf:"bytes,14,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +708,13 @@ func (x *ReserveRequest) GetPathLinks() []string {
 	return nil
 }
 
+func (x *ReserveRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
 type ReserveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Result:
@@ -719,7 +811,9 @@ type ReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Any revision of the reservation that is meant. Another that has the id by now is left alone.
-	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// As in ReserveRequest.
+	Tenant        string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +860,13 @@ func (x *ReleaseRequest) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *ReleaseRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
 }
 
 type ReleaseResponse struct {
@@ -816,7 +917,9 @@ type ExtendRequest struct {
 	Until isExtendRequest_Until `protobuf_oneof:"until"`
 	// Any revision of the reservation that is meant. If another has the id by now, that is left
 	// alone, and the answer is not_found.
-	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// As in ReserveRequest.
+	Tenant        string `protobuf:"bytes,5,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -888,6 +991,13 @@ func (x *ExtendRequest) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *ExtendRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
 }
 
 type isExtendRequest_Until interface {
@@ -1015,7 +1125,9 @@ type ModifyRequest struct {
 	// Beside a revision, the incarnation that came with it, or zero if none did. If the edge has
 	// another by now, the Modify is aborted, since the edge may have lost one that came after it.
 	// Leave it out beside a revision from a listing or an event.
-	Incarnation   *uint64 `protobuf:"varint,11,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
+	Incarnation *uint64 `protobuf:"varint,11,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
+	// As in ReserveRequest.
+	Tenant        string `protobuf:"bytes,12,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1127,6 +1239,13 @@ func (x *ModifyRequest) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *ModifyRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
 type ModifyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Result:
@@ -1221,8 +1340,10 @@ func (*ModifyResponse_Admitted) isModifyResponse_Result() {}
 func (*ModifyResponse_Rejected) isModifyResponse_Result() {}
 
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As in ReserveRequest.
+	Tenant        string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1260,6 +1381,13 @@ func (*GetRequest) Descriptor() ([]byte, []int) {
 func (x *GetRequest) GetId() string {
 	if x != nil {
 		return x.Id
+	}
+	return ""
+}
+
+func (x *GetRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
 	}
 	return ""
 }
@@ -1314,11 +1442,14 @@ type ListRequest struct {
 	PageSize uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// The last response's next_page_token, or empty to begin. Begin again if the edge restarts.
 	PageToken string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// If set, only this owner's reservations are listed.
+	// If set, only this owner's reservations are listed. At a gateway, with no header that names an
+	// edge, the whole fleet is searched for them.
 	Owner string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	// An event cursor that has given out_of_range. With it, event_cursor leads to the events that its
 	// reader has not had, unless the cursor is too old. Only the first page needs it.
-	After         string `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	After string `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	// If set, only this tenant's reservations are listed, and the empty string means the default tenant.
+	Tenant        *string `protobuf:"bytes,5,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1381,6 +1512,13 @@ func (x *ListRequest) GetAfter() string {
 	return ""
 }
 
+func (x *ListRequest) GetTenant() string {
+	if x != nil && x.Tenant != nil {
+		return *x.Tenant
+	}
+	return ""
+}
+
 type ListResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// May be fewer than page_size, or none, before the last page.
@@ -1391,9 +1529,11 @@ type ListResponse struct {
 	Incomplete bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// The first page has this cursor for ListEvents and WatchEvents. The events after it cover
 	// every change that the listing may have missed.
-	EventCursor   string `protobuf:"bytes,4,opt,name=event_cursor,json=eventCursor,proto3" json:"event_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EventCursor string `protobuf:"bytes,4,opt,name=event_cursor,json=eventCursor,proto3" json:"event_cursor,omitempty"`
+	// In a search of the fleet: the edges of this page that did not answer. The page is then also incomplete.
+	UnansweredEdges []string `protobuf:"bytes,5,rep,name=unanswered_edges,json=unansweredEdges,proto3" json:"unanswered_edges,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListResponse) Reset() {
@@ -1454,19 +1594,305 @@ func (x *ListResponse) GetEventCursor() string {
 	return ""
 }
 
+func (x *ListResponse) GetUnansweredEdges() []string {
+	if x != nil {
+		return x.UnansweredEdges
+	}
+	return nil
+}
+
+type ListRejectionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whose requests are meant. If empty, anybody's. At a gateway, with no header that names an edge,
+	// the whole fleet is searched for the owner.
+	Owner string `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// As in ListRequest.
+	Tenant        *string `protobuf:"bytes,2,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRejectionsRequest) Reset() {
+	*x = ListRejectionsRequest{}
+	mi := &file_headroom_v1_admission_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRejectionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRejectionsRequest) ProtoMessage() {}
+
+func (x *ListRejectionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admission_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRejectionsRequest.ProtoReflect.Descriptor instead.
+func (*ListRejectionsRequest) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListRejectionsRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *ListRejectionsRequest) GetTenant() string {
+	if x != nil && x.Tenant != nil {
+		return *x.Tenant
+	}
+	return ""
+}
+
+type ListRejectionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest first, and at most 100.
+	Rejections []*RecentRejection `protobuf:"bytes,1,rep,name=rejections,proto3" json:"rejections,omitempty"`
+	// As in ListResponse.
+	UnansweredEdges []string `protobuf:"bytes,2,rep,name=unanswered_edges,json=unansweredEdges,proto3" json:"unanswered_edges,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ListRejectionsResponse) Reset() {
+	*x = ListRejectionsResponse{}
+	mi := &file_headroom_v1_admission_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRejectionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRejectionsResponse) ProtoMessage() {}
+
+func (x *ListRejectionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admission_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRejectionsResponse.ProtoReflect.Descriptor instead.
+func (*ListRejectionsResponse) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListRejectionsResponse) GetRejections() []*RecentRejection {
+	if x != nil {
+		return x.Rejections
+	}
+	return nil
+}
+
+func (x *ListRejectionsResponse) GetUnansweredEdges() []string {
+	if x != nil {
+		return x.UnansweredEdges
+	}
+	return nil
+}
+
+// RecentRejection is a request that was turned down. Repeats with the same answer are counted in one.
+type RecentRejection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When it was last turned down.
+	At    *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	Count uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// reserve, modify or extend.
+	Call   string `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
+	Tenant string `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Owner  string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	Id     string `protobuf:"bytes,6,opt,name=id,proto3" json:"id,omitempty"`
+	Class  string `protobuf:"bytes,7,opt,name=class,proto3" json:"class,omitempty"`
+	// What it asked for, in its best option. Either may be empty, as in an extend.
+	Path string `protobuf:"bytes,8,opt,name=path,proto3" json:"path,omitempty"`
+	Kbps uint32 `protobuf:"varint,9,opt,name=kbps,proto3" json:"kbps,omitempty"`
+	// Types that are valid to be assigned to Result:
+	//
+	//	*RecentRejection_Rejected
+	//	*RecentRejection_Error
+	Result isRecentRejection_Result `protobuf_oneof:"result"`
+	// Set only in a search of the fleet.
+	Edge          *string `protobuf:"bytes,12,opt,name=edge,proto3,oneof" json:"edge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentRejection) Reset() {
+	*x = RecentRejection{}
+	mi := &file_headroom_v1_admission_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentRejection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentRejection) ProtoMessage() {}
+
+func (x *RecentRejection) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admission_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentRejection.ProtoReflect.Descriptor instead.
+func (*RecentRejection) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RecentRejection) GetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *RecentRejection) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *RecentRejection) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
+}
+
+func (x *RecentRejection) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *RecentRejection) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *RecentRejection) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RecentRejection) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
+func (x *RecentRejection) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *RecentRejection) GetKbps() uint32 {
+	if x != nil {
+		return x.Kbps
+	}
+	return 0
+}
+
+func (x *RecentRejection) GetResult() isRecentRejection_Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *RecentRejection) GetRejected() *Rejection {
+	if x != nil {
+		if x, ok := x.Result.(*RecentRejection_Rejected); ok {
+			return x.Rejected
+		}
+	}
+	return nil
+}
+
+func (x *RecentRejection) GetError() *Error {
+	if x != nil {
+		if x, ok := x.Result.(*RecentRejection_Error); ok {
+			return x.Error
+		}
+	}
+	return nil
+}
+
+func (x *RecentRejection) GetEdge() string {
+	if x != nil && x.Edge != nil {
+		return *x.Edge
+	}
+	return ""
+}
+
+type isRecentRejection_Result interface {
+	isRecentRejection_Result()
+}
+
+type RecentRejection_Rejected struct {
+	Rejected *Rejection `protobuf:"bytes,10,opt,name=rejected,proto3,oneof"`
+}
+
+type RecentRejection_Error struct {
+	// A reserve that failed, as for an unknown path or a class that the tenant may not use.
+	Error *Error `protobuf:"bytes,11,opt,name=error,proto3,oneof"`
+}
+
+func (*RecentRejection_Rejected) isRecentRejection_Result() {}
+
+func (*RecentRejection_Error) isRecentRejection_Result() {}
+
 type ListEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last response's next, or List's event_cursor. Empty means the oldest event that is kept.
 	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	// At most 1,000. Zero means 100 for ListEvents, and 1,000 for WatchEvents.
-	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageSize uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// As in ListRequest.
+	Tenant        *string `protobuf:"bytes,3,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[15]
+	mi := &file_headroom_v1_admission_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1904,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[15]
+	mi := &file_headroom_v1_admission_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1917,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{15}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListEventsRequest) GetAfter() string {
@@ -1508,19 +1934,29 @@ func (x *ListEventsRequest) GetPageSize() uint32 {
 	return 0
 }
 
+func (x *ListEventsRequest) GetTenant() string {
+	if x != nil && x.Tenant != nil {
+		return *x.Tenant
+	}
+	return ""
+}
+
 type ListEventsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first. Empty if nothing has happened since the cursor.
 	Events []*Event `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// The cursor to go on from. It is always set, and outlasts a restart of the edge.
-	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// Other tenants' events are left out, since the token sees only its own or the request names one.
+	// It is never set in a cluster that has had no tenant but the default one.
+	OneTenant     *bool `protobuf:"varint,3,opt,name=one_tenant,json=oneTenant,proto3,oneof" json:"one_tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[16]
+	mi := &file_headroom_v1_admission_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1968,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[16]
+	mi := &file_headroom_v1_admission_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1981,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{16}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -1562,6 +1998,13 @@ func (x *ListEventsResponse) GetNext() string {
 	return ""
 }
 
+func (x *ListEventsResponse) GetOneTenant() bool {
+	if x != nil && x.OneTenant != nil {
+		return *x.OneTenant
+	}
+	return false
+}
+
 // Event is one change to a reservation.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1570,17 +2013,19 @@ type Event struct {
 	// The reservation just after the change, or as it last stood if it has ended.
 	Reservation *Reservation `protobuf:"bytes,3,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// With the edge's id, it names the event for good. It rises by one, and leaps where the edge may have lost events.
-	// A reader also sees it skip old renewals, which are not kept.
+	// A reader also sees it skip old renewals, which are not kept, and the events of tenants that it does not see.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Set on an end: when the reservation was admitted. Unset if a release that did not record this admitted it.
-	BeganAt       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	BeganAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	// The reservation's tenant.
+	Tenant        string `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[17]
+	mi := &file_headroom_v1_admission_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +2037,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[17]
+	mi := &file_headroom_v1_admission_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +2050,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{17}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Event) GetKind() Kind {
@@ -1643,20 +2088,30 @@ func (x *Event) GetBeganAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Event) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
 type BatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,000.
 	Operations []*Operation `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
 	// On a stream, a batch with a tag is answered whenever it is ready, and no other response waits
 	// for it. Send an operation that has a wait alone, in a batch with a tag.
-	Tag           *uint32 `protobuf:"varint,2,opt,name=tag,proto3,oneof" json:"tag,omitempty"`
+	Tag *uint32 `protobuf:"varint,2,opt,name=tag,proto3,oneof" json:"tag,omitempty"`
+	// Every operation takes effect, in one synced step, or none does. The one that fails has its own
+	// result, and the others give aborted.
+	Atomic        bool `protobuf:"varint,3,opt,name=atomic,proto3" json:"atomic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[18]
+	mi := &file_headroom_v1_admission_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +2123,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[18]
+	mi := &file_headroom_v1_admission_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +2136,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{18}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BatchRequest) GetOperations() []*Operation {
@@ -1698,6 +2153,13 @@ func (x *BatchRequest) GetTag() uint32 {
 	return 0
 }
 
+func (x *BatchRequest) GetAtomic() bool {
+	if x != nil {
+		return x.Atomic
+	}
+	return false
+}
+
 type BatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each operation, in the same order.
@@ -1710,7 +2172,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[19]
+	mi := &file_headroom_v1_admission_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +2184,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[19]
+	mi := &file_headroom_v1_admission_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +2197,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{19}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BatchResponse) GetResults() []*Result {
@@ -1769,7 +2231,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[20]
+	mi := &file_headroom_v1_admission_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +2243,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[20]
+	mi := &file_headroom_v1_admission_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +2256,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{20}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Operation) GetCall() isOperation_Call {
@@ -1902,7 +2364,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[21]
+	mi := &file_headroom_v1_admission_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2376,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[21]
+	mi := &file_headroom_v1_admission_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2389,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{21}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Result) GetResult() isResult_Result {
@@ -2039,7 +2501,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[22]
+	mi := &file_headroom_v1_admission_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2513,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[22]
+	mi := &file_headroom_v1_admission_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2526,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{22}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Error) GetCode() uint32 {
@@ -2085,7 +2547,7 @@ var File_headroom_v1_admission_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\n" +
-	"\x1bheadroom/v1/admission.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x99\x03\n" +
+	"\x1bheadroom/v1/admission.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd3\x03\n" +
 	"\vReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
@@ -2101,21 +2563,26 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	" \x01(\bR\bstranded\x12\x1a\n" +
 	"\brevision\x18\v \x01(\x04R\brevision\x12 \n" +
 	"\tlinks_key\x18\f \x01(\tH\x00R\blinksKey\x88\x01\x01\x12%\n" +
-	"\vincarnation\x18\r \x01(\x04H\x01R\vincarnation\x88\x01\x01B\f\n" +
+	"\vincarnation\x18\r \x01(\x04H\x01R\vincarnation\x88\x01\x01\x12\x16\n" +
+	"\x06tenant\x18\x0e \x01(\tR\x06tenant\x12\x17\n" +
+	"\x04edge\x18\x0f \x01(\tH\x02R\x04edge\x88\x01\x01B\f\n" +
 	"\n" +
 	"_links_keyB\x0e\n" +
-	"\f_incarnation\"\x9e\x01\n" +
+	"\f_incarnationB\a\n" +
+	"\x05_edge\"\xd7\x01\n" +
 	"\tRejection\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.headroom.v1.ReasonR\x06reason\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12:\n" +
 	"\vretry_after\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"retryAfter\x12\x14\n" +
-	"\x05class\x18\x04 \x01(\tR\x05class\"\\\n" +
+	"\x05class\x18\x04 \x01(\tR\x05class\x12-\n" +
+	"\x05limit\x18\x05 \x01(\x0e2\x12.headroom.v1.LimitH\x00R\x05limit\x88\x01\x01B\b\n" +
+	"\x06_limit\"\\\n" +
 	"\x06Option\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05links\x18\x02 \x03(\tR\x05links\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12\x14\n" +
-	"\x05group\x18\x04 \x01(\tR\x05group\"\x83\x03\n" +
+	"\x05group\x18\x04 \x01(\tR\x05group\"\x9b\x03\n" +
 	"\x0eReserveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
@@ -2131,28 +2598,31 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\brevision\x18\v \x01(\x04R\brevision\x12\x1b\n" +
 	"\tlinks_key\x18\f \x01(\tR\blinksKey\x12\x1d\n" +
 	"\n" +
-	"path_links\x18\r \x03(\tR\tpathLinks\"\xc3\x01\n" +
+	"path_links\x18\r \x03(\tR\tpathLinks\x12\x16\n" +
+	"\x06tenant\x18\x0e \x01(\tR\x06tenant\"\xc3\x01\n" +
 	"\x0fReserveResponse\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x128\n" +
 	"\n" +
 	"expires_in\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\texpiresInB\b\n" +
-	"\x06result\"<\n" +
+	"\x06result\"T\n" +
 	"\x0eReleaseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\x11\n" +
-	"\x0fReleaseResponse\"\xb0\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\"\x11\n" +
+	"\x0fReleaseResponse\"\xc8\x01\n" +
 	"\rExtendRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\x03ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationH\x00R\x03ttl\x12;\n" +
 	"\n" +
 	"expires_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\texpiresAt\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevisionB\a\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x16\n" +
+	"\x06tenant\x18\x05 \x01(\tR\x06tenantB\a\n" +
 	"\x05until\"\x88\x01\n" +
 	"\x0eExtendResponse\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejectedB\b\n" +
-	"\x06result\"\xfd\x02\n" +
+	"\x06result\"\x95\x03\n" +
 	"\rModifyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
@@ -2166,7 +2636,8 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\n" +
 	"path_links\x18\n" +
 	" \x03(\tR\tpathLinks\x12%\n" +
-	"\vincarnation\x18\v \x01(\x04H\x02R\vincarnation\x88\x01\x01B\a\n" +
+	"\vincarnation\x18\v \x01(\x04H\x02R\vincarnation\x88\x01\x01\x12\x16\n" +
+	"\x06tenant\x18\f \x01(\tR\x06tenantB\a\n" +
 	"\x05_kbpsB\b\n" +
 	"\x06_groupB\x0e\n" +
 	"\f_incarnation\"\xb6\x01\n" +
@@ -2175,42 +2646,78 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x12\x1f\n" +
 	"\boutdated\x18\x03 \x01(\bH\x01R\boutdated\x88\x01\x01B\b\n" +
 	"\x06resultB\v\n" +
-	"\t_outdated\"\x1c\n" +
+	"\t_outdated\"4\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"I\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"I\n" +
 	"\vGetResponse\x12:\n" +
-	"\vreservation\x18\x01 \x01(\v2\x18.headroom.v1.ReservationR\vreservation\"u\n" +
+	"\vreservation\x18\x01 \x01(\v2\x18.headroom.v1.ReservationR\vreservation\"\x9d\x01\n" +
 	"\vListRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\tR\x05after\"\xb7\x01\n" +
+	"\x05after\x18\x04 \x01(\tR\x05after\x12\x1b\n" +
+	"\x06tenant\x18\x05 \x01(\tH\x00R\x06tenant\x88\x01\x01B\t\n" +
+	"\a_tenant\"\xe2\x01\n" +
 	"\fListResponse\x12<\n" +
 	"\freservations\x18\x01 \x03(\v2\x18.headroom.v1.ReservationR\freservations\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x03 \x01(\bR\n" +
 	"incomplete\x12!\n" +
-	"\fevent_cursor\x18\x04 \x01(\tR\veventCursor\"F\n" +
+	"\fevent_cursor\x18\x04 \x01(\tR\veventCursor\x12)\n" +
+	"\x10unanswered_edges\x18\x05 \x03(\tR\x0funansweredEdges\"U\n" +
+	"\x15ListRejectionsRequest\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1b\n" +
+	"\x06tenant\x18\x02 \x01(\tH\x00R\x06tenant\x88\x01\x01B\t\n" +
+	"\a_tenant\"\x81\x01\n" +
+	"\x16ListRejectionsResponse\x12<\n" +
+	"\n" +
+	"rejections\x18\x01 \x03(\v2\x1c.headroom.v1.RecentRejectionR\n" +
+	"rejections\x12)\n" +
+	"\x10unanswered_edges\x18\x02 \x03(\tR\x0funansweredEdges\"\xf1\x02\n" +
+	"\x0fRecentRejection\x12*\n" +
+	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
+	"\x04call\x18\x03 \x01(\tR\x04call\x12\x16\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x0e\n" +
+	"\x02id\x18\x06 \x01(\tR\x02id\x12\x14\n" +
+	"\x05class\x18\a \x01(\tR\x05class\x12\x12\n" +
+	"\x04path\x18\b \x01(\tR\x04path\x12\x12\n" +
+	"\x04kbps\x18\t \x01(\rR\x04kbps\x124\n" +
+	"\brejected\x18\n" +
+	" \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x12*\n" +
+	"\x05error\x18\v \x01(\v2\x12.headroom.v1.ErrorH\x00R\x05error\x12\x17\n" +
+	"\x04edge\x18\f \x01(\tH\x01R\x04edge\x88\x01\x01B\b\n" +
+	"\x06resultB\a\n" +
+	"\x05_edge\"n\n" +
 	"\x11ListEventsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x1b\n" +
-	"\tpage_size\x18\x02 \x01(\rR\bpageSize\"T\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1b\n" +
+	"\x06tenant\x18\x03 \x01(\tH\x00R\x06tenant\x88\x01\x01B\t\n" +
+	"\a_tenant\"\x87\x01\n" +
 	"\x12ListEventsResponse\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.headroom.v1.EventR\x06events\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xe9\x01\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x12\"\n" +
+	"\n" +
+	"one_tenant\x18\x03 \x01(\bH\x00R\toneTenant\x88\x01\x01B\r\n" +
+	"\v_one_tenant\"\x81\x02\n" +
 	"\x05Event\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.headroom.v1.KindR\x04kind\x12*\n" +
 	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12:\n" +
 	"\vreservation\x18\x03 \x01(\v2\x18.headroom.v1.ReservationR\vreservation\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x125\n" +
-	"\bbegan_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\abeganAt\"e\n" +
+	"\bbegan_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\abeganAt\x12\x16\n" +
+	"\x06tenant\x18\x06 \x01(\tR\x06tenant\"}\n" +
 	"\fBatchRequest\x126\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x16.headroom.v1.OperationR\n" +
 	"operations\x12\x15\n" +
-	"\x03tag\x18\x02 \x01(\rH\x00R\x03tag\x88\x01\x01B\x06\n" +
+	"\x03tag\x18\x02 \x01(\rH\x00R\x03tag\x88\x01\x01\x12\x16\n" +
+	"\x06atomic\x18\x03 \x01(\bR\x06atomicB\x06\n" +
 	"\x04_tag\"]\n" +
 	"\rBatchResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.headroom.v1.ResultR\aresults\x12\x15\n" +
@@ -2234,7 +2741,7 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\t_outdated\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage*\xc0\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage*\xd7\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_LINK_FULL\x10\x01\x12\x1b\n" +
@@ -2243,7 +2750,12 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x12REASON_CATCHING_UP\x10\x04\x12\x18\n" +
 	"\x14REASON_CLOCK_SUSPECT\x10\x05\x12\x14\n" +
 	"\x10REASON_LINK_DOWN\x10\x06\x12\x0f\n" +
-	"\vREASON_KEPT\x10\a*\x9b\x01\n" +
+	"\vREASON_KEPT\x10\a\x12\x15\n" +
+	"\x11REASON_OVER_LIMIT\x10\b*A\n" +
+	"\x05Limit\x12\x15\n" +
+	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vLIMIT_OWNER\x10\x01\x12\x10\n" +
+	"\fLIMIT_TENANT\x10\x02*\x9b\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_ADMITTED\x10\x01\x12\x10\n" +
@@ -2253,7 +2765,7 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\rKIND_STRANDED\x10\x04\x12\x11\n" +
 	"\rKIND_RELEASED\x10\x05\x12\x10\n" +
 	"\fKIND_EXPIRED\x10\x06\x12\x10\n" +
-	"\fKIND_DROPPED\x10\a2\xc6\x05\n" +
+	"\fKIND_DROPPED\x10\a2\xa1\x06\n" +
 	"\x10AdmissionService\x12D\n" +
 	"\aReserve\x12\x1b.headroom.v1.ReserveRequest\x1a\x1c.headroom.v1.ReserveResponse\x12D\n" +
 	"\aRelease\x12\x1b.headroom.v1.ReleaseRequest\x1a\x1c.headroom.v1.ReleaseResponse\x12A\n" +
@@ -2265,7 +2777,8 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\vBatchStream\x12\x19.headroom.v1.BatchRequest\x1a\x1a.headroom.v1.BatchResponse(\x010\x01\x12M\n" +
 	"\n" +
 	"ListEvents\x12\x1e.headroom.v1.ListEventsRequest\x1a\x1f.headroom.v1.ListEventsResponse\x12P\n" +
-	"\vWatchEvents\x12\x1e.headroom.v1.ListEventsRequest\x1a\x1f.headroom.v1.ListEventsResponse0\x01B\x19Z\x17headroom/api/headroomv1b\x06proto3"
+	"\vWatchEvents\x12\x1e.headroom.v1.ListEventsRequest\x1a\x1f.headroom.v1.ListEventsResponse0\x01\x12Y\n" +
+	"\x0eListRejections\x12\".headroom.v1.ListRejectionsRequest\x1a#.headroom.v1.ListRejectionsResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
 
 var (
 	file_headroom_v1_admission_proto_rawDescOnce sync.Once
@@ -2279,99 +2792,110 @@ func file_headroom_v1_admission_proto_rawDescGZIP() []byte {
 	return file_headroom_v1_admission_proto_rawDescData
 }
 
-var file_headroom_v1_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_headroom_v1_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_headroom_v1_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_headroom_v1_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_headroom_v1_admission_proto_goTypes = []any{
-	(Reason)(0),                   // 0: headroom.v1.Reason
-	(Kind)(0),                     // 1: headroom.v1.Kind
-	(*Reservation)(nil),           // 2: headroom.v1.Reservation
-	(*Rejection)(nil),             // 3: headroom.v1.Rejection
-	(*Option)(nil),                // 4: headroom.v1.Option
-	(*ReserveRequest)(nil),        // 5: headroom.v1.ReserveRequest
-	(*ReserveResponse)(nil),       // 6: headroom.v1.ReserveResponse
-	(*ReleaseRequest)(nil),        // 7: headroom.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),       // 8: headroom.v1.ReleaseResponse
-	(*ExtendRequest)(nil),         // 9: headroom.v1.ExtendRequest
-	(*ExtendResponse)(nil),        // 10: headroom.v1.ExtendResponse
-	(*ModifyRequest)(nil),         // 11: headroom.v1.ModifyRequest
-	(*ModifyResponse)(nil),        // 12: headroom.v1.ModifyResponse
-	(*GetRequest)(nil),            // 13: headroom.v1.GetRequest
-	(*GetResponse)(nil),           // 14: headroom.v1.GetResponse
-	(*ListRequest)(nil),           // 15: headroom.v1.ListRequest
-	(*ListResponse)(nil),          // 16: headroom.v1.ListResponse
-	(*ListEventsRequest)(nil),     // 17: headroom.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),    // 18: headroom.v1.ListEventsResponse
-	(*Event)(nil),                 // 19: headroom.v1.Event
-	(*BatchRequest)(nil),          // 20: headroom.v1.BatchRequest
-	(*BatchResponse)(nil),         // 21: headroom.v1.BatchResponse
-	(*Operation)(nil),             // 22: headroom.v1.Operation
-	(*Result)(nil),                // 23: headroom.v1.Result
-	(*Error)(nil),                 // 24: headroom.v1.Error
-	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
+	(Reason)(0),                    // 0: headroom.v1.Reason
+	(Limit)(0),                     // 1: headroom.v1.Limit
+	(Kind)(0),                      // 2: headroom.v1.Kind
+	(*Reservation)(nil),            // 3: headroom.v1.Reservation
+	(*Rejection)(nil),              // 4: headroom.v1.Rejection
+	(*Option)(nil),                 // 5: headroom.v1.Option
+	(*ReserveRequest)(nil),         // 6: headroom.v1.ReserveRequest
+	(*ReserveResponse)(nil),        // 7: headroom.v1.ReserveResponse
+	(*ReleaseRequest)(nil),         // 8: headroom.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),        // 9: headroom.v1.ReleaseResponse
+	(*ExtendRequest)(nil),          // 10: headroom.v1.ExtendRequest
+	(*ExtendResponse)(nil),         // 11: headroom.v1.ExtendResponse
+	(*ModifyRequest)(nil),          // 12: headroom.v1.ModifyRequest
+	(*ModifyResponse)(nil),         // 13: headroom.v1.ModifyResponse
+	(*GetRequest)(nil),             // 14: headroom.v1.GetRequest
+	(*GetResponse)(nil),            // 15: headroom.v1.GetResponse
+	(*ListRequest)(nil),            // 16: headroom.v1.ListRequest
+	(*ListResponse)(nil),           // 17: headroom.v1.ListResponse
+	(*ListRejectionsRequest)(nil),  // 18: headroom.v1.ListRejectionsRequest
+	(*ListRejectionsResponse)(nil), // 19: headroom.v1.ListRejectionsResponse
+	(*RecentRejection)(nil),        // 20: headroom.v1.RecentRejection
+	(*ListEventsRequest)(nil),      // 21: headroom.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),     // 22: headroom.v1.ListEventsResponse
+	(*Event)(nil),                  // 23: headroom.v1.Event
+	(*BatchRequest)(nil),           // 24: headroom.v1.BatchRequest
+	(*BatchResponse)(nil),          // 25: headroom.v1.BatchResponse
+	(*Operation)(nil),              // 26: headroom.v1.Operation
+	(*Result)(nil),                 // 27: headroom.v1.Result
+	(*Error)(nil),                  // 28: headroom.v1.Error
+	(*timestamppb.Timestamp)(nil),  // 29: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 30: google.protobuf.Duration
 }
 var file_headroom_v1_admission_proto_depIdxs = []int32{
-	25, // 0: headroom.v1.Reservation.expires_at:type_name -> google.protobuf.Timestamp
+	29, // 0: headroom.v1.Reservation.expires_at:type_name -> google.protobuf.Timestamp
 	0,  // 1: headroom.v1.Rejection.reason:type_name -> headroom.v1.Reason
-	26, // 2: headroom.v1.Rejection.retry_after:type_name -> google.protobuf.Duration
-	26, // 3: headroom.v1.ReserveRequest.ttl:type_name -> google.protobuf.Duration
-	4,  // 4: headroom.v1.ReserveRequest.options:type_name -> headroom.v1.Option
-	26, // 5: headroom.v1.ReserveRequest.wait:type_name -> google.protobuf.Duration
-	2,  // 6: headroom.v1.ReserveResponse.admitted:type_name -> headroom.v1.Reservation
-	3,  // 7: headroom.v1.ReserveResponse.rejected:type_name -> headroom.v1.Rejection
-	26, // 8: headroom.v1.ReserveResponse.expires_in:type_name -> google.protobuf.Duration
-	26, // 9: headroom.v1.ExtendRequest.ttl:type_name -> google.protobuf.Duration
-	25, // 10: headroom.v1.ExtendRequest.expires_at:type_name -> google.protobuf.Timestamp
-	2,  // 11: headroom.v1.ExtendResponse.admitted:type_name -> headroom.v1.Reservation
-	3,  // 12: headroom.v1.ExtendResponse.rejected:type_name -> headroom.v1.Rejection
-	4,  // 13: headroom.v1.ModifyRequest.options:type_name -> headroom.v1.Option
-	26, // 14: headroom.v1.ModifyRequest.wait:type_name -> google.protobuf.Duration
-	2,  // 15: headroom.v1.ModifyResponse.admitted:type_name -> headroom.v1.Reservation
-	3,  // 16: headroom.v1.ModifyResponse.rejected:type_name -> headroom.v1.Rejection
-	2,  // 17: headroom.v1.GetResponse.reservation:type_name -> headroom.v1.Reservation
-	2,  // 18: headroom.v1.ListResponse.reservations:type_name -> headroom.v1.Reservation
-	19, // 19: headroom.v1.ListEventsResponse.events:type_name -> headroom.v1.Event
-	1,  // 20: headroom.v1.Event.kind:type_name -> headroom.v1.Kind
-	25, // 21: headroom.v1.Event.at:type_name -> google.protobuf.Timestamp
-	2,  // 22: headroom.v1.Event.reservation:type_name -> headroom.v1.Reservation
-	25, // 23: headroom.v1.Event.began_at:type_name -> google.protobuf.Timestamp
-	22, // 24: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
-	23, // 25: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
-	5,  // 26: headroom.v1.Operation.reserve:type_name -> headroom.v1.ReserveRequest
-	7,  // 27: headroom.v1.Operation.release:type_name -> headroom.v1.ReleaseRequest
-	9,  // 28: headroom.v1.Operation.extend:type_name -> headroom.v1.ExtendRequest
-	11, // 29: headroom.v1.Operation.modify:type_name -> headroom.v1.ModifyRequest
-	13, // 30: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
-	2,  // 31: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
-	3,  // 32: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
-	8,  // 33: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
-	2,  // 34: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
-	24, // 35: headroom.v1.Result.error:type_name -> headroom.v1.Error
-	5,  // 36: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
-	7,  // 37: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
-	9,  // 38: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
-	11, // 39: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
-	13, // 40: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
-	15, // 41: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
-	20, // 42: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
-	20, // 43: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
-	17, // 44: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
-	17, // 45: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
-	6,  // 46: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
-	8,  // 47: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
-	10, // 48: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
-	12, // 49: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
-	14, // 50: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
-	16, // 51: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
-	21, // 52: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
-	21, // 53: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
-	18, // 54: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
-	18, // 55: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
-	46, // [46:56] is the sub-list for method output_type
-	36, // [36:46] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	30, // 2: headroom.v1.Rejection.retry_after:type_name -> google.protobuf.Duration
+	1,  // 3: headroom.v1.Rejection.limit:type_name -> headroom.v1.Limit
+	30, // 4: headroom.v1.ReserveRequest.ttl:type_name -> google.protobuf.Duration
+	5,  // 5: headroom.v1.ReserveRequest.options:type_name -> headroom.v1.Option
+	30, // 6: headroom.v1.ReserveRequest.wait:type_name -> google.protobuf.Duration
+	3,  // 7: headroom.v1.ReserveResponse.admitted:type_name -> headroom.v1.Reservation
+	4,  // 8: headroom.v1.ReserveResponse.rejected:type_name -> headroom.v1.Rejection
+	30, // 9: headroom.v1.ReserveResponse.expires_in:type_name -> google.protobuf.Duration
+	30, // 10: headroom.v1.ExtendRequest.ttl:type_name -> google.protobuf.Duration
+	29, // 11: headroom.v1.ExtendRequest.expires_at:type_name -> google.protobuf.Timestamp
+	3,  // 12: headroom.v1.ExtendResponse.admitted:type_name -> headroom.v1.Reservation
+	4,  // 13: headroom.v1.ExtendResponse.rejected:type_name -> headroom.v1.Rejection
+	5,  // 14: headroom.v1.ModifyRequest.options:type_name -> headroom.v1.Option
+	30, // 15: headroom.v1.ModifyRequest.wait:type_name -> google.protobuf.Duration
+	3,  // 16: headroom.v1.ModifyResponse.admitted:type_name -> headroom.v1.Reservation
+	4,  // 17: headroom.v1.ModifyResponse.rejected:type_name -> headroom.v1.Rejection
+	3,  // 18: headroom.v1.GetResponse.reservation:type_name -> headroom.v1.Reservation
+	3,  // 19: headroom.v1.ListResponse.reservations:type_name -> headroom.v1.Reservation
+	20, // 20: headroom.v1.ListRejectionsResponse.rejections:type_name -> headroom.v1.RecentRejection
+	29, // 21: headroom.v1.RecentRejection.at:type_name -> google.protobuf.Timestamp
+	4,  // 22: headroom.v1.RecentRejection.rejected:type_name -> headroom.v1.Rejection
+	28, // 23: headroom.v1.RecentRejection.error:type_name -> headroom.v1.Error
+	23, // 24: headroom.v1.ListEventsResponse.events:type_name -> headroom.v1.Event
+	2,  // 25: headroom.v1.Event.kind:type_name -> headroom.v1.Kind
+	29, // 26: headroom.v1.Event.at:type_name -> google.protobuf.Timestamp
+	3,  // 27: headroom.v1.Event.reservation:type_name -> headroom.v1.Reservation
+	29, // 28: headroom.v1.Event.began_at:type_name -> google.protobuf.Timestamp
+	26, // 29: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
+	27, // 30: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
+	6,  // 31: headroom.v1.Operation.reserve:type_name -> headroom.v1.ReserveRequest
+	8,  // 32: headroom.v1.Operation.release:type_name -> headroom.v1.ReleaseRequest
+	10, // 33: headroom.v1.Operation.extend:type_name -> headroom.v1.ExtendRequest
+	12, // 34: headroom.v1.Operation.modify:type_name -> headroom.v1.ModifyRequest
+	14, // 35: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
+	3,  // 36: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
+	4,  // 37: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
+	9,  // 38: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
+	3,  // 39: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
+	28, // 40: headroom.v1.Result.error:type_name -> headroom.v1.Error
+	6,  // 41: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
+	8,  // 42: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
+	10, // 43: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
+	12, // 44: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
+	14, // 45: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
+	16, // 46: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
+	24, // 47: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
+	24, // 48: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
+	21, // 49: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
+	21, // 50: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
+	18, // 51: headroom.v1.AdmissionService.ListRejections:input_type -> headroom.v1.ListRejectionsRequest
+	7,  // 52: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
+	9,  // 53: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
+	11, // 54: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
+	13, // 55: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
+	15, // 56: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
+	17, // 57: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
+	25, // 58: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
+	25, // 59: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
+	22, // 60: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
+	22, // 61: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
+	19, // 62: headroom.v1.AdmissionService.ListRejections:output_type -> headroom.v1.ListRejectionsResponse
+	52, // [52:63] is the sub-list for method output_type
+	41, // [41:52] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_admission_proto_init() }
@@ -2380,6 +2904,7 @@ func file_headroom_v1_admission_proto_init() {
 		return
 	}
 	file_headroom_v1_admission_proto_msgTypes[0].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[1].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[4].OneofWrappers = []any{
 		(*ReserveResponse_Admitted)(nil),
 		(*ReserveResponse_Rejected)(nil),
@@ -2397,16 +2922,24 @@ func file_headroom_v1_admission_proto_init() {
 		(*ModifyResponse_Admitted)(nil),
 		(*ModifyResponse_Rejected)(nil),
 	}
+	file_headroom_v1_admission_proto_msgTypes[13].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[15].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[17].OneofWrappers = []any{
+		(*RecentRejection_Rejected)(nil),
+		(*RecentRejection_Error)(nil),
+	}
 	file_headroom_v1_admission_proto_msgTypes[18].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[19].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[20].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[21].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[22].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[23].OneofWrappers = []any{
 		(*Operation_Reserve)(nil),
 		(*Operation_Release)(nil),
 		(*Operation_Extend)(nil),
 		(*Operation_Modify)(nil),
 		(*Operation_Get)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[21].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[24].OneofWrappers = []any{
 		(*Result_Admitted)(nil),
 		(*Result_Rejected)(nil),
 		(*Result_Released)(nil),
@@ -2418,8 +2951,8 @@ func file_headroom_v1_admission_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_admission_proto_rawDesc), len(file_headroom_v1_admission_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   23,
+			NumEnums:      3,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,16 +19,17 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	AdmissionService_Reserve_FullMethodName     = "/headroom.v1.AdmissionService/Reserve"
-	AdmissionService_Release_FullMethodName     = "/headroom.v1.AdmissionService/Release"
-	AdmissionService_Extend_FullMethodName      = "/headroom.v1.AdmissionService/Extend"
-	AdmissionService_Modify_FullMethodName      = "/headroom.v1.AdmissionService/Modify"
-	AdmissionService_Get_FullMethodName         = "/headroom.v1.AdmissionService/Get"
-	AdmissionService_List_FullMethodName        = "/headroom.v1.AdmissionService/List"
-	AdmissionService_Batch_FullMethodName       = "/headroom.v1.AdmissionService/Batch"
-	AdmissionService_BatchStream_FullMethodName = "/headroom.v1.AdmissionService/BatchStream"
-	AdmissionService_ListEvents_FullMethodName  = "/headroom.v1.AdmissionService/ListEvents"
-	AdmissionService_WatchEvents_FullMethodName = "/headroom.v1.AdmissionService/WatchEvents"
+	AdmissionService_Reserve_FullMethodName        = "/headroom.v1.AdmissionService/Reserve"
+	AdmissionService_Release_FullMethodName        = "/headroom.v1.AdmissionService/Release"
+	AdmissionService_Extend_FullMethodName         = "/headroom.v1.AdmissionService/Extend"
+	AdmissionService_Modify_FullMethodName         = "/headroom.v1.AdmissionService/Modify"
+	AdmissionService_Get_FullMethodName            = "/headroom.v1.AdmissionService/Get"
+	AdmissionService_List_FullMethodName           = "/headroom.v1.AdmissionService/List"
+	AdmissionService_Batch_FullMethodName          = "/headroom.v1.AdmissionService/Batch"
+	AdmissionService_BatchStream_FullMethodName    = "/headroom.v1.AdmissionService/BatchStream"
+	AdmissionService_ListEvents_FullMethodName     = "/headroom.v1.AdmissionService/ListEvents"
+	AdmissionService_WatchEvents_FullMethodName    = "/headroom.v1.AdmissionService/WatchEvents"
+	AdmissionService_ListRejections_FullMethodName = "/headroom.v1.AdmissionService/ListRejections"
 )
 
 // AdmissionServiceClient is the client API for AdmissionService service.
@@ -42,14 +43,22 @@ const (
 // POST /headroom.v1.AdmissionService/Reserve with Content-Type: application/json.
 // An edge that asks for credentials wants the header "Authorization: Bearer TOKEN".
 //
+// A token with the role reserve belongs to one tenant, and its ids, groups, owners, listings and
+// events are that tenant's own. The default tenant's name is empty. The other roles see all tenants.
+//
+// The header Headroom-Edge names the edge that is meant by its id, and Headroom-Subscriber by the IP
+// address of a subscriber that it serves. A gateway routes by them, and any other edge refuses the call.
+//
 // A rejection is an answer. These are the errors:
 //
 //	invalid_argument     The request is wrong, as the message says. Nothing changed.
 //	already_exists       The id is live, and its first Reserve differed in more than its wait.
 //	failed_precondition  Reserve: the id was released or has expired. Extend, Modify: it would
 //	                     lengthen or raise the reservation on a link that has left the edge's paths.
+//	                     Any call: its headers name another edge.
 //	not_found            Get, Extend, Modify: the edge knows that the id is not live.
 //	aborted              Modify: the reservation is not at the revision that the request names.
+//	                     In an atomic batch: another operation failed.
 //	data_loss            The edge may have lost the id, or the revision that was named, with the end of its log.
 //	unavailable          The edge is catching up, stopping, or cannot save. Try again.
 //	resource_exhausted   The edge is overloaded or out of memory (try again later), or the
@@ -58,7 +67,8 @@ const (
 //	                     it is too old, from another edge, or follows events that the edge has lost.
 //	                     Old renewals are passed over with no error.
 //	unauthenticated      The token is missing, wrong or revoked.
-//	permission_denied    The token's role does not allow the call.
+//	permission_denied    The token's role does not allow the call, the request names another
+//	                     tenant than the token's, or the tenant may not use the class.
 //
 // After unavailable, a time-out or a broken connection the call may have taken effect.
 // Every call is safe to repeat. An attempt that was not answered may also arrive late, so give
@@ -82,7 +92,7 @@ type AdmissionServiceClient interface {
 	// List reads this edge's live reservations a page at a time, in no set order. One that is
 	// live throughout the listing appears exactly once.
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
-	// Batch applies operations in order. It is no transaction: each has its own result.
+	// Batch applies operations in order. Each has its own result, and stands alone unless the batch is atomic.
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error)
 	// BatchStream is Batch without waiting, and the fastest way in. Batches are applied in the
 	// order sent, and each gets one response, in that order unless it has a tag. It needs HTTP/2.
@@ -92,6 +102,9 @@ type AdmissionServiceClient interface {
 	// WatchEvents sends the same events as ListEvents, and then new events as they happen. The
 	// first page comes at once, and an empty one follows 20 seconds of silence.
 	WatchEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListEventsResponse], error)
+	// ListRejections says why an owner's latest requests were turned down. The edge keeps a bounded
+	// number for each tenant, in memory only.
+	ListRejections(ctx context.Context, in *ListRejectionsRequest, opts ...grpc.CallOption) (*ListRejectionsResponse, error)
 }
 
 type admissionServiceClient struct {
@@ -214,6 +227,16 @@ func (c *admissionServiceClient) WatchEvents(ctx context.Context, in *ListEvents
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type AdmissionService_WatchEventsClient = grpc.ServerStreamingClient[ListEventsResponse]
 
+func (c *admissionServiceClient) ListRejections(ctx context.Context, in *ListRejectionsRequest, opts ...grpc.CallOption) (*ListRejectionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListRejectionsResponse)
+	err := c.cc.Invoke(ctx, AdmissionService_ListRejections_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdmissionServiceServer is the server API for AdmissionService service.
 // All implementations must embed UnimplementedAdmissionServiceServer
 // for forward compatibility.
@@ -225,14 +248,22 @@ type AdmissionService_WatchEventsClient = grpc.ServerStreamingClient[ListEventsR
 // POST /headroom.v1.AdmissionService/Reserve with Content-Type: application/json.
 // An edge that asks for credentials wants the header "Authorization: Bearer TOKEN".
 //
+// A token with the role reserve belongs to one tenant, and its ids, groups, owners, listings and
+// events are that tenant's own. The default tenant's name is empty. The other roles see all tenants.
+//
+// The header Headroom-Edge names the edge that is meant by its id, and Headroom-Subscriber by the IP
+// address of a subscriber that it serves. A gateway routes by them, and any other edge refuses the call.
+//
 // A rejection is an answer. These are the errors:
 //
 //	invalid_argument     The request is wrong, as the message says. Nothing changed.
 //	already_exists       The id is live, and its first Reserve differed in more than its wait.
 //	failed_precondition  Reserve: the id was released or has expired. Extend, Modify: it would
 //	                     lengthen or raise the reservation on a link that has left the edge's paths.
+//	                     Any call: its headers name another edge.
 //	not_found            Get, Extend, Modify: the edge knows that the id is not live.
 //	aborted              Modify: the reservation is not at the revision that the request names.
+//	                     In an atomic batch: another operation failed.
 //	data_loss            The edge may have lost the id, or the revision that was named, with the end of its log.
 //	unavailable          The edge is catching up, stopping, or cannot save. Try again.
 //	resource_exhausted   The edge is overloaded or out of memory (try again later), or the
@@ -241,7 +272,8 @@ type AdmissionService_WatchEventsClient = grpc.ServerStreamingClient[ListEventsR
 //	                     it is too old, from another edge, or follows events that the edge has lost.
 //	                     Old renewals are passed over with no error.
 //	unauthenticated      The token is missing, wrong or revoked.
-//	permission_denied    The token's role does not allow the call.
+//	permission_denied    The token's role does not allow the call, the request names another
+//	                     tenant than the token's, or the tenant may not use the class.
 //
 // After unavailable, a time-out or a broken connection the call may have taken effect.
 // Every call is safe to repeat. An attempt that was not answered may also arrive late, so give
@@ -265,7 +297,7 @@ type AdmissionServiceServer interface {
 	// List reads this edge's live reservations a page at a time, in no set order. One that is
 	// live throughout the listing appears exactly once.
 	List(context.Context, *ListRequest) (*ListResponse, error)
-	// Batch applies operations in order. It is no transaction: each has its own result.
+	// Batch applies operations in order. Each has its own result, and stands alone unless the batch is atomic.
 	Batch(context.Context, *BatchRequest) (*BatchResponse, error)
 	// BatchStream is Batch without waiting, and the fastest way in. Batches are applied in the
 	// order sent, and each gets one response, in that order unless it has a tag. It needs HTTP/2.
@@ -275,6 +307,9 @@ type AdmissionServiceServer interface {
 	// WatchEvents sends the same events as ListEvents, and then new events as they happen. The
 	// first page comes at once, and an empty one follows 20 seconds of silence.
 	WatchEvents(*ListEventsRequest, grpc.ServerStreamingServer[ListEventsResponse]) error
+	// ListRejections says why an owner's latest requests were turned down. The edge keeps a bounded
+	// number for each tenant, in memory only.
+	ListRejections(context.Context, *ListRejectionsRequest) (*ListRejectionsResponse, error)
 	mustEmbedUnimplementedAdmissionServiceServer()
 }
 
@@ -314,6 +349,9 @@ func (UnimplementedAdmissionServiceServer) ListEvents(context.Context, *ListEven
 }
 func (UnimplementedAdmissionServiceServer) WatchEvents(*ListEventsRequest, grpc.ServerStreamingServer[ListEventsResponse]) error {
 	return status.Error(codes.Unimplemented, "method WatchEvents not implemented")
+}
+func (UnimplementedAdmissionServiceServer) ListRejections(context.Context, *ListRejectionsRequest) (*ListRejectionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRejections not implemented")
 }
 func (UnimplementedAdmissionServiceServer) mustEmbedUnimplementedAdmissionServiceServer() {}
 func (UnimplementedAdmissionServiceServer) testEmbeddedByValue()                          {}
@@ -498,6 +536,24 @@ func _AdmissionService_WatchEvents_Handler(srv interface{}, stream grpc.ServerSt
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type AdmissionService_WatchEventsServer = grpc.ServerStreamingServer[ListEventsResponse]
 
+func _AdmissionService_ListRejections_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRejectionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdmissionServiceServer).ListRejections(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdmissionService_ListRejections_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdmissionServiceServer).ListRejections(ctx, req.(*ListRejectionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AdmissionService_ServiceDesc is the grpc.ServiceDesc for AdmissionService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -536,6 +592,10 @@ var AdmissionService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListEvents",
 			Handler:    _AdmissionService_ListEvents_Handler,
+		},
+		{
+			MethodName: "ListRejections",
+			Handler:    _AdmissionService_ListRejections_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -893,6 +893,7 @@ type Rejects struct {
 	ClockSuspect  float64                `protobuf:"fixed64,5,opt,name=clock_suspect,json=clockSuspect,proto3" json:"clock_suspect,omitempty"`
 	LinkDown      float64                `protobuf:"fixed64,6,opt,name=link_down,json=linkDown,proto3" json:"link_down,omitempty"`
 	Kept          float64                `protobuf:"fixed64,7,opt,name=kept,proto3" json:"kept,omitempty"`
+	OverLimit     float64                `protobuf:"fixed64,8,opt,name=over_limit,json=overLimit,proto3" json:"over_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -972,6 +973,13 @@ func (x *Rejects) GetLinkDown() float64 {
 func (x *Rejects) GetKept() float64 {
 	if x != nil {
 		return x.Kept
+	}
+	return 0
+}
+
+func (x *Rejects) GetOverLimit() float64 {
+	if x != nil {
+		return x.OverLimit
 	}
 	return 0
 }
@@ -2221,7 +2229,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\fawaited_home\x18\x13 \x01(\tR\vawaitedHome\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfe\x01\n" +
 	"\aRejects\x12\x1b\n" +
 	"\tlink_full\x18\x01 \x01(\x01R\blinkFull\x12'\n" +
 	"\x10quota_on_its_way\x18\x02 \x01(\x01R\rquotaOnItsWay\x12\x17\n" +
@@ -2230,7 +2238,9 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"catchingUp\x12#\n" +
 	"\rclock_suspect\x18\x05 \x01(\x01R\fclockSuspect\x12\x1b\n" +
 	"\tlink_down\x18\x06 \x01(\x01R\blinkDown\x12\x12\n" +
-	"\x04kept\x18\a \x01(\x01R\x04kept\"\x89\x04\n" +
+	"\x04kept\x18\a \x01(\x01R\x04kept\x12\x1d\n" +
+	"\n" +
+	"over_limit\x18\b \x01(\x01R\toverLimit\"\x89\x04\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asteward\x18\x02 \x01(\tR\asteward\x12#\n" +

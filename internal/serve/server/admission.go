@@ -48,6 +48,7 @@ func (a *admission) register(s *rpc.Server, r routes) {
 	serveOperation(a, s, r, v1.AdmissionService_Get_FullMethodName, getRequest, getResponse)
 	servePages(a, s, r, v1.AdmissionService_List_FullMethodName, listRequest, listResponse)
 	servePages(a, s, r, v1.AdmissionService_ListEvents_FullMethodName, listEventsRequest, listEventsResponse)
+	forClients(r, v1.AdmissionService_ListRejections_FullMethodName, v1.UnimplementedAdmissionServiceServer{}.ListRejections, options)
 
 	s.RegisterQuick(v1.AdmissionService_Batch_FullMethodName, begun(a.quickBatch))
 	forClients(r, v1.AdmissionService_Batch_FullMethodName, a.blockingBatch, options)

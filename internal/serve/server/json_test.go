@@ -23,7 +23,7 @@ func sameJSON(t *testing.T, got, want string) {
 func TestJSONShapes(t *testing.T) {
 	f := start(t, Config{})
 	const reservation = `{"id":"r1","path":"iptv","links":["core-1"],"kbps":8000,"expiresAt":"2030-05-01T12:00:00Z","unconfirmed":false,
-		"class":"","group":"","owner":"","stranded":false,"revision":"0"}`
+		"class":"","group":"","owner":"","stranded":false,"revision":"0","tenant":""}`
 	_, body := f.post("Reserve", goodReserve)
 	sameJSON(t, body, `{"admitted":`+reservation+`,"expiresIn":"0s"}`)
 	_, body = f.post("Reserve", "\uFEFF"+goodReserve+"\r\n", "Content-Type", "application/json; charset=UTF-8")
@@ -31,7 +31,7 @@ func TestJSONShapes(t *testing.T) {
 	_, body = f.post("Release", `{"id":"r1"}`)
 	sameJSON(t, body, `{}`)
 	_, body = f.post("List", ``)
-	sameJSON(t, body, `{"reservations":[],"nextPageToken":"","incomplete":false,"eventCursor":""}`)
+	sameJSON(t, body, `{"reservations":[],"nextPageToken":"","incomplete":false,"unansweredEdges":[],"eventCursor":""}`)
 	_, body = f.post("Batch", `{"operations":[{"reserve":`+goodReserve+`},{},{"release":{"id":"r1"}}]}`)
 	sameJSON(t, body, `{"results":[{"admitted":`+reservation+`},
 		{"error":{"code":3,"message":"an operation needs one of reserve, release, extend, modify and get"}},{"released":{}}]}`)
@@ -51,7 +51,7 @@ func TestJSONShapes(t *testing.T) {
 func TestAnAnswerShowsEveryField(t *testing.T) {
 	f := start(t, Config{})
 	r := call.Reservation{ID: "a", Path: "p", Links: []string{"x"}, Rate: 5, Expires: unit.TimeOf(expiry) + 1, Class: "c", Group: "g", Owner: "o", Revision: 9, Unconfirmed: true, Stranded: true}
-	const shown = `{"id":"a","path":"p","links":["x"],"kbps":5,"expiresAt":"2030-05-01T12:00:00.000000001Z","class":"c","group":"g","owner":"o","unconfirmed":true,"stranded":true,"revision":"9"}`
+	const shown = `{"id":"a","path":"p","links":["x"],"kbps":5,"expiresAt":"2030-05-01T12:00:00.000000001Z","class":"c","group":"g","owner":"o","unconfirmed":true,"stranded":true,"revision":"9","tenant":""}`
 	cursor := call.EventCursor{Stream: 1, Next: 2}
 	f.node.answerWith(func(q call.Request) call.Answer {
 		if q.Op == call.Reserve {
@@ -64,9 +64,9 @@ func TestAnAnswerShowsEveryField(t *testing.T) {
 	_, body := f.post("Batch", `{"tag":7,"operations":[{"get":{"id":"a"}},{"modify":{"id":"a"}},{"reserve":`+goodReserve+`}]}`)
 	sameJSON(t, body, `{"tag":7,"results":[{"reservation":`+shown+`},{"admitted":`+shown+`},{"rejected":{"reason":"REASON_LINK_DOWN","link":"x","class":"c","retryAfter":"0s"}}]}`)
 	_, body = f.post("List", "")
-	sameJSON(t, body, `{"reservations":[`+shown+`],"nextPageToken":"","incomplete":false,"eventCursor":"`+cursor.String()+`"}`)
+	sameJSON(t, body, `{"reservations":[`+shown+`],"nextPageToken":"","incomplete":false,"unansweredEdges":[],"eventCursor":"`+cursor.String()+`"}`)
 	_, body = f.post("ListEvents", "")
-	sameJSON(t, body, `{"events":[{"kind":"KIND_MOVED","sequence":"7","at":"2030-05-01T12:00:00Z","reservation":`+shown+`}],"next":"`+cursor.String()+`"}`)
+	sameJSON(t, body, `{"events":[{"kind":"KIND_MOVED","sequence":"7","tenant":"","at":"2030-05-01T12:00:00Z","reservation":`+shown+`}],"next":"`+cursor.String()+`"}`)
 }
 
 func TestRequestsReachTheEdgeAsGiven(t *testing.T) {
