@@ -152,6 +152,62 @@ func (Limit) EnumDescriptor() ([]byte, []int) {
 	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{1}
 }
 
+// GapKind is why events are missing.
+type GapKind int32
+
+const (
+	GapKind_GAP_KIND_UNSPECIFIED GapKind = 0
+	// The events happened. They have grown too old, made way for others, or gone with a disk.
+	GapKind_GAP_KIND_NOT_KEPT GapKind = 1
+	// The edge went on from a copy of its log. Any events that the copy lacked are undone, even if they were read.
+	GapKind_GAP_KIND_LOST_TAIL GapKind = 2
+	// The edge knows nothing of the cursor, so the page begins at the oldest event. It has no sequences.
+	GapKind_GAP_KIND_UNKNOWN_CURSOR GapKind = 3
+)
+
+// Enum value maps for GapKind.
+var (
+	GapKind_name = map[int32]string{
+		0: "GAP_KIND_UNSPECIFIED",
+		1: "GAP_KIND_NOT_KEPT",
+		2: "GAP_KIND_LOST_TAIL",
+		3: "GAP_KIND_UNKNOWN_CURSOR",
+	}
+	GapKind_value = map[string]int32{
+		"GAP_KIND_UNSPECIFIED":    0,
+		"GAP_KIND_NOT_KEPT":       1,
+		"GAP_KIND_LOST_TAIL":      2,
+		"GAP_KIND_UNKNOWN_CURSOR": 3,
+	}
+)
+
+func (x GapKind) Enum() *GapKind {
+	p := new(GapKind)
+	*p = x
+	return p
+}
+
+func (x GapKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GapKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_headroom_v1_admission_proto_enumTypes[2].Descriptor()
+}
+
+func (GapKind) Type() protoreflect.EnumType {
+	return &file_headroom_v1_admission_proto_enumTypes[2]
+}
+
+func (x GapKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GapKind.Descriptor instead.
+func (GapKind) EnumDescriptor() ([]byte, []int) {
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{2}
+}
+
 // Kind is what an event did to its reservation.
 type Kind int32
 
@@ -205,11 +261,11 @@ func (x Kind) String() string {
 }
 
 func (Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_headroom_v1_admission_proto_enumTypes[2].Descriptor()
+	return file_headroom_v1_admission_proto_enumTypes[3].Descriptor()
 }
 
 func (Kind) Type() protoreflect.EnumType {
-	return &file_headroom_v1_admission_proto_enumTypes[2]
+	return &file_headroom_v1_admission_proto_enumTypes[3]
 }
 
 func (x Kind) Number() protoreflect.EnumNumber {
@@ -218,7 +274,7 @@ func (x Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Kind.Descriptor instead.
 func (Kind) EnumDescriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{2}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{3}
 }
 
 // Reservation is a live reservation as it now stands.
@@ -1885,7 +1941,9 @@ type ListEventsRequest struct {
 	// At most 1,000. Zero means 100 for ListEvents, and 1,000 for WatchEvents.
 	PageSize uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// As in ListRequest.
-	Tenant        *string `protobuf:"bytes,3,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`
+	Tenant *string `protobuf:"bytes,3,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`
+	// Go on past events that are missing, and list those in gaps. Otherwise they give out_of_range.
+	PastGaps      bool `protobuf:"varint,4,opt,name=past_gaps,json=pastGaps,proto3" json:"past_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1941,6 +1999,13 @@ func (x *ListEventsRequest) GetTenant() string {
 	return ""
 }
 
+func (x *ListEventsRequest) GetPastGaps() bool {
+	if x != nil {
+		return x.PastGaps
+	}
+	return false
+}
+
 type ListEventsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first. Empty if nothing has happened since the cursor.
@@ -1949,7 +2014,11 @@ type ListEventsResponse struct {
 	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// Other tenants' events are left out, since the token sees only its own or the request names one.
 	// It is never set in a cluster that has had no tenant but the default one.
-	OneTenant     *bool `protobuf:"varint,3,opt,name=one_tenant,json=oneTenant,proto3,oneof" json:"one_tenant,omitempty"`
+	OneTenant *bool `protobuf:"varint,3,opt,name=one_tenant,json=oneTenant,proto3,oneof" json:"one_tenant,omitempty"`
+	// With past_gaps: what is missing between the request's cursor and next. A page may have gaps and no events.
+	Gaps []*Gap `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The edge had no later events when it answered.
+	CaughtUp      bool `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2005,6 +2074,81 @@ func (x *ListEventsResponse) GetOneTenant() bool {
 	return false
 }
 
+func (x *ListEventsResponse) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *ListEventsResponse) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
+}
+
+// Gap is a range of sequences that a reader has passed without getting their events. Renewals that have given way make none.
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          GapKind                `protobuf:"varint,1,opt,name=kind,proto3,enum=headroom.v1.GapKind" json:"kind,omitempty"`
+	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_headroom_v1_admission_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admission_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Gap) GetKind() GapKind {
+	if x != nil {
+		return x.Kind
+	}
+	return GapKind_GAP_KIND_UNSPECIFIED
+}
+
+func (x *Gap) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Gap) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Event is one change to a reservation.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2025,7 +2169,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[20]
+	mi := &file_headroom_v1_admission_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2181,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[20]
+	mi := &file_headroom_v1_admission_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2194,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{20}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Event) GetKind() Kind {
@@ -2111,7 +2255,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[21]
+	mi := &file_headroom_v1_admission_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2267,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[21]
+	mi := &file_headroom_v1_admission_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2280,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{21}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BatchRequest) GetOperations() []*Operation {
@@ -2172,7 +2316,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[22]
+	mi := &file_headroom_v1_admission_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2328,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[22]
+	mi := &file_headroom_v1_admission_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2341,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{22}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BatchResponse) GetResults() []*Result {
@@ -2231,7 +2375,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[23]
+	mi := &file_headroom_v1_admission_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2387,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[23]
+	mi := &file_headroom_v1_admission_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2400,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{23}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Operation) GetCall() isOperation_Call {
@@ -2364,7 +2508,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[24]
+	mi := &file_headroom_v1_admission_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2520,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[24]
+	mi := &file_headroom_v1_admission_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2533,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{24}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Result) GetResult() isResult_Result {
@@ -2501,7 +2645,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[25]
+	mi := &file_headroom_v1_admission_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2657,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[25]
+	mi := &file_headroom_v1_admission_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2670,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{25}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Error) GetCode() uint32 {
@@ -2693,18 +2837,25 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x05error\x18\v \x01(\v2\x12.headroom.v1.ErrorH\x00R\x05error\x12\x17\n" +
 	"\x04edge\x18\f \x01(\tH\x01R\x04edge\x88\x01\x01B\b\n" +
 	"\x06resultB\a\n" +
-	"\x05_edge\"n\n" +
+	"\x05_edge\"\x8b\x01\n" +
 	"\x11ListEventsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1b\n" +
-	"\x06tenant\x18\x03 \x01(\tH\x00R\x06tenant\x88\x01\x01B\t\n" +
-	"\a_tenant\"\x87\x01\n" +
+	"\x06tenant\x18\x03 \x01(\tH\x00R\x06tenant\x88\x01\x01\x12\x1b\n" +
+	"\tpast_gaps\x18\x04 \x01(\bR\bpastGapsB\t\n" +
+	"\a_tenant\"\xca\x01\n" +
 	"\x12ListEventsResponse\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.headroom.v1.EventR\x06events\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\"\n" +
 	"\n" +
-	"one_tenant\x18\x03 \x01(\bH\x00R\toneTenant\x88\x01\x01B\r\n" +
-	"\v_one_tenant\"\x81\x02\n" +
+	"one_tenant\x18\x03 \x01(\bH\x00R\toneTenant\x88\x01\x01\x12$\n" +
+	"\x04gaps\x18\x04 \x03(\v2\x10.headroom.v1.GapR\x04gaps\x12\x1b\n" +
+	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUpB\r\n" +
+	"\v_one_tenant\"Y\n" +
+	"\x03Gap\x12(\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x14.headroom.v1.GapKindR\x04kind\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\"\x81\x02\n" +
 	"\x05Event\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.headroom.v1.KindR\x04kind\x12*\n" +
 	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12:\n" +
@@ -2755,7 +2906,12 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x05Limit\x12\x15\n" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vLIMIT_OWNER\x10\x01\x12\x10\n" +
-	"\fLIMIT_TENANT\x10\x02*\x9b\x01\n" +
+	"\fLIMIT_TENANT\x10\x02*o\n" +
+	"\aGapKind\x12\x18\n" +
+	"\x14GAP_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11GAP_KIND_NOT_KEPT\x10\x01\x12\x16\n" +
+	"\x12GAP_KIND_LOST_TAIL\x10\x02\x12\x1b\n" +
+	"\x17GAP_KIND_UNKNOWN_CURSOR\x10\x03*\x9b\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_ADMITTED\x10\x01\x12\x10\n" +
@@ -2792,110 +2948,114 @@ func file_headroom_v1_admission_proto_rawDescGZIP() []byte {
 	return file_headroom_v1_admission_proto_rawDescData
 }
 
-var file_headroom_v1_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_headroom_v1_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_headroom_v1_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_headroom_v1_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_headroom_v1_admission_proto_goTypes = []any{
 	(Reason)(0),                    // 0: headroom.v1.Reason
 	(Limit)(0),                     // 1: headroom.v1.Limit
-	(Kind)(0),                      // 2: headroom.v1.Kind
-	(*Reservation)(nil),            // 3: headroom.v1.Reservation
-	(*Rejection)(nil),              // 4: headroom.v1.Rejection
-	(*Option)(nil),                 // 5: headroom.v1.Option
-	(*ReserveRequest)(nil),         // 6: headroom.v1.ReserveRequest
-	(*ReserveResponse)(nil),        // 7: headroom.v1.ReserveResponse
-	(*ReleaseRequest)(nil),         // 8: headroom.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),        // 9: headroom.v1.ReleaseResponse
-	(*ExtendRequest)(nil),          // 10: headroom.v1.ExtendRequest
-	(*ExtendResponse)(nil),         // 11: headroom.v1.ExtendResponse
-	(*ModifyRequest)(nil),          // 12: headroom.v1.ModifyRequest
-	(*ModifyResponse)(nil),         // 13: headroom.v1.ModifyResponse
-	(*GetRequest)(nil),             // 14: headroom.v1.GetRequest
-	(*GetResponse)(nil),            // 15: headroom.v1.GetResponse
-	(*ListRequest)(nil),            // 16: headroom.v1.ListRequest
-	(*ListResponse)(nil),           // 17: headroom.v1.ListResponse
-	(*ListRejectionsRequest)(nil),  // 18: headroom.v1.ListRejectionsRequest
-	(*ListRejectionsResponse)(nil), // 19: headroom.v1.ListRejectionsResponse
-	(*RecentRejection)(nil),        // 20: headroom.v1.RecentRejection
-	(*ListEventsRequest)(nil),      // 21: headroom.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),     // 22: headroom.v1.ListEventsResponse
-	(*Event)(nil),                  // 23: headroom.v1.Event
-	(*BatchRequest)(nil),           // 24: headroom.v1.BatchRequest
-	(*BatchResponse)(nil),          // 25: headroom.v1.BatchResponse
-	(*Operation)(nil),              // 26: headroom.v1.Operation
-	(*Result)(nil),                 // 27: headroom.v1.Result
-	(*Error)(nil),                  // 28: headroom.v1.Error
-	(*timestamppb.Timestamp)(nil),  // 29: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 30: google.protobuf.Duration
+	(GapKind)(0),                   // 2: headroom.v1.GapKind
+	(Kind)(0),                      // 3: headroom.v1.Kind
+	(*Reservation)(nil),            // 4: headroom.v1.Reservation
+	(*Rejection)(nil),              // 5: headroom.v1.Rejection
+	(*Option)(nil),                 // 6: headroom.v1.Option
+	(*ReserveRequest)(nil),         // 7: headroom.v1.ReserveRequest
+	(*ReserveResponse)(nil),        // 8: headroom.v1.ReserveResponse
+	(*ReleaseRequest)(nil),         // 9: headroom.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),        // 10: headroom.v1.ReleaseResponse
+	(*ExtendRequest)(nil),          // 11: headroom.v1.ExtendRequest
+	(*ExtendResponse)(nil),         // 12: headroom.v1.ExtendResponse
+	(*ModifyRequest)(nil),          // 13: headroom.v1.ModifyRequest
+	(*ModifyResponse)(nil),         // 14: headroom.v1.ModifyResponse
+	(*GetRequest)(nil),             // 15: headroom.v1.GetRequest
+	(*GetResponse)(nil),            // 16: headroom.v1.GetResponse
+	(*ListRequest)(nil),            // 17: headroom.v1.ListRequest
+	(*ListResponse)(nil),           // 18: headroom.v1.ListResponse
+	(*ListRejectionsRequest)(nil),  // 19: headroom.v1.ListRejectionsRequest
+	(*ListRejectionsResponse)(nil), // 20: headroom.v1.ListRejectionsResponse
+	(*RecentRejection)(nil),        // 21: headroom.v1.RecentRejection
+	(*ListEventsRequest)(nil),      // 22: headroom.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),     // 23: headroom.v1.ListEventsResponse
+	(*Gap)(nil),                    // 24: headroom.v1.Gap
+	(*Event)(nil),                  // 25: headroom.v1.Event
+	(*BatchRequest)(nil),           // 26: headroom.v1.BatchRequest
+	(*BatchResponse)(nil),          // 27: headroom.v1.BatchResponse
+	(*Operation)(nil),              // 28: headroom.v1.Operation
+	(*Result)(nil),                 // 29: headroom.v1.Result
+	(*Error)(nil),                  // 30: headroom.v1.Error
+	(*timestamppb.Timestamp)(nil),  // 31: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 32: google.protobuf.Duration
 }
 var file_headroom_v1_admission_proto_depIdxs = []int32{
-	29, // 0: headroom.v1.Reservation.expires_at:type_name -> google.protobuf.Timestamp
+	31, // 0: headroom.v1.Reservation.expires_at:type_name -> google.protobuf.Timestamp
 	0,  // 1: headroom.v1.Rejection.reason:type_name -> headroom.v1.Reason
-	30, // 2: headroom.v1.Rejection.retry_after:type_name -> google.protobuf.Duration
+	32, // 2: headroom.v1.Rejection.retry_after:type_name -> google.protobuf.Duration
 	1,  // 3: headroom.v1.Rejection.limit:type_name -> headroom.v1.Limit
-	30, // 4: headroom.v1.ReserveRequest.ttl:type_name -> google.protobuf.Duration
-	5,  // 5: headroom.v1.ReserveRequest.options:type_name -> headroom.v1.Option
-	30, // 6: headroom.v1.ReserveRequest.wait:type_name -> google.protobuf.Duration
-	3,  // 7: headroom.v1.ReserveResponse.admitted:type_name -> headroom.v1.Reservation
-	4,  // 8: headroom.v1.ReserveResponse.rejected:type_name -> headroom.v1.Rejection
-	30, // 9: headroom.v1.ReserveResponse.expires_in:type_name -> google.protobuf.Duration
-	30, // 10: headroom.v1.ExtendRequest.ttl:type_name -> google.protobuf.Duration
-	29, // 11: headroom.v1.ExtendRequest.expires_at:type_name -> google.protobuf.Timestamp
-	3,  // 12: headroom.v1.ExtendResponse.admitted:type_name -> headroom.v1.Reservation
-	4,  // 13: headroom.v1.ExtendResponse.rejected:type_name -> headroom.v1.Rejection
-	5,  // 14: headroom.v1.ModifyRequest.options:type_name -> headroom.v1.Option
-	30, // 15: headroom.v1.ModifyRequest.wait:type_name -> google.protobuf.Duration
-	3,  // 16: headroom.v1.ModifyResponse.admitted:type_name -> headroom.v1.Reservation
-	4,  // 17: headroom.v1.ModifyResponse.rejected:type_name -> headroom.v1.Rejection
-	3,  // 18: headroom.v1.GetResponse.reservation:type_name -> headroom.v1.Reservation
-	3,  // 19: headroom.v1.ListResponse.reservations:type_name -> headroom.v1.Reservation
-	20, // 20: headroom.v1.ListRejectionsResponse.rejections:type_name -> headroom.v1.RecentRejection
-	29, // 21: headroom.v1.RecentRejection.at:type_name -> google.protobuf.Timestamp
-	4,  // 22: headroom.v1.RecentRejection.rejected:type_name -> headroom.v1.Rejection
-	28, // 23: headroom.v1.RecentRejection.error:type_name -> headroom.v1.Error
-	23, // 24: headroom.v1.ListEventsResponse.events:type_name -> headroom.v1.Event
-	2,  // 25: headroom.v1.Event.kind:type_name -> headroom.v1.Kind
-	29, // 26: headroom.v1.Event.at:type_name -> google.protobuf.Timestamp
-	3,  // 27: headroom.v1.Event.reservation:type_name -> headroom.v1.Reservation
-	29, // 28: headroom.v1.Event.began_at:type_name -> google.protobuf.Timestamp
-	26, // 29: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
-	27, // 30: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
-	6,  // 31: headroom.v1.Operation.reserve:type_name -> headroom.v1.ReserveRequest
-	8,  // 32: headroom.v1.Operation.release:type_name -> headroom.v1.ReleaseRequest
-	10, // 33: headroom.v1.Operation.extend:type_name -> headroom.v1.ExtendRequest
-	12, // 34: headroom.v1.Operation.modify:type_name -> headroom.v1.ModifyRequest
-	14, // 35: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
-	3,  // 36: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
-	4,  // 37: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
-	9,  // 38: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
-	3,  // 39: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
-	28, // 40: headroom.v1.Result.error:type_name -> headroom.v1.Error
-	6,  // 41: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
-	8,  // 42: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
-	10, // 43: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
-	12, // 44: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
-	14, // 45: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
-	16, // 46: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
-	24, // 47: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
-	24, // 48: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
-	21, // 49: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
-	21, // 50: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
-	18, // 51: headroom.v1.AdmissionService.ListRejections:input_type -> headroom.v1.ListRejectionsRequest
-	7,  // 52: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
-	9,  // 53: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
-	11, // 54: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
-	13, // 55: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
-	15, // 56: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
-	17, // 57: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
-	25, // 58: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
-	25, // 59: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
-	22, // 60: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
-	22, // 61: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
-	19, // 62: headroom.v1.AdmissionService.ListRejections:output_type -> headroom.v1.ListRejectionsResponse
-	52, // [52:63] is the sub-list for method output_type
-	41, // [41:52] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	32, // 4: headroom.v1.ReserveRequest.ttl:type_name -> google.protobuf.Duration
+	6,  // 5: headroom.v1.ReserveRequest.options:type_name -> headroom.v1.Option
+	32, // 6: headroom.v1.ReserveRequest.wait:type_name -> google.protobuf.Duration
+	4,  // 7: headroom.v1.ReserveResponse.admitted:type_name -> headroom.v1.Reservation
+	5,  // 8: headroom.v1.ReserveResponse.rejected:type_name -> headroom.v1.Rejection
+	32, // 9: headroom.v1.ReserveResponse.expires_in:type_name -> google.protobuf.Duration
+	32, // 10: headroom.v1.ExtendRequest.ttl:type_name -> google.protobuf.Duration
+	31, // 11: headroom.v1.ExtendRequest.expires_at:type_name -> google.protobuf.Timestamp
+	4,  // 12: headroom.v1.ExtendResponse.admitted:type_name -> headroom.v1.Reservation
+	5,  // 13: headroom.v1.ExtendResponse.rejected:type_name -> headroom.v1.Rejection
+	6,  // 14: headroom.v1.ModifyRequest.options:type_name -> headroom.v1.Option
+	32, // 15: headroom.v1.ModifyRequest.wait:type_name -> google.protobuf.Duration
+	4,  // 16: headroom.v1.ModifyResponse.admitted:type_name -> headroom.v1.Reservation
+	5,  // 17: headroom.v1.ModifyResponse.rejected:type_name -> headroom.v1.Rejection
+	4,  // 18: headroom.v1.GetResponse.reservation:type_name -> headroom.v1.Reservation
+	4,  // 19: headroom.v1.ListResponse.reservations:type_name -> headroom.v1.Reservation
+	21, // 20: headroom.v1.ListRejectionsResponse.rejections:type_name -> headroom.v1.RecentRejection
+	31, // 21: headroom.v1.RecentRejection.at:type_name -> google.protobuf.Timestamp
+	5,  // 22: headroom.v1.RecentRejection.rejected:type_name -> headroom.v1.Rejection
+	30, // 23: headroom.v1.RecentRejection.error:type_name -> headroom.v1.Error
+	25, // 24: headroom.v1.ListEventsResponse.events:type_name -> headroom.v1.Event
+	24, // 25: headroom.v1.ListEventsResponse.gaps:type_name -> headroom.v1.Gap
+	2,  // 26: headroom.v1.Gap.kind:type_name -> headroom.v1.GapKind
+	3,  // 27: headroom.v1.Event.kind:type_name -> headroom.v1.Kind
+	31, // 28: headroom.v1.Event.at:type_name -> google.protobuf.Timestamp
+	4,  // 29: headroom.v1.Event.reservation:type_name -> headroom.v1.Reservation
+	31, // 30: headroom.v1.Event.began_at:type_name -> google.protobuf.Timestamp
+	28, // 31: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
+	29, // 32: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
+	7,  // 33: headroom.v1.Operation.reserve:type_name -> headroom.v1.ReserveRequest
+	9,  // 34: headroom.v1.Operation.release:type_name -> headroom.v1.ReleaseRequest
+	11, // 35: headroom.v1.Operation.extend:type_name -> headroom.v1.ExtendRequest
+	13, // 36: headroom.v1.Operation.modify:type_name -> headroom.v1.ModifyRequest
+	15, // 37: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
+	4,  // 38: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
+	5,  // 39: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
+	10, // 40: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
+	4,  // 41: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
+	30, // 42: headroom.v1.Result.error:type_name -> headroom.v1.Error
+	7,  // 43: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
+	9,  // 44: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
+	11, // 45: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
+	13, // 46: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
+	15, // 47: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
+	17, // 48: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
+	26, // 49: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
+	26, // 50: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
+	22, // 51: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
+	22, // 52: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
+	19, // 53: headroom.v1.AdmissionService.ListRejections:input_type -> headroom.v1.ListRejectionsRequest
+	8,  // 54: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
+	10, // 55: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
+	12, // 56: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
+	14, // 57: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
+	16, // 58: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
+	18, // 59: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
+	27, // 60: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
+	27, // 61: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
+	23, // 62: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
+	23, // 63: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
+	20, // 64: headroom.v1.AdmissionService.ListRejections:output_type -> headroom.v1.ListRejectionsResponse
+	54, // [54:65] is the sub-list for method output_type
+	43, // [43:54] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_admission_proto_init() }
@@ -2930,16 +3090,16 @@ func file_headroom_v1_admission_proto_init() {
 	}
 	file_headroom_v1_admission_proto_msgTypes[18].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[19].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[21].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[22].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[23].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[23].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[24].OneofWrappers = []any{
 		(*Operation_Reserve)(nil),
 		(*Operation_Release)(nil),
 		(*Operation_Extend)(nil),
 		(*Operation_Modify)(nil),
 		(*Operation_Get)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[24].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[25].OneofWrappers = []any{
 		(*Result_Admitted)(nil),
 		(*Result_Rejected)(nil),
 		(*Result_Released)(nil),
@@ -2951,8 +3111,8 @@ func file_headroom_v1_admission_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_admission_proto_rawDesc), len(file_headroom_v1_admission_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   26,
+			NumEnums:      4,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
