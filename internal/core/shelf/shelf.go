@@ -190,6 +190,9 @@ func (s *Shelf) write(p place, stored []byte) {
 // Saved takes the news that so many more writes are synced.
 func (s *Shelf) Saved(frames int) { s.unsaved -= frames }
 
+// Synced takes the news that so many more writes of a volume are synced.
+func (s *Shelf) Synced(_ disk.LogID, writes int) { s.unsaved -= writes }
+
 // Busy reports whether a further volume should wait for the disk.
 func (s *Shelf) Busy() bool { return s.unsaved >= maxUnsaved }
 
