@@ -275,7 +275,7 @@ func (n *Node) Saved(log disk.LogID, frames int) {
 		n.host.Saved(log, frames)
 		n.trail.Believe(log, n.host.Recovered(unit.StewardID(log.N)))
 	case disk.Volume:
-		n.shelf.Saved(frames)
+		n.shelf.Synced(log, frames)
 	case disk.Hosting:
 		n.host.Saved(log, frames)
 	case disk.Backup, disk.SecondBackup:
