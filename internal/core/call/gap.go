@@ -10,18 +10,22 @@ const (
 	NotKept       GapKind = iota + 1 // The events happened. They have grown too old, made way for others, or gone with a disk.
 	LostTail                         // The edge went on from a copy of its log. Any events that the copy lacked are undone.
 	UnknownCursor                    // The edge's log knows nothing of the cursor, so the reader begins again. It has no sequences.
+	Flooded                          // Those of one tenant happened, and have made way since it made so many. The reader gets the others.
 )
 
 // Gap is a range of sequences that a reader passes without getting their events. Renewals that have given way make none.
 type Gap struct {
 	Kind        GapKind
 	First, Last uint64
+	Tenant      string // It is set for Flooded.
 }
 
 func (g Gap) String() string {
 	switch g.Kind {
 	case NotKept:
 		return fmt.Sprintf("the edge no longer keeps the events %d to %d", g.First, g.Last)
+	case Flooded:
+		return fmt.Sprintf("of the events %d to %d, the edge no longer keeps those of the tenant %q, which flooded it", g.First, g.Last, g.Tenant)
 	case LostTail:
 		return fmt.Sprintf("the edge may have lost the tail of its log: any events from %d on were undone, and its events go on at %d", g.First, g.Last+1)
 	}
