@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -25,7 +26,7 @@ const (
 // Step is one difference between two plans.
 type Step struct {
 	Verb   Verb   `json:"verb"`
-	Kind   string `json:"kind"` // setting, link, edge, steward machine, path, steward, token, ca or fence
+	Kind   string `json:"kind"` // setting, link, edge, steward machine, path, steward, tenant, token, ca or fence
 	Name   string `json:"name"` // a path's is EDGE/PATH
 	Detail string `json:"detail,omitempty"`
 }
@@ -55,10 +56,12 @@ func Compare(old, next *plan.Plan) Diff {
 	d.altered("setting", "wait", "", topology.FormatDuration(old.Wait), topology.FormatDuration(next.Wait))
 	d.altered("setting", "copy_size", "", topology.FormatSize(old.CopySize()), topology.FormatSize(next.CopySize()))
 	d.altered("setting", "classes", "", classesText(old.Classes), classesText(next.Classes))
+	d.altered("setting", "owner_limit", "", topology.FormatLimit(old.OwnerLimit), topology.FormatLimit(next.OwnerLimit))
 	d.altered("setting", "feature version", "", fmt.Sprint(old.Features), fmt.Sprint(next.Features))
 	if next.ReachEnds != 0 && next.ReachEnds != old.ReachEnds {
 		d.add(Alter, "setting", "earlier max_ttl", "lapses at "+next.ReachEnds.Std().UTC().Format(time.RFC3339))
 	}
+	d.tenants(old, next)
 	d.tokens(old.Tokens, next.Tokens)
 	d.keys(old, next)
 	for id, l := range next.Links {
@@ -118,6 +121,8 @@ func (d *Diff) tokens(was, is []plan.Token) {
 		case slices.Contains(was, t):
 		case t.Role == plan.RoleNone:
 			d.add(Remove, "token", t.Name, "")
+		case t.Tenant != unit.DefaultTenant:
+			d.add(Add, "token", t.Name, fmt.Sprintf("role %s, tenant %s", t.Role, t.Tenant))
 		default:
 			d.add(Add, "token", t.Name, "role "+t.Role.String())
 		}
@@ -164,6 +169,7 @@ func (d *Diff) node(old, next *plan.Plan, was, is plan.Node) {
 	d.trust(was, is)
 	d.altered(kind, is.Name, "steward", topology.FormatPreference(was.Steward), topology.FormatPreference(is.Steward))
 	d.altered(kind, is.Name, "labels", labelsText(was.Labels), labelsText(is.Labels))
+	d.subscribers(was, is)
 
 	route := func(p *plan.Plan, path plan.Path) string {
 		name := func(id unit.LinkID) string { return p.Links[id].Name }
@@ -184,6 +190,25 @@ func (d *Diff) node(old, next *plan.Plan, was, is plan.Node) {
 			d.add(Alter, "path", is.Name+"/"+path.Name, route(old, was.Paths[i])+" -> "+route(next, path))
 		}
 	}
+}
+
+func (d *Diff) subscribers(was, is plan.Node) {
+	if gone := prefixesOnlyIn(was.Subscribers, is.Subscribers); gone != nil {
+		d.add(Alter, is.Kind(), is.Name, "loses the subscribers "+SomeOf(gone))
+	}
+	if come := prefixesOnlyIn(is.Subscribers, was.Subscribers); come != nil {
+		d.add(Alter, is.Kind(), is.Name, "gains the subscribers "+SomeOf(come))
+	}
+}
+
+func prefixesOnlyIn(these, others plan.Prefixes) (texts []string) {
+	sorted := slices.Collect(others.All())
+	for p := range these.All() {
+		if _, both := slices.BinarySearchFunc(sorted, p, netip.Prefix.Compare); !both {
+			texts = append(texts, p.String())
+		}
+	}
+	return texts
 }
 
 func (d *Diff) trust(was, is plan.Node) {

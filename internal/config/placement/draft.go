@@ -35,7 +35,7 @@ func (d *draft) follow(t *topology.Topology) error {
 	if t.MaxTTL+t.Lease != d.old.MaxTTL+d.old.Lease {
 		d.next.ReachEnds = 0
 	}
-	d.next.Classes = t.Classes
+	d.next.Classes, d.next.Tenants, d.next.OwnerLimit = t.Classes, t.Tenants, t.OwnerLimit
 	linkIDs, err := d.followLinks(t)
 	if err != nil {
 		return err
@@ -65,7 +65,7 @@ func (d *draft) followNodes(t *topology.Topology, linkIDs []unit.LinkID) error {
 	for id := range d.next.Nodes {
 		if n := &d.next.Nodes[id]; n.State != plan.Retired {
 			known[n.Name] = id
-			n.State, n.Paths = plan.Draining, nil
+			n.State, n.Paths, n.Subscribers = plan.Draining, nil, nil
 		}
 	}
 	for i, e := range t.Nodes() {
@@ -82,7 +82,7 @@ func (d *draft) followNodes(t *topology.Topology, linkIDs []unit.LinkID) error {
 		if ok && d.old.Nodes[id].State == plan.Draining {
 			n.Returns++
 		}
-		n.State, n.Region = plan.Active, e.Region
+		n.State, n.Region, n.Subscribers = plan.Active, e.Region, e.Subscribers
 		moveNode(n, cmp.Or(e.Peer, n.PeerAddr), cmp.Or(e.API, n.APIAddr))
 		n.TrustDisk, n.Steward, n.Labels = cmp.Or(e.TrustDisk, t.TrustDisk), e.Steward, e.Labels
 		for _, p := range e.Paths {

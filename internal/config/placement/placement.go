@@ -4,6 +4,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -43,7 +44,7 @@ func (s Survey) Change(old *plan.Plan, t *topology.Topology, now unit.Time) (*pl
 	if stay := activeNodes(d.next); int(stay[0]) >= len(old.Nodes) {
 		return nil, nil, errors.New("no present edge is in the new topology; add the new edges first, and remove the old ones once those run")
 	}
-	if err := d.checkAddresses(); err != nil {
+	if err := cmp.Or(d.checkFeatures(), d.checkTokens(), d.checkAddresses()); err != nil {
 		return nil, nil, err
 	}
 	d.place(now)
@@ -157,7 +158,7 @@ func Refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now uni
 
 // Topology returns the network that a plan describes, without what has been removed from it.
 func Topology(p *plan.Plan) *topology.Topology {
-	t := &topology.Topology{MaxTTL: p.MaxTTL, Lease: p.Lease, Wait: p.Wait, CopySize: p.CopyBytes, Classes: p.Classes}
+	t := &topology.Topology{MaxTTL: p.MaxTTL, Lease: p.Lease, Wait: p.Wait, CopySize: p.CopyBytes, Classes: p.Classes, Tenants: p.Tenants, OwnerLimit: p.OwnerLimit}
 	indexes := make([]unit.LinkID, len(p.Links))
 	for id, l := range p.Links {
 		if l.Capacity > 0 {
@@ -169,7 +170,7 @@ func Topology(p *plan.Plan) *topology.Topology {
 		n := p.Nodes[id]
 		e := topology.Edge{
 			ID: n.Name, Region: n.Region, Peer: n.PeerAddr, API: n.APIAddr,
-			TrustDisk: n.TrustDisk, Steward: n.Steward, Labels: n.Labels,
+			TrustDisk: n.TrustDisk, Steward: n.Steward, Labels: n.Labels, Subscribers: n.Subscribers,
 		}
 		for _, path := range n.Paths {
 			e.Paths = append(e.Paths, topology.Path{Name: path.Name, Links: renumber(path.Links, indexes), Protect: renumber(path.Protect, indexes)})

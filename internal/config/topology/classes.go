@@ -34,10 +34,7 @@ func (p *parser) linkLimits(n *node, link string) []plan.Class {
 	entries, _ := p.entries(n, what, "a mapping from classes to shares, such as {tv: 80%}")
 	given, lines := map[string]*node{}, map[string]int{}
 	for _, e := range entries {
-		name, ok := p.text(e.key, "a class id")
-		if ok && !slices.ContainsFunc(p.out.Classes, func(c plan.Class) bool { return c.Name == name }) {
-			p.fail(e.key, "%s names unknown class %.70q; %s", what, name, p.knownClasses())
-		} else if ok {
+		if name, ok := p.knownClass(e.key, what); ok {
 			p.unique(lines, name, e.key, "class", name)
 			given[name] = e.value
 		}
@@ -75,6 +72,16 @@ func (p *parser) share(n *node, what string) (plan.Share, bool) {
 		p.fail(n, "%s: %v", what, err)
 	}
 	return share, err == nil
+}
+
+// knownClass reads the id of a class that the file lists.
+func (p *parser) knownClass(n *node, what string) (name string, ok bool) {
+	name, ok = p.text(n, "a class id")
+	if ok && !slices.ContainsFunc(p.out.Classes, func(c plan.Class) bool { return c.Name == name }) {
+		p.fail(n, "%s names unknown class %.70q; %s", what, name, p.knownClasses())
+		return name, false
+	}
+	return name, ok
 }
 
 func (p *parser) knownClasses() string {

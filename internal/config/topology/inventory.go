@@ -119,6 +119,8 @@ func (p *inventoryParser) site(n *node) {
 		p.edge(f, n)
 	case f["edge"] == nil && (f["peer"] != nil || f["api"] != nil):
 		p.fail(n, "node %.70q has an edge's address, but no edge: true", id)
+	case len(p.noneOrMore(f["subscribers"], "subscribers", MaxPrefixes)) > 0:
+		p.fail(n, "node %.70q has subscribers, but no edge: true", id)
 	}
 	p.sites[id] = SiteID(len(p.result.Sites))
 	p.result.Sites = append(p.result.Sites, site)
@@ -139,7 +141,7 @@ func (p *inventoryParser) circuit(n *node) {
 	case f["ends"] != nil && len(f["ends"].items()) != 2: // Otherwise the faulty end has been reported.
 		p.fail(f["ends"], "circuit %.70q needs two ends, such as [olt-1, hub]", c.ID)
 	}
-	for _, duct := range p.oneOrList(f["ducts"], "ducts", MaxDucts) {
+	for _, duct := range p.noneOrMore(f["ducts"], "ducts", MaxDucts) {
 		name, _ := p.checked(duct, "duct", CheckName)
 		if duct == f["ducts"] && strings.Contains(name, ",") {
 			p.fail(duct, "ducts %.70q may be one duct or several; put several in brackets, and one that has a comma in quotes and brackets", name)
@@ -225,15 +227,4 @@ func (p *inventoryParser) siteInOtherCase(name string) string {
 		return ""
 	}
 	return "; letter case matters, and there is a node " + strconv.Quote(p.result.Sites[i].ID)
-}
-
-// oneOrList takes a single name for a list of one, as people type it. An export's empty list is no mistake in ducts.
-func (p *inventoryParser) oneOrList(n *node, what string, limit int) []*node {
-	switch {
-	case n != nil && n.kind == scalar:
-		return []*node{n}
-	case n != nil && what == "ducts" && n.kind == sequence && len(n.items()) == 0:
-		return nil
-	}
-	return p.list(n, what, limit)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -91,6 +92,7 @@ type parser struct {
 	wasLines   map[string]int
 	hops       int
 	regionless []nodeEntry
+	prefixes   map[netip.Prefix]prefixEntry
 }
 
 // nodeEntry is where a file describes an edge or a steward machine.
@@ -100,7 +102,7 @@ type nodeEntry struct {
 }
 
 func newParser() *parser {
-	return &parser{links: map[string]unit.LinkID{}, edgeLines: map[string]int{}, wasLines: map[string]int{}}
+	return &parser{links: map[string]unit.LinkID{}, edgeLines: map[string]int{}, wasLines: map[string]int{}, prefixes: map[netip.Prefix]prefixEntry{}}
 }
 
 func (p *parser) file(root *node) {
@@ -117,8 +119,8 @@ func (p *parser) file(root *node) {
 
 // These optional keys are the same in a topology and in an inventory.
 var (
-	sharedKeys = []string{"lease", "wait", "trust_disk", "copy_size", "classes", "stewards"}
-	edgeKeys   = []string{"region", "peer", "api", "trust_disk", "steward", "labels"}
+	sharedKeys = []string{"lease", "wait", "trust_disk", "copy_size", "classes", "stewards", "tenants", "owner_limit"}
+	edgeKeys   = []string{"region", "peer", "api", "trust_disk", "steward", "labels", "subscribers"}
 	linkKeys   = []string{"was", "up_to", "labels"}
 )
 
@@ -134,6 +136,8 @@ func (p *parser) settings(f map[string]*node) {
 		}
 	}
 	p.classes(f["classes"])
+	p.tenants(f["tenants"])
+	p.out.OwnerLimit = p.limit(f["owner_limit"], "owner_limit")
 }
 
 // machines reads the steward machines, once the edges are known.
@@ -215,6 +219,7 @@ func (p *parser) stewardMachine(n *node) {
 func (p *parser) edge(f map[string]*node, n *node) {
 	e := p.node(n, "edge", f)
 	e.Paths, e.Steward = p.paths(f["paths"]), choice(p, f["steward"], "steward", "prefer or avoid", preferenceWords)
+	e.Subscribers = p.subscribers(f["subscribers"], e.ID)
 	p.out.Edges = append(p.out.Edges, e)
 }
 

@@ -24,9 +24,11 @@ const (
 	MaxPathLinks   = call.MaxLinks
 	MaxHops        = 2_000_000 // the lengths of all paths, added up
 	MaxEdgeIDBytes = 63
-	MaxNameBytes   = 128 // of a link, a path or a region
-	MaxLabels      = 32  // of one link or edge
-	MaxLabelBytes  = 256 // of a label's key, and of its value
+	MaxNameBytes   = 128    // of a link, a path or a region
+	MaxLabels      = 32     // of one link or edge
+	MaxLabelBytes  = 256    // of a label's key, and of its value
+	MaxPrefixes    = 10_000 // of one edge's subscribers
+	MaxAllPrefixes = 250_000
 	MaxCapacity    = call.MaxRate
 	MinCopySize    = 1 << 20
 	MaxCopySize    = 1 << 40
@@ -54,6 +56,9 @@ type Topology struct {
 	Wait     time.Duration // For a Reserve or Modify that gives none.
 	CopySize int           // The most bytes that an edge's log may have, or zero for the default.
 	Stewards []Edge        // The steward machines, which have no Paths and no Steward.
+
+	Tenants    []plan.Tenant // Sorted by id.
+	OwnerLimit unit.Kbps     // Zero for none.
 }
 
 // Nodes returns the edges and then the steward machines.
@@ -87,6 +92,8 @@ type Edge struct {
 	TrustDisk plan.Trust
 	Steward   plan.Preference
 	Labels    []plan.Label // Sorted by key.
+
+	Subscribers plan.Prefixes
 }
 
 // Path is a named route from an edge.

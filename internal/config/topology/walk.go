@@ -78,6 +78,22 @@ func (w *walker) list(n *node, what string, limit int) []*node {
 	return appendEach(make([]*node, 0, len(items)), items)
 }
 
+// oneOrList takes a single value for a list of one, as people type it.
+func (w *walker) oneOrList(n *node, what string, limit int) []*node {
+	if n != nil && n.kind == scalar {
+		return []*node{n}
+	}
+	return w.list(n, what, limit)
+}
+
+// noneOrMore is oneOrList for a list that an export may leave empty.
+func (w *walker) noneOrMore(n *node, what string, limit int) []*node {
+	if n != nil && n.kind == sequence && len(n.items()) == 0 {
+		return nil
+	}
+	return w.oneOrList(n, what, limit)
+}
+
 func appendEach(list []*node, items []node) []*node {
 	for i := range items {
 		list = append(list, &items[i])

@@ -98,6 +98,8 @@ func (t *Topology) tree() *yaml.Node {
 		setText(root, "copy_size", FormatSize(t.CopySize))
 	}
 	setUnlessEmpty(root, "classes", classesNode(t.Classes))
+	setText(root, "owner_limit", FormatLimit(t.OwnerLimit))
+	setUnlessEmpty(root, "tenants", tenantsNode(t.Tenants))
 	setUnlessEmpty(root, "stewards", stewards)
 	set(root, "links", links)
 	set(root, "edges", edges)
@@ -129,6 +131,7 @@ func entryOf(e Edge) *yaml.Node {
 	setTrust(edge, e.TrustDisk)
 	setText(edge, "steward", FormatPreference(e.Steward))
 	setUnlessEmpty(edge, "labels", labelsNode(e.Labels))
+	setUnlessEmpty(edge, "subscribers", textsNode(FormatPrefixes(e.Subscribers)))
 	return edge
 }
 
@@ -151,6 +154,34 @@ func classesNode(classes []plan.Class) *yaml.Node {
 		list.Content = append(list.Content, class)
 	}
 	return list
+}
+
+func tenantsNode(tenants []plan.Tenant) *yaml.Node {
+	list := &yaml.Node{Kind: yaml.SequenceNode}
+	for _, t := range tenants {
+		tenant := &yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle}
+		setText(tenant, "id", string(t.ID))
+		setUnlessEmpty(tenant, "classes", textsNode(t.Classes))
+		setText(tenant, "edge_limit", FormatLimit(t.EdgeLimit))
+		list.Content = append(list.Content, tenant)
+	}
+	return list
+}
+
+func textsNode(texts []string) *yaml.Node {
+	list := &yaml.Node{Kind: yaml.SequenceNode, Style: yaml.FlowStyle}
+	for _, text := range texts {
+		list.Content = append(list.Content, textNode(text))
+	}
+	return list
+}
+
+// FormatLimit writes an owner's or a tenant's limit as a file has it. It is empty if there is none.
+func FormatLimit(limit unit.Kbps) string {
+	if limit == 0 {
+		return ""
+	}
+	return FormatCapacity(limit)
 }
 
 func labelsNode(labels []plan.Label) *yaml.Node {

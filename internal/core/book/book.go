@@ -7,6 +7,8 @@
 package book
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"math/bits"
 
 	"github.com/zeebo/xxh3"
@@ -17,18 +19,37 @@ import (
 	"headroom/internal/core/work"
 )
 
-// Key stands for an id. At 128 bits, two ids are taken never to share one.
+// Key stands for one tenant's id. At 128 bits, two ids are taken never to share one.
 type Key [2]uint64
 
-// KeyOf returns an id's key. Keys are written to logs, so this function must never change.
+// KeyOf returns the key of an id of the default tenant. Keys are written to logs, so this function must never change.
 func KeyOf(id string) Key {
 	h := xxh3.HashString128(id)
 	return Key{h.Hi, h.Lo}
 }
 
-func keyOfBytes(id []byte) Key {
-	h := xxh3.Hash128(id)
+// KeyIn returns the key of a tenant's id. It must never change either.
+func KeyIn(t unit.Tenant, id string) Key {
+	if t == unit.DefaultTenant {
+		return KeyOf(id)
+	}
+	return guardedKey(string(t), id)
+}
+
+func keyOfBytes(tenant, name []byte) Key {
+	if len(tenant) > 0 {
+		return guardedKey(tenant, name)
+	}
+	h := xxh3.Hash128(name)
 	return Key{h.Hi, h.Lo}
+}
+
+// guardedKey is the key of a listed tenant's id or group. Under a hash that is merely quick, a tenant could
+// work out a name of its own that has the key of another's.
+func guardedKey[T string | []byte](tenant, name T) Key {
+	text := make([]byte, 0, 1+call.MaxTenantBytes+call.MaxIDBytes)
+	sum := sha256.Sum256(append(append(append(text, byte(len(tenant))), tenant...), name...))
+	return Key{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
 }
 
 // Route is the edge's number for a list of links.
@@ -36,16 +57,17 @@ type Route uint32
 
 // Entry is a live reservation.
 type Entry struct {
-	Rate     unit.Kbps
-	Route    Route
-	Expires  unit.Time
-	Terms    uint64        // A hash of the first request's terms
-	Began    unit.Time     // Zero if it is from a log that does not say.
-	Revision call.Revision // Zero if it is from a log that has none. See Revised.
-	Asked    uint16        // A hash of the last Modify, if the edge needs one to know a repeat of it.
-	Stranded bool          // The edge has recorded that it lies on a link that is down.
-	GroupLen uint8         // See Split.
-	OwnerLen uint8
+	Rate      unit.Kbps
+	Route     Route
+	Expires   unit.Time
+	Terms     uint64        // A hash of the first request's terms
+	Began     unit.Time     // Zero if it is from a log that does not say.
+	Revision  call.Revision // Zero if it is from a log that has none. See Revised.
+	Asked     uint16        // A hash of the last Modify, if the edge needs one to know a repeat of it.
+	Stranded  bool          // The edge has recorded that it lies on a link that is down.
+	GroupLen  uint8         // See Split.
+	OwnerLen  uint8
+	TenantLen uint8
 }
 
 // Revised returns the revision that callers know the entry by.
@@ -63,32 +85,33 @@ const (
 
 // slot is an Entry with its key and text, ordered to waste no padding.
 type slot struct {
-	key      Key
-	rate     unit.Kbps
-	expires  unit.Time
-	terms    uint64
-	began    unit.Time
-	revision call.Revision
-	route    Route
-	text     textRef // In a vacant slot it is the next vacant slot's number plus one.
-	textLen  uint16
-	asked    uint16
-	groupLen uint8
-	ownerLen uint8
-	stranded bool
+	key       Key
+	rate      unit.Kbps
+	expires   unit.Time
+	terms     uint64
+	began     unit.Time
+	revision  call.Revision
+	route     Route
+	text      textRef // In a vacant slot it is the next vacant slot's number plus one.
+	textLen   uint16
+	asked     uint16
+	groupLen  uint8
+	ownerLen  uint8
+	tenantLen uint8
+	stranded  bool
 }
 
 func (s *slot) entry() Entry {
 	return Entry{
 		Rate: s.rate, Route: s.route, Expires: s.expires, Terms: s.terms, Began: s.began, Revision: s.revision, Asked: s.asked,
-		Stranded: s.stranded, GroupLen: s.groupLen, OwnerLen: s.ownerLen,
+		Stranded: s.stranded, GroupLen: s.groupLen, OwnerLen: s.ownerLen, TenantLen: s.tenantLen,
 	}
 }
 
 func (s *slot) set(e Entry) {
 	s.rate, s.route, s.expires, s.terms = e.Rate, e.Route, e.Expires, e.Terms
 	s.began, s.stranded, s.groupLen, s.ownerLen = e.Began, e.Stranded, e.GroupLen, e.OwnerLen
-	s.revision, s.asked = e.Revision, e.Asked
+	s.revision, s.asked, s.tenantLen = e.Revision, e.Asked, e.TenantLen
 }
 
 // Book is the table. It is not safe for concurrent use.
@@ -98,7 +121,8 @@ type Book struct {
 	blocks    chunk.Array[block]
 	vacant    uint32 // The first vacant slot's number plus one.
 	texts     textStore
-	owners    chunk.Array[ownerTag] // It has a tag for each slot, as far as entries have had owners.
+	owners    tags // They reach as far as entries have had owners.
+	tenants   tags // There are none until a listed tenant has had an entry, and then they reach to the last slot.
 	live      int
 	textBytes int     // The sum of the lengths of the live entries' texts.
 	expiry    dueHeap // It orders the blocks by their bounds.
@@ -213,7 +237,12 @@ func put[T string | []byte](b *Book, k Key, text T, e Entry) {
 	kept := b.textOf(s)
 	copy(kept, text)
 	if e.OwnerLen > 0 {
-		b.tagOwner(n, kept[len(kept)-int(e.OwnerLen):])
+		_, _, owner := Split(kept, &e)
+		b.owners.set(n, tagOf(owner))
+	}
+	if e.TenantLen > 0 || b.tenants.Len() > 0 {
+		b.tenants.Extend(b.slots.Len())
+		b.tenants.set(n, tagOf(TenantOf(kept, &e)))
 	}
 }
 

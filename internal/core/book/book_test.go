@@ -47,7 +47,7 @@ func (w *twin) change(k Key) {
 	_, dead := w.dead[k]
 	switch n := w.rand.IntN(10); {
 	case n < 5:
-		e := Entry{unit.Kbps(w.rand.Int64()), Route(w.rand.Uint32()), w.now + unit.Time(w.rand.IntN(9999)), w.rand.Uint64(), unit.Time(w.rand.Uint64() >> w.rand.IntN(80)), call.Revision(w.rand.Uint64() >> w.rand.IntN(80)), uint16(w.rand.Uint32() >> w.rand.IntN(64)), n == 1, 0, 0}
+		e := Entry{unit.Kbps(w.rand.Int64()), Route(w.rand.Uint32()), w.now + unit.Time(w.rand.IntN(9999)), w.rand.Uint64(), unit.Time(w.rand.Uint64() >> w.rand.IntN(80)), call.Revision(w.rand.Uint64() >> w.rand.IntN(80)), uint16(w.rand.Uint32() >> w.rand.IntN(64)), n == 1, 0, 0, 0}
 		group, owner := strings.Repeat("g", max(0, w.rand.IntN(3*call.MaxGroupBytes)-2*call.MaxGroupBytes)), owners[w.rand.IntN(len(owners))]
 		w.text[k] = string(AppendText(nil, &e, w.name[k], group, owner))
 		w.book.Put(k, w.text[k], e)
@@ -173,15 +173,15 @@ func (w *twin) scanOwners() {
 		}
 		visit := func(k Key, text []byte, e Entry) {
 			if wanted, ok := want[k]; !ok || e != wanted || string(text) != w.text[k] {
-				w.Fatalf("ScanOwner(%q) gave %q", owner, text)
+				w.Fatalf("Search(%q) gave %q", owner, text)
 			}
 			delete(want, k)
 		}
-		for cursor := w.book.ScanOwner(owner, 0, 7, visit); cursor != 0; {
-			cursor = w.book.ScanOwner(owner, cursor, 7, visit)
+		for cursor := w.book.Search(Filter{Owner: owner}, 0, 7, visit); cursor != 0; {
+			cursor = w.book.Search(Filter{Owner: owner}, cursor, 7, visit)
 		}
 		if len(want) > 0 {
-			w.Fatalf("ScanOwner(%q) missed %d", owner, len(want))
+			w.Fatalf("Search(%q) missed %d", owner, len(want))
 		}
 	}
 }
@@ -273,7 +273,7 @@ func TestPutBytesAgreesWithPut(t *testing.T) {
 	b := New()
 	for n := range call.MaxIDBytes {
 		id := strings.Repeat("x", n+1)
-		b.PutBytes(keyOfBytes([]byte(id)), []byte(id), Entry{Terms: uint64(n)})
+		b.PutBytes(keyOfBytes(nil, []byte(id)), []byte(id), Entry{Terms: uint64(n)})
 		if e, state := b.Find(KeyOf(id)); state != Live || e.Terms != uint64(n) {
 			t.Fatalf("Find(%q) = %v, %v", id, e, state)
 		}

@@ -26,6 +26,7 @@ const (
 	flagBegan    // Then comes a word.
 	flagRevised  // Then comes a word.
 	flagAsked    // Then comes a varint.
+	flagTenant   // Then comes the length of the tenant. Feature version 6 added it.
 	allFlags     = 1<<iota - 1
 )
 
@@ -125,12 +126,15 @@ func (e *Entry) flags() (flags uint64) {
 	if e.Asked != 0 {
 		flags |= flagAsked
 	}
+	if e.TenantLen != 0 {
+		flags |= flagTenant
+	}
 	return flags
 }
 
 func (e *Entry) appendHead(buf []byte, textLen int) []byte {
 	flags := e.flags()
-	buf = append(binary.AppendUvarint(buf, flags), byte(textLen-int(e.GroupLen)-int(e.OwnerLen)))
+	buf = append(binary.AppendUvarint(buf, flags), byte(textLen-int(e.GroupLen)-int(e.OwnerLen)-int(e.TenantLen)))
 	if flags&flagLabelled != 0 {
 		buf = append(buf, e.GroupLen, e.OwnerLen)
 	}
@@ -142,6 +146,9 @@ func (e *Entry) appendHead(buf []byte, textLen int) []byte {
 	}
 	if flags&flagAsked != 0 {
 		buf = binary.AppendUvarint(buf, uint64(e.Asked))
+	}
+	if flags&flagTenant != 0 {
+		buf = append(buf, e.TenantLen)
 	}
 	return buf
 }
@@ -281,13 +288,16 @@ func (d *decoder) entry(c *record) {
 	if flags&flagAsked != 0 {
 		e.Asked = uint16(d.varint())
 	}
-	c.text = d.bytes(uint64(idLen) + uint64(e.GroupLen) + uint64(e.OwnerLen))
+	if flags&flagTenant != 0 {
+		e.TenantLen = d.byte()
+	}
+	c.text = d.bytes(uint64(idLen) + uint64(e.GroupLen) + uint64(e.OwnerLen) + uint64(e.TenantLen))
 	rate, route := d.varint(), d.varint()
 	e.Rate, e.Route, e.Expires, e.Terms = unit.Kbps(rate), Route(route), unit.Time(d.word()), d.word()
 	d.bad = d.bad || flags > allFlags || uint64(e.Route) != route ||
-		idLen > call.MaxIDBytes || e.GroupLen > call.MaxGroupBytes || e.OwnerLen > call.MaxOwnerBytes
+		idLen > call.MaxIDBytes || e.GroupLen > call.MaxGroupBytes || e.OwnerLen > call.MaxOwnerBytes || e.TenantLen > call.MaxTenantBytes
 	if !d.bad {
-		c.key, c.entry = keyOfBytes(c.text[:idLen]), e
+		c.key, c.entry = keyOfBytes(TenantOf(c.text, &e), c.text[:idLen]), e
 	}
 }
 

@@ -5,17 +5,18 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/chunk"
+	"headroom/internal/core/unit"
 )
 
 const (
-	maxTextBytes = call.MaxIDBytes + call.MaxGroupBytes + call.MaxOwnerBytes
+	maxTextBytes = call.MaxIDBytes + call.MaxGroupBytes + call.MaxOwnerBytes + call.MaxTenantBytes
 
 	textStep     = 8 // Texts are padded to a multiple of this.
 	textPageSize = 16 << 10
 	cellsPerPage = textPageSize / textStep // A page has at most this many cells.
 )
 
-// An entry's text is its id, its group and its owner, end to end. The entry says how long the last two are.
+// An entry's text is its id, its group, its owner and its tenant, end to end. The entry says how long the last three are.
 
 // AppendText appends the text of a reservation, and sets the lengths in its entry.
 func AppendText[T string | []byte](buf []byte, e *Entry, id, group, owner T) []byte {
@@ -23,11 +24,30 @@ func AppendText[T string | []byte](buf []byte, e *Entry, id, group, owner T) []b
 	return append(append(append(buf, id...), group...), owner...)
 }
 
-// Split returns the parts of an entry's text.
+// AppendTenant ends a text with its tenant, and sets the length in its entry.
+func AppendTenant(text []byte, e *Entry, t unit.Tenant) []byte {
+	e.TenantLen = uint8(len(t))
+	return append(text, t...)
+}
+
+// TenantOf returns the tenant in an entry's text.
+func TenantOf[T string | []byte](text T, e *Entry) T { return text[len(text)-int(e.TenantLen):] }
+
+// GroupOf returns the key of an entry's group among those of all tenants, or zero if it has none.
+func GroupOf(text []byte, e *Entry) Key {
+	if e.GroupLen == 0 {
+		return Key{}
+	}
+	_, group, _ := Split(text, e)
+	return keyOfBytes(TenantOf(text, e), group)
+}
+
+// Split returns the parts of an entry's text that its caller chose.
 func Split[T string | []byte](text T, e *Entry) (id, group, owner T) {
-	ownerAt := len(text) - int(e.OwnerLen)
+	tenantAt := len(text) - int(e.TenantLen)
+	ownerAt := tenantAt - int(e.OwnerLen)
 	groupAt := ownerAt - int(e.GroupLen)
-	return text[:groupAt], text[groupAt:ownerAt], text[ownerAt:]
+	return text[:groupAt], text[groupAt:ownerAt], text[ownerAt:tenantAt]
 }
 
 // textRef is a page's number times cellsPerPage, plus the place in that page in steps.

@@ -13,14 +13,16 @@ import (
 
 // Limits on a request.
 const (
-	MaxIDBytes    = 128
-	MaxGroupBytes = 128
-	MaxOwnerBytes = 128
-	MaxLinks      = 64
-	MaxOptions    = 8
-	MaxPageSize   = 1000
-	MaxRate       = 1000 * unit.Tbps
-	MaxWait       = 10 * time.Second
+	MaxIDBytes     = 128
+	MaxGroupBytes  = 128
+	MaxOwnerBytes  = 128
+	MaxTenantBytes = plan.MaxTenantBytes
+	MaxParts       = 1000
+	MaxLinks       = 64
+	MaxOptions     = 8
+	MaxPageSize    = 1000
+	MaxRate        = 1000 * unit.Tbps
+	MaxWait        = 10 * time.Second
 )
 
 // DeadTime is how long an ended id stays unusable, at the least.
@@ -38,6 +40,7 @@ const (
 	Get                      // ID
 	List                     // Cursor, Limit; perhaps Owner
 	ListEvents               // After, Limit; with Wait, an answer that would be empty is held back for up to that long
+	Atomic                   // Parts; perhaps Wait
 )
 
 // Ticket pairs an answer with its request. The caller chooses it.
@@ -56,13 +59,18 @@ type Request struct {
 	Cursor uint64
 	Limit  int
 
+	Tenant unit.Tenant // The id, the group and the owner are this tenant's.
+	Parts  []Request   // All of these take effect, in order, or none does.
+
 	Class      string // An empty class is the least important one.
 	Group      string // The members of a group on one edge share a stream.
 	LeaveGroup bool   // Modify takes the reservation out of its group.
+	AllTenants bool   // A listing shows every tenant, and not only the request's.
 	Owner      string
 	Options    []Option      // The best comes first.
 	Wait       time.Duration // The edge may repeat the request for this long while quota is on its way.
 	After      EventCursor
+	PastGaps   bool      // ListEvents goes on past events that are missing, and tells of them in Page.Gaps. Otherwise they give OutOfRange.
 	LinksKey   []LinkRef // If set, these are the links that are meant by Links, whatever they are called by now.
 	PathLinks  []string  // Beside a Revision, these stand in for a Path that has been removed.
 
@@ -80,6 +88,9 @@ type Request struct {
 	Stream  StreamID
 }
 
+// Sees reports whether a listing may show what is a tenant's.
+func (r *Request) Sees(t unit.Tenant) bool { return r.AllTenants || t == r.Tenant }
+
 // StreamID tells one caller's stream of requests from the others. It is zero for a request that came by itself.
 type StreamID uint64
 
@@ -94,6 +105,10 @@ func (r *Request) Clone() Request {
 	c.LinksKey, c.PathLinks = slices.Clone(r.LinksKey), cloneAll(r.PathLinks)
 	for _, o := range r.Options {
 		c.Options = append(c.Options, Option{Path: strings.Clone(o.Path), Links: cloneAll(o.Links), Rate: o.Rate, Group: strings.Clone(o.Group)})
+	}
+	c.Tenant, c.Parts = unit.Tenant(strings.Clone(string(r.Tenant))), nil
+	for i := range r.Parts {
+		c.Parts = append(c.Parts, r.Parts[i].Clone())
 	}
 	return c
 }
@@ -130,6 +145,8 @@ const (
 	Overloaded          // resource_exhausted
 	OutOfRange          // out_of_range: the events after this cursor are no longer all kept
 	Outdated            // aborted: the Modify names another revision
+	Denied              // permission_denied: the tenant may not use the class
+	Aborted             // aborted: another part of the atomic batch has failed
 	Outcomes            // One more than the last outcome.
 )
 
@@ -145,7 +162,17 @@ const (
 	ClockSuspect                    // This node's clock disagrees with its peers'.
 	LinkDown                        // An operator has declared the link cut.
 	Kept                            // The link's room is owed to stranded reservations of a more important class.
+	OverLimit                       // The owner or the tenant holds as much of the link as it may.
 	Reasons                         // One more than the last reason.
+)
+
+// Limit says whose limit a request is over.
+type Limit uint8
+
+// The limits.
+const (
+	OwnerLimit Limit = iota + 1
+	TenantLimit
 )
 
 // Reservation is a live reservation as it now stands.
@@ -160,6 +187,7 @@ type Reservation struct {
 	Class       string // The last class if the request gave none, and empty if the plan has none.
 	Group       string
 	Owner       string
+	Tenant      unit.Tenant
 	Revision    Revision
 	Incarnation unit.IncarnationID // It is zero in pages, and at an edge that has never restored anything.
 	Unconfirmed bool               // The edge is not known to hold quota for it until it expires.
@@ -170,16 +198,30 @@ type Reservation struct {
 type Answer struct {
 	Outcome     Outcome
 	Reason      Reason
-	Waited      bool // The first decision was that quota is on its way, and the edge repeated the request.
-	Stale       bool // With OK, a Modify named an earlier revision, and found terms that it asks for.
+	Limit       Limit // It comes with OverLimit.
+	Waited      bool  // The first decision was that quota is on its way, and the edge repeated the request.
+	Stale       bool  // With OK, a Modify named an earlier revision, and found terms that it asks for.
 	Link        string
 	Class       string // If a class's limit on Link refused the request, this names the class.
 	RetryAfter  time.Duration
 	Cause       string
 	Left        time.Duration // The Reservation has this long to run.
-	Reservation Reservation   // It comes with OK for Reserve, Extend, Modify and Get.
-	Page        *Page         // It comes with OK for List and ListEvents.
+	Reservation Reservation   // It comes with OK for Reserve, Extend, Modify and Get. With Rejected it has the ID, Tenant, Owner, Class, Path and Rate that were asked for.
+	Page        *Page         // It comes with OK for a listing, and with an Atomic whose parts were decided.
 	Plan        *plan.Plan    // With OK, the answer was decided under this.
+}
+
+// Part returns the result of one part of an Atomic. An answer that is about the edge is that of every part.
+func (a *Answer) Part(i int) *Answer {
+	if a.Page == nil {
+		return a
+	}
+	return &a.Page.Parts[i]
+}
+
+// AbortedBy returns the result of an Atomic's other parts, when the one with this index has failed.
+func AbortedBy(part int) *Answer {
+	return &Answer{Outcome: Aborted, Cause: fmt.Sprintf("operation %d of the atomic batch did not succeed, so this attempt changed nothing", part+1)}
 }
 
 // LinkRef is a link for all time: its number, and how many links had that before it.
@@ -198,7 +240,11 @@ type Page struct {
 	Events []Event
 	// After is where ListEvents goes on from. List sets it on its first page only: the events after it
 	// include every change that the listing may have missed.
-	After EventCursor
+	After    EventCursor
+	Gaps     []Gap // They lie between the request's cursor and After.
+	CaughtUp bool  // After is the present.
+
+	Parts []Answer // Read them with Answer.Part.
 }
 
 // Invalidf returns the answer to a request that is wrong in itself.

@@ -43,6 +43,19 @@ func (p *Plan) ClassNamed(name string) (place int, ok bool) {
 	return place, place >= 0
 }
 
+// CountsAs returns the class that a reservation is in, given the one that it named: the last, unless the plan has that one.
+// It is empty if the plan has no classes.
+func (p *Plan) CountsAs(name string) string {
+	if len(p.Classes) == 0 {
+		return ""
+	}
+	place, known := p.ClassNamed(name)
+	if !known {
+		place = len(p.Classes) - 1
+	}
+	return p.Classes[place].Name
+}
+
 // ClassLimits returns, for each of the plan's classes, what it and all later ones may hold of the
 // link together. The limits never rise along the list, and the list is empty without classes.
 func (p *Plan) ClassLimits(link unit.LinkID) []unit.Kbps {

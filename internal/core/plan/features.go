@@ -19,6 +19,14 @@ const (
 // Allows reports whether every node is known to understand a feature version.
 func (p *Plan) Allows(f Features) bool { return p.Features >= f }
 
+// Require returns the error for an operator who asks for something of a version that the plan does not allow yet, or nil.
+func (p *Plan) Require(f Features, what string) error {
+	if p.Allows(f) {
+		return nil
+	}
+	return fmt.Errorf("the cluster runs at feature version %d, and needs %d for %s; upgrade every node, and then run 'headroom finish-upgrade'", p.Features, f, what)
+}
+
 // Check returns an error if a program that supports up to f must not act in a cluster of some version.
 func (f Features) Check(inForce Features) error {
 	if inForce > f {

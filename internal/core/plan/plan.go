@@ -45,6 +45,9 @@ type Plan struct {
 
 	// Outline marks what OutlineFor returns. It is encoded, so that no node accepts a plan that was made from one.
 	Outline bool `pb:"20" json:",omitempty"`
+
+	Tenants    []Tenant  `pb:"21" since:"6" json:",omitempty"` // Sorted by id.
+	OwnerLimit unit.Kbps `pb:"22" since:"6" json:",omitempty"` // The most that one owner may hold on one link of an edge, or zero.
 }
 
 // Version orders plans. Each change adds one; the first is 1.
@@ -90,6 +93,9 @@ type Node struct {
 
 	// A steward machine keeps ledgers, has no paths and takes no requests. A node never changes its kind.
 	StewardMachine bool `pb:"17" json:",omitempty"`
+
+	// Subscribers are the addresses that the edge serves. Of all edges' prefixes, the longest decides.
+	Subscribers Prefixes `pb:"18" since:"6" json:",omitempty"`
 }
 
 // Kind is what messages call the node.

@@ -106,7 +106,7 @@ func (p *Plan) closed(nodes, links []int) bool {
 			return false
 		}
 	}
-	if len(p.Classes) > MaxClasses || !p.limitsClosed() {
+	if len(p.Classes) > MaxClasses || !p.limitsClosed() || !p.tenantsClosed() {
 		return false
 	}
 	return !slices.ContainsFunc(p.Stewards, func(s Steward) bool {

@@ -3,6 +3,8 @@ package plan
 import (
 	"fmt"
 	"slices"
+
+	"headroom/internal/core/unit"
 )
 
 // Role is what a token may do. Plans store its number.
@@ -56,6 +58,13 @@ type Token struct {
 	Name   string `pb:"1"`
 	Role   Role   `pb:"2"` // A revoked founding token stays listed with RoleNone, as does a spent rescue token. Others are dropped.
 	Digest string `pb:"3"` // The SHA-256 of the token, in hexadecimal.
+
+	Tenant unit.Tenant `pb:"4" since:"6" json:",omitempty"` // Only RoleReserve has one.
+}
+
+// SeesAll reports whether the token is not confined to its tenant.
+func (t Token) SeesAll() bool {
+	return t.Role == RoleRead || t.Role == RoleOperate || t.Role == RoleAdmin
 }
 
 // SpentToken is the entry that ends a rescue token, which edges take on the word of a file in their own folders.
@@ -67,7 +76,7 @@ func SpentToken(digest string) Token {
 // Keyring returns the tokens that are valid, given the digests of the two founding ones.
 func (p *Plan) Keyring(adminDigest, clientDigest string) []Token {
 	var valid []Token
-	for _, t := range []Token{{FoundingAdminToken, RoleAdmin, adminDigest}, {FoundingClientToken, RoleReserve, clientDigest}} {
+	for _, t := range []Token{{Name: FoundingAdminToken, Role: RoleAdmin, Digest: adminDigest}, {Name: FoundingClientToken, Role: RoleReserve, Digest: clientDigest}} {
 		if !slices.ContainsFunc(p.Tokens, func(listed Token) bool { return listed.Name == t.Name }) {
 			valid = append(valid, t)
 		}

@@ -1,6 +1,7 @@
 package planlog
 
 import (
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/wire"
 )
@@ -15,6 +16,9 @@ type Proposal struct {
 // done while that serves requests.
 func Propose(old, next *plan.Plan) (*Proposal, error) {
 	if err := next.Follows(old); err != nil {
+		return nil, err
+	}
+	if err := next.Require(plan.Features(codec.Since(next)), "this change"); err != nil {
 		return nil, err
 	}
 	whole := &wire.NewPlan{Plan: next}

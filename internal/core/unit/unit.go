@@ -2,6 +2,7 @@
 package unit
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -68,3 +69,22 @@ type Term uint64
 
 // Epoch numbers the periods of an account. Totals start from zero in each; the first is 1.
 type Epoch uint32
+
+// Tenant is the id of a party whose reservations are its own. Logs store it, so it outlasts any plan.
+type Tenant string
+
+// DefaultTenant has the tokens that name no tenant.
+const DefaultTenant Tenant = ""
+
+const defaultTenantName = "default"
+
+// Name is what people call the tenant. It is never empty.
+func (t Tenant) Name() string { return cmp.Or(string(t), defaultTenantName) }
+
+// TenantNamed is the inverse of Name.
+func TenantNamed(name string) Tenant {
+	if name == defaultTenantName {
+		return DefaultTenant
+	}
+	return Tenant(name)
+}

@@ -102,4 +102,13 @@ type Edge struct {
 	PlanUnsure   bool `pb:"44"` // It has yet to hear that its plan is the current one.
 	PlanBehind   bool `pb:"45"` // A peer has a later one.
 	PlanUnheard  bool `pb:"46"` // It has peers, and none has named its plan to this process.
+
+	Tenants []Tenant `pb:"47" since:"6"` // Sorted by id, so the default tenant comes first.
+}
+
+// Tenant is what one tenant has at an edge.
+type Tenant struct {
+	ID   unit.Tenant `pb:"1" since:"6"`
+	Live int         `pb:"2" since:"6"`
+	Held unit.Kbps   `pb:"3" since:"6"` // It holds no more of any one link. This is not counted for the default tenant, which has no limit.
 }

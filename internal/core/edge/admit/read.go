@@ -119,10 +119,8 @@ func (d *Desk) list(r *call.Request) *call.Answer {
 	}
 	if r.Owner == "" {
 		page.Reservations = make([]call.Reservation, 0, min(limit, d.Book.Live()))
-		page.Next = d.Book.Scan(r.Cursor&half, limit, visit)
-	} else {
-		page.Next = d.Book.ScanOwner(r.Owner, r.Cursor&half, limit, visit)
 	}
+	page.Next = d.Book.Search(book.Filter{Tenant: r.Tenant, AllTenants: r.AllTenants, Owner: r.Owner}, r.Cursor&half, limit, visit)
 	if page.Next != 0 {
 		page.Next |= d.Listing &^ half
 	}

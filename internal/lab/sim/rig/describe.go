@@ -10,11 +10,11 @@ import (
 )
 
 var (
-	opNames      = [...]string{"?", "reserve", "release", "extend", "modify", "get", "list", "list events"}
+	opNames      = [...]string{"?", "reserve", "release", "extend", "modify", "get", "list", "list events", "atomic"}
 	outcomeNames = [...]string{
-		"?", "ok", "rejected", "invalid", "exists", "ended", "frozen", "not found", "maybe lost", "unavailable", "overloaded", "out of range", "outdated",
+		"?", "ok", "rejected", "invalid", "exists", "ended", "frozen", "not found", "maybe lost", "unavailable", "overloaded", "out of range", "outdated", "denied", "aborted",
 	}
-	reasonNames = [call.Reasons]string{"?", "is full", "has quota on its way", "is cut off", "is catching up", "has a suspect clock", "is down", "is kept for others"}
+	reasonNames = [call.Reasons]string{"?", "is full", "has quota on its way", "is cut off", "is catching up", "has a suspect clock", "is down", "is kept for others", "is over a limit"}
 )
 
 func describeRequest(r *call.Request) string {
@@ -23,7 +23,15 @@ func describeRequest(r *call.Request) string {
 		return fmt.Sprintf("%s of %q from %d, %d at most", name, r.Owner, r.Cursor, r.Limit)
 	case call.ListEvents:
 		return fmt.Sprintf("%s after %+v, %d at most, wait=%v", name, r.After, r.Limit, r.Wait)
+	case call.Atomic:
+		for i := range r.Parts {
+			name += " {" + describeRequest(&r.Parts[i]) + "}"
+		}
+		return fmt.Sprintf("%s wait=%v", name, r.Wait)
 	default:
+		if r.Tenant != unit.DefaultTenant {
+			name += " " + r.Tenant.Name() + "'s"
+		}
 		return fmt.Sprintf("%s %s path=%q links=%v kbps=%d ttl=%v until=%v class=%q group=%q leave=%t options=%v wait=%v revision=%d",
 			name, r.ID, r.Path, r.Links, r.Rate, r.TTL, sinceOrigin(r.Until), r.Class, r.Group, r.LeaveGroup, r.Options, r.Wait, r.Revision)
 	}

@@ -1,0 +1,100 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// checkFeatures refuses the keys of a topology that some node's release may not know yet.
+func (d *draft) checkFeatures() error {
+	switch p := d.next; {
+	case p.HasTenants():
+		return p.Require(plan.FrontDoorFeatures, "tenants")
+	case p.OwnerLimit != 0:
+		return p.Require(plan.FrontDoorFeatures, "owner_limit")
+	case slices.ContainsFunc(p.Nodes, func(n plan.Node) bool { return len(n.Subscribers) > 0 }):
+		return p.Require(plan.FrontDoorFeatures, "subscribers")
+	}
+	return nil
+}
+
+// checkTokens keeps a tenant until its tokens are revoked, since they would be good again for whoever next had its id.
+func (d *draft) checkTokens() error {
+	for _, t := range d.old.Tenants {
+		var names []string
+		for _, token := range d.next.Tokens {
+			if token.Tenant == t.ID {
+				names = append(names, token.Name)
+			}
+		}
+		if names != nil && d.next.Tenant(t.ID) == nil {
+			return fmt.Errorf("the topology lacks tenant %s, which has the tokens %s; to remove it, first revoke those with 'headroom token revoke'", t.ID, SomeOf(names))
+		}
+	}
+	return nil
+}
+
+// checkTenantOf checks a token that is to be added to a plan.
+func checkTenantOf(token plan.Token, p *plan.Plan) error {
+	var ids []string
+	for _, t := range p.Tenants {
+		ids = append(ids, string(t.ID))
+	}
+	switch named := token.Tenant != unit.DefaultTenant; {
+	case !named && token.Role == plan.RoleReserve && p.HasTenants():
+		return fmt.Errorf("the topology lists tenants, so a token with the role reserve needs --tenant; they are %s", SomeOf(ids))
+	case !named:
+		return nil
+	case token.SeesAll():
+		return fmt.Errorf("the role %s sees every tenant; only a token with the role reserve can have --tenant", token.Role)
+	case p.Tenant(token.Tenant) == nil:
+		unknown := fmt.Errorf("the topology has no tenant %.70q; it lists %s", token.Tenant, cmp.Or(SomeOf(ids), "none"))
+		return cmp.Or(p.Require(plan.FrontDoorFeatures, "tenants"), unknown)
+	}
+	return nil
+}
+
+func (d *Diff) tenants(old, next *plan.Plan) {
+	classes := func(t *plan.Tenant) string { return cmp.Or(strings.Join(t.Classes, ", "), "every class") }
+	for _, was := range old.Tenants {
+		if next.Tenant(was.ID) == nil {
+			d.add(Remove, "tenant", string(was.ID), "its reservations run to their end")
+		}
+	}
+	for _, is := range next.Tenants {
+		name, limit := string(is.ID), topology.FormatLimit(is.EdgeLimit)
+		if was := old.Tenant(is.ID); was == nil {
+			d.add(Add, "tenant", name, fmt.Sprintf("may use %s; edge_limit %s", classes(&is), cmp.Or(limit, "none")))
+		} else {
+			d.altered("tenant", name, "may use", classes(was), classes(&is))
+			d.altered("tenant", name, "edge_limit", topology.FormatLimit(was.EdgeLimit), limit)
+		}
+	}
+}
+
+// tenantHazards lists the changes that end a tenant's sessions.
+func tenantHazards(old, next *plan.Plan) (hazards []string) {
+	for _, was := range old.Tenants {
+		is := next.Tenant(was.ID)
+		if is == nil {
+			hazards = append(hazards, fmt.Sprintf("It removes tenant %s. Its live reservations cannot be extended, and no other tenant inherits them.", was.ID))
+			continue
+		}
+		var lost []string
+		for _, c := range append(slices.Clip(old.Classes), plan.Class{}) {
+			if was.MayUse(old.CountsAs(c.Name)) && !is.MayUse(next.CountsAs(c.Name)) {
+				lost = append(lost, cmp.Or(c.Name, "no class"))
+			}
+		}
+		if lost != nil {
+			hazards = append(hazards, fmt.Sprintf("Tenant %s can no longer make or extend reservations that name %s.", was.ID, strings.Join(lost, " or ")))
+		}
+	}
+	return hazards
+}

@@ -1,0 +1,77 @@
+package topology
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// checkTenantID wants an id that can stand in a header, a metric's label and a subject.
+func checkTenantID(id string) error {
+	if strings.EqualFold(id, unit.DefaultTenant.Name()) {
+		return errors.New("is kept for the tokens that name no tenant, which may use every class and have no limit")
+	}
+	return checkEdgeID(id)
+}
+
+// tenants reads the list of tenants, once the classes are known.
+func (p *parser) tenants(n *node) {
+	lines := map[string]int{}
+	for _, item := range p.noneOrMore(n, "tenants", plan.MaxTenants) {
+		f := p.fields(item, "a tenant", []string{"id"}, "classes", "edge_limit")
+		id, ok := p.checked(f["id"], "tenant id", checkTenantID)
+		if !ok {
+			continue
+		}
+		p.unique(lines, strings.ToLower(id), f["id"], "tenant id", id)
+		p.out.Tenants = append(p.out.Tenants, plan.Tenant{
+			ID: unit.Tenant(id), Classes: p.tenantClasses(item, id), EdgeLimit: p.limit(f["edge_limit"], fmt.Sprintf("edge_limit of tenant %q", id)),
+		})
+	}
+	slices.SortFunc(p.out.Tenants, func(a, b plan.Tenant) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// tenantClasses returns those that a tenant's entry lists, in the order of the classes. A key with
+// nothing after it is refused, since to take it for absent would allow every class.
+func (p *parser) tenantClasses(tenant *node, id string) (names []string) {
+	entries, _ := p.entries(tenant, "a tenant", "a mapping")
+	at := slices.IndexFunc(entries, func(e entry) bool { return strings.EqualFold(e.key.text, "classes") })
+	if at < 0 {
+		return nil
+	}
+	n, what := entries[at].value, fmt.Sprintf("classes of tenant %q", id)
+	if n.kind == null || n.kind == sequence && len(n.items()) == 0 {
+		p.fail(entries[at].key, "%s is empty; list those that it may use, or leave the key out to allow them all", what)
+		return nil
+	}
+	lines := map[string]int{}
+	for _, item := range p.oneOrList(n, what, plan.MaxClasses) {
+		if name, ok := p.knownClass(item, what); ok {
+			p.unique(lines, name, item, "class", name)
+		}
+	}
+	for _, c := range p.out.Classes {
+		if _, listed := lines[c.Name]; listed {
+			names = append(names, c.Name)
+		}
+	}
+	return names
+}
+
+// limit reads a bandwidth, which is zero if the key is absent.
+func (p *parser) limit(n *node, what string) unit.Kbps {
+	text, given := p.text(n, what)
+	if !given {
+		return 0
+	}
+	limit, err := ParseCapacity(text)
+	if err != nil {
+		p.fail(n, "%s: %v; for no limit, leave the key out", what, err)
+	}
+	return limit
+}

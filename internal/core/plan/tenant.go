@@ -1,0 +1,53 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"headroom/internal/core/unit"
+)
+
+// Limits on the tenants that a plan lists, and on their ids.
+const (
+	MaxTenants     = 256
+	MaxTenantBytes = 63
+)
+
+// Tenant is what the operator allows one tenant. The default tenant is never listed: it may use every class, and has no limit.
+type Tenant struct {
+	ID        unit.Tenant `pb:"1" since:"6"`
+	Classes   []string    `pb:"2" since:"6" json:",omitempty"` // In the plan's order. With none it may use every class.
+	EdgeLimit unit.Kbps   `pb:"3" since:"6" json:",omitempty"` // The most that it may hold on one link of an edge, or zero.
+}
+
+// MayUse reports whether the tenant may reserve in the class with a name.
+func (t *Tenant) MayUse(class string) bool {
+	return len(t.Classes) == 0 || slices.Contains(t.Classes, class)
+}
+
+// Tenant returns the tenant with an id, or nil if none is listed.
+func (p *Plan) Tenant(id unit.Tenant) *Tenant {
+	i, listed := slices.BinarySearchFunc(p.Tenants, id, func(t Tenant, id unit.Tenant) int { return cmp.Compare(t.ID, id) })
+	if !listed {
+		return nil
+	}
+	return &p.Tenants[i]
+}
+
+// HasTenants reports whether the default tenant shares the edges with others.
+func (p *Plan) HasTenants() bool { return len(p.Tenants) > 0 }
+
+// tenantsClosed reports whether the tenants are in order and fit a log, and each token's tenant is listed.
+func (p *Plan) tenantsClosed() bool {
+	last := unit.DefaultTenant
+	for _, t := range p.Tenants {
+		if t.ID <= last || len(t.ID) > MaxTenantBytes || t.EdgeLimit < 0 {
+			return false
+		}
+		last = t.ID
+	}
+	stray := func(t Token) bool {
+		return t.Tenant != unit.DefaultTenant && (t.SeesAll() || p.Tenant(t.Tenant) == nil)
+	}
+	return len(p.Tenants) <= MaxTenants && p.OwnerLimit >= 0 && !slices.ContainsFunc(p.Tokens, stray)
+}
