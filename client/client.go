@@ -1,6 +1,6 @@
 // Package client talks to one Headroom edge over gRPC. Client's methods retry what is safe to
 // retry, a Session keeps a reservation renewed, and a Stream carries many operations at once. The
-// raw stubs are there for everything else.
+// raw stubs are there for everything else. A Fleet finds the edge for each subscriber.
 package client
 
 import (
@@ -9,7 +9,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -42,6 +44,16 @@ type Options struct {
 	// Dial opens the connection to host:port. Nil obeys HTTPS_PROXY, and otherwise goes on
 	// using a name's last addresses while the name servers are slow or away.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Edge and Subscriber name the edge that every call is meant for, by its id or by the address of one
+	// of its subscribers. A gateway routes by them, and an edge that is not the one named refuses.
+	Edge       string
+	Subscriber netip.Addr
+}
+
+// Line carries calls to one node, until it is closed.
+type Line interface {
+	grpc.ClientConnInterface
+	Close() error
 }
 
 // Client is a connection to one edge. It is safe for concurrent use, and reconnects by itself.
@@ -50,7 +62,8 @@ type Client struct {
 	Admission v1.AdmissionServiceClient
 	Status    v1.StatusServiceClient
 
-	conn     *grpc.ClientConn
+	edge     string
+	conn     Line
 	connect  func() (*grpc.ClientConn, error) // It makes another connection like conn.
 	open     context.Context                  // It ends at Close.
 	close    context.CancelFunc
@@ -89,6 +102,19 @@ func ParseToken(text string) (string, error) {
 
 // New makes a client for an address that ParseAddress accepts. It connects on first use.
 func New(address string, o Options) (*Client, error) {
+	connect, err := connector(address, o)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := connect()
+	if err != nil {
+		return nil, err
+	}
+	return newClient(conn, connect, o), nil
+}
+
+// connector checks an address and its options, and returns what prepares a connection.
+func connector(address string, o Options, more ...grpc.DialOption) (func() (*grpc.ClientConn, error), error) {
 	u, err := ParseAddress(address)
 	if err != nil {
 		return nil, err
@@ -118,18 +144,17 @@ func New(address string, o Options) (*Client, error) {
 			MinConnectTimeout: 5 * time.Second,
 		}),
 	}
-	if o.Token != "" {
-		dial = append(dial, grpc.WithPerRPCCredentials(bearer{"authorization": "Bearer " + o.Token}))
+	if h := headersFor(o); len(h) > 0 {
+		dial = append(dial, grpc.WithPerRPCCredentials(h))
 	}
-	dial = append(dial, reach(u.Host, o)...)
+	dial = slices.Concat(dial, more, reach(u.Host, o))
 	dial = append(dial, grpc.WithChainUnaryInterceptor(resendAfterGoAway)) // It comes last, to see an error before any note is added.
-	connect := func() (*grpc.ClientConn, error) {
+	return func() (*grpc.ClientConn, error) {
 		return grpc.NewClient("passthrough:///"+url.PathEscape(u.Host), dial...)
-	}
-	conn, err := connect()
-	if err != nil {
-		return nil, err
-	}
+	}, nil
+}
+
+func newClient(conn Line, connect func() (*grpc.ClientConn, error), o Options) *Client {
 	if o.Patience == 0 {
 		o.Patience = DefaultPatience
 	}
@@ -138,14 +163,18 @@ func New(address string, o Options) (*Client, error) {
 	return &Client{
 		Admission: admission,
 		Status:    v1.NewStatusServiceClient(conn),
+		edge:      o.Edge,
 		conn:      conn,
 		connect:   connect,
 		open:      open,
 		close:     closeAll,
 		patience:  o.Patience,
 		renewer:   newRenewer(admission),
-	}, nil
+	}
 }
+
+// EdgeID is the id of the client's edge, if a Fleet gave the client or its options named one.
+func (c *Client) EdgeID() string { return c.edge }
 
 // Close ends the client's connections, and the calls and streams on them.
 func (c *Client) Close() error {
@@ -153,13 +182,28 @@ func (c *Client) Close() error {
 	return c.conn.Close()
 }
 
-type bearer map[string]string
+// headers go with every call.
+type headers map[string]string
 
-func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return b, nil
+func headersFor(o Options) headers {
+	h := headers{}
+	if o.Token != "" {
+		h["authorization"] = "Bearer " + o.Token
+	}
+	if o.Edge != "" {
+		h[strings.ToLower(api.EdgeHeader)] = o.Edge
+	}
+	if o.Subscriber.IsValid() {
+		h[strings.ToLower(api.SubscriberHeader)] = o.Subscriber.String()
+	}
+	return h
 }
 
-func (bearer) RequireTransportSecurity() bool { return false } // New has checked
+func (h headers) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return h, nil
+}
+
+func (headers) RequireTransportSecurity() bool { return false } // New has checked
 
 // Reserve returns the reservation, a *RejectedError, or a gRPC status error. After the last kind, or a
 // rejection for REASON_CATCHING_UP, the reservation may exist: repeat the call, or release the id.

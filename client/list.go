@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -17,6 +18,17 @@ const pageSize = 1000
 // ErrIncomplete ends a listing from an edge that may not know all of its reservations.
 var ErrIncomplete = errors.New("the edge is catching up or has lost its disk, so some reservations may be missing")
 
+// UnansweredError ends a search of the fleet in place of ErrIncomplete, and matches that too.
+type UnansweredError struct {
+	Edges []string // These did not answer.
+}
+
+func (e *UnansweredError) Error() string {
+	return "some reservations may be missing, since these edges did not answer: " + strings.Join(e.Edges, ", ")
+}
+
+func (*UnansweredError) Unwrap() error { return ErrIncomplete }
+
 // List yields every live reservation. An error, if any, comes last, and has codes.InvalidArgument if the
 // edge restarted meanwhile.
 func (c *Client) List(ctx context.Context) iter.Seq2[*v1.Reservation, error] {
@@ -24,12 +36,25 @@ func (c *Client) List(ctx context.Context) iter.Seq2[*v1.Reservation, error] {
 }
 
 // ListOwner is List for one owner's reservations. The empty owner means every reservation.
+// At a gateway, a client that names no edge searches the fleet, as Fleet.ListOwner does.
 func (c *Client) ListOwner(ctx context.Context, owner string) iter.Seq2[*v1.Reservation, error] {
+	return allPages(owner, func(request *v1.ListRequest) (*v1.ListResponse, error) {
+		return retry(ctx, c, func() (*v1.ListResponse, error) { return c.Admission.List(ctx, request) })
+	})
+}
+
+// ListOwner yields an owner's reservations on all edges, each with its Edge. An error, such as an *UnansweredError, comes last.
+func (f *Fleet) ListOwner(ctx context.Context, owner string) iter.Seq2[*v1.Reservation, error] {
+	return allPages(owner, func(request *v1.ListRequest) (*v1.ListResponse, error) { return f.List(ctx, request) })
+}
+
+func allPages(owner string, list func(*v1.ListRequest) (*v1.ListResponse, error)) iter.Seq2[*v1.Reservation, error] {
 	return func(yield func(*v1.Reservation, error) bool) {
 		request := &v1.ListRequest{PageSize: pageSize, Owner: owner}
 		incomplete := false
+		var unanswered []string
 		for {
-			page, err := retry(ctx, c, func() (*v1.ListResponse, error) { return c.Admission.List(ctx, request) })
+			page, err := list(request)
 			if err != nil {
 				yield(nil, err)
 				return
@@ -39,12 +64,15 @@ func (c *Client) ListOwner(ctx context.Context, owner string) iter.Seq2[*v1.Rese
 					return
 				}
 			}
-			incomplete = incomplete || page.Incomplete
+			incomplete, unanswered = incomplete || page.Incomplete, append(unanswered, page.UnansweredEdges...)
 			if request.PageToken = page.NextPageToken; request.PageToken == "" {
 				break
 			}
 		}
-		if incomplete {
+		switch {
+		case len(unanswered) > 0:
+			yield(nil, &UnansweredError{unanswered})
+		case incomplete:
 			yield(nil, ErrIncomplete)
 		}
 	}

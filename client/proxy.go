@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -24,19 +23,10 @@ func ProxyNote(hostPort string) string {
 
 // nameProxy returns options that add the ProxyNote to the errors that a proxy can cause.
 func nameProxy(note string) []grpc.DialOption {
-	annotate := func(err error) error {
+	return changingErrors(func(err error) error {
 		if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
 			return remarkedError{err, note}
 		}
 		return err
-	}
-	return []grpc.DialOption{
-		grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, o ...grpc.CallOption) error {
-			return annotate(invoke(ctx, method, request, response, conn, o...))
-		}),
-		grpc.WithStreamInterceptor(func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption) (grpc.ClientStream, error) {
-			stream, err := open(ctx, desc, conn, method, o...)
-			return stream, annotate(err)
-		}),
-	}
+	})
 }

@@ -1,6 +1,11 @@
 package client
 
-import "google.golang.org/grpc/status"
+import (
+	"context"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+)
 
 // remarkedError is a status error with a remark after its message. It keeps the code, and errors.Is still finds the cause.
 type remarkedError struct {
@@ -16,3 +21,26 @@ func (e remarkedError) GRPCStatus() *status.Status {
 func (e remarkedError) Error() string { return e.GRPCStatus().Err().Error() }
 
 func (e remarkedError) Unwrap() error { return e.cause }
+
+// changingErrors returns options that pass the outcome of every call through change, even nil.
+func changingErrors(change func(error) error) []grpc.DialOption {
+	return []grpc.DialOption{
+		grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, o ...grpc.CallOption) error {
+			return change(invoke(ctx, method, request, response, conn, o...))
+		}),
+		grpc.WithChainStreamInterceptor(func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption) (grpc.ClientStream, error) {
+			stream, err := open(ctx, desc, conn, method, o...)
+			if err != nil {
+				return nil, change(err)
+			}
+			return changedStream{stream, change}, nil
+		}),
+	}
+}
+
+type changedStream struct {
+	grpc.ClientStream
+	change func(error) error
+}
+
+func (s changedStream) RecvMsg(m any) error { return s.change(s.ClientStream.RecvMsg(m)) }

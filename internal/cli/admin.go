@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/config/placement"
@@ -125,6 +126,9 @@ func adminCallWithin[A, Q any](a *admin, timeout time.Duration, method string, r
 func callOn[A, Q any](ctx context.Context, l *line, token, method string, request *Q) (*A, error) {
 	r := connect.NewRequest(request)
 	r.Header().Set("Authorization", "Bearer "+token)
+	if l.options.Edge != "" {
+		r.Header().Set(api.EdgeHeader, l.options.Edge)
+	}
 	answer, err := connect.NewClient[Q, A](l.http, l.url+method).CallUnary(ctx, r)
 	if failure, ok := errors.AsType[*connect.Error](err); ok {
 		message := failure.Message()

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
 
+	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/host/nodedir"
@@ -19,54 +21,96 @@ func newListCommand() *cobra.Command {
 	var owner string
 	cmd := &cobra.Command{
 		Use:   "list",
-		Short: "List an edge's live reservations",
-		Long: `List an edge's live reservations, soonest to expire first.
+		Short: "List an edge's live reservations, or an owner's on all edges",
+		Long: `List an edge's live reservations, soonest to expire first. With --owner and no edge, search
+every edge, and name those that did not answer.
 
 One marked "unconfirmed" was read from a disk or backup that may be out of date.
 One marked "stranded" lies on a link that is down, or has not been moved to its path's current links.
 With --json, eventCursor is where 'headroom events --after' goes on from this listing.`,
-		Example: "  headroom list --edge edge-001 --owner home-17",
+		Example: "  headroom list --edge edge-001\n  headroom list --owner home-17",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			edge, err := to.oneEdge()
-			if err != nil {
-				return err
+			if owner != "" && to.leavesEdgeOpen() {
+				return searchFleet(cmd, &to, owner)
 			}
-			defer edge.Close()
-			// A long listing may take any time, so long as it keeps moving.
-			ctx, cancel := context.WithCancelCause(cmd.Context())
-			defer cancel(nil)
-			stalled := time.AfterFunc(callTimeout, func() { cancel(errors.New("the edge did not answer in time")) })
-			defer stalled.Stop()
-
-			cursor, err := eventCursor(ctx, edge, "")
-			if err != nil {
-				return cmp.Or(context.Cause(ctx), plainError(err))
-			}
-			var all listing
-			incomplete := false
-			for r, err := range edge.ListOwner(ctx, owner) {
-				switch {
-				case errors.Is(err, client.ErrIncomplete):
-					incomplete = true
-					cmd.PrintErrf("Note: %v.\n", err)
-				case err != nil:
-					return cmp.Or(context.Cause(ctx), plainError(err))
-				default:
-					all.add(r)
-					stalled.Reset(callTimeout)
-				}
-			}
-			all.sort()
-			if to.json {
-				return all.printJSON(cmd.OutOrStdout(), incomplete, cursor)
-			}
-			return all.print(cmd.OutOrStdout())
+			return listEdge(cmd, &to, owner)
 		},
 	}
 	to.register(cmd, nodedir.ClientFile, "the `ID` of the edge")
 	cmd.Flags().StringVar(&owner, "owner", "", "list only this owner's reservations")
 	return cmd
+}
+
+// leavesEdgeOpen reports whether the command line names no edge, in a cluster that has several.
+func (t *target) leavesEdgeOpen() bool {
+	if t.namesEdge() || t.subscriber.IsValid() {
+		return false
+	}
+	folder, err := t.folder()
+	return err == nil && len(edgeNames(folder.Plan)) > 1
+}
+
+func searchFleet(cmd *cobra.Command, to *target, owner string) error {
+	fleet, err := to.openFleet(cmd.Context(), client.FleetOptions{})
+	if err != nil {
+		return err
+	}
+	defer fleet.Close()
+	return printListing(cmd.Context(), cmd, to, fleet.ListOwner(cmd.Context(), owner), "")
+}
+
+func listEdge(cmd *cobra.Command, to *target, owner string) error {
+	edge, err := to.oneEdge()
+	if err != nil {
+		return err
+	}
+	defer edge.Close()
+	// A long listing may take any time, so long as it keeps moving.
+	ctx, cancel := context.WithCancelCause(cmd.Context())
+	defer cancel(nil)
+	stalled := time.AfterFunc(callTimeout, func() { cancel(errors.New("the edge did not answer in time")) })
+	defer stalled.Stop()
+
+	cursor, err := eventCursor(ctx, edge, "")
+	switch {
+	case errors.Is(err, api.ErrNoRoute) && owner != "": // A gateway bounds its own wait for each edge, and a search has no cursor.
+		return printListing(cmd.Context(), cmd, to, edge.ListOwner(cmd.Context(), owner), "")
+	case err != nil:
+		return cmp.Or(context.Cause(ctx), plainError(err))
+	}
+	return printListing(ctx, cmd, to, func(yield func(*v1.Reservation, error) bool) {
+		for r, err := range edge.ListOwner(ctx, owner) {
+			if stalled.Reset(callTimeout); !yield(r, err) {
+				return
+			}
+		}
+	}, cursor)
+}
+
+func printListing(ctx context.Context, cmd *cobra.Command, to *target, reservations iter.Seq2[*v1.Reservation, error], cursor string) error {
+	var all listing
+	incomplete := false
+	for r, err := range reservations {
+		unanswered, someAway := errors.AsType[*client.UnansweredError](err)
+		switch {
+		case someAway:
+			incomplete = true
+			cmd.PrintErrf("Note: these edges did not answer, so some reservations may be missing: %s.\n", someOf(unanswered.Edges))
+		case errors.Is(err, client.ErrIncomplete):
+			incomplete = true
+			cmd.PrintErrf("Note: %v.\n", err)
+		case err != nil:
+			return cmp.Or(context.Cause(ctx), plainError(err))
+		default:
+			all.add(r)
+		}
+	}
+	all.sort()
+	if to.json {
+		return all.printJSON(cmd.OutOrStdout(), incomplete, cursor)
+	}
+	return all.print(cmd.OutOrStdout())
 }
 
 // eventCursor returns a cursor whose later events cover all that a listing begun now may miss, and all that follow another cursor if one is given.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"headroom/api"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/serve/operator"
 )
@@ -32,6 +33,8 @@ func plainError(err error) error {
 		return errors.New("a proxy has cut the call off; it is safe to run the command again")
 	case s.Code() == codes.Canceled:
 		return errors.New("interrupted; it is safe to run the command again")
+	case errors.Is(err, api.ErrNoRoute):
+		return errors.New("that address is a gateway's, so say which edge with --edge or --subscriber")
 	case errors.Is(err, operator.ErrNotAdmin):
 		return fmt.Errorf("this needs a valid admin token; give the cluster's %s, by --dir or --credential", nodedir.AdminFile)
 	case s.Code() == codes.PermissionDenied && strings.HasSuffix(s.Message(), "admin"):

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,6 +26,7 @@ import (
 	"headroom/internal/host/names"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
+	"headroom/internal/serve/directory"
 )
 
 const (
@@ -57,6 +59,9 @@ func shakeHands(ctx context.Context, address string, config *tls.Config) error {
 type target struct {
 	dir, edge, api, credential string
 
+	subscriber netip.Addr // It names the edge in place of its id.
+	seeds      []string   // They stand for api in a command that talks to every edge.
+
 	credentialName string             // It names the credential's file in the cluster's folder.
 	avoid          string             // The method anyEdge does not pick this edge.
 	failed         []string           // Nor these, or others of their regions, while it has a choice.
@@ -67,18 +72,32 @@ type target struct {
 }
 
 func (t *target) register(cmd *cobra.Command, credentialName, edgeUsage string) {
-	t.credentialName = credentialName
+	t.registerFolder(cmd, credentialName)
 	flags := cmd.Flags()
-	flags.StringVar(&t.dir, "dir", nodedir.DefaultDir, "find edges and credentials in the `DIR` that 'up' or 'init' made")
 	flags.StringVar(&t.edge, "edge", "", edgeUsage)
-	flags.StringVar(&t.api, "api", "", "talk to the edge at this `URL` instead of looking one up")
-	flags.StringVar(&t.credential, "credential", "", "the credential `FILE` (default DIR/"+credentialName+")")
+	flags.StringVar(&t.api, "api", "", "talk to the edge or gateway at this `URL` instead of looking one up")
 	flags.BoolVar(&t.json, "json", false, "print JSON")
-	cmd.MarkFlagsMutuallyExclusive("edge", "api")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("edge", complete(&t.dir, edgeNames)))
+	if edgeUsage != anyEdgeUsage && credentialName == nodedir.ClientFile {
+		flags.Func("subscriber", "name the edge by the IP `ADDRESS` of one of its subscribers", func(text string) (err error) {
+			t.subscriber, err = netip.ParseAddr(text)
+			return err
+		})
+		cmd.MarkFlagsMutuallyExclusive("edge", "subscriber")
+	}
+}
+
+func (t *target) registerFolder(cmd *cobra.Command, credentialName string) {
+	t.credentialName = credentialName
+	cmd.Flags().StringVar(&t.dir, "dir", nodedir.DefaultDir, "find edges and credentials in the `DIR` that 'up' or 'init' made")
+	cmd.Flags().StringVar(&t.credential, "credential", "", "the credential `FILE` (default DIR/"+credentialName+")")
 }
 
 func (t *target) namesEdge() bool { return t.api != "" || t.edge != "" }
+
+func (t *target) lacksCredential(err error) error {
+	return fmt.Errorf("this needs the cluster's %s, by --dir or --credential: %w", t.credentialName, err)
+}
 
 // anyEdgeUsage describes --edge for a command that any edge can serve.
 const anyEdgeUsage = "ask through the edge with this `ID` (default any that answers)"
@@ -109,7 +128,7 @@ func (t *target) dial(name, address string) (*connection, error) {
 	}
 	if path != "" {
 		if c.credential, err = pki.LoadCredential(path); err != nil {
-			return nil, fmt.Errorf("this needs the cluster's %s, by --dir or --credential: %w", t.credentialName, err)
+			return nil, t.lacksCredential(err)
 		}
 		c.options = client.Options{TLS: c.credential.TLS(), Token: c.credential.Token}
 		if t.tokenless {
@@ -118,6 +137,9 @@ func (t *target) dial(name, address string) (*connection, error) {
 		if u.Scheme == "https" {
 			t.expectServer(c.options.TLS, cmp.Or(name, t.edgeAt(u.Hostname())), u.Hostname())
 		}
+	}
+	if c.options.Subscriber = t.subscriber; t.api != "" {
+		c.options.Edge = t.edge // The address may be a gateway's.
 	}
 	c.Client, err = client.New(c.url, c.options)
 	return c, err
@@ -230,11 +252,22 @@ func (t *target) dialWithSpare(name, address string) (*connection, error) {
 }
 
 func (t *target) namedEdge(folder *nodedir.Cluster) (*plan.Node, error) {
-	edges := edgeNames(folder.Plan)
-	if t.edge == "" && len(edges) > 1 {
+	edges, name := edgeNames(folder.Plan), t.edge
+	if t.subscriber.IsValid() {
+		d, err := client.NewDirectory(directory.Of(folder.Plan))
+		if err != nil {
+			return nil, err
+		}
+		n, err := d.EdgeOf(t.subscriber)
+		if err != nil {
+			return nil, plainError(err)
+		}
+		name = n.ID
+	}
+	if name == "" && len(edges) > 1 {
 		return nil, usagef("say which edge with --edge: %s", someOf(edges))
 	}
-	id, ok := folder.NodeNamed(cmp.Or(t.edge, edges[0]))
+	id, ok := folder.NodeNamed(cmp.Or(name, edges[0]))
 	if !ok {
 		return nil, usagef("the cluster in %s has no edge %q; it has %s", t.dir, t.edge, someOf(edges))
 	}

@@ -1,0 +1,140 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "headroom/api/headroomv1"
+)
+
+// ErrNoEdge says that the directory has no edge with some id, or none for some subscriber. It has codes.FailedPrecondition.
+var ErrNoEdge = status.Error(codes.FailedPrecondition, "the topology has no edge")
+
+// Node is an edge or a steward machine, as one Directory has it. It must not be modified.
+type Node struct {
+	ID             string
+	URL            string // It serves the API there.
+	Subscribers    []netip.Prefix
+	StewardMachine bool
+	Draining       bool // It has been removed from the topology, and may still hold reservations.
+	Revocations    int  // Its keys have been revoked so often.
+}
+
+// Directory says which edge serves which subscribers, in one version of the topology. It never changes.
+type Directory struct {
+	cluster             string
+	generation, version uint32
+	maxTTL              time.Duration
+	classes             []string
+
+	edges    []*Node
+	speakers []*Node
+	byID     map[string]*Node
+	byPrefix map[netip.Prefix]*Node
+	lengths  map[int][]int // The lengths of the prefixes, longest first, by the length of their addresses.
+	replaced chan struct{}
+}
+
+// NewDirectory indexes what DirectoryService has answered. A Fleet does that by itself.
+func NewDirectory(m *v1.Directory) (*Directory, error) {
+	d := &Directory{
+		cluster: m.Cluster, generation: m.Generation, version: m.Version, maxTTL: m.MaxTtl.AsDuration(), classes: m.Classes,
+		byID: map[string]*Node{}, byPrefix: map[netip.Prefix]*Node{}, lengths: map[int][]int{}, replaced: make(chan struct{}),
+	}
+	for _, listed := range m.Nodes {
+		n, err := newNode(listed)
+		if err != nil {
+			return nil, fmt.Errorf("the directory's entry for %q: %w", listed.Id, err)
+		}
+		d.byID[n.ID] = n
+		if !n.StewardMachine {
+			d.edges = append(d.edges, n)
+		}
+		if n.StewardMachine || !m.MachinesOnly {
+			d.speakers = append(d.speakers, n)
+		}
+		for _, p := range n.Subscribers {
+			d.byPrefix[p] = n
+			if family := p.Addr().BitLen(); !slices.Contains(d.lengths[family], p.Bits()) {
+				d.lengths[family] = append(d.lengths[family], p.Bits())
+			}
+		}
+	}
+	if len(d.speakers) == 0 {
+		return nil, errors.New("the directory lists no node that could be asked for the next")
+	}
+	slices.SortFunc(d.edges, func(a, b *Node) int { return cmp.Compare(a.ID, b.ID) })
+	for _, lengths := range d.lengths {
+		slices.Sort(lengths)
+		slices.Reverse(lengths)
+	}
+	return d, nil
+}
+
+func newNode(m *v1.DirectoryNode) (*Node, error) {
+	u, err := ParseAddress(m.Url)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{ID: m.Id, URL: u.String(), StewardMachine: m.StewardMachine, Draining: m.Draining, Revocations: int(m.Revocations)}
+	for _, text := range m.Subscribers {
+		p, err := netip.ParsePrefix(text)
+		if err != nil {
+			return nil, err
+		}
+		n.Subscribers = append(n.Subscribers, p.Masked())
+	}
+	return n, nil
+}
+
+// Cluster is the cluster's identity.
+func (d *Directory) Cluster() string { return d.cluster }
+
+// Version is that of the topology.
+func (d *Directory) Version() uint32 { return d.version }
+
+// MaxTTL is the longest ttl that the cluster grants.
+func (d *Directory) MaxTTL() time.Duration { return d.maxTTL }
+
+// Classes names the cluster's classes, the most important first. The list must not be modified.
+func (d *Directory) Classes() []string { return d.classes }
+
+// Edges lists the edges in the order of their ids, with those that are draining. The list must not be modified.
+func (d *Directory) Edges() []*Node { return d.edges }
+
+// Speakers lists the nodes that may speak for the whole cluster: the steward machines once all stewards
+// are on those, and otherwise every node. The list must not be modified.
+func (d *Directory) Speakers() []*Node { return d.speakers }
+
+// Replaced is closed once the Fleet that gave this directory has a newer one.
+func (d *Directory) Replaced() <-chan struct{} { return d.replaced }
+
+// Node finds an edge or a steward machine by its id. The error is an ErrNoEdge.
+func (d *Directory) Node(id string) (*Node, error) {
+	if n := d.byID[id]; n != nil {
+		return n, nil
+	}
+	return nil, remarkedError{ErrNoEdge, fmt.Sprintf(" %.128q", id)}
+}
+
+// EdgeOf finds the edge with the longest prefix of a subscriber's address. The error is an ErrNoEdge.
+func (d *Directory) EdgeOf(subscriber netip.Addr) (*Node, error) {
+	subscriber = subscriber.Unmap()
+	for _, length := range d.lengths[subscriber.BitLen()] {
+		if n := d.byPrefix[netip.PrefixFrom(subscriber, length).Masked()]; n != nil {
+			return n, nil
+		}
+	}
+	return nil, remarkedError{ErrNoEdge, " for the subscriber " + subscriber.String()}
+}
+
+func (d *Directory) isOlderThan(o *Directory) bool {
+	return cmp.Or(cmp.Compare(d.generation, o.generation), cmp.Compare(d.version, o.version)) < 0
+}

@@ -1,0 +1,188 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	v1 "headroom/api/headroomv1"
+)
+
+const (
+	// A fleet asks for a newer directory so often, and when it has cause to, no more often than the second.
+	askEvery, askAtMostEvery = 2 * time.Second, 200 * time.Millisecond
+	// A node has askTimeout to answer, and after askOthersAfter others are asked beside it.
+	askTimeout, askOthersAfter = 10 * time.Second, 250 * time.Millisecond
+	// mostAsked bounds the nodes of the directory that one round asks, however many are dark.
+	mostAsked = 15
+	// startPatience is how long a fleet that knows a directory waits at its start for a newer one.
+	startPatience = time.Second
+	// idleConnection is how long a fleet keeps a connection that has no calls.
+	idleConnection = time.Minute
+)
+
+// follower is what a fleet needs to keep its directory current.
+type follower struct {
+	seeds     []string
+	wake      chan struct{}
+	confirmed atomic.Pointer[time.Time]
+}
+
+// Refresh has the fleet ask for a newer directory soon. It does not wait.
+func (f *Fleet) Refresh() {
+	select {
+	case f.follower.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Confirmed is when a node last gave the directory, or said that it has none newer. It is zero if none has.
+func (f *Fleet) Confirmed() time.Time { return *f.follower.confirmed.Load() }
+
+func (f *Fleet) firstDirectory(ctx context.Context, seeds []string) error {
+	f.follower.wake = make(chan struct{}, 1)
+	f.follower.confirmed.Store(new(time.Time))
+	for _, seed := range seeds {
+		u, err := ParseAddress(seed)
+		if err != nil {
+			return err
+		}
+		f.follower.seeds = append(f.follower.seeds, u.String())
+	}
+	if f.options.Known == nil {
+		return f.askAround(ctx)
+	}
+	known, err := NewDirectory(f.options.Known)
+	if err != nil {
+		return err
+	}
+	f.options.Known = nil // It takes megabytes in a large fleet.
+	f.adopt(known)
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	_ = f.askAround(ctx) // The next round reports it.
+	return nil
+}
+
+// follow keeps the directory current until the fleet is closed.
+func (f *Fleet) follow() {
+	failing := false
+	for sleep(f.open, askAtMostEvery) {
+		select {
+		case <-time.After(askEvery - askAtMostEvery):
+		case <-f.follower.wake:
+		case <-f.open.Done():
+			return
+		}
+		err := f.askAround(f.open)
+		switch {
+		case f.open.Err() != nil:
+		case err != nil && !failing:
+			f.options.Log.Warn("going on with the last topology", "version", f.Directory().version, "error", err)
+		case err == nil && failing:
+			f.options.Log.Info("following the topology again", "version", f.Directory().version)
+		}
+		failing = err != nil
+	}
+}
+
+// sources draws the nodes for one round. They differ each time, since any one may be cut off with an old topology.
+func (f *Fleet) sources(d *Directory) []*Node {
+	var nodes []*Node
+	strangers := slices.Clone(f.follower.seeds)
+	if d != nil {
+		for _, i := range rand.Perm(len(d.speakers))[:min(len(d.speakers), mostAsked)] {
+			nodes = append(nodes, d.speakers[i])
+		}
+		// A seed that the directory lists counts only as what it is listed as.
+		for _, n := range d.byID {
+			strangers = slices.DeleteFunc(strangers, func(seed string) bool { return seed == n.URL })
+		}
+	}
+	for _, i := range rand.Perm(len(strangers)) {
+		nodes = append(nodes, &Node{URL: strangers[i]})
+	}
+	return nodes
+}
+
+// askAround adopts the first answer of a round, if that is newer. It asks one node, the next as soon as one fails,
+// and twice as many whenever all that were asked are slow.
+func (f *Fleet) askAround(ctx context.Context) error {
+	type outcome struct {
+		newer *v1.Directory
+		index *Directory
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	have := f.Directory()
+	unasked, waiting := f.sources(have), 0
+	outcomes := make(chan outcome, len(unasked))
+	failure := errors.New("a fleet needs a seed, or a known directory")
+	for more := 1; waiting+len(unasked) > 0; {
+		more = min(more, len(unasked))
+		for _, n := range unasked[:more] {
+			go func() {
+				newer, index, err := f.ask(ctx, n, have)
+				if err != nil {
+					err = status.Errorf(status.Code(err), "no node gives the directory; %s: %s", n.URL, status.Convert(err).Message())
+				}
+				outcomes <- outcome{newer, index, err}
+			}()
+		}
+		unasked, waiting = unasked[more:], waiting+more
+		select {
+		case <-time.After(askOthersAfter):
+			more = waiting
+		case o := <-outcomes:
+			if o.err != nil {
+				failure, waiting, more = o.err, waiting-1, 1
+				continue
+			}
+			f.follower.confirmed.Store(new(time.Now()))
+			if o.newer != nil {
+				f.adopt(o.index)
+				f.options.Log.Info("new topology", "version", o.index.version, "edges", len(o.index.edges))
+				f.options.Keep(o.newer)
+			}
+			return nil
+		}
+	}
+	return failure
+}
+
+// ask returns a node's directory, or none if it has none newer.
+func (f *Fleet) ask(ctx context.Context, n *Node, have *Directory) (*v1.Directory, *Directory, error) {
+	conn, err := f.connect(n)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	request := new(v1.GetDirectoryRequest)
+	if have != nil {
+		request.Generation, request.Version = have.generation, have.version
+	}
+	answer, err := v1.NewDirectoryServiceClient(conn).GetDirectory(ctx, request)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case have != nil && answer.Cluster != have.cluster:
+		return nil, nil, errors.New("it belongs to another cluster")
+	case have != nil && answer.Directory == nil:
+		return nil, nil, nil
+	case answer.Directory == nil:
+		return nil, nil, errors.New("it gave no directory")
+	}
+	index, err := NewDirectory(answer.Directory)
+	if err != nil || have != nil && !have.isOlderThan(index) {
+		return nil, nil, err
+	}
+	return answer.Directory, index, nil
+}

@@ -1,0 +1,243 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "headroom/api/headroomv1"
+)
+
+const (
+	// searchedAtOnce bounds the edges that one search waits for.
+	searchedAtOnce = 256
+	// searchPatience is how long an edge has for each of its pages.
+	searchPatience  = 3 * time.Second
+	defaultPageSize = 100
+)
+
+var errNoOwner = status.Error(codes.InvalidArgument, "a search of the fleet needs an owner")
+
+// Opener gives a search its line to one edge.
+type Opener func(*Node) (Line, error)
+
+// List reads one page of an owner's reservations on all edges, as Directory.Search does.
+func (f *Fleet) List(ctx context.Context, request *v1.ListRequest) (*v1.ListResponse, error) {
+	return f.Directory().Search(ctx, request, f.openOwn)
+}
+
+// ListRejections reads an owner's recent rejections on all edges, as Directory.SearchRejections does.
+func (f *Fleet) ListRejections(ctx context.Context, request *v1.ListRejectionsRequest) (*v1.ListRejectionsResponse, error) {
+	return f.Directory().SearchRejections(ctx, request, f.openOwn)
+}
+
+// openOwn gives a search connections of its own, or it would leave as many open as there are edges.
+func (f *Fleet) openOwn(n *Node) (Line, error) { return f.connect(n) }
+
+// Search reads one page of an owner's reservations, in the order of their edges' ids. Each shows its Edge.
+// An edge that gives no answer is named in UnansweredEdges, and is not asked again for later pages.
+// It fails only if ctx ends, or if the request or its token is one that no edge takes.
+func (d *Directory) Search(ctx context.Context, request *v1.ListRequest, open Opener) (*v1.ListResponse, error) {
+	from, err := parseSearchToken(request.PageToken)
+	switch {
+	case err != nil:
+		return nil, err
+	case request.Owner == "":
+		return nil, errNoOwner
+	case request.After != "":
+		return nil, status.Error(codes.InvalidArgument, "an event cursor is one edge's, so a search of the fleet takes none")
+	case request.PageSize > pageSize:
+		return nil, status.Errorf(codes.InvalidArgument, "a page may have at most %d entries", pageSize)
+	}
+	first, _ := slices.BinarySearchFunc(d.edges, from.edge, func(n *Node, id string) int { return cmp.Compare(n.ID, id) })
+	s := search{owner: request.Owner, tenant: request.Tenant, size: int(cmp.Or(request.PageSize, defaultPageSize)), from: from, edges: d.edges[first:], open: open}
+	finds := s.askAll(ctx)
+	if ctx.Err() != nil {
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	return s.page(finds)
+}
+
+// searchToken is where a page of a search begins: at an edge, and at one of that edge's own pages.
+type searchToken struct{ edge, page string }
+
+func (t searchToken) String() string {
+	return base64.RawURLEncoding.EncodeToString([]byte(t.edge + "\n" + t.page)) // No id has a line break.
+}
+
+func parseSearchToken(text string) (searchToken, error) {
+	raw, err := base64.RawURLEncoding.DecodeString(text)
+	edge, page, whole := strings.Cut(string(raw), "\n")
+	if text != "" && (err != nil || !whole) {
+		return searchToken{}, status.Error(codes.InvalidArgument, "the page token is not from a search of the fleet")
+	}
+	return searchToken{edge, page}, nil
+}
+
+// search is the work for one page.
+type search struct {
+	owner  string
+	tenant *string
+	size   int
+	from   searchToken
+	edges  []*Node
+	open   Opener
+}
+
+// find is what one edge gave: at most a page.
+type find struct {
+	reservations []*v1.Reservation
+	next         string // The edge has more after this token.
+	incomplete   bool
+	err          error
+}
+
+// askAll asks the edges in order, until they have given a page.
+func (s *search) askAll(ctx context.Context) []find {
+	finds := make([]find, len(s.edges))
+	var found atomic.Int64
+	asked := visit(ctx, len(s.edges), func(i int) (enough bool) {
+		finds[i] = s.ask(ctx, s.edges[i])
+		return int(found.Add(int64(len(finds[i].reservations)))) >= s.size
+	})
+	return finds[:asked]
+}
+
+// visit calls ask for 0, 1 and so on, many at once, until one has had enough. It returns how many it has called.
+func visit(ctx context.Context, count int, ask func(int) (enough bool)) int {
+	var begun atomic.Int64
+	var stop atomic.Bool
+	var askers sync.WaitGroup
+	for range min(searchedAtOnce, count) {
+		askers.Go(func() {
+			for !stop.Load() && ctx.Err() == nil {
+				i := int(begun.Add(1)) - 1
+				if i >= count {
+					return
+				}
+				stop.CompareAndSwap(false, ask(i))
+			}
+		})
+	}
+	askers.Wait()
+	return min(int(begun.Load()), count)
+}
+
+func (s *search) ask(ctx context.Context, n *Node) (f find) {
+	edge, err := s.open(n)
+	if err != nil {
+		return find{err: err}
+	}
+	defer edge.Close()
+	if n.ID == s.from.edge {
+		f.next = s.from.page
+	}
+	for len(f.reservations) < s.size {
+		ctx, cancel := context.WithTimeout(ctx, searchPatience)
+		page, err := v1.NewAdmissionServiceClient(edge).List(ctx, &v1.ListRequest{Owner: s.owner, Tenant: s.tenant, PageSize: uint32(s.size - len(f.reservations)), PageToken: f.next})
+		cancel()
+		for _, r := range page.GetReservations() {
+			r.Edge = new(n.ID)
+			f.reservations = append(f.reservations, r)
+		}
+		f.next, f.incomplete, f.err = page.GetNextPageToken(), f.incomplete || page.GetIncomplete(), err
+		if f.next == "" {
+			break
+		}
+	}
+	return f
+}
+
+func (s *search) page(finds []find) (*v1.ListResponse, error) {
+	var outcomes []error
+	for _, f := range finds {
+		outcomes = append(outcomes, f.err)
+	}
+	if err := refusal(outcomes); err != nil {
+		return nil, err
+	}
+	if len(finds) > 0 && status.Code(finds[0].err) == codes.InvalidArgument {
+		return nil, finds[0].err // The edge has restarted within its listing, so the search must begin again.
+	}
+	page := new(v1.ListResponse)
+	for i, n := range s.edges {
+		if i == len(finds) || i > 0 && len(page.Reservations)+len(finds[i].reservations) > s.size {
+			page.NextPageToken = searchToken{edge: n.ID}.String()
+			break
+		}
+		f := finds[i]
+		page.Reservations = append(page.Reservations, f.reservations...)
+		page.Incomplete = page.Incomplete || f.incomplete || f.err != nil
+		if f.err != nil {
+			page.UnansweredEdges = append(page.UnansweredEdges, n.ID)
+		}
+		if f.next != "" {
+			page.NextPageToken = searchToken{n.ID, f.next}.String()
+			break
+		}
+	}
+	return page, nil
+}
+
+// refusal tells a search that is at fault from edges that are. One edge alone may refuse a token of which it has yet to hear.
+func refusal(outcomes []error) (refusal error) {
+	for _, err := range outcomes {
+		switch status.Code(err) {
+		case codes.OK:
+			return nil
+		case codes.InvalidArgument, codes.Unauthenticated, codes.PermissionDenied:
+			refusal = err
+		}
+	}
+	return refusal
+}
+
+// SearchRejections reads an owner's latest hundred rejections, newest first. It treats edges as Search does.
+func (d *Directory) SearchRejections(ctx context.Context, request *v1.ListRejectionsRequest, open Opener) (*v1.ListRejectionsResponse, error) {
+	if request.Owner == "" {
+		return nil, errNoOwner
+	}
+	var mu sync.Mutex
+	all, outcomes := new(v1.ListRejectionsResponse), make([]error, len(d.edges))
+	visit(ctx, len(d.edges), func(i int) bool {
+		var answer *v1.ListRejectionsResponse
+		answer, outcomes[i] = askRejections(ctx, request, open, d.edges[i])
+		mu.Lock()
+		defer mu.Unlock()
+		for _, r := range answer.GetRejections() {
+			r.Edge = new(d.edges[i].ID)
+			all.Rejections = append(all.Rejections, r)
+		}
+		slices.SortStableFunc(all.Rejections, func(a, b *v1.RecentRejection) int { return b.At.AsTime().Compare(a.At.AsTime()) })
+		all.Rejections = all.Rejections[:min(len(all.Rejections), defaultPageSize)]
+		return false
+	})
+	if err := cmp.Or(status.FromContextError(ctx.Err()).Err(), refusal(outcomes)); err != nil {
+		return nil, err
+	}
+	for i, err := range outcomes {
+		if err != nil {
+			all.UnansweredEdges = append(all.UnansweredEdges, d.edges[i].ID)
+		}
+	}
+	return all, nil
+}
+
+func askRejections(ctx context.Context, request *v1.ListRejectionsRequest, open Opener, n *Node) (*v1.ListRejectionsResponse, error) {
+	edge, err := open(n)
+	if err != nil {
+		return nil, err
+	}
+	defer edge.Close()
+	ctx, cancel := context.WithTimeout(ctx, searchPatience)
+	defer cancel()
+	return v1.NewAdmissionServiceClient(edge).ListRejections(ctx, request)
+}

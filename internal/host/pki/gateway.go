@@ -1,0 +1,74 @@
+package pki
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+)
+
+// This file is for the programs that are no nodes, and run for longer than a certificate lasts.
+
+// lookEvery is how often a Watched value's files are read, at most.
+const lookEvery = time.Second
+
+// Watched is what some files hold. It follows them, so that a renewal needs neither a restart nor a signal.
+type Watched[T any] struct {
+	load func() (T, error)
+	log  *slog.Logger
+
+	mu      sync.Mutex
+	looked  time.Time
+	failing bool
+	value   T
+}
+
+// Watch loads a value for the first time.
+func Watch[T any](log *slog.Logger, load func() (T, error)) (*Watched[T], error) {
+	value, err := load()
+	return &Watched[T]{load: load, log: log, looked: time.Now(), value: value}, err
+}
+
+// Current returns the newest value that could be loaded. A file that is half copied leaves the last one in use.
+func (w *Watched[T]) Current() T {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if time.Since(w.looked) < lookEvery {
+		return w.value
+	}
+	value, err := w.load()
+	switch {
+	case err == nil:
+		w.value = value
+	case !w.failing:
+		w.log.Warn("keeping what the file last held", "error", err)
+	}
+	w.looked, w.failing = time.Now(), err != nil
+	return w.value
+}
+
+// LoadKeyPair reads a server's certificate with its chain, and its key, which may be in the same file.
+func LoadKeyPair(certPath, keyPath string) (*tls.Certificate, error) {
+	var texts [2][]byte
+	for i, path := range []string{certPath, keyPath} {
+		text, err := readSmall(path)
+		if err != nil {
+			return nil, err
+		}
+		texts[i] = bytes.TrimSpace(withoutBOM(text))
+	}
+	pair, err := tls.X509KeyPair(texts[0], texts[1])
+	if err != nil {
+		return nil, fmt.Errorf("the certificate in %s, with the key in %s: %w", certPath, keyPath, err)
+	}
+	return &pair, nil
+}
+
+// IsRevoked reports whether a certificate is a node's from before the last of so many revocations.
+func IsRevoked(leaf *x509.Certificate, revocations int) bool {
+	_, err := NodeOf(leaf)
+	return err == nil && revocationsOf(leaf) < revocations
+}

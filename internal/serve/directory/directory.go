@@ -1,0 +1,85 @@
+// Package directory turns a plan into what callers need to find an edge, and serves that.
+package directory
+
+import (
+	"context"
+	"net"
+	"net/url"
+	"sync"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"headroom/api"
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// Service is DirectoryService at one node.
+type Service struct {
+	Plan  func() *plan.Plan
+	Pause func() // It lets admissions go first, between two slices of work.
+
+	mu     sync.Mutex
+	latest *v1.Directory
+}
+
+// GetDirectory answers from the node's own plan. Callers share the directory, so it must not be modified.
+func (s *Service) GetDirectory(_ context.Context, have *v1.GetDirectoryRequest) (*v1.GetDirectoryResponse, error) {
+	p := s.Plan()
+	answer := &v1.GetDirectoryResponse{Cluster: p.Cluster}
+	if !p.Rank().After(RankOf(have)) {
+		return answer, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if RankOf(s.latest) != p.Rank() {
+		s.latest = inSlices(p, s.Pause)
+	}
+	answer.Directory = s.latest
+	return answer, nil
+}
+
+// Ranked is a message that names a directory.
+type Ranked interface {
+	GetGeneration() uint32
+	GetVersion() uint32
+}
+
+// RankOf is the place of a directory's plan in the order of plans.
+func RankOf(d Ranked) plan.Rank {
+	return plan.Rank{Arbiter: unit.Generation(d.GetGeneration()), Version: plan.Version(d.GetVersion())}
+}
+
+// Of returns a plan's directory.
+func Of(p *plan.Plan) *v1.Directory { return inSlices(p, func() {}) }
+
+func inSlices(p *plan.Plan, pause func()) *v1.Directory {
+	const nodesInSlice = 64 // About 0.1 ms.
+	d := &v1.Directory{
+		Cluster: p.Cluster, Generation: uint32(p.Rank().Arbiter), Version: uint32(p.Version),
+		MachinesOnly: p.MachinesOnly, MaxTtl: durationpb.New(p.MaxTTL),
+	}
+	for _, c := range p.Classes {
+		d.Classes = append(d.Classes, c.Name)
+	}
+	for _, id := range p.Unretired() {
+		n := &p.Nodes[id]
+		listed := &v1.DirectoryNode{
+			Id: n.Name, Url: URL(n), StewardMachine: n.StewardMachine, Draining: n.State == plan.Draining, Revocations: uint32(p.Keys.RevocationsOf(id)),
+		}
+		if d.Nodes = append(d.Nodes, listed); len(d.Nodes)%nodesInSlice == 0 {
+			pause()
+		}
+	}
+	return d
+}
+
+// URL is where a node serves the API.
+func URL(n *plan.Node) string {
+	u := url.URL{Scheme: "https", Host: n.APIAddr}
+	if host, _, _ := net.SplitHostPort(n.APIAddr); api.IsLoopback(host) {
+		u.Scheme = "http"
+	}
+	return u.String()
+}
