@@ -6,6 +6,7 @@ import (
 	"headroom/internal/core/exchange"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
@@ -23,12 +24,18 @@ type Promise uint64
 type Witness struct {
 	Promise Promise `pb:"1"` // This is the last that the edge was made.
 	Entry   EntryID `pb:"2"` // It was committed by this entry.
+
+	// The steward's tags, if it has a secret, show that the edge has made neither up.
+	PromiseProof proof.Tag `pb:"3" since:"6"`
+	EntryProof   proof.Tag `pb:"4" since:"6"`
 }
 
 // Hello is an edge asking a steward's leader for its Standing.
 type Hello struct {
 	Group   Group   `pb:"1"`
 	Promise Promise `pb:"2"` // The edge remembers this one.
+
+	Proof proof.Tag `pb:"3" since:"6"` // It is the Promise's.
 }
 
 // Redirect tells an edge which node to try instead.
@@ -80,6 +87,8 @@ type CheckIn struct {
 	Draining []unit.LinkID `pb:"10"`
 
 	Promise Promise `pb:"11"` // The edge remembers this one.
+
+	Proof proof.Tag `pb:"12" since:"6"` // It is the Promise's.
 }
 
 // Claim is what an edge used and held of a link under a steward's previous generation.
@@ -126,6 +135,8 @@ type Report struct {
 	Closing   *Closing        `pb:"10"` // The run has closed, and offers its slack.
 	States    []LinkState     `pb:"11"` // Set in a full report.
 	Promise   Promise         `pb:"12"` // The edge remembers this one.
+
+	Proof proof.Tag `pb:"13" since:"6"` // It is the Promise's.
 }
 
 // Amount is some of one link.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"headroom/internal/core/disk"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 )
 
@@ -35,6 +36,21 @@ type Part struct {
 
 	// Unsynced marks what a stop ships because its disk has stalled. Nothing in it was answered, and that disk may lack it.
 	Unsynced bool `pb:"3"`
+
+	Proof PartProof `pb:"4" since:"6"`
+}
+
+// PartProof is an edge's tags for one Part, which a backup stores with it. It is zero if the edge has no LogKey.
+type PartProof struct {
+	Logged proof.Tag `pb:"1" since:"6"` // It covers the frame, and where that begins and ends.
+	Synced proof.Tag `pb:"2" since:"6"` // It covers the end alone. An Unsynced part has none.
+	After  unit.Mark `pb:"3" since:"6"` // A base begins here. Any other part begins where the copy's last one ends.
+}
+
+// StoredPart is what a backup has of a Part beside its frame.
+type StoredPart struct {
+	End   unit.Mark `pb:"1" since:"6"`
+	Proof PartProof `pb:"2" since:"6"`
 }
 
 // Receipt is a backup's word on where its copy ends.
@@ -52,14 +68,16 @@ type Receipt struct {
 	Leaving     bool `pb:"10"` // The backup is stopping, and wants a Ship as a sign of life.
 	Unreadable  bool `pb:"12"` // Its disk fails to read both logs of the copy, so a refill may destroy the whole one.
 
-	Heard unit.Mark `pb:"11"` // The edge's own disk is known to have had the log up to here.
+	Heard unit.Mark `pb:"11"`           // The edge's own disk is known to have had the log up to here.
+	Proof proof.Tag `pb:"15" since:"6"` // It is that of Heard.
 }
 
 // FormerCopy is a former backup's word that it still has a copy, and where that ends.
 type FormerCopy struct {
 	Has unit.Mark `pb:"1"`
 
-	Heard unit.Mark `pb:"2"` // The edge's own disk is known to have had the log up to here.
+	Heard unit.Mark `pb:"2"`           // The edge's own disk is known to have had the log up to here.
+	Proof proof.Tag `pb:"3" since:"6"` // It is that of Heard.
 }
 
 // Discard lets a former backup erase its copy, if that still ends where it said.
@@ -78,7 +96,8 @@ type Sealed struct {
 	Seal   unit.RunNumber `pb:"2"` // This is the highest that the backup has heard of.
 	Whole  unit.Mark      `pb:"4"` // Its whole copy ends here. It is zero if there is none.
 
-	Heard unit.Mark `pb:"5"` // The edge's own disk is known to have had the log up to here.
+	Heard unit.Mark `pb:"5"`           // The edge's own disk is known to have had the log up to here.
+	Proof proof.Tag `pb:"6" since:"6"` // It is that of Heard.
 }
 
 // Place is a byte in one of a copy's frames.
@@ -115,6 +134,8 @@ type Chunk struct {
 
 	Note    ChunkNote `pb:"6"`
 	Request uint32    `pb:"7"` // The note is about this one.
+
+	Parts []StoredPart `pb:"8" since:"6"` // There is one for each frame that begins in this chunk and has a proof.
 }
 
 // BeginsChunk reports whether some bytes are the start of an encoded Chunk.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 )
 
@@ -99,8 +100,9 @@ type EntryID struct {
 
 // Commit is an entry that a steward has committed.
 type Commit struct {
-	Group Group   `pb:"1"`
-	Entry EntryID `pb:"2"`
+	Group Group     `pb:"1"`
+	Entry EntryID   `pb:"2"`
+	Proof proof.Tag `pb:"3" since:"6"` // It is the steward's, if that has a secret.
 }
 
 // Settled is what a replica knows to be committed. It stays true whatever becomes of the replica.
@@ -214,6 +216,8 @@ type RaftTestimony struct {
 	PutBack   bool      `pb:"5"` // An operator has declared that the disk of the node's last replica was put back.
 	Bar       Bar       `pb:"6"` // It is zero if the node may have come after a canvass.
 	BarUnsure bool      `pb:"7"` // A canvass may have set a higher bar while the node was draining.
+
+	Witnessed []Commit `pb:"8" since:"6"` // The node can prove these.
 }
 
 // RaftInvite asks the node of Route.To for a new replica.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 )
 
@@ -20,6 +21,8 @@ type TakeNumber struct {
 	Run     unit.RunID     `pb:"2"`
 	Seen    unit.RunNumber `pb:"3"`
 	Promise Promise        `pb:"4"` // The edge remembers this one.
+
+	Proof proof.Tag `pb:"5" since:"6"` // It is the Promise's.
 }
 
 // Register answers a TakeNumber with all that home has committed of the edge.
@@ -36,6 +39,8 @@ type Register struct {
 
 	// DistrustedIn is the leader's plan, if that does not trust the edge's disk.
 	DistrustedIn plan.Rank `pb:"8"`
+
+	Key *LogKey `pb:"9" since:"6"` // It is that of the list of Backups.
 }
 
 // Listing is a node that may hold a copy of an edge's log.
@@ -49,6 +54,14 @@ type Listing struct {
 type BackupList struct {
 	Change  uint32    `pb:"1"`
 	Backups []Listing `pb:"2"`
+	Key     *LogKey   `pb:"3" since:"6"`
+}
+
+// LogKey is what an edge tags its shipments and volumes with, so that no backup can forge them. Home keeps it for a start that has lost its disk.
+type LogKey struct {
+	Secret proof.Secret `pb:"1" since:"6"`
+	From   unit.Mark    `pb:"2" since:"6"` // A copy that ends here or later has a tag on every part.
+	Since  unit.Time    `pb:"3" since:"6"` // So has every volume that ends then or later.
 }
 
 // ListBackups asks home to keep a list, unless it has a later one or another run is the newest.
@@ -64,6 +77,8 @@ type BackupsListed struct {
 	Term   unit.Term  `pb:"2"`
 	Run    unit.RunID `pb:"3"`
 	Change uint32     `pb:"4"`
+
+	Commit Commit `pb:"5" since:"6"` // Home had the list by this entry.
 }
 
 func init() {

@@ -5,6 +5,7 @@ package daemon
 import (
 	"cmp"
 	"context"
+	crand "crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -151,10 +152,12 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 	d.mu.Lock()
 	d.obey(order)
 	d.now, _ = now()
+	var seed [32]byte
+	crand.Read(seed[:]) // The node draws secrets, beside numbers that its peers see.
 	d.node, err = node.Open(node.Config{
 		Self:       folder.ID,
 		Plan:       folder.Plan,
-		Rand:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Rand:       rand.New(rand.NewChaCha8(seed)),
 		Disk:       data.Binding,
 		Memory:     memory,
 		Space:      store.Space,
