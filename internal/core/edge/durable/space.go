@@ -80,6 +80,9 @@ func eventsIn(space int) int { return max(space*2/5, 0) }
 // FillsDisk reports whether requests that would lengthen a compaction must be refused.
 func (l *Frames) FillsDisk() bool { return l.surplus() < 0 || l.downTo(l.Records.Owed()) }
 
+// RoomLeft is how many more bytes the log may come to owe before FillsDisk.
+func (l *Frames) RoomLeft() int { return eventsIn(l.surplus()) }
+
 // TakesTombstones reports whether ids that are not live may be released. They get a little more room than reservations.
 func (l *Frames) TakesTombstones() bool {
 	return l.surplus() > -spaceMargin/2 && !l.downTo(l.Records.Owed())

@@ -51,6 +51,7 @@ type event struct {
 	revision           call.Revision
 	textAt, textLen    uint16
 	groupLen, ownerLen uint8
+	tenantLen          uint8
 	route              uint8
 	kind               call.EventKind
 	stranded, renewal  bool
@@ -68,7 +69,7 @@ func (h *History) at(number uint64) (*event, *record.Names, []byte, book.Entry) 
 	p := h.page(number)
 	v := &p.events[number%eventsPerPage]
 	return v, p.routes[v.route], p.texts[v.textAt:][:v.textLen], book.Entry{
-		Rate: v.rate, Expires: v.expires, Revision: v.revision, Began: v.began, Stranded: v.stranded, GroupLen: v.groupLen, OwnerLen: v.ownerLen,
+		Rate: v.rate, Expires: v.expires, Revision: v.revision, Began: v.began, Stranded: v.stranded, GroupLen: v.groupLen, OwnerLen: v.ownerLen, TenantLen: v.tenantLen,
 	}
 }
 
@@ -102,7 +103,7 @@ func (h *History) store(p *eventPage, v book.Event, text []byte, entry *book.Ent
 	}
 	p.events[v.Number%eventsPerPage] = event{
 		at: v.At, expires: entry.Expires, rate: entry.Rate, revision: entry.Revision, route: r.OnPage, textAt: uint16(len(p.texts)), textLen: uint16(len(text)),
-		groupLen: entry.GroupLen, ownerLen: entry.OwnerLen, kind: v.Kind, renewal: v.Renewal, began: entry.Began, stranded: entry.Stranded,
+		groupLen: entry.GroupLen, ownerLen: entry.OwnerLen, tenantLen: entry.TenantLen, kind: v.Kind, renewal: v.Renewal, began: entry.Began, stranded: entry.Stranded,
 	}
 	p.texts = append(p.texts, text...)
 	memory, record := eventMemory+len(text), book.EventBytes+len(text)
@@ -218,6 +219,7 @@ func cost(n *record.Names) (memory, record int) {
 // Present shows an entry on a route with some names.
 func Present(n *record.Names, to *call.Reservation, text string, entry *book.Entry) {
 	to.ID, to.Group, to.Owner = book.Split(text, entry)
+	to.Tenant = unit.Tenant(book.TenantOf(text, entry))
 	to.Path, to.Links, to.Class, to.Rate, to.Expires = n.Path, n.LinkNames, n.ShownClass, entry.Rate, entry.Expires
 	to.Began, to.Revision, to.LinkIDs = entry.Began, entry.Revised(), nil
 	if n.Path == "" {
