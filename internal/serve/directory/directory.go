@@ -68,6 +68,9 @@ func inSlices(p *plan.Plan, pause func()) *v1.Directory {
 		listed := &v1.DirectoryNode{
 			Id: n.Name, Url: URL(n), StewardMachine: n.StewardMachine, Draining: n.State == plan.Draining, Revocations: uint32(p.Keys.RevocationsOf(id)),
 		}
+		for prefix := range n.Subscribers.All() {
+			listed.Subscribers = append(listed.Subscribers, prefix.String())
+		}
 		if d.Nodes = append(d.Nodes, listed); len(d.Nodes)%nodesInSlice == 0 {
 			pause()
 		}
