@@ -356,14 +356,14 @@ func TestCollidingKeys(t *testing.T) {
 	}
 }
 
-func TestFarTombstoneHoldsUpOnlyItsRow(t *testing.T) {
+func TestFarTombstoneHoldsUpNoOther(t *testing.T) {
 	b := New()
 	b.End(Key{}, math.MaxInt64)
 	for i := range uint64(10 * rowSize) {
 		b.End(Key{1, i}, 1)
 	}
-	if b.Forget(1, math.MaxInt) || b.Dead() != rowSize {
-		t.Fatalf("%d tombstones are left; want %d", b.Dead(), rowSize)
+	if b.Forget(1, math.MaxInt) || b.Dead() != 1 {
+		t.Fatalf("%d tombstones are left; want 1", b.Dead())
 	}
 }
 

@@ -48,14 +48,14 @@ func (r Revision) Made() unit.Time { return unit.Time(r&tickMask) << tickShift }
 // Passed returns when the clock overtakes the revision, which has surely been given out by then.
 func (r Revision) Passed() unit.Time { return r.Made().Add(RevisionGrain) }
 
-// Admitted returns a time by which the reservation had surely had its first revision. It is exact to a millisecond
-// if that was less than 2.4 hours before Passed, after which the bits of a life repeat.
-func (r Revision) Admitted() unit.Time {
-	if r.SameLife(Unrevised) {
-		return r.Passed()
-	}
-	age := (uint64(r.Passed()>>lifeShift) - 1 - r.Life()) & lifeMask
-	return r.Passed() - unit.Time(age)<<lifeShift
+// AdmitDate returns a time as a revision has that of its reservation's admit: rounded down.
+func AdmitDate(t unit.Time) unit.Time { return t >> lifeShift << lifeShift }
+
+// AdmittedBy returns the AdmitDate of a reservation that had been admitted by some time. The bits of a life repeat
+// every 2.4 hours, so for an older one it returns the latest that it could have.
+func (r Revision) AdmittedBy(t unit.Time) unit.Time {
+	age := (uint64(t>>lifeShift) - r.Life()) & lifeMask
+	return AdmitDate(t) - unit.Time(age)<<lifeShift
 }
 
 // Life returns the bits that tell the reservation from others with its id.

@@ -34,6 +34,7 @@ import (
 	"headroom/internal/core/usage"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
 // Edge is one run in one process. It begins with a whole log, which nothing but its own work changes.
@@ -58,15 +59,16 @@ type Edge struct {
 	planConfirmed bool // At some time after a peer had named its plan to this process, the edge's was current.
 }
 
-// openEdge begins or resumes the run that a start has decided on.
-func openEdge(s *site, p *plan.Plan, out *start.Outcome, boot disk.Boot) *Edge {
+// openEdge returns the run that a start has decided on, and the job that must be done before it can begin.
+func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 	e := &Edge{site: s, plan: p, state: out.Log.State, verdict: out.Verdict, from: out.From}
 	resumed := out.Kind == view.Resumed
 	e.log = commitlog.New(e.env, e.state.Lineage.Head().Pos)
 	if !resumed && !out.Rewritten {
 		e.startRecord = e.log.Next()
 	}
-	e.records = store.Open(out.Log.Image, e.log, e.clock, &e.pacer, resumed && e.clock.Trusted())
+	e.records = store.Open(out.Log.Image, e.log, e.clock, &e.pacer)
+	watching := e.records.WatchReleases(resumed && e.clock.Trusted())
 	e.quota = quota.New(quota.Config{
 		Holder: e, State: e.state, Save: e.records.SaveState, Self: e.self, Plan: p, Env: e.env, Rand: e.rand, Clock: e.clock, Log: e.log, Pacer: &e.pacer,
 	})
@@ -81,12 +83,17 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome, boot disk.Boot) *Edge {
 		done = first.Prepare()
 	}
 	e.switchTo(first, usage.New(nil, nil))
-	e.desk = admit.Open(admit.Config{
+	desk, charging := admit.Open(admit.Config{
 		Archive: events.OpenArchive(&e.records.History, e.shelf, e.log, &e.pacer),
 		Env:     e.env, Clock: e.clock, Pacer: &e.pacer, Log: e.log, Disk: e.frames, Mode: e.mode, Listing: e.rand.Uint64(),
 	}, e.self, p, e.records, e.quota)
+	e.desk = desk
+	return e, work.InOrder(watching, charging, e.records.RememberLastEnds(p))
+}
 
-	if resumed {
+// begin begins or resumes the run.
+func (e *Edge) begin(out *start.Outcome, boot disk.Boot) {
+	if out.Kind == view.Resumed {
 		e.quota.ResumeAccounts(boot)
 		e.register()
 	}
@@ -95,7 +102,6 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome, boot disk.Boot) *Edge {
 			e.quota.Receive(s.From, s.Standing)
 		}
 	}
-	return e
 }
 
 func (e *Edge) run() wire.Run {

@@ -113,13 +113,23 @@ func (c *cluster) returnsAfterItsMinute(r call.Reservation, meanwhile func()) bo
 	return c.ask(0, repeat).Outcome == call.OK
 }
 
-// Only its tombstone records the release, and the tail is remembered for longer.
-func TestKnownIssueALostAdmitThatIsReleasedCanBeMadeAgainAfterAMinute(t *testing.T) {
+func TestALostAdmitThatIsReleasedStaysEnded(t *testing.T) {
 	eachStart(t, func(c *cluster, start func()) {
-		if !c.returnsAfterItsMinute(c.admitUnheard(), start) {
-			c.t.Fatal("it stays ended, so this is no longer a known issue")
+		if c.returnsAfterItsMinute(c.admitUnheard(), start) {
+			c.t.Fatal("a released reservation is admitted again by its revision")
 		}
-		c.t.Log("expected to fail: a released reservation is admitted again by its revision")
+	})
+}
+
+func TestALostAdmitThatIsReleasedByItsIDAloneStaysEndedAndFreesTheID(t *testing.T) {
+	eachStart(t, func(c *cluster, start func()) {
+		lost := c.admitUnheard()
+		c.release(0, lost)
+		start()
+		c.Run(pastDead)
+		c.expectOver(lost)
+		lost.Revision = 0
+		c.must(0, regaining(lost))
 	})
 }
 
@@ -142,11 +152,13 @@ func TestTheLastAdmitOfARestoredLogIsNotMadeAgainAfterItsRelease(t *testing.T) {
 
 func TestALostAdmitThatIsMadeAgainAndReleasedStaysEnded(t *testing.T) {
 	eachStart(t, func(c *cluster, start func()) {
-		anew := c.must(0, regaining(c.admitUnheard()))
+		lost := c.admitUnheard()
+		anew := c.must(0, regaining(lost))
 		c.must(0, naming(call.Release, anew))
 		c.Run(pastDead)
 		start()
 		c.expectOver(anew)
+		c.expectOver(lost)
 	})
 }
 
@@ -205,6 +217,30 @@ func TestWhatWasReleasedAfterAPutBackStaysEnded(t *testing.T) {
 		start()
 		c.expectOver(released)
 	})
+}
+
+func TestAPutBackOfARunningEdgeAdmitsOnlyWhatItsDiskLacked(t *testing.T) {
+	c := newCluster(t, network{})
+	m := c.Machines[0]
+	c.logOneMore()
+	saved := c.must(0, c.reserve("tv", mbps))
+	c.Run(time.Second)
+	c.cutOff[0] = true
+	image := m.Disk.Image()
+	lost := c.must(0, c.reserve("tv", mbps))
+	m.PowerOff()
+	m.Disk.Restore(image)
+	c.cutOff[0] = false
+	c.reboot()
+	own := c.must(0, c.reserve("tv", mbps))
+	c.release(0, saved, own)
+	c.Run(pastDead)
+	m.Do(c.node(0).DeclarePutBack)
+	c.Run(time.Second)
+	c.ready(0)
+	c.expectOver(saved)
+	c.expectOver(own)
+	c.must(0, regaining(lost))
 }
 
 func TestALoopOfLossesKeepsTheTailOfTheFirst(t *testing.T) {

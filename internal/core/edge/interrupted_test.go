@@ -100,15 +100,14 @@ func TestCopiesWhoseDisksWereFullCatchUp(t *testing.T) {
 }
 
 // The node's replicas do nothing during a step of its edge.
-func TestKnownIssueARunningEdgeThatBreaksTakesOneLongStep(t *testing.T) {
+func TestARunningEdgeThatBreaksKeepsToTheBudget(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, network{classes: threeClasses})
 	c.admitMany(manyRestored, inFewGroups)
-	n, long := c.node(0), false
+	n := c.node(0)
 	c.Stepped = func(m *world.Machine) {
 		if m.ID == 0 && n.StepCost() > work.StepBudget {
-			long = true
-			t.Logf("expected to fail: a step that leaves it %s costs %d, and the budget is %d", n.Edge().Stage, n.StepCost(), work.StepBudget)
+			t.Errorf("a step that leaves it %s costs %d, and the budget is %d", n.Edge().Stage, n.StepCost(), work.StepBudget)
 		}
 	}
 	c.Machines[0].Do(n.DeclarePutBack)
@@ -116,7 +115,4 @@ func TestKnownIssueARunningEdgeThatBreaksTakesOneLongStep(t *testing.T) {
 		v := n.Edge()
 		return v.Ready && v.Verdict == view.Broke && v.Live == manyRestored
 	})
-	if !long {
-		t.Fatal("every step keeps to the budget, so this is no longer a known issue")
-	}
 }

@@ -85,6 +85,7 @@ type Runner struct {
 	// At most one of these is set. With neither, the log is being read again, or the runner has ended.
 	starting *start.Machine
 	edge     *Edge
+	job      work.Job // It replays the log for the next start, or opens the run that the start has decided on.
 
 	state   *record.State // It is that of the latest log.
 	readAt  unit.Mono     // The log is to be read then. It is Never unless that is wanted.
@@ -107,13 +108,18 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runne
 		Binding: c.Disk, Contested: c.Boot.Contested, Last: trail.Recall[start.Run](c.Boot, runKey),
 		Log: c.Trail.Found(commitlog.ID), PlanWentBack: c.Trail.Found(disk.LogID{Kind: disk.Plan}) == trail.Contradicts,
 	}
-	own, err := r.replay(logs[commitlog.ID])
-	if err != nil {
-		return nil, fmt.Errorf("reservation log: %w", err)
+	own := r.emptyLog()
+	for _, f := range r.framesOf(logs[commitlog.ID]) {
+		if err := own.Replay(f); err != nil {
+			return nil, fmt.Errorf("reservation log: %w", err)
+		}
 	}
 	r.state.Witnessed = quota.RecallWitnesses(c.Boot, r.plan)
 	r.clock = clock.Resume(now, own.Watermark, r.memo, c.Rand)
 	r.begin(own)
+	for r.follow(); r.job != nil; { // A run that is resumed serves at once.
+		r.advanceJob()
+	}
 	return r, nil
 }
 
@@ -123,28 +129,27 @@ func (r *Runner) emptyLog() *durable.Replayed {
 	return durable.NewReplayed(r.memory, func() disk.Space { return durable.SpaceFor(r.diskSpace, r.plan, r.self, 0) })
 }
 
-func (r *Runner) replay(c disk.Contents) (*durable.Replayed, error) {
-	own, frames := r.emptyLog(), record.Finished(c.Frames)
-	for _, f := range frames {
-		if err := own.Replay(f); err != nil {
-			return nil, err
-		}
-	}
-	r.disk.Damaged, r.disk.Littered, r.disk.Refuted = r.disk.Damaged || c.Damaged, len(frames) < len(c.Frames), own.Refuted
-	return own, nil
+// pacedLog is emptyLog for one that is replayed while the node runs.
+func (r *Runner) pacedLog() *durable.Replayed {
+	log := r.emptyLog()
+	log.Book.CountIn(&r.pacer)
+	return log
+}
+
+// framesOf returns the frames to replay of the disk's log, and notes what else that shows of the disk.
+func (r *Runner) framesOf(c disk.Contents) []disk.Frame {
+	frames := record.Finished(c.Frames)
+	r.disk.Damaged, r.disk.Littered = r.disk.Damaged || c.Damaged, len(frames) < len(c.Frames)
+	return frames
 }
 
 func (r *Runner) begin(own *durable.Replayed) {
 	for _, w := range r.state.Witnessed {
 		own.State.Witnessed.Take(w)
 	}
+	r.disk.Refuted = own.Refuted
 	r.state, r.starting = own.State, start.New(start.Config{
-		Self: r.self, Plan: r.plan, Env: r.env, Clock: r.clock, Pacer: &r.pacer, Rand: r.rand, Disk: r.disk, Own: own,
-		Empty: func() *durable.Replayed {
-			log := r.emptyLog()
-			log.Book.CountIn(&r.pacer)
-			return log
-		},
+		Self: r.self, Plan: r.plan, Env: r.env, Clock: r.clock, Pacer: &r.pacer, Rand: r.rand, Disk: r.disk, Own: own, Empty: r.pacedLog,
 		Write: func(f disk.Frame) {
 			if f.Trim {
 				r.env.proves = true
@@ -153,18 +158,42 @@ func (r *Runner) begin(own *durable.Replayed) {
 		},
 		Unsaved: r.env.unsaved, WentBack: r.wentBack, PlanBehind: func() bool { return r.heardPlan.After(r.plan.Rank()) },
 	})
-	r.follow()
-	if last := &r.disk.Last; r.edge == nil && last.Resumable { // The number that this start takes supersedes that run.
+	_, resumed := r.starting.Outcome()
+	if last := &r.disk.Last; !resumed && last.Resumable { // The number that this start takes supersedes that run.
 		last.Resumable = false
 		r.env.Remember(runKey, codec.Marshal(last))
 	}
 }
 
-// follow opens the run, if the start has its outcome.
+// follow sets about opening the run, if the start has its outcome.
 func (r *Runner) follow() {
-	if out, ok := r.starting.Outcome(); ok {
+	out, ok := r.starting.Outcome()
+	if !ok {
+		return
+	}
+	e, opening := openEdge(r.site, r.plan, out)
+	r.job = work.InOrder(opening, func() bool {
 		r.env.proves = true
-		r.starting, r.state, r.edge = nil, out.Log.State, openEdge(r.site, r.plan, out, r.boot)
+		r.starting, r.state, r.edge = nil, out.Log.State, e
+		e.records.Fit(r.memory)
+		if e.begin(out, r.boot); e.plan != r.plan {
+			e.setPlan(r.plan)
+		}
+		return true
+	})
+}
+
+func (r *Runner) advanceJob() {
+	r.pacer.Spend(work.Glance)
+	if done := r.job(); done {
+		r.job = nil
+	}
+}
+
+// runJob gives the job a turn, which is enough for a small log.
+func (r *Runner) runJob() {
+	for turn := r.pacer.LongTurn(promptAdoption); r.job != nil && turn.Lasts(); {
+		r.advanceJob()
 	}
 }
 
@@ -174,7 +203,7 @@ func (r *Runner) drop(answer *call.Answer) {
 		e.abandon(answer)
 		r.disk.Last = start.Run{Mark: cmp.Or(e.registered, r.disk.Last.Mark)}
 	}
-	r.starting, r.edge, r.readAt = nil, nil, unit.Never
+	r.starting, r.edge, r.job, r.readAt = nil, nil, nil, unit.Never
 }
 
 var startingAgain = call.Answer{Outcome: call.Unavailable, Cause: "the edge is starting again; the request may yet take effect, so repeat it"}
@@ -194,20 +223,38 @@ func (r *Runner) refute(why record.Refutation) {
 
 // Loaded delivers the log that a restart has asked for.
 func (r *Runner) Loaded(c disk.Contents) {
-	superfluous := r.ended != "" || r.readAt != unit.Never
-	if r.reading = false; superfluous {
-		return
+	switch r.reading = false; {
+	case r.ended != "", r.readAt != unit.Never: // It is no longer wanted.
+	case c.Unread:
+		r.readAgain(nil)
+	default:
+		r.job = r.replaying(r.framesOf(c))
 	}
-	own, err := r.replay(c)
-	if err != nil || c.Unread {
-		r.env.Note("the edge cannot read its log, and tries again", "error", err)
-		r.readAt = r.clock.Mono().Add(rereadPeriod)
-		return
+}
+
+func (r *Runner) readAgain(cause error) {
+	r.env.Note("the edge cannot read its log, and tries again", "error", cause)
+	r.readAt = r.clock.Mono().Add(rereadPeriod)
+}
+
+// replaying returns the job of replaying the disk's log, and then beginning a start.
+func (r *Runner) replaying(frames []disk.Frame) work.Job {
+	own := r.pacedLog()
+	return func() (done bool) {
+		if len(frames) == 0 {
+			if r.env.written > 0 {
+				r.disk.Log = r.trail.Says(commitlog.ID)
+			}
+			r.begin(own)
+			return true
+		}
+		if err := own.Replay(frames[0]); err != nil {
+			r.readAgain(err)
+			return true
+		}
+		frames = frames[1:]
+		return false
 	}
-	if r.env.written > 0 {
-		r.disk.Log = r.trail.Says(commitlog.ID)
-	}
-	r.begin(own)
 }
 
 // Receive takes a message from a steward or a backup.
@@ -240,10 +287,12 @@ func (r *Runner) Saved(frames int) {
 // Flush does what is due, and returns when to call it again.
 func (r *Runner) Flush() unit.Mono {
 	wake := unit.Never
-	switch {
+	switch r.runJob(); {
+	case r.job != nil: // The pacer wakes the node.
 	case r.starting != nil:
 		wake = r.starting.Flush()
 		r.follow()
+		r.runJob()
 	case r.reading, r.env.unsaved() > 0:
 	case r.clock.Mono() >= r.readAt:
 		r.readAt, r.reading = unit.Never, true

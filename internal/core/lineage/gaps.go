@@ -16,6 +16,18 @@ type Gap struct {
 	Taken unit.IncarnationID `pb:"1"` // The log was this incarnation's. It is zero if there was none.
 	From  unit.Time          `pb:"2"`
 	To    unit.Time          `pb:"3"` // It names the incarnation that the break began.
+
+	// Rejoined is set if a running edge broke. Its run began then, on a log that lacked a tail, and has lost nothing of its own.
+	Rejoined unit.Time `pb:"4" since:"6"`
+}
+
+// admits returns the first and the last time at which the tail may have admitted, each as a revision would date it.
+// A run that knew of no tail has kept no lasting tombstones, so the milliseconds that it shares with one are left out.
+func (g Gap) admits() (first, last unit.Time) {
+	if g.Rejoined != 0 {
+		return call.AdmitDate(g.From).Add(call.AdmitGrain), call.AdmitDate(g.Rejoined).Add(-call.AdmitGrain)
+	}
+	return call.AdmitDate(g.From), call.AdmitDate(g.To)
 }
 
 // Gaps lists an edge's latest breaks, oldest first.
@@ -32,18 +44,34 @@ func (gs Gaps) Last() Gap {
 	return gs[len(gs)-1]
 }
 
-func (gs Gaps) overlap(from, to unit.Time) bool {
-	return slices.ContainsFunc(gs, func(g Gap) bool { return g.From < to && from <= g.To })
+// Since returns the gaps that end after a time.
+func (gs Gaps) Since(t unit.Time) Gaps {
+	return gs[sort.Search(len(gs), func(i int) bool { return gs[i].To > t }):]
 }
 
 // Made reports whether a revision may have been given out in a tail.
-func (gs Gaps) Made(r call.Revision) bool { return gs.overlap(r.Made(), r.Passed()) }
+func (gs Gaps) Made(r call.Revision) bool {
+	return slices.ContainsFunc(gs, func(g Gap) bool { return g.From < r.Passed() && r.Made() <= g.To })
+}
 
-// Admitted reports whether a revision is of a reservation that only a tail has held. One from the very millisecond
-// in which the log ends is not: the log may have had it, and it may have been released since.
+// Admitted reports whether a revision may be of a reservation that was first admitted in a tail.
 func (gs Gaps) Admitted(r call.Revision) bool {
-	earliest := r.Admitted().Add(-call.AdmitGrain)
-	return gs.Made(r) && gs.overlap(earliest, earliest)
+	date := r.AdmittedBy(r.Passed() - 1)
+	return slices.ContainsFunc(gs, func(g Gap) bool {
+		first, last := g.admits()
+		return first <= date && date <= last
+	})
+}
+
+// CouldClaim reports whether some revision of a reservation, which the log has had since a time, may pass for Admitted.
+func (gs Gaps) CouldClaim(r call.Revision, began unit.Time) bool {
+	if began > gs.Last().To && r.AdmittedBy(began) == call.AdmitDate(began) { // That was its first admit.
+		return false
+	}
+	return slices.ContainsFunc(gs, func(g Gap) bool {
+		first, last := g.admits()
+		return r.AdmittedBy(last) >= first
+	})
 }
 
 // Hide reports whether a revision of a live reservation was lost in a tail, given the one that it has now.
@@ -59,7 +87,7 @@ func (gs Gaps) Hide(named, present call.Revision) bool {
 // Precede reports whether a revision is of a reservation that was admitted after the last break.
 // One that was lost in the tail and admitted again keeps the date of its first admit.
 func (gs Gaps) Precede(r call.Revision) bool {
-	return gs.Last().To < r.Made() && gs.Last().From < r.Admitted().Add(-call.AdmitGrain)
+	return gs.Last().To < r.Made() && gs.Last().From < r.AdmittedBy(r.Passed()-1)
 }
 
 // After returns the time to make a revision by. A gap ends a little after its break, to allow for the clocks' errors.

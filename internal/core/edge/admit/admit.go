@@ -75,16 +75,19 @@ type Desk struct {
 	admitted unit.Kbps
 }
 
-// Open charges a replayed log's reservations to the shares of the plan that the accounts have adopted.
-func Open(c Config, self unit.NodeID, p *plan.Plan, rec *store.Store, q *quota.Accounts) *Desk {
+// Open returns a desk, which can be used once the job has charged a replayed log's reservations to the shares of the plan that the accounts have adopted.
+func Open(c Config, self unit.NodeID, p *plan.Plan, rec *store.Store, q *quota.Accounts) (*Desk, work.Job) {
 	d := &Desk{Config: c, replayedTo: rec.Watermark}
 	d.waits = waits{clock: c.Clock, pacer: c.Pacer, decide: d.decide, conclude: d.conclude}
 	d.readers = events.Readers{Pacer: c.Pacer, Answer: func(t call.Ticket, r *call.Request) { d.conclude(t, r, d.decide(r, false)) }}
 	rt := routes.NewRouter(routes.Config{Self: self, Routes: &rec.Routes, Quota: q, Books: d, Clock: c.Clock, Pacer: c.Pacer})
 	rt.Rebind(p, rec.State.Plan)
-	d.Books = charge.New(rec, q, rt)
-	rt.Rebind(p, rec.State.Plan) // Which routes need a move depends on what has now been counted on them.
-	return d
+	books, charging := charge.New(rec, q, rt)
+	d.Books = books
+	return d, work.InOrder(charging, func() bool {
+		rt.Rebind(p, rec.State.Plan) // Which routes need a move depends on what has now been counted on them.
+		return true
+	})
 }
 
 // Work does what is due beside requests, and returns when there is more.

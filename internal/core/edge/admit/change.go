@@ -50,7 +50,6 @@ func (d *Desk) reserve(r *call.Request, patient bool) *call.Answer {
 	if state == book.Live && repeatsReserve(r, asked, &entry) {
 		return d.reaffirm(r.ID, k, &entry)
 	}
-	r = d.withoutRemovedPath(r, "")
 	if _, known := d.Router.Plan.ClassNamed(r.Class); !known {
 		return d.outsidePlan("the topology has no class %.130q", r.Class)
 	}
@@ -64,7 +63,7 @@ func (d *Desk) reserve(r *call.Request, patient bool) *call.Answer {
 		return d.outsidePlan("ttl %v is above max_ttl, %v", r.TTL, d.Router.Plan.MaxTTL)
 	case state == book.Live:
 		return &exists
-	case r.Revision != 0 && (state == book.Dead || !d.Mode().Gaps.Admitted(r.Revision)):
+	case r.Revision != 0 && (state == book.Dead || !d.OnlyInTail(k, r.Revision, d.Router.Plan)):
 		return d.absent(r, state) // The log has had this reservation, so it has ended.
 	case state == book.Dead && d.Mode().InDoubt:
 		return &maybeLost // It may have expired only for want of an extension that was lost.
@@ -92,7 +91,9 @@ func (d *Desk) release(r *call.Request) *call.Answer {
 			return refusal
 		}
 		d.EndID(k) // Even an id that is dead already stays so for a minute from this answer.
+		d.RememberRelease(k, r.Revision, state, d.Router.Plan)
 	case !means(r, &entry): // The reservation that it names is not live, and another has the id.
+		d.RememberRelease(k, r.Revision, state, d.Router.Plan)
 	case d.expired(entry): // Clients have seen it end already, although its bandwidth was not yet freed.
 		d.Free(k, entry, call.Expired, d.DeadUntil())
 	default:
@@ -164,7 +165,6 @@ func (d *Desk) modify(r *call.Request, patient bool) *call.Answer {
 			given.group = string(group)
 		}
 	}
-	r = d.withoutRemovedPath(r, given.route.Path)
 	choices, refusal := d.listChoices(r, &given)
 	switch {
 	case refusal != nil:

@@ -10,6 +10,7 @@ import (
 	"headroom/internal/core/invariant"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
+	"headroom/internal/core/work"
 )
 
 // This file keeps the shares' use in step with the book. A share's use is always the sum of the rates
@@ -24,11 +25,12 @@ type Books struct {
 	Usage  *usage.Table
 }
 
-// New charges every live entry. It reads them all at once, so it is for starts only.
-func New(rec *store.Store, q *quota.Accounts, rt *routes.Router) *Books {
-	rec.Each(func(_ book.Key, text []byte, entry book.Entry) { rt.Enlist(text, &entry) })
-	q.Recharge(rt.Usage)
-	return &Books{Store: rec, Quota: q, Router: rt, Usage: rt.Usage}
+// New returns the books of a replayed log, and the job of charging every live entry, which must be done before any other use.
+func New(rec *store.Store, q *quota.Accounts, rt *routes.Router) (*Books, work.Job) {
+	return &Books{Store: rec, Quota: q, Router: rt, Usage: rt.Usage}, work.InOrder(
+		work.Scanning(rec.Book.Scan, func(_ book.Key, text []byte, entry book.Entry) { rt.Enlist(text, &entry) }),
+		func() bool { q.Recharge(rt.Usage); return true },
+	)
 }
 
 // Change is a reservation as it is about to stand.
@@ -150,4 +152,5 @@ func (b *Books) Free(k book.Key, entry book.Entry, kind call.EventKind, until un
 	b.Router.Delist(was.member(), &entry)
 	b.recount(k, &was, &Holding{})
 	b.End(k, until)
+	b.RememberEnd(k, &entry, b.Router.Plan)
 }

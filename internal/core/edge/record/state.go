@@ -22,6 +22,8 @@ type State struct {
 	Stewards  []Dealings      `pb:"7"` // They are sorted by steward.
 	Witnessed Witnesses       `pb:"8"`
 	Trusted   bool            `pb:"9"` // The plan trusted the disk while the run wrote. Trust that comes later says nothing of the time before.
+
+	BeganAt unit.Time `pb:"10" since:"6"` // The run made no revision before then.
 }
 
 // Breaks is what is left of an edge's breaks.

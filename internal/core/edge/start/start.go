@@ -307,7 +307,10 @@ func (m *Machine) conclude(isOwn bool) phase {
 		m.out.Log.History.BeginStream(m.c.Rand.Uint64()|1, 1)
 	}
 	log.Lineage, log.Closed, log.TakenAt, log.Backups = log.Lineage.Begin(head), false, reaches, m.backups()
-	log.Trusted = Distrust(m.plan, m.self) == ""
+	log.Trusted, log.BeganAt = Distrust(m.plan, m.self) == "", 0
+	if m.plan.Allows(plan.FrontDoorFeatures) {
+		log.BeganAt = m.c.Clock.Now()
+	}
 	if own.Plan.After(log.Plan) {
 		log.Plan = own.Plan
 	}
@@ -331,7 +334,7 @@ func (m *Machine) beginIncarnation() unit.IncarnationID {
 	log, c, refuted := m.out.Log.State, m.c.Clock, m.c.Disk.refutation()
 	gap := lineage.Gap{Taken: m.out.From.Incarnation, From: m.out.Log.Watermark, To: c.Now().Add(c.Lag() + clock.MaxLead)}
 	if refuted.Late {
-		gap.From = log.TakenAt
+		gap.From, gap.Rejoined = log.TakenAt, log.BeganAt
 	}
 	apart := leastIncarnation + time.Duration(m.c.Rand.Int64N(int64(leastIncarnation))) // An unheard start may have heard the same.
 	for _, earlier := range append(m.heard(), m.out.From) {

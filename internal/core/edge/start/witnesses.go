@@ -159,7 +159,8 @@ func (w *witnesses) hearRegister(now unit.Mono, from unit.NodeID, m *wire.Regist
 }
 
 func (w *witnesses) takeNumber(at unit.NodeID, run unit.RunID) {
-	w.env.Send(at, &wire.TakeNumber{Group: w.home.Group, Run: run, Seen: w.seen, Promise: w.own.Witnessed.Of(w.home.Group).Promise})
+	last := w.own.Witnessed.Of(w.home.Group)
+	w.env.Send(at, &wire.TakeNumber{Group: w.home.Group, Run: run, Seen: w.seen, Promise: last.Promise, Proof: last.PromiseProof})
 }
 
 // ask sends the questions that are due, and returns when there is more to do.
@@ -170,7 +171,8 @@ func (w *witnesses) ask(run unit.RunID) unit.Mono {
 		case s == w.home && w.register == nil:
 			wake = min(wake, s.Greet(w.now, w.plan, func(to unit.NodeID) { w.takeNumber(to, run) }))
 		case w.unheard(s):
-			hello := &wire.Hello{Group: s.Group, Promise: w.own.Witnessed.Of(s.Group).Promise}
+			last := w.own.Witnessed.Of(s.Group)
+			hello := &wire.Hello{Group: s.Group, Promise: last.Promise, Proof: last.PromiseProof}
 			wake = min(wake, s.Greet(w.now, w.plan, func(to unit.NodeID) { w.env.Send(to, hello) }))
 		}
 	}

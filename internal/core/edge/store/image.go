@@ -40,8 +40,9 @@ type Image struct {
 	redating    bool      // The time has leapt, and some tombstones may still have their dates from before.
 
 	// These are used only while a log is replayed.
-	noted *routes.Notes
-	now   unit.Time // This is the time of the next event.
+	noted    *routes.Notes
+	lastEnds lastEnds
+	now      unit.Time // This is the time of the next event.
 }
 
 // NewImage returns that of an empty log.
@@ -91,6 +92,8 @@ func (m *Image) Put(k book.Key, text []byte, e book.Entry) error {
 func (m *Image) Event(k book.Key, text []byte, e book.Entry, v book.Event) error {
 	if v.Kind == call.Admitted {
 		e.Began = cmp.Or(v.At, m.now)
+	} else if v.Ends() {
+		m.replayEnd(k, &e)
 	}
 	n, err := m.noted.Find(e.Route)
 	switch {
@@ -113,6 +116,7 @@ func (m *Image) Event(k book.Key, text []byte, e book.Entry, v book.Event) error
 func (m *Image) EndEvent(k book.Key, v book.Event) {
 	e, state := m.Book.Find(k)
 	if state == book.Live {
+		m.replayEnd(k, &e)
 		m.History.Add(v, m.now, m.Book.Text(k), &e, m.Routes.ByNumber[e.Route].Names)
 	} else { // No log should lack the entry. If one does, readers of events are told, and the reservations still open.
 		m.History.SkipTo(m.History.Next + 1)

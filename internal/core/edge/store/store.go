@@ -21,7 +21,8 @@ type Store struct {
 	clock *clock.Clock
 	pacer *work.Pacer
 
-	stateDue bool // The next frame must have the state.
+	stateDue     bool // The next frame must have the state.
+	lostReleases int  // See RememberRelease.
 }
 
 // BeginEra lets the records from here on be read without any before them, as at a base or a start.
@@ -79,9 +80,8 @@ func (rec *Store) EndFrame(witnesses record.Witnesses) unit.Mark {
 }
 
 // Open readies a replayed image for a run.
-func Open(m *Image, log *commitlog.Log, c *clock.Clock, pacer *work.Pacer, sameClock bool) *Store {
+func Open(m *Image, log *commitlog.Log, c *clock.Clock, pacer *work.Pacer) *Store {
 	rec := &Store{Image: m, enc: record.NewEncoder(log), log: log, clock: c, pacer: pacer}
-	rec.watchReleases(sameClock)
 	m.noted = nil
 	m.listed.Recall(&m.Routes)
 	return rec

@@ -48,26 +48,19 @@ func (m *Image) mayBeMisdated(until unit.Time) bool {
 	return m.redating || m.unconfirmed != 0 && until >= m.unconfirmed.Add(call.DeadTime)
 }
 
-// watchReleases takes over the unconfirmed releases of a log. Unless the clock goes on from the one that dated them, they lose their dates.
-func (rec *Store) watchReleases(sameClock bool) {
-	rec.leap.releasedAt, rec.leap.cursor = rec.clock.Mono(), 0
+// WatchReleases returns the job of taking over the unconfirmed releases of a log.
+// Unless the clock goes on from the one that dated them, they wait for fresh dates.
+func (rec *Store) WatchReleases(sameClock bool) work.Job {
+	rec.leap.releasedAt = rec.clock.Mono()
 	if sameClock {
 		rec.leap.origin = rec.origin()
 	}
 	if sameClock || rec.unconfirmed == 0 {
-		return
+		return work.InOrder()
 	}
-	var keys []book.Key
-	scan := work.Scanning(rec.Book.ScanDead, func(k book.Key, until unit.Time) {
+	return work.Scanning(rec.Book.ScanDead, func(k book.Key, until unit.Time) {
 		if rec.mayBeMisdated(until) {
-			keys = append(keys, k)
+			rec.undated = append(rec.undated, k)
 		}
 	})
-	for done := false; !done; {
-		done = scan()
-	}
-	for _, k := range keys {
-		rec.Book.Unend(k)
-		rec.End(k, Undated)
-	}
 }

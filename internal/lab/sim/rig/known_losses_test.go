@@ -233,14 +233,3 @@ func TestKnownIssueAdmitsThatNoBackupHasRoomForGoWithTheDisk(t *testing.T) {
 	})
 }
 
-// All that the run has done counts as its tail, although the log has it.
-func TestKnownIssueAPutBackOfARunningEdgeAdmitsReleasedSessionsAgain(t *testing.T) {
-	inVillage(t, func(e *estranged) {
-		r := e.session(e.id, e.request("out", unit.Mbps, time.Hour))
-		e.release(r.ID)
-		e.Run(2 * call.DeadTime)
-		e.Check.Excuse(e.id)
-		e.Machines[e.id].Do(e.Node(e.id).DeclarePutBack)
-		e.knownIssue(e.admitsSoon(e.id, r), "a released session is admitted again")
-	})
-}

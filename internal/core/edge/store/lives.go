@@ -1,0 +1,113 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/work"
+)
+
+// A reservation that only a tail has held may be admitted again, until all that the tail admitted has expired. One that
+// the log has seen end may not. A revision's date cannot always tell them apart: the log and the tail share a
+// millisecond, dates repeat, and a lost reservation may be released or admitted again after the break.
+// So the end of any reservation that could pass for a tail's leaves a lasting tombstone, which outlives that tail.
+
+// mostLostReleases bounds the lasting tombstones that a run makes for reservations which it has never held, since callers can make those up.
+const mostLostReleases = 100_000
+
+// end is that of one reservation.
+type end struct {
+	key      book.Key
+	revision call.Revision
+}
+
+// lastEnds has the ends in a replayed log whose revisions are as late as the log's own end.
+type lastEnds struct {
+	list     []end
+	prunedAt unit.Time
+}
+
+func (m *Image) replayEnd(k book.Key, e *book.Entry) {
+	l, passed := &m.lastEnds, func(e end) bool { return e.revision.Passed() <= m.Watermark }
+	if l.prunedAt != m.Watermark {
+		l.list, l.prunedAt = slices.DeleteFunc(l.list, passed), m.Watermark
+	}
+	if ended := (end{k, e.Revised()}); !passed(ended) {
+		l.list = append(l.list, ended)
+	}
+}
+
+// reach is how long after a break its tail's reservations may be live.
+func (rec *Store) reach(p *plan.Plan) time.Duration {
+	return max(p.MaxTTL+p.Lease, p.EarlierReach(rec.clock.Earliest()))
+}
+
+// openGaps lists the gaps whose reservations may not all have expired.
+func (rec *Store) openGaps(p *plan.Plan) lineage.Gaps {
+	gaps := rec.State.Breaks.Gaps
+	if len(gaps) == 0 {
+		return nil
+	}
+	return gaps.Since(rec.clock.Now().Add(-rec.reach(p)))
+}
+
+func (rec *Store) buried(k book.Key) bool {
+	_, state := rec.Book.Find(k)
+	return state == book.Dead
+}
+
+// bury leaves a lasting tombstone. Its time is rounded up, so that it shares a row of the book with others.
+func (rec *Store) bury(k book.Key, p *plan.Plan) {
+	reach := rec.reach(p)
+	until, grain := max(rec.clock.Now(), rec.State.Breaks.Gaps.Last().To).Add(reach), unit.Time(reach/8)
+	until += grain - until%grain
+	rec.End(k, until)
+	rec.enc.End(k, until)
+}
+
+// OnlyInTail reports whether a revision of an id is of a reservation that a tail has lost, and that may be admitted again.
+func (rec *Store) OnlyInTail(k book.Key, r call.Revision, p *plan.Plan) bool {
+	open := rec.openGaps(p)
+	released := func(g lineage.Gap) bool { return rec.buried(k.OfTails(g.To)) }
+	return open.Made(r) && rec.State.Breaks.Gaps.Admitted(r) &&
+		!rec.buried(k.OfLife(r)) && !slices.ContainsFunc(open.Since(r.Made()-1), released)
+}
+
+// RememberEnd takes the news that a live entry is ending.
+func (rec *Store) RememberEnd(k book.Key, e *book.Entry, p *plan.Plan) {
+	if rec.State.Breaks.Gaps.CouldClaim(e.Revised(), e.Began) {
+		rec.bury(k.OfLife(e.Revised()), p)
+	}
+}
+
+// RememberLastEnds returns the job of doing the same for what ended just before the log did, when nothing told of a break to come.
+func (rec *Store) RememberLastEnds(p *plan.Plan) work.Job {
+	ends := rec.lastEnds.list
+	rec.lastEnds = lastEnds{}
+	return work.Each(ends, func(e end) {
+		if rec.OnlyInTail(e.key, e.revision, p) {
+			rec.bury(e.key.OfLife(e.revision), p)
+		}
+	})
+}
+
+// RememberRelease takes the news of a Release that has found no reservation to end, and so may be meant for a lost one.
+// If it names no revision, it is taken for a repeat unless the id is unknown.
+func (rec *Store) RememberRelease(k book.Key, named call.Revision, found book.State, p *plan.Plan) {
+	const cost = 256 // A tombstone counts as about this many bytes.
+	gaps := rec.State.Breaks.Gaps
+	switch {
+	case len(rec.openGaps(p)) == 0, rec.lostReleases >= min(mostLostReleases, rec.Room/16/cost):
+	case named != 0 && gaps.Admitted(named):
+		rec.lostReleases++
+		rec.bury(k.OfLife(named), p)
+	case named == 0 && found == book.Unknown:
+		rec.lostReleases++
+		rec.bury(k.OfTails(gaps.Last().To), p)
+	}
+}
