@@ -136,14 +136,13 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	n.defunct = p.Nodes[c.Self].State == plan.Retired
 	n.host, err = replica.Open(replica.Config{
 		Self: c.Self, Env: e, Rand: c.Rand, Origin: n.origin(c.Disk), Founder: c.Disk.Origin == disk.Founder, Boot: c.Boot,
-		Mark:        n.markOf,
-		Witnessed:   n.edge.Witnessed,
-		UnsavedPlan: plans.Unsaved,
-		FirstState:  n.firstState,
-		Remains:     ledger.Remains,
-		StaysAlone:  unwitnessed,
-		MissedBy:    n.reach.missedBy,
-		NewMachine:  func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
+		Mark:       n.markOf,
+		Witnessed:  n.edge.Witnessed,
+		FirstState: n.firstState,
+		Remains:    ledger.Remains,
+		StaysAlone: unwitnessed,
+		MissedBy:   n.reach.missedBy,
+		NewMachine: func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
 	}, p, logs, now.Mono)
 	if err == nil {
 		teller.host = n.host

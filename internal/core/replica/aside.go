@@ -36,17 +36,11 @@ func (h *Host) SetAside(why string) {
 		switch {
 		case s.dormant != nil && !s.founded:
 			s.discard(why, settledIn(&s.dormant.snapshot))
-		case s.holdsData() && s.group.restsOnDisk() && !s.group.aside() && !s.group.contradicted():
+		case s.holdsData() && !s.group.vouchedFor && !s.group.aside() && !s.group.contradicted():
 			s.group.distrust()
 			h.Env.Note("this replica's disk has gone back, so it takes no part for now", "steward", s.steward, "why", why)
 		}
 	}
-}
-
-// restsOnDisk reports whether what the process found on its disk could mislead the group.
-func (g *Group) restsOnDisk() bool {
-	refoundedHere := g.slot.founded && g.generation > 0
-	return !g.vouchedFor && !refoundedHere && !g.slot.foundedFirst()
 }
 
 // distrust stops a replica whose disk has gone back.

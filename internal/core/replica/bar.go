@@ -20,7 +20,7 @@ const barStep = 1000
 
 // barAbove is the term that a probe asks for, given the highest that it knows of. It is zero if it needs none.
 func (g *Group) barAbove(term unit.Term) unit.Term {
-	if g.state != Recovering || len(g.roster.Voters) > 1 || !g.votes() || g.aside() || g.slot.foundedFirst() || len(g.host.plan.Unretired()) == 1 {
+	if g.state != Recovering || len(g.roster.Voters) > 1 || !g.votes() || g.aside() || len(g.host.plan.Unretired()) == 1 {
 		return 0
 	}
 	return (term/barStep + 2) * barStep
@@ -58,12 +58,10 @@ func (h *Host) barAdded(first unit.StewardID) {
 	}
 }
 
-// foundUnder begins such a steward in the Arbiter's term. If it was ordered before the Arbiter's canvass ended,
-// another copy of this machine may have founded it and been heeded, so it needs a canvass of its own.
-func (s *slot) foundUnder(arbiter *Group) {
-	s.founded = s.founded && s.steward >= arbiter.founding.unbarredBelow
-	s.group.reachTerm(arbiter.Term())
-	s.group.probe = newProbe(s.group, 0)
+// barsTwinsOf reports whether every node had this Arbiter's bar before it heard of such a steward. If not, another copy of this machine may have
+// founded that and been heeded. A bound replica does not wait for every node.
+func (g *Group) barsTwinsOf(added unit.StewardID) bool {
+	return !g.bound && added >= g.founding.unbarredBelow
 }
 
 // knownBar bars every leader that a finished canvass has. It is zero if there may have been one without this disk.
@@ -125,7 +123,6 @@ func (g *Group) outgrownBy(m *wire.Raft) bool {
 
 // canvassAfresh is for an only voter that has met proof of a twin.
 func (g *Group) canvassAfresh() {
-	g.slot.founded = false
 	g.noticeTwin()
 	g.yieldToTwin()
 }

@@ -33,11 +33,24 @@ func (c *cluster) blackout(back ...unit.NodeID) {
 	}
 }
 
+func TestABoundOnlyMemberNeedsJustOneNodeToAnswer(t *testing.T) {
+	c := running(t, 1, "aaa", trusted, func(c *cluster) {
+		c.plan.Links, c.plan.Stewards[0].Founders = []plan.Link{{Sharers: []unit.NodeID{1, 2}}}, []unit.NodeID{0}
+		c.plan.Nodes[0].StewardMachine = true
+	})
+	c.blackout(0, 1)
+	c.awaitCommit(1500 * ms)
+}
+
 func TestABareMajorityOfBoundReplicasGoesOnAfterABlackout(t *testing.T) {
 	for regions, back := range map[string][]unit.NodeID{"aa": {0}, "abca": {1, 2}, "aabbca": {2, 3, 4}, "aaabbb": {0, 1, 2}} {
 		for _, edgeReturns := range []bool{false, true} {
 			c := running(t, 1, regions, trusted, withEdge, backedUpOutside)
-			if c.blackout(back...); edgeReturns {
+			c.blackout(back...)
+			if len(back) == 1 && !edgeReturns { // An only member waits until it has some node to serve.
+				c.run(5 * time.Second)
+			}
+			if len(back) == 1 || edgeReturns {
 				c.nodes[len(regions)-1].start()
 			}
 			if took := c.awaitCommit(1500 * ms); took < waitForAll && len(back) > 1 {

@@ -39,7 +39,7 @@ func (s *slot) answerCanvass(m *wire.RaftCanvass) {
 // uncanvassed lists the nodes that a probe must yet hear from, once its voters have said all that they can.
 func (p *probe) uncanvassed() (nodes []unit.NodeID) {
 	h := p.g.host
-	if count := p.tally(); !count.allAnswered || count.blocking || p.g.slot.foundedFirst() {
+	if count := p.tally(); !count.allAnswered || count.blocking {
 		return nil
 	}
 	answered := nodesOf(p.live)
@@ -55,11 +55,4 @@ func (p *probe) uncanvassed() (nodes []unit.NodeID) {
 // so it is given only the time to take a bar, which it needs if it is put to use again.
 func (p *probe) calls(state plan.NodeState) bool {
 	return state == plan.Active || state == plan.Draining && p.bar != 0 && p.g.since(p.began) < waitForWitnesses
-}
-
-// foundedFirst reports whether this process founded the replica, and was running before that was
-// ordered. No other state of this disk can then have been part of the group, unless each had leave from an Arbiter of its own: see barAdded.
-func (s *slot) foundedFirst() bool {
-	started := s.host.started
-	return s.founded && started != 0 && started < s.host.plan.Stewards[s.steward].FoundedAt
 }

@@ -43,7 +43,7 @@ type Group struct {
 	leadership *leadership // Set just while Leading.
 
 	bound      bool // Its disk is trusted and nothing speaks against it, or an operator has vouched for it.
-	vouchedFor bool // It has joined, or has recovered from members that needed no recovery, in this process.
+	vouchedFor bool // In this process it has taken a new id, or has recovered from members that needed no recovery.
 
 	succeedsUntil unit.Mono // It was handed the leadership, and one stuck sync does not move that on before then.
 }
@@ -151,10 +151,6 @@ func (g *Group) receive(m wire.RaftMessage) {
 	case *wire.RaftSuperseded:
 		if m.Latest > g.incarnation() {
 			g.superseded(m.Latest)
-		}
-	case *wire.RaftUnfounded:
-		if g.probe != nil {
-			g.probe.declinedBy(m)
 		}
 	case *wire.RaftOffer:
 		if g.state == Leading {

@@ -69,8 +69,6 @@ type Config struct {
 	Mark    func(disk.LogID) Mark // Nil means that every log is Unmarked.
 	// Witnessed returns what this node's edge remembers of a steward, from the start of the process on. Nil remembers nothing.
 	Witnessed func(wire.Group) wire.Witness
-	// UnsavedPlan reports whether a newer plan waits for the disk, and since when. Nil means that none does.
-	UnsavedPlan func() (since unit.Mono, unsaved bool)
 	// FirstState is the snapshot that a steward which is founded here begins with. Nil, or none, means an empty machine.
 	FirstState func(unit.StewardID) []byte
 	// Remains picks what a tombstone keeps of a machine, from a snapshot and the entries committed since. Nil keeps nothing.
@@ -207,10 +205,8 @@ func (h *Host) Receive(from unit.NodeID, m wire.Message) {
 	}
 	r := routed.Routing()
 	group := wire.Group{Steward: r.Steward, Generation: r.Generation}
-	switch probe, asks := m.(*wire.RaftProbe); {
+	switch {
 	case from == h.Self || r.From.Node() != from || r.To.Node() != h.Self || !plausible(routed):
-	case asks && h.cannotFound(r):
-		h.Env.Send(from, &wire.RaftUnfounded{Route: r.Back(), Nonce: probe.Nonce})
 	case !h.planned(group):
 	case h.barsEntries(group, routed):
 		h.tellBarred(from, group)

@@ -56,7 +56,6 @@ type probe struct {
 	live, gone []wire.ReplicaID        // These have answered, with their data or without.
 	aside      []wire.ReplicaID        // These have answered that they are set aside, which an operator may change.
 	recovered  []wire.ReplicaID        // These of the live ones were not recovering themselves.
-	unfounded  []wire.ReplicaID        // These founders cannot start, because their disks do not save.
 	down       []unit.NodeID           // These have hung up, and not spoken since.
 	cleared    map[wire.ReplicaID]bool // These speak for a moved replica. Each is true unless it was moved too.
 	outside    outsideWitnesses
@@ -76,7 +75,7 @@ func newProbe(g *Group, jump unit.Term) *probe {
 	now := g.host.now
 	p := &probe{g: g, nonce: g.host.Rand.Uint64(), jump: jump, began: now, heardAt: now, askAt: now, term: g.Term(), settled: g.slot.testify(g.settled()), canvass: canvass{}}
 	p.cleared = map[wire.ReplicaID]bool{}
-	if g.state == Recovering && jump == 0 && !g.slot.foundedFirst() {
+	if g.state == Recovering && jump == 0 {
 		p.outside = newOutsideWitnesses(g.host, g.roster.Voters)
 	}
 	if jump == 0 {

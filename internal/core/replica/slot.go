@@ -131,9 +131,19 @@ func (s *slot) found(st *plan.Steward) {
 		s.write(f)
 		return
 	}
-	d.recovery.Suspicion = unproven // The disk may have been put back to how init made it.
+	ordered := st.Generation > 0
+	if !ordered {
+		d.recovery.Suspicion = unproven // A lost disk may have been set up again from init's files.
+	}
 	s.write(f)
-	s.start(d, false)
+	s.startFounder(d, ordered)
+}
+
+// startFounder runs an empty replica. The first process ever to have its id is like one that joins: it needs no probe, and so no more than a majority.
+func (s *slot) startFounder(d *durable, first bool) {
+	s.start(d, first)
+	s.group.vouchedFor = first
+	s.group.store.recoveryChanged()
 }
 
 // start runs a replica from its log. Unless that is proven, the replica may have forgotten something.

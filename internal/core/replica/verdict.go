@@ -74,7 +74,7 @@ func (p *probe) judge() {
 	p.canvassAgain()
 	following, count := g.state != Recovering, p.tally()
 	// Once everyone has answered there is nothing more to learn, even if some had lost their data.
-	conclusive := count.blocking || count.allAnswered && len(p.uncanvassed()) == 0 || p.lacksOnlyUnfounded()
+	conclusive := count.blocking || count.allAnswered && len(p.uncanvassed()) == 0
 	waited := count.allAnswered || g.host.now >= p.lastCall()
 	wantsFloor := !following || !p.led && p.awaitsLostLog()
 	onTrust := g.intact() && p.asked && count.quorum && wantsFloor && (!conclusive || !p.outside.satisfied())

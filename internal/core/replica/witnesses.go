@@ -29,14 +29,16 @@ const (
 
 // witnesses is a probe's question to the steward's edges. The zero value has not been put.
 type witnesses struct {
-	silent []unit.NodeID
-	until  unit.Mono
-	under  *plan.Plan // The edges of this plan have been called.
+	silent  []unit.NodeID
+	until   unit.Mono
+	under   *plan.Plan // The edges of this plan have been called.
+	reached bool       // Some node has answered.
 }
 
 // witnessReplied notes an answer. A node with a later plan is awaited until that has arrived, or it falls silent.
 func (p *probe) witnessReplied(m *wire.RaftTestimony) {
 	h, w, node := p.g.host, &p.witnesses, m.Route.From.Node()
+	w.reached = true
 	switch i := slices.Index(w.silent, node); {
 	case i < 0:
 	case m.Plan.After(h.plan.Rank()):
@@ -67,7 +69,7 @@ func (p *probe) needsWitnesses(count answers) bool {
 	case g.state != Recovering:
 		return !p.led && p.awaitsLostLog()
 	}
-	return !count.vouched && !p.g.slot.foundedFirst()
+	return !count.vouched
 }
 
 // awaitsWitnesses reports whether some have yet to answer, or cannot be called because the plan does not list them.
@@ -84,6 +86,9 @@ func (h *Host) awaitsJury() bool {
 // callWitnesses puts the question, and puts it again to the edges that a later plan has given the steward.
 func (p *probe) callWitnesses() {
 	h, w := p.g.host, &p.witnesses
+	if cutOff := len(w.silent) > 0 && len(p.live) == 0 && !w.reached; cutOff && h.node(h.Self).StewardMachine {
+		w.until = h.now.Add(waitForWitnesses) // It has nobody to serve, and may be a clone whose original has.
+	}
 	if w.under == h.plan || h.plan.Outline {
 		return
 	}

@@ -41,6 +41,7 @@ func (l *leader) adoptNow() {
 // refound opens a new generation's books in one operation, so that no link is ever without its fences.
 func (l *leader) refound() {
 	p := l.plan
+	l.closeFoundings()
 	l.tick()
 	op := &ledger.Adopt{Plan: p.Rank(), Features: p.Features, Term: ledger.Term{Now: l.site.Clock.Now(), Length: l.reach()}}
 	for i := range p.Links {

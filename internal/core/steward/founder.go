@@ -2,6 +2,8 @@ package steward
 
 import (
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
@@ -10,5 +12,21 @@ func (l *leader) choose(bid wire.Founder) {
 	l.do(ledger.Op{Choose: &bid})
 	if winner, taken := l.ahead.Chosen(bid); taken {
 		l.sendAfter(l.ahead.Applied, &session{node: bid.Node}, &wire.FounderChosen{Founder: winner})
+	}
+}
+
+// closeFoundings has a refounded Arbiter give to no disk each place that its lost books may have given to some.
+// A founder that bids late joins like any new member, and a steward that has too few for that is refounded too.
+func (l *leader) closeFoundings() {
+	if l.name.Steward != plan.Arbiter {
+		return
+	}
+	for id, st := range l.plan.Stewards {
+		if st.Generation > 0 || st.FoundedAt == plan.FirstFounding {
+			continue
+		}
+		for _, node := range st.Founders {
+			l.do(ledger.Op{Choose: &wire.Founder{Steward: unit.StewardID(id), Node: node}})
+		}
 	}
 }

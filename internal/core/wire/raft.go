@@ -194,7 +194,7 @@ type RaftGone struct {
 	PutBack bool    `pb:"3"` // An operator has declared that its disk was put back.
 }
 
-// RaftUnfounded answers a RaftProbe for the founder Route.From, which cannot start because its disk does not save.
+// RaftUnfounded comes only from programs of feature version 5, and is ignored.
 type RaftUnfounded struct {
 	Route Route  `pb:"1"`
 	Nonce uint64 `pb:"2"`

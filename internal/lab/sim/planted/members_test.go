@@ -25,5 +25,5 @@ var memberBugs = []bug{
 	{"a removal does not wait for those who stay", "", "",
 		"steward/memory.go", "if remembered > l.ahead", "if !BUG && remembered > l.ahead"},
 	{"an old roster is believed without a canvass", check.LedgersDiffer, "TestASnapshotFromBeforeTheSecondMemberJoinedDoesNotLeadAlone",
-		"replica/canvass.go", "!count.allAnswered || count.blocking ||", "BUG || !count.allAnswered || count.blocking ||"},
+		"replica/canvass.go", "!count.allAnswered || count.blocking {", "BUG || !count.allAnswered || count.blocking {"},
 }

@@ -9,9 +9,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
-	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
-	"headroom/internal/lab/sim/rig"
 )
 
 // In these stories an operator says what is not so, and no node that can be heard knows better. All are expected to fail.
@@ -39,34 +37,6 @@ func TestKnownIssueAReplacedMachineThatReportsFirstLiftsARefoundingsFence(t *tes
 		s.Run(time.Second)
 		s.refound(plan.Arbiter)
 		s.admitsMost(taker)
-	})
-}
-
-func TestKnownIssueAReplacedFounderWinsItsPlaceAgainAfterARefounding(t *testing.T) {
-	knownBreach(t, eveningNetwork(plan.TrustNever), check.LedgersDiffer, func(s *stage, refounded bool) {
-		_, _, founders := s.addedSteward()
-		edge, old := founders[0], s.Machines[founders[0]]
-		old.PowerOff()
-		s.Replace(edge)
-		s.Start(edge)
-		s.within(5*time.Second, "the replacement is ready", s.ready(edge))
-		old.Unplugged = true
-		s.StartOn(old)
-		s.Run(time.Second)
-		id, next, _ := s.addedSteward()
-		s.propose(next)
-		s.expectLeader(id)
-		if s.Run(time.Second); refounded {
-			s.refound(plan.Arbiter, founders...)
-		}
-
-		s.Machines[edge].Unplugged, old.Unplugged = true, false
-		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
-			return (from == edge || to == edge) && !is[*wire.Ping](m) && !is[*wire.Pong](m) && !is[*wire.FounderBid](m) && !is[*wire.FounderChosen](m)
-		}
-		old.Do(func() { rig.NodeOn(old).Receive(founders[1], &wire.NewPlan{Plan: s.Plan()}) })
-		s.Run(3 * time.Second)
-		s.promise(!slices.Contains(rig.NodeOn(old).Hosted(), id), check.LedgersDiffer, "both machines of one founder have founded the steward")
 	})
 }
 

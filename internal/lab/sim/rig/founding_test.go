@@ -79,7 +79,7 @@ func TestARefoundingWhoseFoundersLosePower(t *testing.T) {
 	t.Run("goes on if they had founded it", func(t *testing.T) {
 		evening(t, plan.TrustNever, func(s *stage) {
 			id, next, founders := order(s)
-			s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return is[*wire.RaftProbe](m) }
+			s.putOffElection(id)
 			s.propose(next)
 			s.Run(1500 * time.Millisecond)
 			if s.Check.Ledger(id).Generation > 0 {
@@ -212,22 +212,16 @@ func TestTwoFoundersStartAStewardWhileTheThirdCannotSave(t *testing.T) {
 	}
 }
 
-// A founder that cannot save may yet start. So its word helps only those that are a majority without it.
-func TestOneFounderDoesNotRecoverOnTheWordOfTwoThatCannotSave(t *testing.T) {
+func TestOneFounderOfThreeLeadsNothing(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
 		id, next, founders := s.addedSteward()
-		s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool {
-			if probe, ok := m.(*wire.RaftProbe); ok && probe.Route.Steward == id && probe.Jump != 0 {
-				s.fatalf("it has heard enough for a second round")
-			}
-			return false
-		}
 		for _, node := range founders[1:] {
 			s.Machines[node].Disk.SetHealth(world.Full)
 		}
 		s.propose(next)
-		s.Run(10 * time.Second)
-		s.Net.Blocked = nil
+		if s.Await(10*time.Second, tick, func() bool { _, _, led := s.Leader(id); return led }) {
+			s.fatalf("it leads alone")
+		}
 		for _, node := range founders[1:] {
 			s.Machines[node].Disk.SetHealth(world.Healthy)
 		}
@@ -235,21 +229,46 @@ func TestOneFounderDoesNotRecoverOnTheWordOfTwoThatCannotSave(t *testing.T) {
 	})
 }
 
-func TestKnownIssueANewStewardOfThreeWaitsForAFounderThatHasJustDied(t *testing.T) {
+func TestANewStewardOfThreeDoesWithoutAFounderThatHasJustDied(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
 		id, next, founders := s.addedSteward()
 		s.Machines[founders[2]].PowerOff()
 		s.propose(next)
-		s.Run(time.Minute)
-		_, _, led := s.Leader(id)
-		s.knownIssue(!led, "two founders of three have no leader")
-		s.Start(founders[2])
 		s.expectLeader(id)
 	})
 }
 
-// Two members hold the log until the third has joined, and a steward of two survives the loss of neither disk.
-func TestKnownIssueAStewardThatAFounderHasYetToJoinSurvivesNoLostDisk(t *testing.T) {
+func TestABareMajorityOfTrustedFoundersGoesOnAfterABlackoutAtAnyMoment(t *testing.T) {
+	t.Parallel()
+	for after := time.Duration(0); after < 30*time.Millisecond; after += 4 * time.Millisecond {
+		t.Run(after.String(), func(t *testing.T) {
+			scriptOn(t, network, 1, func(s *stage) {
+				id, next, founders := s.addedSteward()
+				s.propose(next)
+				s.Run(after)
+				s.cutPower(founders)
+				s.startAll(founders[1:]...)
+				s.within(15*time.Second, "the steward has a leader", func() bool { _, v, led := s.Leader(id); return led && v.Applied > 0 })
+			})
+		})
+	}
+}
+
+func TestARefoundingNeedsOnlyMostOfItsFounders(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		id := s.Plan().Links[north].Steward
+		next, err := placement.Refound(s.Plan(), id, s.members(plan.Arbiter), s.Time())
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		founders := next.Stewards[id].Founders
+		s.cutPower(founders[len(founders)/2+1:])
+		s.propose(next)
+		s.within(5*time.Second, "it has a leader", func() bool { return s.Check.Ledger(id).Generation > 0 })
+	})
+}
+
+func TestAStewardThatAFounderHasYetToJoinSurvivesALostDisk(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
 		id, next, founders := s.addedSteward()
 		s.Machines[founders[2]].Disk.SetHealth(world.Full)
@@ -259,9 +278,8 @@ func TestKnownIssueAStewardThatAFounderHasYetToJoinSurvivesNoLostDisk(t *testing
 		s.Machines[founders[2]].Disk.SetHealth(world.Healthy)
 		s.Run(5 * time.Second)
 		s.Start(founders[1])
-		s.Run(time.Minute)
-		_, _, led := s.Leader(id)
-		s.knownIssue(!led, "one lost disk of three leaves a new steward with no leader")
+		s.expectLeader(id)
+		s.within(time.Minute, "the cluster is whole", func() bool { return s.Weakness() == "" })
 	})
 }
 
@@ -294,4 +312,39 @@ func TestANewEdgeFindsTheFewThatHaveServedAmongManyThatAreDark(t *testing.T) {
 		}
 		s.within(10*time.Second, "the first new edge is ready", s.ready(first))
 	})
+}
+
+func TestAReplacedFounderWinsNoPlaceAfterARefounding(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		_, _, founders := s.addedSteward()
+		edge, old := founders[0], s.Machines[founders[0]]
+		old.PowerOff()
+		s.Replace(edge)
+		s.Start(edge)
+		s.within(5*time.Second, "the replacement is ready", s.ready(edge))
+		old.Unplugged = true
+		s.StartOn(old)
+		s.Run(time.Second)
+		id, next, _ := s.addedSteward()
+		s.propose(next)
+		s.expectLeader(id)
+		s.Run(time.Second)
+		s.refound(plan.Arbiter, founders...)
+
+		s.Machines[edge].Unplugged, old.Unplugged = true, false
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			return (from == edge || to == edge) && !is[*wire.Ping](m) && !is[*wire.Pong](m) && !is[*wire.FounderBid](m) && !is[*wire.FounderChosen](m)
+		}
+		old.Do(func() { rig.NodeOn(old).Receive(founders[1], &wire.NewPlan{Plan: s.Plan()}) })
+		s.Run(3 * time.Second)
+		s.promise(!slices.Contains(rig.NodeOn(old).Hosted(), id), check.LedgersDiffer, "both machines of one founder have founded the steward")
+	})
+}
+
+// putOffElection keeps a steward's members from hearing each other.
+func (s *stage) putOffElection(id unit.StewardID) {
+	s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool {
+		raft, ok := m.(wire.RaftMessage)
+		return ok && raft.Routing().Steward == id
+	}
 }

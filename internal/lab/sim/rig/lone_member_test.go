@@ -388,3 +388,24 @@ func TestKnownIssueMostNodesThatAreWipedAndReachOnlyTheOriginalOfALoneMemberHeed
 		return s.bothGrant(holder)
 	})
 }
+
+// The holder's reports are held up, so only its answer to a canvass can stop the clone.
+func TestACloneThatWasCutOffAsksBeforeItGrants(t *testing.T) {
+	onEitherDisk(t, 1, func(s *stage) {
+		id := s.Plan().Hosts()[0]
+		original := s.Machines[id]
+		image := original.Disk.Image()
+		s.bookMost()
+		original.PowerOff()
+		clone := s.Replace(id)
+		clone.Disk.RollBack(image)
+		clone.Shuns = s.Others()
+		s.Start(id)
+		s.Run(3 * time.Second)
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			return to == id && from != rival && m.Class() != wire.ClassRaft && !is[*wire.Pong](m)
+		}
+		clone.Shuns = nil
+		s.expectNoRoom()
+	})
+}

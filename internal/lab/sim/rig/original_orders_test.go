@@ -140,16 +140,11 @@ func (s *stage) addStewardBesideACutOffClone() bool {
 }
 
 func TestACloneThatWasCutOffDoesNotFoundAnAddedStewardAgain(t *testing.T) {
-	onUntrustedMachines(t, 1, func(s *stage) {
+	onEitherDisk(t, 1, func(s *stage) {
 		if s.addStewardBesideACutOffClone() {
 			s.fatalf("the clone has granted the link too")
 		}
 	})
-}
-
-// A clone of a trusted machine takes itself for a reboot, and goes on once no node has answered for a second.
-func TestKnownIssueATrustedCloneThatWasCutOffFoundsAnAddedStewardAgain(t *testing.T) {
-	knownIssue(t, oneLinkWith(1), (*stage).addStewardBesideACutOffClone)
 }
 
 // applyThroughAClone has a clone of the only steward machine halve the link, and then boots the original, which wins as the later start.

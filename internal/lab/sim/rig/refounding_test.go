@@ -257,7 +257,7 @@ func TestFoundersThatLosePowerBeforeTheirFirstElectionKeepWhatTheyWereGiven(t *t
 				s.Node(founder).InheritForfeits(id, []lineage.LastRun{forfeit}, nil)
 			})
 		}
-		s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return is[*wire.RaftProbe](m) }
+		s.putOffElection(id)
 		s.propose(next)
 		s.Run(1500 * time.Millisecond)
 		if s.Check.Ledger(id).Generation > 0 {
