@@ -163,6 +163,8 @@ const (
 	GapKind_GAP_KIND_LOST_TAIL GapKind = 2
 	// The edge knows nothing of the cursor, so the page begins at the oldest event. It has no sequences.
 	GapKind_GAP_KIND_UNKNOWN_CURSOR GapKind = 3
+	// Only one tenant's events are missing. It made so many that they made way first.
+	GapKind_GAP_KIND_FLOODED GapKind = 4
 )
 
 // Enum value maps for GapKind.
@@ -172,12 +174,14 @@ var (
 		1: "GAP_KIND_NOT_KEPT",
 		2: "GAP_KIND_LOST_TAIL",
 		3: "GAP_KIND_UNKNOWN_CURSOR",
+		4: "GAP_KIND_FLOODED",
 	}
 	GapKind_value = map[string]int32{
 		"GAP_KIND_UNSPECIFIED":    0,
 		"GAP_KIND_NOT_KEPT":       1,
 		"GAP_KIND_LOST_TAIL":      2,
 		"GAP_KIND_UNKNOWN_CURSOR": 3,
+		"GAP_KIND_FLOODED":        4,
 	}
 )
 
@@ -1504,7 +1508,7 @@ type ListRequest struct {
 	// An event cursor that has given out_of_range. With it, event_cursor leads to the events that its
 	// reader has not had, unless the cursor is too old. Only the first page needs it.
 	After string `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
-	// If set, only this tenant's reservations are listed, and the empty string means the default tenant.
+	// If set, only this tenant's reservations are listed, and "default" or "" means the default tenant.
 	Tenant        *string `protobuf:"bytes,5,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1588,8 +1592,10 @@ type ListResponse struct {
 	EventCursor string `protobuf:"bytes,4,opt,name=event_cursor,json=eventCursor,proto3" json:"event_cursor,omitempty"`
 	// In a search of the fleet: the edges of this page that did not answer. The page is then also incomplete.
 	UnansweredEdges []string `protobuf:"bytes,5,rep,name=unanswered_edges,json=unansweredEdges,proto3" json:"unanswered_edges,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in ListEventsResponse.
+	OneTenant     *bool `protobuf:"varint,6,opt,name=one_tenant,json=oneTenant,proto3,oneof" json:"one_tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListResponse) Reset() {
@@ -1657,6 +1663,13 @@ func (x *ListResponse) GetUnansweredEdges() []string {
 	return nil
 }
 
+func (x *ListResponse) GetOneTenant() bool {
+	if x != nil && x.OneTenant != nil {
+		return *x.OneTenant
+	}
+	return false
+}
+
 type ListRejectionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whose requests are meant. If empty, anybody's. At a gateway, with no header that names an edge,
@@ -1718,8 +1731,10 @@ type ListRejectionsResponse struct {
 	Rejections []*RecentRejection `protobuf:"bytes,1,rep,name=rejections,proto3" json:"rejections,omitempty"`
 	// As in ListResponse.
 	UnansweredEdges []string `protobuf:"bytes,2,rep,name=unanswered_edges,json=unansweredEdges,proto3" json:"unanswered_edges,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in ListEventsResponse.
+	OneTenant     *bool `protobuf:"varint,3,opt,name=one_tenant,json=oneTenant,proto3,oneof" json:"one_tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRejectionsResponse) Reset() {
@@ -1764,6 +1779,13 @@ func (x *ListRejectionsResponse) GetUnansweredEdges() []string {
 		return x.UnansweredEdges
 	}
 	return nil
+}
+
+func (x *ListRejectionsResponse) GetOneTenant() bool {
+	if x != nil && x.OneTenant != nil {
+		return *x.OneTenant
+	}
+	return false
 }
 
 // RecentRejection is a request that was turned down. Repeats with the same answer are counted in one.
@@ -2013,7 +2035,7 @@ type ListEventsResponse struct {
 	// The cursor to go on from. It is always set, and outlasts a restart of the edge.
 	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// Other tenants' events are left out, since the token sees only its own or the request names one.
-	// It is never set in a cluster that has had no tenant but the default one.
+	// It is not set for the default tenant while the topology lists no other.
 	OneTenant *bool `protobuf:"varint,3,opt,name=one_tenant,json=oneTenant,proto3,oneof" json:"one_tenant,omitempty"`
 	// With past_gaps: what is missing between the request's cursor and next. A page may have gaps and no events.
 	Gaps []*Gap `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
@@ -2090,10 +2112,12 @@ func (x *ListEventsResponse) GetCaughtUp() bool {
 
 // Gap is a range of sequences that a reader has passed without getting their events. Renewals that have given way make none.
 type Gap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          GapKind                `protobuf:"varint,1,opt,name=kind,proto3,enum=headroom.v1.GapKind" json:"kind,omitempty"`
-	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
-	Last          uint64                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  GapKind                `protobuf:"varint,1,opt,name=kind,proto3,enum=headroom.v1.GapKind" json:"kind,omitempty"`
+	First uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last  uint64                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	// With GAP_KIND_FLOODED: whose events are missing.
+	Tenant        string `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2147,6 +2171,13 @@ func (x *Gap) GetLast() uint64 {
 		return x.Last
 	}
 	return 0
+}
+
+func (x *Gap) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
 }
 
 // Event is one change to a reservation.
@@ -2804,7 +2835,7 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x1b\n" +
 	"\x06tenant\x18\x05 \x01(\tH\x00R\x06tenant\x88\x01\x01B\t\n" +
-	"\a_tenant\"\xe2\x01\n" +
+	"\a_tenant\"\x95\x02\n" +
 	"\fListResponse\x12<\n" +
 	"\freservations\x18\x01 \x03(\v2\x18.headroom.v1.ReservationR\freservations\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1e\n" +
@@ -2812,16 +2843,22 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"incomplete\x18\x03 \x01(\bR\n" +
 	"incomplete\x12!\n" +
 	"\fevent_cursor\x18\x04 \x01(\tR\veventCursor\x12)\n" +
-	"\x10unanswered_edges\x18\x05 \x03(\tR\x0funansweredEdges\"U\n" +
+	"\x10unanswered_edges\x18\x05 \x03(\tR\x0funansweredEdges\x12\"\n" +
+	"\n" +
+	"one_tenant\x18\x06 \x01(\bH\x00R\toneTenant\x88\x01\x01B\r\n" +
+	"\v_one_tenant\"U\n" +
 	"\x15ListRejectionsRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1b\n" +
 	"\x06tenant\x18\x02 \x01(\tH\x00R\x06tenant\x88\x01\x01B\t\n" +
-	"\a_tenant\"\x81\x01\n" +
+	"\a_tenant\"\xb4\x01\n" +
 	"\x16ListRejectionsResponse\x12<\n" +
 	"\n" +
 	"rejections\x18\x01 \x03(\v2\x1c.headroom.v1.RecentRejectionR\n" +
 	"rejections\x12)\n" +
-	"\x10unanswered_edges\x18\x02 \x03(\tR\x0funansweredEdges\"\xf1\x02\n" +
+	"\x10unanswered_edges\x18\x02 \x03(\tR\x0funansweredEdges\x12\"\n" +
+	"\n" +
+	"one_tenant\x18\x03 \x01(\bH\x00R\toneTenant\x88\x01\x01B\r\n" +
+	"\v_one_tenant\"\xf1\x02\n" +
 	"\x0fRecentRejection\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
@@ -2851,11 +2888,12 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"one_tenant\x18\x03 \x01(\bH\x00R\toneTenant\x88\x01\x01\x12$\n" +
 	"\x04gaps\x18\x04 \x03(\v2\x10.headroom.v1.GapR\x04gaps\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUpB\r\n" +
-	"\v_one_tenant\"Y\n" +
+	"\v_one_tenant\"q\n" +
 	"\x03Gap\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.headroom.v1.GapKindR\x04kind\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\x04R\x04last\"\x81\x02\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x16\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\x81\x02\n" +
 	"\x05Event\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.headroom.v1.KindR\x04kind\x12*\n" +
 	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12:\n" +
@@ -2906,12 +2944,13 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x05Limit\x12\x15\n" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vLIMIT_OWNER\x10\x01\x12\x10\n" +
-	"\fLIMIT_TENANT\x10\x02*o\n" +
+	"\fLIMIT_TENANT\x10\x02*\x85\x01\n" +
 	"\aGapKind\x12\x18\n" +
 	"\x14GAP_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11GAP_KIND_NOT_KEPT\x10\x01\x12\x16\n" +
 	"\x12GAP_KIND_LOST_TAIL\x10\x02\x12\x1b\n" +
-	"\x17GAP_KIND_UNKNOWN_CURSOR\x10\x03*\x9b\x01\n" +
+	"\x17GAP_KIND_UNKNOWN_CURSOR\x10\x03\x12\x14\n" +
+	"\x10GAP_KIND_FLOODED\x10\x04*\x9b\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_ADMITTED\x10\x01\x12\x10\n" +
@@ -3083,7 +3122,9 @@ func file_headroom_v1_admission_proto_init() {
 		(*ModifyResponse_Rejected)(nil),
 	}
 	file_headroom_v1_admission_proto_msgTypes[13].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[14].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[15].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[16].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[17].OneofWrappers = []any{
 		(*RecentRejection_Rejected)(nil),
 		(*RecentRejection_Error)(nil),

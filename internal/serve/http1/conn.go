@@ -38,7 +38,7 @@ type conn struct {
 
 func newConn(s *Server, inner net.Conn) *conn {
 	c := &conn{Conn: inner, in: lineMender{in: inner}, server: s}
-	c.exchange.conn, c.response.Memory = c, s.config.Memory
+	c.exchange.conn, c.response.Memory = c, func() *intake.Memory { return s.config.Memory(c.ctx) }
 	c.ctx, c.socket = s.config.Connect(s.closing, inner)
 	c.ctx, c.cancel = context.WithCancel(c.ctx)
 	context.AfterFunc(c.ctx, func() { _ = inner.Close() })
@@ -82,7 +82,7 @@ func (c *conn) arrive() {
 // instead, as the request has had its effect and can no longer be refused.
 func (c *conn) send(size int) {
 	if c.response.Add(size); c.response.FarTooMuch() {
-		c.response.Memory.Refusals.Warn("closed a connection, because too many responses are not being read")
+		c.response.Memory().Refusals.Warn("closed a connection, because too many responses are not being read")
 		_ = c.Close() // fasthttp finds out when it writes.
 	}
 }

@@ -28,9 +28,9 @@ type Config struct {
 	Connect func(ctx context.Context, conn net.Conn) (context.Context, Socket)
 
 	MaxHeaderBytes int
-	IdleTimeout    time.Duration  // This long may pass between two requests.
-	Patience       time.Duration  // A request has this long to arrive from its first byte, and its response to be read.
-	Memory         *intake.Memory // It counts the Handler's responses until they have been sent.
+	IdleTimeout    time.Duration                        // This long may pass between two requests.
+	Patience       time.Duration                        // A request has this long to arrive from its first byte, and its response to be read.
+	Memory         func(context.Context) *intake.Memory // It counts the Handler's responses on a connection until they have been sent.
 	Log            *slog.Logger
 }
 

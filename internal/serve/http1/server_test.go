@@ -46,10 +46,13 @@ type fakeSocket struct{ gone, crowded atomic.Bool }
 func (s *fakeSocket) HungUp() bool  { return s.gone.Load() }
 func (s *fakeSocket) Crowded() bool { return s.crowded.Load() }
 
+const testMemory = 2 << 20
+
 func testServer(h http.HandlerFunc, socket *fakeSocket) *Server {
+	party := intake.NewParty(&intake.Pool{Limit: testMemory, Tenants: func() int { return 0 }}, quiet)
 	return NewServer(Config{
 		Handler: h, Shortcut: peek, MaxHeaderBytes: 1024, IdleTimeout: testTimeout, Patience: testTimeout / 4, Log: quiet,
-		Memory:  &intake.Memory{Limit: 1 << 20, Refusals: intake.SparseLog{Log: quiet}},
+		Memory:  func(context.Context) *intake.Memory { return &party.Memory },
 		Streams: func(path string) bool { return path == "/stream" },
 		Connect: func(ctx context.Context, _ net.Conn) (context.Context, Socket) { return ctx, socket },
 	})
@@ -215,7 +218,7 @@ func pipeTo(t *testing.T, s *Server) net.Conn {
 func TestUnreadResponsesAreBoundedAndLetGo(t *testing.T) {
 	const size, clients = 300_000, 20
 	s := testServer(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, size)) }, new(fakeSocket))
-	memory := s.config.Memory
+	memory := s.config.Memory(t.Context())
 	var served []net.Conn
 	var in []*bufio.Reader
 	for range clients {
@@ -226,7 +229,7 @@ func TestUnreadResponsesAreBoundedAndLetGo(t *testing.T) {
 			served, in = append(served, conn), append(in, reader)
 		}
 	}
-	if held := memory.Held(); len(served) < 2 || held > 2*memory.Limit || int(held) < len(served)*(size-intake.Grain) {
+	if held := memory.Held(); len(served) < 2 || held > testMemory || int(held) < len(served)*(size-intake.Grain) {
 		t.Fatalf("%d responses are on their way, and %d bytes are counted", len(served), held)
 	}
 	for i, conn := range served {

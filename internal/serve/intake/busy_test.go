@@ -22,7 +22,7 @@ func TestConnectionsThatWakeTogetherLetAnswersLeave(t *testing.T) {
 	}
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	check(err)
-	l, err := Listen(inner, connections, slog.New(slog.DiscardHandler))
+	l, err := Listen(inner, connections, partyAmong(0), slog.New(slog.DiscardHandler))
 	check(err)
 	defer l.Close()
 	synced, written, err := os.Pipe()
@@ -30,7 +30,7 @@ func TestConnectionsThatWakeTogetherLetAnswersLeave(t *testing.T) {
 	defer synced.Close()
 	defer written.Close()
 	var load, refused atomic.Int32
-	l.Busy = func() bool { return load.Load() >= room }
+	l.strangers.Busy = func() bool { return load.Load() >= room }
 	go func() {
 		for b := make([]byte, connections); ; load.Store(0) {
 			if _, err := synced.Read(b); err != nil {

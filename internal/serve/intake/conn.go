@@ -21,11 +21,12 @@ import (
 // would keep all the others unheard. It therefore waits for a turn after each slice. Whatever the edge has
 // no time for stays in the socket, and TCP slows its sender.
 //
-// Many connections that wake together would each take a slice before any answer could leave. So while the edge
+// Many connections that wake together would each take a slice before any answer could leave. So while their party
 // is busy, no slice is served without a turn, not even the rest of one that was begun before.
 type Conn struct {
 	net.Conn
 	listener *Listener
+	party    atomic.Pointer[Party] // It changes under the listener's lock.
 	raw      syscall.RawConn
 	attempt  func(fd uintptr) bool // This is readSocket, bound once.
 
@@ -41,6 +42,7 @@ type Conn struct {
 func newConn(l *Listener, tcp *net.TCPConn) (*Conn, error) {
 	c := &Conn{listener: l}
 	c.attempt = c.readSocket
+	c.party.Store(l.strangers)
 	var errs [2]error
 	c.Conn, errs[0] = socket.Wrap(tcp)
 	c.raw, errs[1] = tcp.SyscallConn()
@@ -69,12 +71,47 @@ func (c *Conn) Read(b []byte) (int, error) {
 	return n, nil
 }
 
-// GiveWay waits for a turn if the edge is busy and the present slice has had none. It counts as a read.
+// GiveWay waits for a turn if the party is busy and the present slice has had none, and then for its stint. It counts as a read.
 // A layer that buffers, as TLS does, needs it wherever it hands bytes on.
 func (c *Conn) GiveWay() {
-	if !c.inTurn && c.listener.Busy() {
+	if !c.inTurn && c.Party().Busy() {
 		c.inTurn = true
 		c.YieldTurn()
+	}
+	if c.inTurn {
+		c.Pause()
+	} else {
+		c.AwaitStint()
+	}
+}
+
+// Write waits for the party's stint, since one sync can bring answers for thousands of its connections.
+func (c *Conn) Write(b []byte) (int, error) {
+	c.AwaitStint()
+	return c.Conn.Write(b)
+}
+
+// AwaitStint comes before a short piece of work. It waits if the party has had the core for long enough.
+func (c *Conn) AwaitStint() {
+	if p := c.Party(); p.hasRivals() {
+		p.light.await(c.listener.rounds)
+	}
+}
+
+// Pause is AwaitStint between the pieces of a long job.
+func (c *Conn) Pause() {
+	if p := c.Party(); p.hasRivals() {
+		p.heavy.await(c.listener.rounds)
+	}
+}
+
+// Party is the one that the connection's time, memory and place are counted against.
+func (c *Conn) Party() *Party { return c.party.Load() }
+
+// Join says whose token the connection has just shown.
+func (c *Conn) Join(p *Party) {
+	if c.Party() != p {
+		c.listener.move(c, p)
 	}
 }
 
@@ -112,10 +149,13 @@ func (c *Conn) dropIfEmpty() {
 
 // AwaitTurn is for calls that have a goroutine each. Hundreds of them can be ready at once, and would
 // otherwise all be served before anything else is heard.
-func (c *Conn) AwaitTurn() { c.listener.calls.Wait() }
+func (c *Conn) AwaitTurn() {
+	c.listener.awaitCallsTurn(c.Party())
+	c.AwaitStint()
+}
 
 // YieldTurn follows a whole slice of work, and returns once every other connection has been heard.
-func (c *Conn) YieldTurn() { c.listener.awaitTurn() }
+func (c *Conn) YieldTurn() { c.listener.awaitTurn(c.Party()) }
 
 // BeginWork keeps the connection from being closed to make room, until the matching EndWork.
 func (c *Conn) BeginWork() { c.working.Add(1) }
@@ -127,7 +167,7 @@ func (c *Conn) EndWork() {
 }
 
 // Crowded reports that few places are left, so that a connection which can be opened again should give up its own.
-func (c *Conn) Crowded() bool { return c.listener.crowded() }
+func (c *Conn) Crowded() bool { return c.listener.crowded(c.Party()) }
 
 // HungUp reports, without waiting, whether the client has closed its side. It counts as a read.
 func (c *Conn) HungUp() bool {
@@ -153,3 +193,6 @@ func NewContext(ctx context.Context, c *Conn) context.Context {
 
 // FromContext returns the connection that a call arrived on.
 func FromContext(ctx context.Context) *Conn { return ctx.Value(contextKey{}).(*Conn) }
+
+// MemoryOf returns the memory that a call's connection is counted against.
+func MemoryOf(ctx context.Context) *Memory { return &FromContext(ctx).Party().Memory }

@@ -26,9 +26,17 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+func partyAmong(tenants int) *Party {
+	return NewParty(&Pool{Tenants: func() int { return tenants }}, slog.New(slog.DiscardHandler))
+}
+
 func listen(t *testing.T, limit int) (l *Listener, dial func() net.Conn) {
+	return listenAmong(t, limit, 0)
+}
+
+func listenAmong(t *testing.T, limit, tenants int) (l *Listener, dial func() net.Conn) {
 	inner := must(net.Listen("tcp", "127.0.0.1:0"))
-	l = must(Listen(inner, limit, slog.New(slog.DiscardHandler)))
+	l = must(Listen(inner, limit, partyAmong(tenants), slog.New(slog.DiscardHandler)))
 	t.Cleanup(func() { _ = l.Close() })
 	return l, func() net.Conn {
 		conn := must(net.Dial("tcp", inner.Addr().String()))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -31,34 +32,33 @@ const (
 
 // Listener keeps a limited number of connections open. When there is no place for a new one, it closes
 // the one that has been idle longest. A connection is idle while the edge is doing no work for it, so
-// one that has sent only part of a request is idle too.
+// one that has sent only part of a request is idle too. While there are tenants, only the party
+// that has the most connections gives one up, and it does so even if none is idle.
 type Listener struct {
-	// Busy reports that little room is left for more work. It may be set before the first Accept.
-	Busy func() bool
-
-	inner net.Listener
-	limit int
-	close func() error
+	inner     net.Listener
+	limit     int
+	strangers *Party // A new connection belongs to it.
+	close     func() error
 
 	evictions, waits SparseLog
 
-	turnLock chan struct{} // This lock is granted in order, and guards naps.
-	naps     naps
-	turns    *socket.Slicer // These are for connections that have had their slice.
+	rounds *socket.Slicer // These are for parties that have had their stint.
+	turns  *socket.Slicer // These are for connections that have had their slice.
 
 	calls *socket.Slicer
 	// If new connections queued with the calls, each would wait for all of them once for every connection
 	// before it. That took seconds, just when clients open more because answers are late.
 	accepts *socket.Slicer
 
-	mu     sync.Mutex
-	open   map[*Conn]struct{}
-	closed bool
+	mu      sync.Mutex
+	open    map[*Conn]struct{}
+	parties map[*Party]int // So many are open for each.
+	closed  bool
 }
 
 // Listen takes over a TCP listener.
-func Listen(inner net.Listener, maxConnections int, log *slog.Logger) (*Listener, error) {
-	l := &Listener{Busy: func() bool { return false }, inner: inner, limit: maxConnections, turnLock: make(chan struct{}, 1), open: map[*Conn]struct{}{}}
+func Listen(inner net.Listener, maxConnections int, strangers *Party, log *slog.Logger) (*Listener, error) {
+	l := &Listener{inner: inner, limit: maxConnections, strangers: strangers, open: map[*Conn]struct{}{}, parties: map[*Party]int{}}
 	l.evictions.Log, l.waits.Log = log, log
 	parts := []io.Closer{inner}
 	l.close = sync.OnceValue(func() (err error) {
@@ -78,7 +78,7 @@ func Listen(inner net.Listener, maxConnections int, log *slog.Logger) (*Listener
 		}
 		return turns
 	}
-	l.turns, l.calls, l.accepts = newTurns(1), newTurns(callsInTurn), newTurns(acceptsInTurn)
+	l.rounds, l.turns, l.calls, l.accepts = newTurns(1), newTurns(1), newTurns(1), newTurns(acceptsInTurn)
 	if failed != nil {
 		return nil, errors.Join(failed, l.Close())
 	}
@@ -126,16 +126,47 @@ func (l *Listener) place(c *Conn) (placed bool, idlest *Conn, _ error) {
 	now := sinceStart()
 	if len(l.open) < l.limit {
 		l.open[c] = struct{}{}
+		l.parties[c.Party()]++
 		c.idleSince.Store(int64(now))
 		return true, nil, nil
 	}
-	earliest := int64(now - l.evictAfter())
-	for other := range l.open {
-		if since := other.idleSince.Load(); other.working.Load() == 0 && since <= earliest {
-			idlest, earliest = other, since
+	longAgo := int64(now - l.evictAfter())
+	isIdle := func(c *Conn) bool { return c.working.Load() == 0 && c.idleSince.Load() <= longAgo }
+	switch largest := l.largest(); {
+	case !largest.hasRivals():
+		return false, l.idlest(isIdle), nil
+	case largest == l.strangers: // A new one may be any tenant's.
+		return false, l.idlest(func(c *Conn) bool { return c.Party() == largest && isIdle(c) }), nil
+	default:
+		return false, l.idlest(func(c *Conn) bool { return c.Party() == largest }), nil
+	}
+}
+
+// largest returns the party that has the most connections.
+func (l *Listener) largest() (largest *Party) {
+	most := 0
+	for p, open := range l.parties {
+		if open > most {
+			largest, most = p, open
 		}
 	}
-	return false, idlest, nil
+	return largest
+}
+
+// idlest returns, of some connections, the one whose last work ended first. One that is working comes after all others.
+func (l *Listener) idlest(among func(*Conn) bool) (idlest *Conn) {
+	const afterAllIdle = math.MaxInt64 / 2
+	earliest := int64(math.MaxInt64)
+	for c := range l.open {
+		since := c.idleSince.Load()
+		if c.working.Load() > 0 {
+			since += afterAllIdle
+		}
+		if since < earliest && among(c) {
+			idlest, earliest = c, since
+		}
+	}
+	return idlest
 }
 
 func (l *Listener) evictAfter() time.Duration {
@@ -145,13 +176,26 @@ func (l *Listener) evictAfter() time.Duration {
 func (l *Listener) leave(c *Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	delete(l.open, c)
+	if _, open := l.open[c]; open {
+		delete(l.open, c)
+		l.parties[c.Party()]--
+	}
 }
 
-func (l *Listener) crowded() bool {
+func (l *Listener) move(c *Conn, to *Party) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.open) > l.limit*7/8
+	from := c.party.Swap(to)
+	if _, open := l.open[c]; open {
+		l.parties[from]--
+		l.parties[to]++
+	}
+}
+
+func (l *Listener) crowded(p *Party) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.open) > l.limit*7/8 && (!p.hasRivals() || p == l.largest())
 }
 
 var start = time.Now()

@@ -1,6 +1,11 @@
 package intake
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+
+	"headroom/internal/host/socket"
+)
 
 // A sync runs on a thread of its own. On a core that other programs want too, Linux may leave that thread waiting for as long as
 // this one has work, and a look at the network then finds no answer. Only a sleep is sure to let it run.
@@ -32,9 +37,45 @@ func (n *naps) takeWhile(busy func() bool) {
 }
 
 // awaitTurn returns once every other connection has been heard, and the answers that were due have had their chance to leave.
-func (l *Listener) awaitTurn() {
-	l.turnLock <- struct{}{}
+func (l *Listener) awaitTurn(p *Party) {
+	p.slices.Enter()
+	defer p.slices.Leave()
 	l.turns.Wait()
-	l.naps.takeWhile(l.Busy)
-	<-l.turnLock
+	p.naps.takeWhile(p.Busy)
+}
+
+// awaitCallsTurn lets a few of a party's calls go on after each look at the network.
+func (l *Listener) awaitCallsTurn(p *Party) {
+	p.calls.Enter()
+	defer p.calls.Leave()
+	p.callsPassed++
+	if p.callsPassed == callsInTurn {
+		p.callsPassed = 0
+		l.calls.Wait()
+	}
+}
+
+// stintTime is how long a party may begin new work before the others are heard.
+const stintTime = 200 * time.Microsecond
+
+// stint shares the core among parties. Slices alone would give each connection a turn, and so a party as many as it
+// has connections. It counts time, since bytes say little of what a call costs.
+type stint struct {
+	line Line
+	ends atomic.Int64 // This is a reading of sinceStart.
+}
+
+func (s *stint) lasts() bool { return int64(sinceStart()) < s.ends.Load() }
+
+// await returns at once during the stint, and otherwise once the next one begins.
+func (s *stint) await(rounds *socket.Slicer) {
+	if s.lasts() {
+		return
+	}
+	s.line.Enter()
+	defer s.line.Leave()
+	if !s.lasts() {
+		rounds.Wait()
+		s.ends.Store(int64(sinceStart() + stintTime))
+	}
 }

@@ -18,11 +18,11 @@ func TestTheRestOfASliceWaitsForAnswersOnceTheEdgeIsBusy(t *testing.T) {
 	}
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	check(err)
-	l, err := Listen(inner, 1, slog.New(slog.DiscardHandler))
+	l, err := Listen(inner, 1, partyAmong(0), slog.New(slog.DiscardHandler))
 	check(err)
 	defer l.Close()
 	looks := 0
-	l.Busy = func() bool { looks--; return looks >= 0 }
+	l.strangers.Busy = func() bool { looks--; return looks >= 0 }
 	client, err := net.Dial("tcp", inner.Addr().String())
 	check(err)
 	defer client.Close()

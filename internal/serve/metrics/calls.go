@@ -15,11 +15,11 @@ var opNames = [...]string{
 	call.ListEvents: "list_events",
 }
 
-var outcomeNames = [...]string{
+var outcomeNames = [call.Outcomes]string{
 	call.OK: "ok", call.Rejected: "rejected", call.Invalid: "invalid", call.Exists: "exists",
 	call.Ended: "ended", call.Frozen: "frozen", call.NotFound: "not_found", call.MaybeLost: "maybe_lost",
 	call.Unavailable: "unavailable", call.Overloaded: "overloaded",
-	call.OutOfRange: "out_of_range", call.Outdated: "outdated",
+	call.OutOfRange: "out_of_range", call.Outdated: "outdated", call.Denied: "denied", call.Aborted: "aborted",
 }
 
 var (
@@ -32,6 +32,7 @@ type Calls struct {
 	ops      [len(opNames)]atomic.Uint64
 	outcomes [len(outcomeNames)]atomic.Uint64
 	seconds  prometheus.Histogram
+	refusals
 }
 
 func newCalls() *Calls {

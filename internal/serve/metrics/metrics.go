@@ -40,7 +40,7 @@ func New(node operator.Node, traffic func() Traffic, certExpires func() time.Tim
 			collectTraffic(out, traffic())
 			emit(out, certExpiry, certExpires().Unix())
 		}),
-		sliced{nodeCollector{node}, pause},
+		sliced{nodeCollector{node, &r.Calls.refusals}, pause},
 	)
 	return r
 }

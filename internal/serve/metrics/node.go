@@ -13,6 +13,7 @@ import (
 var reasonNames = [call.Reasons]string{
 	call.LinkFull: "link_full", call.QuotaOnItsWay: "quota_on_its_way", call.CutOff: "cut_off",
 	call.CatchingUp: "catching_up", call.ClockSuspect: "clock_suspect", call.LinkDown: "link_down", call.Kept: "kept",
+	call.OverLimit: "over_limit",
 }
 
 var (
@@ -57,7 +58,10 @@ var (
 
 // nodeCollector reads the node's views. Which families it has depends on what the node leads,
 // so it describes none in advance.
-type nodeCollector struct{ node operator.Node }
+type nodeCollector struct {
+	node     operator.Node
+	refusals *refusals
+}
 
 func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 
@@ -69,6 +73,7 @@ func (n nodeCollector) Collect(out chan<- prometheus.Metric) {
 	)
 	n.node.Do(func(c operator.Core) { p, edge, hosted = c.Plan(), c.Edge(), c.Hosted() })
 	collectEdge(out, p, &edge)
+	n.refusals.collectCounts(out)
 	// One turn for each steward, so that requests get in between.
 	for _, id := range hosted {
 		var books view.Steward
@@ -109,6 +114,7 @@ func collectEdge(out chan<- prometheus.Metric, p *plan.Plan, e *view.Edge) {
 	}
 	emit(out, admitted, e.Admitted)
 	emit(out, moved, e.Moved)
+	collectTenants(out, p, e.Tenants)
 	collectRefills(out, &e.Refills)
 	caughtUp := 0
 	for _, b := range e.Backups {

@@ -25,6 +25,7 @@ const (
 // Call is one request and its response. The connection's lock guards the fields that change.
 type Call struct {
 	conn *conn
+	ctx  context.Context
 	id   uint32
 	method
 	web    bool       // It is not gRPC, and goes to Config.Handler.
@@ -57,8 +58,8 @@ type Call struct {
 	gone     bool
 }
 
-// Context is the connection's.
-func (c *Call) Context() context.Context { return c.conn.ctx }
+// Context is the one that the guard gave. It ends with the connection.
+func (c *Call) Context() context.Context { return c.ctx }
 
 // Reply ends the call with a protobuf message. It does not wait, and keeps no reference to it.
 func (c *Call) Reply(response any) {

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"headroom/internal/serve/intake"
 )
 
 // HTTP/2's initial settings.
@@ -65,7 +67,7 @@ func newConn(ctx context.Context, s *Server, socket net.Conn) *conn {
 	c.in.SetMaxReadFrameSize(frameBytes)
 	c.initHeads()
 	c.initOutput(&c.mu)
-	c.held.Memory = s.config.Memory
+	c.held.Memory = func() *intake.Memory { return s.config.Memory(ctx) }
 	return c
 }
 

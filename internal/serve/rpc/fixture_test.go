@@ -42,16 +42,24 @@ type fixture struct {
 	streams chan *Stream // which last until the call is cancelled
 }
 
+// memoryOf gives all connections one memory, which refuses requests past so many bytes.
+func memoryOf(bytes int64) func(context.Context) *intake.Memory {
+	party := intake.NewParty(&intake.Pool{Limit: 2 * bytes, Tenants: func() int { return 0 }}, quiet)
+	return func(context.Context) *intake.Memory { return &party.Memory }
+}
+
+func (s *Server) held() int64 { return s.config.Memory(context.Background()).Held() }
+
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, held: make(chan *Call, 1000), streams: make(chan *Stream, 1000)}
 	f.server = NewServer(Config{
 		MaxMessageBytes: testMessageBytes, MaxHeaderBytes: testHeaderBytes, MaxCalls: testCalls, Patience: testPatience,
-		Memory: &intake.Memory{Limit: 64 << 20, Refusals: intake.SparseLog{Log: quiet}}, Log: quiet, Handler: http.HandlerFunc(web), Shortcut: offerShortcut,
-		Guard: func(_ context.Context, _, authorization string) error {
-			if authorization == "wrong" {
-				return status.Error(codes.Unauthenticated, "no")
+		Memory: memoryOf(64 << 20), Log: quiet, Handler: http.HandlerFunc(web), Shortcut: offerShortcut,
+		Guard: func(ctx context.Context, _ string, header func(string) string) (context.Context, error) {
+			if header("Authorization") == "wrong" {
+				return nil, status.Error(codes.Unauthenticated, "no")
 			}
-			return nil
+			return ctx, nil
 		},
 	})
 	withText := func(then func(*Call, *text)) Quick {

@@ -28,7 +28,7 @@ func (c *Call) checkResponse(response *bytes.Buffer) error {
 	if c.responses || response == nil {
 		return nil
 	}
-	return c.conn.held.Memory.CheckResponse(response.Len())
+	return c.conn.held.CheckResponse(response.Len())
 }
 
 // hold changes what the connection ties up. Once it is closed, whatever is left is about to be freed.

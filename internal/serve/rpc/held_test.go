@@ -22,7 +22,7 @@ const testHeld = 4 << 20
 // roomy is a server with room for many calls, and for little memory.
 func roomy(t *testing.T) *fixture {
 	f := newFixture(t)
-	f.server.config.MaxCalls, f.server.config.Memory.Limit = 1000, testHeld
+	f.server.config.MaxCalls, f.server.config.Memory = 1000, memoryOf(testHeld)
 	page := wrapperspb.String(strings.Repeat("x", testMessageBytes))
 	f.server.RegisterQuick("/t/Page", func(c *Call, _ []byte) { c.Reply(page) })
 	f.server.RegisterStream("/t/Pages", func(s *Stream) error { return s.SendMsg(page) })
@@ -183,7 +183,7 @@ func TestClientsThatOnlyPingAreNotReadForEver(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		f, taken := roomy(t), 0
-		f.server.config.Memory.Limit = maxUnsent
+		f.server.config.Memory = memoryOf(maxUnsent)
 		for range clients {
 			conn := f.pipe()
 			_ = conn.SetWriteDeadline(time.Now().Add(time.Second)) // it passes only if every goroutine waits
@@ -193,8 +193,8 @@ func TestClientsThatOnlyPingAreNotReadForEver(t *testing.T) {
 		if taken > 2*maxUnsent+clients*3*intake.Grain {
 			t.Errorf("%d bytes of pings were answered into memory", taken)
 		}
-		if time.Sleep(3 * quietTime); f.server.config.Memory.Held() != 0 {
-			t.Errorf("%d bytes are still held", f.server.config.Memory.Held())
+		if time.Sleep(3 * quietTime); f.server.held() != 0 {
+			t.Errorf("%d bytes are still held", f.server.held())
 		}
 	})
 }
@@ -209,7 +209,7 @@ func TestManyClientsCannotEachLeaveOneLargeResponseUnread(t *testing.T) {
 			last.call(1, "/t/Page", hello)
 			synctest.Wait()
 		}
-		if held := f.server.config.Memory.Held(); held > 2*testHeld+testMessageBytes {
+		if held := f.server.held(); held > 2*testHeld+testMessageBytes {
 			t.Fatalf("the clients tie up %d bytes", held)
 		}
 		if how, _ := last.outcome(); how != "status 14" {
@@ -230,10 +230,10 @@ func TestCancelledCallsCountUntilTheirGoroutinesReturn(t *testing.T) {
 			_ = w.WriteRSTStream(2*i+1, http2.ErrCodeCancel)
 		}
 		synctest.Wait()
-		before := f.server.config.Memory.Held()
+		before := f.server.held()
 		close(done)
 		synctest.Wait()
-		if after := f.server.config.Memory.Held(); before < calls*handlerBytes-intake.Grain || after != 0 {
+		if after := f.server.held(); before < calls*handlerBytes-intake.Grain || after != 0 {
 			t.Errorf("%d bytes were counted, and then %d", before, after)
 		}
 	})
@@ -260,8 +260,8 @@ func TestStalledStreamsCostOtherCallersNothingWhileTheyHaveTheirPlaces(t *testin
 				stalled(f).call(1, "/t/Watch", hello)
 			}
 			synctest.Wait()
-			memory := f.server.config.Memory
-			if err := memory.CheckResponse(testMessageBytes); err != nil || memory.Held() > memory.Limit {
+			memory := f.server.config.Memory(t.Context())
+			if err := (&intake.Holding{Memory: func() *intake.Memory { return memory }}).CheckResponse(testMessageBytes); err != nil || memory.Held() > testHeld {
 				t.Errorf("%s: %d bytes are counted, and a response gets %v", name, memory.Held(), err)
 			}
 			close(leave)

@@ -265,7 +265,7 @@ func (k *talk) finish() {
 func (k *talk) hangUp() {
 	_ = k.socket.Close()
 	<-k.served
-	if held := k.server.config.Memory.Held(); held != 0 {
+	if held := k.server.held(); held != 0 {
 		k.t.Errorf("the connection has gone, and %d bytes are still counted", held)
 	}
 }
@@ -288,7 +288,7 @@ func TestEveryCallGetsItsOwnAnswerWithinTheWindows(t *testing.T) {
 		if k.finish(); k.theirs.conn > connWindow || k.theirs.conn < connWindow/2 {
 			k.t.Errorf("with no call open, the server's window is %d", k.theirs.conn)
 		}
-		if held := k.server.config.Memory.Held(); held != 0 {
+		if held := k.server.held(); held != 0 {
 			k.t.Errorf("with no call open, %d bytes are counted", held)
 		}
 	})

@@ -27,53 +27,59 @@ func isGRPC(mediaType string) bool {
 	return mediaType == contentType || mediaType == contentType+"+proto"
 }
 
-// route finds a request's method, or else its refusal.
-func (c *conn) route(h *head) (method, error) {
+// route sets a call's method and context, or else returns its refusal.
+func (c *conn) route(h *head, call *Call) (err error) {
 	s := c.server
 	m, known := s.methods[h.path]
 	switch {
 	case h.size > s.config.MaxHeaderBytes:
-		return method{}, errLongHeaders
-	case !isGRPC(h.contentType):
+		return errLongHeaders
+	case call.web:
 		if h.verb == http.MethodPost && !h.last && h.length <= maxShortcutBytes {
-			if shortcut := s.config.Shortcut(h.path, c.header); shortcut != nil {
-				return method{shortcut: shortcut}, nil
+			if ctx, shortcut := s.config.Shortcut(c.ctx, h.path, c.header); shortcut != nil {
+				call.ctx, call.shortcut = ctx, shortcut
+				return nil
 			}
 		}
-		handler, err := s.webHandler(h)
-		return method{handler: handler, streams: m.streams}, err
+		call.streams = m.streams
+		call.handler, err = s.webHandler(h)
+		return err
 	case h.verb != http.MethodPost:
-		return method{}, errNotPost
+		return errNotPost
 	case h.encoding != "" && h.encoding != "identity" && h.encoding != gzip.Name:
 		// Clients send small messages uncompressed all the same, and would fail only at a large one.
-		return method{}, errEncoding
+		return errEncoding
 	}
-	err := s.config.Guard(c.ctx, h.path, h.authorization)
-	if err == nil && !known {
-		err = status.Errorf(codes.Unimplemented, "unknown method %s", h.path)
-	} else if err == nil && m.quick != nil && h.last {
-		err = errNotOne
+	call.method = m
+	ctx, err := s.config.Guard(c.ctx, h.path, c.header)
+	switch {
+	case err != nil:
+		return err
+	case !known:
+		return status.Errorf(codes.Unimplemented, "unknown method %s", h.path)
+	case m.quick != nil && h.last:
+		return errNotOne
 	}
-	return m, err
+	call.ctx = ctx
+	return nil
 }
 
 func (c *conn) open(h *head) error {
 	if h.size <= c.server.config.MaxHeaderBytes && !h.isRequest() {
 		return http2.StreamError{StreamID: h.id, Code: http2.ErrCodeProtocol}
 	}
-	m, refusal := c.route(h)
-	call := &Call{conn: c, id: h.id, method: m, web: !isGRPC(h.contentType), zipped: h.encoding == gzip.Name, requested: h.last, expected: h.length}
-	refusal = cmp.Or(refusal, call.startClock(h.timeout))
-	if m.shortcut != nil {
+	call := &Call{conn: c, ctx: c.ctx, id: h.id, web: !isGRPC(h.contentType), zipped: h.encoding == gzip.Name, requested: h.last, expected: h.length}
+	refusal := cmp.Or(c.route(h, call), call.startClock(h.timeout))
+	if call.shortcut != nil {
 		call.plain = &plainHead{h.path, h.header("Host"), h.contentType, h.authorization, h.length}
 	}
-	if m.quick == nil {
+	if call.quick == nil {
 		call.headBytes = int(h.size)
 	}
-	if open, err := c.enrol(call, refusal, h.expects && !h.last); !open || m.handler == nil {
+	if open, err := c.enrol(call, refusal, h.expects && !h.last); !open || call.handler == nil {
 		return err
 	}
-	return c.start(call, m.handler, h.authorization, nil)
+	return c.start(call, call.handler, h.authorization, nil)
 }
 
 // start gives a call its goroutine, and whatever has already come of its request.

@@ -5,8 +5,8 @@
 // It exists for its Quick methods, which are served without a goroutine, context or header map for
 // each call. Those are most of what a small call costs in grpc-go and net/http.
 //
-// It leaves out the parts of gRPC that an edge does not use: compressed responses, and metadata other than
-// the authorization header. A deadline only refuses what arrives after it, since the client cancels the call itself.
+// It leaves out the parts of gRPC that an edge does not use: compressed responses, and metadata for
+// anything but the guard. A deadline only refuses what arrives after it, since the client cancels the call itself.
 package rpc
 
 import (
@@ -24,19 +24,20 @@ import (
 
 // Config is a server's guard and limits.
 type Config struct {
-	// Guard may refuse a gRPC call, with a status error, before its messages are read.
-	Guard func(ctx context.Context, method, authorization string) error
+	// Guard may refuse a gRPC call, with a status error, before its messages are read. Otherwise it derives the
+	// call's context from the connection's. Header takes a name in any case, and is valid only until Guard returns.
+	Guard func(ctx context.Context, method string, header func(name string) string) (context.Context, error)
 	// Handler serves the requests that are not gRPC, each on a goroutine of its own.
 	Handler http.Handler
-	// Shortcut may offer a quicker way to serve a POST that is not gRPC, or return nil. Header takes a name in
-	// any case. If the shortcut then declines, the Handler sees only Host, Content-Type and Authorization.
-	Shortcut func(path string, header func(name string) string) Shortcut
+	// Shortcut may offer a quicker way to serve a POST that is not gRPC, or return nil. It stands in for
+	// Guard. If the shortcut then declines, the Handler sees only Host, Content-Type and Authorization.
+	Shortcut func(ctx context.Context, path string, header func(name string) string) (context.Context, Shortcut)
 
 	MaxMessageBytes int // This bounds a gRPC request, both before and after it is decompressed.
 	MaxHeaderBytes  uint32
-	MaxCalls        int           // This many may be open on one connection.
-	Patience        time.Duration // A request has about this long to arrive, and a response to be read.
-	Memory          *intake.Memory
+	MaxCalls        int                                  // This many may be open on one connection.
+	Patience        time.Duration                        // A request has about this long to arrive, and a response to be read.
+	Memory          func(context.Context) *intake.Memory // It takes a connection's context.
 	Log             *slog.Logger
 }
 

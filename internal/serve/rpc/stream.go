@@ -36,7 +36,7 @@ type Stream struct {
 
 func newStream(call *Call, authorization string) *Stream {
 	s := &Stream{call: call, authorization: authorization}
-	s.ctx, s.cancel = context.WithCancel(context.WithValue(call.conn.ctx, streamKey{}, s))
+	s.ctx, s.cancel = context.WithCancel(context.WithValue(call.ctx, streamKey{}, s))
 	s.arrived.L, s.sent.L = &call.conn.mu, &call.conn.mu
 	return s
 }

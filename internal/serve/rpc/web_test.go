@@ -33,11 +33,11 @@ func web(w http.ResponseWriter, r *http.Request) {
 }
 
 // offerShortcut echoes the bodies of an even length at /short, and declines the rest.
-func offerShortcut(path string, header func(string) string) Shortcut {
+func offerShortcut(ctx context.Context, path string, header func(string) string) (context.Context, Shortcut) {
 	if path != "/short" || header("Extra") != "" {
-		return nil
+		return ctx, nil
 	}
-	return func(c *Call, body []byte) bool {
+	return ctx, func(c *Call, body []byte) bool {
 		if len(body)%2 == 0 {
 			c.Respond(func(w http.ResponseWriter) {
 				w.Header().Set("Seen", "shortcut")

@@ -237,7 +237,7 @@ func FuzzConn(f *testing.F) {
 			if len(c.calls) > 0 || c.starved.Len() > 0 {
 				t.Errorf("%d calls are left, and %d wait for a window", len(c.calls), c.starved.Len())
 			}
-			if held := c.server.config.Memory.Held(); held != 0 {
+			if held := c.server.held(); held != 0 {
 				t.Errorf("%d bytes are still counted", held)
 			}
 		})

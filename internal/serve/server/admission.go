@@ -1,17 +1,16 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
-	"headroom/internal/serve/intake"
 	"headroom/internal/serve/metrics"
 	"headroom/internal/serve/rpc"
 )
@@ -25,17 +24,10 @@ type admission struct {
 	calls    *metrics.Calls
 	stopping context.Context
 
-	load, waitingLoad atomic.Int64        // See maxLoad and maxWaitingLoad.
-	streamLoad        *semaphore.Weighted // See maxStreamLoad.
-	longestHold       time.Duration
-	streamsEver       atomic.Uint64
-	waitsDropped      intake.SparseLog
-	streams           atomic.Int32
-	maxStreams        int
-
-	background *background
-	pages      chan struct{} // See pagesAtOnce.
-	feed       feed
+	rejections  *rejections
+	longestHold time.Duration
+	streamsEver atomic.Uint64
+	background  *background
 }
 
 func (a *admission) register(s *rpc.Server, r routes) {
@@ -48,10 +40,10 @@ func (a *admission) register(s *rpc.Server, r routes) {
 	serveOperation(a, s, r, v1.AdmissionService_Get_FullMethodName, getRequest, getResponse)
 	servePages(a, s, r, v1.AdmissionService_List_FullMethodName, listRequest, listResponse)
 	servePages(a, s, r, v1.AdmissionService_ListEvents_FullMethodName, listEventsRequest, listEventsResponse)
-	forClients(r, v1.AdmissionService_ListRejections_FullMethodName, v1.UnimplementedAdmissionServiceServer{}.ListRejections, options)
+	serveLong(s, r, v1.AdmissionService_ListRejections_FullMethodName, pageReads, a.listRejections)
 
 	s.RegisterQuick(v1.AdmissionService_Batch_FullMethodName, begun(a.quickBatch))
-	forClients(r, v1.AdmissionService_Batch_FullMethodName, a.blockingBatch, options)
+	forClients(r, v1.AdmissionService_Batch_FullMethodName, a.connectBatch, encodedOptions)
 
 	s.RegisterStream(v1.AdmissionService_BatchStream_FullMethodName, func(s *rpc.Stream) error {
 		s.Begin()
@@ -80,4 +72,27 @@ func serveOperation[Q, A any](a *admission, s *rpc.Server, r routes, name string
 	s.RegisterQuick(name, serve)
 	forClients(r, name, blocking(a, convert, respond), options)
 	r.shortcuts.methods[name] = newShortcut(a, name, convert, respond)
+}
+
+// prepare completes a caller's request. Unless the answer is nil, the node must not be given it.
+func (a *admission) prepare(who *caller, r *call.Request, flaw flaw, room room) *call.Answer {
+	a.defaultWait(r)
+	return cmp.Or(who.confine(r), refusal(r.Op, flaw, room))
+}
+
+// refuse counts an answer that the API gives by itself, and returns it.
+func (a *admission) refuse(r *call.Request, refused *call.Answer) *call.Answer {
+	noted := *refused
+	noted.Reservation = call.Reservation{ID: r.ID, Tenant: r.Tenant, Owner: r.Owner, Class: r.Class, Path: r.Path, Rate: r.Rate}
+	a.answered(r.Op, &noted)
+	return refused
+}
+
+// answered counts an answer, and remembers it if it turns a request for bandwidth down.
+func (a *admission) answered(op call.Op, answer *call.Answer) {
+	a.calls.Answered(op, answer.Outcome)
+	if answer.Outcome == call.Rejected || op == call.Reserve && failed(answer) && answer.Outcome != call.Aborted {
+		a.calls.TurnedDown(a.backend.Plan(), answer)
+		a.rejections.add(op, answer)
+	}
 }

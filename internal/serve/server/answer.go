@@ -16,7 +16,7 @@ import (
 // maxCauseBytes keeps an error that quotes a long path within gRPC's limit on headers.
 const maxCauseBytes = 1024
 
-var errorCodes = [...]codes.Code{
+var errorCodes = [call.Outcomes]codes.Code{
 	call.Invalid:     codes.InvalidArgument,
 	call.Exists:      codes.AlreadyExists,
 	call.Ended:       codes.FailedPrecondition,
@@ -27,6 +27,8 @@ var errorCodes = [...]codes.Code{
 	call.Overloaded:  codes.ResourceExhausted,
 	call.OutOfRange:  codes.OutOfRange,
 	call.Outdated:    codes.Aborted,
+	call.Denied:      codes.PermissionDenied,
+	call.Aborted:     codes.Aborted,
 }
 
 var reasons = [call.Reasons]v1.Reason{
@@ -37,6 +39,16 @@ var reasons = [call.Reasons]v1.Reason{
 	call.ClockSuspect:  v1.Reason_REASON_CLOCK_SUSPECT,
 	call.LinkDown:      v1.Reason_REASON_LINK_DOWN,
 	call.Kept:          v1.Reason_REASON_KEPT,
+	call.OverLimit:     v1.Reason_REASON_OVER_LIMIT,
+}
+
+var limitKinds = [...]v1.Limit{call.OwnerLimit: v1.Limit_LIMIT_OWNER, call.TenantLimit: v1.Limit_LIMIT_TENANT}
+
+var gapKinds = [...]v1.GapKind{
+	call.NotKept:       v1.GapKind_GAP_KIND_NOT_KEPT,
+	call.LostTail:      v1.GapKind_GAP_KIND_LOST_TAIL,
+	call.UnknownCursor: v1.GapKind_GAP_KIND_UNKNOWN_CURSOR,
+	call.Flooded:       v1.GapKind_GAP_KIND_FLOODED,
 }
 
 var kinds = [...]v1.Kind{
@@ -66,6 +78,10 @@ func answerError(a *call.Answer) error {
 	return status.Error(errorCodes[a.Outcome], cause(a))
 }
 
+func errorMessage(a *call.Answer) *v1.Error {
+	return &v1.Error{Code: uint32(errorCodes[a.Outcome]), Message: cause(a)}
+}
+
 // shown holds the messages that show a reservation, so that they take one allocation.
 type shown struct {
 	result      v1.Result
@@ -83,7 +99,7 @@ func (s *shown) show(r *call.Reservation, p *plan.Plan) *shown {
 	m := &s.reservation
 	m.Id, m.Path, m.Links, m.Kbps, m.ExpiresAt = r.ID, r.Path, r.Links, uint32(r.Rate), &s.expiry
 	m.Class, m.Group, m.Owner, m.Unconfirmed, m.Stranded = r.Class, r.Group, r.Owner, r.Unconfirmed, r.Stranded
-	m.Revision, m.LinksKey = uint64(r.Revision), linksKey(r, p)
+	m.Tenant, m.Revision, m.LinksKey = string(r.Tenant), uint64(r.Revision), linksKey(r, p)
 	if m.Incarnation = nil; r.Incarnation != 0 {
 		s.incarnation, m.Incarnation = uint64(r.Incarnation), &s.incarnation
 	}
@@ -97,7 +113,10 @@ func reservation(r *call.Reservation, p *plan.Plan) *v1.Reservation {
 
 func rejection(a *call.Answer) *v1.Rejection {
 	r := &v1.Rejection{Reason: reasons[a.Reason], Link: a.Link, Class: a.Class}
-	if neverFits := a.Reason == call.LinkFull && a.RetryAfter == 0; !neverFits {
+	if a.Reason == call.OverLimit {
+		r.Limit = new(limitKinds[a.Limit])
+	}
+	if neverFits := (a.Reason == call.LinkFull || a.Reason == call.OverLimit) && a.RetryAfter == 0; !neverFits {
 		r.RetryAfter = durationpb.New(a.RetryAfter)
 	}
 	return r
@@ -138,31 +157,35 @@ func getResponse(a *call.Answer) *v1.GetResponse {
 	return &v1.GetResponse{Reservation: reservation(&a.Reservation, a.Plan)}
 }
 
-func listResponse(a *call.Answer) *v1.ListResponse {
+func listResponse(a *call.Answer, oneTenant *bool) *v1.ListResponse {
 	found := make([]*v1.Reservation, len(a.Page.Reservations))
 	for i := range found {
 		found[i] = reservation(&a.Page.Reservations[i], a.Plan)
 	}
-	return &v1.ListResponse{Reservations: found, NextPageToken: pageToken(a.Page.Next), Incomplete: a.Page.Incomplete, EventCursor: a.Page.After.String()}
+	return &v1.ListResponse{Reservations: found, NextPageToken: pageToken(a.Page.Next), Incomplete: a.Page.Incomplete, EventCursor: a.Page.After.String(), OneTenant: oneTenant}
 }
 
-func listEventsResponse(a *call.Answer) *v1.ListEventsResponse {
+func listEventsResponse(a *call.Answer, oneTenant *bool) *v1.ListEventsResponse {
 	events := make([]*v1.Event, len(a.Page.Events))
 	for i := range events {
 		e := &a.Page.Events[i]
-		events[i] = &v1.Event{Kind: kinds[e.Kind], At: timestamppb.New(e.At.Std()), Reservation: reservation(&e.Reservation, a.Plan), Sequence: e.Sequence}
+		events[i] = &v1.Event{Kind: kinds[e.Kind], At: timestamppb.New(e.At.Std()), Reservation: reservation(&e.Reservation, a.Plan), Sequence: e.Sequence, Tenant: string(e.Reservation.Tenant)}
 		if began := e.Reservation.Began; e.Kind.Ends() && began != 0 {
 			events[i].BeganAt = timestamppb.New(began.Std())
 		}
 	}
-	return &v1.ListEventsResponse{Events: events, Next: a.Page.After.String()}
+	page := &v1.ListEventsResponse{Events: events, Next: a.Page.After.String(), CaughtUp: a.Page.CaughtUp, OneTenant: oneTenant}
+	for _, gap := range a.Page.Gaps {
+		page.Gaps = append(page.Gaps, &v1.Gap{Kind: gapKinds[gap.Kind], First: gap.First, Last: gap.Last, Tenant: gap.Tenant})
+	}
+	return page
 }
 
 // result is the answer to one operation of a batch.
 func (b *batch) result(op call.Op, a *call.Answer) *v1.Result {
 	switch {
 	case failed(a):
-		return &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(errorCodes[a.Outcome]), Message: cause(a)}}}
+		return &v1.Result{Result: &v1.Result_Error{Error: errorMessage(a)}}
 	case a.Outcome == call.Rejected:
 		return &v1.Result{Result: &v1.Result_Rejected{Rejected: rejection(a)}}
 	case op == call.Release:

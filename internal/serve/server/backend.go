@@ -11,7 +11,7 @@ type Backend interface {
 	operator.Node
 
 	// Submit runs requests on the node, in order, and keeps no reference to them. It calls
-	// to.Answer exactly once for each, before it returns or later, never concurrently, and with
+	// to.Answer exactly once for each, before it returns or later, never while another call of any Answerer is under way, and with
 	// call.Unavailable if the node stops first.
 	Submit(requests []call.Request, to Answerer)
 

@@ -5,7 +5,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"headroom/internal/host/socket"
+	"headroom/internal/serve/intake"
+	"headroom/internal/serve/message"
 )
 
 // background is the port's one way to do work that grows with readers or with what they read. Such work calls
@@ -16,17 +20,21 @@ type background struct {
 	admits   socket.Foreground
 	deciding atomic.Int64
 
-	// Long encodings that took turns with one another would all hold their buffers until the end.
-	encoding sync.Mutex
-
 	decided   atomic.Bool // There has been a decision since the last page.
 	mu        sync.Mutex
 	busyUntil time.Time
-	nextPage  time.Time
+}
+
+// readers is one party's background work. The parties take the slices in turn.
+type readers struct {
+	background *background
+	line       intake.Line
+	encoding   sync.Mutex
+	nextPage   time.Time // The background's lock guards it.
 }
 
 // Slices do not help against the collector, which a reader in a tight loop sets off dozens of times a second.
-// So while an edge has callers, each item that is listed puts off the next page by about four times its cost.
+// So while an edge has callers, each item that is listed puts off its party's next page by about four times its cost.
 const (
 	binaryItemTime = 5 * time.Microsecond
 	jsonItemTime   = 30 * time.Microsecond
@@ -40,10 +48,21 @@ func newBackground() (*background, error) {
 	return b, err
 }
 
-func (b *background) pause() { b.slices.Wait() }
+func (b *background) newReaders() *readers { return &readers{background: b, line: intake.NewLine()} }
+
+func (r *readers) pause() {
+	r.line.Enter()
+	defer r.line.Leave()
+	r.background.slices.Wait()
+}
+
+func (r *readers) json(m proto.Message) ([]byte, error) {
+	return message.LongJSON(m, r.pause, &r.encoding)
+}
 
 // listed counts a page against the readers' share of the core, and returns how long it must be held back.
-func (b *background) listed(items int, asJSON bool) time.Duration {
+func (r *readers) listed(items int, asJSON bool) time.Duration {
+	b := r.background
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now, each := time.Now(), binaryItemTime
@@ -56,8 +75,8 @@ func (b *background) listed(items int, asJSON bool) time.Duration {
 	if now.After(b.busyUntil) {
 		return 0
 	}
-	wait := max(0, b.nextPage.Sub(now))
-	b.nextPage = now.Add(wait + time.Duration(items)*each)
+	wait := max(0, r.nextPage.Sub(now))
+	r.nextPage = now.Add(wait + time.Duration(items)*each)
 	return wait
 }
 

@@ -3,15 +3,19 @@ package server
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"slices"
 
+	"connectrpc.com/connect"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
 	"headroom/internal/serve/intake"
+	"headroom/internal/serve/message"
 	"headroom/internal/serve/rpc"
 )
 
@@ -19,8 +23,10 @@ import (
 type batch struct {
 	pendingCall
 	response   v1.BatchResponse
-	shown      *shown // These hold the reservations that the response shows.
+	shown      *shown    // These hold the reservations that the response shows.
+	parts      []call.Op // Only an atomic batch has them.
 	unanswered int
+	refusedAny bool         // Some operations did not go to the node.
 	done       func(*batch) // It is called once the response is whole, and must not block.
 	place      streamPlace  // Only a stream uses it.
 }
@@ -46,6 +52,44 @@ func (a *admission) quickBatch(c *rpc.Call, request []byte) {
 	g.submit()
 }
 
+func (a *admission) connectBatch(ctx context.Context, text *rpc.Encoded) (*rpc.Encoded, error) {
+	info, _ := connect.CallInfoForHandlerContext(ctx)
+	m, err := decodeConnectBatch(ctx, info.RequestHeader(), text)
+	if err != nil {
+		return nil, err
+	}
+	response, err := a.blockingBatch(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	return encodeConnectBatch(ctx, info.RequestHeader(), response)
+}
+
+// decodeConnectBatch also frees the text, which Connect keeps until the answer.
+func decodeConnectBatch(ctx context.Context, header http.Header, text *rpc.Encoded) (m *v1.BatchRequest, err error) {
+	if wantsJSON(header) {
+		m, err = message.DecodeJSONBatch(*text, intake.FromContext(ctx).Pause, &callerOf(ctx).party.longBatch)
+	} else if err = message.CheckBatch(*text); err == nil {
+		m = new(v1.BatchRequest)
+		err = proto.Unmarshal(*text, m)
+	}
+	*text = nil
+	if err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "unmarshal message: %v", err)
+	}
+	return m, nil
+}
+
+func encodeConnectBatch(ctx context.Context, header http.Header, m *v1.BatchResponse) (_ *rpc.Encoded, err error) {
+	var text rpc.Encoded
+	if wantsJSON(header) {
+		text, err = message.LongJSON(m, intake.FromContext(ctx).Pause, &callerOf(ctx).party.longBatch)
+	} else {
+		text, err = m.MarshalVT()
+	}
+	return &text, err
+}
+
 func (a *admission) blockingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.BatchResponse, error) {
 	if err := checkBatch(m); err != nil {
 		return nil, err
@@ -53,7 +97,6 @@ func (a *admission) blockingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.
 	g, answered := a.newBatchGroup(ctx), make(chan struct{})
 	b := g.add(m, func(*batch) { close(answered) })
 	g.submit()
-	m.Reset() // Connect keeps it until the answer, and it can be many times the size of its text.
 	if err := wait(ctx, answered); err != nil {
 		return nil, err
 	}
@@ -63,6 +106,7 @@ func (a *admission) blockingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.
 // batchGroup is batches that go to the node together, and so share one turn of it. Each is answered by itself.
 type batchGroup struct {
 	service  *admission
+	caller   *caller
 	conn     *intake.Conn
 	stream   *pipeline // If it is set, it has made room for the batches already.
 	late     bool      // They have waited at the edge for longer than longestHold.
@@ -80,39 +124,23 @@ type slot struct {
 }
 
 func (a *admission) newBatchGroup(ctx context.Context) *batchGroup {
-	return &batchGroup{service: a, conn: intake.FromContext(ctx), requests: requestLists.Get().(*[]call.Request)}
+	return &batchGroup{service: a, caller: callerOf(ctx), conn: intake.FromContext(ctx), requests: requestLists.Get().(*[]call.Request)}
 }
 
 // add takes a batch that checkBatch has passed. Its done is not called before submit.
 func (g *batchGroup) add(m *v1.BatchRequest, done func(*batch)) *batch {
 	n := len(m.Operations)
-	a, b := g.service, batches.Get().(*batch)
-	b.pendingCall, b.done = pendingCall{service: a, conn: g.conn}, done
+	b := batches.Get().(*batch)
+	b.pendingCall, b.done = pendingCall{service: g.service, party: g.caller.party, conn: g.conn}, done
 	b.response.Results, b.response.Tag = slices.Grow(b.response.Results, n)[:n], m.Tag
-	g.slots = slices.Grow(g.slots, n)
-	first, load := len(g.slots), int64(0)
+	first, room := len(g.slots), roomForAll
 	if g.stream == nil {
-		load = a.load.Load()
+		room = g.caller.party.room()
 	}
-	var waiting map[string]bool // An earlier operation on each of these ids may wait.
-	for i, operation := range m.Operations {
-		r, flaw := operationRequest(operation)
-		a.defaultWait(&r)
-		if r.Follows = waiting[r.ID]; r.Wait > 0 && i+1 < n {
-			if waiting == nil {
-				waiting = map[string]bool{}
-			}
-			waiting[r.ID] = true
-		}
-		if g.stream != nil { // Any other operation ends the waits of its id, and so overtakes none.
-			r.Stream, r.Follows = g.stream.id, r.Follows || r.Op == call.Extend || r.Op == call.Get
-		}
-		if refused := cmp.Or(refusal(r.Op, flaw, load), refusalIfLate(r.Op, g.late)); refused != nil {
-			a.calls.Answered(r.Op, refused.Outcome)
-			b.response.Results[i] = b.result(r.Op, refused)
-		} else {
-			*g.requests, g.slots = append(*g.requests, r), append(g.slots, slot{b, int32(i), r.Op})
-		}
+	if m.Atomic && n > 0 {
+		g.addAtomic(b, m.Operations, room)
+	} else {
+		g.addEach(b, m.Operations, room)
 	}
 	if b.unanswered = len(g.slots) - first; b.unanswered > 0 {
 		b.begin((*g.requests)[first:])
@@ -122,33 +150,84 @@ func (g *batchGroup) add(m *v1.BatchRequest, done func(*batch)) *batch {
 	return b
 }
 
+func (g *batchGroup) addEach(b *batch, operations []*v1.Operation, room room) {
+	g.slots = slices.Grow(g.slots, len(operations))
+	var waiting map[string]bool // An earlier operation on each of these ids may wait.
+	for i, operation := range operations {
+		r, refused := g.request(operation, room)
+		if r.Follows = r.Follows || waiting[r.ID]; r.Wait > 0 && i+1 < len(operations) {
+			if waiting == nil {
+				waiting = map[string]bool{}
+			}
+			waiting[r.ID] = true
+		}
+		if refused != nil {
+			b.response.Results[i], b.refusedAny = b.result(r.Op, g.service.refuse(&r, refused)), true
+		} else {
+			*g.requests, g.slots = append(*g.requests, r), append(g.slots, slot{b, int32(i), r.Op})
+		}
+	}
+}
+
+// request converts an operation. Unless the answer is nil, the node must not be given it.
+func (g *batchGroup) request(operation *v1.Operation, room room) (r call.Request, refused *call.Answer) {
+	r, flaw := operationRequest(operation)
+	if g.stream != nil { // Any other operation ends the waits of its id, and so overtakes none.
+		r.Stream, r.Follows = g.stream.id, r.Op == call.Extend || r.Op == call.Get
+	}
+	refused = cmp.Or(g.service.prepare(g.caller, &r, flaw, room), refusalIfLate(r.Op, g.late))
+	return r, refused
+}
+
+// operationsInPiece take the node about a tenth of a millisecond.
+const operationsInPiece = 128
+
 // submit must be called once, after the last add.
 func (g *batchGroup) submit() {
 	for _, b := range g.refused {
 		b.done(b)
 	}
-	g.refused = nil
-	g.service.backend.Submit(*g.requests, g)
+	for from := 0; from < len(g.slots); from += operationsInPiece {
+		if from > 0 {
+			g.conn.Pause()
+		}
+		to := min(from+operationsInPiece, len(g.slots))
+		g.caller.party.submit(g.service.backend, (*g.requests)[from:to], &piece{g.slots[from:to], g.stream})
+	}
 	g.recycleRequests()
 }
 
+// piece is the requests of a group that go to the node in one Submit.
+type piece struct {
+	slots  []slot
+	stream *pipeline
+}
+
 // Waits implements Answerer.
-func (g *batchGroup) Waits(i int) {
-	b := g.slots[i].batch
-	if aside := b.setAside(); aside && g.stream != nil {
-		g.stream.waits(b)
+func (p *piece) Waits(i int) {
+	b := p.slots[i].batch
+	if aside := b.setAside(); aside && p.stream != nil {
+		p.stream.waits(b)
 	}
 }
 
 // Answer implements Answerer.
-func (g *batchGroup) Answer(i int, a *call.Answer) {
-	s := g.slots[i]
-	g.slots[i] = slot{} // A batch that waits must not keep the group's others in memory.
+func (p *piece) Answer(i int, a *call.Answer) {
+	s := p.slots[i]
+	p.slots[i] = slot{} // A batch that waits must not keep the group's others in memory.
 	b := s.batch
-	b.note(s.op, a)
-	b.response.Results[s.index] = b.result(s.op, a)
+	if s.op == call.Atomic {
+		b.takeAtomic(a)
+	} else {
+		b.take(int(s.index), s.op, a)
+	}
 	if b.unanswered--; b.unanswered == 0 {
 		b.end()
 		b.done(b)
 	}
+}
+
+func (b *batch) take(i int, op call.Op, a *call.Answer) {
+	b.note(op, a)
+	b.response.Results[i] = b.result(op, a)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
 )
 
 // A watcher may be this far behind the others, and still be sent their pages.
@@ -15,7 +16,7 @@ const (
 	sharedEvents = 4 * call.MaxPageSize
 )
 
-// feed lets watchers share their pages of events, so that each is read and encoded once. A watcher is still
+// feed lets a party's watchers share their pages of events, so that each is read and encoded once. A watcher is still
 // only a cursor. One whose cursor begins no known page reads a page of its own, which ends where a known one
 // begins or ends, and so it falls into step with the others. Only watchers with one page size share: each
 // page waits for a sync, so another's small pages would hold a watcher back until it lost events.
@@ -25,19 +26,27 @@ type feed struct {
 	watchers int
 }
 
+// watched is what watchers must have in common to share pages.
+type watched struct {
+	size                 int // They ask for this many events.
+	tenant               unit.Tenant
+	allTenants, pastGaps bool
+}
+
 // eventPage is one read of events. Its other fields are set before ready is closed.
 type eventPage struct {
-	from  call.EventCursor
-	size  int  // Its watchers ask for this many events.
+	from call.EventCursor
+	watched
 	limit int  // It may be cut shorter.
 	waits bool // The node holds the read until there are events.
 	ready chan struct{}
 
 	*response
-	err    error
-	to     call.EventCursor
-	events int
-	nextAt time.Time // Events gather until then, if this page took all that there were.
+	err     error
+	to      call.EventCursor
+	events  int
+	hasNews bool      // It has events or gaps.
+	nextAt  time.Time // Events gather until then, if this page took all that there were.
 }
 
 // answers needs the feed's lock.
@@ -68,11 +77,11 @@ func (f *feed) join() (leave func()) {
 
 // find returns the page that answers a request, and whether it is new, so that the caller must read it.
 func (f *feed) find(r call.Request) (_ *eventPage, isNew bool) {
-	own := &eventPage{from: r.After, size: r.Limit, limit: r.Limit, waits: r.Wait > 0, ready: make(chan struct{})}
+	own := &eventPage{from: r.After, watched: watched{r.Limit, r.Tenant, r.AllTenants, r.PastGaps}, limit: r.Limit, waits: r.Wait > 0, ready: make(chan struct{})}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, p := range f.pages {
-		if p.size != r.Limit {
+		if p.watched != own.watched {
 			continue
 		}
 		if p.answers(r) {
@@ -89,14 +98,15 @@ func (f *feed) find(r call.Request) (_ *eventPage, isNew bool) {
 }
 
 // finish publishes a page. Only one that has events stays true, and is kept.
-func (f *feed) finish(p *eventPage, b *background, given *call.Answer) {
+func (f *feed) finish(p *eventPage, r *readers, given *call.Answer, oneTenant *bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	defer close(p.ready)
 	p.err = answerError(given)
 	if p.err == nil {
 		answer := *given
-		p.response, p.to, p.events = newResponse(b, &answer, listEventsResponse), answer.Page.After, len(answer.Page.Events)
+		p.response, p.to, p.events = newResponse(r, &answer, oneTenant, listEventsResponse), answer.Page.After, len(answer.Page.Events)
+		p.hasNews = p.events > 0 || len(answer.Page.Gaps) > 0
 	}
 	if p.events < p.limit {
 		p.nextAt = time.Now().Add(watchGather)
@@ -114,16 +124,13 @@ func (f *feed) finish(p *eventPage, b *background, given *call.Answer) {
 }
 
 // nextEvents waits for a page. The read goes on if its first watcher leaves, since others may be waiting for it.
-func (a *admission) nextEvents(ctx context.Context, r call.Request, flaw flaw) (*eventPage, error) {
-	if flaw != "" { // Its refusal must reach no other watcher.
-		_, err := a.await(ctx, r, flaw)
-		return nil, err
-	}
-	p, isNew := a.feed.find(r)
+func (a *admission) nextEvents(ctx context.Context, r call.Request) (*eventPage, error) {
+	party := callerOf(ctx).party
+	p, isNew := party.feed.find(r)
 	if isNew {
 		r.Limit = p.limit
-		a.background.pause()
-		a.submit(ctx, r, "", func(answer *call.Answer) { a.feed.finish(p, a.background, answer) })
+		party.readers.pause()
+		a.submit(ctx, &r, "", func(answer *call.Answer) { party.feed.finish(p, party.readers, answer, a.oneTenant(&r)) })
 	}
 	if err := wait(ctx, p.ready); err != nil {
 		return nil, err

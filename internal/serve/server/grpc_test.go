@@ -20,6 +20,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/serve/message"
 )
 
 func must[T any](value T, err error) T {
@@ -195,5 +196,5 @@ func TestAPageIsTheSameInGRPCAndJSON(t *testing.T) {
 		t.Errorf("got %v", page)
 	}
 	_, body := f.post("List", "")
-	sameJSON(t, string(must(jsonCodec("json").Marshal(page))), body)
+	sameJSON(t, string(must(message.JSON("json").Marshal(page))), body)
 }

@@ -18,6 +18,7 @@ import (
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/host/pki"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/operator"
@@ -46,12 +47,12 @@ func roleFor(path string) plan.Role {
 	case healthCheck, healthpb.Health_Watch_FullMethodName, healthpb.Health_List_FullMethodName:
 		return plan.RoleNone
 	case v1.AdmissionService_Get_FullMethodName, v1.AdmissionService_List_FullMethodName,
-		v1.AdmissionService_ListEvents_FullMethodName, v1.AdmissionService_WatchEvents_FullMethodName:
+		v1.AdmissionService_ListEvents_FullMethodName, v1.AdmissionService_WatchEvents_FullMethodName, v1.AdmissionService_ListRejections_FullMethodName:
 		return plan.RoleRead
 	case v1.AdminService_SetLinkState_FullMethodName, v1.AdminService_GetBasis_FullMethodName, v1.AdminService_GetPlan_FullMethodName:
 		return plan.RoleOperate
 	}
-	switch service, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/"); service {
+	switch serviceOf(path) {
 	case v1.AdmissionService_ServiceDesc.ServiceName:
 		return plan.RoleReserve
 	case v1.AdminService_ServiceDesc.ServiceName:
@@ -67,57 +68,54 @@ type guard struct {
 	isRescue                  func(token string) bool
 	log                       *slog.Logger
 	planNews                  planNews
+	addressee                 addressee
+	parties                   *parties
 
 	keyring atomic.Pointer[keyring]
-	// stranger stands for every caller without a valid token. Its role is reserve on loopback, and otherwise none.
-	stranger holder
+	// stranger stands for every caller without a valid token. On loopback it may reserve for the default tenant, and otherwise it has no role.
+	stranger caller
+	rescuer  caller // It has the token of a rescue, which is in no plan.
 }
 
 // keyring is the tokens that are valid under one plan. Finding one by its digest takes a time that
 // tells nothing of the token.
 type keyring struct {
 	plan    *plan.Plan
-	holders map[pki.Digest]*holder
+	callers map[pki.Digest]*caller
 }
 
-// holder is whoever has a token. Each has a log of its own, so that one's refusals cannot hide another's.
-type holder struct {
-	plan.Token
-	refusals intake.SparseLog
-}
-
-func newGuard(c *Config) *guard {
-	g := &guard{plan: c.Backend.Plan, adminDigest: c.AdminDigest, clientDigest: c.ClientDigest, isRescue: c.IsRescueToken, log: c.Log}
+func newGuard(c *Config, parties *parties) *guard {
+	g := &guard{plan: c.Backend.Plan, adminDigest: c.AdminDigest, clientDigest: c.ClientDigest, isRescue: c.IsRescueToken, log: c.Log, parties: parties}
 	g.planNews.backend, g.planNews.patience = c.Backend, time.Now().Add(cmp.Or(c.planPatience, planPatience))
+	g.addressee.backend, g.stranger.party = c.Backend, parties.strangers
 	if c.TLS == nil {
 		g.stranger.Role = plan.RoleReserve
+		g.stranger.party = parties.of(g.stranger.Token)
 	}
-	g.stranger.refusals.Log = c.Log
+	g.rescuer.Token, g.rescuer.party = plan.Token{Name: "rescue", Role: plan.RoleAdmin}, parties.operators
+	g.stranger.refusals.Log, g.rescuer.refusals.Log = c.Log, c.Log
 	g.keyring.Store(new(keyring))
 	return g
 }
 
-// rescuer holds the token of a rescue, which is in no plan.
-var rescuer = &holder{Token: plan.Token{Name: "rescue", Role: plan.RoleAdmin}}
-
-func (g *guard) identify(token string, need plan.Role) *holder {
+func (g *guard) identify(token string, need plan.Role) *caller {
 	if token == "" {
 		return &g.stranger
 	}
 	k := g.keyring.Load()
 	if p := g.plan(); k.plan != p {
-		k = &keyring{p, map[pki.Digest]*holder{}}
+		k = &keyring{p, map[pki.Digest]*caller{}}
 		for _, t := range p.Keyring(string(g.adminDigest), string(g.clientDigest)) {
-			k.holders[pki.Digest(t.Digest)] = &holder{Token: t, refusals: intake.SparseLog{Log: g.log}}
+			k.callers[pki.Digest(t.Digest)] = &caller{Token: t, party: g.parties.of(t), refusals: intake.SparseLog{Log: g.log}}
 		}
 		g.keyring.Store(k)
 	}
 	digest := pki.DigestOf(token)
-	if h := k.holders[digest]; h != nil {
-		return h
+	if who := k.callers[digest]; who != nil {
+		return who
 	}
 	if (isForOperators(need) || need == plan.RoleRead) && g.isRescue != nil && g.isRescue(token) && !slices.Contains(k.plan.Tokens, plan.SpentToken(string(digest))) {
-		return rescuer
+		return &g.rescuer
 	}
 	return &g.stranger
 }
@@ -136,34 +134,57 @@ func bearerToken(authorization string) string {
 	return strings.TrimSpace(token)
 }
 
-// allows reports whether check is sure to pass a call that needs a role.
-func (g *guard) allows(need plan.Role, authorization string) bool {
-	return g.stranger.Role.Allows(need) && authorization == "" || g.planNews.known.Load() && g.identify(bearerToken(authorization), need).Role.Allows(need)
+// admit lets a call in, or refuses it, by its headers. The context that it returns says who calls.
+func (g *guard) admit(ctx context.Context, path string, header func(name string) string) (context.Context, error) {
+	who, err := g.check(ctx, path, header("Authorization"))
+	if err != nil {
+		return nil, err
+	}
+	return who.calls(ctx), g.addressee.check(header)
+}
+
+// recognize returns the caller if check is sure to pass a call, and otherwise nil. Either way, from now
+// on the call's connection counts against the party of any valid token that it has shown.
+func (g *guard) recognize(ctx context.Context, path, authorization string) *caller {
+	token, need := bearerToken(authorization), roleFor(path)
+	who := g.identify(token, need)
+	sure := who.mayCall(path, need) && (token == "" || who != &g.stranger && g.planNews.known.Load())
+	if who != &g.stranger || sure && need != plan.RoleNone {
+		intake.FromContext(ctx).Join(who.party.Party)
+	}
+	if !sure {
+		return nil
+	}
+	return who
 }
 
 // check refuses a call that its token does not allow, and logs that.
-func (g *guard) check(ctx context.Context, path, authorization string) error {
-	token, need := bearerToken(authorization), roleFor(path)
-	if g.allows(need, authorization) {
-		return nil
+func (g *guard) check(ctx context.Context, path, authorization string) (*caller, error) {
+	if who := g.recognize(ctx, path, authorization); who != nil {
+		return who, nil
 	}
+	token, need := bearerToken(authorization), roleFor(path)
 	var news planState
 	if token != "" {
 		news = g.planNews.look()
 	}
 	believed := g.planNews.believes(news, path)
 	mayBeNew := news.unsure || token != "" && g.planNews.mayLackTokens()
-	h := g.identify(token, need) // This comes last, since the news may have brought the token or revoked it.
+	who := g.identify(token, need) // This comes last, since the news may have brought the token or revoked it.
+	// Even where no token is needed, one that may be a tenant's must not act for the default tenant.
+	mayBeTenants := who == &g.stranger && token != "" && isForCallers(path) && (mayBeNew || g.plan().HasTenants())
 	var err error
-	switch {
-	case h.Role.Allows(need) && (believed || h == rescuer || g.stranger.Role.Allows(need)):
-		return nil
-	case h.Role.Allows(need) && news.yieldsInTime(path):
+	switch allowed := who.mayCall(path, need) && !mayBeTenants; {
+	case allowed && (believed || who == &g.rescuer || g.stranger.Role.Allows(need)):
+		return who, nil
+	case allowed && news.yieldsInTime(path):
 		err = api.ErrJustStarted
-	case h.Role.Allows(need):
+	case allowed:
 		err = unsureOfToken(news.problem)
-	case h != &g.stranger:
-		err = operator.WrongRole(h.Token, need)
+	case who.Tenant != unit.DefaultTenant:
+		err = status.Errorf(codes.PermissionDenied, "the token %q belongs to the tenant %q, so it reaches only that tenant's reservations", who.Name, who.Tenant)
+	case who != &g.stranger:
+		err = operator.WrongRole(who.Token, need)
 	case mayBeNew:
 		err = api.ErrEarlyToken
 	case token != "":
@@ -174,23 +195,32 @@ func (g *guard) check(ctx context.Context, path, authorization string) error {
 		err = errNoToken
 	}
 	const mostLogged = 100
-	h.refusals.Warn("refused a call", "call", path[:min(len(path), mostLogged)],
+	who.refusals.Warn("refused a call", "call", path[:min(len(path), mostLogged)],
 		"client", intake.FromContext(ctx).RemoteAddr().String(), "cause", status.Convert(err).Message())
+	return nil, err
+}
+
+// recheck ends a stream whose token has been revoked since it began.
+func (g *guard) recheck(ctx context.Context, path, authorization string) error {
+	now, err := g.check(ctx, path, authorization)
+	if was := callerOf(ctx); err == nil && (now.Tenant != was.Tenant || now.Role != was.Role) {
+		return errWrongToken
+	}
 	return err
 }
 
-// protect is check for the route at a path.
+// protect is admit for the route at a path.
 func (g *guard) protect(path string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		authorization := r.Header.Get("Authorization")
-		if authorization != "" && !g.stranger.Role.Allows(roleFor(path)) {
+		if r.Header.Get("Authorization") != "" && !g.stranger.Role.Allows(roleFor(path)) {
 			g.planNews.await(r.Context(), path)
 		}
-		if err := g.check(r.Context(), path, authorization); err != nil {
+		ctx, err := g.admit(r.Context(), path, r.Header.Get)
+		if err != nil {
 			refuse(w, r, err)
 			return
 		}
-		next.ServeHTTP(w, r)
+		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
 

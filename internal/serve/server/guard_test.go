@@ -42,7 +42,7 @@ func (s *stub) addTokens() {
 	})
 }
 
-// neededRoles lists every method of the three services, with the role that docs/api.md gives it.
+// neededRoles lists every method of the services, with the role that docs/api.md gives it.
 func neededRoles() map[string]plan.Role {
 	needs := map[string]plan.Role{}
 	add := func(service grpc.ServiceDesc, role plan.Role) {
@@ -55,8 +55,9 @@ func neededRoles() map[string]plan.Role {
 	}
 	add(v1.AdmissionService_ServiceDesc, plan.RoleReserve)
 	add(v1.StatusService_ServiceDesc, plan.RoleRead)
+	add(v1.DirectoryService_ServiceDesc, plan.RoleRead)
 	add(v1.AdminService_ServiceDesc, plan.RoleAdmin)
-	for _, read := range []string{"Get", "List", "ListEvents", "WatchEvents"} {
+	for _, read := range []string{"Get", "List", "ListEvents", "WatchEvents", "ListRejections"} {
 		needs["/headroom.v1.AdmissionService/"+read] = plan.RoleRead
 	}
 	return needs

@@ -24,6 +24,7 @@ const (
 	maxConnections = 4096     // Each takes up to about 80 KiB.
 	maxStreams     = 256      // This counts BatchStream and WatchEvents together.
 	maxHeldBytes   = 32 << 20 // This bounds unfinished requests and unread responses.
+	maxRejections  = 32768    // So many are remembered, in about 400 bytes each.
 
 	ampleMemory = 1536 << 20 // This is the runtime's memory limit in an edge that has 2 GiB.
 	leastMemory = ampleMemory / 16
@@ -33,6 +34,7 @@ const (
 type limits struct {
 	connections, streams int
 	heldBytes            int64
+	rejections           int
 }
 
 func limitsFor(memory int64, files uint64) limits {
@@ -43,6 +45,7 @@ func limitsFor(memory int64, files uint64) limits {
 		connections: connections,
 		streams:     min(int(maxStreams*memory/ampleMemory), connections/2), // A stream's connection never makes way.
 		heldBytes:   maxHeldBytes * memory / ampleMemory,
+		rejections:  int(maxRejections * memory / ampleMemory),
 	}
 }
 

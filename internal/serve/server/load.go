@@ -1,7 +1,6 @@
 package server
 
 import (
-	"sync/atomic"
 	"time"
 
 	"headroom/internal/core/call"
@@ -14,6 +13,8 @@ import (
 //
 // Work is counted until the node answers, and not until its caller leaves. Otherwise callers who give up on
 // a stalled disk would make room for more, without bound.
+//
+// The limits are for all parties together, and each has a share of them.
 const (
 	maxLoad        = 16384
 	maxReleaseLoad = 2 * maxLoad
@@ -31,15 +32,36 @@ const (
 
 var overloaded = call.Answer{Outcome: call.Overloaded, Cause: "the edge is overloaded; try again shortly"}
 
-// busy reports that only a few connections' slices would fit. Turns wait for answers only within a budget, so a slow disk holds up little.
-func (a *admission) busy() bool { return a.load.Load() >= maxLoad/4*3 }
+// room is what a party's share of the load has room for.
+type room uint8
 
-// refusal is the answer to a request that has a flaw, or finds no room beside so much load. Otherwise it is nil.
-func refusal(op call.Op, flaw flaw, load int64) *call.Answer {
+const (
+	roomForAll room = iota
+	roomForReleases
+	noRoom
+)
+
+const callsPart = float64(maxLoad) / maxReleaseLoad
+
+func (p *party) room() room {
+	switch {
+	case p.load.Below(callsPart):
+		return roomForAll
+	case p.load.Below(1):
+		return roomForReleases
+	}
+	return noRoom
+}
+
+// busy reports that only a few connections' slices would fit. Turns wait for answers only within a budget, so a slow disk holds up little.
+func (p *party) busy() bool { return !p.load.Below(callsPart * 3 / 4) }
+
+// refusal is the answer to a request that has a flaw, or finds no room. Otherwise it is nil.
+func refusal(op call.Op, flaw flaw, room room) *call.Answer {
 	switch {
 	case flaw != "":
 		return &call.Answer{Outcome: call.Invalid, Cause: string(flaw)}
-	case load >= maxReleaseLoad || load >= maxLoad && op != call.Release:
+	case room == noRoom || room == roomForReleases && op != call.Release:
 		return &overloaded
 	}
 	return nil
@@ -61,9 +83,10 @@ func refusalIfLate(op call.Op, late bool) *call.Answer {
 // pendingCall is a call or a batch that the node has yet to answer.
 type pendingCall struct {
 	service *admission
+	party   *party
 	conn    *intake.Conn
 	load    int64
-	counter *atomic.Int64 // This is the service's count that includes load.
+	counter *intake.Share // This is the party's count that includes load.
 	mayWait bool
 	decides bool // Background work makes way for it.
 	started time.Time
@@ -75,19 +98,19 @@ func (p *pendingCall) begin(requests []call.Request) {
 	a := p.service
 	p.load = callLoad
 	for i := range requests {
-		p.load += int64(1 + requests[i].Limit/pageShare)
+		p.load += int64(max(1, len(requests[i].Parts)) + requests[i].Limit/pageShare)
 		p.mayWait = p.mayWait || requests[i].Wait > 0
 	}
 	if p.mayWait && !p.roomToWait() {
-		a.waitsDropped.Warn("too many calls are waiting, so one was answered without its wait")
+		p.party.waitsDropped.Warn("too many calls are waiting, so one was answered without its wait")
 		p.mayWait = false
 		for i := range requests {
 			requests[i].Wait = 0
 		}
 	}
-	p.counter = &a.load
+	p.counter = p.party.load
 	p.counter.Add(p.load)
-	p.decides = requests[0].Op != call.List && requests[0].Op != call.ListEvents
+	p.decides = !isListing(requests[0].Op)
 	if p.decides {
 		a.background.beginDeciding()
 	}
@@ -95,22 +118,22 @@ func (p *pendingCall) begin(requests []call.Request) {
 	p.started = time.Now()
 }
 
-func (p *pendingCall) roomToWait() bool { return p.service.waitingLoad.Load()+p.load <= maxWaitingLoad }
+func (p *pendingCall) roomToWait() bool { return p.party.waitingLoad.Fits(p.load) }
 
 // setAside counts the call among those that wait, and reports whether that is news.
 func (p *pendingCall) setAside() bool {
-	if p.counter == &p.service.waitingLoad || !p.roomToWait() {
+	if p.counter == p.party.waitingLoad || !p.roomToWait() {
 		return false
 	}
 	p.counter.Add(-p.load)
-	p.counter = &p.service.waitingLoad
+	p.counter = p.party.waitingLoad
 	p.counter.Add(p.load)
 	return true
 }
 
 // note counts one of the node's answers.
 func (p *pendingCall) note(op call.Op, a *call.Answer) {
-	p.service.calls.Answered(op, a.Outcome)
+	p.service.answered(op, a)
 	p.waited = p.waited || a.Waited || op == call.ListEvents && p.mayWait
 }
 

@@ -250,11 +250,11 @@ func TestLimitsFallWithTheMachine(t *testing.T) {
 		files  uint64
 		want   limits
 	}{
-		{math.MaxInt64, math.MaxUint64, limits{4096, 256, 32 * mebi}},
-		{math.MaxInt64, 1024, limits{512, 256, 32 * mebi}},
-		{math.MaxInt64, 256, limits{128, 64, 32 * mebi}},
-		{192 * mebi, mebi, limits{512, 32, 4 * mebi}},
-		{mebi, mebi, limits{256, 16, 2 * mebi}},
+		{math.MaxInt64, math.MaxUint64, limits{4096, 256, 32 * mebi, 32768}},
+		{math.MaxInt64, 1024, limits{512, 256, 32 * mebi, 32768}},
+		{math.MaxInt64, 256, limits{128, 64, 32 * mebi, 32768}},
+		{192 * mebi, mebi, limits{512, 32, 4 * mebi, 4096}},
+		{mebi, mebi, limits{256, 16, 2 * mebi, 2048}},
 	} {
 		if got := limitsFor(c.memory, c.files); got != c.want {
 			t.Errorf("with %d bytes and %d files: %+v", c.memory, c.files, got)

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -11,12 +12,32 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/serve/message"
 	"headroom/internal/serve/rpc"
 )
 
-// pagesAtOnce bounds the pages that have been asked of the node and are not yet encoded. Further readers wait,
+// readKind is some methods whose answers may be large, and which share their places.
+type readKind int
+
+const (
+	pageReads readKind = iota
+	directoryReads
+	clusterReads
+	linkReads
+	edgeReads
+	readKinds
+)
+
+// readsAtOnce bounds the answers that have been asked for and are not yet encoded. Further readers wait,
 // holding nothing, so no number of them can use up the load that admits need.
-const pagesAtOnce = 8
+var readsAtOnce = [readKinds]int64{
+	pageReads:      8,
+	directoryReads: 2,
+	clusterReads:   2, // Each answer takes megabytes in a large fleet.
+	linkReads:      8,
+	edgeReads:      128, // A command asks 64 at a time, and a dead one keeps its place for a while.
+}
 
 // response is a page for readers. Each of its encodings is made once, however many readers are sent it.
 type response struct {
@@ -29,17 +50,28 @@ type pageMessage interface {
 	MarshalVT() ([]byte, error)
 }
 
-func newResponse[A pageMessage](b *background, answer *call.Answer, respond func(*call.Answer) A) *response {
+// pageOf makes the message for a page. The flag is its one_tenant.
+type pageOf[A pageMessage] func(_ *call.Answer, oneTenant *bool) A
+
+func newResponse[A pageMessage](r *readers, answer *call.Answer, oneTenant *bool, respond pageOf[A]) *response {
 	return &response{
 		json: sync.OnceValues(func() ([]byte, error) {
-			b.pause()
-			return b.appendJSON(nil, respond(answer))
+			r.pause()
+			return r.json(respond(answer, oneTenant))
 		}),
 		binary: sync.OnceValues(func() ([]byte, error) {
-			b.pause()
-			return respond(answer).MarshalVT()
+			r.pause()
+			return respond(answer, oneTenant).MarshalVT()
 		}),
 	}
+}
+
+// oneTenant says that a confined listing leaves out other tenants. It is nil for false, so JSON shows it only then.
+func (a *admission) oneTenant(r *call.Request) *bool {
+	if r.AllTenants || r.Tenant == unit.DefaultTenant && !a.backend.Plan().HasTenants() {
+		return nil
+	}
+	return new(true)
 }
 
 func wantsJSON(header http.Header) bool { return strings.Contains(header.Get("Content-Type"), "json") }
@@ -54,67 +86,75 @@ func (p *response) encodedFor(header http.Header) (*rpc.Encoded, error) {
 	return (*rpc.Encoded)(&text), err
 }
 
-// readerCodec is for the methods that only read. It passes on what has been encoded already, and encodes
-// the long lists of anything else in slices.
-type readerCodec struct {
-	name       string
-	background *background
-}
+// encodedCodec is for the methods that encode or decode in slices, which Connect cannot. It passes an rpc.Encoded on as it is.
+type encodedCodec string
 
-func (c readerCodec) Name() string { return c.name }
+func (c encodedCodec) Name() string { return string(c) }
 
-func (c readerCodec) isBinary() bool { return c.name == "proto" }
+func (c encodedCodec) isBinary() bool { return c == "proto" }
 
-func (c readerCodec) Marshal(m any) ([]byte, error) { return c.MarshalAppend(nil, m) }
+func (c encodedCodec) Marshal(m any) ([]byte, error) { return c.MarshalAppend(nil, m) }
 
-func (c readerCodec) MarshalAppend(b []byte, m any) ([]byte, error) {
-	switch done, ok := m.(*rpc.Encoded); {
-	case ok:
+func (c encodedCodec) MarshalAppend(b []byte, m any) ([]byte, error) {
+	if done, ok := m.(*rpc.Encoded); ok {
 		return append(b, *done...), nil
-	case c.isBinary():
-		return proto.MarshalOptions{}.MarshalAppend(b, m.(proto.Message))
 	}
-	return c.background.appendJSON(b, m.(proto.Message))
+	return proto.MarshalOptions{}.MarshalAppend(b, m.(proto.Message)) // It is the status of a gRPC-Web call.
 }
 
-func (c readerCodec) Unmarshal(b []byte, m any) error {
-	if c.isBinary() {
+func (c encodedCodec) Unmarshal(b []byte, m any) error {
+	switch raw, ok := m.(*rpc.Encoded); {
+	case ok:
+		*raw = slices.Clone(b) // Connect uses its buffer again.
+		return nil
+	case c.isBinary():
 		return proto.Unmarshal(b, m.(proto.Message))
 	}
-	return jsonCodec("").Unmarshal(b, m)
+	return message.JSON("").Unmarshal(b, m)
 }
 
-func (b *background) readerOptions() connect.HandlerOption {
-	all := []connect.HandlerOption{options}
-	for _, name := range []string{"proto", "json", "json; charset=utf-8"} {
-		all = append(all, connect.WithCodec(readerCodec{name, b}))
-	}
-	return connect.WithHandlerOptions(all...)
-}
+var encodedOptions = connect.WithHandlerOptions(options,
+	connect.WithCodec(encodedCodec("proto")), connect.WithCodec(encodedCodec("json")), connect.WithCodec(encodedCodec("json; charset=utf-8")))
 
 // servePages serves a method that answers with a page.
-func servePages[Q any, A pageMessage](a *admission, s *rpc.Server, r routes, name string, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) A) {
-	serveReaders(s, r, a.background, name, a.pages, func(ctx context.Context, m *Q, header http.Header) (*rpc.Encoded, error) {
+func servePages[Q any, A pageMessage](a *admission, s *rpc.Server, r routes, name string, convert func(*Q) (call.Request, flaw), respond pageOf[A]) {
+	serveReaders(s, r, name, pageReads, func(ctx context.Context, m *Q, header http.Header) (*rpc.Encoded, error) {
 		request, flaw := convert(m)
-		answer, err := a.await(ctx, request, flaw)
+		answer, err := a.await(ctx, &request, flaw)
 		if err != nil {
 			return nil, err
 		}
-		time.Sleep(a.background.listed(len(answer.Page.Reservations)+len(answer.Page.Events), wantsJSON(header)))
-		return newResponse(a.background, answer, respond).encodedFor(header)
+		readers := callerOf(ctx).party.readers
+		time.Sleep(readers.listed(len(answer.Page.Reservations)+len(answer.Page.Events), wantsJSON(header)))
+		return newResponse(readers, answer, a.oneTenant(&request), respond).encodedFor(header)
 	})
 }
 
-// serveReaders serves a method whose answer may be large. A call keeps one of the places until its answer is encoded.
-func serveReaders[Q any](s *rpc.Server, r routes, b *background, name string, places chan struct{}, answer func(context.Context, *Q, http.Header) (*rpc.Encoded, error)) {
+// serveLong serves a method that makes its own answer, which may have long lists.
+func serveLong[Q any, A proto.Message](s *rpc.Server, r routes, name string, kind readKind, method func(context.Context, *Q) (A, error)) {
+	serveReaders(s, r, name, kind, func(ctx context.Context, request *Q, header http.Header) (*rpc.Encoded, error) {
+		answer, err := method(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		encode := proto.Marshal
+		if wantsJSON(header) {
+			encode = callerOf(ctx).party.readers.json
+		}
+		text, err := encode(answer)
+		return (*rpc.Encoded)(&text), err
+	})
+}
+
+// serveReaders serves a method whose answer may be large. A call keeps one of its party's places until its answer is encoded.
+func serveReaders[Q any](s *rpc.Server, r routes, name string, kind readKind, answer func(context.Context, *Q, http.Header) (*rpc.Encoded, error)) {
 	read := func(ctx context.Context, m *Q, header http.Header) (*rpc.Encoded, error) {
-		select {
-		case places <- struct{}{}:
-			defer func() { <-places }()
-		case <-ctx.Done():
+		party := callerOf(ctx).party
+		if err := party.places[kind].Await(ctx, 1); err != nil {
 			return nil, cutShort(ctx)
 		}
-		b.pause()
+		defer party.places[kind].Add(-1)
+		party.readers.pause()
 		return answer(ctx, m, header)
 	}
 	s.RegisterUnary(name, func(stream *rpc.Stream) error {
@@ -131,5 +171,5 @@ func serveReaders[Q any](s *rpc.Server, r routes, b *background, name string, pl
 	forClients(r, name, func(ctx context.Context, m *Q) (*rpc.Encoded, error) {
 		info, _ := connect.CallInfoForHandlerContext(ctx)
 		return read(ctx, m, info.RequestHeader())
-	}, b.readerOptions())
+	}, encodedOptions)
 }

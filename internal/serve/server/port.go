@@ -28,14 +28,14 @@ type port struct {
 	http2    *rpc.Server
 }
 
-func newPort(l net.Listener, c *Config, connections int, h2 *rpc.Server) (*port, error) {
+func newPort(l net.Listener, c *Config, connections int, strangers *intake.Party, h2 *rpc.Server) (*port, error) {
 	p := &port{log: c.Log, http1: newHandOff(l.Addr()), http2: h2}
 	if c.TLS != nil {
 		p.tls = c.TLS.Clone()
 		p.tls.NextProtos = []string{http2.NextProtoTLS, "http/1.1"} // The server's order decides.
 	}
 	var err error
-	p.listener, err = intake.Listen(l, connections, c.Log)
+	p.listener, err = intake.Listen(l, connections, strangers, c.Log)
 	return p, err
 }
 

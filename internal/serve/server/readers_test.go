@@ -18,6 +18,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/core/call"
+	"headroom/internal/serve/message"
 )
 
 func TestReadersWaitForOneAnotherAndLeaveRoomForAdmits(t *testing.T) {
@@ -32,10 +33,10 @@ func TestReadersWaitForOneAnotherAndLeaveRoomForAdmits(t *testing.T) {
 			}
 		})
 	}
-	f.node.await(pagesAtOnce)
+	f.node.await(int(readsAtOnce[pageReads]))
 	f.node.locked(func() { f.node.stalled = false })
 	must(c.Admission.Reserve(t.Context(), reserveOf("r1")))
-	if asked := len(f.node.await(0)); asked != pagesAtOnce+1 {
+	if asked := len(f.node.await(0)); asked != int(readsAtOnce[pageReads])+1 {
 		t.Errorf("the node has had %d requests", asked)
 	}
 	f.node.resume()
@@ -70,7 +71,7 @@ func TestJSONInSlicesIsTheSameJSON(t *testing.T) {
 	defer b.slices.Close()
 	reservation := func(text string) *v1.Reservation { return &v1.Reservation{Id: text} }
 	link := func(text string) *v1.Link { return &v1.Link{Id: text, Labels: map[string]string{"links": "[]"}} }
-	for _, n := range []int{0, 1, itemsInSlice, itemsInSlice + 1, 1000} {
+	for _, n := range []int{0, 1, 16, 17, 1000} {
 		for _, m := range []proto.Message{
 			&v1.ListResponse{Reservations: listOf(n, reservation), NextPageToken: `"reservations":[]`},
 			&v1.ListEventsResponse{Events: listOf(n, func(text string) *v1.Event { return &v1.Event{Reservation: reservation(text)} })},
@@ -78,7 +79,7 @@ func TestJSONInSlicesIsTheSameJSON(t *testing.T) {
 			&v1.GetLinkResponse{Link: link(`"holders":[]`), Holders: listOf(n, func(text string) *v1.Holder { return &v1.Holder{Edge: text} })},
 			&v1.GetEdgeResponse{Shares: listOf(n, func(text string) *v1.Share { return &v1.Share{Link: text} })},
 		} {
-			sameJSON(t, string(must(b.appendJSON(nil, m))), string(must(jsonCodec("").Marshal(m))))
+			sameJSON(t, string(must(b.newReaders().json(m))), string(must(message.JSON("").Marshal(m))))
 		}
 	}
 }
@@ -137,12 +138,12 @@ func TestWatchersFallIntoStepAndShareTheirPages(t *testing.T) {
 
 func TestListingIsSlowedOnlyWhileThereAreDecisions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := new(background)
+		b := new(background).newReaders()
 		if wait := b.listed(1000, true) + b.listed(1000, true); wait != 0 {
 			t.Errorf("an idle edge holds pages back for %v", wait)
 		}
-		b.beginDeciding()
-		b.endDeciding()
+		b.background.beginDeciding()
+		b.background.endDeciding()
 		first, second, third := b.listed(1000, true), b.listed(1000, false), b.listed(1, false)
 		if first != 0 || second != 1000*jsonItemTime || third != second+1000*binaryItemTime {
 			t.Errorf("a busy edge holds pages back for %v, %v and %v", first, second, third)

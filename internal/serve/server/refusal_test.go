@@ -7,6 +7,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/metrics"
 )
@@ -16,10 +17,12 @@ func TestACallAtTheLimitHoldsUpNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := &stub{stalled: true}
 		node.arrived.L = &node.mu
-		service := &admission{backend: node, background: new(background), calls: metrics.New(node, node.Traffic, time.Now, func() {}).Calls}
-		ctx, began, refused := intake.NewContext(t.Context(), new(intake.Conn)), time.Now(), 0
+		node.plan.Store(new(plan.Plan))
+		service := &admission{backend: node, background: new(background), calls: metrics.New(node, node.Traffic, time.Now, func() {}).Calls, rejections: newRejections(1)}
+		who := &caller{party: newParties(&Config{Backend: node}, limits{}, service.background).operators}
+		ctx, began, refused := intake.NewContext(who.calls(t.Context()), new(intake.Conn)), time.Now(), 0
 		for range maxLoad/(1+callLoad) + 10 {
-			service.submit(ctx, call.Request{Op: call.Get}, "", func(a *call.Answer) {
+			service.submit(ctx, &call.Request{Op: call.Get}, "", func(a *call.Answer) {
 				if a.Outcome == call.Overloaded {
 					refused++
 				}

@@ -23,7 +23,8 @@ type flaw string
 // sized checks a request's text and lists, before the edge stores them or quotes them in an error. The
 // generated decoder does not check that text is UTF-8, and one bad string would break List for other clients.
 func sized(r *call.Request) flaw {
-	found := cmp.Or(checkText("id", r.ID, call.MaxIDBytes), checkText("owner", r.Owner, call.MaxOwnerBytes), checkChoice(r.Links, r.Group), checkChoice(r.PathLinks, ""))
+	found := cmp.Or(checkText("id", r.ID, call.MaxIDBytes), checkText("owner", r.Owner, call.MaxOwnerBytes), checkChoice(r.Links, r.Group), checkChoice(r.PathLinks, ""),
+		checkText("tenant", string(r.Tenant), call.MaxTenantBytes))
 	for _, o := range r.Options {
 		found = cmp.Or(found, checkChoice(o.Links, o.Group))
 	}
@@ -68,6 +69,7 @@ func reserveRequest(m *v1.ReserveRequest) (call.Request, flaw) {
 		Op: call.Reserve, ID: m.GetId(), Path: m.GetPath(), Links: m.GetLinks(), Rate: unit.Kbps(m.GetKbps()),
 		Class: m.GetClass(), Group: m.GetGroup(), Owner: m.GetOwner(), Revision: call.Revision(m.GetRevision()), PathLinks: m.GetPathLinks(),
 	}
+	nameTenant(&r, m.GetTenant(), m.GetTenant() != "")
 	if m.GetTtl() == nil {
 		return r, `ttl is missing; give one such as "3600s"`
 	}
@@ -78,18 +80,21 @@ func reserveRequest(m *v1.ReserveRequest) (call.Request, flaw) {
 
 func releaseRequest(m *v1.ReleaseRequest) (call.Request, flaw) {
 	r := call.Request{Op: call.Release, ID: m.GetId(), Revision: call.Revision(m.GetRevision())}
+	nameTenant(&r, m.GetTenant(), m.GetTenant() != "")
 	found := sized(&r)
 	return r, found
 }
 
 func getRequest(m *v1.GetRequest) (call.Request, flaw) {
 	r := call.Request{Op: call.Get, ID: m.GetId()}
+	nameTenant(&r, m.GetTenant(), m.GetTenant() != "")
 	found := sized(&r)
 	return r, found
 }
 
 func extendRequest(m *v1.ExtendRequest) (call.Request, flaw) {
 	r := call.Request{Op: call.Extend, ID: m.GetId(), Revision: call.Revision(m.GetRevision())}
+	nameTenant(&r, m.GetTenant(), m.GetTenant() != "")
 	switch until := m.GetUntil().(type) {
 	case *v1.ExtendRequest_Ttl:
 		if r.TTL = until.Ttl.AsDuration(); r.TTL <= 0 {
@@ -110,6 +115,7 @@ func extendRequest(m *v1.ExtendRequest) (call.Request, flaw) {
 
 func modifyRequest(m *v1.ModifyRequest) (call.Request, flaw) {
 	r := call.Request{Op: call.Modify, ID: m.GetId(), Path: m.GetPath(), Links: m.GetLinks(), Rate: unit.Kbps(m.GetKbps()), Group: m.GetGroup()}
+	nameTenant(&r, m.GetTenant(), m.GetTenant() != "")
 	r.Revision, r.PathLinks = call.Revision(m.GetRevision()), m.GetPathLinks()
 	r.Incarnation, r.NamesIncarnation = unit.IncarnationID(m.GetIncarnation()), m != nil && m.Incarnation != nil
 	if m != nil && m.Kbps != nil && r.Rate == 0 {
@@ -133,6 +139,7 @@ const badCursor flaw = "after is not a cursor that ListEvents or List gave"
 func listRequest(m *v1.ListRequest) (call.Request, flaw) {
 	after, err := call.ParseEventCursor(m.After)
 	r := call.Request{Op: call.List, Owner: m.Owner, After: after}
+	nameTenant(&r, m.GetTenant(), m.Tenant != nil)
 	if err != nil {
 		return r, badCursor
 	}
@@ -147,7 +154,8 @@ func listRequest(m *v1.ListRequest) (call.Request, flaw) {
 
 func listEventsRequest(m *v1.ListEventsRequest) (call.Request, flaw) {
 	after, err := call.ParseEventCursor(m.After)
-	r := call.Request{Op: call.ListEvents, After: after}
+	r := call.Request{Op: call.ListEvents, After: after, PastGaps: m.PastGaps}
+	nameTenant(&r, m.GetTenant(), m.Tenant != nil)
 	if err != nil {
 		return r, badCursor
 	}
@@ -175,5 +183,5 @@ func operationRequest(op *v1.Operation) (call.Request, flaw) {
 	case *v1.Operation_Get:
 		return getRequest(m.Get)
 	}
-	return call.Request{}, "an operation needs one of reserve, release, extend, modify and get"
+	return call.Request{AllTenants: true}, "an operation needs one of reserve, release, extend, modify and get"
 }

@@ -3,8 +3,12 @@ package server
 import (
 	"sync"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
+	"headroom/internal/serve/message"
 	"headroom/internal/serve/rpc"
 )
 
@@ -24,16 +28,19 @@ var (
 const mostResultsKept = 64
 
 // decodeBatch reads a batch into messages from the pools.
-func decodeBatch(message []byte) (*v1.BatchRequest, error) {
+func decodeBatch(text []byte) (*v1.BatchRequest, error) {
 	m := v1.BatchRequestFromVTPool()
-	return m, rpc.Decode(message, m)
+	if err := message.CheckBatch(text); err != nil {
+		return m, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return m, rpc.Decode(text, m)
 }
 
 // addOwned is add for a message that its caller will not use again.
 func (g *batchGroup) addOwned(m *v1.BatchRequest, done func(*batch)) *batch {
 	b := g.add(m, done)
 	// A pool would keep the lists of a message that is past a limit, and those can be megabytes long.
-	if b.unanswered == len(m.Operations) {
+	if !b.refusedAny {
 		g.owned = append(g.owned, m)
 	}
 	return b

@@ -13,6 +13,7 @@ import (
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/serve/intake"
+	"headroom/internal/serve/message"
 	"headroom/internal/serve/operator"
 	"headroom/internal/serve/rpc"
 )
@@ -21,7 +22,6 @@ import (
 type routes struct {
 	mux       *http.ServeMux
 	guard     *guard
-	memory    *intake.Memory
 	shortcuts shortcuts
 }
 
@@ -42,7 +42,7 @@ func forClients[Q, A any](routes routes, name string, method func(context.Contex
 	handler := unary(name, method, api.MaxMessageBytes, codecs)
 	routes.post(name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		awaitTurn(r.Context(), name)
-		body := &countedBody{ReadCloser: r.Body, held: intake.Holding{Memory: routes.memory}}
+		body := &countedBody{ReadCloser: r.Body, held: intake.Holding{Memory: func() *intake.Memory { return &callerOf(r.Context()).party.Memory }}}
 		defer body.held.Clear()
 		if r.Body = body; r.ContentLength <= api.MaxMessageBytes {
 			body.count(int(r.ContentLength))
@@ -60,6 +60,14 @@ func forAdmin[Q, A any](routes routes, o *operator.Service, name string, method 
 	}))
 }
 
+// inStints holds back the goroutines of a party that has had its stint. One read of HTTP/2 can start hundreds.
+func inStints(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		intake.FromContext(r.Context()).AwaitStint()
+		next.ServeHTTP(w, r)
+	})
+}
+
 // awaitTurn is for calls that have a goroutine each. Releases make room, so they go first.
 func awaitTurn(ctx context.Context, method string) {
 	if method != v1.AdmissionService_Release_FullMethodName {
@@ -69,8 +77,8 @@ func awaitTurn(ctx context.Context, method string) {
 
 var (
 	options = connect.WithHandlerOptions(
-		connect.WithCodec(jsonCodec("json")),
-		connect.WithCodec(jsonCodec("json; charset=utf-8")),
+		connect.WithCodec(message.JSON("json")),
+		connect.WithCodec(message.JSON("json; charset=utf-8")),
 		connect.WithCompressMinBytes(math.MaxInt), // Compressing responses would take the one core from admissions.
 	)
 	errorWriter = connect.NewErrorWriter(options)
@@ -95,7 +103,7 @@ func unary[Q, A any](name string, method func(context.Context, *Q) (*A, error), 
 }
 
 type connectStream struct {
-	*connect.BidiStream[v1.BatchRequest, v1.BatchResponse]
+	*connect.BidiStream[rpc.Encoded, rpc.Encoded]
 	ctx context.Context
 }
 
@@ -104,7 +112,11 @@ func (s connectStream) Context() context.Context { return s.ctx }
 func (s connectStream) Authorization() string { return s.RequestHeader().Get("Authorization") }
 
 func (s connectStream) receive(take func(*v1.BatchRequest) error) error {
-	m, err := s.Receive()
+	text, err := s.Receive()
+	if err != nil {
+		return err
+	}
+	m, err := decodeConnectBatch(s.ctx, s.RequestHeader(), text)
 	if err != nil {
 		return err
 	}
@@ -113,7 +125,11 @@ func (s connectStream) receive(take func(*v1.BatchRequest) error) error {
 
 func (s connectStream) send(batches []*batch) error {
 	for _, b := range batches {
-		if err := s.Send(&b.response); err != nil {
+		text, err := encodeConnectBatch(s.ctx, s.RequestHeader(), &b.response)
+		if err == nil {
+			err = s.Send(text)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -122,10 +138,10 @@ func (s connectStream) send(batches []*batch) error {
 
 func connectBatchStream(a *admission) http.Handler {
 	handler := connect.NewBidiStreamHandler(v1.AdmissionService_BatchStream_FullMethodName,
-		func(ctx context.Context, s *connect.BidiStream[v1.BatchRequest, v1.BatchResponse]) error {
+		func(ctx context.Context, s *connect.BidiStream[rpc.Encoded, rpc.Encoded]) error {
 			return connectError(a.serveStream(connectStream{s, ctx}))
 		},
-		options, connect.WithReadMaxBytes(api.MaxMessageBytes),
+		encodedOptions, connect.WithReadMaxBytes(api.MaxMessageBytes),
 	)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.ProtoMajor < 2 {
@@ -141,7 +157,7 @@ func connectWatch(a *admission) http.Handler {
 		func(ctx context.Context, r *connect.Request[v1.ListEventsRequest], s *connect.ServerStream[rpc.Encoded]) error {
 			return connectError(a.watchEvents(ctx, r.Header(), r.Msg, s.Send))
 		},
-		a.background.readerOptions(), connect.WithReadMaxBytes(maxProbeBytes),
+		encodedOptions, connect.WithReadMaxBytes(maxProbeBytes),
 	), "ListEvents")
 }
 

@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 
@@ -22,6 +21,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/unit"
 	"headroom/internal/host/pki"
+	"headroom/internal/serve/directory"
 	"headroom/internal/serve/http1"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/metrics"
@@ -55,7 +55,7 @@ type Server struct {
 	limits     limits
 	operator   *operator.Service
 	background *background
-	busy       func() bool
+	parties    *parties
 	http2      *rpc.Server
 	http1      *http1.Server
 	stopping   context.Context
@@ -75,32 +75,31 @@ func New(c Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	guard := newGuard(&c)
-	s := &Server{config: c, limits: limits, background: background, operator: operator.NewService(c.Backend, guard.operatorToken)}
-	s.operator.Log, s.operator.Pause = c.Log, background.pause
+	parties := newParties(&c, limits, background)
+	guard, pause := newGuard(&c, parties), parties.operators.readers.pause
+	s := &Server{config: c, limits: limits, background: background, parties: parties, operator: operator.NewService(c.Backend, guard.operatorToken)}
+	s.operator.Log, s.operator.Pause = c.Log, pause
 	s.stopping, s.stop = context.WithCancel(context.Background())
-	registry := metrics.New(c.Backend, c.Backend.Traffic, c.CertExpires, background.pause)
+	registry := metrics.New(c.Backend, c.Backend.Traffic, c.CertExpires, pause)
 	if c.Timings != nil {
 		registry.Add(c.Timings)
 	}
-	admission := &admission{backend: c.Backend, guard: guard, calls: registry.Calls, stopping: s.stopping, maxStreams: limits.streams}
-	admission.background, admission.pages = background, make(chan struct{}, pagesAtOnce)
-	admission.streamLoad, admission.longestHold = semaphore.NewWeighted(maxStreamLoad), cmp.Or(c.longestHold, longestHold)
-	admission.waitsDropped.Log, s.busy = c.Log, admission.busy
+	admission := &admission{backend: c.Backend, guard: guard, calls: registry.Calls, stopping: s.stopping, background: background}
+	admission.longestHold = cmp.Or(c.longestHold, longestHold)
+	admission.rejections = newRejections(limits.rejections)
 	health := &health{backend: c.Backend, stopping: s.stopping}
-	memory := &intake.Memory{Limit: limits.heldBytes, Refusals: intake.SparseLog{Log: c.Log}}
-	routes := routes{http.NewServeMux(), guard, memory, shortcuts{guard, map[string]shortcut{}}}
-	web := guard.againstBrowsers(routes.mux)
+	routes := routes{http.NewServeMux(), guard, shortcuts{guard, map[string]shortcut{}}}
+	web := inStints(guard.againstBrowsers(routes.mux))
 
 	s.http2 = rpc.NewServer(rpc.Config{
-		Guard:           guard.check,
+		Guard:           guard.admit,
 		Handler:         web,
 		Shortcut:        routes.shortcuts.offerHTTP2,
 		MaxMessageBytes: api.MaxMessageBytes,
 		MaxHeaderBytes:  maxHeaderBytes,
 		MaxCalls:        maxCallsPerConn,
 		Patience:        patience,
-		Memory:          memory,
+		Memory:          intake.MemoryOf,
 		Log:             c.Log,
 	})
 	s.http1 = http1.NewServer(http1.Config{
@@ -114,16 +113,20 @@ func New(c Config) (*Server, error) {
 		MaxHeaderBytes: maxHeaderBytes,
 		IdleTimeout:    idleTimeout,
 		Patience:       patience,
-		Memory:         memory,
+		Memory:         intake.MemoryOf,
 		Log:            c.Log,
 	})
 
 	healthpb.RegisterHealthServer(s.http2, health)
 	reflection.Register(s.http2)
 	admission.register(s.http2, routes)
-	routes.operator(s.http2, s.operator, background)
+	routes.operator(s.http2, s.operator)
+	v1.RegisterDirectoryServiceServer(s.http2, v1.UnimplementedDirectoryServiceServer{}) // This is for reflection.
+	edges := &directory.Service{Plan: c.Backend.Plan, Pause: pause}
+	serveLong(s.http2, routes, v1.DirectoryService_GetDirectory_FullMethodName, directoryReads, edges.GetDirectory)
 	routes.health(health)
 	routes.mux.Handle("GET /metrics", guard.protect("/metrics", registry.Handler()))
+	routes.mux.Handle("GET /targets", guard.protect("/targets", &targets{plan: c.Backend.Plan, pause: pause}))
 	page.Register(routes.mux)
 	return s, nil
 }
@@ -135,11 +138,10 @@ func (s *Server) Serve(l net.Listener) error {
 	if !api.IsLoopback(host) && s.config.TLS == nil {
 		return fmt.Errorf("refusing to serve the API on %s without TLS and client credentials", l.Addr())
 	}
-	p, err := newPort(l, &s.config, s.limits.connections, s.http2)
+	p, err := newPort(l, &s.config, s.limits.connections, s.parties.strangers.Party, s.http2)
 	if err != nil {
 		return err
 	}
-	p.listener.Busy = s.busy
 	var web sync.WaitGroup
 	web.Go(func() { _ = s.http1.Serve(p.http1) }) // It returns only when the port closes its listener.
 	web.Go(func() { s.operator.WatchHandOver(s.stopping) })

@@ -5,8 +5,8 @@ import (
 	"net/http"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/plan"
 	"headroom/internal/serve/http1"
+	"headroom/internal/serve/message"
 	"headroom/internal/serve/rpc"
 )
 
@@ -25,16 +25,16 @@ type shortcuts struct {
 
 // shortcut is one method, for each version of HTTP.
 type shortcut struct {
-	need  plan.Role
-	http1 http1.Shortcut
+	path  string
+	http1 func(context.Context, *http1.Exchange) bool
 	http2 rpc.Shortcut
 }
 
 // unusualHeaders are those that the handlers act on, and a shortcut does not.
 var unusualHeaders = []string{"Origin", "Sec-Fetch-Site", "Content-Encoding", "Connect-Timeout-Ms"}
 
-// applies reports whether a POST is plain, and from a caller who may make it.
-func (s shortcuts) applies(method shortcut, header func(name string) string) bool {
+// isPlain reports whether a POST has nothing unusual about it.
+func isPlain(header func(name string) string) bool {
 	if contentType := header("Content-Type"); contentType != jsonType && contentType != jsonTypeUTF8 {
 		return false
 	}
@@ -43,45 +43,52 @@ func (s shortcuts) applies(method shortcut, header func(name string) string) boo
 			return false
 		}
 	}
-	if version := header("Connect-Protocol-Version"); version != "" && version != "1" {
-		return false
+	version := header("Connect-Protocol-Version")
+	return version == "" || version == "1"
+}
+
+// find returns a POST's shortcut and caller. The caller is nil unless the call is plain, and the guard is sure to let it in.
+func (s shortcuts) find(ctx context.Context, path []byte, header func(name string) string) (shortcut, *caller) {
+	method, ok := s.methods[string(path)]
+	if !ok || !isPlain(header) || !s.guard.admitsHost(header("Host")) || s.guard.addressee.check(header) != nil {
+		return method, nil
 	}
-	return s.guard.admitsHost(header("Host")) && s.guard.allows(method.need, header("Authorization"))
+	return method, s.guard.recognize(ctx, method.path, header("Authorization"))
 }
 
 func (s shortcuts) serveHTTP1(x *http1.Exchange) bool {
-	method, ok := s.methods[string(x.PostTarget())]
-	return ok && s.applies(method, func(name string) string { return string(x.Header(name)) }) && method.http1(x)
+	method, who := s.find(x.Context(), x.PostTarget(), func(name string) string { return string(x.Header(name)) })
+	return who != nil && method.http1(who.calls(x.Context()), x)
 }
 
-func (s shortcuts) offerHTTP2(path string, header func(name string) string) rpc.Shortcut {
-	if method, ok := s.methods[path]; ok && s.applies(method, header) {
-		return method.http2
+func (s shortcuts) offerHTTP2(ctx context.Context, path string, header func(name string) string) (context.Context, rpc.Shortcut) {
+	if method, who := s.find(ctx, []byte(path), header); who != nil {
+		return who.calls(ctx), method.http2
 	}
-	return nil
+	return ctx, nil
 }
 
 // plainCall tells the error writer which protocol to answer in.
 var plainCall = &http.Request{Method: http.MethodPost, Header: http.Header{"Content-Type": {jsonType}}}
 
 func newShortcut[Q, A any](a *admission, name string, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) shortcut {
-	return shortcut{roleFor(name), blockingShortcut(name, blocking(a, convert, respond)), quickShortcut(a, convert, respond)}
+	return shortcut{name, blockingShortcut(name, blocking(a, convert, respond)), quickShortcut(a, convert, respond)}
 }
 
-func blockingShortcut[Q, A any](name string, method func(context.Context, *Q) (*A, error)) http1.Shortcut {
-	return func(x *http1.Exchange) bool {
+func blockingShortcut[Q, A any](name string, method func(context.Context, *Q) (*A, error)) func(context.Context, *http1.Exchange) bool {
+	return func(ctx context.Context, x *http1.Exchange) bool {
 		body, ok := x.SmallBody()
 		if !ok {
 			return false
 		}
-		awaitTurn(x.Context(), name)
+		awaitTurn(ctx, name)
 		m := new(Q)
-		if jsonCodec("").Unmarshal(body, m) != nil {
+		if message.JSON("").Unmarshal(body, m) != nil {
 			return false
 		}
-		answer, err := method(x.Context(), m)
+		answer, err := method(ctx, m)
 		if err == nil {
-			body, err = jsonCodec("").MarshalAppend(body[:0], answer)
+			body, err = message.JSON("").MarshalAppend(body[:0], answer)
 		}
 		if err != nil {
 			refuse(x.Writer(), plainCall, err)
@@ -97,15 +104,15 @@ func quickShortcut[Q, A any](a *admission, convert func(*Q) (call.Request, flaw)
 	const usualBytes = 320 // An admit takes about this many.
 	return func(c *rpc.Call, body []byte) bool {
 		m := new(Q)
-		if jsonCodec("").Unmarshal(body, m) != nil {
+		if message.JSON("").Unmarshal(body, m) != nil {
 			return false
 		}
 		r, flaw := convert(m)
-		a.submit(c.Context(), r, flaw, func(answer *call.Answer) {
+		a.submit(c.Context(), &r, flaw, func(answer *call.Answer) {
 			var text []byte
 			err := answerError(answer)
 			if err == nil {
-				text, err = jsonCodec("").MarshalAppend(make([]byte, 0, usualBytes), respond(answer))
+				text, err = message.JSON("").MarshalAppend(make([]byte, 0, usualBytes), respond(answer))
 			}
 			c.Respond(func(w http.ResponseWriter) {
 				if err != nil {

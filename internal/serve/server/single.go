@@ -19,17 +19,16 @@ type single struct {
 	done    func(*call.Answer)
 }
 
-// submit calls done once with the request's answer, now or later. The rules of Answerer hold for done.
-func (a *admission) submit(ctx context.Context, r call.Request, flaw flaw, done func(*call.Answer)) {
-	if refused := refusal(r.Op, flaw, a.load.Load()); refused != nil {
-		a.calls.Answered(r.Op, refused.Outcome)
-		done(refused)
+// submit completes a request, and calls done once with its answer, now or later. The rules of Answerer hold for done.
+func (a *admission) submit(ctx context.Context, r *call.Request, flaw flaw, done func(*call.Answer)) {
+	who := callerOf(ctx)
+	if refused := a.prepare(who, r, flaw, who.party.room()); refused != nil {
+		done(a.refuse(r, refused))
 		return
 	}
-	a.defaultWait(&r)
-	s := &single{pendingCall{service: a, conn: intake.FromContext(ctx)}, [1]call.Request{r}, done}
+	s := &single{pendingCall{service: a, party: who.party, conn: intake.FromContext(ctx)}, [1]call.Request{*r}, done}
 	s.begin(s.request[:])
-	a.backend.Submit(s.request[:], s)
+	who.party.submit(a.backend, s.request[:], s)
 }
 
 // Answer implements Answerer.
@@ -43,7 +42,7 @@ func (s *single) Answer(_ int, a *call.Answer) {
 func (s *single) Waits(int) { s.setAside() }
 
 // await is submit for a caller that has a goroutine of its own. Any outcome after Rejected is an error.
-func (a *admission) await(ctx context.Context, r call.Request, flaw flaw) (*call.Answer, error) {
+func (a *admission) await(ctx context.Context, r *call.Request, flaw flaw) (*call.Answer, error) {
 	answer, answered := new(call.Answer), make(chan struct{})
 	a.submit(ctx, r, flaw, func(given *call.Answer) {
 		*answer = *given
@@ -52,6 +51,7 @@ func (a *admission) await(ctx context.Context, r call.Request, flaw flaw) (*call
 	if err := wait(ctx, answered); err != nil {
 		return nil, err
 	}
+	intake.FromContext(ctx).AwaitStint() // One sync can wake thousands of callers.
 	return answer, answerError(answer)
 }
 
@@ -82,7 +82,7 @@ func quick[Q, A any](a *admission, convert func(*Q) (call.Request, flaw), respon
 			return
 		}
 		r, flaw := convert(m)
-		a.submit(c.Context(), r, flaw, func(answer *call.Answer) {
+		a.submit(c.Context(), &r, flaw, func(answer *call.Answer) {
 			if err := answerError(answer); err != nil {
 				c.Fail(err)
 			} else {
@@ -96,7 +96,7 @@ func quick[Q, A any](a *admission, convert func(*Q) (call.Request, flaw), respon
 func blocking[Q, A any](a *admission, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) func(context.Context, *Q) (*A, error) {
 	return func(ctx context.Context, m *Q) (*A, error) {
 		r, flaw := convert(m)
-		answer, err := a.await(ctx, r, flaw)
+		answer, err := a.await(ctx, &r, flaw)
 		if err != nil {
 			return nil, err
 		}

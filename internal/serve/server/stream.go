@@ -31,17 +31,17 @@ const (
 )
 
 // openStream counts a stream, and keeps its connection's place, until the function that it returns is called.
-func (a *admission) openStream(ctx context.Context) (end func(), _ error) {
-	if int(a.streams.Add(1)) > a.maxStreams {
-		a.streams.Add(-1)
-		return nil, status.Errorf(codes.ResourceExhausted, "the edge has its limit of %d streams open", a.maxStreams)
+func openStream(ctx context.Context) (end func(), _ error) {
+	streams := callerOf(ctx).party.streams
+	if taken := streams.Take(1); !taken {
+		return nil, status.Errorf(codes.ResourceExhausted, "the edge has its limit of %d streams open for this caller", streams.Held())
 	}
 	rpc.Place(ctx)
 	conn := intake.FromContext(ctx)
 	conn.BeginWork()
 	return func() {
 		conn.EndWork()
-		a.streams.Add(-1)
+		streams.Add(-1)
 	}, nil
 }
 
@@ -76,6 +76,7 @@ func (s grpcStream) send(batches []*batch) error {
 // Batches are applied in the order read. Those without a tag are answered in that order too.
 type pipeline struct {
 	service *admission
+	load    *intake.Share // This is its party's part of maxStreamLoad.
 	id      call.StreamID
 	stream  batchStream
 	done    func(*batch)  // This is answered, bound once.
@@ -99,13 +100,13 @@ type streamPlace struct {
 func weight(operations int) int64 { return int64(operations + callLoad) }
 
 func (a *admission) serveStream(stream batchStream) error {
-	end, err := a.openStream(stream.Context())
+	end, err := openStream(stream.Context())
 	if err != nil {
 		return err
 	}
 	defer end()
 	p := &pipeline{service: a, id: call.StreamID(a.streamsEver.Add(1)), stream: stream, work: make(chan struct{}, 1), room: make(chan struct{}, 1)}
-	p.done = p.answered
+	p.load, p.done = callerOf(stream.Context()).party.streamLoad, p.answered
 	go p.read() // It ends with the stream's context at the latest, which ends when this returns.
 	if err := p.write(); !errors.Is(err, io.EOF) {
 		return err
@@ -173,12 +174,11 @@ func (p *pipeline) awaitRoom() (err error) {
 // submit waits in turn with the other streams for room for a group of some weight.
 func (p *pipeline) submit(messages []*v1.BatchRequest, total int64) error {
 	ctx, room := p.stream.Context(), min(total, maxStreamLoad)
-	if err := p.service.streamLoad.Acquire(ctx, room); err != nil {
+	if err := p.load.Await(ctx, room); err != nil {
 		return cutShort(ctx)
 	}
-	defer func() { p.service.streamLoad.Release(room) }() // The batches take theirs out of it.
-	// The token may have been revoked since the stream began.
-	if err := p.service.guard.check(ctx, v1.AdmissionService_BatchStream_FullMethodName, p.stream.Authorization()); err != nil {
+	defer func() { p.load.Add(-room) }() // The batches take theirs out of it.
+	if err := p.service.guard.recheck(ctx, v1.AdmissionService_BatchStream_FullMethodName, p.stream.Authorization()); err != nil {
 		return err
 	}
 	g := p.service.newBatchGroup(ctx)
@@ -222,7 +222,7 @@ func (p *pipeline) waits(b *batch) {
 }
 
 func (p *pipeline) freeLoad(b *batch) {
-	p.service.streamLoad.Release(b.place.held)
+	p.load.Add(-b.place.held)
 	b.place.held = 0
 }
 

@@ -27,12 +27,12 @@ const (
 // The edge keeps nothing for a watcher, who is only a cursor. One that reads slowly blocks here in send, and
 // gets out_of_range once it has fallen behind the oldest event that is kept.
 func (a *admission) watchEvents(ctx context.Context, header http.Header, m *v1.ListEventsRequest, send func(*rpc.Encoded) error) error {
-	end, err := a.openStream(ctx)
+	end, err := openStream(ctx)
 	if err != nil {
 		return err
 	}
 	defer end()
-	defer a.feed.join()()
+	defer callerOf(ctx).party.feed.join()()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(a.stopping, func() { cancel(errStopping) })()
@@ -41,13 +41,16 @@ func (a *admission) watchEvents(ctx context.Context, header http.Header, m *v1.L
 	if m.PageSize == 0 { // Each page waits for a sync, so only large ones keep up with a fibre cut.
 		r.Limit = call.MaxPageSize
 	}
+	if refused := a.prepare(callerOf(ctx), &r, flaw, roomForAll); refused != nil {
+		return answerError(a.refuse(&r, refused))
+	}
 	for sent := (time.Time{}); ; r.Wait = watchPoll {
-		p, err := a.nextEvents(ctx, r, flaw)
+		p, err := a.nextEvents(ctx, r)
 		if err == nil {
-			err = a.guard.check(ctx, v1.AdmissionService_WatchEvents_FullMethodName, header.Get("Authorization"))
+			err = a.guard.recheck(ctx, v1.AdmissionService_WatchEvents_FullMethodName, header.Get("Authorization"))
 		}
-		if err == nil && (p.events > 0 || time.Since(sent) >= watchHeartbeat) {
-			err, sent = a.sendPage(p.response, header, send), time.Now()
+		if err == nil && (p.hasNews || time.Since(sent) >= watchHeartbeat) {
+			err, sent = sendPage(ctx, p.response, header, send), time.Now()
 		}
 		switch {
 		case errors.Is(context.Cause(ctx), errStopping):
@@ -60,12 +63,12 @@ func (a *admission) watchEvents(ctx context.Context, header http.Header, m *v1.L
 	}
 }
 
-func (a *admission) sendPage(p *response, header http.Header, send func(*rpc.Encoded) error) error {
+func sendPage(ctx context.Context, p *response, header http.Header, send func(*rpc.Encoded) error) error {
 	text, err := p.encodedFor(header)
 	if err != nil {
 		return err
 	}
-	a.background.pause()
+	callerOf(ctx).party.readers.pause()
 	return send(text)
 }
 

@@ -1,4 +1,5 @@
-package server
+// Package message decodes and encodes the API's messages, strictly and without holding the core for long.
+package message
 
 import (
 	"bytes"
@@ -13,23 +14,25 @@ import (
 	"headroom/internal/core/call"
 )
 
-// jsonCodec replaces Connect's own, which ignores unknown fields: a mistyped "kpbs" in a Modify
+// JSON is a codec with a name. It replaces Connect's own, which ignores unknown fields: a mistyped "kpbs" in a Modify
 // would quietly do something else. It also shows zeros, so that readers need not guess them.
-type jsonCodec string
+type JSON string
 
-func (c jsonCodec) Name() string { return string(c) }
+func (c JSON) Name() string { return string(c) }
 
-func (c jsonCodec) Marshal(m any) ([]byte, error) { return c.MarshalAppend(nil, m) }
+func (c JSON) Marshal(m any) ([]byte, error) { return c.MarshalAppend(nil, m) }
 
-func (jsonCodec) MarshalAppend(b []byte, m any) ([]byte, error) {
+func (JSON) MarshalAppend(b []byte, m any) ([]byte, error) {
 	return protojson.MarshalOptions{EmitDefaultValues: true}.MarshalAppend(b, m.(proto.Message))
 }
+
+var byteOrderMark = []byte("\uFEFF")
 
 // badDuration finds a duration written as 3600 or "1h", for which the library's message is no help.
 var badDuration = regexp.MustCompile(`"(ttl|wait)"\s*:\s*(\d|"[\d.]*([^\d.s]|s[^"]))`)
 
-func (jsonCodec) Unmarshal(b []byte, m any) error {
-	b = bytes.TrimPrefix(b, []byte("\uFEFF"))
+func (JSON) Unmarshal(b []byte, m any) error {
+	b = bytes.TrimPrefix(b, byteOrderMark)
 	if len(b) == 0 {
 		return nil
 	}
@@ -49,6 +52,8 @@ const (
 	mostObjects = 2 * (2 + call.MaxOptions)
 	mostValues  = 2 * (1 + call.MaxOptions) * (call.MaxLinks + 10)
 )
+
+var errTooMuch = fmt.Errorf("the message has too much in it; the limits are %d operations, %d options in each, and %d links in a list", api.MaxBatch, call.MaxOptions, call.MaxLinks)
 
 // checkShape refuses a client's message that has more in it than a valid one can, at a hundredth of the cost of
 // decoding it. A few hundred bytes of gzip would otherwise take the core for 50 ms.
@@ -74,7 +79,7 @@ func checkShape(b []byte, m proto.Message) error {
 		}
 	}
 	if objects < 0 || values < 0 {
-		return fmt.Errorf("the message has too much in it; the limits are %d operations, %d options in each, and %d links in a list", api.MaxBatch, call.MaxOptions, call.MaxLinks)
+		return errTooMuch
 	}
 	return nil
 }

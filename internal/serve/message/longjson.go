@@ -1,9 +1,10 @@
-package server
+package message
 
 import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -12,24 +13,25 @@ import (
 // itemsInSlice reservations or links take about a tenth of a millisecond in JSON.
 const itemsInSlice = 16
 
-// appendJSON is jsonCodec's MarshalAppend for a message that may have long lists, which it encodes in slices.
-func (b *background) appendJSON(text []byte, m proto.Message) ([]byte, error) {
+// LongJSON is JSON's Marshal for a message that may have long lists, which it encodes with a pause before each slice.
+// Long encodings that took turns with one another would all hold their buffers until the end, so each holds a lock.
+func LongJSON(m proto.Message, pause func(), alone sync.Locker) (text []byte, _ error) {
 	lists, rest := takeLongLists(m.ProtoReflect())
 	if len(lists) == 0 {
-		return jsonCodec("").MarshalAppend(text, m)
+		return JSON("").Marshal(m)
 	}
-	frame, err := jsonCodec("").Marshal(rest.Interface())
+	frame, err := JSON("").Marshal(rest.Interface())
 	if err != nil {
 		return nil, err
 	}
-	b.encoding.Lock()
-	defer b.encoding.Unlock()
+	alone.Lock()
+	defer alone.Unlock()
 	for _, field := range lists {
 		// The frame shows each list as empty. No string can hold this text, whose quotes would be escaped there.
 		opening := fmt.Sprintf("%q:[", field.JSONName())
 		at := bytes.Index(frame, []byte(opening+"]")) + len(opening)
 		text, frame = append(text, frame[:at]...), frame[at:]
-		if text, err = b.appendItems(text, m.ProtoReflect().Get(field).List()); err != nil {
+		if text, err = appendItems(text, m.ProtoReflect().Get(field).List(), pause); err != nil {
 			return nil, err
 		}
 	}
@@ -58,11 +60,11 @@ func takeLongLists(m protoreflect.Message) (lists []protoreflect.FieldDescriptor
 	return lists, rest
 }
 
-func (b *background) appendItems(text []byte, items protoreflect.List) (_ []byte, err error) {
+func appendItems(text []byte, items protoreflect.List, pause func()) (_ []byte, err error) {
 	start := len(text)
 	for i := range items.Len() {
 		if i%itemsInSlice == 0 {
-			b.pause()
+			pause()
 		}
 		if i == itemsInSlice { // The first slice tells the size of the rest.
 			text = slices.Grow(text, (len(text)-start)*items.Len()/itemsInSlice)
@@ -70,7 +72,7 @@ func (b *background) appendItems(text []byte, items protoreflect.List) (_ []byte
 		if i > 0 {
 			text = append(text, ',')
 		}
-		if text, err = jsonCodec("").MarshalAppend(text, items.Get(i).Message().Interface()); err != nil {
+		if text, err = JSON("").MarshalAppend(text, items.Get(i).Message().Interface()); err != nil {
 			return nil, err
 		}
 	}

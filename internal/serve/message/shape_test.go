@@ -1,4 +1,4 @@
-package server
+package message
 
 import (
 	"fmt"
@@ -20,7 +20,7 @@ func TestAMessageWithTooMuchInItIsRefusedUndecoded(t *testing.T) {
 		`{"links":` + repeated(80_000, `""`) + "}":      new(v1.ModifyRequest),
 		`{"operations":` + repeated(80_000, "{}") + "}": new(v1.BatchRequest),
 	} {
-		if err := jsonCodec("").Unmarshal([]byte(text), m); err == nil || proto.Size(m) > 0 {
+		if err := JSON("").Unmarshal([]byte(text), m); err == nil || proto.Size(m) > 0 {
 			t.Errorf("%.20s gives %v, with %d bytes decoded", text, err, proto.Size(m))
 		}
 	}
@@ -33,7 +33,7 @@ func TestTheFullestValidMessagesAreDecoded(t *testing.T) {
 		fmt.Sprintf(`{"id":"%s","links":%s,"options":%s}`, syntax, links, repeated(call.MaxOptions, option)):           new(v1.ReserveRequest),
 		`{"operations":` + repeated(api.MaxBatch, `{"reserve":{"options":`+repeated(call.MaxOptions, "{}")+"}}") + "}": new(v1.BatchRequest),
 	} {
-		if err := jsonCodec("").Unmarshal([]byte(text), m); err != nil {
+		if err := JSON("").Unmarshal([]byte(text), m); err != nil {
 			t.Errorf("%.20s gives %v", text, err)
 		}
 	}

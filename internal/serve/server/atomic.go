@@ -1,0 +1,41 @@
+package server
+
+import (
+	"cmp"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
+)
+
+// addAtomic gives the node a batch's operations as one request, or none of them if the API refuses any.
+func (g *batchGroup) addAtomic(b *batch, operations []*v1.Operation, room room) {
+	whole := call.Request{Op: call.Atomic, Tenant: g.caller.Tenant, Parts: make([]call.Request, len(operations))}
+	b.parts = make([]call.Op, len(operations))
+	var aborted *call.Answer
+	for i, operation := range operations {
+		r, refused := g.request(operation, room)
+		whole.Parts[i], b.parts[i], whole.Wait, whole.Stream = r, r.Op, max(whole.Wait, r.Wait), r.Stream
+		if refused != nil && aborted == nil {
+			b.response.Results[i], aborted = b.result(r.Op, g.service.refuse(&r, refused)), call.AbortedBy(i)
+		}
+	}
+	if aborted == nil {
+		*g.requests, g.slots = append(*g.requests, whole), append(g.slots, slot{b, 0, call.Atomic})
+		return
+	}
+	b.refusedAny = true
+	for i, op := range b.parts {
+		if b.response.Results[i] == nil {
+			b.take(i, op, aborted)
+		}
+	}
+}
+
+// takeAtomic takes the node's one answer to all of a batch's operations.
+func (b *batch) takeAtomic(a *call.Answer) {
+	for i, op := range b.parts {
+		part := *a.Part(i)
+		part.Waited, part.Plan = a.Waited, cmp.Or(part.Plan, a.Plan)
+		b.take(i, op, &part)
+	}
+}

@@ -1,0 +1,187 @@
+package server
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+const (
+	rejectionsPerOwner = 8
+	rejectionsListed   = 100
+	rejectionTextBytes = 256 // A request that failed may have a path or a class of any length.
+)
+
+var callNames = map[call.Op]string{call.Reserve: "reserve", call.Modify: "modify", call.Extend: "extend"}
+
+// rejections remembers why each owner's latest requests were turned down. When it is full, the tenant that has the
+// most gives up the owner that it has heard of least lately. So a busy owner or tenant displaces only its own.
+type rejections struct {
+	limit int
+
+	mu      sync.Mutex
+	count   int
+	tenants map[unit.Tenant]*tenantRejections
+}
+
+func newRejections(limit int) *rejections {
+	return &rejections{limit: limit, tenants: map[unit.Tenant]*tenantRejections{}}
+}
+
+type tenantRejections struct {
+	count  int
+	order  list.List // It holds each owner's []recentRejection, with the newest first in both.
+	owners map[string]*list.Element
+}
+
+type recentRejection struct {
+	verdict
+	id, owner, cause string
+	rate             unit.Kbps
+	retryAfter       time.Duration
+	at               time.Time
+	times            uint32
+}
+
+// verdict is what two of an owner's rejections must share to count as one. A caller may try again under a new id.
+type verdict struct {
+	op                           call.Op
+	outcome                      call.Outcome
+	reason                       call.Reason
+	limit                        call.Limit
+	tenant                       unit.Tenant
+	class, path, link, fullClass string
+}
+
+// kept copies text that may be overwritten, long, or not UTF-8.
+func kept(text string) string {
+	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), rejectionTextBytes)], "\uFFFD"))
+}
+
+// add takes an answer whose Reservation says what was asked for.
+func (rs *rejections) add(op call.Op, a *call.Answer) {
+	asked := &a.Reservation
+	r := recentRejection{
+		verdict: verdict{op, a.Outcome, a.Reason, a.Limit, unit.Tenant(kept(string(asked.Tenant))), kept(asked.Class), kept(asked.Path), a.Link, a.Class},
+		id:      kept(asked.ID), owner: kept(asked.Owner), cause: kept(a.Cause), rate: asked.Rate, retryAfter: a.RetryAfter, at: time.Now(), times: 1,
+	}
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	t := rs.tenants[r.tenant]
+	if t == nil {
+		t = &tenantRejections{owners: map[string]*list.Element{}}
+		rs.tenants[r.tenant] = t
+	}
+	if rs.count += t.add(r); rs.count > rs.limit {
+		rs.makeRoom()
+	}
+}
+
+// add returns by how many the count has grown.
+func (t *tenantRejections) add(r recentRejection) (grown int) {
+	place := t.owners[r.owner]
+	if place == nil {
+		place = t.order.PushFront([]recentRejection(nil))
+		t.owners[r.owner] = place
+	}
+	recent := place.Value.([]recentRejection)
+	before := len(recent)
+	if i := slices.IndexFunc(recent, func(earlier recentRejection) bool { return earlier.verdict == r.verdict }); i >= 0 {
+		r.times += recent[i].times
+		recent = slices.Delete(recent, i, i+1)
+	}
+	recent = slices.Insert(recent[:min(len(recent), rejectionsPerOwner-1)], 0, r)
+	place.Value, grown = recent, len(recent)-before
+	t.order.MoveToFront(place)
+	t.count += grown
+	return grown
+}
+
+func (rs *rejections) makeRoom() {
+	var fullest unit.Tenant
+	most := 0
+	for id, t := range rs.tenants {
+		if t.count > most {
+			fullest, most = id, t.count
+		}
+	}
+	t := rs.tenants[fullest]
+	oldest := t.order.Remove(t.order.Back()).([]recentRejection)
+	delete(t.owners, oldest[0].owner)
+	t.count, rs.count = t.count-len(oldest), rs.count-len(oldest)
+	if t.count == 0 {
+		delete(rs.tenants, fullest)
+	}
+}
+
+// list returns the newest of those that a request sees.
+func (rs *rejections) list(r *call.Request, pause func()) (found []recentRejection) {
+	tenants := []unit.Tenant{r.Tenant}
+	if r.AllTenants {
+		rs.mu.Lock()
+		tenants = slices.Sorted(maps.Keys(rs.tenants))
+		rs.mu.Unlock()
+	}
+	for _, tenant := range tenants {
+		pause()
+		found = append(found, rs.newestOf(tenant, r.Owner)...)
+		slices.SortStableFunc(found, func(a, b recentRejection) int { return b.at.Compare(a.at) })
+		found = found[:min(len(found), rejectionsListed)]
+	}
+	return found
+}
+
+// newestOf returns an owner's, or without one, those of enough owners to include the tenant's newest.
+func (rs *rejections) newestOf(tenant unit.Tenant, owner string) (found []recentRejection) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	switch t := rs.tenants[tenant]; {
+	case t == nil:
+	case owner == "":
+		for place, owners := t.order.Front(), 0; place != nil && owners < rejectionsListed; place, owners = place.Next(), owners+1 {
+			found = append(found, place.Value.([]recentRejection)...)
+		}
+	case t.owners[owner] != nil:
+		found = slices.Clone(t.owners[owner].Value.([]recentRejection))
+	}
+	return found
+}
+
+func (r *recentRejection) message() *v1.RecentRejection {
+	m := &v1.RecentRejection{
+		At: timestamppb.New(r.at), Count: r.times, Call: callNames[r.op], Tenant: string(r.tenant), Owner: r.owner, Id: r.id,
+		Class: r.class, Path: r.path, Kbps: uint32(r.rate),
+	}
+	a := &call.Answer{Outcome: r.outcome, Reason: r.reason, Limit: r.limit, Link: r.link, Class: r.fullClass, RetryAfter: r.retryAfter, Cause: r.cause}
+	if failed(a) {
+		m.Result = &v1.RecentRejection_Error{Error: errorMessage(a)}
+	} else {
+		m.Result = &v1.RecentRejection_Rejected{Rejected: rejection(a)}
+	}
+	return m
+}
+
+func (a *admission) listRejections(ctx context.Context, m *v1.ListRejectionsRequest) (*v1.ListRejectionsResponse, error) {
+	who, r := callerOf(ctx), call.Request{Op: call.List, Owner: m.Owner}
+	nameTenant(&r, m.GetTenant(), m.Tenant != nil)
+	flawed := refusal(r.Op, sized(&r), roomForAll)
+	if refused := cmp.Or(who.confine(&r), flawed); refused != nil {
+		return nil, answerError(refused)
+	}
+	response := &v1.ListRejectionsResponse{OneTenant: a.oneTenant(&r)}
+	for _, found := range a.rejections.list(&r, who.party.readers.pause) {
+		response.Rejections = append(response.Rejections, found.message())
+	}
+	return response, nil
+}
