@@ -1,5 +1,5 @@
 #!/bin/sh
-# Builds an archive for each platform, and their checksums.
+# Builds an archive for each platform, a Debian package for each Linux one, and their checksums.
 # Usage: scripts/release.sh [OUTPUT_FOLDER [OS/ARCH...]]
 set -eu
 
@@ -12,20 +12,40 @@ out=$(cd "$out" && pwd)
 stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
 
+# Usage: package ARCHIVE_FOLDER ARCH FILE. It uses the folder up.
+package() (
+	mkdir "$1.deb"
+	cd "$1.deb"
+	mv "$1/headroom" .
+	mv "$1" manual
+	cp -R "$root/deploy" .
+	sed 's|/usr/local/bin/|/usr/bin/|' "$root/deploy/headroom.service" >deploy/headroom.service
+	chmod -R a+rX .
+	VERSION=$version ARCH=$2 "$stage/nfpm" package --config deploy/deb/nfpm.yaml --target "$3" >/dev/null
+)
+
 cd "$root"
 version=$(go run ./cmd/headroom version | awk '{ print $2 }')
-archives=
+go build -modfile=tools/go.mod -o "$stage/nfpm" github.com/goreleaser/nfpm/v2/cmd/nfpm
+files=
 for platform; do
-	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
-		go build -buildvcs=auto -trimpath -ldflags=-s -o "$stage/headroom" ./cmd/headroom
-	name=headroom-$version-${platform%/*}-${platform#*/}
-	mkdir "$stage/$name"
-	mv "$stage/headroom" "$stage/$name/"
+	os=${platform%/*} arch=${platform#*/}
+	name=headroom-$version-$os-$arch
+	CGO_ENABLED=0 GOOS=$os GOARCH=$arch \
+		go build -buildvcs=auto -trimpath -ldflags=-s -o "$stage/$name/headroom" ./cmd/headroom
 	scripts/copy-manual.sh "$stage/$name"
+	chmod -R a+rX "$stage/$name"
 	tar -C "$stage" -czf "$out/$name.tar.gz" "$name"
-	archives="$archives $name.tar.gz"
-	echo "$out/$name.tar.gz"
+	files="$files $name.tar.gz"
+	if [ "$os" = linux ]; then
+		deb=headroom_${version}_$arch.deb
+		package "$stage/$name" "$arch" "$out/$deb"
+		files="$files $deb"
+	fi
 done
 cd "$out"
-# shellcheck disable=SC2086 # one word for each archive
-shasum -a 256 $archives >SHA256SUMS
+# shellcheck disable=SC2086 # one word for each file
+shasum -a 256 $files >SHA256SUMS
+for file in $files; do
+	echo "$out/$file"
+done
