@@ -1,0 +1,185 @@
+package rx
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+	"headroom/internal/serve/intake"
+)
+
+const (
+	// An edge that hangs can hold only so many of the gateway's requests.
+	maxCallsPerEdge = 2048
+
+	// quotaWait is how long an edge may wait for quota, and retryTime how long an edge that is starting gets.
+	quotaWait  = 1500 * time.Millisecond
+	retryTime  = 2 * time.Second
+	retryPause = 100 * time.Millisecond
+)
+
+var errCrowded = status.Error(codes.ResourceExhausted, "too many requests are waiting for it")
+
+// edges are those that the gateway has had to do with.
+type edges struct {
+	fleet Fleet
+	lost  intake.SparseLog
+
+	mu   sync.Mutex
+	byID map[string]*edge
+}
+
+func (all *edges) get(id string) *edge {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	e := all.byID[id]
+	if e == nil {
+		e = &edge{id: id, fleet: all.fleet, sessions: map[*session]struct{}{}}
+		all.byID[id] = e
+	}
+	return e
+}
+
+func (all *edges) unfollowed() (n int) {
+	nodes, _ := all.fleet.Edges()
+	for _, node := range nodes {
+		if !all.get(node.ID).followed.Load() {
+			n++
+		}
+	}
+	return n
+}
+
+type edge struct {
+	id       string
+	fleet    Fleet
+	calls    atomic.Int32
+	followed atomic.Bool // Its sessions have been listed, and its events are being read.
+
+	// The table's lock guards these.
+	sessions map[*session]struct{}
+	listings uint32
+}
+
+// outcome is how an atomic batch ended: with its reservations, a rejection or an error.
+type outcome struct {
+	held      [directions]*v1.Reservation
+	rejection *v1.Rejection
+	err       error
+	culprit   int  // This is the operation that failed the batch.
+	unsure    bool // It failed, but some attempt may have taken effect.
+}
+
+func (o *outcome) ok() bool { return o.rejection == nil && o.err == nil }
+
+func (o *outcome) is(oneOf ...codes.Code) bool { return slices.Contains(oneOf, status.Code(o.err)) }
+
+// isGone reports whether the edge said that it does not have one of the reservations.
+func (o *outcome) isGone() bool { return o.is(codes.NotFound, codes.DataLoss) }
+
+func (o *outcome) terms() (t terms) {
+	for d, r := range o.held {
+		t[d].kbps, t[d].group = r.GetKbps(), r.GetGroup()
+	}
+	return t
+}
+
+func (o *outcome) expires() time.Time {
+	return slices.MinFunc([]time.Time{o.held[up].GetExpiresAt().AsTime(), o.held[down].GetExpiresAt().AsTime()}, time.Time.Compare)
+}
+
+// both makes an operation for each direction.
+func both(operation func(direction) *v1.Operation) []*v1.Operation {
+	return []*v1.Operation{operation(up), operation(down)}
+}
+
+func (k key) get(d direction) *v1.Operation {
+	return &v1.Operation{Call: &v1.Operation_Get{Get: &v1.GetRequest{Id: k.id(d)}}}
+}
+
+func (k key) release(d direction) *v1.Operation {
+	return &v1.Operation{Call: &v1.Operation_Release{Release: &v1.ReleaseRequest{Id: k.id(d)}}}
+}
+
+func (e *edge) batch(ctx context.Context, request *v1.BatchRequest) ([]*v1.Result, error) {
+	admission, err := e.fleet.Admission(e.id)
+	if err != nil {
+		return nil, err
+	}
+	response, err := admission.Batch(ctx, request)
+	return response.GetResults(), err
+}
+
+// attempt sends pairs of operations as one atomic batch.
+func (e *edge) attempt(ctx context.Context, operations []*v1.Operation) (o outcome) {
+	results, err := e.batch(ctx, &v1.BatchRequest{Operations: operations, Atomic: true})
+	o.culprit, o.err = -1, err
+	for i, r := range results {
+		switch r := r.Result.(type) {
+		case *v1.Result_Admitted:
+			o.held[i%int(directions)] = r.Admitted
+		case *v1.Result_Reservation:
+			o.held[i%int(directions)] = r.Reservation
+		case *v1.Result_Rejected:
+			return outcome{rejection: r.Rejected, culprit: i}
+		case *v1.Result_Error:
+			// The bystanders say aborted. So does a Modify that came too late, and then all do.
+			if o.err == nil || o.is(codes.Aborted) && codes.Code(r.Error.Code) != codes.Aborted {
+				o.culprit, o.err = i, status.Error(codes.Code(r.Error.Code), r.Error.Message)
+			}
+		}
+	}
+	o.unsure = client.MayHaveTakenEffect(o.err) && !o.is(codes.Aborted) // After that, the caller reads what stands.
+	return o
+}
+
+// apply is attempt, repeated for a while if the edge is starting or still short of quota.
+func (e *edge) apply(ctx context.Context, operations []*v1.Operation) outcome {
+	return e.applyUntil(ctx, time.Now().Add(retryTime), operations)
+}
+
+// applyOnce is for work that has a timer to repeat it.
+func (e *edge) applyOnce(operations []*v1.Operation) outcome {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return e.applyUntil(ctx, time.Time{}, operations)
+}
+
+func (e *edge) applyUntil(ctx context.Context, lastTry time.Time, operations []*v1.Operation) outcome {
+	waiting := e.calls.Add(1)
+	defer e.calls.Add(-1)
+	if waiting > maxCallsPerEdge {
+		return outcome{err: errCrowded, culprit: -1}
+	}
+	for unsure := false; ; sleep(ctx, retryPause) {
+		o := e.attempt(ctx, operations)
+		reason := o.rejection.GetReason()
+		passing := o.unsure || reason == v1.Reason_REASON_CATCHING_UP || reason == v1.Reason_REASON_QUOTA_ON_ITS_WAY
+		unsure = unsure || o.unsure
+		if !passing || time.Now().After(lastTry) || ctx.Err() != nil {
+			o.unsure = unsure && !o.ok()
+			return o
+		}
+	}
+}
+
+// refusalFor says why a batch failed.
+func (e *edge) refusalFor(o outcome) *result {
+	switch {
+	case o.rejection != nil:
+		return refusal(serviceNotAuthorized, "edge %s: %s on %s", e.id, strings.TrimPrefix(o.rejection.Reason.String(), "REASON_"), o.rejection.Link)
+	case o.is(codes.ResourceExhausted) && !o.unsure:
+		return refusal(diam.TooBusy, "edge %s: %s", e.id, status.Convert(o.err).Message())
+	default:
+		return refusal(diam.UnableToComply, "edge %s: %s", e.id, status.Convert(o.err).Message())
+	}
+}

@@ -1,0 +1,290 @@
+package rx
+
+import (
+	"context"
+	"maps"
+	"net/netip"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+)
+
+// fakeFleet has edges that fail in chosen ways and on a test's clock. Edge N serves 10.N.0.0/16 and 2001:db8:N::/48.
+// The tests in verify/doors/rx use real ones.
+type fakeFleet struct {
+	edges   []*fakeEdge
+	batches atomic.Int64
+
+	mu       sync.Mutex
+	nodes    []*client.Node
+	replaced chan struct{}
+}
+
+func newFakeFleet(edges int) *fakeFleet {
+	f := &fakeFleet{replaced: make(chan struct{})}
+	for i := range edges {
+		f.nodes = append(f.nodes, &client.Node{ID: strconv.Itoa(i)})
+		f.edges = append(f.edges, &fakeEdge{fleet: f, book: map[string]fakeEntry{}, changed: make(chan struct{})})
+	}
+	return f
+}
+
+func (f *fakeFleet) Edges() ([]*client.Node, <-chan struct{}) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.nodes, f.replaced
+}
+
+func (f *fakeFleet) keepFirst(edges int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	close(f.replaced)
+	f.nodes, f.replaced = f.nodes[:edges], make(chan struct{})
+}
+
+func (f *fakeFleet) EdgeOf(subscriber netip.Addr) (string, error) {
+	n := int(subscriber.AsSlice()[1])
+	if subscriber.Is6() {
+		n = int(subscriber.AsSlice()[5])
+	}
+	if n >= len(f.edges) {
+		return "", client.ErrNoEdge
+	}
+	return strconv.Itoa(n), nil
+}
+
+func (f *fakeFleet) Admission(id string) (v1.AdmissionServiceClient, error) {
+	n, err := strconv.Atoi(id)
+	return f.edges[n], err
+}
+
+func (f *fakeFleet) MaxTTL() time.Duration { return time.Hour }
+
+const fakeCapacity = 10_000 // This is of each path.
+
+type fault int
+
+const (
+	well    fault = iota
+	dead          // It refuses connections.
+	hung          // It takes calls, and does nothing.
+	mute          // It applies changes, and never answers those.
+	lagging       // Its events do not arrive.
+	fenced        // It cannot say that an id is not live.
+	giving        // It refuses extensions.
+)
+
+type fakeEdge struct {
+	v1.AdmissionServiceClient
+	fleet *fakeFleet
+
+	mu      sync.Mutex
+	fault   fault
+	behind  time.Duration // This is how much its clock is behind the gateways'.
+	book    map[string]fakeEntry
+	events  []*v1.Event
+	changed chan struct{}
+}
+
+// A fakeEntry with no reservation is an id that has ended.
+type fakeEntry struct {
+	*v1.Reservation
+	first *v1.ReserveRequest
+}
+
+func (e *fakeEdge) do(change func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	change()
+	close(e.changed)
+	e.changed = make(chan struct{})
+}
+
+func (e *fakeEdge) become(f fault) { e.do(func() { e.fault = f }) }
+
+func (e *fakeEdge) record(kind v1.Kind, entry fakeEntry) {
+	e.events = append(e.events, &v1.Event{Kind: kind, Reservation: entry.Reservation})
+	e.book[entry.Id] = entry
+	if kind >= v1.Kind_KIND_RELEASED {
+		e.book[entry.Id] = fakeEntry{}
+	}
+}
+
+// happen makes an event of the edge's own, or of another caller's.
+func (e *fakeEdge) happen(kind v1.Kind, id string) {
+	e.do(func() {
+		entry := e.book[id]
+		entry.Reservation = proto.CloneOf(entry.Reservation)
+		entry.Stranded = kind == v1.Kind_KIND_STRANDED
+		e.record(kind, entry)
+	})
+}
+
+func (e *fakeEdge) expiry(ttl time.Duration) *timestamppb.Timestamp {
+	time.AfterFunc(ttl, func() {
+		e.do(func() {
+			for _, entry := range e.book {
+				if entry.Reservation != nil && time.Since(entry.ExpiresAt.AsTime()) >= e.behind {
+					e.record(v1.Kind_KIND_EXPIRED, entry)
+				}
+			}
+		})
+	})
+	return timestamppb.New(time.Now().Add(ttl - e.behind))
+}
+
+func (e *fakeEdge) used(path string) (kbps int) {
+	for _, entry := range e.book {
+		if entry.GetPath() == path {
+			kbps += int(entry.Kbps)
+		}
+	}
+	return kbps
+}
+
+func (e *fakeEdge) reach(ctx context.Context) (fault, error) {
+	e.mu.Lock()
+	f := e.fault
+	e.mu.Unlock()
+	if f == dead {
+		return f, status.Error(codes.Unavailable, "connection refused")
+	}
+	if f == hung {
+		<-ctx.Done()
+	}
+	return f, status.FromContextError(ctx.Err()).Err()
+}
+
+func failure(code codes.Code) *v1.Result {
+	return &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(code), Message: code.String()}}}
+}
+
+func (e *fakeEdge) Batch(ctx context.Context, request *v1.BatchRequest, _ ...grpc.CallOption) (*v1.BatchResponse, error) {
+	e.fleet.batches.Add(1)
+	f, err := e.reach(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := new(v1.BatchResponse)
+	e.do(func() {
+		book, events := maps.Clone(e.book), e.events
+		for i, operation := range request.Operations {
+			result := e.decide(operation)
+			response.Results = append(response.Results, result)
+			if request.Atomic && (result.GetError() != nil || result.GetRejected() != nil) {
+				e.book, e.events = book, events
+				response.Results = slices.Repeat([]*v1.Result{failure(codes.Aborted)}, len(request.Operations))
+				response.Results[i] = result
+				return
+			}
+		}
+	})
+	if f == mute && request.Operations[0].GetGet() == nil {
+		<-ctx.Done()
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	return response, nil
+}
+
+func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
+	rejected := &v1.Result{Result: &v1.Result_Rejected{Rejected: &v1.Rejection{Reason: v1.Reason_REASON_LINK_FULL, Link: "core"}}}
+	reserve, modify := o.GetReserve(), o.GetModify()
+	id := reserve.GetId() + modify.GetId() + o.GetExtend().GetId() + o.GetGet().GetId() + o.GetRelease().GetId()
+	entry, known := e.book[id]
+	live, kind := entry.Reservation != nil, v1.Kind_KIND_CHANGED
+	entry.Reservation = proto.CloneOf(entry.Reservation)
+	switch {
+	case o.GetRelease() != nil:
+		if live {
+			e.record(v1.Kind_KIND_RELEASED, entry)
+		}
+		e.book[id] = fakeEntry{}
+		return &v1.Result{Result: &v1.Result_Released{}}
+	case reserve != nil && live && proto.Equal(reserve, entry.first):
+		return &v1.Result{Result: &v1.Result_Admitted{Admitted: entry.Reservation}}
+	case reserve != nil && live:
+		return failure(codes.AlreadyExists)
+	case reserve != nil && known:
+		return failure(codes.FailedPrecondition)
+	case reserve != nil:
+		kind, entry = v1.Kind_KIND_ADMITTED, fakeEntry{&v1.Reservation{
+			Id: id, Path: reserve.Path, Kbps: reserve.Kbps, Group: reserve.Group, Class: reserve.Class, Owner: reserve.Owner,
+			Revision: 1, ExpiresAt: e.expiry(reserve.Ttl.AsDuration()),
+		}, reserve}
+	case !live && e.fault == fenced:
+		return failure(codes.DataLoss)
+	case !live:
+		return failure(codes.NotFound)
+	case o.GetGet() != nil:
+		return &v1.Result{Result: &v1.Result_Reservation{Reservation: entry.Reservation}}
+	case modify != nil && modify.Revision != entry.Revision:
+		return failure(codes.Aborted)
+	case modify != nil:
+		entry.Kbps, entry.Group, entry.Revision = *modify.Kbps, *modify.Group, entry.Revision+1
+	case e.fault == giving:
+		return rejected
+	default:
+		entry.ExpiresAt = e.expiry(o.GetExtend().GetTtl().AsDuration())
+	}
+	if e.used(entry.Path)-int(e.book[id].GetKbps())+int(entry.Kbps) > fakeCapacity {
+		return rejected
+	}
+	e.record(kind, entry)
+	return &v1.Result{Result: &v1.Result_Admitted{Admitted: entry.Reservation}}
+}
+
+func (e *fakeEdge) List(ctx context.Context, _ *v1.ListRequest, _ ...grpc.CallOption) (*v1.ListResponse, error) {
+	f, err := e.reach(ctx)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	page := &v1.ListResponse{EventCursor: strconv.Itoa(len(e.events)), Incomplete: f == fenced}
+	for _, entry := range e.book {
+		if entry.Reservation != nil {
+			page.Reservations = append(page.Reservations, entry.Reservation)
+		}
+	}
+	return page, err
+}
+
+func (e *fakeEdge) WatchEvents(ctx context.Context, request *v1.ListEventsRequest, _ ...grpc.CallOption) (grpc.ServerStreamingClient[v1.ListEventsResponse], error) {
+	next, err := strconv.Atoi(request.After)
+	return &fakeWatch{edge: e, ctx: ctx, next: next}, err
+}
+
+type fakeWatch struct {
+	grpc.ClientStream
+	edge *fakeEdge
+	ctx  context.Context
+	next int
+}
+
+func (w *fakeWatch) Recv() (*v1.ListEventsResponse, error) {
+	for w.ctx.Err() == nil {
+		w.edge.mu.Lock()
+		f, events, changed := w.edge.fault, slices.Clone(w.edge.events[w.next:]), w.edge.changed
+		w.edge.mu.Unlock()
+		if f == dead {
+			return nil, status.Error(codes.Unavailable, "connection reset")
+		}
+		if len(events) > 0 && f != hung && f != lagging {
+			w.next += len(events)
+			return &v1.ListEventsResponse{Events: events}, nil
+		}
+		select {
+		case <-changed:
+		case <-w.ctx.Done():
+		}
+	}
+	return nil, w.ctx.Err()
+}

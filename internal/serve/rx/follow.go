@@ -1,0 +1,189 @@
+package rx
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	v1 "headroom/api/headroomv1"
+)
+
+const (
+	pageSize = 500
+
+	shortestBackoff, longestBackoff = 100 * time.Millisecond, 5 * time.Second
+	// An edge restores reservations with no event, so one whose listing was incomplete is listed again after this long.
+	relistTime = 30 * time.Second
+
+	// An edge takes up to a second to move a reservation. Two releases of one batch are seen well within that too.
+	settlingTime = 2 * time.Second
+
+	// listed stands in for the kind of event, for a reservation that was listed or found.
+	listed = v1.Kind_KIND_UNSPECIFIED
+)
+
+// followFleet keeps one follower for each edge, until ctx ends.
+func (s *Server) followFleet(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	followers := map[string]context.CancelFunc{}
+	for ctx.Err() == nil {
+		nodes, replaced := s.config.Fleet.Edges()
+		retired := followers
+		followers = make(map[string]context.CancelFunc, len(nodes))
+		for _, n := range nodes {
+			id := n.ID
+			followers[id] = retired[id]
+			delete(retired, id)
+			if followers[id] == nil {
+				ctx, stop := context.WithCancel(ctx)
+				followers[id] = stop
+				running.Go(func() { s.follow(ctx, s.edges.get(id)) })
+			}
+		}
+		for id, stop := range retired {
+			stop()
+			s.eachSession(s.edges.get(id), func(call *session) { s.abort(call, lost) })
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// eachSession changes an edge's active sessions.
+func (s *Server) eachSession(e *edge, change func(*session)) {
+	s.table.locked(func() {
+		for call := range e.sessions {
+			if call.isActive() {
+				change(call)
+				s.table.schedule(call)
+			}
+		}
+	})
+}
+
+// follow lists the edge anew after every break. A cursor would not show that the edge has lost an admit whose event was never read.
+func (s *Server) follow(ctx context.Context, e *edge) {
+	for backoff := shortestBackoff; ctx.Err() == nil; backoff = min(2*backoff, longestBackoff) {
+		began := time.Now()
+		if err := s.listAndWatch(ctx, e); err != nil && ctx.Err() == nil {
+			e.followed.Store(false)
+			s.edges.lost.Warn("Rx cannot follow an edge", "edge", e.id, "cause", err)
+		}
+		if time.Since(began) > longestBackoff {
+			backoff = shortestBackoff
+		}
+		sleep(ctx, backoff/2+rand.N(backoff/2))
+	}
+}
+
+func (s *Server) listAndWatch(ctx context.Context, e *edge) error {
+	admission, err := s.config.Fleet.Admission(e.id)
+	if err != nil {
+		return err
+	}
+	cursor, complete, err := s.list(ctx, e, admission)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	listLater := sync.OnceFunc(func() { time.AfterFunc(relistTime, cancel) })
+	pages, err := admission.WatchEvents(ctx, &v1.ListEventsRequest{After: cursor})
+	for err == nil {
+		e.followed.Store(true)
+		if !complete {
+			listLater()
+		}
+		var page *v1.ListEventsResponse
+		page, err = pages.Recv()
+		for _, event := range page.GetEvents() {
+			complete = s.note(e, event.Reservation, event.Kind) && complete
+		}
+	}
+	if ctx.Err() != nil {
+		err = nil
+	}
+	return err
+}
+
+func (s *Server) list(ctx context.Context, e *edge, admission v1.AdmissionServiceClient) (cursor string, complete bool, err error) {
+	s.table.locked(func() { e.listings++ })
+	request, complete := &v1.ListRequest{PageSize: pageSize}, true
+	for more := true; more; more = request.PageToken != "" {
+		page, err := admission.List(ctx, request)
+		if err != nil {
+			return "", false, err
+		}
+		if request.PageToken == "" {
+			cursor = page.EventCursor
+		}
+		for _, r := range page.Reservations {
+			complete = s.note(e, r, listed) && complete
+		}
+		request.PageToken, complete = page.NextPageToken, complete && !page.Incomplete
+	}
+	s.eachSession(e, func(call *session) {
+		if call.legs[up].listing != e.listings || call.legs[down].listing != e.listings {
+			call.suspect(0)
+		}
+	})
+	return cursor, complete, nil
+}
+
+// note takes in what an edge has shown of a reservation. It reports false if the table has no room for that.
+func (s *Server) note(e *edge, r *v1.Reservation, kind v1.Kind) (fitted bool) {
+	k, d, ok := keyIn(r.GetId())
+	if peer, _ := k.split(); !ok || !s.peers.listed.hasName(peer) {
+		return true
+	}
+	s.table.mu.Lock()
+	defer s.table.mu.Unlock()
+	call := s.table.open(k)
+	switch {
+	case call == nil:
+		return false
+	case call.edge != e && call.holds():
+		return true // The subscriber has changed edges, and the session was opened on both. This copy runs out.
+	}
+	call.place(e)
+	switch kind {
+	case v1.Kind_KIND_RELEASED:
+		s.noteRelease(call, d)
+	case v1.Kind_KIND_EXPIRED:
+		call.legs[d].live = false
+		s.abort(call, expired)
+	case v1.Kind_KIND_DROPPED:
+		call.legs[d].live = false
+		s.abort(call, lost)
+	case v1.Kind_KIND_STRANDED:
+		call.saw(d, r)
+		s.abort(call, stranded)
+	default:
+		call.saw(d, r)
+		switch {
+		case !call.strayAfter.IsZero(), kind == listed && r.Revision < call.legs[d].revision:
+			call.suspect(0)
+		case r.Stranded:
+			call.suspect(settlingTime)
+		}
+	}
+	s.table.schedule(call)
+	return true
+}
+
+// noteRelease tells another gateway's termination, which takes both directions, from somebody else's release.
+func (s *Server) noteRelease(call *session, d direction) {
+	call.legs[d].live = false
+	switch {
+	case call.served.goesOn(): // The peer would have sent its termination here.
+		s.abort(call, released)
+	case call.holds():
+		call.suspect(settlingTime)
+	case !call.ended:
+		s.table.end(call, debts{})
+	}
+}

@@ -1,0 +1,44 @@
+package rx
+
+import (
+	"strconv"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	answers, aborts *prometheus.CounterVec
+	searches        prometheus.Counter
+}
+
+func newMetrics(s *Server) *metrics {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("headroom_rx_", s.config.Metrics))
+	gauge := func(name, help string, read func() int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	gauge("connections", "Connections of Rx peers.", s.peers.count)
+	gauge("sessions", "Sessions of the whole fleet that this gateway keeps, with those that ended in the last minute.", s.table.count)
+	gauge("unfollowed_edges", "Edges whose events this gateway cannot read, so that it would not see a call's route cut.", s.edges.unfollowed)
+	m := &metrics{
+		answers:  factory.NewCounterVec(prometheus.CounterOpts{Name: "answers_total", Help: "Answers to peers, by the request and its Diameter result code."}, []string{"request", "result"}),
+		aborts:   factory.NewCounterVec(prometheus.CounterOpts{Name: "aborts_total", Help: "Calls that a peer was told to end."}, []string{"cause"}),
+		searches: factory.NewCounter(prometheus.CounterOpts{Name: "searches_total", Help: "Sessions that every edge had to be asked for."}),
+	}
+	for _, why := range []cause{stranded, expired, released, lost, unconfirmed} {
+		m.aborts.WithLabelValues(string(why))
+	}
+	return m
+}
+
+func (m *metrics) answered(command uint32, code resultCode) {
+	request := "other"
+	switch command {
+	case diam.AA:
+		request = "AAR"
+	case diam.SessionTermination:
+		request = "STR"
+	}
+	m.answers.WithLabelValues(request, strconv.Itoa(int(code))).Inc()
+}

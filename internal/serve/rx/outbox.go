@@ -1,0 +1,82 @@
+package rx
+
+import (
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+)
+
+const (
+	// A peer that leaves this much unread, or reads nothing for so long, loses its connection.
+	maxUnsentBytes = 4 << 20
+	writePatience  = 10 * time.Second
+)
+
+// outbox writes to a socket without ever holding up its callers. What gathers during one write goes out in the next.
+type outbox struct {
+	socket net.Conn
+
+	mu      sync.Mutex
+	unsent  []byte
+	writing bool
+	shut    bool
+	writer  sync.WaitGroup
+}
+
+func (o *outbox) send(m *diam.Message) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	start, end := len(o.unsent), len(o.unsent)+int(m.Header.MessageLength)
+	if end > maxUnsentBytes {
+		o.giveUp()
+	}
+	if o.shut {
+		return
+	}
+	o.unsent = slices.Grow(o.unsent, end-start)[:end]
+	_ = m.SerializeTo(o.unsent[start:]) // It fails only for an AVP with no data.
+	if !o.writing {
+		o.writing = true
+		o.writer.Go(o.write)
+	}
+}
+
+func (o *outbox) write() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for len(o.unsent) > 0 {
+		batch := o.unsent
+		o.unsent = nil
+		o.mu.Unlock()
+		_ = o.socket.SetWriteDeadline(time.Now().Add(writePatience)) // If this fails, so does the write.
+		_, err := o.socket.Write(batch)
+		o.mu.Lock()
+		if err != nil {
+			o.giveUp()
+		}
+	}
+	o.writing = false
+}
+
+func (o *outbox) giveUp() {
+	o.shut, o.unsent = true, nil
+	_ = o.socket.Close() // The reader reports it.
+}
+
+// isCrowded tells requests, which can be sent later, to leave the room to answers.
+func (o *outbox) isCrowded() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.unsent) > maxUnsentBytes/2
+}
+
+// flush takes no more, and returns once the rest is written or given up.
+func (o *outbox) flush() {
+	o.mu.Lock()
+	o.shut = true
+	o.mu.Unlock()
+	o.writer.Wait()
+}

@@ -1,0 +1,149 @@
+package rx
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+
+	v1 "headroom/api/headroomv1"
+)
+
+const (
+	// A session that is over is remembered for as long as its edge keeps the ids dead, so that a late request cannot open it.
+	remembered = time.Minute
+	// A debt is dropped this long after the reservations have expired. The peer was told to end the call before that.
+	debtTime = 5 * time.Minute
+
+	repliesKept = 4
+	// RFC 6733 lets a peer use an End-to-End Identifier again after this long.
+	replyTime = 4 * time.Minute
+)
+
+// session is one call. The table's lock guards all but its key and its replies.
+type session struct {
+	key key
+	state
+	jobs    []func(*session) // The first is running.
+	timer   *time.Timer
+	located chan struct{} // A search waits on this for the edge to be known.
+
+	replies []reply // Only the running job uses these.
+}
+
+// state is what the gateway knows of a session, and what it has still to do about it.
+type state struct {
+	edge    *edge
+	legs    [directions]leg
+	expires time.Time
+	touched time.Time // This is when it last had a request, or ended.
+	served  life      // This is of the connection on which this gateway last authorized it.
+	ended   bool
+
+	// If an admit went unanswered, the peer was told that it failed. Reservations that expire after this come from it.
+	strayAfter time.Time
+
+	owed debts
+	due  time.Time // This is when to see to them.
+}
+
+// leg is what was last seen of one reservation.
+type leg struct {
+	revision uint64
+	listing  uint32 // This is the edge's count of listings at the time.
+	live     bool
+}
+
+type debts struct {
+	check   bool   // Something suggests that the reservations no longer stand, and the edge must say.
+	abort   *abort // The peer must be told to end the call.
+	release bool
+}
+
+func (s *state) holds() bool { return s.legs[up].live || s.legs[down].live }
+
+func (s *state) isActive() bool { return s.holds() && !s.ended }
+
+func (s *session) place(e *edge) {
+	if s.edge == e {
+		return
+	}
+	if s.edge != nil {
+		delete(s.edge.sessions, s)
+	}
+	s.edge, s.legs, e.sessions[s] = e, [directions]leg{}, struct{}{}
+}
+
+func (s *session) saw(d direction, r *v1.Reservation) {
+	s.legs[d] = leg{revision: max(s.legs[d].revision, r.GetRevision()), listing: s.edge.listings, live: true}
+	s.lastsUntil(r.GetExpiresAt().AsTime())
+	if s.located != nil {
+		close(s.located)
+		s.located = nil
+	}
+}
+
+func (s *state) lastsUntil(t time.Time) {
+	if t.After(s.expires) {
+		s.expires = t
+	}
+}
+
+func (s *state) suspect(after time.Duration) {
+	if s.isActive() && !s.owed.check {
+		s.owed.check, s.due = true, time.Now().Add(after)
+	}
+}
+
+func (s *state) canPay() bool {
+	return s.owed.check || s.owed.abort != nil || s.owed.release && s.edge != nil
+}
+
+func (s *state) nextWake() time.Duration {
+	switch {
+	case s.canPay():
+		return time.Until(s.due)
+	case s.isActive():
+		return max(time.Until(s.expires), time.Until(s.due))
+	default:
+		return remembered
+	}
+}
+
+func (s *state) canBeForgotten(crowded bool) bool {
+	switch {
+	case s.isActive(), time.Since(s.touched) < remembered:
+		return false
+	case s.owed == debts{} && s.strayAfter.IsZero():
+		return true
+	case crowded && !s.holds():
+		return true // What may be left on a dead edge must not keep out the calls of the others.
+	default:
+		return time.Since(s.expires) > debtTime
+	}
+}
+
+type reply struct {
+	endToEnd uint32
+	at       time.Time
+	result   *result
+}
+
+// once gives a request that comes again its first answer, so that it cannot undo a later one.
+func (s *session) once(endToEnd uint32, serve func() *result) *result {
+	for _, old := range s.replies {
+		if age := time.Since(old.at); old.endToEnd == endToEnd && age < replyTime {
+			again := *old.result
+			if again.lifetime > 0 {
+				again.lifetime = max(again.lifetime-age.Truncate(time.Second), time.Second)
+			}
+			return &again
+		}
+	}
+	r := serve()
+	if r.code != diam.TooBusy { // That invites the peer to send it again.
+		s.replies = slices.Delete(s.replies, 0, max(0, len(s.replies)+1-repliesKept))
+		s.replies = append(s.replies, reply{endToEnd, time.Now(), r})
+	}
+	return r
+}

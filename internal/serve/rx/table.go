@@ -1,0 +1,144 @@
+package rx
+
+import (
+	"sync"
+	"time"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+
+	"headroom/internal/serve/intake"
+)
+
+const maxJobsPerSession = 16
+
+// table is the sessions of the whole fleet. Each runs its jobs one at a time and in order, and waits for no other.
+type table struct {
+	limit    int
+	tend     func(*session) // This is the job that a session's timer starts.
+	overflow intake.SparseLog
+	running  sync.WaitGroup
+
+	mu       sync.Mutex
+	sessions map[key]*session
+	aborting map[uint32]*session // These are by the identifier of the Abort-Session-Request.
+	closed   bool
+}
+
+// locked runs f under the table's lock.
+func (t *table) locked(f func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f()
+}
+
+func (t *table) stateOf(s *session) state {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return s.state
+}
+
+func (t *table) count() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.sessions)
+}
+
+// submit queues a peer's request, or refuses it.
+func (t *table) submit(k key, job func(*session)) *result {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch s := t.open(k); {
+	case s == nil:
+		return refusal(diam.TooBusy, "the gateway has its limit of %d sessions", t.limit)
+	case len(s.jobs) >= maxJobsPerSession:
+		return refusal(diam.TooBusy, "the session has %d requests waiting", len(s.jobs))
+	default:
+		s.touched = time.Now()
+		t.queue(s, job)
+		return nil
+	}
+}
+
+// close stops the timers, and waits for the jobs.
+func (t *table) close() {
+	t.locked(func() { t.closed = true })
+	t.running.Wait()
+}
+
+func (t *table) work(s *session) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for len(s.jobs) > 0 {
+		job := s.jobs[0]
+		t.mu.Unlock()
+		job(s)
+		t.mu.Lock()
+		s.jobs = s.jobs[1:]
+	}
+	s.jobs = nil
+	t.schedule(s)
+}
+
+func (t *table) wake(s *session) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case t.closed, t.sessions[s.key] != s:
+	case len(s.jobs) > 0: // The last of them sets the timer again.
+	case s.canBeForgotten(len(t.sessions) > t.limit/2):
+		t.forget(s)
+	default:
+		t.queue(s, t.tend)
+	}
+}
+
+// The rest need the lock.
+
+// open returns the session, which it adds if need be, or nil if the table is full.
+func (t *table) open(k key) *session {
+	s := t.sessions[k]
+	switch {
+	case s != nil:
+	case len(t.sessions) >= t.limit:
+		t.overflow.Warn("the Rx sessions do not fit; raise --rx-max-sessions", "limit", t.limit)
+	default:
+		s = &session{key: k}
+		s.timer = time.AfterFunc(remembered, func() { t.wake(s) })
+		t.sessions[k] = s
+	}
+	return s
+}
+
+func (t *table) queue(s *session, job func(*session)) {
+	s.jobs = append(s.jobs, job)
+	if len(s.jobs) == 1 {
+		t.running.Go(func() { t.work(s) })
+	}
+}
+
+// schedule follows every change that is not made by one of the session's jobs.
+func (t *table) schedule(s *session) {
+	if len(s.jobs) == 0 {
+		s.timer.Reset(s.nextWake())
+	}
+}
+
+// end marks a session as over, with these debts in place of any others.
+func (t *table) end(s *session, owed debts) {
+	if s.owed.abort != nil {
+		delete(t.aborting, s.owed.abort.id)
+	}
+	if owed.abort != nil {
+		t.aborting[owed.abort.id] = s
+	}
+	now := time.Now()
+	s.ended, s.touched, s.owed, s.due, s.strayAfter = true, now, owed, now, time.Time{}
+}
+
+func (t *table) forget(s *session) {
+	t.end(s, debts{})
+	delete(t.sessions, s.key)
+	if s.edge != nil {
+		delete(s.edge.sessions, s)
+	}
+}

@@ -1,0 +1,129 @@
+package rx
+
+import (
+	"time"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+	"github.com/fiorix/go-diameter/v4/diam/avp"
+	"github.com/fiorix/go-diameter/v4/diam/datatype"
+)
+
+// retryDebts is how often a session tries again to reach its edge or its peer.
+const retryDebts = 5 * time.Second
+
+// cause is why a call is aborted.
+type cause string
+
+const (
+	stranded    cause = "stranded"    // A link under it is cut, and there is no room on another route.
+	expired     cause = "expired"     // Its lifetime is over.
+	released    cause = "released"    // Somebody other than its peer released it.
+	lost        cause = "lost"        // Its edge no longer has it, or has lost a change to it.
+	unconfirmed cause = "unconfirmed" // Its edge did not answer a request that may have taken effect.
+)
+
+// abort is an Abort-Session-Request that has not been answered.
+type abort struct {
+	id     uint32
+	cause  cause
+	sent   bool
+	sentOn life // It is not sent again while this goes on.
+}
+
+// abort ends a session, and owes its peer the news. It needs the table's lock.
+//
+// What is left of the reservations stays until the peer has answered. So a gateway that starts meanwhile sees the cause too.
+func (s *Server) abort(call *session, why cause) {
+	if !call.ended {
+		s.table.end(call, debts{abort: &abort{id: s.lastID.Add(1), cause: why}})
+	}
+}
+
+// tend pays what it can of a session's debts.
+func (s *Server) tend(call *session) {
+	var known state
+	s.table.locked(func() {
+		if !time.Now().Before(call.expires) {
+			call.suspect(0)
+		}
+		known = call.state
+		call.owed.check, call.due = false, time.Now().Add(retryDebts)
+	})
+	if known.owed.check {
+		s.check(call, known)
+	}
+	s.table.locked(func() { s.sendAbort(call) })
+	if known = s.table.stateOf(call); known.owed.release && known.edge != nil {
+		if o := known.edge.applyOnce(both(call.key.release)); o.ok() {
+			s.table.locked(func() { call.owed.release = false })
+		}
+	}
+}
+
+// check asks the edge whether the reservations are as they were known to be before the question.
+// So neither a late event nor the gateway's own clock can end a call that an edge vouches for.
+func (s *Server) check(call *session, known state) {
+	o := known.edge.applyOnce(both(call.key.get))
+	s.table.mu.Lock()
+	defer s.table.mu.Unlock()
+	switch {
+	case call.ended:
+	case !o.ok() && !time.Now().Before(call.expires):
+		s.abort(call, expired)
+	case o.isGone():
+		s.abort(call, lost)
+	case !o.ok():
+		call.suspect(min(retryDebts, time.Until(call.expires)))
+	case !known.strayAfter.IsZero() && o.expires().After(known.strayAfter):
+		s.abort(call, unconfirmed)
+		call.owed.release = true // A peer need not answer for a session that it never had.
+	case o.held[up].GetStranded(), o.held[down].GetStranded():
+		s.abort(call, stranded)
+	case o.held[up].GetRevision() < known.legs[up].revision, o.held[down].GetRevision() < known.legs[down].revision:
+		s.abort(call, lost)
+	default:
+		call.strayAfter, call.expires = time.Time{}, o.expires()
+	}
+}
+
+// sendAbort needs the table's lock.
+func (s *Server) sendAbort(call *session) {
+	a := call.owed.abort
+	if a == nil || a.sentOn.goesOn() {
+		return
+	}
+	peer, sessionID := call.key.split()
+	c, realm := s.peers.route(peer)
+	if c == nil || c.out.isCrowded() {
+		return
+	}
+	header := diam.Header{CommandFlags: diam.RequestFlag | diam.ProxiableFlag, CommandCode: diam.AbortSession, ApplicationID: rxApp, HopByHopID: a.id, EndToEndID: a.id}
+	if a.sent {
+		header.CommandFlags |= diam.RetransmittedFlag
+	} else {
+		s.metrics.aborts.WithLabelValues(string(a.cause)).Inc()
+		s.aborts.Warn("aborted an Rx session", "session", call.key, "cause", a.cause)
+	}
+	a.sent, a.sentOn = true, c.life
+	const bearerReleased = datatype.Enumerated(0)
+	c.out.send(message(header, append(append(avps{mandatory(avp.SessionID, datatype.UTF8String(sessionID))}, c.origin...),
+		mandatory(avp.DestinationRealm, datatype.DiameterIdentity(realm)),
+		mandatory(avp.DestinationHost, datatype.DiameterIdentity(peer)),
+		unsigned(avp.AuthApplicationID, rxApp),
+		diam.NewAVP(avp.AbortCause, avp.Mbit, vendor3GPP, bearerReleased),
+	)))
+}
+
+func (s *Server) abortAnswered(on life, id uint32, code resultCode) {
+	s.table.mu.Lock()
+	defer s.table.mu.Unlock()
+	switch call := s.table.aborting[id]; {
+	case call == nil, call.owed.abort.sentOn != on:
+	case code == diam.Success, code == diam.UnknownSessionID:
+		s.table.end(call, debts{release: true})
+		s.table.schedule(call)
+	case code < diam.AVPUnsupported && code > diam.LimitedSuccess: // A relay could not pass it on, or the peer is busy.
+		call.owed.abort.sentOn = nil
+	default: // The peer will not end the call, so whatever it still has stays reserved.
+	}
+}
