@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
+	"headroom/internal/core/node"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/world"
@@ -166,7 +168,7 @@ func TestOldVolumesGiveWay(t *testing.T) {
 	const size = 2 << 20
 	for name, displace := range map[string]func(*cluster){
 		"to time":       func(c *cluster) { c.Run(call.KeptEventsFor) },
-		"to newer ones": func(c *cluster) { c.sessions(12_000) },
+		"to newer ones": func(c *cluster) { c.sessions(60_000) },
 		"to the log": func(c *cluster) {
 			c.watchDisk(&disk.Space{Spare: 100 << 20, Claimed: 99 << 20})
 			c.Run(5 * time.Second)
@@ -237,39 +239,156 @@ func TestAReaderWaitsForVolumesThatWereStillToComeAtACrash(t *testing.T) {
 	f.expectEveryRecord()
 }
 
+// stop stops a node cleanly, and returns what it says of its folder.
+func (c *cluster) stop(id unit.NodeID) error {
+	c.t.Helper()
+	m, n := c.Machines[id], c.node(id)
+	m.Stop(func() {})
+	c.within(10*time.Second, "it stops", func() bool { return !m.Up() })
+	return n.Unbacked()
+}
+
 // swapDisks gives the first edge's backups new disks in turn, and then the edge. Each stop is clean, and says that its folder may go.
 func (c *cluster) swapDisks(rest time.Duration) {
 	c.t.Helper()
 	for _, id := range append(slices.Clone(c.node(0).Plan().Nodes[0].Backups), 0) {
-		m, n := c.Machines[id], c.node(id)
-		m.Stop(func() {})
-		c.within(10*time.Second, "it stops", func() bool { return !m.Up() })
-		if err := n.Unbacked(); err != nil {
+		if err := c.stop(id); err != nil {
 			c.t.Fatal(err)
 		}
-		m.Disk.Wipe()
+		c.Machines[id].Disk.Wipe()
 		c.start(id)
 		c.ready(id)
 		c.Run(rest)
 	}
 }
 
+// blockPieces loses the pieces of volumes that it is asked to, until it is released.
+func (c *cluster) blockPieces(lost func(*wire.Piece) bool) (release func()) {
+	usual := c.Net.Blocked
+	c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		piece, is := m.(*wire.Piece)
+		return is && lost(piece) || usual(from, to, m)
+	}
+	return func() { c.Net.Blocked = usual }
+}
+
+func everyPiece(*wire.Piece) bool { return true }
+
 func TestEveryRecordOutlastsNewDisksInTurn(t *testing.T) {
 	f := keenReader{cluster: startCluster(t, network{}, littleMemory, 1)}
-	f.watch(6000)
-	f.swapDisks(2 * time.Second)
+	f.watch(30_000)
+	f.Net.Hop = world.Span{Min: 40 * tick} // The volumes take longer to copy than the disks do to change.
+	f.swapDisks(0)
 	f.expectEveryRecord()
 }
 
-func TestKnownIssueNewDisksInTurnOutrunTheOlderEvents(t *testing.T) {
-	c := startCluster(t, network{}, littleMemory, 1)
-	_, cursor := c.events(call.EventCursor{})
-	c.sessions(6000)
-	release := hold[*wire.Piece](c) // The volumes take longer to copy than the disks do to change.
-	c.swapDisks(2 * time.Second)
+func TestAStopKeepsTheFolderThatAloneHasOlderEvents(t *testing.T) {
+	f := keenReader{cluster: startCluster(t, network{}, littleMemory, 1)}
+	release := f.blockPieces(everyPiece)
+	f.watch(6000)
+	if err := f.stop(0); !errors.Is(err, node.ErrUnbacked) {
+		t.Errorf("no backup has a volume, and the edge's stop says %v", err)
+	}
 	release()
-	c.Run(time.Minute)
-	c.expectOutcome(call.Request{Op: call.ListEvents, After: cursor}, call.OutOfRange)
+	f.start(0)
+	f.ready(0)
+	f.Run(time.Second)
+
+	release = f.blockPieces(everyPiece)
+	f.wipe(0)
+	backup := f.node(0).Plan().Nodes[0].Backups[0]
+	f.Run(time.Second)
+	if err := f.stop(backup); !errors.Is(err, node.ErrUnbacked) {
+		t.Errorf("its edge has no volume, and the backup's stop says %v", err)
+	}
+	release()
+	f.start(backup)
+	f.expectEveryRecord()
+}
+
+func TestBackupsFetchAtOnceFromAnEdgeThatHasRestarted(t *testing.T) {
+	f := keenReader{cluster: startCluster(t, network{}, littleMemory, 1)}
+	release := f.blockPieces(everyPiece)
+	f.watch(12_000)
+	f.Machines[0].Kill()
+	release()
+	f.start(0)
+	f.wipe(0)
+	f.expectEveryRecord()
+}
+
+// floodEvents admits and releases so many reservations, a batch at a time and with no rest.
+func (c *cluster) floodEvents(count, together int, edits ...func(*call.Request)) {
+	c.t.Helper()
+	for range count / together {
+		var batch []call.Request
+		for range together {
+			r := c.reserve("tv", 1, edits...)
+			r.ID = fmt.Sprintf("%036d", c.ids)
+			batch = append(batch, r, call.Request{Op: call.Release, ID: r.ID, Tenant: r.Tenant})
+		}
+		if answers := c.askAll(0, batch...); slices.ContainsFunc(answers, func(a call.Answer) bool { return a.Outcome != call.OK }) {
+			c.t.Fatalf("a request of the flood is refused; the first gets %+v", answers[0])
+		}
+	}
+}
+
+// present stocks the first edge with quota, and returns the cursor after its events.
+func (c *cluster) present() call.EventCursor {
+	c.must(0, c.reserve("tv", mbps))
+	return c.ask(0, call.Request{Op: call.List}).Page.After
+}
+
+func TestBackupsKeepUpWithAFlood(t *testing.T) {
+	const count = 400_000
+	c := newCluster(t, network{edges: 3})
+	cursor := c.present()
+	c.Net.Hop, c.Sync = world.Span{Min: 8 * tick}, world.Span{Min: 3 * tick} // It makes about 300,000 events a second.
+	c.floodEvents(count, 500)
+	c.Run(150 * tick)
+	c.Machines[0].PowerOff()
+	c.wipe(0)
+	if got := c.lag(cursor); len(got) != 2*count {
+		t.Errorf("the reader gets %d events", len(got))
+	}
+}
+
+// slowShelf is a disk that takes long over each volume, one at a time.
+type slowShelf struct {
+	env.Env
+	c      *cluster
+	freeAt *time.Duration
+}
+
+func (d slowShelf) Write(log disk.LogID, f disk.Frame) {
+	if log.Kind != disk.Volume {
+		d.Env.Write(log, f)
+		return
+	}
+	m, process := d.c.Machines[0], d.c.Machines[0].Process
+	*d.freeAt = max(*d.freeAt, d.c.Now()) + 300*tick
+	d.c.After(*d.freeAt-d.c.Now(), func() {
+		if m.Process == process {
+			m.Do(func() { d.Env.Write(log, f) })
+		}
+	})
+}
+
+func TestCallersCannotOutrunASlowDisk(t *testing.T) {
+	const count = 250_000
+	c := newCluster(t, network{edges: 1})
+	open := c.Open
+	c.Open = func(b world.Boot) (world.Process, error) {
+		b.Env = slowShelf{b.Env, c, new(time.Duration)}
+		return open(b)
+	}
+	c.reboot()
+	cursor := c.present()
+	c.floodEvents(count, 25_000)
+	c.reboot()
+	if got := c.lag(cursor); len(got) != 2*count {
+		t.Errorf("the reader gets %d events", len(got))
+	}
 }
 
 func TestAStartThatFailsToReadTheVolumesWritesOverNone(t *testing.T) {

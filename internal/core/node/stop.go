@@ -14,6 +14,7 @@ import (
 const handOverPatience = 2 * time.Second
 
 // rejoinPatience is how much longer it serves while a member that was moved just before rejoins. If it were then moved too, the steward would need an operator.
+// It waits as long for a peer that is fetching older events.
 const rejoinPatience = 4 * time.Second
 
 // Why a process has ended.
@@ -29,6 +30,7 @@ func (n *Node) Stop() {
 		n.duty.stopping, n.stopAt = true, n.clock.Mono().Add(handOverPatience)
 		n.host.Leave()
 		n.keeper.Leave()
+		n.shelf.Leave()
 	}
 }
 
@@ -39,7 +41,7 @@ func (n *Node) StopAlone() { n.duty.stopping, n.stopAt, n.alone = true, 0, true 
 // Stopped reports whether a clean stop has nothing more to wait for.
 func (n *Node) Stopped() bool { return n.edge.Closed() || n.alone && n.edge.Sealed() }
 
-// Unbacked returns an edge.ErrUnbacked if a stop may leave this node's disk with the only copy of a log, its own or another's, or with a vote that a steward needs.
+// Unbacked returns an edge.ErrUnbacked if a stop may leave this node's disk with the only copy of a log or of older events, its own or another's, or with a vote that a steward needs.
 func (n *Node) Unbacked() error {
 	if n.Plan().Nodes[n.self].State == plan.Retired { // Nothing of its own is live, and retiring has waited for its copies.
 		return nil
@@ -49,6 +51,9 @@ func (n *Node) Unbacked() error {
 	}
 	if owner, found := n.keeper.Orphan(n.clock.Mono()); found {
 		return fmt.Errorf("%w: it has a copy of the log of %s, which is not known to run, and that may be the last", edge.ErrUnbacked, n.Plan().Nodes[owner].Name)
+	}
+	if owner, found := n.shelf.OnlyCopy(); found {
+		return fmt.Errorf("%w: it has older events of %s that no other node is known to have, so a new folder would lose them", edge.ErrUnbacked, n.Plan().Nodes[owner].Name)
 	}
 	if len(n.neededBy) > 0 {
 		return fmt.Errorf("%w: steward %s has shown no majority without it, so a new folder would need 'headroom refound', and edges may be fenced", edge.ErrUnbacked, n.Plan().Stewards[n.neededBy[0]].Name)
@@ -67,7 +72,7 @@ func (n *Node) stop() unit.Mono {
 	if n.clock.Mono() < n.stopAt && (!n.handedOver() || !n.host.Spared() || n.keeper.Calling()) {
 		return n.stopAt
 	}
-	if until := n.stopAt.Add(rejoinPatience); n.clock.Mono() < until && !n.closing && !n.alone && n.host.Replacing() {
+	if until := n.stopAt.Add(rejoinPatience); n.clock.Mono() < until && !n.closing && !n.alone && (n.host.Replacing() || n.shelf.Lending()) {
 		return until
 	}
 	if !n.closing {

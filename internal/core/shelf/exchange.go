@@ -10,17 +10,12 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// This file has an edge and each of its backups fetch from the other the volumes that it lacks.
+// This file has an edge and each of its backups tell the other which volumes it has.
 
 const (
 	inventoryPeriod = 30 * time.Second
 	firstPatience   = time.Second // A question is repeated after this long, and then ever less often.
-	maxTries        = 5
 	expectFor       = 10 * time.Second
-
-	// One piece is on its way at a time. If it is slow to come, the line gets as long again for other traffic.
-	pieceBytes = 64 << 10
-	slowPiece  = 250 * time.Millisecond
 
 	maxOffers = 1 << 16
 )
@@ -30,19 +25,18 @@ type peer struct {
 	node unit.NodeID
 
 	heard      bool // It has said what it has.
+	told       bool // It has been sent a catalogue since either node started.
 	inquiredAt unit.Mono
 	inquireAt  unit.Mono
-	offers     []wire.Volume // These are still to be fetched from it, the last first.
+	offers     []wire.Volume // These are still to be fetched from it. The oldest comes first.
 
+	line     line
 	fetching *transfer
 	lending  *wire.AskPiece // It is answered once the disk has been read.
-}
 
-type transfer struct {
-	volume         wire.Volume
-	data           []byte
-	tries          int
-	askedAt, askAt unit.Mono
+	// These are what it has said since this node began to stop.
+	has       map[beginning]uint64 // A backup has synced the volume with each beginning, up to this event.
+	restoring bool                 // An edge is still fetching.
 }
 
 // SetPlan adopts a plan.
@@ -86,7 +80,8 @@ func (s *Shelf) Expect() { s.askAfresh(s.rows[0]) }
 func (s *Shelf) Retry(node unit.NodeID) {
 	for _, r := range s.rows {
 		if p := r.peer(node); p != nil {
-			p.inquireAt = 0
+			p.inquireAt, p.told = 0, false
+			p.resume()
 		}
 	}
 }
@@ -107,7 +102,7 @@ func (s *Shelf) expects(r *row, p *peer) bool {
 // Restoring reports whether more of the edge's own volumes may be on their way.
 func (s *Shelf) Restoring() bool {
 	own, rereading := s.rows[0], len(s.unread) > 0 && s.now < s.expectUntil
-	return rereading || slices.ContainsFunc(own.peers, func(p *peer) bool { return s.expects(own, p) || p.fetching != nil || len(p.offers) > 0 })
+	return rereading || slices.ContainsFunc(own.peers, func(p *peer) bool { return s.expects(own, p) || p.fetches() })
 }
 
 // inquire returns when to ask a peer what it has. A node without volumes waits to be asked.
@@ -115,7 +110,10 @@ func (s *Shelf) inquire(r *row, p *peer) unit.Mono {
 	if len(r.volumes) == 0 && !s.expects(r, p) {
 		return unit.Never
 	}
-	if s.now >= p.inquireAt {
+	if !p.told && len(r.volumes) > 0 {
+		s.c.Env.Send(p.node, s.catalogue(r, p, s.listing(r)))
+	}
+	if p.told = true; s.now >= p.inquireAt {
 		s.sendInventory(r, p)
 	}
 	return p.inquireAt
@@ -124,7 +122,7 @@ func (s *Shelf) inquire(r *row, p *peer) unit.Mono {
 func (s *Shelf) sendInventory(r *row, p *peer) {
 	s.c.Env.Send(p.node, &wire.Inventory{Owner: r.owner, Digest: r.digest})
 	p.inquiredAt, p.inquireAt = s.now, s.now.Add(inventoryPeriod)
-	if s.expects(r, p) {
+	if s.expects(r, p) || s.parting.begun {
 		p.inquireAt = s.now.Add(firstPatience)
 	}
 }
@@ -142,16 +140,19 @@ func (s *Shelf) Receive(from unit.NodeID, message wire.Message) {
 	case *wire.Catalogue:
 		about(m.Owner, func(r *row, p *peer) { s.hearCatalogue(r, p, m) })
 	case *wire.AskPiece:
-		about(m.Owner, func(_ *row, p *peer) { p.lending = m })
+		about(m.Owner, func(_ *row, p *peer) { p.lending, s.parting.lentAt = m, s.now })
 	case *wire.Piece:
 		about(m.Asked.Owner, func(r *row, p *peer) { s.hearPiece(r, p, m) })
 	}
 }
 
 func (s *Shelf) hearInventory(r *row, p *peer, m *wire.Inventory) {
-	answer := &wire.Catalogue{Owner: r.owner}
-	if m.Digest != r.digest {
-		answer.Volumes = slices.Clone(r.volumes)
+	p.resume()
+	answer := s.catalogue(r, p, nil)
+	if m.Digest != r.digest || len(r.saving) > 0 {
+		answer.Volumes = s.listing(r)
+	} else if s.c.Plan.Allows(plan.FrontDoorFeatures) {
+		answer.Digest = r.digest
 	}
 	s.c.Env.Send(p.node, answer)
 	if m.Digest != r.digest && (p.inquiredAt == 0 || s.now.Sub(p.inquiredAt) > inventoryPeriod/2) {
@@ -159,8 +160,23 @@ func (s *Shelf) hearInventory(r *row, p *peer, m *wire.Inventory) {
 	}
 }
 
+// listing is what a node says that it has. A backup leaves out what it has not synced, since its edge relies on the answer.
+func (s *Shelf) listing(r *row) []wire.Volume {
+	return slices.DeleteFunc(slices.Clone(r.volumes), func(v wire.Volume) bool { return r.owner != s.c.Self && r.isSaving(v) })
+}
+
+func (s *Shelf) catalogue(r *row, to *peer, volumes []wire.Volume) *wire.Catalogue {
+	m := &wire.Catalogue{Owner: r.owner, Volumes: volumes}
+	if r.owner == s.c.Self && s.c.Plan.Allows(plan.FrontDoorFeatures) {
+		m.Fetching = s.expects(r, to) || slices.ContainsFunc(r.peers, (*peer).fetches)
+	}
+	return m
+}
+
 func (s *Shelf) hearCatalogue(r *row, p *peer, m *wire.Catalogue) {
-	p.heard = true
+	if p.heard = true; s.parting.begun {
+		s.hearWhileParting(r, p, m)
+	}
 	if r.owner != s.c.Self && !slices.Contains(s.c.Plan.Nodes[r.owner].Backups, s.c.Self) {
 		return // A former backup only lends what it has.
 	}
@@ -169,72 +185,8 @@ func (s *Shelf) hearCatalogue(r *row, p *peer, m *wire.Catalogue) {
 	}
 	for _, v := range m.Volumes {
 		if r.lacks(v) && len(p.offers) < maxOffers {
-			p.offers = append(p.offers, v)
+			at, _ := slices.BinarySearchFunc(p.offers, v, byAge)
+			p.offers = slices.Insert(p.offers, at, v)
 		}
 	}
-}
-
-// fetch asks a peer for the next piece if that is due, and returns when to call it again.
-func (s *Shelf) fetch(r *row, p *peer) unit.Mono {
-	for p.fetching == nil && len(p.offers) > 0 && !s.Busy() {
-		v := p.offers[len(p.offers)-1]
-		p.offers = p.offers[:len(p.offers)-1]
-		coming := func(other *peer) bool { return other.fetching != nil && other.fetching.volume == v }
-		if s.wants(r, v) && !slices.ContainsFunc(r.peers, coming) {
-			p.fetching = &transfer{volume: v, data: make([]byte, 0, v.Bytes)}
-		}
-	}
-	t := p.fetching
-	switch {
-	case t == nil:
-		return unit.Never
-	case s.now < t.askAt:
-	case t.tries == maxTries:
-		p.fetching, p.offers = nil, nil
-		s.askAfresh(r) // Another peer may have been passed over for this one.
-		return s.now
-	default:
-		s.c.Env.Send(p.node, &wire.AskPiece{Owner: r.owner, Volume: t.volume, From: len(t.data)})
-		t.askedAt, t.askAt, t.tries = s.now, s.now.Add(firstPatience<<t.tries), t.tries+1
-	}
-	return t.askAt
-}
-
-func (s *Shelf) hearPiece(r *row, p *peer, m *wire.Piece) {
-	t := p.fetching
-	if t == nil || m.Asked.Volume != t.volume || m.Asked.From != len(t.data) {
-		return
-	}
-	t.data, t.tries, t.askAt = append(t.data, m.Data...), 0, s.now
-	if took := s.now.Sub(t.askedAt); took > slowPiece {
-		t.askAt = s.now.Add(took)
-	}
-	if len(m.Data) > 0 && len(t.data) < t.volume.Bytes {
-		return
-	}
-	p.fetching = nil
-	switch {
-	case !sound(t.volume, t.data) && r.owner == s.c.Self:
-		s.askAfresh(r)
-	case sound(t.volume, t.data) && s.wants(r, t.volume):
-		s.store(r, t.volume, t.data)
-	}
-}
-
-// lend answers a peer's request for a piece, once the volume is in memory.
-func (s *Shelf) lend(r *row, p *peer) {
-	m := p.lending
-	if m == nil {
-		return
-	}
-	var data []byte
-	if held, found := r.held[beginningOf(m.Volume)]; found && held.Volume == m.Volume {
-		var loaded bool
-		if data, loaded = s.load(held); !loaded {
-			return
-		}
-	}
-	data = data[min(max(m.From, 0), len(data)):]
-	s.c.Env.Send(p.node, &wire.Piece{Asked: *m, Data: data[:min(len(data), pieceBytes)]})
-	p.lending = nil
 }

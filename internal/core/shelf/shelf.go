@@ -1,19 +1,17 @@
 // Package shelf keeps the volumes of older events on a node's disk: its own edge's, and those of the edges that it backs up.
 //
-// A volume never changes, and says itself which events it has. So no log lists the volumes, no start reads them, and
-// nothing waits for them but a reader of events. An edge and its backups each fetch what the other has. See journal/events-on-disk.md.
+// A volume never changes, and says itself which events it has. So no log lists the volumes, and no start reads them.
+// An edge and its backups each fetch what the other has. See journal/events-on-disk.md.
 package shelf
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"headroom/internal/core/call"
 	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
@@ -25,8 +23,11 @@ import (
 // MaxBytes bounds a volume.
 const MaxBytes = 1 << 20
 
+// MaxFlooderBytes bounds a volume's list of flooders, so that its label fits what a start is given.
+const MaxFlooderBytes = disk.VolumeHead - 96
+
 const (
-	maxUnsaved = 8               // So many volumes may wait for the disk.
+	maxUnsaved = 4               // So many volumes of one edge may wait for the disk.
 	maxOpen    = 6               // So many stay in memory after they were written or read,
 	openFor    = 5 * time.Second // for so long after their last use.
 	tidyPeriod = time.Second
@@ -46,16 +47,18 @@ type Shelf struct {
 	now  unit.Mono
 	time unit.Time
 
-	rows    []*row
-	slots   uint32 // So many have been used.
-	vacant  []uint32
-	unread  []*unreadSlot
-	unsaved int
+	rows     []*row
+	slots    uint32 // So many have been used.
+	vacant   []uint32
+	unread   []*unreadSlot
+	unsaved  map[uint32]int // So many writes of each slot are not yet synced.
+	syncedAt unit.Mono
 
 	open        []*opened // The least recently used comes first.
 	reading     []place
 	tidyAt      unit.Mono
 	expectUntil unit.Mono // The edge waits this long to hear what its backups have.
+	parting     parting
 }
 
 // row is the volumes of one edge.
@@ -64,14 +67,22 @@ type row struct {
 	volumes []wire.Volume // The oldest comes first.
 	held    map[beginning]place
 	bytes   int
+	surplus int     // So many of those bytes are in surplus volumes.
+	saving  []place // These are listed, and not yet synced.
 	digest  uint64
 	peers   []*peer
 }
 
 // beginning is where a volume begins. Of two with one beginning, the longer has all that is in the other.
-type beginning struct{ stream, first uint64 }
+type beginning struct {
+	stream, first uint64
+	flooders      wire.TenantList
+	abridged      bool
+}
 
-func beginningOf(v wire.Volume) beginning { return beginning{v.Stream, v.First} }
+func beginningOf(v wire.Volume) beginning {
+	return beginning{v.Stream, v.First, v.Flooders, v.Abridged}
+}
 
 // label leads a volume on disk.
 type label struct {
@@ -98,7 +109,7 @@ type opened struct {
 
 // Open finds the volumes among a node's logs.
 func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Mono) *Shelf {
-	s := &Shelf{c: c, now: now}
+	s := &Shelf{c: c, now: now, unsaved: map[uint32]int{}}
 	for id := range logs {
 		if id.Kind == disk.Volume {
 			s.slots = max(s.slots, id.N+1)
@@ -162,12 +173,18 @@ func (s *Shelf) file(p place) {
 	at, _ := slices.BinarySearchFunc(r.volumes, v, byAge)
 	r.volumes, r.held[beginningOf(v)] = slices.Insert(r.volumes, at, v), p
 	r.bytes, r.digest = r.bytes+v.Bytes, r.digest+v.Sum+v.Next
+	if v.Surplus() {
+		r.surplus += v.Bytes
+	}
 }
 
 func (r *row) unlist(v wire.Volume) {
 	at, _ := slices.BinarySearchFunc(r.volumes, v, byAge)
 	r.volumes = slices.Delete(r.volumes, at, at+1)
 	r.bytes, r.digest = r.bytes-v.Bytes, r.digest-v.Sum-v.Next
+	if v.Surplus() {
+		r.surplus -= v.Bytes
+	}
 	delete(r.held, beginningOf(v))
 }
 
@@ -183,18 +200,42 @@ func (s *Shelf) vacate(p place) {
 }
 
 func (s *Shelf) write(p place, stored []byte) {
-	s.unsaved++
+	s.syncedAt = s.StuckSince()
+	s.unsaved[p.slot]++
 	s.c.Env.Write(p.log(), disk.Frame{Base: true, Trim: true, Data: stored})
 }
 
-// Saved takes the news that so many more writes are synced.
-func (s *Shelf) Saved(frames int) { s.unsaved -= frames }
-
 // Synced takes the news that so many more writes of a volume are synced.
-func (s *Shelf) Synced(_ disk.LogID, writes int) { s.unsaved -= writes }
+func (s *Shelf) Synced(log disk.LogID, writes int) {
+	s.syncedAt = s.now
+	if s.unsaved[log.N] -= writes; s.unsaved[log.N] > 0 {
+		return
+	}
+	delete(s.unsaved, log.N)
+	for _, r := range s.rows {
+		r.saving = slices.DeleteFunc(r.saving, func(p place) bool { return p.slot == log.N })
+	}
+}
 
-// Busy reports whether a further volume should wait for the disk.
-func (s *Shelf) Busy() bool { return s.unsaved >= maxUnsaved }
+func (r *row) busy() bool { return len(r.saving) >= maxUnsaved }
+
+// Busy reports whether a further volume of the node's edge should wait for the disk.
+func (s *Shelf) Busy() bool { return s.rows[0].busy() }
+
+// Saving reports whether a volume that was put has yet to be synced.
+func (s *Shelf) Saving(v wire.Volume) bool { return s.rows[0].isSaving(v) }
+
+func (r *row) isSaving(v wire.Volume) bool {
+	return slices.ContainsFunc(r.saving, func(p place) bool { return beginningOf(p.Volume) == beginningOf(v) })
+}
+
+// StuckSince is when the disk last finished a write of a volume, or last had none to do.
+func (s *Shelf) StuckSince() unit.Mono {
+	if len(s.unsaved) == 0 {
+		return s.now
+	}
+	return s.syncedAt
+}
 
 // Put adds a volume of the node's own edge, unless it is too old or there is no room. It fills in the size and the sum, and keeps the data.
 func (s *Shelf) Put(v wire.Volume, data []byte) {
@@ -206,7 +247,7 @@ func (s *Shelf) Put(v wire.Volume, data []byte) {
 	s.store(r, v, data)
 	s.keepOpen(label{r.owner, v}, data)
 	for _, p := range r.peers {
-		s.c.Env.Send(p.node, &wire.Catalogue{Owner: r.owner, Volumes: []wire.Volume{v}})
+		s.c.Env.Send(p.node, s.catalogue(r, p, []wire.Volume{v}))
 	}
 }
 
@@ -221,53 +262,13 @@ func (s *Shelf) store(r *row, v wire.Volume, data []byte) {
 	}
 	p.label = label{r.owner, v}
 	s.write(p, slices.Concat(protowire.AppendBytes(nil, codec.Marshal(&p.label)), data))
+	r.saving = append(r.saving, p)
 	s.file(p)
 	s.tidy()
 }
 
-// excess is by how much the volumes take more than they leave to the edge's log.
-func (s *Shelf) excess() (bytes int) {
-	if s.c.Space == nil {
-		return math.MinInt / 2
-	}
-	for _, r := range s.rows {
-		bytes += r.bytes
-	}
-	return (bytes - s.c.Space().Unused()) / 2
-}
-
-func (s *Shelf) expired(v wire.Volume) bool { return v.At.Add(call.KeptEventsFor) < s.time }
-
-// wants reports whether a volume would be added to a row, and would not be the first to give way.
-func (s *Shelf) wants(r *row, v wire.Volume) bool {
-	if !r.lacks(v) || s.expired(v) || v.Bytes < 0 || v.Bytes > MaxBytes {
-		return false
-	}
-	displaces := len(r.volumes) > 0 && byAge(r.volumes[0], v) < 0
-	return displaces || r.bytes+v.Bytes <= s.c.Plan.CopySize() && s.excess()+v.Bytes <= 0
-}
-
-// tidy lets the oldest volumes give way. If the disk is short, the edge that has most gives way first.
-func (s *Shelf) tidy() {
-	const most = 64
-	left := most
-	for _, r := range s.rows {
-		for ; left > 0 && len(r.volumes) > 0 && (s.expired(r.volumes[0]) || r.bytes > s.c.Plan.CopySize()); left-- {
-			s.erase(r, r.volumes[0])
-		}
-	}
-	for ; left > 0; left-- {
-		fullest := slices.MaxFunc(s.rows, func(a, b *row) int { return cmp.Compare(a.bytes, b.bytes) })
-		if fullest.bytes == 0 || s.excess() <= 0 {
-			break
-		}
-		s.erase(fullest, fullest.volumes[0])
-	}
-	s.tidyAt = unit.Never
-	if slices.ContainsFunc(s.rows, func(r *row) bool { return len(r.volumes) > 0 }) {
-		s.tidyAt = s.now.Add(tidyPeriod)
-	}
-}
+// Plan is the one that the shelf goes by.
+func (s *Shelf) Plan() *plan.Plan { return s.c.Plan }
 
 // Own lists the volumes of the node's edge, oldest first. The list is valid until the shelf next changes.
 func (s *Shelf) Own() []wire.Volume { return s.rows[0].volumes }

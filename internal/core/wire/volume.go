@@ -1,6 +1,11 @@
 package wire
 
-import "headroom/internal/core/unit"
+import (
+	"iter"
+	"strings"
+
+	"headroom/internal/core/unit"
+)
 
 // This file has what an edge and its backups say about the volumes of its older events. Either side may lack some, and asks the other.
 
@@ -13,6 +18,40 @@ type Volume struct {
 	At     unit.Time `pb:"5"` // The last that it stands for happened then.
 	Bytes  int       `pb:"6"`
 	Sum    uint64    `pb:"7"` // This is the hash of those bytes.
+
+	Packed   bool       `pb:"8" since:"6"`  // Its events refer to those before them.
+	Flooders TenantList `pb:"9" since:"6"`  // These tenants were flooding the edge, which therefore made two volumes of the events.
+	Abridged bool       `pb:"10" since:"6"` // This is the one that lacks the flooders' events.
+}
+
+// Surplus reports whether an abridged volume has all that is in this one, but for a flood.
+func (v *Volume) Surplus() bool { return v.Flooders != "" && !v.Abridged }
+
+// TenantList is some tenants' ids, each followed by a line feed. It is a string so that volumes can be compared.
+type TenantList string
+
+// With returns a list that is longer by one.
+func (l TenantList) With(tenant string) TenantList { return l + TenantList(tenant+"\n") }
+
+// All yields the ids.
+func (l TenantList) All() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for line := range strings.Lines(string(l)) {
+			if !yield(strings.TrimSuffix(line, "\n")) {
+				return
+			}
+		}
+	}
+}
+
+// Has reports whether a tenant is listed.
+func (l TenantList) Has(tenant string) bool {
+	for listed := range l.All() {
+		if listed == tenant {
+			return true
+		}
+	}
+	return false
 }
 
 // Inventory asks for a Catalogue of an edge's volumes, unless the receiver has just the same as the sender.
@@ -25,6 +64,9 @@ type Inventory struct {
 type Catalogue struct {
 	Owner   unit.NodeID `pb:"1"`
 	Volumes []Volume    `pb:"2"`
+
+	Digest   uint64 `pb:"3" since:"6"` // An answer that lists nothing gives the Inventory's.
+	Fetching bool   `pb:"4" since:"6"` // The sender is the owner, and may yet fetch from the receiver.
 }
 
 // AskPiece asks for a volume's bytes from some place on.
@@ -32,6 +74,7 @@ type AskPiece struct {
 	Owner  unit.NodeID `pb:"1"`
 	Volume Volume      `pb:"2"`
 	From   int         `pb:"3"`
+	Extra  int         `pb:"4" since:"6"` // The piece may be so much longer than the least.
 }
 
 // Piece answers an AskPiece. It has no data if the volume is gone.

@@ -110,10 +110,8 @@ func (v *volumes) run(shared *sharedDisk) {
 			}
 		}
 		var failure error
-		for n, u := range unsaved { // One that fails holds up no other, which may be going to make room.
-			failure = cmp.Or(v.save(n, u), failure)
-		}
 		if len(unsaved) > 0 {
+			failure = v.save(unsaved)
 			shared.tell(nil)
 		}
 		var retry <-chan time.Time
@@ -135,13 +133,24 @@ func (v *volumes) run(shared *sharedDisk) {
 	}
 }
 
-func (v *volumes) save(n uint32, u unsavedVolume) error {
-	if err := v.replace(v.path(n), u.data); err != nil {
-		return err
+// save syncs the folder once for all. A volume that fails holds up no other, which may be going to make room.
+func (v *volumes) save(unsaved map[uint32]unsavedVolume) (failure error) {
+	for n, u := range unsaved {
+		if err := v.replace(v.path(n), u.data); err != nil {
+			failure = cmp.Or(failure, err)
+			delete(unsaved, n)
+		}
 	}
 	if err := v.fs.SyncDir(v.dir); err != nil {
-		return err
+		return cmp.Or(failure, err)
 	}
+	for n, u := range unsaved {
+		v.report(n, u)
+	}
+	return failure
+}
+
+func (v *volumes) report(n uint32, u unsavedVolume) {
 	v.mu.Lock()
 	if later := v.unsaved[n]; later.writes == u.writes {
 		delete(v.unsaved, n)
@@ -150,7 +159,6 @@ func (v *volumes) save(n uint32, u unsavedVolume) error {
 	}
 	v.mu.Unlock()
 	v.config.Saved(volumeID(n), u.writes)
-	return nil
 }
 
 // replace syncs a part at a time, since a larger sync would hold up the edge's own log.

@@ -1,8 +1,8 @@
 package admit
 
 import (
-	"cmp"
 	"errors"
+	"fmt"
 	"time"
 
 	"headroom/internal/core/call"
@@ -34,20 +34,27 @@ type laggard struct {
 // listEvents answers with the events after a cursor. Like any answer it waits for the sync of all that
 // it shows, so no reader sees an event that a restart would take back.
 func (d *Desk) listEvents(r *call.Request) *call.Answer {
-	if r.After != (call.EventCursor{}) && (r.After.Next == 0 || r.After.Next > d.History.EndOf(r.After.Stream)) {
-		return &elsewhere
-	}
-	switch page, err := d.Archive.Read(r.After.Next, cmp.Or(r.Limit, call.MaxPageSize)); {
-	case errors.Is(err, events.ErrLoading):
-		return &loading
+	page, err := d.Archive.Read(r)
+	d.Pacer.Spend(work.Change + work.Cost(len(page.Events))*work.Lookup)
+	var gap *events.GapError
+	switch {
+	case errors.As(err, &gap):
+		return outOfRange(gap)
 	case errors.Is(err, events.ErrRestoring):
 		return &restoring
-	case err != nil:
-		return &tooOld
-	default:
-		d.Pacer.Spend(work.Change + work.Cost(len(page.Events))*work.Lookup)
-		return &call.Answer{Outcome: call.OK, Page: page}
+	case err != nil && page.After == r.After:
+		return &loading
 	}
+	return &call.Answer{Outcome: call.OK, Page: page}
+}
+
+func outOfRange(e *events.GapError) *call.Answer {
+	if e.Gap.Kind == call.LostTail || e.Gap.Kind == call.UnknownCursor {
+		return &elsewhere
+	}
+	a := tooOld
+	a.Cause = fmt.Sprintf("%v; the events go on from the cursor %v, and List gives one to start again from", e.Gap, e.Next)
+	return &a
 }
 
 // answerLaggards answers those whose events have come, in order, and returns when to look again.

@@ -1,40 +1,27 @@
 package events
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/commitlog"
-	"headroom/internal/core/edge/record"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/shelf"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
 )
 
-// Why a page cannot be given.
-var (
-	ErrGone      = errors.New("the events are no longer kept")
-	ErrLoading   = errors.New("the events are being read from the disk")
-	ErrRestoring = errors.New("the events may be on their way from a backup")
-)
-
 const (
 	// Events go into a volume once so many wait, or a quarter of what memory holds. So they are
 	// on the disk and with the backups long before they leave the history, and with it the log.
 	mostWaiting = 1 << 14
-	// A volume that is smaller than this is written again with the next events, so renewals cannot multiply the volumes.
-	smallVolume = volumeBytes / 8
-	// A step puts so many events into a volume, and twice as many as it has added.
-	leastTaken = 256
-	takingRest = time.Millisecond
+	// A volume that is smaller than this part of a full one is written again with the next events, so renewals cannot multiply the volumes.
+	smallPart = 8
 
-	// Other work waits this long at most for the volumes to catch up, since their disk may be failing.
+	// Nothing waits for a disk that has saved no volume for this long, since it may be failing.
 	longestHold = time.Second
 )
 
@@ -45,174 +32,170 @@ type Archive struct {
 	log     *commitlog.Log
 	pacer   *work.Pacer
 
-	draft   draft
-	goal    uint64        // The draft is being filled up to this event. It is zero while too few wait.
-	savedAt unit.Position // The log has all of the draft once this frame is synced. It is zero until the draft is complete.
-	seen    uint64        // This was the history's next event in the last step.
+	frames []frameEnd // These are not yet synced.
+	synced uint64     // The log has synced the events before this one. A crash may give the others' numbers again.
 
-	holdUntil unit.Mono // It is zero while volumes have half of what memory holds.
+	whole    draft
+	abridged draft  // It is filled beside the other, while that has flooders.
+	goal     uint64 // The drafts are being filled up to this event. It is zero while too few wait.
+	floods   floods
+	saving   []unsaved
+}
+
+// unsaved is a volume that has been put on the shelf, and waits for the disk.
+type unsaved struct {
+	wire.Volume
+	news uint64 // No earlier volume has its events from this one on.
+}
+
+// frameEnd says that the log has the events before next, once it is synced up to a frame.
+type frameEnd struct {
+	frame unit.Position
+	next  uint64
 }
 
 // OpenArchive goes on from the last of the history's events that a volume has.
 func OpenArchive(h *History, s *shelf.Shelf, log *commitlog.Log, pacer *work.Pacer) *Archive {
-	a := &Archive{history: h, shelf: s, log: log, pacer: pacer, seen: h.Next}
+	a := &Archive{history: h, shelf: s, log: log, pacer: pacer, synced: h.Next, floods: floods{backlog: map[unit.Tenant]*int{}}}
 	next := h.First
 	for _, v := range s.Own() {
-		if v.First <= next && next < v.Next {
-			next = max(next, a.endOf(v))
+		if a.covers(&v, next) && (!v.Surplus() || a.abridgement(v.Next-1) != nil) {
+			next = a.endOf(&v)
 		}
 	}
-	a.begin(next)
-	if a.oldest() > 1 {
+	a.whole.Next = next
+	a.begin("")
+	h.release(next)
+	s.SetLogged(h.First)
+	if a.lacksAny() {
 		s.Expect()
 	}
 	return a
 }
 
-// endOf is the number up to which a volume's events are this log's. Any others were lost in a break.
-func (a *Archive) endOf(v wire.Volume) uint64 { return min(v.Next, a.history.EndOf(v.Stream)) }
-
-func (a *Archive) begin(first uint64) {
-	a.draft = draft{Volume: wire.Volume{Stream: a.history.Cursor(first).Stream, First: first, Next: first}}
-	a.goal, a.savedAt = 0, 0
+// begin starts new drafts where the last ones end.
+func (a *Archive) begin(flooders wire.TenantList) {
+	first := a.whole.Next
+	v := wire.Volume{Stream: a.history.Cursor(first).Stream, First: first, Next: first, Packed: a.packs(), Flooders: flooders}
+	a.whole, a.goal = draft{Volume: v}, 0
+	v.Abridged = true
+	a.abridged = draft{Volume: v}
 }
+
+func (a *Archive) packs() bool { return a.shelf.Plan().Allows(plan.FrontDoorFeatures) }
 
 // Flush puts events into volumes, and returns when to call it again.
 func (a *Archive) Flush(now unit.Mono) unit.Mono {
-	wake := a.fill(now)
-	if a.waitingPast(call.KeptEvents/2, a.history.Room/2) {
-		a.holdUntil = cmp.Or(a.holdUntil, now.Add(longestHold))
-	} else {
-		a.holdUntil = 0
-	}
-	if a.Behind(now) {
-		return min(wake, a.holdUntil)
-	}
-	return wake
-}
-
-// Behind reports whether events that can wait should, lest they push others out of memory before a volume has those.
-func (a *Archive) Behind(now unit.Mono) bool { return now < a.holdUntil }
-
-// waitingPast reports whether the events that no volume has are so many, or take about so much memory.
-func (a *Archive) waitingPast(count uint64, bytes int) bool {
 	h := a.history
-	waiting := h.Next - a.draft.Next
-	return waiting > 0 && (waiting >= count || int(waiting)*h.memory >= bytes*int(h.Next-h.First))
+	a.followLog()
+	for turn := a.pacer.Turn(); a.hasWork() && turn.Lasts(); {
+		a.step(now)
+	}
+	a.saving = slices.DeleteFunc(a.saving, func(u unsaved) bool { return !a.shelf.Saving(u.Volume) })
+	shelved := a.whole.unshelved()
+	if len(a.saving) > 0 {
+		shelved = a.saving[0].news
+	}
+	h.release(shelved)
+	a.shelf.SetLogged(h.First)
+
+	h.HoldsLog = a.behind(now, a.synced)
+	if a.Behind(now) {
+		return a.patienceEnd()
+	}
+	return unit.Never
 }
 
-func (a *Archive) fill(now unit.Mono) unit.Mono {
-	h, d := a.history, &a.draft
-	most := leastTaken + 2*(h.Next-a.seen)
-	a.seen = h.Next
-	if a.savedAt != 0 {
-		if a.log.Synced() < a.savedAt || a.shelf.Busy() { // A crash may still give those numbers to other events.
-			return unit.Never
-		}
-		a.shelve()
+func (a *Archive) followLog() {
+	latest := frameEnd{a.log.Latest(), a.history.Next}
+	if last := len(a.frames) - 1; last >= 0 && a.frames[last].frame == latest.frame {
+		a.frames[last] = latest
+	} else {
+		a.frames = append(a.frames, latest)
 	}
-	if d.Next < h.First { // The disk has not kept up.
-		a.begin(h.First)
+	for len(a.frames) > 0 && a.frames[0].frame <= a.log.Synced() {
+		a.synced = a.frames[0].next
+		a.frames = slices.Delete(a.frames, 0, 1)
 	}
+}
+
+// Behind reports whether events that can wait should, lest they come faster than the disk takes volumes.
+func (a *Archive) Behind(now unit.Mono) bool { return a.behind(now, a.history.Next) }
+
+// behind reports whether, of the events before one, half of what memory holds are in no synced volume.
+func (a *Archive) behind(now unit.Mono, next uint64) bool {
+	h := a.history
+	return h.fill(h.shelved, next, call.KeptEvents/2, h.Room/2) && now < a.patienceEnd()
+}
+
+func (a *Archive) patienceEnd() unit.Mono { return a.shelf.StuckSince().Add(longestHold) }
+
+func (a *Archive) hasWork() bool {
 	if a.goal == 0 {
-		if !a.waitingPast(mostWaiting, h.Room/4) {
-			return unit.Never
-		}
-		a.goal, d.routes = h.EndOf(d.Stream), map[*record.Names]book.Route{}
-		d.data = append(make([]byte, 0, volumeBytes+volumeBytes/32), d.data...)
+		return !a.shelf.Busy() && a.history.fill(a.whole.Next, a.synced, mostWaiting, a.history.Room/4)
 	}
-	from := d.Next
-	for d.Next < min(a.goal, from+most) && len(d.data) < volumeBytes {
-		d.take(h)
+	return true
+}
+
+// step does a small piece of the work.
+func (a *Archive) step(now unit.Mono) {
+	switch h := a.history; {
+	case a.whole.Next < h.First: // The disk has saved no volume for so long that memory has run out.
+		a.whole.Next = h.First
+		a.begin("")
+	case a.goal == 0:
+		a.aim(now)
+	case a.whole.Next == a.goal || len(a.whole.data) >= volumeBytes:
+		a.shelve()
+	default:
+		a.take()
 	}
-	a.pacer.Spend(work.Cost(d.Next-from) * work.Glance)
-	if d.Next == a.goal || len(d.data) >= volumeBytes {
-		a.savedAt = a.log.Latest()
+}
+
+// aim readies the drafts for the events that wait.
+func (a *Archive) aim(now unit.Mono) {
+	h := a.history
+	flooders := a.floods.judge(now, a.shelf.Room(), 2*min(volumeBytes, h.Room/4)) // It looks only once for each volume.
+	if d := &a.whole; flooders != d.Flooders || a.packs() != d.Packed || h.Cursor(d.Next).Stream != d.Stream {
+		a.begin(flooders)
 	}
-	return now.Add(takingRest)
+	a.goal = min(h.EndOf(a.whole.Stream), a.synced)
+	a.whole.open(min(volumeBytes+volumeBytes/32, h.Room))
+	if flooders != "" {
+		a.abridged.open(0)
+	}
+}
+
+// take lets the drafts stand for the next event too.
+func (a *Archive) take() {
+	v, names, text, entry := a.history.at(a.whole.Next)
+	before := len(a.whole.data)
+	a.pacer.Spend(a.whole.take(v, names, text, &entry, !v.renewal))
+	tenant := book.TenantOf(text, &entry)
+	if len(a.shelf.Plan().Tenants) > 0 {
+		a.floods.count(tenant, len(a.whole.data)-before)
+	}
+	if flooders := a.whole.Flooders; flooders != "" {
+		a.pacer.Spend(a.abridged.take(v, names, text, &entry, !v.renewal && !flooders.Has(string(tenant))))
+	}
 }
 
 func (a *Archive) shelve() {
-	d := &a.draft
-	if len(d.data) >= smallVolume || a.history.Cursor(d.Next).Stream != d.Stream {
-		a.shelf.Put(d.Volume, d.data)
-		a.begin(d.Next)
-		return
+	a.put(&a.whole)
+	if a.whole.Flooders != "" {
+		a.put(&a.abridged)
 	}
-	d.data, d.routes, a.goal, a.savedAt = slices.Clone(d.data), nil, 0, 0
+	a.goal = 0
+}
+
+func (a *Archive) put(d *draft) {
+	d.endBlock()
+	a.pacer.Spend(work.Cost(len(d.data)/100) * work.Glance)
+	a.saving = append(a.saving, unsaved{d.Volume, d.unshelved()})
+	small := len(d.data) < min(volumeBytes, a.history.Room)/smallPart
+	if small {
+		d.data = slices.Clone(d.data)
+	}
 	a.shelf.Put(d.Volume, d.data)
-}
-
-// oldest is the number from which on nothing but renewals is missing.
-func (a *Archive) oldest() uint64 {
-	first := a.history.First
-	for _, v := range slices.Backward(a.shelf.Own()) {
-		if v.First < first && first <= a.endOf(v) {
-			first = v.First
-		}
-	}
-	return first
-}
-
-// Resume returns where a reader goes on, if it has read up to a cursor and now lists the reservations.
-func (a *Archive) Resume(read call.EventCursor) call.EventCursor {
-	h := a.history
-	if read == (call.EventCursor{}) {
-		return h.Cursor(h.Next)
-	}
-	oldest := a.oldest()
-	next := oldest // Nothing says which events the reader of an unknown stream has had.
-	if end := h.EndOf(read.Stream); end != 0 {
-		next = min(read.Next, end)
-	}
-	if next < oldest && !a.shelf.Restoring() { // On a busy edge the oldest event would be gone by the end of each listing.
-		next = h.Next
-	}
-	return h.Cursor(next)
-}
-
-// Read returns up to so many events from one on, or from the oldest if that is zero. Only the present gives none.
-func (a *Archive) Read(from uint64, limit int) (*call.Page, error) {
-	h := a.history
-	if from == 0 {
-		if from = a.oldest(); from > 1 && a.shelf.Restoring() {
-			return nil, ErrRestoring
-		}
-	}
-	for page := new(call.Page); from < h.First; {
-		var err error
-		if from, err = a.readShelved(page, from, limit); err != nil {
-			return nil, err
-		}
-		if len(page.Events) > 0 {
-			page.After = h.Cursor(from)
-			return page, nil
-		}
-	}
-	return h.Read(from, limit), nil
-}
-
-// readShelved fills a page from the volume that stands for an event, and returns the number to go on from.
-func (a *Archive) readShelved(page *call.Page, from uint64, limit int) (next uint64, err error) {
-	own := a.shelf.Own()
-	i := slices.IndexFunc(own, func(v wire.Volume) bool { return v.First <= from && from < v.Next && from < a.endOf(v) })
-	switch {
-	case i < 0 && a.shelf.Restoring():
-		return 0, ErrRestoring
-	case i < 0:
-		return 0, ErrGone
-	case from >= own[i].Rest:
-		return a.endOf(own[i]), nil
-	}
-	data, loaded := a.shelf.Load(own[i])
-	if !loaded {
-		return 0, ErrLoading
-	}
-	const eventBytes = 64
-	a.pacer.Spend(work.Cost(len(data)/eventBytes) * work.Glance / 2)
-	page.Events = make([]call.Event, 0, min(limit, len(data)/book.EventBytes))
-	if next, err = a.history.readVolume(page, own[i].First, data, from, a.endOf(own[i]), limit); err != nil {
-		return 0, fmt.Errorf("%w: %w", ErrGone, err)
-	}
-	return next, nil
+	d.close(small)
 }

@@ -27,12 +27,18 @@ type History struct {
 	spare   *eventPage
 	memory  int
 	Records int // About how many bytes it takes to restate the events.
-	Room    int // The most memory that they may take.
+	Room    int // The most memory that they may take, once volumes have them.
+
+	shelved  uint64 // Synced volumes have the events before this one.
+	HoldsLog bool   // So many synced events wait for a volume that the log's next frame must wait too, and with it the callers.
 }
 
 const (
 	eventsPerPage = 128
 	eventMemory   = 60 // An event takes this many bytes, apart from its text.
+
+	// Events that no volume has are kept up to so many times the usual limits. That holds all that callers can have unanswered.
+	overrun = 3
 )
 
 // eventPage holds the events whose numbers have one quotient by eventsPerPage.
@@ -86,7 +92,7 @@ func (h *History) Add(v book.Event, at unit.Time, text []byte, entry *book.Entry
 
 // AddPast takes a restated event, if it is the one just before those that are kept.
 func (h *History) AddPast(v book.Event, text []byte, entry *book.Entry, r *record.Names) {
-	if v.Number != h.First-1 || h.Next-h.First >= call.KeptEvents+2*eventsPerPage {
+	if v.Number != h.First-1 || h.Next-h.First >= overrun*call.KeptEvents+2*eventsPerPage {
 		return
 	}
 	if len(h.pages) == 0 || h.First%eventsPerPage == 0 {
@@ -147,13 +153,30 @@ func (h *History) newPage() *eventPage {
 func (h *History) trim() {
 	for len(h.pages) > 1 {
 		oldest, second := h.pages[0], h.First-h.First%eventsPerPage+eventsPerPage
-		if h.Next-second < call.KeptEvents && h.memory-oldest.memory < h.Room {
+		count, room := uint64(call.KeptEvents), h.Room
+		if second > h.shelved {
+			count, room = overrun*count, overrun*room
+		}
+		if h.Next-second < count && h.memory-oldest.memory < room {
 			return
 		}
 		h.drop(oldest)
 		h.First, h.spare, h.pages[0] = second, oldest, nil
 		h.pages = h.pages[1:]
 	}
+}
+
+// release takes the news that synced volumes have the events before one.
+func (h *History) release(shelved uint64) {
+	if shelved > h.shelved {
+		h.shelved = shelved
+		h.trim()
+	}
+}
+
+// fill reports whether the events from one number up to another are so many, or take about so much memory.
+func (h *History) fill(from, to, count uint64, bytes int) bool {
+	return from < to && (to-from >= count || int(to-from)*h.memory >= bytes*int(h.Next-h.First))
 }
 
 // SkipTo forgets every event, and gives the next one a number.
@@ -236,18 +259,4 @@ func (p *PageTexts) Keep(text []byte, expected int) string {
 	}
 	p.Write(text)
 	return p.String()[p.Len()-len(text):]
-}
-
-// Read returns up to so many events, from one that is kept or is the next.
-func (h *History) Read(from uint64, limit int) *call.Page {
-	page := &call.Page{Events: make([]call.Event, min(uint64(limit), h.Next-from))}
-	var texts PageTexts
-	for i := range page.Events {
-		v, names, text, entry := h.at(from + uint64(i))
-		to := &page.Events[i]
-		Present(names, &to.Reservation, texts.Keep(text, len(page.Events)), &entry)
-		to.Sequence, to.Kind, to.At, to.Reservation.Stranded = h.sequence(from+uint64(i)), v.kind, v.at, entry.Stranded
-	}
-	page.After = h.Cursor(from + uint64(len(page.Events)))
-	return page
 }

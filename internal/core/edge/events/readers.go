@@ -29,10 +29,11 @@ type reader struct {
 
 // Keep makes a request wait if it is a patient reader's, and would get no events.
 func (rs *Readers) Keep(now unit.Mono, t call.Ticket, r *call.Request, a *call.Answer) (kept bool) {
-	if r.Op != call.ListEvents || r.Wait == 0 || a.Outcome != call.OK || len(a.Page.Events) > 0 || rs.count == maxReaders {
+	if r.Op != call.ListEvents || r.Wait == 0 || a.Outcome != call.OK || len(a.Page.Events)+len(a.Page.Gaps) > 0 || !a.Page.CaughtUp || rs.count == maxReaders {
 		return false
 	}
-	w := &reader{ticket: t, request: call.Request{Op: call.ListEvents, After: a.Page.After, Limit: r.Limit}}
+	w := &reader{ticket: t, request: r.Clone()}
+	w.request.After, w.request.Wait = a.Page.After, 0
 	rs.count++
 	rs.waiting.Push(w)
 	rs.deadlines.Set(&w.deadline, w, now.Add(r.Wait))

@@ -4,15 +4,16 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"headroom/internal/core/book"
-	"headroom/internal/core/call"
 	"headroom/internal/core/codec"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/shelf"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
 // A volume is a list of items, each of which is a varint and then some bytes with their length. If the varint is zero, those are a
-// record.VolumeRoute, which takes the next number. Otherwise they are a restated event, whose place in the volume that is, from 1.
+// record.VolumeRoute, which takes the next number. Otherwise it is the place in the volume, from 1, of the item's first event.
+// The bytes are then one restated event, or in a packed volume a block of events, which pack.go describes.
 
 // volumeBytes is the size at which a volume is full.
 const volumeBytes = shelf.MaxBytes / 2
@@ -20,92 +21,134 @@ const volumeBytes = shelf.MaxBytes / 2
 // draft is a volume that is being filled.
 type draft struct {
 	wire.Volume
-	data   []byte
+	data    []byte
+	noted   book.Route // So many routes have numbers.
+	shelved uint64     // The shelf has had it up to this event, or else this is zero.
+
+	// These last from open to close.
 	routes map[*record.Names]book.Route
-	noted  book.Route // So many routes have numbers.
 	item   []byte
+	packer *packer
 }
+
+// open readies the draft for more events, which may bring it to about so many bytes.
+func (d *draft) open(bytes int) {
+	d.data, d.routes = append(make([]byte, 0, bytes), d.data...), map[*record.Names]book.Route{}
+	if d.Packed {
+		d.packer = new(packer)
+	}
+}
+
+// close follows the shelving of the draft. Unless it goes on, it begins afresh.
+func (d *draft) close(goesOn bool) {
+	if goesOn {
+		*d = draft{Volume: d.Volume, data: d.data, noted: d.noted, shelved: d.Next}
+		return
+	}
+	*d = draft{Volume: d.Volume}
+	d.First, d.Rest, d.At = d.Next, 0, 0
+}
+
+func (d *draft) unshelved() uint64 { return max(d.First, d.shelved) }
 
 func (d *draft) append(place uint64, item []byte) {
 	d.data = protowire.AppendBytes(protowire.AppendVarint(d.data, place), item)
 }
 
-// take lets the volume stand for the next event too.
-func (d *draft) take(h *History) {
-	v, names, text, entry := h.at(d.Next)
-	d.At = max(d.At, v.at)
-	if !v.renewal {
-		entry.Route = d.number(names)
-		d.item = book.AppendEvent(d.item[:0], text, &entry, book.Event{Kind: v.kind, At: v.at, Number: d.Next})
-		d.append(d.Next-d.First+1, d.item)
-		d.Rest = d.Next + 1
+// take lets the volume stand for the next event too, and holds that if it is to be kept.
+func (d *draft) take(v *event, names *record.Names, text []byte, entry *book.Entry, kept bool) work.Cost {
+	number := d.Next
+	if d.At, d.Next = max(d.At, v.at), number+1; !kept {
+		return work.Glance
 	}
-	d.Next++
-}
-
-func (d *draft) number(r *record.Names) book.Route {
-	n, noted := d.routes[r]
+	cost := work.Lookup
+	route, noted := d.routes[names]
 	if !noted {
-		n, d.noted = d.noted, d.noted+1
-		d.routes[r] = n
-		d.append(0, codec.Marshal(&record.VolumeRoute{
-			Route: record.RouteNote{Path: r.Path, Links: r.Links, Class: r.Class, ShownClass: r.ShownClass}, LinkNames: r.LinkNames,
-		}))
+		route, cost = d.note(names), cost+2*work.Change
 	}
-	return n
+	entry.Route, d.Rest = route, d.Next
+	if past := (book.Event{Kind: v.kind, At: v.at, Number: number}); d.Packed {
+		d.pack(text, entry, past)
+	} else {
+		d.item = book.AppendEvent(d.item[:0], text, entry, past)
+		d.append(number-d.First+1, d.item)
+	}
+	return cost
 }
 
-// readVolume adds a volume's events to a page, from one number up to another, until it has so many. It returns the number to go on from.
-func (h *History) readVolume(page *call.Page, first uint64, data []byte, from, end uint64, limit int) (next uint64, err error) {
-	var routes volumeRoutes
-	var texts PageTexts
-	for len(data) > 0 {
-		place, n := protowire.ConsumeVarint(data)
-		item, m := protowire.ConsumeBytes(data[max(n, 0):])
-		if n < 0 || m < 0 {
-			return 0, book.ErrMalformed
-		}
-		data = data[n+m:]
-		switch number := first + place - 1; {
-		case place == 0:
-			routes = append(routes, volumeRoute{item: item})
-		case number >= end:
-			return end, nil
-		case number < from:
-		case len(page.Events) == limit:
-			return number, nil
-		default:
-			page.Events = append(page.Events, call.Event{Sequence: h.sequence(number)})
-			if err := routes.present(&page.Events[len(page.Events)-1], item, &texts, limit); err != nil {
-				return 0, err
-			}
-		}
-	}
-	return end, nil
+func (d *draft) note(r *record.Names) book.Route {
+	d.routes[r] = d.noted
+	d.noted++
+	d.append(0, codec.Marshal(&record.VolumeRoute{
+		Route: record.RouteNote{Path: r.Path, Links: r.Links, Class: r.Class, ShownClass: r.ShownClass}, LinkNames: r.LinkNames,
+	}))
+	return d.routes[r]
 }
 
-// volumeRoutes are those that a volume has numbered so far. Each is decoded when an event of the page needs it.
-type volumeRoutes []volumeRoute
+// stored is an event as a volume gives it. Its text points into the volume.
+type stored struct {
+	book.Event
+	entry book.Entry
+	text  []byte
+}
 
+// contents is a volume that is being read.
+type contents struct {
+	*wire.Volume
+	data   []byte
+	routes []volumeRoute // These have been numbered so far.
+}
+
+// volumeRoute is decoded when an event needs it.
 type volumeRoute struct {
 	item  []byte
 	names *record.Names
 }
 
-func (routes volumeRoutes) present(to *call.Event, item []byte, texts *PageTexts, expected int) error {
-	text, entry, v, err := book.ParsePastEvent(item)
-	if err != nil || int(entry.Route) >= len(routes) {
-		return book.ErrMalformed
+// each visits the events from a number on, for as long as the visitor wants more.
+func (c *contents) each(from uint64, visit func(*stored) (more bool)) error {
+	var s stored
+	for rest, more := c.data, true; len(rest) > 0 && more; {
+		place, n := protowire.ConsumeVarint(rest)
+		item, m := protowire.ConsumeBytes(rest[max(n, 0):])
+		if n < 0 || m < 0 {
+			return book.ErrMalformed
+		}
+		rest = rest[n+m:]
+		var err error
+		switch number := c.First + place - 1; {
+		case place == 0:
+			c.routes = append(c.routes, volumeRoute{item: item})
+		case c.Packed && number+blockSpan > from:
+			u := unpacker{volume: c.data, at: len(c.data) - len(rest) - len(item), end: len(c.data) - len(rest)}
+			for s = (stored{Event: book.Event{Number: number}}); more && u.at < u.end && err == nil; {
+				if err = u.unpack(&s); err == nil && s.Number >= from {
+					more = visit(&s)
+				}
+			}
+		case !c.Packed && number >= from:
+			if s.text, s.entry, s.Event, err = book.ParsePastEvent(item); err == nil {
+				more = visit(&s)
+			}
+		}
+		if err != nil {
+			return err
+		}
 	}
-	r := &routes[entry.Route]
+	return nil
+}
+
+func (c *contents) names(route book.Route) (*record.Names, error) {
+	if int(route) >= len(c.routes) {
+		return nil, book.ErrMalformed
+	}
+	r := &c.routes[route]
 	if r.names == nil {
 		var n record.VolumeRoute
 		if err := codec.Unmarshal(r.item, &n); err != nil {
-			return err
+			return nil, err
 		}
 		r.names = &record.Names{Path: n.Route.Path, Class: n.Route.Class, Links: n.Route.Links, LinkNames: n.LinkNames, ShownClass: n.Route.ShownClass}
 	}
-	Present(r.names, &to.Reservation, texts.Keep(text, expected), &entry)
-	to.Kind, to.At, to.Reservation.Stranded = v.Kind, v.At, entry.Stranded
-	return nil
+	return r.names, nil
 }

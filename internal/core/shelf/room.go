@@ -1,0 +1,84 @@
+package shelf
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// This file says which volumes give way, and when.
+
+// surplusPart of a row may be surplus before that goes ahead of older volumes, so that a reader can still follow a short flood.
+const surplusPart = 4
+
+// excess is by how much the volumes take more than they leave to the edge's log.
+func (s *Shelf) excess() (bytes int) {
+	if s.c.Space == nil {
+		return math.MinInt / 2
+	}
+	for _, r := range s.rows {
+		bytes += r.bytes
+	}
+	return (bytes - s.c.Space().Unused()) / 2
+}
+
+func (s *Shelf) roomOf(r *row) int { return min(s.c.Plan.CopySize(), r.bytes-s.excess()) }
+
+// Room is how many bytes the volumes of the node's edge may take.
+func (s *Shelf) Room() int { return max(s.roomOf(s.rows[0]), 0) }
+
+func (s *Shelf) expired(v wire.Volume) bool { return v.At.Add(call.KeptEventsFor) < s.time }
+
+// firstToGo returns the volume that gives way if a row which has some is short of room.
+func (r *row) firstToGo() wire.Volume {
+	if r.surplus > r.bytes/surplusPart {
+		return r.volumes[slices.IndexFunc(r.volumes, func(v wire.Volume) bool { return v.Surplus() })]
+	}
+	return r.volumes[0]
+}
+
+// displaces reports whether a row has a volume that would give way before this one.
+func (r *row) displaces(v wire.Volume) bool {
+	if len(r.volumes) == 0 {
+		return false
+	}
+	first := r.firstToGo()
+	return byAge(first, v) < 0 || first.Surplus() && !v.Surplus()
+}
+
+// wants reports whether a volume would be added to a row, and would not be the first to give way.
+func (s *Shelf) wants(r *row, v wire.Volume) bool {
+	if !r.lacks(v) || s.expired(v) || v.Bytes < 0 || v.Bytes > MaxBytes || len(v.Flooders) > MaxFlooderBytes {
+		return false
+	}
+	return r.bytes+v.Bytes <= s.roomOf(r) || r.displaces(v)
+}
+
+// tidy lets volumes give way. If the disk is short, the edge that has most gives way first.
+func (s *Shelf) tidy() {
+	const most = 64
+	left := most
+	for _, r := range s.rows {
+		for ; left > 0 && len(r.volumes) > 0 && s.expired(r.volumes[0]); left-- {
+			s.erase(r, r.volumes[0])
+		}
+		for ; left > 0 && r.bytes > s.c.Plan.CopySize(); left-- {
+			s.erase(r, r.firstToGo())
+		}
+	}
+	for ; left > 0; left-- {
+		fullest := slices.MaxFunc(s.rows, func(a, b *row) int { return cmp.Compare(a.bytes, b.bytes) })
+		if fullest.bytes == 0 || s.excess() <= 0 {
+			break
+		}
+		s.erase(fullest, fullest.firstToGo())
+	}
+	s.tidyAt = unit.Never
+	if slices.ContainsFunc(s.rows, func(r *row) bool { return len(r.volumes) > 0 }) {
+		s.tidyAt = s.now.Add(tidyPeriod)
+	}
+}
