@@ -35,16 +35,16 @@ type laggard struct {
 // it shows, so no reader sees an event that a restart would take back.
 func (d *Desk) listEvents(r *call.Request) *call.Answer {
 	page, err := d.Archive.Read(r)
-	d.Pacer.Spend(work.Change + work.Cost(len(page.Events))*work.Lookup)
 	var gap *events.GapError
 	switch {
 	case errors.As(err, &gap):
 		return outOfRange(gap)
 	case errors.Is(err, events.ErrRestoring):
 		return &restoring
-	case err != nil && page.After == r.After:
+	case err != nil:
 		return &loading
 	}
+	d.Pacer.Spend(work.Change + work.Cost(len(page.Events))*work.Lookup)
 	return &call.Answer{Outcome: call.OK, Page: page}
 }
 

@@ -40,13 +40,16 @@ type seated struct {
 	waitUntil, lagUntil unit.Mono // It waits so long for a new event, and so long for older ones.
 	alarm               work.Alarm
 	caughtUp            bool
+	progress            *call.Answer // This empty page ends where its search has got to. It is given in place of an error, which is about that cursor.
 }
 
 func isEmpty(a *call.Answer) bool {
 	return a.Outcome == call.OK && len(a.Page.Events) == 0 && len(a.Page.Gaps) == 0
 }
 
-func lags(a *call.Answer) bool { return a == &Loading || isEmpty(a) && !a.Page.CaughtUp }
+func isLoading(a *call.Answer) bool { return a.Cause == Loading.Cause }
+
+func lags(a *call.Answer) bool { return isLoading(a) || isEmpty(a) && !a.Page.CaughtUp }
 
 // Keep makes a request wait, if it is a reader's and a later answer would be better than this one.
 func (l *Lobby) Keep(now unit.Mono, t call.Ticket, r *call.Request, a *call.Answer) (kept bool) {
@@ -69,11 +72,17 @@ func (l *Lobby) place(now unit.Mono, s *seated, a *call.Answer) {
 	if passed {
 		s.request.After = a.Page.After
 	}
+	if passed && lags(a) {
+		s.progress = a
+	}
 	alarm := unit.Never
 	switch s.caughtUp = false; {
 	case lags(a) && now < s.lagUntil:
 		l.lagging.Push(s)
 	case !isEmpty(a) || now >= s.waitUntil:
+		if a.Outcome != call.OK && s.progress != nil {
+			a = s.progress
+		}
 		l.seats.Add(s.request.Tenant, -1)
 		l.Conclude(s.ticket, &s.request, a)
 	case passed:
@@ -118,7 +127,7 @@ func (l *Lobby) serveLagging(now unit.Mono) unit.Mono {
 	for turn := l.Archive.pacer.Turn(); l.lagging.Len() > 0 && turn.Lasts(); {
 		s := l.lagging.First()
 		a := l.Decide(&s.request)
-		if a == &Loading && now < s.lagUntil {
+		if isLoading(a) && now < s.lagUntil {
 			return s.lagUntil
 		}
 		l.place(now, l.lagging.Pop(), a)

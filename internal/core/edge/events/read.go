@@ -17,7 +17,6 @@ import (
 var (
 	ErrLoading   = errors.New("the events are being read from the disk")
 	ErrRestoring = errors.New("the events may be on their way from a backup")
-	ErrSearching = errors.New("the events so far are other tenants'")
 )
 
 // GapError refuses a reader that has not asked to go on past gaps.
@@ -90,6 +89,9 @@ func (a *Archive) Resume(read call.EventCursor) call.EventCursor {
 	if end := h.EndOf(read.Stream); end != 0 {
 		next = min(read.Next, end)
 	}
+	for v := a.volume(next); v != nil && next >= v.Rest && next < h.First; v = a.volume(next) {
+		next = min(a.endOf(v), h.First)
+	}
 	switch {
 	case next >= h.First, a.shelf.Restoring(), a.volume(next) != nil:
 	case next < oldest: // On a busy edge the oldest event would be gone by the end of each listing.
@@ -103,42 +105,40 @@ func (a *Archive) Resume(read call.EventCursor) call.EventCursor {
 // reading is a page that is being filled.
 type reading struct {
 	*Archive
-	request *call.Request
-	limit   int
-	page    *call.Page
-	texts   PageTexts
-	stream  int    // The reader has been told of the breaks before the stream in this place.
-	next    uint64 // It is to get this event next.
+	request  *call.Request
+	limit    int
+	page     *call.Page
+	texts    PageTexts
+	stream   int    // The reader has been told of the breaks before the stream in this place.
+	next     uint64 // It is to get this event next.
+	searched bool   // It has passed events that are not for it.
 }
 
-// Read returns the events after a request's cursor. With an error the page has none, but its cursor may have passed other tenants'.
+// Read returns the events after a request's cursor. A page without any has reached the present, or passed a gap or events that are not for the reader.
 func (a *Archive) Read(request *call.Request) (*call.Page, error) {
 	h := a.history
 	r := &reading{Archive: a, request: request, limit: cmp.Or(request.Limit, call.MaxPageSize), page: new(call.Page)}
 	if err := r.begin(); err != nil {
-		return &call.Page{After: request.After}, err
+		return nil, err
 	}
-	began := r.next
 	var err error
 	for until := a.pacer.Spent() + mostWork; err == nil && len(r.page.Events) == 0 && r.next < h.Next; {
-		switch {
-		case a.pacer.Spent() >= until:
-			err = ErrSearching
-		case r.next < h.First:
+		if a.pacer.Spent() >= until {
+			r.searched = true
+			break
+		}
+		if r.next < h.First {
 			err = r.readShelf()
-		default:
+		} else {
 			r.readHistory()
 		}
 	}
 	r.passBreaks()
 	r.page.After, r.page.CaughtUp = h.Cursor(r.next), r.next == h.Next
-	switch {
-	case len(r.page.Gaps) > 0:
-		return r.page, nil
-	case err != nil && r.next == began: // The oldest event may be another by the time that the reader asks again.
-		r.page.After = request.After
+	if err != nil && len(r.page.Gaps) == 0 && !r.searched {
+		return nil, err
 	}
-	return r.page, err
+	return r.page, nil // Any error will come again.
 }
 
 // begin finds the place that the cursor stands for.
@@ -279,13 +279,15 @@ func (r *reading) readVolume(v *wire.Volume, end uint64) error {
 			end = min(end, s.Number)
 			return false
 		}
-		if r.pacer.Spend(2 * work.Glance); r.sees(s.text, &s.entry) {
-			var names *record.Names
-			if names, badRoute = c.names(s.entry.Route); badRoute != nil {
-				return false
-			}
-			r.show(s, names, end)
+		if r.pacer.Spend(2 * work.Glance); !r.sees(s.text, &s.entry) {
+			r.searched = true
+			return true
 		}
+		var names *record.Names
+		if names, badRoute = c.names(s.entry.Route); badRoute != nil {
+			return false
+		}
+		r.show(s, names, end)
 		r.next = s.Number + 1
 		return true
 	})
