@@ -21,7 +21,7 @@ const (
 type Gap struct {
 	Kind        GapKind
 	First, Last uint64
-	Tenant      unit.Tenant // It is set for Flooded.
+	Tenant      string // It is set for Flooded.
 }
 
 func (g Gap) String() string {
@@ -29,7 +29,7 @@ func (g Gap) String() string {
 	case NotKept:
 		return fmt.Sprintf("the edge no longer keeps the events %d to %d", g.First, g.Last)
 	case Flooded:
-		return fmt.Sprintf("of the events %d to %d, the edge no longer keeps those of the tenant %s, which flooded it", g.First, g.Last, g.Tenant.Name())
+		return fmt.Sprintf("of the events %d to %d, the edge no longer keeps those of the tenant %s, which flooded it", g.First, g.Last, unit.Tenant(g.Tenant).Name())
 	case LostTail:
 		return fmt.Sprintf("the edge may have lost the tail of its log: any events from %d on were undone, and its events go on at %d", g.First, g.Last+1)
 	}

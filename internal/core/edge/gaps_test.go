@@ -33,7 +33,7 @@ func (c *cluster) readPastGaps(r call.Request) (events []call.Event, gaps []call
 
 func within(gaps []call.Gap, v call.Event) bool {
 	return slices.ContainsFunc(gaps, func(g call.Gap) bool {
-		return g.First <= v.Sequence && v.Sequence <= g.Last && (g.Kind != call.Flooded || g.Tenant == v.Reservation.Tenant)
+		return g.First <= v.Sequence && v.Sequence <= g.Last && (g.Kind != call.Flooded || unit.Tenant(g.Tenant) == v.Reservation.Tenant)
 	})
 }
 

@@ -232,10 +232,10 @@ func (r *reading) readShelf() error {
 }
 
 // missedIn lists the tenants whose events the reader would miss in an abridged volume.
-func (r *reading) missedIn(v *wire.Volume) (missed []unit.Tenant) {
+func (r *reading) missedIn(v *wire.Volume) (missed []string) {
 	for tenant := range v.Flooders.All() {
 		if r.request.Sees(unit.Tenant(tenant)) {
-			missed = append(missed, unit.Tenant(tenant))
+			missed = append(missed, tenant)
 		}
 	}
 	return missed
