@@ -50,8 +50,8 @@ type Options struct {
 	Subscriber netip.Addr
 }
 
-// Line carries calls to one node, until it is closed.
-type Line interface {
+// line carries a client's calls.
+type line interface {
 	grpc.ClientConnInterface
 	Close() error
 }
@@ -63,7 +63,7 @@ type Client struct {
 	Status    v1.StatusServiceClient
 
 	edge     string
-	conn     Line
+	conn     line
 	connect  func() (*grpc.ClientConn, error) // It makes another connection like conn.
 	open     context.Context                  // It ends at Close.
 	close    context.CancelFunc
@@ -154,7 +154,7 @@ func connector(address string, o Options, more ...grpc.DialOption) (func() (*grp
 	}, nil
 }
 
-func newClient(conn Line, connect func() (*grpc.ClientConn, error), o Options) *Client {
+func newClient(conn line, connect func() (*grpc.ClientConn, error), o Options) *Client {
 	if o.Patience == 0 {
 		o.Patience = DefaultPatience
 	}

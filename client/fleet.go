@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net/netip"
 	"sync"
@@ -25,8 +27,6 @@ type FleetOptions struct {
 	For func(*Node) Options
 	// Known is a directory to begin with, so that no seed need answer.
 	Known *v1.Directory
-	// Keep is given each new directory, which may serve as Known at the next start.
-	Keep func(*v1.Directory)
 	// Log hears of new directories, and when none can be had. It may be nil.
 	Log *slog.Logger
 }
@@ -53,9 +53,6 @@ func NewFleet(ctx context.Context, seeds []string, o FleetOptions) (*Fleet, erro
 	}
 	if o.For == nil {
 		o.For = func(*Node) Options { return o.Options }
-	}
-	if o.Keep == nil {
-		o.Keep = func(*v1.Directory) {}
 	}
 	f := &Fleet{options: o, members: map[string]*member{}}
 	if err := f.firstDirectory(ctx, seeds); err != nil {
@@ -112,6 +109,9 @@ func (f *Fleet) optionsFor(n *Node) Options {
 	o.Edge, o.Subscriber = n.ID, netip.Addr{}
 	return o
 }
+
+// TLS returns what the fleet trusts at a node's https address, for a program that connects by itself.
+func (f *Fleet) TLS(n *Node) *tls.Config { return cmp.Or(f.options.For(n).TLS, new(tls.Config)) }
 
 // connect prepares a connection to a node.
 func (f *Fleet) connect(n *Node) (*grpc.ClientConn, error) {

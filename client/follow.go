@@ -114,8 +114,7 @@ func (f *Fleet) sources(d *Directory) []*Node {
 // and twice as many whenever all that were asked are slow.
 func (f *Fleet) askAround(ctx context.Context) error {
 	type outcome struct {
-		newer *v1.Directory
-		index *Directory
+		newer *Directory
 		err   error
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -128,11 +127,11 @@ func (f *Fleet) askAround(ctx context.Context) error {
 		more = min(more, len(unasked))
 		for _, n := range unasked[:more] {
 			go func() {
-				newer, index, err := f.ask(ctx, n, have)
+				newer, err := f.ask(ctx, n, have)
 				if err != nil {
 					err = status.Errorf(status.Code(err), "no node gives the directory; %s: %s", n.URL, status.Convert(err).Message())
 				}
-				outcomes <- outcome{newer, index, err}
+				outcomes <- outcome{newer, err}
 			}()
 		}
 		unasked, waiting = unasked[more:], waiting+more
@@ -146,9 +145,8 @@ func (f *Fleet) askAround(ctx context.Context) error {
 			}
 			f.follower.confirmed.Store(new(time.Now()))
 			if o.newer != nil {
-				f.adopt(o.index)
-				f.options.Log.Info("new topology", "version", o.index.version, "edges", len(o.index.edges))
-				f.options.Keep(o.newer)
+				f.adopt(o.newer)
+				f.options.Log.Info("new topology", "version", o.newer.version, "edges", len(o.newer.edges))
 			}
 			return nil
 		}
@@ -157,10 +155,10 @@ func (f *Fleet) askAround(ctx context.Context) error {
 }
 
 // ask returns a node's directory, or none if it has none newer.
-func (f *Fleet) ask(ctx context.Context, n *Node, have *Directory) (*v1.Directory, *Directory, error) {
+func (f *Fleet) ask(ctx context.Context, n *Node, have *Directory) (*Directory, error) {
 	conn, err := f.connect(n)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
@@ -172,17 +170,17 @@ func (f *Fleet) ask(ctx context.Context, n *Node, have *Directory) (*v1.Director
 	answer, err := v1.NewDirectoryServiceClient(conn).GetDirectory(ctx, request)
 	switch {
 	case err != nil:
-		return nil, nil, err
+		return nil, err
 	case have != nil && answer.Cluster != have.cluster:
-		return nil, nil, errors.New("it belongs to another cluster")
+		return nil, errors.New("it belongs to another cluster")
 	case have != nil && answer.Directory == nil:
-		return nil, nil, nil
+		return nil, nil
 	case answer.Directory == nil:
-		return nil, nil, errors.New("it gave no directory")
+		return nil, errors.New("it gave no directory")
 	}
 	index, err := NewDirectory(answer.Directory)
 	if err != nil || have != nil && !have.isOlderThan(index) {
-		return nil, nil, err
+		return nil, err
 	}
-	return answer.Directory, index, nil
+	return index, nil
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -26,8 +27,14 @@ const (
 
 var errNoOwner = status.Error(codes.InvalidArgument, "a search of the fleet needs an owner")
 
-// Opener gives a search its line to one edge.
-type Opener func(*Node) (Line, error)
+// Invoker makes unary calls to one node, as a *grpc.ClientConn does.
+type Invoker interface {
+	Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error
+	Close() error
+}
+
+// Opener gives a search its way to one edge.
+type Opener func(*Node) (Invoker, error)
 
 // List reads one page of an owner's reservations on all edges, as Directory.Search does.
 func (f *Fleet) List(ctx context.Context, request *v1.ListRequest) (*v1.ListResponse, error) {
@@ -40,7 +47,7 @@ func (f *Fleet) ListRejections(ctx context.Context, request *v1.ListRejectionsRe
 }
 
 // openOwn gives a search connections of its own, or it would leave as many open as there are edges.
-func (f *Fleet) openOwn(n *Node) (Line, error) { return f.connect(n) }
+func (f *Fleet) openOwn(n *Node) (Invoker, error) { return f.connect(n) }
 
 // Search reads one page of an owner's reservations, in the order of their edges' ids. Each shows its Edge.
 // An edge that gives no answer is named in UnansweredEdges, and is not asked again for later pages.
@@ -142,7 +149,8 @@ func (s *search) ask(ctx context.Context, n *Node) (f find) {
 	}
 	for len(f.reservations) < s.size {
 		ctx, cancel := context.WithTimeout(ctx, searchPatience)
-		page, err := v1.NewAdmissionServiceClient(edge).List(ctx, &v1.ListRequest{Owner: s.owner, Tenant: s.tenant, PageSize: uint32(s.size - len(f.reservations)), PageToken: f.next})
+		request, page := &v1.ListRequest{Owner: s.owner, Tenant: s.tenant, PageSize: uint32(s.size - len(f.reservations)), PageToken: f.next}, new(v1.ListResponse)
+		err := edge.Invoke(ctx, v1.AdmissionService_List_FullMethodName, request, page)
 		cancel()
 		for _, r := range page.GetReservations() {
 			r.Edge = new(n.ID)
@@ -239,5 +247,6 @@ func askRejections(ctx context.Context, request *v1.ListRejectionsRequest, open 
 	defer edge.Close()
 	ctx, cancel := context.WithTimeout(ctx, searchPatience)
 	defer cancel()
-	return v1.NewAdmissionServiceClient(edge).ListRejections(ctx, request)
+	answer := new(v1.ListRejectionsResponse)
+	return answer, edge.Invoke(ctx, v1.AdmissionService_ListRejections_FullMethodName, request, answer)
 }

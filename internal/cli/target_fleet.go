@@ -24,7 +24,7 @@ func (t *target) registerFleet(cmd *cobra.Command, credentialName string) {
 	cmd.Flags().StringSliceVar(&t.seeds, "api", nil, "learn the topology from the node at this `URL` instead of from DIR; give several, in case one is away")
 }
 
-// openFleet begins with the seeds if there are any, and otherwise with the folder's plan, unless o.Known is newer.
+// openFleet begins with the seeds if there are any, and otherwise with the folder's plan.
 func (t *target) openFleet(ctx context.Context, o client.FleetOptions) (*client.Fleet, error) {
 	var urls []string
 	for _, seed := range t.seeds {
@@ -39,9 +39,7 @@ func (t *target) openFleet(ctx context.Context, o client.FleetOptions) (*client.
 		if err != nil {
 			return nil, err
 		}
-		if p := folder.Plan; o.Known.GetCluster() != p.Cluster || p.Rank().After(directory.RankOf(o.Known)) {
-			o.Known = directory.Of(p)
-		}
+		o.Known = directory.Of(folder.Plan)
 	}
 	for _, n := range o.Known.GetNodes() {
 		urls = append(urls, n.Url)

@@ -28,26 +28,26 @@ type Service struct {
 func (s *Service) GetDirectory(_ context.Context, have *v1.GetDirectoryRequest) (*v1.GetDirectoryResponse, error) {
 	p := s.Plan()
 	answer := &v1.GetDirectoryResponse{Cluster: p.Cluster}
-	if !p.Rank().After(RankOf(have)) {
+	if !p.Rank().After(rankOf(have)) {
 		return answer, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if RankOf(s.latest) != p.Rank() {
+	if rankOf(s.latest) != p.Rank() {
 		s.latest = inSlices(p, s.Pause)
 	}
 	answer.Directory = s.latest
 	return answer, nil
 }
 
-// Ranked is a message that names a directory.
-type Ranked interface {
+// ranked is a message that names a directory.
+type ranked interface {
 	GetGeneration() uint32
 	GetVersion() uint32
 }
 
-// RankOf is the place of a directory's plan in the order of plans.
-func RankOf(d Ranked) plan.Rank {
+// rankOf is the place of a directory's plan in the order of plans.
+func rankOf(d ranked) plan.Rank {
 	return plan.Rank{Arbiter: unit.Generation(d.GetGeneration()), Version: plan.Version(d.GetVersion())}
 }
 
