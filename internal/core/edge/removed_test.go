@@ -47,7 +47,6 @@ func loseAndRemovePath(c *cluster, links string) (regain, putBack call.Request) 
 	return regaining(lost), putBack
 }
 
-
 func TestARemovedPathIsNotRegainedOnTheFibreThatTookItsName(t *testing.T) {
 	c := newCluster(t, network{})
 	regain, putBack := loseAndRemovePath(c, "[{id: up}, {id: spare, was: main}, {id: main, was: spare}]")

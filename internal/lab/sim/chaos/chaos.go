@@ -100,19 +100,16 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	return Outcome{Seed: seed, Violation: violation, Digest: t.Digest(), Counts: t.counts, Meetings: &t.happenings.met}
 }
 
+func randOf(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0x6368616f73)) }
+
 func newTrial(seed uint64, trace io.Writer) *trial {
-	r := rand.New(rand.NewPCG(seed, 0x6368616f73))
+	r := randOf(seed)
 	t := &trial{
 		rand: r, counts: Counts{}, states: map[*world.Machine]*machineState{}, seen: map[string][]call.Revision{},
 		rosters: map[founding]view.Steward{}, harmed: map[replica]harm{}, emptied: map[replica]bool{},
 		leaderless: map[founding]time.Duration{}, destroyed: map[founding]bool{}, seated: map[replica]bool{},
 	}
-	t.focus = pick(r, 0, 0, 0, 0, 0, disks, disks, clones, clones, clocks, lists, members, members, refoundings, refoundings, refoundings, medleys, medleys, medleys, medleys)
-	if t.chance(0.2) {
-		t.focus = trusted
-	} else if t.chance(0.015) {
-		t.focus = vigil
-	}
+	t.focus = drawFocus(r)
 	t.features = t.drawFeatures()
 	t.trusting = pick(t.rand, 0, 0, 0.5, 1, 1)
 	version := plan.SupportedFeatures
@@ -148,11 +145,19 @@ func (t *trial) script() {
 	t.first, t.lonely = t.Plan(), lonely(t.Plan())
 	t.logPlan("plan", t.Plan())
 	t.enrol(t.Machines, t.millis(1, 100, 1000))
-	if t.focus == vigil {
+	switch t.focus {
+	case vigil:
 		t.keepVigil()
-		t.heal()
-		return
+	case tails:
+		t.loseTails()
+	default:
+		t.suffer()
 	}
+	t.heal()
+}
+
+// suffer runs the clients and the faults.
+func (t *trial) suffer() {
 	t.startClients()
 
 	length := t.between(4*time.Second, 20*time.Second)
@@ -176,7 +181,6 @@ func (t *trial) script() {
 		t.every(t.millis(200, 500, 1000), &t.calm, t.moveUpgrade)
 	}
 	t.Run(length)
-	t.heal()
 }
 
 // enrol gives new machines their clocks' small errors, and starts them within a while.

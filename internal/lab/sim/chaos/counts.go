@@ -24,6 +24,8 @@ const (
 	squeezes       = "links lowered under sessions"
 	movedInTurn    = "edges moved in turn"
 	vigils         = "edges left alone for many minutes"
+	tailsOutlived  = "lost sessions that came back after a minute"
+	tailCalls      = "calls that name a lost tail"
 	darkMinorities = "blackouts that left a minority dark"
 	replacedAlone  = "edges replaced in good order"
 	rolledBack     = "nodes given the older release again"
@@ -62,7 +64,7 @@ func (t *trial) tally() {
 		"messages delayed":            t.Net.Delayed,
 		"breaks":                      seen.Breaks,
 		"ids changed in a lost tail":  seen.Undone,
-		"calls that name a lost tail": seen.TailCalls,
+		tailCalls:                     seen.TailCalls,
 		"confirmations after a break": seen.Fits,
 		"admits into a flowing group": seen.Joins,
 		"admits at a later option":    seen.Fallbacks,
@@ -72,7 +74,7 @@ func (t *trial) tally() {
 		"reservations restored":       seen.Restored,
 		"restored and kept":           seen.Kept,
 	})
-	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, squeezes, vigils, darkMinorities, replacedAlone, wholeCopies, handedOn, outdated, rolledBack} {
+	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, squeezes, vigils, tailsOutlived, darkMinorities, replacedAlone, wholeCopies, handedOn, outdated, rolledBack} {
 		t.counts[name] += 0
 	}
 	for _, verdict := range []view.Verdict{view.Resumed, view.ClosedLog, view.BoundDisk, view.Broke} {

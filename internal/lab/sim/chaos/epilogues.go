@@ -75,6 +75,13 @@ func (t *trial) replaceAlone() {
 	}
 	old.PowerOff()
 	t.audit(m)
+	t.endDoubt(m)
+	t.audit(m)
+	t.awaitOrder()
+}
+
+// endDoubt demands that one 'fence end' is enough.
+func (t *trial) endDoubt(m *world.Machine) {
 	ended := false // The command is refused while a plan is spreading.
 	t.every(poll, &ended, func() { t.EndFences(m.ID, func(err error) { ended = ended || err == nil || !t.ShowsFence(m.ID) }) })
 	t.await(operatorWait, "the end of a fence", func() string {
@@ -83,8 +90,6 @@ func (t *trial) replaceAlone() {
 		}
 		return ""
 	})
-	t.audit(m)
-	t.awaitOrder()
 }
 
 // vigilTerm is the max_ttl and the lease of a vigil.

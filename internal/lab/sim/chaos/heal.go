@@ -59,14 +59,14 @@ func (t *trial) heal() {
 	if t.focus == trusted {
 		t.demandNoBreak()
 	}
-	if t.focus != vigil && t.chance(0.1) {
+	if !t.longTerms() && t.chance(0.1) {
 		t.replaceAlone()
 	}
-	if t.focus != vigil && t.chance(0.15) && t.putRegionBack() {
+	if !t.longTerms() && t.chance(0.15) && t.putRegionBack() {
 		t.counts[regionBack]++
 		t.awaitOrder()
 	}
-	if t.focus != vigil && t.chance(0.05) {
+	if !t.longTerms() && t.chance(0.05) {
 		t.forfeitAlone()
 	}
 	if t.chance(0.08) {
@@ -97,7 +97,7 @@ func (t *trial) heal() {
 		}
 		return ""
 	})
-	if t.focus != vigil && t.chance(0.15) {
+	if !t.longTerms() && t.chance(0.15) {
 		t.squeeze()
 	}
 }
@@ -195,7 +195,8 @@ func (t *trial) mend(m *world.Machine) {
 	m.Clock.Slew(0)
 	m.Clock.Step = 0
 	m.Lag, m.LagIn, m.Shuns = 0, 0, nil
-	m.In.BytesPerSecond, m.Out.BytesPerSecond = 0, 0
+	m.Widen(&m.In)
+	m.Widen(&m.Out)
 	t.mendReads(m, planLog)
 	m.SetTrap(nil)
 	m.Disk.SetHealth(world.Healthy)

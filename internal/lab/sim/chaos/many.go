@@ -27,11 +27,19 @@ type Summary struct {
 // RunMany plays seeds on every core, and calls each with their outcomes, one at a time.
 // If ctx ends first, the summary covers the seeds that were finished.
 func RunMany(ctx context.Context, first, seeds uint64, each func(Outcome)) Summary {
+	return RunSome(ctx, first, seeds, func(uint64) bool { return true }, each)
+}
+
+// RunSome is RunMany for those of a range that are wanted.
+func RunSome(ctx context.Context, first, seeds uint64, wanted func(seed uint64) bool, each func(Outcome)) Summary {
 	s := Summary{Failures: []Outcome{}}
 	var mu sync.Mutex
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for i := uint64(0); i < seeds && ctx.Err() == nil; i++ {
+		if !wanted(first + i) {
+			continue
+		}
 		workers.Go(func() error {
 			o := Run(first+i, nil)
 			mu.Lock()

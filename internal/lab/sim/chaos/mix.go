@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -21,10 +22,27 @@ const (
 	vigil                         // one edge is alone for many minutes
 	trusted                       // see trusted.go
 	lists                         // see lists.go
+	tails                         // see tails.go
 )
+
+// drawFocus makes a seed's first draws.
+func drawFocus(r *rand.Rand) focus {
+	switch share := r.Float64(); {
+	case share < 0.2:
+		return trusted
+	case share < 0.212:
+		return vigil
+	case share < 0.25:
+		return tails
+	}
+	return pick(r, 0, 0, 0, 0, 0, disks, disks, clones, clones, clocks, lists, members, members, refoundings, refoundings, refoundings, medleys, medleys, medleys, medleys)
+}
 
 // oneEdge reports whether the seed keeps to one edge, which holds no replica if that can be helped.
 func (t *trial) oneEdge() bool { return t.focus == refoundings || t.focus == medleys }
+
+// longTerms reports whether the seed plays one story in a small cluster, whose fences would outlast any patience.
+func (t *trial) longTerms() bool { return t.focus == vigil || t.focus == tails }
 
 // fault is one kind of trouble. Its strike reports whether it found a way to happen.
 type fault struct {
@@ -69,6 +87,7 @@ var faults = append([]fault{
 	{"messages that outlive a run", 4, clones | disks | refoundings, (*trial).outliveRun},
 	{"return that outlives a run", 3, trusted, (*trial).returnLate},
 	{"wipe while cut off", 2, disks | refoundings, (*trial).wipeUnshipped},
+	{"disk lost in a rush", 1, disks, (*trial).loseDiskInRush},
 	{"incarnations that backups miss", 2, disks | refoundings, (*trial).liveUnseen},
 	{"rollback that changes sides", 3, members, (*trial).forgetCommits},
 	{"rollback while cut off", 3, disks, (*trial).undoChanges},

@@ -23,7 +23,7 @@ func (t *trial) drawTopology() *topology.Topology {
 	}
 	regions := pick(r, 1, 1, 2, 3, 3, 4)
 	edges := pick(r, 1, 2, 3, 3, 3, 4, 4, 5, 5, 5, 6, 6, 6, 7, 8, 9+r.IntN(4))
-	if t.focus == vigil {
+	if t.longTerms() {
 		edges, net.MaxTTL, net.Lease = 3, vigilTerm, vigilTerm
 	}
 	if t.oneEdge() && t.chance(0.7) { // Some edges are then no steward's members, and a reservation outlasts the refounding.
@@ -32,7 +32,7 @@ func (t *trial) drawTopology() *topology.Topology {
 	for range edges {
 		t.addEdge(net, fmt.Sprint("r", r.IntN(regions)))
 	}
-	if t.focus != vigil && t.chance(0.35) {
+	if !t.longTerms() && t.chance(0.35) {
 		for range pick(r, 1, 2, 3, 3, 3, 5, 5, 6) {
 			t.addStewardMachine(net, fmt.Sprint("r", r.IntN(regions)))
 		}

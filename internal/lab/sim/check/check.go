@@ -65,6 +65,7 @@ type Checker struct {
 	dormant     map[*world.Machine]*process
 	excuses     map[*world.Machine]*excuse
 	unclear     []*reservation // those whose claims have several routes
+	foundedOld  bool           // the first plan had not the newest feature version
 	trial       bool           // this is a copy that tries one of them, and halts nothing
 }
 
@@ -87,6 +88,7 @@ type edge struct {
 	registered   map[unit.RunID]bool          // the runs that home has checked in
 	machines     map[*world.Machine]unit.Time // when a process was last seen on each
 	crashes      int
+	undatedRun   bool        // A run has broken that may have begun before logs said when, so that all that it did passes for a tail.
 	forfeited    bool        // an operator has had its quota taken,
 	forfeitedAt  call.Ticket // last before this request
 }
@@ -114,7 +116,7 @@ type process struct {
 func New(w *world.World, p *plan.Plan) *Checker {
 	c := &Checker{
 		world: w, linkIDs: map[string]unit.LinkID{}, committed: map[unit.LinkID]bool{},
-		dormant: map[*world.Machine]*process{}, excuses: map[*world.Machine]*excuse{},
+		dormant: map[*world.Machine]*process{}, excuses: map[*world.Machine]*excuse{}, foundedOld: !p.Allows(plan.FrontDoorFeatures),
 	}
 	c.adopt(p)
 	return c

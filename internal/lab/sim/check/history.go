@@ -115,6 +115,8 @@ type knowledge struct {
 	ended    *op // the first request whose answer showed that it had ended
 	released bool
 	endedAt  unit.Time // no later than it ended
+
+	over []call.Revision // Each is of a reservation that has ended for good, although its id may be used again.
 }
 
 func (r *reservation) mayBe(kind call.Op, before turn) bool {
@@ -157,7 +159,7 @@ func (c *Checker) offer(o *op, r *reservation) {
 		r.touched = true
 	case o.Op == call.Reserve && r.deadLongEnough(o.at.Add(o.Wait)):
 		c.count(o.edge, cmp.Or(r.claim, new(claim)), charge{})
-		r.knowledge = knowledge{}
+		r.knowledge = knowledge{over: r.overBy(o.at)}
 	}
 	c.takeUp(r)
 	r.open, r.changes = append(r.open, o), append(r.changes, o)

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"headroom/internal/core/call"
@@ -84,17 +85,63 @@ func (c *Checker) checkTail(o *op, a *call.Answer) {
 		c.Fail(NeedlessDoubt, "the doubt of n%d is over, but it says of %s: %s", o.edge.id, o.ID, a.Cause)
 	case made != nil && o.in.inTail(made) && a.Outcome == call.OK && (o.Op == call.Extend || o.Op == call.Modify):
 		c.Fail(HiddenLoss, "n%d accepts the lost revision %d of %s", o.edge.id, o.Revision, o.ID)
+	case lost && o.asksForLost() && (o.stillHeld() || c.fenced(o.in)):
+		c.Fail(NeedlessDoubt, "n%d refuses for good to admit %s again, which was admitted in the tail", o.edge.id, o.ID)
 	case !c.fenced(o.in):
 	case a.Outcome == call.NotFound && !o.namesLater():
 		c.Fail(HiddenLoss, "n%d says that %s is not found, while a fence stands", o.edge.id, o.ID)
 	case made == nil || !o.in.inTail(made):
 	case settled && (o.Op == call.Extend || o.Op == call.Modify):
 		c.Fail(HiddenLoss, "n%d does not say that it has lost the revision %d of %s", o.edge.id, o.Revision, o.ID)
-	case lost && o.Op == call.Reserve && o.in.inTail(made.admitted) && o.about.unknownBut(o):
-		c.Fail(NeedlessDoubt, "n%d refuses for good to admit %s again, which was admitted in the tail", o.edge.id, o.ID)
 	default:
 		c.Counts.TailCalls++
 	}
+}
+
+// admittedInTail reports whether a revision is surely of a reservation that only the incarnation's tail has held.
+func (in *incarnation) admittedInTail(id string, r call.Revision) bool {
+	made := in.edge.origins[revisionOf{id, r}]
+	return made != nil && in.inTail(made) && in.inTail(made.admitted)
+}
+
+// asksForLost reports whether a request is a Reserve for such a reservation, of which the incarnation has heard nothing else.
+func (o *op) asksForLost() bool {
+	return o.Op == call.Reserve && o.in.admittedInTail(o.ID, o.Revision) && o.about.unknownBut(o) && !o.about.isOver(o.Revision)
+}
+
+// lostClaim returns what the incarnation before the break last said of a request's id, or nil.
+func (o *op) lostClaim() *claim {
+	if o.in.parent == nil || o.in.parent.ids[o.ID] == nil {
+		return nil
+	}
+	return o.in.parent.ids[o.ID].claim
+}
+
+// stillHeld reports whether that has yet to expire.
+func (o *op) stillHeld() bool {
+	k := o.lostClaim()
+	return k != nil && o.decided.Add(Allowance) < k.expires
+}
+
+// releaseLost notes the end of a lost reservation that a Release means. An edge with little memory remembers only a few.
+func (c *Checker) releaseLost(o *op) {
+	if k := o.lostClaim(); k != nil && !c.FewEvents && (o.Revision != 0 || o.about.claim == nil) {
+		if meant := cmp.Or(o.Revision, k.revision); o.in.admittedInTail(o.ID, meant) {
+			o.about.over = append(slices.Clip(o.about.over), meant)
+		}
+	}
+}
+
+// overBy lists the id's reservations that have surely ended by a time.
+func (r *reservation) overBy(t unit.Time) []call.Revision {
+	if k := r.claim; k != nil && (r.ended != nil || len(r.open) == 0 && k.expires.Add(2*Allowance) < t) {
+		return append(slices.Clip(r.over), k.revision)
+	}
+	return r.over
+}
+
+func (r *reservation) isOver(named call.Revision) bool {
+	return slices.ContainsFunc(r.over, named.SameLife)
 }
 
 // mayDoubt reports whether the edge showed itself in doubt, or may have while the request waited.

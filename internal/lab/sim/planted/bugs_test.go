@@ -29,7 +29,10 @@ type bug struct {
 	file, old, with string
 }
 
-const byChaos = ""
+const (
+	byChaos = ""
+	byTails = "tails" // Chaos catches it, and the hunt keeps to the seeds that lose tails.
+)
 
 // caughtIn returns the line that names the bug's violation, or nil. Where unbacked quota is so much
 // that it exceeds the link too, the checker gives that graver name. Two leaders may first show as a
@@ -46,7 +49,7 @@ func (b *bug) caughtIn(out []byte) []byte {
 }
 
 func TestEachPlantedBugIsCaughtByName(t *testing.T) {
-	bugs := slices.Concat(escrowBugs, recoveryBugs, witnessBugs, refoundingBugs, memberBugs, clockBugs, trafficBugs, combinedBugs, firstGuardBugs, copyBugs, trapBugs)
+	bugs := slices.Concat(escrowBugs, recoveryBugs, witnessBugs, refoundingBugs, memberBugs, clockBugs, trafficBugs, combinedBugs, firstGuardBugs, copyBugs, trapBugs, tailBugs)
 	altered := sources{} // one build holds them all, each behind its name in the environment
 	for _, b := range bugs {
 		altered.replace(t, b.file, regexp.QuoteMeta(b.old), strings.ReplaceAll(b.with, "BUG", fmt.Sprintf("(planted == %q)", b.name)))
@@ -56,17 +59,18 @@ func TestEachPlantedBugIsCaughtByName(t *testing.T) {
 	hunt, scripts := altered.build(t, "hunt", "build", "./testdata/hunt"), altered.build(t, "scripts", "test", "-c", "-vet=off", "../rig")
 	for _, b := range slices.CompactFunc(bugs, func(a, b bug) bool { return a.name == b.name }) {
 		t.Run(b.name, func(t *testing.T) {
-			if b.script != byChaos && *census == 0 {
+			hunted := b.script == byChaos || b.script == byTails
+			if !hunted && *census == 0 {
 				t.Parallel() // A hunt takes every core, but a script takes one.
 			}
 			var cmd *exec.Cmd
 			switch {
 			case *census > 0:
 				cmd = exec.CommandContext(t.Context(), hunt, "-seeds", fmt.Sprint(*census))
-			case b.script != byChaos:
+			case !hunted:
 				cmd = exec.CommandContext(t.Context(), scripts, "-test.run", "^"+b.script+"$", "-test.failfast")
 			default:
-				cmd = exec.CommandContext(t.Context(), hunt, "-want", string(b.want), "-seeds", fmt.Sprint(*maxSeeds))
+				cmd = exec.CommandContext(t.Context(), hunt, "-want", string(b.want), "-seeds", fmt.Sprint(*maxSeeds), fmt.Sprint("-tails=", b.script == byTails))
 			}
 			cmd.Env = append(os.Environ(), "PLANTED="+b.name)
 			out, _ := cmd.CombinedOutput() // What it prints shows more than how it exits.

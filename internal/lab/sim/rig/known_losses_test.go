@@ -232,4 +232,3 @@ func TestKnownIssueAdmitsThatNoBackupHasRoomForGoWithTheDisk(t *testing.T) {
 		e.promise(e.get(e.id, id).Outcome == call.OK, check.Lost, "an admit that is a minute old goes with the disk")
 	})
 }
-

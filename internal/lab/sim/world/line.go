@@ -27,3 +27,19 @@ func (l *Line) pass(at time.Duration, m wire.Message) (time.Duration, bool) {
 	l.freeAt = through
 	return through, true
 }
+
+// Widen takes the limit off one of a machine's lines. Whatever waits for it goes through at once, in order.
+func (m *Machine) Widen(l *Line) {
+	w := m.world
+	queued := l.freeAt > w.now
+	if *l = (Line{}); !queued {
+		return
+	}
+	w.queue.hasten(w.now, func(e *event) bool {
+		crosses := e.kind == messageEvent && (l == &m.Out && e.from == m || l == &m.In && e.machine == m)
+		if crosses && int(e.machine.ID) < len(e.from.lastArrival) {
+			e.from.lastArrival[e.machine.ID] = w.now
+		}
+		return crosses
+	})
+}

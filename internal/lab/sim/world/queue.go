@@ -1,6 +1,10 @@
 package world
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 type eventKind uint8
 
@@ -80,4 +84,17 @@ func (q *queue) pop() (time.Duration, event) {
 	q.slab[top.slot] = event{}
 	q.free = append(q.free, top.slot)
 	return top.at, e
+}
+
+// hasten brings some events forward to a time, and keeps their order.
+func (q *queue) hasten(to time.Duration, chosen func(*event) bool) {
+	inOrder := func(a, b key) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.seq, b.seq)) }
+	slices.SortFunc(q.heap, inOrder)
+	for i := range q.heap {
+		if k := &q.heap[i]; chosen(&q.slab[k.slot]) {
+			q.pushed++
+			k.at, k.seq = to, q.pushed
+		}
+	}
+	slices.SortFunc(q.heap, inOrder) // A sorted list is a heap.
 }
