@@ -157,12 +157,21 @@ const (
 
 // Memory is how many bytes the book's contents take. What has been vacated is not counted, since it is used again first.
 func (b *Book) Memory() int {
-	return b.live*entryMemory + b.texts.bytes() + b.dead.cells*tombstoneMemory
+	return Size{Live: b.live, TextBytes: b.texts.bytes(), Dead: b.dead.cells}.Memory()
 }
+
+// Size is an amount of a book's contents.
+type Size struct{ Live, TextBytes, Dead int }
+
+// Memory is about how many bytes of memory they take.
+func (s Size) Memory() int { return s.Live*entryMemory + s.TextBytes + s.Dead*tombstoneMemory }
+
+// RecordBytes is as for a whole book.
+func (s Size) RecordBytes() (live, dead int) { return s.Live*putBytes + s.TextBytes, s.Dead * EndBytes }
 
 // RecordBytes is about how many bytes of records it takes to restate the live entries, and the tombstones.
 func (b *Book) RecordBytes() (live, dead int) {
-	return b.live*putBytes + b.textBytes, b.Dead() * EndBytes
+	return Size{Live: b.live, TextBytes: b.textBytes, Dead: b.Dead()}.RecordBytes()
 }
 
 // locate returns k's place in the index, and what that holds: nowhere if k is unknown.
@@ -348,6 +357,12 @@ func (b *Book) scan(cursor uint64, most int, visit func(slot uint32)) (next uint
 	return uint64(left)
 }
 
+// Passed reports whether a scan that goes on from a cursor, which is not zero, will not visit a live entry.
+func (b *Book) Passed(k Key, cursor uint64) bool {
+	_, r := b.locate(k)
+	return uint64(r.number()) >= cursor
+}
+
 // scanStart returns how many slots a scan has yet to look at. Scans run downwards, so growth cannot
 // keep one from finishing.
 func scanStart(cursor uint64, size uint32) uint32 {
@@ -387,7 +402,9 @@ func (b *Book) fillSlot() uint32 {
 func (b *Book) vacate(n uint32) {
 	s := b.slots.At(n)
 	b.dropText(s)
-	b.blocks.At(n / blockSize).filled &^= 1 << (n % blockSize)
+	in := b.blocks.At(n / blockSize)
+	in.filled &^= 1 << (n % blockSize)
+	in.refused &= in.filled
 	b.live--
 	s.text, b.vacant = textRef(b.vacant), n+1
 }

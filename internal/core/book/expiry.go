@@ -24,6 +24,7 @@ const (
 // corrected when its time comes.
 type block struct {
 	filled   uint64    // It has a bit for each slot that is live.
+	refused  uint64    // It has a bit for each slot that is Book.Refused.
 	stated   uint64    // It has a bit for each slot that is Book.Stated.
 	statedIn uint64    // Those bits hold only in this Book.era.
 	bound    unit.Time // None of its entries expires before this.
@@ -116,4 +117,21 @@ func (b *Book) Earliest() (Key, Entry, bool) {
 		}
 	}
 	return Key{}, Entry{}, false
+}
+
+// SetRefused notes whether a live entry's last extension was refused. Logs do not keep that.
+func (b *Book) SetRefused(k Key, refused bool) {
+	if _, r := b.locate(k); r != nowhere && !r.dead() {
+		in, bit := b.blocks.At(r.number()/blockSize), uint64(1)<<(r.number()%blockSize)
+		in.refused &^= bit
+		if refused {
+			in.refused |= bit
+		}
+	}
+}
+
+// Refused returns what SetRefused has noted of a live entry.
+func (b *Book) Refused(k Key) bool {
+	_, r := b.locate(k)
+	return b.blocks.At(r.number()/blockSize).refused&(1<<(r.number()%blockSize)) != 0
 }

@@ -15,7 +15,12 @@ import (
 // promptAdoption is enough work to adopt a usual plan in the step that brings it.
 const promptAdoption = 400 * work.Change
 
-func (e *Edge) setPlan(p *plan.Plan) { e.adoption = e.quota.NewAdoption(p) }
+func (e *Edge) setPlan(p *plan.Plan) {
+	e.adoption = e.quota.NewAdoption(p)
+	if p.OwnerLimit != 0 {
+		e.adoption.Prepare = work.InOrder(e.desk.CountOwners, e.adoption.Prepare)
+	}
+}
 
 // adopt gives the adoption a turn, and returns the plan that the node is to follow.
 func (e *Edge) adopt() *plan.Plan {

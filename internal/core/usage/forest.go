@@ -20,6 +20,8 @@ type forest struct {
 	draws  uint64
 }
 
+const nodeMemory = 32
+
 type node struct {
 	level
 	lower, higher tree

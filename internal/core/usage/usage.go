@@ -9,19 +9,11 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"headroom/internal/core/unit"
 )
 
-// Group stands for a group's name. At 128 bits, two names are taken never to share one. Zero is no group.
+// Group stands for a group's name and tenant. At 128 bits, two names are taken never to share one. Zero is no group.
 type Group [2]uint64
-
-// GroupNamed returns the group with a name.
-func GroupNamed(name []byte) Group {
-	h := xxh3.Hash128(name)
-	return Group{h.Hi, h.Lo}
-}
 
 // class stands for a class's name, which outlasts its place in any plan.
 type class uint32
@@ -77,6 +69,7 @@ type Table struct {
 
 	members   int // The groups have so many together.
 	crossings int // The wide groups' spans have so many links together.
+	held      int // The Holdings take so many bytes.
 }
 
 // group is the members of one group. Most groups are uniform, with one span and one rate, and need no more than this.
@@ -136,8 +129,8 @@ func (t *Table) Has(g Group) bool { return t.groups[g].members > 0 }
 // Memory is about how many bytes the groups may come to take, with their room to grow. It counts the most that
 // any change of rates could make of them, so only a new member or a change that Widens a group adds to it.
 func (t *Table) Memory() int {
-	const groupMemory, flowMemory, nodeMemory = 96, 64, 32
-	return len(t.groups)*groupMemory + len(t.flows)*flowMemory + (t.members+t.crossings)*nodeMemory
+	const groupMemory, flowMemory = 96, 64
+	return len(t.groups)*groupMemory + len(t.flows)*flowMemory + (t.members+t.crossings)*nodeMemory + t.held
 }
 
 // Widens reports whether a member on a span would have its group take memory for each of the span's links.

@@ -1,7 +1,6 @@
 package usage_test
 
 import (
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -72,7 +71,7 @@ func TestTheSumsAgreeWithAPlainList(t *testing.T) {
 		}
 		groups := []usage.Group{{}}
 		for g := range 1 + seed%4*3 {
-			groups = append(groups, usage.GroupNamed(fmt.Append(nil, g)))
+			groups = append(groups, usage.Group{g + 1})
 		}
 		for step := 0; step < 1500 || len(w.members) > 0; step++ {
 			if growing := step < 1500 && r.IntN(40) >= len(w.members); growing {

@@ -104,6 +104,7 @@ type Edge struct {
 	PlanUnheard  bool `pb:"46"` // It has peers, and none has named its plan to this process.
 
 	Tenants []Tenant `pb:"47" since:"6"` // Sorted by id, so the default tenant comes first.
+	Lapsed  uint64   `pb:"60" since:"6"` // So many reservations have expired after their last Extend was refused.
 }
 
 // Tenant is what one tenant has at an edge.

@@ -36,6 +36,7 @@ type diskRoom interface {
 	Stalled() bool
 	OutOfSpace() bool
 	FillsDisk() bool
+	RoomLeft() int
 	TakesTombstones() bool
 	CompactionFirst() bool
 }
@@ -69,16 +70,20 @@ type Desk struct {
 	replaced charge.Holding // The reservation that it would change takes this.
 	refused  unit.Kbps      // The choice that its rejection is about has this rate.
 	reply    call.Answer
+	batch    batch
 
 	admits   uint64
 	Rejects  view.Rejects
 	admitted unit.Kbps
+	lapsed   uint64
+
+	refusedExtends bool // Until this is set, no entry of the book is Refused.
 }
 
 // Open returns a desk, which can be used once the job has charged a replayed log's reservations to the shares of the plan that the accounts have adopted.
 func Open(c Config, self unit.NodeID, p *plan.Plan, rec *store.Store, q *quota.Accounts) (*Desk, work.Job) {
 	d := &Desk{Config: c, replayedTo: rec.Watermark}
-	d.waits = waits{clock: c.Clock, pacer: c.Pacer, decide: d.decide, conclude: d.conclude}
+	d.waits = waits{clock: c.Clock, pacer: c.Pacer, decide: d.decide, conclude: d.conclude, shared: func() bool { return d.Router.Plan.HasTenants() }}
 	d.readers = events.Readers{Pacer: c.Pacer, Answer: func(t call.Ticket, r *call.Request) { d.conclude(t, r, d.decide(r, false)) }}
 	rt := routes.NewRouter(routes.Config{Self: self, Routes: &rec.Routes, Quota: q, Books: d, Clock: c.Clock, Pacer: c.Pacer})
 	rt.Rebind(p, rec.State.Plan)
@@ -94,6 +99,7 @@ func Open(c Config, self unit.NodeID, p *plan.Plan, rec *store.Store, q *quota.A
 func (d *Desk) Work(now unit.Mono) unit.Mono {
 	bound := d.Router.Sweep()
 	d.DateTombstones()
+	d.AgeTenants(now)
 	d.announceCover()
 	wake := min(d.expire(), d.Router.MoveSome(now, bound))
 	if len(d.waits.kept) > 0 {
@@ -141,4 +147,7 @@ func (d *Desk) AdvanceForfeit() {
 func (d *Desk) Count(v *view.Edge) {
 	v.Live, v.Unconfirmed, v.Stranded = d.Book.Live(), d.Router.CountUnconfirmed(), d.Router.Stranded
 	v.Admits, v.Rejects, v.Admitted = d.admits, d.Rejects, d.admitted
+	if d.Router.Plan.Allows(plan.FrontDoorFeatures) {
+		v.Tenants, v.Lapsed = d.DescribeTenants(), d.lapsed
+	}
 }

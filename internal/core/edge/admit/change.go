@@ -45,7 +45,7 @@ func hashRoute(path string, links []string) uint64 {
 }
 
 func (d *Desk) reserve(r *call.Request, patient bool) *call.Answer {
-	k, asked, now := book.KeyOf(r.ID), fingerprint(r), d.Clock.Now()
+	k, asked, now := keyOf(r), fingerprint(r), d.Clock.Now()
 	entry, state := d.find(k)
 	if state == book.Live && repeatsReserve(r, asked, &entry) {
 		return d.reaffirm(r.ID, k, &entry)
@@ -69,7 +69,7 @@ func (d *Desk) reserve(r *call.Request, patient bool) *call.Answer {
 		return &maybeLost // It may have expired only for want of an extension that was lost.
 	case state == book.Dead:
 		return &ended
-	case d.crowded():
+	case d.crowded(r.Tenant):
 		return d.outOfMemory()
 	}
 	d.replaced = charge.Holding{}
@@ -84,16 +84,16 @@ func (d *Desk) reserve(r *call.Request, patient bool) *call.Answer {
 }
 
 func (d *Desk) release(r *call.Request) *call.Answer {
-	k := book.KeyOf(r.ID)
-	switch entry, state := d.Book.Find(k); {
+	k := keyOf(r)
+	switch entry, state := d.Find(k); {
 	case state != book.Live:
-		if refusal := d.countUnknown(); refusal != nil {
+		if refusal := d.countUnknown(r.Tenant); refusal != nil {
 			return refusal
 		}
-		d.EndID(k) // Even an id that is dead already stays so for a minute from this answer.
-		d.RememberRelease(k, r.Revision, state, d.Router.Plan)
+		d.Bury(k, r.Tenant) // Even an id that is dead already stays so for a minute from this answer.
+		d.ReleaseLost(k, r.Revision, state)
 	case !means(r, &entry): // The reservation that it names is not live, and another has the id.
-		d.RememberRelease(k, r.Revision, state, d.Router.Plan)
+		d.ReleaseLost(k, r.Revision, state)
 	case d.expired(entry): // Clients have seen it end already, although its bandwidth was not yet freed.
 		d.Free(k, entry, call.Expired, d.DeadUntil())
 	default:
@@ -112,7 +112,7 @@ func (d *Desk) extend(r *call.Request) *call.Answer {
 	case d.Clock.Trusted() && r.Until > now.Add(d.Router.Plan.MaxTTL):
 		return d.outsidePlan("the time to expire at is more than max_ttl, %v, from now", d.Router.Plan.MaxTTL)
 	}
-	k := book.KeyOf(r.ID)
+	k := keyOf(r)
 	old, state := d.find(k)
 	if state != book.Live {
 		return d.absent(r, state)
@@ -154,11 +154,11 @@ func (d *Desk) modify(r *call.Request, patient bool) *call.Answer {
 	case r.Rate == 0 && r.Path == "" && len(r.Links) == 0 && r.Group == "" && !r.LeaveGroup && len(r.Options) == 0:
 		return call.Invalidf("give a rate above zero, a path, links, a group or options")
 	}
-	k := book.KeyOf(r.ID)
+	k := keyOf(r)
 	old, state := d.find(k)
 	given := defaults{entry: book.Entry{Rate: 1}, route: &routes.Route{Names: &record.Names{}}} // These let the request be checked even if the id is not live.
 	if state == book.Live {
-		_, group, owner := book.Split(d.Book.Text(k), &old)
+		_, group, owner := book.Split(d.Text(k), &old)
 		given = defaults{entry: old, route: d.Router.RouteOf(&old), owner: string(owner)}
 		given.class = given.route.Class
 		if !r.LeaveGroup {
@@ -183,7 +183,7 @@ func (d *Desk) change(r *call.Request, k book.Key, choices []choice, old book.En
 	if d.Router.Outdated && !d.Router.RouteOf(&old).Named {
 		return &planBehind // A new route would have the older plan's names.
 	}
-	d.replaced = d.HoldingOf(d.Book.Text(k), &old)
+	d.replaced = d.HoldingOf(d.Text(k), &old)
 	for i := range choices {
 		choices[i].followPath(&d.replaced, old)
 	}
@@ -197,7 +197,7 @@ func (d *Desk) change(r *call.Request, k book.Key, choices []choice, old book.En
 	case d.changesNothing(k, c, old):
 		return d.describe(r.ID, k, &old)
 	}
-	movesFirst := c.SentHome && c.holdsAllOf(d.Book.Text(k), &old)
+	movesFirst := c.SentHome && c.holdsAllOf(d.Text(k), &old)
 	if movesFirst {
 		d.announceMove(k, c, old)
 	}

@@ -33,7 +33,7 @@ type choice struct {
 // choiceFrom returns the first choice, set to leave a live entry as it is.
 func (d *Desk) choiceFrom(k book.Key, entry book.Entry) *choice {
 	c := &d.choices[0]
-	c.Entry, c.Text = entry, append(c.Text[:0], d.Book.Text(k)...)
+	c.Entry, c.Text = entry, append(c.Text[:0], d.Text(k)...)
 	c.Holding, c.SentHome, c.stays, c.gives = d.HoldingOf(c.Text, &entry), false, false, 0
 	return c
 }
@@ -54,7 +54,7 @@ func (d *Desk) listChoices(r *call.Request, given *defaults) ([]choice, *call.An
 	}
 	own := call.Option{Path: r.Path, Links: links, Rate: r.Rate, Group: r.Group}
 	if len(r.Options) == 0 {
-		return d.choices[:1], d.fillChoice(&d.choices[0], r.ID, &own, given, true)
+		return d.choices[:1], d.fillChoice(&d.choices[0], r, &own, given, true)
 	}
 	ways := given.waysOut(r)
 	for i, o := range r.Options {
@@ -68,7 +68,7 @@ func (d *Desk) listChoices(r *call.Request, given *defaults) ([]choice, *call.An
 		if o.Group == "" {
 			o.Group = own.Group
 		}
-		if refusal := d.fillChoice(&d.choices[i], r.ID, &o, given, i >= ways); refusal != nil {
+		if refusal := d.fillChoice(&d.choices[i], r, &o, given, i >= ways); refusal != nil {
 			refusal.Cause = fmt.Sprintf("option %d: %s", i+1, refusal.Cause)
 			return nil, refusal
 		}
@@ -105,7 +105,7 @@ func putStrandedLast(choices []choice) {
 	slices.SortStableFunc(choices, func(a, b choice) int { return rank(&a) - rank(&b) })
 }
 
-func (d *Desk) fillChoice(c *choice, id string, o *call.Option, given *defaults, mayStay bool) (refusal *call.Answer) {
+func (d *Desk) fillChoice(c *choice, r *call.Request, o *call.Option, given *defaults, mayStay bool) (refusal *call.Answer) {
 	c.Entry, c.Holding, c.SentHome, c.stays = given.entry, charge.Holding{Route: given.route, Rate: given.entry.Rate}, false, false
 	if o.Rate != 0 {
 		c.Rate = o.Rate
@@ -131,9 +131,8 @@ func (d *Desk) fillChoice(c *choice, id string, o *call.Option, given *defaults,
 	if c.Route != given.route { // A caller is given a route that is down only if the mover would have none better.
 		c.Entry.Stranded = c.Route.Down
 	}
-	c.Text = book.AppendText(c.Text[:0], &c.Entry, id, group, given.owner)
-	_, name, _ := book.Split(c.Text, &c.Entry)
-	c.Group = d.GroupNamed(name)
+	c.Text = book.AppendTenant(book.AppendText(c.Text[:0], &c.Entry, r.ID, group, given.owner), &c.Entry, r.Tenant)
+	c.Group = d.GroupOf(c.Text, &c.Entry)
 	return nil
 }
 
@@ -141,6 +140,10 @@ func (d *Desk) fillChoice(c *choice, id string, o *call.Option, given *defaults,
 // A patient caller is refused rather than given a worse choice while quota for a better one is on its way.
 func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old book.Entry, patient bool) (*choice, *call.Answer) {
 	var coming *choice // The best that lacks only quota which the links have room for.
+	asker, weighs := k, true
+	if trial := d.Trial(); trial != nil {
+		asker, weighs = trial.Asker, len(choices) > 1 // A batch is weighed as a whole, and a part only to pick its option.
+	}
 	for i := range choices {
 		c := &choices[i]
 		if old.Rate != 0 && d.changesNothing(k, c, old) {
@@ -148,8 +151,9 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 		} else if c.refusal = d.barred(c, was, old); c.refusal == nil {
 			c.listNeeds(was)
 			c.refusal = c.BehindMoves(c.Route.Rank)
-			if c.refusal == nil {
-				d.Quota.Weigh(k, &c.Weighing)
+			c.Verdict = policy.Fits
+			if c.refusal == nil && weighs {
+				d.Quota.Weigh(asker, &c.Weighing)
 			}
 		}
 		switch {
@@ -161,18 +165,18 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 		case c.refusal != nil:
 		case c.Verdict == policy.Fits:
 			if coming != nil {
-				coming.Miss(d.Clock.Mono(), k, d.Quota.Touch)
+				coming.Miss(d.Clock.Mono(), asker, d.Quota.Touch)
 			}
 			return c, nil
 		case c.Verdict == policy.Short && coming == nil && !c.CutOff(d.Clock.Mono()):
 			coming = c
 			if patient {
-				return nil, d.rejectChoice(k, c)
+				return d.turnDown(asker, c)
 			}
 		}
 	}
 	if coming != nil {
-		return nil, d.rejectChoice(k, coming)
+		return d.turnDown(asker, coming)
 	}
 	// Only this reason leaves open whether an earlier attempt holds anything, so it must not be hidden.
 	for i := range choices {
@@ -183,14 +187,14 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 	last := len(choices) - 1 // If any choice could ever fit, the caller must hear when to try again.
 	for i := last; i >= 0; i-- {
 		if !neverFits(choices[i].refusal) {
-			return nil, d.rejectChoice(k, &choices[i])
+			return d.turnDown(asker, &choices[i])
 		}
 	}
 	return nil, choices[last].refusal
 }
 
 func neverFits(a *call.Answer) bool {
-	return a != nil && a.Reason == call.LinkFull && a.RetryAfter == retryNever
+	return a != nil && (a.Reason == call.LinkFull || a.Reason == call.OverLimit) && a.RetryAfter == retryNever
 }
 
 func (d *Desk) changesNothing(k book.Key, c *choice, old book.Entry) bool {
@@ -198,7 +202,7 @@ func (d *Desk) changesNothing(k book.Key, c *choice, old book.Entry) bool {
 }
 
 func (d *Desk) sameTerms(k book.Key, c *choice, old *book.Entry) bool {
-	return c.Rate == old.Rate && c.Route == d.Routes.ByNumber[old.Route] && c.Entry.GroupLen == old.GroupLen && string(c.Text) == string(d.Book.Text(k))
+	return c.Rate == old.Rate && c.Route == d.Routes.ByNumber[old.Route] && c.Entry.GroupLen == old.GroupLen && string(c.Text) == string(d.Text(k))
 }
 
 // barred returns the answer to a choice that no amount of slack would let in, or nil. On every link a
@@ -206,6 +210,11 @@ func (d *Desk) sameTerms(k book.Key, c *choice, old *book.Entry) bool {
 func (d *Desk) barred(c *choice, was *charge.Holding, old book.Entry) *call.Answer {
 	if !d.Clock.Trusted() {
 		return d.untimely(c)
+	}
+	if c.Entry.TenantLen > 0 {
+		if refusal := d.denied(c, was, &old); refusal != nil {
+			return refusal
+		}
 	}
 	later := c.outlasts(old) && !c.stays
 	for _, s := range c.Route.Shares {
@@ -225,6 +234,11 @@ func (d *Desk) barred(c *choice, was *charge.Holding, old book.Entry) *call.Answ
 			return s.Rejection(call.CutOff, quota.RetryLater)
 		case s.Overdrawn() && !s.Covers(c.More(s, was)): // The policy weighs only what a choice adds.
 			return s.Rejection(call.CatchingUp, retryCatchingUp)
+		}
+	}
+	if c.Entry.TenantLen > 0 || d.Router.Plan.OwnerLimit != 0 {
+		if refusal := d.overLimit(c, was); refusal != nil {
+			return refusal
 		}
 	}
 	if refusal := d.undoesRelief(c, was); refusal != nil {
@@ -274,10 +288,7 @@ func (d *Desk) untimely(c *choice) *call.Answer {
 // listNeeds says what the choice would take of each share, and how much slack it may use there.
 func (c *choice) listNeeds(was *charge.Holding) {
 	c.Needs = c.Needs[:0]
-	ahead := c.Route.Rank + 1 // The claims of this many classes go first.
-	if was.Route != nil && was.Route.Home == c.Route {
-		ahead-- // Its own class's claim is made for it too.
-	}
+	ahead := c.Ahead(was)
 	for _, s := range c.Route.Shares {
 		c.AddNeed(s, c.More(s, was), c.Route.Rank, ahead)
 	}

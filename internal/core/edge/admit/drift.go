@@ -44,7 +44,7 @@ func (d *Desk) changedBy(k book.Key, c *choice, old *book.Entry) fields {
 	was := d.Router.RouteOf(old)
 	return c.gives & (routeField.when(c.Route.Path != was.Path || was.Path == "" && c.Route != was) |
 		rateField.when(c.Rate != old.Rate) |
-		groupField.when(!bytes.Equal(c.Text, d.Book.Text(k))))
+		groupField.when(!bytes.Equal(c.Text, d.Text(k))))
 }
 
 // driftMark is a short fingerprint of a Modify that has several options, and otherwise zero.

@@ -32,6 +32,9 @@ func (d *Desk) expire() unit.Mono {
 }
 
 func (d *Desk) lapse(k book.Key, entry book.Entry) {
+	if d.refusedExtends && d.Book.Refused(k) {
+		d.lapsed++
+	}
 	d.Free(k, entry, call.Expired, entry.Expires.Add(clock.MaxLead+call.DeadTime))
 }
 

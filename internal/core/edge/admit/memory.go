@@ -6,9 +6,12 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/edge/store"
+	"headroom/internal/core/fair"
+	"headroom/internal/core/unit"
 )
 
-// This file refuses whatever would take the edge past its memory.
+// This file refuses whatever would take the edge past its memory or its disk, or a tenant past its share of either.
 
 const (
 	// Moves may go past the budget by this part, so that a full edge still follows its paths.
@@ -26,25 +29,45 @@ type budget struct {
 }
 
 // crowded reports whether requests that would take more memory or disk must be refused.
-func (d *Desk) crowded() bool { return d.Footprint(d.Usage) >= d.Room || d.Disk.FillsDisk() }
+func (d *Desk) crowded(tenant unit.Tenant) bool {
+	return d.Footprint(d.Usage) >= d.Room || d.Disk.FillsDisk() || !d.withinShare(tenant, fair.Allows)
+}
+
+// withinShare reports whether a rule lets a tenant have more of both the memory and the log, after what a trial has added.
+func (d *Desk) withinShare(tenant unit.Tenant, allows func(held, free int) bool) bool {
+	var memory, log, triedMemory, triedLog int
+	shared, trial := d.Router.Plan.HasTenants(), d.Trial()
+	if !shared && trial == nil {
+		return true
+	}
+	if shared {
+		memory, log = d.Burden(tenant)
+	}
+	if trial != nil {
+		triedMemory, triedLog = store.Burden(trial.Added, 0, 0)
+	}
+	return allows(memory, d.Room-d.Footprint(d.Usage)-triedMemory) && allows(log, d.Disk.RoomLeft()-triedLog)
+}
 
 // affords reports whether there is memory for a choice to take the place of a live entry. Changes of rate and of
 // expiry are paid for in advance.
 func (d *Desk) affords(c *choice, old *book.Entry) bool {
-	room := d.Room
 	switch {
 	case c.Entry.GroupLen > old.GroupLen:
-	case c.Route.Filed && (c.Entry.GroupLen == 0 || c.Group.Exists() && !d.Usage.Widens(c.Group.Key, c.Route.Span)):
+	case c.Route.Filed && !d.AddsHoldings(&c.Change, old) && (c.Entry.GroupLen == 0 || c.Group.Exists() && !d.Usage.Widens(c.Group.Key, c.Route.Span)):
 		return true
 	case c.SentHome:
-		room += room / movePart
+		return d.Footprint(d.Usage) < d.Room+d.Room/movePart
 	}
-	return d.Footprint(d.Usage) < room && (c.SentHome || !d.Disk.FillsDisk())
+	return !d.crowded(unit.Tenant(book.TenantOf(c.Text, &c.Entry)))
 }
 
 func (d *Desk) outOfMemory() *call.Answer {
-	if d.Disk.FillsDisk() {
+	switch {
+	case d.Disk.FillsDisk():
 		return &diskCrowded
+	case d.Router.Plan.HasTenants():
+		return &pastShare
 	}
 	return &call.Answer{Outcome: call.Overloaded, Cause: fmt.Sprintf(
 		"the edge holds as much as its memory allows it to restart with: %d reservations and %d ids that ended in the last minute",
@@ -52,9 +75,16 @@ func (d *Desk) outOfMemory() *call.Answer {
 }
 
 // countUnknown counts the release of an id that is not live, or returns the answer that refuses it.
-func (d *Desk) countUnknown() *call.Answer {
-	if !d.Disk.TakesTombstones() {
+func (d *Desk) countUnknown(tenant unit.Tenant) *call.Answer {
+	// A tenant that may reserve no more can still repeat its releases.
+	generously := func(held, free int) bool { return fair.Allows(held-held/4, free) }
+	switch shared := d.Router.Plan.HasTenants(); {
+	case !d.Disk.TakesTombstones():
 		return &diskCrowded
+	case shared && d.withinShare(tenant, generously):
+		return nil
+	case shared:
+		return &pastShare
 	}
 	b := &d.budget
 	if minute := time.Duration(d.Clock.Mono()).Truncate(call.DeadTime); minute != b.minute {
@@ -69,3 +99,5 @@ func (d *Desk) countUnknown() *call.Answer {
 }
 
 var diskCrowded = call.Answer{Outcome: call.Unavailable, Cause: "the edge's disk is full, or its log has reached copy_size; it takes no more reservations until some have ended or space is freed"}
+
+var pastShare = call.Answer{Outcome: call.Overloaded, Cause: "this tenant's reservations, and its ids that ended in the last minute, take its whole share of the edge's memory or disk"}

@@ -23,7 +23,7 @@ var (
 // find looks a key up as clients are to see it: an expired entry is dead, although its
 // capacity is freed a little later.
 func (d *Desk) find(k book.Key) (book.Entry, book.State) {
-	entry, state := d.Book.Find(k)
+	entry, state := d.Find(k)
 	if state == book.Live && d.expired(entry) {
 		return entry, book.Dead
 	}
@@ -55,7 +55,7 @@ func (d *Desk) absent(r *call.Request, state book.State) *call.Answer {
 }
 
 func (d *Desk) get(r *call.Request) *call.Answer {
-	k := book.KeyOf(r.ID)
+	k := keyOf(r)
 	entry, state := d.find(k)
 	if state != book.Live {
 		return d.absent(r, state)
@@ -71,8 +71,8 @@ func (d *Desk) describe(id string, k book.Key, entry *book.Entry) *call.Answer {
 	case !d.Router.RouteOf(entry).Named:
 		return &planBehind
 	}
-	if entry.GroupLen|entry.OwnerLen != 0 {
-		id = string(d.Book.Text(k))
+	if entry.GroupLen|entry.OwnerLen|entry.TenantLen != 0 {
+		id = string(d.Text(k))
 	}
 	d.reply = call.Answer{Outcome: call.OK, Left: entry.Expires.Sub(d.Clock.Latest())}
 	d.present(&d.reply.Reservation, id, entry)

@@ -2,6 +2,7 @@ package admit
 
 import (
 	"cmp"
+	"slices"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
@@ -20,13 +21,15 @@ const (
 
 var overloaded = call.Answer{Outcome: call.Overloaded, Cause: "the edge is past its limit; try again shortly"}
 
+func keyOf(r *call.Request) book.Key { return book.KeyIn(r.Tenant, r.ID) }
+
 func (d *Desk) Expect(requests []call.Request) {
 	if len(requests) < 2 {
 		return
 	}
 	keys := make([]book.Key, 0, 128)
 	for i := range requests {
-		keys = append(keys, book.KeyOf(requests[i].ID))
+		keys = append(keys, keyOf(&requests[i]))
 	}
 	d.Book.Warm(keys)
 }
@@ -38,10 +41,8 @@ func (d *Desk) Submit(t call.Ticket, r *call.Request) (kept bool) {
 	if r.Follows && d.waits.keepBehind(t, r) {
 		return true
 	}
-	if d.waits.endsWaitsFirst(r) {
-		d.waits.endWaits(r.ID)
-	}
-	patient := r.Wait > 0 && len(d.waits.kept) < maxKept
+	d.waits.endBefore(r)
+	patient := r.Wait > 0 && d.waits.hasRoom(r)
 	switch a := d.decide(r, patient); {
 	case patient && worthWaiting(a):
 		d.waits.keep(t, r, a)
@@ -53,11 +54,9 @@ func (d *Desk) Submit(t call.Ticket, r *call.Request) (kept bool) {
 		return true
 	default:
 		d.conclude(t, r, a)
+		d.waits.endAfter(r, a.Outcome)
+		return false
 	}
-	if r.Op == call.Release {
-		d.waits.endWaits(r.ID) // Coming second, they find the id ended and take nothing.
-	}
-	return false
 }
 
 // DismissWaiting gives every waiting request and reader its last answer.
@@ -68,6 +67,20 @@ func (d *Desk) DismissWaiting() {
 }
 
 func (d *Desk) decide(r *call.Request, patient bool) *call.Answer {
+	if r.Op == call.Atomic {
+		d.batch.results, d.batch.failed = nil, -1
+	}
+	a := d.handle(r, patient)
+	if a.Outcome != call.OK && takes(r.Op) {
+		return d.withSubject(r, a)
+	}
+	return a
+}
+
+// takes reports whether an operation can ask for bandwidth.
+func takes(op call.Op) bool { return op == call.Reserve || op == call.Extend || op == call.Modify }
+
+func (d *Desk) handle(r *call.Request, patient bool) *call.Answer {
 	if refusal := d.screen(r); refusal != nil {
 		return refusal
 	}
@@ -86,29 +99,46 @@ func (d *Desk) decide(r *call.Request, patient bool) *call.Answer {
 		return d.list(r)
 	case call.ListEvents:
 		return d.listEvents(r)
+	case call.Atomic:
+		return d.atomic(r, patient)
 	}
 	return call.Invalidf("unknown operation")
 }
 
 // conclude gives the answer to the request that was decided last.
 func (d *Desk) conclude(t call.Ticket, r *call.Request, a *call.Answer) {
-	switch a.Outcome {
-	case call.Invalid, call.Overloaded, call.Unavailable:
-		d.Env.Answer(t, a)
-		return
-	case call.Rejected:
-		a = d.countRejection(r, a)
-		if r.Op == call.Reserve {
-			d.Env.Answer(t, a) // It claims nothing about any reservation.
-			return
-		}
+	if r.Op == call.Atomic {
+		d.concludeAtomic(t, r, a)
+	} else {
+		d.send(t, r, d.note(r, a))
 	}
-	if r.Op == call.Release && a.Outcome == call.OK {
+}
+
+// note takes account of an operation's last answer, and returns that as its caller is to get it.
+func (d *Desk) note(r *call.Request, a *call.Answer) *call.Answer {
+	switch refused := a.Outcome == call.Rejected || a.Outcome == call.Denied || a.Outcome == call.Frozen; {
+	case r.Op == call.Release && a.Outcome == call.OK:
 		d.NoteRelease()
+	case r.Op == call.Extend && (refused || a.Outcome == call.OK && d.refusedExtends):
+		d.refusedExtends = true
+		d.Book.SetRefused(keyOf(r), refused)
 	}
-	saved := *a
-	saved.Plan = d.Router.Plan
-	d.Log.AnswerSaved(d.Clock.Mono(), t, saved)
+	if a.Outcome == call.Rejected {
+		return d.countRejection(r, a)
+	}
+	return a
+}
+
+func (d *Desk) send(t call.Ticket, r *call.Request, a *call.Answer) {
+	switch {
+	case a.Outcome == call.Invalid, a.Outcome == call.Overloaded, a.Outcome == call.Unavailable,
+		a.Outcome == call.Rejected && r.Op == call.Reserve: // These claim nothing about any reservation.
+		d.Env.Answer(t, a)
+	default:
+		saved := *a
+		saved.Plan = d.Router.Plan
+		d.Log.AnswerSaved(d.Clock.Mono(), t, saved)
+	}
 }
 
 func (d *Desk) countRejection(r *call.Request, a *call.Answer) *call.Answer {
@@ -132,7 +162,7 @@ func (d *Desk) screen(r *call.Request) *call.Answer {
 		return refusal
 	}
 	switch waiting := d.Log.Waiting(); {
-	case (r.Op == call.Reserve || r.Op == call.Extend || r.Op == call.Modify) && d.Disk.Stalled(), r.Op == call.Release && d.Disk.CompactionFirst():
+	case takes(r.Op) && d.Disk.Stalled(), r.Op == call.Release && d.Disk.CompactionFirst():
 		return &commitlog.NotSaving
 	case d.Mode().Refusal != nil:
 		return d.Mode().Refusal
@@ -142,10 +172,18 @@ func (d *Desk) screen(r *call.Request) *call.Answer {
 	return nil
 }
 
+func namesID(op call.Op) bool { return takes(op) || op == call.Release || op == call.Get }
+
 // Malformed returns the error in a request that no state of the edge could excuse, or nil.
 func Malformed(r *call.Request) *call.Answer {
 	switch {
-	case r.ID == "" && r.Op != call.List && r.Op != call.ListEvents:
+	case len(r.Parts) > call.MaxParts:
+		return call.Invalidf("the batch has %d operations; the limit is %d", len(r.Parts), call.MaxParts)
+	case len(r.Parts) > 0 && slices.ContainsFunc(r.Parts, func(part call.Request) bool { return !namesID(part.Op) }):
+		return call.Invalidf("each operation of an atomic batch must be about one id")
+	case len(r.Tenant) > call.MaxTenantBytes:
+		return call.Invalidf("tenant has %d bytes, more than the limit of %d", len(r.Tenant), call.MaxTenantBytes)
+	case r.ID == "" && namesID(r.Op):
 		return call.Invalidf("id is missing")
 	case len(r.ID) > call.MaxIDBytes:
 		return call.Invalidf("id has %d bytes, more than the limit of %d", len(r.ID), call.MaxIDBytes)

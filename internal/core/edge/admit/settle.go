@@ -110,7 +110,7 @@ func (c *choice) goHome() {
 // The entry is the book's. The change is in the same frame, and comes first if the new links never held the old terms.
 func (d *Desk) announceMove(k book.Key, c *choice, entry book.Entry) {
 	entry.Stranded = c.Entry.Stranded
-	d.RecordEvent(k, book.Event{Kind: call.Moved}, d.Book.Text(k), entry, c.Route.Names)
+	d.RecordMove(k, entry, c.Route)
 }
 
 // holdsAllOf reports whether a choice keeps an entry's group, and at least its rate.

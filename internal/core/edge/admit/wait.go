@@ -1,11 +1,13 @@
 package admit
 
 import (
+	"iter"
 	"slices"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/clock"
 	"headroom/internal/core/edge/quota"
+	"headroom/internal/core/fair"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
@@ -15,7 +17,8 @@ import (
 // instead of answering, and decides it afresh when that may have changed.
 // A kept request holds no bandwidth and is not logged, so it is no different from a retry.
 
-// maxKept bounds the requests that wait. Past it a request gets its first decision.
+// maxKept bounds the requests that wait. Each part of an atomic batch counts. Past it, or past its tenant's share of it,
+// a request gets its first decision.
 const maxKept = 4096
 
 // waits is the requests that wait.
@@ -24,10 +27,64 @@ type waits struct {
 	pacer    *work.Pacer
 	decide   func(r *call.Request, patient bool) *call.Answer
 	conclude func(call.Ticket, *call.Request, *call.Answer)
+	shared   func() bool // It reports whether the plan lists tenants.
 
+	seats   fair.Seats
 	kept    []*keptRequest // in the order of arrival
-	byID    map[string]int // how many of them name each id
+	byID    map[ownID]int  // how many of them name each id
 	lacking []quota.Need   // of the latest rejection
+}
+
+// ownID is one tenant's id.
+type ownID struct {
+	tenant unit.Tenant
+	id     string
+}
+
+func idOf(r *call.Request) ownID { return ownID{r.Tenant, r.ID} }
+
+// operations yields the parts of an atomic batch, or else the request itself.
+func operations(r *call.Request) iter.Seq[*call.Request] {
+	return func(yield func(*call.Request) bool) {
+		if r.Op != call.Atomic {
+			yield(r)
+			return
+		}
+		for i := range r.Parts {
+			if !yield(&r.Parts[i]) {
+				return
+			}
+		}
+	}
+}
+
+func names(r *call.Request, id ownID) bool {
+	for o := range operations(r) {
+		if idOf(o) == id {
+			return true
+		}
+	}
+	return false
+}
+
+func seatsFor(r *call.Request) int { return max(1, len(r.Parts)) }
+
+func (ws *waits) hasRoom(r *call.Request) bool {
+	return len(ws.kept) == 0 || ws.seats.Fit(r.Tenant, seatsFor(r), maxKept, ws.shared())
+}
+
+// count adds a request to those that wait if one is 1, and takes it away if that is -1.
+func (ws *waits) count(r *call.Request, one int) {
+	if ws.byID == nil {
+		ws.byID = map[ownID]int{}
+	}
+	ws.seats.Add(r.Tenant, one*seatsFor(r))
+	for o := range operations(r) {
+		ws.byID[idOf(o)] += one
+		if ws.byID[idOf(o)] == 0 {
+			delete(ws.byID, idOf(o))
+		}
+	}
 }
 
 type keptRequest struct {
@@ -62,11 +119,11 @@ func (ws *waits) keep(t call.Ticket, r *call.Request, a *call.Answer) {
 // keepBehind makes a request wait for its sender's last one with its id, if there is any. Past maxKept, those
 // get their last decisions instead.
 func (ws *waits) keepBehind(t call.Ticket, r *call.Request) bool {
-	switch earlier := ws.lastBefore(r); {
+	switch earlier := ws.lastBefore(idOf(r), r.Stream); {
 	case earlier == nil:
 		return false
-	case len(ws.kept) >= maxKept:
-		ws.endWaits(r.ID)
+	case !ws.hasRoom(r):
+		ws.endWaits(idOf(r))
 		return false
 	default:
 		w := ws.addKept(t, r)
@@ -76,30 +133,48 @@ func (ws *waits) keepBehind(t call.Ticket, r *call.Request) bool {
 }
 
 // lastBefore returns the last request that waits with the same id and stream, or nil.
-func (ws *waits) lastBefore(r *call.Request) *keptRequest {
-	if ws.byID[r.ID] == 0 {
+func (ws *waits) lastBefore(id ownID, stream call.StreamID) *keptRequest {
+	if ws.byID[id] == 0 {
 		return nil
 	}
 	for _, earlier := range slices.Backward(ws.kept) {
-		if earlier.request.ID == r.ID && earlier.request.Stream == r.Stream {
+		if earlier.request.Stream == stream && names(&earlier.request, id) {
 			return earlier
 		}
 	}
 	return nil
 }
 
-// endsWaitsFirst reports whether what waits with a request's id is decided before it. A Release comes before the
+// endBefore decides what waits with a request's ids, ahead of it. A Release comes before the
 // waits that it ends, so that they take nothing, unless they are its own stream's, whose order is promised.
-func (ws *waits) endsWaitsFirst(r *call.Request) bool {
-	return r.Op == call.Reserve || r.Op == call.Modify || r.Op == call.Release && r.Stream != 0 && ws.lastBefore(r) != nil
+// An atomic batch is kept behind nothing, since it might have to follow several.
+func (ws *waits) endBefore(r *call.Request) {
+	if len(ws.kept) == 0 {
+		return
+	}
+	for o := range operations(r) {
+		ordered := (o.Op == call.Release || r.Op == call.Atomic) && r.Stream != 0 && ws.lastBefore(idOf(o), r.Stream) != nil
+		if o.Op == call.Reserve || o.Op == call.Modify || ordered {
+			ws.endWaits(idOf(o))
+		}
+	}
+}
+
+// endAfter decides what waits with the ids that a request has released. Coming second, it finds them ended and takes nothing.
+func (ws *waits) endAfter(r *call.Request, outcome call.Outcome) {
+	if len(ws.kept) == 0 || r.Op == call.Atomic && outcome != call.OK {
+		return
+	}
+	for o := range operations(r) {
+		if o.Op == call.Release {
+			ws.endWaits(idOf(o))
+		}
+	}
 }
 
 func (ws *waits) addKept(t call.Ticket, r *call.Request) *keptRequest {
 	w := &keptRequest{ticket: t, request: r.Clone(), deadline: ws.clock.Mono().Add(r.Wait)}
-	if ws.byID == nil {
-		ws.byID = map[string]int{}
-	}
-	ws.byID[w.request.ID]++
+	ws.count(&w.request, 1)
 	ws.kept = append(ws.kept, w)
 	return w
 }
@@ -159,10 +234,7 @@ func (ws *waits) repeat(w *keptRequest, patient bool) bool {
 		ws.noteLack(w, &a)
 		return false
 	}
-	ws.byID[r.ID]--
-	if ws.byID[r.ID] == 0 {
-		delete(ws.byID, r.ID)
-	}
+	ws.count(r, -1)
 	w.answered, a.Waited = true, true
 	ws.conclude(w.ticket, r, &a)
 	return true
@@ -170,12 +242,12 @@ func (ws *waits) repeat(w *keptRequest, patient bool) bool {
 
 // endWaits gives all that waits with an id its last decision, in order. An answer to a later change
 // speaks for the earlier attempts too, so none of them may take effect after it.
-func (ws *waits) endWaits(id string) {
+func (ws *waits) endWaits(id ownID) {
 	if ws.byID[id] == 0 {
 		return
 	}
 	ws.kept = slices.DeleteFunc(ws.kept, func(w *keptRequest) bool {
-		return w.request.ID == id && ws.repeat(w, false)
+		return names(&w.request, id) && ws.repeat(w, false)
 	})
 }
 

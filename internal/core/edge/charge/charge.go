@@ -23,12 +23,17 @@ type Books struct {
 	Quota  *quota.Accounts
 	Router *routes.Router
 	Usage  *usage.Table
+
+	tenancy
+	trial *Trial
 }
 
 // New returns the books of a replayed log, and the job of charging every live entry, which must be done before any other use.
 func New(rec *store.Store, q *quota.Accounts, rt *routes.Router) (*Books, work.Job) {
-	return &Books{Store: rec, Quota: q, Router: rt, Usage: rt.Usage}, work.InOrder(
-		work.Scanning(rec.Book.Scan, func(_ book.Key, text []byte, entry book.Entry) { rt.Enlist(text, &entry) }),
+	b := &Books{Store: rec, Quota: q, Router: rt, Usage: rt.Usage}
+	b.beginTenancy()
+	return b, work.InOrder(
+		work.Scanning(rec.Book.Scan, func(k book.Key, text []byte, entry book.Entry) { b.enlist(k, text, &entry) }),
 		func() bool { q.Recharge(rt.Usage); return true },
 	)
 }
@@ -52,10 +57,16 @@ func (h *Holding) member() usage.Member {
 	return usage.Member{Group: h.Group.Key, Span: h.Route.Span, Rate: h.Rate}
 }
 
+func (h *Holding) shares() []*quota.Share {
+	if h.Route == nil {
+		return nil
+	}
+	return h.Route.Shares
+}
+
 // HoldingOf returns what a live entry takes.
 func (b *Books) HoldingOf(text []byte, entry *book.Entry) Holding {
-	_, name, _ := book.Split(text, entry)
-	return Holding{Route: b.Router.RouteOf(entry), Rate: entry.Rate, Group: b.GroupNamed(name)}
+	return Holding{Route: b.Router.RouteOf(entry), Rate: entry.Rate, Group: b.GroupOf(text, entry)}
 }
 
 // RateOn is the reservation's own rate on a share, whatever its group takes.
@@ -82,14 +93,31 @@ func (h *Holding) More(s *quota.Share, was *Holding) unit.Kbps {
 	return max(0, h.Rate-h.Group.charge(s, was)) - was.frees(s)
 }
 
+// Ahead is how many classes' claims on a share go before a holding that takes the place of another.
+func (h *Holding) Ahead(was *Holding) int {
+	if was.Route != nil && was.Route.Home == h.Route {
+		return h.Route.Rank // Its own class's claim is made for it too.
+	}
+	return h.Route.Rank + 1
+}
+
 // Admit admits a choice that fits, in place of old, which is zero for a new reservation.
 func (b *Books) Admit(k book.Key, c *Change, was *Holding, old book.Entry, kind call.EventKind) {
+	if b.trial != nil {
+		b.trial.admit(k, c, *was, old, kind)
+	} else {
+		b.admit(k, k, c, was, old, kind)
+	}
+}
+
+// admit is told by which key the policy knows the request.
+func (b *Books) admit(asker, k book.Key, c *Change, was *Holding, old book.Entry, kind call.EventKind) {
 	for _, s := range c.Route.Shares {
 		more := c.More(s, was)
 		if c.SentHome && c.Rate <= old.Rate && more > 0 {
 			b.Quota.MoveIn(s, more)
 		} else {
-			b.Quota.Use(s, k, more)
+			b.Quota.Use(s, asker, more)
 		}
 		invariant.Check(s.Covers(0), "whatever is admitted fits the quota")
 	}
@@ -125,16 +153,23 @@ func (b *Books) recount(k book.Key, was, is *Holding) {
 // Restate puts a choice into the book in place of old, once the shares have been charged for it.
 func (b *Books) Restate(k book.Key, c *Change, was *Holding, old book.Entry, kind call.EventKind) {
 	c.Entry.Rate, c.Entry.Route = c.Rate, b.Routes.File(c.Route).Number
-	b.Router.Enlist(c.Text, &c.Entry)
-	if old.Rate != 0 {
-		b.Router.Delist(was.member(), &old)
+	if old.Rate == 0 {
+		b.Book.PutBytes(k, c.Text, c.Entry)
+		b.enlist(k, c.Text, &c.Entry)
+	} else {
+		b.enlist(k, c.Text, &c.Entry)
+		b.delist(k, b.Book.Text(k), &old, was)
+		b.Book.PutBytes(k, c.Text, c.Entry)
 	}
-	b.Book.PutBytes(k, c.Text, c.Entry)
 	b.RecordEvent(k, book.Event{Kind: kind, Renewal: c.Entry.Renews(old)}, c.Text, c.Entry, c.Route.Names)
 }
 
 // Free frees what a live entry takes, and leaves its id dead until the given time.
 func (b *Books) Free(k book.Key, entry book.Entry, kind call.EventKind, until unit.Time) {
+	if b.trial != nil {
+		b.trial.free(k, entry, kind, until)
+		return
+	}
 	text, r := b.Book.Text(k), b.Router.RouteOf(&entry)
 	was := b.HoldingOf(text, &entry)
 	for _, s := range r.Shares {
@@ -149,8 +184,37 @@ func (b *Books) Free(k book.Key, entry book.Entry, kind call.EventKind, until un
 	}
 	v := book.Event{Kind: kind, Until: until}
 	b.RecordEvent(k, v, text, entry, r.Names)
-	b.Router.Delist(was.member(), &entry)
+	b.delist(k, text, &entry, &was)
+	b.tenantOf(text, &entry).countEnd()
 	b.recount(k, &was, &Holding{})
 	b.End(k, until)
 	b.RememberEnd(k, &entry, b.Router.Plan)
+}
+
+// Bury leaves a tombstone for a tenant's id that is not live.
+func (b *Books) Bury(k book.Key, of unit.Tenant) {
+	if b.trial != nil {
+		b.trial.try(k, standing{}, func() { b.Bury(k, of) })
+		return
+	}
+	b.tenant(of).countEnd()
+	b.EndID(k)
+}
+
+// RecordMove gives an event to a move of a live entry, which an Admit in the same step makes.
+func (b *Books) RecordMove(k book.Key, entry book.Entry, to *routes.Route) {
+	if b.trial != nil {
+		b.trial.later(func() { b.RecordMove(k, entry, to) })
+		return
+	}
+	b.RecordEvent(k, book.Event{Kind: call.Moved}, b.Book.Text(k), entry, to.Names)
+}
+
+// ReleaseLost takes the news of a Release that has found nothing to end, and so may be meant for a lost reservation.
+func (b *Books) ReleaseLost(k book.Key, named call.Revision, found book.State) {
+	if b.trial != nil {
+		b.trial.later(func() { b.ReleaseLost(k, named, found) })
+		return
+	}
+	b.RememberRelease(k, named, found, b.Router.Plan)
 }

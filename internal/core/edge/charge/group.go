@@ -1,8 +1,8 @@
 package charge
 
 import (
+	"headroom/internal/core/book"
 	"headroom/internal/core/edge/quota"
-	"headroom/internal/core/edge/routes"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
 )
@@ -13,9 +13,9 @@ type group struct {
 	table *usage.Table
 }
 
-// GroupNamed returns the zero group for an empty name, and for a group whose first member is yet to be admitted.
-func (b *Books) GroupNamed(name []byte) group {
-	if key := routes.GroupKey(name); key != (usage.Group{}) && b.Usage.Has(key) {
+// GroupOf returns the zero group for an entry that has none, and for a group whose first member is yet to be admitted.
+func (b *Books) GroupOf(text []byte, entry *book.Entry) group {
+	if key := usage.Group(book.GroupOf(text, entry)); key != (usage.Group{}) && b.Usage.Has(key) {
 		return group{key, b.Usage}
 	}
 	return group{}

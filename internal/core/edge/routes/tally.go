@@ -15,8 +15,7 @@ func (rt *Router) Enlist(text []byte, entry *book.Entry) {
 	r := rt.RouteOf(entry)
 	r.Span.Number = uint32(r.Number)
 	before := r.Span.Load()
-	_, name, _ := book.Split(text, entry)
-	rt.Usage.Add(usage.Member{Group: GroupKey(name), Span: r.Span, Rate: entry.Rate})
+	rt.Usage.Add(usage.Member{Group: usage.Group(book.GroupOf(text, entry)), Span: r.Span, Rate: entry.Rate})
 	rt.tally(r, entry, 1, before)
 }
 
@@ -56,12 +55,33 @@ func (rt *Router) RouteOf(entry *book.Entry) *Route {
 	return rt.bound(rt.Routes.ByNumber[entry.Route])
 }
 
-// GroupKey is zero for an empty name.
-func GroupKey(name []byte) usage.Group {
-	if len(name) == 0 {
-		return usage.Group{}
+// Hold gives a route a number, and keeps it in the table until LetGo. That must come in the same step.
+func (rt *Router) Hold(r *Route) { r.Span.Number = uint32(rt.Routes.pin(r).Number) }
+
+// LetGo undoes Hold.
+func (rt *Router) LetGo(r *Route) {
+	r.pins--
+	rt.Routes.forgetUnused(r)
+}
+
+// Tally counts the reservations of one party on each route. The zero Tally is empty.
+type Tally struct {
+	live   map[*Route]int
+	Memory int // Those routes take so many bytes.
+}
+
+// Count adds a reservation if one is 1, and takes it away if that is -1.
+func (t *Tally) Count(r *Route, one int) {
+	if t.live == nil {
+		t.live = map[*Route]int{}
 	}
-	return usage.GroupNamed(name)
+	before := t.live[r]
+	if before == 0 || before+one == 0 {
+		t.Memory += one * r.memory()
+	}
+	if t.live[r] = before + one; before+one == 0 {
+		delete(t.live, r)
+	}
 }
 
 // Uses returns a page of what the edge's routes carry, from a cursor that is zero at first.

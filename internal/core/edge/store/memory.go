@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 
+	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/usage"
 )
@@ -47,7 +48,16 @@ func (m *Image) tableMemory(sums *usage.Table) int {
 
 // Footprint is what the image and the sums of its links count as.
 func (m *Image) Footprint(sums *usage.Table) int {
-	return 2*m.tableMemory(sums) + 2*LongestLog*m.Worth()
+	return footprint(m.tableMemory(sums), m.Worth())
+}
+
+func footprint(tables, worth int) int { return 2*tables + 2*LongestLog*worth }
+
+// Burden returns the Footprint and the Owed of a part of the book, whose sums and routes take so many bytes.
+func Burden(part book.Size, sums, routes int) (memory, log int) {
+	live, dead := part.RecordBytes()
+	worth := live + dead + routes/8
+	return footprint(part.Memory()+sums+routes, worth), worth + 2*book.EndBytes*part.Live
 }
 
 // LogRoom is the length past which the tables' part of the log must be compacted at once for the sake of memory.

@@ -1,0 +1,108 @@
+package admit
+
+import (
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/edge/charge"
+	"headroom/internal/core/edge/quota"
+	"headroom/internal/core/invariant"
+	"headroom/internal/core/policy"
+)
+
+// The parts of an atomic batch are decided by the usual handlers, in a trial. Only if all succeed are their changes made, one
+// after another in the same step. Their records then share a frame, which a disk or a backup has whole or not at all.
+// See journal/atomic-batches.md.
+
+// batch is how the last atomic batch was decided.
+type batch struct {
+	results []call.Answer // They are set once all parts have succeeded.
+	failed  int           // Otherwise the answer is this part's, or the whole batch's if this is negative.
+	whole   quota.Weighing
+}
+
+// atomic returns OK, or the answer of the part that failed.
+func (d *Desk) atomic(r *call.Request, patient bool) *call.Answer {
+	if len(r.Parts) == 0 {
+		return &done
+	}
+	b, admits, admitted, logged := &d.batch, d.admits, d.admitted, d.Log.Pending()
+	trial := d.BeginTrial(keyOf(&r.Parts[0]))
+	defer trial.Close()
+	results, failure := d.tryParts(r, trial, patient)
+	trial.TakeBack()
+	invariant.Check(d.Log.Pending() == logged, "a trial logs nothing")
+	switch {
+	case failure == nil:
+		failure = d.weighWhole(trial)
+	case failure.Outcome != call.Unavailable: // That is about the edge, and leaves open what an earlier attempt has done.
+		b.failed = trial.Part
+	}
+	if failure != nil {
+		d.admits, d.admitted = admits, admitted
+		return failure
+	}
+	trial.Commit()
+	b.results = results
+	return &done
+}
+
+func (d *Desk) tryParts(r *call.Request, trial *charge.Trial, patient bool) (results []call.Answer, failure *call.Answer) {
+	results = make([]call.Answer, len(r.Parts))
+	for trial.Part = range r.Parts {
+		spent := d.Pacer.Spent()
+		a := d.decide(&r.Parts[trial.Part], patient)
+		d.Pacer.Served(spent)
+		if a.Outcome != call.OK {
+			return nil, a
+		}
+		results[trial.Part] = *a
+	}
+	return results, nil
+}
+
+// turnDown is rejectChoice, except that a trial goes on as if a choice had its quota, and leaves that question to weighWhole.
+func (d *Desk) turnDown(asker book.Key, c *choice) (*choice, *call.Answer) {
+	if d.Trial() != nil && c.refusal == nil {
+		return c, nil
+	}
+	return nil, d.rejectChoice(asker, c)
+}
+
+// weighWhole puts a batch to the policy as one request. If it does not fit, the quota of all its parts is fetched for the retry.
+func (d *Desk) weighWhole(trial *charge.Trial) (rejection *call.Answer) {
+	w, now := &d.batch.whole, d.Clock.Mono()
+	trial.Quota.ListNeeds(w)
+	d.Quota.Weigh(trial.Asker, w)
+	if w.Verdict == policy.Fits {
+		return nil
+	}
+	a := w.Refuse(now, trial.Asker, d.Quota.Touch)
+	d.waits.lacking, d.replaced = w.Needs, charge.Holding{}
+	d.batch.failed, d.refused = trial.Quota.Blame(now, a)
+	return a
+}
+
+// concludeAtomic gives the answer to the batch that was decided last.
+func (d *Desk) concludeAtomic(t call.Ticket, r *call.Request, a *call.Answer) {
+	whole, parts := *a, d.batch.results
+	switch failed := d.batch.failed; {
+	case a.Outcome == call.OK:
+		for i := range parts {
+			d.note(&r.Parts[i], &parts[i])
+		}
+	case failed >= 0:
+		whole, parts = *d.note(&r.Parts[failed], a), make([]call.Answer, len(r.Parts))
+		aborted := call.AbortedBy(failed)
+		for i := range parts {
+			parts[i] = *aborted
+		}
+		parts[failed] = whole
+	}
+	for i := range parts {
+		parts[i].Plan, parts[i].Waited = d.Router.Plan, whole.Waited
+	}
+	if parts != nil {
+		whole.Page = &call.Page{Parts: parts}
+	}
+	d.send(t, r, &whole)
+}

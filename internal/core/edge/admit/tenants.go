@@ -1,0 +1,72 @@
+package admit
+
+import (
+	"cmp"
+	"strings"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/edge/charge"
+	"headroom/internal/core/edge/quota"
+	"headroom/internal/core/unit"
+)
+
+// This file holds tenants to their classes, and tenants and owners to their limits. A change of plan ends nothing that is live.
+// What a tenant may no longer use runs to its expiry. What is above a lowered limit may go on being extended, but may not grow.
+
+// denied refuses a choice that its tenant may not have, unless it only lowers or moves what the tenant has already.
+func (d *Desk) denied(c *choice, was *charge.Holding, old *book.Entry) *call.Answer {
+	p, id := d.Router.Plan, book.TenantOf(c.Text, &c.Entry)
+	tenant, class := p.Tenant(unit.Tenant(id)), p.CountsAs(c.Route.Class)
+	var a *call.Answer
+	switch keeps := c.Group == was.Group && (c.Route == was.Route || c.SentHome); {
+	case tenant != nil && tenant.MayUse(class), keeps && c.Rate <= old.Rate && !c.outlasts(*old):
+		return nil
+	case tenant == nil:
+		a = d.outsidePlan("the topology has no tenant %q", id)
+	default:
+		a = d.outsidePlan("tenant %s may not use class %q; its classes are %s", id, class, strings.Join(tenant.Classes, ", "))
+	}
+	if a.Outcome == call.Invalid {
+		a.Outcome = call.Denied
+	}
+	return a
+}
+
+// overLimit rejects a choice that would take its owner or its tenant above a limit on some link.
+func (d *Desk) overLimit(c *choice, was *charge.Holding) *call.Answer {
+	limits := [...]unit.Kbps{call.OwnerLimit: d.Router.Plan.OwnerLimit, call.TenantLimit: 0}
+	if tenant := d.Router.Plan.Tenant(unit.Tenant(book.TenantOf(c.Text, &c.Entry))); tenant != nil {
+		limits[call.TenantLimit] = tenant.EdgeLimit
+	}
+	whose, link := d.OverLimit(&c.Change, was, limits[call.TenantLimit])
+	if whose == 0 {
+		return nil
+	}
+	a := c.Route.Shares[link].Rejection(call.OverLimit, quota.RetryLater)
+	if a.Limit = whose; c.Rate > limits[whose] {
+		a.RetryAfter = retryNever
+	}
+	return a
+}
+
+// withSubject returns a refusal that says what was asked for, so that the API can count it and keep it for its owner.
+func (d *Desk) withSubject(r *call.Request, refusal *call.Answer) *call.Answer {
+	d.reply = *refusal
+	asked := &d.reply.Reservation
+	*asked = call.Reservation{ID: r.ID, Tenant: r.Tenant, Owner: r.Owner, Class: cmp.Or(r.Class, d.Router.Plan.CountsAs("")), Path: r.Path, Rate: r.Rate}
+	if len(r.Options) > 0 {
+		asked.Path, asked.Rate = cmp.Or(r.Options[0].Path, r.Path), cmp.Or(r.Options[0].Rate, r.Rate)
+	}
+	if r.Op == call.Reserve {
+		return &d.reply
+	}
+	k := keyOf(r)
+	if entry, state := d.Find(k); state == book.Live {
+		on := d.Router.RouteOf(&entry)
+		_, _, owner := book.Split(d.Text(k), &entry)
+		asked.Owner, asked.Class = string(owner), on.ShownClass
+		asked.Path, asked.Rate = cmp.Or(asked.Path, on.Path), cmp.Or(asked.Rate, entry.Rate)
+	}
+	return &d.reply
+}

@@ -1,0 +1,218 @@
+package charge
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/edge/routes"
+	"headroom/internal/core/edge/store"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
+	"headroom/internal/core/view"
+	"headroom/internal/core/work"
+)
+
+// This file counts what each tenant and each owner has. It all follows from the book, so none of it is logged.
+
+// A tombstone does not say whose it is. So a tenant is charged for those that it has made in the last
+// few periods, which together outlast one. Those that a start finds are nobody's.
+const (
+	endsPeriod = 10 * time.Second
+	endPeriods = call.DeadTime/endsPeriod + 1
+)
+
+// tenant is what one tenant has at the edge.
+type tenant struct {
+	size   book.Size
+	ends   [endPeriods]int // The latest period comes first.
+	sums   int             // Its groups and holdings take so many bytes.
+	owners usage.Holdings
+
+	// The default tenant does without these, since it has no limit and is the operator's own.
+	whole  usage.Holdings
+	routes routes.Tally
+}
+
+// tenancy is the tenants that have anything at the edge, whether or not the plan lists them.
+type tenancy struct {
+	byDefault *tenant
+	others    map[unit.Tenant]*tenant
+	periodEnd unit.Mono
+
+	// Owners are counted only once some plan has limited them. A scan then counts the entries that are there already.
+	ownersCounted bool
+	ownersCursor  uint64
+}
+
+func (b *Books) beginTenancy() {
+	b.tenancy = tenancy{byDefault: b.newTenant(), others: map[unit.Tenant]*tenant{}, ownersCounted: b.Router.Plan.OwnerLimit != 0}
+}
+
+func (b *Books) newTenant() *tenant {
+	return &tenant{owners: b.Usage.NewHoldings(), whole: b.Usage.NewHoldings()}
+}
+
+func (b *Books) tenant(id unit.Tenant) *tenant {
+	if id == unit.DefaultTenant {
+		return b.byDefault
+	}
+	t := b.others[id]
+	if t == nil {
+		t = b.newTenant()
+		b.others[unit.Tenant(strings.Clone(string(id)))] = t
+	}
+	return t
+}
+
+func (b *Books) tenantOf(text []byte, entry *book.Entry) *tenant {
+	if entry.TenantLen == 0 {
+		return b.byDefault
+	}
+	return b.tenant(unit.Tenant(book.TenantOf(text, entry)))
+}
+
+func ownerOf(text []byte, entry *book.Entry) usage.Holder {
+	_, _, owner := book.Split(text, entry)
+	return usage.Holder(xxh3.Hash(owner))
+}
+
+// ownerCounts reports whether a live entry belongs in its owner's holdings.
+func (b *Books) ownerCounts(k book.Key, entry *book.Entry) bool {
+	return entry.OwnerLen > 0 && (b.ownersCounted || b.ownersCursor != 0 && b.trial == nil && b.Book.Passed(k, b.ownersCursor))
+}
+
+// enlist counts an entry that is in the book, on its links and for those who hold it.
+func (b *Books) enlist(k book.Key, text []byte, entry *book.Entry) {
+	before := b.Usage.Memory()
+	b.Router.Enlist(text, entry)
+	b.count(k, text, entry, b.Routes.ByNumber[entry.Route], 1, before)
+}
+
+// delist undoes enlist, while the key is still live.
+func (b *Books) delist(k book.Key, text []byte, entry *book.Entry, was *Holding) {
+	before := b.Usage.Memory()
+	b.Router.Delist(was.member(), entry)
+	b.count(k, text, entry, was.Route, -1, before)
+}
+
+// count adds an entry to what its tenant and its owner have if one is 1, and takes it away if that is -1.
+// The sums of the links have just done the same, and took so many bytes before that.
+func (b *Books) count(k book.Key, text []byte, entry *book.Entry, on *routes.Route, one, sumsBefore int) {
+	t := b.tenantOf(text, entry)
+	t.size.Live += one
+	t.size.TextBytes += one * len(text)
+	if listed, owned := entry.TenantLen > 0, b.ownerCounts(k, entry); listed || owned {
+		stake := b.stakeOf(text, entry, on)
+		if listed {
+			t.whole.Count(0, stake, one)
+			t.routes.Count(on, one)
+		}
+		if owned {
+			t.owners.Count(ownerOf(text, entry), stake, one)
+		}
+	}
+	t.sums += b.Usage.Memory() - sumsBefore
+}
+
+func (b *Books) stakeOf(text []byte, entry *book.Entry, on *routes.Route) usage.Stake {
+	b.Router.Pacer.Spend(work.Cost(len(on.Links)) * work.Lookup)
+	return usage.Stake{Group: usage.Group(book.GroupOf(text, entry)), Links: on.Links, Rate: entry.Rate}
+}
+
+// CountOwners is the job that must be done before a plan with a limit for owners is followed.
+func (b *Books) CountOwners() (done bool) {
+	const piece = 8
+	if b.ownersCounted {
+		return true
+	}
+	b.ownersCursor = b.Book.Scan(b.ownersCursor, piece, func(_ book.Key, text []byte, entry book.Entry) {
+		if entry.OwnerLen > 0 {
+			t, before := b.tenantOf(text, &entry), b.Usage.Memory()
+			t.owners.Count(ownerOf(text, &entry), b.stakeOf(text, &entry, b.Routes.ByNumber[entry.Route]), 1)
+			t.sums += b.Usage.Memory() - before
+		}
+	})
+	b.ownersCounted = b.ownersCursor == 0
+	return b.ownersCounted
+}
+
+func (h *Holding) stake() usage.Stake {
+	if h.Route == nil {
+		return usage.Stake{}
+	}
+	return usage.Stake{Group: h.Group.Key, Links: h.Route.Links, Rate: h.Rate}
+}
+
+// OverLimit returns whose limit a change would rise above, or zero, and the place of that link in its route.
+// The tenant has some limit, or none if that is zero.
+func (b *Books) OverLimit(c *Change, was *Holding, tenantLimit unit.Kbps) (whose call.Limit, link int) {
+	t := b.tenantOf(c.Text, &c.Entry)
+	if limit := b.Router.Plan.OwnerLimit; limit != 0 && c.Entry.OwnerLen > 0 {
+		if link := t.owners.Over(limit, ownerOf(c.Text, &c.Entry), c.stake(), was.stake()); link >= 0 {
+			return call.OwnerLimit, link
+		}
+	}
+	if tenantLimit != 0 {
+		if link := t.whole.Over(tenantLimit, 0, c.stake(), was.stake()); link >= 0 {
+			return call.TenantLimit, link
+		}
+	}
+	return 0, 0
+}
+
+// AddsHoldings reports whether a change would have its owner's or its tenant's sums count a live entry on more links.
+func (b *Books) AddsHoldings(c *Change, old *book.Entry) bool {
+	eachLink := c.Entry.OwnerLen > 0 && b.ownersCounted || c.Entry.GroupLen > 0 && c.Entry.TenantLen > 0
+	return eachLink && len(c.Route.Links) > len(b.Routes.ByNumber[old.Route].Links)
+}
+
+// Burden returns what a tenant takes of the edge's memory, and of its log.
+func (b *Books) Burden(id unit.Tenant) (memory, log int) {
+	t := b.tenant(id)
+	return store.Burden(t.size, t.sums, t.routes.Memory)
+}
+
+func (t *tenant) countEnd() {
+	t.ends[0]++
+	t.size.Dead++
+}
+
+func (t *tenant) beginPeriod() {
+	t.size.Dead -= t.ends[endPeriods-1]
+	copy(t.ends[1:], t.ends[:])
+	t.ends[0] = 0
+}
+
+// AgeTenants stops charging for the tombstones that are gone, and forgets the tenants that have nothing left.
+func (b *Books) AgeTenants(now unit.Mono) {
+	if now < b.periodEnd {
+		return
+	}
+	b.periodEnd = now.Add(endsPeriod)
+	b.byDefault.beginPeriod()
+	for _, t := range b.others {
+		t.beginPeriod()
+	}
+	maps.DeleteFunc(b.others, func(_ unit.Tenant, t *tenant) bool { return t.size == book.Size{} })
+}
+
+// DescribeTenants lists the tenants that the plan has, and any others that still have reservations.
+func (b *Books) DescribeTenants() (shown []view.Tenant) {
+	ids := slices.AppendSeq([]unit.Tenant{unit.DefaultTenant}, maps.Keys(b.others))
+	for _, t := range b.Router.Plan.Tenants {
+		ids = append(ids, t.ID)
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if t := b.tenant(id); t == b.byDefault || t.size.Live > 0 || b.Router.Plan.Tenant(id) != nil {
+			shown = append(shown, view.Tenant{ID: id, Live: t.size.Live, Held: t.whole.Most()})
+		}
+	}
+	return shown
+}

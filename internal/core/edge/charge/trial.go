@@ -1,0 +1,176 @@
+package charge
+
+import (
+	"slices"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/edge/quota"
+	"headroom/internal/core/edge/routes"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
+	"headroom/internal/core/work"
+)
+
+// Trial is changes that are tried out together, and then all made or all dropped. While it lasts, Find, Text, the shares and
+// the sums read as if they had been made. The book, the log, the events and the policy hear of none until Commit, which
+// makes them as any others are made. See journal/atomic-batches.md.
+type Trial struct {
+	Quota quota.Trial
+	Part  int       // The changes from now on are for this part of the batch.
+	Asker book.Key  // The policy knows all of them by this key, so that what it holds for a retry serves each.
+	Added book.Size // They would add no more to the book.
+
+	books   *Books
+	latest  map[book.Key]standing
+	changes []tried
+	deeds   []func() // These make the changes.
+}
+
+// standing is a key's text and entry. Both are zero if it is not live.
+type standing struct {
+	text  []byte
+	entry book.Entry
+}
+
+func (s *standing) live() bool { return s.entry.Rate != 0 }
+
+type tried struct {
+	key     book.Key
+	was, is standing
+}
+
+// BeginTrial has the changes that follow only tried out, until the trial's TakeBack.
+func (b *Books) BeginTrial(asker book.Key) *Trial {
+	b.trial = &Trial{books: b, Asker: asker, latest: map[book.Key]standing{}}
+	return b.trial
+}
+
+// Trial returns the one that is under way, or nil.
+func (b *Books) Trial() *Trial { return b.trial }
+
+// Find is the book's, with any trial's changes.
+func (b *Books) Find(k book.Key) (book.Entry, book.State) {
+	if b.trial != nil {
+		switch s, changed := b.trial.latest[k]; {
+		case s.live():
+			return s.entry, book.Live
+		case changed:
+			return book.Entry{}, book.Dead
+		}
+	}
+	return b.Book.Find(k)
+}
+
+// Text is the book's, with any trial's changes.
+func (b *Books) Text(k book.Key) []byte {
+	if b.trial != nil {
+		if s, changed := b.trial.latest[k]; changed {
+			return s.text
+		}
+	}
+	return b.Book.Text(k)
+}
+
+// later has Commit do something, in its turn among the changes.
+func (t *Trial) later(deed func()) { t.deeds = append(t.deeds, deed) }
+
+func (t *Trial) admit(k book.Key, c *Change, was Holding, old book.Entry, kind call.EventKind) {
+	t.books.Router.Hold(c.Route)
+	c.Entry.Rate, c.Entry.Route = c.Rate, c.Route.Number
+	own := *c
+	own.Text = slices.Clone(c.Text)
+	t.try(k, standing{own.Text, own.Entry}, func() { t.books.admit(t.Asker, k, &own, &was, old, kind) })
+}
+
+func (t *Trial) free(k book.Key, entry book.Entry, kind call.EventKind, until unit.Time) {
+	t.try(k, standing{}, func() { t.books.Free(k, entry, kind, until) })
+}
+
+// try lets a key stand in another way, or end. The deed makes that change for good.
+func (t *Trial) try(k book.Key, is standing, deed func()) {
+	b := t.books
+	var was standing
+	if entry, state := b.Find(k); state == book.Live {
+		was = standing{b.Text(k), entry}
+	}
+	t.take(t.holding(&is), t.holding(&was))
+	t.count(k, &is, 1)
+	t.count(k, &was, -1)
+	t.latest[k], t.changes = is, append(t.changes, tried{k, was, is})
+	t.later(deed)
+	switch {
+	case is.live() && !was.live():
+		t.Added.Live++
+	case !is.live() && !was.live():
+		t.Added.Dead++
+	}
+	t.Added.TextBytes += max(0, len(is.text)-len(was.text))
+	b.Router.Pacer.Spend(work.Change)
+}
+
+func (t *Trial) holding(s *standing) *Holding {
+	if !s.live() {
+		return &Holding{}
+	}
+	return new(t.books.HoldingOf(s.text, &s.entry))
+}
+
+func (t *Trial) take(is, was *Holding) {
+	for _, s := range is.shares() {
+		t.Quota.Use(s, is.More(s, was), t.Part, is.Route.Rank, is.Ahead(was))
+	}
+	for _, s := range was.shares() {
+		if is.RateOn(s) == 0 {
+			t.Quota.Use(s, -was.frees(s), t.Part, 0, 0)
+		}
+	}
+}
+
+func (t *Trial) routeOf(s *standing) *routes.Route { return t.books.Routes.ByNumber[s.entry.Route] }
+
+// count changes the sums of the links and of the tenants. The routes and their moves do not hear of it.
+func (t *Trial) count(k book.Key, s *standing, one int) {
+	if !s.live() {
+		return
+	}
+	b, on := t.books, t.routeOf(s)
+	m, before := usage.Member{Group: usage.Group(book.GroupOf(s.text, &s.entry)), Span: on.Span, Rate: s.entry.Rate}, b.Usage.Memory()
+	if one > 0 {
+		b.Usage.Add(m)
+	} else {
+		b.Usage.Remove(m)
+	}
+	b.count(k, s.text, &s.entry, on, one, before)
+}
+
+// TakeBack ends the trying, and leaves the shares and the sums as they were.
+func (t *Trial) TakeBack() {
+	b := t.books
+	for _, c := range slices.Backward(t.changes) {
+		tried := t.holding(&c.is)
+		t.count(c.key, &c.was, 1)
+		t.count(c.key, &c.is, -1)
+		if c.is.live() { // A later part may have been told to give way as it then stood.
+			b.recount(c.key, tried, t.holding(&c.was))
+		}
+	}
+	t.Quota.Undo()
+	b.trial = nil
+}
+
+// Commit makes the changes that were tried and taken back. They must fit the quota.
+func (t *Trial) Commit() {
+	for _, deed := range t.deeds {
+		deed()
+	}
+}
+
+// Close lets go of the routes that the changes had.
+func (t *Trial) Close() {
+	for _, c := range t.changes {
+		if c.is.live() {
+			t.books.Router.LetGo(t.routeOf(&c.is))
+		}
+	}
+}
