@@ -57,8 +57,7 @@ type Config struct {
 type Desk struct {
 	Config
 	*charge.Books
-	readers    events.Readers
-	laggards   work.Queue[*laggard]
+	readers    events.Lobby
 	waits      waits
 	budget     budget
 	announcing work.Job
@@ -84,7 +83,7 @@ type Desk struct {
 func Open(c Config, self unit.NodeID, p *plan.Plan, rec *store.Store, q *quota.Accounts) (*Desk, work.Job) {
 	d := &Desk{Config: c, replayedTo: rec.Watermark}
 	d.waits = waits{clock: c.Clock, pacer: c.Pacer, decide: d.decide, conclude: d.conclude, shared: func() bool { return d.Router.Plan.HasTenants() }}
-	d.readers = events.Readers{Pacer: c.Pacer, Answer: func(t call.Ticket, r *call.Request) { d.conclude(t, r, d.decide(r, false)) }}
+	d.readers = events.Lobby{Archive: c.Archive, Conclude: d.conclude, Decide: func(r *call.Request) *call.Answer { return d.decide(r, false) }}
 	rt := routes.NewRouter(routes.Config{Self: self, Routes: &rec.Routes, Quota: q, Books: d, Clock: c.Clock, Pacer: c.Pacer})
 	rt.Rebind(p, rec.State.Plan)
 	books, charging := charge.New(rec, q, rt)
@@ -105,7 +104,7 @@ func (d *Desk) Work(now unit.Mono) unit.Mono {
 	if len(d.waits.kept) > 0 {
 		wake = min(wake, d.waits.repeatKept(now))
 	}
-	return min(wake, d.Archive.Flush(now), d.answerLaggards(now), d.readers.AnswerDue(now, d.History.Cursor(d.History.Next)))
+	return min(wake, d.Archive.Flush(now), d.readers.Flush(now))
 }
 
 // Backlogged reports whether work which can wait should, for the disk or for a compaction to make space on it.

@@ -47,9 +47,6 @@ func (d *Desk) Submit(t call.Ticket, r *call.Request) (kept bool) {
 	case patient && worthWaiting(a):
 		d.waits.keep(t, r, a)
 		return true
-	case a == &loading && d.laggards.Len() < maxLaggards:
-		d.laggards.Push(&laggard{t, r.Clone(), d.Clock.Mono().Add(laggardWait)})
-		return true
 	case d.readers.Keep(d.Clock.Mono(), t, r, a):
 		return true
 	default:
@@ -63,7 +60,6 @@ func (d *Desk) Submit(t call.Ticket, r *call.Request) (kept bool) {
 func (d *Desk) DismissWaiting() {
 	d.waits.dismiss()
 	d.readers.Dismiss()
-	d.dismissLaggards()
 }
 
 func (d *Desk) decide(r *call.Request, patient bool) *call.Answer {
