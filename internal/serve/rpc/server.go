@@ -26,6 +26,7 @@ import (
 type Config struct {
 	// Guard may refuse a gRPC call, with a status error, before its messages are read. Otherwise it derives the
 	// call's context from the connection's. Header takes a name in any case, and is valid only until Guard returns.
+	// A server without a guard serves no gRPC itself, and gives that to Handler too.
 	Guard func(ctx context.Context, method string, header func(name string) string) (context.Context, error)
 	// Handler serves the requests that are not gRPC, each on a goroutine of its own.
 	Handler http.Handler

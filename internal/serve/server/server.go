@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -27,6 +26,7 @@ import (
 	"headroom/internal/serve/metrics"
 	"headroom/internal/serve/operator"
 	"headroom/internal/serve/page"
+	"headroom/internal/serve/port"
 	"headroom/internal/serve/rpc"
 )
 
@@ -103,13 +103,10 @@ func New(c Config) (*Server, error) {
 		Log:             c.Log,
 	})
 	s.http1 = http1.NewServer(http1.Config{
-		Handler:  web,
-		Shortcut: routes.shortcuts.serveHTTP1,
-		Streams:  func(path string) bool { return path == v1.AdmissionService_WatchEvents_FullMethodName },
-		Connect: func(ctx context.Context, conn net.Conn) (context.Context, http1.Socket) {
-			ctx = callsOn(ctx, conn)
-			return ctx, intake.FromContext(ctx)
-		},
+		Handler:        web,
+		Shortcut:       routes.shortcuts.serveHTTP1,
+		Streams:        func(path string) bool { return path == v1.AdmissionService_WatchEvents_FullMethodName },
+		Connect:        port.Connect,
 		MaxHeaderBytes: maxHeaderBytes,
 		IdleTimeout:    idleTimeout,
 		Patience:       patience,
@@ -134,20 +131,14 @@ func New(c Config) (*Server, error) {
 // Serve answers on l until Shutdown, and closes it.
 func (s *Server) Serve(l net.Listener) error {
 	defer l.Close()
-	host, _, _ := net.SplitHostPort(l.Addr().String())
-	if !api.IsLoopback(host) && s.config.TLS == nil {
-		return fmt.Errorf("refusing to serve the API on %s without TLS and client credentials", l.Addr())
-	}
-	p, err := newPort(l, &s.config, s.limits.connections, s.parties.strangers.Party, s.http2)
-	if err != nil {
-		return err
-	}
-	var web sync.WaitGroup
-	web.Go(func() { _ = s.http1.Serve(p.http1) }) // It returns only when the port closes its listener.
-	web.Go(func() { s.operator.WatchHandOver(s.stopping) })
-	p.run(s.stopping)
-	web.Wait()
-	return nil
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	serving, cancel := context.WithCancel(s.stopping)
+	defer cancel()
+	watching.Go(func() { s.operator.WatchHandOver(serving) })
+	return port.Serve(serving, l, port.Config{
+		TLS: s.config.TLS, Connections: s.limits.connections, Strangers: s.parties.strangers.Party, HTTP1: s.http1, HTTP2: s.http2, Log: s.config.Log,
+	})
 }
 
 // Shutdown takes no more calls, and waits for those under way until ctx ends.

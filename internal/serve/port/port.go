@@ -1,9 +1,12 @@
-package server
+// Package port takes off any TLS, and gives each connection to the server for its version of HTTP. Either server
+// can serve any request that its version can carry.
+package port
 
 import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -14,12 +17,24 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"headroom/api"
+	"headroom/internal/serve/http1"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/rpc"
 )
 
-// port takes off any TLS, and gives each connection to the server for its version of HTTP. Either server
-// can serve any request that its version can carry.
+const greetingTimeout = 10 * time.Second
+
+// Config is what a port needs.
+type Config struct {
+	TLS         *tls.Config // It may be nil only on loopback.
+	Connections int         // So many may be open.
+	Strangers   *intake.Party
+	HTTP1       *http1.Server // Its Connect must be this package's.
+	HTTP2       *rpc.Server
+	Log         *slog.Logger
+}
+
 type port struct {
 	listener *intake.Listener
 	tls      *tls.Config
@@ -28,15 +43,25 @@ type port struct {
 	http2    *rpc.Server
 }
 
-func newPort(l net.Listener, c *Config, connections int, strangers *intake.Party, h2 *rpc.Server) (*port, error) {
-	p := &port{log: c.Log, http1: newHandOff(l.Addr()), http2: h2}
+// Serve accepts connections until ctx ends. They go on until their servers are shut down.
+func Serve(ctx context.Context, l net.Listener, c Config) (err error) {
+	host, _, _ := net.SplitHostPort(l.Addr().String())
+	if !api.IsLoopback(host) && c.TLS == nil {
+		return fmt.Errorf("refusing to serve the API on %s without TLS and client credentials", l.Addr())
+	}
+	p := &port{log: c.Log, http1: newHandOff(l.Addr()), http2: c.HTTP2}
 	if c.TLS != nil {
 		p.tls = c.TLS.Clone()
 		p.tls.NextProtos = []string{http2.NextProtoTLS, "http/1.1"} // The server's order decides.
 	}
-	var err error
-	p.listener, err = intake.Listen(l, connections, strangers, c.Log)
-	return p, err
+	if p.listener, err = intake.Listen(l, c.Connections, c.Strangers, c.Log); err != nil {
+		return err
+	}
+	var web sync.WaitGroup
+	web.Go(func() { _ = c.HTTP1.Serve(p.http1) }) // It returns only when the port closes its listener.
+	p.run(ctx)
+	web.Wait()
+	return nil
 }
 
 // run accepts connections until ctx ends or the listener is closed.
@@ -66,7 +91,7 @@ func (p *port) route(ctx context.Context, raw *intake.Conn) {
 	conn := &clientConn{Conn: raw, raw: raw}
 	isHTTP2, err := conn.greet(p.tls)
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
-		_, _ = io.WriteString(raw, "HTTP/1.0 400 Bad Request\r\n\r\nThis edge serves TLS: use https.\n")
+		_, _ = io.WriteString(raw, "HTTP/1.0 400 Bad Request\r\n\r\nThis port serves TLS: use https.\n")
 	}
 	switch {
 	case err != nil || !inTime(): // The connection is closed when ctx ends.
@@ -136,6 +161,12 @@ func (c *clientConn) Read(b []byte) (int, error) {
 	n := copy(b, c.unread)
 	c.unread = c.unread[n:]
 	return n, nil
+}
+
+// Connect is for http1.Config.
+func Connect(ctx context.Context, conn net.Conn) (context.Context, http1.Socket) {
+	ctx = callsOn(ctx, conn)
+	return ctx, intake.FromContext(ctx)
 }
 
 // callsOn makes the context for the calls of a connection that the port has routed.
