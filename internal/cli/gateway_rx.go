@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+
+	"headroom/client"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/serve/rx"
+)
+
+// rxDoor is the gateway's flags for Diameter Rx.
+type rxDoor struct {
+	address string
+	peers   []string
+	config  rx.Config
+}
+
+func (d *rxDoor) register(cmd *cobra.Command) {
+	flags, c := cmd.Flags(), &d.config
+	flags.StringVar(&d.address, "rx", "", "also serve Diameter Rx at this `host:port`; its usual port is 3868")
+	flags.StringSliceVar(&d.peers, "rx-peer", nil, "an Rx peer's Origin-Host and its IP address or prefix, as `NAME=ADDRESS`; repeatable, and needed off loopback")
+	flags.StringVar(&c.Host, "rx-host", "", "the gateway's Origin-Host (default: this machine's `name`, or localhost on loopback)")
+	flags.StringVar(&c.Realm, "rx-realm", "", "the gateway's Origin-Realm (default: each peer's own `realm`)")
+	flags.StringVar(&c.UpPath, "rx-up-path", "up", "the `path` of what a subscriber sends in a call")
+	flags.StringVar(&c.DownPath, "rx-down-path", "down", "the `path` of what a subscriber receives in a call")
+	flags.StringVar(&c.Class, "rx-class", "", "the `class` of calls (default: the last)")
+	flags.StringVar(&c.EmergencyClass, "rx-emergency-class", "", "the `class` of calls whose Service-URN is sos (default: --rx-class)")
+	flags.DurationVar(&c.Lifetime, "rx-lifetime", 2*time.Hour, "end a call this long after its peer last asked for it, or sooner if max_ttl is less")
+	flags.IntVar(&c.MaxSessions, "rx-max-sessions", 2_000_000, "the most Rx sessions to keep track of, in the whole fleet")
+}
+
+// open checks the flags and listens. Without --rx, serve is nil.
+func (d *rxDoor) open(fleet *client.Fleet, metrics prometheus.Registerer, log *slog.Logger) (serve func(context.Context) error, err error) {
+	if err := d.check(fleet.Directory()); err != nil || d.address == "" {
+		return nil, err
+	}
+	c := d.config
+	c.Fleet, c.Metrics, c.Log = rx.FleetOf(fleet), metrics, log
+	for _, text := range d.peers {
+		peer, err := rx.ParsePeer(text)
+		if err != nil {
+			return nil, fmt.Errorf("--rx-peer %q: %w", text, err)
+		}
+		c.Peers = append(c.Peers, peer)
+	}
+	if c.Host, err = d.host(); err != nil {
+		return nil, err
+	}
+	server, err := rx.New(c)
+	if err != nil {
+		return nil, err
+	}
+	l, err := net.Listen("tcp", d.address)
+	if err != nil {
+		return nil, fmt.Errorf("--rx: %w", err)
+	}
+	log.Info("serving Diameter Rx", "address", l.Addr().String(), "origin_host", c.Host, "lifetime", min(c.Lifetime, c.Fleet.MaxTTL()).String())
+	return func(ctx context.Context) error { return server.Serve(ctx, l) }, nil
+}
+
+func (d *rxDoor) check(cluster *client.Directory) error {
+	for _, class := range []string{d.config.Class, d.config.EmergencyClass} {
+		if class != "" && !slices.Contains(cluster.Classes(), class) {
+			return fmt.Errorf("the topology has no class %q for Rx", class)
+		}
+	}
+	switch {
+	case d.address == "" && len(d.peers) > 0:
+		return errors.New("--rx-peer needs --rx")
+	case d.address != "" && len(d.peers) == 0 && !nodedir.IsLoopback(d.address):
+		return fmt.Errorf("--rx %s is not a host:port on loopback, so list who may use it with --rx-peer NAME=ADDRESS", d.address)
+	case d.config.Lifetime < time.Second:
+		return errors.New("--rx-lifetime must be at least 1s")
+	case d.config.MaxSessions < 1:
+		return errors.New("--rx-max-sessions must be at least 1")
+	}
+	return nil
+}
+
+func (d *rxDoor) host() (string, error) {
+	switch {
+	case d.config.Host != "":
+		return d.config.Host, nil
+	case nodedir.IsLoopback(d.address):
+		return "localhost", nil
+	default:
+		return os.Hostname()
+	}
+}
