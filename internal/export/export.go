@@ -1,0 +1,201 @@
+// Package export copies the events of every edge to one target, as CloudEvents.
+//
+// Each edge has a follower of its own, so none waits for another. A cursor is saved only once the target has
+// taken all the events before it, and all the gaps before it have been told. See journal/exporting.md.
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"headroom/client"
+)
+
+const (
+	// DefaultPatience outlasts the time for which a starting edge asks its backups for older events.
+	DefaultPatience = 15 * time.Second
+
+	savePeriod = 500 * time.Millisecond
+	// mostUnderWay bounds the events that have been encoded, and that the target has yet to take.
+	mostUnderWay = 1 << 14
+)
+
+// Config is what an export works with.
+type Config struct {
+	Fleet  *client.Fleet
+	Target Target
+	State  *State
+	Log    *slog.Logger // It is told of every gap.
+
+	Once     bool          // The export ends when it has caught up with every edge.
+	Patience time.Duration // With Once, it gives up on an edge or a target that has failed for this long.
+}
+
+// exporter is one run.
+type exporter struct {
+	Config
+	fail     context.CancelCauseFunc
+	underWay *semaphore.Weighted
+	target   trouble
+	refusing atomic.Int64 // So many edges are refusing the credential.
+	lost     atomic.Int64 // So many gaps have surely had events.
+
+	running   sync.WaitGroup
+	followers map[string]context.CancelFunc
+	outcomes  chan outcome
+	ended     map[string]outcome
+}
+
+// outcome is how a follower has ended, which it does only with Once.
+type outcome struct {
+	edge    string
+	version uint32 // The edge has this topology.
+	err     error
+}
+
+// Run exports until the context ends, or with Once until it has caught up.
+func Run(ctx context.Context, c Config) error {
+	if err := c.State.belongTo(c.Fleet.Directory().Cluster()); err != nil {
+		return err
+	}
+	if err := c.State.save(c.Target); err != nil {
+		return err
+	}
+	running, fail := context.WithCancelCause(ctx)
+	x := &exporter{
+		Config: c, fail: fail, underWay: semaphore.NewWeighted(mostUnderWay), target: trouble{log: c.Log.With("target", c.Target.String())},
+		followers: map[string]context.CancelFunc{}, outcomes: make(chan outcome), ended: map[string]outcome{},
+	}
+	err := x.supervise(running)
+	fail(nil)
+	x.running.Wait()
+	switch {
+	case ctx.Err() == nil, err == nil:
+	case c.Once:
+		err = errors.New("the export was interrupted before it had caught up")
+	default:
+		err = nil // An interrupt is how following ends.
+	}
+	return errors.Join(err, c.State.save(c.Target))
+}
+
+func (x *exporter) supervise(ctx context.Context) error {
+	if err := x.deliver(ctx, nil); err != nil {
+		return err
+	}
+	saves := time.NewTicker(savePeriod)
+	defer saves.Stop()
+	directory, changedAt := x.Fleet.Directory(), time.Now()
+	x.follow(ctx, directory)
+	for {
+		if x.Once && len(x.ended) == len(x.followers) {
+			stale := x.knowsNewer(directory)
+			if stale == nil || time.Since(changedAt) > x.Patience {
+				return errors.Join(x.verdict(), stale)
+			}
+			x.Fleet.Refresh()
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-directory.Replaced():
+			directory = x.Fleet.Directory()
+			x.follow(ctx, directory)
+		case o := <-x.outcomes:
+			if x.followers[o.edge] != nil {
+				x.ended[o.edge], changedAt = o, time.Now()
+			}
+		case <-saves.C:
+			if err := x.State.save(x.Target); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// follow gives each edge of a directory a follower, and ends the others.
+func (x *exporter) follow(ctx context.Context, d *client.Directory) {
+	listed := func(edge string) bool {
+		_, err := d.Node(edge)
+		return err == nil
+	}
+	for edge, cancel := range x.followers {
+		if !listed(edge) {
+			cancel()
+			delete(x.followers, edge)
+			delete(x.ended, edge)
+		}
+	}
+	for _, edge := range x.State.unretired() {
+		if !listed(edge) {
+			x.Log.Warn("the edge has been retired, so any events that it had not yet given are lost", "edge", edge, "last_sequence", x.State.retire(edge))
+		}
+	}
+	for _, n := range d.Edges() {
+		if x.followers[n.ID] == nil {
+			x.start(ctx, newFollower(x, d.Cluster(), n.ID))
+		}
+	}
+}
+
+func (x *exporter) start(ctx context.Context, f *follower) {
+	ctx, x.followers[f.edge] = context.WithCancel(ctx)
+	x.running.Go(func() {
+		o := f.run(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		select {
+		case x.outcomes <- o:
+		case <-ctx.Done():
+		}
+	})
+}
+
+// knowsNewer returns an error if an edge has a newer topology than a directory, which may list more edges.
+func (x *exporter) knowsNewer(d *client.Directory) error {
+	for _, o := range x.ended {
+		if o.version > d.Version() {
+			return fmt.Errorf("the export may lack edges: %s has version %d of the topology, and the export could get only version %d", o.edge, o.version, d.Version())
+		}
+	}
+	return nil
+}
+
+// verdict says whether the target has every event, once all followers have ended.
+func (x *exporter) verdict() error {
+	const mostNamed = 10
+	behind := slices.DeleteFunc(slices.Sorted(maps.Keys(x.ended)), func(edge string) bool { return x.ended[edge].err == nil })
+	switch {
+	case len(behind) > 0:
+		return fmt.Errorf("the export has not caught up with %d of %d edges (%s), and the same command goes on from here; %s: %w",
+			len(behind), len(x.ended), strings.Join(behind[:min(len(behind), mostNamed)], ", "), behind[0], x.ended[behind[0]].err)
+	case x.lost.Load() > 0:
+		return errors.New("the export has caught up, but the events named above were gone; the same command goes on from here")
+	}
+	return nil
+}
+
+// deliver hands events to the target until it has taken them all. It ends the whole export if it gives up.
+func (x *exporter) deliver(ctx context.Context, events []Event) error {
+	err := x.persist(ctx, &x.target, func() (progress bool, err error) {
+		taken, err := x.Target.Deliver(ctx, events)
+		events = events[taken:]
+		return taken > 0, err
+	})
+	if err != nil && ctx.Err() == nil {
+		err = fmt.Errorf("%v does not take the events: %w", x.Target, err)
+		x.fail(err)
+	}
+	return err
+}

@@ -1,0 +1,178 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+	"headroom/internal/core/call"
+)
+
+const (
+	// A follower that has caught up asks again after leastRest, or in a large fleet after restPerEdge for each edge.
+	leastRest, restPerEdge = 100 * time.Millisecond, 500 * time.Microsecond
+	// Each follower holds two pages at most. They shrink as the fleet grows, so that one page of each makes so many events.
+	fleetPage     = 200_000
+	leastPageSize = 100
+
+	readTimeout = 10 * time.Second
+)
+
+var errOneTenant = errors.New("this credential sees only one tenant's events, so the export would lack the others; " +
+	"make one with 'headroom token add NAME --role read', and give it with --credential")
+
+// follower copies the events of one edge, in their order.
+type follower struct {
+	*exporter
+	edge    string
+	log     *slog.Logger
+	encoder encoder
+	reading trouble
+	refused bool // The edge's last answer refused the credential.
+	place   place
+}
+
+func newFollower(x *exporter, cluster, edge string) *follower {
+	log := x.Log.With("edge", edge)
+	return &follower{exporter: x, edge: edge, log: log, encoder: newEncoder(cluster, edge), reading: trouble{log: log}, place: x.State.enrol(edge)}
+}
+
+// run reads each page while the target takes the one before.
+func (f *follower) run(ctx context.Context) outcome {
+	defer f.noteRefusal(false)
+	o, cursor := outcome{edge: f.edge}, f.place.Cursor
+	pages := make(chan *v1.ListEventsResponse)
+	var both errgroup.Group
+	both.Go(func() (err error) {
+		defer close(pages)
+		o.version, err = f.readAll(ctx, cursor, pages)
+		return err
+	})
+	both.Go(func() error {
+		for page := range pages {
+			if err := f.pass(ctx, page); err != nil {
+				return err // The context has ended, and so will the reading.
+			}
+		}
+		return nil
+	})
+	o.err = both.Wait()
+	return o
+}
+
+// readAll passes on the pages after a cursor. With Once it stops at the present, and returns the edge's version of the topology.
+func (f *follower) readAll(ctx context.Context, cursor string, pages chan<- *v1.ListEventsResponse) (version uint32, _ error) {
+	for {
+		edges := max(len(f.Fleet.Directory().Edges()), 1)
+		request := &v1.ListEventsRequest{After: cursor, PastGaps: true, PageSize: uint32(min(max(fleetPage/edges, leastPageSize), call.MaxPageSize))}
+		page, err := ask(ctx, f, func(ctx context.Context, c *client.Client) (*v1.ListEventsResponse, error) {
+			return c.Admission.ListEvents(ctx, request)
+		})
+		if err != nil {
+			return 0, err
+		}
+		if page.GetOneTenant() {
+			f.fail(errOneTenant)
+			return 0, errOneTenant
+		}
+		caughtUp := page.CaughtUp || page.Next == cursor
+		cursor = page.Next
+		select {
+		case pages <- page:
+		case <-ctx.Done():
+			return 0, context.Cause(ctx)
+		}
+		switch {
+		case caughtUp && f.Once:
+			edge, err := ask(ctx, f, func(ctx context.Context, c *client.Client) (*v1.GetEdgeResponse, error) {
+				return c.Status.GetEdge(ctx, new(v1.GetEdgeRequest))
+			})
+			return edge.GetPlanVersion(), err
+		case caughtUp:
+			if err := sleep(ctx, max(leastRest, time.Duration(edges)*restPerEdge)); err != nil {
+				return 0, err
+			}
+		}
+	}
+}
+
+// ask repeats a call until the edge answers it.
+func ask[A any](ctx context.Context, f *follower, method func(context.Context, *client.Client) (A, error)) (answer A, _ error) {
+	err := f.persist(ctx, &f.reading, func() (progress bool, _ error) {
+		edge, err := f.Fleet.Edge(f.edge)
+		if err != nil {
+			return false, err
+		}
+		limited, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		answer, err = method(limited, edge)
+		return false, f.explain(err)
+	})
+	return answer, err
+}
+
+// explain words a call's error. It ends the export if every edge refuses the credential: one alone may just not have heard of it.
+func (f *follower) explain(err error) error {
+	s := status.Convert(err)
+	f.noteRefusal(s.Code() == codes.Unauthenticated || s.Code() == codes.PermissionDenied)
+	if err == nil {
+		return nil
+	}
+	if f.refused && int(f.refusing.Load()) >= len(f.Fleet.Directory().Edges()) {
+		f.fail(fmt.Errorf("every edge refuses the credential: %s", s.Message()))
+	}
+	return errors.New(s.Message())
+}
+
+func (f *follower) noteRefusal(refused bool) {
+	switch {
+	case refused && !f.refused:
+		f.refusing.Add(1)
+	case !refused && f.refused:
+		f.refusing.Add(-1)
+	}
+	f.refused = refused
+}
+
+// pass tells of a page's gaps, delivers its events, and only then moves the cursor.
+func (f *follower) pass(ctx context.Context, page *v1.ListEventsResponse) error {
+	for _, g := range page.Gaps {
+		f.tell(call.Gap{Kind: call.GapKind(g.Kind), First: g.First, Last: g.Last, Tenant: g.Tenant})
+	}
+	if count := len(page.Events); count > 0 {
+		if err := f.underWay.Acquire(ctx, int64(count)); err != nil {
+			return err
+		}
+		defer f.underWay.Release(int64(count))
+		if err := f.encoder.encode(page.Events, func(events []Event) error { return f.deliver(ctx, events) }); err != nil {
+			return err
+		}
+		f.place.Sequence = page.Events[count-1].Sequence
+	}
+	f.place.Cursor = page.Next
+	f.place.Begun = f.place.Begun || page.CaughtUp || len(page.Events) > 0
+	f.State.advance(f.edge, f.place)
+	return nil
+}
+
+func (f *follower) tell(g call.Gap) {
+	switch {
+	case g.Kind == call.LostTail:
+		f.log.Warn("a gap is possible: " + g.String())
+	case g.Kind == call.UnknownCursor:
+		f.log.Warn("a gap is possible: the edge may have lost the tail of its log, and does not know the saved cursor, so the export begins again at its oldest event")
+	case !f.place.Begun:
+		f.log.Warn("the export begins after a gap: " + g.String())
+	default:
+		f.lost.Add(1)
+		f.log.Error("events are lost in a gap: " + g.String())
+	}
+}

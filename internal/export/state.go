@@ -1,0 +1,196 @@
+package export
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/google/renameio/v2"
+
+	"headroom/internal/core/call"
+	"headroom/internal/host/nodedir"
+)
+
+const stateFormat = 1
+
+// State is how far an export has got with each edge. Its file is replaced whole, and an older one only causes repeats.
+type State struct {
+	path string
+	lock *os.File
+
+	mu      sync.Mutex
+	stored  storedState
+	changed bool
+
+	unsettled bool // The target has failed to save events that it took. A second sync would succeed without them.
+}
+
+type storedState struct {
+	Format  int              `json:"headroomExport"`
+	Cluster string           `json:"cluster"`
+	Edges   map[string]place `json:"edges"`
+}
+
+// place is how far the target has an edge's events.
+type place struct {
+	Cursor   string `json:"cursor"`
+	Sequence uint64 `json:"sequence,string"`   // This is the last event's.
+	Begun    bool   `json:"begun,omitempty"`   // The export has reached an event or the present, so it should have had whatever is missing from here on.
+	Retired  bool   `json:"retired,omitempty"` // The edge has left the topology, and that has been told.
+}
+
+// OpenState reads a state file, or makes one, and keeps other exports from it until Close.
+func OpenState(path string) (*State, error) {
+	path, err := resolveState(path)
+	if err != nil {
+		return nil, fmt.Errorf("the state file cannot be used: %w", err)
+	}
+	s := &State{path: path, stored: storedState{Format: stateFormat, Edges: map[string]place{}}}
+	if err := touch(path + ".lock"); err != nil {
+		return nil, fmt.Errorf("the state file cannot be locked: %w", err)
+	}
+	switch s.lock, err = nodedir.Lock(path + ".lock"); {
+	case errors.Is(err, nodedir.ErrLocked):
+		return nil, fmt.Errorf("the state file %s is in use by another export; each needs its own", path)
+	case err != nil:
+		return nil, err
+	}
+	if err := s.load(); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// resolveState makes an empty file if there is none, and returns the path that a new version must take.
+func resolveState(path string) (string, error) {
+	switch info, err := os.Stat(path); {
+	case errors.Is(err, fs.ErrNotExist):
+		if err := touch(path); err != nil {
+			return "", err
+		}
+	case err != nil:
+		return "", err
+	case !info.Mode().IsRegular():
+		return "", fmt.Errorf("%s is not a regular file", path)
+	}
+	return filepath.EvalSymlinks(path)
+}
+
+func touch(path string) error {
+	f, err := os.OpenFile(path, os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}
+
+func (s *State) load() error {
+	text, err := os.ReadFile(s.path)
+	if err != nil {
+		return fmt.Errorf("the state file cannot be read: %w", err)
+	}
+	if text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\uFEFF"))); len(text) == 0 {
+		return nil
+	}
+	var found storedState
+	err = json.Unmarshal(text, &found)
+	if found.Format > stateFormat {
+		return fmt.Errorf("the state file %s was written by a later release of headroom", s.path)
+	}
+	if err == nil {
+		err = found.check()
+	}
+	if err != nil {
+		return fmt.Errorf("the state file %s is damaged, or is not an export's (%w); put back any older copy, or name a new file to export again all that the edges keep", s.path, err)
+	}
+	s.stored = found
+	return nil
+}
+
+func (s *storedState) check() error {
+	if s.Format != stateFormat || s.Cluster == "" || s.Edges == nil {
+		return errors.New("it lacks headroomExport, cluster or edges")
+	}
+	for edge, p := range s.Edges {
+		if _, err := call.ParseEventCursor(p.Cursor); err != nil {
+			return fmt.Errorf("%.128q: %w", edge, err)
+		}
+	}
+	return nil
+}
+
+// Close lets another export use the file.
+func (s *State) Close() error { return s.lock.Close() }
+
+// belongTo binds a new state to a cluster, and refuses any other.
+func (s *State) belongTo(cluster string) error {
+	if had := s.stored.Cluster; had != "" && had != cluster {
+		return fmt.Errorf("the state file %s belongs to another cluster (%.64q, and this one is %q); each cluster needs its own", s.path, had, cluster)
+	}
+	s.stored.Cluster, s.changed = cluster, true
+	return nil
+}
+
+// enrol returns the place of an edge that the topology lists.
+func (s *State) enrol(edge string) place {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := s.stored.Edges[edge]
+	p.Retired = false
+	s.stored.Edges[edge], s.changed = p, true
+	return p
+}
+
+func (s *State) advance(edge string, p place) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := s.stored.Edges[edge]
+	p.Retired = before.Retired
+	s.stored.Edges[edge], s.changed = p, s.changed || p != before
+}
+
+func (s *State) unretired() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.stored.Edges)), func(edge string) bool { return s.stored.Edges[edge].Retired })
+}
+
+// retire returns the sequence of the edge's last event. Its cursor stays, since the topology may have come from a node that is behind.
+func (s *State) retire(edge string) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := s.stored.Edges[edge]
+	p.Retired = true
+	s.stored.Edges[edge], s.changed = p, true
+	return p.Sequence
+}
+
+// save writes the file if it is out of date. The target must first have settled all that it says was taken. Only one goroutine calls it.
+func (s *State) save(t Target) error {
+	s.mu.Lock()
+	stored, changed := s.stored, s.changed
+	stored.Edges, s.changed = maps.Clone(stored.Edges), false
+	s.mu.Unlock()
+	if !changed || s.unsettled {
+		return nil
+	}
+	if err := t.Settle(); err != nil {
+		s.unsettled = true
+		return fmt.Errorf("%v has not saved the events: %w", t, err)
+	}
+	text, err := json.MarshalIndent(stored, "", "  ")
+	if err == nil {
+		err = renameio.WriteFile(s.path, append(text, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(s.path)))
+	}
+	if err != nil {
+		return fmt.Errorf("the state file cannot be saved: %w", err)
+	}
+	return nil
+}
