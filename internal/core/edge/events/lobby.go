@@ -47,9 +47,7 @@ func isEmpty(a *call.Answer) bool {
 	return a.Outcome == call.OK && len(a.Page.Events) == 0 && len(a.Page.Gaps) == 0
 }
 
-func isLoading(a *call.Answer) bool { return a.Cause == Loading.Cause }
-
-func lags(a *call.Answer) bool { return isLoading(a) || isEmpty(a) && !a.Page.CaughtUp }
+func lags(a *call.Answer) bool { return a == &Loading || isEmpty(a) && !a.Page.CaughtUp }
 
 // Keep makes a request wait, if it is a reader's and a later answer would be better than this one.
 func (l *Lobby) Keep(now unit.Mono, t call.Ticket, r *call.Request, a *call.Answer) (kept bool) {
@@ -127,7 +125,7 @@ func (l *Lobby) serveLagging(now unit.Mono) unit.Mono {
 	for turn := l.Archive.pacer.Turn(); l.lagging.Len() > 0 && turn.Lasts(); {
 		s := l.lagging.First()
 		a := l.Decide(&s.request)
-		if isLoading(a) && now < s.lagUntil {
+		if a == &Loading && now < s.lagUntil {
 			return s.lagUntil
 		}
 		l.place(now, l.lagging.Pop(), a)
