@@ -196,6 +196,17 @@ func (a *Authority) Issue(s Subject, validity time.Duration) ([]byte, error) {
 	if s.Revocations > 0 {
 		template.Subject.OrganizationalUnit = append(template.Subject.OrganizationalUnit, revocationsUnit+strconv.Itoa(s.Revocations))
 	}
+	return a.issue(template, s, validity)
+}
+
+// IssueGateway is Issue for a server that is no node.
+func (a *Authority) IssueGateway(hosts []string, validity time.Duration) ([]byte, error) {
+	s := Subject{Name: "Headroom gateway", Hosts: hosts}
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: s.Name}, KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}}
+	return a.issue(template, s, validity)
+}
+
+func (a *Authority) issue(template *x509.Certificate, s Subject, validity time.Duration) ([]byte, error) {
 	for _, host := range s.Hosts {
 		name := strings.ToLower(strings.TrimSuffix(host, ".")) // A certificate's names have no final dot.
 		switch ip, err := netip.ParseAddr(host); {

@@ -153,16 +153,19 @@ func (i *Identity) Expires() time.Time {
 	return earliestEnd(append(chain, i.certificate().Leaf))
 }
 
-// APIConfig serves clients, who prove themselves with a token. It takes TLS 1.2, which is all that some
+// APIConfig is ServerConfig with the node's certificate.
+func (i *Identity) APIConfig() *tls.Config { return ServerConfig(i.certificate) }
+
+// ServerConfig serves clients, who prove themselves with a token. It takes TLS 1.2, which is all that some
 // proxies offer by default, with only the cipher suites that HTTP/2 allows.
-func (i *Identity) APIConfig() *tls.Config {
+func ServerConfig(certificate func() *tls.Certificate) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS12,
 		CipherSuites: []uint16{
 			tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
 			tls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256,
 		},
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.certificate(), nil },
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate(), nil },
 	}
 }
 
