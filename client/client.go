@@ -48,6 +48,8 @@ type Options struct {
 	// of its subscribers. A gateway routes by them, and an edge that is not the one named refuses.
 	Edge       string
 	Subscriber netip.Addr
+	// Tenant has a token that sees all tenants act for this one, and list only this one. It may be "default".
+	Tenant string
 }
 
 // line carries a client's calls.
@@ -147,7 +149,7 @@ func connector(address string, o Options, more ...grpc.DialOption) (func() (*grp
 	if h := headersFor(o); len(h) > 0 {
 		dial = append(dial, grpc.WithPerRPCCredentials(h))
 	}
-	dial = slices.Concat(dial, more, reach(u.Host, o))
+	dial = slices.Concat(dial, tenant(o.Tenant).dialOptions(), more, reach(u.Host, o))
 	dial = append(dial, grpc.WithChainUnaryInterceptor(resendAfterGoAway)) // It comes last, to see an error before any note is added.
 	return func() (*grpc.ClientConn, error) {
 		return grpc.NewClient("passthrough:///"+url.PathEscape(u.Host), dial...)

@@ -23,11 +23,12 @@ type RejectedError struct {
 	Link       string
 	Class      string // Set if a class's limit stood in the way, and not the link's capacity.
 	RetryAfter time.Duration
+	Limit      v1.Limit // With REASON_OVER_LIMIT, it says whose limit is full.
 }
 
-// NeverFits reports whether the rate is above the link's whole capacity, or the class's whole limit.
+// NeverFits reports whether the rate is above the link's whole capacity, or above a whole limit.
 func (e *RejectedError) NeverFits() bool {
-	return e.Reason == v1.Reason_REASON_LINK_FULL && e.RetryAfter == 0
+	return (e.Reason == v1.Reason_REASON_LINK_FULL || e.Reason == v1.Reason_REASON_OVER_LIMIT) && e.RetryAfter == 0
 }
 
 func (e *RejectedError) Error() string {
@@ -42,7 +43,7 @@ func (e *RejectedError) Error() string {
 }
 
 func rejectedError(r *v1.Rejection) *RejectedError {
-	return &RejectedError{Reason: r.Reason, Link: r.Link, Class: r.Class, RetryAfter: r.RetryAfter.AsDuration()}
+	return &RejectedError{Reason: r.Reason, Link: r.Link, Class: r.Class, RetryAfter: r.RetryAfter.AsDuration(), Limit: r.GetLimit()}
 }
 
 type decision interface {

@@ -1,12 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"sync"
 
 	"google.golang.org/grpc/codes"
@@ -37,17 +36,22 @@ type Stream struct {
 	finished chan struct{}
 
 	mu      sync.Mutex
-	work    sync.Cond // the sender waits on it
-	room    sync.Cond // Submit waits on it
-	unsent  []*v1.Operation
-	ordered []callback          // These are for the operations without a wait, in order.
-	tagged  map[uint32]callback // These are for the operations with one, by the tag of their batch.
-	// Operations with a wait are numbered in order, once as they are submitted and again as they are sent.
-	submittedTag, sentTag uint32
-	err                   error // Why Submit refuses.
+	work    sync.Cond          // the sender waits on it
+	room    sync.Cond          // Submit waits on it
+	unsent  []*v1.Operation    // A nil stands for the next of the batches apart.
+	apart   []*v1.BatchRequest // These are unsent, and each has a tag.
+	ordered []callback         // These are for the operations that share batches, in order.
+	tagged  map[uint32]batchCallback
+	lastTag uint32
+	err     error // Why Submit refuses.
 }
 
 type callback = func(*v1.Result, error)
+
+type batchCallback struct {
+	results int
+	done    func([]*v1.Result, error)
+}
 
 func waits(op *v1.Operation) bool {
 	return op.GetReserve().GetWait().AsDuration() > 0 || op.GetModify().GetWait().AsDuration() > 0
@@ -61,7 +65,7 @@ func (c *Client) Stream(ctx context.Context) (*Stream, error) {
 		cancel()
 		return nil, err
 	}
-	s := &Stream{rpc: rpc, cancel: cancel, finished: make(chan struct{}), tagged: map[uint32]callback{}}
+	s := &Stream{rpc: rpc, cancel: cancel, finished: make(chan struct{}), tagged: map[uint32]batchCallback{}}
 	s.work.L, s.room.L = &s.mu, &s.mu
 	go s.send()
 	go s.receive()
@@ -80,23 +84,50 @@ func (s *Stream) Submit(op *v1.Operation, done func(*v1.Result, error)) error {
 	if op.SizeVT()+framingBytes > api.MaxMessageBytes {
 		return status.Errorf(codes.InvalidArgument, "the operation is over the limit of %d bytes", api.MaxMessageBytes)
 	}
+	if waits(op) {
+		return s.submitApart(&v1.BatchRequest{Operations: []*v1.Operation{op}}, func(results []*v1.Result, err error) {
+			if err != nil {
+				done(nil, err)
+				return
+			}
+			done(results[0], nil)
+		})
+	}
+	return s.enqueue(func() { s.unsent, s.ordered = append(s.unsent, cmp.Or(op, noOperation)), append(s.ordered, done) })
+}
+
+var noOperation = new(v1.Operation)
+
+// SubmitAtomic is Submit for operations that all take effect, or none does. Their results come together when they
+// are ready, and hold up no other. AtomicError reads them.
+func (s *Stream) SubmitAtomic(operations []*v1.Operation, done func([]*v1.Result, error)) error {
+	batch := &v1.BatchRequest{Operations: operations, Atomic: true}
+	if n := len(operations); n == 0 || n > api.MaxBatch || batch.SizeVT()+framingBytes > api.MaxMessageBytes {
+		return status.Errorf(codes.InvalidArgument, "an atomic batch has 1 to %d operations, in at most %d bytes", api.MaxBatch, api.MaxMessageBytes)
+	}
+	return s.submitApart(batch, done)
+}
+
+func (s *Stream) submitApart(batch *v1.BatchRequest, done func([]*v1.Result, error)) error {
+	return s.enqueue(func() {
+		s.lastTag++
+		batch.Tag, s.tagged[s.lastTag] = new(s.lastTag), batchCallback{len(batch.Operations), done}
+		s.unsent, s.apart = append(s.unsent, nil), append(s.apart, batch)
+	})
+}
+
+// enqueue runs add under the lock, once there is room.
+func (s *Stream) enqueue(add func()) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for s.err == nil && len(s.ordered)+len(s.tagged) >= streamWindow {
 		s.room.Wait()
 	}
-	if s.err != nil {
-		return s.err
+	if s.err == nil {
+		add()
+		s.work.Signal()
 	}
-	s.unsent = append(s.unsent, op)
-	if waits(op) {
-		s.submittedTag++
-		s.tagged[s.submittedTag] = done
-	} else {
-		s.ordered = append(s.ordered, done)
-	}
-	s.work.Signal()
-	return nil
+	return s.err
 }
 
 // Close waits for the results of all that was submitted, and returns the error that broke the
@@ -141,12 +172,13 @@ func (s *Stream) nextBatch() *v1.BatchRequest {
 	for len(s.unsent) == 0 && s.err == nil {
 		s.work.Wait()
 	}
-	batch, n := new(v1.BatchRequest), 0
-	if len(s.unsent) > 0 && waits(s.unsent[0]) {
-		s.sentTag++
-		batch.Tag, n = new(s.sentTag), 1
+	if len(s.unsent) > 0 && s.unsent[0] == nil {
+		batch := s.apart[0]
+		s.unsent, s.apart = s.unsent[1:], s.apart[1:]
+		return batch
 	}
-	for size := 0; batch.Tag == nil && n < min(len(s.unsent), streamBatch) && !waits(s.unsent[n]); {
+	batch, n := new(v1.BatchRequest), 0
+	for size := 0; n < min(len(s.unsent), streamBatch) && s.unsent[n] != nil; {
 		if size += s.unsent[n].SizeVT() + framingBytes; size > api.MaxMessageBytes {
 			break
 		}
@@ -162,11 +194,11 @@ func (s *Stream) receive() {
 	s.cancel()
 
 	s.mu.Lock()
-	orphans := slices.AppendSeq(s.ordered, maps.Values(s.tagged))
-	s.ordered, s.tagged, s.unsent = nil, nil, nil
+	orphans, batches := s.ordered, s.tagged
+	s.ordered, s.tagged, s.unsent, s.apart = nil, nil, nil, nil
 	switch {
 	case !errors.Is(err, io.EOF):
-	case len(orphans) == 0 && s.err != nil:
+	case len(orphans)+len(batches) == 0 && s.err != nil:
 		err = s.err
 	default:
 		err = errEnded
@@ -176,6 +208,9 @@ func (s *Stream) receive() {
 	for _, done := range orphans {
 		done(nil, err)
 	}
+	for _, batch := range batches {
+		batch.done(nil, err)
+	}
 }
 
 func (s *Stream) deliver() error {
@@ -184,8 +219,10 @@ func (s *Stream) deliver() error {
 		if err != nil {
 			return err
 		}
-		callbacks := s.takeCallbacks(response)
-		if len(callbacks) != len(response.Results) {
+		callbacks, batch := s.takeCallbacks(response)
+		if batch != nil {
+			batch(response.Results, nil)
+		} else if len(callbacks) != len(response.Results) {
 			return fmt.Errorf("the edge sent %d results that were not asked for", len(response.Results))
 		}
 		for i, done := range callbacks {
@@ -194,19 +231,19 @@ func (s *Stream) deliver() error {
 	}
 }
 
-// takeCallbacks returns one callback for each result of the response, or else none.
-func (s *Stream) takeCallbacks(response *v1.BatchResponse) (callbacks []callback) {
+// takeCallbacks returns one callback for each result of the response, or one for them all, or else none.
+func (s *Stream) takeCallbacks(response *v1.BatchResponse) (each []callback, all func([]*v1.Result, error)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.room.Broadcast()
 	n := len(response.Results)
 	if response.Tag == nil && n <= len(s.ordered) {
-		callbacks, s.ordered = s.ordered[:n], s.ordered[n:]
-	} else if done := s.tagged[response.GetTag()]; done != nil && response.Tag != nil && n == 1 {
+		each, s.ordered = s.ordered[:n], s.ordered[n:]
+	} else if batch, ok := s.tagged[response.GetTag()]; ok && response.Tag != nil && n == batch.results {
 		delete(s.tagged, *response.Tag)
-		callbacks = []callback{done}
+		all = batch.done
 	}
-	return callbacks
+	return each, all
 }
 
 // ResultError returns the gRPC status error that a result carries, or nil.

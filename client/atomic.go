@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
+)
+
+// OperationError is the failure of an atomic batch's operation, for which no other took effect either.
+type OperationError struct {
+	Index int   // The first operation has 0.
+	Err   error // This is a *RejectedError or a gRPC status error.
+}
+
+func (e *OperationError) Error() string {
+	return fmt.Sprintf("operation %d of the batch: %v", e.Index+1, e.Err)
+}
+
+func (e *OperationError) Unwrap() error { return e.Err }
+
+// AtomicError returns the *OperationError that the results of an atomic batch show, or nil if it took effect.
+func AtomicError(results []*v1.Result) error {
+	var failure error
+	for i, r := range results {
+		switch {
+		case r.GetRejected() != nil:
+			return &OperationError{i, rejectedError(r.GetRejected())}
+		case r.GetError() == nil:
+			continue
+		}
+		// A Modify may be aborted by itself. The others' messages then name it.
+		failure = &OperationError{i, ResultError(r)}
+		if codes.Code(r.GetError().Code) != codes.Aborted || results[(i+1)%len(results)].GetError().GetMessage() == call.AbortedBy(i).Cause {
+			break
+		}
+	}
+	return failure
+}
+
+// Atomic applies all of the operations in one step and returns their results, or else applies none. It retries
+// as Reserve does. An error is an *OperationError or a gRPC status error, and MayHaveTakenEffect holds for both.
+//
+// Give each Modify a revision. Otherwise an attempt that goes unanswered is not repeated, since it could land after a later change.
+func (c *Client) Atomic(ctx context.Context, operations ...*v1.Operation) ([]*v1.Result, error) {
+	request := &v1.BatchRequest{Operations: operations, Atomic: true}
+	unguarded := slices.ContainsFunc(operations, func(o *v1.Operation) bool { return o.GetModify() != nil && o.GetModify().Revision == 0 })
+	retrying, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var tried attempts
+	answer, err := retry(retrying, c, func() (*v1.BatchResponse, error) {
+		answer, err := attempt(ctx, &tried, c.Admission.Batch, request)
+		if err == nil {
+			if err = AtomicError(answer.Results); cutShort(err) {
+				tried.unanswered = err
+			}
+		}
+		if unguarded && tried.unanswered != nil {
+			giveUp()
+		}
+		return answer, err
+	})
+	if err != nil {
+		return nil, tried.failure(err)
+	}
+	return answer.Results, nil
+}
