@@ -60,6 +60,7 @@ With --json, each line is one answer of ListEvents, with its events and its curs
 		},
 	}
 	to.register(cmd, nodedir.ClientFile, "the `ID` of the edge")
+	to.registerTenant(cmd, listsTenants)
 	cmd.Flags().StringVar(&after, "after", "", "begin after this `CURSOR` (default the oldest event that is kept)")
 	cmd.Flags().StringVar(&owner, "owner", "", "show only the events of this owner's reservations")
 	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "keep showing new events, until interrupted")
@@ -145,13 +146,18 @@ func printEvents(w io.Writer, page *v1.ListEventsResponse, asJSON bool) error {
 		case v1.Kind_KIND_CHANGED:
 			fmt.Fprintf(&lines, "  expires=%s", r.GetExpiresAt().AsTime().Format(millisecondTime))
 		}
-		for _, field := range [][2]string{{"class", r.GetClass()}, {"group", r.GetGroup()}, {"owner", r.GetOwner()}} {
-			if field[1] != "" {
-				fmt.Fprintf(&lines, "  %s=%s", field[0], printable(field[1]))
-			}
-		}
+		printFields(&lines, "tenant", r.GetTenant(), "class", r.GetClass(), "group", r.GetGroup(), "owner", r.GetOwner())
 		lines.WriteByte('\n')
 	}
 	_, err := io.WriteString(w, lines.String())
 	return err
+}
+
+// printFields takes names and values in turn, and leaves out those that are empty.
+func printFields(line *strings.Builder, fields ...string) {
+	for field := range slices.Chunk(fields, 2) {
+		if field[1] != "" {
+			fmt.Fprintf(line, "  %s=%s", field[0], printable(field[1]))
+		}
+	}
 }

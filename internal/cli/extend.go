@@ -42,6 +42,7 @@ func newExtendCommand() *cobra.Command {
 		},
 	}
 	to.register(cmd, nodedir.ClientFile, "the `ID` of the edge that holds it")
+	to.registerTenant(cmd, namesTenant)
 	cmd.Flags().StringVar(&ttl, "ttl", "", "for how long from now, a `DURATION` such as 90s or 1h")
 	cmd.Flags().StringVar(&until, "until", "", "until this `TIME`, such as 2030-05-01T12:00:00Z")
 	cmd.MarkFlagsOneRequired("ttl", "until")

@@ -36,5 +36,6 @@ func newGetCommand() *cobra.Command {
 		},
 	}
 	to.register(cmd, nodedir.ClientFile, "the `ID` of the edge that holds it")
+	to.registerTenant(cmd, namesTenant)
 	return cmd
 }

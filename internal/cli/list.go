@@ -38,6 +38,7 @@ With --json, eventCursor is where 'headroom events --after' goes on from this li
 		},
 	}
 	to.register(cmd, nodedir.ClientFile, "the `ID` of the edge")
+	to.registerTenant(cmd, listsTenants)
 	cmd.Flags().StringVar(&owner, "owner", "", "list only this owner's reservations")
 	return cmd
 }
@@ -95,7 +96,7 @@ func printListing(ctx context.Context, cmd *cobra.Command, to *target, reservati
 		unanswered, someAway := errors.AsType[*client.UnansweredError](err)
 		switch {
 		case someAway:
-			incomplete = true
+			incomplete, all.unanswered = true, unanswered.Edges
 			cmd.PrintErrf("Note: these edges did not answer, so some reservations may be missing: %s.\n", someOf(unanswered.Edges))
 		case errors.Is(err, client.ErrIncomplete):
 			incomplete = true

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"io"
 	"slices"
@@ -23,6 +24,8 @@ import (
 type listing struct {
 	rows   []listed
 	shared map[sharedTerms]*sharedTerms
+
+	unanswered []string // A search of the fleet lacks these edges.
 }
 
 type listed struct {
@@ -34,14 +37,14 @@ type listed struct {
 }
 
 type sharedTerms struct {
-	path, class, group    string
-	linksKey              string
-	links                 string // Separated by line breaks, which no name has.
-	unconfirmed, stranded bool
+	path, class, group     string
+	tenant, edge, linksKey string
+	links                  string // Separated by line breaks, which no name has.
+	unconfirmed, stranded  bool
 }
 
 func (l *listing) add(r *v1.Reservation) {
-	key := sharedTerms{r.Path, r.Class, r.Group, r.GetLinksKey(), strings.Join(r.Links, "\n"), r.Unconfirmed, r.Stranded}
+	key := sharedTerms{r.Path, r.Class, r.Group, r.Tenant, r.GetEdge(), r.GetLinksKey(), strings.Join(r.Links, "\n"), r.Unconfirmed, r.Stranded}
 	terms := l.shared[key]
 	if terms == nil {
 		if l.shared == nil {
@@ -72,7 +75,10 @@ func (l *listing) printJSON(out io.Writer, incomplete bool, eventCursor string) 
 		text.Reset()
 		shown := &v1.Reservation{
 			Id: r.id, Path: r.path, Links: strings.Split(r.links, "\n"), Kbps: r.kbps, ExpiresAt: timestamppb.New(r.expires.Std()),
-			Unconfirmed: r.unconfirmed, Class: r.class, Group: r.group, Owner: r.owner, Stranded: r.stranded, Revision: r.revision,
+			Unconfirmed: r.unconfirmed, Class: r.class, Group: r.group, Owner: r.owner, Stranded: r.stranded, Revision: r.revision, Tenant: r.tenant,
+		}
+		if r.edge != "" {
+			shown.Edge = &r.edge
 		}
 		if r.linksKey != "" {
 			shown.LinksKey = &r.linksKey
@@ -86,7 +92,8 @@ func (l *listing) printJSON(out io.Writer, incomplete bool, eventCursor string) 
 	if len(l.rows) > 0 {
 		fmt.Fprint(w, "\n  ")
 	}
-	fmt.Fprintf(w, "],\n  \"nextPageToken\": \"\",\n  \"incomplete\": %t,\n  \"eventCursor\": %q\n}\n", incomplete, eventCursor)
+	unanswered, _ := json.Marshal(append([]string{}, l.unanswered...)) // Strings always encode.
+	fmt.Fprintf(w, "],\n  \"nextPageToken\": \"\",\n  \"incomplete\": %t,\n  \"eventCursor\": %q,\n  \"unansweredEdges\": %s\n}\n", incomplete, eventCursor, unanswered)
 	return w.Flush()
 }
 
@@ -97,10 +104,12 @@ type listColumn struct {
 }
 
 var listColumns = []listColumn{
+	{"EDGE", func(r listed) string { return r.edge }},
 	{"ID", func(r listed) string { return r.id }},
 	{"RATE", func(r listed) string { return topology.FormatCapacity(unit.Kbps(r.kbps)) }},
 	{"PATH", func(r listed) string { return cmp.Or(r.path, "-") }},
 	{"LINKS", func(r listed) string { return strings.ReplaceAll(r.links, "\n", ",") }},
+	{"TENANT", func(r listed) string { return r.tenant }},
 	{"CLASS", func(r listed) string { return r.class }},
 	{"GROUP", func(r listed) string { return r.group }},
 	{"OWNER", func(r listed) string { return r.owner }},

@@ -24,9 +24,9 @@ func reservationNumber(i int) *v1.Reservation {
 func TestAListingInJSONIsOneListResponseSoonestFirst(t *testing.T) {
 	odd := reservationNumber(1)
 	odd.Id, odd.Path, odd.Class, odd.Group, odd.Owner, odd.Stranded, odd.Unconfirmed = "a\"\n", "", "tv", "g", "o", true, true
-	odd.LinksKey = new("1r0.2r0.3r0")
+	odd.LinksKey, odd.Tenant, odd.Edge = new("1r0.2r0.3r0"), "isp-b", new("e1")
 	for _, all := range [][]*v1.Reservation{nil, {reservationNumber(2), odd, reservationNumber(0)}} {
-		var l listing
+		l := listing{unanswered: []string{"e2"}}
 		for i := range all {
 			l.add(all[(i+1)%len(all)])
 		}
@@ -36,7 +36,7 @@ func TestAListingInJSONIsOneListResponseSoonestFirst(t *testing.T) {
 		if err := l.printJSON(&text, true, "c1"); err != nil {
 			t.Fatal(err)
 		}
-		if err := protojson.Unmarshal(text.Bytes(), &got); err != nil || !proto.Equal(&got, &v1.ListResponse{Reservations: all, Incomplete: true, EventCursor: "c1"}) {
+		if err := protojson.Unmarshal(text.Bytes(), &got); err != nil || !proto.Equal(&got, &v1.ListResponse{Reservations: all, Incomplete: true, EventCursor: "c1", UnansweredEdges: l.unanswered}) {
 			t.Errorf("%v in %s", err, &text)
 		}
 	}

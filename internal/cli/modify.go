@@ -38,6 +38,7 @@ all of it if the change is rejected. --group "" takes it out of its group.`,
 		},
 	}
 	to.register(cmd, nodedir.ClientFile, "the `ID` of the edge that holds it")
+	to.registerTenant(cmd, namesTenant)
 	wanted.register(cmd)
 	cmd.MarkFlagsOneRequired("path", "links", "rate", "group", "option")
 	return cmd

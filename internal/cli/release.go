@@ -42,5 +42,6 @@ func newReleaseCommand() *cobra.Command {
 		},
 	}
 	to.register(cmd, nodedir.ClientFile, "the `ID` of the edge that holds them")
+	to.registerTenant(cmd, namesTenant)
 	return cmd
 }

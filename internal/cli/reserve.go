@@ -45,6 +45,7 @@ If quota is on its way, this waits for it. It exits with 1 if the request is rej
 		},
 	}
 	to.register(cmd, nodedir.ClientFile, "the `ID` of the edge to reserve at")
+	to.registerTenant(cmd, namesTenant)
 	wanted.register(cmd)
 	cmd.Flags().StringVar(&ttl, "ttl", "", "for how long, a `DURATION` such as 90s or 1h")
 	cmd.Flags().StringVar(&class, "class", "", "the `ID` of its class (default the last)")

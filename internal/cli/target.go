@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"headroom/api"
@@ -60,6 +61,7 @@ type target struct {
 	dir, edge, api, credential string
 
 	subscriber netip.Addr // It names the edge in place of its id.
+	tenant     string     // Every call names it.
 	seeds      []string   // They stand for api in a command that talks to every edge.
 
 	credentialName string             // It names the credential's file in the cluster's folder.
@@ -138,7 +140,7 @@ func (t *target) dial(name, address string) (*connection, error) {
 			t.expectServer(c.options.TLS, cmp.Or(name, t.edgeAt(u.Hostname())), u.Hostname())
 		}
 	}
-	if c.options.Subscriber = t.subscriber; t.api != "" {
+	if c.options.Subscriber, c.options.Tenant = t.subscriber, t.tenant; t.api != "" {
 		c.options.Edge = t.edge // The address may be a gateway's.
 	}
 	c.Client, err = client.New(c.url, c.options)
@@ -183,8 +185,12 @@ func checkLocalEdge(c *connection, p *plan.Plan, n *plan.Node) error {
 	defer cancel()
 	e, err := c.Status.GetEdge(ctx, &v1.GetEdgeRequest{})
 	shared := slices.ContainsFunc(p.Unretired(), func(id unit.NodeID) bool { return p.Nodes[id].Name != n.Name && p.Nodes[id].APIAddr == n.APIAddr })
+	if status.Code(err) == codes.PermissionDenied { // A tenant's token reads no status, but an edge that knows tenants heeds the header.
+		_, err = c.Admission.List(metadata.AppendToOutgoingContext(ctx, api.EdgeHeader, n.Name), &v1.ListRequest{PageSize: 1})
+		e = &v1.GetEdgeResponse{Id: n.Name}
+	}
 	switch {
-	case err != nil && shared:
+	case err != nil && shared, api.IsWrongEdge(err):
 		return plainError(err)
 	case err == nil && e.Id != n.Name:
 		return fmt.Errorf("%s serves its API only on its own machine, and here %s answers at %s; run the command on %[1]s's machine", n.Name, printable(e.Id), n.APIAddr)

@@ -26,6 +26,7 @@ func (t *target) registerFleet(cmd *cobra.Command, credentialName string) {
 
 // openFleet begins with the seeds if there are any, and otherwise with the folder's plan.
 func (t *target) openFleet(ctx context.Context, o client.FleetOptions) (*client.Fleet, error) {
+	o.Tenant = t.tenant
 	var urls []string
 	for _, seed := range t.seeds {
 		u, err := client.ParseAddress(seed)

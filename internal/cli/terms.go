@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,6 +89,20 @@ var reasonsInWords = map[v1.Reason]string{
 	v1.Reason_REASON_KEPT:             "its room is owed to stranded reservations of a more important class",
 }
 
+var limitsInWords = map[v1.Limit]string{
+	v1.Limit_LIMIT_OWNER:  "the owner would hold more of it than the topology's owner_limit",
+	v1.Limit_LIMIT_TENANT: "the tenant would hold more of it than its edge_limit",
+}
+
+// whyRejected says what is the matter with a rejection's link.
+func whyRejected(r *v1.Rejection) string {
+	why := cmp.Or(limitsInWords[r.GetLimit()], reasonsInWords[r.Reason], r.Reason.String())
+	if r.Class != "" {
+		why = fmt.Sprintf("%s (this is about the limit of class %s)", why, printable(r.Class))
+	}
+	return why
+}
+
 // decide puts a Reserve, a Modify or an Extend to the edge that the command line names, and prints
 // the answer. All three answer alike in JSON.
 func decide(cmd *cobra.Command, to *target, id string, wait *durationpb.Duration, call func(context.Context, *client.Client) (*v1.Reservation, error)) error {
@@ -102,16 +117,16 @@ func decide(cmd *cobra.Command, to *target, id string, wait *durationpb.Duration
 
 	reservation, err := call(ctx, edge.Client)
 	if rejected, ok := errors.AsType[*client.RejectedError](err); ok {
-		why := reasonsInWords[rejected.Reason]
-		if rejected.Class != "" {
-			why = fmt.Sprintf("%s (this is about the limit of class %s)", why, printable(rejected.Class))
-		}
 		rejection := &v1.Rejection{Reason: rejected.Reason, Link: rejected.Link, Class: rejected.Class}
+		holders := fmt.Sprintf("'headroom link %s' shows who holds it", topology.ShellWord(printable(rejected.Link)))
+		if rejected.Reason == v1.Reason_REASON_OVER_LIMIT {
+			rejection.Limit, holders = &rejected.Limit, "'headroom list' shows what is held"
+		}
 		advice := "The rate is above its whole capacity or limit, so it can never fit"
 		if !rejected.NeverFits() {
 			advice, rejection.RetryAfter = fmt.Sprint("Try again after ", rejected.RetryAfter.Round(time.Millisecond)), durationpb.New(rejected.RetryAfter)
 		}
-		err = fmt.Errorf("rejected at link %s: %s. %s; 'headroom link %s' shows who holds it", printable(rejected.Link), why, advice, topology.ShellWord(printable(rejected.Link)))
+		err = fmt.Errorf("rejected at link %s: %s. %s; %s", printable(rejected.Link), whyRejected(rejection), advice, holders)
 		if to.json {
 			err = errors.Join(err, printMessage(out, &v1.ReserveResponse{Result: &v1.ReserveResponse_Rejected{Rejected: rejection}}))
 		}

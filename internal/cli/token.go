@@ -13,12 +13,14 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
 )
 
 const rolesHelp = `A token with the role "read" may read reservations, events, status and metrics. One with "reserve" may
-also reserve, modify, extend and release. One with "operate" may read, and run link-down and link-up.
+also reserve, modify, extend and release, but sees only its tenant's reservations, and with --tenant nothing else.
+One with "operate" may read, and run link-down and link-up.
 One with "admin" may do all of this, change the topology and the credentials, and give the orders that rest
 on an operator's word: fence end, attest, put-back and refound.`
 
@@ -28,8 +30,8 @@ func newTokenCommand() *cobra.Command {
 
 func newTokenAddCommand() *cobra.Command {
 	var (
-		to            target
-		roleName, out string
+		to                    target
+		roleName, tenant, out string
 	)
 	cmd := &cobra.Command{
 		Use:   "add NAME --role read|reserve|operate|admin",
@@ -37,7 +39,7 @@ func newTokenAddCommand() *cobra.Command {
 		Long: `Make a token, and print it alone on standard output. The cluster keeps only its hash.
 
 ` + rolesHelp,
-		Example: "  headroom token add prometheus --role read > prometheus.token\n  headroom token add alice --role admin --out alice.json",
+		Example: "  headroom token add prometheus --role read > prometheus.token\n  headroom token add isp-b-portal --role reserve --tenant isp-b\n  headroom token add alice --role admin --out alice.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			role, ok := plan.RoleNamed(roleName)
@@ -47,17 +49,20 @@ func newTokenAddCommand() *cobra.Command {
 			if err := topology.CheckName(args[0]); err != nil {
 				return usagef("a token's name %w", err)
 			}
-			return withAdmin(cmd, &to, func(a *admin) error { return a.addToken(args[0], role, out) })
+			token := plan.Token{Name: args[0], Role: role, Tenant: unit.TenantNamed(tenant)}
+			return withAdmin(cmd, &to, func(a *admin) error { return a.addToken(token, out) })
 		},
 	}
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
 	cmd.Flags().StringVar(&roleName, "role", "", "what the token may do: read, reserve, operate or admin")
+	cmd.Flags().StringVar(&tenant, "tenant", "", "the `ID` of a reserve token's tenant, which it needs once the topology lists any")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("tenant", complete(&to.dir, tenantNames)))
 	cmd.Flags().StringVar(&out, "out", "", "also write a credential `FILE`, for --credential")
 	cobra.CheckErr(cmd.MarkFlagRequired("role"))
 	return cmd
 }
 
-func (a *admin) addToken(name string, role plan.Role, out string) error {
+func (a *admin) addToken(token plan.Token, out string) error {
 	a.talk = a.cmd.ErrOrStderr()
 	credential := a.credential
 	credential.Token = rand.Text()
@@ -67,7 +72,7 @@ func (a *admin) addToken(name string, role plan.Role, out string) error {
 			return err
 		}
 	}
-	token := plan.Token{Name: name, Role: role, Digest: string(pki.DigestOf(credential.Token))}
+	token.Digest = string(pki.DigestOf(credential.Token))
 	p, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) { return placement.AddToken(old, token) })
 	if a.unsure && out != "" {
 		return fmt.Errorf("%w; the token may have been added, or may still be, so %s is kept: see 'headroom token list'", plainError(err), out)
@@ -98,7 +103,7 @@ func newTokenListCommand() *cobra.Command {
 	var to target
 	cmd := &cobra.Command{
 		Use:   "list",
-		Short: "List the valid tokens' names and roles",
+		Short: "List the valid tokens' names, roles and tenants",
 		Long:  "List the valid tokens. Those named admin and client were made with the cluster.\n\n" + rolesHelp,
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -107,14 +112,23 @@ func newTokenListCommand() *cobra.Command {
 				return err
 			}
 			type listed struct {
-				Name string `json:"name"`
-				Role string `json:"role"`
+				Name   string `json:"name"`
+				Role   string `json:"role"`
+				Tenant string `json:"tenant,omitempty"`
 			}
 			var all []listed
-			t := newTable(cmd.OutOrStdout(), "TOKEN", "ROLE")
+			headings := []string{"TOKEN", "ROLE"}
+			if p.HasTenants() {
+				headings = append(headings, "TENANT")
+			}
+			t := newTable(cmd.OutOrStdout(), headings...)
 			for _, token := range placement.Tokens(p) {
-				all = append(all, listed{token.Name, token.Role.String()})
-				t.row(token.Name, token.Role.String())
+				all = append(all, listed{token.Name, token.Role.String(), string(token.Tenant)})
+				sees := token.Tenant.Name()
+				if token.SeesAll() {
+					sees = "(all)"
+				}
+				t.row([]string{token.Name, token.Role.String(), sees}[:len(headings)]...)
 			}
 			if to.json {
 				return printJSON(cmd.OutOrStdout(), map[string]any{"tokens": all})
