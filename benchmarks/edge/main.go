@@ -37,6 +37,7 @@ type options struct {
 	rates         []int
 	classes       bool
 	trust         bool
+	noTenants     bool
 	window        time.Duration
 	floods        floodOptions
 }
@@ -54,6 +55,8 @@ var experiments = map[string]func(context.Context, *rig) error{
 	"top": top, "calls": calls, "restart": restart, "overload": overload, "footprint": footprint, "features": features, "cost": cost,
 }
 
+var ownClusters = map[string]func(context.Context, options) error{"stalls": stalls, "tenants": tenants}
+
 const usage = `Usage: edge -binary HEADROOM [flags] EXPERIMENT
 
   top        the highest rate of reserves, each later released, with p99 within 5 ms
@@ -64,6 +67,7 @@ const usage = `Usage: edge -binary HEADROOM [flags] EXPERIMENT
   overload   a flood of reserves, and the releases beside it
   footprint  memory and CPU at an average edge's load, and when idle
   stalls     admits during cuts, changes of plan, the end of a fence, mass expiry and heavy readers; it has its own clusters
+  tenants    a quiet tenant's calls beside each kind of flood by another; it has its own clusters
 
 `
 
@@ -72,25 +76,28 @@ func main() {
 	if binary := os.Getenv(binaryVariable); binary != "" {
 		log.Fatal(becomeEdge(binary))
 	}
-	if orders := os.Getenv(flooderVariable); orders != "" {
-		if err := becomeFlooder(orders); err != nil {
-			log.Fatal(err)
+	for variable, become := range map[string]func(string) error{flooderVariable: becomeFlooder, tenantFlooderVariable: becomeTenantFlooder} {
+		if orders := os.Getenv(variable); orders != "" {
+			if err := become(orders); err != nil {
+				log.Fatal(err)
+			}
+			return
 		}
-		return
 	}
 	debug.SetGCPercent(400) // the generators' own pauses count as latency
 	var o options
 	flag.StringVar(&o.binary, "binary", "", "the headroom program")
 	flag.StringVar(&o.dir, "dir", os.TempDir(), "where the data goes; it must be a real disk")
 	flag.BoolVar(&o.trust, "trust", false, "set trust_disk for every edge")
+	flag.BoolVar(&o.noTenants, "no-tenants", false, "tenants: give both callers tokens of the default tenant, as a release without tenants needs")
 	flag.IntVar(&o.core, "core", 0, "the measured edge's core")
 	flag.StringVar((*string)(&o.transport), "transport", string(bench.Stream), "of the trace: stream, grpc or json; features takes a list, which may have json2 for HTTP/2")
 	flag.IntVar(&o.clients, "clients", 2, "generators that share the trace; one falls behind near 90,000 reserves/s")
 	flag.IntVar(&o.live, "live", 15_000, "standing reservations")
 	rates := flag.String("rates", "250,6000", "top, features, stalls: the rates of reserves a second")
 	flag.StringVar(&o.skip, "skip", "", "calls, features, stalls: phases to leave out, such as List,compact")
-	flag.StringVar(&o.only, "only", "", "stalls: the events to time, such as cut-4000,classes")
-	flag.IntVar(&o.port, "port", 28700, "stalls: the first of ten ports on loopback")
+	flag.StringVar(&o.only, "only", "", "stalls, tenants: the events or floods to time, such as cut-4000,classes")
+	flag.IntVar(&o.port, "port", 28700, "stalls, tenants: the first of ten ports on loopback")
 	flag.DurationVar(&o.window, "window", 3*time.Second, "the measured time of a phase")
 	flag.StringVar((*string)(&o.floods.transport), "flood", string(bench.Stream), "overload: the flood's transport")
 	flag.IntVar(&o.floods.rate, "flood-rate", 800_000, "overload: reserves a second in all")
@@ -106,7 +113,7 @@ func main() {
 	}
 	o.classes = flag.Arg(0) == "features"
 	experiment := experiments[flag.Arg(0)]
-	if experiment == nil && flag.Arg(0) != "stalls" || flag.NArg() != 1 || o.binary == "" || min(o.clients, o.live, slices.Min(o.rates), o.floods.flooders) < 1 || o.floods.rate < o.floods.flooders {
+	if experiment == nil && ownClusters[flag.Arg(0)] == nil || flag.NArg() != 1 || o.binary == "" || min(o.clients, o.live, slices.Min(o.rates), o.floods.flooders) < 1 || o.floods.rate < o.floods.flooders {
 		flag.Usage()
 		os.Exit(2)
 	}
@@ -119,7 +126,7 @@ func run(o options, experiment func(context.Context, *rig) error) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 	if experiment == nil {
-		return stalls(ctx, o)
+		return ownClusters[flag.Arg(0)](ctx, o)
 	}
 	r, err := newRig(ctx, o)
 	if err != nil {
