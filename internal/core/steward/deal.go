@@ -24,9 +24,10 @@ type allocation struct {
 	draining     bool
 	toldEarly    bool // a line has shown a change of draining ahead of the deal, which may find it undone
 	frozen       bool
-	listed       bool    // it is in dealing.due
-	gone         bool    // the ledger no longer has the link
-	relief       *relief // nil unless it is draining, or stranded reservations wait for it
+	listed       bool   // it is in dealing.due
+	gone         bool   // the ledger no longer has the link
+	awaited      bool   // a census has said that stranded reservations wait for it
+	relief       relief // a limit's is kept with its link
 	alarm        work.Alarm
 }
 
@@ -177,7 +178,7 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 	holder.recalled = holder.recalled && !fresh
 	holder.used = taken - min(max(line.Standby, 0), taken)
 	if fresh {
-		holder.hearCensus(now, line, quota)
+		holder.hearCensus(line, quota)
 	}
 	switch {
 	case t.link.Unknown > 0: // Nothing can be granted, so the allocator has nothing to recall slack for.

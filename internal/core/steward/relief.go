@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/ledger"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -22,83 +23,117 @@ const (
 	reliefGap, reliefGapPerEdge = 10 * time.Millisecond, 200 * time.Microsecond
 )
 
-// relief is the state of such a link.
+// relief is the state of such a link, with its limits.
 type relief struct {
-	since, dueAt unit.Mono
+	nest         []*allocation // These of them are crowded.
+	since, dueAt unit.Mono     // The last has been so since then.
 	noted        bool
 }
 
 // hearCensus takes that part of an edge's latest line. An edge that is leaving or overdrawn renews nothing anyway.
-func (h *holder) hearCensus(now unit.Mono, line *wire.ReportLine, quota unit.Kbps) {
+func (h *holder) hearCensus(line *wire.ReportLine, quota unit.Kbps) {
 	h.census = line.Census
 	if h.census != nil && (line.Leaving || line.Used > quota) {
 		h.census = &policy.Census{}
 	}
-	if t := h.allocation; t.relief == nil && h.waits() {
-		t.relief = &relief{since: now}
-	}
+	h.allocation.awaited = h.allocation.awaited || h.waits()
 }
 
-func (h *holder) waits() bool { return h.census != nil && h.census.Waits }
+// counted reports whether the edge has given a census, and could be asked to give way.
+func (h *holder) counted() bool {
+	return h.census != nil && len(h.census.Classes) > 0
+}
 
-// relieve brings a link's reliefs up to date, and returns when to call it again.
+func (h *holder) waits() bool { return h.counted() && h.census.Waits }
+
+func (t *allocation) crowded() bool { return t.awaited || t.link.Draining() && t.link.Capacity > 0 }
+
+func (t *allocation) holdersInOrder() []*holder {
+	return slices.SortedFunc(maps.Values(t.holders), func(a, b *holder) int { return cmp.Compare(a.session.node, b.session.node) })
+}
+
+// relieve brings the reliefs of a link and its limits up to date, and returns when to call it again.
 func (l *leader) relieve(now unit.Mono, t *allocation) unit.Mono {
-	lowered := t.link.Draining() && t.link.Capacity > 0
-	switch {
-	case t.relief == nil && !lowered:
-		return unit.Never
-	case t.relief == nil:
-		t.relief = &relief{since: now}
-	case now < t.relief.dueAt:
-		return t.relief.dueAt
+	r := &l.allocation(t.link.Of).relief
+	if t.crowded() && !slices.Contains(r.nest, t) {
+		r.nest, r.since, r.dueAt = append(r.nest, t), now, now
 	}
-	t.relief.dueAt = now.Add(max(reliefGap, time.Duration(len(t.holders))*reliefGapPerEdge))
-	l.site.Pacer.Spend(work.Cost(len(t.holders)) * 2 * work.Lookup)
-
-	holders := slices.SortedFunc(maps.Values(t.holders), func(a, b *holder) int { return cmp.Compare(a.session.node, b.session.node) })
-	waited := slices.ContainsFunc(holders, (*holder).waits)
-	counted := !slices.ContainsFunc(holders, func(h *holder) bool { return h.census == nil })
-	switch patience := t.relief.since.Add(censusWait); {
-	case !lowered && !waited:
-		t.relief = nil
-		l.askAll(holders, nil)
-	case !counted && now < patience:
-		l.askAll(holders, &policy.Relief{Excess: true}) // An earlier leader may have had some refused.
-		return patience
-	default:
-		l.shareRelief(t, holders)
+	switch {
+	case len(r.nest) == 0:
+		*r = relief{}
+		return unit.Never
+	case now < r.dueAt:
+		return r.dueAt
+	}
+	holders := l.thinNest(r)
+	all := slices.Concat(holders...)
+	r.dueAt = now.Add(max(reliefGap, time.Duration(len(all))*reliefGapPerEdge))
+	l.site.Pacer.Spend(work.Cost(len(all)) * 2 * work.Lookup)
+	counting := now < r.since.Add(censusWait) && slices.ContainsFunc(all, func(h *holder) bool { return h.census == nil })
+	for _, h := range all {
+		if !h.counted() || counting && h.relief == nil {
+			l.ask(h, &policy.Relief{Excess: true}) // An earlier leader may have had some refused.
+		}
+	}
+	switch {
+	case counting:
+		return r.since.Add(censusWait)
+	case len(r.nest) > 0:
+		l.shareRelief(r, holders)
 	}
 	return unit.Never
 }
 
-func (l *leader) shareRelief(t *allocation, holders []*holder) {
-	c := policy.Crowding{Classes: max(len(l.plan.Classes), 1), Capacity: t.link.Capacity, Frozen: t.link.Quota + t.link.Fenced}
-	var counted []*holder
-	for _, h := range holders {
-		if h.census == nil || len(h.census.Classes) == 0 {
-			l.ask(h, &policy.Relief{Excess: true})
-			continue
+// thinNest ends the relief of whatever is no longer crowded, and returns the holders of each that still is.
+func (l *leader) thinNest(r *relief) (holders [][]*holder) {
+	var nest []*allocation
+	for _, t := range r.nest {
+		all := t.holdersInOrder()
+		switch t.awaited = slices.ContainsFunc(all, (*holder).waits); {
+		case l.ahead.Link(t.link.ID) != t.link: // The limit has been lifted.
+		case t.crowded():
+			nest, holders = append(nest, t), append(holders, all)
+		default:
+			for _, h := range all {
+				l.ask(h, nil)
+			}
 		}
-		counted, c.Edges = append(counted, h), append(c.Edges, policy.Holding{Census: h.census, Relief: h.relief})
-		c.Frozen -= l.ahead.Account(h.session.node).Total(t.link.ID).Quota()
 	}
-	if t.link.Unknown > 0 { // Nothing that is freed can be granted.
-		c.Frozen = t.link.Capacity
+	r.nest = nest
+	return holders
+}
+
+// shareRelief asks the counted holders of each of a relief's nest to give way.
+func (l *leader) shareRelief(r *relief, holders [][]*holder) {
+	nest := make([]*policy.Crowding, len(r.nest))
+	for i, t := range r.nest {
+		holders[i] = slices.DeleteFunc(holders[i], func(h *holder) bool { return !h.counted() })
+		nest[i] = l.crowding(t.link, holders[i])
 	}
-	c.Relieve()
-	for i, h := range counted {
-		l.ask(h, c.Edges[i].Relief)
-		if h.relief.Cut != nil && !t.relief.noted && int(t.link.Of) < len(l.plan.Links) {
-			t.relief.noted = true
-			l.site.Env.Note("a link lacks room, so some renewals of its least important class are refused", "link", l.plan.Links[t.link.Of].Name)
+	policy.Relieve(nest)
+	cut := false
+	for i, c := range nest {
+		for j, h := range holders[i] {
+			l.ask(h, c.Edges[j].Relief)
+			cut = cut || h.relief.Cut != nil
 		}
+	}
+	if link := r.nest[0].link.Of; cut && !r.noted && int(link) < len(l.plan.Links) {
+		r.noted = true
+		l.site.Env.Note("a link lacks room, so some renewals of its least important class are refused", "link", l.plan.Links[link].Name)
 	}
 }
 
-func (l *leader) askAll(holders []*holder, r *policy.Relief) {
-	for _, h := range holders {
-		l.ask(h, r)
+func (l *leader) crowding(link *ledger.Link, counted []*holder) *policy.Crowding {
+	c := &policy.Crowding{Classes: max(len(l.plan.Classes), 1), Capacity: link.Capacity, Frozen: link.Quota + link.Fenced}
+	for _, h := range counted {
+		c.Edges = append(c.Edges, policy.Holding{Census: h.census, Relief: h.relief})
+		c.Frozen -= l.ahead.Account(h.session.node).Total(link.ID).Quota()
 	}
+	if link.Unknown > 0 { // Nothing that is freed can be granted.
+		c.Frozen = link.Capacity
+	}
+	return c
 }
 
 func (l *leader) ask(h *holder, r *policy.Relief) {

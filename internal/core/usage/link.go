@@ -3,6 +3,7 @@ package usage
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"headroom/internal/core/unit"
 )
@@ -17,6 +18,7 @@ type Link struct {
 	own     []owned
 	shared  []layer
 	streams unit.Kbps // The groups take this much of the whole.
+	shapes  *shapes   // Nil if only streams are counted here.
 }
 
 type linkNumber uint64
@@ -30,7 +32,8 @@ type level struct {
 // owned is what one class takes by itself.
 type owned struct {
 	level
-	pieces int
+	pieces   int
+	unlisted Habit // This is of the class's reservations that are in none of the link's shapes.
 }
 
 type layer struct {
@@ -38,42 +41,65 @@ type layer struct {
 	rate    unit.Kbps
 }
 
-func (s *Span) addPlain(rate unit.Kbps) {
+// crossed returns the span's real links.
+func (s *Span) crossed() []*Link { return s.links[:len(s.links)-2] }
+
+func (s *Span) addPlain(rate unit.Kbps, ttl time.Duration) {
 	s.plain += rate
-	for _, l := range s.links[:len(s.links)-2] {
-		l.addOwn(s.class, rate)
+	for _, l := range s.crossed() {
+		l.addPiece(s.class, rate, ttl)
 	}
 }
 
-func (s *Span) addStream(rate unit.Kbps) {
+func (s *Span) addStream(rate unit.Kbps, ttl time.Duration) {
 	for _, l := range s.links {
-		l.addOwn(s.class, rate)
+		l.addPiece(s.class, rate, ttl)
 		l.streams += rate
 	}
 }
 
+// addPiece adds a reservation or a stream of one class, or takes it away if the rate is below zero.
+func (l *Link) addPiece(c class, rate unit.Kbps, ttl time.Duration) {
+	l.addOwn(c, rate)
+	switch {
+	case l.shapes == nil:
+	case rate > 0:
+		l.shapes.add([]level{{c, rate}}, Habit{TTL: ttl})
+	default:
+		l.shapes.remove([]level{{c, -rate}})
+	}
+}
+
 func (l *Link) addOwn(c class, rate unit.Kbps) {
+	own := l.ownOf(c)
+	own.rate, own.pieces = own.rate+rate, own.pieces+cmp.Compare(rate, 0)
+}
+
+func (l *Link) ownOf(c class) *owned {
 	for i := range l.own {
 		if l.own[i].class == c {
-			l.own[i].rate += rate
-			l.own[i].pieces += cmp.Compare(rate, 0)
-			return
+			return &l.own[i]
 		}
 	}
-	l.own = append(l.own, owned{level{c, rate}, 1})
+	l.own = append(l.own, owned{level: level{class: c}})
+	return &l.own[len(l.own)-1]
 }
 
 // restream replaces a stream, given its highest rates in each class before and after.
-func (l *Link) restream(before, after []level) {
-	if !slices.Equal(before, after) {
-		l.addStream(before, -1)
-		l.addStream(after, 1)
+func (l *Link) restream(before, after []level, ttl time.Duration) {
+	if slices.Equal(before, after) {
+		return
+	}
+	l.addStream(before, -1)
+	l.addStream(after, 1)
+	if l.shapes != nil {
+		l.shapes.replace(before, after, Habit{TTL: ttl})
 	}
 }
 
-// addStream adds or takes away a stream, given its highest rate in each class. It reorders those.
+// addStream adds or takes away a stream, given its highest rate in each class. It sorts those.
 func (l *Link) addStream(tops []level, sign unit.Kbps) {
-	slices.SortFunc(tops, func(a, b level) int { return cmp.Compare(a.rate, b.rate) })
+	slices.SortFunc(tops, level.compare)
 	var below unit.Kbps
 	for i, top := range tops {
 		switch thickness := sign * (top.rate - below); {

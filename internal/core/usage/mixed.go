@@ -38,9 +38,9 @@ func (t *Table) mix(g *group, m Member, one int32) {
 	case now == was:
 		return
 	case wide:
-		t.restreamWide(m.Group, m.Span, was, now)
+		t.restreamWide(m, was, now)
 	default:
-		t.restreamNarrow(g.kinds, m.Span, was, now)
+		t.restreamNarrow(g.kinds, m, was, now)
 	}
 	switch {
 	case was == 0:
@@ -56,27 +56,29 @@ func (t *Table) mix(g *group, m Member, one int32) {
 	}
 }
 
-// restreamNarrow charges a span's links for a change in its highest rate.
-func (t *Table) restreamNarrow(kinds tree, s *Span, was, now unit.Kbps) {
+// restreamNarrow charges the links of a member's span for a change in its highest rate.
+func (t *Table) restreamNarrow(kinds tree, m Member, was, now unit.Kbps) {
+	s := m.Span
 	var all [narrow + 1]stream
 	var before, after [8]level
 	others := slices.DeleteFunc(t.streams(all[:0], kinds, level{}), func(o stream) bool { return o.span == s })
 	for _, l := range s.links {
 		tops := topsOn(before[:0], others, l)
 		newTops := raise(append(after[:0], tops...), level{s.class, now})
-		l.restream(raise(tops, level{s.class, was}), newTops)
+		l.restream(raise(tops, level{s.class, was}), newTops, m.TTL)
 	}
 }
 
 // restreamWide is restreamNarrow for a group with flows.
-func (t *Table) restreamWide(key Group, s *Span, was, now unit.Kbps) {
+func (t *Table) restreamWide(m Member, was, now unit.Kbps) {
+	key, s := m.Group, m.Span
 	var before, after [8]level
 	for _, l := range s.links {
 		f := flow{key, l.number}
 		tops := t.rates.tops(before[:0], t.flows[f], level{})
 		t.addToFlow(f, level{s.class, now}, 1)
 		t.addToFlow(f, level{s.class, was}, -1)
-		l.restream(tops, t.rates.tops(after[:0], t.flows[f], level{}))
+		l.restream(tops, t.rates.tops(after[:0], t.flows[f], level{}), m.TTL)
 	}
 }
 

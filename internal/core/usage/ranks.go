@@ -11,8 +11,10 @@ import (
 
 // Part is that amount, and about how many reservations and streams make it up.
 type Part struct {
-	Rate   unit.Kbps
-	Pieces int
+	Rate     unit.Kbps
+	Pieces   int
+	Sizes    []Size // The largest come first. Some may be missing if there are very many.
+	Unlisted Habit  // This is of those.
 }
 
 // PartOf returns the part of the class with a rank, among the classes from another rank on.
@@ -20,9 +22,10 @@ func (t *Table) PartOf(l *Link, rank, fromRank int) (p Part) {
 	if rank < fromRank {
 		return p
 	}
+	p.Sizes = t.sizesOf(l, rank, fromRank)
 	for _, own := range l.own {
 		if t.ranks[own.class] == rank {
-			p.Rate, p.Pieces = p.Rate+own.rate, p.Pieces+own.pieces
+			p.Rate, p.Pieces, p.Unlisted = p.Rate+own.rate, p.Pieces+own.pieces, p.Unlisted.With(own.unlisted)
 		}
 	}
 	is := func(c class) bool { return t.ranks[c] == rank }
@@ -38,7 +41,11 @@ func (t *Table) PartOf(l *Link, rank, fromRank int) (p Part) {
 // GroupPartOf is PartOf for one group. It also reports whether that has a member of the class on the link.
 func (t *Table) GroupPartOf(key Group, l *Link, rank, fromRank int) (rate unit.Kbps, flows bool) {
 	var buf [8]level
-	tops := buf[:0]
+	return t.partOfStream(t.topsOf(buf[:0], key, l), rank, fromRank)
+}
+
+// topsOf appends a group's highest rate in each class on a link.
+func (t *Table) topsOf(tops []level, key Group, l *Link) []level {
 	switch g := t.groups[key]; {
 	case g.members == 0:
 	case !g.uniform():
@@ -46,6 +53,10 @@ func (t *Table) GroupPartOf(key Group, l *Link, rank, fromRank int) (rate unit.K
 	case slices.Contains(t.span(g.span).links, l):
 		tops = append(tops, level{t.span(g.span).class, g.rate})
 	}
+	return tops
+}
+
+func (t *Table) partOfStream(tops []level, rank, fromRank int) (rate unit.Kbps, flows bool) {
 	var above unit.Kbps
 	for _, top := range tops {
 		switch r := t.ranks[top.class]; {

@@ -8,6 +8,7 @@ package usage
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"headroom/internal/core/unit"
 )
@@ -50,6 +51,7 @@ type Member struct {
 	Group Group
 	Span  *Span
 	Rate  unit.Kbps
+	TTL   time.Duration // It is zero if that is not known. Remove does not need it.
 }
 
 // Table is the sums.
@@ -102,7 +104,7 @@ func (t *Table) Link(id unit.LinkID) *Link {
 	l := t.links[id]
 	if l == nil {
 		t.numbered++
-		l = &Link{number: t.numbered}
+		l = &Link{number: t.numbered, shapes: new(shapes)}
 		t.links[id] = l
 	}
 	return l
@@ -142,14 +144,14 @@ func (t *Table) Widens(key Group, s *Span) bool {
 // Add counts a reservation.
 func (t *Table) Add(m Member) {
 	if m.Group == (Group{}) {
-		m.Span.addPlain(m.Rate)
+		m.Span.addPlain(m.Rate, m.TTL)
 		return
 	}
 	g := t.groups[m.Group]
 	switch {
 	case g.members == 0:
 		g = group{rate: m.Rate, span: m.Span.Number}
-		m.Span.addStream(m.Rate)
+		m.Span.addStream(m.Rate, m.TTL)
 	case g.rate == m.Rate && g.span == m.Span.Number:
 	case g.uniform():
 		g = group{members: g.members, spans: 1, kinds: t.rates.plant(level{class(g.span), g.rate}, int32(g.members))}
@@ -165,7 +167,7 @@ func (t *Table) Add(m Member) {
 // Remove undoes Add.
 func (t *Table) Remove(m Member) {
 	if m.Group == (Group{}) {
-		m.Span.addPlain(-m.Rate)
+		m.Span.addPlain(-m.Rate, 0)
 		return
 	}
 	g := t.groups[m.Group]
@@ -173,7 +175,7 @@ func (t *Table) Remove(m Member) {
 	t.members--
 	switch {
 	case g.members == 0:
-		m.Span.addStream(-m.Rate)
+		m.Span.addStream(-m.Rate, 0)
 		delete(t.groups, m.Group)
 		return
 	case !g.uniform():

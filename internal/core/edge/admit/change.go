@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/edge/charge"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/edge/routes"
+	"headroom/internal/core/usage"
 )
 
 // This file holds the handlers of the requests that change reservations.
@@ -135,12 +136,10 @@ func (d *Desk) extend(r *call.Request) *call.Answer {
 		d.refused, d.replaced = 0, charge.Holding{} // It asks for no more of the link.
 		return refusal
 	}
-	c.stays = c.Route.AwaitsRoom(c.Rate)
+	c.stays = c.Route.AwaitsRoom(c.Giver(k), c.Rate)
 	a := d.change(r, k, d.choices[:1], old, false)
 	if a.Outcome == call.OK {
-		for _, s := range c.Route.Shares {
-			s.Renewed(c.Route.Rank, until)
-		}
+		d.Usage.Renewed(usage.Member{Group: c.Group.Key, Span: c.Route.Span, Rate: c.Rate, TTL: until.Sub(now)}, until)
 	}
 	return a
 }

@@ -10,6 +10,7 @@ import (
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/routes"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
 	"headroom/internal/core/work"
 )
 
@@ -40,7 +41,7 @@ func (d *Desk) Settle(m *routes.Move, keys []book.Key) {
 		}
 		d.recordStanding(m, k, old)
 		if m.Movable {
-			m.Waiting.Push(k)
+			m.Wait(k, quota.GiverOf(k, usage.Group(book.GroupOf(d.Book.Text(k), &old)), m.Rank), old.Rate)
 		}
 	}
 }

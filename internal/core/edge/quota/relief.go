@@ -45,19 +45,32 @@ type yielding struct {
 	classes []plan.Class // The ranks are by this list.
 	refused map[Giver]unit.Kbps
 	sums    [plan.MaxClasses]unit.Kbps
+	byLot   map[lot]unit.Kbps
 
 	told   *policy.Census
 	toldAt unit.Mono
 }
 
+// lot names the givers of a class that would each free the same amount.
+type lot struct {
+	rank int
+	size unit.Kbps
+}
+
 func (y *yielding) set(g Giver, frees unit.Kbps) {
-	y.sums[g.rank] += frees - y.refused[g]
+	y.drop(g)
 	y.refused[g] = frees
+	y.sums[g.rank] += frees
+	y.byLot[lot{g.rank, frees}] += frees
 }
 
 func (y *yielding) drop(g Giver) {
-	y.sums[g.rank] -= y.refused[g]
+	l := lot{g.rank, y.refused[g]}
 	delete(y.refused, g)
+	y.sums[g.rank] -= l.size
+	if y.byLot[l] -= l.size; y.byLot[l] == 0 {
+		delete(y.byLot, l)
+	}
 }
 
 // yieldingOf returns a share's state, without any refusals from before the classes changed.
@@ -67,7 +80,7 @@ func (q *Accounts) yieldingOf(s *Share) *yielding {
 	}
 	y := s.yielding
 	if y.refused == nil || !slices.EqualFunc(y.classes, q.plan.Classes, func(a, b plan.Class) bool { return a.Name == b.Name }) {
-		y.classes, y.refused, y.sums = q.plan.Classes, map[Giver]unit.Kbps{}, [plan.MaxClasses]unit.Kbps{}
+		y.classes, y.refused, y.sums, y.byLot = q.plan.Classes, map[Giver]unit.Kbps{}, [plan.MaxClasses]unit.Kbps{}, map[lot]unit.Kbps{}
 	}
 	return y
 }
@@ -89,8 +102,9 @@ func (s *Share) KeptFrom(rank int) bool {
 }
 
 // Reach is how much of a share the stranded of a class could get if all lesser classes gave way, as far as the steward has said.
-func (s *Share) Reach(rank int) unit.Kbps {
-	if reach := s.relief().Reach; rank < len(reach) {
+// It is nothing while that is silent.
+func (s *Share) Reach(now unit.Mono, rank int) unit.Kbps {
+	if reach := s.relief().Reach; rank < len(reach) && s.CheckedIn() && !s.account.end.Silent(now) {
 		return min(reach[rank], s.Capacity) + s.standbyFor(rank)
 	}
 	return 0
@@ -113,17 +127,21 @@ func (q *Accounts) Refusal(s *Share, g Giver) *call.Answer {
 	return s.Rejection(call.LinkFull, RetryLater)
 }
 
-// GiveWay decides whether a renewal at some rate is refused on any of its shares. It then counts toward each share on which its class may have to go.
+// GiveWay decides whether a renewal at some rate is refused on any of its shares.
+// It then counts toward all that its link lacks, and toward any other link on which its class is giving way.
 func (q *Accounts) GiveWay(shares []*Share, g Giver, rate unit.Kbps) (refusal *call.Answer) {
 	refuses := func(s *Share) bool {
-		return s.relief().Excess && (q.Refusal(s, g) != nil || s.relief().Cut.Refuses(g.rank, q.frees(s, g, rate), q.useOf(s, g.rank)))
+		r := s.relief()
+		return q.Refusal(s, g) != nil || r.Excess && r.Cut != nil && r.Cut.Refuses(g.rank, q.frees(s, g, rate), q.useOf(s, g.rank))
 	}
 	i := slices.IndexFunc(shares, refuses)
 	if i < 0 || g.rank < policy.FirstToGiveWay(len(q.plan.Classes)) {
 		return nil
 	}
 	for _, s := range shares {
-		if cut := s.relief().Cut; cut != nil && g.rank >= cut.Rank {
+		r := s.relief()
+		sameLink, classIsCut := s.Of == shares[i].Of, r.Cut != nil && g.rank >= r.Cut.Rank
+		if r.Excess && (sameLink || classIsCut) {
 			q.refuse(s, g, rate)
 		}
 	}
@@ -155,11 +173,6 @@ func (q *Accounts) frees(s *Share, g Giver, rate unit.Kbps) unit.Kbps {
 	return frees
 }
 
-// Renewed notes that a reservation of a class has been extended until some time.
-func (s *Share) Renewed(rank int, until unit.Time) {
-	s.renewedUntil[rank] = max(s.renewedUntil[rank], until)
-}
-
 // Yields reports whether anything on the share has been refused.
 func (s *Share) Yields() bool { return s.yielding != nil && len(s.yielding.refused) > 0 }
 
@@ -180,10 +193,20 @@ func (q *Accounts) Recount(s *Share, g Giver, rate unit.Kbps) {
 
 func (q *Accounts) useOf(s *Share, rank int) policy.ClassUse {
 	part := q.sums.PartOf(q.sums.Link(s.Of.Link), rank, s.Rank)
-	u := policy.ClassUse{
-		Used: part.Rate, Refused: q.yieldingOf(s).sums[rank], Grain: part.Rate / unit.Kbps(max(part.Pieces, 1)),
-		Renews: s.renewedUntil[rank] > q.clock.Now(),
+	y, now, lots := q.yieldingOf(s), q.clock.Now(), 0
+	if q.plan.Allows(plan.FrontDoorFeatures) {
+		lots = min(policy.MostLots(s.sharers), len(part.Sizes))
 	}
+	u, loose := policy.ClassUse{Used: part.Rate, Refused: y.sums[rank]}, part
+	for _, size := range part.Sizes[:lots] {
+		all := size.Rate * unit.Kbps(size.Count)
+		u.Lots = append(u.Lots, policy.Lot{Size: size.Rate, Stays: max(all-y.byLot[lot{rank, size.Rate}], 0), Renews: size.RenewedUntil > now, TTL: size.TTL})
+		loose.Rate, loose.Pieces = loose.Rate-all, loose.Pieces-size.Count
+	}
+	for _, size := range part.Sizes[lots:] {
+		loose.Unlisted = loose.Unlisted.With(size.Habit)
+	}
+	u.Grain, u.Renews = loose.Rate/unit.Kbps(max(loose.Pieces, 1)), loose.Unlisted.RenewedUntil > now
 	if s.claims != nil {
 		u.Stranded = max(s.claims.amount(s.claims.stranded[rank])-s.standbyFor(rank), 0)
 	}

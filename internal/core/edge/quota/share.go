@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -30,8 +29,7 @@ type Share struct {
 	wanting  bool    // It has asked for quota for its standby or its claims.
 	claims   *claims // Nil unless reservations wait to move onto it.
 
-	yielding     *yielding                  // Nil unless the link has lately lacked room.
-	renewedUntil [plan.MaxClasses]unit.Time // Each class has been extended until then.
+	yielding *yielding // Nil unless the link has lately lacked room.
 
 	Of            *Share    // This is the link's own share, which may be this one.
 	nest          []*Share  // A link with limits lists its own share and then theirs, the widest first.

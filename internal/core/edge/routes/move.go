@@ -94,13 +94,15 @@ type Move struct {
 // progress is how far a move has got since its keys were found.
 type progress struct {
 	foundIn  uint64 // The mover's scan that found them.
-	Waiting  keyQueue
+	waiting  keyQueue
 	left     int  // The present pass has yet to look at this many.
 	Overdue  bool // Passes record what they cannot move as stranded.
 	passed   bool
 	passedAt unit.Mono
 	least    unit.Kbps // The smallest amount of quota that the last pass lacked, or noRate.
 	Lacking  unit.Kbps // The same for the present pass.
+
+	heirs, nextHeirs heirs // The last pass chose the first, and the present one is choosing the second.
 }
 
 func (m *Move) add(live int, load usage.Load) { m.live, m.load = m.live+live, m.load.Plus(load) }
@@ -193,7 +195,7 @@ func (w *mover) find() (done bool) {
 		if m.foundIn != w.scans {
 			m.progress = progress{foundIn: w.scans, least: 1}
 		}
-		m.Waiting.Push(k)
+		m.waiting.push(k)
 	})
 	return w.cursor == 0
 }
@@ -213,7 +215,7 @@ func (w *mover) goRound(now unit.Mono, found bool) unit.Mono {
 		}
 		m := w.moves[w.next]
 		w.tend(now, m)
-		if m.live == 0 || found && !m.Movable && m.Waiting.len == 0 {
+		if m.live == 0 || found && !m.Movable && m.waiting.len == 0 {
 			w.dropNext()
 			w.finished = true
 			continue
@@ -245,26 +247,27 @@ func (w *mover) dropNext() {
 
 // consider begins a move's pass if that is due.
 func (w *mover) consider(now unit.Mono, m *Move) {
-	if m.left > 0 || m.Waiting.len == 0 {
+	if m.left > 0 || m.waiting.len == 0 {
 		return
 	}
 	if due := m.due(); due > now {
 		w.dueAt = min(w.dueAt, due)
 		return
 	}
-	m.left, m.Lacking, m.Overdue = m.Waiting.len, quota.NoRate, !m.Movable || now >= m.startAt.Add(movePatience)
+	m.left, m.Lacking, m.Overdue = m.waiting.len, quota.NoRate, !m.Movable || now >= m.startAt.Add(movePatience)
+	m.nextHeirs = heirs{of: m.share(), left: m.share(), rates: map[quota.Giver]unit.Kbps{}}
 	w.passing[m.Rank] = append(w.passing[m.Rank], m)
 }
 
 // due is when the move's next pass should begin, if no quota arrives before.
 func (m *Move) due() unit.Mono {
-	rested := m.passedAt.Add(time.Duration(m.Waiting.len) * restPerStranded)
+	rested := m.passedAt.Add(time.Duration(m.waiting.len) * restPerStranded)
 	switch {
 	case !m.passed, !m.Overdue && m.room() >= m.least:
 		return m.startAt
 	case !m.Overdue:
 		return m.startAt.Add(movePatience)
-	case m.room() >= m.least:
+	case m.room() >= m.least, m.share() != m.heirs.of:
 		return rested
 	}
 	return rested.Add(passPeriod)
@@ -276,11 +279,11 @@ func (w *mover) pass(now unit.Mono) unit.Mono {
 	for rank := range w.passing {
 		for len(w.passing[rank]) > 0 && !w.books.Backlogged() && turn.Lasts() {
 			m := w.passing[rank][0]
-			keys := m.Waiting.pop(min(m.left, settlePiece))
+			keys := m.waiting.pop(min(m.left, settlePiece))
 			w.books.Settle(m, keys)
 			m.left -= len(keys)
 			if m.left == 0 {
-				m.passed, m.passedAt, m.least = true, now, m.Lacking
+				m.passed, m.passedAt, m.least, m.heirs = true, now, m.Lacking, m.nextHeirs
 				w.passing[rank], wake = w.passing[rank][1:], max(w.roundAt, now)
 			}
 			w.tend(now, m)
@@ -295,7 +298,7 @@ type keyQueue struct {
 	len    int
 }
 
-func (q *keyQueue) Push(k book.Key) {
+func (q *keyQueue) push(k book.Key) {
 	const longest = 1024
 	if n := len(q.pieces); n == 0 || len(q.pieces[n-1]) >= longest {
 		q.pieces = append(q.pieces, make([]book.Key, 0, min(q.len+1, longest)))

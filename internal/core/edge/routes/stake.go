@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/book"
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
@@ -67,10 +68,10 @@ func (w *mover) waits(m *Move, stuck bool) bool {
 
 // attainable is how much of a move would fit if lesser classes gave way on all of its shares. They should do so
 // on none for the sake of what another will not let through.
-func (m *Move) attainable() unit.Kbps {
+func (m *Move) attainable(now unit.Mono) unit.Kbps {
 	reach := quota.NoRate
 	for _, s := range m.gains {
-		reach = min(reach, s.Reach(m.Rank))
+		reach = min(reach, s.Reach(now, m.Rank))
 	}
 	if reach < m.least {
 		return 0
@@ -78,15 +79,42 @@ func (m *Move) attainable() unit.Kbps {
 	return reach
 }
 
+// heirs is those of a move's reservations that will get the room which is being made, if that is not enough for all.
+type heirs struct {
+	of    unit.Kbps // There was this much to share out,
+	left  unit.Kbps // and this is what none of them gets.
+	rates map[quota.Giver]unit.Kbps
+}
+
+// share is the room that a move's heirs are chosen for. It is nothing if there is enough for all.
+func (m *Move) share() unit.Kbps {
+	if m.load.UpTo(m.reach) == m.load {
+		return 0
+	}
+	return m.reach
+}
+
+// Wait puts a reservation that could not move back into the queue. The room that is being made goes to the first there that fit it.
+func (m *Move) Wait(k book.Key, g quota.Giver, rate unit.Kbps) {
+	m.waiting.push(k)
+	h := &m.nextHeirs
+	if more := rate - h.rates[g]; more > 0 && more <= h.left {
+		h.rates[g], h.left = rate, h.left-more
+	}
+}
+
 // AwaitsRoom reports whether lesser classes are giving way so that a stranded reservation of some rate can follow its path.
-func (r *Route) AwaitsRoom(rate unit.Kbps) bool { return r.Move != nil && r.Move.reach >= rate }
+func (r *Route) AwaitsRoom(g quota.Giver, rate unit.Kbps) bool {
+	m := r.Move
+	return m != nil && m.reach >= rate && (m.share() == 0 || m.heirs.rates[g] >= rate)
+}
 
 // restake brings a move's claims up to date, and has their shares reviewed.
 func (w *mover) restake(now unit.Mono, m *Move) {
 	stuck := m.Overdue && slices.ContainsFunc(m.gains, func(s *quota.Share) bool { return m.heldUpBy(now, s) })
 	waits := w.waits(m, stuck)
 	if m.reach = 0; waits {
-		m.reach = m.attainable()
+		m.reach = m.attainable(now)
 	}
 	for i, s := range m.gains {
 		was, is := m.stakes[i], m.stakeOn(now, s, stuck)

@@ -15,7 +15,7 @@ func (rt *Router) Enlist(text []byte, entry *book.Entry) {
 	r := rt.RouteOf(entry)
 	r.Span.Number = uint32(r.Number)
 	before := r.Span.Load()
-	rt.Usage.Add(usage.Member{Group: usage.Group(book.GroupOf(text, entry)), Span: r.Span, Rate: entry.Rate})
+	rt.Usage.Add(usage.Member{Group: usage.Group(book.GroupOf(text, entry)), Span: r.Span, Rate: entry.Rate, TTL: entry.Expires.Sub(entry.Began)})
 	rt.tally(r, entry, 1, before)
 }
 

@@ -306,10 +306,7 @@ func (c *Checker) checkCuts(o *op, r *reservation, routes [][]unit.LinkID, got *
 	if slices.ContainsFunc(routes, up) || o.Wait > 0 || len(r.open) != 1 || r.open[0] != o {
 		return
 	}
-	// One that is stranded may be kept alive where it lies, while lesser classes give way on its path.
-	place, _ := o.plan.ClassNamed(got.Class)
-	mayWait := got.Stranded && got.Path != "" && place < len(o.plan.Classes)-1
-	if k := r.claim; k == nil || got.Expires > k.expires && !mayWait || got.Rate > k.rate {
+	if k := r.claim; k == nil || got.Expires > k.expires && !c.mayWait(o, r, got) || got.Rate > k.rate {
 		c.Fail(AdmittedOnCut, "n%d knows that %s is down, but grants %s on it", o.edge.id, got.Links[firstDown(routes[0])], r.id)
 	}
 }

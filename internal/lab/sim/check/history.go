@@ -88,6 +88,7 @@ type claim struct {
 	crashes     int          // of its edge, when it was first shown
 	confirmedBy call.Ticket  // of the latest that did not show it as unconfirmed
 
+	wait    wait
 	counted charge // how it now counts as live
 	load    load   // the same, by class
 }

@@ -129,12 +129,69 @@ func TestSmallSessionsGiveWayBeforeAnotherEdgesOneThatIsFarTooLarge(t *testing.T
 	})
 }
 
-func TestKnownIssueSmallSessionsGiveWayInVainBeforeALargeOne(t *testing.T) {
-	scriptOn(t, ranked, 1, func(s *stage) {
-		large, small := s.sessions(1, "tv", "out", 8*unit.Gbps, 0), s.sessions(20, "tv", "out", 10*unit.Mbps, 0)
-		s.lowerCore(6 * unit.Gbps)
-		s.Run(3 * sessionTTL)
-		s.knownIssue(s.Carried(large) == 0 && s.Carried(small) < 200*unit.Mbps, "small sessions have ended, although the large one's end was enough")
+func TestNothingGivesWayBesideALargeSessionWhoseEndIsEnough(t *testing.T) {
+	for _, class := range []string{"tv", "calls"} {
+		t.Run(class, func(t *testing.T) {
+			scriptOn(t, ranked, 3, func(s *stage) {
+				large, small := s.sessions(1, class, "out", 8*unit.Gbps, 0), s.sessions(20, "tv", "out", 10*unit.Mbps, 0)
+				s.lowerCore(6 * unit.Gbps)
+				s.ExpectRelief(append(large, small...), nil, 6*unit.Gbps, 0)
+				s.expectCarried("the small ones", small, 200*unit.Mbps)
+			})
+		})
+	}
+}
+
+// The steward is told sizes and not groups, so it cannot see that the call's end takes the channel's television with it.
+func TestKnownIssueASessionGivesWayInVainBesideAGroupOfSeveralClasses(t *testing.T) {
+	knownBreach(t, ranked, refused, func(s *stage, renewsFirst bool) {
+		phone, viewer, lone := s.request("out", 3*unit.Gbps, time.Minute), s.request("out", 4200*unit.Mbps, time.Minute), s.request("out", unit.Gbps, time.Minute)
+		phone.Class, phone.Group, viewer.Group = "calls", "channel", "channel"
+		for _, r := range []call.Request{phone, viewer, lone} {
+			s.obtain(time.Second, "an admit", 0, r)
+		}
+		s.lowerCore(2 * unit.Gbps)
+		renews := func(r call.Request) bool {
+			s.Run(time.Second)
+			return s.ask(0, call.Request{Op: call.Extend, ID: r.ID, TTL: r.TTL}).Outcome == call.OK
+		}
+		if !renewsFirst && renews(phone) {
+			s.t.Error("the call does not give way")
+		}
+		s.promise(renews(lone), refused, "it gives way, although the channel's end will be enough")
+	})
+}
+
+func TestOfSessionsOfManySizesNoneGivesWayThatWouldFit(t *testing.T) {
+	limited := func() *topology.Topology {
+		t := ranked()
+		t.Classes[1].UpTo, t.Classes[2].UpTo = 80*plan.Percent, 50*plan.Percent
+		return t
+	}
+	scriptOn(t, limited, 8, func(s *stage) {
+		var all []*rig.Session
+		for range 45 {
+			class, rate := s.Plan().Classes[s.Rand.IntN(3)].Name, unit.Kbps(1+s.Rand.IntN(300_000))
+			all = append(all, s.sessions(1, class, "out", rate, unit.NodeID(s.Rand.IntN(6)))...)
+		}
+		to := s.Carried(all) * unit.Kbps(40+s.Rand.IntN(55)) / 100
+		s.lowerCore(to)
+		s.ExpectRelief(all, s.Plan().ClassLimits(core), to, 0)
+	})
+}
+
+func TestALinkFitsAlthoughItHasMoreSizesThanAnEdgeLists(t *testing.T) {
+	const smallest, count = 20 * unit.Mbps, 300
+	scriptOn(t, ranked, 2, func(s *stage) {
+		var all []*rig.Session
+		for i := range unit.Kbps(count) {
+			all = append(all, s.sessions(1, "tv", "out", smallest+i, 0)...)
+		}
+		s.lowerCore(2 * unit.Gbps)
+		s.Run(2 * sessionTTL)
+		if free := 2*unit.Gbps - s.Carried(all); free < 0 || free > smallest+count {
+			s.t.Errorf("%d kbps are free", free)
+		}
 	})
 }
 
@@ -143,7 +200,7 @@ func TestSessionsGiveWayInPlaceOfReservationsThatNobodyRenews(t *testing.T) {
 		for edge := range unit.NodeID(3) {
 			s.obtain(time.Second, "an admit", edge, s.request("out", 2*unit.Gbps, time.Hour))
 		}
-		tv := s.sessions(30, "tv", "out", 100*unit.Mbps, 3, 4)
+		tv := s.sessions(30, "tv", "out", 100*unit.Mbps, 2, 3, 4)
 		s.lowerCore(7 * unit.Gbps)
 		s.ExpectRelief(tv, nil, unit.Gbps, 0)
 	})
@@ -275,6 +332,38 @@ func TestNobodyGivesWayForWhatAnotherLinkWouldStrandAnyway(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The television is never renewed, so the room comes only in an hour.
+func TestOnlyThoseThatTheRoomIsForAreExtendedOnALinkThatIsDown(t *testing.T) {
+	scriptOn(t, ranked, 2, func(s *stage) {
+		calls := s.sessions(30, "calls", "out", 100*unit.Mbps, 0)
+		s.sessions(1, "calls", "side", 9*unit.Gbps, 1)
+		tv := s.request("side", unit.Gbps, time.Hour)
+		s.obtain(time.Second, "an admit", 2, tv)
+		s.SetLinkDown(core, true)
+		s.Run(3 * sessionTTL)
+		s.expectCarried("the calls that wait", calls, unit.Gbps)
+		s.ask(2, call.Request{Op: call.Release, ID: tv.ID})
+		s.Run(2 * sessionTTL)
+		s.expectCarried("the calls that have moved", slices.DeleteFunc(calls, func(c *rig.Session) bool { return c.Stranded }), unit.Gbps)
+	})
+}
+
+// A dead edge's quota comes back only after max_ttl, whatever it was told to refuse.
+func TestCallsDoNotWaitForTheTelevisionOfAnEdgeThatHasDied(t *testing.T) {
+	scriptOn(t, ranked, 2, func(s *stage) {
+		edges := s.Others(s.leaderOf(core), s.leaderOf(detour))
+		calls := s.sessions(40, "calls", "out", 100*unit.Mbps, edges[0])
+		s.sessions(70, "tv", "side", 100*unit.Mbps, edges[1])
+		tv := s.sessions(30, "tv", "side", 100*unit.Mbps, edges[2])
+		s.SetLinkDown(core, true)
+		s.Run(sessionTTL / 2)
+		s.Machines[edges[1]].Kill()
+		s.Run(3 * sessionTTL)
+		s.expectCarried("calls", calls, 3*unit.Gbps)
+		s.expectCarried("the television that could make room", tv, 0)
+	})
 }
 
 func TestStrandedClassesOfSeveralEdgesGetTheRoomInTheirOrder(t *testing.T) {

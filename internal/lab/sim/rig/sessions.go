@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/check"
 )
@@ -19,6 +20,10 @@ type Session struct {
 
 	ttl    time.Duration
 	closed bool
+}
+
+func (s *Session) sharesStream(o *Session) bool {
+	return s.Group != "" && o.Group == s.Group && o.Edge == s.Edge
 }
 
 // OpenSession reserves with a wait, and renews from some moment within the usual time on. It returns nil if the request is refused.
@@ -97,11 +102,18 @@ func (c *Cluster) Carried(sessions []*Session) (sum unit.Kbps) {
 	return sum
 }
 
+// bound is a link's capacity or a limit on it.
+type bound struct {
+	first  int // It binds the classes from this rank on.
+	room   unit.Kbps
+	overAt time.Duration // It was last seen to be exceeded then, or never.
+}
+
 // crowd is the sessions on a link, and the room that they have there.
 type crowd struct {
 	*Cluster
 	sessions []*Session
-	room     []unit.Kbps // by rank, for that class and all later ones
+	bounds   []bound
 }
 
 func (c *crowd) rank(s *Session) int {
@@ -109,64 +121,93 @@ func (c *crowd) rank(s *Session) int {
 	return place
 }
 
-func (c *crowd) carriedBy(first, last int) unit.Kbps {
-	return c.Carried(slices.DeleteFunc(slices.Clone(c.sessions), func(s *Session) bool { return c.rank(s) < first || c.rank(s) > last }))
+// free is what some sessions would leave of a bound, if all classes after a rank left.
+func (c *crowd) free(b bound, sessions []*Session, rank int) unit.Kbps {
+	return b.room - c.Carried(slices.DeleteFunc(slices.Clone(sessions), func(s *Session) bool { return c.rank(s) < b.first || c.rank(s) > rank }))
 }
 
-// spare is the least that would be free of the link and of the limits that bind a class, if all later classes left.
-func (c *crowd) spare(rank int) unit.Kbps {
-	least := call.MaxRate
-	for first := range rank + 1 {
-		least = min(least, c.room[first]-c.carriedBy(first, rank))
+// wouldFit reports whether a session could live beside those of its own class and the more important ones.
+func (c *crowd) wouldFit(s *Session) bool {
+	revived := *s
+	revived.Expires = unit.Time(unit.Never)
+	with, rank := append(slices.Clone(c.sessions), &revived), c.rank(s)
+	return !slices.ContainsFunc(c.bounds, func(b bound) bool { return c.free(b, with, rank) < min(c.free(b, c.sessions, rank), c.rounding(rank)) })
+}
+
+// hadToEnd reports whether a session that has ended would not fit. A group gives way as one, with its lesser members.
+func (c *crowd) hadToEnd(s *Session) bool {
+	return slices.ContainsFunc(c.sessions, func(o *Session) bool {
+		takesIt := o == s || s.sharesStream(o) && c.rank(o) <= c.rank(s)
+		return takesIt && !c.Lives(o) && !c.wouldFit(o)
+	})
+}
+
+// rides reports whether a session shares its stream with a more important class.
+func (c *crowd) rides(s *Session) bool {
+	return slices.ContainsFunc(c.sessions, func(o *Session) bool { return s.sharesStream(o) && c.rank(o) < c.rank(s) })
+}
+
+// rounding is how much of a class may give way in vain. That is nothing if the steward knows what the end of each session would free,
+// and otherwise one session of each edge. It does not know before an upgrade is finished, or if that depends on another class.
+func (c *crowd) rounding(rank int) (sum unit.Kbps) {
+	depends := slices.ContainsFunc(c.sessions, func(s *Session) bool { return s.Group != "" && c.rank(s) == rank && c.rides(s) })
+	if c.Plan().Allows(plan.FrontDoorFeatures) && !depends {
+		return 0
 	}
-	return least
+	largest := map[unit.NodeID]unit.Kbps{}
+	for _, s := range c.sessions {
+		more := max(s.Rate-largest[s.Edge], 0)
+		sum, largest[s.Edge] = sum+more, largest[s.Edge]+more
+	}
+	return sum
+}
+
+// fits reports whether the sessions are within every bound, and notes which they exceed.
+func (c *crowd) fits() bool {
+	fits := true
+	for i, b := range c.bounds {
+		if c.free(b, c.sessions, plan.MaxClasses) < 0 {
+			c.bounds[i].overAt, fits = c.Now(), false
+		}
+	}
+	return fits
 }
 
 // ExpectRelief follows the sessions on a link whose capacity or limits have just been lowered. They must fit within two ttls and a margin,
-// unless the first of several classes is too much by itself. Only the least important may end, and no more of those than is needed.
+// unless the first of several classes is too much by itself. None may end that would fit if the lesser classes left,
+// and none that was refused may be renewed while the excess lasts.
 func (c *Cluster) ExpectRelief(sessions []*Session, limits []unit.Kbps, capacity unit.Kbps, margin time.Duration) {
 	const step = 10 * time.Millisecond
-	k := &crowd{c, sessions, slices.Repeat([]unit.Kbps{capacity}, max(len(c.Plan().Classes), 1))}
-	last := len(k.room) - 1
-	if copy(k.room, limits); last > 0 {
-		k.room[0] = max(k.room[0], k.carriedBy(0, 0))
+	k := &crowd{Cluster: c, sessions: sessions, bounds: []bound{{room: capacity}}}
+	for rank, limit := range limits {
+		if limit < k.bounds[len(k.bounds)-1].room {
+			k.bounds = append(k.bounds, bound{first: rank, room: limit})
+		}
 	}
-	var mustGive []bool
-	for rank := range k.room {
-		mustGive = append(mustGive, k.spare(rank) < 0)
+	several := len(c.Plan().Classes) > 1
+	for i, b := range k.bounds {
+		if several {
+			k.bounds[i].room -= min(k.free(b, sessions, 0), 0)
+		}
 	}
 	var ttl time.Duration
-	largest := map[unit.NodeID]unit.Kbps{}
 	for _, s := range sessions {
-		ttl, largest[s.Edge] = max(ttl, s.ttl), max(largest[s.Edge], s.Rate)
+		ttl = max(ttl, s.ttl)
 	}
-	var rounding unit.Kbps // Each edge may round its share up to a whole reservation.
-	for _, rate := range largest {
-		rounding += rate
-	}
-
-	overAt := make([]time.Duration, len(k.room)) // The link or a limit was last seen to be exceeded then, or never.
-	fits := func() bool {
-		for first, room := range k.room {
-			if k.carriedBy(first, last) > room {
-				overAt[first] = c.Now()
-			}
-		}
-		return k.spare(last) >= 0
-	}
-	if !c.Await(2*ttl+margin, step, fits) {
-		c.Check.Fail(check.WrongWay, "sessions still carry %d kbps too much after two ttls of %v", -k.spare(last), ttl)
+	if !c.Await(2*ttl+margin, step, k.fits) {
+		c.Check.Fail(check.WrongWay, "sessions still carry too much after two ttls of %v", ttl)
 	}
 	c.Run(ttl + margin)
 	for _, s := range sessions {
-		switch rank := k.rank(s); {
+		resumedEarly := func(b bound) bool { return b.first <= k.rank(s) && len(s.ResumedAt) > 0 && b.overAt >= s.ResumedAt[0] }
+		switch {
 		case len(s.RefusedAt) == 0 && c.Lives(s):
-		case !mustGive[rank]:
-			c.Check.Fail(check.WrongWay, "%s on n%d has given way, though its class %q need not", s.ID, s.Edge, s.Class)
-		case len(s.ResumedAt) > 0 && slices.Max(overAt[:rank+1]) >= s.ResumedAt[0]:
+		case several && k.rank(s) == 0:
+			c.Check.Fail(check.WrongWay, "%s on n%d has given way, though its class is the first", s.ID, s.Edge)
+		case slices.ContainsFunc(k.bounds, resumedEarly):
 			c.Check.Fail(check.WrongWay, "%s on n%d was refused at %v and renewed at %v, while the excess lasted", s.ID, s.Edge, s.RefusedAt[0], s.ResumedAt[0])
-		case !c.Lives(s) && k.spare(rank) > rounding:
-			c.Check.Fail(check.WrongWay, "%s on n%d has given way, and its class has %d kbps to spare", s.ID, s.Edge, k.spare(rank))
+		case !k.hadToEnd(s):
+			c.Check.Fail(check.WrongWay, "%s on n%d was refused, though its %d kbps fit beside its class %q and those before it", s.ID, s.Edge, s.Rate, s.Class)
 		}
 	}
 }
