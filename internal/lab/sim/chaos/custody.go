@@ -66,6 +66,13 @@ type start struct {
 	process
 	own    unit.Mark     // Its disk had a whole log that reached so far at least.
 	harmed []unit.NodeID // The disks of these have met a fault since it began.
+	seals  map[unit.NodeID]seal
+}
+
+// seal is a keeper's first answer to a start. A crash can undo it, and a replaced machine then adds what it has done since, which is tail.
+type seal struct {
+	by  process
+	end unit.Mark // The keeper had a whole copy so far.
 }
 
 // part is what one stored frame of a copy truly is.
@@ -211,8 +218,19 @@ func (c *custody) beyondReading(m *world.Machine, log disk.LogID, end unit.Mark)
 // Sent implements world.Auditor. It holds each receipt to the disk.
 func (c *custody) Sent(m *world.Machine, to unit.NodeID, message wire.Message) {
 	for _, sent := range wire.Parts(message) {
-		if r, ok := sent.(*wire.Receipt); ok {
-			c.receipted(m, to, r)
+		switch sent := sent.(type) {
+		case *wire.Receipt:
+			c.receipted(m, to, sent)
+		case *wire.Sealed:
+			c.sealed(m, to, sent)
+		}
+	}
+}
+
+func (c *custody) sealed(keeper *world.Machine, edge unit.NodeID, said *wire.Sealed) {
+	for m, s := range c.starts {
+		if _, again := s.seals[keeper.ID]; m.ID == edge && !again && said.Number == c.cluster.Check.View(m).Run {
+			s.seals[keeper.ID] = seal{processOn(keeper), later(said.Whole, rig.CopyOn(keeper, edge))}
 		}
 	}
 }
@@ -251,7 +269,7 @@ func (c *custody) stepped(m *world.Machine) {
 	}
 	switch {
 	case shown.Verdict == view.Undecided && !starting:
-		c.starts[m] = &start{process: processOn(m), own: e.ownLog(m)}
+		c.starts[m] = &start{process: processOn(m), own: e.ownLog(m), seals: map[unit.NodeID]seal{}}
 	case shown.Verdict == view.Undecided:
 	case starting:
 		if delete(c.starts, m); shown.Verdict == view.Broke { // One that continues is held to all that was ever answered.
@@ -298,6 +316,9 @@ func (c *custody) checkChoice(s *start, shown *view.Edge) {
 	}
 	for _, keeper := range c.cluster.Machines {
 		has := rig.CopyOn(keeper, edge)
+		if first, sealed := s.seals[keeper.ID]; sealed && first.by != processOn(keeper) && has.Compare(first.end) > 0 {
+			has = first.end
+		}
 		if has.Compare(shown.From) > 0 && has.Number < shown.Run && !slices.Contains(s.harmed, keeper.ID) && !c.relieved(edge, keeper.ID, has) {
 			c.cluster.Check.Fail(check.WorseLog, "%v starts from %+v, though %v has %+v", s.on, shown.From, keeper, has)
 		}

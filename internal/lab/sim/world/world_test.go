@@ -227,3 +227,15 @@ func TestClocks(t *testing.T) {
 		t.Errorf("the wall clock is off by %v, want an hour", got)
 	}
 }
+
+func TestALineThatIsWidenedDrainsAtOnceAndInOrder(t *testing.T) {
+	w := newWorld(t, 2)
+	from, to := w.Machines[0], w.Machines[1]
+	w.Net.Ordered, from.Out.BytesPerSecond = true, 10
+	ping(from, to.ID, 3)
+	from.Widen(&from.Out)
+	ping(from, to.ID, 1)
+	if w.Run(10 * time.Millisecond); !slices.Equal(of(to).pings, []uint64{0, 1, 2, 0}) {
+		t.Errorf("these have come: %v", of(to).pings)
+	}
+}
