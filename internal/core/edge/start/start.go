@@ -304,7 +304,7 @@ func (m *Machine) conclude(isOwn bool) phase {
 		head.Incarnation = m.beginIncarnation()
 	case head.Incarnation == 0:
 		head.Incarnation = unit.FirstIncarnation(m.c.Rand.Uint64())
-		m.out.Log.History.BeginStream(m.c.Rand.Uint64()|1, 1)
+		m.out.Log.History.BeginStream(m.c.Rand.Uint64()|1, m.firstSequence())
 	}
 	log.Lineage, log.Closed, log.TakenAt, log.Backups = log.Lineage.Begin(head), false, reaches, m.backups()
 	log.Trusted, log.BeganAt = Distrust(m.plan, m.self) == "", 0
@@ -324,6 +324,15 @@ func (m *Machine) conclude(isOwn bool) phase {
 	m.c.Own, m.own, m.search = m.out.Log, log, nil // The other logs can leave memory.
 	m.job = m.out.Log.Rewrite(m.c.Write)
 	return saving
+}
+
+// firstSequence keeps an edge's events apart from those of a retired edge that had its id.
+func (m *Machine) firstSequence() uint64 {
+	name := m.plan.Nodes[m.self].Name
+	if slices.ContainsFunc(m.plan.Nodes[:m.self], func(n plan.Node) bool { return n.Name == name }) {
+		return uint64(unit.IncarnationAt(m.c.Clock.Now()))
+	}
+	return 1
 }
 
 // leastIncarnation keeps two incarnations' names apart by more than the events that the first can ever make.
