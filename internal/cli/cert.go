@@ -13,7 +13,7 @@ import (
 
 func newCertCommand() *cobra.Command {
 	return commandGroup("cert", "Renew or revoke edges' certificates, and replace the CA",
-		newCertRenewCommand(), newCertIssueCommand(), newCertRevokeCommand(), newCertNewCACommand(), newCertDropOldCACommand(), newCertTrustCommand())
+		newCertRenewCommand(), newCertIssueCommand(), newCertRevokeCommand(), newCertNewCACommand(), newCertDropOldCACommand(), newCertTrustCommand(), newCertGatewayCommand())
 }
 
 // certFlags are those of the commands that sign certificates whether or not the cluster runs.

@@ -2,8 +2,6 @@ package cli
 
 import (
 	"log/slog"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +12,7 @@ import (
 func newEdgeCommand() *cobra.Command {
 	var config daemon.Config
 	var tethered bool
-	var format string
+	var logs serviceLog
 	cmd := &cobra.Command{
 		Use:   "edge --dir NODE_FOLDER",
 		Short: "Run one node of a cluster on this machine",
@@ -29,30 +27,20 @@ Off loopback the API uses TLS and asks clients for a token. Logs go to standard 
 		Example: "  headroom edge --dir /var/lib/headroom",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			// Operators send SIGHUP to make a daemon read its certificate again. An edge does that by itself.
-			// SIGPIPE would end the edge, with its log unclosed, when the reader of its standard error goes away.
-			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
-			logs := daemon.NewLogQueue(cmd.ErrOrStderr())
-			defer logs.Flush()
-			switch format {
-			case "text":
-				config.Log = slog.New(slog.NewTextHandler(logs, nil))
-			case "json":
-				config.Log = slog.New(slog.NewJSONHandler(logs, nil))
-			default:
-				return usagef("--log-format is text or json, not %.40q", format)
-			}
 			if tethered {
 				config.TetherIn, config.TetherOut = cmd.InOrStdin(), cmd.OutOrStdout()
 			}
-			return daemon.Run(cmd.Context(), config)
+			return logs.run(cmd, func(log *slog.Logger) error {
+				config.Log = log
+				return daemon.Run(cmd.Context(), config)
+			})
 		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&config.Dir, "dir", "", "the node's `folder`")
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "listen for other nodes at this `host:port`, such as behind NAT")
 	flags.StringVar(&config.APIListen, "api-listen", "", "listen for clients at this `host:port`")
-	flags.StringVar(&format, "log-format", "text", "text or json")
+	logs.register(cmd)
 	flags.BoolVar(&tethered, tether.Flag, false, "take orders from the 'headroom up' that started this process")
 	cobra.CheckErr(flags.MarkHidden(tether.Flag))
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))

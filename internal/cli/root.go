@@ -33,8 +33,8 @@ func addCommands(root *cobra.Command) {
 			root.AddCommand(cmd)
 		}
 	}
-	group("Run a cluster:", newUpCommand(), newRouteCommand(), newCheckCommand(), newInitCommand(), newEdgeCommand(), newCertCommand())
-	group("Reserve:", newReserveCommand(), newModifyCommand(), newExtendCommand(), newReleaseCommand(), newGetCommand(), newListCommand(), newEventsCommand(),
+	group("Run a cluster:", newUpCommand(), newRouteCommand(), newCheckCommand(), newInitCommand(), newEdgeCommand(), newGatewayCommand(), newCertCommand())
+	group("Reserve:", newReserveCommand(), newModifyCommand(), newExtendCommand(), newReleaseCommand(), newGetCommand(), newListCommand(), newEventsCommand(), newExportCommand(),
 		newRejectionsCommand())
 	group("See and change a cluster:", newStatusCommand(), newLinkCommand(), newTopologyCommand(), newApplyCommand(), newRetireCommand(),
 		newTokenCommand(), newFinishUpgradeCommand())

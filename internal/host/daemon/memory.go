@@ -1,11 +1,18 @@
 package daemon
 
 import (
+	"context"
 	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
 )
+
+// ManageMemory gives a service that is no node the memory limit and the collector of one, until ctx ends.
+func ManageMemory(ctx context.Context) {
+	limitMemory()
+	go paceCollector(ctx)
+}
 
 // limitMemory returns how many bytes the process may use: the least of the machine's memory, its
 // cgroup's limit, its resource limits and GOMEMLIMIT. It also has the collector keep garbage within that.

@@ -1,0 +1,154 @@
+// Command gateway measures what a gateway adds to a Reserve, and what that costs it.
+//
+// It runs a real cluster on loopback, and sends the same uneven traffic straight to the edges and through the
+// gateway, a second of each in turn. Every Reserve is followed by its Release, and every answer is checked.
+//
+//	go build -o /tmp/headroom ./cmd/headroom && go run ./benchmarks/gateway -binary /tmp/headroom
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"net"
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/lab/local"
+)
+
+var (
+	binary  = flag.String("binary", "headroom", "the program for the edges and the gateway")
+	rival   = flag.String("gateway", "", "another program for the gateway, which takes the same arguments")
+	edges   = flag.Int("edges", 12, "how many edges; the nth gets 1/n as much as the first")
+	cores   = flag.Int("cores", 4, "the gateway's GOMAXPROCS")
+	seconds = flag.Int("seconds", 5, "how long each phase sends each way")
+	dataDir = flag.String("dir", "/dev/shm", "where the edges keep their logs; a disk's own tail would hide the gateway's")
+	phases  = flag.String("phases", "grpc:2000,grpc:20000,grpc:50000,stream:50000,json:2000,json:10000,gate:2000",
+		"ways in, each with its reserves a second: grpc, stream, json (HTTP/1.1), json2 (HTTP/2) or gate")
+)
+
+func main() {
+	flag.Parse()
+	debug.SetGCPercent(2000) // The callers' own collections would be most of the tail.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx)
+	if stop(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func network() (*topology.Topology, error) {
+	links, nodes := "  - {id: core, capacity: 4000Gbps}\n", ""
+	for i := range *edges {
+		links += fmt.Sprintf("  - {id: up-%03d, capacity: 1000Gbps}\n", i)
+		nodes += fmt.Sprintf("  - {id: e%03d, region: r%d, subscribers: [10.%[1]d.0.0/16], paths: {p: [up-%03[1]d, core]}}\n", i, i%3)
+	}
+	return topology.Parse("network.yaml", []byte("max_ttl: 1m\ntrust_disk: true\nlinks:\n"+links+"edges:\n"+nodes))
+}
+
+func run(ctx context.Context) (err error) {
+	dir, err := os.MkdirTemp(*dataDir, "headroom-gateway")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	config := local.Config{Dir: dir, Binary: *binary}
+	if config.Topology, err = network(); err != nil {
+		return err
+	}
+	cluster, err := local.Start(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Stop()) }()
+	gateway, address, err := startGateway(dir)
+	if err != nil {
+		return err
+	}
+	defer func() { _, _ = gateway.Process.Kill(), gateway.Wait() }()
+	process, err := procfs.NewProc(gateway.Process.Pid)
+	if err != nil {
+		return err
+	}
+
+	var direct, through []string
+	for _, e := range cluster.Edges() {
+		direct, through = append(direct, e.API), append(through, "http://"+address)
+	}
+	fmt.Println("| Way | Reserves a second: offered | Admitted | Rejected; refused; unsent | Direct p50; p99, ms | Through | Added | Gateway: µs a call | Cores | MiB |")
+	fmt.Println(strings.Repeat("| --- ", 10) + "|")
+	for phase := range strings.SplitSeq(*phases, ",") {
+		name, text, _ := strings.Cut(phase, ":")
+		rate, err := strconv.Atoi(text)
+		if err != nil || rate <= 0 || ways[name] == nil {
+			return fmt.Errorf("%q is not a way and a rate", phase)
+		}
+		if err := compare(ctx, name, rate, process, [2][]string{direct, through}); err != nil {
+			return fmt.Errorf("%s: %w", phase, err)
+		}
+	}
+	return nil
+}
+
+func startGateway(dir string) (_ *exec.Cmd, address string, _ error) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, "", err
+	}
+	address = l.Addr().String()
+	cmd := exec.Command(cmp.Or(*rival, *binary), "gateway", "--dir", dir, "--listen", address)
+	cmd.Stderr, cmd.Env = os.Stderr, append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *cores))
+	if err := errors.Join(l.Close(), cmd.Start()); err != nil {
+		return nil, "", err
+	}
+	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(20 * time.Millisecond) {
+		if conn, err := net.Dial("tcp", address); err == nil {
+			return cmd, address, conn.Close()
+		}
+	}
+	return nil, "", errors.Join(errors.New("the gateway does not listen"), cmd.Process.Kill())
+}
+
+// compare prints one row. The URLs are those for each edge, without the gateway and with it.
+func compare(ctx context.Context, name string, rate int, gateway procfs.Proc, urls [2][]string) error {
+	ctx, cancel := context.WithCancel(ctx) // It closes the connections.
+	defer cancel()
+	var sides [2]way
+	for i, name := range [2]string{strings.Replace(name, "gate", "json", 1), name} { // An edge has no gate.
+		var err error
+		if sides[i], err = ways[name](ctx, urls[i]); err != nil {
+			return err
+		}
+		if err := newTally().offer(ctx, sides[i], rate, 0); err != nil { // This opens connections, and fetches quota.
+			return err
+		}
+	}
+	direct, through := newTally(), newTally()
+	before, err := gateway.Stat()
+	for second := 1; second <= *seconds && err == nil; second++ {
+		err = errors.Join(direct.offer(ctx, sides[0], rate, second), through.offer(ctx, sides[1], rate, second))
+	}
+	after, statErr := gateway.Stat()
+	if err := errors.Join(err, statErr); err != nil {
+		return err
+	}
+	cpu := after.CPUTime() - before.CPUTime()
+	fmt.Printf("| %s | %d | %.0f | %d; %d; %d | %.2f; %.2f | %.2f; %.2f | %.2f; %.2f | %.1f | %.2f | %d |\n",
+		name, rate, float64(through.admitted)/through.took.Seconds(), through.rejected, through.refused, through.unsent,
+		direct.ms(50), direct.ms(99), through.ms(50), through.ms(99), through.ms(50)-direct.ms(50), through.ms(99)-direct.ms(99),
+		cpu*1e6/float64(2*through.admitted+through.rejected+through.refused), cpu/through.took.Seconds(), after.ResidentMemory()>>20)
+	return nil
+}

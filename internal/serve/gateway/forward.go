@@ -1,0 +1,247 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
+	reflectionalpha "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
+	"google.golang.org/grpc/status"
+
+	"headroom/api"
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/wire"
+	"headroom/internal/serve/intake"
+	"headroom/internal/serve/rpc"
+	"headroom/internal/serve/uplink"
+)
+
+// shape says which sides of a method are streams.
+type shape int
+
+const (
+	unary shape = iota
+	feed        // One request gets many responses.
+	twoWay
+)
+
+// streams lists the methods that are not unary.
+var streams = map[string]shape{
+	v1.AdmissionService_WatchEvents_FullMethodName:                       feed,
+	healthpb.Health_Watch_FullMethodName:                                 feed,
+	v1.AdmissionService_BatchStream_FullMethodName:                       twoWay,
+	reflectionpb.ServerReflection_ServerReflectionInfo_FullMethodName:    twoWay,
+	reflectionalpha.ServerReflection_ServerReflectionInfo_FullMethodName: twoWay,
+}
+
+// A call of each shape can tie up so much beside its messages: a window for each side that streams.
+var shapeBytes = [...]int{unary: callBytes, feed: callBytes + uplink.Window, twoWay: 2 * (callBytes + uplink.Window)}
+
+// passedOn are the headers of a request that mean something to a node, beside those of its route, with their names in HTTP/2.
+var passedOn = func() map[string]string {
+	names := map[string]string{}
+	for _, name := range []string{
+		"Accept", "Accept-Encoding", "Content-Type", "Content-Encoding", "Grpc-Accept-Encoding", "Grpc-Encoding", "Grpc-Timeout",
+		"Connect-Accept-Encoding", "Connect-Content-Encoding", "Connect-Protocol-Version", "Connect-Timeout-Ms",
+	} {
+		names[name] = strings.ToLower(name)
+	}
+	return names
+}()
+
+const (
+	usualFields = 12
+	usualBytes  = 1 << 10
+)
+
+var (
+	buffers     = sync.Pool{New: func() any { return new([usualBytes]byte) }}
+	errStopping = status.Error(codes.Unavailable, "the gateway is stopping, and what was not answered may have taken effect")
+)
+
+// forward passes a call on. An error that it returns may come after some of a stream's messages.
+func (g *gateway) forward(w http.ResponseWriter, r *http.Request, to route) error {
+	began, shape := time.Now(), streams[r.URL.Path]
+	t, err := g.begin(to, shapeBytes[shape])
+	if err != nil {
+		return err
+	}
+	defer t.end()
+	ctx := r.Context()
+	if deadline := deadlineOf(r, began); !deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline)
+		defer cancel()
+	}
+	var body []byte
+	if shape != twoWay {
+		buffer := buffers.Get().(*[usualBytes]byte)
+		defer buffers.Put(buffer)
+		if body, err = t.readBody(r, buffer[:0]); err != nil {
+			return err
+		}
+	}
+	head := t.head(make(uplink.Fields, 0, usualFields), r.Method, r.URL.RequestURI())
+	for name, values := range r.Header {
+		if lower := passedOn[name]; lower != "" {
+			head = append(head, uplink.Field{Name: lower, Value: values[0], Sensitive: lower == "grpc-timeout"})
+		}
+	}
+	if shape != unary {
+		return t.stream(ctx, w, r, head, body)
+	}
+	response, err := t.exchange(ctx, r.URL.Path, head, body)
+	if err != nil {
+		return err
+	}
+	t.relay(w, response)
+	g.counts.answered.Observe(time.Since(began).Seconds())
+	return nil
+}
+
+// deadlineOf is zero if the request names no timeout. A malformed one is the node's to refuse.
+func deadlineOf(r *http.Request, from time.Time) time.Time {
+	timeout := r.Header.Get("Grpc-Timeout")
+	if milliseconds := r.Header.Get("Connect-Timeout-Ms"); milliseconds != "" {
+		timeout = milliseconds + "m"
+	}
+	deadline, _ := intake.Deadline(from, timeout)
+	return deadline
+}
+
+// readBody waits for the whole request, so that a slow caller ties up nothing at the node.
+func (t *trip) readBody(r *http.Request, body []byte) ([]byte, error) {
+	limit := api.MaxMessageBytes
+	if strings.HasPrefix(r.URL.Path, adminPrefix) {
+		limit = wire.MaxBytes
+	}
+	for {
+		if max(int64(len(body)), r.ContentLength) > int64(limit+prefixBytes) {
+			return nil, status.Errorf(codes.ResourceExhausted, "the message is over the limit of %d bytes", limit)
+		}
+		if len(body) == cap(body) {
+			if err := t.take(len(body)); err != nil {
+				return nil, err
+			}
+			body = slices.Grow(body, len(body))
+		}
+		n, err := r.Body.Read(body[len(body):cap(body)])
+		body = body[:len(body)+n]
+		switch {
+		case errors.Is(err, io.EOF):
+			return body, nil
+		case err != nil:
+			return nil, status.Errorf(codes.DeadlineExceeded, "the request did not arrive whole and in time: %v", err)
+		}
+	}
+}
+
+// relay gives the caller a response, or a part of one.
+func (t *trip) relay(w http.ResponseWriter, part uplink.Response) {
+	header := w.Header()
+	values := make([]string, 0, len(part.Head)+len(part.Trailers))
+	add := func(name, value string) {
+		values = append(values, value)
+		header[name] = values[len(values)-1 : len(values) : len(values)]
+	}
+	if part.Head != nil {
+		for _, f := range part.Head[1:] {
+			add(http.CanonicalHeaderKey(f.Name), f.Value)
+		}
+		add(api.EdgeHeader, t.node.ID)
+		code, _ := strconv.Atoi(part.Head[0].Value)
+		w.WriteHeader(cmp.Or(code, http.StatusBadGateway))
+	}
+	_, _ = w.Write(part.Body) // It fails only if the caller has gone, and then the call's context ends.
+	for _, f := range part.Trailers {
+		add(http.TrailerPrefix+f.Name, f.Value)
+	}
+}
+
+// stream passes on whole messages only, so that an error can follow in the protocol's own form wherever the node breaks off.
+func (t *trip) stream(ctx context.Context, w http.ResponseWriter, r *http.Request, head uplink.Fields, request []byte) error {
+	rpc.Place(ctx)
+	t.g.counts.streams.Inc()
+	defer t.g.counts.streams.Dec()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(t.g.stopping, cancel)()
+	var call *uplink.Call
+	if err := t.onLink(func(conn *uplink.Conn) (sent bool, err error) {
+		call, err = conn.Start(ctx, head)
+		return false, err
+	}); err != nil {
+		return err
+	}
+	defer call.Close()
+	if streams[r.URL.Path] == twoWay {
+		go pump(call, r.Body)
+	} else {
+		call.Send(request, true)
+	}
+
+	var unsent []byte
+	for {
+		part, outcome := call.Receive(unsent)
+		t.hold(2 * int64(cap(part.Body)-cap(unsent))) // The server keeps a copy until the caller has read it.
+		if part.Head != nil {
+			if err := t.learn(r.URL.Path, part); err != nil {
+				return err
+			}
+		}
+		if errors.Is(outcome, io.EOF) {
+			t.relay(w, part)
+			return nil
+		}
+		unsent, part.Body = part.Body, part.Body[:wholeMessages(part.Body)]
+		t.relay(w, part)
+		unsent = slices.Delete(unsent, 0, len(part.Body))
+		switch {
+		case outcome != nil && t.g.stopping.Err() != nil:
+			return errStopping
+		case outcome != nil:
+			return t.failure(outcome, true)
+		}
+		w.(http.Flusher).Flush()
+	}
+}
+
+// pump passes a stream's requests on, until they or the call end.
+func pump(call *uplink.Call, requests io.Reader) {
+	buffer := make([]byte, callBytes)
+	for open := true; open; {
+		switch n, err := requests.Read(buffer); {
+		case err == nil:
+			open = call.Send(buffer[:n], false)
+		case errors.Is(err, io.EOF):
+			call.Send(buffer[:n], true)
+			return
+		default:
+			call.Close()
+			return
+		}
+	}
+}
+
+// wholeMessages returns the length of those that a stream's bytes begin with.
+func wholeMessages(b []byte) (n int) {
+	for len(b)-n >= prefixBytes {
+		end := n + prefixBytes + int(binary.BigEndian.Uint32(b[n+1:]))
+		if end > len(b) {
+			break
+		}
+		n = end
+	}
+	return n
+}

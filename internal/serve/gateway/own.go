@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"headroom/api"
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+)
+
+// This file has what the gateway answers itself, when a call names no edge.
+
+const (
+	healthPath  = "/healthz"
+	metricsPath = "/metrics"
+
+	maxOwnRequestBytes = 4 << 10
+	searchesAtOnce     = 2 // For each token. Others wait.
+	// A search leaves the connections that it opens for the next, while the gateway has no more than these.
+	linksKeptBySearch = 1024
+)
+
+func (g *gateway) ownRoutes() *http.ServeMux {
+	mux := http.NewServeMux()
+	healthy := func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
+	mux.HandleFunc("GET "+healthPath, healthy)
+	mux.HandleFunc("OPTIONS "+healthPath, healthy) // HAProxy's default method, and with no path its default request.
+	mux.HandleFunc("OPTIONS /{$}", healthy)
+	serveOwn(mux, healthpb.Health_Check_FullMethodName, checkHealth)
+	serveOwn(mux, v1.AdmissionService_List_FullMethodName, searching(g, (*client.Directory).Search))
+	serveOwn(mux, v1.AdmissionService_ListRejections_FullMethodName, searching(g, (*client.Directory).SearchRejections))
+	mux.Handle("GET "+metricsPath, g.forOperators(promhttp.HandlerFor(g.Metrics, promhttp.HandlerOpts{})))
+	mux.Handle("GET "+gatePath, &gate{gateway: g})
+	return mux
+}
+
+func serveOwn[Q, A any](mux *http.ServeMux, name string, method func(context.Context, *Q) (*A, error)) {
+	mux.Handle("POST "+name, connect.NewUnaryHandlerSimple(name, func(ctx context.Context, request *Q) (*A, error) {
+		answer, err := method(ctx, request)
+		return answer, connectError(err)
+	}, codecs, connect.WithReadMaxBytes(maxOwnRequestBytes)))
+}
+
+func isProbe(r *http.Request) bool {
+	return r.URL.Path == healthPath || r.URL.Path == "/" && r.Method == http.MethodOptions || strings.HasPrefix(r.URL.Path, "/grpc.health.")
+}
+
+// checkHealth says nothing of the edges: a balancer that dropped gateways for a dead edge would drop them all.
+func checkHealth(_ context.Context, r *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
+	if r.Service != "" && r.Service != v1.AdmissionService_ServiceDesc.ServiceName {
+		return nil, status.Error(codes.NotFound, "unknown service")
+	}
+	return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_SERVING}, nil
+}
+
+// tryToken asks a few edges what they make of a token, with a call that changes nothing. One alone may be
+// away, or have yet to hear of the token. Neither result is set if none answers.
+func (g *gateway) tryToken(ctx context.Context, authorization, method string, request proto.Message) (accepted bool, refusal error) {
+	const (
+		mostAsked = 3
+		patience  = time.Second
+	)
+	edges := g.Topology.Directory().Edges()
+	for _, i := range rand.Perm(len(edges))[:min(mostAsked, len(edges))] {
+		t, err := g.begin(route{node: edges[i], authorization: authorization}, callBytes)
+		if err != nil {
+			return false, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		err = t.Invoke(ctx, method, request, new(emptypb.Empty))
+		cancel()
+		t.end()
+		switch status.Code(err) {
+		case codes.OK:
+			return true, nil
+		case codes.Unauthenticated, codes.PermissionDenied:
+			refusal = err
+		}
+	}
+	return false, refusal
+}
+
+// forOperators serves only tokens that may read an edge's status. While no edge answers, the last verdict holds.
+func (g *gateway) forOperators(next http.Handler) http.Handler {
+	if g.TLS == nil {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		authorization := r.Header.Get("Authorization")
+		accepted, refusal := g.tryToken(r.Context(), authorization, v1.StatusService_GetEdge_FullMethodName, &v1.GetEdgeRequest{})
+		p := g.parties.of(authorization)
+		if p != g.parties.strangers && (accepted || refusal != nil) {
+			p.seesStatus.Store(accepted)
+		}
+		if !accepted && !p.seesStatus.Load() {
+			writeError(w, r, cmp.Or(refusal, status.Error(codes.Unavailable, "no edge has answered, so the gateway cannot check the token")))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// searching makes a method of a search of the fleet.
+func searching[Q interface{ GetOwner() string }, A any](g *gateway, search func(*client.Directory, context.Context, Q, client.Opener) (*A, error)) func(context.Context, Q) (*A, error) {
+	return func(ctx context.Context, request Q) (*A, error) {
+		if request.GetOwner() == "" {
+			return nil, api.ErrNoRoute
+		}
+		info, _ := connect.CallInfoForHandlerContext(ctx)
+		authorization := info.RequestHeader().Get("Authorization")
+		if g.TLS != nil && g.parties.of(authorization) == g.parties.strangers { // A made-up token must not reach every edge.
+			nothingNew := &v1.GetDirectoryRequest{Generation: math.MaxUint32, Version: math.MaxUint32}
+			if _, refusal := g.tryToken(ctx, authorization, v1.DirectoryService_GetDirectory_FullMethodName, nothingNew); refusal != nil {
+				return nil, refusal
+			}
+		}
+		places := g.parties.of(authorization).searching
+		select {
+		case places <- struct{}{}:
+			defer func() { <-places }()
+		case <-time.After(patience):
+			return nil, errBusy
+		case <-ctx.Done():
+			return nil, status.FromContextError(ctx.Err()).Err()
+		}
+		g.counts.searches.Inc()
+		return search(g.Topology.Directory(), ctx, request, func(n *client.Node) (client.Invoker, error) {
+			t, err := g.begin(route{node: n, authorization: authorization}, callBytes)
+			return searchTrip{t}, err
+		})
+	}
+}
+
+type searchTrip struct{ *trip }
+
+func (t searchTrip) Close() error {
+	t.end()
+	if t.dialed && t.g.links.count() > min(linksKeptBySearch, t.g.links.limit/2) {
+		t.g.links.forget(t.link)
+		t.link.conn.Spend()
+	}
+	return nil
+}

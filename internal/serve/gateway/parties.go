@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"maps"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"headroom/internal/core/fair"
+)
+
+// maxParties is twice the tokens that a cluster can have. A node on loopback takes any text for one.
+const maxParties = 2000
+
+// party is the callers who show one token. Each has connections of its own to the edges, since an edge shares its
+// time among tenants by connection, and a share of the gateway's memory.
+type party struct {
+	held       atomic.Int64  // Its calls tie up so many bytes.
+	searching  chan struct{} // It has a place for each search that may run at once.
+	seesStatus atomic.Bool   // The last node that was asked let the token read its status.
+}
+
+func newParty() *party { return &party{searching: make(chan struct{}, searchesAtOnce)} }
+
+// parties tells callers apart without being able to check a token. Those that no node has accepted
+// are one party, so made-up tokens get no more than one does.
+type parties struct {
+	limit     int64
+	held      atomic.Int64
+	strangers *party
+
+	mu     sync.RWMutex
+	proven map[string]*party // By token.
+}
+
+func (ps *parties) init(limit int64) {
+	ps.limit, ps.strangers, ps.proven = limit, newParty(), map[string]*party{}
+}
+
+// tokenIn is the same for all spellings of a header that a node takes.
+func tokenIn(authorization string) string {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(token)
+}
+
+func (ps *parties) of(authorization string) *party {
+	ps.mu.RLock()
+	defer ps.mu.RUnlock()
+	if p := ps.proven[tokenIn(authorization)]; p != nil {
+		return p
+	}
+	return ps.strangers
+}
+
+// prove notes that a node has accepted a token.
+func (ps *parties) prove(authorization string) {
+	token := tokenIn(authorization)
+	if token == "" {
+		return
+	}
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if len(ps.proven) >= maxParties {
+		maps.DeleteFunc(ps.proven, func(_ string, p *party) bool { return p.held.Load() == 0 })
+	}
+	if ps.proven[token] == nil && len(ps.proven) < maxParties {
+		ps.proven[strings.Clone(token)] = newParty()
+	}
+}
+
+// linkShare is how many times what a party's calls to one node hold must fit beside what the party holds. So calls that
+// pile up at dead edges, however many, leave room for those to the others.
+const linkShare = 16
+
+// allow reports whether a party's calls on a link may tie up so many more bytes.
+func (ps *parties) allow(p *party, l *link, bytes int64) bool {
+	return fair.Allows(int(p.held.Load()+linkShare*l.held.Load()), int(ps.limit-ps.held.Load()-bytes))
+}
+
+// hold counts bytes that a call ties up, or gives back if they are negative.
+func (ps *parties) hold(p *party, l *link, bytes int64) {
+	ps.held.Add(bytes)
+	p.held.Add(bytes)
+	l.held.Add(bytes)
+}

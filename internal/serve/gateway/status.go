@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"math"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"connectrpc.com/connect"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"headroom/internal/serve/message"
+	"headroom/internal/serve/uplink"
+)
+
+// This file reads and writes a call's status, in each of the API's protocols.
+
+const (
+	grpcType = "application/grpc"
+	// prefixBytes come before each message of gRPC, and of Connect's streams: its flags and its length.
+	prefixBytes = 5
+)
+
+var (
+	codecs = connect.WithHandlerOptions(
+		connect.WithCodec(message.JSON("json")), connect.WithCodec(message.JSON("json; charset=utf-8")), connect.WithCompressMinBytes(math.MaxInt))
+	errorWriter = connect.NewErrorWriter(codecs)
+)
+
+func isGRPC(r *http.Request) bool {
+	rest, found := strings.CutPrefix(r.Header.Get("Content-Type"), grpcType)
+	return found && !strings.HasPrefix(rest, "-web")
+}
+
+// statusOf returns the error that a node has answered, as far as the response shows one. A Connect stream's is within its last message.
+func statusOf(response uplink.Response) error {
+	if code := cmp.Or(response.Trailers.Get("grpc-status"), response.Head.Get("grpc-status")); code != "" {
+		number, err := strconv.ParseUint(code, 10, 32)
+		if err != nil {
+			number = uint64(codes.Unknown)
+		}
+		text, _ := url.PathUnescape(cmp.Or(response.Trailers.Get("grpc-message"), response.Head.Get("grpc-message")))
+		return status.Error(codes.Code(number), text)
+	}
+	if response.Head.Get(":status") == "200" {
+		return nil
+	}
+	var failure struct {
+		Code    connect.Code
+		Message string
+	}
+	_ = json.Unmarshal(response.Body, &failure) // Any other body leaves the code unknown.
+	return status.Error(cmp.Or(codes.Code(failure.Code), codes.Unknown), failure.Message)
+}
+
+// connectError converts a gRPC status, or nil. The two protocols number their codes alike.
+func connectError(err error) error {
+	if err == nil {
+		return nil
+	}
+	s := status.Convert(err)
+	return connect.NewError(connect.Code(s.Code()), errors.New(s.Message()))
+}
+
+// writeError ends a response, which for a stream may have begun.
+func writeError(w http.ResponseWriter, r *http.Request, err error) {
+	_ = errorWriter.Write(w, r, connectError(err)) // It fails only if the caller has gone.
+	if !isGRPC(r) {
+		return
+	}
+	// The library announces its trailers, and the servers here know only those with the prefix.
+	for _, name := range []string{"Grpc-Status", "Grpc-Message"} {
+		w.Header()[http.TrailerPrefix+name] = w.Header()[name]
+	}
+}

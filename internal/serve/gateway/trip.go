@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"net/http"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"headroom/api"
+	"headroom/internal/serve/uplink"
+)
+
+// callBytes is about what a call's goroutine, headers and first buffer take.
+const callBytes = 16 << 10
+
+var errBusy = status.Error(codes.ResourceExhausted, "too many of this token's calls are waiting in the gateway; try again shortly, with fewer or smaller calls at once")
+
+// trip is one call's way to a node and back, with the memory that it ties up.
+type trip struct {
+	route
+	g      *gateway
+	party  *party
+	link   *link
+	dialed bool // The link was opened for it.
+	held   int64
+}
+
+// begin takes a call's first bytes of the budget. The trip must be ended.
+func (g *gateway) begin(to route, bytes int) (_ *trip, err error) {
+	if g.TLS != nil && strings.HasPrefix(to.node.URL, "http:") {
+		return nil, status.Errorf(codes.PermissionDenied, "%s is on loopback and checks no token, so a gateway that serves TLS passes it nothing", to.node.ID)
+	}
+	t := &trip{route: to, g: g, party: g.parties.of(to.authorization)}
+	if t.link, t.dialed, err = g.links.to(to.node, t.party); err != nil {
+		return nil, err
+	}
+	return t, t.take(bytes)
+}
+
+// take is hold for a call that can still be refused.
+func (t *trip) take(bytes int) error {
+	if !t.g.parties.allow(t.party, t.link, int64(bytes)) {
+		return errBusy
+	}
+	t.hold(int64(bytes))
+	return nil
+}
+
+func (t *trip) hold(bytes int64) {
+	t.held += bytes
+	t.g.parties.hold(t.party, t.link, bytes)
+}
+
+func (t *trip) end() { t.hold(-t.held) }
+
+// onLink sends a call. If the link turns out to have been closed for idleness just before, it takes another.
+func (t *trip) onLink(send func(*uplink.Conn) (sent bool, _ error)) error {
+	sent, err := send(t.link.conn)
+	if !sent && errors.Is(err, uplink.ErrSpent) {
+		t.g.links.forget(t.link)
+		next, _, refusal := t.g.links.to(t.node, t.party)
+		if refusal != nil {
+			return refusal
+		}
+		t.link.held.Add(-t.held)
+		next.held.Add(t.held)
+		t.link = next
+		sent, err = send(next.conn)
+	}
+	if err != nil {
+		return t.failure(err, sent)
+	}
+	return nil
+}
+
+// failure is the status of a call that got no answer. Only one that was never sent may look like a refusal.
+func (t *trip) failure(cause error, sent bool) error {
+	code := codes.Unavailable
+	if errors.Is(cause, context.DeadlineExceeded) {
+		code = codes.DeadlineExceeded
+	}
+	switch {
+	case sent:
+		return status.Errorf(code, "%s gave the gateway no answer, and the call may have taken effect: %v", t.node.ID, cause)
+	case errors.Is(cause, uplink.ErrFull):
+		return errBusy
+	}
+	return status.Errorf(code, "the gateway cannot reach %s: %v", t.node.ID, cause)
+}
+
+// head begins a request's headers. It always names the node, so that another at its address does nothing.
+func (t *trip) head(fields uplink.Fields, method, target string) uplink.Fields {
+	fields = append(fields, uplink.Fields{
+		{Name: ":method", Value: method}, {Name: ":scheme", Value: t.link.scheme}, {Name: ":authority", Value: t.link.host},
+		{Name: ":path", Value: target}, {Name: "headroom-edge", Value: t.node.ID},
+	}...)
+	if t.subscriber.IsValid() { // A value that seldom repeats would push the others out of the compression table.
+		fields = append(fields, uplink.Field{Name: "headroom-subscriber", Value: t.subscriber.String(), Sensitive: true})
+	}
+	if t.authorization != "" { // Callers who share a connection must not learn each other's tokens from its compression.
+		fields = append(fields, uplink.Field{Name: "authorization", Value: t.authorization, Sensitive: t.party == t.g.parties.strangers})
+	}
+	return fields
+}
+
+// exchange sends a whole request, and returns the node's whole response, which overwrites the body.
+func (t *trip) exchange(ctx context.Context, path string, head uplink.Fields, body []byte) (response uplink.Response, _ error) {
+	err := t.onLink(func(conn *uplink.Conn) (sent bool, err error) {
+		response, sent, err = conn.Do(ctx, head, body, body[:0])
+		return sent, err
+	})
+	if err != nil {
+		return response, err
+	}
+	return response, t.learn(path, response)
+}
+
+// learn takes what a node's answer says of the token and the topology. It returns an error to send in its place, if any.
+func (t *trip) learn(path string, response uplink.Response) error {
+	switch err := statusOf(response); {
+	case err == nil && t.party == t.g.parties.strangers && strings.HasPrefix(path, "/headroom.v1."):
+		t.g.parties.prove(t.authorization)
+	case api.IsWrongEdge(err): // The caller is not at fault, and would take the code to mean that its id has ended.
+		t.g.Topology.Refresh()
+		return status.Errorf(codes.Unavailable, "the gateway and %s have different topologies for now (%s)", t.node.ID, status.Convert(err).Message())
+	}
+	return nil
+}
+
+// Invoke makes one of the gateway's own gRPC calls, with the caller's token.
+func (t *trip) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
+	body, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, prefixBytes, 512), request.(proto.Message))
+	if err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	binary.BigEndian.PutUint32(body[1:], uint32(len(body)-prefixBytes))
+	head := append(t.head(make(uplink.Fields, 0, usualFields), http.MethodPost, method), uplink.Field{Name: "content-type", Value: grpcType})
+	response, err := t.exchange(ctx, method, head, body)
+	if err == nil {
+		err = statusOf(response)
+	}
+	if err != nil {
+		return err
+	}
+	if len(response.Body) < prefixBytes || proto.Unmarshal(response.Body[prefixBytes:], reply.(proto.Message)) != nil {
+		return status.Errorf(codes.Internal, "the answer of %s cannot be read", t.node.ID)
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+	"headroom/internal/core/call"
+)
+
+const (
+	quotaWait = time.Second
+	// longestDead is more than an edge remembers an id that has ended.
+	longestDead = 2 * time.Minute
+	// fewestIDs allows for reservations that are released, and so end sooner than their ttl.
+	fewestIDs = 8
+)
+
+var errNoIDLeft = status.Error(codes.FailedPrecondition, "the id has ended too often in the last minute")
+
+func refusal(r *v1.Rejection) error {
+	return status.Errorf(codes.FailedPrecondition, "rejected on link %q: %s", r.GetLink(), r.GetReason())
+}
+
+// viewer is one request at the gate. A player never releases, so its reservation is short, and lives by being asked about.
+//
+// One who pauses comes back with an id that has ended, which the edge will not admit for a minute. So each has a
+// fixed series of ids, of which the first is its own. Any gateway finds the live one by looking, and otherwise admits the first that
+// has not ended, so requests that race agree on it.
+type viewer struct {
+	id, path, class, owner string
+	kbps                   uint32
+	ttl                    time.Duration
+
+	edge  *trip
+	clock *edgeClock
+}
+
+// ids counts the series. It is long enough for the first to be free again by the time that the last has expired.
+func (v *viewer) ids() int { return max(fewestIDs, int(longestDead/v.ttl)+1) }
+
+func (v *viewer) nthID(n int) string {
+	if n == 0 {
+		return v.id
+	}
+	if id := fmt.Sprintf("%s~again-%d", v.id, n); len(id) <= call.MaxIDBytes {
+		return id
+	}
+	return fmt.Sprintf("%x~again-%d", sha256.Sum256([]byte(v.id)), n)
+}
+
+// keep returns nil if the viewer has a live reservation with its terms.
+func (v *viewer) keep(ctx context.Context) (err error) {
+	const attempts = 3
+	for range attempts {
+		var live *v1.Reservation
+		switch live, err = v.find(ctx); {
+		case err != nil:
+			return err
+		case live == nil:
+			err = v.admit(ctx)
+		default:
+			err = v.renew(ctx, live)
+		}
+		switch status.Code(err) {
+		case codes.AlreadyExists, codes.Aborted, codes.NotFound, codes.DataLoss: // It began, changed or ended after the look.
+		default:
+			return err
+		}
+	}
+	return err
+}
+
+// find returns the viewer's live reservation, or nil. Most viewers have not paused, so their own id is tried alone.
+func (v *viewer) find(ctx context.Context) (*v1.Reservation, error) {
+	if live, err := v.findAmong(ctx, 0, 1); live != nil || err != nil {
+		return live, err
+	}
+	return v.findAmong(ctx, 1, v.ids())
+}
+
+func (v *viewer) findAmong(ctx context.Context, from, to int) (*v1.Reservation, error) {
+	gets, answer := new(v1.BatchRequest), new(v1.BatchResponse)
+	for n := from; n < to; n++ {
+		gets.Operations = append(gets.Operations, &v1.Operation{Call: &v1.Operation_Get{Get: &v1.GetRequest{Id: v.nthID(n)}}})
+	}
+	if err := v.edge.Invoke(ctx, v1.AdmissionService_Batch_FullMethodName, gets, answer); err != nil {
+		return nil, err
+	}
+	for _, result := range answer.Results {
+		if code := codes.Code(result.GetError().GetCode()); code != codes.NotFound && code != codes.DataLoss {
+			return result.GetReservation(), client.ResultError(result)
+		}
+	}
+	return nil, nil
+}
+
+func (v *viewer) admit(ctx context.Context) error {
+	request := &v1.ReserveRequest{Path: v.path, Kbps: v.kbps, Class: v.class, Owner: v.owner, Ttl: durationpb.New(v.ttl), Wait: durationpb.New(quotaWait)}
+	for n := range v.ids() {
+		request.Id = v.nthID(n)
+		sent, answer := time.Now(), new(v1.ReserveResponse)
+		switch err := v.edge.Invoke(ctx, v1.AdmissionService_Reserve_FullMethodName, request, answer); {
+		case status.Code(err) == codes.FailedPrecondition, status.Code(err) == codes.DataLoss: // This id has ended.
+		case err != nil:
+			return err
+		case answer.GetAdmitted() == nil:
+			return refusal(answer.GetRejected())
+		default:
+			v.clock.set(sent, answer.GetAdmitted().ExpiresAt.AsTime().Add(-answer.ExpiresIn.AsDuration()))
+			return nil
+		}
+	}
+	return errNoIDLeft
+}
+
+func (v *viewer) renew(ctx context.Context, live *v1.Reservation) error {
+	if v.class != "" && live.Class != v.class {
+		return status.Errorf(codes.FailedPrecondition, "the id is live with the class %q, and a class cannot be changed", live.Class)
+	}
+	if live.Kbps != v.kbps || live.Path != v.path {
+		request, answer := &v1.ModifyRequest{Id: live.Id, Revision: live.Revision, Path: v.path, Kbps: &v.kbps, Wait: durationpb.New(quotaWait)}, new(v1.ModifyResponse)
+		switch err := v.edge.Invoke(ctx, v1.AdmissionService_Modify_FullMethodName, request, answer); {
+		case err != nil:
+			return err
+		case answer.GetAdmitted() == nil:
+			return refusal(answer.GetRejected())
+		}
+	}
+	// Each extension is a write to the edge's disk, so the first half of the ttl goes without.
+	if v.clock.until(live.ExpiresAt.AsTime()) > v.ttl/2 {
+		return nil
+	}
+	request := &v1.ExtendRequest{Id: live.Id, Revision: live.Revision, Until: &v1.ExtendRequest_Ttl{Ttl: durationpb.New(v.ttl)}}
+	sent, answer := time.Now(), new(v1.ExtendResponse)
+	err := v.edge.Invoke(ctx, v1.AdmissionService_Extend_FullMethodName, request, answer)
+	if extended := answer.GetAdmitted(); extended != nil {
+		v.clock.set(sent, extended.ExpiresAt.AsTime().Add(-v.ttl))
+	}
+	return err // After a rejection, the bandwidth is still the viewer's until the old expiry.
+}
+
+// edgeClock reads expiries by the edge's time, whatever this machine's clock says. It errs only towards too little time left.
+type edgeClock struct {
+	reading atomic.Pointer[clockReading]
+}
+
+// clockReading says that the edge's clock showed no more than a time, at a moment of this machine's monotonic clock.
+type clockReading struct{ at, showed time.Time }
+
+func (c *edgeClock) set(at, showed time.Time) { c.reading.Store(&clockReading{at, showed}) }
+
+// until is zero as long as the edge's time is unknown.
+func (c *edgeClock) until(expiry time.Time) time.Duration {
+	r := c.reading.Load()
+	if r == nil {
+		return 0
+	}
+	return expiry.Sub(r.showed) - time.Since(r.at)
+}

@@ -1,0 +1,114 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// A server owes a sign of life from when it is sent something until any frame comes. A call may rightly take
+// seconds, so it is a ping that tells a slow call from a dead server.
+const (
+	pingAfter   = 100 * time.Millisecond
+	silentAfter = 600 * time.Millisecond // It then gets no new calls. One lost packet takes less.
+	dialTimeout = 5 * time.Second
+	deadAfter   = 10 * time.Second
+
+	quietAfter = 5 * time.Second // A server that owes nothing is pinged so often while it has calls.
+	idleAfter  = time.Minute     // A connection without calls is then closed.
+)
+
+// ErrSilent says that the server answers nothing, not even a ping.
+var ErrSilent = errors.New("it does not answer")
+
+// watch is what a connection knows of its server's life.
+type watch struct {
+	timer     *time.Timer
+	due       time.Time // The timer is set for then.
+	owedSince time.Time // Zero if nothing is owed.
+	pinged    bool      // A ping has followed what is owed.
+	used      time.Time // A call last sent something then.
+}
+
+func (c *Conn) beginWatch() {
+	now := time.Now()
+	c.watch = watch{timer: time.AfterFunc(dialTimeout, c.look), due: now.Add(dialTimeout), owedSince: now, used: now}
+}
+
+func (w *watch) lookAt(when time.Time) {
+	w.due = when
+	w.timer.Reset(time.Until(when))
+}
+
+func (w *watch) sent(now time.Time) {
+	if w.used = now; !w.owedSince.IsZero() {
+		return
+	}
+	w.owedSince = now
+	if ping := now.Add(pingAfter); w.due.After(ping) {
+		w.lookAt(ping)
+	}
+}
+
+func (w *watch) heard() { w.owedSince, w.pinged = time.Time{}, false }
+
+func (w *watch) owedFor(now time.Time) time.Duration {
+	if w.owedSince.IsZero() {
+		return 0
+	}
+	return now.Sub(w.owedSince)
+}
+
+func (c *Conn) look() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	w, now := &c.watch, time.Now()
+	switch owed := w.owedFor(now); {
+	case c.open.Err() != nil:
+	case !c.ready, w.pinged && owed >= deadAfter:
+		c.failLocked(ErrSilent)
+	case w.pinged:
+		w.lookAt(now.Add(min(quietAfter, deadAfter-owed)))
+	case owed >= pingAfter, len(c.calls) > 0 && now.Sub(w.used) >= quietAfter:
+		_ = c.out.WritePing(false, [8]byte{})
+		// The ping has its whole time even if this process was held up.
+		w.owedSince, w.pinged = now.Add(-pingAfter), true
+		w.lookAt(now.Add(quietAfter))
+	case !w.owedSince.IsZero():
+		w.lookAt(w.owedSince.Add(pingAfter))
+	case now.Sub(w.used) >= idleAfter:
+		c.failLocked(ErrSpent)
+	default:
+		w.lookAt(now.Add(quietAfter))
+	}
+}
+
+// Silent reports whether the server has stopped answering. It may yet come back.
+func (c *Conn) Silent() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return (c.watch.pinged || !c.ready) && c.watch.owedFor(time.Now()) >= silentAfter
+}
+
+// Await returns once the server has shown that it is there, and at once if it is known to be silent.
+func (c *Conn) Await(ctx context.Context) error {
+	if err := context.Cause(c.open); err != nil {
+		return err
+	}
+	if c.Silent() {
+		return ErrSilent
+	}
+	select {
+	case <-c.greeted: // This spares the usual call a select on three channels.
+		return nil
+	default:
+	}
+	select {
+	case <-c.greeted:
+		return nil
+	case <-c.open.Done():
+		return context.Cause(c.open)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
