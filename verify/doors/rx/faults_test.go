@@ -1,0 +1,123 @@
+package rx
+
+import (
+	"errors"
+	"net"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+
+	"headroom/internal/lab/rxpeer"
+	"headroom/internal/lab/workload"
+	"headroom/verify/doors/rig"
+)
+
+// peer sends what Kamailio would not, or not on cue.
+type peer struct {
+	*rxpeer.Peer
+	t *testing.T
+}
+
+const session = proxyName + ";1;1"
+
+func (g *gateway) connect() peer {
+	g.t.Helper()
+	conn, err := net.Dial("tcp", net.JoinHostPort(g.host, g.port))
+	rig.Check(g.t, err)
+	rig.Check(g.t, conn.SetDeadline(time.Now().Add(2*rig.Hung)))
+	p := peer{rxpeer.New(conn, proxyName), g.t}
+	g.t.Cleanup(p.Close)
+	p.gets(diam.Success, p.CER(rxpeer.Rx))
+	return p
+}
+
+func (p peer) gets(code uint32, request *diam.Message) {
+	p.t.Helper()
+	a, err := p.Ask(request)
+	rig.Check(p.t, err)
+	rig.Check(p.t, rig.Unless(a.Code() == code, "the answer is %d %q, want %d", a.Code(), a.Why(), code))
+}
+
+func (p peer) opens() {
+	p.t.Helper()
+	p.gets(diam.Success, p.AAR(session, rxpeer.Subscriber(home), rxpeer.Media(1, 80, 80)))
+}
+
+func TestAGatewayThatStartsLaterKnowsEachComponentOfACall(t *testing.T) {
+	n := startNetwork(t)
+	first := n.gateway()
+	first.connect().opens()
+	rig.Check(t, first.Stop(syscall.SIGTERM))
+	p := n.gateway().connect()
+	p.gets(diam.Success, p.AAR(session, rxpeer.Media(2, 500, 2000)))
+	p.gets(5063, p.AAR(session, rxpeer.Media(2, 100, 20_000)))
+	n.holds("down=2080 up=580")
+	p.gets(diam.Success, p.STR(session))
+	p.gets(diam.UnknownSessionID, p.STR("never opened"))
+	n.history("ADMITTED 80, CHANGED 2080, RELEASED 2080")
+}
+
+func TestCallsWithTheSameMediaShareNoBandwidth(t *testing.T) {
+	p := startNetwork(t).gateway().connect()
+	p.gets(diam.Success, p.AAR("first", rxpeer.Subscriber(home), rxpeer.Media(1, 6000, 6000)))
+	p.gets(5063, p.AAR("second", rxpeer.Subscriber(home), rxpeer.Media(1, 6000, 6000)))
+}
+
+func TestACallOnAPausedEdgeIsNotTakenForGoneAndIsReleasedLater(t *testing.T) {
+	n := startNetwork(t)
+	n.gateway().connect().opens()
+	n.Do(workload.Pause, "e1")
+	p := n.gateway().connect()
+	p.gets(diam.UnableToComply, p.STR(session))
+	n.Do(workload.Resume, "e1")
+	n.holds("")
+	n.history("ADMITTED 80, RELEASED 80")
+}
+
+func TestAnOperatorsReleaseAbortsTheCall(t *testing.T) {
+	n := startNetwork(t)
+	p := n.gateway().connect()
+	p.opens()
+	n.Headroom("release", "rx/"+session+"/up", "--edge", "e1")
+	abort := <-p.Requests
+	rig.Check(t, rig.Unless(abort != nil && abort.Header.CommandCode == diam.AbortSession, "the gateway sent %v", abort))
+	rig.Check(t, p.Reply(abort, diam.Success))
+	n.holds("")
+}
+
+func TestAGatewayThatWasFrozenDoesNotUndoWhatAnotherHasDoneSince(t *testing.T) {
+	n := startNetwork(t)
+	frozen := n.gateway()
+	p, other := frozen.connect(), n.gateway().connect()
+	p.opens()
+	frozen.Signal(syscall.SIGSTOP)
+	time.Sleep(6 * time.Second) // This is the least that a peer's watchdog waits.
+	late := p.Send(p.AAR(session, rxpeer.Media(1, 40, 40)))
+	other.gets(diam.Success, p.AAR(session, rxpeer.Media(1, 2000, 2000)))
+	frozen.Signal(syscall.SIGCONT)
+	if a, err := late(); !errors.Is(err, rxpeer.ErrClosed) {
+		t.Errorf("the late request got %v, %v", a, err)
+	}
+	n.history("ADMITTED 80, CHANGED 2000")
+}
+
+func TestBadFlagsAreRefused(t *testing.T) {
+	n := startNetwork(t)
+	for flags, want := range map[string]string{
+		"--rx :0":                                "list who may use it",
+		"--rx-peer a=127.0.0.1":                  "needs --rx",
+		"--rx 127.0.0.1:0 --rx-peer pcscf":       "its Origin-Host and its address",
+		"--rx 127.0.0.1:0 --rx-peer a=somewhere": "neither an IP address nor a prefix",
+		"--rx 127.0.0.1:0 --rx-class gold":       `no class "gold"`,
+		"--rx 127.0.0.1:0 --rx-lifetime 0s":      "at least 1s",
+		"--rx 127.0.0.1:0 --rx-host a/b":         "no Diameter host",
+	} {
+		out, err := rig.Run(rig.Binary, append(strings.Fields("gateway --listen 127.0.0.1:0 "+flags), "--dir", n.Dir)...)
+		if err == nil || !strings.Contains(out, want) {
+			t.Errorf("%s: got %v, want %q", flags, err, want)
+		}
+	}
+}

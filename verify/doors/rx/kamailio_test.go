@@ -1,0 +1,115 @@
+package rx
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"headroom/verify/doors/rig"
+)
+
+func startProxy(t *testing.T, flags ...string) (*network, *gateway, *proxy) {
+	t.Helper()
+	n := startNetwork(t)
+	g := n.gateway(flags...)
+	return n, g, n.proxy(g, n.gateway(flags...))
+}
+
+func TestACallAndItsUpgrade(t *testing.T) {
+	n, g, p := startProxy(t)
+	p.call(dials(home)+isConnected+pause+upgrades(4000)+pause+hangsUp, picksUp(700)+agrees(9900)+isHungUpOn)
+	n.holds("down=764 up=564")
+	p.goOn()
+	n.holds("down=9964 up=4064") // The new rate would not fit beside the old.
+	p.goOn()
+	p.finish()
+	g.answeredOnce("STR", 2001)
+	n.holds("")
+	n.history("ADMITTED 764, CHANGED 9964, RELEASED 9964")
+}
+
+func TestARefusedUpgradeKeepsTheOldRateInBothDirections(t *testing.T) {
+	n, g, p := startProxy(t)
+	p.call(dials(home)+isConnected+upgrades(4000)+isHungUpOn, picksUp(700)+agrees(20_000)+isHungUpOn)
+	p.finish()
+	g.answeredOnce("AAR", 5063)
+	n.holds("down=764 up=564") // Kamailio terminates no session that has had a refusal.
+	n.history("ADMITTED 764")
+}
+
+func TestACallOverAFullLinkIsRefused(t *testing.T) {
+	n, g, p := startProxy(t)
+	n.Headroom("reserve", "film", "--edge", "e1", "--path", "down", "--rate", "9700kbps", "--ttl", "1h", "--wait", "10s")
+	p.call(dials(home)+isRefused, rings(500))
+	p.finish()
+	g.answeredOnce("AAR", 5063)
+	n.holds("down=9700")
+}
+
+func TestACallOfAnUnknownSubscriberIsRefused(t *testing.T) {
+	n, g, p := startProxy(t)
+	p.call(dials("127.0.99.7")+isConnected+isHungUpOn, picksUp(500)+isHungUpOn)
+	p.finish()
+	g.answeredOnce("AAR", 5065)
+	n.history("")
+}
+
+func TestAFibreCutEndsACall(t *testing.T) {
+	n, _, p := startProxy(t)
+	p.call(dials(home)+isConnected+pause+isHungUpOn, picksUp(500)+isHungUpOn)
+	p.goOn()
+	n.Headroom("link-down", "outward")
+	p.finish()
+	n.holds("")
+	n.history("ADMITTED 564, STRANDED 564, RELEASED 564")
+}
+
+func TestACallEndsWithItsLifetime(t *testing.T) {
+	n, g, p := startProxy(t, "--rx-lifetime", "5s")
+	p.call(dials(home)+isConnected+isHungUpOn, picksUp(500)+isHungUpOn)
+	p.finish()
+	g.answeredOnce("AAR", 2001)
+	n.holds("")
+}
+
+// takeOver kills the gateway that has admitted the call, and returns the other.
+func takeOver(n *network, caller, callee string) (*gateway, *proxy) {
+	first, second := n.gateway(), n.gateway()
+	p := n.proxy(first, second)
+	p.call(dials(home)+isConnected+pause+caller, picksUp(500)+callee)
+	p.awaitPause()
+	first.answeredOnce("AAR", 2001)
+	_ = first.Stop(syscall.SIGKILL)
+	second.Await(func() error {
+		return rig.Unless(errors.Is(p.hasConnected(first), errNotConnected), "Kamailio has not noticed")
+	})
+	n.holds("down=564 up=564")
+	p.goOn()
+	return second, p
+}
+
+func TestAnotherGatewayChangesAndEndsTheCallOfOneThatWasKilled(t *testing.T) {
+	n := startNetwork(t)
+	g, p := takeOver(n, upgrades(2000)+hangsUp, agrees(2000)+isHungUpOn)
+	p.finish()
+	g.answeredOnce("STR", 2001)
+	n.holds("")
+	n.history("ADMITTED 564, CHANGED 2064, RELEASED 2064")
+}
+
+func TestAnotherGatewayFindsTheEdgeFromTheSessionIDAlone(t *testing.T) {
+	n := startNetwork(t)
+	g, p := takeOver(n, hangsUp, isHungUpOn)
+	p.finish()
+	g.answeredOnce("STR", 2001)
+	n.history("ADMITTED 564, RELEASED 564")
+}
+
+func TestAnotherGatewayAbortsTheCallOfOneThatWasKilled(t *testing.T) {
+	n := startNetwork(t)
+	g, p := takeOver(n, isHungUpOn, isHungUpOn)
+	n.Headroom("link-down", "inward")
+	p.finish()
+	g.counts(`aborts_total{cause="stranded"} 1`)
+	n.holds("")
+}

@@ -1,0 +1,172 @@
+package rx
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"headroom/verify/doors/rig"
+)
+
+// proxy is Kamailio with the example's configuration, for one call between two sipps.
+type proxy struct {
+	t                       *testing.T
+	address, caller, callee string
+	phones                  []*rig.Process
+	callerLog               string
+	cues                    int
+}
+
+func (n *network) proxy(first, second *gateway) *proxy {
+	t := n.t
+	t.Helper()
+	p := &proxy{t: t, address: rig.FreeAddress(t), caller: rig.FreeAddress(t), callee: rig.FreeAddress(t), callerLog: rig.WriteFile(t, "caller.log", "")}
+	example := func(name string, replacements ...string) string {
+		text, err := os.ReadFile(filepath.Join("../../../examples/kamailio", name))
+		rig.Check(t, err)
+		return rig.WriteFile(t, name, strings.NewReplacer(replacements...).Replace(string(text)))
+	}
+	var names []string
+	for name, g := range map[string]*gateway{"gateway-a.example.net": first, "gateway-b.example.net": second} {
+		names = append(names, name+`" port="3868`, g.host+`" port="`+g.port, name, g.host)
+	}
+	config := example("kamailio.cfg", "/etc/kamailio/cdp.xml", example("cdp.xml", names...), "proxy.example.net:5060", p.address, "core.example.net:5060", p.callee)
+	kamailio := rig.Start(t, rig.Installed(t, "kamailio"), "-f", config, "-DD", "-E", "-T", "-Y", t.TempDir())
+	kamailio.Await(func() error { return errors.Join(p.hasConnected(first), p.hasConnected(second)) })
+	return p
+}
+
+const bareRequest = "%s sip:%s@%s SIP/2.0\r\nVia: SIP/2.0/UDP %s;branch=z9hG4bK%[5]d\r\nFrom: <sip:test@example.net>\r\nTo: <sip:test@example.net>\r\n" +
+	"Call-ID: the-call\r\nCSeq: %[5]d %[1]s\r\nContent-Length: 0\r\n\r\n"
+
+func (p *proxy) send(method, user, address string) net.Conn {
+	conn, err := net.Dial("udp", address)
+	rig.Check(p.t, err)
+	fmt.Fprintf(conn, bareRequest, method, user, address, conn.LocalAddr(), 100+p.cues)
+	return conn
+}
+
+var errNotConnected = errors.New("the proxy says that the gateway is not connected")
+
+func (p *proxy) hasConnected(g *gateway) error {
+	conn, reply := p.send("OPTIONS", g.host, p.address), make([]byte, 11)
+	defer conn.Close()
+	rig.Check(p.t, conn.SetReadDeadline(time.Now().Add(time.Second)))
+	_, err := conn.Read(reply)
+	if err == nil && string(reply) != "SIP/2.0 200" {
+		return errNotConnected
+	}
+	return err
+}
+
+// call starts both phones on their scripts.
+func (p *proxy) call(caller, callee string) {
+	p.t.Helper()
+	start := func(address, script string, args ...string) {
+		host, port, _ := net.SplitHostPort(address)
+		file := rig.WriteFile(p.t, "script.xml", "<?xml version=\"1.0\"?>\n<scenario name=\"call\">\n"+script+"</scenario>\n")
+		phone := rig.Start(p.t, rig.Installed(p.t, "sipp"), append(args, "-sf", file, "-i", host, "-p", port, "-mi", host, "-ci", host, "-m", "1", "-nostdin")...)
+		p.phones = append(p.phones, phone)
+	}
+	start(p.callee, callee) // Kamailio repeats the INVITE until this listens.
+	start(p.caller, caller, p.address, "-cid_str", "the-call", "-trace_logs", "-log_file", p.callerLog)
+}
+
+// awaitPause returns once the caller has come to its next pause.
+func (p *proxy) awaitPause() {
+	p.t.Helper()
+	p.phones[1].Await(func() error {
+		log, err := os.ReadFile(p.callerLog)
+		return errors.Join(err, rig.Unless(bytes.Count(log, []byte("paused")) > p.cues, "the caller has not come to pause %d", p.cues+1))
+	})
+}
+
+func (p *proxy) goOn() {
+	p.t.Helper()
+	p.awaitPause()
+	p.cues++
+	rig.Check(p.t, p.send("INFO", "caller", p.caller).Close())
+}
+
+// finish checks that both phones have got just what their scripts expect.
+func (p *proxy) finish() {
+	p.t.Helper()
+	for _, phone := range p.phones {
+		rig.Check(p.t, phone.Wait())
+	}
+}
+
+// The rest make up sipp's scripts.
+
+const pause = `<nop><action><log message="paused"/></action></nop>` + "\n" + `<recv request="INFO"/>` + "\n"
+
+func sends(lines ...string) string {
+	return "<send><![CDATA[\n" + strings.Join(lines, "\n") + "\n]]></send>\n"
+}
+
+const noBody = "Content-Length: 0\n"
+
+// sdp has 64 kbps of audio beside the video.
+func sdp(address string, version, videoKbps int) string {
+	return fmt.Sprintf("Content-Type: application/sdp\nContent-Length: [len]\n\nv=0\no=phone 7 %d IN IP4 %s\ns=call\nc=IN IP4 %[2]s\nt=0 0\n"+
+		"m=audio 40000 RTP/AVP 8\nb=AS:64\nm=video 40002 RTP/AVP 34\nb=AS:%d", version, address, videoKbps)
+}
+
+func callerSends(method string, sequence int, target, branch, route, toTag, body string) string {
+	return sends(method+" "+target+" SIP/2.0", "Via: SIP/2.0/UDP [local_ip]:[local_port];branch="+branch, route,
+		"From: <sip:alice@example.net>;tag=alice", "To: <sip:bob@example.net>"+toTag, "Call-ID: [call_id]",
+		fmt.Sprint("CSeq: ", sequence, " ", method), "Contact: <sip:alice@[local_ip]:[local_port]>", body)
+}
+
+func first(method, toTag, body string) string {
+	return callerSends(method, 1, "sip:bob@example.net", "z9hG4bK-first", "Max-Forwards: 9", toTag, body)
+}
+
+func later(method string, sequence int, body string) string {
+	return callerSends(method, sequence, "[next_url]", "[branch]", "[routes]", ";tag=bob", body)
+}
+
+const (
+	mayHearProgress = `<recv response="100" optional="true"/><recv response="183" optional="true"/>` + "\n"
+	hearsOK         = `<recv response="200" rrs="true"/>` + "\n"
+)
+
+func dials(subscriber string) string {
+	return first("INVITE", "", sdp(subscriber, 1, 500)) + mayHearProgress
+}
+
+func upgrades(videoKbps int) string {
+	return later("INVITE", 2, sdp(home, 2, videoKbps)) + mayHearProgress + `<recv response="200"/>` + later("ACK", 2, noBody)
+}
+
+func replies(status, toTag, body string) string {
+	return sends("SIP/2.0 "+status, "[last_Via:]", "[last_Record-Route:]", "[last_From:]", "[last_To:]"+toTag,
+		"[last_Call-ID:]", "[last_CSeq:]", "Contact: <sip:phone@[local_ip]:[local_port]>", body)
+}
+
+func hears(method string) string { return `<recv request="` + method + `"/>` + "\n" }
+
+func rings(videoKbps int) string {
+	return hears("INVITE") + replies("183 Session Progress", ";tag=bob", sdp("127.0.0.1", 1, videoKbps))
+}
+
+func picksUp(videoKbps int) string {
+	return hears("INVITE") + replies("200 OK", ";tag=bob", sdp("127.0.0.1", 1, videoKbps)) + hears("ACK")
+}
+
+func agrees(videoKbps int) string {
+	return hears("INVITE") + replies("200 OK", "", sdp("127.0.0.1", 2, videoKbps)) + hears("ACK")
+}
+
+var (
+	isConnected = hearsOK + later("ACK", 1, noBody)
+	isRefused   = `<recv response="488"/>` + first("ACK", "[peer_tag_param]", noBody)
+	hangsUp     = later("BYE", 3, noBody) + hearsOK
+	isHungUpOn  = hears("BYE") + replies("200 OK", "", noBody)
+)
