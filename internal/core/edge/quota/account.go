@@ -154,7 +154,8 @@ func (a *account) post(to unit.NodeID, m wire.Message) {
 // report sends the account's news. A further page also goes on with a restatement.
 func (q *Accounts) report(now unit.Mono, a *account, further bool) {
 	r := &wire.Report{Group: a.Group, Epoch: a.epoch, Run: q.head().Run, EndFences: q.fenceOrder(a)}
-	r.Promise = q.promise(a)
+	last := q.witnessed(a)
+	r.Promise, r.Proof = last.Promise, last.PromiseProof
 	if a.offering {
 		r.Closing = &wire.Closing{Keep: *a.keep(func(s *Share) unit.Kbps { return s.used }), From: q.closing.From, Lasts: q.closing.Lasts}
 	}

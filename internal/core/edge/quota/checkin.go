@@ -54,15 +54,15 @@ func (q *Accounts) hearStanding(from unit.NodeID, m *wire.Standing) {
 
 // checkIn takes the next step toward being the account's current run, and returns when to take another.
 func (q *Accounts) checkIn(now unit.Mono, a *account) unit.Mono {
-	head := q.head()
+	head, last := q.head(), q.witnessed(a)
 	switch {
 	case a != q.home && !q.registered:
 		return unit.Never
 	case a == q.home && head.Number.Generation() < a.Group.Generation:
-		ask := &wire.TakeNumber{Group: a.Group, Run: head.Run, Seen: head.Number, Promise: q.promise(a)}
+		ask := &wire.TakeNumber{Group: a.Group, Run: head.Run, Seen: head.Number, Promise: last.Promise, Proof: last.PromiseProof}
 		return a.Greet(now, q.plan, func(to unit.NodeID) { a.post(to, ask) })
 	case a.standing == nil:
-		hello := &wire.Hello{Group: a.Group, Promise: q.promise(a)}
+		hello := &wire.Hello{Group: a.Group, Promise: last.Promise, Proof: last.PromiseProof}
 		return a.Greet(now, q.plan, func(to unit.NodeID) { a.post(to, hello) })
 	case a.standing.Epoch == 0 && a.Group.Generation > 0 && !q.edge.CaughtUpOnExpiry():
 		// What has expired may be another's by now, and would turn into slack if it were declared.
@@ -75,7 +75,7 @@ func (q *Accounts) checkIn(now unit.Mono, a *account) unit.Mono {
 	}
 	c := &wire.CheckIn{
 		Group: a.Group, SeenEpoch: a.standing.Epoch, SeenMark: a.standing.Mark,
-		Mark: head, Forfeited: a.standing.Forfeited, Until: q.edge.LastExpiry(), Promise: q.promise(a),
+		Mark: head, Forfeited: a.standing.Forfeited, Until: q.edge.LastExpiry(), Promise: last.Promise, Proof: last.PromiseProof,
 	}
 	if c.SeenEpoch == 0 {
 		q.declare(a, c)

@@ -22,8 +22,8 @@ const witnessFrameEvery = time.Second
 
 func witnessKey(id unit.StewardID) disk.LogID { return disk.LogID{Kind: disk.Witness, N: uint32(id)} }
 
-// promise is the last that an account's steward has made. Every message to it says so.
-func (q *Accounts) promise(a *account) wire.Promise { return q.state.Witnessed.Of(a.Group).Promise }
+// witnessed is the last promise that an account's steward has made. Every message to it says so.
+func (q *Accounts) witnessed(a *account) wire.Witness { return q.state.Witnessed.Of(a.Group) }
 
 func (q *Accounts) bearWitness(w record.Witness) {
 	if news := q.state.Witnessed.Take(w); news {
