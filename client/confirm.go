@@ -64,7 +64,7 @@ func (n *renewer) hasExpired(s *Session, r *v1.Reservation) bool {
 // stillHolds makes sure that the edge has not lost a Modify since it admitted it. The session may have asked for the older terms
 // meanwhile, which would get a later revision. That can do nothing to a reservation that is live at the Modify's revision or after.
 func (s *Session) stillHolds(ctx context.Context, modified *v1.Reservation) error {
-	now, err := s.client.Get(ctx, modified.Id)
+	now, err := s.client.getIn(ctx, modified.Tenant, modified.Id)
 	switch {
 	case err != nil:
 		return afterAdmit(err)

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,21 +72,25 @@ func TestARestoreAbortsNoModifyThatTheOwnerIsStillWaitingFor(t *testing.T) {
 	})
 }
 
-// pathless has had all of its paths removed since its first Reserve.
-type pathless struct{ *keeper }
+// guarded has its reservation in a tenant, and finds it only for a caller that names that.
+type guarded struct{ *keeper }
 
-func (k pathless) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResponse, error) {
-	if r := batch.Operations[0].GetReserve(); r != nil && !slices.Equal(r.PathLinks, k.holds().Links) {
-		return nil, status.Error(codes.InvalidArgument, "no such path")
+func (k guarded) Reserve(ctx context.Context, r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
+	answer, err := k.keeper.Reserve(ctx, r)
+	k.with(func() { k.held.Tenant, answer.GetAdmitted().Tenant = r.Tenant, r.Tenant })
+	return answer, err
+}
+
+func (k guarded) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResponse, error) {
+	if batch.Operations[0].GetExtend().GetTenant() != k.holds().Tenant {
+		return nil, status.Error(codes.NotFound, "not in this tenant")
 	}
 	return k.keeper.Batch(ctx, batch)
 }
 
-func TestASessionReservesARemovedPathAgainByItsLinks(t *testing.T) {
+func TestASessionRenewsInTheTenantThatItsReserveNamed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		k := pathless{new(keeper)}
-		s := startSession(t, k)
-		k.with(func() { k.lostDisk = true })
+		s := startSession(t, guarded{new(keeper)}, func(r *v1.ReserveRequest) { r.Tenant = "isp-b" })
 		if time.Sleep(2 * sessionTTL); s.Err() != nil {
 			t.Error(s.Err())
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc/codes"
@@ -25,11 +26,19 @@ func (c *Client) Modify(ctx context.Context, r *v1.ModifyRequest) (*v1.Reservati
 	if r.GetRevision() != 0 {
 		return c.modifyAt(ctx, r)
 	}
-	from, err := c.Get(ctx, r.GetId())
+	from, err := c.getIn(ctx, r.GetTenant(), r.GetId())
 	if err != nil {
 		return nil, err
 	}
 	return c.modifyFrom(ctx, from, func(from *v1.Reservation) *v1.ModifyRequest { return startingAt(from, r) })
+}
+
+// getIn is Get for a tenant's id.
+func (c *Client) getIn(ctx context.Context, tenant, id string) (*v1.Reservation, error) {
+	answer, err := retry(ctx, c, func() (*v1.GetResponse, error) {
+		return c.Admission.Get(ctx, &v1.GetRequest{Id: id, Tenant: tenant})
+	})
+	return answer.GetReservation(), err
 }
 
 // modifyAt makes a change only at the revision that it names.
@@ -57,7 +66,7 @@ func (c *Client) modifyFrom(ctx context.Context, from *v1.Reservation, change fu
 		if status.Code(outcome) != codes.Aborted {
 			return answer.GetAdmitted(), outcome
 		}
-		switch now, err := c.Get(ctx, from.Id); {
+		switch now, err := c.getIn(ctx, from.Tenant, from.Id); {
 		case err != nil:
 			return nil, tried.failure(err)
 		case !call.Revision(now.Revision).SameLife(call.Revision(from.Revision)):
@@ -73,6 +82,7 @@ func (c *Client) modifyFrom(ctx context.Context, from *v1.Reservation, change fu
 // startingAt returns a copy of a request that names a reservation, its revision and the incarnation that showed it.
 func startingAt(from *v1.Reservation, r *v1.ModifyRequest) *v1.ModifyRequest {
 	r = proto.CloneOf(r)
+	r.Tenant = cmp.Or(from.Tenant, r.Tenant)
 	r.Id, r.Revision, r.Incarnation = from.Id, from.Revision, new(from.GetIncarnation())
 	return r
 }

@@ -95,7 +95,7 @@ func (s *Session) operation() *v1.Operation {
 	case shutOut:
 		return &v1.Operation{Call: &v1.Operation_Modify{Modify: startingAt(r.open, &v1.ModifyRequest{Kbps: &r.open.Kbps, Wait: noWait})}}
 	case look:
-		return &v1.Operation{Call: &v1.Operation_Get{Get: &v1.GetRequest{Id: r.terms.Id}}}
+		return &v1.Operation{Call: &v1.Operation_Get{Get: &v1.GetRequest{Id: r.terms.Id, Tenant: r.terms.Tenant}}}
 	}
 	return &v1.Operation{Call: &v1.Operation_Extend{Extend: r.terms.extension(r.ttl)}}
 }

@@ -145,11 +145,11 @@ func (s *Session) modifyAt(ctx context.Context, latest terms, from *v1.Reservati
 	if request.Revision == from.Revision {
 		started = from
 	}
-	shown, err = s.client.modifyAt(ctx, latest.change(&v1.Reservation{Id: from.Id, Revision: request.Revision, Incarnation: from.Incarnation}, request))
+	shown, err = s.client.modifyAt(ctx, latest.change(&v1.Reservation{Id: from.Id, Tenant: from.Tenant, Revision: request.Revision, Incarnation: from.Incarnation}, request))
 	if status.Code(err) != codes.Aborted {
 		return started, shown, err
 	}
-	if now, _ := s.client.Get(ctx, from.Id); now.GetRevision() == request.Revision && now.GetIncarnation() != from.GetIncarnation() {
+	if now, _ := s.client.getIn(ctx, from.Tenant, from.Id); now.GetRevision() == request.Revision && now.GetIncarnation() != from.GetIncarnation() {
 		return s.modifyAt(ctx, latest, now, request)
 	}
 	return started, nil, err
@@ -160,5 +160,5 @@ func (s *Session) modifyAt(ctx context.Context, latest terms, from *v1.Reservati
 func (s *Session) Release(ctx context.Context) error {
 	s.client.renewer.remove(s, ErrReleased)
 	own := s.client.renewer.termsOf(s)
-	return s.client.release(ctx, &v1.ReleaseRequest{Id: own.Id, Revision: own.Revision})
+	return s.client.release(ctx, &v1.ReleaseRequest{Id: own.Id, Tenant: own.Tenant, Revision: own.Revision})
 }

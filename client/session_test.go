@@ -152,11 +152,15 @@ func connectInBubble(t *testing.T, e v1.AdmissionServiceServer) *client.Client {
 	return c
 }
 
-func startSession(t *testing.T, k v1.AdmissionServiceServer) *client.Session {
+func startSession(t *testing.T, k v1.AdmissionServiceServer, edits ...func(*v1.ReserveRequest)) *client.Session {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel() // The session outlives it.
-	s, err := connectInBubble(t, k).StartSession(ctx, &v1.ReserveRequest{Id: "r1", Path: "iptv", Kbps: 8000, Ttl: durationpb.New(sessionTTL), Class: "tv", Owner: "home-17"})
+	request := &v1.ReserveRequest{Id: "r1", Path: "iptv", Kbps: 8000, Ttl: durationpb.New(sessionTTL), Class: "tv", Owner: "home-17"}
+	for _, edit := range edits {
+		edit(request)
+	}
+	s, err := connectInBubble(t, k).StartSession(ctx, request)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -31,14 +31,20 @@ func TestAModifyFromBeforeALostDiskHidesNoLostChange(t *testing.T) {
 	}
 }
 
-// It is expected to fail. The late regain's revision is above the lost Modify's, so a session takes it for another caller's change.
-func TestKnownIssueALateRegainHidesALostModify(t *testing.T) {
+// The late regain's revision is above the lost Modify's, as that of another caller's change would be.
+func TestALateRegainHidesNoLostModify(t *testing.T) {
 	c := newCluster(t, network{})
 	c.must(0, c.reserve("tv", 50*mbps))
 	regain := regaining(c.loseDiskAfter(func() call.Reservation { return c.atOnce(0, c.reserve("tv", 8*mbps)) }))
 	c.release(0, c.must(0, regaining(call.Reservation{ID: "warm", Path: "tv", Rate: 50 * mbps, Revision: regain.Revision})))
 	lowered := c.loseDiskAfter(func() call.Reservation { return c.atOnce(0, rated(c.atOnce(0, regain), 2*mbps)) })
-	if late := c.must(0, regain); late.Rate != 8*mbps || late.Revision < lowered.Revision {
-		t.Fatalf("this is no longer a known issue: %+v follows %+v", late, lowered)
+	if late := c.must(0, regain); late.Revision < lowered.Revision {
+		t.Fatalf("%+v does not follow %+v", late, lowered)
 	}
+	c.expectOutcome(extending(lowered), call.MaybeLost)
+	shown := c.must(0, regaining(lowered))
+	if shown.Incarnation <= lowered.Incarnation {
+		t.Fatalf("nothing in %+v tells the session to state its terms again", shown)
+	}
+	c.must(0, rated(shown, lowered.Rate))
 }
