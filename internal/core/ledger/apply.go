@@ -28,6 +28,8 @@ func (l *Ledger) perform(op Op) bool {
 	case l.Void:
 	case op.Refute != nil:
 		return l.refute(op.Refute)
+	case op.SetSecret != nil:
+		return l.setSecret(*op.SetSecret)
 	case op.Disown != nil:
 		return l.disown(op.Disown)
 	case op.Seat != nil:

@@ -12,6 +12,7 @@ import (
 	"headroom/internal/core/codec"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -49,6 +50,10 @@ type Ledger struct {
 	Voters   []unit.NodeID  `pb:"18"` // A leader has last noted these.
 	Doubts   []Doubt        `pb:"19"`
 	Void     bool           `pb:"20"` // The ledger has forgotten something, and takes no more operations.
+
+	// Secret tags the promises after the first SecretAt operations. It never changes, so books that have gone back still know their later tags.
+	Secret   proof.Secret `pb:"21" since:"6"`
+	SecretAt uint64       `pb:"22" since:"6"`
 
 	changedAt map[unit.NodeID]uint64
 	effect    effect

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -46,4 +47,15 @@ type Testimony struct {
 func (l *Ledger) refute(t *Testimony) bool {
 	l.Void = t.Promise > l.Promised(t.Node)
 	return l.Void
+}
+
+// HasSecret reports whether the ledger's promises are tagged.
+func (l *Ledger) HasSecret() bool { return l.Secret != proof.Secret{} }
+
+func (l *Ledger) setSecret(s proof.Secret) bool {
+	first := !l.HasSecret()
+	if first {
+		l.Secret, l.SecretAt = s, l.Applied+1
+	}
+	return first
 }

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/codec"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -37,6 +38,8 @@ type Op struct {
 	TakeNumber *Numbering       `pb:"21"`
 	List       *Listing         `pb:"22"`
 	Restate    *Ledger          `pb:"23"` // Become this ledger. It stands for an entry of an earlier release, whose rules are gone.
+
+	SetSecret *proof.Secret `pb:"24" since:"6"`
 }
 
 // Caller is the run that an operation is for. Operations for any but an account's current

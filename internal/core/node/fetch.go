@@ -36,6 +36,54 @@ type juror struct {
 	offered [sha256.Size]byte // A plan's own digest would not do, since another plan can be made to match it.
 }
 
+// planNews is what peers have said of their plans. A node is unsure of its own while it believes in a later one, and one edge could keep it so for ever.
+type planNews struct {
+	sure plan.Rank // A node with authority has named this one, or two edges one at least as late.
+
+	rumour plan.Rank // Only one edge has named this one,
+	edge   unit.NodeID
+	until  unit.Mono // and is believed until then.
+}
+
+// rumourLasts is as long as a jury may take to give a plan that no machine has.
+const rumourLasts = 30 * time.Second
+
+func laterPlan(a, b plan.Rank) plan.Rank {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+func (n *Node) hearOfPlan(peer unit.NodeID, theirs plan.Rank) {
+	news, p := &n.news, n.Plan()
+	switch {
+	case p.HasAuthority(peer), !theirs.After(p.Rank()):
+		news.sure = laterPlan(news.sure, theirs)
+	case peer == news.edge && news.rumour.After(p.Rank()):
+		news.rumour = laterPlan(news.rumour, theirs)
+	case theirs.After(news.rumour):
+		*news = planNews{sure: laterPlan(news.sure, news.rumour), rumour: theirs, edge: peer, until: n.clock.Mono().Add(rumourLasts)}
+	default:
+		news.sure = laterPlan(news.sure, theirs)
+	}
+	if p.HasAuthority(peer) && !p.HasAuthority(n.self) { // An edge that has a machine's plan is as current as any.
+		news.until = 0
+	}
+	n.weighNews()
+}
+
+// weighNews tells the other parts which plan is believed in, and returns when that will change.
+func (n *Node) weighNews() unit.Mono {
+	believed, until := n.news.sure, unit.Never
+	if n.clock.Mono() < n.news.until {
+		believed, until = laterPlan(believed, n.news.rumour), n.news.until
+	}
+	n.edge.HearOfPlan(believed)
+	n.host.HeardPlan(believed)
+	return until
+}
+
 func (n *Node) isFetching() bool {
 	return n.Plan().MachinesOnly && n.fetching.wanted.After(n.plans.Newest().Rank()) && n.fetching.tries < mostFetches
 }

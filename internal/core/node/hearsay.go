@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"headroom/internal/core/env"
 	"headroom/internal/core/replica"
 	"headroom/internal/core/unit"
@@ -23,4 +25,10 @@ func (t *teller) Send(to unit.NodeID, m wire.Message) {
 		}
 	}
 	t.Env.Send(to, m)
+}
+
+func (n *Node) hearCommits(from unit.NodeID, m *wire.Ship) {
+	if nodes := n.Plan().Nodes; int(from) >= len(nodes) || slices.Contains(nodes[from].Backups, n.self) {
+		n.host.Hear(m.Commits)
+	}
 }

@@ -78,6 +78,10 @@ type Node struct {
 	inherited map[unit.StewardID]ledger.Inheritance // It lasts as the order to refound does, until the founding saves it.
 	spreading spreading
 	fetching  fetching
+	news      planNews
+	twins     twins
+	wall      unit.Time
+	disputes  map[unit.NodeID]unit.Mono // Each edge may next dispute the time then.
 	permits   map[permit]bool
 	memory    int64
 	budget    stewardBudget
@@ -110,6 +114,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	marks.Believe(planlog.ID, true)
 	e = marks
 	n := &Node{self: c.Self, env: e, post: post, trail: marks, saves: saves, features: c.Features, marked: !c.NoBootMark && !c.Boot.Contested, unbound: c.Disk.Origin != disk.Own, plans: plans, memory: c.Memory}
+	n.twins.heard, n.disputes = map[unit.NodeID]wire.Alive{}, map[unit.NodeID]unit.Mono{}
 	n.spreading.behind = map[unit.NodeID]straggler{}
 	n.inherited = map[unit.StewardID]ledger.Inheritance{}
 	hosted := slices.ContainsFunc(slices.Collect(maps.Keys(logs)), func(id disk.LogID) bool { return id.Kind == disk.Replica })
@@ -131,7 +136,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	n.clock, n.pacer = n.edge.Clock(), n.edge.Pacer()
 	n.pacer.Dedicated = p.Nodes[c.Self].StewardMachine
 	n.clock.SetPeers(p.Nodes[c.Self].Peers)
-	n.site = &steward.Site{Env: e, Clock: n.clock, Pacer: n.pacer, Plan: p, Self: c.Self, Features: c.Features, InDoubt: n.edge.InDoubt, LostBefore: n.edge.LostBefore}
+	n.site = &steward.Site{Env: e, Clock: n.clock, Pacer: n.pacer, Rand: c.Rand, Plan: p, Self: c.Self, Features: c.Features, InDoubt: n.edge.InDoubt, LostBefore: n.edge.LostBefore}
 	n.duty.openedAt = now.Mono
 	n.defunct = p.Nodes[c.Self].State == plan.Retired
 	n.host, err = replica.Open(replica.Config{
@@ -153,6 +158,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 
 // Advance tells the node the time.
 func (n *Node) Advance(now unit.Instant) {
+	n.wall = now.Wall
 	n.clock.Advance(now)
 	n.pacer.Begin(now.Mono)
 	n.host.Advance(now.Mono)
@@ -207,7 +213,9 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 	case *wire.BackupsListed:
 		n.fromLeader(from, m.Group, m.Term, m)
 	case *wire.Barred:
-		n.host.Barred(m)
+		n.host.Barred(from, m)
+	case *wire.Alive:
+		n.hearAlive(from, m)
 	case *wire.Redirect:
 		n.suspectLeader(m)
 		n.edge.Receive(from, m)
@@ -228,7 +236,7 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		}
 		n.comparePlans(from, m.Plan)
 	case *wire.Pong:
-		n.clock.Hear(from, m)
+		n.hearTime(from, m)
 		n.reach.answered(from)
 		n.comparePlans(from, m.Plan)
 		n.plans.Tidy()
@@ -239,7 +247,7 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 	case *wire.NewPlan:
 		n.hearPlan(m)
 	case *wire.Ship:
-		n.host.Hear(m.Commits)
+		n.hearCommits(from, m)
 		n.keeper.Receive(n.clock.Mono(), from, m)
 	case *wire.Seal, *wire.Fetch, *wire.Discard:
 		n.keeper.Receive(n.clock.Mono(), from, m)
@@ -311,7 +319,7 @@ func (n *Node) Flush() unit.Mono {
 	if !n.announced {
 		n.announce()
 	}
-	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.fetchPlan(), n.keepWarm(), n.watchReach(), n.keeper.Flush(n.clock.Mono()), n.shelf.Flush())
+	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.fetchPlan(), n.keepWarm(), n.showAlive(), n.weighNews(), n.watchReach(), n.keeper.Flush(n.clock.Mono()), n.shelf.Flush())
 	n.updateDuty()
 	n.budgetStewards()
 	raftWake := n.host.Flush()

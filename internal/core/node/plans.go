@@ -85,9 +85,8 @@ func (n *Node) Propose(p *planlog.Proposal) error {
 }
 
 func (n *Node) comparePlans(peer unit.NodeID, theirs plan.Rank) {
-	n.edge.HearOfPlan(theirs)
+	n.hearOfPlan(peer, theirs)
 	n.wantPlan(theirs)
-	n.host.HeardPlan(theirs)
 	p, now := n.Plan(), n.clock.Mono()
 	if !p.Rank().After(theirs) {
 		delete(n.spreading.behind, peer)

@@ -1,9 +1,10 @@
 package node
 
 import (
-	"math"
 	"slices"
+	"time"
 
+	"headroom/internal/core/clock"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -25,11 +26,11 @@ func (n *Node) heed(from unit.NodeID, m wire.Message) wire.Message {
 		allowed = true
 	case *wire.Ship, *wire.Seal, *wire.Fetch, *wire.Discard: // These are about its own log.
 		allowed = true
-	case *wire.Receipt, *wire.Sealed, *wire.Chunk, *wire.FormerCopy: // An edge takes these only from its own backups.
+	case *wire.Receipt, *wire.Sealed, *wire.Chunk, *wire.FormerCopy: // These are about the receiver's log, and carry its own tags.
 		allowed = true
 	case *wire.Inventory, *wire.Catalogue, *wire.AskPiece, *wire.Piece: // These count only between an edge and its backups.
 		allowed = true
-	case *wire.RaftTestimony, *wire.RaftGone, *wire.Barred: // A witness can stop a steward, but cannot write its books.
+	case *wire.RaftTestimony, *wire.RaftGone, *wire.Barred: // A replica takes only what a witness can prove.
 		allowed = true
 	case *wire.RaftCanvass:
 		allowed = m.Bar == wire.Bar{}
@@ -48,30 +49,29 @@ func (n *Node) heed(from unit.NodeID, m wire.Message) wire.Message {
 	return m
 }
 
-// heedReport leaves out the operator's words that an edge passes on, unless this node can confirm them.
+// disputePause is how long an edge that has disputed the time cannot do so again. Each dispute stops admits until another peer has answered.
+const disputePause = time.Second
+
+func (n *Node) hearTime(from unit.NodeID, m *wire.Pong) {
+	disputes := min(m.Time.Sub(n.clock.Now()).Abs(), m.Time.Sub(n.wall).Abs()) > clock.Tolerance
+	if now := n.clock.Mono(); disputes && !n.Plan().HasAuthority(from) {
+		if now < n.disputes[from] {
+			return
+		}
+		n.disputes[from] = now.Add(disputePause)
+	}
+	n.clock.Hear(from, m)
+}
+
+// heedReport leaves out an order to end fences, unless this node has the operator's word for it.
 func (n *Node) heedReport(edge unit.NodeID, m *wire.Report) *wire.Report {
-	if m.EndFences == nil && len(m.States) == 0 {
+	isForged := func(fence unit.IncarnationID) bool { return !n.permits[permit{m.Group, edge, fence}] }
+	if m.EndFences == nil || !slices.ContainsFunc(m.EndFences.Fences, isForged) {
 		return m
 	}
 	heeded := *m
-	isForged := func(fence unit.IncarnationID) bool { return !n.permits[permit{m.Group, edge, fence}] }
-	if m.EndFences != nil && slices.ContainsFunc(m.EndFences.Fences, isForged) {
-		heeded.EndFences = nil
-	}
-	lostBefore := n.statesLostBefore(m.Group.Steward)
-	heeded.States = slices.DeleteFunc(slices.Clone(m.States), func(s wire.LinkState) bool { return s.At >= lostBefore })
+	heeded.EndFences = nil
 	return &heeded
-}
-
-// statesLostBefore is the date of a steward's refounding while that still rebuilds its books from its edges, and otherwise the least time.
-func (n *Node) statesLostBefore(id unit.StewardID) unit.Time {
-	p := n.Plan()
-	if int(id) < len(p.Stewards) {
-		if s := &p.Stewards[id]; s.Generation > 0 && n.clock.Now().Sub(s.FoundedAt) < max(p.Reach, p.MaxTTL+p.Lease) {
-			return s.FoundedAt
-		}
-	}
-	return math.MinInt64
 }
 
 // permit is an operator's word that an edge may end one of its fences with one steward.

@@ -20,10 +20,6 @@ func TestOnlyAStewardMachineIsHeededAboutOthers(t *testing.T) {
 			t.Errorf("a %T is heeded from the wrong senders", m)
 		}
 	}
-	cut := &wire.Report{States: []wire.LinkState{{Down: true, At: 1}}}
-	if heeded := n.heed(edge, cut).(*wire.Report); len(heeded.States) > 0 {
-		t.Error("an edge has declared a link down")
-	}
 }
 
 // A message that edges must send, but that nobody has listed, would be dropped only in networks with steward machines.
@@ -31,8 +27,9 @@ func TestEveryKindOfMessageIsEitherAnEdgesOrAStewards(t *testing.T) {
 	n := &Node{site: &steward.Site{Plan: &plan.Plan{MachinesOnly: true, Nodes: []plan.Node{{StewardMachine: true}, {}}}}}
 	for _, body := range wire.Bodies() {
 		switch m := body.(type) {
-		case *wire.Standing, *wire.Statement, *wire.Register, *wire.BackupsListed, *wire.FounderBid, *wire.FounderChosen:
+		case *wire.Standing, *wire.Statement, *wire.Register, *wire.BackupsListed, *wire.FounderBid, *wire.FounderChosen, *wire.Alive:
 		case *wire.Raft, *wire.RaftProbe, *wire.RaftProbeReply, *wire.RaftMembers, *wire.RaftSuperseded, *wire.RaftUnfounded, *wire.RaftInvite, *wire.RaftOffer:
+		case *wire.Receipt, *wire.Sealed, *wire.Chunk, *wire.FormerCopy: // The edge judges these.
 		case *wire.Unreached: // An empty one names another node.
 		case wire.Message:
 			if n.heed(1, m) == nil {

@@ -35,6 +35,9 @@ func (n *Node) fromLeader(from unit.NodeID, name wire.Group, term unit.Term, m w
 			n.edge.PutOff(statement)
 		}
 	default:
+		if listed, ok := m.(*wire.BackupsListed); ok && listed.Commit != (wire.Commit{}) {
+			n.host.Witness(listed.Commit) // A home that forgot the list would have a start pass over a copy.
+		}
 		n.edge.Receive(from, m)
 	}
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"headroom/internal/core/codec"
@@ -102,14 +104,30 @@ func (h *Host) barsEntries(g wire.Group, m wire.RaftMessage) bool {
 }
 
 // Barred deposes a leader that a node no longer heeds. If it has other voters, the bar was for a disk from before they joined.
-func (h *Host) Barred(m *wire.Barred) {
+func (h *Host) Barred(by unit.NodeID, m *wire.Barred) {
 	g := h.Group(m.Group.Steward)
 	if g == nil || g.generation != m.Group.Generation || g.state != Leading || m.Term <= g.Term() || m.Term >= maxCounter {
 		return
 	}
-	if g.reachTerm(m.Term); len(g.roster.Voters) == 1 {
+	switch {
+	case len(g.roster.Voters) == 1:
+		g.reachTerm(m.Term)
 		g.canvassAfresh()
+	case h.plan.HasAuthority(by), g.mayBeBarred(m.Term):
+		g.reachTerm(m.Term)
 	}
+}
+
+// mayBeBarred reports whether a leader with other voters takes an edge's word for a bar. A false one must neither use up the terms nor keep it from serving.
+func (g *Group) mayBeBarred(term unit.Term) bool {
+	const mostBars = 1 << 20
+	stayed := 0
+	for _, id := range g.steward().Founders {
+		founder := g.host.node(id)
+		stayed += one(founder.StewardMachine && founder.State == plan.Active && founder.Returns == 0)
+	}
+	neverAlone := stayed >= 2
+	return !neverAlone && term-g.Term() <= mostBars*barStep && g.since(g.leadership.began) >= minTenure
 }
 
 // outgrownBy reports whether a message shows that a twin has given the group other members, while this replica could still
@@ -123,6 +141,20 @@ func (g *Group) outgrownBy(m *wire.Raft) bool {
 
 // canvassAfresh is for an only voter that has met proof of a twin.
 func (g *Group) canvassAfresh() {
+	g.metTwin = true
 	g.noticeTwin()
 	g.yieldToTwin()
 }
+
+// overtakenIn reports whether such a voter is shown a commit that its twin has made, after which it can never lead.
+// Its process is still needed while it may be the only one with the latest plan.
+func (g *Group) overtakenIn(m *wire.RaftTestimony) bool {
+	lacks := func(c wire.Commit) bool {
+		genuine, _ := g.machine.Recognises(c)
+		return genuine && compareLogs(c.Entry, g.store.log.last()) > 0
+	}
+	return g.metTwin && g.probe.bar != 0 && !g.host.plan.Rank().After(m.Plan) && slices.ContainsFunc(m.Witnessed, lacks)
+}
+
+// Overtaken reports whether another copy of this machine has taken a steward over, of which this was the only voter.
+func (h *Host) Overtaken() bool { return h.overtaken }

@@ -33,6 +33,7 @@ func (s *slot) answerCanvass(m *wire.RaftCanvass) {
 	s.answer(&wire.RaftTestimony{
 		Route: m.Route.Back(), Nonce: m.Nonce, Settled: s.known(), Plan: h.plan.Rank(), PutBack: s.putBack,
 		Bar: h.knownBar(g), BarUnsure: h.hosting.of(g).Missed,
+		Witnessed: slices.DeleteFunc(s.witnessed(), func(c wire.Commit) bool { return c.Proof == 0 }),
 	})
 }
 

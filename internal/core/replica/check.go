@@ -28,7 +28,8 @@ func plausible(m wire.RaftMessage) bool {
 	case *wire.RaftCanvass:
 		return m.Bar.Term < maxCounter
 	case *wire.RaftTestimony:
-		return m.Bar.Term < maxCounter && validSettled(m.Settled)
+		overflows := func(c wire.Commit) bool { return c.Entry.Term >= maxCounter }
+		return m.Bar.Term < maxCounter && validSettled(m.Settled) && len(m.Witnessed) <= maxMembers && !slices.ContainsFunc(m.Witnessed, overflows)
 	case *wire.RaftGone:
 		return validSettled(m.Settled)
 	case *wire.RaftMembers:

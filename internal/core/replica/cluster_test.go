@@ -538,3 +538,5 @@ func (m *testMachine) Follow() {
 
 func (*testNode) Remember(disk.LogID, []byte) {}
 func (*testNode) Bind()                       {}
+
+func (*testMachine) Recognises(wire.Commit) (genuine, canTell bool) { return false, false }

@@ -43,6 +43,7 @@ type Group struct {
 	leadership *leadership // Set just while Leading.
 
 	bound      bool // Its disk is trusted and nothing speaks against it, or an operator has vouched for it.
+	metTwin    bool // It was the only voter, and has met proof of another copy.
 	vouchedFor bool // In this process it has taken a new id, or has recovered from members that needed no recovery.
 
 	succeedsUntil unit.Mono // It was handed the leadership, and one stuck sync does not move that on before then.
@@ -208,6 +209,7 @@ func (g *Group) receiveTestimony(m *wire.RaftTestimony) {
 	case g.state == Leading:
 		g.leadership.formerVoterTestified(m)
 	case g.probe != nil:
+		g.host.overtaken = g.host.overtaken || g.overtakenIn(m)
 		g.probe.testified(m)
 	}
 }

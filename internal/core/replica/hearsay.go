@@ -17,31 +17,40 @@ const saveHearsayEvery = 10 * time.Second
 
 // hearsay is what a node has yet to tell its backups, and to save of what it was told.
 type hearsay struct {
-	untold  map[unit.NodeID][]wire.Group
+	untold  map[unit.NodeID][]wire.Commit
 	unsaved bool
 	saveAt  unit.Mono
 }
 
 // notePromise takes a statement that this node's edge is about to witness.
 func (h *Host) notePromise(g wire.Group, w wire.Witness) {
-	if w.Promise <= h.witnessed(g).Promise {
-		return
+	if w.Promise > h.witnessed(g).Promise {
+		h.passOn(commitOf(g, w))
 	}
+}
+
+func commitOf(g wire.Group, w wire.Witness) wire.Commit {
+	return wire.Commit{Group: g, Entry: w.Entry, Proof: w.EntryProof}
+}
+
+// Witness takes a commit that is no promise, but on which this node's edge is about to rely.
+func (h *Host) Witness(c wire.Commit) {
+	h.Hear([]wire.Commit{c})
+	h.passOn(c)
+}
+
+func (h *Host) passOn(c wire.Commit) {
 	for _, backup := range h.node(h.Self).Backups {
-		if untold := h.hearsay.untold[backup]; !slices.Contains(untold, g) {
-			h.hearsay.untold[backup] = append(untold, g)
-		}
+		untold := slices.DeleteFunc(h.hearsay.untold[backup], func(old wire.Commit) bool { return old.Group == c.Group })
+		h.hearsay.untold[backup] = append(untold, c)
 	}
 }
 
 // Tell returns what this node's edge has witnessed since a backup was last told.
-func (h *Host) Tell(backup unit.NodeID) (commits []wire.Commit) {
+func (h *Host) Tell(backup unit.NodeID) []wire.Commit {
 	untold := h.hearsay.untold[backup]
-	for _, g := range untold {
-		commits = append(commits, wire.Commit{Group: g, Entry: h.witnessed(g).Entry})
-	}
-	h.hearsay.untold[backup] = untold[:0]
-	return commits
+	delete(h.hearsay.untold, backup)
+	return untold
 }
 
 func (h *Host) witnessed(g wire.Group) wire.Witness {
@@ -55,7 +64,7 @@ func (h *Host) witnessed(g wire.Group) wire.Witness {
 func (h *Host) Hear(commits []wire.Commit) {
 	for _, c := range commits {
 		if known := h.hosting.of(c.Group); h.planned(c.Group) && c.Entry.Term < maxCounter && compareLogs(c.Entry, known.Heard) > 0 {
-			known.Heard, h.hearsay.unsaved = c.Entry, true
+			known.Heard, known.HeardProof, h.hearsay.unsaved = c.Entry, c.Proof, true
 			h.hosting.keep(known)
 		}
 	}

@@ -56,6 +56,8 @@ type Machine interface {
 	Disown(node unit.NodeID) (committed bool)
 	// Believed asks a leader for the recent voters whose declarations would still count.
 	Believed() []unit.NodeID
+	// Recognises reports whether a leader of this group has told of a commit, if the machine can tell.
+	Recognises(c wire.Commit) (genuine, canTell bool)
 }
 
 // Config is what a Host needs from its node.
@@ -97,13 +99,14 @@ const lateness = 50 * time.Millisecond
 // Host holds all of a node's replicas.
 type Host struct {
 	Config
-	plan    *plan.Plan
-	hosts   []unit.NodeID // The plan lets these nodes hold replicas.
-	fitness Fitness
-	leaving bool
-	slots   []*slot     // Sorted by steward.
-	groups  []*Group    // These are the replicas that hold data, sorted by steward.
-	ordered []unit.Time // This process was given the order for the refounded stewards with these FoundedAt.
+	plan      *plan.Plan
+	hosts     []unit.NodeID // The plan lets these nodes hold replicas.
+	fitness   Fitness
+	leaving   bool
+	overtaken bool
+	slots     []*slot     // Sorted by steward.
+	groups    []*Group    // These are the replicas that hold data, sorted by steward.
+	ordered   []unit.Time // This process was given the order for the refounded stewards with these FoundedAt.
 
 	hosting      hostingStore
 	hearsay      hearsay
@@ -127,7 +130,7 @@ type Host struct {
 // It fails only on a log written by a later version of the program.
 func Open(c Config, p *plan.Plan, logs map[disk.LogID]disk.Contents, now unit.Mono) (*Host, error) {
 	h := &Host{Config: c, now: now, wake: unit.Never, backlogAt: now - 1, strainedUntil: now}
-	h.hearsay.untold = map[unit.NodeID][]wire.Group{}
+	h.hearsay.untold = map[unit.NodeID][]wire.Commit{}
 	h.follow(p)
 	if err := h.recoverHosting(logs[hostingLog]); err != nil {
 		return nil, fmt.Errorf("the log of the node's bars: %w", err)

@@ -6,6 +6,7 @@ import (
 	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -33,6 +34,8 @@ type Acquaintance struct {
 	Unmet  bool         `pb:"3"` // The steward ran before this disk was served, and has not served it.
 	Missed bool         `pb:"4"` // It may have canvassed without this node, which was draining.
 	Heard  wire.EntryID `pb:"5"` // Another edge has witnessed this entry.
+
+	HeardProof proof.Tag `pb:"6" since:"6"`
 }
 
 // hostingStore is a Hosting, and how far it is saved.

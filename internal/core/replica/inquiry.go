@@ -105,12 +105,8 @@ func (h *Host) catchUp(g wire.Group) {
 	h.hosting.set(known)
 }
 
-// HeardPlan takes the news of the plan that a peer has.
-func (h *Host) HeardPlan(theirs plan.Rank) {
-	if theirs.After(h.heardPlan) {
-		h.heardPlan = theirs
-	}
-}
+// HeardPlan says which is the newest plan that a peer is believed to have.
+func (h *Host) HeardPlan(theirs plan.Rank) { h.heardPlan = theirs }
 
 // hasPeersPlan reports whether a peer has named its plan, and none a later one than this node's.
 func (h *Host) hasPeersPlan() bool {

@@ -227,7 +227,7 @@ func (s *slot) receive(m wire.RaftMessage) {
 		return
 	}
 	if s.holds(r.To) {
-		s.group.receive(m) // That may discard it.
+		s.group.receive(s.sift(m)) // That may discard it.
 	}
 	switch m := m.(type) {
 	case *wire.RaftInvite:

@@ -42,7 +42,9 @@ func (p *probe) witnessReplied(m *wire.RaftTestimony) {
 	switch i := slices.Index(w.silent, node); {
 	case i < 0:
 	case m.Plan.After(h.plan.Rank()):
-		w.until = h.now.Add(waitForWitnesses)
+		if h.plan.HasAuthority(node) || h.heardPlan.After(h.plan.Rank()) {
+			w.until = h.now.Add(waitForWitnesses)
+		}
 		h.Env.Send(node, &wire.Ping{Plan: h.plan.Rank()})
 	default:
 		w.silent = slices.Delete(w.silent, i, i+1)
@@ -145,10 +147,64 @@ func edgesOf(p *plan.Plan, steward unit.StewardID) (edges []unit.NodeID) {
 	return edges
 }
 
+// witnessed lists what this node's edge has witnessed of the steward, and what others have told it.
+func (s *slot) witnessed() []wire.Commit {
+	g := wire.Group{Steward: s.steward, Generation: s.generation}
+	known := s.host.hosting.of(g)
+	return []wire.Commit{commitOf(g, s.host.witnessed(g)), {Group: g, Entry: known.Heard, Proof: known.HeardProof}}
+}
+
+// credits reports whether a commit counts of which only an edge has told. A steward machine's word is taken, so it repeats none that it cannot check.
+func (s *slot) credits(c wire.Commit) bool {
+	h := s.host
+	switch {
+	case !h.plan.WantsProof(), !h.plan.HasAuthority(h.Self):
+		return true
+	case !s.holdsData():
+		return false
+	}
+	genuine, canTell := s.group.machine.Recognises(c)
+	twinMayDiffer := len(s.group.roster.Voters) == 1 // Two copies of an only voter may each have drawn a secret.
+	return genuine || !canTell || twinMayDiffer
+}
+
+// latest returns the last of an entry and of those commits that count.
+func (s *slot) latest(entry wire.EntryID, told ...wire.Commit) wire.EntryID {
+	for _, c := range told {
+		if compareLogs(c.Entry, entry) > 0 && s.credits(c) {
+			entry = c.Entry
+		}
+	}
+	return entry
+}
+
+// credit returns as much of a node's word as counts. An edge that can be no member knows of none.
+func (s *slot) credit(from unit.NodeID, known wire.Settled, witnessed ...wire.Commit) wire.Settled {
+	if !s.host.plan.HasAuthority(from) {
+		known = wire.Settled{Entry: s.latest(wire.EntryID{}, wire.Commit{Entry: known.Entry})}
+	}
+	known.Entry = s.latest(known.Entry, witnessed...)
+	return known
+}
+
+// sift returns a message without what does not count.
+func (s *slot) sift(m wire.RaftMessage) wire.RaftMessage {
+	switch m := m.(type) {
+	case *wire.RaftGone:
+		sifted := *m
+		sifted.Settled = s.credit(m.Route.From.Node(), m.Settled)
+		return &sifted
+	case *wire.RaftTestimony:
+		sifted := *m
+		sifted.Settled = s.credit(m.Route.From.Node(), m.Settled, m.Witnessed...)
+		return &sifted
+	}
+	return m
+}
+
 // testify adds to what a replica or a tombstone knows to be committed whatever else this node has heard of.
 func (s *slot) testify(known wire.Settled) wire.Settled {
-	g := wire.Group{Steward: s.steward, Generation: s.generation}
-	known.Entry = later(known.Entry, later(s.host.witnessed(g).Entry, s.host.hosting.of(g).Heard))
+	known.Entry = s.latest(known.Entry, s.witnessed()...)
 	if s.group != nil {
 		known.Entry = later(known.Entry, s.group.store.recovery.HeardOf)
 	}

@@ -3,6 +3,7 @@ package steward
 import (
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
 )
@@ -17,6 +18,9 @@ func (l *leader) adopt() {
 	refounding := l.name.Generation > 0 && l.ahead.Plan.Version == 0
 	if l.plan != p && !p.Outline && (!refounding || l.site.Clock.Trusted()) {
 		l.plan = p
+		if p.WantsProof() && !l.ahead.HasSecret() {
+			l.do(ledger.Op{SetSecret: new(proof.Draw(l.site.Rand))})
+		}
 		if refounding {
 			l.refound()
 		}

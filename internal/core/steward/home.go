@@ -56,7 +56,7 @@ func (l *leader) register(node unit.NodeID) *wire.Register {
 		m.Forgotten = l.name.Generation > 0
 	}
 	if r := l.ahead.Register(node); r != nil {
-		m.Backups = r.List.Backups
+		m.Backups, m.Key = r.List.Backups, r.List.Key
 	}
 	return m
 }

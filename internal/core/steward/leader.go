@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/clock"
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
@@ -47,6 +48,7 @@ type leader struct {
 	done     uint64 // So many operations are committed, counted as ahead.Applied is.
 	declared uint64 // A link's state last changed by the operation with this number.
 	held     []heldMessage
+	tagger   proof.Tagger
 
 	disownedAt uint64 // The last declaration about a member's disk is committed with so many operations.
 

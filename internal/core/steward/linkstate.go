@@ -42,3 +42,23 @@ func (l *leader) setState(state wire.LinkState) bool {
 	}
 	return true
 }
+
+// hearState takes what an edge remembers of a link. An edge keeps the later of two states, so one that is not believed must be overruled.
+func (l *leader) hearState(s *session, state wire.LinkState) {
+	own, now := l.ahead.State(state.Link), l.site.Clock.Now()
+	switch {
+	case l.plan.HasAuthority(s.node):
+		l.setState(state)
+	case state.At <= own.At, !l.plan.MayHold(s.node, state.Link):
+	case l.mayHaveLost(s, state):
+		l.setState(state)
+	case state.DownIn(l.plan) != own.DownIn(l.plan) && state.At < now:
+		l.setState(wire.LinkState{Link: state.Link, Down: own.DownIn(l.plan), At: state.At + 1, Reuses: l.plan.Links[state.Link].Reuses})
+	}
+}
+
+// mayHaveLost reports whether a state is from before a refounding, and the books are still being rebuilt from that edge's word.
+func (l *leader) mayHaveLost(s *session, state wire.LinkState) bool {
+	founded := l.plan.Stewards[l.name.Steward].FoundedAt
+	return l.name.Generation > 0 && state.At < founded && (s.newcomer || l.site.Clock.Now().Sub(founded) < l.reach())
+}

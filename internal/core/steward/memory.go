@@ -1,7 +1,11 @@
 package steward
 
 import (
+	"slices"
+
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -11,23 +15,69 @@ import (
 // A leader that has been deposed also lacks what its successor has promised. So the evidence takes
 // effect only as an operation, which no such leader can commit.
 
-// crossExamine voids the ledger if it lacks the last promise that the sender of a message remembers.
-func (l *leader) crossExamine(edge unit.NodeID, m wire.Message) {
-	var remembered wire.Promise
+// remembered returns the last promise that the sender of a message says it was made, and that promise's tag.
+func remembered(m wire.Message) (wire.Promise, proof.Tag) {
 	switch m := m.(type) {
 	case *wire.Hello:
-		remembered = m.Promise
+		return m.Promise, m.Proof
 	case *wire.TakeNumber:
-		remembered = m.Promise
+		return m.Promise, m.Proof
 	case *wire.CheckIn:
-		remembered = m.Promise
+		return m.Promise, m.Proof
 	case *wire.Report:
-		remembered = m.Promise
+		return m.Promise, m.Proof
 	}
-	if remembered > l.ahead.Promised(edge) && !l.ahead.Void {
+	return 0, 0
+}
+
+// crossExamine reports whether the ledger has the last promise that the sender of a message remembers.
+// If not, either the ledger is void or the edge has made it up.
+func (l *leader) crossExamine(edge unit.NodeID, m wire.Message) (agrees bool) {
+	promise, tag := remembered(m)
+	if promise <= l.ahead.Promised(edge) {
+		return true
+	}
+	if l.takesWordOf(edge) || l.ahead.HasSecret() && tag == l.tagPromise(edge, promise) {
 		l.site.Env.Note("an edge remembers a promise that this leader's books lack", "steward", l.name.Steward, "holder", edge)
-		l.do(ledger.Op{Refute: &ledger.Testimony{Node: edge, Promise: remembered}})
+		l.do(ledger.Op{Refute: &ledger.Testimony{Node: edge, Promise: promise}})
 	}
+	return false
+}
+
+// takesWordOf reports whether an edge may have a promise without this ledger's tag. Books that went back to before their secret have drawn another.
+func (l *leader) takesWordOf(edge unit.NodeID) bool {
+	switch last := uint64(l.ahead.Promised(edge)); {
+	case !l.plan.WantsProof():
+		return true
+	case last != 0:
+		return last < l.ahead.SecretAt
+	}
+	fromInitsFiles := l.plan.Stewards[l.name.Steward].FoundedAt == plan.FirstFounding // Only such a steward can be founded twice.
+	return fromInitsFiles && (l.isHomeOf(edge) || slices.ContainsFunc(l.ahead.Links, func(k *ledger.Link) bool { return l.plan.MayHold(edge, k.ID) }))
+}
+
+func (l *leader) tagPromise(edge unit.NodeID, p wire.Promise) proof.Tag {
+	return l.tagger.Tag(l.ahead.Secret, proof.Promised, nil, uint64(edge), uint64(p))
+}
+
+func tagEntry(t *proof.Tagger, books *ledger.Ledger, e wire.EntryID) proof.Tag {
+	return t.Tag(books.Secret, proof.Committed, nil, uint64(e.Term), e.Index)
+}
+
+// Recognises implements replica.Machine.
+func (s *Steward) Recognises(c wire.Commit) (genuine, canTell bool) {
+	canTell = s.committed.HasSecret()
+	return canTell && c.Proof == tagEntry(new(proof.Tagger), s.committed, c.Entry), canTell
+}
+
+func (l *leader) tags() bool { return l.ahead.HasSecret() && l.ahead.SecretAt <= l.done }
+
+func (l *leader) lastCommit() wire.Commit {
+	c := wire.Commit{Group: l.name, Entry: l.group.Committed()}
+	if l.tags() {
+		c.Proof = tagEntry(&l.tagger, l.ahead, c.Entry)
+	}
+	return c
 }
 
 // post sends a message that rests on nothing uncommitted.
@@ -35,8 +85,17 @@ func (l *leader) post(to unit.NodeID, m wire.Message) {
 	if l.ahead.Void {
 		return
 	}
-	if s, ok := m.(*wire.Statement); ok {
-		s.Witness.Entry = l.group.Committed()
+	switch m := m.(type) {
+	case *wire.Statement:
+		w, c := &m.Witness, l.lastCommit()
+		w.Entry, w.EntryProof = c.Entry, c.Proof
+		if l.tags() {
+			w.PromiseProof = l.tagPromise(to, w.Promise)
+		}
+	case *wire.BackupsListed:
+		if l.plan.Allows(plan.FrontDoorFeatures) {
+			m.Commit = l.lastCommit()
+		}
 	}
 	l.site.Env.Send(to, m)
 }

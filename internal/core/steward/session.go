@@ -29,6 +29,7 @@ type session struct {
 	announcements int
 	openedAt      unit.Mono
 	keeping       ledger.Caller // This run waits for what it keeps of a refounding's fence to fit.
+	newcomer      bool          // It has opened its account, and has yet to make a full report.
 	ordering      bool          // Its last report had an order to end fences.
 	condition     view.Condition
 
@@ -57,11 +58,10 @@ func (l *leader) list(s *session) {
 
 func (l *leader) receive(from unit.NodeID, m wire.Message) {
 	l.adopt()
-	if l.plan == nil || int(from) >= len(l.plan.Nodes) || len(l.ops) >= maxBacklog {
+	if l.plan == nil || int(from) >= len(l.plan.Nodes) || len(l.ops) >= maxBacklog || l.ahead.Void {
 		return
 	}
-	l.crossExamine(from, m)
-	if l.ahead.Void {
+	if agrees := l.crossExamine(from, m); !agrees {
 		return
 	}
 	switch m := m.(type) {
@@ -107,7 +107,7 @@ func (l *leader) checkIn(s *session, m *wire.CheckIn) {
 			l.sendStanding(s)
 			return
 		}
-		a = l.ahead.Account(s.node)
+		s.newcomer, a = a == nil, l.ahead.Account(s.node)
 		l.resetHolders(s)
 	}
 	l.greet(s, ledger.Caller{Node: s.node, Epoch: a.Epoch, Run: a.Mark.Run})
@@ -137,11 +137,14 @@ func (l *leader) hear(s *session, m *wire.Report) {
 	fresh, _ := s.end.Receive(now, m.Header)
 	l.site.Pacer.Spend(work.Cost(1+len(m.Lines)) * 2 * work.Change)
 	for i := range m.Lines {
-		l.hearLine(now, s, a, &m.Lines[i], fresh)
+		if link := l.ahead.Link(m.Lines[i].Link); link != nil && (l.plan.MayHold(s.node, link.Of) || a.Total(link.ID).Granted > 0) {
+			l.hearLine(now, s, a, &m.Lines[i], fresh)
+		}
 	}
 	for _, state := range m.States {
-		l.setState(state)
+		l.hearState(s, state)
 	}
+	s.newcomer = s.newcomer && !m.Header.Full
 	if m.Condition != nil {
 		s.condition = *m.Condition
 	}

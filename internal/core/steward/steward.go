@@ -10,6 +10,7 @@ package steward
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 
 	"headroom/internal/core/clock"
@@ -37,6 +38,7 @@ type Site struct {
 	Env   env.Env
 	Clock *clock.Clock
 	Pacer *work.Pacer
+	Rand  *rand.Rand
 	Plan  *plan.Plan // The node's current plan.
 
 	Self       unit.NodeID

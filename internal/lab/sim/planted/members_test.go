@@ -11,7 +11,7 @@ var memberBugs = []bug{
 	{"a pair shrinks to one voter", "", "",
 		"replica/witnesses.go", "testify(known wire.Settled) wire.Settled {", "testify(known wire.Settled) wire.Settled {\nif BUG { return known }"},
 	{"a pair shrinks to one voter", "", "",
-		"steward/memory.go", "&& !l.ahead.Void {", "&& !BUG && !l.ahead.Void {"},
+		"steward/memory.go", "if promise <= l.ahead", "if BUG || promise <= l.ahead"},
 	{"one of a pair gives up a replica that was put back", check.Stuck, "TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand",
 		"replica/group.go", "if m.Pair {", "if !BUG && m.Pair {"},
 	{"two contradicted replicas recover from each other", check.LedgersDiffer, "TestTwoEdgesPutBackWithinOneBootDoNotVouchForEachOther",
@@ -23,7 +23,7 @@ var memberBugs = []bug{
 	{"a removal does not wait for those who stay", "", "",
 		"replica/witnesses.go", "testify(known wire.Settled) wire.Settled {", "testify(known wire.Settled) wire.Settled {\nif BUG { return known }"},
 	{"a removal does not wait for those who stay", "", "",
-		"steward/memory.go", "if remembered > l.ahead", "if !BUG && remembered > l.ahead"},
+		"steward/memory.go", "promise, tag := remembered(m)", "if BUG { return true }\npromise, tag := remembered(m)"},
 	{"an old roster is believed without a canvass", check.LedgersDiffer, "TestASnapshotFromBeforeTheSecondMemberJoinedDoesNotLeadAlone",
 		"replica/canvass.go", "!count.allAnswered || count.blocking {", "BUG || !count.allAnswered || count.blocking {"},
 }

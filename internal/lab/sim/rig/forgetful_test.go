@@ -10,7 +10,9 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
@@ -135,13 +137,25 @@ func TestOneMemberPutBackAndOneWipedGrantNothing(t *testing.T) {
 	})
 }
 
-// The checker would object to a ledger that has really gone back as soon as it led. So here the edge's word is raised instead.
+// The checker would object to a ledger that has really gone back as soon as it led. So here the edge's word is raised instead,
+// and tagged with the secret, which a wiped member is sent.
 func TestAnEdgeThatRemembersMoreThanTheLeaderStopsTheSteward(t *testing.T) {
 	forgetful(t, 3, func(s *stage) {
+		var books *ledger.Ledger
+		s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool {
+			if raft, ok := m.(*wire.Raft); ok && raft.Snapshot != nil && raft.Route.Steward == plan.Arbiter {
+				books, _ = ledger.Restore(raft.Snapshot.State)
+			}
+			return false
+		}
+		s.wipe(s.Plan().Hosts()[2])
+		s.Start(s.Plan().Hosts()[2])
+		s.within(10*time.Second, "the member has joined again", func() bool { return books != nil && s.Weakness() == "" })
 		booked := s.bookMost()
 		s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
 			if report, ok := m.(*wire.Report); ok && from == holder && report.Promise > 0 {
 				report.Promise++
+				report.Proof = new(proof.Tagger).Tag(books.Secret, proof.Promised, nil, uint64(holder), uint64(report.Promise))
 			}
 			return false
 		}

@@ -409,3 +409,29 @@ func TestACloneThatWasCutOffAsksBeforeItGrants(t *testing.T) {
 		s.expectNoRoom()
 	})
 }
+
+// The clone's disk has the edge's check-in, and lacks only its list of backups.
+func TestACloneThatLacksAListOfBackupsDoesNotLead(t *testing.T) {
+	onEitherDisk(t, 1, func(s *stage) {
+		id := s.Plan().Hosts()[0]
+		s.edit(addEdge)
+		added := s.Grow()[0].ID
+		s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return is[*wire.ListBackups](m) }
+		s.Start(added)
+		s.within(5*time.Second, "the edge is ready", s.ready(added))
+		kept := s.viewers(added, 1)
+		s.Run(time.Second)
+		s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return is[*wire.Report](m) }
+		putBack := s.snapshot(id)
+		s.AwaitBackups(backupLimit)
+		putBack()
+		s.Net.Blocked = nil
+		s.wipe(added)
+		s.startAll(id, added)
+		if s.Await(5*time.Second, tick, s.ready(added)) {
+			s.failf(check.WorseLog, "the edge has started without its copies")
+		}
+		s.refound(plan.Arbiter)
+		s.within(5*time.Second, "the reservation is back", func() bool { return s.get(added, kept[0]).Outcome == call.OK })
+	})
+}

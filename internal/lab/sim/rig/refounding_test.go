@@ -391,3 +391,37 @@ func TestAStewardThatIsRefoundedOnEdgesWithOutlinesFencesEveryLink(t *testing.T)
 		s.obtain(2*time.Second, "an admit on a link whose edges have all reported", northern[0], s.request("home", 6*unit.Gbps, time.Second))
 	})
 }
+
+// Only the late edge remembers that the link was cut. A leader that it has not checked in with does not believe it.
+func TestALateEdgeAndARefoundedStewardAgreeOnALinksState(t *testing.T) {
+	t.Parallel()
+	for name, believed := range map[string]bool{"it is believed": true, "it is overruled": false} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, withMachines(1, 2, 3), 1, func(s *stage) {
+				id, machines := s.Plan().Links[core].Steward, s.Plan().Hosts()
+				heal := s.Isolate(append([]unit.NodeID{holder}, machines...))
+				s.SetLinkDown(core, true)
+				s.Run(time.Second)
+				rejoin := s.Isolate([]unit.NodeID{holder})
+				s.refound(id)
+				heal()
+				s.Run(2 * (maxTTL + lease))
+				if rejoin(); !believed {
+					s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
+						return from == holder && slices.ContainsFunc(wire.Parts(m), is[*wire.Report])
+					}
+					s.Run(15 * time.Second)
+					leader := s.leaderOf(core)
+					s.Machines[leader].Kill()
+					s.Start(leader)
+					s.Net.Blocked = nil
+				}
+				s.Run(15 * time.Second)
+				admits := s.ask(holder, s.request("out", unit.Mbps, time.Second)).Outcome == call.OK
+				if down := s.Books(core).Down; down != believed || admits == down {
+					s.fatalf("it is %v that the books have the link down, and %v that the edge admits on it", down, admits)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,59 @@
+package steward
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"headroom/internal/core/exchange"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// guardedOffice is an office on a steward machine. It returns the books from before the secret too.
+func guardedOffice(t *testing.T) (o *office, secretless []byte) {
+	o = newOffice(t)
+	secretless = o.steward.Snapshot()
+	next := *o.site.Plan
+	next.Version, next.MachinesOnly, next.Features = 2, true, plan.FrontDoorFeatures
+	next.Stewards = []plan.Steward{{FoundedAt: plan.FirstFounding}}
+	o.site.Plan, o.site.Features, o.site.Rand = &next, next.Features, rand.New(rand.NewPCG(3, 4))
+	o.pass(10 * time.Millisecond)
+	return o, secretless
+}
+
+func (o *office) putBack(snapshot []byte) {
+	o.steward = New(o.site, o)
+	if err := o.steward.Restore(snapshot); err != nil {
+		o.t.Fatal(err)
+	}
+	o.steward.Lead(2)
+	o.pass(10 * time.Millisecond)
+}
+
+func (o *office) isStoppedBy(edge unit.NodeID, w wire.Witness) bool {
+	o.steward.Receive(edge, &wire.Hello{Promise: w.Promise, Proof: w.PromiseProof})
+	o.pass(10 * time.Millisecond)
+	return !o.steward.Leading()
+}
+
+func TestBooksThatHaveGoneBackAreFoundOutWithOrWithoutTheirSecret(t *testing.T) {
+	for _, keepsSecret := range []bool{true, false} {
+		o, snapshot := guardedOffice(t)
+		var end exchange.End
+		first := o.join(1, &end)
+		if keepsSecret {
+			snapshot = o.steward.Snapshot()
+		}
+		o.steward.Receive(1, &wire.CheckIn{SeenEpoch: first.Epoch, SeenMark: unit.Mark{Incarnation: 2, Run: 1, Pos: 1}, Mark: unit.Mark{Incarnation: 2, Number: 1, Run: 3, Pos: 2}})
+		o.pass(10 * time.Millisecond)
+		last := o.statement(1).Witness
+		if o.isStoppedBy(1, last) || o.isStoppedBy(1, wire.Witness{Promise: last.Promise + 1, PromiseProof: last.PromiseProof}) {
+			t.Fatal("sound books are void")
+		}
+		if o.putBack(snapshot); !o.isStoppedBy(1, last) {
+			t.Errorf("old books go on; they have their secret: %v", keepsSecret)
+		}
+	}
+}

@@ -1,0 +1,18 @@
+package wire
+
+import "headroom/internal/core/unit"
+
+// Alive says that a process of a steward machine was running at some time. It tells other machines so, and
+// they pass that on to any earlier process of that machine which they hear from.
+type Alive struct {
+	Node  unit.NodeID `pb:"1" since:"6"`
+	Began unit.Time   `pb:"2" since:"6"` // The process began no later.
+	At    unit.Time   `pb:"3" since:"6"` // The true time was no earlier.
+}
+
+func init() { register[Alive]() }
+
+func (*Alive) kind() kind { return 103 }
+
+// Class implements Message.
+func (*Alive) Class() Class { return ClassUpkeep }
