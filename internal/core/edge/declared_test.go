@@ -200,17 +200,13 @@ func TestAnOldDeclarationDoesNotReopenALaterDoubt(t *testing.T) {
 	c.expectAbsence(call.Reservation{ID: "never admitted"}, call.NotFound)
 }
 
-// This is expected to fail. A put-back's doubt is reckoned by the present max_ttl, although the first refounding brought back any that was lost.
-func TestKnownIssueARaiseThatNoSnapshotLostReopensADeclaredDoubt(t *testing.T) {
-	for raised, want := range map[bool]call.Outcome{false: call.NotFound, true: call.MaybeLost} {
-		c := briefCluster(t)
-		c.declare(c.Machines...)
-		c.refoundFrom(c.node(0).Plan())
-		c.Run(time.Minute)
-		if raised {
-			c.apply(network{untrusted: true, edges: 5})
-		}
-		c.refoundFrom(c.node(0).Plan())
-		c.expectAbsence(call.Reservation{ID: "never admitted"}, want)
-	}
+// The first refounding has brought back any max_ttl that was lost.
+func TestARaiseThatNoSnapshotLostDoesNotReopenADeclaredDoubt(t *testing.T) {
+	c := briefCluster(t)
+	c.declare(c.Machines...)
+	c.refoundFrom(c.node(0).Plan())
+	c.Run(time.Minute)
+	c.apply(network{untrusted: true, edges: 5})
+	c.refoundFrom(c.node(0).Plan())
+	c.expectAbsence(call.Reservation{ID: "never admitted"}, call.NotFound)
 }

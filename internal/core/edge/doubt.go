@@ -2,6 +2,7 @@ package edge
 
 import (
 	"headroom/internal/core/edge/admit"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -12,6 +13,10 @@ import (
 // reviewDoubt ends the doubt if that is due, and returns when to look again.
 func (e *Edge) reviewDoubt() unit.Mono {
 	b := &e.state.Breaks
+	if b.PutBackAt != 0 && e.outlastedDeclaration() {
+		b.PutBackAt = 0
+		e.records.SaveState()
+	}
 	if !b.InDoubt || !e.isRegistered() || !e.planCurrent() || !e.quota.UnfencedEverywhere() {
 		return unit.Never
 	}
@@ -21,6 +26,14 @@ func (e *Edge) reviewDoubt() unit.Mono {
 	b.InDoubt = false
 	e.records.SaveState()
 	return unit.Never
+}
+
+// outlastedDeclaration reports whether all that a declared disk has lost is over, by limits that no later plan can show to have been higher.
+// The plan may have gone back too, until a refounding of the Arbiter has brought in the operator's copy.
+func (e *Edge) outlastedDeclaration() bool {
+	b, arbiter := &e.state.Breaks, &e.plan.Stewards[plan.Arbiter]
+	refoundedSince := arbiter.Generation > 0 && b.Gaps.Last().Taken != 0 && arbiter.FoundedAt > b.Gaps.Last().From
+	return refoundedSince && e.planCurrent() && e.clock.Earliest() >= e.quota.OutlastsLedgers(b.PutBackAt)
 }
 
 // unfencedUntil is how long a lost reservation may last that no fence covers.
