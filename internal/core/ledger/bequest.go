@@ -49,43 +49,6 @@ func (l *Ledger) LastRuns() []lineage.LastRun {
 	return lineage.Latest(own, l.Inherited.Runs)
 }
 
-// Remains returns a snapshot that holds only the forfeits and last runs of another and of the entries after it.
-// It is empty if there are none, or if the ledger cannot be read.
-func Remains(snapshot []byte, entries [][]byte) []byte {
-	l := New()
-	if len(snapshot) > 0 {
-		var err error
-		if l, err = Restore(snapshot); err != nil {
-			return nil
-		}
-	}
-	for _, entry := range entries {
-		ops, err := Decode(entry)
-		if err != nil {
-			return nil
-		}
-		for _, op := range ops {
-			l.Apply(op)
-		}
-	}
-	if kept := (Inheritance{Forfeits: l.Forfeits(), Runs: l.LastRuns()}); len(kept.Forfeits)+len(kept.Runs) > 0 {
-		return kept.Snapshot()
-	}
-	return nil
-}
-
-// KeptIn returns what Remains has kept.
-func KeptIn(remains []byte) Inheritance {
-	if len(remains) == 0 {
-		return Inheritance{}
-	}
-	l, err := Restore(remains)
-	if err != nil {
-		return Inheritance{}
-	}
-	return l.Inherited
-}
-
 // BequestFor returns the run up to which an earlier generation had freed an edge's quota, or the zero Mark.
 func (l *Ledger) BequestFor(node unit.NodeID) unit.Mark {
 	if i := slices.IndexFunc(l.Bequests, func(b lineage.LastRun) bool { return b.Node == node }); i >= 0 {

@@ -126,6 +126,8 @@ type Adopt struct {
 	Dropped  []unit.LinkID `pb:"5"` // These limits are gone. Sorted.
 	More     bool          `pb:"6"` // The ledger has the plan only after a later operation.
 	Term     Term          `pb:"7"` // At a refounding, the old ledger's reservations can last this long.
+
+	Debts []*Fence `pb:"8" since:"6"` // At a refounding, the old ledger charged these to edges that no link awaits.
 }
 
 // Setting is a link as a plan has it.

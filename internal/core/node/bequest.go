@@ -2,32 +2,21 @@ package node
 
 import (
 	"headroom/internal/core/ledger"
-	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
 )
 
-// Bequests returns the forfeits and last runs that this node's replica of a steward knows of, or did when it was discarded.
-func (n *Node) Bequests(id unit.StewardID) (forfeits, runs []lineage.LastRun) {
+// Legacy returns what this node's replica of a steward has for a later generation, or had when it was discarded.
+func (n *Node) Legacy(id unit.StewardID) ledger.Inheritance {
+	legacy := ledger.KeptIn(n.host.RemainsOf(id))
 	if g := n.host.Group(id); g != nil {
-		return stewardOf(g).Bequests()
+		legacy = stewardOf(g).Legacy()
 	}
-	kept := ledger.KeptIn(n.host.RemainsOf(id))
-	return kept.Forfeits, kept.Runs
+	legacy.Debts = legacy.Debts.OfRetired(n.Plan())
+	return legacy
 }
 
-// InheritForfeits gives a steward that is about to be refounded on this node the forfeits and last runs that its old replicas knew of.
-// The runs are as lineage.Latest lists them.
-func (n *Node) InheritForfeits(id unit.StewardID, forfeits, runs []lineage.LastRun) {
-	n.inherited[id] = ledger.Inheritance{States: n.inherited[id].States, Forfeits: forfeits, Runs: runs}
-}
-
-// InheritLinkStates gives it what they knew of its links.
-func (n *Node) InheritLinkStates(id unit.StewardID, states []wire.LinkState) {
-	inheritance := n.inherited[id]
-	inheritance.States = states
-	n.inherited[id] = inheritance
-}
+// Inherit gives a steward that is about to be refounded on this node what its old replicas knew.
+func (n *Node) Inherit(id unit.StewardID, i ledger.Inheritance) { n.inherited[id] = i }
 
 func (n *Node) firstState(id unit.StewardID) []byte {
 	if inheritance, ordered := n.inherited[id]; ordered {

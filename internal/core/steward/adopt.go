@@ -47,7 +47,8 @@ func (l *leader) refound() {
 	p := l.plan
 	l.closeFoundings()
 	l.tick()
-	op := &ledger.Adopt{Plan: p.Rank(), Features: p.Features, Term: ledger.Term{Now: l.site.Clock.Now(), Length: l.reach()}}
+	now, debts := l.site.Clock.Now(), l.ahead.Inherited.Debts.OfRetired(p)
+	op := &ledger.Adopt{Plan: p.Rank(), Features: p.Features, Term: ledger.Term{Now: now, Length: max(l.reach(), debts.Until.Sub(now))}, Debts: debts.Fences}
 	for i := range p.Links {
 		if link := &p.Links[i]; link.Steward == l.name.Steward {
 			op.Links = append(op.Links, ledger.Setting{Link: unit.LinkID(i), Capacity: link.Capacity, Awaited: link.Holders()})

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"headroom/internal/core/ledger"
-	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -42,10 +41,8 @@ func (l *leader) acceptOffer(s *session) {
 	}
 }
 
-// Bequests returns the committed forfeits that edges have yet to hear of, and the last run of each edge.
-func (s *Steward) Bequests() (forfeits, runs []lineage.LastRun) {
-	return s.committed.Forfeits(), s.committed.LastRuns()
-}
+// Legacy returns what a later generation needs of the committed books.
+func (s *Steward) Legacy() ledger.Inheritance { return s.committed.Legacy() }
 
 // Forfeit frees all that is held for a dead edge. The operator attests that its machine is powered
 // off, and that none of its reservations is in use. Only a leader may be asked.

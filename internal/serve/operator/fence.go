@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,13 +17,23 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// startName is how operators see the incarnation whose fence they end.
+// startName is how operators see the incarnation whose fences they end. Every refounding's fence has the same name, so it also says when that one ends.
 func startName(e *view.Edge) string {
 	name := strconv.FormatUint(uint64(e.Saved.Incarnation), 16)
+	if i := slices.IndexFunc(e.Fences, func(f view.Fence) bool { return f.Name == wire.BeforeRefounding }); i >= 0 {
+		name += fmt.Sprintf(".%016x", int64(e.Fences[i].Until))
+	}
 	if e.FencesUnheard {
 		return name + fencesUnheard
 	}
 	return name
+}
+
+// fencedSince reports whether a break or a refounding has fenced an edge between two of its startNames.
+func fencedSince(shown, present string) bool {
+	was, wasUntil, _ := strings.Cut(strings.TrimSuffix(shown, fencesUnheard), ".")
+	is, until, _ := strings.Cut(strings.TrimSuffix(present, fencesUnheard), ".")
+	return is != was || until > wasUntil
 }
 
 // fencesUnheard marks a start that was shown without all its fences. An order that rests on that
@@ -36,9 +47,9 @@ func checkShown(start string, e *view.Edge) error {
 		return nil
 	case e.FencesUnheard:
 		return errors.New("it has yet to hear from every steward what is fenced")
-	case start == startName(e)+fencesUnheard:
+	case strings.HasSuffix(start, fencesUnheard):
 		return errors.New("it had yet to hear of all its fences when it was shown; run the command again")
-	case start != startName(e):
+	case fencedSince(start, startName(e)):
 		return errors.New("it has been fenced again since it was shown; run the command again")
 	}
 	return nil
@@ -141,13 +152,13 @@ func (s *Service) endOwnFences(ctx context.Context, q question, author string) e
 	if q.NoWait {
 		return nil
 	}
-	ordered := e.Saved.Incarnation
+	ordered := startName(&e)
 	ended := await(ctx, func() bool {
 		e = s.edge()
-		return !e.EndingFences
+		return !e.EndingFences && !e.FencesUnheard
 	})
 	switch {
-	case e.Saved.Incarnation != ordered:
+	case fencedSince(ordered, startName(&e)):
 		return errOrderVoid
 	case !ended:
 		return status.Error(codes.Unavailable, "some stewards have not ended their fences yet; the edge keeps asking them")
@@ -159,12 +170,11 @@ var errOrderVoid = status.Error(codes.FailedPrecondition, "it has been fenced ag
 
 // CheckEnded returns nil if an edge shows that it has carried out an order, and codes.Unavailable if it may yet.
 func CheckEnded(order *v1.EndFencesRequest, edge *v1.GetEdgeResponse) error {
-	start, unheard := strings.CutSuffix(edge.Start, fencesUnheard)
 	ordered := func(f *v1.Fence) bool { return slices.Contains(order.Fences, f.Name) }
 	switch {
-	case start != order.Start:
+	case fencedSince(order.Start, edge.Start):
 		return errOrderVoid
-	case unheard:
+	case strings.HasSuffix(edge.Start, fencesUnheard):
 		return status.Error(codes.Unavailable, "it has yet to hear from every steward whether the fences have ended")
 	case slices.ContainsFunc(edge.Fences, ordered):
 		return status.Error(codes.Unavailable, "the order stands, but a steward has not carried it out yet. It needs a leader. After a refounding it also needs "+

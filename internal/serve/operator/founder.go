@@ -9,10 +9,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"headroom/internal/core/ledger"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
 )
 
 // carries reports whether next refounds the Arbiter from a plan that was committed, but that no node in reach has.
@@ -40,7 +40,8 @@ func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Pl
 		only := &plan.Plan{Stewards: make([]plan.Steward, id+1)}
 		only.Stewards[id] = next.Stewards[id]
 		order := question{Topic: topicFound, Steward: id, Plan: only, Token: tokenOf(ctx)}
-		order.States, order.Forfeits, order.Runs = surviving(all)
+		i := surviving(current, all)
+		order.States, order.Forfeits, order.Runs, order.Debts = i.States, i.Forfeits, i.Runs, i.Debts
 		if err := s.orderFounders(ctx, current, order); err != nil {
 			return err
 		}
@@ -48,18 +49,22 @@ func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Pl
 	return nil
 }
 
-// surviving lists what the replicas that answer know of their links, and what they or their tombstones know of forfeits and runs. The ledger takes the latest for each.
-func surviving(all []heard) (states []wire.LinkState, forfeits, runs []lineage.LastRun) {
+// surviving gathers what the replicas that answer know of their links, and what they or their tombstones know of the edges. The ledger takes the latest for each.
+func surviving(p *plan.Plan, all []heard) (i ledger.Inheritance) {
 	for _, h := range all {
-		if h.err != nil {
+		if h.err != nil || !p.HasAuthority(h.from) {
 			continue
 		}
-		forfeits, runs = append(forfeits, h.Forfeits...), append(runs, h.Runs...)
+		i.Forfeits, i.Runs = append(i.Forfeits, h.Forfeits...), append(i.Runs, h.Runs...)
 		if h.Replica != nil {
-			states = append(states, h.Replica.States...)
+			i.States = append(i.States, h.Replica.States...)
+		}
+		if h.Debts.Applied > i.Debts.Applied {
+			i.Debts = h.Debts
 		}
 	}
-	return states, forfeits, lineage.Latest(runs)
+	i.Runs = lineage.Latest(i.Runs)
+	return i
 }
 
 // orderFounders needs most of a steward's founders to take an order. The steward replaces the others once it has a leader.
@@ -88,8 +93,7 @@ func (s *Service) takeOrder(q question) error {
 	}
 	s.node.Do(func(c Core) {
 		c.TakeOrder(q.Plan)
-		c.InheritLinkStates(q.Steward, q.States)
-		c.InheritForfeits(q.Steward, q.Forfeits, q.Runs)
+		c.Inherit(q.Steward, ledger.Inheritance{States: q.States, Forfeits: q.Forfeits, Runs: q.Runs, Debts: q.Debts})
 	})
 	return nil
 }

@@ -15,7 +15,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
-	"headroom/internal/core/lineage"
+	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
 	"headroom/internal/core/steward"
@@ -65,9 +65,8 @@ type Core interface {
 	Confirm(steward unit.StewardID) (steward.Confirmation, error)
 	LinkState(link unit.LinkID) (wire.LinkState, error)
 	LinkStates(steward unit.StewardID) []wire.LinkState
-	InheritLinkStates(steward unit.StewardID, states []wire.LinkState)
-	Bequests(steward unit.StewardID) (forfeits, runs []lineage.LastRun)
-	InheritForfeits(steward unit.StewardID, forfeits, runs []lineage.LastRun)
+	Legacy(steward unit.StewardID) ledger.Inheritance
+	Inherit(steward unit.StewardID, i ledger.Inheritance)
 	SetLinkDown(link unit.LinkID, down bool) error
 }
 

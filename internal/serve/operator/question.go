@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"headroom/internal/core/codec"
+	"headroom/internal/core/ledger"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -65,12 +66,14 @@ type question struct {
 	States   []wire.LinkState     `pb:"15"`
 	Forfeits []lineage.LastRun    `pb:"16"`
 	Runs     []lineage.LastRun    `pb:"17"`
-	Bequests bool                 `pb:"18"` // The reply is to have Forfeits and Runs.
+	Bequests bool                 `pb:"18"` // The reply is to have Forfeits, Runs and Debts.
 	Down     bool                 `pb:"20"`
 	Cursor   int                  `pb:"21"`
 	Backups  []unit.NodeID        `pb:"22"` // These are given up.
 	Edge     unit.NodeID          `pb:"23"`
 	Author   string               `pb:"24"` // In place of Token: the sender has checked the token with this name.
+
+	Debts ledger.Debts `pb:"30" since:"6"`
 }
 
 type reply struct {
@@ -92,6 +95,8 @@ type reply struct {
 	Basis     basis             `pb:"15"`
 	Forfeits  []lineage.LastRun `pb:"16"` // The node's replica knows of these, or did when it was discarded.
 	Runs      []lineage.LastRun `pb:"17"` // These are the last that it knew of each edge.
+
+	Debts ledger.Debts `pb:"30" since:"6"`
 }
 
 // sighting is what a node knows of one steward.
@@ -309,7 +314,8 @@ func (s *Service) aboutSteward(q question) reply {
 		books, hosted = c.Steward(q.Steward, q.Topic == topicLink)
 		states = c.LinkStates(q.Steward)
 		if q.Bequests {
-			r.Forfeits, r.Runs = c.Bequests(q.Steward)
+			legacy := c.Legacy(q.Steward)
+			r.Forfeits, r.Runs, r.Debts = legacy.Forfeits, legacy.Runs, legacy.Debts
 		}
 	})
 	r.Leading, r.Ordered = hosted && books.Leading, books.Ordered

@@ -4,25 +4,33 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/grpc/status"
+
+	v1 "headroom/api/headroomv1"
+
 	"google.golang.org/grpc/codes"
 
 	"headroom/internal/config/placement"
+	"headroom/internal/core/ledger"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
 
-func (c fakeCore) Bequests(id unit.StewardID) (forfeits, runs []lineage.LastRun) {
-	for _, e := range c.stewards[id].Edges {
-		runs = append(runs, lineage.LastRun{Node: e.Node, Mark: e.Heard})
+func (c fakeCore) Legacy(id unit.StewardID) ledger.Inheritance {
+	books := c.stewards[id]
+	legacy := ledger.Inheritance{Forfeits: books.Forfeits, Debts: ledger.Debts{Applied: books.Applied}}
+	for _, e := range books.Edges {
+		legacy.Runs = append(legacy.Runs, lineage.LastRun{Node: e.Node, Mark: e.Heard})
 	}
-	return c.stewards[id].Forfeits, runs
+	return legacy
 }
 
-func (c fakeCore) InheritForfeits(id unit.StewardID, forfeits, runs []lineage.LastRun) {
+func (c fakeCore) Inherit(id unit.StewardID, i ledger.Inheritance) {
+	c.InheritLinkStates(id, i.States)
 	books := c.stewards[id]
-	books.Forfeits, books.Edges = forfeits, nil
-	for _, run := range runs {
+	books.Forfeits, books.Edges, books.Applied = i.Forfeits, nil, i.Debts.Applied
+	for _, run := range i.Runs {
 		books.Edges = append(books.Edges, view.Standing{Node: run.Node, Heard: run.Mark})
 	}
 	c.stewards[id] = books
@@ -31,13 +39,38 @@ func (c fakeCore) InheritForfeits(id unit.StewardID, forfeits, runs []lineage.La
 func TestFoundersAreToldOfTheForfeitsThatASurvivingReplicaKnowsOf(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		known := []lineage.LastRun{{Node: 1, Mark: unit.Mark{Run: 7}}}
-		d.leader.stewards[d.steward] = view.Steward{Forfeits: known, Edges: []view.Standing{{Node: 1, Heard: known[0].Mark}}}
+		d.leader.stewards[d.steward] = view.Steward{Applied: 9, Forfeits: known, Edges: []view.Standing{{Node: 1, Heard: known[0].Mark}}}
 		next := must(placement.Refound(d.plan, d.steward, d.plan.Stewards[d.steward].Founders, 3))
 		d.expect("the refounding", codes.OK, d.propose(next))
 		for _, id := range next.Stewards[d.steward].Founders {
-			if told, runs := (fakeCore{d.nodes[id]}).Bequests(d.steward); !slices.Equal(told, known) || !slices.Equal(runs, known) {
-				d.Errorf("founder %d is told of %v, and of the runs %v", id, told, runs)
+			if told := (fakeCore{d.nodes[id]}).Legacy(d.steward); !slices.Equal(told.Forfeits, known) || !slices.Equal(told.Runs, known) || told.Debts.Applied != 9 {
+				d.Errorf("founder %d is told of %+v", id, told)
 			}
 		}
 	})
+}
+
+func TestAFenceEndThatARefoundingOvertakesIsNoSuccess(t *testing.T) {
+	show := func(fences ...view.Fence) *v1.GetEdgeResponse {
+		shown := &v1.GetEdgeResponse{Start: startName(&view.Edge{Fences: fences})}
+		describeFences(shown, fences)
+		return shown
+	}
+	lost, first, second := view.Fence{Name: 2}, view.Fence{Until: 100, Earlier: true}, view.Fence{Until: 200}
+	every := FenceChoice{Every: true}
+	for name, c := range map[string]struct {
+		order *v1.EndFencesRequest
+		after *v1.GetEdgeResponse
+		want  codes.Code
+	}{
+		"a refounding's fence replaces it": {every.Order(show(lost)), show(first), codes.FailedPrecondition},
+		"a second one replaces the first":  {every.Order(show(first)), show(second), codes.FailedPrecondition},
+		"the first has yet to end":         {every.Order(show(first)), show(first), codes.Unavailable},
+		"the first has ended":              {every.Order(show(first)), show(), codes.OK},
+		"the first was left alone":         {FenceChoice{KeepRestored: true}.Order(show(first, lost)), show(first), codes.OK},
+	} {
+		if err := CheckEnded(c.order, c.after); status.Code(err) != c.want {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 }

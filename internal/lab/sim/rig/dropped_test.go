@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/lineage"
+	"headroom/internal/core/ledger"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/serve/operator"
 )
@@ -14,19 +14,19 @@ import (
 // These stories are about how long an edge remembers that an id has ended.
 
 // refoundFrom refounds the core's steward with the forfeits and last runs that a surviving replica knew of.
-func (e *estranged) refoundFrom(forfeits, runs []lineage.LastRun) {
+func (e *estranged) refoundFrom(legacy ledger.Inheritance) {
 	id := e.Plan().Links[core].Steward
 	for _, m := range e.Machines {
 		if m.Running() {
-			m.Do(func() { e.Node(m.ID).InheritForfeits(id, forfeits, runs) })
+			m.Do(func() { e.Node(m.ID).Inherit(id, legacy) })
 		}
 	}
 	e.refound(id, e.id)
 }
 
 // bequests is what the leader of the core's steward would tell a refounding.
-func (e *estranged) bequests() (forfeits, runs []lineage.LastRun) {
-	return e.Node(e.leaderOf(core)).Bequests(e.Plan().Links[core].Steward)
+func (e *estranged) bequests() ledger.Inheritance {
+	return e.Node(e.leaderOf(core)).Legacy(e.Plan().Links[core].Steward)
 }
 
 // forfeitUnknown frees the quota of an edge that a refounded steward has never heard from.
@@ -57,7 +57,7 @@ func TestAForfeitAfterARefoundingOutlastsTheNextAndEndsNothingLater(t *testing.T
 					e.refoundFrom(e.bequests())
 				}
 				e.forfeitUnknown()
-				forfeits, runs := e.bequests()
+				legacy := e.bequests()
 				var later []string
 				if c.returned {
 					e.restart()
@@ -65,8 +65,8 @@ func TestAForfeitAfterARefoundingOutlastsTheNextAndEndsNothingLater(t *testing.T
 					e.Machines[e.id].PowerOff()
 				}
 				for range c.after {
-					e.refoundFrom(forfeits, runs)
-					forfeits, runs = e.bequests()
+					e.refoundFrom(legacy)
+					legacy = e.bequests()
 				}
 				e.restart()
 				e.expectEnded(dropped...)
@@ -82,7 +82,7 @@ func TestKnownIssueAForfeitBetweenTwoRefoundingsIsLostIfTheFirstHadNoSurvivor(t 
 	inVillage(t, func(e *estranged) {
 		dropped := e.viewers(e.id, 3)
 		e.Machines[e.id].PowerOff()
-		e.refoundFrom(nil, nil)
+		e.refoundFrom(ledger.Inheritance{})
 		e.forfeitUnknown()
 		e.refoundFrom(e.bequests())
 		e.restart()
@@ -96,14 +96,14 @@ func TestAForfeitOutlastsARefoundingAndEndsNothingLater(t *testing.T) {
 			inVillage(t, func(e *estranged) {
 				dropped := e.viewers(e.id, 3)
 				e.forfeit()
-				forfeits, runs := e.bequests()
+				legacy := e.bequests()
 				var later []string
 				if returned {
 					e.restart()
 					later = e.viewers(e.id, 3)
 					e.Machines[e.id].PowerOff()
 				}
-				e.refoundFrom(forfeits, runs)
+				e.refoundFrom(legacy)
 				e.restart()
 				e.expectEnded(dropped...)
 				if returned {
@@ -150,13 +150,13 @@ func TestASurvivorThatIsCopiedAfterACrashTellsARefoundingOfAForfeit(t *testing.T
 					e.Start(survivor.ID)
 					e.Run(time.Second)
 				}
-				forfeits, runs := e.Node(survivor.ID).Bequests(e.Plan().Links[core].Steward)
-				if len(forfeits) != 1 || !slices.Contains(runs, forfeits[0]) {
-					e.failf(check.Revived, "the survivor tells of the forfeits %v, and of the runs %v", forfeits, runs)
+				legacy := e.Node(survivor.ID).Legacy(e.Plan().Links[core].Steward)
+				if len(legacy.Forfeits) != 1 || !slices.Contains(legacy.Runs, legacy.Forfeits[0]) {
+					e.failf(check.Revived, "the survivor tells of the forfeits %v, and of the runs %v", legacy.Forfeits, legacy.Runs)
 				}
 				survivor.Unplugged = false
 				e.Run(5 * time.Second)
-				e.refoundFrom(forfeits, runs)
+				e.refoundFrom(legacy)
 				e.restart()
 				e.expectEnded(dropped...)
 				if c.returned {
@@ -172,7 +172,7 @@ func TestKnownIssueAForfeitThatNoSurvivorKnowsOfIsLostAtARefounding(t *testing.T
 	inVillage(t, func(e *estranged) {
 		dropped := e.viewers(e.id, 3)
 		e.forfeit()
-		e.refoundFrom(nil, nil)
+		e.refoundFrom(ledger.Inheritance{})
 		e.restart()
 		e.knownIssue(e.ask(e.id, call.Request{Op: call.Get, ID: dropped[0]}).Outcome == call.OK, "a dropped reservation is back")
 	})

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"headroom/internal/config/placement"
-	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -28,27 +26,6 @@ func TestKnownIssueATrustedDiskThatIsPutBackForgetsUntilALateBackupAnswers(t *te
 		putBack()
 		s.Net.Blocked = func(from, to unit.NodeID, _ wire.Message) bool { return late && from == witness && to == edge }
 		s.Start(edge)
-		s.Run(5 * time.Second)
-	})
-}
-
-// The date has passed although a long reservation is live, as when a newer plan spreads to nodes that were put back and have admitted.
-func TestKnownIssueASilentEdgeThatWasPutBackToALapsedMaxTTLIsFencedTooBriefly(t *testing.T) {
-	long := func() *topology.Topology { n := network(); n.MaxTTL = time.Hour; return n }
-	knownBreach(t, long, check.Outlasts, func(s *stage, lapsed bool) {
-		s.bookMost()
-		s.changeAnyway(func(n *topology.Topology) { n.MaxTTL = 2 * time.Second })
-		if lapsed {
-			s.propose(placement.Amend(s.Plan(), func(next *plan.Plan) { next.ReachEnds = s.Time() }))
-		}
-		s.Run(2 * time.Second)
-		s.Machines[holder].Pause()
-		s.Run(2 * time.Second)
-		next, err := placement.Refound(s.Plan(), s.Plan().Links[core].Steward, []unit.NodeID{holder}, s.Time())
-		if err != nil {
-			s.fatalf("%v", err)
-		}
-		s.propose(next)
 		s.Run(5 * time.Second)
 	})
 }

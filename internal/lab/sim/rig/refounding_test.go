@@ -10,6 +10,7 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/ledger"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
@@ -17,7 +18,6 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
-	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -233,7 +233,9 @@ func TestARefoundedStewardTakesUpTheStatesThatItsFoundersWereGiven(t *testing.T)
 		id := s.Plan().Links[core].Steward
 		s.Check.LinkCut(core)
 		for _, m := range s.Machines {
-			m.Do(func() { s.Node(m.ID).InheritLinkStates(id, []wire.LinkState{{Link: core, Down: true, At: s.Time()}}) })
+			m.Do(func() {
+				s.Node(m.ID).Inherit(id, ledger.Inheritance{States: []wire.LinkState{{Link: core, Down: true, At: s.Time()}}})
+			})
 		}
 		s.refound(id)
 		s.within(5*time.Second, "the edges hear that the link is down", func() bool { return s.Books(core).Down && s.Share(0, core).Down })
@@ -253,8 +255,7 @@ func TestFoundersThatLosePowerBeforeTheirFirstElectionKeepWhatTheyWereGiven(t *t
 		s.Check.LinkCut(north)
 		for _, founder := range founders {
 			s.Machines[founder].Do(func() {
-				s.Node(founder).InheritLinkStates(id, []wire.LinkState{{Link: north, Down: true, At: s.Time()}})
-				s.Node(founder).InheritForfeits(id, []lineage.LastRun{forfeit}, nil)
+				s.Node(founder).Inherit(id, ledger.Inheritance{States: []wire.LinkState{{Link: north, Down: true, At: s.Time()}}, Forfeits: []lineage.LastRun{forfeit}})
 			})
 		}
 		s.putOffElection(id)
@@ -331,31 +332,6 @@ func TestKnownIssueAChangeThatOnlyLostDisksHadIsGoneAfterARefounding(t *testing.
 	})
 }
 
-// The plan has retired an edge whose reservation is live, as when a newer plan spreads to nodes that were put back and have admitted.
-func TestKnownIssueAnEdgeThatWasPutBackToBeforeItsRetirementIsNotFenced(t *testing.T) {
-	long := func() *topology.Topology { n := network(); n.MaxTTL = time.Hour; return n }
-	knownBreach(t, long, check.EarlyReclaim, func(s *stage, retired bool) {
-		s.bookMost()
-		s.drainHolder()
-		s.Machines[holder].Pause()
-		s.Run(2 * time.Second)
-		if retired {
-			next, err := placement.Retire(s.Plan(), holder)
-			if err != nil {
-				s.fatalf("%v", err)
-			}
-			s.propose(next)
-			s.Run(2 * time.Second)
-		}
-		next, err := placement.Refound(s.Plan(), s.Plan().Links[core].Steward, []unit.NodeID{holder}, s.Time())
-		if err != nil {
-			s.fatalf("%v", err)
-		}
-		s.propose(next)
-		s.Run(5 * time.Second)
-	})
-}
-
 // outlined is a network whose edges keep only an outline of the plan in memory.
 func outlined() *topology.Topology {
 	t := withMachines(1)()
@@ -420,6 +396,52 @@ func TestALateEdgeAndARefoundedStewardAgreeOnALinksState(t *testing.T) {
 				admits := s.ask(holder, s.request("out", unit.Mbps, time.Second)).Outcome == call.OK
 				if down := s.Books(core).Down; down != believed || admits == down {
 					s.fatalf("it is %v that the books have the link down, and %v that the edge admits on it", down, admits)
+				}
+			})
+		})
+	}
+}
+
+// The plan says that a reservation is over which is live, as when a newer plan spreads to nodes that were put back and have admitted.
+func TestARefoundingFencesWhatTheOldBooksChargedWhateverThePlanSays(t *testing.T) {
+	t.Parallel()
+	long := func() *topology.Topology { n := network(); n.MaxTTL = time.Hour; return n }
+	for name, overlook := range map[string]func(s *stage){
+		"its max_ttl has lapsed": func(s *stage) {
+			s.changeAnyway(func(n *topology.Topology) { n.MaxTTL = 2 * time.Second })
+			s.propose(placement.Amend(s.Plan(), func(next *plan.Plan) { next.ReachEnds = s.Time() }))
+		},
+		"its edge is retired": func(s *stage) {
+			s.drainHolder()
+			s.Machines[holder].Pause()
+			s.Run(2 * time.Second)
+			next, err := placement.Retire(s.Plan(), holder)
+			if err != nil {
+				s.fatalf("%v", err)
+			}
+			s.propose(next)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, long, 1, func(s *stage) {
+				s.bookMost()
+				overlook(s)
+				s.Run(2 * time.Second)
+				s.Machines[holder].Pause()
+				s.Run(2 * time.Second)
+				for range 2 {
+					id, survivor := s.Plan().Links[core].Steward, s.leaderOf(core)
+					s.Check.Excuse(survivor)
+					s.Machines[survivor].Do(s.Node(survivor).DeclarePutBack)
+					s.Run(tick)
+					legacy := s.Node(survivor).Legacy(id)
+					s.Run(2 * time.Second)
+					for _, founder := range s.Others(holder) {
+						s.Node(founder).Inherit(id, legacy)
+					}
+					s.refound(id, holder)
+					s.Run(2 * lease)
+					s.expectNoRoom()
 				}
 			})
 		})

@@ -1,0 +1,108 @@
+package ledger
+
+import (
+	"slices"
+
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// Inheritance is what the replicas that outlived a steward's last generation knew. It is in a founder's first snapshot, and so
+// on disk before the first election. No operation reads it, since two founders may have been told different things: a leader proposes what it holds.
+type Inheritance struct {
+	States   []wire.LinkState  `pb:"1"`
+	Forfeits []lineage.LastRun `pb:"2"`
+	Runs     []lineage.LastRun `pb:"3"` // Each edge's account had got this far. They are sorted by edge.
+	Debts    Debts             `pb:"4" since:"6"`
+}
+
+// Debts is what some books still charged. A plan says that longer horizons have lapsed, or retires an edge, because
+// books once showed that. If the fleet has gone back since, its books say otherwise, and a refounding must go by them too.
+type Debts struct {
+	Applied uint64    `pb:"1" since:"6"` // Of two survivors, the one with more is right.
+	Until   unit.Time `pb:"2" since:"6"` // No charge lasts longer.
+	Fences  []*Fence  `pb:"3" since:"6"` // There is one for each charge.
+}
+
+// OfRetired leaves out the fences of the edges that a plan still lists, since a refounding fences those anyway.
+func (d Debts) OfRetired(p *plan.Plan) Debts {
+	d.Fences = slices.DeleteFunc(slices.Clone(d.Fences), func(f *Fence) bool { return !p.Retired(f.Node) })
+	return d
+}
+
+// Legacy returns what a later generation needs to know of the edges.
+func (l *Ledger) Legacy() Inheritance {
+	legacy := Inheritance{Forfeits: l.Forfeits(), Runs: l.LastRuns()}
+	if l.Features < plan.FrontDoorFeatures {
+		return legacy
+	}
+	d := &legacy.Debts
+	d.Applied = l.Applied
+	add := func(name unit.IncarnationID, c *Charge) {
+		if !c.Empty() {
+			f := &Fence{Charge: Charge{Node: c.Node, Deadline: c.Deadline, Totals: slices.Clone(c.Totals)}, Name: name}
+			d.Until, d.Fences = max(d.Until, c.Deadline.Horizon), append(d.Fences, f)
+		}
+	}
+	for _, f := range l.Fences {
+		add(f.Name, &f.Charge)
+	}
+	for _, a := range l.Accounts {
+		add(a.Mark.Incarnation, &a.Charge)
+	}
+	return legacy
+}
+
+// fenceDebt charges what an earlier generation did, for as long as is left of that.
+func (l *Ledger) fenceDebt(f *Fence, now unit.Time) {
+	if left := f.Deadline.Horizon.Sub(now); left > -Allowance {
+		totals := slices.DeleteFunc(slices.Clone(f.Totals), func(t Total) bool { return l.Link(t.Link) == nil })
+		l.addFence(f.Name, &Charge{Node: f.Node, Deadline: l.deadline(Term{Now: now, Length: left}), Totals: totals})
+	}
+}
+
+// Snapshot encodes a ledger that holds nothing else.
+func (i Inheritance) Snapshot() []byte {
+	l := New()
+	l.Inherited = i
+	return l.Snapshot()
+}
+
+// Remains returns a snapshot that holds only the Legacy of another and of the entries after it.
+// It is empty if no edge is known, or if the ledger cannot be read.
+func Remains(snapshot []byte, entries [][]byte) []byte {
+	l := New()
+	if len(snapshot) > 0 {
+		var err error
+		if l, err = Restore(snapshot); err != nil {
+			return nil
+		}
+	}
+	for _, entry := range entries {
+		ops, err := Decode(entry)
+		if err != nil {
+			return nil
+		}
+		for _, op := range ops {
+			l.Apply(op)
+		}
+	}
+	if kept := l.Legacy(); len(kept.Forfeits)+len(kept.Runs) > 0 {
+		return kept.Snapshot()
+	}
+	return nil
+}
+
+// KeptIn returns what Remains has kept.
+func KeptIn(remains []byte) Inheritance {
+	if len(remains) == 0 {
+		return Inheritance{}
+	}
+	l, err := Restore(remains)
+	if err != nil {
+		return Inheritance{}
+	}
+	return l.Inherited
+}
