@@ -27,12 +27,8 @@ func (r *Runner) Clock() *clock.Clock { return r.clock }
 // Pacer returns the pacer that the whole node shares.
 func (r *Runner) Pacer() *work.Pacer { return &r.pacer }
 
-// HearOfPlan takes the news of the plan that a peer has.
-func (r *Runner) HearOfPlan(theirs plan.Rank) {
-	if theirs.After(r.heardPlan) {
-		r.heardPlan = theirs
-	}
-}
+// HearOfPlan says which is the newest plan that a peer is believed to have.
+func (r *Runner) HearOfPlan(theirs plan.Rank) { r.heardPlan = theirs }
 
 // SetStewardMemory leaves so many bytes to the stewards on this node.
 func (r *Runner) SetStewardMemory(bytes int) {

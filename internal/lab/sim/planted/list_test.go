@@ -99,11 +99,11 @@ var recoveryBugs = []bug{
 	{"a contradicted replica is believed", "", "",
 		"replica/aside.go", "h.forgetAge()", "if BUG { return }\nh.forgetAge()"},
 	{"a contradicted replica is believed", "", "",
-		"replica/witnesses.go", "known.Entry = later(known.Entry, later(", "if BUG { return known }\nknown.Entry = later(known.Entry, later("},
+		"replica/witnesses.go", "known.Entry = s.latest(known.Entry, s.witnessed()", "if BUG { return known }\nknown.Entry = s.latest(known.Entry, s.witnessed()"},
 	{"a cloned replica does not silence its original", check.LedgersDiffer, "TestAClonedMemberCannotJoinTwoMajorities",
 		"replica/incarnation.go", "g.setIncarnation(g.id, above+1+wire.Incarnation(g.host.Rand.Uint64N(incarnationStep)))", "if !BUG { g.setIncarnation(g.id, above+1+wire.Incarnation(g.host.Rand.Uint64N(incarnationStep))) }"},
 	{"a cloned replica does not silence its original", "", "",
-		"steward/session.go", "l.crossExamine(from, m)", "if !BUG { l.crossExamine(from, m) }"},
+		"steward/session.go", "l.crossExamine(from, m)", "BUG || l.crossExamine(from, m)"},
 }
 
 // These break the rules of groups, classes, fibre cuts and events.
