@@ -24,6 +24,11 @@ type Gap struct {
 	Tenant      string // It is set for Flooded.
 }
 
+// Has reports whether the gap stands for an event.
+func (g Gap) Has(e *Event) bool {
+	return g.First <= e.Sequence && e.Sequence <= g.Last && (g.Kind != Flooded || unit.Tenant(g.Tenant) == e.Reservation.Tenant)
+}
+
 func (g Gap) String() string {
 	switch g.Kind {
 	case NotKept:

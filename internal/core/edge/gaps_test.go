@@ -3,10 +3,12 @@ package edge_test
 import (
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -31,14 +33,10 @@ func (c *cluster) readPastGaps(r call.Request) (events []call.Event, gaps []call
 	}
 }
 
-func within(gaps []call.Gap, v call.Event) bool {
-	return slices.ContainsFunc(gaps, func(g call.Gap) bool {
-		return g.First <= v.Sequence && v.Sequence <= g.Last && (g.Kind != call.Flooded || unit.Tenant(g.Tenant) == v.Reservation.Tenant)
-	})
-}
-
 func outside(gaps []call.Gap, events []call.Event) []call.Event {
-	return slices.DeleteFunc(slices.Clone(events), func(v call.Event) bool { return within(gaps, v) })
+	return slices.DeleteFunc(slices.Clone(events), func(v call.Event) bool {
+		return slices.ContainsFunc(gaps, func(g call.Gap) bool { return g.Has(&v) })
+	})
 }
 
 func kindsOfGaps(gaps []call.Gap) (kinds []call.GapKind) {
@@ -97,5 +95,57 @@ func TestEachLostTailIsToldOnce(t *testing.T) {
 	events, gaps := c.readPastGaps(call.Request{After: call.EventCursor{Stream: 2, Next: 2}})
 	if len(events) != 2 || !slices.Equal(kindsOfGaps(gaps), []call.GapKind{call.UnknownCursor, call.LostTail}) {
 		t.Errorf("one with another edge's gets %d events, and is told %v", len(events), gaps)
+	}
+}
+
+func TestOneTenantsFloodPushesOutNoOtherTenantsEvents(t *testing.T) {
+	net := network{edges: 3}.parse(t)
+	net.CopySize, net.Tenants = 2<<20, []plan.Tenant{{ID: "loud"}, {ID: "quiet"}}
+	c := foundCluster(t, net, littleMemory, 1)
+	of := func(tenant unit.Tenant) func(*call.Request) {
+		return func(r *call.Request) { r.Tenant, r.Owner = tenant, strings.Repeat("o", call.MaxOwnerBytes) }
+	}
+	begin := c.present()
+	quiet := call.Request{Op: call.ListEvents, Tenant: "quiet", After: begin}
+	var want []call.Event
+	for range 80 {
+		c.floodEvents(10, 10, of("quiet"))
+		page := c.ask(0, quiet).Page
+		want, quiet.After = append(want, page.Events...), page.After
+		c.floodEvents(500, 100, of("loud"))
+		c.Run(5 * time.Second)
+	}
+	c.wipe(0)
+
+	got, gaps := c.readPastGaps(call.Request{Tenant: "quiet", After: begin})
+	if len(want) != 1600 || !reflect.DeepEqual(got, want) || !slices.Equal(kindsOfGaps(gaps), []call.GapKind{call.LostTail}) {
+		t.Errorf("the quiet tenant gets %d events of %d, and is told %v", len(got), len(want), gaps)
+	}
+	all, gaps := c.readPastGaps(call.Request{AllTenants: true, After: begin})
+	if len(all) > 40_000 || len(outside(gaps, all)) != len(all) || len(outside(gaps, want)) != len(want) {
+		t.Fatalf("a reader of all gets %d events, and is told %v", len(all), gaps)
+	}
+	for v := (call.Event{Sequence: 2, Reservation: call.Reservation{Tenant: "loud"}}); len(all) > 0; v.Sequence++ {
+		switch isQuiet := (v.Sequence-2)%1020 < 20; {
+		case all[0].Sequence == v.Sequence:
+			all = all[1:]
+		case isQuiet || len(outside(gaps, []call.Event{v})) > 0:
+			t.Fatalf("it neither gets event %d nor is told", v.Sequence)
+		}
+	}
+	c.expectOutcome(call.Request{Op: call.ListEvents, Tenant: "loud", After: call.EventCursor{Stream: begin.Stream, Next: 30_000}}, call.OutOfRange)
+}
+
+func TestAWaitingReaderIsNotAnsweredForAnotherTenantsEvents(t *testing.T) {
+	net := network{edges: 1}.parse(t)
+	net.Tenants = []plan.Tenant{{ID: "b"}}
+	c := foundCluster(t, net, 0, 1)
+	answers := c.send(0, call.Request{Op: call.ListEvents, Tenant: "b", After: c.present(), Wait: call.MaxWait})
+	c.floodEvents(20_000, 10_000)
+	c.Run(time.Second)
+	own := c.must(0, c.reserve("tv", 1, func(r *call.Request) { r.Tenant = "b" }))
+	c.Run(100 * tick)
+	if a := answers[0]; a.Outcome != call.OK || len(a.Page.Events) != 1 || a.Page.Events[0].Reservation.ID != own.ID {
+		t.Errorf("the reader gets %+v", a.Page)
 	}
 }

@@ -143,6 +143,12 @@ func unwrap(c disk.Contents) (l label, data []byte, ok bool) {
 	return l, stored[n:], true
 }
 
+// Stored returns the volume that a log holds whole, and whose events those are.
+func Stored(frames []disk.Frame) (owner unit.NodeID, v wire.Volume, ok bool) {
+	l, data, ok := unwrap(disk.Contents{Frames: frames})
+	return l.Owner, l.Volume, ok && sound(l.Volume, data)
+}
+
 func sound(v wire.Volume, data []byte) bool { return len(data) == v.Bytes && xxh3.Hash(data) == v.Sum }
 
 func (s *Shelf) row(owner unit.NodeID) *row {

@@ -52,8 +52,8 @@ func (c *Checker) eventsListed(o *op, a *call.Answer) {
 		return
 	}
 	page, first := a.Page, a.Page.After.Next-uint64(len(a.Page.Events))
-	if c.FewEvents && (fromStart || o.After.Next != first) {
-		c.checkThinned(o, page.Events)
+	if len(page.Gaps) > 0 || c.FewEvents && (fromStart || o.After.Next != first) {
+		c.checkThinned(o, page)
 		return
 	}
 	if !fromStart && o.After.Next != first {
@@ -94,25 +94,45 @@ func (c *Checker) vouchForCursor(o *op, cursor call.EventCursor) {
 	o.in.events.cursors[cursor] = o.saved
 }
 
-// checkThinned checks a page of older events, which may lack renewals. Only their sequences then tell their places.
-func (c *Checker) checkThinned(o *op, events []call.Event) {
-	for i, event := range events {
-		if c.noteSequence(o, event); i == 0 {
-			continue
+// checkThinned checks a page that may lack some of the events between its cursors. Each of those must be a renewal, or lie in a gap that it tells of.
+func (c *Checker) checkThinned(o *op, page *call.Page) {
+	given := map[uint64]bool{}
+	for i, event := range page.Events {
+		c.noteSequence(o, event)
+		given[event.Sequence] = true
+		if i > 0 && (event.Sequence <= page.Events[i-1].Sequence || event.At < page.Events[i-1].At) {
+			c.Fail(BadEvents, "n%d shows %+v after %+v", o.edge.id, event, page.Events[i-1])
 		}
-		last := events[i-1]
-		if event.Sequence <= last.Sequence || event.At < last.At {
-			c.Fail(BadEvents, "n%d shows %+v after %+v", o.edge.id, event, last)
+	}
+	for _, event := range o.knownWithin(page) {
+		switch told := slices.ContainsFunc(page.Gaps, func(g call.Gap) bool { return g.Has(&event) }); {
+		case given[event.Sequence] && told:
+			c.Fail(BadEvents, "n%d gives %+v, and tells of the gaps %v", o.edge.id, event, page.Gaps)
+		case given[event.Sequence], told, !o.Sees(event.Reservation.Tenant):
+		case !o.edge.mayBeRenewal(event):
+			c.Fail(BadEvents, "n%d leaves out %+v, which is no renewal", o.edge.id, event)
 		}
-		if leapt := slices.ContainsFunc(o.edge.incarnations, func(in *incarnation) bool { return in.beginsWithin(last, event) }); leapt {
-			continue
+	}
+}
+
+// knownWithin lists the events that readers have had from between a page's cursors, as far as their numbers or their sequences show that.
+func (o *op) knownWithin(page *call.Page) (known []call.Event) {
+	atOldest := o.After == call.EventCursor{} && !o.PastGaps
+	for number := o.After.Next; number < page.After.Next && !atOldest; number++ {
+		if shown, ok := o.in.events.shown[number]; ok {
+			known = append(known, shown.Event)
 		}
-		for sequence := last.Sequence + 1; sequence < event.Sequence; sequence++ {
-			if left, known := o.edge.sequences[sequence]; known && !o.edge.mayBeRenewal(left) {
-				c.Fail(BadEvents, "n%d leaves out %+v, which is no renewal", o.edge.id, left)
+	}
+	for i := 1; i < len(page.Events); i++ {
+		from, to := page.Events[i-1].Sequence, page.Events[i].Sequence
+		leapt := to-from > page.After.Next
+		for sequence := from + 1; sequence < to && !leapt; sequence++ {
+			if event, ok := o.edge.sequences[sequence]; ok {
+				known = append(known, event)
 			}
 		}
 	}
+	return known
 }
 
 // mayBeRenewal reports whether an event is a change, and is not known to have moved its reservation's revision.
@@ -123,10 +143,6 @@ func (e *edge) mayBeRenewal(event call.Event) bool {
 		}
 	}
 	return false
-}
-
-func (in *incarnation) beginsWithin(after, upTo call.Event) bool {
-	return in.broke && after.Sequence < uint64(in.name) && uint64(in.name) <= upTo.Sequence
 }
 
 func (c *Checker) showEvent(o *op, number uint64, event call.Event) {
