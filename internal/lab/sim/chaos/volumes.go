@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -116,18 +117,21 @@ func (t *trial) auditVolumes() {
 	if !t.uses(littleMemory) || !slices.Contains(t.Active(), m.ID) || !m.Up() {
 		return
 	}
+	if t.chance(0.5) {
+		t.damageVolumes(m.ID)
+	}
 	p, refusedAt := newPass(), []call.EventCursor(nil)
 	t.await(patience, "all of an edge's events", func() string {
-		for asked := false; !p.done && !p.asking && !asked; {
+		for stuck := false; !p.done && !stuck; {
 			before, told := p.cursor, len(p.gaps)
 			t.readOn(m, p, call.MaxPageSize)
 			t.Await(poll, time.Millisecond, func() bool { return !p.asking })
 			if len(p.gaps) > told && p.gaps[told].Kind == call.NotKept {
 				refusedAt = append(refusedAt, before)
 			}
-			asked = p.cursor == before
+			stuck = p.cursor == before
 		}
-		if p.asking = false; p.done {
+		if p.done {
 			return ""
 		}
 		return "the reader has not reached the present"
@@ -143,14 +147,32 @@ func (t *trial) auditVolumes() {
 	}
 }
 
-func volumesOf(edge unit.NodeID, holder *world.Machine) (volumes []wire.Volume) {
-	for _, log := range holder.Disk.Logs() {
-		if log.Kind != disk.Volume {
+// damageVolumes ruins some copies of an edge's volumes, and often all copies of one.
+func (t *trial) damageVolumes(edge unit.NodeID) {
+	t.lostData = true
+	for _, holder := range append(t.Plan().Keepers(edge), edge) {
+		m := t.Machines[holder]
+		if !m.Up() {
 			continue
 		}
-		if owner, v, whole := shelf.Stored(holder.Disk.Synced(log)); whole && owner == edge {
-			volumes = append(volumes, v)
+		m.Kill()
+		for log := range volumesOf(edge, m) {
+			if t.chance(0.75) {
+				t.Logf("%v has lost %s", m, world.LogName(log))
+				m.Disk.Corrupt(log)
+			}
+		}
+		t.StartOn(m)
+	}
+	t.awaitOrder()
+}
+
+func volumesOf(edge unit.NodeID, holder *world.Machine) iter.Seq2[disk.LogID, wire.Volume] {
+	return func(yield func(disk.LogID, wire.Volume) bool) {
+		for _, log := range slices.DeleteFunc(holder.Disk.Logs(), func(log disk.LogID) bool { return log.Kind != disk.Volume }) {
+			if owner, v, whole := shelf.Stored(holder.Disk.Synced(log)); whole && owner == edge && !yield(log, v) {
+				return
+			}
 		}
 	}
-	return volumes
 }
