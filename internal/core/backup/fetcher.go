@@ -26,8 +26,9 @@ const (
 // comes first the chunk is lost. However slow the line, it never carries a chunk twice.
 type fetcher struct {
 	Copy
-	run  unit.RunNumber
-	done bool
+	run   unit.RunNumber
+	done  bool
+	audit audit
 
 	next    wire.Place
 	bytes   int
@@ -68,6 +69,7 @@ func (f *fetcher) take(now unit.Mono, c *wire.Chunk) {
 	if last := len(f.Frames) - 1; c.Cut && last >= 0 {
 		f.next = wire.Place{Frame: last, Byte: len(f.Frames[last].Data)}
 	}
+	f.audit.check(now, c, f.Frames)
 	f.resize(now.Sub(f.askedAt))
 	f.done, f.asked, f.heardAt = c.Last, false, now
 	if f.done { // The backup's seals are frames too, with nothing of the edge's in them.
@@ -103,7 +105,7 @@ func (f *fetcher) stuck(now unit.Mono) bool {
 	if len(f.Frames) > 0 {
 		patience += 2 * longestQueue
 	}
-	return !f.done && now.Sub(f.heardAt) > patience
+	return !f.done && (now.Sub(f.heardAt) > patience || f.audit.stalled(now))
 }
 
 // flush asks for the next chunk or polls when that is due, and returns when to call it again.

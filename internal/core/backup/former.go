@@ -29,7 +29,8 @@ func (k *Keeper) offer(now unit.Mono) unit.Mono {
 		if c := k.copies[owner]; !k.mayAdmit(owner) {
 			k.eraseBoth(c)
 		} else {
-			k.env.Send(owner, &wire.FormerCopy{Has: c.front.end, Heard: c.heard()})
+			heard, tag := c.heard()
+			k.env.Send(owner, &wire.FormerCopy{Has: c.front.end, Heard: heard, Proof: tag})
 			k.offerAt = now.Add(offerPeriod)
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -103,8 +104,9 @@ func (c *stored) unread() bool { return c.front.unread || c.back.unread }
 
 func (c *stored) empty() bool { return c.front.empty() && c.back.empty() }
 
-func (c *stored) heard() unit.Mark {
-	return slices.MaxFunc([]unit.Mark{c.front.heard(), c.back.heard()}, unit.Mark.Compare)
+func (c *stored) heard() (unit.Mark, proof.Tag) {
+	s := slices.MaxFunc([]*slot{c.front, c.back}, func(a, b *slot) int { return a.heard().Compare(b.heard()) })
+	return s.heard(), s.proof
 }
 
 // wholeCopy returns the slot with the latest whole copy, or nil.
@@ -156,7 +158,8 @@ func (k *Keeper) seal(owner unit.NodeID, run unit.RunNumber) {
 		if c.unread() {
 			return
 		}
-		m.Seal, m.Heard = c.seal, c.heard()
+		m.Seal = c.seal
+		m.Heard, m.Proof = c.heard()
 		if s := c.wholeCopy(); s != nil {
 			m.Whole = s.end
 		}
@@ -170,7 +173,7 @@ func (k *Keeper) raiseSeal(c *stored, run unit.RunNumber) {
 	}
 	c.seal = run
 	if !c.front.unread {
-		k.write(c, c.front, c.front.extent, disk.Frame{Prompt: true})
+		k.write(c, c.front, c.front.extent, disk.Frame{Prompt: true}, wire.PartProof{})
 	}
 }
 
@@ -204,7 +207,7 @@ func (k *Keeper) take(c *stored, m *wire.Ship) {
 	for _, part := range m.Parts {
 		completes := part.Frame.Trim && !c.front.whole
 		part.Frame.Prompt = m.Sync || completes || k.halfFills(c, part.Frame)
-		k.write(c, c.front, c.front.plus(part), part.Frame)
+		k.write(c, c.front, c.front.plus(part), part.Frame, part.Proof)
 		c.fed = true
 	}
 	if m.Sync && c.front.synced != c.front.extent {
@@ -231,7 +234,7 @@ func (k *Keeper) erase(c *stored, s *slot) {
 	for i := range s.unsaved {
 		s.unsaved[i].whole = false
 	}
-	k.write(c, s, extent{}, disk.Frame{Base: true, Trim: true})
+	k.write(c, s, extent{}, disk.Frame{Base: true, Trim: true}, wire.PartProof{})
 }
 
 func (k *Keeper) full(c *stored) bool { return c.unsavedBytes() > maxUnsaved/len(k.copies) }
@@ -246,17 +249,18 @@ func (k *Keeper) halfFills(c *stored, f disk.Frame) bool {
 
 func (k *Keeper) receipt(c *stored, a wire.Attempt) *wire.Receipt {
 	s := c.front
+	heard, tag := c.heard()
 	return &wire.Receipt{
-		Attempt: a, Seal: c.seal, Has: s.end, Heard: c.heard(), Whole: s.whole, Synced: s.synced.end, SyncedWhole: s.synced.whole,
+		Attempt: a, Seal: c.seal, Has: s.end, Heard: heard, Proof: tag, Whole: s.whole, Synced: s.synced.end, SyncedWhole: s.synced.whole,
 		Full: k.full(c), Unreadable: s.unread && c.back.unread,
 	}
 }
 
-func (k *Keeper) write(c *stored, s *slot, x extent, f disk.Frame) {
+func (k *Keeper) write(c *stored, s *slot, x extent, f disk.Frame, tags wire.PartProof) {
 	if f.Trim {
 		s.loan = nil
 	}
-	f.Data = header{x.end, x.whole, c.seal, x.ahead}.wrap(f.Data)
+	f.Data = header{x.end, x.whole, c.seal, x.ahead, x.proof, tags}.wrap(f.Data)
 	s.extent, s.unsaved, s.unsavedBytes = x, append(s.unsaved, unsavedFrame{x, len(f.Data)}), s.unsavedBytes+len(f.Data)
 	k.env.Write(s.log, f)
 }

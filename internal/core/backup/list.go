@@ -57,7 +57,7 @@ func notStopped(list []wire.Listing) (nodes []unit.NodeID) {
 func (r *roll) strike(node unit.NodeID) {
 	backups := slices.DeleteFunc(slices.Clone(r.Wanted.Backups), func(l wire.Listing) bool { return l.Node == node })
 	cleared := slices.DeleteFunc(slices.Clone(r.Cleared), func(n unit.NodeID) bool { return n == node })
-	*r = roll{List: List{wire.BackupList{Change: r.Wanted.Change + 1, Backups: backups}, cleared}, changed: true}
+	*r = roll{List: List{wire.BackupList{Change: r.Wanted.Change + 1, Backups: backups, Key: r.Wanted.Key}, cleared}, changed: true}
 }
 
 func (r *roll) set(l wire.Listing) {

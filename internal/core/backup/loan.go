@@ -24,7 +24,7 @@ type loan struct {
 	askedAt unit.Mono
 
 	first  int // The window begins with this frame.
-	window []disk.Frame
+	window []wire.Part
 	last   bool // The window reaches the loan's end.
 }
 
@@ -100,7 +100,7 @@ func (k *Keeper) Loaded(now unit.Mono, log disk.LogID, c disk.Contents) {
 	for _, f := range c.Frames { // The frames of a copy that was written in one piece all have its last mark.
 		x, data, err := unwrap(f.Data)
 		f.Data, c.Damaged = data, err != nil
-		if l.window, l.last = append(l.window, f), x.End == l.end && x.Whole; l.last || c.Damaged {
+		if l.window, l.last = append(l.window, wire.Part{End: x.End, Frame: f, Proof: x.Proof}), x.End == l.end && x.Whole; l.last || c.Damaged {
 			break
 		}
 	}
@@ -117,7 +117,10 @@ func (l *loan) chunk(m *wire.Fetch) *wire.Chunk {
 	c := &wire.Chunk{Copy: l.end, From: m.From}
 	i, skip := m.From.Frame-l.first, m.From.Byte
 	for room := min(m.Bytes, chunkBytes); room > 0 && i < len(l.window); i, skip = i+1, 0 {
-		f := l.window[i]
+		part, f := l.window[i], l.window[i].Frame
+		if skip == 0 && part.Proof != (wire.PartProof{}) {
+			c.Parts = append(c.Parts, wire.StoredPart{End: part.End, Proof: part.Proof})
+		}
 		rest := f.Data[min(skip, len(f.Data)):]
 		f.Data, c.Cut = slices.Clip(rest[:min(room, len(rest))]), len(rest) > room
 		c.Frames, room = append(c.Frames, f), room-len(f.Data)

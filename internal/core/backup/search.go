@@ -16,6 +16,7 @@ type Search struct {
 	env     env.Env
 	plan    *plan.Plan
 	run     unit.RunNumber
+	key     *wire.LogKey
 	sources []*source
 	sealAt  unit.Mono
 	probe   time.Duration
@@ -43,7 +44,7 @@ type Copy struct {
 
 // NewSearch begins the search of the run that a register has just numbered.
 func NewSearch(e env.Env, p *plan.Plan, r *wire.Register) *Search {
-	s := &Search{env: e, plan: p, run: r.Newest.Number, probe: firstProbe}
+	s := &Search{env: e, plan: p, run: r.Newest.Number, key: r.Key, probe: firstProbe}
 	for _, l := range r.Backups {
 		s.sources = append(s.sources, &source{Listing: l})
 	}
@@ -74,6 +75,7 @@ func (s *Search) Receive(now unit.Mono, from unit.NodeID, m wire.Message) {
 		if s.fetch != nil && s.fetch.From == from {
 			s.fetch.hear(now, m)
 			s.source(from).stuck = s.fetch.stuck(now)
+			s.dropForgery()
 		}
 	}
 }
@@ -98,6 +100,9 @@ func (s *Search) Flush(now unit.Mono) unit.Mono {
 // Witnesses returns how far the backups have said that the log got, and whether all have that are not stopped.
 func (s *Search) Witnesses() (heard []unit.Mark, all bool) {
 	all = true
+	if s.key != nil { // A backup cannot prove an earlier mark.
+		heard = append(heard, s.key.From)
+	}
 	for _, b := range s.sources {
 		switch {
 		case !s.counts(b):
@@ -124,7 +129,7 @@ func (s *Search) Choose(own unit.Mark) (c Copy, done bool) {
 		return Copy{End: own}, len(s.Awaited()) == 0
 	}
 	s.aim()
-	if !s.fetch.done {
+	if !s.fetch.done || s.lastResort() {
 		return Copy{}, false
 	}
 	return s.fetch.Copy, len(s.Awaited()) == 0
@@ -140,6 +145,7 @@ func (s *Search) aim() {
 	}
 	if asked < 0 || stuck && len(holders) > 1 {
 		s.fetch = newFetcher(s.now, s.run, holders[(asked+1)%len(holders)].Node, s.best)
+		s.fetch.audit = newAudit(s.now, s.key, s.best)
 	}
 }
 
@@ -175,5 +181,5 @@ func (s *Search) List() List {
 	for _, b := range s.sources {
 		backups = append(backups, b.Listing)
 	}
-	return List{Wanted: wire.BackupList{Backups: backups}, Cleared: notStopped(backups)}
+	return List{Wanted: wire.BackupList{Backups: backups, Key: s.key}, Cleared: notStopped(backups)}
 }

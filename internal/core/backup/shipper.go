@@ -40,6 +40,7 @@ type Shipper struct {
 	begun   bool
 	head    unit.Mark // No backup has been sent anything past this.
 	roll    roll
+	tagging tagging
 	targets []*target // These are the plan's backups. Each is asked where its copy ends, but only a cleared one is sent frames.
 
 	tail    []wire.Part // These are the log's last frames, with no gap.
@@ -93,6 +94,7 @@ func NewShipper(e env.Env, self unit.NodeID, p *plan.Plan, home func() (wire.Gro
 // Begin starts the streams of a run that home has checked in, from the log's synced end and the last List that the run has logged.
 func (s *Shipper) Begin(head unit.Mark, l List) {
 	s.begun, s.head, s.roll, s.targets = true, head, roll{List: l}, nil
+	s.tagging = beginTagging(head, l.Wanted)
 	if n := len(s.tail); n > 0 && s.tail[n-1].End.Compare(head) > 0 {
 		s.head = s.tail[n-1].End
 	}
@@ -201,12 +203,12 @@ func (t *target) taking(now unit.Mono) bool { return !t.absent(now) && !t.full }
 
 // NeedsBase reports whether a backup that takes frames can be served only by restating the log.
 func (s *Shipper) NeedsBase(now unit.Mono) bool {
-	return slices.ContainsFunc(s.targets, func(t *target) bool { return s.feeds(t) && t.next == 0 && t.taking(now) })
+	return s.tagging.stage == awaitsBase || slices.ContainsFunc(s.targets, func(t *target) bool { return s.feeds(t) && t.next == 0 && t.taking(now) })
 }
 
 // NeedsTrim reports whether such a backup's copy is incomplete until the log has been restated to the end.
 func (s *Shipper) NeedsTrim() bool {
-	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.partial && t.next > s.trimmed && t.taking(s.now) })
+	return s.tagging.stage == awaitsTrim || slices.ContainsFunc(s.targets, func(t *target) bool { return t.partial && t.next > s.trimmed && t.taking(s.now) })
 }
 
 // Finish says that the log has its last frame, which the backups are to sync at once.

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/invariant"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -34,13 +35,14 @@ type extent struct {
 	end   unit.Mark
 	whole bool          // It has a base, its trim and every frame since.
 	ahead unit.Position // So many of its last frames were shipped before the edge had synced them.
+	proof proof.Tag     // It is the edge's, for the mark that heard gives.
 }
 
 // plus returns what the slot holds after one more part.
 func (x extent) plus(p wire.Part) extent {
-	next := extent{end: p.End, whole: x.whole || p.Frame.Trim}
+	next := extent{end: p.End, whole: x.whole || p.Frame.Trim, proof: p.Proof.Synced}
 	if p.Unsynced {
-		next.ahead = p.End.Pos - x.heard().Pos
+		next.ahead, next.proof = p.End.Pos-x.heard().Pos, x.proof
 	}
 	return next
 }
@@ -74,12 +76,15 @@ type header struct {
 	Whole bool           `pb:"2"`
 	Seal  unit.RunNumber `pb:"3"`
 	Ahead unit.Position  `pb:"4"`
+
+	Heard proof.Tag      `pb:"5" since:"6"`
+	Proof wire.PartProof `pb:"6" since:"6"`
 }
 
 // StoredTypes lists the roots of what this package has stored.
 func StoredTypes() []any { return []any{new(header), new(List)} }
 
-func (h header) extent() extent { return extent{h.End, h.Whole, h.Ahead} }
+func (h header) extent() extent { return extent{h.End, h.Whole, h.Ahead, h.Heard} }
 
 func (h header) wrap(data []byte) []byte {
 	return slices.Concat(protowire.AppendBytes(nil, codec.Marshal(&h)), data)

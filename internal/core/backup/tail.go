@@ -21,6 +21,7 @@ func (s *Shipper) Append(p wire.Part) {
 	}
 	s.tail, s.offsets = append(s.tail, p), append(s.offsets, s.total)
 	s.head = p.End
+	s.tagging.appended(p)
 	s.total += len(p.Frame.Data)
 	for len(s.tail) > 1 && !s.keepsFirst() {
 		s.before, s.tail[0] = s.tail[0].End, wire.Part{}
@@ -72,8 +73,8 @@ func (s *Shipper) bytesFrom(pos unit.Position) int {
 
 // gather takes a backup's next frames, joined into as few parts as can be had without copying.
 func (s *Shipper) gather(t *target) (parts []wire.Part) {
-	size := 0
-	for _, p := range s.tail[s.index(t.next):] {
+	size, first := 0, s.index(t.next)
+	for _, p := range s.tail[first:] {
 		if len(parts) == 0 || !join(&parts[len(parts)-1], p) {
 			parts = append(parts, p)
 		}
@@ -86,6 +87,7 @@ func (s *Shipper) gather(t *target) (parts []wire.Part) {
 	for i := range parts {
 		parts[i].Frame.Data = slices.Clip(parts[i].Frame.Data)
 	}
+	s.tag(parts, first)
 	return parts
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -61,8 +62,8 @@ func (n *Node) Unbacked() error {
 	return nil
 }
 
-// Superseded returns an error once a later start has taken over this edge. The process must then end.
-func (n *Node) Superseded() error { return n.edge.Superseded() }
+// Superseded returns an error once a later start has taken over this node. The process must then end.
+func (n *Node) Superseded() error { return cmp.Or(n.Supplanted(), n.edge.Superseded()) }
 
 // stop closes the run when its time has come, and returns when that will be.
 func (n *Node) stop() unit.Mono {

@@ -1,0 +1,182 @@
+package backup
+
+import (
+	"math/rand/v2"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/proof"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// This file keeps a backup from forging a copy, or what it has heard. The edge tags each part with its wire.LogKey, and
+// home keeps that key with the list. A backup can then only withhold the end of a log, as one that has lost its disk does.
+
+func numbersOf(m unit.Mark) [4]uint64 {
+	return [...]uint64{uint64(m.Incarnation), uint64(m.Number), uint64(m.Run), uint64(m.Pos)}
+}
+
+func tagMark(t *proof.Tagger, secret proof.Secret, m unit.Mark) proof.Tag {
+	numbers := numbersOf(m)
+	return t.Tag(secret, proof.Synced, nil, numbers[:]...)
+}
+
+func tagFrame(t *proof.Tagger, secret proof.Secret, after, end unit.Mark, f disk.Frame) proof.Tag {
+	from, to := numbersOf(after), numbersOf(end)
+	var flags uint64
+	if f.Base {
+		flags |= 1
+	}
+	if f.Trim {
+		flags |= 2
+	}
+	return t.Tag(secret, proof.Logged, f.Data, append(append(from[:], to[:]...), flags)...)
+}
+
+// Proves reports whether an edge with some key has said that it synced its log up to a mark.
+func Proves(key *wire.LogKey, heard unit.Mark, tag proof.Tag) bool {
+	return tag == tagMark(new(proof.Tagger), key.Secret, heard)
+}
+
+// tagging is how a Shipper comes by a key. A log that was shipped without one is first restated, so that whole copies have no untagged part.
+type tagging struct {
+	secret proof.Secret // It is zero until parts are tagged.
+	tagger proof.Tagger
+	stage  keyStage
+	from   unit.Mark // The restatement ended here.
+}
+
+type keyStage uint8
+
+const (
+	untagged  keyStage = iota
+	unshipped          // No run has shipped anything, so nothing need be restated.
+	awaitsBase
+	awaitsTrim
+	restated
+	listed
+)
+
+func beginTagging(head unit.Mark, l wire.BackupList) tagging {
+	switch {
+	case l.Key != nil:
+		return tagging{secret: l.Key.Secret, stage: listed}
+	case head.Number == unit.FirstRun(0) && l.Change == 0 && len(l.Backups) == 0:
+		return tagging{stage: unshipped}
+	}
+	return tagging{}
+}
+
+// Secure takes the log one step toward having a key, unless it has one.
+func (s *Shipper) Secure(r *rand.Rand, now unit.Time) {
+	switch t := &s.tagging; {
+	case !s.begun, s.finished:
+	case t.stage == untagged:
+		t.secret, t.stage = proof.Draw(r), awaitsBase
+	case t.stage == unshipped:
+		t.secret, t.stage = proof.Draw(r), restated
+	case t.stage == restated:
+		next := s.roll.List
+		next.Wanted.Change++
+		next.Wanted.Key = &wire.LogKey{Secret: t.secret, From: t.from, Since: now + 1}
+		s.roll, t.stage = roll{List: next, changed: true}, listed
+	}
+}
+
+func (t *tagging) appended(p wire.Part) {
+	if t.stage == awaitsBase && p.Frame.Base {
+		t.stage = awaitsTrim
+	}
+	if t.stage == awaitsTrim && p.Frame.Trim && !p.Unsynced {
+		t.stage, t.from = restated, p.End
+	}
+}
+
+// tag gives their proofs to some parts, the first of which begins at a place in the tail.
+func (s *Shipper) tag(parts []wire.Part, first int) {
+	t, after := &s.tagging, s.before
+	if t.stage <= unshipped {
+		t.stage = untagged
+		return
+	}
+	if first > 0 {
+		after = s.tail[first-1].End
+	}
+	for i := range parts {
+		p := &parts[i]
+		p.Proof.Logged = tagFrame(&t.tagger, t.secret, after, p.End, p.Frame)
+		if !p.Unsynced {
+			p.Proof.Synced = tagMark(&t.tagger, t.secret, p.End)
+		}
+		if p.Frame.Base {
+			p.Proof.After = after
+		}
+		after = p.End
+	}
+}
+
+// audit checks a copy's frames as they come.
+type audit struct {
+	key       *wire.LogKey // It is nil for a copy that needs no proof.
+	tagger    proof.Tagger
+	checked   int       // So many frames are genuine,
+	end       unit.Mark // and end here.
+	checkedAt unit.Mono
+	parts     []wire.StoredPart // These are for the frames after those.
+	forged    bool
+}
+
+func newAudit(now unit.Mono, key *wire.LogKey, end unit.Mark) audit {
+	if key == nil || end.Compare(key.From) < 0 {
+		return audit{}
+	}
+	return audit{key: key, checkedAt: now}
+}
+
+// check takes a chunk, and all the frames that have come with it or before.
+func (a *audit) check(now unit.Mono, c *wire.Chunk, frames []disk.Frame) {
+	if a.key == nil {
+		return
+	}
+	a.parts = append(a.parts, c.Parts...)
+	for ; a.checked < len(frames) && !a.forged; a.checked++ {
+		switch f := frames[a.checked]; {
+		case c.Cut && a.checked == len(frames)-1:
+			a.forged = len(f.Data) > wire.MaxBytes
+			return
+		case len(f.Data) > 0: // Any other is the backup's own.
+			a.checkFrame(f)
+			a.checkedAt = now
+		}
+	}
+}
+
+func (a *audit) checkFrame(f disk.Frame) {
+	if len(a.parts) == 0 {
+		a.forged = true
+		return
+	}
+	part := a.parts[0]
+	if first := a.end == (unit.Mark{}); first && f.Base {
+		a.end = part.Proof.After
+	}
+	a.forged = part.Proof.Logged != tagFrame(&a.tagger, a.key.Secret, a.end, part.End, f)
+	a.end, a.parts = part.End, a.parts[1:]
+}
+
+// stalled reports whether the backup has long sent nothing genuine, whatever it says is coming.
+func (a *audit) stalled(now unit.Mono) bool { return a.key != nil && now.Sub(a.checkedAt) > 5*readTime }
+
+// dropForgery does without a backup whose copy the edge never wrote.
+func (s *Search) dropForgery() {
+	if s.fetch.audit.forged {
+		s.env.Note("a backup's copy is forged, and is done without; revoke that node's key", "backup", s.fetch.From)
+		s.GiveUp(s.fetch.From)
+		s.fetch = nil
+	}
+}
+
+// lastResort reports whether the fetched copy is from before the key, while a backup may yet have one that can be checked.
+func (s *Search) lastResort() bool {
+	return s.key != nil && s.fetch.audit.key == nil && len(s.Awaited()) > 0
+}
