@@ -92,9 +92,9 @@ func (d *Desk) release(r *call.Request) *call.Answer {
 			return refusal
 		}
 		d.Bury(k, r.Tenant) // Even an id that is dead already stays so for a minute from this answer.
-		d.ReleaseLost(k, r.Revision, state)
+		d.ReleaseLost(k, r.Tenant, r.Revision, state)
 	case !means(r, &entry): // The reservation that it names is not live, and another has the id.
-		d.ReleaseLost(k, r.Revision, state)
+		d.ReleaseLost(k, r.Tenant, r.Revision, state)
 	case d.expired(entry): // Clients have seen it end already, although its bandwidth was not yet freed.
 		d.Free(k, entry, call.Expired, d.DeadUntil())
 	default:

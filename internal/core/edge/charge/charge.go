@@ -211,10 +211,10 @@ func (b *Books) RecordMove(k book.Key, entry book.Entry, to *routes.Route) {
 }
 
 // ReleaseLost takes the news of a Release that has found nothing to end, and so may be meant for a lost reservation.
-func (b *Books) ReleaseLost(k book.Key, named call.Revision, found book.State) {
+func (b *Books) ReleaseLost(k book.Key, of unit.Tenant, named call.Revision, found book.State) {
 	if b.trial != nil {
-		b.trial.later(func() { b.ReleaseLost(k, named, found) })
+		b.trial.later(func() { b.ReleaseLost(k, of, named, found) })
 		return
 	}
-	b.RememberRelease(k, named, found, b.Router.Plan)
+	b.RememberRelease(k, of, named, found, b.Router.Plan)
 }

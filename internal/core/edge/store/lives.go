@@ -98,16 +98,16 @@ func (rec *Store) RememberLastEnds(p *plan.Plan) work.Job {
 
 // RememberRelease takes the news of a Release that has found no reservation to end, and so may be meant for a lost one.
 // If it names no revision, it is taken for a repeat unless the id is unknown.
-func (rec *Store) RememberRelease(k book.Key, named call.Revision, found book.State, p *plan.Plan) {
+func (rec *Store) RememberRelease(k book.Key, of unit.Tenant, named call.Revision, found book.State, p *plan.Plan) {
 	const cost = 256 // A tombstone counts as about this many bytes.
 	gaps := rec.State.Breaks.Gaps
 	switch {
-	case len(rec.openGaps(p)) == 0, rec.lostReleases >= min(mostLostReleases, rec.Room/16/cost):
+	case len(rec.openGaps(p)) == 0, !rec.lostReleases.Fit(of, 1, min(mostLostReleases, rec.Room/16/cost), p.HasTenants()):
 	case named != 0 && gaps.Admitted(named):
-		rec.lostReleases++
+		rec.lostReleases.Add(of, 1)
 		rec.bury(k.OfLife(named), p)
 	case named == 0 && found == book.Unknown:
-		rec.lostReleases++
+		rec.lostReleases.Add(of, 1)
 		rec.bury(k.OfTails(gaps.Last().To), p)
 	}
 }

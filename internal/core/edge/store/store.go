@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/commitlog"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/edge/routes"
+	"headroom/internal/core/fair"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
@@ -21,8 +22,8 @@ type Store struct {
 	clock *clock.Clock
 	pacer *work.Pacer
 
-	stateDue     bool // The next frame must have the state.
-	lostReleases int  // See RememberRelease.
+	stateDue     bool       // The next frame must have the state.
+	lostReleases fair.Seats // See RememberRelease.
 }
 
 // BeginEra lets the records from here on be read without any before them, as at a base or a start.
