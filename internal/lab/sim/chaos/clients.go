@@ -19,6 +19,12 @@ func (t *trial) startClients() {
 	r := t.rand
 	t.share = pick[unit.Kbps](r, 1, 1, 3, 3, 8)
 	t.every(2*time.Second, &t.quiet, t.moveLoad)
+	if t.uses(tenants) {
+		t.startTenants()
+	}
+	if t.uses(batches) {
+		t.startBatches()
+	}
 	t.every(t.millis(8, 15, 25, 50), &t.quiet, func() {
 		m := t.Machines[pick(r, t.hot, t.hot, t.anyEdge())]
 		if t.chance(0.3) {

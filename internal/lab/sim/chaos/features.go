@@ -26,6 +26,8 @@ const (
 	revisions
 	longNames // A copy then takes several frames and chunks, as a real one does.
 	littleMemory
+	tenants
+	batches
 	mixedReleases
 )
 
@@ -74,7 +76,12 @@ func (t *trial) protect(net *topology.Topology, p *topology.Path) {
 	}
 }
 
-func (t *trial) drawID() string { return t.lengthen(t.name("id"), call.MaxIDBytes) }
+func (t *trial) drawID() string {
+	if t.Plan().HasTenants() {
+		return t.inSomeTenant()
+	}
+	return t.lengthen(t.name("id"), call.MaxIDBytes)
+}
 
 func (t *trial) lengthen(name string, to int) string {
 	if name == "" || !t.uses(longNames) {
@@ -94,7 +101,7 @@ func (t *trial) adorn(edge unit.NodeID, r *request) {
 	if len(t.Plan().Classes) > 0 && r.Op == call.Reserve {
 		r.Class = pick(t.rand, "", "tv", "call", "emergency")
 	}
-	if t.uses(events|longNames) && r.Op == call.Reserve {
+	if t.uses(events|longNames|tenants) && r.Op == call.Reserve {
 		r.Owner = t.drawOwner()
 	}
 	r.Wait = t.Plan().Wait // The API gives this to a request that states none.

@@ -45,6 +45,9 @@ func (t *trial) drawTopology() *topology.Topology {
 			t.addRegionalLink(net, last)
 		}
 	}
+	if t.uses(tenants) && !t.uses(mixedReleases) {
+		t.drawTenants(net)
+	}
 	return net
 }
 

@@ -36,7 +36,7 @@ type Cluster struct {
 	closed  map[*world.Machine]bool // Its log ends with a synced close record.
 	folders []*plan.Plan            // the plan that each node's folder was made with
 	cuts    map[route]int
-	waiting map[call.Ticket]func(*call.Answer)
+	waiting map[call.Ticket]asked
 }
 
 type route struct{ from, to unit.NodeID }
@@ -50,7 +50,7 @@ func New(t *topology.Topology, config world.Config) *Cluster {
 func NewAt(features plan.Features, t *topology.Topology, config world.Config) *Cluster {
 	first := placement.Found(t, "simulated")
 	first.Features = features
-	c := &Cluster{closed: map[*world.Machine]bool{}, cuts: map[route]int{}, waiting: map[call.Ticket]func(*call.Answer){}}
+	c := &Cluster{closed: map[*world.Machine]bool{}, cuts: map[route]int{}, waiting: map[call.Ticket]asked{}}
 	config.Open, config.Answered, config.Stepped = c.open, c.answered, c.stepped
 	config.MidStep, config.Crashed, config.Rebooted = c.midStep, c.crashed, c.rebooted
 	c.World = world.New(config)
@@ -139,30 +139,6 @@ func (c *Cluster) AskTogether(id unit.NodeID, requests []call.Request, then func
 			c.submit(m, r, func(a *call.Answer) { then(r, a) })
 		}
 	})
-}
-
-func (c *Cluster) submit(m *world.Machine, r call.Request, then func(*call.Answer)) {
-	n := NodeOn(m)
-	t := c.Check.Submitted(m, n, r)
-	if c.Trace != nil {
-		c.Logf("%v takes #%d %s", m, t, describeRequest(&r))
-	}
-	if then != nil {
-		c.waiting[t] = then
-	}
-	n.Submit(t, &r)
-}
-
-func (c *Cluster) answered(m *world.Machine, t call.Ticket, a *call.Answer) {
-	if c.Trace != nil {
-		c.Logf("%v answers #%d %s", m, t, describeAnswer(a))
-	}
-	c.Check.Answered(t, a)
-	if then := c.waiting[t]; then != nil {
-		delete(c.waiting, t)
-		kept := *a
-		c.After(0, func() { then(&kept) })
-	}
 }
 
 // Cut stops every message from one of the first nodes to one of the second, until heal is called.
