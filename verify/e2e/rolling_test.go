@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -26,13 +24,12 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/core/plan"
-	"headroom/internal/host/nodedir"
 )
 
 // fleet is edges and steward machines that are started by hand, each with a program of its own.
 type fleet struct {
 	t               *testing.T
-	dir             string
+	dir, topology   string
 	edges, machines []*host
 	viewers         crowd
 }
@@ -50,7 +47,7 @@ const tightSeats = 10
 func startFleet(t *testing.T, program string) *fleet {
 	const edges, machines = 4, 3
 	f := &fleet{t: t, dir: t.TempDir()}
-	text := untrusted + "\nmax_ttl: 1h\nlinks: [{id: wide, capacity: 100Gbps}, {id: tight, capacity: 100Mbps}]\nedges:\n"
+	text := untrusted + "\nmax_ttl: 1h\nclasses: [{id: emergency}, {id: game}]\nlinks: [{id: wide, capacity: 100Gbps}, {id: tight, capacity: 100Mbps}]\nedges:\n"
 	for i, n := range spareAddresses(t, edges+machines) {
 		h, paths := &host{name: fmt.Sprint("n", i), api: "http://" + n.APIAddr}, ""
 		if h.dir = filepath.Join(f.dir, "nodes", h.name); i < edges {
@@ -63,6 +60,7 @@ func startFleet(t *testing.T, program string) *fleet {
 		}
 		text += fmt.Sprintf("  - {id: %s, region: r%d, peer: %q, api: %q%s}\n", h.name, i%3, n.PeerAddr, n.APIAddr, paths)
 	}
+	f.topology = text
 	f.command(program, "init", "--topology", writeFile(t, text))
 	f.start(program, f.all()...)
 	f.awaitServing(f.all()...)
@@ -223,23 +221,66 @@ func (f *fleet) contend(ctx context.Context, h *host) {
 	}
 }
 
-// newestAfter returns this commit's program and its feature version. If it has no feature that the
-// cluster lacks, it is built to claim the next version, so that there is an upgrade to finish.
-func newestAfter(t *testing.T, inForce plan.Features) (string, plan.Features) {
-	if plan.SupportedFeatures > inForce {
-		return binary, plan.SupportedFeatures
-	}
-	source, err := filepath.Abs("../../internal/core/plan/features.go")
-	check(t, err)
-	text, err := os.ReadFile(source)
-	check(t, err)
-	raised := regexp.MustCompile(`(?m)^\tSupportedFeatures .*$`).ReplaceAllString(string(text), fmt.Sprint("SupportedFeatures Features = ", inForce+1))
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{source: writeFile(t, raised)}})
-	check(t, err)
-	program := filepath.Join(t.TempDir(), "headroom")
-	check(t, build(".", program, "-overlay", writeFile(t, string(overlay))))
-	return program, inForce + 1
+// withNewKeys returns the fleet's topology with each key that needs feature version 6, and under the empty name with them all.
+func (f *fleet) withNewKeys() map[string]string {
+	const tenants, limit = "tenants: [{id: isp-b, classes: [game], edge_limit: 30Mbps}]\n", "owner_limit: 20Mbps\n"
+	subscribed := strings.Replace(f.topology, "{id: n0,", "{id: n0, subscribers: [10.1.0.0/16],", 1)
+	return map[string]string{"tenants": f.topology + tenants, "owner_limit": f.topology + limit, "subscribers": subscribed, "": subscribed + tenants + limit}
 }
+
+func (f *fleet) refuses(says, program string, args ...string) {
+	f.t.Helper()
+	if out, err := f.try(program, args...); err == nil || !strings.Contains(out, says) {
+		f.t.Errorf("%v does not fail with %q: %s", args, says, out)
+	}
+}
+
+func (f *fleet) expectNothingNew() {
+	f.t.Helper()
+	for key, text := range f.withNewKeys() {
+		f.refuses(key+"; upgrade every node, and then run 'headroom finish-upgrade'", binary, "apply", writeFile(f.t, text), "--yes")
+	}
+	f.refuses("finish-upgrade", binary, "token", "add", "early", "--role", "reserve", "--tenant", "isp-b")
+}
+
+// callBothWays admits a call's two directions in an atomic batch, or finds them admitted. That needs no new format.
+func (f *fleet) callBothWays(h *host) {
+	f.t.Helper()
+	batch := &v1.BatchRequest{Atomic: true}
+	for _, id := range []string{"call-down", "call-up"} {
+		batch.Operations = append(batch.Operations, &v1.Operation{Call: &v1.Operation_Reserve{Reserve: &v1.ReserveRequest{
+			Id: id, Path: "wide", Kbps: 64, Ttl: durationpb.New(time.Hour), Wait: durationpb.New(time.Second),
+		}}})
+	}
+	answer, err := h.client.Admission.Batch(f.t.Context(), batch)
+	if check(f.t, err); answer.Results[0].GetAdmitted() == nil || answer.Results[1].GetAdmitted() == nil {
+		f.t.Errorf("the batch is answered %v", answer)
+	}
+}
+
+// letTenantIn gives a tenant a reservation with the id of another's session. The function that it returns checks what the tenant can see and do.
+func (f *fleet) letTenantIn() (expectConfined func()) {
+	f.t.Helper()
+	credential := filepath.Join(f.t.TempDir(), "isp-b.json")
+	f.command(binary, "apply", writeFile(f.t, f.withNewKeys()[""]), "--yes")
+	f.command(binary, "token", "add", "portal", "--role", "reserve", "--tenant", "isp-b", "--out", credential)
+	as := func(words string) []string {
+		return append(strings.Fields(words), "--api", f.edges[0].api, "--subscriber", "10.1.2.3", "--credential", credential)
+	}
+	const reserve = "reserve --path wide --ttl 1h --rate 15Mbps "
+	eventually(f.t, func() error { return errorOf(f.try(binary, as(reserve+"--owner home session-0")...)) })
+	return func() {
+		f.t.Helper()
+		f.refuses("may not use class", binary, as(reserve+"--class emergency")...)
+		f.refuses("limit", binary, as(reserve+"--owner home")...)
+		f.command(binary, as("release session-1")...)
+		if out := f.command(binary, as("list")...); strings.Count(out, "session-") != 1 || !strings.Contains(out, "home") {
+			f.t.Errorf("the tenant lists:\n%s", out)
+		}
+	}
+}
+
+func errorOf(_ string, err error) error { return err }
 
 func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	t.Parallel()
@@ -247,9 +288,6 @@ func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	check(t, err)
 	base := buildRelease(t, strings.TrimSpace(string(commit)))
 	f := startFleet(t, base)
-	founded, err := nodedir.OpenCluster(f.dir)
-	check(t, err)
-	newest, version := newestAfter(t, founded.Plan.Features)
 
 	sessions := f.startSessions(100, 15*time.Second)
 	var load sync.WaitGroup
@@ -262,19 +300,31 @@ func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	}
 
 	half := slices.Concat(f.machines[:2], f.edges[:2])
-	f.roll(newest, half...)
+	f.roll(binary, half...)
 	f.awaitRenewals(sessions)
-	f.command(newest, "token", "add", "by-the-newest", "--role", "read")
+	f.command(binary, "token", "add", "by-the-newest", "--role", "read")
 	f.command(base, "token", "add", "by-the-base", "--role", "read")
-	if out, err := f.try(newest, "finish-upgrade"); err == nil || !strings.Contains(out, "some nodes still run") {
-		t.Errorf("halfway, finish-upgrade says: %s", out)
-	}
+	f.refuses("some nodes still run", binary, "finish-upgrade")
+	f.expectNothingNew()
+	f.callBothWays(f.edges[0])
+	f.command(base, "status", "n0", "--edge", "n3")
+	f.command(binary, "status", "n3", "--edge", "n0")
 	f.roll(base, half...)
-	f.roll(newest, f.all()...)
-	if out := f.command(newest, "finish-upgrade"); !strings.Contains(out, fmt.Sprint("version is ", version)) {
+	f.command(base, "get", "call-up", "--edge", "n0")
+	f.roll(binary, f.all()...)
+	f.expectNothingNew()
+	if out := f.command(binary, "finish-upgrade"); !strings.Contains(out, fmt.Sprint("version is ", plan.SupportedFeatures)) {
 		t.Errorf("finish-upgrade says: %s", out)
 	}
-	f.roll(newest, f.machines[0], f.edges[0])
+	f.refuses("supports only up to", base, "token", "revoke", "by-the-base")
+	f.expectNoWayBack(base, "supports only up to")
+	laptop := f.copyForOperator()
+	expectConfined := f.letTenantIn()
+	laptop.refuses("release", base, "apply", writeFile(t, f.topology), "--yes")
+	laptop.refuses("release", base, "token", "revoke", "by-the-base")
+	f.expectNoWayBack(base, "a later release of headroom wrote it")
+	f.roll(binary, f.machines[0], f.edges[0])
+	expectConfined()
 	f.awaitRenewals(sessions)
 
 	unload()
@@ -283,19 +333,37 @@ func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	if !f.viewers.filled.Load() {
 		t.Error("the tight link was never full")
 	}
-	if out := f.command(newest, "token", "list"); strings.Count(out, "by-the-") != 2 {
+	if out := f.command(binary, "token", "list"); strings.Count(out, "by-the-") != 2 {
 		t.Errorf("the tokens are:\n%s", out)
 	}
-	if out, err := f.try(base, "token", "revoke", "by-the-base"); err == nil || !strings.Contains(out, "supports only up to") {
-		t.Errorf("after the upgrade, the base's command says: %s", out)
+}
+
+// expectNoWayBack has an older program refuse an edge's folder, and then starts the edge again.
+func (f *fleet) expectNoWayBack(older, says string) {
+	f.t.Helper()
+	h := f.edges[0]
+	h.turns.Add(1)
+	f.stop(h)
+	f.start(older, h)
+	if h.process.exit() == nil {
+		f.t.Error("the older program ran after the upgrade was finished")
 	}
-	last := f.edges[0]
-	f.stop(last)
-	f.start(base, last)
-	if last.process.exit() == nil {
-		t.Error("the base ran after the upgrade was finished")
+	check(f.t, logHas(h.process.log, says))
+	f.start(binary, h)
+	f.awaitServing(h)
+	h.turns.Add(1)
+}
+
+// copyForOperator returns the fleet as another operator has it, whose copy of the plan stays as it is now.
+func (f *fleet) copyForOperator() *fleet {
+	other := &fleet{t: f.t, dir: f.t.TempDir()}
+	files, err := os.ReadDir(f.dir)
+	check(f.t, err)
+	for _, file := range slices.DeleteFunc(files, fs.DirEntry.IsDir) {
+		content, err := os.ReadFile(filepath.Join(f.dir, file.Name()))
+		check(f.t, errors.Join(err, os.WriteFile(filepath.Join(other.dir, file.Name()), content, 0o600)))
 	}
-	check(t, logHas(last.process.log, "supports only up to"))
+	return other
 }
 
 func contentsOf(t *testing.T, dir string) map[string]string {
@@ -346,6 +414,10 @@ func TestAFolderIsNotConvertedBeforeItsHomeIsUpgraded(t *testing.T) {
 	f.command(binary, "token", "add", "afterwards", "--role", "read")
 	f.start(binary, f.machines[2])
 	f.awaitServing(f.machines[2])
+	f.expectNothingNew()
+	eventually(t, func() error { return errorOf(f.try(binary, "finish-upgrade")) })
+	f.letTenantIn()()
+	f.expectHeld(sessions)
 
 	f.stop(early[0])
 	converted := contentsOf(t, early[0].dir)
