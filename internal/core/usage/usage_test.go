@@ -101,6 +101,7 @@ func compare(t *testing.T, table *usage.Table, w *twin, groups []usage.Group, r 
 	if _, want := w.streams(link, rank, -1); table.Use(table.Link(link), rank) != want {
 		t.Fatalf("link %d carries %d from rank %d; want %d", link, table.Use(table.Link(link), rank), rank, want)
 	}
+	compareSizes(t, table, w, link, rank, r.IntN(rank+1))
 	var absent usage.Member
 	if without < len(w.members) {
 		absent = w.members[without]
@@ -113,5 +114,33 @@ func compare(t *testing.T, table *usage.Table, w *twin, groups []usage.Group, r 
 		if got, want := maps.Collect(table.OnSpans(g, absent)), w.onSpans(g, without); !maps.Equal(got, want) {
 			t.Fatalf("a group has %v on its spans; want %v", got, want)
 		}
+	}
+}
+
+func compareSizes(t *testing.T, table *usage.Table, w *twin, link unit.LinkID, rank, fromRank int) {
+	t.Helper()
+	got, want := map[unit.Kbps]int{}, map[unit.Kbps]int{}
+	for _, size := range table.PartOf(table.Link(link), rank, fromRank).Sizes {
+		got[size.Rate] = size.Count
+	}
+	own, above := map[usage.Group]unit.Kbps{}, map[usage.Group]unit.Kbps{}
+	for _, m := range w.members {
+		switch r := w.ranks[w.classes[m.Span.Number]]; {
+		case r < fromRank, r > rank, !slices.Contains(w.links[m.Span.Number], link):
+		case r < rank:
+			above[m.Group] = max(above[m.Group], m.Rate)
+		case m.Group == usage.Group{}:
+			want[m.Rate]++
+		default:
+			own[m.Group] = max(own[m.Group], m.Rate)
+		}
+	}
+	for g, rate := range own {
+		if rate > above[g] {
+			want[rate-above[g]]++
+		}
+	}
+	if !maps.Equal(got, want) {
+		t.Fatalf("rank %d has the sizes %v; want %v", rank, got, want)
 	}
 }

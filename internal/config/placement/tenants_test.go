@@ -1,0 +1,78 @@
+package placement_test
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/planlog"
+)
+
+func letting(t *testing.T, replacements ...string) *topology.Topology {
+	t.Helper()
+	parsed, err := topology.Parse("t", []byte(strings.NewReplacer(replacements...).Replace(`max_ttl: 1h
+classes: [{id: call}, {id: game}]
+tenants: [{id: isp-b, classes: [game], edge_limit: 2Gbps}]
+links: [{id: l, capacity: 10G}]
+edges: [{id: a, paths: {p: [l]}, subscribers: [10.1.0.0/16]}, {id: b, paths: {p: [l]}}]
+`)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return parsed
+}
+
+func TestChangesToTenantsAndSubscribersAreShown(t *testing.T) {
+	old := placement.Found(letting(t), "c")
+	for _, c := range []struct{ old, with, step, hazard string }{
+		{"2Gbps", "1Gbps", "tenant isp-b: edge_limit 2Gbps -> 1Gbps", ""},
+		{"max_ttl", "owner_limit: 1G\nmax_ttl", "owner_limit: none -> 1Gbps", ""},
+		{"[game]", "[call]", "may use game -> call", "that name game or no class"},
+		{"{id: game}", "{id: game}, {id: bulk}", "setting classes", "that name no class"},
+		{"isp-b", "isp-c", "remove tenant isp-b", "It removes tenant isp-b"},
+		{"10.1.0.0/16", "10.1.0.0/16, 10.2.0.0/16", "edge a: gains the subscribers 10.2.0.0/16\n", ""},
+	} {
+		wanted := letting(t, c.old, c.with)
+		next, diff, err := placement.Change(old, wanted, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		hazards := strings.Join(placement.Hazards(old, next, wanted), " ")
+		if !strings.Contains(diff.String(), c.step) || !strings.Contains(hazards, c.hazard) || c.hazard == "" && hazards != "" || !reflect.DeepEqual(placement.Topology(next), wanted) {
+			t.Errorf("%s gives:\n%s%s", c.with, diff, hazards)
+		}
+	}
+}
+
+func TestATokenNeedsATenantThatIsListed(t *testing.T) {
+	p := placement.Found(letting(t), "c")
+	for says, token := range map[string]plan.Token{
+		"needs --tenant; they are isp-b": {Name: "x", Role: plan.RoleReserve},
+		"it lists isp-b":                 {Name: "x", Role: plan.RoleReserve, Tenant: "isp-c"},
+		"sees every tenant":              {Name: "x", Role: plan.RoleRead, Tenant: "isp-b"},
+	} {
+		if _, err := placement.AddToken(p, token); !strings.Contains(fmt.Sprint(err), says) {
+			t.Errorf("%+v gives: %v", token, err)
+		}
+	}
+	p = must(placement.AddToken(p, plan.Token{Name: "portal", Role: plan.RoleReserve, Tenant: "isp-b"}))(t)
+	if _, _, err := placement.Change(p, letting(t, "isp-b", "isp-c"), 1); !strings.Contains(fmt.Sprint(err), "has the tokens portal") {
+		t.Errorf("removing a tenant that has a token gives: %v", err)
+	}
+}
+
+func TestNoPlanHasWhatItsFeatureVersionLacks(t *testing.T) {
+	old := placement.Found(letting(t, "tenants:", "#", ", subscribers: [10.1.0.0/16]", ""), "c")
+	old.Features = plan.BaseFeatures
+	_, _, byCommand := placement.Change(old, letting(t), 1)
+	_, byNode := planlog.Propose(old, placement.Amend(old, func(next *plan.Plan) { next.OwnerLimit = 1 }))
+	for _, err := range []error{byCommand, byNode} {
+		if !strings.Contains(fmt.Sprint(err), "finish-upgrade") {
+			t.Errorf("it gives: %v", err)
+		}
+	}
+}
