@@ -21,7 +21,7 @@ const mostUnanswered = 4096
 // viewer is one Reserve, and what follows it.
 type viewer struct {
 	id, subscriber string
-	edge           int
+	caller, edge   int
 	kbps           uint32
 }
 
@@ -55,7 +55,7 @@ func (t *tally) offer(ctx context.Context, w way, rate, seed int) error {
 			clump = 8
 		}
 		for range clump {
-			v := viewer{fmt.Sprint("viewer-", viewers.Add(1)), fmt.Sprintf("10.%d.%d.%d", edge, random.IntN(256), random.IntN(256)), edge, 64 << random.IntN(9)}
+			v := viewer{fmt.Sprint("viewer-", viewers.Add(1)), fmt.Sprintf("10.%d.%d.%d", edge, random.IntN(256), random.IntN(256)), random.IntN(callers), edge, 64 << random.IntN(9)}
 			if !calls.TryGo(func() error { return t.watch(ctx, w, v) }) {
 				t.unsent++
 			}

@@ -53,6 +53,9 @@ func (v viewer) check(r *v1.Reservation, rejection *v1.Rejection, err error) err
 	return nil
 }
 
+// callers is how many programs make unary calls, each with connections of its own.
+const callers = 4
+
 // connect returns a client for each edge. Edges with one URL share one.
 func connect(ctx context.Context, urls []string) (clients []*client.Client, _ error) {
 	byURL := map[string]*client.Client{}
@@ -71,14 +74,18 @@ func connect(ctx context.Context, urls []string) (clients []*client.Client, _ er
 }
 
 func unary(ctx context.Context, urls []string) (way, error) {
-	clients, err := connect(ctx, urls)
+	var clients [callers][]*client.Client
+	var err error
+	for i := 0; i < callers && err == nil; i++ {
+		clients[i], err = connect(ctx, urls)
+	}
 	return way{
 		func(ctx context.Context, v viewer) error {
-			answer, err := clients[v.edge].Admission.Reserve(metadata.AppendToOutgoingContext(ctx, api.SubscriberHeader, v.subscriber), v.request())
+			answer, err := clients[v.caller][v.edge].Admission.Reserve(metadata.AppendToOutgoingContext(ctx, api.SubscriberHeader, v.subscriber), v.request())
 			return v.check(answer.GetAdmitted(), answer.GetRejected(), err)
 		},
 		func(ctx context.Context, v viewer) error {
-			_, err := clients[v.edge].Admission.Release(metadata.AppendToOutgoingContext(ctx, api.SubscriberHeader, v.subscriber), &v1.ReleaseRequest{Id: v.id})
+			_, err := clients[v.caller][v.edge].Admission.Release(metadata.AppendToOutgoingContext(ctx, api.SubscriberHeader, v.subscriber), &v1.ReleaseRequest{Id: v.id})
 			return err
 		},
 	}, err

@@ -26,6 +26,7 @@ import (
 	"headroom/api"
 	"headroom/client"
 	"headroom/internal/host/nodedir"
+	"headroom/internal/host/socket"
 	"headroom/internal/serve/directory"
 )
 
@@ -41,9 +42,9 @@ func main() {
 	_ = flag.CommandLine.Parse(os.Args[2:]) // It exits on an error.
 	debug.SetGCPercent(800)
 	edges := must(client.NewDirectory(directory.Of(must(nodedir.OpenCluster(*dir)).Plan)))
-	serve := map[string]func(net.Listener, *client.Directory) error{"net/http": reverseProxy, "grpc-go": grpcProxy}[os.Getenv("PROXY")]
+	serve := map[string]func(net.Listener, *client.Directory) error{"net/http": reverseProxy, "grpc-go": grpcProxy, "bytes": copyBytes}[os.Getenv("PROXY")]
 	if serve == nil {
-		log.Fatal("set PROXY to net/http or grpc-go")
+		log.Fatal("set PROXY to net/http, grpc-go or bytes")
 	}
 	log.Fatal(serve(must(net.Listen("tcp", *address)), edges))
 }
@@ -53,6 +54,20 @@ func hostFor(edges *client.Directory, id, subscriber string) string {
 		return strings.TrimPrefix(must(edges.Node(id)).URL, "http://")
 	}
 	return strings.TrimPrefix(must(edges.EdgeOf(must(api.ParseSubscriber(subscriber)))).URL, "http://")
+}
+
+// copyBytes is the floor for any extra hop. It reads nothing of what it passes on, and so needs -edges 1.
+func copyBytes(l net.Listener, edges *client.Directory) error {
+	pass := func(to, from net.Conn) {
+		_, _ = io.Copy(to, from)
+		_ = to.Close()
+	}
+	for {
+		caller := must(socket.Wrap(must(l.Accept()).(*net.TCPConn)))
+		edge := must(socket.Wrap(must(net.Dial("tcp", hostFor(edges, edges.Edges()[0].ID, ""))).(*net.TCPConn)))
+		go pass(edge, caller)
+		go pass(caller, edge)
+	}
 }
 
 type buffers struct{ pool sync.Pool }

@@ -48,21 +48,29 @@ var streams = map[string]shape{
 // A call of each shape can tie up so much beside its messages: a window for each side that streams.
 var shapeBytes = [...]int{unary: callBytes, feed: callBytes + uplink.Window, twoWay: 2 * (callBytes + uplink.Window)}
 
-// passedOn are the headers of a request that mean something to a node, beside those of its route, with their names in HTTP/2.
-var passedOn = func() map[string]string {
-	names := map[string]string{}
-	for _, name := range []string{
+// passedOn are the headers of a request that mean something to a node, beside its route and token.
+var (
+	passedOn = []string{
 		"Accept", "Accept-Encoding", "Content-Type", "Content-Encoding", "Grpc-Accept-Encoding", "Grpc-Encoding", "Grpc-Timeout",
 		"Connect-Accept-Encoding", "Connect-Content-Encoding", "Connect-Protocol-Version", "Connect-Timeout-Ms",
-	} {
-		names[name] = strings.ToLower(name)
 	}
-	return names
-}()
+	passedOnInHTTP2 = strings.Fields(strings.ToLower(strings.Join(passedOn, " ")))
+)
+
+func appendPassedOn(fields uplink.Fields, header func(string) string) uplink.Fields {
+	for i, name := range passedOn {
+		if value := header(name); value != "" {
+			fields = append(fields, uplink.Field{Name: passedOnInHTTP2[i], Value: value, Sensitive: name == "Grpc-Timeout"})
+		}
+	}
+	return fields
+}
 
 const (
 	usualFields = 12
 	usualBytes  = 1 << 10
+	// maxStreamedBytes is more than a page of events can take.
+	maxStreamedBytes = 16 << 20
 )
 
 var (
@@ -73,6 +81,10 @@ var (
 // forward passes a call on. An error that it returns may come after some of a stream's messages.
 func (g *gateway) forward(w http.ResponseWriter, r *http.Request, to route) error {
 	began, shape := time.Now(), streams[r.URL.Path]
+	if shape != unary && to.authorization != "" && g.parties.of(to.authorization) == g.parties.strangers {
+		// A stream stays on its connection, so a valid token must have one of its own first. The stream reports any failure.
+		_ = g.probe(r.Context(), to, v1.DirectoryService_GetDirectory_FullMethodName, nothingNew)
+	}
 	t, err := g.begin(to, shapeBytes[shape])
 	if err != nil {
 		return err
@@ -93,11 +105,7 @@ func (g *gateway) forward(w http.ResponseWriter, r *http.Request, to route) erro
 		}
 	}
 	head := t.head(make(uplink.Fields, 0, usualFields), r.Method, r.URL.RequestURI())
-	for name, values := range r.Header {
-		if lower := passedOn[name]; lower != "" {
-			head = append(head, uplink.Field{Name: lower, Value: values[0], Sensitive: lower == "grpc-timeout"})
-		}
-	}
+	head = appendPassedOn(head, requestOf(r).header)
 	if shape != unary {
 		return t.stream(ctx, w, r, head, body)
 	}
@@ -163,7 +171,9 @@ func (t *trip) relay(w http.ResponseWriter, part uplink.Response) {
 		code, _ := strconv.Atoi(part.Head[0].Value)
 		w.WriteHeader(cmp.Or(code, http.StatusBadGateway))
 	}
-	_, _ = w.Write(part.Body) // It fails only if the caller has gone, and then the call's context ends.
+	if len(part.Body) > 0 { // Even an empty write would begin the response.
+		_, _ = w.Write(part.Body) // It fails only if the caller has gone, and then the call's context ends.
+	}
 	for _, f := range part.Trailers {
 		add(http.TrailerPrefix+f.Name, f.Value)
 	}
@@ -212,6 +222,8 @@ func (t *trip) stream(ctx context.Context, w http.ResponseWriter, r *http.Reques
 			return errStopping
 		case outcome != nil:
 			return t.failure(outcome, true)
+		case len(unsent) > maxStreamedBytes:
+			return t.failure(errors.New("its message is too long"), true)
 		}
 		w.(http.Flusher).Flush()
 	}

@@ -112,7 +112,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 func (g *gateway) newHTTP2() *rpc.Server {
 	s := rpc.NewServer(rpc.Config{
 		Handler:        g,
-		Shortcut:       func(context.Context, string, func(string) string) (context.Context, rpc.Shortcut) { return nil, nil },
+		Shortcut:       g.offerShortcut,
 		MaxHeaderBytes: maxHeaderBytes,
 		MaxCalls:       maxCallsPerConn,
 		Patience:       patience,

@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -56,10 +55,6 @@ func serveOwn[Q, A any](mux *http.ServeMux, name string, method func(context.Con
 	}, codecs, connect.WithReadMaxBytes(maxOwnRequestBytes)))
 }
 
-func isProbe(r *http.Request) bool {
-	return r.URL.Path == healthPath || r.URL.Path == "/" && r.Method == http.MethodOptions || strings.HasPrefix(r.URL.Path, "/grpc.health.")
-}
-
 // checkHealth says nothing of the edges: a balancer that dropped gateways for a dead edge would drop them all.
 func checkHealth(_ context.Context, r *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
 	if r.Service != "" && r.Service != v1.AdmissionService_ServiceDesc.ServiceName {
@@ -68,24 +63,28 @@ func checkHealth(_ context.Context, r *healthpb.HealthCheckRequest) (*healthpb.H
 	return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_SERVING}, nil
 }
 
+// nothingNew makes GetDirectory the cheapest call that every valid token may make.
+var nothingNew = &v1.GetDirectoryRequest{Generation: math.MaxUint32, Version: math.MaxUint32}
+
+// probe makes a call only to see how it ends.
+func (g *gateway) probe(ctx context.Context, to route, method string, request proto.Message) error {
+	t, err := g.begin(to, callBytes)
+	if err != nil {
+		return err
+	}
+	defer t.end()
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	return t.Invoke(ctx, method, request, new(emptypb.Empty))
+}
+
 // tryToken asks a few edges what they make of a token, with a call that changes nothing. One alone may be
 // away, or have yet to hear of the token. Neither result is set if none answers.
 func (g *gateway) tryToken(ctx context.Context, authorization, method string, request proto.Message) (accepted bool, refusal error) {
-	const (
-		mostAsked = 3
-		patience  = time.Second
-	)
+	const mostAsked = 3
 	edges := g.Topology.Directory().Edges()
 	for _, i := range rand.Perm(len(edges))[:min(mostAsked, len(edges))] {
-		t, err := g.begin(route{node: edges[i], authorization: authorization}, callBytes)
-		if err != nil {
-			return false, err
-		}
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		err = t.Invoke(ctx, method, request, new(emptypb.Empty))
-		cancel()
-		t.end()
-		switch status.Code(err) {
+		switch err := g.probe(ctx, route{node: edges[i], authorization: authorization}, method, request); status.Code(err) {
 		case codes.OK:
 			return true, nil
 		case codes.Unauthenticated, codes.PermissionDenied:
@@ -124,7 +123,6 @@ func searching[Q interface{ GetOwner() string }, A any](g *gateway, search func(
 		info, _ := connect.CallInfoForHandlerContext(ctx)
 		authorization := info.RequestHeader().Get("Authorization")
 		if g.TLS != nil && g.parties.of(authorization) == g.parties.strangers { // A made-up token must not reach every edge.
-			nothingNew := &v1.GetDirectoryRequest{Generation: math.MaxUint32, Version: math.MaxUint32}
 			if _, refusal := g.tryToken(ctx, authorization, v1.DirectoryService_GetDirectory_FullMethodName, nothingNew); refusal != nil {
 				return nil, refusal
 			}

@@ -9,12 +9,14 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/serve/intake"
+	"headroom/internal/serve/uplink"
 )
 
 // via in a host's name follows an edge's id, as in edge-001.via.gateway.example. That is for callers that cannot add a header.
@@ -25,7 +27,6 @@ var (
 	errCrossOrigin = status.Error(codes.PermissionDenied, "web pages from other origins may not call this API")
 	errForeignHost = status.Error(codes.PermissionDenied, "this gateway asks for no credentials, so it answers only to localhost or a loopback address")
 	errNeedsHTTP2  = status.Error(codes.Unimplemented, "gRPC and BatchStream need HTTP/2; over HTTP/1.1, send JSON, and call Batch")
-	errTwoRoutes   = status.Errorf(codes.InvalidArgument, "%s and %s may each be given only once", api.SubscriberHeader, api.EdgeHeader)
 )
 
 var (
@@ -40,6 +41,14 @@ type route struct {
 	authorization string
 }
 
+// appendRoute always names the node, so that another at its address does nothing.
+func (to *route) appendRoute(fields uplink.Fields) uplink.Fields {
+	if to.subscriber.IsValid() { // A value that seldom repeats would push the others out of the compression table.
+		fields = append(fields, uplink.Field{Name: "headroom-subscriber", Value: to.subscriber.String(), Sensitive: true})
+	}
+	return append(fields, uplink.Field{Name: "headroom-edge", Value: to.node.ID})
+}
+
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	conn := intake.FromContext(r.Context())
 	conn.BeginWork()
@@ -51,14 +60,19 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (g *gateway) serve(w http.ResponseWriter, r *http.Request) error {
-	if err := g.check(r); err != nil {
+	restoreHeaders(r)
+	call := requestOf(r)
+	if err := g.check(call); err != nil {
 		return err
+	}
+	if g.origins.Check(r) != nil {
+		return errCrossOrigin
 	}
 	if r.URL.Path == gatePath {
 		g.own.ServeHTTP(w, r)
 		return nil
 	}
-	to, err := g.routeOf(r)
+	to, err := g.routeOf(call.header)
 	switch {
 	case err != nil:
 		return err
@@ -78,27 +92,53 @@ func (g *gateway) serve(w http.ResponseWriter, r *http.Request) error {
 	return g.forward(w, r, to)
 }
 
+// request is what both ServeHTTP and a shortcut know of a call.
+type request struct {
+	method, path string
+	http2        bool
+	header       func(name string) string // It knows the Host too.
+}
+
+func requestOf(r *http.Request) request {
+	return request{r.Method, r.URL.Path, r.ProtoMajor == 2, func(name string) string {
+		if name == "Host" {
+			return r.Host
+		}
+		if values := r.Header[name]; len(values) > 0 {
+			return values[0]
+		}
+		return ""
+	}}
+}
+
 // check refuses what a node would, but cannot tell from the call that is passed on.
-func (g *gateway) check(r *http.Request) error {
-	grpc := isGRPC(r)
+func (g *gateway) check(r request) error {
+	grpc := isGRPC(r.header("Content-Type"))
 	switch {
-	case g.TLS != nil && r.Header.Get("Authorization") == "" && !isOpen(r):
+	case g.TLS != nil && r.header("Authorization") == "" && !r.isOpen():
 		return errNoToken
-	case r.ProtoMajor < 2 && (grpc || streams[r.URL.Path] == twoWay):
+	case !r.http2 && (grpc || streams[r.path] == twoWay):
 		return errNeedsHTTP2
 	case grpc: // Browsers cannot speak it.
 		return nil
-	case g.TLS == nil && !isLocalName(r.Host) && !isProbe(r): // A page that points its own name at 127.0.0.1 counts as the same origin.
+	case g.TLS == nil && !isLocalName(r.header("Host")) && !r.isProbe(): // A page that points its own name at 127.0.0.1 counts as the same origin.
 		return errForeignHost
-	case g.origins.Check(r) != nil:
-		return errCrossOrigin
 	}
 	return nil
 }
 
+// fromBrowser reports whether a request has one of the headers by which its origin is judged.
+func fromBrowser(header func(string) string) bool {
+	return header("Origin") != "" || header("Sec-Fetch-Site") != ""
+}
+
+func (r request) isProbe() bool {
+	return r.path == healthPath || r.path == "/" && r.method == http.MethodOptions || strings.HasPrefix(r.path, "/grpc.health.")
+}
+
 // isOpen reports whether a request needs no token. The live page's files do not, and a node refuses any other GET.
-func isOpen(r *http.Request) bool {
-	return isProbe(r) || r.Method == http.MethodGet && r.URL.Path != gatePath && r.URL.Path != metricsPath
+func (r request) isOpen() bool {
+	return r.isProbe() || r.method == http.MethodGet && r.path != gatePath && r.path != metricsPath
 }
 
 func isLocalName(host string) bool {
@@ -106,18 +146,15 @@ func isLocalName(host string) bool {
 	return host == "" || api.IsLoopback(name) || strings.HasSuffix(name, via+"localhost")
 }
 
-func (g *gateway) routeOf(r *http.Request) (to route, err error) {
-	if len(r.Header[api.SubscriberHeader]) > 1 || len(r.Header[api.EdgeHeader]) > 1 {
-		return to, errTwoRoutes
-	}
-	to.authorization = r.Header.Get("Authorization")
-	if text := r.Header.Get(api.SubscriberHeader); text != "" {
+func (g *gateway) routeOf(header func(string) string) (to route, err error) {
+	to.authorization = header("Authorization")
+	if text := header(api.SubscriberHeader); text != "" {
 		if to.subscriber, err = api.ParseSubscriber(text); err != nil {
 			return to, err
 		}
 	}
-	id := strings.TrimSpace(r.Header.Get(api.EdgeHeader))
-	if inHost, _, found := strings.Cut(r.Host, via); found && id == "" {
+	id := strings.TrimSpace(header(api.EdgeHeader))
+	if inHost, _, found := strings.Cut(header("Host"), via); found && id == "" {
 		id = inHost
 	}
 	switch d := g.Topology.Directory(); {
@@ -139,9 +176,8 @@ func (g *gateway) routeOf(r *http.Request) (to route, err error) {
 // what that has gathered, but not for long, since it may be cut off.
 func (g *gateway) anySpeaker(ctx context.Context, to route) (_ route, err error) {
 	const (
-		stay       = 10 // seconds
-		mostTried  = 16
-		tryingEach = time.Second
+		stay      = 10 // seconds
+		mostTried = 16
 	)
 	speakers := g.Topology.Directory().Speakers()
 	// A prime step reaches every node, and leaves a dark region at once.
@@ -149,9 +185,8 @@ func (g *gateway) anySpeaker(ctx context.Context, to route) (_ route, err error)
 	turn := g.speaker.Load()
 	for range min(mostTried, len(speakers)) {
 		to.node = speakers[(int64(turn)+time.Now().Unix()/stay)*step%int64(len(speakers))]
-		attempt, cancel := context.WithTimeout(ctx, tryingEach)
-		err = g.reach(attempt, to)
-		cancel()
+		// The call itself may be an order, which cannot be tried at several nodes.
+		err = g.probe(ctx, to, healthpb.Health_Check_FullMethodName, &healthpb.HealthCheckRequest{})
 		if err == nil || ctx.Err() != nil {
 			break
 		}
@@ -159,17 +194,4 @@ func (g *gateway) anySpeaker(ctx context.Context, to route) (_ route, err error)
 		g.speaker.Store(turn)
 	}
 	return to, err
-}
-
-// reach returns once there is a connection along a route.
-func (g *gateway) reach(ctx context.Context, to route) error {
-	t, err := g.begin(to, callBytes)
-	if err != nil {
-		return err
-	}
-	defer t.end()
-	if err := t.link.conn.Await(ctx); err != nil {
-		return t.failure(err, false)
-	}
-	return nil
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"math"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"headroom/api"
 	"headroom/internal/serve/message"
 	"headroom/internal/serve/uplink"
 )
@@ -32,12 +34,18 @@ var (
 	errorWriter = connect.NewErrorWriter(codecs)
 )
 
-func isGRPC(r *http.Request) bool {
-	rest, found := strings.CutPrefix(r.Header.Get("Content-Type"), grpcType)
+func isGRPC(contentType string) bool {
+	rest, found := strings.CutPrefix(contentType, grpcType)
 	return found && !strings.HasPrefix(rest, "-web")
 }
 
-// statusOf returns the error that a node has answered, as far as the response shows one. A Connect stream's is within its last message.
+// showsStatus is false for gRPC-Web and Connect's streams, which have theirs within their last message, and for any stream that has not ended.
+func showsStatus(response uplink.Response) bool {
+	contentType := response.Head.Get("content-type")
+	return response.Trailers.Get("grpc-status") != "" || contentType == "application/proto" || strings.HasPrefix(contentType, "application/json")
+}
+
+// statusOf returns the error that a node has answered, as far as the response shows one.
 func statusOf(response uplink.Response) error {
 	if code := cmp.Or(response.Trailers.Get("grpc-status"), response.Head.Get("grpc-status")); code != "" {
 		number, err := strconv.ParseUint(code, 10, 32)
@@ -70,11 +78,14 @@ func connectError(err error) error {
 // writeError ends a response, which for a stream may have begun.
 func writeError(w http.ResponseWriter, r *http.Request, err error) {
 	_ = errorWriter.Write(w, r, connectError(err)) // It fails only if the caller has gone.
-	if !isGRPC(r) {
-		return
-	}
-	// The library announces its trailers, and the servers here know only those with the prefix.
-	for _, name := range []string{"Grpc-Status", "Grpc-Message"} {
-		w.Header()[http.TrailerPrefix+name] = w.Header()[name]
+	header, contentType := w.Header(), r.Header.Get("Content-Type")
+	code, text := header.Get("Grpc-Status"), header.Get("Grpc-Message")
+	switch begun := header.Get(api.EdgeHeader) != ""; {
+	case isGRPC(contentType): // The library announces its trailers, and the servers here know only those with the prefix.
+		header[http.TrailerPrefix+"Grpc-Status"], header[http.TrailerPrefix+"Grpc-Message"] = []string{code}, []string{text}
+	case begun && code != "": // For gRPC-Web it has put them among the headers, which have gone.
+		const trailersFlag = 0x80
+		trailers := "grpc-status: " + code + "\r\ngrpc-message: " + text + "\r\n"
+		_, _ = w.Write(append(binary.BigEndian.AppendUint32([]byte{trailersFlag}, uint32(len(trailers))), trailers...))
 	}
 }

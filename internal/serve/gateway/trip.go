@@ -16,8 +16,10 @@ import (
 	"headroom/internal/serve/uplink"
 )
 
-// callBytes is about what a call's goroutine, headers and first buffer take.
-const callBytes = 16 << 10
+const (
+	callBytes     = 16 << 10 // A call's goroutine, headers and first buffer take about this much.
+	shortcutBytes = 4 << 10  // One without a goroutine takes this.
+)
 
 var errBusy = status.Error(codes.ResourceExhausted, "too many of this token's calls are waiting in the gateway; try again shortly, with fewer or smaller calls at once")
 
@@ -31,16 +33,21 @@ type trip struct {
 	held   int64
 }
 
-// begin takes a call's first bytes of the budget. The trip must be ended.
-func (g *gateway) begin(to route, bytes int) (_ *trip, err error) {
-	if g.TLS != nil && strings.HasPrefix(to.node.URL, "http:") {
-		return nil, status.Errorf(codes.PermissionDenied, "%s is on loopback and checks no token, so a gateway that serves TLS passes it nothing", to.node.ID)
+// begin takes a call's first bytes of the budget. Unless that fails, the trip must be ended.
+func (g *gateway) begin(to route, bytes int) (*trip, error) {
+	t := &trip{route: to, g: g}
+	return t, t.begin(bytes)
+}
+
+func (t *trip) begin(bytes int) (err error) {
+	if t.g.TLS != nil && strings.HasPrefix(t.node.URL, "http:") {
+		return status.Errorf(codes.PermissionDenied, "%s is on loopback and checks no token, so a gateway that serves TLS passes it nothing", t.node.ID)
 	}
-	t := &trip{route: to, g: g, party: g.parties.of(to.authorization)}
-	if t.link, t.dialed, err = g.links.to(to.node, t.party); err != nil {
-		return nil, err
+	t.party = t.g.parties.of(t.authorization)
+	if t.link, t.dialed, err = t.g.links.to(t.node, t.party); err != nil {
+		return err
 	}
-	return t, t.take(bytes)
+	return t.take(bytes)
 }
 
 // take is hold for a call that can still be refused.
@@ -94,19 +101,16 @@ func (t *trip) failure(cause error, sent bool) error {
 	return status.Errorf(code, "the gateway cannot reach %s: %v", t.node.ID, cause)
 }
 
-// head begins a request's headers. It always names the node, so that another at its address does nothing.
+// head begins a request's headers.
 func (t *trip) head(fields uplink.Fields, method, target string) uplink.Fields {
 	fields = append(fields, uplink.Fields{
 		{Name: ":method", Value: method}, {Name: ":scheme", Value: t.link.scheme}, {Name: ":authority", Value: t.link.host},
-		{Name: ":path", Value: target}, {Name: "headroom-edge", Value: t.node.ID},
+		{Name: ":path", Value: target},
 	}...)
-	if t.subscriber.IsValid() { // A value that seldom repeats would push the others out of the compression table.
-		fields = append(fields, uplink.Field{Name: "headroom-subscriber", Value: t.subscriber.String(), Sensitive: true})
-	}
 	if t.authorization != "" { // Callers who share a connection must not learn each other's tokens from its compression.
 		fields = append(fields, uplink.Field{Name: "authorization", Value: t.authorization, Sensitive: t.party == t.g.parties.strangers})
 	}
-	return fields
+	return t.appendRoute(fields)
 }
 
 // exchange sends a whole request, and returns the node's whole response, which overwrites the body.
@@ -124,8 +128,10 @@ func (t *trip) exchange(ctx context.Context, path string, head uplink.Fields, bo
 // learn takes what a node's answer says of the token and the topology. It returns an error to send in its place, if any.
 func (t *trip) learn(path string, response uplink.Response) error {
 	switch err := statusOf(response); {
-	case err == nil && t.party == t.g.parties.strangers && strings.HasPrefix(path, "/headroom.v1."):
+	case err == nil && t.party == t.g.parties.strangers && strings.HasPrefix(path, "/headroom.v1.") && showsStatus(response):
 		t.g.parties.prove(t.authorization)
+	case status.Code(err) == codes.Unavailable && !strings.HasPrefix(path, admissionPrefix):
+		t.g.speaker.Add(1) // The node may be cut off, and another may do better.
 	case api.IsWrongEdge(err): // The caller is not at fault, and would take the code to mean that its id has ended.
 		t.g.Topology.Refresh()
 		return status.Errorf(codes.Unavailable, "the gateway and %s have different topologies for now (%s)", t.node.ID, status.Convert(err).Message())

@@ -42,6 +42,7 @@ type Call struct {
 	id       uint32
 	streamed bool // The response is read as it comes, and not once it is whole.
 	news     chan struct{}
+	answerer Answerer // If it is set, nobody waits for news.
 
 	credit    int64 // This is the server's window for the call, less the connection's callWindow.
 	requested bool  // All of the request has gone.
@@ -74,6 +75,27 @@ func (c *Conn) Do(ctx context.Context, head Fields, body, buffer []byte) (_ Resp
 	return call.unread, true, nil
 }
 
+// Answerer is told the outcome of a call that has no goroutine. It runs under the connection's lock, so it must
+// neither wait nor use the connection.
+type Answerer interface {
+	Answer(Response, error)
+}
+
+// TryGo is Do for a call that can leave at once, and waits for nothing. Otherwise it reports false, and does nothing.
+// The call cannot be cancelled, and ends with its response or with the connection.
+func (c *Conn) TryGo(head Fields, body []byte, to Answerer) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	if !c.ready || c.isSilent(now) || c.refusal() != nil || int64(len(body)) > min(c.window, c.callWindow) {
+		return false
+	}
+	call := &Call{conn: c, answerer: to}
+	c.enrol(call, head, now)
+	call.send(body, true)
+	return true
+}
+
 // Start begins a call whose request and response are streams. It must be closed.
 func (c *Conn) Start(ctx context.Context, head Fields) (*Call, error) {
 	call := &Call{conn: c, ctx: ctx, news: make(chan struct{}, 1), streamed: true}
@@ -82,27 +104,36 @@ func (c *Conn) Start(ctx context.Context, head Fields) (*Call, error) {
 
 // start runs then under the same lock as it sends the head, so that a small request leaves in one piece.
 func (c *Conn) start(call *Call, head Fields, then func()) error {
-	if err := c.Await(call.ctx); err != nil {
+	if err := c.await(call.ctx); err != nil {
 		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if err := cmp.Or(call.ctx.Err(), c.refusal()); err != nil {
+		return err
+	}
+	c.enrol(call, head, time.Now())
+	then()
+	return nil
+}
+
+func (c *Conn) refusal() error {
 	switch {
 	case c.open.Err() != nil:
 		return context.Cause(c.open)
-	case call.ctx.Err() != nil:
-		return call.ctx.Err()
 	case c.spent:
 		return ErrSpent
 	case len(c.calls) >= c.maxCalls:
 		return ErrFull
 	}
+	return nil
+}
+
+func (c *Conn) enrol(call *Call, head Fields, now time.Time) {
 	call.id, call.allowed = c.nextID, Window
 	c.calls[call.id], c.nextID, c.spent = call, c.nextID+2, c.nextID == lastID
 	c.writeHeaders(call.id, head)
-	c.watch.sent(time.Now())
-	then()
-	return nil
+	c.watch.sent(now)
 }
 
 // Send passes on some of the request, and waits while the server is behind. It reports false if the call has ended.
@@ -173,7 +204,14 @@ func (call *Call) finish(outcome error) {
 	c := call.conn
 	call.outcome = outcome
 	delete(c.calls, call.id)
-	call.wake()
+	switch {
+	case call.answerer == nil:
+		call.wake()
+	case errors.Is(outcome, io.EOF):
+		call.answerer.Answer(call.unread, nil)
+	default:
+		call.answerer.Answer(Response{}, outcome)
+	}
 	if !call.requested {
 		c.widened.Broadcast()
 	}

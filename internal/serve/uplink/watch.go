@@ -87,11 +87,15 @@ func (c *Conn) look() {
 func (c *Conn) Silent() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return (c.watch.pinged || !c.ready) && c.watch.owedFor(time.Now()) >= silentAfter
+	return c.isSilent(time.Now())
 }
 
-// Await returns once the server has shown that it is there, and at once if it is known to be silent.
-func (c *Conn) Await(ctx context.Context) error {
+func (c *Conn) isSilent(now time.Time) bool {
+	return (c.watch.pinged || !c.ready) && c.watch.owedFor(now) >= silentAfter
+}
+
+// await returns once the server has shown that it is there, and at once if it is known to be silent.
+func (c *Conn) await(ctx context.Context) error {
 	if err := context.Cause(c.open); err != nil {
 		return err
 	}

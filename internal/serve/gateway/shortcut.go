@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/serve/intake"
+	"headroom/internal/serve/rpc"
+	"headroom/internal/serve/uplink"
+)
+
+// shortcut passes on a small call over HTTP/2 with no goroutine: the caller's reader sends it, and the edge's reader answers it.
+// A call with anything unusual or wrong about it is left to ServeHTTP, before any of it is sent. journal/gateway.md has what that gains.
+type shortcut struct {
+	trip
+	path   string
+	passed uplink.Fields
+	room   [4]uplink.Field // It spares most calls an allocation for those.
+
+	call  *rpc.Call
+	conn  *intake.Conn
+	began time.Time
+}
+
+type shortcutKey struct{}
+
+// An edge always answers these methods within a call's wait, so nothing is lost if it does not hear that their caller has given up.
+func hasShortcut(path string) bool {
+	switch path {
+	case v1.AdmissionService_Reserve_FullMethodName, v1.AdmissionService_Release_FullMethodName, v1.AdmissionService_Extend_FullMethodName,
+		v1.AdmissionService_Modify_FullMethodName, v1.AdmissionService_Get_FullMethodName, v1.AdmissionService_Batch_FullMethodName:
+		return true
+	}
+	return false
+}
+
+func (g *gateway) offerShortcut(ctx context.Context, path string, header func(string) string) (context.Context, rpc.Shortcut) {
+	r := request{http.MethodPost, path, true, header}
+	// A gRPC client ends its call at its own deadline, but one of Connect may leave that to the server.
+	if !hasShortcut(path) || header("Connect-Timeout-Ms") != "" || fromBrowser(header) || g.check(r) != nil {
+		return nil, nil
+	}
+	to, err := g.routeOf(header)
+	if err != nil || to.node == nil {
+		return nil, nil
+	}
+	s := &shortcut{trip: trip{route: to, g: g}, path: path, conn: intake.FromContext(ctx)}
+	s.passed = appendPassedOn(s.room[:0], header)
+	return context.WithValue(ctx, shortcutKey{}, s), s.send
+}
+
+func (s *shortcut) send(call *rpc.Call, body []byte) (taken bool) {
+	if s.begin(shortcutBytes) != nil {
+		return false
+	}
+	s.call, s.began = call, time.Now()
+	s.conn.BeginWork()
+	var room [usualFields]uplink.Field
+	taken = s.link.conn.TryGo(append(s.head(room[:0], http.MethodPost, s.path), s.passed...), body, s)
+	if !taken {
+		s.finish()
+	}
+	return taken
+}
+
+func (s *shortcut) finish() {
+	s.end()
+	s.conn.EndWork()
+}
+
+// Answer implements uplink.Answerer.
+func (s *shortcut) Answer(response uplink.Response, err error) {
+	defer s.finish()
+	if err != nil {
+		err = s.failure(err, true)
+	} else {
+		err = s.learn(s.path, response)
+	}
+	if err != nil {
+		s.g.counts.failed(err)
+		r := &http.Request{Method: http.MethodPost, Header: http.Header{"Content-Type": {s.call.ContentType()}}}
+		s.call.Respond(func(w http.ResponseWriter) { writeError(w, r, err) })
+		return
+	}
+	s.call.Respond(func(w http.ResponseWriter) { s.relay(w, response) })
+	s.g.counts.answered.Observe(time.Since(s.began).Seconds())
+}
+
+// restoreHeaders gives a request whose shortcut has declined the headers that the server did not keep.
+func restoreHeaders(r *http.Request) {
+	s, declined := r.Context().Value(shortcutKey{}).(*shortcut)
+	if !declined {
+		return
+	}
+	for _, f := range s.appendRoute(s.passed) {
+		r.Header.Set(f.Name, f.Value)
+	}
+}

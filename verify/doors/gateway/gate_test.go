@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"headroom/api"
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+	"headroom/internal/lab/workload"
+	"headroom/verify/doors/rig"
+)
+
+// startOrigin serves two renditions of a film with the manual's configuration, and returns its URL.
+func startOrigin(t *testing.T, ffmpeg, gateway string, ttl time.Duration) string {
+	t.Helper()
+	nginx, work, address := rig.Installed(t, "nginx"), t.TempDir(), rig.FreeAddress(t)
+	rig.Check(t, os.Mkdir(filepath.Join(work, "hd"), 0o700))
+	rig.Check(t, os.Symlink("hd", filepath.Join(work, "sd")))
+	_, err := rig.Run(ffmpeg, append(strings.Fields("-nostdin -f lavfi -i testsrc=d=300:s=64x48:r=10 -c:v mpeg2video -g 5 -f hls -hls_time 1 -hls_playlist_type vod"), work+"/hd/film.m3u8")...)
+	rig.Check(t, err)
+	example, err := os.ReadFile("../../../examples/nginx-gate.conf")
+	rig.Check(t, err)
+	config := "daemon off; master_process off; pid /srv/hls/pid; error_log stderr; events {} http { access_log off;\n"
+	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		config += kind + "_temp_path /srv/hls/tmp;\n"
+	}
+	config = strings.NewReplacer("/srv/hls", work, "127.0.0.1:7000", gateway, "8080", address, "30s", ttl.String()).Replace(config + string(example) + "}")
+	rig.Start(t, nginx, "-e", "stderr", "-c", rig.WriteFile(t, "nginx.conf", config)).AwaitListening(address)
+	return "http://" + address
+}
+
+func eventsOf(t *testing.T, edge *client.Client, id string, kind v1.Kind) (events []*v1.Event) {
+	t.Helper()
+	page, err := edge.ListEvents(t.Context(), "")
+	rig.Check(t, err)
+	for _, e := range page.Events {
+		if e.Kind == kind && strings.Contains(e.Reservation.Id, id) {
+			events = append(events, e)
+		}
+	}
+	return events
+}
+
+func holds(t *testing.T, edge *client.Client, want uint32) error {
+	var kbps uint32
+	for r, err := range edge.List(t.Context()) {
+		rig.Check(t, err)
+		kbps += r.Kbps
+	}
+	return rig.Unless(kbps == want, "the edge holds %d kbps, and not %d", kbps, want)
+}
+
+func TestFFmpegPlaysThroughNginxOnlyWhatFitsTheLink(t *testing.T) {
+	t.Parallel()
+	const ttl = 8 * time.Second
+	ffmpeg, c := rig.Installed(t, "ffmpeg"), rig.StartCluster(t, network)
+	g, edge := c.StartGateway(), c.Client("e1")
+	origin := startOrigin(t, ffmpeg, g.Address, ttl)
+	play := func(session, rendition string) *rig.Process {
+		return rig.Start(t, ffmpeg, "-nostdin", "-re", "-i", fmt.Sprintf("%s/%s/%s/film.m3u8", origin, session, rendition), "-f", "null", "-")
+	}
+
+	ann := play("ann", "hd")
+	ann.AwaitOutput("frame=")
+	refused := play("bob", "hd")
+	rig.Check(t, rig.Unless(refused.Wait() != nil, "a second stream of 8 Mbps played on a link of 11"))
+	rig.Check(t, has(refused.Output(), "403 Forbidden"))
+	bob := play("bob", "sd")
+	bob.AwaitOutput("frame=")
+	rig.Check(t, holds(t, edge, 10_000))
+
+	// Ann pauses until her reservation has expired, and comes back through a gateway that has never seen her.
+	ann.Signal(syscall.SIGSTOP)
+	bob.Await(func() error { return holds(t, edge, 2000) })
+	bob.Signal(syscall.SIGSTOP)
+	_ = g.Stop(syscall.SIGKILL)
+	c.StartGatewayAt(g.Address)
+	bob.Signal(syscall.SIGCONT)
+	ann.Signal(syscall.SIGCONT)
+	ann.Await(func() error {
+		return rig.Unless(len(eventsOf(t, edge, "ann~again-1", v1.Kind_KIND_CHANGED)) > 0, "her second reservation has not been renewed")
+	})
+	rig.Check(t, holds(t, edge, 10_000))
+	rig.Check(t, rig.Unless(!strings.Contains(ann.Output()+bob.Output(), "403 Forbidden"), "a viewer who was admitted missed a segment"))
+
+	_, _ = ann.Stop(syscall.SIGKILL), bob.Stop(syscall.SIGKILL)
+	rig.Eventually(t, func() error { return holds(t, edge, 0) })
+	admits, renewals := eventsOf(t, edge, "bob", v1.Kind_KIND_ADMITTED), eventsOf(t, edge, "bob", v1.Kind_KIND_CHANGED)
+	last := renewals[len(renewals)-1]
+	played, left := last.At.AsTime().Sub(admits[0].At.AsTime()), last.Reservation.ExpiresAt.AsTime().Sub(last.At.AsTime())
+	// The second gateway extends once early, since it does not know the edge's time.
+	if most := int(played/(ttl/2)) + 2; len(admits) != 1 || len(renewals) > most || left > ttl {
+		t.Errorf("%s of play took %d admits and %d extensions, and left the link held for %s", played, len(admits), len(renewals), left)
+	}
+}
+
+func TestRequestsThatRaceAtTwoGatesShareOneReservation(t *testing.T) {
+	t.Parallel()
+	c := rig.StartCluster(t, network)
+	gates, edge := []*rig.Gateway{c.StartGateway(), c.StartGateway()}, c.Client("e1")
+	id := strings.Repeat("v", 128)
+	ask := func(terms, want string) {
+		t.Helper()
+		var all sync.WaitGroup
+		for i := range 16 {
+			all.Go(func() {
+				if err := has(fetch(http.DefaultClient, gates[i%2].URL+"/gate?ttl=10m&id="+id+terms, "", api.SubscriberHeader, "10.1.0.7"), want); err != nil {
+					t.Errorf("%s: %v", terms, err)
+				}
+			})
+		}
+		all.Wait()
+	}
+	for range 3 {
+		ask("&path=iptv&kbps=8000", "204 e1")
+		rig.Check(t, holds(t, edge, 8000))
+		ask("&path=iptv&kbps=2000", "204 e1")
+		ask("&path=iptv&kbps=900000", `403 e1 rejected on link "thin"`)
+		rig.Check(t, holds(t, edge, 2000))
+		for r, err := range edge.ListOwner(t.Context(), "10.1.0.7") {
+			rig.Check(t, err)
+			rig.Check(t, edge.Release(t.Context(), r.Id))
+		}
+	}
+	ask("&path=iptv&kbps=900000", "403 e1")
+	ask("&path=nowhere&kbps=1", "400 e1")
+	ask("x&path=iptv&kbps=1", "400 e1")
+	rig.Check(t, holds(t, edge, 0))
+	c.Do(workload.Kill, "e1")
+	ask("&path=iptv&kbps=1", "503 e1")
+}
