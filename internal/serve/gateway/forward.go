@@ -196,7 +196,7 @@ func (t *trip) stream(ctx context.Context, w http.ResponseWriter, r *http.Reques
 	}
 	defer call.Close()
 	if streams[r.URL.Path] == twoWay {
-		go pump(call, r.Body)
+		go t.pump(call, r.Body)
 	} else {
 		call.Send(request, true)
 	}
@@ -230,18 +230,15 @@ func (t *trip) stream(ctx context.Context, w http.ResponseWriter, r *http.Reques
 }
 
 // pump passes a stream's requests on, until they or the call end.
-func pump(call *uplink.Call, requests io.Reader) {
+func (t *trip) pump(call *uplink.Call, requests io.Reader) {
 	buffer := make([]byte, callBytes)
 	for open := true; open; {
 		switch n, err := requests.Read(buffer); {
-		case err == nil:
-			open = call.Send(buffer[:n], false)
-		case errors.Is(err, io.EOF):
-			call.Send(buffer[:n], true)
-			return
-		default:
+		case t.g.pulse.check() != nil, err != nil && !errors.Is(err, io.EOF):
 			call.Close()
 			return
+		default:
+			open = call.Send(buffer[:n], err != nil) && err == nil
 		}
 	}
 }

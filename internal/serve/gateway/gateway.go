@@ -68,6 +68,7 @@ type gateway struct {
 	stopping context.Context
 	parties  parties
 	links    links
+	pulse    pulse
 	own      *http.ServeMux
 	origins  *http.CrossOriginProtection
 	counts   *counts
@@ -92,6 +93,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	g.speaker.Store(rand.Uint32())
 	g.counts = newCounts(g)
 	g.own = g.ownRoutes()
+	defer g.pulse.start()()
 	go g.links.follow(ctx, c.Topology)
 	defer g.links.closeUnless(func(*link) bool { return false })
 

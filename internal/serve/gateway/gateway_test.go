@@ -227,7 +227,7 @@ func TestBadRequestsGetAClearErrorAndReachNoEdge(t *testing.T) {
 		{gate + "&kbps=1&kbps=9000", known, "400 kbps is given twice"},
 		{gate + "&kbps=1&ttl=30", known, "400 with its unit"},
 		{gate + "&kbps=1&ttl=1ms", known, "400 at least 1s"},
-		{gate + "&kbps=1&clas=tv", known, `400 no parameter "clas"`},
+		{gate + "&kbps=1&rate=1", known, `400 no parameter "rate"`},
 		{"GET /gate?kbps=1", known, "400 is missing"},
 	} {
 		for _, web := range f.clients {

@@ -41,6 +41,10 @@ func (g *gateway) ownRoutes() *http.ServeMux {
 	mux.HandleFunc("OPTIONS "+healthPath, healthy) // HAProxy's default method, and with no path its default request.
 	mux.HandleFunc("OPTIONS /{$}", healthy)
 	serveOwn(mux, healthpb.Health_Check_FullMethodName, checkHealth)
+	mux.HandleFunc("POST "+healthpb.Health_Watch_FullMethodName, func(w http.ResponseWriter, r *http.Request) {
+		// gRPC's clients take this to mean healthy for as long as they are connected.
+		writeError(w, r, status.Error(codes.Unimplemented, "a gateway is healthy for as long as it answers; call Check"))
+	})
 	serveOwn(mux, v1.AdmissionService_List_FullMethodName, searching(g, (*client.Directory).Search))
 	serveOwn(mux, v1.AdmissionService_ListRejections_FullMethodName, searching(g, (*client.Directory).SearchRejections))
 	mux.Handle("GET "+metricsPath, g.forOperators(promhttp.HandlerFor(g.Metrics, promhttp.HandlerOpts{})))
@@ -83,7 +87,9 @@ func (g *gateway) probe(ctx context.Context, to route, method string, request pr
 func (g *gateway) tryToken(ctx context.Context, authorization, method string, request proto.Message) (accepted bool, refusal error) {
 	const mostAsked = 3
 	edges := g.Topology.Directory().Edges()
-	for _, i := range rand.Perm(len(edges))[:min(mostAsked, len(edges))] {
+	asked, first := min(mostAsked, len(edges)), int(rand.Int32())
+	for n := range asked {
+		i := (first + n*len(edges)/asked) % len(edges)
 		switch err := g.probe(ctx, route{node: edges[i], authorization: authorization}, method, request); status.Code(err) {
 		case codes.OK:
 			return true, nil

@@ -52,7 +52,10 @@ func (g *gateway) offerShortcut(ctx context.Context, path string, header func(st
 }
 
 func (s *shortcut) send(call *rpc.Call, body []byte) (taken bool) {
-	if s.begin(shortcutBytes) != nil {
+	if s.g.pulse.check() != nil {
+		return false
+	}
+	if err := s.begin(shortcutBytes); err != nil {
 		return false
 	}
 	s.call, s.began = call, time.Now()

@@ -68,6 +68,9 @@ func (t *trip) end() { t.hold(-t.held) }
 
 // onLink sends a call. If the link turns out to have been closed for idleness just before, it takes another.
 func (t *trip) onLink(send func(*uplink.Conn) (sent bool, _ error)) error {
+	if err := t.g.pulse.check(); err != nil {
+		return err
+	}
 	sent, err := send(t.link.conn)
 	if !sent && errors.Is(err, uplink.ErrSpent) {
 		t.g.links.forget(t.link)

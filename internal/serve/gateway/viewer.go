@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,15 +21,21 @@ import (
 const (
 	quotaWait = time.Second
 	// longestDead is more than an edge remembers an id that has ended.
-	longestDead = 2 * time.Minute
+	longestDead = 2 * call.DeadTime
 	// fewestIDs allows for reservations that are released, and so end sooner than their ttl.
 	fewestIDs = 8
 )
 
 var errNoIDLeft = status.Error(codes.FailedPrecondition, "the id has ended too often in the last minute")
 
-func refusal(r *v1.Rejection) error {
-	return status.Errorf(codes.FailedPrecondition, "rejected on link %q: %s", r.GetLink(), r.GetReason())
+type rejectedError struct{ *v1.Rejection }
+
+func (e rejectedError) Error() string {
+	return fmt.Sprintf("rejected on link %q: %s", e.GetLink(), e.GetReason())
+}
+
+func (e rejectedError) GRPCStatus() *status.Status {
+	return status.New(codes.FailedPrecondition, e.Error())
 }
 
 // viewer is one request at the gate. A player never releases, so its reservation is short, and lives by being asked about.
@@ -40,8 +48,9 @@ type viewer struct {
 	kbps                   uint32
 	ttl                    time.Duration
 
-	edge  *trip
-	clock *edgeClock
+	edge       *trip
+	clock      *edgeClock
+	waitsUntil time.Time // It waits for quota until then.
 }
 
 // ids counts the series. It is long enough for the first to be free again by the time that the last has expired.
@@ -58,26 +67,41 @@ func (v *viewer) nthID(n int) string {
 }
 
 // keep returns nil if the viewer has a live reservation with its terms.
-func (v *viewer) keep(ctx context.Context) (err error) {
-	const attempts = 3
-	for range attempts {
-		var live *v1.Reservation
-		switch live, err = v.find(ctx); {
-		case err != nil:
-			return err
-		case live == nil:
-			err = v.admit(ctx)
-		default:
-			err = v.renew(ctx, live)
-		}
-		switch status.Code(err) {
-		case codes.AlreadyExists, codes.Aborted, codes.NotFound, codes.DataLoss: // It began, changed or ended after the look.
+func (v *viewer) keep(ctx context.Context) error {
+	const (
+		mostRaces = 3
+		pause     = 20 * time.Millisecond
+	)
+	v.waitsUntil = time.Now().Add(quotaWait)
+	for races := 0; ; {
+		err := v.try(ctx)
+		rejected, _ := errors.AsType[rejectedError](err)
+		switch {
+		case rejected.GetReason() == v1.Reason_REASON_QUOTA_ON_ITS_WAY && time.Until(v.waitsUntil) > pause:
+			time.Sleep(pause) // Another request for the id has ended this one's wait.
+		case slices.Contains(raced, status.Code(err)) && races < mostRaces:
+			races++
 		default:
 			return err
 		}
 	}
-	return err
 }
+
+// raced are the codes that say that a reservation began, changed or ended after it was looked for.
+var raced = []codes.Code{codes.AlreadyExists, codes.Aborted, codes.NotFound, codes.DataLoss}
+
+func (v *viewer) try(ctx context.Context) error {
+	switch live, err := v.find(ctx); {
+	case err != nil:
+		return err
+	case live == nil:
+		return v.admit(ctx)
+	default:
+		return v.renew(ctx, live)
+	}
+}
+
+func (v *viewer) wait() *durationpb.Duration { return durationpb.New(max(0, time.Until(v.waitsUntil))) }
 
 // find returns the viewer's live reservation, or nil. Most viewers have not paused, so their own id is tried alone.
 func (v *viewer) find(ctx context.Context) (*v1.Reservation, error) {
@@ -104,7 +128,7 @@ func (v *viewer) findAmong(ctx context.Context, from, to int) (*v1.Reservation, 
 }
 
 func (v *viewer) admit(ctx context.Context) error {
-	request := &v1.ReserveRequest{Path: v.path, Kbps: v.kbps, Class: v.class, Owner: v.owner, Ttl: durationpb.New(v.ttl), Wait: durationpb.New(quotaWait)}
+	request := &v1.ReserveRequest{Path: v.path, Kbps: v.kbps, Class: v.class, Owner: v.owner, Ttl: durationpb.New(v.ttl), Wait: v.wait()}
 	for n := range v.ids() {
 		request.Id = v.nthID(n)
 		sent, answer := time.Now(), new(v1.ReserveResponse)
@@ -113,7 +137,7 @@ func (v *viewer) admit(ctx context.Context) error {
 		case err != nil:
 			return err
 		case answer.GetAdmitted() == nil:
-			return refusal(answer.GetRejected())
+			return rejectedError{answer.GetRejected()}
 		default:
 			v.clock.set(sent, answer.GetAdmitted().ExpiresAt.AsTime().Add(-answer.ExpiresIn.AsDuration()))
 			return nil
@@ -127,12 +151,12 @@ func (v *viewer) renew(ctx context.Context, live *v1.Reservation) error {
 		return status.Errorf(codes.FailedPrecondition, "the id is live with the class %q, and a class cannot be changed", live.Class)
 	}
 	if live.Kbps != v.kbps || live.Path != v.path {
-		request, answer := &v1.ModifyRequest{Id: live.Id, Revision: live.Revision, Path: v.path, Kbps: &v.kbps, Wait: durationpb.New(quotaWait)}, new(v1.ModifyResponse)
+		request, answer := &v1.ModifyRequest{Id: live.Id, Revision: live.Revision, Path: v.path, Kbps: &v.kbps, Wait: v.wait()}, new(v1.ModifyResponse)
 		switch err := v.edge.Invoke(ctx, v1.AdmissionService_Modify_FullMethodName, request, answer); {
 		case err != nil:
 			return err
 		case answer.GetAdmitted() == nil:
-			return refusal(answer.GetRejected())
+			return rejectedError{answer.GetRejected()}
 		}
 	}
 	// Each extension is a write to the edge's disk, so the first half of the ttl goes without.

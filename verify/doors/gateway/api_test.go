@@ -136,7 +136,7 @@ func TestTheWholeAPIAndTheCommandsWorkThroughAGateway(t *testing.T) {
 
 func TestAGatewayFollowsTheTopologyAndOutlastsTheStewards(t *testing.T) {
 	t.Parallel()
-	c := rig.StartCluster(t, network+"steward_machines: [{id: m1, region: a}, {id: m2, region: b}, {id: m3, region: c}]\n")
+	c := rig.StartCluster(t, network+"stewards: [{id: m1, region: a}, {id: m2, region: b}, {id: m3, region: c}]\n")
 	g := c.StartGateway()
 	moved := "10.1.9.9"
 	get := func(url string) string {
@@ -160,7 +160,7 @@ func TestAGatewayFollowsTheTopologyAndOutlastsTheStewards(t *testing.T) {
 func TestTheReleasedClientsSessionOutlivesItsGateway(t *testing.T) {
 	t.Parallel()
 	source := t.TempDir()
-	if out, err := rig.Run("sh", "-c", `git -C ../../.. archive 36f29d99 go.mod go.sum api client internal/host/names | tar -xC "$0"`, source); err != nil {
+	if out, err := rig.Run("sh", "-c", `git -C ../../.. archive 36f29d99 | tar -xC "$0"`, source); err != nil {
 		t.Skipf("this checkout's history does not reach the release: %s", out)
 	}
 	text, err := os.ReadFile("testdata/session.go.txt")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -129,4 +130,31 @@ func TestWhatCallersWereToldHoldsThoughGatewaysAndEdgesDie(t *testing.T) {
 		}
 	}
 	t.Logf("of %d ids %d are live, %d of them after a call whose outcome was open", len(rec.beliefs), len(listed), openButLive)
+}
+
+func TestAGatewayThatWasFrozenPassesOnNothingThatWaited(t *testing.T) {
+	t.Parallel()
+	const frozenFor = 17 * time.Second // A call may be 15 s old.
+	c := rig.StartCluster(t, network)
+	g := c.StartGateway()
+	caller := rig.Connect(t, g.URL, client.Options{Edge: "e1", Patience: rig.Hung})
+	stream, err := caller.Admission.BatchStream(t.Context())
+	rig.Check(t, err)
+	rig.Check(t, caller.Release(t.Context(), "warm"))
+
+	g.Signal(syscall.SIGSTOP)
+	var stopped syscall.WaitStatus
+	_, err = syscall.Wait4(g.Pid, &stopped, syscall.WUNTRACED, nil)
+	rig.Check(t, err)
+	time.AfterFunc(frozenFor, func() { g.Signal(syscall.SIGCONT) })
+	rig.Check(t, stream.Send(&v1.BatchRequest{Operations: []*v1.Operation{{Call: &v1.Operation_Reserve{Reserve: reserveOf("streamed")}}}}))
+	var calls sync.WaitGroup
+	calls.Go(func() { _, _ = stream.Recv() })
+	calls.Go(func() { _, _ = caller.Admission.Reserve(t.Context(), reserveOf("unary")) })
+	calls.Go(func() { fetch(http.DefaultClient, g.URL+"/gate?id=v&path=p&kbps=1", "", api.EdgeHeader, "e1") })
+	calls.Wait()
+
+	_, err = caller.Reserve(t.Context(), reserveOf("fresh"))
+	rig.Check(t, err)
+	rig.Check(t, holds(t, c.Client("e1"), reserveOf("fresh").Kbps))
 }

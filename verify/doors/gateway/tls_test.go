@@ -45,7 +45,7 @@ func TestAGatewayWithTLSPassesOnOnlyItsCallersTokens(t *testing.T) {
 	headroom("init", "--topology", rig.WriteFile(t, "network.yaml", fmt.Sprintf(`
 max_ttl: 1h
 trust_disk: true
-classes: [{name: tv}]
+classes: [{id: tv}]
 tenants: [{id: isp, classes: [tv]}]
 links: [{id: up1, capacity: 1Gbps}]
 edges: [{id: e1, region: a, peer: %q, api: "e1.example:7101", subscribers: [10.1.0.0/16], paths: {p: [up1]}}]`, rig.FreeAddress(t))))
