@@ -7,7 +7,6 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"headroom/internal/core/backup"
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/codec"
@@ -90,66 +89,15 @@ func (c *conversion) warnOfUnread(s *state) {
 	}
 }
 
-// copy converts as much of a copy of another node's log as is whole.
-func (c *conversion) copy(owner unit.NodeID, stored []disk.Frame) error {
-	if int(owner) < len(c.Plan.Nodes) && c.Plan.Nodes[owner].StewardMachine {
-		return nil
-	}
-	whole, err := wholePart(stored)
-	if err != nil || len(whole) == 0 {
-		return err
-	}
-	m, err := replayEdge(whole, c.Plan)
-	if err != nil || m.state.restoring() {
-		return err
-	}
-	end := *m.state.head()
-	frames := m.restate(end, owner, m.state.Sealed && m.state.Stage == closed)
-	for i, f := range frames {
-		frames[i] = backup.Stored(recast[unit.Mark](end), f.Trim, f)
-	}
-	c.write(backup.Logs(owner)[0], frames...)
-	return nil
-}
-
-// wholePart returns the edge's own frames, up to the last at which the copy had all of its log. Each is stored behind
-// a format and the mark at which it ends. Format 2 then says whether the copy is whole up to there.
-func wholePart(stored []disk.Frame) (part []disk.Frame, _ error) {
-	var frames []disk.Frame
-	var last mark
-	whole := false
-	for _, f := range stored {
-		r := reader{rest: f.Data}
-		format, end := r.byte(), mark{Incarnation: unit.IncarnationID(r.word()), Run: unit.RunID(r.word()), Pos: unit.Position(r.word())}
-		if format == 1 {
-			whole = f.Trim || whole && (!f.Base || continues(r.rest, last))
-		} else {
-			whole = r.byte() == 1
-		}
-		if r.err != nil || format > 2 {
-			return nil, errMalformed
-		}
-		f.Data, last = r.rest, end
-		if frames = append(frames, f); whole {
-			part = frames
-		}
-	}
-	return part, nil
-}
-
-// continues reports whether a base begins at the very mark at which a copy ended. It leads with the edge's state.
-func continues(base []byte, end mark) bool {
-	r := reader{rest: base}
-	kind, tag, body := r.byte(), r.byte(), r.bytes(r.varint())
-	var s state
-	if kind != recordNote || tag != noteState || cbor.Unmarshal(body, &s) != nil {
-		return false
-	}
-	return s.holds(end) && s.head().Pos == end.Pos
-}
-
 // restate returns a whole log of today that ends at the same mark, so that what witnesses remember still fits.
 func (m *image) restate(end mark, edge unit.NodeID, complete bool) (frames []disk.Frame) {
+	w := m.newWriter(end, edge, complete, func(f disk.Frame) { frames = append(frames, f) })
+	m.restateTables(w)
+	finishWith(w, m.events(), m.next)
+	return frames
+}
+
+func (m *image) newWriter(end mark, edge unit.NodeID, complete bool, emit func(disk.Frame)) *record.Writer {
 	head := record.Head{
 		State: m.state.convert(end, m.plan, edge), Watermark: m.watermark, Unconfirmed: m.unconfirmed, Redating: m.redating,
 		Events: record.Events{Next: m.next, Streams: []record.Stream{{ID: cmp.Or(m.stream, uint64(end.Incarnation)), First: 1, Sequence: 1}}},
@@ -163,21 +111,32 @@ func (m *image) restate(end mark, edge unit.NodeID, complete bool) (frames []dis
 			head.Listed = append(head.Listed, route)
 		}
 	}
-	w := record.NewWriter(&head, func(f disk.Frame) { frames = append(frames, f) })
+	return record.NewWriter(&head, emit)
+}
+
+func (m *image) restateTables(w *record.Writer) {
 	for _, e := range slices.SortedFunc(maps.Values(m.live), func(a, b *reservation) int { return a.serial - b.serial }) {
 		w.Put(e.text, e.Entry, e.route)
 	}
 	for _, t := range m.tombstones() {
 		w.End(t.key, t.until)
 	}
+}
+
+// events returns those that are to be kept, the newest first.
+func (m *image) events() []event {
 	events := slices.Clone(m.recent)
 	slices.Reverse(events)
 	events = append(events, m.past...)
-	for i, v := range events[:min(len(events), call.KeptEvents)] {
-		w.PastEvent(v.text, v.Entry, v.route, book.Event{Kind: v.kind, At: v.at, Number: m.next - 1 - uint64(i)})
+	return events[:min(len(events), call.KeptEvents)]
+}
+
+// finishWith ends a log with the events that came before the one with some number.
+func finishWith(w *record.Writer, events []event, next uint64) {
+	for i, v := range events {
+		w.PastEvent(v.text, v.Entry, v.route, book.Event{Kind: v.kind, At: v.at, Number: next - 1 - uint64(i)})
 	}
 	w.Finish()
-	return frames
 }
 
 type tombstone struct {

@@ -16,7 +16,10 @@ const (
 	maxPoints = 64 // A list this long may lack some.
 )
 
-func digestOf(frames []disk.Frame) (digest uint64) {
+func digestOf(frames []disk.Frame) uint64 { return digestAfter(0, frames...) }
+
+// digestAfter is the digest of a log once it has some more frames.
+func digestAfter(digest uint64, frames ...disk.Frame) uint64 {
 	for _, f := range frames {
 		if f.Base {
 			digest = 0

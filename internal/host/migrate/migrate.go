@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
@@ -39,9 +40,10 @@ var (
 type Folder struct {
 	Plan *plan.Plan // This is the newest that the node knows.
 
-	dir  string
-	self unit.NodeID
-	logs map[disk.LogID]string
+	dir       string
+	self      unit.NodeID
+	logs      map[disk.LogID]string
+	shardsFor func(ids int) uint64
 }
 
 // Open returns nil unless a node's folder of logs is an earlier release's, and then leaves it as it is. The caller
@@ -54,7 +56,7 @@ func Open(dir string, self unit.NodeID, issued *plan.Plan) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{Plan: issued, dir: dir, self: self, logs: logs}
+	f := &Folder{Plan: issued, dir: dir, self: self, logs: logs, shardsFor: shardsFor}
 	if old, err := f.isOld(); !old {
 		return nil, err
 	}
@@ -184,14 +186,15 @@ func syncDir(dir string) error {
 type conversion struct {
 	*Folder
 	Machine
-	store *wal.Store
-	found map[disk.LogID]trail.Evidence // The boot mark says this of each old log.
-	ends  map[disk.LogID]uint64         // These are the digests of the new ones.
+	store   *wal.Store
+	unsaved atomic.Int64                  // So many frames wait for it.
+	found   map[disk.LogID]trail.Evidence // The boot mark says this of each old log.
+	ends    map[disk.LogID]uint64         // These are the digests of the new ones.
 }
 
 func (c *conversion) writeLogs() (err error) {
 	dir := c.dir + newSuffix
-	if c.store, _, err = wal.Open(wal.Config{Dir: dir, Saved: func(disk.LogID, int) {}, Log: c.Log}); err != nil {
+	if c.store, _, err = wal.Open(wal.Config{Dir: dir, Saved: func(_ disk.LogID, frames int) { c.unsaved.Add(-int64(frames)) }, Log: c.Log}); err != nil {
 		return err
 	}
 	// The edge's log comes last, since the plan's bears on it.
@@ -208,7 +211,14 @@ func (c *conversion) writeLogs() (err error) {
 }
 
 func (c *conversion) convert(id disk.LogID) error {
-	stored, err := c.read(id)
+	log, err := findLog(c.logs[id])
+	if err != nil {
+		return err
+	}
+	if id.Kind == backupKind && !log.damaged {
+		return c.copy(id, log)
+	}
+	stored, err := log.contents()
 	if id == edgeLog && !c.Copied && !stored.Damaged {
 		stored.Frames = withUnsynced(stored.Frames, c.Marks)
 	}
@@ -223,8 +233,6 @@ func (c *conversion) convert(id disk.LogID) error {
 		return nil
 	case id.Kind == edgeKind:
 		return c.edge(stored.Frames)
-	case id.Kind == backupKind:
-		return c.copy(unit.NodeID(id.N), stored.Frames)
 	case id.Kind == replicaKind:
 		r, err := convertReplica(stored.Frames)
 		if err == nil {
@@ -239,10 +247,11 @@ func (c *conversion) convert(id disk.LogID) error {
 	return err
 }
 
-// write gives a new log all of its frames.
+// write adds frames to a new log.
 func (c *conversion) write(id disk.LogID, frames ...disk.Frame) {
+	c.unsaved.Add(int64(len(frames)))
 	for _, f := range frames {
 		c.store.Write(id, f)
 	}
-	c.ends[id] = digestOf(frames)
+	c.ends[id] = digestAfter(c.ends[id], frames...)
 }

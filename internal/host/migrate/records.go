@@ -65,6 +65,7 @@ const (
 // image is all that an edge's log adds up to.
 type image struct {
 	plan        *plan.Plan
+	part        shard // Of other ids, it has only the places of their events.
 	state       state
 	watermark   unit.Time
 	live        map[book.Key]*reservation
@@ -83,6 +84,11 @@ type image struct {
 	linkNames map[unit.LinkID]string
 }
 
+// shard is one of so many equal parts of the ids.
+type shard struct{ index, of uint64 }
+
+func (s shard) has(k book.Key) bool { return k[0]%s.of == s.index }
+
 type reservation struct {
 	book.Entry
 	key      book.Key
@@ -93,9 +99,9 @@ type reservation struct {
 }
 
 type event struct {
-	*reservation
-	kind call.EventKind
-	at   unit.Time
+	*reservation // It is nil for an id of another shard.
+	kind         call.EventKind
+	at           unit.Time
 }
 
 // reader returns zeros once it has run short.
@@ -132,35 +138,45 @@ func (r *reader) varint() uint64 {
 }
 
 func replayEdge(frames []disk.Frame, p *plan.Plan) (*image, error) {
-	m := &image{
-		plan: p, next: 1, live: map[book.Key]*reservation{}, dead: map[book.Key]unit.Time{}, links: map[unit.LinkID]linkState{},
-		listed: map[record.RouteMark]bool{}, routes: map[book.Route]*record.Names{}, linkNames: map[unit.LinkID]string{},
-	}
-	for _, f := range frames {
-		for r := (&reader{rest: f.Data}); r.more(); {
-			if err := m.record(r); err != nil {
-				return nil, err
+	return replay(p, shard{of: 1}, func(visit func(disk.Frame) error) error {
+		for _, f := range frames {
+			if err := visit(f); err != nil {
+				return err
 			}
 		}
+		return nil
+	})
+}
+
+func replay(p *plan.Plan, part shard, eachFrame func(visit func(disk.Frame) error) error) (*image, error) {
+	m := &image{
+		plan: p, part: part, next: 1, live: map[book.Key]*reservation{}, dead: map[book.Key]unit.Time{}, links: map[unit.LinkID]linkState{},
+		listed: map[record.RouteMark]bool{}, routes: map[book.Route]*record.Names{}, linkNames: map[unit.LinkID]string{},
 	}
-	if len(m.state.Lineage) == 0 {
+	err := eachFrame(func(f disk.Frame) (err error) {
+		for r := (&reader{rest: f.Data}); r.more() && err == nil; {
+			err = m.record(r)
+		}
+		return err
+	})
+	if err == nil && len(m.state.Lineage) == 0 {
 		return nil, errMalformed
 	}
-	return m, nil
+	return m, err
 }
 
 func (m *image) record(r *reader) error {
 	switch kind := r.byte(); kind {
 	case recordPut:
-		m.put(m.entry(r, 0))
+		m.put(m.own(m.entry(r, 0)))
 	case recordRestored:
-		m.put(m.entry(r, flagRestored))
+		m.put(m.own(m.entry(r, flagRestored)))
 	case recordFullPut:
-		m.put(m.entry(r, r.byte()))
+		m.put(m.own(m.entry(r, r.byte())))
 	case recordEnd:
 		m.end(r.key(), r.time())
 	case recordEvent:
-		m.event(call.EventKind(r.byte()), m.entry(r, r.byte()))
+		m.event(call.EventKind(r.byte()), m.own(m.entry(r, r.byte())))
 	case recordPastEvent:
 		m.pastEvent(call.EventKind(r.byte()), m.entry(r, r.byte()), r.time())
 	case recordEndEvent:
@@ -176,8 +192,8 @@ func (m *image) record(r *reader) error {
 }
 
 // entry reads a reservation. In the record of an event, its Terms may stand for something else.
-func (m *image) entry(r *reader, flags byte) *reservation {
-	e, idLen := &reservation{restored: flags&flagRestored != 0}, uint64(r.byte())
+func (m *image) entry(r *reader, flags byte) reservation {
+	e, idLen := reservation{restored: flags&flagRestored != 0}, uint64(r.byte())
 	e.Stranded = flags&flagStranded != 0
 	if flags&flagLabelled != 0 {
 		e.GroupLen, e.OwnerLen = r.byte(), r.byte()
@@ -200,7 +216,19 @@ func (m *image) entry(r *reader, flags byte) *reservation {
 	return e
 }
 
+// own returns a reservation to be kept, or nil if it is of another shard.
+func (m *image) own(e reservation) *reservation {
+	if !m.part.has(e.key) {
+		return nil
+	}
+	e.text = slices.Clone(e.text) // Otherwise it would keep its frame in memory.
+	return new(e)
+}
+
 func (m *image) put(e *reservation) {
+	if e == nil {
+		return
+	}
 	if was := m.live[e.key]; was != nil {
 		e.serial = was.serial
 	} else {
@@ -212,12 +240,14 @@ func (m *image) put(e *reservation) {
 }
 
 func (m *image) end(k book.Key, until unit.Time) {
-	delete(m.live, k)
-	m.dead[k] = max(m.dead[k], until)
+	if m.part.has(k) {
+		delete(m.live, k)
+		m.dead[k] = max(m.dead[k], until)
+	}
 }
 
 func (m *image) event(kind call.EventKind, e *reservation) {
-	if kind.Ends() {
+	if e != nil && kind.Ends() {
 		m.end(e.key, unit.Time(e.Terms))
 	} else {
 		m.put(e)
@@ -226,7 +256,7 @@ func (m *image) event(kind call.EventKind, e *reservation) {
 }
 
 func (m *image) endEvent(kind call.EventKind, k book.Key, until unit.Time) {
-	if e := m.live[k]; e != nil {
+	if e := m.live[k]; e != nil || !m.part.has(k) {
 		m.addEvent(kind, e)
 	} else {
 		m.skipTo(m.next + 1)
@@ -243,9 +273,9 @@ func (m *image) addEvent(kind call.EventKind, e *reservation) {
 }
 
 // pastEvent takes a restated event, if it is the one just before those that are kept.
-func (m *image) pastEvent(kind call.EventKind, e *reservation, at unit.Time) {
+func (m *image) pastEvent(kind call.EventKind, e reservation, at unit.Time) {
 	if number := e.Terms; number == m.next-uint64(len(m.recent)+len(m.past))-1 {
-		m.past = append(m.past, event{e, kind, at})
+		m.past = append(m.past, event{m.own(e), kind, at})
 	}
 }
 

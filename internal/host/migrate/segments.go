@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -110,68 +112,118 @@ type pieceName struct {
 }
 
 type piece struct {
-	prevRun uint32
-	flags   uint16
-	data    []byte
+	name, synced pieceName
+	prevRun      uint32
+	flags        uint16
+	data         []byte
+	from, to     int // It lies here in the bytes that were scanned.
 }
 
-// pieces is every sound piece in a log's segments, those of trimmed frames and torn ends too.
+// piecesIn yields every sound piece in some of a segment.
+func piecesIn(part, marker []byte) iter.Seq[piece] {
+	return func(yield func(piece) bool) {
+		for from := 0; ; {
+			skipped := bytes.Index(part[from:], marker)
+			if from += skipped; skipped < 0 || len(part)-from < pieceOverhead {
+				return
+			}
+			b := part[from:]
+			end := pieceOverhead + int(le.Uint16(b[12:]))
+			if end > len(b) || le.Uint32(b[8:]) != crc32.Checksum(b[12:end], castagnoli) {
+				from++
+				continue
+			}
+			if !yield(piece{
+				name: pieceName{le.Uint32(b[16:]), le.Uint64(b[20:])}, synced: pieceName{le.Uint32(b[32:]), le.Uint64(b[36:])},
+				prevRun: le.Uint32(b[28:]), flags: le.Uint16(b[14:]), data: b[pieceOverhead:end], from: from, to: from + end,
+			}) {
+				return
+			}
+			from += end
+		}
+	}
+}
+
+// stretch is pieces of one run that follow each other, both in the log and in a segment. Only the first can be a Base or a Trim.
+type stretch struct {
+	path     string
+	marker   [8]byte
+	from, to int
+
+	first    pieceName
+	prevRun  uint32 // These two are the first piece's.
+	flags    uint16
+	last     uint64
+	frameEnd uint64 // This is its last piece that ends a frame, or zero.
+}
+
+func (s *stretch) leadsTo(p *piece) bool {
+	return p.name == pieceName{s.first.run, s.last + 1} && p.prevRun == s.first.run && p.flags&(pieceBase|pieceTrim) == 0
+}
+
+// pieces is where every sound piece of a log is, those of trimmed frames and torn ends too.
 type pieces struct {
-	byName map[pieceName]piece
-	run    uint32    // This is the newest run.
-	synced pieceName // That run called everything up to this piece synced.
+	stretches []stretch
+	run       uint32    // This is the newest run.
+	synced    pieceName // That run called everything up to this piece synced.
 }
 
-func readLog(log string) (disk.Contents, error) {
+// oldLog is a log whose frames are still on the disk.
+type oldLog struct {
+	damaged bool
+	chain   []stretch
+}
+
+func findLog(log string) (*oldLog, error) {
 	paths, err := listSegments(log)
 	if err != nil {
-		return disk.Contents{}, err
+		return nil, err
 	}
-	all := pieces{byName: map[pieceName]piece{}}
+	var all pieces
 	for _, path := range paths {
 		file, err := os.ReadFile(path)
 		if err != nil {
-			return disk.Contents{}, err
+			return nil, err
 		}
 		if !summed(file, 28) || int(le.Uint32(file[24:])) != len(file) {
-			return disk.Contents{Damaged: true}, nil
+			return &oldLog{damaged: true}, nil
 		}
-		all.scan(file[segmentOverhead:], file[16:24])
+		all.scan(path, file)
 	}
 	chain, whole := all.longestChain()
 	if len(chain) > 0 {
-		return disk.Contents{Frames: framesOf(chain)}, nil
+		return &oldLog{chain: chain}, nil
 	}
 	setAside, err := exists(log + damagedSuffix)
-	return disk.Contents{Damaged: setAside || !whole}, err
+	return &oldLog{damaged: setAside || !whole}, err
 }
 
-func (all *pieces) scan(rest, marker []byte) {
-	for {
-		at := bytes.Index(rest, marker)
-		if at < 0 || len(rest)-at < pieceOverhead {
-			return
+func (all *pieces) scan(path string, file []byte) {
+	var s *stretch
+	marker := file[16:24]
+	for p := range piecesIn(file[segmentOverhead:], marker) {
+		if p.name.run > all.run || p.name.run == all.run && p.synced.seq > all.synced.seq {
+			all.run, all.synced = p.name.run, p.synced
 		}
-		b := rest[at:]
-		end := pieceOverhead + int(le.Uint16(b[12:]))
-		if end > len(b) || le.Uint32(b[8:]) != crc32.Checksum(b[12:end], castagnoli) {
-			rest = b[1:]
+		if p.name.seq == 0 { // It is a seal.
 			continue
 		}
-		name, synced := pieceName{le.Uint32(b[16:]), le.Uint64(b[20:])}, pieceName{le.Uint32(b[32:]), le.Uint64(b[36:])}
-		if name.run > all.run || name.run == all.run && synced.seq > all.synced.seq {
-			all.run, all.synced = name.run, synced
+		if s == nil || !s.leadsTo(&p) {
+			all.stretches = append(all.stretches, stretch{path: path, marker: [8]byte(marker), from: segmentOverhead + p.from, first: p.name, prevRun: p.prevRun, flags: p.flags})
+			s = &all.stretches[len(all.stretches)-1]
 		}
-		all.byName[name], rest = piece{prevRun: le.Uint32(b[28:]), flags: le.Uint16(b[14:]), data: b[pieceOverhead:end:end]}, b[end:]
+		if s.last, s.to = p.name.seq, segmentOverhead+p.to; p.flags&pieceMore == 0 {
+			s.frameEnd = s.last
+		}
 	}
 }
 
 // longestChain may break off after the last piece that was called synced, which is a torn end. An earlier gap is damage.
-func (all *pieces) longestChain() (chain []piece, whole bool) {
+func (all *pieces) longestChain() (chain []stretch, whole bool) {
 	ends := []pieceName{all.synced}
-	for name, p := range all.byName {
-		if name.run == all.run && name.seq > all.synced.seq && p.flags&pieceMore == 0 {
-			ends = append(ends, name)
+	for _, s := range all.stretches {
+		if s.first.run == all.run && s.frameEnd > all.synced.seq {
+			ends = append(ends, pieceName{all.run, s.frameEnd})
 		}
 	}
 	slices.SortFunc(ends, func(a, b pieceName) int { return cmp.Compare(b.seq, a.seq) })
@@ -184,30 +236,78 @@ func (all *pieces) longestChain() (chain []piece, whole bool) {
 }
 
 // chainTo goes back from a piece to the last Base that a Trim completed.
-func (all *pieces) chainTo(name pieceName) (chain []piece, whole bool) {
+func (all *pieces) chainTo(name pieceName) (chain []stretch, whole bool) {
 	for trimmed := false; name.seq != 0; {
-		p, found := all.byName[name]
-		if !found {
+		i := slices.IndexFunc(all.stretches, func(s stretch) bool { return s.first.run == name.run && s.first.seq <= name.seq && name.seq <= s.last })
+		if i < 0 {
 			return nil, false
 		}
-		chain, trimmed = append(chain, p), trimmed || p.flags&pieceTrim != 0
-		if trimmed && p.flags&pieceBase != 0 {
+		s := all.stretches[i]
+		s.last = name.seq
+		chain, trimmed = append(chain, s), trimmed || s.flags&pieceTrim != 0
+		if trimmed && s.flags&pieceBase != 0 {
 			break
 		}
-		name = pieceName{p.prevRun, name.seq - 1}
+		name = pieceName{s.prevRun, s.first.seq - 1}
 	}
 	slices.Reverse(chain)
 	return chain, true
 }
 
-func framesOf(chain []piece) (frames []disk.Frame) {
-	more := false
-	for _, p := range chain {
-		if !more {
-			frames = append(frames, disk.Frame{Base: p.flags&pieceBase != 0})
-		}
-		f := &frames[len(frames)-1] // It gets a copy, so that the files do not stay in memory.
-		f.Data, f.Trim, more = append(f.Data, p.data...), p.flags&pieceTrim != 0, p.flags&pieceMore != 0
+func (s *stretch) read() ([]byte, error) {
+	f, err := os.Open(s.path)
+	if err != nil {
+		return nil, err
 	}
-	return frames
+	defer f.Close()
+	part := make([]byte, s.to-s.from)
+	_, err = f.ReadAt(part, int64(s.from))
+	return part, err
+}
+
+// each reads the frames in turn, until there is an error.
+func (l *oldLog) each(visit func(disk.Frame) error) error {
+	var f disk.Frame
+	for _, s := range l.chain {
+		part, err := s.read()
+		if err != nil {
+			return err
+		}
+		next := s.first
+		for p := range piecesIn(part, s.marker[:]) {
+			if p.name != next || next.seq > s.last {
+				continue
+			}
+			next.seq++
+			f = disk.Frame{Base: f.Base || p.flags&pieceBase != 0, Trim: p.flags&pieceTrim != 0, Data: append(f.Data, p.data...)}
+			if p.flags&pieceMore != 0 {
+				continue
+			}
+			if err := visit(f); err != nil {
+				return err
+			}
+			f = disk.Frame{}
+		}
+		if next.seq <= s.last {
+			return fmt.Errorf("%s no longer reads as it did", s.path)
+		}
+	}
+	return nil
+}
+
+func (l *oldLog) contents() (disk.Contents, error) {
+	all := disk.Contents{Damaged: l.damaged}
+	err := l.each(func(f disk.Frame) error {
+		all.Frames = append(all.Frames, f)
+		return nil
+	})
+	return all, err
+}
+
+func readLog(log string) (disk.Contents, error) {
+	found, err := findLog(log)
+	if err != nil {
+		return disk.Contents{}, err
+	}
+	return found.contents()
 }
