@@ -87,7 +87,7 @@ func (t *Transport) queueCaller(hello *tls.ClientHelloInfo) (*tls.Config, error)
 }
 
 func (t *Transport) welcome(raw net.Conn, config *tls.Config) error {
-	c, err := t.handshake(raw, false, config, nil)
+	c, err := t.handshake(raw, false, config, nil, handshakeTimeout)
 	if err != nil {
 		return err
 	}
@@ -119,8 +119,8 @@ func (c *pacedConn) Read(b []byte) (int, error) {
 }
 
 // handshake takes a TCP connection, which this end has dialled or accepted. slicer may be nil.
-func (t *Transport) handshake(raw net.Conn, dialled bool, config *tls.Config, slicer *socket.Slicer) (*conn, error) {
-	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+func (t *Transport) handshake(raw net.Conn, dialled bool, config *tls.Config, slicer *socket.Slicer, patience time.Duration) (*conn, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, patience)
 	defer cancel()
 	tcp := raw.(*net.TCPConn) //nolint:forcetypeassert // peers use nothing else
 	quiet, err := socket.Wrap(tcp)

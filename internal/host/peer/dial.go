@@ -41,10 +41,16 @@ func (l *link) dial() {
 	for _, address := range addresses {
 		go func() { done <- l.connect(ctx, address) }()
 	}
+	again := time.NewTicker(deadInHandshake)
+	defer again.Stop()
 	for failures := []error(nil); ; {
 		select {
 		case <-l.connected:
 			return
+		case <-again.C:
+			for _, address := range addresses {
+				go l.connectBriefly(address)
+			}
 		case <-book.replaced:
 			if book = l.t.addresses.Load(); !slices.Equal(book.of(l.peer), addresses) {
 				l.dialPause = 0
@@ -93,9 +99,21 @@ func (l *link) awaitSlice(r rank) {
 	}
 }
 
-// connect heeds ctx only until the handshake begins. The other end may start to use a connection before
-// this end has finished the handshake, so one that has begun is seen through.
+// connectBriefly runs beside an attempt that has got no answer. That one goes on, since it may have its place in a busy
+// node's queue. But it may as well have reached a proxy that will never forward it.
+func (l *link) connectBriefly(address string) {
+	ctx, cancel := context.WithTimeout(l.t.ctx, deadAfter)
+	defer cancel()
+	_ = l.connectWithin(ctx, address, deadInHandshake) // The patient attempt's failure is the one to report.
+}
+
 func (l *link) connect(ctx context.Context, address string) error {
+	return l.connectWithin(ctx, address, handshakeTimeout)
+}
+
+// connectWithin heeds ctx only until the handshake begins. The other end may start to use a connection before
+// this end has finished the handshake, so one that has begun is seen through.
+func (l *link) connectWithin(ctx context.Context, address string, patience time.Duration) error {
 	if l.awaitSlice(rankDial); ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -122,7 +140,7 @@ func (l *link) connect(ctx context.Context, address string) error {
 		finishing = true
 		return present(request)
 	}
-	c, err := l.t.handshake(raw, true, config, slicer)
+	c, err := l.t.handshake(raw, true, config, slicer, patience)
 	if finishing {
 		defer l.adopting.RUnlock()
 	}
