@@ -40,32 +40,32 @@ func (q *Accounts) Describe(v *view.Edge) {
 	}
 }
 
-// blocked counts the links that a break has left overdrawn, and the paths on which it lets nothing be admitted.
+// blocked counts the links that a break has left overdrawn for any class, and the paths on which it lets nothing be admitted.
 func (q *Accounts) blocked() (links, paths int) {
-	barred := map[unit.LinkID]bool{}
+	overdrawn, barred := map[unit.LinkID]bool{}, map[unit.LinkID]bool{}
 	for _, a := range q.accounts {
 		if !a.checkedIn || q.settled(a) && len(a.fences.list) == 0 {
 			continue
 		}
 		for _, s := range a.shares {
-			switch {
-			case s.Of != s:
-			case s.Overdrawn():
-				links, barred[s.Link] = links+1, true
-			case s.Full() && s.Slack() == 0 && (s.fenced() > 0 || a.fences.has(wire.BeforeRefounding)):
-				barred[s.Link] = true
+			if s.Overdrawn() {
+				overdrawn[s.Of.Link] = true
+			}
+			fencedFull := s.Full() && s.Slack() == 0 && (s.fenced() > 0 || a.fences.has(wire.BeforeRefounding))
+			if bindsAll := s.Rank == 0; bindsAll && (s.Overdrawn() || fencedFull) {
+				barred[s.Of.Link] = true
 			}
 		}
 	}
 	if len(barred) == 0 {
-		return 0, 0
+		return len(overdrawn), 0
 	}
 	for _, p := range q.plan.Nodes[q.self].Paths {
 		if slices.ContainsFunc(p.Current(func(l unit.LinkID) bool { return q.Share(l).Down }), func(l unit.LinkID) bool { return barred[l] }) {
 			paths++
 		}
 	}
-	return links, paths
+	return len(overdrawn), paths
 }
 
 // Awaited names the first steward that has yet to check the run in, or nothing.
