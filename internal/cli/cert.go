@@ -39,11 +39,8 @@ connection. While the CA is being replaced, copy the ca.crt beside it too.
 
 No certificate outlasts the CA. If that ends within 30 days, the command says so and exits with 1.`,
 		RunE: func(cmd *cobra.Command, edges []string) error {
-			cluster, ids, err := f.open(edges)
+			cluster, ids, err := f.openToSign(cmd, edges)
 			if err != nil {
-				return err
-			}
-			if err := catchUpKeys(cmd, cluster); err != nil {
 				return err
 			}
 			if len(ids) == 0 {
@@ -82,7 +79,7 @@ Unless it had stopped cleanly, its old quota stays fenced for up to max_ttl plus
 or until 'headroom fence end'.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			cluster, ids, err := f.open(args[:1])
+			cluster, ids, err := f.openToSign(cmd, args[:1])
 			if err != nil {
 				return err
 			}
@@ -117,6 +114,15 @@ func (f *certFlags) open(edges []string) (*nodedir.Cluster, []unit.NodeID, error
 		ids = append(ids, id)
 	}
 	return cluster, ids, nil
+}
+
+// openToSign is open for a folder that may be an old copy.
+func (f *certFlags) openToSign(cmd *cobra.Command, edges []string) (*nodedir.Cluster, []unit.NodeID, error) {
+	cluster, ids, err := f.open(edges)
+	if err != nil {
+		return nil, nil, err
+	}
+	return cluster, ids, catchUpKeys(cmd, cluster)
 }
 
 func edgeIn(cluster *nodedir.Cluster, name string) (unit.NodeID, error) {

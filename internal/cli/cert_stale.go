@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -63,9 +62,7 @@ func catchUpRevocations(cmd *cobra.Command, to *target, folder *nodedir.Cluster)
 	defer a.close()
 	running, _, err := a.newestPlan()
 	if err == nil && running.Cluster == folder.Plan.Cluster && running.Supersedes(folder.Plan) {
-		signing := *folder.Plan
-		signing.Keys.Revocations = slices.Clone(running.Keys.Revocations)
-		folder.Plan = &signing
+		folder.LaterRevocations = running.Keys.Revocations
 	}
 }
 

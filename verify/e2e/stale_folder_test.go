@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"os"
 	"testing"
 
 	"headroom/internal/host/nodedir"
+	"headroom/internal/lab/workload"
 )
 
 // backUp copies the operator's folder.
@@ -35,4 +37,18 @@ func TestAFolderFromBeforeAChangeOfCASignsNothing(t *testing.T) {
 	}
 	m.run("cert", "drop-old-ca")
 	fails(t, "a newer CA", "cert", "renew", "--dir", backup)
+	fails(t, "a newer CA", "cert", "issue", "e1", t.TempDir(), "--dir", backup)
+}
+
+func TestAFolderFromBeforeARevocationIssuesAGoodFolder(t *testing.T) {
+	t.Parallel()
+	m := startManaged(t)
+	backup, issued := m.backUp(), t.TempDir()
+	m.run("cert", "revoke", "e1")
+	succeeds(t, "cert", "issue", "e1", issued, "--dir", backup)
+	m.do(workload.Kill, "e1")
+	check(t, os.RemoveAll(m.folderOf("e1")))
+	check(t, os.Rename(issued, m.folderOf("e1")))
+	m.do(workload.Restart, "e1")
+	check(t, m.awaitReady())
 }

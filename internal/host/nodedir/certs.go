@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/host/pki"
 )
@@ -44,6 +45,8 @@ func (c *Cluster) certificate(id unit.NodeID, validity time.Duration) (file, err
 	}
 	// The loopback names are for a client on the edge's own machine.
 	hosts := slices.Compact([]string{host, "127.0.0.1", "::1", "localhost"})
-	text, err := authority.Issue(pki.Subject{Cluster: c.Plan.Cluster, ID: id, Name: n.Name, Hosts: hosts, Revocations: c.Plan.Keys.RevocationsOf(id)}, validity)
+	later := plan.Keys{Revocations: c.LaterRevocations}
+	revocations := max(c.Plan.Keys.RevocationsOf(id), later.RevocationsOf(id))
+	text, err := authority.Issue(pki.Subject{Cluster: c.Plan.Cluster, ID: id, Name: n.Name, Hosts: hosts, Revocations: revocations}, validity)
 	return file{certFile, private, text}, err
 }

@@ -13,7 +13,7 @@ import (
 	"headroom/internal/host/pki"
 )
 
-// The folder signs by itself for 'cert issue', and for a 'cert renew' that no node answers.
+// The folder signs by itself if no node answers.
 func TestKnownIssueAFolderFromBeforeARevocationSignsRevokedCertificates(t *testing.T) {
 	restored := found(t)
 	current := *restored.Plan

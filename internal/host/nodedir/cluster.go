@@ -33,6 +33,9 @@ type Cluster struct {
 	Dir  string
 	Plan *plan.Plan // the newest that was made or seen from this folder
 
+	// LaterRevocations are the running cluster's, if its plan is newer. What the folder signs comes after them. They are not saved.
+	LaterRevocations []plan.Revocation
+
 	identity  clusterIdentity
 	authority *pki.Authority
 }
