@@ -44,20 +44,26 @@ const (
 	Health_HEALTH_WAITING Health = 7
 	// It was stopped cleanly, and holds only what its reservations use.
 	Health_HEALTH_STOPPED Health = 8
+	// Its log needs more than the topology's copy_size, so it takes no new reservation.
+	Health_HEALTH_LOG_FULL Health = 9
+	// It runs a release that shares no version of the peer protocol with the node that was asked. Its quota is frozen.
+	Health_HEALTH_OTHER_RELEASE Health = 10
 )
 
 // Enum value maps for Health.
 var (
 	Health_name = map[int32]string{
-		0: "HEALTH_UNSPECIFIED",
-		1: "HEALTH_OK",
-		2: "HEALTH_SILENT",
-		3: "HEALTH_FENCED",
-		4: "HEALTH_DRAINING",
-		5: "HEALTH_DISK_STALLED",
-		6: "HEALTH_CLOCK_SUSPECT",
-		7: "HEALTH_WAITING",
-		8: "HEALTH_STOPPED",
+		0:  "HEALTH_UNSPECIFIED",
+		1:  "HEALTH_OK",
+		2:  "HEALTH_SILENT",
+		3:  "HEALTH_FENCED",
+		4:  "HEALTH_DRAINING",
+		5:  "HEALTH_DISK_STALLED",
+		6:  "HEALTH_CLOCK_SUSPECT",
+		7:  "HEALTH_WAITING",
+		8:  "HEALTH_STOPPED",
+		9:  "HEALTH_LOG_FULL",
+		10: "HEALTH_OTHER_RELEASE",
 	}
 	Health_value = map[string]int32{
 		"HEALTH_UNSPECIFIED":   0,
@@ -69,6 +75,8 @@ var (
 		"HEALTH_CLOCK_SUSPECT": 6,
 		"HEALTH_WAITING":       7,
 		"HEALTH_STOPPED":       8,
+		"HEALTH_LOG_FULL":      9,
+		"HEALTH_OTHER_RELEASE": 10,
 	}
 )
 
@@ -1463,9 +1471,13 @@ type GetEdgeResponse struct {
 	Waiting      string `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	ClockTrusted bool   `protobuf:"varint,5,opt,name=clock_trusted,json=clockTrusted,proto3" json:"clock_trusted,omitempty"`
 	// Its peers' time less its own.
-	ClockOffset  *durationpb.Duration `protobuf:"bytes,6,opt,name=clock_offset,json=clockOffset,proto3" json:"clock_offset,omitempty"`
-	DiskStalled  bool                 `protobuf:"varint,7,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
-	Reservations uint32               `protobuf:"varint,8,opt,name=reservations,proto3" json:"reservations,omitempty"`
+	ClockOffset *durationpb.Duration `protobuf:"bytes,6,opt,name=clock_offset,json=clockOffset,proto3" json:"clock_offset,omitempty"`
+	DiskStalled bool                 `protobuf:"varint,7,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	// The least copy_size, in bytes, with which it would take new reservations. Zero if it has no backups, or has yet to take a log.
+	CopySizeNeeded float64 `protobuf:"fixed64,100,opt,name=copy_size_needed,json=copySizeNeeded,proto3" json:"copy_size_needed,omitempty"`
+	// The topology's copy_size is less than that.
+	LogFull      bool   `protobuf:"varint,101,opt,name=log_full,json=logFull,proto3" json:"log_full,omitempty"`
+	Reservations uint32 `protobuf:"varint,8,opt,name=reservations,proto3" json:"reservations,omitempty"`
 	// Those among them that read as unconfirmed, since its quota is not known to cover them.
 	Restored uint32 `protobuf:"varint,9,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Set while an unknown id may be one that was lost with a disk.
@@ -1596,6 +1608,20 @@ func (x *GetEdgeResponse) GetClockOffset() *durationpb.Duration {
 func (x *GetEdgeResponse) GetDiskStalled() bool {
 	if x != nil {
 		return x.DiskStalled
+	}
+	return false
+}
+
+func (x *GetEdgeResponse) GetCopySizeNeeded() float64 {
+	if x != nil {
+		return x.CopySizeNeeded
+	}
+	return 0
+}
+
+func (x *GetEdgeResponse) GetLogFull() bool {
+	if x != nil {
+		return x.LogFull
 	}
 	return false
 }
@@ -2286,7 +2312,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"returns_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\treturnsAt\x12\x18\n" +
 	"\aunknown\x18\x06 \x01(\bR\aunknown\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x91\f\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xd6\f\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x14\n" +
@@ -2294,7 +2320,9 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\awaiting\x18\x04 \x01(\tR\awaiting\x12#\n" +
 	"\rclock_trusted\x18\x05 \x01(\bR\fclockTrusted\x12<\n" +
 	"\fclock_offset\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\vclockOffset\x12!\n" +
-	"\fdisk_stalled\x18\a \x01(\bR\vdiskStalled\x12\"\n" +
+	"\fdisk_stalled\x18\a \x01(\bR\vdiskStalled\x12(\n" +
+	"\x10copy_size_needed\x18d \x01(\x01R\x0ecopySizeNeeded\x12\x19\n" +
+	"\blog_full\x18e \x01(\bR\alogFull\x12\"\n" +
 	"\freservations\x18\b \x01(\rR\freservations\x12\x1a\n" +
 	"\brestored\x18\t \x01(\rR\brestored\x12;\n" +
 	"\vdoubt_until\x18\n" +
@@ -2368,7 +2396,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x04full\x18\x04 \x01(\bR\x04full\"9\n" +
 	"\x06Backup\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x1b\n" +
-	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp*\xc5\x01\n" +
+	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp*\xf4\x01\n" +
 	"\x06Health\x12\x16\n" +
 	"\x12HEALTH_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tHEALTH_OK\x10\x01\x12\x11\n" +
@@ -2378,7 +2406,10 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x13HEALTH_DISK_STALLED\x10\x05\x12\x18\n" +
 	"\x14HEALTH_CLOCK_SUSPECT\x10\x06\x12\x12\n" +
 	"\x0eHEALTH_WAITING\x10\a\x12\x12\n" +
-	"\x0eHEALTH_STOPPED\x10\b*S\n" +
+	"\x0eHEALTH_STOPPED\x10\b\x12\x13\n" +
+	"\x0fHEALTH_LOG_FULL\x10\t\x12\x18\n" +
+	"\x14HEALTH_OTHER_RELEASE\x10\n" +
+	"*S\n" +
 	"\tPowerLoss\x12\x1a\n" +
 	"\x16POWER_LOSS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPOWER_LOSS_FREE\x10\x01\x12\x15\n" +

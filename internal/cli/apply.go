@@ -153,7 +153,7 @@ func (a *admin) apply(wanted *topology.Topology, dryRun, yes bool) error {
 		return a.commit(p, placement.Diff{})
 	}
 	diff := placement.Compare(p.old, p.next)
-	a.result.Hazards = slices.Concat(placement.Hazards(p.old, p.next, wanted), loopbackHazards(p.old, p.next), trustHazards(p.old, p.next), p.returningDown())
+	a.result.Hazards = slices.Concat(placement.Hazards(p.old, p.next, wanted), loopbackHazards(p.old, p.next), trustHazards(p.old, p.next), p.returningDown(), p.outgrownCopies())
 	effect := ""
 	if dryRun || !yes && p.needsRehearsal() {
 		if p.frozen, err = a.frozenIn(p.old); err != nil {

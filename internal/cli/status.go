@@ -37,6 +37,8 @@ var healthInWords = map[v1.Health]string{
 	v1.Health_HEALTH_CLOCK_SUSPECT: "clock suspect",
 	v1.Health_HEALTH_WAITING:       "not ready",
 	v1.Health_HEALTH_STOPPED:       "stopped",
+	v1.Health_HEALTH_LOG_FULL:      "log full",
+	v1.Health_HEALTH_OTHER_RELEASE: "on another release",
 }
 
 func newStatusCommand() *cobra.Command {
@@ -321,6 +323,7 @@ func rejectsInWords(r *v1.Rejects) string {
 	}{
 		{r.GetLinkFull(), "link full"}, {r.GetQuotaOnItsWay(), "quota on its way"}, {r.GetCutOff(), "cut off"},
 		{r.GetCatchingUp(), "catching up"}, {r.GetClockSuspect(), "clock suspect"}, {r.GetLinkDown(), "link down"}, {r.GetKept(), "room kept"},
+		{r.GetOverLimit(), "over limit"},
 	} {
 		if reason.count > 0 {
 			parts = append(parts, wholeNumber(reason.count)+" "+reason.name)

@@ -40,7 +40,7 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 	switch {
 	case !e.Ready:
 		state = "not ready: it is waiting for " + e.Waiting
-	case e.DiskStalled:
+	case e.DiskStalled, e.LogFull:
 		state = "running, but admits nothing new"
 	case e.WhyItAdmitsNothing != "":
 		state = "fenced, and admits nothing new"
@@ -54,7 +54,9 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 	case e.WhyItAdmitsNothing == operator.DiskNotSaving:
 		fmt.Fprintln(w, "Its disk is not saving, so it confirms nothing.")
 	case e.DiskStalled:
-		fmt.Fprintln(w, "Its log has filled its disk or reached copy_size, so it takes no new reservation until some end. Add space, or raise copy_size.")
+		fmt.Fprintln(w, "Its log has filled its disk, so it takes no new reservation until some end. Add space.")
+	case e.LogFull:
+		fmt.Fprintf(w, "Its log has reached copy_size, so it takes no new reservation until some end. Raise that well above %s.\n", roundedSize(e.CopySizeNeeded))
 	}
 	if !e.ClockTrusted {
 		fmt.Fprintf(w, "Its clock is not confirmed by its peers (offset %s), so it admits nothing.\n", e.ClockOffset.AsDuration().Round(time.Millisecond))

@@ -56,7 +56,10 @@ func TestAnEdgesStatusSaysOnlyWhatIsSo(t *testing.T) {
 			&v1.GetEdgeResponse{Ready: true, DiskStalled: true, WhyItAdmitsNothing: notSaving}, "Its disk is not saving", []string{"is fenced", "is ready", "copy_size"},
 		},
 		"its log has reached copy_size": {
-			&v1.GetEdgeResponse{Ready: true, DiskStalled: true}, "copy_size", []string{"not saving", "confirms nothing"},
+			&v1.GetEdgeResponse{Ready: true, LogFull: true}, "copy_size", []string{"not saving", "confirms nothing", "Add space"},
+		},
+		"its log has filled its disk": {
+			&v1.GetEdgeResponse{Ready: true, DiskStalled: true}, "Add space", []string{"not saving", "confirms nothing", "copy_size"},
 		},
 		"it is fenced in": {
 			&v1.GetEdgeResponse{Ready: true, WhyItAdmitsNothing: "fenced"}, "is fenced", nil,

@@ -11,7 +11,7 @@ import (
 )
 
 // unheard is the health of a node that no steward hears from.
-var unheard = []v1.Health{v1.Health_HEALTH_UNSPECIFIED, v1.Health_HEALTH_SILENT, v1.Health_HEALTH_STOPPED}
+var unheard = []v1.Health{v1.Health_HEALTH_UNSPECIFIED, v1.Health_HEALTH_SILENT, v1.Health_HEALTH_STOPPED, v1.Health_HEALTH_OTHER_RELEASE}
 
 // silentNodes lists the nodes of a plan that are not known to run, for a placement.Survey.
 func (a *admin) silentNodes(p *plan.Plan) (silent []unit.NodeID, _ error) {

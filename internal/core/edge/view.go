@@ -83,6 +83,7 @@ func (e *Edge) describeHoldings(v *view.Edge) {
 	v.Backups, v.Unwitnessed = e.frames.Shipper.View(e.clock.Mono()), e.unwitnessed && v.InDoubt
 	v.DiskCrowded = !v.DiskStalled && e.frames.FillsDisk()
 	v.DiskStalled = v.DiskStalled || v.DiskCrowded
+	v.CopySizeNeeded, v.OutgrowsCopies = e.frames.CopySizeNeeded(), e.frames.OutgrowsCopies()
 	e.quota.Describe(v)
 	if v.InDoubt {
 		v.DoubtUntil, v.RestoredTo = e.unfencedUntil(), e.quota.RestoredTo()
@@ -102,6 +103,7 @@ func (e *Edge) Condition() *view.Condition {
 		Release: view.Release, Features: e.features, Plan: e.plan.Rank(), Rejects: e.desk.Rejects,
 		DiskStalled: e.frames.Stalled() || e.frames.FillsDisk(), ClockSuspect: !e.clock.Trusted(), DiskTrusted: start.Distrust(e.plan, e.self) == "", InDoubt: e.state.Breaks.InDoubt,
 	}
+	c.OutgrowsCopies = e.plan.Allows(plan.FrontDoorFeatures) && e.frames.OutgrowsCopies()
 	c.BackupsUnsaving, c.BackupsBehind = e.frames.Shipper.Lagging(e.clock.Mono())
 	return c
 }

@@ -74,7 +74,7 @@ type Edge struct {
 	FencesUnheard bool      `pb:"19"` // Some steward has yet to tell this process what is fenced, so Fences may lack some.
 	EndingFences  bool      `pb:"20"` // An operator's order to end fences is under way.
 	Links         int       `pb:"21"` // Its paths cross so many links.
-	Overdrawn     int       `pb:"22"` // On so many, its reservations take more than its quota, so it admits and renews nothing there.
+	Overdrawn     int       `pb:"22"` // On so many, its reservations take more than its quota of the link or of a limit, so the classes which that binds get nothing there.
 	Paths         int       `pb:"23"` // It has so many paths.
 	FencedPaths   int       `pb:"24"` // So many admit nothing, because a link is overdrawn, or is full while the edge has a fence on it.
 	Unwitnessed   bool      `pb:"25"` // It is in doubt and only renews, since no other node has joined one of its stewards.
@@ -102,6 +102,9 @@ type Edge struct {
 	PlanUnsure   bool `pb:"44"` // It has yet to hear that its plan is the current one.
 	PlanBehind   bool `pb:"45"` // A peer has a later one.
 	PlanUnheard  bool `pb:"46"` // It has peers, and none has named its plan to this process.
+
+	CopySizeNeeded int  `pb:"70" since:"6"` // With a smaller copy_size it takes no new ids. It is zero without backups.
+	OutgrowsCopies bool `pb:"71" since:"6"` // It is DiskCrowded for that reason.
 
 	Tenants []Tenant `pb:"47" since:"6"` // Sorted by id, so the default tenant comes first.
 	Lapsed  uint64   `pb:"60" since:"6"` // So many reservations have expired after their last Extend was refused.

@@ -43,6 +43,9 @@ func HindranceOf(e *view.Edge) Hindrance {
 	return Unhindered
 }
 
+// DiskFails reports whether a node's disk is not saving or is full, as against a log that has only reached copy_size.
+func DiskFails(e *view.Edge) bool { return e.DiskStalled && (!e.DiskCrowded || !e.OutgrowsCopies) }
+
 func isFencedIn(fencedPaths, paths int) bool { return paths > 0 && fencedPaths == paths }
 
 // DiskNotSaving is ByDisk in words.

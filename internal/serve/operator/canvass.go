@@ -2,12 +2,14 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/host/peer"
 )
 
 const (
@@ -28,6 +30,9 @@ type heard struct {
 	reply
 	err error
 }
+
+// isOtherRelease reports whether the node runs and is in reach, but cannot be understood.
+func (h *heard) isOtherRelease() bool { return errors.Is(h.err, peer.ErrOtherRelease) }
 
 // presence is what asking a node has shown.
 type presence uint8

@@ -240,6 +240,7 @@ func describeRejects(r view.Rejects) *v1.Rejects {
 		ClockSuspect:  float64(r[call.ClockSuspect]),
 		LinkDown:      float64(r[call.LinkDown]),
 		Kept:          float64(r[call.Kept]),
+		OverLimit:     float64(r[call.OverLimit]),
 	}
 }
 

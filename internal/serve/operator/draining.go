@@ -13,7 +13,7 @@ import (
 // as its health. The fault is what its removal waits for, and has a remedy of its own.
 func withFaultsOfDraining(c *v1.GetClusterResponse, p *plan.Plan, edges []standing) *v1.GetClusterResponse {
 	out := &v1.GetClusterResponse{SeenFrom: c.SeenFrom, Stewards: c.Stewards, Links: c.Links}
-	faults := []v1.Health{v1.Health_HEALTH_DISK_STALLED, v1.Health_HEALTH_WAITING, v1.Health_HEALTH_CLOCK_SUSPECT}
+	faults := []v1.Health{v1.Health_HEALTH_DISK_STALLED, v1.Health_HEALTH_OTHER_RELEASE, v1.Health_HEALTH_WAITING, v1.Health_HEALTH_CLOCK_SUSPECT}
 	for i, id := range p.Unretired() {
 		e, health := c.Edges[i], edges[id].condition()
 		out.Edges = append(out.Edges, e)

@@ -41,6 +41,7 @@ type fakeNode struct {
 	mu                sync.Mutex
 	plan              atomic.Pointer[plan.Plan]
 	dead              bool // it never answers
+	refuses           error
 	edge              view.Edge
 	stewards          map[unit.StewardID]view.Steward
 	mayFound          []string
@@ -150,6 +151,9 @@ func (n *fakeNode) Call(ctx context.Context, to unit.NodeID, question []byte) ([
 	n.asked.Add(1)
 	if overhear := n.fleet.nodes[to].overhear; overhear != nil {
 		overhear(question)
+	}
+	if err := n.fleet.nodes[to].refuses; err != nil {
+		return nil, err
 	}
 	if n.fleet.nodes[to].dead {
 		n.fleet.countOpen(1)

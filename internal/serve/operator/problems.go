@@ -209,6 +209,8 @@ func silentProblems(unsure bool) []edgeProblem {
 	}}
 }
 
+const upgradeRemedy = "Install the same release on every node, and restart those that had another. The changelog has the steps."
+
 var edgeProblems = []edgeProblem{{
 	has:  (*v1.EdgeSummary).GetAwaited,
 	text: "A refounded steward does not know what these edges hold", cost: "Their links grant nothing, and may be above a lowered capacity.", critical: true,
@@ -219,6 +221,14 @@ var edgeProblems = []edgeProblem{{
 		return fmt.Sprintf("'headroom status %s' says which. Free space, raise copy_size, or mend the disk. "+
 			"To replace it, stop the edge cleanly first, and nothing is fenced.", target(names, "EDGE"))
 	},
+}, {
+	has: is(v1.Health_HEALTH_LOG_FULL), text: "These edges' logs have reached copy_size", cost: "They admit nothing new.", critical: true,
+	remedy: func(names []string) string {
+		return fmt.Sprintf("Raise copy_size. 'headroom status %s' says how much it needs.", target(names, "EDGE"))
+	},
+}, {
+	has: is(v1.Health_HEALTH_OTHER_RELEASE), text: "These edges run a release that cannot talk to this one", critical: true, freezes: true,
+	cost: "They may still admit from the quota that they hold, which is frozen.", remedy: fixed(upgradeRemedy),
 }, {
 	has: is(v1.Health_HEALTH_CLOCK_SUSPECT), text: "No peer confirms the clocks of these edges", cost: "They admit nothing.", critical: true,
 	remedy: fixed("Mend their time synchronisation."),
@@ -246,6 +256,9 @@ var machineProblems = []edgeProblem{{
 	has: is(v1.Health_HEALTH_SILENT), text: "These steward machines do not answer", machines: true, critical: true,
 	cost:   "A steward goes on while most of its members run.",
 	remedy: fixed("Power up or reconnect them, or replace them. No edge takes their place."),
+}, {
+	has: is(v1.Health_HEALTH_OTHER_RELEASE), text: "These steward machines run a release that cannot talk to this one", machines: true, critical: true,
+	cost: "A steward goes on while most of its members run this one.", remedy: fixed(upgradeRemedy),
 }, {
 	has: is(v1.Health_HEALTH_DISK_STALLED), text: "These steward machines' disks are not saving", machines: true, critical: true,
 	cost: "They commit nothing.", remedy: fixed("Free space or mend the disk."),

@@ -64,9 +64,10 @@ func (f *search) reachOf(ctx context.Context, nodes []unit.NodeID) (r reach) {
 		nodes = nodes[:end]
 	}
 	for _, id := range slices.Sorted(slices.Values(nodes)) {
-		if r.asked++; f.presence[id] == mute {
+		r.asked++
+		if word := f.words[id]; f.presence[id] == mute && !word.isOtherRelease() {
 			address := addressOf(f.p, id)
-			address.Refuses = errors.Is(f.words[id].err, syscall.ECONNREFUSED)
+			address.Refuses = errors.Is(word.err, syscall.ECONNREFUSED)
 			r.unreached = append(r.unreached, address)
 		}
 	}

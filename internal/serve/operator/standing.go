@@ -23,8 +23,9 @@ type standing struct {
 	silentFor               time.Duration
 	leaderless              bool // One of its stewards has no leader, so the others cannot tell whether it admits.
 
-	asked bool
-	own   *view.Edge // Set if the edge answered.
+	asked        bool
+	own          *view.Edge // Set if the edge answered.
+	otherRelease bool       // It could not, for that reason.
 
 	unwitnessed bool // It is fenced, and is the only voter of some steward.
 	ordered     bool // It has an order to end fences that is not carried out.
@@ -107,7 +108,7 @@ func worthAsking(p *plan.Plan, edges []standing) []unit.NodeID {
 func addOwnWords(f *search, edges []standing) {
 	for id, h := range f.words {
 		e := &edges[id]
-		e.asked = e.isUnclear()
+		e.asked, e.otherRelease = e.isUnclear(), h.isOtherRelease()
 		if h.err != nil {
 			continue
 		}
@@ -117,6 +118,7 @@ func addOwnWords(f *search, edges []standing) {
 			e.own = h.Edge
 			e.Release, e.Rejects = h.Release, h.Edge.Rejects
 			e.DiskStalled, e.DiskTrusted, e.ClockSuspect = h.Edge.DiskStalled, h.Edge.DiskTrusted, !h.Edge.Clock.Trusted
+			e.OutgrowsCopies = h.Edge.OutgrowsCopies && !DiskFails(h.Edge)
 		}
 	}
 }
@@ -157,6 +159,10 @@ func (s *standing) health(n *plan.Node) v1.Health {
 func (s *standing) condition() v1.Health {
 	current := s.own != nil || !s.silent // What a silent edge last said may no longer be so.
 	switch {
+	case s.asked && s.otherRelease:
+		return v1.Health_HEALTH_OTHER_RELEASE
+	case current && s.OutgrowsCopies:
+		return v1.Health_HEALTH_LOG_FULL
 	case current && s.DiskStalled:
 		return v1.Health_HEALTH_DISK_STALLED
 	case s.own != nil && !s.own.Ready:

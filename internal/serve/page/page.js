@@ -13,6 +13,7 @@ const reasons = {
   clockSuspect: "Clock suspect",
   linkDown: "Link down",
   kept: "Room kept",
+  overLimit: "Over limit",
 };
 
 const wanted = { links: linksAtFirst, linkFilter: "", openLink: null, allHolders: false };

@@ -7,7 +7,7 @@ const reportMs = 15_000; // an edge that is heard reports within this time
 const edges = new Map();
 const steps = [];
 
-const isCurrent = (edge) => edge.version !== "" && (edge.answers || edge.health !== "HEALTH_SILENT");
+const isCurrent = (edge) => edge.version !== "" && (edge.answers || !["HEALTH_SILENT", "HEALTH_OTHER_RELEASE"].includes(edge.health));
 
 // recentRejects takes each new look at the cluster, and returns the last minute's rejects by reason.
 export function recentRejects(cluster, now) {

@@ -80,6 +80,17 @@ func eventsIn(space int) int { return max(space*2/5, 0) }
 // FillsDisk reports whether requests that would lengthen a compaction must be refused.
 func (l *Frames) FillsDisk() bool { return l.surplus() < 0 || l.downTo(l.Records.Owed()) }
 
+// CopySizeNeeded is the least copy_size that would not make it so. It is zero for a log that has no copies.
+func (l *Frames) CopySizeNeeded() int {
+	if len(l.Plan.Nodes[l.Self].Backups) == 0 {
+		return 0
+	}
+	return 2 * padded(l.Records.Owed())
+}
+
+// OutgrowsCopies reports whether the disk saves, and copy_size is what the log has filled.
+func (l *Frames) OutgrowsCopies() bool { return !l.Stalled() && l.CopySizeNeeded() > l.Plan.CopySize() }
+
 // RoomLeft is how many more bytes the log may come to owe before FillsDisk.
 func (l *Frames) RoomLeft() int { return eventsIn(l.surplus()) }
 
