@@ -46,16 +46,19 @@ func (h *Host) foundedByLoneMachine(id unit.StewardID) bool {
 	return st.Generation == 0 && len(st.Founders) == 1 && h.node(st.Founders[0]).StewardMachine
 }
 
-// barAdded extends this node's bar for the Arbiter to such stewards, from the first that a plan has just added. Each begins in the term
-// of the Arbiter that gave it leave. So a barred original founds none that is heeded, and no canvass need wait for a dark node.
-func (h *Host) barAdded(first unit.StewardID) {
-	arbiter := h.hosting.of(h.present(plan.Arbiter))
-	for id := first; int(id) < len(h.plan.Stewards); id++ {
-		added := h.hosting.of(h.present(id))
-		added.Missed, added.Unmet = arbiter.Missed, arbiter.Unmet && h.foundedByLoneMachine(id)
-		h.hosting.set(added)
-		if h.foundedByLoneMachine(id) {
-			h.bar(added.Group, arbiter.Bar)
+// barNew gives a bar to each group that an older plan lacked, since this disk has been there for all of its canvasses.
+//
+// Such a machine's steward gets the Arbiter's, and begins in the term of the Arbiter that gave it leave.
+// So a barred original founds none that is heeded, and no canvass need wait for a dark node.
+func (h *Host) barNew(old *plan.Plan) {
+	for id := range unit.StewardID(len(h.plan.Stewards)) {
+		g, arbiter := h.present(id), h.hosting.of(h.present(plan.Arbiter))
+		switch added := int(id) >= len(old.Stewards); {
+		case added && h.foundedByLoneMachine(id):
+			h.hosting.set(Acquaintance{Group: g, Missed: arbiter.Missed})
+			h.bar(g, arbiter.Bar)
+		case (added || h.plan.Refounds(old, id)) && h.hasBars():
+			h.bar(g, leastBar)
 		}
 	}
 }
@@ -68,11 +71,11 @@ func (g *Group) barsTwinsOf(added unit.StewardID) bool {
 
 // knownBar bars every leader that a finished canvass has. It is zero if there may have been one without this disk.
 func (h *Host) knownBar(g wire.Group) wire.Bar {
-	if bar := h.hosting.of(g).Bar; bar.Term != 0 || h.unmet(g) {
-		return bar
+	bar := h.hosting.of(g).Bar
+	if bar == leastBar { // A leader with other voters is heeded unasked, but its term is past any bar from before they joined.
+		bar.Term = max(bar.Term, h.witnessed(g).Entry.Term)
 	}
-	// A leader with other voters is heeded unasked, but its term is past any bar from before they joined.
-	return wire.Bar{Term: max(leastBar.Term, h.witnessed(g).Entry.Term)}
+	return bar
 }
 
 // bar remembers a bar if it is higher than the last.

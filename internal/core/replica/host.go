@@ -155,9 +155,9 @@ func (h *Host) SetPlan(p *plan.Plan) {
 		if h.outdatesInquiries(p) {
 			h.askAgain()
 		}
-		known := unit.StewardID(len(h.plan.Stewards))
+		old := h.plan
 		h.follow(p)
-		h.barAdded(known)
+		h.barNew(old)
 	}
 	h.noteReturn()
 	for _, s := range h.slots {

@@ -60,46 +60,38 @@ func (h *Host) Inquires(leader unit.NodeID, g wire.Group, m wire.Message) bool {
 				return true
 			}
 		}
-		h.noteServed(g) // The leader's term is past any bar, and the edge is about to witness it.
+		if h.hasPeersPlan() {
+			h.learnBar(g, leastBar) // The leader's term is past any bar, and the edge is about to witness it.
+		}
 		h.notePromise(g, m.Witness)
 	}
 	return false
-}
-
-// noteServed takes the news that this node heeds a steward. The first time, it notes the others that have run without this disk.
-func (h *Host) noteServed(g wire.Group) {
-	if !h.hosting.Served && h.hasPeersPlan() {
-		h.hosting.Served, h.hosting.dirty = true, true
-		h.noteOfAll(func(a *Acquaintance) { a.Unmet = true })
-	}
-	known := h.hosting.of(g)
-	known.Unmet, known.Missed = false, false
-	h.hosting.set(known)
 }
 
 // noteReturn looks whether the node has been put to use after draining. No canvass waits for a node that drains.
 func (h *Host) noteReturn() {
 	if returns := h.node(h.Self).Returns; returns != h.hosting.Returns {
 		h.hosting.Returns, h.hosting.dirty = returns, true
-		h.noteOfAll(func(a *Acquaintance) { a.Missed = true })
+		for i := range h.hosting.Stewards {
+			h.hosting.Stewards[i].Missed = true
+		}
 	}
 }
 
-func (h *Host) noteOfAll(note func(*Acquaintance)) {
-	for id := range unit.StewardID(len(h.plan.Stewards)) {
-		known := h.hosting.of(h.present(id))
-		note(&known)
-		h.hosting.set(known)
-	}
+// knowsBar reports whether no canvass of a steward can have ended without this node's hearing of it.
+func (h *Host) knowsBar(g wire.Group) bool {
+	known := h.hosting.of(g)
+	return known.Bar.Term != 0 && !known.Missed
 }
 
-// unmet reports whether a steward may have canvassed before this disk was there.
-func (h *Host) unmet(g wire.Group) bool { return !h.hosting.Served || h.hosting.of(g).Unmet }
+// hasBars reports whether this disk has taken part in the cluster, and so is there for every later canvass.
+func (h *Host) hasBars() bool {
+	return slices.ContainsFunc(h.hosting.Stewards, func(a Acquaintance) bool { return a.Bar.Term != 0 })
+}
 
-func (h *Host) missed(g wire.Group) bool { return h.hosting.of(g).Missed }
-
-// catchUp takes the news that a bar is up to date.
-func (h *Host) catchUp(g wire.Group) {
+// learnBar takes a bar that is up to date.
+func (h *Host) learnBar(g wire.Group, bar wire.Bar) {
+	h.bar(g, bar)
 	known := h.hosting.of(g)
 	known.Missed = false
 	h.hosting.set(known)
@@ -118,21 +110,12 @@ func (h *Host) inquires(leader unit.NodeID, g wire.Group, ranBefore bool) bool {
 	if leader == h.Self || !h.node(leader).StewardMachine || !h.planned(g) {
 		return false
 	}
-	if arbiter := h.present(plan.Arbiter); g != arbiter && h.hasPeersPlan() && h.unmet(arbiter) {
-		h.inquire(leader, arbiter, ranBefore) // Nothing waits for this bar, but a later plan may extend it while most nodes are dark.
-	}
-	h.inquireAfterUnmet(leader, g, ranBefore)
-	return h.inquire(leader, g, ranBefore)
-}
-
-// inquireAfterUnmet asks for the bars of the lone machine's other stewards while some node can still give them. Nothing waits for these.
-func (h *Host) inquireAfterUnmet(leader unit.NodeID, but wire.Group, ranBefore bool) {
 	for id := range unit.StewardID(len(h.plan.Stewards)) {
-		g := h.present(id)
-		if g != but && h.hasPeersPlan() && (h.missed(g) || h.hosting.of(g).Unmet && h.knownBar(g).Term == 0) && len(h.plan.Hosts()) == 1 {
-			h.inquire(leader, g, ranBefore)
+		if other := h.present(id); h.hasPeersPlan() && !h.knowsBar(other) && (id == plan.Arbiter || len(h.hosts) == 1) {
+			h.inquire(leader, other, ranBefore) // Nothing waits for this bar, but a later plan may need it while most nodes are dark.
 		}
 	}
+	return h.inquire(leader, g, ranBefore)
 }
 
 // inquire takes an inquiry one step further, and reports whether it goes on.
@@ -146,14 +129,13 @@ func (h *Host) inquire(leader unit.NodeID, g wire.Group, ranBefore bool) bool {
 	}
 	asked := slices.DeleteFunc(h.informants(), func(n unit.NodeID) bool { return n == leader })
 	silent := slices.DeleteFunc(slices.Clone(asked), func(n unit.NodeID) bool { return slices.Contains(q.answered, n) })
-	enough := h.knownBar(g).Term != 0 && !h.missed(g) || 2*len(silent) <= len(asked)
-	listening := len(asked) == 0 && ranBefore && !h.hosting.Served && h.now.Sub(q.began) < waitForStrangers
+	enough := h.knowsBar(g) || 2*len(silent) <= len(asked)
+	listening := len(asked) == 0 && ranBefore && !h.hasBars() && h.now.Sub(q.began) < waitForStrangers
 	if listening || !h.hasPeersPlan() {
 		h.Env.Send(leader, &wire.Ping{Plan: h.plan.Rank()})
 	} else if len(silent) == 0 || enough && h.now.Sub(q.began) >= waitForWitnesses {
 		q.over = true
-		h.bar(g, wire.Bar{Term: max(h.knownBar(g).Term, q.least, leastBar.Term)})
-		h.catchUp(g)
+		h.learnBar(g, wire.Bar{Term: max(q.least, leastBar.Term)})
 		return false
 	}
 	if q.silent = silent; h.now < q.askAt {
@@ -203,8 +185,7 @@ func (s *slot) hearBar(m *wire.RaftTestimony) {
 		q.least = max(q.least, m.Bar.Term)
 		return
 	}
-	g := wire.Group{Steward: s.steward, Generation: s.generation}
-	if s.host.bar(g, m.Bar); m.Bar.Term != 0 {
-		s.host.catchUp(g)
+	if m.Bar.Term != 0 {
+		s.host.learnBar(wire.Group{Steward: s.steward, Generation: s.generation}, m.Bar)
 	}
 }
