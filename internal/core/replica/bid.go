@@ -13,7 +13,6 @@ import (
 // its empty replica with a random number, and leaves it dormant. It bids that number to the Arbiter, which commits the first bid for each place.
 //
 // The invariant is that no two disks run a founder's replica, unless one was copied from the other after it had saved its bid.
-// So a process that drew the winning bid has forgotten nothing. It must be older than the steward, or the Arbiter may have gone back with its disk.
 
 const (
 	firstBidAgain = 100 * time.Millisecond
@@ -82,13 +81,10 @@ func (h *Host) Chosen(winner wire.Founder) {
 		s.discard("another disk of this node has founded the steward", wire.Settled{})
 		return
 	}
-	d, first := s.dormant, s.founded && h.started != 0 && h.started < h.plan.Stewards[s.steward].FoundedAt
+	d, first := s.dormant, s.foundedFirst()
 	if arbiter := h.Group(plan.Arbiter); arbiter != nil && h.foundedByLoneMachine(s.steward) {
 		d.hard.Term, first = arbiter.Term(), first && arbiter.barsTwinsOf(s.steward)
 	}
-	s.dormant, d.recovery = nil, RecoveryState{}
-	if !first && h.Origin != Bound {
-		d.recovery.Suspicion = unproven
-	}
+	s.dormant = nil
 	s.startFounder(d, first)
 }

@@ -131,16 +131,30 @@ func (s *slot) found(st *plan.Steward) {
 		s.write(f)
 		return
 	}
-	ordered := st.Generation > 0
-	if !ordered {
-		d.recovery.Suspicion = unproven // A lost disk may have been set up again from init's files.
+	d.recovery.Suspicion = unproven
+	if s.write(f); st.Generation == 0 { // A lost disk may have been set up again from init's files.
+		s.start(d, false)
+		return
 	}
-	s.write(f)
-	s.startFounder(d, ordered)
+	s.startFounder(d, s.foundedFirst())
+	s.group.vouchedFor = true
 }
 
-// startFounder runs an empty replica. The first process ever to have its id is like one that joins: it needs no probe, and so no more than a majority.
+
+// foundedFirst reports whether this process made the empty replica, and was running before that was ordered.
+// Otherwise whoever gave it leave may have gone back along with its disk.
+func (s *slot) foundedFirst() bool {
+	h := s.host
+	return s.founded && h.started != 0 && h.started < h.plan.Stewards[s.steward].FoundedAt
+}
+
+// startFounder runs an empty replica that has an operator's order or the Arbiter's leave. The first process ever to have its id is like one
+// that joins: it needs no probe, and so no more than a majority. Any other is like one that has rebooted.
 func (s *slot) startFounder(d *durable, first bool) {
+	d.recovery = RecoveryState{}
+	if !first && s.host.Origin != Bound {
+		d.recovery.Suspicion = unproven
+	}
 	s.start(d, first)
 	s.group.vouchedFor = first
 	s.group.store.recoveryChanged()
