@@ -67,8 +67,8 @@ func beginTagging(head unit.Mark, l wire.BackupList) tagging {
 	return tagging{}
 }
 
-// Secure takes the log one step toward having a key, unless it has one.
-func (s *Shipper) Secure(r *rand.Rand, now unit.Time) {
+// Secure takes the log one step toward having a key, unless it has one. Every volume so far ends before the given time.
+func (s *Shipper) Secure(r *rand.Rand, since unit.Time) {
 	switch t := &s.tagging; {
 	case !s.begun, s.finished:
 	case t.stage == untagged:
@@ -78,7 +78,7 @@ func (s *Shipper) Secure(r *rand.Rand, now unit.Time) {
 	case t.stage == restated:
 		next := s.roll.List
 		next.Wanted.Change++
-		next.Wanted.Key = &wire.LogKey{Secret: t.secret, From: t.from, Since: now + 1}
+		next.Wanted.Key = &wire.LogKey{Secret: t.secret, From: t.from, Since: since}
 		s.roll, t.stage = roll{List: next, changed: true}, listed
 	}
 }

@@ -310,6 +310,7 @@ func (n *Node) Loaded(log disk.LogID, c disk.Contents) {
 func (n *Node) Flush() unit.Mono {
 	n.pacer.Open(n.edge.AnswersWait())
 	n.followEdge()
+	n.edge.Secure()
 	wake := min(n.stop(), n.edge.Flush())
 	n.edge.Deliver()
 	n.bind()

@@ -35,8 +35,7 @@ const (
 	Committed                  // It has committed this entry.
 	Synced                     // An edge has synced its log this far.
 	Logged                     // Its log has these bytes between two points.
-	Shelved                    // It has made a volume of events with this label.
-	Contains                   // That volume has these bytes.
+	Shelved                    // It has made a volume of events with this label and these bytes.
 )
 
 // Tagger makes tags, and allocates only when the secret changes. The zero value is ready.

@@ -140,7 +140,6 @@ func (s *slot) found(st *plan.Steward) {
 	s.group.vouchedFor = true
 }
 
-
 // foundedFirst reports whether this process made the empty replica, and was running before that was ordered.
 // Otherwise whoever gave it leave may have gone back along with its disk.
 func (s *slot) foundedFirst() bool {

@@ -1,0 +1,48 @@
+package edge
+
+import (
+	"cmp"
+
+	"headroom/internal/core/clock"
+	"headroom/internal/core/edge/start"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// This file gives the log a key where steward machines can keep it, so that no other edge can stop this one, break it or forge its log.
+
+// Secure takes the log one step toward having a key, if the plan wants one.
+func (r *Runner) Secure() {
+	e := r.edge
+	if e == nil || !r.plan.WantsProof() || e.frames.IsClosing() {
+		return
+	}
+	var volumesEnd unit.Time
+	if e.run().Number != unit.FirstRun(0) || len(r.shelf.Own()) > 0 {
+		volumesEnd = r.clock.Now().Add(clock.MaxLead)
+	}
+	e.frames.Shipper.Secure(r.rand, volumesEnd)
+}
+
+// LogKey returns the log's key, or nil. A start does not know it until home has answered.
+func (r *Runner) LogKey() (key *wire.LogKey, known bool) {
+	switch {
+	case r.edge != nil:
+		return cmp.Or(r.edge.frames.Shipper.List().Wanted.Key, r.state.Backups.Wanted.Key), true
+	case r.starting != nil && r.starting.Register() != nil:
+		return r.starting.Register().Key, true
+	}
+	return nil, !r.plan.WantsProof()
+}
+
+// Proven returns as much of a backup's message as counts, or nil.
+func (r *Runner) Proven(m wire.Message) wire.Message {
+	switch key, _ := r.LogKey(); {
+	case key == nil:
+		return m
+	case r.edge != nil:
+		return start.Proven(key, r.edge.run().Number, m)
+	default:
+		return start.Proven(key, r.starting.Register().Newest.Number, m)
+	}
+}
