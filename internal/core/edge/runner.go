@@ -147,7 +147,7 @@ func (r *Runner) begin(own *durable.Replayed) {
 	for _, w := range r.state.Witnessed {
 		own.State.Witnessed.Take(w)
 	}
-	r.disk.Refuted = own.Refuted
+	r.disk.Refuted, r.disk.InPlace = own.Refuted, own.InPlace
 	r.state, r.starting = own.State, start.New(start.Config{
 		Self: r.self, Plan: r.plan, Env: r.env, Clock: r.clock, Pacer: &r.pacer, Rand: r.rand, Disk: r.disk, Own: own, Empty: r.pacedLog,
 		Write: func(f disk.Frame) {

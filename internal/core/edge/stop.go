@@ -27,6 +27,9 @@ func (r *Runner) standDown() {
 
 // Close stops the answering of requests, and begins to end the run. A close that is alone waits for no backup.
 func (r *Runner) Close(alone bool) {
+	if r.starting != nil {
+		r.starting.Stop()
+	}
 	if r.edge != nil {
 		r.edge.close(alone)
 	} else {

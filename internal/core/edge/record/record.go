@@ -30,6 +30,7 @@ const (
 	NoteRedating                    // It holds 1 from a leap of the time until every tombstone has a fresh date, and then 0.
 	NoteRefutation                  // It holds a Refutation.
 	NoteWhole                       // It leads each frame of a Writer, and is empty.
+	NoteInPlace                     // It is empty. See InPlace.
 )
 
 // StoredTypes lists the structs that notes hold.
@@ -233,3 +234,7 @@ func (c *Encoder) date(now unit.Time) {
 func (r Refutation) Frame() disk.Frame {
 	return disk.Frame{Data: book.AppendNote(nil, NoteRefutation, codec.Marshal(&r))}
 }
+
+// InPlace returns the frame which says that a start has found the disk in its place, after the last run had ended.
+// The log is then complete wherever its folder goes. Like a refutation, the frame has no position.
+func InPlace() disk.Frame { return disk.Frame{Data: book.AppendNote(nil, NoteInPlace, nil)} }

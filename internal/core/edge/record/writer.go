@@ -64,7 +64,7 @@ func fromWriter(f disk.Frame) bool {
 // Shippable reports whether a frame has a position of its own, so that a copy can go on with it.
 func Shippable(f disk.Frame) bool {
 	tag, _ := book.FirstNote(f.Data)
-	return tag != NoteWhole && tag != NoteRefutation
+	return tag != NoteWhole && tag != NoteRefutation && tag != NoteInPlace
 }
 
 // Finished returns a log's frames without those of any Writer that did not finish.

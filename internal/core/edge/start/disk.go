@@ -19,6 +19,7 @@ type Disk struct {
 	Damaged  bool // The log was unreadable.
 	Littered bool // It has frames of another log, which a start did not finish saving.
 	Refuted  record.Refutation
+	InPlace  bool // An earlier start has found it so, and no run has followed.
 
 	// The boot mark says these.
 	Log          trail.Evidence
@@ -92,7 +93,7 @@ func (d *Disk) judge(own *record.State, trusted bool) Verdict {
 		return Verdict{view.MarkedLog, "the log is as the last process in this boot of the machine left it"}
 	case d.attested:
 		return Verdict{view.BoundDisk, "an operator attested that the disk has lost nothing"}
-	case !d.Stayed():
+	case !d.Stayed() && !d.InPlace:
 		return Verdict{view.Broke, "the last run did not stop cleanly, and " + cmp.Or(d.Why, "the data folder is a copy")}
 	case own.Trusted && trusted:
 		return Verdict{view.BoundDisk, "the last run did not stop cleanly, but the disk is trusted"}

@@ -162,6 +162,14 @@ func (m *Machine) Receive(from unit.NodeID, message wire.Message) {
 	}
 }
 
+// Stop notes a disk that is in its place, which no start could tell once the folder has been moved.
+func (m *Machine) Stop() {
+	d, own := &m.c.Disk, m.c.Own.State
+	if m.phase <= judging && d.Stayed() && d.judge(own, true).Kind == view.BoundDisk && m.plan.Allows(plan.FrontDoorFeatures) {
+		m.c.Write(record.InPlace())
+	}
+}
+
 // refute logs that a witness has spoken against the disk's log, since that one may be gone by the next start.
 func (m *Machine) refute(why string) {
 	if d := &m.c.Disk; d.Refuted.Why == "" {

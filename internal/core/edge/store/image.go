@@ -31,6 +31,7 @@ type Image struct {
 	listed    routes.Listed
 	State     *record.State
 	Refuted   record.Refutation
+	InPlace   bool       // See record.InPlace.
 	Watermark unit.Time  // Reservations that expire by this time have ended.
 	undated   []book.Key // These tombstones wait for a trusted clock.
 	Memory    Memory
@@ -157,6 +158,9 @@ func (m *Image) Note(tag byte, body []byte) error {
 		return decoding(body, func(w record.Witness) { m.State.Witnessed.Take(w) })
 	case record.NoteRefutation:
 		return codec.Unmarshal(body, &m.Refuted)
+	case record.NoteInPlace:
+		m.InPlace = true
+		return nil
 	case record.NoteWhole:
 		return nil
 	}
@@ -176,7 +180,7 @@ func (m *Image) replayState(body []byte) error {
 	run := m.State.Lineage.Head().Run
 	err := codec.Unmarshal(body, m.State)
 	if m.State.Lineage.Head().Run != run {
-		m.Refuted = record.Refutation{}
+		m.Refuted, m.InPlace = record.Refutation{}, false
 	}
 	return err
 }

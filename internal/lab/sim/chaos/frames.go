@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/core/edge/record"
 	"headroom/internal/core/unit"
 )
 
@@ -51,7 +52,10 @@ func (w writings) add(last, written disk.Frame) {
 		f = &frame{Frame: written}
 		w[end] = append(w[end], f)
 	}
-	f.parents = append(f.parents, w.of(last))
+	before := w.of(last)
+	if f.parents = append(f.parents, before); before != f && bytes.Equal(last.Data, record.InPlace().Data) { // A copy goes on without that one.
+		f.parents = append(f.parents, before.parents...)
+	}
 }
 
 // parentIn returns the frame that comes before this one in some bytes that end where it begins, or nil.

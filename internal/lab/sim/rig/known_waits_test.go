@@ -191,25 +191,6 @@ func TestKnownIssueAHungBackupThatHoldsMoreHoldsUpAStart(t *testing.T) {
 	})
 }
 
-// A start writes no close before its verdict, and its stop says to keep the folder.
-func TestKnownIssueAFolderThatIsMovedBeforeItsStartHasReachedHomeIsFenced(t *testing.T) {
-	evening(t, plan.TrustAlways, func(s *stage) {
-		edge := s.outsider()
-		ids := s.viewers(edge, 3)
-		s.Machines[edge].PowerOff()
-		heal := s.Isolate([]unit.NodeID{edge})
-		s.Start(edge)
-		if s.Run(time.Second); !s.stopKeeps(edge) {
-			s.fatalf("the stop does not say to keep the folder")
-		}
-		s.Move(edge)
-		heal()
-		s.Start(edge)
-		s.expectBook(5*time.Second, edge, ids)
-		s.knownIssue(s.Books(core).Fenced > 0, "the quota is fenced")
-	})
-}
-
 func TestKnownIssueSessionsLapseAfterABreakOnALinkOverHalfFull(t *testing.T) {
 	scriptOn(t, withUplinks, 1, func(s *stage) {
 		open := s.openSessions(55)
