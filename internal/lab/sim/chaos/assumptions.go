@@ -132,11 +132,12 @@ func (t *trial) mayLullMachines() bool {
 	return t.settled() && !slices.ContainsFunc(t.Machines, hindered)
 }
 
-// mayStayDark allows members to stay away for good once every steward's founding is over. A founder that has never held
+// mayStayDark allows members to stay away for good once the cluster's first founding is over. A founder that has never held
 // an entry looks just like a lost disk that was set up again, after it had granted with the members that are dark.
 func (t *trial) mayStayDark() bool {
 	for s := range unit.StewardID(len(t.Plan().Stewards)) {
-		if slices.ContainsFunc(t.voters(s), func(id unit.NodeID) bool { return !t.seated[replica{s, id}] }) {
+		unseated := func(id unit.NodeID) bool { return !t.seated[replica{s, id}] }
+		if t.Plan().Stewards[s].FoundedAt == plan.FirstFounding && slices.ContainsFunc(t.voters(s), unseated) {
 			return false
 		}
 	}

@@ -89,6 +89,7 @@ type machineState struct {
 	diskState
 	clockState
 
+	lostPlan    bool          // Its log of plans has at some time been lost or put back.
 	silentUntil time.Duration // Its messages wait until then, behind one that is delayed for longer than its quota lasts.
 }
 
@@ -159,6 +160,7 @@ func (t *trial) script() {
 // suffer runs the clients and the faults.
 func (t *trial) suffer() {
 	t.startClients()
+	t.startArchivist()
 
 	length := t.between(4*time.Second, 20*time.Second)
 	switch t.focus {

@@ -251,7 +251,7 @@ func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
 	t.sawIf(inPlace == nil, diskLost)
 	t.sawIf(inPlace != nil, diskPutBack)
 	if slices.Contains(logs, planLog) {
-		t.nodes[m.ID].plan = plan.Rank{}
+		t.nodes[m.ID].plan, t.nodes[m.ID].lostPlan = plan.Rank{}, true
 		t.LostPlan(m) // The boot mark proves nothing without the plan, but the other two proofs stand.
 	}
 	if slices.Contains(logs, edgeLog) {

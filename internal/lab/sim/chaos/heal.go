@@ -81,6 +81,7 @@ func (t *trial) heal() {
 	if seen := t.Check.Counts; seen.Admits < leastAdmits || seen.Transfers == 0 {
 		t.Check.Fail(check.EmptyPass, "there were only %d admits and %d transfers", seen.Admits, seen.Transfers)
 	}
+	t.auditVolumes()
 	if t.uses(littleMemory) { // Filling the links takes more ids than would fit.
 		t.Memory = 0
 		for _, m := range t.Machines {
@@ -217,6 +218,7 @@ func (t *trial) rescue() {
 	if t.unaided {
 		return
 	}
+	t.reissueMachines()
 	t.repeatRefounding()
 	for id, st := range t.Plan().Stewards {
 		s := unit.StewardID(id)

@@ -151,7 +151,6 @@ func (t *trial) keepRefounding(s unit.StewardID, generation unit.Generation) {
 		return // The command refuses a steward that has a leader.
 	}
 	t.After(t.millis(100, 500), func() { t.keepRefounding(s, generation) })
-	t.reissueMachines()
 	down := slices.DeleteFunc(t.Others(), func(id unit.NodeID) bool { return t.Machines[id].Running() && !t.Machines[id].Unplugged })
 	if !t.calm && t.chance(0.1) && !slices.Contains(down, t.hot) { // The operator reaches no other.
 		down = t.Others(t.hot)

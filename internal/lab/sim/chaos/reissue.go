@@ -9,11 +9,11 @@ import (
 // reissueMachines does as an operator whose steward machines have lost the plan, and can get it from nobody.
 // A machine believes only the machines that its own plan names, or most of that plan's edges if those offer the same.
 func (t *trial) reissueMachines() {
-	if !t.calm {
+	if t.Now() < t.calmAt+operatorWait {
 		return
 	}
 	for _, m := range t.Machines {
-		if t.Plan().Nodes[m.ID].StewardMachine && m.Running() && t.cannotLearnPlan(m.ID) {
+		if t.Plan().Nodes[m.ID].StewardMachine && m.Running() && t.nodes[m.ID].lostPlan && t.cannotLearnPlan(m.ID) {
 			t.Logf("an operator gives %v a folder with the newest plan", m)
 			t.Reissue(m.ID)
 			m.Kill()

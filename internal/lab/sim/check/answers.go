@@ -62,6 +62,9 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 		r.open = slices.DeleteFunc(r.open, func(other *op) bool { return other == o })
 	}
 	c.recount(r)
+	for _, twin := range r.keptTwins() {
+		c.recount(twin)
+	}
 	if a.Outcome != call.Unavailable && a.Outcome != call.Invalid { // A run that a later one has left behind still says these.
 		r.keepVersion(o.process)
 	}
@@ -334,7 +337,7 @@ func (c *Checker) record(o *op, r *reservation, routes [][]unit.LinkID, got *cal
 	}
 	k := r.claim
 	if !got.Unconfirmed {
-		r.unvouched, r.keptFrom, k.confirmedBy = false, nil, o.ticket
+		r.unvouched, r.keptFrom, r.changedBy, k.confirmedBy = false, nil, nil, o.ticket
 	}
 	if got.Expires != k.expires {
 		c.recountAt(r, got.Expires)

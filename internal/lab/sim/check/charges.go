@@ -22,7 +22,7 @@ type load [plan.MaxClasses]unit.Kbps
 func (c *Checker) recount(r *reservation) {
 	switch {
 	case r.claim == nil:
-	case r.unvouched:
+	case r.unvouched, slices.ContainsFunc(r.changedBy, func(o *op) bool { return !o.void }):
 		c.count(r.in.edge, r.claim, charge{})
 	default:
 		c.count(r.in.edge, r.claim, c.sure(r))

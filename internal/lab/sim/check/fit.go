@@ -119,7 +119,10 @@ func (c *Checker) startsWith(limit *plan.Limit, n *need) bool {
 	}
 	all := c.links[limit.Link].books
 	at := slices.IndexFunc(all, func(b books) bool { return b.id == limit.ID })
-	return at < 0 || slices.ContainsFunc(all[at].charges, enough)
+	if at < 0 {
+		return !c.committed[limit.ID]
+	}
+	return slices.ContainsFunc(all[at].charges, enough)
 }
 
 func admits(o *op) bool { return o.Op == call.Reserve || o.Op == call.Extend || o.Op == call.Modify }

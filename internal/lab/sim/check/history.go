@@ -104,6 +104,7 @@ type reservation struct {
 
 	touched   bool         // This incarnation has itself admitted or released the id.
 	keptFrom  *incarnation // It counts since an operator ended this one's fence, and no answer has confirmed it yet.
+	changedBy []*op        // These requests of other incarnations may have changed what was kept.
 	unvouched bool         // Its claim does not count as traffic: it was restored, or an operator stopped it, and no answer has confirmed it since.
 }
 
@@ -162,7 +163,7 @@ func (c *Checker) offer(o *op, r *reservation) {
 		c.count(o.edge, cmp.Or(r.claim, new(claim)), charge{})
 		r.knowledge = knowledge{over: r.overBy(o.at)}
 	}
-	c.takeUp(r)
+	c.mayEndTwins(o, r)
 	r.open, r.changes = append(r.open, o), append(r.changes, o)
 	c.recount(r)
 }

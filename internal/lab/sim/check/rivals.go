@@ -45,7 +45,7 @@ func (s *steward) rivals(m *world.Machine, v *view.Steward) bool {
 	if !s.hasRival(m) || len(v.Voters) != 1 || v.Generation != s.view.Generation {
 		return false
 	}
-	leftAlone := m.Replaced() && slices.Equal(s.branchOf(m).shared.view.Voters, []unit.NodeID{m.ID})
+	leftAlone := m.Replaced() && !slices.ContainsFunc(s.branchOf(m).shared.view.Voters, func(id unit.NodeID) bool { return id != m.ID }) // It may not have founded it yet.
 	return len(s.view.Voters) == 1 || leftAlone && (!v.Leading || v.Term < s.view.Term)
 }
 

@@ -29,13 +29,35 @@ func (c *Checker) Attested(m *world.Machine, fences []unit.IncarnationID) {
 	}
 }
 
-// takeUp stops counting what other incarnations have only kept of an id, once this one changes or confirms it.
+// keptTwins lists the records in which other incarnations count a reservation only because an operator kept it.
 // That is the same traffic, and the log that has the reservation may also have the operator's order.
-func (c *Checker) takeUp(r *reservation) {
+func (r *reservation) keptTwins() (twins []*reservation) {
 	for _, in := range r.in.edge.incarnations {
-		if other := in.ids[r.id]; other != nil && other != r && other.keptFrom != nil {
-			other.unvouched = true
-			c.recount(other)
+		other := in.ids[r.id]
+		if other != nil && other != r && other.keptFrom != nil && r.claim != nil && other.claim != nil && other.claim.revision.SameLife(r.claim.revision) {
+			twins = append(twins, other)
+		}
+	}
+	return twins
+}
+
+// takeUp stops counting those, once an incarnation has confirmed the reservation and so counts it itself.
+func (c *Checker) takeUp(r *reservation) {
+	for _, twin := range r.keptTwins() {
+		twin.unvouched = true
+		c.recount(twin)
+	}
+}
+
+// mayEndTwins stops counting them for as long as a request may have ended or changed the reservation.
+func (c *Checker) mayEndTwins(o *op, r *reservation) {
+	if o.Op != call.Release && o.Op != call.Modify {
+		return
+	}
+	for _, twin := range r.keptTwins() {
+		if o.Revision == 0 || o.Revision.SameLife(twin.claim.revision) {
+			twin.changedBy = append(twin.changedBy, o)
+			c.recount(twin)
 		}
 	}
 }

@@ -15,6 +15,9 @@ var limits = []struct {
 }{
 	{"edge/durable/compaction.go", "compactionSlice", 3},
 	{"edge/durable/compaction.go", "slackBytes", 1000},
+	{"edge/events/history.go", "eventsPerPage", 16},
+	{"edge/events/pack.go", "blockSpan", 4},
+	{"shelf/transfer.go", "leastPiece", 300},
 	{"book/expiry.go", "expireRound", 2},
 	{"work/work.go", "slice", 60},
 	{"work/work.go", "leastTurn", 1},
