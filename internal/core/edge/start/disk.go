@@ -93,7 +93,7 @@ func (d *Disk) judge(own *record.State, trusted bool) Verdict {
 		return Verdict{view.MarkedLog, "the log is as the last process in this boot of the machine left it"}
 	case d.attested:
 		return Verdict{view.BoundDisk, "an operator attested that the disk has lost nothing"}
-	case !d.Stayed() && !d.InPlace:
+	case !d.InPlace && !d.Stayed():
 		return Verdict{view.Broke, "the last run did not stop cleanly, and " + cmp.Or(d.Why, "the data folder is a copy")}
 	case own.Trusted && trusted:
 		return Verdict{view.BoundDisk, "the last run did not stop cleanly, but the disk is trusted"}
