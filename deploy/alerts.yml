@@ -42,7 +42,14 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} admits nothing new: its disk is not saving, or its log has filled the disk or copy_size."
+          summary: "{{ $labels.instance }} admits nothing new: its disk is not saving, or its log has filled the disk."
+
+      - alert: HeadroomLogFull
+        expr: headroom_log_full == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} admits nothing new: its log has reached copy_size. Raise that."
 
       - alert: HeadroomClockSuspect
         expr: headroom_clock_trusted == 0
@@ -84,6 +91,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has reservations on a link that is down or off their path, and no room to move them."
+
+      - alert: HeadroomFirstClassRefused
+        expr: increase(headroom_first_class_refusals_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has refused a call of the first class. 'headroom rejections' says why."
+
+      - alert: HeadroomSessionsLapsed
+        expr: increase(headroom_reservations_lapsed_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Sessions at {{ $labels.instance }} have ended because their renewal was refused. 'headroom rejections' says why."
 
       - alert: HeadroomNoBackup
         expr: headroom_backups_caught_up == 0 and headroom_backups > 0

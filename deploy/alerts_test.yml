@@ -36,7 +36,19 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: critical}
-            exp_annotations: {summary: "a admits nothing new: its disk is not saving, or its log has filled the disk or copy_size."}
+            exp_annotations: {summary: "a admits nothing new: its disk is not saving, or its log has filled the disk."}
+
+  - name: "HeadroomLogFull"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_log_full{job="headroom", instance="a"}', values: 1x30}
+      - {series: 'headroom_log_full{job="headroom", instance="b"}', values: 0x30}
+    alert_rule_test:
+      - alertname: HeadroomLogFull
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: a, severity: critical}
+            exp_annotations: {summary: "a admits nothing new: its log has reached copy_size. Raise that."}
 
   - name: "HeadroomClockSuspect"
     interval: 1m
@@ -323,6 +335,55 @@ tests:
         exp_alerts:
           - exp_labels: {job: headroom, link: core-1, class: tv, severity: warning}
             exp_annotations: {summary: "Class tv is at its limit on link core-1."}
+
+  - name: "HeadroomFirstClassRefused: once is enough, b's was long ago, and c has only restarted"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_first_class_refusals_total{job="headroom", instance="a"}', values: 0x18 1x10}
+      - {series: 'headroom_first_class_refusals_total{job="headroom", instance="b"}', values: 0 7x30}
+      - {series: 'headroom_first_class_refusals_total{job="headroom", instance="c"}', values: 7x17 0x10}
+    alert_rule_test:
+      - alertname: HeadroomFirstClassRefused
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: a, severity: critical}
+            exp_annotations: {summary: "a has refused a call of the first class. 'headroom rejections' says why."}
+      - alertname: HeadroomFirstClassRefused
+        eval_time: 25m
+        exp_alerts: []
+
+  - name: "HeadroomSessionsLapsed: once is enough, b's was long ago, and c has only restarted"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_reservations_lapsed_total{job="headroom", instance="a"}', values: 0x18 1x10}
+      - {series: 'headroom_reservations_lapsed_total{job="headroom", instance="b"}', values: 0 7x30}
+      - {series: 'headroom_reservations_lapsed_total{job="headroom", instance="c"}', values: 7x17 0x10}
+    alert_rule_test:
+      - alertname: HeadroomSessionsLapsed
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: a, severity: warning}
+            exp_annotations: {summary: "Sessions at a have ended because their renewal was refused. 'headroom rejections' says why."}
+      - alertname: HeadroomSessionsLapsed
+        eval_time: 25m
+        exp_alerts: []
+
+  - name: "HeadroomClassFull, while the link is half empty"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_link_capacity_kbps{job="headroom", instance="a", link="thin"}', values: 20000x30}
+      - {series: 'headroom_link_kbps{job="headroom", instance="a", link="thin", state="reserved"}', values: 9800x30}
+      - {series: 'headroom_link_class_kbps{job="headroom", instance="a", link="thin", class="game", state="reserved"}', values: 9800x30}
+      - {series: 'headroom_link_class_limit_kbps{job="headroom", instance="a", link="thin", class="game"}', values: 10000x30}
+    alert_rule_test:
+      - alertname: HeadroomLinkFull
+        eval_time: 19m
+        exp_alerts: []
+      - alertname: HeadroomClassFull
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, link: thin, class: game, severity: warning}
+            exp_annotations: {summary: "Class game is at its limit on link thin."}
 
   - name: "HeadroomLinkOverfull"
     interval: 1m

@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	tenantRejects = counter("tenant_rejects_total", "Requests rejected, and reserves that were denied, shed or met an edge that could not serve.", "tenant", "class", "reason")
+	tenantRejects = counter("tenant_rejects_total", "Requests that were rejected or denied, and reserves that were shed.", "tenant", "class", "reason")
 	firstClass    = counter("first_class_refusals_total", "Those of them in the first of several classes, apart from denied ones and first decisions that quota is on its way.")
 	tenantLive    = gauge("tenant_reservations", "A tenant's live reservations.", "tenant")
 	tenantHeld    = gauge("tenant_reserved_kbps", "The most that a listed tenant holds on one link of this edge.", "tenant")
@@ -37,9 +37,9 @@ func (r *refusals) TurnedDown(p *plan.Plan, a *call.Answer) {
 	switch a.Outcome {
 	case call.Rejected:
 		reason = reasonNames[a.Reason]
-	case call.Denied, call.Overloaded, call.Unavailable:
+	case call.Denied, call.Overloaded:
 		reason = outcomeNames[a.Outcome]
-	default: // The request was wrong in itself.
+	default: // The request was wrong in itself, or the edge serves nobody.
 		return
 	}
 	tenant := &defaultTenant
