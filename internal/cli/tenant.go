@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"path/filepath"
+
 	"github.com/spf13/cobra"
 
 	"headroom/internal/core/plan"
@@ -31,7 +33,7 @@ func (t *target) registerTenant(cmd *cobra.Command, use tenantUse) {
 		switch folder, err := t.folder(); {
 		case err != nil || !folder.Plan.HasTenants() && t.tenant == "":
 		case t.api == "" && t.hasSpareFor(t.edge, ""):
-			t.credentialName = nodedir.AdminFile
+			t.credential = filepath.Join(t.dir, nodedir.AdminFile)
 		default:
 			cmd.PrintErrln("Note: this sees only the default tenant. For others, give --credential with a token of theirs, or one that has the role read.")
 		}

@@ -260,7 +260,7 @@ func (c *cluster) link(through, id string) (*v1.GetLinkResponse, error) {
 }
 
 // awaitBackups returns once an edge's backups have all that it has acknowledged.
-func (c *cluster) awaitBackups(edge string) { //nolint:unparam // its callers read better for naming the edge
+func (c *cluster) awaitBackups(edge string) {
 	c.t.Helper()
 	time.Sleep(500 * time.Millisecond) // a backup counts as caught up while it lags by less
 	eventually(c.t, func() error {
