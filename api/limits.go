@@ -4,4 +4,6 @@ package api
 const (
 	MaxMessageBytes = 256 << 10
 	MaxBatch        = 1000 // operations
+	// MaxTenantAtomic bounds the operations of a listed tenant's atomic batch, since the edge does nothing else while it decides one.
+	MaxTenantAtomic = 128
 )

@@ -638,8 +638,7 @@ type ReserveRequest struct {
 	// Beside links that are asked for again, the links_key that came with them. It decides which
 	// links are meant, since their names may have passed to others.
 	LinksKey string `protobuf:"bytes,12,opt,name=links_key,json=linksKey,proto3" json:"links_key,omitempty"`
-	// Beside a revision and a path that is asked for again, the links that came with it. They stand
-	// in for the path if that has been removed, unless another link has had one of their names.
+	// Ignored.
 	PathLinks []string `protobuf:"bytes,13,rep,name=path_links,json=pathLinks,proto3" json:"path_links,omitempty"`
 	// Empty means the token's own tenant. Only a role that sees all tenants may name another.
 	Tenant        string `protobuf:"bytes,14,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1180,7 +1179,7 @@ type ModifyRequest struct {
 	// Beside links that are asked for again, the links_key that came with them. It decides which
 	// links are meant, since their names may have passed to others.
 	LinksKey string `protobuf:"bytes,9,opt,name=links_key,json=linksKey,proto3" json:"links_key,omitempty"`
-	// As in ReserveRequest.
+	// Ignored.
 	PathLinks []string `protobuf:"bytes,10,rep,name=path_links,json=pathLinks,proto3" json:"path_links,omitempty"`
 	// Beside a revision, the incarnation that came with it, or zero if none did. If the edge has
 	// another by now, the Modify is aborted, since the edge may have lost one that came after it.
@@ -2278,7 +2277,7 @@ type BatchRequest struct {
 	// for it. Send an operation that has a wait alone, in a batch with a tag.
 	Tag *uint32 `protobuf:"varint,2,opt,name=tag,proto3,oneof" json:"tag,omitempty"`
 	// Every operation takes effect, in one synced step, or none does. The one that fails has its own
-	// result, and the others give aborted.
+	// result, and the others give aborted. A tenant other than the default one may put 128 into it.
 	Atomic        bool `protobuf:"varint,3,opt,name=atomic,proto3" json:"atomic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -141,10 +141,10 @@ func (w *floodWorker) batch(ctx context.Context) error {
 }
 
 func (w *floodWorker) atomicBatch(ctx context.Context) error {
-	batch := batchOf(w.newID(), api.MaxBatch)
+	batch := batchOf(w.newID(), api.MaxTenantAtomic)
 	batch.Atomic = true
 	_, err := w.edge.Batch(ctx, batch)
-	return w.count(api.MaxBatch, err)
+	return w.count(api.MaxTenantAtomic, err)
 }
 
 func (w *floodWorker) post(ctx context.Context, method string, body []byte) error {

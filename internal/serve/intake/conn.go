@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"headroom/internal/host/socket"
 )
@@ -36,11 +37,13 @@ type Conn struct {
 	ended  error
 
 	working   atomic.Int32
-	idleSince atomic.Int64 // This is a reading of sinceStart.
+	idleSince atomic.Int64  // This is a reading of sinceStart.
+	opened    time.Duration // So is this.
+	evicted   chan struct{} // Closing it takes the connection out of all lines, which could otherwise grow past the number of places.
 }
 
 func newConn(l *Listener, tcp *net.TCPConn) (*Conn, error) {
-	c := &Conn{listener: l}
+	c := &Conn{listener: l, opened: sinceStart(), evicted: make(chan struct{})}
 	c.attempt = c.readSocket
 	c.party.Store(l.strangers)
 	var errs [2]error
@@ -94,14 +97,14 @@ func (c *Conn) Write(b []byte) (int, error) {
 // AwaitStint comes before a short piece of work. It waits if the party has had the core for long enough.
 func (c *Conn) AwaitStint() {
 	if p := c.Party(); p.hasRivals() {
-		p.light.await(c.listener.rounds)
+		p.light.await(&c.listener.rounds, c.evicted)
 	}
 }
 
 // Pause is AwaitStint between the pieces of a long job.
 func (c *Conn) Pause() {
 	if p := c.Party(); p.hasRivals() {
-		p.heavy.await(c.listener.rounds)
+		p.heavy.await(&c.listener.rounds, c.evicted)
 	}
 }
 
@@ -150,12 +153,12 @@ func (c *Conn) dropIfEmpty() {
 // AwaitTurn is for calls that have a goroutine each. Hundreds of them can be ready at once, and would
 // otherwise all be served before anything else is heard.
 func (c *Conn) AwaitTurn() {
-	c.listener.awaitCallsTurn(c.Party())
+	c.listener.awaitCallsTurn(c.Party(), c.evicted)
 	c.AwaitStint()
 }
 
 // YieldTurn follows a whole slice of work, and returns once every other connection has been heard.
-func (c *Conn) YieldTurn() { c.listener.awaitTurn(c.Party()) }
+func (c *Conn) YieldTurn() { c.listener.awaitTurn(c.Party(), c.evicted) }
 
 // BeginWork keeps the connection from being closed to make room, until the matching EndWork.
 func (c *Conn) BeginWork() { c.working.Add(1) }
@@ -167,7 +170,7 @@ func (c *Conn) EndWork() {
 }
 
 // Crowded reports that few places are left, so that a connection which can be opened again should give up its own.
-func (c *Conn) Crowded() bool { return c.listener.crowded(c.Party()) }
+func (c *Conn) Crowded() bool { return c.listener.crowded() }
 
 // HungUp reports, without waiting, whether the client has closed its side. It counts as a read.
 func (c *Conn) HungUp() bool {

@@ -3,10 +3,10 @@
 package intake
 
 import (
+	"container/list"
 	"errors"
 	"io"
 	"log/slog"
-	"math"
 	"net"
 	"sync"
 	"time"
@@ -33,7 +33,7 @@ const (
 // Listener keeps a limited number of connections open. When there is no place for a new one, it closes
 // the one that has been idle longest. A connection is idle while the edge is doing no work for it, so
 // one that has sent only part of a request is idle too. While there are tenants, only the party
-// that has the most connections gives one up, and it does so even if none is idle.
+// that has the most connections gives one up, which is its newest if none is idle.
 type Listener struct {
 	inner     net.Listener
 	limit     int
@@ -42,7 +42,7 @@ type Listener struct {
 
 	evictions, waits SparseLog
 
-	rounds *socket.Slicer // These are for parties that have had their stint.
+	rounds rounds
 	turns  *socket.Slicer // These are for connections that have had their slice.
 
 	calls *socket.Slicer
@@ -51,14 +51,14 @@ type Listener struct {
 	accepts *socket.Slicer
 
 	mu      sync.Mutex
-	open    map[*Conn]struct{}
-	parties map[*Party]int // So many are open for each.
+	open    map[*Conn]*list.Element
+	parties map[*Party]*list.List // Each party's connections, in the order in which they joined it.
 	closed  bool
 }
 
 // Listen takes over a TCP listener.
 func Listen(inner net.Listener, maxConnections int, strangers *Party, log *slog.Logger) (*Listener, error) {
-	l := &Listener{inner: inner, limit: maxConnections, strangers: strangers, open: map[*Conn]struct{}{}, parties: map[*Party]int{}}
+	l := &Listener{inner: inner, limit: maxConnections, strangers: strangers, open: map[*Conn]*list.Element{}, parties: map[*Party]*list.List{}}
 	l.evictions.Log, l.waits.Log = log, log
 	parts := []io.Closer{inner}
 	l.close = sync.OnceValue(func() (err error) {
@@ -78,7 +78,7 @@ func Listen(inner net.Listener, maxConnections int, strangers *Party, log *slog.
 		}
 		return turns
 	}
-	l.rounds, l.turns, l.calls, l.accepts = newTurns(1), newTurns(1), newTurns(1), newTurns(acceptsInTurn)
+	l.rounds.looks, l.turns, l.calls, l.accepts = newTurns(1), newTurns(1), newTurns(1), newTurns(acceptsInTurn)
 	if failed != nil {
 		return nil, errors.Join(failed, l.Close())
 	}
@@ -103,7 +103,8 @@ func (l *Listener) Accept() (*Conn, error) {
 		case placed:
 			return c, nil
 		case idlest != nil:
-			l.evictions.Warn("closed the connection that was idle longest, to make room for a new one", "client", idlest.RemoteAddr().String(), "limit", l.limit)
+			l.evictions.Warn("closed the connection that was idle longest, or the newest of the tenant with the most, to make room for a new one", "client", idlest.RemoteAddr().String(), "limit", l.limit)
+			close(idlest.evicted)
 			_ = idlest.Close() // Its place is free whatever the result.
 		case err == nil:
 			if !waited {
@@ -125,48 +126,60 @@ func (l *Listener) place(c *Conn) (placed bool, idlest *Conn, _ error) {
 	}
 	now := sinceStart()
 	if len(l.open) < l.limit {
-		l.open[c] = struct{}{}
-		l.parties[c.Party()]++
+		l.enrol(c)
 		c.idleSince.Store(int64(now))
 		return true, nil, nil
 	}
-	longAgo := int64(now - l.evictAfter())
-	isIdle := func(c *Conn) bool { return c.working.Load() == 0 && c.idleSince.Load() <= longAgo }
-	switch largest := l.largest(); {
-	case !largest.hasRivals():
-		return false, l.idlest(isIdle), nil
-	case largest == l.strangers: // A new one may be any tenant's.
-		return false, l.idlest(func(c *Conn) bool { return c.Party() == largest && isIdle(c) }), nil
-	default:
-		return false, l.idlest(func(c *Conn) bool { return c.Party() == largest }), nil
+	return false, l.leastNeeded(now), nil
+}
+
+// sampled is how many connections are looked at for an idle one, among tenants. A look at all of them takes a third of a millisecond.
+const sampled = 64
+
+func (l *Listener) leastNeeded(now time.Duration) *Conn {
+	if !l.strangers.hasRivals() {
+		return l.idlest(now, len(l.open), func(*Conn) bool { return true })
 	}
+	largest := l.largest()
+	idlest := l.idlest(now, sampled, func(c *Conn) bool { return c.Party() == largest })
+	if idlest == nil && largest != l.strangers { // A stranger that is new may turn out to be any tenant's.
+		return l.parties[largest].Back().Value.(*Conn)
+	}
+	return idlest
+}
+
+// idlest looks at so many connections, from a random one on. It returns nil unless one has been idle for long enough.
+func (l *Listener) idlest(now time.Duration, looks int, among func(*Conn) bool) (idlest *Conn) {
+	earliest := int64(now - l.evictAfter())
+	for c := range l.open {
+		if since := c.idleSince.Load(); c.working.Load() == 0 && since <= earliest && among(c) {
+			idlest, earliest = c, since
+		}
+		looks--
+		if looks == 0 {
+			break
+		}
+	}
+	return idlest
 }
 
 // largest returns the party that has the most connections.
 func (l *Listener) largest() (largest *Party) {
 	most := 0
 	for p, open := range l.parties {
-		if open > most {
-			largest, most = p, open
+		if open.Len() > most {
+			largest, most = p, open.Len()
 		}
 	}
 	return largest
 }
 
-// idlest returns, of some connections, the one whose last work ended first. One that is working comes after all others.
-func (l *Listener) idlest(among func(*Conn) bool) (idlest *Conn) {
-	const afterAllIdle = math.MaxInt64 / 2
-	earliest := int64(math.MaxInt64)
-	for c := range l.open {
-		since := c.idleSince.Load()
-		if c.working.Load() > 0 {
-			since += afterAllIdle
-		}
-		if since < earliest && among(c) {
-			idlest, earliest = c, since
-		}
+// enrol lists a connection as its party's newest.
+func (l *Listener) enrol(c *Conn) {
+	if l.parties[c.Party()] == nil {
+		l.parties[c.Party()] = list.New()
 	}
-	return idlest
+	l.open[c] = l.parties[c.Party()].PushBack(c)
 }
 
 func (l *Listener) evictAfter() time.Duration {
@@ -176,9 +189,9 @@ func (l *Listener) evictAfter() time.Duration {
 func (l *Listener) leave(c *Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if _, open := l.open[c]; open {
+	if place, open := l.open[c]; open {
 		delete(l.open, c)
-		l.parties[c.Party()]--
+		l.parties[c.Party()].Remove(place)
 	}
 }
 
@@ -186,16 +199,16 @@ func (l *Listener) move(c *Conn, to *Party) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	from := c.party.Swap(to)
-	if _, open := l.open[c]; open {
-		l.parties[from]--
-		l.parties[to]++
+	if place, open := l.open[c]; open {
+		l.parties[from].Remove(place)
+		l.enrol(c)
 	}
 }
 
-func (l *Listener) crowded(p *Party) bool {
+func (l *Listener) crowded() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.open) > l.limit*7/8 && (!p.hasRivals() || p == l.largest())
+	return len(l.open) > l.limit*7/8 && !l.strangers.hasRivals() // Among tenants, somebody always makes way.
 }
 
 var start = time.Now()

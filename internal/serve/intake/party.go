@@ -39,5 +39,15 @@ func NewLine() Line { return make(Line, 1) }
 // Enter returns once the caller is at the head.
 func (l Line) Enter() { l <- struct{}{} }
 
+// enterUnless is Enter, but gives up and reports false if a channel is closed first.
+func (l Line) enterUnless(ended <-chan struct{}) (entered bool) {
+	select {
+	case l <- struct{}{}:
+		return true
+	case <-ended:
+		return false
+	}
+}
+
 // Leave lets the next go on.
 func (l Line) Leave() { <-l }

@@ -84,12 +84,10 @@ func (s *Share) Take(n int64) bool {
 // Await takes n once that fits, after the party's earlier callers. A party that holds nothing does not wait, so
 // none ever waits for another to give something back.
 func (s *Share) Await(ctx context.Context, n int64) error {
-	select {
-	case s.line <- struct{}{}:
-		defer s.line.Leave()
-	case <-ctx.Done():
+	if entered := s.line.enterUnless(ctx.Done()); !entered {
 		return ctx.Err()
 	}
+	defer s.line.Leave()
 	for s.Held() > 0 && !s.Fits(n) {
 		select {
 		case <-s.freed:

@@ -37,16 +37,20 @@ func (n *naps) takeWhile(busy func() bool) {
 }
 
 // awaitTurn returns once every other connection has been heard, and the answers that were due have had their chance to leave.
-func (l *Listener) awaitTurn(p *Party) {
-	p.slices.Enter()
+func (l *Listener) awaitTurn(p *Party, evicted <-chan struct{}) {
+	if entered := p.slices.enterUnless(evicted); !entered {
+		return
+	}
 	defer p.slices.Leave()
 	l.turns.Wait()
 	p.naps.takeWhile(p.Busy)
 }
 
 // awaitCallsTurn lets a few of a party's calls go on after each look at the network.
-func (l *Listener) awaitCallsTurn(p *Party) {
-	p.calls.Enter()
+func (l *Listener) awaitCallsTurn(p *Party, evicted <-chan struct{}) {
+	if entered := p.calls.enterUnless(evicted); !entered {
+		return
+	}
 	defer p.calls.Leave()
 	p.callsPassed++
 	if p.callsPassed == callsInTurn {
@@ -61,21 +65,36 @@ const stintTime = 200 * time.Microsecond
 // stint shares the core among parties. Slices alone would give each connection a turn, and so a party as many as it
 // has connections. It counts time, since bytes say little of what a call costs.
 type stint struct {
-	line Line
-	ends atomic.Int64 // This is a reading of sinceStart.
+	line  Line
+	ends  atomic.Int64 // This is a reading of sinceStart.
+	round uint64       // It was last had in this one. The line guards it.
+}
+
+// rounds gives each stint once between two looks at the network. So beside a flood, whose looks
+// never cease, a quiet party does not wait at all.
+type rounds struct {
+	looks *socket.Slicer
+	begun atomic.Uint64
 }
 
 func (s *stint) lasts() bool { return int64(sinceStart()) < s.ends.Load() }
 
 // await returns at once during the stint, and otherwise once the next one begins.
-func (s *stint) await(rounds *socket.Slicer) {
+func (s *stint) await(r *rounds, evicted <-chan struct{}) {
 	if s.lasts() {
 		return
 	}
-	s.line.Enter()
-	defer s.line.Leave()
-	if !s.lasts() {
-		rounds.Wait()
-		s.ends.Store(int64(sinceStart() + stintTime))
+	if entered := s.line.enterUnless(evicted); !entered {
+		return
 	}
+	defer s.line.Leave()
+	if s.lasts() {
+		return
+	}
+	if s.round == r.begun.Load() {
+		r.looks.Wait()
+		r.begun.Add(1)
+	}
+	s.round = r.begun.Load()
+	s.ends.Store(int64(sinceStart() + stintTime))
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"headroom/api"
@@ -71,10 +72,10 @@ func enterList(in *json.Decoder, field string) bool {
 	return false
 }
 
-// CheckBatch is checkShape for a batch in protobuf. It leaves what is malformed to the decoder.
-func CheckBatch(b []byte) error {
+// CheckWire is checkShape for a request in protobuf. It leaves what is malformed to the decoder.
+func CheckWire(b []byte, m proto.Message) error {
 	const most, leastBytes = (4 + call.MaxOptions) * api.MaxBatch, 2 // An operation has a request, a ttl and a wait beside its options.
-	if len(b) > most*leastBytes && messagesLeft(b, (*v1.BatchRequest)(nil).ProtoReflect().Descriptor(), most) < 0 {
+	if len(b) > most*leastBytes && messagesLeft(b, m.ProtoReflect().Descriptor(), most) < 0 {
 		return errTooMuch
 	}
 	return nil

@@ -43,11 +43,11 @@ func TestABinaryBatchWithTooMuchInItIsRefusedUndecoded(t *testing.T) {
 		b, _ := proto.Marshal(&v1.BatchRequest{Operations: slices.Repeat([]*v1.Operation{{Call: &v1.Operation_Reserve{Reserve: r}}}, operations)})
 		return b
 	}
-	if err := CheckBatch(batchOf(api.MaxBatch, call.MaxOptions)); err != nil {
+	if err := CheckWire(batchOf(api.MaxBatch, call.MaxOptions), new(v1.BatchRequest)); err != nil {
 		t.Errorf("the fullest valid batch gives %v", err)
 	}
 	for _, shape := range [][2]int{{1, 100_000}, {api.MaxBatch, 100}, {20_000, 0}} {
-		if CheckBatch(batchOf(shape[0], shape[1])) == nil {
+		if CheckWire(batchOf(shape[0], shape[1]), new(v1.BatchRequest)) == nil {
 			t.Errorf("%d operations of %d options pass", shape[0], shape[1])
 		}
 	}

@@ -26,6 +26,7 @@ type admission struct {
 
 	rejections  *rejections
 	longestHold time.Duration
+	contest     contest
 	streamsEver atomic.Uint64
 	background  *background
 }
@@ -82,16 +83,21 @@ func (a *admission) prepare(who *caller, r *call.Request, flaw flaw, room room) 
 
 // refuse counts an answer that the API gives by itself, and returns it.
 func (a *admission) refuse(r *call.Request, refused *call.Answer) *call.Answer {
-	noted := *refused
-	noted.Reservation = call.Reservation{ID: r.ID, Tenant: r.Tenant, Owner: r.Owner, Class: r.Class, Path: r.Path, Rate: r.Rate}
-	a.answered(r.Op, &noted)
+	a.answered(r.Op, withRequest(*refused, r))
 	return refused
+}
+
+// withRequest makes an error say what was asked for, as the edge's own decisions do.
+func withRequest(a call.Answer, r *call.Request) *call.Answer {
+	a.Reservation = call.Reservation{ID: r.ID, Tenant: r.Tenant, Owner: r.Owner, Class: r.Class, Path: r.Path, Rate: r.Rate}
+	return &a
 }
 
 // answered counts an answer, and remembers it if it turns a request for bandwidth down.
 func (a *admission) answered(op call.Op, answer *call.Answer) {
 	a.calls.Answered(op, answer.Outcome)
-	if answer.Outcome == call.Rejected || op == call.Reserve && failed(answer) && answer.Outcome != call.Aborted {
+	turnsDown := answer.Outcome == call.Rejected || op == call.Reserve && failed(answer) || answer.Outcome == call.Denied && callNames[op] != ""
+	if saysWhat := answer.Reservation.ID != ""; turnsDown && saysWhat {
 		a.calls.TurnedDown(a.backend.Plan(), answer)
 		a.rejections.add(op, answer)
 	}

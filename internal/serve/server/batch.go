@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/grpc/codes"
@@ -14,6 +15,7 @@ import (
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/message"
 	"headroom/internal/serve/rpc"
@@ -31,16 +33,19 @@ type batch struct {
 	place      streamPlace  // Only a stream uses it.
 }
 
-func checkBatch(m *v1.BatchRequest) error {
-	if len(m.Operations) > api.MaxBatch {
-		return status.Errorf(codes.InvalidArgument, "the batch has %d operations; the limit is %d", len(m.Operations), api.MaxBatch)
+func (c *caller) checkBatch(m *v1.BatchRequest) error {
+	switch n := len(m.Operations); {
+	case m.Atomic && n > api.MaxTenantAtomic && c.Tenant != unit.DefaultTenant:
+		return status.Errorf(codes.InvalidArgument, "the atomic batch has %d operations; a tenant's limit is %d", n, api.MaxTenantAtomic)
+	case n > api.MaxBatch:
+		return status.Errorf(codes.InvalidArgument, "the batch has %d operations; the limit is %d", n, api.MaxBatch)
 	}
 	return nil
 }
 
 func (a *admission) quickBatch(c *rpc.Call, request []byte) {
 	m, err := decodeBatch(request)
-	if err = cmp.Or(err, checkBatch(m)); err != nil {
+	if err = cmp.Or(err, callerOf(c.Context()).checkBatch(m)); err != nil {
 		c.Fail(err)
 		return
 	}
@@ -50,6 +55,7 @@ func (a *admission) quickBatch(c *rpc.Call, request []byte) {
 		b.recycle()
 	})
 	g.submit()
+	g.rest(c.Context())
 }
 
 func (a *admission) connectBatch(ctx context.Context, text *rpc.Encoded) (*rpc.Encoded, error) {
@@ -68,8 +74,8 @@ func (a *admission) connectBatch(ctx context.Context, text *rpc.Encoded) (*rpc.E
 // decodeConnectBatch also frees the text, which Connect keeps until the answer.
 func decodeConnectBatch(ctx context.Context, header http.Header, text *rpc.Encoded) (m *v1.BatchRequest, err error) {
 	if wantsJSON(header) {
-		m, err = message.DecodeJSONBatch(*text, intake.FromContext(ctx).Pause, &callerOf(ctx).party.longBatch)
-	} else if err = message.CheckBatch(*text); err == nil {
+		m, err = message.DecodeJSONBatch(*text, intake.FromContext(ctx).Pause, &callerOf(ctx).party.longJSON)
+	} else if err = message.CheckWire(*text, m); err == nil {
 		m = new(v1.BatchRequest)
 		err = proto.Unmarshal(*text, m)
 	}
@@ -83,7 +89,7 @@ func decodeConnectBatch(ctx context.Context, header http.Header, text *rpc.Encod
 func encodeConnectBatch(ctx context.Context, header http.Header, m *v1.BatchResponse) (_ *rpc.Encoded, err error) {
 	var text rpc.Encoded
 	if wantsJSON(header) {
-		text, err = message.LongJSON(m, intake.FromContext(ctx).Pause, &callerOf(ctx).party.longBatch)
+		text, err = message.LongJSON(m, intake.FromContext(ctx).Pause, &callerOf(ctx).party.longJSON)
 	} else {
 		text, err = m.MarshalVT()
 	}
@@ -91,12 +97,13 @@ func encodeConnectBatch(ctx context.Context, header http.Header, m *v1.BatchResp
 }
 
 func (a *admission) blockingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.BatchResponse, error) {
-	if err := checkBatch(m); err != nil {
+	if err := callerOf(ctx).checkBatch(m); err != nil {
 		return nil, err
 	}
 	g, answered := a.newBatchGroup(ctx), make(chan struct{})
 	b := g.add(m, func(*batch) { close(answered) })
 	g.submit()
+	g.rest(ctx)
 	if err := wait(ctx, answered); err != nil {
 		return nil, err
 	}
@@ -108,8 +115,9 @@ type batchGroup struct {
 	service  *admission
 	caller   *caller
 	conn     *intake.Conn
-	stream   *pipeline // If it is set, it has made room for the batches already.
-	late     bool      // They have waited at the edge for longer than longestHold.
+	stream   *pipeline     // If it is set, it has made room for the batches already.
+	late     bool          // They have waited at the edge for longer than longestHold.
+	cost     time.Duration // They take this much of the ration for long batches.
 	requests *[]call.Request
 	owned    []*v1.BatchRequest // These go to the pool after Submit.
 	slots    []slot             // Each request has one.
@@ -133,6 +141,7 @@ func (g *batchGroup) add(m *v1.BatchRequest, done func(*batch)) *batch {
 	b := batches.Get().(*batch)
 	b.pendingCall, b.done = pendingCall{service: g.service, party: g.caller.party, conn: g.conn}, done
 	b.response.Results, b.response.Tag = slices.Grow(b.response.Results, n)[:n], m.Tag
+	g.cost += bulkCost(m)
 	first, room := len(g.slots), roomForAll
 	if g.stream == nil {
 		room = g.caller.party.room()
@@ -180,7 +189,7 @@ func (g *batchGroup) request(operation *v1.Operation, room room) (r call.Request
 }
 
 // operationsInPiece take the node about a tenth of a millisecond.
-const operationsInPiece = 128
+const operationsInPiece = 64
 
 // submit must be called once, after the last add.
 func (g *batchGroup) submit() {
@@ -188,7 +197,7 @@ func (g *batchGroup) submit() {
 		b.done(b)
 	}
 	for from := 0; from < len(g.slots); from += operationsInPiece {
-		if from > 0 {
+		if len(g.slots) > operationsInPiece {
 			g.conn.Pause()
 		}
 		to := min(from+operationsInPiece, len(g.slots))

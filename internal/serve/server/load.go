@@ -113,6 +113,7 @@ func (p *pendingCall) begin(requests []call.Request) {
 	p.decides = !isListing(requests[0].Op)
 	if p.decides {
 		a.background.beginDeciding()
+		a.contest.note(p.party)
 	}
 	p.conn.BeginWork()
 	p.started = time.Now()

@@ -21,8 +21,9 @@ type party struct {
 
 	// The node's lock is granted to whoever asks, so only one of the party's goroutines may be asking.
 	submitting sync.Mutex
-	longBatch  sync.Mutex // It is held to decode or encode one in JSON.
+	longJSON   sync.Mutex // It is held to decode or encode one in JSON.
 
+	bulk    ration
 	readers *readers
 	feed    feed
 }

@@ -3,13 +3,8 @@ package server
 import (
 	"sync"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
-	"headroom/internal/serve/message"
-	"headroom/internal/serve/rpc"
 )
 
 // This file reuses the messages of gRPC batches. They would be most of a busy edge's garbage, and collecting
@@ -30,10 +25,7 @@ const mostResultsKept = 64
 // decodeBatch reads a batch into messages from the pools.
 func decodeBatch(text []byte) (*v1.BatchRequest, error) {
 	m := v1.BatchRequestFromVTPool()
-	if err := message.CheckBatch(text); err != nil {
-		return m, status.Error(codes.InvalidArgument, err.Error())
-	}
-	return m, rpc.Decode(text, m)
+	return m, decode(text, m)
 }
 
 // addOwned is add for a message that its caller will not use again.

@@ -116,6 +116,7 @@ func (s connectStream) receive(take func(*v1.BatchRequest) error) error {
 	if err != nil {
 		return err
 	}
+	intake.FromContext(s.ctx).AwaitStint()
 	m, err := decodeConnectBatch(s.ctx, s.RequestHeader(), text)
 	if err != nil {
 		return err

@@ -20,7 +20,6 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/unit"
 	"headroom/internal/host/pki"
-	"headroom/internal/serve/directory"
 	"headroom/internal/serve/http1"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/metrics"
@@ -118,9 +117,7 @@ func New(c Config) (*Server, error) {
 	reflection.Register(s.http2)
 	admission.register(s.http2, routes)
 	routes.operator(s.http2, s.operator)
-	v1.RegisterDirectoryServiceServer(s.http2, v1.UnimplementedDirectoryServiceServer{}) // This is for reflection.
-	edges := &directory.Service{Plan: c.Backend.Plan, Pause: pause}
-	serveLong(s.http2, routes, v1.DirectoryService_GetDirectory_FullMethodName, directoryReads, edges.GetDirectory)
+	routes.directory(s.http2, c.Backend, parties.operators.readers)
 	routes.health(health)
 	routes.mux.Handle("GET /metrics", guard.protect("/metrics", registry.Handler()))
 	routes.mux.Handle("GET /targets", guard.protect("/targets", &targets{plan: c.Backend.Plan, pause: pause}))

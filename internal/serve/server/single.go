@@ -6,9 +6,11 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"headroom/internal/core/call"
 	"headroom/internal/serve/intake"
+	"headroom/internal/serve/message"
 	"headroom/internal/serve/rpc"
 )
 
@@ -33,6 +35,9 @@ func (a *admission) submit(ctx context.Context, r *call.Request, flaw flaw, done
 
 // Answer implements Answerer.
 func (s *single) Answer(_ int, a *call.Answer) {
+	if a.Outcome == call.Unavailable { // The edge gives every request the same answer.
+		a = withRequest(*a, &s.request[0])
+	}
 	s.note(s.request[0].Op, a)
 	s.end()
 	s.done(a)
@@ -73,11 +78,19 @@ func wait(ctx context.Context, event <-chan struct{}) error {
 	}
 }
 
+// decode reads a gRPC request that has lists of messages.
+func decode(text []byte, m any) error {
+	if err := message.CheckWire(text, m.(proto.Message)); err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	return rpc.Decode(text, m)
+}
+
 // quick serves a method over gRPC, and leaves the reply to whoever brings the answer.
 func quick[Q, A any](a *admission, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) rpc.Quick {
 	return func(c *rpc.Call, request []byte) {
 		m := new(Q)
-		if err := rpc.Decode(request, m); err != nil {
+		if err := decode(request, m); err != nil {
 			c.Fail(err)
 			return
 		}

@@ -57,7 +57,9 @@ type batchStream interface {
 type grpcStream struct{ *rpc.Stream }
 
 func (s grpcStream) receive(take func(*v1.BatchRequest) error) error {
+	conn := intake.FromContext(s.Context())
 	return s.Receive(gatherBytes, func(message []byte) error {
+		conn.AwaitStint()
 		m, err := decodeBatch(message)
 		if err != nil {
 			return err
@@ -126,8 +128,9 @@ func (p *pipeline) read() {
 	var err error
 	var messages []*v1.BatchRequest
 	var total int64
+	who, conn := callerOf(p.stream.Context()), intake.FromContext(p.stream.Context())
 	take := func(m *v1.BatchRequest) error {
-		err := checkBatch(m)
+		err := who.checkBatch(m)
 		if err == nil {
 			messages, total = append(messages, m), total+weight(len(m.Operations))
 		}
@@ -141,7 +144,7 @@ func (p *pipeline) read() {
 			err = cmp.Or(p.submit(messages, total), err)
 		}
 		if clear(messages); total >= heavyGroup {
-			intake.FromContext(p.stream.Context()).YieldTurn()
+			conn.YieldTurn()
 		}
 		messages, total = messages[:0], 0
 	}
@@ -178,11 +181,13 @@ func (p *pipeline) submit(messages []*v1.BatchRequest, total int64) error {
 		return cutShort(ctx)
 	}
 	defer func() { p.load.Add(-room) }() // The batches take theirs out of it.
+	intake.FromContext(ctx).AwaitStint()
 	if err := p.service.guard.recheck(ctx, v1.AdmissionService_BatchStream_FullMethodName, p.stream.Authorization()); err != nil {
 		return err
 	}
 	g := p.service.newBatchGroup(ctx)
 	g.stream, g.late = p, rpc.Held(ctx) > p.service.longestHold
+	defer g.rest(ctx)
 	defer g.submit() // The node's answers take the lock.
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -305,7 +305,10 @@ func TestAnAtomicBatchGoesToTheNodeWholeOrNotAtAll(t *testing.T) {
 		parts[1] = call.Answer{Outcome: call.Rejected, Reason: call.OverLimit, Limit: call.TenantLimit, Link: "core-1"}
 		return call.Answer{Outcome: call.Rejected, Page: &call.Page{Parts: parts}}
 	})
-	const size = 3 * operationsInPiece
+	const size = api.MaxTenantAtomic - 1
+	if _, err := f.as("a-0").Batch(t.Context(), &v1.BatchRequest{Atomic: true, Operations: reserves(size + 2)}); status.Code(err) != codes.InvalidArgument {
+		t.Errorf("one that is too long gives %v", err)
+	}
 	for name, send := range f.batchSenders("a-0") {
 		var answer *v1.BatchResponse
 		seen := f.given(func() {
