@@ -27,6 +27,7 @@ import (
 
 	"headroom/internal/config/topology"
 	"headroom/internal/lab/local"
+	"headroom/internal/lab/workload"
 )
 
 var (
@@ -35,6 +36,7 @@ var (
 	edges   = flag.Int("edges", 12, "how many edges; the nth gets 1/n as much as the first")
 	cores   = flag.Int("cores", 4, "the gateway's GOMAXPROCS")
 	seconds = flag.Int("seconds", 5, "how long each phase sends each way")
+	paused  = flag.Int("paused", -1, "pause the edge with this number, from 0; its calls are still sent, but are not counted")
 	dataDir = flag.String("dir", "/dev/shm", "where the edges keep their logs; a disk's own tail would hide the gateway's")
 	phases  = flag.String("phases", "grpc:2000,grpc:20000,grpc:50000,stream:50000,json:2000,json:10000,gate:2000",
 		"ways in, each with its reserves a second: grpc, stream, json (HTTP/1.1), json2 (HTTP/2) or gate")
@@ -84,6 +86,11 @@ func run(ctx context.Context) (err error) {
 		return err
 	}
 
+	if *paused >= 0 {
+		if err := cluster.Fault(ctx, workload.Event{Action: workload.Pause, Target: fmt.Sprintf("e%03d", *paused)}); err != nil {
+			return err
+		}
+	}
 	var direct, through []string
 	for _, e := range cluster.Edges() {
 		direct, through = append(direct, e.API), append(through, "http://"+address)

@@ -68,6 +68,14 @@ func (t *tally) offer(ctx context.Context, w way, rate, seed int) error {
 }
 
 func (t *tally) watch(ctx context.Context, w way, v viewer) error {
+	if v.edge == *paused {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		go func() {
+			defer cancel()
+			_ = w.begin(ctx, v)
+		}()
+		return nil
+	}
 	sent := time.Now()
 	err := w.begin(ctx, v)
 	took := time.Since(sent)

@@ -1,0 +1,83 @@
+# One address for every edge
+
+**Problem.** Every caller had to know which of 400 edges serves a subscriber. The aim for a gateway was under 0.5 ms added at p99, and 50,000 reserves a second on four cores.
+Each reserve has its release, so that is 40 µs of CPU a call.
+
+All figures are from `benchmarks/gateway`, with six real edges, on a 32-vCPU guest whose load average was 20 to 70. Each is one run of two or three seconds.
+So trust the ratios of CPU. The tails say nothing: a relay that only copies bytes added from -1.1 to 1.2 ms at p99.
+
+## The floor
+
+A hop costs two reads and two writes for a lone call, and two wake-ups. Under load many calls share those, and what is left is coding the headers twice each way.
+`experiments/proxies` has a relay that only copies bytes to one edge:
+
+| µs of CPU a call, with one edge | The relay | The gateway |
+| --- | --- | --- |
+| gRPC, 2,000 reserves a second | 50 | 96 |
+| gRPC, 15,000 | 12 | 34 |
+| JSON over HTTP/1.1, 2,000 | 61 | 156 |
+| Added at p50 in the first row, ms | 0.15 | 0.22 |
+
+## What carries the calls
+
+| Unary gRPC, with 50,000 reserves a second offered | µs a call | Carried | MiB | µs at 2,000 a second |
+| --- | --- | --- | --- | --- |
+| `httputil.ReverseProxy` | 189, 250 | 7,600, 4,800 | 801, 238 | 328, 325 |
+| grpc-go with opaque messages, which serves no JSON | 64, 69 | 20,300, 21,700 | 328, 192 | 222, 178 |
+| The edge's own servers and our own client, with a goroutine a call | 50, 62, 64 | 21,000 to 22,400 | 85 to 109 | 169 |
+| That, with each stack grown once at its start | 43, beside the 50 | 28,500 | 140 | |
+| That, with a yield before each write | 46, beside the 50 | 24,100 | 129 | |
+| **No goroutine for a small call** | 23, 24 | 35,200, 44,200 | 95, 73 | 102 to 117 |
+
+In the last row the gateway used 1.6 and 2.1 of its four cores, and the callers and edges were short of CPU too. So 50,000 is an inference, of 2.4 cores.
+A `BatchStream` costs 6 to 7 µs an operation, and did carry 50,000. JSON over HTTP/1.1 costs 66 µs at 12,000 a second, of which a quarter is system calls. It has no shortcut, which by its profile would save about a fifth.
+
+I had guessed that the libraries' clients were the cost, with their goroutines and separate writes. Our own client alone was hardly better than grpc-go.
+The cost was the goroutine: growing its stack (17%), partly under a connection's lock, and the request and header maps around it.
+So the caller's reader now sends a small call, and the edge's reader answers it. Anything unusual declines to the general path before a byte is sent, and both paths share their routing, limits and errors.
+
+I did not build passing unary calls on as tagged batches of one stream. A `Result` has no `expiresIn`, a `wait` holds up later calls of its id there, and an edge has only 256 streams.
+Passing bytes on unread has none of those differences, and a gateway needs no upgrade for a new field.
+
+## A dead edge
+
+A call may rightly wait 10 s, so its age does not show that its edge is dead. A ping does. One goes out when 100 ms pass with nothing heard, and after 0.6 s new calls fail at once.
+
+Until then calls pile up, and so they do at an edge that answers pings but no calls. A fixed limit for each edge is either too low for the hottest one or too high for a dark region.
+So a token's calls to one edge may grow only while sixteen times as much would still fit. Each stuck edge then takes a share of what is left, and never all of it.
+Without that rule, eight stuck edges made the test's calls to a sound one fail. A caller's connection has more places than the memory allows, and its window never waits for an edge.
+With the second busiest edge paused, the others' calls gained 0.34 ms at p50, against 0.35.
+
+## Tokens
+
+The gateway cannot check a token, and should not be able to: the digests would make it worth stealing. But an edge shares its time by connection, so tenants must not share one.
+A token gets its own connections once an edge has accepted it. At first any status 200 counted, but a Connect stream says 200 and then refuses, so made-up tokens would each have had a connection to every edge.
+
+An edge on loopback takes calls with no token. A gateway with TLS in front of one would look closed and be open, so it passes nothing to such an edge.
+
+## The directory
+
+The plan is opaque, large and only for operators, so nodes serve a directory. A client asks a different node each time, since any one may be cut off. A long poll would have stayed with that one.
+With steward machines it asks only those, or a stolen edge's key could claim every subscriber. Any seed may give the first directory, which made a saved copy needless.
+
+The gateway sends the edge both headers, so a stale directory cannot book the wrong edge's links. The edge's refusal has the code of an id that has ended, so the gateway turns it into `unavailable`.
+
+A frozen gateway holds requests that their callers have given up and released elsewhere. After 17 s of `SIGSTOP` it passed on all three kinds in the test. It now notices a gap in its own pulse, and refuses what it reads in the next second.
+Bytes that it had already queued for an edge still go, as they could from any router.
+
+## The gate
+
+A viewer who pauses comes back with an id that is dead for a minute, perhaps at another gateway.
+
+| Option | Why not |
+| --- | --- |
+| Let the edge revive the id | The dead minute is what makes a late Reserve harmless. |
+| Put the time into the id | Each change of period needs room for two, so a full link drops its viewers. |
+| Find the viewer by `List` | It grows with the edge's table. |
+| Try `Reserve` along a series of ids | Once the first is forgotten, it is admitted beside the live second. |
+
+So the gate first reads the whole series, and only then admits the first id that has not ended. A playing viewer costs one read, and a new one three calls.
+
+The half of the ttl is judged by the edge's clock, as its answers show it. A gateway whose own clock was late would never extend.
+
+Sixteen requests for one id at once were refused with `QUOTA_ON_ITS_WAY`: each Reserve ends the wait of the one before. The gate now keeps its own second, and asks again within it.
