@@ -7,8 +7,10 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/rig"
+	"headroom/internal/lab/sim/world"
 )
 
 // squeeze fills a link of the healed cluster with sessions of every class, and lowers it. It is the last thing that a trial does.
@@ -19,7 +21,10 @@ func (t *trial) squeeze() {
 	if link.Capacity == 0 || len(link.Sharers) == 0 || t.Check.Violation() != nil {
 		return
 	}
-	t.Run(p.MaxTTL + time.Second) // What has filled the links expires.
+	t.Run(p.MaxTTL + time.Second) // What has filled the links expires, some of it by an earlier max_ttl.
+	if !t.Await(patience, poll, func() bool { return !t.isInUse(unit.LinkID(id)) }) {
+		t.Check.Fail(check.Stuck, "what has filled %s does not expire", link.Name)
+	}
 	t.impose(func(net *topology.Topology) { net.MaxTTL = ttl })
 	var sessions []*rig.Session
 	for range tries {
@@ -38,6 +43,14 @@ func (t *trial) squeeze() {
 	})
 	t.counts[squeezes]++
 	t.ExpectRelief(sessions, t.Plan().ClassLimits(unit.LinkID(id)), capacity, 2*time.Second)
+}
+
+// isInUse reports whether any running edge has a reservation on a link.
+func (t *trial) isInUse(link unit.LinkID) bool {
+	uses := func(a view.Account) bool {
+		return slices.ContainsFunc(a.Links, func(s view.Share) bool { return s.Link == link && s.Used > 0 })
+	}
+	return slices.ContainsFunc(t.Machines, func(m *world.Machine) bool { return rig.NodeOn(m) != nil && slices.ContainsFunc(rig.NodeOn(m).Edge().Accounts, uses) })
 }
 
 // impose applies an edited topology until some node has adopted it.

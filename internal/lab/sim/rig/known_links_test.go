@@ -36,6 +36,28 @@ func TestKnownIssueAThinLinkRejectsWhileItHasRoom(t *testing.T) {
 	})
 }
 
+func (s *stage) swapPaths() {
+	s.changeAnyway(func(net *topology.Topology) {
+		for _, e := range net.Edges {
+			e.Paths[0].Links, e.Paths[1].Links = e.Paths[1].Links, e.Paths[0].Links
+		}
+	})
+}
+
+func TestFullPathsChangePlacesThroughTheRoomOfOneReservation(t *testing.T) {
+	scriptOn(t, withSpare, 3, func(s *stage) {
+		for i := range 19 {
+			s.obtain(time.Second, "an admit", []unit.NodeID{holder, rival}[i%2], s.request([]string{"out", "side"}[i%2], capacity/10, time.Hour))
+		}
+		s.swapPaths()
+		s.Run(20 * time.Second)
+		if stranded := s.Node(holder).Edge().Stranded + s.Node(rival).Edge().Stranded; stranded > 0 {
+			s.t.Errorf("%d are still stranded", stranded)
+		}
+	})
+}
+
+// Whichever edge moved first would overbook a link until the other did, which may be cut off by then.
 func TestKnownIssueReservationsThatEachNeedTheOthersRoomDoNotChangePlaces(t *testing.T) {
 	knownBreach(t, withSpare, refused, func(s *stage, large bool) {
 		rate := capacity - most
@@ -45,11 +67,7 @@ func TestKnownIssueReservationsThatEachNeedTheOthersRoomDoNotChangePlaces(t *tes
 		out := s.request("out", rate, time.Hour)
 		s.obtain(time.Second, "an admit", holder, out)
 		s.obtain(time.Second, "an admit", rival, s.request("side", rate, time.Hour))
-		s.changeAnyway(func(net *topology.Topology) {
-			for _, e := range net.Edges {
-				e.Paths[0].Links, e.Paths[1].Links = e.Paths[1].Links, e.Paths[0].Links
-			}
-		})
+		s.swapPaths()
 		s.Run(time.Minute)
 		s.promise(s.extends(holder, out.ID), refused, "it cannot be extended, although each would fit on the other's link")
 	})
@@ -140,7 +158,8 @@ func TestKnownIssueAChannelCountsOnceForEachEdge(t *testing.T) {
 }
 
 // The link has 1.25 Gbps for each sharer, so it is not thin for requests of 25 Mbps. It is never over 93% full.
-// Each edge in turn gets twenty requests, either within 5 ms or spread over two seconds.
+// Each edge gets twenty requests, in any order of the edges, either within 5 ms or spread over two seconds.
+// What is free would let only two of the eight hold that much beforehand.
 func TestKnownIssueClumpsAreRejectedOnALinkThatIsNotThin(t *testing.T) {
 	const sharers, clump, size, turn = 8, 20, 25 * unit.Mbps, 2 * time.Second
 	shared := func() *topology.Topology {
@@ -159,9 +178,9 @@ func TestKnownIssueClumpsAreRejectedOnALinkThatIsNotThin(t *testing.T) {
 			s.viewers(edge, int(capacity*87/100/size/sharers))
 		}
 		round := func() (rejected int) {
-			for edge := range unit.NodeID(sharers) {
+			for _, edge := range s.Rand.Perm(sharers) {
 				for range clump {
-					s.Ask(edge, s.request("out", size, time.Second), func(a *call.Answer) {
+					s.Ask(unit.NodeID(edge), s.request("out", size, time.Second), func(a *call.Answer) {
 						if a.Outcome == call.Rejected {
 							rejected++
 						}

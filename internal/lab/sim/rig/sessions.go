@@ -130,15 +130,16 @@ func (c *crowd) free(b bound, sessions []*Session, rank int) unit.Kbps {
 func (c *crowd) wouldFit(s *Session) bool {
 	revived := *s
 	revived.Expires = unit.Time(unit.Never)
-	with, rank := append(slices.Clone(c.sessions), &revived), c.rank(s)
-	return !slices.ContainsFunc(c.bounds, func(b bound) bool { return c.free(b, with, rank) < min(c.free(b, c.sessions, rank), c.rounding(rank)) })
+	without := slices.DeleteFunc(slices.Clone(c.sessions), func(o *Session) bool { return o == s })
+	with, rank := append(slices.Clip(without), &revived), c.rank(s)
+	return !slices.ContainsFunc(c.bounds, func(b bound) bool { return c.free(b, with, rank) < min(c.free(b, without, rank), c.rounding(rank)) })
 }
 
-// hadToEnd reports whether a session that has ended would not fit. A group gives way as one, with its lesser members.
-func (c *crowd) hadToEnd(s *Session) bool {
+// hadToGiveWay reports whether a session would not fit. A group gives way as one, with its lesser members.
+func (c *crowd) hadToGiveWay(s *Session) bool {
 	return slices.ContainsFunc(c.sessions, func(o *Session) bool {
 		takesIt := o == s || s.sharesStream(o) && c.rank(o) <= c.rank(s)
-		return takesIt && !c.Lives(o) && !c.wouldFit(o)
+		return takesIt && !c.wouldFit(o)
 	})
 }
 
@@ -206,7 +207,7 @@ func (c *Cluster) ExpectRelief(sessions []*Session, limits []unit.Kbps, capacity
 			c.Check.Fail(check.WrongWay, "%s on n%d has given way, though its class is the first", s.ID, s.Edge)
 		case slices.ContainsFunc(k.bounds, resumedEarly):
 			c.Check.Fail(check.WrongWay, "%s on n%d was refused at %v and renewed at %v, while the excess lasted", s.ID, s.Edge, s.RefusedAt[0], s.ResumedAt[0])
-		case !k.hadToEnd(s):
+		case !k.hadToGiveWay(s):
 			c.Check.Fail(check.WrongWay, "%s on n%d was refused, though its %d kbps fit beside its class %q and those before it", s.ID, s.Edge, s.Rate, s.Class)
 		}
 	}
