@@ -74,3 +74,21 @@ func TestAFounderDiscardedOnAnEdgesWordKnowsThatItWasAMember(t *testing.T) {
 		}
 	}
 }
+
+// The only member that is left with the last commits is silent.
+func TestTwoLostDisksThatAreSetUpAgainMakeNoMajorityWithThoseThatLag(t *testing.T) {
+	c := running(t, 1, "aabbc")
+	c.isolate(3, 4)
+	c.awaitCommit(3 * time.Second)
+	c.run(time.Second)
+	c.isolate(2)
+	for _, n := range c.nodes[:2] {
+		n.crash()
+		n.frames = nil
+		n.start()
+	}
+	c.run(10 * time.Second)
+	if n := c.leader(); n != nil {
+		t.Errorf("the group has a leader: %v", c)
+	}
+}
