@@ -31,7 +31,7 @@ type office struct {
 	sent     map[unit.NodeID][]wire.Message
 }
 
-func newOffice(t *testing.T) *office {
+func newOffice(t testing.TB) *office {
 	p := &plan.Plan{
 		Version: 1, MaxTTL: time.Minute, Lease: 80 * time.Second, Nodes: make([]plan.Node, officeEdges),
 		Links: []plan.Link{{Name: "link", Capacity: unit.Tbps}}, Stewards: make([]plan.Steward, 1),

@@ -12,7 +12,7 @@ import (
 )
 
 // guardedOffice is an office on a steward machine. It returns the books from before the secret too.
-func guardedOffice(t *testing.T) (o *office, secretless []byte) {
+func guardedOffice(t testing.TB) (o *office, secretless []byte) {
 	o = newOffice(t)
 	secretless = o.steward.Snapshot()
 	next := *o.site.Plan
@@ -55,5 +55,26 @@ func TestBooksThatHaveGoneBackAreFoundOutWithOrWithoutTheirSecret(t *testing.T) 
 		if o.putBack(snapshot); !o.isStoppedBy(1, last) {
 			t.Errorf("old books go on; they have their secret: %v", keepsSecret)
 		}
+	}
+}
+
+// It counts a leader's work from a decoded report to an encoded statement, with no grant in between.
+func BenchmarkAnAnswer(b *testing.B) {
+	guarded, _ := guardedOffice(b)
+	for i, o := range []*office{newOffice(b), guarded} {
+		var end exchange.End
+		first := o.join(1, &end)
+		b.Run([]string{"plain", "tagged"}[i], func(b *testing.B) {
+			var encoded []byte
+			for b.Loop() {
+				o.steward.Receive(1, &wire.Report{Epoch: first.Epoch, Run: first.Run, Header: end.Next(o.now.Mono, true), Lines: []wire.ReportLine{{Urgent: true}}})
+				o.pass(time.Millisecond)
+				if answer := o.statement(1); answer != nil {
+					end.Receive(o.now.Mono, answer.Header)
+					encoded = wire.Append(encoded[:0], answer)
+				}
+			}
+			b.ReportMetric(float64(len(encoded)), "bytes")
+		})
 	}
 }

@@ -95,7 +95,10 @@ func (t *Transport) SuggestAddresses(addresses map[unit.NodeID]string) {
 	}
 }
 
-func (t *Transport) receiveAddresses(table []byte) error {
+func (t *Transport) receiveAddresses(from unit.NodeID, table []byte) error {
+	if !t.plan.Load().HasAuthority(from) { // It could have every node dial what it likes, and start each dial again for ever.
+		return nil
+	}
 	var list suggestions
 	if codec.Unmarshal(table, &list) != nil {
 		return errBadFrame

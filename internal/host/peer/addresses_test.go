@@ -106,3 +106,17 @@ func TestAnotherReleaseIsNamedAsTheCause(t *testing.T) {
 		t.Errorf("called by an old node: %v", err)
 	}
 }
+
+func TestOnlyAStewardMachineSuggestsAddressesToOthers(t *testing.T) {
+	c := newCluster(t, 3)
+	p := c.changed(func(nodes []plan.Node) []plan.Node { nodes[1].StewardMachine = true; return nodes })
+	p.MachinesOnly = true
+	c.nodes[2].SetPlan(p)
+	for from, wanted := range []int{0, 1} {
+		c.nodes[from].SuggestAddresses(map[unit.NodeID]string{0: p.Nodes[1].PeerAddr})
+		callUntil(t, patience, c.nodes[from], 2) // It travels behind the suggestion.
+		if taken := len(c.nodes[2].addresses.Load().suggested); taken != wanted {
+			t.Errorf("%d addresses were taken from node %d", taken, from)
+		}
+	}
+}

@@ -327,7 +327,7 @@ func (l *link) open(body []byte, batch []wire.Message) ([]wire.Message, error) {
 		}
 		return batch, nil
 	case kindAddresses:
-		return batch, l.t.receiveAddresses(body[1:])
+		return batch, l.t.receiveAddresses(l.peer, body[1:])
 	default:
 		return batch, l.receiveCall(body)
 	}
