@@ -78,3 +78,15 @@ func BenchmarkAnAnswer(b *testing.B) {
 		})
 	}
 }
+
+func TestAnEdgeDeclaresNoLinkDown(t *testing.T) {
+	o, _ := guardedOffice(t)
+	var end exchange.End
+	first := o.join(1, &end)
+	for _, at := range []unit.Time{1, o.now.Wall.Add(time.Hour)} {
+		o.steward.Receive(1, &wire.Report{Epoch: first.Epoch, Run: first.Run, Header: end.Next(o.now.Mono, false), States: []wire.LinkState{{Down: true, At: at}}})
+		if state := o.steward.LinkState(0); state.Down || state.At != 2 {
+			t.Errorf("the link's state is %+v", state)
+		}
+	}
+}
