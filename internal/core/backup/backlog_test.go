@@ -109,7 +109,11 @@ type heldLine struct {
 	ships []*wire.Ship
 }
 
-func (l *heldLine) Send(_ unit.NodeID, m wire.Message) { l.ships = append(l.ships, m.(*wire.Ship)) }
+func (l *heldLine) Send(_ unit.NodeID, m wire.Message) {
+	if ship, is := m.(*wire.Ship); is {
+		l.ships = append(l.ships, ship)
+	}
+}
 
 func (*heldLine) Note(string, ...any) {}
 

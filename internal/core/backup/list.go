@@ -61,6 +61,9 @@ func (r *roll) strike(node unit.NodeID) {
 }
 
 func (r *roll) set(l wire.Listing) {
+	if i := slices.IndexFunc(r.Wanted.Backups, func(old wire.Listing) bool { return old.Node == l.Node }); i >= 0 {
+		l.GivenUp = r.Wanted.Backups[i].GivenUp
+	}
 	r.strike(l.Node)
 	r.Wanted.Backups = append(r.Wanted.Backups, l)
 }
@@ -89,7 +92,9 @@ func (s *Shipper) reviewList(now unit.Mono) {
 		case dropped && !l.Stopped:
 			s.roll.set(wire.Listing{Node: l.Node, Stopped: true, At: s.head})
 		case dropped:
-		case !l.Stopped && t.silent(now):
+		case !l.Stopped && t.silent(now) && !t.suspect: // A stop that home cannot hear would gain nothing, and could not be taken back.
+			t.suspect, s.roll.keptBy, s.roll.tellAt = true, nil, now
+		case !l.Stopped && t.silent(now) && s.roll.agreed(s.homeGroup()):
 			s.env.Note("a backup is silent, and is sent nothing until it answers", "backup", l.Node)
 			s.roll.set(wire.Listing{Node: l.Node, Stopped: true, At: s.head})
 			t.heard, t.next = false, 0

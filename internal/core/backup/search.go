@@ -118,12 +118,8 @@ func (s *Search) Witnesses() (heard []unit.Mark, all bool) {
 // Choose returns the whole log that ranks highest so far, once that has come. It is done when no backup that may have a higher one is left to wait for.
 // It is given the end of the disk's own log, or the zero mark if that is not whole. A Flush must follow until it is done.
 func (s *Search) Choose(own unit.Mark) (c Copy, done bool) {
-	s.choosing, s.best = true, own
-	for _, b := range s.sources {
-		if b.said != nil && s.counts(b) && b.said.Whole.Compare(s.best) > 0 {
-			s.best = b.said.Whole
-		}
-	}
+	sound := s.highest(own, func(b *source) bool { return !b.hasLostTail() })
+	s.choosing, s.best = true, s.highest(sound, func(b *source) bool { return b.GivenUp.From.Compare(sound) > 0 })
 	if s.best == own {
 		s.fetch = nil
 		return Copy{End: own}, len(s.Awaited()) == 0
@@ -133,6 +129,21 @@ func (s *Search) Choose(own unit.Mark) (c Copy, done bool) {
 		return Copy{}, false
 	}
 	return s.fetch.Copy, len(s.Awaited()) == 0
+}
+
+// highest returns the highest of a mark and the ends of some backups' whole copies.
+func (s *Search) highest(end unit.Mark, among func(*source) bool) unit.Mark {
+	for _, b := range s.sources {
+		if b.said != nil && s.counts(b) && among(b) && b.said.Whole.Compare(end) > 0 {
+			end = b.said.Whole
+		}
+	}
+	return end
+}
+
+// hasLostTail reports whether a copy has records that were called lost. It is taken only if no other has all that was kept then.
+func (b *source) hasLostTail() bool {
+	return b.said.Whole.Number < b.GivenUp.By && b.said.Whole.Compare(b.GivenUp.From) > 0
 }
 
 // aim points the fetch at a backup that has the best copy. If several do, they take turns until one answers.
@@ -169,7 +180,7 @@ func (s *Search) withholds(b *source) bool {
 func (s *Search) GiveUp(node unit.NodeID) bool {
 	b := s.source(node)
 	if b != nil {
-		b.givenUp, b.Listing = true, wire.Listing{Node: node, Stopped: true}
+		b.givenUp, b.Listing = true, wire.Listing{Node: node, Stopped: true, GivenUp: b.GivenUp}
 	}
 	return b != nil
 }
@@ -179,7 +190,11 @@ func (s *Search) GiveUp(node unit.NodeID) bool {
 func (s *Search) List() List {
 	var backups []wire.Listing
 	for _, b := range s.sources {
-		backups = append(backups, b.Listing)
+		l := b.Listing
+		if b.givenUp && s.choosing && s.plan.Allows(plan.FrontDoorFeatures) {
+			l.GivenUp = wire.GivenUp{By: s.run, From: s.best}
+		}
+		backups = append(backups, l)
 	}
 	return List{Wanted: wire.BackupList{Backups: backups, Key: s.key}, Cleared: notStopped(backups)}
 }

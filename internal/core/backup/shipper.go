@@ -62,6 +62,7 @@ type target struct {
 	attempt     uint32
 	heard       bool // The backup has answered this run, and has not been stopped since.
 	stale       bool // What it has said may no longer hold, and it has been asked again.
+	suspect     bool // It is silent, and home has been asked for a sign of life since.
 	full        bool // It takes nothing until its disk has saved more.
 	has         unit.Mark
 	unreadable  *unit.Mark // It cannot read its copy, which ends no later than here.
@@ -156,7 +157,7 @@ func (s *Shipper) hearReceipt(now unit.Mono, from unit.NodeID, r *wire.Receipt) 
 	unconfirmed := s.unconfirmed(t)
 	t.has, t.synced, t.full, t.stale = r.Has, extent{end: r.Synced, whole: r.SyncedWhole && !r.Unreadable}, r.Full, false
 	s.noteUnreadable(t, r.Unreadable)
-	t.heardAt, t.askedAt, t.asks, t.probe = now, unit.Never, 0, firstProbe
+	t.heardAt, t.askedAt, t.asks, t.probe, t.suspect = now, unit.Never, 0, firstProbe, false
 	if t.full && t.saving() { // It will have room after one sync.
 		t.askAt = min(t.askAt, now.Add(firstProbe))
 	}

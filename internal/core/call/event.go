@@ -10,7 +10,7 @@ import (
 )
 
 // An edge keeps its latest KeptEvents events, or as many as fit into KeptEventBytes if that is fewer.
-// All but renewals also stay on its disk for KeptEventsFor, within the size of a copy.
+// All but renewals also stay on its disk while they fit the size of a copy, which is meant to hold KeptEventsFor.
 const (
 	KeptEvents     = 100_000
 	KeptEventBytes = 16 << 20

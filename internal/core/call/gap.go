@@ -11,7 +11,7 @@ type GapKind uint8
 
 // The kinds of gap.
 const (
-	NotKept       GapKind = iota + 1 // The events happened. They have grown too old, made way for others, or gone with a disk.
+	NotKept       GapKind = iota + 1 // The events happened. They have made way for newer ones, or gone with a disk.
 	LostTail                         // The edge went on from a copy of its log. Any events that the copy lacked are undone.
 	UnknownCursor                    // The edge's log knows nothing of the cursor, so the reader begins again. It has no sequences.
 	Flooded                          // Those of one tenant happened, and have made way since it made so many. The reader gets the others.

@@ -164,36 +164,49 @@ func TestAVolumeShowsNothingOfALostTail(t *testing.T) {
 	f.expectEveryRecord()
 }
 
-func TestOldVolumesGiveWay(t *testing.T) {
+func expectVolumesToGiveWay(t *testing.T, displace func(*cluster)) {
+	t.Parallel()
 	const size = 2 << 20
-	for name, displace := range map[string]func(*cluster){
-		"to time":       func(c *cluster) { c.Run(call.KeptEventsFor) },
-		"to newer ones": func(c *cluster) { c.sessions(60_000) },
-		"to the log": func(c *cluster) {
-			c.watchDisk(&disk.Space{Spare: 100 << 20, Claimed: 99 << 20})
-			c.Run(5 * time.Second)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			net := network{edges: 3}.parse(t)
-			net.CopySize = size
-			c := foundCluster(t, net, littleMemory, 1)
-			_, cursor := c.events(call.EventCursor{})
-			c.sessions(12_000)
-			c.expectOutcome(call.Request{Op: call.ListEvents, After: cursor}, call.OK)
-			displace(c)
-			c.expectOutcome(call.Request{Op: call.ListEvents, After: cursor}, call.OutOfRange)
-			if events, breaks := c.follow(cursor); len(events) > 0 || breaks != 1 {
-				t.Errorf("it reaches the present by %d listings and %d events", breaks, len(events))
-			}
-			for _, m := range c.Machines {
-				if logs, bytes := volumesOn(m); bytes > size+len(logs)*disk.VolumeHead {
-					t.Errorf("e%d has %d bytes of volumes", m.ID, bytes)
-				}
-			}
-		})
+	net := network{edges: 3}.parse(t)
+	net.CopySize = size
+	c := foundCluster(t, net, littleMemory, 1)
+	_, cursor := c.events(call.EventCursor{})
+	c.sessions(12_000)
+	c.expectOutcome(call.Request{Op: call.ListEvents, After: cursor}, call.OK)
+	displace(c)
+	c.expectOutcome(call.Request{Op: call.ListEvents, After: cursor}, call.OutOfRange)
+	if events, breaks := c.follow(cursor); len(events) > 0 || breaks != 1 {
+		t.Errorf("it reaches the present by %d listings and %d events", breaks, len(events))
 	}
+	if events, gaps := c.readPastGaps(call.Request{After: cursor}); len(gaps) != 1 || gaps[0].First != 1 || gaps[0].Last >= events[0].Sequence {
+		t.Errorf("a reader is told %v, and goes on at %d", gaps, events[0].Sequence)
+	}
+	for _, m := range c.Machines {
+		if logs, bytes := volumesOn(m); bytes > size+len(logs)*disk.VolumeHead {
+			t.Errorf("e%d has %d bytes of volumes", m.ID, bytes)
+		}
+	}
+}
+
+// An expiry is an event and cannot be refused, so no disk holds all that a dead reader leaves unread.
+func TestKnownIssueEventsThatOutgrowTheirRoomMakeWayUnread(t *testing.T) {
+	expectVolumesToGiveWay(t, func(c *cluster) { c.sessions(60_000) })
+}
+
+func TestOldVolumesGiveWayToTheLog(t *testing.T) {
+	expectVolumesToGiveWay(t, func(c *cluster) {
+		c.watchDisk(&disk.Space{Spare: 100 << 20, Claimed: 99 << 20})
+		c.Run(5 * time.Second)
+	})
+}
+
+func TestNoEventGoesForItsAgeAlone(t *testing.T) {
+	t.Parallel()
+	f := keenReader{cluster: startCluster(t, network{edges: 3}, littleMemory, 1)}
+	f.watch(6000)
+	f.Run(call.KeptEventsFor + time.Minute)
+	f.wipe(0)
+	f.expectEveryRecord()
 }
 
 func TestAPassingReadErrorCostsNoVolume(t *testing.T) {

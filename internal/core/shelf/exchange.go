@@ -177,7 +177,7 @@ func (s *Shelf) hearCatalogue(r *row, p *peer, m *wire.Catalogue) {
 	if p.heard = true; s.parting.begun {
 		s.hearWhileParting(r, p, m)
 	}
-	if r.owner != s.c.Self && !slices.Contains(s.c.Plan.Nodes[r.owner].Backups, s.c.Self) {
+	if !s.keeps(r.owner) {
 		return // A former backup only lends what it has.
 	}
 	if len(m.Volumes) > 1 { // It lists all that the peer has, and not just its latest.

@@ -71,7 +71,7 @@ func (s *Shelf) OnlyCopy() (owner unit.NodeID, found bool) {
 func (s *Shelf) onlyHere(v wire.Volume) bool {
 	needed := min(v.Rest, s.parting.logged)
 	copied := func(p *peer) bool { return p.has[beginningOf(v)] >= needed }
-	return v.First < needed && !s.expired(v) && !slices.ContainsFunc(s.rows[0].peers, copied)
+	return v.First < needed && !slices.ContainsFunc(s.rows[0].peers, copied)
 }
 
 // Lending reports whether a stop should wait, since a peer is fetching what only this node has.

@@ -31,7 +31,14 @@ func (s *Shelf) roomOf(r *row) int { return min(s.c.Plan.CopySize(), r.bytes-s.e
 // Room is how many bytes the volumes of the node's edge may take.
 func (s *Shelf) Room() int { return max(s.roomOf(s.rows[0]), 0) }
 
-func (s *Shelf) expired(v wire.Volume) bool { return v.At.Add(call.KeptEventsFor) < s.time }
+// expired reports whether a volume goes although there is room. Only those do that the plan no longer asks of this node.
+func (s *Shelf) expired(r *row, v wire.Volume) bool {
+	return v.At.Add(call.KeptEventsFor) < s.time && !s.keeps(r.owner)
+}
+
+func (s *Shelf) keeps(owner unit.NodeID) bool {
+	return owner == s.c.Self || len(s.partners(owner)) > 0 && slices.Contains(s.c.Plan.Nodes[owner].Backups, s.c.Self)
+}
 
 // firstToGo returns the volume that gives way if a row which has some is short of room.
 func (r *row) firstToGo() wire.Volume {
@@ -52,7 +59,7 @@ func (r *row) displaces(v wire.Volume) bool {
 
 // wants reports whether a volume would be added to a row, and would not be the first to give way.
 func (s *Shelf) wants(r *row, v wire.Volume) bool {
-	if !r.lacks(v) || s.expired(v) || v.Bytes < 0 || v.Bytes > MaxBytes || len(v.Flooders) > MaxFlooderBytes {
+	if !r.lacks(v) || v.Bytes < 0 || v.Bytes > MaxBytes || len(v.Flooders) > MaxFlooderBytes {
 		return false
 	}
 	return r.bytes+v.Bytes <= s.roomOf(r) || r.displaces(v)
@@ -63,7 +70,7 @@ func (s *Shelf) tidy() {
 	const most = 64
 	left := most
 	for _, r := range s.rows {
-		for ; left > 0 && len(r.volumes) > 0 && s.expired(r.volumes[0]); left-- {
+		for ; left > 0 && len(r.volumes) > 0 && s.expired(r, r.volumes[0]); left-- {
 			s.erase(r, r.volumes[0])
 		}
 		for ; left > 0 && r.bytes > s.c.Plan.CopySize(); left-- {

@@ -48,6 +48,14 @@ type Listing struct {
 	Node    unit.NodeID `pb:"1"`
 	Stopped bool        `pb:"2"` // It is sent nothing.
 	At      unit.Mark   `pb:"3"` // If it is stopped, a log that ranks this high needs nothing of its copy.
+
+	GivenUp GivenUp `pb:"4" since:"6"`
+}
+
+// GivenUp says that a start has done without a backup's copy. What that copy has beyond the start's log has been called lost.
+type GivenUp struct {
+	By   unit.RunNumber `pb:"1" since:"6"`
+	From unit.Mark      `pb:"2" since:"6"` // The log that the start took ended here.
 }
 
 // BackupList is one version of the nodes that may hold a copy. A run counts its changes from the list in its Register.

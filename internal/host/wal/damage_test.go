@@ -27,12 +27,12 @@ func TestCorruptionIsNeverTheEnd(t *testing.T) {
 	for i, s := range threeSegments(t).w.live {
 		places := []int{s.end - 1}
 		for at := 0; at < s.end; at += 1 + min(at/128, 1)*997 {
-			places = append(places, at)
+			places = append(places, at, min(blockSize+at, s.end-1))
 		}
 		for _, at := range places {
 			r := threeSegments(t)
 			r.fs.find(r.w.live[i].path).cache[at] ^= 4
-			if at < segmentOverhead {
+			if at < blockSize {
 				r.mustOpen() // Every frame is whole, and must be read.
 			} else {
 				r.expectDamage()
@@ -72,7 +72,7 @@ func TestCorruptionInTrimmedFramesIsHarmless(t *testing.T) {
 	r.give(100, true, true)
 	r.mustSave()
 	for _, s := range old {
-		r.fs.find(s.path).cache[100] ^= 1
+		r.fs.find(s.path).cache[blockSize+100] ^= 1
 	}
 	r.mustOpen()
 }
@@ -81,8 +81,8 @@ func TestVerdictLastsUntilAFrameIsSaved(t *testing.T) {
 	for life, done := 0, false; !done; life++ {
 		r := threeSegments(t)
 		f := r.fs.find(r.w.live[1].path)
-		f.cache[100] ^= 1
-		f.disk[100] ^= 1
+		f.cache[blockSize+100] ^= 1
+		f.disk[blockSize+100] ^= 1
 		r.given, r.saved, r.lost = nil, 0, true
 		r.fs.space = r.fs.root.bytes() - 1
 		r.fs.fault = faultAt(r.fs.ops+1, 0, life)
@@ -96,7 +96,7 @@ func TestVerdictLastsUntilAFrameIsSaved(t *testing.T) {
 
 func TestADamagedLogsFilesMakeRoomOnceAQuotaIsUsedUp(t *testing.T) {
 	r := threeSegments(t)
-	r.fs.find(r.w.live[1].path).cache[100] ^= 1
+	r.fs.find(r.w.live[1].path).cache[blockSize+100] ^= 1
 	r.fs.quota = r.fs.root.bytes()
 	r.expectDamage()
 	r.give(100, false, false)
@@ -122,9 +122,9 @@ func TestReadBackFindsCorruption(t *testing.T) {
 
 // FuzzOverwrite changes bytes of a real log. Only if it wipes out the seal may frames go unmissed.
 func FuzzOverwrite(f *testing.F) {
-	f.Add(uint16(40), []byte("x"))
+	f.Add(uint16(blockSize+8), []byte("x"))
 	f.Add(uint16(9), []byte{0, 0, 1})
-	f.Add(uint16(400), make([]byte, 900))
+	f.Add(uint16(blockSize+368), make([]byte, 900))
 	f.Fuzz(func(t *testing.T, at uint16, patch []byte) {
 		r := newRig(t, 1)
 		for i := range 8 {
@@ -159,7 +159,7 @@ func FuzzPieces(f *testing.F) {
 			}
 			pieces = p.appendTo(pieces, s.marker)
 		}
-		copy(r.fs.find(s.path).cache[segmentOverhead:], pieces)
+		copy(r.fs.find(s.path).cache[blockSize:], pieces)
 		first, err := r.load()
 		if err != nil {
 			t.Fatal(err)

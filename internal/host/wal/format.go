@@ -9,6 +9,7 @@ import (
 )
 
 // A segment is a header, then pieces, and may end in the two slots that mirror.go describes.
+// The pieces begin in the second block, though earlier releases put them straight after the header.
 // Numbers are little-endian, and checksums are CRC-32C.
 //
 // The header is written once, before the file gets its name:

@@ -8,7 +8,7 @@ import (
 // A header holds nothing but the marker and the file's size. If what is left of a damaged one proves both, the segment
 // is read exactly as if it were sound. Its pieces then say whether it is a spare, as they do of any other.
 
-// provenMarker returns the marker of a segment whose header is damaged, unless the damage may go beyond the header.
+// provenMarker returns the marker of a segment whose header is damaged, unless the damage may have taken a piece.
 func provenMarker(file []byte) (marker, bool) {
 	if len(file) < minSegment {
 		return marker{}, false
@@ -18,7 +18,23 @@ func provenMarker(file []byte) (marker, bool) {
 		m, found = markerOneByteAway(file[:segmentOverhead], len(file))
 	}
 	body := file[firstPiece(file):]
-	return m, found && (bytes.HasPrefix(body, m[:]) || isZero(body))
+	if found && (bytes.HasPrefix(body, m[:]) || isZero(body)) {
+		return m, true
+	}
+	return markerOfSecondBlock(file)
+}
+
+// markerOfSecondBlock is for a segment that has lost its whole first block. If a piece begins the second, none lay in the first.
+func markerOfSecondBlock(file []byte) (marker, bool) {
+	first, sound := parsePiece(file[blockSize:])
+	if !sound || len(file)%minSegment != 0 {
+		return marker{}, false
+	}
+	rest := file[blockSize+pieceOverhead+len(first.data):]
+	if _, sound := parsePiece(rest); sound { // No checksum covers a marker, and this one lies further from the damage.
+		return marker(rest), true
+	}
+	return marker(file[blockSize:]), true
 }
 
 func isZero(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"testing"
@@ -64,19 +63,21 @@ func TestTheNewestFramesAreReadBehindADamagedHeader(t *testing.T) {
 	}
 }
 
-func TestASegmentThatMayHaveLostTheNewestFramesIsDamage(t *testing.T) {
-	garble := func(b []byte) {
-		for i := range b {
-			b[i] ^= 0x55
-		}
+func garble(b []byte) {
+	for i := range b {
+		b[i] ^= 0x55
 	}
+}
+
+func TestASegmentThatMayHaveLostTheNewestFramesIsDamage(t *testing.T) {
 	harms := map[string]func(f *inode){
 		"zeroed":                    func(f *inode) { clear(f.cache) },
 		"zeroed from its marker":    func(f *inode) { clear(f.cache[16:]) },
 		"zeroed from its size":      func(f *inode) { clear(f.cache[24:]) },
-		"first sector zeroed":       func(f *inode) { clear(f.cache[:sector]) },
-		"first sector garbled":      func(f *inode) { garble(f.cache[:sector]) },
-		"garbled beyond its header": func(f *inode) { garble(f.cache[segmentOverhead-1 : sector]) },
+		"zeroed into its pieces":    func(f *inode) { clear(f.cache[:blockSize+sector]) },
+		"garbled into its pieces":   func(f *inode) { garble(f.cache[:blockSize+sector]) },
+		"garbled beyond its header": func(f *inode) { garble(f.cache[segmentOverhead-1 : blockSize+sector]) },
+		"headless and cut":          func(f *inode) { clear(f.cache[:sector]); f.cache = f.cache[:2*blockSize] },
 		"garbled and cut":           func(f *inode) { garble(f.cache[:1]); f.cache = f.cache[:segmentOverhead+8] },
 		"cut within its header":     func(f *inode) { f.cache = f.cache[:20] },
 	}
@@ -88,16 +89,21 @@ func TestASegmentThatMayHaveLostTheNewestFramesIsDamage(t *testing.T) {
 	}
 }
 
-// See journal/bugs/a-damaged-spare-condemns-its-log.md.
-func TestKnownIssueASpareThatLosesItsFirstSectorSetsItsWholeLogAside(t *testing.T) {
-	r, spare := newestInItsOwnSegment(t, false)
-	_, inUse := newestInItsOwnSegment(t, true)
-	clear(spare.cache[:sector])
-	if clear(inUse.cache[:sector]); !bytes.Equal(spare.cache, inUse.cache) {
-		t.Fatal("the spare can be told from a segment that has lost a saved frame")
+func TestASegmentThatLosesItsFirstBlockLosesNothing(t *testing.T) {
+	for _, harm := range []func([]byte){func(b []byte) { clear(b[:sector]) }, func(b []byte) { clear(b[:blockSize]) }, func(b []byte) { garble(b[:blockSize]) }} {
+		for _, written := range []bool{false, true} {
+			r, last := newestInItsOwnSegment(t, written)
+			harm(last.cache)
+			r.mustOpen()
+		}
+		w := everyKindOfSegment(t).w
+		for _, s := range slices.Concat(w.live, w.pool.spares) {
+			r := everyKindOfSegment(t)
+			harm(r.fs.find(s.path).cache)
+			harm(r.fs.find(s.path).disk)
+			r.mustOpen()
+			r.useEverySpare()
+			r.restartEveryWay()
+		}
 	}
-	if c, err := r.load(); err != nil || !c.Damaged {
-		t.Fatalf("it opens with %d frames and %v, so this is no longer a known issue", len(c.Frames), err)
-	}
-	t.Log("expected to fail: every saved frame is whole, and none is read")
 }

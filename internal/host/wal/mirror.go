@@ -40,7 +40,7 @@ func (s *segment) bounds(mirrored bool) (first, limit int) {
 	if mirrored {
 		return blockSize, s.slotOffset(0)
 	}
-	return segmentOverhead, s.size
+	return blockSize, s.size
 }
 
 // mirror is the state of a segment's slots.

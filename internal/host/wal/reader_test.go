@@ -13,7 +13,7 @@ func TestSkimReturnsTheLastFrameAndChecksTheRest(t *testing.T) {
 	if c, err = w.read(0); err != nil || !sameFrames(c.Frames, r.given) {
 		t.Fatalf("then read %d of %d frames, %v", len(c.Frames), len(r.given), err)
 	}
-	r.fs.find(w.live[0].path).cache[100] ^= 1
+	r.fs.find(w.live[0].path).cache[blockSize+100] ^= 1
 	if _, c, err = openLog(r.fs, testLog, true, quiet); err != nil || !c.Damaged {
 		t.Fatalf("with its first frame corrupt, Damaged = %v, %v", c.Damaged, err)
 	}

@@ -104,7 +104,8 @@ func (s *segment) fill(rest func()) error {
 			return err
 		}
 	}
-	return s.sync()
+	blank := new(piece) // This seal says nothing, but gives the marker if the header's block is lost.
+	return s.file.Save(span{blank.appendTo(nil, s.marker), blockSize}, span{})
 }
 
 func openSegment(r *reader, path string) (*segment, []byte, error) {

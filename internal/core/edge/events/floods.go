@@ -10,7 +10,7 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// A tenant floods an edge if its events alone would fill the room for volumes before they are too old. It may be this
+// A tenant floods an edge if its events alone would fill the room for volumes within call.KeptEventsFor. It may be this
 // part of the room ahead of that pace.
 const burstPart = 64
 

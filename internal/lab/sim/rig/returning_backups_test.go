@@ -1,0 +1,79 @@
+package rig_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
+)
+
+// outlastsReturn admits while both backups are away, and loses the disk soon after they are back. It reports whether the admit is restored.
+func (e *estranged) outlastsReturn(homeIsAway func() bool) bool {
+	usual := e.Net.Blocked
+	e.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		return usual(from, to, m) || homeIsAway() && is[*wire.ListBackups](m)
+	}
+	e.away = e.keepers
+	id := e.viewers(e.id, 1)[0]
+	e.Run(time.Minute)
+	e.withBoth()
+	e.replace()
+	e.restart()
+	return e.get(e.id, id).Outcome == call.OK
+}
+
+func TestBackupsThatWereAwayWithHomeAreFedBeforeItReturns(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		e.promise(e.outlastsReturn(func() bool { return true }), check.Lost, "an admit goes with the disk, after both backups were back")
+	})
+}
+
+// Home has promised every start that it need not wait for them.
+func TestKnownIssueBackupsThatHomeKnowsAsStoppedGetNothingWhileItIsAway(t *testing.T) {
+	knownBreach(t, village, check.Lost, func(s *stage, homeLeaves bool) {
+		e := s.estrange()
+		e.promise(e.outlastsReturn(func() bool { return homeLeaves && e.away == nil }), check.Lost, "an admit goes with the disk, after both backups were back")
+	})
+}
+
+// giveUpTail has the edge do without some admits that only its second backup has, and ship nothing afterwards.
+func (e *estranged) giveUpTail() (kept, lost string) {
+	kept = e.viewers(e.id, 1)[0]
+	e.settle()
+	usual, broken := e.Net.Blocked, e.Machines[e.id]
+	e.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		return usual(from, to, m) || from == e.id && e.Machines[e.id] != broken && ships(m)
+	}
+	lost = e.hideAdmits()[0]
+	e.expectEnded(lost)
+	e.withBoth()
+	return kept, lost
+}
+
+func TestATailThatWasGivenUpStaysLostThroughASecondLostDisk(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		kept, lost := e.giveUpTail()
+		e.replace()
+		e.restart()
+		e.expectEnded(lost)
+		e.promise(e.get(e.id, kept).Outcome == call.OK, check.Lost, "an admit from before the tail is lost")
+	})
+}
+
+// A copy is taken whole or not at all, and this one is the last that has the other reservations.
+func TestKnownIssueATailThatWasGivenUpReturnsIfItsCopyIsTheLast(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		kept, lost := e.giveUpTail()
+		e.Machines[e.keepers[0]].PowerOff()
+		e.Replace(e.keepers[0])
+		e.Start(e.keepers[0])
+		e.Run(time.Minute)
+		e.replace()
+		e.restart()
+		e.promise(e.get(e.id, kept).Outcome == call.OK, check.Lost, "an admit from before the tail is lost")
+		e.knownIssue(e.get(e.id, lost).Outcome == call.OK, "a reservation that was called lost is live")
+	})
+}
