@@ -118,8 +118,17 @@ func (s *Search) Witnesses() (heard []unit.Mark, all bool) {
 // Choose returns the whole log that ranks highest so far, once that has come. It is done when no backup that may have a higher one is left to wait for.
 // It is given the end of the disk's own log, or the zero mark if that is not whole. A Flush must follow until it is done.
 func (s *Search) Choose(own unit.Mark) (c Copy, done bool) {
-	sound := s.highest(own, func(b *source) bool { return !b.hasLostTail() })
-	s.choosing, s.best = true, s.highest(sound, func(b *source) bool { return b.GivenUp.From.Compare(sound) > 0 })
+	s.choosing, s.best = true, own
+	consider := func(among func(*source) bool) {
+		for _, b := range s.sources {
+			if b.said != nil && s.counts(b) && among(b) && b.said.Whole.Compare(s.best) > 0 {
+				s.best = b.said.Whole
+			}
+		}
+	}
+	consider(func(b *source) bool { return !b.hasLostTail() })
+	sound := s.best
+	consider(func(b *source) bool { return b.GivenUp.From.Compare(sound) > 0 })
 	if s.best == own {
 		s.fetch = nil
 		return Copy{End: own}, len(s.Awaited()) == 0
@@ -129,16 +138,6 @@ func (s *Search) Choose(own unit.Mark) (c Copy, done bool) {
 		return Copy{}, false
 	}
 	return s.fetch.Copy, len(s.Awaited()) == 0
-}
-
-// highest returns the highest of a mark and the ends of some backups' whole copies.
-func (s *Search) highest(end unit.Mark, among func(*source) bool) unit.Mark {
-	for _, b := range s.sources {
-		if b.said != nil && s.counts(b) && among(b) && b.said.Whole.Compare(end) > 0 {
-			end = b.said.Whole
-		}
-	}
-	return end
 }
 
 // hasLostTail reports whether a copy has records that were called lost. It is taken only if no other has all that was kept then.

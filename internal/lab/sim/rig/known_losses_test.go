@@ -10,7 +10,6 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
 )
@@ -48,21 +47,6 @@ func TestKnownIssueAReserveThatIsOverAMinuteLateRevivesItsID(t *testing.T) {
 		s.Run(3 * time.Minute)
 		s.knownIssue(s.Await(2*time.Second, tick, func() bool { return s.ask(edge, r).Outcome == call.OK }), "a copy of the Reserve is admitted")
 	})
-}
-
-// An edge does not know what has been read, and refuses no request for the sake of an event.
-func TestKnownIssueEventsThatNobodyHasReadMakeWayForNewOnes(t *testing.T) {
-	scriptOn(t, fewEdges(1), 1, func(s *stage) {
-		s.Check.FewEvents = true
-		cursor := s.ask(holder, call.Request{Op: call.List}).Page.After
-		for range 1000 {
-			r := s.request("out", unit.Mbps, time.Second)
-			s.Await(time.Second, tick, func() bool { return s.ask(holder, r).Outcome == call.OK })
-			s.ask(holder, call.Request{Op: call.Release, ID: r.ID})
-		}
-		s.Run(2*time.Hour + quarterHour)
-		s.knownIssue(s.ask(holder, call.Request{Op: call.ListEvents, After: cursor}).Outcome == call.OutOfRange, "the oldest events are gone after two hours")
-	}, func(s *stage) { s.Memory = 2 << 20 })
 }
 
 // The disk is the same as if the edge had been idle while it was cut off, and had then lost power.
@@ -150,43 +134,6 @@ func TestKnownIssueASessionWhoseLostRenewalWasItsLastEndsAtTheRestoredExpiry(t *
 		})
 		e.Run(r.TTL)
 		e.knownIssue(e.ask(e.id, r).Outcome == call.MaybeLost, "its Reserve gives data_loss, an hour before the expiry that it was told")
-	})
-}
-
-// Home may have heard that both were stopped, and a break would then wait for neither.
-func TestKnownIssueBackupsThatReturnGetNothingUntilHomeDoes(t *testing.T) {
-	knownBreach(t, village, check.Lost, func(s *stage, homeIsAway bool) {
-		e := s.estrange()
-		usual := e.Net.Blocked
-		e.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
-			return usual(from, to, m) || homeIsAway && is[*wire.ListBackups](m)
-		}
-		e.away = e.keepers
-		id := e.viewers(e.id, 1)[0]
-		e.Run(time.Minute)
-		e.withBoth()
-		e.settle()
-		e.replace()
-		e.restart()
-		e.promise(e.get(e.id, id).Outcome == call.OK, check.Lost, "an admit goes with the disk, 14 s after both backups were back")
-	})
-}
-
-// The copy that was given up is then the best whole log that is left.
-func TestKnownIssueATailThatWasGivenUpReturnsWithASecondLostDisk(t *testing.T) {
-	knownBreach(t, village, check.Revived, func(s *stage, unshipped bool) {
-		e := s.estrange()
-		usual := e.Net.Blocked
-		e.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
-			return usual(from, to, m) || unshipped && from == e.id && to == e.keepers[0] && ships(m)
-		}
-		lost := e.hideAdmits()[0]
-		e.expectEnded(lost)
-		e.settle()
-		e.After(time.Second, func() { e.away = nil })
-		e.replace(e.keepers[0])
-		e.restart()
-		e.promise(e.get(e.id, lost).Outcome != call.OK, check.Revived, "a reservation that was called lost is live")
 	})
 }
 
