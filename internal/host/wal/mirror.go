@@ -35,12 +35,12 @@ func (s *segment) slotSize() int { return min(max(blockStart(s.size/slotShare), 
 
 func (s *segment) slotOffset(turn int) int { return s.size - (2-turn)*s.slotSize() }
 
-// bounds returns the part of the segment that is for pieces.
-func (s *segment) bounds(mirrored bool) (first, limit int) {
+// limit is where the part of the segment that is for pieces ends. It begins with the second block.
+func (s *segment) limit(mirrored bool) int {
 	if mirrored {
-		return blockSize, s.slotOffset(0)
+		return s.slotOffset(0)
 	}
-	return blockSize, s.size
+	return s.size
 }
 
 // mirror is the state of a segment's slots.
@@ -165,7 +165,7 @@ func (s *segment) restore(content []byte) (restored []span, turn int) {
 func (w *writer) setMirrored(mirrored bool) error {
 	if len(w.live) > 0 {
 		s := w.current()
-		if _, limit := s.bounds(true); !mirrored || s.end+pieceOverhead > limit {
+		if !mirrored || s.end+pieceOverhead > s.limit(true) {
 			s.mirrored = false
 		} else if err := w.beginMirror(s); err != nil {
 			s.mirrored = false

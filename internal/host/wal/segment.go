@@ -45,20 +45,15 @@ func segmentNumber(name string) (uint64, bool) {
 
 // begin empties the segment.
 func (s *segment) begin(mirrored bool) {
-	s.end, _ = s.bounds(mirrored)
-	s.last, s.mirrored, s.tail = 0, mirrored, nil
+	s.end, s.last, s.mirrored, s.tail = blockSize, 0, mirrored, nil
 }
 
 // room always leaves space for a seal.
-func (s *segment) room() int {
-	_, limit := s.bounds(s.mirrored)
-	return limit - s.end - pieceOverhead
-}
+func (s *segment) room() int { return s.limit(s.mirrored) - s.end - pieceOverhead }
 
 // roomIfEmpty is what room would be after begin.
 func (s *segment) roomIfEmpty(mirrored bool) int {
-	first, limit := s.bounds(mirrored)
-	return limit - first - pieceOverhead
+	return s.limit(mirrored) - blockSize - pieceOverhead
 }
 
 func (s *segment) sync() error { return s.file.Save(span{}, span{}) }
