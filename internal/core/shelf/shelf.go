@@ -24,7 +24,7 @@ import (
 const MaxBytes = 1 << 20
 
 // MaxFlooderBytes bounds a volume's list of flooders, so that its label fits what a start is given.
-const MaxFlooderBytes = disk.VolumeHead - 96
+const MaxFlooderBytes = disk.VolumeHead - 108
 
 const (
 	maxUnsaved = 4               // So many volumes of one edge may wait for the disk.
@@ -39,6 +39,8 @@ type Config struct {
 	Plan  *plan.Plan
 	Env   env.Env
 	Space func() disk.Space // It says what the edge's log has of the disk. Nil means no limit.
+
+	Key func() (_ *wire.LogKey, known bool) // It returns the edge's, if that has one. Nil means that it has none.
 }
 
 // Shelf is a node's volumes.
@@ -246,6 +248,7 @@ func (s *Shelf) StuckSince() unit.Mono {
 // Put adds a volume of the node's own edge, unless it is too old or there is no room. It fills in the size and the sum, and keeps the data.
 func (s *Shelf) Put(v wire.Volume, data []byte) {
 	v.Bytes, v.Sum = len(data), xxh3.Hash(data)
+	v.Proof = s.tag(v, data)
 	r := s.rows[0]
 	if !s.wants(r, v) {
 		return

@@ -70,6 +70,9 @@ func (p *peer) nextOffer(r *row) wire.Volume {
 
 // fetch asks a peer for the next piece if that is due, and returns when to call it again.
 func (s *Shelf) fetch(r *row, p *peer) unit.Mono {
+	if _, known := s.key(); !known && r.owner == s.c.Self {
+		return unit.Never
+	}
 	for p.fetching == nil && len(p.offers) > 0 && !r.busy() {
 		v := p.nextOffer(r)
 		coming := func(other *peer) bool { return other.fetching != nil && other.fetching.volume == v }
@@ -117,7 +120,7 @@ func (s *Shelf) hearPiece(r *row, p *peer, m *wire.Piece) {
 	switch whole := sound(t.volume, t.data); {
 	case !whole && r.owner == s.c.Self:
 		s.askAfresh(r)
-	case whole && s.wants(r, t.volume):
+	case whole && s.wants(r, t.volume) && !s.forged(r, t.volume, t.data):
 		s.store(r, t.volume, t.data)
 	}
 }

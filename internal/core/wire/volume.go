@@ -4,6 +4,7 @@ import (
 	"iter"
 	"strings"
 
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 )
 
@@ -22,6 +23,8 @@ type Volume struct {
 	Packed   bool       `pb:"8" since:"6"`  // Its events refer to those before them.
 	Flooders TenantList `pb:"9" since:"6"`  // These tenants were flooding the edge, which therefore made two volumes of the events.
 	Abridged bool       `pb:"10" since:"6"` // This is the one that lacks the flooders' events.
+
+	Proof proof.Tag `pb:"11" since:"6"` // It is the edge's, if that has a LogKey.
 }
 
 // Surplus reports whether an abridged volume has all that is in this one, but for a flood.

@@ -1,0 +1,35 @@
+package shelf
+
+import (
+	"headroom/internal/core/codec"
+	"headroom/internal/core/proof"
+	"headroom/internal/core/wire"
+)
+
+// This file keeps a backup from forging the volumes that it gives back.
+
+// key returns that of the node's edge, or nil.
+func (s *Shelf) key() (key *wire.LogKey, known bool) {
+	if s.c.Key == nil {
+		return nil, true
+	}
+	return s.c.Key()
+}
+
+// tag returns the proof of one of the edge's own volumes, or zero if it has no key.
+func (s *Shelf) tag(v wire.Volume, data []byte) proof.Tag {
+	key, _ := s.key()
+	if key == nil {
+		return 0
+	}
+	var t proof.Tagger
+	v.Proof = 0
+	label := t.Tag(key.Secret, proof.Shelved, codec.Marshal(&v), 0)
+	return t.Tag(key.Secret, proof.Shelved, data, uint64(label))
+}
+
+// forged reports whether a volume that was fetched passes for the edge's own, and is not.
+func (s *Shelf) forged(r *row, v wire.Volume, data []byte) bool {
+	key, known := s.key()
+	return r.owner == s.c.Self && (!known || key != nil && v.At >= key.Since && v.Proof != s.tag(v, data))
+}
