@@ -2,6 +2,7 @@ package rig_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -10,12 +11,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/exchange"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/shelf"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -356,4 +360,54 @@ func garble(r *rand.Rand, v reflect.Value) {
 	case v.Kind() == reflect.Bool:
 		v.SetBool(!v.Bool())
 	}
+}
+
+// The thief has changed an id in each volume, and its hash to match.
+func TestAForgedVolumeOfEventsIsNotTakenBack(t *testing.T) {
+	robbed(t, func(s *stage, victim unit.NodeID, _ []string) {
+		volumes := func(on unit.NodeID) map[wire.Volume][]byte {
+			found := map[wire.Volume][]byte{}
+			for _, log := range s.Machines[on].Disk.Logs() {
+				frames := s.Machines[on].Disk.Synced(log)
+				if owner, v, ok := shelf.Stored(frames); log.Kind == disk.Volume && ok && owner == victim {
+					stored := frames[len(frames)-1].Data
+					found[v] = stored[len(stored)-v.Bytes:]
+				}
+			}
+			return found
+		}
+		s.within(time.Minute, "the thief has a volume", func() bool {
+			for range 100 {
+				s.Ask(victim, s.request("out", 1, time.Second), nil)
+			}
+			s.Run(50 * time.Millisecond)
+			return len(volumes(stolen)) > 0
+		})
+		s.Run(5 * time.Second)
+		genuine, forged := volumes(victim), map[wire.Volume][]byte{}
+		offer := &wire.Catalogue{Owner: victim}
+		for _, v := range slices.SortedFunc(maps.Keys(genuine), func(a, b wire.Volume) int { return cmp.Compare(a.First, b.First) }) {
+			data := bytes.Replace(genuine[v], []byte("id"), []byte("xx"), 1)
+			v.Next, v.Sum = v.Next+1, xxh3.Hash(data)
+			forged[v], offer.Volumes = data, append(offer.Volumes, v)
+		}
+		pieces := 0
+		s.tamper(func(_ unit.NodeID, m wire.Message) bool {
+			switch m := m.(type) {
+			case *wire.Catalogue:
+				*m = *offer
+			case *wire.Piece:
+				m.Data, pieces = forged[m.Asked.Volume], pieces+1
+			default:
+				return false
+			}
+			return true
+		})
+		s.wipe(victim)
+		s.Start(victim)
+		s.Run(5 * time.Second)
+		if taken := volumes(victim); pieces == 0 || !maps.EqualFunc(taken, genuine, bytes.Equal) {
+			s.fatalf("after %d forged pieces it has %v, and had %v", pieces, slices.Collect(maps.Keys(taken)), slices.Collect(maps.Keys(genuine)))
+		}
+	})
 }
