@@ -106,6 +106,8 @@ func (l *Listener) Accept() (*Conn, error) {
 			l.evictions.Warn("closed the connection that was idle longest, or the newest of the tenant with the most, to make room for a new one", "client", idlest.RemoteAddr().String(), "limit", l.limit)
 			close(idlest.evicted)
 			_ = idlest.Close() // Its place is free whatever the result.
+			// The strangers before this one go first. They would otherwise pile up, and each close a connection that then comes back.
+			c.AwaitStint()
 		case err == nil:
 			if !waited {
 				l.waits.Warn("a new connection has to wait, because all the others are in use or as new", "limit", l.limit)
