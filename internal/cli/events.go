@@ -14,7 +14,6 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/topology"
-	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
 	"headroom/internal/host/nodedir"
 )
@@ -78,43 +77,20 @@ func explainBreak(ctx context.Context, edge *connection, after string, refusal e
 }
 
 func listEvents(ctx context.Context, edge *connection, after string, show func(*v1.ListEventsResponse) error) error {
-	for short := 0; ; {
+	for {
 		limited, cancel := context.WithTimeout(ctx, callTimeout)
 		page, err := edge.ListEvents(limited, after)
 		cancel()
 		if err != nil {
 			return err
 		}
-		if short++; len(page.Events) == fullPage {
-			short = 0
-		}
-		empty := len(page.Events) == 0
+		last := page.CaughtUp || len(page.Events) == 0
 		after = page.Next
-		if err := show(page); err != nil || empty {
+		if err := show(page); err != nil || last {
 			return err
-		}
-		if short == lastShortPage {
-			if present, err := eventCursor(ctx, edge, ""); err != nil || sameStream(after, present) {
-				return err
-			}
 		}
 	}
 }
-
-func sameStream(cursor, other string) bool {
-	a, errA := call.ParseEventCursor(cursor)
-	b, errB := call.ParseEventCursor(other)
-	return errA == nil && errB == nil && a.Stream == b.Stream
-}
-
-const (
-	// fullPage is how many events the client asks for at a time.
-	fullPage = 1000
-	// Only an empty page says that the reader has caught up, but a busy edge always has a few more events. A page is also
-	// short where an edge that has just started holds events back, and at each break.
-	// So of this many short pages in a row one has reached the present, unless their stream has been broken.
-	lastShortPage = 3
-)
 
 func watchEvents(ctx context.Context, edge *connection, after string, show func(*v1.ListEventsResponse) error) error {
 	for page, err := range edge.WatchEvents(ctx, after) {
