@@ -1,5 +1,7 @@
 # A session ended because it asked again for a removed path or class
 
+**Superseded.** `path_links` [no longer stands in](../lasting-tombstones.md#the-other-rows-about-lost-sessions) for a removed path.
+
 **Found by** a model tester of the clients (`regain-names-what-is-removed.py`). The script was lost, and the cases were rebuilt from its name on real processes.
 
 **How it showed.** An edge lost a session, or its move to another path, with a disk. An `apply` removed that path, or the session's class. Each regain or put-back got `invalid_argument` until the session ended, on links that were almost empty.

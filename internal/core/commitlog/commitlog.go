@@ -72,15 +72,6 @@ func New(e env.Env, end unit.Position) *Log {
 	return &Log{env: e, next: end + 1, written: end, saved: end}
 }
 
-// Await says that the log's last frames, which end at these positions, were written by an earlier process and are
-// synced only up to another. Any of them may hold a release.
-func (l *Log) Await(now unit.Mono, saved unit.Position, ends []unit.Position) {
-	for _, pos := range ends {
-		l.flights = append(l.flights, flight{pos, now, unit.Never})
-		l.saved, l.freedAt = saved, pos
-	}
-}
-
 // Spare returns an empty slice to encode a record onto. Appending that record then copies nothing.
 func (l *Log) Spare() []byte { return l.buf[len(l.buf):] }
 
@@ -98,12 +89,6 @@ func (l *Log) Touch() {
 
 // NoteFreed says that bandwidth has been freed by a record or by the next watermark.
 func (l *Log) NoteFreed() { l.freed = true }
-
-// SkipPast makes the next frame's position follow that of another log, which this one continues.
-func (l *Log) SkipPast(end unit.Position) {
-	l.next = max(l.next, end+1)
-	l.Touch()
-}
 
 // Pending returns how many bytes of records wait for the next frame.
 func (l *Log) Pending() int { return len(l.buf) }

@@ -254,3 +254,19 @@ func TestALoopOfLossesKeepsTheTailOfTheFirst(t *testing.T) {
 	c.expectOutcome(extending(lost), call.MaybeLost)
 	c.must(0, regaining(lost))
 }
+
+func TestALostAdmitThatIsReleasedStaysEndedWhenItsLastingTombstoneGoes(t *testing.T) {
+	short := network{}.parse(t)
+	short.MaxTTL, short.Lease = time.Minute, time.Minute
+	c := foundCluster(t, short, 0, 1)
+	c.must(0, c.reserve("tv", 8*mbps, lasting(time.Minute)))
+	c.Run(time.Second)
+	lost := c.loseDiskAfter(func() call.Reservation { return c.must(0, c.reserve("tv", mbps, lasting(time.Minute))) })
+	c.release(0, lost)
+	again := regaining(lost)
+	again.TTL = time.Minute
+	for range 200 {
+		c.Run(time.Second)
+		c.expectOutcome(again, call.MaybeLost)
+	}
+}

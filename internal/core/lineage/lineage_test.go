@@ -61,3 +61,39 @@ func TestAGapTellsItsRevisionsFromThoseAroundIt(t *testing.T) {
 		t.Error("a live reservation's revisions are misjudged")
 	}
 }
+
+// It tries every admit and change around both ends of a gap, in quarters of a millisecond, and again a period of the lives earlier.
+func TestATailClaimsAllOfItsAdmitsAndNoneThatItCannotWarnOf(t *testing.T) {
+	const (
+		noon   unit.Time = 1.8e18
+		step             = call.AdmitGrain / 4
+		period           = call.AdmitGrain << 23
+	)
+	around := func(middles ...unit.Time) (times []unit.Time) {
+		for _, middle := range middles {
+			for d := -20 * step; d <= 20*step; d += step {
+				times = append(times, middle.Add(d))
+			}
+		}
+		return times
+	}
+	for _, from := range around(noon) {
+		gap := lineage.Gap{From: from, To: from.Add(time.Second)}
+		gaps := lineage.Gaps{gap}
+		for _, admit := range around(gap.From.Add(-period), gap.From, gap.To) {
+			for _, change := range around(admit, gap.From, gap.To) {
+				first := call.FirstRevision(admit)
+				if admit > gap.To {
+					first = call.FirstRevision(gaps.After(admit))
+				}
+				claimed := gaps.Admitted(first.Next(max(admit, change)))
+				if inTail := gap.From <= admit && admit <= gap.To; inTail && !claimed {
+					t.Fatalf("%+v does not claim an admit at %d", gap, admit)
+				}
+				if claimed && !gaps.CouldClaim(first, admit) {
+					t.Fatalf("%+v claims an admit at %d, whose end would leave no trace", gap, admit)
+				}
+			}
+		}
+	}
+}
