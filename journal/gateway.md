@@ -53,6 +53,9 @@ With the second busiest edge paused, the others' calls gained 0.34 ms at p50, ag
 The gateway cannot check a token, and should not be able to: the digests would make it worth stealing. But an edge shares its time by connection, so tenants must not share one.
 A token gets its own connections once an edge has accepted it. At first any status 200 counted, but a Connect stream says 200 and then refuses, so made-up tokens would each have had a connection to every edge.
 
+Callers' connections were first shared by all, and a token that opened too many cost a quiet one its own. Each token is now a party at the port, as a tenant is at an edge.
+That brings the edge's turns with it, which the tables above lack. In one pair of runs a saturated gRPC call went from 22.4 to 24.9 µs, a sparse one from 119 to 125, and JSON at 10,000 a second from 66 to 82.
+
 An edge on loopback takes calls with no token. A gateway with TLS in front of one would look closed and be open, so it passes nothing to such an edge.
 
 ## The directory

@@ -20,6 +20,9 @@ import (
 	"headroom/client"
 )
 
+// token is as long as a real one. An edge on loopback with no tenants takes any.
+const token = "ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+
 var errRejected = errors.New("rejected")
 
 // way is a way in. Each of its two calls checks its answer, and only the first is timed.
@@ -61,7 +64,7 @@ func connect(ctx context.Context, urls []string) (clients []*client.Client, _ er
 	byURL := map[string]*client.Client{}
 	for _, url := range urls {
 		if byURL[url] == nil {
-			c, err := client.New(url, client.Options{})
+			c, err := client.New(url, client.Options{Token: token})
 			if err != nil {
 				return nil, err
 			}
@@ -142,7 +145,7 @@ func (w web) call(ctx context.Context, v viewer, method, target string, body []b
 	if err != nil {
 		return nil, err
 	}
-	r.Header = http.Header{"Content-Type": {"application/json"}, api.SubscriberHeader: {v.subscriber}}
+	r.Header = http.Header{"Content-Type": {"application/json"}, api.SubscriberHeader: {v.subscriber}, "Authorization": {"Bearer " + token}}
 	answer, err := w.transport.RoundTrip(r)
 	if err != nil {
 		return nil, err

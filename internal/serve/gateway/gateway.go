@@ -88,7 +88,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	g := &gateway{Config: c, stopping: ctx, origins: http.NewCrossOriginProtection()}
-	g.parties.init(memory / 4)
+	g.parties.init(memory, c.Log)
 	g.links = links{limit: places(maxLinks), nodeTLS: c.NodeTLS, open: map[linkKey]*link{}, failures: intake.SparseLog{Log: c.Log}}
 	g.speaker.Store(rand.Uint32())
 	g.counts = newCounts(g)
@@ -98,9 +98,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	defer g.links.closeUnless(func(*link) bool { return false })
 
 	h1, h2 := g.newHTTP1(), g.newHTTP2()
-	// Tokens are told apart by the gateway's own budget, so to the port all callers are one party.
-	callers := intake.NewParty(&intake.Pool{Limit: memory / 2, Tenants: func() int { return 0 }}, c.Log)
-	err := port.Serve(ctx, l, port.Config{TLS: c.TLS, Connections: places(maxConnections), Strangers: callers, HTTP1: h1, HTTP2: h2, Log: c.Log})
+	err := port.Serve(ctx, l, port.Config{TLS: c.TLS, Connections: places(maxConnections), Strangers: g.parties.strangers.callers, HTTP1: h1, HTTP2: h2, Log: c.Log})
 
 	ending, cancel := context.WithTimeout(context.Background(), stopPatience)
 	defer cancel()

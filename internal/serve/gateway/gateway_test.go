@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strings"
 	"sync"
@@ -250,4 +251,19 @@ func TestBadRequestsGetAClearErrorAndReachNoEdge(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestATokenThatOpensManyConnectionsLosesOnlyItsOwn(t *testing.T) {
+	t.Parallel()
+	const memory, places = ampleMemory / 256, maxConnections / 256
+	f := start(t, memory, startEdge(t, admitting()).URL)
+	quiet, grpc := f.clients[true], ways["gRPC"]
+	must(f.reserve(t.Context(), grpc, 0, "good-quiet", 0))
+	for range 3 * places {
+		f.clients[true] = &http.Client{Transport: &http.Transport{Protocols: protocols(true)}}
+		must(f.reserve(t.Context(), grpc, 0, "good-flood", 0))
+	}
+	f.clients[true] = quiet
+	trace := &httptrace.ClientTrace{ConnectStart: func(string, string) { t.Error("the quiet caller has lost its connection") }}
+	must(f.reserve(httptrace.WithClientTrace(t.Context(), trace), grpc, 0, "good-quiet", 0))
 }

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"log/slog"
 	"maps"
 	"strings"
 	"sync"
 	"sync/atomic"
 
 	"headroom/internal/core/fair"
+	"headroom/internal/serve/intake"
 )
 
 // maxParties is twice the tokens that a cluster can have. A node on loopback takes any text for one.
@@ -15,12 +17,15 @@ const maxParties = 2000
 // party is the callers who show one token. Each has connections of its own to the edges, since an edge shares its
 // time among tenants by connection, and a share of the gateway's memory.
 type party struct {
+	callers    *intake.Party // The port counts their connections and unread responses against it.
 	held       atomic.Int64  // Its calls tie up so many bytes.
 	searching  chan struct{} // It has a place for each search that may run at once.
 	seesStatus atomic.Bool   // The last node that was asked let the token read its status.
 }
 
-func newParty() *party { return &party{searching: make(chan struct{}, searchesAtOnce)} }
+func (ps *parties) newParty() *party {
+	return &party{callers: intake.NewParty(ps.port, ps.log), searching: make(chan struct{}, searchesAtOnce)}
+}
 
 // parties tells callers apart without being able to check a token. Those that no node has accepted
 // are one party, so made-up tokens get no more than one does.
@@ -28,13 +33,24 @@ type parties struct {
 	limit     int64
 	held      atomic.Int64
 	strangers *party
+	port      *intake.Pool
+	log       *slog.Logger
+	count     atomic.Int32 // So many are proven.
 
 	mu     sync.RWMutex
 	proven map[string]*party // By token.
 }
 
-func (ps *parties) init(limit int64) {
-	ps.limit, ps.strangers, ps.proven = limit, newParty(), map[string]*party{}
+func (ps *parties) init(memory int64, log *slog.Logger) {
+	ps.port, ps.log = &intake.Pool{Limit: memory / 2, Tenants: func() int { return int(ps.count.Load()) }}, log
+	ps.limit, ps.strangers, ps.proven = memory/4, ps.newParty(), map[string]*party{}
+}
+
+// claim counts a caller's connection against the token that it has shown, if that is known to be valid.
+func (ps *parties) claim(conn *intake.Conn, authorization string) {
+	if p := ps.of(authorization); p != ps.strangers {
+		conn.Join(p.callers)
+	}
 }
 
 // tokenIn is the same for all spellings of a header that a node takes.
@@ -67,8 +83,9 @@ func (ps *parties) prove(authorization string) {
 		maps.DeleteFunc(ps.proven, func(_ string, p *party) bool { return p.held.Load() == 0 })
 	}
 	if ps.proven[token] == nil && len(ps.proven) < maxParties {
-		ps.proven[strings.Clone(token)] = newParty()
+		ps.proven[strings.Clone(token)] = ps.newParty()
 	}
+	ps.count.Store(int32(len(ps.proven)))
 }
 
 // linkShare is how many times what a party's calls to one node hold must fit beside what the party holds. So calls that

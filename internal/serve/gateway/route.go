@@ -53,6 +53,8 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	conn := intake.FromContext(r.Context())
 	conn.BeginWork()
 	defer conn.EndWork()
+	g.parties.claim(conn, r.Header.Get("Authorization"))
+	defer g.parties.claim(conn, r.Header.Get("Authorization")) // The call itself may prove the token.
 	if err := g.serve(w, r); err != nil {
 		g.counts.failed(err)
 		writeError(w, r, err)

@@ -47,6 +47,7 @@ func (g *gateway) offerShortcut(ctx context.Context, path string, header func(st
 		return nil, nil
 	}
 	s := &shortcut{trip: trip{route: to, g: g}, path: path, conn: intake.FromContext(ctx)}
+	g.parties.claim(s.conn, to.authorization)
 	s.passed = appendPassedOn(s.room[:0], header)
 	return context.WithValue(ctx, shortcutKey{}, s), s.send
 }
