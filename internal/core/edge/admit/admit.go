@@ -65,6 +65,7 @@ type Desk struct {
 	forfeiting work.Job  // It ends the reservations whose quota an operator has freed.
 
 	// These are reused by each request.
+	mode     Mode
 	choices  [call.MaxOptions]choice
 	replaced charge.Holding // The reservation that it would change takes this.
 	refused  unit.Kbps      // The choice that its rejection is about has this rate.
@@ -94,8 +95,12 @@ func Open(c Config, self unit.NodeID, p *plan.Plan, rec *store.Store, q *quota.A
 	})
 }
 
+// Mode returns the edge's as it was when the present decision or Work began. Neither can change it.
+func (d *Desk) Mode() *Mode { return &d.mode }
+
 // Work does what is due beside requests, and returns when there is more.
 func (d *Desk) Work(now unit.Mono) unit.Mono {
+	d.mode = d.Config.Mode()
 	bound := d.Router.Sweep()
 	d.DateTombstones()
 	d.AgeTenants(now)

@@ -63,6 +63,7 @@ func (d *Desk) DismissWaiting() {
 }
 
 func (d *Desk) decide(r *call.Request, patient bool) *call.Answer {
+	d.mode = d.Config.Mode()
 	if r.Op == call.Atomic {
 		d.batch.results, d.batch.failed = nil, -1
 	}

@@ -15,7 +15,10 @@ type group struct {
 
 // GroupOf returns the zero group for an entry that has none, and for a group whose first member is yet to be admitted.
 func (b *Books) GroupOf(text []byte, entry *book.Entry) group {
-	if key := usage.Group(book.GroupOf(text, entry)); key != (usage.Group{}) && b.Usage.Has(key) {
+	if entry.GroupLen == 0 {
+		return group{}
+	}
+	if key := usage.Group(book.GroupOf(text, entry)); b.Usage.Has(key) {
 		return group{key, b.Usage}
 	}
 	return group{}
