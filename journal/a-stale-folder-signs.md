@@ -11,4 +11,4 @@ A running node keeps its old certificate, so nothing showed until its next start
 
 Only the counts are taken from the answer, never its authorities, so no node can put a CA into the operator's files. One node that shows a known CA is enough to go on, so that a single machine cannot block renewals.
 
-`cert issue` still asks nobody: its node is started at once, and its error names the way out. Both known-issue tests stay for that case and for a cluster that is dark.
+`cert issue` has [since come to ask too](wrong-answers-to-operators.md). Both known-issue tests stay for a cluster that is dark.

@@ -63,3 +63,16 @@ Two whole runs of 49 trials, with over 13 million calls each, shared 32 cores wi
 The second saw 44 tails undone whole, 222 changes refused for a lost revision, 329 lost admits made again and 170,468 events read again after a lost disk.
 `outages` met `limit:late-quota` in both. No latency could be judged, since the disk's own p99 was over 2.5 ms in every trial.
 The false rejects are not explained beyond the load. Three of those trials then had none, on this code or on the last release beside it, so promise 5 needs a quiet machine too.
+
+### Those false rejects, looked for again
+
+The first seconds of the load were run 50 times with no fault, at a load of 50 to 100, on a build that printed each refill's time. The median was 1.9 ms.
+49 runs had no false reject. The other had ten, at fills of 93.2% to 95%, all during one refill of 544 ms. A bare synced write in another process had a p99 of 427 ms in that run, so the disk had held up the steward's commit.
+
+Second 3 itself did not recur. By the load's rates, it is when `metro-north` first passes 95%, filling by a third in each second, so its last 5% last 150 ms. A like ramp was simulated on 49 seeds for each delay.
+
+| Mean delay of a message, ms | 0.1 to 5 | 10 | 20 |
+| --- | --- | --- | --- |
+| False rejects; runs with any | 0 | 1; 1 | 14; 6 |
+
+Some of those came at the ramp's start. So slow refills are enough to give such counts, and nothing was found that gives them without. The first records are gone, so that is not proven of them.

@@ -76,3 +76,10 @@ All 234 ran again, now with orders taken only from steward machines, and with le
 | `lag-member-loss-never-drains` | Holds | Renewals give way. |
 | `session-keeps-lost-rate` | Proves nothing | The script never saw the older rate. The edge held the session's confirmed one, so the session had probably put it back first. |
 | `fence-end-across-a-reboot` | Proves nothing | An edge that is cut off from the steward machines no longer gets the order, and the command fails at once. The set-up has yet to be replaced. |
+
+Both of those have new set-ups. Each held in every one of three or four runs, and exits with 1 on a planted fault.
+
+| Case | Set-up | The planted fault |
+| --- | --- | --- |
+| `fence-end-across-a-reboot` | The edge gets the order from a follower, and reboots while only that one runs. A first try cut it off from all three, and held on the planted fault too, since the command could not read the edge. | An edge that is not ready passes for having carried the order out. |
+| `session-asks-again-for-a-lost-rate` | The backups are down and not cut off, and the caller is paused until the older rate has been seen. | A Modify leaves out the rate that the edge may have lost. |

@@ -6,8 +6,8 @@
 
 **Cause.** The steward dealt the lack to the edges in the order of their ids, and rounded each share up to whole reservations. An edge passes over one that is far too large only if it has smaller ones itself.
 
-**Fix** (`raise` in `policy/relief.go`). Edges with large reservations are dealt to first, and their shares are rounded down for as long as the others can give the rest.
+**Fix** (now `cover` in `policy/heaps.go`). Edges with large reservations are dealt to first, and their shares are rounded down for as long as the others can give the rest.
 
-An edge still knows only the mean size of its reservations, so its small ones can end in vain before a large one that had to go anyway. That is a known issue.
+An edge then still knew only the mean size of its reservations. It has since come to [list their sizes](../giving-way.md).
 
 **Test.** `TestSmallSessionsGiveWayBeforeAnotherEdgesOneThatIsFarTooLarge` fails without it.

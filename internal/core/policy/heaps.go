@@ -47,6 +47,7 @@ func heapsOf(edges []Holding, rank int) (renewing, others []heap) {
 			}
 		}
 	}
+	renewing = make([]heap, 0, 2*len(edges))
 	add := func(h heap, renews bool) {
 		if last := h.edge.Relief; last != nil {
 			h.take(max(h.stays-last.Cut.keep(rank, h.size), 0))

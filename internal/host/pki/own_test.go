@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/pem"
 	"strings"
 	"testing"
 	"time"
@@ -53,5 +54,13 @@ func TestKnownIssueACallerThatTrustsTheRootAcceptsADroppedCA(t *testing.T) {
 	roots.AppendCertsFromPEM(EncodeTrust(authorityUnder(root, "new").chain, root.chain)) // OpenSSL takes the whole file.
 	if !shake(t, &tls.Config{RootCAs: roots, ServerName: NodeName(1)}, leaked.APIConfig()) {
 		t.Error("it is refused, so this is no longer a known issue")
+	}
+}
+
+func TestAnEncryptedKeyIsRefusedWithTheCommandThatDecryptsIt(t *testing.T) {
+	for _, key := range []*pem.Block{{Type: "ENCRYPTED PRIVATE KEY"}, {Type: "EC PRIVATE KEY", Headers: map[string]string{"Proc-Type": "4,ENCRYPTED"}}} {
+		if _, err := ParseAuthority(authorityUnder(nil, "root").CertPEM(), pem.EncodeToMemory(key)); err == nil || !strings.Contains(err.Error(), "openssl pkey") {
+			t.Errorf("%s: got %v", key.Type, err)
+		}
 	}
 }

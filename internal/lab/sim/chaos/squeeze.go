@@ -50,7 +50,9 @@ func (t *trial) isInUse(link unit.LinkID) bool {
 	uses := func(a view.Account) bool {
 		return slices.ContainsFunc(a.Links, func(s view.Share) bool { return s.Link == link && s.Used > 0 })
 	}
-	return slices.ContainsFunc(t.Machines, func(m *world.Machine) bool { return rig.NodeOn(m) != nil && slices.ContainsFunc(rig.NodeOn(m).Edge().Accounts, uses) })
+	return slices.ContainsFunc(t.Machines, func(m *world.Machine) bool {
+		return rig.NodeOn(m) != nil && slices.ContainsFunc(rig.NodeOn(m).Edge().Accounts, uses)
+	})
 }
 
 // impose applies an edited topology until some node has adopted it.

@@ -191,6 +191,10 @@ func (c *Cluster) ExpectRelief(sessions []*Session, limits []unit.Kbps, capacity
 			k.bounds[i].room -= min(k.free(b, sessions, 0), 0)
 		}
 	}
+	var mustGive [plan.MaxClasses]bool
+	for rank := range mustGive {
+		mustGive[rank] = slices.ContainsFunc(k.bounds, func(b bound) bool { return k.free(b, sessions, rank) < 0 })
+	}
 	var ttl time.Duration
 	for _, s := range sessions {
 		ttl = max(ttl, s.ttl)
@@ -203,8 +207,8 @@ func (c *Cluster) ExpectRelief(sessions []*Session, limits []unit.Kbps, capacity
 		resumedEarly := func(b bound) bool { return b.first <= k.rank(s) && len(s.ResumedAt) > 0 && b.overAt >= s.ResumedAt[0] }
 		switch {
 		case len(s.RefusedAt) == 0 && c.Lives(s):
-		case several && k.rank(s) == 0:
-			c.Check.Fail(check.WrongWay, "%s on n%d has given way, though its class is the first", s.ID, s.Edge)
+		case !mustGive[k.rank(s)]:
+			c.Check.Fail(check.WrongWay, "%s on n%d has given way, though its class %q need not", s.ID, s.Edge, s.Class)
 		case slices.ContainsFunc(k.bounds, resumedEarly):
 			c.Check.Fail(check.WrongWay, "%s on n%d was refused at %v and renewed at %v, while the excess lasted", s.ID, s.Edge, s.RefusedAt[0], s.ResumedAt[0])
 		case !k.hadToGiveWay(s):
