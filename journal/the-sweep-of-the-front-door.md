@@ -8,7 +8,8 @@ Chaos ran without a break on the newest commit, in batches of fresh seeds. This 
 | c2b019e1 | 613735 | `stuck` | Simulator | A line of 3 kB/s had a queue of 5 s when the faults ended. The queued messages kept their slow times of arrival, and later ones waited behind them, so the edge was reclaimed. A widened line now drains at once. The first guess was that the edge ignored its redirects: the trace shows it reporting to the old leader for 5 s, but those reports had left long before. |
 | 13a91eba | 1008748 | `worse-log` | Checker | A backup crashed before it had synced its seal, and then took four more frames from the replaced machine. The checker held the break to those, although they came after the seal and so are tail. For a backup that has restarted since, it now goes by the copy as it was when sealed. Syncing the seal first was weighed, and would let a full disk hold up every break. |
 | 4d9547cc | 1011427 | `stuck` | Gate | An edge remembered a link as down that a refounded ledger had as up, as in seed 519282. Fixed. |
-| 5cb521c7 | 1015343 | `stuck` | The operator | A wiped edge knew only one steward machine, which had been wiped too. The simulated operator gave machines new folders only during a refounding. It now does so whenever one has lost its plan and can learn it from nobody, and for no machine that has kept its plan. |
+| 5cb521c7 | 1015343 | `stuck` | The operator | A wiped edge knew only one steward machine, which had been wiped too. The simulated operator gave machines new folders only during a refounding. It now does so whenever one has lost data and can learn the plan from nobody, and for no machine whose disk is whole. |
+| fcf27d94 | 131 | `stuck` | The operator | A first form of that last rule asked that a log of plans had been lost, which missed machines that were wiped while they had none. |
 | 5cb521c7, c8ee1692 | 1016426, 1028696 | `ledgers-differ` | Replica | Machines that were put back to their first folders founded a refounded generation again, without asking its edges. Fixed. |
 | 5cb521c7 | 1018205 | `ledgers-differ` | Checker | A lone member was cloned before it had founded a steward. The checker keeps a barred original's books apart from its clone's, but did so only if the two had shared some. |
 | 4630e507 | 519640 | `wrong-way` | Checker | It held a class with no limit to the link's capacity, for a viewer that rode on the first class's stream. |

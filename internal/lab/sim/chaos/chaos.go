@@ -77,6 +77,7 @@ type trial struct {
 	harmed       map[replica]harm
 	emptied      map[replica]bool           // harmed, or since removed without getting data again
 	seated       map[replica]bool           // It has at some time applied an entry.
+	bereft       map[unit.NodeID]bool       // One of its disks has lost something.
 	leaderless   map[founding]time.Duration // since when, after the faults
 }
 
@@ -89,7 +90,6 @@ type machineState struct {
 	diskState
 	clockState
 
-	lostPlan    bool          // Its log of plans has at some time been lost or put back.
 	silentUntil time.Duration // Its messages wait until then, behind one that is delayed for longer than its quota lasts.
 }
 
@@ -108,7 +108,7 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 	t := &trial{
 		rand: r, counts: Counts{}, states: map[*world.Machine]*machineState{}, seen: map[string][]call.Revision{},
 		rosters: map[founding]view.Steward{}, harmed: map[replica]harm{}, emptied: map[replica]bool{},
-		leaderless: map[founding]time.Duration{}, destroyed: map[founding]bool{}, seated: map[replica]bool{},
+		leaderless: map[founding]time.Duration{}, destroyed: map[founding]bool{}, seated: map[replica]bool{}, bereft: map[unit.NodeID]bool{},
 	}
 	t.focus = drawFocus(r)
 	t.features = t.drawFeatures()

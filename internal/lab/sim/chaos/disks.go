@@ -248,10 +248,11 @@ func (t *trial) replaceDeadDisk() bool {
 func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
 	t.lostData = true
 	t.custody.harm(m.ID)
+	t.bereft[m.ID] = true
 	t.sawIf(inPlace == nil, diskLost)
 	t.sawIf(inPlace != nil, diskPutBack)
 	if slices.Contains(logs, planLog) {
-		t.nodes[m.ID].plan, t.nodes[m.ID].lostPlan = plan.Rank{}, true
+		t.nodes[m.ID].plan = plan.Rank{}
 		t.LostPlan(m) // The boot mark proves nothing without the plan, but the other two proofs stand.
 	}
 	if slices.Contains(logs, edgeLog) {

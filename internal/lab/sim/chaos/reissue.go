@@ -13,7 +13,7 @@ func (t *trial) reissueMachines() {
 		return
 	}
 	for _, m := range t.Machines {
-		if t.Plan().Nodes[m.ID].StewardMachine && m.Running() && t.nodes[m.ID].lostPlan && t.cannotLearnPlan(m.ID) {
+		if t.Plan().Nodes[m.ID].StewardMachine && m.Running() && t.bereft[m.ID] && t.cannotLearnPlan(m.ID) {
 			t.Logf("an operator gives %v a folder with the newest plan", m)
 			t.Reissue(m.ID)
 			m.Kill()
