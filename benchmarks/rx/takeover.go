@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"path"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -17,7 +18,6 @@ import (
 	"github.com/fiorix/go-diameter/v4/diam"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -31,8 +31,8 @@ import (
 type standIns struct {
 	v1.UnimplementedAdmissionServiceServer
 	v1.UnimplementedDirectoryServiceServer
-	url               string
-	batches, released atomic.Int64
+	url             string
+	calls, released atomic.Int64
 }
 
 func (s *standIns) GetDirectory(_ context.Context, r *v1.GetDirectoryRequest) (*v1.GetDirectoryResponse, error) {
@@ -59,9 +59,9 @@ func (s *standIns) List(ctx context.Context, r *v1.ListRequest) (*v1.ListRespons
 			page.NextPageToken = strconv.Itoa(i)
 			break
 		}
-		for _, path := range []string{"up", "down"} {
+		for _, way := range []string{"up", "down"} {
 			page.Reservations = append(page.Reservations, &v1.Reservation{
-				Id: "rx/" + sessionID(i) + "/" + path, Path: path, Links: []string{"access", "metro", "core"}, Kbps: voiceKbps,
+				Id: "rx/" + sessionID(i) + "/" + way, Path: way, Links: []string{"access", "metro", "core"}, Kbps: voiceKbps,
 				Group: "rx-3w5e11264sgsf 1=80", Owner: "10.0.0.1", ExpiresAt: expiry, Revision: 1,
 			})
 		}
@@ -77,20 +77,21 @@ func (s *standIns) WatchEvents(_ *v1.ListEventsRequest, pages grpc.ServerStreami
 	}
 }
 
-// Batch counts the releases that have come to the right edge. It is asked to get only what no edge has.
+func (s *standIns) ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error) {
+	s.calls.Add(1)
+	return &v1.ListEventsResponse{Next: "now", CaughtUp: true}, nil
+}
+
+// Batch takes only releases, and counts those that have come to the right edge.
 func (s *standIns) Batch(ctx context.Context, r *v1.BatchRequest) (*v1.BatchResponse, error) {
-	s.batches.Add(1)
+	s.calls.Add(1)
 	response := new(v1.BatchResponse)
-	notFound := &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(codes.NotFound), Message: "the reservation is not live"}}}
 	for _, o := range r.Operations {
-		result := notFound
-		if id := o.GetRelease().GetId(); id != "" {
-			result = &v1.Result{Result: &v1.Result_Released{Released: &v1.ReleaseResponse{}}}
-			if i, err := strconv.Atoi(id[strings.LastIndex(id, ";")+1 : strings.LastIndex(id, "/")]); err == nil && i%*edges == edgeNamedIn(ctx) {
-				s.released.Add(1)
-			}
+		session := path.Dir(o.GetRelease().GetId())
+		if i, err := strconv.Atoi(session[strings.LastIndex(session, ";")+1:]); err == nil && i%*edges == edgeNamedIn(ctx) {
+			s.released.Add(1)
 		}
-		response.Results = append(response.Results, result)
+		response.Results = append(response.Results, &v1.Result{Result: &v1.Result_Released{Released: &v1.ReleaseResponse{}}})
 	}
 	return response, nil
 }
@@ -118,11 +119,11 @@ func takeover(ctx context.Context) error {
 	}
 	report := func(what string, args ...any) func() {
 		before, _ := used(g.process)
-		began, batches := time.Now(), fleet.batches.Load()
+		began, calls := time.Now(), fleet.calls.Load()
 		return func() {
 			after, memory := used(g.process)
 			fmt.Printf("RESULT %s: %.2f s, %.2f s of processor time, %d calls to edges, %d MiB\n",
-				fmt.Sprintf(what, args...), time.Since(began).Seconds(), (after - before).Seconds(), fleet.batches.Load()-batches, memory)
+				fmt.Sprintf(what, args...), time.Since(began).Seconds(), (after - before).Seconds(), fleet.calls.Load()-calls, memory)
 		}
 	}
 	cpu, memory := used(g.process)

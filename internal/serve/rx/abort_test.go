@@ -127,6 +127,17 @@ func TestACallIsAbortedIfItsEdgeComesBackWithoutItOrItsLastChange(t *testing.T) 
 	}
 }
 
+func TestAnotherTenantsReservationOfTheSameIDAbortsNothing(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().call()
+		w.edge.do(func() {
+			w.edge.events = append(w.edge.events, &v1.Event{Kind: v1.Kind_KIND_RELEASED, Reservation: &v1.Reservation{Id: upID, Tenant: "other"}})
+		})
+		w.pass(retryDebts)
+		p.hearsNothing()
+	})
+}
+
 func TestEdgesAreFollowedAsTheyComeAndGo(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		first := w.gateway()

@@ -41,10 +41,10 @@ func TestEachUpdateChangesOnlyWhatItNamesAtAnyGateway(t *testing.T) {
 			w.gateway().connect(proxy).gets(diam.Success, proxy.AAR(theCall, step.body...))
 			w.holds(step.up, step.down)
 		}
-		before := w.batches.Load()
+		before := w.calls.Load()
 		w.gateway().connect(proxy).gets(diam.Success, proxy.STR(theCall))
 		w.holds(0, 0)
-		if n := w.batches.Load() - before; n != 1 {
+		if n := w.calls.Load() - before; n != 1 {
 			w.Errorf("ending another gateway's session took %d batches", n)
 		}
 	})
@@ -151,6 +151,8 @@ func TestAGatewayThatHasNotHeardOfASessionStillChangesAndEndsIt(t *testing.T) {
 			inWorld(t, 3, func(w *world) {
 				second, third := w.gateway().connect(proxy), w.gateway().connect(proxy)
 				w.edge.become(lagging)
+				second.gets(diam.Success, proxy.AAR("earlier", home))
+				second.gets(diam.Success, proxy.STR("earlier"))
 				w.gateway().call().gets(diam.Success, proxy.AAR(theCall, media(2, 500, 500)))
 				w.edges[1].become(hung)
 				began := time.Now()
@@ -169,18 +171,23 @@ func TestAGatewayThatHasNotHeardOfASessionStillChangesAndEndsIt(t *testing.T) {
 func TestASearchThatIsNotSureNeverSaysGone(t *testing.T) {
 	for _, f := range []fault{dead, hung, fenced} {
 		inWorld(t, 3, func(w *world) {
-			p := w.gateway().connect(proxy)
+			g := w.gateway()
+			if f == fenced { // That takes a restart.
+				w.edge.become(dead)
+				w.pass(0)
+			}
 			w.edge.become(f)
-			p.gets(diam.UnableToComply, p.AAR(theCall, media(1, 80, 80)))
-			p.gets(diam.UnableToComply, p.STR(theCall))
+			g.connect(proxy).gets(diam.UnableToComply, proxy.AAR(theCall, media(1, 80, 80)))
+			g.connect(proxy).gets(diam.UnableToComply, proxy.STR(theCall))
 			w.edge.become(well)
-			p.gets(diam.UnknownSessionID, p.STR(theCall))
+			w.pass(relistTime)
+			g.connect(proxy).gets(diam.UnknownSessionID, proxy.STR(theCall))
 		})
 	}
 }
 
 func TestSearchesShareRoundsAndArePaced(t *testing.T) {
-	const edges, unknown = 2000, 3000
+	const edges, unknown = 1000, 2000
 	inWorld(t, edges, func(w *world) {
 		p := w.gateway().connect(proxy)
 		for _, e := range w.edges {
@@ -189,9 +196,9 @@ func TestSearchesShareRoundsAndArePaced(t *testing.T) {
 		var answers []func() (rxpeer.Answer, error)
 		for i := range unknown {
 			answers = append(answers, p.Send(p.STR(fmt.Sprint(i))))
+			w.pass(time.Second/unknown - 1)
 		}
-		w.pass(time.Second - 1)
-		if n := w.batches.Load(); n != 10_000 {
+		if n := w.calls.Load(); n != 5000 {
 			w.Errorf("the edges had %d calls in a second", n)
 		}
 		for _, await := range answers {

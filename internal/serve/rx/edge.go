@@ -64,6 +64,8 @@ type edge struct {
 	fleet    Fleet
 	calls    atomic.Int32
 	followed atomic.Bool // Its sessions have been listed, and its events are being read.
+	// whole is a cursor up to which the table has had all of the edge's sessions, or nil.
+	whole atomic.Pointer[string]
 
 	// The table's lock guards these.
 	sessions map[*session]struct{}
@@ -75,7 +77,7 @@ type outcome struct {
 	held      [directions]*v1.Reservation
 	rejection *v1.Rejection
 	err       error
-	culprit   int  // This is the operation that failed the batch.
+	culprit   int  // This is the operation that failed the batch, or -1.
 	unsure    bool // It failed, but some attempt may have taken effect.
 }
 
@@ -110,20 +112,15 @@ func (k key) release(d direction) *v1.Operation {
 	return &v1.Operation{Call: &v1.Operation_Release{Release: &v1.ReleaseRequest{Id: k.id(d)}}}
 }
 
-func (e *edge) batch(ctx context.Context, request *v1.BatchRequest) ([]*v1.Result, error) {
-	admission, err := e.fleet.Admission(e.id)
-	if err != nil {
-		return nil, err
-	}
-	response, err := admission.Batch(ctx, request)
-	return response.GetResults(), err
-}
-
 // attempt sends pairs of operations as one atomic batch.
 func (e *edge) attempt(ctx context.Context, operations []*v1.Operation) (o outcome) {
-	results, err := e.batch(ctx, &v1.BatchRequest{Operations: operations, Atomic: true})
+	admission, err := e.fleet.Admission(e.id)
+	if err != nil {
+		return outcome{err: err, culprit: -1}
+	}
+	response, err := admission.Batch(ctx, &v1.BatchRequest{Operations: operations, Atomic: true})
 	o.culprit, o.err = -1, err
-	for i, r := range results {
+	for i, r := range response.GetResults() {
 		switch r := r.Result.(type) {
 		case *v1.Result_Admitted:
 			o.held[i%int(directions)] = r.Admitted

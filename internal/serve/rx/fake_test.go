@@ -23,8 +23,8 @@ import (
 // fakeFleet has edges that fail in chosen ways and on a test's clock. Edge N serves 10.N.0.0/16 and 2001:db8:N::/48.
 // The tests in verify/doors/rx use real ones.
 type fakeFleet struct {
-	edges   []*fakeEdge
-	batches atomic.Int64
+	edges []*fakeEdge
+	calls atomic.Int64 // These are batches and pages of events.
 
 	mu       sync.Mutex
 	nodes    []*client.Node
@@ -171,7 +171,7 @@ func failure(code codes.Code) *v1.Result {
 }
 
 func (e *fakeEdge) Batch(ctx context.Context, request *v1.BatchRequest, _ ...grpc.CallOption) (*v1.BatchResponse, error) {
-	e.fleet.batches.Add(1)
+	e.fleet.calls.Add(1)
 	f, err := e.reach(ctx)
 	if err != nil {
 		return nil, err
@@ -257,6 +257,18 @@ func (e *fakeEdge) List(ctx context.Context, _ *v1.ListRequest, _ ...grpc.CallOp
 	return page, err
 }
 
+func (e *fakeEdge) ListEvents(ctx context.Context, request *v1.ListEventsRequest, _ ...grpc.CallOption) (*v1.ListEventsResponse, error) {
+	e.fleet.calls.Add(1)
+	if _, err := e.reach(ctx); err != nil {
+		return nil, err
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	from, err := strconv.Atoi(request.After)
+	to := min(from+1, len(e.events))
+	return &v1.ListEventsResponse{Events: slices.Clone(e.events[from:to]), Next: strconv.Itoa(to), CaughtUp: to == len(e.events)}, err
+}
+
 func (e *fakeEdge) WatchEvents(ctx context.Context, request *v1.ListEventsRequest, _ ...grpc.CallOption) (grpc.ServerStreamingClient[v1.ListEventsResponse], error) {
 	next, err := strconv.Atoi(request.After)
 	return &fakeWatch{edge: e, ctx: ctx, next: next}, err
@@ -279,7 +291,7 @@ func (w *fakeWatch) Recv() (*v1.ListEventsResponse, error) {
 		}
 		if len(events) > 0 && f != hung && f != lagging {
 			w.next += len(events)
-			return &v1.ListEventsResponse{Events: events}, nil
+			return &v1.ListEventsResponse{Events: events, Next: strconv.Itoa(w.next)}, nil
 		}
 		select {
 		case <-changed:

@@ -91,18 +91,23 @@ func (s *Server) listAndWatch(ctx context.Context, e *edge) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer e.whole.Store(nil)
 	listLater := sync.OnceFunc(func() { time.AfterFunc(relistTime, cancel) })
 	pages, err := admission.WatchEvents(ctx, &v1.ListEventsRequest{After: cursor})
 	for err == nil {
 		e.followed.Store(true)
-		if !complete {
+		if complete {
+			e.whole.Store(new(cursor))
+		} else {
+			e.whole.Store(nil)
 			listLater()
 		}
 		var page *v1.ListEventsResponse
 		page, err = pages.Recv()
 		for _, event := range page.GetEvents() {
-			complete = s.note(e, event.Reservation, event.Kind) && complete
+			complete = s.note(e, page, event.Reservation, event.Kind) && complete
 		}
+		cursor = page.GetNext()
 	}
 	if ctx.Err() != nil {
 		err = nil
@@ -122,7 +127,7 @@ func (s *Server) list(ctx context.Context, e *edge, admission v1.AdmissionServic
 			cursor = page.EventCursor
 		}
 		for _, r := range page.Reservations {
-			complete = s.note(e, r, listed) && complete
+			complete = s.note(e, page, r, listed) && complete
 		}
 		request.PageToken, complete = page.NextPageToken, complete && !page.Incomplete
 	}
@@ -135,9 +140,10 @@ func (s *Server) list(ctx context.Context, e *edge, admission v1.AdmissionServic
 }
 
 // note takes in what an edge has shown of a reservation. It reports false if the table has no room for that.
-func (s *Server) note(e *edge, r *v1.Reservation, kind v1.Kind) (fitted bool) {
+func (s *Server) note(e *edge, page interface{ GetOneTenant() bool }, r *v1.Reservation, kind v1.Kind) (fitted bool) {
 	k, d, ok := keyIn(r.GetId())
-	if peer, _ := k.split(); !ok || !s.peers.listed.hasName(peer) {
+	ours := page.GetOneTenant() || r.GetTenant() == "" // A token that sees every tenant reserves for the default one.
+	if peer, _ := k.split(); !ok || !ours || !s.peers.listed.hasName(peer) {
 		return true
 	}
 	s.table.mu.Lock()

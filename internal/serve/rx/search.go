@@ -3,46 +3,43 @@ package rx
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/fiorix/go-diameter/v4/diam"
-	"google.golang.org/grpc/codes"
+	"golang.org/x/sync/errgroup"
 
 	v1 "headroom/api/headroomv1"
 )
 
-const (
-	keysPerRound = 100
-	// Rounds begin this far apart for each edge, so searches never make more than 10,000 calls a second.
-	roundTimePerEdge = 100 * time.Microsecond
-)
+// Rounds begin this far apart for each edge, so searches ask no more than 5,000 edges a second.
+const roundTimePerEdge = 200 * time.Microsecond
 
-// search asks every edge for the sessions that the table lacks. The table lags, so only that can show one to be gone.
+// search looks for the sessions that the table lacks, in the events that the followers have yet to read.
+// So its cost does not grow with the number of sessions that are sought.
 type search struct {
 	mu        sync.Mutex
 	gathering *round
-	next      time.Time // No round that is not planned yet may begin before this.
+	lastBegan time.Time
 }
 
-// round is one call to each edge. It waits for no earlier round, so a dead edge delays only the verdict that a session is gone.
+// round asks each edge once. It waits for no earlier round, so a dead edge delays only the verdict that a session is gone.
 type round struct {
-	keys   []key
-	unsure atomic.Bool
-	done   chan struct{}
+	done chan struct{}
+	sure bool
 }
 
 // locate returns the session's edge as soon as anything shows it.
 func (s *Server) locate(ctx context.Context, call *session) (*edge, *result) {
-	located := make(chan struct{})
+	s.metrics.searches.Inc()
+	located, gone := make(chan struct{}), false
 	s.table.locked(func() { call.located = located })
-	gone := false
-	if r := s.join(call.key); r != nil {
+	if known := s.table.stateOf(call); !known.holds() {
+		r := s.nextRound()
 		select {
 		case <-located:
 		case <-ctx.Done():
 		case <-r.done:
-			gone = !r.unsure.Load()
+			gone = r.sure
 		}
 	}
 	switch known := s.table.stateOf(call); {
@@ -55,65 +52,64 @@ func (s *Server) locate(ctx context.Context, call *session) (*edge, *result) {
 	}
 }
 
-// join returns nil if no round would begin in time.
-func (s *Server) join(k key) *round {
+// nextRound returns one that has not begun.
+func (s *Server) nextRound() *round {
 	q := &s.search
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.gathering == nil || len(q.gathering.keys) == keysPerRound {
-		delay := max(0, time.Until(q.next))
-		if delay >= patience {
-			return nil
-		}
+	if q.gathering == nil {
 		nodes, _ := s.config.Fleet.Edges()
-		r := &round{done: make(chan struct{})}
-		q.gathering, q.next = r, time.Now().Add(delay+time.Duration(len(nodes))*roundTimePerEdge)
+		begin := q.lastBegan.Add(time.Duration(len(nodes)) * roundTimePerEdge)
+		q.gathering = &round{done: make(chan struct{})}
 		s.table.running.Go(func() {
-			time.Sleep(delay)
-			s.run(r)
+			time.Sleep(time.Until(begin))
+			s.runRound()
 		})
 	}
-	s.metrics.searches.Inc()
-	q.gathering.keys = append(q.gathering.keys, k)
 	return q.gathering
 }
 
-func (s *Server) run(r *round) {
-	defer close(r.done)
-	s.search.mu.Lock()
-	if s.search.gathering == r {
-		s.search.gathering = nil
-	}
-	s.search.mu.Unlock()
+func (s *Server) runRound() {
+	q := &s.search
+	q.mu.Lock()
+	r := q.gathering
+	q.gathering, q.lastBegan = nil, time.Now()
+	q.mu.Unlock()
 
-	request := new(v1.BatchRequest)
-	for _, k := range r.keys {
-		request.Operations = append(request.Operations, k.get(up))
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	var asking sync.WaitGroup
+	var asking errgroup.Group
 	nodes, _ := s.config.Fleet.Edges()
 	for _, n := range nodes {
-		asking.Go(func() {
-			if sure := s.ask(ctx, s.edges.get(n.ID), request); !sure {
-				r.unsure.Store(true)
-			}
-		})
+		asking.Go(func() error { return s.readAhead(ctx, s.edges.get(n.ID)) })
 	}
-	asking.Wait()
+	r.sure = asking.Wait() == nil
+	close(r.done)
 }
 
-func (s *Server) ask(ctx context.Context, e *edge, request *v1.BatchRequest) (sure bool) {
-	results, err := e.batch(ctx, request)
-	sure = err == nil
-	for _, r := range results {
-		switch found := r.GetReservation(); {
-		case found != nil:
-			s.note(e, found, listed)
-		case codes.Code(r.GetError().GetCode()) != codes.NotFound:
-			sure = false
+// readAhead returns nil once the table has every session of the edge that is sought.
+func (s *Server) readAhead(ctx context.Context, e *edge) error {
+	cursor := e.whole.Load()
+	for ; cursor == nil; cursor = e.whole.Load() {
+		if err := ctx.Err(); err != nil {
+			return err
 		}
+		sleep(ctx, retryPause)
 	}
-	return sure
+	admission, err := s.config.Fleet.Admission(e.id)
+	if err != nil {
+		return err
+	}
+	for request := (&v1.ListEventsRequest{After: *cursor, PageSize: pageSize}); ; {
+		page, err := admission.ListEvents(ctx, request)
+		for _, event := range page.GetEvents() {
+			if event.Kind == v1.Kind_KIND_ADMITTED && s.table.isSought(event.Reservation.GetId()) {
+				s.note(e, page, event.Reservation, event.Kind)
+			}
+		}
+		if err != nil || page.GetCaughtUp() {
+			return err
+		}
+		request.After = page.Next
+	}
 }

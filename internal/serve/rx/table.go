@@ -43,6 +43,15 @@ func (t *table) count() int {
 	return len(t.sessions)
 }
 
+// isSought reports whether a search has asked for the session of a reservation.
+func (t *table) isSought(id string) bool {
+	k, _, _ := keyIn(id)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := t.sessions[k]
+	return s != nil && s.located != nil
+}
+
 // submit queues a peer's request, or refuses it.
 func (t *table) submit(k key, job func(*session)) *result {
 	t.mu.Lock()

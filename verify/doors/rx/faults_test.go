@@ -3,6 +3,7 @@ package rx
 import (
 	"errors"
 	"net"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -46,6 +47,13 @@ func (p peer) opens() {
 	p.gets(diam.Success, p.AAR(session, rxpeer.Subscriber(home), rxpeer.Media(1, 80, 80)))
 }
 
+func (p peer) agreesToAbort() {
+	p.t.Helper()
+	abort := <-p.Requests
+	rig.Check(p.t, rig.Unless(abort != nil && abort.Header.CommandCode == diam.AbortSession, "the gateway sent %v", abort))
+	rig.Check(p.t, p.Reply(abort, diam.Success))
+}
+
 func TestAGatewayThatStartsLaterKnowsEachComponentOfACall(t *testing.T) {
 	n := startNetwork(t)
 	first := n.gateway()
@@ -82,10 +90,36 @@ func TestAnOperatorsReleaseAbortsTheCall(t *testing.T) {
 	p := n.gateway().connect()
 	p.opens()
 	n.Headroom("release", "rx/"+session+"/up", "--edge", "e1")
-	abort := <-p.Requests
-	rig.Check(t, rig.Unless(abort != nil && abort.Header.CommandCode == diam.AbortSession, "the gateway sent %v", abort))
-	rig.Check(t, p.Reply(abort, diam.Success))
+	p.agreesToAbort()
 	n.holds("")
+}
+
+func TestAGatewayWithATenantsTokenKeepsToItsClassesAndLimits(t *testing.T) {
+	n := startNetwork(t, "classes: [{id: voice}, {id: video}]", "tenants: [{id: calls, classes: [voice]}]", "owner_limit: 1Mbps")
+	credential := filepath.Join(t.TempDir(), "rx.json")
+	n.Headroom("token", "add", "rx", "--role", "reserve", "--tenant", "calls", "--out", credential)
+	p := n.gateway("--credential", credential, "--rx-class", "voice").connect()
+	p.opens()
+	p.gets(5063, p.AAR("second", rxpeer.Subscriber(home), rxpeer.Media(1, 80, 950)))
+	p.gets(diam.Success, p.AAR(session, rxpeer.Media(1, 80, 1000)))
+	p.gets(diam.UnknownSessionID, p.STR("never opened"))
+	n.gateway("--credential", credential).connect().gets(diam.UnableToComply, p.AAR("third", rxpeer.Subscriber(home)))
+	n.Headroom("link-down", "inward")
+	p.agreesToAbort()
+}
+
+func TestACallOutlastsARestartOfItsEdge(t *testing.T) {
+	n := startNetwork(t)
+	g := n.gateway()
+	p := g.connect()
+	p.opens()
+	n.Do(workload.Kill, "e1")
+	g.counts("unfollowed_edges 1")
+	n.Do(workload.Restart, "e1")
+	g.counts("unfollowed_edges 0")
+	p.gets(diam.Success, p.STR(session))
+	g.counts(`aborts_total{cause="lost"} 0`)
+	n.history("ADMITTED 80, RELEASED 80")
 }
 
 func TestAGatewayThatWasFrozenDoesNotUndoWhatAnotherHasDoneSince(t *testing.T) {

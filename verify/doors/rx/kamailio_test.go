@@ -30,7 +30,7 @@ func TestACallAndItsUpgrade(t *testing.T) {
 
 func TestARefusedUpgradeKeepsTheOldRateInBothDirections(t *testing.T) {
 	n, g, p := startProxy(t)
-	p.call(dials(home)+isConnected+upgrades(4000)+isHungUpOn, picksUp(700)+agrees(20_000)+isHungUpOn)
+	p.call(dials(home)+isConnected+upgrades(4000)+isCutOff, picksUp(700)+agrees(20_000)+isHungUpOn)
 	p.finish()
 	g.answeredOnce("AAR", 5063)
 	n.holds("down=764 up=564") // Kamailio terminates no session that has had a refusal.
@@ -48,7 +48,7 @@ func TestACallOverAFullLinkIsRefused(t *testing.T) {
 
 func TestACallOfAnUnknownSubscriberIsRefused(t *testing.T) {
 	n, g, p := startProxy(t)
-	p.call(dials("127.0.99.7")+isConnected+isHungUpOn, picksUp(500)+isHungUpOn)
+	p.call(dials("127.0.99.7")+isConnected+isCutOff, picksUp(500)+isHungUpOn)
 	p.finish()
 	g.answeredOnce("AAR", 5065)
 	n.history("")
@@ -56,7 +56,7 @@ func TestACallOfAnUnknownSubscriberIsRefused(t *testing.T) {
 
 func TestAFibreCutEndsACall(t *testing.T) {
 	n, _, p := startProxy(t)
-	p.call(dials(home)+isConnected+pause+isHungUpOn, picksUp(500)+isHungUpOn)
+	p.call(dials(home)+isConnected+pause+isCutOff, picksUp(500)+isHungUpOn)
 	p.goOn()
 	n.Headroom("link-down", "outward")
 	p.finish()
@@ -66,10 +66,21 @@ func TestAFibreCutEndsACall(t *testing.T) {
 
 func TestACallEndsWithItsLifetime(t *testing.T) {
 	n, g, p := startProxy(t, "--rx-lifetime", "5s")
-	p.call(dials(home)+isConnected+isHungUpOn, picksUp(500)+isHungUpOn)
+	p.call(dials(home)+isConnected+isCutOff, picksUp(500)+isHungUpOn)
 	p.finish()
 	g.answeredOnce("AAR", 2001)
 	n.holds("")
+}
+
+// Every gateway that a proxy is connected to sends it an abort, so one may come after the session has gone.
+func TestAnAbortOfASessionThatKamailioLacksDoesNoHarm(t *testing.T) {
+	n, g, p := startProxy(t)
+	g.counts("unfollowed_edges 0")
+	n.Headroom("reserve", "rx/"+session+"/up", "--edge", "e1", "--path", "up", "--rate", "1kbps", "--ttl", "1s", "--wait", "10s")
+	g.counts(`aborts_total{cause="expired"} 1`)
+	p.call(dials(home)+isConnected+hangsUp, picksUp(500)+isHungUpOn)
+	p.finish()
+	g.answeredOnce("STR", 2001)
 }
 
 // takeOver kills the gateway that has admitted the call, and returns the other.
@@ -107,7 +118,7 @@ func TestAnotherGatewayFindsTheEdgeFromTheSessionIDAlone(t *testing.T) {
 
 func TestAnotherGatewayAbortsTheCallOfOneThatWasKilled(t *testing.T) {
 	n := startNetwork(t)
-	g, p := takeOver(n, isHungUpOn, isHungUpOn)
+	g, p := takeOver(n, isCutOff, isHungUpOn)
 	n.Headroom("link-down", "inward")
 	p.finish()
 	g.counts(`aborts_total{cause="stranded"} 1`)

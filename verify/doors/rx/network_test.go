@@ -39,10 +39,10 @@ type network struct {
 	edge *client.Client // This is home's.
 }
 
-func startNetwork(t *testing.T) *network {
+func startNetwork(t *testing.T, moreKeys ...string) *network {
 	t.Helper()
 	t.Parallel()
-	c := rig.StartCluster(t, topology)
+	c := rig.StartCluster(t, topology+strings.Join(moreKeys, "\n"))
 	return &network{c, t, c.Client("e1")}
 }
 

@@ -169,4 +169,6 @@ var (
 	isRefused   = `<recv response="488"/>` + first("ACK", "[peer_tag_param]", noBody)
 	hangsUp     = later("BYE", 3, noBody) + hearsOK
 	isHungUpOn  = hears("BYE") + replies("200 OK", "", noBody)
+	// Kamailio sends the callee no BYE if the caller's reply gets in first, as it can on a busy machine. So there is none.
+	isCutOff = hears("BYE")
 )
