@@ -260,6 +260,14 @@ func TestAChangeThatWasNotAnsweredNeverLeavesACallUncovered(t *testing.T) {
 	})
 }
 
+func TestALowerTotalDoesNotCoverAComponentThatRose(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().call()
+		w.edge.become(mute)
+		p.gets(diam.UnableToComply, p.AAR(theCall, media(1, 10, 10), media(2, 60, 60)))
+	})
+}
+
 func TestAHungEdgeHoldsUpOnlyItsOwnCallsAndOnlySoMany(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		p := w.gateway().connect(proxy)

@@ -205,7 +205,16 @@ func (t terms) after(k key, w *wish) (terms, *result) {
 	return t, nil
 }
 
-// covers reports whether these terms hold enough for the others.
+// covers reports whether these terms hold enough for each component of the others. The totals would not do,
+// since a later update builds on the components.
 func (t terms) covers(others terms) bool {
-	return t[up].kbps >= others[up].kbps && t[down].kbps >= others[down].kbps
+	for d := range directions {
+		held := sharesIn(t[d].group)
+		for _, s := range sharesIn(others[d].group) {
+			if i, known := held.find(s.number); !known || held[i].rate < s.rate || held[i].rtcp < s.rtcp {
+				return false
+			}
+		}
+	}
+	return true
 }
