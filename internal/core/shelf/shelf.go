@@ -245,7 +245,7 @@ func (s *Shelf) StuckSince() unit.Mono {
 	return s.syncedAt
 }
 
-// Put adds a volume of the node's own edge, unless it is too old or there is no room. It fills in the size and the sum, and keeps the data.
+// Put adds a volume of the node's own edge, unless there is no room. It fills in the size and the sum, and keeps the data.
 func (s *Shelf) Put(v wire.Volume, data []byte) {
 	v.Bytes, v.Sum = len(data), xxh3.Hash(data)
 	v.Proof = s.tag(v, data)
@@ -270,7 +270,7 @@ func (s *Shelf) store(r *row, v wire.Volume, data []byte) {
 		p.slot, s.slots = s.slots, s.slots+1
 	}
 	p.label = label{r.owner, v}
-	s.write(p, slices.Concat(protowire.AppendBytes(nil, codec.Marshal(&p.label)), data))
+	s.write(p, append(protowire.AppendBytes(nil, codec.Marshal(&p.label)), data...))
 	r.saving = append(r.saving, p)
 	s.file(p)
 	s.tidy()

@@ -26,16 +26,17 @@ const (
 	strandedBit = 1 << 4
 	textBefore  = 1 << 5
 
-	blockSpan = 256 // A block's events lie within so many numbers.
-	partCount = 3
+	blockSpan  = 256 // A block's events lie within so many numbers.
+	partCount  = 3
+	textPlaces = 1 << 12
 )
 
 // packer is what a draft needs to pack its events.
 type packer struct {
 	first uint64 // The block that is being filled begins with this event.
 	last  stored
-	fresh []textPlace     // That block has these texts.
-	texts [1 << 13]uint32 // By hash, where in the volume a text lies. It is zero if nowhere.
+	fresh []textPlace           // That block has these texts.
+	texts [textPlaces]textPlace // Earlier blocks have these, which are placed by their hashes.
 }
 
 type textPlace struct{ hash, at uint32 }
@@ -53,10 +54,10 @@ func (d *draft) pack(text []byte, e *book.Entry, v book.Event) {
 	if e.Stranded {
 		flags |= strandedBit
 	}
-	b, hash := d.item, uint32(xxh3.Hash(text))%uint32(len(p.texts))
+	b, hash := d.item, uint32(xxh3.Hash(text))
 	parts := [partCount]byte{e.GroupLen, e.OwnerLen, e.TenantLen}
-	if at := int(p.texts[hash]); at != 0 && hasText(d.data, at, parts, text) {
-		b = binary.AppendUvarint(append(b, flags|textBefore, rise), uint64(at))
+	if known := p.texts[hash%textPlaces]; known.hash == hash && hasText(d.data, int(known.at), parts, text) {
+		b = binary.AppendUvarint(append(b, flags|textBefore, rise), uint64(known.at))
 	} else {
 		b = append(b, flags, rise)
 		p.fresh = append(p.fresh, textPlace{hash, uint32(len(b))})
@@ -86,7 +87,7 @@ func (d *draft) endBlock() {
 	}
 	d.append(p.first-d.First+1, d.item)
 	for _, t := range p.fresh {
-		p.texts[t.hash] = uint32(len(d.data)-len(d.item)) + t.at
+		p.texts[t.hash%textPlaces] = textPlace{t.hash, uint32(len(d.data)-len(d.item)) + t.at}
 	}
 	d.item, p.fresh = d.item[:0], p.fresh[:0]
 }
