@@ -206,6 +206,13 @@ func (h *History) BeginStream(id, sequence uint64) {
 	h.Streams = append(slices.Clone(h.Streams[oldest:]), record.Stream{ID: id, First: h.Next, Sequence: sequence})
 }
 
+// Branch gives the events from here on another name, and lets their sequences go on. It is for a run that home has yet to
+// check in: another run may go on from the same log in its place, and must not take this one's volumes for its own.
+func (h *History) Branch(id uint64) *record.Events {
+	h.BeginStream(id, h.sequence(h.Next))
+	return &record.Events{Next: h.Next, Streams: h.Streams}
+}
+
 // streamOf returns the place of the stream that has an event, or will have.
 func (h *History) streamOf(number uint64) int {
 	return max(0, sort.Search(len(h.Streams), func(i int) bool { return h.Streams[i].First > number })-1)

@@ -189,7 +189,9 @@ func (r *reading) tailBefore(stream int) call.Gap {
 func (r *reading) passBreaks() {
 	for r.request.PastGaps && r.stream < r.history.streamOf(r.next) {
 		r.stream++
-		r.tell(r.tailBefore(r.stream))
+		if tail := r.tailBefore(r.stream); tail.First <= tail.Last { // A branch leaves none.
+			r.tell(tail)
+		}
 	}
 }
 
