@@ -16,4 +16,4 @@ Chaos ran without a break on the newest commit, in batches of fresh seeds. This 
 | c2b019e1, 4d9547cc, 5cb521c7 | 602199, 1013500, 1015083 | `wrong-way` | Giving way | A limit's excess ended before its link's, and a refused session renewed in between. Fixed. |
 | b4fa4724, c8ee1692 | 1022881, 1024616, 1026713 | `wrong-way` | Checker | Before `finish-upgrade` an edge may round its share up. A new check allowed for that only in sessions that had ended. |
 | c8ee1692 | 1025881 | `wrong-way` | Chaos | It lowered a link that still had reservations from under an earlier `max_ttl`. |
-| 8d08626a | 1030981 | `bad-events` | Events | Two machines started from one closed log. The loser put an expiry into a volume before home had checked it in, and served that after it had taken the winner's log, so one sequence named two events. |
+| 8d08626a | 1030981 | `bad-events` | Events | Two machines started from one closed log. The loser put an expiry into a volume before home had checked it in, and served that after it had taken the winner's log, so one sequence named two events. The first event of a run that home has not checked in now begins a stream of its own, so no other log counts its volumes. |

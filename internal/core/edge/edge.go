@@ -78,6 +78,7 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 	}, out.Log, out.Rewritten)
 	e.records.Book.CountIn(&e.pacer)
 	e.records.Fit(e.memory)
+	e.records.Branch = uint64(e.run().ID) | 1
 	first := e.quota.NewAdoption(p)
 	for done := false; !done; {
 		done = first.Prepare()
@@ -113,7 +114,7 @@ func (e *Edge) isRegistered() bool { return e.registered != unit.Mark{} }
 
 // register lets the run answer, ship and check in elsewhere. Any later start must now hear of it.
 func (e *Edge) register() {
-	e.registered = e.frames.End()
+	e.registered, e.records.Branch = e.frames.End(), 0
 	e.markRun(true)
 	e.quota.Register()
 	e.frames.BeginShipping()

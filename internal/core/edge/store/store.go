@@ -23,6 +23,8 @@ type Store struct {
 	pacer *work.Pacer
 
 	stateDue     bool       // The next frame must have the state.
+
+	Branch uint64 // Unless it is zero, the next event begins a stream of this name.
 	lostReleases fair.Seats // See RememberRelease.
 }
 
@@ -44,6 +46,10 @@ func (rec *Store) spendOn(r *record.Names) *record.Names {
 // event ends must still be in the book.
 func (rec *Store) RecordEvent(k book.Key, v book.Event, text []byte, entry book.Entry, r *record.Names) {
 	rec.pacer.Spend(work.Change / 2)
+	if rec.Branch != 0 {
+		rec.enc.Note(record.NoteEvents, rec.History.Branch(rec.Branch))
+		rec.Branch = 0
+	}
 	now := rec.clock.Now()
 	if v.Ends() && rec.Book.Stated(k) {
 		rec.enc.EndEvent(now, k, v)
