@@ -5,6 +5,7 @@ cd "$(dirname "$0")/.."
 
 # The tests on real processes run last and alone. They hold edges to limits in real time, such as a backup's
 # 100 ms, and they resume stopped clusters, whose ports another package's test could take.
-go list ./... | grep -Ev '/verify/(e2e|known)' | xargs go test -timeout 30m
+go list ./... | grep -Ev '/verify/(e2e|doors|known)' | xargs go test -timeout 30m
 go test -timeout 30m ./verify/e2e
+go test -timeout 30m ./verify/doors/...
 go test -timeout 30m -parallel 5 ./verify/known
