@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"net/url"
@@ -38,6 +39,8 @@ type Options struct {
 	// Token is the credential, which may be a token file's whole contents. It is sent in the
 	// clear only to a loopback address.
 	Token string
+	// LatestToken, if set beside Token, gives the token for each call, so that a new one needs no new connection.
+	LatestToken func() string
 	// Patience is how long a call may keep retrying. A negative value turns retries off.
 	// It does not cut an attempt short: the context does that.
 	Patience time.Duration
@@ -127,7 +130,7 @@ func connector(address string, o Options, more ...grpc.DialOption) (func() (*grp
 	transport := insecure.NewCredentials()
 	if u.Scheme == "https" {
 		transport = credentials.NewTLS(markingRefusals(o.TLS))
-	} else if o.Token != "" && !api.IsLoopback(u.Hostname()) {
+	} else if (o.Token != "" || o.LatestToken != nil) && !api.IsLoopback(u.Hostname()) {
 		return nil, fmt.Errorf("refusing to send a token to %s without TLS: use https", u.Host)
 	}
 	dial := []grpc.DialOption{
@@ -146,7 +149,7 @@ func connector(address string, o Options, more ...grpc.DialOption) (func() (*grp
 			MinConnectTimeout: 5 * time.Second,
 		}),
 	}
-	if h := headersFor(o); len(h) > 0 {
+	if h := headersFor(o); len(h.fixed) > 0 {
 		dial = append(dial, grpc.WithPerRPCCredentials(h))
 	}
 	dial = slices.Concat(dial, tenant(o.Tenant).dialOptions(), more, reach(u.Host, o))
@@ -185,10 +188,13 @@ func (c *Client) Close() error {
 }
 
 // headers go with every call.
-type headers map[string]string
+type headers struct {
+	fixed       map[string]string
+	latestToken func() string
+}
 
 func headersFor(o Options) headers {
-	h := headers{}
+	h := map[string]string{}
 	if o.Token != "" {
 		h["authorization"] = "Bearer " + o.Token
 	}
@@ -198,11 +204,16 @@ func headersFor(o Options) headers {
 	if o.Subscriber.IsValid() {
 		h[strings.ToLower(api.SubscriberHeader)] = o.Subscriber.String()
 	}
-	return h
+	return headers{h, o.LatestToken}
 }
 
 func (h headers) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return h, nil
+	if h.latestToken == nil {
+		return h.fixed, nil
+	}
+	all := maps.Clone(h.fixed)
+	all["authorization"] = "Bearer " + h.latestToken()
+	return all, nil
 }
 
 func (headers) RequireTransportSecurity() bool { return false } // New has checked
