@@ -723,7 +723,9 @@ type EdgeSummary struct {
 	// It runs, but can admit nothing new on any path.
 	AdmitsNothing bool `protobuf:"varint,18,opt,name=admits_nothing,json=admitsNothing,proto3" json:"admits_nothing,omitempty"`
 	// Its home steward, if it answers nothing until that has checked it in.
-	AwaitedHome   string `protobuf:"bytes,19,opt,name=awaited_home,json=awaitedHome,proto3" json:"awaited_home,omitempty"`
+	AwaitedHome string `protobuf:"bytes,19,opt,name=awaited_home,json=awaitedHome,proto3" json:"awaited_home,omitempty"`
+	// An operator has freed all of its quota, which has ended its reservations, and it has not been back since.
+	Forfeited     bool `protobuf:"varint,20,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +891,13 @@ func (x *EdgeSummary) GetAwaitedHome() string {
 		return x.AwaitedHome
 	}
 	return ""
+}
+
+func (x *EdgeSummary) GetForfeited() bool {
+	if x != nil {
+		return x.Forfeited
+	}
+	return false
 }
 
 // Rejects counts rejections by reason since an edge last started.
@@ -2228,7 +2237,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\awaiting\x18\a \x03(\tR\awaiting\x12\x12\n" +
 	"\x04lost\x18\b \x03(\tR\x04lost\x12\x1c\n" +
 	"\tforgetful\x18\f \x01(\bR\tforgetful\x12\x18\n" +
-	"\aunasked\x18\r \x01(\rR\aunasked\"\x88\x06\n" +
+	"\aunasked\x18\r \x01(\rR\aunasked\"\xa6\x06\n" +
 	"\vEdgeSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12+\n" +
@@ -2252,7 +2261,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x0fsteward_machine\x18\x10 \x01(\bR\x0estewardMachine\x12\x18\n" +
 	"\aunasked\x18\x11 \x01(\bR\aunasked\x12%\n" +
 	"\x0eadmits_nothing\x18\x12 \x01(\bR\radmitsNothing\x12!\n" +
-	"\fawaited_home\x18\x13 \x01(\tR\vawaitedHome\x1a9\n" +
+	"\fawaited_home\x18\x13 \x01(\tR\vawaitedHome\x12\x1c\n" +
+	"\tforfeited\x18\x14 \x01(\bR\tforfeited\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfe\x01\n" +

@@ -21,6 +21,7 @@ type standing struct {
 	accounts, closed        int
 	fenced, silent, awaited bool
 	silentFor               time.Duration
+	forfeited               bool // Some steward has yet to tell it that its quota was freed.
 	leaderless              bool // One of its stewards has no leader, so the others cannot tell whether it admits.
 
 	asked        bool
@@ -40,6 +41,11 @@ func standingsOf(p *plan.Plan, stewards []heard) []standing {
 		for _, e := range OpenAccounts(p, h.Books) {
 			if int(e.Node) < len(edges) {
 				edges[e.Node].add(e)
+			}
+		}
+		for _, f := range h.Books.Forfeits {
+			if int(f.Node) < len(edges) {
+				edges[f.Node].forfeited = true
 			}
 		}
 		for _, id := range h.Books.Awaited {
@@ -126,12 +132,16 @@ func addOwnWords(f *search, edges []standing) {
 // isFenced reports whether the edge has a fence of any kind, or has yet to hear that it has none.
 func (s *standing) isFenced() bool { return s.fenced || s.accounts > 0 && (s.awaited || s.InDoubt) }
 
+func (s *standing) holdsNothing() bool {
+	return s.quota == 0 && !s.fenced && !s.awaited && !s.leaderless
+}
+
 func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.EdgeSummary {
 	n := &p.Nodes[id]
 	out := &v1.EdgeSummary{
 		Id: n.Name, Region: n.Region, Labels: describeLabels(n.Labels), Health: s.health(n), Version: s.Release,
 		QuotaKbps: float64(s.quota), Fenced: s.fenced, Awaited: s.awaited, Horizon: timestamp(s.horizon), Rejects: describeRejects(s.Rejects),
-		StewardMachine: n.StewardMachine, Unasked: s.isUnclear() && !s.asked,
+		StewardMachine: n.StewardMachine, Unasked: s.isUnclear() && !s.asked, Forfeited: s.forfeited && s.holdsNothing(),
 	}
 	if s.Release != "" && !n.StewardMachine { // Such a machine has no quota to fence.
 		out.PowerLoss = describePowerLoss(s.DiskTrusted)
