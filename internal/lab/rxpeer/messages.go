@@ -44,6 +44,11 @@ func Component(number uint32, members ...*diam.AVP) *diam.AVP {
 	return TGPP(avp.MediaComponentDescription, Group(append([]*diam.AVP{Number(avp.MediaComponentNumber, number)}, members...)...))
 }
 
+// Flow describes one flow of a media component.
+func Flow(number uint32, members ...*diam.AVP) *diam.AVP {
+	return TGPP(avp.MediaSubComponent, Group(append([]*diam.AVP{Number(avp.FlowNumber, number)}, members...)...))
+}
+
 // Media is a Component with its rates.
 func Media(number, upKbps, downKbps uint32, more ...*diam.AVP) *diam.AVP {
 	rates := []*diam.AVP{Number(avp.MaxRequestedBandwidthUL, 1000*upKbps), Number(avp.MaxRequestedBandwidthDL, 1000*downKbps)}

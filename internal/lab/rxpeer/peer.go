@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -41,7 +42,7 @@ func (p *Peer) Close() { _ = p.conn.Close() }
 func (p *Peer) read() {
 	for in := bufio.NewReaderSize(p.conn, 64<<10); ; {
 		m, err := diam.ReadMessage(in, dict.Default)
-		if err != nil {
+		if err != nil && !strings.Contains(err.Error(), "AVPs: {Failed-AVP") { // What was wrong in a request is still wrong when it comes back.
 			break
 		}
 		if m.Header.CommandFlags&diam.RequestFlag != 0 {

@@ -100,8 +100,13 @@ func TestAnAbortWaitsForItsPeerAndIsRepeatedUntilAnswered(t *testing.T) {
 		w.check(g.connect("third.test").Reply(repeat, diam.Success))
 		w.check(p.Reply(repeat, diam.TooBusy))
 		w.holds(80, 80)
+		p.hearsNothing()
 		w.pass(retryDebts)
-		w.check(p.Reply(p.hearsAbort(), diam.UnknownSessionID))
+		anew := p.hearsAbort()
+		if anew.Header.EndToEndID == original.Header.EndToEndID || anew.Header.CommandFlags != original.Header.CommandFlags {
+			w.Errorf("%v was refused, and then sent as %v", original.Header, anew.Header)
+		}
+		w.check(p.Reply(anew, diam.UnknownSessionID))
 		w.holds(0, 0)
 	})
 }
@@ -125,6 +130,23 @@ func TestACallIsAbortedIfItsEdgeComesBackWithoutItOrItsLastChange(t *testing.T) 
 			p.hearsNothing()
 		})
 	}
+}
+
+func TestADeadEdgesCallsAreAbortedOnlyOnceItsQuotaIsFreed(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		p := w.gateway().call()
+		w.edges[1].become(dead)
+		w.pass(forfeitTime)
+		if n := w.surveys.Load(); n > 0 {
+			w.Errorf("the stewards were asked %d times about an edge with no calls", n)
+		}
+		w.edge.become(dead)
+		w.pass(2 * forfeitTime)
+		p.hearsNothing()
+		w.edge.forfeited.Store(true)
+		w.pass(forfeitTime)
+		p.hearsAbort()
+	})
 }
 
 func TestAnotherTenantsReservationOfTheSameIDAbortsNothing(t *testing.T) {

@@ -6,11 +6,11 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/fiorix/go-diameter/v4/diam"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/serve/diameter"
 )
 
 const (
@@ -21,8 +21,8 @@ const (
 )
 
 var (
-	sessionEnded   = refusal(diam.UnknownSessionID, "the session has ended")
-	sessionUnknown = refusal(diam.UnknownSessionID, "no edge has the session; a new one needs an initial request with a Framed-IP-Address or Framed-IPv6-Prefix")
+	sessionEnded   = refusal(diameter.UnknownSessionID, "the session has ended")
+	sessionUnknown = refusal(diameter.UnknownSessionID, "no edge has the session; a new one needs an initial request with a Framed-IP-Address or Framed-IPv6-Prefix")
 )
 
 // authorization is one AA-Request that is being served.
@@ -60,7 +60,7 @@ func (s *Server) authorize(ctx context.Context, call *session, w *wish, via life
 
 func (a *authorization) open(ctx context.Context, e *edge, subscriber netip.Addr) *result {
 	k := a.session.key
-	wanted, refused := terms{}.after(k, a.wish)
+	wanted, refused := terms{}.after(a.wish)
 	if refused != nil {
 		// What is too little for a new session may be an update of one that the table does not have yet.
 		if o := e.apply(ctx, both(k.get)); o.ok() {
@@ -80,9 +80,9 @@ func (a *authorization) open(ctx context.Context, e *edge, subscriber netip.Addr
 		}}}
 	}))
 	switch {
-	case o.ok() && o.terms() == wanted && o.expires().After(fresh):
+	case o.ok() && o.terms() == wanted:
 		return a.grant(e, o, a.ttl)
-	case o.ok(), o.is(codes.AlreadyExists): // Another gateway opened it.
+	case o.ok(), o.is(codes.AlreadyExists): // Another gateway has opened it, or changed it since.
 		return a.change(ctx, e)
 	case o.culprit >= 0 && o.is(codes.FailedPrecondition, codes.DataLoss):
 		return sessionEnded
@@ -107,7 +107,7 @@ func (a *authorization) change(ctx context.Context, e *edge) *result {
 		if !before.ok() {
 			return a.fail(e, before)
 		}
-		wanted, refused := before.terms().after(a.session.key, a.wish)
+		wanted, refused := before.terms().after(a.wish)
 		if refused != nil {
 			return refused
 		}
@@ -157,7 +157,7 @@ func (a *authorization) grant(e *edge, o outcome, left time.Duration) *result {
 			a.session.saw(d, o.held[d])
 		}
 	})
-	return &result{code: diam.Success, lifetime: max(min(left, a.ttl)-grace, time.Second)}
+	return &result{code: diameter.Success, lifetime: max(min(left, a.ttl)-grace, time.Second)}
 }
 
 func (a *authorization) fail(e *edge, o outcome) *result {

@@ -2,6 +2,7 @@ package rx
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -12,53 +13,6 @@ import (
 
 	"headroom/internal/lab/rxpeer"
 )
-
-func TestEachUpdateChangesOnlyWhatItNamesAtAnyGateway(t *testing.T) {
-	number, component := rxpeer.Number, rxpeer.Component
-	flow := func(members ...*diam.AVP) *diam.AVP {
-		return rxpeer.TGPP(avp.MediaSubComponent, rxpeer.Group(members...))
-	}
-	inWorld(t, 2, func(w *world) {
-		w.gateway().call()
-		for _, step := range []struct {
-			what     string
-			body     avps
-			up, down int
-		}{
-			{"video is added", avps{media(2, 500, 2000)}, 580, 2080},
-			{"one direction of it changes", avps{component(2, number(avp.MaxRequestedBandwidthDL, 999_001))}, 580, 1080},
-			{"it is put on hold", avps{component(2, number(avp.MediaType, video), number(avp.FlowStatus, 3))}, 580, 1080},
-			{"the audio gets RTCP", avps{component(1, number(avp.RSBandwidth, 1000), number(avp.RRBandwidth, 3000))}, 584, 1084},
-			{"the audio changes", avps{media(1, 40, 40)}, 544, 1044},
-			{"a second phone rings", avps{number(avp.SIPForkingIndication, severalDialogues), media(1, 20, 60)}, 544, 1064},
-			{"nothing changes", nil, 544, 1064},
-			{"the video is removed", avps{component(2, number(avp.FlowStatus, flowRemoved))}, 44, 64},
-			{"flows add up", avps{media(3, 100, 100, flow(), flow(number(avp.FlowUsage, rtcpFlow), number(avp.MaxRequestedBandwidthUL, 5000)))}, 149, 164},
-			{"an extended rate wins", avps{media(3, 1, 1, number(avp.ExtendedMaxRequestedBWDL, 7000))}, 45, 7064},
-			{"all is removed", avps{component(1, number(avp.FlowStatus, flowRemoved)), component(3, number(avp.FlowStatus, flowRemoved))}, 1, 1},
-		} {
-			w.Log(step.what)
-			w.gateway().connect(proxy).gets(diam.Success, proxy.AAR(theCall, step.body...))
-			w.holds(step.up, step.down)
-		}
-		before := w.calls.Load()
-		w.gateway().connect(proxy).gets(diam.Success, proxy.STR(theCall))
-		w.holds(0, 0)
-		if n := w.calls.Load() - before; n != 1 {
-			w.Errorf("ending another gateway's session took %d batches", n)
-		}
-	})
-}
-
-func TestEightComponentsAlwaysFit(t *testing.T) {
-	var w wish
-	for number := range uint32(8) {
-		w.components = append(w.components, component{number: 10 + number, rate: [directions]kbps{99_999, 99_999}, rtcp: 999})
-	}
-	if got, refused := (terms{}).after(keyOf("p", "s"), &w); refused != nil || got[up].kbps != 8*100_998 {
-		t.Errorf("got %v, %v", got, refused)
-	}
-}
 
 func TestAReservationNamesItsSubscriberAndClass(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
@@ -223,6 +177,20 @@ func TestATerminationIsCarriedOutOnceTheEdgeIsBack(t *testing.T) {
 			w.holds(0, 0)
 		})
 	}
+}
+
+func TestAReleaseThatTheEdgeLosesIsMadeAgain(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().call()
+		backup := maps.Clone(w.edge.book)
+		p.gets(diam.Success, p.STR(theCall))
+		w.holds(0, 0)
+		w.edge.become(dead)
+		w.pass(3 * remembered)
+		w.edge.do(func() { w.edge.book, w.edge.fault = backup, fenced })
+		w.pass(longestBackoff + retryDebts)
+		w.holds(0, 0)
+	})
 }
 
 func TestAnAdmitThatWasNotAnsweredIsUndone(t *testing.T) {

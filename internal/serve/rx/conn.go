@@ -2,20 +2,20 @@ package rx
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"io"
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/fiorix/go-diameter/v4/diam"
 	"github.com/fiorix/go-diameter/v4/diam/avp"
-	"github.com/fiorix/go-diameter/v4/diam/datatype"
-	"github.com/fiorix/go-diameter/v4/diam/dict"
+
+	"headroom/internal/serve/diameter"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 	tick         = time.Second
 	greetingTime = 10 * time.Second
 	farewellTime = time.Second
-	// A silent peer is asked after this long, and dropped after twice that. It is Tw of RFC 3539.
+	// A silent peer is asked after this long, and dropped after three times that. It is Tw of RFC 3539.
 	watchdogTime = 30 * time.Second
 	// After a longer freeze the peer may have turned to another gateway, and a request that waited in the socket
 	// would undo what it has done there since. RFC 3539 lets no watchdog give up this soon.
@@ -39,8 +39,7 @@ var (
 	errLeft       = errors.New("it sent a Disconnect-Peer-Request")
 )
 
-// conn is one peer's connection. The library's own server would take messages of 16 MiB, hang up on a bad AVP
-// with no answer, and lose the order of a session's requests.
+// conn is one peer's connection.
 type conn struct {
 	server *Server
 	socket net.Conn
@@ -48,12 +47,12 @@ type conn struct {
 	out    outbox
 	calls  sync.WaitGroup // These are the requests that are not answered yet.
 	life   life
+	agent  atomic.Bool // It passes on the messages of other hosts.
 
 	// The exchange of capabilities sets these, before anybody else can see the connection.
 	peer   identity
 	realm  string
-	relay  bool
-	origin avps // This is the gateway's own host and realm.
+	origin diameter.AVPs // This is the gateway's own host and realm.
 
 	// Only the reader uses these.
 	heard    time.Time
@@ -101,7 +100,7 @@ func (c *conn) read(ctx context.Context) error {
 	c.heard = time.Now()
 	err := c.socket.SetReadDeadline(c.heard.Add(tick))
 	for awake := c.heard; err == nil; {
-		frame, readErr := c.peek(in)
+		m, readErr := c.peek(in)
 		now := time.Now()
 		switch {
 		case now.Sub(awake) > longestFreeze:
@@ -113,8 +112,8 @@ func (c *conn) read(ctx context.Context) error {
 			err = readErr
 		default:
 			c.heard, c.asked = now, false
-			err = c.receive(ctx, frame)
-			_, _ = in.Discard(len(frame)) // They are in the buffer.
+			err = c.receive(ctx, m)
+			_, _ = in.Discard(diameter.HeaderBytes + len(m.Body)) // They are in the buffer.
 		}
 		awake = now
 	}
@@ -122,96 +121,63 @@ func (c *conn) read(ctx context.Context) error {
 }
 
 // peek waits for a whole message, and leaves it in the buffer. After a bad header nobody knows where the next begins.
-func (c *conn) peek(in *bufio.Reader) ([]byte, error) {
-	start, err := in.Peek(diam.HeaderLength)
+func (c *conn) peek(in *bufio.Reader) (m diameter.Message, _ error) {
+	start, err := in.Peek(diameter.HeaderBytes)
 	if err != nil {
-		return nil, err
+		return m, err
 	}
-	var e envelope
+	header, version, length := diameter.ReadHeader([diameter.HeaderBytes]byte(start))
 	var refused *result
-	switch err := e.header.DecodeFromBytes(start); {
-	case err != nil:
-		return nil, err
-	case e.header.Version != 1:
-		refused = refusal(diam.UnsupportedVersion, "this is not version 1 of Diameter")
-	case e.header.MessageLength > maxMessageBytes, e.header.MessageLength%4 != 0:
-		refused = refusal(diam.InvalidMessageLength, "a message's length is a multiple of 4 up to %d, and not %d", maxMessageBytes, e.header.MessageLength)
+	switch {
+	case version != diameter.Version:
+		refused = refusal(diameter.UnsupportedVersion, "this is not version 1 of Diameter")
+	case length < diameter.HeaderBytes, length > maxMessageBytes, length%4 != 0:
+		refused = refusal(diameter.InvalidMessageLength, "a message's length is a multiple of 4 from %d to %d, and not %d", diameter.HeaderBytes, maxMessageBytes, length)
 	default:
-		return in.Peek(int(e.header.MessageLength))
+		frame, err := in.Peek(length)
+		return diameter.Message{Header: header, Body: frame[diameter.HeaderBytes:]}, err
 	}
-	if e.header.CommandFlags&diam.RequestFlag != 0 {
-		c.answer(&e, refused)
+	if header.Flags.Has(diameter.Request) {
+		c.answer(&envelope{header: header}, refused)
 	}
-	return nil, errors.New(refused.why)
+	return m, errors.New(refused.why)
 }
 
 func (c *conn) keepTime(ctx context.Context, now time.Time) error {
 	stopping, quiet := ctx.Err() != nil, now.Sub(c.heard)
 	switch {
 	case stopping && c.peer != "" && c.farewell.IsZero():
-		const rebooting = datatype.Enumerated(0)
+		const rebooting = 0
 		c.server.peers.remove(c)
 		c.calls.Wait()
-		c.out.send(c.baseRequest(diam.DisconnectPeer, mandatory(avp.DisconnectCause, rebooting)))
+		c.out.send(c.baseRequest(diameter.DisconnectPeer, diameter.Number(avp.DisconnectCause, rebooting)))
 		c.farewell = time.Now().Add(farewellTime)
 	case stopping && !now.Before(c.farewell):
 		return errStopping
 	case c.peer == "" && quiet >= greetingTime:
 		return errNoGreeting
-	case quiet >= 2*watchdogTime:
+	case quiet >= 3*watchdogTime:
 		return errSilent
 	case quiet >= watchdogTime && !c.asked:
 		c.asked = true
-		c.out.send(c.baseRequest(diam.DeviceWatchdog))
+		c.out.send(c.baseRequest(diameter.DeviceWatchdog))
 	}
 	return nil
 }
 
-func (c *conn) baseRequest(command uint32, more ...*diam.AVP) *diam.Message {
+func (c *conn) baseRequest(command diameter.Command, more ...diameter.AVP) diameter.Message {
 	id := c.server.lastID.Add(1)
-	header := diam.Header{CommandFlags: diam.RequestFlag, CommandCode: command, HopByHopID: id, EndToEndID: id}
-	return message(header, append(append(avps{}, c.origin...), more...))
+	header := diameter.Header{Flags: diameter.Request, Command: command, HopByHop: id, EndToEnd: id}
+	return diameter.Message{Header: header, Body: slices.Clone(c.origin).With(more...)}
 }
 
-func (c *conn) answer(to *envelope, r *result, more ...*diam.AVP) {
-	c.server.metrics.answered(to.header.CommandCode, r.code)
+func (c *conn) answer(to *envelope, r *result) {
+	var more []diameter.AVP
+	if to.header.Command == diameter.CapabilitiesExchange {
+		more = c.capabilities()
+	}
+	c.server.metrics.answered(to.header.Command, r.code)
 	c.out.send(to.answer(c.origin, r, more...))
-}
-
-// receive takes one message. An error ends the connection.
-func (c *conn) receive(ctx context.Context, frame []byte) error {
-	m, damage := diam.ReadMessage(bytes.NewReader(frame), dict.Default)
-	if m == nil {
-		return damage
-	}
-	e, command, isRequest := envelopeOf(m), m.Header.CommandCode, m.Header.CommandFlags&diam.RequestFlag != 0
-	switch {
-	case c.peer == "" && (command != diam.CapabilitiesExchange || !isRequest):
-		return errNoGreeting
-	case !isRequest && command == diam.DisconnectPeer:
-		return errStopping
-	case !isRequest && command == diam.AbortSession:
-		code, _ := avps(m.AVP).number(0, avp.ResultCode)
-		c.server.abortAnswered(c.life, m.Header.HopByHopID, resultCode(code))
-	case !isRequest: // Hearing it was all that the watchdog wanted.
-	case m.Header.CommandFlags&diam.ErrorFlag != 0:
-		c.refuse(&e, refusal(diam.InvalidHDRBits, "a request has the E bit"))
-	case damage != nil:
-		c.refuse(&e, refusal(diam.InvalidAVPLenght, "%v", damage))
-	case m.Header.ApplicationID == baseApp:
-		return c.receiveBase(&e, m.AVP)
-	case m.Header.ApplicationID != rxApp:
-		c.refuse(&e, refusal(diam.ApplicationUnsupported, "only Rx is served here, which is application %d", rxApp))
-	case command != diam.AA && command != diam.SessionTermination:
-		c.refuse(&e, refusal(diam.CommandUnsupported, "command %d is not served here", command))
-	case ctx.Err() != nil:
-		c.answer(&e, refusal(diam.TooBusy, "%v", errStopping))
-	default:
-		if refused := c.server.begin(c, &e, m.AVP); refused != nil {
-			c.refuse(&e, refused)
-		}
-	}
-	return nil
 }
 
 func (c *conn) refuse(to *envelope, r *result) {
@@ -219,19 +185,50 @@ func (c *conn) refuse(to *envelope, r *result) {
 	c.answer(to, r)
 }
 
-func (c *conn) receiveBase(e *envelope, body avps) error {
-	switch e.header.CommandCode {
-	case diam.CapabilitiesExchange:
-		return c.exchangeCapabilities(e, body)
-	case diam.DeviceWatchdog:
-		c.answer(e, success)
-	case diam.DisconnectPeer:
+// receive takes one message, whose memory is used again once it returns. An error ends the connection.
+func (c *conn) receive(ctx context.Context, m diameter.Message) error {
+	switch {
+	case c.peer == "":
+		return c.exchangeCapabilities(m)
+	case m.Flags.Has(diameter.Request):
+		return c.receiveRequest(ctx, m)
+	case m.Command == diameter.DisconnectPeer && !c.farewell.IsZero():
+		return errStopping
+	case m.Command == diameter.AbortSession:
+		code, _ := m.Body.Number(avp.ResultCode)
+		c.server.abortAnswered(c.life, m.HopByHop, diameter.Result(code))
+	}
+	return nil // Hearing any other answer was all that the watchdog wanted.
+}
+
+// served are the requests of each application.
+var served = map[uint32][]diameter.Command{
+	baseApp: {diameter.CapabilitiesExchange, diameter.DeviceWatchdog, diameter.DisconnectPeer},
+	rxApp:   {diameter.AA, diameter.SessionTermination},
+}
+
+func (c *conn) receiveRequest(ctx context.Context, m diameter.Message) error {
+	e, commands := envelopeOf(m), served[m.Application]
+	switch refused := malformed(m); {
+	case commands == nil:
+		c.refuse(e, refusal(diameter.ApplicationUnsupported, "only Rx is served here, which is application %d", rxApp))
+	case !slices.Contains(commands, m.Command):
+		c.refuse(e, refusal(diameter.CommandUnsupported, "command %d of application %d is not served here", m.Command, m.Application))
+	case refused != nil:
+		c.refuse(e, refused)
+	case m.Command == diameter.DisconnectPeer:
 		c.server.peers.remove(c)
 		c.calls.Wait() // The peer hangs up once it has the answer.
 		c.answer(e, success)
 		return errLeft
+	case m.Command == diameter.DeviceWatchdog, m.Command == diameter.CapabilitiesExchange: // A connection keeps the name that it began with.
+		c.answer(e, success)
+	case ctx.Err() != nil:
+		c.answer(e, refusal(diameter.TooBusy, "%v", errStopping))
 	default:
-		c.refuse(e, refusal(diam.CommandUnsupported, "command %d of the base protocol is not served here", e.header.CommandCode))
+		if refused := c.server.begin(c, e, m.Body); refused != nil {
+			c.refuse(e, refused)
+		}
 	}
 	return nil
 }

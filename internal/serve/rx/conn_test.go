@@ -15,6 +15,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/lab/rxpeer"
+	"headroom/internal/serve/diameter"
 )
 
 func encoded(m *diam.Message) []byte {
@@ -34,17 +35,21 @@ func TestOnlyListedPeersAreServed(t *testing.T) {
 		for _, c := range []struct {
 			from    string
 			request *diam.Message
-			want    resultCode
+			want    diameter.Result
 		}{
 			{"::ffff:192.0.2.1", proxy.CER(rxpeer.Rx), diam.Success},
 			{"2001:db8::9", rxpeer.Host("Other.Test").CER(rxpeer.Rx), diam.Success},
 			{"2001:db8::9", proxy.CER(rxpeer.Rx), diam.UnknownPeer},
 			{"192.0.2.1", proxy.CER(4), diam.NoCommonApplication},
-			{"192.0.2.1", proxy.CER(rxpeer.Rx, unsigned(avp.InbandSecurityID, 1)), diam.NoCommonSecurity},
+			{"192.0.2.1", proxy.CER(4, base(avp.AcctApplicationID, datatype.Unsigned32(rxpeer.Relay))), diam.Success},
+			{"192.0.2.1", proxy.CER(rxpeer.Rx, base(avp.InbandSecurityID, datatype.Unsigned64(0))), diam.InvalidAVPLenght},
+			{"192.0.2.1", proxy.CER(rxpeer.Rx, base(avp.InbandSecurityID, datatype.Unsigned32(1))), diam.NoCommonSecurity},
 			{"192.0.2.1", rxpeer.Host("a;b").CER(rxpeer.Rx), diam.InvalidAVPValue},
 		} {
 			p := g.dial(proxy, c.from)
-			p.gets(c.want, c.request)
+			if a := p.gets(c.want, c.request); rxpeer.Text(a.Message, avp.ProductName) == "" {
+				w.Errorf("the answer has no capabilities: %v", a)
+			}
 			if c.want != diam.Success {
 				p.isDropped()
 			}
@@ -74,7 +79,7 @@ func TestPeersHaveTheirOwnSessions(t *testing.T) {
 		g := w.gateway()
 		g.call()
 		other := g.connect("other.test")
-		other.gets(diam.UnknownPeer, proxy.STR(theCall))
+		other.gets(diam.AuthorizationRejected, proxy.STR(theCall))
 		other.gets(diam.UnknownSessionID, other.AAR(theCall, media(1, 5, 5)))
 		other.gets(diam.Success, other.AAR(theCall, home, media(1, 5, 5)))
 		w.holds(85, 85)
@@ -97,19 +102,35 @@ func TestAKeyGivesBackItsPeerAndSessionID(t *testing.T) {
 	}
 }
 
-func TestARelaySpeaksForTheHostsListedAtItsAddress(t *testing.T) {
+func TestAnAgentSpeaksForTheHostsListedAtItsAddress(t *testing.T) {
+	note := func(state string) *diam.AVP {
+		return grouped(avp.ProxyInfo, base(avp.ProxyHost, datatype.DiameterIdentity("dra.test")), base(avp.ProxyState, datatype.OctetString(state)))
+	}
+	for application, marks := range map[uint32]avps{rxpeer.Relay: nil, rxpeer.Rx: {base(avp.RouteRecord, datatype.DiameterIdentity(proxy))}} {
+		inWorld(t, 1, func(w *world) {
+			agent := w.gateway(listing("dra.test=192.0.2.1", "pcscf.test=192.0.2.1", "other.test=192.0.2.2")).dial("dra.test", "192.0.2.1")
+			agent.gets(diam.Success, agent.CER(application))
+			notes := avps{note("first"), note("second")}
+			request := proxy.AAR(theCall, slices.Concat(avps{home}, notes, marks)...)
+			request.Header.EndToEndID = 0
+			a := agent.gets(diam.Success, request)
+			if fmt.Sprint(a.AVP[len(a.AVP)-2:]) != fmt.Sprint(notes) || a.Header.EndToEndID != 0 || a.Header.CommandFlags != diam.ProxiableFlag || a.AVP[0].Code != avp.SessionID {
+				w.Errorf("the answer is %v", a)
+			}
+			agent.gets(diam.AuthorizationRejected, rxpeer.Host("other.test").AAR(theCall, append(marks, home)...))
+			w.edge.happen(v1.Kind_KIND_STRANDED, upID)
+			agent.hearsAbort()
+		})
+	}
+}
+
+func TestAPeerIsToldToTryAnotherGateway(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
-		relay := w.gateway(listing("dra.test=192.0.2.1", "pcscf.test=192.0.2.1", "other.test=192.0.2.2")).dial("dra.test", "192.0.2.1")
-		relay.gets(diam.Success, relay.CER(rxpeer.Relay))
-		relay.gets(diam.UnknownPeer, rxpeer.Host("other.test").AAR(theCall, home))
-		request := proxy.AAR(theCall, home, grouped(avp.ProxyInfo, mandatory(avp.ProxyHost, datatype.DiameterIdentity("dra.test")), mandatory(avp.ProxyState, datatype.OctetString("note"))))
-		request.Header.EndToEndID = 0
-		a := relay.gets(diam.Success, request)
-		if rxpeer.Text(a.Message, avp.ProxyState) != "note" || a.Header.EndToEndID != 0 || a.Header.CommandFlags != diam.ProxiableFlag || a.AVP[0].Code != avp.SessionID {
+		const tryAgain = datatype.Enumerated(1)
+		a := w.gateway().connect(proxy).gets(diam.Success, proxy.AAR(theCall, home))
+		if rxpeer.Text(a.Message, avp.SessionServerFailover) != string(tryAgain.Serialize()) {
 			w.Errorf("the answer is %v", a)
 		}
-		w.edge.happen(v1.Kind_KIND_STRANDED, upID)
-		relay.hearsAbort()
 	})
 }
 
@@ -127,12 +148,13 @@ func TestABadRequestGetsItsErrorAndHoldsNothing(t *testing.T) {
 		return all
 	}
 	flagged, most := aar(), rxpeer.Number(avp.ExtendedMaxRequestedBWUL, 1<<32-1)
+	unknown := datatype.OctetString("unknown")
 	flagged.Header.CommandFlags |= diam.ErrorFlag
 	inWorld(t, 1, func(w *world) {
 		p := w.gateway().connect(proxy)
 		for _, c := range []struct {
 			request *diam.Message
-			code    resultCode
+			code    diameter.Result
 			why     string
 		}{
 			{without(avp.SessionID), diam.MissingAVP, "no Session-Id"},
@@ -140,8 +162,8 @@ func TestABadRequestGetsItsErrorAndHoldsNothing(t *testing.T) {
 			{without(avp.OriginRealm), diam.MissingAVP, "no Origin-Realm"},
 			{proxy.AAR("\xff", home), diam.InvalidAVPValue, "not UTF-8"},
 			{proxy.AAR("pcscf.test;"+strings.Repeat("1", 110), home), diam.InvalidAVPValue, "120 bytes"},
-			{aar(mandatory(avp.FramedIPAddress, datatype.OctetString("10.0.0.7"))), diam.InvalidAVPValue, "four bytes"},
-			{aar(mandatory(avp.FramedIPv6Prefix, datatype.OctetString("\x00\x40\x20\x01"))), diam.InvalidAVPValue, "Framed-IPv6-Prefix"},
+			{proxy.AAR(theCall, base(avp.FramedIPAddress, datatype.OctetString("10.0.0.7"))), diam.InvalidAVPValue, "four bytes"},
+			{aar(base(avp.FramedIPv6Prefix, datatype.OctetString("\x00\x40\x20\x01"))), diam.InvalidAVPValue, "Framed-IPv6-Prefix"},
 			{aar(rxpeer.TGPP(avp.MediaComponentDescription, rxpeer.Group())), diam.MissingAVP, "Media-Component-Number"},
 			{aar(rxpeer.Component(1, rxpeer.TGPP(avp.MaxRequestedBandwidthUL, datatype.Unsigned64(1)))), diam.InvalidAVPLenght, "Max-Requested-Bandwidth-UL"},
 			{aar(rxpeer.Component(1, rxpeer.Number(avp.MediaType, video))), invalidServiceInformation, "no Max-Requested-Bandwidth"},
@@ -149,24 +171,32 @@ func TestABadRequestGetsItsErrorAndHoldsNothing(t *testing.T) {
 			{aar(rxpeer.Component(1, most), media(2, 80, 80)), invalidServiceInformation, "4294967295 kbps"},
 			{aar(components(30)...), invalidServiceInformation, "30 media components are too many"},
 			{aar(components(65)...), invalidServiceInformation, "64 media components"},
+			{aar(media(1, 1, 1, rxpeer.TGPP(avp.MediaSubComponent, rxpeer.Group()))), diam.MissingAVP, "Flow-Number"},
+			{aar(media(1, 1, 1, rxpeer.Flow(1), rxpeer.Flow(1))), invalidServiceInformation, "flow 1 of media component 1 is described twice"},
+			{aar(media(1, 1, 1, rxpeer.Number(avp.MaxRequestedBandwidthDL, 9000))), diam.AVPOccursTooManyTimes, "Max-Requested-Bandwidth-DL"},
+			{aar(rxpeer.Subscriber("10.0.0.8")), diam.AVPOccursTooManyTimes, "Framed-IP-Address"},
+			{aar(base(99_999, unknown)), diam.AVPUnsupported, "AVP 99999 of vendor 0"},
+			{aar(media(1, 1, 1, rxpeer.TGPP(99_999, unknown))), diam.AVPUnsupported, "AVP 99999 of vendor 10415"},
 			{flagged, diam.InvalidHDRBits, "E bit"},
 			{proxy.Request(diam.ReAuth, rxpeer.Rx), diam.CommandUnsupported, "command 258"},
 			{proxy.Request(999, 0), diam.CommandUnsupported, "command 999"},
-			{proxy.Request(diam.CreditControl, 4), diam.ApplicationUnsupported, "only Rx"},
+			{proxy.Request(diam.CreditControl, 4, base(avp.CCRequestNumber, datatype.Unsigned32(0))), diam.ApplicationUnsupported, "only Rx"},
 		} {
 			if why := p.gets(c.code, c.request).Why(); !strings.Contains(why, c.why) {
 				w.Errorf("the reason is %q, want %q", why, c.why)
 			}
 			w.holds(0, 0)
 		}
-		p.gets(diam.Success, proxy.AAR("pcscf.test;"+strings.Repeat("1", 109), home, mandatory(99_999, datatype.OctetString("unknown"))))
+		p.gets(diam.Success, proxy.AAR("pcscf.test;"+strings.Repeat("1", 109), home, diam.NewAVP(99_999, 0, 0, unknown)))
 	})
 }
 
 func TestABadHeaderIsAnsweredAndEndsTheConnection(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		g := w.gateway()
-		for start, code := range map[uint32]resultCode{2<<24 | 20: diam.UnsupportedVersion, 1<<24 | 21: diam.InvalidMessageLength, 1<<24 | (maxMessageBytes + 4): diam.InvalidMessageLength} {
+		for start, code := range map[uint32]diameter.Result{
+			2<<24 | 20: diam.UnsupportedVersion, 1<<24 | 16: diam.InvalidMessageLength, 1<<24 | 21: diam.InvalidMessageLength, 1<<24 | (maxMessageBytes + 4): diam.InvalidMessageLength,
+		} {
 			p, header := g.connect(proxy), encoded(proxy.AAR(theCall, home))[:diam.HeaderLength]
 			binary.BigEndian.PutUint32(header, start)
 			p.awaits(code, p.SendBytes(header))
@@ -176,9 +206,9 @@ func TestABadHeaderIsAnsweredAndEndsTheConnection(t *testing.T) {
 }
 
 func TestEveryDamagedRequestIsAnswered(t *testing.T) {
-	whole := encoded(proxy.AAR(theCall, home, rxpeer.Subscriber("2001:db8::1"), mandatory(avp.HostIPAddress, datatype.Address{10, 0, 0, 1}),
-		grouped(avp.ProxyInfo, mandatory(avp.ProxyState, datatype.OctetString("x"))),
-		media(1, 80, 80, rxpeer.TGPP(avp.MediaSubComponent, rxpeer.Group(rxpeer.Number(avp.FlowUsage, 0))))))
+	whole := encoded(proxy.AAR(theCall, home, rxpeer.Subscriber("2001:db8::1"), base(avp.HostIPAddress, datatype.Address{10, 0, 0, 1}),
+		grouped(avp.ProxyInfo, base(avp.ProxyState, datatype.OctetString("x"))),
+		media(1, 80, 80, rxpeer.Flow(1, rxpeer.Number(avp.FlowUsage, 0)))))
 	inWorld(t, 1, func(w *world) {
 		p, random := w.gateway().connect(proxy), rand.New(rand.NewPCG(1, 2))
 		for range 20_000 {
@@ -215,7 +245,7 @@ func TestTheWatchdog(t *testing.T) {
 		p.hearsNothing()
 		w.pass(tick)
 		w.check(p.Reply(p.hears(diam.DeviceWatchdog), diam.Success))
-		w.pass(2*watchdogTime - tick)
+		w.pass(3*watchdogTime - tick)
 		p.hears(diam.DeviceWatchdog)
 		p.hearsNothing()
 		w.pass(tick)
@@ -252,7 +282,7 @@ func TestAPeerThatReadsNothingIsDropped(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		pipe := w.gateway().pipe("127.0.0.1")
 		sent, err := pipe.Write(encoded(proxy.CER(rxpeer.Rx)))
-		echoed := encoded(proxy.Request(diam.DeviceWatchdog, 0, mandatory(avp.SessionID, datatype.UTF8String(fmt.Sprintf("%50000s", "")))))
+		echoed := encoded(proxy.Request(diam.DeviceWatchdog, 0, base(avp.SessionID, datatype.UTF8String(fmt.Sprintf("%50000s", "")))))
 		for ; err == nil && sent < 2*maxUnsentBytes; sent += len(echoed) {
 			_, err = pipe.Write(echoed)
 		}

@@ -8,12 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fiorix/go-diameter/v4/diam"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
+	"headroom/internal/serve/diameter"
 	"headroom/internal/serve/intake"
 )
 
@@ -49,14 +49,14 @@ func (all *edges) get(id string) *edge {
 	return e
 }
 
-func (all *edges) unfollowed() (n int) {
+func (all *edges) unfollowed() (ids []string) {
 	nodes, _ := all.fleet.Edges()
 	for _, node := range nodes {
 		if !all.get(node.ID).followed.Load() {
-			n++
+			ids = append(ids, node.ID)
 		}
 	}
-	return n
+	return ids
 }
 
 type edge struct {
@@ -175,8 +175,8 @@ func (e *edge) refusalFor(o outcome) *result {
 	case o.rejection != nil:
 		return refusal(serviceNotAuthorized, "edge %s: %s on %s", e.id, strings.TrimPrefix(o.rejection.Reason.String(), "REASON_"), o.rejection.Link)
 	case o.is(codes.ResourceExhausted) && !o.unsure:
-		return refusal(diam.TooBusy, "edge %s: %s", e.id, status.Convert(o.err).Message())
+		return refusal(diameter.TooBusy, "edge %s: %s", e.id, status.Convert(o.err).Message())
 	default:
-		return refusal(diam.UnableToComply, "edge %s: %s", e.id, status.Convert(o.err).Message())
+		return refusal(diameter.UnableToComply, "edge %s: %s", e.id, status.Convert(o.err).Message())
 	}
 }

@@ -23,8 +23,9 @@ import (
 // fakeFleet has edges that fail in chosen ways and on a test's clock. Edge N serves 10.N.0.0/16 and 2001:db8:N::/48.
 // The tests in verify/doors/rx use real ones.
 type fakeFleet struct {
-	edges []*fakeEdge
-	calls atomic.Int64 // These are batches and pages of events.
+	edges   []*fakeEdge
+	calls   atomic.Int64 // These are batches and pages of events.
+	surveys atomic.Int64 // These are questions to the stewards.
 
 	mu       sync.Mutex
 	nodes    []*client.Node
@@ -71,6 +72,16 @@ func (f *fakeFleet) Admission(id string) (v1.AdmissionServiceClient, error) {
 
 func (f *fakeFleet) MaxTTL() time.Duration { return time.Hour }
 
+func (f *fakeFleet) Forfeited(context.Context, []string) (ids []string, _ error) {
+	f.surveys.Add(1)
+	for i, e := range f.edges {
+		if e.forfeited.Load() {
+			ids = append(ids, strconv.Itoa(i))
+		}
+	}
+	return ids, nil
+}
+
 const fakeCapacity = 10_000 // This is of each path.
 
 type fault int
@@ -87,7 +98,8 @@ const (
 
 type fakeEdge struct {
 	v1.AdmissionServiceClient
-	fleet *fakeFleet
+	fleet     *fakeFleet
+	forfeited atomic.Bool
 
 	mu      sync.Mutex
 	fault   fault

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -16,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"headroom/internal/lab/rxpeer"
+	"headroom/internal/serve/diameter"
 )
 
 // Most tests have one call, of a subscriber of edge 0.
@@ -30,7 +32,15 @@ const (
 var (
 	home  = rxpeer.Subscriber("10.0.0.7")
 	media = rxpeer.Media
+	base  = rxpeer.Base
 )
+
+// The tests' requests are encoded by go-diameter, which also decodes the answers.
+type avps = []*diam.AVP
+
+func grouped(code uint32, members ...*diam.AVP) *diam.AVP {
+	return base(code, rxpeer.Group(members...))
+}
 
 // world is a fleet and its gateways, on a clock that moves only when all of them wait.
 type world struct {
@@ -164,20 +174,24 @@ func (g *gateway) call() peer {
 	return p
 }
 
-func (p peer) gets(code resultCode, request *diam.Message) rxpeer.Answer {
+func (p peer) gets(code diameter.Result, request *diam.Message) rxpeer.Answer {
 	p.w.Helper()
 	return p.awaits(code, p.Send(request))
 }
 
-func (p peer) awaits(code resultCode, await func() (rxpeer.Answer, error)) rxpeer.Answer {
+func (p peer) awaits(code diameter.Result, await func() (rxpeer.Answer, error)) rxpeer.Answer {
 	p.w.Helper()
 	a, err := await()
 	p.w.check(err)
-	if resultCode(a.Code()) != code {
+	if diameter.Result(a.Code()) != code {
 		p.w.Fatalf("the answer is %d %q, want %d", a.Code(), a.Why(), code)
 	}
 	if isError := a.Header.CommandFlags&diam.ErrorFlag != 0; isError != (code/1000 == 3) || (a.Why() == "") != (code == diam.Success) {
 		p.w.Fatalf("the answer has the wrong E bit or Error-Message: %v", a)
+	}
+	namesAVP := slices.Contains([]diameter.Result{diam.AVPUnsupported, diam.InvalidAVPValue, diam.MissingAVP, diam.AVPOccursTooManyTimes, diam.InvalidAVPLenght}, code)
+	if namesAVP != (rxpeer.Text(a.Message, avp.FailedAVP) != "") {
+		p.w.Fatalf("the answer has the wrong Failed-AVP: %v", a)
 	}
 	return a
 }

@@ -3,6 +3,7 @@ package rx
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,9 @@ const (
 	shortestBackoff, longestBackoff = 100 * time.Millisecond, 5 * time.Second
 	// An edge restores reservations with no event, so one whose listing was incomplete is listed again after this long.
 	relistTime = 30 * time.Second
+
+	// While an edge that has calls is away, the stewards are asked about it this often. Dead nodes make their answer slow.
+	forfeitTime, forfeitPatience = 5 * time.Second, 20 * time.Second
 
 	// An edge takes up to a second to move a reservation. Two releases of one batch are seen well within that too.
 	settlingTime = 2 * time.Second
@@ -44,7 +48,7 @@ func (s *Server) followFleet(ctx context.Context) {
 		}
 		for id, stop := range retired {
 			stop()
-			s.eachSession(s.edges.get(id), func(call *session) { s.abort(call, lost) })
+			s.abortAll(s.edges.get(id))
 		}
 		select {
 		case <-replaced:
@@ -52,6 +56,29 @@ func (s *Server) followFleet(ctx context.Context) {
 		}
 	}
 }
+
+// followForfeits aborts the calls of a dead edge once their bandwidth has been given to others, which only the stewards can tell.
+func (s *Server) followForfeits(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(ctx, forfeitTime) {
+		away := s.edges.unfollowed()
+		if !slices.ContainsFunc(away, func(id string) bool { return s.table.hasCallsOn(s.edges.get(id)) }) {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, forfeitPatience)
+		forfeited, err := s.config.Fleet.Forfeited(asking, away)
+		cancel()
+		if err != nil && ctx.Err() == nil {
+			s.edges.lost.Warn("Rx cannot tell whether a dead edge's quota has been freed", "cause", err)
+		}
+		for _, id := range forfeited {
+			if e := s.edges.get(id); !e.followed.Load() { // One that is back by now speaks for itself.
+				s.abortAll(e)
+			}
+		}
+	}
+}
+
+func (s *Server) abortAll(e *edge) { s.eachSession(e, func(call *session) { s.abort(call, lost) }) }
 
 // eachSession changes an edge's active sessions.
 func (s *Server) eachSession(e *edge, change func(*session)) {
@@ -171,6 +198,8 @@ func (s *Server) note(e *edge, page interface{ GetOneTenant() bool }, r *v1.Rese
 	default:
 		call.saw(d, r)
 		switch {
+		case call.ended && kind == listed: // The edge may have lost the release with its disk.
+			call.owed.release = call.owed.release || call.owed.abort == nil
 		case !call.strayAfter.IsZero(), kind == listed && r.Revision < call.legs[d].revision:
 			call.suspect(0)
 		case r.Stranded:

@@ -4,18 +4,18 @@ import (
 	"fmt"
 	"net/netip"
 
-	"github.com/fiorix/go-diameter/v4/diam"
 	"github.com/fiorix/go-diameter/v4/diam/avp"
-	"github.com/fiorix/go-diameter/v4/diam/datatype"
+
+	"headroom/internal/serve/diameter"
 )
 
-func (c *conn) exchangeCapabilities(e *envelope, body avps) error {
-	if c.peer != "" { // A connection keeps the name that it began with.
-		c.answer(e, success, c.capabilities()...)
-		return nil
+// exchangeCapabilities takes a connection's first message.
+func (c *conn) exchangeCapabilities(m diameter.Message) error {
+	if m.Command != diameter.CapabilitiesExchange || m.Application != baseApp || !m.Flags.Has(diameter.Request) {
+		return errNoGreeting
 	}
-	r := c.greet(body)
-	c.answer(e, r, c.capabilities()...)
+	r := c.greet(m)
+	c.answer(envelopeOf(m), r)
 	if r != success {
 		return fmt.Errorf("%s (%d)", r.why, r.code)
 	}
@@ -24,64 +24,69 @@ func (c *conn) exchangeCapabilities(e *envelope, body avps) error {
 	return nil
 }
 
-func (c *conn) greet(body avps) *result {
-	peer, realm, refused := readOrigin(body)
-	if refused != nil {
+func (c *conn) greet(m diameter.Message) *result {
+	if refused := malformed(m); refused != nil {
 		return refused
 	}
+	peer, realm, refused := readOrigin(m.Body)
 	const noInbandSecurity = 0
-	relay, speaksRx := offers(body, avp.AuthApplicationID, relayApp), offers(body, avp.AuthApplicationID, rxApp)
-	for app := range body.groups(0, avp.VendorSpecificApplicationID) {
-		speaksRx = speaksRx || offers(app, avp.AuthApplicationID, rxApp)
-	}
+	_, namesSecurity := m.Body.First(avp.InbandSecurityID)
+	relay := offers(m.Body, relayApp)
 	switch {
+	case refused != nil:
+		return refused
 	case !c.server.peers.listed.has(peer, c.from):
-		return unlisted(peer, c.from)
-	case !speaksRx && !relay:
-		return refusal(diam.NoCommonApplication, "only Rx is served here, which is application %d", rxApp)
-	case body.first(0, avp.InbandSecurityID) != nil && !offers(body, avp.InbandSecurityID, noInbandSecurity):
-		return refusal(diam.NoCommonSecurity, "this port has no TLS")
+		return unlisted(diameter.UnknownPeer, peer, c.from)
+	case !offers(m.Body, rxApp) && !relay:
+		return refusal(diameter.NoCommonApplication, "only Rx is served here, which is application %d", rxApp)
+	case namesSecurity && !m.Body.Says(avp.InbandSecurityID, noInbandSecurity):
+		return refusal(diameter.NoCommonSecurity, "this port has no TLS")
 	}
-	c.peer, c.realm, c.relay, c.origin = peer, realm, relay, c.server.origin(realm)
+	c.peer, c.realm, c.origin = peer, realm, c.server.origin(realm)
+	c.agent.Store(relay)
 	return success
 }
 
-func unlisted(peer identity, from netip.Addr) *result {
-	return refusal(diam.UnknownPeer, "the gateway has no --rx-peer %s=%s", peer, from)
+func unlisted(code diameter.Result, peer identity, from netip.Addr) *result {
+	return refusal(code, "the gateway has no --rx-peer %s=%s", peer, from)
 }
 
-func offers(body avps, code uint32, value datatype.Unsigned32) bool {
-	for a := range body.all(0, code) {
-		if a.Data == value {
+func offers(body diameter.AVPs, application uint32) bool {
+	for group := range body.Each(avp.VendorSpecificApplicationID) {
+		if offers(group.Members(), application) {
 			return true
 		}
 	}
-	return false
+	return body.Says(avp.AuthApplicationID, application) || body.Says(avp.AcctApplicationID, application)
 }
 
 // Rx is listed both ways. Kamailio routes most requests by the vendor's, but the termination after an abort by the plain one.
-func (c *conn) capabilities() avps {
-	return avps{
-		mandatory(avp.HostIPAddress, datatype.Address(addressOf(c.socket.LocalAddr()).AsSlice())),
-		unsigned(avp.VendorID, 0),
-		diam.NewAVP(avp.ProductName, 0, 0, datatype.UTF8String("Headroom")),
-		unsigned(avp.SupportedVendorID, vendor3GPP),
-		unsigned(avp.AuthApplicationID, rxApp),
-		grouped(avp.VendorSpecificApplicationID, unsigned(avp.VendorID, vendor3GPP), unsigned(avp.AuthApplicationID, rxApp)),
+func (c *conn) capabilities() []diameter.AVP {
+	application := diameter.Number(avp.AuthApplicationID, rxApp)
+	return []diameter.AVP{
+		diameter.Address(avp.HostIPAddress, addressOf(c.socket.LocalAddr())),
+		diameter.Number(avp.VendorID, 0),
+		{Code: avp.ProductName, Data: []byte("Headroom")},
+		diameter.Number(avp.SupportedVendorID, vendor3GPP),
+		application,
+		diameter.Group(avp.VendorSpecificApplicationID, diameter.Number(avp.VendorID, vendor3GPP), application),
 	}
 }
 
 // sender returns the host that a request comes from, if this connection may speak for it.
-func (c *conn) sender(body avps) (identity, *result) {
+// A proxy agent offers Rx like any peer, and shows what it is only by the Route-Record that it must add.
+func (c *conn) sender(body diameter.AVPs) (identity, *result) {
 	host, realm, refused := readOrigin(body)
+	_, passedOn := body.First(avp.RouteRecord)
 	switch {
 	case refused != nil, host == c.peer:
 		return host, refused
-	case !c.relay:
-		return "", refusal(diam.UnknownPeer, "%s is no relay, so it cannot speak for %s", c.peer, host)
+	case !c.agent.Load() && !passedOn:
+		return "", refusal(diameter.AuthorizationRejected, "%s is no relay and has added no Route-Record, so it cannot speak for %s", c.peer, host)
 	case !c.server.peers.listed.has(host, c.from):
-		return "", unlisted(host, c.from)
+		return "", unlisted(diameter.AuthorizationRejected, host, c.from)
 	}
+	c.agent.Store(true)
 	c.server.peers.noteRealm(host, realm)
 	return host, nil
 }

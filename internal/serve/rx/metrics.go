@@ -3,9 +3,10 @@ package rx
 import (
 	"strconv"
 
-	"github.com/fiorix/go-diameter/v4/diam"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"headroom/internal/serve/diameter"
 )
 
 type metrics struct {
@@ -20,7 +21,7 @@ func newMetrics(s *Server) *metrics {
 	}
 	gauge("connections", "Connections of Rx peers.", s.peers.count)
 	gauge("sessions", "Sessions of the whole fleet that this gateway keeps, with those that ended in the last minute.", s.table.count)
-	gauge("unfollowed_edges", "Edges whose events this gateway cannot read, so that it would not see a call's route cut.", s.edges.unfollowed)
+	gauge("unfollowed_edges", "Edges whose events this gateway cannot read, so that it would not see a call's route cut.", func() int { return len(s.edges.unfollowed()) })
 	m := &metrics{
 		answers:  factory.NewCounterVec(prometheus.CounterOpts{Name: "answers_total", Help: "Answers to peers, by the request and its Diameter result code."}, []string{"request", "result"}),
 		aborts:   factory.NewCounterVec(prometheus.CounterOpts{Name: "aborts_total", Help: "Calls that a peer was told to end."}, []string{"cause"}),
@@ -32,12 +33,12 @@ func newMetrics(s *Server) *metrics {
 	return m
 }
 
-func (m *metrics) answered(command uint32, code resultCode) {
+func (m *metrics) answered(command diameter.Command, code diameter.Result) {
 	request := "other"
 	switch command {
-	case diam.AA:
+	case diameter.AA:
 		request = "AAR"
-	case diam.SessionTermination:
+	case diameter.SessionTermination:
 		request = "STR"
 	}
 	m.answers.WithLabelValues(request, strconv.Itoa(int(code))).Inc()

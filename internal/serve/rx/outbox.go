@@ -2,11 +2,10 @@ package rx
 
 import (
 	"net"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/fiorix/go-diameter/v4/diam"
+	"headroom/internal/serve/diameter"
 )
 
 const (
@@ -26,18 +25,16 @@ type outbox struct {
 	writer  sync.WaitGroup
 }
 
-func (o *outbox) send(m *diam.Message) {
+func (o *outbox) send(m diameter.Message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	start, end := len(o.unsent), len(o.unsent)+int(m.Header.MessageLength)
-	if end > maxUnsentBytes {
+	if len(o.unsent)+len(m.Body) > maxUnsentBytes {
 		o.giveUp()
 	}
 	if o.shut {
 		return
 	}
-	o.unsent = slices.Grow(o.unsent, end-start)[:end]
-	_ = m.SerializeTo(o.unsent[start:]) // It fails only for an AVP with no data.
+	o.unsent = m.AppendTo(o.unsent)
 	if !o.writing {
 		o.writing = true
 		o.writer.Go(o.write)

@@ -70,7 +70,7 @@ type switchboard struct {
 
 	mu     sync.Mutex
 	open   []*conn
-	realms map[identity]string // These are of listed hosts that have spoken through a relay.
+	realms map[identity]string // These are of listed hosts that have spoken through an agent.
 }
 
 func (b *switchboard) add(c *conn) {
@@ -99,7 +99,7 @@ func (b *switchboard) noteRealm(name identity, realm string) {
 	}
 }
 
-// route returns a host's newest connection, or else that of a relay at its address, or else nil.
+// route returns a host's newest connection, or else that of an agent at its address, or else nil.
 func (b *switchboard) route(to identity) (via *conn, realm string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -107,7 +107,7 @@ func (b *switchboard) route(to identity) (via *conn, realm string) {
 		if c.peer == to {
 			return c, c.realm
 		}
-		if via == nil && c.relay && b.listed.has(to, c.from) {
+		if via == nil && c.agent.Load() && b.listed.has(to, c.from) {
 			via, realm = c, c.realm
 		}
 	}

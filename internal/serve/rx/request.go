@@ -7,7 +7,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/fiorix/go-diameter/v4/diam/avp"
-	"github.com/fiorix/go-diameter/v4/diam/datatype"
+
+	"headroom/internal/serve/diameter"
 )
 
 // Values of enumerated AVPs in TS 29.214.
@@ -26,45 +27,45 @@ type wish struct {
 	emergency  bool
 }
 
-func readOrigin(body avps) (host identity, realm string, refused *result) {
-	name, realm := body.text(0, avp.OriginHost), body.text(0, avp.OriginRealm)
+func readOrigin(body diameter.AVPs) (host identity, realm string, refused *result) {
+	name, realm := body.Text(avp.OriginHost), body.Text(avp.OriginRealm)
 	if name == "" {
-		return "", "", missing("Origin-Host", mandatory(avp.OriginHost, datatype.DiameterIdentity("")))
+		return "", "", missing(avp.OriginHost)
 	}
 	if realm == "" {
-		return "", "", missing("Origin-Realm", mandatory(avp.OriginRealm, datatype.DiameterIdentity("")))
+		return "", "", missing(avp.OriginRealm)
 	}
 	host, err := parseIdentity(name)
 	if err != nil {
-		return "", "", invalid(body.first(0, avp.OriginHost), "Origin-Host: "+err.Error())
+		return "", "", invalid(body, avp.OriginHost, "Origin-Host: "+err.Error())
 	}
 	if _, err := parseIdentity(realm); err != nil {
-		return "", "", invalid(body.first(0, avp.OriginRealm), "Origin-Realm: "+err.Error())
+		return "", "", invalid(body, avp.OriginRealm, "Origin-Realm: "+err.Error())
 	}
 	return host, realm, nil
 }
 
-func readKey(body avps, peer identity) (key, *result) {
-	id := body.text(0, avp.SessionID)
+func readKey(body diameter.AVPs, peer identity) (key, *result) {
+	id := body.Text(avp.SessionID)
 	switch k := keyOf(peer, id); {
 	case id == "":
-		return "", missing("Session-Id", mandatory(avp.SessionID, datatype.UTF8String("")))
+		return "", missing(avp.SessionID)
 	case !utf8.ValidString(id):
-		return "", invalid(body.first(0, avp.SessionID), "the Session-Id is not UTF-8")
+		return "", invalid(body, avp.SessionID, "the Session-Id is not UTF-8")
 	case len(k)+len(suffixes[down]) > longestText:
-		return "", invalid(body.first(0, avp.SessionID), "the Session-Id may have 120 bytes, and that many with the Origin-Host and a slash if it does not begin with that")
+		return "", invalid(body, avp.SessionID, "the Session-Id may have 120 bytes, and that many with the Origin-Host and a slash if it does not begin with that")
 	default:
 		return k, nil
 	}
 }
 
-func readWish(body avps) (w *wish, refused *result) {
-	service, _, _ := strings.Cut(strings.TrimPrefix(strings.ToLower(body.text(vendor3GPP, avp.ServiceURN)), "urn:service:"), ".")
-	seconds, _ := body.number(0, avp.AuthorizationLifetime)
+func readWish(body diameter.AVPs) (w *wish, refused *result) {
+	service, _, _ := strings.Cut(strings.TrimPrefix(strings.ToLower(body.Text(tgpp|avp.ServiceURN)), "urn:service:"), ".")
+	seconds, _ := body.Number(avp.AuthorizationLifetime)
 	w = &wish{
 		lifetime:  time.Duration(seconds) * time.Second,
-		update:    body.says(avp.RxRequestType, updateRequest),
-		forked:    body.says(avp.SIPForkingIndication, severalDialogues),
+		update:    body.Says(tgpp|avp.RxRequestType, updateRequest),
+		forked:    body.Says(tgpp|avp.SIPForkingIndication, severalDialogues),
 		emergency: service == "sos",
 	}
 	if w.subscriber, refused = readSubscriber(body); refused != nil {
@@ -74,20 +75,19 @@ func readWish(body avps) (w *wish, refused *result) {
 	return w, refused
 }
 
-func readSubscriber(body avps) (addresses []netip.Addr, refused *result) {
-	if a := body.first(0, avp.FramedIPAddress); a != nil {
-		b := a.Data.Serialize()
-		if len(b) != 4 {
-			return nil, invalid(a, "a Framed-IP-Address has four bytes")
+func readSubscriber(body diameter.AVPs) (addresses []netip.Addr, refused *result) {
+	if a, given := body.First(avp.FramedIPAddress); given {
+		if len(a.Data) != 4 {
+			return nil, invalid(body, a.Code, "a Framed-IP-Address has four bytes")
 		}
-		addresses = append(addresses, netip.AddrFrom4([4]byte(b)))
+		addresses = append(addresses, netip.AddrFrom4([4]byte(a.Data)))
 	}
-	if a := body.first(0, avp.FramedIPv6Prefix); a != nil {
+	if a, given := body.First(avp.FramedIPv6Prefix); given {
 		// RFC 3162: a reserved byte, the length in bits, and at least the bytes that those need.
 		var full [16]byte
-		b := a.Data.Serialize()
+		b := a.Data
 		if len(b) < 2 || len(b[2:]) > len(full) || int(b[1]) > 8*len(b[2:]) {
-			return nil, invalid(a, "a Framed-IPv6-Prefix has a reserved byte, a length in bits, and up to 16 bytes that cover it")
+			return nil, invalid(body, a.Code, "a Framed-IPv6-Prefix has a reserved byte, a length in bits, and up to 16 bytes that cover it")
 		}
 		copy(full[:], b[2:])
 		addresses = append(addresses, netip.AddrFrom16(full).Unmap())

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fiorix/go-diameter/v4/diam"
 	"golang.org/x/sync/errgroup"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/serve/diameter"
 )
 
 // Rounds begin this far apart for each edge, so searches ask no more than 5,000 edges a second.
@@ -48,7 +48,7 @@ func (s *Server) locate(ctx context.Context, call *session) (*edge, *result) {
 	case gone:
 		return nil, sessionUnknown
 	default:
-		return nil, refusal(diam.UnableToComply, "the session was not found, but not every edge has answered")
+		return nil, refusal(diameter.UnableToComply, "the session was not found, but not every edge has answered")
 	}
 }
 

@@ -18,12 +18,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fiorix/go-diameter/v4/diam"
 	"github.com/fiorix/go-diameter/v4/diam/avp"
-	"github.com/fiorix/go-diameter/v4/diam/datatype"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"headroom/internal/serve/diameter"
 	"headroom/internal/serve/intake"
 )
 
@@ -103,6 +102,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = l.Close() })
 	running.Go(func() { s.followFleet(ctx) })
+	running.Go(func() { s.followForfeits(ctx) })
 	for ctx.Err() == nil {
 		switch socket, err := l.Accept(); {
 		case err == nil:
@@ -156,15 +156,12 @@ func (s *Server) unseat(from netip.Addr) {
 	}
 }
 
-func (s *Server) origin(peersRealm string) avps {
-	return avps{
-		mandatory(avp.OriginHost, datatype.DiameterIdentity(s.config.Host)),
-		mandatory(avp.OriginRealm, datatype.DiameterIdentity(cmp.Or(s.config.Realm, peersRealm))),
-	}
+func (s *Server) origin(peersRealm string) diameter.AVPs {
+	return diameter.AVPs{}.With(diameter.Text(avp.OriginHost, s.config.Host), diameter.Text(avp.OriginRealm, cmp.Or(s.config.Realm, peersRealm)))
 }
 
 // begin puts an AA-Request or a Session-Termination-Request behind the earlier ones of its session, or refuses it.
-func (s *Server) begin(c *conn, e *envelope, body avps) *result {
+func (s *Server) begin(c *conn, e *envelope, body diameter.AVPs) *result {
 	peer, refused := c.sender(body)
 	if refused != nil {
 		return refused
@@ -174,18 +171,18 @@ func (s *Server) begin(c *conn, e *envelope, body avps) *result {
 		return refused
 	}
 	serve := s.terminate
-	if e.header.CommandCode == diam.AA {
+	if e.header.Command == diameter.AA {
 		w, refused := readWish(body)
 		if refused != nil {
 			return refused
 		}
 		serve = func(ctx context.Context, call *session) *result {
-			return call.once(e.header.EndToEndID, func() *result { return s.authorize(ctx, call, w, c.life) })
+			return call.once(e.header.EndToEnd, func() *result { return s.authorize(ctx, call, w, c.life) })
 		}
 	}
-	weight := int64(e.header.MessageLength) + goroutineBytes
+	weight := int64(len(body)) + goroutineBytes
 	if !s.inFlight.TryAcquire(weight) {
-		return refusal(diam.TooBusy, "the gateway has too many requests in flight")
+		return refusal(diameter.TooBusy, "the gateway has too many requests in flight")
 	}
 	c.calls.Add(1)
 	done := func() {
@@ -198,7 +195,7 @@ func (s *Server) begin(c *conn, e *envelope, body avps) *result {
 		ctx, cancel := context.WithDeadline(context.Background(), deadline)
 		defer cancel()
 		r := serve(ctx, call)
-		if r.code == diam.UnableToComply || r.code == diam.TooBusy {
+		if r.code == diameter.UnableToComply || r.code == diameter.TooBusy {
 			s.failures.Warn("failed an Rx request", "session", k, "cause", r.why)
 		}
 		c.answer(e, r)

@@ -4,9 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fiorix/go-diameter/v4/diam"
-
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/serve/diameter"
 )
 
 const (
@@ -111,10 +110,11 @@ func (s *state) nextWake() time.Duration {
 }
 
 func (s *state) canBeForgotten(crowded bool) bool {
+	mayReturn := s.edge != nil && !s.edge.followed.Load() // An edge that is away may have lost the release.
 	switch {
 	case s.isActive(), time.Since(s.touched) < remembered:
 		return false
-	case s.owed == debts{} && s.strayAfter.IsZero():
+	case s.owed == debts{} && s.strayAfter.IsZero() && !mayReturn:
 		return true
 	case crowded && !s.holds():
 		return true // What may be left on a dead edge must not keep out the calls of the others.
@@ -141,7 +141,7 @@ func (s *session) once(endToEnd uint32, serve func() *result) *result {
 		}
 	}
 	r := serve()
-	if r.code != diam.TooBusy { // That invites the peer to send it again.
+	if r.code != diameter.TooBusy { // That invites the peer to send it again.
 		s.replies = slices.Delete(s.replies, 0, max(0, len(s.replies)+1-repliesKept))
 		s.replies = append(s.replies, reply{endToEnd, time.Now(), r})
 	}

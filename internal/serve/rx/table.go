@@ -4,8 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fiorix/go-diameter/v4/diam"
-
+	"headroom/internal/serve/diameter"
 	"headroom/internal/serve/intake"
 )
 
@@ -43,6 +42,17 @@ func (t *table) count() int {
 	return len(t.sessions)
 }
 
+func (t *table) hasCallsOn(e *edge) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for s := range e.sessions {
+		if s.isActive() {
+			return true
+		}
+	}
+	return false
+}
+
 // isSought reports whether a search has asked for the session of a reservation.
 func (t *table) isSought(id string) bool {
 	k, _, _ := keyIn(id)
@@ -58,9 +68,9 @@ func (t *table) submit(k key, job func(*session)) *result {
 	defer t.mu.Unlock()
 	switch s := t.open(k); {
 	case s == nil:
-		return refusal(diam.TooBusy, "the gateway has its limit of %d sessions", t.limit)
+		return refusal(diameter.TooBusy, "the gateway has its limit of %d sessions", t.limit)
 	case len(s.jobs) >= maxJobsPerSession:
-		return refusal(diam.TooBusy, "the session has %d requests waiting", len(s.jobs))
+		return refusal(diameter.TooBusy, "the session has %d requests waiting", len(s.jobs))
 	default:
 		s.touched = time.Now()
 		t.queue(s, job)

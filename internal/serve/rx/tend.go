@@ -3,9 +3,9 @@ package rx
 import (
 	"time"
 
-	"github.com/fiorix/go-diameter/v4/diam"
 	"github.com/fiorix/go-diameter/v4/diam/avp"
-	"github.com/fiorix/go-diameter/v4/diam/datatype"
+
+	"headroom/internal/serve/diameter"
 )
 
 // retryDebts is how often a session tries again to reach its edge or its peer.
@@ -18,16 +18,16 @@ const (
 	stranded    cause = "stranded"    // A link under it is cut, and there is no room on another route.
 	expired     cause = "expired"     // Its lifetime is over.
 	released    cause = "released"    // Somebody other than its peer released it.
-	lost        cause = "lost"        // Its edge no longer has it, or has lost a change to it.
+	lost        cause = "lost"        // Its edge has lost it, a change to it, or the quota for it.
 	unconfirmed cause = "unconfirmed" // Its edge did not answer a request that may have taken effect.
 )
 
 // abort is an Abort-Session-Request that has not been answered.
 type abort struct {
-	id     uint32
-	cause  cause
-	sent   bool
-	sentOn life // It is not sent again while this goes on.
+	id      uint32
+	cause   cause
+	counted bool
+	sentOn  life // It is not sent again while this goes on.
 }
 
 // abort ends a session, and owes its peer the news. It needs the table's lock.
@@ -97,33 +97,35 @@ func (s *Server) sendAbort(call *session) {
 	if c == nil || c.out.isCrowded() {
 		return
 	}
-	header := diam.Header{CommandFlags: diam.RequestFlag | diam.ProxiableFlag, CommandCode: diam.AbortSession, ApplicationID: rxApp, HopByHopID: a.id, EndToEndID: a.id}
-	if a.sent {
-		header.CommandFlags |= diam.RetransmittedFlag
-	} else {
+	header := diameter.Header{Flags: diameter.Request | diameter.Proxiable, Command: diameter.AbortSession, Application: rxApp, HopByHop: a.id, EndToEnd: a.id}
+	if a.sentOn != nil {
+		header.Flags |= diameter.Retransmitted
+	}
+	if !a.counted {
 		s.metrics.aborts.WithLabelValues(string(a.cause)).Inc()
 		s.aborts.Warn("aborted an Rx session", "session", call.key, "cause", a.cause)
 	}
-	a.sent, a.sentOn = true, c.life
-	const bearerReleased = datatype.Enumerated(0)
-	c.out.send(message(header, append(append(avps{mandatory(avp.SessionID, datatype.UTF8String(sessionID))}, c.origin...),
-		mandatory(avp.DestinationRealm, datatype.DiameterIdentity(realm)),
-		mandatory(avp.DestinationHost, datatype.DiameterIdentity(peer)),
-		unsigned(avp.AuthApplicationID, rxApp),
-		diam.NewAVP(avp.AbortCause, avp.Mbit, vendor3GPP, bearerReleased),
-	)))
+	a.counted, a.sentOn = true, c.life
+	const bearerReleased = 0
+	body := append(diameter.AVPs{}.With(diameter.Text(avp.SessionID, sessionID)), c.origin...)
+	c.out.send(diameter.Message{Header: header, Body: body.With(
+		diameter.Text(avp.DestinationRealm, realm), diameter.Text(avp.DestinationHost, string(peer)),
+		diameter.Number(avp.AuthApplicationID, rxApp), diameter.Number(tgpp|avp.AbortCause, bearerReleased),
+	)})
 }
 
-func (s *Server) abortAnswered(on life, id uint32, code resultCode) {
+func (s *Server) abortAnswered(on life, id uint32, code diameter.Result) {
 	s.table.mu.Lock()
 	defer s.table.mu.Unlock()
 	switch call := s.table.aborting[id]; {
 	case call == nil, call.owed.abort.sentOn != on:
-	case code == diam.Success, code == diam.UnknownSessionID:
+	case code == diameter.Success, code == diameter.UnknownSessionID:
 		s.table.end(call, debts{release: true})
 		s.table.schedule(call)
-	case code < diam.AVPUnsupported && code > diam.LimitedSuccess: // A relay could not pass it on, or the peer is busy.
-		call.owed.abort.sentOn = nil
+	case code.IsProtocolError(), code.IsTransient():
+		// An agent could not pass it on, or the peer is busy. With the same identifier, the next would get the same answer.
+		s.table.end(call, debts{abort: &abort{id: s.lastID.Add(1), cause: call.owed.abort.cause, counted: true}, release: call.owed.release})
+		call.due = time.Now().Add(retryDebts)
 	default: // The peer will not end the call, so whatever it still has stays reserved.
 	}
 }

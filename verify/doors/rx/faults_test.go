@@ -24,11 +24,18 @@ type peer struct {
 
 const session = proxyName + ";1;1"
 
-func (g *gateway) connect() peer {
+func (g *gateway) dial() net.Conn {
 	g.t.Helper()
 	conn, err := net.Dial("tcp", net.JoinHostPort(g.host, g.port))
 	rig.Check(g.t, err)
 	rig.Check(g.t, conn.SetDeadline(time.Now().Add(2*rig.Hung)))
+	return conn
+}
+
+func (g *gateway) connect() peer { return g.greet(g.dial()) }
+
+func (g *gateway) greet(conn net.Conn) peer {
+	g.t.Helper()
 	p := peer{rxpeer.New(conn, proxyName), g.t}
 	g.t.Cleanup(p.Close)
 	p.gets(diam.Success, p.CER(rxpeer.Rx))
@@ -37,9 +44,20 @@ func (g *gateway) connect() peer {
 
 func (p peer) gets(code uint32, request *diam.Message) {
 	p.t.Helper()
+	rig.Check(p.t, p.tries(code, request))
+}
+
+func (p peer) soonGets(code uint32, request func() *diam.Message) {
+	p.t.Helper()
+	rig.Eventually(p.t, func() error { return p.tries(code, request()) })
+}
+
+func (p peer) tries(code uint32, request *diam.Message) error {
 	a, err := p.Ask(request)
-	rig.Check(p.t, err)
-	rig.Check(p.t, rig.Unless(a.Code() == code, "the answer is %d %q, want %d", a.Code(), a.Why(), code))
+	if err != nil {
+		return err
+	}
+	return rig.Unless(a.Code() == code, "the answer is %d %q, want %d", a.Code(), a.Why(), code)
 }
 
 func (p peer) opens() {
@@ -50,6 +68,9 @@ func (p peer) opens() {
 func (p peer) agreesToAbort() {
 	p.t.Helper()
 	abort := <-p.Requests
+	for ; abort != nil && abort.Header.CommandCode == diam.DeviceWatchdog; abort = <-p.Requests {
+		rig.Check(p.t, p.Reply(abort, diam.Success))
+	}
 	rig.Check(p.t, rig.Unless(abort != nil && abort.Header.CommandCode == diam.AbortSession, "the gateway sent %v", abort))
 	rig.Check(p.t, p.Reply(abort, diam.Success))
 }
@@ -70,8 +91,9 @@ func TestAGatewayThatStartsLaterKnowsEachComponentOfACall(t *testing.T) {
 
 func TestCallsWithTheSameMediaShareNoBandwidth(t *testing.T) {
 	p := startNetwork(t).gateway().connect()
-	p.gets(diam.Success, p.AAR("first", rxpeer.Subscriber(home), rxpeer.Media(1, 6000, 6000)))
-	p.gets(5063, p.AAR("second", rxpeer.Subscriber(home), rxpeer.Media(1, 6000, 6000)))
+	// The ids of these two reservations downward have the same XXH3, which took a minute to find.
+	p.gets(diam.Success, p.AAR(proxyName+";jbacljpmiibbekbi", rxpeer.Subscriber(home), rxpeer.Media(1, 80, 6000)))
+	p.gets(5063, p.AAR(proxyName+";afgkbpeeipnbgpbb", rxpeer.Subscriber(home), rxpeer.Media(1, 80, 6000)))
 }
 
 func TestACallOnAPausedEdgeIsNotTakenForGoneAndIsReleasedLater(t *testing.T) {

@@ -1,0 +1,71 @@
+package rx
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/lab/rxpeer"
+	"headroom/internal/lab/workload"
+	"headroom/verify/doors/rig"
+)
+
+// inTail has home's edge lose its disk, with backups that have all but what the requests did.
+func (n *network) inTail(requests func()) {
+	n.t.Helper()
+	do := func(actions ...workload.Action) {
+		for _, action := range actions {
+			n.Do(action, "e1")
+		}
+	}
+	paths := []string{"up", "down"}
+	release := func() {
+		for _, path := range paths {
+			rig.Check(n.t, n.edge.Release(n.t.Context(), path))
+		}
+	}
+	do(workload.Stop, workload.Restart) // A clean stop brings the backups up to date.
+	for _, path := range paths {        // These leave it quota to spend while it is cut off.
+		_, err := n.edge.Reserve(n.t.Context(), &v1.ReserveRequest{Id: path, Path: path, Kbps: 1000, Ttl: durationpb.New(time.Hour), Wait: durationpb.New(10 * time.Second)})
+		rig.Check(n.t, err)
+	}
+	do(workload.Cut)
+	release()
+	requests()
+	do(workload.Kill, workload.Wipe, workload.Heal, workload.Restart)
+	release()
+}
+
+func TestALostDiskEndsOnlyTheCallsThatItLeavesUncovered(t *testing.T) {
+	n := startNetwork(t)
+	g := n.gateway()
+	p := g.connect()
+	for _, id := range []string{"untouched", "raised", "ended"} {
+		p.gets(diam.Success, p.AAR(id, rxpeer.Subscriber(home), rxpeer.Media(1, 80, 80)))
+	}
+	n.inTail(func() {
+		p.gets(diam.Success, p.STR("ended"))
+		p.gets(diam.Success, p.AAR("raised", rxpeer.Media(1, 100, 100)))
+		p.gets(diam.Success, p.AAR("new", rxpeer.Subscriber(home), rxpeer.Media(1, 50, 50)))
+	})
+	p.agreesToAbort()
+	p.agreesToAbort()
+	n.holds("down=80 up=80")
+	g.counts(`aborts_total{cause="lost"} 2`)
+	p.soonGets(diam.Success, func() *diam.Message { return p.AAR("untouched", rxpeer.Media(2, 500, 500)) })
+	n.holds("down=580 up=580")
+}
+
+func TestFreeingADeadEdgesQuotaAbortsItsCalls(t *testing.T) {
+	n := startNetwork(t)
+	g := n.gateway()
+	p := g.connect()
+	p.opens()
+	n.Do(workload.Kill, "e1")
+	n.Headroom("fence", "end", "e1", "--yes")
+	g.counts(`aborts_total{cause="lost"} 1`)
+	p.agreesToAbort()
+}
