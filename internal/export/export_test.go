@@ -195,6 +195,19 @@ func TestATornLineTakesNoOtherWithIt(t *testing.T) {
 	r.expect("", "e0/3")
 }
 
+func TestAFullPipeHoldsUpNoInterrupt(t *testing.T) {
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	ctx, interrupt := context.WithCancel(t.Context())
+	go func() {
+		_, _ = reader.Read(make([]byte, 1))
+		interrupt()
+	}()
+	if taken, err := newLines(writer).Deliver(ctx, []Event{{JSON: []byte("{}")}}); taken > 0 || err == nil {
+		t.Errorf("it has taken %d events, with %v", taken, err)
+	}
+}
+
 func TestAWebhookGetsEveryEventInOrderThroughItsFailures(t *testing.T) {
 	for batch, media := range map[int]string{0: eventMedia, 2: batchMedia} {
 		r := newTrial(t)

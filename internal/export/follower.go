@@ -97,11 +97,20 @@ func (f *follower) readAll(ctx context.Context, cursor string, pages chan<- *v1.
 			})
 			return edge.GetPlanVersion(), err
 		case caughtUp:
-			if err := sleep(ctx, max(leastRest, time.Duration(edges)*restPerEdge)); err != nil {
+			if err := sleep(ctx, f.rest()); err != nil {
 				return 0, err
 			}
 		}
 	}
+}
+
+// rest is how long to leave an edge that has no more events. One that drains may be retired just after its last.
+func (f *follower) rest() time.Duration {
+	d := f.Fleet.Directory()
+	if n, err := d.Node(f.edge); err == nil && n.Draining {
+		return leastRest
+	}
+	return max(leastRest, time.Duration(len(d.Edges()))*restPerEdge)
 }
 
 // ask repeats a call until the edge answers it.

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"os"
@@ -15,18 +16,15 @@ type lines struct {
 	out  io.Writer
 	file *os.File // It is set if the output is a regular file.
 
-	mu     sync.Mutex
-	buffer []byte
+	mu   sync.Mutex
+	torn bool // The output may end in half a line, which must not take the next with it.
 }
 
 func newLines(out io.Writer) *lines {
 	l := &lines{out: out}
 	if f, isFile := out.(*os.File); isFile {
 		if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
-			l.file = f
-			if info.Size() > 0 && !endsLine(f.Name(), info.Size()) { // A line that a kill has torn must not take the next with it.
-				l.buffer = []byte("\n")
-			}
+			l.file, l.torn = f, info.Size() > 0 && !endsLine(f.Name(), info.Size())
 		}
 	}
 	return l
@@ -44,22 +42,43 @@ func endsLine(path string, size int64) bool {
 	return err == nil && last[0] == '\n'
 }
 
-func (l *lines) Deliver(_ context.Context, events []Event) (taken int, _ error) {
+// Deliver writes on another goroutine, since nothing interrupts a write to a full pipe.
+func (l *lines) Deliver(ctx context.Context, events []Event) (taken int, _ error) {
+	texts := make([][]byte, len(events)+1)
+	for i, e := range events {
+		texts[i] = e.JSON
+	}
+	text, written := bytes.Join(texts, []byte("\n")), make(chan error, 1)
+	go func() { written <- l.write(text) }()
+	select {
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	case err := <-written:
+		if err != nil {
+			return 0, finalError{err}
+		}
+		return len(events), nil
+	}
+}
+
+func (l *lines) write(text []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for i, e := range events {
-		l.buffer = append(append(l.buffer, e.JSON...), '\n')
-		if i+1 < len(events) && (l.file != nil || len(l.buffer)+len(events[i+1].JSON) < wholeWrite) {
-			continue
-		}
-		_, err := l.out.Write(l.buffer)
-		if l.buffer = l.buffer[:0]; err != nil {
-			l.buffer = append(l.buffer, '\n') // Another edge's events may follow before the export has ended.
-			return taken, finalError{err}
-		}
-		taken = i + 1
+	if l.torn {
+		text, l.torn = append([]byte("\n"), text...), false
 	}
-	return taken, nil
+	for len(text) > 0 {
+		part := text
+		if end := bytes.LastIndexByte(text[:min(len(text), wholeWrite)], '\n'); l.file == nil && end >= 0 {
+			part = text[:end+1]
+		}
+		if _, err := l.out.Write(part); err != nil {
+			l.torn = true
+			return err
+		}
+		text = text[len(part):]
+	}
+	return nil
 }
 
 func (l *lines) Settle() error {
