@@ -35,8 +35,12 @@ type gate struct {
 func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	err := g.decide(w.Header(), r)
-	code := gateStatus(err)
+	code, decided := gateStatus(err)
 	g.counts.gate.WithLabelValues(strconv.Itoa(code)).Inc()
+	if !decided {
+		g.counts.failed(err)
+		w.Header().Set("Retry-After", "1")
+	}
 	if err != nil {
 		http.Error(w, status.Convert(err).Message(), code)
 		return
@@ -44,19 +48,19 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.WriteHeader(code)
 }
 
-// gateStatus gives 403 only where the answer is known to be no. A web server refuses the viewer after any of the others too.
-func gateStatus(err error) int {
+// gateStatus gives 403 to every sound request that is not admitted, even if no edge has decided it.
+func gateStatus(err error) (_ int, decided bool) {
 	switch status.Code(err) {
 	case codes.OK:
-		return http.StatusNoContent
+		return http.StatusNoContent, true
 	case codes.FailedPrecondition, codes.PermissionDenied:
-		return http.StatusForbidden
+		return http.StatusForbidden, true
 	case codes.InvalidArgument:
-		return http.StatusBadRequest
+		return http.StatusBadRequest, true
 	case codes.Unauthenticated:
-		return http.StatusUnauthorized
+		return http.StatusUnauthorized, true
 	}
-	return http.StatusServiceUnavailable
+	return http.StatusForbidden, false
 }
 
 func (g *gate) decide(header http.Header, r *http.Request) error {

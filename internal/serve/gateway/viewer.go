@@ -26,7 +26,10 @@ const (
 	fewestIDs = 8
 )
 
-var errNoIDLeft = status.Error(codes.FailedPrecondition, "the id has ended too often in the last minute")
+var (
+	errNoIDLeft = status.Error(codes.FailedPrecondition, "the id has ended too often in the last minute")
+	errNotOwn   = status.Error(codes.FailedPrecondition, "the id is live for another owner")
+)
 
 type rejectedError struct{ *v1.Rejection }
 
@@ -147,7 +150,10 @@ func (v *viewer) admit(ctx context.Context) error {
 }
 
 func (v *viewer) renew(ctx context.Context, live *v1.Reservation) error {
-	if v.class != "" && live.Class != v.class {
+	switch {
+	case live.Owner != v.owner:
+		return errNotOwn
+	case v.class != "" && live.Class != v.class:
 		return status.Errorf(codes.FailedPrecondition, "the id is live with the class %q, and a class cannot be changed", live.Class)
 	}
 	if live.Kbps != v.kbps || live.Path != v.path {

@@ -135,5 +135,25 @@ func TestRequestsThatRaceAtTwoGatesShareOneReservation(t *testing.T) {
 	ask("x&path=iptv&kbps=1", "400 e1")
 	rig.Check(t, holds(t, edge, 0))
 	c.Do(workload.Kill, "e1")
-	ask("&path=iptv&kbps=1", "503 e1")
+	ask("&path=iptv&kbps=1", "403 e1")
+}
+
+func TestAViewerNeitherUsesNorChangesAnotherOwnersReservation(t *testing.T) {
+	t.Parallel()
+	c := rig.StartCluster(t, network)
+	g, edge := c.StartGateway(), c.Client("e1")
+	ask := func(subscriber, query string, want ...string) {
+		t.Helper()
+		if err := has(fetch(http.DefaultClient, g.URL+"/gate?ttl=10m&"+query, "", api.SubscriberHeader, subscriber), want...); err != nil {
+			t.Errorf("%s asks for %s: %v", subscriber, query, err)
+		}
+	}
+	_, err := edge.Reserve(t.Context(), reserveOf("sos"))
+	rig.Check(t, err)
+	ask("10.1.0.7", "id=tv&path=iptv&kbps=8000", "204")
+	for _, query := range []string{"id=tv&path=iptv&kbps=8000", "id=tv&path=iptv&kbps=1", "id=tv&path=p&kbps=8000", "id=sos&path=p&kbps=1"} {
+		ask("10.1.0.8", query, "403", "another owner")
+	}
+	rig.Check(t, holds(t, edge, 8064))
+	ask("::ffff:10.1.0.7", "id=tv&path=iptv&kbps=8000", "204")
 }
