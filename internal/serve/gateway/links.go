@@ -19,6 +19,9 @@ import (
 // redialAfter is the least time between two dials for one link. Calls in between get the first one's failure.
 const redialAfter = 50 * time.Millisecond
 
+// doubtedFor is how long calls do not wait out a dial of a node that has been silent.
+const doubtedFor = time.Minute
+
 var errNoLink = status.Error(codes.ResourceExhausted, "the gateway has as many connections to edges as it may, and all are in use; try again shortly")
 
 type linkKey struct {
@@ -41,6 +44,7 @@ type links struct {
 	limit    int
 	nodeTLS  func(*client.Node) *tls.Config
 	failures intake.SparseLog
+	silentAt sync.Map // It has the time.Time at which a link last ended in silence, by its node's id.
 
 	mu   sync.RWMutex
 	open map[linkKey]*link
@@ -84,8 +88,15 @@ func (ls *links) dial(key linkKey, n *client.Node) (*link, error) {
 		config = ls.nodeTLS(n)
 	}
 	l, dialled := &link{key: key, node: n, scheme: u.Scheme, host: u.Host, conn: uplink.Dial(u.Host, config)}, time.Now()
+	if at, was := ls.silentAt.Load(n.ID); was && time.Since(at.(time.Time)) < doubtedFor {
+		l.conn.Doubt()
+	}
 	context.AfterFunc(l.conn.Context(), func() {
-		if cause := context.Cause(l.conn.Context()); !errors.Is(cause, uplink.ErrSpent) && !errors.Is(cause, uplink.ErrClosed) {
+		cause := context.Cause(l.conn.Context())
+		if errors.Is(cause, uplink.ErrSilent) {
+			ls.silentAt.Store(n.ID, time.Now())
+		}
+		if !errors.Is(cause, uplink.ErrSpent) && !errors.Is(cause, uplink.ErrClosed) {
 			ls.failures.Warn("a connection to a node has failed", "node", n.ID, "cause", cause)
 		}
 		time.Sleep(redialAfter - time.Since(dialled))

@@ -48,6 +48,7 @@ var ErrClosed = errors.New("the gateway has closed the connection")
 // Conn is one connection. One goroutine reads it and another writes it.
 type Conn struct {
 	greeted chan struct{}   // It is closed once the server has sent its settings.
+	overdue chan struct{}   // See Doubt.
 	open    context.Context // It ends with the connection, for that cause.
 	end     context.CancelCauseFunc
 

@@ -94,6 +94,13 @@ func (c *Conn) isSilent(now time.Time) bool {
 	return (c.watch.pinged || !c.ready) && c.watch.owedFor(now) >= silentAfter
 }
 
+// Doubt has calls give up on a new connection as soon as it counts as silent. Otherwise they wait out
+// its dial, which may rightly be slow. It must come before the first call.
+func (c *Conn) Doubt() {
+	c.overdue = make(chan struct{})
+	time.AfterFunc(silentAfter, func() { close(c.overdue) })
+}
+
 // await returns once the server has shown that it is there, and at once if it is known to be silent.
 func (c *Conn) await(ctx context.Context) error {
 	if err := context.Cause(c.open); err != nil {
@@ -110,6 +117,8 @@ func (c *Conn) await(ctx context.Context) error {
 	select {
 	case <-c.greeted:
 		return nil
+	case <-c.overdue:
+		return ErrSilent
 	case <-c.open.Done():
 		return context.Cause(c.open)
 	case <-ctx.Done():
