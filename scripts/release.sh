@@ -19,7 +19,9 @@ package() (
 	mv "$1/headroom" .
 	mv "$1" manual
 	cp -R "$root/deploy" .
-	sed 's|/usr/local/bin/|/usr/bin/|' "$root/deploy/headroom.service" >deploy/headroom.service
+	for unit in deploy/*.service; do
+		sed 's|/usr/local/bin/|/usr/bin/|' "$root/$unit" | tee "manual/$unit" >"$unit"
+	done
 	chmod -R a+rX .
 	VERSION=$version ARCH=$2 "$stage/nfpm" package --config deploy/deb/nfpm.yaml --target "$3" >/dev/null
 )

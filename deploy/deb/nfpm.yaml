@@ -18,6 +18,7 @@ umask: 0o022
 contents:
   - {src: headroom, dst: /usr/bin/headroom}
   - {src: deploy/headroom.service, dst: /usr/lib/systemd/system/headroom.service}
+  - {src: deploy/headroom-gateway.service, dst: /usr/lib/systemd/system/headroom-gateway.service}
   - {src: deploy/deb/sysusers.conf, dst: /usr/lib/sysusers.d/headroom.conf}
   - {src: deploy/alerts.yml, dst: /usr/share/headroom/alerts.yml}
   - {src: manual, dst: /usr/share/doc/headroom, type: tree}

@@ -80,13 +80,14 @@ func TestInstallUpgradeAndPurgeThePackage(t *testing.T) {
 	dpkg("--install", debs[0], "daemon-reload\n")
 	check(t, logHas(in("etc/passwd"), ":Headroom node:/var/lib/headroom:"))
 	check(t, logHas(in("usr/lib/systemd/system/headroom.service"), "\nExecStart=/usr/bin/headroom edge --dir /var/lib/headroom\n"))
+	check(t, logHas(in("usr/lib/systemd/system/headroom-gateway.service"), "\nExecStart=/usr/bin/headroom gateway "))
 	runIn(t, root, nil, needProgram(t, "promtool"), "check", "rules", "usr/share/headroom/alerts.yml")
 	stillServes := serveWith(t, in("usr/bin/headroom"), in("var/lib/headroom"))
 
 	dpkg("--install", debs[0], "daemon-reload\n") // dpkg takes the steps of an upgrade.
 	stillServes()
 
-	dpkg("--purge", "headroom", "disable --now headroom.service\ndaemon-reload\n")
+	dpkg("--purge", "headroom", "disable --now headroom.service headroom-gateway.service\ndaemon-reload\n")
 	if _, err := os.Stat(in("usr/bin/headroom")); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("the purge left the binary: %v", err)
 	}
