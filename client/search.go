@@ -104,6 +104,7 @@ type find struct {
 	reservations []*v1.Reservation
 	next         string // The edge has more after this token.
 	incomplete   bool
+	oneTenant    *bool
 	err          error
 }
 
@@ -157,7 +158,7 @@ func (s *search) ask(ctx context.Context, n *Node) (f find) {
 			f.reservations = append(f.reservations, r)
 		}
 		f.next, f.incomplete, f.err = page.GetNextPageToken(), f.incomplete || page.GetIncomplete(), err
-		if f.next == "" {
+		if f.oneTenant = cmp.Or(f.oneTenant, page.OneTenant); f.next == "" {
 			break
 		}
 	}
@@ -184,6 +185,7 @@ func (s *search) page(finds []find) (*v1.ListResponse, error) {
 		f := finds[i]
 		page.Reservations = append(page.Reservations, f.reservations...)
 		page.Incomplete = page.Incomplete || f.incomplete || f.err != nil
+		page.OneTenant = cmp.Or(page.OneTenant, f.oneTenant)
 		if f.err != nil {
 			page.UnansweredEdges = append(page.UnansweredEdges, n.ID)
 		}
@@ -220,6 +222,9 @@ func (d *Directory) SearchRejections(ctx context.Context, request *v1.ListReject
 		answer, outcomes[i] = askRejections(ctx, request, open, d.edges[i])
 		mu.Lock()
 		defer mu.Unlock()
+		if answer.GetOneTenant() {
+			all.OneTenant = answer.OneTenant
+		}
 		for _, r := range answer.GetRejections() {
 			r.Edge = new(d.edges[i].ID)
 			all.Rejections = append(all.Rejections, r)

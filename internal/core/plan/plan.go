@@ -48,6 +48,7 @@ type Plan struct {
 
 	Tenants    []Tenant  `pb:"21" since:"6" json:",omitempty"` // Sorted by id.
 	OwnerLimit unit.Kbps `pb:"22" since:"6" json:",omitempty"` // The most that one owner may hold on one link of an edge, or zero.
+	HadTenants bool      `pb:"23" since:"6" json:",omitempty"` // An earlier version listed some.
 }
 
 // Version orders plans. Each change adds one; the first is 1.

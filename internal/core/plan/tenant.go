@@ -37,6 +37,10 @@ func (p *Plan) Tenant(id unit.Tenant) *Tenant {
 // HasTenants reports whether the default tenant shares the edges with others.
 func (p *Plan) HasTenants() bool { return len(p.Tenants) > 0 }
 
+// EverHadTenants reports whether a reservation, an event or a caller's token may be another's than the default tenant's.
+// All three outlast their tenant's removal.
+func (p *Plan) EverHadTenants() bool { return p.HasTenants() || p.HadTenants }
+
 // tenantsClosed reports whether the tenants are in order and fit a log, and each token's tenant is listed.
 func (p *Plan) tenantsClosed() bool {
 	last := unit.DefaultTenant

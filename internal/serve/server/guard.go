@@ -148,7 +148,7 @@ func (g *guard) admit(ctx context.Context, path string, header func(name string)
 func (g *guard) recognize(ctx context.Context, path, authorization string) *caller {
 	token, need := bearerToken(authorization), roleFor(path)
 	who := g.identify(token, need)
-	sure := who.mayCall(path, need) && (token == "" || who != &g.stranger && g.planNews.known.Load())
+	sure := who.mayCall(path, need) && (authorization == "" || who != &g.stranger && g.planNews.known.Load())
 	if who != &g.stranger || sure && need != plan.RoleNone {
 		intake.FromContext(ctx).Join(who.party.Party)
 	}
@@ -172,7 +172,7 @@ func (g *guard) check(ctx context.Context, path, authorization string) (*caller,
 	mayBeNew := news.unsure || token != "" && g.planNews.mayLackTokens()
 	who := g.identify(token, need) // This comes last, since the news may have brought the token or revoked it.
 	// Even where no token is needed, one that may be a tenant's must not act for the default tenant.
-	mayBeTenants := who == &g.stranger && token != "" && isForCallers(path) && (mayBeNew || g.plan().HasTenants())
+	mayBeTenants := who == &g.stranger && authorization != "" && isForCallers(path) && (mayBeNew || g.plan().EverHadTenants())
 	var err error
 	switch allowed := who.mayCall(path, need) && !mayBeTenants; {
 	case allowed && (believed || who == &g.rescuer || g.stranger.Role.Allows(need)):

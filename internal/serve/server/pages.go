@@ -68,7 +68,7 @@ func newResponse[A pageMessage](r *readers, answer *call.Answer, oneTenant *bool
 
 // oneTenant says that a confined listing leaves out other tenants. It is nil for false, so JSON shows it only then.
 func (a *admission) oneTenant(r *call.Request) *bool {
-	if r.AllTenants || r.Tenant == unit.DefaultTenant && !a.backend.Plan().HasTenants() {
+	if r.AllTenants || r.Tenant == unit.DefaultTenant && !a.backend.Plan().EverHadTenants() {
 		return nil
 	}
 	return new(true)
