@@ -87,7 +87,7 @@ func TestAChangeWhoseAnswerIsLostIsNotMadeAgainAfterItWasUndone(t *testing.T) {
 			}
 			return errors.Join(errAnswerLost, err)
 		}
-		err := a.addToken(plan.Token{Name: "alice", Role: plan.RoleAdmin}, "")
+		err := a.addToken("alice", plan.RoleAdmin, "", "")
 		if valid := slices.Contains(tokenNames(e.plan), "alice"); valid == undone || valid != (err == nil) {
 			t.Errorf("%s: the token is valid: %v, and the command gave %v", name, valid, err)
 		}
@@ -99,7 +99,7 @@ func TestACredentialIsKeptWhileItsTokenMayStillBeAdded(t *testing.T) {
 		e, a := newScriptedEdge(t)
 		e.propose, a.patience = func(*plan.Plan) error { return answer }, 0
 		out := filepath.Join(t.TempDir(), "alice.json")
-		failure := a.addToken(plan.Token{Name: "alice", Role: plan.RoleAdmin}, out)
+		failure := a.addToken("alice", plan.RoleAdmin, "", out)
 		if _, err := os.Stat(out); failure == nil || (err == nil) != kept {
 			t.Errorf("after %v, the command gave %v, and the file %v", answer, failure, err)
 		}

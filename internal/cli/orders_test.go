@@ -83,7 +83,7 @@ func TestAChangeThatCostsItsOwnLeaderIsSettledByTheNodesInReach(t *testing.T) {
 	e, a := newScriptedEdge(t)
 	a.patience = 0
 	e.propose = func(next *plan.Plan) error { e.plan = next; return errAnswerLost }
-	if err := a.addToken(plan.Token{Name: "alice", Role: plan.RoleRead}, ""); err != nil {
+	if err := a.addToken("alice", plan.RoleRead, "", ""); err != nil {
 		t.Error(err)
 	}
 }

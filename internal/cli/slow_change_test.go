@@ -21,7 +21,7 @@ func TestASlowChangeOutlastsAFewChangesOfLeader(t *testing.T) {
 			}
 			return commit(next)
 		}
-		if err := a.addToken(plan.Token{Name: "alice", Role: plan.RoleRead}, ""); (err == nil) != made {
+		if err := a.addToken("alice", plan.RoleRead, "", ""); (err == nil) != made {
 			t.Errorf("after %d elections the command gave %v", elections, err)
 		}
 	}

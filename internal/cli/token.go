@@ -49,8 +49,7 @@ func newTokenAddCommand() *cobra.Command {
 			if err := topology.CheckName(args[0]); err != nil {
 				return usagef("a token's name %w", err)
 			}
-			token := plan.Token{Name: args[0], Role: role, Tenant: unit.TenantNamed(tenant)}
-			return withAdmin(cmd, &to, func(a *admin) error { return a.addToken(token, out) })
+			return withAdmin(cmd, &to, func(a *admin) error { return a.addToken(args[0], role, tenant, out) })
 		},
 	}
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
@@ -62,7 +61,7 @@ func newTokenAddCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *admin) addToken(token plan.Token, out string) error {
+func (a *admin) addToken(name string, role plan.Role, tenant, out string) error {
 	a.talk = a.cmd.ErrOrStderr()
 	credential := a.credential
 	credential.Token = rand.Text()
@@ -72,8 +71,13 @@ func (a *admin) addToken(token plan.Token, out string) error {
 			return err
 		}
 	}
-	token.Digest = string(pki.DigestOf(credential.Token))
-	p, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) { return placement.AddToken(old, token) })
+	token := plan.Token{Name: name, Role: role, Tenant: unit.TenantNamed(tenant), Digest: string(pki.DigestOf(credential.Token))}
+	p, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {
+		if err := placement.CheckTenantFlag(old, role, tenant); err != nil {
+			return nil, err
+		}
+		return placement.AddToken(old, token)
+	})
 	if a.unsure && out != "" {
 		return fmt.Errorf("%w; the token may have been added, or may still be, so %s is kept: see 'headroom token list'", plainError(err), out)
 	}

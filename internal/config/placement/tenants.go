@@ -40,21 +40,20 @@ func (d *draft) checkTokens() error {
 	return nil
 }
 
-// checkTenantOf checks a token that is to be added to a plan.
-func checkTenantOf(token plan.Token, p *plan.Plan) error {
+// CheckTenantFlag checks the tenant that an operator has named for a new token, or "" for none.
+// The default tenant may use every class, so beside others it gets a token only by its name.
+func CheckTenantFlag(p *plan.Plan, role plan.Role, name string) error {
 	var ids []string
 	for _, t := range p.Tenants {
 		ids = append(ids, string(t.ID))
 	}
-	switch named := token.Tenant != unit.DefaultTenant; {
-	case !named && token.Role == plan.RoleReserve && p.HasTenants():
-		return fmt.Errorf("the topology lists tenants, so a token with the role reserve needs --tenant; they are %s", SomeOf(ids))
-	case !named:
-		return nil
-	case token.SeesAll():
-		return fmt.Errorf("the role %s sees every tenant; only a token with the role reserve can have --tenant", token.Role)
-	case p.Tenant(token.Tenant) == nil:
-		unknown := fmt.Errorf("the topology has no tenant %.70q; it lists %s", token.Tenant, cmp.Or(SomeOf(ids), "none"))
+	switch tenant := unit.TenantNamed(name); {
+	case name == "" && role == plan.RoleReserve && p.HasTenants():
+		return fmt.Errorf("the topology lists tenants, so a token with the role reserve needs --tenant; they are %s, and your own callers are default", SomeOf(ids))
+	case name != "" && role != plan.RoleReserve:
+		return fmt.Errorf("the role %s sees every tenant; only a token with the role reserve can have --tenant", role)
+	case tenant != unit.DefaultTenant && p.Tenant(tenant) == nil:
+		unknown := fmt.Errorf("the topology has no tenant %.70q; it lists %s", name, cmp.Or(SomeOf(ids), "none"))
 		return cmp.Or(p.Require(plan.FrontDoorFeatures, "tenants"), unknown)
 	}
 	return nil

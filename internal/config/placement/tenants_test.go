@@ -55,7 +55,7 @@ func TestATokenNeedsATenantThatIsListed(t *testing.T) {
 		"it lists isp-b":                 {Name: "x", Role: plan.RoleReserve, Tenant: "isp-c"},
 		"sees every tenant":              {Name: "x", Role: plan.RoleRead, Tenant: "isp-b"},
 	} {
-		if _, err := placement.AddToken(p, token); !strings.Contains(fmt.Sprint(err), says) {
+		if err := placement.CheckTenantFlag(p, token.Role, string(token.Tenant)); !strings.Contains(fmt.Sprint(err), says) {
 			t.Errorf("%+v gives: %v", token, err)
 		}
 	}

@@ -34,9 +34,6 @@ func AddToken(old *plan.Plan, token plan.Token) (*plan.Plan, error) {
 	case len(valid) >= MaxTokens:
 		return nil, fmt.Errorf("the cluster has %d tokens, which is the limit; revoke one first", MaxTokens)
 	}
-	if err := checkTenantOf(token, old); err != nil {
-		return nil, err
-	}
 	return Amend(old, func(next *plan.Plan) { next.Tokens = sortedTokens(append(without(old.Tokens, token.Name), token)) }), nil
 }
 
