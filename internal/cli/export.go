@@ -40,6 +40,7 @@ or if events were gone before it read them. A tail that an edge may have lost is
 				return usageError{err}
 			}
 			defer to.Close()
+			from.reachTenants(listsTenants) // Failing that, the edges' answers end the export.
 			fleet, err := from.openFleet(cmd.Context(), client.FleetOptions{Log: log})
 			if err != nil {
 				return err

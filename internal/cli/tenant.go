@@ -2,10 +2,12 @@ package cli
 
 import (
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/host/nodedir"
 )
 
@@ -17,8 +19,7 @@ const (
 	listsTenants tenantUse = true  // It shows every tenant that it can.
 )
 
-// registerTenant adds --tenant. The folder's client.json is the default tenant's, so a command that is to see
-// others takes the admin.json beside it, wherever that may be sent.
+// registerTenant adds --tenant.
 func (t *target) registerTenant(cmd *cobra.Command, use tenantUse) {
 	usage := "the `ID` of the reservation's tenant (default the token's own)"
 	if use == listsTenants {
@@ -27,17 +28,39 @@ func (t *target) registerTenant(cmd *cobra.Command, use tenantUse) {
 	cmd.Flags().StringVar(&t.tenant, "tenant", "", usage)
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("tenant", complete(&t.dir, tenantNames)))
 	cmd.PreRun = func(cmd *cobra.Command, _ []string) {
-		if t.credential != "" || t.tenant == "" && use == namesTenant {
-			return
-		}
-		switch folder, err := t.folder(); {
-		case err != nil || !folder.Plan.HasTenants() && t.tenant == "":
-		case t.api == "" && t.hasSpareFor(t.edge, ""):
-			t.credential = filepath.Join(t.dir, nodedir.AdminFile)
-		default:
+		if (t.tenant != "" || use == listsTenants) && !t.reachTenants(use) {
 			cmd.PrintErrln("Note: this sees only the default tenant. For others, give --credential with a token of theirs, or one that has the role read.")
 		}
+		// A mistyped tenant would pass for one that holds nothing. It is no error, since reservations outlast their tenant's removal.
+		if id := unit.TenantNamed(t.tenant); id != unit.DefaultTenant && t.api == "" {
+			if folder, err := t.folder(); err == nil && folder.Plan.Tenant(id) == nil {
+				cmd.PrintErrf("Note: the topology in %s lists no tenant %.70q.\n", t.dir, t.tenant)
+			}
+		}
 	}
+}
+
+// reachTenants picks a credential of the folder's that reaches every tenant, unless one is given or client.json
+// will do. It reports false if there are other tenants than the default one, and none that may be sent.
+func (t *target) reachTenants(use tenantUse) bool {
+	if t.credential != "" {
+		return true
+	}
+	folder, err := t.folder()
+	if err != nil {
+		return true
+	}
+	tokens, reader := tokenNames(folder.Plan), filepath.Join(t.dir, nodedir.AllTenantsFile)
+	onlyDefault := !folder.Plan.EverHadTenants() && t.tenant == ""
+	switch {
+	case onlyDefault && slices.Contains(tokens, plan.FoundingClientToken):
+	case t.api != "", len(t.seeds) > 0: // That may be another cluster than the folder's.
+	case use == listsTenants && slices.Contains(tokens, nodedir.AllTenantsToken) && isFile(reader):
+		t.credential = reader
+	case t.hasSpareFor(t.edge, ""):
+		t.credential = filepath.Join(t.dir, nodedir.AdminFile)
+	}
+	return onlyDefault || t.credential != ""
 }
 
 func tenantNames(p *plan.Plan) (names []string) {

@@ -120,7 +120,7 @@ func (c *Cluster) SaveTrust() error {
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{AdminFile, ClientFile, RescueCredential} {
+	for _, name := range []string{AdminFile, ClientFile, AllTenantsFile, RescueCredential} {
 		if err := UpdateCredential(filepath.Join(c.Dir, name), text); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}

@@ -69,13 +69,18 @@ func FoundWith(authority *pki.Authority, dir string, p *plan.Plan, validity time
 	if err := errors.Join(os.MkdirAll(dir, 0o700), os.Mkdir(filepath.Join(dir, nodesDir), 0o700)); err != nil {
 		return nil, err
 	}
-	encoded := encodePlan(p)
+	if p.HasTenants() {
+		if err := c.foundAllTenantsToken(); err != nil {
+			return nil, err
+		}
+	}
+	encoded := encodePlan(c.Plan)
 	copies := &planCopies{encoded: encoded}
 	err = EachNode(p.Unretired(), func(id unit.NodeID) error {
 		return c.writeNode(c.NodeDir(id), id, copies, validity, true)
 	})
 	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(filepath.Join(dir, nodesDir)))
+		return nil, errors.Join(err, os.RemoveAll(filepath.Join(dir, nodesDir)), os.RemoveAll(filepath.Join(dir, AllTenantsFile)))
 	}
 	return c, errors.Join(syncDir(filepath.Join(dir, nodesDir)), save(dir,
 		file{planFile, public, encoded},
@@ -87,6 +92,13 @@ func FoundWith(authority *pki.Authority, dir string, p *plan.Plan, validity time
 		file{"client.token", private, []byte(client.Token + "\n")},
 		file{clusterFile, public, jsonOf(c.identity)}, // last: it says that the folder is complete
 	))
+}
+
+func (c *Cluster) foundAllTenantsToken() error {
+	credential, first := c.authority.NewCredential(), *c.Plan
+	first.Tokens = []plan.Token{{Name: AllTenantsToken, Role: plan.RoleRead, Digest: string(pki.DigestOf(credential.Token))}}
+	c.Plan = &first
+	return save(c.Dir, file{AllTenantsFile, private, jsonOf(credential)})
 }
 
 // ErrNoCluster says that Found did not make a folder, or did not finish it.

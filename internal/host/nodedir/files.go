@@ -34,6 +34,11 @@ const (
 	DefaultDir = "headroom-data"
 	AdminFile  = "admin.json"
 	ClientFile = "client.json"
+
+	// AllTenantsToken has the role read, and AllTenantsFile is its credential. Commands list every tenant with it,
+	// since the client token sees only one, and the admin's may not go to every edge.
+	AllTenantsToken = "all-tenants"
+	AllTenantsFile  = AllTenantsToken + ".json"
 )
 
 const (

@@ -199,7 +199,7 @@ func TestOnceWritesLinesOnlyWithACredentialThatSeesEveryTenant(t *testing.T) {
 		return "--credential=" + path
 	}
 	s.sessions("e1")
-	for _, flags := range [][]string{nil, {credential("b", "--role", "reserve", "--tenant", "isp-b")}} {
+	for _, flags := range [][]string{{"--credential", filepath.Join(s.Dir, "client.json")}, {credential("b", "--role", "reserve", "--tenant", "isp-b")}} {
 		if out, told, err := s.once("-", flags...); err == nil || len(out) > 0 || !strings.Contains(told, "only one tenant") {
 			t.Errorf("with %v the export gives %q and %v", flags, out, err)
 		}
