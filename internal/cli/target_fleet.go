@@ -54,6 +54,7 @@ func (t *target) openFleet(ctx context.Context, o client.FleetOptions) (*client.
 		o.For = func(n *client.Node) client.Options {
 			options := o.Options
 			options.Token, options.TLS = credential.Current().Token, expectNode(credential, n)
+			options.LatestToken = func() string { return credential.Current().Token }
 			return options
 		}
 	}
