@@ -168,11 +168,7 @@ func listResponse(a *call.Answer, oneTenant *bool) *v1.ListResponse {
 func listEventsResponse(a *call.Answer, oneTenant *bool) *v1.ListEventsResponse {
 	events := make([]*v1.Event, len(a.Page.Events))
 	for i := range events {
-		e := &a.Page.Events[i]
-		events[i] = &v1.Event{Kind: kinds[e.Kind], At: timestamppb.New(e.At.Std()), Reservation: reservation(&e.Reservation, a.Plan), Sequence: e.Sequence, Tenant: string(e.Reservation.Tenant)}
-		if began := e.Reservation.Began; e.Kind.Ends() && began != 0 {
-			events[i].BeganAt = timestamppb.New(began.Std())
-		}
+		events[i] = new(shownEvent).show(&a.Page.Events[i], a.Plan)
 	}
 	page := &v1.ListEventsResponse{Events: events, Next: a.Page.After.String(), CaughtUp: a.Page.CaughtUp, OneTenant: oneTenant}
 	for _, gap := range a.Page.Gaps {
