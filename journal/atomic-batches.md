@@ -23,6 +23,8 @@ The policy guards slack for retries and sheds a share of a full link's requests,
 Now the batch is weighed once, for the highest that its running total gets on each share. A part is weighed by itself only to pick among its options, greedily and in order.
 A rejection thus asks for the quota of every part, under the first part's key, and one retry is enough. It is reported on the first part with which the total is too much.
 
+What a part frees of an overdrawn or a lowered link is [not the batch's to spend](bugs/a-batch-spent-room-that-it-owed.md).
+
 A part with an error is reported ahead of an earlier part that only lacks quota, since no retry could help.
 
 ## Waits and repeats

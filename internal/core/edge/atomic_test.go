@@ -87,6 +87,29 @@ func TestThePartThatOverfillsALinkGetsTheRejection(t *testing.T) {
 	c.uses(0, 0, 0, 0)
 }
 
+func TestWhatABatchFreesOfAnOverdrawnLinkGoesToTheOverdraft(t *testing.T) {
+	c := newCluster(t, network{})
+	old := c.must(0, c.reserve("bare", 800*mbps))
+	c.doubt()
+	a := c.expectParts(patiently(atomically(about(old, call.Release), c.reserve("bare", 700*mbps))), call.Aborted, call.Rejected)
+	rejected(t, *a.Part(1), call.CatchingUp, "main", "")
+	c.uses(0, 0, 800*mbps, 0)
+	c.expect(call.OK, patiently(atomically(about(old, call.Release), c.reserve("alt", 700*mbps))))
+	c.uses(0, 0, 0, 700*mbps)
+}
+
+func TestABatchCannotKeepTheRoomOfOneThatIsGivingWay(t *testing.T) {
+	c := newCluster(t, network{})
+	old := c.must(0, c.reserve("bare", 400*mbps, lasting(time.Minute)))
+	other := c.must(0, c.reserve("bare", 400*mbps))
+	c.apply(network{main: "500Mbps"})
+	c.Run(3 * time.Second)
+	rejected(t, c.ask(0, extending(old)), call.LinkFull, "main", "")
+	a := c.expectParts(atomically(about(old, call.Release), c.reserve("bare", 400*mbps)), call.Aborted, call.Rejected)
+	rejected(t, *a.Part(1), call.LinkFull, "main", "")
+	c.expect(call.OK, atomically(about(old, call.Modify, toRate(200*mbps)), about(other, call.Modify, toRate(200*mbps))))
+}
+
 func TestABatchWaitsAsAWhole(t *testing.T) {
 	c := newCluster(t, network{})
 	down, up := c.reserve("bare", 900*mbps), c.reserve("alt", 900*mbps)

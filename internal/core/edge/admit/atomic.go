@@ -68,6 +68,11 @@ func (d *Desk) turnDown(asker book.Key, c *choice) (*choice, *call.Answer) {
 	return nil, d.rejectChoice(asker, c)
 }
 
+// overdrawn reports whether a share is, or was when a trial began. A batch is weighed only by what it adds to the use that it found.
+func (d *Desk) overdrawn(s *quota.Share) bool {
+	return s.Overdrawn() || d.Trial() != nil && d.Trial().Quota.Eased(s)
+}
+
 // weighWhole puts a batch to the policy as one request. If it does not fit, the quota of all its parts is fetched for the retry.
 func (d *Desk) weighWhole(trial *charge.Trial) (rejection *call.Answer) {
 	w, now := &d.batch.whole, d.Clock.Mono()

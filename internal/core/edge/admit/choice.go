@@ -232,7 +232,7 @@ func (d *Desk) barred(c *choice, was *charge.Holding, old book.Entry) *call.Answ
 			return s.Rejection(call.LinkDown, quota.RetryLater)
 		case c.Entry.Expires > s.Horizon():
 			return s.Rejection(call.CutOff, quota.RetryLater)
-		case s.Overdrawn() && !s.Covers(c.More(s, was)): // The policy weighs only what a choice adds.
+		case d.overdrawn(s) && !s.Covers(c.More(s, was)): // The policy weighs only what a choice adds.
 			return s.Rejection(call.CatchingUp, retryCatchingUp)
 		}
 	}

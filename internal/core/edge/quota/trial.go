@@ -22,7 +22,10 @@ type trialLoad struct {
 	ahead  int       // or comes after the claims of more classes.
 	totals []trialTotal
 	total  unit.Kbps
+	owed   unit.Kbps // It has freed this much of a draining link, which goes to the steward and not to its later parts.
 	peak   unit.Kbps
+
+	wasOverdrawn bool
 }
 
 // trialTotal is what the parts up to one take together.
@@ -39,15 +42,24 @@ func (t *Trial) Use(s *Share, more unit.Kbps, part, rank, ahead int) {
 		if t.byShare == nil {
 			t.byShare = map[*Share]*trialLoad{}
 		}
-		l = &trialLoad{share: s, before: s.used}
+		l = &trialLoad{share: s, before: s.used, wasOverdrawn: s.Overdrawn()}
 		t.loads, t.byShare[s] = append(t.loads, l), l
 	}
 	l.total += more
-	if more > 0 {
+	switch needed := l.total + l.owed; {
+	case more > 0:
 		l.rank, l.ahead = max(l.rank, rank), max(l.ahead, ahead)
-		l.peak, l.totals = max(l.peak, l.total), append(l.totals, trialTotal{part, l.total})
+		l.peak, l.totals = max(l.peak, needed), append(l.totals, trialTotal{part, needed})
+	case s.draining:
+		l.owed -= more
 	}
 	s.used = min(l.before+l.total, max(l.before, s.quota()))
+}
+
+// Eased reports whether the batch has changed a share that was overdrawn.
+func (t *Trial) Eased(s *Share) bool {
+	l := t.byShare[s]
+	return l != nil && l.wasOverdrawn
 }
 
 // Undo leaves the shares as they were.
