@@ -345,6 +345,39 @@ func TestATenantGetsItsShareBackOnceItsIDsAreForgotten(t *testing.T) {
 	c.must(0, c.reserve("tv", 1, ofTenant(ispB)))
 }
 
+// After a break, a caller can leave tombstones that last for hours, since it can make up what the tail has lost.
+func TestATenantIsChargedForItsLastingTombstones(t *testing.T) {
+	for name, flood := range map[string]func(lost call.Reservation) call.Request{
+		"releases": func(lost call.Reservation) call.Request { return about(lost, call.Release) },
+		"returns": func(lost call.Reservation) call.Request {
+			again := regaining(lost)
+			again.Tenant = lost.Tenant
+			return patiently(atomically(again, about(lost, call.Release)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			leftAfter := func(rounds int) int {
+				c := letting{copySize: 2 << 20}.start(t)
+				c.must(0, c.reserve("tv", mbps))
+				lost := c.loseDiskAfter(func() call.Reservation { return c.must(0, c.reserve("tv", 1, ofTenant(ispB))) })
+				c.Run(time.Second)
+				c.must(0, c.reserve("tv", mbps))
+				for round := range rounds {
+					c.floodAs(ispB, func(n int) call.Request {
+						lost.ID = fmt.Sprint(round, "-", n)
+						return flood(lost)
+					})
+					c.Run(call.DeadTime + 30*time.Second)
+				}
+				return c.floodAs(ispA, func(int) call.Request { return patiently(c.reserve("tv", 1)) })
+			}
+			if got, alone := leftAfter(6), leftAfter(0); got < alone/4 {
+				t.Fatalf("another tenant gets %d reservations, and %d by itself", got, alone)
+			}
+		})
+	}
+}
+
 func TestOneTenantsWaitsLeaveAnothersAlone(t *testing.T) {
 	c := letting{}.start(t)
 	var requests []call.Request

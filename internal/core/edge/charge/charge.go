@@ -185,10 +185,12 @@ func (b *Books) Free(k book.Key, entry book.Entry, kind call.EventKind, until un
 	v := book.Event{Kind: kind, Until: until}
 	b.RecordEvent(k, v, text, entry, r.Names)
 	b.delist(k, text, &entry, &was)
-	b.tenantOf(text, &entry).countEnd()
+	of := b.tenantOf(text, &entry)
+	of.countEnd()
 	b.recount(k, &was, &Holding{})
 	b.End(k, until)
-	b.RememberEnd(k, &entry, b.Router.Plan)
+	lasts := b.RememberEnd(k, &entry, b.Router.Plan)
+	of.countLasting(lasts)
 }
 
 // Bury leaves a tombstone for a tenant's id that is not live.
@@ -216,5 +218,6 @@ func (b *Books) ReleaseLost(k book.Key, of unit.Tenant, named call.Revision, fou
 		b.trial.later(func() { b.ReleaseLost(k, of, named, found) })
 		return
 	}
-	b.RememberRelease(k, of, named, found, b.Router.Plan)
+	lasts := b.RememberRelease(k, of, named, found, b.Router.Plan)
+	b.tenant(of).countLasting(lasts)
 }

@@ -21,7 +21,7 @@ import (
 // This file counts what each tenant and each owner has. It all follows from the book, so none of it is logged.
 
 // A tombstone does not say whose it is. So a tenant is charged for those that it has made in the last
-// few periods, which together outlast one. Those that a start finds are nobody's.
+// few periods, which together outlast one, and for a lasting one until its time. Those that a start finds are nobody's.
 const (
 	endsPeriod = 10 * time.Second
 	endPeriods = call.DeadTime/endsPeriod + 1
@@ -33,6 +33,8 @@ type tenant struct {
 	ends   [endPeriods]int // The latest period comes first.
 	sums   int             // Its groups and holdings take so many bytes.
 	owners usage.Holdings
+
+	lasting map[unit.Time]int // So many of its lasting tombstones have each time.
 
 	// The default tenant does without these, since it has no limit and is the operator's own.
 	whole  usage.Holdings
@@ -55,7 +57,7 @@ func (b *Books) beginTenancy() {
 }
 
 func (b *Books) newTenant() *tenant {
-	return &tenant{owners: b.Usage.NewHoldings(), whole: b.Usage.NewHoldings()}
+	return &tenant{owners: b.Usage.NewHoldings(), whole: b.Usage.NewHoldings(), lasting: map[unit.Time]int{}}
 }
 
 func (b *Books) tenant(id unit.Tenant) *tenant {
@@ -183,7 +185,21 @@ func (t *tenant) countEnd() {
 	t.size.Dead++
 }
 
-func (t *tenant) beginPeriod() {
+// countLasting takes the time of a lasting tombstone, or zero if none was left.
+func (t *tenant) countLasting(until unit.Time) {
+	if until != 0 {
+		t.lasting[until]++
+		t.size.Dead++
+	}
+}
+
+func (t *tenant) beginPeriod(now unit.Time) {
+	for until, count := range t.lasting {
+		if until < now {
+			t.size.Dead -= count
+			delete(t.lasting, until)
+		}
+	}
 	t.size.Dead -= t.ends[endPeriods-1]
 	copy(t.ends[1:], t.ends[:])
 	t.ends[0] = 0
@@ -195,9 +211,10 @@ func (b *Books) AgeTenants(now unit.Mono) {
 		return
 	}
 	b.periodEnd = now.Add(endsPeriod)
-	b.byDefault.beginPeriod()
+	date := b.Router.Clock.Now()
+	b.byDefault.beginPeriod(date)
 	for _, t := range b.others {
-		t.beginPeriod()
+		t.beginPeriod(date)
 	}
 	maps.DeleteFunc(b.others, func(_ unit.Tenant, t *tenant) bool { return t.size == book.Size{} })
 }

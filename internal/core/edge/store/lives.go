@@ -61,13 +61,14 @@ func (rec *Store) buried(k book.Key) bool {
 	return state == book.Dead
 }
 
-// bury leaves a lasting tombstone. Its time is rounded up, so that it shares a row of the book with others.
-func (rec *Store) bury(k book.Key, p *plan.Plan) {
+// bury leaves a lasting tombstone, and returns its time. That is rounded up, so that it shares a row of the book with others.
+func (rec *Store) bury(k book.Key, p *plan.Plan) unit.Time {
 	reach := rec.reach(p)
 	until, grain := max(rec.clock.Now(), rec.State.Breaks.Gaps.Last().To).Add(reach), unit.Time(reach/8)
 	until += grain - until%grain
 	rec.End(k, until)
 	rec.enc.End(k, until)
+	return until
 }
 
 // OnlyInTail reports whether a revision of an id is of a reservation that a tail has lost, and that may be admitted again.
@@ -78,11 +79,12 @@ func (rec *Store) OnlyInTail(k book.Key, r call.Revision, p *plan.Plan) bool {
 		!rec.buried(k.OfLife(r)) && !slices.ContainsFunc(open.Since(r.Made()-1), released)
 }
 
-// RememberEnd takes the news that a live entry is ending.
-func (rec *Store) RememberEnd(k book.Key, e *book.Entry, p *plan.Plan) {
+// RememberEnd takes the news that a live entry is ending. It returns the time of the lasting tombstone that this leaves, or zero.
+func (rec *Store) RememberEnd(k book.Key, e *book.Entry, p *plan.Plan) (until unit.Time) {
 	if rec.State.Breaks.Gaps.CouldClaim(e.Revised(), e.Began) {
-		rec.bury(k.OfLife(e.Revised()), p)
+		until = rec.bury(k.OfLife(e.Revised()), p)
 	}
+	return until
 }
 
 // RememberLastEnds returns the job of doing the same for what ended just before the log did, when nothing told of a break to come.
@@ -97,17 +99,18 @@ func (rec *Store) RememberLastEnds(p *plan.Plan) work.Job {
 }
 
 // RememberRelease takes the news of a Release that has found no reservation to end, and so may be meant for a lost one.
-// If it names no revision, it is taken for a repeat unless the id is unknown.
-func (rec *Store) RememberRelease(k book.Key, of unit.Tenant, named call.Revision, found book.State, p *plan.Plan) {
+// If it names no revision, it is taken for a repeat unless the id is unknown. It returns as RememberEnd does.
+func (rec *Store) RememberRelease(k book.Key, of unit.Tenant, named call.Revision, found book.State, p *plan.Plan) (until unit.Time) {
 	const cost = 256 // A tombstone counts as about this many bytes.
 	gaps := rec.State.Breaks.Gaps
 	switch {
 	case len(rec.openGaps(p)) == 0, !rec.lostReleases.Fit(of, 1, min(mostLostReleases, rec.Room/16/cost), p.HasTenants()):
 	case named != 0 && gaps.Admitted(named):
 		rec.lostReleases.Add(of, 1)
-		rec.bury(k.OfLife(named), p)
+		until = rec.bury(k.OfLife(named), p)
 	case named == 0 && found == book.Unknown:
 		rec.lostReleases.Add(of, 1)
-		rec.bury(k.OfTails(gaps.Last().To), p)
+		until = rec.bury(k.OfTails(gaps.Last().To), p)
 	}
+	return until
 }
