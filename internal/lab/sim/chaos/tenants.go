@@ -61,6 +61,8 @@ func (t *trial) startBatches() {
 	var pairs []pair
 	t.every(t.millis(20, 60), &t.quiet, func() {
 		switch m := t.Machines[pick(t.rand, t.hot, t.hot, t.anyEdge())]; {
+		case t.Check.View(m).Unconfirmed > 0 && len(t.states[m].recent) > 0 && t.chance(0.1):
+			t.swap(m)
 		case t.chance(0.3):
 			t.sendBatch(m, t.drawParts(m))
 		case len(pairs) == 0 || t.chance(0.25):
@@ -89,6 +91,17 @@ func (t *trial) drawParts(m *world.Machine) (parts []request) {
 		}
 	}
 	return parts
+}
+
+// swap puts one small reservation in the place of the latest, so that a share is overdrawn before the batch and not after it.
+func (t *trial) swap(m *world.Machine) {
+	var parts []request
+	for _, old := range t.states[m].recent {
+		parts = append(parts, request{Op: call.Release, ID: old.ID})
+	}
+	small := pick(t.rand, t.states[m].recent...)
+	small.ID, small.Rate, small.Options = t.drawID(), 1, nil
+	t.sendBatch(m, append(parts, small))
 }
 
 func (t *trial) sendPair(p pair, r request) {
