@@ -17,3 +17,6 @@ Chaos ran without a break on the newest commit, in batches of fresh seeds. This 
 | b4fa4724, c8ee1692 | 1022881, 1024616, 1026713 | `wrong-way` | Checker | Before `finish-upgrade` an edge may round its share up. A new check allowed for that only in sessions that had ended. |
 | c8ee1692 | 1025881 | `wrong-way` | Chaos | It lowered a link that still had reservations from under an earlier `max_ttl`. |
 | 8d08626a | 1030981 | `bad-events` | Events | Two machines started from one closed log. The loser put an expiry into a volume before home had checked it in, and served that after it had taken the winner's log, so one sequence named two events. The first event of a run that home has not checked in now begins a stream of its own, so no other log counts its volumes. |
+| 01d2eb55 | 5004464 | `stuck` | Chaos | A member was put back, and then declared so while its disk saved nothing. Chaos took its replica for erased, although the old one returned at the next start. It then wiped the only member that had the last commits, and its operator counted the old replica as intact and did not refound. The steward was right to wait. |
+
+**What chaos missed.** An atomic batch that ended an overdraft and admitted in one step made the edge panic. A model tester found that. Chaos now sends such batches, and met the panic in 2 of 400 seeds. Swapping one reservation for a smaller one had met it in none.

@@ -225,7 +225,10 @@ func (t *trial) declarePutBack() bool {
 	m.Do(func() {
 		if t.mayLoseDisks(m) {
 			t.Logf("an operator declares that the disk of %v was put back", m)
-			t.lose(m, slices.DeleteFunc(m.Disk.Logs(), func(l disk.LogID) bool { return l.Kind != disk.Replica }), nil)
+			spared := func(l disk.LogID) bool { // One that has gone back still counts so, since its erasure may never reach the disk.
+				return l.Kind != disk.Replica || t.harmed[replica{unit.StewardID(l.N), m.ID}].rolledBack
+			}
+			t.lose(m, slices.DeleteFunc(m.Disk.Logs(), spared), nil)
 			t.Check.Excuse(m.ID)
 			t.saw(putBackDeclared)
 			rig.NodeOn(m).DeclarePutBack()
