@@ -90,6 +90,7 @@ type machineState struct {
 	diskState
 	clockState
 
+	joined      bool          // It has held an entry of some generation of the Arbiter.
 	silentUntil time.Duration // Its messages wait until then, behind one that is delayed for longer than its quota lasts.
 }
 

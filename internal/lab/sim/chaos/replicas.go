@@ -141,7 +141,7 @@ func (t *trial) watchReplicas(m *world.Machine) {
 func (t *trial) emptyArbiters() (machines []*world.Machine) {
 	for _, id := range t.voters(plan.Arbiter) {
 		_, hosted := t.replica(id, plan.Arbiter)
-		if !hosted && t.Machines[id].Up() || t.nodes[id].arbiter < t.Plan().Rank().Arbiter {
+		if !hosted && t.Machines[id].Up() || !t.nodes[id].joined || t.nodes[id].arbiter < t.Plan().Rank().Arbiter {
 			machines = append(machines, t.Machines[id])
 		}
 	}
@@ -150,7 +150,7 @@ func (t *trial) emptyArbiters() (machines []*world.Machine) {
 
 func (t *trial) watchArbiter(m *world.Machine) {
 	if generation, index := t.Node(m.ID).Applied(plan.Arbiter); index > 0 {
-		t.nodes[m.ID].arbiter = generation
+		t.nodes[m.ID].arbiter, t.nodes[m.ID].joined = generation, true
 	}
 }
 
