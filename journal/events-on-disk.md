@@ -50,5 +50,5 @@ The `wal` package was no home for them: it reads a whole log at each start, and 
 
 ## Limits
 
-Volumes go after two hours, or oldest first beyond `copy_size` for each edge. All of a node's together take no more than they leave to its own log,
-so on a small disk they give way before any reservation does. A reader is told so by `out_of_range`.
+Volumes go oldest first beyond `copy_size` for each edge. All of a node's together take no more than they leave to its own log,
+so on a small disk they give way before any reservation does. [No silent gaps](no-silent-gaps.md) has the losses that were found later, and what changed for them.

@@ -34,6 +34,7 @@ type fakeEdge struct {
 	first, last uint64
 	version     uint32
 	refusal     error
+	unnumbered  bool
 }
 
 func (e *fakeEdge) ListEvents(_ context.Context, r *v1.ListEventsRequest) (*v1.ListEventsResponse, error) {
@@ -44,6 +45,9 @@ func (e *fakeEdge) ListEvents(_ context.Context, r *v1.ListEventsRequest) (*v1.L
 	}
 	for ; next <= e.last && len(page.Events) < 2; next++ {
 		page.Events = append(page.Events, &v1.Event{Sequence: next})
+	}
+	if e.unnumbered {
+		page.Events[0].Sequence = 0
 	}
 	page.Next, page.CaughtUp = call.EventCursor{Stream: 1, Next: next}.String(), next > e.last
 	return page, e.refusal
@@ -139,6 +143,8 @@ func TestOnceFailsUnlessItHasCaughtUp(t *testing.T) {
 	r.expect("", "e0/1")
 	r.check(r.run(&fakeEdge{last: 1}))
 	r.expect("retired, so any events that it had not yet given are lost\" edge=e1 last_sequence=1")
+	r.fails(r.run(&fakeEdge{last: 2, unnumbered: true}), "upgrade it")
+	r.expect("")
 	r.patience = time.Hour
 	r.fails(r.run(&fakeEdge{refusal: status.Error(codes.Unauthenticated, "revoked")}), "refuses the credential: revoked")
 }

@@ -29,6 +29,8 @@ const (
 var errOneTenant = errors.New("this credential sees only one tenant's events, so the export would lack the others; " +
 	"make one with 'headroom token add NAME --role read', and give it with --credential")
 
+var errUnnumbered = errors.New("its release gives events no sequence, so all would pass for repeats of one; upgrade it")
+
 // follower copies the events of one edge, in their order.
 type follower struct {
 	*exporter
@@ -74,7 +76,11 @@ func (f *follower) readAll(ctx context.Context, cursor string, pages chan<- *v1.
 		edges := max(len(f.Fleet.Directory().Edges()), 1)
 		request := &v1.ListEventsRequest{After: cursor, PastGaps: true, PageSize: uint32(min(max(fleetPage/edges, leastPageSize), call.MaxPageSize))}
 		page, err := ask(ctx, f, func(ctx context.Context, c *client.Client) (*v1.ListEventsResponse, error) {
-			return c.Admission.ListEvents(ctx, request)
+			page, err := c.Admission.ListEvents(ctx, request)
+			if len(page.GetEvents()) > 0 && page.Events[0].Sequence == 0 {
+				return nil, errUnnumbered
+			}
+			return page, err
 		})
 		if err != nil {
 			return 0, err

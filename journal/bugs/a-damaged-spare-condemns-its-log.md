@@ -1,6 +1,6 @@
 # A damaged spare segment sets its whole log aside
 
-This bug is fixed where only the header is damaged. It is open where the damage goes further.
+This bug is fixed where the damage lies within the first block.
 
 **Found by** a model tester, by reading. A test on the store's simulated file system confirmed it.
 
@@ -18,10 +18,12 @@ The segment is then read exactly as if its header were sound. None is ever skipp
 **Tests.** `TestADamagedHeaderByteLosesNothing` and `TestTheNewestFramesAreReadBehindADamagedHeader` fail without the fix. `TestASegmentThatMayHaveLostTheNewestFramesIsDamage` holds the other side.
 `TestCorruptionIsNeverTheEnd` demanded the verdict of damage for a flipped bit in a header, and now demands every frame there.
 
-**What is left.** A spare that loses its first sector, is cut short or cannot be read still sets the log aside. No reader of these files can do better, since two histories leave the same ones:
+**A lost first block.** A spare that lost its whole first sector still set the log aside, since two histories left the same files:
 
 1. The log ends in a full segment, and the device zeroes the first sector of the next spare.
 2. One more short frame goes into that spare, and is synced and confirmed. A power cut takes the seal in the full segment, which is not synced, and the device zeroes the same sector.
 
-Believing the log would lose a confirmed frame in the second, with no doubt raised. `TestKnownIssueASpareThatLosesItsFirstSectorSetsItsWholeLogAside` builds both.
-A writer that synced the seal before answering could tell them apart. That was not built: it adds a sync to the answer at every change of segment, and logs of earlier releases would lack the guarantee.
+Syncing the seal would tell them apart, at a second sync for each change of segment. The cheaper cure was to end the second history. Pieces now begin in the second block, as they already did on a trusted disk,
+and a new segment gets an empty seal there, which gives its marker. It costs 4 KiB of each segment, and older programs read such files as ever. `TestASegmentThatLosesItsFirstBlockLosesNothing` covers spares and segments in use.
+
+**What is left.** A segment that is zeroed further, cut short or unreadable may have had any number of frames, and is damage. So is one that an older program laid out, until it is used again.

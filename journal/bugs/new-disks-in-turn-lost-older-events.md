@@ -8,6 +8,6 @@
 
 **Fix** (`Retry` in `shelf/exchange.go`). The edge asks as soon as it hears that the backup has started.
 
-A stop still speaks only for the log, so disks that are changed faster than the volumes are copied still lose them. That is a known issue. A backup with a small disk rightly never has them all, so a stop cannot simply wait for that.
+A stop then still spoke only for the log. It now [speaks for the volumes too](../no-silent-gaps.md#a-stop).
 
 **Test.** `TestEveryRecordOutlastsNewDisksInTurn` fails without it.
