@@ -23,9 +23,9 @@ type Store struct {
 	pacer *work.Pacer
 
 	stateDue     bool       // The next frame must have the state.
+	lostReleases fair.Seats // See RememberRelease.
 
 	Branch uint64 // Unless it is zero, the next event begins a stream of this name.
-	lostReleases fair.Seats // See RememberRelease.
 }
 
 // BeginEra lets the records from here on be read without any before them, as at a base or a start.
