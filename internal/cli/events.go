@@ -84,7 +84,7 @@ func listEvents(ctx context.Context, edge *connection, after string, show func(*
 		if err != nil {
 			return err
 		}
-		last := page.CaughtUp || len(page.Events) == 0
+		last := page.CaughtUp || len(page.Events) == 0 && page.Next == after
 		after = page.Next
 		if err := show(page); err != nil || last {
 			return err

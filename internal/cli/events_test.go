@@ -38,7 +38,7 @@ func TestEventsEndWellOnlyAtThePresent(t *testing.T) {
 	}{
 		"a quiet edge":                 {[]int{fullPage, 5, 0}, codes.OK},
 		"a busy edge":                  {[]int{5, fullPage, 5, 2, 1}, codes.OK},
-		"a tenant among others":        {[]int{1, 2, 1, 3, 1}, codes.OK},
+		"a tenant among others":        {[]int{1, 2, 0, 3, 1}, codes.OK},
 		"a break":                      {[]int{fullPage, 5}, codes.OutOfRange},
 		"a break after held-back ones": {[]int{5, 7}, codes.OutOfRange},
 		"the breaks of a merge":        {[]int{5, 2, 1, 3, 1}, codes.OutOfRange},
