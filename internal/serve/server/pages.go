@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
 	"headroom/internal/serve/message"
@@ -60,6 +61,9 @@ func newResponse[A pageMessage](r *readers, answer *call.Answer, oneTenant *bool
 			return r.json(respond(answer, oneTenant))
 		}),
 		binary: sync.OnceValues(func() ([]byte, error) {
+			if _, ofEvents := any(respond).(pageOf[*v1.ListEventsResponse]); ofEvents {
+				return r.binaryEvents(answer, oneTenant)
+			}
 			r.pause()
 			return respond(answer, oneTenant).MarshalVT()
 		}),
