@@ -250,6 +250,29 @@ func TestAMoveWaitsForRoomUnderTheLimit(t *testing.T) {
 	c.within(3*time.Second, "it moves", func() bool { return c.node(0).Edge().Stranded == 0 })
 }
 
+func TestNobodyGivesWayForAMoveThatALimitBars(t *testing.T) {
+	c := letting{network: network{classes: "[{id: call}, {id: tv}]"}, edgeLimit: 400 * mbps}.start(t)
+	c.must(0, c.reserve("alt", 400*mbps, inClass("call"), ofTenant(ispB)))
+	barred := c.must(0, c.reserve("tv", 400*mbps, inClass("call"), ofTenant(ispB), lasting(time.Minute)))
+	heir := c.must(0, c.reserve("tv", 100*mbps, inClass("call"), ofTenant(ispA), lasting(time.Minute)))
+	var lesser []call.Reservation
+	for range 6 {
+		lesser = append(lesser, c.must(0, c.reserve("alt", 90*mbps, ofTenant(ispA), lasting(time.Minute))))
+	}
+	c.setDown(mainLink, true)
+	c.Run(5 * time.Second)
+	refused := slices.DeleteFunc(lesser, func(r call.Reservation) bool {
+		return c.ask(0, about(r, call.Extend, lasting(hour))).Outcome == call.OK
+	})
+	if len(refused) != 1 {
+		t.Fatalf("%d give way, where one makes the room", len(refused))
+	}
+	c.expect(call.OK, about(heir, call.Extend, lasting(hour)))
+	c.expect(call.Rejected, about(barred, call.Extend, lasting(hour)))
+	c.expect(call.OK, about(refused[0], call.Release))
+	c.within(3*time.Second, "the heir moves", func() bool { return c.node(0).Edge().Stranded == 1 })
+}
+
 func TestANewLimitEndsNothingAndCountsWhatIsThere(t *testing.T) {
 	const owners, each = 50, 400
 	c := letting{}.start(t)

@@ -10,7 +10,6 @@ import (
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/routes"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/usage"
 	"headroom/internal/core/work"
 )
 
@@ -40,14 +39,11 @@ func (d *Desk) Settle(m *routes.Move, keys []book.Key) {
 			continue
 		}
 		d.recordStanding(m, k, old)
-		if m.Movable {
-			m.Wait(k, quota.GiverOf(k, usage.Group(book.GroupOf(d.Book.Text(k), &old)), m.Rank), old.Rate)
-		}
 	}
 }
 
-// tryMove moves a reservation to its path's current links if it fits there. It does not ask the policy,
-// whose rationing is for new requests.
+// tryMove moves a reservation to its path's current links if it fits there, and otherwise puts it back into the queue.
+// It does not ask the policy, whose rationing is for new requests.
 func (d *Desk) tryMove(m *routes.Move, k book.Key, old book.Entry) (moved bool) {
 	c := d.choiceFrom(k, old)
 	was := c.Holding
@@ -66,9 +62,13 @@ func (d *Desk) tryMove(m *routes.Move, k book.Key, old book.Entry) (moved bool) 
 		d.Admit(k, &c.Change, &was, old, call.Moved)
 		m.MovedAt = d.Clock.Mono()
 		return true
+	case refusal != nil && refusal.Reason == call.OverLimit:
+		m.Bar(k)
+		return false
 	case lacks > 0 && (refusal == nil || refusal.Reason == call.CatchingUp || refusal.Reason == call.Kept): // A new link's steward has yet to answer, or others go first.
 		m.Lacking = min(m.Lacking, lacks)
 	}
+	m.Wait(k, was.Group.Key, old.Rate)
 	return false
 }
 

@@ -102,7 +102,8 @@ type progress struct {
 	least    unit.Kbps // The smallest amount of quota that the last pass lacked, or noRate.
 	Lacking  unit.Kbps // The same for the present pass.
 
-	heirs, nextHeirs heirs // The last pass chose the first, and the present one is choosing the second.
+	heirs, nextHeirs heirs   // The last pass chose the first, and the present one is choosing the second.
+	stayed, staying  stayers // The last pass could not move the first, and the present one the second.
 }
 
 func (m *Move) add(live int, load usage.Load) { m.live, m.load = m.live+live, m.load.Plus(load) }
@@ -284,6 +285,7 @@ func (w *mover) pass(now unit.Mono) unit.Mono {
 			m.left -= len(keys)
 			if m.left == 0 {
 				m.passed, m.passedAt, m.least, m.heirs = true, now, m.Lacking, m.nextHeirs
+				m.stayed, m.staying = m.staying, stayers{}
 				w.passing[rank], wake = w.passing[rank][1:], max(w.roundAt, now)
 			}
 			w.tend(now, m)

@@ -15,6 +15,20 @@ import (
 // A move that has got nowhere for this long asks for more only of the links that it is short of.
 const moveLull = 300 * time.Millisecond
 
+// stayers is what a pass could not move.
+type stayers struct {
+	someBarred bool       // Their tenants' or owners' limits keep some off the new links.
+	others     usage.Load // The rest take no more than this. Each member of a group counts.
+}
+
+// need is the part of a move's load that quota is of use to. Nothing is claimed for the rest, and nobody gives way.
+func (m *Move) need() usage.Load {
+	if s := &m.stayed; s.someBarred {
+		return usage.Load{Plain: min(m.load.Plain, s.others.Plain), Streams: min(m.load.Streams, s.others.Streams)}
+	}
+	return m.load
+}
+
 // room is the least quota that any of the shares that the move needs could give it now.
 func (m *Move) room() unit.Kbps {
 	room := quota.NoRate - 1
@@ -26,23 +40,24 @@ func (m *Move) room() unit.Kbps {
 
 // stakeOn says what a move claims and wants of a share.
 func (m *Move) stakeOn(now unit.Mono, s *quota.Share, stuck bool) quota.Stake {
-	whole := quota.Stake{Claim: m.load, Want: m.load, Made: true}
+	need := m.need()
+	whole := quota.Stake{Claim: need, Want: need, Made: true}
 	switch {
-	case m.load == usage.Load{}, m.Overdue && m.least == quota.NoRate: // Quota is not what it lacks.
+	case need == usage.Load{}, m.Overdue && m.least == quota.NoRate: // Quota is not what it lacks.
 		return quota.Stake{}
 	case s.KeptFrom(m.Rank): // The steward serves wants whatever their class.
 		return quota.Stake{Made: true}
 	case now < m.startAt:
-		return quota.Stake{Claim: m.load, Made: true}
+		return quota.Stake{Claim: need, Made: true}
 	case !stuck:
 		return whole
 	case m.limitedWithin(now, s):
 		return quota.Stake{}
 	case !m.heldUpBy(now, s): // More of this link would only lie idle.
-		part := m.load.UpTo(max(m.room(), m.least))
+		part := need.UpTo(max(m.room(), m.least))
 		return quota.Stake{Claim: part, Want: part, Made: true}
 	case s.Hopeless(now, m.least) && !s.Full(): // Smaller requests must not be refused on a link with room.
-		return quota.Stake{Want: m.load, Made: true}
+		return quota.Stake{Want: need, Made: true}
 	}
 	return whole
 }
@@ -86,18 +101,29 @@ type heirs struct {
 	rates map[quota.Giver]unit.Kbps
 }
 
-// share is the room that a move's heirs are chosen for. It is nothing if there is enough for all.
+// share is the room that a move's heirs are chosen for. It is nothing if all can have theirs.
 func (m *Move) share() unit.Kbps {
-	if m.load.UpTo(m.reach) == m.load {
+	if !m.stayed.someBarred && m.load.UpTo(m.reach) == m.load {
 		return 0
 	}
 	return m.reach
 }
 
-// Wait puts a reservation that could not move back into the queue. The room that is being made goes to the first there that fit it.
-func (m *Move) Wait(k book.Key, g quota.Giver, rate unit.Kbps) {
+// Bar puts a reservation back into the queue that a limit keeps from moving.
+func (m *Move) Bar(k book.Key) {
 	m.waiting.push(k)
-	h := &m.nextHeirs
+	m.staying.someBarred = true
+}
+
+// Wait puts a reservation that could not move back into the queue. The room that is being made goes to the first there that fit it.
+func (m *Move) Wait(k book.Key, group usage.Group, rate unit.Kbps) {
+	m.waiting.push(k)
+	if group == (usage.Group{}) {
+		m.staying.others.Plain += rate
+	} else {
+		m.staying.others.Streams = min(m.staying.others.Streams+rate, m.load.Streams)
+	}
+	h, g := &m.nextHeirs, quota.GiverOf(k, group, m.Rank)
 	if more := rate - h.rates[g]; more > 0 && more <= h.left {
 		h.rates[g], h.left = rate, h.left-more
 	}
@@ -119,7 +145,7 @@ func (w *mover) restake(now unit.Mono, m *Move) {
 	for i, s := range m.gains {
 		was, is := m.stakes[i], m.stakeOn(now, s, stuck)
 		if waits {
-			is.Made, is.Waits, is.Stranded = true, true, m.load.UpTo(m.reach)
+			is.Made, is.Waits, is.Stranded = true, true, m.need().UpTo(m.reach)
 		}
 		if !was.Made && !is.Made {
 			continue
