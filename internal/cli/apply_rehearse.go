@@ -105,7 +105,7 @@ func (a *admin) rehearse(p *proposal) (*whatIf, error) {
 		}
 		return err
 	})
-	w := &whatIf{Outcome: rehearsal.Rehearse(p.next, uses, p.frozen, p.isDown)}
+	w := &whatIf{Outcome: rehearsal.Rehearse(p.old, p.next, uses, p.frozen, p.isDown)}
 	for _, id := range edges {
 		use, heard := uses[id]
 		w.weigh(p, id, use, heard)
@@ -171,6 +171,9 @@ func (w *whatIf) hazards() (hazards []string) {
 	if total > 0 && w.moves {
 		hazards = append(hazards, fmt.Sprintf("About %d of the live reservations would be stranded, counting any that already are. They cannot be extended meanwhile, so their sessions end.", total))
 	}
+	if len(w.Limited) > 0 && w.moves {
+		hazards = append(hazards, fmt.Sprintf("It moves reservations of %s to links on which a tenant or an owner may then be past its limit. Those would be stranded, and their sessions end.", someOf(w.Limited)))
+	}
 	if len(w.uncounted) > 0 {
 		hazards = append(hazards, fmt.Sprintf("It changes paths of %s, which did not answer, so their reservations may be stranded and their sessions end.", someOf(w.uncounted)))
 	}
@@ -202,10 +205,14 @@ func (w *whatIf) String() string {
 		}
 		_ = t.end()
 	}
-	if text.Len() == 0 {
-		text.WriteString("The live reservations fit, and none would be stranded.\n")
-	} else {
+	switch {
+	case text.Len() > 0:
 		text.WriteString("\n")
+	case len(w.Limited) == 0:
+		text.WriteString("The live reservations fit, and none would be stranded.\n")
+	}
+	if len(w.Limited) > 0 {
+		fmt.Fprintf(&text, "At %s, edge_limit or owner_limit may strand reservations that the links have room for.\n", someOf(w.Limited))
 	}
 	if len(w.Unheard) > 0 {
 		fmt.Fprintf(&text, "That leaves out the reservations of %s, which did not answer.\n", someOf(w.Unheard))

@@ -16,6 +16,9 @@ import (
 type Outcome struct {
 	Overfilled []Overfill `json:"overfilled,omitempty"` // The largest excess comes first.
 	Stranded   []Stranded `json:"stranded,omitempty"`   // The most important class comes first.
+
+	// Limited lists the edges at which a tenant's or an owner's limit may bar a move. Sums cannot tell whether one will.
+	Limited []string `json:"edgesWhereLimitsMayStrand,omitempty"`
 }
 
 // Overfill is a link, or a class's limit on one, that is asked for more than it would have.
@@ -52,13 +55,18 @@ type rehearsal struct {
 }
 
 // Rehearse moves what each edge uses to the links that its paths have in next, the most important class first.
-func Rehearse(next *plan.Plan, uses map[unit.NodeID]view.Uses, frozen map[unit.LinkID]unit.Kbps, down func(unit.LinkID) bool) Outcome {
+func Rehearse(old, next *plan.Plan, uses map[unit.NodeID]view.Uses, frozen map[unit.LinkID]unit.Kbps, down func(unit.LinkID) bool) Outcome {
 	r := rehearsal{next: next, limits: map[unit.LinkID][]plan.Limit{}}
 	for _, l := range next.Limits {
 		r.limits[l.Link] = append(r.limits[l.Link], l)
 	}
+	var limited []string
 	for id := range next.Nodes {
+		first := len(r.flows)
 		r.addEdge(&next.Nodes[id], uses[unit.NodeID(id)], down)
+		if mayPassALimit(r.flows[first:], old, next) {
+			limited = append(limited, next.Nodes[id].Name)
+		}
 	}
 	taken, wanted := load{}, load{}
 	for id, kbps := range frozen {
@@ -78,7 +86,7 @@ func Rehearse(next *plan.Plan, uses map[unit.NodeID]view.Uses, frozen map[unit.L
 			r.move(class, taken)
 		}
 	}
-	return Outcome{Overfilled: r.overfilled(wanted), Stranded: r.stranded()}
+	return Outcome{Overfilled: r.overfilled(wanted), Stranded: r.stranded(), Limited: limited}
 }
 
 func (l load) add(other load, times float64) {
@@ -121,6 +129,39 @@ func (r *rehearsal) addEdge(edge *plan.Node, uses view.Uses, down func(unit.Link
 		}
 		r.flows = append(r.flows, f)
 	}
+}
+
+// mayPassALimit reports whether some link that one edge's flows move to could then have more of one holder than its limit.
+// Flows that cross a link together now fit there, so they fit anywhere, unless the limit is new or lower.
+func mayPassALimit(flows []*flow, old, next *plan.Plan) bool {
+	wanted, gained, common := load{}, map[unit.LinkID]bool{}, map[unit.LinkID][]unit.LinkID{}
+	for _, f := range flows {
+		for id := range f.to {
+			if _, seen := wanted[id]; !seen {
+				common[id] = slices.Clone(f.Links)
+			}
+			wanted[id] += float64(f.Plain + f.Streams)
+			gained[id] = gained[id] || !plan.IsLimit(id) && !slices.Contains(f.Links, id)
+			common[id] = slices.DeleteFunc(common[id], func(l unit.LinkID) bool { return !slices.Contains(f.Links, l) })
+		}
+	}
+	var most, mostMerged float64
+	for id, kbps := range wanted {
+		if gained[id] {
+			most = max(most, kbps)
+		}
+		if gained[id] && len(common[id]) == 0 {
+			mostMerged = max(mostMerged, kbps)
+		}
+	}
+	passes := func(was, is unit.Kbps) bool {
+		tighter := was == 0 || is < was
+		return is != 0 && (mostMerged > float64(is) || tighter && most > float64(is))
+	}
+	return passes(old.OwnerLimit, next.OwnerLimit) || slices.ContainsFunc(next.Tenants, func(t plan.Tenant) bool {
+		was := old.Tenant(t.ID)
+		return was != nil && passes(was.EdgeLimit, t.EdgeLimit)
+	})
 }
 
 func (l load) addEach(links []unit.LinkID, kbps float64) {

@@ -22,6 +22,8 @@ func plain(path, class string, kbps unit.Kbps, on ...unit.LinkID) view.Use {
 	return view.Use{Path: path, Class: class, Links: on, Count: int(kbps / 10), Plain: kbps}
 }
 
+func unfitting(o Outcome) string { return fmt.Sprintf("{%v %v}", o.Overfilled, o.Stranded) }
+
 func TestRehearsal(t *testing.T) {
 	onB := []plan.Path{{Name: "p", Links: links(b)}}
 	for _, story := range []struct {
@@ -70,8 +72,8 @@ func TestRehearsal(t *testing.T) {
 			Nodes:   []plan.Node{{Paths: story.paths}, {Paths: story.paths}},
 		}
 		next.DeriveLimits(&plan.Plan{})
-		got := Rehearse(next, map[unit.NodeID]view.Uses{0: story.uses, 1: story.uses}, nil, func(l unit.LinkID) bool { return slices.Contains(story.down, l) })
-		if fmt.Sprint(got) != story.want {
+		got := Rehearse(next, next, map[unit.NodeID]view.Uses{0: story.uses, 1: story.uses}, nil, func(l unit.LinkID) bool { return slices.Contains(story.down, l) })
+		if unfitting(got) != story.want {
 			t.Errorf("%s: got %v, want %s", story.name, got, story.want)
 		}
 	}
@@ -85,8 +87,39 @@ func TestFrozenQuotaTakesRoomUnderAClassLimit(t *testing.T) {
 	}
 	next.DeriveLimits(&plan.Plan{})
 	uses := map[unit.NodeID]view.Uses{0: {Routes: []view.Use{plain("p", "tv", 300, a), plain("p", "call", 100, a)}}}
-	got := Rehearse(next, uses, map[unit.LinkID]unit.Kbps{b: 450}, func(unit.LinkID) bool { return false })
-	if want := "{[] [{tv 250 25}]}"; fmt.Sprint(got) != want {
+	got := Rehearse(next, next, uses, map[unit.LinkID]unit.Kbps{b: 450}, func(unit.LinkID) bool { return false })
+	if want := "{[] [{tv 250 25}]}"; unfitting(got) != want {
 		t.Errorf("got %v, want %s", got, want)
+	}
+}
+
+func TestAnEdgeIsNamedIfALimitMayBarAMove(t *testing.T) {
+	apart := []view.Use{plain("p", "", 300, a), plain("q", "", 300, b)}
+	together := []view.Use{plain("p", "", 300, a), plain("q", "", 300, a, c)}
+	for name, story := range map[string]struct {
+		uses    []view.Use
+		was, is unit.Kbps
+		named   bool
+	}{
+		"two routes merge":            {apart, 500, 500, true},
+		"they merge within the limit": {apart, 600, 600, false},
+		"the limit is lifted":         {apart, 500, 0, false},
+		"they share a link already":   {together, 500, 500, false},
+		"but the limit is lowered":    {together, 600, 500, true},
+		"or is new":                   {together, 0, 500, true},
+		"nothing moves":               {apart[1:], 0, 100, false},
+	} {
+		for holder, limited := range map[string]func(unit.Kbps) *plan.Plan{
+			"an owner": func(to unit.Kbps) *plan.Plan { return &plan.Plan{OwnerLimit: to} },
+			"a tenant": func(to unit.Kbps) *plan.Plan { return &plan.Plan{Tenants: []plan.Tenant{{ID: "isp", EdgeLimit: to}}} },
+		} {
+			next := limited(story.is)
+			next.Links = slices.Repeat([]plan.Link{{Capacity: 1000}}, 3)
+			next.Nodes = []plan.Node{{Name: "e", Paths: []plan.Path{{Name: "p", Links: links(b)}, {Name: "q", Links: links(b)}}}}
+			got := Rehearse(limited(story.was), next, map[unit.NodeID]view.Uses{0: {Routes: story.uses}}, nil, func(unit.LinkID) bool { return false })
+			if slices.Contains(got.Limited, "e") != story.named {
+				t.Errorf("%s, for %s: got %v", name, holder, got)
+			}
+		}
 	}
 }
