@@ -17,4 +17,4 @@ Weighing the overdraft as part of the batch's need was considered and not built.
 So such a swap is `REASON_CATCHING_UP` until the quota covers it, although a Release by itself would let the Reserve fetch its own.
 
 **Tests.** `TestWhatABatchFreesOfAnOverdrawnLinkGoesToTheOverdraft` and `TestABatchCannotKeepTheRoomOfOneThatIsGivingWay`. The test that compares batches with their parts had links of 1 Tbps and no faults.
-After the fix, 144,000 random batches among lost disks, cuts and changes of class broke no assertion.
+After the fix, about 140,000 random batches among lost disks, cuts and changes of class broke no assertion.

@@ -13,3 +13,5 @@ The bound on made-up Releases goes by memory and not by the log, and a made-up R
 **Test.** `TestATenantIsChargedForItsLastingTombstones`.
 
 **What is left.** A tombstone's record does not name its tenant, so those that a start finds are nobody's. Each restart within those hours lets a flood take its share of the rest again.
+The same holds of ordinary tombstones, for a minute (`TestKnownIssueTheTombstonesThatAStartFindsAreNobodys`). By the rule, one restart leaves the others a ninth instead of a third.
+A fix would log each tenant's counters, and restate them at each base. It has not been built.

@@ -401,6 +401,17 @@ func TestATenantIsChargedForItsLastingTombstones(t *testing.T) {
 	}
 }
 
+func TestKnownIssueTheTombstonesThatAStartFindsAreNobodys(t *testing.T) {
+	c := letting{copySize: 2 << 20}.start(t)
+	unknown := func(int) call.Request { return call.Request{Op: call.Release, ID: c.reserve("tv", 1).ID} }
+	first := c.floodAs(ispB, unknown)
+	c.reboot()
+	if again := c.floodAs(ispB, unknown); again < first/8 {
+		t.Fatalf("the tenant got %d, and after a restart only %d", first, again)
+	}
+	c.must(0, c.reserve("tv", 1, ofTenant(ispA)))
+}
+
 func TestOneTenantsWaitsLeaveAnothersAlone(t *testing.T) {
 	c := letting{}.start(t)
 	var requests []call.Request
