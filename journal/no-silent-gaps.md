@@ -85,3 +85,7 @@ The checker judges a thinned page from cursor to cursor.
 A sweep then found a wrong answer. Two machines went on from one closed log. The first put its expiries into a volume and was superseded, and that volume later passed for the second's.
 Making no volumes before home's check-in would lose a mass expiry, for which the check-in may wait. A stream for every start would use up the 256 that a log names.
 So only a run that has an event before its check-in begins a stream, with no leap in the sequences.
+
+## Upgrading
+
+Three real edges took 150,000 events under each of five programs in turn: version 5, the new one, version 5 again, the new one with `finish-upgrade`, and that once more. After each, a reader got every event from the first.
