@@ -21,5 +21,6 @@ Chaos ran without a break on the newest commit, in batches of fresh seeds. This 
 | 03016429 | 1045529 | `stuck` | Chaos | It replaces a machine during a change of plan only if the first steward survives that. It counted a founder that had never joined as a survivor, since its test for those compared generations and the first is zero. The new plan went with the old machine, and the operator insisted on it. A first guess, that a founder's own first entry was counted, was wrong. |
 | 03016429 | 1048512 | `ledgers-differ` | Replica | A member's `trust_disk` was withdrawn, and it was then put back to before that. It adopted the newer plan, but still went on with a bare majority, and voted twice in one term. |
 | 01d2eb55 | 5005497 | `stuck` | Replica | Two machines named a new plan just before a blackout, and stayed dark. Their pings arrived after the other three had restarted. Those then began the wait of 30 s for edges to give that plan, although no edge had named it. |
+| 03016429 | 1053920 | `stuck` | Replica | A steward shrank from two members to one. The one that stayed had the change in its log, but a power loss took the news of its commit. So it asked for the vote of the other, which had left and gave none. |
 
 **What chaos missed.** An atomic batch that ended an overdraft and admitted in one step made the edge panic. A model tester found that. Chaos now sends such batches, and met the panic in 2 of 400 seeds. Swapping one reservation for a smaller one had met it in none.
