@@ -22,5 +22,6 @@ Chaos ran without a break on the newest commit, in batches of fresh seeds. This 
 | 03016429 | 1048512 | `ledgers-differ` | Replica | A member's `trust_disk` was withdrawn, and it was then put back to before that. It adopted the newer plan, but still went on with a bare majority, and voted twice in one term. |
 | 01d2eb55 | 5005497 | `stuck` | Replica | Two machines named a new plan just before a blackout, and stayed dark. Their pings arrived after the other three had restarted. Those then began the wait of 30 s for edges to give that plan, although no edge had named it. |
 | 03016429 | 1053920 | `stuck` | Replica | A steward shrank from two members to one. The one that stayed had the change in its log, but a power loss took the news of its commit. So it asked for the vote of the other, which had left and gave none. |
+| ee927605 | 1057702 | `hidden-loss` | Edge | A replaced machine admitted an id after the break, so its revision lay in no gap. Two breaks later the id had another holder, and an Extend of the first was told `not_found` while a fence stood. It now gets `data_loss`, as it already did if the id was not live. |
 
 **What chaos missed.** An atomic batch that ended an overdraft and admitted in one step made the edge panic. A model tester found that. Chaos now sends such batches, and met the panic in 2 of 400 seeds. Swapping one reservation for a smaller one had met it in none.

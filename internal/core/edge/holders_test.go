@@ -270,3 +270,17 @@ func TestALostAdmitThatIsReleasedStaysEndedWhenItsLastingTombstoneGoes(t *testin
 		c.expectOutcome(again, call.MaybeLost)
 	}
 }
+
+// A machine that ran on after it was replaced has made revisions that lie in no gap.
+func TestAnEdgeInDoubtDoesNotCallAnEarlierHolderOfALiveIDEnded(t *testing.T) {
+	c := newCluster(t, network{untrusted: true})
+	c.reboot()
+	c.Run(2 * time.Second)
+	request := c.reserve("tv", mbps)
+	unheardOf := call.Reservation{ID: request.ID, Revision: call.FirstRevision(c.Time())}
+	c.logOneMore()
+	c.reboot()
+	c.must(0, request)
+	c.expectOutcome(extending(unheardOf), call.MaybeLost)
+	c.expectOutcome(call.Request{Op: call.Reserve, ID: request.ID, Path: "tv", Rate: mbps, TTL: hour, Revision: unheardOf.Revision}, call.Exists)
+}

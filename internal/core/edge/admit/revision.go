@@ -35,6 +35,8 @@ func (d *Desk) mistaken(r *call.Request, entry *book.Entry) *call.Answer {
 		return nil
 	case d.Mode().Gaps.Hide(r.Revision, entry.Revised()):
 		return &undone
+	case !means(r, entry) && d.Mode().InDoubt && !d.Mode().Gaps.Precede(r.Revision):
+		return &maybeLost // It may be from a machine that ran on after it was replaced.
 	case !means(r, entry):
 		return &reused
 	}
