@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/client"
 	"headroom/internal/lab/bench"
 )
 
@@ -152,7 +153,7 @@ func openWatch(ctx context.Context, r *rig, t bench.Transport) (func() (*v1.List
 		stream, err := r.client.Admission.WatchEvents(ctx, request)
 		return func() (*v1.ListEventsResponse, error) { return stream.Recv() }, err
 	}
-	driver, err := bench.NewDriver(ctx, r.addresses()[measured], t)
+	driver, err := bench.NewDriver(ctx, r.addresses()[measured], t, client.Options{})
 	if err != nil {
 		return nil, err
 	}

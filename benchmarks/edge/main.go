@@ -31,6 +31,8 @@ import (
 type options struct {
 	skip, only    string
 	binary, dir   string
+	floor         string
+	tls           bool // Only a site can have it.
 	core, port    int
 	transport     bench.Transport
 	clients, live int
@@ -55,12 +57,13 @@ var experiments = map[string]func(context.Context, *rig) error{
 	"top": top, "calls": calls, "restart": restart, "overload": overload, "footprint": footprint, "features": features, "cost": cost,
 }
 
-var ownClusters = map[string]func(context.Context, options) error{"stalls": stalls, "tenants": tenants}
+var ownClusters = map[string]func(context.Context, options) error{"stalls": stalls, "tenants": tenants, "beside": beside}
 
 const usage = `Usage: edge -binary HEADROOM [flags] EXPERIMENT
 
   top        the highest rate of reserves, each later released, with p99 within 5 ms
   cost       the processor time of a plain reserve and its release, in batches
+  beside     that time through each transport under TLS, saturated and at each rate, for several builds and the floor at once
   calls      Get, Extend, Modify, List, compaction and a mass expiry, and the admits beside them
   features   classes, groups, options, owners, wait and events, each through each transport
   restart    from kill -9 to the first admit, and the admits after it
@@ -86,18 +89,19 @@ func main() {
 	}
 	debug.SetGCPercent(400) // the generators' own pauses count as latency
 	var o options
-	flag.StringVar(&o.binary, "binary", "", "the headroom program")
+	flag.StringVar(&o.binary, "binary", "", "the headroom program; beside takes a list")
+	flag.StringVar(&o.floor, "floor", "", "beside: the program built from benchmarks/cpufloor")
 	flag.StringVar(&o.dir, "dir", os.TempDir(), "where the data goes; it must be a real disk")
 	flag.BoolVar(&o.trust, "trust", false, "set trust_disk for every edge")
 	flag.BoolVar(&o.noTenants, "no-tenants", false, "tenants: give both callers tokens of the default tenant, as a release without tenants needs")
 	flag.IntVar(&o.core, "core", 0, "the measured edge's core")
-	flag.StringVar((*string)(&o.transport), "transport", string(bench.Stream), "of the trace: stream, grpc or json; features takes a list, which may have json2 for HTTP/2")
+	flag.StringVar((*string)(&o.transport), "transport", string(bench.Stream), "of the trace: stream, grpc or json; features and beside take a list, which may have json2 for HTTP/2")
 	flag.IntVar(&o.clients, "clients", 2, "generators that share the trace; one falls behind near 90,000 reserves/s")
 	flag.IntVar(&o.live, "live", 15_000, "standing reservations")
-	rates := flag.String("rates", "250,6000", "top, features, stalls: the rates of reserves a second")
-	flag.StringVar(&o.skip, "skip", "", "calls, features, stalls: phases to leave out, such as List,compact")
+	rates := flag.String("rates", "250,6000", "top, features, stalls, beside: the rates of reserves a second")
+	flag.StringVar(&o.skip, "skip", "", "calls, features, stalls, beside: phases to leave out, such as List,compact or saturated")
 	flag.StringVar(&o.only, "only", "", "stalls, tenants: the events or floods to time, such as cut-4000,classes")
-	flag.IntVar(&o.port, "port", 28700, "stalls, tenants: the first of ten ports on loopback")
+	flag.IntVar(&o.port, "port", 28700, "stalls, tenants, beside: the first of ten ports on loopback for each server")
 	flag.DurationVar(&o.window, "window", 3*time.Second, "the measured time of a phase")
 	flag.StringVar((*string)(&o.floods.transport), "flood", string(bench.Stream), "overload: the flood's transport")
 	flag.IntVar(&o.floods.rate, "flood-rate", 800_000, "overload: reserves a second in all")

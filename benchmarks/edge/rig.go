@@ -124,12 +124,17 @@ func (r *rig) resources() (resources, error) {
 		return resources{}, fmt.Errorf("the edge is gone: %w", err)
 	}
 	status, err := p.NewStatus()
-	// The process's CPU clock, which is exact where /proc counts in ticks of 10 ms.
-	var cpu unix.Timespec
-	err = errors.Join(err, unix.ClockGettime(int32(^p.PID<<3|2), &cpu))
+	cpu, cpuErr := cpuTime(p.PID)
 	machine, statErr := machineStat()
-	err = errors.Join(err, statErr)
-	return resources{time.Now(), float64(cpu.Nano()) / 1e9, machine.CPU[int64(r.core)].Steal, float64(status.VmRSS) / (1 << 20), float64(status.VmHWM) / (1 << 20)}, err
+	err = errors.Join(err, cpuErr, statErr)
+	return resources{time.Now(), cpu.Seconds(), machine.CPU[int64(r.core)].Steal, float64(status.VmRSS) / (1 << 20), float64(status.VmHWM) / (1 << 20)}, err
+}
+
+// cpuTime reads a process's CPU clock, which is exact where /proc counts in ticks of 10 ms.
+func cpuTime(pid int) (time.Duration, error) {
+	var cpu unix.Timespec
+	err := unix.ClockGettime(int32(^pid<<3|2), &cpu)
+	return time.Duration(cpu.Nano()), err
 }
 
 func machineStat() (procfs.Stat, error) {

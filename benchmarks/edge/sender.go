@@ -11,6 +11,7 @@ import (
 	"time"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/client"
 	"headroom/internal/lab/bench"
 	"headroom/internal/lab/judge"
 )
@@ -30,23 +31,33 @@ func send(ctx context.Context, address string, t bench.Transport, rate int, unti
 
 // sendWhile is send that also stops making arrivals once during has ended.
 func sendWhile(ctx, during context.Context, address string, t bench.Transport, rate int, until time.Time, arrive func(s *sender, n int, due time.Time)) error {
+	return drive(ctx, address, t, client.Options{}, func(s *sender) error { return s.pace(during, rate, until, arrive) })
+}
+
+// drive connects, has load submit calls, and returns when those and all that follow from them have been answered.
+func drive(ctx context.Context, address string, t bench.Transport, o client.Options, load func(*sender) error) error {
 	s := new(sender)
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
 	var err error
-	if s.driver, err = bench.NewDriver(s.ctx, address, t); err != nil {
+	if s.driver, err = bench.NewDriver(s.ctx, address, t, o); err != nil {
 		return err
 	}
 	defer s.driver.Close()
+	err = load(s)
+	s.unanswered.Wait()
+	return errors.Join(err, context.Cause(s.ctx))
+}
+
+func (s *sender) pace(during context.Context, rate int, until time.Time, arrive func(s *sender, n int, due time.Time)) error {
 	gap := func() time.Duration { return time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(rate)) }
 	pacing, stop := context.WithCancel(s.ctx)
 	defer stop()
 	defer context.AfterFunc(during, stop)()
-	if err = bench.Pace(pacing, until, gap, func(n int, due time.Time) { arrive(s, n, due) }); during.Err() != nil {
-		err = nil
+	if err := bench.Pace(pacing, until, gap, func(n int, due time.Time) { arrive(s, n, due) }); during.Err() == nil {
+		return err
 	}
-	s.unanswered.Wait()
-	return errors.Join(err, context.Cause(s.ctx))
+	return nil
 }
 
 // submit fails the run unless right accepts the result. It may be called from within right.

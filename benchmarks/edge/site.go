@@ -11,10 +11,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"headroom/client"
 	"headroom/internal/config/topology"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/host/pki"
 )
 
 // site is a few edges that are founded, run and changed only through the program's commands. Unlike a
@@ -25,7 +28,11 @@ type site struct {
 	network   *topology.Topology
 	processes []*exec.Cmd
 	client    *client.Client // of the first edge, which is the measured one
+	caller    client.Options
 }
+
+// secureHost stands for a machine's own name. An edge that goes by it serves TLS, even where it listens on loopback.
+const secureHost = "edge.localhost"
 
 func newSite(ctx context.Context, o options, network *topology.Topology) (_ *site, err error) {
 	s := &site{options: o, network: network, processes: make([]*exec.Cmd, len(network.Edges))}
@@ -39,10 +46,21 @@ func newSite(ctx context.Context, o options, network *topology.Topology) (_ *sit
 	}()
 	network.TrustDisk = o.trustDisk()
 	for n := range s.processes {
-		network.Edges[n].Peer, network.Edges[n].API = fmt.Sprint("127.0.0.1:", o.port+2*n), fmt.Sprint("127.0.0.1:", o.port+2*n+1)
+		network.Edges[n].Peer, network.Edges[n].API = fmt.Sprint("127.0.0.1:", o.port+2*n), s.listens(n)
+		if o.tls {
+			network.Edges[n].API = strings.Replace(s.listens(n), "127.0.0.1", secureHost, 1)
+		}
 	}
 	if err := s.withTopology(ctx, "init", "--topology"); err != nil {
 		return nil, err
+	}
+	if o.tls {
+		credential, err := pki.LoadCredential(filepath.Join(s.folder, "cluster", nodedir.ClientFile))
+		if err != nil {
+			return nil, err
+		}
+		s.caller = client.Options{TLS: credential.TLS(), Token: credential.Token}
+		s.caller.TLS.ServerName = secureHost
 	}
 	for n := range s.processes {
 		if err := s.start(n); err != nil {
@@ -54,11 +72,18 @@ func newSite(ctx context.Context, o options, network *topology.Topology) (_ *sit
 			return nil, err
 		}
 	}
-	s.client, err = client.New(s.address(0), client.Options{})
+	s.client, err = client.New(s.address(0), s.caller)
 	return s, err
 }
 
-func (s *site) address(n int) string { return "http://" + s.network.Edges[n].API }
+func (s *site) listens(n int) string { return fmt.Sprint("127.0.0.1:", s.port+2*n+1) }
+
+func (s *site) address(n int) string {
+	if s.tls {
+		return "https://" + s.listens(n)
+	}
+	return "http://" + s.listens(n)
+}
 
 func (s *site) nodeFolder(n int) string {
 	return filepath.Join(s.folder, "cluster", "nodes", s.network.Edges[n].ID)
@@ -90,6 +115,9 @@ func (s *site) withTopology(ctx context.Context, args ...string) error {
 
 func (s *site) start(n int) error {
 	args := []string{s.binary, "edge", "--dir", s.nodeFolder(n)}
+	if s.tls {
+		args = append(args, "--api-listen", s.listens(n))
+	}
 	if n == 0 {
 		args = append([]string{"taskset", "-c", strconv.Itoa(s.core)}, args...)
 	}
@@ -120,8 +148,9 @@ func (s *site) awaitReady(ctx context.Context, n int) error {
 	if err != nil {
 		return err
 	}
+	asker := http.Client{Transport: &http.Transport{TLSClientConfig: s.caller.TLS, DisableKeepAlives: true}}
 	return await(ctx, "the edge is ready", func() bool {
-		response, err := http.DefaultClient.Do(request)
+		response, err := asker.Do(request)
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	})
 }

@@ -50,13 +50,32 @@ func network(classes bool) *topology.Topology {
 	return t
 }
 
-// trace has Poisson arrivals at each phase's rate, Zipf paths, sizes of 2 to 25 Mbps,
-// and holds from 0.1 to 1.5 s that average half a second.
+const shortestHold, longestHold = 100 * time.Millisecond, 1500 * time.Millisecond
+
+// sessions have Zipf paths, sizes of 2 to 25 Mbps, and holds that average half a second.
+type sessions struct {
+	random *rand.Rand
+	paths  *rand.Zipf
+}
+
+func newSessions(seed uint64) sessions {
+	random := rand.New(rand.NewPCG(seed, 2))
+	return sessions{random, rand.NewZipf(random, 1.1, 1, paths-1)}
+}
+
+func (s sessions) draw() workload.Row {
+	return workload.Row{
+		TTL:  time.Hour + time.Duration(s.random.IntN(3600))*time.Second,
+		Hold: time.Duration(float64(shortestHold) * math.Pow(float64(longestHold/shortestHold), s.random.Float64())),
+		Rate: unit.Kbps(2+s.random.IntN(24)) * unit.Mbps, Path: uint16(s.paths.Uint64()),
+	}
+}
+
+// trace has Poisson arrivals of sessions at each phase's rate.
 type trace struct {
+	sessions
 	phases  []phase
 	clients int
-	random  *rand.Rand
-	paths   *rand.Zipf
 	at      time.Duration
 }
 
@@ -65,8 +84,7 @@ func (r *rig) workload(phases []phase, seed uint64) *workload.Workload {
 	w := &workload.Workload{
 		Name: "one edge", Topology: r.network, Duration: phases[len(phases)-1].end(), Largest: 25 * unit.Mbps,
 		Source: func([]bool) (workload.Source, error) {
-			random := rand.New(rand.NewPCG(seed, 2))
-			return &trace{phases: phases, clients: r.clients, random: random, paths: rand.NewZipf(random, 1.1, 1, paths-1)}, nil
+			return &trace{sessions: newSessions(seed), phases: phases, clients: r.clients}, nil
 		},
 	}
 	for _, p := range phases {
@@ -85,11 +103,8 @@ func (t *trace) Read(rows []workload.Row) (int, error) {
 			t.at, t.phases = p.end(), t.phases[1:]
 			continue
 		}
-		rows[n] = workload.Row{
-			At: t.at, TTL: time.Hour + time.Duration(t.random.IntN(3600))*time.Second,
-			Hold: time.Duration(float64(100*time.Millisecond) * math.Pow(15, t.random.Float64())),
-			Rate: unit.Kbps(2+t.random.IntN(24)) * unit.Mbps, Path: uint16(t.paths.Uint64()),
-		}
+		rows[n] = t.draw()
+		rows[n].At = t.at
 		n++
 	}
 	return len(rows), nil

@@ -9,7 +9,7 @@ import (
 	"headroom/client"
 )
 
-// JSON2 is JSON over HTTP/2 without TLS. Only a Driver takes it.
+// JSON2 is JSON over HTTP/2. Only a Driver takes it.
 const JSON2 Transport = "json2"
 
 // Driver sends operations to one edge on loopback, by the same ways in as a replay uses. It is for
@@ -17,18 +17,20 @@ const JSON2 Transport = "json2"
 type Driver struct{ edge *endpoint }
 
 // NewDriver prepares the connections, which last until Close or the end of ctx.
-func NewDriver(ctx context.Context, address string, t Transport) (*Driver, error) {
+func NewDriver(ctx context.Context, address string, t Transport, o client.Options) (*Driver, error) {
 	overHTTP2 := t == JSON2
 	if overHTTP2 {
 		t = JSON
 	}
-	edge, err := dial(ctx, address, t, client.Options{})
+	edge, err := dial(ctx, address, t, o)
 	if err != nil {
 		return nil, err
 	}
 	if transport := edge.http.Transport.(*http.Transport); overHTTP2 {
 		transport.Protocols = new(http.Protocols)
 		transport.Protocols.SetUnencryptedHTTP2(true)
+		transport.Protocols.SetHTTP2(true)
+		transport.TLSClientConfig = o.TLS.Clone() // The transport adds h2 to the one that it is given.
 	}
 	return &Driver{edge}, nil
 }
