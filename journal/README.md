@@ -7,8 +7,10 @@ An entry that is **superseded** describes a design that is gone.
 
 - [Continue or break](continue-or-break.md)
 - [The register at an edge's home](the-register.md)
-- [Whole copies, and who may hold one](whole-copies.md)
+- [Whole copies, and who may hold one](whole-copies.md): **partly superseded** by [Copies that stay behind](copies-that-stay-behind.md)
 - [Room for copies on a shared disk](room-for-copies.md)
+- [Copies that stay behind](copies-that-stay-behind.md)
+- [Telling a tail's admits from the log's](lasting-tombstones.md)
 - [Binding a disk to its machine](binding-a-disk.md)
 - [One sync on a trusted disk](one-sync.md)
 - [Stating `trust_disk`, and names that exist by being typed](stating-trust.md)
@@ -38,11 +40,12 @@ An entry that is **superseded** describes a design that is gone.
 - [Elections that did not end](elections-that-did-not-end.md)
 - [Election timers](replica-elections.md): **partly superseded** by [Elections that did not end](elections-that-did-not-end.md)
 - [A replica judges its own disk](a-replica-judges-its-own-disk.md)
+- [What the replicas need, and what they could do without](what-the-replicas-need.md)
 - [What a Raft replica must learn after a restart](replica-survey.md)
 - [Restarts and clones of a steward's members](cloned-members.md)
 - [One cloned or restored member, in a steward of any size](small-stewards.md)
 - [How a steward that has forgotten is found out](forgetful-stewards.md)
-- [Only one machine of a node founds a refounded steward](founding-once.md)
+- [Only one machine of a node founds a refounded steward](founding-once.md): **partly superseded** by [What the replicas need, and what they could do without](what-the-replicas-need.md)
 - [A planned move puts its replicas on trial](planned-moves.md): **partly superseded** by [A replica judges its own disk](a-replica-judges-its-own-disk.md)
 - [Three rebooted members on trusted disks](trusted-replicas.md): **superseded** by [A replica judges its own disk](a-replica-judges-its-own-disk.md)
 - [A leader's load, and why a busy steward has two levels](leaders-load.md): **superseded** by [Steward machines](steward-machines.md)
@@ -62,6 +65,7 @@ An entry that is **superseded** describes a design that is gone.
 - [Starting without waiting for timers](cold-start.md)
 - [False rejects while edges are dead](dead-edges.md)
 - [What a dark region freezes](dark-regions.md)
+- [Four limits that nobody had tried to lift](four-limits-of-escrow.md)
 - [Rivals, and keeping them honest](rivals.md)
 
 ## Reservations and callers
@@ -72,9 +76,20 @@ An entry that is **superseded** describes a design that is gone.
 - [Fibre cuts](fibre-cuts.md)
 - [Lesser classes give way at renewal](giving-way.md)
 - [A reservation follows its path](following-paths.md)
-- [An hour of events](events-on-disk.md)
+- [Atomic batches](atomic-batches.md)
+- [No silent gaps](no-silent-gaps.md)
+- [An hour of events](events-on-disk.md): **partly superseded** by [No silent gaps](no-silent-gaps.md)
 - [Events without a second sync](events.md): **partly superseded** by [An hour of events](events-on-disk.md)
 - [Many sessions on one client](many-sessions.md)
+
+## Tenants, and other systems
+
+- [Tenants and limits in the edge](tenants.md)
+- [Sharing an edge's API among tenants](fair-api.md)
+- [One address for every edge](gateway.md)
+- [Diameter Rx](diameter-rx.md)
+- [Exporting events](exporting.md)
+- [The Debian package, and discovery](package.md)
 
 ## Inside an edge
 
@@ -126,10 +141,11 @@ An entry that is **superseded** describes a design that is gone.
 - [Seeing and changing the cluster from any edge](seeing-the-cluster.md): **partly superseded** by [What an operator's call may cost](bounded-status.md)
 - [Every order names its basis](orders-name-their-basis.md)
 - [Repairs that need nothing broken, and advice that is true](repairs-and-advice.md)
+- [Six wrong answers to operators](wrong-answers-to-operators.md)
 - [Credentials for clients and operators](credentials.md)
 - [An edge's key is not the cluster](an-edges-key.md)
 - [Replacing the CA, revoking a key, and a lost folder](replacing-keys.md)
-- [A cluster's folder from a backup signs bad certificates](a-stale-folder-signs.md)
+- [A cluster's folder from a backup signs bad certificates](a-stale-folder-signs.md): **partly superseded** by [Six wrong answers to operators](wrong-answers-to-operators.md)
 - [Trying the manual from a fresh clone](first-use.md)
 - [What a second user found](second-use.md)
 - [Contradictions in the manual](contradictions-in-the-manual.md)
@@ -163,6 +179,7 @@ An entry that is **superseded** describes a design that is gone.
 
 ## Failed chaos seeds
 
+- [The failures of the chaos sweep, since the rebuild](the-sweep-of-the-front-door.md)
 - [A check-in within a run gave back what had been returned](a-check-in-within-a-run.md)
 - [A move that becomes a clone](a-move-that-becomes-a-clone.md)
 - [A trial that a power cut erased](a-trial-that-a-power-cut-erased.md)
@@ -208,3 +225,4 @@ An entry that is **superseded** describes a design that is gone.
 
 [bugs/](bugs) has one story for each bug, named for its symptom: how it was found, its cause and its fix.
 Those about merging or late copies, regains, endings, allowances, the room kept for renewals, and the minute's refusal of new ids are **superseded** by [Continue or break](continue-or-break.md), which deleted those mechanisms.
+Those about founders that probe, or that need every other founder, are **superseded** by [What the replicas need, and what they could do without](what-the-replicas-need.md).

@@ -28,5 +28,5 @@ Further backups only raise the number of disks that must be full.
 A compaction begins only if the disk has room for the longest that its records could be, which is 20 bytes more for each than the book counts. I removed that margin, and gave an edge with 40,000 reservations ever less space.
 It went on renewing down to 48 free bytes for each, where it had needed 68, and no other test of space failed.
 
-I undid it. The issue only moves to a smaller disk, and nothing then bounds a compaction: I saw none overflow, but one that did would leave no room for the ends that free the edge today.
+I undid it. The issue only moves to a smaller disk, and nothing then bounds a compaction: I saw none overflow, but one that did would leave no room for the ends that now free the edge.
 No design renews on every disk, since a renewal must be synced before the record that it replaces may go. An edge never gets there by itself, as it refuses new ids long before.

@@ -31,4 +31,17 @@ An edge does not know its readers, so `retire` cannot wait for one. The exporter
 
 ## Speed
 
-[The manual](../docs/export.md#speed) has the figures. JetStream is the narrow one: each event is a message with its own acknowledgement, and one stream stores them in turn.
+The load was 50,000 reservations a second, which is 100,000 events, for 5 s on 8 or 16 edges. All ran on one 32-core machine that was overloaded, with a load of 55 to 120, so the CPU says more than the rate.
+
+| Target | Exporter's CPU, µs an event | A backlog, events a second | Kept up |
+| --- | --- | --- | --- |
+| Lines | 6.6, 7.7 | 943,000, 477,000 | Yes |
+| A webhook, `--batch 1000` | 7.7, 7.4 | 683,000, 331,000 | Yes |
+| JetStream, one stream in files | 18.4, 16.1, 18.7 | 102,000, 67,000, 65,000 | **No**: it ended 2.6, 4.6 and 3.5 s behind |
+| A webhook, single events | 86 | 14,000 | No |
+
+```sh
+CGO_ENABLED=0 go build -o bin/ ./cmd/headroom ./benchmarks/export && bin/export -binary bin/headroom
+```
+
+JetStream is the narrow one: each event is a message with its own acknowledgement, and one stream stores them in turn.

@@ -1,5 +1,7 @@
 # The log's last admit passed for one of the tail
 
+*Its fix is superseded by [lasting tombstones](../lasting-tombstones.md).*
+
 **Found by** porting a test that the rebuild had deleted.
 
 A revision dates its admit to a millisecond, and a tail begins at the time of the restored log's last record. An admit in that millisecond counted as the tail's, and a quiet edge's last admit is always there.
