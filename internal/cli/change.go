@@ -92,8 +92,14 @@ func (c *planChange) attempt() error {
 		return err
 	}
 	c.proposed = true
+	var failed error
 	_, err = throughAny(c.cmd.Context(), c.lines, adminTimeout, func(ctx context.Context, l *line) (*v1.ProposePlanResponse, error) {
+		// An order that went out twice could reach two machines of one founder, so the next attempt dates a new one.
+		if failed != nil && len(c.next.Refounded(old)) > 0 {
+			return nil, status.Error(codes.Aborted, status.Convert(failed).Message())
+		}
 		answer, err := callOn[v1.ProposePlanResponse](ctx, l, c.options.Token, v1.AdminService_ProposePlan_FullMethodName, request)
+		failed = err
 		if !slices.Contains(refusals, status.Code(err)) {
 			c.open = new(c.next.Rank())
 		}
