@@ -60,14 +60,6 @@ func (n *Node) Steward(id unit.StewardID, holders bool) (view.Steward, bool) {
 	return v, true
 }
 
-// Leader returns a steward's leader, if this node's replica or its edge knows of one.
-func (n *Node) Leader(id unit.StewardID) (_ unit.NodeID, known bool) {
-	if g := n.host.Group(id); g != nil {
-		return g.Leader()
-	}
-	return n.edge.Leader(wire.Group{Steward: id, Generation: n.Plan().Stewards[id].Generation})
-}
-
 // Features is the highest version that the node supports.
 func (n *Node) Features() plan.Features { return n.features }
 

@@ -91,6 +91,10 @@ type Advice struct {
 	Shed     unit.Kbps `pb:"18"` // if not zero, admit a request with the probability exp(-rate/Shed)
 }
 
+// StandStill is the advice on a link that can grant nothing for now. The edge keeps all of its slack, since
+// it could get none back, and calls the link full for a request that its slack does not cover.
+var StandStill = Advice{Keep: 1000 * unit.Tbps, High: 1000 * unit.Tbps, TooLarge: 1, Full: true}
+
 // Micros is a short time in a message, in microseconds.
 type Micros uint32
 

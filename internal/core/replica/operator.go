@@ -38,16 +38,6 @@ func (h *Host) Disown() {
 	}
 }
 
-// Former reports whether this node has discarded a replica of a steward's present generation, and holds
-// none now. It lists the voters that the replica last knew of, if it knew any.
-func (h *Host) Former(id unit.StewardID) (voters []unit.NodeID, discarded bool) {
-	i, ok := h.find(id)
-	if !ok || !h.slots[i].used || h.slots[i].holdsData() || h.slots[i].dormant != nil {
-		return nil, false
-	}
-	return nodesOf(h.slots[i].tombstone.Roster.Voters), true
-}
-
 // Awaited lists the nodes that a Recovering replica has yet to hear from. It may not need them all.
 func (g *Group) Awaited() []unit.NodeID {
 	if g.state != Recovering {

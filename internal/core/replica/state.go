@@ -41,9 +41,6 @@ func (s State) String() string {
 	return [...]string{"blank", "recovering", "following", "leading", "discarded"}[s]
 }
 
-// State is the replica's present state.
-func (g *Group) State() State { return g.state }
-
 func (g *Group) enter(next State) {
 	invariant.Check(slices.Contains(successors[g.state], next), "a replica moves only between the states that may follow one another")
 	if g.state == Recovering && len(g.roster.Voters) == 1 {

@@ -6,7 +6,6 @@
 package usage
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -210,29 +209,6 @@ func (t *Table) Highest(key Group, l *Link, fromRank int, without Member) (rate 
 		}
 	}
 	return rate
-}
-
-// OnSpans yields a group's highest rate on each of its spans, by number, and nothing for a wide group.
-// It leaves out one member, if that belongs to the group.
-func (t *Table) OnSpans(key Group, without Member) iter.Seq2[uint32, unit.Kbps] {
-	return func(yield func(uint32, unit.Kbps) bool) {
-		var absent level
-		if without.Group == key && without.Span != nil {
-			absent = without.kind()
-		}
-		switch g := t.groups[key]; {
-		case g.members == 0, g.members == 1 && absent != level{}, g.spans > narrow:
-		case g.uniform():
-			yield(g.span, g.rate)
-		default:
-			var buf [narrow + 1]level
-			for _, top := range t.rates.tops(buf[:0], g.kinds, absent) {
-				if !yield(uint32(top.class), top.rate) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // Use is what all reservations take of a link in the classes from a rank on.

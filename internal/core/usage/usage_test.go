@@ -37,24 +37,6 @@ func (w *twin) streams(link unit.LinkID, fromRank, without int) (byGroup map[usa
 	return byGroup, sum
 }
 
-// onSpans is empty for a wide group.
-func (w *twin) onSpans(g usage.Group, without int) map[uint32]unit.Kbps {
-	const narrow = 8
-	rates, spans := map[uint32]unit.Kbps{}, map[uint32]bool{}
-	for i, m := range w.members {
-		if m.Group != g {
-			continue
-		}
-		if spans[m.Span.Number] = true; i != without {
-			rates[m.Span.Number] = max(rates[m.Span.Number], m.Rate)
-		}
-	}
-	if len(spans) > narrow {
-		return nil
-	}
-	return rates
-}
-
 func TestTheSumsAgreeWithAPlainList(t *testing.T) {
 	for seed := range uint64(24) {
 		r := rand.New(rand.NewPCG(seed, 0))
@@ -110,9 +92,6 @@ func compare(t *testing.T, table *usage.Table, w *twin, groups []usage.Group, r 
 	for _, g := range groups {
 		if got := table.Highest(g, table.Link(link), rank, absent); got != want[g] {
 			t.Fatalf("a group takes %d of link %d from rank %d; want %d", got, link, rank, want[g])
-		}
-		if got, want := maps.Collect(table.OnSpans(g, absent)), w.onSpans(g, without); !maps.Equal(got, want) {
-			t.Fatalf("a group has %v on its spans; want %v", got, want)
 		}
 	}
 }
