@@ -67,7 +67,9 @@ func (n *Node) hearOfPlan(peer unit.NodeID, theirs plan.Rank) {
 	default:
 		news.sure = laterPlan(news.sure, theirs)
 	}
-	if p.HasAuthority(peer) && !p.HasAuthority(n.self) { // An edge that has a machine's plan is as current as any.
+	if !p.HasAuthority(peer) {
+		n.host.EdgeNamed(theirs)
+	} else if !p.HasAuthority(n.self) { // An edge that has a machine's plan is as current as any.
 		news.until = 0
 	}
 	n.weighNews()

@@ -145,7 +145,7 @@ func (g *Group) outgrownBy(m *wire.Raft) bool {
 // canvassAfresh is for an only voter that has met proof of a twin.
 func (g *Group) canvassAfresh() {
 	g.metTwin = true
-	g.noticeTwin()
+	g.doubtDisk()
 	g.yieldToTwin()
 }
 

@@ -81,10 +81,27 @@ func (h *Host) Chosen(winner wire.Founder) {
 		s.discard("another disk of this node has founded the steward", wire.Settled{})
 		return
 	}
-	d, first := s.dormant, s.foundedFirst()
-	if arbiter := h.Group(plan.Arbiter); arbiter != nil && h.foundedByLoneMachine(s.steward) {
+	d, arbiter := s.dormant, h.Group(plan.Arbiter)
+	first, rivalled := s.foundedFirst(), s.outlivedArbiter()
+	switch {
+	case arbiter == nil:
+	case h.foundedByLoneMachine(s.steward):
 		d.hard.Term, first = arbiter.Term(), first && arbiter.barsTwinsOf(s.steward)
+	case slices.Equal(arbiter.Voters(), []unit.NodeID{h.Self}) && len(d.snapshot.Roster.Voters) > 1:
+		rivalled = true // A twin of this machine may lead an Arbiter too, and no bar covers such a steward.
 	}
-	s.dormant = nil
-	s.startFounder(d, first)
+	s.dormant, d.recovery, first = nil, RecoveryState{}, first && !rivalled
+	if rivalled || !first && h.Origin != Bound {
+		d.recovery.Suspicion = unproven
+	}
+	s.start(d, first)
+	s.group.vouchedFor = first
+	s.group.store.recoveryChanged()
+}
+
+// outlivedArbiter reports whether the books that took the first bids are lost. A refounded Arbiter closes those places,
+// but not if its first leader was of feature version 5.
+func (s *slot) outlivedArbiter() bool {
+	stewards := s.host.plan.Stewards
+	return stewards[plan.Arbiter].FoundedAt > stewards[s.steward].FoundedAt
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -207,4 +208,47 @@ func TestForeignReplicasKeepTheirDataUntilAnOperatorVouches(t *testing.T) {
 	c.nodes[1].handle(func() { c.nodes[1].host.Vouch() })
 	c.awaitCommit(3 * time.Second)
 	c.wantNoDiscards()
+}
+
+func TestABoundReplicaThatLearnsItsTrustWasWithdrawnNeedsMoreThanABareMajority(t *testing.T) {
+	c, frames := lagging(t)
+	c.plan.Nodes[2].TrustDisk, c.nodes[2].frames = plan.TrustAlways, c.nodes[2].frames[:frames]
+	c.blackout(1, 2)
+	c.run(100 * ms)
+	c.changePlan(func(p *plan.Plan) { p.Nodes[2].TrustDisk = plan.TrustNever })
+	c.run(5 * time.Second)
+	if c.leader() != nil {
+		t.Fatalf("the group has a leader: %v", c)
+	}
+	c.nodes[0].start()
+	c.awaitCommit(3 * time.Second)
+}
+
+func TestABoundOnlyMemberServesWhicheverOfManyEdgesReturns(t *testing.T) {
+	c := running(t, 1, strings.Repeat("a", 2*mostWitnesses), trusted, func(c *cluster) {
+		c.plan.Links, c.plan.Stewards[0].Founders = []plan.Link{{Sharers: c.plan.Unretired()[1:]}}, []unit.NodeID{0}
+		c.plan.Nodes[0].StewardMachine = true
+	})
+	for edge := range unit.NodeID(8) { // Some of them are not among the witnesses that it draws.
+		c.blackout(0)
+		c.run(2 * time.Second)
+		c.nodes[1+edge].start()
+		c.awaitCommit(2 * time.Second)
+	}
+}
+
+func TestMachinesWaitForALaterPlanOnlyIfAnEdgeHasNamedIt(t *testing.T) {
+	for _, byEdge := range []bool{false, true} {
+		c := running(t, 1, "abca", trusted, withEdge, func(c *cluster) { c.plan.MachinesOnly = true })
+		c.blackout(1, 2, 3)
+		for _, n := range c.nodes[1:3] {
+			later := plan.Rank{Version: c.plan.Version + 1}
+			if n.host.HeardPlan(later); byEdge {
+				n.host.EdgeNamed(later)
+			}
+		}
+		if c.run(3 * time.Second); byEdge != (c.leader() == nil) {
+			t.Errorf("an edge has named it: %v\n%v", byEdge, c)
+		}
+	}
 }

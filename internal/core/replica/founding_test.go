@@ -92,3 +92,73 @@ func TestTwoLostDisksThatAreSetUpAgainMakeNoMajorityWithThoseThatLag(t *testing.
 		t.Errorf("the group has a leader: %v", c)
 	}
 }
+
+// A founder that needs no probe, or takes itself for intact, makes a majority with one that is late.
+func TestAFounderDoubtsLeaveThatAnotherArbiterMayHaveGivenToo(t *testing.T) {
+	const ordered = plan.FirstFounding + 10
+	for name, want := range map[string]struct {
+		arbiter plan.Steward
+		doubts  bool
+	}{
+		"the Arbiter that ordered it":     {plan.Steward{Founders: []unit.NodeID{0, 1, 2}, FoundedAt: plan.FirstFounding}, false},
+		"one that was refounded before":   {plan.Steward{Founders: []unit.NodeID{1, 2}, Generation: 1, FoundedAt: ordered - 1}, false},
+		"one that was refounded since":    {plan.Steward{Founders: []unit.NodeID{1, 2}, Generation: 1, FoundedAt: ordered + 1}, true},
+		"one whose only voter is its own": {plan.Steward{Founders: []unit.NodeID{0}, FoundedAt: plan.FirstFounding}, true},
+	} {
+		c := newCluster(t, 1, "abc", trusted, func(c *cluster) { c.plan.Stewards[plan.Arbiter] = want.arbiter })
+		h := c.nodes[0].host
+		h.SetStarted(plan.FirstFounding)
+		c.changePlan(func(p *plan.Plan) {
+			p.Stewards = append(p.Stewards, plan.Steward{Founders: []unit.NodeID{0, 1, 2}, FoundedAt: ordered})
+		})
+		h.Chosen(h.slot(1).bid())
+		if g := h.Group(1); want.doubts != (g.state == Recovering) || want.doubts == g.intact() {
+			t.Errorf("with leave from %s, it is %v, and intact: %v", name, g.state, g.intact())
+		}
+	}
+}
+
+func TestABoundFounderThatIsShownItsOrderAgainMakesNoMajorityWithALateOne(t *testing.T) {
+	c := running(t, 1, "abc", trusted)
+	for _, n := range c.nodes {
+		n.handle(func() { n.host.SetStarted(plan.FirstFounding) })
+	}
+	c.isolate(2)
+	before := c.plan
+	c.changePlan(func(p *plan.Plan) { p.Stewards[0].Generation, p.Stewards[0].FoundedAt = 1, unit.Time(c.now) })
+	c.awaitCommit(time.Second)
+	c.isolate(1)
+	n, after := c.nodes[0], c.plan
+	n.crash()
+	n.frames, c.plan = nil, before
+	n.start()
+	n.handle(func() { n.host.TakeOrder(after); n.host.SetPlan(after) })
+	c.run(5 * time.Second)
+	if n.leading() || c.nodes[2].leading() {
+		t.Errorf("the group has a second leader: %v", c)
+	}
+}
+
+// Both machines of node 0 were set up from init's files, and both passed their probes before anything was committed.
+func TestARebootDoesNotLiftABoundReplicaOverItsTwin(t *testing.T) {
+	for seed := range uint64(10) {
+		c := newCluster(t, seed, "abc", trusted, func(c *cluster) {
+			c.blocked = func(_, _ unit.NodeID, m wire.Message) bool { _, raft := m.(*wire.Raft); return raft }
+		})
+		c.run(time.Second)
+		first := c.nodes[0]
+		first.crash()
+		second := first.clone(nil)
+		c.run(time.Second)
+		c.isolate(2)
+		c.awaitCommit(3 * time.Second)
+		second.crash()
+		second.swapWithTwin()
+		c.isolate(1)
+		first.start()
+		c.run(5 * time.Second)
+		if first.leading() || c.nodes[2].leading() {
+			t.Errorf("the group has a second leader: %v", c)
+		}
+	}
+}

@@ -11,7 +11,7 @@
 //   - outside.go asks what a whole region may have forgotten, and witnesses.go what all the members may.
 //   - hearsay.go has an edge's backups bear witness for it.
 //   - canvass.go finds a group that has left an old roster behind.
-//   - founding.go tells a founder that is late from one that has lost its disk, and unfounded.go does without one that cannot save.
+//   - founding.go tells a founder that is late from one that has lost its disk.
 //   - declared.go brings the leader an operator's word that a disk was put back.
 //   - leaving.go tells a stopping node when it can be spared.
 //   - incarnation.go silences the original of a clone, and bar.go does where there is no other voter. inquiry.go spreads its bars.
@@ -113,6 +113,7 @@ type Host struct {
 	started      unit.Time // This process began no later. It is zero until the clock is trusted.
 	markOutdated bool      // The logs are newer than the boot mark, which therefore says nothing of them.
 	heardPlan    plan.Rank // This is the newest that a peer has named.
+	edgesPlan    plan.Rank // And this is the newest that an edge has.
 	plannedAt    unit.Mono // The present plan was adopted then, or the process began.
 
 	takeovers       []time.Duration // By steward.
@@ -158,6 +159,7 @@ func (h *Host) SetPlan(p *plan.Plan) {
 		old := h.plan
 		h.follow(p)
 		h.barNew(old)
+		h.followTrust(old)
 	}
 	h.noteReturn()
 	for _, s := range h.slots {

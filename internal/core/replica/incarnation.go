@@ -22,8 +22,10 @@ import (
 //  4. Every snapshot and change of members carries it too, so it outlasts the members who were told.
 
 const (
-	// Each incarnation is above the last by a random step of up to this, so two clones draw different ones.
-	incarnationStep = 1 << 32
+	// Each incarnation is above the last by a random step of up to one of these, so two clones draw different ones.
+	// An intact replica takes the small one: it asks too few members to silence a twin, and so must not pass one unawares.
+	usualStep  = 1 << 32
+	intactStep = 1 << 16
 
 	// A replica that has been superseded waits this long before it takes its id back, so that two twins
 	// which both run do not keep the other members busy.
@@ -67,6 +69,10 @@ func (g *Group) setIncarnation(id wire.ReplicaID, to wire.Incarnation) {
 
 // reincarnate draws an incarnation above a given one, and begins the recovery probe that announces it.
 func (g *Group) reincarnate(above wire.Incarnation) {
+	incarnationStep := uint64(usualStep)
+	if g.intact() {
+		incarnationStep = intactStep
+	}
 	g.setIncarnation(g.id, above+1+wire.Incarnation(g.host.Rand.Uint64N(incarnationStep)))
 	g.probe = newProbe(g, 0)
 }
@@ -105,7 +111,7 @@ func (g *Group) learnIncarnation(id wire.ReplicaID, latest wire.Incarnation) {
 // superseded handles word that another process has run this replica, or has at least tried to.
 // This one then lacks whatever that one promised, just as if its disk had been put back.
 func (g *Group) superseded(latest wire.Incarnation) {
-	g.noticeTwin()
+	g.doubtDisk()
 	g.noticeMove(latest)
 	switch g.state {
 	case Recovering:
@@ -115,14 +121,6 @@ func (g *Group) superseded(latest wire.Incarnation) {
 	case Following, Leading:
 		g.yieldToTwin()
 	case Blank, Discarded:
-	}
-}
-
-// noticeTwin takes evidence that another process has run this replica, which shows that any trust in its disk is misplaced.
-func (g *Group) noticeTwin() {
-	if r := &g.store.recovery; r.Suspicion == unsuspected && g.state != Blank {
-		r.Suspicion = unproven
-		g.store.recoveryChanged()
 	}
 }
 

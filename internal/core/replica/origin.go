@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -89,6 +90,27 @@ func (s *slot) current() bool {
 func (g *Group) intact() bool {
 	r := &g.store.recovery
 	return g.bound && r.Suspicion == unsuspected && compareLogs(g.store.log.last(), r.Owed) >= 0
+}
+
+// doubtDisk takes evidence that any trust in the disk is misplaced, as when another process has run this replica.
+func (g *Group) doubtDisk() {
+	if r := &g.store.recovery; r.Suspicion == unsuspected && g.state != Blank {
+		r.Suspicion = unproven
+		g.store.recoveryChanged()
+	}
+}
+
+// followTrust unbinds a disk that an older plan trusted and the present one does not. The disk may have gone back to that plan.
+func (h *Host) followTrust(old *plan.Plan) {
+	if h.Origin != Bound || old.Nodes[h.Self].TrustDisk == h.node(h.Self).TrustDisk {
+		return
+	}
+	h.Origin = Stayed
+	for _, g := range h.groups {
+		if g.bound = false; g.state == Recovering {
+			g.doubtDisk()
+		}
+	}
 }
 
 // contradicted reports whether the log is known to be old. Only one of a pair is kept in that state, since the other could not replace it.

@@ -18,7 +18,6 @@ import (
 //     backups that its members have in other regions. That takes two, and each of them holds a
 //     replica or a tombstone from then on.
 //  2. A replica that recovers in an insular roster must hear from all of those witnesses but one.
-//     One that has just been founded need not, if no earlier state of its disk can have been part of the group.
 
 // anyReplicaOn addresses a node whose replica, if it has one, is not known.
 func anyReplicaOn(node unit.NodeID) wire.ReplicaID { return wire.NewReplicaID(node, 0) }

@@ -216,7 +216,7 @@ func (p *probe) testified(m *wire.RaftTestimony) {
 		return
 	}
 	if m.Nonce == p.nonce && p.outbid(m.Bar) {
-		p.g.noticeTwin()
+		p.g.doubtDisk()
 		p.g.reachTerm(m.Bar.Term)
 		p.g.probe = newProbe(p.g, 0)
 		return

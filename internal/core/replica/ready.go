@@ -43,6 +43,12 @@ func (g *Group) reachTerm(t unit.Term) {
 	}
 }
 
+// commitTo raises a follower's commit index. The library takes that only from a leader, so one is made up and forgotten again.
+func (g *Group) commitTo(index uint64) {
+	g.stepLater(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(raft.LocalApplyThread), Term: new(uint64(g.Term())), Commit: new(index)})
+	g.step(&pb.Message{Type: pb.MsgForgetLeader.Enum()})
+}
+
 // release goes on with whatever has waited for frames that are now saved.
 func (g *Group) release() {
 	if g.election.awaitingDisk && g.store.saved(g.store.termFrame) {

@@ -85,6 +85,19 @@ func (g *Group) settled() wire.Settled {
 	return wire.Settled{Entry: entry, Roster: g.roster}
 }
 
+// catchUpOnRoster applies a change of members that the log holds, and that is committed although no leader has said so.
+// The member that it removes may have the longer log, and so never give the vote that the old roster needs.
+func (g *Group) catchUpOnRoster(known wire.Settled) {
+	own, held := g.store.log.id(known.Entry.Index)
+	if g.election.led() || !held || own != known.Entry || known.Roster.Index <= g.roster.Index || known.Roster.Index > own.Index {
+		return
+	}
+	g.commitTo(known.Roster.Index)
+	if len(g.roster.Voters) == 1 {
+		g.recoverAgain() // An only voter needs a bar.
+	}
+}
+
 func settledIn(s *wire.RaftSnapshot) wire.Settled {
 	return wire.Settled{Entry: s.Last, Roster: s.Roster}
 }

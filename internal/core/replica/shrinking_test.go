@@ -9,6 +9,7 @@ import (
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 // The removal may have been committed with an ack that the copy has forgotten, so the three already count as a pair.
@@ -86,4 +87,28 @@ func TestAMoveBesideADrainNeedsNoRefounding(t *testing.T) {
 		moved.handle(func() { moved.host.Vouch() })
 		c.awaitCommit(5 * time.Second)
 	}
+}
+
+// The one that has left has the longer log, and so can give no vote.
+func TestTheLastOfAPairLeadsThoughNoLeaderToldItThatTheOtherHadLeft(t *testing.T) {
+	c := running(t, 1, "ab", trusted)
+	c.proposeEvery = 0
+	c.run(time.Second)
+	leaver := c.leader()
+	stayer := c.nodes[1-leaver.id]
+	leaver.handle(func() {
+		g := leaver.group()
+		if err := g.raft.ProposeConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(g.id))}); err != nil {
+			t.Fatal(err)
+		}
+		g.absorb()
+	})
+	c.blocked = func(from, _ unit.NodeID, _ wire.Message) bool { return from == leaver.id }
+	leaver.handle(leaver.propose)
+	c.run(100 * ms)
+	if len(leaver.group().Voters()) != 1 || len(stayer.group().Voters()) != 2 {
+		t.Fatalf("the removal is not known to the leaver alone\n%s", c)
+	}
+	c.blocked, c.proposeEvery = nil, 20*ms
+	c.awaitCommit(5 * time.Second)
 }

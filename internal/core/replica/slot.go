@@ -114,49 +114,38 @@ func (s *slot) unfounded(st *plan.Steward) bool {
 }
 
 func (s *slot) found(st *plan.Steward) {
-	first := wire.RaftSnapshot{Last: wire.EntryID{Term: 1, Index: foundingIndex}, Roster: wire.Roster{Index: foundingIndex}}
+	empty := wire.RaftSnapshot{Last: wire.EntryID{Term: 1, Index: foundingIndex}, Roster: wire.Roster{Index: foundingIndex}}
 	for _, n := range st.Founders {
-		first.Roster.Voters = append(first.Roster.Voters, wire.NewReplicaID(n, founderNumber))
+		empty.Roster.Voters = append(empty.Roster.Voters, wire.NewReplicaID(n, founderNumber))
 	}
 	if s.host.FirstState != nil {
-		first.State = s.host.FirstState(s.steward)
+		empty.State = s.host.FirstState(s.steward)
 	}
 	id := wire.NewReplicaID(s.host.Self, founderNumber)
-	d := &durable{generation: st.Generation, id: id, hard: HardState{Term: 1, Commit: foundingIndex}, snapshot: first}
-	d.log.reset(first.Last)
-	f := &Record{Generation: d.generation, ID: id, Hard: d.hard, Snapshot: &first, Recovery: &d.recovery}
+	d := &durable{generation: st.Generation, id: id, hard: HardState{Term: 1, Commit: foundingIndex}, snapshot: empty}
+	d.log.reset(empty.Last)
+	f := &Record{Generation: d.generation, ID: id, Hard: d.hard, Snapshot: &empty, Recovery: &d.recovery}
 	s.founded = true
 	if s.added(st) {
 		s.dormant, d.recovery = d, s.drawBid(id)
 		s.write(f)
 		return
 	}
-	d.recovery.Suspicion = unproven
-	if s.write(f); st.Generation == 0 { // A lost disk may have been set up again from init's files.
-		s.start(d, false)
-		return
+	refounded := st.Generation > 0 // Otherwise a lost disk may have been set up again from init's files.
+	first := refounded && s.foundedFirst()
+	if !first {
+		d.recovery.Suspicion = unproven
 	}
-	s.startFounder(d, s.foundedFirst())
-	s.group.vouchedFor = true
+	s.write(f)
+	s.start(d, first)
+	s.group.vouchedFor = refounded
 }
 
 // foundedFirst reports whether this process made the empty replica, and was running before that was ordered.
-// Otherwise whoever gave it leave may have gone back along with its disk.
+// With an order or leave that no other has had, it is then like a member that joins: it needs no probe, and so no more than a majority.
 func (s *slot) foundedFirst() bool {
 	h := s.host
 	return s.founded && h.started != 0 && h.started < h.plan.Stewards[s.steward].FoundedAt
-}
-
-// startFounder runs an empty replica that has an operator's order or the Arbiter's leave. The first process ever to have its id is like one
-// that joins: it needs no probe, and so no more than a majority. Any other is like one that has rebooted.
-func (s *slot) startFounder(d *durable, first bool) {
-	d.recovery = RecoveryState{}
-	if !first && s.host.Origin != Bound {
-		d.recovery.Suspicion = unproven
-	}
-	s.start(d, first)
-	s.group.vouchedFor = first
-	s.group.store.recoveryChanged()
 }
 
 // start runs a replica from its log. Unless that is proven, the replica may have forgotten something.

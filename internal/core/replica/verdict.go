@@ -120,6 +120,7 @@ func (p *probe) end(floor VoteFloor) {
 			r.Floor.Log, r.Owed = floor.Log, earlier(r.Owed, floor.Log)
 			g.store.recoveryChanged()
 		}
+		g.catchUpOnRoster(p.settled)
 		return
 	}
 	if !g.intact() {

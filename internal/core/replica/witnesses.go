@@ -79,10 +79,18 @@ func (p *probe) awaitsWitnesses() bool {
 	return p.g.host.plan.Outline || len(p.awaitedWitnesses()) > 0 || p.g.host.awaitsJury()
 }
 
-// awaitsJury reports whether a peer has named a later plan, which only several edges together may be able to give.
+// awaitsJury reports whether an edge has named a later plan, which only several edges together may be able to give.
 // It may have refounded a steward, whose edges then answer no probe. One edge's word may be false, so the wait ends.
 func (h *Host) awaitsJury() bool {
-	return h.plan.MachinesOnly && h.heardPlan.After(h.plan.Rank()) && h.now.Sub(h.plannedAt) < waitForJury
+	own := h.plan.Rank()
+	return h.plan.MachinesOnly && h.heardPlan.After(own) && h.edgesPlan.After(own) && h.now.Sub(h.plannedAt) < waitForJury
+}
+
+// EdgeNamed says that a node without authority claims to have a plan.
+func (h *Host) EdgeNamed(theirs plan.Rank) {
+	if theirs.After(h.edgesPlan) {
+		h.edgesPlan = theirs
+	}
 }
 
 // callWitnesses puts the question, and puts it again to the edges that a later plan has given the steward.
