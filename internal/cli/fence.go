@@ -26,7 +26,7 @@ const silencePatience = 30 * time.Second
 const (
 	runningStatement = `Each fence marked "ends" becomes its edge's quota again, and no reservation is dropped. You attest that:
   - the machine that held that quota has been powered off or rebooted since;
-  - no traffic flows under any reservation that it admitted, but for those that the edge lists.
+  - no traffic flows under any reservation that it admitted or restored, but for those that the edge lists.
 After a mere power loss, both are so. After a lost disk, any admit later than the restored log may be missing,
 and an edge that was cut off may have gone on admitting long after it was last heard.
 `

@@ -36,6 +36,7 @@
 
 typedef List {
 	byte says[NODES];
+	byte lostAbove[NODES], lostBelow[NODES]; /* a copy between these has records that a break has called lost */
 	byte number, change /* the run that made it, and how many changes that run had made */
 }
 
@@ -55,6 +56,7 @@ byte log = 1;
 List wanted;
 bool ships[NODES];
 bool searching;
+bool gaveUp[NODES]; /* in this search */
 byte told[NODES]; /* what each backup has answered to the seal */
 
 /* The run that it replaced. */
@@ -69,8 +71,8 @@ bool excused; /* a backup has lost its disk or been given up, so one that left t
 bool over;
 
 bool unrestored;
-mtype = { SKIPPED, WAITED, REPLACED, LOST_TWICE, GAVE_UP }; /* to be reached */
-hidden byte b, c, best, from, owed, ready;
+mtype = { SKIPPED, WAITED, REPLACED, LOST_TWICE, GAVE_UP, PASSED_OVER }; /* to be reached */
+hidden byte b, c, best, sound, from, owed, ready;
 
 #define backup backups[b]
 #define each(n) for (n : 0 .. NODES - 1)
@@ -90,7 +92,7 @@ hidden byte b, c, best, from, owed, ready;
 #include "reach.h"
 
 inline copyList(to, source) {
-	each(c) { to.says[c] = source.says[c] }
+	each(c) { to.says[c] = source.says[c]; to.lostAbove[c] = source.lostAbove[c]; to.lostBelow[c] = source.lostBelow[c] }
 	to.number = source.number; to.change = source.change
 }
 
@@ -202,10 +204,16 @@ inline takeNumber() {
 	each(c) { wanted.says[c] = (c < 2 -> OPEN : UNLISTED) }
 #endif
 	wanted.number = number; wanted.change = 0;
-	each(c) { ships[c] = false; told[c] = SILENT }
+	each(c) { ships[c] = false; told[c] = SILENT; gaveUp[c] = false }
 }
 
 inline begin() {
+	each(c) {
+		if
+		:: gaveUp[c] -> wanted.lostAbove[c] = log; wanted.lostBelow[c] = nextRecord; gaveUp[c] = false
+		:: else
+		fi
+	}
 	append();
 	history = history & log | lastOf(log); searching = false;
 	each(c) { ships[c] = wanted.says[c] == OPEN; told[c] = SILENT }
@@ -250,6 +258,7 @@ inline take() {
 	reach(REPLACED, from == 2 && wanted.says[0] == UNLISTED && log == 0);
 	reach(LOST_TWICE, number == 3 && log == 0 && history > best && owed > 1 && backups[0].next > best && backups[1].next > best);
 	reach(GAVE_UP, waived[0] && backups[0].whole > best);
+	reach(PASSED_OVER, told[0] != SILENT && told[0] > best);
 	log = best;
 	over = !mayStart;
 	if
@@ -258,11 +267,21 @@ inline take() {
 	fi
 }
 
+#define outranks(n) (told[n] != SILENT && rank(told[n]) > rank(best))
+#define hasLostTail(n) (wanted.lostAbove[n] < told[n] && told[n] < wanted.lostBelow[n])
+
 inline choose() {
 	best = log; from = NODES; ready = true;
 	each(c) {
 		if
-		:: told[c] != SILENT && rank(told[c]) > rank(best) -> best = told[c]; from = c
+		:: outranks(c) && !hasLostTail(c) -> best = told[c]; from = c
+		:: else
+		fi
+	}
+	sound = best;
+	each(c) {
+		if
+		:: outranks(c) && wanted.lostAbove[c] > sound -> best = told[c]; from = c
 		:: else
 		fi
 	}
@@ -283,7 +302,7 @@ inline choose() {
 inline tidy() {
 	if
 	:: homeTakes(late)
-	:: else -> each(c) { late.says[c] = 0 }; late.number = 0; late.change = 0
+	:: else -> each(c) { late.says[c] = 0; late.lostAbove[c] = 0; late.lostBelow[c] = 0 }; late.number = 0; late.change = 0
 	fi
 }
 
@@ -302,7 +321,7 @@ inline tidy() {
 	AT(n, mayChange && stopped(b) && (relieves(0) || relieves(1) || relieves(NODES - 1)), ask(UNLISTED)) \
 	AT(n, !searching && acknowledged && wanted.says[b] == OPEN && atHome.says[b] == OPEN, ships[b] = true) \
 	AT(n, searching && wanted.says[b] != UNLISTED && told[b] == SILENT, backup.seal = number; told[b] = offered(backup)) \
-	AT(n, OPERATOR && searching && wanted.says[b] != UNLISTED && told[b] == SILENT, wanted.says[b] = GIVEN_UP; waived[b] = true; excused = true)
+	AT(n, OPERATOR && searching && wanted.says[b] != UNLISTED && told[b] == SILENT, wanted.says[b] = GIVEN_UP; gaveUp[b] = mayStart; waived[b] = true; excused = true)
 
 active proctype world() {
 	d_step {

@@ -40,8 +40,12 @@
 #ifndef FORFEIT
 #define FORFEIT 0 /* whether an operator may free the quota of the dead edge */
 #endif
+#ifndef MOVES
+#define MOVES 0 /* whether a start may be stopped before its verdict, and note that the disk was in its place */
+#endif
 
 #define HOME 0
+#define ANYWHERE 3 /* what such a log is bound to */
 #define FIRST 1 /* the first run's number, and so the first incarnation's name */
 #define NEXT_GENERATION 16 /* a refounded home counts from here */
 
@@ -277,7 +281,7 @@ inline hearStray() {
 #ifdef NO_BINDING
 #define bound(log) (TRUSTED && log.has != 0)
 #else
-#define bound(log) (TRUSTED && log.boundTo == m + 1)
+#define bound(log) (TRUSTED && (log.boundTo == m + 1 || log.boundTo == ANYWHERE))
 #endif
 
 #ifdef NO_CLOSE
@@ -311,7 +315,12 @@ inline hearStray() {
 
 inline writeStartRecord() {
 	newVersion(disk);
-	disk.runID = disk.head; disk.boundTo = TRUSTED * (m + 1); disk.closed = false;
+	disk.runID = disk.head; disk.closed = false;
+#ifdef NO_PLACE_AGAIN
+	disk.boundTo = (disk.boundTo == ANYWHERE -> ANYWHERE : m + 1);
+#else
+	disk.boundTo = TRUSTED * (m + 1);
+#endif
 	noteSync();
 	forgetRegister();
 	machine.phase = WRITTEN; machine.reverted = false;
@@ -598,7 +607,7 @@ inline putBack(image, inPlace) {
 	faults++;
 	machine.reverted = inPlace; machine.refuted = 0; misled = misled || inPlace;
 	copy(disk, image);
-	disk.boundTo = (inPlace -> m + 1 : 0);
+	disk.boundTo = (disk.boundTo == ANYWHERE -> ANYWHERE : inPlace * (m + 1));
 #ifdef NO_BOOT_ID
 	setPosition(machine.synced, disk.head, disk.number);
 	machine.resumes = true; machine.number = disk.number; machine.checkedIn[HOME] = true; machine.quota[HOME] = true
@@ -687,6 +696,7 @@ active proctype world() {
 		:: mayStart -> restart()
 		:: machine.phase == NUMBERED -> judge()
 		:: machine.phase == NUMBERED && bound(disk) && speaks(shipped, disk) -> refute() /* It goes on to wait for another backup. */
+		:: MOVES && machine.phase == NUMBERED && bound(disk) && !machine.reverted && mayStart -> disk.boundTo = ANYWHERE; die()
 		:: machine.phase != OFF && superseded -> giveWay()
 		:: serves && !superseded && (heardEarlier(shipped) || heardEarlier(other.heard)) -> refute(); takeNumber(); machine.forced = true
 		:: serves && !disk.live && hasQuota -> answer(true)

@@ -25,6 +25,8 @@ typedef Log {
 	bool buried; /* the id has ended lately */
 	byte lastFrame, lastBreak;
 	short gaps;
+	short borders; /* the ticks that a log and its tail may share */
+	short ended; /* the lives that have lasting tombstones */
 	short history /* Only the properties read this: the revisions that the log descends from. */
 }
 
@@ -69,21 +71,27 @@ hidden byte answer;
 #define surelyEnded (!doubting || named.life > edge.lastBreak && edge.buried)
 #endif
 
+#define mayBeLost(life) (inGap(life) || among(life, edge.borders))
+#define hasEnded among(named.life, edge.ended)
+
 #if defined(NO_FINAL)
-#define admitsAgain true
+#define admitsAgain (!hasEnded)
 #elif defined(NO_ADMIT_TIME)
-#define admitsAgain inGap(named.time)
+#define admitsAgain (inGap(named.time) && !hasEnded)
 #elif defined(NO_READMIT)
 #define admitsAgain false
+#elif defined(NO_LASTING_TOMBSTONE)
+#define admitsAgain mayBeLost(named.life)
 #else
-#define admitsAgain inGap(named.life)
+#define admitsAgain (mayBeLost(named.life) && !hasEnded)
 #endif
 
 #define set(revision, itsLife, itsTime) revision.life = itsLife; revision.time = itsTime
 
 inline copy(to, from) {
 	set(to.entry, from.entry.life, from.entry.time);
-	to.buried = from.buried; to.lastFrame = from.lastFrame; to.lastBreak = from.lastBreak; to.gaps = from.gaps; to.history = from.history
+	to.buried = from.buried; to.lastFrame = from.lastFrame; to.lastBreak = from.lastBreak; to.gaps = from.gaps;
+	to.borders = from.borders; to.ended = from.ended; to.history = from.history
 }
 
 inline change() {
@@ -97,7 +105,14 @@ inline tell() {
 	lapsed = false
 }
 
+#ifdef NO_BORDER_TOMBSTONE
+#define onBorder false
+#else
+#define onBorder (edge.entry.life == clock)
+#endif
+
 inline end() {
+	edge.ended = edge.ended | (mayBeLost(edge.entry.life) || onBorder) << edge.entry.life;
 	set(edge.entry, 0, 0);
 	edge.buried = true; edge.lastFrame = clock
 }
@@ -115,6 +130,7 @@ inline restore() {
 #else
 	edge.gaps = edge.gaps | upTo(clock) & ~upTo(edge.lastFrame);
 #endif
+	edge.borders = edge.borders | 1 << edge.lastFrame;
 	edge.lastFrame = clock; edge.lastBreak = clock;
 	doubting = true
 }
@@ -144,12 +160,12 @@ inline reserveAgain() {
 	:: isLive -> reach(REPEATED, isLost(named.time)); tell()
 	:: !isLive && (edge.entry.life > 0 || edge.buried)
 	:: edge.entry.life == 0 && !edge.buried && admitsAgain ->
-		revived = !isLost(named.life);
+		revived = !isLost(named.life) || hasEnded;
 		assert(!revived);
 		reach(READMITTED, !doubting);
 		change(); tell()
 	:: else ->
-		stranded = isLost(named.life) && !CLONE;
+		stranded = isLost(named.life) && !hasEnded && !CLONE;
 		assert(!stranded);
 		reach(FINAL, isLost(named.time))
 	fi
