@@ -19,9 +19,9 @@ Chaos ran without a break on the newest commit, in batches of fresh seeds. This 
 | 8d08626a | 1030981 | `bad-events` | Events | Two machines started from one closed log. The loser put an expiry into a volume before home had checked it in, and served that after it had taken the winner's log, so one sequence named two events. The first event of a run that home has not checked in now begins a stream of its own, so no other log counts its volumes. |
 | 01d2eb55 | 5004464 | `stuck` | Chaos | A member was put back, and then declared so while its disk saved nothing. Chaos took its replica for erased, although the old one returned at the next start. It then wiped the only member that had the last commits, and its operator counted the old replica as intact and did not refound. The steward was right to wait. |
 | 03016429 | 1045529 | `stuck` | Chaos | It replaces a machine during a change of plan only if the first steward survives that. It counted a founder that had never joined as a survivor, since its test for those compared generations and the first is zero. The new plan went with the old machine, and the operator insisted on it. A first guess, that a founder's own first entry was counted, was wrong. |
-| 03016429 | 1048512 | `ledgers-differ` | Replica | A member's `trust_disk` was withdrawn, and it was then put back to before that. It adopted the newer plan, but still went on with a bare majority, and voted twice in one term. |
-| 01d2eb55 | 5005497 | `stuck` | Replica | Two machines named a new plan just before a blackout, and stayed dark. Their pings arrived after the other three had restarted. Those then began the wait of 30 s for edges to give that plan, although no edge had named it. |
-| 03016429 | 1053920 | `stuck` | Replica | A steward shrank from two members to one. The one that stayed had the change in its log, but a power loss took the news of its commit. So it asked for the vote of the other, which had left and gave none. |
+| 03016429 | 1048512 | `ledgers-differ` | Replica | A member's `trust_disk` was withdrawn, and it was then put back to before that. It adopted the newer plan, but still went on with a bare majority, and voted twice in one term. [Fixed](modelling-the-founding.md), unless it hears of no later plan before its probe ends. |
+| 01d2eb55 | 5005497 | `stuck` | Replica | Two machines named a new plan just before a blackout, and stayed dark. Their pings arrived after the other three had restarted. Those then began the wait of 30 s for edges to give that plan, although no edge had named it. Fixed, but the seed was not replayed. |
+| 03016429 | 1053920 | `stuck` | Replica | A steward shrank from two members to one. The one that stayed had the change in its log, but a power loss took the news of its commit. So it asked for the vote of the other, which had left and gave none. Fixed. |
 | ee927605 | 1057702 | `hidden-loss` | Edge | A replaced machine admitted an id after the break, so its revision lay in no gap. Two breaks later the id had another holder, and an Extend of the first was told `not_found` while a fence stood. It now gets `data_loss`, as it already did if the id was not live. |
 
 **What chaos missed.** An atomic batch that ended an overdraft and admitted in one step made the edge panic. A model tester found that. Chaos now sends such batches, and met the panic in 2 of 400 seeds. Swapping one reservation for a smaller one had met it in none.
