@@ -155,6 +155,7 @@ An entry that is **superseded** describes a design that is gone.
 - [Modelling continue or break](continue-or-break-models.md)
 - [Making the model small enough to check](model.md)
 - [A model of the counting rule](counting-model.md)
+- [Modelling the founding](modelling-the-founding.md)
 - [The simulator: what to check, how hard to hit, and what it found](simulator.md)
 - [One invariant, checked at its cause](one-invariant.md)
 - [Checking a recovery that continues or breaks](checking-continue-or-break.md)
@@ -168,6 +169,7 @@ An entry that is **superseded** describes a design that is gone.
 - [A second reading of the rebuild's tests](second-reading-of-the-rebuild.md)
 - [The audit of continue or break](audit-of-continue-or-break.md)
 - [What the rebuild costs](what-the-rebuild-costs.md)
+- [The size of the core](the-size-of-the-core.md)
 - [The cases on real processes, after the rebuild of recovery](the-cases-after-the-rebuild.md)
 - [Tests that failed by chance](flaky-tests.md)
 - [What became of the 81 known issues](fate-of-the-known-issues.md)
