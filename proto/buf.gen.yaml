@@ -18,3 +18,6 @@ plugins:
       - pool=headroom/api/headroomv1.ReleaseRequest
       - pool=headroom/api/headroomv1.ExtendRequest
     types: [headroom.v1.AdmissionService]
+  - local: [go, run, ../internal/serve/message/generator]
+    out: ..
+    opt: module=headroom

@@ -23,6 +23,9 @@ func (c JSON) Name() string { return string(c) }
 func (c JSON) Marshal(m any) ([]byte, error) { return c.MarshalAppend(nil, m) }
 
 func (JSON) MarshalAppend(b []byte, m any) ([]byte, error) {
+	if text, ok := appendPlain(b, m); ok {
+		return text, nil
+	}
 	return protojson.MarshalOptions{EmitDefaultValues: true}.MarshalAppend(b, m.(proto.Message))
 }
 
@@ -38,6 +41,9 @@ func (JSON) Unmarshal(b []byte, m any) error {
 	}
 	if err := checkShape(b, m.(proto.Message)); err != nil {
 		return err
+	}
+	if plain := readPlain(b, m); plain {
+		return nil
 	}
 	err := protojson.Unmarshal(b, m.(proto.Message))
 	if err != nil && badDuration.Match(b) {
