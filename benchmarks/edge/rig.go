@@ -102,12 +102,14 @@ func leaveCore(core int) error {
 
 // becomeEdge pins before the edge starts, so that it finds what it would on a one-core machine.
 func becomeEdge(binary string) error {
-	environment := os.Environ()
 	if slices.ContainsFunc(os.Args, func(arg string) bool { return filepath.Base(arg) == measured }) {
-		environment = slices.DeleteFunc(environment, func(v string) bool { return strings.HasPrefix(v, "GOMAXPROCS=") })
-		return syscall.Exec("/usr/bin/taskset", slices.Concat([]string{"taskset", "-c", os.Getenv(coreVariable), binary}, os.Args[1:]), environment)
+		return syscall.Exec("/usr/bin/taskset", slices.Concat([]string{"taskset", "-c", os.Getenv(coreVariable), binary}, os.Args[1:]), oneCoreEnvironment())
 	}
-	return syscall.Exec(binary, slices.Concat([]string{binary}, os.Args[1:]), environment)
+	return syscall.Exec(binary, slices.Concat([]string{binary}, os.Args[1:]), os.Environ())
+}
+
+func oneCoreEnvironment() []string {
+	return slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "GOMAXPROCS=") })
 }
 
 // resources is what the measured edge has used so far.

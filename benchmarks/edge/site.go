@@ -118,11 +118,13 @@ func (s *site) start(n int) error {
 	if s.tls {
 		args = append(args, "--api-listen", s.listens(n))
 	}
+	environment := os.Environ()
 	if n == 0 {
+		environment = oneCoreEnvironment()
 		args = append([]string{"taskset", "-c", strconv.Itoa(s.core)}, args...)
 	}
 	p := exec.Command(args[0], args[1:]...) //nolint:noctx // close ends it.
-	p.Env = append(os.Environ(), "RUNTIME_DIRECTORY="+s.markFolder(n))
+	p.Env = append(environment, "RUNTIME_DIRECTORY="+s.markFolder(n))
 	if err := errors.Join(os.MkdirAll(s.markFolder(n), 0o700), p.Start()); err != nil {
 		return err
 	}

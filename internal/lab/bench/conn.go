@@ -70,6 +70,7 @@ func dial(ctx context.Context, address string, t Transport, o client.Options) (*
 	case Unary:
 		e.conn = &unaryConn{ctx: ctx, call: e.callGRPC}
 	case JSON:
+		_ = socket.MakeRoom(16 * connections) // With a lower limit, the generator only stalls now and then.
 		e.conn = &unaryConn{ctx: ctx, call: e.callJSON}
 	default:
 		e.close()

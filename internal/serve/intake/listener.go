@@ -60,6 +60,8 @@ type Listener struct {
 func Listen(inner net.Listener, maxConnections int, strangers *Party, log *slog.Logger) (*Listener, error) {
 	l := &Listener{inner: inner, limit: maxConnections, strangers: strangers, open: map[*Conn]*list.Element{}, parties: map[*Party]*list.List{}}
 	l.evictions.Log, l.waits.Log = log, log
+	// Half of the room is for files and peers. The first callers do not wait for it, and a failure costs only time.
+	go func() { _ = socket.MakeRoom(2 * maxConnections) }()
 	parts := []io.Closer{inner}
 	l.close = sync.OnceValue(func() (err error) {
 		l.mu.Lock()
