@@ -79,6 +79,17 @@ func (c *Call) Respond(write func(http.ResponseWriter)) {
 	w := &responseWriter{header: http.Header{}}
 	write(w)
 	w.WriteHeader(http.StatusOK)
+	c.respond(w)
+}
+
+// RespondOK is Respond for a success, in the request's content type and with no other header. It keeps no reference to the body.
+func (c *Call) RespondOK(body []byte) {
+	w := responseWriter{status: http.StatusOK, head: []string{":status", "200", "content-type", c.plain.contentType}}
+	_, _ = w.Write(body) // It is only gathered.
+	c.respond(&w)
+}
+
+func (c *Call) respond(w *responseWriter) {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
 	if !c.gone && !c.finished {

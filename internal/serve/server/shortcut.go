@@ -114,14 +114,11 @@ func quickShortcut[Q, A any](a *admission, convert func(*Q) (call.Request, flaw)
 			if err == nil {
 				text, err = message.JSON("").MarshalAppend(make([]byte, 0, usualBytes), respond(answer))
 			}
-			c.Respond(func(w http.ResponseWriter) {
-				if err != nil {
-					refuse(w, plainCall, err)
-					return
-				}
-				w.Header().Set("Content-Type", c.ContentType())
-				_, _ = w.Write(text) // It is only gathered.
-			})
+			if err != nil {
+				c.Respond(func(w http.ResponseWriter) { refuse(w, plainCall, err) })
+			} else {
+				c.RespondOK(text)
+			}
 		})
 		return true
 	}
