@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -124,7 +125,7 @@ func (s *site) start(n int) error {
 		args = append([]string{"taskset", "-c", strconv.Itoa(s.core)}, args...)
 	}
 	p := exec.Command(args[0], args[1:]...) //nolint:noctx // close ends it.
-	p.Env = append(environment, "RUNTIME_DIRECTORY="+s.markFolder(n))
+	p.Env = slices.Concat(environment, []string{"RUNTIME_DIRECTORY=" + s.markFolder(n)})
 	if err := errors.Join(os.MkdirAll(s.markFolder(n), 0o700), p.Start()); err != nil {
 		return err
 	}

@@ -238,7 +238,7 @@ func (r *plainReader) duration() *durationpb.Duration {
 }
 
 // timestamp leaves the many forms of a date to protojson.
-func (r *plainReader) timestamp() *timestamppb.Timestamp {
+func (r *plainReader) timestamp() *timestamppb.Timestamp { //nolint:unparam // The generated code assigns it like any value.
 	r.decline()
 	return nil
 }
