@@ -39,6 +39,24 @@ func isGRPC(contentType string) bool {
 	return found && !strings.HasPrefix(rest, "-web")
 }
 
+// isTrailersOnly reports whether a response's head is its trailers too, as gRPC has it when no message comes.
+func isTrailersOnly(head uplink.Fields) bool {
+	return head.Get("grpc-status") != "" && isGRPC(head.Get("content-type"))
+}
+
+// splitTrailersOnly is needed since a gRPC client looks for the status only in the frame that ends the response.
+func splitTrailersOnly(both uplink.Fields) (head, trailers uplink.Fields) {
+	for _, f := range both {
+		switch f.Name {
+		case ":status", "content-type", "grpc-accept-encoding":
+			head = append(head, f)
+		default:
+			trailers = append(trailers, f)
+		}
+	}
+	return head, trailers
+}
+
 // showsStatus is false for gRPC-Web and Connect's streams, which have theirs within their last message, and for any stream that has not ended.
 func showsStatus(response uplink.Response) bool {
 	contentType := response.Head.Get("content-type")
