@@ -31,13 +31,22 @@ func newLocalCommand() *cobra.Command {
 		}
 		fmt.Println("Records and the edges' logs are kept in", dir)
 
+		chosen := func(t trial.Trial) bool {
+			return only == nil || slices.ContainsFunc(only, func(pattern string) bool {
+				matched, _ := filepath.Match(pattern, t.Name) // a bad pattern matches nothing, which is reported
+				return matched
+			})
+		}
+		if slices.ContainsFunc(trial.Together(mixes), func(t trial.Trial) bool { return t.Upgrades && chosen(t) }) {
+			if err := trial.BuildPrevious(cmd.Context(), dir); err != nil {
+				return err
+			}
+		}
+
 		var mu sync.Mutex
 		var verdicts []verdict.Verdict
 		run := func(t trial.Trial) error {
-			if only != nil && !slices.ContainsFunc(only, func(pattern string) bool {
-				matched, _ := filepath.Match(pattern, t.Name) // a bad pattern matches nothing, which is reported
-				return matched
-			}) {
+			if !chosen(t) {
 				return nil
 			}
 			record, err := playApart(cmd.Context(), args[0], filepath.Join(dir, t.Name), seed, mixes)

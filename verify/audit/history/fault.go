@@ -31,6 +31,7 @@ const (
 	Forked        FaultKind = "forked"         // the original of a cloned edge ran on, unheard
 	LinkDown      FaultKind = "link-down"      // Link was declared cut
 	Refounded     FaultKind = "refounded"      // Link's steward was founded again
+	GatewayDown   FaultKind = "gateway-down"   // Gateway was killed or paused
 )
 
 // The labels that a verdict reads. Any other only names its fault.
@@ -50,13 +51,13 @@ type Fault struct {
 	Edges, Machines             []string
 	Start, Began, Ending, Ended time.Duration
 
-	Link           string
+	Link, Gateway  string
 	Capacity, UpTo Kbps
 	Plan           *Network
 }
 
 func (f Fault) String() string {
-	target := cmp.Or(strings.Join(f.Nodes(), "+"), f.Link, "the network")
+	target := cmp.Or(strings.Join(f.Nodes(), "+"), f.Link, f.Gateway, "the network")
 	if len(f.Nodes()) > 3 {
 		target = fmt.Sprint(len(f.Nodes()), " nodes")
 	}

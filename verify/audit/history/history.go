@@ -45,6 +45,8 @@ const (
 	Aborted   Outcome = "aborted"
 	DataLoss  Outcome = "data_loss"
 	Invalid   Outcome = "invalid_argument"
+	Denied    Outcome = "permission_denied"
+	Stranger  Outcome = "unauthenticated"
 	Shed      Outcome = "resource_exhausted"
 	Uncertain Outcome = "uncertain" // unavailable or unanswered: it may take effect at any later time
 	Unsent    Outcome = "unsent"    // there was no connection, so it never left the client
@@ -90,12 +92,17 @@ type Op struct {
 	Original bool          // sent to the original of a cloned edge, and not to the clone
 	Repeated bool          // a Reserve that may wait, with a repeat right behind it on the same stream
 	Repeat   bool          // that repeat, which does not wait
+	Intrudes bool          // sent with another tenant's token, and naming the id's tenant
+	Gateway  string        // the one that it went through, if any
+	Bundle   string        // names the ids that are only ever changed together and alike; those sent at once were one batch
+	Atomic   bool          // that batch was atomic
 
 	Due, Sent, Done time.Duration
 
 	Outcome      Outcome
 	Got          Reservation
 	Reason, Link string // of a rejection; for an error, Reason is its message
+	Limit        string // beside OverLimit
 	Incarnation  uint64 // beside Got
 }
 
@@ -104,7 +111,7 @@ const CatchingUp = "REASON_CATCHING_UP"
 
 // Decided reports whether the edge answered from its book.
 func (o Op) Decided() bool {
-	return o.Outcome != Uncertain && o.Outcome != Unsent && o.Outcome != Shed && o.Outcome != Invalid
+	return o.Outcome != Uncertain && o.Outcome != Unsent && o.Outcome != Shed && o.Outcome != Invalid && o.Outcome != Denied && o.Outcome != Stranger
 }
 
 // Choices are the terms that the call would accept, best first.
@@ -128,6 +135,9 @@ func (o Op) String() string {
 	}
 	if o.Until != 0 {
 		text += fmt.Sprintf(" until %.3f", o.Until.Seconds())
+	}
+	if o.Gateway != "" {
+		text += " through " + o.Gateway
 	}
 	if o.Outcome != Live {
 		return fmt.Sprintf("%s -> %s %s %s", text, o.Outcome, o.Reason, o.Link)
@@ -157,8 +167,10 @@ type Listing struct {
 	Edge       string
 	Sent, Done time.Duration
 	Owner      string // if set, only this owner's were asked for
+	Scope      Scope
 	Items      []Reservation
 	Incomplete bool
+	Searched   bool // it is this edge's part of a search of the fleet
 }
 
 // Event is one that an edge gave, without the prefix of its kind.
@@ -180,6 +192,7 @@ const (
 // Feed is what one reader got of an edge's events, from one cursor to the next without a gap.
 type Feed struct {
 	Edge   string
+	Scope  Scope         // each edge has one follower for a scope
 	From   time.Duration // it has every event after this
 	To     time.Duration // and every one before this
 	Broken time.Duration // when its cursor gave out_of_range, or zero
@@ -200,6 +213,7 @@ type EdgeStatus struct {
 	Horizons map[string]time.Duration // by link
 	Backups  []string
 	Fenced   bool
+	Release  string
 }
 
 // LinkStatus is what a link's steward said of it.
@@ -229,6 +243,8 @@ type Record struct {
 	Ops      []Op
 	Listings []Listing
 	Feeds    []Feed
+	Knocks   []Knock
+	Exports  []Export
 	Edges    []EdgeStatus
 	Links    []LinkStatus
 	Faults   []Fault

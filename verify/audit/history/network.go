@@ -23,6 +23,12 @@ type Network struct {
 	Wait time.Duration
 	// Renamed is a link that the topology calls by its name and NewName. A record always uses the first name.
 	Renamed string
+	// Tiered says that the class Middle lies between the two others.
+	Tiered bool
+	// Tenants are those beside the default one.
+	Tenants []Tenant
+	// OwnerLimit is the most that an owner may hold on one link of an edge, or zero for no limit.
+	OwnerLimit Kbps
 }
 
 // ByHand is a link that carries only what a script puts on it, and a path of every edge.
@@ -41,12 +47,13 @@ type Machine struct {
 // The classes of a network that has any.
 const (
 	Urgent   = "urgent"
+	Middle   = "middle" // only if it is Tiered
 	Ordinary = "ordinary"
 )
 
 // Limit is what a class and all after it may hold of a link.
 func (n Network) Limit(link, class string) Kbps {
-	if n.UpTo == 0 || class == Urgent {
+	if n.UpTo == 0 || class == Urgent || class == Middle {
 		return n.Links[link].Capacity
 	}
 	return n.Links[link].Capacity * n.UpTo / 100
@@ -63,11 +70,12 @@ type Link struct {
 
 // Edge is one edge of the network.
 type Edge struct {
-	ID     string              `json:"id"`
-	Region string              `json:"region"`
-	Peer   string              `json:"peer,omitempty"`
-	API    string              `json:"api,omitempty"`
-	Paths  map[string][]string `json:"paths"`
+	ID          string              `json:"id"`
+	Region      string              `json:"region"`
+	Peer        string              `json:"peer,omitempty"`
+	API         string              `json:"api,omitempty"`
+	Paths       map[string][]string `json:"paths"`
+	Subscribers []string            `json:"subscribers,omitempty"`
 	// TrustDisk is the topology's trust_disk. Without it, a power loss is a break.
 	TrustDisk bool `json:"trust_disk"`
 }
@@ -169,7 +177,14 @@ func (n Network) Topology() ([]byte, error) {
 	}
 	file := map[string]any{"max_ttl": n.MaxTTL.String(), "lease": n.Lease.String(), "links": links, "edges": edges}
 	if n.UpTo != 0 {
-		file["classes"] = []map[string]string{{"id": Urgent}, {"id": Ordinary, "up_to": fmt.Sprint(n.UpTo, "%")}}
+		classes := []map[string]string{{"id": Urgent}, {"id": Ordinary, "up_to": fmt.Sprint(n.UpTo, "%")}}
+		if n.Tiered {
+			classes = slices.Insert(classes, 1, map[string]string{"id": Middle})
+		}
+		file["classes"] = classes
+	}
+	if n.Tenants != nil {
+		file["tenants"], file["owner_limit"] = n.Tenants, n.OwnerLimit
 	}
 	if n.Stewards != nil {
 		file["stewards"] = n.Stewards

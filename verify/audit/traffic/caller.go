@@ -26,6 +26,8 @@ type caller struct {
 }
 
 func (c caller) call(op history.Op) history.Op {
+	c = c.failedOver()
+	op.Gateway, op.Intrudes = c.conn.gateway, history.TenantOf(c.id) != c.conn.tenant
 	op.Edge, op.ID, op.Original, op.Sent = c.conn.edge, c.id, c.conn.original, c.Now()
 	if c.conn.up() {
 		ctx, cancel := context.WithTimeout(c.ctx, c.timeout)
@@ -43,7 +45,7 @@ func (c caller) call(op history.Op) history.Op {
 // release repeats until it is acknowledged, as the API asks of a caller who is unsure.
 func (c caller) release() {
 	for c.ctx.Err() == nil {
-		if c.conn.up() && c.call(history.Op{Call: history.Release}).Outcome == history.Released {
+		if c.failedOver().conn.up() && c.call(history.Op{Call: history.Release}).Outcome == history.Released {
 			return
 		}
 		c.sleep(250 * time.Millisecond)
@@ -51,7 +53,11 @@ func (c caller) release() {
 }
 
 func (c caller) request(op history.Op) *pb.Operation {
-	kbps := uint32(op.Asked.Kbps)
+	id, group, kbps := history.Bare(op.ID), history.Bare(op.Asked.Group), uint32(op.Asked.Kbps)
+	var victim string
+	if op.Intrudes {
+		victim = string(history.Only(history.TenantOf(op.ID)))
+	}
 	var options []*pb.Option
 	if op.Fallback != 0 {
 		options = []*pb.Option{{Kbps: kbps}, {Kbps: uint32(op.Fallback)}}
@@ -63,32 +69,32 @@ func (c caller) request(op history.Op) *pb.Operation {
 	switch op.Call {
 	case history.Reserve:
 		return &pb.Operation{Call: &pb.Operation_Reserve{Reserve: &pb.ReserveRequest{
-			Id: op.ID, Path: op.Asked.Path, Kbps: kbps, Ttl: durationpb.New(op.TTL),
-			Group: op.Asked.Group, Options: options, Wait: wait, Class: op.Tags.Class, Owner: op.Tags.Owner, Revision: op.Revision,
+			Id: id, Path: op.Asked.Path, Kbps: kbps, Ttl: durationpb.New(op.TTL),
+			Group: group, Options: options, Wait: wait, Class: op.Tags.Class, Owner: op.Tags.Owner, Revision: op.Revision,
 		}}}
 	case history.Modify:
-		modify := &pb.ModifyRequest{Id: op.ID, Path: op.Asked.Path, Kbps: &kbps, Options: options, Wait: wait, Revision: op.Revision}
+		modify := &pb.ModifyRequest{Id: id, Path: op.Asked.Path, Kbps: &kbps, Options: options, Wait: wait, Revision: op.Revision}
 		if c.network.UpTo != 0 {
-			modify.Group = &op.Asked.Group
+			modify.Group = &group
 		}
 		return &pb.Operation{Call: &pb.Operation_Modify{Modify: modify}}
 	case history.Extend:
-		extend := &pb.ExtendRequest{Id: op.ID, Revision: op.Revision, Until: &pb.ExtendRequest_Ttl{Ttl: durationpb.New(op.TTL)}}
+		extend := &pb.ExtendRequest{Id: id, Revision: op.Revision, Until: &pb.ExtendRequest_Ttl{Ttl: durationpb.New(op.TTL)}}
 		if op.Until != 0 {
 			extend.Until = &pb.ExtendRequest_ExpiresAt{ExpiresAt: timestamppb.New(c.start.Add(op.Until))}
 		}
 		return &pb.Operation{Call: &pb.Operation_Extend{Extend: extend}}
 	case history.Release:
-		return &pb.Operation{Call: &pb.Operation_Release{Release: &pb.ReleaseRequest{Id: op.ID}}}
+		return &pb.Operation{Call: &pb.Operation_Release{Release: &pb.ReleaseRequest{Id: id, Tenant: victim}}}
 	default:
-		return &pb.Operation{Call: &pb.Operation_Get{Get: &pb.GetRequest{Id: op.ID}}}
+		return &pb.Operation{Call: &pb.Operation_Get{Get: &pb.GetRequest{Id: id, Tenant: victim}}}
 	}
 }
 
 var definite = map[codes.Code]history.Outcome{
 	codes.NotFound: history.NotFound, codes.AlreadyExists: history.Exists, codes.FailedPrecondition: history.Ended,
 	codes.DataLoss: history.DataLoss, codes.InvalidArgument: history.Invalid, codes.ResourceExhausted: history.Shed,
-	codes.Aborted: history.Aborted,
+	codes.Aborted: history.Aborted, codes.PermissionDenied: history.Denied, codes.Unauthenticated: history.Stranger,
 }
 
 func (c caller) read(op *history.Op, result *pb.Result, err error) {
@@ -100,9 +106,14 @@ func (c caller) read(op *history.Op, result *pb.Result, err error) {
 		op.Outcome, op.Reason = history.Uncertain, status.Convert(err).Message()
 		if outcome, ok := definite[status.Code(err)]; ok {
 			op.Outcome = outcome
+		} else {
+			c.conn.failed.Store(int64(op.Done))
 		}
 	case result.GetRejected() != nil:
 		op.Outcome, op.Reason, op.Link = history.Rejected, result.GetRejected().GetReason().String(), firstName(result.GetRejected().GetLink())
+		if op.Reason == history.OverLimit {
+			op.Limit = result.GetRejected().GetLimit().String()
+		}
 	case result.GetReleased() != nil:
 		op.Outcome = history.Released
 	default:
@@ -117,8 +128,9 @@ func (l *Load) reservation(edge string, r *pb.Reservation) history.Reservation {
 		links[i] = firstName(link)
 	}
 	got := history.Reservation{
-		ID: r.GetId(), Terms: history.Terms{Path: r.GetPath(), Kbps: history.Kbps(r.GetKbps()), Group: r.GetGroup()},
-		Tags: history.Tags{Class: r.GetClass(), Owner: r.GetOwner()}, Stranded: r.GetStranded(),
+		ID:    history.Qualified(r.GetTenant(), r.GetId()),
+		Terms: history.Terms{Path: r.GetPath(), Kbps: history.Kbps(r.GetKbps()), Group: history.Qualified(r.GetTenant(), r.GetGroup())},
+		Tags:  history.Tags{Class: r.GetClass(), Owner: r.GetOwner()}, Stranded: r.GetStranded(),
 		Expires: l.offset(r.GetExpiresAt()), Revision: r.GetRevision(), Unconfirmed: r.GetUnconfirmed(),
 		Astray: !slices.Equal(links, l.network.Route(edge, r.GetPath())), Renamed: !slices.Equal(links, r.GetLinks()),
 	}

@@ -51,7 +51,7 @@ func (l *Load) Redirect(edge, address string) {
 // beyond a partition would. It asks the clone about each one that is admitted.
 func (l *Load) AskOriginal(edge string) error {
 	clone := l.conns[edge]
-	original, err := dial(edge, Access{URLs: map[string]string{edge: clone.url}})
+	original, err := dial(edge, clone.url, nil, clone.headers)
 	if err != nil {
 		return err
 	}

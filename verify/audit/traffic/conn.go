@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -26,49 +27,64 @@ import (
 
 // Access says how to reach the edges.
 type Access struct {
-	URLs  map[string]string // by edge
-	TLS   *tls.Config       // nil on loopback
-	Token string
+	URLs     map[string]string // by edge
+	TLS      *tls.Config       // nil on loopback
+	Token    string            // where there are tenants, one that sees them all
+	Tokens   map[string]string // by tenant
+	Gateways map[string]string // URLs by name; none, or the two of Gateways
 }
 
-type bearer string
+// headers go with every call on a connection.
+type headers map[string]string
 
-func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return map[string]string{"authorization": "Bearer " + string(b)}, nil
+func (h headers) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return h, nil
 }
 
-func (bearer) RequireTransportSecurity() bool { return true }
+func (headers) RequireTransportSecurity() bool { return false }
+
+func withToken(token string) headers {
+	if token == "" {
+		return headers{}
+	}
+	return headers{"authorization": "Bearer " + token}
+}
 
 // transport sends one operation. An error means that no result came back.
 type transport func(context.Context, *pb.Operation) (*pb.Result, error)
 
 // conn reaches one edge in each way that the API offers. None of them retries.
 type conn struct {
-	edge, url, token string
-	grpc             *grpc.ClientConn
-	http             *http.Client
-	admission        pb.AdmissionServiceClient
-	status           pb.StatusServiceClient
-	queue            chan streamed
-	line             *line
-	original         bool // it reaches the original of an edge that has been cloned
+	edge, url string
+	headers   headers
+	grpc      *grpc.ClientConn
+	http      *http.Client
+	admission pb.AdmissionServiceClient
+	status    pb.StatusServiceClient
+	queue     chan streamed
+	line      *line
+	original  bool         // it reaches the original of an edge that has been cloned
+	tenant    string       // whose ids its calls name
+	gateway   string       // the one that it goes through, if any
+	other     *conn        // the same through the other gateway
+	failed    atomic.Int64 // when a call last went unanswered, on the record's clock
 }
 
-func dial(edge string, access Access) (*conn, error) {
-	address, err := url.Parse(access.URLs[edge])
+func dial(edge, to string, secure *tls.Config, with headers) (*conn, error) {
+	address, err := url.Parse(to)
 	if err != nil {
 		return nil, err
 	}
 	// Reconnecting at once keeps the client's back-off out of the edge's time to recover.
 	const redial = 20 * time.Millisecond
 	line := &line{address: address.Host}
-	options := []grpc.DialOption{grpc.WithContextDialer(line.dial), grpc.WithConnectParams(grpc.ConnectParams{
+	options := []grpc.DialOption{grpc.WithContextDialer(line.dial), grpc.WithPerRPCCredentials(with), grpc.WithConnectParams(grpc.ConnectParams{
 		Backoff: backoff.Config{BaseDelay: redial, Multiplier: 1, MaxDelay: redial}, MinConnectTimeout: time.Second,
 	})}
-	if access.TLS == nil {
+	if secure == nil {
 		options = append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	} else {
-		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(access.TLS)), grpc.WithPerRPCCredentials(bearer(access.Token)))
+		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(secure)))
 	}
 	client, err := grpc.NewClient("passthrough:///"+address.Host, options...)
 	if err != nil {
@@ -76,9 +92,9 @@ func dial(edge string, access Access) (*conn, error) {
 	}
 	client.Connect()
 	return &conn{
-		edge: edge, url: access.URLs[edge], token: access.Token, grpc: client, line: line,
+		edge: edge, url: to, headers: with, grpc: client, line: line,
 		http: &http.Client{Transport: &http.Transport{
-			TLSClientConfig: access.TLS.Clone(), MaxIdleConnsPerHost: 64, MaxConnsPerHost: 256,
+			TLSClientConfig: secure.Clone(), MaxIdleConnsPerHost: 64, MaxConnsPerHost: 256,
 			DialContext: func(ctx context.Context, _, host string) (net.Conn, error) { return line.dial(ctx, host) },
 		}},
 		admission: pb.NewAdmissionServiceClient(client), status: pb.NewStatusServiceClient(client),
@@ -139,8 +155,8 @@ func (c *conn) overJSON(ctx context.Context, op *pb.Operation) (*pb.Result, erro
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	if c.token != "" {
-		request.Header.Set("Authorization", "Bearer "+c.token)
+	for name, value := range c.headers {
+		request.Header.Set(name, value)
 	}
 	response, err := c.http.Do(request)
 	if err != nil {

@@ -36,31 +36,32 @@ func (l *Load) Flood(edge string) {
 						ops = append(ops, op)
 					}
 				}
-				c.callBatch(ops)
+				c.callBatch(ops, grpc.WaitForReady(true))
 			}
 		})
 	}
 	flooding.Wait()
 }
 
-// callBatch makes and records the calls in one Batch, once the edge can be reached.
-func (c caller) callBatch(ops []history.Op) {
-	request := new(pb.BatchRequest)
+// callBatch makes and records the calls in one Batch, and fills in their answers.
+func (c caller) callBatch(ops []history.Op, options ...grpc.CallOption) {
+	request := &pb.BatchRequest{Atomic: ops[0].Atomic}
 	for _, op := range ops {
 		request.Operations = append(request.Operations, c.request(op))
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, c.timeout)
 	defer cancel()
 	sent := c.Now()
-	response, err := c.conn.admission.Batch(ctx, request, grpc.WaitForReady(true))
+	response, err := c.conn.admission.Batch(ctx, request, options...)
 	done := c.Now()
-	for i, op := range ops {
+	for i := range ops {
 		var result *pb.Result
 		if i < len(response.GetResults()) { // a missing result reads as a phantom
 			result = response.GetResults()[i]
 		}
-		op.Sent, op.Done = sent, done
-		c.read(&op, result, err)
-		c.noteOp(op)
+		op := &ops[i]
+		op.Gateway, op.Sent, op.Done = c.conn.gateway, sent, done
+		c.read(op, result, err)
+		c.noteOp(*op)
 	}
 }

@@ -19,12 +19,12 @@ const (
 // read and renew. They outlive faults that the short sessions do not.
 func (l *Load) Keep() {
 	for i, edge := range l.network.Edges {
-		c := l.conns[edge.ID]
 		for keeper := range keepersPerEdge {
+			c, number := l.door(edge.ID, keeper)
 			random := rand.New(rand.NewPCG(uint64(i), uint64(keeper)))
 			l.workers.Go(func() {
 				for n := 0; l.ctx.Err() == nil; n++ {
-					s := l.newSession(c, fmt.Sprint("k", keeper, "-", n), random.Uint64())
+					s := l.newSession(c, fmt.Sprint("k", number, "-", n), random.Uint64())
 					s.keep([]string{"wide", "tight"}[keeper%2])
 				}
 			})

@@ -20,10 +20,14 @@ type Load struct {
 	cancel  context.CancelFunc
 	start   time.Time
 	network history.Network
+	access  Access
 	conns   map[string]*conn
+	doors   map[string][][]*conn // by edge, then for each tenant: the ways in that its sessions have
+	dialled []*conn
 	workers sync.WaitGroup
 
 	stopping, shifted atomic.Bool
+	bundles           atomic.Uint64
 
 	mu     sync.Mutex
 	record history.Record
@@ -32,25 +36,28 @@ type Load struct {
 
 // Start begins the load, at scale times BaseRate. It runs until Stop.
 func Start(ctx context.Context, network history.Network, access Access, scale float64, seed uint64) (*Load, error) {
-	l := &Load{network: network, conns: map[string]*conn{}}
-	for _, edge := range network.Edges {
-		c, err := dial(edge.ID, access)
-		if err != nil {
+	l := &Load{network: network, access: access, conns: map[string]*conn{}, doors: map[string][][]*conn{}}
+	for i := range network.Edges {
+		if err := l.connect(i); err != nil {
 			return nil, errors.Join(err, l.hangUp())
 		}
-		l.conns[edge.ID] = c
 	}
 	l.start = time.Now()
 	l.record = history.Record{Network: network, Start: l.start}
 	l.ctx, l.cancel = context.WithCancel(ctx)
+	for _, c := range l.dialled {
+		l.workers.Go(func() { c.keepStream(l.ctx) })
+	}
 	for i, edge := range network.Edges {
 		c := l.conns[edge.ID]
-		l.workers.Go(func() { c.keepStream(l.ctx) })
-		l.workers.Go(func() { l.arrive(c, i%3, scale*BaseRate, rand.New(rand.NewPCG(seed, uint64(i)))) })
-		l.every(2*time.Second, func() { l.list(c, "") })
+		l.workers.Go(func() { l.arrive(edge.ID, i%3, scale*BaseRate, rand.New(rand.NewPCG(seed, uint64(i)))) })
+		l.every(2*time.Second, func() { l.list(c, history.Everybody, "") })
 		if network.UpTo != 0 {
-			l.every(time.Second, func() { l.list(c, owners[0]) })
-			l.workers.Go(func() { l.followEvents(c, i%2 == 0) })
+			l.every(time.Second, func() { l.list(c, history.Everybody, owners[0]) })
+			l.workers.Go(func() { l.followEvents(c, history.Everybody, i%2 == 0) })
+		}
+		if network.Tenants != nil {
+			l.readAsTenants(i)
 		}
 		l.every(200*time.Millisecond, func() { l.askEdge(c) })
 	}
@@ -93,17 +100,18 @@ func (l *Load) Stop() (*history.Record, error) {
 }
 
 func (l *Load) hangUp() (err error) {
-	for _, c := range l.conns {
+	for _, c := range l.dialled {
 		err = errors.Join(err, c.close())
 	}
 	return err
 }
 
 // arrive starts sessions as a Poisson process, whatever became of the earlier ones.
-func (l *Load) arrive(c *conn, rank int, mean float64, random *rand.Rand) {
+func (l *Load) arrive(edge string, rank int, mean float64, random *rand.Rand) {
 	due := 200 * time.Millisecond
 	for n := 0; l.sleep(due-l.Now()) && !l.stopping.Load(); n++ {
-		s := l.newSession(c, fmt.Sprint("r", n), random.Uint64())
+		c, number := l.door(edge, n)
+		s := l.newSession(c, fmt.Sprint("r", number), random.Uint64())
 		at := due
 		l.workers.Go(func() { s.run(at) })
 		weight := 1.5 - float64(rank)/2

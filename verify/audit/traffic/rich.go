@@ -62,7 +62,7 @@ func (s *session) vary(op *history.Op) {
 	switch {
 	case s.chance(30):
 		channel := s.random.IntN(channels)
-		op.Asked.Group = fmt.Sprint("channel-", channel)
+		op.Asked.Group = history.Qualified(s.conn.tenant, fmt.Sprint("channel-", channel))
 		if s.chance(90) {
 			op.Asked.Kbps = 2000 + history.Kbps(channel)*750
 		}
@@ -73,7 +73,7 @@ func (s *session) vary(op *history.Op) {
 
 // followEvents reads an edge's events until the load ends, by watching or by polling. After
 // out_of_range it begins another feed, from the cursor that a listing gives for the old one.
-func (l *Load) followEvents(c *conn, watches bool) {
+func (l *Load) followEvents(c *conn, scope history.Scope, watches bool) {
 	request := &pb.ListEventsRequest{PageSize: 500}
 	for l.ctx.Err() == nil {
 		page, err := c.admission.List(l.ctx, &pb.ListRequest{PageSize: 1, After: request.GetAfter()})
@@ -81,7 +81,7 @@ func (l *Load) followEvents(c *conn, watches bool) {
 			l.sleep(50 * time.Millisecond)
 			continue
 		}
-		feed := history.Feed{Edge: c.edge, From: l.Now()}
+		feed := history.Feed{Edge: c.edge, Scope: scope, From: l.Now()}
 		request.After = page.GetEventCursor()
 		for feed.Broken == 0 && l.sleep(50*time.Millisecond) {
 			if status.Code(l.readEvents(c, &feed, request, watches)) == codes.OutOfRange {
@@ -102,12 +102,17 @@ func (l *Load) rereadEvents() {
 	}
 }
 
+// Event is an edge's event as a record has it.
+func (l *Load) Event(edge string, e *pb.Event) history.Event {
+	kind := strings.TrimPrefix(e.GetKind().String(), "KIND_")
+	return history.Event{Sequence: e.GetSequence(), Kind: kind, At: l.offset(e.GetAt()), Got: l.reservation(edge, e.GetReservation())}
+}
+
 // readEvents watches for a second if it is to, and then polls until it has caught up.
 func (l *Load) readEvents(c *conn, feed *history.Feed, request *pb.ListEventsRequest, watches bool) error {
 	take := func(page *pb.ListEventsResponse) {
 		for _, e := range page.GetEvents() {
-			kind := strings.TrimPrefix(e.GetKind().String(), "KIND_")
-			feed.Events = append(feed.Events, history.Event{Sequence: e.GetSequence(), Kind: kind, At: l.offset(e.GetAt()), Got: l.reservation(c.edge, e.GetReservation())})
+			feed.Events = append(feed.Events, l.Event(c.edge, e))
 		}
 		request.After = page.GetNext()
 	}
@@ -130,8 +135,9 @@ func (l *Load) readEvents(c *conn, feed *history.Feed, request *pb.ListEventsReq
 		if err != nil {
 			return err
 		}
+		stands := page.GetNext() == request.GetAfter() // The previous release never says that a reader has caught up.
 		take(page)
-		if len(page.GetEvents()) == 0 {
+		if page.GetCaughtUp() || stands {
 			feed.To = sent
 			return nil
 		}

@@ -17,7 +17,7 @@ type session struct {
 }
 
 func (l *Load) newSession(c *conn, id string, seed uint64) *session {
-	s := &session{caller: caller{Load: l, conn: c, send: c.unary, id: id, timeout: 2 * time.Second}, random: rand.New(rand.NewPCG(seed, 0))}
+	s := &session{caller: caller{Load: l, conn: c, send: c.unary, id: history.Qualified(c.tenant, id), timeout: 2 * time.Second}, random: rand.New(rand.NewPCG(seed, 0))}
 	switch s.random.IntN(8) {
 	case 0:
 		s.send = c.overJSON
@@ -115,6 +115,9 @@ func (s *session) hold(admitted history.Reservation) {
 		}
 		if !s.sleep(next - s.Now()) {
 			return
+		}
+		if s.network.Tenants != nil && s.chance(3) {
+			s.intrude()
 		}
 		op := s.nextCall(mayModify)
 		if careful && (op.Call == history.Extend || op.Call == history.Modify) {

@@ -14,10 +14,10 @@ import (
 	"headroom/verify/audit/history"
 )
 
-func (l *Load) list(c *conn, owner string) {
+func (l *Load) list(c *conn, scope history.Scope, owner string) {
 	ctx, cancel := context.WithTimeout(l.ctx, 2*time.Second)
 	defer cancel()
-	listing := history.Listing{Edge: c.edge, Owner: owner, Sent: l.Now()}
+	listing := history.Listing{Edge: c.edge, Scope: scope, Owner: owner, Sent: l.Now()}
 	request := &pb.ListRequest{PageSize: 200, Owner: owner}
 	for more := true; more; more = request.GetPageToken() != "" {
 		page, err := c.admission.List(ctx, request)
@@ -41,7 +41,7 @@ func (l *Load) askEdge(c *conn) {
 	if err != nil {
 		return
 	}
-	seen := history.EdgeStatus{Edge: c.edge, Done: l.Now(), Horizons: map[string]time.Duration{}}
+	seen := history.EdgeStatus{Edge: c.edge, Done: l.Now(), Release: reply.GetVersion(), Horizons: map[string]time.Duration{}}
 	for _, share := range reply.GetShares() {
 		seen.Fenced = seen.Fenced || share.GetFenced()
 		if share.GetHorizon() != nil {

@@ -27,20 +27,29 @@ type cluster struct {
 	clones                []*exec.Cmd
 	marks                 []string // the clones' run folders
 	access                traffic.Access
+	launcher              string    // the file that up runs from, and starts each node from
+	releases              *releases // nil unless it is upgraded
+	gateways              map[string]*program
 }
 
-func startCluster(ctx context.Context, binary, dir string, network history.Network) (*cluster, error) {
-	c := &cluster{
-		binary: binary, dir: filepath.Join(dir, "cluster"), topology: filepath.Join(dir, "topology.json"),
-		access: traffic.Access{URLs: map[string]string{}},
+func newCluster(binary, dir string) *cluster {
+	return &cluster{
+		binary: binary, launcher: binary, dir: filepath.Join(dir, "cluster"), topology: filepath.Join(dir, "topology.json"),
+		access:   traffic.Access{URLs: map[string]string{}, Tokens: map[string]string{}, Gateways: map[string]string{}},
+		gateways: map[string]*program{},
 	}
+}
+
+// start founds the cluster without its tenants. They come later, so that an empty disk knows nothing of them.
+func (c *cluster) start(ctx context.Context, network history.Network) error {
+	network.Tenants = nil
 	if err := c.describe(network); err != nil {
-		return nil, err
+		return err
 	}
-	c.up = exec.Command(binary, "up", "--topology", c.topology, "--dir", c.dir)
+	c.up = exec.Command(c.launcher, "up", "--topology", c.topology, "--dir", c.dir)
 	c.up.Stderr = io.MultiWriter(os.Stderr, &c.said)
 	if err := c.up.Start(); err != nil {
-		return nil, err
+		return err
 	}
 	for deadline := time.Now().Add(30 * time.Second); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		var ready struct{ Edges []struct{ ID, API string } }
@@ -48,16 +57,19 @@ func startCluster(ctx context.Context, binary, dir string, network history.Netwo
 			for _, edge := range ready.Edges {
 				c.access.URLs[edge.ID] = edge.API
 			}
-			return c, nil
+			return nil
 		}
 	}
-	return nil, errors.Join(errors.New("headroom up did not become ready"), c.stop())
+	return errors.Join(errors.New("headroom up did not become ready"), c.stop())
 }
 
 func (c *cluster) stop() error {
 	for _, clone := range c.clones {
 		_ = clone.Process.Kill() // the trial is over, and one that has exited shows in the record
 		_ = clone.Wait()
+	}
+	for _, gateway := range c.gateways {
+		gateway.kill()
 	}
 	for _, marks := range c.marks {
 		_ = os.RemoveAll(marks) // a few bytes, which a reboot removes too
@@ -71,6 +83,9 @@ var exitLine = regexp.MustCompile(`([\w-]+) exited \((.*?)\);`)
 func (c *cluster) exits() (exits []history.Exit) {
 	for _, line := range exitLine.FindAllStringSubmatch(c.said.String(), -1) {
 		exits = append(exits, history.Exit{Node: line[1], Status: line[2]})
+	}
+	for _, gateway := range c.gateways {
+		exits = append(exits, gateway.exits...)
 	}
 	return exits
 }

@@ -43,9 +43,11 @@ var featured = []Trial{
 	}},
 }
 
-func (s *stage) linkDown(meanwhile func()) {
+func (s *stage) linkDown(meanwhile func()) { s.downAround(traffic.Working, meanwhile) }
+
+func (s *stage) downAround(link string, meanwhile func()) {
 	declare := func(command string) func() {
-		return func() { s.insist(func() error { return s.cluster.command(command, traffic.Working) }) }
+		return func() { s.insist(func() error { return s.cluster.command(command, link) }) }
 	}
-	s.record(history.Fault{Kind: history.LinkDown, Label: "link-down", Link: traffic.Working}, declare("link-down"), meanwhile, declare("link-up"))
+	s.record(history.Fault{Kind: history.LinkDown, Label: "link-down", Link: link}, declare("link-down"), meanwhile, declare("link-up"))
 }

@@ -2,7 +2,6 @@ package trial
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -10,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 )
 
 func (c *cluster) folder(edge string) string { return filepath.Join(c.dir, "nodes", edge) }
@@ -72,13 +70,7 @@ func (c *cluster) startClone(edge, peer, api string) error {
 		return err
 	}
 	c.clones = append(c.clones, clone)
-	for range 500 {
-		if conn, err := net.Dial("tcp", api); err == nil {
-			return conn.Close()
-		}
-		time.Sleep(10 * time.Millisecond)
-	}
-	return errors.New("the clone of " + edge + " does not listen")
+	return awaitListener("the clone of "+edge, api)
 }
 
 func copyAll(from, to string) error {

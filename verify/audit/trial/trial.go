@@ -29,6 +29,11 @@ type Trial struct {
 	rich     bool          // the load uses groups, classes, options, wait, owners, events and a protected path
 	machines bool          // five steward machines keep the ledgers
 	waits    bool          // the topology has a wait
+	tenants  bool          // three tenants share the load, and there are limits
+	gateways bool          // most sessions go through two gateways
+	tiered   bool          // the network has a third class, and links for steady sessions
+	// Upgrades says that the cluster begins on the previous release, which BuildPrevious must have put beside the trial's folder.
+	Upgrades bool
 	script   func(*stage)
 }
 
@@ -39,14 +44,7 @@ const (
 	heapLimit    = 2 << 30
 )
 
-// Run plays the trial in dir, which it makes, and returns the record, even with an error once the load has run.
-// It wants the process to itself.
-func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*history.Record, error) {
-	if err := os.Mkdir(dir, 0o755); err != nil {
-		return nil, err
-	}
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(heapLimit)
+func (t Trial) network() history.Network {
 	network := traffic.NewNetwork(1)
 	if t.edges != 0 {
 		network = traffic.SmallNetwork(t.edges)
@@ -70,9 +68,38 @@ func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*histo
 	if t.trusted {
 		network.Trust("all")
 	}
-	c, err := startCluster(ctx, binary, dir, network)
-	if err != nil {
+	if t.tenants {
+		network = traffic.WithTenants(network)
+	}
+	if t.gateways {
+		network = traffic.WithSubscribers(network)
+	}
+	if t.tiered {
+		network = traffic.Tiered(network)
+	}
+	return network
+}
+
+// Run plays the trial in dir, which it makes, and returns the record, even with an error once the load has run.
+// It wants the process to itself.
+func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*history.Record, error) {
+	if err := os.Mkdir(dir, 0o755); err != nil {
 		return nil, err
+	}
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(heapLimit)
+	network := t.network()
+	c := newCluster(binary, dir)
+	if t.Upgrades {
+		if err := c.beginOnPrevious(); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.start(ctx, network); err != nil {
+		return nil, err
+	}
+	if err := c.openDoors(network, t.gateways); err != nil {
+		return nil, errors.Join(err, c.stop())
 	}
 	load, err := traffic.Start(ctx, network, c.access, 1, seed)
 	if err != nil {
@@ -103,21 +130,28 @@ func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*histo
 	endProbe()
 	probe.Wait()
 	record, err := load.Stop()
+	for _, e := range s.exporters {
+		record.Exports = append(record.Exports, e.finish())
+	}
 	record.Syncs, record.Echoes, record.Skew = syncs, echoes, 5*time.Millisecond
 	err = errors.Join(s.err, err, c.stop(), ctx.Err())
 	record.Exits = c.exits()
+	for _, e := range s.exporters {
+		record.Exits = append(record.Exits, e.exits...)
+	}
 	return record, err
 }
 
 // stage is what a script acts on. It collects errors, so that a script reads as a list of faults.
 type stage struct {
 	*traffic.Load
-	ctx     context.Context
-	cluster *cluster
-	network history.Network // as it began
-	plan    history.Network // as it was last applied
-	seed    uint64
-	stormy  bool // random faults overlap the commands
+	ctx       context.Context
+	cluster   *cluster
+	network   history.Network // as it began
+	plan      history.Network // as it was last applied
+	seed      uint64
+	stormy    bool // random faults overlap the commands
+	exporters []*exporter
 
 	mu  sync.Mutex
 	err error
@@ -137,6 +171,9 @@ func (s *stage) wait(seconds float64) {
 }
 
 func (s *stage) do(args ...string) func() {
+	if args[0] == "restart" && s.cluster.releases != nil {
+		return func() { s.restartOnRelease(args[1]) }
+	}
 	return func() { s.must(s.cluster.command(append([]string{"fault"}, args...)...)) }
 }
 

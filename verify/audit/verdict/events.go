@@ -21,7 +21,9 @@ func (j *judge) checkFeeds(edge string, stories map[string]story) {
 		j.checkSequence(feed)
 		j.checkCursor(feed)
 		if feed.Whole {
-			j.checkReread(feed)
+			for _, scope := range j.Network.Scopes() {
+				j.checkReread(feed, scope)
+			}
 		}
 		if feed.Whole && len(feed.Events) >= keptEvents {
 			feed.From = feed.Events[0].At + j.Skew
@@ -29,13 +31,13 @@ func (j *judge) checkFeeds(edge string, stories map[string]story) {
 		byID := map[string][]history.Event{}
 		for _, e := range feed.Events {
 			byID[e.Got.ID] = append(byID[e.Got.ID], e)
-			if stories[e.Got.ID] == nil {
+			if stories[e.Got.ID] == nil && !history.IsViewer(e.Got.ID) {
 				j.violate(WrongEvents, "%s gave %s for %q, which nobody asked for", edge, e.Kind, e.Got.ID)
 			}
 		}
 		for id, s := range stories {
 			undone := slices.ContainsFunc(s, func(op *history.Op) bool { return op.Decided() && j.mayForget(op, &history.Op{Done: feed.To}) })
-			if s[0].Sent < feed.From || s[0].Sent > feed.To || s[len(s)-1].Sent > s[0].Sent+staysDead || undone {
+			if !feed.Scope.Has(id) || s[0].Sent < feed.From || s[0].Sent > feed.To || s[len(s)-1].Sent > s[0].Sent+staysDead || undone {
 				continue
 			}
 			events := byID[id]
@@ -55,7 +57,7 @@ func (j *judge) mayLose(edge string, made, read time.Duration) bool {
 	return j.mayForget(&history.Op{Edge: edge, Sent: made - j.Skew, Done: made + j.Skew}, &history.Op{Done: read})
 }
 
-// checkSequence wants each event's number to be one more than the last, and to leap across a break.
+// checkSequence wants each event's number to be one more than the last, and to leap across a break. A tenant sees it skip the others' too.
 func (j *judge) checkSequence(feed history.Feed) {
 	for i := 1; i < len(feed.Events); i++ {
 		a, b := feed.Events[i-1], feed.Events[i]
@@ -64,7 +66,8 @@ func (j *judge) checkSequence(feed history.Feed) {
 				return l.edge == feed.Edge && matches(l.Fault) && a.At < l.Ending && l.Ending < b.At
 			})
 		}
-		if leaps := b.Sequence > a.Sequence+1; b.Sequence <= a.Sequence || leaps && !across(losesDisk) || !leaps && across(fences) {
+		leaps, mayLeap := b.Sequence > a.Sequence+1, feed.Scope != history.Everybody || across(losesDisk)
+		if b.Sequence <= a.Sequence || leaps && !mayLeap || !leaps && across(fences) {
 			j.violate(WrongEvents, "%s gave event %d of %.3f after %d of %.3f", feed.Edge, b.Sequence, b.At.Seconds(), a.Sequence, a.At.Seconds())
 			return
 		}
@@ -80,6 +83,9 @@ func (j *judge) checkCursor(feed history.Feed) {
 	if len(feed.Events) > 0 {
 		last = feed.Events[len(feed.Events)-1].At
 	}
+	if feed.Scope != history.Everybody { // Its cursor has passed others' events since.
+		last = max(last, j.lastLoss(feed.Edge, feed.Broken))
+	}
 	j.Evidence[LostCursors]++
 	if !j.mayLose(feed.Edge, last, feed.Broken) {
 		j.violate(WrongEvents, "%s must have its events up to %.3f, yet that cursor was out of range at %.2f", feed.Edge, last.Seconds(), feed.Broken.Seconds())
@@ -88,14 +94,16 @@ func (j *judge) checkCursor(feed history.Feed) {
 
 // checkReread wants an edge to end with every event that its follower was given, under the same number, but for those of
 // a tail. The follower must have had each that survived once, and must have been told if it had one that did not.
-func (j *judge) checkReread(whole history.Feed) {
+func (j *judge) checkReread(whole history.Feed, scope history.Scope) {
+	trimmed := len(whole.Events) >= keptEvents
+	whole.Events = slices.DeleteFunc(slices.Clone(whole.Events), func(e history.Event) bool { return !scope.Has(e.Got.ID) })
 	place := map[uint64]int{}
 	for i, e := range whole.Events {
 		place[e.Sequence] = i
 	}
 	last := -1
 	for _, feed := range j.Feeds {
-		if feed.Edge != whole.Edge || feed.Whole {
+		if feed.Edge != whole.Edge || feed.Scope != scope || feed.Whole {
 			continue
 		}
 		// The next break may take a whole incarnation. Its reader must then begin again, and tell repeats by their sequence.
@@ -111,7 +119,7 @@ func (j *judge) checkReread(whole history.Feed) {
 			switch {
 			case !kept && e.At > whole.To-j.Skew:
 				return
-			case len(whole.Events) >= keptEvents && e.Sequence < whole.Events[0].Sequence:
+			case trimmed && e.Sequence < whole.Events[0].Sequence:
 				continue
 			case !kept && !j.mayLose(feed.Edge, e.At, whole.To):
 				why = "no longer has"

@@ -116,14 +116,16 @@ func (j *judge) addListings(edge string, stories map[string]story) {
 				j.violate(WrongAnswer, "%s listed %s of %q for the owner %q", edge, item.ID, item.Owner, listing.Owner)
 			}
 			listed[item.ID] = true
-			add(history.Live, item)
+			if !history.IsViewer(item.ID) {
+				add(history.Live, item)
+			}
 		}
 		if listing.Incomplete {
 			continue
 		}
 		j.Evidence[listings]++
 		for _, op := range j.byEdge[edge] {
-			asked := listing.Owner == "" || op.Got.Owner == listing.Owner
+			asked := (listing.Owner == "" || op.Got.Owner == listing.Owner) && listing.Scope.Has(op.ID)
 			if op.Outcome == history.Live && asked && !op.Original && op.Done < listing.Sent && listing.Done < op.Got.Expires && !listed[op.ID] {
 				listed[op.ID] = true
 				add(history.NotFound, history.Reservation{ID: op.ID})
@@ -223,8 +225,11 @@ func outlasting(a, b *history.Op) *history.Op {
 }
 
 func (j *judge) checkAnswer(s story, op *history.Op) (Name, string) {
+	if name, why := j.checkPermission(op); name != "" {
+		return name, why
+	}
 	switch op.Outcome {
-	case history.Uncertain, history.Unsent, history.Shed, history.Released:
+	case history.Uncertain, history.Unsent, history.Shed, history.Released, history.Denied:
 		return "", ""
 	case history.Invalid:
 		if j.mayLackPath(op) || j.mayFollow(op, func(p plan) bool { return op.TTL > p.MaxTTL }) {
@@ -368,7 +373,7 @@ func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 	case op.Reason == history.CatchingUp && op.Call != history.Modify && live(k.kept):
 		j.unconfirmed = append(j.unconfirmed, withheld{op, s.lastShown(op)})
 		return "", ""
-	case op.Call == history.Extend && (op.Reason == "REASON_LINK_FULL" || op.Reason == "REASON_KEPT") && !j.mayGiveWay(s, op):
+	case givesWay(op) && !j.mayGiveWay(s, op):
 		return Refused, "gave way, though nothing calls for that"
 	case op.Outcome == history.Exists, op.Outcome == history.Aborted, !live(k.promised), changes(op) && op.Outcome == history.Rejected:
 		return "", ""

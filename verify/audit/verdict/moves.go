@@ -140,6 +140,7 @@ func (j *judge) checkRoutes(s story) {
 		extended := op.Call == history.Extend && seen.after != nil && op.Got.Stranded && op.Got.Expires > j.know(s, op).ceiling+rounding
 		switch {
 		case seen.wrong != "":
+		case extended && op.Got.Class == history.Middle: // The lesser class may be giving way for it.
 		case op.Got.Stranded && (op.First || extended):
 			seen.wrong, seen.why = WrongMove, "was granted on a link that the edge knows it must leave"
 		case sure && op.Got.Renamed != slices.Contains(seen.links, now.plan.Renamed):

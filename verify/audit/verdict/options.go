@@ -9,7 +9,9 @@ import (
 )
 
 func ordinaryOnes(holds []hold) []hold {
-	return slices.DeleteFunc(slices.Clone(holds), func(h hold) bool { return h.story.tags().Class == history.Urgent })
+	return slices.DeleteFunc(slices.Clone(holds), func(h hold) bool {
+		return slices.Contains([]string{history.Urgent, history.Middle}, h.story.tags().Class)
+	})
 }
 
 // tags are those of the id's Reserves, which all have the same.
@@ -76,6 +78,9 @@ func (j *judge) checkSureAdmits() {
 	for _, op := range j.firsts(func(op *history.Op) bool { return op.Asked.Group != "" || op.Tags.Class == history.Urgent }) {
 		if op.Outcome != history.Live && op.Outcome != history.Rejected || !j.settled(op) && !j.freshlyCutOff(op) {
 			continue
+		}
+		if op.Limit == history.OwnerLimit || op.Limit == history.TenantLimit && op.Asked.Group == "" {
+			continue // checkLimits judges it
 		}
 		evidence := UrgentAdmits
 		if op.Asked.Group != "" {

@@ -41,7 +41,7 @@ func (j *judge) checkRejects() {
 	causes := map[string]int{}
 	for i := range j.Ops {
 		op := &j.Ops[i]
-		if !op.First || op.Sent > j.Length {
+		if !op.First || op.Sent > j.Length || op.Outcome == history.Denied {
 			continue
 		}
 		route := j.planAt(op.Sent).Route(op.Edge, op.Asked.Path)
@@ -52,7 +52,7 @@ func (j *judge) checkRejects() {
 			}
 			return !slices.ContainsFunc(route, func(id string) bool {
 				used, capacity := levels[id].peak(span{op.Sent, op.Done}).kbps, j.Network.Limit(id, op.Tags.Class)
-				return used*100 >= capacity*95 || used+op.Asked.Kbps > capacity
+				return used*100 >= capacity*95 || used+op.Asked.Kbps > capacity || (fellBack || op.Reason == history.OverLimit) && j.atLimit(op, id)
 			})
 		}
 		isThin := slices.ContainsFunc(route, func(id string) bool { return j.Network.Links[id].Thin })

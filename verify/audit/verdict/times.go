@@ -74,7 +74,7 @@ func (j *judge) checkStalls() {
 		if i := slices.IndexFunc(j.byEdge[edge.ID], func(op *history.Op) bool {
 			return op.First && op.Done-op.Sent > stallLimit && !slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
 				harms := f.Kills() || f.Kind == history.Pause || f.Kind == history.Degrade && f.Label != history.Slow
-				return harms && f.Hits(edge.ID) && f.Overlaps(op.Sent, op.Done)
+				return (harms && f.Hits(edge.ID) || f.Kind == history.GatewayDown && f.Gateway == op.Gateway) && f.Overlaps(op.Sent, op.Done)
 			})
 		}); i >= 0 {
 			j.violate(Stalled, "%s had no fault of its own, yet took this long: %v", edge.ID, j.byEdge[edge.ID][i])
@@ -109,10 +109,22 @@ func (j *judge) regionOutageAround(f history.Fault) (outage history.Fault, ok bo
 	return outage, dead == 1
 }
 
+// mixedAt reports whether the edges had last shown two releases.
+func (j *judge) mixedAt(at time.Duration) bool {
+	first := j.lastStatus(j.Network.Edges[0].ID, at).Release
+	return slices.ContainsFunc(j.Network.Edges, func(e history.Edge) bool { return j.lastStatus(e.ID, at).Release != first })
+}
+
 // checkFault shows that a fault landed, and holds one that came alone to the targets of time.
 func (j *judge) checkFault(f history.Fault) {
 	j.Evidence["fault "+f.Label]++
+	if f.Silences() && !f.Stops() && j.mixedAt(f.Start) {
+		j.Evidence[MixedFaults]++
+	}
 	switch {
+	case f.Kind == history.GatewayDown:
+		j.checkGatewayDown(f)
+		return
 	case f.Kind == history.StaleMajority:
 		j.checkVotes(f)
 		return

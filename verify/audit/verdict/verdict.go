@@ -41,6 +41,14 @@ const (
 	WrongMove     Name = "wrong-move"
 	Refused       Name = "refused"
 	Unbacked      Name = "unbacked"
+	Trespass      Name = "trespass"
+	OverHeld      Name = "over-held"
+	WrongLimit    Name = "wrong-limit"
+	LockedOut     Name = "locked-out"
+	HalfBatch     Name = "half-batch"
+	WrongGate     Name = "wrong-gate"
+	WrongExport   Name = "wrong-export"
+	WrongWay      Name = "wrong-way"
 	Empty         Name = "empty"
 )
 
@@ -57,6 +65,7 @@ const (
 	SlowMove     Name = "slow-move"
 	SlowWait     Name = "slow-wait"
 	SlowPlan     Name = "slow-plan"
+	SlowWay      Name = "slow-way"
 )
 
 // LimitLateQuota is a miss that the guarantees own up to, drawn as narrowly as they draw it.
@@ -67,7 +76,7 @@ func (n Name) Documented() bool { return strings.HasPrefix(string(n), "limit:") 
 
 // OfTime reports whether a busy machine alone could cause the violation.
 func (n Name) OfTime() bool {
-	return slices.Contains([]Name{QuotaStuck, FalseRejects, SlowAnswers, Stalled, SlowCutOff, StopsCutOff, SlowRefill, SlowRestart, SlowPlan, SlowMove, SlowWait}, n)
+	return slices.Contains([]Name{QuotaStuck, FalseRejects, SlowAnswers, Stalled, SlowCutOff, StopsCutOff, SlowRefill, SlowRestart, SlowPlan, SlowMove, SlowWait, SlowWay}, n)
 }
 
 // Kinds of evidence that a check had something to judge.
@@ -118,6 +127,27 @@ const (
 	RenewalsFirst      = "renewals after new admits had filled the link"
 	MachineLeaders     = "answers of a steward machine that led"
 	OrderedCalls       = "calls behind others in a batch"
+	Namesakes          = "ids that tenants had live at once"
+	Intrusions         = "intrusions denied"
+	BarredClasses      = "barred classes denied"
+	TenantListings     = "listings of one tenant"
+	TenantEvents       = "events read by their tenant"
+	FullTenants        = "rejections at a tenant's limit"
+	FullOwners         = "rejections at an owner's limit"
+	FailedBatches      = "atomic batches that failed whole"
+	UnansweredBatches  = "looks after an unanswered atomic batch"
+	TailBatches        = "looks after an atomic batch in a tail"
+	Searches           = "edges covered by a complete search"
+	Failovers          = "calls answered while the other gateway was down"
+	Passes             = "viewers let through"
+	Barred             = "viewers kept out"
+	Returns            = "viewers admitted anew"
+	Exported           = "events exported"
+	ExportRepeats      = "events exported again"
+	GapsTold           = "gaps told"
+	MixedFaults        = "faults between two releases"
+	GaveWay            = "sessions that gave way"
+	RoomMade           = "stranded sessions that were given room"
 
 	liveReads    = "reads of live ids"
 	deadReads    = "calls on ended ids"
@@ -140,6 +170,7 @@ type judge struct {
 	Verdict
 	byEdge      map[string][]*history.Op // in the order sent
 	holds       map[string][]hold        // by link
+	allotted    map[allowance]level      // what each may be counted as holding
 	losses      []*loss
 	plans       []plan
 	eras        map[string][]era // by edge
@@ -171,6 +202,12 @@ func Judge(r *history.Record, needs ...string) Verdict {
 		j.checkIncarnations(edge.ID)
 	}
 	j.checkLinks()
+	j.checkScopes()
+	j.checkLimits()
+	j.checkBundles()
+	j.checkGate()
+	j.checkExports()
+	j.checkGivingWay()
 	j.checkMoves()
 	j.checkThaw()
 	j.checkMachines()

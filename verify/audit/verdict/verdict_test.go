@@ -330,7 +330,7 @@ var cases = []example{
 }
 
 func TestNamesEachViolation(t *testing.T) {
-	for _, c := range slices.Concat(cases, operatorCases, startCases, featureCases, changeCases, tailCases) {
+	for _, c := range slices.Concat(cases, operatorCases, startCases, featureCases, changeCases, tailCases, tenantCases, doorCases) {
 		t.Run(c.name, func(t *testing.T) {
 			s := newScript()
 			s.admit(1, "a1", 60, 6)
@@ -391,5 +391,16 @@ func TestSaysWhenQuotaIsNeverSeenBack(t *testing.T) {
 	s.steward(13, 12)
 	if figures := strings.Join(Judge(&s.Record).Figures, "\n"); !strings.Contains(figures, "quota never seen back") {
 		t.Errorf("got:\n%s", figures)
+	}
+}
+
+func TestAnUpgradeCountsOnlyFaultsBetweenTwoReleases(t *testing.T) {
+	for release, want := range map[string]int{"": 0, "newer": 1} {
+		s := newScript()
+		s.Edges[0].Release = release
+		s.fault(history.Crash, history.Kill, 2, 3)
+		if got := Judge(&s.Record).Evidence[MixedFaults]; got != want {
+			t.Errorf("with a on the release %q, %d faults count, not %d", release, got, want)
+		}
 	}
 }

@@ -1,0 +1,99 @@
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"headroom/verify/audit/history"
+)
+
+// ranks are the classes, the most important first.
+var ranks = []string{history.Urgent, history.Middle, history.Ordinary}
+
+// steady is what became of a session that renews for as long as it may, while Refuge had too little room.
+type steady struct {
+	shown   *history.Op   // its last admit or renewal
+	refusal *history.Op   // the first that told it to give way
+	arrived time.Duration // when a call was sent that first showed it on Refuge
+	lapsed  bool
+}
+
+func (s steady) rank() int { return slices.Index(ranks, s.shown.Got.Class) }
+
+func givesWay(op *history.Op) bool {
+	return op.Call == history.Extend && (op.Reason == "REASON_LINK_FULL" || op.Reason == "REASON_KEPT")
+}
+
+// checkGivingWay judges each time that Refuge was lowered, or had to take the sessions of Steady too.
+func (j *judge) checkGivingWay() {
+	for _, f := range j.Faults {
+		switch {
+		case f.Kind == history.Lowered && f.Link == history.Refuge:
+			j.checkSqueeze(f, f.Capacity)
+		case f.Kind == history.LinkDown && f.Link == history.Steady:
+			j.checkSqueeze(f, j.Network.Links[history.Refuge].Capacity)
+		}
+	}
+}
+
+// steadies are the sessions that were live when a fault began. No other joins them until it ends.
+func (j *judge) steadies(f history.Fault) (sessions []*steady) {
+	byID := map[string]*steady{}
+	for i := range j.Ops {
+		op := &j.Ops[i]
+		s := byID[op.ID]
+		switch {
+		case op.Done > f.Ending:
+		case op.Outcome == history.Live && (op.Got.Path == history.Steady || op.Got.Path == history.Refuge):
+			if s == nil {
+				s = &steady{arrived: history.Never}
+				byID[op.ID], sessions = s, append(sessions, s)
+			}
+			s.shown, s.lapsed = op, op.Got.Expires < f.Ending
+			if slices.Contains(j.linksOf(op), history.Refuge) {
+				s.arrived = min(s.arrived, op.Sent)
+			}
+		case s != nil && givesWay(op):
+			s.refusal = cmp.Or(s.refusal, op)
+		}
+	}
+	return slices.DeleteFunc(sessions, func(s *steady) bool { return s.shown.Got.Expires < f.Start })
+}
+
+// checkSqueeze wants a class that fits without the lesser ones left alone, no more ended than is lacking, and all of it over in two ttls.
+func (j *judge) checkSqueeze(f history.Fault, capacity history.Kbps) {
+	sessions := j.steadies(f)
+	asked, kept := make([]history.Kbps, len(ranks)), make([]history.Kbps, len(ranks)) // by a class and all before it
+	for _, s := range sessions {
+		for rank := s.rank(); rank < len(ranks); rank++ {
+			asked[rank] += s.shown.Got.Kbps
+			if !s.lapsed {
+				kept[rank] += s.shown.Got.Kbps
+			}
+		}
+	}
+	var ttl time.Duration
+	over, total := f.Began, kept[len(ranks)-1]
+	for _, s := range sessions {
+		op := s.shown
+		ttl = op.TTL
+		switch {
+		case asked[s.rank()] <= capacity && (s.lapsed || s.refusal != nil):
+			j.violate(WrongWay, "%v: %s %s gave way, though its whole class fits: %v, and %v", f, op.Edge, op.ID, op, s.refusal)
+		case s.lapsed && (kept[s.rank()]+op.Got.Kbps)*100 <= capacity*95:
+			j.violate(WrongWay, "%v: %s %s lapsed, though it fits beside the %d kbps that stayed, in %d: %v, and %v", f, op.Edge, op.ID, kept[s.rank()], capacity, op, s.refusal)
+		case s.lapsed:
+			j.Evidence[GaveWay]++
+			over = max(over, op.Got.Expires)
+		case op.Got.Path == history.Steady:
+			j.Evidence[RoomMade]++
+			over = max(over, min(s.arrived, f.Ending))
+		}
+	}
+	if total > capacity {
+		over = f.Ending
+	}
+	j.within(SlowWay, over-f.Began, 2*ttl+recovery, fmt.Sprintf("%v: %.2f%% of the room stayed in use, and all fitted after", f, 100*float64(total)/float64(capacity)))
+}
