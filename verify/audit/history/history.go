@@ -102,6 +102,7 @@ type Op struct {
 	Outcome      Outcome
 	Got          Reservation
 	Reason, Link string // of a rejection; for an error, Reason is its message
+	Garbled      bool   // Uncertain, with the code internal, which the API never gives
 	Limit        string // beside OverLimit
 	Incarnation  uint64 // beside Got
 }

@@ -107,6 +107,7 @@ func (c caller) read(op *history.Op, result *pb.Result, err error) {
 		if outcome, ok := definite[status.Code(err)]; ok {
 			op.Outcome = outcome
 		} else {
+			op.Garbled = status.Code(err) == codes.Internal
 			c.conn.failed.Store(int64(op.Done))
 		}
 	case result.GetRejected() != nil:

@@ -70,7 +70,7 @@ var fronted = []Trial{
 			s.wait(2)
 			s.endFence("north-1")
 			s.wait(3)
-			// The best copy is the edge's own, and it ends in the middle of a large batch.
+			// The best copy is the edge's own, and was taken amid large batches.
 			s.cutAround("south-1", func() { s.wait(1); amid("south-1", s.copyOver) })
 			s.wait(1)
 			s.endFence("south-1")

@@ -92,6 +92,22 @@ func (s *script) squeezed(refused ...float64) {
 
 const stays = 21
 
+// strandedSession has Steady down from 2 s under a Middle session, which is refused at 2.5 s, and then renewed on Refuge until the time.
+func (s *script) strandedSession(until float64) {
+	s.Network.MaxTTL, s.Network.Protect = at(60), map[string][]string{history.Steady: {history.Refuge}}
+	s.Network.Links[history.Steady], s.Network.Links[history.Refuge] = history.Link{Capacity: 50}, history.Link{Capacity: 50}
+	s.Network.Edges[1].Paths[history.Steady] = []string{history.Steady}
+	s.Faults = append(s.Faults, history.Fault{Kind: history.LinkDown, Link: history.Steady, Start: at(2), Began: at(2), Ending: at(20), Ended: at(20)})
+	first := s.admit(1, "b1", 40, 5)
+	first.Asked.Path, first.Got.Path, first.Tags.Class, first.Got.Class = history.Steady, history.Steady, history.Middle, history.Middle
+	refusal := s.call(2.5, history.Extend, "b1", history.Rejected)
+	refusal.Reason, refusal.Link = "REASON_LINK_FULL", history.Refuge
+	for when := 3.0; when < until; when++ {
+		got := &s.show(when, history.Extend, "b1", 40, when+4).Got
+		got.Path, got.Class, got.Astray, got.Links = history.Steady, history.Middle, true, history.Refuge
+	}
+}
+
 var doorCases = []example{
 	{"an atomic batch fails whole", right, func(s *script) { s.batch(2, history.Reserve, history.Aborted, history.Rejected) }},
 	{"it fails in part", HalfBatch, func(s *script) { s.batch(2, history.Reserve, history.Live, history.Rejected) }},
@@ -106,6 +122,7 @@ var doorCases = []example{
 	{"half of it lands", HalfBatch, func(s *script) { s.lookAfterUnanswered(history.Live, history.NotFound, history.Live) }},
 	{"half of an extension lands", HalfBatch, func(s *script) {
 		s.batch(2, history.Reserve, history.Live, history.Live)
+		s.fault(history.Degrade, "loss", 2.4, 2.6)
 		s.batch(2.5, history.Extend, history.Uncertain, history.Uncertain)
 		s.batch(3, history.Get, history.Live, history.Live, history.Live)
 		s.Ops[len(s.Ops)-2].Got.Expires = at(7.2)
@@ -113,6 +130,12 @@ var doorCases = []example{
 
 	{"a call waits in a paused gateway", right, func(s *script) { s.slowThrough("g1") }},
 	{"and in the other", Stalled, func(s *script) { s.slowThrough("g2") }},
+	{"an answer breaks in a crash", right, func(s *script) {
+		s.fault(history.Crash, history.Kill, 3, 4)
+		s.call(3, history.Get, "a1", history.Uncertain).Garbled = true
+	}},
+	{"it breaks in settled time", WrongAnswer, func(s *script) { s.call(3, history.Get, "a1", history.Uncertain).Garbled = true }},
+	{"none comes in settled time", Stalled, func(s *script) { s.call(3, history.Get, "a1", history.Uncertain) }},
 	{"a viewer is admitted", right, func(s *script) { s.viewed(http.StatusNoContent, 10, 3) }},
 	{"a viewer comes back", right, func(s *script) { s.viewed(http.StatusNoContent, 10, 0.5, 3) }},
 	{"a viewer is charged twice", WrongGate, func(s *script) { s.viewed(http.StatusNoContent, 10, 1.5, 3) }},
@@ -141,5 +164,7 @@ var doorCases = []example{
 	{"one too many does", WrongWay, func(s *script) { s.squeezed(stays, 3, 3) }},
 	{"the more important one does", WrongWay, func(s *script) { s.squeezed(3, stays, stays) }},
 	{"it gives way late", SlowWay, func(s *script) { s.squeezed(stays, stays, 10) }},
+	{"a stranded session tries again", right, func(s *script) { s.strandedSession(stays) }},
+	{"it lapses", WrongWay, func(s *script) { s.strandedSession(0) }},
 	{"none does", SlowWay, func(s *script) { s.squeezed(stays, stays, stays) }},
 }

@@ -74,7 +74,7 @@ func (e era) route(edge, path string) []string {
 // firstDue is the earliest era that a call's edge may still follow. One that has just lost its disk may have forgotten them all.
 func (j *judge) firstDue(op *history.Op) int {
 	if slices.ContainsFunc(j.losses, func(l *loss) bool {
-		return l.edge == op.Edge && l.Start <= op.Done && op.Sent <= j.heardBy(l.Ended, l.edge)
+		return l.edge == op.Edge && l.Start <= op.Done && op.Sent <= l.heard
 	}) {
 		return 0
 	}

@@ -119,7 +119,11 @@ func (j *judge) checkReturn(f history.Fault) {
 		j.violate(QuotaStuck, "%v: its horizon was %v after the fault", f, reach.Round(time.Millisecond))
 	}
 	if back != history.Never || late > 0 {
-		j.within(QuotaStuck, late, recovery, fmt.Sprintf("%v: quota last seen frozen past its horizon", f))
+		name := QuotaStuck
+		if late <= recovery+j.outage(span{f.Ended + recovery, until}) { // A later blackout came within its fence.
+			name = LimitLateQuota
+		}
+		j.within(name, late, recovery, fmt.Sprintf("%v: quota last seen frozen past its horizon", f))
 		seen := "never seen back"
 		if back != history.Never {
 			seen = fmt.Sprintf("first seen back %v after it", back.Round(time.Millisecond))

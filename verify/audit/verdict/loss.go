@@ -24,6 +24,7 @@ type loss struct {
 	backups []string
 	crash   time.Duration // the edge was alive until this, at least
 	back    time.Duration // it first answered again
+	heard   time.Duration // it is due to know the topology again
 	safe    time.Duration // a surviving copy must have all that it had answered by this
 	cut     time.Duration // answers show that all which was sent after this is undone
 }
@@ -35,6 +36,7 @@ func (j *judge) findLosses() {
 				continue
 			}
 			l := &loss{Fault: f, edge: edge, backups: j.lastStatus(edge, f.Began).Backups, crash: f.Start, back: j.firstAnswer(f, edge), cut: history.Never}
+			l.heard = j.heardBy(f.Ended, edge)
 			for _, op := range j.byEdge[edge] {
 				if op.Outcome == history.Live && op.Sent < f.Began && !op.Original {
 					l.crash = max(l.crash, op.Sent)

@@ -82,6 +82,19 @@ func (j *judge) checkStalls() {
 	}
 }
 
+// checkAnswered wants an answer to every call in settled time. Every other check excuses a call that has none.
+func (j *judge) checkAnswered() {
+	for i := range j.Ops {
+		switch op := &j.Ops[i]; {
+		case op.Outcome != history.Uncertain || op.Original || op.Done > j.Length || !j.settled(op):
+		case op.Garbled:
+			j.violate(WrongAnswer, "%s %s had a broken answer, with no fault about: %v", op.Edge, op.ID, op)
+		case !op.First: // That is a false reject.
+			j.violate(Stalled, "%s %s had no answer, with no fault about: %v", op.Edge, op.ID, op)
+		}
+	}
+}
+
 // alone reports whether no other fault was in force with f, or just before or after it.
 func (j *judge) alone(f history.Fault) bool {
 	return !slices.ContainsFunc(j.Faults, func(o history.Fault) bool {

@@ -221,6 +221,7 @@ func Judge(r *history.Record, needs ...string) Verdict {
 	j.checkRejects()
 	j.checkLatency()
 	j.checkStalls()
+	j.checkAnswered()
 	j.checkTransfers()
 	for _, f := range r.Faults {
 		j.checkFault(f)

@@ -74,6 +74,13 @@ func (s *script) outage(from, to float64) {
 	s.admit(to+0.5, "c-after", 1, to+0.6).First = true
 }
 
+// blackoutInFence has a's fence, whose horizon is at 12 s, last seen at the time.
+func (s *script) blackoutInFence(seen float64) {
+	s.outage(7, 7.2)
+	s.fault(history.DiskLoss, "wipe", 2, 3)
+	s.steward(seen, 12)
+}
+
 func (s *script) steward(when, frozenUntil float64) {
 	seen := history.LinkStatus{Link: "wide", Leader: "b", Sent: at(when), Done: at(when)}
 	if frozenUntil > 0 {
@@ -161,6 +168,8 @@ var cases = []example{
 		s.call(4, history.Get, "a1", history.DataLoss)
 	}},
 
+	{"a fence outlasts its horizon by a later blackout", LimitLateQuota, func(s *script) { s.blackoutInFence(15) }},
+	{"and by more", QuotaStuck, func(s *script) { s.blackoutInFence(16) }},
 	{"wiped within 100 ms", right, func(s *script) {
 		s.fault(history.DiskLoss, "wipe", 1.09, 3)
 		s.call(4, history.Get, "a1", history.DataLoss)
@@ -230,6 +239,7 @@ var cases = []example{
 	{"reserved after its expiry", Revived, func(s *script) { s.admit(7, "a1", 60, 12) }},
 	{"repeat moves the expiry", Revived, func(s *script) { s.admit(3, "a1", 60, 8) }},
 	{"live after an unanswered extend", right, func(s *script) {
+		s.fault(history.Degrade, "loss", 4.9, 5.1)
 		s.call(5, history.Extend, "a1", history.Uncertain).TTL = at(4)
 		s.show(7, history.Get, "a1", 60, 9)
 	}},

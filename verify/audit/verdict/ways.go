@@ -55,7 +55,7 @@ func (j *judge) steadies(f history.Fault) (sessions []*steady) {
 			if slices.Contains(j.linksOf(op), history.Refuge) {
 				s.arrived = min(s.arrived, op.Sent)
 			}
-		case s != nil && givesWay(op):
+		case s != nil && givesWay(op) && s.arrived != history.Never: // One that is stranded may have to try again until room is owed to it.
 			s.refusal = cmp.Or(s.refusal, op)
 		}
 	}
