@@ -42,6 +42,19 @@ func TestARefusalChangesNothing(t *testing.T) {
 	})
 }
 
+func TestACallWaitsOutAStewardsElectionButNoLongerCut(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().call()
+		w.edge.become(cutOff)
+		p.gets(serviceNotAuthorized, p.AAR(theCall, media(2, 500, 500)))
+		upgrade := p.Send(p.AAR(theCall, media(2, 500, 500)))
+		w.pass(retryTime - retryPause)
+		w.edge.become(well)
+		p.awaits(diam.Success, upgrade)
+		w.holds(580, 580)
+	})
+}
+
 func TestTheLifetimeIsTheLeastOfThePeersTheGatewaysAndMaxTTL(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		for i, c := range []struct {

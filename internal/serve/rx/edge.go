@@ -21,11 +21,14 @@ const (
 	// An edge that hangs can hold only so many of the gateway's requests.
 	maxCallsPerEdge = 2048
 
-	// quotaWait is how long an edge may wait for quota, and retryTime how long an edge that is starting gets.
+	// quotaWait is how long an edge may wait for quota, and retryTime how long a request is repeated.
 	quotaWait  = 1500 * time.Millisecond
 	retryTime  = 2 * time.Second
 	retryPause = 100 * time.Millisecond
 )
+
+// passingReasons are those of an edge that is starting, that is short of quota, or whose steward may be electing a leader.
+var passingReasons = []v1.Reason{v1.Reason_REASON_CATCHING_UP, v1.Reason_REASON_QUOTA_ON_ITS_WAY, v1.Reason_REASON_CUT_OFF}
 
 var errCrowded = status.Error(codes.ResourceExhausted, "too many requests are waiting for it")
 
@@ -139,7 +142,7 @@ func (e *edge) attempt(ctx context.Context, operations []*v1.Operation) (o outco
 	return o
 }
 
-// apply is attempt, repeated for a while if the edge is starting or still short of quota.
+// apply is attempt, repeated for a while if the failure may pass.
 func (e *edge) apply(ctx context.Context, operations []*v1.Operation) outcome {
 	return e.applyUntil(ctx, time.Now().Add(retryTime), operations)
 }
@@ -159,8 +162,7 @@ func (e *edge) applyUntil(ctx context.Context, lastTry time.Time, operations []*
 	}
 	for unsure := false; ; sleep(ctx, retryPause) {
 		o := e.attempt(ctx, operations)
-		reason := o.rejection.GetReason()
-		passing := o.unsure || reason == v1.Reason_REASON_CATCHING_UP || reason == v1.Reason_REASON_QUOTA_ON_ITS_WAY
+		passing := o.unsure || slices.Contains(passingReasons, o.rejection.GetReason())
 		unsure = unsure || o.unsure
 		if !passing || time.Now().After(lastTry) || ctx.Err() != nil {
 			o.unsure = unsure && !o.ok()

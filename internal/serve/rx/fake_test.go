@@ -94,6 +94,7 @@ const (
 	lagging       // Its events do not arrive.
 	fenced        // It cannot say that an id is not live.
 	giving        // It refuses extensions.
+	cutOff        // It has no slack, and its steward has no leader.
 )
 
 type fakeEdge struct {
@@ -217,6 +218,9 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 	live, kind := entry.Reservation != nil, v1.Kind_KIND_CHANGED
 	entry.Reservation = proto.CloneOf(entry.Reservation)
 	switch {
+	case e.fault == cutOff && reserve.GetKbps()+modify.GetKbps() > entry.GetKbps():
+		rejected.GetRejected().Reason = v1.Reason_REASON_CUT_OFF
+		return rejected
 	case o.GetRelease() != nil:
 		if live {
 			e.record(v1.Kind_KIND_RELEASED, entry)

@@ -3,6 +3,7 @@ package rx
 import (
 	"errors"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -126,6 +127,21 @@ func TestAGatewayWithATenantsTokenKeepsToItsClassesAndLimits(t *testing.T) {
 	p.gets(diam.Success, p.AAR(session, rxpeer.Media(1, 80, 1000)))
 	p.gets(diam.UnknownSessionID, p.STR("never opened"))
 	n.gateway("--credential", credential).connect().gets(diam.UnableToComply, p.AAR("third", rxpeer.Subscriber(home)))
+	n.Headroom("link-down", "inward")
+	p.agreesToAbort()
+}
+
+func TestAGatewayTakesUpANewTokenInMidCall(t *testing.T) {
+	n := startNetwork(t, "tenants: [{id: calls}]")
+	credential := filepath.Join(t.TempDir(), "rx.json")
+	n.Headroom("token", "add", "old", "--role", "reserve", "--tenant", "calls", "--out", credential)
+	p := n.gateway("--credential", credential).connect()
+	p.opens()
+	n.Headroom("token", "add", "new", "--role", "reserve", "--tenant", "calls", "--out", credential+".new")
+	rig.Check(t, os.Rename(credential+".new", credential))
+	time.Sleep(time.Second) // It reads the file no more often.
+	n.Headroom("token", "revoke", "old")
+	p.gets(diam.Success, p.AAR(session, rxpeer.Media(2, 500, 500)))
 	n.Headroom("link-down", "inward")
 	p.agreesToAbort()
 }

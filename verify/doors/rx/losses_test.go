@@ -1,6 +1,8 @@
 package rx
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,7 +67,15 @@ func TestFreeingADeadEdgesQuotaAbortsItsCalls(t *testing.T) {
 	p := g.connect()
 	p.opens()
 	n.Do(workload.Kill, "e1")
+	rig.Check(t, n.isNotForfeited())
 	n.Headroom("fence", "end", "e1", "--yes")
 	g.counts(`aborts_total{cause="lost"} 1`)
 	p.agreesToAbort()
+	n.Do(workload.Restart, "e1")
+	rig.Eventually(t, n.isNotForfeited)
+}
+
+func (n *network) isNotForfeited() error {
+	cluster, err := n.Client("e0").Status.GetCluster(n.t.Context(), &v1.GetClusterRequest{Fresh: true})
+	return errors.Join(err, rig.Unless(!slices.ContainsFunc(cluster.GetEdges(), (*v1.EdgeSummary).GetForfeited), "the edges are %v", cluster.GetEdges()))
 }

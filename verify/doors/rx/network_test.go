@@ -1,6 +1,7 @@
 package rx
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -43,7 +44,15 @@ func startNetwork(t *testing.T, moreKeys ...string) *network {
 	t.Helper()
 	t.Parallel()
 	c := rig.StartCluster(t, topology+strings.Join(moreKeys, "\n"))
-	return &network{c, t, c.Client("e1")}
+	n := &network{c, t, c.Client("e1")}
+	t.Cleanup(func() {
+		if t.Failed() { // Kamailio does not say why a call was refused.
+			ctx, cancel := context.WithTimeout(context.Background(), rig.Hung)
+			defer cancel()
+			t.Log(n.edge.Admission.ListRejections(ctx, &v1.ListRejectionsRequest{Owner: home}))
+		}
+	})
+	return n
 }
 
 // holds waits until home's edge has just these reservations, such as "down=80 up=80".
