@@ -25,6 +25,8 @@ type Node struct {
 	StewardMachine bool
 	Draining       bool // It has been removed from the topology, and may still hold reservations.
 	Revocations    int  // Its keys have been revoked so often.
+
+	hearsay bool // Only an edge says that it is at this URL. No Directory has such a node.
 }
 
 // Directory says which edge serves which subscribers, in one version of the topology. It never changes.

@@ -107,6 +107,9 @@ func (f *Fleet) clientFor(n *Node, unknown error) (*Client, error) {
 func (f *Fleet) optionsFor(n *Node) Options {
 	o := f.options.For(n)
 	o.Edge, o.Subscriber = n.ID, netip.Addr{}
+	if n.hearsay {
+		o.TLS = provingItself(o.TLS, f.Directory().cluster, n)
+	}
 	return o
 }
 

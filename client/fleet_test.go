@@ -35,13 +35,13 @@ type fleetNode struct {
 	refuses   atomic.Bool
 }
 
-func startNode(t *testing.T, id string) *fleetNode {
+func startNode(t *testing.T, id string, options ...grpc.ServerOption) *fleetNode {
 	t.Helper()
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := &fleetNode{id: id, url: "http://" + l.Addr().String(), server: grpc.NewServer()}
+	n := &fleetNode{id: id, url: "http://" + l.Addr().String(), server: grpc.NewServer(options...)}
 	v1.RegisterAdmissionServiceServer(n.server, n)
 	v1.RegisterDirectoryServiceServer(n.server, n)
 	go func() { _ = n.server.Serve(l) }()

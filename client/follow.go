@@ -96,9 +96,7 @@ func (f *Fleet) sources(d *Directory) []*Node {
 	var nodes []*Node
 	strangers := slices.Clone(f.follower.seeds)
 	if d != nil {
-		for _, i := range rand.Perm(len(d.speakers))[:min(len(d.speakers), mostAsked)] {
-			nodes = append(nodes, d.speakers[i])
-		}
+		nodes = someOf(d.speakers)
 		// A seed that the directory lists counts only as what it is listed as.
 		for _, n := range d.byID {
 			strangers = slices.DeleteFunc(strangers, func(seed string) bool { return seed == n.URL })
@@ -110,18 +108,44 @@ func (f *Fleet) sources(d *Directory) []*Node {
 	return nodes
 }
 
-// askAround adopts the first answer of a round, if that is newer. It asks one node, the next as soon as one fails,
-// and twice as many whenever all that were asked are slow.
+// someOf draws as many nodes as one round may ask.
+func someOf(nodes []*Node) (drawn []*Node) {
+	for _, i := range rand.Perm(len(nodes))[:min(len(nodes), mostAsked)] {
+		drawn = append(drawn, nodes[i])
+	}
+	return drawn
+}
+
+// askAround is one round. It adopts the directory of the first node that answers and may speak, if that is newer.
 func (f *Fleet) askAround(ctx context.Context) error {
+	have := f.Directory()
+	newer, err := f.firstAnswer(ctx, f.sources(have), have)
+	if err != nil && have != nil {
+		if moved := f.movedMachines(ctx, have); len(moved) > 0 {
+			newer, err = f.firstAnswer(ctx, moved, have)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	f.follower.confirmed.Store(new(time.Now()))
+	if newer != nil {
+		f.adopt(newer)
+		f.options.Log.Info("new topology", "version", newer.version, "edges", len(newer.edges))
+	}
+	return nil
+}
+
+// firstAnswer is ask for whichever node answers first. It asks one node, the next as soon as one fails,
+// and twice as many whenever all that were asked are slow.
+func (f *Fleet) firstAnswer(ctx context.Context, unasked []*Node, have *Directory) (*Directory, error) {
 	type outcome struct {
 		newer *Directory
 		err   error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	have := f.Directory()
-	unasked, waiting := f.sources(have), 0
-	outcomes := make(chan outcome, len(unasked))
+	outcomes, waiting := make(chan outcome, len(unasked)), 0
 	failure := errors.New("a fleet needs a seed, or a known directory")
 	for more := 1; waiting+len(unasked) > 0; {
 		more = min(more, len(unasked))
@@ -139,19 +163,13 @@ func (f *Fleet) askAround(ctx context.Context) error {
 		case <-time.After(askOthersAfter):
 			more = waiting
 		case o := <-outcomes:
-			if o.err != nil {
-				failure, waiting, more = o.err, waiting-1, 1
-				continue
+			if o.err == nil {
+				return o.newer, nil
 			}
-			f.follower.confirmed.Store(new(time.Now()))
-			if o.newer != nil {
-				f.adopt(o.newer)
-				f.options.Log.Info("new topology", "version", o.newer.version, "edges", len(o.newer.edges))
-			}
-			return nil
+			failure, waiting, more = o.err, waiting-1, 1
 		}
 	}
-	return failure
+	return nil, failure
 }
 
 // ask returns a node's directory, or none if it has none newer.

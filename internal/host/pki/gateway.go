@@ -72,3 +72,18 @@ func IsRevoked(leaf *x509.Certificate, revocations int) bool {
 	_, err := NodeOf(leaf)
 	return err == nil && revocationsOf(leaf) < revocations
 }
+
+// CheckNode says why a certificate, whose chain has been verified, is not a good one of a cluster's node with some name.
+func CheckNode(leaf *x509.Certificate, cluster, name string, revocations int) error {
+	switch _, err := NodeOf(leaf); {
+	case err != nil:
+		return err
+	case clusterOf(leaf) != cluster:
+		return fmt.Errorf("the certificate of %q is another cluster's", leaf.Subject.CommonName)
+	case leaf.Subject.CommonName != name:
+		return fmt.Errorf("%s answers there, not %s", leaf.Subject.CommonName, name)
+	case IsRevoked(leaf, revocations):
+		return fmt.Errorf("the certificate of %q has been revoked", name)
+	}
+	return nil
+}
