@@ -36,20 +36,39 @@ func (d *draft) foundStewards(now unit.Time) {
 // replaced a dead replica since.
 type hosts struct {
 	plan       *plan.Plan
-	candidates []unit.NodeID
+	members    int
+	candidates *crowd[hostKind]
 	hosted     []int
 	led        []int
 }
 
+// hostKind is all that matters of a node to a steward.
+type hostKind struct {
+	region      string
+	preference  plan.Preference
+	machine     string // Each steward machine is a kind of its own, since it may have a seat.
+	hosted, led int
+}
+
 func newHosts(p *plan.Plan, candidates []unit.NodeID) *hosts {
 	h := &hosts{
-		plan: p, candidates: candidates,
+		plan: p, members: min(plan.Members, len(candidates)),
 		hosted: make([]int, len(p.Nodes)), led: make([]int, len(p.Nodes)),
 	}
 	for _, s := range p.Stewards {
 		h.count(s.Founders)
 	}
+	h.candidates = newCrowd(candidates, h.kindOf)
 	return h
+}
+
+func (h *hosts) kindOf(id unit.NodeID) hostKind {
+	n := &h.plan.Nodes[id]
+	kind := hostKind{region: n.Region, preference: n.Steward, hosted: h.hosted[id], led: h.led[id]}
+	if n.StewardMachine {
+		kind.machine = n.Name
+	}
+	return kind
 }
 
 func (h *hosts) count(founders []unit.NodeID) {
@@ -65,19 +84,22 @@ func (h *hosts) count(founders []unit.NodeID) {
 // to lead, so that place is spread most carefully.
 func (h *hosts) founders(s *plan.Steward) []unit.NodeID {
 	var picked []unit.NodeID
-	for range min(plan.Members, len(h.candidates)) {
+	for range h.members {
 		rate := h.plan.RateJoining(s, picked)
-		id, _ := cheapest(h.candidates, picked, func(id unit.NodeID) cost {
+		id, _ := h.candidates.cheapest(picked, func(id unit.NodeID) cost {
 			led := 0
 			if len(picked) == 0 {
 				led = h.led[id]
 			}
-			return cost{rate(id), ties{led, h.hosted[id], h.scatter(id)}}
-		})
+			return cost{rate(id), ties{led, h.hosted[id]}}
+		}, h.scatter)
 		picked = append(picked, id)
 	}
 	slices.SortStableFunc(picked, func(a, b unit.NodeID) int { return cmp.Compare(s.Seat(a), s.Seat(b)) })
 	h.count(picked)
+	for _, id := range picked {
+		h.candidates.update(id)
+	}
 	return picked
 }
 
@@ -90,20 +112,23 @@ type cost struct {
 	ties   ties
 }
 
-type ties [9]int
+type ties [8]int
 
-func (c cost) less(other cost) bool {
-	return cmp.Or(c.rating.Compare(other.rating), slices.Compare(c.ties[:], other.ties[:])) < 0
+func (c *cost) less(other *cost) bool {
+	if c.rating != other.rating {
+		return c.rating.Compare(other.rating) < 0
+	}
+	return slices.Compare(c.ties[:], other.ties[:]) < 0
 }
 
-// cheapest returns the best of the candidates that are not taken.
+// cheapest returns the best of the candidates that are not taken, and the first of equals.
 func cheapest(candidates, taken []unit.NodeID, costOf func(unit.NodeID) cost) (best unit.NodeID, found bool) {
 	var least cost
 	for _, id := range candidates {
 		if slices.Contains(taken, id) {
 			continue
 		}
-		if c := costOf(id); !found || c.less(least) {
+		if c := costOf(id); !found || c.less(&least) {
 			best, least, found = id, c, true
 		}
 	}

@@ -61,6 +61,23 @@ func backupsOf(n *plan.Node) int {
 	return Backups
 }
 
+// neighbourKind is all that matters of a node to one that does not know it yet.
+type neighbourKind struct {
+	region, chosen int
+	runs, silent   bool
+	hasChosen      bool // It cannot choose back the node that chooses it.
+}
+
+// regionNumbers gives each node a number for its region, which is quicker to compare.
+func (d *draft) regionNumbers() []int {
+	region, numbers := make([]int, len(d.next.Nodes)), map[string]int{}
+	for id, n := range d.next.Nodes {
+		region[id] = cmp.Or(numbers[n.Region], len(numbers)+1)
+		numbers[n.Region] = region[id]
+	}
+	return region
+}
+
 // moveBackupsOut replaces backups in a node's own region, which it was given when there was no other. A former backup
 // gets no new records, so the node keeps one that runs. The second then moves at a later change.
 func (d *draft) moveBackupsOut(active []unit.NodeID) {
@@ -71,6 +88,10 @@ func (d *draft) moveBackupsOut(active []unit.NodeID) {
 			chosen[id]++
 		}
 	}
+	region := d.regionNumbers()
+	candidates := newCrowd(active, func(id unit.NodeID) neighbourKind {
+		return neighbourKind{region: region[id], chosen: chosen[id], runs: d.runs(id), silent: d.isSilent(id)}
+	})
 	for _, self := range active {
 		n := &nodes[self]
 		// A silent backup goes first, or the one that runs could not go at all.
@@ -80,17 +101,19 @@ func (d *draft) moveBackupsOut(active []unit.NodeID) {
 			}
 			rest := keep(n.Backups, func(id unit.NodeID) bool { return id != old })
 			served := slices.ContainsFunc(rest, d.runs)
-			fit := keep(active, func(id unit.NodeID) bool {
-				return nodes[id].Region != n.Region && chosen[id] < mostChosen && (d.runs(id) || served && !d.isSilent(id))
-			})
-			id, found := cheapest(fit, rest, func(id unit.NodeID) cost {
-				repeated := slices.ContainsFunc(rest, func(other unit.NodeID) bool { return nodes[other].Region == nodes[id].Region })
-				return cost{ties: ties{one(!d.runs(id)), one(repeated), chosen[id], mix(self, id)}}
-			})
-			if found {
+			fits := func(id unit.NodeID) bool {
+				return region[id] != region[self] && chosen[id] < mostChosen && (d.runs(id) || served && !d.isSilent(id))
+			}
+			id, found := candidates.cheapest(rest, func(id unit.NodeID) cost {
+				repeated := slices.ContainsFunc(rest, func(other unit.NodeID) bool { return region[other] == region[id] })
+				return cost{ties: ties{one(!fits(id)), one(!d.runs(id)), one(repeated), chosen[id]}}
+			}, func(id unit.NodeID) int { return mix(self, id) })
+			if found && fits(id) {
 				n.Backups = slices.Concat(rest, []unit.NodeID{id})
 				chosen[old]--
 				chosen[id]++
+				candidates.update(old)
+				candidates.update(id)
 			}
 		}
 	}
@@ -105,19 +128,20 @@ func hasBackupOutside(p *plan.Plan, n plan.Node) bool {
 // rest from as many others as it can. It takes the nodes that are on the fewest such lists.
 func (d *draft) complete(active []unit.NodeID, size func(*plan.Node) int, fromOwnRegion int, listOf func(*plan.Node) *[]unit.NodeID) {
 	nodes := d.next.Nodes
-	chosen := make([]int, len(nodes))
-	region := make([]int, len(nodes))
-	numbers := map[string]int{}
+	region := d.regionNumbers()
+	choosers := make([][]unit.NodeID, len(nodes))
 	for id := range nodes {
 		for _, other := range *listOf(&nodes[id]) {
-			chosen[other]++
+			choosers[other] = append(choosers[other], unit.NodeID(id))
 		}
-		region[id] = cmp.Or(numbers[nodes[id].Region], len(numbers)+1)
-		numbers[nodes[id].Region] = region[id]
 	}
 	// Two nodes that choose each other share one connection. That leaves an edge room for the steward machines'.
 	mutual := d.next.HasStewardMachines()
 	for length := range max(Backups, peers) {
+		hasChosen := func(id unit.NodeID) bool { return len(*listOf(&nodes[id])) > length || size(&nodes[id]) == 0 }
+		candidates := newCrowd(active, func(id unit.NodeID) neighbourKind {
+			return neighbourKind{region[id], len(choosers[id]), d.runs(id), d.isSilent(id), mutual && hasChosen(id)}
+		})
 		for i := range nodes {
 			list, self := listOf(&nodes[i]), unit.NodeID(i)
 			if nodes[i].State == plan.Retired || len(*list) > length || length >= size(&nodes[i]) {
@@ -126,18 +150,33 @@ func (d *draft) complete(active []unit.NodeID, size func(*plan.Node) int, fromOw
 			inside := len(keep(*list, func(id unit.NodeID) bool { return region[id] == region[self] }))
 			wantInside := inside < fromOwnRegion
 			unserved := !slices.ContainsFunc(*list, d.runs)
-			id, found := cheapest(active, append([]unit.NodeID{self}, *list...), func(id unit.NodeID) cost {
+			var known []unit.NodeID // These have chosen this node, and so cost it less than the rest of their kinds.
+			if mutual {
+				known = keep(choosers[self], func(id unit.NodeID) bool { return nodes[id].State == plan.Active })
+			}
+			id, found := pickNeighbour(candidates, self, *list, known, func(id unit.NodeID) cost {
 				misplaced := (region[id] == region[self]) != wantInside
 				repeated := slices.ContainsFunc(*list, func(other unit.NodeID) bool { return region[other] == region[id] })
-				stranger := mutual && !slices.Contains(*listOf(&nodes[id]), self)
-				cannotReturn := stranger && (len(*listOf(&nodes[id])) > length || size(&nodes[id]) == 0)
-				return cost{ties: ties{one(chosen[id] >= mostChosen), one(d.isSilent(id)), one(unserved && !d.runs(id)),
-					one(misplaced), one(repeated), one(stranger), one(cannotReturn), chosen[id], mix(self, id)}}
+				stranger, chosen := mutual && !slices.Contains(known, id), len(choosers[id])
+				return cost{ties: ties{one(chosen >= mostChosen), one(d.isSilent(id)), one(unserved && !d.runs(id)),
+					one(misplaced), one(repeated), one(stranger), one(stranger && hasChosen(id)), chosen}}
 			})
 			if found {
-				*list = append(*list, id)
-				chosen[id]++
+				*list, choosers[id] = append(*list, id), append(choosers[id], self)
+				candidates.update(self)
+				candidates.update(id)
 			}
 		}
 	}
+}
+
+// pickNeighbour weighs the known nodes one by one, against the best of all the others.
+func pickNeighbour(candidates *crowd[neighbourKind], self unit.NodeID, has, known []unit.NodeID, costOf func(unit.NodeID) cost) (unit.NodeID, bool) {
+	taken, finalists := append([]unit.NodeID{self}, has...), slices.Clone(known)
+	lotOf := func(id unit.NodeID) int { return mix(self, id) }
+	if id, found := candidates.cheapest(slices.Concat(taken, known), costOf, lotOf); found {
+		finalists = append(finalists, id)
+	}
+	slices.SortFunc(finalists, func(a, b unit.NodeID) int { return cmp.Or(cmp.Compare(lotOf(a), lotOf(b)), cmp.Compare(a, b)) })
+	return cheapest(finalists, taken, costOf)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -81,9 +82,13 @@ func (d *draft) addSteward(region string) unit.StewardID {
 		prefix = region
 	}
 	// A region may itself be named "core", so count up to a free name.
+	taken := make(map[string]bool, len(d.next.Stewards))
+	for _, s := range d.next.Stewards {
+		taken[s.Name] = true
+	}
 	for n := 1; ; n++ {
 		name := fmt.Sprintf("%s-s%d", prefix, n)
-		if !slices.ContainsFunc(d.next.Stewards, func(s plan.Steward) bool { return s.Name == name }) {
+		if !taken[name] {
 			d.next.Stewards = append(d.next.Stewards, plan.Steward{Name: name, Region: region})
 			return unit.StewardID(len(d.next.Stewards) - 1)
 		}
@@ -114,20 +119,32 @@ func (d *draft) pack(region string, links []unit.LinkID, budget int) {
 	}
 }
 
+// packer knows each link by its place in links.
 type packer struct {
 	plan    *plan.Plan
-	waiting []unit.LinkID                 // most widely shared first
-	left    int                           // their weight
-	linksOf map[unit.NodeID][]unit.LinkID // the links to pack, by sharer
+	links   []packedLink            // most widely shared first
+	waiting []place                 // in order
+	left    int                     // their weight
+	linksOf map[unit.NodeID][]place // the links to pack, by sharer
+}
+
+type place int32
+
+type packedLink struct {
+	id     unit.LinkID
+	packed bool
+	weight int
+	known  int // The steward that is being filled talks to so many of its sharers.
 }
 
 func newPacker(p *plan.Plan, links []unit.LinkID) *packer {
-	k := &packer{plan: p, waiting: links, linksOf: map[unit.NodeID][]unit.LinkID{}}
+	k := &packer{plan: p, linksOf: map[unit.NodeID][]place{}}
 	slices.SortStableFunc(links, func(a, b unit.LinkID) int { return cmp.Compare(weight(p.Links[b]), weight(p.Links[a])) })
-	for _, l := range links {
+	for i, l := range links {
+		k.links, k.waiting = append(k.links, packedLink{id: l, weight: weight(p.Links[l])}), append(k.waiting, place(i))
 		k.left += weight(p.Links[l])
 		for _, n := range p.Links[l].Sharers {
-			k.linksOf[n] = append(k.linksOf[n], l)
+			k.linksOf[n] = append(k.linksOf[n], place(i))
 		}
 	}
 	return k
@@ -136,38 +153,60 @@ func newPacker(p *plan.Plan, links []unit.LinkID) *packer {
 // fill adds links to those that a steward has kept, up to the budget. An empty steward takes the
 // most widely shared link, even one that is over the budget by itself.
 func (k *packer) fill(steward unit.StewardID, kept []plan.Link, budget int) {
-	load := 0
-	talksTo := map[unit.NodeID]bool{}
-	known := make([]int, len(k.plan.Links)) // how many of a link's sharers the steward talks to
-	take := func(l plan.Link) {
-		load += weight(l)
-		for _, n := range l.Sharers {
-			if !talksTo[n] {
-				talksTo[n] = true
-				for _, other := range k.linksOf[n] {
-					known[other]++
-				}
-			}
-		}
+	for i := range k.links {
+		k.links[i].known = 0
 	}
+	f := filling{packer: k, budget: budget, talksTo: map[unit.NodeID]bool{}}
 	for _, l := range kept {
-		take(l)
+		f.count(l)
 	}
-	for {
-		best, bestShare := -1, -1.0
-		for i, l := range k.waiting {
-			w := weight(k.plan.Links[l])
-			if share := float64(known[l]) / float64(w); share > bestShare && (load == 0 || load+w <= budget) {
-				best, bestShare = i, share
+	for best, found := f.next(); found; best, found = f.next() {
+		l := &k.plan.Links[k.links[best].id]
+		l.Steward, k.links[best].packed = steward, true
+		f.count(*l)
+		at, _ := slices.BinarySearch(k.waiting, best)
+		k.waiting, k.left = slices.Delete(k.waiting, at, at+1), k.left-weight(*l)
+	}
+}
+
+// filling is one steward while it takes links.
+type filling struct {
+	*packer
+	load, budget int
+	talksTo      map[unit.NodeID]bool
+	near         []place // These links have a sharer that the steward talks to.
+}
+
+func (f *filling) count(l plan.Link) {
+	f.load += weight(l)
+	for _, n := range l.Sharers {
+		if f.talksTo[n] {
+			continue
+		}
+		f.talksTo[n] = true
+		for _, other := range f.linksOf[n] {
+			if f.links[other].known++; f.links[other].known == 1 {
+				f.near = append(f.near, other)
 			}
 		}
-		if best < 0 {
-			return
-		}
-		l := &k.plan.Links[k.waiting[best]]
-		l.Steward = steward
-		take(*l)
-		k.left -= weight(*l)
-		k.waiting = slices.Delete(k.waiting, best, best+1)
 	}
+}
+
+// mayTake never turns true again, since the load only grows.
+func (f *filling) mayTake(at place) bool {
+	l := &f.links[at]
+	return !l.packed && (f.load == 0 || f.load+l.weight <= f.budget)
+}
+
+// next returns the link that has the largest share of its sharers known, and the first of equals.
+func (f *filling) next() (best place, found bool) {
+	f.near = slices.DeleteFunc(f.near, func(at place) bool { return !f.mayTake(at) })
+	if len(f.near) > 0 {
+		return slices.MaxFunc(f.near, func(a, b place) int {
+			x, y := &f.links[a], &f.links[b]
+			return cmp.Or(x.known*y.weight-y.known*x.weight, int(b-a))
+		}), true
+	}
+	first := sort.Search(len(f.waiting), func(i int) bool { return f.mayTake(f.waiting[i]) })
+	return at(f.waiting, first), first < len(f.waiting)
 }
