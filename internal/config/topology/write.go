@@ -17,9 +17,7 @@ import (
 // for Parse to take in YAML, it writes JSON, without the indents that would put it past the limit on size.
 func (t *Topology) Write(w io.Writer) error {
 	var text bytes.Buffer
-	encoder := yaml.NewEncoder(&text)
-	encoder.SetIndent(2)
-	if err := errors.Join(encoder.Encode(t.tree()), encoder.Close()); err != nil {
+	if err := errors.Join(encodeYAML(&text, t.settingsNode()), encodeList(&text, "links", t.Links, linkNode), encodeList(&text, "edges", t.Edges, t.edgeNode)); err != nil {
 		return err
 	}
 	for p := range pieces(text.Bytes(), pieceBytes) {
@@ -31,14 +29,65 @@ func (t *Topology) Write(w io.Writer) error {
 	return err
 }
 
+func encodeYAML(w io.Writer, root *yaml.Node) error {
+	encoder := yaml.NewEncoder(w)
+	encoder.SetIndent(2)
+	return errors.Join(encoder.Encode(root), encoder.Close())
+}
+
+// encodeList writes a top-level key with its list. The library keeps 1.5 KB for each value until its document ends,
+// so a few entries at a time are made a document, and only the first of those keeps its key.
+func encodeList[T any](text *bytes.Buffer, key string, entries []T, nodeOf func(T) *yaml.Node) error {
+	const entriesAtOnce = 4
+	var document bytes.Buffer
+	repeated := 0
+	for some := range slices.Chunk(entries, entriesAtOnce) {
+		root, list := &yaml.Node{Kind: yaml.MappingNode}, &yaml.Node{Kind: yaml.SequenceNode}
+		for _, entry := range some {
+			list.Content = append(list.Content, nodeOf(entry))
+		}
+		set(root, key, list)
+		document.Reset()
+		if err := encodeYAML(&document, root); err != nil {
+			return err
+		}
+		text.Write(document.Bytes()[repeated:])
+		repeated = len(key + ":\n")
+	}
+	return nil
+}
+
 // WriteJSON is Write in JSON.
 func (t *Topology) WriteJSON(w io.Writer) error { return t.writeJSON(w, "  ") }
 
 func (t *Topology) writeJSON(w io.Writer, indent string) error {
+	root := plainValue(t.settingsNode()).(map[string]any)
+	root["links"], root["edges"] = lazyList(t.Links, linkNode), lazyList(t.Edges, t.edgeNode)
+	return encodeJSON(w, root, indent)
+}
+
+// lazyEntry makes its tree only while it is written.
+type lazyEntry func() *yaml.Node
+
+func (e lazyEntry) MarshalJSON() ([]byte, error) {
+	var text bytes.Buffer
+	err := encodeJSON(&text, plainValue(e()), "")
+	return text.Bytes(), err
+}
+
+func lazyList[T any](entries []T, nodeOf func(T) *yaml.Node) []lazyEntry {
+	list := make([]lazyEntry, len(entries))
+	for i := range list {
+		list[i] = func() *yaml.Node { return nodeOf(entries[i]) }
+	}
+	return list
+}
+
+func encodeJSON(w io.Writer, value any, indent string) error {
 	encoder := json.NewEncoder(w)
 	encoder.SetIndent("", indent)
 	encoder.SetEscapeHTML(false)
-	return encoder.Encode(plainValue(t.tree()))
+	return encoder.Encode(value)
 }
 
 func plainValue(n *yaml.Node) any {
@@ -61,27 +110,29 @@ func plainValue(n *yaml.Node) any {
 	return n.Value
 }
 
-func (t *Topology) tree() *yaml.Node {
-	links := &yaml.Node{Kind: yaml.SequenceNode}
-	for _, l := range t.Links {
-		link := &yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle}
-		setText(link, "id", l.ID)
-		setText(link, "capacity", FormatCapacity(l.Capacity))
-		setText(link, "was", l.Was)
-		limits := &yaml.Node{Kind: yaml.MappingNode}
-		for _, c := range l.UpTo {
-			setText(limits, c.Name, FormatShare(c.UpTo))
-		}
-		setUnlessEmpty(link, "up_to", limits)
-		setUnlessEmpty(link, "labels", labelsNode(l.Labels))
-		links.Content = append(links.Content, link)
+func linkNode(l Link) *yaml.Node {
+	link := &yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle}
+	setText(link, "id", l.ID)
+	setText(link, "capacity", FormatCapacity(l.Capacity))
+	setText(link, "was", l.Was)
+	limits := &yaml.Node{Kind: yaml.MappingNode}
+	for _, c := range l.UpTo {
+		setText(limits, c.Name, FormatShare(c.UpTo))
 	}
-	edges, stewards := &yaml.Node{Kind: yaml.SequenceNode}, &yaml.Node{Kind: yaml.SequenceNode}
-	for _, e := range t.Edges {
-		edge := entryOf(e)
-		set(edge, "paths", t.pathsNode(e))
-		edges.Content = append(edges.Content, edge)
-	}
+	setUnlessEmpty(link, "up_to", limits)
+	setUnlessEmpty(link, "labels", labelsNode(l.Labels))
+	return link
+}
+
+func (t *Topology) edgeNode(e Edge) *yaml.Node {
+	edge := entryOf(e)
+	set(edge, "paths", t.pathsNode(e))
+	return edge
+}
+
+// settingsNode has all but the links and the edges.
+func (t *Topology) settingsNode() *yaml.Node {
+	stewards := &yaml.Node{Kind: yaml.SequenceNode}
 	for _, s := range t.Stewards {
 		machine := entryOf(s)
 		machine.Style = yaml.FlowStyle
@@ -101,8 +152,6 @@ func (t *Topology) tree() *yaml.Node {
 	setText(root, "owner_limit", FormatLimit(t.OwnerLimit))
 	setUnlessEmpty(root, "tenants", tenantsNode(t.Tenants))
 	setUnlessEmpty(root, "stewards", stewards)
-	set(root, "links", links)
-	set(root, "edges", edges)
 	return root
 }
 
