@@ -23,7 +23,8 @@ func newListCommand() *cobra.Command {
 		Use:   "list",
 		Short: "List an edge's live reservations, or an owner's on all edges",
 		Long: `List an edge's live reservations, soonest to expire first. With --owner and no edge, search
-every edge, and name those that did not answer.
+every edge, and name those that did not answer. More than 100,000 are printed as they arrive,
+in parts of that size, and each part is sorted by itself.
 
 One marked "unconfirmed" was read from a disk or backup that may be out of date.
 One marked "stranded" lies on a link that is down, or has not been moved to its path's current links.
@@ -82,36 +83,35 @@ func listEdge(cmd *cobra.Command, to *target, owner string) error {
 	}
 	return printListing(ctx, cmd, to, func(yield func(*v1.Reservation, error) bool) {
 		for r, err := range edge.ListOwner(ctx, owner) {
-			if stalled.Reset(callTimeout); !yield(r, err) {
+			stalled.Stop() // A slow reader of the output is no fault of the edge's.
+			if !yield(r, err) {
 				return
 			}
+			stalled.Reset(callTimeout)
 		}
 	}, cursor)
 }
 
 func printListing(ctx context.Context, cmd *cobra.Command, to *target, reservations iter.Seq2[*v1.Reservation, error], cursor string) error {
-	var all listing
-	incomplete := false
+	all, rest := newListing(cmd.OutOrStdout(), to.json), new(v1.ListResponse)
 	for r, err := range reservations {
 		unanswered, someAway := errors.AsType[*client.UnansweredError](err)
 		switch {
 		case someAway:
-			incomplete, all.unanswered = true, unanswered.Edges
+			rest.Incomplete, rest.UnansweredEdges = true, unanswered.Edges
 			cmd.PrintErrf("Note: these edges did not answer, so some reservations may be missing: %s.\n", someOf(unanswered.Edges))
 		case errors.Is(err, client.ErrIncomplete):
-			incomplete = true
+			rest.Incomplete = true
 			cmd.PrintErrf("Note: %v.\n", err)
 		case err != nil:
 			return cmp.Or(context.Cause(ctx), plainError(err))
 		default:
-			all.add(r)
+			if err := all.add(r); err != nil {
+				return err
+			}
 		}
 	}
-	all.sort()
-	if to.json {
-		return all.printJSON(cmd.OutOrStdout(), incomplete, cursor)
-	}
-	return all.print(cmd.OutOrStdout())
+	return all.end(rest)
 }
 
 // eventCursor returns a cursor whose later events cover all that a listing begun now may miss, and all that follow another cursor if one is given.

@@ -19,13 +19,31 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// listing holds reservations until they can be sorted. It takes about 70 bytes for each beside its id
-// and owner, because most of their terms are shared. Its output is written a row at a time.
+// listingPart is how many reservations are sorted together. A longer listing is printed in such parts as it arrives.
+const listingPart = 100_000
+
+// listing holds one part of the reservations until that can be sorted. It takes about 70 bytes for each beside its id
+// and owner, because most of their terms are shared.
 type listing struct {
+	out    *bufio.Writer
+	format listFormat
 	rows   []listed
 	shared map[sharedTerms]*sharedTerms
+}
 
-	unanswered []string // A search of the fleet lacks these edges.
+type listFormat interface {
+	// part writes some rows, of which there is at least one.
+	part(w *bufio.Writer, rows []listed) error
+	// end takes all that is known of the listing but its reservations.
+	end(w *bufio.Writer, rest *v1.ListResponse)
+}
+
+func newListing(out io.Writer, inJSON bool) *listing {
+	l := &listing{out: bufio.NewWriterSize(out, 64<<10), format: new(listTable), shared: map[sharedTerms]*sharedTerms{}}
+	if inJSON {
+		l.format = new(listJSON)
+	}
+	return l
 }
 
 type listed struct {
@@ -43,35 +61,54 @@ type sharedTerms struct {
 	unconfirmed, stranded  bool
 }
 
-func (l *listing) add(r *v1.Reservation) {
+func (l *listing) add(r *v1.Reservation) error {
 	key := sharedTerms{r.Path, r.Class, r.Group, r.Tenant, r.GetEdge(), r.GetLinksKey(), strings.Join(r.Links, "\n"), r.Unconfirmed, r.Stranded}
 	terms := l.shared[key]
 	if terms == nil {
-		if l.shared == nil {
-			l.shared = map[sharedTerms]*sharedTerms{}
-		}
 		terms = new(key)
 		l.shared[key] = terms
 	}
 	l.rows = append(l.rows, listed{strings.Clone(r.Id), strings.Clone(r.Owner), unit.TimeOf(r.ExpiresAt.AsTime()), r.Revision, terms, r.Kbps})
+	if len(l.rows) < listingPart {
+		return nil
+	}
+	return l.printPart()
 }
 
-func (l *listing) sort() {
+func (l *listing) printPart() error {
+	if len(l.rows) == 0 {
+		return nil
+	}
 	slices.SortFunc(l.rows, func(a, b listed) int {
 		if a.expires != b.expires {
 			return cmp.Compare(a.expires, b.expires)
 		}
 		return cmp.Compare(a.id, b.id)
 	})
+	if err := l.format.part(l.out, l.rows); err != nil {
+		return err
+	}
+	l.rows = l.rows[:0]
+	clear(l.shared)
+	return l.out.Flush()
 }
 
-// printJSON writes what printMessage would for one ListResponse that held them all.
-func (l *listing) printJSON(out io.Writer, incomplete bool, eventCursor string) error {
-	w := bufio.NewWriter(out)
-	fmt.Fprint(w, "{\n  \"reservations\": [")
-	separator := "\n    "
+func (l *listing) end(rest *v1.ListResponse) error {
+	if err := l.printPart(); err != nil {
+		return err
+	}
+	l.format.end(l.out, rest)
+	return l.out.Flush()
+}
+
+// listJSON writes what printMessage would for one ListResponse that held all the parts.
+type listJSON struct{ begun bool }
+
+const listJSONStart = "{\n  \"reservations\": ["
+
+func (j *listJSON) part(w *bufio.Writer, rows []listed) error {
 	var text bytes.Buffer
-	for _, r := range l.rows {
+	for _, r := range rows {
 		text.Reset()
 		shown := &v1.Reservation{
 			Id: r.id, Path: r.path, Links: strings.Split(r.links, "\n"), Kbps: r.kbps, ExpiresAt: timestamppb.New(r.expires.Std()),
@@ -86,15 +123,22 @@ func (l *listing) printJSON(out io.Writer, incomplete bool, eventCursor string) 
 		if err := indentMessage(&text, "    ", shown); err != nil {
 			return err
 		}
-		fmt.Fprint(w, separator, &text)
-		separator = ",\n    "
+		before := ","
+		if !j.begun {
+			before, j.begun = listJSONStart, true
+		}
+		fmt.Fprintf(w, "%s\n    %s", before, text.Bytes())
 	}
-	if len(l.rows) > 0 {
-		fmt.Fprint(w, "\n  ")
+	return nil
+}
+
+func (j *listJSON) end(w *bufio.Writer, rest *v1.ListResponse) {
+	before := listJSONStart
+	if j.begun {
+		before = "\n  "
 	}
-	unanswered, _ := json.Marshal(append([]string{}, l.unanswered...)) // Strings always encode.
-	fmt.Fprintf(w, "],\n  \"nextPageToken\": \"\",\n  \"incomplete\": %t,\n  \"eventCursor\": %q,\n  \"unansweredEdges\": %s\n}\n", incomplete, eventCursor, unanswered)
-	return w.Flush()
+	unanswered, _ := json.Marshal(append([]string{}, rest.GetUnansweredEdges()...)) // Strings always encode.
+	fmt.Fprintf(w, "%s],\n  \"nextPageToken\": \"\",\n  \"incomplete\": %t,\n  \"eventCursor\": %q,\n  \"unansweredEdges\": %s\n}\n", before, rest.GetIncomplete(), rest.GetEventCursor(), unanswered)
 }
 
 // listColumn is a column of a listing. It is left out if no reservation has anything in it.
@@ -103,7 +147,7 @@ type listColumn struct {
 	cell    func(listed) string
 }
 
-var listColumns = []listColumn{
+var listColumns = [...]listColumn{
 	{"EDGE", func(r listed) string { return r.edge }},
 	{"ID", func(r listed) string { return r.id }},
 	{"RATE", func(r listed) string { return topology.FormatCapacity(unit.Kbps(r.kbps)) }},
@@ -115,31 +159,19 @@ var listColumns = []listColumn{
 	{"OWNER", func(r listed) string { return r.owner }},
 }
 
-func (l *listing) print(out io.Writer) error {
-	w := bufio.NewWriter(out)
-	if len(l.rows) == 0 {
-		fmt.Fprintln(w, "No reservations.")
-		return w.Flush()
+// listTable widens its columns as the parts need. It repeats its headings only above a part that brings a new column.
+type listTable struct {
+	widths [len(listColumns)]int // A column that is left out has none.
+	begun  bool
+}
+
+func (t *listTable) part(w *bufio.Writer, rows []listed) error {
+	if added := t.widen(rows); added {
+		t.line(w, func(c listColumn) string { return c.heading }, "EXPIRES")
 	}
-	widths := make([]int, len(listColumns))
-	for i, c := range listColumns {
-		for _, r := range l.rows {
-			if cell := c.cell(r); cell != "" {
-				widths[i] = max(widths[i], len(c.heading), utf8.RuneCountInString(printable(cell)))
-			}
-		}
-	}
-	line := func(cell func(listColumn) string, last string) {
-		for i, c := range listColumns {
-			if widths[i] > 0 {
-				fmt.Fprintf(w, "%-*s  ", widths[i], cell(c))
-			}
-		}
-		fmt.Fprintln(w, last)
-	}
-	line(func(c listColumn) string { return c.heading }, "EXPIRES")
+	t.begun = true
 	now := time.Now()
-	for _, r := range l.rows {
+	for _, r := range rows {
 		expires := momentFrom(now, r.expires.Std())
 		if r.unconfirmed {
 			expires += ", unconfirmed"
@@ -147,13 +179,42 @@ func (l *listing) print(out io.Writer) error {
 		if r.stranded {
 			expires += ", stranded"
 		}
-		line(func(c listColumn) string { return cmp.Or(printable(c.cell(r)), "-") }, expires)
+		t.line(w, func(c listColumn) string { return cmp.Or(printable(c.cell(r)), "-") }, expires)
 	}
-	return w.Flush()
+	return nil
+}
+
+// widen reports whether the rows have added a column.
+func (t *listTable) widen(rows []listed) (added bool) {
+	for _, r := range rows {
+		for i, c := range &listColumns {
+			if cell := c.cell(r); cell != "" {
+				added = added || t.widths[i] == 0
+				t.widths[i] = max(t.widths[i], len(c.heading), utf8.RuneCountInString(printable(cell)))
+			}
+		}
+	}
+	return added
+}
+
+func (t *listTable) line(w *bufio.Writer, cell func(listColumn) string, last string) {
+	line := w.AvailableBuffer()
+	for i, c := range &listColumns {
+		if t.widths[i] > 0 {
+			text := cell(c)
+			line = append(append(line, text...), strings.Repeat(" ", t.widths[i]+2-utf8.RuneCountInString(text))...)
+		}
+	}
+	_, _ = w.Write(append(append(line, last...), '\n')) // Flush reports a failure.
+}
+
+func (t *listTable) end(w *bufio.Writer, _ *v1.ListResponse) {
+	if !t.begun {
+		fmt.Fprintln(w, "No reservations.")
+	}
 }
 
 func printReservation(w io.Writer, r *v1.Reservation) error {
-	var one listing
-	one.add(r)
-	return one.print(w)
+	one := newListing(w, false)
+	return cmp.Or(one.add(r), one.end(nil))
 }

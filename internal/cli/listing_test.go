@@ -2,8 +2,10 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,31 +28,62 @@ func TestAListingInJSONIsOneListResponseSoonestFirst(t *testing.T) {
 	odd.Id, odd.Path, odd.Class, odd.Group, odd.Owner, odd.Stranded, odd.Unconfirmed = "a\"\n", "", "tv", "g", "o", true, true
 	odd.LinksKey, odd.Tenant, odd.Edge = new("1r0.2r0.3r0"), "isp-b", new("e1")
 	for _, all := range [][]*v1.Reservation{nil, {reservationNumber(2), odd, reservationNumber(0)}} {
-		l := listing{unanswered: []string{"e2"}}
-		for i := range all {
-			l.add(all[(i+1)%len(all)])
-		}
-		l.sort()
 		var text bytes.Buffer
 		var got v1.ListResponse
-		if err := l.printJSON(&text, true, "c1"); err != nil {
+		l, rest := newListing(&text, true), &v1.ListResponse{Incomplete: true, EventCursor: "c1", UnansweredEdges: []string{"e2"}}
+		addNumbered(t, l, len(all), func(i int) *v1.Reservation { return all[(i+1)%len(all)] })
+		if err := l.end(rest); err != nil {
 			t.Fatal(err)
 		}
-		if err := protojson.Unmarshal(text.Bytes(), &got); err != nil || !proto.Equal(&got, &v1.ListResponse{Reservations: all, Incomplete: true, EventCursor: "c1", UnansweredEdges: l.unanswered}) {
+		if err := protojson.Unmarshal(text.Bytes(), &got); err != nil || !proto.Equal(&got, &v1.ListResponse{Reservations: all, Incomplete: true, EventCursor: "c1", UnansweredEdges: rest.UnansweredEdges}) {
 			t.Errorf("%v in %s", err, &text)
 		}
+	}
+}
+
+func addNumbered(tb testing.TB, l *listing, count int, numbered func(int) *v1.Reservation) {
+	tb.Helper()
+	for i := range count {
+		if err := l.add(numbered(i)); err != nil {
+			tb.Fatal(err)
+		}
+	}
+}
+
+func TestALongListingIsPrintedAsItArrivesAndANewColumnGetsItsHeading(t *testing.T) {
+	var text bytes.Buffer
+	l := newListing(&text, false)
+	addNumbered(t, l, listingPart, reservationNumber)
+	if lines := strings.Count(text.String(), "\n"); lines != 1+listingPart {
+		t.Fatalf("%d lines are printed before the end", lines)
+	}
+	text.Reset()
+	owned := reservationNumber(2)
+	owned.Owner = "home-17"
+	if err := cmp.Or(l.add(reservationNumber(1)), l.printPart(), l.add(owned), l.end(nil)); err != nil {
+		t.Fatal(err)
+	}
+	if lines := strings.Split(text.String(), "\n"); len(lines) != 4 || !strings.HasPrefix(lines[0], "viewer-1 ") || !strings.Contains(lines[1], "OWNER") || strings.Index(lines[1], "OWNER") != strings.Index(lines[2], "home-17") {
+		t.Errorf("the later parts are\n%s", &text)
+	}
+}
+
+func TestThePartsOfAListingMakeOneJSONText(t *testing.T) {
+	var text bytes.Buffer
+	var got v1.ListResponse
+	l := newListing(&text, true)
+	err := cmp.Or(l.add(reservationNumber(1)), l.printPart(), l.add(reservationNumber(2)), l.printPart(), l.end(nil))
+	if err := cmp.Or(err, protojson.Unmarshal(text.Bytes(), &got)); err != nil || len(got.Reservations) != 2 {
+		t.Errorf("%v in %s", err, &text)
 	}
 }
 
 // BenchmarkListing is what `headroom list` does with an edge's 1.5 million reservations.
 func BenchmarkListing(b *testing.B) {
 	for b.Loop() {
-		var l listing
-		for i := range 1_500_000 {
-			l.add(reservationNumber(i))
-		}
-		l.sort()
-		if err := l.print(io.Discard); err != nil {
+		l := newListing(io.Discard, false)
+		addNumbered(b, l, 1_500_000, reservationNumber)
+		if err := l.end(nil); err != nil {
 			b.Fatal(err)
 		}
 	}
