@@ -93,7 +93,7 @@ func listEdge(cmd *cobra.Command, to *target, owner string) error {
 }
 
 func printListing(ctx context.Context, cmd *cobra.Command, to *target, reservations iter.Seq2[*v1.Reservation, error], cursor string) error {
-	all, rest := newListing(cmd.OutOrStdout(), to.json), new(v1.ListResponse)
+	all, rest := newListing(cmd.OutOrStdout(), to.json), &v1.ListResponse{EventCursor: cursor}
 	for r, err := range reservations {
 		unanswered, someAway := errors.AsType[*client.UnansweredError](err)
 		switch {

@@ -9,11 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/client"
 )
 
 func reservationNumber(i int) *v1.Reservation {
@@ -30,21 +32,28 @@ func TestAListingInJSONIsOneListResponseSoonestFirst(t *testing.T) {
 	for _, all := range [][]*v1.Reservation{nil, {reservationNumber(2), odd, reservationNumber(0)}} {
 		var text bytes.Buffer
 		var got v1.ListResponse
-		l, rest := newListing(&text, true), &v1.ListResponse{Incomplete: true, EventCursor: "c1", UnansweredEdges: []string{"e2"}}
-		addNumbered(t, l, len(all), func(i int) *v1.Reservation { return all[(i+1)%len(all)] })
-		if err := l.end(rest); err != nil {
+		cmd := new(cobra.Command)
+		cmd.SetOut(&text)
+		cmd.SetErr(io.Discard)
+		err := printListing(t.Context(), cmd, &target{json: true}, func(yield func(*v1.Reservation, error) bool) {
+			for i := range all {
+				yield(all[(i+1)%len(all)], nil)
+			}
+			yield(nil, &client.UnansweredError{Edges: []string{"e2"}})
+		}, "c1")
+		if err != nil {
 			t.Fatal(err)
 		}
-		if err := protojson.Unmarshal(text.Bytes(), &got); err != nil || !proto.Equal(&got, &v1.ListResponse{Reservations: all, Incomplete: true, EventCursor: "c1", UnansweredEdges: rest.UnansweredEdges}) {
+		if err := protojson.Unmarshal(text.Bytes(), &got); err != nil || !proto.Equal(&got, &v1.ListResponse{Reservations: all, Incomplete: true, EventCursor: "c1", UnansweredEdges: []string{"e2"}}) {
 			t.Errorf("%v in %s", err, &text)
 		}
 	}
 }
 
-func addNumbered(tb testing.TB, l *listing, count int, numbered func(int) *v1.Reservation) {
+func addNumbered(tb testing.TB, l *listing, count int) {
 	tb.Helper()
 	for i := range count {
-		if err := l.add(numbered(i)); err != nil {
+		if err := l.add(reservationNumber(i)); err != nil {
 			tb.Fatal(err)
 		}
 	}
@@ -53,7 +62,7 @@ func addNumbered(tb testing.TB, l *listing, count int, numbered func(int) *v1.Re
 func TestALongListingIsPrintedAsItArrivesAndANewColumnGetsItsHeading(t *testing.T) {
 	var text bytes.Buffer
 	l := newListing(&text, false)
-	addNumbered(t, l, listingPart, reservationNumber)
+	addNumbered(t, l, listingPart)
 	if lines := strings.Count(text.String(), "\n"); lines != 1+listingPart {
 		t.Fatalf("%d lines are printed before the end", lines)
 	}
@@ -82,7 +91,7 @@ func TestThePartsOfAListingMakeOneJSONText(t *testing.T) {
 func BenchmarkListing(b *testing.B) {
 	for b.Loop() {
 		l := newListing(io.Discard, false)
-		addNumbered(b, l, 1_500_000, reservationNumber)
+		addNumbered(b, l, 1_500_000)
 		if err := l.end(nil); err != nil {
 			b.Fatal(err)
 		}
