@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -21,6 +22,10 @@ import (
 
 // spreadPatience is how long apply waits for stewards to take a change up, and slack to return.
 const spreadPatience = 3 * time.Second
+
+// applyGarbage is how far the heap may outgrow what is in use, in percent. A change holds the file's topology, two plans
+// and their difference at once. With Go's 100 that passes 600 MiB in the largest fleet.
+const applyGarbage = 30
 
 func newApplyCommand() *cobra.Command {
 	var (
@@ -47,6 +52,7 @@ at the file's addresses too.`,
 		Example: "  headroom apply network.yaml\n  headroom route inventory.yaml --down river | headroom apply --dry-run -",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			defer debug.SetGCPercent(debug.SetGCPercent(applyGarbage))
 			name, text, err := readText(cmd, args[0])
 			if err != nil {
 				return err
