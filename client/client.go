@@ -62,6 +62,7 @@ type line interface {
 }
 
 // Client is a connection to one edge. It is safe for concurrent use, and reconnects by itself.
+// Calls of Reserve, Extend, Release and Get that are made at the same time share batches, and each keeps its own outcome.
 type Client struct {
 	// Admission and Status make single attempts.
 	Admission v1.AdmissionServiceClient
@@ -74,6 +75,7 @@ type Client struct {
 	close    context.CancelFunc
 	patience time.Duration
 	renewer  *renewer
+	shared   *sharer
 }
 
 // ParseAddress reads an edge's address: http://host:port, https://host:port, or host:port,
@@ -175,6 +177,7 @@ func newClient(conn line, connect func() (*grpc.ClientConn, error), o Options) *
 		close:     closeAll,
 		patience:  o.Patience,
 		renewer:   newRenewer(admission),
+		shared:    &sharer{edge: admission},
 	}
 }
 
@@ -221,12 +224,12 @@ func (headers) RequireTransportSecurity() bool { return false } // New has check
 // Reserve returns the reservation, a *RejectedError, or a gRPC status error. After the last kind, or a
 // rejection for REASON_CATCHING_UP, the reservation may exist: repeat the call, or release the id.
 func (c *Client) Reserve(ctx context.Context, r *v1.ReserveRequest) (*v1.Reservation, error) {
-	return decide(ctx, c, new(attempts), c.Admission.Reserve, r)
+	return decide(ctx, c, new(attempts), c.shared.reserve, r)
 }
 
 // Extend returns the reservation with its new expiry, or an error as Reserve does.
 func (c *Client) Extend(ctx context.Context, r *v1.ExtendRequest) (*v1.Reservation, error) {
-	return decide(ctx, c, new(attempts), c.Admission.Extend, r)
+	return decide(ctx, c, new(attempts), c.shared.extend, r)
 }
 
 // Release ends a reservation. An unknown id is no error.
@@ -236,14 +239,14 @@ func (c *Client) Release(ctx context.Context, id string) error {
 
 func (c *Client) release(ctx context.Context, r *v1.ReleaseRequest) error {
 	var tried attempts
-	_, err := retry(ctx, c, func() (*v1.ReleaseResponse, error) { return attempt(ctx, &tried, c.Admission.Release, r) })
+	_, err := retry(ctx, c, func() (*v1.ReleaseResponse, error) { return attempt(ctx, &tried, c.shared.release, r) })
 	return tried.failure(err)
 }
 
 // Get reads a live reservation. The error has codes.NotFound if the edge knows of none.
 func (c *Client) Get(ctx context.Context, id string) (*v1.Reservation, error) {
 	answer, err := retry(ctx, c, func() (*v1.GetResponse, error) {
-		return c.Admission.Get(ctx, &v1.GetRequest{Id: id})
+		return c.shared.get(ctx, &v1.GetRequest{Id: id})
 	})
 	return answer.GetReservation(), err
 }
