@@ -144,6 +144,7 @@ func calls(ctx context.Context, dir string) error {
 				err := errors.Join(
 					cost("stubs", n*(each/4), func() error { return together(n, each/4, byStubs) }),
 					cost("plain", n*each, func() error { return together(n, each, func() error { return pair(ctx, edge) }) }),
+					cost("awaited stream", n*each, func() error { return awaitOnStream(ctx, edge, n, each) }),
 					cost("stream", streamed, func() error { return stream(ctx, edge, streamed, reserving, releasing) }),
 				)
 				if fmt.Println(); err != nil {
@@ -153,6 +154,26 @@ func calls(ctx context.Context, dir string) error {
 			return nil
 		})
 	})
+}
+
+// awaitOnStream is the least that callers can do who each wait for their own results.
+func awaitOnStream(ctx context.Context, edge *client.Client, goroutines, each int) error {
+	s, err := edge.Stream(ctx)
+	if err != nil {
+		return err
+	}
+	call := func(op *v1.Operation) error {
+		answered := make(chan error, 1)
+		if err := s.Submit(op, func(_ *v1.Result, err error) { answered <- err }); err != nil {
+			return err
+		}
+		return <-answered
+	}
+	err = together(goroutines, each, func() error {
+		r := newRequest()
+		return cmp.Or(call(reserving(r)), call(releasing(r)))
+	})
+	return cmp.Or(err, s.Close())
 }
 
 func together(goroutines, each int, step func() error) error {
