@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -69,6 +70,27 @@ func TestARestoreAbortsNoModifyThatTheOwnerIsStillWaitingFor(t *testing.T) {
 		mustModify(t, s.Modify, toRate(2000))
 		k.restore(k.holds())
 		mustModify(t, s.Modify, &v1.ModifyRequest{Kbps: new(uint32(25000)), Revision: s.Reservation().Revision})
+	})
+}
+
+// pathless has had all of its paths removed since its first Reserve.
+type pathless struct{ *keeper }
+
+func (k pathless) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResponse, error) {
+	if r := batch.Operations[0].GetReserve(); r != nil && !slices.Equal(r.PathLinks, k.holds().Links) {
+		return nil, status.Error(codes.InvalidArgument, "no such path")
+	}
+	return k.keeper.Batch(ctx, batch)
+}
+
+func TestASessionReservesARemovedPathAgainByItsLinks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := pathless{new(keeper)}
+		s := startSession(t, k)
+		k.with(func() { k.lostDisk = true })
+		if time.Sleep(2 * sessionTTL); s.Err() != nil {
+			t.Error(s.Err())
+		}
 	})
 }
 

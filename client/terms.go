@@ -38,7 +38,7 @@ func (t terms) extension(ttl time.Duration) *v1.ExtendRequest {
 // reserveAgain asks for the reservation as it last was, and not as it began.
 func (t terms) reserveAgain(ttl time.Duration) *v1.ReserveRequest {
 	r := &v1.ReserveRequest{Id: t.Id, Tenant: t.Tenant, Revision: t.Revision, Kbps: t.Kbps, Ttl: durationpb.New(ttl), Class: t.Class, Group: t.Group, Owner: t.Owner}
-	r.Path, r.Links, r.LinksKey = t.route()
+	r.Path, r.PathLinks, r.Links, r.LinksKey = t.route()
 	return r
 }
 
@@ -56,14 +56,14 @@ func (t terms) change(from *v1.Reservation, r *v1.ModifyRequest) *v1.ModifyReque
 		r.Group = &t.Group
 	}
 	if r.Path == "" && len(r.Links) == 0 && !t.sameRoute(from) {
-		r.Path, r.Links, r.LinksKey = t.route()
+		r.Path, r.PathLinks, r.Links, r.LinksKey = t.route()
 	}
 	return r
 }
 
-func (t terms) route() (path string, links []string, key string) {
+func (t terms) route() (path string, pathLinks, links []string, key string) {
 	if t.Path != "" {
-		return t.Path, nil, ""
+		return t.Path, t.Links, nil, ""
 	}
-	return "", t.Links, t.GetLinksKey()
+	return "", nil, t.Links, t.GetLinksKey()
 }

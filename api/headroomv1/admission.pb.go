@@ -638,7 +638,8 @@ type ReserveRequest struct {
 	// Beside links that are asked for again, the links_key that came with them. It decides which
 	// links are meant, since their names may have passed to others.
 	LinksKey string `protobuf:"bytes,12,opt,name=links_key,json=linksKey,proto3" json:"links_key,omitempty"`
-	// Ignored.
+	// Beside a revision and a path that is asked for again, the links that came with it. They stand
+	// in for the path if that has been removed, unless another link has had one of their names.
 	PathLinks []string `protobuf:"bytes,13,rep,name=path_links,json=pathLinks,proto3" json:"path_links,omitempty"`
 	// Empty means the token's own tenant. Only a role that sees all tenants may name another.
 	Tenant        string `protobuf:"bytes,14,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1179,7 +1180,7 @@ type ModifyRequest struct {
 	// Beside links that are asked for again, the links_key that came with them. It decides which
 	// links are meant, since their names may have passed to others.
 	LinksKey string `protobuf:"bytes,9,opt,name=links_key,json=linksKey,proto3" json:"links_key,omitempty"`
-	// Ignored.
+	// As in ReserveRequest.
 	PathLinks []string `protobuf:"bytes,10,rep,name=path_links,json=pathLinks,proto3" json:"path_links,omitempty"`
 	// Beside a revision, the incarnation that came with it, or zero if none did. If the edge has
 	// another by now, the Modify is aborted, since the edge may have lost one that came after it.

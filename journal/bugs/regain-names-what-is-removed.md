@@ -1,14 +1,12 @@
 # A session ended because it asked again for a removed path or class
 
-**Superseded.** `path_links` [no longer stands in](../lasting-tombstones.md#the-other-rows-about-lost-sessions) for a removed path.
-
 **Found by** a model tester of the clients (`regain-names-what-is-removed.py`). The script was lost, and the cases were rebuilt from its name on real processes.
 
 **How it showed.** An edge lost a session, or its move to another path, with a disk. An `apply` removed that path, or the session's class. Each regain or put-back got `invalid_argument` until the session ended, on links that were almost empty.
 
 **Cause.** A reservation outlives its path and its class, but a request for it again was judged as a new one.
 
-**Fix** (`edge/removed.go`). A session sends `path_links` beside its path, and those stand in if the path is gone.
+**Fix** (`edge/admit/otherplan.go`). A session sends `path_links` beside its path, and those stand in if the path is gone.
 That waits until the edge has heard of no later plan. A regain on [last terms](a-regain-undid-a-modify.md) takes their links in the same way.
 
 The client alone could have tried the links after an error. But a path's links come with no key, so after a swap of names it would have [booked the other fibre](regained-on-the-other-fibre.md). The edge knows which names a link has given up, and takes none of those.

@@ -72,6 +72,7 @@ type Request struct {
 	After      EventCursor
 	PastGaps   bool      // ListEvents goes on past events that are missing, and tells of them in Page.Gaps. Otherwise they give OutOfRange.
 	LinksKey   []LinkRef // If set, these are the links that are meant by Links, whatever they are called by now.
+	PathLinks  []string  // Beside a Revision, these stand in for a Path that has been removed.
 
 	// Revision, unless it is zero, names the reservation that is meant. Modify needs the current one, and
 	// Extend and Release any that it has had. With one, Reserve asks again for a reservation that the edge has lost.
@@ -101,7 +102,7 @@ func (r *Request) Clone() Request {
 	c := *r
 	c.ID, c.Path, c.Links = strings.Clone(r.ID), strings.Clone(r.Path), cloneAll(r.Links)
 	c.Class, c.Group, c.Owner, c.Options = strings.Clone(r.Class), strings.Clone(r.Group), strings.Clone(r.Owner), nil
-	c.LinksKey = slices.Clone(r.LinksKey)
+	c.LinksKey, c.PathLinks = slices.Clone(r.LinksKey), cloneAll(r.PathLinks)
 	for _, o := range r.Options {
 		c.Options = append(c.Options, Option{Path: strings.Clone(o.Path), Links: cloneAll(o.Links), Rate: o.Rate, Group: strings.Clone(o.Group)})
 	}

@@ -44,7 +44,19 @@ func loseAndRemovePath(c *cluster, links string) (regain, putBack call.Request) 
 		c.t.Fatal(err)
 	}
 	c.applyTopology(parsed)
-	return regaining(lost), putBack
+	regain = regaining(lost)
+	regain.PathLinks, putBack.PathLinks = lost.Links, lost.Links
+	return regain, putBack
+}
+
+func TestARemovedPathIsRegainedAndPutBackByItsLinks(t *testing.T) {
+	c := newCluster(t, network{})
+	regain, putBack := loseAndRemovePath(c, "[{id: up}, {id: main}, {id: spare}]")
+	for _, r := range []call.Request{regain, putBack} {
+		if got := c.must(0, r); !slices.Equal(got.Links, []string{"main"}) {
+			t.Errorf("%+v gives %+v", r, got)
+		}
+	}
 }
 
 func TestARemovedPathIsNotRegainedOnTheFibreThatTookItsName(t *testing.T) {
@@ -54,15 +66,32 @@ func TestARemovedPathIsNotRegainedOnTheFibreThatTookItsName(t *testing.T) {
 	c.expectOutcome(putBack, call.Invalid)
 }
 
-// It is expected to fail. The reservations would have outlived their path, had nothing been lost.
-func TestKnownIssueARemovedPathIsNotRegained(t *testing.T) {
+// It is expected to fail. The fibre is still there, and has room.
+func TestKnownIssueARemovedPathIsNotRegainedOnALinkThatHasBeenRenamed(t *testing.T) {
 	c := newCluster(t, network{})
-	regain, putBack := loseAndRemovePath(c, "[{id: up}, {id: main}, {id: spare}]")
-	c.expectOutcome(regain, call.Invalid)
-	c.expectOutcome(putBack, call.Invalid)
+	regain, _ := loseAndRemovePath(c, "[{id: up}, {id: spare, was: main}, {id: main, was: spare}]")
+	if a := c.ask(0, regain); a.Outcome != call.Invalid {
+		t.Fatalf("this is no longer a known issue: %+v", a)
+	}
 }
 
-func TestARegainKeepsAPathThatItsEdgeHasYetToHearOf(t *testing.T) {
+// A plan keeps no former paths. See journal/bugs/regain-names-what-is-removed.md.
+func TestKnownIssueARegainTakesANewPathThatItsEdgeHasYetToHearOfForARemovedOne(t *testing.T) {
+	c := foundCluster(t, solePaths(t, "tv: [main], alt: [spare], side: [up]"), 0, 1)
+	c.must(0, c.reserve("tv", 10*mbps))
+	regain := regaining(c.loseDiskAfter(func() call.Reservation { return c.atOnce(0, c.reserve("tv", mbps)) }))
+	regain.Path, regain.PathLinks = "new", []string{"main"}
+	regained := c.must(0, regain)
+	c.applyTopology(solePaths(t, "tv: [main], alt: [spare], side: [up], new: {links: [main], protect: [spare]}"))
+	c.setDown(mainLink, true)
+	c.Run(3 * time.Second)
+	if got := c.must(0, naming(call.Get, regained)); got.Path != "" || !slices.Equal(got.Links, regain.PathLinks) {
+		t.Fatalf("it reads as %+v, so this is no longer a known issue", got)
+	}
+	t.Log("expected to fail: it has lost its path, and so stays on a cut link")
+}
+
+func TestARegainWithNoPathLinksKeepsAPathThatItsEdgeHasYetToHearOf(t *testing.T) {
 	c := foundCluster(t, solePaths(t, "tv: [main], alt: [spare], side: [up]"), 0, 1)
 	c.must(0, c.reserve("tv", 10*mbps))
 	regain := regaining(c.loseDiskAfter(func() call.Reservation { return c.atOnce(0, c.reserve("tv", mbps)) }))

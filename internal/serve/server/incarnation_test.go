@@ -1,7 +1,10 @@
 package server
 
 import (
+	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
@@ -22,5 +25,17 @@ func TestAnIncarnationComesBackAsItWasShown(t *testing.T) {
 	}
 	if r, _ := modifyRequest(new(v1.ModifyRequest)); r.NamesIncarnation {
 		t.Error("a Modify without one names an incarnation")
+	}
+}
+
+func TestPathLinksReachTheEdge(t *testing.T) {
+	links := []string{"a", "b"}
+	reserve, _ := reserveRequest(&v1.ReserveRequest{PathLinks: links, Ttl: durationpb.New(1)})
+	modify, _ := modifyRequest(&v1.ModifyRequest{PathLinks: links})
+	if !slices.Equal(reserve.Clone().PathLinks, links) || !slices.Equal(modify.PathLinks, links) {
+		t.Errorf("they give %q and %q", reserve.PathLinks, modify.PathLinks)
+	}
+	if _, flaw := modifyRequest(&v1.ModifyRequest{PathLinks: make([]string, call.MaxLinks+1)}); flaw == "" {
+		t.Error("too many pass")
 	}
 }

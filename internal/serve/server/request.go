@@ -24,7 +24,7 @@ type flaw string
 // generated decoder does not check that text is UTF-8, and one bad string would break List for other clients.
 func sized(r *call.Request) flaw {
 	found := cmp.Or(checkText("id", r.ID, call.MaxIDBytes), checkText("owner", r.Owner, call.MaxOwnerBytes), checkChoice(r.Links, r.Group),
-		checkText("tenant", string(r.Tenant), call.MaxTenantBytes))
+		checkChoice(r.PathLinks, ""), checkText("tenant", string(r.Tenant), call.MaxTenantBytes))
 	for _, o := range r.Options {
 		found = cmp.Or(found, checkChoice(o.Links, o.Group))
 	}
@@ -67,7 +67,7 @@ func withChoices(r *call.Request, options []*v1.Option, wait *durationpb.Duratio
 func reserveRequest(m *v1.ReserveRequest) (call.Request, flaw) {
 	r := call.Request{
 		Op: call.Reserve, ID: m.GetId(), Path: m.GetPath(), Links: m.GetLinks(), Rate: unit.Kbps(m.GetKbps()),
-		Class: m.GetClass(), Group: m.GetGroup(), Owner: m.GetOwner(), Revision: call.Revision(m.GetRevision()),
+		Class: m.GetClass(), Group: m.GetGroup(), Owner: m.GetOwner(), Revision: call.Revision(m.GetRevision()), PathLinks: m.GetPathLinks(),
 	}
 	nameTenant(&r, m.GetTenant(), m.GetTenant() != "")
 	if m.GetTtl() == nil {
@@ -116,7 +116,7 @@ func extendRequest(m *v1.ExtendRequest) (call.Request, flaw) {
 func modifyRequest(m *v1.ModifyRequest) (call.Request, flaw) {
 	r := call.Request{Op: call.Modify, ID: m.GetId(), Path: m.GetPath(), Links: m.GetLinks(), Rate: unit.Kbps(m.GetKbps()), Group: m.GetGroup()}
 	nameTenant(&r, m.GetTenant(), m.GetTenant() != "")
-	r.Revision = call.Revision(m.GetRevision())
+	r.Revision, r.PathLinks = call.Revision(m.GetRevision()), m.GetPathLinks()
 	r.Incarnation, r.NamesIncarnation = unit.IncarnationID(m.GetIncarnation()), m != nil && m.Incarnation != nil
 	if m != nil && m.Kbps != nil && r.Rate == 0 {
 		return r, "kbps must be above zero; leave it out to keep the rate"

@@ -51,6 +51,7 @@ func (d *Desk) reserve(r *call.Request, patient bool) *call.Answer {
 	if state == book.Live && repeatsReserve(r, asked, &entry) {
 		return d.reaffirm(r.ID, k, &entry)
 	}
+	r = d.withoutRemovedPath(r, "")
 	if _, known := d.Router.Plan.ClassNamed(r.Class); !known {
 		return d.outsidePlan("the topology has no class %.130q", r.Class)
 	}
@@ -164,6 +165,7 @@ func (d *Desk) modify(r *call.Request, patient bool) *call.Answer {
 			given.group = string(group)
 		}
 	}
+	r = d.withoutRemovedPath(r, given.route.Path)
 	choices, refusal := d.listChoices(r, &given)
 	switch {
 	case refusal != nil:

@@ -1,6 +1,8 @@
 package routes
 
 import (
+	"slices"
+
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -15,6 +17,11 @@ func PlannedName(p *plan.Plan, l unit.LinkID) string {
 		return ""
 	}
 	return p.Links[l].Name
+}
+
+// namesOf lists every name that a link has had, some of them twice.
+func namesOf(l *plan.Link) []string {
+	return slices.DeleteFunc(append([]string{l.Name, l.FirstName, l.Was}, l.Between...), func(name string) bool { return name == "" })
 }
 
 // rankOf returns a class's place in the plan. One that the plan no longer has counts as the last.
@@ -45,4 +52,20 @@ func (r *Route) compareNames(p *plan.Plan, outdated bool) {
 		r.Named = false
 	}
 	r.Renamed = r.Renamed && r.Named
+}
+
+// GivenUp reports whether some link has had a name, and now has another.
+func (rt *Router) GivenUp(name string) bool {
+	if rt.formerNames == nil {
+		rt.formerNames = map[string]bool{}
+		for i := range rt.Plan.Links {
+			l := &rt.Plan.Links[i]
+			for _, former := range namesOf(l) {
+				if former != l.Name {
+					rt.formerNames[former] = true
+				}
+			}
+		}
+	}
+	return rt.formerNames[name]
 }

@@ -31,6 +31,8 @@ type Router struct {
 	swept    int              // The routes below this number are bound.
 	sweeping bool
 	Stranded int // So many live entries are on routes that are astray.
+
+	formerNames map[string]bool // Nil until givenUp is first called in a binding.
 }
 
 // path is one of the plan's paths from this edge, in the present binding.
@@ -46,6 +48,7 @@ func (rt *Router) Rebind(p *plan.Plan, logged plan.Rank) {
 	rt.Routes.binding++
 	rt.Outdated = logged.After(p.Rank())
 	rt.Plan, rt.paths, rt.pinned, rt.swept, rt.sweeping = p, map[string]*path{}, 0, 0, true
+	rt.formerNames = nil
 	rt.mover.pause()
 }
 
