@@ -53,7 +53,8 @@ func (l *leader) takesWordOf(edge unit.NodeID) bool {
 		return last < l.ahead.SecretAt
 	}
 	fromInitsFiles := l.plan.Stewards[l.name.Steward].FoundedAt == plan.FirstFounding // Only such a steward can be founded twice.
-	return fromInitsFiles && (l.isHomeOf(edge) || slices.ContainsFunc(l.ahead.Links, func(k *ledger.Link) bool { return l.plan.MayHold(edge, k.ID) }))
+	livedWithoutSecret := l.ahead.SecretAt > 1                                        // A snapshot from that time knows nothing of the edges that came later.
+	return (fromInitsFiles || livedWithoutSecret) && (l.isHomeOf(edge) || slices.ContainsFunc(l.ahead.Links, func(k *ledger.Link) bool { return l.plan.MayHold(edge, k.ID) }))
 }
 
 func (l *leader) tagPromise(edge unit.NodeID, p wire.Promise) proof.Tag {

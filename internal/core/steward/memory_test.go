@@ -58,6 +58,28 @@ func TestBooksThatHaveGoneBackAreFoundOutWithOrWithoutTheirSecret(t *testing.T) 
 	}
 }
 
+// The edge's first promise came after the snapshot, and so did the secret.
+func TestBooksFromBeforeTheirSecretAreFoundOutByAnEdgeThatTheyNeverServed(t *testing.T) {
+	for founded, at := range map[string]unit.Time{"by init": plan.FirstFounding, "later": plan.FirstFounding + 1} {
+		o, snapshot := guardedOffice(t)
+		o.site.Plan.Stewards[0].FoundedAt = at
+		promised := o.join(1, new(exchange.End)).Witness
+		if o.putBack(snapshot); !o.isStoppedBy(1, promised) {
+			t.Errorf("the old books of a steward that was founded %s go on", founded)
+		}
+	}
+}
+
+func TestLaterBooksThatBeganWithTheirSecretTakeNoBareWord(t *testing.T) {
+	for generation := range unit.Generation(2) {
+		o, _ := guardedOffice(t)
+		o.site.Plan.Stewards[0] = plan.Steward{FoundedAt: plan.FirstFounding + 1, Generation: generation}
+		if o.putBack(New(o.site, o).Snapshot()); o.isStoppedBy(1, wire.Witness{Promise: 1000}) {
+			t.Errorf("an edge that generation %d has never served stops it", generation)
+		}
+	}
+}
+
 // It counts a leader's work from a decoded report to an encoded statement, with no grant in between.
 func BenchmarkAnAnswer(b *testing.B) {
 	guarded, _ := guardedOffice(b)
