@@ -45,6 +45,7 @@ type yielding struct {
 	classes []plan.Class // The ranks are by this list.
 	refused map[Giver]unit.Kbps
 	sums    [plan.MaxClasses]unit.Kbps
+	pieces  [plan.MaxClasses]int // So many of the refused free anything.
 	byLot   map[lot]unit.Kbps
 
 	told   *policy.Census
@@ -61,6 +62,7 @@ func (y *yielding) set(g Giver, frees unit.Kbps) {
 	y.drop(g)
 	y.refused[g] = frees
 	y.sums[g.rank] += frees
+	y.pieces[g.rank] += int(min(frees, 1))
 	y.byLot[lot{g.rank, frees}] += frees
 }
 
@@ -68,6 +70,7 @@ func (y *yielding) drop(g Giver) {
 	l := lot{g.rank, y.refused[g]}
 	delete(y.refused, g)
 	y.sums[g.rank] -= l.size
+	y.pieces[g.rank] -= int(min(l.size, 1))
 	if y.byLot[l] -= l.size; y.byLot[l] == 0 {
 		delete(y.byLot, l)
 	}
@@ -80,7 +83,9 @@ func (q *Accounts) yieldingOf(s *Share) *yielding {
 	}
 	y := s.yielding
 	if y.refused == nil || !slices.EqualFunc(y.classes, q.plan.Classes, func(a, b plan.Class) bool { return a.Name == b.Name }) {
-		y.classes, y.refused, y.sums, y.byLot = q.plan.Classes, map[Giver]unit.Kbps{}, [plan.MaxClasses]unit.Kbps{}, map[lot]unit.Kbps{}
+		y.classes, y.refused, y.byLot = q.plan.Classes, map[Giver]unit.Kbps{}, map[lot]unit.Kbps{}
+		clear(y.sums[:])
+		clear(y.pieces[:])
 	}
 	return y
 }
@@ -198,15 +203,16 @@ func (q *Accounts) useOf(s *Share, rank int) policy.ClassUse {
 		lots = min(policy.MostLots(s.sharers), len(part.Sizes))
 	}
 	u, loose := policy.ClassUse{Used: part.Rate, Refused: y.sums[rank]}, part
+	loose.Rate, loose.Pieces = loose.Rate-u.Refused, loose.Pieces-y.pieces[rank]
 	for _, size := range part.Sizes[:lots] {
-		all := size.Rate * unit.Kbps(size.Count)
-		u.Lots = append(u.Lots, policy.Lot{Size: size.Rate, Stays: max(all-y.byLot[lot{rank, size.Rate}], 0), Renews: size.RenewedUntil > now, TTL: size.TTL})
-		loose.Rate, loose.Pieces = loose.Rate-all, loose.Pieces-size.Count
+		stays := max(size.Rate*unit.Kbps(size.Count)-y.byLot[lot{rank, size.Rate}], 0)
+		u.Lots = append(u.Lots, policy.Lot{Size: size.Rate, Stays: stays, Renews: size.RenewedUntil > now, TTL: size.TTL})
+		loose.Rate, loose.Pieces = loose.Rate-stays, loose.Pieces-int(stays/size.Rate)
 	}
 	for _, size := range part.Sizes[lots:] {
 		loose.Unlisted = loose.Unlisted.With(size.Habit)
 	}
-	u.Grain, u.Renews = loose.Rate/unit.Kbps(max(loose.Pieces, 1)), loose.Unlisted.RenewedUntil > now
+	u.Grain, u.Renews = max(loose.Rate, 0)/unit.Kbps(max(loose.Pieces, 1)), loose.Unlisted.RenewedUntil > now
 	if s.claims != nil {
 		u.Stranded = max(s.claims.amount(s.claims.stranded[rank])-s.standbyFor(rank), 0)
 	}

@@ -110,8 +110,18 @@ func TestOfSixLargeSessionsOnSixEdgesOnlyOneGivesWay(t *testing.T) {
 	})
 }
 
+// atEitherVersion also plays a story before an upgrade is finished, when edges list no sizes.
+func atEitherVersion(t *testing.T, net func() *topology.Topology, seeds uint64, story func(s *stage)) {
+	t.Parallel()
+	for _, features := range []plan.Features{plan.BaseFeatures, plan.FrontDoorFeatures} {
+		t.Run(fmt.Sprint("at ", features), func(t *testing.T) {
+			scriptOn(t, net, seeds, story, func(s *stage) { s.Plan().Features = features })
+		})
+	}
+}
+
 func TestSmallSessionsGiveWayBeforeOneThatIsFarTooLarge(t *testing.T) {
-	scriptOn(t, ranked, 5, func(s *stage) {
+	atEitherVersion(t, ranked, 5, func(s *stage) {
 		large, small := s.sessions(1, "tv", "out", 8*unit.Gbps, 0), s.sessions(8, "tv", "out", 100*unit.Mbps, 0)
 		s.lowerCore(8300 * unit.Mbps)
 		s.Run(2 * sessionTTL)
@@ -120,12 +130,20 @@ func TestSmallSessionsGiveWayBeforeOneThatIsFarTooLarge(t *testing.T) {
 }
 
 func TestSmallSessionsGiveWayBeforeAnotherEdgesOneThatIsFarTooLarge(t *testing.T) {
-	scriptOn(t, ranked, 2, func(s *stage) {
+	atEitherVersion(t, ranked, 2, func(s *stage) {
 		large, small := s.sessions(1, "tv", "out", 8*unit.Gbps, 0), s.sessions(8, "tv", "out", 100*unit.Mbps, 1, 2)
 		s.Run(sessionTTL)
 		s.lowerCore(8700 * unit.Mbps)
 		s.Run(2 * sessionTTL)
 		s.expectCarried("all", append(large, small...), 8700*unit.Mbps)
+	})
+}
+
+func TestALargeSessionGivesWayIfTheSmallOnesAreNotEnough(t *testing.T) {
+	atEitherVersion(t, ranked, 3, func(s *stage) {
+		large, small := s.sessions(1, "tv", "out", 8*unit.Gbps, 0), s.sessions(20, "tv", "out", 10*unit.Mbps, 0)
+		s.lowerCore(6 * unit.Gbps)
+		s.within(sessionTTL*3/2, "the link fits", func() bool { return s.Carried(large)+s.Carried(small) <= 6*unit.Gbps })
 	})
 }
 
