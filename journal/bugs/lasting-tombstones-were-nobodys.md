@@ -12,6 +12,6 @@ The bound on made-up Releases goes by memory and not by the log, and a made-up R
 
 **Test.** `TestATenantIsChargedForItsLastingTombstones`.
 
-**What is left.** A tombstone's record does not name its tenant, so those that a start finds are nobody's. Each restart within those hours lets a flood take its share of the rest again.
-The same holds of ordinary tombstones, for a minute (`TestKnownIssueTheTombstonesThatAStartFindsAreNobodys`). By the rule, one restart leaves the others a ninth instead of a third.
-A fix would log each tenant's counters, and restate them at each base. It has not been built.
+**Restarts.** A tombstone's record does not name its tenant, so at first those that a start found were nobody's, and each restart let a flood take its share of the rest again.
+Where there are tenants, the log now has a note for every 64 of a tenant's tombstones that share a time, and each base restates the counts (`TestATenantIsChargedForTheTombstonesThatAStartFinds`).
+Naming the tenant in each tombstone would be exact, but would make all of them larger in memory. Charging every tenant for all that a start finds would shut out the flood's victims. Neither was built.

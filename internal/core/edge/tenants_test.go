@@ -391,6 +391,7 @@ func TestATenantIsChargedForItsLastingTombstones(t *testing.T) {
 						return flood(lost)
 					})
 					c.Run(call.DeadTime + 30*time.Second)
+					c.reboot()
 				}
 				return c.floodAs(ispA, func(int) call.Request { return patiently(c.reserve("tv", 1)) })
 			}
@@ -401,15 +402,24 @@ func TestATenantIsChargedForItsLastingTombstones(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTheTombstonesThatAStartFindsAreNobodys(t *testing.T) {
-	c := letting{copySize: 2 << 20}.start(t)
-	unknown := func(int) call.Request { return call.Request{Op: call.Release, ID: c.reserve("tv", 1).ID} }
-	first := c.floodAs(ispB, unknown)
-	c.reboot()
-	if again := c.floodAs(ispB, unknown); again < first/8 {
-		t.Fatalf("the tenant got %d, and after a restart only %d", first, again)
+func TestATenantIsChargedForTheTombstonesThatAStartFinds(t *testing.T) {
+	for name, restart := range map[string]func(*cluster){"reboot": (*cluster).reboot, "lost disk": func(c *cluster) { c.wipe(0) }} {
+		t.Run(name, func(t *testing.T) {
+			c := letting{copySize: 2 << 20}.start(t)
+			unknown := func(int) call.Request { return call.Request{Op: call.Release, ID: c.reserve("tv", 1).ID} }
+			first := c.floodAs(ispB, unknown)
+			for range 2 {
+				c.Run(time.Second)
+				restart(c)
+				if again := c.floodAs(ispB, unknown); again > first/50 {
+					t.Fatalf("the tenant got %d, and %d more after a restart", first, again)
+				}
+			}
+			c.must(0, c.reserve("tv", 1, ofTenant(ispA)))
+			c.Run(call.DeadTime + 20*time.Second)
+			c.must(0, c.reserve("tv", 1, ofTenant(ispB)))
+		})
 	}
-	c.must(0, c.reserve("tv", 1, ofTenant(ispA)))
 }
 
 func TestOneTenantsWaitsLeaveAnothersAlone(t *testing.T) {

@@ -186,11 +186,11 @@ func (b *Books) Free(k book.Key, entry book.Entry, kind call.EventKind, until un
 	b.RecordEvent(k, v, text, entry, r.Names)
 	b.delist(k, text, &entry, &was)
 	of := b.tenantOf(text, &entry)
-	of.countEnd()
+	b.countEnd(of)
 	b.recount(k, &was, &Holding{})
 	b.End(k, until)
 	lasts := b.RememberEnd(k, &entry, b.Router.Plan)
-	of.countLasting(lasts)
+	b.countLasting(of, lasts)
 }
 
 // Bury leaves a tombstone for a tenant's id that is not live.
@@ -199,7 +199,7 @@ func (b *Books) Bury(k book.Key, of unit.Tenant) {
 		b.trial.try(k, standing{}, func() { b.Bury(k, of) })
 		return
 	}
-	b.tenant(of).countEnd()
+	b.countEnd(b.tenant(of))
 	b.EndID(k)
 }
 
@@ -219,5 +219,5 @@ func (b *Books) ReleaseLost(k book.Key, of unit.Tenant, named call.Revision, fou
 		return
 	}
 	lasts := b.RememberRelease(k, of, named, found, b.Router.Plan)
-	b.tenant(of).countLasting(lasts)
+	b.countLasting(b.tenant(of), lasts)
 }

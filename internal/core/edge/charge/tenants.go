@@ -18,17 +18,21 @@ import (
 	"headroom/internal/core/work"
 )
 
-// This file counts what each tenant and each owner has. It all follows from the book, so none of it is logged.
+// This file counts what each tenant and each owner has. All but the tombstones follows from the book, and is not logged.
 
 // A tombstone does not say whose it is. So a tenant is charged for those that it has made in the last
-// few periods, which together outlast one, and for a lasting one until its time. Those that a start finds are nobody's.
+// few periods, which together outlast one, and for a lasting one until its time.
+// A start charges it for those that the log has counted, as if they were lasting ones.
 const (
 	endsPeriod = 10 * time.Second
 	endPeriods = call.DeadTime/endsPeriod + 1
+
+	loggedTogether = 64 // The log counts them so many at a time.
 )
 
 // tenant is what one tenant has at the edge.
 type tenant struct {
+	id     unit.Tenant
 	size   book.Size
 	ends   [endPeriods]int // The latest period comes first.
 	sums   int             // Its groups and holdings take so many bytes.
@@ -53,11 +57,14 @@ type tenancy struct {
 }
 
 func (b *Books) beginTenancy() {
-	b.tenancy = tenancy{byDefault: b.newTenant(), others: map[unit.Tenant]*tenant{}, ownersCounted: b.Router.Plan.OwnerLimit != 0}
+	b.tenancy = tenancy{byDefault: b.newTenant(unit.DefaultTenant), others: map[unit.Tenant]*tenant{}, ownersCounted: b.Router.Plan.OwnerLimit != 0}
+	for _, found := range b.Burials.After(b.Watermark) {
+		b.tenant(found.Tenant).addLasting(found.Until, found.Count)
+	}
 }
 
-func (b *Books) newTenant() *tenant {
-	return &tenant{owners: b.Usage.NewHoldings(), whole: b.Usage.NewHoldings(), lasting: map[unit.Time]int{}}
+func (b *Books) newTenant(id unit.Tenant) *tenant {
+	return &tenant{id: unit.Tenant(strings.Clone(string(id))), owners: b.Usage.NewHoldings(), whole: b.Usage.NewHoldings(), lasting: map[unit.Time]int{}}
 }
 
 func (b *Books) tenant(id unit.Tenant) *tenant {
@@ -66,8 +73,8 @@ func (b *Books) tenant(id unit.Tenant) *tenant {
 	}
 	t := b.others[id]
 	if t == nil {
-		t = b.newTenant()
-		b.others[unit.Tenant(strings.Clone(string(id)))] = t
+		t = b.newTenant(id)
+		b.others[t.id] = t
 	}
 	return t
 }
@@ -180,16 +187,33 @@ func (b *Books) Burden(id unit.Tenant) (memory, log int) {
 	return store.Burden(t.size, t.sums, t.routes.Memory)
 }
 
-func (t *tenant) countEnd() {
+func (b *Books) countEnd(t *tenant) {
 	t.ends[0]++
 	t.size.Dead++
+	if t.ends[0]%loggedTogether == 0 {
+		until, grain := b.Router.Clock.Now().Add(call.DeadTime), unit.Time(endsPeriod)
+		b.logBurials(t, until+grain-until%grain)
+	}
 }
 
 // countLasting takes the time of a lasting tombstone, or zero if none was left.
-func (t *tenant) countLasting(until unit.Time) {
-	if until != 0 {
-		t.lasting[until]++
-		t.size.Dead++
+func (b *Books) countLasting(t *tenant, until unit.Time) {
+	if until == 0 {
+		return
+	}
+	if t.addLasting(until, 1); t.lasting[until]%loggedTogether == 0 {
+		b.logBurials(t, until)
+	}
+}
+
+func (t *tenant) addLasting(until unit.Time, count int) {
+	t.lasting[until] += count
+	t.size.Dead += count
+}
+
+func (b *Books) logBurials(t *tenant, until unit.Time) {
+	if b.Router.Plan.HasTenants() && b.Router.Clock.Trusted() { // By a wrong clock the charge could last for years.
+		b.CountBurials(t.id, until, loggedTogether)
 	}
 }
 

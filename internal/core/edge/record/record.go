@@ -31,11 +31,12 @@ const (
 	NoteRefutation                  // It holds a Refutation.
 	NoteWhole                       // It leads each frame of a Writer, and is empty.
 	NoteInPlace                     // It is empty. See InPlace.
+	NoteBurials                     // It holds Burials.
 )
 
 // StoredTypes lists the structs that notes hold.
 func StoredTypes() []any {
-	return []any{new(State), new(RouteNote), new(LinkName), new(wire.LinkState), new(Events), new(Witness), new(Refutation), new(VolumeRoute)}
+	return []any{new(State), new(RouteNote), new(LinkName), new(wire.LinkState), new(Events), new(Witness), new(Refutation), new(VolumeRoute), new(Burials)}
 }
 
 // RouteNote gives a route its number in the log.
@@ -57,6 +58,13 @@ type VolumeRoute struct {
 type LinkName struct {
 	Link unit.LinkID `pb:"1"`
 	Name string      `pb:"2"`
+}
+
+// Burials says how many of a tenant's tombstones last until about some time. It replaces any earlier count for the same tenant and time.
+type Burials struct {
+	Tenant unit.Tenant `pb:"1" since:"6"`
+	Until  unit.Time   `pb:"2" since:"6"`
+	Count  int         `pb:"3" since:"6"`
 }
 
 // RouteMark tells a route from others in any run. Two that share one only get needless events.
@@ -110,6 +118,7 @@ type Head struct {
 	Listed      []RouteMark
 	Unconfirmed unit.Time
 	Redating    bool
+	Burials     []Burials
 }
 
 // BeginEra lets the records from here on be read without any before them, as at a base or a start.
@@ -119,6 +128,9 @@ func (c *Encoder) BeginEra(h *Head) {
 	c.Note(NoteEvents, &h.Events)
 	for i := range h.Links {
 		c.Note(NoteLinkState, &h.Links[i])
+	}
+	for i := range h.Burials {
+		c.Note(NoteBurials, &h.Burials[i])
 	}
 	c.Marks(NoteListed, h.Listed...)
 	if h.Unconfirmed != 0 {

@@ -34,6 +34,7 @@ type Image struct {
 	InPlace   bool       // See record.InPlace.
 	Watermark unit.Time  // Reservations that expire by this time have ended.
 	undated   []book.Key // These tombstones wait for a trusted clock.
+	Burials   burials
 	Memory    Memory
 	Room      int // Its reservations and ended ids may count as so many bytes of memory.
 
@@ -57,7 +58,7 @@ func NewImage(has Memory) *Image {
 func (m *Image) Head() *record.Head {
 	return &record.Head{
 		State: *m.State, Watermark: m.Watermark, Events: record.Events{Next: m.History.Next, Streams: m.History.Streams},
-		Links: m.Links, Listed: slices.Collect(maps.Keys(m.listed)), Unconfirmed: m.unconfirmed, Redating: m.redating,
+		Links: m.Links, Listed: slices.Collect(maps.Keys(m.listed)), Unconfirmed: m.unconfirmed, Redating: m.redating, Burials: m.Burials.After(m.Watermark),
 	}
 }
 
@@ -156,6 +157,8 @@ func (m *Image) Note(tag byte, body []byte) error {
 		return decoding(body, m.History.ReplayNote)
 	case record.NoteWitness:
 		return decoding(body, func(w record.Witness) { m.State.Witnessed.Take(w) })
+	case record.NoteBurials:
+		return decoding(body, func(b record.Burials) { *m.Burials.of(b.Tenant, b.Until, m.Watermark) = b })
 	case record.NoteRefutation:
 		return codec.Unmarshal(body, &m.Refuted)
 	case record.NoteInPlace:
