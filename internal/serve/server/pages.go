@@ -120,15 +120,26 @@ func (c encodedCodec) Unmarshal(b []byte, m any) error {
 var encodedOptions = connect.WithHandlerOptions(options,
 	connect.WithCodec(encodedCodec("proto")), connect.WithCodec(encodedCodec("json")), connect.WithCodec(encodedCodec("json; charset=utf-8")))
 
+// passesForTheEnd reports whether a page of events is empty although more follow, and its reader may know neither tenants nor caught_up.
+// Such a one takes an empty page to mean that it has caught up.
+func passesForTheEnd(r *call.Request, page *call.Page) bool {
+	return r.Op == call.ListEvents && !r.PastGaps && r.Tenant == unit.DefaultTenant && len(page.Events) == 0 && !page.CaughtUp && page.After.Next > r.After.Next
+}
+
 // servePages serves a method that answers with a page.
 func servePages[Q any, A pageMessage](a *admission, s *rpc.Server, r routes, name string, convert func(*Q) (call.Request, flaw), respond pageOf[A]) {
 	serveReaders(s, r, name, pageReads, func(ctx context.Context, m *Q, header http.Header) (*rpc.Encoded, error) {
 		request, flaw := convert(m)
+		readers := callerOf(ctx).party.readers
 		answer, err := a.await(ctx, &request, flaw)
+		for err == nil && passesForTheEnd(&request, answer.Page) {
+			readers.pause()
+			request.After = answer.Page.After
+			answer, err = a.await(ctx, &request, flaw)
+		}
 		if err != nil {
 			return nil, err
 		}
-		readers := callerOf(ctx).party.readers
 		time.Sleep(readers.listed(len(answer.Page.Reservations)+len(answer.Page.Events), wantsJSON(header)))
 		return newResponse(readers, answer, a.oneTenant(&request), respond).encodedFor(header)
 	})

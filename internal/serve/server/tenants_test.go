@@ -203,6 +203,25 @@ func TestListingsAreOneTenantsUnlessTheRoleSeesAll(t *testing.T) {
 	}
 }
 
+func TestTheDefaultTenantGetsAnEmptyPageOnlyOnceItHasCaughtUp(t *testing.T) {
+	const present = 5
+	f := startTLS(t).withTenants()
+	f.node.answerWith(func(r call.Request) call.Answer {
+		next := call.EventCursor{Stream: 1, Next: r.After.Next + 1}
+		return call.Answer{Outcome: call.OK, Page: &call.Page{After: next, CaughtUp: next.Next == present}}
+	})
+	for token, seesAll := range map[string]bool{"client": false, "secret-read": true} {
+		asked := f.given(func() {
+			if page := must(f.as(token).ListEvents(t.Context(), &v1.ListEventsRequest{})); !page.CaughtUp {
+				t.Errorf("%s gets %v", token, page)
+			}
+		})
+		if slices.ContainsFunc(asked, func(r call.Request) bool { return r.AllTenants != seesAll }) {
+			t.Errorf("for %s the node is given %+v", token, asked)
+		}
+	}
+}
+
 func TestWithoutTenantsTheClientTokenSeesEverything(t *testing.T) {
 	if page := must(startTLS(t).as("client").ListEvents(t.Context(), &v1.ListEventsRequest{})); page.OneTenant != nil {
 		t.Errorf("the page is %v", page)
