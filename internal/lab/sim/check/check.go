@@ -65,7 +65,6 @@ type Checker struct {
 	dormant     map[*world.Machine]*process
 	excuses     map[*world.Machine]*excuse
 	unclear     []*reservation // those whose claims have several routes
-	foundedOld  bool           // the first plan had not the newest feature version
 	trial       bool           // this is a copy that tries one of them, and halts nothing
 }
 
@@ -116,7 +115,7 @@ type process struct {
 func New(w *world.World, p *plan.Plan) *Checker {
 	c := &Checker{
 		world: w, linkIDs: map[string]unit.LinkID{}, committed: map[unit.LinkID]bool{},
-		dormant: map[*world.Machine]*process{}, excuses: map[*world.Machine]*excuse{}, foundedOld: !p.Allows(plan.FrontDoorFeatures),
+		dormant: map[*world.Machine]*process{}, excuses: map[*world.Machine]*excuse{},
 	}
 	c.adopt(p)
 	return c

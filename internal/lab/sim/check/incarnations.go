@@ -81,7 +81,7 @@ func (c *Checker) begin(p *process) *incarnation {
 	in.name, in.began, in.broke = p.view.Written.Incarnation, c.world.Time(), p.broke()
 	if in.broke {
 		c.checkBreak(p)
-		e.undatedRun = e.undatedRun || c.foundedOld && p.run != 0
+		e.undatedRun = e.undatedRun || p.run != 0 && !e.runs[p.run].dated
 		in.from, in.parent = p.view.From, e.named(p.view.From.Incarnation)
 	}
 	e.incarnations = append(e.incarnations, in)
