@@ -32,8 +32,8 @@ func (o *office) putBack(snapshot []byte) {
 	o.pass(10 * time.Millisecond)
 }
 
-func (o *office) isStoppedBy(edge unit.NodeID, w wire.Witness) bool {
-	o.steward.Receive(edge, &wire.Hello{Promise: w.Promise, Proof: w.PromiseProof})
+func (o *office) isStoppedBy(w wire.Witness) bool {
+	o.steward.Receive(1, &wire.Hello{Promise: w.Promise, Proof: w.PromiseProof})
 	o.pass(10 * time.Millisecond)
 	return !o.steward.Leading()
 }
@@ -49,10 +49,10 @@ func TestBooksThatHaveGoneBackAreFoundOutWithOrWithoutTheirSecret(t *testing.T) 
 		o.steward.Receive(1, &wire.CheckIn{SeenEpoch: first.Epoch, SeenMark: unit.Mark{Incarnation: 2, Run: 1, Pos: 1}, Mark: unit.Mark{Incarnation: 2, Number: 1, Run: 3, Pos: 2}})
 		o.pass(10 * time.Millisecond)
 		last := o.statement(1).Witness
-		if o.isStoppedBy(1, last) || o.isStoppedBy(1, wire.Witness{Promise: last.Promise + 1, PromiseProof: last.PromiseProof}) {
+		if o.isStoppedBy(last) || o.isStoppedBy(wire.Witness{Promise: last.Promise + 1, PromiseProof: last.PromiseProof}) {
 			t.Fatal("sound books are void")
 		}
-		if o.putBack(snapshot); !o.isStoppedBy(1, last) {
+		if o.putBack(snapshot); !o.isStoppedBy(last) {
 			t.Errorf("old books go on; they have their secret: %v", keepsSecret)
 		}
 	}
@@ -64,7 +64,7 @@ func TestBooksFromBeforeTheirSecretAreFoundOutByAnEdgeThatTheyNeverServed(t *tes
 		o, snapshot := guardedOffice(t)
 		o.site.Plan.Stewards[0].FoundedAt = at
 		promised := o.join(1, new(exchange.End)).Witness
-		if o.putBack(snapshot); !o.isStoppedBy(1, promised) {
+		if o.putBack(snapshot); !o.isStoppedBy(promised) {
 			t.Errorf("the old books of a steward that was founded %s go on", founded)
 		}
 	}
@@ -74,7 +74,7 @@ func TestLaterBooksThatBeganWithTheirSecretTakeNoBareWord(t *testing.T) {
 	for generation := range unit.Generation(2) {
 		o, _ := guardedOffice(t)
 		o.site.Plan.Stewards[0] = plan.Steward{FoundedAt: plan.FirstFounding + 1, Generation: generation}
-		if o.putBack(New(o.site, o).Snapshot()); o.isStoppedBy(1, wire.Witness{Promise: 1000}) {
+		if o.putBack(New(o.site, o).Snapshot()); o.isStoppedBy(wire.Witness{Promise: 1000}) {
 			t.Errorf("an edge that generation %d has never served stops it", generation)
 		}
 	}

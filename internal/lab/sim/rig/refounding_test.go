@@ -18,6 +18,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -402,28 +403,31 @@ func TestALateEdgeAndARefoundedStewardAgreeOnALinksState(t *testing.T) {
 	}
 }
 
-// The plan says that a reservation is over which is live, as when a newer plan spreads to nodes that were put back and have admitted.
+// In each of these the plan says that a reservation is over which is live, as when a newer plan spreads to nodes that were put back and have admitted.
+var oversights = map[string]func(s *stage){
+	"its max_ttl has lapsed": func(s *stage) {
+		s.changeAnyway(func(n *topology.Topology) { n.MaxTTL = 2 * time.Second })
+		s.propose(placement.Amend(s.Plan(), func(next *plan.Plan) { next.ReachEnds = s.Time() }))
+	},
+	"its edge is retired": func(s *stage) {
+		s.drainHolder()
+		s.Machines[holder].Pause()
+		s.Run(2 * time.Second)
+		next, err := placement.Retire(s.Plan(), holder)
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		s.propose(next)
+	},
+}
+
+func hourLong() *topology.Topology { n := network(); n.MaxTTL = time.Hour; return n }
+
 func TestARefoundingFencesWhatTheOldBooksChargedWhateverThePlanSays(t *testing.T) {
 	t.Parallel()
-	long := func() *topology.Topology { n := network(); n.MaxTTL = time.Hour; return n }
-	for name, overlook := range map[string]func(s *stage){
-		"its max_ttl has lapsed": func(s *stage) {
-			s.changeAnyway(func(n *topology.Topology) { n.MaxTTL = 2 * time.Second })
-			s.propose(placement.Amend(s.Plan(), func(next *plan.Plan) { next.ReachEnds = s.Time() }))
-		},
-		"its edge is retired": func(s *stage) {
-			s.drainHolder()
-			s.Machines[holder].Pause()
-			s.Run(2 * time.Second)
-			next, err := placement.Retire(s.Plan(), holder)
-			if err != nil {
-				s.fatalf("%v", err)
-			}
-			s.propose(next)
-		},
-	} {
+	for name, overlook := range oversights {
 		t.Run(name, func(t *testing.T) {
-			scriptOn(t, long, 1, func(s *stage) {
+			scriptOn(t, hourLong, 1, func(s *stage) {
 				s.bookMost()
 				overlook(s)
 				s.Run(2 * time.Second)
@@ -443,6 +447,29 @@ func TestARefoundingFencesWhatTheOldBooksChargedWhateverThePlanSays(t *testing.T
 					s.Run(2 * lease)
 					s.expectNoRoom()
 				}
+			})
+		})
+	}
+}
+
+// Nothing then says that the plan is wrong.
+func TestKnownIssueARefoundingThatNoBooksSurviveFencesByThePlanAlone(t *testing.T) {
+	t.Parallel()
+	for name, breach := range map[string]check.Name{"its max_ttl has lapsed": check.Outlasts, "its edge is retired": check.EarlyReclaim} {
+		t.Run(name, func(t *testing.T) {
+			knownBreach(t, hourLong, breach, func(s *stage, overlooked bool) {
+				if s.bookMost(); overlooked {
+					oversights[name](s)
+				}
+				s.Run(2 * time.Second)
+				s.Machines[holder].Pause()
+				s.Run(2 * time.Second)
+				next, err := placement.Refound(s.Plan(), s.Plan().Links[core].Steward, []unit.NodeID{holder}, s.Time())
+				if err != nil {
+					s.fatalf("%v", err)
+				}
+				s.propose(next)
+				s.Run(5 * time.Second)
 			})
 		})
 	}
