@@ -30,23 +30,17 @@ func (p *parser) tenants(n *node) {
 		}
 		p.unique(lines, strings.ToLower(id), f["id"], "tenant id", id)
 		p.out.Tenants = append(p.out.Tenants, plan.Tenant{
-			ID: unit.Tenant(id), Classes: p.tenantClasses(item, id), EdgeLimit: p.limit(f["edge_limit"], fmt.Sprintf("edge_limit of tenant %q", id)),
+			ID: unit.Tenant(id), Classes: p.tenantClasses(f["classes"], id), EdgeLimit: p.limit(f["edge_limit"], fmt.Sprintf("edge_limit of tenant %q", id)),
 		})
 	}
 	slices.SortFunc(p.out.Tenants, func(a, b plan.Tenant) int { return cmp.Compare(a.ID, b.ID) })
 }
 
-// tenantClasses returns those that a tenant's entry lists, in the order of the classes. A key with
-// nothing after it is refused, since to take it for absent would allow every class.
-func (p *parser) tenantClasses(tenant *node, id string) (names []string) {
-	entries, _ := p.entries(tenant, "a tenant", "a mapping")
-	at := slices.IndexFunc(entries, func(e entry) bool { return strings.EqualFold(e.key.text, "classes") })
-	if at < 0 {
-		return nil
-	}
-	n, what := entries[at].value, fmt.Sprintf("classes of tenant %q", id)
-	if n.kind == null || n.kind == sequence && len(n.items()) == 0 {
-		p.fail(entries[at].key, "%s is empty; list those that it may use, or leave the key out to allow them all", what)
+// tenantClasses returns those that a tenant's entry lists, in the order of the classes.
+func (p *parser) tenantClasses(n *node, id string) (names []string) {
+	what := fmt.Sprintf("classes of tenant %q", id)
+	if n != nil && n.kind == sequence && len(n.items()) == 0 {
+		p.fail(n, "%s is empty; list those that it may use, or leave the key out to allow them all", what)
 		return nil
 	}
 	lines := map[string]int{}

@@ -150,6 +150,13 @@ func (w *walker) entries(n *node, what, shape string) (all []entry, ok bool) {
 	return all, true
 }
 
+// limitingKeys may not be left blank, since to take one for absent would lift a limit. Each has its advice.
+var limitingKeys = map[string]string{
+	"classes":     "list them, or leave the key out",
+	"edge_limit":  "for no limit, leave the key out",
+	"owner_limit": "for no limit, leave the key out",
+}
+
 // fields returns the values of a mapping with fixed keys, which may be in any letter case.
 func (w *walker) fields(n *node, what string, required []string, optional ...string) map[string]*node {
 	known := slices.Concat(required, optional)
@@ -173,6 +180,8 @@ func (w *walker) fields(n *node, what string, required []string, optional ...str
 		lines[key] = e.key.Line()
 		if e.value.kind != null {
 			values[key] = e.value
+		} else if advice, limits := limitingKeys[key]; limits {
+			w.fail(e.key, "%s of %s is empty; %s", key, what, advice)
 		}
 	}
 	for _, key := range required {
