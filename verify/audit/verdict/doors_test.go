@@ -163,6 +163,11 @@ var doorCases = []example{
 	{"one lesser session gives way", right, func(s *script) { s.squeezed(stays, stays, 3) }},
 	{"one too many does", WrongWay, func(s *script) { s.squeezed(stays, 3, 3) }},
 	{"the more important one does", WrongWay, func(s *script) { s.squeezed(3, stays, stays) }},
+	{"it is renewed between two refusals", SlowWay, func(s *script) {
+		s.squeezed(stays, stays, 4)
+		op := s.call(2.5, history.Extend, "b2", history.Rejected)
+		op.Reason, op.Link = "REASON_LINK_FULL", history.Refuge
+	}},
 	{"it gives way late", SlowWay, func(s *script) { s.squeezed(stays, stays, 10) }},
 	{"a stranded session tries again", right, func(s *script) { s.strandedSession(stays) }},
 	{"it lapses", WrongWay, func(s *script) { s.strandedSession(0) }},

@@ -36,7 +36,9 @@ func (j *judge) addHolds(s story) {
 			held.from = min(held.from, op.Sent)
 		}
 		if op.Outcome == history.Live {
-			first = cmp.Or(first, op)
+			if first == nil || op.Call != history.Modify && op.Done < first.Done { // A slow listing may show later terms.
+				first = op
+			}
 			live.to = max(live.to, op.Got.Expires)
 		}
 		if op.Outcome == history.Live && !op.Got.Unconfirmed {

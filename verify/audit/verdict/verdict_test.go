@@ -147,6 +147,10 @@ var cases = []example{
 	}},
 	{"admitted after a release that was never sent", Overbooked, func(s *script) { s.call(2, history.Release, "a1", history.Unsent); s.admit(3, "b1", 60, 5) }},
 	{"modified down", right, func(s *script) { s.show(2, history.Modify, "a1", 50, 6); s.admit(3, "b1", 50, 5) }},
+	{"a slow listing shows a later raise", right, func(s *script) {
+		s.admit(2, "b1", 10, 9)
+		s.Listings = []history.Listing{{Edge: "b", Sent: at(1.5), Done: at(8), Items: []history.Reservation{s.show(7, history.Modify, "b1", 50, 9).Got}}}
+	}},
 	{"modified up", Overbooked, func(s *script) { s.admit(2, "b1", 40, 5); s.show(3, history.Modify, "a1", 61, 6) }},
 	{"an unanswered admit that shows up", Overbooked, func(s *script) { s.refuse(2, "b1", 60, history.Uncertain); s.show(3, history.Get, "b1", 60, 7) }},
 

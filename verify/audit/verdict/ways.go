@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -14,10 +13,12 @@ var ranks = []string{history.Urgent, history.Middle, history.Ordinary}
 
 // steady is what became of a session that renews for as long as it may, while Refuge had too little room.
 type steady struct {
-	shown   *history.Op   // its last admit or renewal
-	refusal *history.Op   // the first that told it to give way
-	arrived time.Duration // when a call was sent that first showed it on Refuge
-	lapsed  bool
+	shown    *history.Op   // its last admit or renewal
+	refusal  *history.Op   // the last that told it to give way
+	reprieve *history.Op   // a renewal after that, with no crash about that could have made its edge or steward forget
+	wavered  bool          // it was refused again after its reprieve
+	arrived  time.Duration // when a call was sent that first showed it on Refuge
+	lapsed   bool
 }
 
 func (s steady) rank() int { return slices.Index(ranks, s.shown.Got.Class) }
@@ -51,15 +52,22 @@ func (j *judge) steadies(f history.Fault) (sessions []*steady) {
 				s = &steady{arrived: history.Never}
 				byID[op.ID], sessions = s, append(sessions, s)
 			}
+			if s.refusal != nil && precedes(s.shown, s.refusal) && !j.crashAbout(span{s.refusal.Sent - recovery, op.Done}) {
+				s.reprieve = op
+			}
 			s.shown, s.lapsed = op, op.Got.Expires < f.Ending
 			if slices.Contains(j.linksOf(op), history.Refuge) {
 				s.arrived = min(s.arrived, op.Sent)
 			}
 		case s != nil && givesWay(op) && s.arrived != history.Never: // One that is stranded may have to try again until room is owed to it.
-			s.refusal = cmp.Or(s.refusal, op)
+			s.refusal, s.wavered = op, s.reprieve != nil
 		}
 	}
 	return slices.DeleteFunc(sessions, func(s *steady) bool { return s.shown.Got.Expires < f.Start })
+}
+
+func (j *judge) crashAbout(during span) bool {
+	return slices.ContainsFunc(j.Faults, func(f history.Fault) bool { return f.Kills() && f.Overlaps(during.from, during.to) })
 }
 
 // checkSqueeze wants a class that fits without the lesser ones left alone, no more ended than is lacking, and all of it over in two ttls.
@@ -79,6 +87,9 @@ func (j *judge) checkSqueeze(f history.Fault, capacity history.Kbps) {
 	for _, s := range sessions {
 		op := s.shown
 		ttl = op.TTL
+		if s.wavered {
+			j.violate(SlowWay, "%v: %s %s was refused, then renewed, and then refused again: %v", f, op.Edge, op.ID, s.reprieve)
+		}
 		switch {
 		case asked[s.rank()] <= capacity && (s.lapsed || s.refusal != nil):
 			j.violate(WrongWay, "%v: %s %s gave way, though its whole class fits: %v, and %v", f, op.Edge, op.ID, op, s.refusal)
