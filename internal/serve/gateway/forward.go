@@ -163,6 +163,10 @@ func (t *trip) relay(w http.ResponseWriter, part uplink.Response) {
 	header := w.Header()
 	values := make([]string, 0, len(part.Head)+len(part.Trailers))
 	add := func(name, value string) {
+		if earlier := header[name]; earlier != nil {
+			header[name] = append(earlier, value)
+			return
+		}
 		values = append(values, value)
 		header[name] = values[len(values)-1 : len(values) : len(values)]
 	}
@@ -170,6 +174,7 @@ func (t *trip) relay(w http.ResponseWriter, part uplink.Response) {
 		for _, f := range part.Head[1:] {
 			add(http.CanonicalHeaderKey(f.Name), f.Value)
 		}
+		delete(header, api.EdgeHeader) // Only the gateway says who has answered.
 		add(api.EdgeHeader, t.node.ID)
 		code, _ := strconv.Atoi(part.Head[0].Value)
 		w.WriteHeader(cmp.Or(code, http.StatusBadGateway))

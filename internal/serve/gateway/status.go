@@ -95,8 +95,12 @@ func connectError(err error) error {
 
 // writeError ends a response, which for a stream may have begun.
 func writeError(w http.ResponseWriter, r *http.Request, err error) {
-	_ = errorWriter.Write(w, r, connectError(err)) // It fails only if the caller has gone.
 	header, contentType := w.Header(), r.Header.Get("Content-Type")
+	if s := status.Convert(err); isGRPC(contentType) && r.ProtoMajor == 1 { // That server sends no trailers. No refusal of check's needs escaping.
+		header["Content-Type"], header["Grpc-Status"], header["Grpc-Message"] = []string{grpcType}, []string{strconv.Itoa(int(s.Code()))}, []string{s.Message()}
+		return
+	}
+	_ = errorWriter.Write(w, r, connectError(err)) // It fails only if the caller has gone.
 	code, text := header.Get("Grpc-Status"), header.Get("Grpc-Message")
 	switch begun := header.Get(api.EdgeHeader) != ""; {
 	case isGRPC(contentType): // The library announces its trailers, and the servers here know only those with the prefix.

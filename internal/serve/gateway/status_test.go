@@ -1,14 +1,19 @@
 package gateway
 
 import (
+	"context"
+	"errors"
 	"net/http"
+	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
+	"headroom/internal/serve/uplink"
 )
 
 // Connect's client would take a status from the headers too, so this needs grpc-go's.
@@ -31,5 +36,38 @@ func TestAStatusThatComesWithNoMessageReachesAStrictClient(t *testing.T) {
 				t.Errorf("call %d gave %v", i, err)
 			}
 		}
+	}
+}
+
+func TestEveryCodePassesWithItsMessageDetailsAndMetadata(t *testing.T) {
+	t.Parallel()
+	const name, text = v1.AdmissionService_Reserve_FullMethodName, "100% \"ü\"\n+"
+	f := start(t, 0, startEdge(t, connect.NewUnaryHandlerSimple(name, func(_ context.Context, r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
+		failure := connect.NewError(connect.Code(len(r.Owner)), errors.New(text))
+		failure.AddDetail(must(connect.NewErrorDetail(&v1.Rejection{Link: "core"})))
+		failure.Meta()["Twice"] = []string{"a", "b"}
+		return nil, failure
+	})).URL)
+	for name, w := range ways {
+		for code := connect.CodeCanceled; code <= connect.CodeUnauthenticated; code++ {
+			_, err := f.reserve(t.Context(), w, 0, "", int(code))
+			got, _ := errors.AsType[*connect.Error](err)
+			if got.Code() != code || got.Message() != text || len(got.Details()) != 1 || strings.Join(got.Meta()["Twice"], "") != "ab" {
+				t.Fatalf("%s gave %v for %v, with %v and %v", name, err, code, got.Details(), got.Meta())
+			}
+		}
+	}
+}
+
+func TestACallThatTheGatewaysServerRefusesGetsAStatusOfGRPC(t *testing.T) {
+	t.Parallel()
+	conn := uplink.Dial(strings.TrimPrefix(start(t, 0, startEdge(t, admitting()).URL).url, "http://"), nil)
+	defer conn.Close()
+	response, _, err := conn.Do(t.Context(), uplink.Fields{
+		{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: "http"}, {Name: ":path", Value: v1.AdmissionService_Get_FullMethodName},
+		{Name: "content-type", Value: grpcType}, {Name: "long", Value: strings.Repeat("x", maxHeaderBytes)},
+	}, nil, nil)
+	if err != nil || !isTrailersOnly(response.Head) || status.Code(statusOf(response)) != codes.ResourceExhausted {
+		t.Errorf("it gave %v, %v", response.Head, err)
 	}
 }

@@ -28,7 +28,8 @@ type Call struct {
 	ctx  context.Context
 	id   uint32
 	method
-	web    bool       // It is not gRPC, and goes to Config.Handler.
+	grpc   bool       // Its client speaks gRPC.
+	web    bool       // Config.Handler answers it.
 	plain  *plainHead // A call has it if it has a shortcut.
 	zipped bool       // Its messages may be compressed.
 	stream *Stream    // Nil if the call is quick, or refused.
@@ -107,7 +108,11 @@ func (c *Call) finish(outcome error) {
 	if c.finished || c.gone {
 		return
 	}
-	if c.web && outcome != nil {
+	switch {
+	case outcome == nil:
+	case c.grpc: // The server answers in place of any handler, and the client would take JSON for a proxy's failure.
+		c.web = false
+	default:
 		c.failWeb(outcome)
 	}
 	if c.finished, c.outcome = true, outcome; c.stream != nil {

@@ -68,8 +68,9 @@ func (c *conn) open(h *head) error {
 	if h.size <= c.server.config.MaxHeaderBytes && !h.isRequest() {
 		return http2.StreamError{StreamID: h.id, Code: http2.ErrCodeProtocol}
 	}
-	web := c.server.config.Guard == nil || !isGRPC(h.contentType)
-	call := &Call{conn: c, ctx: c.ctx, id: h.id, web: web, zipped: h.encoding == gzip.Name, requested: h.last, expected: h.length}
+	grpc := isGRPC(h.contentType)
+	web := c.server.config.Guard == nil || !grpc
+	call := &Call{conn: c, ctx: c.ctx, id: h.id, grpc: grpc, web: web, zipped: h.encoding == gzip.Name, requested: h.last, expected: h.length}
 	refusal := cmp.Or(c.route(h, call), call.startClock(h.timeout))
 	if call.shortcut != nil {
 		call.plain = &plainHead{h.path, h.header("Host"), h.contentType, h.authorization, h.length}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -119,6 +120,8 @@ func (r *reader) head(call *Call, fragment []byte, ended bool) error {
 		call.unread.Trailers = slices.Clone(r.fields)
 	case call.begun, len(r.fields) == 0, r.fields[0].Name != ":status":
 		return errProtocol
+	case strings.HasPrefix(r.fields[0].Value, "1") && !r.endsCall: // The final response is yet to come.
+		return nil
 	default:
 		call.begun, call.unread.Head = true, slices.Clone(r.fields)
 	}

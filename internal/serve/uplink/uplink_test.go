@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -167,27 +166,6 @@ func TestAServerThatStopsFinishesItsCalls(t *testing.T) {
 	<-c.Context().Done()
 }
 
-// dialScript connects to a server that greets, and then does only what the test does for it.
-func dialScript(t *testing.T) (*Conn, *http2.Framer) {
-	t.Helper()
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer l.Close()
-	c := Dial(l.Addr().String(), nil)
-	server, err := l.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = server.Close() })
-	frames := http2.NewFramer(server, server)
-	if err := frames.WriteSettings(); err != nil {
-		t.Fatal(err)
-	}
-	return c, frames
-}
-
 func TestASilentServerGetsNoNewCallsUntilItSpeaksAndIsGivenUpInTheEnd(t *testing.T) {
 	t.Parallel()
 	c, server := dialScript(t)
@@ -218,7 +196,7 @@ func TestASilentServerGetsNoNewCallsUntilItSpeaksAndIsGivenUpInTheEnd(t *testing
 func TestAServerThatBreaksTheProtocolAnswersNothing(t *testing.T) {
 	t.Parallel()
 	ok := http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0x88}, EndHeaders: true} // :status 200
-	for name, script := range map[string]func(*http2.Framer){
+	for name, play := range map[string]func(*http2.Framer){
 		"data before a head": func(f *http2.Framer) { _ = f.WriteData(1, true, []byte("x")) },
 		"two heads":          func(f *http2.Framer) { _, _ = f.WriteHeaders(ok), f.WriteHeaders(ok) },
 		"no status": func(f *http2.Framer) {
@@ -234,7 +212,7 @@ func TestAServerThatBreaksTheProtocolAnswersNothing(t *testing.T) {
 		if _, err := c.Start(t.Context(), post); err != nil {
 			t.Fatal(err)
 		}
-		script(server)
+		play(server.Framer)
 		if <-c.Context().Done(); !errors.Is(context.Cause(c.Context()), errProtocol) {
 			t.Errorf("%s gave %v", name, context.Cause(c.Context()))
 		}
