@@ -45,7 +45,7 @@ func main() {
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
-	fmt.Println("| Target | Events a second | Behind at the end, s | CPU, µs an event | A backlog, events a second | CPU, µs an event | MiB |\n| --- | --- | --- | --- | --- | --- | --- |")
+	fmt.Println("| Target | Events a second | Behind at the end, s | CPU, µs an event | A backlog, events a second | CPU, µs an event | nats-server's | MiB |\n| --- | --- | --- | --- | --- | --- | --- | --- |")
 	for target := range strings.SplitSeq(*targets, ",") {
 		if err := measure(ctx, target); err != nil {
 			log.Panic(target, ": ", err)
@@ -67,7 +67,7 @@ func measure(ctx context.Context, target string) (err error) {
 
 	var events uint64
 	var loaded, behind time.Duration
-	live, _, err := export(ctx, dir, target, func(p *os.Process, state string) (err error) {
+	live, err := export(ctx, dir, target, func(p *os.Process, state string) (err error) {
 		began := time.Now()
 		events, err = load(ctx, cluster)
 		for loaded = time.Since(began); err == nil && exported(state) < events; time.Sleep(10 * time.Millisecond) {
@@ -79,15 +79,13 @@ func measure(ctx context.Context, target string) (err error) {
 	if err != nil {
 		return err
 	}
-	backlog, took, err := export(ctx, dir, target, func(*os.Process, string) error { return nil }, "--once")
+	backlog, err := export(ctx, dir, target, func(*os.Process, string) error { return nil }, "--once")
 	if err != nil {
 		return err
 	}
-	each := func(p *os.ProcessState) float64 {
-		return float64((p.UserTime() + p.SystemTime()).Microseconds()) / float64(events)
-	}
-	fmt.Printf("| %s | %.0f | %.1f | %.1f | %.0f | %.1f | %d |\n", target, float64(events)/loaded.Seconds(), behind.Seconds(), each(live),
-		float64(events)/took.Seconds(), each(backlog), backlog.SysUsage().(*syscall.Rusage).Maxrss>>10)
+	each := func(cpu time.Duration) float64 { return float64(cpu.Microseconds()) / float64(events) }
+	fmt.Printf("| %s | %.0f | %.1f | %.1f | %.0f | %.1f | %.1f | %d |\n", target, float64(events)/loaded.Seconds(), behind.Seconds(), each(cpuOf(live.exporter)),
+		float64(events)/backlog.took.Seconds(), each(cpuOf(backlog.exporter)), each(backlog.serverCPU), backlog.exporter.SysUsage().(*syscall.Rusage).Maxrss>>10)
 	return nil
 }
 
@@ -147,18 +145,26 @@ func sessions(ctx context.Context, c *client.Client, first, count int) error {
 	return errors.Join(err, endErr)
 }
 
+// cost is that of one export.
+type cost struct {
+	exporter        *os.ProcessState
+	took, serverCPU time.Duration
+}
+
+func cpuOf(p *os.ProcessState) time.Duration { return p.UserTime() + p.SystemTime() }
+
 // export runs an exporter with a new state and a new target, beside a function.
-func export(ctx context.Context, dir, target string, beside func(_ *os.Process, state string) error, flags ...string) (_ *os.ProcessState, took time.Duration, err error) {
+func export(ctx context.Context, dir, target string, beside func(_ *os.Process, state string) error, flags ...string) (c cost, err error) {
 	own, err := os.MkdirTemp(dir, target)
 	if err != nil {
-		return nil, 0, err
+		return c, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(own)) }()
 	address, stop, err := startTarget(target, own)
 	if err != nil {
-		return nil, 0, err
+		return c, err
 	}
-	defer stop()
+	defer func() { c.serverCPU = stop() }()
 	state := filepath.Join(own, "state.json")
 	cmd := exec.CommandContext(ctx, *binary, append([]string{"export", "--dir", filepath.Join(dir, "cluster"), "--to", address, "--state", state}, flags...)...)
 	if cmd.Stdout, cmd.Stderr = io.Discard, os.Stderr; target == "batches" {
@@ -166,19 +172,19 @@ func export(ctx context.Context, dir, target string, beside func(_ *os.Process, 
 	}
 	began := time.Now()
 	if err := cmd.Start(); err != nil {
-		return nil, 0, err
+		return c, err
 	}
 	err = errors.Join(beside(cmd.Process, state), cmd.Wait())
-	return cmd.ProcessState, time.Since(began), err
+	return cost{exporter: cmd.ProcessState, took: time.Since(began)}, err
 }
 
-func startTarget(kind, dir string) (address string, stop func(), _ error) {
+func startTarget(kind, dir string) (address string, stop func() (serverCPU time.Duration), _ error) {
 	switch kind {
 	case "lines":
-		return "-", func() {}, nil
+		return "-", func() time.Duration { return 0 }, nil
 	case "webhook", "batches":
 		s := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))
-		return s.URL, s.Close, nil
+		return s.URL, func() time.Duration { s.Close(); return 0 }, nil
 	case "nats":
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -186,7 +192,11 @@ func startTarget(kind, dir string) (address string, stop func(), _ error) {
 		}
 		host, port, _ := net.SplitHostPort(l.Addr().String())
 		server := exec.Command("nats-server", "--jetstream", "--addr", host, "--port", port, "--store_dir", dir)
-		return "nats://" + l.Addr().String(), func() { _, _ = server.Process.Kill(), server.Wait() }, errors.Join(l.Close(), server.Start())
+		stop = func() time.Duration {
+			_, _ = server.Process.Kill(), server.Wait()
+			return cpuOf(server.ProcessState)
+		}
+		return "nats://" + l.Addr().String(), stop, errors.Join(l.Close(), server.Start())
 	}
 	return "", nil, errors.New("no such target")
 }

@@ -4,35 +4,33 @@
 // gateway, a second of each in turn. Every Reserve is followed by its Release, and every answer is checked.
 //
 //	go build -o /tmp/headroom ./cmd/headroom && go run ./benchmarks/gateway -binary /tmp/headroom
+//
+// For TLS, give it an address in a network namespace of its own:
+//
+//	unshare -rn sh -c 'ip link set lo up && ip address add 192.0.2.1 dev lo && bin/gateway -binary bin/headroom -host 192.0.2.1'
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"log"
-	"net"
 	"os"
-	"os/exec"
 	"os/signal"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/prometheus/procfs"
-
-	"headroom/internal/config/topology"
-	"headroom/internal/lab/local"
-	"headroom/internal/lab/workload"
 )
 
 var (
 	binary  = flag.String("binary", "headroom", "the program for the edges and the gateway")
 	rival   = flag.String("gateway", "", "another program for the gateway, which takes the same arguments")
+	host    = flag.String("host", "127.0.0.1", "an address of this machine to serve at; off loopback, every hop has TLS")
 	edges   = flag.Int("edges", 12, "how many edges; the nth gets 1/n as much as the first")
 	cores   = flag.Int("cores", 4, "the gateway's GOMAXPROCS")
 	seconds = flag.Int("seconds", 5, "how long each phase sends each way")
@@ -52,49 +50,25 @@ func main() {
 	}
 }
 
-func network() (*topology.Topology, error) {
-	links, nodes := "  - {id: core, capacity: 4000Gbps}\n", ""
-	for i := range *edges {
-		links += fmt.Sprintf("  - {id: up-%03d, capacity: 1000Gbps}\n", i)
-		nodes += fmt.Sprintf("  - {id: e%03d, region: r%d, subscribers: [10.%[1]d.0.0/16], paths: {p: [up-%03[1]d, core]}}\n", i, i%3)
-	}
-	return topology.Parse("network.yaml", []byte("max_ttl: 1m\ntrust_disk: true\nlinks:\n"+links+"edges:\n"+nodes))
-}
-
 func run(ctx context.Context) (err error) {
 	dir, err := os.MkdirTemp(*dataDir, "headroom-gateway")
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	config := local.Config{Dir: dir, Binary: *binary}
-	if config.Topology, err = network(); err != nil {
+	c := &cluster{dir: dir}
+	defer c.stop()
+	if err := c.start(ctx); err != nil {
 		return err
 	}
-	cluster, err := local.Start(ctx, config)
+	process, err := procfs.NewProc(c.processes[*edges].Process.Pid)
+	if err == nil && *paused >= 0 {
+		err = c.processes[*paused].Process.Signal(syscall.SIGSTOP)
+	}
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, cluster.Stop()) }()
-	gateway, address, err := startGateway(dir)
-	if err != nil {
-		return err
-	}
-	defer func() { _, _ = gateway.Process.Kill(), gateway.Wait() }()
-	process, err := procfs.NewProc(gateway.Process.Pid)
-	if err != nil {
-		return err
-	}
-
-	if *paused >= 0 {
-		if err := cluster.Fault(ctx, workload.Event{Action: workload.Pause, Target: fmt.Sprintf("e%03d", *paused)}); err != nil {
-			return err
-		}
-	}
-	var direct, through []string
-	for _, e := range cluster.Edges() {
-		direct, through = append(direct, e.API), append(through, "http://"+address)
-	}
+	direct, through := c.urls[:*edges], slices.Repeat(c.urls[*edges:], *edges)
 	fmt.Println("| Way | Reserves a second: offered | Admitted | Rejected; refused; unsent | Direct p50; p99, ms | Through | Added | Gateway: µs a call | Cores | MiB |")
 	fmt.Println(strings.Repeat("| --- ", 10) + "|")
 	for phase := range strings.SplitSeq(*phases, ",") {
@@ -108,25 +82,6 @@ func run(ctx context.Context) (err error) {
 		}
 	}
 	return nil
-}
-
-func startGateway(dir string) (_ *exec.Cmd, address string, _ error) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return nil, "", err
-	}
-	address = l.Addr().String()
-	cmd := exec.Command(cmp.Or(*rival, *binary), "gateway", "--dir", dir, "--listen", address)
-	cmd.Stderr, cmd.Env = os.Stderr, append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *cores))
-	if err := errors.Join(l.Close(), cmd.Start()); err != nil {
-		return nil, "", err
-	}
-	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(20 * time.Millisecond) {
-		if conn, err := net.Dial("tcp", address); err == nil {
-			return cmd, address, conn.Close()
-		}
-	}
-	return nil, "", errors.Join(errors.New("the gateway does not listen"), cmd.Process.Kill())
 }
 
 // compare prints one row. The URLs are those for each edge, without the gateway and with it.

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -20,8 +21,11 @@ import (
 	"headroom/client"
 )
 
-// token is as long as a real one. An edge on loopback with no tenants takes any.
-const token = "ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+// These are the cluster's client credential. Without -tls, trust is nil.
+var (
+	token string
+	trust *tls.Config
+)
 
 var errRejected = errors.New("rejected")
 
@@ -64,7 +68,7 @@ func connect(ctx context.Context, urls []string) (clients []*client.Client, _ er
 	byURL := map[string]*client.Client{}
 	for _, url := range urls {
 		if byURL[url] == nil {
-			c, err := client.New(url, client.Options{Token: token})
+			c, err := client.New(url, client.Options{Token: token, TLS: trust})
 			if err != nil {
 				return nil, err
 			}
@@ -133,8 +137,9 @@ type web struct {
 }
 
 func newWeb(ctx context.Context, urls []string, http2 bool) web {
-	transport := &http.Transport{MaxIdleConnsPerHost: 512, MaxConnsPerHost: 512, Protocols: new(http.Protocols)}
+	transport := &http.Transport{MaxIdleConnsPerHost: 512, MaxConnsPerHost: 512, Protocols: new(http.Protocols), TLSClientConfig: trust.Clone()}
 	transport.Protocols.SetHTTP1(!http2)
+	transport.Protocols.SetHTTP2(http2)
 	transport.Protocols.SetUnencryptedHTTP2(http2)
 	context.AfterFunc(ctx, transport.CloseIdleConnections)
 	return web{transport, urls}
