@@ -35,12 +35,6 @@ type jetStream struct {
 	failedAt time.Time
 }
 
-// natsLine is one connection. The library's reconnecting would send buffered events after others that were lost, and so out of order.
-type natsLine struct {
-	jetstream.JetStream
-	closed chan struct{}
-}
-
 func newJetStream(u *url.URL, o TargetOptions) (*jetStream, error) {
 	j := &jetStream{server: url.URL{Scheme: u.Scheme, User: u.User, Host: u.Host}, subject: cmp.Or(strings.Trim(u.Path, "/"), DefaultSubject), log: o.Log}
 	if !subjectPattern.MatchString(j.subject) || u.RawQuery != "" {
@@ -60,7 +54,7 @@ func (j *jetStream) line(ctx context.Context) (*natsLine, error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	switch {
-	case j.current != nil && !j.current.Conn().IsClosed():
+	case j.current != nil && !j.current.IsClosed():
 		return j.current, nil
 	case j.failedAt.After(asked):
 		return nil, j.failure
@@ -72,29 +66,26 @@ func (j *jetStream) line(ctx context.Context) (*natsLine, error) {
 }
 
 func (j *jetStream) connect(ctx context.Context) (*natsLine, error) {
-	l := &natsLine{closed: make(chan struct{})}
-	options := append([]nats.Option{
-		nats.Name("headroom export"), nats.NoReconnect(), nats.FlusherTimeout(targetTimeout), nats.ClosedHandler(func(*nats.Conn) { close(l.closed) }),
-	}, j.options...)
-	conn, err := nats.Connect(j.server.String(), options...)
+	l, err := dialNATS(j.server.String(), j.options)
 	if err != nil {
 		return nil, err
 	}
-	if l.JetStream, err = jetstream.New(conn, jetstream.WithPublishAsyncMaxPending(2*mostUnderWay)); err == nil {
-		err = j.ensureStream(ctx, l)
+	streams, err := jetstream.New(l.Conn)
+	if err == nil {
+		err = j.ensureStream(ctx, streams)
 	}
 	if err != nil {
-		conn.Close()
+		l.Close()
 		return nil, err
 	}
 	return l, nil
 }
 
 // ensureStream makes a stream unless one takes the subject.
-func (j *jetStream) ensureStream(ctx context.Context, l *natsLine) error {
+func (j *jetStream) ensureStream(ctx context.Context, streams jetstream.StreamManager) error {
 	ctx, cancel := context.WithTimeout(ctx, targetTimeout)
 	defer cancel()
-	switch _, err := l.StreamNameBySubject(ctx, j.subject); {
+	switch _, err := streams.StreamNameBySubject(ctx, j.subject); {
 	case err == nil:
 		return nil
 	case errors.Is(err, nats.ErrNoResponders):
@@ -103,7 +94,7 @@ func (j *jetStream) ensureStream(ctx context.Context, l *natsLine) error {
 		return fmt.Errorf("asking $JS.API.STREAM.NAMES for the stream of %s: %w", j.subject, err)
 	}
 	name := strings.ToUpper(strings.ReplaceAll(j.subject, ".", "_"))
-	if _, err := l.CreateStream(ctx, jetstream.StreamConfig{Name: name, Subjects: []string{j.subject}, Storage: jetstream.FileStorage}); err != nil {
+	if _, err := streams.CreateStream(ctx, jetstream.StreamConfig{Name: name, Subjects: []string{j.subject}, Storage: jetstream.FileStorage}); err != nil {
 		return fmt.Errorf("no stream takes %s, and making %s failed: %w", j.subject, name, err)
 	}
 	j.log.Info("made a stream, which keeps every event until you give it limits", "stream", name, "subject", j.subject)
@@ -116,38 +107,9 @@ func (j *jetStream) Deliver(ctx context.Context, events []Event) (taken int, _ e
 		return 0, err
 	}
 	if taken, err = l.publish(ctx, j.subject, events); err != nil && ctx.Err() == nil {
-		l.Conn().Close() // The next attempt looks for the stream again.
+		l.Close() // The next attempt looks for the stream again.
 	}
 	return taken, err
-}
-
-// once has the library leave repeating to the caller, which does so in order.
-var once = []jetstream.PublishOpt{jetstream.WithRetryAttempts(0)}
-
-func (l *natsLine) publish(ctx context.Context, subject string, events []Event) (taken int, _ error) {
-	acks := make([]jetstream.PubAckFuture, len(events))
-	for i, e := range events {
-		var err error
-		m := &nats.Msg{Subject: subject, Data: e.JSON, Header: nats.Header{jetstream.MsgIDHeader: {string(e.Key)}, "Content-Type": {eventMedia}}}
-		if acks[i], err = l.PublishMsgAsync(m, once...); err != nil {
-			return 0, err
-		}
-	}
-	timeout := time.After(targetTimeout)
-	for i, ack := range acks {
-		select {
-		case <-ack.Ok():
-		case err := <-ack.Err():
-			return i, err
-		case <-l.closed:
-			return i, cmp.Or(l.Conn().LastError(), nats.ErrConnectionClosed)
-		case <-timeout:
-			return i, cmp.Or(l.Conn().LastError(), nats.ErrTimeout)
-		case <-ctx.Done():
-			return i, ctx.Err()
-		}
-	}
-	return len(events), nil
 }
 
 func (*jetStream) Settle() error { return nil }
@@ -156,7 +118,7 @@ func (j *jetStream) Close() {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.current != nil {
-		j.current.Conn().Close()
+		j.current.Close()
 	}
 }
 
