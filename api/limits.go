@@ -6,4 +6,6 @@ const (
 	MaxBatch        = 1000 // operations
 	// MaxTenantAtomic bounds the operations of a listed tenant's atomic batch, since the edge does nothing else while it decides one.
 	MaxTenantAtomic = 128
+	// MaxExportNameBytes bounds the name in a ReportExport.
+	MaxExportNameBytes = 256
 )

@@ -160,6 +160,96 @@ func (PowerLoss) EnumDescriptor() ([]byte, []int) {
 	return file_headroom_v1_status_proto_rawDescGZIP(), []int{1}
 }
 
+type ReportExportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It tells this reader from others, and is shown to operators. At most 256 bytes. An edge keeps 32 names.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The next of the last page of ListEvents that is stored. Empty means that none is.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportExportRequest) Reset() {
+	*x = ReportExportRequest{}
+	mi := &file_headroom_v1_status_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportExportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportExportRequest) ProtoMessage() {}
+
+func (x *ReportExportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_status_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportExportRequest.ProtoReflect.Descriptor instead.
+func (*ReportExportRequest) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ReportExportRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ReportExportRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type ReportExportResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportExportResponse) Reset() {
+	*x = ReportExportResponse{}
+	mi := &file_headroom_v1_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportExportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportExportResponse) ProtoMessage() {}
+
+func (x *ReportExportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportExportResponse.ProtoReflect.Descriptor instead.
+func (*ReportExportResponse) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{1}
+}
+
 type GetClusterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many links to return, fullest first. Zero means all.
@@ -176,7 +266,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_headroom_v1_status_proto_msgTypes[0]
+	mi := &file_headroom_v1_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -188,7 +278,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[0]
+	mi := &file_headroom_v1_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -201,7 +291,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{0}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetClusterRequest) GetLinks() uint32 {
@@ -277,7 +367,7 @@ type GetClusterResponse struct {
 
 func (x *GetClusterResponse) Reset() {
 	*x = GetClusterResponse{}
-	mi := &file_headroom_v1_status_proto_msgTypes[1]
+	mi := &file_headroom_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +379,7 @@ func (x *GetClusterResponse) String() string {
 func (*GetClusterResponse) ProtoMessage() {}
 
 func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[1]
+	mi := &file_headroom_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +392,7 @@ func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{1}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetClusterResponse) GetCluster() string {
@@ -451,7 +541,7 @@ type Address struct {
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_headroom_v1_status_proto_msgTypes[2]
+	mi := &file_headroom_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +553,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[2]
+	mi := &file_headroom_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +566,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Address) GetId() string {
@@ -515,7 +605,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_headroom_v1_status_proto_msgTypes[3]
+	mi := &file_headroom_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +617,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[3]
+	mi := &file_headroom_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +630,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Problem) GetText() string {
@@ -592,7 +682,7 @@ type Steward struct {
 
 func (x *Steward) Reset() {
 	*x = Steward{}
-	mi := &file_headroom_v1_status_proto_msgTypes[4]
+	mi := &file_headroom_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +694,7 @@ func (x *Steward) String() string {
 func (*Steward) ProtoMessage() {}
 
 func (x *Steward) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[4]
+	mi := &file_headroom_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +707,7 @@ func (x *Steward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steward.ProtoReflect.Descriptor instead.
 func (*Steward) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Steward) GetId() string {
@@ -732,7 +822,7 @@ type EdgeSummary struct {
 
 func (x *EdgeSummary) Reset() {
 	*x = EdgeSummary{}
-	mi := &file_headroom_v1_status_proto_msgTypes[5]
+	mi := &file_headroom_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +834,7 @@ func (x *EdgeSummary) String() string {
 func (*EdgeSummary) ProtoMessage() {}
 
 func (x *EdgeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[5]
+	mi := &file_headroom_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +847,7 @@ func (x *EdgeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeSummary.ProtoReflect.Descriptor instead.
 func (*EdgeSummary) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EdgeSummary) GetId() string {
@@ -917,7 +1007,7 @@ type Rejects struct {
 
 func (x *Rejects) Reset() {
 	*x = Rejects{}
-	mi := &file_headroom_v1_status_proto_msgTypes[6]
+	mi := &file_headroom_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1019,7 @@ func (x *Rejects) String() string {
 func (*Rejects) ProtoMessage() {}
 
 func (x *Rejects) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[6]
+	mi := &file_headroom_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1032,7 @@ func (x *Rejects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejects.ProtoReflect.Descriptor instead.
 func (*Rejects) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Rejects) GetLinkFull() float64 {
@@ -1034,7 +1124,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_headroom_v1_status_proto_msgTypes[7]
+	mi := &file_headroom_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1136,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[7]
+	mi := &file_headroom_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1149,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Link) GetId() string {
@@ -1169,7 +1259,7 @@ type GetLinkRequest struct {
 
 func (x *GetLinkRequest) Reset() {
 	*x = GetLinkRequest{}
-	mi := &file_headroom_v1_status_proto_msgTypes[8]
+	mi := &file_headroom_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1271,7 @@ func (x *GetLinkRequest) String() string {
 func (*GetLinkRequest) ProtoMessage() {}
 
 func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[8]
+	mi := &file_headroom_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1284,7 @@ func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkRequest.ProtoReflect.Descriptor instead.
 func (*GetLinkRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetLinkRequest) GetId() string {
@@ -1219,7 +1309,7 @@ type GetLinkResponse struct {
 
 func (x *GetLinkResponse) Reset() {
 	*x = GetLinkResponse{}
-	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	mi := &file_headroom_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1321,7 @@ func (x *GetLinkResponse) String() string {
 func (*GetLinkResponse) ProtoMessage() {}
 
 func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	mi := &file_headroom_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1334,7 @@ func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkResponse.ProtoReflect.Descriptor instead.
 func (*GetLinkResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetLinkResponse) GetLink() *Link {
@@ -1288,7 +1378,7 @@ type ClassLimit struct {
 
 func (x *ClassLimit) Reset() {
 	*x = ClassLimit{}
-	mi := &file_headroom_v1_status_proto_msgTypes[10]
+	mi := &file_headroom_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1390,7 @@ func (x *ClassLimit) String() string {
 func (*ClassLimit) ProtoMessage() {}
 
 func (x *ClassLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[10]
+	mi := &file_headroom_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1403,7 @@ func (x *ClassLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassLimit.ProtoReflect.Descriptor instead.
 func (*ClassLimit) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClassLimit) GetClass() string {
@@ -1355,7 +1445,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_headroom_v1_status_proto_msgTypes[11]
+	mi := &file_headroom_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1457,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[11]
+	mi := &file_headroom_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1470,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Holder) GetEdge() string {
@@ -1435,7 +1525,7 @@ type GetEdgeRequest struct {
 
 func (x *GetEdgeRequest) Reset() {
 	*x = GetEdgeRequest{}
-	mi := &file_headroom_v1_status_proto_msgTypes[12]
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1537,7 @@ func (x *GetEdgeRequest) String() string {
 func (*GetEdgeRequest) ProtoMessage() {}
 
 func (x *GetEdgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[12]
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1550,7 @@ func (x *GetEdgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEdgeRequest.ProtoReflect.Descriptor instead.
 func (*GetEdgeRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetEdgeRequest) GetId() string {
@@ -1544,7 +1634,7 @@ type GetEdgeResponse struct {
 
 func (x *GetEdgeResponse) Reset() {
 	*x = GetEdgeResponse{}
-	mi := &file_headroom_v1_status_proto_msgTypes[13]
+	mi := &file_headroom_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1646,7 @@ func (x *GetEdgeResponse) String() string {
 func (*GetEdgeResponse) ProtoMessage() {}
 
 func (x *GetEdgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[13]
+	mi := &file_headroom_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1659,7 @@ func (x *GetEdgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEdgeResponse.ProtoReflect.Descriptor instead.
 func (*GetEdgeResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetEdgeResponse) GetId() string {
@@ -1858,7 +1948,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	mi := &file_headroom_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1960,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	mi := &file_headroom_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1973,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fence) GetName() string {
@@ -1949,7 +2039,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_headroom_v1_status_proto_msgTypes[15]
+	mi := &file_headroom_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2051,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[15]
+	mi := &file_headroom_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2064,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Share) GetLink() string {
@@ -2075,7 +2165,7 @@ type ClassShare struct {
 
 func (x *ClassShare) Reset() {
 	*x = ClassShare{}
-	mi := &file_headroom_v1_status_proto_msgTypes[16]
+	mi := &file_headroom_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2177,7 @@ func (x *ClassShare) String() string {
 func (*ClassShare) ProtoMessage() {}
 
 func (x *ClassShare) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[16]
+	mi := &file_headroom_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2190,7 @@ func (x *ClassShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassShare.ProtoReflect.Descriptor instead.
 func (*ClassShare) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClassShare) GetClass() string {
@@ -2142,7 +2232,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_headroom_v1_status_proto_msgTypes[17]
+	mi := &file_headroom_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2244,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[17]
+	mi := &file_headroom_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2257,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Backup) GetEdge() string {
@@ -2188,7 +2278,11 @@ var File_headroom_v1_status_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x18headroom/v1/status.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8e\x01\n" +
+	"\x18headroom/v1/status.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"A\n" +
+	"\x13ReportExportRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\x16\n" +
+	"\x14ReportExportResponse\"\x8e\x01\n" +
 	"\x11GetClusterRequest\x12\x14\n" +
 	"\x05links\x18\x01 \x01(\rR\x05links\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x1f\n" +
@@ -2423,12 +2517,13 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\tPowerLoss\x12\x1a\n" +
 	"\x16POWER_LOSS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPOWER_LOSS_FREE\x10\x01\x12\x15\n" +
-	"\x11POWER_LOSS_FENCES\x10\x022\xea\x01\n" +
+	"\x11POWER_LOSS_FENCES\x10\x022\xbf\x02\n" +
 	"\rStatusService\x12M\n" +
 	"\n" +
 	"GetCluster\x12\x1e.headroom.v1.GetClusterRequest\x1a\x1f.headroom.v1.GetClusterResponse\x12D\n" +
 	"\aGetLink\x12\x1b.headroom.v1.GetLinkRequest\x1a\x1c.headroom.v1.GetLinkResponse\x12D\n" +
-	"\aGetEdge\x12\x1b.headroom.v1.GetEdgeRequest\x1a\x1c.headroom.v1.GetEdgeResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
+	"\aGetEdge\x12\x1b.headroom.v1.GetEdgeRequest\x1a\x1c.headroom.v1.GetEdgeResponse\x12S\n" +
+	"\fReportExport\x12 .headroom.v1.ReportExportRequest\x1a!.headroom.v1.ReportExportResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
 
 var (
 	file_headroom_v1_status_proto_rawDescOnce sync.Once
@@ -2443,81 +2538,85 @@ func file_headroom_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_headroom_v1_status_proto_goTypes = []any{
 	(Health)(0),                   // 0: headroom.v1.Health
 	(PowerLoss)(0),                // 1: headroom.v1.PowerLoss
-	(*GetClusterRequest)(nil),     // 2: headroom.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),    // 3: headroom.v1.GetClusterResponse
-	(*Address)(nil),               // 4: headroom.v1.Address
-	(*Problem)(nil),               // 5: headroom.v1.Problem
-	(*Steward)(nil),               // 6: headroom.v1.Steward
-	(*EdgeSummary)(nil),           // 7: headroom.v1.EdgeSummary
-	(*Rejects)(nil),               // 8: headroom.v1.Rejects
-	(*Link)(nil),                  // 9: headroom.v1.Link
-	(*GetLinkRequest)(nil),        // 10: headroom.v1.GetLinkRequest
-	(*GetLinkResponse)(nil),       // 11: headroom.v1.GetLinkResponse
-	(*ClassLimit)(nil),            // 12: headroom.v1.ClassLimit
-	(*Holder)(nil),                // 13: headroom.v1.Holder
-	(*GetEdgeRequest)(nil),        // 14: headroom.v1.GetEdgeRequest
-	(*GetEdgeResponse)(nil),       // 15: headroom.v1.GetEdgeResponse
-	(*Fence)(nil),                 // 16: headroom.v1.Fence
-	(*Share)(nil),                 // 17: headroom.v1.Share
-	(*ClassShare)(nil),            // 18: headroom.v1.ClassShare
-	(*Backup)(nil),                // 19: headroom.v1.Backup
-	nil,                           // 20: headroom.v1.EdgeSummary.LabelsEntry
-	nil,                           // 21: headroom.v1.Link.LabelsEntry
-	nil,                           // 22: headroom.v1.GetEdgeResponse.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 24: google.protobuf.Duration
+	(*ReportExportRequest)(nil),   // 2: headroom.v1.ReportExportRequest
+	(*ReportExportResponse)(nil),  // 3: headroom.v1.ReportExportResponse
+	(*GetClusterRequest)(nil),     // 4: headroom.v1.GetClusterRequest
+	(*GetClusterResponse)(nil),    // 5: headroom.v1.GetClusterResponse
+	(*Address)(nil),               // 6: headroom.v1.Address
+	(*Problem)(nil),               // 7: headroom.v1.Problem
+	(*Steward)(nil),               // 8: headroom.v1.Steward
+	(*EdgeSummary)(nil),           // 9: headroom.v1.EdgeSummary
+	(*Rejects)(nil),               // 10: headroom.v1.Rejects
+	(*Link)(nil),                  // 11: headroom.v1.Link
+	(*GetLinkRequest)(nil),        // 12: headroom.v1.GetLinkRequest
+	(*GetLinkResponse)(nil),       // 13: headroom.v1.GetLinkResponse
+	(*ClassLimit)(nil),            // 14: headroom.v1.ClassLimit
+	(*Holder)(nil),                // 15: headroom.v1.Holder
+	(*GetEdgeRequest)(nil),        // 16: headroom.v1.GetEdgeRequest
+	(*GetEdgeResponse)(nil),       // 17: headroom.v1.GetEdgeResponse
+	(*Fence)(nil),                 // 18: headroom.v1.Fence
+	(*Share)(nil),                 // 19: headroom.v1.Share
+	(*ClassShare)(nil),            // 20: headroom.v1.ClassShare
+	(*Backup)(nil),                // 21: headroom.v1.Backup
+	nil,                           // 22: headroom.v1.EdgeSummary.LabelsEntry
+	nil,                           // 23: headroom.v1.Link.LabelsEntry
+	nil,                           // 24: headroom.v1.GetEdgeResponse.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
 }
 var file_headroom_v1_status_proto_depIdxs = []int32{
-	23, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
-	6,  // 1: headroom.v1.GetClusterResponse.stewards:type_name -> headroom.v1.Steward
-	7,  // 2: headroom.v1.GetClusterResponse.edges:type_name -> headroom.v1.EdgeSummary
-	9,  // 3: headroom.v1.GetClusterResponse.links:type_name -> headroom.v1.Link
-	8,  // 4: headroom.v1.GetClusterResponse.rejects:type_name -> headroom.v1.Rejects
-	9,  // 5: headroom.v1.GetClusterResponse.most_refused:type_name -> headroom.v1.Link
-	5,  // 6: headroom.v1.GetClusterResponse.problems:type_name -> headroom.v1.Problem
-	24, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
-	4,  // 8: headroom.v1.GetClusterResponse.unreached:type_name -> headroom.v1.Address
+	25, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
+	8,  // 1: headroom.v1.GetClusterResponse.stewards:type_name -> headroom.v1.Steward
+	9,  // 2: headroom.v1.GetClusterResponse.edges:type_name -> headroom.v1.EdgeSummary
+	11, // 3: headroom.v1.GetClusterResponse.links:type_name -> headroom.v1.Link
+	10, // 4: headroom.v1.GetClusterResponse.rejects:type_name -> headroom.v1.Rejects
+	11, // 5: headroom.v1.GetClusterResponse.most_refused:type_name -> headroom.v1.Link
+	7,  // 6: headroom.v1.GetClusterResponse.problems:type_name -> headroom.v1.Problem
+	26, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
+	6,  // 8: headroom.v1.GetClusterResponse.unreached:type_name -> headroom.v1.Address
 	0,  // 9: headroom.v1.EdgeSummary.health:type_name -> headroom.v1.Health
-	23, // 10: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
-	8,  // 11: headroom.v1.EdgeSummary.rejects:type_name -> headroom.v1.Rejects
+	25, // 10: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
+	10, // 11: headroom.v1.EdgeSummary.rejects:type_name -> headroom.v1.Rejects
 	1,  // 12: headroom.v1.EdgeSummary.power_loss:type_name -> headroom.v1.PowerLoss
-	20, // 13: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
-	23, // 14: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
-	21, // 15: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
-	9,  // 16: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
-	13, // 17: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
-	12, // 18: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
+	22, // 13: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
+	25, // 14: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
+	23, // 15: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
+	11, // 16: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
+	15, // 17: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
+	14, // 18: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
 	0,  // 19: headroom.v1.Holder.health:type_name -> headroom.v1.Health
-	23, // 20: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
-	24, // 21: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
-	23, // 22: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
-	8,  // 23: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
-	17, // 24: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
-	19, // 25: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
-	22, // 26: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
+	25, // 20: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
+	26, // 21: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
+	25, // 22: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
+	10, // 23: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
+	19, // 24: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
+	21, // 25: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
+	24, // 26: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
 	1,  // 27: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
-	23, // 28: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	23, // 29: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
-	23, // 30: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
-	16, // 31: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
-	23, // 32: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
-	23, // 33: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
-	23, // 34: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
-	23, // 35: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
-	23, // 36: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
-	18, // 37: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
-	2,  // 38: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
-	10, // 39: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
-	14, // 40: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
-	3,  // 41: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
-	11, // 42: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
-	15, // 43: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
-	41, // [41:44] is the sub-list for method output_type
-	38, // [38:41] is the sub-list for method input_type
+	25, // 28: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	25, // 29: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
+	25, // 30: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
+	18, // 31: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
+	25, // 32: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
+	25, // 33: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
+	25, // 34: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
+	25, // 35: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
+	25, // 36: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
+	20, // 37: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
+	4,  // 38: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
+	12, // 39: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
+	16, // 40: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
+	2,  // 41: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
+	5,  // 42: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
+	13, // 43: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
+	17, // 44: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
+	3,  // 45: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
+	42, // [42:46] is the sub-list for method output_type
+	38, // [38:42] is the sub-list for method input_type
 	38, // [38:38] is the sub-list for extension type_name
 	38, // [38:38] is the sub-list for extension extendee
 	0,  // [0:38] is the sub-list for field type_name
@@ -2528,14 +2627,14 @@ func file_headroom_v1_status_proto_init() {
 	if File_headroom_v1_status_proto != nil {
 		return
 	}
-	file_headroom_v1_status_proto_msgTypes[13].OneofWrappers = []any{}
+	file_headroom_v1_status_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_status_proto_rawDesc), len(file_headroom_v1_status_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

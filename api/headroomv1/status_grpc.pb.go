@@ -19,16 +19,17 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	StatusService_GetCluster_FullMethodName = "/headroom.v1.StatusService/GetCluster"
-	StatusService_GetLink_FullMethodName    = "/headroom.v1.StatusService/GetLink"
-	StatusService_GetEdge_FullMethodName    = "/headroom.v1.StatusService/GetEdge"
+	StatusService_GetCluster_FullMethodName   = "/headroom.v1.StatusService/GetCluster"
+	StatusService_GetLink_FullMethodName      = "/headroom.v1.StatusService/GetLink"
+	StatusService_GetEdge_FullMethodName      = "/headroom.v1.StatusService/GetEdge"
+	StatusService_ReportExport_FullMethodName = "/headroom.v1.StatusService/ReportExport"
 )
 
 // StatusServiceClient is the client API for StatusService service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// StatusService shows the cluster to operators. It changes nothing, any edge can answer, and
+// StatusService shows the cluster to operators. It changes no reservation or topology, any edge can answer, and
 // it takes the same credentials as AdmissionService.
 //
 // Bandwidths and counts are whole numbers. They are typed double because they can pass 32 bits,
@@ -42,6 +43,9 @@ type StatusServiceClient interface {
 	GetLink(ctx context.Context, in *GetLinkRequest, opts ...grpc.CallOption) (*GetLinkResponse, error)
 	// GetEdge gives one edge's own account of itself.
 	GetEdge(ctx context.Context, in *GetEdgeRequest, opts ...grpc.CallOption) (*GetEdgeResponse, error)
+	// ReportExport tells the edge that is called how far a reader has safely stored its events. For a week
+	// from then, that edge is not retired while it has later ones. It needs feature version 6.
+	ReportExport(ctx context.Context, in *ReportExportRequest, opts ...grpc.CallOption) (*ReportExportResponse, error)
 }
 
 type statusServiceClient struct {
@@ -82,11 +86,21 @@ func (c *statusServiceClient) GetEdge(ctx context.Context, in *GetEdgeRequest, o
 	return out, nil
 }
 
+func (c *statusServiceClient) ReportExport(ctx context.Context, in *ReportExportRequest, opts ...grpc.CallOption) (*ReportExportResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReportExportResponse)
+	err := c.cc.Invoke(ctx, StatusService_ReportExport_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StatusServiceServer is the server API for StatusService service.
 // All implementations must embed UnimplementedStatusServiceServer
 // for forward compatibility.
 //
-// StatusService shows the cluster to operators. It changes nothing, any edge can answer, and
+// StatusService shows the cluster to operators. It changes no reservation or topology, any edge can answer, and
 // it takes the same credentials as AdmissionService.
 //
 // Bandwidths and counts are whole numbers. They are typed double because they can pass 32 bits,
@@ -100,6 +114,9 @@ type StatusServiceServer interface {
 	GetLink(context.Context, *GetLinkRequest) (*GetLinkResponse, error)
 	// GetEdge gives one edge's own account of itself.
 	GetEdge(context.Context, *GetEdgeRequest) (*GetEdgeResponse, error)
+	// ReportExport tells the edge that is called how far a reader has safely stored its events. For a week
+	// from then, that edge is not retired while it has later ones. It needs feature version 6.
+	ReportExport(context.Context, *ReportExportRequest) (*ReportExportResponse, error)
 	mustEmbedUnimplementedStatusServiceServer()
 }
 
@@ -118,6 +135,9 @@ func (UnimplementedStatusServiceServer) GetLink(context.Context, *GetLinkRequest
 }
 func (UnimplementedStatusServiceServer) GetEdge(context.Context, *GetEdgeRequest) (*GetEdgeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetEdge not implemented")
+}
+func (UnimplementedStatusServiceServer) ReportExport(context.Context, *ReportExportRequest) (*ReportExportResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportExport not implemented")
 }
 func (UnimplementedStatusServiceServer) mustEmbedUnimplementedStatusServiceServer() {}
 func (UnimplementedStatusServiceServer) testEmbeddedByValue()                       {}
@@ -194,6 +214,24 @@ func _StatusService_GetEdge_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StatusService_ReportExport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReportExportRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StatusServiceServer).ReportExport(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StatusService_ReportExport_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StatusServiceServer).ReportExport(ctx, req.(*ReportExportRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // StatusService_ServiceDesc is the grpc.ServiceDesc for StatusService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -212,6 +250,10 @@ var StatusService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetEdge",
 			Handler:    _StatusService_GetEdge_Handler,
+		},
+		{
+			MethodName: "ReportExport",
+			Handler:    _StatusService_ReportExport_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

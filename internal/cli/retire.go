@@ -18,15 +18,16 @@ import (
 
 func newRetireCommand() *cobra.Command {
 	var (
-		to       target
-		wait     time.Duration
-		diskLost bool
+		to                      target
+		wait                    time.Duration
+		diskLost, abandonEvents bool
 	)
 	cmd := &cobra.Command{
 		Use:   "retire EDGE",
 		Short: "Drain an edge and remove it from the cluster for good",
-		Long: `Stop an edge from admitting, wait until its quota is back and its stewards' replicas have
-moved, then retire it. Its peers turn it away from then on.
+		Long: `Stop an edge from admitting, wait until its quota is back, its stewards' replicas have
+moved and every export of the last week has all its events, then retire it.
+Its peers turn it away from then on.
 
 Its reservations run to their end, so this can take as long as max_ttl; for a dead edge, max_ttl
 plus the lease. It is safe to interrupt and to repeat. Until it finishes, applying a topology that
@@ -38,17 +39,18 @@ has the edge brings it back. Afterwards, take the edge out of your topology file
 				wait = math.MaxInt64
 			}
 			to.avoid = args[0]
-			return withAdmin(cmd, &to, func(a *admin) error { return a.retire(args[0], wait, diskLost) })
+			return withAdmin(cmd, &to, func(a *admin) error { return a.retire(args[0], wait, diskLost, abandonEvents) })
 		},
 	}
 	cmd.ValidArgsFunction = complete(&to.dir, edgeNames)
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
 	cmd.Flags().DurationVar(&wait, "wait", 0, "give up waiting after this `DURATION`, and leave the edge draining (default no limit)")
 	cmd.Flags().BoolVar(&diskLost, "disk-lost", false, "attest that the disk of an edge that does not answer is gone for good, with any last copy of another edge's log")
+	cmd.Flags().BoolVar(&abandonEvents, "abandon-events", false, "do not wait for an export that lacks the edge's last events")
 	return cmd
 }
 
-func (a *admin) retire(name string, wait time.Duration, diskLost bool) error {
+func (a *admin) retire(name string, wait time.Duration, diskLost, abandonEvents bool) error {
 	var id unit.NodeID
 	_, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {
 		var ok bool
@@ -64,7 +66,7 @@ func (a *admin) retire(name string, wait time.Duration, diskLost bool) error {
 	var said string
 	err = persist(a.cmd.Context(), wait, func() error {
 		retired := func(old *plan.Plan, _ []string) (*plan.Plan, error) { return placement.Retire(old, id) }
-		_, err := (&planChange{admin: a, derive: retired, diskLost: diskLost}).commit()
+		_, err := (&planChange{admin: a, derive: retired, diskLost: diskLost, abandonEvents: abandonEvents}).commit()
 		if s := status.Convert(err); s.Code() == codes.FailedPrecondition && s.Message() != said {
 			said = s.Message()
 			a.cmd.PrintErrf("Waiting: %s.\n", said)

@@ -51,7 +51,7 @@ type exporter struct {
 	lost     atomic.Int64 // So many gaps have surely had events.
 
 	running   sync.WaitGroup
-	followers map[string]context.CancelFunc
+	followers map[string]*follower
 	outcomes  chan outcome
 	ended     map[string]outcome
 }
@@ -74,7 +74,7 @@ func Run(ctx context.Context, c Config) error {
 	running, fail := context.WithCancelCause(ctx)
 	x := &exporter{
 		Config: c, fail: fail, underWay: semaphore.NewWeighted(mostUnderWay), target: trouble{log: c.Log.With("target", c.Target.String())},
-		followers: map[string]context.CancelFunc{}, outcomes: make(chan outcome), ended: map[string]outcome{},
+		followers: map[string]*follower{}, outcomes: make(chan outcome), ended: map[string]outcome{},
 	}
 	err := x.supervise(running)
 	fail(nil)
@@ -86,7 +86,9 @@ func Run(ctx context.Context, c Config) error {
 	default:
 		err = nil // An interrupt is how following ends.
 	}
-	return errors.Join(err, c.State.save(c.Target))
+	err = errors.Join(err, c.State.save(c.Target))
+	x.reportToAll(ctx)
+	return err
 }
 
 func (x *exporter) supervise(ctx context.Context) error {
@@ -129,16 +131,16 @@ func (x *exporter) follow(ctx context.Context, d *client.Directory) {
 		_, err := d.Node(edge)
 		return err == nil
 	}
-	for edge, cancel := range x.followers {
+	for edge, f := range x.followers {
 		if !listed(edge) {
-			cancel()
+			f.stop()
 			delete(x.followers, edge)
 			delete(x.ended, edge)
 		}
 	}
 	for _, edge := range x.State.unretired() {
 		if !listed(edge) {
-			x.Log.Warn("the edge has been retired, so any events that it had not yet given are lost", "edge", edge, "last_sequence", x.State.retire(edge))
+			x.Log.Warn("the edge has been retired, which may leave a gap if it was dead or its events were abandoned", "edge", edge, "last_sequence", x.State.retire(edge))
 		}
 	}
 	for _, n := range d.Edges() {
@@ -149,7 +151,8 @@ func (x *exporter) follow(ctx context.Context, d *client.Directory) {
 }
 
 func (x *exporter) start(ctx context.Context, f *follower) {
-	ctx, x.followers[f.edge] = context.WithCancel(ctx)
+	ctx, f.stop = context.WithCancel(ctx)
+	x.followers[f.edge] = f
 	x.running.Go(func() {
 		o := f.run(ctx)
 		if ctx.Err() != nil {

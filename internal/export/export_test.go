@@ -142,7 +142,7 @@ func TestOnceFailsUnlessItHasCaughtUp(t *testing.T) {
 	r.fails(r.run(&fakeEdge{last: 1}, &fakeEdge{last: 1, version: 2}), "may lack edges")
 	r.expect("", "e0/1")
 	r.check(r.run(&fakeEdge{last: 1}))
-	r.expect("retired, so any events that it had not yet given are lost\" edge=e1 last_sequence=1")
+	r.expect("retired, which may leave a gap if it was dead or its events were abandoned\" edge=e1 last_sequence=1")
 	r.fails(r.run(&fakeEdge{last: 2, unnumbered: true}), "upgrade it")
 	r.expect("")
 	r.patience = time.Hour

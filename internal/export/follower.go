@@ -40,6 +40,8 @@ type follower struct {
 	reading trouble
 	refused bool // The edge's last answer refused the credential.
 	place   place
+	stop    context.CancelFunc
+	reports bool // It has read a page, so the edge is to wait for it.
 }
 
 func newFollower(x *exporter, cluster, edge string) *follower {
@@ -89,6 +91,10 @@ func (f *follower) readAll(ctx context.Context, cursor string, pages chan<- *v1.
 			f.fail(errOneTenant)
 			return 0, errOneTenant
 		}
+		if !f.reports {
+			f.reports = true
+			f.running.Go(func() { f.keepReporting(ctx) })
+		}
 		caughtUp := page.CaughtUp || page.Next == cursor
 		cursor = page.Next
 		select {
@@ -103,20 +109,11 @@ func (f *follower) readAll(ctx context.Context, cursor string, pages chan<- *v1.
 			})
 			return edge.GetPlanVersion(), err
 		case caughtUp:
-			if err := sleep(ctx, f.rest()); err != nil {
+			if err := sleep(ctx, max(leastRest, time.Duration(edges)*restPerEdge)); err != nil {
 				return 0, err
 			}
 		}
 	}
-}
-
-// rest is how long to leave an edge that has no more events. One that drains may be retired just after its last.
-func (f *follower) rest() time.Duration {
-	d := f.Fleet.Directory()
-	if n, err := d.Node(f.edge); err == nil && n.Draining {
-		return leastRest
-	}
-	return max(leastRest, time.Duration(len(d.Edges()))*restPerEdge)
 }
 
 // ask repeats a call until the edge answers it.

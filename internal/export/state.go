@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,10 +11,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/google/renameio/v2"
 
+	"headroom/api"
 	"headroom/internal/core/call"
 	"headroom/internal/host/nodedir"
 )
@@ -28,6 +31,7 @@ type State struct {
 	mu      sync.Mutex
 	stored  storedState
 	changed bool
+	saved   map[string]place // The file has these.
 
 	unsettled bool // The target has failed to save events that it took. A second sync would succeed without them.
 }
@@ -35,6 +39,7 @@ type State struct {
 type storedState struct {
 	Format  int              `json:"headroomExport"`
 	Cluster string           `json:"cluster"`
+	Name    string           `json:"name"` // The edges know the export by this, even if it moves.
 	Edges   map[string]place `json:"edges"`
 }
 
@@ -62,10 +67,18 @@ func OpenState(path string) (*State, error) {
 	case err != nil:
 		return nil, err
 	}
-	if err := s.load(); err != nil {
+	host, err := os.Hostname()
+	if err := errors.Join(err, s.load()); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
+	s.stored.Name = cmp.Or(s.stored.Name, exportName(host, path))
 	return s, nil
+}
+
+// exportName keeps the end of a path that is too long.
+func exportName(host, path string) string {
+	room := api.MaxExportNameBytes - len(host+":")
+	return strings.ToValidUTF8(host+":"+path[max(0, len(path)-room):], "")
 }
 
 // resolveState makes an empty file if there is none, and returns the path that a new version must take.
@@ -80,7 +93,11 @@ func resolveState(path string) (string, error) {
 	case !info.Mode().IsRegular():
 		return "", fmt.Errorf("%s is not a regular file", path)
 	}
-	return filepath.EvalSymlinks(path)
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(path)
 }
 
 func touch(path string) error {
@@ -192,5 +209,15 @@ func (s *State) save(t Target) error {
 	if err != nil {
 		return fmt.Errorf("the state file cannot be saved: %w", err)
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.saved = stored.Edges
 	return nil
+}
+
+// savedCursor is one that the export will never need to go back behind.
+func (s *State) savedCursor(edge string) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.saved[edge].Cursor
 }

@@ -85,6 +85,9 @@ func (e *Edge) describeHoldings(v *view.Edge) {
 	v.DiskStalled = v.DiskStalled || v.DiskCrowded
 	v.CopySizeNeeded, v.OutgrowsCopies = e.frames.CopySizeNeeded(), e.frames.OutgrowsCopies()
 	e.quota.Describe(v)
+	if e.plan.Allows(plan.FrontDoorFeatures) {
+		v.EventCursor = e.desk.Archive.Resume(call.EventCursor{}).String()
+	}
 	if v.InDoubt {
 		v.DoubtUntil, v.RestoredTo = e.unfencedUntil(), e.quota.RestoredTo()
 		if v.FencesUnheard {

@@ -22,20 +22,17 @@ func (s *Service) askEdge(ctx context.Context, node unit.NodeID) (*view.Edge, er
 	return r.Edge, err
 }
 
-// checkCopies fails while a node keeps a copy of a log that is still needed, or may do so. No silence shows that it does not.
-func (s *Service) checkCopies(ctx context.Context, p *plan.Plan, node unit.NodeID, stewards []heard, diskLost bool) error {
-	name := p.Nodes[node].Name
-	e, err := s.askEdge(ctx, node)
-	if err != nil && diskLost {
-		return nil
+// checkSilentCopies fails while a node that does not answer may keep a copy of a log that is still needed. No silence shows that it does not.
+func (s *Service) checkSilentCopies(ctx context.Context, p *plan.Plan, node unit.NodeID, stewards []heard) error {
+	if owner, found := s.unbacked(ctx, p, mayRelyOn(p, node, stewards)); found {
+		return status.Errorf(codes.FailedPrecondition,
+			"%q does not answer, and may keep the last copy of the log of %q; start it, or if the disk of %[1]q is lost for good, add --disk-lost", p.Nodes[node].Name, p.Nodes[owner].Name)
 	}
-	if err != nil {
-		if owner, found := s.unbacked(ctx, p, mayRelyOn(p, node, stewards)); found {
-			return status.Errorf(codes.FailedPrecondition,
-				"%q does not answer, and may keep the last copy of the log of %q; start it, or if the disk of %[1]q is lost for good, add --disk-lost", name, p.Nodes[owner].Name)
-		}
-		return nil
-	}
+	return nil
+}
+
+// checkCopies fails while a node says that it keeps a copy of a log that is still needed.
+func (s *Service) checkCopies(ctx context.Context, p *plan.Plan, name string, e *view.Edge) error {
 	if e.Plan < p.Version { // It lists only the copies that its plan no longer asks for.
 		return status.Errorf(codes.FailedPrecondition, "%q has not taken up the newest topology", name)
 	}

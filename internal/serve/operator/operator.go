@@ -94,6 +94,7 @@ type Service struct {
 	committing sync.Mutex
 	settled    atomic.Uint64 // It counts the times that this node has confirmed the plan in force to a command.
 	attested   attestations
+	exports    exports
 	cluster    cache[overview]
 }
 
@@ -109,6 +110,7 @@ func NewService(node Node, tokens Tokens) *Service {
 	return &Service{
 		Log: slog.New(slog.DiscardHandler), Pause: func() {},
 		node: node, tokens: tokens, awaitNames: names.Await, turns: make(chan struct{}, turns), attested: attestations{process: rand.Uint64()},
+		exports: exports{known: map[string]export{}},
 	}
 }
 

@@ -180,6 +180,7 @@ func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v
 	ctx, cancel := context.WithTimeout(ctx, 4*changeTimeout)
 	defer cancel()
 	order := question{Topic: topicPropose, Plan: next, DiskLost: r.DiskLost, Basis: b, Token: tokenOf(ctx)}
+	order.AbandonEvents = r.AbandonEvents && current.Allows(plan.FrontDoorFeatures)
 	if _, err := s.ask(ctx, to.from, order); err != nil {
 		return nil, err
 	}
@@ -359,7 +360,7 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan, q question)
 	}
 	for i := range current.Nodes {
 		if next.Nodes[i].State == plan.Retired && current.Nodes[i].State != plan.Retired {
-			if err := s.checkUnneeded(ctx, current, unit.NodeID(i), q.DiskLost); err != nil {
+			if err := s.checkUnneeded(ctx, current, unit.NodeID(i), q); err != nil {
 				return err
 			}
 		}
@@ -393,8 +394,8 @@ func checkSupport(p *plan.Plan, wanted plan.Features, all []heard) error {
 	return nil
 }
 
-// checkUnneeded fails unless every steward's leader says that it has nothing to do with a node.
-func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.NodeID, diskLost bool) error {
+// checkUnneeded fails unless every steward's leader says that it has nothing to do with a node, and nobody needs what is on its disk.
+func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.NodeID, order question) error {
 	needed := func(format string, args ...any) error {
 		return status.Errorf(codes.FailedPrecondition, format, args...)
 	}
@@ -416,5 +417,14 @@ func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.Nod
 			return needed("%q still holds quota from steward %q, until its reservations end", name, steward)
 		}
 	}
-	return s.checkCopies(ctx, p, node, stewards, diskLost)
+	switch r, err := s.askWithin(ctx, askTimeout, node, question{Topic: topicEdge}); {
+	case err != nil && order.DiskLost:
+		return nil
+	case err != nil:
+		return s.checkSilentCopies(ctx, p, node, stewards)
+	case len(r.ExportsBehind) > 0 && !order.AbandonEvents:
+		return needed("an export lacks the last events of %q: %s; run it, or if it is no longer wanted, add --abandon-events", name, strings.Join(r.ExportsBehind, ", "))
+	default:
+		return s.checkCopies(ctx, p, name, r.Edge)
+	}
 }

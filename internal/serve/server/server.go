@@ -40,6 +40,8 @@ type Config struct {
 	// IsRescueToken may be nil. It accepts, for admin calls only, a token that proves access to this node's folder.
 	IsRescueToken func(token string) bool
 
+	ExportsFile string // The edge remembers its exports here. If it is empty, they are forgotten with the process.
+
 	CertExpires func() time.Time // This is when the node's certificate expires, for the metrics.
 	Timings     *metrics.Timings // This may be nil.
 	Log         *slog.Logger
@@ -78,6 +80,7 @@ func New(c Config) (*Server, error) {
 	guard, pause := newGuard(&c, parties), parties.operators.readers.pause
 	s := &Server{config: c, limits: limits, background: background, parties: parties, operator: operator.NewService(c.Backend, guard.operatorToken)}
 	s.operator.Log, s.operator.Pause = c.Log, pause
+	s.operator.KeepExportsIn(c.ExportsFile)
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	registry := metrics.New(c.Backend, c.Backend.Traffic, c.CertExpires, pause)
 	if c.Timings != nil {

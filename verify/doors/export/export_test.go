@@ -4,11 +4,13 @@ package export_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -214,4 +216,61 @@ func TestOnceWritesLinesOnlyWithACredentialThatSeesEveryTenant(t *testing.T) {
 		}
 	}
 	rig.Check(t, rig.Unless(reflect.DeepEqual(got, s.made), "the lines have %v", got))
+}
+
+func TestRetireWaitsForAnExportThatIsAwayEvenIfTheEdgeRestarts(t *testing.T) {
+	s := newStory(t, network("e1", "e2", "e3", "e4", "e5"))
+	got := history{}
+	catchUp := func() {
+		out, _, err := s.once("-")
+		rig.Check(t, err)
+		for line := range bytes.Lines(out) {
+			got.add(t, line)
+		}
+	}
+	catchUp()
+	s.sessions("e4")
+	s.Do(workload.Restart, "e4")
+	s.sessions("e4")
+	retire := rig.Start(t, rig.Binary, "retire", "e4", "--dir", s.Dir)
+	retire.AwaitOutput(s.state)
+	catchUp()
+	rig.Check(t, retire.Wait())
+	rig.Check(t, rig.Unless(reflect.DeepEqual(got, s.made), "the lines have %v", got))
+
+	s.sessions("e5")
+	s.Headroom("retire", "e5", "--abandon-events")
+}
+
+func TestAStreamThatRefusesEventsForAWhileGetsEachOnce(t *testing.T) {
+	s, b := newStory(t, network("e1")), newBroker(t)
+	conn, err := nats.Connect(b.url(), nats.Timeout(rig.Hung))
+	rig.Check(t, err)
+	defer conn.Close()
+	js, err := jetstream.New(conn, jetstream.WithDefaultTimeout(rig.Hung))
+	rig.Check(t, err)
+	limit := func(events int64) {
+		_, err := js.CreateOrUpdateStream(t.Context(), jetstream.StreamConfig{Name: "HEADROOM_EVENTS", Subjects: []string{"headroom.events"}, MaxMsgs: events, Discard: jetstream.DiscardNew})
+		rig.Check(t, err)
+	}
+	limit(25)
+	s.sessions("e1")
+	x := s.follow(b.url())
+	x.AwaitOutput("maximum messages exceeded")
+	rig.Check(t, x.Stop(syscall.SIGTERM))
+	limit(100)
+	s.await(s.follow(b.url()), b)
+}
+
+func TestAnExportStopsWhenToldThoughItsPipeIsFull(t *testing.T) {
+	s := newStory(t, network("e1"))
+	s.sessions(slices.Repeat([]string{"e1"}, 5)...) // Their lines fill a pipe twice.
+	cmd := exec.CommandContext(t.Context(), rig.Binary, s.args("-")...)
+	pipe, err := cmd.StdoutPipe()
+	rig.Check(t, errors.Join(err, cmd.Start()))
+	defer time.AfterFunc(rig.Hung, func() { _ = cmd.Process.Kill() }).Stop()
+	_, err = pipe.Read(make([]byte, 1))
+	rig.Check(t, errors.Join(err, cmd.Process.Signal(syscall.SIGTERM), cmd.Wait()))
+	out, _, err := s.once("-")
+	rig.Check(t, errors.Join(err, rig.Unless(bytes.Count(out, []byte("\n")) == len(s.made["e1"]), "the next run gives %s", out)))
 }
