@@ -29,8 +29,7 @@ var (
 
 // Calls counts what the API answers. It is cheap enough for every operation.
 type Calls struct {
-	ops      [len(opNames)]atomic.Uint64
-	outcomes [len(outcomeNames)]atomic.Uint64
+	answered [len(opNames)][len(outcomeNames)]atomic.Uint64
 	seconds  prometheus.Histogram
 	refusals
 }
@@ -45,18 +44,23 @@ func newCalls() *Calls {
 
 // Answered counts one operation.
 func (c *Calls) Answered(op call.Op, outcome call.Outcome) {
-	c.ops[op].Add(1)
-	c.outcomes[outcome].Add(1)
+	c.answered[op][outcome].Add(1)
 }
 
 // Took times one call or batch.
 func (c *Calls) Took(d time.Duration) { c.seconds.Observe(d.Seconds()) }
 
 func (c *Calls) collect(out chan<- prometheus.Metric) {
+	var outcomes [len(outcomeNames)]uint64
 	for op, name := range opNames {
-		emit(out, operations, c.ops[op].Load(), name)
+		var sum uint64
+		for outcome := range outcomes {
+			n := c.answered[op][outcome].Load()
+			sum, outcomes[outcome] = sum+n, outcomes[outcome]+n
+		}
+		emit(out, operations, sum, name)
 	}
 	for outcome := call.OK; int(outcome) < len(outcomeNames); outcome++ {
-		emit(out, answers, c.outcomes[outcome].Load(), outcomeNames[outcome])
+		emit(out, answers, outcomes[outcome], outcomeNames[outcome])
 	}
 }

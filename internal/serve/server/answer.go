@@ -89,7 +89,6 @@ type shown struct {
 	reservation v1.Reservation
 	expiry      timestamppb.Timestamp
 	incarnation uint64
-	next        *shown // A batch links those that it has taken from the pool.
 }
 
 // show sets every field, so s may have shown another reservation before.

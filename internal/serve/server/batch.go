@@ -25,8 +25,8 @@ import (
 type batch struct {
 	pendingCall
 	response   v1.BatchResponse
-	shown      *shown    // These hold the reservations that the response shows.
-	parts      []call.Op // Only an atomic batch has them.
+	shown      *shownBlock // These hold the reservations that the response shows.
+	parts      []call.Op   // Only an atomic batch has them.
 	unanswered int
 	refusedAny bool         // Some operations did not go to the node.
 	done       func(*batch) // It is called once the response is whole, and must not block.

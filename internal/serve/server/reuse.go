@@ -16,7 +16,7 @@ import (
 var (
 	requestLists = sync.Pool{New: func() any { return new([]call.Request) }}
 	batches      = sync.Pool{New: func() any { return new(batch) }}
-	shownPool    = sync.Pool{New: func() any { return new(shown) }}
+	shownPool    = sync.Pool{New: func() any { return new(shownBlock) }}
 )
 
 // mostResultsKept keeps a small batch that waits from holding the list of a large one.
@@ -49,10 +49,20 @@ func (g *batchGroup) recycleRequests() {
 	g.requests, g.owned = nil, nil
 }
 
+// shownBlock saves most visits to the pool, and keeps a response together in memory.
+type shownBlock struct {
+	items [8]shown
+	used  int
+	next  *shownBlock
+}
+
 func (b *batch) takeShown() *shown {
-	s := shownPool.Get().(*shown)
-	b.shown, s.next = s, b.shown
-	return s
+	if b.shown == nil || b.shown.used == len(b.shown.items) {
+		block := shownPool.Get().(*shownBlock)
+		b.shown, block.next, block.used = block, b.shown, 0
+	}
+	b.shown.used++
+	return &b.shown.items[b.shown.used-1]
 }
 
 // recycle ends the use of a batch and its response.
