@@ -60,6 +60,7 @@ type Desk struct {
 	readers    events.Lobby
 	waits      waits
 	budget     budget
+	expected   expected
 	announcing work.Job
 	replayedTo unit.Time // An earlier run may have freed whatever expired by then.
 	forfeiting work.Job  // It ends the reservations whose quota an operator has freed.

@@ -45,8 +45,8 @@ func hashRoute(path string, links []string) uint64 {
 	return sum
 }
 
-func (d *Desk) reserve(r *call.Request, patient bool) *call.Answer {
-	k, asked, now := keyOf(r), fingerprint(r), d.Clock.Now()
+func (d *Desk) reserve(r *call.Request, k book.Key, patient bool) *call.Answer {
+	asked, now := fingerprint(r), d.Clock.Now()
 	entry, state := d.find(k)
 	if state == book.Live && repeatsReserve(r, asked, &entry) {
 		return d.reaffirm(r.ID, k, &entry)
@@ -85,8 +85,7 @@ func (d *Desk) reserve(r *call.Request, patient bool) *call.Answer {
 	return d.describe(r.ID, k, &c.Entry)
 }
 
-func (d *Desk) release(r *call.Request) *call.Answer {
-	k := keyOf(r)
+func (d *Desk) release(r *call.Request, k book.Key) *call.Answer {
 	switch entry, state := d.Find(k); {
 	case state != book.Live:
 		if refusal := d.countUnknown(r.Tenant); refusal != nil {

@@ -23,15 +23,34 @@ var overloaded = call.Answer{Outcome: call.Overloaded, Cause: "the edge is past 
 
 func keyOf(r *call.Request) book.Key { return book.KeyIn(r.Tenant, r.ID) }
 
+// expected is the requests that are about to be decided, with their keys. A listed tenant's key is dear.
+type expected struct {
+	requests []call.Request
+	keys     []book.Key
+	next     int
+}
+
+// Expect makes requests quicker if they are submitted next, in order. They must not change until then.
 func (d *Desk) Expect(requests []call.Request) {
+	e := &d.expected
+	*e = expected{keys: e.keys[:0]}
 	if len(requests) < 2 {
 		return
 	}
-	keys := make([]book.Key, 0, 128)
+	e.requests = requests
 	for i := range requests {
-		keys = append(keys, keyOf(&requests[i]))
+		e.keys = append(e.keys, keyOf(&requests[i]))
 	}
-	d.Book.Warm(keys)
+	d.Book.Warm(e.keys)
+}
+
+// takeKey is keyOf for the request that is being decided.
+func (e *expected) takeKey(r *call.Request) book.Key {
+	if e.next == len(e.requests) || r != &e.requests[e.next] {
+		return keyOf(r)
+	}
+	e.next++
+	return e.keys[e.next-1]
 }
 
 // Submit decides a request. The answer follows once all that it rests on is synced. It reports whether the
@@ -78,14 +97,15 @@ func (d *Desk) decide(r *call.Request, patient bool) *call.Answer {
 func takes(op call.Op) bool { return op == call.Reserve || op == call.Extend || op == call.Modify }
 
 func (d *Desk) handle(r *call.Request, patient bool) *call.Answer {
+	k := d.expected.takeKey(r)
 	if refusal := d.screen(r); refusal != nil {
 		return refusal
 	}
 	switch r.Op {
 	case call.Reserve:
-		return d.reserve(r, patient)
+		return d.reserve(r, k, patient)
 	case call.Release:
-		return d.release(r)
+		return d.release(r, k)
 	case call.Extend:
 		return d.extend(r)
 	case call.Modify:
