@@ -26,7 +26,8 @@ func (d *Desk) atomic(r *call.Request, patient bool) *call.Answer {
 		return &done
 	}
 	b, admits, admitted, logged := &d.batch, d.admits, d.admitted, d.Log.Pending()
-	trial := d.BeginTrial(keyOf(&r.Parts[0]))
+	d.Expect(r.Parts)
+	trial := d.BeginTrial(keyOf(&r.Parts[0]), len(r.Parts))
 	defer trial.Close()
 	results, failure := d.tryParts(r, trial, patient)
 	trial.TakeBack()

@@ -41,8 +41,8 @@ type tried struct {
 }
 
 // BeginTrial has the changes that follow only tried out, until the trial's TakeBack.
-func (b *Books) BeginTrial(asker book.Key) *Trial {
-	b.trial = &Trial{books: b, Asker: asker, latest: map[book.Key]standing{}}
+func (b *Books) BeginTrial(asker book.Key, parts int) *Trial {
+	b.trial = &Trial{books: b, Asker: asker, latest: make(map[book.Key]standing, parts), changes: make([]tried, 0, parts), deeds: make([]func(), 0, parts)}
 	return b.trial
 }
 
@@ -94,7 +94,7 @@ func (t *Trial) try(k book.Key, is standing, deed func()) {
 	if entry, state := b.Find(k); state == book.Live {
 		was = standing{b.Text(k), entry}
 	}
-	t.take(t.holding(&is), t.holding(&was))
+	t.take(new(t.holding(&is)), new(t.holding(&was)))
 	t.count(k, &is, 1)
 	t.count(k, &was, -1)
 	t.latest[k], t.changes = is, append(t.changes, tried{k, was, is})
@@ -109,11 +109,11 @@ func (t *Trial) try(k book.Key, is standing, deed func()) {
 	b.Router.Pacer.Spend(work.Change)
 }
 
-func (t *Trial) holding(s *standing) *Holding {
+func (t *Trial) holding(s *standing) Holding {
 	if !s.live() {
-		return &Holding{}
+		return Holding{}
 	}
-	return new(t.books.HoldingOf(s.text, &s.entry))
+	return t.books.HoldingOf(s.text, &s.entry)
 }
 
 func (t *Trial) take(is, was *Holding) {
@@ -152,7 +152,7 @@ func (t *Trial) TakeBack() {
 		t.count(c.key, &c.was, 1)
 		t.count(c.key, &c.is, -1)
 		if c.is.live() { // A later part may have been told to give way as it then stood.
-			b.recount(c.key, tried, t.holding(&c.was))
+			b.recount(c.key, &tried, new(t.holding(&c.was)))
 		}
 	}
 	t.Quota.Undo()
