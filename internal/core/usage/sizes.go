@@ -40,19 +40,25 @@ func (a level) compare(b level) int {
 	return cmp.Or(cmp.Compare(a.rate, b.rate), cmp.Compare(a.class, b.class))
 }
 
-// find returns where the shape with some sorted levels is, or belongs.
-func (list shapes) find(tops []level) (i int, found bool) {
+// find returns where the shape with some sorted levels is, or belongs. It looks first at a likely
+// place, which it leaves at any that it finds, since the links of a route tend to have the same list.
+func (list shapes) find(tops []level, likely *int) (i int, found bool) {
 	under, top := tops[:len(tops)-1], tops[len(tops)-1]
+	isAt := func(i int) bool { return list[i].top == top && slices.Equal(list[i].under, under) }
+	if *likely < len(list) && isAt(*likely) {
+		return *likely, true
+	}
 	for ; i < len(list) && list[i].top.rate <= top.rate; i++ {
-		if list[i].top == top && slices.Equal(list[i].under, under) {
+		if isAt(i) {
+			*likely = i
 			return i, true
 		}
 	}
 	return i, false
 }
 
-func (list *shapes) add(tops []level, habit Habit) {
-	i, found := list.find(tops)
+func (list *shapes) add(tops []level, habit Habit, likely *int) {
+	i, found := list.find(tops, likely)
 	switch {
 	case found:
 		sh := &(*list)[i]
@@ -69,8 +75,8 @@ func (list *shapes) add(tops []level, habit Habit) {
 }
 
 // remove undoes add, and returns the shape's habit.
-func (list *shapes) remove(tops []level) Habit {
-	i, found := list.find(tops)
+func (list *shapes) remove(tops []level, likely *int) Habit {
+	i, found := list.find(tops, likely)
 	if !found {
 		return Habit{}
 	}
@@ -85,16 +91,17 @@ func (list *shapes) remove(tops []level) Habit {
 // replace follows a stream's change of levels, which a member with some habit has caused.
 func (list *shapes) replace(before, after []level, habit Habit) {
 	if len(before) > 0 {
-		habit = habit.With(list.remove(before))
+		habit = habit.With(list.remove(before, new(int)))
 	}
 	if len(after) > 0 {
-		list.add(after, habit)
+		list.add(after, habit, new(int))
 	}
 }
 
 // Renewed notes that a member has been extended by its TTL, until some time.
 func (t *Table) Renewed(m Member, until unit.Time) {
 	var buf [8]level
+	var likely int
 	for _, l := range m.Span.crossed() {
 		tops := append(buf[:0], level{m.Span.class, m.Rate})
 		if m.Group != (Group{}) {
@@ -102,7 +109,7 @@ func (t *Table) Renewed(m Member, until unit.Time) {
 			slices.SortFunc(tops, level.compare)
 		}
 		habit := &l.ownOf(m.Span.class).unlisted
-		if i, found := l.shapes.find(tops); found {
+		if i, found := l.shapes.find(tops, &likely); found {
 			habit = &(*l.shapes)[i].habit
 		}
 		*habit = habit.With(Habit{m.TTL, until})
