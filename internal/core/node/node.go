@@ -165,7 +165,7 @@ func (n *Node) Advance(now unit.Instant) {
 	n.shelf.Advance(now.Mono, n.clock.Now())
 }
 
-// Expect makes requests that are about to be submitted quicker. It changes nothing.
+// Expect makes requests that are about to be submitted quicker. Their list must not change until they are, or Expect is called again.
 func (n *Node) Expect(requests []call.Request) { n.edge.Expect(requests) }
 
 // Submit decides a request. Its answer comes now, or from a later call.
