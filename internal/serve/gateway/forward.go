@@ -157,9 +157,6 @@ func (t *trip) readBody(r *http.Request, body []byte) ([]byte, error) {
 
 // relay gives the caller a response, or a part of one.
 func (t *trip) relay(w http.ResponseWriter, part uplink.Response) {
-	if isTrailersOnly(part.Head) {
-		part.Head, part.Trailers = splitTrailersOnly(part.Head)
-	}
 	header := w.Header()
 	values := make([]string, 0, len(part.Head)+len(part.Trailers))
 	add := func(name, value string) {

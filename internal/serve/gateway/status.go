@@ -39,24 +39,6 @@ func isGRPC(contentType string) bool {
 	return found && !strings.HasPrefix(rest, "-web")
 }
 
-// isTrailersOnly reports whether a response's head is its trailers too, as gRPC has it when no message comes.
-func isTrailersOnly(head uplink.Fields) bool {
-	return head.Get("grpc-status") != "" && isGRPC(head.Get("content-type"))
-}
-
-// splitTrailersOnly is needed since a gRPC client looks for the status only in the frame that ends the response.
-func splitTrailersOnly(both uplink.Fields) (head, trailers uplink.Fields) {
-	for _, f := range both {
-		switch f.Name {
-		case ":status", "content-type", "grpc-accept-encoding":
-			head = append(head, f)
-		default:
-			trailers = append(trailers, f)
-		}
-	}
-	return head, trailers
-}
-
 // showsStatus is false for gRPC-Web and Connect's streams, which have theirs within their last message, and for any stream that has not ended.
 func showsStatus(response uplink.Response) bool {
 	contentType := response.Head.Get("content-type")
@@ -102,10 +84,7 @@ func writeError(w http.ResponseWriter, r *http.Request, err error) {
 	}
 	_ = errorWriter.Write(w, r, connectError(err)) // It fails only if the caller has gone.
 	code, text := header.Get("Grpc-Status"), header.Get("Grpc-Message")
-	switch begun := header.Get(api.EdgeHeader) != ""; {
-	case isGRPC(contentType): // The library announces its trailers, and the servers here know only those with the prefix.
-		header[http.TrailerPrefix+"Grpc-Status"], header[http.TrailerPrefix+"Grpc-Message"] = []string{code}, []string{text}
-	case begun && code != "": // For gRPC-Web it has put them among the headers, which have gone.
+	if begun := header.Get(api.EdgeHeader) != ""; begun && code != "" && !isGRPC(contentType) { // For gRPC-Web the library has put them among the headers, which have gone.
 		const trailersFlag = 0x80
 		trailers := "grpc-status: " + code + "\r\ngrpc-message: " + text + "\r\n"
 		_, _ = w.Write(append(binary.BigEndian.AppendUint32([]byte{trailersFlag}, uint32(len(trailers))), trailers...))

@@ -67,7 +67,7 @@ func TestACallThatTheGatewaysServerRefusesGetsAStatusOfGRPC(t *testing.T) {
 		{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: "http"}, {Name: ":path", Value: v1.AdmissionService_Get_FullMethodName},
 		{Name: "content-type", Value: grpcType}, {Name: "long", Value: strings.Repeat("x", maxHeaderBytes)},
 	}, nil, nil)
-	if err != nil || !isTrailersOnly(response.Head) || status.Code(statusOf(response)) != codes.ResourceExhausted {
+	if err != nil || response.Head.Get("grpc-status") == "" || status.Code(statusOf(response)) != codes.ResourceExhausted {
 		t.Errorf("it gave %v, %v", response.Head, err)
 	}
 }

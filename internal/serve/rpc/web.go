@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
@@ -136,10 +137,12 @@ func (w *responseWriter) WriteHeader(status int) {
 	}
 }
 
-// appendFields appends either the headers or the trailers.
+// appendFields appends either the headers or the trailers. As in net/http, those have a prefix or were announced.
 func (w *responseWriter) appendFields(fields []string, trailers bool) []string {
+	announced := w.header["Trailer"]
 	for name, values := range w.header {
-		name, isTrailer := strings.CutPrefix(name, http.TrailerPrefix)
+		name, prefixed := strings.CutPrefix(name, http.TrailerPrefix)
+		isTrailer := prefixed || httpguts.HeaderValuesContainsToken(announced, name)
 		if isTrailer != trailers || name == "Connection" { // HTTP/2 forbids that header.
 			continue
 		}
@@ -180,6 +183,12 @@ func (w *responseWriter) handOver(c *Call, last bool) {
 		c.finish(err)
 		return
 	}
+	if last {
+		c.trailers = w.appendFields(nil, true)
+	}
+	if last && w.data == nil && c.trailers == nil { // A gRPC client heeds a status among the headers only if those end the response.
+		c.trailers, w.head = w.head, nil
+	}
 	if w.head != nil {
 		c.begun = true
 		c.conn.writeHeaders(c.id, false, w.head...)
@@ -188,7 +197,6 @@ func (w *responseWriter) handOver(c *Call, last bool) {
 		c.queue(w.data)
 	}
 	if w.head, w.data = nil, nil; last {
-		c.trailers = w.appendFields(nil, true)
 		c.finish(nil)
 	} else {
 		c.push()
