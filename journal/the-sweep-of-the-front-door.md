@@ -23,5 +23,7 @@ Chaos ran without a break on the newest commit, in batches of fresh seeds. This 
 | 01d2eb55 | 5005497 | `stuck` | Replica | Two machines named a new plan just before a blackout, and stayed dark. Their pings arrived after the other three had restarted. Those then began the wait of 30 s for edges to give that plan, although no edge had named it. Fixed, but the seed was not replayed. |
 | 03016429 | 1053920 | `stuck` | Replica | A steward shrank from two members to one. The one that stayed had the change in its log, but a power loss took the news of its commit. So it asked for the vote of the other, which had left and gave none. Fixed. |
 | ee927605 | 1057702 | `hidden-loss` | Edge | A replaced machine admitted an id after the break, so its revision lay in no gap. Two breaks later the id had another holder, and an Extend of the first was told `not_found` while a fence stood. It now gets `data_loss`, as it already did if the id was not live. |
+| b3b3c0e0 | 1076923 | `shortened` | Gate | An edge may dispute a peer's time once a second. One used its turn by being 230 ms behind, so its next answer, which showed a freeze, was dropped. The two directions now have a turn each, and a dispute that moved the time costs none. The second change alone did not mend this seed. An edge that was rightly over 200 ms ahead can still be unheard for a second. |
+| b3b3c0e0 | 1078203 | `bad-events` | Events | After 60 starts, the replayed routes of the events took more than a tiny edge's room. The start's news of its volumes then trimmed a page whose last event none of them had. Such news now trims only what the volumes have. |
 
 **What chaos missed.** An atomic batch that ended an overdraft and admitted in one step made the edge panic. A model tester found that. Chaos now sends such batches, and met the panic in 2 of 400 seeds. Swapping one reservation for a smaller one had met it in none.

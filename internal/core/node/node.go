@@ -81,7 +81,7 @@ type Node struct {
 	news      planNews
 	twins     twins
 	wall      unit.Time
-	disputes  map[unit.NodeID]unit.Mono // Each edge may next dispute the time then.
+	disputes  map[disputer]dispute // It has the last of each edge.
 	permits   map[permit]bool
 	memory    int64
 	budget    stewardBudget
@@ -114,7 +114,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	marks.Believe(planlog.ID, true)
 	e = marks
 	n := &Node{self: c.Self, env: e, post: post, trail: marks, saves: saves, features: c.Features, marked: !c.NoBootMark && !c.Boot.Contested, unbound: c.Disk.Origin != disk.Own, plans: plans, memory: c.Memory}
-	n.twins.heard, n.disputes = map[unit.NodeID]wire.Alive{}, map[unit.NodeID]unit.Mono{}
+	n.twins.heard, n.disputes = map[unit.NodeID]wire.Alive{}, map[disputer]dispute{}
 	n.spreading.behind = map[unit.NodeID]straggler{}
 	n.inherited = map[unit.StewardID]ledger.Inheritance{}
 	hosted := slices.ContainsFunc(slices.Collect(maps.Keys(logs)), func(id disk.LogID) bool { return id.Kind == disk.Replica })

@@ -82,7 +82,7 @@ func (h *History) at(number uint64) (*event, *record.Names, []byte, book.Entry) 
 // Add appends the next event.
 func (h *History) Add(v book.Event, at unit.Time, text []byte, entry *book.Entry, r *record.Names) {
 	if len(h.pages) == 0 || h.Next%eventsPerPage == 0 {
-		h.trim()
+		h.trim(h.Next)
 		h.pages = append(h.pages, h.newPage())
 	}
 	v.Number, v.At = h.Next, at
@@ -149,15 +149,15 @@ func (h *History) newPage() *eventPage {
 	return p
 }
 
-// trim drops the oldest pages, as far as the stated retention allows. It keeps the newest page.
-func (h *History) trim() {
+// trim drops the oldest pages, as far as the stated retention allows, but no event from some number on. It keeps the newest page.
+func (h *History) trim(upTo uint64) {
 	for len(h.pages) > 1 {
 		oldest, second := h.pages[0], h.First-h.First%eventsPerPage+eventsPerPage
 		count, room := uint64(call.KeptEvents), h.Room
 		if second > h.shelved {
 			count, room = overrun*count, overrun*room
 		}
-		if h.Next-second < count && h.memory-oldest.memory < room {
+		if second > upTo || h.Next-second < count && h.memory-oldest.memory < room {
 			return
 		}
 		h.drop(oldest)
@@ -170,7 +170,7 @@ func (h *History) trim() {
 func (h *History) release(shelved uint64) {
 	if shelved > h.shelved {
 		h.shelved = shelved
-		h.trim()
+		h.trim(shelved)
 	}
 }
 
