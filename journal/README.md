@@ -167,6 +167,7 @@ An entry that is **superseded** describes a design that is gone.
 - [A second reading of the replaced cases](second-reading-of-the-cases.md)
 - [A second reading of the checkers](second-reading-of-the-checkers.md)
 - [A second reading of the rebuild's tests](second-reading-of-the-rebuild.md)
+- [A second reading of the front door's tests](second-reading-of-the-front-door.md)
 - [The audit of continue or break](audit-of-continue-or-break.md)
 - [What the rebuild costs](what-the-rebuild-costs.md)
 - [The size of the core](the-size-of-the-core.md)

@@ -70,7 +70,7 @@ An exhaustive test of package `lineage` covers the repeating dates, which no sim
 | Row | Outcome |
 | --- | --- |
 | A late Reserve hides a lost Modify. | **It no longer did.** The test compared revisions, but since the rebuild the session's renewal gets `data_loss`, and then sees a new incarnation. The test now demands that. |
-| A lost session names a path that its edge has yet to hear of. | **Undone.** `path_links` stands in for a path that seems to be removed, and a plan cannot tell removed from not yet added. Ignoring the field fixed this row, but ended every lost session whose path was removed, which [is worse](a-second-reading-of-the-front-door.md#released-programs). |
+| A lost session names a path that its edge has yet to hear of. | **Undone.** `path_links` stands in for a path that seems to be removed, and a plan cannot tell removed from not yet added. Ignoring the field fixed this row, but ended every lost session whose path was removed, which [is worse](second-reading-of-the-front-door.md#released-programs). |
 | A session's last renewal was lost, and it reaches its restored expiry. | **No fix.** An Extend does not move the revision. So the log and the later Reserve are the same whether the tail had that renewal or another caller's Release. In the second history the reservation has been both released and reported as expired, and admitting it would undo each. |
 | A lost session reserves again on other terms, and its first Reserve is repeated. | **No fix.** Only the tail had the first terms. The repeat names no revision, so it is the same as a stranger's Reserve of a live id, which must not be told "admitted". |
 | A replaced machine's Modify is hidden by one at its replacement. | **No whole fix by revisions.** Two machines that change a reservation in the same 4 ms give the very same revision, so an Extend that names it is the same from either caller. Giving incarnations alternate ticks was weighed and not built: a break from an empty log does not know whose turn it is. The answer does show the new incarnation and the terms, by which the Go client mends it. |

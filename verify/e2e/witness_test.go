@@ -24,9 +24,9 @@ func TestAnEdgeFindsOutMachinesThatArePutBackAcrossAChangeOfCA(t *testing.T) {
 	succeeds(t, c.args("cert drop-old-ca")...)
 	c.admits("forgotten", "e1", "9Gbps")
 	atMachines(workload.Kill, workload.Restore, workload.Restart)
+	eventually(t, func() error { return c.prints("Other nodes remember decisions", "status") })
+	c.rejects("e2", "9Gbps")
 	for _, steward := range []string{"core-s1", "default-s1"} {
-		c.advises("refound " + steward)
-		c.rejects("e2", "9Gbps")
 		check(t, c.prints("is refounded", "refound --yes", steward))
 	}
 	check(t, c.awaitReady())
