@@ -23,6 +23,7 @@ Wholly new tests were read only where they replace one.
 | 613735, a widened line | A real queue drains at the new speed. This also hastens the delayed messages of that line, a small loss of faults. The seed cannot be replayed with it. |
 | 519640, 1022881 and 1025881, giving way | A class with no limit has none, the rounding before the upgrade was always allowed, and the check cannot see leftovers. After the upgrade it is far stricter than before. |
 | Two Rx calls that took 97% and 99.6% of a link | One failed just after an election on a starved core, when promise 5 does not hold. The new rates still show that an update replaces the old rate, and a refusal by 1 kbps. The old sizes passed 20 runs of 20 on a busy machine, and were not kept. |
+| The gate's viewer waits for her expiry's event, and the audit dates no rate by a slow listing | Capacity is free about 65 ms after an expiry, as stated. A listing may show a later raise. |
 | An only steward machine waits for one node | While none answers it has nobody to serve, and 36f29d99 waited too. |
 
 The audit's two new allowances are for a new middle class, and for a blackout within a fence, which is a known issue. Apart from the first row, these verdicts rest on the code and the authors' accounts, and not on traces.
