@@ -2,6 +2,7 @@ package book
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 
 	"headroom/internal/core/unit"
@@ -46,5 +47,36 @@ func TestASearchFindsJustItsTenantInSlotsThatOthersHaveHad(t *testing.T) {
 		if found != len(whose) {
 			t.Errorf("%d of %d are found", found, len(whose))
 		}
+	}
+}
+
+// putOwned gives each owner four entries that lie far apart.
+func putOwned(book *Book, i, size int) {
+	var e Entry
+	id := strconv.Itoa(i)
+	text := AppendText(nil, &e, id, "", "home-"+strconv.Itoa(i%(size/4)))
+	book.PutBytes(KeyOf(id), text, e)
+}
+
+func BenchmarkOwners(b *testing.B) {
+	for _, size := range []int{15_000, 1_500_000} {
+		book := New()
+		for i := range size {
+			putOwned(book, i, size)
+		}
+		b.Run(fmt.Sprint("search/", size), func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				f, visit := Filter{Owner: "home-" + strconv.Itoa(i%(size/4))}, func(Key, []byte, Entry) {}
+				for cursor := book.Search(f, 0, 100, visit); cursor != 0; {
+					cursor = book.Search(f, cursor, 100, visit)
+				}
+			}
+		})
+		b.Run(fmt.Sprint("replace/", size), func(b *testing.B) {
+			for i := 0; b.Loop(); i = (i + 7919) % size {
+				book.End(KeyOf(strconv.Itoa(i)), 1)
+				putOwned(book, i, size)
+			}
+		})
 	}
 }
