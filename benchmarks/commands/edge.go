@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,7 +33,10 @@ func withEdge(ctx context.Context, dir string, use func(cluster string, edge *cl
 	if err := os.WriteFile(file, []byte(oneEdge), 0o600); err != nil {
 		return err
 	}
-	stop, err := startCluster(ctx, file, cluster, "e")
+	if _, err := execute(ctx, io.Discard, binaries()[0], "init", "--topology", file, "--dir", cluster); err != nil {
+		return err
+	}
+	stop, err := startNodes(ctx, binaries()[0], cluster, "e")
 	if err != nil {
 		return err
 	}
@@ -102,8 +106,9 @@ func listings(ctx context.Context, dir string) error {
 			held = size
 			return errors.Join(
 				stream(ctx, edge, more, reserving),
-				compare(ctx, fmt.Sprint("list ", size), noReset, "list", "--dir", cluster),
-				compare(ctx, fmt.Sprint("list --json ", size), noReset, "list", "--dir", cluster, "--json"),
+				compare(size, func(b *build) error {
+					return errors.Join(b.measure(ctx, "list", "list", "--dir", cluster), b.measure(ctx, "list --json", "list", "--dir", cluster, "--json"))
+				}),
 				listOwners(ctx, edge, size),
 			)
 		})

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 )
@@ -59,35 +58,24 @@ func routeInto(ctx context.Context, path string, args ...string) error {
 // fleet runs only the steward machines, so apply finds every edge silent, and its wall time is mostly spent waiting for them.
 func fleet(ctx context.Context, dir string, edges int) error {
 	source, whole, cut, cluster := filepath.Join(dir, "inventory.yaml"), filepath.Join(dir, "whole.yaml"), filepath.Join(dir, "cut.yaml"), filepath.Join(dir, "cluster")
-	title := func(command string) string { return fmt.Sprint(command, " ", edges) }
-	unfound := func() error { return os.RemoveAll(cluster) }
-	err := errors.Join(
-		os.WriteFile(source, inventory(edges), 0o600),
-		routeInto(ctx, whole, source),
-		routeInto(ctx, cut, source, "--down", "K0"),
-		compare(ctx, title("route"), noReset, "route", source),
-		compare(ctx, title("init"), unfound, "init", "--topology", whole, "--dir", cluster),
-		unfound(),
-	)
-	if err != nil {
+	if err := errors.Join(os.WriteFile(source, inventory(edges), 0o600), routeInto(ctx, whole, source), routeInto(ctx, cut, source, "--down", "K0")); err != nil {
 		return err
 	}
-	stop, err := startCluster(ctx, whole, cluster, "s0", "s1", "s2")
-	if err != nil {
-		return err
-	}
-	defer stop()
 	at := func(args ...string) []string { return append(args, "--dir", cluster, "--edge", "s0") }
-	mend := func() error {
-		return persevere(ctx, func() error {
-			_, err := execute(ctx, io.Discard, binaries()[len(binaries())-1], at("apply", whole, "--yes")...)
+	return compare(edges, func(b *build) error {
+		err := errors.Join(os.RemoveAll(cluster), b.measure(ctx, "route", "route", source), b.measure(ctx, "init", "init", "--topology", whole, "--dir", cluster))
+		if err != nil {
 			return err
-		})
-	}
-	return errors.Join(
-		mend(),
-		compare(ctx, title("topology"), noReset, at("topology")...),
-		compare(ctx, title("topology --json"), noReset, at("topology", "--json")...),
-		compare(ctx, title("apply"), mend, at("apply", cut, "--yes")...),
-	)
+		}
+		stop, err := startNodes(ctx, b.path, cluster, "s0", "s1", "s2")
+		if err != nil {
+			return err
+		}
+		defer stop()
+		return errors.Join(
+			persevere(ctx, func() error { return b.measure(ctx, "topology", at("topology")...) }),
+			b.measure(ctx, "topology --json", at("topology", "--json")...),
+			b.measure(ctx, "apply", at("apply", cut, "--yes")...),
+		)
+	})
 }

@@ -15,10 +15,12 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"maps"
 	"os"
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -26,7 +28,7 @@ import (
 )
 
 var (
-	binaryList = flag.String("binaries", "headroom", "the builds to compare; the first also runs the nodes")
+	binaryList = flag.String("binaries", "headroom", "the builds to compare; the first also runs the edge for list and calls")
 	rounds     = flag.Int("rounds", 3, "how often each is measured")
 	edgeCounts = flag.String("edges", "100,1000,10000", "for fleet: its sizes")
 	services   = flag.Int("services", 30, "for fleet: the paths of each edge")
@@ -88,39 +90,50 @@ func execute(ctx context.Context, out io.Writer, binary string, args ...string) 
 	return cmd.ProcessState, nil
 }
 
-// compare prints a line for each build, with every round's figures and a hash of the last output. It calls reset before each run.
-func compare(ctx context.Context, title string, reset func() error, args ...string) error {
-	figures := make([]struct{ cpu, wall, memory, output string }, len(binaries()))
-	for range *rounds {
-		for i, binary := range binaries() {
-			if err := reset(); err != nil {
-				return err
-			}
-			output, began := sha256.New(), time.Now()
-			state, err := execute(ctx, output, binary, args...)
-			if err != nil {
-				return err
-			}
-			f := &figures[i]
-			f.wall += fmt.Sprintf(" %6.2f", time.Since(began).Seconds())
-			f.cpu += fmt.Sprintf(" %6.2f", (state.UserTime() + state.SystemTime()).Seconds())
-			f.memory += fmt.Sprintf(" %4d", state.SysUsage().(*syscall.Rusage).Maxrss>>10) // Linux counts KiB.
-			f.output = fmt.Sprintf("%.4x", output.Sum(nil))
-		}
+// build is one of the programs that are compared, with what it has taken so far.
+type build struct {
+	path    string
+	figures map[string]figures // By the command's title.
+}
+
+// figures has a column for each round, and a hash of the last output.
+type figures struct{ cpu, wall, memory, output string }
+
+func (b *build) measure(ctx context.Context, title string, args ...string) error {
+	output, began := sha256.New(), time.Now()
+	state, err := execute(ctx, output, b.path, args...)
+	if err != nil {
+		return err
 	}
-	for i, f := range figures {
-		fmt.Printf("%-24s %-18s CPU s%s  wall s%s  MiB%s  output %s\n", title, filepath.Base(binaries()[i]), f.cpu, f.wall, f.memory, f.output)
-	}
+	f := b.figures[title]
+	f.wall += fmt.Sprintf(" %6.2f", time.Since(began).Seconds())
+	f.cpu += fmt.Sprintf(" %6.2f", (state.UserTime() + state.SystemTime()).Seconds())
+	f.memory += fmt.Sprintf(" %4d", state.SysUsage().(*syscall.Rusage).Maxrss>>10) // Linux counts KiB.
+	f.output = fmt.Sprintf("%.4x", output.Sum(nil))
+	b.figures[title] = f
 	return nil
 }
 
-func noReset() error { return nil }
-
-// startCluster founds a cluster, and runs some of its nodes until stop is called.
-func startCluster(ctx context.Context, file, dir string, nodes ...string) (stop func(), _ error) {
-	if _, err := execute(ctx, io.Discard, binaries()[0], "init", "--topology", file, "--dir", dir); err != nil {
-		return nil, err
+// compare has the builds take turns at a round, and prints what they measured, even if some rounds failed.
+func compare(size int, round func(*build) error) (err error) {
+	var builds []*build
+	for _, path := range binaries() {
+		builds = append(builds, &build{path, map[string]figures{}})
 	}
+	for _, b := range slices.Repeat(builds, *rounds) {
+		err = errors.Join(err, round(b))
+	}
+	for _, b := range builds {
+		for _, title := range slices.Sorted(maps.Keys(b.figures)) {
+			f := b.figures[title]
+			fmt.Printf("%-18s %-16s %8d  CPU s%s  wall s%s  MiB%s  output %s\n", filepath.Base(b.path), title, size, f.cpu, f.wall, f.memory, f.output)
+		}
+	}
+	return err
+}
+
+// startNodes runs some nodes of a cluster until stop is called.
+func startNodes(ctx context.Context, binary, dir string, nodes ...string) (stop func(), _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running []*exec.Cmd
 	stop = func() {
@@ -130,7 +143,7 @@ func startCluster(ctx context.Context, file, dir string, nodes ...string) (stop 
 		}
 	}
 	for _, name := range nodes {
-		node := exec.CommandContext(ctx, binaries()[0], "edge", "--dir", filepath.Join(dir, "nodes", name))
+		node := exec.CommandContext(ctx, binary, "edge", "--dir", filepath.Join(dir, "nodes", name))
 		if err := node.Start(); err != nil {
 			stop()
 			return nil, err
