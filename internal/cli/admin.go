@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -42,6 +43,7 @@ type admin struct {
 	shown       placement.Diff // The difference that the next change must make, if the operator has seen one.
 	unsure      bool           // The last change has failed, but may have been made, or may still be.
 	result      changeResult
+	fetched     lastPlan
 }
 
 // changeResult is what --json prints for a change.
@@ -167,11 +169,28 @@ func (a *admin) fetchPlan(request *v1.GetPlanRequest) (*plan.Plan, *v1.GetPlanRe
 	if err != nil {
 		return nil, nil, err
 	}
-	p := new(plan.Plan)
-	if err := codec.Skim(answer.Plan, p); err != nil { // A plan with unknown fields has a later feature version, which says more.
+	p, err := a.fetched.decode(answer.Plan)
+	if err != nil {
 		return nil, nil, fmt.Errorf("the cluster's plan cannot be read, so it probably runs a release from before 0.7; use that release's command: %w", err)
 	}
 	return p, answer, plan.SupportedFeatures.Check(p.Features)
+}
+
+// lastPlan spares a command that fetches one plan several times from holding it several times.
+type lastPlan struct {
+	sum  [sha256.Size]byte
+	plan plan.Plan
+}
+
+// decode returns a plan whose lists may be shared with those of earlier calls.
+func (l *lastPlan) decode(encoded []byte) (*plan.Plan, error) {
+	if next := (lastPlan{sum: sha256.Sum256(encoded)}); next.sum != l.sum {
+		if err := codec.Skim(encoded, &next.plan); err != nil { // A plan with unknown fields has a later feature version, which says more.
+			return nil, err
+		}
+		*l = next
+	}
+	return new(l.plan), nil
 }
 
 func (a *admin) getPlan(survey bool) (p *plan.Plan, unreachable []string, err error) {

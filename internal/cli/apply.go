@@ -25,7 +25,7 @@ const spreadPatience = 3 * time.Second
 
 // applyGarbage is how far the heap may outgrow what is in use, in percent. A change holds the file's topology, two plans
 // and their difference at once. With Go's 100 that passes 600 MiB in the largest fleet.
-const applyGarbage = 30
+const applyGarbage = 50
 
 func newApplyCommand() *cobra.Command {
 	var (

@@ -79,7 +79,7 @@ func Parse(name string, data []byte) (*Topology, error) {
 	if err := p.fileError(name); err != nil {
 		return nil, err
 	}
-	return &p.out, nil
+	return new(p.out), nil // A pointer into the parser would keep the file's whole tree.
 }
 
 type parser struct {
