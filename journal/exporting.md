@@ -27,7 +27,23 @@ No limit is shared among the reads, since dead edges would hold its places.
 | The state is synced and the output is not. | A file is synced before each save. |
 | A webhook redirects to a login page, which answers 200. | No redirect is followed. |
 
-An edge does not know its readers, so `retire` cannot wait for one. The exporter tells of the last sequence that it had.
+## A retiring edge
+
+`retire` used to finish as soon as an edge's last reservation had ended, so the ends that billing needs could go with it.
+
+| Option | Why not |
+| --- | --- |
+| Wait a few seconds, or poll a draining edge faster | An export or target that is down, or a run from cron, outlasts any such time. |
+| Go by the cursors that readers ask with | The exporter reads ahead of its target, and most readers do not want everything. |
+| Read on from the retired edge | Its operator has just been told to stop it. |
+| Serve its events from its backups | It would cover a dead edge too, but a backup cannot read its copy, and would keep it for ever. |
+
+None of those was built. Each export reports its *saved* cursor under a name, and the edge is not retired until that is its present one and nothing is live.
+The edge keeps the names in a file, since it may restart while the export is away. An old cursor there only prolongs the wait, so the file is written once an hour for each name.
+A name lapses after a week, or one trial would hold up every later retirement. Until then `--abandon-events` gets past it.
+
+Three cases remain. A dead edge is retired as before, and the exporter tells of the last sequence that it had. An edge that loses its disk forgets an export until that reports again.
+An edge that is added and retired between two runs of an export is never seen by it, and that is not told.
 
 ## Speed
 
@@ -44,4 +60,18 @@ The load was 50,000 reservations a second, which is 100,000 events, for 5 s on 8
 CGO_ENABLED=0 go build -o bin/ ./cmd/headroom ./benchmarks/export && bin/export -binary bin/headroom
 ```
 
-JetStream is the narrow one: each event is a message with its own acknowledgement, and one stream stores them in turn.
+### What limits JetStream
+
+The library made a future with two channels for each event, and decoded each acknowledgement's JSON. The exporter now counts them itself.
+These runs had 8 edges, 4 s of load and Debian's nats-server 2.9.10, at a machine load of 60 to 120. They are of the backlog.
+
+| Exporter | Events a second | Its CPU, µs an event | The server's |
+| --- | --- | --- | --- |
+| With futures | 82,000, 31,000, 79,000 | 13.5, 16.0, 16.5 | 12.5, 16.5, 15.4 |
+| Counting (kept) | 87,000, 39,000, 91,000, 76,000 | 8.2, 8.3, 8.3, 9.2 | 15.7, 16.1, 15.2, 17.2 |
+| The same with `GOGC=400` | 109,000 | 8.6 | 16.8 |
+| With one reply subject for a page | 97,000, 71,000 | 8.5, 8.4 | 14.3, 13.9 |
+| Counting, to a stub that acknowledges and stores nothing | 354,000, 389,000 | 7.4, 7.5 | 1.6 |
+
+So the exporter's cost has halved, to about that of writing lines, and the rate has not moved: **the server is the limit**. Beside 100,000 events a second the export still ended 1.1 to 5.5 s behind, and with the stub 0.0 and 0.5.
+One reply subject spares the server a tenth, but then a refusal does not say which event it is for, so it was not kept. No later server was tried.

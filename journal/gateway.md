@@ -84,3 +84,36 @@ So the gate first reads the whole series, and only then admits the first id that
 The half of the ttl is judged by the edge's clock, as its answers show it. A gateway whose own clock was late would never extend.
 
 Sixteen requests for one id at once were refused with `QUOTA_ON_ITS_WAY`: each Reserve ends the wait of the one before. The gate now keeps its own second, and asks again within it.
+
+## The same outcome as at the edge
+
+The gateway at first turned every gRPC error into `internal`. An edge sends a status with no message in one frame, and the gateway's server followed those headers with an empty frame of data.
+The tests used Connect's client, which takes a status from the headers wherever the response ends, and grpc-go does not. Moving the status into trailers mended it, but gRPC's retry policies
+act only on the one-frame form. So the server now ends any response without a body in its headers, as net/http does.
+
+A seeded test now makes about 3,000 calls both ways, with every method and both libraries in 22 combinations of protocol, codec and compression. Another compares malformed requests on the wire. With a reading of the code against RFC 9113, that work found:
+
+| Fault | Cause |
+| --- | --- |
+| An *edge's* refusals of gRPC with JSON had no status. | Its server ignored announced trailers. The gateway had worked round that for itself. |
+| gRPC over HTTP/1.1 got no status. | It was put in trailers, which that server does not send. |
+| What the gateway's server refused by itself reached gRPC callers as JSON. | It took all that goes to a handler for Connect. |
+| A repeated header kept only its last value. | |
+| An interim response passed for the final one. | No edge sends the gateway one. |
+
+One difference is meant. A message over the limit is refused before an edge has judged its token, so it gives `resource_exhausted` even with a bad one.
+The uplink is lenient where no answer depends on it: it does not check that a window stays under 2³¹, or a `content-length`, and it closes without a GOAWAY.
+
+## With TLS
+
+Both hops had TLS, on 6 or 8 edges in a network namespace. The machine's load was about 90 to 100 on 32 cores, so the CPU says more than the times.
+
+| Way, reserves a second | Gateway's µs a call, plain | With TLS | Added p50; p99 in ms, plain | With TLS |
+| --- | --- | --- | --- | --- |
+| gRPC, 2,000 | 99, 118 | 112, 109 | 0.21; 1.61 and 0.25; 1.24 | 0.31; 0.80 and 0.43; 1.73 |
+| gRPC, 20,000 | 21.5 | 24.0 | 9.03; -4.45 | 6.28; 19.39 |
+| gRPC, 50,000 offered | 23.9, with 23,600 carried | 23.1, with 19,100 | Saturated | Saturated |
+| Streams, 50,000 | 3.3 | 4.3 | 1.88; 5.62 | 2.21; 5.64 |
+| JSON, 2,000 | 133 | 142 | 0.28; 0.90 | 0.52; 1.94 |
+
+TLS costs a unary call up to an eighth more. In the saturated runs the gateway got about one core, and calls straight to the edges took 45 ms and more at p50.
