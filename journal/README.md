@@ -169,6 +169,7 @@ An entry that is **superseded** describes a design that is gone.
 - [A second reading of the rebuild's tests](second-reading-of-the-rebuild.md)
 - [A second reading of the front door's tests](second-reading-of-the-front-door.md)
 - [The audit of continue or break](audit-of-continue-or-break.md)
+- [The audit of the front door](audit-of-the-front-door.md)
 - [What the rebuild costs](what-the-rebuild-costs.md)
 - [The size of the core](the-size-of-the-core.md)
 - [The cases on real processes, after the rebuild of recovery](the-cases-after-the-rebuild.md)
