@@ -69,6 +69,9 @@ Four verdicts were the checker's fault. Each has a test now.
 
 ## What is not known
 
-Every trial ran at least once, and the new ones three times, on four builds and a machine of 32 cores with a load of 15 to 150. A bare synced write took up to 280 ms, so the 5 ms was not judged.
-Nine runs had 1 to 23 settled false rejects, one restart on an empty folder took 1.28 s, and calls through a gateway that had just restarted took up to 1.25 s.
+Every trial ran at least once, and the new ones three or four times, on five builds and a machine of 32 cores with a load of 15 to 150. A bare synced write took up to 280 ms, so the 5 ms was not judged.
+Nine runs had 1 to 23 settled false rejects, one restart on an empty folder took 1.28 s, and in two runs of `medley` some calls took just over a second.
 Where they were looked into, the machine was slow at that moment too. Only a quiet run can show that to be the whole cause.
+
+One miss is not explained. `medley` with seed 3 at a0dc1980 had 181 false rejects in 19,822, from 2 to 5 s after one region's slow network was mended, and up to 7 s after another's cut.
+Most were `QUOTA_ON_ITS_WAY`, chiefly in the region that had been cut off, and no quota was frozen. The bare write took at most 61 ms then. That is within promise 5's 15 s, and past the audit's 2 s.
