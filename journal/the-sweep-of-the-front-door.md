@@ -25,5 +25,6 @@ Chaos ran without a break on the newest commit, in batches of fresh seeds. This 
 | ee927605 | 1057702 | `hidden-loss` | Edge | A replaced machine admitted an id after the break, so its revision lay in no gap. Two breaks later the id had another holder, and an Extend of the first was told `not_found` while a fence stood. It now gets `data_loss`, as it already did if the id was not live. |
 | b3b3c0e0 | 1076923 | `shortened` | Gate | An edge may dispute a peer's time once a second. One used its turn by being 230 ms behind, so its next answer, which showed a freeze, was dropped. The two directions now have a turn each, and a dispute that moved the time costs none. The second change alone did not mend this seed. An edge that was rightly over 200 ms ahead can still be unheard for a second. |
 | b3b3c0e0 | 1078203 | `bad-events` | Events | After 60 starts, the replayed routes of the events took more than a tiny edge's room. The start's news of its volumes then trimmed a page whose last event none of them had. Such news now trims only what the volumes have. |
+| f9842df1 | 1085362 | `copy-erased` | Backup | A backup could not read its copy, and a shipment that was 3 s late began a new one. That was whole 11 frames short of the old one, which was erased all the same. Any long refill is whole before it has caught up, so the old copy now stays until the new one has all that the edge has said it sent. A backup that has heard nothing but the late shipment can still not tell. |
 
 **What chaos missed.** An atomic batch that ended an overdraft and admitted in one step made the edge panic. A model tester found that. Chaos now sends such batches, and met the panic in 2 of 400 seeds. Swapping one reservation for a smaller one had met it in none.

@@ -44,6 +44,7 @@ type stored struct {
 	front, back *slot // The stream goes into the front one.
 	seal        unit.RunNumber
 	fed         bool          // This process has put frames of the stream into the front slot.
+	sentTo      unit.Mark     // The edge has said that it sent so much, which a slot that cannot be read may have.
 	owed        *wire.Attempt // This stream waits to hear that all of it is synced.
 	runsUntil   unit.Mono     // Its edge counts as running, and needing nothing of this, until then.
 	called      bool          // Its edge has been asked whether it still runs.
@@ -112,7 +113,7 @@ func (c *stored) heard() (unit.Mark, proof.Tag) {
 // wholeCopy returns the slot with the latest whole copy, or nil.
 func (c *stored) wholeCopy() *slot {
 	switch {
-	case c.front.whole:
+	case c.front.whole && (!c.back.whole || c.front.end.Compare(c.back.end) >= 0):
 		return c.front
 	case c.back.whole:
 		return c.back
@@ -189,6 +190,7 @@ func (k *Keeper) store(now unit.Mono, owner unit.NodeID, m *wire.Ship) {
 	refused := superseded || mustWait || m.Prev != c.front.end
 	if !superseded {
 		c.noteOwner(now, m)
+		c.sentTo = slices.MaxFunc([]unit.Mark{c.sentTo, m.Prev}, unit.Mark.Compare)
 	}
 	if !refused {
 		k.take(c, m)
@@ -213,6 +215,15 @@ func (k *Keeper) take(c *stored, m *wire.Ship) {
 	if m.Sync && c.front.synced != c.front.extent {
 		c.owed = &m.Attempt
 	}
+}
+
+// passedBack reports whether the front slot has synced as much as the other may have. A refill is whole before it has caught up.
+func (c *stored) passedBack() bool {
+	end := c.back.end
+	if c.back.unread {
+		end = c.sentTo
+	}
+	return c.front.synced.end.Compare(end) >= 0
 }
 
 // turning reports whether both slots are needed: one for the latest whole copy, and one for the latest that would outlast a power loss.
@@ -269,7 +280,7 @@ func (k *Keeper) write(c *stored, s *slot, x extent, f disk.Frame, tags wire.Par
 func (k *Keeper) Saved(log disk.LogID, frames int) {
 	c := k.copies[unit.NodeID(log.N)]
 	c.slot(log).saved(frames)
-	if c.fed && c.front.synced.whole {
+	if c.fed && c.front.synced.whole && c.passedBack() {
 		k.erase(c, c.back)
 	}
 	if c.owed != nil && len(c.front.unsaved) == 0 {

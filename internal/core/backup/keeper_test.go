@@ -223,3 +223,20 @@ func TestBackupsThatCanReadNeitherLogAreRefilledOneAtATime(t *testing.T) {
 	w.takeNumber()
 	w.expectRestored(w.end)
 }
+
+func TestAnUnreadableCopyOutlastsARefillThatHasNotCaughtUp(t *testing.T) {
+	w := backedUp(t, first)
+	h, early := w.hosts[first], w.end
+	w.append(disk.Frame{})
+	w.run(2 * time.Second)
+	f := h.file(h.keeper.open(owner).front.log)
+	f.unreadable = true
+	h.start()
+	h.keeper.Receive(0, owner, &wire.Ship{Number: early.Number, Prev: w.end})
+	base := wire.Part{End: early, Frame: disk.Frame{Base: true, Trim: true, Data: w.dataAt(early)}}
+	h.keeper.Receive(0, owner, &wire.Ship{Number: early.Number, Gap: true, Parts: []wire.Part{base}})
+	h.sync(h.keeper.open(owner).front.log)
+	w.takeNumber()
+	f.unreadable = false
+	w.expectRestored(w.end)
+}
