@@ -13,10 +13,11 @@ func (g *batchGroup) addAtomic(b *batch, operations []*v1.Operation, room room) 
 	b.parts = make([]call.Op, len(operations))
 	var aborted *call.Answer
 	for i, operation := range operations {
-		r, refused := g.request(operation, room)
-		whole.Parts[i], b.parts[i], whole.Wait, whole.Stream = r, r.Op, max(whole.Wait, r.Wait), r.Stream
+		r := &whole.Parts[i]
+		refused := g.request(r, operation, room)
+		b.parts[i], whole.Wait, whole.Stream = r.Op, max(whole.Wait, r.Wait), r.Stream
 		if refused != nil && aborted == nil {
-			b.response.Results[i], aborted = b.result(r.Op, g.service.refuse(&r, refused)), call.AbortedBy(i)
+			b.response.Results[i], aborted = b.result(r.Op, g.service.refuse(r, refused)), call.AbortedBy(i)
 		}
 	}
 	if aborted == nil {

@@ -163,7 +163,9 @@ func (g *batchGroup) addEach(b *batch, operations []*v1.Operation, room room) {
 	g.slots = slices.Grow(g.slots, len(operations))
 	var waiting map[string]bool // An earlier operation on each of these ids may wait.
 	for i, operation := range operations {
-		r, refused := g.request(operation, room)
+		*g.requests = append(*g.requests, call.Request{})
+		r := &(*g.requests)[len(g.slots)]
+		refused := g.request(r, operation, room)
 		if r.Follows = r.Follows || waiting[r.ID]; r.Wait > 0 && i+1 < len(operations) {
 			if waiting == nil {
 				waiting = map[string]bool{}
@@ -171,21 +173,21 @@ func (g *batchGroup) addEach(b *batch, operations []*v1.Operation, room room) {
 			waiting[r.ID] = true
 		}
 		if refused != nil {
-			b.response.Results[i], b.refusedAny = b.result(r.Op, g.service.refuse(&r, refused)), true
+			b.response.Results[i], b.refusedAny = b.result(r.Op, g.service.refuse(r, refused)), true
+			*g.requests = slices.Delete(*g.requests, len(g.slots), len(g.slots)+1)
 		} else {
-			*g.requests, g.slots = append(*g.requests, r), append(g.slots, slot{b, int32(i), r.Op})
+			g.slots = append(g.slots, slot{b, int32(i), r.Op})
 		}
 	}
 }
 
 // request converts an operation. Unless the answer is nil, the node must not be given it.
-func (g *batchGroup) request(operation *v1.Operation, room room) (r call.Request, refused *call.Answer) {
-	r, flaw := operationRequest(operation)
+func (g *batchGroup) request(r *call.Request, operation *v1.Operation, room room) (refused *call.Answer) {
+	flaw := operationRequest(r, operation)
 	if g.stream != nil { // Any other operation ends the waits of its id, and so overtakes none.
 		r.Stream, r.Follows = g.stream.id, r.Op == call.Extend || r.Op == call.Get
 	}
-	refused = cmp.Or(g.service.prepare(g.caller, &r, flaw, room), refusalIfLate(r.Op, g.late))
-	return r, refused
+	return cmp.Or(g.service.prepare(g.caller, r, flaw, room), refusalIfLate(r.Op, g.late))
 }
 
 // operationsInPiece take the node about a tenth of a millisecond.

@@ -130,7 +130,8 @@ func (a *admission) nextEvents(ctx context.Context, r call.Request) (*eventPage,
 	if isNew {
 		r.Limit = p.limit
 		party.readers.pause()
-		a.submit(ctx, &r, "", func(answer *call.Answer) { party.feed.finish(p, party.readers, answer, a.oneTenant(&r)) })
+		s := singleOf(&r)
+		a.submit(ctx, s, func(answer *call.Answer) { party.feed.finish(p, party.readers, answer, a.oneTenant(&s.request[0])) })
 	}
 	if err := wait(ctx, p.ready); err != nil {
 		return nil, err

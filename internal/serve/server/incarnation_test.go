@@ -18,24 +18,25 @@ func TestAnIncarnationComesBackAsItWasShown(t *testing.T) {
 		if (got == nil) != (want == 0) {
 			t.Errorf("%d is shown as %v", want, got)
 		}
-		r, _ := modifyRequest(&v1.ModifyRequest{Incarnation: new(reused.reservation.GetIncarnation())})
+		r := newSingle(modifyRequest, &v1.ModifyRequest{Incarnation: new(reused.reservation.GetIncarnation())}).request[0]
 		if !r.NamesIncarnation || r.Incarnation != want {
 			t.Errorf("%d comes back in %+v", want, r)
 		}
 	}
-	if r, _ := modifyRequest(new(v1.ModifyRequest)); r.NamesIncarnation {
+	if newSingle(modifyRequest, new(v1.ModifyRequest)).request[0].NamesIncarnation {
 		t.Error("a Modify without one names an incarnation")
 	}
 }
 
 func TestPathLinksReachTheEdge(t *testing.T) {
 	links := []string{"a", "b"}
-	reserve, _ := reserveRequest(&v1.ReserveRequest{PathLinks: links, Ttl: durationpb.New(1)})
-	modify, _ := modifyRequest(&v1.ModifyRequest{PathLinks: links})
+	var reserve, modify call.Request
+	reserveRequest(&reserve, &v1.ReserveRequest{PathLinks: links, Ttl: durationpb.New(1)})
+	modifyRequest(&modify, &v1.ModifyRequest{PathLinks: links})
 	if !slices.Equal(reserve.Clone().PathLinks, links) || !slices.Equal(modify.PathLinks, links) {
 		t.Errorf("they give %q and %q", reserve.PathLinks, modify.PathLinks)
 	}
-	if _, flaw := modifyRequest(&v1.ModifyRequest{PathLinks: make([]string, call.MaxLinks+1)}); flaw == "" {
+	if flaw := modifyRequest(new(call.Request), &v1.ModifyRequest{PathLinks: make([]string, call.MaxLinks+1)}); flaw == "" {
 		t.Error("too many pass")
 	}
 }

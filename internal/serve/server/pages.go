@@ -127,21 +127,22 @@ func passesForTheEnd(r *call.Request, page *call.Page) bool {
 }
 
 // servePages serves a method that answers with a page.
-func servePages[Q any, A pageMessage](a *admission, s *rpc.Server, r routes, name string, convert func(*Q) (call.Request, flaw), respond pageOf[A]) {
+func servePages[Q any, A pageMessage](a *admission, s *rpc.Server, r routes, name string, convert converter[Q], respond pageOf[A]) {
 	serveReaders(s, r, name, pageReads, func(ctx context.Context, m *Q, header http.Header) (*rpc.Encoded, error) {
-		request, flaw := convert(m)
+		first := newSingle(convert, m)
+		request := &first.request[0] // The first await confines it to the caller's tenant.
 		readers := callerOf(ctx).party.readers
-		answer, err := a.await(ctx, &request, flaw)
-		for err == nil && passesForTheEnd(&request, answer.Page) {
+		answer, err := a.await(ctx, first)
+		for err == nil && passesForTheEnd(request, answer.Page) {
 			readers.pause()
 			request.After = answer.Page.After
-			answer, err = a.await(ctx, &request, flaw)
+			answer, err = a.await(ctx, singleOf(request))
 		}
 		if err != nil {
 			return nil, err
 		}
 		time.Sleep(readers.listed(len(answer.Page.Reservations)+len(answer.Page.Events), wantsJSON(header)))
-		return newResponse(readers, answer, a.oneTenant(&request), respond).encodedFor(header)
+		return newResponse(readers, answer, a.oneTenant(request), respond).encodedFor(header)
 	})
 }
 

@@ -22,7 +22,7 @@ func TestACallAtTheLimitHoldsUpNothing(t *testing.T) {
 		who := &caller{party: newParties(&Config{Backend: node}, limits{}, service.background).operators}
 		ctx, began, refused := intake.NewContext(who.calls(t.Context()), new(intake.Conn)), time.Now(), 0
 		for range maxLoad/(1+callLoad) + 10 {
-			service.submit(ctx, &call.Request{Op: call.Get}, "", func(a *call.Answer) {
+			service.submit(ctx, singleOf(&call.Request{Op: call.Get}), func(a *call.Answer) {
 				if a.Outcome == call.Overloaded {
 					refused++
 				}

@@ -20,6 +20,9 @@ const defaultPageSize = 100
 // can express, such as an unknown path, is the edge's to judge.
 type flaw string
 
+// converter fills in a zero call.Request from a message. Returning one would copy some 300 bytes at each level.
+type converter[Q any] = func(*call.Request, *Q) flaw
+
 // sized checks a request's text and lists, before the edge stores them or quotes them in an error. The
 // generated decoder does not check that text is UTF-8, and one bad string would break List for other clients.
 func sized(r *call.Request) flaw {
@@ -64,66 +67,60 @@ func withChoices(r *call.Request, options []*v1.Option, wait *durationpb.Duratio
 	return sized(r)
 }
 
-func reserveRequest(m *v1.ReserveRequest) (call.Request, flaw) {
-	r := call.Request{
-		Op: call.Reserve, ID: m.GetId(), Path: m.GetPath(), Links: m.GetLinks(), Rate: unit.Kbps(m.GetKbps()),
-		Class: m.GetClass(), Group: m.GetGroup(), Owner: m.GetOwner(), Revision: call.Revision(m.GetRevision()), PathLinks: m.GetPathLinks(),
-	}
-	nameTenant(&r, m.GetTenant(), m.GetTenant() != "")
+func reserveRequest(r *call.Request, m *v1.ReserveRequest) flaw {
+	r.Op, r.ID, r.Path, r.Links, r.Rate = call.Reserve, m.GetId(), m.GetPath(), m.GetLinks(), unit.Kbps(m.GetKbps())
+	r.Class, r.Group, r.Owner, r.Revision, r.PathLinks = m.GetClass(), m.GetGroup(), m.GetOwner(), call.Revision(m.GetRevision()), m.GetPathLinks()
+	nameTenant(r, m.GetTenant(), m.GetTenant() != "")
 	if m.GetTtl() == nil {
-		return r, `ttl is missing; give one such as "3600s"`
+		return `ttl is missing; give one such as "3600s"`
 	}
 	r.TTL = m.Ttl.AsDuration() // This saturates, so the edge sees a huge ttl as huge.
-	found := cmp.Or(withChoices(&r, m.Options, m.Wait), withLinksKey(&r, m.LinksKey))
-	return r, found
+	return cmp.Or(withChoices(r, m.Options, m.Wait), withLinksKey(r, m.LinksKey))
 }
 
-func releaseRequest(m *v1.ReleaseRequest) (call.Request, flaw) {
-	r := call.Request{Op: call.Release, ID: m.GetId(), Revision: call.Revision(m.GetRevision())}
-	nameTenant(&r, m.GetTenant(), m.GetTenant() != "")
-	found := sized(&r)
-	return r, found
+func releaseRequest(r *call.Request, m *v1.ReleaseRequest) flaw {
+	r.Op, r.ID, r.Revision = call.Release, m.GetId(), call.Revision(m.GetRevision())
+	nameTenant(r, m.GetTenant(), m.GetTenant() != "")
+	return sized(r)
 }
 
-func getRequest(m *v1.GetRequest) (call.Request, flaw) {
-	r := call.Request{Op: call.Get, ID: m.GetId()}
-	nameTenant(&r, m.GetTenant(), m.GetTenant() != "")
-	found := sized(&r)
-	return r, found
+func getRequest(r *call.Request, m *v1.GetRequest) flaw {
+	r.Op, r.ID = call.Get, m.GetId()
+	nameTenant(r, m.GetTenant(), m.GetTenant() != "")
+	return sized(r)
 }
 
-func extendRequest(m *v1.ExtendRequest) (call.Request, flaw) {
-	r := call.Request{Op: call.Extend, ID: m.GetId(), Revision: call.Revision(m.GetRevision())}
-	nameTenant(&r, m.GetTenant(), m.GetTenant() != "")
+func extendRequest(r *call.Request, m *v1.ExtendRequest) flaw {
+	r.Op, r.ID, r.Revision = call.Extend, m.GetId(), call.Revision(m.GetRevision())
+	nameTenant(r, m.GetTenant(), m.GetTenant() != "")
 	switch until := m.GetUntil().(type) {
 	case *v1.ExtendRequest_Ttl:
 		if r.TTL = until.Ttl.AsDuration(); r.TTL <= 0 {
-			return r, "ttl must be above zero"
+			return "ttl must be above zero"
 		}
 	case *v1.ExtendRequest_ExpiresAt:
 		at := until.ExpiresAt
 		if !at.IsValid() || at.Seconds <= 0 || at.Seconds >= math.MaxInt64/int64(1e9) {
-			return r, "expiresAt must lie between 1970 and 2262"
+			return "expiresAt must lie between 1970 and 2262"
 		}
 		r.Until = unit.TimeOf(at.AsTime())
 	default:
-		return r, "give either ttl or expiresAt"
+		return "give either ttl or expiresAt"
 	}
-	found := sized(&r)
-	return r, found
+	return sized(r)
 }
 
-func modifyRequest(m *v1.ModifyRequest) (call.Request, flaw) {
-	r := call.Request{Op: call.Modify, ID: m.GetId(), Path: m.GetPath(), Links: m.GetLinks(), Rate: unit.Kbps(m.GetKbps()), Group: m.GetGroup()}
-	nameTenant(&r, m.GetTenant(), m.GetTenant() != "")
-	r.Revision, r.PathLinks = call.Revision(m.GetRevision()), m.GetPathLinks()
+func modifyRequest(r *call.Request, m *v1.ModifyRequest) flaw {
+	r.Op, r.ID, r.Path, r.Links, r.Rate = call.Modify, m.GetId(), m.GetPath(), m.GetLinks(), unit.Kbps(m.GetKbps())
+	r.Group, r.PathLinks = m.GetGroup(), m.GetPathLinks()
+	nameTenant(r, m.GetTenant(), m.GetTenant() != "")
+	r.Revision = call.Revision(m.GetRevision())
 	r.Incarnation, r.NamesIncarnation = unit.IncarnationID(m.GetIncarnation()), m != nil && m.Incarnation != nil
 	if m != nil && m.Kbps != nil && r.Rate == 0 {
-		return r, "kbps must be above zero; leave it out to keep the rate"
+		return "kbps must be above zero; leave it out to keep the rate"
 	}
 	r.LeaveGroup = m != nil && m.Group != nil && r.Group == ""
-	found := cmp.Or(withChoices(&r, m.GetOptions(), m.GetWait()), withLinksKey(&r, m.GetLinksKey()))
-	return r, found
+	return cmp.Or(withChoices(r, m.GetOptions(), m.GetWait()), withLinksKey(r, m.GetLinksKey()))
 }
 
 func paged(r *call.Request, pageSize uint32) flaw {
@@ -136,31 +133,29 @@ func paged(r *call.Request, pageSize uint32) flaw {
 
 const badCursor flaw = "after is not a cursor that ListEvents or List gave"
 
-func listRequest(m *v1.ListRequest) (call.Request, flaw) {
+func listRequest(r *call.Request, m *v1.ListRequest) flaw {
 	after, err := call.ParseEventCursor(m.After)
-	r := call.Request{Op: call.List, Owner: m.Owner, After: after}
-	nameTenant(&r, m.GetTenant(), m.Tenant != nil)
+	r.Op, r.Owner, r.After = call.List, m.Owner, after
+	nameTenant(r, m.GetTenant(), m.Tenant != nil)
 	if err != nil {
-		return r, badCursor
+		return badCursor
 	}
 	if m.PageToken != "" {
 		if r.Cursor, err = strconv.ParseUint(m.PageToken, 16, 64); err != nil {
-			return r, "pageToken is not one that List gave"
+			return "pageToken is not one that List gave"
 		}
 	}
-	found := paged(&r, m.PageSize)
-	return r, found
+	return paged(r, m.PageSize)
 }
 
-func listEventsRequest(m *v1.ListEventsRequest) (call.Request, flaw) {
+func listEventsRequest(r *call.Request, m *v1.ListEventsRequest) flaw {
 	after, err := call.ParseEventCursor(m.After)
-	r := call.Request{Op: call.ListEvents, After: after, PastGaps: m.PastGaps}
-	nameTenant(&r, m.GetTenant(), m.Tenant != nil)
+	r.Op, r.After, r.PastGaps = call.ListEvents, after, m.PastGaps
+	nameTenant(r, m.GetTenant(), m.Tenant != nil)
 	if err != nil {
-		return r, badCursor
+		return badCursor
 	}
-	found := paged(&r, m.PageSize)
-	return r, found
+	return paged(r, m.PageSize)
 }
 
 func pageToken(cursor uint64) string {
@@ -170,18 +165,19 @@ func pageToken(cursor uint64) string {
 	return strconv.FormatUint(cursor, 16)
 }
 
-func operationRequest(op *v1.Operation) (call.Request, flaw) {
+func operationRequest(r *call.Request, op *v1.Operation) flaw {
 	switch m := op.GetCall().(type) {
 	case *v1.Operation_Reserve:
-		return reserveRequest(m.Reserve)
+		return reserveRequest(r, m.Reserve)
 	case *v1.Operation_Release:
-		return releaseRequest(m.Release)
+		return releaseRequest(r, m.Release)
 	case *v1.Operation_Extend:
-		return extendRequest(m.Extend)
+		return extendRequest(r, m.Extend)
 	case *v1.Operation_Modify:
-		return modifyRequest(m.Modify)
+		return modifyRequest(r, m.Modify)
 	case *v1.Operation_Get:
-		return getRequest(m.Get)
+		return getRequest(r, m.Get)
 	}
-	return call.Request{AllTenants: true}, "an operation needs one of reserve, release, extend, modify and get"
+	r.AllTenants = true
+	return "an operation needs one of reserve, release, extend, modify and get"
 }

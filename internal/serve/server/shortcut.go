@@ -71,7 +71,7 @@ func (s shortcuts) offerHTTP2(ctx context.Context, path string, header func(name
 // plainCall tells the error writer which protocol to answer in.
 var plainCall = &http.Request{Method: http.MethodPost, Header: http.Header{"Content-Type": {jsonType}}}
 
-func newShortcut[Q, A any](a *admission, name string, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) shortcut {
+func newShortcut[Q, A any](a *admission, name string, convert converter[Q], respond func(*call.Answer) *A) shortcut {
 	return shortcut{name, blockingShortcut(name, blocking(a, convert, respond)), quickShortcut(a, convert, respond)}
 }
 
@@ -100,15 +100,14 @@ func blockingShortcut[Q, A any](name string, method func(context.Context, *Q) (*
 }
 
 // quickShortcut runs on the connection's own goroutine, and leaves the reply to whoever brings the answer.
-func quickShortcut[Q, A any](a *admission, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) rpc.Shortcut {
+func quickShortcut[Q, A any](a *admission, convert converter[Q], respond func(*call.Answer) *A) rpc.Shortcut {
 	const usualBytes = 320 // An admit takes about this many.
 	return func(c *rpc.Call, body []byte) bool {
 		m := new(Q)
 		if message.JSON("").Unmarshal(body, m) != nil {
 			return false
 		}
-		r, flaw := convert(m)
-		a.submit(c.Context(), &r, flaw, func(answer *call.Answer) {
+		a.submit(c.Context(), newSingle(convert, m), func(answer *call.Answer) {
 			var text []byte
 			err := answerError(answer)
 			if err == nil {

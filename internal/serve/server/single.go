@@ -18,17 +18,28 @@ import (
 type single struct {
 	pendingCall
 	request [1]call.Request
+	flaw    flaw
 	done    func(*call.Answer)
 }
 
+func newSingle[Q any](convert converter[Q], m *Q) *single {
+	s := new(single)
+	s.flaw = convert(&s.request[0], m)
+	return s
+}
+
+func singleOf(r *call.Request) *single {
+	return &single{request: [1]call.Request{*r}}
+}
+
 // submit completes a request, and calls done once with its answer, now or later. The rules of Answerer hold for done.
-func (a *admission) submit(ctx context.Context, r *call.Request, flaw flaw, done func(*call.Answer)) {
-	who := callerOf(ctx)
-	if refused := a.prepare(who, r, flaw, who.party.room()); refused != nil {
+func (a *admission) submit(ctx context.Context, s *single, done func(*call.Answer)) {
+	who, r := callerOf(ctx), &s.request[0]
+	if refused := a.prepare(who, r, s.flaw, who.party.room()); refused != nil {
 		done(a.refuse(r, refused))
 		return
 	}
-	s := &single{pendingCall{service: a, party: who.party, conn: intake.FromContext(ctx)}, [1]call.Request{*r}, done}
+	s.service, s.party, s.conn, s.done = a, who.party, intake.FromContext(ctx), done
 	s.begin(s.request[:])
 	who.party.submit(a.backend, s.request[:], s)
 }
@@ -47,9 +58,9 @@ func (s *single) Answer(_ int, a *call.Answer) {
 func (s *single) Waits(int) { s.setAside() }
 
 // await is submit for a caller that has a goroutine of its own. Any outcome after Rejected is an error.
-func (a *admission) await(ctx context.Context, r *call.Request, flaw flaw) (*call.Answer, error) {
+func (a *admission) await(ctx context.Context, s *single) (*call.Answer, error) {
 	answer, answered := new(call.Answer), make(chan struct{})
-	a.submit(ctx, r, flaw, func(given *call.Answer) {
+	a.submit(ctx, s, func(given *call.Answer) {
 		*answer = *given
 		close(answered)
 	})
@@ -87,15 +98,14 @@ func decode(text []byte, m any) error {
 }
 
 // quick serves a method over gRPC, and leaves the reply to whoever brings the answer.
-func quick[Q, A any](a *admission, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) rpc.Quick {
+func quick[Q, A any](a *admission, convert converter[Q], respond func(*call.Answer) *A) rpc.Quick {
 	return func(c *rpc.Call, request []byte) {
 		m := new(Q)
 		if err := decode(request, m); err != nil {
 			c.Fail(err)
 			return
 		}
-		r, flaw := convert(m)
-		a.submit(c.Context(), &r, flaw, func(answer *call.Answer) {
+		a.submit(c.Context(), newSingle(convert, m), func(answer *call.Answer) {
 			if err := answerError(answer); err != nil {
 				c.Fail(err)
 			} else {
@@ -106,10 +116,9 @@ func quick[Q, A any](a *admission, convert func(*Q) (call.Request, flaw), respon
 }
 
 // blocking serves a method from a goroutine of the call's own.
-func blocking[Q, A any](a *admission, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) func(context.Context, *Q) (*A, error) {
+func blocking[Q, A any](a *admission, convert converter[Q], respond func(*call.Answer) *A) func(context.Context, *Q) (*A, error) {
 	return func(ctx context.Context, m *Q) (*A, error) {
-		r, flaw := convert(m)
-		answer, err := a.await(ctx, &r, flaw)
+		answer, err := a.await(ctx, newSingle(convert, m))
 		if err != nil {
 			return nil, err
 		}

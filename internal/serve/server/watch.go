@@ -37,7 +37,8 @@ func (a *admission) watchEvents(ctx context.Context, header http.Header, m *v1.L
 	defer cancel(nil)
 	defer context.AfterFunc(a.stopping, func() { cancel(errStopping) })()
 
-	r, flaw := listEventsRequest(m)
+	var r call.Request
+	flaw := listEventsRequest(&r, m)
 	if m.PageSize == 0 { // Each page waits for a sync, so only large ones keep up with a fibre cut.
 		r.Limit = call.MaxPageSize
 	}
