@@ -61,12 +61,24 @@ func (p *Plan) Rate(s *Steward, members []unit.NodeID) (r Rating) {
 // RateJoining returns a function that rates the members together with one more node. It is quick
 // enough to be asked about every node.
 func (p *Plan) RateJoining(s *Steward, members []unit.NodeID) func(unit.NodeID) Rating {
-	known := map[site]Rating{}
+	// All regions rate alike that are neither the steward's nor a member's.
+	type kind struct {
+		site
+		elsewhere bool
+	}
+	regions, known := []string{s.Region}, map[kind]Rating{}
+	for _, id := range members {
+		regions = append(regions, p.siteOf(s, id).region)
+	}
 	return func(id unit.NodeID) Rating {
-		r, ok := known[p.siteOf(s, id)]
+		k := kind{site: p.siteOf(s, id)}
+		if !slices.Contains(regions, k.region) {
+			k.region, k.elsewhere = "", true
+		}
+		r, ok := known[k]
 		if !ok {
 			r = p.Rate(s, append(slices.Clip(members), id))
-			known[p.siteOf(s, id)] = r
+			known[k] = r
 		}
 		return r
 	}
