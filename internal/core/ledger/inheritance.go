@@ -18,7 +18,7 @@ type Inheritance struct {
 	Debts    Debts             `pb:"4" since:"6"`
 }
 
-// Debts is what some books still charged. A plan says that longer horizons have lapsed, or retires an edge, because
+// Debts is what some books still charged. A plan says that longer horizons have lapsed, retires an edge or forgets a link, because
 // books once showed that. If the fleet has gone back since, its books say otherwise, and a refounding must go by them too.
 type Debts struct {
 	Applied uint64    `pb:"1" since:"6"` // Of two survivors, the one with more is right.
@@ -26,9 +26,18 @@ type Debts struct {
 	Fences  []*Fence  `pb:"3" since:"6"` // There is one for each charge.
 }
 
-// OfRetired leaves out the fences of the edges that a plan still lists, since a refounding fences those anyway.
-func (d Debts) OfRetired(p *plan.Plan) Debts {
-	d.Fences = slices.DeleteFunc(slices.Clone(d.Fences), func(f *Fence) bool { return !p.Retired(f.Node) })
+// OverlookedBy leaves out what edges were charged on links of which a plan lists them as holders, since a refounding fences that anyway.
+func (d Debts) OverlookedBy(p *plan.Plan) Debts {
+	all := d.Fences
+	d.Fences = nil
+	for _, f := range cloneEach(all) {
+		if !p.Retired(f.Node) {
+			f.Totals = slices.DeleteFunc(slices.Clone(f.Totals), func(t Total) bool { return int(t.Link) >= len(p.Links) || p.MayHold(f.Node, t.Link) })
+		}
+		if !f.Empty() {
+			d.Fences = append(d.Fences, f)
+		}
+	}
 	return d
 }
 

@@ -11,7 +11,7 @@ func (n *Node) Legacy(id unit.StewardID) ledger.Inheritance {
 	if g := n.host.Group(id); g != nil {
 		legacy = stewardOf(g).Legacy()
 	}
-	legacy.Debts = legacy.Debts.OfRetired(n.Plan())
+	legacy.Debts = legacy.Debts.OverlookedBy(n.Plan())
 	return legacy
 }
 

@@ -47,7 +47,7 @@ func (l *leader) refound() {
 	p := l.plan
 	l.closeFoundings()
 	l.tick()
-	now, debts := l.site.Clock.Now(), l.ahead.Inherited.Debts.OfRetired(p)
+	now, debts := l.site.Clock.Now(), l.ahead.Inherited.Debts.OverlookedBy(p)
 	op := &ledger.Adopt{Plan: p.Rank(), Features: p.Features, Term: ledger.Term{Now: now, Length: max(l.reach(), debts.Until.Sub(now))}, Debts: debts.Fences}
 	for i := range p.Links {
 		if link := &p.Links[i]; link.Steward == l.name.Steward {

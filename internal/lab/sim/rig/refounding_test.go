@@ -423,6 +423,21 @@ var oversights = map[string]func(s *stage){
 
 func hourLong() *topology.Topology { n := network(); n.MaxTTL = time.Hour; return n }
 
+// refoundFromOldBooks declares the core's steward put back, and refounds it with its leader's legacy while the holder is silent.
+func (s *stage) refoundFromOldBooks() {
+	id, survivor := s.Plan().Links[core].Steward, s.leaderOf(core)
+	s.Check.Excuse(survivor)
+	s.Machines[survivor].Do(s.Node(survivor).DeclarePutBack)
+	s.Run(tick)
+	legacy := s.Node(survivor).Legacy(id)
+	s.Run(2 * time.Second)
+	for _, founder := range s.Others(holder) {
+		s.Node(founder).Inherit(id, legacy)
+	}
+	s.refound(id, holder)
+	s.Run(2 * lease)
+}
+
 func TestARefoundingFencesWhatTheOldBooksChargedWhateverThePlanSays(t *testing.T) {
 	t.Parallel()
 	for name, overlook := range oversights {
@@ -434,17 +449,7 @@ func TestARefoundingFencesWhatTheOldBooksChargedWhateverThePlanSays(t *testing.T
 				s.Machines[holder].Pause()
 				s.Run(2 * time.Second)
 				for range 2 {
-					id, survivor := s.Plan().Links[core].Steward, s.leaderOf(core)
-					s.Check.Excuse(survivor)
-					s.Machines[survivor].Do(s.Node(survivor).DeclarePutBack)
-					s.Run(tick)
-					legacy := s.Node(survivor).Legacy(id)
-					s.Run(2 * time.Second)
-					for _, founder := range s.Others(holder) {
-						s.Node(founder).Inherit(id, legacy)
-					}
-					s.refound(id, holder)
-					s.Run(2 * lease)
+					s.refoundFromOldBooks()
 					s.expectNoRoom()
 				}
 			})
