@@ -26,6 +26,8 @@ const (
 	// Volume N holds one frame, which each write replaces. One without data erases it.
 	// A start may be given only the first VolumeHead bytes of that frame.
 	Volume
+
+	Refusal // This entry of the boot mark holds a renewal that had to give way. N is its place in a ring.
 )
 
 // VolumeHead is how much of a Volume a start is sure to be given.

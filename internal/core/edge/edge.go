@@ -94,6 +94,7 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 
 // begin begins or resumes the run.
 func (e *Edge) begin(out *start.Outcome, boot disk.Boot) {
+	e.desk.RecallRefusals(boot)
 	if out.Kind == view.Resumed {
 		e.quota.ResumeAccounts(boot)
 		e.register()

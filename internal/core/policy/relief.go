@@ -57,6 +57,17 @@ func (c *Census) Equal(o *Census) bool {
 	return c == o || c != nil && o != nil && c.Standby == o.Standby && c.Waits == o.Waits && slices.EqualFunc(c.Classes, o.Classes, ClassUse.equal)
 }
 
+// Claim is how much room the edge wants for its stranded reservations. The census may be nil.
+func (c *Census) Claim() (sum unit.Kbps) {
+	if c == nil {
+		return 0
+	}
+	for rank := range c.Classes {
+		sum += c.class(rank).Stranded
+	}
+	return sum
+}
+
 func (c *Census) class(rank int) ClassUse {
 	if rank >= len(c.Classes) {
 		return ClassUse{}

@@ -38,7 +38,9 @@ type holder struct {
 	used       unit.Kbps // as last reported
 	advice     policy.Advice
 	census     *policy.Census
+	lost       *policy.Census // its last, while the link waits for it to give the like again
 	relief     *policy.Relief
+	heard      bool // this leader has had a line of it
 	pending    bool // it is in the session's next statement
 	urgent     bool
 	recalled   bool // it has not answered an urgent line, so every restatement repeats that
@@ -144,6 +146,7 @@ func (l *leader) resetHolders(s *session) {
 	l.site.Pacer.Spend(work.Cost(len(s.holders)) * work.Lookup)
 	for _, holder := range s.holders {
 		holder.allocation.allocator.Remove(s.node)
+		l.missCensus(holder)
 		holder.used, holder.advice, holder.census = 0, policy.Advice{}, nil
 		l.redeal(holder.allocation)
 	}

@@ -14,11 +14,14 @@ import (
 )
 
 // This file has lesser classes give way on a link that is draining, or that stranded reservations wait for.
-// It is all soft state: a new leader learns it again from the edges.
+// It is all soft state: a new leader learns it again from the edges. Not knowing of a claim is not knowing that there is none,
+// so each edge's relief stands while a census is missing, for a bounded time.
 
 const (
 	// censusWait is how long a link waits for all of its edges to say which classes they hold, before any is refused.
 	censusWait = time.Second
+	// absenceWait is how long the reliefs of an awaited link stand for an edge that has restarted or fallen silent.
+	absenceWait = 2 * time.Second
 	// The edges' shares are worked out this far apart, or further on a link with many edges.
 	reliefGap, reliefGapPerEdge = 10 * time.Millisecond, 200 * time.Microsecond
 )
@@ -28,13 +31,38 @@ type relief struct {
 	nest         []*allocation // These of them are crowded.
 	since, dueAt unit.Mono     // The last has been so since then.
 	noted        bool
+
+	absent      []*holder // These have each lost a census,
+	absentSince unit.Mono // the first of them then.
+}
+
+// missCensus notes that an edge may have forgotten what it last said of an awaited link.
+func (l *leader) missCensus(h *holder) {
+	if !h.allocation.awaited || !h.counted() || h.lost != nil {
+		return
+	}
+	r := &l.allocation(h.allocation.link.Of).relief
+	if len(r.absent) == 0 {
+		r.absentSince = l.site.Clock.Mono()
+	}
+	h.lost, r.absent = h.census, append(r.absent, h)
+}
+
+// dropAbsent stops waiting for the edges that are back, or for all once their time is up.
+func (r *relief) dropAbsent(now unit.Mono) {
+	for len(r.absent) > 0 && (r.absent[0].lost == nil || now.Sub(r.absentSince) >= absenceWait) {
+		r.absent[0].lost, r.absent = nil, r.absent[1:]
+	}
 }
 
 // hearCensus takes that part of an edge's latest line. An edge that is leaving or overdrawn renews nothing anyway.
 func (h *holder) hearCensus(line *wire.ReportLine, quota unit.Kbps) {
-	h.census = line.Census
+	h.census, h.heard = line.Census, true
 	if h.census != nil && (line.Leaving || line.Used > quota) {
 		h.census = &policy.Census{}
+	}
+	if h.lost != nil && h.census != nil && (h.census.Claim() > 0 || h.lost.Claim() == 0) {
+		h.lost = nil
 	}
 	h.allocation.awaited = h.allocation.awaited || h.waits()
 }
@@ -58,7 +86,10 @@ func (l *leader) relieve(now unit.Mono, t *allocation) unit.Mono {
 	if t.crowded() && !slices.Contains(r.nest, t) {
 		r.nest, r.since, r.dueAt = append(r.nest, t), now, now
 	}
+	r.dropAbsent(now)
 	switch {
+	case len(r.absent) > 0:
+		return r.absentSince.Add(absenceWait)
 	case len(r.nest) == 0:
 		*r = relief{}
 		return unit.Never
@@ -69,17 +100,18 @@ func (l *leader) relieve(now unit.Mono, t *allocation) unit.Mono {
 	all := slices.Concat(holders...)
 	r.dueAt = now.Add(max(reliefGap, time.Duration(len(all))*reliefGapPerEdge))
 	l.site.Pacer.Spend(work.Cost(len(all)) * 2 * work.Lookup)
-	counting := now < r.since.Add(censusWait) && slices.ContainsFunc(all, func(h *holder) bool { return h.census == nil })
+	young := now < r.since.Add(censusWait)
+	counting := young && slices.ContainsFunc(all, func(h *holder) bool { return h.census == nil })
 	for _, h := range all {
-		if !h.counted() || counting && h.relief == nil {
+		if !h.counted() && h.heard { // One that is unheard may have an earlier leader's relief, which says more.
 			l.ask(h, &policy.Relief{Excess: true}) // An earlier leader may have had some refused.
 		}
 	}
-	switch {
-	case counting:
+	if !counting && len(r.nest) > 0 {
+		l.shareRelief(r, holders, young)
+	}
+	if young {
 		return r.since.Add(censusWait)
-	case len(r.nest) > 0:
-		l.shareRelief(r, holders)
 	}
 	return unit.Never
 }
@@ -104,7 +136,8 @@ func (l *leader) thinNest(r *relief) (holders [][]*holder) {
 }
 
 // shareRelief asks the counted holders of each of a relief's nest to give way.
-func (l *leader) shareRelief(r *relief, holders [][]*holder) {
+// A young relief ends no refusal, since an edge claims room only once it has heard its reach.
+func (l *leader) shareRelief(r *relief, holders [][]*holder, young bool) {
 	nest := make([]*policy.Crowding, len(r.nest))
 	for i, t := range r.nest {
 		holders[i] = slices.DeleteFunc(holders[i], func(h *holder) bool { return !h.counted() })
@@ -114,7 +147,9 @@ func (l *leader) shareRelief(r *relief, holders [][]*holder) {
 	cut := false
 	for i, c := range nest {
 		for j, h := range holders[i] {
-			l.ask(h, c.Edges[j].Relief)
+			next := c.Edges[j].Relief
+			next.Excess = next.Excess || young
+			l.ask(h, next)
 			cut = cut || h.relief.Cut != nil
 		}
 	}

@@ -136,6 +136,11 @@ func (l *leader) hear(s *session, m *wire.Report) {
 	s.routine = m.Routine && !s.listed
 	fresh, _ := s.end.Receive(now, m.Header)
 	l.site.Pacer.Spend(work.Cost(1+len(m.Lines)) * 2 * work.Change)
+	if fresh && m.Header.Full { // It may be from a new process.
+		for _, h := range s.holders {
+			l.missCensus(h)
+		}
+	}
 	for i := range m.Lines {
 		if link := l.ahead.Link(m.Lines[i].Link); link != nil && (l.plan.MayHold(s.node, link.Of) || a.Total(link.ID).Granted > 0) {
 			l.hearLine(now, s, a, &m.Lines[i], fresh)

@@ -5,7 +5,9 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/edge/charge"
+	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/edge/routes"
 	"headroom/internal/core/usage"
@@ -133,15 +135,30 @@ func (d *Desk) extend(r *call.Request) *call.Answer {
 		return d.change(r, k, d.choices[:1], old, false)
 	}
 	if refusal := d.Quota.GiveWay(c.Route.Shares, c.Giver(k), c.Rate); refusal != nil {
+		d.Quota.MarkRefusal(c.Route.Shares, c.Giver(k), quota.Tenure{Key: k, Expires: old.Expires})
 		d.refused, d.replaced = 0, charge.Holding{} // It asks for no more of the link.
 		return refusal
 	}
 	c.stays = c.Route.AwaitsRoom(c.Giver(k), c.Rate)
+	lies := c.Route
 	a := d.change(r, k, d.choices[:1], old, false)
-	if a.Outcome == call.OK {
+	switch {
+	case a.Reason == call.LinkFull && !neverFits(a) && d.Router.MayGetRoom(d.Clock.Mono(), lies):
+		return &call.Answer{Outcome: call.Rejected, Reason: call.QuotaOnItsWay, Link: a.Link, Class: a.Class, RetryAfter: retryCatchingUp}
+	case a.Outcome == call.OK:
 		d.Usage.Renewed(usage.Member{Group: c.Group.Key, Span: c.Route.Span, Rate: c.Rate, TTL: until.Sub(now)}, until)
 	}
 	return a
+}
+
+// RecallRefusals has whatever an earlier process refused go on giving way, unless it has been renewed since.
+func (d *Desk) RecallRefusals(boot disk.Boot) {
+	for l, marked := range quota.MarkedRefusals(boot) {
+		if entry, state := d.Book.Find(l.Key); state == book.Live && entry.Expires == l.Expires {
+			h := d.HoldingOf(d.Text(l.Key), &entry)
+			d.Quota.RefuseAgain(h.Route.Shares, h.Giver(l.Key), h.Rate, l, marked)
+		}
+	}
 }
 
 func (d *Desk) modify(r *call.Request, patient bool) *call.Answer {

@@ -107,6 +107,10 @@ func (q *Accounts) advise(now unit.Mono, s *Share, l *wire.StatementLine, refill
 // MoveIn is use for a move, which the policy must not take for a surge of requests.
 func (q *Accounts) MoveIn(s *Share, more unit.Kbps) {
 	s.used += more
+	if y := s.yielding; y != nil {
+		now := q.clock.Mono()
+		y.movedIn, y.movedAt = y.spentReach(now)+more, now
+	}
 	q.Touch(s)
 }
 

@@ -71,7 +71,7 @@ type resumptions struct {
 
 // StoredTypes lists the structs that the boot mark holds for the accounts.
 func StoredTypes() []any {
-	return []any{new(markedAccount), new(markedPage), new(resumptions)}
+	return []any{new(markedAccount), new(markedPage), new(resumptions), new(MarkedRefusal)}
 }
 
 func (a *account) markKey() disk.LogID {

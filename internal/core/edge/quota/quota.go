@@ -93,6 +93,8 @@ type Accounts struct {
 
 	refills view.Refills
 	moved   unit.Kbps
+
+	markedRefusals refusalMarks
 }
 
 // Share returns the edge's share of a link, which has no account unless the plan lists the edge there.

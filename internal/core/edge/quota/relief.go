@@ -20,6 +20,8 @@ const (
 	censusGap, idleCensusGap = 100 * time.Millisecond, time.Second
 	// refusalsLinger is how long refusals are remembered without a relief, since a new leader may ask for them again.
 	refusalsLinger = 5 * time.Second
+	// reliefGrace is how long a relief stands once its steward is silent, or has a new leader that has yet to give one.
+	reliefGrace = 2 * time.Second
 )
 
 // Giver is what gives way as one: a reservation, or else a group's members of one class, since their stream ends only with the last.
@@ -41,6 +43,13 @@ func GiverOf(k book.Key, group usage.Group, rank int) Giver {
 type yielding struct {
 	asked   *policy.Relief
 	askedAt unit.Mono // The last one was still in force then.
+	askedIn unit.Term // Only this term's leader withdraws it by saying nothing. Another may not have heard of the excess.
+
+	movedIn unit.Kbps // The relief's reach has yet to fall by this,
+	movedAt unit.Mono // of which the last came then.
+
+	lapsesAt  unit.Mono // It is zero unless the relief is in doubt,
+	doubtedIn unit.Term // as it has been since this term.
 
 	classes []plan.Class // The ranks are by this list.
 	refused map[Giver]unit.Kbps
@@ -107,12 +116,25 @@ func (s *Share) KeptFrom(rank int) bool {
 }
 
 // Reach is how much of a share the stranded of a class could get if all lesser classes gave way, as far as the steward has said.
-// It is nothing while that is silent.
+// It is nothing once that word has lapsed.
 func (s *Share) Reach(now unit.Mono, rank int) unit.Kbps {
-	if reach := s.relief().Reach; rank < len(reach) && s.CheckedIn() && !s.account.end.Silent(now) {
-		return min(reach[rank], s.Capacity) + s.standbyFor(rank)
+	if reach := s.relief().Reach; rank < len(reach) && s.CheckedIn() && !s.yielding.lapsed(now) {
+		return max(min(reach[rank], s.Capacity)-s.yielding.spentReach(now), 0) + s.standbyFor(rank)
 	}
 	return 0
+}
+
+// spentReach is what has only just moved onto the share. To claim it again would have the move's other links give way for it twice.
+func (y *yielding) spentReach(now unit.Mono) unit.Kbps {
+	if now.Sub(y.movedAt) > censusGap {
+		return 0
+	}
+	return y.movedIn
+}
+
+// ReachIsDue reports whether the steward is in touch, and has yet to say how much the stranded could get.
+func (s *Share) ReachIsDue(now unit.Mono) bool {
+	return len(s.relief().Reach) == 0 && s.CheckedIn() && !s.account.end.Silent(now)
 }
 
 // HasClassAfter reports whether the plan has a lesser class than the one with a rank.
@@ -242,16 +264,42 @@ func (q *Accounts) takeCensus(now unit.Mono, s *Share) *policy.Census {
 }
 
 func (q *Accounts) hearRelief(now unit.Mono, s *Share, r *policy.Relief) {
-	if r != nil || s.Relieved() {
-		y := q.yieldingOf(s)
-		y.asked, y.askedAt = r, now
+	if r != nil || s.Relieved() && s.yielding.askedIn == s.account.Term {
+		q.yieldingOf(s).ask(now, r, s.account.Term)
+	}
+}
+
+func (y *yielding) ask(now unit.Mono, r *policy.Relief, term unit.Term) {
+	var fall unit.Kbps
+	if y.asked != nil && r != nil {
+		for rank := range min(len(y.asked.Reach), len(r.Reach)) {
+			fall = max(fall, y.asked.Reach[rank]-r.Reach[rank])
+		}
+	}
+	y.movedIn = max(y.movedIn-fall, 0)
+	y.asked, y.askedAt, y.askedIn, y.lapsesAt = r, now, term, 0
+}
+
+func (y *yielding) lapsed(now unit.Mono) bool { return y.lapsesAt != 0 && now >= y.lapsesAt }
+
+// ageRelief ends a relief that no leader has stood by for a while, since what it freed could reach nobody.
+// A draining link is over its capacity whoever leads.
+func (s *Share) ageRelief(now unit.Mono) {
+	y, a := s.yielding, s.account
+	switch {
+	case y.askedIn == a.Term && !a.end.Silent(now):
+		y.lapsesAt = 0
+	case y.lapsesAt == 0 || y.doubtedIn != a.Term:
+		y.lapsesAt, y.doubtedIn = now.Add(reliefGrace), a.Term
+	case y.lapsed(now) && !s.draining:
+		y.ask(now, nil, a.Term)
 	}
 }
 
 // reviewRelief keeps the steward's census up to date, and returns when to look again.
 func (q *Accounts) reviewRelief(now unit.Mono, s *Share) unit.Mono {
-	if s.Relieved() && !s.draining && s.account.end.Silent(now) { // What it freed could reach nobody.
-		q.hearRelief(now, s, nil)
+	if s.Relieved() {
+		s.ageRelief(now)
 	}
 	census := q.census(s)
 	y, gap := s.yielding, idleCensusGap
@@ -265,10 +313,13 @@ func (q *Accounts) reviewRelief(now unit.Mono, s *Share) unit.Mono {
 		s.yielding = nil
 		return unit.Never
 	case census.Equal(y.told):
-	case now < y.toldAt.Add(gap):
+	case now < y.toldAt.Add(gap) && census.Claim() >= y.told.Claim(): // Others would go on giving way for a claim that has shrunk.
 		return y.toldAt.Add(gap)
 	default:
 		s.mention(true)
+	}
+	if now < y.lapsesAt {
+		return min(y.lapsesAt, now.Add(idleCensusGap))
 	}
 	return now.Add(idleCensusGap)
 }

@@ -266,9 +266,11 @@ func (m *Move) due() unit.Mono {
 	switch {
 	case !m.passed, !m.Overdue && m.room() >= m.least:
 		return m.startAt
+	case m.share() != m.heirs.of:
+		return rested
 	case !m.Overdue:
 		return m.startAt.Add(movePatience)
-	case m.room() >= m.least, m.share() != m.heirs.of:
+	case m.room() >= m.least:
 		return rested
 	}
 	return rested.Add(passPeriod)

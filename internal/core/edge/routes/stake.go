@@ -75,11 +75,16 @@ func (m *Move) limitedWithin(now unit.Mono, s *quota.Share) bool {
 	})
 }
 
-// waits reports whether a move is stranded for want of room that lesser classes might give it. It does not stop for a little progress.
-func (w *mover) waits(m *Move, stuck bool) bool {
-	waited := len(m.stakes) > 0 && m.stakes[0].Waits
-	return (stuck || waited) && m.live > 0 && m.least != quota.NoRate && w.quota.HasClassAfter(m.Rank)
+// waits reports whether a move is stranded for want of room that lesser classes might give it. It begins as soon as
+// a steward says that the room is lacking, and does not stop for a little progress.
+func (w *mover) waits(now unit.Mono, m *Move, stuck bool) bool {
+	crowded := func(s *quota.Share) bool {
+		return s.Reach(now, m.Rank) > 0 || s.RoomToMove(m.Rank) < m.least && (s.Full() || s.Hopeless(now, m.least))
+	}
+	return (stuck || m.hasWaited() || slices.ContainsFunc(m.gains, crowded)) && m.live > 0 && m.least != quota.NoRate && w.quota.HasClassAfter(m.Rank)
 }
+
+func (m *Move) hasWaited() bool { return len(m.stakes) > 0 && m.stakes[0].Waits }
 
 // attainable is how much of a move would fit if lesser classes gave way on all of its shares. They should do so
 // on none for the sake of what another will not let through.
@@ -135,10 +140,20 @@ func (r *Route) AwaitsRoom(g quota.Giver, rate unit.Kbps) bool {
 	return m != nil && m.reach >= rate && (m.share() == 0 || m.heirs.rates[g] >= rate)
 }
 
+// MayGetRoom reports whether the edge is still finding out if lesser classes will give way for a route's reservations.
+func (rt *Router) MayGetRoom(now unit.Mono, r *Route) bool {
+	m := r.Move
+	if m == nil || !rt.Quota.HasClassAfter(m.Rank) || m.Overdue && !m.hasWaited() {
+		return false
+	}
+	unanswered := slices.ContainsFunc(m.gains, func(s *quota.Share) bool { return s.ReachIsDue(now) })
+	return unanswered || len(m.gains) > 0 && m.reach != m.attainable(now) || m.share() != m.heirs.of
+}
+
 // restake brings a move's claims up to date, and has their shares reviewed.
 func (w *mover) restake(now unit.Mono, m *Move) {
 	stuck := m.Overdue && slices.ContainsFunc(m.gains, func(s *quota.Share) bool { return m.heldUpBy(now, s) })
-	waits := w.waits(m, stuck)
+	waits := w.waits(now, m, stuck)
 	if m.reach = 0; waits {
 		m.reach = m.attainable(now)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/check"
@@ -13,7 +14,8 @@ import (
 	"headroom/internal/lab/sim/world"
 )
 
-// squeeze fills a link of the healed cluster with sessions of every class, and lowers it. It is the last thing that a trial does.
+// squeeze fills a link of the healed cluster with sessions of every class, and lowers it.
+// Its steward's leader and one of its edges restart meanwhile. It is the last thing that a trial does.
 func (t *trial) squeeze() {
 	const ttl, tries = 8 * time.Second, 40
 	p, id := t.Plan(), t.rand.IntN(len(t.Plan().Links))
@@ -42,7 +44,30 @@ func (t *trial) squeeze() {
 		net.Links[slices.IndexFunc(net.Links, func(l topology.Link) bool { return l.ID == link.Name })].Capacity = capacity
 	})
 	t.counts[squeezes]++
+	if len(sessions) > 0 {
+		t.After(t.between(ttl/50, ttl), func() { t.restartAtOnce(pick(t.rand, sessions...).Edge) })
+	}
+	t.After(t.between(ttl/50, ttl), func() {
+		if leader, _, led := t.Leader(link.Steward); led {
+			t.restartAtOnce(leader)
+		}
+	})
 	t.ExpectRelief(sessions, t.Plan().ClassLimits(unit.LinkID(id)), capacity, 2*time.Second)
+}
+
+// restartAtOnce crashes a node's process or stops it cleanly, which hands over what it leads.
+func (t *trial) restartAtOnce(id unit.NodeID) {
+	m := t.Machines[id]
+	if !m.Up() || m.Stopping() || !t.Plan().Allows(plan.FrontDoorFeatures) { // Until then a process marks no refusals.
+		return
+	}
+	t.Logf("FAULT %v restarts while a link gives way", m)
+	if t.chance(0.5) {
+		m.Stop(func() { t.StartOn(m) })
+		return
+	}
+	m.Kill()
+	t.StartOn(m)
 }
 
 // isInUse reports whether any running edge has a reservation on a link.
