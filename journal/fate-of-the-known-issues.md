@@ -26,7 +26,7 @@ Of the 136 tests, 57 were gone or renamed after the rebuild. With 17 new ones, 9
 | 6 | A cluster of one renews old terms | Stays | [Refusing was tried](bugs/cluster-of-one-is-put-back.md), and ends such sessions at every power loss. `…AClusterOfOneThatIsPutBackRenewsARateThatWasGivenUp` |
 | 7 | A put-back is declared in part, or too slowly | Changed | No late backup undoes a release: `TestACopyThatWasGivenUpChangesNothingWhenItsBackupReturns`. An undeclared new disk has no fix, as it looks like a swap. Nor has [a slow declaration](what-the-replicas-need.md#what-stays). `…ANewDiskThatIsNotDeclaredWithItsFleetBelievesAnOldClosedCopy` |
 | 8 | A lapsed `max_ttl` shortens a fence | Gone | A refounding [fences what the old books charged](what-the-replicas-need.md#losses-that-were-fixed): `TestARefoundingFencesWhatTheOldBooksChargedWhateverThePlanSays` |
-| 9 | A retired edge is put back | Changed | As row 8. A link that was forgotten and added again is not covered. That was not tried, and has no test. |
+| 9 | A retired edge is put back | Changed | As row 8. So is a link that was forgotten and added again, [unless it gets another number](bugs/a-carried-plan-leaves-a-holder-unfenced.md). |
 | 10 | A node runs twice | Changed | No fix for a fork or a lone member: each copy sees what the only one would. The founder's case [is fixed](what-the-replicas-need.md#founding-one-rule-for-six). `…AMachineThatIsForkedWithItsMemorySpendsItsQuotaTwice` |
 | 11 | A lone member's original takes an `apply` | Stays | No fix: it sees a cluster whose edges are dark, for which `apply` is the remedy. `…TheOriginalOfALoneMemberTakesAppliesThatUndoTheClones` |
 | 12 | An `apply` goes with a clone | Changed | It outlasts the original's return: `TestAnApplyThatNoEdgeSavedOutlastsTheReturnOfAClonesOriginal`. No fix once the clone is off, as nothing left knows of it. `…AnApplyThatNoEdgeSavedGoesWithAMachineThatIsPoweredOff` |

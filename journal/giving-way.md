@@ -47,8 +47,41 @@ Its end would have freed nothing, but the check held every class to the link's c
 ## How long a call may wait on a link that is down
 
 Until the lesser reservation that has its room expires, which can be `max_ttl`. Any shorter bound ends a call for the sake of television, which is the inversion that all this is against.
-The wait books nothing new, every answer says `stranded`, and it ends as soon as the steward is silent or the room can no longer be made.
+The wait books nothing new, every answer says `stranded`, and it ends when the room can no longer be made, or 2 s after the steward is found silent.
 The checker now works that room out from its own record, and allows 5 s for news. It catches the first form.
+
+## Through a change of leader, or a restart
+
+The audit of real processes saw sessions that had been refused for 2 s renewed during a planned hand-over, so a stranded one moved a whole ttl late. A refused caller retries often, so a gap of 30 ms is enough.
+The one story of an election had a lowered link, which the ledger shows. A claim of the stranded is in no ledger.
+
+The stories in `giving_way_faults_test.go` extend 30 refused sessions and one stranded call every 10 ms for 5 s. These are the counts before the change, on two seeds. All are now zero.
+
+| Fault | Renewals of the refused | `LINK_FULL` for the call | Cause |
+| --- | --- | --- | --- |
+| The leader hands over | 0 and 3,000 | 3 and 4 | Its successor's first statement has no relief, which read as "nothing is owed". |
+| The leader dies | 45 and 30 | 99 and 99 | The same. The call's edge also lost its reach, and so withdrew its claim. |
+| The call's edge crashes | 3,180 and 6,150 | 104 and 106 | A new process claimed nothing for a second. |
+| A refusing edge crashes | 7,350 and 7,350 | 0 | It forgot whom it had refused. |
+| None: the first 2 s of a cut | | 108 and 108 | A move asked for room only once it was overdue. |
+
+The first three are one mistake: **not having heard of a claim was taken for having heard that there is none.** These are the rules now. The alternatives are arguments, and were not built.
+
+| Rule | The alternative, and why not |
+| --- | --- |
+| Only the leader that gave a relief withdraws it by giving none. Under a new or silent one it stands for 2 s. | A claim in the ledger costs a Raft entry for each change of advice. A minimum time for every refusal would end sessions after the excess had. |
+| A relief's first second ends no refusal. | An edge claims only after it has heard its reach, so the first round always looks roomy. |
+| While an edge of an awaited link is restarting or newly silent, no relief changes, for up to 2 s in all. | Counting its last claim counts twice whatever it has moved since. Waiting with no bound ends television for a dead edge's calls. |
+| The latest 4,096 refusals are in the boot mark. | The log would survive a reboot too, but costs a sync for an answer that changes nothing. The steward knows amounts and not ids, and the callers retry before it can be heard. |
+| A move waits as soon as a steward says that the link is full. Until its reach comes, an `Extend` gets `QUOTA_ON_ITS_WAY`. | Extending on trust would keep calls that have no hope on a dead link, for up to `max_ttl`. |
+
+**What failed.** With the earlier claims, one story refused 1.1 Gbps of television for 1 Gbps of calls. I guessed that one edge withdrew its claim 100 ms after another had been given the room, and had a smaller claim sent at once. That changed nothing.
+The trace showed it 30 s later: a call had moved, and its edge claimed the same room again until the reach on the path's other link fell. An edge now takes what has just moved off its reach. The prompt census stays, since it keeps that guess short.
+
+Chaos now restarts the steward's leader and one edge, by a crash or a clean stop, while its lowered link gives way. With a lowered link forced into seeds 1 to 40, the old core broke the rule in 5 of 35, and the new one in none.
+Chaos has no such check for the stranded. The stories and the audit do.
+
+The price is that refusals can outlast their cause by 2 s, if that ends during an election or with its edge's death.
 
 ## What it costs
 
@@ -81,4 +114,4 @@ Letting the one with least room choose gave none of 475.
 They left 7 of 600 links that were crowded with such groups refusing a session in vain. To be exact the steward would have to know each group by name, and a report has no bound then.
 The check still allows one session for each edge there, and before an upgrade is finished, when no lots are sent.
 
-The same rounding remains among the sizes that are not listed, and where several links of one path lack room. An edge forgets its refusals when it restarts, and then chooses again, which can add a ttl. A cut-off edge hears of no lowering.
+The same rounding remains among the sizes that are not listed, and where several links of one path lack room. An edge forgets its refusals when its machine reboots, and all but the latest 4,096 when its process restarts. It then chooses again, which can add a ttl. A cut-off edge hears of no lowering.

@@ -114,7 +114,11 @@ Replicas have snapshots from different entries, so converting a snapshot must gi
 Keeping the old state machine beside the new would have been sure, but is 500 lines and a second state in every replica. Instead an old entry is replayed as a fact, since a leader logged only what it had allowed.
 The released code wrote 5,000 random histories with a snapshot after each entry. Comparing the two routes found two differences, the oldest form of ending fences and a fence left empty by a dropped limit. Sixty of those histories are now a test.
 
-A ledger that the old faults have already harmed is converted as it stands.
+A ledger that the old faults have already harmed is converted as it stands, and no conversion could do better. The harm is of two kinds.
+
+- **Too much was granted, and the books show it.** Edges have admitted on those grants, so to strike one out would end acknowledged reservations, or leave them uncounted. Such a link is over its capacity, and so drains like a lowered one.
+- **A fence was too small, or ended too soon.** What it should have held was known only to a lost disk or a silent edge. The snapshot is the same as that of a history in which that edge held no more, so a converter that raised it would have to fence every sound ledger too.
+  The reservations that it misses cannot be renewed without quota, so this harm ends within the `max_ttl + lease` that they were made under.
 
 ## A steward of one
 

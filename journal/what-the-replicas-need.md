@@ -59,7 +59,7 @@ The inquiry did lose two of its three flags, since having a bar says the same. T
 | A trusted clone that was cut off granted again. | It went on after a second with no answer, and took that for a finished canvass. | The second begins with the first answer, since it has nobody to serve before. On a trusted disk it canvasses for each added steward. |
 | `fence end` reported success although a refounding had replaced the fence. | It only looked whether the named fences were gone, and every refounding's has one name. | The start that an order names includes when that fence ends. |
 | A raise of `max_ttl` and a second refounding fenced a declared edge again. | The declaration never ended. | It ends once it has run out under a plan whose Arbiter was refounded since. |
-| After a put-back, a fence was too short, or missing for a retired edge. | The plan's word rested on books that had gone back. | A refounding also fences what the furthest surviving books still charged. A link that was forgotten and added again under another number is not covered, nor are books that no node has. |
+| After a put-back, a fence was too short, or missing for a retired edge. | The plan's word rested on books that had gone back. | A refounding also fences what the furthest surviving books still charged. A link that was forgotten and added again under another number is [not covered](bugs/a-carried-plan-leaves-a-holder-unfenced.md), nor are books that no node has. |
 
 For the trusted clone, the first try let it lead and canvass again at its first contact. It then committed books of its own meanwhile, which the checker refused, and it took more code.
 

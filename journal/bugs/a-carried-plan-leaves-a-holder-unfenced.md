@@ -21,5 +21,10 @@ Former holders are now asked too, and the test's case "it had left, and is retir
 **Cost.** Such a refounding takes one more step. It is refused too for unexpired reservations of the snapshot that were released afterwards, since nothing tells those apart.
 An edge that reaches no other node has no confirmed time, so its reservations do not expire. Another node must be reissued first, or the refounding must go on from the older topology (`survivor.py`).
 
-**What is left.** If the newer plan spreads from a node, such as one whose disk was issued from the folder, nothing is carried and nothing is checked. The link is then overbooked in both ways, as real processes show.
-The edge has given up the older plan by then, so a fix would have to have nodes hold back a plan, or ledgers fence edges that no plan lists. `TestKnownIssueAnEdgeThatWasPutBackToBeforeItsRetirementIsNotFenced` shows it.
+**If the newer plan spreads from a node**, such as one whose disk was issued from the folder, nothing is carried and nothing is checked. So a refounding also fences whatever the surviving books charged
+to an edge that the plan has retired, or no longer lists on that link's number. A link that is added again takes its steward's first free number, which is its own unless another link was forgotten or added meanwhile.
+`TestARefoundingFencesALinkThatWasForgottenAndAddedAgain` failed while only retired edges counted.
+
+**What is left.** Under another number or another steward, the fence lands on the old number, and the link can be granted twice: `TestKnownIssueALinkThatIsAddedAgainUnderAnotherNumberIsNotFenced`.
+The books have numbers and no names, and the plan has dropped the name. So for the founders this history is the same as one in which the added link is another fibre, and a second steward's books show nothing amiss at all.
+To fence every newer link of every steward would stop links that were never touched. A fix is known and not built: ledgers would record links' names, and a refounding would gather the debts of all stewards by name.
