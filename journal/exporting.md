@@ -40,10 +40,10 @@ No limit is shared among the reads, since dead edges would hold its places.
 
 None of those was built. Each export reports its *saved* cursor under a name, and the edge is not retired until that is its present one and nothing is live.
 The edge keeps the names in a file, since it may restart while the export is away. An old cursor there only prolongs the wait, so the file is written once an hour for each name.
-A name lapses after a week, or one trial would hold up every later retirement. Until then `--abandon-events` gets past it.
+A name lapses after a week, or one trial would hold up every later retirement. Until then `--abandon-export NAME` gets past it.
+A shorter time for an export that has run only once would spare a trial, but it would not cover the first run of a nightly job.
 
-Three cases remain. A dead edge is retired as before, and the exporter tells of the last sequence that it had. An edge that loses its disk forgets an export until that reports again.
-An edge that is added and retired between two runs of an export is never seen by it, and that is not told.
+The first version still [lost events in five ways](bugs/retire-did-not-wait-for-every-export.md). That entry also has the cases that remain.
 
 ## Speed
 

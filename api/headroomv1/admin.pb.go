@@ -583,10 +583,10 @@ type ProposePlanRequest struct {
 	// The change, which names exactly the plan that it was made from and the one that it gives.
 	// A change of nothing voids every basis that GetPlan has given so far.
 	Change []byte `protobuf:"bytes,5,opt,name=change,proto3" json:"change,omitempty"`
-	// Retire edges even if an export lacks some of their events.
-	AbandonEvents bool `protobuf:"varint,6,opt,name=abandon_events,json=abandonEvents,proto3" json:"abandon_events,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Retire edges even if the exports with these names lack some of their events.
+	AbandonedExports []string `protobuf:"bytes,6,rep,name=abandoned_exports,json=abandonedExports,proto3" json:"abandoned_exports,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ProposePlanRequest) Reset() {
@@ -656,11 +656,11 @@ func (x *ProposePlanRequest) GetChange() []byte {
 	return nil
 }
 
-func (x *ProposePlanRequest) GetAbandonEvents() bool {
+func (x *ProposePlanRequest) GetAbandonedExports() []string {
 	if x != nil {
-		return x.AbandonEvents
+		return x.AbandonedExports
 	}
-	return false
+	return nil
 }
 
 type ProposePlanResponse struct {
@@ -1164,14 +1164,14 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +
 	"\x18SuggestAddressesResponse\x12\x14\n" +
-	"\x05moved\x18\x01 \x01(\rR\x05moved\"\xd1\x01\n" +
+	"\x05moved\x18\x01 \x01(\rR\x05moved\"\xd7\x01\n" +
 	"\x12ProposePlanRequest\x12\x16\n" +
 	"\x04plan\x18\x01 \x01(\fB\x02\x18\x01R\x04plan\x12\x14\n" +
 	"\x05basis\x18\x02 \x01(\fR\x05basis\x121\n" +
 	"\x12supported_features\x18\x03 \x01(\rB\x02\x18\x01R\x11supportedFeatures\x12\x1b\n" +
 	"\tdisk_lost\x18\x04 \x01(\bR\bdiskLost\x12\x16\n" +
-	"\x06change\x18\x05 \x01(\fR\x06change\x12%\n" +
-	"\x0eabandon_events\x18\x06 \x01(\bR\rabandonEvents\"\x15\n" +
+	"\x06change\x18\x05 \x01(\fR\x06change\x12+\n" +
+	"\x11abandoned_exports\x18\x06 \x03(\tR\x10abandonedExports\"\x15\n" +
 	"\x13ProposePlanResponse\"\x92\x01\n" +
 	"\x10EndFencesRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12#\n" +

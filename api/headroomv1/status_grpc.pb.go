@@ -44,7 +44,7 @@ type StatusServiceClient interface {
 	// GetEdge gives one edge's own account of itself.
 	GetEdge(ctx context.Context, in *GetEdgeRequest, opts ...grpc.CallOption) (*GetEdgeResponse, error)
 	// ReportExport tells the edge that is called how far a reader has safely stored its events. For a week
-	// from then, that edge is not retired while it has later ones. It needs feature version 6.
+	// from then, no edge is retired with events that the reader lacks, so report to each. It needs feature version 6.
 	ReportExport(ctx context.Context, in *ReportExportRequest, opts ...grpc.CallOption) (*ReportExportResponse, error)
 }
 
@@ -115,7 +115,7 @@ type StatusServiceServer interface {
 	// GetEdge gives one edge's own account of itself.
 	GetEdge(context.Context, *GetEdgeRequest) (*GetEdgeResponse, error)
 	// ReportExport tells the edge that is called how far a reader has safely stored its events. For a week
-	// from then, that edge is not retired while it has later ones. It needs feature version 6.
+	// from then, no edge is retired with events that the reader lacks, so report to each. It needs feature version 6.
 	ReportExport(context.Context, *ReportExportRequest) (*ReportExportResponse, error)
 	mustEmbedUnimplementedStatusServiceServer()
 }

@@ -24,8 +24,8 @@ type planChange struct {
 	survey bool
 	derive derivation
 
-	diskLost      bool // The operator attests that a silent node which is retired has no disk left.
-	abandonEvents bool // A node is retired even if an export lacks some of its events.
+	diskLost         bool     // The operator attests that a silent node which is retired has no disk left.
+	abandonedExports []string // A node is retired even if these lack some of its events.
 
 	diff     placement.Diff // Every attempt must make this difference, once it is set.
 	next     *plan.Plan
@@ -82,7 +82,7 @@ func (c *planChange) attempt() error {
 		return err
 	}
 	change := wire.ChangeOf(&wire.NewPlan{Plan: old}, &wire.NewPlan{Plan: c.next})
-	request := &v1.ProposePlanRequest{Change: codec.Marshal(change), Basis: answer.Basis, DiskLost: c.diskLost, AbandonEvents: c.abandonEvents}
+	request := &v1.ProposePlanRequest{Change: codec.Marshal(change), Basis: answer.Basis, DiskLost: c.diskLost, AbandonedExports: c.abandonedExports}
 	if c.next == old {
 		if len(answer.Basis) > 0 { // This voids any proposal that an earlier command has given up on.
 			_, err = adminCall[v1.ProposePlanResponse](c.admin, v1.AdminService_ProposePlan_FullMethodName, request)

@@ -18,9 +18,10 @@ import (
 
 func newRetireCommand() *cobra.Command {
 	var (
-		to                      target
-		wait                    time.Duration
-		diskLost, abandonEvents bool
+		to        target
+		wait      time.Duration
+		diskLost  bool
+		abandoned []string
 	)
 	cmd := &cobra.Command{
 		Use:   "retire EDGE",
@@ -39,18 +40,18 @@ has the edge brings it back. Afterwards, take the edge out of your topology file
 				wait = math.MaxInt64
 			}
 			to.avoid = args[0]
-			return withAdmin(cmd, &to, func(a *admin) error { return a.retire(args[0], wait, diskLost, abandonEvents) })
+			return withAdmin(cmd, &to, func(a *admin) error { return a.retire(args[0], wait, diskLost, abandoned) })
 		},
 	}
 	cmd.ValidArgsFunction = complete(&to.dir, edgeNames)
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
 	cmd.Flags().DurationVar(&wait, "wait", 0, "give up waiting after this `DURATION`, and leave the edge draining (default no limit)")
 	cmd.Flags().BoolVar(&diskLost, "disk-lost", false, "attest that the disk of an edge that does not answer is gone for good, with any last copy of another edge's log")
-	cmd.Flags().BoolVar(&abandonEvents, "abandon-events", false, "do not wait for an export that lacks the edge's last events")
+	cmd.Flags().StringArrayVar(&abandoned, "abandon-export", nil, "do not wait for the export with this `NAME`, which is shown while it is awaited; may be repeated")
 	return cmd
 }
 
-func (a *admin) retire(name string, wait time.Duration, diskLost, abandonEvents bool) error {
+func (a *admin) retire(name string, wait time.Duration, diskLost bool, abandoned []string) error {
 	var id unit.NodeID
 	_, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {
 		var ok bool
@@ -66,7 +67,7 @@ func (a *admin) retire(name string, wait time.Duration, diskLost, abandonEvents 
 	var said string
 	err = persist(a.cmd.Context(), wait, func() error {
 		retired := func(old *plan.Plan, _ []string) (*plan.Plan, error) { return placement.Retire(old, id) }
-		_, err := (&planChange{admin: a, derive: retired, diskLost: diskLost, abandonEvents: abandonEvents}).commit()
+		_, err := (&planChange{admin: a, derive: retired, diskLost: diskLost, abandonedExports: abandoned}).commit()
 		if s := status.Convert(err); s.Code() == codes.FailedPrecondition && s.Message() != said {
 			said = s.Message()
 			a.cmd.PrintErrf("Waiting: %s.\n", said)

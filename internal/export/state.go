@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode"
 
 	"github.com/google/renameio/v2"
 
@@ -39,7 +40,7 @@ type State struct {
 type storedState struct {
 	Format  int              `json:"headroomExport"`
 	Cluster string           `json:"cluster"`
-	Name    string           `json:"name"` // The edges know the export by this, even if it moves.
+	Name    string           `json:"name"` // The edges know the export by this.
 	Edges   map[string]place `json:"edges"`
 }
 
@@ -71,14 +72,17 @@ func OpenState(path string) (*State, error) {
 	if err := errors.Join(err, s.load()); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	s.stored.Name = cmp.Or(s.stored.Name, exportName(host, path))
+	// A container's host name may change at each run, so the first one stays. The path does not: a copy of the file is another export.
+	firstHost, _, _ := strings.Cut(s.stored.Name, ":")
+	s.stored.Name = exportName(cmp.Or(firstHost, host), path)
 	return s, nil
 }
 
-// exportName keeps the end of a path that is too long.
+// exportName keeps the end of a path that is too long, and leaves out what an edge would refuse.
 func exportName(host, path string) string {
-	room := api.MaxExportNameBytes - len(host+":")
-	return strings.ToValidUTF8(host+":"+path[max(0, len(path)-room):], "")
+	room := max(0, api.MaxExportNameBytes-len(host+":"))
+	name := strings.ToValidUTF8(host+":"+path[max(0, len(path)-room):], "")
+	return strings.Join(strings.FieldsFunc(name, unicode.IsControl), "")
 }
 
 // resolveState makes an empty file if there is none, and returns the path that a new version must take.

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -180,7 +181,9 @@ func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v
 	ctx, cancel := context.WithTimeout(ctx, 4*changeTimeout)
 	defer cancel()
 	order := question{Topic: topicPropose, Plan: next, DiskLost: r.DiskLost, Basis: b, Token: tokenOf(ctx)}
-	order.AbandonEvents = r.AbandonEvents && current.Allows(plan.FrontDoorFeatures)
+	if current.Allows(plan.FrontDoorFeatures) {
+		order.AbandonedExports = r.AbandonedExports
+	}
 	if _, err := s.ask(ctx, to.from, order); err != nil {
 		return nil, err
 	}
@@ -421,10 +424,11 @@ func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.Nod
 	case err != nil && order.DiskLost:
 		return nil
 	case err != nil:
-		return s.checkSilentCopies(ctx, p, node, stewards)
-	case len(r.ExportsBehind) > 0 && !order.AbandonEvents:
-		return needed("an export lacks the last events of %q: %s; run it, or if it is no longer wanted, add --abandon-events", name, strings.Join(r.ExportsBehind, ", "))
+		return cmp.Or(s.checkExports(p, node, order.AbandonedExports), s.checkSilentCopies(ctx, p, node, stewards))
 	default:
-		return s.checkCopies(ctx, p, name, r.Edge)
+		if err := s.findExportsBehind(ctx, p, node, r); err != nil {
+			return err
+		}
+		return cmp.Or(s.checkExports(p, node, order.AbandonedExports), s.checkCopies(ctx, p, name, r.Edge))
 	}
 }

@@ -73,8 +73,8 @@ type question struct {
 	Edge     unit.NodeID          `pb:"23"`
 	Author   string               `pb:"24"` // In place of Token: the sender has checked the token with this name.
 
-	Debts         ledger.Debts `pb:"30" since:"6"`
-	AbandonEvents bool         `pb:"31" since:"6"`
+	Debts            ledger.Debts `pb:"30" since:"6"`
+	AbandonedExports []string     `pb:"31" since:"6"`
 }
 
 type reply struct {
@@ -97,8 +97,9 @@ type reply struct {
 	Forfeits  []lineage.LastRun `pb:"16"` // The node's replica knows of these, or did when it was discarded.
 	Runs      []lineage.LastRun `pb:"17"` // These are the last that it knew of each edge.
 
-	Debts         ledger.Debts `pb:"30" since:"6"`
-	ExportsBehind []string     `pb:"31" since:"6"` // These exports lack some of the Edge's events, or will.
+	Debts       ledger.Debts `pb:"30" since:"6"`
+	Exports     []string     `pb:"31" since:"6"` // These have reported to the Edge,
+	ExportsDone []string     `pb:"32" since:"6"` // and these have all its events, with no reservation still to end.
 }
 
 // sighting is what a node knows of one steward.
@@ -240,7 +241,8 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 		return reply{}, nil
 	case topicEdge:
 		edge := s.edge()
-		return reply{Edge: &edge, Release: view.Release, ExportsBehind: s.exportsBehind(&edge)}, nil
+		all, done := s.exports.progress(&edge)
+		return reply{Edge: &edge, Release: view.Release, Exports: all, ExportsDone: done}, nil
 	case topicUse:
 		return reply{Uses: s.uses(q.Cursor)}, nil
 	case topicPlan:

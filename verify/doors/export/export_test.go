@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"reflect"
@@ -221,25 +222,14 @@ func TestOnceWritesLinesOnlyWithACredentialThatSeesEveryTenant(t *testing.T) {
 func TestRetireWaitsForAnExportThatIsAwayEvenIfTheEdgeRestarts(t *testing.T) {
 	s := newStory(t, network("e1", "e2", "e3", "e4", "e5"))
 	got := history{}
-	catchUp := func() {
-		out, _, err := s.once("-")
-		rig.Check(t, err)
-		for line := range bytes.Lines(out) {
-			got.add(t, line)
-		}
-	}
-	catchUp()
+	s.catchUp(got)
 	s.sessions("e4")
 	s.Do(workload.Restart, "e4")
 	s.sessions("e4")
-	retire := rig.Start(t, rig.Binary, "retire", "e4", "--dir", s.Dir)
-	retire.AwaitOutput(s.state)
-	catchUp()
-	rig.Check(t, retire.Wait())
-	rig.Check(t, rig.Unless(reflect.DeepEqual(got, s.made), "the lines have %v", got))
+	s.retireAfterExport(got)
 
 	s.sessions("e5")
-	s.Headroom("retire", "e5", "--abandon-events")
+	s.Headroom("retire", "e5", abandoning(t, s.state))
 }
 
 func TestAStreamThatRefusesEventsForAWhileGetsEachOnce(t *testing.T) {
@@ -273,4 +263,57 @@ func TestAnExportStopsWhenToldThoughItsPipeIsFull(t *testing.T) {
 	rig.Check(t, errors.Join(err, cmd.Process.Signal(syscall.SIGTERM), cmd.Wait()))
 	out, _, err := s.once("-")
 	rig.Check(t, errors.Join(err, rig.Unless(bytes.Count(out, []byte("\n")) == len(s.made["e1"]), "the next run gives %s", out)))
+}
+
+// catchUp runs the story's export once, and adds its lines to a history.
+func (s *story) catchUp(got history) {
+	s.t.Helper()
+	out, _, err := s.once("-")
+	rig.Check(s.t, err)
+	for line := range bytes.Lines(out) {
+		got.add(s.t, line)
+	}
+}
+
+// retireAfterExport wants the retirement of e4 to wait for the next run of the story's export, which then has every event.
+func (s *story) retireAfterExport(got history, flags ...string) {
+	s.t.Helper()
+	retire := rig.Start(s.t, rig.Binary, append([]string{"retire", "e4", "--dir", s.Dir}, flags...)...)
+	retire.AwaitOutput(s.state)
+	s.catchUp(got)
+	rig.Check(s.t, retire.Wait())
+	rig.Check(s.t, rig.Unless(reflect.DeepEqual(got, s.made), "the lines have %v", got))
+}
+
+func abandoning(t *testing.T, state string) string {
+	host, err := os.Hostname()
+	rig.Check(t, err)
+	return "--abandon-export=" + host + ":" + state
+}
+
+func TestRetireWaitsForAnExportThatHasNotRunSinceTheEdgeWasAdded(t *testing.T) {
+	s, got := newStory(t, network("e1", "e2", "e3")), history{}
+	s.catchUp(got)
+	s.Headroom("apply", "--yes", rig.WriteFile(t, "network.yaml", network("e1", "e2", "e3", "e4")))
+	rig.Eventually(t, func() error { return rig.Unless(len(s.Edges()) == 4, "e4 is not running") })
+	s.sessions("e4")
+	s.retireAfterExport(got)
+}
+
+func TestACopyOfAStateFileDoesNotSpeakForTheOriginal(t *testing.T) {
+	s, got := newStory(t, network("e1", "e2", "e3", "e4")), history{}
+	s.catchUp(got)
+	s.sessions("e4")
+	state, err := os.ReadFile(s.state)
+	rig.Check(t, err)
+	s.Headroom("export", "--once", "--to", "-", "--state", rig.WriteFile(t, "copy.json", string(state)))
+	s.retireAfterExport(got)
+}
+
+func TestAbandoningATrialLeavesRetireWaitingForTheOtherExports(t *testing.T) {
+	s, got, trial := newStory(t, network("e1", "e2", "e3", "e4")), history{}, rig.WriteFile(t, "trial.json", "")
+	s.catchUp(got)
+	s.Headroom("export", "--once", "--to", "-", "--state", trial)
+	s.sessions("e4")
+	s.retireAfterExport(got, abandoning(t, trial))
 }
