@@ -62,7 +62,7 @@ type line interface {
 }
 
 // Client is a connection to one edge. It is safe for concurrent use, and reconnects by itself.
-// Calls of Reserve, Extend, Release and Get that are made at the same time share batches, and each keeps its own outcome.
+// Calls of Reserve, Extend and Release that are made at the same time share batches, and each keeps its own outcome.
 type Client struct {
 	// Admission and Status make single attempts.
 	Admission v1.AdmissionServiceClient
@@ -246,7 +246,7 @@ func (c *Client) release(ctx context.Context, r *v1.ReleaseRequest) error {
 // Get reads a live reservation. The error has codes.NotFound if the edge knows of none.
 func (c *Client) Get(ctx context.Context, id string) (*v1.Reservation, error) {
 	answer, err := retry(ctx, c, func() (*v1.GetResponse, error) {
-		return c.shared.get(ctx, &v1.GetRequest{Id: id})
+		return c.Admission.Get(ctx, &v1.GetRequest{Id: id})
 	})
 	return answer.GetReservation(), err
 }

@@ -11,7 +11,7 @@ import (
 	v1 "headroom/api/headroomv1"
 )
 
-// These methods mean what the stubs' do, whether or not the call shares a batch.
+// These methods mean what the stubs' do, whether or not the call shares a batch. Get is not among them, since a read token may make no Batch.
 
 var noWait = durationpb.New(0)
 
@@ -56,12 +56,6 @@ func (s *sharer) release(ctx context.Context, r *v1.ReleaseRequest, options ...g
 	}, (*v1.Result).GetReleased)
 }
 
-func (s *sharer) get(ctx context.Context, r *v1.GetRequest, options ...grpc.CallOption) (*v1.GetResponse, error) {
-	return share(ctx, s, s.edge.Get, r, options, func(own *v1.GetRequest) *v1.Operation {
-		return &v1.Operation{Call: &v1.Operation_Get{Get: own}}
-	}, func(result *v1.Result) *v1.GetResponse { return &v1.GetResponse{Reservation: result.GetReservation()} })
-}
-
 type request interface {
 	proto.Message
 	SizeVT() int
@@ -92,7 +86,7 @@ func share[Q request, A any](ctx context.Context, s *sharer, alone method[Q, *A]
 	case cutShort(at.err):
 		at.tellPeer(options)
 		return nil, at.err
-	case at.err != nil: // Nothing was applied. The cause may be another's operation, or a token or a proxy that allows no Batch.
+	case at.err != nil: // Nothing was applied. The cause may be another's operation, or a proxy that allows no Batch.
 		return alone(ctx, r, options...)
 	case at.results[at.index].GetError() != nil:
 		at.tellPeer(options)

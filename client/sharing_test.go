@@ -128,14 +128,12 @@ func TestCallsThatShareABatchEachGetTheirOwnOutcome(t *testing.T) {
 		ctx := t.Context()
 		admitted, taken := begin(ctx, c, &v1.ReserveRequest{Id: "a"}), begin(ctx, c, &v1.ReserveRequest{Id: "b"})
 		extended := inBackground(func() (*v1.Reservation, error) { return c.Extend(ctx, &v1.ExtendRequest{Id: "c"}) })
-		read := inBackground(func() (*v1.Reservation, error) { return c.Get(ctx, "d") })
 		released := inBackground(func() (*v1.Reservation, error) { return nil, c.Release(ctx, "e") })
 		slow[fewCalls].answer <- new(v1.ReserveResponse)
 		l.next().answer <- resultsOf(
 			admittedAs("a"),
 			&v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(codes.AlreadyExists)}}},
 			rejectedFor(v1.Reason_REASON_LINK_FULL),
-			&v1.Result{Result: &v1.Result_Reservation{Reservation: &v1.Reservation{Id: "d"}}},
 			&v1.Result{Result: &v1.Result_Released{Released: new(v1.ReleaseResponse)}},
 		)
 		if r, err := admitted(); r.GetId() != "a" {
@@ -146,9 +144,6 @@ func TestCallsThatShareABatchEachGetTheirOwnOutcome(t *testing.T) {
 		}
 		if _, err := extended(); !isRejection(err) {
 			t.Errorf("Extend gave %v", err)
-		}
-		if r, err := read(); r.GetId() != "d" {
-			t.Errorf("Get gave %v, %v", r, err)
 		}
 		if _, err := released(); err != nil {
 			t.Errorf("Release gave %v", err)
@@ -261,6 +256,15 @@ func TestAFullBatchLeavesAtOnceAndFitsAMessage(t *testing.T) {
 		batch := tenant(slices.Repeat([]byte("t"), call.MaxTenantBytes)).namedIn(l.next().request).(*v1.BatchRequest)
 		if len(batch.Operations) != mostShared || batch.SizeVT() > api.MaxMessageBytes {
 			t.Errorf("the batch has %d operations in %d bytes", len(batch.Operations), batch.SizeVT())
+		}
+	})
+}
+
+func TestAGetGoesByItselfSinceAReadTokenMayMakeNoBatch(t *testing.T) {
+	whileBusy(t, func(t *testing.T, c *Client, l *heldLine, _ []*heldCall) {
+		inBackground(func() (*v1.Reservation, error) { return c.Get(t.Context(), "a") })
+		if _, alone := l.next().request.(*v1.GetRequest); !alone {
+			t.Error("it was not sent as a Get")
 		}
 	})
 }

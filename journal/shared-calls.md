@@ -13,6 +13,7 @@
 | The topology's `wait` | The client cannot know it. A Reserve is tried in the batch with `wait: 0s`, and if quota is on its way it goes again at once, alone and unchanged. One with several options goes alone from the start. |
 
 The last row has a price: the edge counts and lists one more rejection for such a call. `Modify`, `Atomic` and a session's first Reserve never share. A batch's result lacks the `expiresIn` that a session needs.
+`Get` shared at first. But a read token may make no `Batch`, so each of its Gets went twice, and the edge logged a refused call that its user had never made.
 
 ## Figures
 
