@@ -50,7 +50,7 @@ We tuned the collector first, and that hid a leak. `Parse` returned a pointer in
 
 ## `list`
 
-An edge lists in the order of its table, so sorting by expiry and streaming exclude each other. Up to 100,000 reservations are printed as before. More go in parts of that size, each sorted. JSON's time is nearly unchanged, since each row still passes through protojson.
+An edge lists in the order of its table, so sorting by expiry and streaming exclude each other. Up to 100,000 reservations are printed as before. More go in parts of that size, each sorted. A note on standard error says so first: with 210,000, `list | head` had silently shown others than the soonest. JSON's time is nearly unchanged, since each row still passes through protojson.
 
 ## A List by owner
 

@@ -94,6 +94,7 @@ func listEdge(cmd *cobra.Command, to *target, owner string) error {
 
 func printListing(ctx context.Context, cmd *cobra.Command, to *target, reservations iter.Seq2[*v1.Reservation, error], cursor string) error {
 	all, rest := newListing(cmd.OutOrStdout(), to.json), &v1.ListResponse{EventCursor: cursor}
+	count := 0
 	for r, err := range reservations {
 		unanswered, someAway := errors.AsType[*client.UnansweredError](err)
 		switch {
@@ -106,6 +107,9 @@ func printListing(ctx context.Context, cmd *cobra.Command, to *target, reservati
 		case err != nil:
 			return cmp.Or(context.Cause(ctx), plainError(err))
 		default:
+			if count++; count == listingPart {
+				cmd.PrintErrln("Note: so long a listing is printed in parts, each sorted by itself, so its first rows may not be the soonest to expire.")
+			}
 			if err := all.add(r); err != nil {
 				return err
 			}

@@ -77,6 +77,22 @@ func TestALongListingIsPrintedAsItArrivesAndANewColumnGetsItsHeading(t *testing.
 	}
 }
 
+// 'list | head' ends the command at its first write, so the note must come before that.
+func TestAListingThatIsNotInOneOrderSaysSoFirst(t *testing.T) {
+	var text bytes.Buffer
+	cmd := new(cobra.Command)
+	cmd.SetOut(&text)
+	cmd.SetErr(&text)
+	err := printListing(t.Context(), cmd, new(target), func(yield func(*v1.Reservation, error) bool) {
+		for i := range listingPart + 1 {
+			yield(reservationNumber(i), nil)
+		}
+	}, "")
+	if first, _ := text.ReadString('\n'); err != nil || !strings.Contains(first, "sorted by itself") {
+		t.Errorf("it begins with %q, and gives %v", first, err)
+	}
+}
+
 func TestThePartsOfAListingMakeOneJSONText(t *testing.T) {
 	var text bytes.Buffer
 	var got v1.ListResponse
