@@ -85,7 +85,8 @@ type Runner struct {
 	// At most one of these is set. With neither, the log is being read again, or the runner has ended.
 	starting *start.Machine
 	edge     *Edge
-	job      work.Job // It replays the log for the next start, or opens the run that the start has decided on.
+	job      work.Job   // It replays the log for the next start, or opens the run that the start has decided on.
+	opensBy  *plan.Plan // The run that is being opened has this plan.
 
 	state   *record.State // It is that of the latest log.
 	readAt  unit.Mono     // The log is to be read then. It is Never unless that is wanted.
@@ -172,9 +173,10 @@ func (r *Runner) follow() {
 		return
 	}
 	e, opening := openEdge(r.site, r.plan, out)
+	r.opensBy = r.plan
 	r.job = work.InOrder(opening, func() bool {
 		r.env.proves = true
-		r.starting, r.state, r.edge = nil, out.Log.State, e
+		r.starting, r.opensBy, r.state, r.edge = nil, nil, out.Log.State, e
 		e.records.Fit(r.memory)
 		if e.begin(out, r.boot); e.plan != r.plan {
 			e.setPlan(r.plan)
@@ -203,7 +205,7 @@ func (r *Runner) drop(answer *call.Answer) {
 		e.abandon(answer)
 		r.disk.Last = start.Run{Mark: cmp.Or(e.registered, r.disk.Last.Mark)}
 	}
-	r.starting, r.edge, r.job, r.readAt = nil, nil, nil, unit.Never
+	r.starting, r.edge, r.job, r.opensBy, r.readAt = nil, nil, nil, nil, unit.Never
 }
 
 var startingAgain = call.Answer{Outcome: call.Unavailable, Cause: "the edge is starting again; the request may yet take effect, so repeat it"}
@@ -347,10 +349,10 @@ func (r *Runner) SetPlan(p *plan.Plan) {
 	}
 }
 
-// Adopt gives the adoption a turn, and returns the plan that the node is to follow.
+// Adopt gives the adoption a turn, and returns the plan that the node is to follow. That is never older than the last.
 func (r *Runner) Adopt() *plan.Plan {
 	if r.edge == nil {
-		return r.plan
+		return cmp.Or(r.opensBy, r.plan)
 	}
 	return r.edge.adopt()
 }
