@@ -80,6 +80,22 @@ func TestLaterBooksThatBeganWithTheirSecretTakeNoBareWord(t *testing.T) {
 	}
 }
 
+// Such books draw another secret, and so cannot tell the honest edge from the one in the test above.
+func TestKnownIssueLaterBooksThatArePutBackToBeforeTheirFirstCommitIgnoreALateWitness(t *testing.T) {
+	for _, hadCommitted := range []bool{true, false} {
+		o, _ := guardedOffice(t)
+		o.site.Plan.Stewards[0].FoundedAt = plan.FirstFounding + 1
+		snapshot := New(o.site, o).Snapshot()
+		if o.putBack(snapshot); hadCommitted {
+			snapshot = o.steward.Snapshot()
+		}
+		promised := o.join(1, new(exchange.End)).Witness
+		if o.putBack(snapshot); o.isStoppedBy(promised) != hadCommitted {
+			t.Errorf("books that had committed (%t) go on (%t)", hadCommitted, o.steward.Leading())
+		}
+	}
+}
+
 // It counts a leader's work from a decoded report to an encoded statement, with no grant in between.
 func BenchmarkAnAnswer(b *testing.B) {
 	guarded, _ := guardedOffice(b)
