@@ -20,6 +20,12 @@ func (k *Keeper) Former() []unit.NodeID {
 	})
 }
 
+// HasCopy reports whether this node has anything of an edge's log.
+func (k *Keeper) HasCopy(owner unit.NodeID) bool {
+	c := k.copies[owner]
+	return c != nil && !c.empty()
+}
+
 func (k *Keeper) offer(now unit.Mono) unit.Mono {
 	if now < k.offerAt {
 		return k.offerAt

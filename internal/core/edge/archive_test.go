@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
 	"headroom/internal/core/node"
+	"headroom/internal/core/shelf"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/world"
@@ -198,6 +200,76 @@ func TestOldVolumesGiveWayToTheLog(t *testing.T) {
 		c.watchDisk(&disk.Space{Spare: 100 << 20, Claimed: 99 << 20})
 		c.Run(5 * time.Second)
 	})
+}
+
+// capacityAfter counts the reservations that a small disk takes, once so many sessions have left their events on it.
+func capacityAfter(t *testing.T, sessions int) (reservations, eventBytes int) {
+	c := newCluster(t, network{edges: 1})
+	first := c.node(0).Plan()
+	c.Open = func(b world.Boot) (world.Process, error) {
+		config := b.Config(first)
+		config.Space = func() disk.Space {
+			_, volumes := volumesOn(c.Machines[0])
+			return disk.Space{Spare: 12<<20 - c.logBytes() - volumes}
+		}
+		return node.Open(config, b.Env, b.Logs, b.Now)
+	}
+	c.reboot()
+	for range sessions / 10_000 {
+		c.floodEvents(10_000, 100, waiting)
+		c.Run(2 * call.DeadTime)
+	}
+	for !c.node(0).Edge().DiskStalled {
+		reservations += len(c.batch())
+		c.Run(100 * tick)
+	}
+	_, eventBytes = volumesOn(c.Machines[0])
+	return reservations, eventBytes
+}
+
+func TestOlderEventsGoBeforeAReservationIsRefused(t *testing.T) {
+	t.Parallel()
+	want, _ := capacityAfter(t, 0)
+	if got, eventBytes := capacityAfter(t, 100_000); got < want*95/100 || eventBytes > shelf.MaxBytes {
+		t.Errorf("the edge refuses at %d reservations and not %d, beside %d bytes of older events", got, want, eventBytes)
+	}
+}
+
+// skip lets a long time pass with every machine paused, and then a minute with all running.
+func (c *cluster) skip(d time.Duration) {
+	for _, m := range c.Machines {
+		m.Pause()
+		c.After(d, m.Resume)
+	}
+	c.Run(d + time.Minute)
+}
+
+func TestFormerBackupsKeepTheEventsOfAnEdgeThatIsAway(t *testing.T) {
+	t.Parallel()
+	f := keenReader{cluster: startCluster(t, network{edges: 5}, littleMemory, 1)}
+	f.watch(15_000)
+	f.Run(time.Second)
+	old, smaller := f.node(0).Plan(), network{edges: 5}.parse(t)
+	former := old.Nodes[0].Backups
+	smaller.Edges = slices.DeleteFunc(smaller.Edges, func(e topology.Edge) bool {
+		return e.ID == old.Nodes[former[0]].Name || e.ID == old.Nodes[former[1]].Name
+	})
+	f.cutOff[0] = true
+	f.Run(5 * time.Second)
+	f.applyTopology(smaller)
+	f.skip(call.KeptEventsFor)
+	f.Machines[0].PowerOff()
+	f.cutOff[0] = false
+	f.wipe(0)
+	f.expectEveryRecord()
+
+	f.Run(time.Minute)
+	f.skip(call.KeptEventsFor)
+	for _, id := range former {
+		if logs, _ := volumesOn(f.Machines[id]); len(logs) > 0 {
+			t.Errorf("e%d still has %d volumes, long after other backups took its place", id, len(logs))
+		}
+	}
 }
 
 func TestNoEventGoesForItsAgeAlone(t *testing.T) {

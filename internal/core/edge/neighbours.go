@@ -53,6 +53,14 @@ func (r *Runner) LostBefore(t unit.Time) bool {
 // Witnessed returns the last promise that a steward is known to have made this edge, or the zero Witness.
 func (r *Runner) Witnessed(g wire.Group) wire.Witness { return r.state.Witnessed.Of(g) }
 
+// SpaceWanted is how many bytes of the disk the log needs to have ready, beyond those that it has written.
+func (r *Runner) SpaceWanted() int {
+	if r.edge == nil {
+		return 0
+	}
+	return r.edge.frames.SpaceWanted()
+}
+
 // AnswersWait reports whether any answer waits for the disk.
 func (r *Runner) AnswersWait() bool { return r.edge != nil && r.edge.log.Waiting() > 0 }
 

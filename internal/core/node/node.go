@@ -122,7 +122,12 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	plans.Start(planlog.Config{Self: c.Self, Env: e, Now: func() unit.Mono { return n.clock.Mono() }, Hosts: hosts}, c.SharedPlan)
 	p = plans.Current()
 	post.plan, c.Plan = p, nil // The closures below would keep the folder's plan in memory.
-	n.shelf = shelf.Open(shelf.Config{Self: c.Self, Plan: p, Env: e, Space: c.Space, Key: func() (*wire.LogKey, bool) { return n.edge.LogKey() }}, logs, now.Mono)
+	n.shelf = shelf.Open(shelf.Config{
+		Self: c.Self, Plan: p, Env: e, Space: c.Space,
+		LogWants: func() int { return n.edge.SpaceWanted() },
+		HasCopy:  func(owner unit.NodeID) bool { return n.keeper.HasCopy(owner) },
+		Key:      func() (*wire.LogKey, bool) { return n.edge.LogKey() },
+	}, logs, now.Mono)
 	config := edge.Config{
 		Self: c.Self, Plan: p, Trail: marks, Shelf: n.shelf, Boot: c.Boot, Disk: c.Disk, Rand: c.Rand, Features: c.Features, Memory: c.Memory,
 		Space: c.Space, UnsavedPlan: plans.Unsaved, WentBack: func(why string) { n.host.SetAside(why) },
@@ -162,7 +167,7 @@ func (n *Node) Advance(now unit.Instant) {
 	n.clock.Advance(now)
 	n.pacer.Begin(now.Mono)
 	n.host.Advance(now.Mono)
-	n.shelf.Advance(now.Mono, n.clock.Now())
+	n.shelf.Advance(now.Mono)
 }
 
 // Expect makes requests that are about to be submitted quicker. Their list must not change until they are, or Expect is called again.

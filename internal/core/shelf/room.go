@@ -15,7 +15,7 @@ import (
 // surplusPart of a row may be surplus before that goes ahead of older volumes, so that a reader can still follow a short flood.
 const surplusPart = 4
 
-// excess is by how much the volumes take more than they leave to the edge's log.
+// excess is by how much the volumes take more than they leave to the edge's log, beyond what that needs already.
 func (s *Shelf) excess() (bytes int) {
 	if s.c.Space == nil {
 		return math.MinInt / 2
@@ -23,7 +23,7 @@ func (s *Shelf) excess() (bytes int) {
 	for _, r := range s.rows {
 		bytes += r.bytes
 	}
-	return (bytes - s.c.Space().Unused()) / 2
+	return (bytes + s.c.LogWants() - s.c.Space().Unused()) / 2
 }
 
 func (s *Shelf) roomOf(r *row) int { return min(s.c.Plan.CopySize(), r.bytes-s.excess()) }
@@ -31,10 +31,9 @@ func (s *Shelf) roomOf(r *row) int { return min(s.c.Plan.CopySize(), r.bytes-s.e
 // Room is how many bytes the volumes of the node's edge may take.
 func (s *Shelf) Room() int { return max(s.roomOf(s.rows[0]), 0) }
 
-// expired reports whether a volume goes although there is room. Only those do that the plan no longer asks of this node.
-func (s *Shelf) expired(r *row, v wire.Volume) bool {
-	return v.At.Add(call.KeptEventsFor) < s.time && !s.keeps(r.owner)
-}
+// expired reports whether a row goes although there is room. A former backup has it for as long as a start may take its
+// copy of the log, and then while the edge or the new backups may be fetching.
+func (s *Shelf) expired(r *row) bool { return s.now.Sub(r.neededAt) > call.KeptEventsFor }
 
 func (s *Shelf) keeps(owner unit.NodeID) bool {
 	return owner == s.c.Self || len(s.partners(owner)) > 0 && slices.Contains(s.c.Plan.Nodes[owner].Backups, s.c.Self)
@@ -70,7 +69,10 @@ func (s *Shelf) tidy() {
 	const most = 64
 	left := most
 	for _, r := range s.rows {
-		for ; left > 0 && len(r.volumes) > 0 && s.expired(r, r.volumes[0]); left-- {
+		if s.keeps(r.owner) || s.c.HasCopy(r.owner) {
+			r.neededAt = s.now
+		}
+		for ; left > 0 && len(r.volumes) > 0 && s.expired(r); left-- {
 			s.erase(r, r.volumes[0])
 		}
 		for ; left > 0 && r.bytes > s.c.Plan.CopySize(); left-- {

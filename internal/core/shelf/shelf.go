@@ -40,14 +40,16 @@ type Config struct {
 	Env   env.Env
 	Space func() disk.Space // It says what the edge's log has of the disk. Nil means no limit.
 
+	LogWants func() int                   // It says how much of the unused space that log must have ready.
+	HasCopy  func(owner unit.NodeID) bool // It reports whether the node has a copy of an edge's log.
+
 	Key func() (_ *wire.LogKey, known bool) // It returns the edge's, if that has one. Nil means that it has none.
 }
 
 // Shelf is a node's volumes.
 type Shelf struct {
-	c    Config
-	now  unit.Mono
-	time unit.Time
+	c   Config
+	now unit.Mono
 
 	rows     []*row
 	slots    uint32 // So many have been used.
@@ -73,6 +75,8 @@ type row struct {
 	saving  []place // These are listed, and not yet synced.
 	digest  uint64
 	peers   []*peer
+
+	neededAt unit.Mono // The node last had a reason to keep them then.
 }
 
 // beginning is where a volume begins. Of two with one beginning, the longer has all that is in the other.
@@ -118,16 +122,25 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Mono) *Shelf {
 		}
 	}
 	s.row(c.Self)
+	var found []place
 	for slot := range s.slots {
 		p := place{slot: slot}
 		var labelled bool
 		switch p.label, _, labelled = unwrap(logs[p.log()]); {
 		case logs[p.log()].Unread:
 			s.setAside(slot, firstPatience)
-		case labelled && s.row(p.Owner).lacks(p.Volume):
-			s.file(p)
+		case labelled:
+			found = append(found, p)
 		default:
 			s.vacant = append(s.vacant, slot)
+		}
+	}
+	slices.SortFunc(found, func(a, b place) int { return byAge(a.Volume, b.Volume) }) // Filing is quick only at the end of a row.
+	for _, p := range found {
+		if s.row(p.Owner).lacks(p.Volume) {
+			s.file(p)
+		} else {
+			s.vacant = append(s.vacant, p.slot)
 		}
 	}
 	return s
@@ -157,7 +170,7 @@ func (s *Shelf) row(owner unit.NodeID) *row {
 	if i := slices.IndexFunc(s.rows, func(r *row) bool { return r.owner == owner }); i >= 0 {
 		return s.rows[i]
 	}
-	r := &row{owner: owner, held: map[beginning]place{}}
+	r := &row{owner: owner, held: map[beginning]place{}, neededAt: s.now}
 	s.rows = append(s.rows, r)
 	s.meet(r)
 	return r
@@ -332,7 +345,7 @@ func (s *Shelf) Loaded(log disk.LogID, c disk.Contents) {
 }
 
 // Advance tells the shelf the time.
-func (s *Shelf) Advance(now unit.Mono, t unit.Time) { s.now, s.time = now, t }
+func (s *Shelf) Advance(now unit.Mono) { s.now = now }
 
 // Flush does what is due, and returns when to call it again.
 func (s *Shelf) Flush() unit.Mono {

@@ -82,7 +82,7 @@ func (l *Frames) writeFrame(now unit.Mono, compacting bool) {
 	l.compaction.base = false
 	trim := compacting && l.advanceCompaction(now)
 	end := l.Records.EndFrame(l.Witnesses())
-	l.Log.Reserve(l.spaceWanted())
+	l.Log.Reserve(l.SpaceWanted())
 	f := l.Log.Write(now, base, trim)
 	l.compaction.count(f)
 	l.inFlight = append(l.inFlight, wire.Part{End: end, Frame: f})

@@ -48,9 +48,9 @@ func padded(bytes int) int { return bytes + bytes/4 + spaceMargin }
 // baseCost is the most that restating the tables takes.
 func (l *Frames) baseCost() int { return l.Records.Worth() + book.PutExcess*l.Records.Book.Live() }
 
-// spaceWanted is how much the disk is to hold ready. It is enough for the edge to go on, and to grow a little, if the disk then fills.
+// SpaceWanted is how much the disk is to hold ready. It is enough for the edge to go on, and to grow a little, if the disk then fills.
 // Events get none: they never age, so an edge that had once been busy would hold that space for good.
-func (l *Frames) spaceWanted() int {
+func (l *Frames) SpaceWanted() int {
 	need := padded(l.Records.Owed())
 	return max(need-l.compaction.logBytes, 0) + need*3/2
 }

@@ -1,0 +1,28 @@
+package shelf
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"headroom/internal/core/codec"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// The default room is full of the smallest volumes, and the newer half have taken the slots of the oldest.
+func BenchmarkOpeningAFullShelf(b *testing.B) {
+	const bytes, count = 64 << 10, plan.DefaultCopyBytes / (64 << 10)
+	logs := map[disk.LogID]disk.Contents{}
+	for i := range uint64(count) {
+		p := place{label{Volume: wire.Volume{First: i, Next: i + 1, At: unit.Time(i), Bytes: bytes}}, uint32(i+count/2) % count}
+		logs[p.log()] = disk.Contents{Frames: []disk.Frame{{Data: protowire.AppendBytes(nil, codec.Marshal(&p.label))}}}
+	}
+	for b.Loop() {
+		if s := Open(Config{Plan: &plan.Plan{Nodes: make([]plan.Node, 1)}}, logs, 0); len(s.Own()) != count {
+			b.Fatalf("it finds %d volumes", len(s.Own()))
+		}
+	}
+}
