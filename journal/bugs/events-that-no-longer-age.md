@@ -9,3 +9,5 @@ Volumes [used to go after two hours](../no-silent-gaps.md). Three things that we
 | A start took 6.9 s to list one edge's 32,768 volumes, which is the default room full of the smallest. | Slots are used again, so volumes were inserted into the middle of a sorted list. | They are sorted first: 0.15 s. Both figures are from `BenchmarkOpeningAFullShelf` on a busy machine. |
 
 Volumes give way once a second, so a burst that fills the disk sooner is still refused for that long.
+
+A catalogue is still one message, of 56 bytes for each volume. Making it took 2.5 ms for 4,096 volumes and 18 ms for 32,768, on a busy machine. Past about 590,000 it would be too long to send. Paging it was not built.
