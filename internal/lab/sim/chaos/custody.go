@@ -144,6 +144,7 @@ func (c *custody) stored(m *world.Machine, edge unit.NodeID, last, f disk.Frame)
 		return
 	}
 	c.counts[wholeCopies]++
+	e.keeper(m.ID) // It may be dropped before its first sync.
 	if end, _ := backup.EndOf(f); !p.whole || end.Pos != p.last.position() {
 		c.cluster.Check.Fail(check.FalseCopy, "%v stores its copy of n%d as whole up to %+v, which it is not", m, edge, end)
 	}
