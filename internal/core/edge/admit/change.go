@@ -10,6 +10,7 @@ import (
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/edge/routes"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
 )
 
@@ -149,6 +150,17 @@ func (d *Desk) extend(r *call.Request) *call.Answer {
 		d.Usage.Renewed(usage.Member{Group: c.Group.Key, Span: c.Route.Span, Rate: c.Rate, TTL: until.Sub(now)}, until)
 	}
 	return a
+}
+
+// recallRenewal takes one from the log. A reservation that had been renewed would otherwise pass for a longer one that never is,
+// and a steward would pick others to give way in its place.
+func (d *Desk) recallRenewal(text []byte, renewed book.Entry, at unit.Time) {
+	id, _, _ := book.Split(text, &renewed)
+	k := book.KeyIn(unit.Tenant(book.TenantOf(text, &renewed)), string(id))
+	if entry, state := d.Book.Find(k); state == book.Live && entry.Expires == renewed.Expires {
+		h := d.HoldingOf(d.Text(k), &entry)
+		d.Usage.Renewed(usage.Member{Group: h.Group.Key, Span: h.Route.Span, Rate: h.Rate, TTL: entry.Expires.Sub(at)}, entry.Expires)
+	}
 }
 
 // RecallRefusals has whatever an earlier process refused go on giving way, unless it has been renewed since.

@@ -10,6 +10,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/work"
 )
 
 // The log has one record for each event, which is also the record of the change itself. So an event
@@ -77,6 +78,15 @@ func (h *History) at(number uint64) (*event, *record.Names, []byte, book.Entry) 
 	return v, p.routes[v.route], p.texts[v.textAt:][:v.textLen], book.Entry{
 		Rate: v.rate, Expires: v.expires, Revision: v.revision, Began: v.began, Stranded: v.stranded, GroupLen: v.groupLen, OwnerLen: v.ownerLen, TenantLen: v.tenantLen,
 	}
+}
+
+// Renewals returns the job of visiting the renewals that are kept, each with its time.
+func (h *History) Renewals(visit func(text []byte, entry book.Entry, at unit.Time)) work.Job {
+	return work.Count(int(h.Next-h.First), func(i int) {
+		if v, _, text, entry := h.at(h.First + uint64(i)); v.renewal {
+			visit(text, entry, v.at)
+		}
+	})
 }
 
 // Add appends the next event.
