@@ -26,5 +26,7 @@ Chaos ran without a break on the newest commit, in batches of fresh seeds. This 
 | b3b3c0e0 | 1076923 | `shortened` | Gate | An edge may dispute a peer's time once a second. One used its turn by being 230 ms behind, so its next answer, which showed a freeze, was dropped. The two directions now have a turn each, and a dispute that moved the time costs none. The second change alone did not mend this seed. An edge that was rightly over 200 ms ahead can still be unheard for a second. |
 | b3b3c0e0 | 1078203 | `bad-events` | Events | After 60 starts, the replayed routes of the events took more than a tiny edge's room. The start's news of its volumes then trimmed a page whose last event none of them had. Such news now trims only what the volumes have. |
 | f9842df1 | 1085362 | `copy-erased` | Backup | A backup could not read its copy, and a shipment that was 3 s late began a new one. That was whole 11 frames short of the old one, which was erased all the same. Any long refill is whole before it has caught up, so the old copy now stays until the new one has all that the edge has said it sent. A backup that has heard nothing but the late shipment can still not tell. |
+| a7d0f202 | 1104964, 1105556, 1105642, 1105646, 1105745, 1106576, 1106978, 1108607 | `wrong-way` | Edge | Chaos had begun to restart edges while a link gives way. A restart forgot which reservations had been renewed, so they passed for long ones that never are, and the steward picked others too. An edge now recalls the renewals among the events that it keeps. All eight pass with that. Of 1,163 trials that only lower a link, 6 failed without it and none with it. |
+| a7d0f202 | 1107840 | `copy-erased` | Checker | It never counted a backup as dropped if that happened before the backup's first sync. The seed passes now that it does. |
 
 **What chaos missed.** An atomic batch that ended an overdraft and admitted in one step made the edge panic. A model tester found that. Chaos now sends such batches, and met the panic in 2 of 400 seeds. Swapping one reservation for a smaller one had met it in none.

@@ -409,3 +409,18 @@ func TestALoweredLinkFitsAlthoughItsOnlyCallerRenews(t *testing.T) {
 		}
 	})
 }
+
+// The whole life of a renewed session could pass for the ttl of a long one that never renews.
+func TestAnEdgesRestartPutsNoOtherSessionInThePlaceOfItsOwn(t *testing.T) {
+	scriptOn(t, ranked, 8, func(s *stage) {
+		edges := s.Others(s.leaderOf(core))
+		small, large := s.sessions(1, "tv", "out", 100*unit.Mbps, edges[0]), s.sessions(8, "tv", "out", unit.Gbps, edges[1])
+		s.Run(2 * sessionTTL)
+		s.Machines[edges[0]].Kill()
+		s.StartOn(s.Machines[edges[0]])
+		s.lowerCore(8 * unit.Gbps)
+		if s.ExpectRelief(append(small, large...), nil, 8*unit.Gbps, 0); everRefused(large) != 0 {
+			s.t.Errorf("%d kbps of the large ones were refused", everRefused(large))
+		}
+	})
+}
