@@ -81,6 +81,7 @@ An entry that is **superseded** describes a design that is gone.
 - [An hour of events](events-on-disk.md): **partly superseded** by [No silent gaps](no-silent-gaps.md)
 - [Events without a second sync](events.md): **partly superseded** by [An hour of events](events-on-disk.md)
 - [Many sessions on one client](many-sessions.md)
+- [Plain calls that share a batch](shared-calls.md)
 
 ## Tenants, and other systems
 
@@ -130,6 +131,7 @@ An entry that is **superseded** describes a design that is gone.
 - [Reading topologies and traces](input-files.md)
 - [Reading a large topology cheaply](large-topologies.md)
 - [Memory and disk of `check`, `init` and `list`](command-memory.md)
+- [The commands at 10,000 edges and 1.5 million reservations](commands-at-scale.md)
 - [Routes from an inventory, and rehearsing a change](inventories.md)
 - [Renaming, removing and forgetting links](renaming-links.md)
 
@@ -171,6 +173,7 @@ An entry that is **superseded** describes a design that is gone.
 - [The audit of continue or break](audit-of-continue-or-break.md)
 - [The audit of the front door](audit-of-the-front-door.md)
 - [What the rebuild costs](what-the-rebuild-costs.md)
+- [One core, beside its floor](beside-the-floor.md)
 - [The size of the core](the-size-of-the-core.md)
 - [The cases on real processes, after the rebuild of recovery](the-cases-after-the-rebuild.md)
 - [Tests that failed by chance](flaky-tests.md)

@@ -172,8 +172,10 @@ Other callers have no fix. One has its credential and the server's certificate, 
 | A replaced machine's `Modify` can be hidden. | A revision has a time, and no machine. The models found this too. [No whole fix](lasting-tombstones.md#the-other-rows-about-lost-sessions). | `…AModifyAtAReplacedMachineIsHiddenByOneAtItsReplacement` |
 | A stopped edge breaks if its home is refounded. | The register is gone. | `…AnEdgeThatWasStoppedWhileItsHomeWasRefoundedBreaks` |
 | A session gives way in vain beside a group of several classes. | [Two tries](giving-way.md#limits) made it rare. To be exact, a report would have to name every group. | `…ASessionGivesWayInVainBesideAGroupOfSeveralClasses` |
-| The tombstones that a start finds count against no tenant. | [Their records name none](bugs/lasting-tombstones-were-nobodys.md). | `…TheTombstonesThatAStartFindsAreNobodys` |
-| A gateway loses steward machines that all move at once. | [Only edges could say where they are](bugs/a-fleet-loses-machines-that-all-move.md). | `…AFleetDoesNotFindStewardMachinesThatHaveAllMoved` |
+| Books from before their first commit ignore a late witness. | [A fix needs a proof that is older than the books](second-reading-of-the-front-door.md#honest-witnesses). | `…LaterBooksThatArePutBackToBeforeTheirFirstCommitIgnoreALateWitness` |
+| A gateway that is cut off loses steward machines that are all replaced. | [Nothing that it trusts can vouch for the new ones](bugs/a-fleet-loses-machines-that-all-move.md). | |
+| A silent edge is retired with unread events, and a read token can delay a retirement. | [A dead edge's events cannot be read, and names are not kept by token](bugs/retire-did-not-wait-for-every-export.md). | |
+| A lost tail counts towards no tenant's limit. | [Nobody knows whose it was](audit-of-the-front-door.md#how-the-checks-were-chosen). | |
 | One tenant's flood slows another. | [They share a core, and a new connection is nobody's](fair-api.md#where-it-stops). | |
 | A lagging reader slows admits. | [Slices made its pages cheaper, but the 5 ms is not shown](no-silent-gaps.md#a-lagging-reader). | |
 | A slow or dark backup leaves a gap in the events. | As [a backup with no room](copies-that-stay-behind.md#backups-with-no-room): the edge may not wait for it. | |
