@@ -52,6 +52,7 @@ An entry that is **superseded** describes a design that is gone.
 
 ## Sharing links
 
+- [The sharing policy, as of 0.7.0](the-sharing-policy.md)
 - [Slack goes where it prevents most false rejects](ladders.md)
 - [Slack in whole request sizes](whole-sizes.md)
 - [Making the one retry succeed](retries.md)
@@ -159,6 +160,7 @@ An entry that is **superseded** describes a design that is gone.
 - [A model of the counting rule](counting-model.md)
 - [Modelling the founding](modelling-the-founding.md)
 - [The simulator: what to check, how hard to hit, and what it found](simulator.md)
+- [What chaos covers, as of 0.7.0](what-chaos-covers.md)
 - [One invariant, checked at its cause](one-invariant.md)
 - [Checking a recovery that continues or breaks](checking-continue-or-break.md)
 - [Finding the faults of refounding sooner](finding-refounding-faults.md)
