@@ -152,6 +152,7 @@ An entry that is **superseded** describes a design that is gone.
 - [Trying the manual from a fresh clone](first-use.md)
 - [What a second user found](second-use.md)
 - [Contradictions in the manual](contradictions-in-the-manual.md)
+- [Fine print, as of 0.7.0](fine-print.md)
 
 ## Models, checkers and audits
 

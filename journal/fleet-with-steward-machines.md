@@ -10,7 +10,7 @@ At f8b4096 a third of the edges missed 5 ms on separate machines, and the leadin
 The build was 12264e8. There were 400 one-core edges, 16 four-core steward machines and a judge. The trace was `evening` with seed 1, for 30 s. The order was new, old, bare, new, old, and new with `--outage`,
 all on the same machines. The old release left the steward machines idle, so the new one had 64 cores more.
 
-[The manual](../docs/figures.md#on-separate-machines) has the table. These figures are not in it:
+[The published page](figures-at-36f29d99.md#on-separate-machines) has the table. These figures are not in it:
 
 | | f8b4096 | New | With the outage | Bare |
 | --- | --- | --- | --- | --- |

@@ -1,6 +1,19 @@
 # What chaos covers, as of 0.7.0
 
-[The manual](../docs/simulator.md#chaos) has the faults and the invariant. This is the rest.
+[The manual](../docs/simulator.md#chaos) has the invariant. This is the rest.
+
+## Faults
+
+Clients send every operation, with repeats and late copies. Some name revisions in their Modifys, and some use the longest ids. The seed picks some features, such as groups, classes, tenants, atomic batches and a default `wait`, and some of these faults:
+
+| Where | Faults |
+| --- | --- |
+| Network | Messages are lost, repeated, delayed and reordered. Partitions go one way or both. Lines narrow to a few kB a second. |
+| Machines | Processes pause, crash and stop cleanly, also in the middle of a step. Machines lose power, and with it their boot marks. |
+| Disks | They stall, die, lose their tails, or are corrupted, wiped, copied over or put back, also a region at a time. Reads of copies and of the plan fail, for a while or for good. Some disks are trusted. |
+| Clones | A node starts on a second machine, while the first goes on serving clients. So does a steward's only member. Replaced machines boot again. |
+| Clocks | Wall clocks are stepped by up to 20 years, and slewed by up to 8%. Oscillators are off by up to 500 ppm. Machines are suspended, or restart in another time namespace. |
+| Operators | They change capacities, ttls, limits, paths and machines. They cut fibres, end fences, free dead edges, give up backups and refound stewards. They put many disks back and declare it. |
 
 ## Themes
 
