@@ -1,11 +1,13 @@
 package edge_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 func TestEachClassFillsALinkToItsLimitAndNoFurther(t *testing.T) {
@@ -68,6 +70,34 @@ func TestALimitAddedUnderLoadDrainsAndCountsAnEdgeThatIsCutOff(t *testing.T) {
 	c.Run(time.Second)
 	if more, _ := c.fill(0, "bare", 25*mbps); len(more) < 9 {
 		t.Fatalf("only %d more fit once the limit is gone", len(more))
+	}
+}
+
+func TestALimitAddedDuringACheckInRefusesNoRenewal(t *testing.T) {
+	c := newCluster(t, network{})
+	edge := c.follower()
+	held := c.must(edge, c.reserve("bare", 25*mbps))
+	var late []func()
+	c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		statement, is := m.(*wire.Statement)
+		if is && to == edge && statement.NewestLimit == 0 {
+			kept := *statement
+			kept.Lines = slices.Clone(kept.Lines)
+			late = append(late, func() { c.node(edge).Receive(from, &kept) })
+		}
+		return is && to == edge
+	}
+	c.Machines[edge].PowerOff()
+	c.start(edge)
+	c.Run(time.Second)
+	c.apply(network{classes: "[{id: call}, {id: tv, up_to: 70%}]"})
+	c.Run(50 * tick)
+	for _, deliver := range late {
+		c.Machines[edge].Do(deliver)
+	}
+	c.must(edge, extending(held))
+	if a := c.ask(edge, c.reserve("bare", 1)); a.Outcome != call.Rejected {
+		t.Errorf("without quota of the limit, a new request is answered %+v", a)
 	}
 }
 

@@ -272,6 +272,9 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 			q.moved += max(0, l.Granted-s.granted)
 		}
 		s.granted, s.returned, s.sent = max(s.granted, l.Granted), max(s.returned, l.Returned), max(s.sent, l.Returned)
+		if !s.stated {
+			s.standInForLimitsAfter(m.NewestLimit)
+		}
 		s.inherits, s.stated = false, true
 		a.mark.note(s)
 		q.Touch(s)
@@ -291,4 +294,13 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 	a.answered = a.answered || answered
 	a.stocked = a.stocked || a.answered && !slices.ContainsFunc(a.shares, unstated)
 	q.trySettle(a)
+}
+
+// standInForLimitsAfter has a link's quota cover the limits that the plan has and the ledger has yet to make.
+func (s *Share) standInForLimitsAfter(newest unit.LinkID) {
+	for _, limit := range s.Limits() {
+		if limit.Link > newest && !limit.stated {
+			limit.inherits = !s.Overdrawn()
+		}
+	}
 }
