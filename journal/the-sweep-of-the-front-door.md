@@ -35,5 +35,6 @@ Chaos ran without a break on the newest commit, in batches of fresh seeds. This 
 | bc1c0bf0 | 1115859 | `revived` | Gate | **Open.** It is what remains of seed 1076923. Both clocks of an edge froze twice within a second, under a wrong wall clock. A peer used its turn by being 206 ms ahead, so its next answer was dropped, and an admit's ttl fell 0.86 s short. The seed passes without the pause. More turns would let a lying edge stop admits more often. |
 | bc1c0bf0 | 1116351 | `stuck` | Chaos | **Open.** After a blackout, only the one edge and a dark machine had the newest plan. The other machines waited 30 s for it, as [designed](../docs/recovery.md), and served after 32 s. Chaos allows 10 s, and was left so. |
 | 02127aa4 | 2003655 | `lost` | Edge | Nothing was lost. An edge adopted a new class limit while it was checking in, so its link's quota did not stand in for the limit's, and renewals got `CATCHING_UP` until the steward stated that. Fixed. |
+| 02127aa4 | 2048006 | `shortened` | Gate | **Open.** The same pause as in seed 1115859 dropped the answer that showed a freeze of 26 ms, on a wall clock that was 229 ms behind. The seed passes without the pause. |
 
 **What chaos missed.** An atomic batch that ended an overdraft and admitted in one step made the edge panic. A model tester found that. Chaos now sends such batches, and met the panic in 2 of 400 seeds. Swapping one reservation for a smaller one had met it in none.
