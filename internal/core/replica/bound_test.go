@@ -252,3 +252,31 @@ func TestMachinesWaitForALaterPlanOnlyIfAnEdgeHasNamedIt(t *testing.T) {
 		}
 	}
 }
+
+// namePlanOfOneEdge gives the edge a later plan, which the running machines have heard of from another machine too.
+func namePlanOfOneEdge(c *cluster, machines ...unit.NodeID) {
+	later := *c.plan
+	later.Version++
+	c.nodes[3].handle(func() { c.nodes[3].host.SetPlan(&later) })
+	for _, id := range machines {
+		c.nodes[id].host.HeardPlan(later.Rank())
+		c.nodes[id].host.EdgeNamed(later.Rank())
+	}
+}
+
+func TestKnownIssueMachinesWaitHalfAMinuteForAPlanThatOnlyOneEdgeCanGive(t *testing.T) {
+	c := running(t, 1, "abca", trusted, withEdge, func(c *cluster) { c.plan.MachinesOnly = true })
+	c.blackout(1, 2, 3)
+	namePlanOfOneEdge(c, 1, 2)
+	c.wantNoCommit(25 * time.Second)
+	c.awaitCommit(10 * time.Second)
+}
+
+func TestUnboundMachinesNeverGiveUpOnALaterPlanThatAnEdgeShows(t *testing.T) {
+	c := running(t, 1, "abca", withEdge, func(c *cluster) { c.plan.MachinesOnly = true })
+	c.blackout(0, 1, 2, 3)
+	namePlanOfOneEdge(c, 0, 1, 2)
+	c.wantNoCommit(2 * time.Minute)
+	c.changePlan(func(*plan.Plan) {})
+	c.awaitCommit(5 * time.Second)
+}

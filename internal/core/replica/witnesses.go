@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,16 +34,20 @@ type witnesses struct {
 	until   unit.Mono
 	under   *plan.Plan // The edges of this plan have been called.
 	reached bool       // Some node has answered.
+	namedAt unit.Mono  // An answer first named a later plan then, or none has.
 }
 
 // witnessReplied notes an answer. A node with a later plan is awaited until that has arrived, or it falls silent.
+// An edge cannot give the plan by itself, so a replica whose disk is believed awaits it only as long as a jury may take.
 func (p *probe) witnessReplied(m *wire.RaftTestimony) {
 	h, w, node := p.g.host, &p.witnesses, m.Route.From.Node()
 	w.reached = true
 	switch i := slices.Index(w.silent, node); {
 	case i < 0:
 	case m.Plan.After(h.plan.Rank()):
-		if h.plan.HasAuthority(node) || h.heardPlan.After(h.plan.Rank()) {
+		w.namedAt = cmp.Or(w.namedAt, h.now)
+		givesUp := p.g.intact() && h.now.Sub(w.namedAt) >= waitForJury
+		if h.plan.HasAuthority(node) || h.heardPlan.After(h.plan.Rank()) && !givesUp {
 			w.until = h.now.Add(waitForWitnesses)
 		}
 		h.Env.Send(node, &wire.Ping{Plan: h.plan.Rank()})
@@ -116,7 +121,7 @@ func (p *probe) callWitnesses() {
 	if first && (len(called) > 0 || slices.ContainsFunc(h.informants(), outsider)) { // A member's own answer names no plan.
 		called = slices.Concat(called, p.g.Voters(), h.informants())
 	}
-	if w.under = h.plan; first || len(called) > 0 {
+	if w.under, w.namedAt = h.plan, 0; first || len(called) > 0 {
 		called = slices.Compact(slices.Sorted(slices.Values(append(called, p.awaitedWitnesses()...))))
 		w.silent = slices.DeleteFunc(called, func(n unit.NodeID) bool { return n == h.Self })
 		w.until, p.askAt = h.now.Add(waitForWitnesses), h.now

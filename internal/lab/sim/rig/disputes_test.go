@@ -42,3 +42,22 @@ func TestAnEdgeThatHasJustDisputedTheTimeStillShowsAFreeze(t *testing.T) {
 		})
 	}
 }
+
+// A turn for each new lead would let a lying edge stop another's admits more often.
+func TestKnownIssueAPeerThatWasJustAheadCannotShowAFreeze(t *testing.T) {
+	knownBreach(t, withOneMachine, refused, func(s *stage, wasAhead bool) {
+		m, nodes := s.Machines[holder], s.Plan().Nodes
+		peers := nodes[holder].Peers
+		peer := peers[slices.IndexFunc(peers, func(id unit.NodeID) bool { return !nodes[id].StewardMachine })]
+		hear := func(time unit.Time) { s.Node(holder).Receive(peer, &wire.Pong{Time: time, Wall: time, Trusted: true}) }
+		if wasAhead {
+			m.Do(func() { hear(s.Time().Add(300 * time.Millisecond)) })
+		}
+		s.Run(100 * tick)
+		s.freezeBothClocks(time.Second, m)
+		m.Do(func() {
+			hear(s.Time())
+			s.promise(!s.Node(holder).Edge().Clock.Trusted, refused, "the peer's answer is ignored")
+		})
+	})
+}
