@@ -269,8 +269,8 @@ func (t *trial) hasMajority(s unit.StewardID) bool {
 	return holds(t.voters(s)) && holds(known.Voters) && !t.awaitsOnlyAnOperator(s)
 }
 
-// awaitsOnlyAnOperator reports whether a copied member of three is still on trial although the other two have elected a leader.
-// They are then shrinking to a pair, which has no majority without the copy. See journal/moves-while-shrinking.md.
+// awaitsOnlyAnOperator reports whether one copied member of three, or two of five, are still on trial although the others have elected a leader.
+// They are then shrinking by one, which leaves no majority without a copy. See journal/moves-while-shrinking.md.
 func (t *trial) awaitsOnlyAnOperator(s unit.StewardID) bool {
 	onTrial, led := 0, 0
 	for _, id := range t.voters(s) {
@@ -281,5 +281,5 @@ func (t *trial) awaitsOnlyAnOperator(s unit.StewardID) bool {
 			led++
 		}
 	}
-	return len(t.voters(s)) == 3 && onTrial == 1 && led == 2
+	return onTrial > 0 && led == onTrial+1 && led+onTrial == len(t.voters(s))
 }

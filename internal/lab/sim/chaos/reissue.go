@@ -1,10 +1,6 @@
 package chaos
 
-import (
-	"slices"
-
-	"headroom/internal/core/unit"
-)
+import "headroom/internal/core/unit"
 
 // reissueMachines does as an operator whose steward machines have lost the plan, and can get it from nobody.
 // A machine believes only the machines that its own plan names, or most of that plan's edges if those offer the same.
@@ -34,5 +30,5 @@ func (t *trial) cannotLearnPlan(machine unit.NodeID) bool {
 			return false
 		}
 	}
-	return own.MachinesOnly && witnesses <= max(1, edges/2) && slices.ContainsFunc(t.Others(), informed)
+	return own.MachinesOnly && witnesses <= max(1, edges/2) && t.Plan().Rank().After(own.Rank())
 }
