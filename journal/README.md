@@ -177,6 +177,7 @@ An entry that is **superseded** describes a design that is gone.
 - [The audit of the front door](audit-of-the-front-door.md)
 - [What the rebuild costs](what-the-rebuild-costs.md)
 - [One core, beside its floor](beside-the-floor.md)
+- [The doors, tenants and recovery, timed on a quiet machine](doors-on-a-quiet-machine.md)
 - [The size of the core](the-size-of-the-core.md)
 - [The cases on real processes, after the rebuild of recovery](the-cases-after-the-rebuild.md)
 - [Tests that failed by chance](flaky-tests.md)
