@@ -29,7 +29,7 @@ A hop costs two reads and two writes for a lone call, and two wake-ups. Under lo
 | That, with a yield before each write | 46, beside the 50 | 24,100 | 129 | |
 | **No goroutine for a small call** | 23, 24 | 35,200, 44,200 | 95, 73 | 102 to 117 |
 
-In the last row the gateway used 1.6 and 2.1 of its four cores, and the callers and edges were short of CPU too. So 50,000 is an inference, of 2.4 cores.
+In the last row the gateway used 1.6 and 2.1 of its four cores, and the callers and edges were short of CPU too. So 50,000 is an inference, of 2.4 cores. That was wrong: [on a quiet machine](doors-on-a-quiet-machine.md) it takes about 3.6.
 A `BatchStream` costs 6 to 7 µs an operation, and did carry 50,000. JSON over HTTP/1.1 costs 66 µs at 12,000 a second, of which a quarter is system calls. It has no shortcut, which by its profile would save about a fifth.
 
 I had guessed that the libraries' clients were the cost, with their goroutines and separate writes. Our own client alone was hardly better than grpc-go.
