@@ -129,13 +129,13 @@ func (c *Cut) keep(rank int, size unit.Kbps) unit.Kbps {
 }
 
 // Refuses reports whether a renewal must give way, given what its end would free and the use of its class.
-// A loose one that is far larger than what is lacking is passed over, since a smaller one will do.
+// A loose one that is far larger than what is lacking is passed over, if there is a smaller one.
 func (c *Cut) Refuses(rank int, frees unit.Kbps, u ClassUse) bool {
 	if i := slices.IndexFunc(u.Lots, func(l Lot) bool { return l.Size == frees }); i >= 0 {
 		return u.Lots[i].Stays > c.keep(rank, frees)
 	}
 	over := u.loose() - c.keep(rank, looseSize)
-	return frees > 0 && over > 0 && frees <= over+2*u.Grain
+	return frees > 0 && over > 0 && (frees <= over+2*u.Grain || frees >= u.loose())
 }
 
 // FirstToGiveWay is the rank of the most important class that may give way, among so many. The first of several never does.

@@ -88,3 +88,13 @@ func TestOneRoundOfRenewalsRefusesEnoughAndNoneThatFitsBesideItsClassAndThoseBef
 		}
 	}
 }
+
+// A stream that serves several classes counts as several pieces, so the grain can be far below its size.
+func TestTheOnlyLooseStreamIsNotPassedOverForASmallerOne(t *testing.T) {
+	use := ClassUse{Used: 1600, Grain: 533}
+	for keep, want := range map[unit.Kbps]bool{1441: true, 1600: false} {
+		if cut := (&Cut{Keep: keep}); cut.Refuses(0, use.Used, use) != want {
+			t.Errorf("when %d kbps may stay, it is refused: %v", keep, !want)
+		}
+	}
+}
