@@ -39,6 +39,9 @@ func (t *trial) blackout() bool {
 func (t *trial) leaveMinorityDark() {
 	hosts := slices.Clone(t.Plan().Hosts())
 	t.rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	for s := range t.Plan().Stewards { // A new one has had no leader to name its voters.
+		t.fewestVoters = min(t.fewestVoters, len(t.voters(unit.StewardID(s))))
+	}
 	t.dark = hosts[:survivorsAllowed(min(len(hosts), t.fewestVoters))]
 	t.Logf("FAULT the fleet loses power, and %v stay dark", t.dark)
 	t.counts[darkMinorities] += count(len(t.dark) > 0)
