@@ -28,6 +28,23 @@ Wholly new tests were read only where they replace one.
 
 The audit's two new allowances are for a new middle class, and for a blackout within a fence, which is a known issue. Apart from the first row, these verdicts rest on the code and the authors' accounts, and not on traces.
 
+## The changes after dedf703d
+
+Another model that wrote none of them read these. It traced the three `stuck` seeds at 02127aa4, and judged the rest by the code.
+
+| Change | Verdict |
+| --- | --- |
+| 2090183, an operator for two copies among five | **Narrowed, and a known issue.** Three of the five had been cloned, and one's original reported its sound clone as gone, so the fault model allows this seed an operator. But the new rule asked for no removal. For five it now needs a third member that is leaving, was cloned or lost data. The same wait also follows a mere minority's move during a removal, which the model does not allow and no page listed. |
+| 2093401, a new folder when no node has the plan | **Narrowed.** The lone member was wiped, and the old operator never offered a refounding that a node could take. But the new rule would also have restored a plan that a sound majority forgot. It now needs the first steward to have lost its majority. The real `refound` goes on from the nodes' plan, and that is still not simulated here. |
+| 1107840, a backup dropped before its first sync | Stands. It must still have been dropped, and another must have synced as much, unless the plan gives no backups. |
+| 2145116, the last blackout | Stands. One of a new steward's two founders was dark, and an edge is promised nothing until its home has a majority. |
+| Restarts while a link gives way | Stricter. |
+| The audit's late quota | Stands. It allows only the length of the later outage, as the known issue does. |
+| The audit's middle class | The old demand was wrong, but **the allowance is too wide**: any such stranded reservation may be extended, whether or not room is being made for it. Not changed. |
+| The audit's allowances for a stranded session's rejected renewal, and for a renewal near any crash | **Probably obsolete.** The first now gets `QUOTA_ON_ITS_WAY`, which is no refusal, and refusals are promised to outlast a restart or an election. So the audit would see a relapse only as a late or lapsed session. Not changed, since no run without them was made. |
+
+Both narrowed rules still pass their seeds at 02127aa4.
+
 ## Released programs
 
 **`pathLinks` works again.** It had been made a no-op, although 36f29d99 documents it and its Go client sends it.

@@ -12,23 +12,34 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// The removal may have been committed with an ack that the copy has forgotten, so the three already count as a pair.
-func TestAMoveWhileThreeShrinkToTwoWaitsForAnOperator(t *testing.T) {
-	c := running(t, 1, "abc")
-	leader := c.leader()
-	moved, leaver := c.nodes[(leader.id+1)%3], c.nodes[(leader.id+2)%3]
-	moved.stopCleanly()
-	leader.handle(func() {
-		leader.group().leadership.repairer.propose(pb.ConfChangeRemoveNode, leaver.group().id)
-	})
-	c.run(100 * ms)
-	moved.startMoved()
-	c.wantNoCommit(2 * replaceAfter)
-	if got := moved.group().Awaited(); !slices.Equal(got, []unit.NodeID{moved.id}) {
-		t.Fatalf("it says that it waits for %v\n%s", got, c)
+// The removal may have been committed with an ack that a copy has forgotten, so the leaver already counts for nothing.
+func TestKnownIssueAMinorityThatIsMovedWhileAStewardShrinksNeedsAttest(t *testing.T) {
+	for _, regions := range []string{"abc", "abcde"} {
+		c := running(t, 1, regions)
+		leader := c.leader()
+		others := slices.Delete(slices.Clone(c.nodes), int(leader.id), int(leader.id)+1)
+		leaver, movers := others[0], others[1:1+len(regions)/2]
+		for _, moved := range movers {
+			moved.stopCleanly()
+		}
+		leader.handle(func() {
+			leader.group().leadership.repairer.propose(pb.ConfChangeRemoveNode, leaver.group().id)
+		})
+		c.run(100 * ms)
+		var copies []unit.NodeID
+		for _, moved := range movers {
+			moved.startMoved()
+			copies = append(copies, moved.id)
+		}
+		c.wantNoCommit(2 * replaceAfter)
+		for _, moved := range movers {
+			if got := moved.group().Awaited(); !slices.Equal(got, copies) {
+				t.Fatalf("it says that it waits for %v\n%s", got, c)
+			}
+			moved.handle(func() { moved.host.Vouch() })
+		}
+		c.awaitCommit(3 * time.Second)
 	}
-	moved.handle(func() { moved.host.Vouch() })
-	c.awaitCommit(3 * time.Second)
 }
 
 func TestALeaderThatCannotCommitARemovalResigns(t *testing.T) {

@@ -1,6 +1,11 @@
 package chaos
 
-import "headroom/internal/core/unit"
+import (
+	"slices"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
 
 // reissueMachines does as an operator whose steward machines have lost the plan, and can get it from nobody.
 // A machine believes only the machines that its own plan names, or most of that plan's edges if those offer the same.
@@ -30,5 +35,6 @@ func (t *trial) cannotLearnPlan(machine unit.NodeID) bool {
 			return false
 		}
 	}
-	return own.MachinesOnly && witnesses <= max(1, edges/2) && t.Plan().Rank().After(own.Rank())
+	lostWithArbiter := t.Plan().Rank().After(own.Rank()) && !t.hasMajority(plan.Arbiter) // One that has a majority must bring its plan back itself.
+	return own.MachinesOnly && witnesses <= max(1, edges/2) && (slices.ContainsFunc(t.Others(), informed) || lostWithArbiter)
 }
