@@ -41,5 +41,7 @@ Chaos ran without a break on the newest commit, in batches of fresh seeds. This 
 | 02127aa4 | 2093401 | `stuck` | The operator | A plan reached only the lone member, which was then wiped, and a replaced machine. The operator went on building on that plan, so no node took its refounding. It now puts the plan into the member's new folder. A real one would refound from the plan before, which was not tried. |
 | 02127aa4 | 2113786 | `wrong-way` | Giving way | Before `finish-upgrade`, a limit stayed 159 kbps over for good. A stream of several classes counts as several pieces, so an edge passed over its only stream in the hope of a smaller one. Fixed. |
 | 02127aa4 | 2145116 | `stuck` | Chaos | It kept one node of three dark, which was one of the two founders of a steward made 0.1 s before. So that had no majority. Chaos now counts the founders of a steward that has yet to lead. |
+| 02127aa4 | 2161010 | `wrong-way` | Giving way | **Open.** The leader changed while sessions gave way, and one small one too many was refused, as in seed 1117844. |
+| 02127aa4 | 2164622 | `needless-doubt` | Checker | An edge with little memory may forget the Release of a lost id, so the checker ignored one. It then demanded a new admit of an edge that had rightly remembered it. It now allows either. |
 
 **What chaos missed.** An atomic batch that ended an overdraft and admitted in one step made the edge panic. A model tester found that. Chaos now sends such batches, and met the panic in 2 of 400 seeds. Swapping one reservation for a smaller one had met it in none.
