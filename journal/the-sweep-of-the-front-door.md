@@ -43,5 +43,6 @@ Chaos ran without a break on the newest commit, in batches of fresh seeds. This 
 | 02127aa4 | 2145116 | `stuck` | Chaos | It kept one node of three dark, which was one of the two founders of a steward made 0.1 s before. So that had no majority. Chaos now counts the founders of a steward that has yet to lead. |
 | 02127aa4 | 2161010 | `wrong-way` | Giving way | **Open.** The leader changed while sessions gave way, and one small one too many was refused, as in seed 1117844. |
 | 02127aa4 | 2164622 | `needless-doubt` | Checker | An edge with little memory may forget the Release of a lost id, so the checker ignored one. It then demanded a new admit of an edge that had rightly remembered it. It now allows either. |
+| 02127aa4 | 2173416 | `copy-erased` | Backup | **Open.** A replaced machine ran on, and could not read its copy. It took a refill that was meant for its replacement, and began that over the whole copy. The same step wrote a whole one again, so only a power loss within it would have left none. |
 
 **What chaos missed.** An atomic batch that ended an overdraft and admitted in one step made the edge panic. A model tester found that. Chaos now sends such batches, and met the panic in 2 of 400 seeds. Swapping one reservation for a smaller one had met it in none.
