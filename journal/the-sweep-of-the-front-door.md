@@ -36,13 +36,19 @@ Chaos ran without a break on the newest commit, in batches of fresh seeds. This 
 | bc1c0bf0 | 1116351 | `stuck` | Chaos | **Open.** After a blackout, only the one edge and a dark machine had the newest plan. The other machines waited 30 s for it, as [designed](../docs/recovery.md), and served after 32 s. Chaos allows 10 s, and was left so. |
 | 02127aa4 | 2003655 | `lost` | Edge | Nothing was lost. An edge adopted a new class limit while it was checking in, so its link's quota did not stand in for the limit's, and renewals got `CATCHING_UP` until the steward stated that. Fixed. |
 | 02127aa4 | 2048006 | `shortened` | Gate | **Open.** The same pause as in seed 1115859 dropped the answer that showed a freeze of 26 ms, on a wall clock that was 229 ms behind. The seed passes without the pause. |
-| 02127aa4 | 2040676 | `stuck` | Replica | It looked like seed 1116351, but a replay with more patience showed that this wait had no end. The dark machine's last pings had named the plan too, so each answer of the one edge renewed the wait. A replica on a trusted disk now gives up after 30 s. |
-| 02127aa4 | 2090183 | `stuck` | The operator | Five members had an uncommitted removal, and two of the four who would stay were copies. That is [the known circle](moves-while-shrinking.md), which needs an operator. The simulated one stepped in only for three members, and now does for five. |
+| 02127aa4 | 2040676 | `stuck` | Replica | It looked like seed 1116351, but a replay with more patience showed that this wait had no end. The dark machine's last pings had named the plan too, so each answer of the one edge renewed the wait. A replica on a trusted disk now gives up after 30 s, which is still more than chaos allows. |
+| 02127aa4 | 2090183 | `stuck` | The operator | Five members had an uncommitted removal, and two of the four who would stay were copies. That is [the known circle](moves-while-shrinking.md), which needs an operator. The simulated one stepped in only for three members, and now does for five, by a rule that [was then narrowed](second-reading-of-the-front-door.md). |
 | 02127aa4 | 2093401 | `stuck` | The operator | A plan reached only the lone member, which was then wiped, and a replaced machine. The operator went on building on that plan, so no node took its refounding. It now puts the plan into the member's new folder. A real one would refound from the plan before, which was not tried. |
 | 02127aa4 | 2113786 | `wrong-way` | Giving way | Before `finish-upgrade`, a limit stayed 159 kbps over for good. A stream of several classes counts as several pieces, so an edge passed over its only stream in the hope of a smaller one. Fixed. |
 | 02127aa4 | 2145116 | `stuck` | Chaos | It kept one node of three dark, which was one of the two founders of a steward made 0.1 s before. So that had no majority. Chaos now counts the founders of a steward that has yet to lead. |
 | 02127aa4 | 2161010 | `wrong-way` | Giving way | **Open.** The leader changed while sessions gave way, and one small one too many was refused, as in seed 1117844. |
 | 02127aa4 | 2164622 | `needless-doubt` | Checker | An edge with little memory may forget the Release of a lost id, so the checker ignored one. It then demanded a new admit of an edge that had rightly remembered it. It now allows either. |
 | 02127aa4 | 2173416 | `copy-erased` | Backup | **Open.** A replaced machine ran on, and could not read its copy. It took a refill that was meant for its replacement, and began that over the whole copy. The same step wrote a whole one again, so only a power loss within it would have left none. |
+| 02127aa4 | 2195973 | `needless-doubt` | Checker | As seed 2164622. |
+| 02127aa4 | 2195996 | `stuck` | Chaos | **Open.** The wait of 30 s, as in seed 1116351. |
+
+**The last sweep.** Of the 200,000 seeds from 2,000,000 on, 12 failed at 02127aa4, so the aim of none was missed. None of them overbooked a link or lost a reservation.
+Three were faults of the product that have since been fixed or bounded, five are its known limits, and four were faults of chaos or a checker.
+One of those limits, seed 2090183, now passes because the simulated operator steps in. The sweep was not repeated after these changes.
 
 **What chaos missed.** An atomic batch that ended an overdraft and admitted in one step made the edge panic. A model tester found that. Chaos now sends such batches, and met the panic in 2 of 400 seeds. Swapping one reservation for a smaller one had met it in none.
