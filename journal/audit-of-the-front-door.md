@@ -75,3 +75,9 @@ Where they were looked into, the machine was slow at that moment too. Only a qui
 
 One miss is not explained. `medley` with seed 3 at a0dc1980 had 181 false rejects in 19,822, from 2 to 5 s after one region's slow network was mended, and up to 7 s after another's cut.
 Most were `QUOTA_ON_ITS_WAY`, chiefly in the region that had been cut off, and no quota was frozen. The bare write took at most 61 ms then. That is within promise 5's 15 s, and past the audit's 2 s.
+
+## The whole run
+
+All 57 trials then ran once on edc32438, seven at a time, which alone loaded the 32 cores to about 40. Every answer was right, and no trial had too many settled false rejects. It exited with 3 all the same.
+Six trials missed 5 ms at p99: `quiet` had 10.4 ms at its cut-off edge, and `refounds`, `same-boot`, `rolling`, `tails` and `snapshots` had 5.1 to 5.8. In 17 places the disk was too slow to judge by.
+The trials share one disk, so a run of one at a time is needed to say how much of that is the product's.
