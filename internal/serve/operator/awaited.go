@@ -56,7 +56,7 @@ func reachBackups(c *v1.GetClusterResponse, backups []string) string {
 }
 
 // fenceProblems are about the running edges that have a fence. They need more than an edge's summary has.
-func fenceProblems(p *plan.Plan, edges []standing) []edgeProblem {
+func fenceProblems(p *plan.Plan, edges []standing, summaries []*v1.EdgeSummary) []edgeProblem {
 	named := map[string]*standing{}
 	for _, id := range p.Unretired() {
 		named[p.Nodes[id].Name] = &edges[id]
@@ -66,8 +66,15 @@ func fenceProblems(p *plan.Plan, edges []standing) []edgeProblem {
 		runs := e.Answers || e.LastHeard == nil && e.Health != v1.Health_HEALTH_SILENT
 		return fenced && runs && !named[e.Id].ordered
 	}
+	// One command serves both kinds of fenced edge, and those whose start is about to meet a refounding's fence.
+	var names []string
+	for _, e := range summaries {
+		if needsOrder(e) || e.Awaited && e.Health == v1.Health_HEALTH_WAITING {
+			names = append(names, e.Id)
+		}
+	}
 	// --keep-restored keeps the command away from the dead edges of a wide target.
-	remedy := func(names []string) string {
+	remedy := func([]string) string {
 		command := edgeTarget(names, topology.AllEdges+" --keep-restored --every-fence")
 		return "'headroom fence end " + command + "' gives the quota back, and stops no traffic. It attests that the machine that ran before has been " +
 			"powered off or rebooted since, and that nothing is in use but what the edge lists. After a mere power loss that is so."

@@ -149,7 +149,7 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, words map
 		}
 	}
 	out.Rejects = describeRejects(total)
-	out.Problems = findProblems(withFaultsOfDraining(out, p, edges), append(fenceProblems(p, edges), backupProblems(p, edges)...)...)
+	out.Problems = findProblems(withFaultsOfDraining(out, p, edges), append(fenceProblems(p, edges, out.Edges), backupProblems(p, edges)...)...)
 	out.Problems = append(out.Problems, missedProblems(p, stewards, silent)...)
 	return out
 }
