@@ -1,5 +1,7 @@
 package api
 
+import "time"
+
 // Limits that an edge enforces on what it is sent.
 const (
 	MaxMessageBytes = 256 << 10
@@ -9,3 +11,6 @@ const (
 	// MaxExportNameBytes bounds the name in a ReportExport.
 	MaxExportNameBytes = 256
 )
+
+// LeadHold is the longest that a node holds a call of GetLead.
+const LeadHold = 5 * time.Second

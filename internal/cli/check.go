@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"headroom/internal/config/placement"
+	"headroom/internal/config/routing"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/workload"
@@ -113,7 +114,7 @@ func checkInput(path string, largest unit.Kbps, memory int64) (checkResult, erro
 	}
 	s := &checkSummary{Edges: len(t.Edges), Regions: len(t.Regions()), Links: len(t.Links), Thin: []checkThin{}}
 	s.Stewards, s.Advised = len(t.Stewards), topology.StewardMachinesFor(len(t.Edges))
-	s.Neediest, s.Memory, s.spread = neediest.Name, placement.MiB(needs), spreadAdvice(t)
+	s.Neediest, s.Memory, s.spread = neediest.Name, placement.MiB(needs), spreadAdvice(t)+takeoverAdvice(t)
 	s.naming = t.CheckNewNames(nil)
 	for _, e := range t.Edges {
 		s.Paths += len(e.Paths)
@@ -134,7 +135,7 @@ func checkInput(path string, largest unit.Kbps, memory int64) (checkResult, erro
 
 func loadForCheck(path string) (*topology.Topology, *workload.Workload, error) {
 	if info, err := os.Stat(path); err != nil || !info.IsDir() {
-		t, err := topology.Load(path)
+		t, err := routing.Load(path)
 		return t, nil, err
 	}
 	w, err := workload.Load(path)

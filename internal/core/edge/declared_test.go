@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/node"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/world"
 )
@@ -59,7 +60,7 @@ func (c *cluster) refoundStewards(p *plan.Plan, away ...unit.NodeID) {
 		}
 		for _, m := range c.Machines {
 			if m.Running() {
-				m.Do(func() { c.node(m.ID).TakeOrder(p) })
+				m.Do(func() { c.node(m.ID).TakeOrder(p, proof.Secret{}) })
 			}
 		}
 		c.onLeader("the refounding is ordered", func(n *node.Node) error { return n.ProposePlan(p) })

@@ -17,9 +17,10 @@ const (
 	RoleReserve             // May read, and reserve, modify, extend and release.
 	RoleAdmin               // May do anything.
 	RoleOperate             // May read, and declare links down and up.
+	RoleExport              // May read, and have retirements wait for its exports. It needs FrontDoorFeatures.
 )
 
-var roleNames = []string{"none", "read", "reserve", "admin", "operate"}
+var roleNames = []string{"none", "read", "reserve", "admin", "operate", "export"}
 
 // Allows reports whether a token with this role may make a call that needs another.
 func (r Role) Allows(need Role) bool {
@@ -64,7 +65,7 @@ type Token struct {
 
 // SeesAll reports whether the token is not confined to its tenant.
 func (t Token) SeesAll() bool {
-	return t.Role == RoleRead || t.Role == RoleOperate || t.Role == RoleAdmin
+	return t.Role == RoleRead || t.Role == RoleExport || t.Role == RoleOperate || t.Role == RoleAdmin
 }
 
 // SpentToken is the entry that ends a rescue token, which edges take on the word of a file in their own folders.

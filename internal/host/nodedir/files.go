@@ -27,6 +27,7 @@ import (
 	"headroom/internal/core/wire"
 	"headroom/internal/host/migrate"
 	"headroom/internal/host/pki"
+	"headroom/internal/host/wal"
 )
 
 // Names that operators and other commands use.
@@ -39,6 +40,10 @@ const (
 	// since the client token sees only one, and the admin's may not go to every edge.
 	AllTenantsToken = "all-tenants"
 	AllTenantsFile  = AllTenantsToken + ".json"
+
+	// ExportToken has the role export, and ExportFile is its credential.
+	ExportToken = "exporter"
+	ExportFile  = ExportToken + ".json"
 )
 
 const (
@@ -168,16 +173,7 @@ func save(dir string, files ...file) error {
 			return err
 		}
 	}
-	return syncDir(dir)
-}
-
-func syncDir(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return f.Sync()
+	return wal.SyncDir(dir)
 }
 
 // clutter is what systems put in a folder unasked: in a file system's root, and where Finder has looked.

@@ -99,7 +99,11 @@ func (l *link) send(p parcel) bool {
 	}
 	if !l.pumping {
 		l.pumping = true
-		go l.pump()
+		select {
+		case l.t.toPump <- l:
+		default:
+			go l.pump()
+		}
 	}
 	return true
 }
@@ -107,7 +111,9 @@ func (l *link) send(p parcel) bool {
 // pump writes until the outbox is empty. What is queued during one write shares the next.
 func (l *link) pump() {
 	waitingSince := time.Now()
-	l.t.writes.Wait()
+	if !l.t.isPartner(l.peer) { // A client waits for the other half's sync as for this one's, so the two must begin together.
+		l.t.writes.Wait()
+	}
 	for {
 		l.mu.Lock()
 		if l.t.ctx.Err() != nil || l.t.isBlocked(l.peer) || l.dismissed() || len(l.conns) == 0 && time.Since(waitingSince) > staleAfter {
@@ -127,8 +133,8 @@ func (l *link) pump() {
 		if c != l.lastConn {
 			l.lastConn, l.out.offset = c, 0 // The pieces sent so far went another way.
 		}
-		data := writeBuffers.Get().(*[]byte)
-		*data = l.out.take((*data)[:0])
+		data := emptyBuffer(&writeBuffers)
+		*data = l.out.take(*data)
 		c.writing.Lock()
 		l.mu.Unlock()
 

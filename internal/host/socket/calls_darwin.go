@@ -1,6 +1,9 @@
 package socket
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 // Read is read(2) on a descriptor that never blocks.
 func Read(fd uintptr, b []byte) (int, error) { return syscall.Read(int(fd), b) }
@@ -10,3 +13,6 @@ func Write(fd uintptr, b []byte) (int, error) { return syscall.Write(int(fd), b)
 
 // yieldCore does nothing, as no Mac has one core.
 func yieldCore() {}
+
+// processorTime is not needed, for the same reason.
+func processorTime() time.Duration { return 0 }

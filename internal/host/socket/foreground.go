@@ -44,8 +44,10 @@ func (f *Foreground) End() {
 	f.active, f.ended = false, nil
 }
 
-// makeWay waits for the work that is under way, if there is any.
-func (f *Foreground) makeWay() {
+func (f *Foreground) makeWay() { f.MakeWay(waitsPerRun) }
+
+// MakeWay waits for the work that is under way, if there is any. Bursts wait for at most so many times as long as they run.
+func (f *Foreground) MakeWay(waitsPerRun int) {
 	began := time.Now()
 	f.mu.Lock()
 	if !f.active || began.Before(f.runUntil) {
@@ -65,5 +67,5 @@ func (f *Foreground) makeWay() {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.runUntil = time.Now().Add(time.Since(began) / waitsPerRun)
+	f.runUntil = time.Now().Add(time.Since(began) / time.Duration(waitsPerRun))
 }

@@ -1,6 +1,9 @@
 package wal
 
-import "errors"
+import (
+	"errors"
+	"os"
+)
 
 func (f osFile) Put(s span) error {
 	_, err := f.WriteAt(s.data, int64(s.offset))
@@ -18,3 +21,5 @@ func (f osFile) Save(first, second span) error {
 func (osFile) WriteOut() {}
 
 func (osFile) Dirty() bool { return false }
+
+func syncFolder(f *os.File) error { return f.Sync() }

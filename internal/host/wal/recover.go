@@ -17,11 +17,11 @@ import (
 // until the log's new folder holds a frame.
 const damagedSuffix = ".damaged"
 
-// openLog reads a log and readies it for writing. To skim is to return only the last frame.
-func openLog(fsys fileSystem, dir string, skim bool, log *slog.Logger) (*writer, disk.Contents, error) {
+// openLog reads a log and readies it for writing.
+func openLog(fsys fileSystem, dir string, held portion, log *slog.Logger) (*writer, disk.Contents, error) {
 	w := newWriter(fsys, dir)
-	frames, err := w.recover(skim)
-	if skim && errors.Is(err, syscall.EIO) {
+	contents, err := w.recover(held)
+	if held == lastFrame && errors.Is(err, syscall.EIO) {
 		w.close()
 		w, contents := unreadLog(fsys, dir)
 		return w, contents, nil
@@ -31,7 +31,7 @@ func openLog(fsys fileSystem, dir string, skim bool, log *slog.Logger) (*writer,
 		w.close()
 		w, err = newWriter(fsys, dir), setAside(fsys, dir)
 	}
-	if err == nil && len(frames) == 0 {
+	if err == nil && len(contents.Frames) == 0 {
 		_, err = fsys.List(dir + damagedSuffix)
 		w.lost, err = err == nil, unlessMissing(err)
 	}
@@ -39,7 +39,8 @@ func openLog(fsys fileSystem, dir string, skim bool, log *slog.Logger) (*writer,
 		w.close()
 		return nil, disk.Contents{}, err
 	}
-	return w, disk.Contents{Frames: frames, Damaged: w.lost}, nil
+	contents.Damaged = w.lost
+	return w, contents, nil
 }
 
 func unlessMissing(err error) error {
@@ -59,32 +60,33 @@ func setAside(fsys fileSystem, dir string) error {
 	return fsys.SyncDir(filepath.Dir(dir))
 }
 
-func (w *writer) recover(skim bool) ([]disk.Frame, error) {
+func (w *writer) recover(held portion) (disk.Contents, error) {
 	names, err := w.pool.fs.List(w.pool.dir)
 	if err != nil {
-		return nil, unlessMissing(err)
+		return disk.Contents{}, unlessMissing(err)
 	}
 	r := &reader{fs: w.pool.fs}
 	h, err := w.pool.load(r, names)
 	if err != nil {
-		return nil, err
+		return disk.Contents{}, err
 	}
 	chain, err := h.chain()
 	if err != nil {
-		return nil, err
+		return disk.Contents{}, err
 	}
-	wanted := chain
-	if skim {
-		wanted = lastFrame(chain)
-	}
-	frames, err := r.frames(wanted)
+	first := held.start(chain)
+	frames, err := r.frames(chain[first:])
 	if err != nil {
-		return nil, err
+		return disk.Contents{}, err
 	}
 	if err := w.pool.settle(r, h, chain); err != nil {
-		return nil, err
+		return disk.Contents{}, err
 	}
-	return frames, w.resume(h.run+1, chain)
+	contents := disk.Contents{Frames: frames}
+	if held == lastBytes {
+		contents.Earlier = r.stream(chain[:first])
+	}
+	return contents, w.resume(h.run+1, chain)
 }
 
 // load opens the named files as spares, and reads them.

@@ -28,11 +28,8 @@ const (
 	prefixBytes = 5
 )
 
-var (
-	codecs = connect.WithHandlerOptions(
-		connect.WithCodec(message.JSON("json")), connect.WithCodec(message.JSON("json; charset=utf-8")), connect.WithCompressMinBytes(math.MaxInt))
-	errorWriter = connect.NewErrorWriter(codecs)
-)
+var codecs = connect.WithHandlerOptions(
+	connect.WithCodec(message.JSON("json")), connect.WithCodec(message.JSON("json; charset=utf-8")), connect.WithCompressMinBytes(math.MaxInt))
 
 func isGRPC(contentType string) bool {
 	rest, found := strings.CutPrefix(contentType, grpcType)
@@ -47,7 +44,11 @@ func showsStatus(response uplink.Response) bool {
 
 // statusOf returns the error that a node has answered, as far as the response shows one.
 func statusOf(response uplink.Response) error {
-	if code := cmp.Or(response.Trailers.Get("grpc-status"), response.Head.Get("grpc-status")); code != "" {
+	switch code := cmp.Or(response.Trailers.Get("grpc-status"), response.Head.Get("grpc-status")); code {
+	case "": // It is no gRPC response.
+	case "0":
+		return nil
+	default:
 		number, err := strconv.ParseUint(code, 10, 32)
 		if err != nil {
 			number = uint64(codes.Unknown)
@@ -82,7 +83,7 @@ func writeError(w http.ResponseWriter, r *http.Request, err error) {
 		header["Content-Type"], header["Grpc-Status"], header["Grpc-Message"] = []string{grpcType}, []string{strconv.Itoa(int(s.Code()))}, []string{s.Message()}
 		return
 	}
-	_ = errorWriter.Write(w, r, connectError(err)) // It fails only if the caller has gone.
+	message.WriteError(w, r, connectError(err))
 	code, text := header.Get("Grpc-Status"), header.Get("Grpc-Message")
 	if begun := header.Get(api.EdgeHeader) != ""; begun && code != "" && !isGRPC(contentType) { // For gRPC-Web the library has put them among the headers, which have gone.
 		const trailersFlag = 0x80

@@ -14,6 +14,7 @@ import (
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -75,6 +76,7 @@ type question struct {
 
 	Debts            ledger.Debts `pb:"30" since:"6"`
 	AbandonedExports []string     `pb:"31" since:"6"`
+	Secret           proof.Secret `pb:"40" since:"6"`
 }
 
 type reply struct {
@@ -158,7 +160,9 @@ func (q question) readReply(encoded []byte, r *reply) error {
 }
 
 // SentTypes lists what this service sends to other nodes and to commands.
-func SentTypes() []any { return []any{new(question), new(reply), new(basis), new(view.Uses)} }
+func SentTypes() []any {
+	return []any{new(question), new(reply), new(basis), new(outageBasis), new(view.Uses)}
+}
 
 // unanswered is the failure of a question to reach a node, or of its reply to come back.
 type unanswered struct {
@@ -332,7 +336,8 @@ func (s *Service) aboutSteward(q question) reply {
 		r.Books = &books
 	case r.Leading && q.Topic == topicLink:
 		books.Edges = slices.DeleteFunc(books.Edges, func(e view.Standing) bool { return len(e.Condition.Refused) == 0 })
-		books.Links = slices.DeleteFunc(books.Links, func(l view.Link) bool { return l.Link != q.Link })
+		isOther := func(l view.Link) bool { return l.Link != q.Link }
+		books.Links, books.Borrowed = slices.DeleteFunc(books.Links, isOther), slices.DeleteFunc(books.Borrowed, isOther)
 		r.Books = &books
 	}
 	return r

@@ -70,6 +70,9 @@ func (p *port) run(ctx context.Context) {
 	defer p.listener.Close()
 	defer context.AfterFunc(ctx, func() { _ = p.listener.Close() })()
 	for {
+		if p.tls != nil {
+			p.listener.AwaitHandshake()
+		}
 		conn, err := p.listener.Accept()
 		switch {
 		case err == nil:

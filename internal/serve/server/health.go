@@ -28,15 +28,17 @@ const (
 )
 
 // health says whether the edge can admit. One that is cut off still can, and so can one with a steward away. One that is draining counts as
-// healthy too, since callers must still reach it to release.
+// healthy too, since callers must still reach it to release. Of a pair, only the half that leads is healthy.
 type health struct {
 	healthpb.UnimplementedHealthServer
 	backend  Backend
+	half     *half
 	stopping context.Context
 
 	watchers atomic.Int32
 	mu       sync.Mutex
 	looked   time.Time
+	during   <-chan struct{} // The lead was this at that look.
 	seen     healthpb.HealthCheckResponse_ServingStatus
 }
 
@@ -72,11 +74,11 @@ func (h *health) status() healthpb.HealthCheckResponse_ServingStatus {
 	return healthpb.HealthCheckResponse_SERVING
 }
 
-func (h *health) recentStatus() healthpb.HealthCheckResponse_ServingStatus {
+func (h *health) recentStatus(during <-chan struct{}) healthpb.HealthCheckResponse_ServingStatus {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if time.Since(h.looked) >= healthPoll/2 || h.stopping.Err() != nil {
-		h.seen, h.looked = h.status(), time.Now()
+	if time.Since(h.looked) >= healthPoll/2 || h.stopping.Err() != nil || h.during != during {
+		h.seen, h.looked, h.during = h.status(), time.Now(), during
 	}
 	return h.seen
 }
@@ -106,8 +108,9 @@ func (h *health) Watch(r *healthpb.HealthCheckRequest, stream healthpb.Health_Wa
 	r.Reset() // A stranger's request may be large.
 	for {
 		stopping, now := h.stopping.Err() != nil, healthpb.HealthCheckResponse_SERVICE_UNKNOWN
+		_, leadChanged := h.half.lead.get()
 		if known {
-			now = h.recentStatus()
+			now = h.recentStatus(leadChanged)
 		}
 		if now != last {
 			last = now
@@ -120,6 +123,7 @@ func (h *health) Watch(r *healthpb.HealthCheckRequest, stream healthpb.Health_Wa
 		}
 		select {
 		case <-time.After(healthPoll):
+		case <-leadChanged:
 		case <-h.stopping.Done():
 		case <-stream.Context().Done():
 			return status.FromContextError(stream.Context().Err()).Err()

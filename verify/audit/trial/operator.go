@@ -241,10 +241,14 @@ func (s *stage) without(edge string) history.Network {
 }
 
 func (s *stage) rerouted(region, path string, links ...string) history.Network {
-	plan := s.plan
+	return withPath(s.plan, "region:"+region, path, links...)
+}
+
+// withPath gives a path of a target's edges other links.
+func withPath(plan history.Network, target, path string, links ...string) history.Network {
 	plan.Edges = slices.Clone(plan.Edges)
 	for i, e := range plan.Edges {
-		if e.Region == region {
+		if slices.Contains(plan.Members(target), e.ID) {
 			plan.Edges[i].Paths = maps.Clone(e.Paths)
 			plan.Edges[i].Paths[path] = links
 		}

@@ -21,6 +21,7 @@ const (
 	retirements    = "edges retired"
 	fencesEnded    = "fences ended"
 	forfeits       = "quotas forfeited"
+	maintenances   = "maintenances under load"
 	squeezes       = "links lowered under sessions"
 	movedInTurn    = "edges moved in turn"
 	vigils         = "edges left alone for many minutes"
@@ -53,6 +54,7 @@ func (t *trial) tally() {
 		"reads":                       seen.Reads,
 		"answers in doubt":            seen.Doubts,
 		"transfers":                   seen.Transfers,
+		"floated grants lost":         seen.LostGrants,
 		"reclaims":                    seen.Reclaims,
 		"fences":                      seen.Fences,
 		"drains":                      seen.Drains,
@@ -62,6 +64,7 @@ func (t *trial) tally() {
 		"messages lost":               t.Net.Lost,
 		"messages repeated":           t.Net.Repeated,
 		"messages delayed":            t.Net.Delayed,
+		takeovers:                     seen.Takeovers,
 		"breaks":                      seen.Breaks,
 		"ids changed in a lost tail":  seen.Undone,
 		tailCalls:                     seen.TailCalls,
@@ -74,13 +77,13 @@ func (t *trial) tally() {
 		"reservations restored":       seen.Restored,
 		"restored and kept":           seen.Kept,
 	})
-	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, squeezes, volumesKept, thinPages, vigils, tailsOutlived, darkMinorities, replacedAlone, wholeCopies, handedOn, outdated, rolledBack} {
+	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, squeezes, maintenances, volumesKept, thinPages, vigils, tailsOutlived, darkMinorities, replacedAlone, wholeCopies, handedOn, outdated, rolledBack} {
 		t.counts[name] += 0
 	}
 	for _, verdict := range []view.Verdict{view.Resumed, view.ClosedLog, view.BoundDisk, view.Broke} {
 		t.counts[proofPrefix+string(verdict)] += 0
 	}
-	for _, f := range slices.Concat(faults, medleyChanges, medleyCommands, medleyBlows) {
+	for _, f := range slices.Concat(faults, pairPlots, medleyChanges, medleyCommands, medleyBlows) {
 		t.counts[faultPrefix+f.name] += 0
 	}
 }

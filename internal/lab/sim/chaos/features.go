@@ -28,7 +28,10 @@ const (
 	littleMemory
 	tenants
 	batches
+	hints
+	blocks
 	mixedReleases
+	outages // See drawsOutages.
 )
 
 func (t *trial) drawFeatures() (f features) {

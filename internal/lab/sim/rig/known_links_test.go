@@ -73,7 +73,7 @@ func TestKnownIssueReservationsThatEachNeedTheOthersRoomDoNotChangePlaces(t *tes
 	})
 }
 
-func TestKnownIssueALesserClassOfOneEdgeTakesTheProtectionFromAnothersCall(t *testing.T) {
+func TestALesserClassLeavesTheProtectionToACallWhoseEdgeHearsLate(t *testing.T) {
 	protected := func() *topology.Topology {
 		net := withSpare()
 		withTV(plan.Whole)(net)
@@ -83,13 +83,12 @@ func TestKnownIssueALesserClassOfOneEdgeTakesTheProtectionFromAnothersCall(t *te
 		}
 		return net
 	}
-	knownBreach(t, protected, refused, func(s *stage, hearsLate bool) {
+	scriptOn(t, protected, 3, func(s *stage) {
 		urgent := s.request("out", most, time.Hour)
 		urgent.Class = "emergency"
 		s.bookMost()
-		if s.obtain(time.Second, "an urgent admit", rival, urgent); hearsLate {
-			s.Machines[rival].LagIn = 100 * time.Millisecond
-		}
+		s.obtain(time.Second, "an urgent admit", rival, urgent)
+		s.Machines[rival].LagIn = 100 * time.Millisecond
 		s.SetLinkDown(core, true)
 		s.Run(5 * time.Second)
 		if !s.extends(rival, urgent.ID) {
