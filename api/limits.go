@@ -1,7 +1,5 @@
 package api
 
-import "time"
-
 // Limits that an edge enforces on what it is sent.
 const (
 	MaxMessageBytes = 256 << 10
@@ -11,6 +9,3 @@ const (
 	// MaxExportNameBytes bounds the name in a ReportExport.
 	MaxExportNameBytes = 256
 )
-
-// LeadHold is the longest that a node holds a call of GetLead.
-const LeadHold = 5 * time.Second

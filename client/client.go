@@ -4,7 +4,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -54,9 +53,6 @@ type Options struct {
 	Subscriber netip.Addr
 	// Tenant has a token that sees all tenants act for this one, and list only this one. It may be "default".
 	Tenant string
-	// Standby is the address of the other half of the edge's pair. A client learns that from the edge,
-	// so it needs this only to begin while the first address is dead. A Fleet does not use it.
-	Standby string
 }
 
 // line carries a client's calls.
@@ -65,18 +61,17 @@ type line interface {
 	Close() error
 }
 
-// Client is a connection to one edge. It is safe for concurrent use, reconnects by itself, and follows the leader of an edge with a standby.
+// Client is a connection to one edge. It is safe for concurrent use, and reconnects by itself.
 // Calls of Reserve, Extend and Release that are made at the same time share batches, and each keeps its own outcome.
 type Client struct {
-	// These make single attempts. In a client from New, Status and Directory speak to the node at the address given, whether or not that leads.
+	// Admission and Status make single attempts.
 	Admission v1.AdmissionServiceClient
 	Status    v1.StatusServiceClient
-	Directory v1.DirectoryServiceClient
 
 	edge     string
 	conn     line
-	connect  func() (*Line, error) // It makes another line like conn.
-	open     context.Context       // It ends at Close.
+	connect  func() (*grpc.ClientConn, error) // It makes another connection like conn.
+	open     context.Context                  // It ends at Close.
 	close    context.CancelFunc
 	patience time.Duration
 	renewer  *renewer
@@ -114,32 +109,19 @@ func ParseToken(text string) (string, error) {
 
 // New makes a client for an address that ParseAddress accepts. It connects on first use.
 func New(address string, o Options) (*Client, error) {
-	halves := []*Node{{URL: cmp.Or(canonical(address), address)}}
-	if o.Standby != "" {
-		halves = append(halves, &Node{URL: cmp.Or(canonical(o.Standby), o.Standby)})
-	}
-	l, err := newLine(func(n *Node) (*grpc.ClientConn, error) { return prepare(n.URL, o.forHalf(n)) }, true, halves)
+	connect, err := connector(address, o)
 	if err != nil {
 		return nil, err
 	}
-	c := newClient(l, l.another, o)
-	given := l.halves[0].conn
-	c.Status, c.Directory = v1.NewStatusServiceClient(given), v1.NewDirectoryServiceClient(given)
-	return c, nil
-}
-
-// forHalf lets a half that the edge has named show a certificate for its own address.
-func (o Options) forHalf(n *Node) Options {
-	if n.ID != "" && o.TLS != nil {
-		o.TLS = o.TLS.Clone()
-		o.TLS.ServerName = ""
+	conn, err := connect()
+	if err != nil {
+		return nil, err
 	}
-	o.Edge = cmp.Or(n.ID, o.Edge)
-	return o
+	return newClient(conn, connect, o), nil
 }
 
-// prepare checks an address and its options, and returns a connection that opens on first use.
-func prepare(address string, o Options, more ...grpc.DialOption) (*grpc.ClientConn, error) {
+// connector checks an address and its options, and returns what prepares a connection.
+func connector(address string, o Options, more ...grpc.DialOption) (func() (*grpc.ClientConn, error), error) {
 	u, err := ParseAddress(address)
 	if err != nil {
 		return nil, err
@@ -174,10 +156,12 @@ func prepare(address string, o Options, more ...grpc.DialOption) (*grpc.ClientCo
 	}
 	dial = slices.Concat(dial, tenant(o.Tenant).dialOptions(), more, reach(u.Host, o))
 	dial = append(dial, grpc.WithChainUnaryInterceptor(resendAfterGoAway)) // It comes last, to see an error before any note is added.
-	return grpc.NewClient("passthrough:///"+url.PathEscape(u.Host), dial...)
+	return func() (*grpc.ClientConn, error) {
+		return grpc.NewClient("passthrough:///"+url.PathEscape(u.Host), dial...)
+	}, nil
 }
 
-func newClient(conn line, connect func() (*Line, error), o Options) *Client {
+func newClient(conn line, connect func() (*grpc.ClientConn, error), o Options) *Client {
 	if o.Patience == 0 {
 		o.Patience = DefaultPatience
 	}
@@ -186,7 +170,6 @@ func newClient(conn line, connect func() (*Line, error), o Options) *Client {
 	return &Client{
 		Admission: admission,
 		Status:    v1.NewStatusServiceClient(conn),
-		Directory: v1.NewDirectoryServiceClient(conn),
 		edge:      o.Edge,
 		conn:      conn,
 		connect:   connect,

@@ -17,26 +17,16 @@ import (
 // ErrNoEdge says that the directory has no edge with some id, or none for some subscriber. It has codes.FailedPrecondition.
 var ErrNoEdge = status.Error(codes.FailedPrecondition, "the topology has no edge")
 
-// Node is an edge, its standby or a steward machine, as one Directory has it. It must not be modified.
+// Node is an edge or a steward machine, as one Directory has it. It must not be modified.
 type Node struct {
 	ID             string
 	URL            string // It serves the API there.
 	Subscribers    []netip.Prefix
 	StewardMachine bool
-	Draining       bool  // It has been removed from the topology, and may still hold reservations.
-	Revocations    int   // Its keys have been revoked so often.
-	Standby        *Node // It may be nil.
+	Draining       bool // It has been removed from the topology, and may still hold reservations.
+	Revocations    int  // Its keys have been revoked so often.
 
-	cluster string // It is set only for a half that the other has named. Whoever answers there must be of this cluster.
-	hearsay bool   // Only an edge says that it is at this URL. No Directory has such a node.
-}
-
-// Halves lists the nodes that may lead an edge: its own, and then any standby.
-func (n *Node) Halves() []*Node {
-	if n.Standby == nil {
-		return []*Node{n}
-	}
-	return []*Node{n, n.Standby}
+	hearsay bool // Only an edge says that it is at this URL. No Directory has such a node.
 }
 
 // Directory says which edge serves which subscribers, in one version of the topology. It never changes.
@@ -46,20 +36,19 @@ type Directory struct {
 	maxTTL              time.Duration
 	classes             []string
 
-	edges     []*Node
-	speakers  []*Node
-	byID      map[string]*Node
-	byStandby map[string]*Node // It has the edges by their standbys' ids.
-	byPrefix  map[netip.Prefix]*Node
-	lengths   map[int][]int // The lengths of the prefixes, longest first, by the length of their addresses.
-	replaced  chan struct{}
+	edges    []*Node
+	speakers []*Node
+	byID     map[string]*Node
+	byPrefix map[netip.Prefix]*Node
+	lengths  map[int][]int // The lengths of the prefixes, longest first, by the length of their addresses.
+	replaced chan struct{}
 }
 
 // NewDirectory indexes what DirectoryService has answered. A Fleet does that by itself.
 func NewDirectory(m *v1.Directory) (*Directory, error) {
 	d := &Directory{
 		cluster: m.Cluster, generation: m.Generation, version: m.Version, maxTTL: m.MaxTtl.AsDuration(), classes: m.Classes,
-		byID: map[string]*Node{}, byStandby: map[string]*Node{}, byPrefix: map[netip.Prefix]*Node{}, lengths: map[int][]int{}, replaced: make(chan struct{}),
+		byID: map[string]*Node{}, byPrefix: map[netip.Prefix]*Node{}, lengths: map[int][]int{}, replaced: make(chan struct{}),
 	}
 	for _, listed := range m.Nodes {
 		n, err := newNode(listed)
@@ -67,9 +56,6 @@ func NewDirectory(m *v1.Directory) (*Directory, error) {
 			return nil, fmt.Errorf("the directory's entry for %q: %w", listed.Id, err)
 		}
 		d.byID[n.ID] = n
-		if n.Standby != nil {
-			d.byStandby[n.Standby.ID] = n
-		}
 		if !n.StewardMachine {
 			d.edges = append(d.edges, n)
 		}
@@ -107,10 +93,7 @@ func newNode(m *v1.DirectoryNode) (*Node, error) {
 		}
 		n.Subscribers = append(n.Subscribers, p.Masked())
 	}
-	if m.Standby != nil {
-		n.Standby, err = newNode(m.Standby)
-	}
-	return n, err
+	return n, nil
 }
 
 // Cluster is the cluster's identity.
@@ -135,9 +118,9 @@ func (d *Directory) Speakers() []*Node { return d.speakers }
 // Replaced is closed once the Fleet that gave this directory has a newer one.
 func (d *Directory) Replaced() <-chan struct{} { return d.replaced }
 
-// Node finds an edge or a steward machine by its id, or an edge by its standby's. The error is an ErrNoEdge.
+// Node finds an edge or a steward machine by its id. The error is an ErrNoEdge.
 func (d *Directory) Node(id string) (*Node, error) {
-	if n := cmp.Or(d.byID[id], d.byStandby[id]); n != nil {
+	if n := d.byID[id]; n != nil {
 		return n, nil
 	}
 	return nil, remarkedError{ErrNoEdge, fmt.Sprintf(" %.128q", id)}

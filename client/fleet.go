@@ -85,7 +85,7 @@ func (f *Fleet) EdgeOf(subscriber netip.Addr) (*Client, error) {
 }
 
 // Edge returns the client for an edge, or an ErrNoEdge. It waits for nothing. The client is the fleet's to close,
-// and follows its edge to any new address, and to its standby.
+// and follows its edge to any new address.
 func (f *Fleet) Edge(id string) (*Client, error) { return f.clientFor(f.Directory().Node(id)) }
 
 func (f *Fleet) clientFor(n *Node, unknown error) (*Client, error) {
@@ -93,13 +93,6 @@ func (f *Fleet) clientFor(n *Node, unknown error) (*Client, error) {
 		f.Refresh()
 		return nil, unknown
 	}
-	return f.memberFor(n).client, nil
-}
-
-// Line returns the line that an edge's client uses, from which a program that connects by itself learns which half of a pair leads.
-func (f *Fleet) Line(edge *Node) (*Line, error) { return f.memberFor(edge).current() }
-
-func (f *Fleet) memberFor(n *Node) *member {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	m := f.members[n.ID]
@@ -108,7 +101,7 @@ func (f *Fleet) memberFor(n *Node) *member {
 		m.client = newClient(m, m.connect, f.optionsFor(n))
 		f.members[n.ID] = m
 	}
-	return m
+	return m.client, nil
 }
 
 func (f *Fleet) optionsFor(n *Node) Options {
@@ -125,14 +118,15 @@ func (f *Fleet) TLS(n *Node) *tls.Config { return cmp.Or(f.options.For(n).TLS, n
 
 // connect prepares a connection to a node.
 func (f *Fleet) connect(n *Node) (*grpc.ClientConn, error) {
-	return prepare(n.URL, f.optionsFor(n), append(changingErrors(f.explain), grpc.WithIdleTimeout(idleConnection))...)
+	connect, err := connector(n.URL, f.optionsFor(n), append(changingErrors(f.explain), grpc.WithIdleTimeout(idleConnection))...)
+	if err != nil {
+		return nil, err
+	}
+	return connect()
 }
 
 // explain makes a call that has reached another node look like one that has reached none, since the next directory cures both.
 func (f *Fleet) explain(err error) error {
-	if api.IsNotLeader(err) { // The edge may have a standby that this directory lacks.
-		f.Refresh()
-	}
 	if !api.IsWrongEdge(err) {
 		return err
 	}
@@ -149,7 +143,9 @@ func (f *Fleet) adopt(next *Directory) {
 		return
 	}
 	for id, m := range f.members {
-		m.follow(next.byID[id])
+		if !old.byID[id].IsReachedLike(next.byID[id]) {
+			m.disconnect()
+		}
 	}
 	close(old.replaced)
 }
@@ -164,10 +160,10 @@ type member struct {
 	fleet  *Fleet
 	id     string
 	client *Client
-	conn   atomic.Pointer[Line] // Nil until a call needs it. It is set under the fleet's lock.
+	conn   atomic.Pointer[grpc.ClientConn] // Nil until a call needs it. It is set under the fleet's lock.
 }
 
-func (m *member) connect() (*Line, error) {
+func (m *member) connect() (*grpc.ClientConn, error) {
 	if m.fleet.open.Err() != nil {
 		return nil, errFleetClosed
 	}
@@ -175,10 +171,10 @@ func (m *member) connect() (*Line, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newLine(m.fleet.connect, false, n.Halves())
+	return m.fleet.connect(n)
 }
 
-func (m *member) current() (*Line, error) {
+func (m *member) current() (*grpc.ClientConn, error) {
 	if conn := m.conn.Load(); conn != nil {
 		return conn, nil
 	}
@@ -190,16 +186,6 @@ func (m *member) current() (*Line, error) {
 	conn, err := m.connect()
 	m.conn.Store(conn)
 	return conn, err
-}
-
-// follow takes the member's entry in a new directory, which is nil if it has none.
-func (m *member) follow(n *Node) {
-	conn := m.conn.Load()
-	if conn == nil || n == nil {
-		m.disconnect()
-	} else if err := conn.follow(n); err != nil {
-		m.disconnect() // The next call reports it.
-	}
 }
 
 func (m *member) disconnect() {

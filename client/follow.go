@@ -99,7 +99,7 @@ func (f *Fleet) sources(d *Directory) []*Node {
 		nodes = someOf(d.speakers)
 		// A seed that the directory lists counts only as what it is listed as.
 		for _, n := range d.byID {
-			strangers = slices.DeleteFunc(strangers, func(seed string) bool { return seed == n.URL || n.Standby != nil && seed == n.Standby.URL })
+			strangers = slices.DeleteFunc(strangers, func(seed string) bool { return seed == n.URL })
 		}
 	}
 	for _, i := range rand.Perm(len(strangers)) {

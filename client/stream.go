@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 
 	"google.golang.org/grpc/codes"
@@ -30,37 +29,28 @@ var ErrClosed = errors.New("the stream is closed")
 
 // Stream sends operations in order without waiting for answers. Whatever is submitted while one
 // batch is being sent becomes the next, so batching adds no delay. It retries nothing: once it
-// breaks, open another and submit again what had no result. The clean stop of a pair's leader does not break it.
+// breaks, open another and submit again what had no result.
 type Stream struct {
-	edge     v1.AdmissionServiceClient
+	rpc      v1.AdmissionService_BatchStreamClient
 	cancel   context.CancelFunc
 	finished chan struct{}
-	missed   []submitted // These reached no leader. Only the receiver uses it.
 
-	mu          sync.Mutex
-	rpc         v1.AdmissionService_BatchStreamClient // Only the receiver replaces it.
-	submissions uint64
-	work        sync.Cond          // the sender waits on it
-	room        sync.Cond          // Submit waits on it
-	unsent      []*v1.Operation    // A nil stands for the next of the batches apart.
-	apart       []*v1.BatchRequest // These are unsent, and each has a tag.
-	ordered     []submitted        // These are for the operations that share batches, in order.
-	tagged      map[uint32]submittedBatch
-	lastTag     uint32
-	err         error // Why Submit refuses.
+	mu      sync.Mutex
+	work    sync.Cond          // the sender waits on it
+	room    sync.Cond          // Submit waits on it
+	unsent  []*v1.Operation    // A nil stands for the next of the batches apart.
+	apart   []*v1.BatchRequest // These are unsent, and each has a tag.
+	ordered []callback         // These are for the operations that share batches, in order.
+	tagged  map[uint32]batchCallback
+	lastTag uint32
+	err     error // Why Submit refuses.
 }
 
-// submitted is an operation that has no result yet. Its place counts the submissions up to it.
-type submitted struct {
-	place     uint64
-	operation *v1.Operation
-	done      func(*v1.Result, error)
-}
+type callback = func(*v1.Result, error)
 
-type submittedBatch struct {
-	place uint64
-	batch *v1.BatchRequest
-	done  func([]*v1.Result, error)
+type batchCallback struct {
+	results int
+	done    func([]*v1.Result, error)
 }
 
 func waits(op *v1.Operation) bool {
@@ -75,10 +65,10 @@ func (c *Client) Stream(ctx context.Context) (*Stream, error) {
 		cancel()
 		return nil, err
 	}
-	s := &Stream{edge: c.Admission, rpc: rpc, cancel: cancel, finished: make(chan struct{}), tagged: map[uint32]submittedBatch{}}
+	s := &Stream{rpc: rpc, cancel: cancel, finished: make(chan struct{}), tagged: map[uint32]batchCallback{}}
 	s.work.L, s.room.L = &s.mu, &s.mu
-	go s.send(rpc)
-	go s.receive(ctx)
+	go s.send()
+	go s.receive()
 	return s, nil
 }
 
@@ -103,10 +93,7 @@ func (s *Stream) Submit(op *v1.Operation, done func(*v1.Result, error)) error {
 			done(results[0], nil)
 		})
 	}
-	op = cmp.Or(op, noOperation)
-	return s.enqueue(func() {
-		s.unsent, s.ordered = append(s.unsent, op), append(s.ordered, submitted{s.submissions, op, done})
-	})
+	return s.enqueue(func() { s.unsent, s.ordered = append(s.unsent, cmp.Or(op, noOperation)), append(s.ordered, done) })
 }
 
 var noOperation = new(v1.Operation)
@@ -124,7 +111,7 @@ func (s *Stream) SubmitAtomic(operations []*v1.Operation, done func([]*v1.Result
 func (s *Stream) submitApart(batch *v1.BatchRequest, done func([]*v1.Result, error)) error {
 	return s.enqueue(func() {
 		s.lastTag++
-		batch.Tag, s.tagged[s.lastTag] = new(s.lastTag), submittedBatch{s.submissions, batch, done}
+		batch.Tag, s.tagged[s.lastTag] = new(s.lastTag), batchCallback{len(batch.Operations), done}
 		s.unsent, s.apart = append(s.unsent, nil), append(s.apart, batch)
 	})
 }
@@ -137,7 +124,6 @@ func (s *Stream) enqueue(add func()) error {
 		s.room.Wait()
 	}
 	if s.err == nil {
-		s.submissions++
 		add()
 		s.work.Signal()
 	}
@@ -166,28 +152,25 @@ func (s *Stream) refuse(err error) {
 	s.room.Broadcast()
 }
 
-func (s *Stream) send(rpc v1.AdmissionService_BatchStreamClient) {
+func (s *Stream) send() {
 	for {
-		batch := s.nextBatch(rpc)
+		batch := s.nextBatch()
 		if len(batch.Operations) == 0 {
-			_ = rpc.CloseSend() // it always returns nil
+			_ = s.rpc.CloseSend() // it always returns nil
 			return
 		}
-		if rpc.Send(batch) != nil {
+		if s.rpc.Send(batch) != nil {
 			return // Recv reports the cause
 		}
 	}
 }
 
-// nextBatch waits for operations, and returns none once there will be no more for this call.
-func (s *Stream) nextBatch(rpc v1.AdmissionService_BatchStreamClient) *v1.BatchRequest {
+// nextBatch waits for operations, and returns none once there will be no more.
+func (s *Stream) nextBatch() *v1.BatchRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.unsent) == 0 && s.err == nil && s.rpc == rpc {
+	for len(s.unsent) == 0 && s.err == nil {
 		s.work.Wait()
-	}
-	if s.rpc != rpc {
-		return new(v1.BatchRequest)
 	}
 	if len(s.unsent) > 0 && s.unsent[0] == nil {
 		batch := s.apart[0]
@@ -205,13 +188,13 @@ func (s *Stream) nextBatch(rpc v1.AdmissionService_BatchStreamClient) *v1.BatchR
 	return batch
 }
 
-func (s *Stream) receive(ctx context.Context) {
+func (s *Stream) receive() {
 	defer close(s.finished)
-	err := s.followLeader(ctx)
+	err := s.deliver()
 	s.cancel()
 
 	s.mu.Lock()
-	orphans, batches := slices.Concat(s.missed, s.ordered), s.tagged
+	orphans, batches := s.ordered, s.tagged
 	s.ordered, s.tagged, s.unsent, s.apart = nil, nil, nil, nil
 	switch {
 	case !errors.Is(err, io.EOF):
@@ -222,46 +205,41 @@ func (s *Stream) receive(ctx context.Context) {
 	}
 	s.refuse(err)
 	s.mu.Unlock()
-	for _, op := range orphans {
-		op.done(nil, err)
+	for _, done := range orphans {
+		done(nil, err)
 	}
 	for _, batch := range batches {
 		batch.done(nil, err)
 	}
 }
 
-// deliver reads one call to its end, and reports whether a leader has answered on it.
-func (s *Stream) deliver() (led bool, _ error) {
+func (s *Stream) deliver() error {
 	for {
 		response, err := s.rpc.Recv()
 		if err != nil {
-			return led, err
-		}
-		missed := len(response.Results) > 0 && missedLeader(response.Results[0])
-		if led = led || !missed; missed && response.Tag != nil {
-			continue
+			return err
 		}
 		callbacks, batch := s.takeCallbacks(response)
 		if batch != nil {
 			batch(response.Results, nil)
 		} else if len(callbacks) != len(response.Results) {
-			return led, fmt.Errorf("the edge sent %d results that were not asked for", len(response.Results))
+			return fmt.Errorf("the edge sent %d results that were not asked for", len(response.Results))
 		}
-		for i, op := range callbacks {
-			s.settle(op, response.Results[i])
+		for i, done := range callbacks {
+			done(response.Results[i], nil)
 		}
 	}
 }
 
 // takeCallbacks returns one callback for each result of the response, or one for them all, or else none.
-func (s *Stream) takeCallbacks(response *v1.BatchResponse) (each []submitted, all func([]*v1.Result, error)) {
+func (s *Stream) takeCallbacks(response *v1.BatchResponse) (each []callback, all func([]*v1.Result, error)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.room.Broadcast()
 	n := len(response.Results)
 	if response.Tag == nil && n <= len(s.ordered) {
 		each, s.ordered = s.ordered[:n], s.ordered[n:]
-	} else if batch, ok := s.tagged[response.GetTag()]; ok && response.Tag != nil && n == len(batch.batch.Operations) {
+	} else if batch, ok := s.tagged[response.GetTag()]; ok && response.Tag != nil && n == batch.results {
 		delete(s.tagged, *response.Tag)
 		all = batch.done
 	}

@@ -15,9 +15,6 @@ An entry that is **superseded** describes a design that is gone.
 - [One sync on a trusted disk](one-sync.md)
 - [Stating `trust_disk`, and names that exist by being typed](stating-trust.md)
 - [What nobody can notice](what-nobody-can-notice.md)
-- [The last known losses](the-last-losses.md)
-- [A standby](standby.md)
-- [Following the leader of a pair](following-the-leader.md)
 - [What a node may believe about its machine](believing-the-machine.md): **partly superseded** by [Binding a disk to its machine](binding-a-disk.md)
 - [What each outage costs](outage-costs.md): **partly superseded** by [Continue or break](continue-or-break.md)
 - [When addresses change, and when one node has two processes](moved-machines.md): **partly superseded** by [The register at an edge's home](the-register.md)
@@ -31,18 +28,14 @@ An entry that is **superseded** describes a design that is gone.
 
 ## Stewards and their books
 
-- [One rule for counting quota](one-rule-for-counting.md): **partly superseded** by [The leader's float](float.md)
+- [One rule for counting quota](one-rule-for-counting.md)
 - [Steward machines](steward-machines.md)
-- [Placing links on stewards](placement.md): **partly superseded** by [Placing stewards by measured load](balancing.md)
+- [Placing links on stewards](placement.md)
 - [Spreading a regional steward over the regions](spread-stewards.md)
 - [Edge and steward exchange no bare acknowledgements](no-acknowledgements.md)
 - [Reports and statements in pages](paged-exchanges.md)
-- [A refill at its floor](refills.md): **partly superseded** by [The leader's float](float.md)
-- [The leader's float](float.md)
-- [Thrifty appends, and fewer receipts](thrifty-appends.md)
-- [Moving and splitting a link](loans.md)
-- [Placing stewards by measured load](balancing.md)
-- [Slow disks, seats, and the end of pacing](who-leads.md): **partly superseded** by [The leader's float](float.md)
+- [A refill at its floor](refills.md)
+- [Slow disks, seats, and the end of pacing](who-leads.md)
 - [Who knows that a leader cannot reach its edges](edges-bear-witness.md)
 - [Elections that did not end](elections-that-did-not-end.md)
 - [Election timers](replica-elections.md): **partly superseded** by [Elections that did not end](elections-that-did-not-end.md)
@@ -59,7 +52,7 @@ An entry that is **superseded** describes a design that is gone.
 
 ## Sharing links
 
-- [The sharing policy, as of 0.7.0](the-sharing-policy.md): **partly superseded** by [Fewer asks, returns and recalls](fewer-asks.md)
+- [The sharing policy, as of 0.7.0](the-sharing-policy.md)
 - [Slack goes where it prevents most false rejects](ladders.md)
 - [Slack in whole request sizes](whole-sizes.md)
 - [Making the one retry succeed](retries.md)
@@ -75,9 +68,6 @@ An entry that is **superseded** describes a design that is gone.
 - [What a dark region freezes](dark-regions.md)
 - [Four limits that nobody had tried to lift](four-limits-of-escrow.md)
 - [Rivals, and keeping them honest](rivals.md)
-- [The oracle](the-oracle.md)
-- [Hints](hints.md)
-- [Fewer asks, returns and recalls](fewer-asks.md)
 
 ## Reservations and callers
 
@@ -87,7 +77,6 @@ An entry that is **superseded** describes a design that is gone.
 - [Fibre cuts](fibre-cuts.md)
 - [Lesser classes give way at renewal](giving-way.md)
 - [A reservation follows its path](following-paths.md)
-- [The cluster knows its outages](outages.md)
 - [Atomic batches](atomic-batches.md)
 - [No silent gaps](no-silent-gaps.md)
 - [An hour of events](events-on-disk.md): **partly superseded** by [No silent gaps](no-silent-gaps.md)
@@ -99,7 +88,6 @@ An entry that is **superseded** describes a design that is gone.
 
 - [Tenants and limits in the edge](tenants.md)
 - [Sharing an edge's API among tenants](fair-api.md)
-- [A quiet tenant beside a flood, and the doors' other misses](beside-a-flood.md)
 - [One address for every edge](gateway.md)
 - [Diameter Rx](diameter-rx.md)
 - [Exporting events](exporting.md)
@@ -117,10 +105,6 @@ An entry that is **superseded** describes a design that is gone.
 - [Driving the node on one core](one-core-scheduling.md)
 - [Chasing the tail on one busy core](busy-core.md)
 - [An edge's own path, beside a bare server](one-wake-up.md)
-- [The core's share of one core, and of memory](the-cores-share.md)
-- [Where slow answers wait](where-slow-answers-wait.md)
-- [A cut's events held up the log](a-cut-held-up-the-log.md)
-- [The fleet at full load](the-fleet-at-full-load.md)
 - [Time: a lower bound, and whether to trust it](time.md)
 - [A clock that nothing slews](slewed-clocks.md)
 - [Giving the edge's parts types of their own](parts-of-the-edge.md): **superseded** by [Continue or break](continue-or-break.md)
@@ -149,7 +133,7 @@ An entry that is **superseded** describes a design that is gone.
 - [Reading a large topology cheaply](large-topologies.md)
 - [Memory and disk of `check`, `init` and `list`](command-memory.md)
 - [The commands at 10,000 edges and 1.5 million reservations](commands-at-scale.md)
-- [Routes from an inventory, and rehearsing a change](inventories.md): **partly superseded** by [The cluster knows its outages](outages.md)
+- [Routes from an inventory, and rehearsing a change](inventories.md)
 - [Renaming, removing and forgetting links](renaming-links.md)
 
 ## Operators and credentials
@@ -161,7 +145,6 @@ An entry that is **superseded** describes a design that is gone.
 - [Every order names its basis](orders-name-their-basis.md)
 - [Repairs that need nothing broken, and advice that is true](repairs-and-advice.md)
 - [Six wrong answers to operators](wrong-answers-to-operators.md)
-- [Known issues that nobody had tried to fix](rows-that-nobody-had-tried.md)
 - [Credentials for clients and operators](credentials.md)
 - [An edge's key is not the cluster](an-edges-key.md)
 - [Replacing the CA, revoking a key, and a lost folder](replacing-keys.md)
@@ -190,13 +173,8 @@ An entry that is **superseded** describes a design that is gone.
 - [A second reading of the checkers](second-reading-of-the-checkers.md)
 - [A second reading of the rebuild's tests](second-reading-of-the-rebuild.md)
 - [A second reading of the front door's tests](second-reading-of-the-front-door.md)
-- [A second reading of the checks that changed with feature version 6](second-reading-of-version-6-checks.md)
-- [A second reading of the checks that changed after the long sweep](second-reading-of-the-long-sweep.md)
 - [The audit of continue or break](audit-of-continue-or-break.md)
 - [The audit of the front door](audit-of-the-front-door.md)
-- [The audit of pairs and outages](audit-of-pairs-and-outages.md)
-- [Two misses of the audit](two-misses-of-the-audit.md)
-- [The audit on an overloaded machine](the-audit-on-an-overloaded-machine.md)
 - [What the rebuild costs](what-the-rebuild-costs.md)
 - [One core, beside its floor](beside-the-floor.md)
 - [The doors, tenants and recovery, timed on a quiet machine](doors-on-a-quiet-machine.md)
@@ -212,17 +190,11 @@ An entry that is **superseded** describes a design that is gone.
 
 ## Failed chaos seeds
 
-- [The failures of the chaos sweep, while the standby was built](the-sweep-of-the-standby.md)
-- [A long sweep of version 6: 101 failures by kind, and what was tried](a-long-sweep-of-version-6.md)
-- [What it found in pairs: overtaken messages, and one sequence for two events](what-chaos-found-in-pairs.md)
-- [Its quota that the ledger seemed not to hold](checking-lost-grants.md)
-- [Its stalls and erased copies, and their causes](stalls-of-the-long-sweep.md)
-- [Its failures of the books, and the float of a split link](books-of-the-long-sweep.md)
 - [The failures of the chaos sweep, since the rebuild](the-sweep-of-the-front-door.md)
 - [A check-in within a run gave back what had been returned](a-check-in-within-a-run.md)
 - [A move that becomes a clone](a-move-that-becomes-a-clone.md)
 - [A trial that a power cut erased](a-trial-that-a-power-cut-erased.md)
-- [A move while three members shrink to two](moves-while-shrinking.md): **partly superseded** by [The last known losses](the-last-losses.md)
+- [A move while three members shrink to two](moves-while-shrinking.md)
 - [Which link a name in an answer means](reading-link-names.md)
 - [Chaos took a cluster to be in order while a node was still stopping](stops-that-outlast-the-faults.md)
 - [Three seeds that read as altered](three-altered-seeds.md)
@@ -245,7 +217,6 @@ An entry that is **superseded** describes a design that is gone.
 
 ## Measurements of earlier releases
 
-- [Figures that were not repeated for 0.7.0](figures-not-repeated.md)
 - [The figures, as published with 36f29d99](figures-at-36f29d99.md)
 - [What the fixes cost one edge](what-the-fixes-cost-an-edge.md)
 - [What the fixes to the policy cost](policy-fixes-measured.md)

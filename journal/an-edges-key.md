@@ -96,35 +96,13 @@ At 4,500 messages a second, two tags each are under 0.3% of a machine's core. Th
 `rig/false_witness_test.go` tells each lie, most of them both in a new cluster and in one that was upgraded while it ran. One story replays every kind of message that any node has sent, with numbers changed.
 Each failed with its guard taken out. An old story raised an honest edge's promise to void a steward, which was the very attack. It now needs the secret.
 
-## The only steward machine
-
-There the edges stand in for the other members, and their bare word was taken, since two copies of the machine may each have drawn a secret. Playing the same lies against one machine showed these:
-
-| An edge said | And so |
-| --- | --- |
-| A `Barred`, and then nothing | The leader stepped down, and awaited every node until `attest`. |
-| A higher bar, in each answer to the canvass | The canvass never ended. |
-| A bar, to a peer that inquired | That honest edge ignored the steward for good. This was not known before. |
-
-A made-up entry was believed too. The way out is that two secrets cannot both be in use: once an edge has witnessed a tagged promise, a copy without that secret hears of an entry that it lacks, and never leads.
-So the ledger notes when an edge first repeats such a promise. From then on entries and bars need its tag. An edge cannot check a tag, so it takes any bar as before, and the leader tells it to drop a false one.
-It then goes back to the last bar that it had from the machine itself.
-
-| Design | Verdict |
-| --- | --- |
-| Believe the secret as soon as it is drawn | Run as a planted bug. An original that is barred before `finish-upgrade` draws its own, has the clone's bar dropped, and grants 15 Gbps of 10. |
-| Drop a false bar and keep no other | Run as a planted bug. A thief uncovers the original, with the same result. |
-| Leap over an unproven bar, as a larger steward does | Weighed. It can leap over a clone's too, and costs an election each time. |
-| Demand two edges | Weighed. An honest peer repeats the thief's bar, and is the second. |
-
 ## What the holder can still do
 
 - **Its own edge.** It can overbook or hoard the links of its paths, have lesser classes give way on them, and spoil its own account. At a refounding it is believed about those links' states.
 - **Read** the plan, the status and the copies that it keeps, and see its callers' tokens.
 - **Withhold** a copy's end, or stay silent. That is a backup whose disk is lost or dark, and may take an `attest`. It can also crowd other edges' commits out of what its own backups remember.
 - **Cost time.** It can flood a node, add 30 s to a blackout of the machines, make its peers refuse for a round trip each second, and move a steward's lead by saying that it cannot reach it.
-- **With only one steward machine,** stay silent when that has lost power on an untrusted disk. That is a dark edge, which may know of a clone's grants, and takes an `attest`.
-  It can also hide a clone's bar from a node that has only been told of it by others.
+- **With only one steward machine,** stop a steward until `attest` or `refound`. The edges stand in for the other members there. Two copies of that machine may each have drawn a secret, so its canvass must take bare words.
 - **Before a proof exists:** until `finish-upgrade`; against a steward from `init` or from before the proofs that the plan gives the edge and that has never served it; against a founder that has yet to get the books; and against an edge that starts under a refounded home, until it has a new key.
   After an upgrade it can also offer a copy or events from before the key. Such a copy is taken only if no other backup has one, and such events expire with the genuine ones.
 

@@ -113,31 +113,5 @@ These are six runs each of `-clients 1 -transport json -rates 3000,5000 top`, un
 | The longest | 13, 26, 22, 13, 13, 48 | **72, 12, 133, 25, 48, 65** |
 
 Untraced, the new code's p99 was 3.6, 2.9 and 2.3 at 3,000, and 13.9, 6.6 and 3.7 at 5,000. So the rate within 5 ms has not doubled.
-**Long answers remain at 5,000**, where the core is over 80% busy, and in these runs they were longer than the release's. The 133 came while the host withheld cores. The others had no slow call among those traced, and I did not find their cause, which [a later entry](where-slow-answers-wait.md#json-over-http11) has.
+**Long answers remain at 5,000**, where the core is over 80% busy, and in these runs they were longer than the release's. The 133 came while the host withheld cores. The others had no slow call among those traced, and I have not found their cause.
 Nor have I found that of one stall of 50 ms at 250 a second, which the release and the new code had in the same three seconds.
-
-## Against the first version
-
-666b45e and 358887b9 ran by turns, three times each, on a quiet machine, each beside the floor. The first version refuses `trust_disk`, so a wrapper took that line out of the topology before its `init`.
-
-| Saturated, µs a pair | 666b45e | 358887b9 | 666b45e over the floor | 358887b9 over the floor |
-| --- | --- | --- | --- | --- |
-| Stream | 5.6, 5.6, 6.9 | 9.9, 9.9, 11.1 | 4.1, 3.8, 3.9 | 6.4, 6.0, 6.0 |
-| Unary gRPC | 226, 240, 278 | 35, 34, 43 | 31, 32, 30 | 3.7, 3.6, 3.9 |
-| JSON, HTTP/2 | | 62, 48, 62 | | 2.3, 2.0, 2.4 |
-| JSON, HTTP/1.1 | | 103, 90, 90 | | 3.1, 3.0, 2.9 |
-
-**The stream costs 1.6 to 1.8 times what it first did, and a unary call a seventh.** Even the first version, which has no events, classes or tenants, misses the stream's aim of 3.
-The generator could not read its first answer in JSON, which ended its runs. I did not look for the cause. At 250 a second, 358887b9 took 1.85 to 2.17 times the floor's time, through all four.
-
-The same runs timed `edge -rates 250,6000 stalls` on 358887b9.
-
-| p99, ms | 250 a second | 6,000 |
-| --- | --- | --- |
-| A cut over 9,000 paths | 38, 35, 34 | 24, 7.9, 21 |
-| Classes added to 4,000 | 27, 13, 12 | 47, 8.0, 21 |
-| `token add`, at an edge that leads stewards for 1,000 edges, of which 997 never start | 48, 13, 25 | 60, 45, 11 |
-| A reader of JSON pages | 3.2, 2.2, 2.8 | 2.5, 2.3, 3.9 |
-| Many watchers | 1.9, 1.9, 3.0 | 3.6, 2.8, 2.5 |
-
-The probes that are refused while classes are added get `QUOTA_ON_ITS_WAY` for their new class. Its limit is a new resource, of which the edge holds nothing until its steward has adopted all 4,000 links.

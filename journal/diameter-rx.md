@@ -143,19 +143,3 @@ Neither came back in 388 more runs, but one upgrade was refused while a starved 
 | `LINK_FULL`, just after the election, for 99.6% of a link that two other edges share. 61% was admitted. | Promise 5 does not hold during a fault, so the tests no longer need the whole link. |
 
 220 of 220 runs on one busy core passed with the first change.
-
-## Calls of a lost tail
-
-They were aborted, although the gateway had seen their terms. It now keeps each leg's latest terms, and reserves or modifies again in one atomic batch, before a check and before an update. Only a refusal aborts.
-The `Reserve` names the revision, so nothing that has ended comes back. It asks for one second, and an `Extend` in the same batch names the old expiry, so the gateway's clock plays no part.
-
-Two gateways may both restore, and one may have missed the last change. Its older terms then get the later revision. Each real update renews, so a later revision with an earlier expiry counts as behind.
-That missed an update which did not renew, if another gateway restored first: the call stayed at 80 kbps of 580. So the group now counts its changes, and that count decides between equal expiries.
-The tag went from base 36 to base 64 to make room for it. A gateway that started after the loss knows nothing of the call, as before.
-
-## Two greetings at once
-
-Kamailio once crashed at the start of a test, when both gateways had answered its greeting in the same millisecond. The kernel named an instruction of `Process_CEA`, and the disassembly shows that it reads the result code after it has freed the message.
-That memory is shared, so I take it that the other gateway's receiver had just reused it.
-
-Starting the gateways in turn would have mended only the test. So each gateway now waits up to 20 ms before that answer. This makes a collision rarer, and cannot rule one out. The crash was seen once, so the gain is not measured.

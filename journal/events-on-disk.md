@@ -52,9 +52,3 @@ The `wal` package was no home for them: it reads a whole log at each start, and 
 
 Volumes go oldest first beyond `copy_size` for each edge. All of a node's together take no more than they leave to its own log,
 so on a small disk they give way before any reservation does. [No silent gaps](no-silent-gaps.md) has the losses that were found later, and what changed for them.
-
-## Listing by pages
-
-A catalogue listed a whole row, so its step grew with `copy_size`, and past 32 GiB it did not fit a message. It now lists the newest 256 volumes. The receiver asks for those before them once it has fetched what it lacked.
-So neither side holds more than a page, and a row still grows at its ends. Sending all pages unasked needs no new field, but a lost one would be missed until the next round, and the offers would pile up.
-The periodic inventory always asks for the newest page and leaves a walk alone, or a row that takes over 30 s to walk would never be finished. Until `finish-upgrade` the list stays whole, as version 5 takes any list for all.

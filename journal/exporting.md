@@ -75,9 +75,3 @@ These runs had 8 edges, 4 s of load and Debian's nats-server 2.9.10, at a machin
 
 So the exporter's cost has halved, to about that of writing lines, and the rate has not moved: **the server is the limit**. Beside 100,000 events a second the export still ended 1.1 to 5.5 s behind, and with the stub 0.0 and 0.5.
 One reply subject spares the server a tenth, but then a refusal does not say which event it is for, so it was not kept. No later server was tried.
-
-## Who may report
-
-Any token that could read the status could report. So a dashboard's could hold up `retire`, or say in billing's name that all was saved, and the events then went with the edge.
-Reporting now takes the role `export`, and an edge files each report under its token's name. Giving a name to the first token that uses it would have let one token take another's in advance.
-A new cluster is founded with such a token, since the default export would otherwise not be waited for, and the admin's token may not go to edges. An export with a lesser token runs, and says once that it is not waited for.

@@ -4,11 +4,7 @@
 
 Two edges hold 6 Gbps each on two links of 10, and their paths change places. Each edge moves its own reservation in its own log, so one of them moves first.
 The other may be cut off at that moment, and must go on confirming what it has where it has it. One link then holds 12 Gbps. Taking that reservation off its link beforehand would break promise 2.
-So there is no fix between edges. Within one edge the mover exchanges them in one frame.
-
-A move that lacks quota notes the links that it would leave. The next one that lacks such a link tries both, as an atomic batch is tried, and adds whoever is in the way until all fit or 16 have joined.
-That covers rings, one against several, and streams. For unequal sizes the edge asks its steward only for the difference. All six stories of `exchange_test.go` stayed stranded before.
-The bound keeps the step short. A stream with more members than that still needs room for itself first, since a frame cannot wait for a later step.
+So there is no fix between edges. Within one edge the mover could swap the two in one frame, and does not: that was not built.
 
 The row was wider than the fault. It takes both links having less room than any reservation that waits. With room for one, full paths change places piece by piece: `TestFullPathsChangePlacesThroughTheRoomOfOneReservation`.
 So lowering one reservation for a moment is enough, and nothing need be released.

@@ -115,12 +115,3 @@ They left 7 of 600 links that were crowded with such groups refusing a session i
 The check still allows one session for each edge there, and before an upgrade is finished, when no lots are sent.
 
 The same rounding remains among the sizes that are not listed, and where several links of one path lack room. An edge forgets its refusals when its machine reboots, and all but the latest 4,096 when its process restarts. It then chooses again, which can add a ttl. A cut-off edge hears of no lowering.
-
-## Two refusals in vain
-
-**Across an election.** Ten sessions of 130 to 230 Mbps had to free 800. The choice was tight, but only as a whole: a new leader chose the rest afresh, and overshot by more than a session that had already been refused.
-An edge now lists with each lot how much an earlier leader has chosen, and the successor goes on from that as it would from its own last round. Choosing the rest exactly is a subset sum, and was not built.
-Of five moments for the election, two refused a session in vain before, and none does. A crash of the edge at the same moments never did.
-
-**Before an upgrade is finished.** I expected version 5's messages to rule a fix out, since they list no sizes. They did not. Every bound that lacked room began a cut, and a cut spares nothing loose of a later class,
-even where another bound's choice had made the room. Only the bound that chooses now begins one. The others' cuts had also made a refusal on another link count toward them, which the edge now works out by link.

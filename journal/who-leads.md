@@ -26,8 +26,8 @@ not been started yet, four. Working edges now stay until the machines have joine
 ## Pacing
 
 A busy leader used to send each entry at once to only a majority, which saved nearly half of its packets. That mattered to a leader that was also an edge on one core.
-It made a commit wait for the chosen two rather than the quickest two, and kept the others from winning an election. It has
-[since come back](thrifty-appends.md).
+It made a commit wait for the chosen two rather than the quickest two, and kept the others from winning an election. It is in
+[experiments/pacing](../experiments/pacing/pacing.patch), which applies to the commit that added it.
 
 ## A hold-down after a handover
 

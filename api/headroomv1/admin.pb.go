@@ -9,7 +9,6 @@ package headroomv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -253,87 +252,6 @@ func (x *GetPlanResponse) GetAheadVersion() uint32 {
 	return 0
 }
 
-type GetLoadsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetLoadsRequest) Reset() {
-	*x = GetLoadsRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetLoadsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetLoadsRequest) ProtoMessage() {}
-
-func (x *GetLoadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetLoadsRequest.ProtoReflect.Descriptor instead.
-func (*GetLoadsRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{2}
-}
-
-type GetLoadsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each steward, in the plan's order. Opaque, like a plan.
-	Loads         [][]byte `protobuf:"bytes,1,rep,name=loads,proto3" json:"loads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetLoadsResponse) Reset() {
-	*x = GetLoadsResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetLoadsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetLoadsResponse) ProtoMessage() {}
-
-func (x *GetLoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetLoadsResponse.ProtoReflect.Descriptor instead.
-func (*GetLoadsResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *GetLoadsResponse) GetLoads() [][]byte {
-	if x != nil {
-		return x.Loads
-	}
-	return nil
-}
-
 // GetBasisRequest has one of its fields set.
 type GetBasisRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -349,7 +267,7 @@ type GetBasisRequest struct {
 
 func (x *GetBasisRequest) Reset() {
 	*x = GetBasisRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[4]
+	mi := &file_headroom_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +279,7 @@ func (x *GetBasisRequest) String() string {
 func (*GetBasisRequest) ProtoMessage() {}
 
 func (x *GetBasisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[4]
+	mi := &file_headroom_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +292,7 @@ func (x *GetBasisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBasisRequest.ProtoReflect.Descriptor instead.
 func (*GetBasisRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetBasisRequest) GetLinks() []string {
@@ -412,7 +330,7 @@ type GetBasisResponse struct {
 
 func (x *GetBasisResponse) Reset() {
 	*x = GetBasisResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[5]
+	mi := &file_headroom_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +342,7 @@ func (x *GetBasisResponse) String() string {
 func (*GetBasisResponse) ProtoMessage() {}
 
 func (x *GetBasisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[5]
+	mi := &file_headroom_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +355,7 @@ func (x *GetBasisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBasisResponse.ProtoReflect.Descriptor instead.
 func (*GetBasisResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetBasisResponse) GetBasis() []byte {
@@ -472,7 +390,7 @@ type GetUseRequest struct {
 
 func (x *GetUseRequest) Reset() {
 	*x = GetUseRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[6]
+	mi := &file_headroom_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +402,7 @@ func (x *GetUseRequest) String() string {
 func (*GetUseRequest) ProtoMessage() {}
 
 func (x *GetUseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[6]
+	mi := &file_headroom_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +415,7 @@ func (x *GetUseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUseRequest.ProtoReflect.Descriptor instead.
 func (*GetUseRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetUseRequest) GetEdge() string {
@@ -524,7 +442,7 @@ type GetUseResponse struct {
 
 func (x *GetUseResponse) Reset() {
 	*x = GetUseResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[7]
+	mi := &file_headroom_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +454,7 @@ func (x *GetUseResponse) String() string {
 func (*GetUseResponse) ProtoMessage() {}
 
 func (x *GetUseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[7]
+	mi := &file_headroom_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +467,7 @@ func (x *GetUseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUseResponse.ProtoReflect.Descriptor instead.
 func (*GetUseResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetUseResponse) GetPage() []byte {
@@ -569,7 +487,7 @@ type SuggestAddressesRequest struct {
 
 func (x *SuggestAddressesRequest) Reset() {
 	*x = SuggestAddressesRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[8]
+	mi := &file_headroom_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +499,7 @@ func (x *SuggestAddressesRequest) String() string {
 func (*SuggestAddressesRequest) ProtoMessage() {}
 
 func (x *SuggestAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[8]
+	mi := &file_headroom_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +512,7 @@ func (x *SuggestAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestAddressesRequest.ProtoReflect.Descriptor instead.
 func (*SuggestAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SuggestAddressesRequest) GetPeers() map[string]string {
@@ -614,7 +532,7 @@ type SuggestAddressesResponse struct {
 
 func (x *SuggestAddressesResponse) Reset() {
 	*x = SuggestAddressesResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[9]
+	mi := &file_headroom_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +544,7 @@ func (x *SuggestAddressesResponse) String() string {
 func (*SuggestAddressesResponse) ProtoMessage() {}
 
 func (x *SuggestAddressesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[9]
+	mi := &file_headroom_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +557,7 @@ func (x *SuggestAddressesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestAddressesResponse.ProtoReflect.Descriptor instead.
 func (*SuggestAddressesResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SuggestAddressesResponse) GetMoved() uint32 {
@@ -673,7 +591,7 @@ type ProposePlanRequest struct {
 
 func (x *ProposePlanRequest) Reset() {
 	*x = ProposePlanRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[10]
+	mi := &file_headroom_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +603,7 @@ func (x *ProposePlanRequest) String() string {
 func (*ProposePlanRequest) ProtoMessage() {}
 
 func (x *ProposePlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[10]
+	mi := &file_headroom_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +616,7 @@ func (x *ProposePlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposePlanRequest.ProtoReflect.Descriptor instead.
 func (*ProposePlanRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 // Deprecated: Marked as deprecated in headroom/v1/admin.proto.
@@ -753,7 +671,7 @@ type ProposePlanResponse struct {
 
 func (x *ProposePlanResponse) Reset() {
 	*x = ProposePlanResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[11]
+	mi := &file_headroom_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +683,7 @@ func (x *ProposePlanResponse) String() string {
 func (*ProposePlanResponse) ProtoMessage() {}
 
 func (x *ProposePlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[11]
+	mi := &file_headroom_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +696,7 @@ func (x *ProposePlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposePlanResponse.ProtoReflect.Descriptor instead.
 func (*ProposePlanResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type EndFencesRequest struct {
@@ -799,7 +717,7 @@ type EndFencesRequest struct {
 
 func (x *EndFencesRequest) Reset() {
 	*x = EndFencesRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[12]
+	mi := &file_headroom_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +729,7 @@ func (x *EndFencesRequest) String() string {
 func (*EndFencesRequest) ProtoMessage() {}
 
 func (x *EndFencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[12]
+	mi := &file_headroom_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +742,7 @@ func (x *EndFencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFencesRequest.ProtoReflect.Descriptor instead.
 func (*EndFencesRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EndFencesRequest) GetEdge() string {
@@ -870,7 +788,7 @@ type EndFencesResponse struct {
 
 func (x *EndFencesResponse) Reset() {
 	*x = EndFencesResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[13]
+	mi := &file_headroom_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +800,7 @@ func (x *EndFencesResponse) String() string {
 func (*EndFencesResponse) ProtoMessage() {}
 
 func (x *EndFencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[13]
+	mi := &file_headroom_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +813,7 @@ func (x *EndFencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFencesResponse.ProtoReflect.Descriptor instead.
 func (*EndFencesResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type ForfeitRequest struct {
@@ -910,7 +828,7 @@ type ForfeitRequest struct {
 
 func (x *ForfeitRequest) Reset() {
 	*x = ForfeitRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[14]
+	mi := &file_headroom_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +840,7 @@ func (x *ForfeitRequest) String() string {
 func (*ForfeitRequest) ProtoMessage() {}
 
 func (x *ForfeitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[14]
+	mi := &file_headroom_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +853,7 @@ func (x *ForfeitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForfeitRequest.ProtoReflect.Descriptor instead.
 func (*ForfeitRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ForfeitRequest) GetEdge() string {
@@ -967,7 +885,7 @@ type ForfeitResponse struct {
 
 func (x *ForfeitResponse) Reset() {
 	*x = ForfeitResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[15]
+	mi := &file_headroom_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +897,7 @@ func (x *ForfeitResponse) String() string {
 func (*ForfeitResponse) ProtoMessage() {}
 
 func (x *ForfeitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[15]
+	mi := &file_headroom_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +910,7 @@ func (x *ForfeitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForfeitResponse.ProtoReflect.Descriptor instead.
 func (*ForfeitResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type AttestRequest struct {
@@ -1008,7 +926,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[16]
+	mi := &file_headroom_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +938,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[16]
+	mi := &file_headroom_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +951,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AttestRequest) GetEdge() string {
@@ -1072,7 +990,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[17]
+	mi := &file_headroom_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1002,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[17]
+	mi := &file_headroom_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1015,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type SetLinkStateRequest struct {
@@ -1113,7 +1031,7 @@ type SetLinkStateRequest struct {
 
 func (x *SetLinkStateRequest) Reset() {
 	*x = SetLinkStateRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[18]
+	mi := &file_headroom_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1043,7 @@ func (x *SetLinkStateRequest) String() string {
 func (*SetLinkStateRequest) ProtoMessage() {}
 
 func (x *SetLinkStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[18]
+	mi := &file_headroom_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1056,7 @@ func (x *SetLinkStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLinkStateRequest.ProtoReflect.Descriptor instead.
 func (*SetLinkStateRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetLinkStateRequest) GetLink() string {
@@ -1177,7 +1095,7 @@ type SetLinkStateResponse struct {
 
 func (x *SetLinkStateResponse) Reset() {
 	*x = SetLinkStateResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[19]
+	mi := &file_headroom_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1107,7 @@ func (x *SetLinkStateResponse) String() string {
 func (*SetLinkStateResponse) ProtoMessage() {}
 
 func (x *SetLinkStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[19]
+	mi := &file_headroom_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,343 +1120,14 @@ func (x *SetLinkStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLinkStateResponse.ProtoReflect.Descriptor instead.
 func (*SetLinkStateResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{19}
-}
-
-type GetOutagesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetOutagesRequest) Reset() {
-	*x = GetOutagesRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetOutagesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetOutagesRequest) ProtoMessage() {}
-
-func (x *GetOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetOutagesRequest.ProtoReflect.Descriptor instead.
-func (*GetOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{20}
-}
-
-type GetOutagesResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The earliest comes first.
-	Outages       []*Outage `protobuf:"bytes,1,rep,name=outages,proto3" json:"outages,omitempty"`
-	PlanVersion   uint32    `protobuf:"varint,2,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
-	Basis         []byte    `protobuf:"bytes,3,opt,name=basis,proto3" json:"basis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetOutagesResponse) Reset() {
-	*x = GetOutagesResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetOutagesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetOutagesResponse) ProtoMessage() {}
-
-func (x *GetOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetOutagesResponse.ProtoReflect.Descriptor instead.
-func (*GetOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *GetOutagesResponse) GetOutages() []*Outage {
-	if x != nil {
-		return x.Outages
-	}
-	return nil
-}
-
-func (x *GetOutagesResponse) GetPlanVersion() uint32 {
-	if x != nil {
-		return x.PlanVersion
-	}
-	return 0
-}
-
-func (x *GetOutagesResponse) GetBasis() []byte {
-	if x != nil {
-		return x.Basis
-	}
-	return nil
-}
-
-// OutageOrder adds an outage unless there is such a one already, or ends some.
-type OutageOrder struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A circuit, a duct or a node. It may begin with circuit:, duct: or node:.
-	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// End those that are in force, or with `from` the one that starts then.
-	End bool `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
-	// Unset, or past, means now.
-	From *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
-	// Unset means until it is ended.
-	Until *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"`
-	// Each alarm has an outage of its own, and an end that names one is for no other. At most 128 bytes.
-	Alarm string `protobuf:"bytes,5,opt,name=alarm,proto3" json:"alarm,omitempty"`
-	// For the end of an alarm: its outage lasts this much longer. That doubles for each of the first five times
-	// that the alarm comes back meanwhile, up to an hour.
-	Hold          *durationpb.Duration `protobuf:"bytes,6,opt,name=hold,proto3" json:"hold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OutageOrder) Reset() {
-	*x = OutageOrder{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OutageOrder) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OutageOrder) ProtoMessage() {}
-
-func (x *OutageOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OutageOrder.ProtoReflect.Descriptor instead.
-func (*OutageOrder) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *OutageOrder) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *OutageOrder) GetEnd() bool {
-	if x != nil {
-		return x.End
-	}
-	return false
-}
-
-func (x *OutageOrder) GetFrom() *timestamppb.Timestamp {
-	if x != nil {
-		return x.From
-	}
-	return nil
-}
-
-func (x *OutageOrder) GetUntil() *timestamppb.Timestamp {
-	if x != nil {
-		return x.Until
-	}
-	return nil
-}
-
-func (x *OutageOrder) GetAlarm() string {
-	if x != nil {
-		return x.Alarm
-	}
-	return ""
-}
-
-func (x *OutageOrder) GetHold() *durationpb.Duration {
-	if x != nil {
-		return x.Hold
-	}
-	return nil
-}
-
-type ChangeOutagesRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 1,000.
-	Orders        []*OutageOrder `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
-	Basis         []byte         `protobuf:"bytes,2,opt,name=basis,proto3" json:"basis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ChangeOutagesRequest) Reset() {
-	*x = ChangeOutagesRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ChangeOutagesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ChangeOutagesRequest) ProtoMessage() {}
-
-func (x *ChangeOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ChangeOutagesRequest.ProtoReflect.Descriptor instead.
-func (*ChangeOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *ChangeOutagesRequest) GetOrders() []*OutageOrder {
-	if x != nil {
-		return x.Orders
-	}
-	return nil
-}
-
-func (x *ChangeOutagesRequest) GetBasis() []byte {
-	if x != nil {
-		return x.Basis
-	}
-	return nil
-}
-
-type ChangeOutagesResponse struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Outages     []*Outage              `protobuf:"bytes,1,rep,name=outages,proto3" json:"outages,omitempty"`
-	PlanVersion uint32                 `protobuf:"varint,2,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
-	// False if all was as ordered already.
-	Changed       bool   `protobuf:"varint,3,opt,name=changed,proto3" json:"changed,omitempty"`
-	ReroutedPaths uint32 `protobuf:"varint,4,opt,name=rerouted_paths,json=reroutedPaths,proto3" json:"rerouted_paths,omitempty"`
-	// The edges that now have a path for which no circuits are left.
-	Isolated []string `protobuf:"bytes,5,rep,name=isolated,proto3" json:"isolated,omitempty"`
-	// Why some orders were passed over.
-	Refused       []string `protobuf:"bytes,6,rep,name=refused,proto3" json:"refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ChangeOutagesResponse) Reset() {
-	*x = ChangeOutagesResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ChangeOutagesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ChangeOutagesResponse) ProtoMessage() {}
-
-func (x *ChangeOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ChangeOutagesResponse.ProtoReflect.Descriptor instead.
-func (*ChangeOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *ChangeOutagesResponse) GetOutages() []*Outage {
-	if x != nil {
-		return x.Outages
-	}
-	return nil
-}
-
-func (x *ChangeOutagesResponse) GetPlanVersion() uint32 {
-	if x != nil {
-		return x.PlanVersion
-	}
-	return 0
-}
-
-func (x *ChangeOutagesResponse) GetChanged() bool {
-	if x != nil {
-		return x.Changed
-	}
-	return false
-}
-
-func (x *ChangeOutagesResponse) GetReroutedPaths() uint32 {
-	if x != nil {
-		return x.ReroutedPaths
-	}
-	return 0
-}
-
-func (x *ChangeOutagesResponse) GetIsolated() []string {
-	if x != nil {
-		return x.Isolated
-	}
-	return nil
-}
-
-func (x *ChangeOutagesResponse) GetRefused() []string {
-	if x != nil {
-		return x.Refused
-	}
-	return nil
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 var File_headroom_v1_admin_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17headroom/v1/admin.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18headroom/v1/status.proto\"B\n" +
+	"\x17headroom/v1/admin.proto\x12\vheadroom.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"B\n" +
 	"\x0eGetPlanRequest\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\bR\x06survey\x12\x18\n" +
 	"\adrained\x18\x02 \x01(\bR\adrained\"\xce\x02\n" +
@@ -1554,10 +1143,7 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x10unheard_stewards\x18\b \x03(\rR\x0funheardStewards\x12\x14\n" +
 	"\x05ahead\x18\t \x03(\tR\x05ahead\x12#\n" +
 	"\rahead_version\x18\n" +
-	" \x01(\rR\faheadVersion\"\x11\n" +
-	"\x0fGetLoadsRequest\"(\n" +
-	"\x10GetLoadsResponse\x12\x14\n" +
-	"\x05loads\x18\x01 \x03(\fR\x05loads\"Y\n" +
+	" \x01(\rR\faheadVersion\"Y\n" +
 	"\x0fGetBasisRequest\x12\x14\n" +
 	"\x05links\x18\x01 \x03(\tR\x05links\x12\x18\n" +
 	"\aforfeit\x18\x02 \x01(\tR\aforfeit\x12\x16\n" +
@@ -1610,47 +1196,21 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x04down\x18\x02 \x01(\bR\x04down\x12\x14\n" +
 	"\x05links\x18\x03 \x03(\tR\x05links\x12\x14\n" +
 	"\x05basis\x18\x04 \x01(\fR\x05basis\"\x16\n" +
-	"\x14SetLinkStateResponse\"\x13\n" +
-	"\x11GetOutagesRequest\"|\n" +
-	"\x12GetOutagesResponse\x12-\n" +
-	"\aoutages\x18\x01 \x03(\v2\x13.headroom.v1.OutageR\aoutages\x12!\n" +
-	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x14\n" +
-	"\x05basis\x18\x03 \x01(\fR\x05basis\"\xda\x01\n" +
-	"\vOutageOrder\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\bR\x03end\x12.\n" +
-	"\x04from\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +
-	"\x05until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x14\n" +
-	"\x05alarm\x18\x05 \x01(\tR\x05alarm\x12-\n" +
-	"\x04hold\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x04hold\"^\n" +
-	"\x14ChangeOutagesRequest\x120\n" +
-	"\x06orders\x18\x01 \x03(\v2\x18.headroom.v1.OutageOrderR\x06orders\x12\x14\n" +
-	"\x05basis\x18\x02 \x01(\fR\x05basis\"\xe0\x01\n" +
-	"\x15ChangeOutagesResponse\x12-\n" +
-	"\aoutages\x18\x01 \x03(\v2\x13.headroom.v1.OutageR\aoutages\x12!\n" +
-	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x18\n" +
-	"\achanged\x18\x03 \x01(\bR\achanged\x12%\n" +
-	"\x0ererouted_paths\x18\x04 \x01(\rR\rreroutedPaths\x12\x1a\n" +
-	"\bisolated\x18\x05 \x03(\tR\bisolated\x12\x18\n" +
-	"\arefused\x18\x06 \x03(\tR\arefused*@\n" +
+	"\x14SetLinkStateResponse*@\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x10DISK_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vDISK_INTACT\x10\x01\x12\x11\n" +
-	"\rDISK_PUT_BACK\x10\x022\xad\a\n" +
+	"\rDISK_PUT_BACK\x10\x022\xbd\x05\n" +
 	"\fAdminService\x12D\n" +
 	"\aGetPlan\x12\x1b.headroom.v1.GetPlanRequest\x1a\x1c.headroom.v1.GetPlanResponse\x12G\n" +
 	"\bGetBasis\x12\x1c.headroom.v1.GetBasisRequest\x1a\x1d.headroom.v1.GetBasisResponse\x12A\n" +
-	"\x06GetUse\x12\x1a.headroom.v1.GetUseRequest\x1a\x1b.headroom.v1.GetUseResponse\x12G\n" +
-	"\bGetLoads\x12\x1c.headroom.v1.GetLoadsRequest\x1a\x1d.headroom.v1.GetLoadsResponse\x12P\n" +
+	"\x06GetUse\x12\x1a.headroom.v1.GetUseRequest\x1a\x1b.headroom.v1.GetUseResponse\x12P\n" +
 	"\vProposePlan\x12\x1f.headroom.v1.ProposePlanRequest\x1a .headroom.v1.ProposePlanResponse\x12_\n" +
 	"\x10SuggestAddresses\x12$.headroom.v1.SuggestAddressesRequest\x1a%.headroom.v1.SuggestAddressesResponse\x12J\n" +
 	"\tEndFences\x12\x1d.headroom.v1.EndFencesRequest\x1a\x1e.headroom.v1.EndFencesResponse\x12D\n" +
 	"\aForfeit\x12\x1b.headroom.v1.ForfeitRequest\x1a\x1c.headroom.v1.ForfeitResponse\x12A\n" +
 	"\x06Attest\x12\x1a.headroom.v1.AttestRequest\x1a\x1b.headroom.v1.AttestResponse\x12S\n" +
-	"\fSetLinkState\x12 .headroom.v1.SetLinkStateRequest\x1a!.headroom.v1.SetLinkStateResponse\x12M\n" +
-	"\n" +
-	"GetOutages\x12\x1e.headroom.v1.GetOutagesRequest\x1a\x1f.headroom.v1.GetOutagesResponse\x12V\n" +
-	"\rChangeOutages\x12!.headroom.v1.ChangeOutagesRequest\x1a\".headroom.v1.ChangeOutagesResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
+	"\fSetLinkState\x12 .headroom.v1.SetLinkStateRequest\x1a!.headroom.v1.SetLinkStateResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
 
 var (
 	file_headroom_v1_admin_proto_rawDescOnce sync.Once
@@ -1665,79 +1225,58 @@ func file_headroom_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_headroom_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_headroom_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_headroom_v1_admin_proto_goTypes = []any{
 	(Disk)(0),                        // 0: headroom.v1.Disk
 	(*GetPlanRequest)(nil),           // 1: headroom.v1.GetPlanRequest
 	(*GetPlanResponse)(nil),          // 2: headroom.v1.GetPlanResponse
-	(*GetLoadsRequest)(nil),          // 3: headroom.v1.GetLoadsRequest
-	(*GetLoadsResponse)(nil),         // 4: headroom.v1.GetLoadsResponse
-	(*GetBasisRequest)(nil),          // 5: headroom.v1.GetBasisRequest
-	(*GetBasisResponse)(nil),         // 6: headroom.v1.GetBasisResponse
-	(*GetUseRequest)(nil),            // 7: headroom.v1.GetUseRequest
-	(*GetUseResponse)(nil),           // 8: headroom.v1.GetUseResponse
-	(*SuggestAddressesRequest)(nil),  // 9: headroom.v1.SuggestAddressesRequest
-	(*SuggestAddressesResponse)(nil), // 10: headroom.v1.SuggestAddressesResponse
-	(*ProposePlanRequest)(nil),       // 11: headroom.v1.ProposePlanRequest
-	(*ProposePlanResponse)(nil),      // 12: headroom.v1.ProposePlanResponse
-	(*EndFencesRequest)(nil),         // 13: headroom.v1.EndFencesRequest
-	(*EndFencesResponse)(nil),        // 14: headroom.v1.EndFencesResponse
-	(*ForfeitRequest)(nil),           // 15: headroom.v1.ForfeitRequest
-	(*ForfeitResponse)(nil),          // 16: headroom.v1.ForfeitResponse
-	(*AttestRequest)(nil),            // 17: headroom.v1.AttestRequest
-	(*AttestResponse)(nil),           // 18: headroom.v1.AttestResponse
-	(*SetLinkStateRequest)(nil),      // 19: headroom.v1.SetLinkStateRequest
-	(*SetLinkStateResponse)(nil),     // 20: headroom.v1.SetLinkStateResponse
-	(*GetOutagesRequest)(nil),        // 21: headroom.v1.GetOutagesRequest
-	(*GetOutagesResponse)(nil),       // 22: headroom.v1.GetOutagesResponse
-	(*OutageOrder)(nil),              // 23: headroom.v1.OutageOrder
-	(*ChangeOutagesRequest)(nil),     // 24: headroom.v1.ChangeOutagesRequest
-	(*ChangeOutagesResponse)(nil),    // 25: headroom.v1.ChangeOutagesResponse
-	nil,                              // 26: headroom.v1.SuggestAddressesRequest.PeersEntry
-	(*timestamppb.Timestamp)(nil),    // 27: google.protobuf.Timestamp
-	(*Outage)(nil),                   // 28: headroom.v1.Outage
-	(*durationpb.Duration)(nil),      // 29: google.protobuf.Duration
+	(*GetBasisRequest)(nil),          // 3: headroom.v1.GetBasisRequest
+	(*GetBasisResponse)(nil),         // 4: headroom.v1.GetBasisResponse
+	(*GetUseRequest)(nil),            // 5: headroom.v1.GetUseRequest
+	(*GetUseResponse)(nil),           // 6: headroom.v1.GetUseResponse
+	(*SuggestAddressesRequest)(nil),  // 7: headroom.v1.SuggestAddressesRequest
+	(*SuggestAddressesResponse)(nil), // 8: headroom.v1.SuggestAddressesResponse
+	(*ProposePlanRequest)(nil),       // 9: headroom.v1.ProposePlanRequest
+	(*ProposePlanResponse)(nil),      // 10: headroom.v1.ProposePlanResponse
+	(*EndFencesRequest)(nil),         // 11: headroom.v1.EndFencesRequest
+	(*EndFencesResponse)(nil),        // 12: headroom.v1.EndFencesResponse
+	(*ForfeitRequest)(nil),           // 13: headroom.v1.ForfeitRequest
+	(*ForfeitResponse)(nil),          // 14: headroom.v1.ForfeitResponse
+	(*AttestRequest)(nil),            // 15: headroom.v1.AttestRequest
+	(*AttestResponse)(nil),           // 16: headroom.v1.AttestResponse
+	(*SetLinkStateRequest)(nil),      // 17: headroom.v1.SetLinkStateRequest
+	(*SetLinkStateResponse)(nil),     // 18: headroom.v1.SetLinkStateResponse
+	nil,                              // 19: headroom.v1.SuggestAddressesRequest.PeersEntry
+	(*timestamppb.Timestamp)(nil),    // 20: google.protobuf.Timestamp
 }
 var file_headroom_v1_admin_proto_depIdxs = []int32{
-	5,  // 0: headroom.v1.GetBasisResponse.parts:type_name -> headroom.v1.GetBasisRequest
-	26, // 1: headroom.v1.SuggestAddressesRequest.peers:type_name -> headroom.v1.SuggestAddressesRequest.PeersEntry
-	27, // 2: headroom.v1.ForfeitRequest.silent_since:type_name -> google.protobuf.Timestamp
+	3,  // 0: headroom.v1.GetBasisResponse.parts:type_name -> headroom.v1.GetBasisRequest
+	19, // 1: headroom.v1.SuggestAddressesRequest.peers:type_name -> headroom.v1.SuggestAddressesRequest.PeersEntry
+	20, // 2: headroom.v1.ForfeitRequest.silent_since:type_name -> google.protobuf.Timestamp
 	0,  // 3: headroom.v1.AttestRequest.disk:type_name -> headroom.v1.Disk
-	28, // 4: headroom.v1.GetOutagesResponse.outages:type_name -> headroom.v1.Outage
-	27, // 5: headroom.v1.OutageOrder.from:type_name -> google.protobuf.Timestamp
-	27, // 6: headroom.v1.OutageOrder.until:type_name -> google.protobuf.Timestamp
-	29, // 7: headroom.v1.OutageOrder.hold:type_name -> google.protobuf.Duration
-	23, // 8: headroom.v1.ChangeOutagesRequest.orders:type_name -> headroom.v1.OutageOrder
-	28, // 9: headroom.v1.ChangeOutagesResponse.outages:type_name -> headroom.v1.Outage
-	1,  // 10: headroom.v1.AdminService.GetPlan:input_type -> headroom.v1.GetPlanRequest
-	5,  // 11: headroom.v1.AdminService.GetBasis:input_type -> headroom.v1.GetBasisRequest
-	7,  // 12: headroom.v1.AdminService.GetUse:input_type -> headroom.v1.GetUseRequest
-	3,  // 13: headroom.v1.AdminService.GetLoads:input_type -> headroom.v1.GetLoadsRequest
-	11, // 14: headroom.v1.AdminService.ProposePlan:input_type -> headroom.v1.ProposePlanRequest
-	9,  // 15: headroom.v1.AdminService.SuggestAddresses:input_type -> headroom.v1.SuggestAddressesRequest
-	13, // 16: headroom.v1.AdminService.EndFences:input_type -> headroom.v1.EndFencesRequest
-	15, // 17: headroom.v1.AdminService.Forfeit:input_type -> headroom.v1.ForfeitRequest
-	17, // 18: headroom.v1.AdminService.Attest:input_type -> headroom.v1.AttestRequest
-	19, // 19: headroom.v1.AdminService.SetLinkState:input_type -> headroom.v1.SetLinkStateRequest
-	21, // 20: headroom.v1.AdminService.GetOutages:input_type -> headroom.v1.GetOutagesRequest
-	24, // 21: headroom.v1.AdminService.ChangeOutages:input_type -> headroom.v1.ChangeOutagesRequest
-	2,  // 22: headroom.v1.AdminService.GetPlan:output_type -> headroom.v1.GetPlanResponse
-	6,  // 23: headroom.v1.AdminService.GetBasis:output_type -> headroom.v1.GetBasisResponse
-	8,  // 24: headroom.v1.AdminService.GetUse:output_type -> headroom.v1.GetUseResponse
-	4,  // 25: headroom.v1.AdminService.GetLoads:output_type -> headroom.v1.GetLoadsResponse
-	12, // 26: headroom.v1.AdminService.ProposePlan:output_type -> headroom.v1.ProposePlanResponse
-	10, // 27: headroom.v1.AdminService.SuggestAddresses:output_type -> headroom.v1.SuggestAddressesResponse
-	14, // 28: headroom.v1.AdminService.EndFences:output_type -> headroom.v1.EndFencesResponse
-	16, // 29: headroom.v1.AdminService.Forfeit:output_type -> headroom.v1.ForfeitResponse
-	18, // 30: headroom.v1.AdminService.Attest:output_type -> headroom.v1.AttestResponse
-	20, // 31: headroom.v1.AdminService.SetLinkState:output_type -> headroom.v1.SetLinkStateResponse
-	22, // 32: headroom.v1.AdminService.GetOutages:output_type -> headroom.v1.GetOutagesResponse
-	25, // 33: headroom.v1.AdminService.ChangeOutages:output_type -> headroom.v1.ChangeOutagesResponse
-	22, // [22:34] is the sub-list for method output_type
-	10, // [10:22] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 4: headroom.v1.AdminService.GetPlan:input_type -> headroom.v1.GetPlanRequest
+	3,  // 5: headroom.v1.AdminService.GetBasis:input_type -> headroom.v1.GetBasisRequest
+	5,  // 6: headroom.v1.AdminService.GetUse:input_type -> headroom.v1.GetUseRequest
+	9,  // 7: headroom.v1.AdminService.ProposePlan:input_type -> headroom.v1.ProposePlanRequest
+	7,  // 8: headroom.v1.AdminService.SuggestAddresses:input_type -> headroom.v1.SuggestAddressesRequest
+	11, // 9: headroom.v1.AdminService.EndFences:input_type -> headroom.v1.EndFencesRequest
+	13, // 10: headroom.v1.AdminService.Forfeit:input_type -> headroom.v1.ForfeitRequest
+	15, // 11: headroom.v1.AdminService.Attest:input_type -> headroom.v1.AttestRequest
+	17, // 12: headroom.v1.AdminService.SetLinkState:input_type -> headroom.v1.SetLinkStateRequest
+	2,  // 13: headroom.v1.AdminService.GetPlan:output_type -> headroom.v1.GetPlanResponse
+	4,  // 14: headroom.v1.AdminService.GetBasis:output_type -> headroom.v1.GetBasisResponse
+	6,  // 15: headroom.v1.AdminService.GetUse:output_type -> headroom.v1.GetUseResponse
+	10, // 16: headroom.v1.AdminService.ProposePlan:output_type -> headroom.v1.ProposePlanResponse
+	8,  // 17: headroom.v1.AdminService.SuggestAddresses:output_type -> headroom.v1.SuggestAddressesResponse
+	12, // 18: headroom.v1.AdminService.EndFences:output_type -> headroom.v1.EndFencesResponse
+	14, // 19: headroom.v1.AdminService.Forfeit:output_type -> headroom.v1.ForfeitResponse
+	16, // 20: headroom.v1.AdminService.Attest:output_type -> headroom.v1.AttestResponse
+	18, // 21: headroom.v1.AdminService.SetLinkState:output_type -> headroom.v1.SetLinkStateResponse
+	13, // [13:22] is the sub-list for method output_type
+	4,  // [4:13] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_admin_proto_init() }
@@ -1745,14 +1284,13 @@ func file_headroom_v1_admin_proto_init() {
 	if File_headroom_v1_admin_proto != nil {
 		return
 	}
-	file_headroom_v1_status_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_admin_proto_rawDesc), len(file_headroom_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,7 +41,7 @@ const (
 	Reason_REASON_CLOCK_SUSPECT Reason = 5
 	// An operator has declared the link down, and the route has no protection path that avoids it.
 	Reason_REASON_LINK_DOWN Reason = 6
-	// The link's room is owed to stranded reservations of this or a more important class, or to a planned outage.
+	// The link's room is owed to stranded reservations of a more important class.
 	Reason_REASON_KEPT Reason = 7
 	// The owner or the tenant holds as much of the link at this edge as it may.
 	Reason_REASON_OVER_LIMIT Reason = 8
@@ -1399,143 +1399,6 @@ func (*ModifyResponse_Admitted) isModifyResponse_Result() {}
 
 func (*ModifyResponse_Rejected) isModifyResponse_Result() {}
 
-// HintRequest has the fields of the ReserveRequest that is to come, with the same meanings and numbers.
-type HintRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Links         []string               `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
-	Kbps          uint32                 `protobuf:"varint,4,opt,name=kbps,proto3" json:"kbps,omitempty"`
-	Class         string                 `protobuf:"bytes,6,opt,name=class,proto3" json:"class,omitempty"`
-	Group         string                 `protobuf:"bytes,7,opt,name=group,proto3" json:"group,omitempty"`
-	Owner         string                 `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
-	Tenant        string                 `protobuf:"bytes,14,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HintRequest) Reset() {
-	*x = HintRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HintRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HintRequest) ProtoMessage() {}
-
-func (x *HintRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HintRequest.ProtoReflect.Descriptor instead.
-func (*HintRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *HintRequest) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *HintRequest) GetPath() string {
-	if x != nil {
-		return x.Path
-	}
-	return ""
-}
-
-func (x *HintRequest) GetLinks() []string {
-	if x != nil {
-		return x.Links
-	}
-	return nil
-}
-
-func (x *HintRequest) GetKbps() uint32 {
-	if x != nil {
-		return x.Kbps
-	}
-	return 0
-}
-
-func (x *HintRequest) GetClass() string {
-	if x != nil {
-		return x.Class
-	}
-	return ""
-}
-
-func (x *HintRequest) GetGroup() string {
-	if x != nil {
-		return x.Group
-	}
-	return ""
-}
-
-func (x *HintRequest) GetOwner() string {
-	if x != nil {
-		return x.Owner
-	}
-	return ""
-}
-
-func (x *HintRequest) GetTenant() string {
-	if x != nil {
-		return x.Tenant
-	}
-	return ""
-}
-
-type HintResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HintResponse) Reset() {
-	*x = HintResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HintResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HintResponse) ProtoMessage() {}
-
-func (x *HintResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HintResponse.ProtoReflect.Descriptor instead.
-func (*HintResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{12}
-}
-
 type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1547,7 +1410,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[13]
+	mi := &file_headroom_v1_admission_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1422,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[13]
+	mi := &file_headroom_v1_admission_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1435,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{13}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetRequest) GetId() string {
@@ -1598,7 +1461,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[14]
+	mi := &file_headroom_v1_admission_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1473,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[14]
+	mi := &file_headroom_v1_admission_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1486,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{14}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetResponse) GetReservation() *Reservation {
@@ -1653,7 +1516,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[15]
+	mi := &file_headroom_v1_admission_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1528,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[15]
+	mi := &file_headroom_v1_admission_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1541,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{15}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRequest) GetPageSize() uint32 {
@@ -1737,7 +1600,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[16]
+	mi := &file_headroom_v1_admission_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1612,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[16]
+	mi := &file_headroom_v1_admission_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1625,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{16}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListResponse) GetReservations() []*Reservation {
@@ -1820,7 +1683,7 @@ type ListRejectionsRequest struct {
 
 func (x *ListRejectionsRequest) Reset() {
 	*x = ListRejectionsRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[17]
+	mi := &file_headroom_v1_admission_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1695,7 @@ func (x *ListRejectionsRequest) String() string {
 func (*ListRejectionsRequest) ProtoMessage() {}
 
 func (x *ListRejectionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[17]
+	mi := &file_headroom_v1_admission_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1708,7 @@ func (x *ListRejectionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRejectionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRejectionsRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{17}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRejectionsRequest) GetOwner() string {
@@ -1876,7 +1739,7 @@ type ListRejectionsResponse struct {
 
 func (x *ListRejectionsResponse) Reset() {
 	*x = ListRejectionsResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[18]
+	mi := &file_headroom_v1_admission_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1751,7 @@ func (x *ListRejectionsResponse) String() string {
 func (*ListRejectionsResponse) ProtoMessage() {}
 
 func (x *ListRejectionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[18]
+	mi := &file_headroom_v1_admission_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1764,7 @@ func (x *ListRejectionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRejectionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRejectionsResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{18}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRejectionsResponse) GetRejections() []*RecentRejection {
@@ -1953,7 +1816,7 @@ type RecentRejection struct {
 
 func (x *RecentRejection) Reset() {
 	*x = RecentRejection{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[19]
+	mi := &file_headroom_v1_admission_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +1828,7 @@ func (x *RecentRejection) String() string {
 func (*RecentRejection) ProtoMessage() {}
 
 func (x *RecentRejection) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[19]
+	mi := &file_headroom_v1_admission_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +1841,7 @@ func (x *RecentRejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentRejection.ProtoReflect.Descriptor instead.
 func (*RecentRejection) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{19}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecentRejection) GetAt() *timestamppb.Timestamp {
@@ -2109,7 +1972,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[20]
+	mi := &file_headroom_v1_admission_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +1984,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[20]
+	mi := &file_headroom_v1_admission_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +1997,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{20}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListEventsRequest) GetAfter() string {
@@ -2184,7 +2047,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[21]
+	mi := &file_headroom_v1_admission_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2059,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[21]
+	mi := &file_headroom_v1_admission_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2072,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{21}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -2261,7 +2124,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[22]
+	mi := &file_headroom_v1_admission_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2136,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[22]
+	mi := &file_headroom_v1_admission_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2149,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{22}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Gap) GetKind() GapKind {
@@ -2337,7 +2200,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[23]
+	mi := &file_headroom_v1_admission_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2212,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[23]
+	mi := &file_headroom_v1_admission_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2225,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{23}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Event) GetKind() Kind {
@@ -2423,7 +2286,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[24]
+	mi := &file_headroom_v1_admission_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2298,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[24]
+	mi := &file_headroom_v1_admission_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2311,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{24}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BatchRequest) GetOperations() []*Operation {
@@ -2484,7 +2347,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[25]
+	mi := &file_headroom_v1_admission_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2359,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[25]
+	mi := &file_headroom_v1_admission_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2372,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{25}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BatchResponse) GetResults() []*Result {
@@ -2536,7 +2399,6 @@ type Operation struct {
 	//	*Operation_Extend
 	//	*Operation_Modify
 	//	*Operation_Get
-	//	*Operation_Hint
 	Call          isOperation_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2544,7 +2406,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[26]
+	mi := &file_headroom_v1_admission_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2418,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[26]
+	mi := &file_headroom_v1_admission_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2431,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{26}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Operation) GetCall() isOperation_Call {
@@ -2624,15 +2486,6 @@ func (x *Operation) GetGet() *GetRequest {
 	return nil
 }
 
-func (x *Operation) GetHint() *HintRequest {
-	if x != nil {
-		if x, ok := x.Call.(*Operation_Hint); ok {
-			return x.Hint
-		}
-	}
-	return nil
-}
-
 type isOperation_Call interface {
 	isOperation_Call()
 }
@@ -2657,11 +2510,6 @@ type Operation_Get struct {
 	Get *GetRequest `protobuf:"bytes,5,opt,name=get,proto3,oneof"`
 }
 
-type Operation_Hint struct {
-	// Not in an atomic batch.
-	Hint *HintRequest `protobuf:"bytes,6,opt,name=hint,proto3,oneof"`
-}
-
 func (*Operation_Reserve) isOperation_Call() {}
 
 func (*Operation_Release) isOperation_Call() {}
@@ -2671,8 +2519,6 @@ func (*Operation_Extend) isOperation_Call() {}
 func (*Operation_Modify) isOperation_Call() {}
 
 func (*Operation_Get) isOperation_Call() {}
-
-func (*Operation_Hint) isOperation_Call() {}
 
 // Result is the answer to one Operation.
 type Result struct {
@@ -2684,7 +2530,6 @@ type Result struct {
 	//	*Result_Released
 	//	*Result_Reservation
 	//	*Result_Error
-	//	*Result_Hinted
 	Result isResult_Result `protobuf_oneof:"result"`
 	// For modify, as in ModifyResponse.
 	Outdated      *bool `protobuf:"varint,6,opt,name=outdated,proto3,oneof" json:"outdated,omitempty"`
@@ -2694,7 +2539,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[27]
+	mi := &file_headroom_v1_admission_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2551,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[27]
+	mi := &file_headroom_v1_admission_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2564,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{27}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Result) GetResult() isResult_Result {
@@ -2774,15 +2619,6 @@ func (x *Result) GetError() *Error {
 	return nil
 }
 
-func (x *Result) GetHinted() *HintResponse {
-	if x != nil {
-		if x, ok := x.Result.(*Result_Hinted); ok {
-			return x.Hinted
-		}
-	}
-	return nil
-}
-
 func (x *Result) GetOutdated() bool {
 	if x != nil && x.Outdated != nil {
 		return *x.Outdated
@@ -2818,11 +2654,6 @@ type Result_Error struct {
 	Error *Error `protobuf:"bytes,5,opt,name=error,proto3,oneof"`
 }
 
-type Result_Hinted struct {
-	// For hint.
-	Hinted *HintResponse `protobuf:"bytes,7,opt,name=hinted,proto3,oneof"`
-}
-
 func (*Result_Admitted) isResult_Result() {}
 
 func (*Result_Rejected) isResult_Result() {}
@@ -2832,8 +2663,6 @@ func (*Result_Released) isResult_Result() {}
 func (*Result_Reservation) isResult_Result() {}
 
 func (*Result_Error) isResult_Result() {}
-
-func (*Result_Hinted) isResult_Result() {}
 
 // Error is the failure of one Operation.
 type Error struct {
@@ -2847,7 +2676,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[28]
+	mi := &file_headroom_v1_admission_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2688,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[28]
+	mi := &file_headroom_v1_admission_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +2701,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{28}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Error) GetCode() uint32 {
@@ -2992,17 +2821,7 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x12\x1f\n" +
 	"\boutdated\x18\x03 \x01(\bH\x01R\boutdated\x88\x01\x01B\b\n" +
 	"\x06resultB\v\n" +
-	"\t_outdated\"\xb5\x01\n" +
-	"\vHintRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
-	"\x05links\x18\x03 \x03(\tR\x05links\x12\x12\n" +
-	"\x04kbps\x18\x04 \x01(\rR\x04kbps\x12\x14\n" +
-	"\x05class\x18\x06 \x01(\tR\x05class\x12\x14\n" +
-	"\x05group\x18\a \x01(\tR\x05group\x12\x14\n" +
-	"\x05owner\x18\t \x01(\tR\x05owner\x12\x16\n" +
-	"\x06tenant\x18\x0e \x01(\tR\x06tenant\"\x0e\n" +
-	"\fHintResponse\"4\n" +
+	"\t_outdated\"4\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -3092,22 +2911,20 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\rBatchResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.headroom.v1.ResultR\aresults\x12\x15\n" +
 	"\x03tag\x18\x02 \x01(\rH\x00R\x03tag\x88\x01\x01B\x06\n" +
-	"\x04_tag\"\xce\x02\n" +
+	"\x04_tag\"\x9e\x02\n" +
 	"\tOperation\x127\n" +
 	"\areserve\x18\x01 \x01(\v2\x1b.headroom.v1.ReserveRequestH\x00R\areserve\x127\n" +
 	"\arelease\x18\x02 \x01(\v2\x1b.headroom.v1.ReleaseRequestH\x00R\arelease\x124\n" +
 	"\x06extend\x18\x03 \x01(\v2\x1a.headroom.v1.ExtendRequestH\x00R\x06extend\x124\n" +
 	"\x06modify\x18\x04 \x01(\v2\x1a.headroom.v1.ModifyRequestH\x00R\x06modify\x12+\n" +
-	"\x03get\x18\x05 \x01(\v2\x17.headroom.v1.GetRequestH\x00R\x03get\x12.\n" +
-	"\x04hint\x18\x06 \x01(\v2\x18.headroom.v1.HintRequestH\x00R\x04hintB\x06\n" +
-	"\x04call\"\x89\x03\n" +
+	"\x03get\x18\x05 \x01(\v2\x17.headroom.v1.GetRequestH\x00R\x03getB\x06\n" +
+	"\x04call\"\xd4\x02\n" +
 	"\x06Result\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x12:\n" +
 	"\breleased\x18\x03 \x01(\v2\x1c.headroom.v1.ReleaseResponseH\x00R\breleased\x12<\n" +
 	"\vreservation\x18\x04 \x01(\v2\x18.headroom.v1.ReservationH\x00R\vreservation\x12*\n" +
-	"\x05error\x18\x05 \x01(\v2\x12.headroom.v1.ErrorH\x00R\x05error\x123\n" +
-	"\x06hinted\x18\a \x01(\v2\x19.headroom.v1.HintResponseH\x00R\x06hinted\x12\x1f\n" +
+	"\x05error\x18\x05 \x01(\v2\x12.headroom.v1.ErrorH\x00R\x05error\x12\x1f\n" +
 	"\boutdated\x18\x06 \x01(\bH\x01R\boutdated\x88\x01\x01B\b\n" +
 	"\x06resultB\v\n" +
 	"\t_outdated\"5\n" +
@@ -3143,13 +2960,12 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\rKIND_STRANDED\x10\x04\x12\x11\n" +
 	"\rKIND_RELEASED\x10\x05\x12\x10\n" +
 	"\fKIND_EXPIRED\x10\x06\x12\x10\n" +
-	"\fKIND_DROPPED\x10\a2\xde\x06\n" +
+	"\fKIND_DROPPED\x10\a2\xa1\x06\n" +
 	"\x10AdmissionService\x12D\n" +
 	"\aReserve\x12\x1b.headroom.v1.ReserveRequest\x1a\x1c.headroom.v1.ReserveResponse\x12D\n" +
 	"\aRelease\x12\x1b.headroom.v1.ReleaseRequest\x1a\x1c.headroom.v1.ReleaseResponse\x12A\n" +
 	"\x06Extend\x12\x1a.headroom.v1.ExtendRequest\x1a\x1b.headroom.v1.ExtendResponse\x12A\n" +
-	"\x06Modify\x12\x1a.headroom.v1.ModifyRequest\x1a\x1b.headroom.v1.ModifyResponse\x12;\n" +
-	"\x04Hint\x12\x18.headroom.v1.HintRequest\x1a\x19.headroom.v1.HintResponse\x128\n" +
+	"\x06Modify\x12\x1a.headroom.v1.ModifyRequest\x1a\x1b.headroom.v1.ModifyResponse\x128\n" +
 	"\x03Get\x12\x17.headroom.v1.GetRequest\x1a\x18.headroom.v1.GetResponse\x12;\n" +
 	"\x04List\x12\x18.headroom.v1.ListRequest\x1a\x19.headroom.v1.ListResponse\x12>\n" +
 	"\x05Batch\x12\x19.headroom.v1.BatchRequest\x1a\x1a.headroom.v1.BatchResponse\x12H\n" +
@@ -3172,7 +2988,7 @@ func file_headroom_v1_admission_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_headroom_v1_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_headroom_v1_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_headroom_v1_admission_proto_goTypes = []any{
 	(Reason)(0),                    // 0: headroom.v1.Reason
 	(Limit)(0),                     // 1: headroom.v1.Limit
@@ -3189,102 +3005,96 @@ var file_headroom_v1_admission_proto_goTypes = []any{
 	(*ExtendResponse)(nil),         // 12: headroom.v1.ExtendResponse
 	(*ModifyRequest)(nil),          // 13: headroom.v1.ModifyRequest
 	(*ModifyResponse)(nil),         // 14: headroom.v1.ModifyResponse
-	(*HintRequest)(nil),            // 15: headroom.v1.HintRequest
-	(*HintResponse)(nil),           // 16: headroom.v1.HintResponse
-	(*GetRequest)(nil),             // 17: headroom.v1.GetRequest
-	(*GetResponse)(nil),            // 18: headroom.v1.GetResponse
-	(*ListRequest)(nil),            // 19: headroom.v1.ListRequest
-	(*ListResponse)(nil),           // 20: headroom.v1.ListResponse
-	(*ListRejectionsRequest)(nil),  // 21: headroom.v1.ListRejectionsRequest
-	(*ListRejectionsResponse)(nil), // 22: headroom.v1.ListRejectionsResponse
-	(*RecentRejection)(nil),        // 23: headroom.v1.RecentRejection
-	(*ListEventsRequest)(nil),      // 24: headroom.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),     // 25: headroom.v1.ListEventsResponse
-	(*Gap)(nil),                    // 26: headroom.v1.Gap
-	(*Event)(nil),                  // 27: headroom.v1.Event
-	(*BatchRequest)(nil),           // 28: headroom.v1.BatchRequest
-	(*BatchResponse)(nil),          // 29: headroom.v1.BatchResponse
-	(*Operation)(nil),              // 30: headroom.v1.Operation
-	(*Result)(nil),                 // 31: headroom.v1.Result
-	(*Error)(nil),                  // 32: headroom.v1.Error
-	(*timestamppb.Timestamp)(nil),  // 33: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 34: google.protobuf.Duration
+	(*GetRequest)(nil),             // 15: headroom.v1.GetRequest
+	(*GetResponse)(nil),            // 16: headroom.v1.GetResponse
+	(*ListRequest)(nil),            // 17: headroom.v1.ListRequest
+	(*ListResponse)(nil),           // 18: headroom.v1.ListResponse
+	(*ListRejectionsRequest)(nil),  // 19: headroom.v1.ListRejectionsRequest
+	(*ListRejectionsResponse)(nil), // 20: headroom.v1.ListRejectionsResponse
+	(*RecentRejection)(nil),        // 21: headroom.v1.RecentRejection
+	(*ListEventsRequest)(nil),      // 22: headroom.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),     // 23: headroom.v1.ListEventsResponse
+	(*Gap)(nil),                    // 24: headroom.v1.Gap
+	(*Event)(nil),                  // 25: headroom.v1.Event
+	(*BatchRequest)(nil),           // 26: headroom.v1.BatchRequest
+	(*BatchResponse)(nil),          // 27: headroom.v1.BatchResponse
+	(*Operation)(nil),              // 28: headroom.v1.Operation
+	(*Result)(nil),                 // 29: headroom.v1.Result
+	(*Error)(nil),                  // 30: headroom.v1.Error
+	(*timestamppb.Timestamp)(nil),  // 31: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 32: google.protobuf.Duration
 }
 var file_headroom_v1_admission_proto_depIdxs = []int32{
-	33, // 0: headroom.v1.Reservation.expires_at:type_name -> google.protobuf.Timestamp
+	31, // 0: headroom.v1.Reservation.expires_at:type_name -> google.protobuf.Timestamp
 	0,  // 1: headroom.v1.Rejection.reason:type_name -> headroom.v1.Reason
-	34, // 2: headroom.v1.Rejection.retry_after:type_name -> google.protobuf.Duration
+	32, // 2: headroom.v1.Rejection.retry_after:type_name -> google.protobuf.Duration
 	1,  // 3: headroom.v1.Rejection.limit:type_name -> headroom.v1.Limit
-	34, // 4: headroom.v1.ReserveRequest.ttl:type_name -> google.protobuf.Duration
+	32, // 4: headroom.v1.ReserveRequest.ttl:type_name -> google.protobuf.Duration
 	6,  // 5: headroom.v1.ReserveRequest.options:type_name -> headroom.v1.Option
-	34, // 6: headroom.v1.ReserveRequest.wait:type_name -> google.protobuf.Duration
+	32, // 6: headroom.v1.ReserveRequest.wait:type_name -> google.protobuf.Duration
 	4,  // 7: headroom.v1.ReserveResponse.admitted:type_name -> headroom.v1.Reservation
 	5,  // 8: headroom.v1.ReserveResponse.rejected:type_name -> headroom.v1.Rejection
-	34, // 9: headroom.v1.ReserveResponse.expires_in:type_name -> google.protobuf.Duration
-	34, // 10: headroom.v1.ExtendRequest.ttl:type_name -> google.protobuf.Duration
-	33, // 11: headroom.v1.ExtendRequest.expires_at:type_name -> google.protobuf.Timestamp
+	32, // 9: headroom.v1.ReserveResponse.expires_in:type_name -> google.protobuf.Duration
+	32, // 10: headroom.v1.ExtendRequest.ttl:type_name -> google.protobuf.Duration
+	31, // 11: headroom.v1.ExtendRequest.expires_at:type_name -> google.protobuf.Timestamp
 	4,  // 12: headroom.v1.ExtendResponse.admitted:type_name -> headroom.v1.Reservation
 	5,  // 13: headroom.v1.ExtendResponse.rejected:type_name -> headroom.v1.Rejection
 	6,  // 14: headroom.v1.ModifyRequest.options:type_name -> headroom.v1.Option
-	34, // 15: headroom.v1.ModifyRequest.wait:type_name -> google.protobuf.Duration
+	32, // 15: headroom.v1.ModifyRequest.wait:type_name -> google.protobuf.Duration
 	4,  // 16: headroom.v1.ModifyResponse.admitted:type_name -> headroom.v1.Reservation
 	5,  // 17: headroom.v1.ModifyResponse.rejected:type_name -> headroom.v1.Rejection
 	4,  // 18: headroom.v1.GetResponse.reservation:type_name -> headroom.v1.Reservation
 	4,  // 19: headroom.v1.ListResponse.reservations:type_name -> headroom.v1.Reservation
-	23, // 20: headroom.v1.ListRejectionsResponse.rejections:type_name -> headroom.v1.RecentRejection
-	33, // 21: headroom.v1.RecentRejection.at:type_name -> google.protobuf.Timestamp
+	21, // 20: headroom.v1.ListRejectionsResponse.rejections:type_name -> headroom.v1.RecentRejection
+	31, // 21: headroom.v1.RecentRejection.at:type_name -> google.protobuf.Timestamp
 	5,  // 22: headroom.v1.RecentRejection.rejected:type_name -> headroom.v1.Rejection
-	32, // 23: headroom.v1.RecentRejection.error:type_name -> headroom.v1.Error
-	27, // 24: headroom.v1.ListEventsResponse.events:type_name -> headroom.v1.Event
-	26, // 25: headroom.v1.ListEventsResponse.gaps:type_name -> headroom.v1.Gap
+	30, // 23: headroom.v1.RecentRejection.error:type_name -> headroom.v1.Error
+	25, // 24: headroom.v1.ListEventsResponse.events:type_name -> headroom.v1.Event
+	24, // 25: headroom.v1.ListEventsResponse.gaps:type_name -> headroom.v1.Gap
 	2,  // 26: headroom.v1.Gap.kind:type_name -> headroom.v1.GapKind
 	3,  // 27: headroom.v1.Event.kind:type_name -> headroom.v1.Kind
-	33, // 28: headroom.v1.Event.at:type_name -> google.protobuf.Timestamp
+	31, // 28: headroom.v1.Event.at:type_name -> google.protobuf.Timestamp
 	4,  // 29: headroom.v1.Event.reservation:type_name -> headroom.v1.Reservation
-	33, // 30: headroom.v1.Event.began_at:type_name -> google.protobuf.Timestamp
-	30, // 31: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
-	31, // 32: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
+	31, // 30: headroom.v1.Event.began_at:type_name -> google.protobuf.Timestamp
+	28, // 31: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
+	29, // 32: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
 	7,  // 33: headroom.v1.Operation.reserve:type_name -> headroom.v1.ReserveRequest
 	9,  // 34: headroom.v1.Operation.release:type_name -> headroom.v1.ReleaseRequest
 	11, // 35: headroom.v1.Operation.extend:type_name -> headroom.v1.ExtendRequest
 	13, // 36: headroom.v1.Operation.modify:type_name -> headroom.v1.ModifyRequest
-	17, // 37: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
-	15, // 38: headroom.v1.Operation.hint:type_name -> headroom.v1.HintRequest
-	4,  // 39: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
-	5,  // 40: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
-	10, // 41: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
-	4,  // 42: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
-	32, // 43: headroom.v1.Result.error:type_name -> headroom.v1.Error
-	16, // 44: headroom.v1.Result.hinted:type_name -> headroom.v1.HintResponse
-	7,  // 45: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
-	9,  // 46: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
-	11, // 47: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
-	13, // 48: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
-	15, // 49: headroom.v1.AdmissionService.Hint:input_type -> headroom.v1.HintRequest
-	17, // 50: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
-	19, // 51: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
-	28, // 52: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
-	28, // 53: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
-	24, // 54: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
-	24, // 55: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
-	21, // 56: headroom.v1.AdmissionService.ListRejections:input_type -> headroom.v1.ListRejectionsRequest
-	8,  // 57: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
-	10, // 58: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
-	12, // 59: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
-	14, // 60: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
-	16, // 61: headroom.v1.AdmissionService.Hint:output_type -> headroom.v1.HintResponse
-	18, // 62: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
-	20, // 63: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
-	29, // 64: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
-	29, // 65: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
-	25, // 66: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
-	25, // 67: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
-	22, // 68: headroom.v1.AdmissionService.ListRejections:output_type -> headroom.v1.ListRejectionsResponse
-	57, // [57:69] is the sub-list for method output_type
-	45, // [45:57] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	15, // 37: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
+	4,  // 38: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
+	5,  // 39: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
+	10, // 40: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
+	4,  // 41: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
+	30, // 42: headroom.v1.Result.error:type_name -> headroom.v1.Error
+	7,  // 43: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
+	9,  // 44: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
+	11, // 45: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
+	13, // 46: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
+	15, // 47: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
+	17, // 48: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
+	26, // 49: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
+	26, // 50: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
+	22, // 51: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
+	22, // 52: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
+	19, // 53: headroom.v1.AdmissionService.ListRejections:input_type -> headroom.v1.ListRejectionsRequest
+	8,  // 54: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
+	10, // 55: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
+	12, // 56: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
+	14, // 57: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
+	16, // 58: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
+	18, // 59: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
+	27, // 60: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
+	27, // 61: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
+	23, // 62: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
+	23, // 63: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
+	20, // 64: headroom.v1.AdmissionService.ListRejections:output_type -> headroom.v1.ListRejectionsResponse
+	54, // [54:65] is the sub-list for method output_type
+	43, // [43:54] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_admission_proto_init() }
@@ -3311,33 +3121,31 @@ func file_headroom_v1_admission_proto_init() {
 		(*ModifyResponse_Admitted)(nil),
 		(*ModifyResponse_Rejected)(nil),
 	}
+	file_headroom_v1_admission_proto_msgTypes[13].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[14].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[15].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[16].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[17].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[18].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[19].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[17].OneofWrappers = []any{
 		(*RecentRejection_Rejected)(nil),
 		(*RecentRejection_Error)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[20].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[21].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[24].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[25].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[26].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[18].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[19].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[22].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[23].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[24].OneofWrappers = []any{
 		(*Operation_Reserve)(nil),
 		(*Operation_Release)(nil),
 		(*Operation_Extend)(nil),
 		(*Operation_Modify)(nil),
 		(*Operation_Get)(nil),
-		(*Operation_Hint)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[27].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[25].OneofWrappers = []any{
 		(*Result_Admitted)(nil),
 		(*Result_Rejected)(nil),
 		(*Result_Released)(nil),
 		(*Result_Reservation)(nil),
 		(*Result_Error)(nil),
-		(*Result_Hinted)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3345,7 +3153,7 @@ func file_headroom_v1_admission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_admission_proto_rawDesc), len(file_headroom_v1_admission_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   29,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,123 +22,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type GetLeadRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The lead of this node's last answer. The node holds the call until that or its partner changes, but in a pair for 5 s at most.
-	Known         *uint64 `protobuf:"varint,1,opt,name=known,proto3,oneof" json:"known,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetLeadRequest) Reset() {
-	*x = GetLeadRequest{}
-	mi := &file_headroom_v1_directory_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetLeadRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetLeadRequest) ProtoMessage() {}
-
-func (x *GetLeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_directory_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetLeadRequest.ProtoReflect.Descriptor instead.
-func (*GetLeadRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *GetLeadRequest) GetKnown() uint64 {
-	if x != nil && x.Known != nil {
-		return *x.Known
-	}
-	return 0
-}
-
-type GetLeadResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Above zero while the node leads. It rises with each takeover, so if both halves claim to lead, the higher is right.
-	Lead uint64 `protobuf:"varint,1,opt,name=lead,proto3" json:"lead,omitempty"`
-	// The node that was called, without its subscribers.
-	Node *DirectoryNode `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	// The other half. Unset if the edge has no standby.
-	Partner *DirectoryNode `protobuf:"bytes,3,opt,name=partner,proto3" json:"partner,omitempty"`
-	// The identity of the node's cluster.
-	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetLeadResponse) Reset() {
-	*x = GetLeadResponse{}
-	mi := &file_headroom_v1_directory_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetLeadResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetLeadResponse) ProtoMessage() {}
-
-func (x *GetLeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_directory_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetLeadResponse.ProtoReflect.Descriptor instead.
-func (*GetLeadResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *GetLeadResponse) GetLead() uint64 {
-	if x != nil {
-		return x.Lead
-	}
-	return 0
-}
-
-func (x *GetLeadResponse) GetNode() *DirectoryNode {
-	if x != nil {
-		return x.Node
-	}
-	return nil
-}
-
-func (x *GetLeadResponse) GetPartner() *DirectoryNode {
-	if x != nil {
-		return x.Partner
-	}
-	return nil
-}
-
-func (x *GetLeadResponse) GetCluster() string {
-	if x != nil {
-		return x.Cluster
-	}
-	return ""
-}
-
 // GetDirectoryRequest names the directory that the caller has, if it has one.
 type GetDirectoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -150,7 +33,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_headroom_v1_directory_proto_msgTypes[2]
+	mi := &file_headroom_v1_directory_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -162,7 +45,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_directory_proto_msgTypes[2]
+	mi := &file_headroom_v1_directory_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -175,7 +58,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{2}
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *GetDirectoryRequest) GetGeneration() uint32 {
@@ -204,7 +87,7 @@ type GetDirectoryResponse struct {
 
 func (x *GetDirectoryResponse) Reset() {
 	*x = GetDirectoryResponse{}
-	mi := &file_headroom_v1_directory_proto_msgTypes[3]
+	mi := &file_headroom_v1_directory_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +99,7 @@ func (x *GetDirectoryResponse) String() string {
 func (*GetDirectoryResponse) ProtoMessage() {}
 
 func (x *GetDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_directory_proto_msgTypes[3]
+	mi := &file_headroom_v1_directory_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +112,7 @@ func (x *GetDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*GetDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *GetDirectoryResponse) GetDirectory() *Directory {
@@ -268,7 +151,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_headroom_v1_directory_proto_msgTypes[4]
+	mi := &file_headroom_v1_directory_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +163,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_directory_proto_msgTypes[4]
+	mi := &file_headroom_v1_directory_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +176,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Directory) GetCluster() string {
@@ -345,7 +228,7 @@ func (x *Directory) GetClasses() []string {
 	return nil
 }
 
-// DirectoryNode is an edge, its standby or a steward machine.
+// DirectoryNode is an edge or a steward machine.
 type DirectoryNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -358,16 +241,14 @@ type DirectoryNode struct {
 	// It has been removed from the topology, and may still hold reservations.
 	Draining bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
 	// How often its keys have been revoked. A certificate that states fewer is no longer its own.
-	Revocations uint32 `protobuf:"varint,6,opt,name=revocations,proto3" json:"revocations,omitempty"`
-	// The edge's standby, if it has one. Either may lead, and GetLead says which does.
-	Standby       *DirectoryNode `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
+	Revocations   uint32 `protobuf:"varint,6,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectoryNode) Reset() {
 	*x = DirectoryNode{}
-	mi := &file_headroom_v1_directory_proto_msgTypes[5]
+	mi := &file_headroom_v1_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +260,7 @@ func (x *DirectoryNode) String() string {
 func (*DirectoryNode) ProtoMessage() {}
 
 func (x *DirectoryNode) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_directory_proto_msgTypes[5]
+	mi := &file_headroom_v1_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +273,7 @@ func (x *DirectoryNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryNode.ProtoReflect.Descriptor instead.
 func (*DirectoryNode) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DirectoryNode) GetId() string {
@@ -437,26 +318,11 @@ func (x *DirectoryNode) GetRevocations() uint32 {
 	return 0
 }
 
-func (x *DirectoryNode) GetStandby() *DirectoryNode {
-	if x != nil {
-		return x.Standby
-	}
-	return nil
-}
-
 var File_headroom_v1_directory_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1bheadroom/v1/directory.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\"5\n" +
-	"\x0eGetLeadRequest\x12\x19\n" +
-	"\x05known\x18\x01 \x01(\x04H\x00R\x05known\x88\x01\x01B\b\n" +
-	"\x06_known\"\xa5\x01\n" +
-	"\x0fGetLeadResponse\x12\x12\n" +
-	"\x04lead\x18\x01 \x01(\x04R\x04lead\x12.\n" +
-	"\x04node\x18\x02 \x01(\v2\x1a.headroom.v1.DirectoryNodeR\x04node\x124\n" +
-	"\apartner\x18\x03 \x01(\v2\x1a.headroom.v1.DirectoryNodeR\apartner\x12\x18\n" +
-	"\acluster\x18\x04 \x01(\tR\acluster\"O\n" +
+	"\x1bheadroom/v1/directory.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\"O\n" +
 	"\x13GetDirectoryRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -474,18 +340,16 @@ const file_headroom_v1_directory_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x1a.headroom.v1.DirectoryNodeR\x05nodes\x12#\n" +
 	"\rmachines_only\x18\x05 \x01(\bR\fmachinesOnly\x122\n" +
 	"\amax_ttl\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x06maxTtl\x12\x18\n" +
-	"\aclasses\x18\a \x03(\tR\aclasses\"\xf0\x01\n" +
+	"\aclasses\x18\a \x03(\tR\aclasses\"\xba\x01\n" +
 	"\rDirectoryNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12 \n" +
 	"\vsubscribers\x18\x03 \x03(\tR\vsubscribers\x12'\n" +
 	"\x0fsteward_machine\x18\x04 \x01(\bR\x0estewardMachine\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12 \n" +
-	"\vrevocations\x18\x06 \x01(\rR\vrevocations\x124\n" +
-	"\astandby\x18\a \x01(\v2\x1a.headroom.v1.DirectoryNodeR\astandby2\xad\x01\n" +
+	"\vrevocations\x18\x06 \x01(\rR\vrevocations2g\n" +
 	"\x10DirectoryService\x12S\n" +
-	"\fGetDirectory\x12 .headroom.v1.GetDirectoryRequest\x1a!.headroom.v1.GetDirectoryResponse\x12D\n" +
-	"\aGetLead\x12\x1b.headroom.v1.GetLeadRequest\x1a\x1c.headroom.v1.GetLeadResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
+	"\fGetDirectory\x12 .headroom.v1.GetDirectoryRequest\x1a!.headroom.v1.GetDirectoryResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
 
 var (
 	file_headroom_v1_directory_proto_rawDescOnce sync.Once
@@ -499,32 +363,25 @@ func file_headroom_v1_directory_proto_rawDescGZIP() []byte {
 	return file_headroom_v1_directory_proto_rawDescData
 }
 
-var file_headroom_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_headroom_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_headroom_v1_directory_proto_goTypes = []any{
-	(*GetLeadRequest)(nil),       // 0: headroom.v1.GetLeadRequest
-	(*GetLeadResponse)(nil),      // 1: headroom.v1.GetLeadResponse
-	(*GetDirectoryRequest)(nil),  // 2: headroom.v1.GetDirectoryRequest
-	(*GetDirectoryResponse)(nil), // 3: headroom.v1.GetDirectoryResponse
-	(*Directory)(nil),            // 4: headroom.v1.Directory
-	(*DirectoryNode)(nil),        // 5: headroom.v1.DirectoryNode
-	(*durationpb.Duration)(nil),  // 6: google.protobuf.Duration
+	(*GetDirectoryRequest)(nil),  // 0: headroom.v1.GetDirectoryRequest
+	(*GetDirectoryResponse)(nil), // 1: headroom.v1.GetDirectoryResponse
+	(*Directory)(nil),            // 2: headroom.v1.Directory
+	(*DirectoryNode)(nil),        // 3: headroom.v1.DirectoryNode
+	(*durationpb.Duration)(nil),  // 4: google.protobuf.Duration
 }
 var file_headroom_v1_directory_proto_depIdxs = []int32{
-	5, // 0: headroom.v1.GetLeadResponse.node:type_name -> headroom.v1.DirectoryNode
-	5, // 1: headroom.v1.GetLeadResponse.partner:type_name -> headroom.v1.DirectoryNode
-	4, // 2: headroom.v1.GetDirectoryResponse.directory:type_name -> headroom.v1.Directory
-	5, // 3: headroom.v1.Directory.nodes:type_name -> headroom.v1.DirectoryNode
-	6, // 4: headroom.v1.Directory.max_ttl:type_name -> google.protobuf.Duration
-	5, // 5: headroom.v1.DirectoryNode.standby:type_name -> headroom.v1.DirectoryNode
-	2, // 6: headroom.v1.DirectoryService.GetDirectory:input_type -> headroom.v1.GetDirectoryRequest
-	0, // 7: headroom.v1.DirectoryService.GetLead:input_type -> headroom.v1.GetLeadRequest
-	3, // 8: headroom.v1.DirectoryService.GetDirectory:output_type -> headroom.v1.GetDirectoryResponse
-	1, // 9: headroom.v1.DirectoryService.GetLead:output_type -> headroom.v1.GetLeadResponse
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 0: headroom.v1.GetDirectoryResponse.directory:type_name -> headroom.v1.Directory
+	3, // 1: headroom.v1.Directory.nodes:type_name -> headroom.v1.DirectoryNode
+	4, // 2: headroom.v1.Directory.max_ttl:type_name -> google.protobuf.Duration
+	0, // 3: headroom.v1.DirectoryService.GetDirectory:input_type -> headroom.v1.GetDirectoryRequest
+	1, // 4: headroom.v1.DirectoryService.GetDirectory:output_type -> headroom.v1.GetDirectoryResponse
+	4, // [4:5] is the sub-list for method output_type
+	3, // [3:4] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_directory_proto_init() }
@@ -532,14 +389,13 @@ func file_headroom_v1_directory_proto_init() {
 	if File_headroom_v1_directory_proto != nil {
 		return
 	}
-	file_headroom_v1_directory_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_directory_proto_rawDesc), len(file_headroom_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,7 +20,6 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	DirectoryService_GetDirectory_FullMethodName = "/headroom.v1.DirectoryService/GetDirectory"
-	DirectoryService_GetLead_FullMethodName      = "/headroom.v1.DirectoryService/GetLead"
 )
 
 // DirectoryServiceClient is the client API for DirectoryService service.
@@ -32,9 +31,6 @@ const (
 type DirectoryServiceClient interface {
 	// GetDirectory returns the directory, unless the caller has one that is as new.
 	GetDirectory(ctx context.Context, in *GetDirectoryRequest, opts ...grpc.CallOption) (*GetDirectoryResponse, error)
-	// GetLead says whether the node that is called leads its edge, and where the other half of its pair is.
-	// A gateway finds the leader itself, so its callers have no need of this.
-	GetLead(ctx context.Context, in *GetLeadRequest, opts ...grpc.CallOption) (*GetLeadResponse, error)
 }
 
 type directoryServiceClient struct {
@@ -55,16 +51,6 @@ func (c *directoryServiceClient) GetDirectory(ctx context.Context, in *GetDirect
 	return out, nil
 }
 
-func (c *directoryServiceClient) GetLead(ctx context.Context, in *GetLeadRequest, opts ...grpc.CallOption) (*GetLeadResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(GetLeadResponse)
-	err := c.cc.Invoke(ctx, DirectoryService_GetLead_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // DirectoryServiceServer is the server API for DirectoryService service.
 // All implementations must embed UnimplementedDirectoryServiceServer
 // for forward compatibility.
@@ -74,9 +60,6 @@ func (c *directoryServiceClient) GetLead(ctx context.Context, in *GetLeadRequest
 type DirectoryServiceServer interface {
 	// GetDirectory returns the directory, unless the caller has one that is as new.
 	GetDirectory(context.Context, *GetDirectoryRequest) (*GetDirectoryResponse, error)
-	// GetLead says whether the node that is called leads its edge, and where the other half of its pair is.
-	// A gateway finds the leader itself, so its callers have no need of this.
-	GetLead(context.Context, *GetLeadRequest) (*GetLeadResponse, error)
 	mustEmbedUnimplementedDirectoryServiceServer()
 }
 
@@ -89,9 +72,6 @@ type UnimplementedDirectoryServiceServer struct{}
 
 func (UnimplementedDirectoryServiceServer) GetDirectory(context.Context, *GetDirectoryRequest) (*GetDirectoryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetDirectory not implemented")
-}
-func (UnimplementedDirectoryServiceServer) GetLead(context.Context, *GetLeadRequest) (*GetLeadResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetLead not implemented")
 }
 func (UnimplementedDirectoryServiceServer) mustEmbedUnimplementedDirectoryServiceServer() {}
 func (UnimplementedDirectoryServiceServer) testEmbeddedByValue()                          {}
@@ -132,24 +112,6 @@ func _DirectoryService_GetDirectory_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
-func _DirectoryService_GetLead_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetLeadRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(DirectoryServiceServer).GetLead(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: DirectoryService_GetLead_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(DirectoryServiceServer).GetLead(ctx, req.(*GetLeadRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // DirectoryService_ServiceDesc is the grpc.ServiceDesc for DirectoryService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,10 +122,6 @@ var DirectoryService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetDirectory",
 			Handler:    _DirectoryService_GetDirectory_Handler,
-		},
-		{
-			MethodName: "GetLead",
-			Handler:    _DirectoryService_GetLead_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

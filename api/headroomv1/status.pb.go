@@ -48,8 +48,6 @@ const (
 	Health_HEALTH_LOG_FULL Health = 9
 	// It runs a release that shares no version of the peer protocol with the node that was asked. Its quota is frozen.
 	Health_HEALTH_OTHER_RELEASE Health = 10
-	// It is well, but the other half of its pair could not take over.
-	Health_HEALTH_UNPAIRED Health = 11
 )
 
 // Enum value maps for Health.
@@ -66,7 +64,6 @@ var (
 		8:  "HEALTH_STOPPED",
 		9:  "HEALTH_LOG_FULL",
 		10: "HEALTH_OTHER_RELEASE",
-		11: "HEALTH_UNPAIRED",
 	}
 	Health_value = map[string]int32{
 		"HEALTH_UNSPECIFIED":   0,
@@ -80,7 +77,6 @@ var (
 		"HEALTH_STOPPED":       8,
 		"HEALTH_LOG_FULL":      9,
 		"HEALTH_OTHER_RELEASE": 10,
-		"HEALTH_UNPAIRED":      11,
 	}
 )
 
@@ -336,7 +332,7 @@ type GetClusterResponse struct {
 	// The version of the topology at that edge.
 	PlanVersion uint32     `protobuf:"varint,4,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
 	Stewards    []*Steward `protobuf:"bytes,5,rep,name=stewards,proto3" json:"stewards,omitempty"`
-	// The edges, their standbys and the steward machines.
+	// The edges and the steward machines.
 	Edges []*EdgeSummary `protobuf:"bytes,6,rep,name=edges,proto3" json:"edges,omitempty"`
 	// Links whose steward has no reachable leader are left out.
 	Links []*Link `protobuf:"bytes,7,rep,name=links,proto3" json:"links,omitempty"`
@@ -365,8 +361,6 @@ type GetClusterResponse struct {
 	FrozenLinks uint32  `protobuf:"varint,18,opt,name=frozen_links,json=frozenLinks,proto3" json:"frozen_links,omitempty"`
 	// gathered_at is a time that the peers of seen_from have confirmed, and not merely its wall clock's.
 	TimeConfirmed bool `protobuf:"varint,19,opt,name=time_confirmed,json=timeConfirmed,proto3" json:"time_confirmed,omitempty"`
-	// The outages that are in force or planned, the earliest first.
-	Outages       []*Outage `protobuf:"bytes,30,rep,name=outages,proto3" json:"outages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,128 +528,6 @@ func (x *GetClusterResponse) GetTimeConfirmed() bool {
 	return false
 }
 
-func (x *GetClusterResponse) GetOutages() []*Outage {
-	if x != nil {
-		return x.Outages
-	}
-	return nil
-}
-
-// Outage is one reason for which a circuit, a duct or a node carries nothing for a time.
-type Outage struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// circuit, duct or node.
-	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
-	// Paths avoid it. Otherwise it is planned.
-	InForce bool                   `protobuf:"varint,3,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
-	From    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
-	// Unset if it lasts until it is ended. For an alarm's outage it means that the alarm has cleared.
-	Until *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
-	// The name of the token that made it.
-	Author string                 `protobuf:"bytes,6,opt,name=author,proto3" json:"author,omitempty"`
-	MadeAt *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=made_at,json=madeAt,proto3" json:"made_at,omitempty"`
-	// Empty unless an alarm made it.
-	Alarm string `protobuf:"bytes,8,opt,name=alarm,proto3" json:"alarm,omitempty"`
-	// How often that alarm has cleared and come back.
-	Flaps         uint32 `protobuf:"varint,9,opt,name=flaps,proto3" json:"flaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Outage) Reset() {
-	*x = Outage{}
-	mi := &file_headroom_v1_status_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Outage) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Outage) ProtoMessage() {}
-
-func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Outage.ProtoReflect.Descriptor instead.
-func (*Outage) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Outage) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Outage) GetKind() string {
-	if x != nil {
-		return x.Kind
-	}
-	return ""
-}
-
-func (x *Outage) GetInForce() bool {
-	if x != nil {
-		return x.InForce
-	}
-	return false
-}
-
-func (x *Outage) GetFrom() *timestamppb.Timestamp {
-	if x != nil {
-		return x.From
-	}
-	return nil
-}
-
-func (x *Outage) GetUntil() *timestamppb.Timestamp {
-	if x != nil {
-		return x.Until
-	}
-	return nil
-}
-
-func (x *Outage) GetAuthor() string {
-	if x != nil {
-		return x.Author
-	}
-	return ""
-}
-
-func (x *Outage) GetMadeAt() *timestamppb.Timestamp {
-	if x != nil {
-		return x.MadeAt
-	}
-	return nil
-}
-
-func (x *Outage) GetAlarm() string {
-	if x != nil {
-		return x.Alarm
-	}
-	return ""
-}
-
-func (x *Outage) GetFlaps() uint32 {
-	if x != nil {
-		return x.Flaps
-	}
-	return 0
-}
-
 // Address is where a node serves its API and its live page.
 type Address struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -669,7 +541,7 @@ type Address struct {
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_headroom_v1_status_proto_msgTypes[5]
+	mi := &file_headroom_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +553,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[5]
+	mi := &file_headroom_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +566,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Address) GetId() string {
@@ -733,7 +605,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_headroom_v1_status_proto_msgTypes[6]
+	mi := &file_headroom_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +617,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[6]
+	mi := &file_headroom_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +630,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Problem) GetText() string {
@@ -810,7 +682,7 @@ type Steward struct {
 
 func (x *Steward) Reset() {
 	*x = Steward{}
-	mi := &file_headroom_v1_status_proto_msgTypes[7]
+	mi := &file_headroom_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +694,7 @@ func (x *Steward) String() string {
 func (*Steward) ProtoMessage() {}
 
 func (x *Steward) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[7]
+	mi := &file_headroom_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +707,7 @@ func (x *Steward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steward.ProtoReflect.Descriptor instead.
 func (*Steward) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Steward) GetId() string {
@@ -908,86 +780,6 @@ func (x *Steward) GetUnasked() uint32 {
 	return 0
 }
 
-// Pair is an edge's own node and its standby.
-type Pair struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Edge    string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
-	Standby string                 `protobuf:"bytes,2,opt,name=standby,proto3" json:"standby,omitempty"`
-	// The one of those that answers the edge's calls. Empty if neither is known to.
-	Leader string `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	// The other has all that was confirmed, and can take over.
-	Paired bool `protobuf:"varint,4,opt,name=paired,proto3" json:"paired,omitempty"`
-	// Empty unless one of the two was asked.
-	WhyUnpaired   string `protobuf:"bytes,5,opt,name=why_unpaired,json=whyUnpaired,proto3" json:"why_unpaired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Pair) Reset() {
-	*x = Pair{}
-	mi := &file_headroom_v1_status_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Pair) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Pair) ProtoMessage() {}
-
-func (x *Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Pair.ProtoReflect.Descriptor instead.
-func (*Pair) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Pair) GetEdge() string {
-	if x != nil {
-		return x.Edge
-	}
-	return ""
-}
-
-func (x *Pair) GetStandby() string {
-	if x != nil {
-		return x.Standby
-	}
-	return ""
-}
-
-func (x *Pair) GetLeader() string {
-	if x != nil {
-		return x.Leader
-	}
-	return ""
-}
-
-func (x *Pair) GetPaired() bool {
-	if x != nil {
-		return x.Paired
-	}
-	return false
-}
-
-func (x *Pair) GetWhyUnpaired() string {
-	if x != nil {
-		return x.WhyUnpaired
-	}
-	return ""
-}
-
 type EdgeSummary struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1023,18 +815,14 @@ type EdgeSummary struct {
 	// Its home steward, if it answers nothing until that has checked it in.
 	AwaitedHome string `protobuf:"bytes,19,opt,name=awaited_home,json=awaitedHome,proto3" json:"awaited_home,omitempty"`
 	// An operator has freed all of its quota, which has ended its reservations, and it has not been back since.
-	Forfeited bool `protobuf:"varint,20,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
-	// Set for an edge with a standby. All else is then about whichever half leads.
-	Pair *Pair `protobuf:"bytes,30,opt,name=pair,proto3" json:"pair,omitempty"`
-	// Set for a standby, to its edge's id. Its health is that of its own process.
-	StandbyOf     string `protobuf:"bytes,31,opt,name=standby_of,json=standbyOf,proto3" json:"standby_of,omitempty"`
+	Forfeited     bool `protobuf:"varint,20,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EdgeSummary) Reset() {
 	*x = EdgeSummary{}
-	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	mi := &file_headroom_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +834,7 @@ func (x *EdgeSummary) String() string {
 func (*EdgeSummary) ProtoMessage() {}
 
 func (x *EdgeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	mi := &file_headroom_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +847,7 @@ func (x *EdgeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeSummary.ProtoReflect.Descriptor instead.
 func (*EdgeSummary) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EdgeSummary) GetId() string {
@@ -1202,20 +990,6 @@ func (x *EdgeSummary) GetForfeited() bool {
 	return false
 }
 
-func (x *EdgeSummary) GetPair() *Pair {
-	if x != nil {
-		return x.Pair
-	}
-	return nil
-}
-
-func (x *EdgeSummary) GetStandbyOf() string {
-	if x != nil {
-		return x.StandbyOf
-	}
-	return ""
-}
-
 // Rejects counts rejections by reason since an edge last started.
 type Rejects struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1233,7 +1007,7 @@ type Rejects struct {
 
 func (x *Rejects) Reset() {
 	*x = Rejects{}
-	mi := &file_headroom_v1_status_proto_msgTypes[10]
+	mi := &file_headroom_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1019,7 @@ func (x *Rejects) String() string {
 func (*Rejects) ProtoMessage() {}
 
 func (x *Rejects) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[10]
+	mi := &file_headroom_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1032,7 @@ func (x *Rejects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejects.ProtoReflect.Descriptor instead.
 func (*Rejects) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Rejects) GetLinkFull() float64 {
@@ -1343,18 +1117,14 @@ type Link struct {
 	// The classes whose limit is at least 95% reserved or frozen. Each may be rejected, with all later ones.
 	FullClasses []string `protobuf:"bytes,13,rep,name=full_classes,json=fullClasses,proto3" json:"full_classes,omitempty"`
 	// A refounded steward does not know what some edges hold. The link grants nothing, and excess_kbps is at least 1.
-	Unknown bool `protobuf:"varint,20,opt,name=unknown,proto3" json:"unknown,omitempty"`
-	// The stewards that deal the link to its edges, if it has been moved or split. What they have not dealt counts as slack.
-	Dealers []string `protobuf:"bytes,21,rep,name=dealers,proto3" json:"dealers,omitempty"`
-	// It is down because an outage covers it.
-	Out           bool `protobuf:"varint,30,opt,name=out,proto3" json:"out,omitempty"`
+	Unknown       bool `protobuf:"varint,20,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_headroom_v1_status_proto_msgTypes[11]
+	mi := &file_headroom_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1136,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[11]
+	mi := &file_headroom_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1149,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Link) GetId() string {
@@ -1480,20 +1250,6 @@ func (x *Link) GetUnknown() bool {
 	return false
 }
 
-func (x *Link) GetDealers() []string {
-	if x != nil {
-		return x.Dealers
-	}
-	return nil
-}
-
-func (x *Link) GetOut() bool {
-	if x != nil {
-		return x.Out
-	}
-	return false
-}
-
 type GetLinkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1503,7 +1259,7 @@ type GetLinkRequest struct {
 
 func (x *GetLinkRequest) Reset() {
 	*x = GetLinkRequest{}
-	mi := &file_headroom_v1_status_proto_msgTypes[12]
+	mi := &file_headroom_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1271,7 @@ func (x *GetLinkRequest) String() string {
 func (*GetLinkRequest) ProtoMessage() {}
 
 func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[12]
+	mi := &file_headroom_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1284,7 @@ func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkRequest.ProtoReflect.Descriptor instead.
 func (*GetLinkRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetLinkRequest) GetId() string {
@@ -1553,7 +1309,7 @@ type GetLinkResponse struct {
 
 func (x *GetLinkResponse) Reset() {
 	*x = GetLinkResponse{}
-	mi := &file_headroom_v1_status_proto_msgTypes[13]
+	mi := &file_headroom_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1321,7 @@ func (x *GetLinkResponse) String() string {
 func (*GetLinkResponse) ProtoMessage() {}
 
 func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[13]
+	mi := &file_headroom_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1334,7 @@ func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkResponse.ProtoReflect.Descriptor instead.
 func (*GetLinkResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetLinkResponse) GetLink() *Link {
@@ -1622,7 +1378,7 @@ type ClassLimit struct {
 
 func (x *ClassLimit) Reset() {
 	*x = ClassLimit{}
-	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	mi := &file_headroom_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1390,7 @@ func (x *ClassLimit) String() string {
 func (*ClassLimit) ProtoMessage() {}
 
 func (x *ClassLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	mi := &file_headroom_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1403,7 @@ func (x *ClassLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassLimit.ProtoReflect.Descriptor instead.
 func (*ClassLimit) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClassLimit) GetClass() string {
@@ -1689,7 +1445,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_headroom_v1_status_proto_msgTypes[15]
+	mi := &file_headroom_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1457,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[15]
+	mi := &file_headroom_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1470,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Holder) GetEdge() string {
@@ -1761,7 +1517,7 @@ func (x *Holder) GetUnknown() bool {
 
 type GetEdgeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty means the node that is asked. An edge's id means its standby while that leads, and the response then has the standby's.
+	// Empty means the edge that is asked.
 	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1769,7 +1525,7 @@ type GetEdgeRequest struct {
 
 func (x *GetEdgeRequest) Reset() {
 	*x = GetEdgeRequest{}
-	mi := &file_headroom_v1_status_proto_msgTypes[16]
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1537,7 @@ func (x *GetEdgeRequest) String() string {
 func (*GetEdgeRequest) ProtoMessage() {}
 
 func (x *GetEdgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[16]
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1550,7 @@ func (x *GetEdgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEdgeRequest.ProtoReflect.Descriptor instead.
 func (*GetEdgeRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetEdgeRequest) GetId() string {
@@ -1871,16 +1627,14 @@ type GetEdgeResponse struct {
 	WhyItAdmitsNothing string `protobuf:"bytes,83,opt,name=why_it_admits_nothing,json=whyItAdmitsNothing,proto3" json:"why_it_admits_nothing,omitempty"`
 	Paths              uint32 `protobuf:"varint,84,opt,name=paths,proto3" json:"paths,omitempty"`
 	// So many of them admit nothing until its fence ends, for want of room beside it.
-	FencedPaths uint32 `protobuf:"varint,85,opt,name=fenced_paths,json=fencedPaths,proto3" json:"fenced_paths,omitempty"`
-	// Set for either half of an edge with a standby.
-	Pair          *Pair `protobuf:"bytes,90,opt,name=pair,proto3" json:"pair,omitempty"`
+	FencedPaths   uint32 `protobuf:"varint,85,opt,name=fenced_paths,json=fencedPaths,proto3" json:"fenced_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetEdgeResponse) Reset() {
 	*x = GetEdgeResponse{}
-	mi := &file_headroom_v1_status_proto_msgTypes[17]
+	mi := &file_headroom_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1646,7 @@ func (x *GetEdgeResponse) String() string {
 func (*GetEdgeResponse) ProtoMessage() {}
 
 func (x *GetEdgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[17]
+	mi := &file_headroom_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +1659,7 @@ func (x *GetEdgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEdgeResponse.ProtoReflect.Descriptor instead.
 func (*GetEdgeResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetEdgeResponse) GetId() string {
@@ -2175,13 +1929,6 @@ func (x *GetEdgeResponse) GetFencedPaths() uint32 {
 	return 0
 }
 
-func (x *GetEdgeResponse) GetPair() *Pair {
-	if x != nil {
-		return x.Pair
-	}
-	return nil
-}
-
 // Fence is the quota that an edge held before a start that could not continue its log.
 type Fence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2201,7 +1948,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_headroom_v1_status_proto_msgTypes[18]
+	mi := &file_headroom_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +1960,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[18]
+	mi := &file_headroom_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +1973,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fence) GetName() string {
@@ -2292,7 +2039,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_headroom_v1_status_proto_msgTypes[19]
+	mi := &file_headroom_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2051,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[19]
+	mi := &file_headroom_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2064,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Share) GetLink() string {
@@ -2418,7 +2165,7 @@ type ClassShare struct {
 
 func (x *ClassShare) Reset() {
 	*x = ClassShare{}
-	mi := &file_headroom_v1_status_proto_msgTypes[20]
+	mi := &file_headroom_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2177,7 @@ func (x *ClassShare) String() string {
 func (*ClassShare) ProtoMessage() {}
 
 func (x *ClassShare) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[20]
+	mi := &file_headroom_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2190,7 @@ func (x *ClassShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassShare.ProtoReflect.Descriptor instead.
 func (*ClassShare) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{20}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClassShare) GetClass() string {
@@ -2485,7 +2232,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_headroom_v1_status_proto_msgTypes[21]
+	mi := &file_headroom_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2244,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[21]
+	mi := &file_headroom_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2257,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{21}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Backup) GetEdge() string {
@@ -2541,7 +2288,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x1f\n" +
 	"\vlink_filter\x18\x03 \x01(\tR\n" +
 	"linkFilter\x12,\n" +
-	"\x12unreached_are_down\x18\x04 \x01(\bR\x10unreachedAreDown\"\xe6\x06\n" +
+	"\x12unreached_are_down\x18\x04 \x01(\bR\x10unreachedAreDown\"\xb7\x06\n" +
 	"\x12GetClusterResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1b\n" +
 	"\tseen_from\x18\x02 \x01(\tR\bseenFrom\x12;\n" +
@@ -2565,18 +2312,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\vfrozen_kbps\x18\x11 \x01(\x01R\n" +
 	"frozenKbps\x12!\n" +
 	"\ffrozen_links\x18\x12 \x01(\rR\vfrozenLinks\x12%\n" +
-	"\x0etime_confirmed\x18\x13 \x01(\bR\rtimeConfirmed\x12-\n" +
-	"\aoutages\x18\x1e \x03(\v2\x13.headroom.v1.OutageR\aoutages\"\xa6\x02\n" +
-	"\x06Outage\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x19\n" +
-	"\bin_force\x18\x03 \x01(\bR\ainForce\x12.\n" +
-	"\x04from\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +
-	"\x05until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x16\n" +
-	"\x06author\x18\x06 \x01(\tR\x06author\x123\n" +
-	"\amade_at\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x06madeAt\x12\x14\n" +
-	"\x05alarm\x18\b \x01(\tR\x05alarm\x12\x14\n" +
-	"\x05flaps\x18\t \x01(\rR\x05flaps\"E\n" +
+	"\x0etime_confirmed\x18\x13 \x01(\bR\rtimeConfirmed\"E\n" +
 	"\aAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +
@@ -2595,13 +2331,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\awaiting\x18\a \x03(\tR\awaiting\x12\x12\n" +
 	"\x04lost\x18\b \x03(\tR\x04lost\x12\x1c\n" +
 	"\tforgetful\x18\f \x01(\bR\tforgetful\x12\x18\n" +
-	"\aunasked\x18\r \x01(\rR\aunasked\"\x87\x01\n" +
-	"\x04Pair\x12\x12\n" +
-	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x18\n" +
-	"\astandby\x18\x02 \x01(\tR\astandby\x12\x16\n" +
-	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x16\n" +
-	"\x06paired\x18\x04 \x01(\bR\x06paired\x12!\n" +
-	"\fwhy_unpaired\x18\x05 \x01(\tR\vwhyUnpaired\"\xec\x06\n" +
+	"\aunasked\x18\r \x01(\rR\aunasked\"\xa6\x06\n" +
 	"\vEdgeSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12+\n" +
@@ -2626,10 +2356,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\aunasked\x18\x11 \x01(\bR\aunasked\x12%\n" +
 	"\x0eadmits_nothing\x18\x12 \x01(\bR\radmitsNothing\x12!\n" +
 	"\fawaited_home\x18\x13 \x01(\tR\vawaitedHome\x12\x1c\n" +
-	"\tforfeited\x18\x14 \x01(\bR\tforfeited\x12%\n" +
-	"\x04pair\x18\x1e \x01(\v2\x11.headroom.v1.PairR\x04pair\x12\x1d\n" +
-	"\n" +
-	"standby_of\x18\x1f \x01(\tR\tstandbyOf\x1a9\n" +
+	"\tforfeited\x18\x14 \x01(\bR\tforfeited\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfe\x01\n" +
@@ -2643,7 +2370,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\tlink_down\x18\x06 \x01(\x01R\blinkDown\x12\x12\n" +
 	"\x04kept\x18\a \x01(\x01R\x04kept\x12\x1d\n" +
 	"\n" +
-	"over_limit\x18\b \x01(\x01R\toverLimit\"\xb5\x04\n" +
+	"over_limit\x18\b \x01(\x01R\toverLimit\"\x89\x04\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asteward\x18\x02 \x01(\tR\asteward\x12#\n" +
@@ -2662,9 +2389,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x06labels\x18\v \x03(\v2\x1d.headroom.v1.Link.LabelsEntryR\x06labels\x12)\n" +
 	"\x10draining_classes\x18\f \x03(\tR\x0fdrainingClasses\x12!\n" +
 	"\ffull_classes\x18\r \x03(\tR\vfullClasses\x12\x18\n" +
-	"\aunknown\x18\x14 \x01(\bR\aunknown\x12\x18\n" +
-	"\adealers\x18\x15 \x03(\tR\adealers\x12\x10\n" +
-	"\x03out\x18\x1e \x01(\bR\x03out\x1a9\n" +
+	"\aunknown\x18\x14 \x01(\bR\aunknown\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\" \n" +
@@ -2691,7 +2416,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"returns_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\treturnsAt\x12\x18\n" +
 	"\aunknown\x18\x06 \x01(\bR\aunknown\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xfd\f\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xd6\f\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x14\n" +
@@ -2736,8 +2461,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\fawaited_home\x18R \x01(\tR\vawaitedHome\x121\n" +
 	"\x15why_it_admits_nothing\x18S \x01(\tR\x12whyItAdmitsNothing\x12\x14\n" +
 	"\x05paths\x18T \x01(\rR\x05paths\x12!\n" +
-	"\ffenced_paths\x18U \x01(\rR\vfencedPaths\x12%\n" +
-	"\x04pair\x18Z \x01(\v2\x11.headroom.v1.PairR\x04pair\x1a9\n" +
+	"\ffenced_paths\x18U \x01(\rR\vfencedPaths\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +
@@ -2776,7 +2500,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x04full\x18\x04 \x01(\bR\x04full\"9\n" +
 	"\x06Backup\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x1b\n" +
-	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp*\x89\x02\n" +
+	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp*\xf4\x01\n" +
 	"\x06Health\x12\x16\n" +
 	"\x12HEALTH_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tHEALTH_OK\x10\x01\x12\x11\n" +
@@ -2789,8 +2513,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x0eHEALTH_STOPPED\x10\b\x12\x13\n" +
 	"\x0fHEALTH_LOG_FULL\x10\t\x12\x18\n" +
 	"\x14HEALTH_OTHER_RELEASE\x10\n" +
-	"\x12\x13\n" +
-	"\x0fHEALTH_UNPAIRED\x10\v*S\n" +
+	"*S\n" +
 	"\tPowerLoss\x12\x1a\n" +
 	"\x16POWER_LOSS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPOWER_LOSS_FREE\x10\x01\x12\x15\n" +
@@ -2815,7 +2538,7 @@ func file_headroom_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_headroom_v1_status_proto_goTypes = []any{
 	(Health)(0),                   // 0: headroom.v1.Health
 	(PowerLoss)(0),                // 1: headroom.v1.PowerLoss
@@ -2823,88 +2546,80 @@ var file_headroom_v1_status_proto_goTypes = []any{
 	(*ReportExportResponse)(nil),  // 3: headroom.v1.ReportExportResponse
 	(*GetClusterRequest)(nil),     // 4: headroom.v1.GetClusterRequest
 	(*GetClusterResponse)(nil),    // 5: headroom.v1.GetClusterResponse
-	(*Outage)(nil),                // 6: headroom.v1.Outage
-	(*Address)(nil),               // 7: headroom.v1.Address
-	(*Problem)(nil),               // 8: headroom.v1.Problem
-	(*Steward)(nil),               // 9: headroom.v1.Steward
-	(*Pair)(nil),                  // 10: headroom.v1.Pair
-	(*EdgeSummary)(nil),           // 11: headroom.v1.EdgeSummary
-	(*Rejects)(nil),               // 12: headroom.v1.Rejects
-	(*Link)(nil),                  // 13: headroom.v1.Link
-	(*GetLinkRequest)(nil),        // 14: headroom.v1.GetLinkRequest
-	(*GetLinkResponse)(nil),       // 15: headroom.v1.GetLinkResponse
-	(*ClassLimit)(nil),            // 16: headroom.v1.ClassLimit
-	(*Holder)(nil),                // 17: headroom.v1.Holder
-	(*GetEdgeRequest)(nil),        // 18: headroom.v1.GetEdgeRequest
-	(*GetEdgeResponse)(nil),       // 19: headroom.v1.GetEdgeResponse
-	(*Fence)(nil),                 // 20: headroom.v1.Fence
-	(*Share)(nil),                 // 21: headroom.v1.Share
-	(*ClassShare)(nil),            // 22: headroom.v1.ClassShare
-	(*Backup)(nil),                // 23: headroom.v1.Backup
-	nil,                           // 24: headroom.v1.EdgeSummary.LabelsEntry
-	nil,                           // 25: headroom.v1.Link.LabelsEntry
-	nil,                           // 26: headroom.v1.GetEdgeResponse.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
+	(*Address)(nil),               // 6: headroom.v1.Address
+	(*Problem)(nil),               // 7: headroom.v1.Problem
+	(*Steward)(nil),               // 8: headroom.v1.Steward
+	(*EdgeSummary)(nil),           // 9: headroom.v1.EdgeSummary
+	(*Rejects)(nil),               // 10: headroom.v1.Rejects
+	(*Link)(nil),                  // 11: headroom.v1.Link
+	(*GetLinkRequest)(nil),        // 12: headroom.v1.GetLinkRequest
+	(*GetLinkResponse)(nil),       // 13: headroom.v1.GetLinkResponse
+	(*ClassLimit)(nil),            // 14: headroom.v1.ClassLimit
+	(*Holder)(nil),                // 15: headroom.v1.Holder
+	(*GetEdgeRequest)(nil),        // 16: headroom.v1.GetEdgeRequest
+	(*GetEdgeResponse)(nil),       // 17: headroom.v1.GetEdgeResponse
+	(*Fence)(nil),                 // 18: headroom.v1.Fence
+	(*Share)(nil),                 // 19: headroom.v1.Share
+	(*ClassShare)(nil),            // 20: headroom.v1.ClassShare
+	(*Backup)(nil),                // 21: headroom.v1.Backup
+	nil,                           // 22: headroom.v1.EdgeSummary.LabelsEntry
+	nil,                           // 23: headroom.v1.Link.LabelsEntry
+	nil,                           // 24: headroom.v1.GetEdgeResponse.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
 }
 var file_headroom_v1_status_proto_depIdxs = []int32{
-	27, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
-	9,  // 1: headroom.v1.GetClusterResponse.stewards:type_name -> headroom.v1.Steward
-	11, // 2: headroom.v1.GetClusterResponse.edges:type_name -> headroom.v1.EdgeSummary
-	13, // 3: headroom.v1.GetClusterResponse.links:type_name -> headroom.v1.Link
-	12, // 4: headroom.v1.GetClusterResponse.rejects:type_name -> headroom.v1.Rejects
-	13, // 5: headroom.v1.GetClusterResponse.most_refused:type_name -> headroom.v1.Link
-	8,  // 6: headroom.v1.GetClusterResponse.problems:type_name -> headroom.v1.Problem
-	28, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
-	7,  // 8: headroom.v1.GetClusterResponse.unreached:type_name -> headroom.v1.Address
-	6,  // 9: headroom.v1.GetClusterResponse.outages:type_name -> headroom.v1.Outage
-	27, // 10: headroom.v1.Outage.from:type_name -> google.protobuf.Timestamp
-	27, // 11: headroom.v1.Outage.until:type_name -> google.protobuf.Timestamp
-	27, // 12: headroom.v1.Outage.made_at:type_name -> google.protobuf.Timestamp
-	0,  // 13: headroom.v1.EdgeSummary.health:type_name -> headroom.v1.Health
-	27, // 14: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
-	12, // 15: headroom.v1.EdgeSummary.rejects:type_name -> headroom.v1.Rejects
-	1,  // 16: headroom.v1.EdgeSummary.power_loss:type_name -> headroom.v1.PowerLoss
-	24, // 17: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
-	27, // 18: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
-	10, // 19: headroom.v1.EdgeSummary.pair:type_name -> headroom.v1.Pair
-	25, // 20: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
-	13, // 21: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
-	17, // 22: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
-	16, // 23: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
-	0,  // 24: headroom.v1.Holder.health:type_name -> headroom.v1.Health
-	27, // 25: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
-	28, // 26: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
-	27, // 27: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
-	12, // 28: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
-	21, // 29: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
-	23, // 30: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
-	26, // 31: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
-	1,  // 32: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
-	27, // 33: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	27, // 34: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
-	27, // 35: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
-	20, // 36: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
-	27, // 37: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
-	10, // 38: headroom.v1.GetEdgeResponse.pair:type_name -> headroom.v1.Pair
-	27, // 39: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
-	27, // 40: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
-	27, // 41: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
-	27, // 42: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
-	22, // 43: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
-	4,  // 44: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
-	14, // 45: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
-	18, // 46: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
-	2,  // 47: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
-	5,  // 48: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
-	15, // 49: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
-	19, // 50: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
-	3,  // 51: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
-	48, // [48:52] is the sub-list for method output_type
-	44, // [44:48] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	25, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
+	8,  // 1: headroom.v1.GetClusterResponse.stewards:type_name -> headroom.v1.Steward
+	9,  // 2: headroom.v1.GetClusterResponse.edges:type_name -> headroom.v1.EdgeSummary
+	11, // 3: headroom.v1.GetClusterResponse.links:type_name -> headroom.v1.Link
+	10, // 4: headroom.v1.GetClusterResponse.rejects:type_name -> headroom.v1.Rejects
+	11, // 5: headroom.v1.GetClusterResponse.most_refused:type_name -> headroom.v1.Link
+	7,  // 6: headroom.v1.GetClusterResponse.problems:type_name -> headroom.v1.Problem
+	26, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
+	6,  // 8: headroom.v1.GetClusterResponse.unreached:type_name -> headroom.v1.Address
+	0,  // 9: headroom.v1.EdgeSummary.health:type_name -> headroom.v1.Health
+	25, // 10: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
+	10, // 11: headroom.v1.EdgeSummary.rejects:type_name -> headroom.v1.Rejects
+	1,  // 12: headroom.v1.EdgeSummary.power_loss:type_name -> headroom.v1.PowerLoss
+	22, // 13: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
+	25, // 14: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
+	23, // 15: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
+	11, // 16: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
+	15, // 17: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
+	14, // 18: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
+	0,  // 19: headroom.v1.Holder.health:type_name -> headroom.v1.Health
+	25, // 20: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
+	26, // 21: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
+	25, // 22: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
+	10, // 23: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
+	19, // 24: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
+	21, // 25: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
+	24, // 26: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
+	1,  // 27: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
+	25, // 28: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	25, // 29: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
+	25, // 30: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
+	18, // 31: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
+	25, // 32: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
+	25, // 33: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
+	25, // 34: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
+	25, // 35: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
+	25, // 36: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
+	20, // 37: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
+	4,  // 38: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
+	12, // 39: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
+	16, // 40: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
+	2,  // 41: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
+	5,  // 42: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
+	13, // 43: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
+	17, // 44: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
+	3,  // 45: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
+	42, // [42:46] is the sub-list for method output_type
+	38, // [38:42] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_status_proto_init() }
@@ -2912,14 +2627,14 @@ func file_headroom_v1_status_proto_init() {
 	if File_headroom_v1_status_proto != nil {
 		return
 	}
-	file_headroom_v1_status_proto_msgTypes[17].OneofWrappers = []any{}
+	file_headroom_v1_status_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_status_proto_rawDesc), len(file_headroom_v1_status_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

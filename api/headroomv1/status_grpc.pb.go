@@ -39,13 +39,12 @@ type StatusServiceClient interface {
 	// and the edges' reports in them ten seconds.
 	GetCluster(ctx context.Context, in *GetClusterRequest, opts ...grpc.CallOption) (*GetClusterResponse, error)
 	// GetLink says who holds one link's capacity. It fails with unavailable if the link's
-	// steward, or another that deals it, has no leader within this edge's reach.
+	// steward has no leader within this edge's reach.
 	GetLink(ctx context.Context, in *GetLinkRequest, opts ...grpc.CallOption) (*GetLinkResponse, error)
 	// GetEdge gives one edge's own account of itself.
 	GetEdge(ctx context.Context, in *GetEdgeRequest, opts ...grpc.CallOption) (*GetEdgeResponse, error)
 	// ReportExport tells the edge that is called how far a reader has safely stored its events. For a week
-	// from then, no edge is retired with events that the reader lacks, so report to each. It needs feature version 6,
-	// and a token with the role export or admin. Operators see the reader as TOKEN@NAME.
+	// from then, no edge is retired with events that the reader lacks, so report to each. It needs feature version 6.
 	ReportExport(ctx context.Context, in *ReportExportRequest, opts ...grpc.CallOption) (*ReportExportResponse, error)
 }
 
@@ -111,13 +110,12 @@ type StatusServiceServer interface {
 	// and the edges' reports in them ten seconds.
 	GetCluster(context.Context, *GetClusterRequest) (*GetClusterResponse, error)
 	// GetLink says who holds one link's capacity. It fails with unavailable if the link's
-	// steward, or another that deals it, has no leader within this edge's reach.
+	// steward has no leader within this edge's reach.
 	GetLink(context.Context, *GetLinkRequest) (*GetLinkResponse, error)
 	// GetEdge gives one edge's own account of itself.
 	GetEdge(context.Context, *GetEdgeRequest) (*GetEdgeResponse, error)
 	// ReportExport tells the edge that is called how far a reader has safely stored its events. For a week
-	// from then, no edge is retired with events that the reader lacks, so report to each. It needs feature version 6,
-	// and a token with the role export or admin. Operators see the reader as TOKEN@NAME.
+	// from then, no edge is retired with events that the reader lacks, so report to each. It needs feature version 6.
 	ReportExport(context.Context, *ReportExportRequest) (*ReportExportResponse, error)
 	mustEmbedUnimplementedStatusServiceServer()
 }

@@ -15,7 +15,6 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/node"
-	"headroom/internal/core/planlog"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -59,7 +58,7 @@ func (m *member) open(origin disk.Origin) (_ *node.Node, err error) {
 	}
 	now := c.now()
 	m.now = now.Mono
-	config := node.Config{Self: m.id, Plan: c.plan, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), Disk: disk.Binding{Origin: origin}, SharedPlans: planlog.Commons{}, Boot: disk.Boot{Marks: maps.Clone(m.marks)}}
+	config := node.Config{Self: m.id, Plan: c.plan, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), Disk: disk.Binding{Origin: origin}, SharedPlan: true, Boot: disk.Boot{Marks: maps.Clone(m.marks)}}
 	return node.Open(config, m, m.logs, now)
 }
 

@@ -30,8 +30,6 @@ var (
 	grpcHead = []byte("\x88\x0f\x10\x10application/grpc")
 	jsonHead = []byte("\x88\x0f\x10\x10application/json")
 	grpcTail = []byte("\x00\x0bgrpc-status\x010")
-
-	grpcUnimplemented = slices.Concat(grpcHead, []byte("\x00\x0bgrpc-status\x0212"))
 )
 
 var bigEndian = binary.BigEndian
@@ -66,7 +64,7 @@ func (w *wire) Write(b []byte) (done int, _ error) {
 }
 
 // method is what a request's headers ask for. What is neither a Reserve nor the stream is a Release.
-type method struct{ json, reserve, stream, unknown bool }
+type method struct{ json, reserve, stream bool }
 
 // conn counts on its caller to send a single call's body in one frame, and to have room for every answer.
 type conn struct {
@@ -121,7 +119,6 @@ func (c *conn) beginHTTP2() {
 		switch f.Name {
 		case ":path":
 			c.next.reserve, c.next.stream = strings.HasSuffix(f.Value, "/Reserve"), strings.HasSuffix(f.Value, "/BatchStream")
-			c.next.unknown = !c.next.reserve && !c.next.stream && !strings.HasSuffix(f.Value, "/Release")
 		case "content-type":
 			c.next.json = f.Value == "application/json"
 		}
@@ -166,8 +163,6 @@ func (c *conn) takeData(id uint32, data []byte) {
 	case call.stream:
 		c.takeBatches(id, data)
 		return
-	case call.unknown: // The Go client asks whether the edge has a standby.
-		c.frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream, id, grpcUnimplemented)
 	case call.json:
 		c.body = c.table.answerJSON(c.body[:0], call.reserve, data)
 		c.frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, id, jsonHead)

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/client"
 	"headroom/internal/lab/bench"
 )
 
@@ -24,7 +25,8 @@ import (
 type contender struct {
 	name    string
 	pid     int
-	connect connector
+	address string
+	options client.Options
 }
 
 // beside gives several builds and the floor the same load at the same time, on one core, and compares their processor
@@ -45,15 +47,7 @@ func beside(ctx context.Context, o options) error {
 		}
 		defer s.close()
 		sites = append(sites, s)
-		contenders = append(contenders, contender{filepath.Base(binary), s.processes[0].Process.Pid, toEdge(s.address(0), s.caller)})
-	}
-	if o.valkey != "" {
-		broker, stop, err := startBroker(ctx, o, sites[0])
-		if err != nil {
-			return err
-		}
-		defer stop()
-		contenders, o.port = append([]contender{broker}, contenders...), o.port+1
+		contenders = append(contenders, contender{filepath.Base(binary), s.processes[0].Process.Pid, s.address(0), s.caller})
 	}
 	if o.floor != "" {
 		floor, stop, err := startFloor(ctx, o, sites[0])
@@ -88,27 +82,22 @@ func beside(ctx context.Context, o options) error {
 
 // startFloor borrows a site's folder and certificate.
 func startFloor(ctx context.Context, o options, s *site) (_ contender, stop func(), _ error) {
-	pid, stop, err := startPinned(ctx, o, o.floor, "-port", strconv.Itoa(o.port), "-node", s.nodeFolder(0), "-log", filepath.Join(s.folder, "floor.log"))
-	return contender{"floor", pid, toEdge(fmt.Sprint("https://127.0.0.1:", o.port), s.caller)}, stop, err
-}
-
-// startPinned runs a server on the measured core, and waits until it listens.
-func startPinned(ctx context.Context, o options, command ...string) (pid int, stop func(), _ error) {
-	p := exec.CommandContext(ctx, "taskset", append([]string{"-c", strconv.Itoa(o.core)}, command...)...)
+	p := exec.CommandContext(ctx, "taskset", "-c", strconv.Itoa(o.core), o.floor,
+		"-port", strconv.Itoa(o.port), "-node", s.nodeFolder(0), "-log", filepath.Join(s.folder, "floor.log"))
 	p.Stderr = os.Stderr
 	if err := p.Start(); err != nil {
-		return 0, nil, err
+		return contender{}, nil, err
 	}
 	stop = func() { _, _ = p.Process.Kill(), p.Wait() } // Both only say that it has ended.
 	address := fmt.Sprint("127.0.0.1:", o.port)
-	err := await(ctx, command[0]+" listens", func() bool {
+	err := await(ctx, "the floor listens", func() bool {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		return err == nil && conn.Close() == nil
 	})
 	if err != nil {
 		stop()
 	}
-	return p.Process.Pid, stop, err
+	return contender{"floor", p.Process.Pid, "https://" + address, s.caller}, stop, err
 }
 
 // compare prints one row.

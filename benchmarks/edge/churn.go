@@ -48,11 +48,11 @@ type churning struct {
 
 func (c *churning) run(ctx context.Context, server contender) error {
 	if c.rate != saturated {
-		return drive(ctx, server.connect, c.transport, c.pace)
+		return drive(ctx, server.address, c.transport, server.options, c.pace)
 	}
 	var clients errgroup.Group
 	for range c.clients {
-		clients.Go(func() error { return drive(ctx, server.connect, c.transport, c.saturate) })
+		clients.Go(func() error { return drive(ctx, server.address, c.transport, server.options, c.saturate) })
 	}
 	return clients.Wait()
 }

@@ -18,25 +18,10 @@ import (
 
 // sender sends the load that is not a trace, and stops at the first wrong answer.
 type sender struct {
-	driver     driver
+	driver     *bench.Driver
 	ctx        context.Context
 	fail       context.CancelCauseFunc
 	unanswered sync.WaitGroup
-}
-
-// driver is a bench.Driver, or what stands in for one before a server of another kind.
-type driver interface {
-	Submit(op *v1.Operation, done func(*v1.Result))
-	Close()
-}
-
-// connector makes a driver for one server.
-type connector func(context.Context, bench.Transport) (driver, error)
-
-func toEdge(address string, o client.Options) connector {
-	return func(ctx context.Context, t bench.Transport) (driver, error) {
-		return bench.NewDriver(ctx, address, t, o)
-	}
 }
 
 // send makes Poisson arrivals at a rate until a given time, and returns when all have been answered.
@@ -46,16 +31,16 @@ func send(ctx context.Context, address string, t bench.Transport, rate int, unti
 
 // sendWhile is send that also stops making arrivals once during has ended.
 func sendWhile(ctx, during context.Context, address string, t bench.Transport, rate int, until time.Time, arrive func(s *sender, n int, due time.Time)) error {
-	return drive(ctx, toEdge(address, client.Options{}), t, func(s *sender) error { return s.pace(during, rate, until, arrive) })
+	return drive(ctx, address, t, client.Options{}, func(s *sender) error { return s.pace(during, rate, until, arrive) })
 }
 
 // drive connects, has load submit calls, and returns when those and all that follow from them have been answered.
-func drive(ctx context.Context, connect connector, t bench.Transport, load func(*sender) error) error {
+func drive(ctx context.Context, address string, t bench.Transport, o client.Options, load func(*sender) error) error {
 	s := new(sender)
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
 	var err error
-	if s.driver, err = connect(s.ctx, t); err != nil {
+	if s.driver, err = bench.NewDriver(s.ctx, address, t, o); err != nil {
 		return err
 	}
 	defer s.driver.Close()

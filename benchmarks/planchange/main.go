@@ -77,7 +77,7 @@ func run(edges int) error {
 	if err != nil {
 		return err
 	}
-	origin.Start(planlog.Config{Self: unit.NodeID(len(p.Nodes) - 1), Env: host{}, Now: func() unit.Mono { return 0 }, Hosts: func() bool { return true }})
+	origin.Start(planlog.Config{Self: unit.NodeID(len(p.Nodes) - 1), Env: host{}, Now: func() unit.Mono { return 0 }, Hosts: func() bool { return true }}, false)
 
 	encoded, before := codec.Marshal(p), heap()
 	n, err := openEdge(encoded, self)

@@ -57,7 +57,6 @@ type changeResult struct {
 	WhatIf     *whatIf        `json:"whatIf,omitempty"`
 	Token      string         `json:"token,omitempty"`
 	Stragglers []string       `json:"edgesBehind,omitempty"`
-	Machines   []machineLoad  `json:"machines,omitempty"`
 }
 
 func connectAdmin(cmd *cobra.Command, to *target) (*admin, error) {

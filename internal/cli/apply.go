@@ -13,7 +13,6 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
-	"headroom/internal/config/routing"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -38,7 +37,6 @@ func newApplyCommand() *cobra.Command {
 		Short: "Change the running cluster's topology to that in a file",
 		Long: `Compare FILE with the running cluster's topology, and make the difference in one step.
 It is safe to interrupt and to repeat. If someone else's change comes first, nothing is done.
-FILE may be an inventory. The cluster then keeps it, and routes it around the outages that it has.
 
 It asks before it removes an edge, a link or a class, before it would end sessions or demote a class, and if
 the file looks cut short, seems to rename a link without 'was', or leaves out trust_disk for a trusted disk.
@@ -51,7 +49,7 @@ and the least important class is refused renewals until it fits. A removed
 edge admits nothing more and waits for 'headroom retire'. An added edge gets a folder in
 DIR/nodes to run from; 'headroom up' starts it by itself. Edges whose machines have moved are sought
 at the file's addresses too.`,
-		Example: "  headroom apply network.yaml\n  headroom apply inventory.yaml --dry-run",
+		Example: "  headroom apply network.yaml\n  headroom route inventory.yaml --down river | headroom apply --dry-run -",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			defer debug.SetGCPercent(debug.SetGCPercent(applyGarbage))
@@ -59,7 +57,7 @@ at the file's addresses too.`,
 			if err != nil {
 				return err
 			}
-			wanted, err := routing.Parse(name, text)
+			wanted, err := topology.Parse(name, text)
 			if err != nil {
 				return err
 			}
@@ -118,9 +116,8 @@ func (p *proposal) derive(old *plan.Plan, _ []string) (*plan.Plan, error) {
 	return next, placement.CheckSize(next)
 }
 
-// survey returns a proposal that has only the cluster as it stands.
-func (a *admin) survey() (*proposal, error) {
-	p := &proposal{admin: a}
+func (a *admin) propose(wanted *topology.Topology) (*proposal, error) {
+	p := &proposal{admin: a, wanted: wanted}
 	err := persist(a.cmd.Context(), a.patience, func() error {
 		old, answer, err := a.fetchPlan(&v1.GetPlanRequest{Drained: true})
 		p.old = old
@@ -128,12 +125,7 @@ func (a *admin) survey() (*proposal, error) {
 		p.unheard = numbered[unit.StewardID](answer.GetUnheardStewards())
 		return err
 	}, codes.Unavailable)
-	return p, err
-}
-
-func (a *admin) propose(wanted *topology.Topology) (*proposal, error) {
-	p, err := a.survey()
-	if p.wanted = wanted; err == nil {
+	if err == nil {
 		p.next, err = p.derive(p.old, nil)
 	}
 	return p, err
@@ -236,7 +228,6 @@ func (a *admin) finish(old, now *plan.Plan, err error) error {
 		a.result.Stragglers = fleet.Behind
 		a.say("These nodes run, but have not saved the change: %s. 'headroom status' shows whether their disks are stalled.\n", someOf(fleet.Behind))
 	}
-	a.say("%s", unfinishedWithdrawal(old, now, slices.Concat(fleet.GetBehind(), fleet.GetUnreachable())))
 	return a.dateReach(now, fleet)
 }
 

@@ -10,7 +10,7 @@ import (
 // newlyLimited lists the links that may hold reservations already, and would get a class limit that has no books yet.
 func (p *proposal) newlyLimited() (links []unit.LinkID) {
 	for _, l := range p.next.Limits {
-		if p.old.Limit(l.ID) == nil && p.keepsBooks(l.Link) && p.next.Links[l.Link].InService() {
+		if p.old.Limit(l.ID) == nil && p.keepsBooks(l.Link) {
 			links = append(links, l.Link)
 		}
 	}
@@ -31,7 +31,7 @@ func (p *proposal) lowered() (links []unit.LinkID) {
 		}
 	}
 	slices.Sort(links)
-	return slices.DeleteFunc(slices.Compact(links), func(l unit.LinkID) bool { return !p.next.Links[l].InService() })
+	return slices.DeleteFunc(slices.Compact(links), func(l unit.LinkID) bool { return p.next.Links[l].Capacity == 0 })
 }
 
 // mayBeFrozen names those of the links on which some quota is frozen, or nobody can say that none is.

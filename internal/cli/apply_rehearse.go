@@ -48,9 +48,7 @@ func (p *proposal) needsRehearsal() bool {
 }
 
 // isDown reports whether a link of the next plan is down.
-func (p *proposal) isDown(l unit.LinkID) bool {
-	return p.next.Links[l].Out || slices.Contains(p.down, l) && p.keepsBooks(l)
-}
+func (p *proposal) isDown(l unit.LinkID) bool { return slices.Contains(p.down, l) && p.keepsBooks(l) }
 
 // keepsBooks reports whether a link of the next plan is one of the old plan's. One that has taken a forgotten link's number is not.
 func (p *proposal) keepsBooks(l unit.LinkID) bool {
@@ -96,7 +94,7 @@ func frozenByLink(p *plan.Plan, cluster *v1.GetClusterResponse) (map[unit.LinkID
 func (a *admin) rehearse(p *proposal) (*whatIf, error) {
 	var mutex sync.Mutex
 	old, uses := p.old, map[unit.NodeID]view.Uses{}
-	edges := slices.DeleteFunc(old.Unretired(), func(id unit.NodeID) bool { return !old.Nodes[id].IsEdge() })
+	edges := slices.DeleteFunc(old.Unretired(), func(id unit.NodeID) bool { return old.Nodes[id].StewardMachine })
 	// An edge that does not answer is named in the result, since a cut is rehearsed most when something is wrong.
 	_, _ = forEach(edges, func(id unit.NodeID) string { return old.Nodes[id].Name }, func(id unit.NodeID) error {
 		use, err := a.useOf(old, id)

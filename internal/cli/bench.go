@@ -86,8 +86,7 @@ func (f *benchFlags) config(cmd *cobra.Command) (bench.Config, error) {
 		return bench.Config{}, err
 	}
 	cfg := bench.Config{
-		Transport: bench.Transport(f.transport), Retries: f.workload.retries, Wait: f.workload.wait, Hint: f.workload.hint,
-		ReadyWait: f.readyWait, Progress: cmd.ErrOrStderr(),
+		Transport: bench.Transport(f.transport), Retries: f.workload.retries, Wait: f.workload.wait, ReadyWait: f.readyWait, Progress: cmd.ErrOrStderr(),
 	}
 	w, err := f.workload.load()
 	if err != nil {

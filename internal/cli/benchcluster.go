@@ -57,7 +57,10 @@ func (c *benchCluster) open(cmd *cobra.Command, cfg *bench.Config) error {
 		reach = c.openPart
 	}
 	edges, err := reach(cmd, cfg)
-	cfg.Addresses = local.Addresses(cfg.Workload.Topology, edges)
+	cfg.Addresses = map[string]string{}
+	for _, e := range edges {
+		cfg.Addresses[e.ID] = e.API
+	}
 	if c.skipFaults {
 		cfg.Fault = nil
 	}
@@ -132,7 +135,7 @@ func (c *benchCluster) find(_ *cobra.Command, cfg *bench.Config) ([]local.Edge, 
 	}
 	var edges []local.Edge
 	for _, e := range listed {
-		edges = append(edges, local.Edge{ID: e.ID, API: e.API, StandbyAPI: cmp.Or(e.Standby, new(topology.Edge)).API, Region: e.Region})
+		edges = append(edges, local.Edge{ID: e.ID, API: e.API, Region: e.Region})
 	}
 	if c.credential != "" {
 		if err := useCredential(c.credential, cfg); err != nil {

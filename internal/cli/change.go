@@ -60,16 +60,16 @@ func (c *planChange) commit() (*plan.Plan, error) {
 	}
 	a.result.Applied, a.result.Version = len(a.result.Changes) > 0, c.next.Version
 	if c.proposed && a.hasFolder() {
-		c.learnAdditions()
+		c.learnAuthor()
 	}
 	return c.next, a.record(c.next)
 }
 
-// learnAdditions completes the plan with what the cluster has added to it. A node whose folder has any other bytes
+// learnAuthor completes the plan with what the cluster has added to it. A node whose folder has any other bytes
 // cannot take the next change, and waits some seconds to be sent the whole plan. A failure here costs no more than that.
-func (c *planChange) learnAdditions() {
+func (c *planChange) learnAuthor() {
 	if now, _, err := c.getPlan(false); err == nil && now.Rank() == c.next.Rank() {
-		c.next.CompleteFrom(now)
+		c.next.Author = now.Author
 	}
 }
 

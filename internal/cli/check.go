@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"headroom/internal/config/placement"
-	"headroom/internal/config/routing"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/workload"
@@ -114,7 +113,7 @@ func checkInput(path string, largest unit.Kbps, memory int64) (checkResult, erro
 	}
 	s := &checkSummary{Edges: len(t.Edges), Regions: len(t.Regions()), Links: len(t.Links), Thin: []checkThin{}}
 	s.Stewards, s.Advised = len(t.Stewards), topology.StewardMachinesFor(len(t.Edges))
-	s.Neediest, s.Memory, s.spread = neediest.Name, placement.MiB(needs), spreadAdvice(t)+takeoverAdvice(t)
+	s.Neediest, s.Memory, s.spread = neediest.Name, placement.MiB(needs), spreadAdvice(t)
 	s.naming = t.CheckNewNames(nil)
 	for _, e := range t.Edges {
 		s.Paths += len(e.Paths)
@@ -135,7 +134,7 @@ func checkInput(path string, largest unit.Kbps, memory int64) (checkResult, erro
 
 func loadForCheck(path string) (*topology.Topology, *workload.Workload, error) {
 	if info, err := os.Stat(path); err != nil || !info.IsDir() {
-		t, err := routing.Load(path)
+		t, err := topology.Load(path)
 		return t, nil, err
 	}
 	w, err := workload.Load(path)

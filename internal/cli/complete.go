@@ -27,7 +27,7 @@ func edgeNames(p *plan.Plan) (names []string) {
 
 func linkNames(p *plan.Plan) (names []string) {
 	for _, l := range p.Links {
-		if l.InService() {
+		if l.Capacity > 0 {
 			names = append(names, l.Name)
 		}
 	}

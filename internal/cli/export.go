@@ -29,9 +29,7 @@ TARGET is one of:
   https://HOST/PATH             a webhook, which gets a POST for each event
 
 With --once it stops when it has caught up. It fails if an edge or the target has not answered for ` + export.DefaultPatience.String() + `,
-or if events were gone before it read them. A tail that an edge may have lost is no failure.
-
-'headroom retire' waits for the export if its token has the role export or admin, as that of DIR/` + nodedir.ExportFile + ` has.`,
+or if events were gone before it read them. A tail that an edge may have lost is no failure.`,
 		Example: "  headroom export --to nats://localhost:4222 --state export.json",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -42,7 +40,6 @@ or if events were gone before it read them. A tail that an edge may have lost is
 				return usageError{err}
 			}
 			defer to.Close()
-			from.preferExportToken()
 			from.reachTenants(listsTenants) // Failing that, the edges' answers end the export.
 			fleet, err := from.openFleet(cmd.Context(), client.FleetOptions{Log: log})
 			if err != nil {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"headroom/internal/config/placement"
-	"headroom/internal/config/routing"
+	"headroom/internal/config/topology"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
 	"headroom/internal/lab/local"
@@ -31,7 +31,7 @@ A topology with an address off loopback must state trust_disk, for all nodes or 
 		Example: "  headroom init --topology network.yaml --dir prod",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			t, err := routing.Load(file)
+			t, err := topology.Load(file)
 			if err != nil {
 				return err
 			}
@@ -57,7 +57,6 @@ A topology with an address off loopback must state trust_disk, for all nodes or 
 				return err
 			}
 			warnOfAuthority(cmd, authority, pki.DefaultValidity)
-			cmd.PrintErr(takeoverAdvice(t))
 			if len(p.Hosts()) <= 2 {
 				cmd.PrintErrln("Warning: with fewer than three nodes to hold the stewards, no majority can vouch for a folder. Once one has run, moving it will need 'headroom attest all'.")
 			}
@@ -66,7 +65,7 @@ A topology with an address off loopback must state trust_disk, for all nodes or 
 			return nil
 		},
 	}
-	cmd.Flags().StringVar(&file, "topology", "", "the network's `file`: a topology, or an inventory for the cluster to keep")
+	cmd.Flags().StringVar(&file, "topology", "", "the network's `file`")
 	cmd.Flags().StringVar(&dir, "dir", nodedir.DefaultDir, "the cluster's `folder`")
 	own.register(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("topology"))

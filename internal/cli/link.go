@@ -48,16 +48,9 @@ time shown, later only if the steward was down.`,
 func printLinks(w io.Writer, links []*v1.Link) error {
 	t := newTable(w, "LINK", "STEWARD", "CAPACITY", "RESERVED", "FROZEN", "SLACK", "POOL")
 	for _, l := range links {
-		t.row(l.Id, stewardsInWords(l), capacityInWords(l), partOf(l, l.ReservedKbps), partOf(l, l.FrozenKbps), partOf(l, l.SlackKbps), partOf(l, l.PoolKbps))
+		t.row(l.Id, l.Steward, capacityInWords(l), partOf(l, l.ReservedKbps), partOf(l, l.FrozenKbps), partOf(l, l.SlackKbps), partOf(l, l.PoolKbps))
 	}
 	return t.end()
-}
-
-func stewardsInWords(l *v1.Link) string {
-	if len(l.Dealers) == 0 {
-		return l.Steward
-	}
-	return l.Steward + " (dealt by " + someOf(l.Dealers) + ")"
 }
 
 func capacityInWords(l *v1.Link) string {
@@ -141,8 +134,6 @@ func linkOutlook(l *v1.Link) string {
 		frozen = roundedRate(l.FrozenKbps) + " is frozen, and no other edge can have it until it returns.\n"
 	}
 	switch {
-	case l.Out:
-		return frozen + "An outage covers it, which 'headroom outage list' shows. What is still reserved on it is stranded."
 	case l.Down:
 		return frozen + "It is down, and admits and extends nothing until 'headroom link-up " + topology.ShellWord(l.Id) + "'. What is reserved on it is stranded."
 	case l.Unknown:

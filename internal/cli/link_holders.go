@@ -57,8 +57,7 @@ func recountLink(l *v1.GetLinkResponse, holders []*v1.Holder, shares []*v1.Share
 			byClass[limit.Class] += limit.ReservedKbps
 		}
 	}
-	thawed := max(reserved-held, 0) // A link's first steward can take all that it has lent to another for frozen.
-	l.Link.ReservedKbps, l.Link.SlackKbps, l.Link.FrozenKbps = reserved, held+thawed-reserved, max(l.Link.FrozenKbps-thawed, 0)
+	l.Link.ReservedKbps, l.Link.SlackKbps = reserved, held-reserved
 	for _, limit := range l.Limits {
 		limit.ReservedKbps = min(byClass[limit.Class], reserved)
 	}

@@ -17,11 +17,3 @@ func TestLinkSaysThatAClassDrainsWhileItsHoldersAreSilent(t *testing.T) {
 		t.Errorf("%v, and it prints:\n%s", err, &out)
 	}
 }
-
-func TestAHoldersWordLeavesNoNegativeSlackOnALinkThatIsFrozen(t *testing.T) {
-	l := &v1.GetLinkResponse{Link: &v1.Link{CapacityKbps: 1000, FrozenKbps: 900, SlackKbps: 100}}
-	recountLink(l, []*v1.Holder{{QuotaKbps: 400}}, []*v1.Share{{ReservedKbps: 300}})
-	if k := l.Link; k.ReservedKbps != 300 || k.SlackKbps != 0 || k.FrozenKbps != 700 {
-		t.Errorf("got %v", k)
-	}
-}

@@ -37,8 +37,8 @@ func addCommands(root *cobra.Command) {
 	group("Reserve:", newReserveCommand(), newModifyCommand(), newExtendCommand(), newReleaseCommand(), newGetCommand(), newListCommand(), newEventsCommand(), newExportCommand(),
 		newRejectionsCommand())
 	group("See and change a cluster:", newStatusCommand(), newLinkCommand(), newTopologyCommand(), newApplyCommand(), newRetireCommand(),
-		newTokenCommand(), newHistoryCommand(), newBalanceCommand(), newFinishUpgradeCommand())
-	group("Answer a fault:", newOutageCommand(), newLinkDownCommand(), newLinkUpCommand(), newFenceCommand(), newAttestCommand(), newRefoundCommand(), newPutBackCommand(),
+		newTokenCommand(), newFinishUpgradeCommand())
+	group("Answer a fault:", newLinkDownCommand(), newLinkUpCommand(), newFenceCommand(), newAttestCommand(), newRefoundCommand(), newPutBackCommand(),
 		newRescueCommand())
 	group("Test and measure:", newFaultCommand(), newBenchCommand(), newSimCommand(), newScenarioCommand(), newJudgeCommand())
 	root.AddCommand(newVersionCommand())

@@ -4,15 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"headroom/internal/config/placement"
 	"headroom/internal/config/routing"
 	"headroom/internal/config/topology"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -27,7 +24,6 @@ func newRouteCommand() *cobra.Command {
 		Long: `Print a topology with a link for each direction of each circuit, and the shortest path for each service at
 each edge. Every branch of an equal-cost split is charged in full. With --down it prints the network as routing
 would reconverge, with the same links. An edge that a service can then no longer reach loses that path.
-To follow real cuts, apply the inventory itself, and use 'headroom outage'.
 
 In a GraphML map, such as the Topology Zoo's, every node is an edge, with a path to each other node.
 INVENTORY may be - for standard input.`,
@@ -47,7 +43,6 @@ INVENTORY may be - for standard input.`,
 			for _, w := range routed.Warnings {
 				cmd.PrintErrf("warning: %s\n", w)
 			}
-			markRoutedAround(routed)
 			var text bytes.Buffer
 			if err := routed.Topology.Write(&text); err != nil {
 				return err
@@ -62,17 +57,6 @@ INVENTORY may be - for standard input.`,
 	cmd.Flags().StringArrayVar(&down, "down", nil, "leave the circuit, duct or node `NAME` out of service; may be repeated, and may begin with circuit:, duct: or node:")
 	cmd.Flags().StringVar(&capacity, "capacity", "", "the `RATE` of a GraphML map's circuits that state no speed")
 	return cmd
-}
-
-// markRoutedAround labels the links that are down, so that apply can tell when a later run has left one out.
-func markRoutedAround(routed *routing.Result) {
-	for i := range routed.Topology.Links {
-		l := &routed.Topology.Links[i]
-		at, has := slices.BinarySearchFunc(l.Labels, placement.DownLabel, func(l plan.Label, key string) int { return strings.Compare(l.Key, key) })
-		if routed.IsOut(unit.LinkID(i)) && !has && len(l.Labels) < topology.MaxLabels {
-			l.Labels = slices.Insert(slices.Clone(l.Labels), at, plan.Label{Key: placement.DownLabel, Value: "true"})
-		}
-	}
 }
 
 func loadInventory(cmd *cobra.Command, path, capacity string) (*topology.Inventory, error) {

@@ -52,9 +52,8 @@ Scenarios:
 	flags := cmd.Flags()
 	flags.Lookup("seed").Usage = "seed of the scenario and of the simulator"
 	flags.DurationVar(&options.Refill, "refill", replay.DefaultRefill, "time from an edge's ask to its grant, on a quiet system")
-	flags.DurationVar(&options.Balance, "balance", 0, "do as 'headroom balance' does, this often")
 	flags.StringVar(&options.Policy, "policy", replay.Shipped, "how links are shared: "+strings.Join(replay.Policies(), ", "))
-	for _, name := range strings.Fields("workload scenario edges rate duration hold skew faults outage retries wait hint refill balance policy report plots record figures") {
+	for _, name := range strings.Fields("workload scenario edges rate duration hold skew faults outage retries wait refill policy report plots record figures") {
 		cmd.MarkFlagsMutuallyExclusive("chaos", name)
 	}
 	return cmd
@@ -64,7 +63,7 @@ func simulate(cmd *cobra.Command, source *workloadFlags, options replay.Options,
 	if err := source.settleRetries(cmd); err != nil {
 		return err
 	}
-	options.Seed, options.Retries, options.Wait, options.Hint = source.options.Seed, source.retries, source.wait, source.hint
+	options.Seed, options.Retries, options.Wait = source.options.Seed, source.retries, source.wait
 	if err := options.Check(); err != nil {
 		return usagef("%w", err)
 	}

@@ -37,7 +37,6 @@ var healthInWords = map[v1.Health]string{
 	v1.Health_HEALTH_CLOCK_SUSPECT: "clock suspect",
 	v1.Health_HEALTH_WAITING:       "not ready",
 	v1.Health_HEALTH_STOPPED:       "stopped",
-	v1.Health_HEALTH_UNPAIRED:      "unpaired",
 	v1.Health_HEALTH_LOG_FULL:      "log full",
 	v1.Health_HEALTH_OTHER_RELEASE: "on another release",
 }
@@ -151,26 +150,20 @@ func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 	if c.CutOff {
 		return printCutOff(w, c)
 	}
-	var edges, machines, standbys []*v1.EdgeSummary
+	var edges, machines []*v1.EdgeSummary
 	releases, costs := map[string]int{}, map[v1.PowerLoss]int{}
 	for _, e := range c.Edges {
 		releases[e.Version]++
-		switch {
-		case e.StewardMachine:
+		if e.StewardMachine {
 			machines = append(machines, e)
-		case e.StandbyOf != "":
-			standbys = append(standbys, e)
-		default:
-			edges = append(edges, e)
-			costs[e.PowerLoss]++
+			continue
 		}
+		edges = append(edges, e)
+		costs[e.PowerLoss]++
 	}
 	fmt.Fprintf(w, "Edges: %s. Links: %d.\n", healthsInWords(edges), c.LinkCount)
 	if len(machines) > 0 {
 		fmt.Fprintf(w, "Steward machines: %s.\n", healthsInWords(machines))
-	}
-	if len(standbys) > 0 {
-		fmt.Fprintf(w, "Standbys: %s.\n", healthsInWords(standbys))
 	}
 	if c.FrozenLinks > 0 {
 		fmt.Fprintf(w, "Frozen: %s, on %d of the links.\n", roundedRate(c.FrozenKbps), c.FrozenLinks)
@@ -203,12 +196,7 @@ func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 		troubledFirst(edges, isTroubled)
 		troubledFirst(machines, isTroubled)
 	}
-	var err error
-	if len(c.Outages) > 0 {
-		err = printOutages(w, c.Outages[:show(len(c.Outages), statusLinks, "outages")])
-		fmt.Fprintln(w)
-	}
-	err = errors.Join(err, printStewards(w, c.Stewards[:show(len(c.Stewards), statusStewards, "stewards")]))
+	err := printStewards(w, c.Stewards[:show(len(c.Stewards), statusStewards, "stewards")])
 	fmt.Fprintln(w)
 	if len(machines) > 0 {
 		err = errors.Join(err, printMachines(w, machines[:show(len(machines), statusEdges, "steward machines")], c.Stewards))
@@ -298,7 +286,7 @@ func printEdges(w io.Writer, edges []*v1.EdgeSummary, releases bool) error {
 	}
 	t := newTable(w, columns("RELEASE", "EDGE", "REGION", "HEALTH", "POWER LOSS", "REJECTS")...)
 	for _, e := range edges {
-		health := healthOf(e) + pairInWords(e.Pair)
+		health := healthOf(e)
 		if e.Health == v1.Health_HEALTH_SILENT && e.QuotaKbps > 0 {
 			health += "; quota returns " + moment(e.Horizon)
 		}

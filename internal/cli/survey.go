@@ -56,15 +56,10 @@ func (a *admin) placeOnRunning(old *plan.Plan, survey placement.Survey, derive f
 
 func (a *admin) checkSaves(node string) error {
 	e, err := a.getEdge(node)
-	switch {
-	case err != nil:
-		return err
-	case e.DiskStalled:
+	if err == nil && e.DiskStalled {
 		return errors.New("its disk is not saving")
-	case e.Id != node && !e.Pair.GetPaired():
-		return errors.New("its standby leads without it")
 	}
-	return nil
+	return err
 }
 
 // givenWork lists the old plan's nodes that the next makes a founder or a backup.

@@ -63,17 +63,6 @@ func (t *target) reachTenants(use tenantUse) bool {
 	return onlyDefault || t.credential != ""
 }
 
-// preferExportToken picks the folder's credential for exports, unless one is given or the folder may be another cluster's.
-func (t *target) preferExportToken() {
-	if t.credential != "" || len(t.seeds) > 0 {
-		return
-	}
-	path := filepath.Join(t.dir, nodedir.ExportFile)
-	if folder, err := t.folder(); err == nil && slices.Contains(tokenNames(folder.Plan), nodedir.ExportToken) && isFile(path) {
-		t.credential = path
-	}
-}
-
 func tenantNames(p *plan.Plan) (names []string) {
 	for _, t := range p.Tenants {
 		names = append(names, t.ID.Name())

@@ -86,7 +86,7 @@ var reasonsInWords = map[v1.Reason]string{
 	v1.Reason_REASON_CATCHING_UP:      "the edge is catching up after a start or a lost disk, and cannot admit this yet",
 	v1.Reason_REASON_CLOCK_SUSPECT:    "the edge's clock disagrees with its peers'",
 	v1.Reason_REASON_LINK_DOWN:        "it has been declared down",
-	v1.Reason_REASON_KEPT:             "its room is owed to stranded reservations, or to a planned outage",
+	v1.Reason_REASON_KEPT:             "its room is owed to stranded reservations of a more important class",
 }
 
 var limitsInWords = map[v1.Limit]string{
@@ -119,9 +119,6 @@ func decide(cmd *cobra.Command, to *target, id string, wait *durationpb.Duration
 	if rejected, ok := errors.AsType[*client.RejectedError](err); ok {
 		rejection := &v1.Rejection{Reason: rejected.Reason, Link: rejected.Link, Class: rejected.Class}
 		holders := fmt.Sprintf("'headroom link %s' shows who holds it", topology.ShellWord(printable(rejected.Link)))
-		if rejected.Reason == v1.Reason_REASON_KEPT {
-			holders += ", and 'headroom outage list' what is planned"
-		}
 		if rejected.Reason == v1.Reason_REASON_OVER_LIMIT {
 			rejection.Limit, holders = &rejected.Limit, "'headroom list' shows what is held"
 		}

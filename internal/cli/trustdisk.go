@@ -49,17 +49,3 @@ func trustHazards(old, next *plan.Plan) (hazards []string) {
 	}
 	return hazards
 }
-
-// unfinishedWithdrawal says which disks may still pass for trusted because some nodes have not confirmed a change, or is empty.
-func unfinishedWithdrawal(old, now *plan.Plan, unconfirmed []string) string {
-	var withdrawn []string
-	for id, was := range old.Nodes {
-		if was.TrustDisk == plan.TrustAlways && now.Nodes[id].TrustDisk != plan.TrustAlways {
-			withdrawn = append(withdrawn, was.Name)
-		}
-	}
-	if len(withdrawn) == 0 || len(unconfirmed) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("These nodes may still trust the disks of %s: %s. Put none of those disks back until the nodes have this topology.\n", someOf(withdrawn), someOf(unconfirmed))
-}

@@ -8,7 +8,6 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
-	"headroom/internal/core/plan"
 )
 
 // runOn runs a command whose last argument is a file with the given text.
@@ -99,16 +98,5 @@ services: [{id: tv, from: hub}]`, "route")
 		if n.TrustDisk != want.Nodes[i].TrustDisk {
 			t.Errorf("the trust in %s is lost:\n%s", n.Name, said)
 		}
-	}
-}
-
-func TestAWithdrawalOfTrustIsUnfinishedWhileANodeLacksIt(t *testing.T) {
-	trusting := &plan.Plan{Nodes: []plan.Node{{Name: "olt-1", TrustDisk: plan.TrustAlways}, {Name: "olt-2"}}}
-	wary := &plan.Plan{Nodes: []plan.Node{{Name: "olt-1", TrustDisk: plan.TrustNever}, {Name: "olt-2"}}}
-	if said := unfinishedWithdrawal(trusting, wary, []string{"olt-2"}); !strings.Contains(said, "the disks of olt-1: olt-2.") {
-		t.Errorf("apply says %q", said)
-	}
-	if said := unfinishedWithdrawal(trusting, wary, nil) + unfinishedWithdrawal(wary, trusting, []string{"olt-2"}); said != "" {
-		t.Errorf("apply says %q", said)
 	}
 }

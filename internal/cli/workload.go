@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/policy"
 	"headroom/internal/lab/record"
 	"headroom/internal/lab/scenario"
 	"headroom/internal/lab/workload"
@@ -18,7 +17,7 @@ type workloadFlags struct {
 	options       scenario.Options
 	outage        bool
 	retries       record.RetryMode
-	wait, hint    time.Duration
+	wait          time.Duration
 }
 
 func (f *workloadFlags) register(cmd *cobra.Command) {
@@ -27,7 +26,6 @@ func (f *workloadFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.scenario, "scenario", "", "replay the built-in scenario of this `NAME`")
 	flags.Var(&f.retries, "retries", `after "quota on its way": probe (retry once, release at once), keep (retry once) or none`)
 	flags.DurationVar(&f.wait, "wait", 0, "make that retry at once, with this as its wait, and keep what it admits unless --retries says probe")
-	flags.DurationVar(&f.hint, "hint", 0, "give a Hint this long before each Reserve; the false rejects are then marked as those with hints")
 	flags.BoolVar(&f.outage, "outage", false, "at the peak, kill a tenth of the edges and a steward machine, and cut one more edge off")
 	f.options.AddFlags(flags)
 	for _, name := range []string{"scenario", "edges", "links", "stewards", "rate", "duration", "hold", "skew", "faults"} {
@@ -36,13 +34,11 @@ func (f *workloadFlags) register(cmd *cobra.Command) {
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("scenario", cobra.FixedCompletions(scenario.Names(), cobra.ShellCompDirectiveNoFileComp)))
 }
 
-// settleRetries checks how the clients are to hint and retry. A caller that waits means to keep what it gets.
+// settleRetries checks how the clients are to retry. A caller that waits means to keep what it gets.
 func (f *workloadFlags) settleRetries(cmd *cobra.Command) error {
 	switch {
 	case f.wait < 0 || f.wait > call.MaxWait:
 		return usagef("--wait is at most %v, and not negative", call.MaxWait)
-	case f.hint < 0 || f.hint >= policy.HintLife:
-		return usagef("--hint must be under %v, when a hint lapses, and not negative", policy.HintLife)
 	case f.wait > 0 && f.retries == record.RetryNone:
 		return usagef("--wait applies to the retry, which --retries none leaves out")
 	case f.wait > 0 && !cmd.Flags().Changed("retries"):

@@ -49,7 +49,6 @@ type exporter struct {
 	target   trouble
 	refusing atomic.Int64 // So many edges are refusing the credential.
 	lost     atomic.Int64 // So many gaps have surely had events.
-	unheeded sync.Once    // It tells that the credential may not report.
 
 	running   sync.WaitGroup
 	followers map[string]*follower

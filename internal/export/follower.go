@@ -27,7 +27,7 @@ const (
 )
 
 var errOneTenant = errors.New("this credential sees only one tenant's events, so the export would lack the others; " +
-	"make one with 'headroom token add NAME --role export', and give it with --credential")
+	"make one with 'headroom token add NAME --role read', and give it with --credential")
 
 var errUnnumbered = errors.New("its release gives events no sequence, so all would pass for repeats of one; upgrade it")
 

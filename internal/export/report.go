@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
@@ -46,13 +45,6 @@ func (f *follower) report(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
 	defer cancel()
 	_, err = edge.Status.ReportExport(ctx, &v1.ReportExportRequest{Name: f.State.stored.Name, Cursor: f.State.savedCursor(f.edge)})
-	if code := status.Code(err); code == codes.PermissionDenied || code == codes.Unauthenticated { // Reading needs no more than the role read.
-		f.unheeded.Do(func() {
-			f.Log.Warn("'headroom retire' does not wait for an export with this credential; make one with 'headroom token add NAME --role export'",
-				"cause", status.Convert(err).Message())
-		})
-		return nil
-	}
 	return err
 }
 

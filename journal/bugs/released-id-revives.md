@@ -6,7 +6,7 @@ A cut-off edge confirms a Release and loses its disk. Five seconds later a repea
 ## No fix keeps the edge admitting
 
 Take two histories. In one, a cut-off edge admits and releases an id, and its disk is lost. In the other the id was never used. Every survivor holds the same bytes in both, and the next Reserve of that id must be refused in the first and may be admitted in the second.
-So either a Release waits for a backup, which promise 3 rules out, or the replacement refuses every unknown id for a minute. It cannot count from the loss, since the old machine may have run until the new process began.
+So either a Release waits for a backup, which the brief rules out, or the replacement refuses every unknown id for a minute. It cannot count from the loss, since the old machine may have run until the new process began.
 
 ## The fix
 

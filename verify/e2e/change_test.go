@@ -116,7 +116,7 @@ func TestNamedTokensChangeTheClusterUnderTheirNames(t *testing.T) {
 	check(t, c.prints("remove token admin", "token revoke admin --credential", alice))
 	fails(t, "revoked", c.args("token list")...)
 	fails(t, "last admin token", c.args("token revoke alice --credential", alice)...)
-	check(t, c.prints("viewer    read", "token list --credential", alice))
+	check(t, c.prints("viewer  read", "token list --credential", alice))
 	for _, edge := range c.names {
 		check(t, logHas(c.logOf(edge), "version=4 by=alice"))
 	}

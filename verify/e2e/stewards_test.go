@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"headroom/internal/core/planlog"
-	"headroom/internal/lab/local"
 	"headroom/internal/lab/workload"
 )
 
@@ -73,7 +72,7 @@ func TestALargePlanSurvivesTheLossOfEveryStewardMachine(t *testing.T) {
 
 	for _, action := range []workload.Action{workload.Kill, workload.Wipe, workload.Restart} {
 		for _, machine := range []string{"m1", "m2", "m3"} {
-			check(t, local.SendFault(t.Context(), s.dir, workload.Event{Action: action, Target: machine})) // This waits until it listens.
+			s.do(action, machine)
 		}
 	}
 	for _, steward := range s.plan.Stewards {

@@ -14,7 +14,7 @@ const page = "docs/known-issues.md"
 
 var (
 	issueTest = regexp.MustCompile(`(?m)^func TestKnownIssue([A-Z]\w*)\(`)
-	verdict   = regexp.MustCompile(`^(None|Undone|Not built|Partly)\b`)
+	verdict   = regexp.MustCompile(`^(None|Undone|Not built|Not tried)\b`)
 )
 
 func read(t *testing.T, name string) string {

@@ -26,7 +26,7 @@ const (
 // Step is one difference between two plans.
 type Step struct {
 	Verb   Verb   `json:"verb"`
-	Kind   string `json:"kind"` // setting, link, edge, standby, steward machine, path, steward, tenant, token, ca or fence
+	Kind   string `json:"kind"` // setting, link, edge, steward machine, path, steward, tenant, token, ca or fence
 	Name   string `json:"name"` // a path's is EDGE/PATH
 	Detail string `json:"detail,omitempty"`
 }
@@ -51,7 +51,6 @@ func (d Diff) String() string {
 // but for a node's first backup outside its region, which is worth a change by itself.
 func Compare(old, next *plan.Plan) Diff {
 	var d Diff
-	d.outages(old, next)
 	d.altered("setting", "max_ttl", "", topology.FormatDuration(old.MaxTTL), topology.FormatDuration(next.MaxTTL))
 	d.altered("setting", "lease", "", topology.FormatDuration(old.Lease), topology.FormatDuration(next.Lease))
 	d.altered("setting", "wait", "", topology.FormatDuration(old.Wait), topology.FormatDuration(next.Wait))
@@ -67,7 +66,6 @@ func Compare(old, next *plan.Plan) Diff {
 	d.keys(old, next)
 	for id, l := range next.Links {
 		d.link(at(old.Links, id), l)
-		d.dealers(next, at(old.Links, id), l)
 	}
 	for id, n := range next.Nodes {
 		d.node(old, next, at(old.Nodes, id), n)
@@ -83,33 +81,9 @@ func Compare(old, next *plan.Plan) Diff {
 			d.add(Add, "steward", s.Name, "on "+founders)
 		} else if s.Generation != old.Stewards[id].Generation {
 			d.add(Alter, "steward", s.Name, "refounded on "+founders)
-		} else if was := &old.Stewards[id]; s.Load != was.Load {
-			d.altered("steward", s.Name, "led from", old.Nodes[was.Likely()[0]].Name, next.Nodes[s.Likely()[0]].Name)
 		}
 	}
-	d.inventory(old, next)
 	return d
-}
-
-// Summary is the first few steps, in a line.
-func (d Diff) Summary() string {
-	const longest = 160 // in characters
-	if len(d) == 0 {
-		return "upkeep"
-	}
-	var line string
-	for i, step := range d {
-		text := strings.Join(strings.Fields(step.String()), " ")
-		switch {
-		case i == 0:
-			line = fmt.Sprintf("%.*s", longest, text)
-		case len(line)+len(text) > longest:
-			return fmt.Sprintf("%s; and %d more", line, len(d)-i)
-		default:
-			line += "; " + text
-		}
-	}
-	return line
 }
 
 func (d *Diff) add(verb Verb, kind, name, detail string) {
@@ -123,11 +97,11 @@ func (d *Diff) altered(kind, name, what, was, is string) {
 }
 
 func (d *Diff) link(was, is plan.Link) {
-	stays := was.InService() && sameLink(was, is)
-	if was.InService() && !stays {
+	stays := was.Capacity > 0 && sameLink(was, is)
+	if was.Capacity > 0 && !stays {
 		d.add(Remove, "link", was.Name, "its reservations run to their end")
 	}
-	if is.InService() && !stays {
+	if is.Capacity > 0 && !stays {
 		d.add(Add, "link", is.Name, topology.FormatCapacity(is.Capacity))
 	}
 	if !stays {
@@ -170,17 +144,12 @@ func labelsText(labels []plan.Label) string {
 
 func (d *Diff) node(old, next *plan.Plan, was, is plan.Node) {
 	kind, leaving := is.Kind(), "admits nothing more, and drains until it is retired"
-	place := "in region " + is.Region
-	switch {
-	case is.StewardMachine:
+	if is.StewardMachine {
 		leaving = "hands over its stewards, and can then be retired"
-	case is.IsStandby():
-		edge := next.Nodes[*is.StandbyOf].Name
-		place, leaving = "for "+edge, "leaves the lead to "+edge+", and can then be retired"
 	}
 	switch {
 	case was.Name == "":
-		d.add(Add, kind, is.Name, place)
+		d.add(Add, kind, is.Name, "in region "+is.Region)
 		was.Region, was.PeerAddr, was.APIAddr = is.Region, is.PeerAddr, is.APIAddr
 		was.TrustDisk, was.Steward, was.Labels = is.TrustDisk, is.Steward, is.Labels
 	case was.State == is.State:
@@ -263,4 +232,10 @@ func joined[ID any](ids []ID, name func(ID) string) string {
 }
 
 // SomeOf lists the first few names.
-func SomeOf(names []string) string { return topology.SomeOf(names) }
+func SomeOf(names []string) string {
+	const shown = 8
+	if len(names) <= shown {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:shown], ", "), len(names)-shown)
+}

@@ -21,7 +21,7 @@ type draft struct {
 func newDraft(old *plan.Plan) *draft {
 	next := *old
 	next.Version++
-	next.Author, next.History = "", old.History.Last(plan.MostDeeds-1)
+	next.Author = ""
 	next.Reach = max(old.Reach, old.MaxTTL+old.Lease)
 	next.Nodes = slices.Clone(old.Nodes)
 	next.Links = slices.Clone(old.Links)
@@ -36,7 +36,7 @@ func (d *draft) follow(t *topology.Topology) error {
 		d.next.ReachEnds = 0
 	}
 	d.next.Classes, d.next.Tenants, d.next.OwnerLimit = t.Classes, t.Tenants, t.OwnerLimit
-	d.next.HadTenants, d.next.Inventory = d.old.EverHadTenants(), t.Inventory
+	d.next.HadTenants = d.old.EverHadTenants()
 	linkIDs, err := d.followLinks(t)
 	if err != nil {
 		return err
@@ -59,27 +59,25 @@ func (d *draft) place(now unit.Time) {
 	d.seatStewards()
 	d.foundStewards(now)
 	d.assignNeighbours()
-	d.sharePeers()
 }
 
 func (d *draft) followNodes(t *topology.Topology, linkIDs []unit.LinkID) error {
-	known := map[string]unit.NodeID{}
+	known := map[string]int{}
 	for id := range d.next.Nodes {
 		if n := &d.next.Nodes[id]; n.State != plan.Retired {
-			known[n.Name] = unit.NodeID(id)
+			known[n.Name] = id
 			n.State, n.Paths, n.Subscribers = plan.Draining, nil, nil
 		}
 	}
 	for i, e := range t.Nodes() {
-		machine := t.IsStewardMachine(i)
+		machine := i >= len(t.Edges)
 		id, ok := known[e.ID]
 		if !ok {
-			id = unit.NodeID(len(d.next.Nodes))
-			known[e.ID] = id
+			id = len(d.next.Nodes)
 			d.next.Nodes = append(d.next.Nodes, plan.Node{Name: e.ID, StewardMachine: machine})
 		}
 		n := &d.next.Nodes[id]
-		if n.StewardMachine != machine && !n.IsStandby() && i < len(t.Edges)+len(t.Stewards) {
+		if n.StewardMachine != machine {
 			return fmt.Errorf("%s %s cannot move between edges and stewards; give the new one another id, or retire the old one first", n.Kind(), n.Name)
 		}
 		if ok && d.old.Nodes[id].State == plan.Draining {
@@ -92,17 +90,15 @@ func (d *draft) followNodes(t *topology.Topology, linkIDs []unit.LinkID) error {
 			n.Paths = append(n.Paths, plan.Path{Name: p.Name, Links: renumber(p.Links, linkIDs), Protect: renumber(p.Protect, linkIDs)})
 		}
 	}
-	return d.followStandbys(t, known)
+	return nil
 }
 
 func (d *draft) findSharers() {
 	sharers := make([][]unit.NodeID, len(d.next.Links))
 	for id, n := range d.next.Nodes {
 		for _, p := range n.Paths {
-			for _, l := range slices.Concat(p.Links, p.Protect, p.Ahead) {
-				if s := sharers[l]; len(s) == 0 || s[len(s)-1] != unit.NodeID(id) {
-					sharers[l] = append(s, unit.NodeID(id))
-				}
+			for _, l := range slices.Concat(p.Links, p.Protect) {
+				sharers[l] = append(sharers[l], unit.NodeID(id))
 			}
 		}
 	}
@@ -110,15 +106,11 @@ func (d *draft) findSharers() {
 		l := &d.next.Links[id]
 		ever := slices.Concat(l.Sharers, l.Former)
 		slices.Sort(ever)
-		l.Sharers = sharers[id]
-		if l.Forecast != nil && l.Capacity > 0 { // What was booked by its links stays, although its edge's paths leave.
-			l.Sharers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.Sharers, sharers[l.Forecast.Of]))))
-		}
+		l.Sharers = slices.Compact(sharers[id])
 		l.Former = keep(ever, func(n unit.NodeID) bool {
 			_, shares := slices.BinarySearch(l.Sharers, n)
 			return !shares
 		})
-		d.trimBlocks(l)
 	}
 }
 

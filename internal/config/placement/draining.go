@@ -7,18 +7,13 @@ import (
 )
 
 // limitDrainingTrust trusts a draining node's disk only while every other node's is. The file no longer lists it,
-// and so could not withdraw that trust by name. A standby keeps its edge's trust, which is what its start goes by.
+// and so could not withdraw that trust by name.
 func (d *draft) limitDrainingTrust() {
 	nodes := d.next.Nodes
 	untrusted := slices.IndexFunc(nodes, func(n plan.Node) bool { return n.State == plan.Active && n.TrustDisk != plan.TrustAlways })
 	for id := range nodes {
 		if n := &nodes[id]; untrusted >= 0 && n.State == plan.Draining && n.TrustDisk == plan.TrustAlways {
 			n.TrustDisk = nodes[untrusted].TrustDisk
-		}
-	}
-	for id := range nodes {
-		if n := &nodes[id]; n.State == plan.Draining && n.IsStandby() {
-			n.TrustDisk = nodes[*n.StandbyOf].TrustDisk
 		}
 	}
 }

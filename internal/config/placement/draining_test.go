@@ -40,22 +40,3 @@ func TestADrainingEdgeIsTrustedOnlyWhileEveryListedNodeIs(t *testing.T) {
 		}
 	}
 }
-
-func TestADrainingStandbyIsTrustedAsItsEdgeIs(t *testing.T) {
-	parse := func(edge string) *topology.Topology {
-		file := "max_ttl: 1h\nlinks: [{id: l, capacity: 1Gbps}]\nedges: [{id: a, trust_disk: false, paths: {p: [l]}}" + edge + "]"
-		return must(topology.Parse("test", []byte(file)))(t)
-	}
-	paired := placement.Found(parse(", {id: b, trust_disk: true, standby: {id: b2}, paths: {p: [l]}}"), "c")
-	for edge, want := range map[string]plan.Trust{
-		", {id: b, trust_disk: true, paths: {p: [l]}}":  plan.TrustAlways,
-		", {id: b, trust_disk: false, paths: {p: [l]}}": plan.TrustNever,
-		"": plan.TrustNever,
-	} {
-		for _, half := range change(t, paired, parse(edge)).Nodes[1:] {
-			if half.TrustDisk != want {
-				t.Errorf("with %q, the trust of %s is %v, want %v", edge, half.Name, half.TrustDisk, want)
-			}
-		}
-	}
-}

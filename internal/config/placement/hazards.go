@@ -14,13 +14,11 @@ import (
 // service, and the second starts a busy fibre's books from zero. The plan next must be what Change
 // made of old and t.
 func Hazards(old, next *plan.Plan, t *topology.Topology) []string {
-	var edges, standbys, machines, idled, links, classes []string
+	var edges, machines, idled, links, classes []string
 	for id, was := range old.Nodes {
 		switch is := next.Nodes[id]; {
 		case was.State == plan.Active && is.State != plan.Active && was.StewardMachine:
 			machines = append(machines, was.Name)
-		case was.State == plan.Active && is.State != plan.Active && was.IsStandby():
-			standbys = append(standbys, was.Name)
 		case was.State == plan.Active && is.State != plan.Active:
 			edges = append(edges, was.Name)
 		case len(was.Paths) > 0 && len(is.Paths) == 0:
@@ -28,7 +26,7 @@ func Hazards(old, next *plan.Plan, t *topology.Topology) []string {
 		}
 	}
 	for id, was := range old.Links {
-		if was.InService() && !sameLink(was, next.Links[id]) {
+		if was.Capacity > 0 && !sameLink(was, next.Links[id]) {
 			links = append(links, was.Name)
 		}
 	}
@@ -45,7 +43,6 @@ func Hazards(old, next *plan.Plan, t *topology.Topology) []string {
 	}
 	before := Topology(old)
 	count("It removes %d of %d edges: %s.", edges, len(before.Edges))
-	count("It removes %d of %d standbys: %s.", standbys, len(before.Standbys()))
 	count("It removes %d of %d steward machines: %s.", machines, len(before.Stewards))
 	count("It leaves %d of %d edges without any path: %s.", idled, len(before.Edges))
 	count("It removes %d of %d links: %s.", links, len(before.Links))
@@ -55,7 +52,7 @@ func Hazards(old, next *plan.Plan, t *topology.Topology) []string {
 		hazards = append(hazards, fmt.Sprintf("It lowers max_ttl from %s to %s. A session that renews with a longer ttl is refused, and ends.",
 			topology.FormatDuration(old.MaxTTL), topology.FormatDuration(next.MaxTTL)))
 	}
-	return slices.Concat(hazards, tenantHazards(old, next), outageHazards(old, next), fewRenames(slices.Concat(unstatedRenames(old, next), returningNames(old, next, t))), cutShort(old, next, t))
+	return slices.Concat(hazards, tenantHazards(old, next), fewRenames(slices.Concat(unstatedRenames(old, next), returningNames(old, next, t))), cutShort(old, next, t))
 }
 
 // demoted lists the classes that another of the old ones overtakes.
@@ -74,7 +71,7 @@ func demoted(old, next *plan.Plan) (names []string) {
 }
 
 // sameLink reports whether is carries on the books of was, as a link in service.
-func sameLink(was, is plan.Link) bool { return is.InService() && is.Reuses == was.Reuses }
+func sameLink(was, is plan.Link) bool { return is.Capacity > 0 && is.Reuses == was.Reuses }
 
 // unstatedRenames finds the links that hand all of their paths to one other link, and then vanish or
 // swap with it.

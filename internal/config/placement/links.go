@@ -74,8 +74,7 @@ func (d *draft) forget(drained []unit.LinkID) {
 		l := &d.next.Links[id]
 		_, empty := slices.BinarySearch(drained, unit.LinkID(id))
 		if l.Capacity == 0 && !l.Forgotten() && (len(before.Holders()) == 0 || empty && before.Capacity == 0) {
-			*l = plan.Link{Steward: l.Steward, Reuses: l.Reuses + 1, Blocks: l.Blocks}
-			d.trimBlocks(l)
+			*l = plan.Link{Steward: l.Steward, Reuses: l.Reuses + 1}
 		}
 	}
 }
@@ -99,7 +98,7 @@ func (d *draft) reuseNumbers() {
 		id := unit.LinkID(len(d.next.Links))
 		if places := free[l.Steward]; len(places) > 0 {
 			id, free[l.Steward] = places[0], places[1:]
-			l.Reuses, l.Blocks = d.next.Links[id].Reuses, d.next.Links[id].Blocks
+			l.Reuses = d.next.Links[id].Reuses
 			d.next.Links[id] = l
 		} else {
 			d.next.Links = append(d.next.Links, l)

@@ -48,17 +48,9 @@ func (s Survey) Change(old *plan.Plan, t *topology.Topology, now unit.Time) (*pl
 		return nil, nil, err
 	}
 	d.place(now)
-	if err := d.reroute(); err != nil {
-		return nil, nil, err
-	}
-	diff, dropsInventory := Compare(old, d.next), old.Inventory != nil && t.Inventory == nil
-	switch {
-	case len(diff) == 0, dropsInventory && len(diff) == 1+len(Outages(old)): // The topology is the one that the inventory gives.
+	diff := Compare(old, d.next)
+	if len(diff) == 0 {
 		return old, nil, nil
-	case dropsInventory && len(Outages(old)) > 0:
-		return nil, nil, errors.New("the cluster has outages, which a topology's fixed paths would not follow; apply the inventory instead, or end those that 'headroom outage list' shows")
-	case t.Inventory != nil && !old.Allows(plan.FrontDoorFeatures):
-		return nil, nil, old.Require(plan.FrontDoorFeatures, "an inventory")
 	}
 	return d.next, diff, nil
 }
@@ -79,7 +71,7 @@ func CheckSize(p *plan.Plan) error {
 	return nil
 }
 
-// Drain returns the plan that Change gives when a node is taken out of the topology.
+// Drain returns the plan that Change gives when an edge is taken out of the topology.
 // If the edge is already leaving, it returns old itself.
 func (s Survey) Drain(old *plan.Plan, node unit.NodeID, now unit.Time) (*plan.Plan, error) {
 	n := old.Nodes[node]
@@ -89,11 +81,6 @@ func (s Survey) Drain(old *plan.Plan, node unit.NodeID, now unit.Time) (*plan.Pl
 	t := Topology(old)
 	named := func(e topology.Edge) bool { return e.ID == n.Name }
 	t.Edges, t.Stewards = slices.DeleteFunc(t.Edges, named), slices.DeleteFunc(t.Stewards, named)
-	for i := range t.Edges {
-		if e := &t.Edges[i]; e.Standby != nil && named(*e.Standby) {
-			e.Standby = nil
-		}
-	}
 	if len(t.Edges) == 0 {
 		return nil, fmt.Errorf("%s is the cluster's last edge", n.Name)
 	}
@@ -104,22 +91,17 @@ func (s Survey) Drain(old *plan.Plan, node unit.NodeID, now unit.Time) (*plan.Pl
 // Retire returns the plan in which a draining edge has left for good. The caller must first see
 // that it holds no quota and no replica. If the edge is already retired, Retire returns old itself.
 func Retire(old *plan.Plan, node unit.NodeID) (*plan.Plan, error) {
-	switch n := old.Nodes[node]; {
-	case n.State == plan.Retired:
+	switch n := old.Nodes[node]; n.State {
+	case plan.Retired:
 		return old, nil
-	case n.State == plan.Active:
+	case plan.Active:
 		return nil, fmt.Errorf("%s must be drained before it is retired", n.Name)
-	case n.Standby != nil:
-		return nil, fmt.Errorf("%s can be retired only after its standby %s", n.Name, old.Nodes[*n.Standby].Name)
 	}
-	d := newDraft(old)
-	next := d.next
+	next := newDraft(old).next
 	n := &next.Nodes[node]
 	n.State, n.Backups, n.FormerBackups, n.Peers = plan.Retired, nil, nil, nil
-	next.Nodes[next.EdgeOf(node)].Standby = nil
 	for i := range next.Links {
 		next.Links[i].Former = keep(next.Links[i].Former, func(id unit.NodeID) bool { return id != node })
-		d.trimBlocks(&next.Links[i])
 	}
 	return next, nil
 }
@@ -176,10 +158,10 @@ func Refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now uni
 
 // Topology returns the network that a plan describes, without what has been removed from it.
 func Topology(p *plan.Plan) *topology.Topology {
-	t := &topology.Topology{MaxTTL: p.MaxTTL, Lease: p.Lease, Wait: p.Wait, CopySize: p.CopyBytes, Classes: p.Classes, Tenants: p.Tenants, OwnerLimit: p.OwnerLimit, Inventory: p.Inventory}
+	t := &topology.Topology{MaxTTL: p.MaxTTL, Lease: p.Lease, Wait: p.Wait, CopySize: p.CopyBytes, Classes: p.Classes, Tenants: p.Tenants, OwnerLimit: p.OwnerLimit}
 	indexes := make([]unit.LinkID, len(p.Links))
 	for id, l := range p.Links {
-		if l.InService() {
+		if l.Capacity > 0 {
 			indexes[id] = unit.LinkID(len(t.Links))
 			t.Links = append(t.Links, topology.Link{ID: l.Name, Capacity: l.Capacity, UpTo: l.UpTo, Labels: l.Labels})
 		}
@@ -188,7 +170,7 @@ func Topology(p *plan.Plan) *topology.Topology {
 		n := p.Nodes[id]
 		e := topology.Edge{
 			ID: n.Name, Region: n.Region, Peer: n.PeerAddr, API: n.APIAddr,
-			TrustDisk: n.TrustDisk, Steward: n.Steward, Labels: n.Labels, Subscribers: n.Subscribers, Standby: standbyEntry(p, id),
+			TrustDisk: n.TrustDisk, Steward: n.Steward, Labels: n.Labels, Subscribers: n.Subscribers,
 		}
 		for _, path := range n.Paths {
 			e.Paths = append(e.Paths, topology.Path{Name: path.Name, Links: renumber(path.Links, indexes), Protect: renumber(path.Protect, indexes)})
@@ -219,11 +201,10 @@ func NodeNamed(p *plan.Plan, name string) (unit.NodeID, bool) {
 	return 0, false
 }
 
-// activeNodes leaves out the standbys, which keep nothing for any node but their own edge.
 func activeNodes(p *plan.Plan) []unit.NodeID {
 	var ids []unit.NodeID
 	for id, n := range p.Nodes {
-		if n.State == plan.Active && !n.IsStandby() {
+		if n.State == plan.Active {
 			ids = append(ids, unit.NodeID(id))
 		}
 	}

@@ -22,44 +22,17 @@ func (d *draft) seatStewards() {
 		}
 		return
 	}
-	sizes := Loads(d.next)
-	loads := measured(stewards, sizes)
-	s := newSeating(d.next, loads, heaviestFirst(loads))
-	leaders := s.leaders(heaviestFirst(loads), loads)
-	for i, id := range leaders {
-		s.kept[id] += sizes[i]
-	}
-	for _, i := range heaviestFirst(sizes) {
-		stewards[i].Seats = s.seats(&stewards[i], leaders[i], sizes[i], loads[i])
-	}
-}
-
-func heaviestFirst(loads []int) []int {
-	order := make([]int, len(loads))
+	loads := Loads(d.next)
+	order := make([]int, len(stewards))
 	for i := range order {
 		order[i] = i
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(loads[b], loads[a]) })
-	return order
-}
-
-// measured returns what it takes to lead each steward. Those that have been measured share their sizes out by what they send.
-// A follower sends next to nothing, so its place goes by size alone.
-func measured(stewards []plan.Steward, sizes []int) []int {
-	size, sent := 0, 0
-	for i, s := range stewards {
-		if s.Load > 0 {
-			size, sent = size+sizes[i], sent+s.Load
-		}
+	s := newSeating(d.next, loads, order)
+	leaders := s.leaders(order, loads)
+	for _, i := range order {
+		stewards[i].Seats = s.seats(&stewards[i], leaders[i], loads[i])
 	}
-	loads := slices.Clone(sizes)
-	for i, s := range stewards {
-		if s.Load > 0 {
-			loads[i] = s.Load * size / sent
-			size, sent = size-loads[i], sent-s.Load
-		}
-	}
-	return loads
 }
 
 // Loads returns each steward's number of pairs of a link and an edge that shares it.
@@ -103,6 +76,7 @@ func (s *seating) leaders(order, loads []int) []unit.NodeID {
 	lead := func(i int, id unit.NodeID) {
 		leaders[i] = id
 		s.led[id] += loads[i]
+		s.kept[id] += loads[i]
 	}
 	var homeless []int
 	for _, i := range order {
@@ -126,16 +100,16 @@ func (s *seating) leaders(order, loads []int) []unit.NodeID {
 
 // seats adds the followers. The second seat takes over from a lost leader, so those of one
 // machine's stewards are spread over the others.
-func (s *seating) seats(st *plan.Steward, leader unit.NodeID, size, load int) []unit.NodeID {
+func (s *seating) seats(st *plan.Steward, leader unit.NodeID, load int) []unit.NodeID {
 	seats := []unit.NodeID{leader}
 	for len(seats) < s.members {
 		rate := s.plan.RateJoining(&plan.Steward{Region: st.Region}, seats)
 		id, _ := cheapest(s.machines, seats, func(id unit.NodeID) cost {
-			excess := max(0, s.kept[id]+size-s.members*s.mean*fairLoad/100)
+			excess := max(0, s.kept[id]+load-s.members*s.mean*fairLoad/100)
 			return cost{rate(id), ties{excess, one(!slices.Contains(st.Seats, id)), s.kept[id], mix(leader, id)}}
 		})
 		seats = append(seats, id)
-		s.kept[id] += size
+		s.kept[id] += load
 	}
 	afterLoss := func(id unit.NodeID) int { return s.led[id] + s.inherited[[2]unit.NodeID{leader, id}] }
 	slices.SortStableFunc(seats[1:], func(a, b unit.NodeID) int { return cmp.Compare(afterLoss(a), afterLoss(b)) })

@@ -10,7 +10,6 @@ import (
 type Survey struct {
 	Drained []unit.LinkID // These links are removed, and their steward, following that plan, says that nothing is held on them.
 	Silent  []unit.NodeID // These nodes are not known to run. The list is sorted.
-	Easy    uint          // A machine that sends no more messages a second needs no relief. Zero means EasyLoad.
 }
 
 // isSilent reports whether a node is one of the old plan's that is not known to run.

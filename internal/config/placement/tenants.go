@@ -20,8 +20,6 @@ func (d *draft) checkFeatures() error {
 		return p.Require(plan.FrontDoorFeatures, "owner_limit")
 	case slices.ContainsFunc(p.Nodes, func(n plan.Node) bool { return len(n.Subscribers) > 0 }):
 		return p.Require(plan.FrontDoorFeatures, "subscribers")
-	case slices.ContainsFunc(p.Nodes, func(n plan.Node) bool { return n.IsStandby() }):
-		return p.Require(plan.FrontDoorFeatures, "a standby")
 	}
 	return nil
 }

@@ -31,8 +31,6 @@ func AddToken(old *plan.Plan, token plan.Token) (*plan.Plan, error) {
 		return old, nil
 	case slices.ContainsFunc(valid, named(token.Name)):
 		return nil, fmt.Errorf("the cluster has a token %q already; revoke it first, or choose another name", token.Name)
-	case token.Role == plan.RoleExport && !old.Allows(plan.FrontDoorFeatures):
-		return nil, old.Require(plan.FrontDoorFeatures, "the role export")
 	case len(valid) >= MaxTokens:
 		return nil, fmt.Errorf("the cluster has %d tokens, which is the limit; revoke one first", MaxTokens)
 	}

@@ -61,19 +61,6 @@ func ParseInventory(name string, data []byte) (*Inventory, error) {
 		problem.Cause = strings.Replace(problem.Cause, "links and edges", "nodes, circuits and services", 1)
 		return nil, &FileError{File: name, Problems: []Problem{problem}}
 	}
-	return parseInventory(name, root)
-}
-
-// isInventory lets a topology's own keys decide, so that a stray one gets the message that names it.
-func isInventory(root *node) bool {
-	entries, _ := new(walker).entries(root, "the file", "a mapping")
-	has := func(key string) bool {
-		return slices.ContainsFunc(entries, func(e entry) bool { return strings.EqualFold(e.key.text, key) })
-	}
-	return (has("circuits") || has("services")) && !has("links")
-}
-
-func parseInventory(name string, root *node) (*Inventory, error) {
 	p := inventoryParser{parser: newParser(), sites: map[string]SiteID{}, siteLines: map[string]int{}, serviceLines: map[string]int{}, ducts: newSpellings()}
 	p.inventory(root)
 	if err := p.fileError(name); err != nil {
@@ -81,7 +68,7 @@ func parseInventory(name string, root *node) (*Inventory, error) {
 	}
 	p.result.Base = p.out
 	p.result.Base.Links = nil
-	return new(p.result), nil
+	return &p.result, nil
 }
 
 type inventoryParser struct {
@@ -132,8 +119,6 @@ func (p *inventoryParser) site(n *node) {
 		p.edge(f, n)
 	case f["edge"] == nil && (f["peer"] != nil || f["api"] != nil):
 		p.fail(n, "node %.70q has an edge's address, but no edge: true", id)
-	case f["standby"] != nil:
-		p.fail(n, "node %.70q has a standby, but no edge: true", id)
 	case len(p.noneOrMore(f["subscribers"], "subscribers", MaxPrefixes)) > 0:
 		p.fail(n, "node %.70q has subscribers, but no edge: true", id)
 	}

@@ -17,15 +17,14 @@ import (
 
 // Load reads and checks a topology file. If its content is at fault, the error is a *FileError.
 func Load(path string) (*Topology, error) {
-	data, err := ReadFile(path)
+	data, err := readFile(path)
 	if err != nil {
 		return nil, err
 	}
 	return Parse(path, data)
 }
 
-// ReadFile is ReadLimited for the file at a path.
-func ReadFile(path string) ([]byte, error) {
+func readFile(path string) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -40,7 +39,7 @@ func ReadLimited(r io.Reader) ([]byte, error) { return io.ReadAll(io.LimitReader
 // LoadAddresses reads only the id, region and api of each edge and then each steward machine, from a
 // topology or any other file that lists them as a topology does.
 func LoadAddresses(path string) ([]Edge, error) {
-	data, err := ReadFile(path)
+	data, err := readFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -63,10 +62,6 @@ func LoadAddresses(path string) ([]Edge, error) {
 		for key, field := range map[string]*string{"id": &e.ID, "region": &e.Region, "api": &e.API} {
 			*field, _ = w.text(find(n, "an edge", key), key)
 		}
-		// cluster.json has the standby's address beside the edge's.
-		if api, given := w.text(cmp.Or(find(n, "an edge", "standbyApi"), find(find(n, "an edge", "standby"), "a standby", "api")), "api"); given {
-			e.Standby = &Edge{API: api}
-		}
 		edges = append(edges, e)
 	}
 	return edges, w.fileError(path)
@@ -79,23 +74,6 @@ func Parse(name string, data []byte) (*Topology, error) {
 	if root == nil {
 		return nil, &FileError{File: name, Problems: []Problem{problem}}
 	}
-	return parseTopology(name, root)
-}
-
-// ParseEither is ParseInventory for a file that lists circuits or services, and otherwise Parse.
-func ParseEither(name string, data []byte) (t *Topology, inv *Inventory, err error) {
-	switch root, problem := decode(data); {
-	case root == nil:
-		err = &FileError{File: name, Problems: []Problem{problem}}
-	case isInventory(root):
-		inv, err = parseInventory(name, root)
-	default:
-		t, err = parseTopology(name, root)
-	}
-	return t, inv, err
-}
-
-func parseTopology(name string, root *node) (*Topology, error) {
 	p := newParser()
 	p.file(root)
 	if err := p.fileError(name); err != nil {
@@ -142,7 +120,7 @@ func (p *parser) file(root *node) {
 // These optional keys are the same in a topology and in an inventory.
 var (
 	sharedKeys = []string{"lease", "wait", "trust_disk", "copy_size", "classes", "stewards", "tenants", "owner_limit"}
-	edgeKeys   = []string{"region", "peer", "api", "trust_disk", "steward", "labels", "subscribers", "standby"}
+	edgeKeys   = []string{"region", "peer", "api", "trust_disk", "steward", "labels", "subscribers"}
 	linkKeys   = []string{"was", "up_to", "labels"}
 )
 
@@ -242,40 +220,29 @@ func (p *parser) edge(f map[string]*node, n *node) {
 	e := p.node(n, "edge", f)
 	e.Paths, e.Steward = p.paths(f["paths"]), choice(p, f["steward"], "steward", "prefer or avoid", preferenceWords)
 	e.Subscribers = p.subscribers(f["subscribers"], e.ID)
-	e.Standby = p.standby(f["standby"], e.ID)
 	p.out.Edges = append(p.out.Edges, e)
-}
-
-func (p *parser) standby(n *node, edge string) *Edge {
-	switch {
-	case n == nil:
-		return nil
-	case n.kind != mapping:
-		p.fail(n, "an edge has one standby, which is a mapping such as {id: %.70sb, peer: 10.0.0.8:7100, api: 10.0.0.8:7101}", edge)
-		return nil
-	}
-	return new(p.process("standby", p.fields(n, "a standby", []string{"id"}, "peer", "api")))
-}
-
-// process reads the id and the addresses of any kind of node.
-func (p *parser) process(kind string, f map[string]*node) Edge {
-	id, ok := p.checked(f["id"], kind+" id", checkEdgeID)
-	if ok {
-		p.unique(p.edgeLines, strings.ToLower(id), f["id"], kind+" id", id)
-	}
-	api, _ := p.checked(f["api"], "api address", checkAddress)
-	return Edge{ID: id, Peer: p.peerAddress(f["peer"]), API: api}
 }
 
 // node reads the keys that edges and steward machines share.
 func (p *parser) node(n *node, kind string, f map[string]*node) Edge {
-	e := p.process(kind, f)
+	id, ok := p.checked(f["id"], kind+" id", checkEdgeID)
+	if ok {
+		p.unique(p.edgeLines, strings.ToLower(id), f["id"], kind+" id", id)
+	}
 	if f != nil && f["region"] == nil {
 		p.regionless = append(p.regionless, nodeEntry{n, kind})
 	}
 	region, _ := p.checked(f["region"], "region", CheckName)
-	e.Region, e.TrustDisk, e.Labels = cmp.Or(region, DefaultRegion), p.trust(f["trust_disk"]), p.labels(f["labels"])
-	return e
+	api, _ := p.checked(f["api"], "api address", checkAddress)
+	return Edge{
+		ID:     id,
+		Region: cmp.Or(region, DefaultRegion),
+		Peer:   p.peerAddress(f["peer"]),
+		API:    api,
+
+		TrustDisk: p.trust(f["trust_disk"]),
+		Labels:    p.labels(f["labels"]),
+	}
 }
 
 var (

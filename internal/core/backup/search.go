@@ -145,9 +145,6 @@ func (b *source) hasLostTail() bool {
 	return b.said.Whole.Number < b.GivenUp.By && b.said.Whole.Compare(b.GivenUp.From) > 0
 }
 
-// Fetching reports whether a copy is on its way.
-func (s *Search) Fetching() bool { return s.fetch != nil && !s.fetch.done && !s.fetch.stuck(s.now) }
-
 // aim points the fetch at a backup that has the best copy. If several do, they take turns until one answers.
 func (s *Search) aim() {
 	holders := slices.DeleteFunc(slices.Clone(s.sources), func(b *source) bool { return b.said == nil || !s.counts(b) || b.said.Whole != s.best })

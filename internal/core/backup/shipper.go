@@ -20,7 +20,6 @@ const (
 	mostGather  = 80 * time.Millisecond
 
 	confirmPeriod = 500 * time.Millisecond
-	steadyPeriod  = time.Second     // A backup that keeps up with a steady stream is asked for a receipt about this often.
 	idlePeriod    = 5 * time.Second // A quiet backup is asked this often whether it still has its copy.
 	firstProbe    = 50 * time.Millisecond
 	absentAfter   = 2 * time.Second
@@ -149,18 +148,11 @@ func (s *Shipper) hearReceipt(now unit.Mono, from unit.NodeID, r *wire.Receipt) 
 	if t == nil || r.Attempt != (wire.Attempt{Run: s.head.Run, N: t.attempt}) || r.Seal > s.head.Number {
 		return
 	}
-	if !t.stale && t.heard && r.Has.Compare(t.has) < 0 { // It may only have been overtaken, and the tail has dropped what would follow it.
-		s.Retry(from)
-		return
-	}
 	if t.askedAt != unit.Never {
 		t.trip = max(now.Sub(t.askedAt), t.trip/2, 1)
 	}
 	if t.has == t.synced.end || r.Synced != t.synced.end {
 		t.savingSince = now
-	}
-	if r.Has == t.has && r.Synced.Compare(t.synced.end) < 0 { // If it was only overtaken, no other is on its way.
-		t.askAt = min(t.askAt, now.Add(firstProbe))
 	}
 	unconfirmed := s.unconfirmed(t)
 	t.has, t.synced, t.full, t.stale = r.Has, extent{end: r.Synced, whole: r.SyncedWhole && !r.Unreadable}, r.Full, false
@@ -173,9 +165,6 @@ func (s *Shipper) hearReceipt(now unit.Mono, from unit.NodeID, r *wire.Receipt) 
 		trip, bytes := now.Sub(r.SentAt), max(unconfirmed-s.unconfirmed(t), 0)
 		t.pace.confirm(trip, queueTime, bytes, unconfirmed)
 		t.backlog.confirm(trip, backlogQueueTime, bytes, unconfirmed)
-	}
-	if hasAll := t.synced.end == t.sent && s.keepsUp(now, t); hasAll && now < t.askAt {
-		t.askAt = now.Add(idlePeriod)
 	}
 	if r.Refused || !t.heard {
 		t.heard, t.sent, t.next, t.partial, t.gap = true, r.Has, 0, !r.Whole, false
@@ -293,7 +282,7 @@ func (s *Shipper) ship(now unit.Mono, t *target) unit.Mono {
 			return t.shipAt
 		}
 		t.shipAt = s.nextShipment(now, t)
-		t.askAt = min(s.receiptDue(now, t), now.Add(confirmPeriod))
+		t.askAt = min(t.askAt, now.Add(confirmPeriod))
 		due := t.askAt.Sub(now) < 2*mostGather
 		if due {
 			t.asks++
@@ -301,15 +290,6 @@ func (s *Shipper) ship(now unit.Mono, t *target) unit.Mono {
 		s.send(now, t, s.gather(t), bulk || s.finished || due)
 	}
 	return unit.Never
-}
-
-// receiptDue is when to ask a backup that is about to be sent more. In a steady stream each shipment checks the last, since
-// a backup refuses one that does not follow its copy's end.
-func (s *Shipper) receiptDue(now unit.Mono, t *target) unit.Mono {
-	if steady := now < t.askAt && t.askedAt == unit.Never && !s.hurrying && s.keepsUp(now, t); steady {
-		return max(t.askAt, t.heardAt.Add(steadyPeriod+2*mostGather))
-	}
-	return t.askAt
 }
 
 // nextShipment keeps the backups out of step, so that between them they miss less of the log.
@@ -355,7 +335,7 @@ func (s *Shipper) bestBase() (base unit.Position, trimmed bool) {
 func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool) {
 	s.env.Send(t.node, &wire.Ship{
 		Attempt: wire.Attempt{Run: s.head.Run, N: t.attempt}, Prev: t.sent, Parts: parts, SentAt: now, Gap: t.gap, Confirm: confirm, Sync: s.finished,
-		Number: s.head.Number, Fed: t.heard && !s.finished, Called: now < t.calledUntil, Overwrite: s.overwrites(t),
+		Number: s.head.Number, Fed: t.heard && !s.finished, Called: now < t.calledUntil,
 	})
 	for _, p := range parts {
 		t.sent, t.gap, t.partial = p.End, false, t.partial && !p.Frame.Trim

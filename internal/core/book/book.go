@@ -22,12 +22,6 @@ import (
 // Key stands for one tenant's id. At 128 bits, two ids are taken never to share one.
 type Key [2]uint64
 
-const keyBytes = 16
-
-func (k Key) appendTo(buf []byte) []byte {
-	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buf, k[0]), k[1])
-}
-
 // KeyOf returns the key of an id of the default tenant. Keys are written to logs, so this function must never change.
 func KeyOf(id string) Key {
 	h := xxh3.HashString128(id)
@@ -89,8 +83,9 @@ const (
 	Dead
 )
 
-// slot is an Entry with its text, ordered to waste no padding. Its key follows from the text.
+// slot is an Entry with its key and text, ordered to waste no padding.
 type slot struct {
+	key       Key
 	rate      unit.Kbps
 	expires   unit.Time
 	terms     uint64
@@ -126,7 +121,7 @@ type Book struct {
 	blocks    chunk.Array[block]
 	vacant    uint32 // The first vacant slot's number plus one.
 	texts     textStore
-	owners    owners
+	owners    tags // They reach as far as entries have had owners.
 	tenants   tags // There are none until a listed tenant has had an entry, and then they reach to the last slot.
 	live      int
 	textBytes int     // The sum of the lengths of the live entries' texts.
@@ -142,9 +137,7 @@ type Book struct {
 }
 
 // New returns an empty book.
-func New() *Book {
-	return &Book{index: newIndex(), owners: owners{roots: map[ownerHash]ref{}}, pacer: new(work.Pacer)}
-}
+func New() *Book { return &Book{index: newIndex(), pacer: new(work.Pacer)} }
 
 // CountIn has the book spend the cost of its work with a pacer, so that no caller can forget to.
 func (b *Book) CountIn(p *work.Pacer) { b.pacer = p }
@@ -156,7 +149,7 @@ func (b *Book) Live() int { return b.live }
 func (b *Book) Dead() int { return b.dead.count }
 
 // What an entry and a tombstone take of memory, apart from the text. Each includes a cell of the
-// index when that is at its emptiest, and an entry is taken to have an owner of its own.
+// index when that is at its emptiest.
 const (
 	entryMemory     = 100
 	tombstoneMemory = 48
@@ -192,7 +185,7 @@ func (b *Book) locate(k Key) (probe, ref) {
 		switch {
 		case r == nowhere,
 			r.dead() && b.dead.at(r.number()).key == k,
-			!r.dead() && b.keyOf(b.slots.At(r.number())) == k:
+			!r.dead() && b.slots.At(r.number()).key == k:
 			b.index.last = lookUp{k, p, r}
 			return p, r
 		}
@@ -219,23 +212,7 @@ func (b *Book) Text(k Key) []byte {
 
 func (b *Book) textOf(s *slot) []byte { return b.texts.get(s.text, int(s.textLen)) }
 
-// cellLen is how much a slot takes of the texts. A listed tenant's key is dear to work out, so it is kept behind the text.
-func (s *slot) cellLen() int {
-	if s.tenantLen > 0 {
-		return int(s.textLen) + keyBytes
-	}
-	return int(s.textLen)
-}
-
-func (b *Book) keyOf(s *slot) Key {
-	cell := b.texts.get(s.text, s.cellLen())
-	if s.tenantLen > 0 {
-		return Key{binary.LittleEndian.Uint64(cell[s.textLen:]), binary.LittleEndian.Uint64(cell[s.textLen+8:])}
-	}
-	return keyOfBytes(nil, cell[:len(cell)-int(s.groupLen)-int(s.ownerLen)])
-}
-
-// Put makes k live with the given entry, whatever its state was. It copies the text, which must have that key and not
+// Put makes k live with the given entry, whatever its state was. It copies the text, which must not
 // be the book's own. A replaced entry keeps its place in the order of Scan.
 func (b *Book) Put(k Key, text string, e Entry) { put(b, k, text, e) }
 
@@ -252,28 +229,25 @@ func put[T string | []byte](b *Book, k Key, text T, e Entry) {
 		}
 		n = b.fillSlot()
 		b.index.set(p, liveRef(n))
-	} else if s := b.slots.At(n); s.ownerLen != e.OwnerLen || string(b.textOf(s)) != string(text) {
-		b.dropText(n)
-	} else {
+	} else if s := b.slots.At(n); s.groupLen|s.ownerLen|e.GroupLen|e.OwnerLen != 0 {
+		b.dropText(s)
+	} else { // The text is only the id, which is there already.
 		s.set(e)
 		b.schedule(n, e.Expires)
 		b.state(n)
 		return
 	}
 	s := b.slots.At(n)
+	s.key, s.text, s.textLen = k, b.texts.add(len(text)), uint16(len(text))
 	s.set(e)
-	s.textLen = uint16(len(text))
-	s.text = b.texts.add(s.cellLen())
 	b.schedule(n, e.Expires)
 	b.state(n)
 	b.textBytes += len(text)
 	kept := b.textOf(s)
 	copy(kept, text)
-	if e.TenantLen > 0 {
-		k.appendTo(kept)
-	}
 	if e.OwnerLen > 0 {
-		b.owners.add(b.ownerOf(s), n)
+		_, _, owner := Split(kept, &e)
+		b.owners.set(n, tagOf(owner))
 	}
 	if e.TenantLen > 0 || b.tenants.Len() > 0 {
 		b.tenants.Extend(b.slots.Len())
@@ -300,17 +274,8 @@ func (b *Book) state(slot uint32) {
 // Unstate makes Stated false for every entry.
 func (b *Book) Unstate() { b.era++ }
 
-func (b *Book) ownerOf(s *slot) ownerHash {
-	_, _, owner := Split(b.textOf(s), &Entry{GroupLen: s.groupLen, OwnerLen: s.ownerLen, TenantLen: s.tenantLen})
-	return hashOwner(owner)
-}
-
-func (b *Book) dropText(n uint32) {
-	s := b.slots.At(n)
-	if s.ownerLen > 0 {
-		b.owners.remove(b.ownerOf(s), n)
-	}
-	b.texts.remove(s.text, s.cellLen())
+func (b *Book) dropText(s *slot) {
+	b.texts.remove(s.text, int(s.textLen))
 	b.textBytes -= int(s.textLen)
 }
 
@@ -408,7 +373,7 @@ func scanStart(cursor uint64, size uint32) uint32 {
 }
 
 func (b *Book) visit(s *slot, visit func(Key, []byte, Entry)) {
-	visit(b.keyOf(s), b.visited[:copy(b.visited[:], b.textOf(s))], s.entry())
+	visit(s.key, b.visited[:copy(b.visited[:], b.textOf(s))], s.entry())
 }
 
 // ScanDead is Scan for tombstones. It goes from the newest to the oldest, so a slow scan never meets
@@ -436,7 +401,7 @@ func (b *Book) fillSlot() uint32 {
 
 func (b *Book) vacate(n uint32) {
 	s := b.slots.At(n)
-	b.dropText(n)
+	b.dropText(s)
 	in := b.blocks.At(n / blockSize)
 	in.filled &^= 1 << (n % blockSize)
 	in.refused &= in.filled

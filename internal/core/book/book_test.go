@@ -2,12 +2,10 @@ package book
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"runtime"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -37,7 +35,7 @@ func newTwin(t *testing.T, seed uint64, ids int) *twin {
 		live: map[Key]Entry{}, dead: map[Key]unit.Time{}, name: map[Key]string{}, text: map[Key]string{}}
 }
 
-var someOwners = []string{"", "", "", "home-1", "home-2", strings.Repeat("o", call.MaxOwnerBytes)}
+var owners = []string{"", "", "", "home-1", "home-2", strings.Repeat("o", call.MaxOwnerBytes)}
 
 func (w *twin) left(k Key) {
 	delete(w.owed, k)
@@ -50,7 +48,7 @@ func (w *twin) change(k Key) {
 	switch n := w.rand.IntN(10); {
 	case n < 5:
 		e := Entry{unit.Kbps(w.rand.Int64()), Route(w.rand.Uint32()), w.now + unit.Time(w.rand.IntN(9999)), w.rand.Uint64(), unit.Time(w.rand.Uint64() >> w.rand.IntN(80)), call.Revision(w.rand.Uint64() >> w.rand.IntN(80)), uint16(w.rand.Uint32() >> w.rand.IntN(64)), n == 1, 0, 0, 0}
-		group, owner := strings.Repeat("g", max(0, w.rand.IntN(3*call.MaxGroupBytes)-2*call.MaxGroupBytes)), someOwners[w.rand.IntN(len(someOwners))]
+		group, owner := strings.Repeat("g", max(0, w.rand.IntN(3*call.MaxGroupBytes)-2*call.MaxGroupBytes)), owners[w.rand.IntN(len(owners))]
 		w.text[k] = string(AppendText(nil, &e, w.name[k], group, owner))
 		w.book.Put(k, w.text[k], e)
 		w.live[k] = e
@@ -259,7 +257,7 @@ func TestAgreesWithMaps(t *testing.T) {
 func TestExpireVisitsAllThatIsDueAndNoMore(t *testing.T) {
 	b, random := New(), rand.New(rand.NewPCG(1, 1))
 	for _, i := range random.Perm(5000) {
-		putNumbered(b, uint64(i), Entry{Expires: unit.Time(i)})
+		b.Put(Key{uint64(i)}, uuid, Entry{Expires: unit.Time(i)})
 	}
 	for by := unit.Time(-1); by < 5000; by += unit.Time(1 + random.IntN(300)) {
 		for next, ok := b.NextExpiry(); ok && next <= by; next, ok = b.NextExpiry() {
@@ -346,43 +344,15 @@ func TestCollidingKeys(t *testing.T) {
 	b := New()
 	key := func(i uint64) Key { return Key{i << 32, i} } // all with one tag
 	for i := range uint64(4000) {
-		b.End(key(i), unit.Time(i))
+		b.Put(key(i), "", Entry{Terms: i})
 	}
 	for i := range uint64(4000) {
-		if until, dead := b.DeadUntil(key(i)); !dead || until != unit.Time(i) {
-			t.Fatalf("key %d: %v, %v", i, until, dead)
+		if e, state := b.Find(key(i)); state != Live || e.Terms != i {
+			t.Fatalf("key %d: %v, %v", i, e, state)
 		}
 	}
 	if n := len(b.index.directory); n > 1024 {
 		t.Fatalf("the directory grew to %d entries", n)
-	}
-}
-
-func TestLiveIdsThatShareATagAreToldApart(t *testing.T) {
-	for _, tenant := range []unit.Tenant{unit.DefaultTenant, "isp-b"} {
-		b, first := New(), map[uint32]string{}
-		var ids []string
-		for i := 0; ids == nil; i++ {
-			id := strconv.Itoa(i)
-			tag := b.index.probe(KeyIn(tenant, id)).tag
-			if first[tag] != "" {
-				ids = []string{first[tag], id}
-			}
-			first[tag] = id
-		}
-		for i, id := range ids {
-			if _, state := b.Find(KeyIn(tenant, id)); state != Unknown {
-				t.Fatalf("%q is taken for %q", id, ids[0])
-			}
-			e := Entry{Terms: uint64(i)}
-			text := AppendTenant(AppendText(nil, &e, id, "group", "owner"), &e, tenant)
-			b.PutBytes(KeyIn(tenant, id), text, e)
-		}
-		for i, id := range ids {
-			if e, state := b.Find(KeyIn(tenant, id)); state != Live || e.Terms != uint64(i) {
-				t.Errorf("Find(%q) = %v, %v", id, e, state)
-			}
-		}
 	}
 }
 
@@ -410,7 +380,7 @@ func TestARenewedTombstoneHoldsUpNoOther(t *testing.T) {
 
 func TestAnyCursorIsHarmless(t *testing.T) {
 	b := New()
-	b.Put(KeyOf("a"), "a", Entry{})
+	b.Put(Key{1}, "a", Entry{})
 	b.End(Key{2}, 1)
 	for _, cursor := range []uint64{5, 1 << 32, math.MaxUint64} {
 		visits := 0
@@ -422,27 +392,13 @@ func TestAnyCursorIsHarmless(t *testing.T) {
 	}
 }
 
-// numbered returns an id that is as long as a UUID.
-func numbered(n uint64) (id [36]byte) {
-	binary.LittleEndian.PutUint64(id[:], n)
-	return id
-}
-
-func keyNumbered(n uint64) Key {
-	id := numbered(n)
-	return keyOfBytes(nil, id[:])
-}
-
-func putNumbered(b *Book, n uint64, e Entry) {
-	id := numbered(n)
-	b.PutBytes(keyOfBytes(nil, id[:]), id[:], e)
-}
+const uuid = "123e4567-e89b-12d3-a456-426614174000"
 
 // turnover admits one reservation and releases the one that is live places older.
 func turnover(b *Book, i, live, dead uint64) {
-	putNumbered(b, i, Entry{Expires: unit.Time(i + i*7919%live)})
+	b.Put(Key{i}, uuid, Entry{Expires: unit.Time(i + i*7919%live)})
 	if i >= live {
-		b.End(keyNumbered(i-live), unit.Time(i+dead))
+		b.End(Key{i - live}, unit.Time(i+dead))
 	}
 	b.Forget(unit.Time(i), 2)
 }
@@ -465,12 +421,11 @@ func TestTextsOfAnotherLengthReuseMemory(t *testing.T) {
 	const live = 20_000
 	b, first := New(), 0
 	for length := call.MaxIDBytes; length > 0; length -= textStep {
-		id := func(i int) string { return fmt.Sprintf("%0*x", length, i) }
-		for i := range live {
-			b.Put(KeyOf(id(i)), id(i), Entry{})
+		for i := range uint64(live) {
+			b.Put(Key{i}, strings.Repeat("x", length), Entry{})
 		}
-		for i := range live {
-			b.drop(KeyOf(id(i)))
+		for i := range uint64(live) {
+			b.drop(Key{i})
 		}
 		if first = cmp.Or(first, len(b.texts.pages)); len(b.texts.pages) > first {
 			t.Fatalf("ids of %d bytes took the store from %d pages to %d", length, first, len(b.texts.pages))
@@ -478,29 +433,17 @@ func TestTextsOfAnotherLengthReuseMemory(t *testing.T) {
 	}
 }
 
-func heap() int {
-	var m runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&m)
-	return int(m.HeapAlloc)
-}
-
-func TestAReservationWithAUUIDTakesAtMost120Bytes(t *testing.T) {
-	before, b := heap(), New()
-	for i := range uint64(1_500_000) {
-		putNumbered(b, i, Entry{})
-	}
-	if each := (heap() - before) / b.Live(); each > 120 {
-		t.Errorf("each takes %d", each)
-	}
-}
-
 func TestMemoryIsNotUnderstated(t *testing.T) {
+	heap := func() int {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int(m.HeapAlloc)
+	}
 	before, b := heap(), New()
-	for i := range 400_000 {
-		text := fmt.Sprintf("%036d%08d", i, i)
-		if b.Put(KeyOf(text[:36]), text, Entry{OwnerLen: 8}); i%2 == 0 {
-			b.End(KeyOf(text[:36]), 1)
+	for i := range uint64(400_000) {
+		if b.Put(Key{i}, uuid+"o", Entry{OwnerLen: 1}); i%2 == 0 {
+			b.End(Key{i}, 1)
 		}
 	}
 	if taken := heap() - before; b.Memory() < taken || b.Memory() > taken*5/4 {
@@ -533,26 +476,24 @@ func BenchmarkWarm(b *testing.B) {
 	for _, warm := range []bool{false, true} {
 		b.Run(fmt.Sprint(warm), func(b *testing.B) {
 			book, random := New(), rand.New(rand.NewPCG(1, 1))
-			held := make([]uint64, live)
+			held := make([]Key, live)
 			for i := range held {
-				held[i] = random.Uint64()
-				putNumbered(book, held[i], Entry{Expires: unit.Time(random.Uint32())})
+				held[i] = Key{random.Uint64()}
+				book.Put(held[i], uuid, Entry{Expires: unit.Time(random.Uint32())})
 			}
 			random.Shuffle(live, func(i, j int) { held[i], held[j] = held[j], held[i] })
 			var keys [32]Key
-			var fresh [16]uint64
 			for n := 0; b.Loop(); {
 				for i := 0; i < len(keys); i, n = i+2, n+1 {
-					fresh[i/2] = random.Uint64()
-					keys[i], keys[i+1] = keyNumbered(held[n%live]), keyNumbered(fresh[i/2])
-					held[n%live] = fresh[i/2]
+					keys[i], keys[i+1] = held[n%live], Key{random.Uint64()}
+					held[n%live] = keys[i+1]
 				}
 				if warm {
 					book.Warm(keys[:])
 				}
 				for i := 0; i < len(keys); i += 2 {
 					book.End(keys[i], 0)
-					putNumbered(book, fresh[i/2], Entry{Expires: unit.Time(random.Uint32())})
+					book.Put(keys[i+1], uuid, Entry{Expires: unit.Time(random.Uint32())})
 				}
 			}
 		})
@@ -568,11 +509,11 @@ func BenchmarkGrowth(b *testing.B) {
 		var keys [lot]Key
 		for n := lot; n <= total; n += lot {
 			for i := range keys {
-				keys[i] = keyNumbered(uint64(n + i))
+				keys[i] = Key{uint64(n+i) * 0xd1342543de82ef95, uint64(n * i)}
 			}
 			book.Warm(keys[:])
-			for i, k := range keys {
-				putNumbered(book, uint64(n+i), Entry{})
+			for _, k := range keys {
+				book.Put(k, uuid, Entry{})
 				book.End(k, 1)
 			}
 			if n%stretch == 0 {
@@ -592,7 +533,7 @@ func BenchmarkMassExpiry(b *testing.B) {
 		b.StopTimer()
 		book := New()
 		for range live {
-			putNumbered(book, random.Uint64(), Entry{Expires: unit.Time(random.Uint32())})
+			book.Put(Key{random.Uint64()}, uuid, Entry{Expires: unit.Time(random.Uint32())})
 		}
 		b.StartTimer()
 		for book.Live() > 0 {

@@ -95,16 +95,13 @@ func (b *Book) Expire(by unit.Time, visit func(Key, Entry)) int {
 	n := b.expiry.first().item
 	keys, slots := make([]Key, 0, expireRound), make([]*slot, 0, expireRound)
 	for s := range b.members(n) {
-		if s.expires <= by && len(slots) < expireRound {
-			slots = append(slots, s)
+		if s.expires <= by && len(keys) < expireRound {
+			keys, slots = append(keys, s.key), append(slots, s)
 		}
 	}
-	for _, s := range slots {
-		keys = append(keys, b.keyOf(s))
-	}
 	b.Warm(keys)
-	for i, s := range slots {
-		visit(keys[i], s.entry())
+	for _, s := range slots {
+		visit(s.key, s.entry())
 	}
 	b.tighten(n)
 	return len(keys)
@@ -116,7 +113,7 @@ func (b *Book) Earliest() (Key, Entry, bool) {
 	for b.live > 0 {
 		first := b.expiry.first()
 		if s := b.tighten(first.item); b.blocks.At(first.item).bound == first.when {
-			return b.keyOf(s), s.entry(), true
+			return s.key, s.entry(), true
 		}
 	}
 	return Key{}, Entry{}, false

@@ -166,7 +166,9 @@ func AppendEnd(buf []byte, k Key, until unit.Time) []byte {
 }
 
 func appendEnding(buf []byte, k Key, until unit.Time) []byte {
-	return binary.LittleEndian.AppendUint64(k.appendTo(buf), uint64(until))
+	buf = binary.LittleEndian.AppendUint64(buf, k[0])
+	buf = binary.LittleEndian.AppendUint64(buf, k[1])
+	return binary.LittleEndian.AppendUint64(buf, uint64(until))
 }
 
 // AppendNote appends a record whose meaning is the caller's.
@@ -207,13 +209,13 @@ type record struct {
 func (b *Book) Replay(data []byte, r Reader) error {
 	keys := make([]Key, 0, warmRound)
 	for d := (decoder{rest: data}); len(d.rest) > 0; keys = keys[:0] {
-		n := 0
+		n, ending := 0, false
 		for ; n < warmRound && len(d.rest) > 0 && d.record(&b.ahead[n]); n++ {
 			if next := &b.ahead[n]; next.kind != recordNote && next.kind != recordPastEvent {
-				keys = append(keys, next.key)
+				keys, ending = append(keys, next.key), ending || next.kind == recordEnd || next.kind == recordEndEvent
 			}
 		}
-		b.Warm(keys)
+		b.warm(keys, ending)
 		for i := range n {
 			if err := b.ahead[i].handTo(r); err != nil {
 				return err

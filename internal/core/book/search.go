@@ -10,7 +10,7 @@ import (
 	"headroom/internal/core/work"
 )
 
-// tag is a short hash of a tenant. That of the empty name is zero.
+// tag is a short hash of an owner or a tenant. That of the empty name is zero.
 type tag uint16
 
 func tagOf(name []byte) tag {
@@ -75,37 +75,13 @@ const (
 
 // Search is Scan for the entries that pass a filter.
 func (b *Book) Search(f Filter, cursor uint64, most int, visit func(k Key, text []byte, e Entry)) (next uint64) {
+	among, wanted := &b.tenants, tagOf([]byte(f.Tenant))
 	switch {
 	case f.Owner != "":
-		return b.searchOwner(&f, cursor, most, visit)
+		among, wanted = &b.owners, tagOf([]byte(f.Owner))
 	case f.AllTenants, f.Tenant == unit.DefaultTenant && b.tenants.Len() == 0:
 		return b.Scan(cursor, most, visit)
 	}
-	return b.searchTenant(&f, cursor, most, visit)
-}
-
-func (b *Book) searchOwner(f *Filter, cursor uint64, most int, visit func(Key, []byte, Entry)) (next uint64) {
-	owner := hashOwner([]byte(f.Owner))
-	left, cost := scanStart(cursor, b.slots.Len()), work.Cost(0)
-	for ; most > 0 && left > 0 && cost < searchCost; cost += 2 * work.Lookup {
-		found := b.owners.below(owner, left)
-		if found == nowhere {
-			left = 0
-			continue
-		}
-		left = found.number()
-		if s := b.slots.At(left); f.passes(b.textOf(s), s.entry()) {
-			b.visit(s, visit)
-			most--
-		}
-	}
-	b.pacer.Spend(cost)
-	return uint64(left)
-}
-
-// searchTenant reads every slot's tag. Tenants are few and large, so lists of theirs would cost each change more than they save here.
-func (b *Book) searchTenant(f *Filter, cursor uint64, most int, visit func(Key, []byte, Entry)) (next uint64) {
-	among, wanted := &b.tenants, tagOf([]byte(f.Tenant))
 	left, cost := scanStart(cursor, among.Len()), work.Cost(0)
 	for most > 0 && left > 0 && cost < searchCost {
 		first := (left - 1) / chunk.Size * chunk.Size

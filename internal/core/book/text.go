@@ -11,8 +11,8 @@ import (
 const (
 	maxTextBytes = call.MaxIDBytes + call.MaxGroupBytes + call.MaxOwnerBytes + call.MaxTenantBytes
 
-	textStep     = 4 // Texts are padded to a multiple of this.
-	textPageSize = 8 << 10
+	textStep     = 8 // Texts are padded to a multiple of this.
+	textPageSize = 16 << 10
 	cellsPerPage = textPageSize / textStep // A page has at most this many cells.
 )
 
@@ -32,12 +32,6 @@ func AppendTenant(text []byte, e *Entry, t unit.Tenant) []byte {
 
 // TenantOf returns the tenant in an entry's text.
 func TenantOf[T string | []byte](text T, e *Entry) T { return text[len(text)-int(e.TenantLen):] }
-
-// KeyOfText returns the key of the id in an entry's text.
-func KeyOfText(text []byte, e *Entry) Key {
-	id, _, _ := Split(text, e)
-	return keyOfBytes(TenantOf(text, e), id)
-}
 
 // GroupOf returns the key of an entry's group among those of all tenants, or zero if it has none.
 func GroupOf(text []byte, e *Entry) Key {
@@ -63,7 +57,7 @@ type textRef uint32
 // empties can be cut to another width, so the store does not grow when callers change their ids' length.
 type textStore struct {
 	pages []textPage
-	open  [(maxTextBytes+keyBytes)/textStep + 2][]uint32 // For each width in steps, these pages have a vacant cell.
+	open  [maxTextBytes/textStep + 1][]uint32 // For each width in steps, these pages have a vacant cell.
 	empty []uint32
 	slab  chunk.Slab[byte]
 }

@@ -7,7 +7,10 @@ const warmRound = 64
 //
 // In a large table a call waits for memory three or four times in a row. Here each round of loads
 // is for all the keys, and nothing depends on one before the round ends, so those waits overlap.
-func (b *Book) Warm(keys []Key) {
+func (b *Book) Warm(keys []Key) { b.warm(keys, true) }
+
+// warm leaves out the ids' text unless entries are likely to end, as nothing else touches it.
+func (b *Book) warm(keys []Key, ending bool) {
 	for len(keys) > 1 {
 		n := min(len(keys), warmRound)
 		var probes [warmRound]probe
@@ -27,12 +30,14 @@ func (b *Book) Warm(keys []Key) {
 		}
 		for _, number := range live {
 			s := b.slots.At(number)
-			sum += uint32(s.rate) + uint32(s.textLen) + uint32(b.blocks.At(number/blockSize).filled)
+			sum += uint32(s.key[0]) + uint32(s.textLen) + uint32(b.blocks.At(number/blockSize).filled)
+		}
+		if !ending {
+			live = nil
 		}
 		for _, number := range live {
 			s := b.slots.At(number)
-			cell := b.texts.get(s.text, max(s.cellLen(), 1))
-			sum += uint32(cell[0]) + uint32(cell[len(cell)-1])
+			sum += uint32(b.textOf(s)[:1][0])
 		}
 		b.warmed, keys = sum, keys[n:]
 	}

@@ -41,7 +41,6 @@ const (
 	List                     // Cursor, Limit; perhaps Owner
 	ListEvents               // After, Limit; with Wait, an answer that would be empty is held back for up to that long
 	Atomic                   // Parts; perhaps Wait
-	Hint                     // ID, Path or Links, Rate; perhaps Class, Group, Owner
 )
 
 // Ticket pairs an answer with its request. The caller chooses it.
@@ -61,7 +60,6 @@ type Request struct {
 	Limit  int
 
 	Tenant unit.Tenant // The id, the group and the owner are this tenant's.
-	Caller string      // This is the name of the token, which is never overwritten.
 	Parts  []Request   // All of these take effect, in order, or none does.
 
 	Class      string // An empty class is the least important one.
@@ -149,7 +147,6 @@ const (
 	Outdated            // aborted: the Modify names another revision
 	Denied              // permission_denied: the tenant may not use the class
 	Aborted             // aborted: another part of the atomic batch has failed
-	NotLeader           // unavailable: this half of a pair does not lead, so the request had no effect
 	Outcomes            // One more than the last outcome.
 )
 

@@ -12,6 +12,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
 	"headroom/internal/core/invariant"
 	"headroom/internal/core/unit"
 )
@@ -36,64 +37,39 @@ var ID = disk.LogID{Kind: disk.Edge}
 // NotSaving is the answer to a request whose records the disk has failed to sync.
 var NotSaving = call.Answer{Outcome: call.Unavailable, Cause: "the edge's disk is not saving; the request may yet take effect, so repeat it"}
 
-// Reply is an answer, with the request that it is for.
-type Reply struct {
-	Ticket call.Ticket
-	call.Answer
-}
-
-// Replies is a list of them, oldest first.
-type Replies []Reply
-
-// Add copies an answer straight into the list. A literal would copy it twice, and it is large.
-func (list *Replies) Add(t call.Ticket, a *call.Answer) {
-	*list = slices.Grow(*list, 1)[:len(*list)+1]
-	r := &(*list)[len(*list)-1]
-	r.Ticket = t
-	r.Answer = *a
-}
-
-// Env takes what leaves a log. Write and Answer are as in env.Env.
-type Env interface {
-	Write(log disk.LogID, f disk.Frame)
-	Answer(t call.Ticket, a *call.Answer)
-	// AnswerAll takes the list itself, and gives an empty one for it.
-	AnswerAll(list Replies) (empty Replies)
-}
-
-const alone = ^unit.Position(0)
-
 // Log is the writing end of an edge's log.
 type Log struct {
-	env     Env
+	env     env.Env
 	buf     []byte // These are the records of the next frame.
 	sealed  bool
 	reserve int
 
 	next    unit.Position // The next frame will have this position.
 	written unit.Position // This is the last frame handed to the disk.
-	mirror  unit.Position // The standby has synced this one. It is alone unless answers wait for that.
-	saved   unit.Position // This is the last frame synced wherever it must be.
+	saved   unit.Position // This is the last frame synced.
 	needed  unit.Position // This frame holds the latest change.
 	freedAt unit.Position // This is the last written frame that holds a release or an expiry.
 	freed   bool          // The next frame will hold one.
 
 	flights []flight // Written but not synced, oldest first.
-	stored  int      // So many of them are synced here, and wait for the standby.
-	replies Replies  // These wait for the next frame.
-	spare   Replies  // It is empty.
+	waiters []waiter // In order of position.
 }
 
 type flight struct {
 	pos      unit.Position
 	at       unit.Mono
 	stallsAt unit.Mono // It is Never until the write has been found slow.
-	replies  Replies
+}
+
+type waiter struct {
+	after  unit.Position
+	ticket call.Ticket
+	answer call.Answer
 }
 
 // New continues a log that is synced up to a position.
-func New(e Env, end unit.Position) *Log {
-	return &Log{env: e, next: end + 1, written: end, mirror: alone, saved: end}
+func New(e env.Env, end unit.Position) *Log {
+	return &Log{env: e, next: end + 1, written: end, saved: end}
 }
 
 // Spare returns an empty slice to encode a record onto. Appending that record then copies nothing.
@@ -118,19 +94,13 @@ func (l *Log) NoteFreed() { l.freed = true }
 func (l *Log) Pending() int { return len(l.buf) }
 
 // Waiting returns how many answers wait for a sync.
-func (l *Log) Waiting() int {
-	count := len(l.replies)
-	for i := range l.flights {
-		count += len(l.flights[i].replies)
-	}
-	return count
-}
+func (l *Log) Waiting() int { return len(l.waiters) }
 
 // Due reports whether a frame must be written.
 func (l *Log) Due() bool { return l.needed > l.written }
 
 // Busy reports whether a frame is on its way to the disk.
-func (l *Log) Busy() bool { return len(l.flights) > l.stored }
+func (l *Log) Busy() bool { return len(l.flights) > 0 }
 
 // Next returns the position of the frame that is being filled.
 func (l *Log) Next() unit.Position { return l.next }
@@ -151,18 +121,18 @@ func (l *Log) LastFree() unit.Position {
 
 // StallsAt returns when the disk will count as not saving, unless a sync ends first.
 func (l *Log) StallsAt() unit.Mono {
-	if !l.Busy() {
+	if len(l.flights) == 0 {
 		return unit.Never
 	}
-	return l.flights[l.stored].stallsAt
+	return l.flights[0].stallsAt
 }
 
 // Watch looks at how long the disk is taking, and returns when to do so again.
 func (l *Log) Watch(now unit.Mono) unit.Mono {
-	if now >= l.StallsAt() || !l.Busy() {
+	if now >= l.StallsAt() || len(l.flights) == 0 {
 		return unit.Never
 	}
-	f := &l.flights[l.stored]
+	f := &l.flights[0]
 	if slowAt := f.at.Add(StallAfter - stallGrace); now < slowAt {
 		return slowAt
 	}
@@ -171,34 +141,26 @@ func (l *Log) Watch(now unit.Mono) unit.Mono {
 }
 
 // AnswerSaved gives an answer once every change so far is synced.
-func (l *Log) AnswerSaved(now unit.Mono, t call.Ticket, a *call.Answer) {
-	if l.Mirrored() { // Only a new frame shows that the standby has not taken over.
-		l.Touch()
-	}
+func (l *Log) AnswerSaved(now unit.Mono, t call.Ticket, a call.Answer) {
 	switch {
 	case l.saved >= l.needed:
-		l.env.Answer(t, a)
+		l.answer(t, a)
 	case now >= l.StallsAt():
 		l.env.Answer(t, &NotSaving)
-	case l.Due():
-		l.replies.Add(t, a)
 	default:
-		l.flights[l.needed-l.flights[0].pos].replies.Add(t, a)
+		l.waiters = append(l.waiters, waiter{after: l.needed, ticket: t, answer: a})
 	}
 }
 
+// answer is apart from AnswerSaved so that an answer which waits is not moved to the heap.
+func (l *Log) answer(t call.Ticket, a call.Answer) { l.env.Answer(t, &a) }
+
 // Abandon gives every waiting request the same answer.
 func (l *Log) Abandon(a *call.Answer) {
-	dismiss := func(list *Replies) {
-		for i := range *list {
-			l.env.Answer((*list)[i].Ticket, a)
-		}
-		*list = nil
+	for _, w := range l.waiters {
+		l.env.Answer(w.ticket, a)
 	}
-	for i := range l.flights {
-		dismiss(&l.flights[i].replies)
-	}
-	dismiss(&l.replies)
+	l.waiters = nil
 }
 
 // Write hands the pending records to the disk as one frame. The frame that it returns has the
@@ -213,8 +175,7 @@ func (l *Log) Write(now unit.Mono, base, trim bool) disk.Frame {
 	if l.freed {
 		l.freedAt, l.freed = l.written, false
 	}
-	l.flights = append(l.flights, flight{l.written, now, unit.Never, l.replies})
-	l.replies, l.spare = l.spare, nil
+	l.flights = append(l.flights, flight{l.written, now, unit.Never})
 	l.env.Write(ID, disk.Frame{Base: base, Trim: trim, Data: slices.Clip(f.Data), Reserve: l.reserve})
 	return f
 }
@@ -230,27 +191,12 @@ func (l *Log) Sealed() bool { return l.sealed }
 
 // Saved takes the news that more frames are synced, and gives the answers that waited for them.
 func (l *Log) Saved(frames int) {
-	invariant.Check(frames > 0 && l.stored+frames <= len(l.flights), "only written frames are synced")
-	l.stored += frames
-	l.confirm()
-}
-
-// AwaitMirror has no frame after one count as synced, since a standby has no more.
-func (l *Log) AwaitMirror(has unit.Position) {
-	l.mirror = has
-	l.confirm()
-}
-
-// GoOnAlone undoes AwaitMirror.
-func (l *Log) GoOnAlone() { l.AwaitMirror(alone) }
-
-// Mirrored reports whether frames wait for a standby.
-func (l *Log) Mirrored() bool { return l.mirror != alone }
-
-func (l *Log) confirm() {
-	frames := 0
-	for ; frames < l.stored && l.flights[frames].pos <= l.mirror; frames++ {
-		l.saved, l.spare = l.flights[frames].pos, l.env.AnswerAll(l.flights[frames].replies)
+	invariant.Check(frames > 0 && frames <= len(l.flights), "only written frames are synced")
+	l.saved = l.flights[frames-1].pos
+	l.flights = slices.Delete(l.flights, 0, frames)
+	n := 0
+	for ; n < len(l.waiters) && l.waiters[n].after <= l.saved; n++ {
+		l.env.Answer(l.waiters[n].ticket, &l.waiters[n].answer)
 	}
-	l.flights, l.stored = slices.Delete(l.flights, 0, frames), l.stored-frames
+	l.waiters = slices.Delete(l.waiters, 0, n)
 }

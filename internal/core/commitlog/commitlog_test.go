@@ -6,11 +6,13 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
 	"headroom/internal/core/invariant"
 	"headroom/internal/core/unit"
 )
 
 type recorder struct {
+	env.Env
 	frames   []string
 	answered []call.Ticket
 	last     call.Outcome
@@ -19,13 +21,6 @@ type recorder struct {
 func (r *recorder) Write(_ disk.LogID, f disk.Frame) { r.frames = append(r.frames, string(f.Data)) }
 func (r *recorder) Answer(t call.Ticket, a *call.Answer) {
 	r.answered, r.last = append(r.answered, t), a.Outcome
-}
-
-func (r *recorder) AnswerAll(list Replies) Replies {
-	for i := range list {
-		r.Answer(list[i].Ticket, &list[i].Answer)
-	}
-	return list[:0]
 }
 
 var ok = call.Answer{Outcome: call.OK}
@@ -39,13 +34,13 @@ func TestAnAnswerWaitsForEveryRecordAheadOfIt(t *testing.T) {
 			t.Fatalf("%s: answered %v; want %v", when, r.answered, want)
 		}
 	}
-	l.AnswerSaved(0, 1, &ok)
+	l.AnswerSaved(0, 1, ok)
 	expect("with nothing unsaved", 1)
 	l.Append(append(l.Spare(), "first"...))
-	l.AnswerSaved(0, 2, &ok)
+	l.AnswerSaved(0, 2, ok)
 	l.Write(0, false, false)
 	l.Append(append(l.Spare(), "second"...))
-	l.AnswerSaved(0, 3, &ok)
+	l.AnswerSaved(0, 3, ok)
 	expect("before any sync", 1)
 	l.Saved(1)
 	expect("after the first sync", 1, 2)
@@ -66,7 +61,7 @@ func TestAStalledDiskAcknowledgesNothing(t *testing.T) {
 	l.Touch()
 	l.Write(0, false, false)
 	l.Watch(l.Watch(0))
-	if l.AnswerSaved(unit.Mono(StallAfter), 1, &ok); r.last != call.Unavailable {
+	if l.AnswerSaved(unit.Mono(StallAfter), 1, ok); r.last != call.Unavailable {
 		t.Errorf("the outcome is %d", r.last)
 	}
 }

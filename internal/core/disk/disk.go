@@ -63,34 +63,6 @@ type Contents struct {
 	Frames  []Frame // They start at the last Base that a Trim completed, or else at the beginning.
 	Damaged bool    // Saved frames were unreadable, so Frames is empty and the log starts afresh.
 	Unread  bool    // With Damaged, after Env.Read or for a copy or a volume: the read itself failed, so another may find the frames sound.
-
-	// At a start, Frames may be only the end of the edge's log, which can be several times as large as all that it rebuilds.
-	// This then has the frames before those. It can be read until the log is next trimmed.
-	Earlier Stream
-}
-
-// Stream reads frames from the disk, oldest first, until the disk or a visit fails. A frame's data is valid only during its visit.
-type Stream func(visit func(Frame) error) error
-
-// Each visits the frames, of which a nil Stream has none.
-func (s Stream) Each(visit func(Frame) error) error {
-	if s == nil {
-		return nil
-	}
-	return s(visit)
-}
-
-// Each is the Stream of all the frames.
-func (c Contents) Each(visit func(Frame) error) error {
-	if err := c.Earlier.Each(visit); err != nil {
-		return err
-	}
-	for _, f := range c.Frames {
-		if err := visit(f); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // Boot is what earlier processes have left in the boot mark, which is memory that outlives a

@@ -324,28 +324,6 @@ func TestAReaderWaitsForVolumesThatWereStillToComeAtACrash(t *testing.T) {
 	f.expectEveryRecord()
 }
 
-func TestANewDiskFetchesItsLogBeforeItsVolumes(t *testing.T) {
-	f := keenReader{cluster: startCluster(t, network{}, littleMemory, 1)}
-	f.watch(12_000)
-	f.Run(time.Second)
-	var chunks, pieces, between int
-	usual := f.Net.Blocked
-	f.Net.Blocked = func(from, to unit.NodeID, message wire.Message) bool {
-		switch message.(type) {
-		case *wire.Fetch:
-			chunks, between = chunks+1, pieces
-		case *wire.AskPiece:
-			pieces += min(chunks, 1)
-		}
-		return usual(from, to, message)
-	}
-	f.wipe(0)
-	f.expectEveryRecord()
-	if between > 0 || chunks < 3 || pieces == 0 {
-		t.Errorf("%d of %d pieces were asked for between the log's %d chunks", between, pieces, chunks)
-	}
-}
-
 // stop stops a node cleanly, and returns what it says of its folder.
 func (c *cluster) stop(id unit.NodeID) error {
 	c.t.Helper()

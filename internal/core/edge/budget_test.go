@@ -96,26 +96,6 @@ func TestNoStepIsLongForTheNumberOfPathsAndLinks(t *testing.T) {
 	}
 }
 
-// The clock is the simulator's, so an answer is late only if the edge holds its frame back.
-func TestTheEventsOfALargeCutHoldUpNoAdmit(t *testing.T) {
-	t.Parallel()
-	c := foundCluster(t, homes(t, manyPaths, ""), 0, 1)
-	c.stand(call.KeptEvents, manyPaths, func(*call.Request, int) {})
-	c.setDown(mainLink, true)
-	c.within(5*time.Second, "the moves begin", func() bool { return c.share(0, spare).Used > 0 })
-	for range 1000 {
-		asked := c.Now()
-		c.askAll(0, c.reserve(home(0), mbps))
-		if c.Now()-asked > 5*time.Millisecond {
-			t.Fatalf("an admit waited %v", c.Now()-asked)
-		}
-		c.Run(time.Millisecond)
-	}
-	if left := c.share(0, mainLink).Used; left > 0 {
-		t.Fatalf("the admits ended with %d kbps yet to move", left)
-	}
-}
-
 func TestNoStepIsLongForTheNumberOfReservationsAndGroups(t *testing.T) {
 	t.Parallel()
 	c := foundCluster(t, homes(t, 1, ""), 0, 1)

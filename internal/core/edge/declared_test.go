@@ -8,7 +8,6 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/node"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/world"
 )
@@ -60,7 +59,7 @@ func (c *cluster) refoundStewards(p *plan.Plan, away ...unit.NodeID) {
 		}
 		for _, m := range c.Machines {
 			if m.Running() {
-				m.Do(func() { c.node(m.ID).TakeOrder(p, proof.Secret{}) })
+				m.Do(func() { c.node(m.ID).TakeOrder(p) })
 			}
 		}
 		c.onLeader("the refounding is ordered", func(n *node.Node) error { return n.ProposePlan(p) })

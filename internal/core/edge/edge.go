@@ -11,7 +11,6 @@
 //	events   the events, in memory and in volumes, and their readers
 //	store    what a log rebuilds, and the recording of each change to that
 //	durable  frames, compaction, space, backups and the close
-//	pair     the stream to a standby, and that standby
 //	start    the verdict: continue or break
 //	charge   the one way to change a reservation, which asserts that it fits
 //	admit    the decisions
@@ -26,13 +25,11 @@ import (
 	"headroom/internal/core/edge/admit"
 	"headroom/internal/core/edge/durable"
 	"headroom/internal/core/edge/events"
-	"headroom/internal/core/edge/pair"
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/edge/start"
 	"headroom/internal/core/edge/store"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
 	"headroom/internal/core/view"
@@ -51,16 +48,11 @@ type Edge struct {
 	frames  *durable.Frames
 	quota   *quota.Accounts
 	desk    *admit.Desk
-	pair    *pair.Leader
 
 	verdict     start.Verdict
 	from        unit.Mark // The log that the start took ended here.
-	resequenced uint64    // See start.Outcome.
 	startRecord unit.Position
-	registered  unit.Mark // The log was synced this far when home checked the run in. It is zero until then.
-	resumable   bool
-	offered     bool
-	shownPaired bool
+	registered  unit.Mark    // The log was synced this far when home checked the run in. It is zero until then.
 	dismissal   *call.Answer // It is set once the run has been abandoned.
 
 	adoption      *quota.Adoption
@@ -69,7 +61,7 @@ type Edge struct {
 
 // openEdge returns the run that a start has decided on, and the job that must be done before it can begin.
 func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
-	e := &Edge{site: s, plan: p, state: out.Log.State, verdict: out.Verdict, from: out.From, resequenced: out.Resequenced}
+	e := &Edge{site: s, plan: p, state: out.Log.State, verdict: out.Verdict, from: out.From}
 	resumed := out.Kind == view.Resumed
 	e.log = commitlog.New(e.env, e.state.Lineage.Head().Pos)
 	if !resumed && !out.Rewritten {
@@ -79,15 +71,10 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 	watching := e.records.WatchReleases(resumed && e.clock.Trusted())
 	e.quota = quota.New(quota.Config{
 		Holder: e, State: e.state, Save: e.records.SaveState, Self: e.self, Plan: p, Env: e.env, Rand: e.rand, Clock: e.clock, Log: e.log, Pacer: &e.pacer,
-		ReplayedTo: e.records.Watermark,
 	})
-	e.pair = pair.NewLeader(pair.LeaderConfig{
-		Machine: e.machine, Env: e.env, Clock: e.clock, Log: e.log, Run: e.run, Home: e.quota.Leader, Mark: e.markRun,
-	})
-	e.pair.SetPlan(p)
 	e.frames = durable.Open(durable.Config{
 		Self: e.self, Plan: p, Env: e.env, Clock: e.clock, Pacer: &e.pacer, Log: e.log, Records: e.records, DiskSpace: e.diskSpace, PlanStalled: e.planStalled,
-		Sums: func() *usage.Table { return e.desk.Usage }, Home: e.quota.HomeLeader, Witnesses: e.quota.TakeWitnesses, Bypassed: e.forbidResuming, Mirror: e.pair,
+		Sums: func() *usage.Table { return e.desk.Usage }, Home: e.quota.HomeLeader, Witnesses: e.quota.TakeWitnesses, Bypassed: func() { e.markRun(false) },
 	}, out.Log, out.Rewritten)
 	e.records.Book.CountIn(&e.pacer)
 	e.records.Fit(e.memory)
@@ -110,7 +97,6 @@ func (e *Edge) begin(out *start.Outcome, boot disk.Boot) {
 	e.desk.RecallRefusals(boot)
 	if out.Kind == view.Resumed {
 		e.quota.ResumeAccounts(boot)
-		e.pair.Resume(trail.Recall[start.Run](boot, runKey).Stance)
 		e.register()
 	}
 	for _, s := range out.Standings {
@@ -129,29 +115,20 @@ func (e *Edge) isRegistered() bool { return e.registered != unit.Mark{} }
 
 // register lets the run answer, ship and check in elsewhere. Any later start must now hear of it.
 func (e *Edge) register() {
-	if !e.mustBranch() {
-		e.records.Branch = 0
-	}
-	e.registered, e.resumable = e.frames.End(), true
-	e.markRun()
+	e.registered, e.records.Branch = e.frames.End(), 0
+	e.markRun(true)
 	e.quota.Register()
-	e.pair.Begin()
 	e.frames.BeginShipping()
 }
 
-func (e *Edge) forbidResuming() {
-	e.resumable = false
-	e.markRun()
-}
-
-func (e *Edge) markRun() {
+func (e *Edge) markRun(resumable bool) {
 	if e.isRegistered() {
-		e.env.Remember(runKey, codec.Marshal(&start.Run{Mark: e.registered, Resumable: e.resumable, Stance: e.pair.Stance}))
+		e.env.Remember(runKey, codec.Marshal(&start.Run{Mark: e.registered, Resumable: resumable}))
 	}
 }
 
 // serves reports whether requests may be decided.
-func (e *Edge) serves() bool { return e.isRegistered() && !e.frames.IsClosing() && !e.pair.Stuck() }
+func (e *Edge) serves() bool { return e.isRegistered() && !e.frames.IsClosing() }
 
 // receive takes a message that does not speak against the run.
 func (e *Edge) receive(from unit.NodeID, m wire.Message) {
@@ -161,8 +138,6 @@ func (e *Edge) receive(from unit.NodeID, m wire.Message) {
 		e.quota.Receive(from, m)
 	}
 	e.frames.Shipper.Receive(e.clock.Mono(), from, m)
-	e.pair.Receive(from, m)
-	e.frames.PassOn()
 }
 
 func (e *Edge) saved(frames int) {
@@ -173,12 +148,7 @@ func (e *Edge) saved(frames int) {
 // flush does what is due, starts the next write, and returns when to call it again.
 func (e *Edge) flush() unit.Mono {
 	now := e.clock.Mono()
-	return min(e.reviewPair(now), e.work(now), e.pair.Send(now))
-}
-
-func (e *Edge) work(now unit.Mono) unit.Mono {
 	if e.log.Sealed() {
-		e.offerSlack()
 		return min(e.frames.FeedBackups(now), e.quota.FlushOffers(now))
 	}
 	if !e.isRegistered() && e.log.Synced() >= e.startRecord && !e.quota.AwaitsHome() {
@@ -187,7 +157,7 @@ func (e *Edge) work(now unit.Mono) unit.Mono {
 	e.planConfirmed = e.planConfirmed || e.heardPlan != plan.Rank{} && e.planCurrent()
 	e.frames.MeasureSpace()
 	e.desk.AdvanceForfeit()
-	wake := min(e.reviewDoubt(), e.desk.Work(now), e.quota.Review(now), e.flushAccounts(now), e.frames.FeedBackups(now))
+	wake := min(e.reviewDoubt(), e.desk.Work(now), e.quota.Review(now), e.quota.Flush(now), e.frames.FeedBackups(now))
 	wake = min(wake, e.frames.Commit(now, e.quota.WitnessFrameAt()))
 	if e.log.Sealed() {
 		e.offerSlack()
@@ -195,26 +165,15 @@ func (e *Edge) work(now unit.Mono) unit.Mono {
 	return wake
 }
 
-// handedOver sends a request that was waiting for quota to the next leader, where it can go on waiting.
-var handedOver = call.Answer{Outcome: call.NotLeader, Cause: "this machine is handing its edge over to the other"}
-
 // close stops the answering of requests, and begins to end the run.
 func (e *Edge) close(alone bool) {
 	if !e.frames.IsClosing() {
-		if e.pair.Paired() {
-			e.dismissal = &handedOver
-		}
 		e.desk.DismissWaiting()
 	}
-	e.frames.BeginClose(alone || e.pair.Paired())
+	e.frames.BeginClose(alone)
 }
 
-// offerSlack does so once, unless the standby is to take the slack over.
 func (e *Edge) offerSlack() {
-	if e.offered || e.log.Mirrored() {
-		return
-	}
-	e.offered = true
 	from, until := e.clock.Earliest(), e.clock.Now()
 	e.records.Each(func(_ book.Key, _ []byte, entry book.Entry) { until = max(until, entry.Expires) })
 	if !e.clock.Trusted() {
@@ -225,7 +184,7 @@ func (e *Edge) offerSlack() {
 
 // abandon ends the run at once, with one answer to all that waits. What it has not yet written is lost.
 func (e *Edge) abandon(answer *call.Answer) {
-	e.forbidResuming()
+	e.markRun(false)
 	e.dismissal = answer
 	e.desk.DismissWaiting()
 	e.log.Abandon(answer)

@@ -156,7 +156,7 @@ func TestStrandedReservationsGetAFullLinksRoomBeforeAnyEdgesNewRequests(t *testi
 		for _, stranded := range []int{120, 80} {
 			for range 100 {
 				for _, id := range []unit.NodeID{1, 3} {
-					if a := c.ask(id, c.reserve("alt", 8*mbps, waiting)); a.Reason != call.Kept {
+					if a := c.ask(id, c.reserve("alt", 8*mbps, waiting)); a.Reason != call.LinkFull {
 						t.Fatalf("seed %d: with %d stranded, a new request at e%d is answered %+v", seed, c.node(1).Edge().Stranded+c.node(2).Edge().Stranded, id, a)
 					}
 				}

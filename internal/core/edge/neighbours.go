@@ -15,7 +15,7 @@ import (
 
 // Judged reports whether the disk has all that the edge makes of its disk.Origin.
 func (r *Runner) Judged() bool {
-	return r.idle() || r.standby != nil && r.standby.Wrote() || r.edge != nil && r.edge.log.Synced() >= r.edge.startRecord
+	return r.idle() || r.edge != nil && r.edge.log.Synced() >= r.edge.startRecord
 }
 
 // Bound takes the news that later starts will find nothing against the disk.
@@ -42,7 +42,7 @@ func (r *Runner) SetStewardMemory(bytes int) {
 func (r *Runner) SetUnwitnessed(unwitnessed bool) { r.unwitnessed = unwitnessed }
 
 // InDoubt reports whether a reservation that the edge knows nothing of may still be live. That is so of any start until its verdict.
-func (r *Runner) InDoubt() bool { return r.edge == nil && !r.follows() || r.state.Breaks.InDoubt }
+func (r *Runner) InDoubt() bool { return r.edge == nil || r.state.Breaks.InDoubt }
 
 // LostBefore reports whether the edge's last break is known to have been before a time.
 func (r *Runner) LostBefore(t unit.Time) bool {

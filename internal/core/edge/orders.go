@@ -2,7 +2,6 @@ package edge
 
 import (
 	"errors"
-	"slices"
 
 	"headroom/internal/core/edge/start"
 	"headroom/internal/core/unit"
@@ -21,13 +20,9 @@ func (r *Runner) DeclarePutBack() {
 // AttestDisk takes an operator's word that the disk is bound, and reports whether a start had yet to judge it.
 func (r *Runner) AttestDisk() bool { return r.starting != nil && r.starting.Attest() }
 
-// GiveUp takes an operator's word to do without a backup or the edge's other machine, and reports whether that was awaited.
-func (r *Runner) GiveUp(node unit.NodeID) bool {
-	if slices.Contains(r.awaitedPartner(), node) {
-		r.giveUpPartner()
-		return true
-	}
-	return r.starting != nil && r.starting.GiveUp(node)
+// GiveUp takes an operator's word to do without a backup, and reports whether a start was waiting for it.
+func (r *Runner) GiveUp(backup unit.NodeID) bool {
+	return r.starting != nil && r.starting.GiveUp(backup)
 }
 
 // EndFences has the stewards make quota of some fences, or with no names of all that are not view.Fence.Earlier. The operator attests

@@ -17,7 +17,6 @@ const promptAdoption = 400 * work.Change
 
 func (e *Edge) setPlan(p *plan.Plan) {
 	e.adoption = e.quota.NewAdoption(p)
-	e.adoption.Prepare = work.InOrder(e.desk.Foresee(p), e.adoption.Prepare)
 	if p.OwnerLimit != 0 {
 		e.adoption.Prepare = work.InOrder(e.desk.CountOwners, e.adoption.Prepare)
 	}
@@ -39,7 +38,6 @@ func (e *Edge) adopt() *plan.Plan {
 		e.adoption = nil
 		e.desk.Router.Follow(a.Plan)
 		e.switchTo(a, e.desk.Usage)
-		e.desk.FollowForecasts()
 		e.desk.Router.Rebind(e.plan, e.state.Plan)
 	}
 	e.quota.ForgetDropped()
@@ -58,7 +56,6 @@ func (e *Edge) switchTo(a *quota.Adoption, use *usage.Table) {
 		e.records.SaveState()
 	}
 	e.frames.SetPlan(e.plan)
-	e.pair.SetPlan(e.plan)
 	e.quota.SwitchTo(a, use)
 	e.quota.MarkDown(e.records.Links)
 }

@@ -31,8 +31,6 @@ func (r *Runner) LogKey() (key *wire.LogKey, known bool) {
 		return cmp.Or(r.edge.frames.Shipper.List().Wanted.Key, r.state.Backups.Wanted.Key), true
 	case r.starting != nil && r.starting.Register() != nil:
 		return r.starting.Register().Key, true
-	case r.follows():
-		return r.state.Backups.Wanted.Key, true
 	}
 	return nil, !r.plan.WantsProof()
 }
@@ -44,8 +42,6 @@ func (r *Runner) Proven(m wire.Message) wire.Message {
 		return m
 	case r.edge != nil:
 		return start.Proven(key, r.edge.run().Number, m)
-	case r.follows():
-		return nil
 	default:
 		return start.Proven(key, r.starting.Register().Newest.Number, m)
 	}

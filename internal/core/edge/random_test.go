@@ -100,16 +100,9 @@ func TestUseAndEventsAlwaysAgreeWithTheListing(t *testing.T) {
 			c := startCluster(t, network{spare: "300Mbps", classes: threeClasses}, 0, seed)
 			followed, cursor := map[string]call.Reservation{}, call.EventCursor{}
 			found := map[unit.LinkID]unit.Kbps{} // The last change of the classes found so much under each limit, which ends nothing.
-			named := map[string]string{}         // The class that each Reserve named.
 			for range 60 {
 				for range 20 {
-					requests := []call.Request{c.randomRequest(), c.randomRequest()}
-					for _, r := range requests {
-						if r.Op == call.Reserve {
-							named[r.ID] = r.Class
-						}
-					}
-					c.askAll(0, requests...)
+					c.askAll(0, c.randomRequest(), c.randomRequest())
 				}
 				switch c.Rand.IntN(12) {
 				case 0:
@@ -122,9 +115,6 @@ func TestUseAndEventsAlwaysAgreeWithTheListing(t *testing.T) {
 					classes, before := c.node(0).Plan().Classes, c.list(0, "")
 					c.applyRandomChange()
 					if p := c.node(0).Plan(); !slices.Equal(p.Classes, classes) {
-						for i, r := range before {
-							before[i].Class = named[r.ID] // One that named no class is of whichever is last now.
-						}
 						for _, l := range p.Limits {
 							found[l.ID] = c.listedUse(before, l.Link, l.Class)
 						}

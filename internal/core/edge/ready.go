@@ -15,11 +15,11 @@ import (
 // Ready is all that an edge wants done outside itself. Its parts know it as their Env, so none
 // of them can get the order wrong: Deliver takes the fields from the top down.
 type Ready struct {
-	marks    []mark            // They come first, so that the next process knows of every return that has left.
-	frames   []frame           // They are appended to the edge's log.
-	read     bool              // The log is then read back.
-	messages []message         // They name no position that is not synced.
-	answers  commitlog.Replies // They rest only on what is synced.
+	marks    []mark    // They come first, so that the next process knows of every return that has left.
+	frames   []frame   // They are appended to the edge's log.
+	read     bool      // The log is then read back.
+	messages []message // They name no position that is not synced.
+	answers  []answer  // They rest only on what is synced.
 
 	notes          env.Env
 	written, saved int  // They count the frames of this process.
@@ -40,6 +40,11 @@ type frame struct {
 type message struct {
 	to unit.NodeID
 	wire.Message
+}
+
+type answer struct {
+	ticket call.Ticket
+	call.Answer
 }
 
 // Remember implements env.Env.
@@ -68,17 +73,7 @@ func (*Ready) Bind() { invariant.Check(false, "only the node knows when its disk
 func (r *Ready) Send(to unit.NodeID, m wire.Message) { r.messages = append(r.messages, message{to, m}) }
 
 // Answer implements env.Env.
-func (r *Ready) Answer(t call.Ticket, a *call.Answer) { r.answers.Add(t, a) }
-
-// AnswerAll implements commitlog.Env.
-func (r *Ready) AnswerAll(list commitlog.Replies) (empty commitlog.Replies) {
-	if len(r.answers) == 0 {
-		r.answers, empty = list, r.answers
-		return empty
-	}
-	r.answers = append(r.answers, list...)
-	return emptied(list)
-}
+func (r *Ready) Answer(t call.Ticket, a *call.Answer) { r.answers = append(r.answers, answer{t, *a}) }
 
 // Note implements env.Env. Nothing rests on a note, so it leaves at once.
 func (r *Ready) Note(event string, args ...any) { r.notes.Note(event, args...) }
@@ -90,9 +85,6 @@ func (r *Runner) Deliver() {
 	ready := r.env
 	for _, m := range ready.marks {
 		r.trail.Remember(m.key, m.value)
-		if m.key.Kind == disk.Refusal {
-			r.keepRefusal(m)
-		}
 	}
 	for _, f := range ready.frames {
 		if f.proves {
@@ -108,7 +100,7 @@ func (r *Runner) Deliver() {
 		r.trail.Send(m.to, m.Message)
 	}
 	for i := range ready.answers {
-		r.trail.Answer(ready.answers[i].Ticket, &ready.answers[i].Answer)
+		r.trail.Answer(ready.answers[i].ticket, &ready.answers[i].Answer)
 	}
 	ready.marks, ready.frames, ready.read = emptied(ready.marks), emptied(ready.frames), false
 	ready.messages, ready.answers = emptied(ready.messages), emptied(ready.answers)

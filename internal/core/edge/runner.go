@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"headroom/internal/core/call"
@@ -14,7 +13,6 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/edge/admit"
 	"headroom/internal/core/edge/durable"
-	"headroom/internal/core/edge/pair"
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/edge/start"
@@ -47,13 +45,12 @@ type Config struct {
 
 // site is what lasts as long as the process, through any number of starts.
 type site struct {
-	self    unit.NodeID // This is the edge,
-	machine unit.NodeID // and this the node: the same, or its standby.
-	env     *Ready
-	rand    *rand.Rand
-	clock   *clock.Clock
-	pacer   work.Pacer
-	shelf   *shelf.Shelf
+	self  unit.NodeID
+	env   *Ready
+	rand  *rand.Rand
+	clock *clock.Clock
+	pacer work.Pacer
+	shelf *shelf.Shelf
 
 	features    plan.Features
 	memory      store.Memory
@@ -91,9 +88,6 @@ type Runner struct {
 	job      work.Job   // It replays the log for the next start, or opens the run that the start has decided on.
 	opensBy  *plan.Plan // The run that is being opened has this plan.
 
-	standby *pair.Standby // An edge with two machines has one beside any start, and in place of one while the other leads.
-	half    half
-
 	state   *record.State // It is that of the latest log.
 	readAt  unit.Mono     // The log is to be read then. It is Never unless that is wanted.
 	reading bool
@@ -103,7 +97,7 @@ type Runner struct {
 // Open reads what the disk holds, and begins the first start.
 func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runner, error) {
 	r := &Runner{
-		site: &site{self: c.Plan.EdgeOf(c.Self), machine: c.Self, env: &Ready{notes: c.Trail}, rand: c.Rand, shelf: c.Shelf, features: c.Features, memory: store.Memory{Limit: c.Memory}, diskSpace: c.Space, unsavedPlan: c.UnsavedPlan},
+		site: &site{self: c.Self, env: &Ready{notes: c.Trail}, rand: c.Rand, shelf: c.Shelf, features: c.Features, memory: store.Memory{Limit: c.Memory}, diskSpace: c.Space, unsavedPlan: c.UnsavedPlan},
 		plan: c.Plan, trail: c.Trail, boot: c.Boot, wentBack: c.WentBack, memo: trail.Recall[clock.Memo](c.Boot, clockKey), state: new(record.State), readAt: unit.Never,
 	}
 	if r.idle() {
@@ -115,9 +109,11 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runne
 		Binding: c.Disk, Contested: c.Boot.Contested, Last: trail.Recall[start.Run](c.Boot, runKey),
 		Log: c.Trail.Found(commitlog.ID), PlanWentBack: c.Trail.Found(disk.LogID{Kind: disk.Plan}) == trail.Contradicts,
 	}
-	own, err := r.replay(logs[commitlog.ID])
-	if err != nil {
-		return nil, fmt.Errorf("reservation log: %w", err)
+	own := r.emptyLog()
+	for _, f := range r.framesOf(logs[commitlog.ID]) {
+		if err := own.Replay(f); err != nil {
+			return nil, fmt.Errorf("reservation log: %w", err)
+		}
 	}
 	r.state.Witnessed = quota.RecallWitnesses(c.Boot, r.plan)
 	r.clock = clock.Resume(now, own.Watermark, r.memo, c.Rand)
@@ -142,23 +138,10 @@ func (r *Runner) pacedLog() *durable.Replayed {
 }
 
 // framesOf returns the frames to replay of the disk's log, and notes what else that shows of the disk.
-func (r *Runner) framesOf(c disk.Contents) (disk.Contents, error) {
-	finished, littered, err := record.Finished(c)
-	r.disk.Damaged, r.disk.Littered = r.disk.Damaged || c.Damaged, littered
-	return finished, err
-}
-
-// replay replays the log that the process has found, all at once.
-func (r *Runner) replay(found disk.Contents) (*durable.Replayed, error) {
-	own := r.emptyLog()
-	log, err := r.framesOf(found)
-	if err == nil {
-		err = own.ReplayEarlier(log.Earlier)
-	}
-	for i := 0; i < len(log.Frames) && err == nil; i++ {
-		err = own.Replay(log.Frames[i])
-	}
-	return own, err
+func (r *Runner) framesOf(c disk.Contents) []disk.Frame {
+	frames := record.Finished(c.Frames)
+	r.disk.Damaged, r.disk.Littered = r.disk.Damaged || c.Damaged, len(frames) < len(c.Frames)
+	return frames
 }
 
 func (r *Runner) begin(own *durable.Replayed) {
@@ -166,15 +149,8 @@ func (r *Runner) begin(own *durable.Replayed) {
 		own.State.Witnessed.Take(w)
 	}
 	r.disk.Refuted, r.disk.InPlace = own.Refuted, own.InPlace
-	r.state = own.State
-	r.standBy(own)
-	r.start(own, r.disk)
-}
-
-func (r *Runner) start(own *durable.Replayed, d start.Disk) {
-	r.starting = start.New(start.Config{
-		Self: r.self, Run: r.half.nextRun(r.rand), Machine: r.machine, Partner: r.partner(),
-		Plan: r.plan, Env: r.env, Clock: r.clock, Pacer: &r.pacer, Rand: r.rand, Disk: d, Own: own, Empty: r.pacedLog,
+	r.state, r.starting = own.State, start.New(start.Config{
+		Self: r.self, Plan: r.plan, Env: r.env, Clock: r.clock, Pacer: &r.pacer, Rand: r.rand, Disk: r.disk, Own: own, Empty: r.pacedLog,
 		Write: func(f disk.Frame) {
 			if f.Trim {
 				r.env.proves = true
@@ -201,7 +177,6 @@ func (r *Runner) follow() {
 	r.job = work.InOrder(opening, func() bool {
 		r.env.proves = true
 		r.starting, r.opensBy, r.state, r.edge = nil, nil, out.Log.State, e
-		r.endShift()
 		e.records.Fit(r.memory)
 		if e.begin(out, r.boot); e.plan != r.plan {
 			e.setPlan(r.plan)
@@ -230,7 +205,7 @@ func (r *Runner) drop(answer *call.Answer) {
 		e.abandon(answer)
 		r.disk.Last = start.Run{Mark: cmp.Or(e.registered, r.disk.Last.Mark)}
 	}
-	r.starting, r.standby, r.edge, r.job, r.opensBy, r.readAt = nil, nil, nil, nil, nil, unit.Never
+	r.starting, r.edge, r.job, r.opensBy, r.readAt = nil, nil, nil, nil, unit.Never
 }
 
 var startingAgain = call.Answer{Outcome: call.Unavailable, Cause: "the edge is starting again; the request may yet take effect, so repeat it"}
@@ -255,8 +230,7 @@ func (r *Runner) Loaded(c disk.Contents) {
 	case c.Unread:
 		r.readAgain(nil)
 	default:
-		log, _ := r.framesOf(c) // Only a stream can fail, and a read gives none.
-		r.job = r.replaying(log.Frames)
+		r.job = r.replaying(r.framesOf(c))
 	}
 }
 
@@ -288,17 +262,13 @@ func (r *Runner) replaying(frames []disk.Frame) work.Job {
 // Receive takes a message from a steward or a backup.
 func (r *Runner) Receive(from unit.NodeID, m wire.Message) {
 	switch e := r.edge; {
-	case r.showsTwin(m):
-		r.endForGood()
 	case r.starting != nil:
 		r.starting.Receive(from, m)
 		if r.starting.Superseded() {
 			r.standDown()
 		}
 	case e == nil:
-	case r.showsTakeover(m):
-		r.standDown()
-	case !r.RunEnded() && start.Supersedes(m, e.run()):
+	case !e.frames.IsClosing() && start.Supersedes(m, e.run()):
 		r.standDown()
 	case !e.state.Lineage.Lacks(start.Testimony(m)):
 		e.receive(from, m)
@@ -313,15 +283,12 @@ func (r *Runner) Saved(frames int) {
 	r.env.saved += frames
 	if r.edge != nil {
 		r.edge.saved(frames)
-	} else if r.standby != nil {
-		r.standby.Saved(frames)
 	}
 }
 
 // Flush does what is due, and returns when to call it again.
 func (r *Runner) Flush() unit.Mono {
 	wake := unit.Never
-	r.followLeader()
 	switch r.runJob(); {
 	case r.job != nil: // The pacer wakes the node.
 	case r.starting != nil:
@@ -339,7 +306,7 @@ func (r *Runner) Flush() unit.Mono {
 	if r.edge != nil {
 		wake = r.edge.flush()
 	}
-	return min(wake, r.flushHalf())
+	return wake
 }
 
 // markClock leaves the time for the next process of this boot, but not a time that has leapt before the log says so.
@@ -370,14 +337,10 @@ func homeIn(p *plan.Plan, edge unit.NodeID) (_ wire.Group, ok bool) {
 func (r *Runner) SetPlan(p *plan.Plan) {
 	old, hadHome := homeIn(r.plan, r.self)
 	home, hasHome := homeIn(p, r.self)
-	newPartner := !slices.Equal(r.plan.Halves(r.self), p.Halves(r.self))
 	r.plan, r.env.twice = p, start.Distrust(p, r.self) == ""
 	switch {
-	case r.starting == nil && r.edge == nil && r.standby == nil:
-	case newPartner && r.edge == nil:
-		r.restart()
 	case r.starting == nil && r.edge == nil:
-	case !r.RunEnded() && (hadHome != hasHome || old.Steward != home.Steward || old != home && (r.edge == nil || !r.edge.isRegistered())):
+	case !r.RunEnded() && (hadHome != hasHome || old.Steward != home.Steward || old != home && !r.Serves()):
 		r.restart()
 	case r.edge != nil:
 		r.edge.setPlan(p)
@@ -414,9 +377,6 @@ func (r *Runner) Expect(requests []call.Request) {
 		r.edge.desk.Expect(requests)
 	}
 }
-
-// Restoring reports whether a start is fetching, reading or saving a backup's copy.
-func (r *Runner) Restoring() bool { return r.starting != nil && r.starting.Restoring() }
 
 // Serves reports whether requests may be decided.
 func (r *Runner) Serves() bool { return r.edge != nil && r.edge.serves() }

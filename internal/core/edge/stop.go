@@ -19,16 +19,7 @@ var ErrSuperseded = errors.New("a later start of this edge, on another disk or m
 
 var superseded = call.Answer{Outcome: call.Unavailable, Cause: "another machine has taken over this edge"}
 
-// standDown is for a start or a run that has heard of a later one.
 func (r *Runner) standDown() {
-	if _, paired := r.plan.Partner(r.machine); paired {
-		r.makeWay()
-	} else {
-		r.endForGood()
-	}
-}
-
-func (r *Runner) endForGood() {
 	r.env.Note("this run has been superseded, and stops for good")
 	r.drop(&superseded)
 	r.ended = view.Superseded
@@ -42,7 +33,6 @@ func (r *Runner) Close(alone bool) {
 	if r.edge != nil {
 		r.edge.close(alone)
 	} else {
-		r.half.relieved = r.half.relieved || r.standby != nil && r.standby.Led()
 		r.drop(nil)
 	}
 	r.ended = cmp.Or(r.ended, view.Closed)
@@ -62,7 +52,7 @@ func (r *Runner) Closed() bool {
 // Unbacked returns ErrUnbacked if the process is stopping, and a new folder could not take over from it.
 func (r *Runner) Unbacked() error {
 	_, hasHome := r.plan.Home(r.self)
-	backed := r.edge != nil && r.edge.frames.Secured() || r.half.relieved
+	backed := r.edge != nil && r.edge.frames.Secured()
 	if r.ended != view.Closed || backed || !hasHome || len(r.state.Lineage) == 0 {
 		return nil
 	}

@@ -18,12 +18,10 @@ func (l *Ledger) adopt(a *Adopt) bool {
 	first, awaited := len(l.Links) == 0, map[unit.NodeID][]unit.LinkID{}
 	l.Begun, l.Features = a.Plan, max(l.Features, a.Features)
 	if !a.More {
-		l.Plan, l.Claims = a.Plan, slices.DeleteFunc(l.Claims, l.settled)
+		l.Plan = a.Plan
 	}
 	for _, s := range a.Links {
-		link, _ := l.setCapacity(s.Link, s.Link, s.Capacity)
-		l.rename(link, s.Naming)
-		l.setPartners(link, s.Partners)
+		l.setCapacity(s.Link, s.Link, s.Capacity)
 		for _, node := range s.Awaited {
 			awaited[node] = append(awaited[node], s.Link)
 		}
@@ -69,16 +67,13 @@ func (l *Ledger) setLimits(limits []Limit) (added []*Link) {
 	for c := range l.charges {
 		var copies []wire.Amount
 		for _, limit := range added {
-			if held := l.covers(c, limit); held > 0 {
+			if held := c.Total(limit.Of).Quota(); held > 0 {
 				copies = append(copies, wire.Amount{Link: limit.ID, Kbps: held})
 			}
 		}
 		if len(copies) > 0 {
 			l.raise(c, copies, c.Deadline, c)
 		}
-	}
-	for _, limit := range added {
-		l.copyLoans(limit)
 	}
 	return added
 }
@@ -90,7 +85,6 @@ func (l *Ledger) dropLimits(sorted []unit.LinkID) {
 		return listed && plan.IsLimit(id)
 	}
 	l.Links = slices.DeleteFunc(l.Links, func(k *Link) bool { return gone(k.ID) })
-	l.Loans = slices.DeleteFunc(l.Loans, func(n Loan) bool { return gone(n.Link) })
 	for c := range l.charges {
 		c.Totals = slices.DeleteFunc(c.Totals, func(t Total) bool { return gone(t.Link) })
 	}

@@ -30,8 +30,6 @@ func (l *Ledger) perform(op Op) bool {
 		return l.refute(op.Refute)
 	case op.SetSecret != nil:
 		return l.setSecret(*op.SetSecret)
-	case op.WitnessSecret != nil:
-		return l.witnessSecret()
 	case op.Disown != nil:
 		return l.disown(op.Disown)
 	case op.Seat != nil:
@@ -40,18 +38,6 @@ func (l *Ledger) perform(op Op) bool {
 		return l.grant(op.Grant)
 	case op.Return != nil:
 		return l.takeBack(op.Return)
-	case op.Succeed != nil:
-		return l.succeed()
-	case op.Tally != nil:
-		return l.tally(op.Tally)
-	case op.Launch != nil:
-		return l.launch(op.Launch)
-	case op.Pay != nil:
-		return l.pay(op.Pay)
-	case op.Declare != nil:
-		return l.declareLoan(*op.Declare)
-	case op.Reconcile != nil:
-		return l.reconcile(op.Reconcile)
 	case op.Tick != nil:
 		l.Stopwatch = max(l.Stopwatch, *op.Tick)
 		return true
@@ -63,8 +49,6 @@ func (l *Ledger) perform(op Op) bool {
 		return l.takeNumber(op.TakeNumber)
 	case op.List != nil:
 		return l.list(op.List)
-	case op.Pair != nil:
-		return l.pair(op.Pair)
 	case op.Reclaim != nil:
 		return l.reclaim(op.Reclaim)
 	case op.Lapse != nil:
@@ -108,17 +92,7 @@ func (l *Ledger) grant(t *Transfer) bool {
 		return false
 	}
 	more := []wire.Amount{{Link: t.Link, Kbps: t.Total - a.Total(t.Link).Granted}}
-	return l.extend(a, more, a.Deadline, t.Floats)
-}
-
-// extend raises an account from the pool. If that is unheld, the edge's statements need not wait for its commit.
-func (l *Ledger) extend(a *Account, more []wire.Amount, until Deadline, unheld bool) bool {
-	changedAt := l.changedAt[a.Node]
-	ok := l.raise(&a.Charge, more, until, fromPool)
-	if unheld {
-		l.changedAt[a.Node] = changedAt
-	}
-	return ok
+	return l.raise(&a.Charge, more, a.Deadline, fromPool)
 }
 
 func (l *Ledger) takeBack(t *Transfer) bool {
@@ -140,7 +114,7 @@ func (l *Ledger) renew(r *Renew) bool {
 		return false
 	}
 	a.Mark.Pos, a.Renewed = max(a.Mark.Pos, r.Caller.Pos), r.Term.Now
-	return l.extend(a, nil, l.deadline(r.Term), r.Untold)
+	return l.raise(&a.Charge, nil, l.deadline(r.Term), fromPool)
 }
 
 func (l *Ledger) deadline(t Term) Deadline {
@@ -159,19 +133,12 @@ func (l *Ledger) checkIn(c *CheckIn) bool {
 		return false
 	case a.Epoch != r.SeenEpoch, a.Mark != r.SeenMark, r.Forfeited != slices.Contains(l.Forfeited, c.Node):
 		return false // The edge has judged its log by something else than the account now says.
-	case a.Mooring == Unreported && r.Use == nil:
-		return false // It has seen a standing from before the election.
 	case !known:
 		l.Accounts = slices.Insert(l.Accounts, i, a)
 		a.Epoch = 1
 		l.declare(a, c)
 	case a.Mark.Incarnation != r.Mark.Incarnation:
 		l.fence(a)
-	default:
-		l.recoverUse(a, r.Use)
-	}
-	if a.Mark.Run != r.Mark.Run {
-		l.beginAlone(c.Node)
 	}
 	a.Mark, a.Open, a.Renewed = r.Mark, true, c.Term.Now
 	l.withdrawOffer(c.Node)
@@ -185,7 +152,6 @@ func (l *Ledger) endEpoch(a *Account, why evidence) bool {
 	if !l.empty(&a.Charge, why) {
 		return false
 	}
-	l.setMooring(&a.Charge, Moored)
 	a.Totals, a.Open = nil, false
 	a.Epoch++
 	return true

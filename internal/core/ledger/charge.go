@@ -18,8 +18,6 @@ import (
 //
 // So a charge rises only from the pool, or out of another charge that already covers the same
 // reservations, whose deadline comes with it. It falls only on evidence that less is needed.
-// That other charge may be in books that are lost: see inheritance.go.
-// A grant that is not yet committed is covered by the pool, or by what is withheld of it: see float.go.
 
 // Charge is what is held for one incarnation of an edge, and until when.
 type Charge struct {
@@ -30,8 +28,6 @@ type Charge struct {
 
 	// Renewed is when the incarnation last asked for a horizon, or zero. It is only shown to operators.
 	Renewed unit.Time `pb:"5"`
-
-	Mooring Mooring `pb:"50" since:"6"`
 }
 
 // Total is the running totals of one charge on one link.
@@ -73,8 +69,8 @@ func whole(_ unit.LinkID, held unit.Kbps) unit.Kbps { return held }
 
 // covers is how much of a link or a limit the charge's reservations may take. Whatever holds a
 // link may be of any class, so it covers a limit on which the charge has no amount of its own.
-func (l *Ledger) covers(c *Charge, link *Link) unit.Kbps {
-	return max(c.Total(link.ID).Quota()+c.MayLack(link), c.Total(link.Of).Quota()+c.MayLack(l.Link(link.Of)))
+func (c *Charge) covers(link *Link) unit.Kbps {
+	return max(c.Total(link.ID).Quota(), c.Total(link.Of).Quota())
 }
 
 // fromPool is the cover of a raise that takes what nobody holds.
@@ -86,14 +82,17 @@ func (l *Ledger) raise(c *Charge, more []wire.Amount, until Deadline, cover *Cha
 	for _, m := range more {
 		link := l.Link(m.Link)
 		if cover != fromPool {
-			invariant.Check(cover.Node == c.Node && m.Kbps <= l.covers(cover, link), "a charge takes no more from another than that holds")
+			invariant.Check(cover.Node == c.Node && m.Kbps <= cover.covers(link), "a charge takes no more from another than that holds")
 			until = until.orLater(cover.Deadline)
 		} else if link == nil || m.Kbps <= 0 || m.Kbps > link.Pool() {
 			return false
 		}
 	}
 	for _, m := range more {
-		i := l.openTotal(c, m.Link)
+		i, ok := c.findTotal(m.Link)
+		if !ok {
+			c.Totals = slices.Insert(c.Totals, i, Total{Link: m.Link})
+		}
 		t := c.Totals[i]
 		t.Granted += m.Kbps
 		l.book(c, i, t, cover == fromPool)
@@ -207,8 +206,7 @@ func (l *Ledger) check() {
 func (l *Ledger) Audit() error {
 	sums := make(map[unit.LinkID]*Link, len(l.Links))
 	for _, link := range l.Links {
-		sums[link.ID] = &Link{ID: link.ID, Of: link.Of, Capacity: link.Capacity, Lowered: link.Lowered && link.Unknown > 0, Naming: link.Naming, Deputies: link.Deputies}
-		sums[link.ID].Withheld = Withholding{Kbps: max(link.Withheld.Kbps, 0), Each: link.Withheld.Each}
+		sums[link.ID] = &Link{ID: link.ID, Of: link.Of, Capacity: link.Capacity, Lowered: link.Lowered && link.Unknown > 0}
 	}
 	for c := range l.charges {
 		for i, t := range c.Totals {
@@ -216,17 +214,7 @@ func (l *Ledger) Audit() error {
 				return fmt.Errorf("node %d has the impossible total %+v", c.Node, t)
 			}
 			sums[t.Link].count(c, t, +1)
-			if c.Mooring == Unreported {
-				sums[t.Link].Withheld.Holders++
-			}
 		}
-	}
-	for i := range l.Loans {
-		n := &l.Loans[i]
-		if sums[n.Link] == nil || n.Balance.Amount() < 0 {
-			return fmt.Errorf("the loan %+v is impossible", *n)
-		}
-		sums[n.Link].countLoan(n, +1)
 	}
 	for _, link := range l.Links {
 		if *link != *sums[link.ID] {

@@ -36,10 +36,9 @@ func (l *Ledger) RefoundingFence(node unit.NodeID) *Fence {
 
 // addFence makes a fence of all that a charge holds, unless that is nothing.
 func (l *Ledger) addFence(name unit.IncarnationID, of *Charge) {
-	if held := of.amounts(whole); len(held) > 0 || of.Mooring == Unreported {
+	if held := of.amounts(whole); len(held) > 0 {
 		f := &Fence{Charge: Charge{Node: of.Node, Fence: true, Renewed: of.Renewed}, Name: name}
 		l.raise(&f.Charge, held, of.Deadline, of)
-		l.passMooring(of, &f.Charge)
 		_, end := l.findFences(f.Node)
 		l.Fences = slices.Insert(l.Fences, end, f)
 	}
@@ -49,7 +48,6 @@ func (l *Ledger) dropFence(f *Fence, why evidence) bool {
 	if !l.empty(&f.Charge, why) {
 		return false
 	}
-	l.setMooring(&f.Charge, Moored)
 	from, _ := l.findFences(f.Node)
 	at := from + slices.Index(l.Fences[from:], f)
 	l.Fences = slices.Delete(l.Fences, at, at+1)
@@ -116,11 +114,8 @@ func (l *Ledger) attest(w *Attestation) (changed bool) {
 			spare := f.amounts(l.measure(w.Keep).beyond)
 			changed = len(spare) > 0 && l.lower(&f.Charge, spare, f.Deadline, evidence{kind: attested}) || changed
 		default:
-			fenced := l.measure(f.amounts(whole))
 			l.raise(&a.Charge, f.amounts(whole), a.Deadline, &f.Charge)
-			l.passMooring(&f.Charge, &a.Charge)
 			l.dropFence(f, evidence{kind: attested})
-			l.recoverRestored(a, w.Keep, fenced)
 			changed = true
 		}
 	}

@@ -54,11 +54,6 @@ type Ledger struct {
 	// Secret tags the promises after the first SecretAt operations. It never changes, so books that have gone back still know their later tags.
 	Secret   proof.Secret `pb:"21" since:"6"`
 	SecretAt uint64       `pb:"22" since:"6"`
-	// SecretWitnessed says that an edge has taken such a promise, and so would keep any copy of the books that lacks the secret from leading.
-	SecretWitnessed bool `pb:"45" since:"6"`
-
-	Loans  []Loan  `pb:"30" since:"6"` // Sorted by link, and then by steward.
-	Claims []Claim `pb:"40" since:"6"` // These links were still charged for when a plan forgot them.
 
 	changedAt map[unit.NodeID]uint64
 	effect    effect
@@ -71,44 +66,27 @@ type Link struct {
 	Capacity unit.Kbps   `pb:"3"`
 	Quota    unit.Kbps   `pb:"4"` // The sum over the accounts.
 	Fenced   unit.Kbps   `pb:"5"` // The sum over the fences of known amount.
-	Unknown  int         `pb:"6"` // So many fences and loans are of unknown amount.
+	Unknown  int         `pb:"6"` // So many fences hold an unknown amount.
 
 	// Lowered keeps a link draining for as long as an unknown amount hides whether it fits a lower capacity.
 	Lowered bool `pb:"7"`
-
-	Loans    Loaned      `pb:"12" since:"6"`
-	Deputies int         `pb:"13" since:"6"` // The link has so many stewards beside its root.
-	Naming   Naming      `pb:"40" since:"6"`
-	Withheld Withholding `pb:"50" since:"6"`
 }
 
 // Frozen is what the fences keep from being granted. An unknown amount takes all that is left.
 func (l *Link) Frozen() unit.Kbps {
 	if l.Unknown > 0 {
-		return max(l.Fenced, l.Room()-l.Quota-l.Withheld.Kbps)
+		return max(l.Fenced, l.Capacity-l.Quota)
 	}
 	return l.Fenced
 }
 
 // Pool is what may be granted.
-func (l *Link) Pool() unit.Kbps {
-	if l.Loans.Recalled {
-		return 0
-	}
-	return max(0, l.Room()-l.Quota-l.Withheld.Kbps-l.Frozen())
-}
+func (l *Link) Pool() unit.Kbps { return max(0, l.Capacity-l.Quota-l.Frozen()) }
 
 // Draining reports whether edges must give back all that they can, because the capacity was lowered.
-func (l *Link) Draining() bool {
-	return l.Lowered || l.Loans.Recalled || l.Held()+l.Lent() > l.Capacity
-}
+func (l *Link) Draining() bool { return l.Lowered || l.Quota+l.Fenced > l.Capacity }
 
-// Held is all that the steward's own edges are known to be charged.
-func (l *Link) Held() unit.Kbps { return l.Quota + l.Withheld.Kbps + l.Fenced }
-
-func (l *Link) fits() bool {
-	return l.Unknown == 0 && l.Held() <= l.Room() && !l.Loans.Recalled
-}
+func (l *Link) fits() bool { return l.Unknown == 0 && l.Quota+l.Fenced <= l.Capacity }
 
 // Deadline is a horizon by both clocks.
 type Deadline struct {
@@ -170,8 +148,7 @@ func Restore(snapshot []byte) (*Ledger, error) {
 func (l *Ledger) Clone() *Ledger {
 	c := *l
 	c.Offers, c.Forfeited, c.Promises = slices.Clone(l.Offers), slices.Clone(l.Forfeited), slices.Clone(l.Promises)
-	c.Bequests, c.Claims, c.Registers = slices.Clone(l.Bequests), slices.Clone(l.Claims), cloneEach(l.Registers)
-	c.Loans = slices.Clone(l.Loans)
+	c.Bequests, c.Registers = slices.Clone(l.Bequests), cloneEach(l.Registers)
 	c.Links, c.Accounts, c.Fences = cloneEach(l.Links), cloneEach(l.Accounts), cloneEach(l.Fences)
 	c.changedAt, c.effect = map[unit.NodeID]uint64{}, effect{}
 	for charge := range c.charges {

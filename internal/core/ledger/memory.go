@@ -33,13 +33,9 @@ func (l *Ledger) Promised(edge unit.NodeID) wire.Promise {
 
 func (l *Ledger) number(op *Op) {
 	if edge, promises := op.promisee(); promises {
-		l.promise(edge)
+		l.Promises = append(l.Promises, make([]wire.Promise, max(0, int(edge)+1-len(l.Promises)))...)
+		l.Promises[edge] = wire.Promise(l.Applied)
 	}
-}
-
-func (l *Ledger) promise(edge unit.NodeID) {
-	l.Promises = append(l.Promises, make([]wire.Promise, max(0, int(edge)+1-len(l.Promises)))...)
-	l.Promises[edge] = wire.Promise(l.Applied)
 }
 
 // Testimony is an edge's word for the last promise that it was made.
@@ -55,12 +51,6 @@ func (l *Ledger) refute(t *Testimony) bool {
 
 // HasSecret reports whether the ledger's promises are tagged.
 func (l *Ledger) HasSecret() bool { return l.Secret != proof.Secret{} }
-
-func (l *Ledger) witnessSecret() bool {
-	first := !l.SecretWitnessed
-	l.SecretWitnessed = true
-	return first
-}
 
 func (l *Ledger) setSecret(s proof.Secret) bool {
 	first := !l.HasSecret()

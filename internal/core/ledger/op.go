@@ -39,16 +39,7 @@ type Op struct {
 	List       *Listing         `pb:"22"`
 	Restate    *Ledger          `pb:"23"` // Become this ledger. It stands for an entry of an earlier release, whose rules are gone.
 
-	SetSecret     *proof.Secret `pb:"24" since:"6"`
-	WitnessSecret *bool         `pb:"45" since:"6"`
-	Pair          *Pairing      `pb:"35" since:"6"`
-
-	Succeed   *unit.Term `pb:"50" since:"6"` // Begin this term, and withhold what earlier leaders may have floated.
-	Tally     *Tally     `pb:"51" since:"6"`
-	Launch    *Launching `pb:"52" since:"6"`
-	Pay       *Payment   `pb:"30" since:"6"`
-	Declare   *LoanID    `pb:"31" since:"6"`
-	Reconcile *LoanNews  `pb:"32" since:"6"`
+	SetSecret *proof.Secret `pb:"24" since:"6"`
 }
 
 // Caller is the run that an operation is for. Operations for any but an account's current
@@ -65,8 +56,6 @@ type Transfer struct {
 	Caller Caller      `pb:"1"`
 	Link   unit.LinkID `pb:"2"`
 	Total  unit.Kbps   `pb:"3"`
-
-	Floats bool `pb:"4" since:"6"` // It is a grant of which the edge may hear before it is committed.
 }
 
 // Term is a horizon, given as a length from the leader's time.
@@ -79,8 +68,6 @@ type Term struct {
 type Renew struct {
 	Caller Caller `pb:"1"`
 	Term   Term   `pb:"2"`
-
-	Untold bool `pb:"3" since:"6"` // Statements go on with the old horizon until it is committed.
 }
 
 // CheckIn makes a run the account's current one, if the account is still as the edge saw it.
@@ -140,7 +127,7 @@ type Adopt struct {
 	More     bool          `pb:"6"` // The ledger has the plan only after a later operation.
 	Term     Term          `pb:"7"` // At a refounding, the old ledger's reservations can last this long.
 
-	Debts []*Fence `pb:"8" since:"6"` // Old ledgers charged these to edges that no link awaits. They count from Term.Now.
+	Debts []*Fence `pb:"8" since:"6"` // At a refounding, the old ledger charged these to edges that no link awaits.
 }
 
 // Setting is a link as a plan has it.
@@ -148,8 +135,6 @@ type Setting struct {
 	Link     unit.LinkID   `pb:"1"`
 	Capacity unit.Kbps     `pb:"2"`
 	Awaited  []unit.NodeID `pb:"3"` // At a refounding, these edges may hold quota from the old ledger.
-	Partners Partners      `pb:"12" since:"6"`
-	Naming   Naming        `pb:"40" since:"6"`
 }
 
 // Limit is a class's limit as a plan has it.

@@ -15,10 +15,6 @@ type Register struct {
 	Numbered wire.Run        `pb:"2"` // This run took the last number.
 	ListedBy unit.RunID      `pb:"3"` // The list counts this run's changes.
 	List     wire.BackupList `pb:"4"`
-
-	NumberedOn wire.Halves `pb:"5" since:"6"`
-	Holders    wire.Halves `pb:"6" since:"6"` // The logs of these machines have all that the edge has confirmed.
-	Pairings   uint32      `pb:"7" since:"6"` // The numbered run has changed them so often.
 }
 
 // Numbering gives a run the next number, unless a higher one than it has seen is known.
@@ -29,8 +25,6 @@ type Numbering struct {
 	Generation unit.Generation `pb:"4"` // It is the steward's own.
 	Heard      Caller          `pb:"5"` // The leader has heard the account's run get this far.
 	Presumed   []wire.Listing  `pb:"6"` // This is the list, if the ledger has none.
-
-	On wire.Halves `pb:"7" since:"6"`
 }
 
 // Listing replaces an edge's list of backups.
@@ -38,15 +32,6 @@ type Listing struct {
 	Node unit.NodeID     `pb:"1"`
 	Run  unit.RunID      `pb:"2"`
 	List wire.BackupList `pb:"3"`
-}
-
-// Pairing replaces an edge's holders.
-type Pairing struct {
-	Node    unit.NodeID   `pb:"1" since:"6"`
-	Run     unit.RunID    `pb:"2" since:"6"`
-	Change  uint32        `pb:"3" since:"6"`
-	Holders wire.Halves   `pb:"4" since:"6"`
-	From    unit.Position `pb:"5" since:"6"` // They all had the log this far.
 }
 
 // Register returns an edge's register, or nil if it has neither taken a number nor listed its backups here.
@@ -87,7 +72,7 @@ func (l *Ledger) superseded(node unit.NodeID, m unit.Mark) bool {
 	return newest.Number > m.Number && newest.ID != m.Run
 }
 
-// takeNumber leaves the holders and the account's run and incarnation alone: only a check-in says that a start has passed its verdict.
+// takeNumber leaves the account's run and incarnation alone: only a check-in says that a start has passed its verdict.
 func (l *Ledger) takeNumber(n *Numbering) bool {
 	if n.Run == 0 || n.Seen < l.Newest(n.Node).Number || n.Seen.Generation() > n.Generation {
 		return false
@@ -95,9 +80,7 @@ func (l *Ledger) takeNumber(n *Numbering) bool {
 	if a := l.Account(n.Node); a != nil && a.Mark.Run == n.Heard.Run {
 		a.Mark.Pos = max(a.Mark.Pos, n.Heard.Pos)
 	}
-	r := l.openRegister(n.Node, n.Presumed)
-	r.Numbered = wire.Run{Number: max(n.Seen+1, unit.FirstRun(n.Generation)), ID: n.Run}
-	r.NumberedOn, r.Pairings = n.On, 0
+	l.openRegister(n.Node, n.Presumed).Numbered = wire.Run{Number: max(n.Seen+1, unit.FirstRun(n.Generation)), ID: n.Run}
 	l.stamp(n.Node)
 	return true
 }
@@ -111,30 +94,6 @@ func (l *Ledger) list(next *Listing) bool {
 		return false
 	}
 	r.ListedBy, r.List = next.Run, next.List
-	l.stamp(next.Node)
-	return true
-}
-
-// beginAlone takes the first check-in of a run, which is about to confirm what only its own machine has.
-func (l *Ledger) beginAlone(node unit.NodeID) {
-	if r := l.Register(node); r != nil {
-		r.Holders = r.NumberedOn
-	}
-}
-
-// pair lets a run drop a holder before it has checked in, which at a refounded home it may be unable to do until then.
-func (l *Ledger) pair(next *Pairing) bool {
-	r, a := l.Register(next.Node), l.Account(next.Node)
-	checkedIn := a != nil && a.Mark.Run == next.Run
-	switch {
-	case r == nil, next.Run != r.Numbered.ID, next.Run != l.Newest(next.Node).ID, next.Change <= r.Pairings:
-		return false
-	case checkedIn:
-		a.Mark.Pos = max(a.Mark.Pos, next.From)
-	case next.Holders != r.NumberedOn:
-		return false
-	}
-	r.Holders, r.Pairings = next.Holders, next.Change
 	l.stamp(next.Node)
 	return true
 }

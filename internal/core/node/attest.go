@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"headroom/internal/core/plan"
-	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 )
 
@@ -29,8 +28,7 @@ func (n *Node) Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch
 }
 
 // TakeOrder lets this process found the stewards that a plan refounds on this node, once that plan is adopted.
-// All their founders must be given the same secret, which is zero unless the plan wants proof.
-func (n *Node) TakeOrder(next *plan.Plan, secret proof.Secret) { n.host.TakeOrder(next, secret) }
+func (n *Node) TakeOrder(next *plan.Plan) { n.host.TakeOrder(next) }
 
 // VouchForReplicas lets this node's replicas stop waiting for other members, and returns their
 // stewards. The operator attests that this disk has lost nothing and has not been cloned.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"headroom/internal/core/ledger"
-	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 )
 
@@ -19,11 +18,9 @@ func (n *Node) Legacy(id unit.StewardID) ledger.Inheritance {
 // Inherit gives a steward that is about to be refounded on this node what its old replicas knew.
 func (n *Node) Inherit(id unit.StewardID, i ledger.Inheritance) { n.inherited[id] = i }
 
-func (n *Node) firstState(id unit.StewardID, secret proof.Secret) []byte {
-	inheritance, refounded := n.inherited[id]
-	if !refounded && secret == (proof.Secret{}) {
-		return nil
+func (n *Node) firstState(id unit.StewardID) []byte {
+	if inheritance, ordered := n.inherited[id]; ordered {
+		return inheritance.Snapshot()
 	}
-	inheritance.Secret = secret
-	return inheritance.Snapshot()
+	return nil
 }

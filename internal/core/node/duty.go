@@ -27,9 +27,6 @@ func (n *Node) handedOver() bool {
 // Saturated reports whether this is a steward machine whose last Flush left work undone.
 func (n *Node) Saturated() bool { return n.pacer.Dedicated && n.pacer.Behind() }
 
-// Rushed reports whether callers wait for the work that the last Flush left undone, since the edge is restoring its log.
-func (n *Node) Rushed() bool { return n.pacer.Behind() && n.edge.Restoring() }
-
 func (n *Node) updateDuty() {
 	d, fitness := &n.duty, replica.Fit
 	switch {

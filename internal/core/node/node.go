@@ -43,8 +43,7 @@ type Config struct {
 
 	Space func() disk.Space // It says what the edge's log has of the disk. Nil means no limit.
 
-	SharedPlans planlog.Commons    // It is set if many nodes share the memory of their plans, so that none gains by cutting one down.
-	Background  planlog.Background // It keeps the encoding of a large plan out of the node's steps.
+	SharedPlan bool // Many nodes share the memory of Plan, so none gains by encoding it or cutting it down at its start.
 
 	// Planned, if it is set, is given the newest plan before the logs are replayed. Its error ends the start.
 	Planned func(*plan.Plan) error
@@ -67,7 +66,6 @@ type Node struct {
 	keeper   *backup.Keeper
 	shelf    *shelf.Shelf
 	post     *bundler
-	halves   *halves
 	plans    *planlog.Log
 	duty     duty
 	reach    reach
@@ -110,29 +108,24 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 		}
 	}
 	post := newBundler(e, c.Self, p)
-	halves := &halves{bundler: post, speakers: map[unit.NodeID]unit.NodeID{}}
-	teller := &teller{Env: halves}
+	teller := &teller{Env: post}
 	saves := &saves{Env: teller}
-	marks, err := trail.New(saves, c.Boot.Marks, logs)
-	if err != nil {
-		return nil, err
-	}
+	marks := trail.New(saves, c.Boot.Marks, logs)
 	marks.Believe(planlog.ID, true)
 	e = marks
-	n := &Node{self: c.Self, env: e, post: post, halves: halves, trail: marks, saves: saves, features: c.Features, marked: !c.NoBootMark && !c.Boot.Contested, unbound: c.Disk.Origin != disk.Own, plans: plans, memory: c.Memory}
+	n := &Node{self: c.Self, env: e, post: post, trail: marks, saves: saves, features: c.Features, marked: !c.NoBootMark && !c.Boot.Contested, unbound: c.Disk.Origin != disk.Own, plans: plans, memory: c.Memory}
 	n.twins.heard, n.disputes = map[unit.NodeID]wire.Alive{}, map[disputer]dispute{}
 	n.spreading.behind = map[unit.NodeID]straggler{}
 	n.inherited = map[unit.StewardID]ledger.Inheritance{}
 	hosted := slices.ContainsFunc(slices.Collect(maps.Keys(logs)), func(id disk.LogID) bool { return id.Kind == disk.Replica })
 	hosts := func() bool { return n.host == nil && hosted || n.host != nil && len(n.host.Groups()) > 0 }
-	plans.Start(planlog.Config{Self: c.Self, Env: e, Now: func() unit.Mono { return n.clock.Mono() }, Hosts: hosts, Commons: c.SharedPlans, Background: c.Background})
+	plans.Start(planlog.Config{Self: c.Self, Env: e, Now: func() unit.Mono { return n.clock.Mono() }, Hosts: hosts}, c.SharedPlan)
 	p = plans.Current()
 	post.plan, c.Plan = p, nil // The closures below would keep the folder's plan in memory.
 	n.shelf = shelf.Open(shelf.Config{
-		Self: p.EdgeOf(c.Self), Machine: c.Self, Plan: p, Env: e, Space: c.Space,
+		Self: c.Self, Plan: p, Env: e, Space: c.Space,
 		LogWants: func() int { return n.edge.SpaceWanted() },
 		HasCopy:  func(owner unit.NodeID) bool { return n.keeper.HasCopy(owner) },
-		LogFirst: func() bool { return n.edge.Restoring() },
 		Key:      func() (*wire.LogKey, bool) { return n.edge.LogKey() },
 	}, logs, now.Mono)
 	config := edge.Config{
@@ -200,7 +193,6 @@ func (n *Node) Take(t call.Ticket, r *call.Request) (kept bool) {
 
 // Receive takes a message from another node, or from this one.
 func (n *Node) Receive(from unit.NodeID, m wire.Message) {
-	edge := n.halves.hear(from, m)
 	switch m := n.heed(from, m).(type) {
 	case nil:
 	case *wire.Hello:
@@ -213,15 +205,6 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.forSteward(from, m.Group, m)
 	case *wire.ListBackups:
 		n.forSteward(from, m.Group, m)
-	case *wire.Pair:
-		n.forSteward(from, m.Group, m)
-	case *wire.Paired:
-		n.fromLeader(from, m.Group, m.Term, m)
-	case *wire.Mirror, *wire.Mirrored:
-		n.edge.ReceivePartner(from, m)
-		n.edge.Deliver() // Neither the standby's write nor the leader's answers may wait for the rest of the step.
-	case *wire.Loans:
-		n.hearLoans(from, m)
 	case *wire.FounderBid:
 		n.hearBid(from, m)
 	case *wire.FounderChosen:
@@ -254,28 +237,25 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		if m.Started {
 			n.clock.Retry(from)
 			n.edge.Retry(from)
-			n.shelf.Retry(edge)
+			n.shelf.Retry(from)
 		}
-		n.comparePlans(from, m.Plan, true)
+		n.comparePlans(from, m.Plan)
 	case *wire.Pong:
 		n.hearTime(from, m)
 		n.reach.answered(from)
-		n.comparePlans(from, m.Plan, false)
+		n.comparePlans(from, m.Plan)
 		n.plans.Tidy()
 	case *wire.Inventory, *wire.Catalogue, *wire.AskPiece, *wire.Piece:
-		n.shelf.Receive(edge, m)
+		n.shelf.Receive(from, m)
 	case *wire.HungUp:
 		n.host.HungUp(from)
-		n.edge.ReceivePartner(from, m)
 	case *wire.NewPlan:
 		n.hearPlan(m)
 	case *wire.Ship:
-		n.hearCommits(edge, m)
-		n.keeper.Receive(n.clock.Mono(), edge, m)
+		n.hearCommits(from, m)
+		n.keeper.Receive(n.clock.Mono(), from, m)
 	case *wire.Seal, *wire.Fetch, *wire.Discard:
-		if !n.mayBeStandby(from) {
-			n.keeper.Receive(n.clock.Mono(), edge, m)
-		}
+		n.keeper.Receive(n.clock.Mono(), from, m)
 	default:
 		if m.Class() == wire.ClassRaft {
 			n.host.Receive(from, m)

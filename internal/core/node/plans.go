@@ -33,12 +33,11 @@ const (
 type spreading struct {
 	behind   map[unit.NodeID]straggler
 	remindAt unit.Mono
-	fetches  plan.Rank // A peer with this plan asks the steward machines for the next, and believes no edge that it has not asked.
 }
 
 // straggler is a peer that has an older plan.
 type straggler struct {
-	lacks         plan.Rank // It has lacked this since then, whatever it has gained meanwhile.
+	has           plan.Rank
 	since, toldAt unit.Mono
 }
 
@@ -74,11 +73,10 @@ func (n *Node) Propose(p *planlog.Proposal) error {
 	if g == nil || !stewardOf(g).Leading() || g.Generation() != current.Rank().Arbiter {
 		return ErrNotLeader
 	}
-	switch arbiter, order := stewardOf(g), p.ToCommit(); {
+	switch arbiter := stewardOf(g); {
 	case next.Version != current.Version+1 || next.Rank().Arbiter != g.Generation():
 		return ErrStalePlan
-	case arbiter.Order(order):
-		n.host.NoteCargo(len(order.Whole) + len(order.Change))
+	case arbiter.Order(p.Order):
 		return nil
 	case arbiter.View(false).Plan == 0 && !n.clock.Trusted():
 		return ErrNoTime
@@ -86,8 +84,7 @@ func (n *Node) Propose(p *planlog.Proposal) error {
 	return ErrBusy
 }
 
-// comparePlans takes the rank in a ping, which may be a request for the plan, or else in a pong.
-func (n *Node) comparePlans(peer unit.NodeID, theirs plan.Rank, pinged bool) {
+func (n *Node) comparePlans(peer unit.NodeID, theirs plan.Rank) {
 	n.hearOfPlan(peer, theirs)
 	n.wantPlan(theirs)
 	p, now := n.Plan(), n.clock.Mono()
@@ -95,15 +92,12 @@ func (n *Node) comparePlans(peer unit.NodeID, theirs plan.Rank, pinged bool) {
 		delete(n.spreading.behind, peer)
 		return
 	}
-	if !pinged && theirs == n.spreading.fetches && !p.HasAuthority(n.self) && p.EdgeOf(peer) != p.EdgeOf(n.self) {
-		return
-	}
 	s, known := n.spreading.behind[peer]
 	if known && now.Sub(s.toldAt) < tellPeriod {
 		return
 	}
-	if !known || !s.lacks.After(theirs) {
-		s = straggler{lacks: p.Rank(), since: now}
+	if !known || s.has != theirs {
+		s = straggler{has: theirs, since: now}
 	}
 	s.toldAt = now
 	n.spreading.behind[peer] = s
@@ -180,9 +174,6 @@ func (n *Node) followEdge() {
 	p := n.edge.Adopt()
 	if p == n.site.Plan {
 		return
-	}
-	if old := n.site.Plan; old != nil && old.MachinesOnly {
-		n.spreading.fetches = old.Rank()
 	}
 	n.site.Plan, n.post.plan = p, p
 	n.keeper.SetPlan(p)

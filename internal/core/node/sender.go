@@ -1,9 +1,12 @@
 package node
 
 import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/clock"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
-	"slices"
 )
 
 // This file keeps the holder of an edge's key from speaking for the cluster, once steward machines hold every steward.
@@ -19,11 +22,9 @@ func (n *Node) heed(from unit.NodeID, m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Ping, *wire.Pong, *wire.HungUp, *wire.Bundle: // A bundle's parts come here in turn.
 		allowed = true
-	case *wire.Hello, *wire.CheckIn, *wire.TakeNumber, *wire.ListBackups, *wire.Pair: // These are about the sender's own account.
+	case *wire.Hello, *wire.CheckIn, *wire.TakeNumber, *wire.ListBackups: // These are about the sender's own account.
 		allowed = true
 	case *wire.Ship, *wire.Seal, *wire.Fetch, *wire.Discard: // These are about its own log.
-		allowed = true
-	case *wire.Mirror, *wire.Mirrored: // These count only between the two machines of one edge.
 		allowed = true
 	case *wire.Receipt, *wire.Sealed, *wire.Chunk, *wire.FormerCopy: // These are about the receiver's log, and carry its own tags.
 		return n.edge.Proven(m)
@@ -32,7 +33,7 @@ func (n *Node) heed(from unit.NodeID, m wire.Message) wire.Message {
 	case *wire.RaftTestimony, *wire.RaftGone, *wire.Barred: // A replica takes only what a witness can prove.
 		allowed = true
 	case *wire.RaftCanvass:
-		allowed = m.Bar == wire.Bar{} && m.Replaces == nil
+		allowed = m.Bar == wire.Bar{}
 	case *wire.Redirect:
 		allowed = p.HasAuthority(m.Leader)
 	case *wire.Unreached:
@@ -40,12 +41,45 @@ func (n *Node) heed(from unit.NodeID, m wire.Message) wire.Message {
 	case *wire.NewPlan:
 		allowed = n.tallyPlan(from, m)
 	case *wire.Report:
-		return n.heedReport(p.EdgeOf(from), m)
+		return n.heedReport(from, m)
 	}
 	if !allowed {
 		return nil
 	}
 	return m
+}
+
+// disputePause is how long an edge that has disputed the time cannot do so again. Each dispute stops admits until another peer has answered.
+const disputePause = time.Second
+
+// disputer is an edge, and the way in which it disagrees. Only one that is ahead can show a freeze, so being behind must not use up its turn.
+type disputer struct {
+	edge  unit.NodeID
+	ahead bool
+}
+
+// dispute is the clock's two readings when an edge last disputed the time.
+type dispute struct {
+	mono unit.Mono
+	time unit.Time
+}
+
+// bars reports whether the edge must pause. It need not if the time has leapt since, which shows that it was right.
+func (d dispute) bars(mono unit.Mono, now unit.Time) bool {
+	passed := mono.Sub(d.mono)
+	return passed < disputePause && now.Sub(d.time) < passed+clock.Accuracy
+}
+
+func (n *Node) hearTime(from unit.NodeID, m *wire.Pong) {
+	disputes := min(m.Time.Sub(n.clock.Now()).Abs(), m.Time.Sub(n.wall).Abs()) > clock.Tolerance
+	if now := n.clock.Mono(); disputes && !n.Plan().HasAuthority(from) {
+		by := disputer{from, m.Time > n.clock.Now()}
+		if n.disputes[by].bars(now, n.clock.Now()) {
+			return
+		}
+		n.disputes[by] = dispute{now, n.clock.Now()}
+	}
+	n.clock.Hear(from, m)
 }
 
 // heedReport leaves out an order to end fences, unless this node has the operator's word for it.

@@ -38,9 +38,6 @@ func (n *Node) fromLeader(from unit.NodeID, name wire.Group, term unit.Term, m w
 		if listed, ok := m.(*wire.BackupsListed); ok && listed.Commit != (wire.Commit{}) {
 			n.host.Witness(listed.Commit) // A home that forgot the list would have a start pass over a copy.
 		}
-		if paired, ok := m.(*wire.Paired); ok {
-			n.host.Witness(paired.Commit) // One that forgot this would let a machine continue that has been left behind.
-		}
 		n.edge.Receive(from, m)
 	}
 }

@@ -24,12 +24,11 @@ var (
 	ErrSuperseded = edge.ErrSuperseded
 )
 
-// Stop begins a clean stop: the node hands over its stewards, and then closes its run, unless a standby
-// can take that over at once. It must be driven as before until Stopped.
+// Stop begins a clean stop: the node hands over its stewards, and then closes its run. It must be
+// driven as before until Stopped.
 func (n *Node) Stop() {
 	if !n.duty.stopping {
 		n.duty.stopping, n.stopAt = true, n.clock.Mono().Add(handOverPatience)
-		n.edge.Leave()
 		n.host.Leave()
 		n.keeper.Leave()
 		n.shelf.Leave()
@@ -41,7 +40,7 @@ func (n *Node) Stop() {
 func (n *Node) StopAlone() { n.duty.stopping, n.stopAt, n.alone = true, 0, true }
 
 // Stopped reports whether a clean stop has nothing more to wait for.
-func (n *Node) Stopped() bool { return n.closing && n.edge.Closed() || n.alone && n.edge.Sealed() }
+func (n *Node) Stopped() bool { return n.edge.Closed() || n.alone && n.edge.Sealed() }
 
 // Unbacked returns an edge.ErrUnbacked if a stop may leave this node's disk with the only copy of a log or of older events, its own or another's, or with a vote that a steward needs.
 func (n *Node) Unbacked() error {
@@ -71,7 +70,7 @@ func (n *Node) stop() unit.Mono {
 	if !n.duty.stopping {
 		return unit.Never
 	}
-	if n.clock.Mono() < n.stopAt && (!n.handedOver() || !n.host.Spared() || n.keeper.Calling() || n.edge.Needed()) {
+	if n.clock.Mono() < n.stopAt && (!n.handedOver() || !n.host.Spared() || n.keeper.Calling()) {
 		return n.stopAt
 	}
 	if until := n.stopAt.Add(rejoinPatience); n.clock.Mono() < until && !n.closing && !n.alone && (n.host.Replacing() || n.shelf.Lending()) {

@@ -45,12 +45,6 @@ func (n *Node) Applied(id unit.StewardID) (unit.Generation, uint64) {
 	return g.Generation(), stewardOf(g).Applied()
 }
 
-// Recovered reports whether this node's replica of a steward has saved all that a start had to learn from the other members.
-func (n *Node) Recovered(id unit.StewardID) bool { return n.host.Recovered(id) }
-
-// FewestVoters is how many voters a hosted steward has, or will have if a removal in this node's log is committed.
-func (n *Node) FewestVoters(id unit.StewardID) int { return n.host.Group(id).FewestVoters() }
-
 // Steward describes this node's replica of a steward, if it has one.
 func (n *Node) Steward(id unit.StewardID, holders bool) (view.Steward, bool) {
 	g := n.host.Group(id)

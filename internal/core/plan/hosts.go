@@ -17,7 +17,7 @@ func (p *Plan) Hosts() []unit.NodeID {
 	machines := p.HasStewardMachines()
 	var ids []unit.NodeID
 	for i := range p.Nodes {
-		if n := &p.Nodes[i]; n.State == Active && n.StewardMachine == machines && !n.IsStandby() {
+		if n := &p.Nodes[i]; n.State == Active && n.StewardMachine == machines {
 			ids = append(ids, unit.NodeID(i))
 		}
 	}
@@ -43,12 +43,4 @@ func (s *Steward) Likely() []unit.NodeID {
 // HasAuthority reports whether a node is believed when it speaks for a steward, gives a plan or asks for an operator's token.
 func (p *Plan) HasAuthority(id unit.NodeID) bool {
 	return !p.MachinesOnly || int(id) < len(p.Nodes) && p.Nodes[id].StewardMachine
-}
-
-// Distrusts returns the plan's rank if it does not trust a node's disk, and else zero. An old disk has an old plan, which may.
-func (p *Plan) Distrusts(id unit.NodeID) Rank {
-	if int(id) < len(p.Nodes) && p.Nodes[id].TrustDisk != TrustAlways {
-		return p.Rank()
-	}
-	return Rank{}
 }

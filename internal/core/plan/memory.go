@@ -24,12 +24,7 @@ func (p *Plan) eachLedger(f func(*Link)) {
 // StewardMemory returns what each steward needs on the node that leads it. Any member may come to do so.
 func (p *Plan) StewardMemory() []int64 {
 	needs := make([]int64, len(p.Stewards))
-	p.eachLedger(func(l *Link) {
-		needs[l.Steward] += ledgerMemory + holderMemory*int64(len(l.Sharers)+len(l.Former))
-		for _, b := range l.Blocks {
-			needs[b.Steward] += ledgerMemory + holderMemory*int64(len(b.Sharers)+len(b.Former))
-		}
-	})
+	p.eachLedger(func(l *Link) { needs[l.Steward] += ledgerMemory + holderMemory*int64(len(l.Sharers)+len(l.Former)) })
 	return needs
 }
 
@@ -47,9 +42,6 @@ func (p *Plan) NodeMemory() []int64 {
 		add(l.Sharers, ShareMemory)
 		add(l.Former, ShareMemory)
 	})
-	for _, id := range p.Unretired() {
-		needs[id] = needs[p.EdgeOf(id)]
-	}
 	for id, bytes := range p.StewardMemory() {
 		add(p.Stewards[id].Likely(), bytes)
 	}

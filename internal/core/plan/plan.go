@@ -49,13 +49,6 @@ type Plan struct {
 	Tenants    []Tenant  `pb:"21" since:"6" json:",omitempty"` // Sorted by id.
 	OwnerLimit unit.Kbps `pb:"22" since:"6" json:",omitempty"` // The most that one owner may hold on one link of an edge, or zero.
 	HadTenants bool      `pb:"23" since:"6" json:",omitempty"` // An earlier version listed some.
-
-	Arrears []Arrear `pb:"40" since:"6" json:",omitempty"`
-
-	Inventory Inventory `pb:"60" since:"6" json:",omitempty"` // It is nil in a cluster that was given a topology, and in an outline.
-	Outages   []Outage  `pb:"61" since:"6" json:",omitempty"`
-	RoutedAt  unit.Time `pb:"62" since:"6" json:",omitempty"` // The paths avoid the outages that are in force at this time.
-	History   History   `pb:"63" since:"6" json:",omitempty"`
 }
 
 // Version orders plans. Each change adds one; the first is 1.
@@ -71,7 +64,7 @@ const (
 	Retired            // The node is turned away by its peers.
 )
 
-// Node is one process: an edge, its standby, or a steward machine.
+// Node is one process: an edge, or a steward machine.
 type Node struct {
 	Name     string        `pb:"1"`
 	Region   string        `pb:"2"`
@@ -104,19 +97,12 @@ type Node struct {
 
 	// Subscribers are the addresses that the edge serves. Of all edges' prefixes, the longest decides.
 	Subscribers Prefixes `pb:"18" since:"6" json:",omitempty"`
-
-	// Standby is set on an edge from when it is given one until that is retired. StandbyOf is set on the standby for life.
-	Standby   *unit.NodeID `pb:"30" since:"6" json:",omitempty"`
-	StandbyOf *unit.NodeID `pb:"31" since:"6" json:",omitempty"`
 }
 
 // Kind is what messages call the node.
 func (n *Node) Kind() string {
-	switch {
-	case n.StewardMachine:
+	if n.StewardMachine {
 		return "steward machine"
-	case n.IsStandby():
-		return "standby"
 	}
 	return "edge"
 }
@@ -153,8 +139,6 @@ type Path struct {
 	Links []unit.LinkID `pb:"2"`
 	// Protect is where the path's reservations move while one of Links is down. It may be empty.
 	Protect []unit.LinkID `pb:"3" json:",omitempty"`
-	// Ahead lists the forecasts of the links that the path will have later.
-	Ahead []unit.LinkID `pb:"60" since:"6" json:",omitempty"`
 }
 
 // MaxListed bounds each list in a plan. It is the longest that nodes decode.
@@ -175,11 +159,6 @@ type Link struct {
 	Reuses    uint32   `pb:"9" json:",omitempty"`  // It counts the links with this number that were forgotten.
 	UpTo      []Class  `pb:"10" json:",omitempty"` // These replace the plan's limits. Read them with ClassLimits.
 	Labels    []Label  `pb:"11" json:",omitempty"` // Sorted by key.
-
-	Blocks []Block `pb:"12" since:"6" json:",omitempty"`
-
-	Out      bool      `pb:"60" since:"6" json:",omitempty"` // An outage covers it, so it is down whatever its steward says.
-	Forecast *Forecast `pb:"61" since:"6" json:",omitempty"`
 }
 
 // Forgotten reports whether no link has this number at present.
@@ -196,8 +175,6 @@ type Steward struct {
 	// Seats are the steward machines that should be its members, in the order in which they should lead.
 	// There are none in a cluster without such machines.
 	Seats []unit.NodeID `pb:"6" json:",omitempty"`
-	// Load is how many messages a second its leader sent when the machines were last balanced, or zero.
-	Load int `pb:"12" since:"6" json:",omitempty"`
 }
 
 // FirstFounding is the FoundedAt of a cluster's first stewards. Only the disks that init made are

@@ -85,29 +85,24 @@ func (p *Plan) followsIn(old *Plan, nodes, links []int) error {
 // follows reports whether l is old, perhaps renamed, or has its number because old was forgotten.
 func (l *Link) follows(old *Link) bool {
 	same := old.Forgotten() || cmp.Or(l.FirstName, l.Name) == cmp.Or(old.FirstName, old.Name)
-	return l.Steward == old.Steward && l.keepsBlocks(old) && (l.Reuses > old.Reuses || l.Reuses == old.Reuses && same)
+	return l.Steward == old.Steward && (l.Reuses > old.Reuses || l.Reuses == old.Reuses && same)
 }
 
 // closed reports whether the plan refers only to what it lists.
 func (p *Plan) closed(nodes, links []int) bool {
 	for _, i := range nodes {
 		n := &p.Nodes[i]
-		if n.Home != nil && int(*n.Home) >= len(p.Stewards) || !p.pairClosed(unit.NodeID(i)) {
+		if n.Home != nil && int(*n.Home) >= len(p.Stewards) {
 			return false
 		}
 		if !below(n.Backups, len(p.Nodes)) || !below(n.FormerBackups, len(p.Nodes)) || !below(n.Peers, len(p.Nodes)) ||
-			slices.ContainsFunc(n.Paths, func(r Path) bool {
-				return !below(r.Links, len(p.Links)) || !below(r.Protect, len(p.Links)) || !p.areForecasts(r.Ahead)
-			}) {
+			slices.ContainsFunc(n.Paths, func(r Path) bool { return !below(r.Links, len(p.Links)) || !below(r.Protect, len(p.Links)) }) {
 			return false
 		}
 	}
 	for _, i := range links {
 		l := &p.Links[i]
-		if l.Capacity < 0 || int(l.Steward) >= len(p.Stewards) || !below(l.Sharers, len(p.Nodes)) || !below(l.Former, len(p.Nodes)) || !p.blocksClosed(l) {
-			return false
-		}
-		if l.Forecast != nil && int(l.Forecast.Of) >= len(p.Links) {
+		if l.Capacity < 0 || int(l.Steward) >= len(p.Stewards) || !below(l.Sharers, len(p.Nodes)) || !below(l.Former, len(p.Nodes)) {
 			return false
 		}
 	}

@@ -21,7 +21,7 @@ func (p *Plan) Spendable(edge unit.NodeID, steward unit.StewardID) map[unit.Link
 	for _, path := range p.Nodes[edge].Paths {
 		for _, route := range [][]unit.LinkID{path.Links, path.Protect} {
 			for _, id := range route {
-				if !p.Links[id].KeptBy(steward) {
+				if p.Links[id].Steward != steward {
 					continue
 				}
 				if all[id] == nil {

@@ -94,7 +94,7 @@ type site struct {
 func (p *Plan) siteOf(s *Steward, id unit.NodeID) site {
 	at := site{unseated: len(s.Seats) > 0 && !slices.Contains(s.Seats, id)}
 	if int(id) < len(p.Nodes) {
-		at.region, at.preference = p.Nodes[id].Region, p.Nodes[id].Hosting()
+		at.region, at.preference = p.Nodes[id].Region, p.Nodes[id].Steward
 	}
 	return at
 }

@@ -17,10 +17,9 @@ const (
 	RoleReserve             // May read, and reserve, modify, extend and release.
 	RoleAdmin               // May do anything.
 	RoleOperate             // May read, and declare links down and up.
-	RoleExport              // May read, and have retirements wait for its exports. It needs FrontDoorFeatures.
 )
 
-var roleNames = []string{"none", "read", "reserve", "admin", "operate", "export"}
+var roleNames = []string{"none", "read", "reserve", "admin", "operate"}
 
 // Allows reports whether a token with this role may make a call that needs another.
 func (r Role) Allows(need Role) bool {
@@ -65,7 +64,7 @@ type Token struct {
 
 // SeesAll reports whether the token is not confined to its tenant.
 func (t Token) SeesAll() bool {
-	return t.Role == RoleRead || t.Role == RoleExport || t.Role == RoleOperate || t.Role == RoleAdmin
+	return t.Role == RoleRead || t.Role == RoleOperate || t.Role == RoleAdmin
 }
 
 // SpentToken is the entry that ends a rescue token, which edges take on the word of a file in their own folders.

@@ -10,21 +10,6 @@ import (
 type Proposal struct {
 	Old, Next *plan.Plan
 	Order     *wire.Order
-	OldIsKept bool // Most of the Arbiter's voters have saved Old.
-}
-
-// Heavy reports whether the whole plan is much to commit, and the change might do instead.
-func (p *Proposal) Heavy() bool {
-	return len(p.Order.Whole) > SmallPlan && len(p.Order.Change) > 0 && p.Old.Allows(plan.FrontDoorFeatures)
-}
-
-// ToCommit returns what the Arbiter is to commit. Copying, sending and syncing a large plan would hold its members'
-// heartbeats up for long enough to start elections. So the change goes alone, unless the old plan could be lost.
-func (p *Proposal) ToCommit() *wire.Order {
-	if p.Heavy() && p.OldIsKept {
-		return &wire.Order{Rank: p.Order.Rank, Change: p.Order.Change}
-	}
-	return p.Order
 }
 
 // Propose does all the work on a new plan that grows with the fleet. It touches no node, so it can be
@@ -40,6 +25,7 @@ func Propose(old, next *plan.Plan) (*Proposal, error) {
 	order := &wire.Order{Rank: next.Rank(), Whole: whole.Encoded()}
 	switch {
 	case old.Outline:
+	case old.Version/wholeEvery != next.Version/wholeEvery:
 	case old.HasStewardMachines() && !next.HasStewardMachines(): // An edge with only an outline may now have to host stewards.
 	default:
 		change := &wire.NewPlan{Change: wire.ChangeOf(&wire.NewPlan{Plan: old}, whole)}
@@ -50,6 +36,9 @@ func Propose(old, next *plan.Plan) (*Proposal, error) {
 	return &Proposal{Old: old, Next: next, Order: order}, nil
 }
 
+// mostGrowth is how many bytes of changes may follow a whole plan of some size.
+func mostGrowth(whole int) int { return max(whole/4, SmallPlan) }
+
 // Obey saves a plan that has been decided on this node, if it is the newest so far. It returns the
 // message that spreads it, or nil.
 func (l *Log) Obey(o *wire.Order) *wire.NewPlan {
@@ -57,12 +46,7 @@ func (l *Log) Obey(o *wire.Order) *wire.NewPlan {
 		return nil
 	}
 	encodings := [][]byte{o.Change, o.Whole}
-	switch {
-	case len(o.Whole) == 0 && o.Rank.Version != l.Newest().Version+1:
-		return nil // A peer has yet to send the version before.
-	case len(o.Whole) == 0:
-		encodings = encodings[:1]
-	case len(o.Change) == 0:
+	if len(o.Change) == 0 || l.grown+len(o.Change) > mostGrowth(len(o.Whole)) {
 		encodings = encodings[1:]
 	}
 	for _, encoded := range encodings {

@@ -31,6 +31,10 @@ const (
 	// Below it the saving is a few MiB, which is not worth reading the log for a refounding.
 	OutlineFrom = 4 << 20
 
+	// A version is spread whole this often, and once the changes since the last whole one are a quarter of
+	// its size. That bounds the log.
+	wholeEvery = 256
+
 	// keepFor is long enough for a version to spread. After that, only a SmallPlan's worth of changes stays in memory.
 	keepFor = 10 * time.Second
 )
@@ -41,9 +45,6 @@ type Config struct {
 	Env   env.Env
 	Now   func() unit.Mono
 	Hosts func() bool // It reports whether the node has replicas, which need the whole plan.
-
-	Commons    Commons
-	Background Background
 }
 
 // Log is one node's plan.
@@ -55,15 +56,12 @@ type Log struct {
 	saving  []*plan.Plan // One for each frame in flight.
 	since   unit.Mono    // The oldest of those has waited for the disk since then.
 	refused plan.Rank    // The node has said why it refuses this plan, and need not say so each second.
-
-	reading, encoding bool
-	wantsWhole        bool // The log that is being read is to replace the outline.
+	reading bool
 
 	// These describe the newest plan, saved or not.
 	digest  wire.Digest // Zero until it is first needed.
 	size    int         // The last whole version took so many bytes.
 	grown   int         // The changes since then take so many.
-	logged  int         // They are so many.
 	inLog   bool        // The log leads to it. Otherwise it came from the node's folder.
 	damaged bool
 
@@ -115,9 +113,9 @@ func replay(frames []disk.Frame) (*Log, error) {
 
 // Start readies the log for changes. Unless the plan's memory is shared with other nodes, as in the simulator,
 // a large plan is written out now, when no request waits, and then cut down to an outline.
-func (l *Log) Start(c Config) {
+func (l *Log) Start(c Config, shared bool) {
 	l.Config = c
-	if l.Commons != nil || l.damaged {
+	if shared || l.damaged {
 		return // A damaged log must stay so until a newer plan comes, since the node may have known one.
 	}
 	var whole *wire.NewPlan
@@ -125,21 +123,22 @@ func (l *Log) Start(c Config) {
 		whole = l.measure()
 	}
 	if whole != nil && l.size > SmallPlan {
-		l.rebase(whole)
+		l.Env.Write(ID, disk.Frame{Base: true, Trim: true, Data: whole.Encoded()})
+		l.inLog, l.saving = true, []*plan.Plan{nil}
 	}
 	l.current = l.reduced(l.current)
 }
 
 // measure learns the size and digest of a plan that came from the folder, by encoding it.
 func (l *Log) measure() *wire.NewPlan {
-	m := l.Commons.whole(l.current)
+	m := &wire.NewPlan{Plan: l.current}
 	l.digest, l.size = m.Digest(), len(m.Encoded())
 	return m
 }
 
 // reduced is what the node keeps in memory of a plan that is in the log.
 func (l *Log) reduced(p *plan.Plan) *plan.Plan {
-	if p.Outline || l.Commons != nil || l.size < OutlineFrom || !l.inLog || p.Nodes[l.Self].StewardMachine || !p.HasStewardMachines() || l.Hosts() {
+	if p.Outline || l.size < OutlineFrom || !l.inLog || p.Nodes[l.Self].StewardMachine || !p.HasStewardMachines() || l.Hosts() {
 		return p
 	}
 	return p.OutlineFor(l.Self)
@@ -180,7 +179,7 @@ func (l *Log) Hear(m *wire.NewPlan) bool {
 	if m.Change.Before != l.digest {
 		return false // The peer sends the whole plan when it finds this node still behind.
 	}
-	next, err := l.Commons.apply(old, m.Change, l.Self)
+	next, err := old.Apply(&m.Change.Change, l.Self)
 	if !l.accepts(m.Change.To, cmp.Or(l.supported.Check(m.Change.Head.Features), err)) {
 		return false
 	}
@@ -199,7 +198,7 @@ func (l *Log) accepts(r plan.Rank, fault error) bool {
 func (l *Log) save(next *plan.Plan, m *wire.NewPlan) {
 	logged := m
 	if m.Change != nil && !l.inLog {
-		logged = l.Commons.whole(next) // The log must not rest on the folder, which can be issued again.
+		logged = &wire.NewPlan{Plan: next} // The log must not rest on the folder, which can be issued again.
 	}
 	base := logged.Change == nil
 	l.Env.Write(ID, disk.Frame{Base: base, Trim: base, Data: logged.Encoded()})
@@ -214,10 +213,9 @@ func (l *Log) save(next *plan.Plan, m *wire.NewPlan) {
 func (l *Log) note(m *wire.NewPlan) {
 	l.digest = m.Digest()
 	if m.Change != nil {
-		l.keepChanges(mostGrowth(l.size))
-		l.changes, l.grown, l.logged = append(l.changes, m), l.grown+len(m.Encoded()), l.logged+1
+		l.changes, l.grown = append(l.changes, m), l.grown+len(m.Encoded())
 	} else {
-		l.whole, l.changes, l.size, l.grown, l.logged = m, nil, len(m.Encoded()), 0, 0
+		l.whole, l.changes, l.size, l.grown = m, nil, len(m.Encoded()), 0
 	}
 }
 
@@ -228,7 +226,6 @@ func (l *Log) Saved(frames int) bool {
 	if p != nil {
 		l.current, l.since = p, l.Now()
 	}
-	l.compact()
 	return p != nil
 }
 
@@ -255,7 +252,7 @@ func (l *Log) Offer() *wire.NewPlan {
 		if p == nil {
 			return nil
 		}
-		l.whole = l.Commons.whole(p)
+		l.whole = &wire.NewPlan{Plan: p}
 	}
 	l.usedAt = l.Now()
 	return l.whole
@@ -266,56 +263,32 @@ func (l *Log) Whole() *plan.Plan {
 	if !l.current.Outline {
 		return l.current
 	}
-	l.wantsWhole = true
-	l.read()
-	return nil
-}
-
-func (l *Log) read() {
 	if !l.reading {
 		l.reading = true
 		l.Env.Read(ID)
 	}
+	return nil
 }
 
 // Loaded delivers the log, and reports whether Current has changed. It stays whole until the next version.
 func (l *Log) Loaded(c disk.Contents) bool {
-	wanted := l.wantsWhole
-	if l.reading, l.wantsWhole = false, false; l.isDue() {
-		l.encode(func() *plan.Plan { return planIn(c) })
-	}
-	if !wanted {
-		return false
-	}
-	p := planIn(c)
-	if p == nil || p.Rank() != l.current.Rank() {
-		return false
-	}
-	l.current = p
-	return true
-}
-
-// planIn returns nil for a log that gives no plan.
-func planIn(c disk.Contents) *plan.Plan {
+	l.reading = false
 	logged, err := replay(c.Frames)
-	if err != nil {
-		return nil
+	if err != nil || logged.current == nil || logged.current.Rank() != l.current.Rank() {
+		return false
 	}
-	return logged.current
+	l.current = logged.current
+	return true
 }
 
 // Tidy gives back the memory of what has had time to spread.
 func (l *Log) Tidy() {
-	if l.Now().Sub(l.usedAt) > keepFor {
-		l.whole = nil
-		l.keepChanges(SmallPlan)
+	if l.Now().Sub(l.usedAt) <= keepFor {
+		return
 	}
-}
-
-func (l *Log) keepChanges(mostBytes int) {
 	first, bytes := len(l.changes), 0
-	for ; first > max(len(l.changes)-wholeEvery, 0) && bytes+len(l.changes[first-1].Encoded()) <= mostBytes; first-- {
+	for ; first > 0 && bytes+len(l.changes[first-1].Encoded()) <= SmallPlan; first-- {
 		bytes += len(l.changes[first-1].Encoded())
 	}
-	l.changes = slices.Delete(l.changes, 0, first)
+	l.whole, l.changes = nil, slices.Delete(l.changes, 0, first)
 }

@@ -27,7 +27,6 @@ type keeper struct {
 	frames  []disk.Frame
 	unsaved int
 	notes   int
-	reading bool
 }
 
 func (k *keeper) Write(_ disk.LogID, f disk.Frame) {
@@ -38,14 +37,14 @@ func (k *keeper) Write(_ disk.LogID, f disk.Frame) {
 	k.unsaved++
 }
 
-func (k *keeper) Read(disk.LogID)     { k.reading = true }
+func (*keeper) Read(disk.LogID)       {}
 func (k *keeper) Note(string, ...any) { k.notes++ }
 
 func (k *keeper) sync() {
-	for frames := k.unsaved; frames > 0; frames = k.unsaved {
-		k.unsaved = 0
-		k.Saved(frames)
+	if k.unsaved > 0 {
+		k.Saved(k.unsaved)
 	}
+	k.unsaved = 0
 }
 
 func (k *keeper) restart(t *testing.T) *keeper {
@@ -54,7 +53,7 @@ func (k *keeper) restart(t *testing.T) *keeper {
 	if k.Log, err = planlog.Open(k.folder, disk.Contents{Frames: k.frames}, plan.SupportedFeatures); err != nil {
 		t.Fatal(err)
 	}
-	k.Start(planlog.Config{Self: k.self, Env: k, Now: func() unit.Mono { return 0 }, Hosts: func() bool { return false }})
+	k.Start(planlog.Config{Self: k.self, Env: k, Now: func() unit.Mono { return 0 }, Hosts: func() bool { return false }}, false)
 	k.sync()
 	return k
 }
@@ -151,7 +150,7 @@ func TestChangesLeadToTheVeryPlanThroughRestarts(t *testing.T) {
 			t.Fatalf("version %d did not survive a restart", p.Version)
 		}
 	}
-	if wholes > 0 {
+	if wholes == 0 || wholes > 5 {
 		t.Errorf("%d versions were sent whole", wholes)
 	}
 }
@@ -249,66 +248,6 @@ func TestANodeTakesNoPlanOfLaterFeatures(t *testing.T) {
 	for _, m := range []*wire.NewPlan{whole, {Change: wire.ChangeOf(&wire.NewPlan{Plan: p}, whole)}} {
 		if k := start(t, machine, p); k.hear(t, m) || k.notes != 1 {
 			t.Errorf("the node has version %d, and said why not %d times", k.Newest().Version, k.notes)
-		}
-	}
-}
-
-func TestOnlyTheChangeToALargePlanIsCommittedWhileTheOldPlanIsKept(t *testing.T) {
-	first := fleet(20, planlog.SmallPlan/10)
-	first.Features = plan.FrontDoorFeatures
-	leader, behind := start(t, machine, first), start(t, machine, first)
-	longer := func(p *plan.Plan) { p.Lease++ }
-	missed := leader.originate(edited(first, longer))
-	p, err := planlog.Propose(leader.Newest(), edited(leader.Newest(), longer))
-	if err != nil || len(p.ToCommit().Whole) == 0 {
-		t.Fatalf("an order relies on a plan that may be lost: %v", err)
-	}
-	p.OldIsKept = true
-	order := p.ToCommit()
-	if len(order.Whole) > 0 || leader.Obey(order) == nil || !same(leader.Newest(), p.Next) {
-		t.Errorf("the order has %d bytes of the whole plan, and leads to version %d", len(order.Whole), leader.Newest().Version)
-	}
-	if behind.Obey(order) != nil || !behind.hear(t, missed) || behind.Obey(order) == nil || !same(behind.Newest(), p.Next) {
-		t.Errorf("a member that was behind has got to version %d", behind.Newest().Version)
-	}
-}
-
-func TestEachNodeBoundsItsOwnLogOfALargePlanInTheBackground(t *testing.T) {
-	for _, self := range []unit.NodeID{machine, edge} {
-		p := fleet(10, planlog.OutlineFrom/10)
-		p.Features = plan.FrontDoorFeatures
-		k := start(t, self, p)
-		var jobs []func() func()
-		k.Background = func(work func() func()) { jobs = append(jobs, work) }
-		load := func() {
-			if k.reading {
-				k.reading = false
-				k.Loaded(disk.Contents{Frames: k.frames})
-			}
-		}
-		for range 4 { // The third makes the log due, and the fourth overtakes the encoding.
-			next := edited(p, func(p *plan.Plan) { p.Nodes[2].Region += "r" })
-			proposal, err := planlog.Propose(p, next)
-			if err != nil {
-				t.Fatal(err)
-			}
-			p, proposal.OldIsKept = next, true
-			if order := proposal.ToCommit(); len(order.Whole) > 0 || k.Obey(order) == nil {
-				t.Fatalf("version %d has %d bytes of the whole plan, or was refused", p.Version, len(order.Whole))
-			}
-			k.sync()
-			load()
-		}
-		if len(k.frames) != 5 || len(jobs) != 1 {
-			t.Fatalf("node %d has %d frames and %d jobs before any has run", self, len(k.frames), len(jobs))
-		}
-		for ; len(jobs) > 0; jobs = jobs[1:] {
-			jobs[0]()()
-			k.sync()
-			load()
-		}
-		if k.Current().Outline != (self == edge) || len(k.frames) != 1 || !bytes.Equal(k.frames[0].Data, (&wire.NewPlan{Plan: p}).Encoded()) {
-			t.Errorf("node %d has %d frames, which should be the newest plan alone; outline: %t", self, len(k.frames), k.Current().Outline)
 		}
 	}
 }

@@ -21,7 +21,6 @@ type Allocator struct {
 	regions map[string]*region
 	queue   []*edgeState // heard since the last Allocate, or waiting for the pool
 	senior  *edgeState   // its retry is served first; nil unless one has waited too long
-	shortAt unit.Mono    // an edge last lacked the slack for a retry or a want then
 	traffic
 	sums
 
@@ -51,20 +50,13 @@ func (a *Allocator) Assume(node unit.NodeID, quota unit.Kbps) {
 // Order for the edge.
 func (a *Allocator) Hear(now unit.Mono, node unit.NodeID, sig Signal, used, quota unit.Kbps, urgent bool) {
 	s := a.edge(node)
-	if s.live { // A first report counts requests from before any rate was claimed, such as all those of an election.
-		a.bias.learn(now, sig.Timing.AfterRequest.Count, a.claimed)
-	} else {
-		a.bias.learn(now, 0, a.claimed)
-	}
+	a.bias.learn(now, sig.Timing.AfterRequest.Count, a.claimed)
 	a.count(s, -1)
 	a.learn(now, &sig)
 	s.answer = s.answer || urgent || !s.live
 	a.stirred = a.stirred || s.answer || s.recalled
 	s.live, s.recalled, s.heardAt, s.fade = true, false, now, 1
-	s.need, s.wanted, s.boosted, s.believed, s.doubted = 0, 0, 0, 0, 0
-	if sig.Hints.Largest > s.signal.Hints.Largest {
-		s.hintedSince = now
-	}
+	s.need, s.wanted, s.boosted = 0, 0, 0
 	s.quota, s.used, s.signal = quota, min(sane(used), quota), sig
 	s.curve.reset()
 	s.appraised = false // that waits until the Books are known
@@ -89,20 +81,12 @@ func (a *Allocator) Remove(node unit.NodeID) {
 func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order) ([]Order, unit.Mono) {
 	l := &a.link
 	wasFull := l.full
-	l.sharers = max(sharers, len(a.edges), 1)
-	var coming unit.Kbps
-	if l.wide() {
-		coming = min(b.Coming, max(b.Pool, 0))
-	}
-	pool := max(b.Pool-coming, 0)
-	a.stirred = a.stirred || pool != l.pool || coming != l.coming || b.Capacity != l.capacity
-	l.capacity, l.pool, l.coming, l.free = b.Capacity, pool, coming, max(b.Capacity-b.Fenced-a.taken, 0)
+	a.stirred = a.stirred || max(b.Pool, 0) != l.pool || b.Capacity != l.capacity
+	l.capacity, l.pool, l.free = b.Capacity, max(b.Pool, 0), max(b.Capacity-b.Fenced-a.taken, 0)
 	l.unfenced = max(b.Capacity-b.Fenced, 0)
-	a.stirred = a.stirred || b.Owed > l.owed || b.Yields && b.Owed > 0
-	l.owed, l.beyond, l.yields, l.yieldsTo = b.Owed, b.Beyond, b.Yields, b.Senior
-	l.enough = enoughRequests * a.common.Large * unit.Kbps(l.sharers)
+	l.sharers = max(sharers, len(a.edges), 1)
 	l.setFloor(a.common)
-	a.bias.prompt = l.free < l.enough
+	a.bias.prompt = l.free < promptRequests*a.common.Large*unit.Kbps(l.sharers)
 	for _, s := range a.queue {
 		a.weighWant(s)
 	}
@@ -118,9 +102,6 @@ func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order
 		}
 		a.weighNeed(now, s)
 	}
-	for _, s := range a.queue {
-		a.weighHints(now, s)
-	}
 	a.refreshIfDue(now)
 	a.settle()
 	eased := wasFull && !l.full
@@ -129,7 +110,7 @@ func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order
 	}
 
 	a.orders = orders
-	next := a.rebalanceIfDue(now, a.serve()+l.owed, eased)
+	next := a.rebalanceIfDue(now, a.serve(), eased)
 	a.stirred = next != unit.Never
 	for _, s := range a.ordered {
 		s.ordered = false
@@ -144,24 +125,23 @@ func (a *Allocator) reappraise(s *edgeState, fade float64) {
 	s.appraise(&a.traffic, &a.link)
 	a.count(s, 1)
 	if l := &a.link; !l.brimming && l.price.grade > 0 {
-		// Keeping what is freed saves a return, an ask and its answer.
+		// A boost costs an ask and a return. Keeping what is freed saves a return, an ask and its answer.
 		s.retain = a.clumps.bestRetention(&s.curve, &s.demand, l.price, 3*l.cost)
-		b := a.clumps.bestBoost(&s.curve, s.demand.refill, s.signal.Timing.Burst, l.price, boostMessages*l.cost)
+		b := a.clumps.bestBoost(&s.curve, s.demand.refill, s.signal.Timing.Burst, l.price, 2*l.cost)
 		if b.size > 0 && s.curve.stock(l.price)+b.size > a.advise(s).Keep {
 			s.boost = b
 		}
 	}
 }
 
-// serve answers the queue from the pool: retries first, then hints, then whoever has most use for more.
+// serve answers the queue from the pool: retries first, then whoever has most use for more.
 // It returns how much the pool lacked.
 func (a *Allocator) serve() (short unit.Kbps) {
 	l := &a.link
 	for _, s := range a.queue {
-		a.rush(s, s.lacks())
-	}
-	for _, s := range a.queue {
-		a.rush(s, s.awaited()-s.slack())
+		if s.lacks() > 0 && l.pool > 0 {
+			a.tell(s, min(s.lacks(), l.pool), Quiet)
+		}
 	}
 	if l.pool > 0 {
 		slices.SortStableFunc(a.queue, neediestFirst)
@@ -173,9 +153,6 @@ func (a *Allocator) serve() (short unit.Kbps) {
 			continue
 		}
 		advice := a.advise(s)
-		if l.worthACommit(s, advice.Low) {
-			a.rush(s, advice.Low-s.spare())
-		}
 		lack := max(advice.Keep-s.spare(), 0)
 		switch {
 		case s.answer || s.ordered || a.starved(s, advice) && l.pool >= min(lack, kbps(s.demand.mean/2)):
@@ -183,7 +160,7 @@ func (a *Allocator) serve() (short unit.Kbps) {
 		case s.misled(advice), l.sharers == 1 && s.spare() > advice.High: // Nobody else would recall it.
 			a.tell(s, 0, Quiet)
 		}
-		wanting := s.awaited() > s.slack() || a.starved(s, advice)
+		wanting := s.lacks() > 0 || a.starved(s, advice)
 		if wanting {
 			short += advice.Low - s.spare()
 		}
@@ -194,16 +171,6 @@ func (a *Allocator) serve() (short unit.Kbps) {
 	clear(a.queue[len(waiting):])
 	a.queue = waiting
 	return short
-}
-
-// rush grants what an edge lacks, even out of what is only coming.
-func (a *Allocator) rush(s *edgeState, lack unit.Kbps) {
-	l := &a.link
-	if grant := min(lack, l.pool+l.coming); grant > 0 {
-		early := max(grant-l.pool, 0)
-		l.pool, l.coming = l.pool+early, l.coming-early
-		a.tell(s, grant, Quiet)
-	}
 }
 
 func neediestFirst(x, y *edgeState) int {

@@ -98,10 +98,10 @@ func (s *edgeState) bound(advice *Advice) {
 		advice.Low, advice.Keep, advice.Boost = 0, 0, 0
 	case spendable == 0:
 	case s.used > spendable: // Its reservations have yet to follow their paths.
-	case s.used+s.awaited()+advice.Keep < spendable:
+	case s.used+s.need+advice.Keep < spendable:
 		advice.High = min(advice.High, spendable)
 	default:
-		advice.Keep, advice.Boost = max(spendable-s.used-s.awaited(), 0), 0
+		advice.Keep, advice.Boost = max(spendable-s.used-s.need, 0), 0
 		advice.Low, advice.High = min(advice.Low, advice.Keep), min(advice.High, spendable)
 		if s.quota >= spendable { // It has nothing more to ask for.
 			advice.Low = 0

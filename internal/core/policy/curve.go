@@ -2,7 +2,6 @@ package policy
 
 import (
 	"math"
-	"slices"
 
 	"headroom/internal/core/unit"
 )
@@ -166,25 +165,6 @@ func (u *curve) stock(at price) unit.Kbps {
 		default:
 			return sum
 		}
-	}
-	return sum
-}
-
-// dispensable is how much of the top of a stock an edge can do without, and lose no more than so many rejects for
-// each of its requests. Only what slack is worth beyond the price counts, since the rest is gained elsewhere.
-func (u *curve) dispensable(stock unit.Kbps, at price, rejects float64) unit.Kbps {
-	var foot, sum unit.Kbps
-	for _, s := range u.segments {
-		foot += s.size
-	}
-	left := rejects * u.requests
-	for _, s := range slices.Backward(u.segments) {
-		foot -= s.size
-		size, worth := min(max(stock-foot, 0), s.size), max(worths[s.grade]-worths[at.grade], 0)
-		if worth*float64(size) > left {
-			return sum + kbps(left/worth)
-		}
-		sum, left = sum+size, left-worth*float64(size)
 	}
 	return sum
 }

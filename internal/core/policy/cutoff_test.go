@@ -36,25 +36,3 @@ func TestACutOffEdgeWhoseSessionsComeAndGoKeepsWhatIsReleased(t *testing.T) {
 		}
 	}
 }
-
-func TestACutOffEdgeOfATightLinkLosesOnlyAFewReleasesOfItsFirstSecond(t *testing.T) {
-	const size = 10 * unit.Mbps
-	for quiet, want := range map[time.Duration]unit.Kbps{100 * tick: 4 * size, time.Second: 0} {
-		var e Estimator
-		now, used := unit.Mono(time.Hour), 100*size
-		e.Admitted(now, Request{Rate: size})
-		e.Signal(now, used)
-		e.Advised(now, Advice{TooLarge: unit.Gbps, Scarce: true}, 2*hop)
-		e.Review(now, used, 0)
-		now = now.Add(quiet)
-		var slack, lost unit.Kbps
-		for ; used > 0; used -= size {
-			e.Freed(now, size)
-			back := e.Review(now, used-size, slack+size).Return
-			slack, lost = slack+size-back, lost+back
-		}
-		if lost != want {
-			t.Errorf("%v into the cut, it handed back %d kbps; want %d", quiet, lost, want)
-		}
-	}
-}

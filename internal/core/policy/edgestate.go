@@ -31,9 +31,6 @@ type edgeState struct {
 	boosted unit.Kbps // its boost, while that lasts
 	refused bool      // its retries do not fit
 
-	believed, doubted unit.Kbps // what is being fetched or held for its hints
-	hintedSince       unit.Mono // it told of its largest then
-
 	waiting      bool // it lacks the slack for a retry that would fit
 	waitingSince unit.Mono
 
@@ -51,11 +48,8 @@ func (s *edgeState) slack() unit.Kbps { return s.quota - s.used }
 // lacks is how much more slack its retries are waiting for. It is negative if they have enough.
 func (s *edgeState) lacks() unit.Kbps { return s.need - s.slack() }
 
-// awaited is what is being fetched or held for requests that are known of.
-func (s *edgeState) awaited() unit.Kbps { return s.need + s.hinted() }
-
 // spare is the slack that its band is about.
-func (s *edgeState) spare() unit.Kbps { return s.slack() - s.awaited() - s.boosted }
+func (s *edgeState) spare() unit.Kbps { return s.slack() - s.need - s.boosted }
 
 func (s *edgeState) idle(now unit.Mono) time.Duration {
 	return now.Sub(s.heardAt) + s.signal.Idle.duration()
@@ -112,9 +106,6 @@ func (s *edgeState) outdated(all *traffic, l *linkState) bool {
 // misled reports whether what it was last told would make it give callers the wrong answer.
 func (s *edgeState) misled(now Advice) bool {
 	was := &s.told
-	if was.HintLimit > 0 && s.hinted() > was.HintLimit { // It would hand back what is now meant for its hints.
-		return true
-	}
 	return was.Full && !now.Full || was.Rationed && !now.Rationed || was.Shed > 0 && now.Shed == 0 || s.signal.Least > 0 && was.Refused != now.Refused
 }
 
@@ -133,8 +124,6 @@ type sums struct {
 	taken    unit.Kbps // used by those who answer, and all the quota of those who do not
 	needs    unit.Kbps
 	wants    unit.Kbps
-	believed unit.Kbps // for hints
-	doubted  unit.Kbps
 	boosts   unit.Kbps
 	comfort  unit.Kbps
 	asked    unit.Kbps // in a second
@@ -151,8 +140,6 @@ func (t *sums) count(s *edgeState, sign unit.Kbps) {
 		t.claimed = max(t.claimed+float64(sign)*s.claimed(), 0)
 		t.needs += sign * s.need
 		t.wants += sign * s.wanted
-		t.believed += sign * s.believed
-		t.doubted += sign * s.doubted
 		t.boosts += sign * s.boosted
 		t.comfort += sign * s.comfort()
 		t.asked += sign * kbps(s.demand.requests*s.demand.mean)

@@ -29,13 +29,10 @@ type Estimator struct {
 
 	advice          Advice
 	advisedAt       unit.Mono
-	heardAt         unit.Mono // the steward last spoke of any link then
-	unasked         unit.Kbps // handed back without leave since the advice
 	refusedUntil    unit.Mono // how long a refusal stands; a caller that persists has the edge ask again sooner
 	unreviewed      bool      // the advice has had no Review yet
 	turns           turns
 	holds           holds
-	hints           hints
 	want, wantLeast unit.Kbps
 
 	told     Signal
@@ -193,8 +190,6 @@ func (e *Estimator) Advised(now unit.Mono, a Advice, refill time.Duration) {
 		e.turns.owed = -mostCredit / 2 // so that shedding which soon ends turns nobody away
 	}
 	e.advice, e.advisedAt, e.asking, e.unreviewed = a, now, false, true
-	e.heardAt, e.unasked = now, 0
-	e.hints.advised(a.HintLimit)
 	e.sizes.prove(now, a.TooLarge)
 	if a.Refused {
 		e.refusedUntil = now.Add(5 * e.RetryAfter())
@@ -212,9 +207,6 @@ func (e *Estimator) Timed(now unit.Mono, refill time.Duration) {
 	e.advice.Trip = micros(aged(e.advice.Trip.duration(), age))
 }
 
-// Heard notes when the steward last spoke, of this link or another.
-func (e *Estimator) Heard(at unit.Mono) { e.heardAt = at }
-
 // Review says what to do, given the link's figures. slack is quota less used.
 func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	e.start(now)
@@ -231,9 +223,6 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 		case e.unreviewed || now.Sub(e.advisedAt) < e.refillTime(): // Any later, it might be cut off, and lose this to nobody's gain.
 			m.Return, m.Send = min(spare-a.Keep, max(used+slack-sane(a.Floor), 0)), Quiet
 			e.news = e.news || spare-m.Return > a.High && !e.asking
-		case e.mayReturnUnasked(now, spare-a.Keep):
-			m.Return, m.Send = spare-a.Keep, Quiet
-			e.unasked += m.Return
 		case !e.asking:
 			e.news = true
 		case -unreported > spare/4*3:
@@ -242,8 +231,8 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	}
 	a.Trim, e.unreviewed = false, false
 
-	if (e.told.Need > 0 || e.hints.told > 0) && e.holds.total == 0 && unreported > a.High+e.told.Sizes.Mean/2 {
-		m.Send = Quiet // a retry or a hinted request has taken what the steward still thinks is free
+	if e.told.Need > 0 && e.holds.total == 0 && unreported > a.High+e.told.Sizes.Mean/2 {
+		m.Send = Quiet // a retry has taken what the steward still thinks is free
 	}
 	e.news = e.news || e.told.Trusted && !e.Trusted || e.told.Sizes.Peak > 2*e.sizes.peak // its band may now be too high
 	// Where slack is scarce it goes by rate, so the steward should hear of a new one before the next request.
@@ -254,9 +243,7 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	}
 	// A steward that knows slack to be low sends more as soon as it can, so an edge asks again
 	// only when it has used more: any more after an answer, or half of what it had before one.
-	// A hint counts as use that has begun early.
-	spent := unreported + e.hints.served() - e.hints.told
-	if e.news || spare < a.Low && spent > 0 && (!e.asking || spent >= spare) {
+	if e.news || spare < a.Low && unreported > 0 && (!e.asking || unreported >= spare) {
 		m.Send, e.news = Urgent, false
 		if !e.asking {
 			e.asking, e.askedAt = true, now
@@ -265,24 +252,14 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	return m
 }
 
-// mayReturnUnasked reports whether to hand slack back without asking leave, which takes two more messages. An edge that is
-// cut off loses such a return until the cut heals. So it makes only small ones, soon after it has heard from the steward,
-// and only on a link so tight that nearly every release leaves the band.
-func (e *Estimator) mayReturnUnasked(now unit.Mono, amount unit.Kbps) bool {
-	a := &e.advice
-	tight, shared := a.Scarce || a.Promised < 0, a.Floor == 0
-	small := e.unasked+amount <= min(unaskedRequests*e.told.Sizes.Large, a.TooLarge/4) // More would put the advice out of date.
-	return tight && shared && small && now.Sub(e.heardAt) < stale
-}
-
-// kept is the slack that is set aside for retries, the want and hints. A recall leaves only what the steward is serving,
+// kept is the slack that is set aside for retries and the want. A recall leaves only what the steward is serving,
 // or edges could each keep a part of what one of them needs. A need that it has yet to hear of is in the answer.
 func (e *Estimator) kept() unit.Kbps {
 	kept := e.holds.need() + e.want
 	if a := &e.advice; a.Trim && a.Declined {
-		kept = min(kept, sane(a.Served))
+		return min(kept, sane(a.Served))
 	}
-	return kept + e.hints.served()
+	return kept
 }
 
 // Signal is what to put in the link's line. Call it whenever a line is sent, for any reason,
@@ -290,7 +267,6 @@ func (e *Estimator) kept() unit.Kbps {
 func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 	e.start(now)
 	refill := e.refillTime()
-	e.advice = e.advice.WithRoom(e.toldUsed - used)
 	e.advice.Promised -= used - e.toldUsed
 	e.toldUsed, e.told = used, Signal{
 		Requests:  perThousandSeconds(e.perSecond(now)),
@@ -306,7 +282,6 @@ func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 		Trusted:   e.Trusted,
 		Want:      e.want,
 		WantLeast: e.wantLeast,
-		Hints:     e.hints.tell(),
 	}
 	return e.told
 }

@@ -9,15 +9,10 @@ import (
 // linkState is what a link's figures mean for every edge.
 type linkState struct {
 	capacity, free, pool unit.Kbps
-	coming               unit.Kbps // as in Books; pool leaves it out
 	unfenced             unit.Kbps // the capacity less the fences
-	owed, beyond         unit.Kbps // as in Books
-	yields               bool
-	yieldsTo             unit.NodeID
 	sharers              int
 	reserve              unit.Kbps // what the pool should hold
 	floor                unit.Kbps // the slack that every edge gets, however quiet
-	enough               unit.Kbps // with so much free, its sharers seldom run short
 	price                price
 	cost                 float64 // of a message
 	fullness
@@ -27,12 +22,6 @@ type linkState struct {
 func between(x, from, to float64) float64 { return min(max((x-from)/(to-from), 0), 1) }
 
 func (l *linkState) freeShare() float64 { return float64(l.free) / float64(max(l.capacity, 1)) }
-
-// wide reports whether the link has so many sharers that slack which lies idle to save a message is little of what is free.
-func (l *linkState) wide() bool { return l.sharers >= wideSharers }
-
-// keepsPromise reports whether so much is free that no request should be rejected.
-func (l *linkState) keepsPromise() bool { return l.free >= l.enough && l.freeShare() >= fullEnds }
 
 // shortOfPromise goes from 0 on a link that is about to pass the promised fill to 1 on one that is not.
 func (l *linkState) shortOfPromise() float64 {
@@ -58,13 +47,9 @@ func (a *Allocator) settle() {
 	l := &a.link
 	a.settleFull()
 
-	budget := kbps(float64(l.free-a.needs-a.believed-a.doubted-a.boosts) * float64(len(a.edges)) / float64(l.sharers))
+	budget := kbps(float64(l.free-a.needs-a.boosts) * float64(len(a.edges)) / float64(l.sharers))
 	free := l.freeShare()
-	l.cost = messageCost
-	if thin := kbps(promised*float64(l.capacity)) < l.enough; thin {
-		l.cost = thinMessageCost
-	}
-	l.cost *= math.Pow(fullMessageCost/l.cost, between(free, fullEnds, sheddingBegins))
+	l.cost = messageCost * math.Pow(fullMessageCost/messageCost, between(free, fullEnds, sheddingBegins))
 	// On a tight link, capacity in the pool admits nobody. On a roomy one it serves a surge or a
 	// very large request without a recall, but is of no use to an edge that is cut off.
 	share := 1 - tightPool - (roomyPool-tightPool)*between(free, 0, roomy)
@@ -90,8 +75,8 @@ func (a *Allocator) advise(s *edgeState) Advice {
 	l := &a.link
 	advice := Advice{
 		Boost: a.boostFor(s), Linger: micros(s.boost.linger), Retain: micros(s.retain),
-		Declined: s.need < sane(s.signal.Need)+sane(s.signal.Want), Served: s.need, HintLimit: s.hintLimit(),
-		TooLarge: min(a.roomFor(s), l.free+l.beyond) + 1, Promised: l.free - kbps(passed*float64(l.capacity)), Turnover: a.turnover, Trip: micros(a.trip),
+		Declined: s.need < sane(s.signal.Need)+sane(s.signal.Want), Served: s.need,
+		TooLarge: min(a.roomFor(s), l.free) + 1, Promised: l.free - kbps(passed*float64(l.capacity)), Turnover: a.turnover, Trip: micros(a.trip),
 		Scarce:  !l.brimming && l.sharers > 1 && float64(l.free) < scarceRequests*s.demand.large*float64(l.sharers),
 		Refused: s.refused, Full: l.full, Rationed: l.rationed, Shed: l.toll,
 	}
@@ -116,25 +101,14 @@ func (a *Allocator) sharedBand(s *edgeState) (low, keep, high unit.Kbps) {
 	// within the band saves messages, which is worth less the wider the band is.
 	below := half*half/(half+12*s.demand.large)/2 + 0.75*buffer
 	low, keep = stock+kbps(below), stock+kbps(half+buffer)
-	high = 2*keep - low
-	if l.wide() && !l.keepsPromise() { // The band has next to no width there, so without this every request would be followed by an ask.
-		low -= s.curve.dispensable(stock, at, min(askMessages*l.cost, mostRisked))
-	}
-	return low, keep, high
+	return low, keep, 2*keep - low
 }
 
 // leastRequests is the rate by which an idle edge gets its buffer, at the pool's expense, since it may wake.
 func (a *Allocator) leastRequests() float64 { return a.market.requests / float64(a.live) / 3 }
 
-// worthSending reports whether raising an edge's slack between two figures prevents enough more rejects than it would elsewhere,
-// before its next request would bring that anyway, to be worth the messages.
+// worthSending reports whether raising an edge's slack between two figures prevents enough rejects,
+// before its next request would bring that anyway, to be worth a message.
 func (l *linkState) worthSending(s *edgeState, from, to unit.Kbps) bool {
-	return s.curve.risk(from, to)-float64(to-from)*worths[l.price.grade] > pushMessages*l.cost*s.demand.requests
-}
-
-// worthACommit reports whether an edge should be brought up to some slack out of what is only coming. In a surge, that is
-// the slack which has just been recalled. On a tighter link the pool is empty so often that every entry would be hurried.
-func (l *linkState) worthACommit(s *edgeState, to unit.Kbps) bool {
-	from := s.spare() + l.pool
-	return l.coming > 0 && l.keepsPromise() && s.curve.risk(from, min(to, from+l.coming)) > askMessages*l.cost*s.demand.requests
+	return s.curve.risk(from, to) > l.cost*s.demand.requests
 }

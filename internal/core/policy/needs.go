@@ -23,7 +23,7 @@ func (a *Allocator) weighWant(s *edgeState) {
 
 // roomFor is the free capacity that other edges' wants leave to an edge.
 func (a *Allocator) roomFor(s *edgeState) unit.Kbps {
-	return max(a.link.free+a.link.beyond-(a.wants-s.wanted), s.slack())
+	return max(a.link.free-(a.wants-s.wanted), s.slack())
 }
 
 // weighNeed decides how much to fetch for an edge's retries. A request that would not fit gets
@@ -39,18 +39,16 @@ func (a *Allocator) weighNeed(now unit.Mono, s *edgeState) {
 	a.noteWait(now, s, least > 0 && !s.refused && least > s.slack()-s.wanted)
 
 	free, inHand := a.link.free-(a.needs-s.need)-s.wanted, s.slack()-s.wanted
-	if a.givesWay(s) {
+	if a.senior != nil && a.senior.node < s.node {
 		inHand = min(inHand, free)
 	}
 	need := s.wanted
-	if least <= max(free, inHand) || s == a.senior && !a.givesWay(s) {
+	if least <= max(free, inHand) || s == a.senior {
 		need += min(sane(sig.Need), max(least, free/2, inHand))
 	}
 	if s.refused {
-		a.auditFor(now, s)
-	}
-	if need > s.slack() {
-		a.shortAt = now
+		// Edges keep quiet about what they free within their bands, so there may be room after all.
+		a.audit = a.audit || s.answer && a.link.toll == 0 && now.Sub(a.auditedAt) > stale
 	}
 	a.needs, s.need = a.needs+need-s.need, need
 	var boosted unit.Kbps
@@ -60,23 +58,13 @@ func (a *Allocator) weighNeed(now unit.Mono, s *edgeState) {
 	a.setBoosted(s, boosted)
 }
 
-// givesWay reports whether a senior, in this block or another, has a lower id than an edge.
-func (a *Allocator) givesWay(s *edgeState) bool {
-	return a.link.yields && a.link.yieldsTo < s.node || a.senior != nil && a.senior.node < s.node
-}
-
-// auditFor follows an ask that does not fit. Edges keep quiet about what they free within their bands, so there may be room after all.
-func (a *Allocator) auditFor(now unit.Mono, s *edgeState) {
-	a.audit = a.audit || s.answer && a.link.toll == 0 && now.Sub(a.auditedAt) > stale
-}
-
 // boostFor is as much of an edge's boost as the needs leave. Requests that go on coming keep a boost
 // from lapsing, so a need cannot wait for that.
 func (a *Allocator) boostFor(s *edgeState) unit.Kbps {
-	if a.needs+a.believed == 0 {
+	if a.needs == 0 {
 		return s.boost.size
 	}
-	return min(s.boost.size, max(a.link.free-a.needs-a.believed-(a.boosts-s.boosted), 0))
+	return min(s.boost.size, max(a.link.free-a.needs-(a.boosts-s.boosted), 0))
 }
 
 func (a *Allocator) setBoosted(s *edgeState, boosted unit.Kbps) {

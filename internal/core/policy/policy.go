@@ -35,14 +35,6 @@ type Signal struct {
 	Least     unit.Kbps `pb:"11"` // the smallest of those requests
 	Want      unit.Kbps `pb:"12"` // slack that the edge wants until it says otherwise
 	WantLeast unit.Kbps `pb:"13"` // the smallest part of that which is of use
-	Hints     Hints     `pb:"14" since:"6"`
-}
-
-// Hints sums up the requests that an edge has been told to expect.
-type Hints struct {
-	Believed unit.Kbps `pb:"1" since:"6"`
-	Largest  unit.Kbps `pb:"2" since:"6"` // none of those is larger
-	Doubted  unit.Kbps `pb:"3" since:"6"` // from callers whose hints have mostly lapsed
 }
 
 // Sizes sums up an edge's recent requests.
@@ -84,9 +76,8 @@ type Advice struct {
 	Floor  unit.Kbps `pb:"19"` // hand back no quota below this, whatever has been freed since the report
 
 	// These say which needs stand. A recall takes the slack that the edge keeps for any others.
-	Declined  bool      `pb:"8"`            // the steward is not serving all of the Need and Want that it has heard
-	Served    unit.Kbps `pb:"9"`            // it is serving this much of them
-	HintLimit unit.Kbps `pb:"20" since:"6"` // if not zero, it is serving only this much of the Hints
+	Declined bool      `pb:"8"` // the steward is not serving all of the Need and Want that it has heard
+	Served   unit.Kbps `pb:"9"` // it is serving this much of them
 
 	// These give the state of the link.
 	TooLarge unit.Kbps `pb:"10"` // so much would not fit beside the other edges' wants; never zero
@@ -98,14 +89,6 @@ type Advice struct {
 	Full     bool      `pb:"16"` // the steward will say when this ends
 	Rationed bool      `pb:"17"` // requests that lack slack are to be told, within a limit, that the link is full
 	Shed     unit.Kbps `pb:"18"` // if not zero, admit a request with the probability exp(-rate/Shed)
-}
-
-// WithRoom returns the advice for a link that may have so much more free than its steward knew.
-func (a Advice) WithRoom(more unit.Kbps) Advice {
-	if a.TooLarge > 0 && more > 0 && a != StandStill {
-		a.TooLarge = sane(a.TooLarge) + more
-	}
-	return a
 }
 
 // StandStill is the advice on a link that can grant nothing for now. The edge keeps all of its slack, since
@@ -170,14 +153,6 @@ type Books struct {
 	Capacity unit.Kbps // the figure being drained to, if that is lower
 	Fenced   unit.Kbps
 	Pool     unit.Kbps // negative while the link is draining
-	// Coming is the part of Pool that was returned moments ago. Granting it now would cost a commit, which is worth it only to save a request.
-	Coming unit.Kbps
-
-	// These are set only for a block of a link.
-	Owed   unit.Kbps   // to the other blocks, out of the edges' slack
-	Beyond unit.Kbps   // free in those, and so to be had for a retry or a want
-	Yields bool        // the senior is in one of those,
-	Senior unit.NodeID // and is this edge
 }
 
 // Order is a line that an Allocator wants sent to one edge, once its Grant is committed.

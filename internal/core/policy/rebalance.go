@@ -46,7 +46,6 @@ func (a *Allocator) refreshIfDue(now unit.Mono) {
 			a.reappraise(s, fade)
 		}
 		a.weighNeed(now, s)
-		a.weighHints(now, s)
 	}
 }
 
@@ -56,14 +55,13 @@ func (a *Allocator) refreshIfDue(now unit.Mono) {
 func (a *Allocator) rebalanceIfDue(now unit.Mono, short unit.Kbps, due bool) unit.Mono {
 	l := &a.link
 	a.lowPool = min(a.lowPool, l.pool)
-	left := l.pool + l.coming - short
-	low := short > l.coming || left < l.reserve/4
+	low := short > 0 || l.pool < l.reserve/4
 	grown := l.pool > l.reserve && l.pool-a.lowPool > max(l.free/8, a.common.Mean/2)
 	a.due = a.due || due || low || grown || a.audit || a.glutted
 	if a.due && now >= a.nextPass {
 		a.unasked = 0
 		if low {
-			a.recall(now, l.reserve-left)
+			a.recall(short + l.reserve - l.pool)
 		}
 		if a.audit || a.polling {
 			a.poll(now)
@@ -94,9 +92,9 @@ func (a *Allocator) volunteer(s *edgeState, grant unit.Kbps, send Urgency) {
 	}
 }
 
-// recall asks for the given amount, from as few edges as will do. Only a retry or a hint is worth crumbs.
-func (a *Allocator) recall(now unit.Mono, amount unit.Kbps) {
-	a.findDonors(now, a.link.yields || slices.ContainsFunc(a.queue, func(s *edgeState) bool { return s.awaited() > s.slack() }))
+// recall asks for the given amount, from as few edges as will do. Only a retry is worth crumbs.
+func (a *Allocator) recall(amount unit.Kbps) {
+	a.findDonors(slices.ContainsFunc(a.queue, func(s *edgeState) bool { return s.lacks() > 0 }))
 	slices.SortStableFunc(a.donors, func(x, y donor) int { return cmp.Compare(y.excess, x.excess) })
 	for _, d := range a.donors {
 		if d.edge.recalled {
@@ -112,10 +110,9 @@ func (a *Allocator) recall(now unit.Mono, amount unit.Kbps) {
 }
 
 // findDonors lists the edges that hold more than they should.
-func (a *Allocator) findDonors(now unit.Mono, crumbs bool) {
+func (a *Allocator) findDonors(crumbs bool) {
 	a.donors = a.donors[:0]
 	for _, s := range a.edges {
-		a.weighHints(now, s)
 		a.setBoosted(s, min(s.boosted, a.boostFor(s)))
 		if !s.live || s.spare() <= 0 {
 			continue

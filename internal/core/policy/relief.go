@@ -14,7 +14,7 @@ import (
 type Census struct {
 	Classes []ClassUse `pb:"1"`
 	Standby unit.Kbps  `pb:"2"` // It is to keep this much ready for the important classes.
-	Waits   bool       `pb:"3"` // The link is one of those that stranded reservations need.
+	Waits   bool       `pb:"3"` // The link holds up reservations that lesser classes could make room for.
 }
 
 // ClassUse is one class's part of a Census. What has not been refused, and is in none of its lots, is loose.
@@ -25,7 +25,6 @@ type ClassUse struct {
 	Stranded unit.Kbps `pb:"4"` // This much waits to move onto the link, and could get its other links.
 	Renews   bool      `pb:"5"` // Something loose has been renewed, so more renewals are likely to come.
 	Lots     []Lot     `pb:"6" since:"6"`
-	Lacks    bool      `pb:"60" since:"6"` // Some of the class is stranded for want of this link.
 }
 
 // Lot is an edge's reservations and streams of one class whose ends would each free the same amount.
@@ -34,7 +33,6 @@ type Lot struct {
 	Stays  unit.Kbps     `pb:"2" since:"6"` // Those that have not been refused take this much together.
 	Renews bool          `pb:"3" since:"6"`
 	TTL    time.Duration `pb:"4" since:"6"` // None has been given a shorter one.
-	Chosen unit.Kbps     `pb:"5" since:"6"` // An earlier leader has chosen this part of Stays to give way.
 }
 
 // MostLots is how many lots of a class each of a link's edges may list, so that the steward has about as much work however many they are.
@@ -51,8 +49,7 @@ func (u ClassUse) loose() unit.Kbps {
 }
 
 func (u ClassUse) equal(o ClassUse) bool {
-	return u.Used == o.Used && u.Refused == o.Refused && u.Grain == o.Grain && u.Stranded == o.Stranded && u.Renews == o.Renews && u.Lacks == o.Lacks &&
-		slices.Equal(u.Lots, o.Lots)
+	return u.Used == o.Used && u.Refused == o.Refused && u.Grain == o.Grain && u.Stranded == o.Stranded && u.Renews == o.Renews && slices.Equal(u.Lots, o.Lots)
 }
 
 // Equal reports whether two censuses say the same. Either may be nil.
@@ -71,14 +68,6 @@ func (c *Census) Claim() (sum unit.Kbps) {
 	return sum
 }
 
-// Owed is one more than the rank of the first class that Lacks the link, or zero. The census may be nil.
-func (c *Census) Owed() int {
-	if c == nil {
-		return 0
-	}
-	return 1 + slices.IndexFunc(c.Classes, func(u ClassUse) bool { return u.Lacks })
-}
-
 func (c *Census) class(rank int) ClassUse {
 	if rank >= len(c.Classes) {
 		return ClassUse{}
@@ -94,8 +83,6 @@ type Relief struct {
 	Cut    *Cut        `pb:"2"` // It is nil if no more need be refused.
 	Kept   int         `pb:"3"` // If it is not zero, the classes from this rank on take no more of the link.
 	Reach  []unit.Kbps `pb:"4"` // For an edge that Waits: each class could get this much there, if all lesser ones gave way.
-
-	Owed int `pb:"60" since:"6"` // It is the least Census.Owed of any edge. That class and the lesser ones get nothing new of the link.
 }
 
 // Cut says which renewals an edge is to refuse. It names what may stay and not what must go,
@@ -115,7 +102,7 @@ type LotCut struct {
 
 // Equal reports whether two reliefs ask for the same. Either may be nil.
 func (r *Relief) Equal(o *Relief) bool {
-	return r == o || r != nil && o != nil && r.Cut.equal(o.Cut) && r.Excess == o.Excess && r.Kept == o.Kept && r.Owed == o.Owed && slices.Equal(r.Reach, o.Reach)
+	return r == o || r != nil && o != nil && r.Cut.equal(o.Cut) && r.Excess == o.Excess && r.Kept == o.Kept && slices.Equal(r.Reach, o.Reach)
 }
 
 func (c *Cut) equal(o *Cut) bool {
@@ -141,14 +128,11 @@ func (c *Cut) keep(rank int, size unit.Kbps) unit.Kbps {
 	return most
 }
 
-// Takes is how much of a class's lot has yet to be refused. The cut may be nil.
-func (c *Cut) Takes(rank int, l Lot) unit.Kbps { return max(l.Stays-c.keep(rank, l.Size), 0) }
-
 // Refuses reports whether a renewal must give way, given what its end would free and the use of its class.
 // A loose one that is far larger than what is lacking is passed over, if there is a smaller one.
 func (c *Cut) Refuses(rank int, frees unit.Kbps, u ClassUse) bool {
 	if i := slices.IndexFunc(u.Lots, func(l Lot) bool { return l.Size == frees }); i >= 0 {
-		return c.Takes(rank, u.Lots[i]) > 0
+		return u.Lots[i].Stays > c.keep(rank, frees)
 	}
 	over := u.loose() - c.keep(rank, looseSize)
 	return frees > 0 && over > 0 && (frees <= over+2*u.Grain || frees >= u.loose())

@@ -12,11 +12,11 @@ import "headroom/internal/core/unit"
 // soleBand keeps the quota lean up to a little past the survivable fill, so that a fill which wavers there moves nothing.
 func (l *linkState) soleBand(s *edgeState) (low, keep, high unit.Kbps) {
 	survivable, step := kbps(survivableFill*float64(l.unfenced)), kbps(leanStep*float64(l.unfenced))
-	taken := s.used + s.awaited()
+	taken := s.used + s.need
 	lean := l.unfenced - survivable - min(taken, survivable) - step
 	if taken <= survivable+step {
 		low, keep, high = leanBand(lean, step)
-		if peak := s.signal.Sizes.Peak; s.signal.Sizes.Recurs && peak <= l.free-s.awaited() {
+		if peak := s.signal.Sizes.Peak; s.signal.Sizes.Recurs && peak <= l.free-s.need {
 			low, keep, high = max(low, peak), max(keep, peak), max(high, peak+step)
 		}
 		return low, keep, high
@@ -32,7 +32,7 @@ func leanBand(keep, step unit.Kbps) (low, _, high unit.Kbps) { return keep - kee
 // more can. Otherwise the pool keeps a quarter of what is free, with which the edge starts again if a lost disk fences the rest.
 // It gives that up too when the edge's requests are so large that they could need it.
 func (l *linkState) fullerBand(s *edgeState, lean, step unit.Kbps) (low, keep, high unit.Kbps) {
-	free, peak := max(l.free-s.awaited(), 0), kbps(s.demand.peak)
+	free, peak := max(l.free-s.need, 0), kbps(s.demand.peak)
 	keep, lean = free-free/4, max(lean, 2*peak)
 	switch {
 	case lean < keep && !s.signal.Trusted:

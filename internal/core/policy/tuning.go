@@ -21,15 +21,7 @@ const (
 const (
 	// So many rejects are worth risking to save one message. They cost little on a full link, where
 	// some request is going to be turned away in any case.
-	// A thin link sends most of them, and has false rejects however many it sends.
-	messageCost, thinMessageCost, fullMessageCost = 1e-3, 2e-3, 3
-	// With so many large requests in hand, an edge seldom runs short.
-	enoughRequests = 2
-	wideSharers    = 32 // See journal/fewer-asks.md.
-	// An ask takes two messages. A boost, or a grant that was not asked for, takes the recall that pays for it too.
-	askMessages, boostMessages, pushMessages = 2, 4, 4
-	// However dear messages are, an edge asks before it runs this risk of rejecting its next request.
-	mostRisked = 0.3
+	messageCost, fullMessageCost = 1e-3, 1
 	// Of what bands and buffers could have, these shares stay in the pool.
 	tightPool, roomyPool = 0.1, 0.3
 	// roomySurges is stakes.surges on a roomy link. It falls to nothing at the promised fill, since
@@ -41,15 +33,15 @@ const (
 	// The bands and buffers of one region take at most this share of a link that other regions use too.
 	regionSpread = 0.06
 	// A contested request counts for something, since the other link may ease.
-	contestedWeight = 0.03
-	contestMemory   = 2   // requests
+	contestedWeight = 0.1
+	contestMemory   = 3   // requests
 	thrift          = 0.5 // as in demand
 )
 
 // Full links.
 const (
 	fullBegins      = 0.85 // of the free capacity at which that state ends
-	fullMargin      = 8    // large requests, by which chance moves the fill
+	fullMargin      = 6    // large requests, by which chance moves the fill
 	livelyRequests  = 8    // large requests must be freed in a second, or nobody is turned away early
 	rationedShare   = 0.5  // of an edge's requests, at most, are refused a retry
 	mostRefusals    = 3    // of those may be saved up for a clump
@@ -65,9 +57,6 @@ const (
 	leanStep       = 0.03 // It hands back this much at a time.
 )
 
-// An edge hands back so many large requests without leave between two pieces of advice. See journal/fewer-asks.md.
-const unaskedRequests = 4
-
 // Retries.
 const (
 	longestGrace = 200 * time.Millisecond // A retry may be so late and still find its slack.
@@ -75,14 +64,6 @@ const (
 	mostGuarded  = 3                      // With more holds than this, first tries may use their slack.
 	turnPatience = 4                      // An edge that has waited so many times RetryAfter is served out of turn.
 	pipelined    = 4                      // With more, the next ask waits for an answer.
-)
-
-// Hints.
-const (
-	// A tenant is doubted on a link once so many of its hints there have lapsed. Each that comes true excuses some
-	// more, and neither what is excused nor what is owed grows past a limit.
-	freeLapses, lapsesEarned, mostLapses = 3, 3, 12
-	hintGrudge                           = time.Minute // What is owed is forgotten after so long without a lapse.
 )
 
 // Refills and the age of news.
@@ -110,8 +91,8 @@ const (
 	negligible                 = 0.005 // requests a second, which are not worth telling from none
 	// The steward checks the reported rates over this time, and leans toward them by so many requests.
 	biasMemory, biasPrior = time.Second, 20
-	// It lowers them, to no less than this share, only while the link has less than enough free.
-	leastScale = 0.2
+	// It lowers them, to no less than this share, only while each sharer has under so many large requests free.
+	leastScale, promptRequests = 0.2, 2
 )
 
 // An edge's activity over all of its links.

@@ -21,8 +21,7 @@ import (
 
 const (
 	heartbeatEvery = 100 * time.Millisecond // A calm group takes twice as long, since heartbeats are most of its work.
-	missedBeats    = 3                      // On steward machines. A longer beat is given only half of its length to be late in.
-	headStart      = 20 * time.Millisecond  // The first voter campaigns this long after it has lost patience, when the others have too.
+	missedBeats    = 3
 	stagger        = 50 * time.Millisecond  // This separates one voter's campaign from the next one's.
 	moment         = 10 * time.Millisecond  // A message from a member that acts at the same time takes this long.
 	retryAfter     = 150 * time.Millisecond // A retry takes one to two times this, doubled for each failed election.
@@ -38,7 +37,6 @@ type election struct {
 	lastLeader wire.ReplicaID
 	calm       bool      // The leader has had little to do lately.
 	strained   bool      // Its node has had too much.
-	laden      bool      // Its node is passing a large plan on.
 	heardAt    unit.Mono // The leader last spoke then.
 	campaignAt unit.Mono
 	reprobeAt  unit.Mono
@@ -97,10 +95,7 @@ func (e *election) beat() time.Duration {
 
 // patience is how long a leader may be silent and still count as live.
 func (e *election) patience() time.Duration {
-	if e.laden {
-		return longestStrain
-	}
-	usual := missedBeats*e.beat() - e.beat()/2
+	usual := missedBeats * e.beat()
 	return max(usual, missedBeats*onMachines.beat+e.g.host.forbearance(e.strained))
 }
 
@@ -152,7 +147,7 @@ func (e *election) heardLeader(calm bool) {
 	if g.leader != 0 {
 		e.lastLeader = g.leader
 	}
-	e.schedule(e.patience()+headStart, e.inOrder(), func(id wire.ReplicaID) bool { return id != g.leader })
+	e.schedule(e.patience()+e.tempo().stagger, e.inOrder(), func(id wire.ReplicaID) bool { return id != g.leader })
 }
 
 // hungUp takes the hint that a node is dead. If it led, all its followers campaign at once, and give

@@ -51,13 +51,3 @@ func TestALateHandoverStartsNoElection(t *testing.T) {
 	c.run(time.Second)
 	c.wantLeaders(1)
 }
-
-func TestABusyGroupCommitsWithin300msOfItsLeadersPause(t *testing.T) {
-	for offset := time.Duration(0); offset < heartbeatEvery; offset += 9 * ms {
-		c := busy(t)
-		c.run(offset)
-		c.leader().paused = true
-		c.run(5 * ms)
-		c.awaitCommit(295 * ms)
-	}
-}

@@ -1,14 +1,10 @@
 package replica
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"headroom/internal/core/disk"
-	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -136,7 +132,7 @@ func TestABoundFounderThatIsShownItsOrderAgainMakesNoMajorityWithALateOne(t *tes
 	n.crash()
 	n.frames, c.plan = nil, before
 	n.start()
-	n.handle(func() { n.host.TakeOrder(after, proof.Secret{}); n.host.SetPlan(after) })
+	n.handle(func() { n.host.TakeOrder(after); n.host.SetPlan(after) })
 	c.run(5 * time.Second)
 	if n.leading() || c.nodes[2].leading() {
 		t.Errorf("the group has a second leader: %v", c)
@@ -164,99 +160,5 @@ func TestARebootDoesNotLiftABoundReplicaOverItsTwin(t *testing.T) {
 		if first.leading() || c.nodes[2].leading() {
 			t.Errorf("the group has a second leader: %v", c)
 		}
-	}
-}
-
-func TestAFounderSavesItsStewardsSecretBeforeAnyCommit(t *testing.T) {
-	const ordered = plan.FirstFounding + 10
-	secret := proof.Secret{7}
-	for name, found := range map[string]func(c *cluster, h *Host) unit.StewardID{
-		"added": func(c *cluster, h *Host) unit.StewardID {
-			c.changePlan(func(p *plan.Plan) {
-				p.Stewards = append(p.Stewards, plan.Steward{Founders: []unit.NodeID{0, 1, 2}, FoundedAt: ordered})
-			})
-			winner := h.slot(1).bid()
-			winner.Secret = secret
-			c.nodes[0].handle(func() { h.Chosen(winner) })
-			return 1
-		},
-		"refounded": func(c *cluster, h *Host) unit.StewardID {
-			next := *c.plan
-			next.Stewards = []plan.Steward{{Founders: []unit.NodeID{0, 1, 2}, Generation: 1, FoundedAt: ordered}}
-			c.nodes[0].handle(func() { h.TakeOrder(&next, secret); h.SetPlan(&next) })
-			return 0
-		},
-	} {
-		c := running(t, 1, "abc")
-		h := c.nodes[0].host
-		h.SetStarted(plan.FirstFounding)
-		state, written := c.nodes[0].machine().Snapshot(), &writeLog{Env: h.Env, frames: map[disk.LogID][]disk.Frame{}}
-		h.Env, h.FirstState = written, func(_ unit.StewardID, given proof.Secret) []byte {
-			return map[proof.Secret][]byte{secret: state}[given]
-		}
-		if d, err := replay(written.frames[logOf(found(c, h))]); err != nil || !slices.Equal(d.snapshot.State, state) {
-			t.Errorf("the founder of a steward that is %s has saved %+v: %v", name, d, err)
-		}
-	}
-}
-
-// writeLog keeps what is written, and syncs nothing.
-type writeLog struct {
-	env.Env
-	frames map[disk.LogID][]disk.Frame
-}
-
-func (w *writeLog) Write(log disk.LogID, f disk.Frame) { w.frames[log] = append(w.frames[log], f) }
-
-func TestTwinsFromOneFolderDrawIncarnationsOutOfReachOfEachOthersReboots(t *testing.T) {
-	const machines, reboots = 300, 100
-	var drawn []wire.Incarnation
-	for seed := range uint64(machines) {
-		drawn = append(drawn, newCluster(t, seed, "abc", trusted).nodes[0].group().incarnation())
-	}
-	slices.Sort(drawn)
-	for i, higher := range drawn[1:] {
-		if gap := higher - drawn[i]; gap <= reboots*intactStep {
-			t.Fatalf("two of them are only %d apart", gap)
-		}
-	}
-}
-
-// The founder has passed its probe, but until it holds the log that it was shown, its trusted disk does not speak for it.
-func TestKnownIssueAFounderThatHasHadNoEntryMakesNoMajorityAfterABlackout(t *testing.T) {
-	const late, dark unit.NodeID = 2, 0
-	for name, starved := range map[string]bool{"it has had entries": false, "it has had none": true} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, "abc", trusted)
-			c.blocked = func(_, to unit.NodeID, m wire.Message) bool {
-				_, answer := m.(*wire.RaftProbeReply)
-				return to == late && answer
-			}
-			c.awaitCommit(time.Second)
-			c.blocked = func(_, to unit.NodeID, m wire.Message) bool {
-				_, raft := m.(*wire.Raft)
-				return to == late && raft && starved
-			}
-			c.run(time.Second)
-			if g := c.nodes[late].group(); g == nil || g.state != Following || g.empty() != starved {
-				t.Fatalf("the founder has not passed its probe with such a log\n%s", c)
-			}
-
-			for _, n := range c.nodes {
-				if n.crash(); n.id != dark {
-					n.start()
-				}
-			}
-			c.blocked = nil
-			if starved {
-				c.run(time.Minute)
-				if c.leader() != nil {
-					t.Fatal("the group has a leader, so this is no longer a known issue")
-				}
-				c.wantDiscard(late, "empty")
-				c.nodes[dark].start()
-			}
-			c.awaitCommit(5 * time.Second)
-		})
 	}
 }

@@ -177,7 +177,6 @@ func (g *Group) receiveProbe(m *wire.RaftProbe) {
 
 func (g *Group) receiveProbeReply(m *wire.RaftProbeReply) {
 	g.rollCall.hear(m)
-	g.host.followTrust(m.DistrustedIn)
 	switch from := m.Route.From; {
 	case g.probe == nil || m.Nonce != g.probe.nonce:
 	case g.removedBy(m.Settled):
@@ -264,8 +263,7 @@ func (g *Group) fromLeader(m *wire.Raft) {
 		g.stepPeer(m)
 	}
 	if current && g.leader == m.Route.From {
-		g.weigh(m)
-		g.election.strained, g.election.laden = m.Strained, m.Laden
+		g.election.strained = m.Strained
 		g.election.heardLeader(m.Calm)
 		g.election.early = nil
 	}

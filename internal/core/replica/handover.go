@@ -118,7 +118,6 @@ func (l *leadership) handOver(wanted func(*follower) bool) *follower {
 		)
 	})
 	l.handingOver, l.abortAt, l.handoverAt = true, now.Add(handoverTimeout), now.Add(handoverRetry)
-	l.keepNothing()
 	g.raft.TransferLeader(uint64(successor.id))
 	return successor
 }

@@ -17,7 +17,7 @@
 //   - incarnation.go silences the original of a clone, and bar.go does where there is no other voter. inquiry.go spreads its bars.
 //   - election.go keeps the timers, because the library's cannot be seeded.
 //   - pace.go keeps the work of one change of leader from causing the next.
-//   - leader.go and thrift.go send entries, handover.go chooses a better leader, and repair.go replaces and moves members.
+//   - leader.go sends entries, handover.go chooses a better leader, and repair.go replaces and moves members.
 //   - hosting.go keeps the node's bars and its disk's age. With bid.go, it lets only one disk of a node found a steward.
 //   - slot.go founds, starts and discards replicas. One that is stale or empty gives up its id for good, and remains.go keeps a little of its state.
 package replica
@@ -33,7 +33,6 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -57,12 +56,8 @@ type Machine interface {
 	Disown(node unit.NodeID) (committed bool)
 	// Believed asks a leader for the recent voters whose declarations would still count.
 	Believed() []unit.NodeID
-	// Orders reports whether the state, or one of some entries that follow it, orders a plan.
-	Orders(next plan.Rank, entries [][]byte) bool
 	// Recognises reports whether a leader of this group has told of a commit, if the machine can tell.
 	Recognises(c wire.Commit) (genuine, canTell bool)
-	// Secret returns what the group's words are tagged with, if anything, and whether an edge is known to have witnessed one.
-	Secret() (_ proof.Secret, witnessed bool)
 }
 
 // Config is what a Host needs from its node.
@@ -77,7 +72,7 @@ type Config struct {
 	// Witnessed returns what this node's edge remembers of a steward, from the start of the process on. Nil remembers nothing.
 	Witnessed func(wire.Group) wire.Witness
 	// FirstState is the snapshot that a steward which is founded here begins with. Nil, or none, means an empty machine.
-	FirstState func(unit.StewardID, proof.Secret) []byte
+	FirstState func(unit.StewardID) []byte
 	// Remains picks what a tombstone keeps of a machine, from a snapshot and the entries committed since. Nil keeps nothing.
 	Remains func(snapshot []byte, entries [][]byte) []byte
 	// StaysAlone reports that a group's only voter must gain no other for now. Nil means never.
@@ -109,10 +104,9 @@ type Host struct {
 	fitness   Fitness
 	leaving   bool
 	overtaken bool
-	slots     []*slot  // Sorted by steward.
-	groups    []*Group // These are the replicas that hold data, sorted by steward.
-
-	ordered map[unit.Time]proof.Secret // This process was given the order for the refounded stewards with these FoundedAt.
+	slots     []*slot     // Sorted by steward.
+	groups    []*Group    // These are the replicas that hold data, sorted by steward.
+	ordered   []unit.Time // This process was given the order for the refounded stewards with these FoundedAt.
 
 	hosting      hostingStore
 	hearsay      hearsay
@@ -120,13 +114,11 @@ type Host struct {
 	markOutdated bool      // The logs are newer than the boot mark, which therefore says nothing of them.
 	heardPlan    plan.Rank // This is the newest that a peer has named.
 	edgesPlan    plan.Rank // And this is the newest that an edge has.
-	source       source
 	plannedAt    unit.Mono // The present plan was adopted then, or the process began.
 
 	takeovers       []time.Duration // By steward.
 	longestTakeover time.Duration
 	strainedUntil   unit.Mono
-	ladenUntil      unit.Mono
 	backlogAt       unit.Mono // The node last had more work than fits into a step then.
 
 	// The host's clock leaves out the time for which the process was paused. What it did not
@@ -138,7 +130,7 @@ type Host struct {
 // Open recovers the replicas in logs, and founds those that the plan orders.
 // It fails only on a log written by a later version of the program.
 func Open(c Config, p *plan.Plan, logs map[disk.LogID]disk.Contents, now unit.Mono) (*Host, error) {
-	h := &Host{Config: c, now: now, wake: unit.Never, backlogAt: now - 1, strainedUntil: now, ladenUntil: now - 1, ordered: map[unit.Time]proof.Secret{}}
+	h := &Host{Config: c, now: now, wake: unit.Never, backlogAt: now - 1, strainedUntil: now}
 	h.hearsay.untold = map[unit.NodeID][]wire.Commit{}
 	h.follow(p)
 	if err := h.recoverHosting(logs[hostingLog]); err != nil {
@@ -165,9 +157,9 @@ func (h *Host) SetPlan(p *plan.Plan) {
 			h.askAgain()
 		}
 		old := h.plan
-		h.followTrust(p.Distrusts(h.Self))
 		h.follow(p)
 		h.barNew(old)
+		h.followTrust(old)
 	}
 	h.noteReturn()
 	for _, s := range h.slots {

@@ -36,7 +36,6 @@ type Acquaintance struct {
 	Heard  wire.EntryID `pb:"5"` // Another edge has witnessed this entry.
 
 	HeardProof proof.Tag `pb:"6" since:"6"`
-	Promised   wire.Bar  `pb:"45" since:"6"` // This is the highest tagged bar that the voter itself has asked for. It outlasts a false one.
 }
 
 // hostingStore is a Hosting, and how far it is saved.
@@ -80,7 +79,6 @@ func (h *Host) recoverHosting(c disk.Contents) error {
 		var marked Acquaintance
 		if codec.Unmarshal(h.Boot.Marks[barKey(id)], &marked) == nil {
 			h.bar(marked.Group, marked.Bar)
-			h.promise(marked.Group, marked.Promised, nil)
 		}
 	}
 	if wentBack {
@@ -138,9 +136,9 @@ func (h *Host) SetStarted(at unit.Time) {
 func (h *Host) forgetAge() { h.hosting.Born, h.hosting.dirty = h.started, true }
 
 // TakeOrder notes that an operator has shown a plan to this very process.
-func (h *Host) TakeOrder(next *plan.Plan, secret proof.Secret) {
+func (h *Host) TakeOrder(next *plan.Plan) {
 	for _, st := range next.Refounded(h.plan) {
-		h.ordered[st.FoundedAt] = secret
+		h.ordered = append(h.ordered, st.FoundedAt)
 	}
 }
 
@@ -148,6 +146,5 @@ func (h *Host) TakeOrder(next *plan.Plan, secret proof.Secret) {
 // as when one that was replaced is booted again. So only the process that was given the order founds a steward that is refounded.
 func (h *Host) mayFound(st *plan.Steward) bool {
 	born := h.hosting.Born
-	_, ordered := h.ordered[st.FoundedAt]
-	return born != 0 && born < st.FoundedAt && (st.Generation == 0 || ordered)
+	return born != 0 && born < st.FoundedAt && (st.Generation == 0 || slices.Contains(h.ordered, st.FoundedAt))
 }

@@ -69,7 +69,7 @@ type follower struct {
 	strained     bool
 	fitAt        unit.Mono     // It was last not Unfit then.
 	sync         time.Duration // The slowest of its last few syncs.
-	feed
+	sentAt       unit.Mono     // The last entries were sent to it then.
 }
 
 func newLeadership(g *Group) *leadership {
@@ -149,7 +149,6 @@ func (l *leadership) fromFollower(m *wire.Raft) bool {
 	case pb.MessageType(m.Type) != pb.MsgAppResp:
 	case !m.Reject:
 		f.acked = max(f.acked, m.Entry.Index)
-		f.acknowledged(f.acked, now)
 		if l.repairer.premature(f) {
 			return false // The follower repeats it after the next heartbeat.
 		}
@@ -157,8 +156,6 @@ func (l *leadership) fromFollower(m *wire.Raft) bool {
 		// The refusal is late, or the follower has been rolled back and will learn so from a heartbeat.
 		// The library would send the same entries again at once, for every refusal.
 		return false
-	default:
-		l.keepNothing()
 	}
 	f.mayTest = pb.MessageType(m.Type) == pb.MsgHeartbeatResp || m.Reject
 	return true
@@ -191,14 +188,9 @@ func (l *leadership) rosterChanged(change *pb.ConfChange) {
 	g.host.Env.Note("members changed", "steward", g.ID(), "voters", g.Voters(), "learners", g.Learners())
 }
 
-func (h *Host) quorumPeriod() time.Duration {
-	if h.laden() {
-		return longestStrain
-	}
-	return max(quorumEvery, h.forbearance(h.strained()))
-}
+func (h *Host) quorumPeriod() time.Duration { return max(quorumEvery, h.forbearance(h.strained())) }
 
-func (l *leadership) due() unit.Mono { return min(l.beatAt, l.repairAt, l.diskDue(), l.lateAt()) }
+func (l *leadership) due() unit.Mono { return min(l.beatAt, l.repairAt, l.diskDue()) }
 
 func (l *leadership) runTimers() {
 	g, now := l.g, l.g.host.now
@@ -215,8 +207,6 @@ func (l *leadership) runTimers() {
 	l.observeProgress()
 	if now >= l.beatAt {
 		l.heartbeat()
-	} else if now >= l.lateAt() {
-		l.keepNothing()
 	}
 	l.repairAt = unit.Never
 	if l.handingOver && now >= l.abortAt {
@@ -239,7 +229,6 @@ func (l *leadership) heartbeat() {
 	// Heartbeats lie on a grid, so that one wake-up serves all the groups that this node leads.
 	beat := g.election.beat()
 	l.beatAt = (now - now%unit.Mono(beat)).Add(beat)
-	l.choosePrompt()
 	g.stepTimer(pb.MsgBeat)
 }
 
@@ -278,8 +267,7 @@ func (l *leadership) send(frame frameCount, m *wire.Raft) {
 	case kind == pb.MsgSnap && f.excusedUntil == 0:
 		f.excusedUntil = l.g.host.now.Add(min(time.Duration(len(m.Snapshot.State))*time.Second/slowestLine, longestSnapshot))
 	case kind == pb.MsgApp && len(m.Entries) > 0:
-		l.sendOrKeep(f, m)
-		return
+		f.sentAt = l.g.host.now
 	case kind == pb.MsgApp:
 		if !f.mayTest {
 			return // It only announces a commit, which the next append or heartbeat does too.
@@ -290,7 +278,6 @@ func (l *leadership) send(frame frameCount, m *wire.Raft) {
 			return
 		}
 	}
-	l.sendKept(f)
 	l.g.store.sendAfter(frame, m)
 }
 
@@ -300,7 +287,7 @@ func (l *leadership) completeHeartbeat(f *follower, m *wire.Raft) bool {
 	g := l.g
 	progressed := f.acked > f.ackedAtBeat
 	f.ackedAtBeat = f.acked
-	if progressed && f.streaming && g.since(f.sentAt) < onMachines.beat && g.applied > g.roster.Index+1 && !g.host.laden() {
+	if progressed && f.streaming && g.since(f.sentAt) < g.election.tempo().beat && g.applied > g.roster.Index+1 {
 		return false
 	}
 	var known bool

@@ -6,7 +6,6 @@ import (
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
 )
 
 // A new leader hears from every edge about every link, and deals each link afresh. For a large steward that fills a core for
@@ -18,7 +17,6 @@ import (
 //  3. A member that has left one wins the lead back later each time.
 //  4. The longer a takeover may last, the longer followers wait for a heartbeat, and far longer while the leader says that it is strained.
 //  5. A strained leader waits as long for their answers, and a strained member is not handed the lead for its seat.
-//  6. A leader says that it is laden before a large plan fills its lines, and all then wait longest.
 
 const (
 	// No commit is quicker than the leader's own sync. A disk is slow beside another if it takes
@@ -58,34 +56,6 @@ func (h *Host) strained() bool { return h.now < h.strainedUntil }
 
 func (h *Host) noteStrain() { h.strainedUntil = h.now.Add(h.forbearance(true)) }
 
-// bulky is how many bytes can hold up the heartbeats that follow them to four members.
-const bulky = 1 << 20
-
-func (h *Host) laden() bool { return h.now < h.ladenUntil }
-
-// NoteCargo says that the node is about to send, save or adopt so many bytes of a plan.
-func (h *Host) NoteCargo(bytes int) {
-	if bytes < bulky || !h.plan.Allows(plan.FrontDoorFeatures) {
-		return
-	}
-	warned := h.laden()
-	spreading := time.Duration(bytes/bulky) * time.Second // The edges then fetch it over the same lines.
-	h.ladenUntil = max(h.ladenUntil, h.now.Add(longestStrain+spreading))
-	for _, g := range h.groups {
-		if g.state == Leading && !warned {
-			g.leadership.beatAt, g.leadership.quorumAt = h.now, h.now.Add(longestStrain)
-		}
-	}
-}
-
-func (g *Group) weigh(m *wire.Raft) {
-	if g.ID() == plan.Arbiter {
-		for i := range m.Entries {
-			g.host.NoteCargo(len(m.Entries[i].Data))
-		}
-	}
-}
-
 // NoteBacklog says that the node has ended a step with work left to do.
 func (h *Host) NoteBacklog() {
 	h.backlogAt = h.now
@@ -121,9 +91,7 @@ func (t *syncTimes) worst() time.Duration { return slices.Max(t.last[:]) }
 func slower(a, b time.Duration) bool { return a > slowSync && a > slowFactor*b }
 
 // timesSync reports whether a sync is under way that shows how quick the disk is.
-func (s *slot) timesSync() bool {
-	return s.saved < s.written && max(s.host.backlogAt, s.host.ladenUntil) < s.waitingSince
-}
+func (s *slot) timesSync() bool { return s.saved < s.written && s.host.backlogAt < s.waitingSince }
 
 // syncing is how long such a sync has taken so far.
 func (s *slot) syncing() time.Duration {

@@ -77,21 +77,3 @@ func TestALargeStewardWaitsOutALongStepButReplacesAVanishedLeaderWithinASecond(t
 	c.run(5 * ms)
 	c.awaitCommit(700 * ms)
 }
-
-func TestALargePlanStartsNoElectionAndDelaysNoLaterOne(t *testing.T) {
-	c := seated(t, 1)
-	c.changePlan(func(p *plan.Plan) { p.Features = plan.FrontDoorFeatures })
-	c.run(time.Second)
-	clear(c.leaders)
-	first := c.leader()
-	first.handle(func() { first.host.NoteCargo(22 << 20) })
-	c.run(10 * ms)
-	first.paused = true
-	c.run(3 * time.Second)
-	first.resume()
-	c.run(30 * time.Second)
-	c.wantLeaders(0)
-	first.crash()
-	c.run(5 * ms)
-	c.awaitCommit(700 * ms)
-}

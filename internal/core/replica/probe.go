@@ -112,9 +112,6 @@ func (g *Group) answerProbe(m *wire.RaftProbe) {
 		Route: g.route(m.Route.From), Incarnation: g.incarnation(), Known: g.store.recovery.Incarnations, Cofounder: g.foundedWith(m),
 		Nonce: m.Nonce, Term: g.Term(), Led: g.election.led(), Recovered: g.state != Recovering && !g.shirks(m), Settled: g.slot.testify(g.settled()),
 	}
-	if p := g.host.plan; p.Allows(plan.FrontDoorFeatures) {
-		reply.DistrustedIn = p.Distrusts(m.Route.From.Node())
-	}
 	if g.votes() { // Otherwise the others could wait for ever on a log whose holder cannot campaign.
 		reply.Last, reply.Pending = g.store.log.last(), g.pendingRosters()
 	}
@@ -125,7 +122,6 @@ func (g *Group) answerProbe(m *wire.RaftProbe) {
 	}
 	if g.state == Recovering {
 		g.probe.cameUp(m.Route.From)
-		g.probe.askForRoster(m)
 	}
 }
 
@@ -134,13 +130,6 @@ func (p *probe) cameUp(id wire.ReplicaID) {
 	if p.asked && p.jump == 0 && !p.answered(id) {
 		p.askAt = min(p.askAt, p.askedAt.Add(askAgainIn))
 		p.down = slices.DeleteFunc(p.down, func(n unit.NodeID) bool { return n == id.Node() })
-	}
-}
-
-// askForRoster canvasses a prober that has a later roster. It may be the only one within reach, and no voter of the old one.
-func (p *probe) askForRoster(m *wire.RaftProbe) {
-	if g, node := p.g, m.Route.From.Node(); m.Roster > p.electorates()[0].Index {
-		g.host.Env.Send(node, &wire.RaftCanvass{Route: g.route(anyReplicaOn(node))})
 	}
 }
 
@@ -226,16 +215,13 @@ func (p *probe) testified(m *wire.RaftTestimony) {
 		p.g.foundEmpty(m.Settled, false)
 		return
 	}
-	switch {
-	case m.Nonce != p.nonce:
-	case p.outbid(m.Bar) && p.g.isFalse(m.Bar):
-		p.g.host.Env.Send(m.Route.From.Node(), &wire.RaftCanvass{Route: m.Route.Back(), Nonce: p.nonce, Bar: p.g.barAt(p.bar), Replaces: &m.Bar})
-	case p.outbid(m.Bar):
+	if m.Nonce == p.nonce && p.outbid(m.Bar) {
 		p.g.doubtDisk()
 		p.g.reachTerm(m.Bar.Term)
 		p.g.probe = newProbe(p.g, 0)
 		return
-	default:
+	}
+	if m.Nonce == p.nonce {
 		p.outside.replied(m.Route.From.Node())
 		p.canvass.replied(p.g.host, m)
 		p.witnessReplied(m)
@@ -323,15 +309,12 @@ func (p *probe) pursue() {
 	if lastCall := p.lastCall(); now < lastCall {
 		p.askAt = min(p.askAt, lastCall)
 	}
-	if h := g.host; p.awaitsSource() {
-		h.Env.Send(h.source.node, &wire.Ping{Plan: h.plan.Rank()})
-	}
 	for _, id := range slices.Concat(p.unanswered(), p.aside) {
 		switch node := id.Node(); {
 		case node == g.host.Self:
 			p.gone = append(p.gone, id) // It was an earlier replica in this same slot.
 		case id == anyReplicaOn(node):
-			g.host.Env.Send(node, &wire.RaftCanvass{Route: g.route(id), Nonce: p.nonce, Bar: g.barAt(p.bar)})
+			g.host.Env.Send(node, &wire.RaftCanvass{Route: g.route(id), Nonce: p.nonce, Bar: wire.Bar{Term: p.bar, For: g.incarnation()}})
 		default:
 			g.host.Env.Send(node, &wire.RaftProbe{
 				Route: g.route(id), Incarnation: g.incarnation(), Nonce: p.nonce, Roster: g.roster.Index, Jump: p.jump, Recovering: g.state == Recovering,

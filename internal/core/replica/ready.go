@@ -198,8 +198,7 @@ func (g *Group) dispatch(m *pb.Message) {
 func (g *Group) send(frame frameCount, m *pb.Message) {
 	w := toWire(m)
 	w.Route, w.Roster, w.Incarnation = g.route(wire.ReplicaID(m.GetTo())), g.roster.Index, g.incarnation()
-	g.weigh(w)
-	w.Fitness, w.Calm, w.Strained, w.Laden = uint8(g.fitness()), g.election.calm, g.host.strained(), g.host.laden()
+	w.Fitness, w.Sync, w.Calm, w.Strained = uint8(g.fitness()), g.slot.admittedSync(), g.election.calm, g.host.strained()
 	// Nothing counts as committed until the leader has saved it too, which it has if it is applied.
 	// So the leader's reply to a probe shows every entry that a forgotten ack has helped to commit.
 	w.Commit = min(w.Commit, g.applied)

@@ -211,9 +211,7 @@ func (r *repairer) standIns() []candidate {
 	if len(working) >= plan.Members || !slices.ContainsFunc(voters, r.standsIn) {
 		return nil
 	}
-	return r.additions(working, slices.DeleteFunc(h.plan.Unretired(), func(id unit.NodeID) bool {
-		return h.mayHost(id) || h.node(id).State != plan.Active || h.node(id).IsStandby()
-	}))
+	return r.additions(working, slices.DeleteFunc(h.plan.Unretired(), func(id unit.NodeID) bool { return h.mayHost(id) || h.node(id).State != plan.Active }))
 }
 
 // improvements lists the nodes that would be better placed than one of the voters.

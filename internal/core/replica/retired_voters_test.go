@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"headroom/internal/core/plan"
-	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
 )
 
 // The replica's roster is old, and of the voters in it two are retired and two have lost their disks. The steward needs it for a majority.
@@ -24,9 +22,6 @@ func TestARecoveringReplicaDoesNotWaitForRetiredVoters(t *testing.T) {
 		c.awaitVoters(time.Minute, exactly(0, 1, 2, 5, 6))
 		leave(plan.Retired)
 		c.run(time.Second)
-		c.await("a survivor has saved every commit", time.Second, func() bool {
-			return c.leader().group().applied <= c.nodes[5].group().store.log.last().Index && len(c.nodes[5].unsynced) == 0
-		})
 		for _, n := range c.nodes[:5] {
 			n.wipe()
 		}
@@ -36,29 +31,5 @@ func TestARecoveringReplicaDoesNotWaitForRetiredVoters(t *testing.T) {
 			n.start()
 		}
 		c.awaitCommit(time.Minute)
-	}
-}
-
-// Of the voters that the replica knows, one is retired and one is dark. The steward needs it for a majority.
-func TestARecoveringReplicaLearnsTheRosterFromAVoterThatItDoesNotKnow(t *testing.T) {
-	for seed := range uint64(5) {
-		c := newCluster(t, seed, "aaaa", trusted, func(c *cluster) {
-			c.plan.Stewards[0].Founders, c.plan.Nodes[3].State = []unit.NodeID{0, 1, 2}, plan.Draining
-		})
-		c.awaitVoters(time.Minute, exactly(0, 1, 2))
-		c.run(time.Second)
-		c.blocked = func(_, to unit.NodeID, m wire.Message) bool {
-			raft, ok := m.(*wire.Raft)
-			return to == 1 && ok && len(raft.Entries) > 0
-		}
-		c.changePlan(func(p *plan.Plan) { p.Nodes[2].State, p.Nodes[3].State = plan.Draining, plan.Active })
-		c.awaitVoters(5*time.Second, exactly(0, 1, 3))
-		c.changePlan(func(p *plan.Plan) { p.Nodes[2].State = plan.Retired })
-		if c.run(time.Second); slices.Contains(c.nodes[1].group().Voters(), 3) {
-			t.Fatal("the replica is not behind")
-		}
-		c.blackout(1, 3)
-		c.blocked = nil
-		c.awaitCommit(3 * time.Second)
 	}
 }

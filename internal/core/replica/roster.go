@@ -69,15 +69,6 @@ func (g *Group) pendingRosters() (pending []wire.Roster) {
 	return pending
 }
 
-// FewestVoters is the size of the smallest membership that may need a majority: the present one, or one that the log leads to.
-func (g *Group) FewestVoters() int {
-	fewest := len(g.roster.Voters)
-	for _, next := range g.pendingRosters() {
-		fewest = min(fewest, len(next.Voters))
-	}
-	return fewest
-}
-
 // votes tells whether this replica knows that it is a voter.
 func (g *Group) votes() bool {
 	r := g.roster

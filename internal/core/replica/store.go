@@ -159,9 +159,6 @@ func (s *store) backlogged() bool { return len(s.held) >= maxHeld }
 func (s *store) sendAfter(frame frameCount, m wire.RaftMessage) {
 	switch {
 	case s.saved(frame):
-		if r, ok := m.(*wire.Raft); ok {
-			r.Sync = s.slot.admittedSync() // This counts the sync that the message has waited for.
-		}
 		s.slot.host.Env.Send(m.Routing().To.Node(), m)
 	case !s.backlogged():
 		s.held = append(s.held, heldMessage{frame: frame, out: m})

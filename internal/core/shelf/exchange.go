@@ -24,12 +24,11 @@ const (
 type peer struct {
 	node unit.NodeID
 
-	heard      bool // It has listed all that it has.
+	heard      bool // It has said what it has.
 	told       bool // It has been sent a catalogue since either node started.
 	inquiredAt unit.Mono
 	inquireAt  unit.Mono
 	offers     []wire.Volume // These are still to be fetched from it. The oldest comes first.
-	rest       rest
 
 	line     line
 	fetching *transfer
@@ -48,21 +47,11 @@ func (s *Shelf) SetPlan(p *plan.Plan) {
 	}
 }
 
-// SetStandingBy says whether the node's edge may be running on its other machine.
-func (s *Shelf) SetStandingBy(standingBy bool) {
-	s.standingBy = standingBy
-	s.meet(s.rows[0])
-}
-
 // partners lists the nodes with which this one deals about an edge's volumes.
 func (s *Shelf) partners(owner unit.NodeID) []unit.NodeID {
 	switch p := s.c.Plan; {
 	case owner == s.c.Self:
-		other := slices.DeleteFunc(p.Halves(owner), func(id unit.NodeID) bool { return id == cmp.Or(s.c.Machine, owner) })
-		if s.standingBy {
-			return other
-		}
-		return append(p.Keepers(owner), other...)
+		return p.Keepers(owner)
 	case int(owner) < len(p.Nodes) && !p.Retired(owner) && slices.Contains(p.Keepers(owner), s.c.Self):
 		return []unit.NodeID{owner}
 	}
@@ -91,7 +80,7 @@ func (s *Shelf) Expect() { s.askAfresh(s.rows[0]) }
 func (s *Shelf) Retry(node unit.NodeID) {
 	for _, r := range s.rows {
 		if p := r.peer(node); p != nil {
-			p.inquireAt, p.told, p.rest, p.has = 0, false, rest{}, nil
+			p.inquireAt, p.told = 0, false
 			p.resume()
 		}
 	}
@@ -99,7 +88,7 @@ func (s *Shelf) Retry(node unit.NodeID) {
 
 func (s *Shelf) askAfresh(r *row) {
 	for _, p := range r.peers {
-		p.heard, p.inquireAt, p.rest = false, 0, rest{}
+		p.heard, p.inquireAt = false, 0
 	}
 	if r.owner == s.c.Self {
 		s.expectUntil = s.now.Add(expectFor)
@@ -122,7 +111,7 @@ func (s *Shelf) inquire(r *row, p *peer) unit.Mono {
 		return unit.Never
 	}
 	if !p.told && len(r.volumes) > 0 {
-		s.c.Env.Send(p.node, s.page(r, p, nil))
+		s.c.Env.Send(p.node, s.catalogue(r, p, s.listing(r)))
 	}
 	if p.told = true; s.now >= p.inquireAt {
 		s.sendInventory(r, p)
@@ -161,14 +150,19 @@ func (s *Shelf) hearInventory(r *row, p *peer, m *wire.Inventory) {
 	p.resume()
 	answer := s.catalogue(r, p, nil)
 	if m.Digest != r.digest || len(r.saving) > 0 {
-		answer = s.page(r, p, m.Before)
+		answer.Volumes = s.listing(r)
 	} else if s.c.Plan.Allows(plan.FrontDoorFeatures) {
-		answer.Digest, answer.Before = r.digest, m.Before
+		answer.Digest = r.digest
 	}
 	s.c.Env.Send(p.node, answer)
 	if m.Digest != r.digest && (p.inquiredAt == 0 || s.now.Sub(p.inquiredAt) > inventoryPeriod/2) {
 		s.sendInventory(r, p)
 	}
+}
+
+// listing is what a node says that it has. A backup leaves out what it has not synced, since its edge relies on the answer.
+func (s *Shelf) listing(r *row) []wire.Volume {
+	return slices.DeleteFunc(slices.Clone(r.volumes), func(v wire.Volume) bool { return r.owner != s.c.Self && r.isSaving(v) })
 }
 
 func (s *Shelf) catalogue(r *row, to *peer, volumes []wire.Volume) *wire.Catalogue {
@@ -180,16 +174,14 @@ func (s *Shelf) catalogue(r *row, to *peer, volumes []wire.Volume) *wire.Catalog
 }
 
 func (s *Shelf) hearCatalogue(r *row, p *peer, m *wire.Catalogue) {
-	p.rest.follow(m)
-	if p.heard = p.heard || p.rest.before == nil; s.parting.begun {
+	if p.heard = true; s.parting.begun {
 		s.hearWhileParting(r, p, m)
 	}
 	if !s.keeps(r.owner) {
 		return // A former backup only lends what it has.
 	}
-	if len(m.Volumes) > 1 { // It is a page, and not just the peer's latest.
-		from, to := spanOf(m, p.offers)
-		p.offers = slices.Delete(p.offers, from, to)
+	if len(m.Volumes) > 1 { // It lists all that the peer has, and not just its latest.
+		p.offers = nil
 	}
 	for _, v := range m.Volumes {
 		if r.lacks(v) && len(p.offers) < maxOffers {

@@ -30,7 +30,7 @@ func (s *Shelf) Leave() {
 	s.parting.begun, s.parting.lentAt = s.c.Plan.Allows(plan.FrontDoorFeatures), s.now
 	for _, r := range s.rows {
 		for _, p := range r.peers {
-			p.inquireAt, p.rest = 0, rest{}
+			p.inquireAt = 0
 		}
 	}
 }
@@ -45,19 +45,9 @@ func (s *Shelf) hearWhileParting(r *row, p *peer, m *wire.Catalogue) {
 	if m.Digest == r.digest {
 		volumes = r.volumes
 	}
-	if p.has == nil {
-		p.has = map[beginning]uint64{}
-	}
-	known := len(p.has)
-	from, to := spanOf(m, r.volumes)
-	for _, v := range r.volumes[from:to] {
-		delete(p.has, beginningOf(v))
-	}
+	p.has = make(map[beginning]uint64, len(volumes))
 	for _, v := range volumes {
 		p.has[beginningOf(v)] = v.Next
-	}
-	if m.More && len(p.has) > known { // The stop waits for the rest of the list.
-		s.parting.lentAt = s.now
 	}
 }
 

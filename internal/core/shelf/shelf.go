@@ -35,15 +35,13 @@ const (
 
 // Config is what a shelf works with.
 type Config struct {
-	Self    unit.NodeID // A standby's shelf goes by its edge's id.
-	Machine unit.NodeID
-	Plan    *plan.Plan
-	Env     env.Env
-	Space   func() disk.Space // It says what the edge's log has of the disk. Nil means no limit.
+	Self  unit.NodeID
+	Plan  *plan.Plan
+	Env   env.Env
+	Space func() disk.Space // It says what the edge's log has of the disk. Nil means no limit.
 
 	LogWants func() int                   // It says how much of the unused space that log must have ready.
 	HasCopy  func(owner unit.NodeID) bool // It reports whether the node has a copy of an edge's log.
-	LogFirst func() bool                  // It reports whether the edge is restoring its log. It serves once it has that, so volumes wait.
 
 	Key func() (_ *wire.LogKey, known bool) // It returns the edge's, if that has one. Nil means that it has none.
 }
@@ -65,7 +63,6 @@ type Shelf struct {
 	tidyAt      unit.Mono
 	expectUntil unit.Mono // The edge waits this long to hear what its backups have.
 	parting     parting
-	standingBy  bool // The node does not run its edge, and leaves the backups to the machine that does.
 }
 
 // row is the volumes of one edge.
@@ -360,7 +357,7 @@ func (s *Shelf) Flush() unit.Mono {
 	for _, r := range s.rows {
 		for _, p := range r.peers {
 			s.lend(r, p)
-			wake = min(wake, s.inquire(r, p), s.fetch(r, p), s.turnPage(r, p))
+			wake = min(wake, s.inquire(r, p), s.fetch(r, p))
 		}
 	}
 	return wake

@@ -46,9 +46,7 @@ func (l *line) measure(bytes int, took time.Duration) {
 	}
 }
 
-func (p *peer) fetches() bool {
-	return p.fetching != nil || len(p.offers) > 0 || !p.heard && p.rest.before != nil
-}
+func (p *peer) fetches() bool { return p.fetching != nil || len(p.offers) > 0 }
 
 // resume takes a sign that a peer is there, after which no question should be waiting out a back-off.
 func (p *peer) resume() {
@@ -72,7 +70,7 @@ func (p *peer) nextOffer(r *row) wire.Volume {
 
 // fetch asks a peer for the next piece if that is due, and returns when to call it again.
 func (s *Shelf) fetch(r *row, p *peer) unit.Mono {
-	if _, known := s.key(); r.owner == s.c.Self && (!known || s.c.LogFirst()) {
+	if _, known := s.key(); !known && r.owner == s.c.Self {
 		return unit.Never
 	}
 	for p.fetching == nil && len(p.offers) > 0 && !r.busy() {

@@ -1,8 +1,6 @@
 package steward
 
 import (
-	"cmp"
-
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/proof"
@@ -21,13 +19,13 @@ func (l *leader) adopt() {
 	if l.plan != p && !p.Outline && (!refounding || l.site.Clock.Trusted()) {
 		l.plan = p
 		if p.WantsProof() && !l.ahead.HasSecret() {
-			l.do(ledger.Op{SetSecret: new(cmp.Or(l.ahead.Inherited.Secret, proof.Draw(l.site.Rand)))})
+			l.do(ledger.Op{SetSecret: new(proof.Draw(l.site.Rand))})
 		}
 		if refounding {
 			l.refound()
 		}
 		l.inherit()
-		l.adopting = (&adoption{leader: l, piece: &ledger.Adopt{}, arrears: arrearsOf(p)}).job()
+		l.adopting = (&adoption{leader: l, piece: &ledger.Adopt{}}).job()
 	}
 	if l.adopting != nil && l.site.Pacer.Run(l.adopting) {
 		l.adopting = nil
@@ -51,19 +49,13 @@ func (l *leader) refound() {
 	l.tick()
 	now, debts := l.site.Clock.Now(), l.ahead.Inherited.Debts.OverlookedBy(p)
 	op := &ledger.Adopt{Plan: p.Rank(), Features: p.Features, Term: ledger.Term{Now: now, Length: max(l.reach(), debts.Until.Sub(now))}, Debts: debts.Fences}
-	arrears := arrearsOf(p)
-	for id := range unit.LinkID(len(p.Links)) {
-		if link := &p.Links[id]; link.KeptBy(l.name.Steward) {
-			s := l.setting(id)
-			s.Awaited, s.Partners.Refounded = link.HoldersAt(l.name.Steward), len(link.Blocks) > 0
-			op.Links = append(op.Links, s)
-		}
-		if link := &p.Links[id]; link.Steward == l.name.Steward {
-			op.Debts = append(op.Debts, arrears.unfenced(l.ahead, id, link)...)
+	for i := range p.Links {
+		if link := &p.Links[i]; link.Steward == l.name.Steward {
+			op.Links = append(op.Links, ledger.Setting{Link: unit.LinkID(i), Capacity: link.Capacity, Awaited: link.Holders()})
 		}
 	}
 	for _, m := range p.Limits {
-		if p.Links[m.Link].KeptBy(l.name.Steward) {
+		if p.Links[m.Link].Steward == l.name.Steward {
 			op.Limits = append(op.Limits, limitOf(m))
 		}
 	}
@@ -80,10 +72,6 @@ func (l *leader) inherit() {
 	}
 }
 
-func (l *leader) setting(id unit.LinkID) ledger.Setting {
-	return ledger.Setting{Link: id, Naming: ledger.NamingIn(l.plan, id), Capacity: l.plan.Links[id].Capacity, Partners: ledger.PartnersIn(l.plan, id, l.name.Steward)}
-}
-
 func limitOf(m plan.Limit) ledger.Limit {
 	return ledger.Limit{ID: m.ID, Of: m.Link, Capacity: m.Capacity}
 }
@@ -91,8 +79,7 @@ func limitOf(m plan.Limit) ledger.Limit {
 // adoption gives the ledger what a plan changes, a piece at a time.
 type adoption struct {
 	*leader
-	piece   *ledger.Adopt
-	arrears arrears
+	piece *ledger.Adopt
 }
 
 // job goes in an order in which no class ever has more room than under either plan: a new limit binds
@@ -107,7 +94,7 @@ func (a *adoption) job() work.Job {
 func (a *adoption) eachLink(visit func(unit.LinkID, *plan.Link)) work.Job {
 	links, next := a.plan.Links, 0
 	return func() bool {
-		if next < len(links) && links[next].KeptBy(a.name.Steward) {
+		if next < len(links) && links[next].Steward == a.name.Steward {
 			a.site.Pacer.Spend(work.Lookup)
 			visit(unit.LinkID(next), &links[next])
 		}
@@ -130,33 +117,30 @@ func (a *adoption) eachResident() work.Job {
 }
 
 func (a *adoption) openLink(id unit.LinkID, link *plan.Link) {
-	holders := link.HoldersAt(a.name.Steward)
+	holders := link.Holders()
 	a.site.Pacer.Spend(work.Cost(len(holders)) * work.Glance)
 	for _, node := range holders {
 		a.session(node)
 	}
 	a.forgetDemand(id, link)
-	if link.Steward == a.name.Steward {
-		a.piece.Debts = append(a.piece.Debts, a.arrears.unfenced(a.ahead, id, link)...)
-	}
 	if a.ahead.Link(id) == nil {
-		a.setLink(a.setting(id))
+		a.setLink(id, link)
 	}
 }
 
-func (a *adoption) resizeLink(id unit.LinkID, _ *plan.Link) {
-	if books, s := a.ahead.Link(id), a.setting(id); books != nil && (books.Capacity != s.Capacity || books.Naming != s.Naming || !a.ahead.HasPartners(id, s.Partners)) {
-		a.setLink(s)
+func (a *adoption) resizeLink(id unit.LinkID, link *plan.Link) {
+	if books := a.ahead.Link(id); books != nil && books.Capacity != link.Capacity {
+		a.setLink(id, link)
 	}
 }
 
-func (a *adoption) setLink(s ledger.Setting) {
-	a.piece.Links = append(a.piece.Links, s)
+func (a *adoption) setLink(id unit.LinkID, link *plan.Link) {
+	a.piece.Links = append(a.piece.Links, ledger.Setting{Link: id, Capacity: link.Capacity})
 	a.sendIfFull()
 }
 
 func (a *adoption) setLimit(m plan.Limit) {
-	if !a.plan.Links[m.Link].KeptBy(a.name.Steward) {
+	if a.plan.Links[m.Link].Steward != a.name.Steward {
 		return
 	}
 	a.site.Pacer.Spend(work.Lookup)
@@ -183,10 +167,6 @@ func (a *adoption) sendIfFull() {
 
 func (a *adoption) sendPiece() {
 	a.piece.Plan, a.piece.Features = a.plan.Rank(), a.plan.Features
-	if len(a.piece.Debts) > 0 {
-		a.tick()
-		a.piece.Term.Now = a.site.Clock.Earliest()
-	}
 	a.site.Pacer.Spend(adoptCost(a.piece, a.ahead))
 	a.do(ledger.Op{Adopt: a.piece})
 	a.piece = &ledger.Adopt{}
@@ -200,8 +180,6 @@ func (a *adoption) finish() bool {
 	for _, fence := range a.ahead.Fences {
 		a.session(fence.Node)
 	}
-	a.followLoans(false)
-	a.lending.changedAt = a.ahead.Applied
 	a.setAllocations()
 	a.patrolAt = 0
 	return true

@@ -11,13 +11,12 @@ import (
 )
 
 // This file joins the leader to the policy. Safety rests on none of it: every transfer goes
-// through the ledger's checks, and send holds it back until it is committed or may float.
+// through the ledger's checks, and send holds it back until it is committed.
 
 // allocation is the leader's soft state for one link.
 type allocation struct {
 	link         *ledger.Link
 	allocator    policy.Allocator
-	uncommitted  uncommitted
 	sharers      int
 	spansRegions bool   // its sharers are not all in one
 	reuses       uint32 // the plan.Link's, as of when the allocator last began afresh
@@ -28,14 +27,8 @@ type allocation struct {
 	listed       bool   // it is in dealing.due
 	gone         bool   // the ledger no longer has the link
 	awaited      bool   // a census has said that stranded reservations wait for it
-	owed         int    // as in policy.Relief
 	relief       relief // a limit's is kept with its link
 	alarm        work.Alarm
-	lines        uint64 // that have been sent
-
-	order []*holder           // the holders, in a fixed order
-	kept  unit.Kbps           // what they have from the link's other stewards
-	swaps work.Queue[*holder] // those that have any
 }
 
 // holder is one edge that shares one link.
@@ -51,11 +44,6 @@ type holder struct {
 	pending    bool // it is in the session's next statement
 	urgent     bool
 	recalled   bool // it has not answered an urgent line, so every restatement repeats that
-
-	kept, swap unit.Kbps // its quota from other stewards; how much of that its next line replaces
-	swapping   bool      // it is in the allocation's swaps
-	aside      bool      // it asks this steward for nothing
-	invited    bool      // it is told that it may
 }
 
 // dealing is the schedule of deals.
@@ -148,7 +136,7 @@ func (l *leader) addHolders(t *allocation) {
 func (t *allocation) holder(s *session) *holder {
 	if t.holders[s.node] == nil {
 		t.holders[s.node] = &holder{allocation: t, session: s}
-		s.holders, t.order = append(s.holders, t.holders[s.node]), append(t.order, t.holders[s.node])
+		s.holders = append(s.holders, t.holders[s.node])
 	}
 	return t.holders[s.node]
 }
@@ -158,7 +146,6 @@ func (l *leader) resetHolders(s *session) {
 	l.site.Pacer.Spend(work.Cost(len(s.holders)) * work.Lookup)
 	for _, holder := range s.holders {
 		holder.allocation.allocator.Remove(s.node)
-		holder.setKept(0)
 		l.missCensus(holder)
 		holder.used, holder.advice, holder.census = 0, policy.Advice{}, nil
 		l.redeal(holder.allocation)
@@ -185,12 +172,11 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 		return
 	}
 	if line.Returned > a.Total(line.Link).Returned {
-		l.takeBack(s, t, line.Returned)
+		l.do(ledger.Op{Return: &ledger.Transfer{Caller: s.caller, Link: line.Link, Total: line.Returned}})
 	} else if !fresh {
 		return
 	}
-	holder, own := t.holder(s), a.Total(line.Link).Quota()
-	quota := own + holder.hearKept(line)
+	holder, quota := t.holder(s), a.Total(line.Link).Quota()
 	taken := min(max(line.Used, 0), quota)
 	holder.recalled = holder.recalled && !fresh
 	holder.used = taken - min(max(line.Standby, 0), taken)
@@ -200,13 +186,13 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 	switch {
 	case t.link.Unknown > 0: // Nothing can be granted, so the allocator has nothing to recall slack for.
 		t.frozen = true // The deal may come only after the thaw, and must still end this advice.
-		holder.setAside(own)
+		t.allocator.Assume(s.node, quota)
 		if line.Urgent || holder.advice != policy.StandStill {
 			holder.advice = policy.StandStill
 			l.mention(holder, false)
 		}
 	case line.Leaving, !l.meansSameLink(line):
-		holder.setAside(own)
+		t.allocator.Assume(s.node, quota)
 	default:
 		t.allocator.Bound(s.node, l.bounds(t, s, line, quota))
 		t.allocator.Hear(now, s.node, line.Signal, taken, quota, line.Urgent)
@@ -255,18 +241,17 @@ func (l *leader) dealLink(now unit.Mono, t *allocation) {
 			}
 		}
 	}
-	books, sharers := l.booksFor(t)
-	if l.awaitsPartner(link) {
-		return
-	}
-	orders, next := t.allocator.Allocate(now, books, sharers, l.dealing.orders[:0])
+	fenced := link.Frozen()
+	books := policy.Books{Capacity: link.Capacity, Fenced: fenced, Pool: link.Capacity - link.Quota - fenced}
+	orders, next := t.allocator.Allocate(now, books, t.sharers, l.dealing.orders[:0])
 	l.site.Pacer.Spend(dealCost + work.Cost(len(orders))*work.Change)
 	l.dealing.orders = orders
 	l.dealing.timed.Set(&t.alarm, t, max(min(next, l.relieve(now, t)), now+1))
 	for _, o := range l.dealing.orders {
 		holder := t.holders[o.Node]
-		if o.Grant > 0 {
-			l.grant(holder.session, t, min(o.Grant, link.Pool()))
+		if s := holder.session; o.Grant > 0 {
+			total := l.ahead.Account(s.node).Total(link.ID).Granted + min(o.Grant, link.Pool())
+			l.grant(s, link.ID, total)
 		}
 		holder.advice = o.Advice
 		l.mention(holder, o.Send == policy.Urgent)
@@ -283,19 +268,15 @@ func (l *leader) mention(holder *holder, urgent bool) {
 	l.list(s)
 }
 
-// line is a holder's part of a statement.
-func (l *leader) line(h *holder, a *ledger.Account) wire.StatementLine {
-	t := h.allocation
-	t.toldEarly = t.toldEarly || t.link.Draining() != t.draining
-	t.lines++
-	total := a.Total(t.link.ID)
-	line := wire.StatementLine{
+// line is the holder's part of a statement.
+func (s *holder) line(a *ledger.Account) wire.StatementLine {
+	link := s.allocation.link
+	s.allocation.toldEarly = s.allocation.toldEarly || link.Draining() != s.allocation.draining
+	total := a.Total(link.ID)
+	l := wire.StatementLine{
 		Link: total.Link, Granted: total.Granted, Returned: total.Returned,
-		Draining: t.link.Draining(), Urgent: h.urgent || h.recalled, Advice: h.advice, Relief: h.relief, Swap: h.swap, Invited: h.invited,
+		Draining: link.Draining(), Urgent: s.urgent || s.recalled, Advice: s.advice, Relief: s.relief,
 	}
-	if l.standsForNothing(t.link) {
-		line.Draining, line.Advice, h.advice = false, policy.Advice{}, policy.Advice{}
-	}
-	h.pending, h.urgent, h.recalled, h.swap = false, false, line.Urgent, 0
-	return line
+	s.pending, s.urgent, s.recalled = false, false, l.Urgent
+	return l
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -15,15 +16,14 @@ func (l *leader) isHomeOf(node unit.NodeID) bool {
 	return has && home == l.name.Steward
 }
 
-func (l *leader) takeNumber(s *session, machine unit.NodeID, m *wire.TakeNumber) {
+func (l *leader) takeNumber(s *session, m *wire.TakeNumber) {
 	if !l.isHomeOf(s.node) {
 		return
 	}
 	r := l.ahead.Register(s.node)
-	if repeat := r != nil && r.Numbered.ID == m.Run; !repeat && l.mayStart(s.node, machine, m.Ground) {
+	if repeat := r != nil && r.Numbered.ID == m.Run; !repeat {
 		l.do(ledger.Op{TakeNumber: &ledger.Numbering{
 			Node: s.node, Run: m.Run, Seen: m.Seen, Generation: l.name.Generation, Heard: s.caller, Presumed: l.presumedBackups(s.node),
-			On: wire.HalvesOf(s.node, machine),
 		}})
 	}
 	if s.inTouch && l.ahead.Current(s.caller) == nil {
@@ -32,54 +32,6 @@ func (l *leader) takeNumber(s *session, machine unit.NodeID, m *wire.TakeNumber)
 	l.send(s, l.register(s.node))
 	if !s.inTouch && l.ahead.Newest(s.node).ID == m.Run { // This saves the run a round trip before its check-in.
 		l.sendStanding(s)
-	}
-}
-
-// mayStart keeps a machine from superseding a run, unless it could go on from all that the run has confirmed, or nobody could.
-func (l *leader) mayStart(edge, machine unit.NodeID, ground wire.Ground) bool {
-	holders := l.holders(edge)
-	switch {
-	case !holders.HasOther(edge, machine), ground == wire.OtherIsLost:
-		return true
-	case !holders.Has(edge, machine):
-		return false
-	}
-	return ground == wire.OtherAgrees || ground == wire.OtherSilent && !l.hasForgotten(edge)
-}
-
-// hasForgotten reports whether this home has been refounded, and no run of an edge has checked in since.
-func (l *leader) hasForgotten(edge unit.NodeID) bool {
-	return l.name.Generation > 0 && l.ahead.Account(edge) == nil
-}
-
-// holders leaves out a standby that is retired. A home that has forgotten an edge takes either machine to have the better log.
-func (l *leader) holders(edge unit.NodeID) (holders wire.Halves) {
-	if l.hasForgotten(edge) {
-		return wire.HalvesOf(edge, l.plan.Halves(edge)...)
-	}
-	if r := l.ahead.Register(edge); r != nil {
-		holders = r.Holders
-	}
-	if l.plan.Retired(holders.Standby) {
-		holders.Standby = 0
-	}
-	return holders
-}
-
-// pair answers a run that is no longer the newest with the register, which stops it.
-func (l *leader) pair(s *session, machine unit.NodeID, m *wire.Pair) {
-	halves := []unit.NodeID{machine}
-	if m.Pairing.With != nil {
-		halves = append(halves, *m.Pairing.With)
-	}
-	if !l.isHomeOf(s.node) || slices.ContainsFunc(halves, func(id unit.NodeID) bool { return l.plan.EdgeOf(id) != s.node }) {
-		return
-	}
-	l.do(ledger.Op{Pair: &ledger.Pairing{Node: s.node, Run: m.Run, Change: m.Pairing.Change, Holders: wire.HalvesOf(s.node, halves...), From: m.Pairing.From}})
-	if r := l.ahead.Register(s.node); r != nil && r.Numbered.ID == m.Run {
-		l.send(s, &wire.Paired{Group: l.name, Term: l.term, Run: m.Run, Change: r.Pairings})
-	} else {
-		l.send(s, l.register(s.node))
 	}
 }
 
@@ -97,15 +49,24 @@ func (l *leader) presumedBackups(node unit.NodeID) (list []wire.Listing) {
 }
 
 func (l *leader) register(node unit.NodeID) *wire.Register {
-	m := &wire.Register{Group: l.name, Term: l.term, Voters: slices.Clone(l.group.Voters()), Newest: l.ahead.Newest(node), DistrustedIn: l.site.Plan.Distrusts(node)}
+	m := &wire.Register{Group: l.name, Term: l.term, Voters: slices.Clone(l.group.Voters()), Newest: l.ahead.Newest(node), DistrustedIn: l.distrustedIn(node)}
 	if a := l.ahead.Account(node); a != nil {
 		m.Heard = a.Mark
+	} else {
+		m.Forgotten = l.name.Generation > 0
 	}
-	m.Forgotten, m.Holders = l.hasForgotten(node), l.holders(node)
 	if r := l.ahead.Register(node); r != nil {
-		m.Backups, m.Key, m.NewestOn = r.List.Backups, r.List.Key, r.NumberedOn
+		m.Backups, m.Key = r.List.Backups, r.List.Key
 	}
 	return m
+}
+
+// distrustedIn returns the node's plan if that does not trust an edge's disk. An old disk has an old plan, which may.
+func (l *leader) distrustedIn(node unit.NodeID) plan.Rank {
+	if p := l.site.Plan; int(node) < len(p.Nodes) && p.Nodes[node].TrustDisk != plan.TrustAlways {
+		return p.Rank()
+	}
+	return plan.Rank{}
 }
 
 func (l *leader) listBackups(s *session, m *wire.ListBackups) {

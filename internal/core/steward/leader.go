@@ -22,13 +22,15 @@ const (
 	patrolPeriod  = 250 * time.Millisecond
 	stopwatchSave = 500 * time.Millisecond
 
-	// A renewal waits so long for others to share its entry. Its edge repeats itself after 100 ms.
+	// An operation that is not pressing waits for others to share its entry. Nobody waits for a return to be
+	// committed. An edge does wait for a renewal, and repeats itself after 100 ms.
+	returnWait  = 50 * time.Millisecond
 	renewalWait = 20 * time.Millisecond
 )
 
 // leader is a steward in office. It works on a ledger that runs ahead of the committed one,
 // so that it need not wait for one entry before deciding the next. What it tells an edge is
-// held back until the entries behind it are committed, apart from the grants that float.
+// held back until the entries behind it are committed.
 type leader struct {
 	site  *Site
 	group Group
@@ -38,7 +40,6 @@ type leader struct {
 
 	adopting work.Job // Set while the ledger has yet to be brought up to that plan.
 
-	books    *ledger.Ledger // This is the committed one.
 	ahead    *ledger.Ledger
 	zero     time.Duration // The stopwatch read zero when clock.Least gave this.
 	ops      []ledger.Op   // These are applied to ahead, but not proposed yet.
@@ -48,8 +49,6 @@ type leader struct {
 	declared uint64 // A link's state last changed by the operation with this number.
 	held     []heldMessage
 	tagger   proof.Tagger
-	float    float
-	taggedAt uint64 // The secret was committed before any operation after this one was made. It is zero until that is known.
 
 	disownedAt uint64 // The last declaration about a member's disk is committed with so many operations.
 
@@ -65,9 +64,6 @@ type leader struct {
 
 	allocations map[unit.LinkID]*allocation
 	dealing     dealing
-	lending     lending
-	meter       meter
-	roll        *rollCall
 }
 
 type heldMessage struct {
@@ -77,20 +73,20 @@ type heldMessage struct {
 	message wire.Message
 }
 
-func newLeader(site *Site, g Group, term unit.Term, books *ledger.Ledger, zero time.Duration) *leader {
-	l := &leader{
+func newLeader(site *Site, g Group, term unit.Term, ahead *ledger.Ledger, zero time.Duration) *leader {
+	return &leader{
 		site: site, group: g, name: wire.Group{Steward: g.ID(), Generation: g.Generation()}, term: term,
-		books: books, ahead: books.Clone(), zero: zero, done: books.Applied, meter: meter{since: site.Clock.Mono()},
+		ahead: ahead, zero: zero, done: ahead.Applied,
 		sessions: map[unit.NodeID]*session{}, allocations: map[unit.LinkID]*allocation{},
 	}
-	l.do(ledger.Op{Succeed: &term})
-	l.followLoans(true)
-	return l
 }
 
 // do applies an operation ahead of its commit, and reports whether the ledger allowed it.
 func (l *leader) do(op ledger.Op) bool {
-	if op.Tick != nil {
+	switch {
+	case op.Return != nil:
+		return l.doWithin(op, returnWait)
+	case op.Renew != nil, op.Tick != nil:
 		return l.doWithin(op, renewalWait)
 	}
 	return l.doWithin(op, 0)
@@ -104,11 +100,15 @@ func (l *leader) doWithin(op ledger.Op, wait time.Duration) bool {
 	if due := l.site.Clock.Mono().Add(wait); len(l.ops) == 0 || due < l.opsDue {
 		l.opsDue = due
 	}
-	if !letsFloat(&op) {
-		l.float.barrier = l.ahead.Applied
-	}
 	l.ops = append(l.ops, op)
 	return true
+}
+
+// grant raises an edge's total on a link. The edge hears of it once it is committed.
+func (l *leader) grant(s *session, link unit.LinkID, total unit.Kbps) {
+	if !l.withholds(s.node) {
+		l.do(ledger.Op{Grant: &ledger.Transfer{Caller: s.caller, Link: link, Total: total}})
+	}
 }
 
 // free is do for an operation that may change the fences, whose links are then dealt afresh.
@@ -135,8 +135,6 @@ func (l *leader) committed() []ledger.Op {
 	ops := l.inFlight[0]
 	l.inFlight = slices.Delete(l.inFlight, 0, 1)
 	l.done += uint64(len(ops))
-	l.land()
-	l.meter.entries++
 	l.held = slices.DeleteFunc(l.held, func(h heldMessage) bool {
 		if h.after > l.done {
 			return false
@@ -167,7 +165,7 @@ func (l *leader) flush() unit.Mono {
 	wake := unit.Never
 	if !l.ahead.Void {
 		l.adopt()
-		wake = min(l.patrol(now), l.lend(now), l.deal(now), l.giveTurns(now), l.answer(now), l.lending.nextRound())
+		wake = min(l.patrol(now), l.deal(now), l.answer(now))
 	}
 	for len(l.ops) > 0 && len(l.inFlight) < maxInFlight || len(l.ops) >= maxEntryOps && len(l.inFlight) < fullInFlight {
 		if now < l.opsDue {
@@ -183,13 +181,11 @@ func (l *leader) flush() unit.Mono {
 	return wake
 }
 
-// proposed counts the operations that have been proposed, as ahead.Applied does.
-func (l *leader) proposed() uint64 { return l.ahead.Applied - uint64(len(l.ops)) }
-
 // noteDeferral tells the statements that rest on unproposed operations how long those waited for company.
 func (l *leader) noteDeferral(until unit.Mono) {
+	proposed := l.ahead.Applied - uint64(len(l.ops))
 	for _, h := range l.held {
-		if m, ok := h.message.(*wire.Statement); ok && h.after > l.proposed() {
+		if m, ok := h.message.(*wire.Statement); ok && h.after > proposed {
 			m.Header.Deferred = max(until.Sub(h.since), 0)
 		}
 	}

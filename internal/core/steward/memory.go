@@ -35,10 +35,6 @@ func remembered(m wire.Message) (wire.Promise, proof.Tag) {
 func (l *leader) crossExamine(edge unit.NodeID, m wire.Message) (agrees bool) {
 	promise, tag := remembered(m)
 	if promise <= l.ahead.Promised(edge) {
-		if !l.ahead.SecretWitnessed && l.taggedAt != 0 && uint64(promise) > l.taggedAt && tag == l.tagPromise(edge, promise) {
-			l.do(ledger.Op{WitnessSecret: new(true)})
-		}
-		l.lending.witnessed = max(l.lending.witnessed, promise)
 		return true
 	}
 	if l.takesWordOf(edge) || l.ahead.HasSecret() && tag == l.tagPromise(edge, promise) {
@@ -56,8 +52,9 @@ func (l *leader) takesWordOf(edge unit.NodeID) bool {
 	case last != 0:
 		return last < l.ahead.SecretAt
 	}
-	drewSecret := l.ahead.Secret != l.ahead.Inherited.Secret // A snapshot from before that knows nothing of the edges that came later.
-	return drewSecret && (l.isHomeOf(edge) || slices.ContainsFunc(l.ahead.Links, func(k *ledger.Link) bool { return l.plan.MayHold(edge, k.ID) }))
+	fromInitsFiles := l.plan.Stewards[l.name.Steward].FoundedAt == plan.FirstFounding // Only such a steward can be founded twice.
+	livedWithoutSecret := l.ahead.SecretAt > 1                                        // A snapshot from that time knows nothing of the edges that came later.
+	return (fromInitsFiles || livedWithoutSecret) && (l.isHomeOf(edge) || slices.ContainsFunc(l.ahead.Links, func(k *ledger.Link) bool { return l.plan.MayHold(edge, k.ID) }))
 }
 
 func (l *leader) tagPromise(edge unit.NodeID, p wire.Promise) proof.Tag {
@@ -72,20 +69,6 @@ func tagEntry(t *proof.Tagger, books *ledger.Ledger, e wire.EntryID) proof.Tag {
 func (s *Steward) Recognises(c wire.Commit) (genuine, canTell bool) {
 	canTell = s.committed.HasSecret()
 	return canTell && c.Proof == tagEntry(new(proof.Tagger), s.committed, c.Entry), canTell
-}
-
-// Secret implements replica.Machine.
-func (s *Steward) Secret() (_ proof.Secret, witnessed bool) {
-	return s.committed.Secret, s.committed.SecretWitnessed
-}
-
-// Orders implements replica.Machine.
-func (s *Steward) Orders(next plan.Rank, entries [][]byte) bool {
-	orders := func(op ledger.Op) bool { return op.Order != nil && op.Order.Rank == next }
-	return orders(ledger.Op{Order: s.committed.Ordered}) || slices.ContainsFunc(entries, func(entry []byte) bool {
-		ops, _ := ledger.Decode(entry) // One that cannot be read stops the process once it is committed.
-		return slices.ContainsFunc(ops, orders)
-	})
 }
 
 func (l *leader) tags() bool { return l.ahead.HasSecret() && l.ahead.SecretAt <= l.done }
@@ -103,14 +86,10 @@ func (l *leader) post(to unit.NodeID, m wire.Message) {
 	if l.ahead.Void {
 		return
 	}
-	if l.taggedAt == 0 && l.tags() {
-		l.taggedAt = l.ahead.Applied
-	}
 	switch m := m.(type) {
 	case *wire.Statement:
 		w, c := &m.Witness, l.lastCommit()
 		w.Entry, w.EntryProof = c.Entry, c.Proof
-		w.Promise = min(w.Promise, wire.Promise(l.done)) // A ledger that has lost a floated grant has forgotten nothing.
 		if l.tags() {
 			w.PromiseProof = l.tagPromise(to, w.Promise)
 		}
@@ -118,10 +97,7 @@ func (l *leader) post(to unit.NodeID, m wire.Message) {
 		if l.plan.Allows(plan.FrontDoorFeatures) {
 			m.Commit = l.lastCommit()
 		}
-	case *wire.Paired:
-		m.Commit = l.lastCommit()
 	}
-	l.meter.sent(m)
 	l.site.Env.Send(to, m)
 }
 

@@ -54,7 +54,6 @@ func (l *leader) visit(s *session) (waiting bool) {
 	now := l.site.Clock.Mono()
 	l.lapseFences(s)
 	l.acceptOffer(s)
-	l.tellRenewal(now, s)
 	if s.inTouch && now.Sub(s.heardAt) > 2*l.plan.Renewal()+time.Second {
 		l.loseTouch(s)
 	}
@@ -107,6 +106,5 @@ func (l *leader) reclaim(s *session, a *ledger.Account) {
 
 func (l *leader) loseTouch(s *session) {
 	s.inTouch, s.announceAt = false, 0
-	l.do(ledger.Op{Launch: &ledger.Launching{Node: s.node, Afloat: false}}) // So a later election withholds nothing for it.
 	l.resetHolders(s)
 }

@@ -74,23 +74,7 @@ func (h *holder) counted() bool {
 
 func (h *holder) waits() bool { return h.counted() && h.census.Waits }
 
-// isUnadvised reports whether this leader has asked the edge for its census, and for nothing else yet.
-func (h *holder) isUnadvised() bool {
-	return h.relief != nil && h.relief.Equal(&policy.Relief{Excess: true, Owed: h.relief.Owed})
-}
-
-func owedAmong(holders []*holder) (owed int) {
-	for _, h := range holders {
-		if own := h.census.Owed(); own > 0 {
-			owed = min(cmp.Or(owed, own), own)
-		}
-	}
-	return owed
-}
-
-func (t *allocation) crowded() bool {
-	return (t.awaited || t.link.Draining() && t.link.Capacity > 0) && !t.link.Loans.Borrows // A deputy's edges go back to the root.
-}
+func (t *allocation) crowded() bool { return t.awaited || t.link.Draining() && t.link.Capacity > 0 }
 
 func (t *allocation) holdersInOrder() []*holder {
 	return slices.SortedFunc(maps.Values(t.holders), func(a, b *holder) int { return cmp.Compare(a.session.node, b.session.node) })
@@ -117,13 +101,10 @@ func (l *leader) relieve(now unit.Mono, t *allocation) unit.Mono {
 	r.dueAt = now.Add(max(reliefGap, time.Duration(len(all))*reliefGapPerEdge))
 	l.site.Pacer.Spend(work.Cost(len(all)) * 2 * work.Lookup)
 	young := now < r.since.Add(censusWait)
-	counting := young && slices.ContainsFunc(r.nest, l.lacksCensus)
-	for i, t := range r.nest {
-		t.owed = owedAmong(holders[i])
-	}
+	counting := young && slices.ContainsFunc(all, func(h *holder) bool { return h.census == nil })
 	for _, h := range all {
-		if h.heard && (!h.counted() || counting && h.isUnadvised()) { // One that is unheard may have an earlier leader's relief, which says more.
-			l.ask(h, &policy.Relief{Excess: true, Owed: h.allocation.owed}) // An earlier leader may have had some refused.
+		if !h.counted() && h.heard { // One that is unheard may have an earlier leader's relief, which says more.
+			l.ask(h, &policy.Relief{Excess: true}) // An earlier leader may have had some refused.
 		}
 	}
 	if !counting && len(r.nest) > 0 {
@@ -133,19 +114,6 @@ func (l *leader) relieve(now unit.Mono, t *allocation) unit.Mono {
 		return r.since.Add(censusWait)
 	}
 	return unit.Never
-}
-
-// lacksCensus reports whether some edge has yet to say which classes it holds.
-// One that has all its quota from a deputy is no holder here until it reports, so only the loans show that it is missing.
-func (l *leader) lacksCensus(t *allocation) bool {
-	elsewhere := l.takenElsewhere(t.link)
-	for _, h := range t.holdersInOrder() {
-		if h.census == nil {
-			return true
-		}
-		elsewhere -= h.kept
-	}
-	return elsewhere > 0
 }
 
 // thinNest ends the relief of whatever is no longer crowded, and returns the holders of each that still is.
@@ -180,7 +148,7 @@ func (l *leader) shareRelief(r *relief, holders [][]*holder, young bool) {
 	for i, c := range nest {
 		for j, h := range holders[i] {
 			next := c.Edges[j].Relief
-			next.Excess, next.Owed = next.Excess || young, h.allocation.owed
+			next.Excess = next.Excess || young
 			l.ask(h, next)
 			cut = cut || h.relief.Cut != nil
 		}
@@ -192,13 +160,12 @@ func (l *leader) shareRelief(r *relief, holders [][]*holder, young bool) {
 }
 
 func (l *leader) crowding(link *ledger.Link, counted []*holder) *policy.Crowding {
-	c := &policy.Crowding{Classes: max(len(l.plan.Classes), 1), Capacity: link.Capacity, Frozen: link.Held() + l.takenElsewhere(link)}
+	c := &policy.Crowding{Classes: max(len(l.plan.Classes), 1), Capacity: link.Capacity, Frozen: link.Quota + link.Fenced}
 	for _, h := range counted {
 		c.Edges = append(c.Edges, policy.Holding{Census: h.census, Relief: h.relief})
-		c.Frozen -= l.ahead.Account(h.session.node).Total(link.ID).Quota() + h.kept
+		c.Frozen -= l.ahead.Account(h.session.node).Total(link.ID).Quota()
 	}
-	c.Frozen = max(c.Frozen, 0) // A deputy may have heard of a return before the root.
-	if link.Unknown > 0 {       // Nothing that is freed can be granted.
+	if link.Unknown > 0 { // Nothing that is freed can be granted.
 		c.Frozen = link.Capacity
 	}
 	return c

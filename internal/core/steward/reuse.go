@@ -1,7 +1,6 @@
 package steward
 
 import (
-	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -13,15 +12,6 @@ import (
 // meansSameLink reports whether an edge's plan and the leader's have one link under a line's number. A limit's is never reused.
 func (l *leader) meansSameLink(line *wire.ReportLine) bool {
 	return int(line.Link) >= len(l.plan.Links) || l.plan.Links[line.Link].Reuses == line.Reuses
-}
-
-// standsForNothing reports whether the books have only the number of a forgotten link, or a forecast that has ended.
-// Neither is to be called full. An edge that asks for one has another plan, in which it has room.
-func (l *leader) standsForNothing(link *ledger.Link) bool {
-	if link.Capacity > 0 || int(link.ID) >= len(l.plan.Links) {
-		return false
-	}
-	return link.Naming.Name == "" && link.Naming.Reuses > 0 || l.plan.Links[link.ID].Forecast != nil
 }
 
 // forgetDemand drops what edges have asked of the link that had a number before.

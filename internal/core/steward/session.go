@@ -32,8 +32,6 @@ type session struct {
 	newcomer      bool          // It has opened its account, and has yet to make a full report.
 	ordering      bool          // Its last report had an order to end fences.
 	condition     view.Condition
-	untold        *untoldRenewal
-	mover         mover
 
 	listed  bool // The session is in leader.due.
 	news    bool // Some link has news for the edge.
@@ -63,8 +61,6 @@ func (l *leader) receive(from unit.NodeID, m wire.Message) {
 	if l.plan == nil || int(from) >= len(l.plan.Nodes) || len(l.ops) >= maxBacklog || l.ahead.Void {
 		return
 	}
-	machine := from
-	from = l.plan.EdgeOf(machine)
 	if agrees := l.crossExamine(from, m); !agrees {
 		return
 	}
@@ -73,9 +69,7 @@ func (l *leader) receive(from unit.NodeID, m wire.Message) {
 		l.sendStanding(l.session(from))
 	case *wire.TakeNumber:
 		l.noteStart(l.session(from))
-		l.takeNumber(l.session(from), machine, m)
-	case *wire.Pair:
-		l.pair(l.session(from), machine, m)
+		l.takeNumber(l.session(from), m)
 	case *wire.ListBackups:
 		l.listBackups(l.session(from), m)
 	case *wire.CheckIn:
@@ -90,10 +84,9 @@ func (l *leader) receive(from unit.NodeID, m wire.Message) {
 func (l *leader) sendStanding(s *session) { l.send(s, l.standing(s)) }
 
 func (l *leader) standing(s *session) *wire.Standing {
-	m := &wire.Standing{Group: l.name, Term: l.term, Voters: slices.Clone(l.group.Voters()), Newest: l.ahead.Newest(s.node), DistrustedIn: l.site.Plan.Distrusts(s.node)}
+	m := &wire.Standing{Group: l.name, Term: l.term, Voters: slices.Clone(l.group.Voters()), Newest: l.ahead.Newest(s.node), DistrustedIn: l.distrustedIn(s.node)}
 	if a := l.ahead.Account(s.node); a != nil {
 		m.Epoch, m.Mark, m.Open, m.Horizon = a.Epoch, a.Mark, a.Open, a.Deadline.Horizon
-		m.Unreported = a.Mooring == ledger.Unreported
 		if s.caller.Run == a.Mark.Run {
 			m.Heard = s.caller.Pos
 		}
@@ -148,9 +141,8 @@ func (l *leader) hear(s *session, m *wire.Report) {
 			l.missCensus(h)
 		}
 	}
-	l.hearTotals(s, a, m)
 	for i := range m.Lines {
-		if link := l.ahead.Link(m.Lines[i].Link); link != nil && (l.plan.MayHoldFrom(l.name.Steward, s.node, link.Of) || a.Total(link.ID).Granted > 0) {
+		if link := l.ahead.Link(m.Lines[i].Link); link != nil && (l.plan.MayHold(s.node, link.Of) || a.Total(link.ID).Granted > 0) {
 			l.hearLine(now, s, a, &m.Lines[i], fresh)
 		}
 	}
@@ -161,15 +153,14 @@ func (l *leader) hear(s *session, m *wire.Report) {
 	if m.Condition != nil {
 		s.condition = *m.Condition
 	}
-	if fresh {
-		l.hearMoves(now, s, m.Moves)
-	}
 	s.ordering = m.EndFences != nil
 	if s.ordering {
 		l.endFencesOf(s, m.EndFences)
 	}
-	if m.Header.Urgent && l.site.Clock.Trusted() && (!l.withholds(s.node) || a.Empty()) {
-		l.renew(s, a, m)
+	term := l.horizon()
+	if m.Header.Urgent && l.site.Clock.Trusted() && term.Now.Add(term.Length).Sub(a.Deadline.Horizon) >= l.plan.Renewal()/2 && (!l.withholds(s.node) || a.Empty()) {
+		l.tick()
+		l.do(ledger.Op{Renew: &ledger.Renew{Caller: c, Term: term}})
 	}
 	l.list(s)
 }
@@ -234,7 +225,7 @@ func (l *leader) await(s *session) {
 func (l *leader) sendStatement(now unit.Mono, s *session, further bool) {
 	a := l.ahead.Account(s.node)
 	m := &wire.Statement{
-		Group: l.name, Term: l.term, Epoch: a.Epoch, Run: a.Mark.Run, Horizon: l.tellHorizon(s, a), Turn: s.mover.turn,
+		Group: l.name, Term: l.term, Epoch: a.Epoch, Run: a.Mark.Run, Horizon: a.Deadline.Horizon,
 		Routine: s.routine && !s.news, NewestLimit: l.ahead.NewestLimit(), Witness: wire.Witness{Promise: l.ahead.Promised(s.node)}, Lone: l.lone(),
 	}
 	if further {
@@ -248,17 +239,14 @@ func (l *leader) sendStatement(now unit.Mono, s *session, further bool) {
 		s.lines.Restate(len(s.holders))
 	}
 	if m.Header.Full || further {
-		s.lines.TakeRestated(s.holders, func(h *holder) { m.Lines = append(m.Lines, l.line(h, a)) })
+		s.lines.TakeRestated(s.holders, func(h *holder) { m.Lines = append(m.Lines, h.line(a)) })
 	}
 	s.lines.TakeNews(func(h *holder) {
 		if h.pending && !h.allocation.gone {
-			m.Lines = append(m.Lines, l.line(h, a))
+			m.Lines = append(m.Lines, h.line(a))
 		}
 	})
 	l.site.Pacer.Spend(work.Cost(1+len(m.Lines)) * exchange.LineCost)
-	if recallWaits := s.urgent && l.ahead.ChangedAt(s.node) > l.proposed(); recallWaits { // A retry may wait for it in turn.
-		l.opsDue = min(l.opsDue, now)
-	}
 	s.news, s.urgent, s.routine = false, false, false
 	l.send(s, m)
 }

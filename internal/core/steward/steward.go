@@ -3,7 +3,7 @@
 //
 // The ledger checks every operation itself, so this package has only three invariants to keep:
 //
-//  1. An edge hears of a grant, a horizon or a check-in only after it is committed (leader.send), unless the committed books let that grant float (leader.grant).
+//  1. An edge hears of a grant, a horizon or a check-in only after it is committed (leader.send).
 //  2. The ledger's stopwatch never runs fast, across elections and restarts too (Steward.Lead).
 //  3. A deadline is acted on only when it has passed by that stopwatch and by a trusted clock (leader.passed).
 package steward
@@ -111,7 +111,7 @@ func (s *Steward) Restore(snapshot []byte) error {
 // Lead implements replica.Machine. The stopwatch goes on from what this replica has seen pass
 // since its last reading, so an election neither loses that time nor adds any.
 func (s *Steward) Lead(term unit.Term) {
-	s.leader = newLeader(s.site, s.group, term, s.committed, clock.Least(s.tickedAt)-s.committed.Stopwatch)
+	s.leader = newLeader(s.site, s.group, term, s.committed.Clone(), clock.Least(s.tickedAt)-s.committed.Stopwatch)
 
 	// It announces itself to its edges in this order. Each costs a handshake, so those that are likeliest to need quota go first.
 	accounts := slices.Clone(s.committed.Accounts)

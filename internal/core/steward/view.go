@@ -17,20 +17,16 @@ func (s *Steward) View(holders bool) view.Steward {
 		Steward: s.group.ID(), Generation: s.group.Generation(), Leading: s.Leading(), Applied: l.Applied,
 		Plan: l.Plan.Version, Stopwatch: l.Stopwatch, Links: make([]view.Link, len(l.Links)),
 	}
-	if s.leader != nil {
-		v.Load = s.leader.load()
-	}
 	if l.Ordered != nil {
 		v.Ordered = l.Ordered.Rank
 	}
 	links := make(map[unit.LinkID]*view.Link, len(l.Links))
 	for i, k := range l.Links {
 		v.Links[i] = view.Link{
-			Link: k.ID, Capacity: k.Capacity, Quota: k.Quota + k.Withheld.Kbps + k.Lent(), Lent: k.Lent(), Fenced: k.Frozen(), Unknown: k.Unknown, Pool: k.Pool(),
-			Deputies: k.Deputies, Withheld: k.Withheld.Kbps, Silent: k.Withheld.Kbps, Down: l.State(k.ID).DownIn(s.site.Plan),
+			Link: k.ID, Capacity: k.Capacity, Quota: k.Quota, Fenced: k.Frozen(), Unknown: k.Unknown, Pool: k.Pool(),
+			Down: l.State(k.ID).DownIn(s.site.Plan),
 		}
 		links[k.ID] = &v.Links[i]
-		s.viewLoans(k, &v.Links[i])
 	}
 	v.Forfeits = l.Forfeits()
 	for _, a := range l.Accounts {
@@ -46,28 +42,7 @@ func (s *Steward) View(holders bool) view.Steward {
 	}
 	n := len(l.Links) - len(l.Limits())
 	v.Links, v.Limits = v.Links[:n:n], v.Links[n:]
-	borrowed := func(k view.Link) bool { return l.Link(k.Link).Loans.Borrows }
-	for _, loan := range l.Loans {
-		if loan.Borrows {
-			v.Borrowed = append(v.Borrowed, *links[loan.Link])
-		}
-	}
-	if v.Borrowed != nil {
-		v.Links, v.Limits = slices.DeleteFunc(v.Links, borrowed), slices.DeleteFunc(v.Limits, borrowed)
-	}
 	return v
-}
-
-// viewLoans has a root's books stand for the whole link.
-func (s *Steward) viewLoans(k *ledger.Link, v *view.Link) {
-	if s.leader != nil {
-		v.Blocks = s.leader.viewBlocks(k)
-	}
-	var stuck, reserved unit.Kbps
-	for _, b := range v.Blocks {
-		stuck, reserved = min(stuck+b.Stuck, v.Lent), reserved+b.Reserved
-	}
-	v.Silent, v.Reserved = v.Silent+stuck, min(reserved, v.Lent-stuck)
 }
 
 func viewFence(f *ledger.Fence, links map[unit.LinkID]*view.Link) {
@@ -94,23 +69,16 @@ func (s *Steward) viewAccount(a *ledger.Account, links map[unit.LinkID]*view.Lin
 			v.SilentFor = s.site.Clock.Mono().Sub(talk.heardAt)
 		}
 	}
-	v.Afloat, v.Unreported = a.Mooring == ledger.Afloat, a.Mooring == ledger.Unreported
-	for _, f := range s.committed.FencesOf(a.Node) {
-		if f.Mooring == ledger.Unreported {
-			v.UnreportedFence = max(v.UnreportedFence, f.Deadline.Horizon)
-		}
-	}
 	v.Closed = s.committed.OfferOf(a.Node) != nil
 	for _, t := range a.Totals {
 		h, k := view.Holder{Node: a.Node, Quota: t.Quota(), Silent: v.Silent, Horizon: v.Horizon}, links[t.Link]
 		if !plan.IsLimit(t.Link) {
 			v.Quota += h.Quota
-			v.MayLack += a.MayLack(s.committed.Link(t.Link))
 		}
 		if v.Silent {
 			k.Silent += h.Quota
 		} else if talk != nil && s.leader.allocations[t.Link] != nil && s.leader.allocations[t.Link].holders[a.Node] != nil {
-			h.Reserved = s.leader.allocations[t.Link].holders[a.Node].reserved(h.Quota)
+			h.Reserved = min(s.leader.allocations[t.Link].holders[a.Node].used, h.Quota)
 			k.Reserved += h.Reserved
 		}
 		if holders && h.Quota > 0 {

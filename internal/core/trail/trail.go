@@ -57,27 +57,28 @@ type point struct {
 }
 
 // New compares the logs with the marks that the last process of this boot left.
-func New(e env.Env, marks map[disk.LogID][]byte, logs map[disk.LogID]disk.Contents) (*Trail, error) {
+func New(e env.Env, marks map[disk.LogID][]byte, logs map[disk.LogID]disk.Contents) *Trail {
 	t := &Trail{Env: e, logs: map[disk.LogID]*track{}, found: map[disk.LogID]Evidence{}}
-	for _, id := range slices.AppendSeq(slices.Collect(maps.Keys(logs)), maps.Keys(marks)) {
-		if err := t.open(id, marks, logs[id]); err != nil {
-			return nil, err
-		}
+	for id := range logs {
+		t.open(id, marks, logs[id])
 	}
-	return t, nil
+	for id := range marks {
+		t.open(id, marks, logs[id])
+	}
+	return t
 }
 
 func tracked(id disk.LogID) bool {
 	return id.Kind == disk.Edge || id.Kind == disk.Plan || id.Kind == disk.Replica
 }
 
-func (t *Trail) open(id disk.LogID, marks map[disk.LogID][]byte, c disk.Contents) error {
+func (t *Trail) open(id disk.LogID, marks map[disk.LogID][]byte, c disk.Contents) {
 	if !tracked(id) || t.logs[id] != nil {
-		return nil
+		return
 	}
 	end := point{damaged: c.Damaged}
-	if err := c.Each(func(f disk.Frame) error { end.digest = digest(end.digest, f); return nil }); err != nil {
-		return err
+	for _, f := range c.Frames {
+		end.digest = digest(end.digest, f)
 	}
 	if entry, marked := marks[id]; marked {
 		end.evidence = evidenceFor(entry, end.digest)
@@ -89,7 +90,6 @@ func (t *Trail) open(id disk.LogID, marks map[disk.LogID][]byte, c disk.Contents
 		}
 	}
 	t.found[id], t.logs[id] = end.evidence, &track{points: []point{end}}
-	return nil
 }
 
 // evidenceFor is what a log's entry in the mark says of one end.

@@ -2,8 +2,6 @@ package trail
 
 import (
 	"bytes"
-	"errors"
-	"io"
 	"slices"
 	"testing"
 
@@ -23,20 +21,8 @@ type machine struct {
 func (m *machine) Remember(key disk.LogID, value []byte) { m.marks[key] = bytes.Clone(value) }
 func (m *machine) Write(_ disk.LogID, f disk.Frame)      { m.frames = append(m.frames, f) }
 
-func (m *machine) find(logs map[disk.LogID]disk.Contents) *Trail {
-	t, _ := New(m, m.marks, logs) // Only a stream can fail.
-	return t
-}
-
-func TestALogThatCannotBeReadIsNotTakenForOneThatWentBack(t *testing.T) {
-	failing := func(func(disk.Frame) error) error { return io.ErrUnexpectedEOF }
-	if _, err := New(nil, nil, map[disk.LogID]disk.Contents{edgeLog: {Earlier: failing}}); !errors.Is(err, io.ErrUnexpectedEOF) {
-		t.Errorf("the error is %v", err)
-	}
-}
-
 func (m *machine) open(frames int) *Trail {
-	return m.find(map[disk.LogID]disk.Contents{edgeLog: {Frames: m.frames[:frames]}})
+	return New(m, m.marks, map[disk.LogID]disk.Contents{edgeLog: {Frames: m.frames[:frames]}})
 }
 
 // expect checks what a process would find if the log had kept none of its frames, one, and so on.
@@ -79,13 +65,13 @@ func TestATrimmedLogStillMatches(t *testing.T) {
 
 func TestDamageMatchesOnlyFromItsAcceptanceUntilAFrameIsSaved(t *testing.T) {
 	id, m := disk.LogID{Kind: disk.Plan}, &machine{marks: map[disk.LogID][]byte{}}
-	open := func() *Trail { return m.find(map[disk.LogID]disk.Contents{id: {Damaged: true}}) }
+	open := func() *Trail { return New(m, m.marks, map[disk.LogID]disk.Contents{id: {Damaged: true}}) }
 	expect := func(when string, want Evidence) {
 		if got := open().Found(id); got != want {
 			t.Errorf("%s: the evidence is %v; want %v", when, got, want)
 		}
 	}
-	whole := m.find(nil)
+	whole := New(m, m.marks, nil)
 	whole.Believe(id, true)
 	whole.AcceptDamage(id)
 	expect("after a run with an empty log", Contradicts)

@@ -45,28 +45,30 @@ type layer struct {
 func (s *Span) crossed() []*Link { return s.links[:len(s.links)-2] }
 
 func (s *Span) addPlain(rate unit.Kbps, ttl time.Duration) {
+	var likely int
 	s.plain += rate
 	for _, l := range s.crossed() {
-		l.addPiece(s.class, rate, ttl)
+		l.addPiece(s.class, rate, ttl, &likely)
 	}
 }
 
 func (s *Span) addStream(rate unit.Kbps, ttl time.Duration) {
+	var likely int
 	for _, l := range s.links {
-		l.addPiece(s.class, rate, ttl)
+		l.addPiece(s.class, rate, ttl, &likely)
 		l.streams += rate
 	}
 }
 
 // addPiece adds a reservation or a stream of one class, or takes it away if the rate is below zero.
-func (l *Link) addPiece(c class, rate unit.Kbps, ttl time.Duration) {
+func (l *Link) addPiece(c class, rate unit.Kbps, ttl time.Duration, likely *int) {
 	l.addOwn(c, rate)
 	switch {
 	case l.shapes == nil:
 	case rate > 0:
-		l.shapes.add([]level{{c, rate}}, Habit{TTL: ttl})
+		l.shapes.add([]level{{c, rate}}, Habit{TTL: ttl}, likely)
 	default:
-		l.shapes.remove([]level{{c, -rate}})
+		l.shapes.remove([]level{{c, -rate}}, likely)
 	}
 }
 

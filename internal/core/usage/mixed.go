@@ -32,10 +32,7 @@ func (t *Table) mix(g *group, m Member, one int32) {
 	number := m.kind().class
 	was := t.rates.top(g.kinds, number, level{})
 	g.kinds = t.rates.add(g.kinds, m.kind(), one)
-	now := max(was, m.Rate)
-	if one < 0 {
-		now = t.rates.top(g.kinds, number, level{})
-	}
+	now := t.rates.top(g.kinds, number, level{})
 	wide := g.spans > narrow
 	switch {
 	case now == was:
@@ -78,11 +75,10 @@ func (t *Table) restreamWide(m Member, was, now unit.Kbps) {
 	var before, after [8]level
 	for _, l := range s.links {
 		f := flow{key, l.number}
-		rates := t.flows[f]
-		tops := t.rates.tops(before[:0], rates, level{})
-		rates = t.addToFlow(f, rates, level{s.class, now}, 1)
-		rates = t.addToFlow(f, rates, level{s.class, was}, -1)
-		l.restream(tops, t.rates.tops(after[:0], rates, level{}), m.TTL)
+		tops := t.rates.tops(before[:0], t.flows[f], level{})
+		t.addToFlow(f, level{s.class, now}, 1)
+		t.addToFlow(f, level{s.class, was}, -1)
+		l.restream(tops, t.rates.tops(after[:0], t.flows[f], level{}), m.TTL)
 	}
 }
 
@@ -91,27 +87,21 @@ func (t *Table) index(key Group, kinds tree, one int32) {
 	var all [narrow + 1]stream
 	for _, s := range t.streams(all[:0], kinds, level{}) {
 		for _, l := range s.span.links {
-			f := flow{key, l.number}
-			t.addToFlow(f, t.flows[f], level{s.span.class, s.rate}, one)
+			t.addToFlow(flow{key, l.number}, level{s.span.class, s.rate}, one)
 		}
 	}
 }
 
-// addToFlow takes the flow's tree, and returns it as it then is.
-func (t *Table) addToFlow(f flow, was tree, at level, one int32) tree {
+func (t *Table) addToFlow(f flow, at level, one int32) {
 	if at.rate == 0 {
-		return was
+		return
 	}
 	t.crossings += int(one)
-	now := t.rates.add(was, at, one)
-	switch now {
-	case was:
-	case empty:
+	if now := t.rates.add(t.flows[f], at, one); now == empty {
 		delete(t.flows, f)
-	default:
+	} else {
 		t.flows[f] = now
 	}
-	return now
 }
 
 // streams appends those of a group with few spans, as if one member of the absent kind were not there.
@@ -134,9 +124,8 @@ func (t *Table) topsWithout(list []level, key Group, g group, l *Link, without M
 		return topsOn(list, t.streams(all[:0], g.kinds, absent), l)
 	}
 	rates := t.flows[flow{key, l.number}]
-	// The group's own tree is large, and is needed only if no other span of the class has as much on this link.
-	if absent == (level{}) || t.rates.top(rates, without.Span.class, level{without.Span.class, without.Rate}) >= without.Rate {
-		return t.rates.tops(list, rates, level{})
+	if absent == (level{}) {
+		return t.rates.tops(list, rates, absent)
 	}
 	whole, rest := t.rates.top(g.kinds, absent.class, level{}), t.rates.top(g.kinds, absent.class, absent)
 	return raise(t.rates.tops(list, rates, level{without.Span.class, whole}), level{without.Span.class, rest})

@@ -33,79 +33,75 @@ type shape struct {
 	habit Habit
 }
 
-// shapes is a link's list.
-type shapes struct {
-	list   []shape              // The smallest comes first.
-	likely [1 << hashBits]uint8 // A rate with each hash was last found in this place.
-}
-
-const hashBits = 7
+// shapes has the smallest first.
+type shapes []shape
 
 func (a level) compare(b level) int {
 	return cmp.Or(cmp.Compare(a.rate, b.rate), cmp.Compare(a.class, b.class))
 }
 
-// find returns where the shape with some sorted levels is, or belongs.
-func (s *shapes) find(tops []level) (i int, found bool) {
+// find returns where the shape with some sorted levels is, or belongs. It looks first at a likely
+// place, which it leaves at any that it finds, since the links of a route tend to have the same list.
+func (list shapes) find(tops []level, likely *int) (i int, found bool) {
 	under, top := tops[:len(tops)-1], tops[len(tops)-1]
-	isAt := func(i int) bool { return s.list[i].top == top && slices.Equal(s.list[i].under, under) }
-	likely := &s.likely[uint64(top.rate)*0x9e3779b97f4a7c15>>(64-hashBits)]
-	if i := int(*likely); i < len(s.list) && isAt(i) {
-		return i, true
+	isAt := func(i int) bool { return list[i].top == top && slices.Equal(list[i].under, under) }
+	if *likely < len(list) && isAt(*likely) {
+		return *likely, true
 	}
-	for ; i < len(s.list) && s.list[i].top.rate <= top.rate; i++ {
+	for ; i < len(list) && list[i].top.rate <= top.rate; i++ {
 		if isAt(i) {
-			*likely = uint8(i)
+			*likely = i
 			return i, true
 		}
 	}
 	return i, false
 }
 
-func (s *shapes) add(tops []level, habit Habit) {
-	i, found := s.find(tops)
+func (list *shapes) add(tops []level, habit Habit, likely *int) {
+	i, found := list.find(tops, likely)
 	switch {
 	case found:
-		sh := &s.list[i]
+		sh := &(*list)[i]
 		sh.count, sh.habit = sh.count+1, sh.habit.With(habit)
 		return
-	case len(s.list) < mostShapes:
+	case len(*list) < mostShapes:
 	case i == 0:
 		return
 	default:
-		s.list, i = slices.Delete(s.list, 0, 1), i-1
+		*list, i = slices.Delete(*list, 0, 1), i-1
 	}
 	last := len(tops) - 1
-	s.list = slices.Insert(s.list, i, shape{top: tops[last], under: append([]level(nil), tops[:last]...), count: 1, habit: habit})
+	*list = slices.Insert(*list, i, shape{top: tops[last], under: append([]level(nil), tops[:last]...), count: 1, habit: habit})
 }
 
 // remove undoes add, and returns the shape's habit.
-func (s *shapes) remove(tops []level) Habit {
-	i, found := s.find(tops)
+func (list *shapes) remove(tops []level, likely *int) Habit {
+	i, found := list.find(tops, likely)
 	if !found {
 		return Habit{}
 	}
-	sh := &s.list[i]
+	sh := &(*list)[i]
 	habit := sh.habit
 	if sh.count--; sh.count == 0 {
-		s.list = slices.Delete(s.list, i, i+1)
+		*list = slices.Delete(*list, i, i+1)
 	}
 	return habit
 }
 
 // replace follows a stream's change of levels, which a member with some habit has caused.
-func (s *shapes) replace(before, after []level, habit Habit) {
+func (list *shapes) replace(before, after []level, habit Habit) {
 	if len(before) > 0 {
-		habit = habit.With(s.remove(before))
+		habit = habit.With(list.remove(before, new(int)))
 	}
 	if len(after) > 0 {
-		s.add(after, habit)
+		list.add(after, habit, new(int))
 	}
 }
 
 // Renewed notes that a member has been extended by its TTL, until some time.
 func (t *Table) Renewed(m Member, until unit.Time) {
 	var buf [8]level
+	var likely int
 	for _, l := range m.Span.crossed() {
 		tops := append(buf[:0], level{m.Span.class, m.Rate})
 		if m.Group != (Group{}) {
@@ -113,8 +109,8 @@ func (t *Table) Renewed(m Member, until unit.Time) {
 			slices.SortFunc(tops, level.compare)
 		}
 		habit := &l.ownOf(m.Span.class).unlisted
-		if i, found := l.shapes.find(tops); found {
-			habit = &l.shapes.list[i].habit
+		if i, found := l.shapes.find(tops, &likely); found {
+			habit = &(*l.shapes)[i].habit
 		}
 		*habit = habit.With(Habit{m.TTL, until})
 	}
@@ -130,7 +126,7 @@ type Size struct {
 // sizesOf lists the sizes in a Part, the largest first.
 func (t *Table) sizesOf(l *Link, rank, fromRank int) (sizes []Size) {
 	var buf [8]level
-	for _, sh := range l.shapes.list {
+	for _, sh := range *l.shapes {
 		rate, _ := t.partOfStream(append(append(buf[:0], sh.under...), sh.top), rank, fromRank)
 		switch i, found := slices.BinarySearchFunc(sizes, rate, func(s Size, rate unit.Kbps) int { return cmp.Compare(rate, s.Rate) }); {
 		case found:

@@ -27,9 +27,6 @@ type Condition struct {
 	BackupsBehind   []unit.NodeID `pb:"14"` // These have long failed to keep up for another reason.
 
 	OutgrowsCopies bool `pb:"20" since:"6"` // This is as in Edge.
-
-	Unpaired  bool `pb:"30" since:"6"` // The topology gives the edge a standby, and the other half could not take over now.
-	OnStandby bool `pb:"31" since:"6"` // The standby leads.
 }
 
 // Refusal is the sum of the rates that an edge has refused on one link in the last minute.

@@ -18,7 +18,6 @@ const (
 	InDoubt    Stage = "in-doubt" // It is serving, and what it lost in a break may still be in use.
 	Closed     Stage = "closed"
 	Superseded Stage = "superseded"
-	StandingBy Stage = "standing-by" // It is the half of a pair that does not run the edge.
 )
 
 // Verdict is how a start ended. The API shows these names as its proof.
@@ -31,7 +30,6 @@ const (
 	ClosedLog Verdict = "closed"       // A new run continues a closed log.
 	BoundDisk Verdict = "trusted-disk" // A new run continues the log of a bound disk.
 	MarkedLog Verdict = "boot-mark"    // A new run continues a log that is as this boot left it.
-	Mirrored  Verdict = "standby"      // A new run continues the log that this half of a pair has kept in step with the other's.
 	Broke     Verdict = "none"         // A new incarnation has begun, and the old quota is fenced.
 )
 
@@ -49,8 +47,6 @@ const (
 	AwaitsWitnesses // This wait ends by itself, within seconds.
 	AwaitsBackups
 	AwaitsSteward // It answers, and admits on the links of the other stewards.
-	Follows       // The other half of its pair leads.
-	AwaitsPartner // Neither half leads, and this one cannot without the other.
 )
 
 // Edge is one edge's own state.
@@ -112,22 +108,8 @@ type Edge struct {
 
 	EventCursor string `pb:"80" since:"6"` // A reader that has every event has this cursor. It is empty while the edge starts.
 
-	Pair *Pair `pb:"90" since:"6"` // It is nil unless the node has a partner.
-
 	Tenants []Tenant `pb:"47" since:"6"` // Sorted by id, so the default tenant comes first.
 	Lapsed  uint64   `pb:"60" since:"6"` // So many reservations have expired after their last Extend was refused.
-	Hints   Hints    `pb:"61" since:"6"`
-
-	Resequenced uint64 `pb:"91" since:"6"` // Unless it is zero, the process's break has given the events from this number on new sequences.
-}
-
-// Hints counts the hints that a process has had. Each is standing, followed, lapsed or ignored.
-type Hints struct {
-	Standing int    `pb:"1" since:"6"`
-	Followed uint64 `pb:"2" since:"6"` // Their Reserve came.
-	Lapsed   uint64 `pb:"3" since:"6"` // It did not, or a later hint took their place.
-	Ignored  uint64 `pb:"4" since:"6"` // They were past a limit, or their Reserve could not have been admitted.
-	Doubted  uint64 `pb:"5" since:"6"` // They got only what nobody would miss, since too many before them had lapsed.
 }
 
 // Tenant is what one tenant has at an edge.

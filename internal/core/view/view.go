@@ -87,19 +87,13 @@ type Steward struct {
 	Edges      []Standing        `pb:"20"`
 	Awaited    []unit.NodeID     `pb:"21"` // A refounded steward keeps links fenced for these edges. They are sorted.
 	Forfeits   []lineage.LastRun `pb:"22"` // These edges have yet to hear that their quota was freed.
-
-	Borrowed []Link `pb:"30" since:"6"` // It is a deputy for these links and limits.
-	Load     Load   `pb:"31" since:"6"` // A leader has done this since its election.
 }
 
 // HoldsFor reports whether any bandwidth is held for an edge, so that it may have live reservations.
 func (s *Steward) HoldsFor(node unit.NodeID) bool {
 	return slices.Contains(s.Awaited, node) ||
-		slices.ContainsFunc(s.Edges, func(e Standing) bool { return e.Node == node && (e.AtMost() > 0 || e.Fenced) })
+		slices.ContainsFunc(s.Edges, func(e Standing) bool { return e.Node == node && (e.Quota > 0 || e.Fenced) })
 }
-
-// AtMost is the most quota that the edge can have, counting the grants that an election may have lost.
-func (e *Standing) AtMost() unit.Kbps { return e.Quota + e.MayLack }
 
 // Link is one link's books. Quota, Fenced and Pool add up to Capacity, unless it is draining.
 type Link struct {
@@ -113,11 +107,6 @@ type Link struct {
 	Silent   unit.Kbps   `pb:"8"` // A leader finds this much of Quota held by edges that do not answer.
 	Down     bool        `pb:"9"`
 	Holders  []Holder    `pb:"10"` // Listed only on request.
-
-	Withheld unit.Kbps `pb:"50" since:"6"` // This part of Quota, and of Silent, covers the grants that an election may have lost.
-	Lent     unit.Kbps `pb:"12" since:"6"` // This much of Quota is the deputies'.
-	Deputies int       `pb:"51" since:"6"` // The link has so many stewards beside its root.
-	Blocks   []Block   `pb:"13" since:"6"` // Only a leader knows these, and counts them in Reserved and Silent.
 }
 
 // Holder is an edge's quota on a link, or a fence.
@@ -144,12 +133,4 @@ type Standing struct {
 	Closed    bool          `pb:"8"`  // The edge's last run stopped cleanly.
 	SilentFor time.Duration `pb:"9"`  // A leader last heard the edge this long ago. It is zero if it never has.
 	Condition Condition     `pb:"10"` // A leader heard this at the last renewal.
-
-	Afloat     bool `pb:"50" since:"6"` // The edge may have heard of grants that are not yet committed.
-	Unreported bool `pb:"51" since:"6"` // An election may have lost such grants.
-
-	MayLack unit.Kbps `pb:"54" since:"6"` // Those are no more than this, over the links.
-
-	// UnreportedFence is the latest horizon of a fence whose incarnation may have had lost grants, or zero.
-	UnreportedFence unit.Time `pb:"52" since:"6"`
 }

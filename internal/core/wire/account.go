@@ -67,8 +67,6 @@ type Standing struct {
 
 	// DistrustedIn is the leader's plan, if that does not trust the edge's disk.
 	DistrustedIn plan.Rank `pb:"14"`
-
-	Unreported bool `pb:"50" since:"6"` // An election may have lost grants to the edge, so a check-in must state its Use.
 }
 
 // CheckIn asks that a run become the account's current one, if its Standing is still as seen.
@@ -91,13 +89,6 @@ type CheckIn struct {
 	Promise Promise `pb:"11"` // The edge remembers this one.
 
 	Proof proof.Tag `pb:"12" since:"6"` // It is the Promise's.
-	Use   *Use      `pb:"50" since:"6"`
-}
-
-// Use is what an edge's reservations take of a steward's links.
-type Use struct {
-	Covered bool     `pb:"1" since:"6"` // Quota is known to have covered all of it. Otherwise there are no Amounts.
-	Amounts []Amount `pb:"2" since:"6"`
 }
 
 // Claim is what an edge used and held of a link under a steward's previous generation.
@@ -146,12 +137,6 @@ type Report struct {
 	Promise   Promise         `pb:"12"` // The edge remembers this one.
 
 	Proof proof.Tag `pb:"13" since:"6"` // It is the Promise's.
-
-	// Term is zero unless quota has covered all of the edge's use. The edge takes no statement of an earlier one.
-	Term    unit.Term `pb:"50" since:"6"`
-	Granted []Amount  `pb:"51" since:"6"` // A full report with a Term has every total.
-
-	Moves Moves `pb:"60" since:"6"`
 }
 
 // Amount is some of one link.
@@ -199,15 +184,13 @@ type ReportLine struct {
 	Returned unit.Kbps      `pb:"3"`
 	Used     unit.Kbps      `pb:"4"`
 	Standby  unit.Kbps      `pb:"5"` // This part of Used is only kept ready for important classes.
-	Leaving  bool           `pb:"6"` // The edge has no path over the link any more, or asks another of its stewards.
+	Leaving  bool           `pb:"6"` // The edge has no path over the link any more.
 	Urgent   bool           `pb:"7"` // The answer must have this link's line.
 	Signal   policy.Signal  `pb:"8"`
 	Census   *policy.Census `pb:"9"`
-
-	Kept unit.Kbps `pb:"15" since:"6"` // The edge has so much more quota from the link's other stewards.
 }
 
-// Statement is what a steward tells a checked-in edge. An election may lose a small grant in it, but nothing else.
+// Statement is what a steward tells a checked-in edge. All its totals are committed.
 type Statement struct {
 	Group   Group           `pb:"1"`
 	Header  exchange.Header `pb:"2"`
@@ -226,8 +209,6 @@ type Statement struct {
 
 	Witness Witness `pb:"12"`
 	Lone    bool    `pb:"13"` // The leader is the only voter.
-
-	Turn Turn `pb:"60" since:"6"`
 }
 
 // StatementLine is a steward's news of one link.
@@ -239,9 +220,6 @@ type StatementLine struct {
 	Urgent   bool           `pb:"5"` // This is a recall, and the answer must have this link's line.
 	Advice   policy.Advice  `pb:"6"`
 	Relief   *policy.Relief `pb:"7"`
-
-	Swap    unit.Kbps `pb:"15" since:"6"` // So much of the grant is to replace what the edge keeps from other stewards.
-	Invited bool      `pb:"16" since:"6"` // The link has other stewards too, and this one is ready to deal it to the edge.
 }
 
 func init() {

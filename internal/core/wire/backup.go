@@ -21,8 +21,6 @@ type Ship struct {
 	Called  bool           `pb:"10"` // The edge has just heard that the backup is Leaving.
 
 	Commits []Commit `pb:"11"` // The edge has witnessed these since its last Ship, and the backup's node bears witness to them too.
-
-	Overwrite bool `pb:"40" since:"6"` // The edge knows that the backup can read neither of its logs, and does without what they hold.
 }
 
 // Attempt lets an edge tell answers to its current stream from older ones.

@@ -94,5 +94,5 @@ func DecodePlan(b []byte) (*NewPlan, error) {
 type Order struct {
 	Rank   plan.Rank `pb:"1"`
 	Whole  []byte    `pb:"2"`
-	Change []byte    `pb:"3"` // Either part may be empty.
+	Change []byte    `pb:"3"` // It may be empty.
 }

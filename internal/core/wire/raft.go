@@ -147,8 +147,6 @@ type Raft struct {
 	Quiet       bool          `pb:"17"` // The heartbeat needs no answer.
 	Pair        bool          `pb:"18"` // The heartbeat's sender has only one other voter, and so cannot replace it.
 	Strained    bool          `pb:"19"` // The sender's node has lately had more work than it could do, so its next message may be late.
-
-	Laden bool `pb:"20" since:"6"` // The sender's node is passing a large plan on, behind which its next message may wait for seconds.
 }
 
 // RaftProbe asks a replica how far it has come.
@@ -175,8 +173,6 @@ type RaftProbeReply struct {
 	Cofounder   bool         `pb:"10"` // The sender knew the prober's incarnation before its own log held any entry.
 	Settled     Settled      `pb:"11"`
 	Pending     []Roster     `pb:"12"` // The changes that are still unapplied in the sender's log lead to these.
-
-	DistrustedIn plan.Rank `pb:"40" since:"6"` // This is the sender's plan, if that does not trust the prober's disk.
 }
 
 // RaftMembers tells a replica that has been removed who the members are.
@@ -209,8 +205,6 @@ type RaftCanvass struct {
 	Route Route  `pb:"1"`
 	Nonce uint64 `pb:"2"`
 	Bar   Bar    `pb:"3"` // If it has a term, the sender is the only voter, and asks for this promise.
-
-	Replaces *Bar `pb:"4" since:"6"` // The node is to drop this bar, since no copy of the voter that could lead has asked for it.
 }
 
 // RaftTestimony answers a RaftCanvass.

@@ -61,8 +61,6 @@ func (l TenantList) Has(tenant string) bool {
 type Inventory struct {
 	Owner  unit.NodeID `pb:"1"` // In each of these messages, it is the sender or the receiver.
 	Digest uint64      `pb:"2"`
-
-	Before *Volume `pb:"3" since:"6"` // It asks for the page of those that are older than this, and otherwise for the newest.
 }
 
 // Catalogue lists volumes that the sender has, and that the receiver may lack. The oldest comes first.
@@ -72,9 +70,6 @@ type Catalogue struct {
 
 	Digest   uint64 `pb:"3" since:"6"` // An answer that lists nothing gives the Inventory's.
 	Fetching bool   `pb:"4" since:"6"` // The sender is the owner, and may yet fetch from the receiver.
-
-	Before *Volume `pb:"5" since:"6"` // This is the Inventory's.
-	More   bool    `pb:"6" since:"6"` // The sender has older ones too.
 }
 
 // AskPiece asks for a volume's bytes from some place on.

@@ -98,8 +98,8 @@ func (p *Pacer) Open(waiting bool) {
 	}
 	p.sliceEnd, p.sliced, p.behind = 0, 0, false
 	switch {
-	case p.Dedicated: // After a pause, the inputs may have used most of the budget.
-		p.sliceEnd = p.spent + min(dedicatedSlice, max(StepBudget*3/4-p.Step(), slice))
+	case p.Dedicated:
+		p.sliceEnd = p.spent + dedicatedSlice
 	case p.now < p.sliceAt():
 	case p.idle():
 		p.sliceEnd = p.spent + idleSlices*slice

@@ -117,16 +117,3 @@ func TestAQueueKeepsItsOrderWhileItGrowsAndShrinks(t *testing.T) {
 		}
 	}
 }
-
-func TestADedicatedSliceLeavesRoomForItsStepsInputs(t *testing.T) {
-	p := work.Pacer{Dedicated: true}
-	p.Begin(0)
-	p.Spend(work.StepBudget * 2 / 3)
-	p.Open(false)
-	for turn := p.Turn(); turn.Lasts(); {
-		p.Spend(work.Change)
-	}
-	if p.Step() > work.StepBudget {
-		t.Errorf("the step cost %d", p.Step())
-	}
-}

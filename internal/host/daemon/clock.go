@@ -15,27 +15,6 @@ const (
 
 var started = time.Now()
 
-// clocks gives the steps their times. The stopwatch takes two system calls and Go's clocks none, so a step that
-// follows a reading within closeEnough is timed from it. A time daemon's slew cannot add up to anything by then.
-type clocks struct {
-	last   unit.Instant // This is the last reading,
-	lastAt time.Time    // and this was Go's time then.
-	given  unit.Mono    // No step has had a later time.
-}
-
-// at takes Go's time, and returns it too unless it has read the clocks since.
-func (c *clocks) at(t time.Time, read func() (unit.Instant, time.Time)) (unit.Instant, time.Time) {
-	ran, wall := t.Sub(c.lastAt), unit.TimeOf(t)
-	both := unit.Instant{Wall: wall, Mono: c.last.Mono.Add(ran)}
-	if ran > closeEnough || wall.Sub(c.last.Wall).Abs() > closeEnough { // Of Go's two, only the wall clock shows a suspension.
-		both, t = read()
-		c.last, c.lastAt = both, t
-	}
-	c.given = max(c.given, both.Mono)
-	both.Mono = c.given
-	return both, t
-}
-
 // now reads both clocks, and also returns Go's own reading. Go's monotonic clock will not do for the
 // node: time daemons slew it, and it stands still while the machine is suspended.
 func now() (unit.Instant, time.Time) {

@@ -108,17 +108,10 @@ func Run(ctx context.Context, c Config) error {
 	// If the tether closed, the whole cluster is going, and there is nobody to hand over to.
 	log.Info("stopping")
 	alone := running.Err() == nil
-	handsOver := false
 	if alone {
 		d.closeRun((*node.Node).StopAlone)
 	} else {
-		d.closeRun(func(n *node.Node) {
-			_, handsOver = n.Lead()
-			n.Stop()
-		})
-	}
-	if handsOver {
-		time.Sleep(linger)
+		d.closeRun((*node.Node).Stop)
 	}
 	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainPatience)
 	defer cancel()
@@ -149,7 +142,7 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 		due:          unset,
 	}
 	memory := limitMemory() // It must be in force while the logs are read.
-	store, logs, err := wal.Open(wal.Config{Dir: data.LogDir(), Saved: d.saved, Loaded: d.loaded, Synced: d.timings.Synced, Log: log, Skim: true})
+	store, logs, err := wal.Open(wal.Config{Dir: data.LogDir(), Saved: d.saved, Loaded: d.loaded, Synced: d.timings.Synced, Log: log, SkimBackups: true})
 	if err != nil {
 		return nil, err
 	}
@@ -172,7 +165,6 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 		Boot:       boot,
 		NoBootMark: !d.marked,
 		Planned:    ports.open,
-		Background: d.background,
 	}, effects{d}, logs, d.now)
 	if err != nil {
 		// The lock is kept, so that a write that the node had begun reports to nobody.
@@ -191,7 +183,7 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 // serve begins to accept at both ports, and sets the node going.
 func (d *driver) serve(folder *nodedir.Node, ports *ports) (err error) {
 	identity, peers, clients, self := ports.identity, ports.peers, ports.clients, &d.Plan().Nodes[d.self]
-	config := server.Config{Backend: d, Lead: &d.pair.lead, AdminDigest: folder.AdminDigest, ClientDigest: folder.ClientDigest, IsRescueToken: folder.IsRescueToken, CertExpires: identity.Expires, Timings: d.timings, Log: d.log}
+	config := server.Config{Backend: d, AdminDigest: folder.AdminDigest, ClientDigest: folder.ClientDigest, IsRescueToken: folder.IsRescueToken, CertExpires: identity.Expires, Timings: d.timings, Log: d.log}
 	config.ExportsFile = filepath.Join(nodedir.DataDir(folder.Dir), "exports.json")
 	if !nodedir.IsLoopback(clients.Addr().String()) || !nodedir.IsLoopback(self.APIAddr) {
 		config.TLS = identity.APIConfig()

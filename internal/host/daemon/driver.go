@@ -54,13 +54,11 @@ type driver struct {
 
 	mu      sync.Mutex
 	node    *node.Node
-	clocks  clocks
 	now     unit.Instant // The present step began at this time.
 	began   time.Time    // This is the same time, on a clock that is cheaper to read.
 	timer   *time.Timer
 	due     unit.Mono // The timer is set for this time.
 	tickets tickets
-	pair    pairing
 	yielder yielder
 	toSelf  []wire.Message
 	delay   *delayLine
@@ -83,13 +81,12 @@ func exitOnPanic() {
 // begin starts a step.
 func (d *driver) begin() {
 	d.mu.Lock()
-	d.now, d.began = d.clocks.at(time.Now(), now)
+	d.now, d.began = now()
 	d.node.Advance(d.now)
 }
 
 // end lets out what the step produced, and finishes it.
 func (d *driver) end() {
-	d.takeHeld()
 	due := d.node.Flush()
 	for round := 0; len(d.toSelf) > 0; round++ {
 		if round == stepRounds {
@@ -103,12 +100,11 @@ func (d *driver) end() {
 		d.toSelf = d.toSelf[:0]
 		due = d.node.Flush()
 	}
-	due = min(due, d.followPair())
 	d.identity.CorrectClock(d.node.WallBehind(d.now.Wall))
 	d.node.SetWallDisputed(d.identity.ClockDisputed())
 	if due != d.due && !d.closed {
 		d.due = due
-		d.timer.Reset(d.until(due))
+		d.timer.Reset(due.Sub(d.now.Mono))
 	}
 	if p := d.node.Plan(); p != d.plan.Load() {
 		d.setPlan(p)
@@ -121,18 +117,8 @@ func (d *driver) end() {
 	d.unlock()
 }
 
-// until is how long to sleep before a time. As a rule that counts from the step's start, so a slice of work is followed
-// by a rest however long it really took.
-func (d *driver) until(due unit.Mono) time.Duration {
-	if d.node.Rushed() {
-		return due.Sub(d.now.Mono) - time.Since(d.began)
-	}
-	return due.Sub(d.now.Mono)
-}
-
 func (d *driver) setPlan(p *plan.Plan) {
 	d.plan.Store(p)
-	d.pair.setPartner(p, d.self)
 	d.transport.SetPlan(p)
 	d.store.SetLayout(layoutOf(p, d.self))
 }
@@ -201,13 +187,6 @@ func (d *driver) loaded(log disk.LogID, c disk.Contents) {
 	d.with(func(n *node.Node) { n.Loaded(log, c) })
 }
 
-func (d *driver) background(work func() (finish func())) {
-	go func() {
-		finish := work()
-		d.with(func(*node.Node) { finish() })
-	}()
-}
-
 func (d *driver) with(f func(*node.Node)) {
 	defer exitOnPanic()
 	d.begin()
@@ -223,7 +202,6 @@ func (d *driver) close() {
 	close(d.closing)
 	d.timer.Stop()
 	d.tickets.answerAll(&stopping)
-	d.pair.refuseHeld()
 }
 
 var stopping = call.Answer{Outcome: call.Unavailable, Cause: "the edge is shutting down"}
@@ -250,22 +228,13 @@ func (d *driver) Submit(requests []call.Request, to server.Answerer) {
 		last := min(i+stepRequests, len(requests))
 		d.node.Expect(requests[i:last])
 		for ; i < last; i++ {
-			switch {
-			case d.closed:
+			if d.closed {
 				to.Answer(i, &stopping)
-			case d.holds():
-				d.pair.held = append(d.pair.held, heldRequest{requests[i].Clone(), waiter{to, i}})
-			default:
-				d.take(&requests[i], waiter{to, i})
+			} else if kept := d.node.Take(d.tickets.issue(to, i), &requests[i]); kept {
+				to.Waits(i)
 			}
 		}
 		d.endSoon()
-	}
-}
-
-func (d *driver) take(r *call.Request, w waiter) {
-	if kept := d.node.Take(d.tickets.issue(w.to, w.index), r); kept {
-		w.to.Waits(w.index)
 	}
 }
 

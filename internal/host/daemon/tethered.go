@@ -55,7 +55,7 @@ func (d *driver) serveTether(ctx context.Context, order tether.Order, orders <-c
 	for started := time.Now(); ; {
 		var poll <-chan time.Time
 		if !report.Ready {
-			d.with(func(n *node.Node) { report.Ready, report.Waiting = hasStarted(n) })
+			d.with(func(n *node.Node) { e := n.Edge(); report.Ready, report.Waiting = e.Ready, e.Waiting })
 			poll = time.After(min(firstPoll+time.Since(started)/8, longestPoll))
 		}
 		p := d.Plan()
@@ -80,15 +80,6 @@ func (d *driver) serveTether(ctx context.Context, order tether.Order, orders <-c
 			return
 		}
 	}
-}
-
-// hasStarted counts a half that stands by only once it could take over.
-func hasStarted(n *node.Node) (started bool, waiting string) {
-	e := n.Edge()
-	if e.StandsBy() {
-		return e.Pair.Paired, "the other half to pair with it"
-	}
-	return e.Ready, e.Waiting
 }
 
 // delayLine holds messages back, in order, as a slow network would.

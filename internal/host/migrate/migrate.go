@@ -171,7 +171,16 @@ func rename(from, to string) error {
 	if err := os.Rename(from, to); err != nil {
 		return err
 	}
-	return wal.SyncDir(filepath.Dir(to))
+	return syncDir(filepath.Dir(to))
+}
+
+func syncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return f.Sync()
 }
 
 type conversion struct {
@@ -195,7 +204,7 @@ func (c *conversion) writeLogs() (err error) {
 			break
 		}
 	}
-	if err := errors.Join(err, c.store.Close(), wal.SyncDir(dir)); err != nil {
+	if err := errors.Join(err, c.store.Close(), syncDir(dir)); err != nil {
 		return errors.Join(err, os.RemoveAll(dir)) // The earlier release may need the space.
 	}
 	return nil

@@ -128,11 +128,7 @@ func TestACrashAtAnyStepChangesNothingInTheOutcome(t *testing.T) {
 			t.Errorf("the logs differ after a crash at step %d", crash.steps)
 		}
 		for _, id := range []disk.LogID{edgeLog, planLog, {Kind: disk.Replica}} {
-			marks, err := trail.New(nil, k.marks, got)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if found := marks.Found(id); found != trail.Matches {
+			if found := trail.New(nil, k.marks, got).Found(id); found != trail.Matches {
 				t.Errorf("after a crash at step %d, the boot mark says %d of log %v", crash.steps, found, id)
 			}
 		}

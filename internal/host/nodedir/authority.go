@@ -11,7 +11,6 @@ import (
 
 	"headroom/internal/core/plan"
 	"headroom/internal/host/pki"
-	"headroom/internal/host/wal"
 )
 
 // nextKeyFile holds a new authority from before the cluster is asked to trust it until it signs.
@@ -112,7 +111,7 @@ func (c *Cluster) SignWithStaged() error {
 		return err
 	}
 	c.authority = nil
-	return errors.Join(os.Rename(filepath.Join(c.Dir, nextKeyFile), filepath.Join(c.Dir, caKeyFile)), wal.SyncDir(c.Dir))
+	return errors.Join(os.Rename(filepath.Join(c.Dir, nextKeyFile), filepath.Join(c.Dir, caKeyFile)), syncDir(c.Dir))
 }
 
 // SaveTrust writes the trusted authorities to ca.crt and into the folder's credentials.
@@ -121,7 +120,7 @@ func (c *Cluster) SaveTrust() error {
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{AdminFile, ClientFile, AllTenantsFile, ExportFile, RescueCredential} {
+	for _, name := range []string{AdminFile, ClientFile, AllTenantsFile, RescueCredential} {
 		if err := UpdateCredential(filepath.Join(c.Dir, name), text); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}

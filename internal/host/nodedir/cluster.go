@@ -18,7 +18,6 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/host/migrate"
 	"headroom/internal/host/pki"
-	"headroom/internal/host/wal"
 )
 
 // clusterIdentity is what every node knows of its cluster, beside the plan.
@@ -70,8 +69,10 @@ func FoundWith(authority *pki.Authority, dir string, p *plan.Plan, validity time
 	if err := errors.Join(os.MkdirAll(dir, 0o700), os.Mkdir(filepath.Join(dir, nodesDir), 0o700)); err != nil {
 		return nil, err
 	}
-	if err := c.foundNamedTokens(); err != nil {
-		return nil, err
+	if p.HasTenants() {
+		if err := c.foundAllTenantsToken(); err != nil {
+			return nil, err
+		}
 	}
 	encoded := encodePlan(c.Plan)
 	copies := &planCopies{encoded: encoded}
@@ -79,9 +80,9 @@ func FoundWith(authority *pki.Authority, dir string, p *plan.Plan, validity time
 		return c.writeNode(c.NodeDir(id), id, copies, validity, true)
 	})
 	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(filepath.Join(dir, nodesDir)), os.RemoveAll(filepath.Join(dir, AllTenantsFile)), os.RemoveAll(filepath.Join(dir, ExportFile)))
+		return nil, errors.Join(err, os.RemoveAll(filepath.Join(dir, nodesDir)), os.RemoveAll(filepath.Join(dir, AllTenantsFile)))
 	}
-	return c, errors.Join(wal.SyncDir(filepath.Join(dir, nodesDir)), save(dir,
+	return c, errors.Join(syncDir(filepath.Join(dir, nodesDir)), save(dir,
 		file{planFile, public, encoded},
 		file{caCertFile, public, authority.CertPEM()},
 		file{caKeyFile, private, key},
@@ -93,23 +94,11 @@ func FoundWith(authority *pki.Authority, dir string, p *plan.Plan, validity time
 	))
 }
 
-// foundNamedTokens adds the tokens that commands use where the client's is too weak, and the admin's may not be sent.
-func (c *Cluster) foundNamedTokens() error {
-	first := *c.Plan
-	var files []file
-	add := func(name, fileName string, role plan.Role) {
-		credential := c.authority.NewCredential()
-		first.Tokens = append(slices.Clip(first.Tokens), plan.Token{Name: name, Role: role, Digest: string(pki.DigestOf(credential.Token))})
-		files = append(files, file{fileName, private, jsonOf(credential)})
-	}
-	if first.HasTenants() {
-		add(AllTenantsToken, AllTenantsFile, plan.RoleRead)
-	}
-	if first.Allows(plan.FrontDoorFeatures) {
-		add(ExportToken, ExportFile, plan.RoleExport)
-	}
+func (c *Cluster) foundAllTenantsToken() error {
+	credential, first := c.authority.NewCredential(), *c.Plan
+	first.Tokens = []plan.Token{{Name: AllTenantsToken, Role: plan.RoleRead, Digest: string(pki.DigestOf(credential.Token))}}
 	c.Plan = &first
-	return save(c.Dir, files...)
+	return save(c.Dir, file{AllTenantsFile, private, jsonOf(credential)})
 }
 
 // ErrNoCluster says that Found did not make a folder, or did not finish it.

@@ -52,7 +52,7 @@ func (n *Node) openData(machine func() machine) (*Data, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(d.recallOrigin(), d.checkStamp(), d.checkPutBack(), wal.SyncDir(n.Dir)); err != nil {
+	if err := errors.Join(d.recallOrigin(), d.checkStamp(), d.checkPutBack(), syncDir(n.Dir)); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil
@@ -109,7 +109,7 @@ func (d *Data) Bind() error {
 	}
 	err := errors.Join(
 		unlessMissing(os.Remove(filepath.Join(d.dir, originFile))), unlessMissing(os.Remove(filepath.Join(d.node.Dir, putBackFile))),
-		d.lock.Sync(), wal.SyncDir(d.node.Dir))
+		d.lock.Sync(), syncDir(d.node.Dir))
 	if err == nil {
 		d.Binding = disk.Binding{}
 	}

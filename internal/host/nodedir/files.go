@@ -27,7 +27,6 @@ import (
 	"headroom/internal/core/wire"
 	"headroom/internal/host/migrate"
 	"headroom/internal/host/pki"
-	"headroom/internal/host/wal"
 )
 
 // Names that operators and other commands use.
@@ -40,10 +39,6 @@ const (
 	// since the client token sees only one, and the admin's may not go to every edge.
 	AllTenantsToken = "all-tenants"
 	AllTenantsFile  = AllTenantsToken + ".json"
-
-	// ExportToken has the role export, and ExportFile is its credential.
-	ExportToken = "exporter"
-	ExportFile  = ExportToken + ".json"
 )
 
 const (
@@ -173,7 +168,16 @@ func save(dir string, files ...file) error {
 			return err
 		}
 	}
-	return wal.SyncDir(dir)
+	return syncDir(dir)
+}
+
+func syncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return f.Sync()
 }
 
 // clutter is what systems put in a folder unasked: in a file system's root, and where Finder has looked.

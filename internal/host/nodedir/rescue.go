@@ -8,7 +8,6 @@ import (
 
 	"headroom/internal/core/plan"
 	"headroom/internal/host/pki"
-	"headroom/internal/host/wal"
 )
 
 // An operator who has lost the cluster's folder proves the right to a new one by writing to the edges' folders.
@@ -74,5 +73,5 @@ func (c *Cluster) newToken(credentialFile, tokenFile string) (string, error) {
 
 // EndRescue removes the rescue token from the folder, once the plan lists it as spent.
 func (c *Cluster) EndRescue() error {
-	return errors.Join(os.Remove(filepath.Join(c.Dir, RescueCredential)), os.RemoveAll(filepath.Join(c.Dir, RescueFile)), wal.SyncDir(c.Dir))
+	return errors.Join(os.Remove(filepath.Join(c.Dir, RescueCredential)), os.RemoveAll(filepath.Join(c.Dir, RescueFile)), syncDir(c.Dir))
 }

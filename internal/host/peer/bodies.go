@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bytes"
 	"sync"
 
 	"headroom/internal/core/wire"
@@ -9,26 +10,21 @@ import (
 // largestKept is room enough for a stretch of a log on its way to a backup.
 const largestKept = 1 << 20
 
-// bodyBuffers holds buffers to encode into, and to put pieces together in. Without it, shipping makes most of a busy edge's garbage.
+// bodyBuffers holds buffers to encode into. Without it, shipping makes most of a busy edge's garbage.
 var bodyBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // writeBuffers holds what a link gathers for one write, so that no link keeps a buffer of its own.
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func emptyBuffer(from *sync.Pool) *[]byte {
-	buffer := from.Get().(*[]byte)
-	*buffer = (*buffer)[:0]
-	return buffer
-}
-
-// sendMessage reports whether there was room for the message.
-func (l *link) sendMessage(m wire.Message) (bytes int, queued bool) {
-	body := emptyBuffer(&bodyBuffers)
-	*body = wire.Append(append(*body, byte(kindMessage)), m)
-	if len(*body) <= pieceBytes { // A larger one is recycled once it is sent.
-		defer bodyBuffers.Put(body)
+// encode returns a message's body. A large one is a pooled buffer, to be recycled once it is sent.
+func encode(m wire.Message) []byte {
+	buffer := bodyBuffers.Get().(*[]byte)
+	*buffer = wire.Append(append((*buffer)[:0], byte(kindMessage)), m)
+	if len(*buffer) > pieceBytes {
+		return *buffer
 	}
-	return len(*body), l.send(parcel{class: class(m.Class()), body: *body})
+	defer bodyBuffers.Put(buffer)
+	return bytes.Clone(*buffer)
 }
 
 func recycle(body []byte) {

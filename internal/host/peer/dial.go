@@ -71,7 +71,7 @@ func (l *link) dial() {
 
 func (l *link) dialFailed(err error) {
 	l.t.calls.fail(l.peer, err)
-	if errors.Is(err, syscall.ECONNREFUSED) && (l.raft.Load() || l.t.isPartner(l.peer)) {
+	if errors.Is(err, syscall.ECONNREFUSED) && l.raft.Load() {
 		l.reportHangUp()
 	}
 	level := slog.LevelInfo

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -62,7 +61,7 @@ type parcel struct {
 
 // outbox is what waits to go to one node.
 type outbox struct {
-	express   *[]byte // The express lane holds whole frames. It is nil when empty, as a node has up to a thousand links.
+	express   []byte // The express lane holds whole frames.
 	inExpress [classes]int
 
 	bulk      []parcel
@@ -71,26 +70,20 @@ type outbox struct {
 	offset    int // So much of bulk[0] has been taken.
 }
 
-func (o *outbox) empty() bool { return o.express == nil && len(o.bulk) == 0 }
+func (o *outbox) empty() bool { return len(o.express) == 0 && len(o.bulk) == 0 }
 
-// put reports whether there was room. It keeps no reference to a body of up to pieceBytes.
+// put reports whether there was room.
 func (o *outbox) put(p parcel) bool {
 	if len(p.body) <= pieceBytes && o.inBulk[p.class] == 0 {
-		if o.express == nil {
-			o.express = emptyBuffer(&writeBuffers)
-		}
-		if len(*o.express) >= expressLimit {
+		if len(o.express) >= expressLimit {
 			return false
 		}
-		*o.express = appendFrame(*o.express, shapeWhole, p.body)
+		o.express = appendFrame(o.express, shapeWhole, p.body)
 		o.inExpress[p.class]++
 		return true
 	}
 	if o.bulkBytes >= bulkLimit || len(p.body) > maxBody {
 		return false
-	}
-	if len(p.body) <= pieceBytes {
-		p.body = bytes.Clone(p.body)
 	}
 	o.bulk = append(o.bulk, p)
 	o.inBulk[p.class]++
@@ -100,11 +93,8 @@ func (o *outbox) put(p parcel) bool {
 
 // take appends the next write to b: everything small, then about one piece of the rest.
 func (o *outbox) take(b []byte) []byte {
-	if o.express != nil {
-		b = append(b, *o.express...)
-		writeBuffers.Put(o.express)
-		o.express, o.inExpress = nil, [classes]int{}
-	}
+	b = append(b, o.express...)
+	o.express, o.inExpress = keepIfSmall(o.express), [classes]int{}
 	for start := len(b); len(o.bulk) > 0 && len(b)-start < pieceBytes; {
 		p := o.bulk[0]
 		rest, more, last := p.body[o.offset:], shapePiece, shapeLastPiece
@@ -127,6 +117,15 @@ func (o *outbox) take(b []byte) []byte {
 	return b
 }
 
+// keepIfSmall empties a buffer for reuse. A node has up to a thousand links, so none may
+// hold on to the room that one burst needed.
+func keepIfSmall(b []byte) []byte {
+	if cap(b) > 2<<10 {
+		return nil
+	}
+	return b[:0]
+}
+
 func appendFrame(b []byte, s shape, data []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(append(b, byte(s)), uint16(len(data))), data...)
 }
@@ -136,7 +135,6 @@ type inbox struct {
 	source io.Reader
 	r      *bufio.Reader // The reader is nil while it would hold nothing.
 	pieces []byte
-	joined []byte // The last call of next has put this body together.
 }
 
 // readers are shared, since few of a node's connections have part of a frame waiting.
@@ -177,10 +175,6 @@ var errBadFrame = errors.New("malformed frame")
 // next reads one frame, and returns the body that it completes, if any. The body is valid
 // until the next call.
 func (in *inbox) next() ([]byte, error) {
-	if in.joined != nil {
-		recycle(in.joined)
-		in.joined = nil
-	}
 	header, err := in.peek(headerBytes)
 	if err != nil {
 		return nil, err
@@ -198,13 +192,14 @@ func (in *inbox) next() ([]byte, error) {
 	case s == shapeWhole:
 		return frame[headerBytes:], nil
 	case s == shapeFirstPiece:
-		in.pieces = *emptyBuffer(&bodyBuffers)
+		in.pieces = nil
 	case in.pieces == nil || len(in.pieces)+size > maxBody:
 		return nil, errBadFrame
 	}
 	if in.pieces = append(in.pieces, frame[headerBytes:]...); s != shapeLastPiece {
 		return nil, nil
 	}
-	in.joined, in.pieces = in.pieces, nil
-	return in.joined, nil
+	body := in.pieces
+	in.pieces = nil
+	return body, nil
 }

@@ -99,11 +99,7 @@ func (l *link) send(p parcel) bool {
 	}
 	if !l.pumping {
 		l.pumping = true
-		select {
-		case l.t.toPump <- l:
-		default:
-			go l.pump()
-		}
+		go l.pump()
 	}
 	return true
 }
@@ -111,9 +107,7 @@ func (l *link) send(p parcel) bool {
 // pump writes until the outbox is empty. What is queued during one write shares the next.
 func (l *link) pump() {
 	waitingSince := time.Now()
-	if !l.t.isPartner(l.peer) { // A client waits for the other half's sync as for this one's, so the two must begin together.
-		l.t.writes.Wait()
-	}
+	l.t.writes.Wait()
 	for {
 		l.mu.Lock()
 		if l.t.ctx.Err() != nil || l.t.isBlocked(l.peer) || l.dismissed() || len(l.conns) == 0 && time.Since(waitingSince) > staleAfter {
@@ -133,8 +127,8 @@ func (l *link) pump() {
 		if c != l.lastConn {
 			l.lastConn, l.out.offset = c, 0 // The pieces sent so far went another way.
 		}
-		data := emptyBuffer(&writeBuffers)
-		*data = l.out.take(*data)
+		data := writeBuffers.Get().(*[]byte)
+		*data = l.out.take((*data)[:0])
 		c.writing.Lock()
 		l.mu.Unlock()
 

@@ -77,8 +77,6 @@ type Transport struct {
 	queue                        handshakeQueue
 	reads                        *socket.Watcher
 
-	toPump chan *link // It takes a link only while the standing pump is free.
-
 	plan      atomic.Pointer[plan.Plan]
 	addresses atomic.Pointer[addressBook]
 	blocked   atomic.Pointer[map[unit.NodeID]bool]
@@ -121,21 +119,7 @@ func New(c Config) (*Transport, error) {
 	t.identity.SetKeys(c.Plan.Cluster, c.Plan.Keys)
 	t.addresses.Store(&addressBook{nodes: c.Plan.Nodes, replaced: make(chan struct{})})
 	t.Block(nil)
-	t.toPump = make(chan *link)
-	go t.keepPumping()
 	return t, nil
-}
-
-// keepPumping is the standing pump. It spares most messages a new goroutine, whose stack would have to grow twice.
-func (t *Transport) keepPumping() {
-	for {
-		select {
-		case l := <-t.toPump:
-			l.pump()
-		case <-t.ctx.Done():
-			return
-		}
-	}
 }
 
 // Foreground is how the node says that a client is waiting, so that bursts of peer traffic stand aside.
@@ -172,20 +156,19 @@ func (t *Transport) Send(to unit.NodeID, m wire.Message) {
 		count.dropped.Add(1)
 		return
 	}
-	l := t.link(to)
+	body, l := encode(m), t.link(to)
 	switch m := m.(type) {
 	case *wire.NewPlan:
 		l.noteFarewell(m)
 	case *wire.Hello, *wire.CheckIn, *wire.Report, *wire.Bundle:
 		l.own.Store(true)
 	}
-	bytes, queued := l.sendMessage(m)
-	if !queued {
+	if !l.send(parcel{class: class, body: body}) {
 		count.dropped.Add(1)
 		return
 	}
 	count.sent.Add(1)
-	count.sentBytes.Add(uint64(bytes))
+	count.sentBytes.Add(uint64(len(body)))
 }
 
 // SetPlan follows a new plan's addresses, and hangs up on the nodes that it retires and the keys that it revokes.
@@ -252,11 +235,6 @@ func (t *Transport) isRetired(id unit.NodeID) bool {
 func (t *Transport) isNeighbour(id unit.NodeID) bool {
 	nodes, self := t.plan.Load().Nodes, t.identity.Node()
 	return int(max(id, self)) < len(nodes) && (slices.Contains(nodes[self].Peers, id) || slices.Contains(nodes[id].Peers, self))
-}
-
-func (t *Transport) isPartner(id unit.NodeID) bool {
-	other, has := t.plan.Load().Partner(t.identity.Node())
-	return has && other == id
 }
 
 // canReach is false for a node that nothing may be sent to or taken from.

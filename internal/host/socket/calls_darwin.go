@@ -1,9 +1,6 @@
 package socket
 
-import (
-	"syscall"
-	"time"
-)
+import "syscall"
 
 // Read is read(2) on a descriptor that never blocks.
 func Read(fd uintptr, b []byte) (int, error) { return syscall.Read(int(fd), b) }
@@ -13,6 +10,3 @@ func Write(fd uintptr, b []byte) (int, error) { return syscall.Write(int(fd), b)
 
 // yieldCore does nothing, as no Mac has one core.
 func yieldCore() {}
-
-// processorTime is not needed, for the same reason.
-func processorTime() time.Duration { return 0 }

@@ -2,10 +2,7 @@ package socket
 
 import (
 	"syscall"
-	"time"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // Read is read(2) on a descriptor that never blocks.
@@ -32,10 +29,3 @@ func call(number, fd uintptr, b []byte) (int, error) {
 // yieldCore offers the core to another thread. It keeps Go's processor, since handing that over
 // would cost more than the yield.
 func yieldCore() { _, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0) }
-
-// processorTime is for how long all the process's threads have run.
-func processorTime() time.Duration {
-	var t unix.Timespec
-	_, _, _ = syscall.RawSyscall(syscall.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&t)), 0) // Every kernel has this clock.
-	return time.Duration(t.Nano())
-}

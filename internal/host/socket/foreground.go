@@ -44,10 +44,8 @@ func (f *Foreground) End() {
 	f.active, f.ended = false, nil
 }
 
-func (f *Foreground) makeWay() { f.MakeWay(waitsPerRun) }
-
-// MakeWay waits for the work that is under way, if there is any. Bursts wait for at most so many times as long as they run.
-func (f *Foreground) MakeWay(waitsPerRun int) {
+// makeWay waits for the work that is under way, if there is any.
+func (f *Foreground) makeWay() {
 	began := time.Now()
 	f.mu.Lock()
 	if !f.active || began.Before(f.runUntil) {
@@ -67,5 +65,5 @@ func (f *Foreground) MakeWay(waitsPerRun int) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.runUntil = time.Now().Add(time.Since(began) / time.Duration(waitsPerRun))
+	f.runUntil = time.Now().Add(time.Since(began) / waitsPerRun)
 }

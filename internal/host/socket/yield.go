@@ -31,42 +31,9 @@ func (s *slowYields) note(at time.Time) (rest time.Duration) {
 	return rest
 }
 
-const (
-	// A process hogs its core once it has run for this much longer than it has not. A request with a few messages takes less.
-	hogAfter = 500 * time.Microsecond
-	// It has ceased to after a pause of at most this long.
-	mostLead = 2 * time.Millisecond
-)
-
-// usage follows how much of the core the process has had lately.
-type usage struct {
-	mu   sync.Mutex
-	at   time.Time
-	ran  time.Duration // It had run for this long in all by then.
-	lead time.Duration // Running is this far ahead of not running.
-}
-
-var used usage
-
-// hogs takes a reading of the process's processor time.
-func (u *usage) hogs(now time.Time, ran time.Duration) bool {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	running := ran - u.ran
-	u.lead = min(max(u.lead+running-(now.Sub(u.at)-running), 0), mostLead)
-	u.at, u.ran = now, ran
-	return u.lead > hogAfter
-}
-
-// Yield offers the core to another thread if this process hogs it, and returns for how long not to do so again.
-//
-// Any other process is about to sleep, which serves as well. A yield would cost it the rest of its time slice, and
-// Linux would then put it behind every other thread: see journal/where-slow-answers-wait.md.
+// Yield offers the core to another thread, and returns for how long not to do so again.
 func Yield() (rest time.Duration) {
 	start := time.Now()
-	if hogs := used.hogs(start, processorTime()); !hogs {
-		return 0
-	}
 	if yieldCore(); time.Since(start) > slowYield {
 		return slow.note(start)
 	}

@@ -57,7 +57,7 @@ func (r *rig) failf(format string, args ...any) {
 
 func (r *rig) load() (c disk.Contents, err error) {
 	if _, err = listLogs(r.fs, "logs"); err == nil {
-		r.w, c, err = openLog(r.fs, testLog, allFrames, quiet)
+		r.w, c, err = openLog(r.fs, testLog, false, quiet)
 	}
 	return c, err
 }

@@ -106,15 +106,12 @@ func (osFileSystem) Free(dir string) int {
 	return int(min(s.Bavail, unlimited/uint64(s.Bsize))) * int(s.Bsize)
 }
 
-func (osFileSystem) SyncDir(dir string) error { return SyncDir(dir) }
-
-// SyncDir makes a folder's list of names survive a power loss.
-func SyncDir(dir string) error {
+func (osFileSystem) SyncDir(dir string) error {
 	f, err := os.Open(dir)
 	if err != nil {
 		return err
 	}
-	return errors.Join(syncFolder(f), f.Close())
+	return errors.Join(f.Sync(), f.Close())
 }
 
 func (osFileSystem) Create(path string) (file, error) {

@@ -1,9 +1,6 @@
 package wal
 
-import (
-	"errors"
-	"os"
-)
+import "errors"
 
 func (f osFile) Put(s span) error {
 	_, err := f.WriteAt(s.data, int64(s.offset))
@@ -21,5 +18,3 @@ func (f osFile) Save(first, second span) error {
 func (osFile) WriteOut() {}
 
 func (osFile) Dirty() bool { return false }
-
-func syncFolder(f *os.File) error { return f.Sync() }

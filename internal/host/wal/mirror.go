@@ -61,9 +61,6 @@ func (m *mirror) extend(b []byte, slotSize int) (fits bool) {
 // shorten keeps the last block of the tail. It changes no byte, so an earlier copy of the mirror stays valid.
 func (m *mirror) shorten() { m.tail = m.tail[blockStart(len(m.tail)):] }
 
-// slide is shorten for when no earlier copy is needed. It keeps the tail's room, so that frames make no garbage.
-func (m *mirror) slide() { m.tail = slices.Delete(m.tail, 0, blockStart(len(m.tail))) }
-
 // slot returns the write that puts the tail, and then a seal if one is given, into the slot whose turn it is.
 func (s *segment) slot(buf []byte, seal *piece) span {
 	b := append(append(buf[:0], make([]byte, slotOverhead)...), s.tail...)

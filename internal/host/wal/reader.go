@@ -3,10 +3,8 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"syscall"
 
-	"headroom/internal/core/backup"
 	"headroom/internal/core/disk"
 )
 
@@ -72,50 +70,27 @@ func (r *reader) frames(chain []*found) ([]disk.Frame, error) {
 	left := lengthOf(chain)
 	frames := make([]disk.Frame, 0, len(chain))
 	var block []byte
-	for pieces := range framesIn(chain) {
+	first := 0
+	for i, last := range chain {
+		if last.flags&flagMore != 0 {
+			continue
+		}
+		pieces := chain[first : i+1]
 		length := lengthOf(pieces)
 		if length > cap(block) {
 			block = make([]byte, 0, max(length, min(left, blockBytes)))
 		}
-		f, err := r.frame(block[:0:length], pieces)
-		if err != nil {
-			return nil, err
+		for _, f := range pieces {
+			p, err := r.piece(f)
+			if err != nil {
+				return nil, err
+			}
+			block = append(block, p.data...)
 		}
-		frames, block, left = append(frames, f), block[length:length], left-length
+		frames = append(frames, disk.Frame{Base: pieces[0].flags&flagBase != 0, Trim: last.flags&flagTrim != 0, Data: block[:length:length]})
+		block, first, left = block[length:], i+1, left-length
 	}
 	return frames, nil
-}
-
-// frame reads one frame into an empty buffer.
-func (r *reader) frame(data []byte, pieces []*found) (disk.Frame, error) {
-	for _, f := range pieces {
-		p, err := r.piece(f)
-		if err != nil {
-			return disk.Frame{}, err
-		}
-		data = append(data, p.data...)
-	}
-	return frameOf(pieces, data), nil
-}
-
-func frameOf(pieces []*found, data []byte) disk.Frame {
-	return disk.Frame{Base: pieces[0].flags&flagBase != 0, Trim: pieces[len(pieces)-1].flags&flagTrim != 0, Data: data}
-}
-
-// framesIn yields the pieces of each frame in a chain.
-func framesIn(chain []*found) iter.Seq[[]*found] {
-	return func(yield func([]*found) bool) {
-		first := 0
-		for i, last := range chain {
-			if last.flags&flagMore != 0 {
-				continue
-			}
-			if !yield(chain[first : i+1]) {
-				return
-			}
-			first = i + 1
-		}
-	}
 }
 
 func lengthOf(pieces []*found) (length int) {
@@ -125,41 +100,11 @@ func lengthOf(pieces []*found) (length int) {
 	return length
 }
 
-// stream reads the frames that a chain of pieces makes up, one at a time.
-func (r *reader) stream(chain []*found) disk.Stream {
-	return func(visit func(disk.Frame) error) error {
-		var buf []byte
-		for pieces := range framesIn(chain) {
-			f, err := r.frame(buf[:0], pieces)
-			if err != nil {
-				return err
-			}
-			if err := visit(f); err != nil {
-				return err
-			}
-			buf = f.Data
-		}
-		return nil
+// lastFrame returns the pieces of a chain's last frame.
+func lastFrame(chain []*found) []*found {
+	first := max(len(chain)-1, 0)
+	for first > 0 && chain[first-1].flags&flagMore != 0 {
+		first--
 	}
-}
-
-// portion is how much of a log is read into memory when it is opened.
-type portion uint8
-
-const (
-	allFrames portion = iota
-	lastFrame         // It says where a copy ends.
-	lastBytes         // They are as many as an edge keeps for backups that are behind.
-)
-
-// start returns the place in a chain at which the portion begins.
-func (p portion) start(chain []*found) int {
-	if p == allFrames || len(chain) == 0 {
-		return 0
-	}
-	first := len(chain) - 1
-	for bytes := 0; first > 0 && (chain[first-1].flags&flagMore != 0 || p == lastBytes && bytes <= backup.TailBytes); first-- {
-		bytes += int(chain[first].length) + pieceOverhead
-	}
-	return first
+	return chain[first:]
 }

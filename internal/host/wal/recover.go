@@ -17,11 +17,11 @@ import (
 // until the log's new folder holds a frame.
 const damagedSuffix = ".damaged"
 
-// openLog reads a log and readies it for writing.
-func openLog(fsys fileSystem, dir string, held portion, log *slog.Logger) (*writer, disk.Contents, error) {
+// openLog reads a log and readies it for writing. To skim is to return only the last frame.
+func openLog(fsys fileSystem, dir string, skim bool, log *slog.Logger) (*writer, disk.Contents, error) {
 	w := newWriter(fsys, dir)
-	contents, err := w.recover(held)
-	if held == lastFrame && errors.Is(err, syscall.EIO) {
+	frames, err := w.recover(skim)
+	if skim && errors.Is(err, syscall.EIO) {
 		w.close()
 		w, contents := unreadLog(fsys, dir)
 		return w, contents, nil
@@ -31,7 +31,7 @@ func openLog(fsys fileSystem, dir string, held portion, log *slog.Logger) (*writ
 		w.close()
 		w, err = newWriter(fsys, dir), setAside(fsys, dir)
 	}
-	if err == nil && len(contents.Frames) == 0 {
+	if err == nil && len(frames) == 0 {
 		_, err = fsys.List(dir + damagedSuffix)
 		w.lost, err = err == nil, unlessMissing(err)
 	}
@@ -39,8 +39,7 @@ func openLog(fsys fileSystem, dir string, held portion, log *slog.Logger) (*writ
 		w.close()
 		return nil, disk.Contents{}, err
 	}
-	contents.Damaged = w.lost
-	return w, contents, nil
+	return w, disk.Contents{Frames: frames, Damaged: w.lost}, nil
 }
 
 func unlessMissing(err error) error {
@@ -60,33 +59,32 @@ func setAside(fsys fileSystem, dir string) error {
 	return fsys.SyncDir(filepath.Dir(dir))
 }
 
-func (w *writer) recover(held portion) (disk.Contents, error) {
+func (w *writer) recover(skim bool) ([]disk.Frame, error) {
 	names, err := w.pool.fs.List(w.pool.dir)
 	if err != nil {
-		return disk.Contents{}, unlessMissing(err)
+		return nil, unlessMissing(err)
 	}
 	r := &reader{fs: w.pool.fs}
 	h, err := w.pool.load(r, names)
 	if err != nil {
-		return disk.Contents{}, err
+		return nil, err
 	}
 	chain, err := h.chain()
 	if err != nil {
-		return disk.Contents{}, err
+		return nil, err
 	}
-	first := held.start(chain)
-	frames, err := r.frames(chain[first:])
+	wanted := chain
+	if skim {
+		wanted = lastFrame(chain)
+	}
+	frames, err := r.frames(wanted)
 	if err != nil {
-		return disk.Contents{}, err
+		return nil, err
 	}
 	if err := w.pool.settle(r, h, chain); err != nil {
-		return disk.Contents{}, err
+		return nil, err
 	}
-	contents := disk.Contents{Frames: frames}
-	if held == lastBytes {
-		contents.Earlier = r.stream(chain[:first])
-	}
-	return contents, w.resume(h.run+1, chain)
+	return frames, w.resume(h.run+1, chain)
 }
 
 // load opens the named files as spares, and reads them.

@@ -33,18 +33,8 @@ type Config struct {
 	Synced func(disk.Kind, time.Duration) // If it is set, it is told how long each sync took.
 	Log    *slog.Logger                   // Nil means the default.
 
-	// Skim has Open check every log whole, but hold only the last frame of a copy in memory, and the end of the edge's log.
-	Skim bool
-}
-
-func (c *Config) portionOf(id disk.LogID) portion {
-	switch {
-	case c.Skim && isCopy(id):
-		return lastFrame
-	case c.Skim && id.Kind == disk.Edge:
-		return lastBytes
-	}
-	return allFrames
+	// SkimBackups has Open check all of a Backup log, but return only its last frame.
+	SkimBackups bool
 }
 
 // Store is a node's logs. It is safe for concurrent use.
@@ -83,7 +73,7 @@ func open(c Config, fs fileSystem) (*Store, map[disk.LogID]disk.Contents, error)
 	var opening errgroup.Group // One log is read while another waits for the disk.
 	for id := range ids {
 		opening.Go(func() error {
-			w, contents, err := openLog(fs, s.dirOf(id), c.portionOf(id), c.Log)
+			w, contents, err := openLog(fs, s.dirOf(id), c.SkimBackups && isCopy(id), c.Log)
 			if err != nil {
 				return fmt.Errorf("opening log %s: %w", nameOf(id), err)
 			}

@@ -48,7 +48,7 @@ func (k *worker) awaitOpen() bool {
 
 func (k *worker) reopen() disk.Contents {
 	fsys, dir := k.writer.pool.fs, k.writer.pool.dir
-	w, contents, err := openLog(fsys, dir, lastFrame, k.config.Log)
+	w, contents, err := openLog(fsys, dir, true, k.config.Log)
 	if err != nil {
 		w, contents = unreadLog(fsys, dir)
 	}

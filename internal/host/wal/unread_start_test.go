@@ -33,7 +33,7 @@ func openUnread(t *testing.T, dir string) (*user, *badDevice) {
 	device.failing.Store(true)
 	var err error
 	u.Store, u.logs, err = open(Config{
-		Dir: dir, Log: quiet, Skim: true,
+		Dir: dir, Log: quiet, SkimBackups: true,
 		Saved:  func(_ disk.LogID, n int) { u.saves <- n },
 		Loaded: func(_ disk.LogID, c disk.Contents) { u.loaded <- c },
 	}, device)

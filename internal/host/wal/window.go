@@ -27,8 +27,12 @@ func (w *writer) makeIndex() (*index, disk.Contents, error) {
 	if err != nil {
 		return nil, disk.Contents{Damaged: true}, err
 	}
-	for pieces := range framesIn(chain) {
-		x.frames, x.pieces = append(x.frames, frameOf(pieces, nil)), append(x.pieces, pieces)
+	first := 0
+	for i, last := range chain {
+		if last.flags&flagMore == 0 {
+			x.frames = append(x.frames, disk.Frame{Base: chain[first].flags&flagBase != 0, Trim: last.flags&flagTrim != 0})
+			x.pieces, first = append(x.pieces, chain[first:i+1]), i+1
+		}
 	}
 	return x, disk.Contents{}, nil
 }

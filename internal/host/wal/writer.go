@@ -275,7 +275,7 @@ func (w *writer) commit() {
 	w.written, w.writtenBytes, w.dirty, w.single = 0, 0, w.dirty[:0], false
 	if len(w.live) > 0 {
 		s := w.current()
-		s.slide()
+		s.shorten()
 		w.savedEnd, w.savedTail = s.end, s.tail
 		w.pool.leave(w.room())
 	}

@@ -29,7 +29,6 @@ type Config struct {
 	Transport Transport
 	Retries   record.RetryMode
 	Wait      time.Duration // see record.Header
-	Hint      time.Duration // likewise
 
 	// Only lists the edges whose clients run here. Nil means all.
 	Only []unit.NodeID
@@ -106,7 +105,7 @@ func New(ctx context.Context, cfg Config) (*Bench, error) {
 	b := &Bench{cfg: cfg, ids: newIDMaker(), edges: make([]*edge, len(w.Topology.Nodes())), cancel: cancel, zero: time.Now()}
 	b.rec.Header = record.HeaderOf(w)
 	b.rec.Source, b.rec.Retries, b.rec.ReadBack = "real processes, transport "+string(cfg.Transport), cfg.Retries, true
-	b.rec.Wait, b.rec.Hint, b.refusals = cfg.Wait, cfg.Hint, judge.NewRefusals(&b.rec.Network)
+	b.rec.Wait, b.refusals = cfg.Wait, judge.NewRefusals(&b.rec.Network)
 	err := b.connect(connCtx)
 	if err == nil {
 		err = b.loadRows(ctx)

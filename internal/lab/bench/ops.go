@@ -51,11 +51,6 @@ func (b *Bench) reserveOp(i uint32) *v1.Operation {
 	return &v1.Operation{Call: &v1.Operation_Reserve{Reserve: r}}
 }
 
-func (b *Bench) hintOp(i uint32) *v1.Operation {
-	c := b.rec.HintFor(&b.rec.Requests[i], b.ids.id(i))
-	return &v1.Operation{Call: &v1.Operation_Hint{Hint: &v1.HintRequest{Id: c.ID, Path: c.Path, Kbps: uint32(c.Rate), Class: c.Class, Group: c.Group}}}
-}
-
 func (b *Bench) extendOp(i uint32) *v1.Operation {
 	until := &v1.ExtendRequest_Ttl{Ttl: durationpb.New(b.rec.Requests[i].TTL)}
 	return &v1.Operation{Call: &v1.Operation_Extend{Extend: &v1.ExtendRequest{Id: b.ids.id(i), Until: until}}}

@@ -56,18 +56,12 @@ func (b *Bench) play(ctx context.Context) error {
 // the trace is over and nothing is outstanding, or the edges have had long enough.
 func (b *Bench) pace(ctx context.Context, next int) {
 	const glance = 100 * time.Millisecond // at ctx, and at whether all is done
-	requests, unhinted := b.rec.Requests, next
-	if b.cfg.Hint == 0 {
-		unhinted = len(requests)
-	}
+	requests := b.rec.Requests
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	defer func() { b.alarm = nil }()
 	for ctx.Err() == nil {
 		now := b.now()
-		for ; unhinted < len(requests) && requests[unhinted].Due-b.cfg.Hint <= now; unhinted++ {
-			b.edgeOf(&requests[unhinted]).submit(b.hintOp(uint32(unhinted)), func(*v1.Result) {})
-		}
 		for ; next < len(requests) && requests[next].Due <= now; next++ {
 			b.reserve(now, uint32(next))
 		}
@@ -84,9 +78,6 @@ func (b *Bench) pace(ctx context.Context, next int) {
 			latest = min(latest, requests[next].Due)
 		} else if over := now - b.rec.Duration; over >= 0 && b.idle() || over > patience && b.inFlight == 0 || over > 3*giveUp {
 			return
-		}
-		if unhinted < len(requests) {
-			latest = min(latest, requests[unhinted].Due-b.cfg.Hint)
 		}
 		if b.loose.next() <= now {
 			latest = now

@@ -74,20 +74,11 @@ func (b *Bench) readBack(ctx context.Context, e *edge, pace readPace) {
 	}
 	slices.Reverse(live)
 	slices.Reverse(others)
-	read := 0
 	for lot := range slices.Chunk(append(live, others...), pace.lot) {
-		read += len(lot)
-		if !b.readLot(ctx, e, lot) || !sleep(ctx, pace.gap) || pace == underLoad && read >= len(live) && b.isOvertaken(e) {
+		if !b.readLot(ctx, e, lot) || !sleep(ctx, pace.gap) {
 			return
 		}
 	}
-}
-
-// isOvertaken reports whether a later fault wants a read-back of its own, which must begin before what that lost is released.
-func (b *Bench) isOvertaken(e *edge) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return e.reread
 }
 
 // readLot repeats reads until each has a definite answer, and reports whether it got there.

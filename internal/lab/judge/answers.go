@@ -28,7 +28,7 @@ type tally struct {
 // countAnswers goes through every request's first answer, once both replays have run.
 func (t *trial) countAnswers() *latencies {
 	t.res.Answers.Reasons = map[string]int64{}
-	t.res.Retries.Mode, t.res.Retries.Wait, t.res.Hint = t.Retries.String(), millis(t.Wait), millis(t.Hint)
+	t.res.Retries.Mode, t.res.Retries.Wait = t.Retries.String(), millis(t.Wait)
 	y := &tally{trial: t, latency: newLatencies(t.history, len(t.res.Timeline)), bySecond: map[edgeSecond]int64{}}
 	for i := range t.Requests {
 		r := &t.Requests[i]
@@ -93,16 +93,10 @@ func (y *tally) add(r *record.Request, u uncalled) {
 		res.Answers.Rejected++
 		res.Answers.Reasons[reasonName(r)]++
 		res.Timeline[second].Rejected++
-		if r.Reason == call.Kept {
-			res.Answers.KeptOwed.count(u.owed)
-		}
 	case y.history.suffered(edge, down|impaired, flight):
 		res.Answers.EdgeDown++
 	default:
 		res.Answers.Failed++
-		if y.history.suffered(edge, killed, window{0, r.Due}) {
-			res.Answers.FailedAfterRestart++
-		}
 		wrong = true
 	}
 	if !y.history.suffered(edge, down, flight) {

@@ -18,7 +18,6 @@ func (t *trial) readCounters() {
 	var moved, admitted float64
 	var total [wire.Classes]float64
 	rates := make([][wire.Classes]float64, len(t.res.Timeline))
-	mostSent := make([]float64, len(t.res.Timeline))
 	previous := make([]*record.Sample, len(t.net.Edges))
 	timings, allTimings, machineTimings := make([]timingSums, len(t.net.Edges)), new(timingSums), new(timingSums)
 	var refills refillSums
@@ -49,23 +48,18 @@ func (t *trial) readCounters() {
 		edge.Leading = max(edge.Leading, before.Leading, s.Leading)
 		timings[s.Edge].add(before, s, restarted)
 		t.addRefills(&refills, before, s, restarted)
-		var sent float64
 		if t.net.Edges[s.Edge].StewardMachine {
 			machineTimings.add(before, s, restarted)
 		} else {
 			allTimings.add(before, s, restarted)
 		}
 		for class, n := range d.Messages {
-			sent += float64(n)
 			total[class] += part * float64(n)
 			edge.Load.Messages += part * float64(n) / t.Duration.Seconds()
 			for i := t.second(before.At); i <= t.second(s.At); i++ {
 				from := time.Duration(i) * time.Second
 				rates[i][class] += within(from, from+time.Second) * float64(n)
 			}
-		}
-		if i := t.second(before.At); t.net.Edges[s.Edge].StewardMachine {
-			mostSent[i] = max(mostSent[i], sent/(s.At-before.At).Seconds())
 		}
 	}
 
@@ -77,7 +71,7 @@ func (t *trial) readCounters() {
 	c.Median, c.Busiest = rankLoads(edges, 0.5), rankLoads(edges, 1)
 	c.Timings, c.Refills = allTimings.summary(), refills.summary()
 	if len(machines) > 0 {
-		c.StewardMachines = &StewardLoads{Median: rankLoads(machines, 0.5), Busiest: rankLoads(machines, 1), MostSent: mostSent, Timings: machineTimings.summary()}
+		c.StewardMachines = &StewardLoads{Median: rankLoads(machines, 0.5), Busiest: rankLoads(machines, 1), Timings: machineTimings.summary()}
 	}
 	for i := range timings {
 		t.res.PerEdge[i].Timings = timings[i].summary()

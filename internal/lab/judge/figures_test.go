@@ -148,15 +148,3 @@ func TestCountersSurviveARestart(t *testing.T) {
 		t.Errorf("got %+v", c)
 	}
 }
-
-func TestFailuresAfterARestartAreToldFromTheRest(t *testing.T) {
-	s := newStory()
-	s.event(2*sec, record.Kill, 0)
-	s.event(3*sec, record.Restart, 0)
-	for _, due := range []time.Duration{sec, 2500 * ms, 3500 * ms, 4100 * ms, 4200 * ms} {
-		s.ask(due, fromA, 5, record.Reply{Outcome: call.Unavailable})
-	}
-	if a := s.judge().Answers; a.EdgeDown != 2 || a.Failed != 3 || a.FailedAfterRestart != 2 {
-		t.Errorf("the answers are %+v", a)
-	}
-}

@@ -135,7 +135,6 @@ func (t *trial) apply(f *fills, s step) {
 // uncalled says which of a request's answers the links' fills did not call for.
 type uncalled struct {
 	first, last bool // rejections
-	owed        bool // the first was for room that the stranded were owed
 	fallback    bool // an admit of a lesser option
 }
 
@@ -156,7 +155,7 @@ func (t *trial) anyOpen(f *fills, s step, few int) bool {
 func (t *trial) replayActual() {
 	f, shares := t.newFills(), t.routes.shareLink
 	f.held, f.mostHeld = make([]unit.Kbps, len(shares)), make([]unit.Kbps, len(shares))
-	blame, debts := make([]LinkBlame, len(t.net.Links)), t.findDebts()
+	blame := make([]LinkBlame, len(t.net.Links))
 	t.uncalled = make([]uncalled, len(t.Requests))
 	p := t.newPlot(func(p *FillPoint) { p.Live = f.fill(t.focus) })
 
@@ -170,12 +169,11 @@ func (t *trial) replayActual() {
 			t.apply(f, s)
 			return
 		}
-		owed := t.wasOwed(debts, r, s.at)
-		wrong := !owed && t.anyOpen(f, s, t.Options(r))
+		wrong := t.anyOpen(f, s, t.Options(r))
 		if u.last = wrong && r.Last == call.Rejected; s.at != r.Answered {
 			return
 		}
-		if u.first, u.owed = wrong, owed; wrong && r.Link != record.NoLink {
+		if u.first = wrong; wrong && r.Link != record.NoLink {
 			blame[r.Link].add(r, f.fill(r.Link), t.history.settled(r.Due))
 		}
 	})

@@ -18,7 +18,6 @@ type Result struct {
 	Links    int     `json:"links"`
 	Thin     int     `json:"thin_links"`
 	Duration Seconds `json:"duration_s"`
-	Hint     Millis  `json:"hint_ms,omitempty"` // Callers hinted so far ahead, so the false rejects are not the headline's.
 
 	Standing     Standing     `json:"standing"`
 	Answers      Answers      `json:"answers"`
@@ -90,11 +89,6 @@ type Answers struct {
 	Reasons  map[string]int64 `json:"reasons"`
 	Failed   int64            `json:"failed"`    // errors and silence from healthy edges
 	EdgeDown int64            `json:"edge_down"` // the same from killed, paused or impaired ones
-
-	// So many of the Failed were at an edge that had been restarted, and so may only have been slow to start.
-	FailedAfterRestart int64 `json:"failed_after_restart"`
-	// KeptOwed is, of the rejections that said that room was kept, those for which something was really stranded. They are no false rejects.
-	KeptOwed Ratio `json:"kept_owed"`
 }
 
 // Safety is the evidence for the hard promises.
@@ -325,8 +319,6 @@ type StewardLoads struct {
 	Busiest Load    `json:"busiest"`
 	Median  Load    `json:"median"`
 	Timings Timings `json:"timings,omitzero"`
-
-	MostSent []float64 `json:"mostMessagesBySecond"` // by any one machine
 }
 
 // Load is what one node used during the run.

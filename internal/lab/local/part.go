@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -32,8 +33,8 @@ func OpenPart(config Config, edges []unit.NodeID) (*Part, error) {
 	c.partial = true
 	p := &Part{cluster: c, edges: edges}
 	dirOf := func(id unit.NodeID) string { return filepath.Join(config.Dir, "nodes", config.Topology.Node(id).ID) }
-	for i := range config.Topology.Nodes() {
-		if _, err := os.Stat(dirOf(unit.NodeID(i))); edges == nil && err == nil {
+	for i := 0; edges == nil && i < len(config.Topology.Edges)+len(config.Topology.Stewards); i++ {
+		if _, err := os.Stat(dirOf(unit.NodeID(i))); err == nil {
 			p.edges = append(p.edges, unit.NodeID(i))
 		}
 	}
@@ -57,7 +58,7 @@ func madeFor(p *plan.Plan, t *topology.Topology) error {
 	switch {
 	case len(has.Stewards) != len(t.Stewards):
 		return fmt.Errorf("they have %d steward machines, and it has %d", len(has.Stewards), len(t.Stewards))
-	case len(p.Nodes) != len(t.Nodes()) || len(has.Edges) != len(t.Edges) || len(has.Links) != len(t.Links):
+	case len(p.Nodes) != len(t.Edges)+len(t.Stewards) || len(has.Edges) != len(t.Edges) || len(has.Links) != len(t.Links):
 		return fmt.Errorf("they have %d edges and %d links, and it has %d and %d", len(has.Edges), len(has.Links), len(t.Edges), len(t.Links))
 	case has.MaxTTL != t.MaxTTL || has.Lease != t.Lease:
 		return fmt.Errorf("their max_ttl and lease are %v and %v, and its are %v and %v", has.MaxTTL, has.Lease, t.MaxTTL, t.Lease)
@@ -106,12 +107,17 @@ func (p *Part) Start(ctx context.Context) error {
 // Fault does this machine's share of an event, and returns once that is in force. A cut has
 // a share for every machine, whichever side of it that is on.
 func (p *Part) Fault(ctx context.Context, event workload.Event) error {
-	return p.cluster.strike(ctx, event, func() ([]unit.NodeID, error) {
-		if event.Action.OnNetwork() {
-			return event.Edges, nil
-		}
-		return event.Among(p.edges), nil
-	})
+	c := p.cluster
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	if c.stopped {
+		return errors.New("the edges have stopped")
+	}
+	ids := event.Edges
+	if !event.Action.OnNetwork() {
+		ids = event.Among(p.edges)
+	}
+	return c.do(ctx, event, ids)
 }
 
 // Stop ends every process, paused ones too.

@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
-
-	"headroom/internal/config/topology"
 )
 
 // Two files in the cluster's folder let other processes find it while it runs.
@@ -21,10 +19,9 @@ const (
 
 // Edge is where clients reach one edge.
 type Edge struct {
-	ID         string `json:"id"`
-	API        string `json:"api"` // a URL
-	StandbyAPI string `json:"standbyApi,omitempty"`
-	Region     string `json:"-"`
+	ID     string `json:"id"`
+	API    string `json:"api"` // a URL
+	Region string `json:"-"`
 }
 
 type edgeList struct {
@@ -43,31 +40,11 @@ func (c *Cluster) list(stewardMachines bool) []Edge {
 	defer c.mu.Unlock()
 	var edges []Edge
 	for _, id := range c.folder.Plan.Unretired() {
-		n := &c.folder.Plan.Nodes[id]
-		if n.StewardMachine != stewardMachines || n.IsStandby() {
-			continue
+		if n := &c.folder.Plan.Nodes[id]; n.StewardMachine == stewardMachines {
+			edges = append(edges, Edge{ID: n.Name, API: "http://" + n.APIAddr, Region: n.Region})
 		}
-		edge := Edge{ID: n.Name, API: "http://" + n.APIAddr, Region: n.Region}
-		if n.Standby != nil {
-			edge.StandbyAPI = "http://" + c.folder.Plan.Nodes[*n.Standby].APIAddr
-		}
-		edges = append(edges, edge)
 	}
 	return edges
-}
-
-// Addresses returns the API of each node by its id, with those of the standbys that a topology names.
-func Addresses(t *topology.Topology, nodes []Edge) map[string]string {
-	addresses, ofStandby := map[string]string{}, map[string]string{}
-	for _, n := range nodes {
-		addresses[n.ID], ofStandby[n.ID] = n.API, n.StandbyAPI
-	}
-	for _, e := range t.Edges {
-		if e.Standby != nil && ofStandby[e.ID] != "" {
-			addresses[e.Standby.ID] = ofStandby[e.ID]
-		}
-	}
-	return addresses
 }
 
 func (c *Cluster) publish() error {

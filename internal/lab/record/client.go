@@ -41,12 +41,6 @@ func (r *Record) Reserve(i uint32, id string) call.Request {
 	return c
 }
 
-// HintFor returns the hint for a request's best option.
-func (h *Header) HintFor(q *Request, id string) call.Request {
-	terms := h.Terms.At(q.Terms)
-	return call.Request{Op: call.Hint, ID: id, Path: h.Network.Paths[q.Path].Name, Rate: q.Rate, Class: terms.Class, Group: terms.Group}
-}
-
 // RetryDelay is how long a client lets pass before its retry, given what the edge advised.
 func (h *Header) RetryDelay(advised time.Duration) time.Duration {
 	if h.Wait > 0 {

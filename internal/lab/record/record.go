@@ -42,9 +42,6 @@ type Header struct {
 	// carries one, since an answer that has waited would not show the edge's first decision.
 	Wait time.Duration `json:",omitempty"`
 
-	// Hint, if it is set, is how long before each first try the clients gave a hint.
-	Hint time.Duration `json:",omitempty"`
-
 	// ReadBack says that the clients set out to read every live reservation at the end.
 	// Without it, nothing is known about lost or revived ones, and the report says so.
 	ReadBack bool

@@ -65,17 +65,11 @@ func load(res *judge.Result) section {
 	if a.Rejected > 0 {
 		s.add("rejected", "%s", tallies(a.Reasons))
 	}
-	if a.KeptOwed.Of > 0 {
-		s.add("room kept", "%s of %s were owed to stranded reservations, and are no false rejects", Count(a.KeptOwed.N), Count(a.KeptOwed.Of))
-	}
 	if n := res.Renewals; n != (judge.Renewals{}) {
 		s.add("renewals", "%s granted, %s failed; %s reservations lapsed", Count(n.Granted), Count(n.Failed), Count(n.Lapsed))
 	}
 	if a.Failed+a.EdgeDown > 0 {
 		s.add("errors or silence", "%s from healthy edges, %s from edges that were down", Count(a.Failed), Count(a.EdgeDown))
-	}
-	if a.FailedAfterRestart > 0 {
-		s.add("after a restart", "%s of those from healthy edges", Count(a.FailedAfterRestart))
 	}
 	return s
 }
@@ -105,19 +99,8 @@ func safety(res *judge.Result) section {
 	return s
 }
 
-// withHints marks a count of false rejects that must not pass for the headline.
-func withHints(res *judge.Result) string {
-	if res.Hint == 0 {
-		return ""
-	}
-	return fmt.Sprintf(", with hints %g ms ahead", res.Hint)
-}
-
 func falseRejects(res *judge.Result) section {
-	s, f := section{Title: "False rejects" + withHints(res)}, res.FalseRejects
-	if res.Hint > 0 {
-		s.add("without hints", "not measured; the same run with no --hint gives that headline")
-	}
+	s, f := section{Title: "False rejects"}, res.FalseRejects
 	window := func(label string, w judge.Window) {
 		if w.Thin.N == 0 {
 			s.add(label, "%s", perMillion(w.All))
@@ -217,9 +200,6 @@ func counters(res *judge.Result) section {
 	if m := c.StewardMachines; m != nil {
 		s.add("median steward machine", "%s", nodeLoad(m.Median))
 		s.add("most on any of those", "%s", nodeLoad(m.Busiest))
-		if n := len(m.MostSent); n > 0 {
-			s.add("most in one second", "%.0f messages; %.0f in the first, and %.0f in the last", slices.Max(m.MostSent), m.MostSent[0], m.MostSent[n-1])
-		}
 	}
 	s.addTimings(res)
 	return s

@@ -155,7 +155,7 @@ func (n *Node) reserve(key book.Key, r *call.Request) call.Answer {
 	}
 	n.carried += r.Rate
 	expires := n.now.Wall.Add(r.TTL)
-	n.book.Put(key, r.ID, book.Entry{Rate: r.Rate, Route: route, Expires: expires})
+	n.book.Put(key, "", book.Entry{Rate: r.Rate, Route: route, Expires: expires})
 	return call.Answer{Outcome: call.OK, Reservation: call.Reservation{Rate: r.Rate, Expires: expires}}
 }
 

@@ -21,11 +21,8 @@ import (
 // Config is what a cluster of rivals is made from.
 type Config struct {
 	Plan     *plan.Plan
-	Workload *workload.Workload // only the instant floor, the seer and the oracle look ahead in it
+	Workload *workload.Workload // only the instant floor and the seer look ahead in it
 	Commit   time.Duration      // how long a steward takes to commit a grant
-	Refill   time.Duration      // from an ask to its grant
-	// Clock gives the time in the workload, and false while the standing reservations are being placed.
-	Clock func() (time.Duration, bool)
 }
 
 // Open starts one node of a cluster.
@@ -44,7 +41,6 @@ var rivals = []struct {
 	{"pairwise-eager", plainly(eager.newPairwise)},
 	{"floor", prepareFloor},
 	{"seer", prepareSeer},
-	{"oracle", prepareOracle},
 	{"bands", stewarded(func(*policy.Activity) estimator { return new(bandEstimator) }, func() allocator { return new(bandAllocator) })},
 	{"model", stewarded(func(a *policy.Activity) estimator { return &policy.Estimator{Edge: a} }, func() allocator { return new(policy.Allocator) })},
 	{"unheld", stewarded(func(a *policy.Activity) estimator { return &unheld{policy.Estimator{Edge: a}} }, func() allocator { return new(policy.Allocator) })},

@@ -39,8 +39,6 @@ func TestRivalsAreSafeAndWorthBeating(t *testing.T) {
 		switch name {
 		case "seer":
 			most = 2 * theirs // it knows the trace and never waits
-		case "oracle":
-			most = 2 * theirs // it knows the true rates and pays for no message
 		case "unheld":
 			most = theirs * 3 / 2 // the same policy, at the retries' expense
 		}
@@ -51,25 +49,7 @@ func TestRivalsAreSafeAndWorthBeating(t *testing.T) {
 }
 
 func TestAnUnknownNameIsRefused(t *testing.T) {
-	if _, err := rival.New("prophet", rival.Config{}); err == nil {
+	if _, err := rival.New("oracle", rival.Config{}); err == nil {
 		t.Error("no error")
-	}
-}
-
-func TestTheOracleIsAFloorThatRisesWithTheRefill(t *testing.T) {
-	w, err := scenario.New("rings", scenario.Options{Edges: 40, Rate: 2000, Hold: 16 * time.Second, Duration: 8 * time.Second, Seed: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
-	wrong := func(name string, refill time.Duration) int64 {
-		rec, err := replay.Run(t.Context(), w, replay.Options{Policy: name, Refill: refill})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return judge.Judge(rec).FalseRejects.Whole.All.N
-	}
-	quick, slow, shipped := wrong("oracle", time.Millisecond), wrong("oracle", 20*time.Millisecond), wrong("model", 20*time.Millisecond)
-	if t.Log(quick, slow, shipped); quick == 0 || slow <= quick || shipped <= slow {
-		t.Error("the false rejects are out of order")
 	}
 }

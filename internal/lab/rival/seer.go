@@ -32,14 +32,6 @@ type bid struct {
 
 func (b bid) worth() float64 { return b.admits / float64(b.to-b.from) }
 
-// appendConcave appends a step, joined with those below it that are worth no more.
-func appendConcave(steps []bid, s bid) []bid {
-	for n := len(steps); n > 0 && s.worth() >= steps[n-1].worth(); n-- {
-		s.from, s.admits, steps = steps[n-1].from, s.admits+steps[n-1].admits, steps[:n-1]
-	}
-	return append(steps, s)
-}
-
 func prepareSeer(c Config) (sharing, error) {
 	appetites, err := readAppetites(c.Workload)
 	if err != nil {
@@ -63,7 +55,11 @@ func bidsOf(edges []appetite) (all bids) {
 	var steps []bid
 	var below unit.Kbps
 	for _, size := range slices.Sorted(maps.Keys(sizes)) {
-		steps, below = appendConcave(steps, bid{from: below, to: size, admits: float64(sizes[size])}), size
+		s := bid{from: below, to: size, admits: float64(sizes[size])}
+		for n := len(steps); n > 0 && s.worth() >= steps[n-1].worth(); n-- {
+			s.from, s.admits, steps = steps[n-1].from, s.admits+steps[n-1].admits, steps[:n-1]
+		}
+		steps, below = append(steps, s), size
 	}
 	for node, a := range edges {
 		if a.requests == 0 {

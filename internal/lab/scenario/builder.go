@@ -169,7 +169,6 @@ func (b *builder) workload(name string) (*workload.Workload, error) {
 	return &workload.Workload{
 		Name: name, Topology: t, Events: b.events, Duration: b.Duration, Largest: b.sizes.largest(), Focus: &b.focus,
 		Size:   workload.Size{Standing: int64(standing), Timed: int64(timed)},
-		Flows:  b.laws,
 		Source: func(edges []bool) (workload.Source, error) { return newGenerator(b, edges), nil },
 	}, nil
 }

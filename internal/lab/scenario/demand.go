@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"headroom/internal/core/unit"
-	"headroom/internal/lab/workload"
 )
 
 // mix is a distribution of request sizes, smallest first. The shares add up to 1.
@@ -171,15 +170,12 @@ type clumps struct {
 	gap  time.Duration // the mean time between them
 }
 
-// gapAt is the mean seconds between a clump's requests, in a flow with the given rate.
-func (c clumps) gapAt(rate float64) float64 { return min(c.gap.Seconds(), 0.5/rate) }
-
 // wait draws the seconds until the next request of a flow with the given rate.
 func (c clumps) wait(r *rand.Rand, rate float64, first bool) float64 {
 	if c.size <= 1 {
 		return r.ExpFloat64() / rate
 	}
-	gap := c.gapAt(rate)
+	gap := min(c.gap.Seconds(), 0.5/rate)
 	if !first && r.Float64() > 1/c.size {
 		return r.ExpFloat64() * gap
 	}
@@ -221,21 +217,6 @@ func (f *flow) offered() float64 {
 		return 0
 	}
 	return f.rate * (1 + f.excess)
-}
-
-// laws describes the flows to a policy that may know them.
-func (b *builder) laws() (all []workload.Flow) {
-	for _, f := range b.flows {
-		law := workload.Flow{
-			Edge: f.edge, Path: f.path, Rate: func(at time.Duration) float64 { return f.offered() * f.shape.at(at) },
-			Spread: f.spread, Clump: max(f.clumps.size, 1), ClumpGap: f.clumps.gapAt,
-		}
-		for _, s := range f.sizes {
-			law.Sizes = append(law.Sizes, workload.SizeShare{Size: s.size, Share: s.share})
-		}
-		all = append(all, law)
-	}
-	return all
 }
 
 // live returns the number of reservations expected at a time, if all but the excess are admitted.

@@ -60,9 +60,6 @@ type Workload struct {
 	Largest  unit.Kbps // the largest request, by which links are thin or not
 	Focus    *Focus    // nil for a folder
 
-	// Flows gives the laws from which the timed rows are drawn. It is nil for a folder.
-	Flows func() []Flow
-
 	// Source starts the rows of the edges whose index is true. Callers use Open.
 	Source func(edges []bool) (Source, error)
 }

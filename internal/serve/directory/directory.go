@@ -65,12 +65,8 @@ func inSlices(p *plan.Plan, pause func()) *v1.Directory {
 	}
 	for _, id := range p.Unretired() {
 		n := &p.Nodes[id]
-		if n.IsStandby() { // A caller that knows no standbys would take it for an edge.
-			continue
-		}
-		listed := Address(p, id)
-		if n.Standby != nil {
-			listed.Standby = Address(p, *n.Standby)
+		listed := &v1.DirectoryNode{
+			Id: n.Name, Url: URL(n), StewardMachine: n.StewardMachine, Draining: n.State == plan.Draining, Revocations: uint32(p.Keys.RevocationsOf(id)),
 		}
 		for prefix := range n.Subscribers.All() {
 			listed.Subscribers = append(listed.Subscribers, prefix.String())
@@ -80,12 +76,6 @@ func inSlices(p *plan.Plan, pause func()) *v1.Directory {
 		}
 	}
 	return d
-}
-
-// Address is a node's entry without its subscribers and its standby.
-func Address(p *plan.Plan, id unit.NodeID) *v1.DirectoryNode {
-	n := &p.Nodes[id]
-	return &v1.DirectoryNode{Id: n.Name, Url: URL(n), StewardMachine: n.StewardMachine, Draining: n.State == plan.Draining, Revocations: uint32(p.Keys.RevocationsOf(id))}
 }
 
 // URL is where a node serves the API.

@@ -131,7 +131,7 @@ func deadlineOf(r *http.Request, from time.Time) time.Time {
 // readBody waits for the whole request, so that a slow caller ties up nothing at the node.
 func (t *trip) readBody(r *http.Request, body []byte) ([]byte, error) {
 	limit := api.MaxMessageBytes
-	if strings.HasPrefix(r.URL.Path, adminPrefix) || r.URL.Path == alertsPath {
+	if strings.HasPrefix(r.URL.Path, adminPrefix) {
 		limit = wire.MaxBytes
 	}
 	for {
@@ -192,14 +192,9 @@ func (t *trip) stream(ctx context.Context, w http.ResponseWriter, r *http.Reques
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.g.stopping, cancel)()
-	if t.line != nil {
-		defer t.line.Hold()()
-	}
 	var call *uplink.Call
-	if err := t.atLeader(ctx, func(conn *uplink.Conn) (sent bool, err error) {
-		if err = t.checkLead(); err == nil {
-			call, err = conn.Start(ctx, head)
-		}
+	if err := t.onLink(func(conn *uplink.Conn) (sent bool, err error) {
+		call, err = conn.Start(ctx, head)
 		return false, err
 	}); err != nil {
 		return err

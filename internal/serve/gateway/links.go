@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,7 +27,6 @@ var errNoLink = status.Error(codes.ResourceExhausted, "the gateway has as many c
 type linkKey struct {
 	node  string
 	party *party
-	lead  *client.Lead // A link to the leader of a pair lasts no longer than that.
 }
 
 // link is one party's connection to one node.
@@ -53,11 +51,8 @@ type links struct {
 }
 
 // to returns a party's link to a node, and reports whether that is new. It does not wait for the node.
-func (ls *links) to(n *client.Node, p *party, lead *client.Lead) (_ *link, isNew bool, _ error) {
-	if lead != nil {
-		n = lead.Node()
-	}
-	key := linkKey{n.ID, p, lead}
+func (ls *links) to(n *client.Node, p *party) (_ *link, isNew bool, _ error) {
+	key := linkKey{n.ID, p}
 	ls.mu.RLock()
 	l := ls.open[key]
 	ls.mu.RUnlock()
@@ -95,10 +90,6 @@ func (ls *links) dial(key linkKey, n *client.Node) (*link, error) {
 	l, dialled := &link{key: key, node: n, scheme: u.Scheme, host: u.Host, conn: uplink.Dial(u.Host, config)}, time.Now()
 	if at, was := ls.silentAt.Load(n.ID); was && time.Since(at.(time.Time)) < doubtedFor {
 		l.conn.Doubt()
-	}
-	if key.lead != nil {
-		stop := context.AfterFunc(key.lead.Context(), l.conn.Close)
-		context.AfterFunc(l.conn.Context(), func() { stop() })
 	}
 	context.AfterFunc(l.conn.Context(), func() {
 		cause := context.Cause(l.conn.Context())
@@ -170,7 +161,7 @@ func (ls *links) follow(ctx context.Context, t Topology) {
 		d = t.Directory()
 		ls.closeUnless(func(l *link) bool {
 			n, _ := d.Node(l.node.ID) // It is nil if the node has retired.
-			return n != nil && slices.ContainsFunc(n.Halves(), l.node.IsReachedLike)
+			return l.node.IsReachedLike(n)
 		})
 	}
 }

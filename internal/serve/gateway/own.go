@@ -49,7 +49,6 @@ func (g *gateway) ownRoutes() *http.ServeMux {
 	serveOwn(mux, v1.AdmissionService_ListRejections_FullMethodName, searching(g, (*client.Directory).SearchRejections))
 	mux.Handle("GET "+metricsPath, g.forOperators(promhttp.HandlerFor(g.Metrics, promhttp.HandlerOpts{})))
 	mux.Handle("GET "+gatePath, &gate{gateway: g})
-	mux.HandleFunc("POST "+alertsPath, g.serveAlerts)
 	return mux
 }
 
@@ -145,7 +144,7 @@ func searching[Q interface{ GetOwner() string }, A any](g *gateway, search func(
 		}
 		g.counts.searches.Inc()
 		return search(g.Topology.Directory(), ctx, request, func(n *client.Node) (client.Invoker, error) {
-			t, err := g.begin(route{node: n, toLeader: true, authorization: authorization}, callBytes)
+			t, err := g.begin(route{node: n, authorization: authorization}, callBytes)
 			return searchTrip{t}, err
 		})
 	}

@@ -22,9 +22,6 @@ import (
 // via in a host's name follows an edge's id, as in edge-001.via.gateway.example. That is for callers that cannot add a header.
 const via = ".via."
 
-// edgeField is api.EdgeHeader as HTTP/2 spells it.
-const edgeField = "headroom-edge"
-
 var (
 	errNoToken     = status.Error(codes.Unauthenticated, `this gateway needs a token, such as the client token, as "Authorization: Bearer TOKEN"`)
 	errCrossOrigin = status.Error(codes.PermissionDenied, "web pages from other origins may not call this API")
@@ -40,7 +37,6 @@ var (
 // route is where a call goes, and on whose authority.
 type route struct {
 	node          *client.Node // Nil if the call names none.
-	toLeader      bool         // If the node has a standby, the call goes to the half that leads.
 	subscriber    netip.Addr   // If it is valid, the node checks it against its own topology.
 	authorization string
 }
@@ -50,7 +46,7 @@ func (to *route) appendRoute(fields uplink.Fields) uplink.Fields {
 	if to.subscriber.IsValid() { // A value that seldom repeats would push the others out of the compression table.
 		fields = append(fields, uplink.Field{Name: "headroom-subscriber", Value: to.subscriber.String(), Sensitive: true})
 	}
-	return append(fields, uplink.Field{Name: edgeField, Value: to.node.ID})
+	return append(fields, uplink.Field{Name: "headroom-edge", Value: to.node.ID})
 }
 
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -78,7 +74,7 @@ func (g *gateway) serve(w http.ResponseWriter, r *http.Request) error {
 		g.own.ServeHTTP(w, r)
 		return nil
 	}
-	to, err := g.routeOf(call.path, call.header)
+	to, err := g.routeOf(call.header)
 	switch {
 	case err != nil:
 		return err
@@ -152,7 +148,7 @@ func isLocalName(host string) bool {
 	return host == "" || api.IsLoopback(name) || strings.HasSuffix(name, via+"localhost")
 }
 
-func (g *gateway) routeOf(path string, header func(string) string) (to route, err error) {
+func (g *gateway) routeOf(header func(string) string) (to route, err error) {
 	to.authorization = header("Authorization")
 	if text := header(api.SubscriberHeader); text != "" {
 		if to.subscriber, err = api.ParseSubscriber(text); err != nil {
@@ -169,12 +165,8 @@ func (g *gateway) routeOf(path string, header func(string) string) (to route, er
 	case id != "":
 		to.node, err = d.Node(id)
 	}
-	switch to.toLeader = needsLeader(path) || id == ""; {
-	case err != nil, id == "", id == to.node.ID:
-	case to.node.Standby == nil || id != to.node.Standby.ID:
+	if err == nil && id != "" && id != to.node.ID {
 		err = api.WrongEdge("%.64q does not serve the subscriber %s", id, to.subscriber)
-	case !to.toLeader:
-		to.node = to.node.Standby
 	}
 	if err != nil {
 		g.Topology.Refresh()
@@ -190,7 +182,6 @@ func (g *gateway) anySpeaker(ctx context.Context, to route) (_ route, err error)
 		mostTried = 16
 	)
 	speakers := g.Topology.Directory().Speakers()
-	to.toLeader = false
 	// A prime step reaches every node, and leaves a dark region at once.
 	const step = 1_000_003
 	turn := g.speaker.Load()

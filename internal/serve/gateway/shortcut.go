@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"net/http"
-	"slices"
 	"time"
 
 	v1 "headroom/api/headroomv1"
@@ -23,7 +22,6 @@ type shortcut struct {
 	call  *rpc.Call
 	conn  *intake.Conn
 	began time.Time
-	body  []byte // It is kept only for a pair.
 }
 
 type shortcutKey struct{}
@@ -32,8 +30,7 @@ type shortcutKey struct{}
 func hasShortcut(path string) bool {
 	switch path {
 	case v1.AdmissionService_Reserve_FullMethodName, v1.AdmissionService_Release_FullMethodName, v1.AdmissionService_Extend_FullMethodName,
-		v1.AdmissionService_Modify_FullMethodName, v1.AdmissionService_Get_FullMethodName, v1.AdmissionService_Batch_FullMethodName,
-		v1.AdmissionService_Hint_FullMethodName:
+		v1.AdmissionService_Modify_FullMethodName, v1.AdmissionService_Get_FullMethodName, v1.AdmissionService_Batch_FullMethodName:
 		return true
 	}
 	return false
@@ -45,7 +42,7 @@ func (g *gateway) offerShortcut(ctx context.Context, path string, header func(st
 	if !hasShortcut(path) || header("Connect-Timeout-Ms") != "" || fromBrowser(header) || g.check(r) != nil {
 		return nil, nil
 	}
-	to, err := g.routeOf(path, header)
+	to, err := g.routeOf(header)
 	if err != nil || to.node == nil {
 		return nil, nil
 	}
@@ -63,20 +60,13 @@ func (s *shortcut) send(call *rpc.Call, body []byte) (taken bool) {
 		return false
 	}
 	s.call, s.began = call, time.Now()
-	if s.line != nil {
-		s.body = slices.Clone(body)
-	}
 	s.conn.BeginWork()
 	var room [usualFields]uplink.Field
-	taken = s.link.conn.TryGo(s.fullHead(room[:0]), body, s)
+	taken = s.link.conn.TryGo(append(s.head(room[:0], http.MethodPost, s.path), s.passed...), body, s)
 	if !taken {
 		s.finish()
 	}
 	return taken
-}
-
-func (s *shortcut) fullHead(room uplink.Fields) uplink.Fields {
-	return append(s.head(room, http.MethodPost, s.path), s.passed...)
 }
 
 func (s *shortcut) finish() {
@@ -86,38 +76,20 @@ func (s *shortcut) finish() {
 
 // Answer implements uplink.Answerer.
 func (s *shortcut) Answer(response uplink.Response, err error) {
-	switch {
-	case err != nil:
-		s.respond(response, s.failure(err, true))
-	case s.missedLeader(response):
-		go func() { s.respond(s.exchange(context.Background(), s.path, s.fullHead(nil), s.body)) }()
-	default:
-		s.respond(response, s.learn(s.path, response))
-	}
-}
-
-func (s *shortcut) respond(response uplink.Response, err error) {
 	defer s.finish()
+	if err != nil {
+		err = s.failure(err, true)
+	} else {
+		err = s.learn(s.path, response)
+	}
 	if err != nil {
 		s.g.counts.failed(err)
 		r := &http.Request{Method: http.MethodPost, Header: http.Header{"Content-Type": {s.call.ContentType()}}}
 		s.call.Respond(func(w http.ResponseWriter) { writeError(w, r, err) })
 		return
 	}
-	head := append(flatten(response.Head, 1), edgeField, s.node.ID)
-	s.call.Relay(head, response.Body, flatten(response.Trailers, 0))
+	s.call.Respond(func(w http.ResponseWriter) { s.relay(w, response) })
 	s.g.counts.answered.Observe(time.Since(s.began).Seconds())
-}
-
-// flatten lists names and values in turn, with room for some more fields. Only the gateway says who has answered, so it leaves that out.
-func flatten(fields uplink.Fields, more int) []string {
-	flat := slices.Grow([]string(nil), 2*(len(fields)+more))
-	for _, f := range fields {
-		if f.Name != edgeField {
-			flat = append(flat, f.Name, f.Value)
-		}
-	}
-	return flat
 }
 
 // restoreHeaders gives a request whose shortcut has declined the headers that the server did not keep.

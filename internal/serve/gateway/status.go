@@ -28,8 +28,11 @@ const (
 	prefixBytes = 5
 )
 
-var codecs = connect.WithHandlerOptions(
-	connect.WithCodec(message.JSON("json")), connect.WithCodec(message.JSON("json; charset=utf-8")), connect.WithCompressMinBytes(math.MaxInt))
+var (
+	codecs = connect.WithHandlerOptions(
+		connect.WithCodec(message.JSON("json")), connect.WithCodec(message.JSON("json; charset=utf-8")), connect.WithCompressMinBytes(math.MaxInt))
+	errorWriter = connect.NewErrorWriter(codecs)
+)
 
 func isGRPC(contentType string) bool {
 	rest, found := strings.CutPrefix(contentType, grpcType)
@@ -44,11 +47,7 @@ func showsStatus(response uplink.Response) bool {
 
 // statusOf returns the error that a node has answered, as far as the response shows one.
 func statusOf(response uplink.Response) error {
-	switch code := cmp.Or(response.Trailers.Get("grpc-status"), response.Head.Get("grpc-status")); code {
-	case "": // It is no gRPC response.
-	case "0":
-		return nil
-	default:
+	if code := cmp.Or(response.Trailers.Get("grpc-status"), response.Head.Get("grpc-status")); code != "" {
 		number, err := strconv.ParseUint(code, 10, 32)
 		if err != nil {
 			number = uint64(codes.Unknown)
@@ -83,7 +82,7 @@ func writeError(w http.ResponseWriter, r *http.Request, err error) {
 		header["Content-Type"], header["Grpc-Status"], header["Grpc-Message"] = []string{grpcType}, []string{strconv.Itoa(int(s.Code()))}, []string{s.Message()}
 		return
 	}
-	message.WriteError(w, r, connectError(err))
+	_ = errorWriter.Write(w, r, connectError(err)) // It fails only if the caller has gone.
 	code, text := header.Get("Grpc-Status"), header.Get("Grpc-Message")
 	if begun := header.Get(api.EdgeHeader) != ""; begun && code != "" && !isGRPC(contentType) { // For gRPC-Web the library has put them among the headers, which have gone.
 		const trailersFlag = 0x80

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"headroom/api"
-	"headroom/client"
 	"headroom/internal/serve/uplink"
 )
 
@@ -32,11 +31,6 @@ type trip struct {
 	link   *link
 	dialed bool // The link was opened for it.
 	held   int64
-
-	// These are set only for a call to the leader of a pair.
-	line     *client.Line
-	lead     *client.Lead
-	cutShort bool // Its last call was sent, and not answered.
 }
 
 // begin takes a call's first bytes of the budget. Unless that fails, the trip must be ended.
@@ -46,33 +40,14 @@ func (g *gateway) begin(to route, bytes int) (*trip, error) {
 }
 
 func (t *trip) begin(bytes int) (err error) {
-	if t.g.TLS != nil && (checksNoToken(t.node) || checksNoToken(t.node.Standby)) {
+	if t.g.TLS != nil && strings.HasPrefix(t.node.URL, "http:") {
 		return status.Errorf(codes.PermissionDenied, "%s is on loopback and checks no token, so a gateway that serves TLS passes it nothing", t.node.ID)
 	}
 	t.party = t.g.parties.of(t.authorization)
-	if t.toLeader && t.node.Standby != nil {
-		if t.line, err = t.g.Topology.Line(t.node); err != nil {
-			return err
-		}
-		t.lead = t.line.Lead()
-	}
-	if t.link, t.dialed, err = t.g.links.to(t.node, t.party, t.lead); err != nil {
+	if t.link, t.dialed, err = t.g.links.to(t.node, t.party); err != nil {
 		return err
 	}
 	return t.take(bytes)
-}
-
-func checksNoToken(n *client.Node) bool { return n != nil && strings.HasPrefix(n.URL, "http:") }
-
-// relink moves the call to the link that a new one would take.
-func (t *trip) relink() error {
-	next, isNew, err := t.g.links.to(t.node, t.party, t.lead)
-	if err == nil && next != t.link {
-		t.link.held.Add(-t.held)
-		next.held.Add(t.held)
-		t.link, t.dialed = next, isNew
-	}
-	return err
 }
 
 // take is hold for a call that can still be refused.
@@ -92,17 +67,21 @@ func (t *trip) hold(bytes int64) {
 func (t *trip) end() { t.hold(-t.held) }
 
 // onLink sends a call. If the link turns out to have been closed for idleness just before, it takes another.
-func (t *trip) onLink(send sender) error {
+func (t *trip) onLink(send func(*uplink.Conn) (sent bool, _ error)) error {
 	if err := t.g.pulse.check(); err != nil {
 		return err
 	}
 	sent, err := send(t.link.conn)
 	if !sent && errors.Is(err, uplink.ErrSpent) {
 		t.g.links.forget(t.link)
-		if refusal := t.relink(); refusal != nil {
+		next, _, refusal := t.g.links.to(t.node, t.party)
+		if refusal != nil {
 			return refusal
 		}
-		sent, err = send(t.link.conn)
+		t.link.held.Add(-t.held)
+		next.held.Add(t.held)
+		t.link = next
+		sent, err = send(next.conn)
 	}
 	if err != nil {
 		return t.failure(err, sent)
@@ -121,8 +100,6 @@ func (t *trip) failure(cause error, sent bool) error {
 		return status.Errorf(code, "%s gave the gateway no answer, and the call may have taken effect: %v", t.node.ID, cause)
 	case errors.Is(cause, uplink.ErrFull):
 		return errBusy
-	case errors.Is(cause, api.ErrNotLeader):
-		return status.Errorf(code, "neither half of the pair %s leads it now, so the call had no effect", t.node.ID)
 	}
 	return status.Errorf(code, "the gateway cannot reach %s: %v", t.node.ID, cause)
 }
@@ -139,16 +116,10 @@ func (t *trip) head(fields uplink.Fields, method, target string) uplink.Fields {
 	return t.appendRoute(fields)
 }
 
-// exchange sends a whole request, and returns the node's whole response, which may overwrite the body.
+// exchange sends a whole request, and returns the node's whole response, which overwrites the body.
 func (t *trip) exchange(ctx context.Context, path string, head uplink.Fields, body []byte) (response uplink.Response, _ error) {
-	buffer := body[:0]
-	if t.line != nil { // The body may be needed again.
-		buffer = body[len(body):]
-	}
-	err := t.atLeader(ctx, func(conn *uplink.Conn) (sent bool, err error) {
-		if response, sent, err = conn.Do(ctx, head, body, buffer); err == nil && t.missedLeader(response) {
-			return false, api.ErrNotLeader
-		}
+	err := t.onLink(func(conn *uplink.Conn) (sent bool, err error) {
+		response, sent, err = conn.Do(ctx, head, body, body[:0])
 		return sent, err
 	})
 	if err != nil {
@@ -164,8 +135,6 @@ func (t *trip) learn(path string, response uplink.Response) error {
 		t.g.parties.prove(t.authorization)
 	case status.Code(err) == codes.Unavailable && !strings.HasPrefix(path, admissionPrefix):
 		t.g.speaker.Add(1) // The node may be cut off, and another may do better.
-	case api.IsNotLeader(err): // The edge may have a standby that this topology lacks.
-		t.g.Topology.Refresh()
 	case api.IsWrongEdge(err): // The caller is not at fault, and would take the code to mean that its id has ended.
 		t.g.Topology.Refresh()
 		return status.Errorf(codes.Unavailable, "the gateway and %s have different topologies for now (%s)", t.node.ID, status.Convert(err).Message())

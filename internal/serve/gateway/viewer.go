@@ -24,8 +24,6 @@ const (
 	longestDead = 2 * call.DeadTime
 	// fewestIDs allows for reservations that are released, and so end sooner than their ttl.
 	fewestIDs = 8
-	// A batch of longSeries reads costs an edge more than a second call, and counts against its tenant's ration.
-	longSeries = 32
 )
 
 var (
@@ -86,8 +84,6 @@ func (v *viewer) keep(ctx context.Context) error {
 			time.Sleep(pause) // Another request for the id has ended this one's wait.
 		case slices.Contains(raced, status.Code(err)) && races < mostRaces:
 			races++
-		case v.edge.cutShort && races < mostRaces: // The other half of the pair shows what became of the call.
-			races++
 		default:
 			return err
 		}
@@ -110,11 +106,8 @@ func (v *viewer) try(ctx context.Context) error {
 
 func (v *viewer) wait() *durationpb.Duration { return durationpb.New(max(0, time.Until(v.waitsUntil))) }
 
-// find returns the viewer's live reservation, or nil. Most viewers have not paused, so in a long series their own id is tried alone.
+// find returns the viewer's live reservation, or nil. Most viewers have not paused, so their own id is tried alone.
 func (v *viewer) find(ctx context.Context) (*v1.Reservation, error) {
-	if v.ids() < longSeries {
-		return v.findAmong(ctx, 0, v.ids())
-	}
 	if live, err := v.findAmong(ctx, 0, 1); live != nil || err != nil {
 		return live, err
 	}

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"runtime/debug"
 	"time"
-	"unsafe"
 
 	"github.com/valyala/fasthttp"
 
@@ -22,7 +21,7 @@ const (
 	drainPatience = 500 * time.Millisecond
 )
 
-// Exchange is a request and its response. It, and the bytes and text that it returns, are valid only until the
+// Exchange is a request and its response. It and the bytes that it returns are valid only until the
 // request has been answered.
 type Exchange struct {
 	conn *conn
@@ -48,9 +47,8 @@ func (x *Exchange) PostTarget() []byte {
 }
 
 // Header returns the first value of a request's header, whose name must be in canonical form.
-func (x *Exchange) Header(name string) string {
-	value := x.call.Request.Header.PeekCanonical([]byte(name))
-	return unsafe.String(unsafe.SliceData(value), len(value))
+func (x *Exchange) Header(name string) []byte {
+	return x.call.Request.Header.PeekCanonical([]byte(name))
 }
 
 // SmallBody returns the body if it is small and whole. Either way the Handler can still read all of it.

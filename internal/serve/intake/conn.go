@@ -26,9 +26,6 @@ import (
 // is busy, no slice is served without a turn, not even the rest of one that was begun before.
 type Conn struct {
 	net.Conn
-	// Shown is for the server to keep what it has made of the last token that came on the connection.
-	Shown atomic.Value
-
 	listener *Listener
 	party    atomic.Pointer[Party] // It changes under the listener's lock.
 	raw      syscall.RawConn

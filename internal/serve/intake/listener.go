@@ -16,10 +16,9 @@ import (
 
 // Each of these is about a millisecond of work, or less, after which the others get a turn.
 const (
-	slice            = 8 << 10 // This many bytes are read from one connection.
-	callsInTurn      = 32
-	acceptsInTurn    = 32
-	handshakesInTurn = 4
+	slice         = 8 << 10 // This many bytes are read from one connection.
+	callsInTurn   = 32
+	acceptsInTurn = 4
 )
 
 const (
@@ -49,7 +48,7 @@ type Listener struct {
 	calls *socket.Slicer
 	// If new connections queued with the calls, each would wait for all of them once for every connection
 	// before it. That took seconds, just when clients open more because answers are late.
-	accepts, handshakes *socket.Slicer
+	accepts *socket.Slicer
 
 	mu      sync.Mutex
 	open    map[*Conn]*list.Element
@@ -81,8 +80,7 @@ func Listen(inner net.Listener, maxConnections int, strangers *Party, log *slog.
 		}
 		return turns
 	}
-	l.rounds.looks, l.turns, l.calls = newTurns(1), newTurns(1), newTurns(1)
-	l.accepts, l.handshakes = newTurns(acceptsInTurn), newTurns(handshakesInTurn)
+	l.rounds.looks, l.turns, l.calls, l.accepts = newTurns(1), newTurns(1), newTurns(1), newTurns(acceptsInTurn)
 	if failed != nil {
 		return nil, errors.Join(failed, l.Close())
 	}
@@ -122,9 +120,6 @@ func (l *Listener) Accept() (*Conn, error) {
 	}
 	return nil, errors.Join(err, inner.Close())
 }
-
-// AwaitHandshake comes before each Accept of a port that has TLS, where a new connection costs as much as many calls.
-func (l *Listener) AwaitHandshake() { l.handshakes.Wait() }
 
 // place gives c a place, or else names the connection that should make way, if there is one.
 func (l *Listener) place(c *Conn) (placed bool, idlest *Conn, _ error) {

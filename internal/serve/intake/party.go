@@ -17,15 +17,13 @@ type Party struct {
 
 	// A connection that always has more to say has a stint apart, so that it does not hold up its own party's others.
 	light, heavy stint
-	backlog      backlog
 }
 
 // NewParty makes a party that has a share of the pool for unfinished requests and unread responses.
 func NewParty(memory *Pool, log *slog.Logger) *Party {
 	p := &Party{Busy: func() bool { return false }, slices: NewLine(), calls: NewLine()}
 	p.Memory.Share, p.Memory.Refusals.Log = memory.NewShare(), log
-	p.light = stint{line: NewLine(), crowd: crowd, backlog: &p.backlog}
-	p.heavy = stint{line: NewLine(), crowd: 1, backlog: &p.backlog}
+	p.light.line, p.heavy.line = NewLine(), NewLine()
 	return p
 }
 

@@ -1,7 +1,10 @@
 package intake
 
 import (
+	"sync/atomic"
 	"time"
+
+	"headroom/internal/host/socket"
 )
 
 // A sync runs on a thread of its own. On a core that other programs want too, Linux may leave that thread waiting for as long as
@@ -54,4 +57,44 @@ func (l *Listener) awaitCallsTurn(p *Party, evicted <-chan struct{}) {
 		p.callsPassed = 0
 		l.calls.Wait()
 	}
+}
+
+// stintTime is how long a party may begin new work before the others are heard.
+const stintTime = 200 * time.Microsecond
+
+// stint shares the core among parties. Slices alone would give each connection a turn, and so a party as many as it
+// has connections. It counts time, since bytes say little of what a call costs.
+type stint struct {
+	line  Line
+	ends  atomic.Int64 // This is a reading of sinceStart.
+	round uint64       // It was last had in this one. The line guards it.
+}
+
+// rounds gives each stint once between two looks at the network. So beside a flood, whose looks
+// never cease, a quiet party does not wait at all.
+type rounds struct {
+	looks *socket.Slicer
+	begun atomic.Uint64
+}
+
+func (s *stint) lasts() bool { return int64(sinceStart()) < s.ends.Load() }
+
+// await returns at once during the stint, and otherwise once the next one begins.
+func (s *stint) await(r *rounds, evicted <-chan struct{}) {
+	if s.lasts() {
+		return
+	}
+	if entered := s.line.enterUnless(evicted); !entered {
+		return
+	}
+	defer s.line.Leave()
+	if s.lasts() {
+		return
+	}
+	if s.round == r.begun.Load() {
+		r.looks.Wait()
+		r.begun.Add(1)
+	}
+	s.round = r.begun.Load()
+	s.ends.Store(int64(sinceStart() + stintTime))
 }

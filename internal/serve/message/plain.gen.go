@@ -20,8 +20,6 @@ func (w *plainWriter) message(m any) {
 		w.extendResponse(m)
 	case *headroomv1.ModifyResponse:
 		w.modifyResponse(m)
-	case *headroomv1.HintResponse:
-		w.hintResponse(m)
 	case *headroomv1.GetResponse:
 		w.getResponse(m)
 	case *headroomv1.ListResponse:
@@ -164,11 +162,6 @@ func (w *plainWriter) modifyResponse(m *headroomv1.ModifyResponse) {
 	w.end('}')
 }
 
-func (w *plainWriter) hintResponse(m *headroomv1.HintResponse) {
-	w.raw(`{`)
-	w.end('}')
-}
-
 func (w *plainWriter) getResponse(m *headroomv1.GetResponse) {
 	w.raw(`{`)
 	if m != nil && m.Reservation != nil {
@@ -238,10 +231,6 @@ func (w *plainWriter) result(m *headroomv1.Result) {
 	if _, set := m.GetResult().(*headroomv1.Result_Error); set {
 		w.raw(`"error":`)
 		w.error(m.GetError())
-	}
-	if _, set := m.GetResult().(*headroomv1.Result_Hinted); set {
-		w.raw(`"hinted":`)
-		w.hintResponse(m.GetHinted())
 	}
 	if m != nil && m.Outdated != nil {
 		w.raw(`"outdated":`)
@@ -386,8 +375,6 @@ func (r *plainReader) message(m any) {
 		r.extendRequest(m)
 	case *headroomv1.ModifyRequest:
 		r.modifyRequest(m)
-	case *headroomv1.HintRequest:
-		r.hintRequest(m)
 	case *headroomv1.GetRequest:
 		r.getRequest(m)
 	case *headroomv1.ListRequest:
@@ -593,44 +580,6 @@ func (r *plainReader) modifyRequest(m *headroomv1.ModifyRequest) *headroomv1.Mod
 	return m
 }
 
-func (r *plainReader) hintRequest(m *headroomv1.HintRequest) *headroomv1.HintRequest {
-	m.Reset()
-	var seen fieldSet
-	for more := r.open('{', '}'); more; more = r.next('}') {
-		switch string(r.key()) {
-		case "id":
-			r.once(&seen, 1<<0)
-			m.Id = r.string()
-		case "path":
-			r.once(&seen, 1<<1)
-			m.Path = r.string()
-		case "links":
-			r.once(&seen, 1<<2)
-			for more := r.open('[', ']'); more; more = r.next(']') {
-				m.Links = append(m.Links, r.string())
-			}
-		case "kbps":
-			r.once(&seen, 1<<3)
-			m.Kbps = r.uint32()
-		case "class":
-			r.once(&seen, 1<<4)
-			m.Class = r.string()
-		case "group":
-			r.once(&seen, 1<<5)
-			m.Group = r.string()
-		case "owner":
-			r.once(&seen, 1<<6)
-			m.Owner = r.string()
-		case "tenant":
-			r.once(&seen, 1<<7)
-			m.Tenant = r.string()
-		default:
-			r.decline()
-		}
-	}
-	return m
-}
-
 func (r *plainReader) getRequest(m *headroomv1.GetRequest) *headroomv1.GetRequest {
 	m.Reset()
 	var seen fieldSet
@@ -719,9 +668,6 @@ func (r *plainReader) operation(m *headroomv1.Operation) *headroomv1.Operation {
 		case "get":
 			r.once(&seen, 1<<0)
 			m.Call = &headroomv1.Operation_Get{Get: r.getRequest(new(headroomv1.GetRequest))}
-		case "hint":
-			r.once(&seen, 1<<0)
-			m.Call = &headroomv1.Operation_Hint{Hint: r.hintRequest(new(headroomv1.HintRequest))}
 		default:
 			r.decline()
 		}

@@ -12,13 +12,13 @@ import (
 var opNames = [...]string{
 	0: "unknown", call.Reserve: "reserve", call.Release: "release", call.Extend: "extend",
 	call.Modify: "modify", call.Get: "get", call.List: "list",
-	call.ListEvents: "list_events", call.Hint: "hint",
+	call.ListEvents: "list_events",
 }
 
 var outcomeNames = [call.Outcomes]string{
 	call.OK: "ok", call.Rejected: "rejected", call.Invalid: "invalid", call.Exists: "exists",
 	call.Ended: "ended", call.Frozen: "frozen", call.NotFound: "not_found", call.MaybeLost: "maybe_lost",
-	call.Unavailable: "unavailable", call.Overloaded: "overloaded", call.NotLeader: "not_leader",
+	call.Unavailable: "unavailable", call.Overloaded: "overloaded",
 	call.OutOfRange: "out_of_range", call.Outdated: "outdated", call.Denied: "denied", call.Aborted: "aborted",
 }
 

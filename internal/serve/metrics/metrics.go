@@ -33,14 +33,14 @@ type Registry struct {
 func New(node operator.Node, traffic func() Traffic, certExpires func() time.Time, pause func()) *Registry {
 	r := &Registry{Calls: newCalls(), registry: prometheus.NewRegistry(), pause: pause}
 	r.registry.MustRegister(
-		sliced{collectors.NewProcessCollector(collectors.ProcessCollectorOpts{Namespace: "headroom"}), processSeriesInSlice, pause},
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{Namespace: "headroom"}),
 		r.Calls.seconds,
 		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
 			r.Calls.collect(out)
 			collectTraffic(out, traffic())
 			emit(out, certExpiry, certExpires().Unix())
 		}),
-		sliced{nodeCollector{node, &r.Calls.refusals}, nodeSeriesInSlice, pause},
+		sliced{nodeCollector{node, &r.Calls.refusals}, pause},
 	)
 	return r
 }
@@ -57,26 +57,21 @@ func (r *Registry) Handler() http.Handler {
 	})
 }
 
-const (
-	nodeSeriesInSlice    = 32 // A leader has a dozen or more for each link.
-	processSeriesInSlice = 1  // Each may take a file of /proc.
-)
-
-// sliced is a collector that pauses.
+// sliced is a collector that pauses, since a leader has a dozen series or more for each link.
 type sliced struct {
 	prometheus.Collector
-	seriesInSlice int
-	pause         func()
+	pause func()
 }
 
 func (s sliced) Collect(out chan<- prometheus.Metric) {
-	in, count := make(chan prometheus.Metric, s.seriesInSlice-1), 0
+	const seriesInSlice = 32
+	in, count := make(chan prometheus.Metric, seriesInSlice), 0
 	go func() {
 		defer close(in)
 		s.Collector.Collect(in)
 	}()
 	for m := range in {
-		if count%s.seriesInSlice == 0 {
+		if count%seriesInSlice == 0 {
 			s.pause()
 		}
 		out <- m

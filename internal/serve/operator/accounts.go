@@ -11,14 +11,16 @@ import (
 // OpenAccounts leaves out the empty accounts of edges that have nothing more to do with a steward. The ledger keeps
 // those, but such an edge does not check in again, so its silence says nothing of its health.
 func OpenAccounts(p *plan.Plan, books *view.Steward) []view.Standing {
-	idle := func(e view.Standing) bool { return e.Silent && e.AtMost() == 0 && !e.Fenced }
+	idle := func(e view.Standing) bool { return e.Silent && e.Quota == 0 && !e.Fenced }
 	if !slices.ContainsFunc(books.Edges, idle) {
 		return books.Edges
 	}
 	expected := map[unit.NodeID]bool{}
 	for i := range p.Links {
-		for _, id := range p.Links[i].HoldersAt(books.Steward) {
-			expected[id] = true
+		if link := &p.Links[i]; link.Steward == books.Steward {
+			for _, id := range slices.Concat(link.Sharers, link.Former) {
+				expected[id] = true
+			}
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(books.Edges), func(e view.Standing) bool { return idle(e) && !expected[e.Node] })

@@ -18,11 +18,10 @@ const (
 	ByHome     Hindrance = "home"
 	ByBackups  Hindrance = "backups"
 	ByFence    Hindrance = "fence"
-	ByStart    Hindrance = "start"       // It is in some other part of a start or a stop.
-	StandingBy Hindrance = "standing_by" // The other half of its pair leads, which is no fault.
+	ByStart    Hindrance = "start" // It is in some other part of a start or a stop.
 )
 
-// Hindrances lists those that are faults.
+// Hindrances lists all but Unhindered.
 var Hindrances = []Hindrance{ByDisk, ByClock, ByHome, ByBackups, ByFence, ByStart}
 
 // HindranceOf finds none in an edge that is cut off or has a steward away, since that admits from what it holds.
@@ -32,13 +31,11 @@ func HindranceOf(e *view.Edge) Hindrance {
 		return ByDisk
 	case !e.Clock.Trusted:
 		return ByClock
-	case e.StandsBy():
-		return StandingBy
 	case e.Obstacle == view.AwaitsHome:
 		return ByHome
 	case len(e.Awaited) > 0:
 		return ByBackups
-	case !e.Ready && !e.AdmitsInPart, e.Pair != nil && !e.Pair.Leads:
+	case !e.Ready && !e.AdmitsInPart:
 		return ByStart
 	case e.Unwitnessed, isFencedIn(e.FencedPaths, e.Paths):
 		return ByFence
@@ -62,9 +59,6 @@ func WhyItAdmitsNothing(p *plan.Plan, e *view.Edge) string {
 		return ""
 	case ByDisk:
 		return DiskNotSaving
-	case StandingBy:
-		leader, _ := p.Partner(e.Node)
-		return "standing by: " + nodeName(p, leader) + " leads"
 	case ByHome:
 		return waiting + "; give that steward a majority, and the edge a way to it"
 	case ByBackups:

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -15,45 +14,27 @@ import (
 
 // waitProblems are about the edges that answer nothing until other nodes do.
 func waitProblems(c *v1.GetClusterResponse) []edgeProblem {
-	var homes, backups, partners []string
+	var homes, backups []string
 	for _, e := range c.Edges {
-		if awaitsPartner(e) {
-			partners = append(partners, e.AwaitedBackups...)
-		} else {
-			backups = append(backups, e.AwaitedBackups...)
-		}
+		backups = append(backups, e.AwaitedBackups...)
 		if e.AwaitedHome != "" {
 			homes = append(homes, e.AwaitedHome)
 		}
 	}
 	slices.Sort(homes)
 	slices.Sort(backups)
-	attested := func(names []string) string {
-		return attestTarget(c, topology.EdgePrefix, edgeTarget(names, topology.AllEdges))
-	}
 	return []edgeProblem{{
 		has:  func(e *v1.EdgeSummary) bool { return e.AwaitedHome != "" },
 		text: "These edges have started, and wait for their home stewards", cost: "They admit and renew nothing meanwhile.", critical: true,
 		remedy: func([]string) string { return reachHomes(c, slices.Compact(homes)) },
 	}, {
-		has:  func(e *v1.EdgeSummary) bool { return len(e.AwaitedBackups) > 0 && !awaitsPartner(e) },
+		has:  func(e *v1.EdgeSummary) bool { return len(e.AwaitedBackups) > 0 },
 		text: "These edges wait for their backups' copies of their logs", cost: "They admit and renew nothing meanwhile.", critical: true,
 		remedy: func(names []string) string {
 			return fmt.Sprintf("%s Otherwise 'headroom attest %s' gives those copies up, with whatever only they have, and the old quota is fenced.",
-				reachBackups(c, slices.Compact(backups)), attested(names))
-		},
-	}, {
-		has:  awaitsPartner,
-		text: "These halves of pairs wait for their other halves, which may have confirmed more", cost: "They admit and renew nothing meanwhile.", critical: true,
-		remedy: func(names []string) string {
-			return fmt.Sprintf("Power up or reconnect %s. Otherwise 'headroom attest %s' goes on without what only the other half has, and the old quota is fenced.",
-				placement.SomeOf(partners), attested(names))
+				reachBackups(c, slices.Compact(backups)), attestTarget(c, topology.EdgePrefix, edgeTarget(names, topology.AllEdges)))
 		},
 	}}
-}
-
-func awaitsPartner(e *v1.EdgeSummary) bool {
-	return slices.Contains(e.AwaitedBackups, cmp.Or(e.StandbyOf, e.Pair.GetStandby()))
 }
 
 func reachHomes(c *v1.GetClusterResponse, homes []string) string {

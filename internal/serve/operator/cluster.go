@@ -80,7 +80,7 @@ func (all overview) answer(r *v1.GetClusterRequest) *v1.GetClusterResponse {
 		Cluster: all.Cluster, SeenFrom: all.SeenFrom, GatheredAt: all.GatheredAt, TimeConfirmed: all.TimeConfirmed, PlanVersion: all.PlanVersion,
 		Stewards: all.Stewards, Edges: all.Edges, Links: links, LinkCount: all.LinkCount, Rejects: all.Rejects,
 		MostRefused: all.MostRefused, Problems: all.Problems, FeatureVersion: all.FeatureVersion, LongestFreeze: all.LongestFreeze,
-		MatchingLinks: uint32(len(links)), FrozenKbps: all.FrozenKbps, FrozenLinks: all.FrozenLinks, Outages: all.Outages,
+		MatchingLinks: uint32(len(links)), FrozenKbps: all.FrozenKbps, FrozenLinks: all.FrozenLinks,
 	}
 	if r.Links > 0 && r.Links < out.MatchingLinks {
 		out.Links = links[:r.Links]
@@ -117,10 +117,9 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, words map
 		PlanVersion:    uint32(p.Version),
 		FeatureVersion: uint32(p.Features),
 		LongestFreeze:  durationpb.New(p.MaxTTL + p.Lease),
-		Outages:        DescribeOutages(p),
 	}
 	for i := range p.Links {
-		if p.Links[i].InService() {
+		if p.Links[i].Capacity > 0 {
 			out.LinkCount++
 		}
 	}
@@ -152,7 +151,6 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, words map
 	out.Rejects = describeRejects(total)
 	out.Problems = findProblems(withFaultsOfDraining(out, p, edges), append(fenceProblems(p, edges, out.Edges), backupProblems(p, edges)...)...)
 	out.Problems = append(out.Problems, missedProblems(p, stewards, silent)...)
-	out.Problems = append(isolationProblems(p), out.Problems...)
 	return out
 }
 

@@ -70,8 +70,7 @@ func (s *Service) unbacked(ctx context.Context, p *plan.Plan, owners []unit.Node
 	asking.SetLimit(mostAsked)
 	for _, i := range owners {
 		asking.Go(func() error {
-			word := s.askLeadingHalf(ctx, p, i)
-			e, err := word.Edge, word.err
+			e, err := s.askEdge(ctx, i)
 			if err != nil {
 				lacking[i] = ctx.Err() == nil
 				return err

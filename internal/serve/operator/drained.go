@@ -20,7 +20,7 @@ func (s *Service) describeBooks(ctx context.Context, p *plan.Plan, out *v1.GetPl
 			out.UnheardStewards = append(out.UnheardStewards, uint32(id))
 			continue
 		}
-		out.DrainedLinks = append(out.DrainedLinks, DrainedIn(p, h.Books)...)
+		out.DrainedLinks = append(out.DrainedLinks, drainedIn(p, h.Books)...)
 		for _, l := range h.Books.Links {
 			if l.Down {
 				out.DownLinks = append(out.DownLinks, uint32(l.Link))
@@ -29,9 +29,9 @@ func (s *Service) describeBooks(ctx context.Context, p *plan.Plan, out *v1.GetPl
 	}
 }
 
-// DrainedIn lists the removed links of which a leader's books hold nothing. The leader follows p, in
+// drainedIn lists the removed links of which a leader's books hold nothing. The leader follows p, in
 // which they have no capacity, so nothing of them can be held until a later plan says otherwise.
-func DrainedIn(p *plan.Plan, books *view.Steward) (links []uint32) {
+func drainedIn(p *plan.Plan, books *view.Steward) (links []uint32) {
 	// A refounded steward does not know what the edges that it awaits may hold.
 	if books.Plan != p.Version || len(books.Awaited) > 0 {
 		return nil

@@ -25,7 +25,7 @@ func TestARemovedLinkKeepsItsNumberUntilItsEdgesHaveLetGoOfIt(t *testing.T) {
 	} {
 		p := &plan.Plan{Version: 2, Stewards: make([]plan.Steward, 1), Nodes: make([]plan.Node, 2), Links: []plan.Link{{Name: "old", Former: []unit.NodeID{0}}}}
 		books := &view.Steward{Plan: 2, Links: []view.Link{{}}, Edges: []view.Standing{{Node: 0, Condition: view.Condition{Plan: p.Rank()}}, {Node: 1}}}
-		if c.change(p, books); len(DrainedIn(p, books)) == 1 != c.drained {
+		if c.change(p, books); len(drainedIn(p, books)) == 1 != c.drained {
 			t.Errorf("%s: drained should be %v", name, c.drained)
 		}
 	}

@@ -18,7 +18,7 @@ func (s *Service) GetEdge(ctx context.Context, r *v1.GetEdgeRequest) (*v1.GetEdg
 	p, id := s.node.Plan(), s.node.Self()
 	if r.Id != "" {
 		var err error
-		if id, err = s.findLeadingHalf(ctx, p, r.Id); err != nil {
+		if id, err = findNode(p, r.Id); err != nil {
 			return nil, err
 		}
 	}
@@ -59,7 +59,6 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 		WhyItAdmitsNothing: WhyItAdmitsNothing(p, e),
 		Paths:              uint32(e.Paths),
 		FencedPaths:        uint32(e.FencedPaths),
-		Pair:               describePair(p, e),
 		Stranded:           uint32(e.Stranded),
 	}
 	if e.Clock.Measured {
@@ -74,15 +73,15 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 	for _, a := range e.Accounts {
 		limits := describeClassShares(p, a.Limits)
 		for _, share := range a.Links {
-			if int(share.Link) >= len(p.Links) || int(a.Steward) >= len(p.Stewards) {
+			if int(share.Link) >= len(p.Links) {
 				continue
 			}
 			link := &p.Links[share.Link]
-			if link.Forgotten() || link.Forecast != nil || link.Capacity == 0 && share.Quota+share.Used+share.Fenced == 0 {
+			if link.Forgotten() || link.Capacity == 0 && share.Quota+share.Used+share.Fenced == 0 {
 				continue
 			}
 			out.Shares = append(out.Shares, &v1.Share{
-				Link: link.Name, Steward: p.Stewards[a.Steward].Name,
+				Link: link.Name, Steward: p.Stewards[link.Steward].Name,
 				QuotaKbps: float64(share.Quota), ReservedKbps: float64(share.Used), Full: share.Full,
 				CheckedIn: a.CheckedIn, CutOff: a.CutOff, Fenced: a.Fenced, Horizon: timestamp(a.Horizon),
 				Down: share.Down, FencedKbps: float64(share.Fenced), Limits: limits[share.Link],

@@ -68,8 +68,8 @@ func (s *Service) KeepExportsIn(file string) {
 	maps.Copy(s.exports.known, s.exports.saved)
 }
 
-// HearOfExport serves StatusService.ReportExport for the token with a name. Each token's exports are its own.
-func (s *Service) HearOfExport(token string, r *v1.ReportExportRequest) (*v1.ReportExportResponse, error) {
+// ReportExport implements StatusService.
+func (s *Service) ReportExport(_ context.Context, r *v1.ReportExportRequest) (*v1.ReportExportResponse, error) {
 	cursor, err := call.ParseEventCursor(r.Cursor)
 	if err != nil || !isExportName(r.Name) {
 		return nil, status.Errorf(codes.InvalidArgument, "an export needs a name of up to %d bytes with no control character, and a cursor that the edge gave out", api.MaxExportNameBytes)
@@ -77,7 +77,7 @@ func (s *Service) HearOfExport(token string, r *v1.ReportExportRequest) (*v1.Rep
 	if err := s.node.Plan().Require(plan.FrontDoorFeatures, "an edge to know its exports"); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
-	name, isSaved := s.exports.note(token+"@"+r.Name, export{cursor.String(), time.Now()})
+	name, isSaved := s.exports.note(r.Name, export{cursor.String(), time.Now()})
 	if !isSaved {
 		if err := s.exports.save(); err != nil {
 			return nil, err
@@ -91,7 +91,7 @@ func (s *Service) HearOfExport(token string, r *v1.ReportExportRequest) (*v1.Rep
 
 // isExportName passes only what an operator can be shown, and can type.
 func isExportName(name string) bool {
-	return name != "" && len(name) <= api.MaxExportNameBytes && utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl)
+	return name != "" && name != furtherExports && len(name) <= api.MaxExportNameBytes && utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl)
 }
 
 func (x *exports) forgetLapsed() {

@@ -39,7 +39,7 @@ func whileDrained(t *testing.T, story func(t *testing.T, leaving *fakeNode, reti
 
 func (n *fakeNode) hearOfExport(t *testing.T, name, cursor string, want codes.Code) {
 	t.Helper()
-	if _, err := n.HearOfExport("accounts", &v1.ReportExportRequest{Name: name, Cursor: cursor}); status.Code(err) != want {
+	if _, err := n.ReportExport(t.Context(), &v1.ReportExportRequest{Name: name, Cursor: cursor}); status.Code(err) != want {
 		t.Errorf("the report of %q gave %v", name, err)
 	}
 }

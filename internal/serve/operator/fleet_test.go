@@ -16,7 +16,6 @@ import (
 	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
-	"headroom/internal/core/proof"
 	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -46,7 +45,6 @@ type fakeNode struct {
 	edge              view.Edge
 	stewards          map[unit.StewardID]view.Steward
 	mayFound          []string
-	secret            proof.Secret
 	deposed           bool   // It takes itself for a leader, but commits nothing.
 	proposed          func() // If set, it runs in place of the commit of a proposal.
 	states            map[unit.LinkID]wire.LinkState
@@ -128,8 +126,7 @@ func (c fakeCore) Steward(id unit.StewardID, _ bool) (view.Steward, bool) {
 	return s, ok
 }
 
-func (c fakeCore) TakeOrder(next *plan.Plan, secret proof.Secret) {
-	c.secret = secret
+func (c fakeCore) TakeOrder(next *plan.Plan) {
 	c.ordered.Store(true)
 	for _, st := range next.Refounded(c.Plan()) {
 		c.mayFound = append(c.mayFound, st.Name)

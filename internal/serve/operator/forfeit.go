@@ -61,10 +61,8 @@ func (s *Service) accountsOf(ctx context.Context, p *plan.Plan, id unit.NodeID) 
 		stewards = append(stewards, home)
 	}
 	for _, l := range p.Links {
-		for _, steward := range l.StewardsOf(id) {
-			if slices.Contains(l.Holders(), id) && !slices.Contains(stewards, steward) {
-				stewards = append(stewards, steward)
-			}
+		if slices.Contains(l.Holders(), id) && !slices.Contains(stewards, l.Steward) {
+			stewards = append(stewards, l.Steward)
 		}
 	}
 	accounts, errs := make([]account, len(stewards)), make([]error, len(stewards))
@@ -87,7 +85,7 @@ func (s *Service) findHolder(ctx context.Context, edge string) (*plan.Plan, unit
 		return nil, 0, err
 	}
 	id, err := findNode(p, edge)
-	return p, p.EdgeOf(id), err
+	return p, id, err
 }
 
 func (s *Service) basisToForfeit(ctx context.Context, edge string) (*v1.GetBasisResponse, error) {
@@ -113,10 +111,8 @@ func (s *Service) Forfeit(ctx context.Context, r *v1.ForfeitRequest) (*v1.Forfei
 	if err != nil {
 		return nil, err
 	}
-	for _, half := range p.Halves(id) {
-		if _, err := s.askWithin(ctx, unheardTimeout, half, question{Topic: topicEdge}); err == nil {
-			return nil, status.Errorf(codes.FailedPrecondition, "edge %q is running", p.Nodes[half].Name)
-		}
+	if _, err := s.askWithin(ctx, unheardTimeout, id, question{Topic: topicEdge}); err == nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "edge %q is running", r.Edge)
 	}
 	accounts, err := s.accountsOf(ctx, p, id)
 	if err != nil {

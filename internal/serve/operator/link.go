@@ -61,7 +61,7 @@ type ClassBooks struct {
 // DescribeClasses lists a leader's books for each class limit that p has.
 func DescribeClasses(p *plan.Plan, books *view.Steward) (classes []ClassBooks) {
 	for _, b := range books.Limits {
-		if l := p.Limit(b.Link); l != nil && p.Links[l.Link].Forecast == nil {
+		if l := p.Limit(b.Link); l != nil {
 			classes = append(classes, ClassBooks{
 				Link: l.Link, Class: p.Classes[l.Class].Name, Limit: l.Capacity,
 				Held: mayBeHeld(p, books, b, l.Capacity), Reserved: min(b.Reserved, b.Quota-b.Silent), Frozen: b.Silent + b.Fenced,
@@ -101,7 +101,7 @@ func describeLink(p *plan.Plan, books *view.Steward, l view.Link) *v1.Link {
 	}
 	planned := &p.Links[l.Link]
 	held := mayBeHeld(p, books, l, planned.Capacity)
-	if planned.Forecast != nil || planned.Capacity == 0 && held == 0 {
+	if planned.Capacity == 0 && held == 0 {
 		return nil
 	}
 	reserved := min(l.Reserved, l.Quota-l.Silent) // A report can be older than a return.
@@ -113,7 +113,6 @@ func describeLink(p *plan.Plan, books *view.Steward, l view.Link) *v1.Link {
 	return &v1.Link{
 		Id:           planned.Name,
 		Steward:      p.Stewards[planned.Steward].Name,
-		Dealers:      dealerNames(p, planned),
 		CapacityKbps: float64(planned.Capacity),
 		ReservedKbps: float64(reserved),
 		SlackKbps:    float64(held - frozen - reserved),
@@ -121,8 +120,7 @@ func describeLink(p *plan.Plan, books *view.Steward, l view.Link) *v1.Link {
 		FrozenKbps:   float64(frozen),
 		ExcessKbps:   float64(max(held-planned.Capacity, 0)),
 		Unknown:      l.Unknown > 0,
-		Down:         l.Down || planned.Out,
-		Out:          planned.Out,
+		Down:         l.Down,
 		Labels:       describeLabels(planned.Labels),
 	}
 }
@@ -150,12 +148,8 @@ func (s *Service) GetLink(ctx context.Context, r *v1.GetLinkRequest) (*v1.GetLin
 	if len(described) == 0 {
 		return nil, status.Errorf(codes.NotFound, "link %q has been removed", r.Id)
 	}
-	deputies, err := s.deputiesHolders(ctx, p, &h.Books.Links[0])
-	if err != nil {
-		return nil, err
-	}
 	out := &v1.GetLinkResponse{Link: described[0], Leader: nodeName(p, h.from), Limits: describeLimits(p, id, h.Books.Limits)}
-	for _, holder := range slices.Concat(h.Books.Links[0].Holders, deputies) {
+	for _, holder := range h.Books.Links[0].Holders {
 		out.Holders = append(out.Holders, describeHolder(p, holder))
 	}
 	slices.SortStableFunc(out.Holders, func(a, b *v1.Holder) int { return cmp.Compare(b.QuotaKbps, a.QuotaKbps) })

@@ -1,16 +1,9 @@
 package operator
 
 import (
-	"strings"
 	"testing"
-	"testing/synctest"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
 
@@ -32,26 +25,4 @@ func TestAStewardThatHasYetToHearOfALowerCapacityShowsNothingAsFrozen(t *testing
 			t.Errorf("%s: %v", c.name, l)
 		}
 	}
-}
-
-func TestAMovedLinkIsDescribedWithAllOfItsHoldersOrNotAtAll(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, p := newFleet(t)
-		root := p.Links[0].Steward
-		deputy, others := unit.StewardID(len(p.Stewards)), outsiders(p)
-		p.Stewards = append(p.Stewards, plan.Steward{Name: "deputy", Founders: others[:1]})
-		p.Links[0].Blocks = []plan.Block{{Steward: deputy, Sharers: []unit.NodeID{7}}}
-		f.seat(p.Stewards[root].Founders[0], view.Steward{Steward: root, Links: []view.Link{{Capacity: 1000, Quota: 500, Blocks: []view.Block{{Steward: deputy, Lent: 500}}}}})
-		f.seat(others[0], view.Steward{Steward: deputy, Borrowed: []view.Link{{Holders: []view.Holder{{Node: 7, Quota: 400}}}}})
-		ask := func() (*v1.GetLinkResponse, error) {
-			return f.nodes[others[1]].GetLink(t.Context(), &v1.GetLinkRequest{Id: "shared"})
-		}
-		if l, err := ask(); len(l.GetHolders()) != 1 || l.Holders[0].Edge != "e7" {
-			t.Fatalf("with both stewards: %v, %v", l, err)
-		}
-		f.nodes[others[0]].dead = true
-		if l, err := ask(); status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), `"deputy"`) {
-			t.Errorf("without the deputy: %v, %v", l, err)
-		}
-	})
 }

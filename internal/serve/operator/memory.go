@@ -18,9 +18,6 @@ const leastMemory = 64 << 20
 // vetMemory refuses a change after which a node would run out of memory, as would each that took over its
 // stewards. A node that does not answer is not held against it, and nor is a need that does not grow.
 func (s *Service) vetMemory(ctx context.Context, current, next *plan.Plan) error {
-	if next.RoutedAt != current.RoutedAt {
-		return nil // A cut is a fact, and must not wait for a node that it has silenced.
-	}
 	for id := range current.Stewards {
 		if next.Refounds(current, unit.StewardID(id)) {
 			return nil // A repair is never refused: the steward is down anyway.

@@ -18,7 +18,6 @@ import (
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
-	"headroom/internal/core/proof"
 	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -53,7 +52,7 @@ type Core interface {
 	Hosted() []unit.StewardID
 	Steward(id unit.StewardID, holders bool) (view.Steward, bool)
 	Propose(p *planlog.Proposal) error
-	TakeOrder(next *plan.Plan, secret proof.Secret)
+	TakeOrder(next *plan.Plan)
 	EndFences(shown unit.IncarnationID, names []unit.IncarnationID) error
 	PermitFenceEnd(steward unit.StewardID, edge unit.NodeID, fences []unit.IncarnationID)
 	Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch) error
@@ -94,7 +93,6 @@ type Service struct {
 	turns      chan struct{}
 	committing sync.Mutex
 	settled    atomic.Uint64 // It counts the times that this node has confirmed the plan in force to a command.
-	rerouting  rerouting
 	attested   attestations
 	exports    exports
 	cluster    cache[overview]
@@ -112,8 +110,7 @@ func NewService(node Node, tokens Tokens) *Service {
 	return &Service{
 		Log: slog.New(slog.DiscardHandler), Pause: func() {},
 		node: node, tokens: tokens, awaitNames: names.Await, turns: make(chan struct{}, turns), attested: attestations{process: rand.Uint64()},
-		rerouting: rerouting{ordered: make(chan struct{}, 1)},
-		exports:   exports{known: map[string]export{}, behind: map[unit.NodeID][]string{}},
+		exports: exports{known: map[string]export{}, behind: map[unit.NodeID][]string{}},
 	}
 }
 

@@ -212,8 +212,7 @@ func applyChange(current *plan.Plan, c *wire.PlanChange) (*plan.Plan, error) {
 	digest := func(p *plan.Plan) wire.Digest { return (&wire.NewPlan{Plan: p}).Digest() }
 	if current.Rank() != c.From {
 		made := *current
-		made.CompleteFrom(&c.Head)
-		if digest(&made) != c.After {
+		if made.Author = c.Head.Author; digest(&made) != c.After {
 			return nil, cameFirst(current)
 		}
 		return &made, nil
@@ -252,15 +251,14 @@ func (s *Service) commit(ctx context.Context, q question, author string) error {
 	if next.Version <= current.Version {
 		return s.settle(ctx, next)
 	}
-	next.Author, next.Arrears = author, s.unexpired(next.Arrears)
+	next.Author = author
 	if err := s.vet(ctx, current, next, q); err != nil {
 		return err
 	}
-	next.History = s.historyOf(current, next)
 	if err := s.prepareRefoundings(WithToken(ctx, q.Token), current, next); err != nil {
 		return err
 	}
-	term, err := s.propose(ctx, current, next, q.Basis.Plan)
+	term, err := s.propose(current, next, q.Basis.Plan)
 	if err != nil {
 		return err
 	}
@@ -279,12 +277,11 @@ func (s *Service) commit(ctx context.Context, q question, author string) error {
 	return nil
 }
 
-func (s *Service) propose(ctx context.Context, current, next *plan.Plan, seen *planBasis) (term unit.Term, _ error) {
+func (s *Service) propose(current, next *plan.Plan, seen *planBasis) (term unit.Term, _ error) {
 	proposal, err := planlog.Propose(current, next)
 	if err != nil {
 		return 0, status.Error(codes.InvalidArgument, err.Error())
 	}
-	proposal.OldIsKept = s.keptByArbiter(ctx, proposal)
 	s.node.Do(func(c Core) {
 		books, _ := c.Steward(plan.Arbiter, false)
 		if term = books.Term; seen != nil && *seen != (planBasis{books.Generation, books.Term, s.settled.Load()}) {
@@ -316,7 +313,7 @@ func (s *Service) checkInForce(ctx context.Context, p *plan.Plan) error {
 		return err
 	}
 	wanted := *p
-	wanted.CompleteFrom(now)
+	wanted.Author = now.Author
 	if !bytes.Equal(codec.Marshal(now), codec.Marshal(&wanted)) {
 		return cameFirst(now)
 	}
@@ -343,7 +340,7 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan, q question)
 	if err := next.Follows(current); err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	sameKind := func(was, is plan.Node) bool { return was.Kind() == is.Kind() }
+	sameKind := func(was, is plan.Node) bool { return was.StewardMachine == is.StewardMachine }
 	switch {
 	case next.Features < current.Features:
 		return errOlderCommand
@@ -422,9 +419,6 @@ func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.Nod
 		case h.Books.HoldsFor(node): // Once it is retired, a refounding would not wait for it.
 			return needed("%q still holds quota from steward %q, until its reservations end", name, steward)
 		}
-	}
-	if p.Nodes[node].IsStandby() {
-		return s.checkStandbyUnneeded(ctx, p, node, stewards, order)
 	}
 	switch r, err := s.askWithin(ctx, askTimeout, node, question{Topic: topicEdge}); {
 	case err != nil && order.DiskLost:

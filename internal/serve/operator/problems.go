@@ -26,9 +26,7 @@ func findProblems(c *v1.GetClusterResponse, more ...edgeProblem) (problems []*v1
 		var names []string
 		var horizon time.Time
 		for _, e := range c.Edges {
-			// A standby's other faults cost callers nothing, and show as its edge's being unpaired.
-			spared := e.StandbyOf != "" && len(e.AwaitedBackups) == 0 && e.Health != v1.Health_HEALTH_DRAINING
-			if e.StewardMachine != kind.machines || spared || !kind.has(e) {
+			if e.StewardMachine != kind.machines || !kind.has(e) {
 				continue
 			}
 			names = append(names, e.Id)
@@ -65,7 +63,6 @@ func silent(nodes []*v1.EdgeSummary) []string {
 	for _, n := range nodes {
 		switch {
 		case n.Answers, n.Unasked, n.Health == v1.Health_HEALTH_OK, n.Health == v1.Health_HEALTH_FENCED:
-		case n.StandbyOf != "", n.Pair.GetLeader() == n.Id:
 		case n.StewardMachine:
 			machines = append(machines, n.Id)
 		default:
@@ -247,7 +244,7 @@ var edgeProblems = []edgeProblem{{
 	has:  func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_SILENT && e.Answers },
 	text: "These edges run, but are out of touch with a steward", cost: "They admit only from the quota that they hold.", critical: true,
 	remedy: fixed("Mend the network, or give the steward its leader back."),
-}, lostPair, {
+}, {
 	has: is(v1.Health_HEALTH_STOPPED), text: "These edges have been stopped", cost: "Their reservations stand, and their slack has been offered back.",
 	remedy: fixed("Start them, or remove them with 'headroom retire'."),
 }, {
@@ -286,13 +283,10 @@ func finishRemoval(names []string) string {
 const drainRemedy = "Renewals of the least important class are refused for as much as is needed, and nothing ends before its expiry. The first of several classes is always renewed. 'headroom link LINK' shows which edges hold it."
 
 func linkProblems(links []*v1.Link) (problems []*v1.Problem) {
-	var down, stranding, over, limited, full []string
+	var down, over, limited, full []string
 	for _, l := range links {
-		if l.Down && !l.Out {
+		if l.Down {
 			down = append(down, l.Id)
-		}
-		if l.Out && l.ReservedKbps > 0 {
-			stranding = append(stranding, l.Id)
 		}
 		switch {
 		case l.Unknown: // The edges that its steward awaits are the problem.
@@ -308,13 +302,6 @@ func linkProblems(links []*v1.Link) (problems []*v1.Problem) {
 		problems = append(problems, &v1.Problem{
 			Text:     "These links have been declared down: " + placement.SomeOf(down) + ". They admit and extend nothing, and what is still reserved on them is stranded.",
 			Remedy:   fmt.Sprintf("Once the fibre is mended, run 'headroom link-up %s'.", target(down, "LINK")),
-			Critical: true,
-		})
-	}
-	if len(stranding) > 0 {
-		problems = append(problems, &v1.Problem{
-			Text:     "Reservations are stranded on these links, which an outage covers: " + placement.SomeOf(stranding) + ". The links that they lack take nothing new of their class or a lesser one.",
-			Remedy:   fmt.Sprintf("'headroom link %s' shows which edges hold them. Release them, or make room on the way round.", target(stranding, "LINK")),
 			Critical: true,
 		})
 	}

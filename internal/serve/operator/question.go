@@ -14,7 +14,6 @@ import (
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -76,7 +75,6 @@ type question struct {
 
 	Debts            ledger.Debts `pb:"30" since:"6"`
 	AbandonedExports []string     `pb:"31" since:"6"`
-	Secret           proof.Secret `pb:"40" since:"6"`
 }
 
 type reply struct {
@@ -160,9 +158,7 @@ func (q question) readReply(encoded []byte, r *reply) error {
 }
 
 // SentTypes lists what this service sends to other nodes and to commands.
-func SentTypes() []any {
-	return []any{new(question), new(reply), new(basis), new(outageBasis), new(view.Uses)}
-}
+func SentTypes() []any { return []any{new(question), new(reply), new(basis), new(view.Uses)} }
 
 // unanswered is the failure of a question to reach a node, or of its reply to come back.
 type unanswered struct {
@@ -336,8 +332,7 @@ func (s *Service) aboutSteward(q question) reply {
 		r.Books = &books
 	case r.Leading && q.Topic == topicLink:
 		books.Edges = slices.DeleteFunc(books.Edges, func(e view.Standing) bool { return len(e.Condition.Refused) == 0 })
-		isOther := func(l view.Link) bool { return l.Link != q.Link }
-		books.Links, books.Borrowed = slices.DeleteFunc(books.Links, isOther), slices.DeleteFunc(books.Borrowed, isOther)
+		books.Links = slices.DeleteFunc(books.Links, func(l view.Link) bool { return l.Link != q.Link })
 		r.Books = &books
 	}
 	return r

@@ -227,8 +227,6 @@ func sharers(p *plan.Plan, steward unit.StewardID) []unit.NodeID {
 	for i := range p.Links {
 		if p.Links[i].Steward == steward {
 			nodes = append(nodes, p.Links[i].Sharers...)
-		} else if b := p.Links[i].Block(steward); b != nil {
-			nodes = append(nodes, b.Sharers...)
 		}
 	}
 	slices.Sort(nodes)

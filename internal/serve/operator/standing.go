@@ -30,11 +30,6 @@ type standing struct {
 
 	unwitnessed bool // It is fenced, and is the only voter of some steward.
 	ordered     bool // It has an order to end fences that is not carried out.
-
-	leader     *view.Edge // Set if it has a standby, and the half that leads has answered.
-	unled      bool       // The half that the stewards last heard lead was asked, and has not said that it does.
-	standby    bool       // It is one, and so has no accounts.
-	vouchedFor bool       // It is a standby that need not be asked.
 }
 
 func standingsOf(p *plan.Plan, stewards []heard) []standing {
@@ -66,7 +61,6 @@ func standingsOf(p *plan.Plan, stewards []heard) []standing {
 			}
 		}
 	}
-	vouchForStandbys(p, edges)
 	return edges
 }
 
@@ -75,7 +69,7 @@ func (s *standing) add(e view.Standing) {
 	if e.Closed {
 		s.closed++
 	}
-	s.quota += e.AtMost()
+	s.quota += e.Quota
 	s.horizon = max(s.horizon, e.Horizon)
 	s.fenced = s.fenced || e.Fenced
 	s.silent = s.silent || e.Silent
@@ -93,26 +87,18 @@ func (s *standing) add(e view.Standing) {
 }
 
 // answers reports whether the node is known to run.
-func (s *standing) answers() bool {
-	mayBeDead := s.OnStandby && s.Unpaired // The stewards hear only from the other half.
-	return !mayBeDead && (s.own != nil || s.accounts > 0 && !s.silent && !s.asked)
-}
+func (s *standing) answers() bool { return s.own != nil || s.accounts > 0 && !s.silent && !s.asked }
 
 // isUnclear reports whether the stewards' word leaves it open whether the node runs, or whether it admits.
-func (s *standing) isUnclear() bool {
-	return s.accounts == 0 && !s.vouchedFor || s.silent || s.leaderless || s.unled
-}
+func (s *standing) isUnclear() bool { return s.accounts == 0 || s.silent || s.leaderless }
 
 // worthAsking lists the nodes whose own word would add to the stewards', with those first of which least is known.
 func worthAsking(p *plan.Plan, edges []standing) []unit.NodeID {
-	var machines, unheard, fenced, unsure, pairs []unit.NodeID
+	var machines, unheard, fenced, unsure []unit.NodeID
 	for _, id := range mixed(p.Unretired()) {
 		switch e := &edges[id]; {
 		case p.Nodes[id].StewardMachine:
 			machines = append(machines, id)
-		case e.vouchedFor:
-		case e.standby:
-			pairs = append(pairs, p.Halves(id)...)
 		case e.accounts == 0, e.silent:
 			unheard = append(unheard, id)
 		case e.isFenced():
@@ -121,13 +107,12 @@ func worthAsking(p *plan.Plan, edges []standing) []unit.NodeID {
 			unsure = append(unsure, id)
 		}
 	}
-	return slices.Concat(machines, unheard, fenced, pairs, unsure)
+	return slices.Concat(machines, unheard, fenced, unsure)
 }
 
 // addOwnWords adds what a search has heard from the nodes themselves, which tells the dark from the stuck.
 func addOwnWords(f *search, edges []standing) {
-	doubtLeaders(f.p, f.words, edges)
-	for id, h := range leadersWords(f.p, f.words, edges) {
+	for id, h := range f.words {
 		e := &edges[id]
 		e.asked, e.otherRelease = e.isUnclear(), h.isOtherRelease()
 		if h.err != nil {
@@ -135,9 +120,6 @@ func addOwnWords(f *search, edges []standing) {
 		}
 		e.unwitnessed, e.ordered = h.Edge.Unwitnessed, h.Edge.EndingFences && len(h.Edge.Fences) > 0
 		e.InDoubt, e.Paths, e.FencedPaths = h.Edge.InDoubt, h.Edge.Paths, h.Edge.FencedPaths
-		if h.leadsPair() {
-			e.leader = h.Edge
-		}
 		if e.asked {
 			e.own = h.Edge
 			e.Release, e.Rejects = h.Release, h.Edge.Rejects
@@ -161,17 +143,12 @@ func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.Edg
 		QuotaKbps: float64(s.quota), Fenced: s.fenced, Awaited: s.awaited, Horizon: timestamp(s.horizon), Rejects: describeRejects(s.Rejects),
 		StewardMachine: n.StewardMachine, Unasked: s.isUnclear() && !s.asked, Forfeited: s.forfeited && s.holdsNothing(),
 	}
-	if out.Pair = s.describePair(p, id); n.IsStandby() {
-		out.StandbyOf = p.Nodes[*n.StandbyOf].Name
-	} else if out.Health == v1.Health_HEALTH_OK && p.WantsPair(id) && !out.Pair.Paired {
-		out.Health = v1.Health_HEALTH_UNPAIRED
-	}
-	if s.Release != "" && n.IsEdge() { // No other node has quota to fence.
+	if s.Release != "" && !n.StewardMachine { // Such a machine has no quota to fence.
 		out.PowerLoss = describePowerLoss(s.DiskTrusted)
 	}
 	if s.own != nil {
 		out.Answers, out.Waiting, out.AwaitedBackups, out.AwaitedHome = true, s.own.Waiting, nodeNames(p, s.own.Awaited), awaitedHome(p, s.own)
-		out.AdmitsNothing = n.IsEdge() && HindranceOf(s.own) != Unhindered
+		out.AdmitsNothing = !n.StewardMachine && HindranceOf(s.own) != Unhindered
 	} else if !s.silent {
 		out.AdmitsNothing = s.DiskStalled || s.ClockSuspect || s.unwitnessed || isFencedIn(s.FencedPaths, s.Paths)
 	}
@@ -198,7 +175,7 @@ func (s *standing) condition() v1.Health {
 		return v1.Health_HEALTH_LOG_FULL
 	case current && s.DiskStalled:
 		return v1.Health_HEALTH_DISK_STALLED
-	case s.own != nil && !s.own.Ready && !s.own.StandsBy():
+	case s.own != nil && !s.own.Ready:
 		return v1.Health_HEALTH_WAITING
 	case current && s.ClockSuspect:
 		return v1.Health_HEALTH_CLOCK_SUSPECT
@@ -209,7 +186,7 @@ func (s *standing) condition() v1.Health {
 	case s.isFenced():
 		return v1.Health_HEALTH_FENCED
 	case s.leaderless && s.own == nil:
-	case s.accounts > 0, s.vouchedFor, s.standby && s.own != nil:
+	case s.accounts > 0:
 		return v1.Health_HEALTH_OK
 	case s.own != nil && len(s.own.Accounts) == 0:
 		return v1.Health_HEALTH_OK // It has no paths, and so no stewards.

@@ -122,20 +122,9 @@ function showRefused({ mostRefused }) {
   byId("refusing").hidden = mostRefused.length === 0;
 }
 
-const outageState = ({ inForce, alarm, until }) => (!inForce ? "planned" : alarm && until ? "held down" : "in force");
-const dayAndTime = (stamp) => (stamp ? new Date(stamp).toLocaleString([], { dateStyle: "short", timeStyle: "short" }) : "–");
-
-function showOutages({ outages = [] }) {
-  fill("outages", ...outages.map((o) =>
-    row(cell(`${o.kind} ${o.name}`), figure(outageState(o)), cell(dayAndTime(o.from)), cell(dayAndTime(o.until)), cell(o.alarm ? `${o.author}: ${o.alarm}` : o.author))));
-  byId("outage-list").hidden = outages.length === 0;
-}
-
-const leaderOf = ({ pair }) => (pair?.leader ? `\nstandby: ${pair.standby}\nleader: ${pair.leader}` : "");
-
 function showEdges(edges) {
   fill("edge-counts", ...[...Map.groupBy(edges, health)].map(([name, group]) => element("li", {}, tile(name), `${count(group.length)} ${name}`)));
-  const edgeTile = (edge) => tile(health(edge), { title: labelled(`${edge.id}: ${health(edge)} ${edge.version}`.trim() + leaderOf(edge), edge) });
+  const edgeTile = (edge) => tile(health(edge), { title: labelled(`${edge.id}: ${health(edge)} ${edge.version}`.trim(), edge) });
   fill("regions", ...[...Map.groupBy(edges, (edge) => edge.region)].flatMap(([region, group]) =>
     [element("span", {}, region), element("div", { class: "tiles" }, ...group.map(edgeTile))]));
 }
@@ -155,7 +144,7 @@ function showRejects(cluster) {
 }
 
 function show(cluster, open) {
-  const { edges = [], machines = [] } = Object.groupBy(cluster.edges, (node) => (node.stewardMachine ? "machines" : node.standbyOf ? "standbys" : "edges"));
+  const { edges = [], machines = [] } = Object.groupBy(cluster.edges, (node) => (node.stewardMachine ? "machines" : "edges"));
   const stewards = counted(cluster.stewards.length, "steward") + (machines.length ? ` on ${counted(machines.length, "machine")}` : "");
   fill("summary", `${counted(edges.length, "edge")}, ${counted(cluster.linkCount, "link")}, ${stewards}. ` +
     `Topology version ${cluster.planVersion}. Seen from ${cluster.seenFrom} at ${time(cluster.gatheredAt)}.`);
@@ -163,7 +152,6 @@ function show(cluster, open) {
   showRejects(cluster);
   byId("nodes").hidden = cluster.cutOff; // it would show healthy nodes as dead; links come from their leaders, and are right from anywhere
   showLinks(cluster, open);
-  showOutages(cluster);
   showRefused(cluster);
   showEdges(edges);
   showMachines(machines, cluster.stewards);

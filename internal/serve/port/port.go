@@ -70,9 +70,6 @@ func (p *port) run(ctx context.Context) {
 	defer p.listener.Close()
 	defer context.AfterFunc(ctx, func() { _ = p.listener.Close() })()
 	for {
-		if p.tls != nil {
-			p.listener.AwaitHandshake()
-		}
 		conn, err := p.listener.Accept()
 		switch {
 		case err == nil:

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"slices"
 	"time"
 )
 
@@ -42,7 +41,7 @@ func (a *arrivals) read(bytes int) {
 	a.lastRead = a.spans[0].at
 	for len(a.spans) > 0 && a.spans[0].bytes <= bytes {
 		bytes -= a.spans[0].bytes
-		a.spans = slices.Delete(a.spans, 0, 1)
+		a.spans = a.spans[1:]
 	}
 	if bytes > 0 {
 		a.spans[0].bytes -= bytes

@@ -90,14 +90,6 @@ func (c *Call) RespondOK(body []byte) {
 	c.respond(&w)
 }
 
-// Relay is Respond for a response that is in HTTP/2's form already. The head and the trailers are names and values in turn, and the head
-// begins with the status. The trailers are nil if there are none. It keeps no reference to the body.
-func (c *Call) Relay(head []string, body []byte, trailers []string) {
-	w := responseWriter{head: head, trailers: trailers}
-	w.gather(body)
-	c.respond(&w)
-}
-
 func (c *Call) respond(w *responseWriter) {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
@@ -130,11 +122,10 @@ type responseWriter struct {
 	header   http.Header
 	bodiless bool
 
-	status   int
-	head     []string      // These are the headers as they stood at WriteHeader, until they are sent.
-	data     *bytes.Buffer // Nil when empty.
-	trailers []string      // These come before the ones in header. Nil when empty.
-	err      error
+	status int
+	head   []string      // These are the headers as they stood at WriteHeader, until they are sent.
+	data   *bytes.Buffer // Nil when empty.
+	err    error
 }
 
 func (w *responseWriter) Header() http.Header { return w.header }
@@ -169,17 +160,13 @@ func (w *responseWriter) Write(b []byte) (int, error) {
 	if w.WriteHeader(http.StatusOK); w.err != nil {
 		return 0, w.err
 	}
-	w.gather(b)
-	return len(b), nil
-}
-
-func (w *responseWriter) gather(b []byte) {
 	if len(b) > 0 && !w.bodiless {
 		if w.data == nil {
 			w.data = newBuffer()
 		}
 		w.data.Write(b)
 	}
+	return len(b), nil
 }
 
 // Flush waits only while the client is behind with earlier data. The next Write reports a failure.
@@ -197,7 +184,7 @@ func (w *responseWriter) handOver(c *Call, last bool) {
 		return
 	}
 	if last {
-		c.trailers = w.appendFields(w.trailers, true)
+		c.trailers = w.appendFields(nil, true)
 	}
 	if last && w.data == nil && c.trailers == nil { // A gRPC client heeds a status among the headers only if those end the response.
 		c.trailers, w.head = w.head, nil

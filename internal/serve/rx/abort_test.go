@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fiorix/go-diameter/v4/diam"
-	"google.golang.org/protobuf/proto"
 
 	v1 "headroom/api/headroomv1"
 )
@@ -112,87 +111,25 @@ func TestAnAbortWaitsForItsPeerAndIsRepeatedUntilAnswered(t *testing.T) {
 	})
 }
 
-// losing has the edge come back without a call, without the change that raised it from 80 to 580, or with all.
-func losing(t *testing.T, story func(w *world, p peer, loses string)) {
+func TestACallIsAbortedIfItsEdgeComesBackWithoutItOrItsLastChange(t *testing.T) {
 	for _, loses := range []string{"nothing", "the change", "the call"} {
 		inWorld(t, 1, func(w *world) {
 			w.Log("it loses", loses)
 			p := w.gateway().call()
 			books := map[string]map[string]fakeEntry{"the call": {}, "the change": maps.Clone(w.edge.book)}
-			w.pass(time.Second)
 			p.gets(diam.Success, p.AAR(theCall, media(2, 500, 500)))
 			books["nothing"] = w.edge.book
 			w.edge.become(dead)
 			w.pass(10 * time.Second)
 			p.hearsNothing()
 			w.edge.do(func() { w.edge.book, w.edge.fault = books[loses], fenced })
-			story(w, p, loses)
+			w.pass(longestBackoff)
+			if loses != "nothing" {
+				p.hearsAbort()
+			}
 			p.hearsNothing()
 		})
 	}
-}
-
-func TestACallOrAChangeThatItsEdgeLosesIsReservedAgainUntilItsExpiry(t *testing.T) {
-	losing(t, func(w *world, _ peer, _ string) {
-		before := w.edge.events[len(w.edge.events)-1].Reservation
-		w.pass(longestBackoff)
-		w.holds(580, 580)
-		after := proto.CloneOf(w.edge.book[before.Id].Reservation)
-		if after.Revision = before.Revision; !proto.Equal(before, after) {
-			w.Errorf("%v has come back as %v", before, after)
-		}
-	})
-}
-
-func TestAnUpdateBuildsOnWhatTheEdgeHasJustLost(t *testing.T) {
-	losing(t, func(w *world, p peer, _ string) {
-		p.gets(diam.Success, p.AAR(theCall, media(3, 20, 20)))
-		w.holds(600, 600)
-	})
-}
-
-func TestACallIsAbortedIfWhatItsEdgeHasLostFitsNoLonger(t *testing.T) {
-	losing(t, func(w *world, p peer, loses string) {
-		other := proto.CloneOf(w.edge.events[0].Reservation)
-		other.Id, other.Kbps = "other", fakeCapacity-100
-		w.edge.do(func() { w.edge.book[other.Id] = fakeEntry{Reservation: other} })
-		if w.pass(longestBackoff); loses != "nothing" {
-			p.hearsAbort()
-		}
-	})
-}
-
-// admitAgain restores the first call as a gateway would that has missed all of its changes.
-func (e *fakeEdge) admitAgain() {
-	for _, admit := range e.events[:directions] {
-		older := proto.CloneOf(admit.Reservation)
-		older.Revision = uint64(time.Now().Unix())
-		e.record(admit.Kind, fakeEntry{Reservation: older})
-	}
-}
-
-func TestOlderTermsThatAnotherGatewayRestoresHideNoLostChange(t *testing.T) {
-	losing(t, func(w *world, _ peer, _ string) {
-		w.edge.do(w.edge.admitAgain)
-		w.pass(longestBackoff)
-		w.holds(580, 580)
-	})
-}
-
-func TestALostChangeThatDidNotRenewOutranksOlderTerms(t *testing.T) {
-	inWorld(t, 1, func(w *world) {
-		p := w.gateway().call()
-		w.edge.become(giving)
-		p.gets(diam.Success, p.AAR(theCall, media(2, 500, 500)))
-		w.edge.become(dead)
-		w.pass(10 * time.Second)
-		w.edge.do(func() {
-			w.edge.fault = fenced
-			w.edge.admitAgain()
-		})
-		w.pass(longestBackoff)
-		w.holds(580, 580)
-	})
 }
 
 func TestADeadEdgesCallsAreAbortedOnlyOnceItsQuotaIsFreed(t *testing.T) {

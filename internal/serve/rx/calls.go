@@ -103,11 +103,7 @@ func (a *authorization) open(ctx context.Context, e *edge, subscriber netip.Addr
 // change sets the rates and renews the session, in one step. If it is refused, both stay as they were.
 func (a *authorization) change(ctx context.Context, e *edge) *result {
 	for {
-		known := a.table.stateOf(a.session)
-		before := known.restore(ctx, a.session.key, e.apply(ctx, both(a.session.key.get)))
-		if before.is(codes.Aborted) { // Another gateway has restored it first.
-			continue
-		}
+		before := e.apply(ctx, both(a.session.key.get))
 		if !before.ok() {
 			return a.fail(e, before)
 		}
@@ -115,7 +111,7 @@ func (a *authorization) change(ctx context.Context, e *edge) *result {
 		if refused != nil {
 			return refused
 		}
-		modify := a.session.key.modify(before, wanted)
+		modify := a.modify(before, wanted)
 		o := e.apply(ctx, append(modify, both(a.extend)...))
 		switch {
 		case o.ok() && o.terms() == wanted:
@@ -138,10 +134,10 @@ func (a *authorization) change(ctx context.Context, e *edge) *result {
 	}
 }
 
-func (k key) modify(before outcome, wanted terms) []*v1.Operation {
+func (a *authorization) modify(before outcome, wanted terms) []*v1.Operation {
 	return both(func(d direction) *v1.Operation {
 		return &v1.Operation{Call: &v1.Operation_Modify{Modify: &v1.ModifyRequest{
-			Id: k.id(d), Kbps: &wanted[d].kbps, Group: &wanted[d].group, Wait: durationpb.New(quotaWait),
+			Id: a.session.key.id(d), Kbps: &wanted[d].kbps, Group: &wanted[d].group, Wait: durationpb.New(quotaWait),
 			Revision: before.held[d].GetRevision(), Incarnation: new(before.held[d].GetIncarnation()),
 		}}}
 	})

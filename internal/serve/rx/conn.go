@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -95,12 +94,8 @@ func (c *conn) serve(ctx context.Context) {
 	_ = c.socket.Close() // Nothing is left to send.
 }
 
-// greetingSpread keeps gateways from answering one peer's greetings in the same instant, which can crash Kamailio 5.6.
-const greetingSpread = 20 * time.Millisecond
-
 // read returns why the connection must end.
 func (c *conn) read(ctx context.Context) error {
-	time.Sleep(rand.N(greetingSpread))
 	in := bufio.NewReaderSize(c.socket, maxMessageBytes)
 	c.heard = time.Now()
 	err := c.socket.SetReadDeadline(c.heard.Add(tick))

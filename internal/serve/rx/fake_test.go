@@ -227,7 +227,7 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 		}
 		e.book[id] = fakeEntry{}
 		return &v1.Result{Result: &v1.Result_Released{}}
-	case reserve != nil && live && (proto.Equal(reserve, entry.first) || reserve.Revision != 0):
+	case reserve != nil && live && proto.Equal(reserve, entry.first):
 		return &v1.Result{Result: &v1.Result_Admitted{Admitted: entry.Reservation}}
 	case reserve != nil && live:
 		return failure(codes.AlreadyExists)
@@ -236,7 +236,7 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 	case reserve != nil:
 		kind, entry = v1.Kind_KIND_ADMITTED, fakeEntry{&v1.Reservation{
 			Id: id, Path: reserve.Path, Kbps: reserve.Kbps, Group: reserve.Group, Class: reserve.Class, Owner: reserve.Owner,
-			Revision: reserve.Revision + 1, ExpiresAt: e.expiry(reserve.Ttl.AsDuration()),
+			Revision: 1, ExpiresAt: e.expiry(reserve.Ttl.AsDuration()),
 		}, reserve}
 	case !live && e.fault == fenced:
 		return failure(codes.DataLoss)
@@ -247,13 +247,9 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 	case modify != nil && modify.Revision != entry.Revision:
 		return failure(codes.Aborted)
 	case modify != nil:
-		entry.Kbps, entry.Group, entry.Revision = *modify.Kbps, *modify.Group, max(entry.Revision+1, uint64(time.Now().Unix()))
+		entry.Kbps, entry.Group, entry.Revision = *modify.Kbps, *modify.Group, entry.Revision+1
 	case e.fault == giving:
 		return rejected
-	case o.GetExtend().GetExpiresAt() != nil:
-		if until := o.GetExtend().GetExpiresAt().AsTime(); until.After(entry.ExpiresAt.AsTime()) {
-			entry.ExpiresAt = e.expiry(time.Until(until) + e.behind)
-		}
 	default:
 		entry.ExpiresAt = e.expiry(o.GetExtend().GetTtl().AsDuration())
 	}

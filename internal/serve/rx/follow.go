@@ -196,12 +196,11 @@ func (s *Server) note(e *edge, page interface{ GetOneTenant() bool }, r *v1.Rese
 		call.saw(d, r)
 		s.abort(call, stranded)
 	default:
-		isNews := kind == listed || r.Revision > call.legs[d].revision
 		call.saw(d, r)
 		switch {
-		case call.ended && (kind == listed || isNews && kind == v1.Kind_KIND_ADMITTED): // The edge may have lost the release with its disk.
+		case call.ended && kind == listed: // The edge may have lost the release with its disk.
 			call.owed.release = call.owed.release || call.owed.abort == nil
-		case !call.strayAfter.IsZero(), isNews && call.legs[d].isAheadOf(r):
+		case !call.strayAfter.IsZero(), kind == listed && r.Revision < call.legs[d].revision:
 			call.suspect(0)
 		case r.Stranded:
 			call.suspect(settlingTime)

@@ -2,8 +2,6 @@ package rx
 
 import (
 	"cmp"
-	"encoding/base64"
-	"encoding/binary"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -11,22 +9,19 @@ import (
 
 // A breakdown is kept as the name of its reservation's group, which is the one text that changes in a step with the rate.
 //
-//	rx-3w5E1x64sgQ.4 1=80+1+3,1,2r 2=2000,1,3=500
+//	rx-3w5e11264sgsf 1=80+1+3,1,2r 2=2000,1,3=500
 //
-// After the tag, the edition in base 36, and a ? if the call is forked, come the components. Each has its number, its rate, any RS and RR, and its flows.
+// After the tag, and a ? if the call is forked, come the components. Each has its number, its rate, any RS and RR, and its flows.
 // A flow has its number, an r for RTCP or an x once it is removed, and its rate unless that is the usual one.
-const tagPrefix, editionMark, forkMark = "rx-", ".", "?"
+const tagPrefix, forkMark = "rx-", "?"
 
 var useMarks = [...]string{forRTCP: "r", forNothing: "x"}
 
 // newTag is random, since the members of a group share their bandwidth and a peer chooses its Session-Ids.
-func newTag() string {
-	return tagPrefix + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(nil, rand.Uint64()))
-}
+func newTag() string { return tagPrefix + strconv.FormatUint(rand.Uint64(), 36) }
 
 func (b *breakdown) group() string {
 	text := append(make([]byte, 0, longestText), b.tag...)
-	text = strconv.AppendUint(append(text, editionMark...), b.edition, 36)
 	put := func(separator byte, n uint64) { text = strconv.AppendUint(append(text, separator), n, 10) }
 	if b.forked {
 		text = append(text, forkMark...)
@@ -55,23 +50,11 @@ func breakdownIn(group string) (b breakdown) {
 		return breakdown{tag: newTag()}
 	}
 	tag, shares, _ := strings.Cut(group, " ")
-	tag, b.forked = strings.CutSuffix(tag, forkMark)
-	tag, edition, _ := strings.Cut(tag, editionMark)
-	b.tag = tag
-	b.edition, _ = strconv.ParseUint(edition, 36, 32)
+	b.tag, b.forked = strings.CutSuffix(tag, forkMark)
 	for text := range strings.FieldsSeq(shares) {
 		b.shares = append(b.shares, shareIn(text))
 	}
 	return b
-}
-
-// supersedes reports whether a group is a later edition of another.
-func supersedes(group, other string) bool {
-	if group == other {
-		return false
-	}
-	later, earlier := breakdownIn(group), breakdownIn(other)
-	return later.tag == earlier.tag && later.edition > earlier.edition
 }
 
 func shareIn(text string) share {

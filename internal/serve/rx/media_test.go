@@ -84,7 +84,7 @@ func TestTheStatedNumbersOfComponentsFit(t *testing.T) {
 		if refused != nil {
 			t.Fatal(refused)
 		}
-		longestTag := newTag() + ".zy" // It has had over a thousand changes.
+		const longestTag = "rx-3w5e11264sgsf"
 		if got, refused := (terms{{group: longestTag}, {group: longestTag}}).after(w); refused != nil {
 			t.Errorf("got %v, %v", got, refused)
 		}

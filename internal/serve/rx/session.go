@@ -48,21 +48,9 @@ type state struct {
 
 // leg is what was last seen of one reservation.
 type leg struct {
-	listing uint32 // This is the edge's count of listings at the time.
-	live    bool
-
-	// These are its latest terms, which the edge may have lost since.
-	revision                  uint64
-	expires                   time.Time
-	kbps                      uint32
-	path, class, owner, group string
-}
-
-// isAheadOf reports whether a reservation lacks something that has been seen. One with a later revision, but
-// an earlier expiry or else an earlier edition, has been restored by a gateway that knew less.
-func (l *leg) isAheadOf(r *v1.Reservation) bool {
-	expires := r.GetExpiresAt().AsTime()
-	return r.GetRevision() < l.revision || expires.Before(l.expires) || expires.Equal(l.expires) && supersedes(l.group, r.GetGroup())
+	revision uint64
+	listing  uint32 // This is the edge's count of listings at the time.
+	live     bool
 }
 
 type debts struct {
@@ -86,11 +74,7 @@ func (s *session) place(e *edge) {
 }
 
 func (s *session) saw(d direction, r *v1.Reservation) {
-	l := &s.legs[d]
-	if l.listing, l.live = s.edge.listings, true; !l.isAheadOf(r) {
-		l.revision, l.expires, l.kbps = r.GetRevision(), r.GetExpiresAt().AsTime(), r.GetKbps()
-		l.path, l.class, l.owner, l.group = r.GetPath(), r.GetClass(), r.GetOwner(), r.GetGroup()
-	}
+	s.legs[d] = leg{revision: max(s.legs[d].revision, r.GetRevision()), listing: s.edge.listings, live: true}
 	s.lastsUntil(r.GetExpiresAt().AsTime())
 	if s.located != nil {
 		close(s.located)

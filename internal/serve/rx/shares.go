@@ -9,10 +9,9 @@ import (
 // breakdown is what one reservation's rate is made of. An update names only what changes, so whichever gateway
 // gets it must know the rest. group.go keeps that in the reservation itself.
 type breakdown struct {
-	tag     string // No other reservation has the same.
-	edition uint64 // It counts the changes. Revisions cannot order those, since a restoration takes a new one.
-	forked  bool   // The call rings in several places, and these are the most that any of them has asked for.
-	shares  []share
+	tag    string // No other reservation has the same.
+	forked bool   // The call rings in several places, and these are the most that any of them has asked for.
+	shares []share
 }
 
 // share is what one component takes of one direction.
@@ -152,9 +151,6 @@ func (t terms) after(w *wish) (terms, *result) {
 		b := breakdownIn(t[d].group)
 		if refused := b.apply(w, d); refused != nil {
 			return t, refused
-		}
-		if b.group() != t[d].group {
-			b.edition++
 		}
 		t[d].kbps, t[d].group = uint32(b.total()), b.group()
 		switch {

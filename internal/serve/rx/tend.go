@@ -1,7 +1,6 @@
 package rx
 
 import (
-	"context"
 	"time"
 
 	"github.com/fiorix/go-diameter/v4/diam/avp"
@@ -19,7 +18,7 @@ const (
 	stranded    cause = "stranded"    // A link under it is cut, and there is no room on another route.
 	expired     cause = "expired"     // Its lifetime is over.
 	released    cause = "released"    // Somebody other than its peer released it.
-	lost        cause = "lost"        // Its edge has lost the quota for it, or has lost it or a change and refuses that now.
+	lost        cause = "lost"        // Its edge has lost it, a change to it, or the quota for it.
 	unconfirmed cause = "unconfirmed" // Its edge did not answer a request that may have taken effect.
 )
 
@@ -65,9 +64,6 @@ func (s *Server) tend(call *session) {
 // So neither a late event nor the gateway's own clock can end a call that an edge vouches for.
 func (s *Server) check(call *session, known state) {
 	o := known.edge.applyOnce(both(call.key.get))
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	o = known.restore(ctx, call.key, o)
 	s.table.mu.Lock()
 	defer s.table.mu.Unlock()
 	switch {
@@ -83,6 +79,8 @@ func (s *Server) check(call *session, known state) {
 		call.owed.release = true // A peer need not answer for a session that it never had.
 	case o.held[up].GetStranded(), o.held[down].GetStranded():
 		s.abort(call, stranded)
+	case o.held[up].GetRevision() < known.legs[up].revision, o.held[down].GetRevision() < known.legs[down].revision:
+		s.abort(call, lost)
 	default:
 		call.strayAfter, call.expires = time.Time{}, o.expires()
 	}

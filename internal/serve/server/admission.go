@@ -38,7 +38,6 @@ func (a *admission) register(s *rpc.Server, r routes) {
 	serveOperation(a, s, r, v1.AdmissionService_Release_FullMethodName, releaseRequest, releaseResponse)
 	serveOperation(a, s, r, v1.AdmissionService_Extend_FullMethodName, extendRequest, extendResponse)
 	serveOperation(a, s, r, v1.AdmissionService_Modify_FullMethodName, modifyRequest, modifyResponse)
-	serveOperation(a, s, r, v1.AdmissionService_Hint_FullMethodName, hintRequest, hintResponse)
 	serveOperation(a, s, r, v1.AdmissionService_Get_FullMethodName, getRequest, getResponse)
 	servePages(a, s, r, v1.AdmissionService_List_FullMethodName, listRequest, listResponse)
 	servePages(a, s, r, v1.AdmissionService_ListEvents_FullMethodName, listEventsRequest, listEventsResponse)
@@ -67,14 +66,13 @@ func begun(serve rpc.Quick) rpc.Quick {
 
 // serveOperation serves a method whose messages are small enough for a shortcut.
 func serveOperation[Q, A any](a *admission, s *rpc.Server, r routes, name string, convert converter[Q], respond func(*call.Answer) *A) {
-	method := newUnaryMethod(a, name, convert, respond)
-	serve := method.serveGRPC
+	serve := quick(a, convert, respond)
 	if name == v1.AdmissionService_Modify_FullMethodName {
 		serve = begun(serve)
 	}
 	s.RegisterQuick(name, serve)
-	forClients(r, name, method.serveConnect, options)
-	r.shortcuts.methods[name] = shortcut{name, method.serveHTTP1, method.serveHTTP2}
+	forClients(r, name, blocking(a, convert, respond), options)
+	r.shortcuts.methods[name] = newShortcut(a, name, convert, respond)
 }
 
 // prepare completes a caller's request. Unless the answer is nil, the node must not be given it.

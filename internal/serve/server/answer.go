@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
@@ -29,7 +28,6 @@ var errorCodes = [call.Outcomes]codes.Code{
 	call.OutOfRange:  codes.OutOfRange,
 	call.Outdated:    codes.Aborted,
 	call.Denied:      codes.PermissionDenied,
-	call.NotLeader:   codes.Unavailable,
 	call.Aborted:     codes.Aborted,
 }
 
@@ -63,18 +61,12 @@ var kinds = [...]v1.Kind{
 	call.Dropped:  v1.Kind_KIND_DROPPED,
 }
 
-// These are shared by every release and every hint, as they are only read.
-var (
-	released = &v1.Result{Result: &v1.Result_Released{Released: &v1.ReleaseResponse{}}}
-	hinted   = &v1.Result{Result: &v1.Result_Hinted{Hinted: &v1.HintResponse{}}}
-)
+// released is shared by every release, as it is only read.
+var released = &v1.Result{Result: &v1.Result_Released{Released: &v1.ReleaseResponse{}}}
 
 func failed(a *call.Answer) bool { return a.Outcome > call.Rejected }
 
 func cause(a *call.Answer) string {
-	if a.Outcome == call.NotLeader { // Callers know it by its words.
-		return api.NotLeader
-	}
 	return strings.ToValidUTF8(a.Cause[:min(len(a.Cause), maxCauseBytes)], "\uFFFD")
 }
 
@@ -160,8 +152,6 @@ func outdated(a *call.Answer) *bool {
 
 func releaseResponse(*call.Answer) *v1.ReleaseResponse { return released.GetReleased() }
 
-func hintResponse(*call.Answer) *v1.HintResponse { return hinted.GetHinted() }
-
 func getResponse(a *call.Answer) *v1.GetResponse {
 	return &v1.GetResponse{Reservation: reservation(&a.Reservation, a.Plan)}
 }
@@ -195,8 +185,6 @@ func (b *batch) result(op call.Op, a *call.Answer) *v1.Result {
 		return &v1.Result{Result: &v1.Result_Rejected{Rejected: rejection(a)}}
 	case op == call.Release:
 		return released
-	case op == call.Hint:
-		return hinted
 	case op == call.Get:
 		return &v1.Result{Result: &v1.Result_Reservation{Reservation: reservation(&a.Reservation, a.Plan)}}
 	}

@@ -51,11 +51,7 @@ func (a *admission) quickBatch(c *rpc.Call, request []byte) {
 	}
 	g := a.newBatchGroup(c.Context())
 	g.addOwned(m, func(b *batch) {
-		if missedLeader(&b.response) {
-			c.Fail(api.ErrNotLeader)
-		} else {
-			c.Reply(&b.response)
-		}
+		c.Reply(&b.response)
 		b.recycle()
 	})
 	g.submit()
@@ -111,9 +107,6 @@ func (a *admission) blockingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.
 	if err := wait(ctx, answered); err != nil {
 		return nil, err
 	}
-	if missedLeader(&b.response) {
-		return nil, api.ErrNotLeader
-	}
 	return &b.response, nil
 }
 
@@ -138,8 +131,8 @@ type slot struct {
 	op    call.Op
 }
 
-func (a *admission) newBatchGroup(ctx context.Context) batchGroup {
-	return batchGroup{service: a, caller: callerOf(ctx), conn: intake.FromContext(ctx), requests: requestLists.Get().(*[]call.Request)}
+func (a *admission) newBatchGroup(ctx context.Context) *batchGroup {
+	return &batchGroup{service: a, caller: callerOf(ctx), conn: intake.FromContext(ctx), requests: requestLists.Get().(*[]call.Request)}
 }
 
 // add takes a batch that checkBatch has passed. Its done is not called before submit.
@@ -234,9 +227,6 @@ func (p *piece) Answer(i int, a *call.Answer) {
 	s := p.slots[i]
 	p.slots[i] = slot{} // A batch that waits must not keep the group's others in memory.
 	b := s.batch
-	if a.Outcome == call.NotLeader && p.stream != nil { // Nothing later may overtake it, should the lead come back.
-		p.stream.end(api.ErrNotLeader)
-	}
 	if s.op == call.Atomic {
 		b.takeAtomic(a)
 	} else {

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"crypto/subtle"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -50,11 +49,8 @@ func roleFor(path string) plan.Role {
 	case v1.AdmissionService_Get_FullMethodName, v1.AdmissionService_List_FullMethodName,
 		v1.AdmissionService_ListEvents_FullMethodName, v1.AdmissionService_WatchEvents_FullMethodName, v1.AdmissionService_ListRejections_FullMethodName:
 		return plan.RoleRead
-	case v1.AdminService_SetLinkState_FullMethodName, v1.AdminService_GetBasis_FullMethodName, v1.AdminService_GetPlan_FullMethodName,
-		v1.AdminService_GetUse_FullMethodName, v1.AdminService_GetOutages_FullMethodName, v1.AdminService_ChangeOutages_FullMethodName:
+	case v1.AdminService_SetLinkState_FullMethodName, v1.AdminService_GetBasis_FullMethodName, v1.AdminService_GetPlan_FullMethodName:
 		return plan.RoleOperate
-	case v1.StatusService_ReportExport_FullMethodName:
-		return plan.RoleExport
 	}
 	switch serviceOf(path) {
 	case v1.AdmissionService_ServiceDesc.ServiceName:
@@ -73,11 +69,9 @@ type guard struct {
 	log                       *slog.Logger
 	planNews                  planNews
 	addressee                 addressee
-	half                      *half
 	parties                   *parties
 
-	keyring  atomic.Pointer[keyring]
-	keyrings atomic.Uint64 // So many have been made.
+	keyring atomic.Pointer[keyring]
 	// stranger stands for every caller without a valid token. On loopback it may reserve for the default tenant, and otherwise it has no role.
 	stranger caller
 	rescuer  caller // It has the token of a rescue, which is in no plan.
@@ -87,7 +81,6 @@ type guard struct {
 // tells nothing of the token.
 type keyring struct {
 	plan    *plan.Plan
-	serial  uint64
 	callers map[pki.Digest]*caller
 }
 
@@ -105,23 +98,19 @@ func newGuard(c *Config, parties *parties) *guard {
 	return g
 }
 
-func (g *guard) currentKeyring() *keyring {
+func (g *guard) identify(token string, need plan.Role) *caller {
+	if token == "" {
+		return &g.stranger
+	}
 	k := g.keyring.Load()
 	if p := g.plan(); k.plan != p {
-		k = &keyring{p, g.keyrings.Add(1), map[pki.Digest]*caller{}}
+		k = &keyring{p, map[pki.Digest]*caller{}}
 		for _, t := range p.Keyring(string(g.adminDigest), string(g.clientDigest)) {
 			k.callers[pki.Digest(t.Digest)] = &caller{Token: t, party: g.parties.of(t), refusals: intake.SparseLog{Log: g.log}}
 		}
 		g.keyring.Store(k)
 	}
-	return k
-}
-
-func (g *guard) identify(token string, need plan.Role) *caller {
-	if token == "" {
-		return &g.stranger
-	}
-	k, digest := g.currentKeyring(), pki.DigestOf(token)
+	digest := pki.DigestOf(token)
 	if who := k.callers[digest]; who != nil {
 		return who
 	}
@@ -129,27 +118,6 @@ func (g *guard) identify(token string, need plan.Role) *caller {
 		return &g.rescuer
 	}
 	return &g.stranger
-}
-
-// shownToken is whose a header was under one plan.
-type shownToken struct {
-	authorization []byte
-	keyring       uint64 // A serial keeps no old plan in memory.
-	caller        *caller
-}
-
-// identifyOn spares a connection the digest of a token that it shows again and again. A proxy's
-// connection carries many callers' tokens, so the time that they take to compare must tell nothing.
-func (g *guard) identifyOn(conn *intake.Conn, authorization string, need plan.Role) *caller {
-	keyring := g.currentKeyring().serial
-	if last, ok := conn.Shown.Load().(*shownToken); ok && last.keyring == keyring && subtle.ConstantTimeCompare(last.authorization, []byte(authorization)) == 1 {
-		return last.caller
-	}
-	who := g.identify(bearerToken(authorization), need)
-	if who != &g.stranger && who != &g.rescuer { // The plan alone does not say who those are.
-		conn.Shown.Store(&shownToken{[]byte(authorization), keyring, who})
-	}
-	return who
 }
 
 func isForOperators(need plan.Role) bool { return need == plan.RoleAdmin || need == plan.RoleOperate }
@@ -172,17 +140,17 @@ func (g *guard) admit(ctx context.Context, path string, header func(name string)
 	if err != nil {
 		return nil, err
 	}
-	return who.calls(ctx), cmp.Or(g.addressee.check(header), g.half.check(path))
+	return who.calls(ctx), g.addressee.check(header)
 }
 
 // recognize returns the caller if check is sure to pass a call, and otherwise nil. Either way, from now
 // on the call's connection counts against the party of any valid token that it has shown.
 func (g *guard) recognize(ctx context.Context, path, authorization string) *caller {
-	conn, need := intake.FromContext(ctx), roleFor(path)
-	who := g.identifyOn(conn, authorization, need)
+	token, need := bearerToken(authorization), roleFor(path)
+	who := g.identify(token, need)
 	sure := who.mayCall(path, need) && (authorization == "" || who != &g.stranger && g.planNews.known.Load())
 	if who != &g.stranger || sure && need != plan.RoleNone {
-		conn.Join(who.party.Party)
+		intake.FromContext(ctx).Join(who.party.Party)
 	}
 	if !sure {
 		return nil

@@ -36,7 +36,7 @@ func TestOffLoopbackNeedsTLS(t *testing.T) {
 
 func (s *stub) addTokens() {
 	s.changePlan(func(p *plan.Plan) {
-		for _, role := range []plan.Role{plan.RoleRead, plan.RoleReserve, plan.RoleExport, plan.RoleAdmin} {
+		for _, role := range []plan.Role{plan.RoleRead, plan.RoleReserve, plan.RoleAdmin} {
 			p.Tokens = append(p.Tokens, plan.Token{Name: "named-" + role.String(), Role: role, Digest: string(pki.DigestOf("secret-" + role.String()))})
 		}
 	})
@@ -60,7 +60,6 @@ func neededRoles() map[string]plan.Role {
 	for _, read := range []string{"Get", "List", "ListEvents", "WatchEvents", "ListRejections"} {
 		needs["/headroom.v1.AdmissionService/"+read] = plan.RoleRead
 	}
-	needs[v1.StatusService_ReportExport_FullMethodName] = plan.RoleExport
 	return needs
 }
 
@@ -93,7 +92,7 @@ func TestEveryMethodHoldsEveryTokenToItsRole(t *testing.T) {
 		f.node.addTokens()
 		for token, role := range map[string]plan.Role{
 			"": plan.RoleNone, "wrong": plan.RoleNone, "client": plan.RoleReserve, "admin": plan.RoleAdmin,
-			"secret-read": plan.RoleRead, "secret-reserve": plan.RoleReserve, "secret-export": plan.RoleExport, "secret-admin": plan.RoleAdmin,
+			"secret-read": plan.RoleRead, "secret-reserve": plan.RoleReserve, "secret-admin": plan.RoleAdmin,
 		} {
 			refusal := codes.PermissionDenied
 			if role == plan.RoleNone {
@@ -104,7 +103,7 @@ func TestEveryMethodHoldsEveryTokenToItsRole(t *testing.T) {
 			}
 			for method, need := range neededRoles() {
 				want := codes.OK
-				if reads := need == plan.RoleRead && role != plan.RoleNone; !reads && role != need && role != plan.RoleAdmin {
+				if role < need {
 					want = refusal
 				}
 				before := len(f.node.await(0))
@@ -128,7 +127,7 @@ func TestEveryMethodHoldsEveryTokenToItsRole(t *testing.T) {
 func TestARescueTokenServesOperatorsAndReservesNothing(t *testing.T) {
 	f := startTLS(t)
 	for method, need := range neededRoles() {
-		if got := f.verdicts(method, "rescue"); slices.Contains(got, codes.Unauthenticated) == (need != plan.RoleReserve && need != plan.RoleExport) {
+		if got := f.verdicts(method, "rescue"); slices.Contains(got, codes.Unauthenticated) == (need != plan.RoleReserve) {
 			t.Errorf("%s: got %v", method, got)
 		}
 	}

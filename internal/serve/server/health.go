@@ -28,17 +28,15 @@ const (
 )
 
 // health says whether the edge can admit. One that is cut off still can, and so can one with a steward away. One that is draining counts as
-// healthy too, since callers must still reach it to release. Of a pair, only the half that leads is healthy.
+// healthy too, since callers must still reach it to release.
 type health struct {
 	healthpb.UnimplementedHealthServer
 	backend  Backend
-	half     *half
 	stopping context.Context
 
 	watchers atomic.Int32
 	mu       sync.Mutex
 	looked   time.Time
-	during   <-chan struct{} // The lead was this at that look.
 	seen     healthpb.HealthCheckResponse_ServingStatus
 }
 
@@ -74,11 +72,11 @@ func (h *health) status() healthpb.HealthCheckResponse_ServingStatus {
 	return healthpb.HealthCheckResponse_SERVING
 }
 
-func (h *health) recentStatus(during <-chan struct{}) healthpb.HealthCheckResponse_ServingStatus {
+func (h *health) recentStatus() healthpb.HealthCheckResponse_ServingStatus {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if time.Since(h.looked) >= healthPoll/2 || h.stopping.Err() != nil || h.during != during {
-		h.seen, h.looked, h.during = h.status(), time.Now(), during
+	if time.Since(h.looked) >= healthPoll/2 || h.stopping.Err() != nil {
+		h.seen, h.looked = h.status(), time.Now()
 	}
 	return h.seen
 }
@@ -108,9 +106,8 @@ func (h *health) Watch(r *healthpb.HealthCheckRequest, stream healthpb.Health_Wa
 	r.Reset() // A stranger's request may be large.
 	for {
 		stopping, now := h.stopping.Err() != nil, healthpb.HealthCheckResponse_SERVICE_UNKNOWN
-		_, leadChanged := h.half.lead.get()
 		if known {
-			now = h.recentStatus(leadChanged)
+			now = h.recentStatus()
 		}
 		if now != last {
 			last = now
@@ -123,7 +120,6 @@ func (h *health) Watch(r *healthpb.HealthCheckRequest, stream healthpb.Health_Wa
 		}
 		select {
 		case <-time.After(healthPoll):
-		case <-leadChanged:
 		case <-h.stopping.Done():
 		case <-stream.Context().Done():
 			return status.FromContextError(stream.Context().Err()).Err()

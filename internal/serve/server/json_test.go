@@ -30,13 +30,11 @@ func TestJSONShapes(t *testing.T) {
 	sameJSON(t, body, `{"admitted":`+reservation+`,"expiresIn":"0s"}`)
 	_, body = f.post("Release", `{"id":"r1"}`)
 	sameJSON(t, body, `{}`)
-	_, body = f.post("Hint", `{"id":"r1","path":"iptv","kbps":1}`)
-	sameJSON(t, body, `{}`)
 	_, body = f.post("List", ``)
 	sameJSON(t, body, `{"reservations":[],"nextPageToken":"","incomplete":false,"unansweredEdges":[],"eventCursor":""}`)
 	_, body = f.post("Batch", `{"operations":[{"reserve":`+goodReserve+`},{},{"release":{"id":"r1"}}]}`)
 	sameJSON(t, body, `{"results":[{"admitted":`+reservation+`},
-		{"error":{"code":3,"message":"an operation needs one of reserve, release, extend, modify, get and hint"}},{"released":{}}]}`)
+		{"error":{"code":3,"message":"an operation needs one of reserve, release, extend, modify and get"}},{"released":{}}]}`)
 
 	f.node.answerWith(func(call.Request) call.Answer {
 		return call.Answer{Outcome: call.Rejected, Reason: call.QuotaOnItsWay, Link: "core-1", RetryAfter: 20 * time.Millisecond}
@@ -85,7 +83,6 @@ func TestRequestsReachTheEdgeAsGiven(t *testing.T) {
 		{"Modify", `{"id":"r1","kbps":1,"revision":"9"}`, call.Request{Op: call.Modify, ID: "r1", Rate: 1, Revision: 9}},
 		{"Release", `{"id":"r1","revision":"9"}`, call.Request{Op: call.Release, ID: "r1", Revision: 9}},
 		{"Reserve", `{"id":"r1","path":"p","kbps":1,"ttl":"1s","revision":"9"}`, call.Request{Op: call.Reserve, ID: "r1", Path: "p", Rate: 1, TTL: time.Second, Revision: 9}},
-		{"Hint", `{"id":"r1","links":["a"],"kbps":1,"class":"c","group":"g","owner":"o"}`, call.Request{Op: call.Hint, ID: "r1", Links: []string{"a"}, Rate: 1, Class: "c", Group: "g", Owner: "o"}},
 		{"Modify", `{"id":"r1","path":"call"}`, call.Request{Op: call.Modify, ID: "r1", Path: "call"}},
 		{"Reserve", `{"id":"\ud83d\udcfa","path":"iptv","ttl":"1s","class":"tv","group":"g","owner":"o","wait":"0.2s",
 			"options":[{"kbps":9},{"path":"alt","group":"h"},{"links":["a"]}]}`, call.Request{

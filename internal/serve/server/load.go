@@ -89,7 +89,6 @@ type pendingCall struct {
 	counter *intake.Share // This is the party's count that includes load.
 	mayWait bool
 	decides bool // Background work makes way for it.
-	urgent  bool // So do other parties' floods.
 	started time.Time
 	waited  bool // It was not decided at once, so its time says nothing of the edge's speed.
 }
@@ -115,7 +114,6 @@ func (p *pendingCall) begin(requests []call.Request) {
 	if p.decides {
 		a.background.beginDeciding()
 		a.contest.note(p.party)
-		p.urgent = p.conn.BeginUrgent(p.party.Party)
 	}
 	p.conn.BeginWork()
 	p.started = time.Now()
@@ -125,7 +123,6 @@ func (p *pendingCall) roomToWait() bool { return p.party.waitingLoad.Fits(p.load
 
 // setAside counts the call among those that wait, and reports whether that is news.
 func (p *pendingCall) setAside() bool {
-	p.endUrgent()
 	if p.counter == p.party.waitingLoad || !p.roomToWait() {
 		return false
 	}
@@ -133,13 +130,6 @@ func (p *pendingCall) setAside() bool {
 	p.counter = p.party.waitingLoad
 	p.counter.Add(p.load)
 	return true
-}
-
-func (p *pendingCall) endUrgent() {
-	if p.urgent {
-		p.urgent = false
-		p.conn.EndUrgent()
-	}
 }
 
 // note counts one of the node's answers.
@@ -150,7 +140,6 @@ func (p *pendingCall) note(op call.Op, a *call.Answer) {
 
 // end follows the last answer.
 func (p *pendingCall) end() {
-	p.endUrgent()
 	p.counter.Add(-p.load)
 	if p.decides {
 		p.service.background.endDeciding()

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"context"
-
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/serve/operator"
 	"headroom/internal/serve/rpc"
@@ -14,9 +12,7 @@ func (r routes) operator(s *rpc.Server, o *operator.Service) {
 	serveLong(s, r, v1.StatusService_GetCluster_FullMethodName, clusterReads, operator.Front(o, v1.StatusService_GetCluster_FullMethodName, o.GetCluster))
 	serveLong(s, r, v1.StatusService_GetLink_FullMethodName, linkReads, operator.Front(o, v1.StatusService_GetLink_FullMethodName, o.GetLink))
 	serveLong(s, r, v1.StatusService_GetEdge_FullMethodName, edgeReads, operator.Front(o, v1.StatusService_GetEdge_FullMethodName, o.GetEdge))
-	serveLong(s, r, v1.StatusService_ReportExport_FullMethodName, edgeReads, func(ctx context.Context, report *v1.ReportExportRequest) (*v1.ReportExportResponse, error) {
-		return o.HearOfExport(callerOf(ctx).Name, report)
-	})
+	serveLong(s, r, v1.StatusService_ReportExport_FullMethodName, edgeReads, o.ReportExport)
 	forAdmin(r, o, v1.AdminService_GetPlan_FullMethodName, o.GetPlan)
 	forAdmin(r, o, v1.AdminService_GetBasis_FullMethodName, o.GetBasis)
 	forAdmin(r, o, v1.AdminService_ProposePlan_FullMethodName, o.ProposePlan)
@@ -24,9 +20,6 @@ func (r routes) operator(s *rpc.Server, o *operator.Service) {
 	forAdmin(r, o, v1.AdminService_Forfeit_FullMethodName, o.Forfeit)
 	forAdmin(r, o, v1.AdminService_Attest_FullMethodName, o.Attest)
 	forAdmin(r, o, v1.AdminService_GetUse_FullMethodName, o.GetUse)
-	forAdmin(r, o, v1.AdminService_GetLoads_FullMethodName, o.GetLoads)
 	forAdmin(r, o, v1.AdminService_SetLinkState_FullMethodName, o.SetLinkState)
-	forAdmin(r, o, v1.AdminService_GetOutages_FullMethodName, o.GetOutages)
-	forAdmin(r, o, v1.AdminService_ChangeOutages_FullMethodName, o.ChangeOutages)
 	forAdmin(r, o, v1.AdminService_EndFences_FullMethodName, o.EndFences)
 }

@@ -22,8 +22,7 @@ import (
 type readKind int
 
 const (
-	pageReads  readKind = iota
-	watchReads          // These are by watchers that are behind.
+	pageReads readKind = iota
 	directoryReads
 	clusterReads
 	linkReads
@@ -35,7 +34,6 @@ const (
 // holding nothing, so no number of them can use up the load that admits need.
 var readsAtOnce = [readKinds]int64{
 	pageReads:      8,
-	watchReads:     8,
 	directoryReads: 2,
 	clusterReads:   2, // Each answer takes megabytes in a large fleet.
 	linkReads:      8,

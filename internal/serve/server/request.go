@@ -78,13 +78,6 @@ func reserveRequest(r *call.Request, m *v1.ReserveRequest) flaw {
 	return cmp.Or(withChoices(r, m.Options, m.Wait), withLinksKey(r, m.LinksKey))
 }
 
-func hintRequest(r *call.Request, m *v1.HintRequest) flaw {
-	r.Op, r.ID, r.Path, r.Links, r.Rate = call.Hint, m.GetId(), m.GetPath(), m.GetLinks(), unit.Kbps(m.GetKbps())
-	r.Class, r.Group, r.Owner = m.GetClass(), m.GetGroup(), m.GetOwner()
-	nameTenant(r, m.GetTenant(), m.GetTenant() != "")
-	return sized(r)
-}
-
 func releaseRequest(r *call.Request, m *v1.ReleaseRequest) flaw {
 	r.Op, r.ID, r.Revision = call.Release, m.GetId(), call.Revision(m.GetRevision())
 	nameTenant(r, m.GetTenant(), m.GetTenant() != "")
@@ -182,11 +175,9 @@ func operationRequest(r *call.Request, op *v1.Operation) flaw {
 		return extendRequest(r, m.Extend)
 	case *v1.Operation_Modify:
 		return modifyRequest(r, m.Modify)
-	case *v1.Operation_Hint:
-		return hintRequest(r, m.Hint)
 	case *v1.Operation_Get:
 		return getRequest(r, m.Get)
 	}
 	r.AllTenants = true
-	return "an operation needs one of reserve, release, extend, modify, get and hint"
+	return "an operation needs one of reserve, release, extend, modify and get"
 }

@@ -75,10 +75,13 @@ func awaitTurn(ctx context.Context, method string) {
 	}
 }
 
-var options = connect.WithHandlerOptions(
-	connect.WithCodec(message.JSON("json")),
-	connect.WithCodec(message.JSON("json; charset=utf-8")),
-	connect.WithCompressMinBytes(math.MaxInt), // Compressing responses would take the one core from admissions.
+var (
+	options = connect.WithHandlerOptions(
+		connect.WithCodec(message.JSON("json")),
+		connect.WithCodec(message.JSON("json; charset=utf-8")),
+		connect.WithCompressMinBytes(math.MaxInt), // Compressing responses would take the one core from admissions.
+	)
+	errorWriter = connect.NewErrorWriter(options)
 )
 
 func unary[Q, A any](name string, method func(context.Context, *Q) (*A, error), maxBytes int, codecs connect.HandlerOption) http.Handler {
@@ -179,5 +182,5 @@ func connectError(err error) error {
 }
 
 func refuse(w http.ResponseWriter, r *http.Request, err error) {
-	message.WriteError(w, r, connectError(err))
+	_ = errorWriter.Write(w, r, connectError(err)) // It fails only if the caller has gone.
 }

@@ -32,7 +32,6 @@ import (
 // Config is what a server needs.
 type Config struct {
 	Backend Backend
-	Lead    *Lead // It may be nil for a node that never has a partner.
 	// With TLS, every caller but a health check needs a token. Without it the server speaks plain text and
 	// asks for a token only for admin calls, which is allowed only on loopback.
 	TLS *tls.Config
@@ -83,7 +82,6 @@ func New(c Config) (*Server, error) {
 	s.operator.Log, s.operator.Pause = c.Log, pause
 	s.operator.KeepExportsIn(c.ExportsFile)
 	s.stopping, s.stop = context.WithCancel(context.Background())
-	guard.half = &half{backend: c.Backend, lead: cmp.Or(c.Lead, new(Lead)), stopping: s.stopping}
 	registry := metrics.New(c.Backend, c.Backend.Traffic, c.CertExpires, pause)
 	if c.Timings != nil {
 		registry.Add(c.Timings)
@@ -91,7 +89,7 @@ func New(c Config) (*Server, error) {
 	admission := &admission{backend: c.Backend, guard: guard, calls: registry.Calls, stopping: s.stopping, background: background}
 	admission.longestHold = cmp.Or(c.longestHold, longestHold)
 	admission.rejections = newRejections(limits.rejections)
-	health := &health{backend: c.Backend, half: guard.half, stopping: s.stopping}
+	health := &health{backend: c.Backend, stopping: s.stopping}
 	routes := routes{http.NewServeMux(), guard, shortcuts{guard, map[string]shortcut{}}}
 	web := inStints(guard.againstBrowsers(routes.mux))
 
@@ -123,7 +121,6 @@ func New(c Config) (*Server, error) {
 	admission.register(s.http2, routes)
 	routes.operator(s.http2, s.operator)
 	routes.directory(s.http2, c.Backend, parties.operators.readers)
-	guard.half.register(s.http2, routes)
 	routes.health(health)
 	routes.mux.Handle("GET /metrics", guard.protect("/metrics", registry.Handler()))
 	routes.mux.Handle("GET /targets", guard.protect("/targets", &targets{plan: c.Backend.Plan, pause: pause}))
@@ -139,7 +136,6 @@ func (s *Server) Serve(l net.Listener) error {
 	serving, cancel := context.WithCancel(s.stopping)
 	defer cancel()
 	watching.Go(func() { s.operator.WatchHandOver(serving) })
-	watching.Go(func() { s.operator.WatchOutages(serving) })
 	return port.Serve(serving, l, port.Config{
 		TLS: s.config.TLS, Connections: s.limits.connections, Strangers: s.parties.strangers.Party, HTTP1: s.http1, HTTP2: s.http2, Log: s.config.Log,
 	})

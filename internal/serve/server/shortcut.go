@@ -2,8 +2,11 @@ package server
 
 import (
 	"context"
+	"net/http"
 
+	"headroom/internal/core/call"
 	"headroom/internal/serve/http1"
+	"headroom/internal/serve/message"
 	"headroom/internal/serve/rpc"
 )
 
@@ -54,7 +57,7 @@ func (s shortcuts) find(ctx context.Context, path []byte, header func(name strin
 }
 
 func (s shortcuts) serveHTTP1(x *http1.Exchange) bool {
-	method, who := s.find(x.Context(), x.PostTarget(), x.Header)
+	method, who := s.find(x.Context(), x.PostTarget(), func(name string) string { return string(x.Header(name)) })
 	return who != nil && method.http1(who.calls(x.Context()), x)
 }
 
@@ -63,4 +66,59 @@ func (s shortcuts) offerHTTP2(ctx context.Context, path string, header func(name
 		return who.calls(ctx), method.http2
 	}
 	return ctx, nil
+}
+
+// plainCall tells the error writer which protocol to answer in.
+var plainCall = &http.Request{Method: http.MethodPost, Header: http.Header{"Content-Type": {jsonType}}}
+
+func newShortcut[Q, A any](a *admission, name string, convert converter[Q], respond func(*call.Answer) *A) shortcut {
+	return shortcut{name, blockingShortcut(name, blocking(a, convert, respond)), quickShortcut(a, convert, respond)}
+}
+
+func blockingShortcut[Q, A any](name string, method func(context.Context, *Q) (*A, error)) func(context.Context, *http1.Exchange) bool {
+	return func(ctx context.Context, x *http1.Exchange) bool {
+		body, ok := x.SmallBody()
+		if !ok {
+			return false
+		}
+		awaitTurn(ctx, name)
+		m := new(Q)
+		if message.JSON("").Unmarshal(body, m) != nil {
+			return false
+		}
+		answer, err := method(ctx, m)
+		if err == nil {
+			body, err = message.JSON("").MarshalAppend(body[:0], answer)
+		}
+		if err != nil {
+			refuse(x.Writer(), plainCall, err)
+		} else {
+			x.Reply(http.StatusOK, string(x.Header("Content-Type")), body)
+		}
+		return true
+	}
+}
+
+// quickShortcut runs on the connection's own goroutine, and leaves the reply to whoever brings the answer.
+func quickShortcut[Q, A any](a *admission, convert converter[Q], respond func(*call.Answer) *A) rpc.Shortcut {
+	const usualBytes = 320 // An admit takes about this many.
+	return func(c *rpc.Call, body []byte) bool {
+		m := new(Q)
+		if message.JSON("").Unmarshal(body, m) != nil {
+			return false
+		}
+		a.submit(c.Context(), newSingle(convert, m), func(answer *call.Answer) {
+			var text []byte
+			err := answerError(answer)
+			if err == nil {
+				text, err = message.JSON("").MarshalAppend(make([]byte, 0, usualBytes), respond(answer))
+			}
+			if err != nil {
+				c.Respond(func(w http.ResponseWriter) { refuse(w, plainCall, err) })
+			} else {
+				c.RespondOK(text)
+			}
+		})
+		return true
+	}
 }

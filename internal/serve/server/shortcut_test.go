@@ -51,7 +51,7 @@ func TestShortcutsAnswerAsConnectDoes(t *testing.T) {
 				t.Errorf("%s %.40q %q:\ngot  %d %s\nwant %d %s", method, body, headers, code, text, wantCode, want)
 			}
 		}
-		for _, method := range []string{"Reserve", "Release", "Extend", "Modify", "Get", "Hint"} {
+		for _, method := range []string{"Reserve", "Release", "Extend", "Modify", "Get"} {
 			for _, body := range bodies {
 				for _, h := range headers {
 					compare(http.MethodPost, method, body, h...)

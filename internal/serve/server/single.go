@@ -64,18 +64,11 @@ func (a *admission) await(ctx context.Context, s *single) (*call.Answer, error) 
 		*answer = *given
 		close(answered)
 	})
-	if err := awaitAnswer(ctx, answered); err != nil {
+	if err := wait(ctx, answered); err != nil {
 		return nil, err
 	}
-	return answer, answerError(answer)
-}
-
-func awaitAnswer(ctx context.Context, answered <-chan struct{}) error {
-	if err := wait(ctx, answered); err != nil {
-		return err
-	}
 	intake.FromContext(ctx).AwaitStint() // One sync can wake thousands of callers.
-	return nil
+	return answer, answerError(answer)
 }
 
 // cutShort is the error of a call whose context has ended. A caller that still listens did not cancel it: a stop of the server did.
@@ -102,4 +95,33 @@ func decode(text []byte, m any) error {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
 	return rpc.Decode(text, m)
+}
+
+// quick serves a method over gRPC, and leaves the reply to whoever brings the answer.
+func quick[Q, A any](a *admission, convert converter[Q], respond func(*call.Answer) *A) rpc.Quick {
+	return func(c *rpc.Call, request []byte) {
+		m := new(Q)
+		if err := decode(request, m); err != nil {
+			c.Fail(err)
+			return
+		}
+		a.submit(c.Context(), newSingle(convert, m), func(answer *call.Answer) {
+			if err := answerError(answer); err != nil {
+				c.Fail(err)
+			} else {
+				c.Reply(respond(answer))
+			}
+		})
+	}
+}
+
+// blocking serves a method from a goroutine of the call's own.
+func blocking[Q, A any](a *admission, convert converter[Q], respond func(*call.Answer) *A) func(context.Context, *Q) (*A, error) {
+	return func(ctx context.Context, m *Q) (*A, error) {
+		answer, err := a.await(ctx, newSingle(convert, m))
+		if err != nil {
+			return nil, err
+		}
+		return respond(answer), nil
+	}
 }

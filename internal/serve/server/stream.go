@@ -110,11 +110,6 @@ func (a *admission) serveStream(stream batchStream) error {
 	p := &pipeline{service: a, id: call.StreamID(a.streamsEver.Add(1)), stream: stream, work: make(chan struct{}, 1), room: make(chan struct{}, 1)}
 	p.load, p.done = callerOf(stream.Context()).party.streamLoad, p.answered
 	go p.read() // It ends with the stream's context at the latest, which ends when this returns.
-	go func() {
-		if deposed := a.guard.half.awaitDeposed(stream.Context()); deposed {
-			p.end(api.ErrNotLeader)
-		}
-	}()
 	if err := p.write(); !errors.Is(err, io.EOF) {
 		return err
 	}

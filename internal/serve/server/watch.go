@@ -45,8 +45,8 @@ func (a *admission) watchEvents(ctx context.Context, header http.Header, m *v1.L
 	if refused := a.prepare(callerOf(ctx), &r, flaw, roomForAll); refused != nil {
 		return answerError(a.refuse(&r, refused))
 	}
-	for sent := (time.Time{}); ; {
-		p, err := a.watchedPage(ctx, r, header)
+	for sent := (time.Time{}); ; r.Wait = watchPoll {
+		p, err := a.nextEvents(ctx, r)
 		if err == nil {
 			err = a.guard.recheck(ctx, v1.AdmissionService_WatchEvents_FullMethodName, header.Get("Authorization"))
 		}
@@ -59,29 +59,9 @@ func (a *admission) watchEvents(ctx context.Context, header http.Header, m *v1.L
 		case err != nil:
 			return err
 		}
-		if r.After, r.Wait = p.to, watchPoll; p.events == p.limit { // More are likely to follow.
-			r.Wait = 0
-		}
+		r.After = p.to
 		time.Sleep(time.Until(p.nextAt))
 	}
-}
-
-// watchedPage gives a watcher that is behind a place until its page is encoded. Pages are encoded in turns, so hundreds
-// would otherwise be half done at once, and the collector would have to scan them all.
-func (a *admission) watchedPage(ctx context.Context, r call.Request, header http.Header) (*eventPage, error) {
-	if r.Wait > 0 {
-		return a.nextEvents(ctx, r)
-	}
-	places := callerOf(ctx).party.places[watchReads]
-	if err := places.Await(ctx, 1); err != nil {
-		return nil, cutShort(ctx)
-	}
-	defer places.Add(-1)
-	p, err := a.nextEvents(ctx, r)
-	if err == nil {
-		_, err = p.encodedFor(header) // The page keeps it.
-	}
-	return p, err
 }
 
 func sendPage(ctx context.Context, p *response, header http.Header, send func(*rpc.Encoded) error) error {

@@ -31,7 +31,6 @@ const (
 	Forked        FaultKind = "forked"         // the original of a cloned edge ran on, unheard
 	LinkDown      FaultKind = "link-down"      // Link was declared cut
 	Refounded     FaultKind = "refounded"      // Link's steward was founded again
-	Balanced      FaultKind = "balanced"       // no fault: links and leaders may have been moved
 	GatewayDown   FaultKind = "gateway-down"   // Gateway was killed or paused
 )
 
@@ -42,7 +41,6 @@ const (
 	Reboot     = "reboot"          // a DiskLoss in which the disk, though doubted, has lost nothing
 	Corrupt    = "corrupt"         // a DiskLoss that may have harmed no record of the edge's own, or one that it can repair
 	KeepLatest = "keep the latest" // a FenceEnded that ends only the fence of each edge's last start
-	Mute       = "mute"            // a Degrade in which a node hears the others, and nobody hears it
 	Slow       = "slow"            // a Degrade that delays what its edges send
 )
 
@@ -51,17 +49,15 @@ type Fault struct {
 	Kind                        FaultKind
 	Label                       string
 	Edges, Machines             []string
-	Half                        string // one node of a pair. Its edge is not among Edges, and so is excused nothing.
 	Start, Began, Ending, Ended time.Duration
 
 	Link, Gateway  string
 	Capacity, UpTo Kbps
 	Plan           *Network
-	Announced      time.Duration // when the cluster was told that Plan would give Link traffic, if that was beforehand
 }
 
 func (f Fault) String() string {
-	target := cmp.Or(strings.Join(f.Nodes(), "+"), f.Half, f.Link, f.Gateway, "the network")
+	target := cmp.Or(strings.Join(f.Nodes(), "+"), f.Link, f.Gateway, "the network")
 	if len(f.Nodes()) > 3 {
 		target = fmt.Sprint(len(f.Nodes()), " nodes")
 	}

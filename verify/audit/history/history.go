@@ -29,7 +29,6 @@ const (
 	Modify  Call = "Modify"
 	Get     Call = "Get"
 	List    Call = "List"
-	Hint    Call = "Hint"
 )
 
 // Outcome is what came back.
@@ -48,8 +47,6 @@ const (
 	Invalid   Outcome = "invalid_argument"
 	Denied    Outcome = "permission_denied"
 	Stranger  Outcome = "unauthenticated"
-	Hinted    Outcome = "hinted"
-	NotLeader Outcome = "not the leader" // it has had no effect
 	Shed      Outcome = "resource_exhausted"
 	Uncertain Outcome = "uncertain" // unavailable or unanswered: it may take effect at any later time
 	Unsent    Outcome = "unsent"    // there was no connection, so it never left the client
@@ -96,9 +93,6 @@ type Op struct {
 	Repeated bool          // a Reserve that may wait, with a repeat right behind it on the same stream
 	Repeat   bool          // that repeat, which does not wait
 	Intrudes bool          // sent with another tenant's token, and naming the id's tenant
-	Half     string        // the node of a pair that it was sent to, if it went straight to one
-	Stray    bool          // sent to a half whether or not that led
-	Foretold bool          // a Reserve whose Hint was answered
 	Gateway  string        // the one that it went through, if any
 	Bundle   string        // names the ids that are only ever changed together and alike; those sent at once were one batch
 	Atomic   bool          // that batch was atomic
@@ -116,17 +110,9 @@ type Op struct {
 // CatchingUp is the reason of every rejection that an edge gives for want of knowledge.
 const CatchingUp = "REASON_CATCHING_UP"
 
-// Kept is the reason of a rejection for room that is owed to stranded reservations, or to a planned outage.
-const Kept = "REASON_KEPT"
-
 // Decided reports whether the edge answered from its book.
 func (o Op) Decided() bool {
-	switch o.Outcome {
-	case Uncertain, Unsent, NotLeader, Hinted, Shed, Invalid, Denied, Stranger:
-		return false
-	default:
-		return true
-	}
+	return o.Outcome != Uncertain && o.Outcome != Unsent && o.Outcome != Shed && o.Outcome != Invalid && o.Outcome != Denied && o.Outcome != Stranger
 }
 
 // Choices are the terms that the call would accept, best first.
@@ -153,9 +139,6 @@ func (o Op) String() string {
 	}
 	if o.Gateway != "" {
 		text += " through " + o.Gateway
-	}
-	if o.Half != "" {
-		text += " at " + o.Half
 	}
 	if o.Outcome != Live {
 		return fmt.Sprintf("%s -> %s %s %s", text, o.Outcome, o.Reason, o.Link)
@@ -231,7 +214,6 @@ type EdgeStatus struct {
 	Horizons map[string]time.Duration // by link
 	Backups  []string
 	Fenced   bool
-	Paired   bool
 	Release  string
 }
 
@@ -242,9 +224,6 @@ type LinkStatus struct {
 	Holders      []string                 // edges with quota or a fence
 	Frozen       map[string]time.Duration // by silent or fenced edge: the horizon of its quota
 	FrozenKbps   Kbps
-	Withheld     Kbps            // the part of that under no holder, for what an earlier leader may have granted
-	Unlisted     Kbps            // all that is neither in the pool nor under a holder, so also what other stewards have to deal
-	Dealers      []string        // the stewards that deal it, if it has been moved or split
 	Quota        map[string]Kbps // by edge
 	Fenced       []string        // edges with a fence, which a new leader does not confuse with being silent
 	Unknown      []string        // edges whose holdings a refounded steward does not know
@@ -269,7 +248,6 @@ type Record struct {
 	Exports  []Export
 	Edges    []EdgeStatus
 	Links    []LinkStatus
-	Leads    []Lead
 	Faults   []Fault
 	Exits    []Exit
 	Syncs    []time.Duration // how long syncs of a file on the edges' disk took meanwhile

@@ -27,8 +27,6 @@ type Network struct {
 	Tiered bool
 	// Tenants are those beside the default one.
 	Tenants []Tenant
-	// Circuits are by link. If there are any, the cluster is given them as an inventory.
-	Circuits map[string]Circuit
 	// OwnerLimit is the most that an owner may hold on one link of an edge, or zero for no limit.
 	OwnerLimit Kbps
 }
@@ -79,8 +77,7 @@ type Edge struct {
 	Paths       map[string][]string `json:"paths"`
 	Subscribers []string            `json:"subscribers,omitempty"`
 	// TrustDisk is the topology's trust_disk. Without it, a power loss is a break.
-	TrustDisk bool     `json:"trust_disk"`
-	Standby   *Standby `json:"standby,omitempty"`
+	TrustDisk bool `json:"trust_disk"`
 }
 
 // Reach is the longest that a silent edge's quota may stay out of use.
@@ -178,12 +175,7 @@ func (n Network) Topology() ([]byte, error) {
 		}
 		edges = append(edges, edge{e, paths})
 	}
-	file := map[string]any{"max_ttl": n.MaxTTL.String(), "lease": n.Lease.String()}
-	if n.Circuits == nil {
-		file["links"], file["edges"] = links, edges
-	} else {
-		file["nodes"], file["circuits"], file["services"] = n.inventory()
-	}
+	file := map[string]any{"max_ttl": n.MaxTTL.String(), "lease": n.Lease.String(), "links": links, "edges": edges}
 	if n.UpTo != 0 {
 		classes := []map[string]string{{"id": Urgent}, {"id": Ordinary, "up_to": fmt.Sprint(n.UpTo, "%")}}
 		if n.Tiered {

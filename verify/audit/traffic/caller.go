@@ -26,14 +26,12 @@ type caller struct {
 }
 
 func (c caller) call(op history.Op) history.Op {
-	if !op.Stray {
-		c = c.failedOver()
-	}
-	op.Half, op.Gateway, op.Intrudes = c.conn.half, c.conn.gateway, history.TenantOf(c.id) != c.conn.tenant
+	c = c.failedOver()
+	op.Gateway, op.Intrudes = c.conn.gateway, history.TenantOf(c.id) != c.conn.tenant
 	op.Edge, op.ID, op.Original, op.Sent = c.conn.edge, c.id, c.conn.original, c.Now()
 	if c.conn.up() {
 		ctx, cancel := context.WithTimeout(c.ctx, c.timeout)
-		result, err := c.send(c.conn, ctx, c.request(op))
+		result, err := c.send(ctx, c.request(op))
 		cancel()
 		op.Done = c.Now()
 		c.read(&op, result, err)
@@ -86,8 +84,6 @@ func (c caller) request(op history.Op) *pb.Operation {
 			extend.Until = &pb.ExtendRequest_ExpiresAt{ExpiresAt: timestamppb.New(c.start.Add(op.Until))}
 		}
 		return &pb.Operation{Call: &pb.Operation_Extend{Extend: extend}}
-	case history.Hint:
-		return &pb.Operation{Call: &pb.Operation_Hint{Hint: &pb.HintRequest{Id: id, Path: op.Asked.Path, Kbps: kbps, Group: group, Class: op.Tags.Class, Owner: op.Tags.Owner}}}
 	case history.Release:
 		return &pb.Operation{Call: &pb.Operation_Release{Release: &pb.ReleaseRequest{Id: id, Tenant: victim}}}
 	default:
@@ -110,8 +106,6 @@ func (c caller) read(op *history.Op, result *pb.Result, err error) {
 		op.Outcome, op.Reason = history.Uncertain, status.Convert(err).Message()
 		if outcome, ok := definite[status.Code(err)]; ok {
 			op.Outcome = outcome
-		} else if status.Code(err) == codes.Unavailable && strings.HasPrefix(op.Reason, "not the leader:") {
-			op.Outcome = history.NotLeader
 		} else {
 			op.Garbled = status.Code(err) == codes.Internal
 			c.conn.failed.Store(int64(op.Done))
@@ -121,8 +115,6 @@ func (c caller) read(op *history.Op, result *pb.Result, err error) {
 		if op.Reason == history.OverLimit {
 			op.Limit = result.GetRejected().GetLimit().String()
 		}
-	case result.GetHinted() != nil:
-		op.Outcome = history.Hinted
 	case result.GetReleased() != nil:
 		op.Outcome = history.Released
 	default:
@@ -141,8 +133,7 @@ func (l *Load) reservation(edge string, r *pb.Reservation) history.Reservation {
 		Terms: history.Terms{Path: r.GetPath(), Kbps: history.Kbps(r.GetKbps()), Group: history.Qualified(r.GetTenant(), r.GetGroup())},
 		Tags:  history.Tags{Class: r.GetClass(), Owner: r.GetOwner()}, Stranded: r.GetStranded(),
 		Expires: l.offset(r.GetExpiresAt()), Revision: r.GetRevision(), Unconfirmed: r.GetUnconfirmed(),
-		Astray:  !slices.Equal(links, l.network.Route(edge, r.GetPath())),
-		Renamed: slices.ContainsFunc(r.GetLinks(), func(link string) bool { return strings.HasSuffix(link, history.NewName) }),
+		Astray: !slices.Equal(links, l.network.Route(edge, r.GetPath())), Renamed: !slices.Equal(links, r.GetLinks()),
 	}
 	if got.Astray {
 		got.Links = strings.Join(links, ",")
@@ -152,8 +143,4 @@ func (l *Load) reservation(edge string, r *pb.Reservation) history.Reservation {
 
 func (l *Load) offset(t *timestamppb.Timestamp) time.Duration { return t.AsTime().Sub(l.start) }
 
-// firstName is what a record calls a link.
-func firstName(link string) string {
-	circuit, _, _ := strings.Cut(link, "/")
-	return strings.TrimSuffix(circuit, history.NewName)
-}
+func firstName(link string) string { return strings.TrimSuffix(link, history.NewName) }

@@ -27,7 +27,7 @@ import (
 
 // Access says how to reach the edges.
 type Access struct {
-	URLs     map[string]string // by edge or standby
+	URLs     map[string]string // by edge
 	TLS      *tls.Config       // nil on loopback
 	Token    string            // where there are tenants, one that sees them all
 	Tokens   map[string]string // by tenant
@@ -51,7 +51,7 @@ func withToken(token string) headers {
 }
 
 // transport sends one operation. An error means that no result came back.
-type transport func(*conn, context.Context, *pb.Operation) (*pb.Result, error)
+type transport func(context.Context, *pb.Operation) (*pb.Result, error)
 
 // conn reaches one edge in each way that the API offers. None of them retries.
 type conn struct {
@@ -63,13 +63,10 @@ type conn struct {
 	status    pb.StatusServiceClient
 	queue     chan streamed
 	line      *line
-	original  bool   // it reaches the original of an edge that has been cloned
-	tenant    string // whose ids its calls name
-	gateway   string // the one that it goes through, if any
-	other     *conn  // the same through the other gateway
-	half      string // the node that it reaches, if its edge is a pair
-	twin      *conn  // the same to the other half
-	pair      *pair
+	original  bool         // it reaches the original of an edge that has been cloned
+	tenant    string       // whose ids its calls name
+	gateway   string       // the one that it goes through, if any
+	other     *conn        // the same through the other gateway
 	failed    atomic.Int64 // when a call last went unanswered, on the record's clock
 }
 
@@ -129,9 +126,6 @@ func (c *conn) unary(ctx context.Context, op *pb.Operation) (*pb.Result, error) 
 	case *pb.Operation_Release:
 		reply, err := c.admission.Release(ctx, call.Release)
 		return &pb.Result{Result: &pb.Result_Released{Released: reply}}, err
-	case *pb.Operation_Hint:
-		reply, err := c.admission.Hint(ctx, call.Hint)
-		return &pb.Result{Result: &pb.Result_Hinted{Hinted: reply}}, err
 	default:
 		reply, err := c.admission.Get(ctx, op.GetGet())
 		return &pb.Result{Result: &pb.Result_Reservation{Reservation: reply.GetReservation()}}, err

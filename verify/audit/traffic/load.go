@@ -26,8 +26,8 @@ type Load struct {
 	dialled []*conn
 	workers sync.WaitGroup
 
-	stopping, shifted, hinting atomic.Bool
-	bundles                    atomic.Uint64
+	stopping, shifted atomic.Bool
+	bundles           atomic.Uint64
 
 	mu     sync.Mutex
 	record history.Record
@@ -51,16 +51,13 @@ func Start(ctx context.Context, network history.Network, access Access, scale fl
 	for i, edge := range network.Edges {
 		c := l.conns[edge.ID]
 		l.workers.Go(func() { l.arrive(edge.ID, i%3, scale*BaseRate, rand.New(rand.NewPCG(seed, uint64(i)))) })
-		l.every(2*time.Second, func() { l.list(c.leading(), history.Everybody, "") })
+		l.every(2*time.Second, func() { l.list(c, history.Everybody, "") })
 		if network.UpTo != 0 {
-			l.every(time.Second, func() { l.list(c.leading(), history.Everybody, owners[0]) })
+			l.every(time.Second, func() { l.list(c, history.Everybody, owners[0]) })
 			l.workers.Go(func() { l.followEvents(c, history.Everybody, i%2 == 0) })
 		}
 		if network.Tenants != nil {
 			l.readAsTenants(i)
-		}
-		if edge.Standby != nil {
-			l.watchPair(c)
 		}
 		l.every(200*time.Millisecond, func() { l.askEdge(c) })
 	}
@@ -75,9 +72,6 @@ func Start(ctx context.Context, network history.Network, access Access, scale fl
 
 // Now is the time on the record's clock.
 func (l *Load) Now() time.Duration { return time.Since(l.start) }
-
-// Time is one on the record's clock, as a command takes it.
-func (l *Load) Time(at time.Duration) string { return l.start.Add(at).Format(time.RFC3339Nano) }
 
 // Shift swaps the demand of each region's busiest and quietest edges.
 func (l *Load) Shift() {

@@ -2,7 +2,6 @@ package traffic
 
 import (
 	"fmt"
-	"maps"
 	"time"
 
 	"headroom/verify/audit/history"
@@ -86,28 +85,4 @@ func StewardMachines() (machines []history.Machine) {
 		machines = append(machines, StewardMachine(n+1))
 	}
 	return machines
-}
-
-// Routed makes an inventory of an enriched network. Every edge has a circuit to one hub, and the other links lie beyond that.
-// The path Guarded takes the first of its ways that has no outage. It gets a third of the load, which overfills a second way that is not thin.
-func Routed(n history.Network, ways ...string) history.Network {
-	const hub = "hub"
-	n.Protect, n.Circuits = nil, map[string]history.Circuit{"thin": {Ends: [2]string{"wide-end", "thin-end"}, Metric: 1}}
-	n.Links["metro"], n.Links["baton"] = history.Link{Capacity: 30 * gbps}, n.Links["baton-core-1"]
-	n.Links[ways[0]], n.Links[ways[1]] = history.Link{Capacity: 30 * gbps}, history.Link{Capacity: 12 * gbps}
-	for _, id := range []string{"tight", "wide", "metro", "baton"} {
-		n.Circuits[id] = history.Circuit{Ends: [2]string{hub, id + "-end"}, Metric: 1}
-	}
-	for i, id := range ways {
-		n.Circuits[id] = history.Circuit{Ends: [2]string{hub, Guarded + "-end"}, Metric: 1 + i}
-	}
-	for i, e := range n.Edges {
-		own := "access-" + e.ID
-		n.Links[own], n.Circuits[own] = history.Link{Capacity: 40 * gbps}, history.Circuit{Ends: [2]string{e.ID, hub}, Metric: 1}
-		n.Edges[i].Paths = map[string][]string{
-			"tight": {own, "tight"}, "local": {own, "metro"}, "wide": {own, "wide"}, "thin": {own, "wide", "thin"}, "baton": {own, "baton"}, Guarded: {own, ways[0]},
-		}
-	}
-	maps.DeleteFunc(n.Links, func(id string, _ history.Link) bool { return n.Circuits[id] == history.Circuit{} })
-	return n
 }

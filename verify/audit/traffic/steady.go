@@ -39,13 +39,13 @@ func (l *Load) Settle(name string, crowds ...Crowd) (disperse func()) {
 	var over atomic.Bool
 	for i, crowd := range crowds {
 		for n, left := 0, steadyCapacity*crowd.Percent/100; left > 0; n++ {
-			to, kbps := l.conns[crowd.Edges[n%len(crowd.Edges)]], min(left, []history.Kbps{2000, 5000, 8000, 15_000, 25_000}[n%5])
+			conn, kbps := l.conns[crowd.Edges[n%len(crowd.Edges)]], min(left, []history.Kbps{2000, 5000, 8000, 15_000, 25_000}[n%5])
 			left -= kbps
-			c := caller{l, to, (*conn).unary, fmt.Sprint(name, "-", i, "-", n), time.Second}
+			c := caller{l, conn, conn.unary, fmt.Sprint(name, "-", i, "-", n), time.Second}
 			placing.Add(1)
 			staying.Go(func() {
 				l.sleep(steadyTTL / 3 * time.Duration(n%37) / 37)
-				l.insist(to.edge, c.id, history.Op{Call: history.Reserve, Asked: history.Terms{Path: crowd.Path, Kbps: kbps}, Tags: history.Tags{Class: crowd.Class}, TTL: steadyTTL})
+				l.insist(conn.edge, c.id, history.Op{Call: history.Reserve, Asked: history.Terms{Path: crowd.Path, Kbps: kbps}, Tags: history.Tags{Class: crowd.Class}, TTL: steadyTTL})
 				placing.Done()
 				c.renewUntil(&over)
 				c.release()

@@ -37,11 +37,11 @@ func (l *Load) list(c *conn, scope history.Scope, owner string) {
 func (l *Load) askEdge(c *conn) {
 	ctx, cancel := context.WithTimeout(l.ctx, time.Second)
 	defer cancel()
-	reply, err := c.leading().status.GetEdge(ctx, &pb.GetEdgeRequest{})
+	reply, err := c.status.GetEdge(ctx, &pb.GetEdgeRequest{})
 	if err != nil {
 		return
 	}
-	seen := history.EdgeStatus{Edge: c.edge, Done: l.Now(), Release: reply.GetVersion(), Paired: reply.GetPair().GetPaired(), Horizons: map[string]time.Duration{}}
+	seen := history.EdgeStatus{Edge: c.edge, Done: l.Now(), Release: reply.GetVersion(), Horizons: map[string]time.Duration{}}
 	for _, share := range reply.GetShares() {
 		seen.Fenced = seen.Fenced || share.GetFenced()
 		if share.GetHorizon() != nil {
@@ -68,7 +68,7 @@ func (l *Load) askLink(c *conn, link string) {
 	ctx, cancel := context.WithTimeout(l.ctx, 500*time.Millisecond)
 	defer cancel()
 	sent := l.Now()
-	reply, err := c.status.GetLink(ctx, &pb.GetLinkRequest{Id: l.network.FullName(link)})
+	reply, err := c.status.GetLink(ctx, &pb.GetLinkRequest{Id: link})
 	if status.Code(err) == codes.NotFound {
 		reply, err = c.status.GetLink(ctx, &pb.GetLinkRequest{Id: link + history.NewName})
 	}
@@ -77,13 +77,7 @@ func (l *Load) askLink(c *conn, link string) {
 	}
 	seen := history.LinkStatus{Link: link, Leader: reply.GetLeader(), Sent: sent, Done: l.Now(), Frozen: map[string]time.Duration{}}
 	seen.FrozenKbps, seen.Quota = history.Kbps(reply.GetLink().GetFrozenKbps()), map[string]history.Kbps{}
-	seen.Withheld, seen.Dealers = seen.FrozenKbps, reply.GetLink().GetDealers()
-	seen.Unlisted = history.Kbps(reply.GetLink().GetCapacityKbps() + reply.GetLink().GetExcessKbps() - reply.GetLink().GetPoolKbps())
 	for _, holder := range reply.GetHolders() {
-		seen.Unlisted -= history.Kbps(holder.GetQuotaKbps())
-		if holder.GetReturnsAt() != nil {
-			seen.Withheld = max(0, seen.Withheld-history.Kbps(holder.GetQuotaKbps()))
-		}
 		if holder.GetUnknown() {
 			seen.Unknown = append(seen.Unknown, holder.GetEdge())
 		} else if holder.GetQuotaKbps() == 0 {

@@ -40,9 +40,10 @@ func (c *cluster) openDoors(network history.Network, gateways bool) error {
 func (c *cluster) addTenants(network history.Network) error {
 	err := c.apply(network)
 	token := func(name string) string {
-		token, unread := c.token(name)
-		err = errors.Join(err, unread)
-		return token
+		var credential struct{ Token string }
+		text, unread := os.ReadFile(c.credential(name))
+		err = errors.Join(err, unread, json.Unmarshal(text, &credential))
+		return credential.Token
 	}
 	c.access.Token, c.access.Tokens[""] = token("admin"), token("client")
 	for _, tenant := range network.Tenants {
@@ -50,13 +51,6 @@ func (c *cluster) addTenants(network history.Network) error {
 		c.access.Tokens[tenant.ID] = token(tenant.ID)
 	}
 	return err
-}
-
-func (c *cluster) token(name string) (string, error) {
-	var credential struct{ Token string }
-	text, err := os.ReadFile(c.credential(name))
-	err = errors.Join(err, json.Unmarshal(text, &credential))
-	return credential.Token, err
 }
 
 func (c *cluster) credential(name string) string { return filepath.Join(c.dir, name+".json") }

@@ -11,9 +11,7 @@ import (
 	"strings"
 )
 
-func (c *cluster) folder(edge string) string {
-	return filepath.Join(c.dir, "nodes", strings.TrimPrefix(edge, oneHalf))
-}
+func (c *cluster) folder(edge string) string { return filepath.Join(c.dir, "nodes", edge) }
 
 // zeroTail makes the last 4 KiB that a killed edge wrote to its own log read back as zeros.
 func (c *cluster) zeroTail(edge string) error {

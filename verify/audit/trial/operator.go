@@ -241,14 +241,10 @@ func (s *stage) without(edge string) history.Network {
 }
 
 func (s *stage) rerouted(region, path string, links ...string) history.Network {
-	return withPath(s.plan, "region:"+region, path, links...)
-}
-
-// withPath gives a path of a target's edges other links.
-func withPath(plan history.Network, target, path string, links ...string) history.Network {
+	plan := s.plan
 	plan.Edges = slices.Clone(plan.Edges)
 	for i, e := range plan.Edges {
-		if slices.Contains(plan.Members(target), e.ID) {
+		if e.Region == region {
 			plan.Edges[i].Paths = maps.Clone(e.Paths)
 			plan.Edges[i].Paths[path] = links
 		}

@@ -38,7 +38,7 @@ func Together(mixes uint64) []Trial {
 	for n := range mixes {
 		trials = append(trials, mixed(n+1), storm(n+1), powerCuts(n+1))
 	}
-	return slices.Concat(upgrades, paired, rebuilt, dealt, []Trial{night}, fronted, trials, operated, started, recovered, featured, bare, handed, seated, combined)
+	return slices.Concat(upgrades, fronted, trials, operated, started, recovered, featured, bare, handed, seated, combined)
 }
 
 // scripted are the trials of one fault at a time.
@@ -173,7 +173,7 @@ func (s *stage) drawFaults(n uint64, end time.Duration) {
 }
 
 func (s *stage) drawFault(random *rand.Rand, region string, spoils bool) {
-	nodes := slices.Concat(s.network.Members("region:"+region), s.machines("region:"+region))
+	nodes := slices.Concat(s.network.Members("region:"+region), s.network.Machines("region:"+region))
 	edge := nodes[random.IntN(len(nodes))]
 	if spoils && random.IntN(2) == 0 {
 		[]func(string){s.wipe, s.restore, s.rollBack, s.corrupt}[random.IntN(4)](edge)

@@ -7,7 +7,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"strings"
 	"sync"
 	"time"
 
@@ -32,8 +31,6 @@ type Trial struct {
 	waits    bool          // the topology has a wait
 	tenants  bool          // three tenants share the load, and there are limits
 	gateways bool          // most sessions go through two gateways
-	routed   bool          // the cluster is given an inventory
-	paired   bool          // the edges of pairedEdges have standbys
 	tiered   bool          // the network has a third class, and links for steady sessions
 	// Upgrades says that the cluster begins on the previous release, which BuildPrevious must have put beside the trial's folder.
 	Upgrades bool
@@ -46,9 +43,6 @@ const (
 	collectAfter = time.Second
 	heapLimit    = 2 << 30
 )
-
-// skew is how far a node's time may be from the load's, on one machine.
-const skew = 5 * time.Millisecond
 
 func (t Trial) network() history.Network {
 	network := traffic.NewNetwork(1)
@@ -79,12 +73,6 @@ func (t Trial) network() history.Network {
 	}
 	if t.gateways {
 		network = traffic.WithSubscribers(network)
-	}
-	if t.routed {
-		network = traffic.Routed(network, ways...)
-	}
-	if t.paired {
-		network.Pair(pairedEdges...)
 	}
 	if t.tiered {
 		network = traffic.Tiered(network)
@@ -145,7 +133,7 @@ func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*histo
 	for _, e := range s.exporters {
 		record.Exports = append(record.Exports, e.finish())
 	}
-	record.Syncs, record.Echoes, record.Skew = syncs, echoes, skew
+	record.Syncs, record.Echoes, record.Skew = syncs, echoes, 5*time.Millisecond
 	err = errors.Join(s.err, err, c.stop(), ctx.Err())
 	record.Exits = c.exits()
 	for _, e := range s.exporters {
@@ -183,7 +171,6 @@ func (s *stage) wait(seconds float64) {
 }
 
 func (s *stage) do(args ...string) func() {
-	args[1] = strings.TrimPrefix(args[1], oneHalf)
 	if args[0] == "restart" && s.cluster.releases != nil {
 		return func() { s.restartOnRelease(args[1]) }
 	}
@@ -191,18 +178,10 @@ func (s *stage) do(args ...string) func() {
 }
 
 func (s *stage) during(kind history.FaultKind, label, target string, harm, meanwhile, repair func()) {
-	if half, alone := strings.CutPrefix(target, oneHalf); alone {
-		s.record(history.Fault{Kind: kind, Label: label, Half: half}, harm, meanwhile, repair)
-		return
-	}
-	s.record(history.Fault{Kind: kind, Label: label, Edges: s.network.Members(target), Machines: s.machines(target)}, harm, meanwhile, repair)
-}
-
-// machines are the steward machines that a target now has.
-func (s *stage) machines(target string) []string {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.plan.Machines(target)
+	machines := s.plan.Machines(target)
+	s.mu.Unlock()
+	s.record(history.Fault{Kind: kind, Label: label, Edges: s.network.Members(target), Machines: machines}, harm, meanwhile, repair)
 }
 
 // record makes a fault, runs meanwhile, repairs the fault and notes it with its times.
@@ -235,11 +214,7 @@ func (s *stage) killRegions(seconds float64, regions ...string) {
 }
 
 func (s *stage) pause(target string, seconds float64) {
-	s.pauseAround(target, func() { s.wait(seconds) })
-}
-
-func (s *stage) pauseAround(target string, meanwhile func()) {
-	s.during(history.Pause, "pause", target, s.do("pause", target), meanwhile, s.do("resume", target))
+	s.during(history.Pause, "pause", target, s.do("pause", target), func() { s.wait(seconds) }, s.do("resume", target))
 }
 
 func (s *stage) cut(target string, seconds float64) {

@@ -92,8 +92,8 @@ func (s *script) squeezed(refused ...float64) {
 
 const stays = 21
 
-// strandedSession has Steady down from 2 s under a Middle session, which is rejected at 2.5 s, and then renewed on Refuge until the time.
-func (s *script) strandedSession(reason string, until float64) {
+// strandedSession has Steady down from 2 s under a Middle session, which is refused at 2.5 s, and then renewed on Refuge until the time.
+func (s *script) strandedSession(until float64) {
 	s.Network.MaxTTL, s.Network.Protect = at(60), map[string][]string{history.Steady: {history.Refuge}}
 	s.Network.Links[history.Steady], s.Network.Links[history.Refuge] = history.Link{Capacity: 50}, history.Link{Capacity: 50}
 	s.Network.Edges[1].Paths[history.Steady] = []string{history.Steady}
@@ -101,23 +101,11 @@ func (s *script) strandedSession(reason string, until float64) {
 	first := s.admit(1, "b1", 40, 5)
 	first.Asked.Path, first.Got.Path, first.Tags.Class, first.Got.Class = history.Steady, history.Steady, history.Middle, history.Middle
 	refusal := s.call(2.5, history.Extend, "b1", history.Rejected)
-	refusal.Reason, refusal.Link = reason, history.Refuge
+	refusal.Reason, refusal.Link = "REASON_LINK_FULL", history.Refuge
 	for when := 3.0; when < until; when++ {
 		got := &s.show(when, history.Extend, "b1", 40, when+4).Got
 		got.Path, got.Class, got.Astray, got.Links = history.Steady, history.Middle, true, history.Refuge
 	}
-}
-
-const onItsWay = "REASON_QUOTA_ON_ITS_WAY"
-
-// lingers extends that session where it lies, while another that does not renew has so much of Refuge's 50.
-func (s *script) lingers(class string, kbps history.Kbps) {
-	s.strandedSession(onItsWay, stays)
-	s.Network.Edges[2].Paths["other"] = []string{history.Refuge}
-	other := s.admit(1, "c1", kbps, 2.9)
-	other.Asked.Path, other.Got.Path, other.Tags.Class, other.Got.Class = "other", "other", class, class
-	got := &s.show(2.7, history.Extend, "b1", 40, 6.7).Got
-	got.Path, got.Class, got.Stranded = history.Steady, history.Middle, true
 }
 
 var doorCases = []example{
@@ -180,18 +168,8 @@ var doorCases = []example{
 		op := s.call(2.5, history.Extend, "b2", history.Rejected)
 		op.Reason, op.Link = "REASON_LINK_FULL", history.Refuge
 	}},
-	{"and between two with a crash about", SlowWay, func(s *script) {
-		s.squeezed(stays, stays, 4)
-		s.fault(history.Crash, history.Kill, 2.6, 2.8)
-		op := s.call(2.5, history.Extend, "b2", history.Rejected)
-		op.Reason, op.Link = "REASON_LINK_FULL", history.Refuge
-	}},
 	{"it gives way late", SlowWay, func(s *script) { s.squeezed(stays, stays, 10) }},
-	{"a stranded session tries again", right, func(s *script) { s.strandedSession(onItsWay, stays) }},
-	{"it is told to give way, though it fits", WrongWay, func(s *script) { s.strandedSession("REASON_LINK_FULL", stays) }},
-	{"it is extended while a lesser one is in its way", right, func(s *script) { s.lingers(history.Ordinary, 11) }},
-	{"and while that leaves it room", WrongMove, func(s *script) { s.lingers(history.Ordinary, 7) }},
-	{"and while one of its own class is in its way", WrongMove, func(s *script) { s.lingers(history.Middle, 11) }},
-	{"it lapses", WrongWay, func(s *script) { s.strandedSession(onItsWay, 0) }},
+	{"a stranded session tries again", right, func(s *script) { s.strandedSession(stays) }},
+	{"it lapses", WrongWay, func(s *script) { s.strandedSession(0) }},
 	{"none does", SlowWay, func(s *script) { s.squeezed(stays, stays, stays) }},
 }

@@ -17,13 +17,13 @@ type span struct{ from, to time.Duration }
 
 // hold is bandwidth of one reservation on one link.
 type hold struct {
-	story      story
-	edge, path string
-	asked      time.Duration // when the reservation was first asked for
-	kbps       history.Kbps
-	group      string // its members on one edge are charged once
-	live       span   // its caller may use it
-	held       span   // its edge may count it
+	story story
+	edge  string
+	asked time.Duration // when the reservation was first asked for
+	kbps  history.Kbps
+	group string // its members on one edge are charged once
+	live  span   // its caller may use it
+	held  span   // its edge may count it
 }
 
 // addHolds turns the story of an id into holds. While a Modify is under way or unanswered, only
@@ -57,23 +57,23 @@ func (j *judge) addHolds(s story) {
 			held.to = min(held.to, op.Done)
 		}
 	}
-	add := func(path string, on share, kbps history.Kbps, l, h span) {
+	add := func(on share, kbps history.Kbps, l, h span) {
 		if kbps > 0 {
-			j.holds[on.link] = append(j.holds[on.link], hold{s, first.Edge, path, held.from, kbps, on.group, l.within(live), h.within(held)})
+			j.holds[on.link] = append(j.holds[on.link], hold{s, first.Edge, held.from, kbps, on.group, l.within(live), h.within(held)})
 		}
 	}
 	// addOn adds a hold for as much of the spans as the path lay on the link.
 	addOn := func(path string, on share, kbps history.Kbps, l, h span) {
 		if j.alwaysOn(first.Edge, path, on.link) {
-			add(path, on, kbps, l, h)
+			add(on, kbps, l, h)
 			return
 		}
 		sure, possible := j.stays(s, path, on.link)
 		for _, during := range sure {
-			add(path, on, kbps, l.within(during), span{})
+			add(on, kbps, l.within(during), span{})
 		}
 		for _, during := range possible {
-			add(path, on, kbps, span{}, h.within(during))
+			add(on, kbps, span{}, h.within(during))
 		}
 	}
 	rates := func(terms history.Terms) map[share]history.Kbps {

@@ -228,11 +228,8 @@ func (j *judge) checkAnswer(s story, op *history.Op) (Name, string) {
 	if name, why := j.checkPermission(op); name != "" {
 		return name, why
 	}
-	if op.Call == history.Hint && op.Decided() {
-		return WrongAnswer, "was only a hint"
-	}
 	switch op.Outcome {
-	case history.Uncertain, history.Unsent, history.NotLeader, history.Hinted, history.Shed, history.Released, history.Denied:
+	case history.Uncertain, history.Unsent, history.Shed, history.Released, history.Denied:
 		return "", ""
 	case history.Invalid:
 		if j.mayLackPath(op) || j.mayFollow(op, func(p plan) bool { return op.TTL > p.MaxTTL }) {
@@ -311,17 +308,11 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 	case op.Call == history.Reserve && !k.asked && !slices.Contains(op.Choices(), op.Got.Terms):
 		return WrongTerms, "was granted other terms than it asked"
 	}
-	if op.Foretold {
-		j.Evidence[Foretold]++
-	}
 	if op.Got.Unconfirmed {
 		j.unconfirmed = append(j.unconfirmed, withheld{op, op})
 	}
 	if k.kept != nil {
 		j.Evidence[liveReads]++
-		if k.kept.Half != "" && op.Half != "" && k.kept.Half != op.Half {
-			j.Evidence[ReadsAfterTakeover]++
-		}
 		if changes(op) && j.between(k.kept, op, fences) {
 			j.Evidence[Renewals]++
 		}

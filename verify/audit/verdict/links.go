@@ -192,28 +192,11 @@ func (j *judge) checkVotes(f history.Fault) {
 		j.Evidence[StaleMajorities]++
 	}
 	for _, seen := range j.Links {
-		if seen.Link == f.Link && f.Hits(seen.Leader) && f.Began < seen.Sent && seen.Done < f.Ending && !j.electedBeforeLoss(seen) {
+		if seen.Link == f.Link && f.Hits(seen.Leader) && f.Began < seen.Sent && seen.Done < f.Ending {
 			j.violate(StaleVote, "%v: %s led the steward of %s at %.2f", f, seen.Leader, f.Link, seen.Sent.Seconds())
 			return
 		}
 	}
-}
-
-// electedBeforeLoss reports whether a leader already led before any node of the last 2 s started on a lost disk. It takes that long to stand down.
-func (j *judge) electedBeforeLoss(seen history.LinkStatus) bool {
-	restart := history.Never
-	for _, f := range j.Faults {
-		if losesDisk(f) && (span{seen.Sent - recovery, seen.Sent}).has(f.Ending) {
-			restart = min(restart, f.Ending)
-		}
-	}
-	leader := ""
-	for _, earlier := range j.Links {
-		if earlier.Link == seen.Link && earlier.Done < restart {
-			leader = earlier.Leader
-		}
-	}
-	return restart != history.Never && leader == seen.Leader
 }
 
 // checkElection wants a steward to have a leader, and every edge that runs to admit, soon after just enough of its members have started.

@@ -140,9 +140,8 @@ func (j *judge) checkRoutes(s story) {
 		extended := op.Call == history.Extend && seen.after != nil && op.Got.Stranded && op.Got.Expires > j.know(s, op).ceiling+rounding
 		switch {
 		case seen.wrong != "":
-		case extended:
-			j.lingering = append(j.lingering, op)
-		case op.Got.Stranded && op.First:
+		case extended && op.Got.Class == history.Middle: // The lesser class may be giving way for it.
+		case op.Got.Stranded && (op.First || extended):
 			seen.wrong, seen.why = WrongMove, "was granted on a link that the edge knows it must leave"
 		case sure && op.Got.Renamed != slices.Contains(seen.links, now.plan.Renamed):
 			seen.wrong, seen.why = SlowPlan, "shows a link by a name that it does not have"

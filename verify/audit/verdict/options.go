@@ -9,11 +9,9 @@ import (
 )
 
 func ordinaryOnes(holds []hold) []hold {
-	return slices.DeleteFunc(slices.Clone(holds), func(h hold) bool { return !h.ordinary() })
-}
-
-func (h hold) ordinary() bool {
-	return !slices.Contains([]string{history.Urgent, history.Middle}, h.story.tags().Class)
+	return slices.DeleteFunc(slices.Clone(holds), func(h hold) bool {
+		return slices.Contains([]string{history.Urgent, history.Middle}, h.story.tags().Class)
+	})
 }
 
 // tags are those of the id's Reserves, which all have the same.
@@ -87,13 +85,9 @@ func (j *judge) checkSureAdmits() {
 		evidence := UrgentAdmits
 		if op.Asked.Group != "" {
 			evidence = Joins
-			needed := op.Done
-			if f, _ := j.ahead(op, op.Asked.Path); j.owedAhead(op) { // The group must flow past a planned outage too.
-				needed = f.Began
-			}
 			if slices.ContainsFunc(j.routeAt(op), func(link string) bool {
 				return !slices.ContainsFunc(flows[stream{link, op.Edge, op.Asked.Group}], func(h hold) bool {
-					return h.kbps >= op.Asked.Kbps && h.live.from < op.Sent && op.Done < h.live.to-j.Skew && needed < h.story.lastShown(op).Got.Expires
+					return h.kbps >= op.Asked.Kbps && h.live.from < op.Sent && op.Done < h.live.to-j.Skew
 				})
 			}) {
 				continue
@@ -108,11 +102,9 @@ func (j *judge) checkSureAdmits() {
 
 // mayGiveWay reports whether an operator may have left too little room to extend a reservation that is not urgent.
 func (j *judge) mayGiveWay(s story, op *history.Op) bool {
-	planned, outlasts := j.ahead(op, cmp.Or(s.lastShown(op), op).Got.Path)
-	outlasts = outlasts && planned.Link == op.Link
 	return s.tags().Class != history.Urgent && slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
 		lowered := f.Kind == history.Lowered && (f.Link == op.Link || f.UpTo != 0) && op.Sent < j.heardBy(f.Ended, op.Edge)
-		return outlasts || f.Start < op.Done && (lowered || f.Kind == history.LinkDown || f.Kind == history.Replanned)
+		return f.Start < op.Done && (lowered || f.Kind == history.LinkDown || f.Kind == history.Replanned)
 	})
 }
 

@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,15 +13,14 @@ import (
 type plan struct {
 	history.Network
 	span
-	announced time.Duration // A rejection may name its links from then.
 }
 
 func (j *judge) findPlans() {
-	j.plans = []plan{{j.Network, span{0, history.Never}, 0}}
+	j.plans = []plan{{j.Network, span{0, history.Never}}}
 	for _, f := range j.Faults {
 		if f.Kind == history.Replanned {
 			j.plans[len(j.plans)-1].to = f.Start
-			j.plans = append(j.plans, plan{*f.Plan, span{f.Start, history.Never}, cmp.Or(f.Announced, f.Start)})
+			j.plans = append(j.plans, plan{*f.Plan, span{f.Start, history.Never}})
 		}
 	}
 }
@@ -38,7 +36,7 @@ func (j *judge) removed(edge string, at time.Duration) bool {
 // routes are all that an edge's path has had by then. How soon it leaves an old one is a matter of time.
 func (j *judge) routes(edge, path string, by time.Duration) (routes [][]string) {
 	for _, p := range j.plans {
-		if route := p.Route(edge, path); route != nil && p.announced <= by {
+		if route := p.Route(edge, path); route != nil && p.from <= by {
 			routes = append(routes, route)
 			if protect := p.Protect[path]; protect != nil {
 				routes = append(routes, protect)

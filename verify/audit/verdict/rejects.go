@@ -50,13 +50,10 @@ func (j *judge) checkRejects() {
 			if op.Outcome != history.Rejected && !fellBack {
 				return op.Outcome != history.Live
 			}
-			return !j.owedAhead(op) && !slices.ContainsFunc(route, func(id string) bool {
+			return !slices.ContainsFunc(route, func(id string) bool {
 				used, capacity := levels[id].peak(span{op.Sent, op.Done}).kbps, j.Network.Limit(id, op.Tags.Class)
 				return used*100 >= capacity*95 || used+op.Asked.Kbps > capacity || (fellBack || op.Reason == history.OverLimit) && j.atLimit(op, id)
 			})
-		}
-		if op.Reason == history.Kept && j.owedAhead(op) {
-			j.Evidence[KeptAhead]++
 		}
 		isThin := slices.ContainsFunc(route, func(id string) bool { return j.Network.Links[id].Thin })
 		if !isThin && j.Network.Protect[op.Asked.Path] == nil && hadRoom(held) {

@@ -10,7 +10,7 @@ import (
 // checkPermission wants permission_denied for another tenant's id and for a barred class, and a good token refused for nothing else.
 func (j *judge) checkPermission(op *history.Op) (Name, string) {
 	tenant := history.TenantOf(op.ID)
-	barred := (op.Call == history.Reserve || op.Call == history.Hint) && !j.Network.Tenant(tenant).MayUse(op.Tags.Class)
+	barred := op.Call == history.Reserve && !j.Network.Tenant(tenant).MayUse(op.Tags.Class)
 	switch {
 	case op.Outcome == history.Denied && op.Intrudes:
 		j.Evidence[Intrusions]++

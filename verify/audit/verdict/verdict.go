@@ -49,8 +49,6 @@ const (
 	WrongGate     Name = "wrong-gate"
 	WrongExport   Name = "wrong-export"
 	WrongWay      Name = "wrong-way"
-	NoRoomKept    Name = "no-room-kept"
-	Usurper       Name = "usurper"
 	Empty         Name = "empty"
 )
 
@@ -68,7 +66,6 @@ const (
 	SlowWait     Name = "slow-wait"
 	SlowPlan     Name = "slow-plan"
 	SlowWay      Name = "slow-way"
-	SlowTakeover Name = "slow-takeover"
 )
 
 // LimitLateQuota is a miss that the guarantees own up to, drawn as narrowly as they draw it.
@@ -79,7 +76,7 @@ func (n Name) Documented() bool { return strings.HasPrefix(string(n), "limit:") 
 
 // OfTime reports whether a busy machine alone could cause the violation.
 func (n Name) OfTime() bool {
-	return slices.Contains([]Name{QuotaStuck, FalseRejects, SlowAnswers, Stalled, SlowCutOff, StopsCutOff, SlowRefill, SlowRestart, SlowPlan, SlowMove, SlowWait, SlowWay, SlowTakeover}, n)
+	return slices.Contains([]Name{QuotaStuck, FalseRejects, SlowAnswers, Stalled, SlowCutOff, StopsCutOff, SlowRefill, SlowRestart, SlowPlan, SlowMove, SlowWait, SlowWay}, n)
 }
 
 // Kinds of evidence that a check had something to judge.
@@ -151,15 +148,6 @@ const (
 	MixedFaults        = "faults between two releases"
 	GaveWay            = "sessions that gave way"
 	RoomMade           = "stranded sessions that were given room"
-	Takeovers          = "takeovers"
-	ReadsAfterTakeover = "reads at the other half"
-	Deposed            = "calls that a deposed leader turned away"
-	Withholdings       = "withheld quotas watched"
-	LostGrants         = "live quota that was only withheld"
-	MovedLinks         = "looks at a moved link"
-	SplitLinks         = "looks at a split link"
-	KeptAhead          = "rejections for a planned outage"
-	Foretold           = "admits after a hint"
 
 	liveReads    = "reads of live ids"
 	deadReads    = "calls on ended ids"
@@ -185,10 +173,8 @@ type judge struct {
 	allotted    map[allowance]level      // what each may be counted as holding
 	losses      []*loss
 	plans       []plan
-	forecasts   map[time.Duration]level // by the time of an announced change: what may be kept for it
-	eras        map[string][]era        // by edge
-	stranded    []*history.Op           // the answers that show a stranded reservation
-	lingering   []*history.Op           // those of them that extended it
+	eras        map[string][]era // by edge
+	stranded    []*history.Op    // the answers that show a stranded reservation
 	unconfirmed []withheld
 	missed      []*history.Op     // the false rejects, in settled time or not
 	overdue     map[string][]span // by link: when quota was frozen within LimitLateQuota
@@ -214,7 +200,6 @@ func Judge(r *history.Record, needs ...string) Verdict {
 	for _, edge := range r.Network.Edges {
 		j.checkIDs(edge.ID)
 		j.checkIncarnations(edge.ID)
-		j.checkLeads(edge.ID)
 	}
 	j.checkLinks()
 	j.checkScopes()
@@ -224,10 +209,8 @@ func Judge(r *history.Record, needs ...string) Verdict {
 	j.checkExports()
 	j.checkGivingWay()
 	j.checkMoves()
-	j.checkForecasts()
 	j.checkThaw()
 	j.checkMachines()
-	j.checkDealing()
 	j.checkUnknown()
 	j.checkDoubt()
 	j.checkUnconfirmed()

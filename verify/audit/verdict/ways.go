@@ -15,7 +15,7 @@ var ranks = []string{history.Urgent, history.Middle, history.Ordinary}
 type steady struct {
 	shown    *history.Op   // its last admit or renewal
 	refusal  *history.Op   // the last that told it to give way
-	reprieve *history.Op   // a renewal after that
+	reprieve *history.Op   // a renewal after that, with no crash about that could have made its edge or steward forget
 	wavered  bool          // it was refused again after its reprieve
 	arrived  time.Duration // when a call was sent that first showed it on Refuge
 	lapsed   bool
@@ -24,12 +24,11 @@ type steady struct {
 func (s steady) rank() int { return slices.Index(ranks, s.shown.Got.Class) }
 
 func givesWay(op *history.Op) bool {
-	return op.Call == history.Extend && (op.Reason == "REASON_LINK_FULL" || op.Reason == history.Kept)
+	return op.Call == history.Extend && (op.Reason == "REASON_LINK_FULL" || op.Reason == "REASON_KEPT")
 }
 
 // checkGivingWay judges each time that Refuge was lowered, or had to take the sessions of Steady too.
 func (j *judge) checkGivingWay() {
-	j.checkLingering()
 	for _, f := range j.Faults {
 		switch {
 		case f.Kind == history.Lowered && f.Link == history.Refuge:
@@ -53,35 +52,22 @@ func (j *judge) steadies(f history.Fault) (sessions []*steady) {
 				s = &steady{arrived: history.Never}
 				byID[op.ID], sessions = s, append(sessions, s)
 			}
-			if s.refusal != nil && precedes(s.shown, s.refusal) {
+			if s.refusal != nil && precedes(s.shown, s.refusal) && !j.crashAbout(span{s.refusal.Sent - recovery, op.Done}) {
 				s.reprieve = op
 			}
 			s.shown, s.lapsed = op, op.Got.Expires < f.Ending
 			if slices.Contains(j.linksOf(op), history.Refuge) {
 				s.arrived = min(s.arrived, op.Sent)
 			}
-		case s != nil && givesWay(op):
+		case s != nil && givesWay(op) && s.arrived != history.Never: // One that is stranded may have to try again until room is owed to it.
 			s.refusal, s.wavered = op, s.reprieve != nil
 		}
 	}
 	return slices.DeleteFunc(sessions, func(s *steady) bool { return s.shown.Got.Expires < f.Start })
 }
 
-// checkLingering wants a stranded reservation extended where it lies only while the least class is in its way on
-// Refuge: that link is full, and the reservation fits there beside all that is more important than that class.
-func (j *judge) checkLingering() {
-	holds, capacity := j.holds[history.Refuge], j.Network.Links[history.Refuge].Capacity
-	all, least := sum(holds, whenHeld), sum(ordinaryOnes(holds), whenHeld)
-	greater := sum(slices.DeleteFunc(slices.Clone(holds), hold.ordinary), whenLive)
-	for _, op := range j.lingering {
-		lately := span{op.Sent - recovery, op.Done}
-		full := all.peak(lately).kbps*100 > capacity*95
-		fits := greater.peak(span{op.Sent, op.Sent}).kbps+op.Got.Kbps <= capacity
-		outranks := op.Got.Path == history.Steady && op.Got.Class == history.Middle && least.peak(lately).kbps > 0
-		if !outranks || !full || !fits {
-			j.violate(WrongMove, "%s %s was extended on a link that the edge knows it must leave, with nothing to give way for it: %v", op.Edge, op.ID, op)
-		}
-	}
+func (j *judge) crashAbout(during span) bool {
+	return slices.ContainsFunc(j.Faults, func(f history.Fault) bool { return f.Kills() && f.Overlaps(during.from, during.to) })
 }
 
 // checkSqueeze wants a class that fits without the lesser ones left alone, no more ended than is lacking, and all of it over in two ttls.

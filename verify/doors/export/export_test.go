@@ -288,7 +288,7 @@ func (s *story) retireAfterExport(got history, flags ...string) {
 func abandoning(t *testing.T, state string) string {
 	host, err := os.Hostname()
 	rig.Check(t, err)
-	return "--abandon-export=exporter@" + host + ":" + state
+	return "--abandon-export=" + host + ":" + state
 }
 
 func TestRetireWaitsForAnExportThatHasNotRunSinceTheEdgeWasAdded(t *testing.T) {
@@ -316,33 +316,4 @@ func TestAbandoningATrialLeavesRetireWaitingForTheOtherExports(t *testing.T) {
 	s.Headroom("export", "--once", "--to", "-", "--state", trial)
 	s.sessions("e4")
 	s.retireAfterExport(got, abandoning(t, trial))
-}
-
-// onceAs runs the story's export once, with a new token of some role.
-func (s *story) onceAs(role string) (told string) {
-	s.t.Helper()
-	credential := filepath.Join(s.t.TempDir(), "other.json")
-	s.Headroom("token", "add", "other", "--role", role, "--out", credential)
-	_, told, err := s.once("-", "--credential", credential)
-	rig.Check(s.t, err)
-	return told
-}
-
-func TestATokenThatMayOnlyReadHoldsUpNoRetirement(t *testing.T) {
-	s := newStory(t, network("e1", "e2", "e3", "e4"))
-	told := s.onceAs("read")
-	rig.Check(t, rig.Unless(strings.Count(told, "does not wait") == 1, "the export says %q", told))
-	s.sessions("e4")
-	s.Headroom("retire", "e4")
-}
-
-func TestATokenDoesNotReportForAnothersExport(t *testing.T) {
-	s, got := newStory(t, network("e1", "e2", "e3", "e4")), history{}
-	s.catchUp(got)
-	s.sessions("e4")
-	state, err := os.ReadFile(s.state)
-	rig.Check(t, err)
-	s.onceAs("admin")
-	rig.Check(t, os.WriteFile(s.state, state, 0o600))
-	s.retireAfterExport(got)
 }

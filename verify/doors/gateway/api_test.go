@@ -143,7 +143,7 @@ func TestAGatewayFollowsTheTopologyAndOutlastsTheStewards(t *testing.T) {
 		return fetch(http.DefaultClient, url+v1.AdmissionService_Get_FullMethodName, `{"id":"x"}`, api.SubscriberHeader, moved)
 	}
 	rig.Check(t, has(get(g.URL), "404 e1"))
-	c.Headroom("apply", "--yes", rig.WriteFile(t, "next.yaml", strings.Replace(c.Saved("topology"), "10.2.0.0/16", "10.1.9.0/24", 1)))
+	c.Headroom("apply", "--yes", rig.WriteFile(t, "next.yaml", strings.Replace(c.Headroom("topology"), "10.2.0.0/16", "10.1.9.0/24", 1)))
 	rig.Eventually(t, func() error { return has(get(g.URL), "404 e2") })
 
 	for _, machine := range []string{"m1", "m2", "m3"} {

@@ -54,7 +54,6 @@ var samples = map[string][]string{
 	"Release":          {`{"id":"@b"}`, `{"id":"@a","revision":"1"}`},
 	"Extend":           {`{"id":"@a","ttl":"3200s"}`, `{"id":"@b","ttl":"3200s"}`, `{"id":"@a","ttl":"-1s"}`},
 	"Modify":           {`{"id":"@a","kbps":32}`, `{"id":"@a","kbps":16,"revision":"1"}`, `{"id":"@nope","kbps":1}`},
-	"Hint":             {`{"id":"@h","path":"iptv","kbps":64}`, `{"id":"@h","path":"nope","kbps":1}`, `{"id":"@h","path":"iptv"}`},
 	"Get":              {`{"id":"@a"}`, `{"id":"@nope"}`, `{"id":"game","tenant":"isp-b"}`, `{"id":"` + strings.Repeat("y", 3000) + `"}`},
 	"List":             {`{"owner":"home"}`, `{"pageToken":"?"}`},
 	"ListRejections":   {`{"owner":"@"}`},
@@ -87,7 +86,7 @@ var (
 	// An edge takes these fields from its clock, or draws them. The rest are each side's word, and its wording of the limit on a message.
 	fleeting = regexp.MustCompile(`"(at|expiresAt|expiresIn|retryAfter|revision|incarnation|basis)":\s*"[^"]*"|\d{9,}|(?:one|two)\d\d|the message (?:has|is over) .*`)
 	// These methods show counters that never stand still, so only their status is compared.
-	restless = []protoreflect.Name{"GetCluster", "GetLink", "GetEdge", "GetLoads"}
+	restless = []protoreflect.Name{"GetCluster", "GetLink", "GetEdge"}
 )
 
 // outcomeOf makes a call, and cancels a feed after its first answer.

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"headroom/client"
-	"headroom/internal/config/routing"
+	"headroom/internal/config/topology"
 	"headroom/internal/host/bootmark"
 	"headroom/internal/lab/local"
 	"headroom/internal/lab/workload"
@@ -124,10 +124,10 @@ func (f failer) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// StartCluster runs a topology or an inventory, given as YAML, until the test ends. It returns once every edge can admit.
+// StartCluster runs a topology, given as YAML, until the test ends. It returns once every edge can admit.
 func StartCluster(t *testing.T, yaml string) *Cluster {
 	t.Helper()
-	network, err := routing.Parse("network.yaml", []byte(yaml))
+	network, err := topology.Parse("network.yaml", []byte(yaml))
 	Check(t, err)
 	c := &Cluster{t: t, Dir: t.TempDir()}
 	t.Cleanup(func() { showLogs(t, filepath.Join(c.Dir, "nodes", "*", "edge.log")) })
@@ -179,18 +179,6 @@ func (c *Cluster) Headroom(args ...string) string {
 	out, err := Run(Binary, append(args, "--dir", c.Dir)...)
 	Check(c.t, err)
 	return out
-}
-
-// Saved is what such a command would write to a file, which leaves out its notes.
-func (c *Cluster) Saved(args ...string) string {
-	c.t.Helper()
-	ctx, cancel := context.WithTimeout(c.t.Context(), Hung)
-	defer cancel()
-	cmd := exec.CommandContext(ctx, Binary, append(args, "--dir", c.Dir)...)
-	cmd.Stderr = c.t.Output()
-	out, err := cmd.Output()
-	Check(c.t, err)
-	return string(out)
 }
 
 // Gateway is a running 'headroom gateway'.

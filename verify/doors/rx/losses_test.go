@@ -41,7 +41,7 @@ func (n *network) inTail(requests func()) {
 	release()
 }
 
-func TestALostDiskEndsNoCallThatFitsAgain(t *testing.T) {
+func TestALostDiskEndsOnlyTheCallsThatItLeavesUncovered(t *testing.T) {
 	n := startNetwork(t)
 	g := n.gateway()
 	p := g.connect()
@@ -53,12 +53,10 @@ func TestALostDiskEndsNoCallThatFitsAgain(t *testing.T) {
 		p.gets(diam.Success, p.AAR("raised", rxpeer.Media(1, 100, 100)))
 		p.gets(diam.Success, p.AAR("new", rxpeer.Subscriber(home), rxpeer.Media(1, 50, 50)))
 	})
-	n.holds("down=100 down=50 down=80 up=100 up=50 up=80")
-	for _, id := range []string{"raised", "new"} {
-		p.soonGets(diam.Success, func() *diam.Message { return p.AAR(id, rxpeer.Media(2, 10, 10)) })
-		p.gets(diam.Success, p.STR(id))
-	}
+	p.agreesToAbort()
+	p.agreesToAbort()
 	n.holds("down=80 up=80")
+	g.counts(`aborts_total{cause="lost"} 2`)
 	p.soonGets(diam.Success, func() *diam.Message { return p.AAR("untouched", rxpeer.Media(2, 500, 500)) })
 	n.holds("down=580 up=580")
 }

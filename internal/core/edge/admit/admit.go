@@ -59,7 +59,6 @@ type Desk struct {
 	*charge.Books
 	readers    events.Lobby
 	waits      waits
-	hints      hints
 	budget     budget
 	expected   expected
 	announcing work.Job
@@ -107,7 +106,7 @@ func (d *Desk) Work(now unit.Mono) unit.Mono {
 	d.DateTombstones()
 	d.AgeTenants(now)
 	d.announceCover()
-	wake := min(d.expire(), d.Router.MoveSome(now, bound), d.lapseHints(now))
+	wake := min(d.expire(), d.Router.MoveSome(now, bound))
 	if len(d.waits.kept) > 0 {
 		wake = min(wake, d.waits.repeatKept(now))
 	}
@@ -127,7 +126,7 @@ func (d *Desk) BeginForfeit(steward unit.StewardID, done func()) (begun bool) {
 	}
 	d.forfeiting = work.InOrder(
 		work.Scanning(d.Book.Scan, func(k book.Key, _ []byte, entry book.Entry) {
-			if slices.ContainsFunc(d.Router.RouteOf(&entry).Shares, func(s *quota.Share) bool { return s.RestsOn(steward) }) {
+			if slices.ContainsFunc(d.Router.RouteOf(&entry).Shares, func(s *quota.Share) bool { return s.KeptBy(steward) }) {
 				d.Free(k, entry, call.Dropped, d.DeadUntil())
 			}
 		}),
@@ -154,6 +153,6 @@ func (d *Desk) Count(v *view.Edge) {
 	v.Live, v.Unconfirmed, v.Stranded = d.Book.Live(), d.Router.CountUnconfirmed(), d.Router.Stranded
 	v.Admits, v.Rejects, v.Admitted = d.admits, d.Rejects, d.admitted
 	if d.Router.Plan.Allows(plan.FrontDoorFeatures) {
-		v.Tenants, v.Lapsed, v.Hints = d.DescribeTenants(), d.lapsed, d.hints.count
+		v.Tenants, v.Lapsed = d.DescribeTenants(), d.lapsed
 	}
 }

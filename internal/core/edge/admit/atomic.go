@@ -84,7 +84,7 @@ func (d *Desk) weighWhole(trial *charge.Trial) (rejection *call.Answer) {
 	}
 	a := w.Refuse(now, trial.Asker, d.Quota.Touch)
 	d.waits.lacking, d.replaced = w.Needs, charge.Holding{}
-	d.batch.failed, d.refused = trial.Quota.Blame(now, w, a)
+	d.batch.failed, d.refused = trial.Quota.Blame(now, a)
 	return a
 }
 

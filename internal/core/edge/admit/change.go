@@ -56,7 +56,7 @@ func (d *Desk) reserve(r *call.Request, k book.Key, patient bool) *call.Answer {
 	}
 	r = d.withoutRemovedPath(r, "")
 	if _, known := d.Router.Plan.ClassNamed(r.Class); !known {
-		return d.noSuchClass(r.Class)
+		return d.outsidePlan("the topology has no class %.130q", r.Class)
 	}
 	choices, refusal := d.listChoices(r, &defaults{
 		entry: book.Entry{Began: now, Expires: now.Add(r.TTL), Terms: asked, Revision: admittedAs(r, d.revisionTime())}, class: r.Class, owner: r.Owner,
@@ -77,7 +77,6 @@ func (d *Desk) reserve(r *call.Request, k book.Key, patient bool) *call.Answer {
 	case d.crowded(r.Tenant):
 		return d.outOfMemory()
 	}
-	d.endHint(k, &choices[0].Holding)
 	d.replaced = charge.Holding{}
 	c, refusal := d.choose(k, choices, &d.replaced, book.Entry{}, patient)
 	if refusal != nil {
@@ -87,10 +86,6 @@ func (d *Desk) reserve(r *call.Request, k book.Key, patient bool) *call.Answer {
 	d.admitted += c.Rate
 	d.Admit(k, &c.Change, &d.replaced, book.Entry{}, call.Admitted)
 	return d.describe(r.ID, k, &c.Entry)
-}
-
-func (d *Desk) noSuchClass(class string) *call.Answer {
-	return d.outsidePlan("the topology has no class %.130q", class)
 }
 
 func (d *Desk) release(r *call.Request, k book.Key) *call.Answer {
@@ -126,7 +121,7 @@ func (d *Desk) extend(r *call.Request) *call.Answer {
 	if state != book.Live {
 		return d.absent(r, state)
 	}
-	if refusal := d.mistaken(r, k, &old); refusal != nil {
+	if refusal := d.mistaken(r, &old); refusal != nil {
 		return refusal
 	}
 	c, until := d.choiceFrom(k, old), r.Until
@@ -160,7 +155,8 @@ func (d *Desk) extend(r *call.Request) *call.Answer {
 // recallRenewal takes one from the log. A reservation that had been renewed would otherwise pass for a longer one that never is,
 // and a steward would pick others to give way in its place.
 func (d *Desk) recallRenewal(text []byte, renewed book.Entry, at unit.Time) {
-	k := book.KeyOfText(text, &renewed)
+	id, _, _ := book.Split(text, &renewed)
+	k := book.KeyIn(unit.Tenant(book.TenantOf(text, &renewed)), string(id))
 	if entry, state := d.Book.Find(k); state == book.Live && entry.Expires == renewed.Expires {
 		h := d.HoldingOf(d.Text(k), &entry)
 		d.Usage.Renewed(usage.Member{Group: h.Group.Key, Span: h.Route.Span, Rate: h.Rate, TTL: entry.Expires.Sub(at)}, entry.Expires)

@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -151,7 +150,7 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 			c.Verdict, c.refusal = policy.Fits, d.unconfirmable(&old)
 		} else if c.refusal = d.barred(c, was, old); c.refusal == nil {
 			c.listNeeds(was)
-			c.refusal = cmp.Or(d.lookAhead(c, was, &old), c.BehindMoves(c.Route.Rank))
+			c.refusal = c.BehindMoves(c.Route.Rank)
 			c.Verdict = policy.Fits
 			if c.refusal == nil && weighs {
 				d.Quota.Weigh(asker, &c.Weighing)
@@ -256,7 +255,7 @@ func (d *Desk) undoesRelief(c *choice, was *charge.Holding) *call.Answer {
 	for _, s := range c.Route.Shares {
 		switch {
 		case !s.Relieved():
-		case s.KeptFrom(c.Route.Rank) && c.More(s, was) > 0, s.OwedFrom(c.Route.Rank) && !c.Follows(was) && c.More(s, was) > 0:
+		case s.KeptFrom(c.Route.Rank) && c.More(s, was) > 0:
 			return s.Rejection(call.Kept, quota.RetryLater)
 		case c.Group.Exists() && (c.Group != was.Group || was.RateOn(s) == 0):
 			if refusal := d.Quota.Refusal(s, c.Giver(book.Key{})); refusal != nil {
@@ -293,23 +292,6 @@ func (c *choice) listNeeds(was *charge.Holding) {
 	for _, s := range c.Route.Shares {
 		c.AddNeed(s, c.More(s, was), c.Route.Rank, ahead)
 	}
-}
-
-// lookAhead adds to a choice's needs the room that it will take once a planned outage has begun or ended.
-// It returns the answer if no amount of slack would give it that.
-func (d *Desk) lookAhead(c *choice, was *charge.Holding, old *book.Entry) *call.Answer {
-	for _, need := range d.NeedsAhead(&c.Holding, c.Entry.Expires, was, old.Expires) {
-		switch s := need.Share; {
-		case need.More < 0:
-		case !s.CheckedIn():
-			return s.Rejection(call.CatchingUp, retryCatchingUp)
-		case s.FullAhead(need.More):
-			return s.Rejection(call.Kept, quota.RetryLater)
-		default:
-			c.AddNeed(s, need.More, c.Route.Rank, 0)
-		}
-	}
-	return nil
 }
 
 // rejectChoice answers with the reason why a choice does not fit, and fetches quota for its retry.

@@ -110,8 +110,6 @@ func (d *Desk) handle(r *call.Request, patient bool) *call.Answer {
 		return d.extend(r)
 	case call.Modify:
 		return d.modify(r, patient)
-	case call.Hint:
-		return d.hint(r, k)
 	case call.Get:
 		return d.get(r)
 	case call.List:
@@ -150,16 +148,13 @@ func (d *Desk) note(r *call.Request, a *call.Answer) *call.Answer {
 
 func (d *Desk) send(t call.Ticket, r *call.Request, a *call.Answer) {
 	switch {
-	case a.Outcome == call.Invalid, a.Outcome == call.Overloaded, a.Outcome == call.Unavailable, r.Op == call.Hint: // These claim nothing about any reservation.
-		d.Env.Answer(t, a)
-	case a.Outcome == call.Rejected && r.Op == call.Reserve && !d.Log.Mirrored(): // Nor does this, unless a standby may have admitted the id.
+	case a.Outcome == call.Invalid, a.Outcome == call.Overloaded, a.Outcome == call.Unavailable,
+		a.Outcome == call.Rejected && r.Op == call.Reserve: // These claim nothing about any reservation.
 		d.Env.Answer(t, a)
 	default:
-		if a != &d.reply {
-			d.reply = *a
-		}
-		d.reply.Plan = d.Router.Plan
-		d.Log.AnswerSaved(d.Clock.Mono(), t, &d.reply)
+		saved := *a
+		saved.Plan = d.Router.Plan
+		d.Log.AnswerSaved(d.Clock.Mono(), t, saved)
 	}
 }
 
@@ -194,17 +189,13 @@ func (d *Desk) screen(r *call.Request) *call.Answer {
 	return nil
 }
 
-func namesID(op call.Op) bool {
-	return takes(op) || op == call.Release || op == call.Get || op == call.Hint
-}
+func namesID(op call.Op) bool { return takes(op) || op == call.Release || op == call.Get }
 
 // Malformed returns the error in a request that no state of the edge could excuse, or nil.
 func Malformed(r *call.Request) *call.Answer {
 	switch {
 	case len(r.Parts) > call.MaxParts:
 		return call.Invalidf("the batch has %d operations; the limit is %d", len(r.Parts), call.MaxParts)
-	case slices.ContainsFunc(r.Parts, func(part call.Request) bool { return part.Op == call.Hint }):
-		return call.Invalidf("a hint cannot be part of an atomic batch")
 	case len(r.Parts) > 0 && slices.ContainsFunc(r.Parts, func(part call.Request) bool { return !namesID(part.Op) }):
 		return call.Invalidf("each operation of an atomic batch must be about one id")
 	case len(r.Tenant) > call.MaxTenantBytes:

@@ -24,11 +24,8 @@ func (d *Desk) ScanMoves(cursor uint64, most int, visit func(book.Key, *routes.M
 	})
 }
 
-// NotFlowing is the most that the groups could add to a share. What more important classes have on its link may be new to a limit.
 func (d *Desk) NotFlowing(s *quota.Share) unit.Kbps {
-	link := d.Usage.Link(s.Of.Link)
-	unbound := d.Usage.Use(link, 0) - d.Usage.Use(link, s.Rank)
-	return min(d.Usage.NotFlowing(link)+unbound, d.Usage.Streams())
+	return d.Usage.NotFlowing(d.Usage.Link(s.Of.Link))
 }
 
 func (d *Desk) Settle(m *routes.Move, keys []book.Key) {
@@ -60,8 +57,6 @@ func (d *Desk) tryMove(m *routes.Move, k book.Key, old book.Entry) (moved bool) 
 			lacks = max(lacks, more)
 		}
 	}
-	home := c.Holding // An exchange uses the choice again.
-	needs := func(s *quota.Share) unit.Kbps { return max(home.More(s, &was), 0) }
 	switch refusal := d.barred(c, &was, old); {
 	case refusal == nil && lacks == 0:
 		d.Admit(k, &c.Change, &was, old, call.Moved)
@@ -70,15 +65,8 @@ func (d *Desk) tryMove(m *routes.Move, k book.Key, old book.Entry) (moved bool) 
 	case refusal != nil && refusal.Reason == call.OverLimit:
 		m.Bar(k)
 		return false
-	case refusal == nil:
-		together := d.exchange(k, old, lacks)
-		if together == 0 {
-			return true
-		}
-		m.Lack(lacks, needs)
-		m.Lack(together, func(*quota.Share) unit.Kbps { return together })
-	case lacks > 0 && (refusal.Reason == call.CatchingUp || refusal.Reason == call.Kept): // A new link's steward has yet to answer, or others go first.
-		m.Lack(lacks, needs)
+	case lacks > 0 && (refusal == nil || refusal.Reason == call.CatchingUp || refusal.Reason == call.Kept): // A new link's steward has yet to answer, or others go first.
+		m.Lacking = min(m.Lacking, lacks)
 	}
 	m.Wait(k, was.Group.Key, old.Rate)
 	return false

@@ -25,8 +25,7 @@ type Books struct {
 	Usage  *usage.Table
 
 	tenancy
-	outlooks outlooks
-	trial    *Trial
+	trial *Trial
 }
 
 // New returns the books of a replayed log, and the job of charging every live entry, which must be done before any other use.
@@ -35,8 +34,7 @@ func New(rec *store.Store, q *quota.Accounts, rt *routes.Router) (*Books, work.J
 	b.beginTenancy()
 	return b, work.InOrder(
 		work.Scanning(rec.Book.Scan, func(k book.Key, text []byte, entry book.Entry) { b.enlist(k, text, &entry) }),
-		b.Foresee(rt.Plan),
-		func() bool { q.Recharge(rt.Usage); b.FollowForecasts(); return true },
+		func() bool { q.Recharge(rt.Usage); return true },
 	)
 }
 
@@ -95,12 +93,9 @@ func (h *Holding) More(s *quota.Share, was *Holding) unit.Kbps {
 	return max(0, h.Rate-h.Group.charge(s, was)) - was.frees(s)
 }
 
-// Follows reports whether the holding takes another to its path's current links.
-func (h *Holding) Follows(was *Holding) bool { return was.Route != nil && was.Route.Home == h.Route }
-
 // Ahead is how many classes' claims on a share go before a holding that takes the place of another.
 func (h *Holding) Ahead(was *Holding) int {
-	if h.Follows(was) {
+	if was.Route != nil && was.Route.Home == h.Route {
 		return h.Route.Rank // Its own class's claim is made for it too.
 	}
 	return h.Route.Rank + 1
@@ -112,13 +107,6 @@ func (b *Books) Admit(k book.Key, c *Change, was *Holding, old book.Entry, kind 
 		b.trial.admit(k, c, *was, old, kind)
 	} else {
 		b.admit(k, k, c, was, old, kind)
-		checkCover(c.Route)
-	}
-}
-
-func checkCover(r *routes.Route) {
-	for _, s := range r.Shares {
-		invariant.Check(s.Covers(0), "whatever is admitted fits the quota")
 	}
 }
 
@@ -131,6 +119,7 @@ func (b *Books) admit(asker, k book.Key, c *Change, was *Holding, old book.Entry
 		} else {
 			b.Quota.Use(s, asker, more)
 		}
+		invariant.Check(s.Covers(0), "whatever is admitted fits the quota")
 	}
 	if was.Route != nil && was.Route != c.Route {
 		for _, s := range was.Route.Shares {
@@ -140,7 +129,6 @@ func (b *Books) admit(asker, k book.Key, c *Change, was *Holding, old book.Entry
 		}
 	}
 	b.Restate(k, c, was, old, kind)
-	b.keepAhead(asker)
 	if was.Route != nil && (*was != c.Holding || c.Entry.GroupLen != old.GroupLen) {
 		b.recount(k, was, new(b.HoldingOf(c.Text, &c.Entry)))
 	}
@@ -174,9 +162,6 @@ func (b *Books) Restate(k book.Key, c *Change, was *Holding, old book.Entry, kin
 		b.Book.PutBytes(k, c.Text, c.Entry)
 	}
 	b.RecordEvent(k, book.Event{Kind: kind, Renewal: c.Entry.Renews(old)}, c.Text, c.Entry, c.Route.Names)
-	if old.Rate != 0 && old.Revised() != c.Entry.Revised() {
-		b.RememberRevision(k, old.Revised(), b.Router.Plan)
-	}
 }
 
 // Free frees what a live entry takes, and leaves its id dead until the given time.
@@ -200,7 +185,6 @@ func (b *Books) Free(k book.Key, entry book.Entry, kind call.EventKind, until un
 	v := book.Event{Kind: kind, Until: until}
 	b.RecordEvent(k, v, text, entry, r.Names)
 	b.delist(k, text, &entry, &was)
-	b.keepAhead(k)
 	of := b.tenantOf(text, &entry)
 	b.countEnd(of)
 	b.recount(k, &was, &Holding{})

@@ -113,7 +113,6 @@ func (b *Books) delist(k book.Key, text []byte, entry *book.Entry, was *Holding)
 // count adds an entry to what its tenant and its owner have if one is 1, and takes it away if that is -1.
 // The sums of the links have just done the same, and took so many bytes before that.
 func (b *Books) count(k book.Key, text []byte, entry *book.Entry, on *routes.Route, one, sumsBefore int) {
-	b.countAhead(k, text, entry, on, one)
 	t := b.tenantOf(text, entry)
 	t.size.Live += one
 	t.size.TextBytes += one * len(text)

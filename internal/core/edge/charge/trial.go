@@ -95,7 +95,6 @@ func (t *Trial) try(k book.Key, is standing, deed func()) {
 		was = standing{b.Text(k), entry}
 	}
 	t.take(new(t.holding(&is)), new(t.holding(&was)))
-	t.takeAhead(&is, &was)
 	t.count(k, &is, 1)
 	t.count(k, &was, -1)
 	t.latest[k], t.changes = is, append(t.changes, tried{k, was, is})
@@ -125,17 +124,6 @@ func (t *Trial) take(is, was *Holding) {
 		if is.RateOn(s) == 0 {
 			t.Quota.Use(s, -was.frees(s), t.Part, 0, 0)
 		}
-	}
-}
-
-func (t *Trial) takeAhead(is, was *standing) {
-	next, old := t.holding(is), t.holding(was)
-	for _, need := range t.books.NeedsAhead(&next, is.entry.Expires, &old, was.entry.Expires) {
-		rank := 0
-		if need.More > 0 {
-			rank = next.Route.Rank
-		}
-		t.Quota.Use(need.Share, need.More, t.Part, rank, 0)
 	}
 }
 
@@ -171,15 +159,10 @@ func (t *Trial) TakeBack() {
 	b.trial = nil
 }
 
-// Commit makes the changes that were tried and taken back. Together they must fit the quota.
+// Commit makes the changes that were tried and taken back. They must fit the quota.
 func (t *Trial) Commit() {
 	for _, deed := range t.deeds {
 		deed()
-	}
-	for _, c := range t.changes {
-		if c.is.live() {
-			checkCover(t.routeOf(&c.is))
-		}
 	}
 }
 

@@ -28,7 +28,7 @@ type closing struct {
 
 // bypassDisk lets the backups have a close that the disk does not save. It returns the present if it gave them more.
 func (l *Frames) bypassDisk(now unit.Mono) unit.Mono {
-	if !l.closing.begun || !l.logStalled() || l.Log.Mirrored() || l.shipped == len(l.inFlight) {
+	if !l.closing.begun || !l.logStalled() || l.shipped == len(l.inFlight) {
 		return unit.Never
 	}
 	l.Bypassed()
@@ -79,8 +79,8 @@ func (l *Frames) seal(now unit.Mono) {
 	l.closing.sealedAt = now
 }
 
-// Secured reports whether a backup or the standby has synced the whole log, with its close record.
-func (l *Frames) Secured() bool { return l.closeShipped() && (l.Log.Mirrored() || l.Shipper.Secured()) }
+// Secured reports whether a backup has synced the whole log, with its close record.
+func (l *Frames) Secured() bool { return l.closeShipped() && l.Shipper.Secured() }
 
 // Closed reports whether a stopping process has nothing more to wait for. It waits a little for stewards that are being offered the slack.
 func (l *Frames) Closed(offering bool) bool {
@@ -91,8 +91,6 @@ func (l *Frames) Closed(offering bool) bool {
 		return l.closeShipped() && l.Shipper.Complete()
 	case !l.shipping:
 		return true
-	case l.Log.Mirrored(): // The standby's run will feed the backups.
-		return l.closeShipped() || l.Clock.Mono().Sub(l.closing.sealedAt) >= closePatience
 	}
 	now := l.Clock.Mono()
 	if now.Sub(l.closing.sealedAt) >= closePatience {

@@ -11,31 +11,17 @@ import (
 
 // Saved takes the news that more frames are synced.
 func (l *Frames) Saved(frames int) {
-	l.Log.Saved(frames)
-	l.PassOn()
-}
-
-// PassOn gives the backups the frames that have come to count as synced.
-func (l *Frames) PassOn() {
-	l.leads = l.leads || l.shipping && !l.Mirror.Muted()
-	frames := 0
-	for frames < len(l.inFlight) && l.inFlight[frames].End.Pos <= l.Log.Synced() {
-		frames++
-	}
-	if frames == 0 {
-		return
-	}
 	l.ship(frames)
-	last := &l.inFlight[frames-1]
-	l.synced, l.syncedEvents, l.shipped = last.End, last.nextEvent, l.shipped-frames
+	l.synced, l.shipped = l.inFlight[frames-1].End, l.shipped-frames
 	l.inFlight = slices.Delete(l.inFlight, 0, frames)
 	l.MeasureSpace()
+	l.Log.Saved(frames)
 }
 
 // ship passes the first so many frames in flight to the backups.
 func (l *Frames) ship(frames int) {
 	for ; l.shipped < frames; l.shipped++ {
-		l.Shipper.Append(l.inFlight[l.shipped].Part)
+		l.Shipper.Append(l.inFlight[l.shipped])
 	}
 	if l.closeShipped() {
 		l.Shipper.Finish()
@@ -59,7 +45,7 @@ func (l *Frames) Commit(now, frameAt unit.Mono) unit.Mono {
 		l.Log.Abandon(&commitlog.NotSaving)
 	}
 	wake := min(l.Log.Watch(now), l.bypassDisk(now))
-	if (l.Log.Busy() || l.Mirror.Busy() || l.Records.History.HoldsLog) && !l.closing.begun {
+	if (l.Log.Busy() || l.Records.History.HoldsLog) && !l.closing.begun {
 		return wake
 	}
 	l.planCompaction(now)
@@ -95,25 +81,11 @@ func (l *Frames) writeFrame(now unit.Mono, compacting bool) {
 	base := l.compaction.base
 	l.compaction.base = false
 	trim := compacting && l.advanceCompaction(now)
-	l.Records.SetUnshared(l.unshared())
 	end := l.Records.EndFrame(l.Witnesses())
 	l.Log.Reserve(l.SpaceWanted())
 	f := l.Log.Write(now, base, trim)
 	l.compaction.count(f)
-	l.inFlight = append(l.inFlight, flight{wire.Part{End: end, Frame: f}, l.Records.History.Next})
-	l.Mirror.Append(wire.Part{End: end, Frame: f})
-}
-
-// unshared is the first event that the edge's other machine may go on without, or zero.
-func (l *Frames) unshared() uint64 {
-	_, paired := l.Plan.Partner(l.Self)
-	switch earlier := l.Records.Unshared; {
-	case earlier != 0 && !l.leads:
-		return earlier
-	case !paired && !l.Log.Mirrored(), l.syncedEvents == l.Records.History.Next:
-		return 0
-	}
-	return l.syncedEvents
+	l.inFlight = append(l.inFlight, wire.Part{End: end, Frame: f})
 }
 
 // gatherUntil is how long the records of sliced work may wait for a request's frame. With a sync for each slice

@@ -1,6 +1,8 @@
 package durable
 
 import (
+	"slices"
+
 	"headroom/internal/core/disk"
 	"headroom/internal/core/edge/store"
 	"headroom/internal/core/unit"
@@ -11,12 +13,12 @@ import (
 // cannot afford that finishes the old compaction instead, and no other begins until it has.
 
 // resumeCompaction goes on with the compaction that the replayed frames leave unfinished, if that is called for.
-func (l *Frames) resumeCompaction(log disk.Contents, now unit.Mono) {
+func (l *Frames) resumeCompaction(frames []disk.Frame, now unit.Mono) {
 	s := &l.compaction
 	if s.unfinished == 0 || s.unfinished == 1 && l.space.Spare >= padded(l.Records.Owed()+l.Records.History.Records) {
 		return
 	}
-	stated := l.sinceBase(log)
+	stated := l.sinceBase(frames)
 	if stated == nil {
 		return
 	}
@@ -27,28 +29,13 @@ func (l *Frames) resumeCompaction(log disk.Contents, now unit.Mono) {
 }
 
 // sinceBase replays what a trim would leave of a log. It returns nil if that could not be read by itself.
-func (l *Frames) sinceBase(log disk.Contents) *store.Image {
+func (l *Frames) sinceBase(frames []disk.Frame) *store.Image {
 	m := store.NewImage(l.Records.Memory)
-	place, base := 0, 0
-	find := func(f disk.Frame) error {
-		if f.Base {
-			base = place
-		}
-		place++
-		return nil
+	base := len(frames) - 1
+	for !frames[base].Base {
+		base--
 	}
-	replay := func(f disk.Frame) error {
-		if base > 0 {
-			base--
-			return nil
-		}
-		return m.Replay(f)
-	}
-	err := log.Each(find)
-	if err == nil {
-		err = log.Each(replay)
-	}
-	if err != nil {
+	if slices.ContainsFunc(frames[base:], func(f disk.Frame) bool { return m.Replay(f) != nil }) {
 		return nil
 	}
 	return m

@@ -21,10 +21,6 @@ const (
 	// A volume that is smaller than this part of a full one is written again with the next events, so renewals cannot multiply the volumes.
 	smallPart = 8
 
-	// Work that can wait does so once this part of what memory holds is in no synced volume. The log, and with it every
-	// caller, waits only at a larger part, so that such work never holds up an answer.
-	workWaitsAt, logWaitsAt = 3, 2
-
 	// Nothing waits for a disk that has saved no volume for this long, since it may be failing.
 	longestHold = time.Second
 )
@@ -103,7 +99,7 @@ func (a *Archive) Flush(now unit.Mono) unit.Mono {
 	h.release(shelved)
 	a.shelf.SetLogged(h.First)
 
-	h.HoldsLog = a.behind(now, a.synced, logWaitsAt)
+	h.HoldsLog = a.behind(now, a.synced)
 	if a.Behind(now) {
 		return a.patienceEnd()
 	}
@@ -124,12 +120,12 @@ func (a *Archive) followLog() {
 }
 
 // Behind reports whether events that can wait should, lest they come faster than the disk takes volumes.
-func (a *Archive) Behind(now unit.Mono) bool { return a.behind(now, a.history.Next, workWaitsAt) }
+func (a *Archive) Behind(now unit.Mono) bool { return a.behind(now, a.history.Next) }
 
-// behind reports whether, of the events before one, a part of what memory holds is in no synced volume.
-func (a *Archive) behind(now unit.Mono, next uint64, part int) bool {
+// behind reports whether, of the events before one, half of what memory holds are in no synced volume.
+func (a *Archive) behind(now unit.Mono, next uint64) bool {
 	h := a.history
-	return h.fill(h.shelved, next, uint64(call.KeptEvents/part), h.Room/part) && now < a.patienceEnd()
+	return h.fill(h.shelved, next, call.KeptEvents/2, h.Room/2) && now < a.patienceEnd()
 }
 
 func (a *Archive) patienceEnd() unit.Mono { return a.shelf.StuckSince().Add(longestHold) }

@@ -151,17 +151,10 @@ func (h *History) drop(p *eventPage) {
 func (h *History) newPage() *eventPage {
 	p := h.spare
 	h.spare = nil
-	switch {
-	case p != nil:
-	case len(h.pages) == 0:
+	if p == nil {
 		return new(eventPage)
-	default: // Its texts are likely to be as long as a full page's, and growing to that would make garbage.
-		return &eventPage{texts: make([]byte, 0, len(h.pages[len(h.pages)/2].texts))}
 	}
 	clear(p.routes)
-	// The page has long left the cache. Clearing it brings it back at once, where each event would wait for its own line.
-	clear(p.events[:])
-	clear(p.texts)
 	p.texts, p.routes, p.memory, p.records = p.texts[:0], p.routes[:0], 0, 0
 	return p
 }
@@ -221,15 +214,6 @@ func (h *History) BeginStream(id, sequence uint64) {
 	const most = 256
 	oldest := max(0, len(h.Streams)-most+1)
 	h.Streams = append(slices.Clone(h.Streams[oldest:]), record.Stream{ID: id, First: h.Next, Sequence: sequence})
-}
-
-// Backdate has the last stream begin at an earlier event, or else at the oldest that is kept, and returns its number.
-func (h *History) Backdate(first uint64) uint64 {
-	first = max(first, h.First)
-	for i := range h.Streams {
-		h.Streams[i].First = min(h.Streams[i].First, first)
-	}
-	return first
 }
 
 // Branch gives the events from here on another name, and lets their sequences go on. It is for a run that home has yet to

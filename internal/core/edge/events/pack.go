@@ -33,15 +33,11 @@ const (
 
 // packer is what a draft needs to pack its events.
 type packer struct {
-	first uint64                // The block that is being filled begins with this event.
-	last  uint64                // This is the number of its last event,
-	was   figures               // and these are the figures.
+	first uint64 // The block that is being filled begins with this event.
+	last  stored
 	fresh []textPlace           // That block has these texts.
 	texts [textPlaces]textPlace // Earlier blocks have these, which are placed by their hashes.
 }
-
-// figures are an event's time, expiry, beginning, revision, rate and route.
-type figures [6]int64
 
 type textPlace struct{ hash, at uint32 }
 
@@ -52,9 +48,9 @@ func (d *draft) pack(text []byte, e *book.Entry, v book.Event) {
 		d.endBlock()
 	}
 	if len(d.item) == 0 {
-		p.first, p.last, p.was = v.Number, v.Number, figures{}
+		p.first, p.last = v.Number, stored{Event: book.Event{Number: v.Number}}
 	}
-	flags, rise := byte(v.Kind), byte(v.Number-p.last)
+	flags, rise := byte(v.Kind), byte(v.Number-p.last.Number)
 	if e.Stranded {
 		flags |= strandedBit
 	}
@@ -67,11 +63,14 @@ func (d *draft) pack(text []byte, e *book.Entry, v book.Event) {
 		p.fresh = append(p.fresh, textPlace{hash, uint32(len(b))})
 		b = append(append(binary.AppendUvarint(b, uint64(len(text))), parts[:]...), text...)
 	}
-	for i, figure := range &(figures{int64(v.At), int64(e.Expires), int64(e.Began), int64(e.Revision), int64(e.Rate), int64(e.Route)}) {
-		b = binary.AppendVarint(b, figure-p.was[i])
-		p.was[i] = figure
+	was := &p.last.entry
+	for _, rise := range [...]int64{
+		int64(v.At - p.last.At), int64(e.Expires - was.Expires), int64(e.Began - was.Began),
+		int64(e.Revision - was.Revision), int64(e.Rate) - int64(was.Rate), int64(e.Route) - int64(was.Route),
+	} {
+		b = binary.AppendVarint(b, rise)
 	}
-	d.item, p.last = b, v.Number
+	d.item, p.last.Event, p.last.entry = b, v, *e
 }
 
 func hasText(volume []byte, at int, parts [partCount]byte, text []byte) bool {

@@ -21,8 +21,7 @@ const maxOutbox = 16
 // for the run's next process.
 type account struct {
 	contact.Contact
-	shares    []*Share
-	unplanned bool // Only the log knows of the steward, so the account is not served.
+	shares []*Share
 
 	standing *wire.Standing // This has yet to be answered with a check-in.
 	heard    *wire.Standing // This is the last standing that was heard.
@@ -37,7 +36,6 @@ type account struct {
 	offering  bool // The run has closed, and the steward has yet to take the offer of its slack.
 
 	fences fenceList
-	turn   wire.Turn
 
 	carriedUntil unit.Time // This was the horizon under the steward's previous generation, if that is known.
 
@@ -62,7 +60,7 @@ type outgoing struct {
 // refound moves the account to its steward's new generation, to which it will claim its old quota.
 func (a *account) refound(c contact.Contact) {
 	for _, s := range a.shares {
-		s.carried = s.own()
+		s.carried = s.quota()
 		if s.draining {
 			s.fitted = wire.Unknown
 		}
@@ -77,7 +75,7 @@ func (a *account) enter(epoch unit.Epoch) {
 	a.fences = fenceList{}
 	for _, s := range a.shares {
 		s.granted, s.returned, s.sent, s.draining, s.gauge = 0, 0, 0, false, policy.Estimator{}
-		s.inherits, s.stated, s.invited, s.summoned = false, false, false, false
+		s.inherits, s.stated = false, false
 	}
 }
 
@@ -86,9 +84,6 @@ func (q *Accounts) Flush(now unit.Mono) unit.Mono {
 	wake := unit.Never
 	for _, a := range q.accounts {
 		if now >= a.wake || a.lines.Owed() {
-			if q.pacer.Step() > work.StepBudget/2 { // A full report can cost nearly the other half.
-				return now
-			}
 			q.serve(now, a)
 		}
 		wake = min(wake, a.wake)
@@ -145,7 +140,7 @@ func (q *Accounts) noteSent(a *account, m wire.Message) {
 		return
 	}
 	for i := range r.Lines {
-		if s := q.shareIn(a, r.Lines[i].Link); s != nil && r.Lines[i].Returned > s.sent {
+		if s := q.shares[r.Lines[i].Link]; s != nil && r.Lines[i].Returned > s.sent {
 			s.sent = r.Lines[i].Returned
 			a.mark.note(s)
 		}
@@ -158,11 +153,11 @@ func (a *account) post(to unit.NodeID, m wire.Message) {
 
 // report sends the account's news. A further page also goes on with a restatement.
 func (q *Accounts) report(now unit.Mono, a *account, further bool) {
-	r := &wire.Report{Group: a.Group, Epoch: a.epoch, Run: q.head().Run, EndFences: q.fenceOrder(a), Moves: q.turns.told}
+	r := &wire.Report{Group: a.Group, Epoch: a.epoch, Run: q.head().Run, EndFences: q.fenceOrder(a)}
 	last := q.witnessed(a)
 	r.Promise, r.Proof = last.Promise, last.PromiseProof
 	if a.offering {
-		r.Closing = &wire.Closing{Keep: *a.keep((*Share).ownUse), From: q.closing.From, Lasts: q.closing.Lasts}
+		r.Closing = &wire.Closing{Keep: *a.keep(func(s *Share) unit.Kbps { return s.used }), From: q.closing.From, Lasts: q.closing.Lasts}
 	}
 	r.Pos = max(q.log.Synced(), a.gate) // Synced by the time the report leaves, and is past the releases behind its returns.
 	// A renewal that is nearly due rides on an urgent report, which is answered anyway.
@@ -197,7 +192,6 @@ func (q *Accounts) report(now unit.Mono, a *account, further bool) {
 			}
 		}
 	}
-	q.stateTotals(a, r)
 	r.Lines = q.takeLines(now, a, r.Header.Full || further)
 	q.pacer.Spend(work.Cost(1+len(r.Lines)) * exchange.LineCost)
 	if renew && len(r.Lines) == 0 {
@@ -260,9 +254,6 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 		a.end.Restart()
 	}
 	fresh, answered := a.end.Receive(now, m.Header)
-	if fresh {
-		a.turn = m.Turn
-	}
 	var refill time.Duration
 	if answered {
 		refill = a.end.Trip()
@@ -273,13 +264,12 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 	moved := q.moved
 	for i := range m.Lines {
 		l := &m.Lines[i]
-		s := q.shareIn(a, l.Link)
-		if s == nil || l.Returned < 0 || l.Granted < l.Returned {
+		s := q.shares[l.Link]
+		if s == nil || s.account != a || l.Returned < 0 || l.Granted < l.Returned {
 			continue
 		}
-		gained := max(0, l.Granted-s.granted)
 		if a.checkedIn {
-			q.moved += gained
+			q.moved += max(0, l.Granted-s.granted)
 		}
 		s.granted, s.returned, s.sent = max(s.granted, l.Granted), max(s.returned, l.Returned), max(s.sent, l.Returned)
 		if !s.stated {
@@ -291,9 +281,6 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 		if fresh {
 			s.fitted = s.Capacity
 			q.advise(now, s, l, refill)
-		}
-		if gained > 0 && l.Draining {
-			q.declineCopy(s)
 		}
 	}
 	a.refill.heard(now, m, q.moved > moved, &q.refills)

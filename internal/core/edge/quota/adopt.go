@@ -6,7 +6,6 @@ import (
 
 	"headroom/internal/core/edge/contact"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
 	"headroom/internal/core/wire"
@@ -34,7 +33,6 @@ type Adoption struct {
 type linkChange struct {
 	share   *Share
 	planned *plan.Link
-	name    string
 	leaving bool
 	limits  []*plan.Limit // The widest comes first.
 	nest    []*Share      // It has the link's share and then one for each limit, if there are any.
@@ -69,9 +67,9 @@ func (a *Adoption) compareLink(id unit.LinkID) {
 	c := linkChange{share: a.share(id), planned: &a.Plan.Links[id], limits: a.limitsOn[id]}
 	a.pacer.Spend(work.Lookup * work.Cost(2+len(c.limits)))
 	_, sharer := slices.BinarySearch(c.planned.Sharers, a.self)
-	c.name, c.leaving = a.Plan.ShownName(c.planned), !sharer
+	c.leaving = !sharer
 	slices.SortFunc(c.limits, func(x, y *plan.Limit) int { return cmp.Compare(x.Class, y.Class) })
-	if c.changesNothing(a.Plan) && c.share.followsStewards(c.planned, a.self) {
+	if c.changesNothing(a.Plan) {
 		return
 	}
 	if len(c.limits) > 0 {
@@ -92,8 +90,8 @@ func (c *linkChange) changesNothing(p *plan.Plan) bool {
 	sameLimit := func(s *Share, l *plan.Limit) bool {
 		return s.Link == l.ID && s.Capacity == l.Capacity && s.Rank == l.Class && s.class == p.Classes[l.Class].Name
 	}
-	return s.account != nil && s.reuses == c.planned.Reuses && s.Leaving == c.leaving && s.Name == c.name && s.Capacity == c.planned.Capacity &&
-		s.out == c.planned.Out && s.sharers == len(c.planned.Sharers) && slices.EqualFunc(s.Limits(), c.limits, sameLimit)
+	return s.account != nil && s.reuses == c.planned.Reuses && s.Leaving == c.leaving && s.Name == c.planned.Name && s.Capacity == c.planned.Capacity &&
+		s.sharers == len(c.planned.Sharers) && slices.EqualFunc(s.Limits(), c.limits, sameLimit)
 }
 
 // Limits returns the shares of the limits on a link.
@@ -125,45 +123,39 @@ func (q *Accounts) SwitchTo(a *Adoption, use *usage.Table) {
 }
 
 func (c *linkChange) renames() bool {
-	return c.share.Leaving != c.leaving || c.share.Name != c.name
+	return c.share.Leaving != c.leaving || c.share.Name != c.planned.Name
 }
 
 func (q *Accounts) changeLink(c *linkChange, use *usage.Table) {
 	s := c.share
 	q.pacer.Spend(work.Lookup * work.Cost(1+len(c.limits)))
-	if s.reuses != c.planned.Reuses || s.Capacity == 0 { // A removed link was full, which says nothing of the one that has its number now.
-		s.gauge = policy.Estimator{}
-	}
-	s.out, s.Down, s.forecast = c.planned.Out, c.planned.Out, c.planned.Forecast != nil
-	if c.renames() && !c.leaving && !s.forecast {
+	if c.renames() && !c.leaving {
 		q.pacer.Spend(work.Lookup)
-		q.linkIDs[c.name] = s.Link
+		q.linkIDs[c.planned.Name] = s.Link
 	}
-	s.Leaving, s.Name, s.Capacity, s.sharers = c.leaving, c.name, c.planned.Capacity, len(c.planned.Sharers)
+	s.Leaving, s.Name, s.Capacity, s.sharers = c.leaving, c.planned.Name, c.planned.Capacity, len(c.planned.Sharers)
 	s.reuses = c.planned.Reuses
-	q.join(s, q.state.SplitOf(s.Link, c.planned.Steward).Dealer)
+	if s.account == nil {
+		q.openAccount(c.planned.Steward).add(s)
+	}
 	for _, old := range s.Limits() {
 		if !slices.Contains(c.nest, old) {
-			for _, gone := range append(old.sides, old) {
-				gone.account = nil
-			}
-			old.sides = nil
+			old.account = nil
 			q.dropped.Push(old)
 		}
 	}
 	s.nest, s.band, s.standby, s.standbyWanted = c.nest, 0, 0, 0
 	for i, limit := range s.Limits() {
 		if limit.account == nil {
+			s.account.add(limit)
 			limit.inherits = s.CheckedIn() && !s.Overdrawn()
 		}
-		q.join(limit, s.steward())
 		planned := c.limits[i]
 		limit.Name, limit.Leaving, limit.band, limit.standby, limit.standbyWanted = s.Name, s.Leaving, 0, 0, 0
 		limit.Capacity, limit.Rank, limit.class = planned.Capacity, planned.Class, q.plan.Classes[planned.Class].Name
 		limit.used = use.Use(use.Link(s.Link), limit.Rank)
 	}
 	s.sizeBands()
-	q.setSides(s, c.planned)
 }
 
 func (a *account) add(s *Share) { s.account, a.shares = a, append(a.shares, s) }
@@ -182,7 +174,7 @@ func (q *Accounts) ForgetDropped() {
 func (q *Accounts) MarkDown(states []wire.LinkState) {
 	for _, state := range states {
 		if s := q.shares[state.Link]; s != nil {
-			s.Down = s.out || state.DownIn(q.plan)
+			s.Down = state.DownIn(q.plan)
 		}
 	}
 }

@@ -60,9 +60,6 @@ func (q *Accounts) checkIn(now unit.Mono, a *account) unit.Mono {
 		return unit.Never
 	case a == q.home && head.Number.Generation() < a.Group.Generation:
 		ask := &wire.TakeNumber{Group: a.Group, Run: head.Run, Seen: head.Number, Promise: last.Promise, Proof: last.PromiseProof}
-		if _, paired := q.plan.Partner(q.self); paired { // The run is alone, or has been muted until the other machine had this plan's frame.
-			ask.Ground = wire.OtherAgrees
-		}
 		return a.Greet(now, q.plan, func(to unit.NodeID) { a.post(to, ask) })
 	case a.standing == nil:
 		hello := &wire.Hello{Group: a.Group, Promise: last.Promise, Proof: last.PromiseProof}
@@ -73,9 +70,6 @@ func (q *Accounts) checkIn(now unit.Mono, a *account) unit.Mono {
 	case q.edge.HoldsExpired(q.givenAway(a)):
 		// The edge may be behind the time, and would pass such a reservation off under its new horizon.
 		return now.Add(expiryPoll)
-	case a.standing.Unreported && q.edge.HoldsExpired(q.replayedTo):
-		// The last run may have returned the quota of these, so their use is no sign of a lost grant.
-		return now.Add(expiryPoll)
 	case q.owesForfeit(a):
 		return q.beginForfeit(now, a)
 	}
@@ -85,9 +79,6 @@ func (q *Accounts) checkIn(now unit.Mono, a *account) unit.Mono {
 	}
 	if c.SeenEpoch == 0 {
 		q.declare(a, c)
-	}
-	if a.standing.Unreported {
-		c.Use = q.use(a)
 	}
 	// The run must be on disk before anyone hears of it, and so must the releases behind the claims.
 	// The position is at or past the start record, so another copy of the log that the run began with is found out.
@@ -118,9 +109,9 @@ func (q *Accounts) declare(a *account, c *wire.CheckIn) {
 	settled := q.settled(a)
 	c.InDoubt, c.OldHorizon = !settled || q.clock.Earliest() < q.OutlastsLedgers(q.state.Breaks.PutBackAt), a.carriedUntil
 	for _, s := range a.shares {
-		claim := wire.Claim{Link: s.Link, Used: s.ownUse(), Quota: s.carried}
+		claim := wire.Claim{Link: s.Link, Used: s.used, Quota: s.carried}
 		if settled {
-			claim.Quota = max(s.carried, claim.Used)
+			claim.Quota = max(s.carried, s.used)
 		}
 		if claim.Quota > 0 || plan.IsLimit(s.Link) {
 			c.Claims = append(c.Claims, claim)

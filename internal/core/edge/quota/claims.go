@@ -21,8 +21,7 @@ type claims struct {
 	moves  int
 
 	stranded [plan.MaxClasses]usage.Load // Lesser classes are to give way for this.
-	waiting  int                         // So many moves are stranded for want of some share,
-	lacking  [plan.MaxClasses]int        // and so many for want of this one.
+	waiting  int                         // So many moves wait for them to.
 
 	// A channel is in the load of every route that it takes, but needs a link only once. So all the
 	// streams together claim no more than this.
@@ -38,9 +37,8 @@ type Stake struct {
 	Claim, Want usage.Load
 	Made        bool
 
-	Waits    bool       // The move is stranded for want of some share,
-	Lacks    bool       // and this is one of those.
-	Stranded usage.Load // So much could move if the lesser classes gave way.
+	Waits    bool       // The share holds the move up, and has lesser classes than the move's.
+	Stranded usage.Load // So much could move if those gave way.
 }
 
 func (c *claims) amount(l usage.Load) unit.Kbps { return l.Plain + min(l.Streams, c.mostStreams) }
@@ -64,19 +62,10 @@ func (s *Share) RoomToMove(rank int) unit.Kbps {
 	return s.Slack() + s.standbyFor(rank) - s.claims.before(rank)
 }
 
-// BeyondStandby is how much of a move's need has to come from the steward. The edge has the rest ready for the move's class.
-func (s *Share) BeyondStandby(rank int, need unit.Kbps) unit.Kbps {
-	if need == NoRate {
-		return need
-	}
-	return max(need-s.standbyFor(rank), 0)
-}
-
 func (c *claims) replace(rank int, was, is Stake) {
 	c.byRank[rank] = c.byRank[rank].Minus(was.Claim).Plus(is.Claim)
 	c.wanted = c.wanted.Minus(was.Want).Plus(is.Want)
 	c.stranded[rank] = c.stranded[rank].Minus(was.Stranded).Plus(is.Stranded)
-	c.lacking[rank] += one(is.Lacks) - one(was.Lacks)
 	c.moves, c.waiting = c.moves+one(is.Made)-one(was.Made), c.waiting+one(is.Waits)-one(was.Waits)
 }
 

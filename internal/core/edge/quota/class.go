@@ -46,31 +46,28 @@ func (s *Share) KeepStandby() {
 	var wanted unit.Kbps
 	for i := len(s.nest) - 2; i >= 0; i-- {
 		outer, inner := s.nest[i], s.nest[i+1]
-		wanted += max(0, outer.band-(outer.booked()-inner.booked()))
+		wanted += max(0, outer.band-(outer.used-inner.used))
 		outer.standbyWanted = wanted
 		if outer.draining {
 			outer.standby = 0
 		} else {
-			outer.standby = min(wanted, max(0, outer.quota()-outer.booked()))
+			outer.standby = min(wanted, max(0, outer.quota()-outer.used))
 		}
 	}
 }
 
 // standbyFor is how much of a share's standby a class may use: all but what more important classes lack.
-// Of a forecast it may use only its own band's. The edge will keep the others on the link itself, where they would take the room of a move.
 func (s *Share) standbyFor(rank int) unit.Kbps {
 	if s.standby == 0 {
 		return 0
 	}
-	own, spared := s.Of, unit.Kbps(0)
+	own := s.Of
 	for _, inner := range s.Of.nest {
 		if inner.Rank <= rank {
 			own = inner
-		} else if s.Of.forecast {
-			spared = max(spared, inner.standbyWanted)
 		}
 	}
-	return max(0, s.standby-(s.standbyWanted-own.standbyWanted)-spared)
+	return max(0, s.standby-(s.standbyWanted-own.standbyWanted))
 }
 
 // restock brings the standbys of a share's link up to date, and asks for the quota that the share's standby
@@ -86,9 +83,6 @@ func (q *Accounts) restock(s *Share) {
 		}
 	}
 	amount, least := s.standbyWanted-s.standby, unit.Kbps(1)
-	if s.ahead > 0 {
-		amount += max(s.ahead-s.quota(), 0)
-	}
 	if s.claims != nil && amount == 0 {
 		least = s.claims.least
 	}

@@ -89,10 +89,9 @@ func (q *Accounts) settled(a *account) bool {
 	return incarnation.Began() == 0 || q.state.With(a.Group.Steward).Settled == incarnation
 }
 
-func (q *Accounts) knowsEveryLink() bool { return !q.state.Plan.After(q.plan.Rank()) }
-
 func (q *Accounts) trySettle(a *account) {
-	if !q.settled(a) && q.knowsEveryLink() && a.unfenced() && !slices.ContainsFunc(a.shares, (*Share).unsettled) {
+	knowsEveryLink := !q.state.Plan.After(q.plan.Rank())
+	if !q.settled(a) && knowsEveryLink && a.unfenced() && !slices.ContainsFunc(a.shares, (*Share).Overdrawn) {
 		q.state.With(a.Group.Steward).Settled = q.head().Incarnation
 		q.save()
 	}
@@ -121,7 +120,7 @@ func (q *Accounts) fenceOrder(a *account) *wire.FenceEnd {
 		return nil
 	}
 	a.gate = q.log.Latest()
-	return &wire.FenceEnd{Fences: names, Keep: *a.keep((*Share).uncovered)}
+	return &wire.FenceEnd{Fences: names, Keep: *a.keep((*Share).overdraft)}
 }
 
 func (a *account) keep(amount func(*Share) unit.Kbps) *wire.Keep {

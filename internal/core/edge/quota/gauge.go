@@ -54,38 +54,20 @@ func (q *Accounts) reviewShare(now unit.Mono, s *Share) unit.Mono {
 	move := policy.Move{Return: s.Slack(), Next: unit.Never}
 	if !s.Leaving && !s.draining {
 		s.gauge.Timed(now, s.account.end.Trip())
-		s.gauge.Heard(s.account.refill.heardAt)
 		move = s.gauge.Review(now, s.taken(), s.Slack())
 	} else if move.Return > 0 {
 		move.Send = policy.Urgent // nobody is going to recall it if the message is lost
 	}
-	if back := min(move.Return, q.returnable(s)); back > 0 {
-		q.handBack(s, back)
+	if back := min(move.Return, s.Slack()); back > 0 {
+		s.returned += back
+		q.moved += back
+		s.account.gate = max(s.account.gate, q.log.LastFree())
 		move.Send = max(move.Send, policy.Quiet)
 	}
 	if move.Send != policy.Silent {
 		s.mention(move.Send == policy.Urgent)
 	}
 	return min(move.Next, q.reviewRelief(now, s))
-}
-
-// handBack returns some of a share's slack. The next report says so, once the releases behind it are synced.
-func (q *Accounts) handBack(s *Share, slack unit.Kbps) {
-	own := min(slack, s.own())
-	s.returned += own
-	q.giveUpKept(s, slack-own)
-	q.moved += slack
-	s.account.gate = max(s.account.gate, q.log.LastFree())
-}
-
-// declineCopy is for quota that comes although its link does not fit, as a new limit's may. It only covers what is in use.
-// The line that brings it is the share's latest, even if its statement is not.
-func (q *Accounts) declineCopy(s *Share) {
-	s.draining = true
-	if slack := q.returnable(s); s.main == nil && s.kept() == 0 && slack > 0 {
-		q.handBack(s, slack)
-		s.mention(true)
-	}
 }
 
 // mention puts the share in its account's next report.
@@ -106,23 +88,17 @@ func (s *Share) queueLine() {
 func (q *Accounts) line(now unit.Mono, s *Share) wire.ReportLine {
 	l := wire.ReportLine{
 		Link: s.Link, Reuses: s.reuses, Returned: s.returned, Used: s.taken(), Standby: s.standby, Leaving: s.Leaving, Urgent: s.urgent,
-		Signal: s.gauge.Signal(now, s.taken()), Census: q.takeCensus(now, s), Kept: s.kept(),
+		Signal: s.gauge.Signal(now, s.taken()), Census: q.takeCensus(now, s),
 	}
-	if s.main != nil {
-		l.Used = s.ownUse()
-	}
-	s.pending, s.urgent, s.told, s.toldKept = false, false, s.used, l.Kept
+	s.pending, s.urgent, s.told = false, false, s.used
 	return l
 }
 
 // advise takes the soft part of a statement's line. refill is the round trip, if this answers an urgent report.
 func (q *Accounts) advise(now unit.Mono, s *Share, l *wire.StatementLine, refill time.Duration) {
-	s.draining, s.invited, s.summoned = l.Draining, l.Invited, l.Relief != nil
-	if s.main == nil {
-		q.giveUpKept(s, l.Swap)
-		q.hearRelief(now, s, l.Relief)
-		s.gauge.Advised(now, l.Advice.WithRoom(s.returned-l.Returned), refill) // It may have crossed a return.
-	}
+	s.draining = l.Draining
+	q.hearRelief(now, s, l.Relief)
+	s.gauge.Advised(now, l.Advice, refill)
 	if l.Urgent {
 		s.mention(false)
 	}

@@ -16,8 +16,8 @@ import (
 // This file keeps what lets a crashed process go on.
 //
 // The quota is in the boot mark and not in the log, since only a process of the same boot may spend
-// it without a check-in. The ledger always covers the marked quota: a grant is marked after it is
-// stated, and a return before it is sent.
+// it without a check-in. The marked quota never exceeds the ledger's: a grant is marked after it is
+// committed, and a return before it is sent.
 
 var resumedKey = disk.LogID{Kind: disk.Resumed}
 
@@ -33,7 +33,6 @@ type markedAccount struct {
 	CheckedIn bool        `pb:"2"`
 	Horizon   unit.Time   `pb:"3"`
 	Leader    unit.NodeID `pb:"4"`
-	Term      unit.Term   `pb:"50" since:"6"` // A report may have said that the run takes no statement of an earlier one.
 }
 
 // markedEpoch says which totals these are. A page that is left from any others is ignored.
@@ -55,12 +54,6 @@ const (
 type markedPage struct {
 	Of     markedEpoch   `pb:"1"`
 	Shares []markedShare `pb:"2"`
-}
-
-// pageBuffer is used for each page in turn, since every grant and return marks one.
-type pageBuffer struct {
-	page    markedPage
-	encoded []byte
 }
 
 type markedShare struct {
@@ -101,26 +94,28 @@ func (m *accountMark) note(s *Share) {
 func (q *Accounts) markAccount(a *account) {
 	of := markedEpoch{Group: a.Group, Run: q.head().Run, Epoch: a.epoch}
 	for _, p := range a.mark.pages {
-		page := &q.marking.page
-		page.Of, page.Shares = of, q.appendShares(page.Shares[:0], a, p)
+		page := markedPage{Of: of, Shares: q.markedShares(a, p)}
 		q.pacer.Spend(linksPerPage*work.Glance + work.Cost(len(page.Shares))*work.Lookup)
-		q.marking.encoded = codec.Append(q.marking.encoded[:0], page)
-		q.env.Remember(a.pageKey(p), q.marking.encoded)
+		q.env.Remember(a.pageKey(p), codec.Marshal(&page))
 	}
 	a.mark.pages = a.mark.pages[:0]
-	if m := (markedAccount{Of: of, CheckedIn: a.checkedIn, Horizon: a.horizon, Leader: a.Leader, Term: q.knownTerm(a)}); m != a.mark.written {
+	if m := (markedAccount{Of: of, CheckedIn: a.checkedIn, Horizon: a.horizon, Leader: a.Leader}); m != a.mark.written {
 		a.mark.written = m
 		q.env.Remember(a.markKey(), codec.Marshal(&a.mark.written))
 	}
 }
 
-func (q *Accounts) appendShares(marked []markedShare, a *account, p sharePage) []markedShare {
+func (q *Accounts) markedShares(a *account, p sharePage) (marked []markedShare) {
 	for i := range unit.LinkID(linksPerPage) {
-		link := q.shareIn(a, unit.LinkID(p)*linksPerPage+i)
-		if link == nil {
+		link := q.shares[unit.LinkID(p)*linksPerPage+i]
+		if link == nil || link.account != a {
 			continue
 		}
-		for _, s := range link.withLimits() {
+		shares := link.nest
+		if shares == nil {
+			shares = []*Share{link}
+		}
+		for _, s := range shares {
 			marked = append(marked, markedShare{Link: s.Link, Granted: s.granted, Returned: s.sent, Draining: s.draining, Inherits: s.inherits})
 		}
 	}
@@ -137,7 +132,7 @@ func (q *Accounts) ResumeAccounts(b disk.Boot) {
 			continue
 		}
 		// A check-in would fetch the ledger's totals, which lack the returns that are still on their way under this run.
-		a.epoch, a.horizon, a.Term, a.stocked = m.Of.Epoch, m.Horizon, m.Term, true
+		a.epoch, a.horizon, a.stocked = m.Of.Epoch, m.Horizon, true
 		if int(m.Leader) < len(q.plan.Nodes) { // Otherwise it joined in a plan that has yet to arrive.
 			a.Leader = m.Leader
 		}
@@ -152,7 +147,7 @@ func (q *Accounts) ResumeAccounts(b disk.Boot) {
 
 func (q *Accounts) resumeShares(a *account, shares []markedShare) {
 	for _, marked := range shares {
-		if s := q.shareIn(a, marked.Link); s != nil {
+		if s := q.shares[marked.Link]; s != nil && s.account == a {
 			s.granted, s.returned, s.sent, s.draining = marked.Granted, marked.Returned, marked.Returned, marked.Draining
 			s.inherits = marked.Inherits
 			for _, limit := range s.Limits() { // Any that the mark has come next.

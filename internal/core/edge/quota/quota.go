@@ -48,15 +48,13 @@ type Config struct {
 	Clock  *clock.Clock
 	Log    *commitlog.Log
 	Pacer  *work.Pacer
-
-	ReplayedTo unit.Time // An earlier run may have freed whatever expired by then.
 }
 
 // New returns accounts that have no shares until a plan is adopted.
 func New(c Config) *Accounts {
 	q := &Accounts{
 		edge: c.Holder, state: c.State, save: c.Save, self: c.Self, plan: c.Plan, env: c.Env, rand: c.Rand, clock: c.Clock, log: c.Log, pacer: c.Pacer,
-		replayedTo: c.ReplayedTo, shares: map[unit.LinkID]*Share{}, linkIDs: map[string]unit.LinkID{},
+		shares: map[unit.LinkID]*Share{}, linkIDs: map[string]unit.LinkID{},
 	}
 	if home, ok := c.Plan.Home(c.Self); ok {
 		q.home = q.openAccount(home)
@@ -79,7 +77,6 @@ type Accounts struct {
 	log   *commitlog.Log
 	pacer *work.Pacer
 
-	replayedTo unit.Time
 	home       *account   // It is nil for an edge that has never had a link.
 	registered bool       // Home has checked the run in.
 	accounts   []*account // Sorted by steward.
@@ -92,14 +89,12 @@ type Accounts struct {
 	unlogged record.Witnesses
 	logAt    unit.Mono // They need a frame from then on.
 	reviews  reviews
-	turns    turns
 	activity policy.Activity
 
 	refills view.Refills
 	moved   unit.Kbps
 
 	markedRefusals refusalMarks
-	marking        pageBuffer
 }
 
 // Share returns the edge's share of a link, which has no account unless the plan lists the edge there.

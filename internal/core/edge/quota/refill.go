@@ -14,8 +14,7 @@ const maxTimedAsks = 8
 // refillTimer times an account's asks, from when the edge decides to ask until a grant is in its hands. That
 // includes the edge's own sync, a batch's wait, repeats and an election, all of which exchange.End leaves out.
 type refillTimer struct {
-	asks    []timedAsk
-	heardAt unit.Mono // The last statement came then.
+	asks []timedAsk
 }
 
 type timedAsk struct {
@@ -32,7 +31,6 @@ func (t *refillTimer) sent(now unit.Mono, r *wire.Report) {
 
 // heard ends the asks that a statement answers. If it grants anything, the oldest of them was a refill.
 func (t *refillTimer) heard(now unit.Mono, m *wire.Statement, granted bool, into *view.Refills) {
-	t.heardAt = now
 	answered := 0
 	for answered < len(t.asks) && t.asks[answered].seq <= m.Header.Ack {
 		answered++

@@ -1,7 +1,6 @@
 package quota
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -45,8 +44,6 @@ type yielding struct {
 	asked   *policy.Relief
 	askedAt unit.Mono // The last one was still in force then.
 	askedIn unit.Term // Only this term's leader withdraws it by saying nothing. Another may not have heard of the excess.
-
-	recalled *policy.Cut // An earlier process was carrying it out. It is only told to the steward, since the excess may be over.
 
 	movedIn unit.Kbps // The relief's reach has yet to fall by this,
 	movedAt unit.Mono // of which the last came then.
@@ -118,12 +115,6 @@ func (s *Share) KeptFrom(rank int) bool {
 	return s.Relieved() && s.yielding.asked.Kept > 0 && rank >= s.yielding.asked.Kept
 }
 
-// OwedFrom reports whether reservations of the class with a rank, or of one before it, are stranded for want of the share at any edge.
-func (s *Share) OwedFrom(rank int) bool {
-	owed := s.relief().Owed
-	return owed > 0 && rank+1 >= owed
-}
-
 // Reach is how much of a share the stranded of a class could get if all lesser classes gave way, as far as the steward has said.
 // It is nothing once that word has lapsed.
 func (s *Share) Reach(now unit.Mono, rank int) unit.Kbps {
@@ -174,14 +165,10 @@ func (q *Accounts) GiveWay(shares []*Share, g Giver, rate unit.Kbps) (refusal *c
 	if i < 0 || g.rank < policy.FirstToGiveWay(len(q.plan.Classes)) {
 		return nil
 	}
-	links := []*Share{shares[i].Of}
 	for _, s := range shares {
-		if cut := s.relief().Cut; cut != nil && g.rank >= cut.Rank {
-			links = append(links, s.Of)
-		}
-	}
-	for _, s := range shares {
-		if s.relief().Excess && slices.Contains(links, s.Of) {
+		r := s.relief()
+		sameLink, classIsCut := s.Of == shares[i].Of, r.Cut != nil && g.rank >= r.Cut.Rank
+		if r.Excess && (sameLink || classIsCut) {
 			q.refuse(s, g, rate)
 		}
 	}
@@ -231,17 +218,6 @@ func (q *Accounts) Recount(s *Share, g Giver, rate unit.Kbps) {
 	}
 }
 
-// formerCut is the cut that stands from an earlier leader, or nil. Its successor must go on from it, since a part has been carried out.
-func (s *Share) formerCut() *policy.Cut {
-	if !s.Relieved() || s.account == nil || s.yielding.askedIn == s.account.Term {
-		return nil
-	}
-	return s.chosen()
-}
-
-// chosen is the last cut that a relieved share is known to have had, or nil.
-func (s *Share) chosen() *policy.Cut { return cmp.Or(s.yielding.asked.Cut, s.yielding.recalled) }
-
 func (q *Accounts) useOf(s *Share, rank int) policy.ClassUse {
 	part := q.sums.PartOf(q.sums.Link(s.Of.Link), rank, s.Rank)
 	y, now, lots := q.yieldingOf(s), q.clock.Now(), 0
@@ -252,9 +228,7 @@ func (q *Accounts) useOf(s *Share, rank int) policy.ClassUse {
 	loose.Rate, loose.Pieces = loose.Rate-u.Refused, loose.Pieces-y.pieces[rank]
 	for _, size := range part.Sizes[:lots] {
 		stays := max(size.Rate*unit.Kbps(size.Count)-y.byLot[lot{rank, size.Rate}], 0)
-		listed := policy.Lot{Size: size.Rate, Stays: stays, Renews: size.RenewedUntil > now, TTL: size.TTL}
-		listed.Chosen = s.formerCut().Takes(rank, listed)
-		u.Lots = append(u.Lots, listed)
+		u.Lots = append(u.Lots, policy.Lot{Size: size.Rate, Stays: stays, Renews: size.RenewedUntil > now, TTL: size.TTL})
 		loose.Rate, loose.Pieces = loose.Rate-stays, loose.Pieces-int(stays/size.Rate)
 	}
 	for _, size := range part.Sizes[lots:] {
@@ -263,7 +237,6 @@ func (q *Accounts) useOf(s *Share, rank int) policy.ClassUse {
 	u.Grain, u.Renews = max(loose.Rate, 0)/unit.Kbps(max(loose.Pieces, 1)), loose.Unlisted.RenewedUntil > now
 	if s.claims != nil {
 		u.Stranded = max(s.claims.amount(s.claims.stranded[rank])-s.standbyFor(rank), 0)
-		u.Lacks = s.claims.lacking[rank] > 0 && q.plan.Allows(plan.FrontDoorFeatures)
 	}
 	return u
 }
@@ -290,9 +263,8 @@ func (q *Accounts) takeCensus(now unit.Mono, s *Share) *policy.Census {
 	return c
 }
 
-// hearRelief ends none while the link drains. A line that then has no relief is from before its leader had counted.
 func (q *Accounts) hearRelief(now unit.Mono, s *Share, r *policy.Relief) {
-	if r != nil || s.Relieved() && s.yielding.askedIn == s.account.Term && !s.draining {
+	if r != nil || s.Relieved() && s.yielding.askedIn == s.account.Term {
 		q.yieldingOf(s).ask(now, r, s.account.Term)
 	}
 }
@@ -305,7 +277,7 @@ func (y *yielding) ask(now unit.Mono, r *policy.Relief, term unit.Term) {
 		}
 	}
 	y.movedIn = max(y.movedIn-fall, 0)
-	y.asked, y.askedAt, y.askedIn, y.lapsesAt, y.recalled = r, now, term, 0, nil
+	y.asked, y.askedAt, y.askedIn, y.lapsesAt = r, now, term, 0
 }
 
 func (y *yielding) lapsed(now unit.Mono) bool { return y.lapsesAt != 0 && now >= y.lapsesAt }
@@ -341,7 +313,7 @@ func (q *Accounts) reviewRelief(now unit.Mono, s *Share) unit.Mono {
 		s.yielding = nil
 		return unit.Never
 	case census.Equal(y.told):
-	case now < y.toldAt.Add(gap) && census.Claim() >= y.told.Claim() && census.Owed() == y.told.Owed(): // Others would go on giving way for a claim that has shrunk.
+	case now < y.toldAt.Add(gap) && census.Claim() >= y.told.Claim(): // Others would go on giving way for a claim that has shrunk.
 		return y.toldAt.Add(gap)
 	default:
 		s.mention(true)

@@ -74,13 +74,6 @@ func (q *Accounts) Review(now unit.Mono) unit.Mono {
 
 func (q *Accounts) reviewOne(s *Share) {
 	q.pacer.Spend(reviewCost)
-	if s.main != nil {
-		q.Touch(s.main)
-		return
-	}
-	if s.sides != nil {
-		q.reviewSides(s)
-	}
 	q.restock(s)
 	s.gauge.Edge, s.gauge.Trusted = &q.activity, q.plan.Nodes[q.self].TrustDisk == plan.TrustAlways
 	next, now := unit.Never, q.clock.Mono()

@@ -12,19 +12,19 @@ import (
 
 // Share is this edge's part of one link, or of one class's limit on a link.
 type Share struct {
-	Link   unit.LinkID
-	reuses uint32 // The plan.Link's.
-	holding
-	dealers
+	Link     unit.LinkID
+	reuses   uint32   // The plan.Link's.
+	account  *account // Nil while the plan does not list this edge on the link.
+	granted  unit.Kbps
+	returned unit.Kbps
 	used     unit.Kbps
-	ahead    unit.Kbps // On a forecast, the reservations will need this much.
 	standby  unit.Kbps // This unused quota is kept for the more important classes.
+	inherits bool      // It is a limit that was made while its link's quota covered all use. The ledger copies that quota, which stands in until a statement has its own.
 	Capacity unit.Kbps
 	sharers  int
 	Leaving  bool // No path uses the link any more.
+	draining bool
 	Down     bool
-	out      bool    // The plan has it down.
-	forecast bool    // The link is a plan.Forecast.
 	touched  bool    // It waits for a review.
 	wanting  bool    // It has asked for quota for its standby or its claims.
 	claims   *claims // Nil unless reservations wait to move onto it.
@@ -41,40 +41,26 @@ type Share struct {
 
 	gauge   policy.Estimator
 	alarm   work.Alarm // Set for the next review.
+	stated  bool       // A statement of this epoch has had its line.
 	pending bool       // In its account's next report.
 	urgent  bool       // That report wants an answer.
 	told    unit.Kbps  // The last report gave this as its use.
+	sent    unit.Kbps  // This much of returned has left in reports, or is known to the steward.
+	carried unit.Kbps  // It had this quota under the steward's previous generation.
+	fitted  unit.Kbps  // The link is not known to fit a capacity below this. It outlasts a refounding.
 	Refused view.Meter
 }
 
-// holding is a share's standing in its account.
-type holding struct {
-	account  *account // Nil while the plan does not list this edge on the link.
-	granted  unit.Kbps
-	returned unit.Kbps
-	sent     unit.Kbps // This much of returned has left in reports, or is known to the steward.
-	carried  unit.Kbps // It had this quota under the steward's previous generation.
-	fitted   unit.Kbps // The link is not known to fit a capacity below this. It outlasts a refounding.
-	inherits bool      // It is a limit that was made while its link's quota covered all use. The ledger copies that quota, which stands in until a statement has its own.
-	stated   bool      // A statement of this epoch has had its line.
-	draining bool
-	invited  bool // The steward is ready to be the dealer.
-	summoned bool // It is the root, and has classes give way.
-}
-
-func (s *Share) quota() unit.Kbps { return s.own() + s.kept() }
+func (s *Share) quota() unit.Kbps { return s.granted - s.returned }
 
 // taken is the part of the quota that the policy may neither spend nor hand back.
-func (s *Share) taken() unit.Kbps { return s.booked() + s.standby }
-
-// booked is what reservations take of the share, or will.
-func (s *Share) booked() unit.Kbps { return s.used + s.ahead }
+func (s *Share) taken() unit.Kbps { return s.used + s.standby }
 
 func (s *Share) Slack() unit.Kbps { return max(0, s.quota()-s.taken()) }
 
 // Covers is the fit test: it reports whether the quota would cover the use, if that changed by so much.
 func (s *Share) Covers(more unit.Kbps) bool {
-	return s.used+more <= s.quota() || more <= 0 && (s.inherits || s.used+more <= s.quota()+s.awaited())
+	return s.used+more <= s.quota() || s.inherits && more <= 0
 }
 
 // Overdrawn reports whether the reservations take more than the quota, as restored ones may.
@@ -90,12 +76,11 @@ func (s *Share) overdraft() unit.Kbps {
 func (s *Share) CheckedIn() bool { return s.account != nil && s.account.checkedIn }
 
 // Horizon is the time by which whatever is admitted on a share that is checked in must expire.
-func (s *Share) Horizon() unit.Time { return s.sidesHorizon(s.account.horizon) }
+func (s *Share) Horizon() unit.Time { return s.account.horizon }
 
-// RestsOn reports whether the share's use needs quota from a steward. The edge admits without a word from any other of the link's stewards.
-func (s *Share) RestsOn(id unit.StewardID) bool {
-	its := s.with(id)
-	return its != nil && (its == s || its.used > 0)
+// KeptBy reports whether a steward keeps the share's books.
+func (s *Share) KeptBy(id unit.StewardID) bool {
+	return s.account != nil && s.account.Group.Steward == id
 }
 
 // RefillTime is about how long it takes to fetch quota.
@@ -103,9 +88,6 @@ func (s *Share) RefillTime() time.Duration { return s.gauge.RetryAfter() }
 
 // Rejection is the answer that blames the share.
 func (s *Share) Rejection(reason call.Reason, retry time.Duration) *call.Answer {
-	if reason == call.LinkFull && s.Of.forecast { // The link itself may be empty.
-		reason = call.Kept
-	}
 	return &call.Answer{Outcome: call.Rejected, Reason: reason, Link: s.Name, Class: s.class, RetryAfter: retry}
 }
 

@@ -1,7 +1,6 @@
 package quota
 
 import (
-	"cmp"
 	"slices"
 
 	"headroom/internal/core/call"
@@ -57,23 +56,6 @@ func (t *Trial) Use(s *Share, more unit.Kbps, part, rank, ahead int) {
 	s.used = min(l.before+l.total, max(l.before, s.quota()))
 }
 
-// Net is how much more of a share is needed once all the parts have been made.
-func (t *Trial) Net(s *Share) unit.Kbps {
-	if l := t.byShare[s]; l != nil {
-		return l.total + l.owed
-	}
-	return 0
-}
-
-// RoomBefore is a share's RoomToMove as the batch found it.
-func (t *Trial) RoomBefore(s *Share, rank int) unit.Kbps {
-	found := *s
-	if l := t.byShare[s]; l != nil {
-		found.used = l.before
-	}
-	return found.RoomToMove(rank)
-}
-
 // Eased reports whether the batch has changed a share that was overdrawn.
 func (t *Trial) Eased(s *Share) bool {
 	l := t.byShare[s]
@@ -99,15 +81,12 @@ func (t *Trial) ListNeeds(w *Weighing) {
 }
 
 // Blame returns the first part with which the batch needs too much of the share that its rejection names, and all that it needs there.
-func (t *Trial) Blame(now unit.Mono, w *Weighing, a *call.Answer) (part int, needed unit.Kbps) {
-	// A link and its forecasts have one name.
-	named := slices.DeleteFunc(slices.Clone(w.Needs), func(n Need) bool { return n.Share.Name != a.Link || n.Share.class != a.Class })
-	l := t.byShare[slices.MaxFunc(named, func(x, y Need) int { return cmp.Compare(x.Verdict, y.Verdict) }).Share]
-	full := a.Reason == call.LinkFull || a.Reason == call.Kept
+func (t *Trial) Blame(now unit.Mono, a *call.Answer) (part int, needed unit.Kbps) {
+	l := t.loads[slices.IndexFunc(t.loads, func(l *trialLoad) bool { return l.share.Name == a.Link && l.share.class == a.Class })]
 	for _, upTo := range l.totals {
 		s := l.share
 		part = upTo.part
-		if upTo.total > s.Slack() && (!full || s.booked()+upTo.total > s.Capacity || s.Hopeless(now, upTo.total)) {
+		if upTo.total > s.Slack() && (a.Reason != call.LinkFull || s.used+upTo.total > s.Capacity || s.Hopeless(now, upTo.total)) {
 			break
 		}
 	}

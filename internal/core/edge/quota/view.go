@@ -26,16 +26,13 @@ func (q *Accounts) Describe(v *view.Edge) {
 			Epoch: a.epoch, Horizon: a.horizon, Fenced: len(a.fences.list) > 0,
 		}
 		for _, s := range a.shares {
-			line := view.Share{Link: s.Link, Quota: s.own(), Used: s.ownUse(), Fenced: s.fenced(), Full: s.Full(), Down: s.Down}
-			if s.main != nil && !slices.ContainsFunc(s.Of.nest, (*Share).holdsAny) {
-				continue
-			}
+			line := view.Share{Link: s.Link, Quota: s.quota(), Used: s.used, Fenced: s.fenced(), Full: s.Full(), Down: s.Down}
 			if s.Of != s {
 				shown.Limits = append(shown.Limits, line)
 				continue
 			}
 			shown.Links = append(shown.Links, line)
-			if !s.Leaving && !s.forecast {
+			if !s.Leaving {
 				v.Links++
 			}
 		}
@@ -93,14 +90,8 @@ func (q *Accounts) conditionFor(a *account) *view.Condition {
 
 // admitsInPart reports whether the edge admits on some links, and waits only for stewards that are away.
 func (q *Accounts) admitsInPart() bool {
+	const patience = 10 // So many greetings take about four seconds, which is more than an election does.
 	return q.registered && !slices.ContainsFunc(q.accounts, func(a *account) bool {
-		return a.checkedIn && !a.stocked || !a.checkedIn && a.Greetings < greetingsToGiveUp
+		return a.checkedIn && !a.stocked || !a.checkedIn && a.Greetings < patience
 	})
-}
-
-// ReportCondition has every steward told of the edge's condition now, and not only at its next renewal.
-func (q *Accounts) ReportCondition() {
-	for _, a := range q.accounts {
-		a.renewAt, a.wake = 0, 0
-	}
 }

@@ -32,9 +32,6 @@ const (
 	NoteWhole                       // It leads each frame of a Writer, and is empty.
 	NoteInPlace                     // It is empty. See InPlace.
 	NoteBurials                     // It holds Burials.
-	NoteUnshared                    // It holds the number of the first event that the edge's other machine may lack, or zero.
-
-	NoteErased byte = 24 // It is empty. See Erasure.
 )
 
 // StoredTypes lists the structs that notes hold.
@@ -122,7 +119,6 @@ type Head struct {
 	Unconfirmed unit.Time
 	Redating    bool
 	Burials     []Burials
-	Unshared    uint64
 }
 
 // BeginEra lets the records from here on be read without any before them, as at a base or a start.
@@ -142,9 +138,6 @@ func (c *Encoder) BeginEra(h *Head) {
 	}
 	if h.Redating {
 		c.Word(NoteRedating, 1)
-	}
-	if h.Unshared != 0 {
-		c.Word(NoteUnshared, h.Unshared)
 	}
 }
 
@@ -257,14 +250,3 @@ func (r Refutation) Frame() disk.Frame {
 // InPlace returns the frame which says that a start has found the disk in its place, after the last run had ended.
 // The log is then complete wherever its folder goes. Like a refutation, the frame has no position.
 func InPlace() disk.Frame { return disk.Frame{Data: book.AppendNote(nil, NoteInPlace, nil)} }
-
-// Erasure returns the frame that empties a standby's log. The leader's frames follow it from a base, and count
-// for nothing until a trim has dropped it.
-func Erasure() disk.Frame {
-	return disk.Frame{Base: true, Trim: true, Data: book.AppendNote(nil, NoteErased, nil)}
-}
-
-func isErasure(f disk.Frame) bool {
-	tag, _ := book.FirstNote(f.Data)
-	return tag == NoteErased
-}

@@ -24,7 +24,6 @@ type State struct {
 	Trusted   bool            `pb:"9"` // The plan trusted the disk while the run wrote. Trust that comes later says nothing of the time before.
 
 	BeganAt unit.Time `pb:"10" since:"6"` // The run made no revision before then.
-	Splits  []Split   `pb:"30" since:"6"` // They are sorted by link.
 }
 
 // Breaks is what is left of an edge's breaks.

@@ -67,56 +67,21 @@ func Shippable(f disk.Frame) bool {
 	return tag != NoteWhole && tag != NoteRefutation && tag != NoteInPlace
 }
 
-// Finished returns a log without the frames of any Writer that did not finish, and those that a finished one has replaced.
-// It also leaves out a leader's log that has come only in part. It reports whether there were any such frames.
-func Finished(log disk.Contents) (kept disk.Contents, littered bool, err error) {
-	var count, written int
-	var erased bool
-	var latest, finished stretch // Each has the frames of one Writer.
-	err = log.Each(func(f disk.Frame) error {
-		erased = erased || count == 0 && isErasure(f)
-		if fromWriter(f) {
-			written, latest.end = written+1, count+1
-			if f.Base {
-				latest.first = count
-			}
-			if f.Trim {
-				finished = latest
-			}
+// Finished returns a log's frames without those of any Writer that did not finish.
+func Finished(log []disk.Frame) (kept []disk.Frame) {
+	var whole []disk.Frame
+	for _, f := range log {
+		if !fromWriter(f) {
+			kept = append(kept, f)
+			continue
 		}
-		count++
-		return nil
-	})
-	if erased {
-		return filter(log, count, func(_ int, f disk.Frame) bool { return !Shippable(f) && !fromWriter(f) }), true, err
-	}
-	if err != nil || latest == finished && finished == (stretch{0, written}) {
-		return log, false, err
-	}
-	stays := func(place int, f disk.Frame) bool {
-		return place >= finished.first && fromWriter(f) == (place < finished.end)
-	}
-	return filter(log, count, stays), true, nil
-}
-
-// stretch is some consecutive places in a log.
-type stretch struct{ first, end int }
-
-// filter returns some frames of a log, which has so many in all.
-func filter(log disk.Contents, count int, stays func(place int, f disk.Frame) bool) (kept disk.Contents) {
-	for i, f := range log.Frames {
-		if stays(count-len(log.Frames)+i, f) {
-			kept.Frames = append(kept.Frames, f)
+		if f.Base {
+			whole = nil
 		}
-	}
-	kept.Earlier = func(visit func(disk.Frame) error) error {
-		place := -1
-		return log.Earlier.Each(func(f disk.Frame) error {
-			if place++; !stays(place, f) {
-				return nil
-			}
-			return visit(f)
-		})
+		whole = append(whole, f)
+		if f.Trim {
+			kept, whole = whole, nil
+		}
 	}
 	return kept
 }

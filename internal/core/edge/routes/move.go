@@ -1,7 +1,6 @@
 package routes
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -19,8 +18,9 @@ import (
 // again from the book, the plan and the links' states. See journal/following-paths.md.
 
 const (
-	// A lesser class asks for quota only when the stewards say that all edges have moved the classes before it, or after this long.
-	longestTurnWait = 3 * time.Second
+	// Each class asks for quota one refill later than the class before it, so that the stewards serve
+	// the important classes of all edges first. Very slow refills are not waited for in full.
+	longestStagger = 100 * time.Millisecond
 	// What has not moved this long after its class began is recorded as stranded.
 	movePatience = time.Second
 
@@ -60,8 +60,6 @@ type mover struct {
 	byKey map[string]*Move
 	key   []byte
 
-	leavers map[*quota.Share][]book.Key
-
 	// An index from routes to entries would tax every Reserve for a rare event, so a scan finds them.
 	unfound bool // Some move lacks its keys.
 	scans   uint64
@@ -74,10 +72,6 @@ type mover struct {
 	roundAt unit.Mono
 	dueAt   unit.Mono                // No move needs a pass before this, unless quota arrives.
 	passing [plan.MaxClasses][]*Move // These are in a pass, by rank.
-
-	// The round has found these for Accounts.TellMoves.
-	holds      int
-	awaitsTurn bool
 }
 
 // Move is the reservations of one class that need the same shares, however many routes they lie on.
@@ -99,52 +93,17 @@ type Move struct {
 
 // progress is how far a move has got since its keys were found.
 type progress struct {
-	foundIn   uint64 // The mover's scan that found them.
-	waiting   keyQueue
-	left      int  // The present pass has yet to look at this many.
-	Overdue   bool // Passes record what they cannot move as stranded.
-	passed    bool
-	passedAt  unit.Mono
-	shortfall           // The last pass found this,
-	lacking   shortfall // and the present one this so far.
+	foundIn  uint64 // The mover's scan that found them.
+	waiting  keyQueue
+	left     int  // The present pass has yet to look at this many.
+	Overdue  bool // Passes record what they cannot move as stranded.
+	passed   bool
+	passedAt unit.Mono
+	least    unit.Kbps // The smallest amount of quota that the last pass lacked, or noRate.
+	Lacking  unit.Kbps // The same for the present pass.
 
 	heirs, nextHeirs heirs   // The last pass chose the first, and the present one is choosing the second.
 	stayed, staying  stayers // The last pass could not move the first, and the present one the second.
-}
-
-// shortfall is what kept the reservation from moving that came nearest to it.
-type shortfall struct {
-	least unit.Kbps   // It needs so much of some share that lacks that. It is NoRate if none lacked quota.
-	needs []unit.Kbps // It needs these of the gains. They differ if its group flows on some already.
-}
-
-// leastOn is the least quota of one of the gains that is of use to the move.
-func (m *Move) leastOn(s *quota.Share) unit.Kbps {
-	if m.needs == nil {
-		return m.least
-	}
-	return m.needs[slices.Index(m.gains, s)]
-}
-
-// asksOf is the part of that which the steward has to find.
-func (m *Move) asksOf(s *quota.Share) unit.Kbps { return s.BeyondStandby(m.Rank, m.leastOn(s)) }
-
-// shortOf reports whether the edge has less than is of use.
-func (m *Move) shortOf(s *quota.Share) bool { return max(s.RoomToMove(m.Rank), 0) < m.leastOn(s) }
-
-func (m *Move) hasRoom() bool {
-	return m.least != quota.NoRate && !slices.ContainsFunc(m.gains, m.shortOf)
-}
-
-// Lack notes that a reservation could move with so much quota, and what it needs of each share.
-func (m *Move) Lack(least unit.Kbps, needs func(*quota.Share) unit.Kbps) {
-	if least >= m.lacking.least {
-		return
-	}
-	m.lacking = shortfall{least, m.lacking.needs[:0]}
-	for _, s := range m.gains {
-		m.lacking.needs = append(m.lacking.needs, needs(s))
-	}
 }
 
 func (m *Move) add(live int, load usage.Load) { m.live, m.load = m.live+live, m.load.Plus(load) }
@@ -170,13 +129,8 @@ func (w *mover) assign(r *Route, now unit.Mono) {
 		return
 	}
 	m := w.moveFor(r, movable)
-	switch {
-	case m == r.Move:
-	case m.Rank > 0 && len(m.gains) > 0:
-		m.startAt = now.Add(longestTurnWait)
-		w.quota.AskForTurns(now)
-	default:
-		m.startAt = now
+	if m != r.Move {
+		m.startAt = max(m.startAt, now.Add(time.Duration(m.Rank)*m.stagger()))
 	}
 	w.unfound = w.unfound || m != r.Move || !movable
 	w.roundAt = 0
@@ -202,23 +156,11 @@ func (w *mover) moveFor(r *Route, movable bool) *Move {
 	return m
 }
 
-// takeTurn starts a move whose turn has come, and notes what the stewards are to hear of it.
-func (w *mover) takeTurn(now unit.Mono, m *Move) {
-	if now < m.startAt {
-		turnAt := now
-		for _, s := range m.gains {
-			turnAt = max(turnAt, w.quota.TurnAt(s, m.Rank))
-		}
-		if turnAt == now {
-			m.startAt = now
-		} else {
-			w.dueAt, w.awaitsTurn = min(w.dueAt, turnAt), true
-		}
+func (m *Move) stagger() (d time.Duration) {
+	for _, s := range m.gains {
+		d = max(d, s.RefillTime())
 	}
-	// Once a steward has said that the room is lacking, its relief keeps the lesser classes off the link.
-	if expectsQuota := m.live > 0 && len(m.gains) > 0 && !m.Overdue && !m.hasWaited() && m.least != quota.NoRate; expectsQuota {
-		w.holds = min(cmp.Or(w.holds, m.Rank+1), m.Rank+1)
-	}
+	return min(d, longestStagger)
 }
 
 // pause gives up a scan that is under way, since routes are about to change their moves.
@@ -227,14 +169,7 @@ func (w *mover) pause() { w.cursor = 0 }
 // flush does a slice of the mover's work, and returns when to call it again. Until all routes are bound
 // it only claims.
 func (w *mover) flush(now unit.Mono, bound bool) unit.Mono {
-	switch {
-	case !bound: // Any class may turn out to have a move.
-		w.quota.TellMoves(1, w.awaitsTurn)
-	case len(w.moves) == 0:
-		w.quota.TellMoves(0, false)
-	}
 	if len(w.moves) == 0 {
-		w.leavers, w.awaitsTurn = nil, false
 		return unit.Never
 	}
 	if bound && w.unfound && w.pacer.Run(w.find) {
@@ -244,9 +179,6 @@ func (w *mover) flush(now unit.Mono, bound bool) unit.Mono {
 	wake := w.goRound(now, found)
 	if found {
 		wake = min(wake, w.pass(now))
-	}
-	if bound && w.next == 0 {
-		w.quota.TellMoves(w.holds, w.awaitsTurn)
 	}
 	if w.finished && bound && w.next == 0 {
 		w.finished = false
@@ -262,7 +194,7 @@ func (w *mover) find() (done bool) {
 	}
 	w.cursor = w.books.ScanMoves(w.cursor, findPiece, func(k book.Key, m *Move) {
 		if m.foundIn != w.scans {
-			m.progress = progress{foundIn: w.scans, shortfall: shortfall{least: 1}}
+			m.progress = progress{foundIn: w.scans, least: 1}
 		}
 		m.waiting.push(k)
 	})
@@ -276,14 +208,13 @@ func (w *mover) goRound(now unit.Mono, found bool) unit.Mono {
 		if now < w.roundAt {
 			return w.roundAt
 		}
-		w.round, w.dueAt, w.holds, w.awaitsTurn = w.round+1, unit.Never, 0, false
+		w.round, w.dueAt = w.round+1, unit.Never
 	}
 	for turn := w.pacer.Turn(); w.next < len(w.moves); {
 		if !turn.Lasts() {
 			return unit.Never
 		}
 		m := w.moves[w.next]
-		w.takeTurn(now, m)
 		w.tend(now, m)
 		if m.live == 0 || found && !m.Movable && m.waiting.len == 0 {
 			w.dropNext()
@@ -324,7 +255,7 @@ func (w *mover) consider(now unit.Mono, m *Move) {
 		w.dueAt = min(w.dueAt, due)
 		return
 	}
-	m.left, m.lacking, m.Overdue = m.waiting.len, shortfall{least: quota.NoRate}, !m.Movable || now >= m.startAt.Add(movePatience)
+	m.left, m.Lacking, m.Overdue = m.waiting.len, quota.NoRate, !m.Movable || now >= m.startAt.Add(movePatience)
 	m.nextHeirs = heirs{of: m.share(), left: m.share(), rates: map[quota.Giver]unit.Kbps{}}
 	w.passing[m.Rank] = append(w.passing[m.Rank], m)
 }
@@ -333,13 +264,13 @@ func (w *mover) consider(now unit.Mono, m *Move) {
 func (m *Move) due() unit.Mono {
 	rested := m.passedAt.Add(time.Duration(m.waiting.len) * restPerStranded)
 	switch {
-	case !m.passed, !m.Overdue && m.hasRoom():
+	case !m.passed, !m.Overdue && m.room() >= m.least:
 		return m.startAt
 	case m.share() != m.heirs.of:
 		return rested
 	case !m.Overdue:
 		return m.startAt.Add(movePatience)
-	case m.hasRoom():
+	case m.room() >= m.least:
 		return rested
 	}
 	return rested.Add(passPeriod)
@@ -355,7 +286,7 @@ func (w *mover) pass(now unit.Mono) unit.Mono {
 			w.books.Settle(m, keys)
 			m.left -= len(keys)
 			if m.left == 0 {
-				m.passed, m.passedAt, m.shortfall, m.heirs = true, now, m.lacking, m.nextHeirs
+				m.passed, m.passedAt, m.least, m.heirs = true, now, m.Lacking, m.nextHeirs
 				m.stayed, m.staying = m.staying, stayers{}
 				w.passing[rank], wake = w.passing[rank][1:], max(w.roundAt, now)
 			}
@@ -364,23 +295,6 @@ func (w *mover) pass(now unit.Mono) unit.Mono {
 	}
 	return wake
 }
-
-// MostExchanged is how many reservations can change places in one step.
-const MostExchanged = 16
-
-// NoteLeaver remembers that a reservation would free some of a share, if it had room to move.
-func (rt *Router) NoteLeaver(s *quota.Share, k book.Key) {
-	w := rt.mover
-	if w.leavers == nil {
-		w.leavers = map[*quota.Share][]book.Key{}
-	}
-	if keys := w.leavers[s]; !slices.Contains(keys, k) {
-		w.leavers[s] = append(slices.Delete(keys, 0, max(len(keys)+1-MostExchanged, 0)), k)
-	}
-}
-
-// Leavers lists the last few of those. Some may have moved or ended since.
-func (rt *Router) Leavers(s *quota.Share) []book.Key { return rt.mover.leavers[s] }
 
 // keyQueue is a queue in short pieces, so that a million keys need no large allocation.
 type keyQueue struct {

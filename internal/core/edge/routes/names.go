@@ -24,8 +24,8 @@ func namesOf(l *plan.Link) []string {
 	return slices.DeleteFunc(append([]string{l.Name, l.FirstName, l.Was}, l.Between...), func(name string) bool { return name == "" })
 }
 
-// RankOf returns a class's place in the plan. One that the plan no longer has counts as the last.
-func RankOf(p *plan.Plan, class string) int {
+// rankOf returns a class's place in the plan. One that the plan no longer has counts as the last.
+func rankOf(p *plan.Plan, class string) int {
 	rank, known := p.ClassNamed(class)
 	if !known {
 		rank, _ = p.ClassNamed("")
@@ -37,7 +37,7 @@ func shownClass(p *plan.Plan, class string) string {
 	if len(p.Classes) == 0 {
 		return ""
 	}
-	return p.Classes[RankOf(p, class)].Name
+	return p.Classes[rankOf(p, class)].Name
 }
 
 // compareNames sets whether the plan knows a route's links, and whether it calls anything otherwise.

@@ -124,7 +124,7 @@ func (rt *Router) bound(r *Route) *Route {
 // bind looks up a route's links and limits, and where its reservations belong.
 func (rt *Router) bind(r *Route) {
 	rt.Pacer.Spend(work.Change + work.Cost(len(r.Links))*work.Lookup)
-	r.boundIn, r.Rank = rt.Routes.binding, RankOf(rt.Plan, r.Class)
+	r.boundIn, r.Rank = rt.Routes.binding, rankOf(rt.Plan, r.Class)
 	if r.Span == nil {
 		r.Span = rt.Usage.NewSpan(r.Links, r.Class)
 	}
@@ -209,7 +209,7 @@ type Config struct {
 // NewRouter takes over the routes of a replayed log, and counts no entry on them yet. It must be bound before it is used.
 func NewRouter(c Config) *Router {
 	rt := &Router{Config: c, mover: &mover{books: c.Books, quota: c.Quota, pacer: c.Pacer, byKey: map[string]*Move{}, unfound: true}}
-	rt.Usage = usage.New(func(number uint32) *usage.Span { return c.Routes.ByNumber[number].Span }, func(class string) int { return RankOf(rt.Plan, class) })
+	rt.Usage = usage.New(func(number uint32) *usage.Span { return c.Routes.ByNumber[number].Span }, func(class string) int { return rankOf(rt.Plan, class) })
 	for r := range c.Routes.all {
 		r.live = 0
 	}

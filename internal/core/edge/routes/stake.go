@@ -54,9 +54,9 @@ func (m *Move) stakeOn(now unit.Mono, s *quota.Share, stuck bool) quota.Stake {
 	case m.limitedWithin(now, s):
 		return quota.Stake{}
 	case !m.heldUpBy(now, s): // More of this link would only lie idle.
-		part := need.UpTo(max(m.room(), m.leastOn(s)))
+		part := need.UpTo(max(m.room(), m.least))
 		return quota.Stake{Claim: part, Want: part, Made: true}
-	case s.Hopeless(now, m.asksOf(s)) && !s.Full(): // Smaller requests must not be refused on a link with room.
+	case s.Hopeless(now, m.least) && !s.Full(): // Smaller requests must not be refused on a link with room.
 		return quota.Stake{Want: need, Made: true}
 	}
 	return whole
@@ -64,27 +64,24 @@ func (m *Move) stakeOn(now unit.Mono, s *quota.Share, stuck bool) quota.Stake {
 
 // heldUpBy reports whether a share is unlikely to give the move all that it needs soon.
 func (m *Move) heldUpBy(now unit.Mono, s *quota.Share) bool {
-	return s.Full() || m.shortOf(s) && (now.Sub(m.MovedAt) > moveLull || s.Hopeless(now, m.asksOf(s)))
+	return s.Full() || s.RoomToMove(m.Rank) < m.least && (now.Sub(m.MovedAt) > moveLull || s.Hopeless(now, m.least))
 }
 
 // limitedWithin reports whether a narrower limit on a share's link has no room for the move. What is
 // left of the share is then a band of the more important classes, and the move must not hold any of it.
 func (m *Move) limitedWithin(now unit.Mono, s *quota.Share) bool {
 	return slices.ContainsFunc(m.gains, func(limit *quota.Share) bool {
-		return limit.Of == s.Of && limit.Capacity < s.Capacity && m.shortOf(limit) && m.heldUpBy(now, limit)
+		return limit.Of == s.Of && limit.Capacity < s.Capacity && limit.RoomToMove(m.Rank) < m.least && m.heldUpBy(now, limit)
 	})
 }
 
-// waits reports whether a move is stranded for want of room. It begins as soon as
+// waits reports whether a move is stranded for want of room that lesser classes might give it. It begins as soon as
 // a steward says that the room is lacking, and does not stop for a little progress.
-func (m *Move) waits(now unit.Mono, stuck bool) bool {
-	crowded := func(s *quota.Share) bool { return s.Reach(now, m.Rank) > 0 || m.lacks(now, s) }
-	return (stuck || m.hasWaited() || slices.ContainsFunc(m.gains, crowded)) && m.live > 0 && m.least != quota.NoRate
-}
-
-// lacks reports whether a share's steward has said that it has no room for any of the move.
-func (m *Move) lacks(now unit.Mono, s *quota.Share) bool {
-	return m.shortOf(s) && (s.Full() || s.Hopeless(now, m.asksOf(s)))
+func (w *mover) waits(now unit.Mono, m *Move, stuck bool) bool {
+	crowded := func(s *quota.Share) bool {
+		return s.Reach(now, m.Rank) > 0 || s.RoomToMove(m.Rank) < m.least && (s.Full() || s.Hopeless(now, m.least))
+	}
+	return (stuck || m.hasWaited() || slices.ContainsFunc(m.gains, crowded)) && m.live > 0 && m.least != quota.NoRate && w.quota.HasClassAfter(m.Rank)
 }
 
 func (m *Move) hasWaited() bool { return len(m.stakes) > 0 && m.stakes[0].Waits }
@@ -156,22 +153,19 @@ func (rt *Router) MayGetRoom(now unit.Mono, r *Route) bool {
 // restake brings a move's claims up to date, and has their shares reviewed.
 func (w *mover) restake(now unit.Mono, m *Move) {
 	stuck := m.Overdue && slices.ContainsFunc(m.gains, func(s *quota.Share) bool { return m.heldUpBy(now, s) })
-	waits := m.waits(now, stuck)
+	waits := w.waits(now, m, stuck)
 	if m.reach = 0; waits {
 		m.reach = m.attainable(now)
 	}
-	blamed := waits && slices.ContainsFunc(m.gains, func(s *quota.Share) bool { return m.lacks(now, s) })
 	for i, s := range m.gains {
 		was, is := m.stakes[i], m.stakeOn(now, s, stuck)
 		if waits {
 			is.Made, is.Waits, is.Stranded = true, true, m.need().UpTo(m.reach)
-			stillLacks := was.Lacks && (m.shortOf(s) || !blamed) // The steward's word lapses when the edge asks again, or gets room for a part.
-			is.Lacks = stillLacks || m.lacks(now, s)
 		}
 		if !was.Made && !is.Made {
 			continue
 		}
-		w.quota.Restake(s, quota.Claimant{Rank: m.Rank, Round: w.round, Least: max(m.asksOf(s), 1), NotFlowing: w.books.NotFlowing(s)}, was, is)
+		w.quota.Restake(s, quota.Claimant{Rank: m.Rank, Round: w.round, Least: m.least, NotFlowing: w.books.NotFlowing(s)}, was, is)
 		m.stakes[i] = is
 	}
 }

@@ -43,7 +43,6 @@ const (
 // Config is what a start works with.
 type Config struct {
 	Self  unit.NodeID
-	Run   unit.RunID
 	Plan  *plan.Plan
 	Env   env.Env
 	Clock *clock.Clock
@@ -58,9 +57,6 @@ type Config struct {
 	Unsaved    func() int       // So many frames of that log wait for the disk.
 	PlanBehind func() bool      // A peer has a later plan.
 	WentBack   func(why string) // It takes the news that a witness has heard past the disk.
-
-	Machine unit.NodeID // This is Self, or its standby.
-	Partner Partner     // It is nil for an edge with one machine.
 }
 
 // Outcome is how a start has ended. The log's state already names the run.
@@ -70,8 +66,6 @@ type Outcome struct {
 	From      unit.Mark // The log that was taken ended here.
 	Rewritten bool      // The disk has the start record. Otherwise that is the next frame.
 	Standings []Standing
-
-	Resequenced uint64 // Unless it is zero, the break has given the log's events from this one on new sequences.
 }
 
 // Standing is the last word of one steward.
@@ -90,7 +84,6 @@ const (
 	saving
 	done
 	superseded
-	yielded // It could only break, and the edge's other machine may do better.
 )
 
 // Machine is one start.
@@ -109,14 +102,11 @@ type Machine struct {
 // New begins a start. One that resumes a run has its outcome at once.
 func New(c Config) *Machine {
 	own := c.Own.State
-	if c.Partner == nil && c.Disk.outdatesMark(own.Lineage) { // A half's log also gains runs by following.
+	if c.Disk.outdatesMark(own.Lineage) {
 		c.Disk.Log = trail.Unmarked
 	}
-	m := &Machine{c: c, run: wire.Run{ID: c.Run}, out: Outcome{Log: c.Own, From: own.Lineage.Head()}}
+	m := &Machine{c: c, run: wire.Run{ID: unit.RunID(c.Rand.Uint64() | 1)}, out: Outcome{Log: c.Own, From: own.Lineage.Head()}}
 	m.witnesses = witnesses{waitUntil: c.Clock.Mono().Add(witnessWait), self: c.Self, env: c.Env, own: own, marked: c.Disk.Last.Mark, seen: max(m.out.From.Number, c.Disk.Last.Mark.Number)}
-	if c.Partner != nil && m.out.From.Number > m.marked.Number {
-		m.marked.Pos = 0 // That run confirmed none of the frames that the other machine lacked when it took over.
-	}
 	m.SetPlan(c.Plan)
 	awaitsNumber := m.home != nil && m.out.From.Number == 0
 	if c.Disk.resumes(own) && !awaitsNumber {
@@ -131,11 +121,6 @@ func New(c Config) *Machine {
 
 // Outcome returns the outcome, once there is one.
 func (m *Machine) Outcome() (_ *Outcome, ok bool) { return &m.out, m.phase == done }
-
-// Restoring reports whether a backup's copy is being fetched, read or saved.
-func (m *Machine) Restoring() bool {
-	return m.phase == reading || m.phase == saving || m.phase == choosing && m.search != nil && m.search.Fetching()
-}
 
 // Superseded reports whether a later start has taken a number.
 func (m *Machine) Superseded() bool { return m.phase == superseded }
@@ -163,7 +148,6 @@ func (m *Machine) awaited() []unit.NodeID {
 
 // Receive takes a message from a steward or a backup.
 func (m *Machine) Receive(from unit.NodeID, message wire.Message) {
-	m.noteRival(message)
 	m.hear(m.c.Clock.Mono(), from, message, m.run.ID)
 	if m.phase == numbering && m.register != nil {
 		m.phase, m.run = judging, m.register.Newest
@@ -171,7 +155,7 @@ func (m *Machine) Receive(from unit.NodeID, message wire.Message) {
 	if m.register != nil && Supersedes(message, m.run) {
 		m.phase = superseded
 	}
-	if own := m.own.Lineage; m.phase < saving && !m.wentBack && len(own) > 0 && m.contradict(own) && m.shouldHaveAll() {
+	if own := m.own.Lineage; m.phase < saving && !m.wentBack && len(own) > 0 && m.contradict(own) {
 		m.wentBack = true
 		m.c.WentBack(Contradicted)
 		m.refute(Contradicted)
@@ -179,10 +163,9 @@ func (m *Machine) Receive(from unit.NodeID, message wire.Message) {
 }
 
 // Stop notes a disk that is in its place, which no start could tell once the folder has been moved.
-// A log that follows another's may yet grow, so the note would not stay true of it.
 func (m *Machine) Stop() {
 	d, own := &m.c.Disk, m.c.Own.State
-	if m.phase <= judging && m.c.Partner == nil && d.Stayed() && d.judge(own, true).Kind == view.BoundDisk && m.plan.Allows(plan.FrontDoorFeatures) {
+	if m.phase <= judging && d.Stayed() && d.judge(own, true).Kind == view.BoundDisk && m.plan.Allows(plan.FrontDoorFeatures) {
 		m.c.Write(record.InPlace())
 	}
 }
@@ -199,7 +182,6 @@ func (m *Machine) refute(why string) {
 func (m *Machine) Flush() unit.Mono {
 	now := m.c.Clock.Mono()
 	m.now = now
-	m.reviewGround()
 	for stuck := false; !stuck; {
 		next := m.step()
 		stuck, m.phase = next == m.phase, next
@@ -230,7 +212,7 @@ func (m *Machine) step() phase {
 
 // number lets an edge that has never had a link start alone, unless it may only be its plan that is old.
 func (m *Machine) number() phase {
-	if m.home == nil && m.c.Machine == m.self && m.seen == 0 && m.c.Clock.Trusted() && !m.c.PlanBehind() {
+	if m.home == nil && m.seen == 0 && m.c.Clock.Trusted() && !m.c.PlanBehind() {
 		return judging
 	}
 	return numbering
@@ -241,12 +223,10 @@ func (m *Machine) judge() phase {
 	trusted := Distrust(m.plan, m.self) == "" && (m.register == nil || !m.register.DistrustedIn.After(m.plan.Rank()))
 	m.out.Log, m.out.Verdict = m.c.Own, m.crossExamine(d.judge(own, trusted), own)
 	switch {
-	case m.out.Kind == view.Broke && m.mustYield():
-		return yielded
 	case m.out.Kind == view.Broke:
 		m.chosen = backup.Copy{}
 		return choosing
-	case !m.heardEnough() && !d.Followed, !m.c.Clock.Trusted():
+	case !m.heardEnough(), !m.c.Clock.Trusted():
 		return judging
 	}
 	return m.conclude(true)
@@ -258,8 +238,6 @@ func (m *Machine) crossExamine(v Verdict, log *record.State) Verdict {
 	case v.Kind == view.Broke:
 	case m.register != nil && m.register.Forgotten:
 		return Verdict{view.Broke, "its home was refounded, and cannot say that no other run followed this log"}
-	case m.register != nil && !m.isHolder() && !log.Closed:
-		return Verdict{view.Broke, "the edge's other machine has gone on without this one, and is lost"}
 	case m.contradict(log.Lineage):
 		return Verdict{view.Broke, Contradicted}
 	}
@@ -379,7 +357,7 @@ func (m *Machine) beginIncarnation() unit.IncarnationID {
 	for _, earlier := range append(m.heard(), m.out.From) {
 		gap.To = max(gap.To, earlier.Incarnation.Began().Add(apart))
 	}
-	name := unit.IncarnationAt(gap.To.Add(time.Duration(m.run.ID % unit.RunID(time.Millisecond)))) // Or it may have read the same time.
+	name := unit.IncarnationAt(gap.To)
 	gap.To = name.Began()
 
 	b := &log.Breaks
@@ -387,7 +365,7 @@ func (m *Machine) beginIncarnation() unit.IncarnationID {
 	if refuted.PutBack {
 		b.PutBackAt = gap.To
 	}
-	m.beginEvents(uint64(name))
+	m.out.Log.History.BeginStream(m.c.Rand.Uint64()|1, uint64(name))
 	return name
 }
 
@@ -440,12 +418,9 @@ func (m *Machine) Describe(v *view.Edge) {
 	switch {
 	case m.phase >= saving:
 		v.Verdict, v.From, v.Written = m.out.Kind, m.out.From, m.out.Log.State.Lineage.Head()
-		v.Resequenced = m.out.Resequenced
 		v.Obstacle, v.Waiting = view.AwaitsDisk, "its disk to save the log that it has taken"
 	case m.phase == numbering && (m.home == nil || m.seen.Generation() > m.home.Group.Generation):
 		v.Obstacle, v.Waiting = view.AwaitsPlan, "the cluster's current plan"
-	case m.AwaitsPartner():
-		v.Stage, v.Obstacle, v.Waiting = view.StandingBy, view.AwaitsPartner, "its other machine, which may have a better log"
 	case m.phase == numbering:
 		v.Obstacle, v.Waiting = view.AwaitsHome, fmt.Sprintf("steward %s, its home, to check it in", m.plan.Stewards[m.home.Group.Steward].Name)
 	case len(v.Awaited) > 0:

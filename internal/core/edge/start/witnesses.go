@@ -60,8 +60,6 @@ type witnesses struct {
 	home     *steward       // It is nil for an edge that has never had a link.
 	marked   unit.Mark      // A run got this far on this machine, in this boot.
 	seen     unit.RunNumber // This is the highest that is known to have been given.
-	ground   wire.Ground
-	holders  *wire.Halves // Home has last named these.
 
 	// These come with the run's number.
 	register  *wire.Register
@@ -83,9 +81,7 @@ func (w *witnesses) SetPlan(p *plan.Plan) {
 	}
 	for i := range p.Links {
 		if l := &p.Links[i]; contact.MayHold(l, w.self) {
-			for _, id := range l.StewardsOf(w.self) {
-				w.meet(id)
-			}
+			w.meet(l.Steward)
 		}
 	}
 	if w.search != nil {
@@ -126,7 +122,6 @@ func (w *witnesses) hear(now unit.Mono, from unit.NodeID, message wire.Message, 
 	case *wire.Standing:
 		w.hearStanding(from, m, run)
 	case *wire.Register:
-		w.holders = &m.Holders
 		w.hearRegister(now, from, m, run)
 	default:
 		if w.search != nil {
@@ -165,7 +160,7 @@ func (w *witnesses) hearRegister(now unit.Mono, from unit.NodeID, m *wire.Regist
 
 func (w *witnesses) takeNumber(at unit.NodeID, run unit.RunID) {
 	last := w.own.Witnessed.Of(w.home.Group)
-	w.env.Send(at, &wire.TakeNumber{Group: w.home.Group, Run: run, Seen: w.seen, Ground: w.ground, Promise: last.Promise, Proof: last.PromiseProof})
+	w.env.Send(at, &wire.TakeNumber{Group: w.home.Group, Run: run, Seen: w.seen, Promise: last.Promise, Proof: last.PromiseProof})
 }
 
 // ask sends the questions that are due, and returns when there is more to do.

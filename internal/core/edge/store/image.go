@@ -34,7 +34,6 @@ type Image struct {
 	InPlace   bool       // See record.InPlace.
 	Watermark unit.Time  // Reservations that expire by this time have ended.
 	undated   []book.Key // These tombstones wait for a trusted clock.
-	Unshared  uint64     // Unless it is zero, the edge's other machine may go on without the events from this one on.
 	Burials   burials
 	Memory    Memory
 	Room      int // Its reservations and ended ids may count as so many bytes of memory.
@@ -60,7 +59,6 @@ func (m *Image) Head() *record.Head {
 	return &record.Head{
 		State: *m.State, Watermark: m.Watermark, Events: record.Events{Next: m.History.Next, Streams: m.History.Streams},
 		Links: m.Links, Listed: slices.Collect(maps.Keys(m.listed)), Unconfirmed: m.unconfirmed, Redating: m.redating, Burials: m.Burials.After(m.Watermark),
-		Unshared: m.Unshared,
 	}
 }
 
@@ -182,14 +180,10 @@ func decoding[T any](body []byte, take func(T)) error {
 }
 
 func (m *Image) replayState(body []byte) error {
-	before := m.State.Lineage.Head()
+	run := m.State.Lineage.Head().Run
 	err := codec.Unmarshal(body, m.State)
-	head := m.State.Lineage.Head()
-	if head.Run != before.Run {
+	if m.State.Lineage.Head().Run != run {
 		m.Refuted, m.InPlace = record.Refutation{}, false
-	}
-	if head.Incarnation != before.Incarnation {
-		m.Unshared = 0
 	}
 	return err
 }
@@ -208,8 +202,6 @@ func (m *Image) replayWords(tag byte, body []byte) error {
 		m.unconfirmed = unit.Time(word(0))
 	case tag == record.NoteRedating && words == 1:
 		m.redating = word(0) != 0
-	case tag == record.NoteUnshared && words == 1:
-		m.Unshared = word(0)
 	case tag == record.NoteListed, tag == record.NoteUnlisted:
 		m.listed.ReplayNote(tag, body)
 	default:
@@ -247,13 +239,3 @@ func (m *Image) OwedToEnds() int { return 2 * book.EndBytes * m.Book.Live() }
 
 // Owed is how many bytes let the edge compact with no help from a trim, and keep no end waiting meanwhile.
 func (m *Image) Owed() int { return m.Worth() + m.OwedToEnds() }
-
-// ForgetDated lets go of the oldest undated tombstones that the log has dated since, so that a replay can go on forgetting ended ids.
-func (m *Image) ForgetDated() {
-	for ; len(m.undated) > 0; m.undated = m.undated[1:] {
-		if until, dead := m.Book.DeadUntil(m.undated[0]); dead && until == Undated {
-			return
-		}
-	}
-	m.undated = nil
-}

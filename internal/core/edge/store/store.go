@@ -71,14 +71,6 @@ func (rec *Store) SaveState() {
 	rec.log.Touch()
 }
 
-// SetUnshared logs a change of Unshared.
-func (rec *Store) SetUnshared(first uint64) {
-	if first != rec.Unshared {
-		rec.Unshared = first
-		rec.enc.Word(record.NoteUnshared, first)
-	}
-}
-
 // EndFrame appends a frame's last records, and returns where it ends.
 func (rec *Store) EndFrame(witnesses record.Witnesses) unit.Mark {
 	for i := range witnesses {

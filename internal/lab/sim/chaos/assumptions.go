@@ -41,27 +41,11 @@ func (t *trial) maySuspend(m *world.Machine) bool {
 // caughtAfterReboot limits the logs that go back in place. On a trusted disk that makes an operator's word false,
 // and a start then catches only what a node that answers has heard past. Home always answers an edge, but
 // a replica may go on with a bare majority. Any other disk may go back at will.
-func (t *trial) caughtAfterReboot(m *world.Machine, logs []disk.LogID, im *image, allAnswer bool) bool {
-	replicas := !t.passesForTrusted(m, im) || allAnswer || len(replicasIn(logs)) == 0
-	return replicas && (!t.Trusts(m) || !slices.Contains(logs, edgeLog) || t.homeHasHeardPast(m.ID, im.written))
-}
-
-// passesForTrusted also holds the replicas in an image from before a withdrawal to that trust, while they could make a majority with members that have missed it.
-// They would hold and hear the same as after a power loss with no withdrawal, so there is no witness.
-func (t *trial) passesForTrusted(m *world.Machine, im *image) bool {
-	trustedIn := t.nodes[m.ID].trustedIn
-	if trustedIn == (plan.Rank{}) || im.plan.After(trustedIn) || t.Trusts(m) {
-		return t.Trusts(m)
-	}
-	knows := func(id unit.NodeID) bool { return id != m.ID && t.nodes[id].plan.After(trustedIn) }
-	return slices.ContainsFunc(replicasIn(m.Disk.Logs()), func(s unit.StewardID) bool {
-		unaware := slices.DeleteFunc(slices.Clone(t.voters(s)), knows)
-		return 2*len(unaware) > len(t.voters(s))
-	})
+func (t *trial) caughtAfterReboot(m *world.Machine, logs []disk.LogID, edgeLogTo unit.Mark, allAnswer bool) bool {
+	return !t.Trusts(m) || (allAnswer || len(replicasIn(logs)) == 0) && (!slices.Contains(logs, edgeLog) || t.homeHasHeardPast(m.ID, edgeLogTo))
 }
 
 func (t *trial) homeHasHeardPast(id unit.NodeID, end unit.Mark) bool {
-	id = t.Plan().EdgeOf(id)
 	home, has := t.Plan().Home(id)
 	return has && slices.ContainsFunc(t.Check.Ledger(home).Edges, func(s view.Standing) bool { return s.Node == id && s.Heard.Compare(end) > 0 })
 }
@@ -87,7 +71,7 @@ func (t *trial) mayReplace(m *world.Machine) bool {
 
 // mayCloneExactly allows a copy that keeps every identifier of its machine. On a trusted disk that would make the operator's word false.
 func (t *trial) mayCloneExactly(m *world.Machine, im *image) bool {
-	return !t.passesForTrusted(m, im) && t.mayPutBackReplicas(m, im)
+	return !t.Trusts(m) && t.mayPutBackReplicas(m, im)
 }
 
 func (t *trial) arbiterSurvives(lost ...*world.Machine) bool {
@@ -148,8 +132,8 @@ func (t *trial) mayLullMachines() bool {
 	return t.settled() && !slices.ContainsFunc(t.Machines, hindered)
 }
 
-// mayStayDark allows members to stay away for good once the cluster's first founding is over. A founder that has yet to hear from
-// the others looks just like a lost disk that was set up again, after it had granted with the members that are dark.
+// mayStayDark allows members to stay away for good once the cluster's first founding is over. A founder that has never held
+// an entry looks just like a lost disk that was set up again, after it had granted with the members that are dark.
 func (t *trial) mayStayDark() bool {
 	for s := range unit.StewardID(len(t.Plan().Stewards)) {
 		unseated := func(id unit.NodeID) bool { return !t.seated[replica{s, id}] }
@@ -301,7 +285,6 @@ func lonely(p *plan.Plan) bool {
 //
 //   - Before ending a fence, they have powered off the edge's old machines, and torn down all that those
 //     admitted but what the edge lists.
-//   - Before giving up one half of a pair, they have powered it off.
 //   - They retire only an edge that holds no quota, fenced or not, and no replica.
 //   - Before refounding, they have powered off every machine that was replaced. Such a machine boots
 //     again only if it holds no replica (refounding.go).

@@ -51,7 +51,6 @@ type trial struct {
 	share    unit.Kbps   // divides the size of requests
 	focus    focus       // zero if faults of every kind may strike
 	features features
-	pairs    bool    // see pairs.go
 	trusting float64 // the share of the edges whose disks are trusted as a rule
 	brisk    bool    // faults are mostly short
 	calm     bool    // the faults are over
@@ -65,7 +64,6 @@ type trial struct {
 
 	first        *plan.Plan
 	calmAt       time.Duration
-	drained      time.Duration // By then every message that a fault has delayed has arrived.
 	lullUntil    time.Duration // No fault strikes before then.
 	loneCloned   bool          // A steward's only member has been.
 	proposed     plan.Rank     // the highest that an operator has sent
@@ -78,7 +76,7 @@ type trial struct {
 	destroyed    map[founding]bool
 	harmed       map[replica]harm
 	emptied      map[replica]bool           // harmed, or since removed without getting data again
-	seated       map[replica]bool           // Its first start has heard from the other founders.
+	seated       map[replica]bool           // It has at some time applied an entry.
 	bereft       map[unit.NodeID]bool       // One of its disks has lost something.
 	leaderless   map[founding]time.Duration // since when, after the faults
 }
@@ -113,14 +111,8 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 		rosters: map[founding]view.Steward{}, harmed: map[replica]harm{}, emptied: map[replica]bool{},
 		leaderless: map[founding]time.Duration{}, destroyed: map[founding]bool{}, seated: map[replica]bool{}, bereft: map[unit.NodeID]bool{},
 	}
-	t.focus, t.pairs = drawFocus(r), HasPairs(seed)
-	if t.pairs && t.focus != trusted && t.chance(0.5) {
-		t.focus = couples
-	}
+	t.focus = drawFocus(r)
 	t.features = t.drawFeatures()
-	if t.drawsOutages(seed) {
-		t.features |= outages
-	}
 	t.trusting = pick(t.rand, 0, 0, 0.5, 1, 1)
 	version := plan.SupportedFeatures
 	if t.uses(mixedReleases) {
@@ -136,7 +128,6 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 		Trace:      trace,
 	})
 	t.Watch, t.Check.Blind = t.watch, t.blind
-	t.Check.Disturbed = func() bool { return !t.calm || t.Now() <= t.drained }
 	t.fewestVoters = len(t.voters(plan.Arbiter))
 	t.custody = newCustody(t.Cluster, t.counts)
 	t.Auditor = t.custody
@@ -174,7 +165,7 @@ func (t *trial) suffer() {
 
 	length := t.between(4*time.Second, 20*time.Second)
 	switch t.focus {
-	case 0, medleys, trusted, couples:
+	case 0, medleys, trusted:
 	case lists:
 		length += stopsAfter
 	default:
@@ -189,11 +180,6 @@ func (t *trial) suffer() {
 		t.After(first, func() { t.inflict(fault{name: "clone of a lone member", strike: (*trial).cloneLoneMember}) })
 	}
 	t.After(first, t.startFaults)
-	t.startRedeals()
-	if t.pairs {
-		t.After(max(first, 500*time.Millisecond), t.startPairPlots)
-	}
-	t.startOutages()
 	if t.uses(mixedReleases) {
 		t.every(t.millis(200, 500, 1000), &t.calm, t.moveUpgrade)
 	}
@@ -249,21 +235,20 @@ func (t *trial) received(m *world.Machine, from unit.NodeID, message wire.Messag
 	t.heard(m, from, message)
 	t.checkVersion(from, message)
 	for _, part := range wire.Parts(message) {
-		if s, ok := part.(*wire.Standing); ok && t.mustHeed(m, from, s) {
+		if s, ok := part.(*wire.Standing); ok && t.mustHeed(m, s) {
 			t.Check.HeardOfRun(m, s.Newest.Number, s.Newest.ID)
 		}
 	}
 }
 
-// mustHeed reports whether a message is from the latest leader of an edge's home. A lone member's may be barred,
-// and an edge's counts for nothing under a plan that keeps the stewards on steward machines.
-func (t *trial) mustHeed(m *world.Machine, from unit.NodeID, s *wire.Standing) bool {
+// mustHeed reports whether a message is from the latest leader of an edge's home. A lone member's may be barred.
+func (t *trial) mustHeed(m *world.Machine, s *wire.Standing) bool {
 	p := rig.NodeOn(m).Plan()
-	if home, has := p.Home(p.EdgeOf(m.ID)); !has || home != s.Group.Steward || p.Stewards[home].Generation != s.Group.Generation {
+	if home, has := p.Home(m.ID); !has || home != s.Group.Steward || p.Stewards[home].Generation != s.Group.Generation {
 		return false
 	}
 	latest := t.rosters[founding{s.Group.Steward, s.Group.Generation}]
-	return s.Term >= latest.Term && len(latest.Voters) > 1 && (from == m.ID || p.HasAuthority(from))
+	return s.Term >= latest.Term && len(latest.Voters) > 1
 }
 
 // logPlan goes by way of JSON, since fmt would print the addresses of a plan's pointers.

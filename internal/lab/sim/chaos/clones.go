@@ -111,7 +111,7 @@ func (t *trial) replace(old *world.Machine, im *image) bool {
 	if !t.mayReplace(old) {
 		return false
 	}
-	exact := im != nil && (im.Founder() || t.chance(0.7) && !t.passesForTrusted(old, im))
+	exact := im != nil && (im.Founder() || t.chance(0.7) && !t.Trusts(old))
 	if exact && !t.mayCloneExactly(old, im) {
 		return false
 	}

@@ -21,7 +21,6 @@ const (
 	retirements    = "edges retired"
 	fencesEnded    = "fences ended"
 	forfeits       = "quotas forfeited"
-	maintenances   = "maintenances under load"
 	squeezes       = "links lowered under sessions"
 	movedInTurn    = "edges moved in turn"
 	vigils         = "edges left alone for many minutes"
@@ -54,7 +53,6 @@ func (t *trial) tally() {
 		"reads":                       seen.Reads,
 		"answers in doubt":            seen.Doubts,
 		"transfers":                   seen.Transfers,
-		"floated grants lost":         seen.LostGrants,
 		"reclaims":                    seen.Reclaims,
 		"fences":                      seen.Fences,
 		"drains":                      seen.Drains,
@@ -64,7 +62,6 @@ func (t *trial) tally() {
 		"messages lost":               t.Net.Lost,
 		"messages repeated":           t.Net.Repeated,
 		"messages delayed":            t.Net.Delayed,
-		takeovers:                     seen.Takeovers,
 		"breaks":                      seen.Breaks,
 		"ids changed in a lost tail":  seen.Undone,
 		tailCalls:                     seen.TailCalls,
@@ -77,13 +74,13 @@ func (t *trial) tally() {
 		"reservations restored":       seen.Restored,
 		"restored and kept":           seen.Kept,
 	})
-	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, squeezes, maintenances, volumesKept, thinPages, vigils, tailsOutlived, darkMinorities, replacedAlone, wholeCopies, handedOn, outdated, rolledBack} {
+	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, squeezes, volumesKept, thinPages, vigils, tailsOutlived, darkMinorities, replacedAlone, wholeCopies, handedOn, outdated, rolledBack} {
 		t.counts[name] += 0
 	}
 	for _, verdict := range []view.Verdict{view.Resumed, view.ClosedLog, view.BoundDisk, view.Broke} {
 		t.counts[proofPrefix+string(verdict)] += 0
 	}
-	for _, f := range slices.Concat(faults, pairPlots, medleyChanges, medleyCommands, medleyBlows) {
+	for _, f := range slices.Concat(faults, medleyChanges, medleyCommands, medleyBlows) {
 		t.counts[faultPrefix+f.name] += 0
 	}
 }

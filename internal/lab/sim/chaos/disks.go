@@ -31,7 +31,6 @@ type diskState struct {
 	imageWanted bool
 	unnoticed   bool      // It is trusted and has gone back, which only the boot mark shows so far.
 	aloneIn     plan.Rank // the last plan that was offered with this node as a new steward's only founder
-	trustedIn   plan.Rank // the last plan that trusted its disk
 	cloned      bool
 	arbiter     unit.Generation // the latest of which its replica has applied an entry
 }
@@ -39,7 +38,6 @@ type diskState struct {
 // image is a disk as it once was.
 type image struct {
 	*world.Image
-	plan     plan.Rank
 	logs     []disk.LogID
 	edge     []disk.Frame
 	losses   int       // how often its edge log had been lost
@@ -76,7 +74,7 @@ func (t *trial) takeImage(m *world.Machine) {
 func (t *trial) imageOf(m *world.Machine) *image {
 	n := t.nodes[m.ID]
 	return &image{
-		Image: m.Disk.Image(), plan: n.plan, logs: m.Disk.Logs(), edge: m.Disk.Synced(edgeLog),
+		Image: m.Disk.Image(), logs: m.Disk.Logs(), edge: m.Disk.Synced(edgeLog),
 		losses: n.losses, written: n.written, running: m.Up() && !m.Stopping(), lonely: t.lonely,
 	}
 }
@@ -185,7 +183,7 @@ func (t *trial) putBack(m *world.Machine, im *image, down time.Duration, inLull 
 	if !t.current(m, im) {
 		lost = append(lost, edgeLog)
 	}
-	if !t.caughtAfterReboot(m, lost, im, inLull) {
+	if !t.caughtAfterReboot(m, lost, im.written, inLull) {
 		if !t.marked(m) {
 			return false
 		}
@@ -212,7 +210,7 @@ func (t *trial) zeroTail() bool {
 			return
 		}
 		t.end(m, false)
-		if t.startAfter(m, t.moment()); !t.caughtAfterReboot(m, []disk.LogID{log}, im, false) {
+		if t.startAfter(m, t.moment()); !t.caughtAfterReboot(m, []disk.LogID{log}, im.written, false) {
 			if !t.marked(m) {
 				return
 			}
@@ -272,20 +270,12 @@ func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
 // watchDisk follows a node's edge log, and sees when it has noticed a rollback.
 func (t *trial) watchDisk(m *world.Machine) {
 	n, e := t.nodes[m.ID], t.Check.Edge(m.ID)
-	n.plan = t.Node(m.ID).Plan().Rank()
-	for _, half := range t.Halves(m.ID) {
-		t.nodes[half.ID].written = later(t.nodes[half.ID].written, e.Written)
-	}
-	for id, node := range t.Node(m.ID).Plan().Nodes {
-		if id < len(t.nodes) && node.TrustDisk == plan.TrustAlways && n.plan.After(t.nodes[id].trustedIn) {
-			t.nodes[id].trustedIn = n.plan
-		}
-	}
+	n.plan, n.written = t.Node(m.ID).Plan().Rank(), later(n.written, e.Written)
 	if n.judged != m.Starts && e.Verdict != view.Undecided {
 		n.judged = m.Starts
 		t.counts[proofPrefix+string(e.Verdict)]++
 	}
-	if e.Ready || e.Pair != nil && e.Pair.Paired {
+	if e.Ready {
 		n.madeUp, n.readyIn, n.unnoticed = n.losses, m.Boots, n.unnoticed && !t.hasMadeUp(m)
 	}
 	if n.imageWanted {

@@ -44,10 +44,10 @@ func (t *trial) moveInTurn() {
 		if len(t.Plan().Hosts()) <= 2 { // No majority can say that the folder is not an old backup.
 			m.Do(func() { rig.NodeOn(m).VouchForReplicas() })
 		}
-		if !t.Await(patience, eager, func() bool { return t.InOrder(id) && m.Disk.Binding().Stayed() }) {
+		if !t.Await(patience, eager, func() bool { return t.Status(id).GetReady() && m.Disk.Binding().Stayed() }) {
 			t.Check.Fail(check.Stuck, "n%d was moved as planned, and is waiting for %s", id, t.Status(id).GetWaiting())
 		}
-		if shown := t.Status(id); shown.GetProof() != string(view.ClosedLog) && !t.Plan().Nodes[id].StewardMachine && !t.isPaired(id) {
+		if shown := t.Status(id); shown.GetProof() != string(view.ClosedLog) && !t.Plan().Nodes[id].StewardMachine {
 			t.Check.Fail(check.NeedlessBreak, "n%d was moved as planned, but %s", id, shown.GetVerdict())
 		}
 		t.counts[movedInTurn]++
@@ -63,7 +63,7 @@ func (t *trial) replaceAlone() {
 	old := t.Machines[t.anyEdge()]
 	t.admitOnEachLink(old)
 	t.Run(t.moment())
-	if t.Plan().Nodes[old.ID].State != plan.Active || t.isMember(old.ID) || t.isPaired(old.ID) || !t.replace(old, nil) {
+	if t.Plan().Nodes[old.ID].State != plan.Active || t.isMember(old.ID) || !t.replace(old, nil) {
 		return
 	}
 	m := t.Machines[old.ID]

@@ -28,10 +28,7 @@ const (
 	littleMemory
 	tenants
 	batches
-	hints
-	blocks
 	mixedReleases
-	outages // See drawsOutages.
 )
 
 func (t *trial) drawFeatures() (f features) {

@@ -46,7 +46,7 @@ func (t *trial) takeSnapshot() *snapshot {
 func (t *trial) putSnapshotBack(s *snapshot) bool {
 	stays := func(id unit.NodeID) bool { return int(id) < len(s.plan.Nodes) && !slices.Contains(s.nodes, id) }
 	wholeFleet := !slices.ContainsFunc(t.Active(), stays) // None of them knows of a node that has been added since.
-	if wholeFleet || !t.mayPutBackTogether(s.machines, s.images, func(id unit.StewardID) bool { return t.witnessed(s, id) }) {
+	if wholeFleet || !t.mayPutBackTogether(s.machines, s.images, func(id unit.StewardID) bool { return t.remembersMore(id, s.held[id], s.nodes, s.plan) }) {
 		return false
 	}
 	t.Logf("FAULT the disks of %v are put back", s.nodes)
@@ -56,17 +56,7 @@ func (t *trial) putSnapshotBack(s *snapshot) bool {
 	return true
 }
 
-// witnessed reports whether an edge that stays would show that a steward has gone back to a snapshot.
-// If the members that stay have fallen behind, it must be ahead of those too.
-func (t *trial) witnessed(s *snapshot, id unit.StewardID) bool {
-	left := s.held[id]
-	if stays := t.longestLogs(s.nodes...)[id]; stays < t.longestLogs()[id] {
-		left = max(left, stays)
-	}
-	return t.remembersMore(id, left, s.nodes, s.plan)
-}
-
-// putRegionBack strikes a cluster that is in order, under load, at the first moment that has a witness.
+// putRegionBack strikes a cluster that is in order, under load.
 func (t *trial) putRegionBack() bool {
 	t.Run(maxStraggle)
 	s := t.takeSnapshot()
@@ -74,7 +64,7 @@ func (t *trial) putRegionBack() bool {
 	t.startClients()
 	defer func() { t.Run(time.Second); t.quiet = true }()
 	t.Run(2 * time.Second)
-	return t.Await(200*time.Millisecond, 2*time.Millisecond, func() bool { return t.Disorder() == "" && t.putSnapshotBack(s) })
+	return t.Disorder() == "" && t.putSnapshotBack(s)
 }
 
 // putBackAmidFaults strikes among the other faults, which hold off only until the members have had time to ask the edges.
@@ -86,6 +76,12 @@ func (t *trial) putBackAmidFaults() bool {
 		}
 		t.lullUntil = t.Now() + lull
 		t.mendAll()
+		all := t.longestLogs()
+		for id, index := range t.longestLogs(s.nodes...) {
+			if index < all[id] { // A member that is left has fallen behind, so the witness must be ahead of that too.
+				s.held[id] = max(s.held[id], index)
+			}
+		}
 		if t.putSnapshotBack(s) {
 			t.counts[backAmidFaults]++
 		}

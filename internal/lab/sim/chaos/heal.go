@@ -41,7 +41,7 @@ func (t *trial) heal() {
 		t.leaveMinorityDark()
 	}
 	t.mendAll()
-	t.drained = t.Net.LastArrival
+	drained := t.Net.LastArrival
 	for _, m := range t.Machines {
 		t.After(t.between(10*time.Millisecond, time.Second), func() { t.audit(m) })
 	}
@@ -52,8 +52,8 @@ func (t *trial) heal() {
 	t.every(5*poll, new(false), t.mendFibres)
 	t.every(5*poll, new(false), t.mendAwaitedCopies)
 	t.awaitOrder()
-	if t.Now() <= t.drained { // A message that a fault has delayed may yet show an edge that its disk is old.
-		t.RunUntil(t.drained + poll)
+	if t.Now() <= drained { // A message that a fault has delayed may yet show an edge that its disk is old.
+		t.RunUntil(drained + poll)
 		t.awaitOrder()
 	}
 	if t.focus == trusted {
@@ -72,7 +72,6 @@ func (t *trial) heal() {
 	if t.chance(0.08) {
 		t.moveInTurn()
 	}
-	t.endOutages()
 	if t.Check.Counts.Admits < leastAdmits { // the faults left no room for the load, so it gets some now
 		t.quiet = false
 		t.startClients()
@@ -91,7 +90,6 @@ func (t *trial) heal() {
 		}
 		t.awaitOrder()
 	}
-	t.maintainAndForget()
 	t.ServeRetries(retryPatience, t.DrawCallers(2+t.rand.IntN(5)))
 	t.FillEveryLink(patience)
 	t.await(patience, "every answer", func() string {
@@ -115,9 +113,9 @@ func (t *trial) awaitOrder() {
 		began := t.Now()
 		t.await(left, "order", disorder)
 		left -= t.Now() - began
-		before, heard, stragglers := t.incarnations(), t.unsilenced(), t.Now() <= t.drained
+		before, heard := t.incarnations(), t.unsilenced()
 		t.AwaitBackups(backupPatience)
-		if upset := t.edgeUpset(heard, stragglers); upset != "" && slices.Equal(before, t.incarnations()) {
+		if upset := t.edgeUpset(heard); upset != "" && slices.Equal(before, t.incarnations()) {
 			t.Check.Fail(check.Stuck, "order has not lasted: %s", upset)
 		}
 		if disorder() == "" {
@@ -132,11 +130,10 @@ func (t *trial) unsilenced() []unit.NodeID {
 }
 
 // edgeUpset names one of the edges that is not ready, or a link that is fenced, or is empty.
-// A straggler, such as the news of an old hang-up, may unpair an edge. It must serve meanwhile, and pair again.
-func (t *trial) edgeUpset(edges []unit.NodeID, stragglers bool) string {
+func (t *trial) edgeUpset(edges []unit.NodeID) string {
 	for _, id := range edges {
-		if serves := stragglers && t.Check.View(t.Serving(id)).Ready; !serves && !t.InOrder(id) {
-			return fmt.Sprintf("n%d is not ready: %s", id, t.Waiting(id))
+		if e := t.Check.Edge(id); !e.Ready {
+			return fmt.Sprintf("n%d is not ready: %s", id, e.Waiting)
 		}
 	}
 	for id, l := range t.Plan().Links {
@@ -162,8 +159,8 @@ func (t *trial) incarnations() (names []unit.IncarnationID) {
 // leaverAway names a leaving edge that has yet to check in, or is empty. Its check-in may still fence what it held.
 func (t *trial) leaverAway() string {
 	for id, n := range t.Plan().Nodes {
-		if n.State == plan.Draining && !t.InOrder(unit.NodeID(id)) {
-			return fmt.Sprintf("n%d is leaving, and is not ready: %s", id, t.Waiting(unit.NodeID(id)))
+		if e := t.Check.Edge(unit.NodeID(id)); n.State == plan.Draining && !e.Ready {
+			return fmt.Sprintf("n%d is leaving, and is not ready: %s", id, e.Waiting)
 		}
 	}
 	return ""
@@ -269,5 +266,28 @@ func (t *trial) hasMajority(s unit.StewardID) bool {
 			known = v
 		}
 	}
-	return holds(t.voters(s)) && holds(known.Voters)
+	return holds(t.voters(s)) && holds(known.Voters) && !t.awaitsOnlyAnOperator(s)
+}
+
+// awaitsOnlyAnOperator reports whether one copied member of three, or two of five, are still on trial although the others have elected a leader.
+// They are then shrinking by one, which leaves no majority without a copy. See journal/moves-while-shrinking.md.
+func (t *trial) awaitsOnlyAnOperator(s unit.StewardID) bool {
+	onTrial, led, mayShrink := 0, 0, false
+	for _, id := range t.voters(s) {
+		switch v, _ := t.replica(id, s); {
+		case slices.Contains(v.WaitsFor, id):
+			onTrial++
+		case v.HasLeader:
+			led++
+			mayShrink = mayShrink || t.mayBeRemoved(id)
+		}
+	}
+	return onTrial > 0 && led == onTrial+1 && led+onTrial == len(t.voters(s)) && (onTrial == 1 || mayShrink)
+}
+
+// mayBeRemoved reports whether a leader can have cause to remove a member before it has another.
+// The member is leaving, or one of its node's machines may have said that its replica is gone.
+func (t *trial) mayBeRemoved(id unit.NodeID) bool {
+	cloned := slices.ContainsFunc(t.Originals, func(m *world.Machine) bool { return m.ID == id })
+	return t.Plan().Nodes[id].State != plan.Active || t.bereft[id] || cloned
 }

@@ -13,12 +13,12 @@ import (
 	"headroom/internal/lab/sim/world"
 )
 
-// inOrder plays a story on the first cluster whose first node is a trusted edge with one backup and no standby.
+// inOrder plays a story on the first cluster whose first node is a trusted edge with one backup.
 func inOrder(story func(run *trial, edge, keeper *world.Machine)) *check.Violation {
 	for seed := uint64(0); ; seed++ {
 		run := newTrial(seed, nil)
 		run.first = run.Plan()
-		if n := run.first.Nodes[0]; len(n.Backups) != 1 || len(n.Paths) == 0 || n.TrustDisk != plan.TrustAlways || run.first.WantsPair(0) {
+		if n := run.first.Nodes[0]; len(n.Backups) != 1 || len(n.Paths) == 0 || n.TrustDisk != plan.TrustAlways {
 			continue
 		}
 		return run.Play(func() {

@@ -23,7 +23,6 @@ const (
 	trusted                       // see trusted.go
 	lists                         // see lists.go
 	tails                         // see tails.go
-	couples                       // see pairs.go
 )
 
 // drawFocus makes a seed's first draws.
@@ -40,12 +39,10 @@ func drawFocus(r *rand.Rand) focus {
 }
 
 // oneEdge reports whether the seed keeps to one edge, which holds no replica if that can be helped.
-func (t *trial) oneEdge() bool { return t.focus&(refoundings|medleys|couples) != 0 }
+func (t *trial) oneEdge() bool { return t.focus == refoundings || t.focus == medleys }
 
 // longTerms reports whether the seed plays one story in a small cluster, whose fences would outlast any patience.
-func (t *trial) longTerms() bool { return t.focus.longTerms() }
-
-func (f focus) longTerms() bool { return f == vigil || f == tails }
+func (t *trial) longTerms() bool { return t.focus == vigil || t.focus == tails }
 
 // fault is one kind of trouble. Its strike reports whether it found a way to happen.
 type fault struct {
@@ -89,7 +86,6 @@ var faults = append([]fault{
 	{"crash behind a stalled disk", 4, clones | disks | members | trusted, (*trial).crashUnsynced},
 	{"messages that outlive a run", 4, clones | disks | refoundings, (*trial).outliveRun},
 	{"return that outlives a run", 3, trusted, (*trial).returnLate},
-	{"floated grant lost", 4, disks | members | refoundings | trusted, (*trial).loseFloat},
 	{"wipe while cut off", 2, disks | refoundings, (*trial).wipeUnshipped},
 	{"disk lost in a rush", 1, disks, (*trial).loseDiskInRush},
 	{"incarnations that backups miss", 2, disks | refoundings, (*trial).liveUnseen},
@@ -141,9 +137,6 @@ func (t *trial) startFaults() {
 		share, gap = 0.8, t.millis(700, 1500)
 	}
 	areas := t.focus
-	if t.focus == couples {
-		areas, gap = 0, t.millis(1000, 3000)
-	}
 	if t.focus == refoundings {
 		areas = pick(r, refoundings, refoundings, refoundings, clocks, members, 0) // The plots meet the other kinds of fault too.
 		share, gap = pick(r, 0.15, 0.3, 0.5), t.millis(200, 500, 1500, 4000)

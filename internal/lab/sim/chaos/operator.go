@@ -111,7 +111,7 @@ func (t *trial) holdsNothing(id unit.NodeID) bool {
 			return false
 		}
 	}
-	return !p.Nodes[id].IsStandby() || t.Check.Edge(p.EdgeOf(id)).Pair.SparesOther()
+	return true
 }
 
 // endFence ends fences of one edge, or of all that have any.
@@ -130,7 +130,7 @@ func (t *trial) endFenceOf(id unit.NodeID) bool {
 		return false
 	}
 	choice := operator.FenceChoice{Every: t.chance(0.3)}
-	if fences := t.Status(t.Serving(id).ID).Fences; len(fences) > 1 && t.chance(0.5) {
+	if fences := t.Status(id).Fences; len(fences) > 1 && t.chance(0.5) {
 		choice.Named = []string{pick(t.rand, fences...).Name}
 	}
 	t.EndChosenFences(id, choice, func(err error) {
@@ -154,9 +154,6 @@ func (t *trial) giveUpBackups() (struck bool) {
 }
 
 func (t *trial) giveUp(m *world.Machine, backups ...unit.NodeID) {
-	if partner, paired := t.Plan().Partner(m.ID); paired && slices.Contains(backups, partner) && !t.silencePartner(m, partner) {
-		return
-	}
 	m.Do(func() {
 		if gone := rig.NodeOn(m).GiveUpBackups(backups); len(gone) > 0 {
 			t.Logf("an operator has %v give up its backups %v", m, gone)
@@ -169,17 +166,14 @@ func (t *trial) giveUp(m *world.Machine, backups ...unit.NodeID) {
 // forfeit cuts an edge's power, and has its quota freed once the stewards have missed it.
 func (t *trial) forfeit() bool {
 	m, dark := t.target(), t.between(2*time.Second, 6*time.Second)
-	halves := t.Halves(m.ID)
-	if slices.ContainsFunc(halves, func(half *world.Machine) bool { return !t.mayReboot(half) }) {
+	if !t.mayReboot(m) {
 		return false
 	}
-	for _, half := range halves {
-		t.end(half, true)
-		t.startAfter(half, dark+t.moment())
-	}
+	t.end(m, true)
 	for at := time.Second; at < dark; at += time.Second {
 		t.later(at, func() { t.Forfeit(m.ID, t.forfeited) })
 	}
+	t.startAfter(m, dark+t.moment())
 	return true
 }
 
@@ -195,16 +189,12 @@ func (t *trial) forfeitAlone() {
 		t.admitLittle(m.ID)
 		t.Run(20 * time.Millisecond)
 	}
-	for _, half := range t.Halves(m.ID) {
-		half.PowerOff()
-	}
+	m.PowerOff()
 	t.unaided = true // The operator knows that this machine is only dark.
 	t.Run(2500 * time.Millisecond)
 	t.Forfeit(m.ID, t.forfeited)
 	t.Run(t.moment())
-	for _, half := range t.Halves(m.ID) {
-		t.StartOn(half)
-	}
+	t.StartOn(m)
 	t.unaided = false
 	t.awaitOrder()
 	t.audit(m)
@@ -239,7 +229,7 @@ func (t *trial) declarePutBack() bool {
 				return l.Kind != disk.Replica || t.harmed[replica{unit.StewardID(l.N), m.ID}].rolledBack
 			}
 			t.lose(m, slices.DeleteFunc(m.Disk.Logs(), spared), nil)
-			t.Check.Insists(m)
+			t.Check.Excuse(m.ID)
 			t.saw(putBackDeclared)
 			rig.NodeOn(m).DeclarePutBack()
 		}

@@ -48,12 +48,6 @@ func (t *trial) drawTopology() *topology.Topology {
 	if t.uses(tenants) && !t.uses(mixedReleases) {
 		t.drawTenants(net)
 	}
-	if t.pairs && !t.uses(mixedReleases) {
-		t.drawStandbys(net)
-	}
-	if t.uses(outages) {
-		return t.drawInventory(net)
-	}
 	return net
 }
 
@@ -216,11 +210,11 @@ func (t *trial) changeLimits(net *topology.Topology) {
 func (t *trial) bringBack(net *topology.Topology) {
 	p := t.Plan()
 	l, n := pick(t.rand, p.Links...), pick(t.rand, p.Nodes...)
-	if l.Name != "" && l.Forecast == nil && !slices.ContainsFunc(net.Links, func(other topology.Link) bool { return other.ID == l.Name }) {
+	if l.Name != "" && !slices.ContainsFunc(net.Links, func(other topology.Link) bool { return other.ID == l.Name }) {
 		net.Links[t.addLink(net)].ID = l.Name
 		t.setPath(net, &net.Edges[0])
 	}
-	if len(t.Machines) < maxMachines && n.IsEdge() && !slices.ContainsFunc(net.Edges, func(e topology.Edge) bool { return e.ID == n.Name }) {
+	if len(t.Machines) < maxMachines && !n.StewardMachine && !slices.ContainsFunc(net.Edges, func(e topology.Edge) bool { return e.ID == n.Name }) {
 		t.addEdge(net, n.Region)
 		added := &net.Edges[len(net.Edges)-1]
 		added.ID, added.TrustDisk = n.Name, cmp.Or(n.TrustDisk, plan.TrustNever) // The faults go by the newest plan's word on a disk.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
@@ -51,7 +52,7 @@ func (t *trial) leaveMinorityDark() {
 	t.RunUntil(t.Net.LastArrival)
 	t.await(bareMajorityPatience, "the nodes that have power", func() string {
 		for _, id := range t.Active() {
-			if e := t.Check.View(t.Serving(id)); !e.Ready && !slices.Contains(t.dark, t.Plan().EdgeOf(id)) {
+			if e := t.Check.Edge(id); !e.Ready && !slices.Contains(t.dark, id) {
 				return fmt.Sprintf("n%d is not ready: %s", id, e.Waiting)
 			}
 		}
@@ -78,9 +79,8 @@ func (t *trial) watchSeats(m *world.Machine) {
 		return
 	}
 	for _, s := range t.Node(m.ID).Hosted() {
-		if t.Node(m.ID).Recovered(s) {
+		if _, index := t.Node(m.ID).Applied(s); index > 0 && m.Disk.Unsynced(disk.LogID{Kind: disk.Replica, N: uint32(s)}) == 0 {
 			t.seated[replica{s, m.ID}] = true
-			t.fewestVoters = min(t.fewestVoters, t.Node(m.ID).FewestVoters(s)) // A removal needs a majority of those who stay before it is committed.
 		}
 	}
 }

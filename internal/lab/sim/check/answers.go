@@ -18,7 +18,6 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 	}
 	c.ops[t] = nil
 	c.settle(o, a.Waited)
-	c.checkOvertaken(o, a)
 	// Unavailable is also what an edge says of a change that is waiting on a stalled disk.
 	o.saved, o.void = o.process.savedBy(), a.Outcome != call.OK && a.Outcome != call.Unavailable
 	if a.Outcome == call.OK || a.Outcome == call.NotFound || a.Outcome == call.Ended {
@@ -66,7 +65,7 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 	for _, twin := range r.keptTwins() {
 		c.recount(twin)
 	}
-	if !claimsNothing(a) {
+	if a.Outcome != call.Unavailable && a.Outcome != call.Invalid { // A run that a later one has left behind still says these.
 		r.keepVersion(o.process)
 	}
 }
@@ -84,14 +83,9 @@ func (c *Checker) rejected(o *op, a *call.Answer) {
 			earlier.refused = earlier.refused || earlier.ticket < o.ticket && earlier.process == o.process
 		}
 	case o.in.broke && (o.mayDoubt() || o.overdrawn):
-	case o.ready && !o.catchingUp() && !o.outwaitedTime() && !o.edge.forfeited:
+	case o.ready && !o.catchingUp() && !o.edge.forfeited:
 		c.missing(o, o.about, "is rejected when repeated")
 	}
-}
-
-// outwaitedTime reports whether the edge lost the time while a request waited. An atomic batch repeats all of its parts at each try.
-func (o *op) outwaitedTime() bool {
-	return o.waited && (o.ticket < o.process.timeless || !o.process.node.Edge().Clock.Trusted)
 }
 
 // decidedUnder lists the plans under which a request may have been decided.
@@ -355,9 +349,6 @@ func (c *Checker) record(o *op, r *reservation, routes [][]unit.LinkID, got *cal
 	k.charge, k.path, k.owner = shown, got.Path, got.Owner
 	k.routes, k.names, k.revision = routes, slices.Clone(got.Links), got.Revision
 	k.expires, k.latest, k.ticket, k.plan = got.Expires, o.order, o.ticket, o.takenUnder
-	if !k.onCourse {
-		k.onCourse, o.edge.shown = true, append(o.edge.shown, r)
-	}
 	if len(routes) > 1 && !slices.Contains(c.unclear, r) {
 		c.unclear = append(c.unclear, r)
 	}

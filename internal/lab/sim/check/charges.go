@@ -40,11 +40,7 @@ func (c *Checker) sure(r *reservation) charge {
 		return charge{}
 	}
 	sure := k.charge
-	if k.onCourse {
-		sure.within(c.routesFrom(r.in.edge, k.path, k.plan))
-	} else {
-		sure.within(c.routesSince(r.in.edge, k.path, k.plan))
-	}
+	sure.within(c.routesSince(r.in.edge, k.path, k.plan))
 	for _, o := range r.open {
 		if o.Op != call.Modify {
 			continue

@@ -24,7 +24,6 @@ const Allowance = 250 * time.Millisecond
 type Node interface {
 	Plan() *plan.Plan
 	Edge() view.Edge
-	Uses(cursor int) view.Uses
 	Hosted() []unit.StewardID
 	Applied(id unit.StewardID) (unit.Generation, uint64)
 	Steward(id unit.StewardID, holders bool) (view.Steward, bool)
@@ -33,14 +32,13 @@ type Node interface {
 // Counts are the things that the checker saw happen.
 type Counts struct {
 	Admits, Rejects, Repeats, Releases, Extends, Modifies, Reads, Doubts uint64
-	Transfers, LostGrants, Reclaims, Fences, Drains, Breaks              uint64
+	Transfers, Reclaims, Fences, Drains, Breaks                          uint64
 	Joins, Fallbacks, Waits, Moves, Events                               uint64
 
 	Restored  uint64 // reservations that a break had to keep
 	Undone    uint64 // ids with an answered change in a tail
 	Kept      uint64 // restored reservations that outlived their fence on an operator's word
 	Fits      uint64 // confirmations after a break, each held to the quota alone
-	Takeovers uint64 // runs that have continued a log which they had as the standby
 	TailCalls uint64 // calls that named a revision from a tail
 }
 
@@ -50,8 +48,6 @@ type Checker struct {
 	// Blind, if set, says how much time has passed that nothing has shown a machine. Its process
 	// may then count a ttl, or show an expired reservation, by the time that it believes.
 	Blind func(*world.Machine) time.Duration
-	// Disturbed, if set, reports whether faults may be holding news up.
-	Disturbed func() bool
 	// FewEvents says that the edges keep so few events that a reader may fall behind them.
 	FewEvents bool
 
@@ -66,14 +62,13 @@ type Checker struct {
 	committed   map[unit.LinkID]bool // the limits that a committed ledger has had
 	proposed    []*plan.Plan
 	refoundedAt unit.Time // a refounded steward last committed its first entry then
-	disturbedAt unit.Time
 	dormant     map[*world.Machine]*process
 	excuses     map[*world.Machine]*excuse
 	unclear     []*reservation // those whose claims have several routes
 	trial       bool           // this is a copy that tries one of them, and halts nothing
 }
 
-// edge is what the checker knows of one node, and of its standby.
+// edge is what the checker knows of one node.
 type edge struct {
 	id           unit.NodeID
 	processes    []*process // more than one while a clone runs beside its original
@@ -84,17 +79,14 @@ type edge struct {
 	plans        []*plan.Plan               // all that its processes have had
 	planned      plan.Version               // the highest of those
 	wentBack     bool                       // one has had a lower since
-	shown        []*reservation             // answers have shown these since one last had
 	taken        call.Ticket                // its latest request
 	held         map[*plan.Plan]call.Ticket // what that was when each plan was last seen
 	runs         map[unit.RunID]run
-	newest       unit.RunNumber                   // the highest of those
-	closed       map[unit.RunID]*closing          // the runs that have begun a clean stop
-	registered   map[unit.RunID]bool              // the runs that home has checked in
-	latest       map[unit.IncarnationID]unit.Mark // the last of those in each incarnation
-	machines     map[*world.Machine]unit.Time     // when a process was last seen on each
+	newest       unit.RunNumber               // the highest of those
+	closed       map[unit.RunID]*closing      // the runs that have begun a clean stop
+	registered   map[unit.RunID]bool          // the runs that home has checked in
+	machines     map[*world.Machine]unit.Time // when a process was last seen on each
 	crashes      int
-	insisted     bool        // see Checker.Insists
 	undatedRun   bool        // A run has broken that may have begun before logs said when, so that all that it did passes for a tail.
 	forfeited    bool        // an operator has had its quota taken,
 	forfeitedAt  call.Ticket // last before this request
@@ -111,13 +103,12 @@ type process struct {
 	began       unit.Time
 	applied     map[unit.StewardID]position
 	listing     *listing
-	answered    turn        // the latest that has had an answer which rests on the log
-	timeless    call.Ticket // the next ticket, when a step last left it without the time
-	saved       *unit.Mark  // see savedBy
-	run         unit.RunID  // the last that it has shown
-	outrun      unit.RunID  // see HeardOfRun
-	waiting     []*op       // These were taken after a break, and may be waiting for quota.
-	needs       []need      // see checkConfirmed
+	answered    turn       // the latest that has had an answer which rests on the log
+	saved       *unit.Mark // see savedBy
+	run         unit.RunID // the last that it has shown
+	outrun      unit.RunID // see HeardOfRun
+	waiting     []*op      // These were taken after a break, and may be waiting for quota.
+	needs       []need     // see checkConfirmed
 }
 
 // New returns a checker for a cluster founded with p.
@@ -149,12 +140,11 @@ func (c *Checker) Fail(name Name, format string, args ...any) {
 }
 
 func (c *Checker) edge(id unit.NodeID) *edge {
-	id = c.plan.EdgeOf(id)
 	for int(id) >= len(c.edges) {
 		e := &edge{
 			id: unit.NodeID(len(c.edges)), routes: map[string][]pastRoute{}, held: map[*plan.Plan]call.Ticket{},
 			sequences: map[uint64]call.Event{}, origins: map[revisionOf]*origin{}, closed: map[unit.RunID]*closing{},
-			runs: map[unit.RunID]run{}, registered: map[unit.RunID]bool{}, latest: map[unit.IncarnationID]unit.Mark{}, machines: map[*world.Machine]unit.Time{},
+			runs: map[unit.RunID]run{}, registered: map[unit.RunID]bool{}, machines: map[*world.Machine]unit.Time{},
 		}
 		c.edges = append(c.edges, e)
 	}
@@ -186,7 +176,6 @@ func (c *Checker) observe(m *world.Machine, n Node) *process {
 	p := c.process(m)
 	before := p.view.Written
 	p.node, p.view = n, n.Edge()
-	c.noteStranded(p)
 	c.notePlan(p.edge, p.readPlan().Version)
 	if p.view.Written.Run == before.Run {
 		p.noteSaved(p.view.Saved)
@@ -200,7 +189,6 @@ func (c *Checker) observe(m *world.Machine, n Node) *process {
 	}
 	c.follow(p)
 	c.followRun(p)
-	c.followPair(p)
 	c.checkExit(p)
 	return p
 }
@@ -221,9 +209,6 @@ func (p *process) readPlan() *plan.Plan {
 // Stepped checks promises 1 and 4 after a step of one process.
 func (c *Checker) Stepped(m *world.Machine, n Node) {
 	p := c.observe(m, n)
-	if !p.view.Clock.Trusted {
-		p.timeless = call.Ticket(len(c.ops))
-	}
 	if c.checkStopped(p); p.closed() {
 		p.edge.closed[p.view.Saved.Run] = &closing{p.incarnation, p.incarnation.lastExpiry(func(unit.LinkID) bool { return true })}
 	}

@@ -28,7 +28,6 @@ type history struct {
 
 func (h *history) Plan() *plan.Plan                                  { return h.plan }
 func (h *history) Edge() view.Edge                                   { return h.edge }
-func (h *history) Uses(int) view.Uses                                { return view.Uses{} }
 func (h *history) Hosted() []unit.StewardID                          { return []unit.StewardID{0} }
 func (h *history) Applied(unit.StewardID) (unit.Generation, uint64)  { return 0, h.ledger.Applied }
 func (h *history) Steward(unit.StewardID, bool) (view.Steward, bool) { return h.ledger, true }

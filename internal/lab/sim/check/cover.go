@@ -16,7 +16,6 @@ import (
 //  1. Whatever an edge has live or could admit is covered by the committed ledger's charges for that
 //     edge, and expires by their deadlines. That counts every process that could still answer: a replaced
 //     machine's, a clone's, and the one that a stopped machine would start without asking anybody.
-//     float.go says how a grant is covered before it is committed.
 //  2. Nobody gains the right to spend unless all of that then fits.
 //
 // It is inductive, so a step that breaks it is the cause, whether or not a link is ever overbooked for it.
@@ -37,18 +36,16 @@ type stake struct {
 
 // hand is what one process could still admit, by its own count.
 type hand struct {
-	process  *process
-	accounts []view.Account
-	slack    load
-	horizon  unit.Time // whatever the slack can buy has expired by then
+	process *process
+	slack   load
+	horizon unit.Time // whatever the slack can buy has expired by then
 }
 
-// books is one resource as the latest committed ledgers have it.
+// books is one resource as the latest committed ledger has it.
 type books struct {
 	id      unit.LinkID
 	charges []view.Holder
-	ledgers []page // one for each of the link's stewards
-	fresh   bool   // the ledger has moved in the step being checked
+	fresh   bool // the ledger has moved in the step being checked
 }
 
 // unknown is the amount of a charge that covers anything.
@@ -69,6 +66,25 @@ func (b *books) held(node unit.NodeID, after unit.Time) (sum unit.Kbps) {
 		}
 	}
 	return sum
+}
+
+// book takes the charges on a steward's links and limits from its latest ledger.
+func (c *Checker) book(v *view.Steward) {
+	for i := range v.Links {
+		l := c.links[v.Links[i].Link]
+		l.books, l.changed = append(l.books[:0], booksOf(&v.Links[i])), true
+	}
+	for i := range v.Limits {
+		c.committed[v.Limits[i].Link] = true
+		if limit := c.plan.Limit(v.Limits[i].Link); limit != nil {
+			l := c.links[limit.Link]
+			l.books = append(l.books, booksOf(&v.Limits[i]))
+		}
+	}
+}
+
+func booksOf(resource *view.Link) books {
+	return books{id: resource.Link, charges: resource.Holders, fresh: true}
 }
 
 // Dormant notes the process that a machine would run if it were started now. That could spend what the
@@ -102,7 +118,7 @@ func (c *Checker) dropHands(p *process) {
 // readSlack takes from a process's view what it could admit now.
 func (c *Checker) readSlack(p *process) {
 	c.dropHands(p)
-	if p.closed() || p.superseded() || p.overtaken() {
+	if p.closed() || p.superseded() {
 		return
 	}
 	for i := range p.view.Accounts {
@@ -113,11 +129,7 @@ func (c *Checker) readSlack(p *process) {
 		for _, share := range account.Links {
 			l := c.links[share.Link]
 			s := l.stake(p.edge.id)
-			if last := len(s.hands) - 1; last >= 0 && s.hands[last].process == p {
-				s.hands[last] = p.jointHand(share.Link)
-			} else {
-				s.hands = append(s.hands, hand{p, p.view.Accounts, p.slackByClass(account, share), account.Horizon})
-			}
+			s.hands = append(s.hands, hand{p, p.slackByClass(account, share), account.Horizon})
 			s.reach, s.changed, l.changed = max(s.reach, account.Horizon), true, true
 		}
 		for _, share := range account.Limits {
@@ -237,7 +249,6 @@ func (c *Checker) checkCover(l *link) {
 				c.checkStake(l, b, unit.NodeID(id), class)
 			}
 		}
-		c.checkFloat(l, b, class)
 		b.fresh = false
 	}
 	for id := range l.stakes {
@@ -250,7 +261,7 @@ func (c *Checker) checkCover(l *link) {
 // checkStake compares what an edge needs with its charges: now, and as each of them ends.
 func (c *Checker) checkStake(l *link, b *books, node unit.NodeID, class int) {
 	s, now := &l.stakes[node], c.world.Time()
-	if live, slack, held := s.live[class], s.inHand(now)[class], b.held(node, 0); live+slack > held && live+slack > held+b.floatHeard(s, node, now) {
+	if live, slack, held := s.live[class], s.inHand(now)[class], b.held(node, 0); live+slack > held {
 		c.uncovered(l, b, node, "%d kbps live and %d in hand, but the ledger holds %d for it", live, slack, held)
 	}
 	for i := range b.charges {
@@ -258,7 +269,7 @@ func (c *Checker) checkStake(l *link, b *books, node unit.NodeID, class int) {
 		if b.charges[i].Node != node || ends >= s.reach {
 			continue
 		}
-		if live, slack, held := s.liveAfter(ends, class), s.inHand(max(now, ends))[class], b.held(node, ends); live+slack > held+b.floatOf(node, ends) {
+		if live, slack, held := s.liveAfter(ends, class), s.inHand(max(now, ends))[class], b.held(node, ends); live+slack > held {
 			c.Fail(Outlasts, "n%d has %d kbps live and %d in hand on %s that may last for over %v, but the ledger holds only %d for it that long",
 				node, live, slack, c.resourceName(l, b), ends.Sub(now), held)
 		}

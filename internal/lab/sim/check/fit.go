@@ -33,7 +33,7 @@ func (c *Checker) checkConfirmed(o *op, r *reservation) {
 	c.takeUp(r)
 	for _, l := range c.sure(r).route {
 		n := need{in: r.in, id: r.id, link: l, own: c.loadOf(&r.claim.charge), use: r.in.mayUse[l], expires: r.claim.expires}
-		suffice := func(accounts []view.Account) bool { return c.shortOf(&n, pooled(&n, accounts)) == "" }
+		suffice := func(accounts []view.Account) bool { return c.shortOf(&n, accounts) == "" }
 		met := func() bool { return slices.ContainsFunc(o.accounts, suffice) || suffice(o.process.view.Accounts) }
 		if met() {
 			continue
@@ -56,7 +56,7 @@ func (c *Checker) mayTake(in *incarnation, ch *charge) {
 
 func (c *Checker) checkNeeds(p *process) {
 	for i := range p.needs {
-		if lack := c.shortOf(&p.needs[i], pooled(&p.needs[i], p.view.Accounts)); lack != "" {
+		if lack := c.shortOf(&p.needs[i], p.view.Accounts); lack != "" {
 			c.Fail(Overdrawn, "%v confirms %s, but on %s %s", p.machine, p.needs[i].id, c.plan.Links[p.needs[i].link].Name, lack)
 		}
 	}
@@ -113,21 +113,16 @@ func (c *Checker) shortOf(n *need, accounts []view.Account) string {
 
 // startsWith reports whether a need is met by a limit's quota that the edge may not have been told of. A new limit starts as a copy of its link's charges.
 func (c *Checker) startsWith(limit *plan.Limit, n *need) bool {
-	l := c.links[limit.Link]
-	if !slices.ContainsFunc(l.books, func(b books) bool { return b.id == limit.ID }) {
+	enough := func(h view.Holder) bool {
+		own := !h.Fence || h.Unowned || h.Incarnation == n.in.name
+		return h.Node == n.in.edge.id && own && amountOf(&h) >= n.use[limit.Class]
+	}
+	all := c.links[limit.Link].books
+	at := slices.IndexFunc(all, func(b books) bool { return b.id == limit.ID })
+	if at < 0 {
 		return !c.committed[limit.ID]
 	}
-	var sum unit.Kbps // of one charge from each of the link's stewards
-	for _, p := range l.parts {
-		var most unit.Kbps
-		for _, h := range p.find(limit.ID).Holders {
-			if own := !h.Fence || h.Unowned || h.Incarnation == n.in.name; own && h.Node == n.in.edge.id {
-				most = max(most, amountOf(&h))
-			}
-		}
-		sum += most
-	}
-	return sum >= n.use[limit.Class]
+	return slices.ContainsFunc(all[at].charges, enough)
 }
 
 func admits(o *op) bool { return o.Op == call.Reserve || o.Op == call.Extend || o.Op == call.Modify }

@@ -10,7 +10,8 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// checkGaveWay fails if room is kept for nobody, or if the first of several classes is refused a renewal for want of room on a link that it lies on.
+// checkGaveWay fails if the first of several classes is told that room is kept for another, or is refused a renewal for want of
+// room on a link that it lies on. Without several classes, room is kept for nobody.
 func (c *Checker) checkGaveWay(o *op, a *call.Answer) {
 	k, class := o.about.claim, o.Class
 	switch {
@@ -20,11 +21,15 @@ func (c *Checker) checkGaveWay(o *op, a *call.Answer) {
 	default:
 		class = k.class
 	}
-	first := !slices.ContainsFunc(o.decidedUnder(), func(p *plan.Plan) bool { return len(p.Classes) <= 1 || p.Classes[0].Name != class })
+	always := func(is func(*plan.Plan) bool) bool {
+		return !slices.ContainsFunc(o.decidedUnder(), func(p *plan.Plan) bool { return !is(p) })
+	}
+	first := always(func(p *plan.Plan) bool { return len(p.Classes) > 1 && p.Classes[0].Name == class })
+	single := always(func(p *plan.Plan) bool { return len(p.Classes) <= 1 })
 	avoids := func(route []unit.LinkID) bool { return !slices.Contains(route, c.linkIDs[a.Link]) }
 	switch {
-	case a.Reason == call.Kept && !o.outlastsForecast(a.Link, c.world.Time()) && !c.owesStranded(o, class, a.Link):
-		c.Fail(WrongWay, "n%d keeps %s from %s, though it is owed to no planned outage and to nothing stranded that goes first", o.edge.id, a.Link, o.about.id)
+	case a.Reason == call.Kept && (first || single):
+		c.Fail(WrongWay, "n%d keeps %s from %s, though no class is more important", o.edge.id, a.Link, o.about.id)
 	case o.Op != call.Extend || a.Reason != call.LinkFull || !first:
 	case !avoids(k.route) && !slices.ContainsFunc(o.edge.everyRoute(k.path), avoids):
 		c.Fail(WrongWay, "%s on n%d is of the first class, and gives way on %s", o.about.id, o.edge.id, a.Link)

@@ -89,7 +89,7 @@ func (c *Checker) begin(p *process) *incarnation {
 		for _, old := range in.parent.order {
 			c.restore(in.reservation(old.id), old)
 		}
-		c.restoreEvents(in, p.view.Resequenced)
+		c.restoreEvents(in)
 	}
 	return in
 }
@@ -110,7 +110,6 @@ func (k *knowledge) clone() knowledge {
 	own := *k
 	if own.open = slices.Clone(k.open); k.claim != nil {
 		own.claim = new(*k.claim)
-		own.claim.onCourse = false
 		own.claim.counted, own.claim.load = charge{}, load{}
 	}
 	return own

@@ -3,7 +3,6 @@ package check
 import (
 	"slices"
 
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/world"
@@ -61,7 +60,7 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 				s.opened[e.Node] = c.world.Time()
 			}
 			if home, has := c.plan.Home(e.Node); has && home == id {
-				c.noteCheckIn(c.edge(e.Node), e.Heard)
+				c.edge(e.Node).registered[e.Heard.Run] = true
 			}
 		}
 		if s.at, s.view = at, v; len(v.Voters) == 1 {
@@ -88,7 +87,7 @@ func digest(v *view.Steward) uint64 {
 			sum = (sum ^ uint64(x) ^ sum>>31) * 0x9e3779b97f4a7c15
 		}
 	}
-	for _, l := range resources(v) {
+	for _, l := range slices.Concat(v.Links, v.Limits) {
 		mix(int64(l.Link), int64(l.Capacity), int64(l.Quota), int64(l.Fenced), int64(l.Pool))
 		for _, h := range l.Holders {
 			if h.Quota != 0 {
@@ -106,7 +105,6 @@ func digest(v *view.Steward) uint64 {
 func (c *Checker) compare(old, v *view.Steward) {
 	c.checkGains(old, v, old.Links, v.Links)
 	c.checkGains(old, v, old.Limits, v.Limits)
-	c.checkGains(old, v, old.Borrowed, v.Borrowed)
 	for _, now := range v.Links {
 		i := slices.IndexFunc(old.Links, func(l view.Link) bool { return l.Link == now.Link })
 		if i < 0 {
@@ -123,7 +121,7 @@ func (c *Checker) compare(old, v *view.Steward) {
 		}
 		was := old.Edges[i]
 		if closed := c.edge(now.Node).closed[was.Heard.Run]; closed != nil {
-			stewarded := func(l unit.LinkID) bool { return c.plan.Links[l].KeptBy(v.Steward) }
+			stewarded := func(l unit.LinkID) bool { return c.plan.Links[l].Steward == v.Steward }
 			was.Horizon = min(was.Horizon, closed.until, closed.in.lastExpiry(stewarded))
 		}
 		switch {
@@ -150,8 +148,8 @@ func (c *Checker) checkGains(old, v *view.Steward, before, after []view.Link) {
 		if at < 0 || v.Plan > old.Plan+1 {
 			continue // A new limit starts as a copy of its link's charges, and a plan between the two may have had more room.
 		}
-		was, is := books{charges: before[at].Holders}, books{charges: now.Holders}
-		total := now.Withheld
+		was, is := booksOf(&before[at]), booksOf(now)
+		var total unit.Kbps
 		for j := range is.charges {
 			total += amountOf(&is.charges[j])
 		}
@@ -159,48 +157,12 @@ func (c *Checker) checkGains(old, v *view.Steward, before, after []view.Link) {
 		if total <= max(now.Capacity, before[at].Capacity) {
 			continue
 		}
-		arrears := func(node unit.NodeID) unit.Kbps { return c.newArrears(old, v, node, now.Link) }
-		if node, found := gainer(page{old.Steward, &before[at], old.Edges}, now, arrears); found {
-			c.Fail(Unbalanced, "s%d has raised the charges of n%d on resource %d from %d to %d kbps, although not all of them fit: %+v", v.Steward, node, now.Link, was.held(node, 0), is.held(node, 0), *now)
-		}
-	}
-}
-
-// gainer finds an edge whose charges have risen by more than it may have held already: its arrears, and the grants that an
-// election has lost. Those come out of what is withheld, so all edges together recover no more than that has fallen.
-func gainer(old page, now *view.Link, arrears func(unit.NodeID) unit.Kbps) (node unit.NodeID, found bool) {
-	was, is := books{charges: old.resource.Holders}, books{charges: now.Holders}
-	released, seen := old.resource.Withheld-now.Withheld, map[unit.NodeID]bool{}
-	for _, h := range is.charges {
-		had, s := was.held(h.Node, 0), old.standing(h.Node)
-		switch gain := is.held(h.Node, 0) - had - arrears(h.Node); {
-		case seen[h.Node], gain <= 0, had >= unknown:
-		case (s.Afloat || s.Unreported || s.UnreportedFence != 0) && gain <= released:
-			released -= gain
-		default:
-			return h.Node, true
-		}
-		seen[h.Node] = true
-	}
-	return 0, false
-}
-
-// newArrears is what a ledger has been told, between two of its states, that an edge already holds of a link or a limit.
-func (c *Checker) newArrears(old, v *view.Steward, edge unit.NodeID, resource unit.LinkID) (sum unit.Kbps) {
-	if limit := c.plan.Limit(resource); limit != nil {
-		resource = limit.Link
-	}
-	for _, a := range c.plan.Arrears {
-		if isNew := old.Plan < a.Since.Version && a.Since.Version <= v.Plan; !isNew || a.Node != edge || plan.IsLimit(resource) {
-			continue
-		}
-		for _, amount := range a.Amounts {
-			if slices.Contains(c.plan.Links[resource].Names(), amount.Link) {
-				sum += amount.Kbps
+		for _, h := range is.charges {
+			if had, has := was.held(h.Node, 0), is.held(h.Node, 0); has > had && had < unknown {
+				c.Fail(Unbalanced, "s%d has raised the charges of n%d on resource %d from %d to %d kbps, although not all of them fit: %+v", v.Steward, h.Node, now.Link, had, has, *now)
 			}
 		}
 	}
-	return sum
 }
 
 // closing is a clean stop.

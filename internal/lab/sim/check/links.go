@@ -20,11 +20,8 @@ type link struct {
 	id      unit.LinkID
 	stakes  []stake // by node
 	books   []books // the link's own and then its limits', from the latest committed ledger
-	parts   []part  // those are the sums of these
 	changed bool
 	cut     bool // it has been declared down at some time
-
-	wantedAt [plan.MaxClasses]unit.Time // when each class was last seen to be stranded for it
 
 	widths  []*plan.Plan // the plan whose capacity is in force, then those that have changed it since
 	shares  []*plan.Plan // the same for its classes' limits
@@ -92,7 +89,7 @@ func (c *Checker) narrow(v *view.Steward) {
 	if v.Generation != p.Stewards[v.Steward].Generation || !slices.ContainsFunc(v.Links, pending) {
 		return
 	}
-	shown := operator.DescribeLinks(showingForecasts(p), v)
+	shown := operator.DescribeLinks(p, v)
 	for _, books := range v.Links {
 		l, linkDrained, classesDrained := c.links[books.Link], true, true // A removed link that is empty is not shown.
 		for _, s := range shown {
@@ -112,16 +109,6 @@ func (c *Checker) narrow(v *view.Steward) {
 		}
 		l.setCeiling()
 	}
-}
-
-// showingForecasts returns a plan whose forecasts pass for links, so that they too are held to a lower capacity once they fit it.
-func showingForecasts(p *plan.Plan) *plan.Plan {
-	shown := *p
-	shown.Links = slices.Clone(p.Links)
-	for i := range shown.Links {
-		shown.Links[i].Forecast = nil
-	}
-	return &shown
 }
 
 // Proposed notes a plan that may come to be adopted. The first node to do that may keep only an outline of it.
@@ -148,7 +135,6 @@ func (c *Checker) adopt(p *plan.Plan) {
 			c.links = append(c.links, &link{id: unit.LinkID(i)})
 		}
 		c.links[i].follow(p)
-		c.links[i].cut = c.links[i].cut || pl.Out
 		c.linkIDs[pl.Name] = unit.LinkID(i)
 	}
 	for id, n := range p.Nodes {

@@ -47,11 +47,6 @@ func (c *Checker) routesSince(e *edge, path string, version plan.Version) (route
 	if e.wentBack {
 		version = 0
 	}
-	return c.routesFrom(e, path, version)
-}
-
-// routesFrom lists the links that a path has had in a plan and the later ones.
-func (c *Checker) routesFrom(e *edge, path string, version plan.Version) (routes [][]unit.LinkID) {
 	wasCut := func(r pastRoute) bool { return !r.protection && c.anyCut(r.links) }
 	protected := slices.ContainsFunc(e.routes[path], wasCut)
 	for _, r := range e.routes[path] {
@@ -67,15 +62,6 @@ func (c *Checker) notePlan(e *edge, version plan.Version) {
 	if version < e.planned && !e.wentBack {
 		e.wentBack = true
 		c.recountAll()
-	}
-	if version < e.planned {
-		for _, r := range e.shown {
-			if r.claim != nil {
-				r.claim.onCourse = false
-				c.recount(r)
-			}
-		}
-		e.shown = nil
 	}
 	e.planned = max(e.planned, version)
 }

@@ -49,43 +49,28 @@ func (c *Checker) followRun(p *process) {
 	}
 	if _, known := e.runs[now.Run]; !known {
 		e.runs[now.Run] = run{len(e.runs), p.began, p.plans[0].Allows(plan.FrontDoorFeatures)}
-		if p.view.Verdict == view.Mirrored {
-			c.Counts.Takeovers++
+		for m := range e.machines {
+			if m != p.machine {
+				c.ExcuseOn(m)
+			}
 		}
-		c.excuseOthers(p)
 	}
 	p.run, e.newest = now.Run, max(e.newest, now.Number)
-	holds := p.view.Pair == nil || e.registered[now.Run]
-	if had := c.excuses[p.machine]; had != nil && holds && e.runs[now.Run].serial >= had.runs && p.view.Saved.Pos > p.view.From.Pos && now.Number == e.newest {
+	if had := c.excuses[p.machine]; had != nil && e.runs[now.Run].serial >= had.runs && p.view.Saved.Pos > p.view.From.Pos && now.Number == e.newest {
 		delete(c.excuses, p.machine)
-	}
-}
-
-// excuseOthers notes that a process leaves its edge's other machines behind.
-func (c *Checker) excuseOthers(p *process) {
-	for m := range p.edge.machines {
-		if m != p.machine {
-			c.ExcuseOn(m)
-		}
 	}
 }
 
 func (c *Checker) checkBreak(p *process) {
 	c.Counts.Breaks++
-	switch {
+	trusts := func(under *plan.Plan) bool { return under.Nodes[p.edge.id].TrustDisk == plan.TrustAlways }
+	switch had := c.excuses[p.machine]; {
+	case had != nil && !had.onTrust:
+	case had != nil && (!trusts(c.plan) || !trusts(p.readPlan())):
 	case c.forgotten(p):
-	case c.excused(p.machine, p):
-		c.checkPairedBreak(p)
 	default:
 		c.Fail(NeedlessBreak, "nothing has happened to the disk of %v, but it breaks: %s", p.machine, p.view.Start)
 	}
-}
-
-// excused reports whether a machine of a process's edge may be unable to continue its log.
-func (c *Checker) excused(m *world.Machine, p *process) bool {
-	trusts := func(under *plan.Plan) bool { return under.Nodes[p.edge.id].TrustDisk == plan.TrustAlways }
-	had := c.excuses[m]
-	return had != nil && (!had.onTrust || !trusts(c.plan) || !trusts(p.readPlan()))
 }
 
 // forgotten reports whether an edge's home has been refounded, and had not checked the edge in when a process began.

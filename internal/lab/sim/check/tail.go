@@ -68,7 +68,7 @@ func (c *Checker) fenced(in *incarnation) bool {
 	return in.broke && slices.ContainsFunc(c.stewards, func(s *steward) bool {
 		current := s.view.Generation == c.plan.Stewards[s.view.Steward].Generation
 		return current && slices.ContainsFunc(s.view.Edges, heard) &&
-			slices.ContainsFunc(slices.Concat(s.view.Links, s.view.Borrowed), func(l view.Link) bool { return slices.ContainsFunc(l.Holders, stands) })
+			slices.ContainsFunc(s.view.Links, func(l view.Link) bool { return slices.ContainsFunc(l.Holders, stands) })
 	})
 }
 

@@ -32,7 +32,6 @@ type bug struct {
 const (
 	byChaos = ""
 	byTails = "tails" // Chaos catches it, and the hunt keeps to the seeds that lose tails.
-	byPairs = "pairs" // The same for those with standbys.
 )
 
 // caughtIn returns the line that names the bug's violation, or nil. Where unbacked quota is so much
@@ -50,7 +49,7 @@ func (b *bug) caughtIn(out []byte) []byte {
 }
 
 func TestEachPlantedBugIsCaughtByName(t *testing.T) {
-	bugs := slices.Concat(escrowBugs, floatBugs, recoveryBugs, witnessBugs, refoundingBugs, memberBugs, clockBugs, trafficBugs, combinedBugs, firstGuardBugs, copyBugs, trapBugs, tenantBugs, hintBugs, loanBugs, tailBugs, pairBugs, outageBugs)
+	bugs := slices.Concat(escrowBugs, recoveryBugs, witnessBugs, refoundingBugs, memberBugs, clockBugs, trafficBugs, combinedBugs, firstGuardBugs, copyBugs, trapBugs, tenantBugs, tailBugs)
 	altered := sources{} // one build holds them all, each behind its name in the environment
 	for _, b := range bugs {
 		altered.replace(t, b.file, regexp.QuoteMeta(b.old), strings.ReplaceAll(b.with, "BUG", fmt.Sprintf("(planted == %q)", b.name)))
@@ -60,7 +59,7 @@ func TestEachPlantedBugIsCaughtByName(t *testing.T) {
 	hunt, scripts := altered.build(t, "hunt", "build", "./testdata/hunt"), altered.build(t, "scripts", "test", "-c", "-vet=off", "../rig")
 	for _, b := range slices.CompactFunc(bugs, func(a, b bug) bool { return a.name == b.name }) {
 		t.Run(b.name, func(t *testing.T) {
-			hunted := b.script == byChaos || b.script == byTails || b.script == byPairs
+			hunted := b.script == byChaos || b.script == byTails
 			if !hunted && *census == 0 {
 				t.Parallel() // A hunt takes every core, but a script takes one.
 			}
@@ -71,7 +70,7 @@ func TestEachPlantedBugIsCaughtByName(t *testing.T) {
 			case !hunted:
 				cmd = exec.CommandContext(t.Context(), scripts, "-test.run", "^"+b.script+"$", "-test.failfast")
 			default:
-				cmd = exec.CommandContext(t.Context(), hunt, "-want", string(b.want), "-seeds", fmt.Sprint(*maxSeeds), fmt.Sprint("-tails=", b.script == byTails), fmt.Sprint("-pairs=", b.script == byPairs))
+				cmd = exec.CommandContext(t.Context(), hunt, "-want", string(b.want), "-seeds", fmt.Sprint(*maxSeeds), fmt.Sprint("-tails=", b.script == byTails))
 			}
 			cmd.Env = append(os.Environ(), "PLANTED="+b.name)
 			out, _ := cmd.CombinedOutput() // What it prints shows more than how it exits.

@@ -75,7 +75,7 @@ var recoveryBugs = []bug{
 	{"an offer outlives a check-in", check.EarlyReclaim, byChaos,
 		"ledger/apply.go", "l.withdrawOffer(c.Node)", "if !BUG { l.withdrawOffer(c.Node) }"},
 	{"an offer keeps nothing", check.EarlyReclaim, "TestACleanStopForGoodGivesBackItsSlackWithinTenSeconds",
-		"edge/quota/account.go", "a.keep((*Share).ownUse)", "a.keep(func(s *Share) unit.Kbps { if BUG { return 0 }; return s.ownUse() })"},
+		"edge/quota/account.go", "{ return s.used })", "{ if BUG { return 0 }; return s.used })"},
 	{"not found after a lost disk", check.HiddenLoss, byChaos,
 		"edge/admit/read.go", "case !m.InDoubt:", "case BUG || !m.InDoubt:"},
 	{"a link is called full in doubt", check.Lost, "TestAfterALostDiskRepeatsAreNotDeniedAndReleasedIDsStayDead",
@@ -101,7 +101,7 @@ var recoveryBugs = []bug{
 	{"a contradicted replica is believed", "", "",
 		"replica/witnesses.go", "known.Entry = s.latest(known.Entry, s.witnessed()", "if BUG { return known }\nknown.Entry = s.latest(known.Entry, s.witnessed()"},
 	{"a cloned replica does not silence its original", check.LedgersDiffer, "TestAClonedMemberCannotJoinTwoMajorities",
-		"replica/incarnation.go", "g.setIncarnation(g.id, above+wire.Incarnation(step/2+g.host.Rand.Uint64N(step/2)))", "if !BUG { g.setIncarnation(g.id, above+wire.Incarnation(step/2+g.host.Rand.Uint64N(step/2))) }"},
+		"replica/incarnation.go", "g.setIncarnation(g.id, above+1+wire.Incarnation(g.host.Rand.Uint64N(incarnationStep)))", "if !BUG { g.setIncarnation(g.id, above+1+wire.Incarnation(g.host.Rand.Uint64N(incarnationStep))) }"},
 	{"a cloned replica does not silence its original", "", "",
 		"steward/session.go", "l.crossExamine(from, m)", "BUG || l.crossExamine(from, m)"},
 }

@@ -34,18 +34,16 @@ const (
 
 // clients is the state of all the clients. A request goes by its index in the record.
 type clients struct {
-	waiting  []call.Op // what each request has sent and not had answered, or zero
-	placing  int       // standing requests still being tried
-	releases [][]uint32
-	nextSlot int
-	owed     []uint32   // releases for edges that are down
-	batches  [][]uint32 // by edge
-	request  call.Request
-	renewing map[uint32]bool // those whose Extend has not been answered
-
-	halfCalled map[uint32]unit.NodeID // by request, if its edge has a standby
-	followers  []follower             // by edge; nil unless a fibre is cut
-	refusals   *judge.Refusals
+	waiting   []call.Op // what each request has sent and not had answered, or zero
+	placing   int       // standing requests still being tried
+	releases  [][]uint32
+	nextSlot  int
+	owed      []uint32   // releases for edges that are down
+	batches   [][]uint32 // by edge
+	request   call.Request
+	renewing  map[uint32]bool // those whose Extend has not been answered
+	followers []follower      // by edge; nil unless a fibre is cut
+	refusals  *judge.Refusals
 
 	unread    []uint32
 	readsSent time.Duration // when this round of reads began
@@ -62,6 +60,10 @@ func (p *player) add(row workload.Row) uint32 {
 	return uint32(len(p.waiting) - 1)
 }
 
+func (p *player) machineOf(i uint32) *world.Machine {
+	return p.Machines[p.rec.Network.Paths[p.rec.Requests[i].Path].Edge]
+}
+
 // submit must be called within a step of m.
 func (p *player) submit(m *world.Machine, i uint32, op call.Op) {
 	switch id := strconv.FormatUint(uint64(i), idBase); op {
@@ -76,7 +78,7 @@ func (p *player) submit(m *world.Machine, i uint32, op call.Op) {
 }
 
 func (p *player) send(i uint32, op call.Op) {
-	m := p.route(i)
+	m := p.machineOf(i)
 	p.waiting[i] = op
 	if !m.Up() {
 		p.abandon(i)
@@ -111,11 +113,8 @@ func (p *player) release(i uint32) {
 
 func (p *player) answered(t call.Ticket, a *call.Answer) {
 	i, op := uint32(t>>8), call.Op(t)
-	switch op {
-	case call.ListEvents:
+	if op == call.ListEvents {
 		p.heard(unit.NodeID(i), a)
-		return
-	case call.Hint:
 		return
 	}
 	r := &p.rec.Requests[i]
@@ -180,7 +179,7 @@ func (p *player) sendReleases(slot int) {
 }
 
 func (p *player) batch(i uint32) {
-	edge := p.edgeOf(i)
+	edge := p.machineOf(i).ID
 	p.batches[edge] = append(p.batches[edge], i)
 }
 
@@ -188,7 +187,7 @@ func (p *player) batch(i uint32) {
 // reports whether any are left.
 func (p *player) sendBatches(op call.Op, most int) (left bool) {
 	for edge, all := range p.batches {
-		m, batch := p.leadingHalf(unit.NodeID(edge)), all[:min(most, len(all))]
+		m, batch := p.Machines[edge], all[:min(most, len(all))]
 		if len(batch) == 0 || !m.Running() {
 			continue
 		}
@@ -220,6 +219,7 @@ func (p *player) placeStanding(ctx context.Context, rows *workload.Rows, count i
 		p.sendBatches(call.Reserve, perTick)
 		p.Run(placeTick)
 	}
+	p.Run(rest)
 	return row, more
 }
 
@@ -244,7 +244,7 @@ func (p *player) readBack() {
 }
 
 func (p *player) read(i uint32, a *call.Answer) {
-	if failed := a.Outcome == call.Unavailable || a.Outcome == call.NotLeader || a.Outcome == call.Overloaded; failed && !p.lastTry {
+	if failed := a.Outcome == call.Unavailable || a.Outcome == call.Overloaded; failed && !p.lastTry {
 		p.unread = append(p.unread, i)
 		return
 	}
@@ -258,22 +258,17 @@ func (p *player) abandonEdges(edges []unit.NodeID) {
 		gone[e] = true
 	}
 	for i, op := range p.waiting {
-		if op != 0 && gone[p.lastCalled(uint32(i))] {
+		if op != 0 && gone[p.machineOf(uint32(i)).ID] {
 			p.abandon(uint32(i))
 		}
 	}
 	for _, i := range slices.Sorted(maps.Keys(p.renewing)) {
-		if gone[p.lastCalled(i)] {
+		if gone[p.machineOf(i).ID] {
 			p.renewed(i, record.Reply{})
 		}
 	}
 	for e := range p.followers {
-		p.followers[e].asking = p.followers[e].asking && !gone[p.followers[e].asked]
-	}
-	for _, e := range edges {
-		if other, paired := p.plan.Partner(e); paired {
-			p.After(retryPause, func() { p.follow(p.Machines[other]) })
-		}
+		p.followers[e].asking = p.followers[e].asking && !gone[e]
 	}
 }
 

@@ -18,9 +18,6 @@ func TestEdgesThatLostTheirDisksAdmitBesideTheirFencesWithinTheDeadMinute(t *tes
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, e := range w.Topology.Edges { // On a fuller uplink, chance decides whether its sessions fit beside their fence.
-		w.Topology.Links[e.Paths[0].Links[0]].Capacity *= 3
-	}
 	rec := play(t, w, replay.Options{Refill: replay.DefaultRefill, ReadBack: true, Seed: 1})
 	res := judge.Judge(rec)
 	if !res.Pass {

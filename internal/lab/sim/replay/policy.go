@@ -2,9 +2,10 @@ package replay
 
 import (
 	"fmt"
+	"time"
 
 	"headroom/internal/core/node"
-	"headroom/internal/core/planlog"
+	"headroom/internal/core/plan"
 	"headroom/internal/lab/rival"
 	"headroom/internal/lab/sim/world"
 	"headroom/internal/lab/workload"
@@ -23,14 +24,12 @@ func policyName(name string) string {
 	return name
 }
 
-// opener returns what starts a machine's process.
-func opener(name string, c rival.Config) (func(world.Boot) (world.Process, error), error) {
-	p, w := c.Plan, c.Workload
+// opener returns what starts a machine's process. A commit takes the given time.
+func opener(name string, p *plan.Plan, w *workload.Workload, commit time.Duration) (func(world.Boot) (world.Process, error), error) {
 	if policyName(name) == Shipped {
-		plans := planlog.Commons{}
 		return func(b world.Boot) (world.Process, error) {
 			config := b.Config(p)
-			config.SharedPlans = plans
+			config.SharedPlan = true
 			return node.Open(config, b.Env, b.Logs, b.Now)
 		}, nil
 	}
@@ -42,6 +41,6 @@ func opener(name string, c rival.Config) (func(world.Boot) (world.Process, error
 			return nil, fmt.Errorf("the policy %s survives no fault, and this workload has a %s", name, e.Action)
 		}
 	}
-	open, err := rival.New(name, c)
+	open, err := rival.New(name, rival.Config{Plan: p, Workload: w, Commit: commit})
 	return func(b world.Boot) (world.Process, error) { return open(b.Self, b.Rand, b.Env), nil }, err
 }

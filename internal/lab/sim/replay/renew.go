@@ -14,7 +14,7 @@ func (p *player) planRenewal(i uint32, due time.Duration) {
 }
 
 func (p *player) renew(i uint32) {
-	switch m := p.route(i); {
+	switch m := p.machineOf(i); {
 	case p.rec.Requests[i].ReleaseSent != record.Never:
 	case !m.Up():
 		p.renewed(i, record.Reply{})

@@ -13,11 +13,9 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/judge"
 	"headroom/internal/lab/record"
-	"headroom/internal/lab/rival"
 	"headroom/internal/lab/sim/world"
 	"headroom/internal/lab/workload"
 )
@@ -37,13 +35,7 @@ type Options struct {
 	Seed     uint64 // of the delays and the nodes' own choices
 	Retries  record.RetryMode
 	Wait     time.Duration // see record.Header
-	Hint     time.Duration // likewise
 	ReadBack bool          // read every admitted reservation at the end
-	// Balance, if set, is how often the stewards are balanced by their load. Balanced, if set, is given each plan that this makes.
-	Balance  time.Duration
-	Balanced func(*plan.Plan)
-	// Plan, if set, is what the cluster begins with, as one that an earlier run of the workload has balanced.
-	Plan *plan.Plan
 	// Progress, if set, is told how many rows have been sent.
 	Progress func(rows int)
 }
@@ -53,21 +45,15 @@ func (o Options) Check() error {
 	if o.Refill < MinRefill || o.Refill > MaxRefill {
 		return fmt.Errorf("a refill must take from %v to %v", MinRefill, MaxRefill)
 	}
-	if o.Balance != 0 && (o.Balance < time.Second || policyName(o.Policy) != Shipped) {
-		return fmt.Errorf("balancing needs the policy %s, and at least a second to measure", Shipped)
-	}
 	if !slices.Contains(Policies(), policyName(o.Policy)) {
 		return fmt.Errorf("unknown policy %.40q; the policies are %s", o.Policy, strings.Join(Policies(), ", "))
-	}
-	if o.Hint > 0 && policyName(o.Policy) != Shipped {
-		return fmt.Errorf("the policy %s takes no hints", o.Policy)
 	}
 	return nil
 }
 
 const (
 	startLimit = time.Minute
-	rest       = time.Second     // between the last standing reservation and the clock's zero; no hint is earlier
+	rest       = time.Second     // between the last standing reservation and the clock's zero
 	drain      = 2 * time.Second // for answers, after the last row
 )
 
@@ -98,13 +84,7 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*record.Record, 
 	if w.Duration > record.MaxDuration || w.Size.Rows() > record.MaxRows {
 		return nil, fmt.Errorf("a run is limited to %v and %d rows", record.MaxDuration, record.MaxRows)
 	}
-	p := &player{options: o, plan: o.Plan, rec: &record.Record{Header: record.HeaderOf(w)}}
-	if p.plan == nil {
-		p.plan = placement.Found(w.Topology, "simulated")
-	}
-	if err := placement.CheckBalancing(p.plan); err != nil && o.Balance > 0 {
-		return nil, err
-	}
+	p := &player{options: o, plan: placement.Found(w.Topology, "simulated"), rec: &record.Record{Header: record.HeaderOf(w)}}
 	if err := errors.Join(p.build(w), p.chooseFocus(w)); err != nil {
 		return nil, err
 	}
@@ -119,15 +99,10 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*record.Record, 
 	}
 
 	row, more := p.placeStanding(ctx, rows, w.Size.Standing)
-	timed := lookahead{player: p, rows: rows, zero: p.Now() + rest}
-	if more {
-		timed.note(row)
-		timed.fill()
-	}
-	p.Run(rest)
 	p.beginClock(w)
-	for len(timed.ahead) > 0 && ctx.Err() == nil {
-		timed.sendNext()
+	for ; more && ctx.Err() == nil; row, more = rows.Next() {
+		p.RunUntil(p.zero + row.At)
+		p.reserve(p.add(row))
 	}
 	for end := p.zero + w.Duration + o.Wait + drain; p.Now() < end && ctx.Err() == nil && p.err == nil; {
 		if p.Run(min(time.Second, end-p.Now())); p.applying {
@@ -154,10 +129,7 @@ func jittered(mean time.Duration) world.Span {
 
 func (p *player) build(w *workload.Workload) error {
 	hop, sync := delays(p.options.Refill)
-	open, err := opener(p.options.Policy, rival.Config{
-		Plan: p.plan, Workload: w, Commit: 2*hop + sync, Refill: p.options.Refill,
-		Clock: func() (time.Duration, bool) { return p.now(), p.zero > 0 },
-	})
+	open, err := opener(p.options.Policy, p.plan, w, 2*hop+sync)
 	if err != nil {
 		return err
 	}
@@ -174,9 +146,9 @@ func (p *player) build(w *workload.Workload) error {
 		p.Add()
 	}
 	p.rec.Source = fmt.Sprintf("the simulator (%s, %v a refill)", policyName(p.options.Policy), p.options.Refill)
-	p.rec.Retries, p.rec.Wait, p.rec.Hint, p.rec.ReadBack = p.options.Retries, p.options.Wait, p.options.Hint, p.options.ReadBack
+	p.rec.Retries, p.rec.Wait, p.rec.ReadBack = p.options.Retries, p.options.Wait, p.options.ReadBack
 	p.rec.Start, p.rec.Parts, p.refusals = world.Origin, []record.Part{{}}, judge.NewRefusals(&p.rec.Network)
-	p.renewing, p.halfCalled = map[uint32]bool{}, map[uint32]unit.NodeID{}
+	p.renewing = map[uint32]bool{}
 	if w.CutsFibre() {
 		p.followers = make([]follower, len(p.Machines))
 	}
@@ -189,7 +161,7 @@ func (p *player) start() error {
 		p.After(world.Span{Max: 100 * time.Millisecond}.Draw(p.Rand), func() { p.boot(m) })
 	}
 	unready := func() int {
-		return slices.IndexFunc(p.Machines, func(m *world.Machine) bool { return !hasStarted(m) })
+		return slices.IndexFunc(p.Machines, func(m *world.Machine) bool { return !m.Up() || !m.Process.(edgeProcess).Edge().Ready })
 	}
 	if !p.Await(startLimit, 100*time.Millisecond, func() bool { return unready() < 0 }) && p.err == nil {
 		m, why := p.Machines[unready()], "has exited"
@@ -226,9 +198,6 @@ func (p *player) beginClock(w *workload.Workload) {
 		p.afterLastAnswer(uint32(i))
 	}
 	p.sendReleases(0)
-	if p.options.Balance > 0 {
-		p.balance()
-	}
 	p.sampleNodes()
 	p.sampleLinks()
 	p.applyEvents(w.EventsAndRepairs())

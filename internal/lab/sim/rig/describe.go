@@ -10,9 +10,9 @@ import (
 )
 
 var (
-	opNames      = [...]string{"?", "reserve", "release", "extend", "modify", "get", "list", "list events", "atomic", "hint"}
+	opNames      = [...]string{"?", "reserve", "release", "extend", "modify", "get", "list", "list events", "atomic"}
 	outcomeNames = [...]string{
-		"?", "ok", "rejected", "invalid", "exists", "ended", "frozen", "not found", "maybe lost", "unavailable", "overloaded", "out of range", "outdated", "denied", "aborted", "not the leader",
+		"?", "ok", "rejected", "invalid", "exists", "ended", "frozen", "not found", "maybe lost", "unavailable", "overloaded", "out of range", "outdated", "denied", "aborted",
 	}
 	reasonNames = [call.Reasons]string{"?", "is full", "has quota on its way", "is cut off", "is catching up", "has a suspect clock", "is down", "is kept for others", "is over a limit"}
 )

@@ -21,9 +21,9 @@ func trusts(p *plan.Plan, m *world.Machine) bool {
 	return p.Nodes[m.ID].TrustDisk == plan.TrustAlways
 }
 
-// watchStop notes whether a machine's log is closed. A process that has no verdict and follows no leader leaves it as it was.
+// watchStop notes whether a machine's log is closed. A process with no verdict leaves it as it was.
 func (c *Cluster) watchStop(m *world.Machine) {
-	if v := c.Check.View(m); v.Verdict != view.Undecided || v.Stage == view.StandingBy {
+	if c.Check.View(m).Verdict != view.Undecided {
 		c.closed[m] = m.Stopping() && NodeOn(m).Stopped() && m.Disk.Unsynced(EdgeLog) == 0 && !m.Holding()
 	}
 }
@@ -89,10 +89,10 @@ func (c *Cluster) Move(id unit.NodeID) *world.Machine {
 	return m
 }
 
-// PowerOffOriginals cuts the power of every machine that once had the node, or the other half of its pair.
+// PowerOffOriginals cuts the power of every machine that once had the node.
 func (c *Cluster) PowerOffOriginals(id unit.NodeID) {
 	for _, m := range c.Originals {
-		if c.Plan().EdgeOf(m.ID) == c.Plan().EdgeOf(id) {
+		if m.ID == id {
 			m.PowerOff()
 		}
 	}

@@ -2,7 +2,6 @@ package rig
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -16,9 +15,6 @@ const fillTick = 50 * time.Millisecond
 // FillEveryLink demands that within limit each link is reserved past 95%, with every other
 // kilobit in its pool, so quota that is stranded anywhere fails it. Each edge reserves the slack
 // that it has, and one asks for the rest: how readily a policy moves slack is not the point here.
-//
-// Some quota is on its way for as long as edges change their dealers, which takes the longer the fuller
-// the link is. So the count of the last kilobits, and only that, waits for a move that gains ground in every second.
 func (c *Cluster) FillEveryLink(limit time.Duration) {
 	p := c.Plan()
 	var open []unit.LinkID
@@ -44,9 +40,9 @@ func (c *Cluster) FillEveryLink(limit time.Duration) {
 		}
 		c.Ask(edge, r, keep)
 	}
-	fill := func() bool {
+	filled := c.Await(limit, fillTick, func() bool {
 		open = slices.DeleteFunc(open, func(l unit.LinkID) bool {
-			pool, capacity := c.Check.Pool(l), p.Links[l].Capacity
+			pool, capacity := c.Books(l).Pool, p.Links[l].Capacity
 			return c.Check.Live(l)+pool == capacity && pool <= capacity/20
 		})
 		for _, l := range open {
@@ -63,39 +59,10 @@ func (c *Cluster) FillEveryLink(limit time.Duration) {
 			}
 		}
 		return len(open) == 0
+	})
+	if !filled && len(open) > 0 {
+		l := p.Links[open[0]]
+		c.Check.Fail(check.Leaked, "only %d of the %d kbps of %s can be reserved; the ledger has %+v",
+			c.Check.Live(open[0]), l.Capacity, l.Name, c.Books(open[0]))
 	}
-	c.Await(limit, fillTick, fill)
-	short := func(l unit.LinkID) bool { return p.Links[l].Capacity-c.Check.Live(l) > p.Links[l].Capacity/20 }
-	if i := slices.IndexFunc(open, short); i >= 0 {
-		c.failLeaked(open[i])
-		return
-	}
-	for before, left := unit.Kbps(math.MaxInt64), c.unmoved(open); 0 < left && left < before; before, left = left, c.unmoved(open) {
-		c.Await(time.Second, fillTick, fill)
-	}
-	if len(open) > 0 {
-		c.failLeaked(open[0])
-	}
-}
-
-func (c *Cluster) failLeaked(id unit.LinkID) {
-	l := c.Plan().Links[id]
-	c.Check.Fail(check.Leaked, "only %d of the %d kbps of %s can be reserved; the ledger has %+v", c.Check.Live(id), l.Capacity, l.Name, c.Books(id))
-}
-
-// unmoved is the quota that edges hold of some links from other stewards than their planned dealers.
-func (c *Cluster) unmoved(links []unit.LinkID) (quota unit.Kbps) {
-	for _, id := range links {
-		link := &c.Plan().Links[id]
-		for _, edge := range link.Sharers {
-			for _, a := range c.Check.View(c.Serving(edge)).Accounts {
-				for _, s := range a.Links {
-					if s.Link == id && a.Steward != link.Dealer(edge) {
-						quota += s.Quota
-					}
-				}
-			}
-		}
-	}
-	return quota
 }

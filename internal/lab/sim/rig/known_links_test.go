@@ -73,7 +73,7 @@ func TestKnownIssueReservationsThatEachNeedTheOthersRoomDoNotChangePlaces(t *tes
 	})
 }
 
-func TestALesserClassLeavesTheProtectionToACallWhoseEdgeHearsLate(t *testing.T) {
+func TestKnownIssueALesserClassOfOneEdgeTakesTheProtectionFromAnothersCall(t *testing.T) {
 	protected := func() *topology.Topology {
 		net := withSpare()
 		withTV(plan.Whole)(net)
@@ -83,12 +83,13 @@ func TestALesserClassLeavesTheProtectionToACallWhoseEdgeHearsLate(t *testing.T) 
 		}
 		return net
 	}
-	scriptOn(t, protected, 3, func(s *stage) {
+	knownBreach(t, protected, refused, func(s *stage, hearsLate bool) {
 		urgent := s.request("out", most, time.Hour)
 		urgent.Class = "emergency"
 		s.bookMost()
-		s.obtain(time.Second, "an urgent admit", rival, urgent)
-		s.Machines[rival].LagIn = 100 * time.Millisecond
+		if s.obtain(time.Second, "an urgent admit", rival, urgent); hearsLate {
+			s.Machines[rival].LagIn = 100 * time.Millisecond
+		}
 		s.SetLinkDown(core, true)
 		s.Run(5 * time.Second)
 		if !s.extends(rival, urgent.ID) {

@@ -13,23 +13,18 @@ import (
 
 // In these stories a bare majority of trusted members decides what to do with what it has heard.
 
-// loseParts loses the messages that meet a condition, with whatever is bundled with them.
-func (s *stage) loseParts(which func(from, to unit.NodeID, m wire.Message) bool) {
+// loseRaft loses the replicas' messages that meet a condition, with whatever is bundled with them.
+func (s *stage) loseRaft(which func(from, to unit.NodeID, m wire.RaftMessage) bool) {
 	s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
 		parts := []wire.Message{m}
 		if bundle, ok := m.(*wire.Bundle); ok {
 			parts = bundle.Parts
 		}
-		return slices.ContainsFunc(parts, func(part wire.Message) bool { return which(from, to, part) })
+		return slices.ContainsFunc(parts, func(part wire.Message) bool {
+			routed, ok := part.(wire.RaftMessage)
+			return ok && which(from, to, routed)
+		})
 	}
-}
-
-// loseRaft is loseParts for the replicas' messages.
-func (s *stage) loseRaft(which func(from, to unit.NodeID, m wire.RaftMessage) bool) {
-	s.loseParts(func(from, to unit.NodeID, m wire.Message) bool {
-		routed, ok := m.(wire.RaftMessage)
-		return ok && which(from, to, routed)
-	})
 }
 
 // coreMembers returns the leader of the core's steward, and its other voters.
@@ -58,8 +53,7 @@ func TestABareMajorityDoesNotWaitForAnEntryThatOnlyADarkLeaderHas(t *testing.T) 
 	})
 }
 
-// The member's disk is trusted, and goes back all the same. At first the deposed leader hears only an edge
-// that has missed the election too, since any other would show it that its books are old.
+// The member's disk is trusted, and goes back all the same.
 func TestAMemberThatHasHeardOfALaterTermHelpsNoDeposedLeader(t *testing.T) {
 	forgetful(t, 3, func(s *stage) {
 		deposed, followers := s.coreMembers()
@@ -67,28 +61,18 @@ func TestAMemberThatHasHeardOfALaterTermHelpsNoDeposedLeader(t *testing.T) {
 		s.Machines[deposed].Pause()
 		s.Run(10 * tick)
 		putBack := s.snapshot(forgets)
-		s.Net.Blocked = func(_, to unit.NodeID, _ wire.Message) bool { return to == deposed || to == rival }
+		s.Net.Blocked = func(_, to unit.NodeID, _ wire.Message) bool { return to == deposed }
 		s.bookMost()
 		putBack()
-		s.loseRaft(func(_, _ unit.NodeID, m wire.RaftMessage) bool { return is[*wire.Raft](m) })
-		noRaft := s.Net.Blocked
-		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
-			return to == rival || to == deposed || noRaft(from, to, m)
-		}
+		s.loseRaft(func(_, to unit.NodeID, m wire.RaftMessage) bool { return to == deposed || is[*wire.Raft](m) })
 		s.Run(10 * tick)
 		s.Start(forgets)
 		s.Run(2 * time.Second)
 		s.Machines[knows].PowerOff()
 		s.Run(10 * tick)
-		s.Net.Blocked = func(from, to unit.NodeID, _ wire.Message) bool {
-			return to == deposed && from != forgets && from != rival
-		}
+		s.Net.Blocked = nil
 		s.Machines[deposed].Resume()
 		s.expectNoRoom()
-		s.Net.Blocked = nil
-		s.expectNoRoom()
-		s.Start(knows)
-		s.obtain(5*time.Second, "the rest of the link is granted", rival, s.request("out", capacity-most-capacity/10, time.Second))
 	})
 }
 

@@ -3,13 +3,10 @@ package rig
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
-	"slices"
 	"strconv"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/world"
 	"headroom/internal/serve/operator"
@@ -47,7 +44,7 @@ func (c *Cluster) Status(id unit.NodeID) *v1.GetEdgeResponse {
 
 // ShowsFence reports whether 'headroom fence end' would offer to end a fence of the edge.
 func (c *Cluster) ShowsFence(id unit.NodeID) bool {
-	edge := c.Status(c.Serving(id).ID)
+	edge := c.Status(id)
 	return edge.GetReady() && len(edge.Fences) > 0
 }
 
@@ -59,8 +56,7 @@ func (c *Cluster) EndFences(id unit.NodeID, then func(error)) {
 // EndChosenFences does as an operator who attests truthfully to what 'fence end' asks. The edge's old machines lose power,
 // and all that was admitted under the fences which it marks as ending is stopped, except what the edge has.
 func (c *Cluster) EndChosenFences(id unit.NodeID, choice operator.FenceChoice, then func(error)) {
-	m := c.Serving(id)
-	shown := c.Status(m.ID)
+	m, shown := c.Machines[id], c.Status(id)
 	if shown == nil {
 		then(errors.New("the edge does not answer"))
 		return
@@ -76,7 +72,7 @@ func (c *Cluster) EndChosenFences(id unit.NodeID, choice operator.FenceChoice, t
 			return
 		}
 		c.PowerOffOriginals(id)
-		c.PermitFenceEnd(c.Plan().EdgeOf(id), incarnations(order.Fences))
+		c.PermitFenceEnd(id, incarnations(order.Fences))
 		err := GiveOrder(m, order)
 		if c.Logf("an operator ends the fences %v of %v's %d: %v", order.Fences, m, len(shown.Fences), err); err == nil {
 			c.Check.Attested(m, incarnations(order.Fences))
@@ -114,13 +110,9 @@ func (c *Cluster) OrderFounders(next *plan.Plan) bool {
 
 // Order shows a plan to those of some nodes that are running, and counts them.
 func (c *Cluster) Order(next *plan.Plan, nodes []unit.NodeID) (reached int) {
-	var secret proof.Secret
-	if next.WantsProof() {
-		secret = proof.Draw(rand.New(rand.NewPCG(uint64(next.Rank().Arbiter), uint64(next.Version))))
-	}
 	for _, id := range nodes {
 		if m := c.Machines[id]; m.Running() {
-			m.Do(func() { NodeOn(m).TakeOrder(next, secret) })
+			m.Do(func() { NodeOn(m).TakeOrder(next) })
 			reached++
 		}
 	}
@@ -130,7 +122,7 @@ func (c *Cluster) Order(next *plan.Plan, nodes []unit.NodeID) (reached int) {
 // Forfeit has every steward's leader free the quota of an edge, for as long as all its machines are dark.
 func (c *Cluster) Forfeit(id unit.NodeID, done func()) {
 	c.PowerOffOriginals(id)
-	id, dead := c.Plan().EdgeOf(id), c.Halves(id)
+	dead := c.Machines[id]
 	for s := range unit.StewardID(len(c.Plan().Stewards)) {
 		leader, v, _ := c.Leader(s)
 		for _, standing := range v.Edges {
@@ -139,7 +131,7 @@ func (c *Cluster) Forfeit(id unit.NodeID, done func()) {
 			}
 			m := c.Machines[leader]
 			m.Do(func() {
-				if slices.Equal(dead, c.Halves(id)) && !slices.ContainsFunc(dead, (*world.Machine).Booted) && NodeOn(m).Forfeit(s, id, standing.Epoch) == nil {
+				if !dead.Booted() && !dead.Replaced() && NodeOn(m).Forfeit(s, id, standing.Epoch) == nil {
 					c.Logf("an operator has s%d free the quota of n%d", s, id)
 					c.Check.Forfeited(id)
 					done()

@@ -41,9 +41,6 @@ func (c *Cluster) Disorder() string {
 		case v.Plan != p.Version:
 			return fmt.Sprintf("s%d has plan %d, not %d", id, v.Plan, p.Version)
 		}
-		if i := slices.IndexFunc(v.Borrowed, func(l view.Link) bool { return l.Fenced > 0 || l.Unknown > 0 }); i >= 0 {
-			return fmt.Sprintf("a block of s%d is fenced: %+v", id, v.Borrowed[i])
-		}
 		for _, l := range v.Links {
 			if l.Fenced > 0 || l.Unknown > 0 || l.Quota > l.Capacity || l.Down {
 				return fmt.Sprintf("%s is fenced, draining or down: %+v", p.Links[l.Link].Name, l)
@@ -52,8 +49,8 @@ func (c *Cluster) Disorder() string {
 	}
 	for _, id := range c.Active() {
 		switch e := c.Check.Edge(id); {
-		case !c.InOrder(id):
-			return fmt.Sprintf("n%d is not ready: %s", id, c.Waiting(id))
+		case !e.Ready:
+			return fmt.Sprintf("n%d is not ready: %s", id, e.Waiting)
 		case c.Node(id).Plan().Rank() != p.Rank():
 			return fmt.Sprintf("n%d has plan %d, not %d", id, e.Plan, p.Version)
 		}
@@ -85,7 +82,7 @@ func (c *Cluster) Weakness() string {
 func (c *Cluster) AwaitBackups(limit time.Duration) {
 	wanted := map[unit.NodeID]unit.Mark{}
 	for _, id := range c.Active() {
-		wanted[id] = c.Check.View(c.Serving(id)).Saved
+		wanted[id] = c.Check.Edge(id).Saved
 	}
 	for _, copied := range []func(id, keeper unit.NodeID) unit.Mark{c.received, c.BackedUp} {
 		var lacking string
@@ -99,7 +96,7 @@ func (c *Cluster) unbacked(wanted map[unit.NodeID]unit.Mark, copied func(id, kee
 	for _, id := range c.Active() {
 		for _, keeper := range c.Plan().Nodes[id].Backups {
 			has, want := copied(id, keeper), wanted[id]
-			if now := c.Check.View(c.Serving(id)).Saved; has.Run != now.Run || has.Run == want.Run && has.Pos < want.Pos {
+			if now := c.Check.Edge(id).Saved; has.Run != now.Run || has.Run == want.Run && has.Pos < want.Pos {
 				return fmt.Sprintf("n%d has synced %+v of the log of n%d, which had reached %+v", keeper, has, id, want)
 			}
 		}
@@ -143,14 +140,13 @@ func WholeTo(stored []disk.Frame) (end unit.Mark) {
 }
 
 // Share is an edge's own view of its part of a link.
-func (c *Cluster) Share(edge unit.NodeID, link unit.LinkID) (sum view.Share) {
-	for _, a := range c.Check.View(c.Serving(edge)).Accounts {
+func (c *Cluster) Share(edge unit.NodeID, link unit.LinkID) view.Share {
+	for _, a := range c.Check.Edge(edge).Accounts {
 		if i := slices.IndexFunc(a.Links, func(s view.Share) bool { return s.Link == link }); i >= 0 {
-			s := a.Links[i]
-			sum = view.Share{Link: link, Quota: sum.Quota + s.Quota, Used: sum.Used + s.Used, Fenced: sum.Fenced + s.Fenced, Full: sum.Full || s.Full, Down: sum.Down || s.Down}
+			return a.Links[i]
 		}
 	}
-	return sum
+	return view.Share{}
 }
 
 // Books is a link as the latest committed ledger has it.

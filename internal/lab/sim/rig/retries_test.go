@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
@@ -118,32 +117,5 @@ func TestIdleStandbysLeaveThePromisedFillOfASmallLink(t *testing.T) {
 		r := s.request("out", small*95/100, time.Second)
 		r.Class = "emergency"
 		s.obtain(time.Second, "the top class fills the link", 0, r)
-	})
-}
-
-func TestCallersInDifferentBlocksOfSplitLinksAreServedInTurn(t *testing.T) {
-	all := []unit.LinkID{core, north, south}
-	crossed := func() *topology.Topology {
-		net := busyNetwork()
-		for i := range net.Edges {
-			net.Edges[i].Paths = append(net.Edges[i].Paths, topology.Path{Name: "across", Links: all})
-		}
-		return net
-	}
-	scriptOn(t, crossed, 20, func(s *stage) {
-		for i, link := range all {
-			stewards := [][]unit.StewardID{{0, 1}, {1, 2, 0}, {2, 0, 1}}[i]
-			next, err := placement.Survey{}.Redeal(s.Plan(), s.Time(), placement.Deal{Link: link, Stewards: stewards})
-			if err != nil {
-				s.fatalf("%v", err)
-			}
-			s.propose(next)
-			s.Run(3 * time.Second)
-		}
-		for range 5 {
-			s.ServeRetries(time.Second, []rig.Caller{
-				{Edge: 0, Links: all, Rate: 6 * unit.Gbps}, {Edge: 5, Links: all, Rate: 6 * unit.Gbps}, {Edge: 11, Links: all, Rate: 6900 * unit.Mbps},
-			})
-		}
 	})
 }

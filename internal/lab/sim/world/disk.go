@@ -173,7 +173,7 @@ func (d *Disk) contents() map[disk.LogID]disk.Contents {
 		if l.unread && len(l.saved) > 0 && l.id.Kind.Lazy() {
 			logs[l.id] = failedRead
 		} else if l.damaged || len(l.saved) > 0 {
-			logs[l.id] = skim(l.id, disk.Contents{Frames: slices.Clone(l.saved), Damaged: l.damaged})
+			logs[l.id] = disk.Contents{Frames: slices.Clone(l.saved), Damaged: l.damaged}
 		}
 	}
 	return logs

@@ -17,15 +17,12 @@ func main() {
 	want := flag.String("want", "", "the violation to stop at")
 	seeds := flag.Uint64("seeds", 0, "how many seeds to try")
 	tails := flag.Bool("tails", false, "skip the seeds that do not set out to lose tails")
-	pairs := flag.Bool("pairs", false, "skip the seeds that give no edge a standby")
 	flag.Parse()
 	debug.SetGCPercent(chaos.GCPercent)
 
 	ctx, stop := context.WithCancel(context.Background())
 	seen := map[check.Name]int{}
-	wanted := func(seed uint64) bool {
-		return (!*tails || chaos.LosesTails(seed)) && (!*pairs || chaos.HasPairs(seed))
-	}
+	wanted := func(seed uint64) bool { return !*tails || chaos.LosesTails(seed) }
 	summary := chaos.RunSome(ctx, 0, *seeds, wanted, func(o chaos.Outcome) {
 		v := o.Violation
 		if v == nil {
