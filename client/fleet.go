@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -45,8 +44,8 @@ type Fleet struct {
 	members map[string]*member // Those that have been asked for, by id.
 }
 
-// NewFleet asks the seeds, which are the addresses of any nodes, for the directory. It tries each until one
-// answers or ctx ends. With FleetOptions.Known it needs no seed, and succeeds even if no node answers.
+// NewFleet asks the seeds, which are the addresses of any nodes, for the directory. Over TLS it has other nodes confirm that,
+// since a seed may be a stolen edge. With FleetOptions.Known it needs no seed, and succeeds even if no node answers.
 func NewFleet(ctx context.Context, seeds []string, o FleetOptions) (*Fleet, error) {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
@@ -107,18 +106,18 @@ func (f *Fleet) clientFor(n *Node, unknown error) (*Client, error) {
 func (f *Fleet) optionsFor(n *Node) Options {
 	o := f.options.For(n)
 	o.Edge, o.Subscriber = n.ID, netip.Addr{}
-	if n.hearsay {
-		o.TLS = provingItself(o.TLS, f.Directory().cluster, n)
-	}
+	o.TLS = alsoChecking(o.TLS, n.checkUnrevoked)
 	return o
 }
 
 // TLS returns what the fleet trusts at a node's https address, for a program that connects by itself.
-func (f *Fleet) TLS(n *Node) *tls.Config { return cmp.Or(f.options.For(n).TLS, new(tls.Config)) }
+func (f *Fleet) TLS(n *Node) *tls.Config { return f.optionsFor(n).TLS }
 
 // connect prepares a connection to a node.
-func (f *Fleet) connect(n *Node) (*grpc.ClientConn, error) {
-	connect, err := connector(n.URL, f.optionsFor(n), append(changingErrors(f.explain), grpc.WithIdleTimeout(idleConnection))...)
+func (f *Fleet) connect(n *Node) (*grpc.ClientConn, error) { return f.connectWith(n, f.optionsFor(n)) }
+
+func (f *Fleet) connectWith(n *Node, o Options) (*grpc.ClientConn, error) {
+	connect, err := connector(n.URL, o, append(changingErrors(f.explain), grpc.WithIdleTimeout(idleConnection))...)
 	if err != nil {
 		return nil, err
 	}

@@ -2,12 +2,16 @@ package client
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
@@ -25,6 +29,8 @@ const (
 	// idleConnection is how long a fleet keeps a connection that has no calls.
 	idleConnection = time.Minute
 )
+
+var errNoSeed = errors.New("a fleet needs a seed, or a known directory")
 
 // follower is what a fleet needs to keep its directory current.
 type follower struct {
@@ -54,15 +60,19 @@ func (f *Fleet) firstDirectory(ctx context.Context, seeds []string) error {
 		}
 		f.follower.seeds = append(f.follower.seeds, u.String())
 	}
+	var first *Directory
+	var err error
 	if f.options.Known == nil {
-		return f.askAround(ctx)
+		first, err = f.hear(ctx)
+		f.follower.confirmed.Store(new(time.Now()))
+	} else {
+		first, err = NewDirectory(f.options.Known)
 	}
-	known, err := NewDirectory(f.options.Known)
 	if err != nil {
 		return err
 	}
 	f.options.Known = nil // It takes megabytes in a large fleet.
-	f.adopt(known)
+	f.adopt(first)
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
 	_ = f.askAround(ctx) // The next round reports it.
@@ -96,8 +106,8 @@ func (f *Fleet) sources(d *Directory) []*Node {
 	var nodes []*Node
 	strangers := slices.Clone(f.follower.seeds)
 	if d != nil {
-		nodes = someOf(d.speakers)
-		// A seed that the directory lists counts only as what it is listed as.
+		nodes = someOf(d.speakers, mostAsked)
+		// A seed that the directory lists counts only as what it is listed as. Any other must pass checkSource.
 		for _, n := range d.byID {
 			strangers = slices.DeleteFunc(strangers, func(seed string) bool { return seed == n.URL })
 		}
@@ -108,9 +118,9 @@ func (f *Fleet) sources(d *Directory) []*Node {
 	return nodes
 }
 
-// someOf draws as many nodes as one round may ask.
-func someOf(nodes []*Node) (drawn []*Node) {
-	for _, i := range rand.Perm(len(nodes))[:min(len(nodes), mostAsked)] {
+// someOf draws at most so many nodes.
+func someOf(nodes []*Node, most int) (drawn []*Node) {
+	for _, i := range rand.Perm(len(nodes))[:min(len(nodes), most)] {
 		drawn = append(drawn, nodes[i])
 	}
 	return drawn
@@ -146,14 +156,14 @@ func (f *Fleet) firstAnswer(ctx context.Context, unasked []*Node, have *Director
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	outcomes, waiting := make(chan outcome, len(unasked)), 0
-	failure := errors.New("a fleet needs a seed, or a known directory")
+	failure := errNoSeed
 	for more := 1; waiting+len(unasked) > 0; {
 		more = min(more, len(unasked))
 		for _, n := range unasked[:more] {
 			go func() {
 				newer, err := f.ask(ctx, n, have)
 				if err != nil {
-					err = status.Errorf(status.Code(err), "no node gives the directory; %s: %s", n.URL, status.Convert(err).Message())
+					err = noDirectoryFrom(n, err)
 				}
 				outcomes <- outcome{newer, err}
 			}()
@@ -172,33 +182,49 @@ func (f *Fleet) firstAnswer(ctx context.Context, unasked []*Node, have *Director
 	return nil, failure
 }
 
+func noDirectoryFrom(n *Node, cause error) error {
+	return status.Errorf(status.Code(cause), "no node gives the directory; %s: %s", n.URL, status.Convert(cause).Message())
+}
+
 // ask returns a node's directory, or none if it has none newer.
 func (f *Fleet) ask(ctx context.Context, n *Node, have *Directory) (*Directory, error) {
-	conn, err := f.connect(n)
-	if err != nil {
+	answer, _, err := f.fetch(ctx, n, have)
+	if answer == nil {
 		return nil, err
+	}
+	index, err := NewDirectory(answer)
+	if err != nil || !have.isOlderThan(index) {
+		return nil, err
+	}
+	return index, nil
+}
+
+// fetch returns what a node answers, and its certificate if it has one. Only a caller that has a directory may get none.
+func (f *Fleet) fetch(ctx context.Context, n *Node, have *Directory) (_ *v1.Directory, leaf *x509.Certificate, _ error) {
+	options, request := f.optionsFor(n), new(v1.GetDirectoryRequest)
+	if have != nil {
+		request.Generation, request.Version = have.generation, have.version
+		options.TLS = alsoChecking(options.TLS, func(leaf *x509.Certificate) error { return have.checkSource(n, leaf) })
+	}
+	conn, err := f.connectWith(n, options)
+	if err != nil {
+		return nil, nil, err
 	}
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	request := new(v1.GetDirectoryRequest)
-	if have != nil {
-		request.Generation, request.Version = have.generation, have.version
-	}
-	answer, err := v1.NewDirectoryServiceClient(conn).GetDirectory(ctx, request)
+	var server peer.Peer
+	answer, err := v1.NewDirectoryServiceClient(conn).GetDirectory(ctx, request, grpc.Peer(&server))
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, nil, err
 	case have != nil && answer.Cluster != have.cluster:
-		return nil, errors.New("it belongs to another cluster")
-	case have != nil && answer.Directory == nil:
-		return nil, nil
-	case answer.Directory == nil:
-		return nil, errors.New("it gave no directory")
+		return nil, nil, errors.New("it belongs to another cluster")
+	case have == nil && answer.Directory == nil:
+		return nil, nil, errors.New("it gave no directory")
 	}
-	index, err := NewDirectory(answer.Directory)
-	if err != nil || have != nil && !have.isOlderThan(index) {
-		return nil, err
+	if secured, ok := server.AuthInfo.(credentials.TLSInfo); ok {
+		leaf = secured.State.PeerCertificates[0]
 	}
-	return index, nil
+	return answer.Directory, leaf, nil
 }

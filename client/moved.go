@@ -1,12 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"crypto/tls"
 	"strings"
-
-	"headroom/internal/host/pki"
 )
 
 // If all steward machines move at once, only the edges know where they are. An edge is not trusted to speak for the cluster,
@@ -17,7 +13,7 @@ func (f *Fleet) movedMachines(ctx context.Context, have *Directory) (moved []*No
 	if len(have.speakers) == len(have.byID) {
 		return nil // The edges have been asked already.
 	}
-	hearsay, _ := f.firstAnswer(ctx, someOf(have.edges), have) // The machines' failure is the one to report.
+	hearsay, _ := f.firstAnswer(ctx, someOf(have.edges, mostAsked), have) // The machines' failure is the one to report.
 	if hearsay == nil {
 		return nil
 	}
@@ -30,20 +26,7 @@ func (f *Fleet) movedMachines(ctx context.Context, have *Directory) (moved []*No
 			moved = append(moved, &Node{ID: known.ID, URL: said.URL, StewardMachine: true, Revocations: max(known.Revocations, said.Revocations), hearsay: true})
 		}
 	}
-	return someOf(moved)
+	return someOf(moved, mostAsked)
 }
 
 func (n *Node) hasTLS() bool { return strings.HasPrefix(n.URL, "https:") }
-
-// provingItself adds a check of the node's id to the caller's own checks, which may go no further than the host's name.
-func provingItself(given *tls.Config, cluster string, n *Node) *tls.Config {
-	config := cmp.Or(given, new(tls.Config)).Clone()
-	callers := config.VerifyConnection
-	config.VerifyConnection = func(s tls.ConnectionState) error {
-		if err := pki.CheckNode(s.PeerCertificates[0], cluster, n.ID, n.Revocations); err != nil || callers == nil {
-			return err
-		}
-		return callers(s)
-	}
-	return config
-}

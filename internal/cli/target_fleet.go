@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"fmt"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -71,8 +70,6 @@ func expectNode(credential *pki.Watched[pki.Credential], n *client.Node) *tls.Co
 			return err
 		case n.ID == "":
 			return leaf.VerifyHostname(u.Hostname())
-		case pki.IsRevoked(leaf, n.Revocations):
-			return fmt.Errorf("the certificate of %q has been revoked; copy its new node.pem to its machine", leaf.Subject.CommonName)
 		}
 		return checkEdge(leaf, n.ID, u.Hostname())
 	}

@@ -47,6 +47,8 @@ func (c *Cluster) certificate(id unit.NodeID, validity time.Duration) (file, err
 	hosts := slices.Compact([]string{host, "127.0.0.1", "::1", "localhost"})
 	later := plan.Keys{Revocations: c.LaterRevocations}
 	revocations := max(c.Plan.Keys.RevocationsOf(id), later.RevocationsOf(id))
-	text, err := authority.Issue(pki.Subject{Cluster: c.Plan.Cluster, ID: id, Name: n.Name, Hosts: hosts, Revocations: revocations}, validity)
+	text, err := authority.Issue(pki.Subject{
+		Cluster: c.Plan.Cluster, ID: id, Name: n.Name, Hosts: hosts, Revocations: revocations, MereEdge: !n.StewardMachine && c.Plan.HasStewardMachines(),
+	}, validity)
 	return file{certFile, private, text}, err
 }

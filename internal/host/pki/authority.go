@@ -45,6 +45,7 @@ const nodeDomain = ".node.headroom.invalid"
 const (
 	clusterUnit     = "Headroom cluster " // The cluster's identity follows, since two clusters may share an authority.
 	revocationsUnit = "Revocations "      // Subject.Revocations follows.
+	mereEdgeUnit    = "Edge beside steward machines"
 )
 
 // unitOf returns what follows a prefix in one of a certificate's organizational units, or "".
@@ -179,6 +180,7 @@ type Subject struct {
 	Name        string
 	Hosts       []string // Clients reach the node's API at these names and IP addresses.
 	Revocations int      // The node's keys have been revoked so many times before this one.
+	MereEdge    bool     // It is an edge, and the cluster has steward machines to speak for it.
 }
 
 // Issue makes a new key and certificate for a node. They come as one PEM text, so that
@@ -195,6 +197,9 @@ func (a *Authority) Issue(s Subject, validity time.Duration) ([]byte, error) {
 	}
 	if s.Revocations > 0 {
 		template.Subject.OrganizationalUnit = append(template.Subject.OrganizationalUnit, revocationsUnit+strconv.Itoa(s.Revocations))
+	}
+	if s.MereEdge {
+		template.Subject.OrganizationalUnit = append(template.Subject.OrganizationalUnit, mereEdgeUnit)
 	}
 	return a.issue(template, s, validity)
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 )
@@ -69,8 +70,18 @@ func LoadKeyPair(certPath, keyPath string) (*tls.Certificate, error) {
 
 // IsRevoked reports whether a certificate is a node's from before the last of so many revocations.
 func IsRevoked(leaf *x509.Certificate, revocations int) bool {
+	return IsNode(leaf) && revocationsOf(leaf) < revocations
+}
+
+// IsNode reports whether a certificate is a node's, and not that of a gateway or a proxy.
+func IsNode(leaf *x509.Certificate) bool {
 	_, err := NodeOf(leaf)
-	return err == nil && revocationsOf(leaf) < revocations
+	return err == nil
+}
+
+// IsMereEdge returns a certificate's Subject.MereEdge. Those from before 0.8.0 do not say.
+func IsMereEdge(leaf *x509.Certificate) bool {
+	return slices.Contains(leaf.Subject.OrganizationalUnit, mereEdgeUnit)
 }
 
 // CheckNode says why a certificate, whose chain has been verified, is not a good one of a cluster's node with some name.

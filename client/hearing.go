@@ -1,0 +1,147 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/x509"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"headroom/internal/host/pki"
+)
+
+// A fleet without a directory cannot know who may speak for the cluster, and a seed may be a stolen edge that names only itself.
+// So it hears all seeds and some of the nodes that each lists, and counts keys. See journal/first-directory.md.
+
+const (
+	// witnessesOfEachKind is how many speakers, and how many edges, are heard of those that a seed lists.
+	witnessesOfEachKind = 4
+	// hearingPatience is how long nodes that are slow may still overturn what the others have said.
+	hearingPatience = 2 * time.Second
+)
+
+var errTooFewAgree = status.Error(codes.Unavailable, "too few nodes agree on the directory, and one edge's word is not enough; give a steward machine or more edges as seeds")
+
+// testimony is one node's directory, or the reason why it gave none.
+type testimony struct {
+	from      *Node
+	leaf      *x509.Certificate // Nil without TLS.
+	directory *Directory
+	digest    [sha256.Size]byte
+	err       error
+}
+
+// hear returns the directory that a fleet may begin with.
+func (f *Fleet) hear(ctx context.Context) (*Directory, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	testimonies, asked := make(chan *testimony, len(f.follower.seeds)*(1+2*witnessesOfEachKind)), map[string]bool{}
+	summon := func(n *Node) {
+		if key := n.ID + " " + n.URL; !asked[key] { // One seed's lie about an address must not keep another's witness away.
+			asked[key] = true
+			go func() { testimonies <- f.testify(ctx, n) }()
+		}
+	}
+	for _, seed := range f.follower.seeds {
+		summon(&Node{URL: seed})
+	}
+	var heard hearing
+	failure, patience := errNoSeed, time.After(hearingPatience)
+	for ended := 0; ended < len(asked) && (patience != nil || heard.verdict() == nil); {
+		var t *testimony
+		select {
+		case <-patience:
+			patience = nil
+			continue
+		case t = <-testimonies:
+			ended++
+		}
+		switch isSeed := t.from.ID == ""; {
+		case t.err != nil:
+			failure = noDirectoryFrom(t.from, t.err)
+		case isSeed && t.leaf == nil: // On loopback there are no keys to count.
+			return t.directory, nil
+		case isSeed:
+			heard.add(t)
+			for _, n := range slices.Concat(someOf(t.directory.speakers, witnessesOfEachKind), someOf(t.directory.edges, witnessesOfEachKind)) {
+				if n.hasTLS() {
+					summon(n)
+				}
+			}
+		case pki.IsNode(t.leaf): // Anything else may be a gateway, which passes the question back to the seed.
+			heard.add(t)
+		}
+	}
+	if d := heard.verdict(); d != nil {
+		return d, nil
+	} else if len(heard) > 0 {
+		failure = errTooFewAgree
+	}
+	return nil, failure
+}
+
+func (f *Fleet) testify(ctx context.Context, n *Node) *testimony {
+	answer, leaf, err := f.fetch(ctx, n, nil)
+	t := &testimony{from: n, leaf: leaf, err: err}
+	if err == nil && leaf != nil && pki.IsNode(leaf) {
+		t.err = pki.CheckNode(leaf, answer.Cluster, leaf.Subject.CommonName, 0)
+	}
+	if t.err == nil {
+		text, _ := proto.MarshalOptions{Deterministic: true}.Marshal(answer) // It has just been decoded.
+		t.digest = sha256.Sum256(text)
+		t.directory, t.err = NewDirectory(answer)
+	}
+	return t
+}
+
+// witness is the same for all certificates of one node, at whatever address.
+func (t *testimony) witness() string {
+	if pki.IsNode(t.leaf) {
+		return t.leaf.Subject.CommonName
+	}
+	return t.from.URL
+}
+
+// backs reports whether t says the same as another, or says that the other may speak for the cluster.
+func (t *testimony) backs(other *testimony) bool {
+	switch {
+	case t.digest == other.digest:
+		return true
+	case pki.IsNode(other.leaf):
+		return t.directory.checkSpeaker(other.leaf) == nil
+	}
+	return slices.ContainsFunc(t.directory.speakers, func(n *Node) bool { return n.URL == other.from.URL })
+}
+
+// hearing has one testimony of each witness.
+type hearing []*testimony
+
+func (h *hearing) add(t *testimony) {
+	if !slices.ContainsFunc(*h, func(o *testimony) bool { return o.witness() == t.witness() }) {
+		*h = append(*h, t)
+	}
+}
+
+// verdict is the newest of the directories with the most backers, or nil unless those are a majority.
+func (h *hearing) verdict() (best *Directory) {
+	if len(*h) == 1 && pki.IsMereEdge((*h)[0].leaf) {
+		return nil
+	}
+	most := len(*h) / 2
+	for _, t := range *h {
+		backers := 0
+		for _, o := range *h {
+			if o.backs(t) {
+				backers++
+			}
+		}
+		if backers > most || backers == most && best != nil && best.isOlderThan(t.directory) {
+			best, most = t.directory, backers
+		}
+	}
+	return best
+}

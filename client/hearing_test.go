@@ -1,0 +1,111 @@
+package client_test
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+	"headroom/internal/host/pki"
+)
+
+// robbed is a cluster with TLS, one of whose edges serves a directory in which it is the only node.
+type robbed struct {
+	machine, honest, other, thief *fleetNode
+	options                       client.FleetOptions
+}
+
+const forgedVersion = 1 << 30
+
+func newRobbed(t *testing.T, marked bool) *robbed {
+	t.Helper()
+	ca, err := pki.NewAuthority("c")
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &robbed{
+		machine: startCertified(t, ca, pki.Subject{Cluster: "c", Name: "m"}),
+		honest:  startCertified(t, ca, pki.Subject{Cluster: "c", ID: 1, Name: "e1", MereEdge: marked}),
+		other:   startCertified(t, ca, pki.Subject{Cluster: "c", ID: 2, Name: "e2", MereEdge: marked}),
+		thief:   startCertified(t, ca, pki.Subject{Cluster: "c", ID: 3, Name: "e3", MereEdge: marked}),
+	}
+	c.options.TLS = ca.NewCredential().TLS()
+	publish(c.directory(2, c.thief), c.machine, c.honest, c.other)
+	forged := directoryOf(forgedVersion, c.thief)
+	forged.Nodes = append(forged.Nodes, &v1.DirectoryNode{Id: "alias", Url: c.thief.url})
+	publish(forged, c.thief)
+	return c
+}
+
+func (c *robbed) directory(version uint32, more ...*fleetNode) *v1.Directory {
+	d := directoryOf(version, append([]*fleetNode{c.machine, c.honest, c.other}, more...)...)
+	d.MachinesOnly, d.Nodes[0].StewardMachine = true, true
+	return d
+}
+
+func TestOneEdgesKeyDoesNotGiveAFleetItsFirstDirectory(t *testing.T) {
+	t.Parallel()
+	for _, marked := range []bool{true, false} {
+		c := newRobbed(t, marked)
+		for _, state := range []string{"up", "away"} {
+			for range 10 {
+				if v := openFleet(t, c.options, c.thief.url, c.honest.url).Directory().Version(); v != 2 {
+					t.Fatalf("with the machine %s, a fleet began with version %d", state, v)
+				}
+			}
+			c.machine.server.Stop()
+		}
+		c.other.server.Stop()
+		if _, err := client.NewFleet(t.Context(), []string{c.thief.url, c.honest.url}, c.options); status.Code(err) != codes.Unavailable {
+			t.Errorf("one word against another gave %v", err)
+		}
+	}
+}
+
+func TestAnEdgeBesideStewardMachinesIsNotBelievedAlone(t *testing.T) {
+	t.Parallel()
+	c := newRobbed(t, true)
+	if _, err := client.NewFleet(t.Context(), []string{c.thief.url}, c.options); status.Code(err) != codes.Unavailable {
+		t.Errorf("a stolen edge as the only seed gave %v", err)
+	}
+	for _, edge := range []*fleetNode{c.honest, c.other, c.thief} {
+		edge.server.Stop()
+	}
+	wantReached(t, openFleet(t, c.options, c.machine.url), c.machine)
+}
+
+func TestAFleetRefusesARevokedSeedFromItsStart(t *testing.T) {
+	t.Parallel()
+	c := newRobbed(t, true)
+	publish(c.directory(1, c.thief), c.thief, c.honest, c.other)
+	revoked := c.directory(2, c.thief)
+	revoked.Nodes[3].Revocations = 1
+	publish(revoked, c.machine)
+	edge, err := openFleet(t, c.options, c.thief.url).Edge(c.thief.id)
+	if err == nil {
+		_, err = edge.Get(t.Context(), "x")
+	}
+	if err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("a call to the revoked key gave %v", err)
+	}
+}
+
+func TestARetiredSeedDoesNotSpeakWhileTheMachinesAreAway(t *testing.T) {
+	t.Parallel()
+	c := newRobbed(t, false)
+	c.machine.server.Stop()
+	logged, note := context.WithCancel(t.Context())
+	defer note()
+	c.options.Known, c.options.Log = c.directory(3), slog.New(slog.NewTextHandler(onWrite(note), nil))
+	f := openFleet(t, c.options, c.thief.url)
+	f.Refresh()
+	<-logged.Done()
+	if v := f.Directory().Version(); v != 3 {
+		t.Errorf("the fleet has taken version %d", v)
+	}
+}
