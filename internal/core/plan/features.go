@@ -12,8 +12,10 @@ const (
 	BaseFeatures Features = 5
 	// FrontDoorFeatures adds tenants, limits for owners and the edges' subscribers, and all else that their release writes or sends.
 	FrontDoorFeatures Features = 6
+	// RepairFeatures adds all that the fixes of release 0.8.0 write or send.
+	RepairFeatures Features = 7
 	// SupportedFeatures is the highest version that this program understands. A new cluster starts at it.
-	SupportedFeatures = FrontDoorFeatures
+	SupportedFeatures = RepairFeatures
 )
 
 // Allows reports whether every node is known to understand a feature version.

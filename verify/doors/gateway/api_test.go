@@ -159,10 +159,7 @@ func TestAGatewayFollowsTheTopologyAndOutlastsTheStewards(t *testing.T) {
 
 func TestTheReleasedClientsSessionOutlivesItsGateway(t *testing.T) {
 	t.Parallel()
-	source := t.TempDir()
-	if out, err := rig.Run("sh", "-c", `git -C ../../.. archive 36f29d99 | tar -xC "$0"`, source); err != nil {
-		t.Skipf("this checkout's history does not reach the release: %s", out)
-	}
+	source := rig.ReleasedSource(t, "36f29d99")
 	text, err := os.ReadFile("testdata/session.go.txt")
 	rig.Check(t, errors.Join(err, os.WriteFile(filepath.Join(source, "session.go"), text, 0o600), rig.Build(source, "session", "session.go")))
 

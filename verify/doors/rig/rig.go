@@ -55,6 +55,16 @@ func Build(dir, program, source string) error {
 	return Unless(err == nil, "building %s: %v\n%s", program, err, out)
 }
 
+// ReleasedSource unpacks a release from the repository's history, and returns its folder.
+func ReleasedSource(t *testing.T, commit string) string {
+	t.Helper()
+	dir := t.TempDir()
+	if out, err := Run("sh", "-c", `git -C "$(git rev-parse --show-toplevel)" archive "$0" | tar -xC "$1"`, commit, dir); err != nil {
+		t.Skipf("this checkout's history does not reach %s: %s", commit, out)
+	}
+	return dir
+}
+
 // Check ends the test if there is an error.
 func Check(t *testing.T, err error) {
 	t.Helper()

@@ -12,11 +12,13 @@ import (
 )
 
 // Some seeds are in the middle of an upgrade. Their nodes move between two releases, either way, until an operator
-// finishes it. While no release has a later feature version than the first, the newer one is the next to come.
-const (
-	olderRelease = max(plan.BaseFeatures, plan.SupportedFeatures-1)
-	newerRelease = olderRelease + 1
-)
+// finishes it.
+const newerRelease = plan.SupportedFeatures
+
+// olderRelease is where a seed's upgrade starts. A cluster may be at any earlier version, since old folders are converted to the first.
+func olderRelease(seed uint64) plan.Features {
+	return plan.BaseFeatures + plan.Features(seed%uint64(newerRelease-plan.BaseFeatures))
+}
 
 // upgrade is how far that has got.
 type upgrade struct {
@@ -29,7 +31,7 @@ func (t *trial) release(id unit.NodeID) plan.Features {
 	if t.upgrade.finishing {
 		return newerRelease
 	}
-	return max(t.upgrade.installed[id], olderRelease)
+	return max(t.upgrade.installed[id], t.first.Features)
 }
 
 // moveUpgrade restarts a node on the other release, or finishes the upgrade once all run the newer one.
@@ -43,7 +45,7 @@ func (t *trial) moveUpgrade() {
 	case len(behind) > 0 && t.chance(0.85):
 		t.install(pick(t.rand, behind...), newerRelease)
 	default:
-		t.install(t.anyMachine().ID, olderRelease)
+		t.install(t.anyMachine().ID, t.first.Features)
 	}
 }
 
@@ -59,7 +61,7 @@ func (t *trial) install(id unit.NodeID, release plan.Features) {
 
 // checkVersion fails a message that a node of the older release could not read, while one may still come back.
 func (t *trial) checkVersion(from unit.NodeID, message wire.Message) {
-	if t.uses(mixedReleases) && !t.upgrade.finishing && wire.Needs(message) > olderRelease {
+	if t.uses(mixedReleases) && !t.upgrade.finishing && wire.Needs(message) > t.first.Features {
 		t.Check.Fail(check.TooNew, "n%d has sent a %T that needs feature version %d", from, message, wire.Needs(message))
 	}
 }
