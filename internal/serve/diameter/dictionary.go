@@ -33,8 +33,13 @@ type Fault struct {
 	Failed AVP // This belongs in the answer's Failed-AVP.
 }
 
+// MaxDepth is how many groups may lie within one another. Each takes stack, here and in whatever reads the request.
+const MaxDepth = 8
+
 // Check returns the first fault of a request's body and of the groups in it, or nil.
-func (lookUp Dictionary) Check(list AVPs) *Fault {
+func (lookUp Dictionary) Check(list AVPs) *Fault { return lookUp.check(list, 0) }
+
+func (lookUp Dictionary) check(list AVPs, depth int) *Fault {
 	seen := make([]Code, 0, 16)
 	for len(list) > 0 {
 		a, rest, whole := list.cut()
@@ -46,8 +51,10 @@ func (lookUp Dictionary) Check(list AVPs) *Fault {
 			return d.fault(AVPUnsupported, a, "%s is marked as mandatory, and is not known here")
 		case slices.Contains(seen, a.Code):
 			return d.fault(AVPOccursTooManyTimes, a, "%s is given twice")
+		case d.Format == Grouped && depth == MaxDepth:
+			return d.fault(InvalidAVPValue, d.blank(a.Code), "%s lies within too many groups")
 		case d.Format == Grouped:
-			if fault := lookUp.Check(a.Members()); fault != nil {
+			if fault := lookUp.check(a.Members(), depth+1); fault != nil {
 				return fault
 			}
 		}

@@ -147,6 +147,10 @@ func TestABadRequestGetsItsErrorAndHoldsNothing(t *testing.T) {
 		}
 		return all
 	}
+	nested := rxpeer.Component(1)
+	for range diameter.MaxDepth {
+		nested = rxpeer.Component(1, nested)
+	}
 	flagged, most := aar(), rxpeer.Number(avp.ExtendedMaxRequestedBWUL, 1<<32-1)
 	unknown := datatype.OctetString("unknown")
 	flagged.Header.CommandFlags |= diam.ErrorFlag
@@ -177,6 +181,7 @@ func TestABadRequestGetsItsErrorAndHoldsNothing(t *testing.T) {
 			{aar(rxpeer.Subscriber("10.0.0.8")), diam.AVPOccursTooManyTimes, "Framed-IP-Address"},
 			{aar(base(99_999, unknown)), diam.AVPUnsupported, "AVP 99999 of vendor 0"},
 			{aar(media(1, 1, 1, rxpeer.TGPP(99_999, unknown))), diam.AVPUnsupported, "AVP 99999 of vendor 10415"},
+			{aar(nested), diam.InvalidAVPValue, "too many groups"},
 			{flagged, diam.InvalidHDRBits, "E bit"},
 			{proxy.Request(diam.ReAuth, rxpeer.Rx), diam.CommandUnsupported, "command 258"},
 			{proxy.Request(999, 0), diam.CommandUnsupported, "command 999"},
