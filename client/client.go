@@ -64,9 +64,10 @@ type line interface {
 // Client is a connection to one edge. It is safe for concurrent use, and reconnects by itself.
 // Calls of Reserve, Extend and Release that are made at the same time share batches, and each keeps its own outcome.
 type Client struct {
-	// Admission and Status make single attempts.
+	// Admission, Status and Directory make single attempts.
 	Admission v1.AdmissionServiceClient
 	Status    v1.StatusServiceClient
+	Directory v1.DirectoryServiceClient
 
 	edge     string
 	conn     line
@@ -170,6 +171,7 @@ func newClient(conn line, connect func() (*grpc.ClientConn, error), o Options) *
 	return &Client{
 		Admission: admission,
 		Status:    v1.NewStatusServiceClient(conn),
+		Directory: v1.NewDirectoryServiceClient(conn),
 		edge:      o.Edge,
 		conn:      conn,
 		connect:   connect,

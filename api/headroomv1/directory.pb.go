@@ -22,6 +22,114 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type GetLossesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLossesRequest) Reset() {
+	*x = GetLossesRequest{}
+	mi := &file_headroom_v1_directory_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLossesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLossesRequest) ProtoMessage() {}
+
+func (x *GetLossesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_directory_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLossesRequest.ProtoReflect.Descriptor instead.
+func (*GetLossesRequest) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{0}
+}
+
+type GetLossesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An operator has freed all quota of these edges, which has ended their reservations, and they have not been back since.
+	ForfeitedEdges []string `protobuf:"bytes,1,rep,name=forfeited_edges,json=forfeitedEdges,proto3" json:"forfeited_edges,omitempty"`
+	// These edges are silent and hold no quota, so all of their reservations have expired.
+	LapsedEdges []string `protobuf:"bytes,2,rep,name=lapsed_edges,json=lapsedEdges,proto3" json:"lapsed_edges,omitempty"`
+	// These links of draining edges are declared down. Such an edge shows its reservations as stranded either way.
+	DownLinks []string `protobuf:"bytes,3,rep,name=down_links,json=downLinks,proto3" json:"down_links,omitempty"`
+	// The stewards were asked at most this long before the call arrived. The answer says nothing of a later reservation.
+	Age           *durationpb.Duration `protobuf:"bytes,4,opt,name=age,proto3" json:"age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLossesResponse) Reset() {
+	*x = GetLossesResponse{}
+	mi := &file_headroom_v1_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLossesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLossesResponse) ProtoMessage() {}
+
+func (x *GetLossesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLossesResponse.ProtoReflect.Descriptor instead.
+func (*GetLossesResponse) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetLossesResponse) GetForfeitedEdges() []string {
+	if x != nil {
+		return x.ForfeitedEdges
+	}
+	return nil
+}
+
+func (x *GetLossesResponse) GetLapsedEdges() []string {
+	if x != nil {
+		return x.LapsedEdges
+	}
+	return nil
+}
+
+func (x *GetLossesResponse) GetDownLinks() []string {
+	if x != nil {
+		return x.DownLinks
+	}
+	return nil
+}
+
+func (x *GetLossesResponse) GetAge() *durationpb.Duration {
+	if x != nil {
+		return x.Age
+	}
+	return nil
+}
+
 // GetDirectoryRequest names the directory that the caller has, if it has one.
 type GetDirectoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -33,7 +141,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_headroom_v1_directory_proto_msgTypes[0]
+	mi := &file_headroom_v1_directory_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +153,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_directory_proto_msgTypes[0]
+	mi := &file_headroom_v1_directory_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +166,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{0}
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetDirectoryRequest) GetGeneration() uint32 {
@@ -87,7 +195,7 @@ type GetDirectoryResponse struct {
 
 func (x *GetDirectoryResponse) Reset() {
 	*x = GetDirectoryResponse{}
-	mi := &file_headroom_v1_directory_proto_msgTypes[1]
+	mi := &file_headroom_v1_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -99,7 +207,7 @@ func (x *GetDirectoryResponse) String() string {
 func (*GetDirectoryResponse) ProtoMessage() {}
 
 func (x *GetDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_directory_proto_msgTypes[1]
+	mi := &file_headroom_v1_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -112,7 +220,7 @@ func (x *GetDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*GetDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{1}
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetDirectoryResponse) GetDirectory() *Directory {
@@ -151,7 +259,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_headroom_v1_directory_proto_msgTypes[2]
+	mi := &file_headroom_v1_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +271,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_directory_proto_msgTypes[2]
+	mi := &file_headroom_v1_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +284,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{2}
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Directory) GetCluster() string {
@@ -248,7 +356,7 @@ type DirectoryNode struct {
 
 func (x *DirectoryNode) Reset() {
 	*x = DirectoryNode{}
-	mi := &file_headroom_v1_directory_proto_msgTypes[3]
+	mi := &file_headroom_v1_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +368,7 @@ func (x *DirectoryNode) String() string {
 func (*DirectoryNode) ProtoMessage() {}
 
 func (x *DirectoryNode) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_directory_proto_msgTypes[3]
+	mi := &file_headroom_v1_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +381,7 @@ func (x *DirectoryNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryNode.ProtoReflect.Descriptor instead.
 func (*DirectoryNode) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DirectoryNode) GetId() string {
@@ -322,7 +430,14 @@ var File_headroom_v1_directory_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1bheadroom/v1/directory.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\"O\n" +
+	"\x1bheadroom/v1/directory.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\"\x12\n" +
+	"\x10GetLossesRequest\"\xab\x01\n" +
+	"\x11GetLossesResponse\x12'\n" +
+	"\x0fforfeited_edges\x18\x01 \x03(\tR\x0eforfeitedEdges\x12!\n" +
+	"\flapsed_edges\x18\x02 \x03(\tR\vlapsedEdges\x12\x1d\n" +
+	"\n" +
+	"down_links\x18\x03 \x03(\tR\tdownLinks\x12+\n" +
+	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\"O\n" +
 	"\x13GetDirectoryRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -347,9 +462,10 @@ const file_headroom_v1_directory_proto_rawDesc = "" +
 	"\vsubscribers\x18\x03 \x03(\tR\vsubscribers\x12'\n" +
 	"\x0fsteward_machine\x18\x04 \x01(\bR\x0estewardMachine\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12 \n" +
-	"\vrevocations\x18\x06 \x01(\rR\vrevocations2g\n" +
+	"\vrevocations\x18\x06 \x01(\rR\vrevocations2\xb3\x01\n" +
 	"\x10DirectoryService\x12S\n" +
-	"\fGetDirectory\x12 .headroom.v1.GetDirectoryRequest\x1a!.headroom.v1.GetDirectoryResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
+	"\fGetDirectory\x12 .headroom.v1.GetDirectoryRequest\x1a!.headroom.v1.GetDirectoryResponse\x12J\n" +
+	"\tGetLosses\x12\x1d.headroom.v1.GetLossesRequest\x1a\x1e.headroom.v1.GetLossesResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
 
 var (
 	file_headroom_v1_directory_proto_rawDescOnce sync.Once
@@ -363,25 +479,30 @@ func file_headroom_v1_directory_proto_rawDescGZIP() []byte {
 	return file_headroom_v1_directory_proto_rawDescData
 }
 
-var file_headroom_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_headroom_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_headroom_v1_directory_proto_goTypes = []any{
-	(*GetDirectoryRequest)(nil),  // 0: headroom.v1.GetDirectoryRequest
-	(*GetDirectoryResponse)(nil), // 1: headroom.v1.GetDirectoryResponse
-	(*Directory)(nil),            // 2: headroom.v1.Directory
-	(*DirectoryNode)(nil),        // 3: headroom.v1.DirectoryNode
-	(*durationpb.Duration)(nil),  // 4: google.protobuf.Duration
+	(*GetLossesRequest)(nil),     // 0: headroom.v1.GetLossesRequest
+	(*GetLossesResponse)(nil),    // 1: headroom.v1.GetLossesResponse
+	(*GetDirectoryRequest)(nil),  // 2: headroom.v1.GetDirectoryRequest
+	(*GetDirectoryResponse)(nil), // 3: headroom.v1.GetDirectoryResponse
+	(*Directory)(nil),            // 4: headroom.v1.Directory
+	(*DirectoryNode)(nil),        // 5: headroom.v1.DirectoryNode
+	(*durationpb.Duration)(nil),  // 6: google.protobuf.Duration
 }
 var file_headroom_v1_directory_proto_depIdxs = []int32{
-	2, // 0: headroom.v1.GetDirectoryResponse.directory:type_name -> headroom.v1.Directory
-	3, // 1: headroom.v1.Directory.nodes:type_name -> headroom.v1.DirectoryNode
-	4, // 2: headroom.v1.Directory.max_ttl:type_name -> google.protobuf.Duration
-	0, // 3: headroom.v1.DirectoryService.GetDirectory:input_type -> headroom.v1.GetDirectoryRequest
-	1, // 4: headroom.v1.DirectoryService.GetDirectory:output_type -> headroom.v1.GetDirectoryResponse
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 0: headroom.v1.GetLossesResponse.age:type_name -> google.protobuf.Duration
+	4, // 1: headroom.v1.GetDirectoryResponse.directory:type_name -> headroom.v1.Directory
+	5, // 2: headroom.v1.Directory.nodes:type_name -> headroom.v1.DirectoryNode
+	6, // 3: headroom.v1.Directory.max_ttl:type_name -> google.protobuf.Duration
+	2, // 4: headroom.v1.DirectoryService.GetDirectory:input_type -> headroom.v1.GetDirectoryRequest
+	0, // 5: headroom.v1.DirectoryService.GetLosses:input_type -> headroom.v1.GetLossesRequest
+	3, // 6: headroom.v1.DirectoryService.GetDirectory:output_type -> headroom.v1.GetDirectoryResponse
+	1, // 7: headroom.v1.DirectoryService.GetLosses:output_type -> headroom.v1.GetLossesResponse
+	6, // [6:8] is the sub-list for method output_type
+	4, // [4:6] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_directory_proto_init() }
@@ -395,7 +516,7 @@ func file_headroom_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_directory_proto_rawDesc), len(file_headroom_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	DirectoryService_GetDirectory_FullMethodName = "/headroom.v1.DirectoryService/GetDirectory"
+	DirectoryService_GetLosses_FullMethodName    = "/headroom.v1.DirectoryService/GetLosses"
 )
 
 // DirectoryServiceClient is the client API for DirectoryService service.
@@ -31,6 +32,9 @@ const (
 type DirectoryServiceClient interface {
 	// GetDirectory returns the directory, unless the caller has one that is as new.
 	GetDirectory(ctx context.Context, in *GetDirectoryRequest, opts ...grpc.CallOption) (*GetDirectoryResponse, error)
+	// GetLosses asks the stewards what has become of reservations whose edge cannot tell. If the
+	// directory says machines_only, an edge fails it with failed_precondition.
+	GetLosses(ctx context.Context, in *GetLossesRequest, opts ...grpc.CallOption) (*GetLossesResponse, error)
 }
 
 type directoryServiceClient struct {
@@ -51,6 +55,16 @@ func (c *directoryServiceClient) GetDirectory(ctx context.Context, in *GetDirect
 	return out, nil
 }
 
+func (c *directoryServiceClient) GetLosses(ctx context.Context, in *GetLossesRequest, opts ...grpc.CallOption) (*GetLossesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetLossesResponse)
+	err := c.cc.Invoke(ctx, DirectoryService_GetLosses_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // DirectoryServiceServer is the server API for DirectoryService service.
 // All implementations must embed UnimplementedDirectoryServiceServer
 // for forward compatibility.
@@ -60,6 +74,9 @@ func (c *directoryServiceClient) GetDirectory(ctx context.Context, in *GetDirect
 type DirectoryServiceServer interface {
 	// GetDirectory returns the directory, unless the caller has one that is as new.
 	GetDirectory(context.Context, *GetDirectoryRequest) (*GetDirectoryResponse, error)
+	// GetLosses asks the stewards what has become of reservations whose edge cannot tell. If the
+	// directory says machines_only, an edge fails it with failed_precondition.
+	GetLosses(context.Context, *GetLossesRequest) (*GetLossesResponse, error)
 	mustEmbedUnimplementedDirectoryServiceServer()
 }
 
@@ -72,6 +89,9 @@ type UnimplementedDirectoryServiceServer struct{}
 
 func (UnimplementedDirectoryServiceServer) GetDirectory(context.Context, *GetDirectoryRequest) (*GetDirectoryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetDirectory not implemented")
+}
+func (UnimplementedDirectoryServiceServer) GetLosses(context.Context, *GetLossesRequest) (*GetLossesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLosses not implemented")
 }
 func (UnimplementedDirectoryServiceServer) mustEmbedUnimplementedDirectoryServiceServer() {}
 func (UnimplementedDirectoryServiceServer) testEmbeddedByValue()                          {}
@@ -112,6 +132,24 @@ func _DirectoryService_GetDirectory_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _DirectoryService_GetLosses_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetLossesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DirectoryServiceServer).GetLosses(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: DirectoryService_GetLosses_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DirectoryServiceServer).GetLosses(ctx, req.(*GetLossesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // DirectoryService_ServiceDesc is the grpc.ServiceDesc for DirectoryService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -122,6 +160,10 @@ var DirectoryService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetDirectory",
 			Handler:    _DirectoryService_GetDirectory_Handler,
+		},
+		{
+			MethodName: "GetLosses",
+			Handler:    _DirectoryService_GetLosses_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -96,6 +96,7 @@ type Service struct {
 	attested   attestations
 	exports    exports
 	cluster    cache[overview]
+	losses     cache[losses]
 }
 
 // Tokens finds the token that a caller has sent. One that is not valid has no name.
