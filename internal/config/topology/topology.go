@@ -24,10 +24,10 @@ const (
 	MaxPathLinks   = call.MaxLinks
 	MaxHops        = 2_000_000 // the lengths of all paths, added up
 	MaxEdgeIDBytes = 63
-	MaxNameBytes   = 128    // of a link, a path or a region
-	MaxLabels      = 32     // of one link or edge
-	MaxLabelBytes  = 256    // of a label's key, and of its value
-	MaxPrefixes    = 10_000 // of one edge's subscribers
+	MaxNameBytes   = call.MaxNameBytes // of a link, a path or a region
+	MaxLabels      = 32                // of one link or edge
+	MaxLabelBytes  = 256               // of a label's key, and of its value
+	MaxPrefixes    = 10_000            // of one edge's subscribers
 	MaxAllPrefixes = 250_000
 	MaxCapacity    = call.MaxRate
 	MinCopySize    = 1 << 20

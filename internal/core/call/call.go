@@ -16,6 +16,7 @@ const (
 	MaxIDBytes     = 128
 	MaxGroupBytes  = 128
 	MaxOwnerBytes  = 128
+	MaxNameBytes   = 128 // of a link, a path or a class
 	MaxTenantBytes = plan.MaxTenantBytes
 	MaxParts       = 1000
 	MaxLinks       = 64

@@ -102,7 +102,7 @@ func TestAnotherReleaseIsNamedAsTheCause(t *testing.T) {
 	raw := must(net.Dial("tcp", l.Addr().String()))
 	defer raw.Close()
 	go func() { _ = tls.Client(raw, caller).Handshake() }()
-	if err := c.nodes[0].welcome(must(l.Accept()), c.nodes[0].acceptConfig()); !errors.Is(err, ErrOtherRelease) {
+	if err := c.nodes[0].welcomeAlone(must(l.Accept()), c.nodes[0].acceptConfig()); !errors.Is(err, ErrOtherRelease) {
 		t.Errorf("called by an old node: %v", err)
 	}
 }

@@ -32,9 +32,6 @@ const (
 	// An end that waits in a handshake has nothing to be acknowledged, so its kernel asks this often.
 	probeEvery = time.Second
 
-	// maxHandshakes bounds the memory that strangers can take. The rest wait in the kernel.
-	maxHandshakes = 256
-
 	// fromNeighbour is offered beside the protocol, and never chosen. It asks for rankNeighbour.
 	fromNeighbour = "headroom-neighbour"
 )
@@ -47,12 +44,10 @@ func (t *Transport) acceptConfig() *tls.Config {
 
 func (t *Transport) accept(l net.Listener) {
 	config := t.acceptConfig()
-	slots := make(chan struct{}, maxHandshakes)
+	var strangers lobby
 	for {
-		slots <- struct{}{}
 		raw, err := l.Accept()
 		if err != nil {
-			<-slots
 			if !t.sleep(firstRedial) {
 				return
 			}
@@ -60,9 +55,13 @@ func (t *Transport) accept(l net.Listener) {
 			continue
 		}
 		t.arrivals.Wait()
+		v := strangers.enter(raw)
+		for ; v == nil; v = strangers.enter(raw) {
+			time.Sleep(lookForRoomEvery) // A stop ends every handshake, and so this wait.
+		}
 		go func() {
-			defer func() { <-slots }()
-			if err := t.welcome(raw, config); err != nil {
+			defer v.leave()
+			if err := t.welcome(raw, v, config); err != nil {
 				if !errors.Is(err, io.EOF) { // An EOF is a port check, or a dial that lost its race.
 					t.refuse(raw, err)
 				}
@@ -77,6 +76,7 @@ func (t *Transport) accept(l net.Listener) {
 func (t *Transport) queueCaller(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	paced := hello.Conn.(*pacedConn) //nolint:forcetypeassert // handshake passes nothing else
 	paced.offered = hello.SupportedProtos
+	paced.visitor.greeted()
 	r := rankCaller
 	if slices.Contains(hello.SupportedProtos, fromNeighbour) {
 		r = rankNeighbour
@@ -86,8 +86,8 @@ func (t *Transport) queueCaller(hello *tls.ClientHelloInfo) (*tls.Config, error)
 	return nil, nil //nolint:nilnil // crypto/tls then keeps its configuration
 }
 
-func (t *Transport) welcome(raw net.Conn, config *tls.Config) error {
-	c, err := t.handshake(raw, false, config, nil, handshakeTimeout)
+func (t *Transport) welcome(raw net.Conn, v *visitor, config *tls.Config) error {
+	c, err := t.handshake(raw, v, config, nil, handshakeTimeout)
 	if err != nil {
 		return err
 	}
@@ -107,19 +107,24 @@ func (t *Transport) welcome(raw net.Conn, config *tls.Config) error {
 type pacedConn struct {
 	*socket.Conn
 	slicer  *socket.Slicer // The slicer is nil before a caller is queued, and once the handshake is done.
+	visitor *visitor       // This is set while a caller is in its handshake.
 	offered []string       // A caller offered these protocols.
 }
 
-func (c *pacedConn) Read(b []byte) (int, error) {
-	n, err := c.Conn.Read(b)
+func (c *pacedConn) Read(b []byte) (n int, err error) {
+	if c.visitor != nil {
+		n, err = c.visitor.read(c.Conn, b)
+	} else {
+		n, err = c.Conn.Read(b)
+	}
 	if n > 0 && c.slicer != nil {
 		c.slicer.Wait()
 	}
 	return n, err
 }
 
-// handshake takes a TCP connection, which this end has dialled or accepted. slicer may be nil.
-func (t *Transport) handshake(raw net.Conn, dialled bool, config *tls.Config, slicer *socket.Slicer, patience time.Duration) (*conn, error) {
+// handshake takes a TCP connection, which this end has dialled unless it is a visitor's. slicer may be nil.
+func (t *Transport) handshake(raw net.Conn, v *visitor, config *tls.Config, slicer *socket.Slicer, patience time.Duration) (*conn, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, patience)
 	defer cancel()
 	tcp := raw.(*net.TCPConn) //nolint:forcetypeassert // peers use nothing else
@@ -127,7 +132,7 @@ func (t *Transport) handshake(raw net.Conn, dialled bool, config *tls.Config, sl
 	if err != nil {
 		return nil, err
 	}
-	paced := &pacedConn{Conn: quiet, slicer: slicer}
+	paced, dialled := &pacedConn{Conn: quiet, slicer: slicer, visitor: v}, v == nil
 	side := tls.Server
 	if dialled {
 		side = tls.Client
@@ -144,7 +149,7 @@ func (t *Transport) handshake(raw net.Conn, dialled bool, config *tls.Config, sl
 	// From here on messages find a dead connection. The accepting end keeps package net's rare probes.
 	_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: !dialled})
 	tune(quiet, deadAfter)
-	paced.slicer = nil
+	paced.slicer, paced.visitor = nil, nil
 	return &conn{tls: secure, socket: quiet, dialled: dialled, in: newInbox(secure)}, nil
 }
 

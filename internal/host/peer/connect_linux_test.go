@@ -63,7 +63,7 @@ func TestACallerThatIsCutOffGivesUpItsPlace(t *testing.T) {
 	n := newCluster(t, 1).nodes[0]
 	dialled, accepted := tcpPair(t)
 	cutOff(t, dialled)
-	if err := n.welcome(accepted, n.acceptConfig()); !errors.Is(err, syscall.ETIMEDOUT) {
+	if err := n.welcomeAlone(accepted, n.acceptConfig()); !errors.Is(err, syscall.ETIMEDOUT) {
 		t.Errorf("the kernel did not see the cut: %v", err)
 	}
 }
@@ -82,7 +82,7 @@ func TestAHandshakeWaitsForASlowProcess(t *testing.T) {
 	}
 	done := make(chan error, 1)
 	go func() { done <- c.nodes[0].link(1).connect(t.Context(), far.Addr().String()) }()
-	if err := errors.Join(c.nodes[1].welcome(must(far.Accept()), config), next(t, done)); err != nil {
+	if err := errors.Join(c.nodes[1].welcomeAlone(must(far.Accept()), config), next(t, done)); err != nil {
 		t.Error(err)
 	}
 }
@@ -136,7 +136,7 @@ func TestAConnectionThatIsCutIsDropped(t *testing.T) {
 	done := make(chan error, 1)
 	go func() { done <- c.nodes[0].link(1).connect(t.Context(), far.Addr().String()) }()
 	accepted := must(far.Accept()).(*net.TCPConn)
-	if err := errors.Join(c.nodes[1].welcome(accepted, c.nodes[1].acceptConfig()), next(t, done)); err != nil {
+	if err := errors.Join(c.nodes[1].welcomeAlone(accepted, c.nodes[1].acceptConfig()), next(t, done)); err != nil {
 		t.Fatal(err)
 	}
 	cutOff(t, accepted)

@@ -140,7 +140,7 @@ func (l *link) connectWithin(ctx context.Context, address string, patience time.
 		finishing = true
 		return present(request)
 	}
-	c, err := l.t.handshake(raw, true, config, slicer, patience)
+	c, err := l.t.handshake(raw, nil, config, slicer, patience)
 	if finishing {
 		defer l.adopting.RUnlock()
 	}

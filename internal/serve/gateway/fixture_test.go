@@ -88,6 +88,10 @@ func admitting() http.Handler {
 	mux.Handle(watch, connect.NewServerStreamHandler(watch, func(_ context.Context, r *connect.Request[v1.ListEventsRequest], _ *connect.ServerStream[v1.ListEventsResponse]) error {
 		return check(r.Header())
 	}))
+	const directory = v1.DirectoryService_GetDirectory_FullMethodName
+	mux.Handle(directory, connect.NewUnaryHandler(directory, func(_ context.Context, r *connect.Request[v1.GetDirectoryRequest]) (*connect.Response[v1.GetDirectoryResponse], error) {
+		return connect.NewResponse(new(v1.GetDirectoryResponse)), check(r.Header())
+	}))
 	return mux
 }
 

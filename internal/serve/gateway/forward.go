@@ -75,27 +75,25 @@ const (
 
 var (
 	buffers     = sync.Pool{New: func() any { return new([usualBytes]byte) }}
+	errLongHead = status.Error(codes.ResourceExhausted, "the request's headers are too long")
 	errStopping = status.Error(codes.Unavailable, "the gateway is stopping, and what was not answered may have taken effect")
 )
 
 // forward passes a call on. An error that it returns may come after some of a stream's messages.
 func (g *gateway) forward(w http.ResponseWriter, r *http.Request, to route) error {
 	began, shape := time.Now(), streams[r.URL.Path]
-	if shape != unary && to.authorization != "" && g.parties.of(to.authorization) == g.parties.strangers {
-		// A stream stays on its connection, so a valid token must have one of its own first. The stream reports any failure.
-		_ = g.probe(r.Context(), to, v1.DirectoryService_GetDirectory_FullMethodName, nothingNew)
-	}
-	t, err := g.begin(to, shapeBytes[shape])
-	if err != nil {
-		return err
-	}
-	defer t.end()
 	ctx := r.Context()
 	if deadline := deadlineOf(r, began); !deadline.IsZero() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, deadline)
 		defer cancel()
 	}
+	g.vet(ctx, to)
+	t, err := g.begin(to, shapeBytes[shape])
+	if err != nil {
+		return err
+	}
+	defer t.end()
 	var body []byte
 	if shape != twoWay {
 		buffer := buffers.Get().(*[usualBytes]byte)
@@ -106,6 +104,10 @@ func (g *gateway) forward(w http.ResponseWriter, r *http.Request, to route) erro
 	}
 	head := t.head(make(uplink.Fields, 0, usualFields), r.Method, r.URL.RequestURI())
 	head = appendPassedOn(head, requestOf(r).header)
+	if headBytes(head) > maxHeaderBytes { // Escaping has made it longer, and a node would end the whole connection for one that is far too long.
+		return errLongHead
+	}
+	defer g.working(ctx)()
 	if shape != unary {
 		return t.stream(ctx, w, r, head, body)
 	}
@@ -116,6 +118,13 @@ func (g *gateway) forward(w http.ResponseWriter, r *http.Request, to route) erro
 	t.relay(w, response)
 	g.counts.answered.Observe(time.Since(began).Seconds())
 	return nil
+}
+
+func headBytes(head uplink.Fields) (n uint32) {
+	for _, f := range head {
+		n += f.Size()
+	}
+	return n
 }
 
 // deadlineOf is zero if the request names no timeout. A malformed one is the node's to refuse.

@@ -81,6 +81,8 @@ func (g *gate) decide(header http.Header, r *http.Request) error {
 		v.owner = to.subscriber.String()
 	}
 	header.Set(api.EdgeHeader, to.node.ID)
+	defer g.working(r.Context())()
+	g.vet(r.Context(), to)
 	t, err := g.begin(to, callBytes)
 	if err != nil {
 		return err

@@ -92,7 +92,7 @@ func TestOnlyTokensThatAnEdgeHasAcceptedGetConnectionsOfTheirOwn(t *testing.T) {
 			}
 		}
 	}
-	if n := f.gauge("node_connections"); n != 1 {
+	if n := f.gauge("node_connections"); n != 2 { // One is for their calls, and one for vetting them.
 		t.Errorf("made-up tokens have %d connections", n)
 	}
 	connectionOf := func(token string) string {

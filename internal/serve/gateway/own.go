@@ -20,6 +20,8 @@ import (
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
+	"headroom/internal/serve/intake"
+	"headroom/internal/serve/rpc"
 )
 
 // This file has what the gateway answers itself, when a call names no edge.
@@ -56,7 +58,7 @@ func serveOwn[Q, A any](mux *http.ServeMux, name string, method func(context.Con
 	mux.Handle("POST "+name, connect.NewUnaryHandlerSimple(name, func(ctx context.Context, request *Q) (*A, error) {
 		answer, err := method(ctx, request)
 		return answer, connectError(err)
-	}, codecs, connect.WithReadMaxBytes(maxOwnRequestBytes)))
+	}, codecs, rpc.ReadLimit(maxOwnRequestBytes)))
 }
 
 // checkHealth says nothing of the edges: a balancer that dropped gateways for a dead edge would drop them all.
@@ -72,14 +74,38 @@ var nothingNew = &v1.GetDirectoryRequest{Generation: math.MaxUint32, Version: ma
 
 // probe makes a call only to see how it ends.
 func (g *gateway) probe(ctx context.Context, to route, method string, request proto.Message) error {
-	t, err := g.begin(to, callBytes)
-	if err != nil {
+	t := &trip{route: to, g: g, brief: true}
+	if err := t.begin(callBytes); err != nil {
 		return err
 	}
 	defer t.end()
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	return t.Invoke(ctx, method, request, new(emptypb.Empty))
+}
+
+// vet has a call's node judge a token that is new to the gateway. A valid one then has a share and connections of its own,
+// whatever strangers hold, and however its calls end. The call itself reports any failure.
+func (g *gateway) vet(ctx context.Context, to route) {
+	if g.parties.mayProve(to.authorization) {
+		_ = g.probe(ctx, route{node: to.node, authorization: to.authorization}, v1.DirectoryService_GetDirectory_FullMethodName, nothingNew)
+		g.parties.claim(intake.FromContext(ctx), to.authorization)
+	}
+}
+
+// beginWork keeps a connection from being closed to make room, until its EndWork. The request must have arrived.
+func (g *gateway) beginWork(conn *intake.Conn) {
+	if g.TLS == nil && conn.Party() == g.parties.strangers.callers {
+		conn.Join(g.parties.local)
+	}
+	conn.BeginWork()
+}
+
+// working is beginWork for a call that has a goroutine.
+func (g *gateway) working(ctx context.Context) (end func()) {
+	conn := intake.FromContext(ctx)
+	g.beginWork(conn)
+	return conn.EndWork
 }
 
 // tryToken asks a few edges what they make of a token, with a call that changes nothing. One alone may be
@@ -126,6 +152,7 @@ func searching[Q interface{ GetOwner() string }, A any](g *gateway, search func(
 		if request.GetOwner() == "" {
 			return nil, api.ErrNoRoute
 		}
+		defer g.working(ctx)()
 		info, _ := connect.CallInfoForHandlerContext(ctx)
 		authorization := info.RequestHeader().Get("Authorization")
 		if g.TLS != nil && g.parties.of(authorization) == g.parties.strangers { // A made-up token must not reach every edge.

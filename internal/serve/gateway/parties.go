@@ -33,9 +33,13 @@ type parties struct {
 	limit     int64
 	held      atomic.Int64
 	strangers *party
-	port      *intake.Pool
-	log       *slog.Logger
-	count     atomic.Int32 // So many are proven.
+	// vetting makes the gateway's own brief calls with tokens that are not yet proven. Strangers may fill their own share for ever.
+	vetting *party
+	// local has the connections on which a whole call has come, where no token is needed.
+	local *intake.Party
+	port  *intake.Pool
+	log   *slog.Logger
+	count atomic.Int32 // So many are proven.
 
 	mu     sync.RWMutex
 	proven map[string]*party // By token.
@@ -44,6 +48,8 @@ type parties struct {
 func (ps *parties) init(memory int64, log *slog.Logger) {
 	ps.port, ps.log = &intake.Pool{Limit: memory / 2, Tenants: func() int { return int(ps.count.Load()) }}, log
 	ps.limit, ps.strangers, ps.proven = memory/4, ps.newParty(), map[string]*party{}
+	ps.vetting, ps.local = ps.newParty(), intake.NewParty(ps.port, log)
+	ps.strangers.callers.ForStrangers()
 }
 
 // claim counts a caller's connection against the token that it has shown, if that is known to be valid.
@@ -51,6 +57,14 @@ func (ps *parties) claim(conn *intake.Conn, authorization string) {
 	if p := ps.of(authorization); p != ps.strangers {
 		conn.Join(p.callers)
 	}
+}
+
+// isProven reports whether a party is that of one valid token.
+func (ps *parties) isProven(p *party) bool { return p != ps.strangers && p != ps.vetting }
+
+// mayProve reports whether a call has a token that no node has accepted so far.
+func (ps *parties) mayProve(authorization string) bool {
+	return tokenIn(authorization) != "" && ps.of(authorization) == ps.strangers
 }
 
 // tokenIn is the same for all spellings of a header that a node takes.

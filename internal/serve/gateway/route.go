@@ -51,8 +51,6 @@ func (to *route) appendRoute(fields uplink.Fields) uplink.Fields {
 
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	conn := intake.FromContext(r.Context())
-	conn.BeginWork()
-	defer conn.EndWork()
 	g.parties.claim(conn, r.Header.Get("Authorization"))
 	defer g.parties.claim(conn, r.Header.Get("Authorization")) // The call itself may prove the token.
 	if err := g.serve(w, r); err != nil {
@@ -67,7 +65,12 @@ func (g *gateway) serve(w http.ResponseWriter, r *http.Request) error {
 	if err := g.check(call); err != nil {
 		return err
 	}
-	if g.origins.Check(r) != nil {
+	judged := r
+	// The library passes every GET, but the gate's books. A web server may pass on its viewer's origin, beside headers that no foreign page can add.
+	if r.URL.Path == gatePath && call.header(api.SubscriberHeader)+call.header(api.EdgeHeader)+tokenIn(call.header("Authorization")) == "" {
+		judged = &http.Request{Method: http.MethodPost, URL: r.URL, Host: r.Host, Header: r.Header}
+	}
+	if g.origins.Check(judged) != nil {
 		return errCrossOrigin
 	}
 	if r.URL.Path == gatePath {

@@ -43,7 +43,7 @@ func (g *gateway) offerShortcut(ctx context.Context, path string, header func(st
 		return nil, nil
 	}
 	to, err := g.routeOf(header)
-	if err != nil || to.node == nil {
+	if err != nil || to.node == nil || g.parties.mayProve(to.authorization) {
 		return nil, nil
 	}
 	s := &shortcut{trip: trip{route: to, g: g}, path: path, conn: intake.FromContext(ctx)}
@@ -60,7 +60,7 @@ func (s *shortcut) send(call *rpc.Call, body []byte) (taken bool) {
 		return false
 	}
 	s.call, s.began = call, time.Now()
-	s.conn.BeginWork()
+	s.g.beginWork(s.conn)
 	var room [usualFields]uplink.Field
 	taken = s.link.conn.TryGo(append(s.head(room[:0], http.MethodPost, s.path), s.passed...), body, s)
 	if !taken {

@@ -28,11 +28,8 @@ const (
 	prefixBytes = 5
 )
 
-var (
-	codecs = connect.WithHandlerOptions(
-		connect.WithCodec(message.JSON("json")), connect.WithCodec(message.JSON("json; charset=utf-8")), connect.WithCompressMinBytes(math.MaxInt))
-	errorWriter = connect.NewErrorWriter(codecs)
-)
+var codecs = connect.WithHandlerOptions(
+	connect.WithCodec(message.JSON("json")), connect.WithCodec(message.JSON("json; charset=utf-8")), connect.WithCompressMinBytes(math.MaxInt))
 
 func isGRPC(contentType string) bool {
 	rest, found := strings.CutPrefix(contentType, grpcType)
@@ -82,7 +79,7 @@ func writeError(w http.ResponseWriter, r *http.Request, err error) {
 		header["Content-Type"], header["Grpc-Status"], header["Grpc-Message"] = []string{grpcType}, []string{strconv.Itoa(int(s.Code()))}, []string{s.Message()}
 		return
 	}
-	_ = errorWriter.Write(w, r, connectError(err)) // It fails only if the caller has gone.
+	message.WriteError(w, r, connectError(err))
 	code, text := header.Get("Grpc-Status"), header.Get("Grpc-Message")
 	if begun := header.Get(api.EdgeHeader) != ""; begun && code != "" && !isGRPC(contentType) { // For gRPC-Web the library has put them among the headers, which have gone.
 		const trailersFlag = 0x80

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -70,4 +71,20 @@ func TestACallThatTheGatewaysServerRefusesGetsAStatusOfGRPC(t *testing.T) {
 	if err != nil || response.Head.Get("grpc-status") == "" || status.Code(statusOf(response)) != codes.ResourceExhausted {
 		t.Errorf("it gave %v, %v", response.Head, err)
 	}
+}
+
+type goneCaller struct{ http.ResponseWriter }
+
+func (goneCaller) Write([]byte) (int, error) { return 0, errors.New("the caller has gone") }
+
+func TestEndingTheStreamOfACallerThatHasGoneDoesNotPanic(t *testing.T) {
+	t.Parallel()
+	defer func() {
+		if cause := recover(); cause != nil {
+			t.Error(cause)
+		}
+	}()
+	r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, v1.AdmissionService_WatchEvents_FullMethodName, nil)
+	r.Header.Set("Content-Type", "application/connect+proto")
+	writeError(goneCaller{httptest.NewRecorder()}, r, status.Error(codes.Canceled, "gone"))
 }

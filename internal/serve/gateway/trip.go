@@ -30,6 +30,7 @@ type trip struct {
 	party  *party
 	link   *link
 	dialed bool // The link was opened for it.
+	brief  bool // It is a probe.
 	held   int64
 }
 
@@ -43,7 +44,9 @@ func (t *trip) begin(bytes int) (err error) {
 	if t.g.TLS != nil && strings.HasPrefix(t.node.URL, "http:") {
 		return status.Errorf(codes.PermissionDenied, "%s is on loopback and checks no token, so a gateway that serves TLS passes it nothing", t.node.ID)
 	}
-	t.party = t.g.parties.of(t.authorization)
+	if t.party = t.g.parties.of(t.authorization); t.brief && t.party == t.g.parties.strangers {
+		t.party = t.g.parties.vetting
+	}
 	if t.link, t.dialed, err = t.g.links.to(t.node, t.party); err != nil {
 		return err
 	}
@@ -111,7 +114,7 @@ func (t *trip) head(fields uplink.Fields, method, target string) uplink.Fields {
 		{Name: ":path", Value: target},
 	}...)
 	if t.authorization != "" { // Callers who share a connection must not learn each other's tokens from its compression.
-		fields = append(fields, uplink.Field{Name: "authorization", Value: t.authorization, Sensitive: t.party == t.g.parties.strangers})
+		fields = append(fields, uplink.Field{Name: "authorization", Value: t.authorization, Sensitive: !t.g.parties.isProven(t.party)})
 	}
 	return t.appendRoute(fields)
 }
@@ -131,7 +134,7 @@ func (t *trip) exchange(ctx context.Context, path string, head uplink.Fields, bo
 // learn takes what a node's answer says of the token and the topology. It returns an error to send in its place, if any.
 func (t *trip) learn(path string, response uplink.Response) error {
 	switch err := statusOf(response); {
-	case err == nil && t.party == t.g.parties.strangers && strings.HasPrefix(path, "/headroom.v1.") && showsStatus(response):
+	case err == nil && !t.g.parties.isProven(t.party) && strings.HasPrefix(path, "/headroom.v1.") && showsStatus(response):
 		t.g.parties.prove(t.authorization)
 	case status.Code(err) == codes.Unavailable && !strings.HasPrefix(path, admissionPrefix):
 		t.g.speaker.Add(1) // The node may be cut off, and another may do better.

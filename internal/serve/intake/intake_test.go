@@ -93,9 +93,11 @@ func closed(c *Conn) bool { return errors.Is(c.SetDeadline(time.Time{}), net.Err
 
 func TestANewConnectionTakesThePlaceOfTheOneIdleLongest(t *testing.T) {
 	l, dial := listen(t, 3)
+	callers := partyAmong(0)
 	accept := func() *Conn {
 		dial()
 		c := must(l.Accept())
+		c.Join(callers)
 		t.Cleanup(func() { _ = c.Close() })
 		return c
 	}
@@ -117,6 +119,7 @@ func TestAConnectionWaitsWhileAllOthersAreWorking(t *testing.T) {
 	dial()
 	first := must(l.Accept())
 	defer first.Close()
+	first.Join(partyAmong(0))
 	first.BeginWork()
 	first.idleSince.Add(-int64(time.Hour))
 	dial()

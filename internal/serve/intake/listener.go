@@ -33,7 +33,8 @@ const (
 // Listener keeps a limited number of connections open. When there is no place for a new one, it closes
 // the one that has been idle longest. A connection is idle while the edge is doing no work for it, so
 // one that has sent only part of a request is idle too. While there are tenants, only the party
-// that has the most connections gives one up, which is its newest if none is idle.
+// that has the most connections gives one up, which is its newest if none is idle. Before all that, strangers who
+// have more than their share give up their oldest, whatever it is doing.
 type Listener struct {
 	inner     net.Listener
 	limit     int
@@ -141,6 +142,13 @@ func (l *Listener) place(c *Conn) (placed bool, idlest *Conn, _ error) {
 const sampled = 64
 
 func (l *Listener) leastNeeded(now time.Duration) *Conn {
+	if strangers := l.parties[l.strangers]; strangers.Len() > l.limit/strangersPlaces {
+		if oldest := strangers.Front().Value.(*Conn); now-oldest.opened >= l.evictAfter() {
+			return oldest
+		} else if l.largest() == l.strangers {
+			return nil
+		}
+	}
 	if !l.strangers.hasRivals() {
 		return l.idlest(now, len(l.open), func(*Conn) bool { return true })
 	}

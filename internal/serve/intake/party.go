@@ -27,6 +27,15 @@ func NewParty(memory *Pool, log *slog.Logger) *Party {
 	return p
 }
 
+// Callers who have shown no token may keep these fractions of the memory and of the places from the others.
+const (
+	strangersMemory = 2
+	strangersPlaces = 8
+)
+
+// ForStrangers makes it the party of those who have shown no token. It must come before the first use.
+func (p *Party) ForStrangers() { p.Memory.most = p.Memory.pool.Limit / strangersMemory }
+
 // hasRivals reports whether there are tenants. Otherwise all callers are the operator's own.
 func (p *Party) hasRivals() bool { return p.Memory.pool.Tenants() > 0 }
 

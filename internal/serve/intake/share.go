@@ -23,6 +23,7 @@ type Pool struct {
 // Share is what one party holds of a pool. It is safe for concurrent use.
 type Share struct {
 	pool  *Pool
+	most  int64 // If this is set, the party may not pass it however much is free.
 	held  atomic.Int64
 	line  Line
 	freed chan struct{}
@@ -64,7 +65,10 @@ func (s *Share) Fits(n int64) bool {
 func (s *Share) mayPass(amount, held int64) bool {
 	p := s.pool
 	free, tenants := p.Limit-(p.total.Load()-held)-amount, int64(p.Tenants())
-	if tenants == 0 {
+	switch {
+	case s.most > 0 && amount >= s.most:
+		return false
+	case tenants == 0:
 		return free > 0
 	}
 	return fair.Allows(int(amount), int(free)) || amount*floorShare*(tenants+1) < p.Limit

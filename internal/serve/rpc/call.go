@@ -45,6 +45,7 @@ type Call struct {
 	consumed  int    // This many of them may be given back.
 	expected  int64  // These bytes are to come, if the request gave its length. Otherwise it is negative.
 	headBytes int    // It keeps this much of the request's headers.
+	taken     int    // Its handler has been given so many bytes, once decompressed, and may still hold them.
 	counted   int    // This is its part of the connection's holding.
 	stalls    int    // It was waiting for its client at this many looks in a row.
 
@@ -133,6 +134,7 @@ func (c *Call) push() {
 			if own > 0 && c.starving == nil {
 				c.starving = conn.starved.PushBack(c)
 			}
+			c.tighten()
 			return
 		}
 		c.credit, conn.peerWindow = c.credit-n, conn.peerWindow-n

@@ -88,6 +88,29 @@ func (c *conn) endStalled() {
 	}
 }
 
+// take counts a message that the handler is about to be given, in place of any before it. A few compressed bytes can stand for a large one.
+func (c *Call) take(bytes int) error {
+	if c.bulk {
+		return nil
+	}
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	c.taken = bytes
+	c.recount()
+	if !c.zipped {
+		return nil // It was checked as it came.
+	}
+	return c.conn.held.Check()
+}
+
+// tighten keeps a small response that has to wait from tying up a large buffer of the pool.
+func (c *Call) tighten() {
+	if roomy := c.pending; roomy.Cap() > 2*c.queued+callBytes {
+		c.pending = bytes.NewBuffer(bytes.Clone(roomy.Bytes()))
+		freeBuffer(roomy)
+	}
+}
+
 // recount must follow any change in what a call holds.
 func (c *Call) recount() {
 	n := 0
@@ -101,7 +124,7 @@ func (c *Call) recount() {
 		}
 	}
 	if c.running && !c.bulk {
-		n += handlerBytes
+		n += handlerBytes + c.taken
 	}
 	c.conn.hold(n - c.counted)
 	c.counted = n

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -67,8 +68,12 @@ func (s *Stream) unread() []byte {
 }
 
 func (s *Stream) arrive(b []byte) {
-	if s.inbox == nil {
+	switch {
+	case s.inbox != nil:
+	case s.call.bulk:
 		s.inbox = newBuffer()
+	default: // Only its contents are counted, and one from the pool may be of any size.
+		s.inbox = new(bytes.Buffer)
 	}
 	s.inbox.Write(b)
 	s.arrivals.add(len(b), time.Now())
@@ -76,7 +81,9 @@ func (s *Stream) arrive(b []byte) {
 }
 
 func (s *Stream) dropInbox() {
-	freeBuffer(s.inbox)
+	if s.call.bulk {
+		freeBuffer(s.inbox)
+	}
 	s.inbox = nil
 }
 
@@ -85,6 +92,23 @@ func (s *Stream) end() {
 	s.dropInbox()
 	s.arrived.Broadcast()
 	s.sent.Broadcast()
+	s.call.conn.room.Broadcast()
+}
+
+// CutOff ends a call at once, even if its handler is waiting for the client. The client learns the status if nothing
+// is in the way. It reports false if the context is not that of one of this package's streams.
+func CutOff(ctx context.Context, outcome error) bool {
+	s, ok := ctx.Value(streamKey{}).(*Stream)
+	if !ok {
+		return false
+	}
+	call := s.call
+	call.conn.locked(func() {
+		if call.finish(outcome); !call.gone {
+			call.conn.reset(call.id, http2.ErrCodeCancel)
+		}
+	})
+	return true
 }
 
 // Context ends with the call.
@@ -97,29 +121,38 @@ func (s *Stream) Authorization() string { return s.authorization }
 // gather bytes. They are valid only during take. It returns io.EOF after the last message, and
 // stops at take's first error.
 func (s *Stream) Receive(gather int, take func(message []byte) error) error {
-	messages := newBuffer()
-	defer freeBuffer(messages)
 	if s.call.zipped {
 		gather = 0 // A few bytes could stand for any number of full batches.
 	}
-	err := s.next(gather, messages)
+	messages, err := s.next(gather)
+	if err != nil {
+		return err
+	}
+	defer freeBuffer(messages)
 	for b := messages.Bytes(); len(b) > 0 && err == nil; {
 		message, _ := s.call.conn.server.firstMessage(b) // next has checked it.
 		b = b[len(message):]
 		if message, err = s.call.unpack(message); err == nil {
+			err = s.call.take(len(message))
+		}
+		if err == nil {
 			err = take(message)
 		}
 	}
 	return err
 }
 
-// next copies whole messages out, so that they can be decoded without the lock.
-func (s *Stream) next(gather int, into *bytes.Buffer) error {
-	return s.read(func(b []byte) (int, error) {
+// next copies whole messages out, so that they can be decoded without the lock. It holds no buffer while it waits.
+func (s *Stream) next(gather int) (messages *bytes.Buffer, _ error) {
+	err := s.read(func(b []byte) (int, error) {
 		n, err := s.call.conn.server.wholeMessages(b, gather)
-		into.Write(b[:n])
+		if n > 0 {
+			messages = newBuffer()
+			messages.Write(b[:n])
+		}
 		return n, err
 	})
+	return messages, err
 }
 
 // read shows take what has arrived of the request, again and again until it takes some or fails.
@@ -135,6 +168,8 @@ func (s *Stream) read(take func(unread []byte) (int, error)) error {
 			s.arrivals.read(n)
 			if call.consume(n); n == len(b) {
 				s.dropInbox()
+			} else if !call.bulk && s.inbox.Cap() > 4*s.inbox.Len()+handlerBytes { // One byte must not keep a large buffer.
+				s.inbox = bytes.NewBuffer(bytes.Clone(s.inbox.Bytes()))
 			}
 			call.recount()
 			return nil
@@ -182,9 +217,11 @@ func (s *Stream) Send(count int, message func(int) any) error {
 // whenSent waits until earlier data has gone, and then runs f under the lock, unless the call has ended.
 func (s *Stream) whenSent(f func(*Call)) error {
 	call := s.call
-	call.conn.awaitRoom()
 	call.conn.mu.Lock()
 	defer call.conn.mu.Unlock()
+	for call.conn.full.Load() && !call.gone {
+		call.conn.room.Wait()
+	}
 	for call.pending != nil {
 		s.sent.Wait()
 	}

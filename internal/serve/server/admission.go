@@ -43,7 +43,7 @@ func (a *admission) register(s *rpc.Server, r routes) {
 	servePages(a, s, r, v1.AdmissionService_ListEvents_FullMethodName, listEventsRequest, listEventsResponse)
 	serveLong(s, r, v1.AdmissionService_ListRejections_FullMethodName, pageReads, a.listRejections)
 
-	s.RegisterQuick(v1.AdmissionService_Batch_FullMethodName, begun(a.quickBatch))
+	s.RegisterQuick(v1.AdmissionService_Batch_FullMethodName, a.guard.confirming(begun(a.quickBatch)))
 	forClients(r, v1.AdmissionService_Batch_FullMethodName, a.connectBatch, encodedOptions)
 
 	s.RegisterStream(v1.AdmissionService_BatchStream_FullMethodName, func(s *rpc.Stream) error {
@@ -70,7 +70,7 @@ func serveOperation[Q, A any](a *admission, s *rpc.Server, r routes, name string
 	if name == v1.AdmissionService_Modify_FullMethodName {
 		serve = begun(serve)
 	}
-	s.RegisterQuick(name, serve)
+	s.RegisterQuick(name, a.guard.confirming(serve))
 	forClients(r, name, blocking(a, convert, respond), options)
 	r.shortcuts.methods[name] = newShortcut(a, name, convert, respond)
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,8 +15,10 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"headroom/internal/serve/intake"
+	"headroom/internal/serve/rpc"
 )
 
 // This file holds a request's body to a known type and a limited size, before Connect reads it.
@@ -103,4 +106,28 @@ func (b *countedBody) Read(p []byte) (int, error) {
 	b.read += n
 	b.count(b.read)
 	return n, cmp.Or(b.err, err)
+}
+
+type bodyKey struct{}
+
+// followUnpacking lets countUnpacked find the body of a request that may be compressed.
+func (b *countedBody) followUnpacking(r *http.Request) *http.Request {
+	if r.Header["Content-Encoding"] == nil && r.Header["Grpc-Encoding"] == nil {
+		return r
+	}
+	return r.WithContext(context.WithValue(r.Context(), bodyKey{}, b))
+}
+
+// countUnpacked counts a compressed request at the size that it has turned out to have.
+func countUnpacked(ctx context.Context, request any) error {
+	b, compressed := ctx.Value(bodyKey{}).(*countedBody)
+	if !compressed {
+		return nil
+	}
+	if text, ok := request.(*rpc.Encoded); ok {
+		b.count(len(*text))
+	} else {
+		b.count(proto.Size(request.(proto.Message)))
+	}
+	return b.err
 }

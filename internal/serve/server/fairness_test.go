@@ -101,6 +101,21 @@ func TestATenantsPagesHoldUpNoOthers(t *testing.T) {
 	must(f.as("b-0").List(t.Context(), &v1.ListRequest{}))
 }
 
+func TestATenantsWatchersReadOnlyAFewPagesAtOnce(t *testing.T) {
+	f := start(t, Config{}).withTenants()
+	f.node.stall()
+	for n := range 50 {
+		must(f.loud(n).WatchEvents(t.Context(), &v1.ListEventsRequest{PageSize: uint32(100 + n)}))
+	}
+	f.node.await(6)
+	time.Sleep(100 * time.Millisecond) // Watchers that did not hold back would read theirs meanwhile.
+	f.node.locked(func() { f.node.stalled = false })
+	if held := len(f.node.await(0)); held != 6 {
+		t.Fatalf("the flood is reading %d pages", held)
+	}
+	must(must(f.as("b-0").WatchEvents(t.Context(), &v1.ListEventsRequest{})).Recv())
+}
+
 func TestATenantsUnfinishedRequestsGetNoOthersRefused(t *testing.T) {
 	const size = 200_000
 	const clients = 2 * maxHeldBytes / (bodyWeight * size)

@@ -98,10 +98,7 @@ func newGuard(c *Config, parties *parties) *guard {
 	return g
 }
 
-func (g *guard) identify(token string, need plan.Role) *caller {
-	if token == "" {
-		return &g.stranger
-	}
+func (g *guard) currentKeyring() *keyring {
 	k := g.keyring.Load()
 	if p := g.plan(); k.plan != p {
 		k = &keyring{p, map[pki.Digest]*caller{}}
@@ -110,7 +107,14 @@ func (g *guard) identify(token string, need plan.Role) *caller {
 		}
 		g.keyring.Store(k)
 	}
-	digest := pki.DigestOf(token)
+	return k
+}
+
+func (g *guard) identify(token string, need plan.Role) *caller {
+	if token == "" {
+		return &g.stranger
+	}
+	k, digest := g.currentKeyring(), pki.DigestOf(token)
 	if who := k.callers[digest]; who != nil {
 		return who
 	}

@@ -32,12 +32,14 @@ const (
 type health struct {
 	healthpb.UnimplementedHealthServer
 	backend  Backend
+	guard    *guard
 	stopping context.Context
 
-	watchers atomic.Int32
-	mu       sync.Mutex
-	looked   time.Time
-	seen     healthpb.HealthCheckResponse_ServingStatus
+	watchers, strangers atomic.Int32 // Those without a token are counted apart, so that they shut nobody else out.
+
+	mu     sync.Mutex
+	looked time.Time
+	seen   healthpb.HealthCheckResponse_ServingStatus
 }
 
 func isProbe(r *http.Request) bool {
@@ -98,8 +100,15 @@ func (h *health) List(context.Context, *healthpb.HealthListRequest) (*healthpb.H
 }
 
 func (h *health) Watch(r *healthpb.HealthCheckRequest, stream healthpb.Health_WatchServer) error {
-	defer h.watchers.Add(-1)
-	if h.watchers.Add(1) > maxHealthWatchers {
+	watchers := &h.watchers
+	if callerOf(stream.Context()) == &h.guard.stranger {
+		watchers = &h.strangers
+	} else {
+		_, ended := h.guard.untilRevoked(stream.Context())
+		defer ended()
+	}
+	defer watchers.Add(-1)
+	if watchers.Add(1) > maxHealthWatchers {
 		return status.Errorf(codes.ResourceExhausted, "the edge has %d watchers of its health, which is the limit", maxHealthWatchers)
 	}
 	known, last := isKnownService(r.Service), healthpb.HealthCheckResponse_UNKNOWN

@@ -18,8 +18,9 @@ import (
 const (
 	maxLoad        = 16384
 	maxReleaseLoad = 2 * maxLoad
-	callLoad       = 7  // A call's own state takes as much memory as this many operations.
-	pageShare      = 16 // This many items of a page take the memory of one operation.
+	callLoad       = 7   // A call's own state takes as much memory as this many operations.
+	pageShare      = 16  // This many items of a page take the memory of one operation.
+	operationBytes = 512 // So do this many bytes in a request's lists.
 
 	// Calls that wait for quota or events are counted apart, so that they cannot get any other refused. Past this
 	// limit they lose their wait.
@@ -98,7 +99,7 @@ func (p *pendingCall) begin(requests []call.Request) {
 	a := p.service
 	p.load = callLoad
 	for i := range requests {
-		p.load += int64(max(1, len(requests[i].Parts)) + requests[i].Limit/pageShare)
+		p.load += int64(max(1, len(requests[i].Parts)) + requests[i].Limit/pageShare + listedBytes(&requests[i])/operationBytes)
 		p.mayWait = p.mayWait || requests[i].Wait > 0
 	}
 	if p.mayWait && !p.roomToWait() {
@@ -117,6 +118,27 @@ func (p *pendingCall) begin(requests []call.Request) {
 	}
 	p.conn.BeginWork()
 	p.started = time.Now()
+}
+
+// listedBytes is the memory that a request's lists take. That can be a hundred times a plain request's.
+func listedBytes(r *call.Request) int {
+	n := namesBytes(r.Links...) + namesBytes(r.PathLinks...)
+	for i := range r.Options {
+		o := &r.Options[i]
+		n += namesBytes(o.Path, o.Group) + namesBytes(o.Links...)
+	}
+	for i := range r.Parts {
+		n += listedBytes(&r.Parts[i])
+	}
+	return n
+}
+
+func namesBytes(names ...string) (n int) {
+	const stringBytes = 16
+	for _, name := range names {
+		n += stringBytes + len(name)
+	}
+	return n
 }
 
 func (p *pendingCall) roomToWait() bool { return p.party.waitingLoad.Fits(p.load) }

@@ -22,7 +22,8 @@ import (
 type readKind int
 
 const (
-	pageReads readKind = iota
+	pageReads  readKind = iota
+	watchReads          // These are by watchers that are behind.
 	directoryReads
 	clusterReads
 	linkReads
@@ -34,6 +35,7 @@ const (
 // holding nothing, so no number of them can use up the load that admits need.
 var readsAtOnce = [readKinds]int64{
 	pageReads:      8,
+	watchReads:     8,
 	directoryReads: 2,
 	clusterReads:   2, // Each answer takes megabytes in a large fleet.
 	linkReads:      8,
@@ -171,6 +173,9 @@ func serveReaders[Q any](s *rpc.Server, r routes, name string, kind readKind, an
 		}
 		defer party.places[kind].Add(-1)
 		party.readers.pause()
+		if err := r.guard.confirm(ctx); err != nil {
+			return nil, err
+		}
 		return answer(ctx, m, header)
 	}
 	s.RegisterUnary(name, func(stream *rpc.Stream) error {

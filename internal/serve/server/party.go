@@ -15,7 +15,7 @@ import (
 type party struct {
 	*intake.Party
 	load, waitingLoad, streamLoad *intake.Share // See maxLoad, maxWaitingLoad and maxStreamLoad.
-	streams                       *intake.Share
+	streams, reflections          *intake.Share
 	places                        [readKinds]*intake.Share // See readsAtOnce.
 	waitsDropped                  intake.SparseLog
 
@@ -38,10 +38,10 @@ func (p *party) submit(node Backend, requests []call.Request, to Answerer) {
 type parties struct {
 	strangers, operators *party
 
-	memory, load, waitingLoad, streamLoad, streams *intake.Pool
-	places                                         [readKinds]*intake.Pool
-	background                                     *background
-	log                                            *slog.Logger
+	memory, load, waitingLoad, streamLoad, streams, reflections *intake.Pool
+	places                                                      [readKinds]*intake.Pool
+	background                                                  *background
+	log                                                         *slog.Logger
 
 	mu      sync.Mutex
 	tenants map[unit.Tenant]*party
@@ -53,19 +53,20 @@ func newParties(c *Config, l limits, b *background) *parties {
 	}
 	ps := &parties{
 		memory: pool(2 * l.heldBytes), load: pool(maxReleaseLoad), waitingLoad: pool(maxWaitingLoad), streamLoad: pool(maxStreamLoad),
-		streams: pool(int64(l.streams)), background: b, log: c.Log, tenants: map[unit.Tenant]*party{},
+		streams: pool(int64(l.streams)), reflections: pool(int64(l.streams)), background: b, log: c.Log, tenants: map[unit.Tenant]*party{},
 	}
 	for kind, limit := range readsAtOnce {
 		ps.places[kind] = pool(limit)
 	}
 	ps.strangers, ps.operators = ps.newParty(c.Log), ps.newParty(c.Log)
+	ps.strangers.ForStrangers()
 	return ps
 }
 
 func (ps *parties) newParty(log *slog.Logger) *party {
 	p := &party{
 		Party: intake.NewParty(ps.memory, log), load: ps.load.NewShare(), waitingLoad: ps.waitingLoad.NewShare(),
-		streamLoad: ps.streamLoad.NewShare(), streams: ps.streams.NewShare(), readers: ps.background.newReaders(),
+		streamLoad: ps.streamLoad.NewShare(), streams: ps.streams.NewShare(), reflections: ps.reflections.NewShare(), readers: ps.background.newReaders(),
 	}
 	for kind, pool := range ps.places {
 		p.places[kind] = pool.NewShare()

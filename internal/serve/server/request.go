@@ -26,29 +26,38 @@ type converter[Q any] = func(*call.Request, *Q) flaw
 // sized checks a request's text and lists, before the edge stores them or quotes them in an error. The
 // generated decoder does not check that text is UTF-8, and one bad string would break List for other clients.
 func sized(r *call.Request) flaw {
-	found := cmp.Or(checkText("id", r.ID, call.MaxIDBytes), checkText("owner", r.Owner, call.MaxOwnerBytes), checkChoice(r.Links, r.Group),
-		checkChoice(r.PathLinks, ""), checkText("tenant", string(r.Tenant), call.MaxTenantBytes))
+	found := cmp.Or(checkText("id", r.ID, call.MaxIDBytes), checkText("owner", r.Owner, call.MaxOwnerBytes), checkChoice(r.Path, r.Links, r.Group),
+		checkChoice("", r.PathLinks, ""), checkLength("class", r.Class, call.MaxNameBytes), checkText("tenant", string(r.Tenant), call.MaxTenantBytes))
 	for _, o := range r.Options {
-		found = cmp.Or(found, checkChoice(o.Links, o.Group))
+		found = cmp.Or(found, checkChoice(o.Path, o.Links, o.Group))
 	}
 	return found
 }
 
-func checkChoice(links []string, group string) flaw {
+func checkChoice(path string, links []string, group string) flaw {
 	if len(links) > call.MaxLinks {
 		return flaw(fmt.Sprintf("%d links are given; the limit is %d", len(links), call.MaxLinks))
 	}
-	return checkText("group", group, call.MaxGroupBytes)
+	for _, link := range links {
+		if found := checkLength("a link's id", link, call.MaxNameBytes); found != "" {
+			return found
+		}
+	}
+	return cmp.Or(checkLength("path", path, call.MaxNameBytes), checkText("group", group, call.MaxGroupBytes))
+}
+
+func checkLength(name, text string, limit int) flaw {
+	if len(text) > limit {
+		return flaw(fmt.Sprintf("%s is %d bytes long; the limit is %d", name, len(text), limit))
+	}
+	return ""
 }
 
 func checkText(name, text string, limit int) flaw {
-	switch {
-	case len(text) > limit:
-		return flaw(fmt.Sprintf("%s is %d bytes long; the limit is %d", name, len(text), limit))
-	case !utf8.ValidString(text):
+	if len(text) <= limit && !utf8.ValidString(text) {
 		return flaw(name + " is not UTF-8")
 	}
-	return ""
+	return checkLength(name, text, limit)
 }
 
 // withChoices adds what Reserve and Modify have in common.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -39,7 +40,12 @@ func (r routes) health(h *health) {
 
 // forClients adds a method of AdmissionService or StatusService.
 func forClients[Q, A any](routes routes, name string, method func(context.Context, *Q) (*A, error), codecs connect.HandlerOption) {
-	handler := unary(name, method, api.MaxMessageBytes, codecs)
+	handler := unary(name, working(func(ctx context.Context, request *Q) (*A, error) {
+		if err := cmp.Or(routes.guard.confirm(ctx), countUnpacked(ctx, request)); err != nil {
+			return nil, err
+		}
+		return method(ctx, request)
+	}), api.MaxMessageBytes, codecs)
 	routes.post(name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		awaitTurn(r.Context(), name)
 		body := &countedBody{ReadCloser: r.Body, held: intake.Holding{Memory: func() *intake.Memory { return &callerOf(r.Context()).party.Memory }}}
@@ -47,14 +53,21 @@ func forClients[Q, A any](routes routes, name string, method func(context.Contex
 		if r.Body = body; r.ContentLength <= api.MaxMessageBytes {
 			body.count(int(r.ContentLength))
 		}
-		handler.ServeHTTP(w, r)
+		handler.ServeHTTP(w, body.followUnpacking(r))
 	}))
 }
 
 // forAdmin adds a method of AdminService. Its bodies are not counted, since a plan can be larger than any
 // client's share, and only an operator can send one.
 func forAdmin[Q, A any](routes routes, o *operator.Service, name string, method func(context.Context, *Q) (*A, error)) {
-	handler := unary(name, operator.Front(o, name, method), maxAdminBytes, options)
+	method = operator.Front(o, name, method)
+	handler := unary(name, working(func(ctx context.Context, request *Q) (*A, error) {
+		info, _ := connect.CallInfoForHandlerContext(ctx)
+		if err := routes.guard.recheck(ctx, name, info.RequestHeader().Get("Authorization")); err != nil { // It also knows a rescue's token.
+			return nil, err
+		}
+		return method(ctx, request)
+	}), maxAdminBytes, options)
 	routes.post(name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		handler.ServeHTTP(w, r.WithContext(operator.WithToken(r.Context(), bearerToken(r.Header.Get("Authorization")))))
 	}))
@@ -75,25 +88,29 @@ func awaitTurn(ctx context.Context, method string) {
 	}
 }
 
-var (
-	options = connect.WithHandlerOptions(
-		connect.WithCodec(message.JSON("json")),
-		connect.WithCodec(message.JSON("json; charset=utf-8")),
-		connect.WithCompressMinBytes(math.MaxInt), // Compressing responses would take the one core from admissions.
-	)
-	errorWriter = connect.NewErrorWriter(options)
+var options = connect.WithHandlerOptions(
+	connect.WithCodec(message.JSON("json")),
+	connect.WithCodec(message.JSON("json; charset=utf-8")),
+	connect.WithCompressMinBytes(math.MaxInt), // Compressing responses would take the one core from admissions.
 )
+
+// working keeps a call's connection from being closed to make room.
+func working[Q, A any](method func(context.Context, *Q) (*A, error)) func(context.Context, *Q) (*A, error) {
+	return func(ctx context.Context, request *Q) (*A, error) {
+		conn := intake.FromContext(ctx)
+		conn.BeginWork()
+		defer conn.EndWork()
+		return method(ctx, request)
+	}
+}
 
 func unary[Q, A any](name string, method func(context.Context, *Q) (*A, error), maxBytes int, codecs connect.HandlerOption) http.Handler {
 	handler := connect.NewUnaryHandlerSimple(name,
 		func(ctx context.Context, request *Q) (*A, error) {
-			conn := intake.FromContext(ctx)
-			conn.BeginWork()
-			defer conn.EndWork()
 			answer, err := method(ctx, request)
 			return answer, connectError(err)
 		},
-		codecs, connect.WithReadMaxBytes(maxBytes),
+		codecs, rpc.ReadLimit(maxBytes),
 	)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if acceptType(w, r, unaryTypes, "send the header Content-Type: application/json") && limitBody(w, r, maxBytes) {
@@ -142,7 +159,7 @@ func connectBatchStream(a *admission) http.Handler {
 		func(ctx context.Context, s *connect.BidiStream[rpc.Encoded, rpc.Encoded]) error {
 			return connectError(a.serveStream(connectStream{s, ctx}))
 		},
-		encodedOptions, connect.WithReadMaxBytes(api.MaxMessageBytes),
+		encodedOptions, rpc.ReadLimit(api.MaxMessageBytes),
 	)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.ProtoMajor < 2 {
@@ -158,7 +175,7 @@ func connectWatch(a *admission) http.Handler {
 		func(ctx context.Context, r *connect.Request[v1.ListEventsRequest], s *connect.ServerStream[rpc.Encoded]) error {
 			return connectError(a.watchEvents(ctx, r.Header(), r.Msg, s.Send))
 		},
-		encodedOptions, connect.WithReadMaxBytes(maxProbeBytes),
+		encodedOptions, rpc.ReadLimit(maxProbeBytes),
 	), "ListEvents")
 }
 
@@ -182,5 +199,5 @@ func connectError(err error) error {
 }
 
 func refuse(w http.ResponseWriter, r *http.Request, err error) {
-	_ = errorWriter.Write(w, r, connectError(err)) // It fails only if the caller has gone.
+	message.WriteError(w, r, connectError(err))
 }

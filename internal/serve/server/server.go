@@ -89,7 +89,7 @@ func New(c Config) (*Server, error) {
 	admission := &admission{backend: c.Backend, guard: guard, calls: registry.Calls, stopping: s.stopping, background: background}
 	admission.longestHold = cmp.Or(c.longestHold, longestHold)
 	admission.rejections = newRejections(limits.rejections)
-	health := &health{backend: c.Backend, stopping: s.stopping}
+	health := &health{backend: c.Backend, guard: guard, stopping: s.stopping}
 	routes := routes{http.NewServeMux(), guard, shortcuts{guard, map[string]shortcut{}}}
 	web := inStints(guard.againstBrowsers(routes.mux))
 
@@ -117,7 +117,7 @@ func New(c Config) (*Server, error) {
 	})
 
 	healthpb.RegisterHealthServer(s.http2, health)
-	reflection.Register(s.http2)
+	reflection.Register(reflector{s.http2, guard})
 	admission.register(s.http2, routes)
 	routes.operator(s.http2, s.operator)
 	routes.directory(s.http2, c.Backend, parties.operators.readers)

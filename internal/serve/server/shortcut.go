@@ -104,7 +104,7 @@ func quickShortcut[Q, A any](a *admission, convert converter[Q], respond func(*c
 	const usualBytes = 320 // An admit takes about this many.
 	return func(c *rpc.Call, body []byte) bool {
 		m := new(Q)
-		if message.JSON("").Unmarshal(body, m) != nil {
+		if a.guard.confirm(c.Context()) != nil || message.JSON("").Unmarshal(body, m) != nil {
 			return false
 		}
 		a.submit(c.Context(), newSingle(convert, m), func(answer *call.Answer) {

@@ -59,6 +59,9 @@ func (s *single) Waits(int) { s.setAside() }
 
 // await is submit for a caller that has a goroutine of its own. Any outcome after Rejected is an error.
 func (a *admission) await(ctx context.Context, s *single) (*call.Answer, error) {
+	if err := a.guard.confirm(ctx); err != nil {
+		return nil, err
+	}
 	answer, answered := new(call.Answer), make(chan struct{})
 	a.submit(ctx, s, func(given *call.Answer) {
 		*answer = *given

@@ -30,16 +30,25 @@ const (
 	heavyGroup = 128
 )
 
-// openStream counts a stream, and keeps its connection's place, until the function that it returns is called.
-func openStream(ctx context.Context) (end func(), _ error) {
+func takeStream(places *intake.Share) error {
+	if taken := places.Take(1); !taken {
+		return status.Errorf(codes.ResourceExhausted, "the edge has its limit of %d streams open for this caller", places.Held())
+	}
+	return nil
+}
+
+// openStream counts a stream, and keeps its connection's place, until end is called. Its context is that of untilRevoked.
+func (a *admission) openStream(ctx context.Context) (_ context.Context, end func(), _ error) {
 	streams := callerOf(ctx).party.streams
-	if taken := streams.Take(1); !taken {
-		return nil, status.Errorf(codes.ResourceExhausted, "the edge has its limit of %d streams open for this caller", streams.Held())
+	if err := takeStream(streams); err != nil {
+		return nil, nil, err
 	}
 	rpc.Place(ctx)
 	conn := intake.FromContext(ctx)
 	conn.BeginWork()
-	return func() {
+	ctx, ended := a.guard.untilRevoked(ctx)
+	return ctx, func() {
+		ended()
 		conn.EndWork()
 		streams.Add(-1)
 	}, nil
@@ -102,13 +111,14 @@ type streamPlace struct {
 func weight(operations int) int64 { return int64(operations + callLoad) }
 
 func (a *admission) serveStream(stream batchStream) error {
-	end, err := openStream(stream.Context())
+	allowed, end, err := a.openStream(stream.Context())
 	if err != nil {
 		return err
 	}
 	defer end()
 	p := &pipeline{service: a, id: call.StreamID(a.streamsEver.Add(1)), stream: stream, work: make(chan struct{}, 1), room: make(chan struct{}, 1)}
 	p.load, p.done = callerOf(stream.Context()).party.streamLoad, p.answered
+	defer context.AfterFunc(allowed, func() { p.end(context.Cause(allowed)) })()
 	go p.read() // It ends with the stream's context at the latest, which ends when this returns.
 	if err := p.write(); !errors.Is(err, io.EOF) {
 		return err
