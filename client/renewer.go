@@ -363,11 +363,14 @@ func (n *renewer) take(s *Session, sent time.Time, result *v1.Result) {
 		err = errors.New("the edge neither admitted nor rejected")
 	}
 	ended := status.Code(err) == codes.NotFound || status.Code(err) == codes.DataLoss && s.renewal.step == reserveAgain
-	pause := s.settle(sent, shown, err)
 	if ended {
+		if n.timeTo(s.renewal.until) <= 0 { // The answer has overtaken the expiry's timer, and must not hide why no renewal came in time.
+			err = cmp.Or(s.renewal.failure, err)
+		}
 		s.lose(err)
 		return
 	}
+	pause := s.settle(sent, shown, err)
 	if s.renewal.outdated {
 		pause = 0
 	}

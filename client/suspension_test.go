@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,6 +55,44 @@ func TestASessionRenewsAtOnceAfterASuspensionThatItCanOutlast(t *testing.T) {
 		}
 		if time.Sleep(3 * sessionTTL); s.Err() != nil {
 			t.Error(s.Err())
+		}
+	})
+}
+
+// overtaking rejects one renewal. Before it answers the next, the expiry passes while the client's timers stand still.
+type overtaking struct {
+	*keeper
+	suspend  func(time.Duration)
+	rejected atomic.Bool
+}
+
+func (o *overtaking) Extend(ctx context.Context, r *v1.ExtendRequest) (*v1.ExtendResponse, error) {
+	if before := o.rejected.Swap(true); !before {
+		return &v1.ExtendResponse{Result: &v1.ExtendResponse_Rejected{Rejected: rejection(v1.Reason_REASON_LINK_FULL, time.Second)}}, nil
+	}
+	o.with(func() {
+		o.skew = sessionTTL
+		o.suspend(sessionTTL)
+	})
+	return o.keeper.Extend(ctx, r)
+}
+
+func (o *overtaking) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResponse, error) {
+	return applyBatch(ctx, o, batch), nil
+}
+
+func TestARefusedSessionTellsWhyThoughItsLastTryCameTooLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := &overtaking{keeper: new(keeper)}
+		c := connectInBubble(t, o)
+		o.with(func() { o.suspend = c.Suspendable() })
+		s, err := c.StartSession(t.Context(), &v1.ReserveRequest{Id: "r1", Path: "p", Kbps: 8000, Ttl: durationpb.New(sessionTTL)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		<-s.Done()
+		if rejected, ok := errors.AsType[*client.RejectedError](s.Err()); !ok || rejected.Reason != v1.Reason_REASON_LINK_FULL {
+			t.Errorf("it has ended with %v", s.Err())
 		}
 	})
 }
