@@ -222,7 +222,7 @@ func (c *Cluster) Stop() error {
 		errs = append(errs, c.control.Close(), c.unpublish())
 	}
 	ids := slices.Collect(maps.Keys(c.processes))
-	c.endAll(ids, (*process).letGo)
+	awaitExits(c.tellAll(ids, (*process).letGo))
 	// An edge that has closed its log needs no mark, which would take memory until the next reboot.
 	errs = append(errs, c.endBoots(slices.DeleteFunc(ids, func(id unit.NodeID) bool { return !c.processes[id].cmd.ProcessState.Success() })))
 	c.ports.release()

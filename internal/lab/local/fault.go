@@ -32,17 +32,31 @@ func (c *Cluster) Fault(ctx context.Context, event workload.Event) error {
 	if event.Action == workload.Shift {
 		return nil
 	}
+	return c.strike(ctx, event, func() ([]unit.NodeID, error) {
+		if event.Action.OnLink() {
+			return nil, nil
+		}
+		return c.resolve(event.Target)
+	})
+}
+
+// strike makes one fault at a time. It calls targets with c.changing held.
+func (c *Cluster) strike(ctx context.Context, event workload.Event, targets func() ([]unit.NodeID, error)) error {
+	// A clean stop can wait seconds for a node that is down, so it must not hold up that node's restart.
+	var stopping []*process
+	defer func() { awaitExits(stopping) }()
 	c.changing.Lock()
 	defer c.changing.Unlock()
 	if c.stopped {
 		return errors.New("the cluster has stopped")
 	}
-	if event.Action.OnLink() {
-		return c.do(ctx, event, nil)
-	}
-	ids, err := c.resolve(event.Target)
+	ids, err := targets()
 	if err != nil {
 		return err
+	}
+	if event.Action == workload.Stop {
+		stopping = c.tellAll(ids, func(p *process) { p.end(syscall.SIGTERM) })
+		return nil
 	}
 	return c.do(ctx, event, ids)
 }
@@ -52,9 +66,6 @@ func (c *Cluster) do(ctx context.Context, event workload.Event, ids []unit.NodeI
 	switch event.Action {
 	case workload.Kill:
 		c.kill(ids)
-		return nil
-	case workload.Stop:
-		c.endAll(ids, func(p *process) { p.end(syscall.SIGTERM) })
 		return nil
 	case workload.PowerOff:
 		return c.powerOff(ctx, ids)
@@ -95,16 +106,19 @@ func (c *Cluster) resolve(target string) ([]unit.NodeID, error) {
 }
 
 func (c *Cluster) kill(ids []unit.NodeID) {
-	c.endAll(ids, func(p *process) { p.end(syscall.SIGKILL) })
+	awaitExits(c.tellAll(ids, func(p *process) { p.end(syscall.SIGKILL) }))
 }
 
-// endAll tells edges to end, kills those that take too long, and returns once all are gone.
-func (c *Cluster) endAll(ids []unit.NodeID, tell func(*process)) {
-	var ending []*process
+func (c *Cluster) tellAll(ids []unit.NodeID, tell func(*process)) (told []*process) {
 	for _, id := range ids {
 		tell(c.processes[id])
-		ending = append(ending, c.processes[id])
+		told = append(told, c.processes[id])
 	}
+	return told
+}
+
+// awaitExits kills those that take too long to end, and returns once all are gone.
+func awaitExits(ending []*process) {
 	impatient := time.AfterFunc(stopPatience, func() {
 		for _, p := range ending {
 			p.end(syscall.SIGKILL)

@@ -2,7 +2,6 @@ package local
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -107,17 +106,12 @@ func (p *Part) Start(ctx context.Context) error {
 // Fault does this machine's share of an event, and returns once that is in force. A cut has
 // a share for every machine, whichever side of it that is on.
 func (p *Part) Fault(ctx context.Context, event workload.Event) error {
-	c := p.cluster
-	c.changing.Lock()
-	defer c.changing.Unlock()
-	if c.stopped {
-		return errors.New("the edges have stopped")
-	}
-	ids := event.Edges
-	if !event.Action.OnNetwork() {
-		ids = event.Among(p.edges)
-	}
-	return c.do(ctx, event, ids)
+	return p.cluster.strike(ctx, event, func() ([]unit.NodeID, error) {
+		if event.Action.OnNetwork() {
+			return event.Edges, nil
+		}
+		return event.Among(p.edges), nil
+	})
 }
 
 // Stop ends every process, paused ones too.
