@@ -383,3 +383,17 @@ func TestAFastClockDoesNotRunAheadWhileCutOff(t *testing.T) {
 	}
 	b.expect(t, true)
 }
+
+func TestALogFromAfterAHiddenFreezeWithdrawsTrust(t *testing.T) {
+	b := newBench(0)
+	b.run(time.Second, true)
+	b.NotBefore(b.truth.Add(Tolerance / 2))
+	b.expect(t, true)
+	b.sleep(time.Second, 0)
+	b.NotBefore(b.truth)
+	b.run(time.Second/2, false)
+	b.expect(t, false)
+	b.sleep(0, time.Second)
+	b.run(time.Second, true)
+	b.expect(t, true)
+}

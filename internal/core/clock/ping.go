@@ -42,7 +42,8 @@ func (c *Clock) Poll(send func(unit.NodeID, *wire.Ping)) unit.Mono {
 	}
 	c.cursor, c.pinged = (c.cursor+1)%len(c.samples), unit.Instant{Wall: c.wall + unit.Time(c.mono), Mono: c.mono}
 	for i, s := range c.samples {
-		if c.pingAll || !c.trusted || i == c.cursor {
+		vague := c.fresh(s) && s.margin > Accuracy // A slow reply delays every expiry until it is replaced.
+		if c.pingAll || !c.trusted || i == c.cursor || vague {
 			send(s.peer, &wire.Ping{Nonce: c.nonce, Sent: c.mono})
 		}
 	}

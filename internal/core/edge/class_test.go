@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/exchange"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -118,4 +120,45 @@ func TestARejectionNamesTheNarrowestOfTheLimitsThatAreFull(t *testing.T) {
 	c.Run(time.Second)
 	rejected(t, c.ask(0, c.reserve("bare", mbps, waiting)), call.LinkFull, "main", "tv")
 	rejected(t, c.ask(0, c.reserve("bare", mbps, waiting, inClass("call"))), call.LinkFull, "main", "call")
+}
+
+// A new limit starts with a copy of the edge's quota of the link, which may be more than the whole limit.
+func TestAnEdgeNeverHoldsSlackOfANewLimitThatDrains(t *testing.T) {
+	for name, overtaken := range map[string]bool{"in order": false, "behind a later statement": true} {
+		c := newCluster(t, network{classes: "[{id: call}, {id: tv}]"})
+		edge := c.follower()
+		c.must(edge, c.reserve("bare", 600*mbps, inClass("call")))
+		var (
+			leader unit.NodeID
+			first  *wire.Statement
+			limit  unit.LinkID
+		)
+		c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			statement, is := m.(*wire.Statement)
+			if !is || to != edge {
+				return false
+			}
+			for _, l := range statement.Lines {
+				if first == nil && plan.IsLimit(l.Link) && l.Granted >= 600*mbps {
+					leader, first, limit = from, new(*statement), l.Link
+					first.Lines = slices.Clone(first.Lines)
+				}
+			}
+			return true
+		}
+		c.apply(network{classes: "[{id: call}, {id: tv, up_to: 30%}]"})
+		c.Run(time.Second)
+		c.within(5*time.Second, "the steward states the limit", func() bool { return first != nil })
+		c.Machines[edge].Do(func() {
+			if overtaken {
+				next := *first
+				next.Header, next.Lines = exchange.Header{Seq: first.Header.Seq + 1, Ack: first.Header.Ack}, nil
+				c.node(edge).Receive(leader, &next)
+			}
+			c.node(edge).Receive(leader, first)
+			if s := c.share(edge, limit); s.Quota > s.Used || !s.Full {
+				t.Errorf("%s, the statement leaves the edge with %+v", name, s)
+			}
+		})
+	}
 }

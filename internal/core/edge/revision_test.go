@@ -177,3 +177,23 @@ func TestAnOutdatedModifyLeavesARestoredReservationAsItIs(t *testing.T) {
 	}
 	c.must(0, rated(lowered, 2*mbps))
 }
+
+func TestTheLastRevisionOfARestoredLogIsNotTakenForItsTails(t *testing.T) {
+	c := newCluster(t, network{untrusted: true})
+	c.release(0, c.must(0, c.reserve("tv", 8*mbps))) // The next admit then waits for no quota.
+	c.Run(call.RevisionGrain - time.Duration(c.Time())%call.RevisionGrain)
+	last := c.must(0, c.reserve("tv", 8*mbps))
+	if c.reboot(); !c.node(0).Edge().InDoubt {
+		t.Fatal("the start is no break")
+	}
+	c.Run(time.Second)
+	c.expectParts(atomically(rated(last, 4*mbps)), call.OK)
+	c.must(0, rated(c.get(0, last.ID), 2*mbps))
+	for range 2 {
+		c.expectOutcome(rated(last, 4*mbps), call.Outdated)
+		c.expectOutcome(extending(last), call.OK)
+		c.Machines[0].Kill()
+		c.start(0)
+		c.ready(0)
+	}
+}

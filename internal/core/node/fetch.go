@@ -69,7 +69,10 @@ func (n *Node) hearOfPlan(peer unit.NodeID, theirs plan.Rank) {
 	}
 	if !p.HasAuthority(peer) {
 		n.host.EdgeNamed(theirs)
-	} else if !p.HasAuthority(n.self) { // An edge that has a machine's plan is as current as any.
+		return
+	}
+	n.host.AuthorityNamed(peer, theirs)
+	if !p.HasAuthority(n.self) { // An edge that has a machine's plan is as current as any.
 		news.until = 0
 	}
 	n.weighNews()

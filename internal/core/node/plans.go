@@ -37,7 +37,7 @@ type spreading struct {
 
 // straggler is a peer that has an older plan.
 type straggler struct {
-	has           plan.Rank
+	lacks         plan.Rank // It has lacked this since then, whatever it has gained meanwhile.
 	since, toldAt unit.Mono
 }
 
@@ -96,8 +96,8 @@ func (n *Node) comparePlans(peer unit.NodeID, theirs plan.Rank) {
 	if known && now.Sub(s.toldAt) < tellPeriod {
 		return
 	}
-	if !known || s.has != theirs {
-		s = straggler{has: theirs, since: now}
+	if !known || !s.lacks.After(theirs) {
+		s = straggler{lacks: p.Rank(), since: now}
 	}
 	s.toldAt = now
 	n.spreading.behind[peer] = s

@@ -2,9 +2,7 @@ package node
 
 import (
 	"slices"
-	"time"
 
-	"headroom/internal/core/clock"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -47,39 +45,6 @@ func (n *Node) heed(from unit.NodeID, m wire.Message) wire.Message {
 		return nil
 	}
 	return m
-}
-
-// disputePause is how long an edge that has disputed the time cannot do so again. Each dispute stops admits until another peer has answered.
-const disputePause = time.Second
-
-// disputer is an edge, and the way in which it disagrees. Only one that is ahead can show a freeze, so being behind must not use up its turn.
-type disputer struct {
-	edge  unit.NodeID
-	ahead bool
-}
-
-// dispute is the clock's two readings when an edge last disputed the time.
-type dispute struct {
-	mono unit.Mono
-	time unit.Time
-}
-
-// bars reports whether the edge must pause. It need not if the time has leapt since, which shows that it was right.
-func (d dispute) bars(mono unit.Mono, now unit.Time) bool {
-	passed := mono.Sub(d.mono)
-	return passed < disputePause && now.Sub(d.time) < passed+clock.Accuracy
-}
-
-func (n *Node) hearTime(from unit.NodeID, m *wire.Pong) {
-	disputes := min(m.Time.Sub(n.clock.Now()).Abs(), m.Time.Sub(n.wall).Abs()) > clock.Tolerance
-	if now := n.clock.Mono(); disputes && !n.Plan().HasAuthority(from) {
-		by := disputer{from, m.Time > n.clock.Now()}
-		if n.disputes[by].bars(now, n.clock.Now()) {
-			return
-		}
-		n.disputes[by] = dispute{now, n.clock.Now()}
-	}
-	n.clock.Hear(from, m)
 }
 
 // heedReport leaves out an order to end fences, unless this node has the operator's word for it.

@@ -42,10 +42,8 @@ func Relieve(nest []*Crowding) {
 		if len(over) == 0 {
 			continue
 		}
-		for _, c := range over {
-			c.beginCuts(rank)
-		}
 		tightest := slices.MinFunc(over, func(a, b *Crowding) int { return cmp.Compare(a.roomFor(rank), b.roomFor(rank)) })
+		tightest.beginCuts(rank)
 		goes := choose(tightest.Edges, rank, tightest.sums[rank].staying()-tightest.roomFor(rank))
 		for _, c := range nest {
 			c.going += min(goes, c.sums[rank].staying())

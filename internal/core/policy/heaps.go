@@ -48,10 +48,11 @@ func heapsOf(edges []Holding, rank int) (renewing, others []heap) {
 		}
 	}
 	renewing = make([]heap, 0, 2*len(edges))
-	add := func(h heap, renews bool) {
+	add := func(h heap, chosen unit.Kbps, renews bool) {
 		if last := h.edge.Relief; last != nil {
-			h.take(max(h.stays-last.Cut.keep(rank, h.size), 0))
+			chosen = last.Cut.Takes(rank, Lot{Size: h.size, Stays: h.stays})
 		}
+		h.take(min(sane(chosen), h.stays))
 		switch h.grain = max(sane(h.grain), 1); {
 		case h.stays+h.goes == 0:
 		case renews:
@@ -63,9 +64,9 @@ func heapsOf(edges []Holding, rank int) (renewing, others []heap) {
 	for i := range edges {
 		u := edges[i].Census.class(rank)
 		for _, lot := range u.Lots {
-			add(heap{edge: &edges[i], size: lot.Size, grain: lot.Size, stays: sane(lot.Stays)}, lot.Renews || lot.TTL <= renewedTTL)
+			add(heap{edge: &edges[i], size: lot.Size, grain: lot.Size, stays: sane(lot.Stays)}, lot.Chosen, lot.Renews || lot.TTL <= renewedTTL)
 		}
-		add(heap{edge: &edges[i], size: looseSize, grain: u.Grain, stays: u.loose()}, u.Renews)
+		add(heap{edge: &edges[i], size: looseSize, grain: u.Grain, stays: u.loose()}, 0, u.Renews)
 	}
 	for _, heaps := range [][]heap{renewing, others} {
 		slices.SortFunc(heaps, func(a, b heap) int { return cmp.Compare(b.grain, a.grain) })

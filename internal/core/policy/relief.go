@@ -33,6 +33,7 @@ type Lot struct {
 	Stays  unit.Kbps     `pb:"2" since:"6"` // Those that have not been refused take this much together.
 	Renews bool          `pb:"3" since:"6"`
 	TTL    time.Duration `pb:"4" since:"6"` // None has been given a shorter one.
+	Chosen unit.Kbps     `pb:"5" since:"7"` // An earlier leader has chosen this part of Stays to give way.
 }
 
 // MostLots is how many lots of a class each of a link's edges may list, so that the steward has about as much work however many they are.
@@ -128,11 +129,14 @@ func (c *Cut) keep(rank int, size unit.Kbps) unit.Kbps {
 	return most
 }
 
+// Takes is how much of a class's lot has yet to be refused. The cut may be nil.
+func (c *Cut) Takes(rank int, l Lot) unit.Kbps { return max(l.Stays-c.keep(rank, l.Size), 0) }
+
 // Refuses reports whether a renewal must give way, given what its end would free and the use of its class.
 // A loose one that is far larger than what is lacking is passed over, if there is a smaller one.
 func (c *Cut) Refuses(rank int, frees unit.Kbps, u ClassUse) bool {
 	if i := slices.IndexFunc(u.Lots, func(l Lot) bool { return l.Size == frees }); i >= 0 {
-		return u.Lots[i].Stays > c.keep(rank, frees)
+		return c.Takes(rank, u.Lots[i]) > 0
 	}
 	over := u.loose() - c.keep(rank, looseSize)
 	return frees > 0 && over > 0 && (frees <= over+2*u.Grain || frees >= u.loose())

@@ -11,7 +11,7 @@ import (
 // their data, and take no part. If a majority has a leader without one, it is discarded, and its node joins afresh. If not,
 // its data may be the only way back, and it goes on when an operator vouches for it.
 //
-// The invariant is that nothing rests on such a replica without an operator's word, or the proof in second_move.go.
+// The invariant is that nothing rests on such a replica without an operator's word, or a proof in second_move.go.
 // The folder that it was copied from is set aside too, once it hears of the copy.
 
 // moveLeap is what a move adds to a replica's incarnation. No number of mere restarts comes near it.
@@ -75,8 +75,11 @@ func (p *probe) judgeAside() {
 	switch g := p.g; {
 	case p.tally().majority:
 		g.slot.discard("it was set aside, and the group runs without it", p.settled)
+	case p.neededToShrink():
+		g.reachTerm(p.term + 1) // The next leader counts on no ack that this log may lack.
+		g.acquit()
 	case p.tally().allAnswered && g.since(p.heardAt) > waitForLast:
-		p.live = nil // They are asked again, since the members may have changed.
+		p.live, p.recovered, p.gone = nil, nil, nil // They are asked again, since the members may have changed, or a twin may have answered.
 	}
 }
 

@@ -264,7 +264,10 @@ func namePlanOfOneEdge(c *cluster, machines ...unit.NodeID) {
 	}
 }
 
-func TestKnownIssueMachinesWaitHalfAMinuteForAPlanThatOnlyOneEdgeCanGive(t *testing.T) {
+func (*testMachine) Orders(plan.Rank, [][]byte) bool { return false }
+
+// Their disks may have gone back, or the edge may lie.
+func TestKnownIssueMachinesWaitHalfAMinuteForAPlanThatNoLogInReachHas(t *testing.T) {
 	c := running(t, 1, "abca", trusted, withEdge, func(c *cluster) { c.plan.MachinesOnly = true })
 	c.blackout(1, 2, 3)
 	namePlanOfOneEdge(c, 1, 2)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -160,5 +161,58 @@ func TestARebootDoesNotLiftABoundReplicaOverItsTwin(t *testing.T) {
 		if first.leading() || c.nodes[2].leading() {
 			t.Errorf("the group has a second leader: %v", c)
 		}
+	}
+}
+
+func TestTwinsFromOneFolderDrawIncarnationsOutOfReachOfEachOthersReboots(t *testing.T) {
+	const machines, reboots = 300, 100
+	var drawn []wire.Incarnation
+	for seed := range uint64(machines) {
+		drawn = append(drawn, newCluster(t, seed, "abc", trusted).nodes[0].group().incarnation())
+	}
+	slices.Sort(drawn)
+	for i, higher := range drawn[1:] {
+		if gap := higher - drawn[i]; gap <= reboots*intactStep {
+			t.Fatalf("two of them are only %d apart", gap)
+		}
+	}
+}
+
+// The founder has passed its probe, but until it holds the log that it was shown, its trusted disk does not speak for it.
+func TestKnownIssueAFounderThatHasHadNoEntryMakesNoMajorityAfterABlackout(t *testing.T) {
+	const late, dark unit.NodeID = 2, 0
+	for name, starved := range map[string]bool{"it has had entries": false, "it has had none": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, "abc", trusted)
+			c.blocked = func(_, to unit.NodeID, m wire.Message) bool {
+				_, answer := m.(*wire.RaftProbeReply)
+				return to == late && answer
+			}
+			c.awaitCommit(time.Second)
+			c.blocked = func(_, to unit.NodeID, m wire.Message) bool {
+				_, raft := m.(*wire.Raft)
+				return to == late && raft && starved
+			}
+			c.run(time.Second)
+			if g := c.nodes[late].group(); g == nil || g.state != Following || g.empty() != starved {
+				t.Fatalf("the founder has not passed its probe with such a log\n%s", c)
+			}
+
+			for _, n := range c.nodes {
+				if n.crash(); n.id != dark {
+					n.start()
+				}
+			}
+			c.blocked = nil
+			if starved {
+				c.run(time.Minute)
+				if c.leader() != nil {
+					t.Fatal("the group has a leader, so this is no longer a known issue")
+				}
+				c.wantDiscard(late, "empty")
+				c.nodes[dark].start()
+			}
+			c.awaitCommit(5 * time.Second)
+		})
 	}
 }

@@ -56,6 +56,8 @@ type Machine interface {
 	Disown(node unit.NodeID) (committed bool)
 	// Believed asks a leader for the recent voters whose declarations would still count.
 	Believed() []unit.NodeID
+	// Orders reports whether the state, or one of some entries that follow it, orders a plan.
+	Orders(next plan.Rank, entries [][]byte) bool
 	// Recognises reports whether a leader of this group has told of a commit, if the machine can tell.
 	Recognises(c wire.Commit) (genuine, canTell bool)
 }
@@ -114,6 +116,7 @@ type Host struct {
 	markOutdated bool      // The logs are newer than the boot mark, which therefore says nothing of them.
 	heardPlan    plan.Rank // This is the newest that a peer has named.
 	edgesPlan    plan.Rank // And this is the newest that an edge has.
+	source       source
 	plannedAt    unit.Mono // The present plan was adopted then, or the process began.
 
 	takeovers       []time.Duration // By steward.

@@ -22,10 +22,12 @@ import (
 //  4. Every snapshot and change of members carries it too, so it outlasts the members who were told.
 
 const (
-	// Each incarnation is above the last by a random step of up to one of these, so two clones draw different ones.
+	// Each incarnation is above the last by a random step of half of one of these to all of it, so two clones draw different ones.
 	// An intact replica takes the small one: it asks too few members to silence a twin, and so must not pass one unawares.
-	usualStep  = 1 << 32
-	intactStep = 1 << 16
+	// A founder on a bound disk takes the large one while it is empty, which leaves a twin from the same files out of reach of the small steps that follow.
+	intactStep = 1 << 17
+	usualStep  = 1 << 33
+	boundStep  = 1 << 45
 
 	// A replica that has been superseded waits this long before it takes its id back, so that two twins
 	// which both run do not keep the other members busy.
@@ -67,13 +69,20 @@ func (g *Group) setIncarnation(id wire.ReplicaID, to wire.Incarnation) {
 	g.store.recoveryChanged()
 }
 
+func (g *Group) incarnationStep() uint64 {
+	switch {
+	case g.intact():
+		return intactStep
+	case g.bound && g.empty() && g.incarnation() < maxCounter/2: // Twins that pass each other by turns must not use the numbers up.
+		return boundStep
+	}
+	return usualStep
+}
+
 // reincarnate draws an incarnation above a given one, and begins the recovery probe that announces it.
 func (g *Group) reincarnate(above wire.Incarnation) {
-	incarnationStep := uint64(usualStep)
-	if g.intact() {
-		incarnationStep = intactStep
-	}
-	g.setIncarnation(g.id, above+1+wire.Incarnation(g.host.Rand.Uint64N(incarnationStep)))
+	step := g.incarnationStep()
+	g.setIncarnation(g.id, above+wire.Incarnation(step/2+g.host.Rand.Uint64N(step/2)))
 	g.probe = newProbe(g, 0)
 }
 

@@ -122,6 +122,7 @@ func (g *Group) answerProbe(m *wire.RaftProbe) {
 	}
 	if g.state == Recovering {
 		g.probe.cameUp(m.Route.From)
+		g.probe.askForRoster(m)
 	}
 }
 
@@ -130,6 +131,13 @@ func (p *probe) cameUp(id wire.ReplicaID) {
 	if p.asked && p.jump == 0 && !p.answered(id) {
 		p.askAt = min(p.askAt, p.askedAt.Add(askAgainIn))
 		p.down = slices.DeleteFunc(p.down, func(n unit.NodeID) bool { return n == id.Node() })
+	}
+}
+
+// askForRoster canvasses a prober that has a later roster. It may be the only one within reach, and no voter of the old one.
+func (p *probe) askForRoster(m *wire.RaftProbe) {
+	if g, node := p.g, m.Route.From.Node(); m.Roster > p.electorates()[0].Index {
+		g.host.Env.Send(node, &wire.RaftCanvass{Route: g.route(anyReplicaOn(node))})
 	}
 }
 
@@ -308,6 +316,9 @@ func (p *probe) pursue() {
 	p.askAt = now.Add(min(max(askEvery, g.since(p.began)/8), askAtLeast))
 	if lastCall := p.lastCall(); now < lastCall {
 		p.askAt = min(p.askAt, lastCall)
+	}
+	if h := g.host; p.awaitsSource() {
+		h.Env.Send(h.source.node, &wire.Ping{Plan: h.plan.Rank()})
 	}
 	for _, id := range slices.Concat(p.unanswered(), p.aside) {
 		switch node := id.Node(); {

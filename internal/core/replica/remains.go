@@ -29,11 +29,16 @@ func (s *slot) salvage() {
 }
 
 // committed lists what a machine would be given to apply after the snapshot.
-func (d *durable) committed() (entries [][]byte) {
-	for _, e := range d.log.entries {
-		if e.GetIndex() <= d.hard.Commit && e.GetType() != pb.EntryConfChange && len(e.GetData()) > 0 {
-			entries = append(entries, e.GetData()[1:])
+func (d *durable) committed() [][]byte {
+	return proposals(d.log.entries[:d.hard.Commit-d.log.base.Index])
+}
+
+// proposals leaves out the entries that are the library's own.
+func proposals(entries []*pb.Entry) (proposed [][]byte) {
+	for _, e := range entries {
+		if e.GetType() != pb.EntryConfChange && len(e.GetData()) > 0 {
+			proposed = append(proposed, e.GetData()[1:])
 		}
 	}
-	return entries
+	return proposed
 }

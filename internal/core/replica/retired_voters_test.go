@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 // The replica's roster is old, and of the voters in it two are retired and two have lost their disks. The steward needs it for a majority.
@@ -31,5 +33,29 @@ func TestARecoveringReplicaDoesNotWaitForRetiredVoters(t *testing.T) {
 			n.start()
 		}
 		c.awaitCommit(time.Minute)
+	}
+}
+
+// Of the voters that the replica knows, one is retired and one is dark. The steward needs it for a majority.
+func TestARecoveringReplicaLearnsTheRosterFromAVoterThatItDoesNotKnow(t *testing.T) {
+	for seed := range uint64(5) {
+		c := newCluster(t, seed, "aaaa", trusted, func(c *cluster) {
+			c.plan.Stewards[0].Founders, c.plan.Nodes[3].State = []unit.NodeID{0, 1, 2}, plan.Draining
+		})
+		c.awaitVoters(time.Minute, exactly(0, 1, 2))
+		c.run(time.Second)
+		c.blocked = func(_, to unit.NodeID, m wire.Message) bool {
+			raft, ok := m.(*wire.Raft)
+			return to == 1 && ok && len(raft.Entries) > 0
+		}
+		c.changePlan(func(p *plan.Plan) { p.Nodes[2].State, p.Nodes[3].State = plan.Draining, plan.Active })
+		c.awaitVoters(5*time.Second, exactly(0, 1, 3))
+		c.changePlan(func(p *plan.Plan) { p.Nodes[2].State = plan.Retired })
+		if c.run(time.Second); slices.Contains(c.nodes[1].group().Voters(), 3) {
+			t.Fatal("the replica is not behind")
+		}
+		c.blackout(1, 3)
+		c.blocked = nil
+		c.awaitCommit(3 * time.Second)
 	}
 }

@@ -35,6 +35,14 @@ func (p *probe) acquitted() bool {
 	return voters >= 3 && len(p.cleared) == voters-1 && unmoved+1 == majority(voters) && g.votes() && len(g.pendingRosters()) == 0
 }
 
+// neededToShrink reports whether a majority has a leader without this replica, but cannot finish removing another member without it.
+// Any two majorities share a member, so of two copies that rely on this the second hears of the first, and its original counts no more.
+func (p *probe) neededToShrink() bool {
+	count, voters := p.tally(), p.electorates()[0].Voters
+	sound := slices.DeleteFunc(slices.Clone(voters), func(id wire.ReplicaID) bool { return !slices.Contains(p.recovered, id) })
+	return count.allAnswered && count.vouched && len(sound) >= majority(len(voters))
+}
+
 // acquit lets the replica recover like one that has stayed on its machine.
 func (g *Group) acquit() {
 	g.store.recovery.Suspicion, g.slot.knewAtCopy = unproven, nil

@@ -7,38 +7,42 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
-// The removal may have been committed with an ack that a copy has forgotten, so the leaver already counts for nothing.
-func TestKnownIssueAMinorityThatIsMovedWhileAStewardShrinksNeedsAttest(t *testing.T) {
+func TestAMinorityThatIsMovedWhileAStewardShrinksNeedsNoOperator(t *testing.T) {
 	for _, regions := range []string{"abc", "abcde"} {
-		c := running(t, 1, regions)
-		leader := c.leader()
-		others := slices.Delete(slices.Clone(c.nodes), int(leader.id), int(leader.id)+1)
-		leaver, movers := others[0], others[1:1+len(regions)/2]
-		for _, moved := range movers {
-			moved.stopCleanly()
-		}
-		leader.handle(func() {
-			leader.group().leadership.repairer.propose(pb.ConfChangeRemoveNode, leaver.group().id)
-		})
-		c.run(100 * ms)
-		var copies []unit.NodeID
-		for _, moved := range movers {
-			moved.startMoved()
-			copies = append(copies, moved.id)
-		}
-		c.wantNoCommit(2 * replaceAfter)
-		for _, moved := range movers {
-			if got := moved.group().Awaited(); !slices.Equal(got, copies) {
-				t.Fatalf("it says that it waits for %v\n%s", got, c)
+		for seed := range uint64(20) {
+			c, copiesAreOld := running(t, seed, regions), seed%2 == 0
+			leader := c.leader()
+			others := slices.Delete(slices.Clone(c.nodes), int(leader.id), int(leader.id)+1)
+			leaver, movers := others[0], others[1:1+len(regions)/2]
+			old := map[*testNode][]disk.Frame{}
+			for _, moved := range movers {
+				old[moved] = slices.Clone(moved.frames)
 			}
-			moved.handle(func() { moved.host.Vouch() })
+			c.run(time.Second)
+			for _, moved := range movers {
+				if moved.stopCleanly(); copiesAreOld {
+					moved.frames = old[moved]
+				}
+			}
+			leader.handle(func() {
+				leader.group().leadership.repairer.propose(pb.ConfChangeRemoveNode, leaver.group().id)
+			})
+			c.changePlan(func(p *plan.Plan) { p.Nodes[leaver.id].State = plan.Draining })
+			c.run(100 * ms)
+			for _, moved := range movers {
+				moved.startMoved()
+			}
+			c.awaitVoters(5*time.Second, func(voters []unit.NodeID) bool {
+				return len(voters) == len(regions)-1 && !slices.Contains(voters, leaver.id)
+			})
+			c.awaitCommit(3 * time.Second)
 		}
-		c.awaitCommit(3 * time.Second)
 	}
 }
 
@@ -122,4 +126,45 @@ func TestTheLastOfAPairLeadsThoughNoLeaderToldItThatTheOtherHadLeft(t *testing.T
 	}
 	c.blocked, c.proposeEvery = nil, 20*ms
 	c.awaitCommit(5 * time.Second)
+}
+
+// The cluster fails the test if two leaders share a term, or two entries an index.
+func TestCopiesOfAShrinkingStewardNeverFormASecondGroup(t *testing.T) {
+	for seed := range uint64(40) {
+		c := running(t, seed, []string{"abc", "abcde"}[seed%2])
+		leader, all := c.leader(), slices.Clone(c.nodes)
+		leaver := c.nodes[(int(leader.id)+1)%len(c.nodes)]
+		c.reaches = func(_, to *testNode) bool {
+			return (int(to.id)+len(c.nodes)-int(leader.id))%len(c.nodes) < majority(len(c.nodes))
+		}
+		leader.handle(func() { leader.group().leadership.repairer.propose(pb.ConfChangeRemoveNode, leaver.group().id) })
+		c.changePlan(func(p *plan.Plan) { p.Nodes[leaver.id].State = plan.Draining })
+		c.run(100 * ms)
+		for range 8 {
+			for _, n := range c.nodes {
+				if n.twin == nil && c.rand.IntN(2) == 0 {
+					n.twin = &testNode{c: c, id: n.id, used: n.used, hosting: n.hosting, frames: slices.Clone(n.frames), twin: n}
+					c.nodes[n.id], all = n.twin, append(all, n.twin)
+					n.twin.startMoved()
+				}
+			}
+			side := map[*testNode]int{} // Those on side 1 reach both others.
+			for _, n := range all {
+				side[n] = c.rand.IntN(3)
+			}
+			c.twinsShare, c.reaches = true, func(from, to *testNode) bool { return side[from]^side[to] != 2 }
+			c.run(c.upTo(2 * time.Second))
+		}
+	}
+}
+
+func TestAMovedMemberAsksAgainOneWhoseTwinSaidThatItWasGone(t *testing.T) {
+	c := running(t, 1, "abc")
+	leader := c.leader()
+	moved, other := c.nodes[(leader.id+1)%3], c.nodes[(leader.id+2)%3]
+	moved.stopCleanly()
+	moved.startMoved()
+	moved.handle(func() { moved.host.Receive(other.id, &wire.RaftGone{Route: other.group().route(moved.group().id)}) })
+	c.run(3 * time.Second)
+	c.wantDiscard(moved.id, "aside")
 }

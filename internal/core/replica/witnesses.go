@@ -24,8 +24,6 @@ const (
 	waitForWitnesses = time.Second // This leaves time for a handshake across the world.
 	mostWitnesses    = 64          // Any edge that has renewed its horizon since the disks' time will do, and each costs a handshake.
 	mostInformants   = 16          // Any node that has not gone back will do.
-
-	waitForJury = 30 * time.Second // By then edges have offered a whole plan that no machine would give.
 )
 
 // witnesses is a probe's question to the steward's edges. The zero value has not been put.
@@ -47,7 +45,7 @@ func (p *probe) witnessReplied(m *wire.RaftTestimony) {
 	case m.Plan.After(h.plan.Rank()):
 		w.namedAt = cmp.Or(w.namedAt, h.now)
 		givesUp := p.g.intact() && h.now.Sub(w.namedAt) >= waitForJury
-		if h.plan.HasAuthority(node) || h.heardPlan.After(h.plan.Rank()) && !givesUp {
+		if h.plan.HasAuthority(node) || !givesUp && p.missesPlan() {
 			w.until = h.now.Add(waitForWitnesses)
 		}
 		h.Env.Send(node, &wire.Ping{Plan: h.plan.Rank()})
@@ -81,21 +79,7 @@ func (p *probe) needsWitnesses(count answers) bool {
 
 // awaitsWitnesses reports whether some have yet to answer, or cannot be called because the plan does not list them.
 func (p *probe) awaitsWitnesses() bool {
-	return p.g.host.plan.Outline || len(p.awaitedWitnesses()) > 0 || p.g.host.awaitsJury()
-}
-
-// awaitsJury reports whether an edge has named a later plan, which only several edges together may be able to give.
-// It may have refounded a steward, whose edges then answer no probe. One edge's word may be false, so the wait ends.
-func (h *Host) awaitsJury() bool {
-	own := h.plan.Rank()
-	return h.plan.MachinesOnly && h.heardPlan.After(own) && h.edgesPlan.After(own) && h.now.Sub(h.plannedAt) < waitForJury
-}
-
-// EdgeNamed says that a node without authority claims to have a plan.
-func (h *Host) EdgeNamed(theirs plan.Rank) {
-	if theirs.After(h.edgesPlan) {
-		h.edgesPlan = theirs
-	}
+	return p.g.host.plan.Outline || len(p.awaitedWitnesses()) > 0 || p.awaitsJury() || p.awaitsSource()
 }
 
 // callWitnesses puts the question, and puts it again to the edges that a later plan has given the steward.

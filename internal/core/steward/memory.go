@@ -71,6 +71,15 @@ func (s *Steward) Recognises(c wire.Commit) (genuine, canTell bool) {
 	return canTell && c.Proof == tagEntry(new(proof.Tagger), s.committed, c.Entry), canTell
 }
 
+// Orders implements replica.Machine.
+func (s *Steward) Orders(next plan.Rank, entries [][]byte) bool {
+	orders := func(op ledger.Op) bool { return op.Order != nil && op.Order.Rank == next }
+	return orders(ledger.Op{Order: s.committed.Ordered}) || slices.ContainsFunc(entries, func(entry []byte) bool {
+		ops, _ := ledger.Decode(entry) // One that cannot be read stops the process once it is committed.
+		return slices.ContainsFunc(ops, orders)
+	})
+}
+
 func (l *leader) tags() bool { return l.ahead.HasSecret() && l.ahead.SecretAt <= l.done }
 
 func (l *leader) lastCommit() wire.Commit {

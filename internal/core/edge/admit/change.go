@@ -121,7 +121,7 @@ func (d *Desk) extend(r *call.Request) *call.Answer {
 	if state != book.Live {
 		return d.absent(r, state)
 	}
-	if refusal := d.mistaken(r, &old); refusal != nil {
+	if refusal := d.mistaken(r, k, &old); refusal != nil {
 		return refusal
 	}
 	c, until := d.choiceFrom(k, old), r.Until

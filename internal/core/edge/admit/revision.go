@@ -29,11 +29,11 @@ func namesAnother(r *call.Request, entry *book.Entry) bool {
 }
 
 // mistaken refuses a change that names another reservation than its id's live entry, or terms that a break has undone.
-func (d *Desk) mistaken(r *call.Request, entry *book.Entry) *call.Answer {
+func (d *Desk) mistaken(r *call.Request, k book.Key, entry *book.Entry) *call.Answer {
 	switch {
 	case r.Revision == 0:
 		return nil
-	case d.Mode().Gaps.Hide(r.Revision, entry.Revised()):
+	case d.Undone(k, r.Revision, entry.Revised()):
 		return &undone
 	case !means(r, entry) && d.Mode().InDoubt && !d.Mode().Gaps.Precede(r.Revision):
 		return &maybeLost // It may be from a machine that ran on after it was replaced.
@@ -68,7 +68,7 @@ func (d *Desk) order(r *call.Request, k book.Key, choices []choice, old book.Ent
 	}
 	current := old.Revised()
 	stale := namesAnother(r, &old)
-	switch refusal := d.mistaken(r, &old); {
+	switch refusal := d.mistaken(r, k, &old); {
 	case refusal != nil:
 		return nil, refusal
 	case stale && (current.Before(r.Revision) || !met()):

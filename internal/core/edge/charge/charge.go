@@ -162,6 +162,9 @@ func (b *Books) Restate(k book.Key, c *Change, was *Holding, old book.Entry, kin
 		b.Book.PutBytes(k, c.Text, c.Entry)
 	}
 	b.RecordEvent(k, book.Event{Kind: kind, Renewal: c.Entry.Renews(old)}, c.Text, c.Entry, c.Route.Names)
+	if old.Rate != 0 && old.Revised() != c.Entry.Revised() {
+		b.RememberRevision(k, old.Revised(), b.Router.Plan)
+	}
 }
 
 // Free frees what a live entry takes, and leaves its id dead until the given time.

@@ -268,8 +268,9 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 		if s == nil || s.account != a || l.Returned < 0 || l.Granted < l.Returned {
 			continue
 		}
+		gained := max(0, l.Granted-s.granted)
 		if a.checkedIn {
-			q.moved += max(0, l.Granted-s.granted)
+			q.moved += gained
 		}
 		s.granted, s.returned, s.sent = max(s.granted, l.Granted), max(s.returned, l.Returned), max(s.sent, l.Returned)
 		if !s.stated {
@@ -281,6 +282,9 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 		if fresh {
 			s.fitted = s.Capacity
 			q.advise(now, s, l, refill)
+		}
+		if gained > 0 && l.Draining {
+			q.declineCopy(s)
 		}
 	}
 	a.refill.heard(now, m, q.moved > moved, &q.refills)

@@ -59,15 +59,30 @@ func (q *Accounts) reviewShare(now unit.Mono, s *Share) unit.Mono {
 		move.Send = policy.Urgent // nobody is going to recall it if the message is lost
 	}
 	if back := min(move.Return, s.Slack()); back > 0 {
-		s.returned += back
-		q.moved += back
-		s.account.gate = max(s.account.gate, q.log.LastFree())
+		q.handBack(s, back)
 		move.Send = max(move.Send, policy.Quiet)
 	}
 	if move.Send != policy.Silent {
 		s.mention(move.Send == policy.Urgent)
 	}
 	return min(move.Next, q.reviewRelief(now, s))
+}
+
+// handBack returns some of a share's slack. The next report says so, once the releases behind it are synced.
+func (q *Accounts) handBack(s *Share, slack unit.Kbps) {
+	s.returned += slack
+	q.moved += slack
+	s.account.gate = max(s.account.gate, q.log.LastFree())
+}
+
+// declineCopy is for quota that comes although its link does not fit, as a new limit's may. It only covers what is in use.
+// The line that brings it is the share's latest, even if its statement is not.
+func (q *Accounts) declineCopy(s *Share) {
+	s.draining = true
+	if slack := s.Slack(); slack > 0 {
+		q.handBack(s, slack)
+		s.mention(true)
+	}
 }
 
 // mention puts the share in its account's next report.

@@ -19,6 +19,9 @@ import (
 // mostMarkedRefusals bounds the boot mark, which is written afresh now and then.
 const mostMarkedRefusals = 4096
 
+// mostMarkedLots bounds each entry. While more lots have yet to go, a new leader has enough to choose from.
+const mostMarkedLots = 32
+
 // Tenure is a reservation until it is next renewed.
 type Tenure struct {
 	Key     book.Key
@@ -38,6 +41,7 @@ type markedRelief struct {
 	Link unit.LinkID `pb:"1" since:"6"`
 	Term unit.Term   `pb:"2" since:"6"`
 	Kept int         `pb:"3" since:"6"`
+	Cut  *policy.Cut `pb:"4" since:"7"` // The leader that chose it may end with this process.
 }
 
 // refusalMarks is which tenures the boot mark has, each in one of a ring of entries.
@@ -70,9 +74,14 @@ func (q *Accounts) MarkRefusal(shares []*Share, g Giver, l Tenure) {
 	}
 	m := MarkedRefusal{KeyHigh: l.Key[0], KeyLow: l.Key[1], Expires: l.Expires}
 	for _, s := range shares {
-		if q.Refusal(s, g) != nil {
-			m.By = append(m.By, markedRelief{Link: s.Link, Term: s.yielding.askedIn, Kept: s.relief().Kept})
+		if q.Refusal(s, g) == nil {
+			continue
 		}
+		by := markedRelief{Link: s.Link, Term: s.yielding.askedIn, Kept: s.relief().Kept}
+		if cut := s.chosen(); cut != nil && len(cut.Lots) <= mostMarkedLots && q.plan.Allows(plan.RepairFeatures) {
+			by.Cut = cut
+		}
+		m.By = append(m.By, by)
 	}
 	q.env.Remember(q.markedRefusals.add(l), codec.Marshal(&m))
 }
@@ -97,6 +106,7 @@ func (q *Accounts) RefuseAgain(shares []*Share, g Giver, rate unit.Kbps, l Tenur
 	for _, by := range m.By {
 		if s := q.shares[by.Link]; slices.Contains(shares, s) && s.account != nil {
 			q.yieldingOf(s).ask(q.clock.Mono(), &policy.Relief{Excess: true, Kept: by.Kept}, by.Term)
+			s.yielding.recalled = by.Cut
 			q.refuse(s, g, rate)
 		}
 	}

@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,6 +45,8 @@ type yielding struct {
 	asked   *policy.Relief
 	askedAt unit.Mono // The last one was still in force then.
 	askedIn unit.Term // Only this term's leader withdraws it by saying nothing. Another may not have heard of the excess.
+
+	recalled *policy.Cut // An earlier process was carrying it out. It is only told to the steward, since the excess may be over.
 
 	movedIn unit.Kbps // The relief's reach has yet to fall by this,
 	movedAt unit.Mono // of which the last came then.
@@ -165,10 +168,14 @@ func (q *Accounts) GiveWay(shares []*Share, g Giver, rate unit.Kbps) (refusal *c
 	if i < 0 || g.rank < policy.FirstToGiveWay(len(q.plan.Classes)) {
 		return nil
 	}
+	links := []*Share{shares[i].Of}
 	for _, s := range shares {
-		r := s.relief()
-		sameLink, classIsCut := s.Of == shares[i].Of, r.Cut != nil && g.rank >= r.Cut.Rank
-		if r.Excess && (sameLink || classIsCut) {
+		if cut := s.relief().Cut; cut != nil && g.rank >= cut.Rank {
+			links = append(links, s.Of)
+		}
+	}
+	for _, s := range shares {
+		if s.relief().Excess && slices.Contains(links, s.Of) {
 			q.refuse(s, g, rate)
 		}
 	}
@@ -218,6 +225,17 @@ func (q *Accounts) Recount(s *Share, g Giver, rate unit.Kbps) {
 	}
 }
 
+// formerCut is the cut that stands from an earlier leader, or nil. Its successor must go on from it, since a part has been carried out.
+func (s *Share) formerCut() *policy.Cut {
+	if !s.Relieved() || s.account == nil || s.yielding.askedIn == s.account.Term {
+		return nil
+	}
+	return s.chosen()
+}
+
+// chosen is the last cut that a relieved share is known to have had, or nil.
+func (s *Share) chosen() *policy.Cut { return cmp.Or(s.yielding.asked.Cut, s.yielding.recalled) }
+
 func (q *Accounts) useOf(s *Share, rank int) policy.ClassUse {
 	part := q.sums.PartOf(q.sums.Link(s.Of.Link), rank, s.Rank)
 	y, now, lots := q.yieldingOf(s), q.clock.Now(), 0
@@ -228,7 +246,11 @@ func (q *Accounts) useOf(s *Share, rank int) policy.ClassUse {
 	loose.Rate, loose.Pieces = loose.Rate-u.Refused, loose.Pieces-y.pieces[rank]
 	for _, size := range part.Sizes[:lots] {
 		stays := max(size.Rate*unit.Kbps(size.Count)-y.byLot[lot{rank, size.Rate}], 0)
-		u.Lots = append(u.Lots, policy.Lot{Size: size.Rate, Stays: stays, Renews: size.RenewedUntil > now, TTL: size.TTL})
+		listed := policy.Lot{Size: size.Rate, Stays: stays, Renews: size.RenewedUntil > now, TTL: size.TTL}
+		if q.plan.Allows(plan.RepairFeatures) {
+			listed.Chosen = s.formerCut().Takes(rank, listed)
+		}
+		u.Lots = append(u.Lots, listed)
 		loose.Rate, loose.Pieces = loose.Rate-stays, loose.Pieces-int(stays/size.Rate)
 	}
 	for _, size := range part.Sizes[lots:] {
@@ -263,8 +285,9 @@ func (q *Accounts) takeCensus(now unit.Mono, s *Share) *policy.Census {
 	return c
 }
 
+// hearRelief ends none while the link drains. A line that then has no relief is from before its leader had counted.
 func (q *Accounts) hearRelief(now unit.Mono, s *Share, r *policy.Relief) {
-	if r != nil || s.Relieved() && s.yielding.askedIn == s.account.Term {
+	if r != nil || s.Relieved() && s.yielding.askedIn == s.account.Term && !s.draining {
 		q.yieldingOf(s).ask(now, r, s.account.Term)
 	}
 }
@@ -277,7 +300,7 @@ func (y *yielding) ask(now unit.Mono, r *policy.Relief, term unit.Term) {
 		}
 	}
 	y.movedIn = max(y.movedIn-fall, 0)
-	y.asked, y.askedAt, y.askedIn, y.lapsesAt = r, now, term, 0
+	y.asked, y.askedAt, y.askedIn, y.lapsesAt, y.recalled = r, now, term, 0, nil
 }
 
 func (y *yielding) lapsed(now unit.Mono) bool { return y.lapsesAt != 0 && now >= y.lapsesAt }

@@ -357,7 +357,7 @@ func (m *Machine) beginIncarnation() unit.IncarnationID {
 	for _, earlier := range append(m.heard(), m.out.From) {
 		gap.To = max(gap.To, earlier.Incarnation.Began().Add(apart))
 	}
-	name := unit.IncarnationAt(gap.To)
+	name := unit.IncarnationAt(gap.To.Add(time.Duration(m.run.ID % unit.RunID(time.Millisecond)))) // Or it may have read the same time.
 	gap.To = name.Began()
 
 	b := &log.Breaks

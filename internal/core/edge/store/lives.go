@@ -79,6 +79,20 @@ func (rec *Store) OnlyInTail(k book.Key, r call.Revision, p *plan.Plan) bool {
 		!rec.buried(k.OfLife(r)) && !slices.ContainsFunc(open.Since(r.Made()-1), released)
 }
 
+// Undone reports whether a tail has lost a revision of an id, which is live at another.
+func (rec *Store) Undone(k book.Key, named, present call.Revision) bool {
+	return rec.State.Breaks.Gaps.Hide(named, present) && !rec.buried(keyOfRevision(k, named))
+}
+
+// RememberRevision takes the news that a live entry has left a revision. One from the log's last tick would now pass for a tail's.
+func (rec *Store) RememberRevision(k book.Key, r call.Revision, p *plan.Plan) {
+	if rec.State.Breaks.Gaps.Made(r) {
+		rec.bury(keyOfRevision(k, r), p)
+	}
+}
+
+func keyOfRevision(k book.Key, r call.Revision) book.Key { return k.OfLife(r).OfTails(r.Made()) }
+
 // RememberEnd takes the news that a live entry is ending. It returns the time of the lasting tombstone that this leaves, or zero.
 func (rec *Store) RememberEnd(k book.Key, e *book.Entry, p *plan.Plan) (until unit.Time) {
 	if rec.State.Breaks.Gaps.CouldClaim(e.Revised(), e.Began) {

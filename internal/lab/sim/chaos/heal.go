@@ -266,28 +266,5 @@ func (t *trial) hasMajority(s unit.StewardID) bool {
 			known = v
 		}
 	}
-	return holds(t.voters(s)) && holds(known.Voters) && !t.awaitsOnlyAnOperator(s)
-}
-
-// awaitsOnlyAnOperator reports whether one copied member of three, or two of five, are still on trial although the others have elected a leader.
-// They are then shrinking by one, which leaves no majority without a copy. See journal/moves-while-shrinking.md.
-func (t *trial) awaitsOnlyAnOperator(s unit.StewardID) bool {
-	onTrial, led, mayShrink := 0, 0, false
-	for _, id := range t.voters(s) {
-		switch v, _ := t.replica(id, s); {
-		case slices.Contains(v.WaitsFor, id):
-			onTrial++
-		case v.HasLeader:
-			led++
-			mayShrink = mayShrink || t.mayBeRemoved(id)
-		}
-	}
-	return onTrial > 0 && led == onTrial+1 && led+onTrial == len(t.voters(s)) && (onTrial == 1 || mayShrink)
-}
-
-// mayBeRemoved reports whether a leader can have cause to remove a member before it has another.
-// The member is leaving, or one of its node's machines may have said that its replica is gone.
-func (t *trial) mayBeRemoved(id unit.NodeID) bool {
-	cloned := slices.ContainsFunc(t.Originals, func(m *world.Machine) bool { return m.ID == id })
-	return t.Plan().Nodes[id].State != plan.Active || t.bereft[id] || cloned
+	return holds(t.voters(s)) && holds(known.Voters)
 }

@@ -101,7 +101,7 @@ var recoveryBugs = []bug{
 	{"a contradicted replica is believed", "", "",
 		"replica/witnesses.go", "known.Entry = s.latest(known.Entry, s.witnessed()", "if BUG { return known }\nknown.Entry = s.latest(known.Entry, s.witnessed()"},
 	{"a cloned replica does not silence its original", check.LedgersDiffer, "TestAClonedMemberCannotJoinTwoMajorities",
-		"replica/incarnation.go", "g.setIncarnation(g.id, above+1+wire.Incarnation(g.host.Rand.Uint64N(incarnationStep)))", "if !BUG { g.setIncarnation(g.id, above+1+wire.Incarnation(g.host.Rand.Uint64N(incarnationStep))) }"},
+		"replica/incarnation.go", "g.setIncarnation(g.id, above+wire.Incarnation(step/2+g.host.Rand.Uint64N(step/2)))", "if !BUG { g.setIncarnation(g.id, above+wire.Incarnation(step/2+g.host.Rand.Uint64N(step/2))) }"},
 	{"a cloned replica does not silence its original", "", "",
 		"steward/session.go", "l.crossExamine(from, m)", "BUG || l.crossExamine(from, m)"},
 }

@@ -51,7 +51,7 @@ var trapBugs = []bug{
 	{"replicas do not hear that their disk went back", "", "",
 		"replica/witnesses.go", "testify(known wire.Settled) wire.Settled {", "testify(known wire.Settled) wire.Settled {\nif BUG { return known }"},
 	{"a revision from the tail is taken for an old one", check.HiddenLoss, "TestEveryCallerOfALostTailIsTold",
-		"edge/admit/revision.go", "case d.Mode().Gaps.Hide(r.Revision, entry.Revised()):", "case !BUG && d.Mode().Gaps.Hide(r.Revision, entry.Revised()):"},
+		"edge/admit/revision.go", "case d.Undone(k, r.Revision, entry.Revised()):", "case !BUG && d.Undone(k, r.Revision, entry.Revised()):"},
 	{"a cursor from the tail goes on", check.BadEvents, byChaos,
 		"edge/events/history.go", "EndOf(stream uint64) uint64 {", "EndOf(stream uint64) uint64 {\nif BUG { return h.Next }"},
 	{"a node answers pings only once its edge has started", check.Stuck, byChaos,

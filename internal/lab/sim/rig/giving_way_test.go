@@ -10,6 +10,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/rig"
 )
 
@@ -421,6 +422,69 @@ func TestAnEdgesRestartPutsNoOtherSessionInThePlaceOfItsOwn(t *testing.T) {
 		s.lowerCore(8 * unit.Gbps)
 		if s.ExpectRelief(append(small, large...), nil, 8*unit.Gbps, 0); everRefused(large) != 0 {
 			s.t.Errorf("%d kbps of the large ones were refused", everRefused(large))
+		}
+	})
+}
+
+// Both the steward's choice and the edge's copy of it go with the process. A fresh one would leave room for a session that was refused before.
+func TestAChoiceOutlastsTheCrashOfAnEdgeThatLeads(t *testing.T) {
+	const tenth, to = 100 * unit.Mbps, 3000 * unit.Mbps
+	scriptOn(t, ranked, 3, func(s *stage) {
+		var all []*rig.Session
+		edge := s.leaderOf(core)
+		for _, size := range []unit.Kbps{10, 8, 1, 7, 11, 12, 12} {
+			all = append(all, s.sessions(1, "tv", "out", size*tenth, edge)...)
+		}
+		s.Run(sessionTTL / 2)
+		s.lowerCore(to)
+		s.Run(50 * time.Millisecond)
+		if renewed, _ := s.keepExtending(time.Millisecond, all[:3]); renewed > 0 {
+			s.fatalf("others were chosen")
+		}
+		s.Machines[edge].Kill()
+		s.StartOn(s.Machines[edge])
+		s.ExpectRelief(all, nil, to, 2*time.Second)
+	})
+}
+
+// A new leader's first statement is like that, and can be overtaken.
+func TestAStatementWithNoReliefEndsNoRefusalWhileTheLinkDrains(t *testing.T) {
+	scriptOn(t, ranked, 1, func(s *stage) {
+		edge := s.Others(s.leaderOf(core))[0]
+		tv := s.sessions(2, "tv", "out", unit.Gbps, edge)
+		var last wire.Statement
+		s.Net.Blocked = func(_, to unit.NodeID, sent wire.Message) bool {
+			for _, part := range wire.Parts(sent) {
+				if m, ok := part.(*wire.Statement); ok && to == edge && len(m.Lines) > 0 && m.Lines[0].Relief != nil {
+					last = *m
+				}
+			}
+			return false
+		}
+		s.lowerCore(unit.Gbps)
+		s.within(sessionTTL, "one is refused", func() bool { return everRefused(tv) > 0 })
+		last.Lines = slices.Clone(last.Lines)
+		last.Header.Seq, last.Lines[0].Relief = last.Header.Seq+10, nil
+		s.Machines[edge].Do(func() { s.Node(edge).Receive(s.leaderOf(core), &last) })
+		if a := s.ask(edge, call.Request{Op: call.Extend, ID: refusedOf(tv)[0].ID, TTL: sessionTTL}); a.Outcome == call.OK {
+			s.t.Error("it was renewed")
+		}
+	})
+}
+
+func TestKnownIssueASessionGivesWayInVainWhileAnotherEdgeIsAway(t *testing.T) {
+	scriptOn(t, ranked, 1, func(s *stage) {
+		edges := s.Others(s.leaderOf(core))
+		small, large := s.sessions(1, "tv", "out", unit.Gbps, edges[0]), s.sessions(1, "tv", "out", 4*unit.Gbps, edges[0])
+		s.sessions(1, "calls", "out", 2*unit.Gbps, edges[1])
+		s.Run(sessionTTL / 2)
+		s.Machines[edges[1]].Kill()
+		s.lowerCore(4 * unit.Gbps)
+		s.Run(3 * time.Second)
+		renewed, _ := s.keepExtending(time.Millisecond, small)
+		s.Start(edges[1])
+		if s.Run(3 * sessionTTL); renewed > 0 || s.Lives(small[0]) || s.Lives(large[0]) {
+			s.t.Error("only one has given way")
 		}
 	})
 }
