@@ -395,7 +395,10 @@ func TestAFolderIsNotConvertedBeforeItsHomeIsUpgraded(t *testing.T) {
 		})
 	}
 	for i, h := range early {
-		if check(t, h.process.stop(syscall.SIGTERM)); !maps.Equal(before[i], contentsOf(t, h.dir)) {
+		if err := h.process.stop(syscall.SIGTERM); h.process.ProcessState.ExitCode() != 4 {
+			t.Errorf("%s cannot know that its folder may go, and its stop ends with %v", h.name, err)
+		}
+		if !maps.Equal(before[i], contentsOf(t, h.dir)) {
 			t.Errorf("the folder of %s has changed", h.name)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // shipperTo returns a shipper whose backups home has cleared, and the end of its empty log.
 func shipperTo(e env.Env, backups ...unit.NodeID) (*Shipper, unit.Mark) {
-	s := NewShipper(e, owner, planWith(backups...), func() (wire.Group, unit.NodeID) { return wire.Group{}, home })
+	s := NewShipper(e, owner, planWith(backups...), new(olderEvents), func() (wire.Group, unit.NodeID) { return wire.Group{}, home })
 	s.Begin(unit.Mark{Incarnation: 1, Run: 1}, List{})
 	s.reviewList(0)
 	agree(s)

@@ -15,9 +15,19 @@ func (s *Shipper) keepsUp(now unit.Mono, t *target) bool {
 	return s.holds(t, 0) && !t.partial && t.next != 0 && t.taking(now) && t.saving()
 }
 
-// noteLag counts a backup as lagging while it does not keep up, or is more than a tail behind.
+// couldRestore reports whether a backup could give a new disk all that its edge has: the log, and the older events.
+func (s *Shipper) couldRestore(now unit.Mono, t *target) bool {
+	return s.keepsUp(now, t) && s.events.HasAll(t.node)
+}
+
+// caughtUp reports whether it also lags by no more than shipping takes.
+func (s *Shipper) caughtUp(now unit.Mono, t *target) bool {
+	return s.couldRestore(now, t) && s.bytesFrom(t.next) < shipBytes && s.unconfirmed(t) < widestWindow
+}
+
+// noteLag counts a backup as lagging while it could not restore its edge, or is more than a tail behind.
 func (s *Shipper) noteLag(now unit.Mono, t *target) {
-	if s.keepsUp(now, t) && s.unconfirmed(t) <= TailBytes {
+	if s.couldRestore(now, t) && s.unconfirmed(t) <= TailBytes {
 		t.lagsAt = 0
 	} else {
 		t.lagsAt = cmp.Or(t.lagsAt, now.Add(lagAfter))

@@ -115,9 +115,11 @@ func (t *target) silent(now unit.Mono) bool {
 
 // covered reports whether a backup that stays listed has synced a whole copy which ranks as high as a mark.
 func (s *Shipper) covered(m unit.Mark) bool {
-	return slices.ContainsFunc(s.targets, func(t *target) bool {
-		return s.holds(t, 0) && !t.absent(s.now) && t.synced.end.Compare(m) >= 0
-	})
+	return slices.ContainsFunc(s.targets, func(t *target) bool { return s.covers(t, m) })
+}
+
+func (s *Shipper) covers(t *target, m unit.Mark) bool {
+	return s.holds(t, 0) && !t.absent(s.now) && t.synced.end.Compare(m) >= 0
 }
 
 // tellHome sends the wanted list until home has it, and returns when to do so again. A refounded home needs it anew.

@@ -32,10 +32,11 @@ const (
 
 // Shipper streams an edge's synced frames to its backups.
 type Shipper struct {
-	env  env.Env
-	self unit.NodeID
-	plan *plan.Plan
-	home func() (wire.Group, unit.NodeID)
+	env    env.Env
+	self   unit.NodeID
+	plan   *plan.Plan
+	home   func() (wire.Group, unit.NodeID)
+	events Events
 
 	begun   bool
 	head    unit.Mark // No backup has been sent anything past this.
@@ -54,6 +55,12 @@ type Shipper struct {
 	now      unit.Mono // It is the time of the last Flush.
 	hurrying bool
 	finished bool // The log has its last frame.
+}
+
+// Events is what a Shipper asks about its edge's older events.
+type Events interface {
+	HasAll(backup unit.NodeID) bool
+	Awaited() []unit.NodeID // The edge may yet have to fetch some from these.
 }
 
 // target is the stream to one backup.
@@ -88,8 +95,8 @@ type target struct {
 }
 
 // NewShipper returns a shipper with an empty tail. The function names the edge's home, and the node that is likely to lead it.
-func NewShipper(e env.Env, self unit.NodeID, p *plan.Plan, home func() (wire.Group, unit.NodeID)) *Shipper {
-	return &Shipper{env: e, self: self, plan: p, home: home}
+func NewShipper(e env.Env, self unit.NodeID, p *plan.Plan, events Events, home func() (wire.Group, unit.NodeID)) *Shipper {
+	return &Shipper{env: e, self: self, plan: p, events: events, home: home}
 }
 
 // Begin starts the streams of a run that home has checked in, from the log's synced end and the last List that the run has logged.
@@ -357,8 +364,7 @@ func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool
 // View describes the backups.
 func (s *Shipper) View(now unit.Mono) (backups []view.Backup) {
 	for _, t := range s.targets {
-		caughtUp := s.keepsUp(now, t) && s.bytesFrom(t.next) < shipBytes && s.unconfirmed(t) < widestWindow
-		backups = append(backups, view.Backup{Node: t.node, Has: t.has, CaughtUp: caughtUp})
+		backups = append(backups, view.Backup{Node: t.node, Has: t.has, CaughtUp: s.caughtUp(now, t)})
 	}
 	return backups
 }

@@ -44,8 +44,16 @@ type world struct {
 	search  *Search
 	end     unit.Mark
 	logged  List
+	events  olderEvents
 	size    int // of each frame
 }
+
+// olderEvents stands for the edge's shelf.
+type olderEvents struct{ lacking, awaited []unit.NodeID }
+
+func (e *olderEvents) HasAll(backup unit.NodeID) bool { return !slices.Contains(e.lacking, backup) }
+
+func (e *olderEvents) Awaited() []unit.NodeID { return e.awaited }
 
 type flight struct {
 	at       unit.Mono
@@ -142,7 +150,7 @@ func (w *world) begin(from unit.Mark) {
 
 // resume starts a process that goes on with the run.
 func (w *world) resume() {
-	w.shipper = NewShipper(w.hosts[owner], owner, w.plan, func() (wire.Group, unit.NodeID) { return w.group, home })
+	w.shipper = NewShipper(w.hosts[owner], owner, w.plan, &w.events, func() (wire.Group, unit.NodeID) { return w.group, home })
 	w.shipper.Begin(w.end, w.logged)
 }
 

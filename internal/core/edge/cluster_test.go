@@ -89,8 +89,13 @@ func startCluster(t testing.TB, n network, memory int64, seed uint64) *cluster {
 }
 
 func foundCluster(t testing.TB, network *topology.Topology, memory int64, seed uint64) *cluster {
+	return foundClusterAt(t, plan.SupportedFeatures, network, memory, seed)
+}
+
+func foundClusterAt(t testing.TB, features plan.Features, network *topology.Topology, memory int64, seed uint64) *cluster {
 	c := &cluster{t: t, memory: memory, cutOff: map[unit.NodeID]bool{}, answers: map[call.Ticket]func(*call.Answer){}}
 	first := placement.Found(network, "test")
+	first.Features = features
 	c.World = world.New(world.Config{
 		Seed: seed, Sync: world.Span{Min: 400 * time.Microsecond, Max: 800 * time.Microsecond}, BackupSync: world.Span{Min: 20 * tick},
 		Open: func(b world.Boot) (world.Process, error) {

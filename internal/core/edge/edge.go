@@ -73,7 +73,7 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 		Holder: e, State: e.state, Save: e.records.SaveState, Self: e.self, Plan: p, Env: e.env, Rand: e.rand, Clock: e.clock, Log: e.log, Pacer: &e.pacer,
 	})
 	e.frames = durable.Open(durable.Config{
-		Self: e.self, Plan: p, Env: e.env, Clock: e.clock, Pacer: &e.pacer, Log: e.log, Records: e.records, DiskSpace: e.diskSpace, PlanStalled: e.planStalled,
+		Self: e.self, Plan: p, Env: e.env, Clock: e.clock, Pacer: &e.pacer, Log: e.log, Records: e.records, Events: e.shelf, DiskSpace: e.diskSpace, PlanStalled: e.planStalled,
 		Sums: func() *usage.Table { return e.desk.Usage }, Home: e.quota.HomeLeader, Witnesses: e.quota.TakeWitnesses, Bypassed: func() { e.markRun(false) },
 	}, out.Log, out.Rewritten)
 	e.records.Book.CountIn(&e.pacer)
@@ -166,11 +166,11 @@ func (e *Edge) flush() unit.Mono {
 }
 
 // close stops the answering of requests, and begins to end the run.
-func (e *Edge) close(alone bool) {
+func (e *Edge) close(by unit.Mono) {
 	if !e.frames.IsClosing() {
 		e.desk.DismissWaiting()
 	}
-	e.frames.BeginClose(alone)
+	e.frames.BeginClose(by)
 }
 
 func (e *Edge) offerSlack() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
 
@@ -25,13 +26,13 @@ func (r *Runner) standDown() {
 	r.ended = view.Superseded
 }
 
-// Close stops the answering of requests, and begins to end the run. A close that is alone waits for no backup.
-func (r *Runner) Close(alone bool) {
+// Close stops the answering of requests, and begins to end the run. Its log is closed by the given time, whatever the backups lack.
+func (r *Runner) Close(by unit.Mono) {
 	if r.starting != nil {
 		r.starting.Stop()
 	}
 	if r.edge != nil {
-		r.edge.close(alone)
+		r.edge.close(by)
 	} else {
 		r.drop(nil)
 	}

@@ -18,6 +18,12 @@ const handOverPatience = 2 * time.Second
 // It waits as long for a peer that is fetching older events.
 const rejoinPatience = 4 * time.Second
 
+// StopLimit is how long a stopping node must be driven at most. Whatever it waits for, it closes its log a second before that.
+const (
+	StopLimit   = 8 * time.Second
+	closeWithin = StopLimit - time.Second
+)
+
 // Why a process has ended.
 var (
 	ErrUnbacked   = edge.ErrUnbacked
@@ -81,8 +87,15 @@ func (n *Node) stop() unit.Mono {
 		n.warnOfMove()
 	}
 	n.closing = true
-	n.edge.Close(n.alone)
+	n.edge.Close(n.closeBy())
 	return unit.Never
+}
+
+func (n *Node) closeBy() unit.Mono {
+	if n.alone {
+		return 0
+	}
+	return n.stopAt.Add(closeWithin - handOverPatience)
 }
 
 func (n *Node) warnOfMove() {

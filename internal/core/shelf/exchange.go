@@ -14,7 +14,8 @@ import (
 
 const (
 	inventoryPeriod = 30 * time.Second
-	firstPatience   = time.Second // A question is repeated after this long, and then ever less often.
+	firstPatience   = time.Second     // A question is repeated after this long, and then ever less often.
+	newsPeriod      = 2 * time.Second // A peer is asked this soon after a new volume, or after it has failed to answer.
 	expectFor       = 10 * time.Second
 
 	maxOffers = 1 << 16
@@ -30,14 +31,24 @@ type peer struct {
 	inquireAt  unit.Mono
 	offers     []wire.Volume // These are still to be fetched from it. The oldest comes first.
 
+	unanswered bool // It has not answered the last inventory.
+
+	// These are what the edge knows of a backup.
+	digest  uint64 // The edge had these volumes when it last asked.
+	asOf    uint64 // The log had the events from this one on.
+	current bool   // It had all the earlier ones that it has room for.
+	offered bool   // It has been offered what it lacked then, and has asked for none of that.
+
 	line     line
 	fetching *transfer
 	lending  *wire.AskPiece // It is answered once the disk has been read.
 
 	// These are what it has said since this node began to stop.
-	has       map[beginning]uint64 // A backup has synced the volume with each beginning, up to this event.
-	restoring bool                 // An edge is still fetching.
+	has      holdings // A backup has these.
+	released bool     // An edge needs nothing of this node's.
 }
+
+func (p *peer) inquireBy(at unit.Mono) { p.inquireAt = min(p.inquireAt, at) }
 
 // SetPlan adopts a plan.
 func (s *Shelf) SetPlan(p *plan.Plan) {
@@ -61,9 +72,20 @@ func (s *Shelf) partners(owner unit.NodeID) []unit.NodeID {
 func (s *Shelf) meet(r *row) {
 	var peers []*peer
 	for _, node := range s.partners(r.owner) {
-		peers = append(peers, cmp.Or(r.peer(node), &peer{node: node}))
+		p := cmp.Or(r.peer(node), &peer{node: node})
+		if !s.backs(r, p) {
+			p.current, p.offered = false, false
+		} else if !p.current {
+			p.inquireBy(s.now)
+		}
+		peers = append(peers, p)
 	}
 	r.peers = peers
+}
+
+// backs reports whether a peer is a present backup of the node's edge.
+func (s *Shelf) backs(r *row, p *peer) bool {
+	return r.owner == s.c.Self && slices.Contains(s.c.Plan.Nodes[r.owner].Backups, p.node)
 }
 
 func (r *row) peer(node unit.NodeID) *peer {
@@ -80,7 +102,7 @@ func (s *Shelf) Expect() { s.askAfresh(s.rows[0]) }
 func (s *Shelf) Retry(node unit.NodeID) {
 	for _, r := range s.rows {
 		if p := r.peer(node); p != nil {
-			p.inquireAt, p.told = 0, false
+			p.inquireAt, p.told, p.current, p.offered = 0, false, false, false
 			p.resume()
 		}
 	}
@@ -96,7 +118,7 @@ func (s *Shelf) askAfresh(r *row) {
 }
 
 func (s *Shelf) expects(r *row, p *peer) bool {
-	return r.owner == s.c.Self && !p.heard && s.now < s.expectUntil
+	return s.misses(r, p) && s.now < s.expectUntil
 }
 
 // Restoring reports whether more of the edge's own volumes may be on their way.
@@ -107,21 +129,39 @@ func (s *Shelf) Restoring() bool {
 
 // inquire returns when to ask a peer what it has. A node without volumes waits to be asked.
 func (s *Shelf) inquire(r *row, p *peer) unit.Mono {
-	if len(r.volumes) == 0 && !s.expects(r, p) {
+	if len(r.volumes) == 0 && !s.misses(r, p) {
 		return unit.Never
 	}
 	if !p.told && len(r.volumes) > 0 {
 		s.c.Env.Send(p.node, s.catalogue(r, p, s.listing(r)))
 	}
-	if p.told = true; s.now >= p.inquireAt {
+	if s.backs(r, p) && p.digest != r.digest {
+		p.inquireBy(s.now.Add(newsPeriod))
+	}
+	if p.told = true; s.now >= s.inventoryAt(r, p) {
 		s.sendInventory(r, p)
+	}
+	return s.inventoryAt(r, p)
+}
+
+func (s *Shelf) inventoryAt(r *row, p *peer) unit.Mono {
+	if p.unanswered && (s.misses(r, p) || s.backs(r, p)) {
+		return min(p.inquireAt, p.inquiredAt.Add(newsPeriod))
 	}
 	return p.inquireAt
 }
 
 func (s *Shelf) sendInventory(r *row, p *peer) {
-	s.c.Env.Send(p.node, &wire.Inventory{Owner: r.owner, Digest: r.digest})
+	m := &wire.Inventory{Owner: r.owner, Digest: r.digest}
+	if (r.owner == s.c.Self || s.parting.begun) && !s.c.Plan.Allows(plan.FrontDoorFeatures) {
+		m.Digest++ // The peer must list what it has, since an empty answer could mean all or nothing.
+	}
+	s.c.Env.Send(p.node, m)
+	if p.unanswered {
+		p.current, p.offered = false, false
+	}
 	p.inquiredAt, p.inquireAt = s.now, s.now.Add(inventoryPeriod)
+	p.unanswered, p.asOf, p.digest = true, s.parting.logged, r.digest
 	if s.expects(r, p) || s.parting.begun {
 		p.inquireAt = s.now.Add(firstPatience)
 	}
@@ -140,9 +180,17 @@ func (s *Shelf) Receive(from unit.NodeID, message wire.Message) {
 	case *wire.Catalogue:
 		about(m.Owner, func(r *row, p *peer) { s.hearCatalogue(r, p, m) })
 	case *wire.AskPiece:
-		about(m.Owner, func(_ *row, p *peer) { p.lending, s.parting.lentAt = m, s.now })
+		about(m.Owner, func(_ *row, p *peer) { s.hearAsk(p, m) })
 	case *wire.Piece:
 		about(m.Asked.Owner, func(r *row, p *peer) { s.hearPiece(r, p, m) })
+	}
+}
+
+func (s *Shelf) hearAsk(p *peer, m *wire.AskPiece) {
+	p.lending, s.parting.lentAt = m, s.now
+	if m.Volume.Next <= p.asOf {
+		p.current, p.offered = false, false
+		p.inquireBy(s.now.Add(firstPatience))
 	}
 }
 
@@ -167,13 +215,20 @@ func (s *Shelf) listing(r *row) []wire.Volume {
 
 func (s *Shelf) catalogue(r *row, to *peer, volumes []wire.Volume) *wire.Catalogue {
 	m := &wire.Catalogue{Owner: r.owner, Volumes: volumes}
-	if r.owner == s.c.Self && s.c.Plan.Allows(plan.FrontDoorFeatures) {
-		m.Fetching = s.expects(r, to) || slices.ContainsFunc(r.peers, (*peer).fetches)
+	switch {
+	case !s.c.Plan.Allows(plan.FrontDoorFeatures):
+	case r.owner == s.c.Self:
+		m.Fetching = s.parting.logged == 0 || slices.Contains(s.Awaited(), to.node) // Until its log is open, it cannot tell what it lacks.
+	default:
+		m.Fetching = to.fetches() || len(r.saving) > 0
 	}
 	return m
 }
 
 func (s *Shelf) hearCatalogue(r *row, p *peer, m *wire.Catalogue) {
+	if p.unanswered = false; s.backs(r, p) {
+		s.judgeBackup(r, p, m)
+	}
 	if p.heard = true; s.parting.begun {
 		s.hearWhileParting(r, p, m)
 	}

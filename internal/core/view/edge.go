@@ -106,6 +106,8 @@ type Edge struct {
 	CopySizeNeeded int  `pb:"70" since:"6"` // With a smaller copy_size it takes no new ids. It is zero without backups.
 	OutgrowsCopies bool `pb:"71" since:"6"` // It is DiskCrowded for that reason.
 
+	EventsAwaited []unit.NodeID `pb:"81" since:"7"` // These may have older events that it has yet to fetch.
+
 	EventCursor string `pb:"80" since:"6"` // A reader that has every event has this cursor. It is empty while the edge starts.
 
 	Tenants []Tenant `pb:"47" since:"6"` // Sorted by id, so the default tenant comes first.

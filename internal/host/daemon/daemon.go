@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	stopPatience  = 8 * time.Second // A clean stop may take this long to get its log to the backups.
 	drainPatience = time.Second
+	diskPatience  = time.Second // The disk gets at least this long to save what is left.
 )
 
 // ErrSuperseded ends a run that must not be restarted.
@@ -34,6 +34,8 @@ var ErrSuperseded = node.ErrSuperseded
 
 // ErrUnbacked ends a run whose folder may hold the only copy of a log.
 var ErrUnbacked = node.ErrUnbacked
+
+var errUnconverted = fmt.Errorf("%w: it is an earlier release's, so no other node has confirmed a copy of what it holds", ErrUnbacked)
 
 // ErrRetired refuses the start of a node that has left its cluster.
 var ErrRetired = errors.New("has been retired from its cluster")
@@ -78,7 +80,10 @@ func Run(ctx context.Context, c Config) error {
 	ports := &ports{config: c, self: folder.ID, identity: identity, log: log}
 	defer ports.close()
 	if err := upgrade(ctx, folder, data, ports, &order, orders); errors.Is(err, context.Canceled) {
-		return nil
+		if ctx.Err() == nil { // The tether has closed.
+			return nil
+		}
+		return ending{asked: true, unbacked: errUnconverted}.report(log)
 	} else if err != nil {
 		return err
 	}
@@ -91,7 +96,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	folder.Plan = nil // The node has the plan now, and a second copy of a large one would stay in memory.
 	if err := d.serve(folder, ports); err != nil {
-		return errors.Join(err, d.shutDown())
+		return errors.Join(err, d.shutDown(node.StopLimit))
 	}
 	if d.mark != nil {
 		go d.watchMark(running)
@@ -107,16 +112,16 @@ func Run(ctx context.Context, c Config) error {
 
 	// If the tether closed, the whole cluster is going, and there is nobody to hand over to.
 	log.Info("stopping")
-	alone := running.Err() == nil
+	alone, deadline := running.Err() == nil, time.Now().Add(node.StopLimit)
 	if alone {
-		d.closeRun((*node.Node).StopAlone)
+		d.closeRun((*node.Node).StopAlone, deadline)
 	} else {
-		d.closeRun((*node.Node).Stop)
+		d.closeRun((*node.Node).Stop, deadline)
 	}
 	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainPatience)
 	defer cancel()
 	_ = d.api.Shutdown(drain) // it fails only by cutting off a slow client
-	end := ending{disk: d.shutDown(), asked: ctx.Err() != nil, cause: context.Cause(running)}
+	end := ending{disk: d.shutDown(max(time.Until(deadline), diskPatience)), asked: ctx.Err() != nil, cause: context.Cause(running)}
 	if !alone { // Until now it could still confirm another edge's close.
 		d.with(func(n *node.Node) { end.unbacked = n.Unbacked() })
 	}
@@ -219,9 +224,9 @@ func watchCertificate(ctx context.Context, identity *pki.Identity, log *slog.Log
 }
 
 // closeRun drives the node until it has handed over what it can, and closed its run.
-func (d *driver) closeRun(begin func(*node.Node)) {
+func (d *driver) closeRun(begin func(*node.Node), deadline time.Time) {
 	d.with(begin)
-	for deadline := time.Now().Add(stopPatience); time.Now().Before(deadline); time.Sleep(2 * time.Millisecond) {
+	for ; time.Now().Before(deadline); time.Sleep(2 * time.Millisecond) {
 		done := false
 		if d.with(func(n *node.Node) { done = n.Stopped() }); done {
 			return
@@ -230,12 +235,28 @@ func (d *driver) closeRun(begin func(*node.Node)) {
 	d.log.Warn("the run's close has reached neither this disk nor every backup, so the next start may be in doubt")
 }
 
-func (d *driver) shutDown() error {
+func (d *driver) shutDown(patience time.Duration) error {
 	d.close()
-	err := d.store.Close()
-	d.transport.Close()
-	if d.binding.Wait(); err == nil {
-		d.binder.update(d.binder.data.StampStopped)
+	defer d.transport.Close()
+	return withinTime(patience, func() error {
+		err := d.store.Close()
+		if d.binding.Wait(); err == nil {
+			d.binder.update(d.binder.data.StampStopped)
+		}
+		return err
+	})
+}
+
+var errDiskHangs = errors.New("the disk does not answer")
+
+// withinTime leaves work on a disk that hangs to itself, so that the stop still says whether the folder may go.
+func withinTime(patience time.Duration, work func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- work() }()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(patience):
+		return errDiskHangs
 	}
-	return err
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"syscall"
 	"testing"
+	"testing/synctest"
 )
 
 func TestAStopOnAFailedDiskSaysOnlyWhetherToKeepTheFolder(t *testing.T) {
@@ -21,4 +22,13 @@ func TestAStopOnAFailedDiskSaysOnlyWhetherToKeepTheFolder(t *testing.T) {
 			t.Errorf("%s: it ends with %v", name, got)
 		}
 	}
+}
+
+func TestAStopDoesNotWaitForADiskThatHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hang := func() error { <-t.Context().Done(); return nil }
+		if err := withinTime(diskPatience, hang); !errors.Is(err, errDiskHangs) {
+			t.Errorf("it ends with %v", err)
+		}
+	})
 }

@@ -13,7 +13,7 @@ import (
 	"headroom/internal/core/view"
 )
 
-// This file keeps a node from being retired with the last copy of another's log.
+// This file keeps a node from being retired with the last copy of another's log or older events.
 
 const mostAsked = 64
 
@@ -24,7 +24,7 @@ func (s *Service) askEdge(ctx context.Context, node unit.NodeID) (*view.Edge, er
 
 // checkSilentCopies fails while a node that does not answer may keep a copy of a log that is still needed. No silence shows that it does not.
 func (s *Service) checkSilentCopies(ctx context.Context, p *plan.Plan, node unit.NodeID, stewards []heard) error {
-	if owner, found := s.unbacked(ctx, p, mayRelyOn(p, node, stewards)); found {
+	if owner, found := s.unbacked(ctx, p, node, mayRelyOn(p, node, stewards)); found {
 		return status.Errorf(codes.FailedPrecondition,
 			"%q does not answer, and may keep the last copy of the log of %q; start it, or if the disk of %[1]q is lost for good, add --disk-lost", p.Nodes[node].Name, p.Nodes[owner].Name)
 	}
@@ -37,7 +37,7 @@ func (s *Service) checkCopies(ctx context.Context, p *plan.Plan, name string, e 
 		return status.Errorf(codes.FailedPrecondition, "%q has not taken up the newest topology", name)
 	}
 	for _, owner := range e.FormerCopies {
-		if int(owner) < len(p.Nodes) && p.Nodes[owner].State != plan.Retired && !s.goesOnAlone(ctx, p, owner) {
+		if int(owner) < len(p.Nodes) && p.Nodes[owner].State != plan.Retired && !s.goesOnAlone(ctx, p, e.Node, owner) {
 			return status.Errorf(codes.FailedPrecondition,
 				"%q keeps a copy of the log of %q, until its new backups are complete or it is retired", name, p.Nodes[owner].Name)
 		}
@@ -46,25 +46,28 @@ func (s *Service) checkCopies(ctx context.Context, p *plan.Plan, name string, e 
 }
 
 // goesOnAlone reports whether an edge is to have no backups, and says that it lacks nothing which the leaving node's copy may hold.
-func (s *Service) goesOnAlone(ctx context.Context, p *plan.Plan, owner unit.NodeID) bool {
+func (s *Service) goesOnAlone(ctx context.Context, p *plan.Plan, leaving, owner unit.NodeID) bool {
 	if len(p.Nodes[owner].Backups) > 0 {
 		return false
 	}
-	_, lacks := s.unbacked(ctx, p, []unit.NodeID{owner})
+	_, lacks := s.unbacked(ctx, p, leaving, []unit.NodeID{owner})
 	return !lacks
 }
 
-// mayRelyOn lists the edges that may have something live in a copy on the leaving node. One that no steward holds anything for has not.
+// mayRelyOn lists the edges that may have reservations or events in a copy on the leaving node. Only one that has never
+// checked in has not, and a steward that has been refounded cannot tell.
 func mayRelyOn(p *plan.Plan, leaving unit.NodeID, stewards []heard) []unit.NodeID {
 	return slices.DeleteFunc(p.Unretired(), func(id unit.NodeID) bool {
-		holds := func(h heard) bool { return h.Books.HoldsFor(id) }
-		return id == leaving || !slices.Contains(p.Keepers(id), leaving) || !slices.ContainsFunc(stewards, holds)
+		knows := func(h heard) bool {
+			return h.Books.HoldsFor(id) || h.Books.Generation > 0 || slices.ContainsFunc(h.Books.Edges, func(e view.Standing) bool { return e.Node == id })
+		}
+		return id == leaving || !slices.Contains(p.Keepers(id), leaving) || !slices.ContainsFunc(stewards, knows)
 	})
 }
 
-// unbacked finds one of some edges that does not say that one of its present backups has its whole log,
-// or whose start has yet to choose a log.
-func (s *Service) unbacked(ctx context.Context, p *plan.Plan, owners []unit.NodeID) (owner unit.NodeID, found bool) {
+// unbacked finds one of some edges that does not say that one of its present backups is caught up,
+// or that may yet take its log or older events from the leaving node.
+func (s *Service) unbacked(ctx context.Context, p *plan.Plan, leaving unit.NodeID, owners []unit.NodeID) (owner unit.NodeID, found bool) {
 	lacking := make([]bool, len(p.Nodes))
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(mostAsked)
@@ -75,7 +78,7 @@ func (s *Service) unbacked(ctx context.Context, p *plan.Plan, owners []unit.Node
 				lacking[i] = ctx.Err() == nil
 				return err
 			}
-			lacking[i] = e.Plan < p.Version || e.Stage == view.Judging || e.Stage == view.Restoring ||
+			lacking[i] = e.Plan < p.Version || e.Stage == view.Judging || e.Stage == view.Restoring || slices.Contains(e.EventsAwaited, leaving) ||
 				len(e.Backups) > 0 && !slices.ContainsFunc(e.Backups, func(b view.Backup) bool { return b.CaughtUp })
 			return nil
 		})

@@ -74,6 +74,7 @@ func TestASilentKeeperIsRetiredAtOnceOnlyIfEveryLogIsElsewhere(t *testing.T) {
 		"the owner is dead":             func(n *fakeNode) { n.dead = true },
 		"its backups are behind":        func(n *fakeNode) { n.edge.Backups = []view.Backup{{}} },
 		"it has yet to read the keeper": func(n *fakeNode) { n.edge.Stage = view.Restoring },
+		"it is fetching older events":   func(n *fakeNode) { n.edge.EventsAwaited = n.Plan().Keepers(n.id) },
 		"it speaks of former backups":   func(n *fakeNode) { n.edge.Plan-- },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -117,11 +118,13 @@ func TestNoSilenceGivesAKeeperUp(t *testing.T) {
 	})
 }
 
-func TestASilentKeeperWaitsOnlyForOwnersWithSomethingLive(t *testing.T) {
+func TestASilentKeeperWaitsForEveryOwnerThatHasEverRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRetirement(t)
 		r.keeper.dead, r.owner.dead = true, true
 		r.expect(codes.FailedPrecondition, "may keep the last copy")
+		r.owner.fleet.seat(r.owner.Plan().Stewards[0].Founders[0], view.Steward{Edges: []view.Standing{{Node: r.owner.id}}})
+		r.expect(codes.FailedPrecondition, "may keep the last copy") // It holds no quota, but may have unread events.
 		r.owner.fleet.seatAll(r.owner.Plan())
 		r.expect(codes.OK, "")
 	})

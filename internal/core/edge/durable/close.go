@@ -22,7 +22,7 @@ const (
 type closing struct {
 	begun    bool // The run is on its way to a close record.
 	begunAt  unit.Mono
-	hasty    bool      // It waits for no backup.
+	by       unit.Mono // It waits for no backup past this time.
 	sealedAt unit.Mono // The record was written then.
 }
 
@@ -44,7 +44,6 @@ func (l *Frames) bypassDisk(now unit.Mono) unit.Mono {
 func (l *Frames) sealAt(now unit.Mono) unit.Mono {
 	var patience time.Duration
 	switch {
-	case l.closing.hasty:
 	case l.compactionNeeded(now):
 		patience = sealPatience
 	case l.Shipper.Unanswered(now) == 0:
@@ -53,13 +52,12 @@ func (l *Frames) sealAt(now unit.Mono) unit.Mono {
 	default:
 		patience = 2 * hearPatience
 	}
-	return l.closing.begunAt.Add(patience)
+	return min(l.closing.begunAt.Add(patience), l.closing.by)
 }
 
-// BeginClose has the log wait for its backups, and then write its close record. One that is alone waits for none.
-func (l *Frames) BeginClose(alone bool) {
-	l.closing.hasty = l.closing.hasty || alone
-	if l.closing.begun {
+// BeginClose has the log wait for its backups, until some time at the latest, and then write its close record.
+func (l *Frames) BeginClose(by unit.Mono) {
+	if l.closing.by = by; l.closing.begun {
 		return
 	}
 	l.closing.begun, l.closing.begunAt = true, l.Clock.Mono()

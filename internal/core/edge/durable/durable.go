@@ -25,6 +25,7 @@ type Config struct {
 	Pacer   *work.Pacer
 	Log     *commitlog.Log
 	Records *store.Store
+	Events  backup.Events
 
 	DiskSpace   func() disk.Space // It is nil for a disk without limit.
 	PlanStalled func() bool
@@ -50,7 +51,7 @@ type Frames struct {
 
 // Open goes on with the log that a start has taken. Its next frame is the start record, unless the disk has that.
 func Open(c Config, taken *Replayed, rewritten bool) *Frames {
-	l := &Frames{Config: c, Shipper: backup.NewShipper(c.Env, c.Self, c.Plan, c.Home)}
+	l := &Frames{Config: c, Shipper: backup.NewShipper(c.Env, c.Self, c.Plan, c.Events, c.Home)}
 	for i, f := range taken.frames {
 		l.compaction.recall(f)
 		l.synced = taken.ends[i]

@@ -7,14 +7,12 @@ import (
 
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
+	"headroom/internal/core/node"
 	"headroom/internal/core/unit"
 )
 
 // This file is how processes begin and end. The boot mark and the monotonic clock outlive a
 // process, and only a loss of power resets them.
-
-// stopLimit is how long a supervisor waits for a clean stop before it kills the process.
-const stopLimit = 10 * time.Second
 
 // Keep says how many of a log's unsynced frames survive the end of a process.
 type Keep func(log disk.LogID, unsynced int) int
@@ -158,7 +156,7 @@ func (m *Machine) Stop(done func()) {
 		return
 	}
 	m.stopped = done
-	w.After(stopLimit, func() {
+	w.After(node.StopLimit, func() {
 		if m.Starts == starts {
 			m.exit()
 		}

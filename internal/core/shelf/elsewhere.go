@@ -1,0 +1,109 @@
+package shelf
+
+import (
+	"slices"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// This file knows which of a node's events are safe elsewhere. What no peer has confirmed is not.
+
+// holdings is what a peer has said that it has synced: the volume with each beginning, up to some event.
+type holdings map[beginning]uint64
+
+func holdingsOf(volumes []wire.Volume) holdings {
+	h := make(holdings, len(volumes))
+	for _, v := range volumes {
+		h[beginningOf(v)] = v.Next
+	}
+	return h
+}
+
+// lack reports whether a volume has an event before some number that the peer has not.
+func (h holdings) lack(v wire.Volume, before uint64) bool {
+	needed := min(v.Rest, before)
+	return v.First < needed && h[beginningOf(v)] < needed
+}
+
+// SetLogged says that the edge's log has the events from a number on, so that its copies have them too.
+func (s *Shelf) SetLogged(first uint64) { s.parting.logged = first }
+
+// judgeBackup takes a backup's catalogue, and offers it again what it may not have heard of.
+func (s *Shelf) judgeBackup(r *row, p *peer, m *wire.Catalogue) {
+	if m.Digest == r.digest {
+		p.current, p.offered = true, false
+		return
+	}
+	var lacking []wire.Volume
+	has, needs, needsNewer := holdingsOf(m.Volumes), false, false
+	for _, v := range r.volumes {
+		older := len(m.Volumes) == 0 || v.Surplus() || byAge(v, m.Volumes[0]) < 0
+		if gaveWay := older && p.current && len(m.Volumes) > 0; gaveWay || !has.lack(v, v.Rest) {
+			continue
+		}
+		needed := has.lack(v, p.asOf)
+		lacking, needs, needsNewer = append(lacking, v), needs || needed, needsNewer || needed && !older
+	}
+	noRoom := p.offered && !m.Fetching && !needsNewer
+	p.current, p.offered = !needs || noRoom, len(lacking) > 0 && !m.Fetching
+	if p.offered && !(needs && noRoom) {
+		s.c.Env.Send(p.node, s.catalogue(r, p, lacking))
+	}
+	if !p.current {
+		p.inquireBy(s.now.Add(firstPatience))
+	}
+}
+
+// HasAll reports whether a backup has said that it has the edge's older events, or all of them that it has room for.
+// None has while the edge may yet fetch more.
+func (s *Shelf) HasAll(backup unit.NodeID) bool {
+	p := s.rows[0].peer(backup)
+	return p != nil && (p.current || len(s.rows[0].volumes) == 0) && !s.Restoring()
+}
+
+// Awaited lists the nodes that may have older events which the edge has yet to fetch.
+func (s *Shelf) Awaited() (nodes []unit.NodeID) {
+	own := s.rows[0]
+	// One peer may have been passed over for a volume that another is failing to give.
+	fetching := slices.ContainsFunc(own.peers, (*peer).fetches) || slices.ContainsFunc(own.saving, func(p place) bool { return p.Volume.Next <= s.parting.logged })
+	for _, p := range own.peers {
+		if fetching || s.misses(own, p) {
+			nodes = append(nodes, p.node)
+		}
+	}
+	return nodes
+}
+
+// misses reports whether the edge has found that it lacks events, and a peer has not answered since.
+func (s *Shelf) misses(r *row, p *peer) bool {
+	return r.owner == s.c.Self && !p.heard && s.expectUntil != 0
+}
+
+// releases reports whether an edge's catalogue shows that it needs nothing of a row.
+func (s *Shelf) releases(r *row, m *wire.Catalogue) bool {
+	if s.c.Plan.Allows(plan.FrontDoorFeatures) {
+		return !m.Fetching
+	}
+	has := holdingsOf(m.Volumes)
+	return !slices.ContainsFunc(r.volumes, func(v wire.Volume) bool { return has.lack(v, v.Rest) })
+}
+
+// OnlyCopy finds an edge of whose events this node may have the only copy. It is for a node that is stopping.
+func (s *Shelf) OnlyCopy() (owner unit.NodeID, found bool) {
+	if own := s.rows[0]; len(own.peers) > 0 && slices.ContainsFunc(own.volumes, s.onlyHere) {
+		return own.owner, true
+	}
+	for _, r := range s.rows[1:] {
+		if len(r.volumes) > 0 && slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.released }) {
+			return r.owner, true
+		}
+	}
+	return 0, false
+}
+
+// onlyHere reports whether one of the edge's volumes has events that neither its log nor a backup's volume is known to have.
+func (s *Shelf) onlyHere(v wire.Volume) bool {
+	return !slices.ContainsFunc(s.rows[0].peers, func(p *peer) bool { return !p.has.lack(v, s.parting.logged) })
+}
