@@ -48,7 +48,7 @@ func (s *Shelf) judgeBackup(r *row, p *peer, m *wire.Catalogue) {
 	}
 	noRoom := p.offered && !m.Fetching && !needsNewer
 	p.current, p.offered = !needs || noRoom, len(lacking) > 0 && !m.Fetching
-	if p.offered && !(needs && noRoom) {
+	if declined := needs && noRoom; p.offered && !declined {
 		s.c.Env.Send(p.node, s.catalogue(r, p, lacking))
 	}
 	if !p.current {
