@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
+	"github.com/zeebo/xxh3"
 
 	"headroom/client"
 	"headroom/internal/host/nodedir"
@@ -56,15 +58,20 @@ func (d *rxDoor) open(fleet *client.Fleet, metrics prometheus.Registerer, log *s
 	if c.Host, err = d.host(); err != nil {
 		return nil, err
 	}
-	server, err := rx.New(c)
-	if err != nil {
-		return nil, err
-	}
 	l, err := net.Listen("tcp", d.address)
 	if err != nil {
 		return nil, fmt.Errorf("--rx: %w", err)
 	}
-	log.Info("serving Diameter Rx", "address", l.Addr().String(), "origin_host", c.Host, "lifetime", min(c.Lifetime, c.Fleet.MaxTTL()).String())
+	if cache, err := os.UserCacheDir(); err == nil { // Whoever has the port has the file.
+		c.Notebook = filepath.Join(cache, "headroom-gateway", fmt.Sprintf("rx-%016x", xxh3.HashString(fleet.Directory().Cluster()+" "+c.Host+" "+l.Addr().String())))
+	} else {
+		log.Warn("Rx has no folder for its sessions, so a restart will forget what it owes", "cause", err)
+	}
+	server, err := rx.New(c)
+	if err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	log.Info("serving Diameter Rx", "address", l.Addr().String(), "origin_host", c.Host, "lifetime", min(c.Lifetime, c.Fleet.MaxTTL()).String(), "file", c.Notebook)
 	return func(ctx context.Context) error { return server.Serve(ctx, l) }, nil
 }
 

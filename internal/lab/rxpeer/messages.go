@@ -3,6 +3,7 @@ package rxpeer
 import (
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fiorix/go-diameter/v4/diam"
@@ -21,6 +22,9 @@ const (
 	vendor3GPP = 10415
 	realm      = datatype.DiameterIdentity("ims.test")
 )
+
+// lastRequest counts End-to-End Identifiers, as RFC 6733 suggests. go-diameter would draw them at random.
+var lastRequest atomic.Uint32
 
 // Host is an Origin-Host, and makes its requests.
 type Host string
@@ -71,6 +75,7 @@ func (h Host) origin() []*diam.AVP {
 // Request makes a request with the host's names.
 func (h Host) Request(command, application uint32, body ...*diam.AVP) *diam.Message {
 	m := diam.NewRequest(command, application, dict.Default)
+	m.Header.EndToEndID = lastRequest.Add(1)
 	for _, a := range append(h.origin(), body...) {
 		m.AddAVP(a)
 	}

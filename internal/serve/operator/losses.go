@@ -22,7 +22,7 @@ type losses struct {
 
 // GetLosses implements that call of DirectoryService.
 func (s *Service) GetLosses(ctx context.Context, _ *v1.GetLossesRequest) (*v1.GetLossesResponse, error) {
-	if s.leavesToMachines(s.node.Plan()) {
+	if p := s.node.Plan(); p.MachinesOnly && !p.Nodes[s.node.Self()].StewardMachine {
 		return nil, status.Error(codes.FailedPrecondition, "only a steward machine can ask the stewards")
 	}
 	arrived := time.Now()

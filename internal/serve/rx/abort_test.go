@@ -2,12 +2,15 @@ package rx
 
 import (
 	"maps"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/fiorix/go-diameter/v4/diam"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/lab/rxpeer"
 )
 
 // Sessions of this lifetime end before a watchdog would speak.
@@ -37,28 +40,152 @@ func TestACallWhoseReservationEndsIsAbortedByAnyGateway(t *testing.T) {
 	}
 }
 
-func TestOnlyTheGatewayThatServesACallTakesAWholeReleaseForAStrangers(t *testing.T) {
+func TestEveryGatewayAbortsACallThatAStrangerReleasesWhole(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		standby, p := w.gateway().connect(proxy), w.gateway().call()
 		w.edge.happen(v1.Kind_KIND_RELEASED, upID)
 		w.edge.happen(v1.Kind_KIND_RELEASED, downID)
 		w.pass(2 * retryDebts)
 		p.hearsAbort()
-		standby.hearsNothing()
+		standby.hearsAbort()
 	})
 }
 
-func TestACallIsAbortedAtItsExpiryEvenIfItsEdgeIsSilent(t *testing.T) {
-	for f, delay := range map[fault]time.Duration{well: 0, dead: 0, hung: patience} {
+func TestACallThatItsPeerEndsAtAnotherGatewayIsNotAborted(t *testing.T) {
+	for _, missed := range []bool{false, true} {
+		inWorld(t, 1, func(w *world) {
+			var cut atomic.Bool
+			p, other := w.gateway(w.behind(&cut)).call(), w.gateway().connect(proxy)
+			w.set(&cut, missed)
+			other.gets(diam.Success, p.STR(theCall))
+			w.set(&cut, false)
+			w.pass(2 * retryDebts)
+			p.hearsNothing()
+		})
+	}
+}
+
+func TestAnEdgeThatRefusesEveryChangeStillReleases(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().call()
+		w.edge.become(overdrawn)
+		p.gets(diam.Success, p.STR(theCall))
+		w.holds(0, 0)
+	})
+}
+
+func TestACallIsAbortedAtItsExpiryOnItsEdgesWordOrTheStewards(t *testing.T) {
+	for _, f := range []fault{well, dead, hung} {
 		inWorld(t, 1, func(w *world) {
 			p := w.gateway(brief).call()
 			w.edge.become(f)
+			w.losses.Store(&v1.GetLossesResponse{LapsedEdges: []string{"0"}})
 			w.pass(10*time.Second + grace - 1)
 			p.hearsNothing()
-			w.pass(1 + delay)
+			if w.pass(1); f != well {
+				w.pass(forfeitTime)
+			}
 			p.hearsAbort()
 		})
 	}
+}
+
+func TestAGatewayThatIsCutOffEndsNoCallThatAnotherRenews(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		var cut atomic.Bool
+		p, other := w.gateway(brief, w.behind(&cut)).call(), w.gateway(brief).connect(proxy)
+		for _, isCut := range []bool{true, true, false} {
+			w.set(&cut, isCut)
+			w.pass(9 * time.Second)
+			other.gets(diam.Success, p.AAR(theCall))
+		}
+		p.hearsNothing()
+	})
+}
+
+func TestADrainingEdgesCallsGoOnUntilALinkUnderThemIsDown(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().call()
+		w.edge.do(func() { w.edge.draining = true })
+		w.losses.Store(&v1.GetLossesResponse{DownLinks: []string{"another"}})
+		w.edge.happen(v1.Kind_KIND_STRANDED, upID)
+		w.pass(2 * retryDebts)
+		p.hearsNothing()
+		w.losses.Store(&v1.GetLossesResponse{DownLinks: []string{"core"}})
+		w.pass(forfeitTime + retryDebts)
+		p.hearsAbort()
+	})
+}
+
+func TestAnAbortTriesEachAgent(t *testing.T) {
+	for _, bounces := range []bool{true, false} {
+		inWorld(t, 1, func(w *world) {
+			g := w.gateway()
+			sound, broken := g.dial("dra-1.test", "127.0.0.1"), g.dial("dra-2.test", "127.0.0.1")
+			sound.gets(diam.Success, sound.CER(rxpeer.Relay))
+			sound.gets(diam.Success, proxy.AAR(theCall, home))
+			broken.gets(diam.Success, broken.CER(rxpeer.Relay))
+			w.pass(0)
+			w.edge.happen(v1.Kind_KIND_STRANDED, upID)
+			if first := broken.hearsAbort(); bounces {
+				w.check(broken.Reply(first, diam.UnableToDeliver))
+			}
+			w.pass(retryDebts)
+			sound.hearsAbort()
+		})
+	}
+}
+
+func TestAnUpdateAtAnyGatewayHidesNoLostRaise(t *testing.T) {
+	for _, sawIt := range []bool{true, false} {
+		inWorld(t, 1, func(w *world) {
+			var cut atomic.Bool
+			p := w.gateway(w.behind(&cut)).call()
+			restore := w.edge.backUp()
+			p.gets(diam.Success, p.AAR(theCall, media(2, 500, 500)))
+			w.set(&cut, true)
+			restore()
+			if sawIt {
+				w.set(&cut, false)
+				p.gets(diam.UnknownSessionID, p.AAR(theCall, media(1, 80, 80)))
+			} else {
+				w.gateway().connect(proxy).gets(diam.Success, p.AAR(theCall, media(1, 80, 80)))
+				w.set(&cut, false)
+			}
+			w.pass(longestBackoff)
+			p.hearsAbort()
+		})
+	}
+}
+
+func TestChangesThatAGatewayHasMissedAreNoLoss(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		var cut atomic.Bool
+		p, other := w.gateway(w.behind(&cut)).call(), w.gateway().connect(proxy)
+		w.set(&cut, true)
+		for i := range uint32(2 * digestsKept) {
+			other.gets(diam.Success, p.AAR(theCall, media(1, 50-i, 50)))
+		}
+		w.set(&cut, false)
+		w.pass(2 * retryDebts)
+		p.hearsNothing()
+	})
+}
+
+func TestAForfeitEndsNoCallThatWasAdmittedAfterTheStewardsSpoke(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		p := w.gateway().connect(proxy)
+		p.gets(diam.Success, p.AAR("elsewhere", rxpeer.Subscriber("10.1.0.7")))
+		w.losses.Store(&v1.GetLossesResponse{ForfeitedEdges: []string{"0"}, Age: durationpb.New(time.Second)})
+		w.surveyTime.Store(int64(3 * time.Second))
+		w.pass(forfeitTime - 1)
+		p.gets(diam.Success, p.AAR("after the look", home))
+		w.pass(time.Second)
+		w.losses.Store(nil)
+		p.gets(diam.Success, p.AAR("after the question", home))
+		w.pass(2 * forfeitTime)
+		p.hearsNothing()
+	})
 }
 
 func TestAGatewaysWrongClockEndsNoCallEarlyOrLate(t *testing.T) {
@@ -134,16 +261,17 @@ func TestACallIsAbortedIfItsEdgeComesBackWithoutItOrItsLastChange(t *testing.T) 
 
 func TestADeadEdgesCallsAreAbortedOnlyOnceItsQuotaIsFreed(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
-		p := w.gateway().call()
+		g := w.gateway()
 		w.edges[1].become(dead)
 		w.pass(forfeitTime)
 		if n := w.surveys.Load(); n > 0 {
 			w.Errorf("the stewards were asked %d times about an edge with no calls", n)
 		}
-		w.edge.become(dead)
+		p := g.call()
+		w.edge.become(hung) // Its watch has yet to fail.
 		w.pass(2 * forfeitTime)
 		p.hearsNothing()
-		w.edge.forfeited.Store(true)
+		w.losses.Store(&v1.GetLossesResponse{ForfeitedEdges: []string{"0"}})
 		w.pass(forfeitTime)
 		p.hearsAbort()
 	})

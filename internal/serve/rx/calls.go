@@ -32,12 +32,13 @@ type authorization struct {
 	wish    *wish
 	via     life
 	ttl     time.Duration
+	began   time.Time
 }
 
 // authorize opens a session or changes it. Most peers do not say which they mean.
 func (s *Server) authorize(ctx context.Context, call *session, w *wish, via life) *result {
 	lifetime := min(cmp.Or(w.lifetime, s.config.Lifetime), s.config.Lifetime)
-	a := authorization{s, call, w, via, min(lifetime+grace, s.config.Fleet.MaxTTL())}
+	a := authorization{s, call, w, via, min(lifetime+grace, s.config.Fleet.MaxTTL()), time.Now()}
 	switch known := s.table.stateOf(call); {
 	case known.ended:
 		return sessionEnded
@@ -72,17 +73,19 @@ func (a *authorization) open(ctx context.Context, e *edge, subscriber netip.Addr
 	if a.wish.emergency {
 		class = cmp.Or(a.config.EmergencyClass, class)
 	}
-	fresh := time.Now().Add(a.ttl - clockError)
-	owner, ttl, wait := subscriber.String(), durationpb.New(a.ttl), durationpb.New(quotaWait)
-	o := e.apply(ctx, both(func(d direction) *v1.Operation {
-		return &v1.Operation{Call: &v1.Operation_Reserve{Reserve: &v1.ReserveRequest{
-			Id: k.id(d), Path: paths[d], Kbps: wanted[d].kbps, Group: wanted[d].group, Class: class, Owner: owner, Ttl: ttl, Wait: wait,
-		}}}
-	}))
+	wanted = wanted.stamped(stamp{}.after(a.wish))
+	owner, wait := subscriber.String(), durationpb.New(quotaWait)
+	o := a.applyWithTTL(ctx, e, time.Now().Add(retryTime), func() []*v1.Operation {
+		return both(func(d direction) *v1.Operation {
+			return &v1.Operation{Call: &v1.Operation_Reserve{Reserve: &v1.ReserveRequest{
+				Id: k.id(d), Path: paths[d], Kbps: wanted[d].Kbps, Group: wanted[d].Group, Class: class, Owner: owner, Ttl: durationpb.New(a.ttl), Wait: wait,
+			}}}
+		})
+	})
 	switch {
 	case o.ok() && o.terms() == wanted:
-		return a.grant(e, o, a.ttl)
-	case o.ok(), o.is(codes.AlreadyExists): // Another gateway has opened it, or changed it since.
+		return a.grant(e, o, a.left(), nil)
+	case o.ok(), o.is(codes.AlreadyExists): // Another attempt has opened it, or another gateway has changed it since.
 		return a.change(ctx, e)
 	case o.culprit >= 0 && o.is(codes.FailedPrecondition, codes.DataLoss):
 		return sessionEnded
@@ -91,72 +94,65 @@ func (a *authorization) open(ctx context.Context, e *edge, subscriber netip.Addr
 		if !a.session.holds() {
 			a.session.place(e) // A peer that terminates what was refused then needs no search.
 		}
-		if o.unsure {
-			a.session.strayAfter = fresh
-			a.session.lastsUntil(fresh)
-			a.session.suspect(0)
-		}
 	})
+	if o.unsure {
+		a.noteStray(wanted)
+	}
 	return e.refusalFor(o)
 }
 
-// change sets the rates and renews the session, in one step. If it is refused, both stay as they were.
-func (a *authorization) change(ctx context.Context, e *edge) *result {
-	for {
-		before := e.apply(ctx, both(a.session.key.get))
-		if !before.ok() {
-			return a.fail(e, before)
-		}
-		wanted, refused := before.terms().after(a.wish)
-		if refused != nil {
-			return refused
-		}
-		modify := a.modify(before, wanted)
-		o := e.apply(ctx, append(modify, both(a.extend)...))
-		switch {
-		case o.ok() && o.terms() == wanted:
-			return a.grant(e, o, a.ttl)
-		case o.culprit >= len(modify) && !o.unsure: // A session that may not be renewed goes on to its old expiry.
-			o = e.apply(ctx, modify)
-		}
-		switch {
-		case o.ok() && o.terms() == wanted:
-			return a.grant(e, o, time.Until(o.expires()))
-		case o.ok(), o.is(codes.Aborted): // Somebody else changed it meanwhile.
-			continue
-		case o.isGone():
-		case before.terms().covers(wanted): // There is enough, whether or not the edge has lowered it.
-			return a.grant(e, before, time.Until(before.expires()))
-		case o.unsure && !wanted.covers(before.terms()): // Neither answer would be sure to be covered.
-			a.table.locked(func() { a.abort(a.session, unconfirmed) })
-		}
-		return a.fail(e, o)
+// applyWithTTL asks again for less if the edge has a lower max_ttl than the gateway knows, as one does that is cut off from a raise.
+func (a *authorization) applyWithTTL(ctx context.Context, e *edge, lastTry time.Time, operations func() []*v1.Operation) outcome {
+	first := e.applyUntil(ctx, lastTry, operations())
+	if !first.is(codes.InvalidArgument, codes.Unavailable) {
+		return first
 	}
+	own, err := e.ownPlan(ctx)
+	if err != nil || own.maxTTL >= a.ttl {
+		return first
+	}
+	a.ttl = own.maxTTL
+	o := e.applyUntil(ctx, lastTry, operations())
+	o.unsure = o.unsure || first.unsure && !o.ok()
+	return o
 }
 
-func (a *authorization) modify(before outcome, wanted terms) []*v1.Operation {
-	return both(func(d direction) *v1.Operation {
-		return &v1.Operation{Call: &v1.Operation_Modify{Modify: &v1.ModifyRequest{
-			Id: a.session.key.id(d), Kbps: &wanted[d].kbps, Group: &wanted[d].group, Wait: durationpb.New(quotaWait),
-			Revision: before.held[d].GetRevision(), Incarnation: new(before.held[d].GetIncarnation()),
-		}}}
-	})
-}
-
-func (a *authorization) extend(d direction) *v1.Operation {
-	return &v1.Operation{Call: &v1.Operation_Extend{Extend: &v1.ExtendRequest{
-		Id: a.session.key.id(d), Until: &v1.ExtendRequest_Ttl{Ttl: durationpb.New(a.ttl)},
-	}}}
-}
-
-func (a *authorization) grant(e *edge, o outcome, left time.Duration) *result {
+// noteStray is for terms that the edge may have taken, of a session that the peer has only been refused.
+func (a *authorization) noteStray(t terms) {
 	a.table.locked(func() {
-		a.session.place(e)
-		a.session.served, a.session.strayAfter = a.via, time.Time{}
+		if len(a.session.strays) < maxStrays {
+			a.session.strays = append(a.session.strays, t.stamp().tag)
+		}
+		a.session.lastsUntil(time.Now().Add(a.ttl))
+		a.session.suspect(0)
+	})
+	a.notebook.keep(a.session)
+}
+
+// left is the ttl, less what a slow answer has taken beyond the grace.
+func (a *authorization) left() time.Duration {
+	return a.ttl - max(0, time.Since(a.began)+clockError-grace)
+}
+
+// grant answers with reservations that have so long left. If they do not show the request yet, that stays owed.
+func (a *authorization) grant(e *edge, o outcome, left time.Duration, owed *unwritten) *result {
+	call := a.session
+	a.table.locked(func() {
+		call.place(e)
+		call.served, call.request, call.granted, call.strays, call.unwritten = a.via, a.wish.id, true, nil, owed
 		for d := range directions {
-			a.session.saw(d, o.held[d])
+			call.saw(d, o.held[d])
+		}
+		if !call.cut.IsZero() && o.terms().stamp().last() != a.wish.digest {
+			left = min(left, time.Until(call.cut))
+		}
+		if owed != nil {
+			call.suspect(retryPause)
 		}
 	})
+	if owed != nil {
+		a.notebook.keep(call)
+	}
 	return &result{code: diameter.Success, lifetime: max(min(left, a.ttl)-grace, time.Second)}
 }
 
@@ -167,25 +163,4 @@ func (a *authorization) fail(e *edge, o outcome) *result {
 		return sessionEnded
 	}
 	return e.refusalFor(o)
-}
-
-// terminate answers a Session-Termination-Request. No peer asks twice, so a release that fails stays owed.
-func (s *Server) terminate(ctx context.Context, call *session) *result {
-	s.table.locked(func() { s.table.end(call, debts{release: true}) })
-	call.replies = nil
-	e := s.table.stateOf(call).edge
-	if e == nil {
-		var refused *result
-		if e, refused = s.locate(ctx, call); refused != nil {
-			if refused != sessionUnknown {
-				s.table.locked(func() { call.lastsUntil(time.Now().Add(s.config.Lifetime)) })
-			}
-			return refused
-		}
-	}
-	if o := e.apply(ctx, both(call.key.release)); !o.ok() {
-		return e.refusalFor(o)
-	}
-	s.table.locked(func() { call.owed.release = false })
-	return success
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -203,6 +204,62 @@ func TestAReleaseThatTheEdgeLosesIsMadeAgain(t *testing.T) {
 		w.edge.do(func() { w.edge.book, w.edge.fault = backup, fenced })
 		w.pass(longestBackoff + retryDebts)
 		w.holds(0, 0)
+	})
+}
+
+func TestALostReleaseIsMadeAgainHoweverOldItIs(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().call()
+		restore := w.edge.backUp()
+		p.gets(diam.Success, p.STR(theCall))
+		w.pass(3 * remembered)
+		w.edge.become(dead)
+		w.pass(0)
+		restore()
+		w.pass(longestBackoff)
+		w.holds(0, 0)
+	})
+}
+
+func TestAFailedAdmitIsNotUndoneOnceAnotherGatewayHasGrantedIt(t *testing.T) {
+	for _, f := range []fault{dead, mute} {
+		inWorld(t, 1, func(w *world) {
+			var cut atomic.Bool
+			p, other := w.gateway(w.behind(&cut)).connect(proxy), w.gateway().connect(proxy)
+			request := p.AAR(theCall, home, media(1, 80, 80))
+			w.edge.become(f)
+			first := p.Send(request)
+			w.set(&cut, true)
+			p.awaits(diam.UnableToComply, first)
+			if f == mute { // The first gateway could not tell that this one had granted it.
+				w.edge.become(overdrawn)
+				other.gets(serviceNotAuthorized, p.AAR(theCall, home, media(1, 80, 80)))
+			}
+			w.edge.become(well)
+			other.gets(diam.Success, request)
+			w.set(&cut, false)
+			w.pass(3 * retryDebts)
+			w.holds(80, 80)
+			p.hearsNothing()
+		})
+	}
+}
+
+func TestASecondFailedAdmitDoesNotHideTheFirst(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		var cut atomic.Bool
+		p := w.gateway(w.behind(&cut)).connect(proxy)
+		w.edge.become(mute)
+		first := p.Send(p.AAR(theCall, home, media(1, 80, 80)))
+		w.set(&cut, true)
+		p.awaits(diam.UnableToComply, first)
+		p.gets(diam.UnableToComply, p.AAR(theCall, home, media(1, 80, 80)))
+		w.holds(80, 80)
+		w.edge.become(well)
+		w.set(&cut, false)
+		w.pass(2 * retryDebts)
+		w.holds(0, 0)
+		p.hearsAbort()
 	})
 }
 

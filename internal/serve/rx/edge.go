@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
@@ -30,6 +31,8 @@ const (
 // passingReasons are those of an edge that is starting, that is short of quota, or whose steward may be electing a leader.
 var passingReasons = []v1.Reason{v1.Reason_REASON_CATCHING_UP, v1.Reason_REASON_QUOTA_ON_ITS_WAY, v1.Reason_REASON_CUT_OFF}
 
+var noWait = durationpb.New(0)
+
 var errCrowded = status.Error(codes.ResourceExhausted, "too many requests are waiting for it")
 
 // edges are those that the gateway has had to do with.
@@ -46,7 +49,7 @@ func (all *edges) get(id string) *edge {
 	defer all.mu.Unlock()
 	e := all.byID[id]
 	if e == nil {
-		e = &edge{id: id, fleet: all.fleet, sessions: map[*session]struct{}{}}
+		e = &edge{id: id, fleet: all.fleet, sessions: map[*session]struct{}{}, planTurn: make(chan struct{}, 1)}
 		all.byID[id] = e
 	}
 	return e
@@ -73,6 +76,10 @@ type edge struct {
 	// The table's lock guards these.
 	sessions map[*session]struct{}
 	listings uint32
+	cursor   string // Its events have been read up to here, perhaps before a break.
+
+	planTurn chan struct{} // It guards plan.
+	plan     ownPlan
 }
 
 // outcome is how an atomic batch ended: with its reservations, a rejection or an error.
@@ -93,7 +100,7 @@ func (o *outcome) isGone() bool { return o.is(codes.NotFound, codes.DataLoss) }
 
 func (o *outcome) terms() (t terms) {
 	for d, r := range o.held {
-		t[d].kbps, t[d].group = r.GetKbps(), r.GetGroup()
+		t[d].Kbps, t[d].Group = r.GetKbps(), r.GetGroup()
 	}
 	return t
 }
@@ -147,13 +154,7 @@ func (e *edge) apply(ctx context.Context, operations []*v1.Operation) outcome {
 	return e.applyUntil(ctx, time.Now().Add(retryTime), operations)
 }
 
-// applyOnce is for work that has a timer to repeat it.
-func (e *edge) applyOnce(operations []*v1.Operation) outcome {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	return e.applyUntil(ctx, time.Time{}, operations)
-}
-
+// applyUntil makes a single attempt if lastTry is zero, as for work that has a timer to repeat it.
 func (e *edge) applyUntil(ctx context.Context, lastTry time.Time, operations []*v1.Operation) outcome {
 	waiting := e.calls.Add(1)
 	defer e.calls.Add(-1)

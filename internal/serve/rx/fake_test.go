@@ -1,6 +1,7 @@
 package rx
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/netip"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "headroom/api/headroomv1"
@@ -27,6 +29,10 @@ type fakeFleet struct {
 	calls   atomic.Int64 // These are batches and pages of events.
 	surveys atomic.Int64 // These are questions to the stewards.
 
+	losses     atomic.Pointer[v1.GetLossesResponse]
+	surveyTime atomic.Int64 // The stewards' answer is so long on its way.
+	shift      atomic.Int64 // Each subscriber has moved on by so many edges.
+
 	mu       sync.Mutex
 	nodes    []*client.Node
 	replaced chan struct{}
@@ -36,7 +42,7 @@ func newFakeFleet(edges int) *fakeFleet {
 	f := &fakeFleet{replaced: make(chan struct{})}
 	for i := range edges {
 		f.nodes = append(f.nodes, &client.Node{ID: strconv.Itoa(i)})
-		f.edges = append(f.edges, &fakeEdge{fleet: f, book: map[string]fakeEntry{}, changed: make(chan struct{})})
+		f.edges = append(f.edges, &fakeEdge{fleet: f, maxTTL: f.MaxTTL(), book: map[string]fakeEntry{}, changed: make(chan struct{})})
 	}
 	return f
 }
@@ -59,7 +65,7 @@ func (f *fakeFleet) EdgeOf(subscriber netip.Addr) (string, error) {
 	if subscriber.Is6() {
 		n = int(subscriber.AsSlice()[5])
 	}
-	if n >= len(f.edges) {
+	if n += int(f.shift.Load()); n >= len(f.edges) {
 		return "", client.ErrNoEdge
 	}
 	return strconv.Itoa(n), nil
@@ -72,14 +78,20 @@ func (f *fakeFleet) Admission(id string) (v1.AdmissionServiceClient, error) {
 
 func (f *fakeFleet) MaxTTL() time.Duration { return time.Hour }
 
-func (f *fakeFleet) Forfeited(context.Context, []string) (ids []string, _ error) {
+func (f *fakeFleet) DirectoryAt(ctx context.Context, id string, _ *v1.GetDirectoryRequest) (*v1.GetDirectoryResponse, error) {
+	n, _ := strconv.Atoi(id)
+	e := f.edges[n]
+	_, err := e.reach(ctx)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return &v1.GetDirectoryResponse{Directory: &v1.Directory{MaxTtl: durationpb.New(e.maxTTL), Nodes: []*v1.DirectoryNode{{Id: id, Draining: e.draining}}}}, err
+}
+
+func (f *fakeFleet) Losses(ctx context.Context, _ []string) (*v1.GetLossesResponse, error) {
 	f.surveys.Add(1)
-	for i, e := range f.edges {
-		if e.forfeited.Load() {
-			ids = append(ids, strconv.Itoa(i))
-		}
-	}
-	return ids, nil
+	losses := f.losses.Load()
+	sleep(ctx, time.Duration(f.surveyTime.Load()))
+	return losses, nil
 }
 
 const fakeCapacity = 10_000 // This is of each path.
@@ -87,27 +99,34 @@ const fakeCapacity = 10_000 // This is of each path.
 type fault int
 
 const (
-	well    fault = iota
-	dead          // It refuses connections.
-	hung          // It takes calls, and does nothing.
-	mute          // It applies changes, and never answers those.
-	lagging       // Its events do not arrive.
-	fenced        // It cannot say that an id is not live.
-	giving        // It refuses extensions.
-	cutOff        // It has no slack, and its steward has no leader.
+	well      fault = iota
+	dead            // It refuses connections.
+	hung            // It takes calls, and does nothing.
+	mute            // It applies changes, and never answers those.
+	lagging         // Its events do not arrive.
+	fenced          // It cannot say that an id is not live.
+	giving          // It refuses extensions.
+	cutOff          // It has no slack, and its steward has no leader.
+	overdrawn       // It refuses every change but a release.
+	renewing        // It refuses a new group.
+	slow            // Its answers take nearly all of a request's time.
+	deaf            // It answers reads, and changes never reach it.
 )
 
 type fakeEdge struct {
 	v1.AdmissionServiceClient
-	fleet     *fakeFleet
-	forfeited atomic.Bool
+	fleet *fakeFleet
 
-	mu      sync.Mutex
-	fault   fault
-	behind  time.Duration // This is how much its clock is behind the gateways'.
-	book    map[string]fakeEntry
-	events  []*v1.Event
-	changed chan struct{}
+	mu       sync.Mutex
+	fault    fault
+	behind   time.Duration // This is how much its clock is behind the gateways'.
+	maxTTL   time.Duration
+	draining bool
+	revision uint64    // This is the last that it gave out.
+	tail     [2]uint64 // It has lost those after the first, up to the second.
+	book     map[string]fakeEntry
+	events   []*v1.Event
+	changed  chan struct{}
 }
 
 // A fakeEntry with no reservation is an id that has ended.
@@ -157,6 +176,19 @@ func (e *fakeEdge) expiry(ttl time.Duration) *timestamppb.Timestamp {
 	return timestamppb.New(time.Now().Add(ttl - e.behind))
 }
 
+func (e *fakeEdge) nextRevision() uint64 {
+	e.revision++
+	return e.revision
+}
+
+// backUp returns a function with which the edge comes back from a lost disk, as it is now.
+func (e *fakeEdge) backUp() (restore func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	book, revision := maps.Clone(e.book), e.revision
+	return func() { e.do(func() { e.book, e.tail, e.fault = book, [2]uint64{revision, e.revision}, fenced }) }
+}
+
 func (e *fakeEdge) used(path string) (kbps int) {
 	for _, entry := range e.book {
 		if entry.GetPath() == path {
@@ -189,6 +221,9 @@ func (e *fakeEdge) Batch(ctx context.Context, request *v1.BatchRequest, _ ...grp
 	if err != nil {
 		return nil, err
 	}
+	if f == deaf && request.Operations[0].GetGet() == nil {
+		return nil, errReset
+	}
 	response := new(v1.BatchResponse)
 	e.do(func() {
 		book, events := maps.Clone(e.book), e.events
@@ -203,6 +238,9 @@ func (e *fakeEdge) Batch(ctx context.Context, request *v1.BatchRequest, _ ...grp
 			}
 		}
 	})
+	if f == slow {
+		sleep(ctx, patience-retryPause)
+	}
 	if f == mute && request.Operations[0].GetGet() == nil {
 		<-ctx.Done()
 		return nil, status.FromContextError(ctx.Err()).Err()
@@ -217,7 +255,15 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 	entry, known := e.book[id]
 	live, kind := entry.Reservation != nil, v1.Kind_KIND_CHANGED
 	entry.Reservation = proto.CloneOf(entry.Reservation)
-	switch {
+	switch named := o.GetExtend().GetRevision(); {
+	case max(reserve.GetTtl().AsDuration(), o.GetExtend().GetTtl().AsDuration()) > e.maxTTL:
+		return failure(codes.InvalidArgument)
+	case e.tail[0] < named && named <= e.tail[1]:
+		return failure(codes.DataLoss)
+	case e.fault == overdrawn && live && o.GetGet() == nil && o.GetRelease() == nil && reserve == nil,
+		e.fault == renewing && modify != nil && modify.GetGroup() != entry.GetGroup():
+		rejected.GetRejected().Reason = v1.Reason_REASON_CATCHING_UP
+		return rejected
 	case e.fault == cutOff && reserve.GetKbps()+modify.GetKbps() > entry.GetKbps():
 		rejected.GetRejected().Reason = v1.Reason_REASON_CUT_OFF
 		return rejected
@@ -235,8 +281,8 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 		return failure(codes.FailedPrecondition)
 	case reserve != nil:
 		kind, entry = v1.Kind_KIND_ADMITTED, fakeEntry{&v1.Reservation{
-			Id: id, Path: reserve.Path, Kbps: reserve.Kbps, Group: reserve.Group, Class: reserve.Class, Owner: reserve.Owner,
-			Revision: 1, ExpiresAt: e.expiry(reserve.Ttl.AsDuration()),
+			Id: id, Path: reserve.Path, Links: []string{"core"}, Kbps: reserve.Kbps, Group: reserve.Group, Class: reserve.Class, Owner: reserve.Owner,
+			Revision: e.nextRevision(), ExpiresAt: e.expiry(reserve.Ttl.AsDuration()),
 		}, reserve}
 	case !live && e.fault == fenced:
 		return failure(codes.DataLoss)
@@ -244,10 +290,12 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 		return failure(codes.NotFound)
 	case o.GetGet() != nil:
 		return &v1.Result{Result: &v1.Result_Reservation{Reservation: entry.Reservation}}
-	case modify != nil && modify.Revision != entry.Revision:
+	case modify.GetRevision() != 0 && modify.Revision != entry.Revision:
 		return failure(codes.Aborted)
 	case modify != nil:
-		entry.Kbps, entry.Group, entry.Revision = *modify.Kbps, *modify.Group, entry.Revision+1
+		entry.Kbps, entry.Group, entry.Revision = cmp.Or(modify.GetKbps(), entry.Kbps), *modify.Group, e.nextRevision()
+	case time.Until(entry.ExpiresAt.AsTime())+e.behind > o.GetExtend().GetTtl().AsDuration():
+		return &v1.Result{Result: &v1.Result_Admitted{Admitted: entry.Reservation}}
 	case e.fault == giving:
 		return rejected
 	default:
@@ -295,6 +343,7 @@ type fakeWatch struct {
 	edge *fakeEdge
 	ctx  context.Context
 	next int
+	cut  *atomic.Bool
 }
 
 func (w *fakeWatch) Recv() (*v1.ListEventsResponse, error) {
@@ -302,8 +351,8 @@ func (w *fakeWatch) Recv() (*v1.ListEventsResponse, error) {
 		w.edge.mu.Lock()
 		f, events, changed := w.edge.fault, slices.Clone(w.edge.events[w.next:]), w.edge.changed
 		w.edge.mu.Unlock()
-		if f == dead {
-			return nil, status.Error(codes.Unavailable, "connection reset")
+		if f == dead || w.cut != nil && w.cut.Load() {
+			return nil, errReset
 		}
 		if len(events) > 0 && f != hung && f != lagging {
 			w.next += len(events)

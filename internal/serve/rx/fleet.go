@@ -6,21 +6,28 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 )
 
-// Fleet is the edges. Only Forfeited waits for the network.
+// Fleet is the edges. Only what takes a context waits for the network.
 type Fleet interface {
 	// Edges returns them all, and a channel that is closed when they may have changed.
 	Edges() (all []*client.Node, replaced <-chan struct{})
 	EdgeOf(subscriber netip.Addr) (id string, err error)
 	Admission(id string) (v1.AdmissionServiceClient, error)
 	MaxTTL() time.Duration
-	// Forfeited returns the dead edges whose quota an operator has freed. It asks none of the nodes that are away.
-	Forfeited(ctx context.Context, away []string) (ids []string, err error)
+	// DirectoryAt asks one edge for its own directory.
+	DirectoryAt(ctx context.Context, id string, have *v1.GetDirectoryRequest) (*v1.GetDirectoryResponse, error)
+	// Losses returns the stewards' word on silent edges. It asks none of the nodes that are away, whose ids are sorted.
+	Losses(ctx context.Context, away []string) (*v1.GetLossesResponse, error)
 }
 
 // FleetOf reaches the edges through a routing client, with its token.
@@ -51,22 +58,63 @@ func (r routed) Admission(id string) (v1.AdmissionServiceClient, error) {
 
 func (r routed) MaxTTL() time.Duration { return r.fleet.Directory().MaxTTL() }
 
-func (r routed) Forfeited(ctx context.Context, away []string) (ids []string, _ error) {
-	speakers := r.fleet.Directory().Speakers()
-	order := rand.Perm(len(speakers)) // Any one may be cut off.
-	i := slices.IndexFunc(order, func(i int) bool { return !slices.Contains(away, speakers[i].ID) })
-	if i < 0 {
-		return nil, errors.New("no node is in reach")
-	}
-	c, err := r.fleet.Edge(speakers[order[i]].ID)
+func (r routed) DirectoryAt(ctx context.Context, id string, have *v1.GetDirectoryRequest) (*v1.GetDirectoryResponse, error) {
+	c, err := r.fleet.Edge(id)
 	if err != nil {
 		return nil, err
 	}
-	cluster, err := c.Status.GetCluster(ctx, &v1.GetClusterRequest{Links: 1})
+	return c.Directory.GetDirectory(ctx, have)
+}
+
+// Losses turns to one more node each second, since any may have just gone dark.
+func (r routed) Losses(ctx context.Context, away []string) (*v1.GetLossesResponse, error) {
+	const mostAsked = 4
+	speakers := slices.DeleteFunc(slices.Clone(r.fleet.Directory().Speakers()), func(n *client.Node) bool {
+		_, isAway := slices.BinarySearch(away, n.ID)
+		return isAway
+	})
+	order := rand.Perm(len(speakers))[:min(len(speakers), mostAsked)]
+	if len(order) == 0 {
+		return nil, errors.New("no node is in reach")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var first atomic.Pointer[v1.GetLossesResponse]
+	var asking errgroup.Group
+	for turn, i := range order {
+		asking.Go(func() error {
+			if sleep(ctx, time.Duration(turn)*time.Second); ctx.Err() != nil {
+				return ctx.Err()
+			}
+			losses, err := r.lossesAt(ctx, speakers[i].ID)
+			if err == nil && first.CompareAndSwap(nil, losses) {
+				cancel()
+			}
+			return err
+		})
+	}
+	if err := asking.Wait(); first.Load() == nil {
+		return nil, err
+	}
+	return first.Load(), nil
+}
+
+func (r routed) lossesAt(ctx context.Context, id string) (*v1.GetLossesResponse, error) {
+	c, err := r.fleet.Edge(id)
+	if err != nil {
+		return nil, err
+	}
+	losses, err := c.Directory.GetLosses(ctx, &v1.GetLossesRequest{})
+	if status.Code(err) != codes.Unimplemented {
+		return losses, err
+	}
+	// During an upgrade, a node of the previous release tells of forfeits only in its status.
+	cluster, err := c.Status.GetCluster(ctx, &v1.GetClusterRequest{Links: 1, Fresh: true})
+	losses = new(v1.GetLossesResponse)
 	for _, e := range cluster.GetEdges() {
 		if e.Forfeited {
-			ids = append(ids, e.Id)
+			losses.ForfeitedEdges = append(losses.ForfeitedEdges, e.Id)
 		}
 	}
-	return ids, err
+	return losses, err
 }

@@ -3,7 +3,6 @@ package rx
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,9 +15,6 @@ const (
 	shortestBackoff, longestBackoff = 100 * time.Millisecond, 5 * time.Second
 	// An edge restores reservations with no event, so one whose listing was incomplete is listed again after this long.
 	relistTime = 30 * time.Second
-
-	// While an edge that has calls is away, the stewards are asked about it this often. Dead nodes make their answer slow.
-	forfeitTime, forfeitPatience = 5 * time.Second, 20 * time.Second
 
 	// An edge takes up to a second to move a reservation. Two releases of one batch are seen well within that too.
 	settlingTime = 2 * time.Second
@@ -53,27 +49,6 @@ func (s *Server) followFleet(ctx context.Context) {
 		select {
 		case <-replaced:
 		case <-ctx.Done():
-		}
-	}
-}
-
-// followForfeits aborts the calls of a dead edge once their bandwidth has been given to others, which only the stewards can tell.
-func (s *Server) followForfeits(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, forfeitTime) {
-		away := s.edges.unfollowed()
-		if !slices.ContainsFunc(away, func(id string) bool { return s.table.hasCallsOn(s.edges.get(id)) }) {
-			continue
-		}
-		asking, cancel := context.WithTimeout(ctx, forfeitPatience)
-		forfeited, err := s.config.Fleet.Forfeited(asking, away)
-		cancel()
-		if err != nil && ctx.Err() == nil {
-			s.edges.lost.Warn("Rx cannot tell whether a dead edge's quota has been freed", "cause", err)
-		}
-		for _, id := range forfeited {
-			if e := s.edges.get(id); !e.followed.Load() { // One that is back by now speaks for itself.
-				s.abortAll(e)
-			}
 		}
 	}
 }
@@ -123,6 +98,7 @@ func (s *Server) listAndWatch(ctx context.Context, e *edge) error {
 	pages, err := admission.WatchEvents(ctx, &v1.ListEventsRequest{After: cursor})
 	for err == nil {
 		e.followed.Store(true)
+		s.table.locked(func() { e.cursor = cursor })
 		if complete {
 			e.whole.Store(new(cursor))
 		} else {
@@ -158,12 +134,47 @@ func (s *Server) list(ctx context.Context, e *edge, admission v1.AdmissionServic
 		}
 		request.PageToken, complete = page.NextPageToken, complete && !page.Incomplete
 	}
+	isMissing := func(call *session) bool {
+		return call.legs[up].listing != e.listings || call.legs[down].listing != e.listings
+	}
+	missedAfter := ""
 	s.eachSession(e, func(call *session) {
-		if call.legs[up].listing != e.listings || call.legs[down].listing != e.listings {
+		if isMissing(call) {
+			missedAfter = e.cursor
+		}
+	})
+	if missedAfter != "" {
+		// If these cannot be read, a call that its peer has ended meanwhile is aborted as well, which does no harm.
+		_ = s.readEvents(ctx, e, &v1.ListEventsRequest{After: missedAfter, PastGaps: true}, func(event *v1.Event) bool {
+			return event.Kind >= v1.Kind_KIND_RELEASED && s.table.has(event.Reservation.GetId(), isMissing)
+		})
+	}
+	s.eachSession(e, func(call *session) {
+		if isMissing(call) {
 			call.suspect(0)
 		}
 	})
 	return cursor, complete, nil
+}
+
+// readEvents notes those that are wanted, from a cursor up to the present.
+func (s *Server) readEvents(ctx context.Context, e *edge, request *v1.ListEventsRequest, wanted func(*v1.Event) bool) error {
+	admission, err := s.config.Fleet.Admission(e.id)
+	if err != nil {
+		return err
+	}
+	for request.PageSize = pageSize; ; {
+		page, err := admission.ListEvents(ctx, request)
+		for _, event := range page.GetEvents() {
+			if wanted(event) {
+				s.note(e, page, event.Reservation, event.Kind)
+			}
+		}
+		if err != nil || page.GetCaughtUp() {
+			return err
+		}
+		request.After = page.Next
+	}
 }
 
 // note takes in what an edge has shown of a reservation. It reports false if the table has no room for that.
@@ -185,40 +196,33 @@ func (s *Server) note(e *edge, page interface{ GetOneTenant() bool }, r *v1.Rese
 	call.place(e)
 	switch kind {
 	case v1.Kind_KIND_RELEASED:
-		s.noteRelease(call, d)
+		s.noteRelease(call, d, r)
 	case v1.Kind_KIND_EXPIRED:
 		call.legs[d].live = false
 		s.abort(call, expired)
 	case v1.Kind_KIND_DROPPED:
 		call.legs[d].live = false
 		s.abort(call, lost)
-	case v1.Kind_KIND_STRANDED:
-		call.saw(d, r)
-		s.abort(call, stranded)
 	default:
-		call.saw(d, r)
-		switch {
-		case call.ended && kind == listed: // The edge may have lost the release with its disk.
-			call.owed.release = call.owed.release || call.owed.abort == nil
-		case !call.strayAfter.IsZero(), kind == listed && r.Revision < call.legs[d].revision:
-			call.suspect(0)
-		case r.Stranded:
-			call.suspect(settlingTime)
-		}
+		s.noteLive(call, d, r, kind)
 	}
 	s.table.schedule(call)
 	return true
 }
 
-// noteRelease tells another gateway's termination, which takes both directions, from somebody else's release.
-func (s *Server) noteRelease(call *session, d direction) {
-	call.legs[d].live = false
+func (s *Server) noteLive(call *session, d direction, r *v1.Reservation, kind v1.Kind) {
+	if seen := call.legs[d].sighting; kind == listed && !call.ended && seen.Revision != 0 && seen.Revision != r.Revision {
+		call.doubts = append(call.doubts, seen)
+	}
+	call.saw(d, r)
 	switch {
-	case call.served.goesOn(): // The peer would have sent its termination here.
-		s.abort(call, released)
-	case call.holds():
+	case kind == listed && call.ended: // The edge may have lost the release with its disk.
+		call.owed.release = call.owed.release || call.owed.abort == nil
+	case kind == listed && d == up && s.table.graves.has(graveName(call.key, r.Revision)):
+		s.table.end(call, debts{release: true})
+	case kind == v1.Kind_KIND_STRANDED, len(call.doubts) > 0, len(call.strays) > 0:
+		call.suspect(0)
+	case r.Stranded:
 		call.suspect(settlingTime)
-	case !call.ended:
-		s.table.end(call, debts{})
 	}
 }

@@ -2,26 +2,33 @@ package rx
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"strconv"
 	"strings"
 )
 
 // A breakdown is kept as the name of its reservation's group, which is the one text that changes in a step with the rate.
 //
-//	rx-3w5e11264sgsf 1=80+1+3,1,2r 2=2000,1,3=500
+//	rx-3w5E11_6AAAD6Q 1=80+1+3,1,2r 2=2000,1,3=500
 //
-// After the tag, and a ? if the call is forked, come the components. Each has its number, its rate, any RS and RR, and its flows.
+// After the stamp, and a ? if the call is forked, come the components. Each has its number, its rate, any RS and RR, and its flows.
 // A flow has its number, an r for RTCP or an x once it is removed, and its rate unless that is the usual one.
-const tagPrefix, forkMark = "rx-", "?"
+const forkMark = "?"
 
 var useMarks = [...]string{forRTCP: "r", forNothing: "x"}
 
-// newTag is random, since the members of a group share their bandwidth and a peer chooses its Session-Ids.
-func newTag() string { return tagPrefix + strconv.FormatUint(rand.Uint64(), 36) }
+// splitGroup gives a blank stamp and no media for a group that no gateway wrote.
+func splitGroup(group string) (stamp, media string) {
+	if !strings.HasPrefix(group, stampPrefix) {
+		return stampPrefix, ""
+	}
+	if i := strings.IndexAny(group, forkMark+" "); i >= 0 {
+		return group[:i], group[i:]
+	}
+	return group, ""
+}
 
 func (b *breakdown) group() string {
-	text := append(make([]byte, 0, longestText), b.tag...)
+	text := append(make([]byte, 0, longestText), b.stamp...)
 	put := func(separator byte, n uint64) { text = strconv.AppendUint(append(text, separator), n, 10) }
 	if b.forked {
 		text = append(text, forkMark...)
@@ -44,13 +51,11 @@ func (b *breakdown) group() string {
 	return string(text)
 }
 
-// breakdownIn reads what group wrote. Anything else, such as no group, gives an empty breakdown with a new tag.
+// breakdownIn reads what group wrote. Anything else, such as no group, gives an empty breakdown.
 func breakdownIn(group string) (b breakdown) {
-	if !strings.HasPrefix(group, tagPrefix) {
-		return breakdown{tag: newTag()}
-	}
-	tag, shares, _ := strings.Cut(group, " ")
-	b.tag, b.forked = strings.CutSuffix(tag, forkMark)
+	var shares string
+	b.stamp, shares = splitGroup(group)
+	shares, b.forked = strings.CutPrefix(shares, forkMark)
 	for text := range strings.FieldsSeq(shares) {
 		b.shares = append(b.shares, shareIn(text))
 	}

@@ -24,6 +24,8 @@ type kbps uint64
 // unstated marks a rate that a request leaves out, which therefore stays as it was.
 const unstated kbps = math.MaxUint64
 
+var noRates = [directions]kbps{unstated, unstated}
+
 func (k kbps) or(otherwise kbps) kbps {
 	if k == unstated {
 		return otherwise
@@ -43,9 +45,10 @@ type component struct {
 
 // flow is what one request says of one port of a component.
 type flow struct {
-	number uint32
-	use    use
-	rate   [directions]kbps
+	number  uint32
+	use     use
+	rate    [directions]kbps
+	removed bool
 }
 
 // use is what a flow carries.
@@ -55,12 +58,11 @@ const (
 	asBefore use = iota // The request does not say.
 	forMedia
 	forRTCP
-	forNothing // It has been removed.
+	forNothing // It carried media, and has been removed.
 )
 
 func (c *component) statesRate() bool {
-	none := [directions]kbps{unstated, unstated}
-	return c.rate != none || slices.ContainsFunc(c.flows, func(f flow) bool { return f.use != forRTCP && f.rate != none })
+	return c.rate != noRates || slices.ContainsFunc(c.flows, func(f flow) bool { return f.use != forRTCP && f.rate != noRates })
 }
 
 // flow returns what a component says of a flow, which may be nothing.
@@ -68,7 +70,7 @@ func (c *component) flow(number uint32) (_ flow, described bool) {
 	if i := slices.IndexFunc(c.flows, func(f flow) bool { return f.number == number }); i >= 0 {
 		return c.flows[i], true
 	}
-	return flow{number, asBefore, [directions]kbps{unstated, unstated}}, false
+	return flow{number: number, rate: noRates}, false
 }
 
 func readComponents(body diameter.AVPs) (all []component, _ *result) {
@@ -122,9 +124,10 @@ func readFlow(body diameter.AVPs) (flow, *result) {
 		return flow{}, missing(tgpp | avp.FlowNumber)
 	}
 	f := flow{number: number, rate: requested(body)}
+	if body.Says(tgpp|avp.FlowStatus, flowRemoved) {
+		f.removed, f.rate = true, noRates
+	}
 	switch usage, given := body.Number(tgpp | avp.FlowUsage); {
-	case body.Says(tgpp|avp.FlowStatus, flowRemoved):
-		f.use = forNothing
 	case usage == rtcpFlow:
 		f.use = forRTCP
 	case given:

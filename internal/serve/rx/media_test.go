@@ -42,6 +42,14 @@ func TestEachUpdateChangesOnlyWhatItNamesAtAnyGateway(t *testing.T) {
 			{"one is removed", avps{component(1, flow(3, removed))}, 245, 204},
 			{"the rest are", avps{component(1, flow(1, removed), flow(5, removed))}, 5, 4},
 		},
+		"removed flows": {
+			{"only RTCP is described", avps{component(1, flow(2, rtcp, upward(5)))}, 85, 80},
+			{"it is removed", avps{component(1, flow(2, removed))}, 80, 80},
+			{"one that was never described is", avps{component(1, flow(4, removed))}, 80, 80},
+			{"the first is", avps{component(1, flow(1, removed))}, 1, 1},
+			{"it is described again", avps{component(1, flow(1, upward(90)))}, 90, 80},
+		},
+		"a flow that a fork removes": {{"it was never described", avps{forked, component(1, flow(1, removed))}, 80, 80}},
 		"forks": {
 			{"a second phone rings", avps{forked, media(1, 20, 90, flow(1)), media(2, 500, 500)}, 580, 590},
 			{"a third rings", avps{forked, media(1, 30, 30, flow(1), flow(3)), component(2, removed)}, 660, 680},
@@ -84,8 +92,9 @@ func TestTheStatedNumbersOfComponentsFit(t *testing.T) {
 		if refused != nil {
 			t.Fatal(refused)
 		}
-		const longestTag = "rx-3w5e11264sgsf"
-		if got, refused := (terms{{group: longestTag}, {group: longestTag}}).after(w); refused != nil {
+		w.forked = true
+		longest := stamp{applied: make([]digest, digestsKept), ttl: lifetime}
+		if got, refused := (terms{}).after(w); refused != nil || len(got.stamped(longest)[up].Group) > longestText {
 			t.Errorf("got %v, %v", got, refused)
 		}
 	}

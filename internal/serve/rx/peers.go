@@ -1,6 +1,7 @@
 package rx
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -99,20 +100,27 @@ func (b *switchboard) noteRealm(name identity, realm string) {
 	}
 }
 
-// route returns a host's newest connection, or else that of an agent at its address, or else nil.
-func (b *switchboard) route(to identity) (via *conn, realm string) {
+// route returns a way to a host, or nil. The host's own connections come before those of agents at its address, and the newest first.
+// Each turn begins one further along.
+func (b *switchboard) route(to identity, turn int, tried []life) (via *conn, realm string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	var own, agents []*conn
 	for _, c := range slices.Backward(b.open) {
-		if c.peer == to {
-			return c, c.realm
-		}
-		if via == nil && c.agent.Load() && b.listed.has(to, c.from) {
-			via, realm = c, c.realm
+		switch {
+		case slices.Contains(tried, c.life):
+		case c.peer == to:
+			own = append(own, c)
+		case c.agent.Load() && b.listed.has(to, c.from):
+			agents = append(agents, c)
 		}
 	}
-	if known, ok := b.realms[to]; ok {
-		realm = known
+	ways := slices.Concat(own, agents)
+	if len(ways) == 0 {
+		return nil, ""
 	}
-	return via, realm
+	if via = ways[turn%len(ways)]; via.peer == to {
+		return via, via.realm
+	}
+	return via, cmp.Or(b.realms[to], via.realm)
 }

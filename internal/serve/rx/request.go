@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/fiorix/go-diameter/v4/diam/avp"
+	"github.com/zeebo/xxh3"
 
 	"headroom/internal/serve/diameter"
 )
@@ -19,6 +20,9 @@ const (
 
 // wish is what an AA-Request asks for.
 type wish struct {
+	id     requestID
+	digest digest
+
 	subscriber []netip.Addr // It may have an address of each family, and an update need give none.
 	components []component
 	lifetime   time.Duration // This is zero if the peer leaves it open.
@@ -73,6 +77,17 @@ func readWish(body diameter.AVPs) (w *wish, refused *result) {
 	}
 	w.components, refused = readComponents(body)
 	return w, refused
+}
+
+// identify leaves out what an agent may add to a request on its way.
+func (w *wish) identify(id requestID, body diameter.AVPs) {
+	sum := uint64(id)<<32 | uint64(w.lifetime/time.Second)
+	for _, code := range []diameter.Code{tgpp | avp.SIPForkingIndication, tgpp | avp.MediaComponentDescription} {
+		for a := range body.Each(code) {
+			sum = xxh3.HashSeed(a.Data, sum)
+		}
+	}
+	w.id, w.digest = id, max(1, digest(xxh3.HashSeed(nil, sum)))
 }
 
 func readSubscriber(body diameter.AVPs) (addresses []netip.Addr, refused *result) {

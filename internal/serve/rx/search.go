@@ -96,20 +96,7 @@ func (s *Server) readAhead(ctx context.Context, e *edge) error {
 		}
 		sleep(ctx, retryPause)
 	}
-	admission, err := s.config.Fleet.Admission(e.id)
-	if err != nil {
-		return err
-	}
-	for request := (&v1.ListEventsRequest{After: *cursor, PageSize: pageSize}); ; {
-		page, err := admission.ListEvents(ctx, request)
-		for _, event := range page.GetEvents() {
-			if event.Kind == v1.Kind_KIND_ADMITTED && s.table.isSought(event.Reservation.GetId()) {
-				s.note(e, page, event.Reservation, event.Kind)
-			}
-		}
-		if err != nil || page.GetCaughtUp() {
-			return err
-		}
-		request.After = page.Next
-	}
+	return s.readEvents(ctx, e, &v1.ListEventsRequest{After: *cursor}, func(event *v1.Event) bool {
+		return event.Kind == v1.Kind_KIND_ADMITTED && s.table.has(event.Reservation.GetId(), func(call *session) bool { return call.located != nil })
+	})
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	v1 "headroom/api/headroomv1"
 	"headroom/internal/serve/diameter"
 	"headroom/internal/serve/intake"
 )
@@ -50,6 +51,8 @@ type Config struct {
 	// Lifetime is the longest that a session lasts after its last AA-Request.
 	Lifetime    time.Duration
 	MaxSessions int
+	// Notebook is the file in which the sessions and their debts outlast a restart. No other running gateway may have the same.
+	Notebook string
 
 	Metrics prometheus.Registerer
 	Log     *slog.Logger
@@ -61,7 +64,9 @@ type Server struct {
 	peers    switchboard
 	edges    edges
 	table    table
+	notebook notebook
 	search   search
+	losses   atomic.Pointer[v1.GetLossesResponse] // This is the stewards' last word.
 	metrics  *metrics
 	inFlight *semaphore.Weighted
 	lastID   atomic.Uint32 // This is of the gateway's own requests.
@@ -84,7 +89,9 @@ func New(c Config) (*Server, error) {
 	s.peers = switchboard{listed: c.Peers, realms: map[identity]string{}}
 	s.edges = edges{fleet: c.Fleet, byID: map[string]*edge{}}
 	s.table = table{limit: c.MaxSessions, tend: s.tend, sessions: map[key]*session{}, aborting: map[uint32]*session{}}
-	for _, l := range []*intake.SparseLog{&s.strangers, &s.refusals, &s.failures, &s.aborts, &s.edges.lost, &s.table.overflow} {
+	s.table.changed, s.table.graves.names = map[*session]struct{}{}, map[uint64]struct{}{}
+	s.notebook = notebook{path: c.Notebook, table: &s.table, urgent: make(chan chan struct{}, maxCallsPerEdge)}
+	for _, l := range []*intake.SparseLog{&s.strangers, &s.refusals, &s.failures, &s.aborts, &s.edges.lost, &s.table.overflow, &s.notebook.failures} {
 		l.Log = c.Log
 	}
 	// RFC 6733 begins End-to-End Identifiers with the time, so that they differ after a restart.
@@ -95,14 +102,19 @@ func New(c Config) (*Server, error) {
 
 // Serve answers on a TCP listener until ctx ends. It then takes leave of its peers, whose sessions stand.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
-	var running sync.WaitGroup
+	s.recall()
+	var writing, running sync.WaitGroup
+	closed := make(chan struct{})
+	writing.Go(func() { s.notebook.run(closed) })
+	defer writing.Wait()
+	defer close(closed)
 	defer s.table.close()
 	defer running.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = l.Close() })
 	running.Go(func() { s.followFleet(ctx) })
-	running.Go(func() { s.followForfeits(ctx) })
+	running.Go(func() { s.followLosses(ctx) })
 	for ctx.Err() == nil {
 		switch socket, err := l.Accept(); {
 		case err == nil:
@@ -176,6 +188,7 @@ func (s *Server) begin(c *conn, e *envelope, body diameter.AVPs) *result {
 		if refused != nil {
 			return refused
 		}
+		w.identify(requestID(e.header.EndToEnd), body)
 		serve = func(ctx context.Context, call *session) *result {
 			return call.once(e.header.EndToEnd, func() *result { return s.authorize(ctx, call, w, c.life) })
 		}

@@ -14,6 +14,7 @@ const (
 	// A debt is dropped this long after the reservations have expired. The peer was told to end the call before that.
 	debtTime = 5 * time.Minute
 
+	maxStrays   = 64
 	repliesKept = 4
 	// RFC 6733 lets a peer use an End-to-End Identifier again after this long.
 	replyTime = 4 * time.Minute
@@ -35,12 +36,18 @@ type state struct {
 	edge    *edge
 	legs    [directions]leg
 	expires time.Time
+	cut     time.Time // If its lifetime was shortened, it is over by then.
+	since   time.Time // This is when it was first seen. It is zero if that was before this start.
 	touched time.Time // This is when it last had a request, or ended.
-	served  life      // This is of the connection on which this gateway last authorized it.
+	served  life      // This is of the connection on which this gateway last authorized it,
+	request requestID // for this request.
+	granted bool      // This gateway has authorized it, perhaps before this start.
 	ended   bool
 
-	// If an admit went unanswered, the peer was told that it failed. Reservations that expire after this come from it.
-	strayAfter time.Time
+	doubts    []sighting // These were seen before a listing that showed another revision, so the edge may have lost them.
+	strays    []tag      // These are of unanswered admits. The peer was told that those failed.
+	unwritten *unwritten
+	hesitated bool // The last check held an abort back.
 
 	owed debts
 	due  time.Time // This is when to see to them.
@@ -48,9 +55,9 @@ type state struct {
 
 // leg is what was last seen of one reservation.
 type leg struct {
-	revision uint64
-	listing  uint32 // This is the edge's count of listings at the time.
-	live     bool
+	sighting
+	listing uint32 // This is the edge's count of listings at the time.
+	live    bool
 }
 
 type debts struct {
@@ -70,11 +77,22 @@ func (s *session) place(e *edge) {
 	if s.edge != nil {
 		delete(s.edge.sessions, s)
 	}
-	s.edge, s.legs, e.sessions[s] = e, [directions]leg{}, struct{}{}
+	s.edge, s.legs, s.doubts, e.sessions[s] = e, [directions]leg{}, nil, struct{}{}
 }
 
 func (s *session) saw(d direction, r *v1.Reservation) {
-	s.legs[d] = leg{revision: max(s.legs[d].revision, r.GetRevision()), listing: s.edge.listings, live: true}
+	if !s.holds() {
+		s.since = time.Now()
+	}
+	l := &s.legs[d]
+	if l.listing, l.live = s.edge.listings, true; r.GetRevision() > l.Revision {
+		if l.sighting = sightingOf(d, r); d == up {
+			s.cut = time.Time{}
+			if ttl := stampIn(r.GetGroup()).ttl; ttl > 0 {
+				s.cut = time.Now().Add(ttl)
+			}
+		}
+	}
 	s.lastsUntil(r.GetExpiresAt().AsTime())
 	if s.located != nil {
 		close(s.located)
@@ -89,9 +107,25 @@ func (s *state) lastsUntil(t time.Time) {
 }
 
 func (s *state) suspect(after time.Duration) {
-	if s.isActive() && !s.owed.check {
-		s.owed.check, s.due = true, time.Now().Add(after)
+	if due := time.Now().Add(after); s.isActive() && (!s.owed.check || due.Before(s.due)) {
+		s.owed.check, s.due = true, due
 	}
+}
+
+// ends is when the session is over, unless it has been renewed unseen.
+func (s *state) ends() time.Time {
+	if !s.cut.IsZero() && s.cut.Before(s.expires) {
+		return s.cut
+	}
+	return s.expires
+}
+
+// grave is zero unless the session was reserved, and its peer knows that it has ended.
+func (s *session) grave() grave {
+	if !s.ended || s.owed.abort != nil || s.legs[up].Revision == 0 {
+		return grave{}
+	}
+	return grave{graveName(s.key, s.legs[up].Revision), s.expires.Unix()}
 }
 
 func (s *state) canPay() bool {
@@ -103,7 +137,7 @@ func (s *state) nextWake() time.Duration {
 	case s.canPay():
 		return time.Until(s.due)
 	case s.isActive():
-		return max(time.Until(s.expires), time.Until(s.due))
+		return max(time.Until(s.ends()), time.Until(s.due))
 	default:
 		return remembered
 	}
@@ -114,7 +148,7 @@ func (s *state) canBeForgotten(crowded bool) bool {
 	switch {
 	case s.isActive(), time.Since(s.touched) < remembered:
 		return false
-	case s.owed == debts{} && s.strayAfter.IsZero() && !mayReturn:
+	case s.owed == debts{} && len(s.strays) == 0 && !mayReturn:
 		return true
 	case crowded && !s.holds():
 		return true // What may be left on a dead edge must not keep out the calls of the others.

@@ -9,8 +9,8 @@ import (
 // breakdown is what one reservation's rate is made of. An update names only what changes, so whichever gateway
 // gets it must know the rest. group.go keeps that in the reservation itself.
 type breakdown struct {
-	tag    string // No other reservation has the same.
-	forked bool   // The call rings in several places, and these are the most that any of them has asked for.
+	stamp  string
+	forked bool // The call rings in several places, and these are the most that any of them has asked for.
 	shares []share
 }
 
@@ -58,18 +58,17 @@ func (s *share) apply(c component, d direction, forked bool) {
 		return stated.or(old)
 	}
 	s.rate, s.senders, s.receivers = next(s.rate, c.rate[d]), next(s.senders, c.senders), next(s.receivers, c.receivers)
-	for _, f := range c.flows {
-		if !slices.ContainsFunc(s.flows, func(known flowShare) bool { return known.number == f.number }) {
-			use := cmp.Or(f.use, forMedia)
-			s.flows = append(s.flows, flowShare{f.number, use, use.usualRate(s.rate)})
+	for _, said := range c.flows {
+		switch {
+		case !said.removed:
+			s.describe(said)
+		case !forked:
+			s.remove(said)
 		}
 	}
 	for i := range s.flows {
 		f := &s.flows[i]
 		said, _ := c.flow(f.number)
-		if said.use != forNothing || !forked {
-			f.use = cmp.Or(said.use, f.use)
-		}
 		switch f.use {
 		case forRTCP:
 			f.rate = next(f.rate, said.rate[d])
@@ -78,6 +77,38 @@ func (s *share) apply(c component, d direction, forked bool) {
 		default:
 			f.rate = next(f.rate, said.rate[d].or(c.rate[d]))
 		}
+	}
+}
+
+func (s *share) find(flow uint32) int {
+	return slices.IndexFunc(s.flows, func(f flowShare) bool { return f.number == flow })
+}
+
+// describe takes a flow that was removed for a new one.
+func (s *share) describe(said flow) {
+	use := cmp.Or(said.use, forMedia)
+	switch i, fresh := s.find(said.number), (flowShare{said.number, use, use.usualRate(s.rate)}); {
+	case i < 0:
+		s.flows = append(s.flows, fresh)
+	case s.flows[i].use == forNothing:
+		s.flows[i] = fresh
+	case said.use == forMedia && s.flows[i].use == forRTCP:
+		s.flows[i].use, s.flows[i].rate = forMedia, max(s.flows[i].rate, s.rate)
+	default:
+		s.flows[i].use = cmp.Or(said.use, s.flows[i].use)
+	}
+}
+
+// remove leaves a trace only of a flow of media. Of those that were never described, only the first is surely one (TS 29.214, B.1).
+func (s *share) remove(said flow) {
+	const firstFlow = 1
+	switch i, trace := s.find(said.number), (flowShare{number: said.number, use: forNothing}); {
+	case i >= 0 && s.flows[i].use == forRTCP:
+		s.flows[i].rate = 0
+	case i >= 0:
+		s.flows[i] = trace
+	case said.number == firstFlow && said.use != forRTCP:
+		s.flows = append(s.flows, trace)
 	}
 }
 
@@ -141,22 +172,22 @@ func (b *breakdown) settle(answered []component) {
 
 // terms are the rates and groups of a session's reservations.
 type terms [directions]struct {
-	kbps  uint32
-	group string
+	Kbps  uint32
+	Group string
 }
 
 // after returns the terms that a wish leads to. Those of a new session are zero.
 func (t terms) after(w *wish) (terms, *result) {
 	for d := range directions {
-		b := breakdownIn(t[d].group)
+		b := breakdownIn(t[d].Group)
 		if refused := b.apply(w, d); refused != nil {
 			return t, refused
 		}
-		t[d].kbps, t[d].group = uint32(b.total()), b.group()
+		t[d].Kbps, t[d].Group = uint32(b.total()), b.group()
 		switch {
 		case b.total() > math.MaxUint32:
 			return t, refusal(invalidServiceInformation, "a session may have %d kbps in each direction", uint32(math.MaxUint32))
-		case len(t[d].group) > longestText:
+		case len(t[d].Group)-len(b.stamp) > longestText-shortestStamp:
 			return t, refusal(invalidServiceInformation, "%d media components are too many for one session, or have too many flows", len(b.shares))
 		}
 	}
@@ -164,11 +195,14 @@ func (t terms) after(w *wish) (terms, *result) {
 }
 
 // covers reports whether these terms hold enough for each part of the others. The totals would not do,
-// since a later update builds on the parts.
+// since a later update builds on the parts, and on whether the call is forked.
 func (t terms) covers(others terms) bool {
 	for d := range directions {
-		held := breakdownIn(t[d].group)
-		for _, s := range breakdownIn(others[d].group).shares {
+		held, other := breakdownIn(t[d].Group), breakdownIn(others[d].Group)
+		if held.forked != other.forked {
+			return false
+		}
+		for _, s := range other.shares {
 			if i, known := held.find(s.number); !known || !held.shares[i].covers(s) {
 				return false
 			}

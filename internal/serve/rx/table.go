@@ -19,7 +19,9 @@ type table struct {
 
 	mu       sync.Mutex
 	sessions map[key]*session
-	aborting map[uint32]*session // These are by the identifier of the Abort-Session-Request.
+	aborting map[uint32]*session   // These are by the identifier of the Abort-Session-Request.
+	changed  map[*session]struct{} // The notebook has yet to write these.
+	graves   graves
 	closed   bool
 }
 
@@ -42,10 +44,10 @@ func (t *table) count() int {
 	return len(t.sessions)
 }
 
-func (t *table) hasCallsOn(e *edge) bool {
+func (t *table) hasCalls() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for s := range e.sessions {
+	for _, s := range t.sessions {
 		if s.isActive() {
 			return true
 		}
@@ -53,13 +55,13 @@ func (t *table) hasCallsOn(e *edge) bool {
 	return false
 }
 
-// isSought reports whether a search has asked for the session of a reservation.
-func (t *table) isSought(id string) bool {
+// has reports whether the session of a reservation is in the table, and passes a test.
+func (t *table) has(id string, test func(*session) bool) bool {
 	k, _, _ := keyIn(id)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s := t.sessions[k]
-	return s != nil && s.located != nil
+	return s != nil && test(s)
 }
 
 // submit queues a peer's request, or refuses it.
@@ -137,6 +139,7 @@ func (t *table) queue(s *session, job func(*session)) {
 
 // schedule follows every change that is not made by one of the session's jobs.
 func (t *table) schedule(s *session) {
+	t.changed[s] = struct{}{}
 	if len(s.jobs) == 0 {
 		s.timer.Reset(s.nextWake())
 	}
@@ -151,11 +154,22 @@ func (t *table) end(s *session, owed debts) {
 		t.aborting[owed.abort.id] = s
 	}
 	now := time.Now()
-	s.ended, s.touched, s.owed, s.due, s.strayAfter = true, now, owed, now, time.Time{}
+	s.ended, s.touched, s.owed, s.due, s.strays, s.unwritten = true, now, owed, now, nil, nil
 }
 
 func (t *table) forget(s *session) {
-	t.end(s, debts{})
+	if g := s.grave(); g != (grave{}) {
+		t.graves.add(g, t.limit)
+	}
+	t.changed[s] = struct{}{}
+	t.remove(s)
+}
+
+func (t *table) remove(s *session) {
+	s.timer.Stop()
+	if s.owed.abort != nil {
+		delete(t.aborting, s.owed.abort.id)
+	}
 	delete(t.sessions, s.key)
 	if s.edge != nil {
 		delete(s.edge.sessions, s)

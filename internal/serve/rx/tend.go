@@ -1,6 +1,8 @@
 package rx
 
 import (
+	"context"
+	"slices"
 	"time"
 
 	"github.com/fiorix/go-diameter/v4/diam/avp"
@@ -27,15 +29,18 @@ type abort struct {
 	id      uint32
 	cause   cause
 	counted bool
-	sentOn  life // It is not sent again while this goes on.
+	sentOn  []life // It is sent once on each connection.
+	bounces int    // So many before it got an error for an answer.
 }
+
+func (s *Server) newAbort(why cause) *abort { return &abort{id: s.lastID.Add(1), cause: why} }
 
 // abort ends a session, and owes its peer the news. It needs the table's lock.
 //
 // What is left of the reservations stays until the peer has answered. So a gateway that starts meanwhile sees the cause too.
 func (s *Server) abort(call *session, why cause) {
 	if !call.ended {
-		s.table.end(call, debts{abort: &abort{id: s.lastID.Add(1), cause: why}})
+		s.table.end(call, debts{abort: s.newAbort(why)})
 	}
 }
 
@@ -43,7 +48,7 @@ func (s *Server) abort(call *session, why cause) {
 func (s *Server) tend(call *session) {
 	var known state
 	s.table.locked(func() {
-		if !time.Now().Before(call.expires) {
+		if !time.Now().Before(call.ends()) {
 			call.suspect(0)
 		}
 		known = call.state
@@ -54,46 +59,20 @@ func (s *Server) tend(call *session) {
 	}
 	s.table.locked(func() { s.sendAbort(call) })
 	if known = s.table.stateOf(call); known.owed.release && known.edge != nil {
-		if o := known.edge.applyOnce(both(call.key.release)); o.ok() {
-			s.table.locked(func() { call.owed.release = false })
-		}
-	}
-}
-
-// check asks the edge whether the reservations are as they were known to be before the question.
-// So neither a late event nor the gateway's own clock can end a call that an edge vouches for.
-func (s *Server) check(call *session, known state) {
-	o := known.edge.applyOnce(both(call.key.get))
-	s.table.mu.Lock()
-	defer s.table.mu.Unlock()
-	switch {
-	case call.ended:
-	case !o.ok() && !time.Now().Before(call.expires):
-		s.abort(call, expired)
-	case o.isGone():
-		s.abort(call, lost)
-	case !o.ok():
-		call.suspect(min(retryDebts, time.Until(call.expires)))
-	case !known.strayAfter.IsZero() && o.expires().After(known.strayAfter):
-		s.abort(call, unconfirmed)
-		call.owed.release = true // A peer need not answer for a session that it never had.
-	case o.held[up].GetStranded(), o.held[down].GetStranded():
-		s.abort(call, stranded)
-	case o.held[up].GetRevision() < known.legs[up].revision, o.held[down].GetRevision() < known.legs[down].revision:
-		s.abort(call, lost)
-	default:
-		call.strayAfter, call.expires = time.Time{}, o.expires()
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		defer cancel()
+		s.release(ctx, time.Time{}, known.edge, call)
 	}
 }
 
 // sendAbort needs the table's lock.
 func (s *Server) sendAbort(call *session) {
 	a := call.owed.abort
-	if a == nil || a.sentOn.goesOn() {
+	if a == nil {
 		return
 	}
 	peer, sessionID := call.key.split()
-	c, realm := s.peers.route(peer)
+	c, realm := s.peers.route(peer, a.bounces, a.sentOn)
 	if c == nil || c.out.isCrowded() {
 		return
 	}
@@ -105,7 +84,7 @@ func (s *Server) sendAbort(call *session) {
 		s.metrics.aborts.WithLabelValues(string(a.cause)).Inc()
 		s.aborts.Warn("aborted an Rx session", "session", call.key, "cause", a.cause)
 	}
-	a.counted, a.sentOn = true, c.life
+	a.counted, a.sentOn = true, append(slices.DeleteFunc(a.sentOn, func(l life) bool { return !l.goesOn() }), c.life)
 	const bearerReleased = 0
 	body := append(diameter.AVPs{}.With(diameter.Text(avp.SessionID, sessionID)), c.origin...)
 	c.out.send(diameter.Message{Header: header, Body: body.With(
@@ -118,13 +97,15 @@ func (s *Server) abortAnswered(on life, id uint32, code diameter.Result) {
 	s.table.mu.Lock()
 	defer s.table.mu.Unlock()
 	switch call := s.table.aborting[id]; {
-	case call == nil, call.owed.abort.sentOn != on:
+	case call == nil, !slices.Contains(call.owed.abort.sentOn, on):
 	case code == diameter.Success, code == diameter.UnknownSessionID:
 		s.table.end(call, debts{release: true})
 		s.table.schedule(call)
 	case code.IsProtocolError(), code.IsTransient():
 		// An agent could not pass it on, or the peer is busy. With the same identifier, the next would get the same answer.
-		s.table.end(call, debts{abort: &abort{id: s.lastID.Add(1), cause: call.owed.abort.cause, counted: true}, release: call.owed.release})
+		next := s.newAbort(call.owed.abort.cause)
+		next.counted, next.bounces = true, call.owed.abort.bounces+1
+		s.table.end(call, debts{abort: next, release: call.owed.release})
 		call.due = time.Now().Add(retryDebts)
 	default: // The peer will not end the call, so whatever it still has stays reserved.
 	}

@@ -1,0 +1,130 @@
+package rx
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/serve/diameter"
+)
+
+var overtaken = refusal(diameter.UnableToComply, "by its End-to-End Identifier, a later request has changed the session already")
+
+// unwritten is an update that was granted because the reservations cover it, although the edge may not have recorded it.
+type unwritten struct {
+	From  uint64 // It builds on this revision of the reservation upward.
+	Terms terms
+}
+
+// change sets the rates and renews the session, in one step. If it is refused, both stay as they were.
+func (a *authorization) change(ctx context.Context, e *edge) *result {
+	for {
+		known := a.table.stateOf(a.session)
+		before := e.read(ctx, time.Now().Add(retryTime), a.session.key, known)
+		if !before.ok() {
+			return a.fail(e, before)
+		}
+		if r := a.changeFrom(ctx, e, known, before); r != nil {
+			return r
+		}
+	}
+}
+
+// changeFrom returns nil if somebody else has changed the reservations since they were read.
+func (a *authorization) changeFrom(ctx context.Context, e *edge, known state, before outcome) *result {
+	held := before.terms()
+	if u := known.unwritten; u != nil && u.From == before.held[up].GetRevision() {
+		held = u.Terms
+	}
+	last := held.stamp()
+	if slices.Index(last.applied, a.wish.digest) > 0 { // This is a copy, and others have followed the original.
+		return a.grant(e, before, time.Until(before.expires()), known.unwritten)
+	}
+	wanted, refused := held.after(a.wish)
+	next, moved := last.after(a.wish), a.hasLeft(e, before.held[up].GetOwner())
+	if time.Until(before.expires()) > a.ttl+clockError {
+		next.ttl = a.ttl
+	}
+	switch inOrder := known.served == a.via && known.request == last.latest || !last.hasPassed(a.wish.id); {
+	case refused != nil:
+		return refused
+	case inOrder:
+		next.latest = a.wish.id
+	case next.ttl > 0 || !wanted.covers(held):
+		return overtaken
+	}
+	if moved && (wanted[up].Kbps > held[up].Kbps || wanted[down].Kbps > held[down].Kbps) {
+		return refusal(serviceNotAuthorized, "the subscriber has left edge %s, where the session is reserved", e.id)
+	}
+
+	wanted = wanted.stamped(next)
+	// The stamp must change if another gateway could otherwise end the call: as an admit that it refused, or by a shortened lifetime.
+	mayBeStray := last.tag != "" && len(last.applied) <= 1 && !a.wish.update && !known.granted
+	mayKeepStamp := !mayBeStray && before.terms().stamp().ttl == 0
+	onlyRenews := mayKeepStamp && wanted.media() == before.terms().media()
+	o, renewed := a.write(ctx, e, before, wanted, !moved, onlyRenews)
+	if onlyRenews && next.ttl == 0 && !o.ok() && !o.is(codes.Aborted) && !o.isGone() { // An edge may refuse a new group, and still renew.
+		o, renewed = a.write(ctx, e, before, before.terms(), !moved, false)
+	}
+	switch {
+	case o.ok() && renewed:
+		return a.grant(e, o, a.left(), nil)
+	case o.ok():
+		return a.grant(e, o, time.Until(o.expires()), nil)
+	case o.is(codes.Aborted):
+		return nil
+	case o.isGone():
+	case onlyRenews, o.unsure && mayKeepStamp && before.terms().covers(wanted):
+		return a.grant(e, before, time.Until(before.expires()), &unwritten{before.held[up].GetRevision(), wanted})
+	case o.unsure && !wanted.covers(held): // Neither answer would be sure to be covered.
+		a.table.locked(func() { a.abort(a.session, unconfirmed) })
+	case o.unsure && slices.Contains(known.strays, last.tag):
+		a.noteStray(wanted)
+	}
+	return a.fail(e, o)
+}
+
+// hasLeft reports whether the topology has given a subscriber to another edge, whose links the reservations do not cover.
+func (a *authorization) hasLeft(e *edge, owner string) bool {
+	subscriber, err := netip.ParseAddr(owner)
+	if err != nil {
+		return false
+	}
+	id, err := a.config.Fleet.EdgeOf(subscriber)
+	return err == nil && id != e.id
+}
+
+// write changes the terms. A session that may not be renewed goes on to its old expiry.
+func (a *authorization) write(ctx context.Context, e *edge, before outcome, wanted terms, renew, once bool) (o outcome, renewed bool) {
+	modify, lastTry := a.session.key.modify(before, wanted), time.Now().Add(retryTime)
+	if once {
+		lastTry = time.Time{}
+	}
+	if renew {
+		o = a.applyWithTTL(ctx, e, lastTry, func() []*v1.Operation { return slices.Concat(modify, both(a.extend)) })
+		if o.ok() || o.culprit < len(modify) || o.unsure {
+			return o, true
+		}
+	}
+	return e.applyUntil(ctx, lastTry, modify), false
+}
+
+func (k key) modify(before outcome, wanted terms) []*v1.Operation {
+	return both(func(d direction) *v1.Operation {
+		return &v1.Operation{Call: &v1.Operation_Modify{Modify: &v1.ModifyRequest{
+			Id: k.id(d), Kbps: &wanted[d].Kbps, Group: &wanted[d].Group, Wait: durationpb.New(quotaWait),
+			Revision: before.held[d].GetRevision(), Incarnation: new(before.held[d].GetIncarnation()),
+		}}}
+	})
+}
+
+func (a *authorization) extend(d direction) *v1.Operation {
+	return &v1.Operation{Call: &v1.Operation_Extend{Extend: &v1.ExtendRequest{
+		Id: a.session.key.id(d), Until: &v1.ExtendRequest_Ttl{Ttl: durationpb.New(a.ttl)},
+	}}}
+}

@@ -1,0 +1,149 @@
+package rx
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+	"github.com/fiorix/go-diameter/v4/diam/avp"
+	"github.com/fiorix/go-diameter/v4/diam/datatype"
+
+	"headroom/internal/lab/rxpeer"
+)
+
+func TestALateCopyOfAnUpdateUndoesNoLaterOne(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p, other := w.gateway().call(), w.gateway().connect(proxy)
+		lower := p.AAR(theCall, media(1, 40, 40))
+		lower.Header.EndToEndID += 1 << 31 // Not every peer counts.
+		other.gets(diam.Success, lower)
+		other.gets(diam.Success, p.AAR(theCall, media(1, 500, 500)))
+		p.gets(diam.Success, lower)
+		w.holds(500, 500)
+	})
+}
+
+func TestAnUpdateThatWasOvertakenTakesNothingAway(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p, other := w.gateway().call(), w.gateway().connect(proxy)
+		refresh, lower := p.AAR(theCall), p.AAR(theCall, media(1, 40, 40))
+		other.gets(diam.Success, p.AAR(theCall, media(1, 500, 500)))
+		p.gets(diam.Success, refresh)
+		p.gets(diam.UnableToComply, lower)
+		w.holds(500, 500)
+		other.gets(diam.Success, lower) // On one connection, the order of arrival counts.
+		w.holds(40, 40)
+	})
+}
+
+func TestAnUpdateThatTheEdgeRejectsIsGrantedOnlyIfItChangesNothing(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().call()
+		p.gets(diam.Success, p.AAR(theCall, media(2, 500, 500)))
+		w.edge.become(overdrawn)
+		p.gets(diam.Success, p.AAR(theCall, media(1, 80, 80)))
+		p.gets(serviceNotAuthorized, p.AAR(theCall, rxpeer.Component(2, rxpeer.Number(avp.FlowStatus, flowRemoved))))
+
+		w.edge.become(well)
+		p.gets(diam.Success, p.AAR(theCall, rxpeer.Number(avp.SIPForkingIndication, severalDialogues)))
+		w.edge.become(overdrawn)
+		p.gets(serviceNotAuthorized, p.AAR(theCall, media(1, 80, 80), media(2, 500, 500)))
+		w.pass(2 * retryDebts)
+		p.hearsNothing()
+	})
+}
+
+func TestAnEdgeThatRefusesANewGroupStillRenews(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway(brief).call()
+		w.pass(9 * time.Second)
+		w.edge.become(renewing)
+		if got := p.gets(diam.Success, p.AAR(theCall, media(1, 80, 80))).Lifetime(); got != 10*time.Second {
+			w.Errorf("the lifetime is %v", got)
+		}
+	})
+}
+
+func TestALoweringThatDidNotReachTheEdgeIsMadeUp(t *testing.T) {
+	for _, byAnUpdate := range []bool{false, true} {
+		inWorld(t, 1, func(w *world) {
+			p := w.gateway().call()
+			w.edge.become(deaf)
+			p.gets(diam.Success, p.AAR(theCall, media(1, 40, 40)))
+			w.pass(time.Second)
+			if w.edge.become(well); byAnUpdate {
+				p.gets(diam.Success, p.AAR(theCall))
+			}
+			w.pass(retryDebts)
+			w.holds(40, 40)
+		})
+	}
+}
+
+func TestALoweringThatIsMadeUpLeavesNoLaterGrantUncovered(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p, other := w.gateway().call(), w.gateway().connect(proxy)
+		w.edge.become(deaf)
+		p.gets(diam.Success, p.AAR(theCall, media(1, 40, 40)))
+		other.gets(diam.Success, p.AAR(theCall, rxpeer.Number(avp.RxRequestType, updateRequest), media(1, 80, 80)))
+		w.pass(time.Second)
+		w.edge.become(well)
+		w.pass(retryDebts)
+		w.holds(40, 40)
+		other.hearsAbort()
+	})
+}
+
+func TestTheCallOfAMovedSubscriberTakesNoMoreOfItsOldEdge(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		p := w.gateway(brief).call()
+		w.shift.Store(1)
+		w.pass(4 * time.Second)
+		p.gets(serviceNotAuthorized, p.AAR(theCall, media(1, 80, 90)))
+		if left := p.gets(diam.Success, p.AAR(theCall, media(1, 80, 40))).Lifetime(); left != 6*time.Second {
+			w.Errorf("the lifetime is %v", left)
+		}
+		w.holds(80, 40)
+	})
+}
+
+func TestAnEdgeWithALowerMaxTTLAdmitsAndRenewsForThat(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.edge.maxTTL = time.Minute
+		p := w.gateway().connect(proxy)
+		for range 2 {
+			if got := p.gets(diam.Success, p.AAR(theCall, home)).Lifetime(); got != time.Minute-grace {
+				w.Errorf("the lifetime is %v", got)
+			}
+			w.pass(10 * time.Second)
+		}
+	})
+}
+
+func TestASlowAnswerStatesNoMoreTimeThanIsLeft(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway(brief).connect(proxy)
+		w.edge.become(slow)
+		w.pass(p.gets(diam.Success, p.AAR(theCall, home, media(1, 80, 80))).Lifetime())
+		w.holds(80, 80)
+	})
+}
+
+func TestAnyGatewayKeepsAShortenedLifetime(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		first, standby := w.gateway(), w.gateway().connect(proxy)
+		p := first.call()
+		for range 2 {
+			if got := p.gets(diam.Success, p.AAR(theCall, base(avp.AuthorizationLifetime, datatype.Unsigned32(5)))).Lifetime(); got != 5*time.Second {
+				w.Errorf("the lifetime is %v", got)
+			}
+			w.pass(5*time.Second + grace - 1)
+		}
+		p.Close()
+		w.holds(80, 80)
+		first.stop()
+		w.pass(1)
+		standby.hearsAbort()
+		w.holds(0, 0)
+	})
+}

@@ -1,0 +1,107 @@
+package rx
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	v1 "headroom/api/headroomv1"
+)
+
+// check asks the edge how a session stands, and acts only on its answer. The gateway's memory and clock end no call,
+// since another gateway may have renewed or changed it unseen.
+func (s *Server) check(call *session, known state) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	c := checkup{Server: s, call: call, known: known, asked: time.Now()}
+	c.found = known.edge.read(ctx, time.Time{}, call.key, known)
+	why, again := c.judge(ctx)
+
+	s.table.mu.Lock()
+	defer s.table.mu.Unlock()
+	call.hesitated = c.hesitates
+	switch {
+	case call.ended:
+	case why != "":
+		s.abort(call, why)
+		call.owed.release = why == expired && c.found.ok() // It would have gone by itself, had the edge been able to shorten it.
+	case again > 0:
+		call.suspect(again)
+	}
+	if c.found.ok() {
+		call.expires = c.found.expires()
+		call.doubts = slices.DeleteFunc(slices.Clone(call.doubts), func(seen sighting) bool { return slices.Contains(known.doubts, seen) })
+	}
+}
+
+// checkup is one check of a session.
+type checkup struct {
+	*Server
+	call      *session
+	known     state // This is from before the question.
+	asked     time.Time
+	found     outcome
+	hesitates bool
+}
+
+// judge returns the cause for an abort, or else how soon to ask again, or neither.
+func (c *checkup) judge(ctx context.Context) (why cause, again time.Duration) {
+	switch o := &c.found; {
+	case o.isGone() && c.asked.Before(c.known.expires):
+		return lost, 0
+	case o.isGone() && c.known.hesitated:
+		return expired, 0
+	case o.isGone(): // A gateway that wakes from a pause has yet to read that the peer ended it.
+		c.hesitates = true
+		return "", settlingTime
+	case !o.ok():
+		return "", retryDebts
+	case slices.Contains(c.known.strays, o.terms().stamp().tag):
+		return "", c.undoStray(ctx)
+	case !c.known.cut.IsZero() && !c.asked.Before(c.known.cut) && o.held[up].GetRevision() == c.known.legs[up].Revision:
+		return expired, 0
+	}
+	if why, again = c.makeUp(ctx); why == "" && slices.ContainsFunc(c.found.held[:], (*v1.Reservation).GetStranded) {
+		return c.judgeStranded(ctx)
+	}
+	return why, again
+}
+
+// undoStray releases what the peer was refused, unless another gateway grants it first.
+func (c *checkup) undoStray(ctx context.Context) (again time.Duration) {
+	if o := c.known.edge.applyUntil(ctx, time.Time{}, c.call.key.markAndRelease(c.found.held[up].GetRevision())); !o.ok() {
+		return retryDebts
+	}
+	c.table.locked(func() { c.table.end(c.call, debts{abort: c.newAbort(unconfirmed)}) }) // The release's event may have ended it already.
+	return 0
+}
+
+// makeUp has the edge record an update that was granted without that.
+func (c *checkup) makeUp(ctx context.Context) (why cause, again time.Duration) {
+	switch u, held := c.known.unwritten, c.found.terms(); {
+	case u == nil:
+	case u.From == c.found.held[up].GetRevision():
+		if o := c.known.edge.applyUntil(ctx, time.Time{}, c.call.key.modify(c.found, u.Terms)); !o.ok() {
+			return "", retryDebts
+		}
+	case u.Terms.stamp().hasPassed(held.stamp().latest) && !held.covers(u.Terms): // An earlier request was recorded in its place.
+		return unconfirmed, 0
+	}
+	c.table.locked(func() { c.call.unwritten = nil })
+	return "", 0
+}
+
+// judgeStranded spares the calls of an edge that is being retired. They read as stranded because it has no paths any more.
+func (c *checkup) judgeStranded(ctx context.Context) (why cause, again time.Duration) {
+	isDown := func(link string) bool { return slices.Contains(c.losses.Load().GetDownLinks(), link) }
+	switch own, err := c.known.edge.ownPlan(ctx); {
+	case err != nil:
+		return "", retryDebts
+	case !own.draining && c.known.hesitated: // It has just been given paths again, and may not have moved the call yet.
+		return "", settlingTime
+	case !own.draining, slices.ContainsFunc(slices.Concat(c.found.held[up].GetLinks(), c.found.held[down].GetLinks()), isDown):
+		return stranded, 0
+	}
+	c.hesitates = true
+	return "", retryDebts
+}

@@ -1,0 +1,41 @@
+package rx
+
+import (
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"headroom/internal/core/call"
+)
+
+// graves are the sessions that have ended and left the table. An edge that loses its disk may bring one back until its expiry,
+// since its backups can lag by any time. The table's lock guards them.
+type graves struct {
+	oldestFirst []grave
+	names       map[uint64]struct{}
+}
+
+type grave struct {
+	Name    uint64
+	Expires int64 // It is in seconds of Unix time.
+}
+
+// graveName differs for a later session with the same Session-Id.
+func graveName(k key, revision uint64) uint64 {
+	return xxh3.HashStringSeed(string(k), call.Revision(revision).Life())
+}
+
+func (g *graves) has(name uint64) bool {
+	_, found := g.names[name]
+	return found
+}
+
+func (g *graves) add(newest grave, limit int) {
+	if !g.has(newest.Name) {
+		g.oldestFirst, g.names[newest.Name] = append(g.oldestFirst, newest), struct{}{}
+	}
+	for over := time.Now().Add(-debtTime).Unix(); len(g.oldestFirst) > limit || len(g.oldestFirst) > 0 && g.oldestFirst[0].Expires < over; {
+		delete(g.names, g.oldestFirst[0].Name)
+		g.oldestFirst = g.oldestFirst[1:]
+	}
+}

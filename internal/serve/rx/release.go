@@ -1,0 +1,75 @@
+package rx
+
+import (
+	"context"
+	"time"
+
+	v1 "headroom/api/headroomv1"
+)
+
+// markPatience lets an edge that has just started check in with its stewards.
+const markPatience = 500 * time.Millisecond
+
+// terminate answers a Session-Termination-Request. No peer asks twice, so a release that fails stays owed.
+func (s *Server) terminate(ctx context.Context, call *session) *result {
+	s.table.locked(func() { s.table.end(call, debts{release: true}) })
+	call.replies = nil
+	var refused *result
+	e := s.table.stateOf(call).edge
+	if e == nil {
+		e, refused = s.locate(ctx, call)
+	}
+	if refused == nil {
+		o := s.release(ctx, time.Now().Add(retryTime), e, call)
+		if o.ok() {
+			return success
+		}
+		refused = e.refusalFor(o)
+	}
+	if refused != sessionUnknown {
+		s.table.locked(func() { call.lastsUntil(time.Now().Add(s.config.Lifetime)) }) // Another gateway may have renewed it unseen.
+		s.notebook.keep(call)
+	}
+	return refused
+}
+
+// release marks the session as it frees it, so that no gateway takes that for a stranger's doing. An edge that refuses the mark still releases.
+func (s *Server) release(ctx context.Context, lastTry time.Time, e *edge, call *session) outcome {
+	marked := call.key.markAndRelease(0)
+	o := e.applyUntil(ctx, time.Time{}, marked)
+	if o.unsure && !lastTry.IsZero() {
+		o = e.applyUntil(ctx, lastTry, marked)
+	}
+	if o.rejection != nil {
+		o = e.applyUntil(ctx, time.Now().Add(markPatience), marked)
+	}
+	if !o.ok() && (o.culprit >= 0 || !o.unsure) {
+		o = e.applyUntil(ctx, lastTry, both(call.key.release))
+	}
+	if o.ok() {
+		s.table.locked(func() { call.owed.release = false })
+	}
+	return o
+}
+
+// markAndRelease takes effect only at one revision of the reservation upward, or with zero at any.
+func (k key) markAndRelease(revision uint64) []*v1.Operation {
+	mark := &v1.ModifyRequest{Id: k.id(up), Group: new(endedGroup()), Revision: revision, Wait: noWait}
+	return append([]*v1.Operation{{Call: &v1.Operation_Modify{Modify: mark}}}, both(k.release)...)
+}
+
+// noteRelease tells a gateway's release from somebody else's. It needs the table's lock.
+func (s *Server) noteRelease(call *session, d direction, r *v1.Reservation) {
+	call.legs[d].live = false
+	switch {
+	case call.ended:
+	case isEndedGroup(r.GetGroup()):
+		s.table.end(call, debts{})
+	case stampIn(r.GetGroup()).tag != "":
+		s.abort(call, released)
+	case call.holds():
+		call.suspect(settlingTime)
+	default: // A gateway of the previous release neither stamps nor marks, and takes both at once.
+		s.table.end(call, debts{})
+	}
+}

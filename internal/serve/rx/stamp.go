@@ -1,0 +1,134 @@
+package rx
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A stamp begins the name of a reservation's group. It lets any gateway tell which requests the terms come from.
+//
+//	rx-TAG REQUEST DIGEST... .TTL
+//
+// There are no spaces. The ttl is in seconds and base 36, and the rest in base 64. The ttl and the digests take only the room that the media leave.
+const (
+	stampPrefix, ttlMark = "rx-", "."
+
+	tagLength, wordLength = 8, 6
+	shortestStamp         = len(stampPrefix) + tagLength + wordLength
+	digestsKept           = 4
+
+	// endMark stands in for all but the tag, in the step in which a gateway releases a session.
+	endMark = "!"
+)
+
+// tag is random and new with each change. The members of a group share their bandwidth, and a peer chooses all else.
+type tag string
+
+// requestID is an End-to-End Identifier.
+type requestID uint32
+
+// precedes reports whether a peer that counts its requests, as RFC 6733 suggests, has made this one shortly before another.
+func (id requestID) precedes(other requestID) bool { return id != other && other-id < 1<<20 }
+
+// digest stands for a request's identifier together with what it asks for. Zero stands for none.
+type digest uint32
+
+type stamp struct {
+	tag     tag       // It is empty if the group has no stamp.
+	latest  requestID // No request that has been applied was made after this one.
+	applied []digest  // The last comes first.
+	// ttl is set if the last request asked for less time than the reservations had, since an edge never shortens one.
+	ttl time.Duration
+}
+
+func newTag() tag {
+	return tag(base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(nil, rand.Uint64()))[:tagLength])
+}
+
+func endedGroup() string { return stampPrefix + string(newTag()) + endMark }
+
+func isEndedGroup(group string) bool {
+	return strings.HasPrefix(group, stampPrefix) && strings.HasSuffix(group, endMark)
+}
+
+func (s stamp) last() digest {
+	if len(s.applied) == 0 {
+		return 0
+	}
+	return s.applied[0]
+}
+
+// hasPassed reports whether a later request seems to have been applied.
+func (s stamp) hasPassed(id requestID) bool { return s.tag != "" && id.precedes(s.latest) }
+
+// after returns the stamp once a request is applied.
+func (s stamp) after(w *wish) stamp {
+	next := stamp{latest: w.id, applied: slices.Compact(append([]digest{w.digest}, s.applied...))}
+	if s.hasPassed(w.id) {
+		next.latest = s.latest
+	}
+	return next
+}
+
+// text has a new tag, and is no longer than room.
+func (s stamp) text(room int) string {
+	text := append([]byte(stampPrefix), newTag()...)
+	put := func(word uint32) {
+		text = base64.RawURLEncoding.AppendEncode(text, binary.BigEndian.AppendUint32(nil, word))
+	}
+	put(uint32(s.latest))
+	ttl := ttlMark + strconv.FormatInt(int64(s.ttl/time.Second), 36)
+	if s.ttl == 0 || len(text)+len(ttl) > room {
+		ttl = ""
+	}
+	for _, d := range s.applied[:min(len(s.applied), digestsKept, (room-len(text)-len(ttl))/wordLength)] {
+		put(uint32(d))
+	}
+	return string(text) + ttl
+}
+
+func stampIn(group string) (s stamp) {
+	text, _ := splitGroup(group)
+	text, ttl, _ := strings.Cut(text, ttlMark)
+	if len(text) < shortestStamp {
+		return s
+	}
+	word := func(at int) uint32 {
+		var b [4]byte
+		_, _ = base64.RawURLEncoding.Decode(b[:], []byte(text[at:at+wordLength])) // Only a stranger writes anything else.
+		return binary.BigEndian.Uint32(b[:])
+	}
+	s.tag, s.latest = tag(text[len(stampPrefix):][:tagLength]), requestID(word(shortestStamp-wordLength))
+	for at := shortestStamp; at+wordLength <= len(text); at += wordLength {
+		s.applied = append(s.applied, digest(word(at)))
+	}
+	if ttl != "" {
+		seconds, _ := strconv.ParseUint(ttl, 36, 32)
+		s.ttl = time.Duration(seconds) * time.Second
+	}
+	return s
+}
+
+func (t terms) stamp() stamp { return stampIn(t[up].Group) }
+
+// stamped returns the same media under another stamp.
+func (t terms) stamped(s stamp) terms {
+	for d := range t {
+		_, media := splitGroup(t[d].Group)
+		t[d].Group = s.text(longestText-len(media)) + media
+	}
+	return t
+}
+
+// media leaves the stamps out.
+func (t terms) media() terms {
+	for d := range t {
+		_, t[d].Group = splitGroup(t[d].Group)
+	}
+	return t
+}
