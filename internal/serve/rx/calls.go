@@ -18,6 +18,8 @@ const (
 	grace = 3 * time.Second
 	// clockError is what the gateway allows between its own clock and an edge's.
 	clockError = time.Second
+	// shortestOffer is the least ttl that the gateway settles for by itself.
+	shortestOffer = time.Minute
 )
 
 var (
@@ -75,13 +77,19 @@ func (a *authorization) open(ctx context.Context, e *edge, subscriber netip.Addr
 	}
 	wanted = wanted.stamped(stamp{}.after(a.wish))
 	owner, wait := subscriber.String(), durationpb.New(quotaWait)
-	o := a.applyWithTTL(ctx, e, time.Now().Add(retryTime), func() []*v1.Operation {
+	reserve := func() []*v1.Operation {
 		return both(func(d direction) *v1.Operation {
 			return &v1.Operation{Call: &v1.Operation_Reserve{Reserve: &v1.ReserveRequest{
 				Id: k.id(d), Path: paths[d], Kbps: wanted[d].Kbps, Group: wanted[d].Group, Class: class, Owner: owner, Ttl: durationpb.New(a.ttl), Wait: wait,
 			}}}
 		})
-	})
+	}
+	o := a.applyWithTTL(ctx, e, time.Now().Add(retryTime), reserve)
+	// An edge that is cut off may have the quota, but promises less time the longer that lasts.
+	for wait = noWait; o.rejection.GetReason() == v1.Reason_REASON_CUT_OFF && !o.unsure && a.ttl/2 >= shortestOffer; {
+		a.ttl /= 2
+		o = e.applyUntil(ctx, time.Time{}, reserve())
+	}
 	switch {
 	case o.ok() && o.terms() == wanted:
 		return a.grant(e, o, a.left(), nil)

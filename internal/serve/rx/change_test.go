@@ -120,6 +120,15 @@ func TestAnEdgeWithALowerMaxTTLAdmitsAndRenewsForThat(t *testing.T) {
 	})
 }
 
+func TestAnEdgeThatIsCutOffAdmitsForTheTimeThatItMayPromise(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		w.edge.horizon = lifetime / 3
+		if got := w.gateway().connect(proxy).gets(diam.Success, proxy.AAR(theCall, home)).Lifetime(); got > w.edge.horizon || got < w.edge.horizon/2 {
+			w.Errorf("the lifetime is %v", got)
+		}
+	})
+}
+
 func TestASlowAnswerStatesNoMoreTimeThanIsLeft(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		p := w.gateway(brief).connect(proxy)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -47,7 +48,8 @@ type conn struct {
 	out    outbox
 	calls  sync.WaitGroup // These are the requests that are not answered yet.
 	life   life
-	agent  atomic.Bool // It passes on the messages of other hosts.
+	spoken atomic.Uint64 // It counts the peer's messages.
+	agent  atomic.Bool   // It passes on the messages of other hosts.
 
 	// The exchange of capabilities sets these, before anybody else can see the connection.
 	peer   identity
@@ -96,6 +98,7 @@ func (c *conn) serve(ctx context.Context) {
 
 // read returns why the connection must end.
 func (c *conn) read(ctx context.Context) error {
+	time.Sleep(rand.N(greetingSpread))
 	in := bufio.NewReaderSize(c.socket, maxMessageBytes)
 	c.heard = time.Now()
 	err := c.socket.SetReadDeadline(c.heard.Add(tick))
@@ -112,6 +115,7 @@ func (c *conn) read(ctx context.Context) error {
 			err = readErr
 		default:
 			c.heard, c.asked = now, false
+			c.spoken.Add(1)
 			err = c.receive(ctx, m)
 			_, _ = in.Discard(diameter.HeaderBytes + len(m.Body)) // They are in the buffer.
 		}

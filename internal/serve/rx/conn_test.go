@@ -61,6 +61,27 @@ func TestOnlyListedPeersAreServed(t *testing.T) {
 	})
 }
 
+func TestASecondProgramGetsAPeersNameOnlyOnceThatIsSilent(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		g := w.gateway(listing("pcscf.test=127.0.0.1", "pool.test=127.0.0.0/31"))
+		p, other := g.call(), g.dial(proxy, "127.0.0.1")
+		greeting := other.Send(other.CER(rxpeer.Rx))
+		w.check(p.Reply(p.hears(diam.DeviceWatchdog), diam.Success))
+		other.awaits(diam.UnableToComply, greeting)
+		other.isDropped()
+		p.gets(diam.Success, p.AAR(theCall))
+
+		restarted := g.connect(proxy)
+		p.hears(diam.DeviceWatchdog)
+		p.isDropped()
+		restarted.gets(diam.Success, p.STR(theCall))
+
+		first := g.connect("pool.test")
+		g.connect("pool.test")
+		first.hearsNothing()
+	})
+}
+
 func TestOneAddressGetsOnlySoManyConnections(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		g := w.gateway()

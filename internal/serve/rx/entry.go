@@ -90,7 +90,7 @@ func (s *Server) recallSession(call *session, e *edge, saved entry) {
 	if saved.Unwritten != nil {
 		call.suspect(0)
 	}
-	if saved.Ended {
+	if saved.Ended && saved.Abort != stranded { // Its edge will show whether it is stranded still.
 		owed := debts{release: saved.Release}
 		if saved.Abort != "" {
 			owed.abort = s.newAbort(saved.Abort)

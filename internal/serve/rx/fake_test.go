@@ -121,6 +121,7 @@ type fakeEdge struct {
 	fault    fault
 	behind   time.Duration // This is how much its clock is behind the gateways'.
 	maxTTL   time.Duration
+	horizon  time.Duration // If set, it may promise no more.
 	draining bool
 	revision uint64    // This is the last that it gave out.
 	tail     [2]uint64 // It has lost those after the first, up to the second.
@@ -264,7 +265,8 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 		e.fault == renewing && modify != nil && modify.GetGroup() != entry.GetGroup():
 		rejected.GetRejected().Reason = v1.Reason_REASON_CATCHING_UP
 		return rejected
-	case e.fault == cutOff && reserve.GetKbps()+modify.GetKbps() > entry.GetKbps():
+	case e.horizon > 0 && reserve.GetTtl().AsDuration() > e.horizon,
+		e.fault == cutOff && reserve.GetKbps()+modify.GetKbps() > entry.GetKbps():
 		rejected.GetRejected().Reason = v1.Reason_REASON_CUT_OFF
 		return rejected
 	case o.GetRelease() != nil:

@@ -2,7 +2,6 @@ package rx
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -26,7 +25,7 @@ type Fleet interface {
 	MaxTTL() time.Duration
 	// DirectoryAt asks one edge for its own directory.
 	DirectoryAt(ctx context.Context, id string, have *v1.GetDirectoryRequest) (*v1.GetDirectoryResponse, error)
-	// Losses returns the stewards' word on silent edges. It asks none of the nodes that are away, whose ids are sorted.
+	// Losses returns the stewards' word on silent edges. The nodes that are away, whose ids are sorted, are asked last.
 	Losses(ctx context.Context, away []string) (*v1.GetLossesResponse, error)
 }
 
@@ -69,24 +68,25 @@ func (r routed) DirectoryAt(ctx context.Context, id string, have *v1.GetDirector
 // Losses turns to one more node each second, since any may have just gone dark.
 func (r routed) Losses(ctx context.Context, away []string) (*v1.GetLossesResponse, error) {
 	const mostAsked = 4
-	speakers := slices.DeleteFunc(slices.Clone(r.fleet.Directory().Speakers()), func(n *client.Node) bool {
-		_, isAway := slices.BinarySearch(away, n.ID)
-		return isAway
-	})
-	order := rand.Perm(len(speakers))[:min(len(speakers), mostAsked)]
-	if len(order) == 0 {
-		return nil, errors.New("no node is in reach")
+	var near, far []string
+	speakers := r.fleet.Directory().Speakers()
+	for _, i := range rand.Perm(len(speakers)) {
+		if _, isAway := slices.BinarySearch(away, speakers[i].ID); isAway {
+			far = append(far, speakers[i].ID)
+		} else {
+			near = append(near, speakers[i].ID)
+		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var first atomic.Pointer[v1.GetLossesResponse]
 	var asking errgroup.Group
-	for turn, i := range order {
+	for turn, id := range slices.Concat(near, far)[:min(len(speakers), mostAsked)] {
 		asking.Go(func() error {
 			if sleep(ctx, time.Duration(turn)*time.Second); ctx.Err() != nil {
 				return ctx.Err()
 			}
-			losses, err := r.lossesAt(ctx, speakers[i].ID)
+			losses, err := r.lossesAt(ctx, id)
 			if err == nil && first.CompareAndSwap(nil, losses) {
 				cancel()
 			}

@@ -43,6 +43,10 @@ func (c *conn) greet(m diameter.Message) *result {
 		return refusal(diameter.NoCommonSecurity, "this port has no TLS")
 	}
 	c.peer, c.realm, c.origin = peer, realm, c.server.origin(realm)
+	if !c.takesName() {
+		c.peer = ""
+		return refusal(diameter.UnableToComply, "%s is connected already, and answers there", peer)
+	}
 	c.agent.Store(relay)
 	return success
 }

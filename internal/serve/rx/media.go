@@ -103,6 +103,9 @@ func readComponent(body diameter.AVPs) (component, *result) {
 		senders:   readBitRate(body, tgpp|avp.RSBandwidth),
 		receivers: readBitRate(body, tgpp|avp.RRBandwidth),
 	}
+	if isReversed(body) {
+		slices.Reverse(c.rate[:])
+	}
 	for description := range body.Each(tgpp | avp.MediaSubComponent) {
 		f, refused := readFlow(description.Members())
 		switch {

@@ -71,6 +71,7 @@ type switchboard struct {
 
 	mu     sync.Mutex
 	open   []*conn
+	sole   map[Peer]*conn      // A host that is listed with a single address has one connection.
 	realms map[identity]string // These are of listed hosts that have spoken through an agent.
 }
 
@@ -84,6 +85,9 @@ func (b *switchboard) remove(c *conn) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.open = slices.DeleteFunc(b.open, func(other *conn) bool { return other == c })
+	if p := c.asListed(); b.sole[p] == c {
+		delete(b.sole, p)
+	}
 }
 
 func (b *switchboard) count() int {

@@ -1,6 +1,7 @@
 package rx
 
 import (
+	"cmp"
 	"net/netip"
 	"strings"
 	"time"
@@ -64,7 +65,7 @@ func readKey(body diameter.AVPs, peer identity) (key, *result) {
 }
 
 func readWish(body diameter.AVPs) (w *wish, refused *result) {
-	service, _, _ := strings.Cut(strings.TrimPrefix(strings.ToLower(body.Text(tgpp|avp.ServiceURN)), "urn:service:"), ".")
+	service, _, _ := strings.Cut(strings.TrimPrefix(strings.ToLower(cmp.Or(body.Text(tgpp|avp.ServiceURN), privateURN(body))), "urn:service:"), ".")
 	seconds, _ := body.Number(avp.AuthorizationLifetime)
 	w = &wish{
 		lifetime:  time.Duration(seconds) * time.Second,

@@ -86,7 +86,7 @@ func New(c Config) (*Server, error) {
 		}
 	}
 	s := &Server{config: c, inFlight: semaphore.NewWeighted(maxBytesInFlight), connections: map[netip.Addr]int{}}
-	s.peers = switchboard{listed: c.Peers, realms: map[identity]string{}}
+	s.peers = switchboard{listed: c.Peers, sole: map[Peer]*conn{}, realms: map[identity]string{}}
 	s.edges = edges{fleet: c.Fleet, byID: map[string]*edge{}}
 	s.table = table{limit: c.MaxSessions, tend: s.tend, sessions: map[key]*session{}, aborting: map[uint32]*session{}}
 	s.table.changed, s.table.graves.names = map[*session]struct{}{}, map[uint64]struct{}{}

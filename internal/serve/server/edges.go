@@ -9,6 +9,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/serve/directory"
+	"headroom/internal/serve/operator"
 	"headroom/internal/serve/rpc"
 )
 
@@ -22,10 +23,11 @@ type edges struct {
 	encoded *response
 }
 
-func (r routes) directory(s *rpc.Server, node Backend, readers *readers) {
+func (r routes) directory(s *rpc.Server, node Backend, o *operator.Service, readers *readers) {
 	v1.RegisterDirectoryServiceServer(s, v1.UnimplementedDirectoryServiceServer{}) // This is for reflection.
 	e := &edges{service: directory.Service{Plan: node.Plan, Pause: readers.pause}, readers: readers}
 	serveReaders(s, r, v1.DirectoryService_GetDirectory_FullMethodName, directoryReads, e.answer)
+	serveLong(s, r, v1.DirectoryService_GetLosses_FullMethodName, clusterReads, o.GetLosses)
 }
 
 func (e *edges) answer(ctx context.Context, m *v1.GetDirectoryRequest, header http.Header) (*rpc.Encoded, error) {

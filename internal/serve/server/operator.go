@@ -6,11 +6,10 @@ import (
 	"headroom/internal/serve/rpc"
 )
 
-// operator routes the calls of StatusService and AdminService, and the one of DirectoryService that asks the stewards.
+// operator routes the calls of StatusService and AdminService.
 func (r routes) operator(s *rpc.Server, o *operator.Service) {
 	v1.RegisterStatusServiceServer(s, v1.UnimplementedStatusServiceServer{}) // This is for reflection.
 	serveLong(s, r, v1.StatusService_GetCluster_FullMethodName, clusterReads, operator.Front(o, v1.StatusService_GetCluster_FullMethodName, o.GetCluster))
-	serveLong(s, r, v1.DirectoryService_GetLosses_FullMethodName, clusterReads, o.GetLosses)
 	serveLong(s, r, v1.StatusService_GetLink_FullMethodName, linkReads, operator.Front(o, v1.StatusService_GetLink_FullMethodName, o.GetLink))
 	serveLong(s, r, v1.StatusService_GetEdge_FullMethodName, edgeReads, operator.Front(o, v1.StatusService_GetEdge_FullMethodName, o.GetEdge))
 	serveLong(s, r, v1.StatusService_ReportExport_FullMethodName, edgeReads, o.ReportExport)

@@ -120,7 +120,7 @@ func New(c Config) (*Server, error) {
 	reflection.Register(reflector{s.http2, guard})
 	admission.register(s.http2, routes)
 	routes.operator(s.http2, s.operator)
-	routes.directory(s.http2, c.Backend, parties.operators.readers)
+	routes.directory(s.http2, c.Backend, s.operator, parties.operators.readers)
 	routes.health(health)
 	routes.mux.Handle("GET /metrics", guard.protect("/metrics", registry.Handler()))
 	routes.mux.Handle("GET /targets", guard.protect("/targets", &targets{plan: c.Backend.Plan, pause: pause}))

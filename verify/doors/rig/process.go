@@ -41,6 +41,7 @@ func Start(t *testing.T, program string, args ...string) *Process {
 	defer log.Close()
 	cmd := exec.Command(program, args...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Setpgid: true}
+	cmd.Env = append(os.Environ(), "XDG_CACHE_HOME="+filepath.Dir(Binary)) // A gateway keeps its Rx sessions there.
 	Check(t, cmd.Start())
 	p := &Process{Pid: cmd.Process.Pid, Log: log.Name(), t: t, exited: make(chan struct{})}
 	go func() {

@@ -2,9 +2,11 @@ package rx
 
 import (
 	"errors"
+	"strings"
 	"syscall"
 	"testing"
 
+	v1 "headroom/api/headroomv1"
 	"headroom/verify/doors/rig"
 )
 
@@ -26,6 +28,69 @@ func TestACallAndItsUpgrade(t *testing.T) {
 	g.answeredOnce("STR", 2001)
 	n.holds("")
 	n.history("ADMITTED 4564, CHANGED 6064, RELEASED 6064")
+}
+
+func TestTheCalleesUpgradeIsReservedInTheRightDirections(t *testing.T) {
+	n, _, p := startProxy(t)
+	caller := dials(home) + isConnected + hears("INVITE") + replies("200 OK", "", sdp(home, 2, 1000)) + hears("ACK")
+	callee := `<recv request="INVITE" rrs="true"/>` + replies("200 OK", ";tag=bob", sdp("127.0.0.1", 1, 2000)) + hears("ACK") +
+		calleeSends("INVITE", sdp("127.0.0.1", 2, 4000)) + mayHearProgress + hearsWithout(`response="200"`, "headroom") + calleeSends("ACK", noBody)
+	p.call(caller, callee)
+	p.finish()
+	n.holds("down=4064 up=1064")
+}
+
+func TestARepeatedOKEndsNoCall(t *testing.T) {
+	n, g, p := startProxy(t)
+	ok := replies("200 OK", ";tag=bob", sdp("127.0.0.1", 1, 500))
+	// The repeat differs in a header, or the caller's sipp would hide it.
+	repeat := strings.Replace(ok, "Contact:", "Subject: again\nContact:", 1)
+	p.call(dials(home)+hearsOK+isConnected+upgrades(600)+hangsUp,
+		hears("INVITE")+ok+strings.Replace(repeat, "<send>", `<pause milliseconds="500"/><send retrans="5000">`, 1)+hears("ACK")+agrees(600)+isHungUpOn)
+	p.finish()
+	g.answeredOnce("STR", 2001)
+	n.history("ADMITTED 564, CHANGED 664, RELEASED 664")
+}
+
+func TestAnOfferInTheReplyIsReservedAndItsAnswerMayTakeNoMore(t *testing.T) {
+	for name, c := range map[string]struct {
+		answerKbps int
+		then       string
+	}{"the same": {500, hangsUp}, "more": {501, isCutOff}} {
+		t.Run(name, func(t *testing.T) {
+			n, g, p := startProxy(t)
+			caller := dials(home) + isConnected + later("INVITE", 2, noBody) + mayHearProgress + hearsOK + later("ACK", 2, sdp(home, 2, c.answerKbps))
+			callee := picksUp(500) + hearsWithout(`request="INVITE"`, "m=audio|application/sdp") + replies("200 OK", "", sdp("127.0.0.1", 2, 2000)) + hears("ACK")
+			p.call(caller+c.then, callee+isHungUpOn)
+			p.finish()
+			g.answeredOnce("STR", 2001)
+			n.history("ADMITTED 564, CHANGED 2064, RELEASED 2064")
+		})
+	}
+}
+
+func TestANewCallWithNoOfferIsRefusedBeforeItRings(t *testing.T) {
+	_, _, p := startProxy(t)
+	rig.Eventually(t, func() error {
+		status, err := p.ask("INVITE", "bob")
+		return rig.Unless(status == "SIP/2.0 488", "the reply is %q, %v", status, err)
+	})
+}
+
+func TestOnlyACallToTheEmergencyServiceGetsItsClass(t *testing.T) {
+	for class, name := range map[string]string{"emergency": "INVITE sip:bob@example.net", "call": "<sip:alice@example.net"} {
+		t.Run(class, func(t *testing.T) {
+			n, flags := startNetwork(t, "classes: [{id: emergency}, {id: call}]"), []string{"--rx-class", "call", "--rx-emergency-class", "emergency"}
+			p := n.proxy(n.gateway(flags...), n.gateway(flags...))
+			before, _, _ := strings.Cut(name, "sip:")
+			p.call(strings.ReplaceAll(dials(home)+isConnected, name, before+"urn:service:sos"), picksUp(500))
+			p.finish()
+			page, err := n.edge.Admission.List(t.Context(), &v1.ListRequest{})
+			if err != nil || len(page.Reservations) != 2 || page.Reservations[0].Class != class {
+				t.Errorf("the edge holds %v, %v", page, err)
+			}
+		})
+	}
 }
 
 func TestARefusedUpgradeKeepsTheOldRateInBothDirections(t *testing.T) {

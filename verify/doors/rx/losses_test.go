@@ -2,7 +2,9 @@ package rx
 
 import (
 	"errors"
+	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -73,6 +75,54 @@ func TestFreeingADeadEdgesQuotaAbortsItsCalls(t *testing.T) {
 	p.agreesToAbort()
 	n.Do(workload.Restart, "e1")
 	rig.Eventually(t, n.isNotForfeited)
+}
+
+func TestARestartedGatewayWithATenantsTokenAbortsADeadEdgesCalls(t *testing.T) {
+	n := startNetwork(t, "tenants: [{id: calls}]")
+	credential, address := filepath.Join(t.TempDir(), "rx.json"), rig.FreeAddress(t)
+	n.Headroom("token", "add", "rx", "--role", "reserve", "--tenant", "calls", "--out", credential)
+	g := n.gatewayAt(address, "--credential", credential)
+	g.connect().opens()
+	n.Do(workload.Kill, "e1")
+	rig.Check(t, g.Stop(syscall.SIGTERM))
+	p := n.gatewayAt(address, "--credential", credential).connect()
+	n.Headroom("fence", "end", "e1", "--yes")
+	p.agreesToAbort()
+}
+
+func TestAnUpdateAtANewGatewayHidesNoLostRaise(t *testing.T) {
+	n := startNetwork(t)
+	address := rig.FreeAddress(t)
+	g := n.gatewayAt(address)
+	p := g.connect()
+	p.opens()
+	n.inTail(func() {
+		p.gets(diam.Success, p.AAR(session, rxpeer.Media(2, 100, 100)))
+		rig.Check(t, g.Stop(syscall.SIGTERM))
+	})
+	other := n.gateway().connect()
+	other.soonGets(diam.Success, func() *diam.Message { return p.AAR(session, rxpeer.Media(1, 70, 70)) })
+	n.holds("down=70 up=70")
+	n.gatewayAt(address).connect().agreesToAbort()
+	n.holds("")
+}
+
+func TestARetiringEdgesCallGoesOnUntilItsLinkIsDown(t *testing.T) {
+	n := startNetwork(t, "  - {id: e3, paths: *paths}")
+	g := n.gateway()
+	p := g.connect()
+	p.opens()
+	rig.Start(t, rig.Binary, "retire", "e1", "--dir", n.Dir)
+	rig.Eventually(t, func() error {
+		page, err := n.edge.Admission.ListEvents(t.Context(), &v1.ListEventsRequest{})
+		isStranding := func(e *v1.Event) bool { return e.Kind == v1.Kind_KIND_STRANDED }
+		return errors.Join(err, rig.Unless(slices.ContainsFunc(page.GetEvents(), isStranding), "the events are %v", page))
+	})
+	time.Sleep(time.Second) // An abort would come in this time.
+	p.gets(diam.Success, p.AAR(session, rxpeer.Media(1, 40, 40)))
+	g.counts(`aborts_total{cause="stranded"} 0`)
+	n.Headroom("link-down", "inward")
+	p.agreesToAbort()
 }
 
 func (n *network) isNotForfeited() error {

@@ -92,7 +92,11 @@ type gateway struct {
 // Kamailio connects to a gateway's name, so that is its address.
 func (n *network) gateway(flags ...string) *gateway {
 	n.t.Helper()
-	address := rig.FreeAddress(n.t)
+	return n.gatewayAt(rig.FreeAddress(n.t), flags...)
+}
+
+func (n *network) gatewayAt(address string, flags ...string) *gateway {
+	n.t.Helper()
 	host, port, _ := net.SplitHostPort(address)
 	return &gateway{n.StartGateway(append(flags, "--rx", address, "--rx-host", host, "--rx-peer", proxyName+"=127.0.0.0/8")...), n.t, host, port}
 }

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -37,7 +39,13 @@ func (n *network) proxy(first, second *gateway) *proxy {
 		names = append(names, name+`" port="3868`, g.host+`" port="`+g.port, name, g.host)
 	}
 	config := example("kamailio.cfg", "/etc/kamailio/cdp.xml", example("cdp.xml", names...), "proxy.example.net:5060", p.address, "core.example.net:5060", p.callee)
+	// Kamailio reads the answer to its greeting after it has freed that, so a second answer at that moment can crash it.
+	second.Signal(syscall.SIGSTOP)
+	resume := sync.OnceFunc(func() { second.Signal(syscall.SIGCONT) })
+	defer resume()
 	kamailio := rig.Start(t, rig.Installed(t, "kamailio"), "-f", config, "-DD", "-E", "-T", "-Y", t.TempDir())
+	kamailio.Await(func() error { return p.hasConnected(first) })
+	resume()
 	kamailio.Await(func() error { return errors.Join(p.hasConnected(first), p.hasConnected(second)) })
 	return p
 }
@@ -54,12 +62,18 @@ func (p *proxy) send(method, user, address string) net.Conn {
 
 var errNotConnected = errors.New("the proxy says that the gateway is not connected")
 
-func (p *proxy) hasConnected(g *gateway) error {
-	conn, reply := p.send("OPTIONS", g.host, p.address), make([]byte, 11)
+// ask returns the start of the first reply to a request.
+func (p *proxy) ask(method, user string) (status string, _ error) {
+	conn, reply := p.send(method, user, p.address), make([]byte, 11)
 	defer conn.Close()
 	rig.Check(p.t, conn.SetReadDeadline(time.Now().Add(time.Second)))
 	_, err := conn.Read(reply)
-	if err == nil && string(reply) != "SIP/2.0 200" {
+	return string(reply), err
+}
+
+func (p *proxy) hasConnected(g *gateway) error {
+	status, err := p.ask("OPTIONS", g.host)
+	if err == nil && status != "SIP/2.0 200" {
 		return errNotConnected
 	}
 	return err
@@ -151,6 +165,18 @@ func replies(status, toTag, body string) string {
 }
 
 func hears(method string) string { return `<recv request="` + method + `"/>` + "\n" }
+
+// hearsWithout fails the call if a message matches a pattern.
+func hearsWithout(what, pattern string) string {
+	return `<recv ` + what + `><action><ereg regexp="` + pattern + `" search_in="msg" check_it_inverse="true" assign_to="found"/></action></recv><Reference variables="found"/>` + "\n"
+}
+
+// calleeSends needs a callee that has recorded the INVITE's routes.
+func calleeSends(method, body string) string {
+	return sends(method+" [next_url] SIP/2.0", "Via: SIP/2.0/UDP [local_ip]:[local_port];branch=[branch]", "[routes]",
+		"From: <sip:bob@example.net>;tag=bob", "To: <sip:alice@example.net>;tag=alice", "Call-ID: [call_id]",
+		"CSeq: 1 "+method, "Contact: <sip:phone@[local_ip]:[local_port]>", body)
+}
 
 func rings(videoKbps int) string {
 	return hears("INVITE") + replies("183 Session Progress", ";tag=bob", sdp("127.0.0.1", 1, videoKbps))
