@@ -44,6 +44,7 @@ func TestEveryGatewayAbortsACallThatAStrangerReleasesWhole(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		standby, p := w.gateway().connect(proxy), w.gateway().call()
 		w.edge.happen(v1.Kind_KIND_RELEASED, upID)
+		w.pass(time.Millisecond)
 		w.edge.happen(v1.Kind_KIND_RELEASED, downID)
 		w.pass(2 * retryDebts)
 		p.hearsAbort()
@@ -69,7 +70,7 @@ func TestAnEdgeThatRefusesEveryChangeStillReleases(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		p := w.gateway().call()
 		w.edge.become(overdrawn)
-		p.gets(diam.Success, p.STR(theCall))
+		w.gateway().connect(proxy).gets(diam.Success, p.STR(theCall))
 		w.holds(0, 0)
 	})
 }

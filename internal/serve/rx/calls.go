@@ -147,10 +147,8 @@ func (a *authorization) grant(e *edge, o outcome, left time.Duration, owed *unwr
 	call := a.session
 	a.table.locked(func() {
 		call.place(e)
-		call.served, call.request, call.granted, call.strays, call.unwritten = a.via, a.wish.id, true, nil, owed
-		for d := range directions {
-			call.saw(d, o.held[d])
-		}
+		call.grantedAs(o)
+		call.served, call.request, call.strays, call.unwritten = a.via, a.wish.id, nil, owed
 		if !call.cut.IsZero() && o.terms().stamp().last() != a.wish.digest {
 			left = min(left, time.Until(call.cut))
 		}

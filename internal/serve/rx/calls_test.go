@@ -249,7 +249,7 @@ func TestASecondFailedAdmitDoesNotHideTheFirst(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		var cut atomic.Bool
 		p := w.gateway(w.behind(&cut)).connect(proxy)
-		w.edge.become(mute)
+		w.edge.become(oneWay)
 		first := p.Send(p.AAR(theCall, home, media(1, 80, 80)))
 		w.set(&cut, true)
 		p.awaits(diam.UnableToComply, first)

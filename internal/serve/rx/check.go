@@ -81,9 +81,11 @@ func (c *checkup) makeUp(ctx context.Context) (why cause, again time.Duration) {
 	switch u, held := c.known.unwritten, c.found.terms(); {
 	case u == nil:
 	case u.From == c.found.held[up].GetRevision():
-		if o := c.known.edge.applyUntil(ctx, time.Time{}, c.call.key.modify(c.found, u.Terms)); !o.ok() {
+		o := c.known.edge.applyUntil(ctx, time.Time{}, c.call.key.modify(c.found, u.Terms))
+		if !o.ok() {
 			return "", retryDebts
 		}
+		c.table.locked(func() { c.call.grantedAs(o) })
 	case u.Terms.stamp().hasPassed(held.stamp().latest) && !held.covers(u.Terms): // An earlier request was recorded in its place.
 		return unconfirmed, 0
 	}

@@ -107,6 +107,7 @@ const (
 	fenced          // It cannot say that an id is not live.
 	giving          // It refuses extensions.
 	cutOff          // It has no slack, and its steward has no leader.
+	oneWay          // It is mute and lagging.
 	overdrawn       // It refuses every change but a release.
 	renewing        // It refuses a new group.
 	slow            // Its answers take nearly all of a request's time.
@@ -147,7 +148,7 @@ func (e *fakeEdge) do(change func()) {
 func (e *fakeEdge) become(f fault) { e.do(func() { e.fault = f }) }
 
 func (e *fakeEdge) record(kind v1.Kind, entry fakeEntry) {
-	e.events = append(e.events, &v1.Event{Kind: kind, Reservation: entry.Reservation})
+	e.events = append(e.events, &v1.Event{Kind: kind, At: timestamppb.Now(), Reservation: entry.Reservation})
 	e.book[entry.Id] = entry
 	if kind >= v1.Kind_KIND_RELEASED {
 		e.book[entry.Id] = fakeEntry{}
@@ -242,7 +243,7 @@ func (e *fakeEdge) Batch(ctx context.Context, request *v1.BatchRequest, _ ...grp
 	if f == slow {
 		sleep(ctx, patience-retryPause)
 	}
-	if f == mute && request.Operations[0].GetGet() == nil {
+	if (f == mute || f == oneWay) && request.Operations[0].GetGet() == nil {
 		<-ctx.Done()
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
@@ -356,7 +357,7 @@ func (w *fakeWatch) Recv() (*v1.ListEventsResponse, error) {
 		if f == dead || w.cut != nil && w.cut.Load() {
 			return nil, errReset
 		}
-		if len(events) > 0 && f != hung && f != lagging {
+		if len(events) > 0 && f != hung && f != lagging && f != oneWay {
 			w.next += len(events)
 			return &v1.ListEventsResponse{Events: events, Next: strconv.Itoa(w.next)}, nil
 		}

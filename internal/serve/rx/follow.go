@@ -108,7 +108,7 @@ func (s *Server) listAndWatch(ctx context.Context, e *edge) error {
 		var page *v1.ListEventsResponse
 		page, err = pages.Recv()
 		for _, event := range page.GetEvents() {
-			complete = s.note(e, page, event.Reservation, event.Kind) && complete
+			complete = s.note(e, page, event) && complete
 		}
 		cursor = page.GetNext()
 	}
@@ -130,7 +130,7 @@ func (s *Server) list(ctx context.Context, e *edge, admission v1.AdmissionServic
 			cursor = page.EventCursor
 		}
 		for _, r := range page.Reservations {
-			complete = s.note(e, page, r, listed) && complete
+			complete = s.note(e, page, &v1.Event{Kind: listed, Reservation: r}) && complete
 		}
 		request.PageToken, complete = page.NextPageToken, complete && !page.Incomplete
 	}
@@ -167,7 +167,7 @@ func (s *Server) readEvents(ctx context.Context, e *edge, request *v1.ListEvents
 		page, err := admission.ListEvents(ctx, request)
 		for _, event := range page.GetEvents() {
 			if wanted(event) {
-				s.note(e, page, event.Reservation, event.Kind)
+				s.note(e, page, event)
 			}
 		}
 		if err != nil || page.GetCaughtUp() {
@@ -178,7 +178,8 @@ func (s *Server) readEvents(ctx context.Context, e *edge, request *v1.ListEvents
 }
 
 // note takes in what an edge has shown of a reservation. It reports false if the table has no room for that.
-func (s *Server) note(e *edge, page interface{ GetOneTenant() bool }, r *v1.Reservation, kind v1.Kind) (fitted bool) {
+func (s *Server) note(e *edge, page interface{ GetOneTenant() bool }, event *v1.Event) (fitted bool) {
+	r, kind := event.Reservation, event.Kind
 	k, d, ok := keyIn(r.GetId())
 	ours := page.GetOneTenant() || r.GetTenant() == "" // A token that sees every tenant reserves for the default one.
 	if peer, _ := k.split(); !ok || !ours || !s.peers.listed.hasName(peer) {
@@ -196,7 +197,7 @@ func (s *Server) note(e *edge, page interface{ GetOneTenant() bool }, r *v1.Rese
 	call.place(e)
 	switch kind {
 	case v1.Kind_KIND_RELEASED:
-		s.noteRelease(call, d, r)
+		s.noteRelease(call, d, event)
 	case v1.Kind_KIND_EXPIRED:
 		call.legs[d].live = false
 		s.abort(call, expired)

@@ -82,6 +82,17 @@ func TestARestartedGatewayNoticesWhatAnEdgeHasLost(t *testing.T) {
 	})
 }
 
+func TestARestartedGatewayKnowsAStrangersReleaseOfItsOwnCall(t *testing.T) {
+	acrossRestarts(t, func(w *world, p peer, restart func() peer) {
+		p.gets(diam.Success, p.AAR(theCall, home))
+		w.pass(writeTime)
+		p = restart()
+		w.edge.happen(v1.Kind_KIND_RELEASED, upID)
+		w.edge.happen(v1.Kind_KIND_RELEASED, downID)
+		p.hearsAbort()
+	})
+}
+
 func TestARestartedGatewayEndsNothingOnWhatItKnewBefore(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "notebook")
 	inWorld(t, 1, func(w *world) {

@@ -7,9 +7,6 @@ import (
 	v1 "headroom/api/headroomv1"
 )
 
-// markPatience lets an edge that has just started check in with its stewards.
-const markPatience = 500 * time.Millisecond
-
 // terminate answers a Session-Termination-Request. No peer asks twice, so a release that fails stays owed.
 func (s *Server) terminate(ctx context.Context, call *session) *result {
 	s.table.locked(func() { s.table.end(call, debts{release: true}) })
@@ -33,17 +30,14 @@ func (s *Server) terminate(ctx context.Context, call *session) *result {
 	return refused
 }
 
-// release marks the session as it frees it, so that no gateway takes that for a stranger's doing. An edge that refuses the mark still releases.
-func (s *Server) release(ctx context.Context, lastTry time.Time, e *edge, call *session) outcome {
-	marked := call.key.markAndRelease(0)
-	o := e.applyUntil(ctx, time.Time{}, marked)
-	if o.unsure && !lastTry.IsZero() {
-		o = e.applyUntil(ctx, lastTry, marked)
+// release marks the session as it frees it, if another gateway has granted it last. An edge that refuses the mark still releases.
+func (s *Server) release(ctx context.Context, lastTry time.Time, e *edge, call *session) (o outcome) {
+	plain := s.table.stateOf(call).granted
+	if !plain {
+		o = e.applyUntil(ctx, lastTry, call.key.markAndRelease(0))
+		plain = !o.ok() && (o.culprit >= 0 || !o.unsure)
 	}
-	if o.rejection != nil {
-		o = e.applyUntil(ctx, time.Now().Add(markPatience), marked)
-	}
-	if !o.ok() && (o.culprit >= 0 || !o.unsure) {
+	if plain {
 		o = e.applyUntil(ctx, lastTry, both(call.key.release))
 	}
 	if o.ok() {
@@ -59,17 +53,20 @@ func (k key) markAndRelease(revision uint64) []*v1.Operation {
 }
 
 // noteRelease tells a gateway's release from somebody else's. It needs the table's lock.
-func (s *Server) noteRelease(call *session, d direction, r *v1.Reservation) {
+func (s *Server) noteRelease(call *session, d direction, event *v1.Event) {
 	call.legs[d].live = false
-	switch {
+	switch at := event.At.AsTime(); {
 	case call.ended:
-	case isEndedGroup(r.GetGroup()):
+	case isEndedGroup(event.Reservation.GetGroup()):
 		s.table.end(call, debts{})
-	case stampIn(r.GetGroup()).tag != "":
+	case call.granted: // Any other gateway would have marked it.
 		s.abort(call, released)
 	case call.holds():
+		call.halved = at
 		call.suspect(settlingTime)
-	default: // A gateway of the previous release neither stamps nor marks, and takes both at once.
+	case at.Equal(call.halved): // Both went in one step. The gateway that granted it knows whose that was.
 		s.table.end(call, debts{})
+	default:
+		s.abort(call, released)
 	}
 }

@@ -38,10 +38,11 @@ type state struct {
 	expires time.Time
 	cut     time.Time // If its lifetime was shortened, it is over by then.
 	since   time.Time // This is when it was first seen. It is zero if that was before this start.
+	halved  time.Time // Its edge released one direction then.
 	touched time.Time // This is when it last had a request, or ended.
 	served  life      // This is of the connection on which this gateway last authorized it,
 	request requestID // for this request.
-	granted bool      // This gateway has authorized it, perhaps before this start.
+	granted bool      // This gateway has authorized its latest revision, perhaps before this start.
 	ended   bool
 
 	doubts    []sighting // These were seen before a listing that showed another revision, so the edge may have lost them.
@@ -87,7 +88,7 @@ func (s *session) saw(d direction, r *v1.Reservation) {
 	l := &s.legs[d]
 	if l.listing, l.live = s.edge.listings, true; r.GetRevision() > l.Revision {
 		if l.sighting = sightingOf(d, r); d == up {
-			s.cut = time.Time{}
+			s.cut, s.granted = time.Time{}, false
 			if ttl := stampIn(r.GetGroup()).ttl; ttl > 0 {
 				s.cut = time.Now().Add(ttl)
 			}
@@ -98,6 +99,13 @@ func (s *session) saw(d direction, r *v1.Reservation) {
 		close(s.located)
 		s.located = nil
 	}
+}
+
+func (s *session) grantedAs(o outcome) {
+	for d := range directions {
+		s.saw(d, o.held[d])
+	}
+	s.granted = true
 }
 
 func (s *state) lastsUntil(t time.Time) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fiorix/go-diameter/v4/diam"
+	"github.com/fiorix/go-diameter/v4/diam/avp"
 
 	"headroom/internal/lab/rxpeer"
 	"headroom/internal/lab/workload"
@@ -66,7 +67,7 @@ func (p peer) opens() {
 	p.gets(diam.Success, p.AAR(session, rxpeer.Subscriber(home), rxpeer.Media(1, 80, 80)))
 }
 
-func (p peer) agreesToAbort() {
+func (p peer) agreesToAbort() (sessionID string) {
 	p.t.Helper()
 	abort := <-p.Requests
 	for ; abort != nil && abort.Header.CommandCode == diam.DeviceWatchdog; abort = <-p.Requests {
@@ -74,6 +75,7 @@ func (p peer) agreesToAbort() {
 	}
 	rig.Check(p.t, rig.Unless(abort != nil && abort.Header.CommandCode == diam.AbortSession, "the gateway sent %v", abort))
 	rig.Check(p.t, p.Reply(abort, diam.Success))
+	return rxpeer.Text(abort, avp.SessionID)
 }
 
 func TestAGatewayThatStartsLaterKnowsEachComponentOfACall(t *testing.T) {
@@ -115,6 +117,24 @@ func TestAnOperatorsReleaseAbortsTheCall(t *testing.T) {
 	n.Headroom("release", "rx/"+session+"/up", "--edge", "e1")
 	p.agreesToAbort()
 	n.holds("")
+}
+
+func TestAGatewayAbortsOnlyTheCallsThatAStrangerHasReleased(t *testing.T) {
+	n := startNetwork(t)
+	g := n.gateway()
+	p, other := g.connect(), n.gateway().connect()
+	g.counts("unfollowed_edges 0")
+	for id, opener := range map[string]peer{"here": p, "there": other} {
+		opener.gets(diam.Success, p.AAR(id, rxpeer.Subscriber(home)))
+		other.gets(diam.Success, p.STR(id))
+	}
+	other.opens()
+	for _, direction := range []string{"/up", "/down"} {
+		rig.Check(t, n.edge.Release(t.Context(), "rx/"+session+direction))
+	}
+	if id := p.agreesToAbort(); id != session {
+		t.Errorf("the first abort is for %q", id)
+	}
 }
 
 func TestAGatewayWithATenantsTokenKeepsToItsClassesAndLimits(t *testing.T) {

@@ -44,6 +44,7 @@ func (n *network) proxy(first, second *gateway) *proxy {
 	resume := sync.OnceFunc(func() { second.Signal(syscall.SIGCONT) })
 	defer resume()
 	kamailio := rig.Start(t, rig.Installed(t, "kamailio"), "-f", config, "-DD", "-E", "-T", "-Y", t.TempDir())
+	t.Cleanup(func() { kamailio.Signal(syscall.SIGKILL) }) // After SIGTERM it now and then hangs for a minute.
 	kamailio.Await(func() error { return p.hasConnected(first) })
 	resume()
 	kamailio.Await(func() error { return errors.Join(p.hasConnected(first), p.hasConnected(second)) })
