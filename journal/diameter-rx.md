@@ -3,6 +3,8 @@
 A gateway may die in mid-call, and keeps nothing. Yet three things in Rx assume a server that remembers: a termination carries only the Session-Id,
 an update names only the media that change, and the server must speak first when a call loses its bandwidth.
 
+This is the first design. [A later one](rx-acts-on-the-edges-record.md) replaced how it decides to abort, and gave the gateway a file.
+
 All figures are from one 32-core virtual machine with a load average of 40 to 100, so the times are upper bounds. The gateway had four cores.
 
 ## Finding the edge from a Session-Id

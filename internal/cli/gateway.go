@@ -36,7 +36,7 @@ func newGatewayCommand() *cobra.Command {
 Headroom-Subscriber or Headroom-Edge names, with the caller's own token. A List with an owner and
 neither header searches every edge. GET /gate admits a web server's viewers.
 
-A gateway keeps no state, so run as many as you like. It follows the topology with its own credential,
+Gateways share no state, so run as many as you like. It follows the topology with its own credential,
 which needs only the role read, and goes on with the last topology while the stewards are away.
 Diameter peers have no tokens, so with --rx that credential makes their reservations, and needs the role reserve.
 
