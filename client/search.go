@@ -20,12 +20,15 @@ import (
 const (
 	// searchedAtOnce bounds the edges that one search waits for.
 	searchedAtOnce = 256
-	// searchPatience is how long an edge has for each of its pages.
-	searchPatience  = 3 * time.Second
-	defaultPageSize = 100
+	// An edge has searchPatience for its part of one page, and wholeSearchPatience for its parts of all. It could otherwise name further pages for ever.
+	searchPatience, wholeSearchPatience = 3 * time.Second, time.Minute
+	defaultPageSize                     = 100
 )
 
-var errNoOwner = status.Error(codes.InvalidArgument, "a search of the fleet needs an owner")
+var (
+	errNoOwner  = status.Error(codes.InvalidArgument, "a search of the fleet needs an owner")
+	errLongPage = status.Error(codes.Internal, "the edge gave more than it was asked for")
+)
 
 // Invoker makes unary calls to one node, as a *grpc.ClientConn does.
 type Invoker interface {
@@ -74,19 +77,24 @@ func (d *Directory) Search(ctx context.Context, request *v1.ListRequest, open Op
 }
 
 // searchToken is where a page of a search begins: at an edge, and at one of that edge's own pages.
-type searchToken struct{ edge, page string }
+type searchToken struct {
+	edge, page string
+	spent      time.Duration // The edge has taken so long over its earlier pages.
+}
 
 func (t searchToken) String() string {
-	return base64.RawURLEncoding.EncodeToString([]byte(t.edge + "\n" + t.page)) // No id has a line break.
+	return base64.RawURLEncoding.EncodeToString([]byte(t.edge + "\n" + t.spent.String() + "\n" + t.page)) // No id has a line break.
 }
 
 func parseSearchToken(text string) (searchToken, error) {
 	raw, err := base64.RawURLEncoding.DecodeString(text)
-	edge, page, whole := strings.Cut(string(raw), "\n")
-	if text != "" && (err != nil || !whole) {
+	edge, rest, _ := strings.Cut(string(raw), "\n")
+	spentText, page, whole := strings.Cut(rest, "\n")
+	spent, badTime := time.ParseDuration(spentText)
+	if text != "" && (err != nil || !whole || badTime != nil) {
 		return searchToken{}, status.Error(codes.InvalidArgument, "the page token is not from a search of the fleet")
 	}
-	return searchToken{edge, page}, nil
+	return searchToken{edge, page, spent}, nil
 }
 
 // search is the work for one page.
@@ -103,6 +111,7 @@ type search struct {
 type find struct {
 	reservations []*v1.Reservation
 	next         string // The edge has more after this token.
+	spent        time.Duration
 	incomplete   bool
 	oneTenant    *bool
 	err          error
@@ -146,13 +155,17 @@ func (s *search) ask(ctx context.Context, n *Node) (f find) {
 	}
 	defer edge.Close()
 	if n.ID == s.from.edge {
-		f.next = s.from.page
+		f.next, f.spent = s.from.page, s.from.spent
 	}
+	ctx, cancel := context.WithTimeout(ctx, min(searchPatience, wholeSearchPatience-f.spent))
+	defer cancel()
+	defer func(began time.Time) { f.spent += time.Since(began) }(time.Now())
 	for len(f.reservations) < s.size {
-		ctx, cancel := context.WithTimeout(ctx, searchPatience)
 		request, page := &v1.ListRequest{Owner: s.owner, Tenant: s.tenant, PageSize: uint32(s.size - len(f.reservations)), PageToken: f.next}, new(v1.ListResponse)
 		err := edge.Invoke(ctx, v1.AdmissionService_List_FullMethodName, request, page)
-		cancel()
+		if len(page.Reservations) > int(request.PageSize) {
+			page, err = new(v1.ListResponse), errLongPage
+		}
 		for _, r := range page.GetReservations() {
 			r.Edge = new(n.ID)
 			f.reservations = append(f.reservations, r)
@@ -190,7 +203,7 @@ func (s *search) page(finds []find) (*v1.ListResponse, error) {
 			page.UnansweredEdges = append(page.UnansweredEdges, n.ID)
 		}
 		if f.next != "" {
-			page.NextPageToken = searchToken{n.ID, f.next}.String()
+			page.NextPageToken = searchToken{n.ID, f.next, f.spent}.String()
 			break
 		}
 	}

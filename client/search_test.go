@@ -1,0 +1,66 @@
+package client_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+)
+
+// endless names a further page for ever, each with so many entries. A negative number makes it an honest edge with one.
+type endless int
+
+func (endless) Close() error { return nil }
+
+func (e endless) Invoke(ctx context.Context, _ string, _, reply any, _ ...grpc.CallOption) error {
+	if time.Sleep(10 * time.Millisecond); ctx.Err() != nil {
+		return ctx.Err()
+	}
+	page := reply.(*v1.ListResponse)
+	if e < 0 {
+		page.Reservations = []*v1.Reservation{{Id: "wanted"}}
+		return nil
+	}
+	for range e {
+		page.Reservations = append(page.Reservations, new(v1.Reservation))
+	}
+	page.NextPageToken = "1"
+	return nil
+}
+
+func TestOneEdgeCannotKeepASearchFromEnding(t *testing.T) {
+	d, err := client.NewDirectory(&v1.Directory{Nodes: []*v1.DirectoryNode{{Id: "a", Url: "127.0.0.1:1"}, {Id: "b", Url: "127.0.0.1:2"}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, entries := range []endless{0, 1, 100, 5000} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+			defer cancel()
+			open := func(n *client.Node) (client.Invoker, error) {
+				return map[string]endless{"a": entries, "b": -1}[n.ID], nil
+			}
+			var unanswered []string
+			for request := (&v1.ListRequest{Owner: "o"}); ; {
+				page, err := d.Search(ctx, request, open)
+				if err != nil || len(page.Reservations) > 100 {
+					t.Fatalf("beside pages of %d, a page has %d entries: %v", entries, len(page.GetReservations()), err)
+				}
+				unanswered = append(unanswered, page.UnansweredEdges...)
+				if request.PageToken = page.NextPageToken; request.PageToken != "" {
+					continue
+				}
+				if last := page.Reservations[len(page.Reservations)-1]; last.Id != "wanted" || !slices.Equal(unanswered, []string{"a"}) {
+					t.Errorf("beside pages of %d, the search ends with %v, and without %v", entries, last, unanswered)
+				}
+				return
+			}
+		})
+	}
+}
