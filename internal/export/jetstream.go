@@ -66,7 +66,7 @@ func (j *jetStream) line(ctx context.Context) (*natsLine, error) {
 }
 
 func (j *jetStream) connect(ctx context.Context) (*natsLine, error) {
-	l, err := dialNATS(j.server.String(), j.options)
+	l, err := dialNATS(strings.ReplaceAll(j.server.String(), ",", "%2C"), j.options) // The library would take it for a list.
 	if err != nil {
 		return nil, err
 	}
