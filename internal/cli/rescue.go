@@ -58,8 +58,8 @@ func newRescueFinishCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "finish",
 		Short: "Give the new folder its tokens and a CA",
-		Long: `Replace the token named admin, add a token for the new folder's client.json, and begin replacing the
-CA as 'headroom cert new-ca' does. All other tokens keep working until you revoke them.
+		Long: `Replace the token named admin, add tokens for the new folder's client.json and any all-tenants.json, and begin
+replacing the CA as 'headroom cert new-ca' does. All other tokens keep working until you revoke them.
 With another admin token's --credential, the edges need no ` + nodedir.RescueFile + `.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -114,7 +114,10 @@ func (a *admin) finishRescue(own *pki.Authority) error {
 	// The edge that is asked may itself take a moment to learn of the token.
 	_ = persist(a.cmd.Context(), spreadPatience, func() error { _, _, err := a.getPlan(false); return err }, codes.Unauthenticated) // The report names any failure.
 	a.reportStragglers("do not know the new tokens yet")
-	a.say("%s is the cluster's folder now. If the lost one may have been stolen, also revoke the token named %s.\n", folder.Dir, plan.FoundingClientToken)
+	a.say("%s is the cluster's folder now. If the lost one may have been stolen, finish replacing the CA at once, and check 'headroom token list'.\n", folder.Dir)
+	for _, t := range lostTokens(folder) {
+		a.say("In that case also run: headroom token revoke %s --dir %s\n", t.Name, topology.ShellWord(folder.Dir))
+	}
 	return folder.EndRescue()
 }
 
@@ -135,20 +138,10 @@ func (a *admin) commitRescue(folder *nodedir.Cluster, own *pki.Authority) error 
 	} else if err != nil {
 		return err
 	}
-	adminToken, clientToken, err := folder.NewTokens()
+	tokens, err := rescuedTokens(folder)
 	if err != nil {
 		return err
 	}
-	digest := pki.DigestOf(clientToken)
-	tokens := []plan.Token{
-		{Name: plan.FoundingAdminToken, Role: plan.RoleAdmin, Digest: string(pki.DigestOf(adminToken))},
-		{Name: fmt.Sprintf("client-%.6s", digest), Role: plan.RoleReserve, Digest: string(digest)},
-	}
-	rescue, err := pki.LoadCredential(filepath.Join(folder.Dir, nodedir.RescueCredential))
-	if err != nil {
-		return err
-	}
-	tokens = append(tokens, plan.SpentToken(string(pki.DigestOf(rescue.Token))))
 	// The tokens come last, since the credential in use may be the admin token that they replace.
 	if err := a.newCA(folder, own); err != nil {
 		return err

@@ -55,7 +55,7 @@ func (t *target) reachTenants(use tenantUse) bool {
 	switch {
 	case onlyDefault && slices.Contains(tokens, plan.FoundingClientToken):
 	case t.api != "", len(t.seeds) > 0: // That may be another cluster than the folder's.
-	case use == listsTenants && slices.Contains(tokens, nodedir.AllTenantsToken) && isFile(reader):
+	case use == listsTenants && slices.ContainsFunc(folder.Plan.Keyring("", ""), allTenantsToken.inFolder(t.dir)):
 		t.credential = reader
 	case t.hasSpareFor(t.edge, ""):
 		t.credential = filepath.Join(t.dir, nodedir.AdminFile)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"headroom/internal/host/nodedir"
@@ -30,5 +31,34 @@ func TestARescueThatIsInterruptedAfterItsCommitCanBeFinished(t *testing.T) {
 	}
 	if now, err := os.ReadFile(filepath.Join(m.operator, "ca.crt")); err != nil || string(now) != string(authorities) {
 		t.Errorf("the second run has replaced the CA again: %v", err)
+	}
+}
+
+func TestARescueNamesEveryTokenOfTheLostFolder(t *testing.T) {
+	t.Parallel()
+	m := startManaged(t)
+	m.run("token", "add", nodedir.AllTenantsToken, "--role", "read", "--out", filepath.Join(m.operator, nodedir.AllTenantsFile))
+	reads := func(dir, credential string) error {
+		_, err := headroom("status", "e0", "--dir", m.operator, "--credential", filepath.Join(dir, credential))
+		return err
+	}
+	for range 2 {
+		lost := m.operator
+		m.operator = filepath.Join(t.TempDir(), "new")
+		m.run("rescue", "begin", m.leak("e0"))
+		for _, edge := range m.names {
+			m.copy(m.operator, m.folderOf(edge), nodedir.RescueFile)
+		}
+		for _, advice := range regexp.MustCompile(`token revoke (\S+)`).FindAllStringSubmatch(m.run("rescue", "finish"), -1) {
+			m.run("token", "revoke", advice[1])
+		}
+		folder, err := nodedir.OpenCluster(m.operator)
+		check(t, err)
+		if tokens := folder.Plan.Keyring("", ""); len(tokens) != 3 {
+			t.Errorf("after the loss of %s, the tokens are %v", lost, tokens)
+		}
+		for _, credential := range []string{nodedir.AdminFile, nodedir.ClientFile, nodedir.AllTenantsFile} {
+			check(t, reads(m.operator, credential))
+		}
 	}
 }

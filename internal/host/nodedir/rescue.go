@@ -59,7 +59,10 @@ func (c *Cluster) NewTokens() (admin, client string, err error) {
 	return admin, client, errors.Join(adminErr, clientErr)
 }
 
-func (c *Cluster) newToken(credentialFile, tokenFile string) (string, error) {
+// NewAllTenantsToken does the same for AllTenantsFile.
+func (c *Cluster) NewAllTenantsToken() (string, error) { return c.newToken(AllTenantsFile) }
+
+func (c *Cluster) newToken(credentialFile string, tokenFiles ...string) (string, error) {
 	if old, err := pki.LoadCredential(filepath.Join(c.Dir, credentialFile)); !errors.Is(err, os.ErrNotExist) {
 		return old.Token, err
 	}
@@ -68,7 +71,11 @@ func (c *Cluster) newToken(credentialFile, tokenFile string) (string, error) {
 		return "", err
 	}
 	credential := pki.NewCredential(authorities)
-	return credential.Token, save(c.Dir, file{tokenFile, private, []byte(credential.Token + "\n")}, file{credentialFile, private, jsonOf(credential)})
+	var files []file
+	for _, name := range tokenFiles {
+		files = append(files, file{name, private, []byte(credential.Token + "\n")})
+	}
+	return credential.Token, save(c.Dir, append(files, file{credentialFile, private, jsonOf(credential)})...)
 }
 
 // EndRescue removes the rescue token from the folder, once the plan lists it as spent.
