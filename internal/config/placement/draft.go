@@ -36,7 +36,7 @@ func (d *draft) follow(t *topology.Topology) error {
 		d.next.ReachEnds = 0
 	}
 	d.next.Classes, d.next.Tenants, d.next.OwnerLimit = t.Classes, t.Tenants, t.OwnerLimit
-	d.next.HadTenants = d.old.EverHadTenants()
+	d.rememberTenants()
 	linkIDs, err := d.followLinks(t)
 	if err != nil {
 		return err

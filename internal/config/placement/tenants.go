@@ -40,6 +40,27 @@ func (d *draft) checkTokens() error {
 	return nil
 }
 
+// rememberTenants keeps the ids of the tenants that leave, since their reservations and events stay under those.
+func (d *draft) rememberTenants() {
+	const mostRemembered = 4 * plan.MaxTenants
+	if d.next.HadTenants = d.old.EverHadTenants(); !d.old.Allows(plan.RepairFeatures) {
+		return
+	}
+	var former []unit.Tenant
+	keep := func(id unit.Tenant) {
+		if d.next.Tenant(id) == nil {
+			former = append(former, id)
+		}
+	}
+	for _, id := range d.old.FormerTenants {
+		keep(id)
+	}
+	for _, t := range d.old.Tenants {
+		keep(t.ID)
+	}
+	d.next.FormerTenants = former[max(0, len(former)-mostRemembered):]
+}
+
 // CheckTenantFlag checks the tenant that an operator has named for a new token, or "" for none.
 // The default tenant may use every class, so beside others it gets a token only by its name.
 func CheckTenantFlag(p *plan.Plan, role plan.Role, name string) error {
@@ -77,8 +98,13 @@ func (d *Diff) tenants(old, next *plan.Plan) {
 	}
 }
 
-// tenantHazards lists the changes that end a tenant's sessions.
+// tenantHazards lists the changes that end a tenant's sessions, or give it another's data.
 func tenantHazards(old, next *plan.Plan) (hazards []string) {
+	for _, id := range old.FormerTenants {
+		if next.Tenant(id) != nil {
+			hazards = append(hazards, fmt.Sprintf("It brings back the former tenant %s, whose tokens will see and can release all that is left under that id. Give anybody else a new id.", id))
+		}
+	}
 	for _, was := range old.Tenants {
 		is := next.Tenant(was.ID)
 		if is == nil {

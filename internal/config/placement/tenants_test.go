@@ -48,6 +48,24 @@ func TestChangesToTenantsAndSubscribersAreShown(t *testing.T) {
 	}
 }
 
+func TestAFormerTenantsIDIsNotReusedUnasked(t *testing.T) {
+	p := placement.Found(letting(t), "c")
+	for _, step := range []struct {
+		id   string
+		asks bool
+	}{{"isp-c", false}, {"isp-d", false}, {"isp-b", true}, {"isp-b", false}, {"isp-c", true}} {
+		wanted := letting(t, "isp-b", step.id)
+		next, _, err := placement.Change(p, wanted, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if hazards := strings.Join(placement.Hazards(p, next, wanted), " "); strings.Contains(hazards, "former tenant") != step.asks {
+			t.Errorf("%s gives: %s", step.id, hazards)
+		}
+		p = next
+	}
+}
+
 func TestATokenNeedsATenantThatIsListed(t *testing.T) {
 	p := placement.Found(letting(t), "c")
 	for says, token := range map[string]plan.Token{

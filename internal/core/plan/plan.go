@@ -49,6 +49,9 @@ type Plan struct {
 	Tenants    []Tenant  `pb:"21" since:"6" json:",omitempty"` // Sorted by id.
 	OwnerLimit unit.Kbps `pb:"22" since:"6" json:",omitempty"` // The most that one owner may hold on one link of an edge, or zero.
 	HadTenants bool      `pb:"23" since:"6" json:",omitempty"` // An earlier version listed some.
+
+	// FormerTenants are those that earlier versions listed and this one does not, the latest last.
+	FormerTenants []unit.Tenant `pb:"31" since:"7" json:",omitempty"`
 }
 
 // Version orders plans. Each change adds one; the first is 1.
