@@ -160,6 +160,16 @@ func (b *Book) Memory() int {
 	return Size{Live: b.live, TextBytes: b.texts.bytes(), Dead: b.dead.cells}.Memory()
 }
 
+// Vacant is how many bytes of the pages that a tenant's texts keep in use hold no text.
+func (b *Book) Vacant(t unit.Tenant) int {
+	if t == unit.DefaultTenant {
+		return b.texts.byDefault.vacant
+	} else if r := b.texts.racks[t]; r != nil {
+		return r.vacant
+	}
+	return 0
+}
+
 // Size is an amount of a book's contents.
 type Size struct{ Live, TextBytes, Dead int }
 
@@ -238,7 +248,7 @@ func put[T string | []byte](b *Book, k Key, text T, e Entry) {
 		return
 	}
 	s := b.slots.At(n)
-	s.key, s.text, s.textLen = k, b.texts.add(len(text)), uint16(len(text))
+	s.key, s.text, s.textLen = k, b.texts.add(rackOf(&b.texts, TenantOf(text, &e)), len(text)), uint16(len(text))
 	s.set(e)
 	b.schedule(n, e.Expires)
 	b.state(n)

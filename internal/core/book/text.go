@@ -2,6 +2,7 @@ package book
 
 import (
 	"encoding/binary"
+	"strings"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/chunk"
@@ -56,15 +57,40 @@ type textRef uint32
 // textStore keeps the texts of live entries in pages, each cut into cells of one width. A page that
 // empties can be cut to another width, so the store does not grow when callers change their ids' length.
 type textStore struct {
-	pages []textPage
-	open  [maxTextBytes/textStep + 1][]uint32 // For each width in steps, these pages have a vacant cell.
-	empty []uint32
-	slab  chunk.Slab[byte]
+	pages     []textPage
+	byDefault rack
+	racks     map[unit.Tenant]*rack // The other tenants have one while they have a text.
+	empty     []uint32
+	slab      chunk.Slab[byte]
+}
+
+// rack is one tenant's pages. One text keeps a whole page in use, so tenants share none, and each is charged for its own.
+type rack struct {
+	tenant unit.Tenant
+	open   [maxTextBytes/textStep + 2][]uint32 // For each width in steps, these pages have a vacant cell.
+	pages  int
+	vacant int // So many of their bytes hold no text.
+}
+
+func rackOf[T string | []byte](s *textStore, tenant T) *rack {
+	if len(tenant) == 0 {
+		return &s.byDefault
+	}
+	r := s.racks[unit.Tenant(tenant)]
+	if r == nil {
+		if s.racks == nil {
+			s.racks = map[unit.Tenant]*rack{}
+		}
+		r = &rack{tenant: unit.Tenant(strings.Clone(string(tenant)))}
+		s.racks[r.tenant] = r
+	}
+	return r
 }
 
 // textPage counts its places in steps.
 type textPage struct {
 	data   *[textPageSize]byte
+	rack   *rack
 	place  uint32 // The page's index in its list of open pages.
 	filled uint16
 	fresh  uint16 // The cells from this place on have never been used.
@@ -82,12 +108,15 @@ func (s *textStore) get(r textRef, length int) []byte {
 	return s.pages[r/cellsPerPage].data[r%cellsPerPage*textStep:][:length]
 }
 
-func (s *textStore) add(length int) textRef {
+func (s *textStore) add(to *rack, length int) textRef {
 	steps := stepsOf(length)
-	if len(s.open[steps]) == 0 {
-		s.list(s.emptyPage(), steps)
+	if len(to.open[steps]) == 0 {
+		number := s.emptyPage()
+		s.pages[number].rack, to.pages, to.vacant = to, to.pages+1, to.vacant+textPageSize
+		s.list(number, steps)
 	}
-	number := s.open[steps][len(s.open[steps])-1]
+	to.vacant -= length
+	number := to.open[steps][len(to.open[steps])-1]
 	p := &s.pages[number]
 	at := p.fresh
 	if p.vacant == 0 {
@@ -112,8 +141,12 @@ func (s *textStore) remove(r textRef, length int) {
 	binary.LittleEndian.PutUint16(p.data[int(at)*textStep:], p.vacant)
 	p.vacant = at + 1
 	p.filled--
+	p.rack.vacant += length
 	if p.filled == 0 {
 		s.unlist(number, steps)
+		if p.rack.pages, p.rack.vacant = p.rack.pages-1, p.rack.vacant-textPageSize; p.rack.pages == 0 {
+			delete(s.racks, p.rack.tenant)
+		}
 		*p, s.empty = textPage{data: p.data}, append(s.empty, number)
 	}
 }
@@ -128,12 +161,14 @@ func (s *textStore) emptyPage() (number uint32) {
 }
 
 func (s *textStore) list(number uint32, steps int) {
-	s.pages[number].place, s.open[steps] = uint32(len(s.open[steps])), append(s.open[steps], number)
+	r := s.pages[number].rack
+	s.pages[number].place, r.open[steps] = uint32(len(r.open[steps])), append(r.open[steps], number)
 }
 
 func (s *textStore) unlist(number uint32, steps int) {
-	open, place := s.open[steps], s.pages[number].place
+	r := s.pages[number].rack
+	open, place := r.open[steps], s.pages[number].place
 	last := open[len(open)-1]
 	open[place], s.pages[last].place = last, place
-	s.open[steps] = open[:len(open)-1]
+	r.open[steps] = open[:len(open)-1]
 }

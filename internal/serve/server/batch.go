@@ -190,21 +190,23 @@ func (g *batchGroup) request(r *call.Request, operation *v1.Operation, room room
 	return cmp.Or(g.service.prepare(g.caller, r, flaw, room), refusalIfLate(r.Op, g.late))
 }
 
-// operationsInPiece take the node about a tenth of a millisecond.
-const operationsInPiece = 64
-
 // submit must be called once, after the last add.
 func (g *batchGroup) submit() {
 	for _, b := range g.refused {
 		b.done(b)
 	}
-	for from := 0; from < len(g.slots); from += operationsInPiece {
-		if len(g.slots) > operationsInPiece {
+	party, current, requests := g.caller.party, g.service.backend.Plan(), *g.requests
+	var total effort
+	for from, to := 0, 0; from < len(g.slots); from = to {
+		for enough := total + pieceEffort; to < len(g.slots) && total < enough; to++ {
+			total += party.effortOf(&requests[to], current)
+		}
+		if from > 0 || to < len(g.slots) {
 			g.conn.Pause()
 		}
-		to := min(from+operationsInPiece, len(g.slots))
-		g.caller.party.submit(g.service.backend, (*g.requests)[from:to], &piece{g.slots[from:to], g.stream})
+		party.submit(g.service.backend, requests[from:to], &piece{g.slots[from:to], g.stream})
 	}
+	g.cost = max(g.cost, time.Duration(total/usualEffort)*bulkTime)
 	g.recycleRequests()
 }
 

@@ -42,6 +42,7 @@ type stub struct {
 	edge       view.Edge
 	script     func(call.Request) call.Answer
 	seen       []call.Request
+	mostAtOnce int
 	stalled    bool
 	holdsWaits bool // Requests with a wait are answered only by resume.
 	held       []func()
@@ -99,6 +100,7 @@ func (s *stub) locked(f func()) {
 func (s *stub) Submit(requests []call.Request, to Answerer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.mostAtOnce = max(s.mostAtOnce, len(requests))
 	for i, r := range requests {
 		r = r.Clone() // Its lists are used again once this returns.
 		s.seen = append(s.seen, r)

@@ -157,6 +157,7 @@ func (p *pendingCall) setAside() bool {
 // note counts one of the node's answers.
 func (p *pendingCall) note(op call.Op, a *call.Answer) {
 	p.service.answered(op, a)
+	p.party.noteRoute(len(a.Reservation.Links))
 	p.waited = p.waited || a.Waited || op == call.ListEvents && p.mayWait
 }
 

@@ -3,6 +3,7 @@ package server
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
@@ -22,6 +23,8 @@ type party struct {
 	// The node's lock is granted to whoever asks, so only one of the party's goroutines may be asking.
 	submitting sync.Mutex
 	longJSON   sync.Mutex // It is held to decode or encode one in JSON.
+
+	longestRoute atomic.Int64 // See noteRoute.
 
 	bulk    ration
 	readers *readers

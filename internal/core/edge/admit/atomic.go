@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/invariant"
 	"headroom/internal/core/policy"
+	"headroom/internal/core/unit"
 )
 
 // The parts of an atomic batch are decided by the usual handlers, in a trial. Only if all succeed are their changes made, one
@@ -17,6 +18,7 @@ import (
 type batch struct {
 	results []call.Answer // They are set once all parts have succeeded.
 	failed  int           // Otherwise the answer is this part's, or the whole batch's if this is negative.
+	weighed int           // Its parts have weighed so many shares.
 	whole   quota.Weighing
 }
 
@@ -48,17 +50,31 @@ func (d *Desk) atomic(r *call.Request, patient bool) *call.Answer {
 }
 
 func (d *Desk) tryParts(r *call.Request, trial *charge.Trial, patient bool) (results []call.Answer, failure *call.Answer) {
-	results = make([]call.Answer, len(r.Parts))
+	results, d.batch.weighed = make([]call.Answer, len(r.Parts)), 0
 	for trial.Part = range r.Parts {
 		spent := d.Pacer.Spent()
+		d.countRelease(r, &r.Parts[trial.Part])
 		a := d.decide(&r.Parts[trial.Part], patient)
 		d.Pacer.Served(spent)
 		if a.Outcome != call.OK {
 			return nil, a
 		}
+		if r.Tenant != unit.DefaultTenant && d.batch.weighed > call.MaxTenantWeighings { // The edge does nothing else meanwhile.
+			return nil, call.Invalidf("a tenant's atomic batch may weigh %d links and class limits, over all its operations and options; send fewer at once", call.MaxTenantWeighings)
+		}
 		results[trial.Part] = *a
 	}
 	return results, nil
+}
+
+// countRelease counts the shares of a part that is a listed tenant's Release. Those of any other are counted as it is weighed.
+func (d *Desk) countRelease(whole, part *call.Request) {
+	if whole.Tenant == unit.DefaultTenant || part.Op != call.Release {
+		return
+	}
+	if entry, state := d.Book.Find(keyOf(part)); state == book.Live {
+		d.batch.weighed += len(d.Router.RouteOf(&entry).Shares)
+	}
 }
 
 // turnDown is rejectChoice, except that a trial goes on as if a choice had its quota, and leaves that question to weighWhole.

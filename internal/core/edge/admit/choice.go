@@ -208,6 +208,7 @@ func (d *Desk) sameTerms(k book.Key, c *choice, old *book.Entry) bool {
 // barred returns the answer to a choice that no amount of slack would let in, or nil. On every link a
 // reservation must use quota of the current epoch, and expire by the horizon.
 func (d *Desk) barred(c *choice, was *charge.Holding, old book.Entry) *call.Answer {
+	d.batch.weighed += len(c.Route.Shares)
 	if !d.Clock.Trusted() {
 		return d.untimely(c)
 	}

@@ -81,7 +81,8 @@ func (d *Desk) countUnknown(tenant unit.Tenant) *call.Answer {
 	switch shared := d.Router.Plan.HasTenants(); {
 	case !d.Disk.TakesTombstones():
 		return &diskCrowded
-	case shared && d.withinShare(tenant, generously):
+	case shared && (d.withinShare(tenant, generously) || d.hasFewUnknown(tenant)):
+		d.CountUnknown(tenant)
 		return nil
 	case shared:
 		return &pastShare
@@ -96,6 +97,14 @@ func (d *Desk) countUnknown(tenant unit.Tenant) *call.Answer {
 	}
 	b.unknown++
 	return nil
+}
+
+// hasFewUnknown reports whether a tenant's releases of ids that were not live take little beside what is free. Its
+// reservations do not count, since another's flood can put those past its share.
+func (d *Desk) hasFewUnknown(tenant unit.Tenant) bool {
+	const freePart = 4
+	memory, log := d.UnknownBurden(tenant)
+	return freePart*memory < d.Room+d.Room/unknownPart-d.Footprint(d.Usage) && freePart*log < d.Disk.RoomLeft()
 }
 
 var diskCrowded = call.Answer{Outcome: call.Unavailable, Cause: "the edge's disk is full, or its log has reached copy_size; it takes no more reservations until some have ended or space is freed"}

@@ -32,11 +32,12 @@ const (
 
 // tenant is what one tenant has at the edge.
 type tenant struct {
-	id     unit.Tenant
-	size   book.Size
-	ends   [endPeriods]int // The latest period comes first.
-	sums   int             // Its groups and holdings take so many bytes.
-	owners usage.Holdings
+	id      unit.Tenant
+	size    book.Size
+	ends    [endPeriods]int // The latest period comes first.
+	unknown [endPeriods]int // So many of them were of ids that were not live.
+	sums    int             // Its groups and holdings take so many bytes.
+	owners  usage.Holdings
 
 	lasting map[unit.Time]int // So many of its lasting tombstones have each time.
 
@@ -184,7 +185,19 @@ func (b *Books) AddsHoldings(c *Change, old *book.Entry) bool {
 // Burden returns what a tenant takes of the edge's memory, and of its log.
 func (b *Books) Burden(id unit.Tenant) (memory, log int) {
 	t := b.tenant(id)
-	return store.Burden(t.size, t.sums, t.routes.Memory)
+	return store.Burden(t.size, t.sums+b.Book.Vacant(id), t.routes.Memory)
+}
+
+// CountUnknown counts a tenant's release of an id that is not live.
+func (b *Books) CountUnknown(id unit.Tenant) { b.tenant(id).unknown[0]++ }
+
+// UnknownBurden is the part of the Burden that such releases may have left.
+func (b *Books) UnknownBurden(id unit.Tenant) (memory, log int) {
+	t, dead := b.tenant(id), 0
+	for i := range t.ends {
+		dead += t.unknown[i] - t.ends[i]
+	}
+	return store.Burden(book.Size{Dead: t.size.Dead + dead}, 0, 0)
 }
 
 func (b *Books) countEnd(t *tenant) {
@@ -226,7 +239,8 @@ func (t *tenant) beginPeriod(now unit.Time) {
 	}
 	t.size.Dead -= t.ends[endPeriods-1]
 	copy(t.ends[1:], t.ends[:])
-	t.ends[0] = 0
+	copy(t.unknown[1:], t.unknown[:])
+	t.ends[0], t.unknown[0] = 0, 0
 }
 
 // AgeTenants stops charging for the tombstones that are gone, and forgets the tenants that have nothing left.
