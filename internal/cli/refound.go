@@ -44,6 +44,7 @@ edge that answers, refounding that one keeps it, with its tokens. To drop it, gi
 		Example: "  headroom refound north-s1",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			to.awaitStart(cmd.Context())
 			return withAdmin(cmd, &to, func(a *admin) error { return a.refound(args[0], yes) })
 		},
 	}

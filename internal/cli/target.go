@@ -354,9 +354,25 @@ func (t *target) firstOf(ctx context.Context, nodes []*plan.Node) (*connection, 
 		}
 	}
 	if isLocal(nodes[0]) {
-		return nil, fmt.Errorf("no %s of the cluster in %s answers; 'headroom up' with the same --dir starts it", nodes[0].Kind(), t.dir)
+		return nil, silenceError{fmt.Errorf("no %s of the cluster in %s answers; 'headroom up' with the same --dir starts it", nodes[0].Kind(), t.dir)}
 	}
-	return nil, fmt.Errorf("no %s of the cluster in %s can be reached; for example: %w. If they have moved, apply their new addresses, and until then give --api", nodes[0].Kind(), t.dir, plainError(last))
+	return nil, silenceError{fmt.Errorf("no %s of the cluster in %s can be reached; for example: %w. If they have moved, apply their new addresses, and until then give --api", nodes[0].Kind(), t.dir, plainError(last))}
+}
+
+// silenceError says that none of the nodes that were asked has answered.
+type silenceError struct{ error }
+
+// awaitStart gives nodes that have just been started the time to open their ports. The command's own connection explains any failure.
+func (t *target) awaitStart(ctx context.Context) {
+	_ = persist(ctx, adminPatience, func() error {
+		c, err := t.anyEdge(ctx)
+		if _, silent := errors.AsType[silenceError](err); silent {
+			return status.Error(codes.Unavailable, err.Error())
+		} else if err != nil {
+			return err
+		}
+		return c.Close()
+	}, codes.Unavailable)
 }
 
 func isLocal(n *plan.Node) bool { return nodedir.IsLoopback(n.APIAddr) }

@@ -27,6 +27,7 @@ type watch struct {
 	due       time.Time // The timer is set for then.
 	owedSince time.Time // Zero if nothing is owed.
 	pinged    bool      // A ping has followed what is owed.
+	awaited   bool      // A call has waited for the server.
 	used      time.Time // A call last sent something then.
 }
 
@@ -94,6 +95,15 @@ func (c *Conn) isSilent(now time.Time) bool {
 	return (c.watch.pinged || !c.ready) && c.watch.owedFor(now) >= silentAfter
 }
 
+// refusesCall lets the first call wait for the dial however late it comes, since the delay may be this process's own.
+func (c *Conn) refusesCall() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	dialled := !c.ready && !c.watch.awaited
+	c.watch.awaited = true
+	return !dialled && c.isSilent(time.Now())
+}
+
 // Doubt has calls give up on a new connection as soon as it counts as silent. Otherwise they wait out
 // its dial, which may rightly be slow. It must come before the first call.
 func (c *Conn) Doubt() {
@@ -106,7 +116,7 @@ func (c *Conn) await(ctx context.Context) error {
 	if err := context.Cause(c.open); err != nil {
 		return err
 	}
-	if c.Silent() {
+	if c.refusesCall() {
 		return ErrSilent
 	}
 	select {
