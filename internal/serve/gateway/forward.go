@@ -1,9 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
@@ -215,10 +215,11 @@ func (t *trip) stream(ctx context.Context, w http.ResponseWriter, r *http.Reques
 		call.Send(request, true)
 	}
 
+	large := largeMessage{parties: &t.g.parties, party: t.party}
+	defer large.free()
 	var unsent []byte
 	for {
 		part, outcome := call.Receive(unsent)
-		t.hold(2 * int64(cap(part.Body)-cap(unsent))) // The server keeps a copy until the caller has read it.
 		if part.Head != nil {
 			if err := t.learn(r.URL.Path, part); err != nil {
 				return err
@@ -236,10 +237,18 @@ func (t *trip) stream(ctx context.Context, w http.ResponseWriter, r *http.Reques
 			return errStopping
 		case outcome != nil:
 			return t.failure(outcome, true)
-		case len(unsent) > maxStreamedBytes:
+		case nextMessageBytes(unsent) > maxStreamedBytes:
 			return t.failure(errors.New("its message is too long"), true)
 		}
 		w.(http.Flusher).Flush()
+		if large.held > 0 && len(part.Body) > 0 {
+			w.(http.Flusher).Flush() // This one waits until the caller has taken the message.
+			unsent = bytes.Clone(unsent)
+			large.free()
+		}
+		if large.held == 0 {
+			large.await(ctx, nextMessageBytes(unsent))
+		}
 	}
 }
 
@@ -260,7 +269,7 @@ func (t *trip) pump(call *uplink.Call, requests io.Reader) {
 // wholeMessages returns the length of those that a stream's bytes begin with.
 func wholeMessages(b []byte) (n int) {
 	for len(b)-n >= prefixBytes {
-		end := n + prefixBytes + int(binary.BigEndian.Uint32(b[n+1:]))
+		end := n + nextMessageBytes(b[n:])
 		if end > len(b) {
 			break
 		}
