@@ -1,0 +1,15 @@
+# Calls outlived their token's revocation
+
+**Found by** a model tester.
+
+**How it showed.** Requests that were finished 20 s after a revocation took effect. Unread watches kept all 256 places for streams.
+
+**Cause.** A token was judged on the headers, and on a stream only between messages.
+
+**Fix.** It is confirmed once the request is whole. Each stream looks at it every 0.4 s, and is cut off if it has not ended 0.4 s later.
+
+A whole request that already waits for quota is still decided. A gateway keeps an unread stream in that token's own share until its caller reads or leaves.
+
+**Cost.** One lookup in a map for each call, which was not timed, and a goroutine for each stream.
+
+**Tests.** `TestARequestThatEndsAfterItsTokensRevocationIsRefused`, `TestARevocationEndsStreamsThatAreIdleOrUnread`.
