@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 
-	"github.com/google/renameio/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -14,6 +13,7 @@ import (
 	"headroom/api"
 	"headroom/client"
 	"headroom/internal/host/daemon"
+	"headroom/internal/host/fsync"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
 	"headroom/internal/serve/gateway"
@@ -135,7 +135,7 @@ To renew it, run this again and copy the file over the old one.`,
 				return err
 			}
 			warnOfSigner(cmd, cluster, f.validity())
-			return renameio.WriteFile(out, text, 0o600)
+			return fsync.WriteFile(out, text, 0o600)
 		},
 	}
 	f.register(cmd)

@@ -14,6 +14,7 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/host/fsync"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
 )
@@ -100,7 +101,7 @@ func writeCredential(path string, c pki.Credential) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(json.NewEncoder(f).Encode(c), f.Sync(), f.Close())
+	return errors.Join(json.NewEncoder(f).Encode(c), f.Sync(), f.Close(), fsync.Paths(path))
 }
 
 func newTokenListCommand() *cobra.Command {

@@ -15,10 +15,9 @@ import (
 	"sync"
 	"unicode"
 
-	"github.com/google/renameio/v2"
-
 	"headroom/api"
 	"headroom/internal/core/call"
+	"headroom/internal/host/fsync"
 	"headroom/internal/host/nodedir"
 )
 
@@ -117,6 +116,9 @@ func (s *State) load() error {
 	if err != nil {
 		return fmt.Errorf("the state file cannot be read: %w", err)
 	}
+	if err := fsync.Paths(s.path); err != nil {
+		return fmt.Errorf("the state file cannot be saved: %w", err)
+	}
 	if text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\uFEFF"))); len(text) == 0 {
 		return nil
 	}
@@ -208,7 +210,7 @@ func (s *State) save(t Target) error {
 	}
 	text, err := json.MarshalIndent(stored, "", "  ")
 	if err == nil {
-		err = renameio.WriteFile(s.path, append(text, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(s.path)))
+		err = fsync.WriteFile(s.path, append(text, '\n'), 0o600)
 	}
 	if err != nil {
 		return fmt.Errorf("the state file cannot be saved: %w", err)

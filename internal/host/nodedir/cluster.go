@@ -16,6 +16,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/host/fsync"
 	"headroom/internal/host/migrate"
 	"headroom/internal/host/pki"
 )
@@ -82,7 +83,7 @@ func FoundWith(authority *pki.Authority, dir string, p *plan.Plan, validity time
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(filepath.Join(dir, nodesDir)), os.RemoveAll(filepath.Join(dir, AllTenantsFile)))
 	}
-	return c, errors.Join(syncDir(filepath.Join(dir, nodesDir)), save(dir,
+	return c, errors.Join(fsync.Paths(filepath.Join(dir, nodesDir)), save(dir,
 		file{planFile, public, encoded},
 		file{caCertFile, public, authority.CertPEM()},
 		file{caKeyFile, private, key},
@@ -104,7 +105,7 @@ func (c *Cluster) foundAllTenantsToken() error {
 // ErrNoCluster says that Found did not make a folder, or did not finish it.
 var ErrNoCluster = errors.New("not a cluster's folder")
 
-// OpenCluster reads a folder that Found made.
+// OpenCluster reads a folder that Found made, and syncs its own files, which may just have been restored.
 func OpenCluster(dir string) (*Cluster, error) {
 	c := &Cluster{Dir: dir}
 	err := load(filepath.Join(dir, clusterFile), json.Unmarshal, &c.identity)
@@ -117,7 +118,7 @@ func OpenCluster(dir string) (*Cluster, error) {
 	if c.Plan, err = loadPlan(dir, c.identity.Cluster); err != nil {
 		return nil, err
 	}
-	return c, nil
+	return c, fsync.Folder(dir, 1)
 }
 
 // NodeNamed finds a node that is not retired.
@@ -212,7 +213,7 @@ func (c *Cluster) Issue(dir string, id unit.NodeID, validity time.Duration) erro
 	if err := requireEmpty(dir); err != nil {
 		return err
 	}
-	return c.writeNode(dir, id, &planCopies{encoded: encodePlan(c.Plan)}, validity, false)
+	return errors.Join(c.writeNode(dir, id, &planCopies{encoded: encodePlan(c.Plan)}, validity, false), fsync.Paths(dir))
 }
 
 // EachNode calls f for several nodes at once, so that their waits for the disk overlap.

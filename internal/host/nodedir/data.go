@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/host/fsync"
 	"headroom/internal/host/wal"
 )
 
@@ -17,6 +18,9 @@ const (
 	putBackFile = "put-back"
 	// originFile in the data folder keeps what a start has found, until the node has acted on it.
 	originFile = "origin.json"
+
+	// nodeLevels is how deep a node's folder is: data, log, each log, and its files.
+	nodeLevels = 4
 )
 
 type storedOrigin struct {
@@ -39,7 +43,8 @@ type Data struct {
 	logDir    fileIdentity // The logs were in this folder then.
 }
 
-// OpenData locks the data folder, which it makes if it is missing, and finds out where it comes from. It changes no file.
+// OpenData locks the data folder, which it makes if it is missing, and finds out where it comes from. It changes no file,
+// and syncs all of the node's folder, which may just have been copied here.
 func (n *Node) OpenData() (*Data, error) { return n.openData(watchMachine(DataDir(n.Dir))) }
 
 func (n *Node) openData(machine func() machine) (*Data, error) {
@@ -52,7 +57,7 @@ func (n *Node) openData(machine func() machine) (*Data, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(d.recallOrigin(), d.checkStamp(), d.checkPutBack(), syncDir(n.Dir)); err != nil {
+	if err := errors.Join(d.recallOrigin(), d.checkStamp(), d.checkPutBack(), fsync.Folder(n.Dir, nodeLevels)); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil

@@ -31,6 +31,7 @@ type stamp struct {
 	machine
 	File    fileIdentity `json:"file,omitzero"` // Each start writes a new file, so a stamp of an earlier one is seen.
 	Anchor  fileIdentity `json:"anchor,omitzero"`
+	Logs    logFiles     `json:"logs,omitempty"`
 	LogRun  wal.Run      `json:"logRun,omitempty"`
 	Stopped bool         `json:"stopped,omitempty"` // The node has stopped cleanly, and may since have been given to another user.
 }
@@ -66,6 +67,8 @@ func (d *Data) checkStamp() error {
 		return nil
 	}
 	file, anchor, err := d.identifyFiles()
+	logs, logsErr := identifyLogs(d.LogDir())
+	err = errors.Join(err, logsErr)
 	anchored := found.Anchor != fileIdentity{}
 	switch change := found.changeTo(d.machine()); {
 	case !file.sameFile(found.File), anchored && !anchor.sameFile(found.Anchor):
@@ -74,7 +77,9 @@ func (d *Data) checkStamp() error {
 	case change != "":
 		d.find(disk.Foreign, change)
 		return err
-	case !found.Stopped && differ(anchor.Changed, found.Anchor.Changed):
+	case found.Logs.replacedIn(logs):
+		d.find(disk.Touched, "some files of the logs are copies")
+	case !found.Stopped && (differ(anchor.Changed, found.Anchor.Changed) || found.Logs.touchedIn(logs)):
 		d.find(disk.Touched, "the data folder was written over, or its owner or mode was changed, after an unclean stop")
 	}
 	d.stamp = found
@@ -100,10 +105,12 @@ var errLogsReplaced = errors.New("the logs' folder was replaced under the runnin
 func (d *Data) restamp(run wal.Run, stopped bool) error {
 	file, anchor, err := d.identifyFiles()
 	logs, logsErr := identify(d.LogDir())
-	if err := errors.Join(err, logsErr); err != nil {
+	segments, segmentsErr := identifyLogs(d.LogDir())
+	if err := errors.Join(err, logsErr, segmentsErr); err != nil {
 		return err
 	}
 	next := d.stamp
+	next.Logs = segments
 	next.machine, next.Anchor, next.LogRun, next.Stopped = d.machine().or(d.stamp.machine), anchor, run, stopped
 	switch first := d.stampFile == (fileIdentity{}); {
 	case first:
@@ -116,6 +123,9 @@ func (d *Data) restamp(run wal.Run, stopped bool) error {
 		return nil
 	}
 	if next.Anchor, err = d.syncAnchor(); err != nil {
+		return err
+	}
+	if err := segments.syncSince(d.stamp.Logs, d.LogDir()); err != nil {
 		return err
 	}
 	if file, err = d.writeStamp(&next); err == nil {

@@ -17,6 +17,7 @@ import (
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/host/fsync"
 )
 
 // AuthoritiesFile lies beside a node's certificate, and names the authorities that its folder trusts.
@@ -88,6 +89,14 @@ func (i *Identity) readAuthorities() {
 		old := i.trust.Load()
 		i.inFolder = slices.Concat(i.inFolder, added)
 		i.trust.Store(newTrust(i.inFolder, old.cluster, old.keys))
+		go i.syncFiles()
+	}
+}
+
+// syncFiles keeps what was copied into the folder for the next start. No handshake waits for it, since the disk may hang.
+func (i *Identity) syncFiles() {
+	if err := fsync.Paths(i.path, filepath.Join(filepath.Dir(i.path), AuthoritiesFile)); err != nil {
+		i.log.Warn("the new certificate may not outlast a loss of power", "error", err)
 	}
 }
 
@@ -139,6 +148,7 @@ func (i *Identity) certificate() *tls.Certificate {
 		i.log.Warn("keeping the old certificate", "file", i.path, "error", errors.Join(readErr, err))
 		return i.current
 	}
+	go i.syncFiles()
 	i.log.Info("certificate renewed", "expires", next.Leaf.NotAfter)
 	i.current, i.refusedBy = next, nil
 	return next

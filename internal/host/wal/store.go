@@ -116,6 +116,27 @@ func listLogs(fs fileSystem, dir string) (map[disk.LogID]bool, error) {
 	return ids, fs.SyncDir(dir)
 }
 
+// OwnSegments lists the files of a folder's logs, but for the copies of other nodes', each by its path within the folder.
+func OwnSegments(dir string) (paths []string, _ error) {
+	fs := osFileSystem{}
+	logs, err := fs.List(dir)
+	for _, log := range logs {
+		if id, ok := parseName(log); !ok || isCopy(id) {
+			continue
+		}
+		names, err := fs.List(filepath.Join(dir, log))
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			if _, ok := segmentNumber(name); ok {
+				paths = append(paths, filepath.Join(log, name))
+			}
+		}
+	}
+	return paths, unlessMissing(err)
+}
+
 var kindNames = map[disk.Kind]string{
 	disk.Edge: "edge", disk.Plan: "plan", disk.Replica: "replica", disk.Hosting: "hosting",
 	disk.Backup: "backup", disk.SecondBackup: "backup2",

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -15,7 +14,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/google/renameio/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -26,6 +24,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/host/fsync"
 )
 
 // This file keeps an edge from being retired with events that an export has yet to take. See journal/exporting.md.
@@ -119,7 +118,7 @@ func (x *exports) save() error {
 	x.mu.Unlock()
 	text, err := json.Marshal(known)
 	if err == nil {
-		err = renameio.WriteFile(x.file, text, 0o600, renameio.WithTempDir(filepath.Dir(x.file)))
+		err = fsync.WriteFile(x.file, text, 0o600)
 	}
 	if err != nil {
 		return status.Errorf(codes.Unavailable, "the edge cannot save the report: %v", err)

@@ -1,0 +1,75 @@
+package nodedir
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/host/fsync"
+	"headroom/internal/host/wal"
+)
+
+// logFiles binds a stamp to the logs' own files, by their paths. A restore that skips what is unchanged, as rsync does,
+// touches only those.
+//
+// A write gives a file one time as its mtime and ctime, so Changed is zero unless something else was done to it last.
+type logFiles map[string]fileIdentity
+
+func identifyLogs(dir string) (logFiles, error) {
+	paths, err := wal.OwnSegments(dir)
+	files := logFiles{}
+	for _, path := range paths {
+		switch f, err := identifySegment(filepath.Join(dir, path)); {
+		case err == nil:
+			files[path] = f
+		case !errors.Is(err, fs.ErrNotExist): // A log deletes the files that it can spare.
+			return nil, err
+		}
+	}
+	return files, err
+}
+
+// identifySegment reads the mtime last, so a write meanwhile cannot make that seem the earlier.
+func identifySegment(path string) (fileIdentity, error) {
+	f, err := identify(path)
+	if err != nil {
+		return f, err
+	}
+	info, err := os.Stat(path)
+	if err == nil && unit.TimeOf(info.ModTime()) >= f.Changed {
+		f.Changed = 0
+	}
+	return f, err
+}
+
+// replacedIn reports whether another file has taken the name of one of these.
+func (l logFiles) replacedIn(now logFiles) bool {
+	return l.any(now, func(was, is fileIdentity) bool { return !is.sameFile(was) })
+}
+
+// touchedIn reports whether one of these has since had its times, owner or mode set.
+func (l logFiles) touchedIn(now logFiles) bool {
+	return l.any(now, func(was, is fileIdentity) bool { return is.Changed != 0 && is.Changed != was.Changed })
+}
+
+func (l logFiles) any(now logFiles, differs func(was, is fileIdentity) bool) bool {
+	for path, was := range l {
+		if is, found := now[path]; found && differs(was, is) {
+			return true
+		}
+	}
+	return false
+}
+
+// syncSince saves the times that an earlier stamp does not have, which a log's own syncs leave out.
+func (l logFiles) syncSince(earlier logFiles, dir string) error {
+	var changed []string
+	for path, f := range l {
+		if f != earlier[path] {
+			changed = append(changed, filepath.Join(dir, path))
+		}
+	}
+	return fsync.Paths(changed...)
+}
