@@ -120,8 +120,8 @@ func newCertNewCACommand() *cobra.Command {
   2. Run 'headroom cert renew', and copy each edge's node.pem and ca.crt to its machine.
   3. Run 'headroom cert drop-old-ca'.
 
-If the old CA has expired, no edge can be asked. The command then changes only the cluster's folder,
-and each edge is back as soon as it has its two files.`,
+If the old CA or all edges' certificates have expired, no edge can be asked. The command then changes
+only the cluster's folder, and each edge is back as soon as it has its two files.`,
 		Example: "  headroom cert new-ca --dir prod\n  headroom cert new-ca --dir prod --ca-cert issuing.crt --ca-key issuing.key",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -134,11 +134,11 @@ and each edge is back as soon as it has its two files.`,
 			if err != nil {
 				return err
 			}
-			end, err := folder.TrustEnds()
+			expired, err := allExpired(cmd.Context(), &to, folder)
 			if err != nil {
 				return err
 			}
-			if time.Now().After(end) {
+			if expired {
 				return replaceExpiredCA(cmd, folder, authority, to.json)
 			}
 			return withFolder(cmd, &to, func(a *admin, folder *nodedir.Cluster) error { return a.newCA(folder, authority) })
@@ -178,7 +178,7 @@ func replaceExpiredCA(cmd *cobra.Command, folder *nodedir.Cluster, own *pki.Auth
 		added := placement.Step{Verb: placement.Add, Kind: "ca", Name: fmt.Sprintf("%.16s", plan.Fingerprint(authority.Certificate().Raw))}
 		err = printJSON(cmd.OutOrStdout(), changeResult{Changes: placement.Diff{added}, Applied: true})
 	}
-	fmt.Fprintf(talk, "The old CA has expired, so no edge was asked. The folder has a new CA. Next:\n"+afterNewCA, folder.Dir)
+	fmt.Fprintf(talk, "The old certificates have expired, so no edge was asked. The folder has a new CA. Next:\n"+afterNewCA, folder.Dir)
 	return err
 }
 

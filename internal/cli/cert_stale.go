@@ -3,8 +3,12 @@ package cli
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,36 +21,51 @@ import (
 // start. It asks only a few nodes, and goes on if none answers, since certificates that have expired leave none that can.
 func catchUpKeys(cmd *cobra.Command, folder *nodedir.Cluster) error {
 	to := &target{dir: folder.Dir, credentialName: nodedir.AdminFile}
-	nodes, err := to.candidates(folder)
-	if err != nil {
+	shown, err := shownCertificates(cmd.Context(), to, folder)
+	if err != nil || len(shown) == 0 {
 		return err
 	}
 	trusted, err := folder.TrustedPEM()
 	if err != nil {
 		return err
 	}
-	errStranger := errors.New("its CA is unknown")
-	strangers := make(chan string, probedEdges)
-	known, _ := forEach(nodes[:min(len(nodes), probedEdges)], func(n *plan.Node) string { return n.Name }, func(n *plan.Node) error {
-		err := shakeHands(cmd.Context(), certifiedAddress(n), pki.TrustingNobody())
-		shown, ok := errors.AsType[*tls.CertificateVerificationError](err)
-		switch {
-		case !ok:
-			return err
-		case pki.FromUnknownAuthority(shown.UnverifiedCertificates[0], folder.Plan.Cluster, pki.AllCertificates(trusted)):
-			strangers <- n.Name
-			return errStranger
-		}
-		return nil
-	})
-	switch {
-	case len(known) > 0:
-		catchUpRevocations(cmd, to, folder)
-	case len(strangers) > 0:
-		return fmt.Errorf("%s has a certificate from a newer CA than %s knows, so the cluster would refuse what this folder signs; "+
-			"use the current folder, or run 'headroom rescue' if that is lost", <-strangers, folder.Dir)
+	known := append(pki.AllCertificates(trusted), folder.Dropped()...)
+	if !slices.ContainsFunc(shown, func(leaf *x509.Certificate) bool { return !pki.FromUnknownAuthority(leaf, folder.Plan, known) }) {
+		return fmt.Errorf("%.70q has a certificate from a newer CA than %s knows, so the cluster would refuse what this folder signs; "+
+			"use the current folder, or run 'headroom rescue' if that is lost", shown[0].Subject.CommonName, folder.Dir)
 	}
+	catchUpRevocations(cmd, to, folder)
 	return nil
+}
+
+// shownCertificates asks a few nodes for theirs, and verifies none.
+func shownCertificates(ctx context.Context, to *target, folder *nodedir.Cluster) (shown []*x509.Certificate, _ error) {
+	nodes, err := to.candidates(folder)
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	var askers sync.WaitGroup
+	for _, n := range nodes[:min(len(nodes), probedEdges)] {
+		askers.Go(func() {
+			if refused, ok := errors.AsType[*tls.CertificateVerificationError](shakeHands(ctx, certifiedAddress(n), pki.TrustingNobody())); ok {
+				mu.Lock()
+				defer mu.Unlock()
+				shown = append(shown, refused.UnverifiedCertificates[0])
+			}
+		})
+	}
+	askers.Wait()
+	return shown, nil
+}
+
+// allExpired reports whether no node can prove itself any more, because the CA has expired or all certificates that are shown have.
+func allExpired(ctx context.Context, to *target, folder *nodedir.Cluster) (bool, error) {
+	if end, err := folder.TrustEnds(); err != nil || time.Now().After(end) {
+		return err == nil, err
+	}
+	shown, err := shownCertificates(ctx, to, folder)
+	return len(shown) > 0 && !slices.ContainsFunc(shown, func(leaf *x509.Certificate) bool { return time.Now().Before(leaf.NotAfter) }), err
 }
 
 // catchUpRevocations takes the running plan's counts of revoked keys, if the cluster gives them within a moment.

@@ -16,6 +16,9 @@ import (
 // nextKeyFile holds a new authority from before the cluster is asked to trust it until it signs.
 const nextKeyFile = "ca.next.key"
 
+// droppedFile holds the certificates of the authorities that have been dropped, which nodes may still show.
+const droppedFile = "ca.dropped.crt"
+
 // Authority returns the authority that signs. It is read only when needed, so its key may be kept elsewhere till then.
 func (c *Cluster) Authority() (*pki.Authority, error) {
 	if c.authority != nil {
@@ -61,6 +64,17 @@ func (c *Cluster) knownCertificates() (known []*x509.Certificate) {
 		known = append(known, pki.AllCertificates(text)...)
 	}
 	return known
+}
+
+// Dropped lists the authorities that the cluster has dropped, as far as this folder has ever had them.
+func (c *Cluster) Dropped() (dropped []*x509.Certificate) {
+	text, _ := os.ReadFile(filepath.Join(c.Dir, droppedFile)) // The plan tells which are missing.
+	for _, ca := range append(pki.AllCertificates(text), c.knownCertificates()...) {
+		if slices.Contains(c.Plan.Keys.Retired, plan.Fingerprint(ca.Raw)) && !slices.ContainsFunc(dropped, ca.Equal) {
+			dropped = append(dropped, ca)
+		}
+	}
+	return dropped
 }
 
 // TrustEnds returns when the last of the trusted authorities stops being valid. From then on no node can be reached.
@@ -122,6 +136,11 @@ func (c *Cluster) SaveTrust() error {
 	}
 	for _, name := range []string{AdminFile, ClientFile, AllTenantsFile, RescueCredential} {
 		if err := UpdateCredential(filepath.Join(c.Dir, name), text); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	if dropped := c.Dropped(); len(dropped) > 0 {
+		if err := save(c.Dir, file{droppedFile, public, pki.EncodeTrust(dropped, nil)}); err != nil {
 			return err
 		}
 	}

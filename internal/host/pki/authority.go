@@ -132,6 +132,9 @@ func LoadAuthority(certFile, keyFile string) (*Authority, error) {
 	if err := errors.Join(certErr, keyErr); err != nil {
 		return nil, err
 	}
+	if within := AllCertificates(key); len(within) > 0 && !slices.ContainsFunc(AllCertificates(cert), within[0].Equal) {
+		key = withoutCertificates(key) // The key has been certified anew.
+	}
 	a, err := ParseAuthority(cert, key)
 	if err == nil && !a.Certificate().IsCA {
 		err = errors.New("the certificate is not that of a CA")
@@ -143,6 +146,15 @@ func LoadAuthority(certFile, keyFile string) (*Authority, error) {
 		return nil, fmt.Errorf("cannot use %s and %s as a CA: %w", certFile, keyFile, err)
 	}
 	return a, nil
+}
+
+func withoutCertificates(text []byte) (others []byte) {
+	for block, rest := pem.Decode(withoutBOM(text)); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != "CERTIFICATE" {
+			others = append(others, pem.EncodeToMemory(block)...)
+		}
+	}
+	return others
 }
 
 // Certificate is the authority's own, which nodes and clients trust.

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -127,7 +128,8 @@ func SignedBy(ca *x509.Certificate, node unit.NodeID) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, RootCAs: t.roots, ServerName: NodeName(node),
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if err := t.verify(state.PeerCertificates[0], time.Now()); err != nil {
+			// An authority that was certified anew has the old one's key, but the node would not start with a certificate from before that.
+			if err := cmp.Or(t.verify(state.PeerCertificates[0], time.Now()), t.verifyOwn(state.PeerCertificates[0])); err != nil {
 				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 			}
 			return nil
@@ -173,9 +175,14 @@ func TrustingNobody() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: x509.NewCertPool(), ServerName: nodeDomain[1:]}
 }
 
-// FromUnknownAuthority reports whether a certificate of a cluster names none of the known authorities as its issuer, and is no older
-// than any of them. An older one may be from an authority that was dropped. It checks no signature.
-func FromUnknownAuthority(leaf *x509.Certificate, cluster string, known []*x509.Certificate) bool {
-	explains := func(ca *x509.Certificate) bool { return issuedBy(leaf, ca) || leaf.NotBefore.Before(ca.NotBefore) }
-	return unitOf(leaf, clusterUnit) == cluster && !slices.ContainsFunc(known, explains)
+// FromUnknownAuthority reports whether a certificate of a cluster names none of the known authorities as its issuer. If those lack
+// one that was dropped, it must also be no older than any of them. It checks no signature.
+func FromUnknownAuthority(leaf *x509.Certificate, p *plan.Plan, known []*x509.Certificate) bool {
+	forgotten := slices.ContainsFunc(p.Keys.Retired, func(dropped string) bool {
+		return !slices.ContainsFunc(known, func(ca *x509.Certificate) bool { return plan.Fingerprint(ca.Raw) == dropped })
+	})
+	explains := func(ca *x509.Certificate) bool {
+		return issuedBy(leaf, ca) || forgotten && leaf.NotBefore.Before(ca.NotBefore)
+	}
+	return unitOf(leaf, clusterUnit) == p.Cluster && !slices.ContainsFunc(known, explains)
 }
