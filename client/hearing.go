@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/x509"
+	"fmt"
 	"slices"
 	"time"
 
@@ -41,7 +42,7 @@ func (f *Fleet) hear(ctx context.Context) (*Directory, error) {
 	defer cancel()
 	testimonies, asked := make(chan *testimony, len(f.follower.seeds)*(1+2*witnessesOfEachKind)), map[string]bool{}
 	summon := func(n *Node) {
-		if key := n.ID + " " + n.URL; !asked[key] { // One seed's lie about an address must not keep another's witness away.
+		if key := fmt.Sprintln(n.ID, n.URL, n.Revocations); !asked[key] { // One seed's lie about a node must not keep another's witness away.
 			asked[key] = true
 			go func() { testimonies <- f.testify(ctx, n) }()
 		}

@@ -14,7 +14,7 @@ import (
 	"headroom/internal/host/pki"
 )
 
-// robbed is a cluster with TLS, one of whose edges serves a directory in which it is the only node.
+// robbed is a cluster with TLS, one of whose edges serves a directory in which only its own key is good.
 type robbed struct {
 	machine, honest, other, thief *fleetNode
 	options                       client.FleetOptions
@@ -38,6 +38,9 @@ func newRobbed(t *testing.T, marked bool) *robbed {
 	publish(c.directory(2, c.thief), c.machine, c.honest, c.other)
 	forged := directoryOf(forgedVersion, c.thief)
 	forged.Nodes = append(forged.Nodes, &v1.DirectoryNode{Id: "alias", Url: c.thief.url})
+	for _, witness := range []*fleetNode{c.machine, c.other} {
+		forged.Nodes = append(forged.Nodes, &v1.DirectoryNode{Id: witness.id, Url: witness.url, Revocations: 9})
+	}
 	publish(forged, c.thief)
 	return c
 }
