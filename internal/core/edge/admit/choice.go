@@ -148,7 +148,7 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 		c := &choices[i]
 		if old.Rate != 0 && d.changesNothing(k, c, old) {
 			c.Verdict, c.refusal = policy.Fits, d.unconfirmable(&old)
-		} else if c.refusal = d.barred(c, was, old); c.refusal == nil {
+		} else if c.refusal = d.barred(k, c, was, old); c.refusal == nil {
 			c.listNeeds(was)
 			c.refusal = c.BehindMoves(c.Route.Rank)
 			c.Verdict = policy.Fits
@@ -207,7 +207,7 @@ func (d *Desk) sameTerms(k book.Key, c *choice, old *book.Entry) bool {
 
 // barred returns the answer to a choice that no amount of slack would let in, or nil. On every link a
 // reservation must use quota of the current epoch, and expire by the horizon.
-func (d *Desk) barred(c *choice, was *charge.Holding, old book.Entry) *call.Answer {
+func (d *Desk) barred(k book.Key, c *choice, was *charge.Holding, old book.Entry) *call.Answer {
 	d.batch.weighed += len(c.Route.Shares)
 	if !d.Clock.Trusted() {
 		return d.untimely(c)
@@ -242,29 +242,13 @@ func (d *Desk) barred(c *choice, was *charge.Holding, old book.Entry) *call.Answ
 			return refusal
 		}
 	}
-	if refusal := d.undoesRelief(c, was); refusal != nil {
+	if refusal := d.undoesRelief(k, c, was); refusal != nil {
 		return refusal
 	}
 	if old.Rate != 0 && !d.affords(c, &old) {
 		return d.outOfMemory()
 	}
 	return d.leaveRoomForTheForgotten(c, was)
-}
-
-// undoesRelief rejects a choice that would take room which is owed to the stranded, or join a stream that is giving way.
-func (d *Desk) undoesRelief(c *choice, was *charge.Holding) *call.Answer {
-	for _, s := range c.Route.Shares {
-		switch {
-		case !s.Relieved():
-		case s.KeptFrom(c.Route.Rank) && c.More(s, was) > 0:
-			return s.Rejection(call.Kept, quota.RetryLater)
-		case c.Group.Exists() && (c.Group != was.Group || was.RateOn(s) == 0):
-			if refusal := d.Quota.Refusal(s, c.Giver(book.Key{})); refusal != nil {
-				return refusal
-			}
-		}
-	}
-	return nil
 }
 
 // outlasts reports whether the choice would hold quota for longer than the entry that it replaces does.

@@ -57,7 +57,7 @@ func (d *Desk) tryMove(m *routes.Move, k book.Key, old book.Entry) (moved bool) 
 			lacks = max(lacks, more)
 		}
 	}
-	switch refusal := d.barred(c, &was, old); {
+	switch refusal := d.barred(k, c, &was, old); {
 	case refusal == nil && lacks == 0:
 		d.Admit(k, &c.Change, &was, old, call.Moved)
 		m.MovedAt = d.Clock.Mono()

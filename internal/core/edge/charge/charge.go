@@ -134,22 +134,6 @@ func (b *Books) admit(asker, k book.Key, c *Change, was *Holding, old book.Entry
 	}
 }
 
-// Giver names what the holding of a reservation would give way with.
-func (h *Holding) Giver(k book.Key) quota.Giver { return quota.GiverOf(k, h.Group.Key, h.Route.Rank) }
-
-// recount tells the shares that a reservation lay on what it takes of them now, in case it has been refused there.
-func (b *Books) recount(k book.Key, was, is *Holding) {
-	for _, s := range was.Route.Shares {
-		switch {
-		case !s.Yields():
-		case is.Group.Exists():
-			b.Quota.Recount(s, was.Giver(k), 0)
-		default:
-			b.Quota.Recount(s, was.Giver(k), is.RateOn(s))
-		}
-	}
-}
-
 // Restate puts a choice into the book in place of old, once the shares have been charged for it.
 func (b *Books) Restate(k book.Key, c *Change, was *Holding, old book.Entry, kind call.EventKind) {
 	c.Entry.Rate, c.Entry.Route = c.Rate, b.Routes.File(c.Route).Number

@@ -37,3 +37,29 @@ func (g group) charge(s *quota.Share, without *Holding) unit.Kbps {
 	}
 	return g.table.Highest(g.Key, g.table.Link(s.Of.Link), s.Rank, absent)
 }
+
+// Joins reports whether a holding, in place of another, would have more of a stream that others keep flowing on a share.
+func (h *Holding) Joins(s *quota.Share, was *Holding) bool {
+	var had unit.Kbps
+	if h.Group == was.Group {
+		had = was.RateOn(s)
+	}
+	return h.shared(s, was) > had
+}
+
+// Promotes reports whether it would share some of a stream that flows there only for lesser classes.
+func (h *Holding) Promotes(s *quota.Share, was *Holding) bool {
+	g, lesser := h.Group, h.shared(s, was)
+	for rank := s.Rank; rank <= h.Route.Rank && lesser > 0; rank++ {
+		part, _ := g.table.GroupPartOf(g.Key, g.table.Link(s.Of.Link), rank, s.Rank)
+		lesser -= part
+	}
+	return lesser > 0
+}
+
+// Thickens reports whether it would have a higher rate than the group's other members have there.
+func (h *Holding) Thickens(s *quota.Share, was *Holding) bool { return h.Rate > h.shared(s, was) }
+
+func (h *Holding) shared(s *quota.Share, was *Holding) unit.Kbps {
+	return min(h.Rate, h.Group.charge(s, was))
+}

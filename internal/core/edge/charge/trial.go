@@ -38,6 +38,7 @@ func (s *standing) live() bool { return s.entry.Rate != 0 }
 type tried struct {
 	key     book.Key
 	was, is standing
+	refused []*quota.Share // It had been told to give way on these.
 }
 
 // BeginTrial has the changes that follow only tried out, until the trial's TakeBack.
@@ -94,10 +95,15 @@ func (t *Trial) try(k book.Key, is standing, deed func()) {
 	if entry, state := b.Find(k); state == book.Live {
 		was = standing{b.Text(k), entry}
 	}
-	t.take(new(t.holding(&is)), new(t.holding(&was)))
+	held := t.holding(&was)
+	refused := b.refusedOn(k, &held)
+	t.take(new(t.holding(&is)), &held)
 	t.count(k, &is, 1)
 	t.count(k, &was, -1)
-	t.latest[k], t.changes = is, append(t.changes, tried{k, was, is})
+	if len(refused) > 0 {
+		b.recount(k, &held, new(t.holding(&is)))
+	}
+	t.latest[k], t.changes = is, append(t.changes, tried{k, was, is, refused})
 	t.later(deed)
 	switch {
 	case is.live() && !was.live():
@@ -153,6 +159,10 @@ func (t *Trial) TakeBack() {
 		t.count(c.key, &c.is, -1)
 		if c.is.live() { // A later part may have been told to give way as it then stood.
 			b.recount(c.key, &tried, new(t.holding(&c.was)))
+		}
+		for _, s := range c.refused {
+			held := t.holding(&c.was)
+			b.Quota.Refuse(s, held.Giver(c.key), held.Rate)
 		}
 	}
 	t.Quota.Undo()

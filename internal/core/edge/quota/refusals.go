@@ -107,7 +107,7 @@ func (q *Accounts) RefuseAgain(shares []*Share, g Giver, rate unit.Kbps, l Tenur
 		if s := q.shares[by.Link]; slices.Contains(shares, s) && s.account != nil {
 			q.yieldingOf(s).ask(q.clock.Mono(), &policy.Relief{Excess: true, Kept: by.Kept}, by.Term)
 			s.yielding.recalled = by.Cut
-			q.refuse(s, g, rate)
+			q.Refuse(s, g, rate)
 		}
 	}
 	q.MarkRefusal(shares, g, l)

@@ -145,16 +145,41 @@ func (q *Accounts) HasClassAfter(rank int) bool { return rank+1 < len(q.plan.Cla
 
 // Refusal returns the answer to whatever would keep a giver on the share for longer, if that has been refused, or else nil.
 func (q *Accounts) Refusal(s *Share, g Giver) *call.Answer {
-	if !s.relief().Excess {
+	if !s.relief().Excess || !q.Refused(s, g) {
 		return nil
 	}
-	switch _, refused := q.yieldingOf(s).refused[g]; {
-	case !refused:
-		return nil
-	case s.KeptFrom(g.rank):
+	return s.GivesWay(g.rank)
+}
+
+// Refused reports whether a giver's refusal is remembered, even if the room is no longer known to be lacking.
+func (q *Accounts) Refused(s *Share, g Giver) bool {
+	if !s.Yields() {
+		return false
+	}
+	_, refused := q.yieldingOf(s).refused[g]
+	return refused
+}
+
+// OwedBy reports whether a class may take no more of the share, because it is over its capacity or kept for the stranded.
+func (s *Share) OwedBy(rank int) bool { return s.draining || s.KeptFrom(rank) }
+
+// GivesWay returns the answer to a request of some class that must leave the share's room to others.
+func (s *Share) GivesWay(rank int) *call.Answer {
+	if s.KeptFrom(rank) {
 		return s.Rejection(call.Kept, RetryLater)
 	}
 	return s.Rejection(call.LinkFull, RetryLater)
+}
+
+// RefuseMember is GiveWay for a stream's new member. That has no tenure to mark, so a
+// process which knows only that a link drains takes every stream that may give way for refused.
+func (q *Accounts) RefuseMember(shares []*Share, g Giver, rate unit.Kbps) *call.Answer {
+	for _, s := range shares {
+		if s.draining && !s.Relieved() && g.rank >= policy.FirstToGiveWay(len(q.plan.Classes)) {
+			return s.GivesWay(g.rank)
+		}
+	}
+	return q.GiveWay(shares, g, rate)
 }
 
 // GiveWay decides whether a renewal at some rate is refused on any of its shares.
@@ -176,14 +201,14 @@ func (q *Accounts) GiveWay(shares []*Share, g Giver, rate unit.Kbps) (refusal *c
 	}
 	for _, s := range shares {
 		if s.relief().Excess && slices.Contains(links, s.Of) {
-			q.refuse(s, g, rate)
+			q.Refuse(s, g, rate)
 		}
 	}
 	return q.Refusal(shares[i], g)
 }
 
-// refuse takes a group's lesser members with the giver, or their stream would keep its room.
-func (q *Accounts) refuse(s *Share, g Giver, rate unit.Kbps) {
+// Refuse has a giver give way on a share. It takes a group's lesser members with the giver, or their stream would keep its room.
+func (q *Accounts) Refuse(s *Share, g Giver, rate unit.Kbps) {
 	y, last := q.yieldingOf(s), g.rank
 	if g.group != (usage.Group{}) {
 		last = max(len(y.classes)-1, g.rank)
