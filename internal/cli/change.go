@@ -69,7 +69,7 @@ func (c *planChange) commit() (*plan.Plan, error) {
 // cannot take the next change, and waits some seconds to be sent the whole plan. A failure here costs no more than that.
 func (c *planChange) learnAuthor() {
 	if now, _, err := c.getPlan(false); err == nil && now.Rank() == c.next.Rank() {
-		c.next.Author = now.Author
+		c.next.CompleteFrom(now)
 	}
 }
 

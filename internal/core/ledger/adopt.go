@@ -18,10 +18,11 @@ func (l *Ledger) adopt(a *Adopt) bool {
 	first, awaited := len(l.Links) == 0, map[unit.NodeID][]unit.LinkID{}
 	l.Begun, l.Features = a.Plan, max(l.Features, a.Features)
 	if !a.More {
-		l.Plan = a.Plan
+		l.Plan, l.Claims = a.Plan, slices.DeleteFunc(l.Claims, l.settled)
 	}
 	for _, s := range a.Links {
-		l.setCapacity(s.Link, s.Link, s.Capacity)
+		link, _ := l.setCapacity(s.Link, s.Link, s.Capacity)
+		l.rename(link, s.Naming)
 		for _, node := range s.Awaited {
 			awaited[node] = append(awaited[node], s.Link)
 		}

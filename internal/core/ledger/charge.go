@@ -206,7 +206,7 @@ func (l *Ledger) check() {
 func (l *Ledger) Audit() error {
 	sums := make(map[unit.LinkID]*Link, len(l.Links))
 	for _, link := range l.Links {
-		sums[link.ID] = &Link{ID: link.ID, Of: link.Of, Capacity: link.Capacity, Lowered: link.Lowered && link.Unknown > 0}
+		sums[link.ID] = &Link{ID: link.ID, Of: link.Of, Capacity: link.Capacity, Lowered: link.Lowered && link.Unknown > 0, Naming: link.Naming}
 	}
 	for c := range l.charges {
 		for i, t := range c.Totals {

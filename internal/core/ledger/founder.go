@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 
+	"headroom/internal/core/proof"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
@@ -22,4 +24,13 @@ func (l *Ledger) choose(bid wire.Founder) bool {
 		l.Founders = append(slices.Clip(l.Founders), bid) // A clone shares the old list.
 	}
 	return !taken
+}
+
+// SecretOf returns the secret that an added steward's founders are given, and whether any has been chosen yet.
+func (l *Ledger) SecretOf(steward unit.StewardID) (_ proof.Secret, founded bool) {
+	i := slices.IndexFunc(l.Founders, func(f wire.Founder) bool { return f.Steward == steward })
+	if i < 0 {
+		return proof.Secret{}, false
+	}
+	return l.Founders[i].Secret, true
 }

@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -16,6 +17,9 @@ type Inheritance struct {
 	Forfeits []lineage.LastRun `pb:"2"`
 	Runs     []lineage.LastRun `pb:"3"` // Each edge's account had got this far. They are sorted by edge.
 	Debts    Debts             `pb:"4" since:"6"`
+
+	// Secret is the same for all the founders of an added or refounded steward, so books that go back to their founding take it again.
+	Secret proof.Secret `pb:"40" since:"7"`
 }
 
 // Debts is what some books still charged. A plan says that longer horizons have lapsed, retires an edge or forgets a link, because
@@ -24,12 +28,15 @@ type Debts struct {
 	Applied uint64    `pb:"1" since:"6"` // Of two survivors, the one with more is right.
 	Until   unit.Time `pb:"2" since:"6"` // No charge lasts longer.
 	Fences  []*Fence  `pb:"3" since:"6"` // There is one for each charge.
+
+	Claims  []Claim       `pb:"4" since:"7"` // The charges may be for these links.
+	Arrears []plan.Arrear `pb:"5" since:"7"` // OverlookedBy puts these in place of the claims.
 }
 
 // OverlookedBy leaves out what edges were charged on links of which a plan lists them as holders, since a refounding fences that anyway.
 func (d Debts) OverlookedBy(p *plan.Plan) Debts {
 	all := d.Fences
-	d.Fences = nil
+	d.Fences, d.Claims, d.Arrears = nil, nil, d.arrearsUnder(p)
 	for _, f := range cloneEach(all) {
 		if !p.Retired(f.Node) {
 			f.Totals = slices.DeleteFunc(slices.Clone(f.Totals), func(t Total) bool { return int(t.Link) >= len(p.Links) || p.MayHold(f.Node, t.Link) })
@@ -48,7 +55,7 @@ func (l *Ledger) Legacy() Inheritance {
 		return legacy
 	}
 	d := &legacy.Debts
-	d.Applied = l.Applied
+	d.Applied, d.Claims = l.Applied, l.allClaims()
 	add := func(name unit.IncarnationID, c *Charge) {
 		if !c.Empty() {
 			f := &Fence{Charge: Charge{Node: c.Node, Deadline: c.Deadline, Totals: slices.Clone(c.Totals)}, Name: name}
@@ -64,12 +71,17 @@ func (l *Ledger) Legacy() Inheritance {
 	return legacy
 }
 
-// fenceDebt charges what an earlier generation did, for as long as is left of that.
+// fenceDebt charges what earlier books did, for as long as is left of that. It may be of any class, so it counts toward its links' limits too.
 func (l *Ledger) fenceDebt(f *Fence, now unit.Time) {
-	if left := f.Deadline.Horizon.Sub(now); left > -Allowance {
-		totals := slices.DeleteFunc(slices.Clone(f.Totals), func(t Total) bool { return l.Link(t.Link) == nil })
-		l.addFence(f.Name, &Charge{Node: f.Node, Deadline: l.deadline(Term{Now: now, Length: left}), Totals: totals})
+	left := f.Deadline.Horizon.Sub(now)
+	if left <= -Allowance {
+		return
 	}
+	totals := slices.DeleteFunc(slices.Clone(f.Totals), func(t Total) bool { return l.Link(t.Link) == nil })
+	for _, limit := range l.Limits() {
+		totals = append(totals, Total{Link: limit.ID, Granted: f.Total(limit.Of).Quota()})
+	}
+	l.addFence(f.Name, &Charge{Node: f.Node, Deadline: l.deadline(Term{Now: now, Length: left}), Totals: totals})
 }
 
 // Snapshot encodes a ledger that holds nothing else.

@@ -54,6 +54,10 @@ type Ledger struct {
 	// Secret tags the promises after the first SecretAt operations. It never changes, so books that have gone back still know their later tags.
 	Secret   proof.Secret `pb:"21" since:"6"`
 	SecretAt uint64       `pb:"22" since:"6"`
+	// SecretWitnessed says that an edge has taken such a promise, and so would keep any copy of the books that lacks the secret from leading.
+	SecretWitnessed bool `pb:"45" since:"7"`
+
+	Claims []Claim `pb:"40" since:"7"` // These links were still charged for when a plan forgot them.
 
 	changedAt map[unit.NodeID]uint64
 	effect    effect
@@ -70,6 +74,8 @@ type Link struct {
 
 	// Lowered keeps a link draining for as long as an unknown amount hides whether it fits a lower capacity.
 	Lowered bool `pb:"7"`
+
+	Naming Naming `pb:"40" since:"7"`
 }
 
 // Frozen is what the fences keep from being granted. An unknown amount takes all that is left.
@@ -148,7 +154,7 @@ func Restore(snapshot []byte) (*Ledger, error) {
 func (l *Ledger) Clone() *Ledger {
 	c := *l
 	c.Offers, c.Forfeited, c.Promises = slices.Clone(l.Offers), slices.Clone(l.Forfeited), slices.Clone(l.Promises)
-	c.Bequests, c.Registers = slices.Clone(l.Bequests), cloneEach(l.Registers)
+	c.Bequests, c.Claims, c.Registers = slices.Clone(l.Bequests), slices.Clone(l.Claims), cloneEach(l.Registers)
 	c.Links, c.Accounts, c.Fences = cloneEach(l.Links), cloneEach(l.Accounts), cloneEach(l.Fences)
 	c.changedAt, c.effect = map[unit.NodeID]uint64{}, effect{}
 	for charge := range c.charges {

@@ -39,7 +39,8 @@ type Op struct {
 	List       *Listing         `pb:"22"`
 	Restate    *Ledger          `pb:"23"` // Become this ledger. It stands for an entry of an earlier release, whose rules are gone.
 
-	SetSecret *proof.Secret `pb:"24" since:"6"`
+	SetSecret     *proof.Secret `pb:"24" since:"6"`
+	WitnessSecret *bool         `pb:"45" since:"7"`
 }
 
 // Caller is the run that an operation is for. Operations for any but an account's current
@@ -127,7 +128,7 @@ type Adopt struct {
 	More     bool          `pb:"6"` // The ledger has the plan only after a later operation.
 	Term     Term          `pb:"7"` // At a refounding, the old ledger's reservations can last this long.
 
-	Debts []*Fence `pb:"8" since:"6"` // At a refounding, the old ledger charged these to edges that no link awaits.
+	Debts []*Fence `pb:"8" since:"6"` // Old ledgers charged these to edges that no link awaits. They count from Term.Now.
 }
 
 // Setting is a link as a plan has it.
@@ -135,6 +136,7 @@ type Setting struct {
 	Link     unit.LinkID   `pb:"1"`
 	Capacity unit.Kbps     `pb:"2"`
 	Awaited  []unit.NodeID `pb:"3"` // At a refounding, these edges may hold quota from the old ledger.
+	Naming   Naming        `pb:"40" since:"7"`
 }
 
 // Limit is a class's limit as a plan has it.

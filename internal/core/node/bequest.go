@@ -2,6 +2,7 @@ package node
 
 import (
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 )
 
@@ -18,9 +19,12 @@ func (n *Node) Legacy(id unit.StewardID) ledger.Inheritance {
 // Inherit gives a steward that is about to be refounded on this node what its old replicas knew.
 func (n *Node) Inherit(id unit.StewardID, i ledger.Inheritance) { n.inherited[id] = i }
 
-func (n *Node) firstState(id unit.StewardID) []byte {
+func (n *Node) firstState(id unit.StewardID, secret proof.Secret) []byte {
 	if inheritance, ordered := n.inherited[id]; ordered {
 		return inheritance.Snapshot()
+	}
+	if secret != (proof.Secret{}) {
+		return ledger.Inheritance{Secret: secret}.Snapshot()
 	}
 	return nil
 }

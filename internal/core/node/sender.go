@@ -31,7 +31,7 @@ func (n *Node) heed(from unit.NodeID, m wire.Message) wire.Message {
 	case *wire.RaftTestimony, *wire.RaftGone, *wire.Barred: // A replica takes only what a witness can prove.
 		allowed = true
 	case *wire.RaftCanvass:
-		allowed = m.Bar == wire.Bar{}
+		allowed = m.Bar == wire.Bar{} && m.Replaces == nil
 	case *wire.Redirect:
 		allowed = p.HasAuthority(m.Leader)
 	case *wire.Unreached:

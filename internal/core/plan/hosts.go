@@ -44,3 +44,11 @@ func (s *Steward) Likely() []unit.NodeID {
 func (p *Plan) HasAuthority(id unit.NodeID) bool {
 	return !p.MachinesOnly || int(id) < len(p.Nodes) && p.Nodes[id].StewardMachine
 }
+
+// Distrusts returns the plan's rank if it does not trust a node's disk, and else zero. An old disk has an old plan, which may.
+func (p *Plan) Distrusts(id unit.NodeID) Rank {
+	if int(id) < len(p.Nodes) && p.Nodes[id].TrustDisk != TrustAlways {
+		return p.Rank()
+	}
+	return Rank{}
+}

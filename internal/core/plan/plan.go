@@ -52,6 +52,7 @@ type Plan struct {
 
 	// FormerTenants are those that earlier versions listed and this one does not, the latest last.
 	FormerTenants []unit.Tenant `pb:"31" since:"7" json:",omitempty"`
+	Arrears       []Arrear      `pb:"40" since:"7" json:",omitempty"`
 }
 
 // Version orders plans. Each change adds one; the first is 1.

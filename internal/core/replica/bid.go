@@ -77,7 +77,7 @@ func (h *Host) Chosen(winner wire.Founder) {
 		return
 	}
 	s := h.slots[i]
-	if winner != s.bid() {
+	if winner.Disk != s.bid().Disk {
 		s.discard("another disk of this node has founded the steward", wire.Settled{})
 		return
 	}
@@ -94,8 +94,9 @@ func (h *Host) Chosen(winner wire.Founder) {
 	if rivalled || !first && h.Origin != Bound {
 		d.recovery.Suspicion = unproven
 	}
+	d.snapshot.State = s.firstState(winner.Secret)
 	s.start(d, first)
-	s.group.vouchedFor = first
+	s.group.vouchedFor, s.group.store.needsSnapshot = first, len(d.snapshot.State) > 0
 	s.group.store.recoveryChanged()
 }
 

@@ -224,6 +224,23 @@ func TestABoundReplicaThatLearnsItsTrustWasWithdrawnNeedsMoreThanABareMajority(t
 	c.awaitCommit(3 * time.Second)
 }
 
+func TestAMemberTellsAnOldDiskThatItsTrustWasWithdrawn(t *testing.T) {
+	c, frames := lagging(t)
+	c.plan.Features, c.plan.Nodes[2].TrustDisk, c.nodes[2].frames = plan.RepairFeatures, plan.TrustAlways, c.nodes[2].frames[:frames]
+	c.blackout(1, 2)
+	later := *c.plan
+	later.Version, later.Nodes = later.Version+1, slices.Clone(later.Nodes)
+	later.Nodes[2].TrustDisk = plan.TrustNever
+	c.nodes[1].handle(func() { c.nodes[1].host.SetPlan(&later) })
+	c.blocked = func(_, _ unit.NodeID, m wire.Message) bool { _, namesPlan := m.(*wire.RaftTestimony); return namesPlan }
+	if c.run(5 * time.Second); c.leader() != nil {
+		t.Fatalf("the group has a leader: %v", c)
+	}
+	c.changePlan(func(p *plan.Plan) { p.Nodes[2].TrustDisk = plan.TrustNever })
+	c.nodes[0].start()
+	c.awaitCommit(3 * time.Second)
+}
+
 func TestABoundOnlyMemberServesWhicheverOfManyEdgesReturns(t *testing.T) {
 	c := running(t, 1, strings.Repeat("a", 2*mostWitnesses), trusted, func(c *cluster) {
 		c.plan.Links, c.plan.Stewards[0].Founders = []plan.Link{{Sharers: c.plan.Unretired()[1:]}}, []unit.NodeID{0}

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -216,3 +219,46 @@ func TestKnownIssueAFounderThatHasHadNoEntryMakesNoMajorityAfterABlackout(t *tes
 		})
 	}
 }
+
+func TestAFounderSavesItsStewardsSecretBeforeAnyCommit(t *testing.T) {
+	const ordered = plan.FirstFounding + 10
+	secret := proof.Secret{7}
+	for name, found := range map[string]func(c *cluster, h *Host) unit.StewardID{
+		"added": func(c *cluster, h *Host) unit.StewardID {
+			c.changePlan(func(p *plan.Plan) {
+				p.Stewards = append(p.Stewards, plan.Steward{Founders: []unit.NodeID{0, 1, 2}, FoundedAt: ordered})
+			})
+			winner := h.slot(1).bid()
+			winner.Secret = secret
+			c.nodes[0].handle(func() { h.Chosen(winner) })
+			return 1
+		},
+		"refounded": func(c *cluster, h *Host) unit.StewardID {
+			next := *c.plan
+			next.Stewards = []plan.Steward{{Founders: []unit.NodeID{0, 1, 2}, Generation: 1, FoundedAt: ordered}}
+			given := h.FirstState
+			h.FirstState = func(id unit.StewardID, _ proof.Secret) []byte { return given(id, secret) } // It comes with the order.
+			c.nodes[0].handle(func() { h.TakeOrder(&next); h.SetPlan(&next) })
+			return 0
+		},
+	} {
+		c := running(t, 1, "abc")
+		h := c.nodes[0].host
+		h.SetStarted(plan.FirstFounding)
+		state, written := c.nodes[0].machine().Snapshot(), &writeLog{Env: h.Env, frames: map[disk.LogID][]disk.Frame{}}
+		h.Env, h.FirstState = written, func(_ unit.StewardID, given proof.Secret) []byte {
+			return map[proof.Secret][]byte{secret: state}[given]
+		}
+		if d, err := replay(written.frames[logOf(found(c, h))]); err != nil || !slices.Equal(d.snapshot.State, state) {
+			t.Errorf("the founder of a steward that is %s has saved %+v: %v", name, d, err)
+		}
+	}
+}
+
+// writeLog keeps what is written, and syncs nothing.
+type writeLog struct {
+	env.Env
+	frames map[disk.LogID][]disk.Frame
+}
+
+func (w *writeLog) Write(log disk.LogID, f disk.Frame) { w.frames[log] = append(w.frames[log], f) }

@@ -177,6 +177,7 @@ func (g *Group) receiveProbe(m *wire.RaftProbe) {
 
 func (g *Group) receiveProbeReply(m *wire.RaftProbeReply) {
 	g.rollCall.hear(m)
+	g.host.followTrust(m.DistrustedIn)
 	switch from := m.Route.From; {
 	case g.probe == nil || m.Nonce != g.probe.nonce:
 	case g.removedBy(m.Settled):

@@ -33,6 +33,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -60,6 +61,8 @@ type Machine interface {
 	Orders(next plan.Rank, entries [][]byte) bool
 	// Recognises reports whether a leader of this group has told of a commit, if the machine can tell.
 	Recognises(c wire.Commit) (genuine, canTell bool)
+	// Secret returns what the group's words are tagged with, if anything, and whether an edge is known to have witnessed one.
+	Secret() (_ proof.Secret, witnessed bool)
 }
 
 // Config is what a Host needs from its node.
@@ -74,7 +77,8 @@ type Config struct {
 	// Witnessed returns what this node's edge remembers of a steward, from the start of the process on. Nil remembers nothing.
 	Witnessed func(wire.Group) wire.Witness
 	// FirstState is the snapshot that a steward which is founded here begins with. Nil, or none, means an empty machine.
-	FirstState func(unit.StewardID) []byte
+	// The secret is the one that the Arbiter has given an added steward, or zero.
+	FirstState func(unit.StewardID, proof.Secret) []byte
 	// Remains picks what a tombstone keeps of a machine, from a snapshot and the entries committed since. Nil keeps nothing.
 	Remains func(snapshot []byte, entries [][]byte) []byte
 	// StaysAlone reports that a group's only voter must gain no other for now. Nil means never.
@@ -160,9 +164,9 @@ func (h *Host) SetPlan(p *plan.Plan) {
 			h.askAgain()
 		}
 		old := h.plan
+		h.followTrust(p.Distrusts(h.Self))
 		h.follow(p)
 		h.barNew(old)
-		h.followTrust(old)
 	}
 	h.noteReturn()
 	for _, s := range h.slots {

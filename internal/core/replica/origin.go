@@ -100,9 +100,9 @@ func (g *Group) doubtDisk() {
 	}
 }
 
-// followTrust unbinds a disk that an older plan trusted and the present one does not. The disk may have gone back to that plan.
-func (h *Host) followTrust(old *plan.Plan) {
-	if h.Origin != Bound || old.Nodes[h.Self].TrustDisk == h.node(h.Self).TrustDisk {
+// followTrust unbinds a disk that its own plan trusts, if a later one does not. The disk may have gone back to its plan.
+func (h *Host) followTrust(distrustedIn plan.Rank) {
+	if h.Origin != Bound || !distrustedIn.After(h.plan.Rank()) || h.node(h.Self).TrustDisk != plan.TrustAlways {
 		return
 	}
 	h.Origin = Stayed

@@ -112,6 +112,9 @@ func (g *Group) answerProbe(m *wire.RaftProbe) {
 		Route: g.route(m.Route.From), Incarnation: g.incarnation(), Known: g.store.recovery.Incarnations, Cofounder: g.foundedWith(m),
 		Nonce: m.Nonce, Term: g.Term(), Led: g.election.led(), Recovered: g.state != Recovering && !g.shirks(m), Settled: g.slot.testify(g.settled()),
 	}
+	if p := g.host.plan; p.Allows(plan.RepairFeatures) {
+		reply.DistrustedIn = p.Distrusts(m.Route.From.Node())
+	}
 	if g.votes() { // Otherwise the others could wait for ever on a log whose holder cannot campaign.
 		reply.Last, reply.Pending = g.store.log.last(), g.pendingRosters()
 	}
@@ -223,13 +226,16 @@ func (p *probe) testified(m *wire.RaftTestimony) {
 		p.g.foundEmpty(m.Settled, false)
 		return
 	}
-	if m.Nonce == p.nonce && p.outbid(m.Bar) {
+	switch {
+	case m.Nonce != p.nonce:
+	case p.outbid(m.Bar) && p.g.isFalse(m.Bar):
+		p.g.host.Env.Send(m.Route.From.Node(), &wire.RaftCanvass{Route: m.Route.Back(), Nonce: p.nonce, Bar: p.g.barAt(p.bar), Replaces: &m.Bar})
+	case p.outbid(m.Bar):
 		p.g.doubtDisk()
 		p.g.reachTerm(m.Bar.Term)
 		p.g.probe = newProbe(p.g, 0)
 		return
-	}
-	if m.Nonce == p.nonce {
+	default:
 		p.outside.replied(m.Route.From.Node())
 		p.canvass.replied(p.g.host, m)
 		p.witnessReplied(m)
@@ -325,7 +331,7 @@ func (p *probe) pursue() {
 		case node == g.host.Self:
 			p.gone = append(p.gone, id) // It was an earlier replica in this same slot.
 		case id == anyReplicaOn(node):
-			g.host.Env.Send(node, &wire.RaftCanvass{Route: g.route(id), Nonce: p.nonce, Bar: wire.Bar{Term: p.bar, For: g.incarnation()}})
+			g.host.Env.Send(node, &wire.RaftCanvass{Route: g.route(id), Nonce: p.nonce, Bar: g.barAt(p.bar)})
 		default:
 			g.host.Env.Send(node, &wire.RaftProbe{
 				Route: g.route(id), Incarnation: g.incarnation(), Nonce: p.nonce, Roster: g.roster.Index, Jump: p.jump, Recovering: g.state == Recovering,

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -118,9 +119,7 @@ func (s *slot) found(st *plan.Steward) {
 	for _, n := range st.Founders {
 		empty.Roster.Voters = append(empty.Roster.Voters, wire.NewReplicaID(n, founderNumber))
 	}
-	if s.host.FirstState != nil {
-		empty.State = s.host.FirstState(s.steward)
-	}
+	empty.State = s.firstState(proof.Secret{})
 	id := wire.NewReplicaID(s.host.Self, founderNumber)
 	d := &durable{generation: st.Generation, id: id, hard: HardState{Term: 1, Commit: foundingIndex}, snapshot: empty}
 	d.log.reset(empty.Last)
@@ -139,6 +138,13 @@ func (s *slot) found(st *plan.Steward) {
 	s.write(f)
 	s.start(d, first)
 	s.group.vouchedFor = refounded
+}
+
+func (s *slot) firstState(secret proof.Secret) []byte {
+	if s.host.FirstState == nil {
+		return nil
+	}
+	return s.host.FirstState(s.steward, secret)
 }
 
 // foundedFirst reports whether this process made the empty replica, and was running before that was ordered.

@@ -1,6 +1,8 @@
 package steward
 
 import (
+	"cmp"
+
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/proof"
@@ -19,13 +21,13 @@ func (l *leader) adopt() {
 	if l.plan != p && !p.Outline && (!refounding || l.site.Clock.Trusted()) {
 		l.plan = p
 		if p.WantsProof() && !l.ahead.HasSecret() {
-			l.do(ledger.Op{SetSecret: new(proof.Draw(l.site.Rand))})
+			l.do(ledger.Op{SetSecret: new(cmp.Or(l.ahead.Inherited.Secret, proof.Draw(l.site.Rand)))})
 		}
 		if refounding {
 			l.refound()
 		}
 		l.inherit()
-		l.adopting = (&adoption{leader: l, piece: &ledger.Adopt{}}).job()
+		l.adopting = (&adoption{leader: l, piece: &ledger.Adopt{}, arrears: arrearsOf(p)}).job()
 	}
 	if l.adopting != nil && l.site.Pacer.Run(l.adopting) {
 		l.adopting = nil
@@ -49,9 +51,12 @@ func (l *leader) refound() {
 	l.tick()
 	now, debts := l.site.Clock.Now(), l.ahead.Inherited.Debts.OverlookedBy(p)
 	op := &ledger.Adopt{Plan: p.Rank(), Features: p.Features, Term: ledger.Term{Now: now, Length: max(l.reach(), debts.Until.Sub(now))}, Debts: debts.Fences}
-	for i := range p.Links {
-		if link := &p.Links[i]; link.Steward == l.name.Steward {
-			op.Links = append(op.Links, ledger.Setting{Link: unit.LinkID(i), Capacity: link.Capacity, Awaited: link.Holders()})
+	arrears := arrearsOf(p)
+	for id := range unit.LinkID(len(p.Links)) {
+		if link := &p.Links[id]; link.Steward == l.name.Steward {
+			s := l.setting(id)
+			s.Awaited = link.Holders()
+			op.Links, op.Debts = append(op.Links, s), append(op.Debts, arrears.unfenced(l.ahead, id, link)...)
 		}
 	}
 	for _, m := range p.Limits {
@@ -72,6 +77,10 @@ func (l *leader) inherit() {
 	}
 }
 
+func (l *leader) setting(id unit.LinkID) ledger.Setting {
+	return ledger.Setting{Link: id, Naming: ledger.NamingIn(l.plan, id), Capacity: l.plan.Links[id].Capacity}
+}
+
 func limitOf(m plan.Limit) ledger.Limit {
 	return ledger.Limit{ID: m.ID, Of: m.Link, Capacity: m.Capacity}
 }
@@ -79,7 +88,8 @@ func limitOf(m plan.Limit) ledger.Limit {
 // adoption gives the ledger what a plan changes, a piece at a time.
 type adoption struct {
 	*leader
-	piece *ledger.Adopt
+	piece   *ledger.Adopt
+	arrears arrears
 }
 
 // job goes in an order in which no class ever has more room than under either plan: a new limit binds
@@ -123,19 +133,20 @@ func (a *adoption) openLink(id unit.LinkID, link *plan.Link) {
 		a.session(node)
 	}
 	a.forgetDemand(id, link)
+	a.piece.Debts = append(a.piece.Debts, a.arrears.unfenced(a.ahead, id, link)...)
 	if a.ahead.Link(id) == nil {
-		a.setLink(id, link)
+		a.setLink(a.setting(id))
 	}
 }
 
-func (a *adoption) resizeLink(id unit.LinkID, link *plan.Link) {
-	if books := a.ahead.Link(id); books != nil && books.Capacity != link.Capacity {
-		a.setLink(id, link)
+func (a *adoption) resizeLink(id unit.LinkID, _ *plan.Link) {
+	if books, s := a.ahead.Link(id), a.setting(id); books != nil && (books.Capacity != s.Capacity || books.Naming != s.Naming) {
+		a.setLink(s)
 	}
 }
 
-func (a *adoption) setLink(id unit.LinkID, link *plan.Link) {
-	a.piece.Links = append(a.piece.Links, ledger.Setting{Link: id, Capacity: link.Capacity})
+func (a *adoption) setLink(s ledger.Setting) {
+	a.piece.Links = append(a.piece.Links, s)
 	a.sendIfFull()
 }
 
@@ -167,6 +178,10 @@ func (a *adoption) sendIfFull() {
 
 func (a *adoption) sendPiece() {
 	a.piece.Plan, a.piece.Features = a.plan.Rank(), a.plan.Features
+	if len(a.piece.Debts) > 0 {
+		a.tick()
+		a.piece.Term.Now = a.site.Clock.Earliest()
+	}
 	a.site.Pacer.Spend(adoptCost(a.piece, a.ahead))
 	a.do(ledger.Op{Adopt: a.piece})
 	a.piece = &ledger.Adopt{}

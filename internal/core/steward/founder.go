@@ -3,12 +3,18 @@ package steward
 import (
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
 // choose answers a bid once the winner of its place is committed. A founder need not be an edge of this steward, so it joins no roster.
 func (l *leader) choose(bid wire.Founder) {
+	secret, founded := l.ahead.SecretOf(bid.Steward)
+	if !founded && l.plan.GivesSecrets() {
+		secret = proof.Draw(l.site.Rand)
+	}
+	bid.Secret = secret
 	l.do(ledger.Op{Choose: &bid})
 	if winner, taken := l.ahead.Chosen(bid); taken {
 		l.sendAfter(l.ahead.Applied, &session{node: bid.Node}, &wire.FounderChosen{Founder: winner})

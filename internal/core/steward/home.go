@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"headroom/internal/core/ledger"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -49,7 +48,7 @@ func (l *leader) presumedBackups(node unit.NodeID) (list []wire.Listing) {
 }
 
 func (l *leader) register(node unit.NodeID) *wire.Register {
-	m := &wire.Register{Group: l.name, Term: l.term, Voters: slices.Clone(l.group.Voters()), Newest: l.ahead.Newest(node), DistrustedIn: l.distrustedIn(node)}
+	m := &wire.Register{Group: l.name, Term: l.term, Voters: slices.Clone(l.group.Voters()), Newest: l.ahead.Newest(node), DistrustedIn: l.site.Plan.Distrusts(node)}
 	if a := l.ahead.Account(node); a != nil {
 		m.Heard = a.Mark
 	} else {
@@ -59,14 +58,6 @@ func (l *leader) register(node unit.NodeID) *wire.Register {
 		m.Backups, m.Key = r.List.Backups, r.List.Key
 	}
 	return m
-}
-
-// distrustedIn returns the node's plan if that does not trust an edge's disk. An old disk has an old plan, which may.
-func (l *leader) distrustedIn(node unit.NodeID) plan.Rank {
-	if p := l.site.Plan; int(node) < len(p.Nodes) && p.Nodes[node].TrustDisk != plan.TrustAlways {
-		return p.Rank()
-	}
-	return plan.Rank{}
 }
 
 func (l *leader) listBackups(s *session, m *wire.ListBackups) {

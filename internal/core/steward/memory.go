@@ -35,6 +35,9 @@ func remembered(m wire.Message) (wire.Promise, proof.Tag) {
 func (l *leader) crossExamine(edge unit.NodeID, m wire.Message) (agrees bool) {
 	promise, tag := remembered(m)
 	if promise <= l.ahead.Promised(edge) {
+		if !l.ahead.SecretWitnessed && l.taggedAt != 0 && uint64(promise) > l.taggedAt && tag == l.tagPromise(edge, promise) {
+			l.do(ledger.Op{WitnessSecret: new(true)})
+		}
 		return true
 	}
 	if l.takesWordOf(edge) || l.ahead.HasSecret() && tag == l.tagPromise(edge, promise) {
@@ -71,6 +74,11 @@ func (s *Steward) Recognises(c wire.Commit) (genuine, canTell bool) {
 	return canTell && c.Proof == tagEntry(new(proof.Tagger), s.committed, c.Entry), canTell
 }
 
+// Secret implements replica.Machine.
+func (s *Steward) Secret() (_ proof.Secret, witnessed bool) {
+	return s.committed.Secret, s.committed.SecretWitnessed
+}
+
 // Orders implements replica.Machine.
 func (s *Steward) Orders(next plan.Rank, entries [][]byte) bool {
 	orders := func(op ledger.Op) bool { return op.Order != nil && op.Order.Rank == next }
@@ -94,6 +102,9 @@ func (l *leader) lastCommit() wire.Commit {
 func (l *leader) post(to unit.NodeID, m wire.Message) {
 	if l.ahead.Void {
 		return
+	}
+	if l.taggedAt == 0 && l.tags() && l.ahead.Features >= plan.RepairFeatures {
+		l.taggedAt = l.ahead.Applied
 	}
 	switch m := m.(type) {
 	case *wire.Statement:

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"headroom/internal/core/exchange"
+	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -70,17 +72,21 @@ func TestBooksFromBeforeTheirSecretAreFoundOutByAnEdgeThatTheyNeverServed(t *tes
 	}
 }
 
+var foundedWithSecret = ledger.Inheritance{Secret: proof.Secret{7}}.Snapshot()
+
 func TestLaterBooksThatBeganWithTheirSecretTakeNoBareWord(t *testing.T) {
 	for generation := range unit.Generation(2) {
 		o, _ := guardedOffice(t)
 		o.site.Plan.Stewards[0] = plan.Steward{FoundedAt: plan.FirstFounding + 1, Generation: generation}
-		if o.putBack(New(o.site, o).Snapshot()); o.isStoppedBy(wire.Witness{Promise: 1000}) {
-			t.Errorf("an edge that generation %d has never served stops it", generation)
+		for _, first := range [][]byte{New(o.site, o).Snapshot(), foundedWithSecret} {
+			if o.putBack(first); o.isStoppedBy(wire.Witness{Promise: 1000}) {
+				t.Errorf("an edge that generation %d has never served stops it", generation)
+			}
 		}
 	}
 }
 
-// Such books draw another secret, and so cannot tell the honest edge from the one in the test above.
+// Books that were founded before plan.RepairFeatures draw another secret, and so cannot tell the honest edge from the one in the test above.
 func TestKnownIssueLaterBooksThatArePutBackToBeforeTheirFirstCommitIgnoreALateWitness(t *testing.T) {
 	for _, hadCommitted := range []bool{true, false} {
 		o, _ := guardedOffice(t)
@@ -92,6 +98,38 @@ func TestKnownIssueLaterBooksThatArePutBackToBeforeTheirFirstCommitIgnoreALateWi
 		promised := o.join(1, new(exchange.End)).Witness
 		if o.putBack(snapshot); o.isStoppedBy(promised) != hadCommitted {
 			t.Errorf("books that had committed (%t) go on (%t)", hadCommitted, o.steward.Leading())
+		}
+	}
+}
+
+func TestBooksThatWereGivenTheirSecretHeedAWitnessFromTheirFirstCommit(t *testing.T) {
+	o, _ := guardedOffice(t)
+	o.site.Plan.Stewards[0].FoundedAt = plan.FirstFounding + 1
+	o.putBack(foundedWithSecret)
+	promised := o.join(1, new(exchange.End)).Witness
+	if o.putBack(foundedWithSecret); !o.isStoppedBy(promised) {
+		t.Error("the books go on")
+	}
+}
+
+func TestTheArbiterGivesAllFoundersOfAStewardOneSecret(t *testing.T) {
+	guarded, _ := guardedOffice(t)
+	guarded.site.Plan.Features, guarded.site.Features = plan.RepairFeatures, plan.RepairFeatures
+	upgrading, _ := guardedOffice(t)
+	for o, want := range map[*office]int{guarded: 2, upgrading: 0, newOffice(t): 0} {
+		for node := range unit.NodeID(2) {
+			for _, steward := range []unit.StewardID{1, 2} {
+				o.steward.Receive(node, &wire.FounderBid{Founder: wire.Founder{Steward: steward, Node: node, Disk: 5, Secret: proof.Secret{1}}})
+			}
+		}
+		o.pass(10 * time.Millisecond)
+		secrets := map[proof.Secret]bool{{}: true}
+		chosen := o.steward.committed.Founders
+		for _, f := range chosen {
+			secrets[f.Secret] = true
+		}
+		if len(secrets)-1 != want || chosen[0].Secret != chosen[2].Secret {
+			t.Errorf("the founders are told %+v, and should have %d secrets", chosen, want)
 		}
 	}
 }

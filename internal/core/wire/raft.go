@@ -173,6 +173,8 @@ type RaftProbeReply struct {
 	Cofounder   bool         `pb:"10"` // The sender knew the prober's incarnation before its own log held any entry.
 	Settled     Settled      `pb:"11"`
 	Pending     []Roster     `pb:"12"` // The changes that are still unapplied in the sender's log lead to these.
+
+	DistrustedIn plan.Rank `pb:"40" since:"7"` // This is the sender's plan, if that does not trust the prober's disk.
 }
 
 // RaftMembers tells a replica that has been removed who the members are.
@@ -205,6 +207,8 @@ type RaftCanvass struct {
 	Route Route  `pb:"1"`
 	Nonce uint64 `pb:"2"`
 	Bar   Bar    `pb:"3"` // If it has a term, the sender is the only voter, and asks for this promise.
+
+	Replaces *Bar `pb:"4" since:"7"` // The node is to drop this bar, since no copy of the voter that could lead has asked for it.
 }
 
 // RaftTestimony answers a RaftCanvass.

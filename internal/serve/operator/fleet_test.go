@@ -16,6 +16,7 @@ import (
 	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -45,6 +46,7 @@ type fakeNode struct {
 	edge              view.Edge
 	stewards          map[unit.StewardID]view.Steward
 	mayFound          []string
+	secret            proof.Secret
 	deposed           bool   // It takes itself for a leader, but commits nothing.
 	proposed          func() // If set, it runs in place of the commit of a proposal.
 	states            map[unit.LinkID]wire.LinkState

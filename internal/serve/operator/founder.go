@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"slices"
 	"sync"
 
@@ -22,7 +23,7 @@ func carries(current, next *plan.Plan) bool {
 }
 
 // prepareRefoundings refuses to refound a steward that has a leader, and orders the founders of each other. It is the last
-// step before a plan is proposed, since a founder forgets its order if its process ends.
+// step before a plan is proposed, since a founder forgets its order if its process ends. It adds the old books' arrears to that plan.
 func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Plan) error {
 	for id := range unit.StewardID(len(current.Stewards)) {
 		// A generation that is only carried has been founded once already.
@@ -42,11 +43,21 @@ func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Pl
 		order := question{Topic: topicFound, Steward: id, Plan: only, Token: tokenOf(ctx)}
 		i := surviving(current, all)
 		order.States, order.Forfeits, order.Runs, order.Debts = i.States, i.Forfeits, i.Runs, i.Debts
+		next.AddArrears(i.Debts.Arrears)
+		if next.GivesSecrets() {
+			_, _ = rand.Read(order.Secret[:]) // It never fails.
+		}
 		if err := s.orderFounders(ctx, current, order); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// unexpired returns a list of the arrears that may still be in use.
+func (s *Service) unexpired(arrears []plan.Arrear) []plan.Arrear {
+	now, confirmed := s.now()
+	return slices.DeleteFunc(slices.Clone(arrears), func(a plan.Arrear) bool { return confirmed && now.Sub(a.Until.Std()) > ledger.Allowance })
 }
 
 // surviving gathers what the replicas that answer know of their links, and what they or their tombstones know of the edges. The ledger takes the latest for each.
@@ -93,7 +104,7 @@ func (s *Service) takeOrder(q question) error {
 	}
 	s.node.Do(func(c Core) {
 		c.TakeOrder(q.Plan)
-		c.Inherit(q.Steward, ledger.Inheritance{States: q.States, Forfeits: q.Forfeits, Runs: q.Runs, Debts: q.Debts})
+		c.Inherit(q.Steward, ledger.Inheritance{States: q.States, Forfeits: q.Forfeits, Runs: q.Runs, Debts: q.Debts, Secret: q.Secret})
 	})
 	return nil
 }

@@ -212,7 +212,8 @@ func applyChange(current *plan.Plan, c *wire.PlanChange) (*plan.Plan, error) {
 	digest := func(p *plan.Plan) wire.Digest { return (&wire.NewPlan{Plan: p}).Digest() }
 	if current.Rank() != c.From {
 		made := *current
-		if made.Author = c.Head.Author; digest(&made) != c.After {
+		made.CompleteFrom(&c.Head)
+		if digest(&made) != c.After {
 			return nil, cameFirst(current)
 		}
 		return &made, nil
@@ -251,7 +252,7 @@ func (s *Service) commit(ctx context.Context, q question, author string) error {
 	if next.Version <= current.Version {
 		return s.settle(ctx, next)
 	}
-	next.Author = author
+	next.Author, next.Arrears = author, s.unexpired(next.Arrears)
 	if err := s.vet(ctx, current, next, q); err != nil {
 		return err
 	}
@@ -313,7 +314,7 @@ func (s *Service) checkInForce(ctx context.Context, p *plan.Plan) error {
 		return err
 	}
 	wanted := *p
-	wanted.Author = now.Author
+	wanted.CompleteFrom(now)
 	if !bytes.Equal(codec.Marshal(now), codec.Marshal(&wanted)) {
 		return cameFirst(now)
 	}

@@ -14,6 +14,7 @@ import (
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -75,6 +76,7 @@ type question struct {
 
 	Debts            ledger.Debts `pb:"30" since:"6"`
 	AbandonedExports []string     `pb:"31" since:"6"`
+	Secret           proof.Secret `pb:"40" since:"7"`
 }
 
 type reply struct {

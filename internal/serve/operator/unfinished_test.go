@@ -3,6 +3,7 @@ package operator
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"google.golang.org/grpc/status"
 
@@ -13,6 +14,8 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/lineage"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
@@ -21,12 +24,14 @@ func (c fakeCore) Legacy(id unit.StewardID) ledger.Inheritance {
 	books := c.stewards[id]
 	legacy := ledger.Inheritance{Forfeits: books.Forfeits, Debts: ledger.Debts{Applied: books.Applied}}
 	for _, e := range books.Edges {
+		legacy.Debts.Arrears = append(legacy.Debts.Arrears, plan.Arrear{Node: e.Node})
 		legacy.Runs = append(legacy.Runs, lineage.LastRun{Node: e.Node, Mark: e.Heard})
 	}
 	return legacy
 }
 
 func (c fakeCore) Inherit(id unit.StewardID, i ledger.Inheritance) {
+	c.secret = i.Secret
 	c.InheritLinkStates(id, i.States)
 	books := c.stewards[id]
 	books.Forfeits, books.Edges, books.Applied = i.Forfeits, nil, i.Debts.Applied
@@ -45,6 +50,37 @@ func TestFoundersAreToldOfTheForfeitsThatASurvivingReplicaKnowsOf(t *testing.T) 
 		for _, id := range next.Stewards[d.steward].Founders {
 			if told := (fakeCore{d.nodes[id]}).Legacy(d.steward); !slices.Equal(told.Forfeits, known) || !slices.Equal(told.Runs, known) || told.Debts.Applied != 9 {
 				d.Errorf("founder %d is told of %+v", id, told)
+			}
+		}
+	})
+}
+
+func TestARefoundingsPlanCarriesTheOldBooksArrears(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.leader.stewards[d.steward] = view.Steward{Applied: 9, Edges: []view.Standing{{Node: 1}}}
+		next := must(placement.Refound(d.plan, d.steward, d.plan.Stewards[d.steward].Founders, 3))
+		d.expect("the refounding", codes.OK, d.propose(next))
+		if got := d.arbiter.Plan().Arrears; len(got) != 1 || got[0].Node != 1 || got[0].Since != next.Rank() {
+			d.Errorf("the plan has the arrears %+v", got)
+		}
+		for _, n := range d.nodes {
+			if n.secret != (proof.Secret{}) {
+				d.Errorf("node %d is given a secret, although the plan wants no proof", n.id)
+			}
+		}
+	})
+}
+
+func TestARefoundingGivesAllItsFoundersOneSecret(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, p := guarded()
+		next := must(placement.Refound(p, plan.Arbiter, nil, 3))
+		if err := f.nodes[3].prepareRefoundings(WithToken(t.Context(), "admin"), p, next); err != nil {
+			t.Fatal(err)
+		}
+		for _, id := range next.Stewards[plan.Arbiter].Founders {
+			if got := f.nodes[id].secret; got == (proof.Secret{}) || got != f.nodes[3].secret {
+				t.Errorf("founder %d is given %v", id, got)
 			}
 		}
 	})

@@ -12,44 +12,52 @@ import (
 	"headroom/internal/lab/sim/check"
 )
 
-// forgetAndAddAgain has the plan forget the core while the holder's reservation is live, as when a newer plan spreads to nodes that
-// were put back and have admitted. Some links are then added for the other edges, and the first gets its old number.
-func (s *stage) forgetAndAddAgain(added ...string) {
+// forgetCore has the plan forget the core while the holder's reservation is live, as when a newer plan spreads to nodes that were put back and have admitted.
+func (s *stage) forgetCore() {
 	s.Machines[holder].Pause()
 	s.Run(3 * time.Second)
-	net, survivor := placement.Topology(s.Plan()), s.leaderOf(core)
+	net := placement.Topology(s.Plan())
 	net.Links = net.Links[north:]
 	for i := range net.Edges {
 		net.Edges[i].Paths = []topology.Path{{Name: "home", Links: []unit.LinkID{unit.LinkID(i / len(northEdges))}}}
 	}
-	follow := func(drained ...unit.LinkID) {
-		next, _, err := placement.Change(s.Plan(), net, s.Time(), drained...)
-		if err != nil {
-			s.fatalf("%v", err)
-		}
-		s.propose(next)
-		s.Run(2 * time.Second)
-	}
-	follow()
+	s.followDrained(net)
 	net.Links[0].Capacity++ // A link is forgotten only along with some change.
-	follow(core)
-	out := topology.Path{Name: "out"}
+	s.followDrained(net, core)
+}
+
+func (s *stage) followDrained(net *topology.Topology, drained ...unit.LinkID) {
+	next, _, err := placement.Change(s.Plan(), net, s.Time(), drained...)
+	if err != nil {
+		s.fatalf("%v", err)
+	}
+	s.propose(next)
+	s.Run(2 * time.Second)
+}
+
+// addLinks gives some edges a path over new links, and returns the one that is called "core".
+func (s *stage) addLinks(edges []unit.NodeID, added ...string) unit.LinkID {
+	net, out := placement.Topology(s.Plan()), topology.Path{Name: "out"}
 	for _, name := range added {
 		out.Links, net.Links = append(out.Links, unit.LinkID(len(net.Links))), append(net.Links, topology.Link{ID: name, Capacity: capacity})
 	}
-	for _, id := range s.Others(holder, survivor) { // The survivor will be in doubt, and so fence its links whole.
-		net.Edges[id].Paths = append(net.Edges[id].Paths, out)
+	for _, id := range edges {
+		if id != holder && id != s.leaderOf(core) { // That leader will be in doubt, and so fence its links whole.
+			net.Edges[id].Paths = append(net.Edges[id].Paths, out)
+		}
 	}
-	follow()
-	if id, _ := placement.LinkNamed(s.Plan(), added[0]); id != core || slices.Contains(s.Plan().Links[core].Holders(), holder) {
-		s.fatalf("the old number has %+v", s.Plan().Links[core])
-	}
+	s.followDrained(net)
+	id, _ := placement.LinkNamed(s.Plan(), "core")
+	return id
 }
 
 func TestARefoundingFencesALinkThatWasForgottenAndAddedAgain(t *testing.T) {
 	scriptOn(t, hourLong, 2, func(s *stage) {
 		s.bookMost()
-		s.forgetAndAddAgain("core")
+		s.forgetCore()
+		if id := s.addLinks(s.Others(), "core"); id != core || slices.Contains(s.Plan().Links[core].Holders(), holder) {
+			s.fatalf("the old number has %+v", s.Plan().Links[core])
+		}
 		for range 2 {
 			s.refoundFromOldBooks()
 			s.expectNoRoom()
@@ -60,17 +68,59 @@ func TestARefoundingFencesALinkThatWasForgottenAndAddedAgain(t *testing.T) {
 	})
 }
 
-// The old books know a link only by its number, and the plan no longer knows which name that had.
-func TestKnownIssueALinkThatIsAddedAgainUnderAnotherNumberIsNotFenced(t *testing.T) {
-	knownBreach(t, hourLong, check.Overbooked, func(s *stage, renumbered bool) {
-		if s.bookMost(); renumbered {
-			s.forgetAndAddAgain("another", "core")
-		} else {
-			s.forgetAndAddAgain("core", "another")
+func (s *stage) expectNoRoomOn(id unit.LinkID) {
+	s.t.Helper()
+	for _, edge := range s.Plan().Links[id].Sharers {
+		r := s.request("out", most, time.Minute)
+		if r.Wait = time.Second / 2; s.ask(edge, r).Outcome == call.OK {
+			s.failf(check.Overbooked, "the link is granted twice")
 		}
-		s.refoundFromOldBooks()
-		r := s.request("", most, time.Minute)
-		r.Links, r.Wait = []string{"core"}, time.Second/2
-		s.promise(s.ask(s.Plan().Links[core].Sharers[0], r).Outcome != call.OK, check.Overbooked, "the link is granted twice")
-	})
+	}
+}
+
+// expectOnlyTheRest demands that a link is granted beside the holder's reservation, and no further.
+func (s *stage) expectOnlyTheRest(id unit.LinkID) {
+	s.t.Helper()
+	s.expectNoRoomOn(id)
+	s.obtain(5*time.Second, "the rest of the link is granted", s.Plan().Links[id].Sharers[0], s.request("out", 1, time.Second))
+}
+
+func TestALinkThatIsAddedAgainElsewhereIsFencedByItsName(t *testing.T) {
+	t.Parallel()
+	for name, add := range map[string]func(s *stage) unit.LinkID{
+		"under another number": func(s *stage) unit.LinkID { return s.addLinks(s.Others(), "another", "core") },
+		"under another steward": func(s *stage) unit.LinkID {
+			id := s.addLinks(s.Others(northEdges...)[:3], "core") // The slack of more would not fit beside the holder's even before the refounding.
+			if links := s.Plan().Links; links[id].Steward == links[core].Steward {
+				s.fatalf("the link has its old steward")
+			}
+			return id
+		},
+	} {
+		t.Run(name+", before the refounding", func(t *testing.T) {
+			scriptOn(t, hourLong, 2, func(s *stage) {
+				s.bookMost()
+				s.forgetCore()
+				id := add(s)
+				s.refoundFromOldBooks()
+				s.expectOnlyTheRest(id)
+				s.refoundFromOldBooks()
+				s.expectNoRoomOn(id)
+			})
+		})
+		t.Run(name+", after it", func(t *testing.T) {
+			scriptOn(t, hourLong, 2, func(s *stage) {
+				s.bookMost()
+				s.forgetCore()
+				s.refoundFromOldBooks()
+				id := add(s)
+				s.expectOnlyTheRest(id)
+				fenced, net := s.Books(id).Fenced, placement.Topology(s.Plan())
+				net.Links[0].Capacity++
+				if s.followDrained(net); s.Books(id).Fenced != fenced {
+					s.fatalf("the next plan takes the fence from %d to %d", fenced, s.Books(id).Fenced)
+				}
+			})
+		})
+	}
 }

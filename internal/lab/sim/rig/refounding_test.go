@@ -434,7 +434,12 @@ func (s *stage) refoundFromOldBooks() {
 	for _, founder := range s.Others(holder) {
 		s.Node(founder).Inherit(id, legacy)
 	}
-	s.refound(id, holder)
+	next, err := placement.Refound(s.Plan(), id, []unit.NodeID{holder}, s.Time())
+	if err != nil {
+		s.fatalf("%v", err)
+	}
+	next.AddArrears(legacy.Debts.Arrears)
+	s.refoundBy(next, id)
 	s.Run(2 * lease)
 }
 

@@ -278,6 +278,11 @@ func (s *stage) refound(id unit.StewardID, away ...unit.NodeID) {
 	if err != nil {
 		s.fatalf("%v", err)
 	}
+	s.refoundBy(next, id)
+}
+
+func (s *stage) refoundBy(next *plan.Plan, id unit.StewardID) {
+	s.t.Helper()
 	s.propose(next)
 	s.within(5*time.Second, "the steward is refounded", func() bool { return s.Check.Ledger(id).Generation >= next.Stewards[id].Generation })
 	s.Run(time.Second)
