@@ -54,3 +54,8 @@ A gateway that cannot write the file serves all the same, since everything else 
 A gateway falls back to the status if a node lacks `GetLosses`, for the time of an upgrade. That hid that the new call was not served at all, until a tenant's token was tried on real nodes.
 
 I first meant to take back a raise that had gone unanswered. But another gateway may grant the same raise without a write, while the edge refuses changes. So such a raise stays until the peer names that component again.
+
+A seeded test of two gateways before a fake edge then failed 12 of 600 seeds. In most, a gateway took the undoing of a refused admit for the session's end, and later released or forgot a call that was granted. The mark now says which of the two it is.
+The fake had faults of its own too. One kind is left: if a retry at the second gateway changes a refused admit and goes unanswered too, neither can tell that nobody granted it, so it stays for its lifetime. With that allowed, 4,000 seeds pass.
+
+The tester's load on real nodes made 13,825 calls through 13 pairs of faults, with nothing short or leaked. About a dozen calls that their peer had ended still got an abort, by the gateways' counters. I did not trace those.

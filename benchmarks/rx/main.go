@@ -62,6 +62,7 @@ func subscribers(edge int) string { return fmt.Sprintf("10.%d.%d.0/24", edge/256
 
 // gateway is a running 'headroom gateway', and one connection to its Rx door.
 type gateway struct {
+	cache string
 	*rxpeer.Peer
 	cmd     *exec.Cmd
 	process procfs.Proc
@@ -79,11 +80,12 @@ func freeAddress() (string, error) {
 func startGateway(ctx context.Context, flags ...string) (*gateway, error) {
 	api, apiErr := freeAddress()
 	door, doorErr := freeAddress()
-	if err := errors.Join(apiErr, doorErr); err != nil {
+	cache, cacheErr := os.MkdirTemp("", "headroom-rx")
+	if err := errors.Join(apiErr, doorErr, cacheErr); err != nil {
 		return nil, err
 	}
-	g := &gateway{api: api, cmd: exec.CommandContext(ctx, *binary, append([]string{"gateway", "--listen", api, "--rx", door}, flags...)...)}
-	g.cmd.Env, g.cmd.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *cores)), os.Stderr
+	g := &gateway{api: api, cache: cache, cmd: exec.CommandContext(ctx, *binary, append([]string{"gateway", "--listen", api, "--rx", door}, flags...)...)}
+	g.cmd.Env, g.cmd.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *cores), "XDG_CACHE_HOME="+cache), os.Stderr
 	if err := g.cmd.Start(); err != nil {
 		return nil, err
 	}
@@ -102,7 +104,7 @@ func startGateway(ctx context.Context, flags ...string) (*gateway, error) {
 	return g, err
 }
 
-func (g *gateway) stop() { _, _ = g.cmd.Process.Kill(), g.cmd.Wait() }
+func (g *gateway) stop() { _, _, _ = g.cmd.Process.Kill(), g.cmd.Wait(), os.RemoveAll(g.cache) }
 
 func (g *gateway) expect(code uint32, request *diam.Message) error {
 	answer, err := g.Ask(request)

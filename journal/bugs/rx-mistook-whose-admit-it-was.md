@@ -10,4 +10,4 @@
 
 **Cost.** An edge that refuses every change delays that release. It also fails a call's first update at another gateway, unless the peer marks that as an update.
 
-**Tests.** `TestAFailedAdmitIsNotUndoneOnceAnotherGatewayHasGrantedIt`, `TestASecondFailedAdmitDoesNotHideTheFirst`.
+**Tests.** `TestAFailedAdmitIsNotUndoneOnceAnotherGatewayHasGrantedIt`, `TestASecondFailedAdmitDoesNotHideTheFirst`, `TestUnderFaultsAPeerHasWhatItWasGrantedAndNothingOnceItHasEnded`.

@@ -69,10 +69,10 @@ func (c *checkup) judge(ctx context.Context) (why cause, again time.Duration) {
 
 // undoStray releases what the peer was refused, unless another gateway grants it first.
 func (c *checkup) undoStray(ctx context.Context) (again time.Duration) {
-	if o := c.known.edge.applyUntil(ctx, time.Time{}, c.call.key.markAndRelease(c.found.held[up].GetRevision())); !o.ok() {
+	if o := c.known.edge.applyUntil(ctx, time.Time{}, c.call.key.markAndRelease(undone, c.found.held[up].GetRevision())); !o.ok() {
 		return retryDebts
 	}
-	c.table.locked(func() { c.table.end(c.call, debts{abort: c.newAbort(unconfirmed)}) }) // The release's event may have ended it already.
+	c.table.locked(func() { c.abort(c.call, unconfirmed) })
 	return 0
 }
 

@@ -124,8 +124,8 @@ type fakeEdge struct {
 	maxTTL   time.Duration
 	horizon  time.Duration // If set, it may promise no more.
 	draining bool
-	revision uint64    // This is the last that it gave out.
-	tail     [2]uint64 // It has lost those after the first, up to the second.
+	revision uint64      // This is the last that it gave out.
+	tails    [][2]uint64 // It has lost those after the first of each pair, up to the second.
 	book     map[string]fakeEntry
 	events   []*v1.Event
 	changed  chan struct{}
@@ -178,6 +178,9 @@ func (e *fakeEdge) expiry(ttl time.Duration) *timestamppb.Timestamp {
 	return timestamppb.New(time.Now().Add(ttl - e.behind))
 }
 
+// lives is where the bits of a revision begin that tell two reservations of one id apart.
+const lives = 1 << 40
+
 func (e *fakeEdge) nextRevision() uint64 {
 	e.revision++
 	return e.revision
@@ -188,7 +191,11 @@ func (e *fakeEdge) backUp() (restore func()) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	book, revision := maps.Clone(e.book), e.revision
-	return func() { e.do(func() { e.book, e.tail, e.fault = book, [2]uint64{revision, e.revision}, fenced }) }
+	return func() {
+		e.do(func() {
+			e.book, e.tails, e.fault = maps.Clone(book), append(e.tails, [2]uint64{revision, e.revision}), fenced
+		})
+	}
 }
 
 func (e *fakeEdge) used(path string) (kbps int) {
@@ -260,7 +267,7 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 	switch named := o.GetExtend().GetRevision(); {
 	case max(reserve.GetTtl().AsDuration(), o.GetExtend().GetTtl().AsDuration()) > e.maxTTL:
 		return failure(codes.InvalidArgument)
-	case e.tail[0] < named && named <= e.tail[1]:
+	case slices.ContainsFunc(e.tails, func(tail [2]uint64) bool { return tail[0] < named%lives && named%lives <= tail[1] }):
 		return failure(codes.DataLoss)
 	case e.fault == overdrawn && live && o.GetGet() == nil && o.GetRelease() == nil && reserve == nil,
 		e.fault == renewing && modify != nil && modify.GetGroup() != entry.GetGroup():
@@ -285,7 +292,7 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 	case reserve != nil:
 		kind, entry = v1.Kind_KIND_ADMITTED, fakeEntry{&v1.Reservation{
 			Id: id, Path: reserve.Path, Links: []string{"core"}, Kbps: reserve.Kbps, Group: reserve.Group, Class: reserve.Class, Owner: reserve.Owner,
-			Revision: e.nextRevision(), ExpiresAt: e.expiry(reserve.Ttl.AsDuration()),
+			Revision: e.nextRevision() * (lives + 1), ExpiresAt: e.expiry(reserve.Ttl.AsDuration()),
 		}, reserve}
 	case !live && e.fault == fenced:
 		return failure(codes.DataLoss)
@@ -296,7 +303,7 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 	case modify.GetRevision() != 0 && modify.Revision != entry.Revision:
 		return failure(codes.Aborted)
 	case modify != nil:
-		entry.Kbps, entry.Group, entry.Revision = cmp.Or(modify.GetKbps(), entry.Kbps), *modify.Group, e.nextRevision()
+		entry.Kbps, entry.Group, entry.Revision = cmp.Or(modify.GetKbps(), entry.Kbps), *modify.Group, entry.Revision/lives*lives+e.nextRevision()
 	case time.Until(entry.ExpiresAt.AsTime())+e.behind > o.GetExtend().GetTtl().AsDuration():
 		return &v1.Result{Result: &v1.Result_Admitted{Admitted: entry.Reservation}}
 	case e.fault == giving:

@@ -219,7 +219,7 @@ func (s *Server) noteLive(call *session, d direction, r *v1.Reservation, kind v1
 	switch {
 	case kind == listed && call.ended: // The edge may have lost the release with its disk.
 		call.owed.release = call.owed.release || call.owed.abort == nil
-	case kind == listed && d == up && s.table.graves.has(graveName(call.key, r.Revision)):
+	case kind == listed && d == up && s.table.graves.cover(call.key, r.Revision):
 		s.table.end(call, debts{release: true})
 	case kind == v1.Kind_KIND_STRANDED, len(call.doubts) > 0, len(call.strays) > 0:
 		call.suspect(0)

@@ -20,9 +20,13 @@ type grave struct {
 	Expires int64 // It is in seconds of Unix time.
 }
 
-// graveName differs for a later session with the same Session-Id.
+// graveName differs for a later session with the same Session-Id. The revision is zero for one that was terminated unseen.
 func graveName(k key, revision uint64) uint64 {
 	return xxh3.HashStringSeed(string(k), call.Revision(revision).Life())
+}
+
+func (g *graves) cover(k key, revision uint64) bool {
+	return g.has(graveName(k, revision)) || g.has(graveName(k, 0))
 }
 
 func (g *graves) has(name uint64) bool {

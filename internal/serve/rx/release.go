@@ -34,7 +34,10 @@ func (s *Server) terminate(ctx context.Context, call *session) *result {
 func (s *Server) release(ctx context.Context, lastTry time.Time, e *edge, call *session) (o outcome) {
 	plain := s.table.stateOf(call).granted
 	if !plain {
-		o = e.applyUntil(ctx, lastTry, call.key.markAndRelease(0))
+		o = e.applyUntil(ctx, lastTry, call.key.markAndRelease(over, 0))
+		if o.rejection != nil && lastTry.IsZero() { // An edge that has just started takes a moment to check in.
+			o = e.apply(ctx, call.key.markAndRelease(over, 0))
+		}
 		plain = !o.ok() && (o.culprit >= 0 || !o.unsure)
 	}
 	if plain {
@@ -47,19 +50,23 @@ func (s *Server) release(ctx context.Context, lastTry time.Time, e *edge, call *
 }
 
 // markAndRelease takes effect only at one revision of the reservation upward, or with zero at any.
-func (k key) markAndRelease(revision uint64) []*v1.Operation {
-	mark := &v1.ModifyRequest{Id: k.id(up), Group: new(endedGroup()), Revision: revision, Wait: noWait}
+func (k key) markAndRelease(why ending, revision uint64) []*v1.Operation {
+	mark := &v1.ModifyRequest{Id: k.id(up), Group: new(why.group()), Revision: revision, Wait: noWait}
 	return append([]*v1.Operation{{Call: &v1.Operation_Modify{Modify: mark}}}, both(k.release)...)
 }
 
 // noteRelease tells a gateway's release from somebody else's. It needs the table's lock.
 func (s *Server) noteRelease(call *session, d direction, event *v1.Event) {
+	r, was := event.Reservation, call.legs[d]
 	call.legs[d].live = false
 	switch at := event.At.AsTime(); {
 	case call.ended:
-	case isEndedGroup(event.Reservation.GetGroup()):
+	case over.marks(r.GetGroup()):
 		s.table.end(call, debts{})
-	case call.granted: // Any other gateway would have marked it.
+	case undone.marks(r.GetGroup()):
+		s.noteUndoing(call, r)
+	case was == leg{} && !call.holds(): // This is the rest of one that was undone, or one that was never seen.
+	case call.granted && r.GetRevision() == was.Revision: // Any other gateway would have marked it.
 		s.abort(call, released)
 	case call.holds():
 		call.halved = at
@@ -68,5 +75,17 @@ func (s *Server) noteRelease(call *session, d direction, event *v1.Event) {
 		s.table.end(call, debts{})
 	default:
 		s.abort(call, released)
+	}
+}
+
+// noteUndoing leaves the session open to another attempt, unless the refused admit has stood in the place of a call that the edge lost.
+func (s *Server) noteUndoing(call *session, r *v1.Reservation) {
+	switch seen := call.legs[up]; {
+	case call.granted, len(call.doubts) > 0, seen.Revision != 0 && !seen.isOf(r):
+		s.abort(call, lost)
+	case len(call.strays) > 0:
+		s.abort(call, unconfirmed)
+	default:
+		call.legs = [directions]leg{}
 	}
 }

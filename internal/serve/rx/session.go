@@ -128,9 +128,9 @@ func (s *state) ends() time.Time {
 	return s.expires
 }
 
-// grave is zero unless the session was reserved, and its peer knows that it has ended.
+// grave is zero unless the session may have been reserved, and its peer knows that it has ended.
 func (s *session) grave() grave {
-	if !s.ended || s.owed.abort != nil || s.legs[up].Revision == 0 {
+	if !s.ended || s.owed.abort != nil || s.expires.IsZero() {
 		return grave{}
 	}
 	return grave{graveName(s.key, s.legs[up].Revision), s.expires.Unix()}

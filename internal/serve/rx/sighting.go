@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
 )
 
 // This file finds out whether an edge has lost a change that the gateway has seen, even if later changes have covered the loss up.
@@ -30,6 +31,11 @@ func sightingOf(d direction, r *v1.Reservation) sighting {
 	return sighting{d, r.GetRevision(), xxh3.HashString(media), stampIn(r.GetGroup()).last()}
 }
 
+// isOf reports whether a reservation is the one that was seen, and not a later one with its id.
+func (s sighting) isOf(r *v1.Reservation) bool {
+	return call.Revision(s.Revision).SameLife(call.Revision(r.GetRevision()))
+}
+
 // read gets a session's reservations. They count as gone if they lack a change that was known before the question.
 func (e *edge) read(ctx context.Context, lastTry time.Time, k key, known state) outcome {
 	o := e.applyUntil(ctx, lastTry, both(k.get))
@@ -40,7 +46,7 @@ func (e *edge) read(ctx context.Context, lastTry time.Time, k key, known state) 
 		r := o.held[seen.Direction]
 		switch {
 		case seen.Revision == 0, seen.Revision == r.GetRevision():
-		case seen.Revision > r.GetRevision():
+		case !seen.isOf(r), seen.Revision > r.GetRevision():
 			return changeLost
 		case seen.Media == sightingOf(seen.Direction, r).Media, slices.Contains(stampIn(r.GetGroup()).applied, seen.Request):
 		default:

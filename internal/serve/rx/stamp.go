@@ -21,10 +21,19 @@ const (
 	tagLength, wordLength = 8, 6
 	shortestStamp         = len(stampPrefix) + tagLength + wordLength
 	digestsKept           = 4
-
-	// endMark stands in for all but the tag, in the step in which a gateway releases a session.
-	endMark = "!"
 )
+
+// ending says why a gateway releases a session. In that step, it stands in for all of the group's name but the tag.
+type ending string
+
+const (
+	over   ending = "!over"   // Its peer knows that it has ended.
+	undone ending = "!undone" // Its peer was refused, and may ask again.
+)
+
+func (e ending) group() string { return stampPrefix + string(newTag()) + string(e) }
+
+func (e ending) marks(group string) bool { return strings.HasSuffix(group, string(e)) }
 
 // tag is random and new with each change. The members of a group share their bandwidth, and a peer chooses all else.
 type tag string
@@ -48,12 +57,6 @@ type stamp struct {
 
 func newTag() tag {
 	return tag(base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(nil, rand.Uint64()))[:tagLength])
-}
-
-func endedGroup() string { return stampPrefix + string(newTag()) + endMark }
-
-func isEndedGroup(group string) bool {
-	return strings.HasPrefix(group, stampPrefix) && strings.HasSuffix(group, endMark)
 }
 
 func (s stamp) last() digest {

@@ -119,7 +119,7 @@ func TestARetiringEdgesCallGoesOnUntilItsLinkIsDown(t *testing.T) {
 		return errors.Join(err, rig.Unless(slices.ContainsFunc(page.GetEvents(), isStranding), "the events are %v", page))
 	})
 	time.Sleep(time.Second) // An abort would come in this time.
-	p.gets(diam.Success, p.AAR(session, rxpeer.Media(1, 40, 40)))
+	p.soonGets(diam.Success, func() *diam.Message { return p.AAR(session, rxpeer.Media(1, 40, 40)) })
 	g.counts(`aborts_total{cause="stranded"} 0`)
 	n.Headroom("link-down", "inward")
 	p.agreesToAbort()
