@@ -152,3 +152,28 @@ func TestACutLeavesOneGapInACopy(t *testing.T) {
 		t.Errorf("the copy has %d gaps, and ends at frame %d of %d", gaps, has.Pos, frames)
 	}
 }
+
+func TestAnOvertakenRefusalCostsNoRefill(t *testing.T) {
+	for name, wentBack := range map[string]bool{"it was overtaken": false, "the backup has lost power": true} {
+		line := &heldLine{}
+		s, end := shipperTo(line, 0)
+		answer := func(has unit.Position, refused bool) {
+			m := &wire.Receipt{Attempt: line.ships[len(line.ships)-1].Attempt, Has: end, Whole: true, Refused: refused}
+			m.Has.Pos = has
+			s.Receive(1, 0, m)
+			end.Pos++
+			s.Append(wire.Part{End: end, Frame: disk.Frame{Data: make([]byte, shipBytes), Base: end.Pos == 1, Trim: end.Pos == 1}})
+			s.Flush(1)
+		}
+		s.Flush(1)
+		for has := range unit.Position(4) {
+			answer(has, false)
+		}
+		if answer(2, true); wentBack {
+			answer(2, true)
+		}
+		if s.NeedsBase(1) != wentBack {
+			t.Errorf("%s: the log is to be restated: %v", name, !wentBack)
+		}
+	}
+}

@@ -187,7 +187,7 @@ func (k *Keeper) store(now unit.Mono, owner unit.NodeID, m *wire.Ship) {
 	k.raiseSeal(c, m.Number)
 	superseded := m.Number < c.seal
 	mustWait := len(m.Parts) > 0 && k.full(c) || m.Gap && c.turning()
-	refused := superseded || mustWait || m.Prev != c.front.end
+	refused := superseded || mustWait || m.Prev != c.front.end || k.wouldRisk(c, m)
 	if !superseded {
 		c.noteOwner(now, m)
 		c.sentTo = slices.MaxFunc([]unit.Mark{c.sentTo, m.Prev}, unit.Mark.Compare)
@@ -227,11 +227,24 @@ func (c *stored) passedBack() bool {
 }
 
 // turning reports whether both slots are needed: one for the latest whole copy, and one for the latest that would outlast a power loss.
-func (c *stored) turning() bool { return c.front.whole && !c.front.synced.whole && !c.back.empty() }
+func (c *stored) turning() bool {
+	switch c.wholeCopy() {
+	case c.front:
+		return !c.back.empty() && !c.front.replaces(c.back)
+	case c.back:
+		return c.front.whole && !c.back.replaces(c.front)
+	}
+	return false
+}
 
-// beginAgain puts an empty slot in front, and keeps the one that has a whole copy, or else may have one.
+// replaces reports whether a slot has synced a whole copy, and as much of that as the other has whole.
+func (s *slot) replaces(other *slot) bool {
+	return s.synced.whole && (!other.whole || s.synced.end.Compare(other.end) >= 0)
+}
+
+// beginAgain puts an empty slot in front, and keeps the one that has the latest whole copy, or else may have one.
 func (k *Keeper) beginAgain(c *stored) {
-	if c.front.whole || c.front.unread && !c.back.whole {
+	if c.wholeCopy() == c.front || c.front.unread && !c.back.whole {
 		c.turn()
 	}
 	k.erase(c, c.front)

@@ -240,3 +240,48 @@ func TestAnUnreadableCopyOutlastsARefillThatHasNotCaughtUp(t *testing.T) {
 	f.unreadable = false
 	w.expectRestored(w.end)
 }
+
+func TestARefillThatIsMeantForAnotherMachineGoesOverNoUnreadableCopy(t *testing.T) {
+	w := backedUp(t, first)
+	h := w.hosts[first]
+	h.keeper.plan.Features = plan.RepairFeatures
+	unread := map[disk.LogID]disk.Contents{}
+	for _, log := range Logs(owner) {
+		unread[log] = disk.Contents{Damaged: true, Unread: true}
+	}
+	for _, overwrite := range []bool{false, true} {
+		k, err := NewKeeper(first, h.keeper.plan, h.keeper.env, unread)
+		if err != nil {
+			t.Fatal(err)
+		}
+		base := wire.Part{End: w.end, Frame: disk.Frame{Base: true, Data: w.dataAt(w.end)}}
+		k.Receive(0, owner, &wire.Ship{Number: w.end.Number, Gap: true, Parts: []wire.Part{base}, Overwrite: overwrite})
+		if written := k.open(owner).unsavedBytes() > 0; written != overwrite {
+			t.Errorf("the edge allows it (%t), and a log is written over (%t)", overwrite, written)
+		}
+	}
+}
+
+func TestARefillGoesOverTheLesserOfTwoWholeCopies(t *testing.T) {
+	for name, caughtUp := range map[string]bool{"behind": false, "caught up, but not synced": true} {
+		t.Run(name, func(t *testing.T) {
+			w := backedUp(t, first)
+			h, early := w.hosts[first], w.end
+			w.append(disk.Frame{})
+			w.run(2 * time.Second)
+			best := h.keeper.open(owner).front.log
+			ship := func(gap bool, end unit.Mark, f disk.Frame) {
+				f.Data = w.dataAt(end)
+				h.keeper.Receive(0, owner, &wire.Ship{Number: early.Number, Prev: h.keeper.open(owner).front.end, Gap: gap, Parts: []wire.Part{{End: end, Frame: f}}})
+			}
+			ship(true, early, disk.Frame{Base: true, Trim: true})
+			if h.sync(h.keeper.open(owner).front.log); caughtUp {
+				ship(false, w.end, disk.Frame{})
+			}
+			ship(true, w.end, disk.Frame{Base: true})
+			if h.sync(best); h.durable() != w.end {
+				t.Errorf("a power loss would leave %+v, and not %+v", h.durable(), w.end)
+			}
+		})
+	}
+}

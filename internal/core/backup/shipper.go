@@ -155,11 +155,18 @@ func (s *Shipper) hearReceipt(now unit.Mono, from unit.NodeID, r *wire.Receipt) 
 	if t == nil || r.Attempt != (wire.Attempt{Run: s.head.Run, N: t.attempt}) || r.Seal > s.head.Number {
 		return
 	}
+	if !t.stale && t.heard && r.Has.Compare(t.has) < 0 { // It may only have been overtaken, and the tail has dropped what would follow it.
+		s.Retry(from)
+		return
+	}
 	if t.askedAt != unit.Never {
 		t.trip = max(now.Sub(t.askedAt), t.trip/2, 1)
 	}
 	if t.has == t.synced.end || r.Synced != t.synced.end {
 		t.savingSince = now
+	}
+	if r.Has == t.has && r.Synced.Compare(t.synced.end) < 0 { // If it was only overtaken, no other is on its way.
+		t.askAt = min(t.askAt, now.Add(firstProbe))
 	}
 	unconfirmed := s.unconfirmed(t)
 	t.has, t.synced, t.full, t.stale = r.Has, extent{end: r.Synced, whole: r.SyncedWhole && !r.Unreadable}, r.Full, false
@@ -342,7 +349,7 @@ func (s *Shipper) bestBase() (base unit.Position, trimmed bool) {
 func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool) {
 	s.env.Send(t.node, &wire.Ship{
 		Attempt: wire.Attempt{Run: s.head.Run, N: t.attempt}, Prev: t.sent, Parts: parts, SentAt: now, Gap: t.gap, Confirm: confirm, Sync: s.finished,
-		Number: s.head.Number, Fed: t.heard && !s.finished, Called: now < t.calledUntil,
+		Number: s.head.Number, Fed: t.heard && !s.finished, Called: now < t.calledUntil, Overwrite: s.overwrites(t),
 	})
 	for _, p := range parts {
 		t.sent, t.gap, t.partial = p.End, false, t.partial && !p.Frame.Trim

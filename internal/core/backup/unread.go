@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 // This file keeps a slot that the disk failed to read at the start. Nobody knows what it holds, so to a start
@@ -61,4 +63,13 @@ func (s *Shipper) noteUnreadable(t *target, unreadable bool) {
 func (s *Shipper) mayRisk(t *target) bool {
 	readable := func(t *target) bool { return t.unreadable == nil }
 	return readable(t) || s.covered(*t.unreadable) || t == s.targets[0] && !slices.ContainsFunc(s.targets, readable)
+}
+
+func (s *Shipper) overwrites(t *target) bool {
+	return t.unreadable != nil && s.plan.Allows(plan.RepairFeatures)
+}
+
+// wouldRisk reports whether a refill would go over a log that cannot be read, unknown to its edge. It may be meant for another machine of this node.
+func (k *Keeper) wouldRisk(c *stored, m *wire.Ship) bool {
+	return c.front.unread && c.back.unread && len(m.Parts) > 0 && !m.Overwrite && k.plan.Allows(plan.RepairFeatures)
 }

@@ -21,6 +21,8 @@ type Ship struct {
 	Called  bool           `pb:"10"` // The edge has just heard that the backup is Leaving.
 
 	Commits []Commit `pb:"11"` // The edge has witnessed these since its last Ship, and the backup's node bears witness to them too.
+
+	Overwrite bool `pb:"12" since:"7"` // The edge knows that the backup can read neither of its logs, and does without what they hold.
 }
 
 // Attempt lets an edge tell answers to its current stream from older ones.

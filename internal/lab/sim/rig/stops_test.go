@@ -3,6 +3,7 @@ package rig_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 	"headroom/internal/core/edge"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
@@ -494,3 +497,25 @@ func TestAnOlderDiskIsNoticedAfterACutShortClose(t *testing.T) {
 
 // A close is shipped without its disk only once that counts as stalled.
 const beforeStall, afterStall = 200 * time.Millisecond, 5 * time.Second
+
+func TestAnOvertakenReceiptDoesNotHoldUpAStop(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge, ended, overtaken := s.bystander(), false, map[unit.NodeID]bool{}
+		s.viewers(edge, 1)
+		s.Run(3 * time.Second)
+		m := s.Machines[edge]
+		s.Net.Blocked = func(from, to unit.NodeID, sent wire.Message) bool {
+			r, ok := sent.(*wire.Receipt)
+			if ok && to == edge && !ended && r.Synced == s.Check.View(m).Written && s.Check.View(m).Stage == view.Closed {
+				earlier := *r
+				earlier.Synced.Pos, overtaken[from] = r.Synced.Pos-1, true
+				s.After(10*time.Millisecond, func() { m.Do(func() { s.Node(edge).Receive(from, &earlier) }) })
+			}
+			return to == edge && slices.ContainsFunc(wire.Parts(sent), is[*wire.Standing]) // It then waits a second for its stewards.
+		}
+		m.Stop(func() { ended = true })
+		if s.within(2*time.Second, "it has stopped", func() bool { return ended }); len(overtaken) < 2 {
+			s.fatalf("only the receipts of %v were overtaken", overtaken)
+		}
+	})
+}
