@@ -28,6 +28,7 @@ func (d *draft) assignNeighbours() {
 	for id := range nodes {
 		nodes[id].Backups = keep(nodes[id].Backups, func(b unit.NodeID) bool { return isActive(b) && !nodes[id].StewardMachine })
 	}
+	d.dropIdleBackups(active)
 	d.complete(active, backupsOf, 0, func(n *plan.Node) *[]unit.NodeID { return &n.Backups })
 	d.moveBackupsOut(active)
 	d.noteFormerBackups()
@@ -51,6 +52,18 @@ func (d *draft) assignNeighbours() {
 		n.Peers = list
 	}
 	d.complete(active, func(*plan.Node) int { return peers }, peers/2, func(n *plan.Node) *[]unit.NodeID { return &n.Peers })
+}
+
+// dropIdleBackups makes room for a backup that runs, where a running node has none and could have.
+func (d *draft) dropIdleBackups(active []unit.NodeID) {
+	running := keep(active, d.runs)
+	for i := range d.next.Nodes {
+		n, self := &d.next.Nodes[i], unit.NodeID(i)
+		another := slices.ContainsFunc(running, func(id unit.NodeID) bool { return id != self })
+		if another && d.runs(self) && len(n.Backups) == Backups && !slices.ContainsFunc(n.Backups, d.runs) {
+			n.Backups = slices.Clip(n.Backups[:Backups-1])
+		}
+	}
 }
 
 // backupsOf is how many backups a node should have. A steward machine has no log to copy.
@@ -78,8 +91,8 @@ func (d *draft) regionNumbers() []int {
 	return region
 }
 
-// moveBackupsOut replaces backups in a node's own region, which it was given when there was no other. A former backup
-// gets no new records, so the node keeps one that runs. The second then moves at a later change.
+// moveBackupsOut replaces backups in a node's own region, which it was given when there was no other. The node
+// keeps one that runs. The second then moves at a later change.
 func (d *draft) moveBackupsOut(active []unit.NodeID) {
 	nodes := d.next.Nodes
 	chosen := make([]int, len(nodes))
@@ -158,7 +171,9 @@ func (d *draft) complete(active []unit.NodeID, size func(*plan.Node) int, fromOw
 				misplaced := (region[id] == region[self]) != wantInside
 				repeated := slices.ContainsFunc(*list, func(other unit.NodeID) bool { return region[other] == region[id] })
 				stranger, chosen := mutual && !slices.Contains(known, id), len(choosers[id])
-				return cost{ties: ties{one(chosen >= mostChosen), one(d.isSilent(id)), one(unserved && !d.runs(id)),
+				// Nodes that do not run may have taken every place on those that do. One that runs then takes a further place.
+				exposed := unserved && d.runs(self) && !d.runs(id)
+				return cost{ties: ties{2*one(exposed) + one(chosen >= mostChosen), one(d.isSilent(id)), one(unserved && !d.runs(id)),
 					one(misplaced), one(repeated), one(stranger), one(stranger && hasChosen(id)), chosen}}
 			})
 			if found {

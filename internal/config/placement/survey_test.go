@@ -52,6 +52,18 @@ func TestEachEdgeOfABatchHasABackupThatRuns(t *testing.T) {
 	}
 }
 
+func TestARunningEdgeKeepsARunningBackupBesideManyThatAreNotInstalled(t *testing.T) {
+	p := change(t, change(t, placement.Found(regions(5), "c"), regions(5, 5, 5, 5)), regions(5, 10, 10, 10))
+	survey := placement.Survey{Silent: p.Unretired()[5:]}
+	for gone := range unit.NodeID(5) {
+		for _, n := range must(survey.Drain(p, gone, 2))(t).Nodes[:5] {
+			if !among(n.Backups, 0, 4) {
+				t.Errorf("without node %d, %s has only the backups %v", gone, n.Name, n.Backups)
+			}
+		}
+	}
+}
+
 func TestSilentNodesAreGivenNoWork(t *testing.T) {
 	survey := placement.Survey{Silent: []unit.NodeID{5, 6, 7, 8, 9}}
 	net := regions(5, 5)

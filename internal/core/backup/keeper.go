@@ -42,12 +42,12 @@ type Keeper struct {
 // again in the other slot, so the last whole copy stays meanwhile, and an abandoned attempt takes no room.
 type stored struct {
 	front, back *slot // The stream goes into the front one.
-	seal        unit.RunNumber
-	fed         bool          // This process has put frames of the stream into the front slot.
-	sentTo      unit.Mark     // The edge has said that it sent so much, which a slot that cannot be read may have.
-	owed        *wire.Attempt // This stream waits to hear that all of it is synced.
-	runsUntil   unit.Mono     // Its edge counts as running, and needing nothing of this, until then.
-	called      bool          // Its edge has been asked whether it still runs.
+	sealing
+	fed       bool          // This process has put frames of the stream into the front slot.
+	sentTo    unit.Mark     // The edge has said that it sent so much, which a slot that cannot be read may have.
+	owed      *wire.Attempt // This stream waits to hear that all of it is synced.
+	runsUntil unit.Mono     // Its edge counts as running, and needing nothing of this, until then.
+	called    bool          // Its edge has been asked whether it still runs.
 }
 
 // NewKeeper returns a keeper of the backup logs found on disk.
@@ -94,6 +94,7 @@ func (c *stored) slot(log disk.LogID) *slot {
 // recall takes what an earlier process left in a slot.
 func (c *stored) recall(s *slot, h header) {
 	s.extent, s.synced, c.seal = h.extent(), h.extent(), max(c.seal, h.Seal)
+	c.sealWritten, c.sealSynced = max(c.sealWritten, h.Seal), max(c.sealSynced, h.Seal)
 	if !c.fed && c.back.end.Compare(c.front.end) > 0 {
 		c.turn()
 	}
@@ -128,13 +129,16 @@ func (k *Keeper) keeps(owner unit.NodeID) bool {
 	return int(owner) < len(k.plan.Nodes) && slices.Contains(k.plan.Nodes[owner].Backups, k.self)
 }
 
+// takes reports whether an edge's frames are stored. A former backup goes on until its edge lets go of the copy.
+func (k *Keeper) takes(owner unit.NodeID) bool { return k.keeps(owner) || k.HasCopy(owner) }
+
 // Receive takes an edge's message about the copy of its own log.
 func (k *Keeper) Receive(now unit.Mono, owner unit.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Ship:
 		k.store(now, owner, m)
 	case *wire.Seal:
-		k.seal(owner, m.Number)
+		k.seal(now, owner, m.Number)
 	case *wire.Fetch:
 		k.lend(now, owner, m)
 	case *wire.Discard:
@@ -149,38 +153,9 @@ func (k *Keeper) Flush(now unit.Mono) unit.Mono {
 	return min(k.offer(now), k.reread(now))
 }
 
-// seal shuts earlier runs out, and says what there is. It does not wait for the disk, which may be full and still
-// have the only copy. If a power loss undoes it, an earlier run can add only what the start has done without.
-func (k *Keeper) seal(owner unit.NodeID, run unit.RunNumber) {
-	m := &wire.Sealed{Number: run, Seal: run}
-	if k.copies[owner] != nil || k.keeps(owner) {
-		c := k.open(owner)
-		k.raiseSeal(c, run)
-		if c.unread() {
-			return
-		}
-		m.Seal = c.seal
-		m.Heard, m.Proof = c.heard()
-		if s := c.wholeCopy(); s != nil {
-			m.Whole = s.end
-		}
-	}
-	k.env.Send(owner, m)
-}
-
-func (k *Keeper) raiseSeal(c *stored, run unit.RunNumber) {
-	if run <= c.seal {
-		return
-	}
-	c.seal = run
-	if !c.front.unread {
-		k.write(c, c.front, c.front.extent, disk.Frame{Prompt: true}, wire.PartProof{})
-	}
-}
-
 // store takes frames from their edge.
 func (k *Keeper) store(now unit.Mono, owner unit.NodeID, m *wire.Ship) {
-	if !k.keeps(owner) {
+	if !k.takes(owner) {
 		return
 	}
 	c := k.open(owner)
@@ -285,16 +260,20 @@ func (k *Keeper) write(c *stored, s *slot, x extent, f disk.Frame, tags wire.Par
 		s.loan = nil
 	}
 	f.Data = header{x.end, x.whole, c.seal, x.ahead, x.proof, tags}.wrap(f.Data)
-	s.extent, s.unsaved, s.unsavedBytes = x, append(s.unsaved, unsavedFrame{x, len(f.Data)}), s.unsavedBytes+len(f.Data)
+	s.extent, s.unsaved, s.unsavedBytes = x, append(s.unsaved, unsavedFrame{x, c.seal, len(f.Data)}), s.unsavedBytes+len(f.Data)
+	c.sealWritten = c.seal
 	k.env.Write(s.log, f)
 }
 
 // Saved notes that frames of a copy are synced.
 func (k *Keeper) Saved(log disk.LogID, frames int) {
 	c := k.copies[unit.NodeID(log.N)]
-	c.slot(log).saved(frames)
+	c.sealSynced = max(c.sealSynced, c.slot(log).saved(frames))
 	if c.fed && c.front.synced.whole && c.passedBack() {
 		k.erase(c, c.back)
+	}
+	if c.asker != 0 && c.sealSynced == c.seal {
+		k.answerSeal(unit.NodeID(log.N), c)
 	}
 	if c.owed != nil && len(c.front.unsaved) == 0 {
 		k.env.Send(unit.NodeID(log.N), k.receipt(c, *c.owed))

@@ -38,7 +38,7 @@ func (s *Shipper) noteLag(now unit.Mono, t *target) {
 func (s *Shipper) Lagging(now unit.Mono) (unsaving, behind []unit.NodeID) {
 	for _, t := range s.targets {
 		switch {
-		case t.lagsAt == 0:
+		case t.lagsAt == 0, t.outgoing:
 		case !t.absent(now) && !t.saving():
 			unsaving = append(unsaving, t.node)
 		case now >= t.lagsAt:

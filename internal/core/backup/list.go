@@ -89,15 +89,14 @@ func (s *Shipper) reviewList(now unit.Mono) {
 		switch {
 		case dropped && s.plan.Retired(l.Node), dropped && l.Stopped && s.covered(l.At):
 			s.roll.strike(l.Node)
-		case dropped && !l.Stopped:
-			s.roll.set(wire.Listing{Node: l.Node, Stopped: true, At: s.head})
 		case dropped:
+		case t.outgoing && s.relieved(now):
+			s.stop(t)
 		case !l.Stopped && t.silent(now) && !t.suspect: // A stop that home cannot hear would gain nothing, and could not be taken back.
 			t.suspect, s.roll.keptBy, s.roll.tellAt = true, nil, now
 		case !l.Stopped && t.silent(now) && s.roll.agreed(s.homeGroup()):
 			s.env.Note("a backup is silent, and is sent nothing until it answers", "backup", l.Node)
-			s.roll.set(wire.Listing{Node: l.Node, Stopped: true, At: s.head})
-			t.heard, t.next = false, 0
+			s.stop(t)
 		case l.Stopped && t.heard:
 			s.roll.set(wire.Listing{Node: l.Node})
 		}
@@ -107,6 +106,17 @@ func (s *Shipper) reviewList(now unit.Mono) {
 			s.roll.set(wire.Listing{Node: t.node})
 		}
 	}
+}
+
+// relieved reports whether the edge can do without its outgoing backups: one of the plan's keeps up, or it is to have none.
+func (s *Shipper) relieved(now unit.Mono) bool {
+	return len(s.Backups()) == 0 || slices.ContainsFunc(s.targets, func(t *target) bool { return !t.outgoing && s.caughtUp(now, t) })
+}
+
+func (s *Shipper) stop(t *target) {
+	s.roll.set(wire.Listing{Node: t.node, Stopped: true, At: s.head})
+	t.heard, t.next = false, 0
+	s.SetPlan(s.plan)
 }
 
 func (t *target) silent(now unit.Mono) bool {
@@ -119,7 +129,7 @@ func (s *Shipper) covered(m unit.Mark) bool {
 }
 
 func (s *Shipper) covers(t *target, m unit.Mark) bool {
-	return s.holds(t, 0) && !t.absent(s.now) && t.synced.end.Compare(m) >= 0
+	return !t.outgoing && s.holds(t, 0) && !t.absent(s.now) && t.synced.end.Compare(m) >= 0
 }
 
 // tellHome sends the wanted list until home has it, and returns when to do so again. A refounded home needs it anew.

@@ -93,13 +93,13 @@ func TestAPauseOfTheEdgeStopsNoBackup(t *testing.T) {
 	}
 }
 
-func TestADroppedBackupStaysListedAndKeepsItsCopyUntilAnotherHasAsMuch(t *testing.T) {
+func TestADroppedBackupStaysListedAndIsFedUntilAnotherHasAsMuch(t *testing.T) {
 	w := backedUp(t, first, second)
-	had := w.end
 	w.hosts[third].stalled = true
 	w.setPlan(planWith(third))
 	w.run(time.Second)
 	w.restate(2)
+	had := w.end
 	if w.run(time.Minute); len(w.listed()) != 3 || w.hosts[first].durable() != had || w.hosts[second].durable() != had {
 		t.Fatalf("home lists %+v", w.listed())
 	}

@@ -44,7 +44,7 @@ func (k *Keeper) lend(now unit.Mono, owner unit.NodeID, m *wire.Fetch) {
 		s = c.wholeCopy()
 	}
 	if s == nil || s.end != m.Copy {
-		k.seal(owner, m.Number)
+		k.seal(now, owner, m.Number)
 		return
 	}
 	if s.loan != nil {

@@ -21,7 +21,7 @@ func (s *stored) noteOwner(now unit.Mono, m *wire.Ship) {
 func (k *Keeper) Leave() {
 	for _, owner := range k.owners() {
 		if s := k.copies[owner]; s.runsUntil != 0 { // Even after a long silence, old shipments may be on their way.
-			s.runsUntil, s.called = 0, k.keeps(owner)
+			s.runsUntil, s.called = 0, k.takes(owner)
 			r := k.receipt(s, wire.Attempt{})
 			r.Leaving = true
 			k.env.Send(owner, r)

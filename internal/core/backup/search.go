@@ -31,7 +31,8 @@ type Search struct {
 type source struct {
 	wire.Listing
 	said    *wire.Sealed // It is nil until the backup has answered.
-	stuck   bool         // It has left a fetch unanswered, and said nothing since.
+	saidAt  unit.Mono
+	stuck   bool // It has left a fetch unanswered, and said nothing since.
 	givenUp bool
 }
 
@@ -69,7 +70,7 @@ func (s *Search) Receive(now unit.Mono, from unit.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Sealed:
 		if b := s.source(from); b != nil && m.Number == s.run && m.Seal == s.run {
-			b.said = m
+			b.said, b.saidAt = m, now
 		}
 	case *wire.Chunk:
 		if s.fetch != nil && s.fetch.From == from {
@@ -86,7 +87,7 @@ func (s *Search) Flush(now unit.Mono) unit.Mono {
 	if now >= s.sealAt {
 		s.sealAt, s.probe = now.Add(s.probe), min(2*s.probe, confirmPeriod)
 		for _, b := range s.sources {
-			if b.said == nil && s.counts(b) {
+			if (b.said == nil || b.said.Unsynced) && s.counts(b) {
 				s.env.Send(b.Node, &wire.Seal{Number: s.run})
 			}
 		}
@@ -162,7 +163,8 @@ func (s *Search) aim() {
 // Awaited lists the silent backups without which Choose cannot finish.
 func (s *Search) Awaited() (nodes []unit.NodeID) {
 	for _, b := range s.sources {
-		mayHaveMore := b.said == nil && (!b.Stopped || b.At.Compare(s.best) > 0)
+		unknown := b.said == nil || b.said.Unsynced && s.now.Sub(b.saidAt) > unsyncedFor
+		mayHaveMore := unknown && (!b.Stopped || b.At.Compare(s.best) > 0)
 		if s.choosing && s.counts(b) && (mayHaveMore || s.withholds(b)) {
 			nodes = append(nodes, b.Node)
 		}

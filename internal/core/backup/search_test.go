@@ -127,3 +127,37 @@ func TestWhatAStalledDiskShippedRanksAndIsNoEvidenceAgainstIt(t *testing.T) {
 		t.Errorf("the backup has heard %+v, and the disk synced %+v", heard, synced)
 	}
 }
+
+func TestASealIsSyncedBeforeItIsAnswered(t *testing.T) {
+	w := backedUp(t, first)
+	w.hosts[first].stalled = true
+	w.takeNumber()
+	if w.run(sealPatience); w.search.source(first).said != nil {
+		t.Fatal("the backup has not waited for its disk")
+	}
+	w.hosts[first].stalled = false
+	if w.step(); w.search.source(first).said == nil {
+		t.Error("the backup does not answer once it has synced")
+	}
+}
+
+func TestAStartTakesWhatABackupGotAfterItForgotItsSeal(t *testing.T) {
+	w := backedUp(t, first, second)
+	w.plan.Features = plan.RepairFeatures
+	h, sealedAt := w.hosts[first], w.end
+	h.stalled, w.dark[second] = true, true
+	w.takeNumber()
+	w.expectAwaited(second)
+
+	w.dark[first], h.stalled = true, false
+	h.start()
+	w.end.Pos++
+	late := wire.Part{End: w.end, Frame: disk.Frame{Data: w.dataAt(w.end)}}
+	h.keeper.Receive(w.now, owner, &wire.Ship{Number: w.end.Number, Prev: sealedAt, Parts: []wire.Part{late}})
+	w.run(5 * time.Second)
+
+	w.dark[second] = false
+	w.expectAwaited(first)
+	w.dark[first] = false
+	w.expectRestored(w.end)
+}

@@ -42,7 +42,7 @@ type Shipper struct {
 	head    unit.Mark // No backup has been sent anything past this.
 	roll    roll
 	tagging tagging
-	targets []*target // These are the plan's backups. Each is asked where its copy ends, but only a cleared one is sent frames.
+	targets []*target // These are the plan's backups, and then the outgoing ones. Each is asked where its copy ends, but only a cleared one is sent frames.
 
 	tail    []wire.Part // These are the log's last frames, with no gap.
 	offsets []int       // Each frame of the tail had this many bytes appended before it.
@@ -66,6 +66,7 @@ type Events interface {
 // target is the stream to one backup.
 type target struct {
 	node        unit.NodeID
+	outgoing    bool // The plan has dropped it, and no backup has taken its place yet.
 	attempt     uint32
 	heard       bool // The backup has answered this run, and has not been stopped since.
 	stale       bool // What it has said may no longer hold, and it has been asked again.
@@ -109,14 +110,17 @@ func (s *Shipper) Begin(head unit.Mark, l List) {
 	s.SetPlan(s.plan)
 }
 
-// SetPlan changes the backups, leaving streams to those that stay as they are.
+// SetPlan changes the backups, and leaves every stream as it is. Only reviewList ends one.
 func (s *Shipper) SetPlan(p *plan.Plan) {
 	if s.plan = p; !s.begun {
 		return
 	}
+	planned := s.Backups()
+	outgoing := slices.DeleteFunc(notStopped(s.roll.Wanted.Backups), func(node unit.NodeID) bool { return slices.Contains(planned, node) || p.Retired(node) })
 	var targets []*target
-	for _, node := range s.Backups() {
-		targets = append(targets, cmp.Or(s.target(node), &target{node: node, probe: firstProbe, askedAt: unit.Never}))
+	for i, node := range slices.Concat(planned, outgoing) {
+		t := cmp.Or(s.target(node), &target{node: node, probe: firstProbe, askedAt: unit.Never})
+		t.outgoing, targets = i >= len(planned), append(targets, t)
 	}
 	s.targets = targets
 }
@@ -193,6 +197,13 @@ func (s *Shipper) Retry(node unit.NodeID) {
 		if t.heard {
 			t.attempt++
 		}
+	}
+}
+
+// RetryAll is Retry for every backup.
+func (s *Shipper) RetryAll() {
+	for _, t := range s.targets {
+		s.Retry(t.node)
 	}
 }
 
@@ -368,10 +379,12 @@ func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool
 	t.askedAt = min(t.askedAt, now)
 }
 
-// View describes the backups.
+// View describes the plan's backups.
 func (s *Shipper) View(now unit.Mono) (backups []view.Backup) {
 	for _, t := range s.targets {
-		backups = append(backups, view.Backup{Node: t.node, Has: t.has, CaughtUp: s.caughtUp(now, t)})
+		if !t.outgoing {
+			backups = append(backups, view.Backup{Node: t.node, Has: t.has, CaughtUp: s.caughtUp(now, t)})
+		}
 	}
 	return backups
 }

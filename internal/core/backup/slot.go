@@ -55,6 +55,7 @@ func (x extent) heard() unit.Mark {
 
 type unsavedFrame struct {
 	extent
+	seal unit.RunNumber
 	size int
 }
 
@@ -62,12 +63,14 @@ func (s *slot) owner() unit.NodeID { return unit.NodeID(s.log.N) }
 
 func (s *slot) empty() bool { return !s.unread && s.end == unit.Mark{} }
 
-func (s *slot) saved(frames int) {
+// saved returns the seal that those frames hold.
+func (s *slot) saved(frames int) (seal unit.RunNumber) {
 	invariant.Check(frames <= len(s.unsaved), "only written frames are synced")
 	for _, f := range s.unsaved[:frames] {
-		s.synced, s.unsavedBytes = f.extent, s.unsavedBytes-f.size
+		s.synced, seal, s.unsavedBytes = f.extent, f.seal, s.unsavedBytes-f.size
 	}
 	s.unsaved = s.unsaved[frames:]
+	return seal
 }
 
 // header leads each frame of a slot, so the last frame alone says what the slot holds.

@@ -100,6 +100,8 @@ type Sealed struct {
 
 	Heard unit.Mark `pb:"5"`           // The edge's own disk is known to have had the log up to here.
 	Proof proof.Tag `pb:"6" since:"6"` // It is that of Heard.
+
+	Unsynced bool `pb:"7" since:"7"` // A power loss would undo the seal, and an earlier run could then add to the copy.
 }
 
 // Place is a byte in one of a copy's frames.

@@ -9,7 +9,7 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// backupProblems are about copies that are not up to date. A backup that is not known to run is a problem of its own.
+// backupProblems are about copies that are not up to date. A backup that is not known to run is a problem of its own, unless its edge has no other.
 func backupProblems(p *plan.Plan, edges []standing) []edgeProblem {
 	exposed, unsaving := map[string]bool{}, map[string]bool{}
 	for _, id := range p.Unretired() {
@@ -20,7 +20,8 @@ func backupProblems(p *plan.Plan, edges []standing) []edgeProblem {
 		runs := func(backup unit.NodeID) bool {
 			return slices.Contains(p.Nodes[id].Backups, backup) && edges[backup].answers() && edges[backup].closed == 0
 		}
-		exposed[p.Nodes[id].Name] = slices.ContainsFunc(slices.Concat(e.BackupsUnsaving, e.BackupsBehind), runs)
+		lagging := slices.Concat(e.BackupsUnsaving, e.BackupsBehind)
+		exposed[p.Nodes[id].Name] = slices.ContainsFunc(lagging, runs) || len(lagging) > 0 && !slices.ContainsFunc(p.Nodes[id].Backups, runs)
 		for _, backup := range e.BackupsUnsaving {
 			if runs(backup) {
 				unsaving[p.Nodes[backup].Name] = true

@@ -43,3 +43,14 @@ func TestStatusNamesTheCopiesThatAreNotUpToDate(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusNamesAnEdgeWithNoBackupThatRuns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, p := newFleet(t)
+		edges := make([]standing, len(p.Nodes))
+		edges[0].BackupsBehind = p.Nodes[0].Backups
+		if !slices.ContainsFunc(backupProblems(p, edges), func(e edgeProblem) bool { return e.has(&v1.EdgeSummary{Id: p.Nodes[0].Name}) }) {
+			t.Error("no problem names the edge")
+		}
+	})
+}

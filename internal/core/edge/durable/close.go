@@ -61,9 +61,7 @@ func (l *Frames) BeginClose(by unit.Mono) {
 		return
 	}
 	l.closing.begun, l.closing.begunAt = true, l.Clock.Mono()
-	for _, node := range l.Shipper.Backups() {
-		l.Shipper.Retry(node)
-	}
+	l.Shipper.RetryAll()
 }
 
 // IsClosing reports whether the close has begun.
