@@ -8,7 +8,8 @@ import (
 )
 
 // The edge's log and the copies of other edges' logs share a disk. Each has room set aside: twice the plan's size for a
-// copy, or an equal part of a disk that has not that much. A log may also use what is set aside for nobody.
+// copy, or a part of a disk that has not that much. A copy's part is twice the edge's, since a refill needs room for
+// two logs, and other nodes' disks are likely to be like this one. A log may also use what is set aside for nobody.
 
 // Layout is what the plan says of the copies on this disk.
 type Layout struct {
@@ -91,6 +92,13 @@ type tenant struct {
 	owner  unit.NodeID
 }
 
+func (t tenant) logs() int {
+	if t.isCopy {
+		return 2
+	}
+	return 1
+}
+
 func tenantOf(id disk.LogID) tenant { return tenant{isCopy(id), unit.NodeID(id.N)} }
 
 // outlook is what a pool found when it last looked at the disk.
@@ -118,10 +126,12 @@ func (d *sharedDisk) outlookOf(p *pool, free int) outlook {
 	for _, bytes := range owned {
 		whole += bytes
 	}
-	room, lacked := min(2*onDisk(d.layout.CopySize), whole/len(owned)), 0
+	part := whole / (2*len(owned) - 1)
+	roomOf := func(t tenant) int { return min(2*onDisk(d.layout.CopySize), t.logs()*part) }
+	room, lacked := roomOf(p.tenant), 0
 	delete(owned, p.tenant)
-	for _, bytes := range owned {
-		lacked += max(room-bytes, 0)
+	for t, bytes := range owned {
+		lacked += max(roomOf(t)-bytes, 0)
 	}
 	if p.isCopy {
 		o.segment = max(room/segmentsInRoom, 2*minSegment)

@@ -119,15 +119,16 @@ func TestNoLogTakesTheRoomForTwoOfEachCopy(t *testing.T) {
 	})
 }
 
-func TestASmallDiskGivesEachLogAnEqualPart(t *testing.T) {
+func TestASmallDiskGivesEachCopyTwiceTheEdgesPart(t *testing.T) {
 	onSharedDisks(t, func(t *testing.T, r *rand.Rand, fs *memFS, u *user, copies []disk.LogID) {
-		part := sharedRoom / (1 + len(copies))
+		part := sharedRoom / (1 + 2*len(copies))
 		u.keep(copies)
 		u.Write(edgeLog, disk.Frame{Reserve: 1 + r.IntN(sharedRoom)})
 		u.give(copies[0], r.IntN(2*sharedRoom))
-		for _, log := range append(copies[1:], edgeLog) {
-			u.mustSave(t, log, part*3/4)
+		for _, log := range copies[1:] {
+			u.mustSave(t, log, 2*part*3/4)
 		}
+		u.mustSave(t, edgeLog, part*3/4)
 		if free := fs.Free(""); free < leftToOthers*7/8 {
 			t.Errorf("%d bytes are left for a plan", free)
 		}
@@ -135,7 +136,7 @@ func TestASmallDiskGivesEachLogAnEqualPart(t *testing.T) {
 }
 
 func TestTheEdgeIsToldWhatIsSetAsideForCopies(t *testing.T) {
-	for size, want := range map[int]int{1 << 20: sharedRoom - 4*onDisk(1<<20), 1 << 30: sharedRoom / 3} {
+	for size, want := range map[int]int{1 << 20: sharedRoom - 4*onDisk(1<<20), 1 << 30: sharedRoom / 5} {
 		onDiskOf(t, sharedRoom, func(t *testing.T, _ *memFS, u *user) {
 			u.keepOfSize(twoCopies, size)
 			if space := u.Space(); space.Spare-space.Claimed > want || space.Spare-space.Claimed < want*7/8 {
