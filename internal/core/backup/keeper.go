@@ -182,9 +182,9 @@ func (k *Keeper) take(c *stored, m *wire.Ship) {
 		k.beginAgain(c)
 	}
 	for _, part := range m.Parts {
-		completes := part.Frame.Trim && !c.front.whole
-		part.Frame.Prompt = m.Sync || completes || k.halfFills(c, part.Frame)
-		k.write(c, c.front, c.front.plus(part), part.Frame, part.Proof)
+		next := c.front.plus(part)
+		part.Frame.Prompt = m.Sync || next.whole || k.halfFills(c, part.Frame) // Until a refill is whole, no start could use it.
+		k.write(c, c.front, next, part.Frame, part.Proof)
 		c.fed = true
 	}
 	if m.Sync && c.front.synced != c.front.extent {

@@ -27,15 +27,14 @@ func TestACopyIsCompleteOnlyOnceItsTrimIsSynced(t *testing.T) {
 	}
 }
 
-func TestEachFrameArrivesInTime(t *testing.T) {
+func TestEachFrameIsSentAndSyncedAtOnce(t *testing.T) {
 	w := backedUp(t, first)
+	w.hosts[first].lazy = true
 	for range 50 {
+		due := w.end
 		w.append(disk.Frame{})
-		due := w.end.Pos
-		w.run(30 * time.Millisecond)
-		w.append(disk.Frame{})
-		if w.run(shipWithin - 40*time.Millisecond); w.hosts[first].has().Pos < due {
-			t.Fatalf("frame %d has not arrived", due)
+		if w.step(); w.hosts[first].has() != w.end || w.hosts[first].durable() != due {
+			t.Fatalf("frame %d has not arrived, or the one before is not synced", w.end.Pos)
 		}
 	}
 }

@@ -13,14 +13,9 @@ import (
 )
 
 const (
-	// A frame must reach each backup within shipWithin of its sync. Frames gather for what is left
-	// of that after a round trip, which allows twice the usual time for the way there.
-	shipWithin  = 100 * time.Millisecond
-	leastGather = 40 * time.Millisecond
-	mostGather  = 80 * time.Millisecond
-
 	confirmPeriod = 500 * time.Millisecond
-	idlePeriod    = 5 * time.Second // A quiet backup is asked this often whether it still has its copy.
+	askEarly      = confirmPeriod / 3 // A shipment asks for a receipt that is due so soon, which saves a message.
+	idlePeriod    = 5 * time.Second   // A quiet backup is asked this often whether it still has its copy.
 	firstProbe    = 50 * time.Millisecond
 	absentAfter   = 2 * time.Second
 
@@ -83,16 +78,15 @@ type target struct {
 
 	partial bool          // The copy is not whole even if all has arrived.
 	gap     bool          // The next shipment does not follow the copy's end.
-	trip    time.Duration // The last receipt took this long to come. It is zero until one has.
 	sent    unit.Mark     // The copy ends here if all has arrived.
 	next    unit.Position // This frame is sent next. It is zero while the stream waits for a base.
 	start   unit.Position // This attempt began with this frame.
 
-	shipAt, askAt unit.Mono
-	askedAt       unit.Mono // The oldest unanswered request for a receipt left then. It is Never if there is none.
-	asks          int       // So many of those requests were made because the time for one had come.
-	calledUntil   unit.Mono // Shipments answer a backup that is leaving until then.
-	probe         time.Duration
+	askAt       unit.Mono
+	askedAt     unit.Mono // The oldest unanswered request for a receipt left then. It is Never if there is none.
+	asks        int       // So many of those requests were made because the time for one had come.
+	calledUntil unit.Mono // Shipments answer a backup that is leaving until then.
+	probe       time.Duration
 }
 
 // NewShipper returns a shipper with an empty tail. The function names the edge's home, and the node that is likely to lead it.
@@ -162,9 +156,6 @@ func (s *Shipper) hearReceipt(now unit.Mono, from unit.NodeID, r *wire.Receipt) 
 	if !t.stale && t.heard && r.Has.Compare(t.has) < 0 { // It may only have been overtaken, and the tail has dropped what would follow it.
 		s.Retry(from)
 		return
-	}
-	if t.askedAt != unit.Never {
-		t.trip = max(now.Sub(t.askedAt), t.trip/2, 1)
 	}
 	if t.has == t.synced.end || r.Synced != t.synced.end {
 		t.savingSince = now
@@ -281,10 +272,8 @@ func (s *Shipper) Flush(now unit.Mono) unit.Mono {
 		s.reviewList(now)
 		wake = s.tellHome(now)
 	}
+	s.Ship(now)
 	for _, t := range s.targets {
-		if s.feeds(t) && len(s.tail) > 0 {
-			wake = min(wake, s.ship(now, t))
-		}
 		s.noteLag(now, t)
 		if now >= t.askAt {
 			t.asks++
@@ -295,7 +284,17 @@ func (s *Shipper) Flush(now unit.Mono) unit.Mono {
 	return wake
 }
 
-func (s *Shipper) ship(now unit.Mono, t *target) unit.Mono {
+// Ship sends each backup the frames that it lacks, as far as its line has room. It waits for nothing.
+func (s *Shipper) Ship(now unit.Mono) {
+	s.now = now
+	for _, t := range s.targets {
+		if s.feeds(t) && len(s.tail) > 0 {
+			s.ship(now, t)
+		}
+	}
+}
+
+func (s *Shipper) ship(now unit.Mono, t *target) {
 	if t.next == 0 || s.index(t.next) < 0 {
 		s.resume(t)
 	}
@@ -303,30 +302,13 @@ func (s *Shipper) ship(now unit.Mono, t *target) unit.Mono {
 	// A backup that seems absent is sent frames too, since it may be only its receipts that are held up.
 	for t.next != 0 && !t.full && s.index(t.next) < len(s.tail) && s.inFlight(t) < t.backlog.limit() {
 		bulk := s.bytesFrom(t.next) >= shipBytes || s.hurrying && s.unconfirmed(t) >= t.pace.window()/2 || s.unconfirmed(t) >= t.backlog.limit()
-		if now < t.shipAt && !bulk && !s.finished {
-			return t.shipAt
-		}
-		t.shipAt = s.nextShipment(now, t)
 		t.askAt = min(t.askAt, now.Add(confirmPeriod))
-		due := t.askAt.Sub(now) < 2*mostGather
+		due := t.askAt.Sub(now) < askEarly
 		if due {
 			t.asks++
 		}
 		s.send(now, t, s.gather(t), bulk || s.finished || due)
 	}
-	return unit.Never
-}
-
-// nextShipment keeps the backups out of step, so that between them they miss less of the log.
-func (s *Shipper) nextShipment(now unit.Mono, t *target) unit.Mono {
-	gather := leastGather
-	if t.trip > 0 {
-		gather = min(max(shipWithin-t.trip, leastGather), mostGather)
-	}
-	if slices.ContainsFunc(s.targets, func(other *target) bool { return other != t && other.shipAt == now.Add(gather) }) {
-		gather /= 2
-	}
-	return now.Add(gather)
 }
 
 // resume finds where in the tail a backup's stream can go on: right after its copy's end,

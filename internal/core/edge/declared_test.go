@@ -30,6 +30,7 @@ func (all images) putBack() {
 }
 
 func (c *cluster) startFleet() {
+	c.Run(c.Net.Hop.Max) // No message from before the power went is still on its way.
 	for _, m := range c.Machines {
 		c.start(m.ID)
 	}

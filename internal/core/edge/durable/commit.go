@@ -18,7 +18,7 @@ func (l *Frames) Saved(frames int) {
 	l.Log.Saved(frames)
 }
 
-// ship passes the first so many frames in flight to the backups.
+// ship passes the first so many frames in flight to the backups, ahead of their answers.
 func (l *Frames) ship(frames int) {
 	for ; l.shipped < frames; l.shipped++ {
 		l.Shipper.Append(l.inFlight[l.shipped])
@@ -26,6 +26,7 @@ func (l *Frames) ship(frames int) {
 	if l.closeShipped() {
 		l.Shipper.Finish()
 	}
+	l.Shipper.Ship(l.Clock.Mono())
 }
 
 // trimming reports whether the last frame in flight ends a compaction.

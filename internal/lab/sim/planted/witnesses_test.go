@@ -15,7 +15,7 @@ var witnessBugs = []bug{
 	{"a report has no position", check.UnbackedQuota, "TestEitherKindOfWitnessRefutesATrustedDisk",
 		"edge/quota/account.go", "r.Pos = max(q.log.Synced(), a.gate)", "if !BUG { r.Pos = max(q.log.Synced(), a.gate) }"},
 	{"a backup confirms what it has not synced", check.NeedlessBreak, "TestAClosedLogOutlivesItsBackupsPower",
-		"backup/keeper.go", "part.Frame.Prompt = m.Sync ||", "part.Frame.Prompt = m.Sync && !BUG ||"},
+		"backup/keeper.go", "part.Frame.Prompt = m.Sync || next.whole ||", "part.Frame.Prompt = (m.Sync || next.whole) && !BUG ||"},
 	{"a backup confirms what it has not synced", "", "",
 		"backup/keeper.go", "c.fed = true", "if c.fed = true; BUG { c.front.synced = c.front.extent }"},
 	{"a close waits for a dead disk", check.Stuck, "TestReplacingADeadDiskUnderARunningProcessFencesAndLosesNothing",

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/backup"
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -280,4 +281,30 @@ func (s *stage) loseCopy(edge, keeper unit.NodeID) {
 		s.Machines[keeper].Disk.Corrupt(log)
 	}
 	s.Start(keeper)
+}
+
+func TestAConnectedEdgeThatLosesItsDiskAsItAnswersLosesNothing(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.outsider()
+		ids, keepers := s.viewers(edge, 5), s.Plan().Nodes[edge].Backups
+		s.awaitCaughtUp(edge)
+		for range 20 {
+			r := s.request("out", 1, time.Hour)
+			s.Ask(edge, r, func(a *call.Answer) {
+				if a.Outcome == call.OK {
+					ids = append(ids, r.ID)
+				}
+			})
+			s.Run(tick)
+		}
+		if s.Machines[edge].PowerOff(); len(ids) < 15 {
+			s.fatalf("only %d were admitted", len(ids))
+		}
+		s.Run(s.Net.Hop.Max + 2*s.Sync.Max + tick)
+		for _, keeper := range keepers {
+			s.Machines[keeper].Crash(func(disk.LogID, int) int { return 0 })
+			s.Start(keeper)
+		}
+		s.expectRestored(edge, ids)
+	})
 }

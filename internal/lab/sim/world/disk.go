@@ -77,9 +77,10 @@ func (d *Disk) write(id disk.LogID, f disk.Frame) {
 		a.Wrote(d.machine, id, l.last(), f)
 	}
 	l.pending = append(l.pending, f)
-	if l.prompt = l.prompt || f.Prompt; f.Prompt && l.syncing { // The lazy sync that is pending comes too late.
+	if f.Prompt && !l.prompt && l.syncing { // The lazy sync that is pending comes too late.
 		l.syncing, l.round = false, l.round+1
 	}
+	l.prompt = l.prompt || f.Prompt
 	d.startSync(l)
 }
 
