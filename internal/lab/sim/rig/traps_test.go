@@ -209,7 +209,7 @@ func TestAnEdgeWhoseClocksStoodStillConfirmsNothingThatWasReclaimed(t *testing.T
 		s.block(ofType[*wire.Pong])
 		s.edge.Resume()
 		for range 50 {
-			if s.Run(100 * time.Millisecond); s.Check.View(s.edge).Accounts[0].Epoch > 1 && s.ask(s.edge.ID, r).Outcome == call.OK {
+			if s.Run(100 * time.Millisecond); s.Check.View(s.edge).Accounts[1].Epoch > 1 && s.ask(s.edge.ID, r).Outcome == call.OK {
 				s.fatalf("it is admitted again")
 			}
 		}
