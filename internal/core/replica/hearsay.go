@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -11,15 +10,11 @@ import (
 // An edge may be put back along with a steward's members. Its backups' copies then have its last promise, but it reads them only once
 // its home has a leader. So it tells its backups what it witnesses as it goes, and they bear witness in its place.
 //
-// Any entry from after the disks' time will do, so a backup need not save each one, and none is repeated.
+// The disks may be only moments old, so a backup saves each at once, as it does the log.
 
-const saveHearsayEvery = 10 * time.Second
-
-// hearsay is what a node has yet to tell its backups, and to save of what it was told.
+// hearsay is what a node has yet to tell its backups.
 type hearsay struct {
-	untold  map[unit.NodeID][]wire.Commit
-	unsaved bool
-	saveAt  unit.Mono
+	untold map[unit.NodeID][]wire.Commit
 }
 
 // notePromise takes a statement that this node's edge is about to witness.
@@ -64,20 +59,8 @@ func (h *Host) witnessed(g wire.Group) wire.Witness {
 func (h *Host) Hear(commits []wire.Commit) {
 	for _, c := range commits {
 		if known := h.hosting.of(c.Group); h.planned(c.Group) && c.Entry.Term < maxCounter && compareLogs(c.Entry, known.Heard) > 0 {
-			known.Heard, known.HeardProof, h.hearsay.unsaved = c.Entry, c.Proof, true
-			h.hosting.keep(known)
+			known.Heard, known.HeardProof = c.Entry, c.Proof
+			h.hosting.set(known)
 		}
 	}
-}
-
-// saveHearsay has it saved if that is due, and returns when it will be.
-func (h *Host) saveHearsay() unit.Mono {
-	s := &h.hearsay
-	if s.unsaved && h.now < s.saveAt && !h.leaving {
-		return s.saveAt
-	}
-	if s.unsaved {
-		s.unsaved, s.saveAt, h.hosting.dirty = false, h.now.Add(saveHearsayEvery), true
-	}
-	return unit.Never
 }

@@ -276,7 +276,7 @@ func (h *Host) WatchSaves() func() bool {
 // Flush runs timers, applies what is committed, and emits writes and messages.
 // It returns when it next has work to do.
 func (h *Host) Flush() unit.Mono {
-	h.wake = h.saveHearsay()
+	h.wake = unit.Never
 	h.writeHosting()
 	for _, s := range h.slots {
 		if s.group != nil {

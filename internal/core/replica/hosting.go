@@ -11,7 +11,7 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// A node remembers a little about every steward, whether or not it holds a replica. That has a log of one frame, which is seldom rewritten.
+// A node remembers a little about every steward, whether or not it holds a replica. That has a log of one frame.
 // Nothing waits for its sync, so that a full disk cannot hold up a canvass. The boot mark keeps the bars meanwhile.
 
 var hostingLog = disk.LogID{Kind: disk.Hosting}
@@ -99,18 +99,13 @@ func (s *hostingStore) of(g wire.Group) Acquaintance {
 
 // set replaces what is known of a steward, and forgets its earlier generations.
 func (s *hostingStore) set(a Acquaintance) {
-	if a != s.of(a.Group) {
-		s.keep(a)
-		s.dirty = true
+	if a == s.of(a.Group) {
+		return
 	}
-}
-
-// keep is set for a change that may wait for the next frame.
-func (s *hostingStore) keep(a Acquaintance) {
 	replaced := func(old Acquaintance) bool {
 		return old.Group.Steward == a.Group.Steward && old.Group.Generation <= a.Group.Generation
 	}
-	s.Stewards = append(slices.DeleteFunc(s.Stewards, replaced), a)
+	s.Stewards, s.dirty = append(slices.DeleteFunc(s.Stewards, replaced), a), true
 }
 
 // latestFrame is the frame that holds the present state.

@@ -358,6 +358,22 @@ func TestTheBackupsOfAnEdgeThatIsPutBackBearWitnessForIt(t *testing.T) {
 	expectBackupsBearWitness(t, darkBackups(3*time.Second))
 }
 
+func TestBackupsStillBearWitnessAfterACrash(t *testing.T) {
+	t.Parallel()
+	onEitherDisk(t, 1, func(s *stage) {
+		crashed := func(s *stage) {
+			for _, keeper := range s.Plan().Nodes[holder].Backups {
+				s.Machines[keeper].Kill()
+				s.Start(keeper)
+			}
+			darkBackups(3 * time.Second)(s)
+		}
+		if s.grantsTwiceBesideLateCopies(crashed) {
+			s.failf(check.Overbooked, "the link is granted twice")
+		}
+	})
+}
+
 func TestBackupsBearWitnessHoweverSlowlyTheirEdgeReadsItsCopy(t *testing.T) {
 	expectBackupsBearWitness(t, slowLine(12_000))
 }
