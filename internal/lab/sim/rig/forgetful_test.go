@@ -359,7 +359,6 @@ func TestTheBackupsOfAnEdgeThatIsPutBackBearWitnessForIt(t *testing.T) {
 }
 
 func TestBackupsStillBearWitnessAfterACrash(t *testing.T) {
-	t.Parallel()
 	onEitherDisk(t, 1, func(s *stage) {
 		crashed := func(s *stage) {
 			for _, keeper := range s.Plan().Nodes[holder].Backups {
