@@ -8,8 +8,8 @@
 
 **Fix.** It is confirmed once the request is whole. Each stream looks at it every 0.4 s, and is cut off if it has not ended 0.4 s later.
 
-A whole request that already waits for quota is still decided. A gateway keeps an unread stream in that token's own share until its caller reads or leaves.
+A whole request that already waits for quota is still decided. A gateway cuts an unread stream off 15 to 30 s after its edge has ended it.
 
 **Cost.** One lookup in a map for each call, which was not timed, and a goroutine for each stream.
 
-**Tests.** `TestARequestThatEndsAfterItsTokensRevocationIsRefused`, `TestARevocationEndsStreamsThatAreIdleOrUnread`.
+**Tests.** `TestARequestThatEndsAfterItsTokensRevocationIsRefused`, `TestARevocationEndsStreamsThatAreIdleOrUnread`, `TestAStreamThatItsEdgeHasEndedIsNotKeptForACallerWhoReadsNothing`.

@@ -111,6 +111,10 @@ func (f *fixture) Refresh()                     { f.refreshes.Add(1) }
 func (f *fixture) Confirmed() time.Time         { return time.Time{} }
 
 func start(t *testing.T, memory int64, urls ...string) *fixture {
+	return startWith(t, Config{memory: memory}, urls...)
+}
+
+func startWith(t *testing.T, c Config, urls ...string) *fixture {
 	d := new(v1.Directory)
 	for i, url := range urls {
 		d.Nodes = append(d.Nodes, &v1.DirectoryNode{Id: fmt.Sprint("e", i), Url: url, Subscribers: []string{subscriberOf(i) + "/24"}})
@@ -124,7 +128,8 @@ func start(t *testing.T, memory int64, urls ...string) *fixture {
 	}
 	served := make(chan error)
 	go func() {
-		served <- Serve(ctx, l, Config{Topology: f, Metrics: f.metrics, Log: slog.New(slog.DiscardHandler), memory: memory})
+		c.Topology, c.Metrics, c.Log = f, f.metrics, slog.New(slog.DiscardHandler)
+		served <- Serve(ctx, l, c)
 	}()
 	t.Cleanup(func() {
 		f.clients[true].CloseIdleConnections()

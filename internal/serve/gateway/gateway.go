@@ -60,7 +60,9 @@ type Config struct {
 	Metrics *prometheus.Registry
 	Log     *slog.Logger
 
-	memory int64 // Tests lower it.
+	// Tests lower these.
+	memory      int64
+	endPatience time.Duration
 }
 
 type gateway struct {

@@ -55,12 +55,29 @@ func statusOf(response uplink.Response) error {
 	if response.Head.Get(":status") == "200" {
 		return nil
 	}
-	var failure struct {
-		Code    connect.Code
-		Message string
+	var f connectFailure
+	_ = json.Unmarshal(response.Body, &f) // Any other body leaves the code unknown.
+	return status.Error(cmp.Or(codes.Code(f.Code), codes.Unknown), f.Message)
+}
+
+// connectFailure is an error in Connect's JSON.
+type connectFailure struct {
+	Code    connect.Code
+	Message string
+}
+
+// refusalIn returns the error that a part of a stream has in its trailers, or in place of its first message.
+func refusalIn(part uplink.Response) error {
+	const endFlag = 2
+	if n := nextMessageBytes(part.Body); n > 0 && n <= len(part.Body) && part.Body[0] == endFlag {
+		var end struct{ Error connectFailure }
+		_ = json.Unmarshal(part.Body[prefixBytes:n], &end) // The caller will find the fault.
+		return status.Error(codes.Code(end.Error.Code), end.Error.Message)
 	}
-	_ = json.Unmarshal(response.Body, &failure) // Any other body leaves the code unknown.
-	return status.Error(cmp.Or(codes.Code(failure.Code), codes.Unknown), failure.Message)
+	if part.Trailers != nil {
+		return statusOf(part)
+	}
+	return nil
 }
 
 // connectError converts a gRPC status, or nil. The two protocols number their codes alike.

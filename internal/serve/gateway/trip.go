@@ -138,11 +138,19 @@ func (t *trip) learn(path string, response uplink.Response) error {
 		t.g.parties.prove(t.authorization)
 	case status.Code(err) == codes.Unavailable && !strings.HasPrefix(path, admissionPrefix):
 		t.g.speaker.Add(1) // The node may be cut off, and another may do better.
-	case api.IsWrongEdge(err): // The caller is not at fault, and would take the code to mean that its id has ended.
-		t.g.Topology.Refresh()
-		return status.Errorf(codes.Unavailable, "the gateway and %s have different topologies for now (%s)", t.node.ID, status.Convert(err).Message())
+	default:
+		return t.checkTopology(err)
 	}
 	return nil
+}
+
+// checkTopology replaces a node's word that it is the wrong edge. The caller is not at fault, and would take the code to mean that its id has ended.
+func (t *trip) checkTopology(answer error) error {
+	if !api.IsWrongEdge(answer) {
+		return nil
+	}
+	t.g.Topology.Refresh()
+	return status.Errorf(codes.Unavailable, "the gateway and %s have different topologies for now (%s)", t.node.ID, status.Convert(answer).Message())
 }
 
 // Invoke makes one of the gateway's own gRPC calls, with the caller's token.

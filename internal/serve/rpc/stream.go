@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"headroom/internal/serve/intake"
 )
 
 var (
@@ -96,11 +98,12 @@ func (s *Stream) end() {
 }
 
 // CutOff ends a call at once, even if its handler is waiting for the client. The client learns the status if nothing
-// is in the way. It reports false if the context is not that of one of this package's streams.
-func CutOff(ctx context.Context, outcome error) bool {
+// is in the way. A call over HTTP/1 has its connection to itself, and loses that.
+func CutOff(ctx context.Context, outcome error) {
 	s, ok := ctx.Value(streamKey{}).(*Stream)
 	if !ok {
-		return false
+		_ = intake.FromContext(ctx).Close() // It fails only the second time.
+		return
 	}
 	call := s.call
 	call.conn.locked(func() {
@@ -108,7 +111,6 @@ func CutOff(ctx context.Context, outcome error) bool {
 			call.conn.reset(call.id, http2.ErrCodeCancel)
 		}
 	})
-	return true
 }
 
 // Context ends with the call.

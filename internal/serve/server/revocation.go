@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"headroom/internal/host/pki"
-	"headroom/internal/serve/intake"
 	"headroom/internal/serve/rpc"
 )
 
@@ -54,8 +53,8 @@ func (g *guard) untilRevoked(stream context.Context) (_ context.Context, ended f
 			case err == nil:
 			case ctx.Err() == nil:
 				cancel(err)
-			case !rpc.CutOff(stream, err):
-				_ = intake.FromContext(stream).Close() // Over HTTP/1 the stream has the connection to itself.
+			default:
+				rpc.CutOff(stream, err)
 			}
 		}
 	}()

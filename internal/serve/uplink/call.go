@@ -186,6 +186,13 @@ func (call *Call) allow(bytes int) {
 	call.allowed = bytes
 }
 
+// Ended reports whether the call is over, although some of its response may be unread.
+func (call *Call) Ended() bool {
+	call.conn.mu.Lock()
+	defer call.conn.mu.Unlock()
+	return call.outcome != nil
+}
+
 // Close cancels the call, unless it has ended.
 func (call *Call) Close() {
 	call.conn.mu.Lock()
