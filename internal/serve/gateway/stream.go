@@ -45,6 +45,7 @@ func (t *trip) stream(ctx context.Context, w http.ResponseWriter, r *http.Reques
 	for {
 		part, outcome := call.Receive(unsent)
 		if part.Head != nil {
+			part.Head = slices.DeleteFunc(part.Head, func(f uplink.Field) bool { return f.Name == "content-length" }) // The end may be replaced.
 			if err := t.learn(r.URL.Path, part); err != nil {
 				return err
 			}
