@@ -101,7 +101,7 @@ func (f *gatewayFlags) serverTLS(metrics prometheus.Registerer, log *slog.Logger
 	case f.cert == "":
 		return nil, usagef("off loopback a gateway serves only TLS, since callers send it their tokens; give --cert, which 'headroom cert gateway' makes")
 	}
-	pair, err := pki.Watch(log, func() (*tls.Certificate, error) { return pki.LoadKeyPair(f.cert, cmp.Or(f.key, f.cert)) })
+	pair, err := pki.Watch(log, func() (*tls.Certificate, error) { return pki.LoadKeyPair(f.cert, cmp.Or(f.key, f.cert)) }, f.cert, f.key)
 	if err != nil {
 		return nil, err
 	}

@@ -46,7 +46,7 @@ func (t *target) openFleet(ctx context.Context, o client.FleetOptions) (*client.
 	}
 	if t.credential != "" || slices.ContainsFunc(urls, func(u string) bool { return strings.HasPrefix(u, "https:") }) {
 		path := cmp.Or(t.credential, filepath.Join(t.dir, t.credentialName))
-		credential, err := pki.Watch(cmp.Or(o.Log, slog.New(slog.DiscardHandler)), func() (pki.Credential, error) { return pki.LoadCredential(path) })
+		credential, err := pki.Watch(cmp.Or(o.Log, slog.New(slog.DiscardHandler)), func() (pki.Credential, error) { return pki.LoadCredential(path) }, path)
 		if err != nil {
 			return nil, t.lacksCredential(err)
 		}

@@ -6,9 +6,12 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
+
+	"headroom/internal/host/fsync"
 )
 
 // This file is for the programs that are no nodes, and run for longer than a certificate lasts.
@@ -18,8 +21,9 @@ const lookEvery = time.Second
 
 // Watched is what some files hold. It follows them, so that a renewal needs neither a restart nor a signal.
 type Watched[T any] struct {
-	load func() (T, error)
-	log  *slog.Logger
+	files []string
+	load  func() (T, error)
+	log   *slog.Logger
 
 	mu      sync.Mutex
 	looked  time.Time
@@ -27,10 +31,19 @@ type Watched[T any] struct {
 	value   T
 }
 
-// Watch loads a value for the first time.
-func Watch[T any](log *slog.Logger, load func() (T, error)) (*Watched[T], error) {
+// Watch loads a value from some files for the first time.
+func Watch[T any](log *slog.Logger, load func() (T, error), files ...string) (*Watched[T], error) {
 	value, err := load()
-	return &Watched[T]{load: load, log: log, looked: time.Now(), value: value}, err
+	w := &Watched[T]{load: load, files: files, log: log, looked: time.Now(), value: value}
+	keepFiles(log, files...)
+	return w, err
+}
+
+// keepFiles syncs files that the next start needs. No handshake should wait for it, since a disk may hang.
+func keepFiles(log *slog.Logger, files ...string) {
+	if err := fsync.Paths(files...); err != nil {
+		log.Warn("a certificate or credential may not outlast a loss of power", "error", err)
+	}
 }
 
 // Current returns the newest value that could be loaded. A file that is half copied leaves the last one in use.
@@ -43,6 +56,9 @@ func (w *Watched[T]) Current() T {
 	value, err := w.load()
 	switch {
 	case err == nil:
+		if !reflect.DeepEqual(value, w.value) {
+			go keepFiles(w.log, w.files...)
+		}
 		w.value = value
 	case !w.failing:
 		w.log.Warn("keeping what the file last held", "error", err)

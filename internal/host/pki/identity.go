@@ -17,7 +17,6 @@ import (
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/host/fsync"
 )
 
 // AuthoritiesFile lies beside a node's certificate, and names the authorities that its folder trusts.
@@ -93,11 +92,8 @@ func (i *Identity) readAuthorities() {
 	}
 }
 
-// syncFiles keeps what was copied into the folder for the next start. No handshake waits for it, since the disk may hang.
 func (i *Identity) syncFiles() {
-	if err := fsync.Paths(i.path, filepath.Join(filepath.Dir(i.path), AuthoritiesFile)); err != nil {
-		i.log.Warn("the new certificate may not outlast a loss of power", "error", err)
-	}
+	keepFiles(i.log, i.path, filepath.Join(filepath.Dir(i.path), AuthoritiesFile))
 }
 
 // Check says why peers would refuse the certificate in use, if they would.
