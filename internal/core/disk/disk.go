@@ -31,7 +31,7 @@ const (
 )
 
 // VolumeHead is how much of a Volume a start is sure to be given.
-const VolumeHead = 256
+const VolumeHead = 272
 
 // Lazy reports whether a log of this kind is written at once, but synced up to a second later.
 func (k Kind) Lazy() bool { return k == Backup || k == SecondBackup }
@@ -54,7 +54,7 @@ type Frame struct {
 	Data []byte `pb:"3"`
 
 	Prompt  bool `pb:"-"` // A lazy log is synced at once after this frame.
-	Twice   bool `pb:"-"` // The frame is written twice under one sync, so that one lost write can be repaired.
+	Twice   bool `pb:"-"` // The frame is written twice under one sync, so that one lost write can be repaired. A second sync shows if the first is lost.
 	Reserve int  `pb:"-"` // From here on, the log is to have so much Space.Spare at least, as far as the disk allows.
 }
 
@@ -63,6 +63,9 @@ type Contents struct {
 	Frames  []Frame // They start at the last Base that a Trim completed, or else at the beginning.
 	Damaged bool    // Saved frames were unreadable, so Frames is empty and the log starts afresh.
 	Unread  bool    // With Damaged, after Env.Read or for a copy or a volume: the read itself failed, so another may find the frames sound.
+
+	// Salvaged is the edge's log up to its damage, until a Trim has been saved. It may lack anything that came later.
+	Salvaged []Frame
 }
 
 // Boot is what earlier processes have left in the boot mark, which is memory that outlives a

@@ -141,6 +141,11 @@ func (r *Runner) pacedLog() *durable.Replayed {
 func (r *Runner) framesOf(c disk.Contents) []disk.Frame {
 	frames := record.Finished(c.Frames)
 	r.disk.Damaged, r.disk.Littered = r.disk.Damaged || c.Damaged, len(frames) < len(c.Frames)
+	if r.disk.Salvaged = false; !durable.IsWhole(frames) {
+		if sound := record.Finished(c.Salvaged); durable.IsWhole(sound) {
+			r.disk.Salvaged, frames = true, append(sound, frames...)
+		}
+	}
 	return frames
 }
 

@@ -124,7 +124,7 @@ func (s *Shelf) expects(r *row, p *peer) bool {
 // Restoring reports whether more of the edge's own volumes may be on their way.
 func (s *Shelf) Restoring() bool {
 	own, rereading := s.rows[0], len(s.unread) > 0 && s.now < s.expectUntil
-	return rereading || slices.ContainsFunc(own.peers, func(p *peer) bool { return s.expects(own, p) || p.fetches() })
+	return rereading || s.relieved(own) || slices.ContainsFunc(own.peers, func(p *peer) bool { return s.expects(own, p) || p.fetches() })
 }
 
 // inquire returns when to ask a peer what it has. A node without volumes waits to be asked.

@@ -64,6 +64,11 @@ func (s *Shelf) wants(r *row, v wire.Volume) bool {
 	return r.bytes+v.Bytes <= s.roomOf(r) || r.displaces(v)
 }
 
+// relieved reports whether a row has room again for volumes that it gave up, and that its peers may have.
+func (s *Shelf) relieved(r *row) bool {
+	return r.squeezed && len(r.peers) > 0 && s.excess() <= -MaxBytes
+}
+
 // tidy lets volumes give way. If the disk is short, the edge that has most gives way first.
 func (s *Shelf) tidy() {
 	const most = 64
@@ -85,9 +90,16 @@ func (s *Shelf) tidy() {
 			break
 		}
 		s.erase(fullest, fullest.firstToGo())
+		fullest.squeezed = true
+	}
+	for _, r := range s.rows {
+		if s.relieved(r) {
+			r.squeezed = false
+			s.askAfresh(r)
+		}
 	}
 	s.tidyAt = unit.Never
-	if slices.ContainsFunc(s.rows, func(r *row) bool { return len(r.volumes) > 0 }) {
+	if slices.ContainsFunc(s.rows, func(r *row) bool { return len(r.volumes) > 0 || r.squeezed }) {
 		s.tidyAt = s.now.Add(tidyPeriod)
 	}
 }

@@ -24,7 +24,7 @@ import (
 const MaxBytes = 1 << 20
 
 // MaxFlooderBytes bounds a volume's list of flooders, so that its label fits what a start is given.
-const MaxFlooderBytes = disk.VolumeHead - 108
+const MaxFlooderBytes = disk.VolumeHead - 124
 
 const (
 	maxUnsaved = 4               // So many volumes of one edge may wait for the disk.
@@ -67,14 +67,15 @@ type Shelf struct {
 
 // row is the volumes of one edge.
 type row struct {
-	owner   unit.NodeID
-	volumes []wire.Volume // The oldest comes first.
-	held    map[beginning]place
-	bytes   int
-	surplus int     // So many of those bytes are in surplus volumes.
-	saving  []place // These are listed, and not yet synced.
-	digest  uint64
-	peers   []*peer
+	owner    unit.NodeID
+	volumes  []wire.Volume // The oldest comes first.
+	held     map[beginning]place
+	bytes    int
+	surplus  int     // So many of those bytes are in surplus volumes.
+	saving   []place // These are listed, and not yet synced.
+	digest   uint64
+	peers    []*peer
+	squeezed bool // It has given up volumes to a disk that was short of room.
 
 	neededAt unit.Mono // The node last had a reason to keep them then.
 }
@@ -94,6 +95,12 @@ func beginningOf(v wire.Volume) beginning {
 type label struct {
 	Owner  unit.NodeID `pb:"1"`
 	Volume wire.Volume `pb:"2"`
+	Check  uint64      `pb:"3" since:"7"` // It is the hash of the rest.
+}
+
+func (l label) check() uint64 {
+	l.Check = 0
+	return xxh3.Hash(codec.Marshal(&l)) | 1
 }
 
 // StoredTypes lists the roots of what this package has stored.
@@ -128,7 +135,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Mono) *Shelf {
 		var labelled bool
 		switch p.label, _, labelled = unwrap(logs[p.log()]); {
 		case logs[p.log()].Unread:
-			s.setAside(slot, firstPatience)
+			s.setAside(slot, nil)
 		case labelled:
 			found = append(found, p)
 		default:
@@ -152,7 +159,7 @@ func unwrap(c disk.Contents) (l label, data []byte, ok bool) {
 	}
 	stored := c.Frames[len(c.Frames)-1].Data
 	head, n := protowire.ConsumeBytes(stored)
-	if n < 0 || codec.Unmarshal(head, &l) != nil {
+	if n < 0 || codec.Unmarshal(head, &l) != nil || l.Check != 0 && l.Check != l.check() {
 		return l, nil, false
 	}
 	return l, stored[n:], true
@@ -258,6 +265,11 @@ func (s *Shelf) StuckSince() unit.Mono {
 	return s.syncedAt
 }
 
+// HasRoom reports whether Put would leave the shelf with a volume of so many bytes, or with its events.
+func (s *Shelf) HasRoom(v wire.Volume, bytes int) bool {
+	return !s.rows[0].lacks(v) || bytes <= s.roomOf(s.rows[0])
+}
+
 // Put adds a volume of the node's own edge, unless there is no room. It fills in the size and the sum, and keeps the data.
 func (s *Shelf) Put(v wire.Volume, data []byte) {
 	v.Bytes, v.Sum = len(data), xxh3.Hash(data)
@@ -267,7 +279,7 @@ func (s *Shelf) Put(v wire.Volume, data []byte) {
 		return
 	}
 	s.store(r, v, data)
-	s.keepOpen(label{r.owner, v}, data)
+	s.keepOpen(r.held[beginningOf(v)].label, data)
 	for _, p := range r.peers {
 		s.c.Env.Send(p.node, s.catalogue(r, p, []wire.Volume{v}))
 	}
@@ -282,7 +294,10 @@ func (s *Shelf) store(r *row, v wire.Volume, data []byte) {
 	default:
 		p.slot, s.slots = s.slots, s.slots+1
 	}
-	p.label = label{r.owner, v}
+	p.label = label{Owner: r.owner, Volume: v}
+	if s.c.Plan.Allows(plan.RepairFeatures) {
+		p.Check = p.check()
+	}
 	s.write(p, append(protowire.AppendBytes(nil, codec.Marshal(&p.label)), data...))
 	r.saving = append(r.saving, p)
 	s.file(p)
@@ -335,7 +350,7 @@ func (s *Shelf) Loaded(log disk.LogID, c disk.Contents) {
 	case c.Unread:
 		s.c.Env.Note("the disk fails to read a volume of older events; it is kept and tried again", "edge", p.Owner)
 		r.unlist(p.Volume)
-		s.setAside(p.slot, firstPatience)
+		s.setAside(p.slot, &p.label)
 		s.askAfresh(r)
 	default:
 		s.c.Env.Note("a volume of older events is unreadable, and is fetched again if another node has it", "edge", p.Owner)

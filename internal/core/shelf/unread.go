@@ -2,7 +2,6 @@ package shelf
 
 import (
 	"slices"
-	"time"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
@@ -13,12 +12,28 @@ import (
 // left alone and tried ever less often. Meanwhile no row lists it, so it is fetched like any that is missing.
 type unreadSlot struct {
 	slot   uint32
-	pause  time.Duration
+	label  *label // It is nil unless that was read before.
+	since  unit.Mono
 	readAt unit.Mono // It is Never while a read is under way.
 }
 
-func (s *Shelf) setAside(slot uint32, pause time.Duration) {
-	s.unread = append(s.unread, &unreadSlot{slot, pause, s.now.Add(pause)})
+const (
+	// The pause between two tries is this part of the time for which they have failed.
+	pausePart = 4
+	// A reader waits so long for such a volume. Any longer, and it might lose the later events too.
+	awaitUnread = call.KeptEventsFor / 2
+)
+
+func (s *Shelf) setAside(slot uint32, l *label) {
+	s.unread = append(s.unread, &unreadSlot{slot, l, s.now, s.now.Add(firstPatience)})
+}
+
+// MayRegain reports whether the edge may yet get back one of its events from a number up to another.
+func (s *Shelf) MayRegain(first, next uint64) bool {
+	return s.Restoring() || slices.ContainsFunc(s.unread, func(u *unreadSlot) bool {
+		l := u.label
+		return s.now.Sub(u.since) < awaitUnread && (l == nil || l.Owner == s.c.Self && l.Volume.First < next && first < l.Volume.Next)
+	})
 }
 
 // reread tries those that are due, and returns when the next will be.
@@ -40,12 +55,13 @@ func (s *Shelf) reread() unit.Mono {
 // reopen takes the outcome of such a read.
 func (s *Shelf) reopen(slot uint32, c disk.Contents) {
 	i := slices.IndexFunc(s.unread, func(u *unreadSlot) bool { return u.slot == slot })
-	pause := s.unread[i].pause
+	u := s.unread[i]
 	s.unread = slices.Delete(s.unread, i, i+1)
 	found, data, labelled := unwrap(c)
 	switch p := (place{found, slot}); {
-	case c.Unread && pause < call.KeptEventsFor:
-		s.setAside(slot, 2*pause)
+	case c.Unread:
+		u.readAt = s.now.Add(max(firstPatience, s.now.Sub(u.since)/pausePart))
+		s.unread = append(s.unread, u)
 	case labelled && sound(p.Volume, data) && s.row(p.Owner).lacks(p.Volume):
 		s.file(p)
 		s.tidy()

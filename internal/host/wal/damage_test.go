@@ -58,12 +58,13 @@ func TestMissingOrShortSegmentIsDamage(t *testing.T) {
 	}
 }
 
-func TestUnreadableSegmentIsDamage(t *testing.T) {
+func TestALogThatFailsToReadIsKept(t *testing.T) {
 	r := threeSegments(t)
 	r.fs.fault = func(_ int, name string) error { return map[string]error{"read": syscall.EIO}[name] }
-	if c, err := r.load(); err != nil || !c.Damaged {
+	if c, err := r.load(); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("Damaged = %v, %v", c.Damaged, err)
 	}
+	r.mustOpen()
 }
 
 func TestCorruptionInTrimmedFramesIsHarmless(t *testing.T) {

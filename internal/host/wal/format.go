@@ -47,6 +47,9 @@ var ErrFormat = errors.New("written in another format")
 // errDamaged starts every explanation of why saved frames cannot be read.
 var errDamaged = errors.New("damaged")
 
+// errCut is damage that leaves a segment's marker known.
+var errCut = fmt.Errorf("%w: it has the wrong size", errDamaged)
+
 var (
 	le         = binary.LittleEndian
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -75,7 +78,7 @@ func parseSegmentHeader(file []byte) (marker, error) {
 		return marker{}, fmt.Errorf("%w: its header is unreadable", errDamaged)
 	}
 	if size := int(le.Uint32(file[24:])); size != len(file) {
-		return marker{}, fmt.Errorf("%w: it has %d of its %d bytes", errDamaged, len(file), size)
+		return marker(file[16:]), fmt.Errorf("%w: %d bytes, and not %d", errCut, len(file), size)
 	}
 	return marker(file[16:]), nil
 }

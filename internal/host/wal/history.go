@@ -82,26 +82,35 @@ func (h *history) unproven(n pieceName) bool { return n.run == h.run && n.seq > 
 
 // chain returns the pieces of the log's frames, oldest first.
 func (h *history) chain() ([]*found, error) {
+	if chain := h.latestChain(h.unproven); chain != nil {
+		return chain, nil
+	}
+	return h.chainTo(h.synced)
+}
+
+// latestChain returns the latest chain with no gap that ends a frame in an eligible piece, or nil.
+func (h *history) latestChain(eligible func(pieceName) bool) []*found {
 	var ends []pieceName
 	for _, on := range h.shelves {
 		for i := range on {
-			if p := &on[i]; p.segment != nil && h.unproven(p.name) && p.flags&flagMore == 0 {
+			if p := &on[i]; p.segment != nil && eligible(p.name) && p.flags&flagMore == 0 {
 				ends = append(ends, p.name)
 			}
 		}
 	}
-	slices.SortFunc(ends, func(a, b pieceName) int { return cmp.Compare(b.seq, a.seq) })
-	var gap pieceName
+	slices.SortFunc(ends, func(a, b pieceName) int { return cmp.Or(cmp.Compare(b.run, a.run), cmp.Compare(b.seq, a.seq)) })
+	var failed, gap pieceName
 	for _, end := range ends {
-		if gap.seq != 0 && end.seq > gap.seq {
+		if end.run == failed.run && gap.seq != 0 && end.seq > gap.seq {
 			continue
 		}
 		var chain []*found
 		if chain, gap = h.walkBack(end); gap.seq == 0 {
-			return chain, nil
+			return chain
 		}
+		failed = end
 	}
-	return h.chainTo(h.synced)
+	return nil
 }
 
 // chainTo returns the chain that ends in a piece known to be synced.

@@ -52,15 +52,27 @@ func (r *rig) syncOnly() {
 	}
 }
 
-func TestAFrameIsWrittenTwiceUnderOneSync(t *testing.T) {
+func TestAFrameIsWrittenTwiceUnderOneSyncAndThenGetsAReceipt(t *testing.T) {
 	r := newMirroredRig(t, 1)
 	r.saveSmall(3)
 	var ops []string
 	r.fs.fault = func(_ int, name string) error { ops = append(ops, name); return nil }
 	r.give(100, false, false)
-	if r.syncOnly(); !slices.Equal(ops, []string{"write", "write", "sync"}) {
+	if r.syncOnly(); !slices.Equal(ops, []string{"write", "write", "sync", "write", "sync"}) {
 		t.Errorf("a frame took %v", ops)
 	}
+}
+
+func TestADroppedSyncIsNoticed(t *testing.T) {
+	r := newMirroredRig(t, 1)
+	r.saveSmall(3)
+	file := r.fs.find(r.w.current().path)
+	before := bytes.Clone(file.disk)
+	r.give(100, false, false)
+	r.syncOnly()
+	file.disk = before
+	r.fs.root.losePower()
+	r.expectDamage()
 }
 
 func TestEitherLostWriteOfTheLastFrameIsRepairedForGood(t *testing.T) {
@@ -128,11 +140,13 @@ func TestASlotBringsBackNoFrameThatAnEarlierRunDropped(t *testing.T) {
 	s := r.w.current()
 	file, at := r.fs.find(s.path), s.slotOffset(s.turn)
 	before, given := bytes.Clone(file.disk), len(r.given)
+	receipt := r.fs.find(testLog + "/" + receiptFile)
+	receiptBefore := bytes.Clone(receipt.disk)
 	r.give(100, false, false)
 	r.give(100, false, false)
 	r.syncOnly()
 	dropped := bytes.Clone(file.disk[at:][:s.slotSize()])
-	file.disk, r.given, r.saved = before, r.given[:given], given
+	file.disk, receipt.disk, r.given, r.saved = before, receiptBefore, r.given[:given], given
 	r.fs.root.losePower()
 	r.mustOpen()
 	r.give(100, false, false)

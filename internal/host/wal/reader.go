@@ -1,19 +1,13 @@
 package wal
 
 import (
-	"errors"
 	"fmt"
-	"syscall"
 
 	"headroom/internal/core/disk"
 )
 
-const (
-	readTries = 3
-
-	// blockBytes is how much the frames that are read share one allocation, and so keep each other in memory.
-	blockBytes = 256 << 10
-)
+// blockBytes is how much the frames that are read share one allocation, and so keep each other in memory.
+const blockBytes = 256 << 10
 
 // reader reads segments one at a time, all into one buffer.
 type reader struct {
@@ -22,22 +16,17 @@ type reader struct {
 	content []byte
 }
 
-// read returns a file's content, which is valid until another is read. It calls a file damaged only if
-// the device fails on it again and again, since that verdict fences the edge's quota for hours.
+// read returns a file's content, which is valid until another is read. A failure is no damage, since it may pass.
 func (r *reader) read(path string) (_ []byte, err error) {
 	if path == r.path {
 		return r.content, nil
 	}
 	r.path = ""
-	for range readTries {
-		if r.content, err = r.fs.ReadFile(path, r.content); err == nil {
-			r.path = path
-		}
-		if !errors.Is(err, syscall.EIO) {
-			return r.content, err
-		}
+	if r.content, err = r.fs.ReadFile(path, r.content); err != nil {
+		return nil, err
 	}
-	return nil, fmt.Errorf("%w: %w", errDamaged, err)
+	r.path = path
+	return r.content, nil
 }
 
 // segment is read for a segment that is open. Its content has what only the slots have on the disk.

@@ -3,12 +3,14 @@ package wal
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"headroom/internal/core/disk"
 )
@@ -42,6 +44,43 @@ func openLog(fsys fileSystem, dir string, skim bool, log *slog.Logger) (*writer,
 	return w, disk.Contents{Frames: frames, Damaged: w.lost}, nil
 }
 
+// A start gives a device that fails to read so many tries, before it ends with the folder as it was.
+const (
+	readTries = 12
+	readPause = 250 * time.Millisecond
+)
+
+func patiently(read func() error) error {
+	err := read()
+	for try := 1; try < readTries && errors.Is(err, syscall.EIO); try++ {
+		time.Sleep(readPause)
+		err = read()
+	}
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w; nothing was given up: start again once the disk is mended, or replace the disk and start from a new folder", err)
+	}
+	return err
+}
+
+// openAtStart is openLog with patience. It adds what is sound of the edge's damaged log, until a whole one has replaced that.
+func (s *Store) openAtStart(id disk.LogID) (w *writer, c disk.Contents, err error) {
+	err = patiently(func() (err error) {
+		w, c, err = openLog(s.fs, s.dirOf(id), s.config.SkimBackups && isCopy(id), s.config.Log)
+		return err
+	})
+	if err != nil || id.Kind != disk.Edge || slices.ContainsFunc(c.Frames, func(f disk.Frame) bool { return f.Trim }) {
+		return w, c, err
+	}
+	err = patiently(func() (err error) {
+		c.Salvaged, err = salvage(s.fs, s.dirOf(id)+damagedSuffix)
+		return err
+	})
+	if err != nil {
+		w.close()
+	}
+	return w, c, err
+}
+
 func unlessMissing(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -70,6 +109,9 @@ func (w *writer) recover(skim bool) ([]disk.Frame, error) {
 		return nil, err
 	}
 	chain, err := h.chain()
+	if err == nil {
+		err = checkReceipt(r.fs, w.pool.dir, chain)
+	}
 	if err != nil {
 		return nil, err
 	}

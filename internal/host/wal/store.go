@@ -7,6 +7,7 @@
 // The package assumes that a sync which succeeds has saved what was written since the last one,
 // and that a power cut in mid-write does not harm a sector's other bytes. The last frames of
 // a log that is written twice also survive one lost write, and the ruin of the blocks that were being written.
+// If it loses a whole sync, receipt.go finds that out.
 package wal
 
 import (
@@ -69,11 +70,14 @@ func open(c Config, fs fileSystem) (*Store, map[disk.LogID]disk.Contents, error)
 	s := &Store{config: c, fs: fs, workers: map[disk.LogID]*worker{}}
 	s.shared.pools = map[disk.LogID]*pool{}
 	logs := map[disk.LogID]disk.Contents{}
+	if s.volumes, err = openVolumes(fs, c, logs); err != nil {
+		return nil, nil, fmt.Errorf("listing the older events: %w", err)
+	}
 	writers := map[disk.LogID]*writer{}
 	var opening errgroup.Group // One log is read while another waits for the disk.
 	for id := range ids {
 		opening.Go(func() error {
-			w, contents, err := openLog(fs, s.dirOf(id), c.SkimBackups && isCopy(id), c.Log)
+			w, contents, err := s.openAtStart(id)
 			if err != nil {
 				return fmt.Errorf("opening log %s: %w", nameOf(id), err)
 			}
@@ -94,7 +98,6 @@ func open(c Config, fs fileSystem) (*Store, map[disk.LogID]disk.Contents, error)
 	for id, w := range writers {
 		s.start(id, w)
 	}
-	s.volumes = openVolumes(fs, c, logs)
 	s.done.Go(func() { s.volumes.run(&s.shared) })
 	return s, logs, nil
 }

@@ -45,12 +45,17 @@ func volumeID(n uint32) disk.LogID { return disk.LogID{Kind: disk.Volume, N: n} 
 
 func (v *volumes) path(n uint32) string { return filepath.Join(v.dir, fmt.Sprint(n, volumeSuffix)) }
 
-// openVolumes adds the head of each volume to the logs. An edge can serve without them, so no error ends the start.
-func openVolumes(fs fileSystem, c Config, logs map[disk.LogID]disk.Contents) *volumes {
+// openVolumes adds the head of each volume to the logs. An edge can serve without one that fails to read, but not
+// without their list, since it would write over them.
+func openVolumes(fs fileSystem, c Config, logs map[disk.LogID]disk.Contents) (*volumes, error) {
 	v := &volumes{fs: fs, dir: filepath.Join(c.Dir, volumesDir), config: c, wake: newSignal(), unsaved: map[uint32]unsavedVolume{}}
-	names, err := fs.List(v.dir)
-	if err = unlessMissing(err); err != nil {
-		c.Log.Error("the older events cannot be listed", "cause", err)
+	var names []string
+	err := patiently(func() (err error) {
+		names, err = fs.List(v.dir)
+		return unlessMissing(err)
+	})
+	if err != nil {
+		return nil, err
 	}
 	const together = 16
 	var reading errgroup.Group
@@ -68,8 +73,7 @@ func openVolumes(fs fileSystem, c Config, logs map[disk.LogID]disk.Contents) *vo
 			return nil
 		})
 	}
-	_ = reading.Wait() // None returns an error.
-	return v
+	return v, reading.Wait()
 }
 
 func asVolume(data []byte, err error) disk.Contents {

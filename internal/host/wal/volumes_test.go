@@ -5,9 +5,11 @@ import (
 	"errors"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"headroom/internal/core/disk"
@@ -116,11 +118,43 @@ func TestOnlyAFullDiskAsksVolumesToGiveWay(t *testing.T) {
 	}
 }
 
+// unlistable fails so many times to list the volumes.
+type unlistable struct {
+	fileSystem
+	failures int
+}
+
+func (u *unlistable) List(dir string) ([]string, error) {
+	if filepath.Base(dir) == volumesDir && u.failures > 0 {
+		u.failures--
+		return nil, syscall.EIO
+	}
+	return u.fileSystem.List(dir)
+}
+
+func TestVolumesThatCannotBeListedDoNotPassForNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := &unlistable{fileSystem: newMemFS(1)}
+		u := openAs(t, fs, "logs")
+		u.Write(volumeID(0), text("events"))
+		u.mustClose(t)
+
+		fs.failures = readTries + 3
+		if s, _, err := open(Config{Dir: "logs", Log: quiet}, fs); err == nil {
+			t.Error("the store opened without its volumes", s.Close())
+		}
+		u = openAs(t, fs, "logs")
+		if u.mustClose(t); len(u.logs[volumeID(0)].Frames) == 0 {
+			t.Error("a passing error hid the volume")
+		}
+	})
+}
+
 // A node has this many if it and both edges that it backs up are at the default size.
 func BenchmarkOpenVolumes(b *testing.B) {
 	const most = 3 * 4096
 	c := Config{Dir: b.TempDir(), Log: quiet}
-	v := openVolumes(osFileSystem{}, c, nil)
+	v := &volumes{fs: osFileSystem{}, dir: filepath.Join(c.Dir, volumesDir)}
 	err := v.fs.MkdirAll(v.dir)
 	for n := range uint32(most) {
 		err = errors.Join(err, os.WriteFile(v.path(n), make([]byte, 4096), 0o600))
@@ -129,6 +163,8 @@ func BenchmarkOpenVolumes(b *testing.B) {
 		b.Fatal(err)
 	}
 	for b.Loop() {
-		openVolumes(osFileSystem{}, c, map[disk.LogID]disk.Contents{})
+		if _, err := openVolumes(osFileSystem{}, c, map[disk.LogID]disk.Contents{}); err != nil {
+			b.Fatal(err)
+		}
 	}
 }

@@ -58,6 +58,9 @@ type writer struct {
 	owesSeal bool   // Some of the synced bytes are in none.
 	slot     []byte // It is a buffer.
 
+	receipt     file // It is nil until one is needed.
+	owesReceipt bool
+
 	sealed  bool
 	suspect bool // The last segment has failed, so another is preferred.
 }
@@ -223,7 +226,10 @@ func (w *writer) save() error {
 }
 
 // syncDue reports whether sync has anything to do.
-func (w *writer) syncDue() bool { return w.written > 0 || w.owesSeal }
+func (w *writer) syncDue() bool { return w.written > 0 || w.owes() }
+
+// owes reports whether frames that are synced wait for something else.
+func (w *writer) owes() bool { return w.owesSeal || w.owesReceipt }
 
 // sync saves the staged frames, and returns how many more may be reported. Mirrored frames that no one slot holds wait
 // for a seal to be synced too. A lost write among them cannot be repaired, but then shows as damage.
@@ -232,7 +238,7 @@ func (w *writer) sync() (frames int, err error) {
 		if err := w.save(); err != nil {
 			return 0, w.rewindOn(err)
 		}
-		w.owesSeal = w.mirrored && w.single
+		w.owesSeal, w.owesReceipt = w.mirrored && w.single, w.owesReceipt || w.mirrored
 		w.release()
 	}
 	if w.owesSeal {
@@ -240,8 +246,14 @@ func (w *writer) sync() (frames int, err error) {
 			w.suspect = true // The frames stay where they are, since the seal may have reached the disk.
 			return 0, err
 		}
+		w.owesSeal = false
 	}
-	frames, w.unreported, w.owesSeal = w.unreported, 0, false
+	if w.owesReceipt {
+		if err := w.saveReceipt(); err != nil {
+			return 0, err
+		}
+	}
+	frames, w.unreported, w.owesReceipt = w.unreported, 0, false
 	return frames, nil
 }
 
@@ -325,6 +337,9 @@ func (w *writer) syncSeal() error {
 }
 
 func (w *writer) close() {
+	if w.receipt != nil {
+		_ = w.receipt.Close() // It was synced.
+	}
 	for _, s := range slices.Concat(w.live, w.pool.spares) {
 		s.close()
 	}

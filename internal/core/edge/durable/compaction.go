@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	compactionSlice = 32 << 10         // A hurried compaction restates this many bytes at a time.
-	compactionRest  = time.Millisecond // It rests this long for each such slice.
-	frameSlices     = 8                // A frame that has waited for a slow disk takes up to so many.
-	longestSlice    = 2 << 20          // A caller's frame takes up to so many bytes, if space is tight.
+	compactionSlice = 32 << 10             // A hurried compaction restates this many bytes at a time.
+	compactionRest  = time.Millisecond     // It rests this long for each such slice.
+	volumeRest      = 5 * time.Millisecond // It rests this long while it waits for a volume.
+	frameSlices     = 8                    // A frame that has waited for a slow disk takes up to so many.
+	longestSlice    = 2 << 20              // A caller's frame takes up to so many bytes, if space is tight.
 	frameOverhead   = 48
 	slackBytes      = 1 << 20 // A log is never compacted for less gain than this.
 
@@ -114,6 +115,9 @@ func (l *Frames) planCompaction(now unit.Mono) {
 	}
 	*s = compaction{base: true, hurried: hurry, last: l.closing.begun, phase: restatingLive, events: l.Records.History.Next, sliceAt: now, unfinished: s.unfinished, logBytes: s.logBytes}
 	l.Records.BeginEra()
+	if l.eventRoom() < events {
+		l.Records.History.Shelve(s.events) // The volume is then ready by the time that it is needed.
+	}
 }
 
 // advanceCompaction restates a frame's share of the book, and reports whether that was the last.
@@ -171,7 +175,9 @@ func (l *Frames) restateSlice(room int) (done bool) {
 		s.phase = restatingEvents
 	}
 	if before := l.Log.Pending(); l.eventsCut() {
-		l.Env.Note("the log has filled its disk or copy_size, so the oldest events will not outlast a restart", "events", s.events-l.Records.History.First)
+		if !l.cutEvents() {
+			return false
+		}
 	} else {
 		s.events = l.Records.RestateEvents(s.events, l.eventSlice(room))
 		s.eventBytes += l.Log.Pending() - before
@@ -180,5 +186,19 @@ func (l *Frames) restateSlice(room int) (done bool) {
 		}
 	}
 	s.phase, s.hurried, s.remainder = resting, false, nil
+	return true
+}
+
+// cutEvents gives up the events that are still to be restated, unless a volume is about to have them. If the disk
+// takes none, reservations come first: those events are then in memory alone until it does.
+func (l *Frames) cutEvents() (done bool) {
+	s, h := &l.compaction, &l.Records.History
+	if wait := h.Shelve(s.events); wait {
+		s.sliceAt = l.Clock.Mono().Add(volumeRest)
+		return false
+	}
+	if h.Cut(s.events); !h.Shelved(s.events) {
+		l.Env.Note("the disk takes no more events, so the oldest will not outlast a restart until it does", "events", s.events-h.First)
+	}
 	return true
 }

@@ -38,6 +38,7 @@ func (l *Replayed) Rewrite(emit func(disk.Frame)) work.Job {
 	kept := int(h.Next - h.First)
 	if room := eventsIn(space.Spare - space.Claimed - 2*padded(l.Owed())); room < h.Records {
 		kept = kept * room / h.Records
+		h.Cut(h.Next - uint64(kept))
 	}
 	return work.InOrder(
 		work.Scanning(l.Book.Restate, func(text []byte, entry book.Entry) { w.Put(text, entry, l.Routes.ByNumber[entry.Route].Names) }),
@@ -52,7 +53,10 @@ func NewReplayed(has store.Memory, space func() disk.Space) *Replayed {
 	return &Replayed{Image: store.NewImage(has), space: space}
 }
 
-// Whole reports whether the frames begin with a base, and have the end of a compaction.
-func (l *Replayed) Whole() bool {
-	return len(l.frames) > 0 && l.frames[0].Base && slices.ContainsFunc(l.frames, func(f disk.Frame) bool { return f.Trim })
+// Whole is IsWhole for the log's frames.
+func (l *Replayed) Whole() bool { return IsWhole(l.frames) }
+
+// IsWhole reports whether frames begin with a base, and have the end of a compaction.
+func IsWhole(frames []disk.Frame) bool {
+	return len(frames) > 0 && frames[0].Base && slices.ContainsFunc(frames, func(f disk.Frame) bool { return f.Trim })
 }

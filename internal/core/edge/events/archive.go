@@ -23,6 +23,8 @@ const (
 
 	// Nothing waits for a disk that has saved no volume for this long, since it may be failing.
 	longestHold = time.Second
+	// A volume that has no room tries again so often.
+	roomPeriod = time.Second
 )
 
 // Archive is all the events that an edge keeps: the history, and before that the volumes on its shelf, which lack the renewals.
@@ -66,7 +68,7 @@ func OpenArchive(h *History, s *shelf.Shelf, log *commitlog.Log, pacer *work.Pac
 	a.whole.Next = next
 	a.begin("")
 	h.release(next)
-	s.SetLogged(h.First)
+	s.SetLogged(h.logged())
 	if a.lacksAny() {
 		s.Expect()
 	}
@@ -97,10 +99,14 @@ func (a *Archive) Flush(now unit.Mono) unit.Mono {
 		shelved = a.saving[0].news
 	}
 	h.release(shelved)
-	a.shelf.SetLogged(h.First)
+	a.shelf.SetLogged(h.logged())
 
+	h.unshelvable = a.lacksRoom() || now >= a.patienceEnd()
 	h.HoldsLog = a.behind(now, a.synced)
-	if a.Behind(now) {
+	switch {
+	case a.lacksRoom():
+		return now.Add(roomPeriod)
+	case a.Behind(now):
 		return a.patienceEnd()
 	}
 	return unit.Never
@@ -125,28 +131,42 @@ func (a *Archive) Behind(now unit.Mono) bool { return a.behind(now, a.history.Ne
 // behind reports whether, of the events before one, half of what memory holds are in no synced volume.
 func (a *Archive) behind(now unit.Mono, next uint64) bool {
 	h := a.history
-	return h.fill(h.shelved, next, call.KeptEvents/2, h.Room/2) && now < a.patienceEnd()
+	return h.fill(h.shelved, next, call.KeptEvents/2, h.Room/2) && now < a.patienceEnd() && !a.lacksRoom()
 }
 
 func (a *Archive) patienceEnd() unit.Mono { return a.shelf.StuckSince().Add(longestHold) }
 
 func (a *Archive) hasWork() bool {
-	if a.goal == 0 {
-		return !a.shelf.Busy() && a.history.fill(a.whole.Next, a.synced, mostWaiting, a.history.Room/4)
+	if h := a.history; a.goal == 0 {
+		return !a.shelf.Busy() && (a.whole.Next < min(h.wanted, a.synced) || h.fill(a.whole.Next, a.synced, mostWaiting, h.Room/4))
 	}
-	return true
+	return !a.lacksRoom()
+}
+
+// filled reports whether the drafts are ready for the shelf.
+func (a *Archive) filled() bool {
+	return a.goal != 0 && (a.whole.Next == a.goal || len(a.whole.data) >= volumeBytes)
+}
+
+// lacksRoom reports whether they must stay in memory, until the disk has room for the smaller.
+func (a *Archive) lacksRoom() bool {
+	d := &a.whole
+	if d.Flooders != "" {
+		d = &a.abridged
+	}
+	return a.filled() && !a.shelf.HasRoom(d.Volume, d.size()+blockOverhead)
 }
 
 // step does a small piece of the work.
 func (a *Archive) step(now unit.Mono) {
 	switch h := a.history; {
+	case a.filled():
+		a.shelve()
 	case a.whole.Next < h.First: // The disk has saved no volume for so long that memory has run out.
 		a.whole.Next = h.First
 		a.begin("")
 	case a.goal == 0:
 		a.aim(now)
-	case a.whole.Next == a.goal || len(a.whole.data) >= volumeBytes:
-		a.shelve()
 	default:
 		a.take()
 	}
@@ -169,11 +189,11 @@ func (a *Archive) aim(now unit.Mono) {
 // take lets the drafts stand for the next event too.
 func (a *Archive) take() {
 	v, names, text, entry := a.history.at(a.whole.Next)
-	before := len(a.whole.data)
+	before := a.whole.size()
 	a.pacer.Spend(a.whole.take(v, names, text, &entry, !v.renewal))
 	tenant := book.TenantOf(text, &entry)
 	if len(a.shelf.Plan().Tenants) > 0 {
-		a.floods.count(tenant, len(a.whole.data)-before)
+		a.floods.count(tenant, a.whole.size()-before)
 	}
 	if flooders := a.whole.Flooders; flooders != "" {
 		a.pacer.Spend(a.abridged.take(v, names, text, &entry, !v.renewal && !flooders.Has(string(tenant))))

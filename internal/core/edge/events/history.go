@@ -30,8 +30,11 @@ type History struct {
 	Records int // About how many bytes it takes to restate the events.
 	Room    int // The most memory that they may take, once volumes have them.
 
-	shelved  uint64 // Synced volumes have the events before this one.
-	HoldsLog bool   // So many synced events wait for a volume that the log's next frame must wait too, and with it the callers.
+	shelved     uint64 // Synced volumes have the events before this one.
+	wanted      uint64 // Those before this one are to go into a volume at once, since the log has no room for them.
+	cut         uint64 // The log may lack those before this one.
+	unshelvable bool   // The disk has no room for the next volume, or is not saving it.
+	HoldsLog    bool   // So many synced events wait for a volume that the log's next frame must wait too, and with it the callers.
 }
 
 const (
@@ -40,6 +43,9 @@ const (
 
 	// Events that no volume has are kept up to so many times the usual limits. That holds all that callers can have unanswered.
 	overrun = 3
+
+	// Every base of the log lists the streams, within a margin that no estimate counts.
+	mostStreams = 1024
 )
 
 // eventPage holds the events whose numbers have one quotient by eventsPerPage.
@@ -184,6 +190,21 @@ func (h *History) release(shelved uint64) {
 	}
 }
 
+// Shelve has the events before one go into a volume at once. It reports whether the log should keep them meanwhile.
+func (h *History) Shelve(before uint64) (wait bool) {
+	h.wanted = max(h.wanted, before)
+	return !h.Shelved(before) && !h.unshelvable
+}
+
+// Shelved reports whether synced volumes have the events before one.
+func (h *History) Shelved(before uint64) bool { return before <= h.shelved }
+
+// Cut takes the news that the log is dropping the events before one.
+func (h *History) Cut(before uint64) { h.cut, h.wanted = max(h.cut, before), max(h.wanted, before) }
+
+// logged is the first event that the log is sure to have.
+func (h *History) logged() uint64 { return max(h.First, h.cut) }
+
 // fill reports whether the events from one number up to another are so many, or take about so much memory.
 func (h *History) fill(from, to, count uint64, bytes int) bool {
 	return from < to && (to-from >= count || int(to-from)*h.memory >= bytes*int(h.Next-h.First))
@@ -211,8 +232,7 @@ func (h *History) Restate(to *record.Encoder, number uint64) {
 
 // BeginStream gives the events from here on another name and other sequences, since a lost tail may have had their numbers.
 func (h *History) BeginStream(id, sequence uint64) {
-	const most = 256
-	oldest := max(0, len(h.Streams)-most+1)
+	oldest := max(0, len(h.Streams)-mostStreams+1)
 	h.Streams = append(slices.Clone(h.Streams[oldest:]), record.Stream{ID: id, First: h.Next, Sequence: sequence})
 }
 

@@ -26,9 +26,10 @@ const (
 	strandedBit = 1 << 4
 	textBefore  = 1 << 5
 
-	blockSpan  = 256 // A block's events lie within so many numbers.
-	partCount  = 3
-	textPlaces = 1 << 12
+	blockSpan     = 256                       // A block's events lie within so many numbers.
+	blockOverhead = 2 * binary.MaxVarintLen64 // Its place and length take so much at most.
+	partCount     = 3
+	textPlaces    = 1 << 12
 )
 
 // packer is what a draft needs to pack its events.

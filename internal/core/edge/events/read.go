@@ -16,7 +16,7 @@ import (
 // Why a reader must ask again.
 var (
 	ErrLoading   = errors.New("the events are being read from the disk")
-	ErrRestoring = errors.New("the events may be on their way from a backup")
+	ErrRestoring = errors.New("the events may be on their way from a backup, or from a disk that failed to read them")
 )
 
 // GapError refuses a reader that has not asked to go on past gaps.
@@ -67,6 +67,11 @@ func (a *Archive) firstAfter(number uint64, counts func(*wire.Volume) bool) uint
 func anyVolume(*wire.Volume) bool    { return true }
 func unabridged(v *wire.Volume) bool { return !v.Abridged }
 
+// mayRegain reports whether a gap that begins at a number may yet be filled, be it in part.
+func (a *Archive) mayRegain(number uint64) bool {
+	return a.shelf.MayRegain(number, a.firstAfter(number, unabridged))
+}
+
 // lacksAny reports whether the edge has had events that this disk may lack.
 func (a *Archive) lacksAny() bool {
 	first := a.history.First
@@ -93,7 +98,7 @@ func (a *Archive) Resume(read call.EventCursor) call.EventCursor {
 		next = min(a.endOf(v), h.First)
 	}
 	switch {
-	case next >= h.First, a.shelf.Restoring(), a.volume(next) != nil:
+	case next >= h.First, a.volume(next) != nil, a.mayRegain(next):
 	case next < oldest: // On a busy edge the oldest event would be gone by the end of each listing.
 		next = h.Next
 	default:
@@ -167,13 +172,15 @@ func (r *reading) oldest() uint64 { return r.firstAfter(0, r.suffices) }
 // beginAtOldest has a reader that wants to know of gaps begin at the first event that there ever was.
 func (r *reading) beginAtOldest() error {
 	first := r.history.Streams[0]
-	if r.next = r.oldest(); r.next > first.First && r.shelf.Restoring() {
+	if r.next = r.oldest(); r.next > first.First && r.shelf.MayRegain(first.First, r.next) {
 		return ErrRestoring
 	}
 	if !r.request.PastGaps {
 		return nil
 	}
-	if r.next = first.First; first.Sequence > first.First { // The log begins with a break.
+	if r.next = first.First; first.First > 1 { // Earlier streams are forgotten.
+		r.tell(call.Gap{Kind: call.NotKept, First: 1, Last: first.Sequence - 1})
+	} else if first.Sequence > first.First { // The log begins with a break.
 		r.tell(call.Gap{Kind: call.LostTail, First: 1, Last: first.Sequence - 1})
 	}
 	return nil
@@ -225,7 +232,7 @@ func (r *reading) readShelf() error {
 		return r.readVolume(abridged, r.endOf(abridged))
 	case whole != nil:
 		return r.readVolume(whole, r.endOf(whole))
-	case r.shelf.Restoring():
+	case r.mayRegain(r.next):
 		return ErrRestoring
 	case abridged != nil:
 		return r.readFlooded(abridged)

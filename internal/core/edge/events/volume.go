@@ -49,6 +49,14 @@ func (d *draft) close(goesOn bool) {
 	d.First, d.Rest, d.At = d.Next, 0, 0
 }
 
+// size counts the block that is being filled too.
+func (d *draft) size() int {
+	if d.Packed {
+		return len(d.data) + len(d.item)
+	}
+	return len(d.data)
+}
+
 func (d *draft) unshelved() uint64 { return max(d.First, d.shelved) }
 
 func (d *draft) append(place uint64, item []byte) {

@@ -2,6 +2,7 @@ package events
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -10,8 +11,11 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/edge/record"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/shelf"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
 // randomVolume is filled in three rounds, with texts that repeat and figures of any size.
@@ -69,4 +73,25 @@ func FuzzVolume(f *testing.F) {
 			return true
 		})
 	})
+}
+
+func TestEachEventIsChargedItsOwnBytes(t *testing.T) {
+	h, route := NewHistory(), &record.Names{Path: "a"}
+	h.BeginStream(1, 1)
+	for i := range 4 * blockSpan {
+		text := "q"
+		if i%blockSpan != 0 {
+			text = fmt.Sprintf("f%0100df", i)
+		}
+		h.Add(book.Event{Kind: call.Admitted}, 1, []byte(text), &book.Entry{TenantLen: 1}, route)
+	}
+	p := &plan.Plan{Nodes: make([]plan.Node, 1), Tenants: make([]plan.Tenant, 2)}
+	a := &Archive{history: &h, shelf: shelf.Open(shelf.Config{Plan: p}, nil, 0), pacer: new(work.Pacer), floods: floods{backlog: map[unit.Tenant]*int{}}}
+	a.whole.Volume = wire.Volume{First: 1, Next: 1, Packed: true}
+	for a.whole.open(0); a.whole.Next < h.Next; {
+		a.take()
+	}
+	if quiet, flooder := *a.floods.backlog["q"], *a.floods.backlog["f"]; quiet*100 > flooder {
+		t.Errorf("the quiet tenant is charged %d bytes, and the flooder %d", quiet, flooder)
+	}
 }

@@ -17,6 +17,7 @@ type Disk struct {
 	disk.Binding
 
 	Damaged  bool // The log was unreadable.
+	Salvaged bool // It is what was sound of a damaged one, and so can only be taken for a break.
 	Littered bool // It has frames of another log, which a start did not finish saving.
 	Refuted  record.Refutation
 	InPlace  bool // An earlier start has found it so, and no run has followed.
@@ -65,7 +66,7 @@ func (d *Disk) refutation() record.Refutation {
 
 // unchanged reports whether the log is just as a process of this boot left it.
 func (d *Disk) unchanged() bool {
-	return d.Log == trail.Matches && !d.Contested && (d.Stayed() || d.Origin == disk.Touched)
+	return d.Log == trail.Matches && !d.Salvaged && !d.Contested && (d.Stayed() || d.Origin == disk.Touched)
 }
 
 func (d *Disk) resumes(own *record.State) bool {
@@ -79,6 +80,8 @@ func (d *Disk) judge(own *record.State, trusted bool) Verdict {
 	switch {
 	case d.refutation().Why != "":
 		return Verdict{view.Broke, d.refutation().Why}
+	case d.Salvaged:
+		return Verdict{view.Broke, "a part of the disk's log is unreadable"}
 	case own.Closed:
 		return Verdict{view.ClosedLog, "the last run stopped cleanly"}
 	case d.Contested:

@@ -155,7 +155,7 @@ func (m *Machine) Receive(from unit.NodeID, message wire.Message) {
 	if m.register != nil && Supersedes(message, m.run) {
 		m.phase = superseded
 	}
-	if own := m.own.Lineage; m.phase < saving && !m.wentBack && len(own) > 0 && m.contradict(own) {
+	if own := m.own.Lineage; m.phase < saving && !m.wentBack && !m.c.Disk.Salvaged && len(own) > 0 && m.contradict(own) {
 		m.wentBack = true
 		m.c.WentBack(Contradicted)
 		m.refute(Contradicted)
@@ -302,7 +302,7 @@ func (m *Machine) conclude(isOwn bool) phase {
 	log, own, reaches := m.out.Log.State, m.c.Own.State, m.out.Log.Watermark
 	m.c.Clock.NotBefore(reaches) // Whatever the log saw expire must not be live again, since its quota may have been returned.
 	m.out.From = log.Lineage.Head()
-	m.out.Rewritten = !isOwn || len(log.Lineage) == 0 || m.c.Disk.Littered
+	m.out.Rewritten = !isOwn || len(log.Lineage) == 0 || m.c.Disk.Littered || m.c.Disk.Salvaged
 
 	m.noteVerdict()
 

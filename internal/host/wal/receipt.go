@@ -1,0 +1,64 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+)
+
+// A drive that drops a whole sync loses a frame with its slot, and what is left looks like a torn end. So a frame that
+// is written twice is reported only once a second sync has put the number of its last piece in a file of its own:
+//
+//	0  sequence number u64
+//	8  checksum of the above
+//
+// A receipt that is missing or torn says nothing, and one that is out of date says less than it could.
+const (
+	receiptFile = "synced"
+	receiptSize = 12
+)
+
+// saveReceipt notes how far the log is synced.
+func (w *writer) saveReceipt() error {
+	if w.receipt == nil {
+		f, err := openReceipt(w.pool.fs, w.pool.dir)
+		if err != nil {
+			return err
+		}
+		w.receipt = f
+	}
+	b := le.AppendUint64(w.slot[:0], w.saved.tip.seq)
+	return w.receipt.Save(span{data: le.AppendUint32(b, checksum(b))}, span{})
+}
+
+func openReceipt(fsys fileSystem, dir string) (file, error) {
+	path := filepath.Join(dir, receiptFile)
+	f, err := fsys.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		f, err = fsys.Create(path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := fsys.SyncDir(dir); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+// checkReceipt gives errDamaged if a log was synced beyond the end of its chain.
+func checkReceipt(fsys fileSystem, dir string, chain []*found) error {
+	b, err := fsys.ReadHead(filepath.Join(dir, receiptFile), receiptSize)
+	if err != nil || len(b) < receiptSize || le.Uint32(b[8:]) != checksum(b[:8]) {
+		return unlessMissing(err)
+	}
+	var end uint64
+	if len(chain) > 0 {
+		end = chain[len(chain)-1].name.seq
+	}
+	if synced := le.Uint64(b); synced > end {
+		return fmt.Errorf("%w: it ends at piece %d, and %d were synced", errDamaged, end, synced)
+	}
+	return nil
+}
