@@ -45,7 +45,7 @@ func (e rejectedError) GRPCStatus() *status.Status {
 //
 // One who pauses comes back with an id that has ended, which the edge will not admit for a minute. So each has a
 // fixed series of ids, of which the first is its own. Any gateway finds the live one by looking, and otherwise admits the first that
-// has not ended, so requests that race agree on it.
+// has not ended, so requests that race agree on it. A viewer has one of them for each path, since a piece may still be on the last one.
 type viewer struct {
 	id, path, class, owner string
 	kbps                   uint32
@@ -54,6 +54,7 @@ type viewer struct {
 	edge       *trip
 	clock      *edgeClock
 	waitsUntil time.Time // It waits for quota until then.
+	elsewhere  []string  // These of its ids are live on other paths.
 }
 
 // ids counts the series. It is long enough for the first to be free again by the time that the last has expired.
@@ -108,6 +109,7 @@ func (v *viewer) wait() *durationpb.Duration { return durationpb.New(max(0, time
 
 // find returns the viewer's live reservation, or nil. Most viewers have not paused, so their own id is tried alone.
 func (v *viewer) find(ctx context.Context) (*v1.Reservation, error) {
+	v.elsewhere = nil
 	if live, err := v.findAmong(ctx, 0, 1); live != nil || err != nil {
 		return live, err
 	}
@@ -123,8 +125,12 @@ func (v *viewer) findAmong(ctx context.Context, from, to int) (*v1.Reservation, 
 		return nil, err
 	}
 	for _, result := range answer.Results {
-		if code := codes.Code(result.GetError().GetCode()); code != codes.NotFound && code != codes.DataLoss {
-			return result.GetReservation(), client.ResultError(result)
+		switch live, code := result.GetReservation(), codes.Code(result.GetError().GetCode()); {
+		case code == codes.NotFound, code == codes.DataLoss:
+		case live != nil && live.Owner == v.owner && live.Path != v.path:
+			v.elsewhere = append(v.elsewhere, live.Id)
+		default:
+			return live, client.ResultError(result)
 		}
 	}
 	return nil, nil
@@ -133,7 +139,9 @@ func (v *viewer) findAmong(ctx context.Context, from, to int) (*v1.Reservation, 
 func (v *viewer) admit(ctx context.Context) error {
 	request := &v1.ReserveRequest{Path: v.path, Kbps: v.kbps, Class: v.class, Owner: v.owner, Ttl: durationpb.New(v.ttl), Wait: v.wait()}
 	for n := range v.ids() {
-		request.Id = v.nthID(n)
+		if request.Id = v.nthID(n); slices.Contains(v.elsewhere, request.Id) {
+			continue
+		}
 		sent, answer := time.Now(), new(v1.ReserveResponse)
 		switch err := v.edge.Invoke(ctx, v1.AdmissionService_Reserve_FullMethodName, request, answer); {
 		case status.Code(err) == codes.FailedPrecondition, status.Code(err) == codes.DataLoss: // This id has ended.
@@ -155,27 +163,50 @@ func (v *viewer) renew(ctx context.Context, live *v1.Reservation) error {
 		return errNotOwn
 	case v.class != "" && live.Class != v.class:
 		return status.Errorf(codes.FailedPrecondition, "the id is live with the class %q, and a class cannot be changed", live.Class)
+	case v.kbps < live.Kbps:
+		return v.descend(ctx, live)
 	}
-	if live.Kbps != v.kbps || live.Path != v.path {
-		request, answer := &v1.ModifyRequest{Id: live.Id, Revision: live.Revision, Path: v.path, Kbps: &v.kbps, Wait: v.wait()}, new(v1.ModifyResponse)
-		switch err := v.edge.Invoke(ctx, v1.AdmissionService_Modify_FullMethodName, request, answer); {
-		case err != nil:
+	var group *string
+	if descentOf(live).kbps != 0 {
+		group = new("")
+	}
+	if v.kbps > live.Kbps || group != nil {
+		if err := v.modify(ctx, live, v.kbps, group); err != nil {
 			return err
-		case answer.GetAdmitted() == nil:
-			return rejectedError{answer.GetRejected()}
 		}
 	}
-	// Each extension is a write to the edge's disk, so the first half of the ttl goes without.
-	if v.clock.until(live.ExpiresAt.AsTime()) > v.ttl/2 {
-		return nil
+	return v.extendIfDue(ctx, live)
+}
+
+// modify leaves the group as it is if none is given.
+func (v *viewer) modify(ctx context.Context, live *v1.Reservation, kbps uint32, group *string) error {
+	request, answer := &v1.ModifyRequest{Id: live.Id, Revision: live.Revision, Kbps: &kbps, Group: group, Wait: v.wait()}, new(v1.ModifyResponse)
+	switch err := v.edge.Invoke(ctx, v1.AdmissionService_Modify_FullMethodName, request, answer); {
+	case err != nil:
+		return err
+	case answer.GetAdmitted() == nil:
+		return rejectedError{answer.GetRejected()}
 	}
+	return nil
+}
+
+// extendIfDue lets the first half of the ttl go without, since each extension is a write to the edge's disk.
+func (v *viewer) extendIfDue(ctx context.Context, live *v1.Reservation) (err error) {
+	if v.clock.until(live.ExpiresAt.AsTime()) <= v.ttl/2 {
+		_, err = v.extend(ctx, live)
+	}
+	return err
+}
+
+// extend returns nothing after a rejection, since the bandwidth is still the viewer's until the old expiry.
+func (v *viewer) extend(ctx context.Context, live *v1.Reservation) (*v1.Reservation, error) {
 	request := &v1.ExtendRequest{Id: live.Id, Revision: live.Revision, Until: &v1.ExtendRequest_Ttl{Ttl: durationpb.New(v.ttl)}}
 	sent, answer := time.Now(), new(v1.ExtendResponse)
 	err := v.edge.Invoke(ctx, v1.AdmissionService_Extend_FullMethodName, request, answer)
 	if extended := answer.GetAdmitted(); extended != nil {
 		v.clock.set(sent, extended.ExpiresAt.AsTime().Add(-v.ttl))
 	}
-	return err // After a rejection, the bandwidth is still the viewer's until the old expiry.
+	return answer.GetAdmitted(), err
 }
 
 // edgeClock reads expiries by the edge's time, whatever this machine's clock says. It errs only towards too little time left.

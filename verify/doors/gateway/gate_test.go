@@ -123,11 +123,13 @@ func TestRequestsThatRaceAtTwoGatesShareOneReservation(t *testing.T) {
 		all.Wait()
 	}
 	for range 3 {
+		ask("&path=iptv&kbps=2000", "204 e1")
+		rig.Check(t, holds(t, edge, 2000))
 		ask("&path=iptv&kbps=8000", "204 e1")
 		rig.Check(t, holds(t, edge, 8000))
 		ask("&path=iptv&kbps=2000", "204 e1")
 		ask("&path=iptv&kbps=900000", `403 e1 rejected on link "thin"`)
-		rig.Check(t, holds(t, edge, 2000))
+		rig.Check(t, holds(t, edge, 8000))
 		for r, err := range edge.ListOwner(t.Context(), "10.1.0.7") {
 			rig.Check(t, err)
 			rig.Check(t, edge.Release(t.Context(), r.Id))
@@ -159,4 +161,44 @@ func TestAViewerNeitherUsesNorChangesAnotherOwnersReservation(t *testing.T) {
 	}
 	rig.Check(t, holds(t, edge, 8064))
 	ask("::ffff:10.1.0.7", "id=tv&path=iptv&kbps=8000", "204")
+}
+
+func TestAViewerStaysBookedForThePieceThatItWasLastAllowed(t *testing.T) {
+	t.Parallel()
+	c := rig.StartCluster(t, network)
+	gates, edge, asked := []*rig.Gateway{c.StartGateway(), c.StartGateway()}, c.Client("e1"), 0
+	ask := func(query string) error {
+		asked++
+		return has(fetch(http.DefaultClient, gates[asked%2].URL+"/gate?"+query, "", api.SubscriberHeader, "10.1.0.7"), "204")
+	}
+	for _, kbps := range []string{"8000", "2000", "2000", "4000", "8000", "2000"} {
+		rig.Check(t, ask("id=tv&ttl=10m&path=iptv&kbps="+kbps))
+		rig.Check(t, holds(t, edge, 8000))
+	}
+	for _, path := range []string{"p", "iptv", "p"} {
+		rig.Check(t, ask("id=tv&ttl=10m&kbps=64&path="+path))
+		rig.Check(t, holds(t, edge, 8064))
+	}
+}
+
+func TestARateFallsToTheHighestThatHalfATTLHasAskedFor(t *testing.T) {
+	t.Parallel()
+	const ttl = 8 * time.Second
+	c := rig.StartCluster(t, network)
+	g, edge := c.StartGateway(), c.Client("e1")
+	ask := func(kbps int) {
+		rig.Check(t, has(fetch(http.DefaultClient, fmt.Sprintf("%s/gate?id=tv&path=iptv&ttl=%s&kbps=%d", g.URL, ttl, kbps), "", api.SubscriberHeader, "10.1.0.7"), "204"))
+	}
+	ask(8000)
+	ask(4000)
+	rig.Eventually(t, func() error { ask(2000); return holds(t, edge, 2000) })
+	last := eventsOf(t, edge, "tv", v1.Kind_KIND_ADMITTED)[0]
+	for _, e := range eventsOf(t, edge, "tv", v1.Kind_KIND_CHANGED) {
+		if was, is := last.Reservation, e.Reservation; is.Id == was.Id && is.Kbps != was.Kbps {
+			if stood := e.At.AsTime().Sub(last.At.AsTime()); is.Kbps != was.Kbps/2 || stood < ttl/2 {
+				t.Errorf("%d kbps stood for %s, and fell to %d", was.Kbps, stood, is.Kbps)
+			}
+			last = e
+		}
+	}
 }
