@@ -31,6 +31,8 @@ const (
 	Disk_DISK_INTACT Disk = 1
 	// It was put back to an earlier state, so nothing on it is to be believed.
 	Disk_DISK_PUT_BACK Disk = 2
+	// As DISK_INTACT, but only its replicas rely on that. Its edge judges its log as if nothing had been attested.
+	Disk_DISK_REPLICAS_INTACT Disk = 3
 )
 
 // Enum value maps for Disk.
@@ -39,11 +41,13 @@ var (
 		0: "DISK_UNSPECIFIED",
 		1: "DISK_INTACT",
 		2: "DISK_PUT_BACK",
+		3: "DISK_REPLICAS_INTACT",
 	}
 	Disk_value = map[string]int32{
-		"DISK_UNSPECIFIED": 0,
-		"DISK_INTACT":      1,
-		"DISK_PUT_BACK":    2,
+		"DISK_UNSPECIFIED":     0,
+		"DISK_INTACT":          1,
+		"DISK_PUT_BACK":        2,
+		"DISK_REPLICAS_INTACT": 3,
 	}
 )
 
@@ -702,7 +706,7 @@ func (*ProposePlanResponse) Descriptor() ([]byte, []int) {
 type EndFencesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Edge  string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
-	// Ignored: a running edge keeps its reservations in any case.
+	// Always set this. An edge from before 0.7.0 drops its reservations without it, and later ones keep them in any case.
 	KeepRestored bool `protobuf:"varint,2,opt,name=keep_restored,json=keepRestored,proto3" json:"keep_restored,omitempty"`
 	// GetEdge's start, as the operator saw it. The call fails if the edge has been fenced again since.
 	// Empty means whichever start it has now.
@@ -1196,11 +1200,12 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x04down\x18\x02 \x01(\bR\x04down\x12\x14\n" +
 	"\x05links\x18\x03 \x03(\tR\x05links\x12\x14\n" +
 	"\x05basis\x18\x04 \x01(\fR\x05basis\"\x16\n" +
-	"\x14SetLinkStateResponse*@\n" +
+	"\x14SetLinkStateResponse*Z\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x10DISK_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vDISK_INTACT\x10\x01\x12\x11\n" +
-	"\rDISK_PUT_BACK\x10\x022\xbd\x05\n" +
+	"\rDISK_PUT_BACK\x10\x02\x12\x18\n" +
+	"\x14DISK_REPLICAS_INTACT\x10\x032\xbd\x05\n" +
 	"\fAdminService\x12D\n" +
 	"\aGetPlan\x12\x1b.headroom.v1.GetPlanRequest\x1a\x1c.headroom.v1.GetPlanResponse\x12G\n" +
 	"\bGetBasis\x12\x1c.headroom.v1.GetBasisRequest\x1a\x1d.headroom.v1.GetBasisResponse\x12A\n" +

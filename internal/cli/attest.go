@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
@@ -28,9 +30,10 @@ A steward's member waits for more of the others than a majority. You attest that
 finishes a planned move in a cluster of one or two, or of most of a steward's members at once.
 
 An edge waits for its backups' copies of its log. You give those up, with whatever only they have, and its old
-quota is fenced. With --disk-intact you attest its own disk as well, and it goes on with that, unfenced.
+quota is fenced. That attests no disk. Only with --disk-intact does an edge go on with its own log, unfenced.
 
-TARGET is a steward, an edge, region:NAME or all. Only nodes that are waiting are affected.
+TARGET is a steward, an edge, region:NAME or all. Only nodes that are waiting are affected. Without
+--disk-intact, members are left waiting if TARGET is one edge, or if any of its edges waits for backups.
 For a name that both a node and a steward have, write edge:NAME or steward:NAME.`,
 		Example: "  headroom attest north-s1\n  headroom attest edge-003",
 		Args:    cobra.ExactArgs(1),
@@ -40,7 +43,7 @@ For a name that both a node and a steward have, write edge:NAME or steward:NAME.
 	}
 	cmd.ValidArgsFunction = complete(&to.dir, stewardNames)
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
-	cmd.Flags().BoolVar(&intact, "disk-intact", false, "attest the disks of edges that wait for backups, too")
+	cmd.Flags().BoolVar(&intact, "disk-intact", false, "attest each waiting node's disk, for its edge as well as its members")
 	cmd.Flags().BoolVar(&yes, "yes", false, "attest without being asked")
 	return cmd
 }
@@ -55,7 +58,8 @@ func (a *admin) endWaits(target string, intact, yes bool) error {
 		return err
 	}
 	if len(orders) == 0 {
-		a.say("No edge of the target %s is waiting for members or backups. 'headroom status' says what a steward without a leader needs.\n", target)
+		a.say("No edge of the target %s is waiting for this word. To vouch for one edge's members, name their steward or give --disk-intact.\n"+
+			"'headroom status' says what a steward without a leader needs.\n", target)
 		return nil
 	}
 	orders, unheard := a.addBases(orders)
@@ -73,9 +77,12 @@ func (a *admin) endWaits(target string, intact, yes bool) error {
 }
 
 func attestStatement(orders []*v1.AttestRequest) string {
-	var vouched, restoring, parts []string
+	var vouched, unfenced, restoring, parts []string
 	for _, order := range orders {
 		if order.Disk == v1.Disk_DISK_INTACT {
+			unfenced = append(unfenced, order.Edge)
+		}
+		if order.Disk != v1.Disk_DISK_UNSPECIFIED {
 			vouched = append(vouched, order.Edge)
 		}
 		if len(order.GiveUpBackups) > 0 {
@@ -93,6 +100,9 @@ You attest that each of their disks:
   - is not a copy whose original may run elsewhere.
 After a mere power loss, both are so. After a move, they are if the old folder is never started again. If either is untrue, links can be overbooked.`, someOf(vouched)))
 	}
+	if len(unfenced) > 0 {
+		parts = append(parts, fmt.Sprintf("On that word, these edges go on with their own logs and no fence: %s.", someOf(unfenced)))
+	}
 	return strings.Join(parts, "\n")
 }
 
@@ -108,15 +118,19 @@ func (a *admin) addBases(orders []*v1.AttestRequest) ([]*v1.AttestRequest, error
 }
 
 var attestedInWords = map[v1.Disk]string{
-	v1.Disk_DISK_UNSPECIFIED: "its dark backups are given up",
-	v1.Disk_DISK_INTACT:      "its disk is intact",
-	v1.Disk_DISK_PUT_BACK:    "its disk was put back",
+	v1.Disk_DISK_UNSPECIFIED:     "its dark backups are given up",
+	v1.Disk_DISK_INTACT:          "its disk is intact",
+	v1.Disk_DISK_REPLICAS_INTACT: "its replicas are intact",
+	v1.Disk_DISK_PUT_BACK:        "its disk was put back",
 }
 
 // attestDisks returns the edges that have taken the operator's word.
 func (a *admin) attestDisks(orders []*v1.AttestRequest) ([]string, error) {
 	done, err := forEach(orders, (*v1.AttestRequest).GetEdge, func(order *v1.AttestRequest) error {
 		_, err := adminCall[v1.AttestResponse](a, v1.AdminService_Attest_FullMethodName, order)
+		if code := status.Code(err); order.Disk == v1.Disk_DISK_REPLICAS_INTACT && (code == codes.InvalidArgument || code == codes.Unimplemented) {
+			return fmt.Errorf("%w; a node that still runs 0.7.0 takes this word only for its edge too, with --disk-intact", plainError(err))
+		}
 		return err
 	})
 	for _, order := range orders {

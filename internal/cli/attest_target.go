@@ -8,6 +8,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/topology"
+	"headroom/internal/serve/operator"
 )
 
 // draftAttestations makes an order for each node of attest's target that waits for members or backups.
@@ -20,33 +21,40 @@ func (a *admin) draftAttestations(cluster *v1.GetClusterResponse, target string,
 		return nil, fmt.Errorf("both a node and a steward are named %s; give %s%[1]s or %[3]s%[1]s", name, topology.EdgePrefix, topology.StewardPrefix)
 	case steward >= 0:
 		for _, member := range cluster.Stewards[steward].Waiting {
-			orders = append(orders, &v1.AttestRequest{Edge: member, Disk: v1.Disk_DISK_INTACT})
+			orders = append(orders, operator.AttestChoice{Members: true, DiskIntact: intact}.Order(member, nil, true))
 		}
 		return orders, nil
 	case err != nil:
 		return nil, fmt.Errorf("%w, or a steward", err)
 	}
 	var mu sync.Mutex
-	_, err = forEach(edges, (*v1.EdgeSummary).GetId, func(e *v1.EdgeSummary) (err error) {
-		order := &v1.AttestRequest{Edge: e.Id}
-		order.GiveUpBackups, err = a.awaitedBackups(e)
-		isWaitingMember := slices.ContainsFunc(cluster.Stewards, func(s *v1.Steward) bool { return slices.Contains(s.Waiting, e.Id) })
-		if !isWaitingMember && len(order.GiveUpBackups) == 0 {
-			return err
-		}
-		if isWaitingMember || intact {
-			order.Disk = v1.Disk_DISK_INTACT
-		}
+	awaited := map[string][]string{}
+	_, err = forEach(edges, (*v1.EdgeSummary).GetId, func(e *v1.EdgeSummary) error {
+		backups, err := a.awaitedBackups(e)
 		mu.Lock()
 		defer mu.Unlock()
-		orders = append(orders, order)
-		return nil
+		if len(backups) > 0 {
+			awaited[e.Id] = backups
+		}
+		return err
 	})
-	if err != nil && isOneEdge(target) { // Of many, some are expected to be dark.
+	oneEdge := isOneEdge(target) && !edges[0].StewardMachine
+	if err != nil && oneEdge { // Of many, some are expected to be dark.
 		return nil, err
+	}
+	// An operator who may mean only to give up backups has said nothing of any disk.
+	choice := operator.AttestChoice{Members: !oneEdge && len(awaited) == 0, DiskIntact: intact}
+	for _, e := range edges {
+		if order := choice.Order(e.Id, awaited[e.Id], waitsAsMember(cluster, e.Id)); order != nil {
+			orders = append(orders, order)
+		}
 	}
 	slices.SortFunc(orders, func(a, b *v1.AttestRequest) int { return strings.Compare(a.Edge, b.Edge) })
 	return orders, nil
+}
+
+func waitsAsMember(cluster *v1.GetClusterResponse, node string) bool {
+	return slices.ContainsFunc(cluster.Stewards, func(s *v1.Steward) bool { return slices.Contains(s.Waiting, node) })
 }
 
 // awaitedBackups asks an edge itself if the overview has not, since its stewards notice a reboot only after a while.

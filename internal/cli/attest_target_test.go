@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -20,6 +21,42 @@ func TestAttestRefusesANameOfBothANodeAndASteward(t *testing.T) {
 		}
 		if !slices.Equal(got, want) || (err != nil) != (want == nil) {
 			t.Errorf("%s means %v, with %v", target, got, err)
+		}
+	}
+}
+
+func TestAttestVouchesForNoMoreThanItWasTold(t *testing.T) {
+	cluster := &v1.GetClusterResponse{
+		Stewards: []*v1.Steward{{Id: "s", Waiting: []string{"both", "machine", "member"}}},
+		Edges: []*v1.EdgeSummary{
+			{Id: "both", Answers: true, AwaitedBackups: []string{"dark"}},
+			{Id: "machine", Answers: true, StewardMachine: true},
+			{Id: "member", Answers: true, Region: "moved"},
+		},
+	}
+	const none, replicas, whole = v1.Disk_DISK_UNSPECIFIED, v1.Disk_DISK_REPLICAS_INTACT, v1.Disk_DISK_INTACT
+	type words map[string]v1.Disk
+	for _, c := range []struct {
+		target string
+		intact bool
+		want   words
+	}{
+		{"both", false, words{"both": none}},
+		{"member", false, words{}},
+		{"all", false, words{"both": none}},
+		{"machine", false, words{"machine": replicas}},
+		{"region:moved", false, words{"member": replicas}},
+		{"s", false, words{"both": replicas, "machine": replicas, "member": replicas}},
+		{"both", true, words{"both": whole}},
+		{"member", true, words{"member": whole}},
+	} {
+		orders, err := new(admin).draftAttestations(cluster, c.target, c.intact)
+		got := words{}
+		for _, order := range orders {
+			got[order.Edge] = order.Disk
+		}
+		if err != nil || !maps.Equal(got, c.want) {
+			t.Errorf("%s, with --disk-intact=%v, attests %v: %v", c.target, c.intact, got, err)
 		}
 	}
 }

@@ -26,15 +26,16 @@ const silencePatience = 30 * time.Second
 const (
 	runningStatement = `Each fence marked "ends" becomes its edge's quota again, and no reservation is dropped. You attest that:
   - the machine that held that quota has been powered off or rebooted since;
-  - no traffic flows under any reservation that it admitted or restored, but for those that the edge lists.
-After a mere power loss, both are so. After a lost disk, any admit later than the restored log may be missing,
-and an edge that was cut off may have gone on admitting long after it was last heard.
+  - no traffic flows, or will, under any reservation that it admitted or restored, but for those that the edge lists;
+  - no caller relies on a higher rate, a later expiry, another group or other links than the edge lists.
+After a mere power loss, all this is so. After a lost disk, any admit, renewal, change or move later than the
+restored log may be missing, and an edge that was cut off may have gone on long after it was last heard.
 `
 	refoundingStatement = `A fence named "refounding" is for all that the edge ever admitted before a steward was refounded.
 `
 	deadStatement = `The quota of each edge that does not answer is freed, and its reservations end. You attest that:
-  - its machine is off;
-  - no traffic flows under any reservation that it admitted.
+  - every machine that has run it is off;
+  - no traffic flows, or will, under any reservation that it admitted.
 To leave those edges alone, give --keep-restored.
 `
 )

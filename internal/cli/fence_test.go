@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/serve/operator"
 )
 
 func TestTheRefoundingFenceIsExplainedOnlyIfItIsListed(t *testing.T) {
@@ -12,6 +13,24 @@ func TestTheRefoundingFenceIsExplainedOnlyIfItIsListed(t *testing.T) {
 		said := statementFor([]frozen{{dead: &v1.EdgeSummary{}}, {running: &v1.GetEdgeResponse{Fences: []*v1.Fence{{Name: name}}}}})
 		if strings.Contains(said, "refounding") != want {
 			t.Errorf("of the fence %s it says:\n%s", name, said)
+		}
+	}
+}
+
+func TestFenceEndAsksAboutEveryTermThatATailCanChange(t *testing.T) {
+	_, word, _ := strings.Cut(statementFor([]frozen{{running: &v1.GetEdgeResponse{}}}), "You attest")
+	for _, term := range []string{"rate", "expiry", "group", "other links"} {
+		if !strings.Contains(word, term) {
+			t.Errorf("it asks nothing about the %s:%s", term, word)
+		}
+	}
+}
+
+func TestFenceEndTellsNoReleaseToDropReservations(t *testing.T) {
+	for _, choice := range []operator.FenceChoice{{}, {KeepRestored: true}, {Named: []string{"a"}}} {
+		chosen, err := chooseFences([]frozen{{running: &v1.GetEdgeResponse{Fences: []*v1.Fence{{Name: "a"}}}}}, choice)
+		if err != nil || !chosen[0].order.KeepRestored {
+			t.Errorf("%+v gives an order without keep_restored: %v", choice, err)
 		}
 	}
 }

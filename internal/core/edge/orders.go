@@ -26,7 +26,8 @@ func (r *Runner) GiveUp(backup unit.NodeID) bool {
 }
 
 // EndFences has the stewards make quota of some fences, or with no names of all that are not view.Fence.Earlier. The operator attests
-// that those incarnations' machines have been powered off or rebooted since, and that nothing is in use but what the edge lists.
+// that those incarnations' machines have been powered off or rebooted since, and that nothing is in use but what the edge lists,
+// with the listed rate, group, links and expiry.
 func (r *Runner) EndFences(shown unit.IncarnationID, names []unit.IncarnationID) error {
 	if v := r.progress(); r.edge == nil || v.Obstacle != view.NoObstacle {
 		return errors.New("the edge is waiting for " + v.Waiting)

@@ -53,9 +53,37 @@ func (s *Service) ownDiskBasis() (b basis) {
 	return b
 }
 
+// AttestChoice is what an operator asks of 'attest'. With neither field it only gives up backups, which cannot overbook a link.
+type AttestChoice struct {
+	Members    bool // The disks of waiting members have lost nothing, and their replicas may rely on that.
+	DiskIntact bool // So it is with all waiting nodes, and their edges may rely on it too.
+}
+
+// Order returns the request for a node that waits for some backups, or as a steward's member. It is nil if the choice has none.
+func (c AttestChoice) Order(node string, backups []string, memberWaits bool) *v1.AttestRequest {
+	r := &v1.AttestRequest{Edge: node, GiveUpBackups: backups}
+	switch {
+	case c.DiskIntact && (memberWaits || len(backups) > 0):
+		r.Disk = v1.Disk_DISK_INTACT
+	case len(backups) > 0:
+	case c.Members && memberWaits:
+		r.Disk = v1.Disk_DISK_REPLICAS_INTACT
+	default:
+		return nil
+	}
+	return r
+}
+
+var attestTopics = map[v1.Disk]topic{
+	v1.Disk_DISK_UNSPECIFIED:     topicGiveUp,
+	v1.Disk_DISK_REPLICAS_INTACT: topicReplicasIntact,
+	v1.Disk_DISK_INTACT:          topicIntact,
+	v1.Disk_DISK_PUT_BACK:        topicPutBack,
+}
+
 // Attest implements AdminService.
 func (s *Service) Attest(ctx context.Context, r *v1.AttestRequest) (*v1.AttestResponse, error) {
-	topic, ok := map[v1.Disk]topic{v1.Disk_DISK_UNSPECIFIED: topicGiveUp, v1.Disk_DISK_INTACT: topicIntact, v1.Disk_DISK_PUT_BACK: topicPutBack}[r.Disk]
+	topic, ok := attestTopics[r.Disk]
 	if !ok || topic == topicGiveUp && len(r.GiveUpBackups) == 0 {
 		return nil, status.Error(codes.InvalidArgument, "say what is attested of the disk, or which backups are given up")
 	}
@@ -90,6 +118,9 @@ func (s *Service) attestOwnDisk(ctx context.Context, q question, author string) 
 		case q.Topic == topicPutBack:
 			c.DeclarePutBack()
 			changes = append(changes, "declare that this edge's disk was put back")
+		case q.Topic == topicReplicasIntact:
+			c.VouchForReplicas()
+			changes = append(changes, "attest that this node's replicas have lost nothing")
 		case q.Topic == topicIntact:
 			c.VouchForReplicas()
 			c.AttestDisk()

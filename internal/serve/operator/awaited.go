@@ -31,8 +31,8 @@ func waitProblems(c *v1.GetClusterResponse) []edgeProblem {
 		has:  func(e *v1.EdgeSummary) bool { return len(e.AwaitedBackups) > 0 },
 		text: "These edges wait for their backups' copies of their logs", cost: "They admit and renew nothing meanwhile.", critical: true,
 		remedy: func(names []string) string {
-			return fmt.Sprintf("%s Otherwise 'headroom attest %s' gives those copies up, with whatever only they have, and the old quota is fenced.",
-				reachBackups(c, slices.Compact(backups)), attestTarget(c, topology.EdgePrefix, edgeTarget(names, topology.AllEdges)))
+			return fmt.Sprintf("%s Otherwise give up each edge's copies, as with 'headroom attest %s'. Whatever only they have is lost, and the old quota is fenced.",
+				reachBackups(c, slices.Compact(backups)), attestTarget(c, topology.EdgePrefix, edgeTarget(names[:1], ""))) // A wider target may vouch for members.
 		},
 	}}
 }
@@ -77,7 +77,7 @@ func fenceProblems(p *plan.Plan, edges []standing, summaries []*v1.EdgeSummary) 
 	remedy := func([]string) string {
 		command := edgeTarget(names, topology.AllEdges+" --keep-restored --every-fence")
 		return "'headroom fence end " + command + "' gives the quota back, and stops no traffic. It attests that the machine that ran before has been " +
-			"powered off or rebooted since, and that nothing is in use but what the edge lists. After a mere power loss that is so."
+			"powered off or rebooted since, and that nothing is in use but what the edge lists, on the listed terms and until the listed expiry. After a mere power loss that is so."
 	}
 	return []edgeProblem{{
 		has:  func(e *v1.EdgeSummary) bool { return needsOrder(e) && e.AdmitsNothing },

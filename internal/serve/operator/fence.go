@@ -95,7 +95,7 @@ type FenceChoice struct {
 // Order returns the request for an edge, which names every fence that the operator is to be asked about.
 // It is nil if the edge has fences, and none of them is chosen.
 func (c FenceChoice) Order(edge *v1.GetEdgeResponse) *v1.EndFencesRequest {
-	r := &v1.EndFencesRequest{Edge: edge.Id, Start: edge.Start, NoWait: true}
+	r := &v1.EndFencesRequest{Edge: edge.Id, Start: edge.Start, NoWait: true, KeepRestored: true}
 	for _, f := range edge.Fences {
 		if c.chooses(f) {
 			r.Fences = append(r.Fences, f.Name)

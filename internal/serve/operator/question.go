@@ -46,6 +46,8 @@ const (
 	topicRelayed                    // Serve this call.
 	topicGiveUp                     // Start without the copies on Backups.
 	topicPermit                     // Believe Edge when it ends Fences with Stewards.
+
+	topicReplicasIntact // As topicIntact, but not for your edge. 0.7.0 refuses it.
 )
 
 // question is what one node asks another on an operator's behalf.
@@ -280,7 +282,7 @@ func (s *Service) obey(ctx context.Context, q question, author string) error {
 		return s.forfeit(ctx, q, author)
 	case topicLinkState:
 		return s.setLinkState(ctx, q, author)
-	case topicIntact, topicPutBack, topicGiveUp:
+	case topicIntact, topicReplicasIntact, topicPutBack, topicGiveUp:
 		return s.attestOwnDisk(ctx, q, author)
 	default:
 		return status.Errorf(codes.Unimplemented, "unknown question %d", q.Topic)

@@ -284,7 +284,7 @@ func lonely(p *plan.Plan) bool {
 // Operators attest truthfully:
 //
 //   - Before ending a fence, they have powered off the edge's old machines, and torn down all that those
-//     admitted but what the edge lists.
+//     admitted but what the edge lists on the same terms.
 //   - They retire only an edge that holds no quota, fenced or not, and no replica.
 //   - Before refounding, they have powered off every machine that was replaced. Such a machine boots
 //     again only if it holds no replica (refounding.go).

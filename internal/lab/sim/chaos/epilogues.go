@@ -42,7 +42,7 @@ func (t *trial) moveInTurn() {
 			continue
 		}
 		if len(t.Plan().Hosts()) <= 2 { // No majority can say that the folder is not an old backup.
-			m.Do(func() { rig.NodeOn(m).VouchForReplicas() })
+			m.Do(func() { rig.Vouch(m, false) })
 		}
 		if !t.Await(patience, eager, func() bool { return t.Status(id).GetReady() && m.Disk.Binding().Stayed() }) {
 			t.Check.Fail(check.Stuck, "n%d was moved as planned, and is waiting for %s", id, t.Status(id).GetWaiting())

@@ -155,7 +155,7 @@ func (t *trial) giveUpBackups() (struck bool) {
 
 func (t *trial) giveUp(m *world.Machine, backups ...unit.NodeID) {
 	m.Do(func() {
-		if gone := rig.NodeOn(m).GiveUpBackups(backups); len(gone) > 0 {
+		if gone := rig.GiveUp(m, backups); len(gone) > 0 {
 			t.Logf("an operator has %v give up its backups %v", m, gone)
 			t.saw(backupGivenUp)
 			t.custody.giveUp(m, gone)
@@ -204,15 +204,9 @@ func (t *trial) forfeitAlone() {
 func (t *trial) vouchForDisks() bool {
 	for _, m := range t.Machines {
 		m.Do(func() {
-			if t.mayVouchFor(m) {
-				if stewards := rig.NodeOn(m).VouchForReplicas(); len(stewards) > 0 {
-					t.saw(diskVouchedFor)
-					t.Logf("an operator vouches for the replicas of %v on %v", stewards, m)
-				}
-				if t.mayVouchForLog(m) && rig.NodeOn(m).AttestDisk() {
-					t.saw(diskVouchedFor)
-					t.Logf("an operator vouches for the edge on %v", m)
-				}
+			if intact := t.mayVouchForLog(m); t.mayVouchFor(m) && rig.Vouch(m, intact) {
+				t.saw(diskVouchedFor)
+				t.Logf("an operator vouches for the replicas on %v, and for its edge: %v", m, intact)
 			}
 		})
 	}

@@ -1,0 +1,50 @@
+package rig
+
+import (
+	"slices"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/invariant"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/world"
+	"headroom/internal/serve/operator"
+)
+
+// This file gives the orders that 'headroom attest' drafts. Each must be called within a step of the machine.
+
+// GiveUp is 'attest EDGE', for those of some backups that the edge waits for. It returns those.
+func GiveUp(m *world.Machine, backups []unit.NodeID) (gone []unit.NodeID) {
+	n := NodeOn(m)
+	var names []string
+	for _, id := range n.Edge().Awaited {
+		if slices.Contains(backups, id) {
+			gone, names = append(gone, id), append(names, n.Plan().Nodes[id].Name)
+		}
+	}
+	attest(m, operator.AttestChoice{}.Order(n.Plan().Nodes[m.ID].Name, names, memberWaits(m)))
+	return gone
+}
+
+// Vouch is 'attest STEWARD' for one node, and reports whether anything on it was waiting. The order is given in any case,
+// since a wait may end between the command's look and its order.
+func Vouch(m *world.Machine, diskIntact bool) (waited bool) {
+	n := NodeOn(m)
+	waited = memberWaits(m) || diskIntact && len(n.Edge().Awaited) > 0
+	attest(m, operator.AttestChoice{Members: true, DiskIntact: diskIntact}.Order(n.Plan().Nodes[m.ID].Name, nil, true))
+	return waited
+}
+
+func memberWaits(m *world.Machine) bool {
+	return slices.ContainsFunc(NodeOn(m).Hosted(), func(id unit.StewardID) bool {
+		books, _ := NodeOn(m).Steward(id, false)
+		return len(books.WaitsFor) > 0
+	})
+}
+
+func attest(m *world.Machine, order *v1.AttestRequest) {
+	if order != nil {
+		service, ctx := serviceOn(m)
+		_, err := service.Attest(ctx, order)
+		invariant.Check(err == nil, "a node takes an admin's word")
+	}
+}
