@@ -141,6 +141,17 @@ var doorCases = []example{
 	{"a viewer is charged twice", WrongGate, func(s *script) { s.viewed(http.StatusNoContent, 10, 1.5, 3) }},
 	{"a viewer passes after its expiry", WrongGate, func(s *script) { s.viewed(http.StatusNoContent, 10, 0.5) }},
 	{"a viewer passes at a lower rate", WrongGate, func(s *script) { s.viewed(http.StatusNoContent, 9, 3) }},
+	{"a viewer is booked above all that it asked for", WrongGate, func(s *script) {
+		s.viewed(http.StatusNoContent, 11, 9)
+		s.Knocks[0].Sent, s.Knocks[0].Done = at(9), at(9.001)
+	}},
+	{"a viewer is booked lower in mid-piece", WrongGate, func(s *script) {
+		s.viewed(http.StatusNoContent, 10, 3)
+		feed := &s.Feeds[len(s.Feeds)-1]
+		lowered := feed.Events[0].Got
+		lowered.Kbps = 9
+		feed.Events = append(feed.Events, history.Event{Sequence: 2, Kind: "CHANGED", At: at(3.5), Got: lowered})
+	}},
 	{"a viewer has half its ttl left", right, func(s *script) { s.viewed(http.StatusNoContent, 10, 2) }},
 	{"a viewer is not renewed", WrongGate, func(s *script) { s.viewed(http.StatusNoContent, 10, 1.9) }},
 	{"a viewer holds for too long", WrongGate, func(s *script) { s.viewed(http.StatusNoContent, 10, 3); s.Knocks[0].TTL = at(1.9) }},

@@ -83,11 +83,14 @@ func (j *judge) viewings(feed history.Feed) map[string][]viewing {
 
 func (j *judge) checkKnock(k history.Knock, viewings []viewing) {
 	call := &history.Op{Edge: k.Edge, Sent: k.Sent, Done: k.Done}
-	var during *viewing // the last with the terms that it asked for
+	var during *viewing // the last that covers what it asked for
 	for i, v := range viewings {
-		if v.Terms == k.Asked && v.from-j.Skew <= k.Done && k.Sent <= v.to+j.Skew {
+		if v.Path == k.Asked.Path && v.Kbps >= k.Asked.Kbps && v.from-j.Skew <= k.Done && k.Sent <= v.to+j.Skew {
 			during = &viewings[i]
 		}
+	}
+	undercuts := func(v viewing) bool {
+		return v.ID == during.ID && v.Kbps < k.Asked.Kbps && v.from > during.from && v.from < k.Sent+k.TTL/2-j.Skew
 	}
 	passed, why := k.Status == http.StatusNoContent, ""
 	switch {
@@ -104,6 +107,10 @@ func (j *judge) checkKnock(k history.Knock, viewings []viewing) {
 		why = "holds its bandwidth for over a ttl"
 	case passed && j.settled(call) && during.Expires < k.Sent+k.TTL/2-j.Skew:
 		why = "was not renewed"
+	case passed && j.settled(call) && slices.ContainsFunc(viewings, undercuts):
+		why = "was booked lower while its piece may have been under way"
+	case passed && during.Kbps > k.Asked.Kbps && j.forsaken(k, during.Kbps):
+		why = "is still booked at a rate that it has long left"
 	case passed:
 		j.Evidence[Passes]++
 	case j.settled(call) && during != nil && during.from+j.Skew < k.Sent && k.Done < during.to-j.Skew:
@@ -116,4 +123,13 @@ func (j *judge) checkKnock(k history.Knock, viewings []viewing) {
 	if why != "" {
 		j.violate(WrongGate, "%v %s", k, why)
 	}
+}
+
+// forsaken reports whether a viewer has not asked for a rate in all the time that it may stand. That is two steps down,
+// to it and from it, each of which takes half a ttl and waits up to a ttl for a request.
+func (j *judge) forsaken(k history.Knock, rate history.Kbps) bool {
+	since := k.Sent - 3*k.TTL
+	return j.settled(&history.Op{Edge: k.Edge, Sent: max(since, 0), Done: k.Done}) && !slices.ContainsFunc(j.Knocks, func(o history.Knock) bool {
+		return o.Done >= since && o.Sent <= k.Done+j.Skew && o.Edge == k.Edge && o.ID == k.ID && o.Asked.Kbps == rate
+	})
 }
