@@ -43,9 +43,8 @@ func (c *Client) getIn(ctx context.Context, tenant, id string) (*v1.Reservation,
 
 // modifyAt makes a change only at the revision that it names.
 func (c *Client) modifyAt(ctx context.Context, r *v1.ModifyRequest) (*v1.Reservation, error) {
-	var tried attempts
-	answer, err := ask(ctx, c, &tried, c.Admission.Modify, r)
-	if answer.GetOutdated() && tried.unanswered == nil { // No attempt of this call has set the terms.
+	answer, err := ask(ctx, c, new(attempts), c.Admission.Modify, r)
+	if answer.GetOutdated() { // An unanswered attempt may have set the terms, but so may anybody who read that revision.
 		return nil, errOutdated
 	}
 	return answer.GetAdmitted(), err

@@ -33,6 +33,17 @@ const (
 	shutOut           // The owner's Modify went unanswered. One that keeps the terms moves the revision, so that it cannot land later.
 )
 
+// endsWith reports whether a step's error means that the edge has no such reservation, and will not admit it again.
+func (s step) endsWith(err error) bool {
+	switch status.Code(err) {
+	case codes.NotFound:
+		return true
+	case codes.DataLoss, codes.AlreadyExists, codes.InvalidArgument, codes.PermissionDenied:
+		return s == reserveAgain
+	}
+	return false
+}
+
 // renewal is where one session stands. The renewer's lock guards it.
 type renewal struct {
 	until   time.Time // The reservation is held until then.
@@ -126,7 +137,7 @@ func (s *Session) settle(sent time.Time, shown *v1.Reservation, err error) time.
 		return s.renewed(earlier(r.extended, s.heldUntil(sent, s.ttl, shown)))
 	}
 	if r.lacksChange(shown) {
-		s.shown.Store(shown)
+		s.showRestored(shown)
 		r.step = putBack
 		return 0
 	}
@@ -153,9 +164,15 @@ func (s *Session) afterLook(shown *v1.Reservation) {
 	r := &s.renewal
 	r.step = extend
 	if r.lacksChange(shown) && call.Revision(shown.Revision).SameLife(call.Revision(r.named)) {
-		s.shown.Store(shown)
+		s.showRestored(shown)
 		r.step, r.extended = putBack, r.until
 	}
+}
+
+// showRestored takes a reservation that lacks a change. It may lack renewals too.
+func (s *Session) showRestored(shown *v1.Reservation) {
+	s.shown.Store(shown)
+	s.client.renewer.shorten(s, shown.ExpiresAt.AsTime())
 }
 
 // see takes a reservation from an answer. Answers may overtake each other, so a lower revision is left out, unless it

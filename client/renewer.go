@@ -126,7 +126,7 @@ func (n *renewer) modified(s *Session, replaces, named uint64, from, shown *v1.R
 		return false
 	}
 	s.renewal.modifying, s.renewal.shutPause = false, 0
-	unsure := MayHaveTakenEffect(err) || status.Code(err) == codes.NotFound || s.renewal.open != nil
+	unsure := MayHaveTakenEffect(err) || status.Code(err) == codes.NotFound || status.Code(err) == codes.DataLoss || s.renewal.open != nil
 	// A new revision must not hide a lost change. Of two attempts, only that from the later revision can land.
 	if MayHaveTakenEffect(err) && from.GetRevision() >= max(replaces, s.renewal.open.GetRevision(), 1) {
 		s.renewal.keepOpen(from)
@@ -362,8 +362,7 @@ func (n *renewer) take(s *Session, sent time.Time, result *v1.Result) {
 	case shown == nil && err == nil:
 		err = errors.New("the edge neither admitted nor rejected")
 	}
-	ended := status.Code(err) == codes.NotFound || status.Code(err) == codes.DataLoss && s.renewal.step == reserveAgain
-	if ended {
+	if s.renewal.step.endsWith(err) {
 		if n.timeTo(s.renewal.until) <= 0 { // The answer has overtaken the expiry's timer, and must not hide why no renewal came in time.
 			err = cmp.Or(s.renewal.failure, err)
 		}

@@ -73,6 +73,14 @@ type attempts struct {
 	unanswered error     // One ended so after it was sent, and may still be on its way.
 }
 
+// attemptsBefore is for the further steps of a call whose first step has failed.
+func attemptsBefore(first error) *attempts {
+	if MayHaveTakenEffect(first) {
+		return &attempts{unanswered: first}
+	}
+	return new(attempts)
+}
+
 // failure is a call's error, given the last that it met. A refusal says that nothing was taken, which an attempt that is still
 // on its way could make untrue. So after one of those it becomes codes.Unavailable, and other errors leave the outcome open.
 func (tried *attempts) failure(last error) error {

@@ -22,7 +22,9 @@ const (
 	searchedAtOnce = 256
 	// An edge has searchPatience for its part of one page, and wholeSearchPatience for its parts of all. It could otherwise name further pages for ever.
 	searchPatience, wholeSearchPatience = 3 * time.Second, time.Minute
-	defaultPageSize                     = 100
+	// secondPatience is for a second try. It is short, since every silent edge costs it.
+	secondPatience  = time.Second
+	defaultPageSize = 100
 )
 
 var (
@@ -148,18 +150,42 @@ func visit(ctx context.Context, count int, ask func(int) (enough bool)) int {
 	return min(int(begun.Load()), count)
 }
 
+// twice gives an edge a second try. A search opens hundreds of connections at once, so the first may have failed on this side.
+func twice(ctx context.Context, try func(context.Context) error) (err error) {
+	for _, patience := range []time.Duration{searchPatience, secondPatience} {
+		limited, cancel := context.WithTimeout(ctx, patience)
+		err = try(limited)
+		cancel()
+		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
+
 func (s *search) ask(ctx context.Context, n *Node) (f find) {
+	from, began := searchToken{}, time.Now()
+	if n.ID == s.from.edge {
+		from = s.from
+	}
+	ctx, cancel := context.WithTimeout(ctx, wholeSearchPatience-from.spent)
+	defer cancel()
+	_ = twice(ctx, func(ctx context.Context) error { // The find has the error.
+		f = s.read(ctx, n, from.page)
+		return f.err
+	})
+	f.spent = from.spent + time.Since(began)
+	return f
+}
+
+// read takes an edge's pages from a token on, until they make one of the search's.
+func (s *search) read(ctx context.Context, n *Node, token string) find {
 	edge, err := s.open(n)
 	if err != nil {
 		return find{err: err}
 	}
 	defer edge.Close()
-	if n.ID == s.from.edge {
-		f.next, f.spent = s.from.page, s.from.spent
-	}
-	ctx, cancel := context.WithTimeout(ctx, min(searchPatience, wholeSearchPatience-f.spent))
-	defer cancel()
-	defer func(began time.Time) { f.spent += time.Since(began) }(time.Now())
+	f := find{next: token}
 	for len(f.reservations) < s.size {
 		request, page := &v1.ListRequest{Owner: s.owner, Tenant: s.tenant, PageSize: uint32(s.size - len(f.reservations)), PageToken: f.next}, new(v1.ListResponse)
 		err := edge.Invoke(ctx, v1.AdmissionService_List_FullMethodName, request, page)
@@ -232,7 +258,10 @@ func (d *Directory) SearchRejections(ctx context.Context, request *v1.ListReject
 	all, outcomes := new(v1.ListRejectionsResponse), make([]error, len(d.edges))
 	visit(ctx, len(d.edges), func(i int) bool {
 		var answer *v1.ListRejectionsResponse
-		answer, outcomes[i] = askRejections(ctx, request, open, d.edges[i])
+		outcomes[i] = twice(ctx, func(ctx context.Context) (err error) {
+			answer, err = askRejections(ctx, request, open, d.edges[i])
+			return err
+		})
 		mu.Lock()
 		defer mu.Unlock()
 		if answer.GetOneTenant() {
@@ -263,8 +292,6 @@ func askRejections(ctx context.Context, request *v1.ListRejectionsRequest, open 
 		return nil, err
 	}
 	defer edge.Close()
-	ctx, cancel := context.WithTimeout(ctx, searchPatience)
-	defer cancel()
 	answer := new(v1.ListRejectionsResponse)
 	return answer, edge.Invoke(ctx, v1.AdmissionService_ListRejections_FullMethodName, request, answer)
 }

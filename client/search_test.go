@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
@@ -60,6 +61,45 @@ func TestOneEdgeCannotKeepASearchFromEnding(t *testing.T) {
 					t.Errorf("beside pages of %d, the search ends with %v, and without %v", entries, last, unanswered)
 				}
 				return
+			}
+		})
+	}
+}
+
+// stalling gives its first call no answer, as a connection does while this side is held up.
+type stalling struct {
+	calls   *int
+	failure error // Without one, the call runs out of time.
+}
+
+func (stalling) Close() error { return nil }
+
+func (s stalling) Invoke(ctx context.Context, _ string, _, _ any, _ ...grpc.CallOption) error {
+	switch *s.calls++; {
+	case *s.calls > 1:
+		return nil
+	case s.failure != nil:
+		return s.failure
+	}
+	<-ctx.Done()
+	return status.FromContextError(ctx.Err()).Err()
+}
+
+func TestASearchGivesAnEdgeASecondTry(t *testing.T) {
+	d, err := client.NewDirectory(&v1.Directory{Nodes: []*v1.DirectoryNode{{Id: "a", Url: "127.0.0.1:1"}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, failure := range []error{nil, errGateway} {
+		synctest.Test(t, func(t *testing.T) {
+			calls := 0
+			open := func(*client.Node) (client.Invoker, error) { return stalling{&calls, failure}, nil }
+			if page, err := d.Search(t.Context(), &v1.ListRequest{Owner: "o"}, open); err != nil || page.Incomplete {
+				t.Errorf("after %v, the search gave %v, %v", failure, page, err)
+			}
+			calls = 0
+			if all, err := d.SearchRejections(t.Context(), &v1.ListRejectionsRequest{Owner: "o"}, open); err != nil || all.UnansweredEdges != nil {
+				t.Errorf("after %v, the search for rejections gave %v, %v", failure, all, err)
 			}
 		})
 	}

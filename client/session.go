@@ -105,9 +105,11 @@ func (s *Session) Modify(ctx context.Context, request *v1.ModifyRequest) (*v1.Re
 	latest, start := s.client.renewer.modifying(s)
 	from, r, err := s.modify(ctx, latest, start, request)
 	if status.Code(err) == codes.DataLoss && s.Err() == nil {
+		tried := attemptsBefore(err)
 		if r, err = s.client.Reserve(ctx, latest.reserveAgain(s.ttl)); err == nil {
 			from, r, err = s.modify(ctx, latest, r, request)
 		}
+		err = tried.failure(err)
 	}
 	for err == nil && s.client.renewer.mayStillLand(s, r.Revision) {
 		from = r

@@ -177,6 +177,12 @@ func TestAHeldModifyDoesNotLandAfterALaterOneWhenTheOwnerNamesRevisions(t *testi
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			_, _ = s.Modify(ctx, first)
+			if named.second {
+				if _, err := s.Modify(t.Context(), second); status.Code(err) != codes.Aborted {
+					t.Errorf("with a revision in %s, a Modify from before somebody else's gave %v", name, err)
+				}
+				second.Revision = h.holds().Revision
+			}
 			mustModify(t, s.Modify, second)
 			if _, err := h.keeper.Modify(t.Context(), h.late); status.Code(err) != codes.Aborted {
 				t.Errorf("with a revision in %s, the late Modify gave %v", name, err)

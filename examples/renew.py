@@ -87,7 +87,8 @@ def expiry(reservation):
 
 def terms(reservation):
     """Returns what asks again for a reservation as it was last seen. An operator may have changed it."""
-    route = ["path"] if reservation.get("path") else ["links", "linksKey"]
+    route = ["path", "pathLinks"] if reservation.get("path") else ["links", "linksKey"]
+    reservation = {**reservation, "pathLinks": reservation.get("links")}
     return {field: reservation[field] for field in route + ["kbps", "group", "class", "owner"] if reservation.get(field)}
 
 
@@ -107,16 +108,22 @@ class Holder:
         sent, mine = now(), {"revision": self.own["revision"], "by": self.until}
         answer = call("Extend", ttl=f"{args.ttl}s", **mine)
         if answer.get("code") == "data_loss":  # The edge has lost its disk.
-            return self.reserve(**terms(self.own), **mine)
-        if "admitted" in answer:
+            answer = self.reserve(**terms(self.own), **mine)
+            if answer.get("code") in ("data_loss", "not_found", "already_exists", "invalid_argument", "permission_denied"):
+                self.until = 0
+        elif answer.get("code") == "not_found":
+            self.until = 0
+        elif "admitted" in answer:
             # An edge that was frozen grants less than the ttl. Two clocks may also drift apart by a thousandth.
             gained = (expiry(answer["admitted"]) - expiry(self.own)) * 1.001
             self.own, self.until = answer["admitted"], min(sent + args.ttl, self.until + gained) if gained > 0 else sent + args.ttl
+        if int(self.own["revision"]) < int(mine["revision"]):  # The edge has lost a change, so the traffic may not fit what it holds.
+            self.until = 0
         return answer
 
     def hold(self, end):
         answer = {"admitted": self.own}
-        while (left := self.until - now()) > timeout / 10 and answer.get("code") != "not_found":
+        while (left := self.until - now()) > timeout / 10:
             pause = (left if "admitted" in answer else min(left, timeout)) / 3
             sleep_until(min(now() + pause, end))
             if now() >= self.until:  # This machine was suspended.

@@ -157,3 +157,25 @@ func TestThePythonCallerFollowsNoRedirect(t *testing.T) {
 		t.Errorf("it said %s", said)
 	}
 }
+
+func TestThePythonCallerStopsWhenReservingAgainIsRefusedForGood(t *testing.T) {
+	t.Parallel()
+	for _, code := range []string{"data_loss", "already_exists", "invalid_argument"} {
+		calls := runPythonAgainst(t,
+			`{"admitted":{"revision":"7","path":"p","links":["a"],"kbps":8000,"expiresAt":"2030-05-01T12:00:00Z"},"expiresIn":"6s"}`,
+			`{"code":"data_loss"}`, `{"code":"`+code+`"}`)
+		if len(calls) != 3 || !strings.Contains(calls[2], `"pathLinks": ["a"]`) {
+			t.Errorf("with %s, it made the calls %q", code, calls)
+		}
+	}
+}
+
+func TestThePythonCallerStopsWhenTheEdgeHasLostAChange(t *testing.T) {
+	t.Parallel()
+	calls := runPythonAgainst(t,
+		`{"admitted":{"revision":"8","path":"p","kbps":8000,"expiresAt":"2030-05-01T12:00:00Z"},"expiresIn":"6s"}`,
+		`{"admitted":{"revision":"7","path":"p","kbps":500,"expiresAt":"2030-05-01T12:00:01Z"}}`)
+	if len(calls) != 2 {
+		t.Errorf("it made the calls %q", calls)
+	}
+}
