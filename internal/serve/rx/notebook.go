@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/host/fsync"
 	"headroom/internal/serve/intake"
 )
 
@@ -144,11 +145,7 @@ func (n *notebook) rewrite() (err error) {
 	if err := os.Rename(n.file.Name(), n.path); err != nil {
 		return err
 	}
-	folder, err := os.Open(filepath.Dir(n.path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return fsync.Paths(n.path)
 }
 
 func (n *notebook) append(sessions []*session, sync bool) error {

@@ -40,9 +40,14 @@ type network struct {
 	edge *client.Client // This is home's.
 }
 
+// places bounds the networks that run at once. Each has some twenty processes with its proxy, and a steward that starves loses its leader.
+var places = make(chan struct{}, 4)
+
 func startNetwork(t *testing.T, moreKeys ...string) *network {
 	t.Helper()
 	t.Parallel()
+	places <- struct{}{}
+	t.Cleanup(func() { <-places })
 	c := rig.StartCluster(t, topology+strings.Join(moreKeys, "\n"))
 	n := &network{c, t, c.Client("e1")}
 	t.Cleanup(func() {
