@@ -8,4 +8,4 @@ cd "$(dirname "$0")/.."
 go list ./... | grep -Ev '/verify/(e2e|doors|known)' | xargs go test -timeout 30m
 go test -timeout 30m ./verify/e2e
 go test -timeout 30m ./verify/doors/...
-go test -timeout 30m -parallel 5 ./verify/known
+go test -timeout 30m -parallel 16 ./verify/known

@@ -1,28 +1,63 @@
 package known
 
 import (
-	"errors"
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"testing"
+	"time"
 )
 
 const (
 	root   = "../.."
 	shared = "../shared/bugs" // It lies beside the checkout, and has the rigs that every case uses.
+	hung   = 5 * time.Minute
 )
 
-// open lists scripts by their paths from the root. Each takes the program's path, makes its own namespaces,
-// and exits with 0 if the promise held, 1 if its bug showed, and 2 if the run proved nothing.
-var open = []string{
-	shared + "/record/kb1-power-loss-ends-sessions",
-	shared + "/record/power-loss-with-class-limit",
-	shared + "/record/kb3-released-id-revives",
-	shared + "/record/kh6-restart-while-cut-off",
-	"verify/known/cases/trusted-disk-goes-back-in-a-cut",
+// outcome is a case's exit status. Any other means that the run proved nothing.
+type outcome int
+
+const (
+	held outcome = iota
+	showed
+)
+
+// certain lists the cases whose bug takes no race and no timing. If one of the others holds, that is only logged.
+var certain = []string{
+	"kb1-power-loss-ends-sessions", "power-loss-with-class-limit", "kb3-released-id-revives", "kh6-restart-while-cut-off", "trusted-disk-goes-back-in-a-cut",
 }
 
+// scriptOf finds a case, which takes the program's path and makes its own namespaces.
+func scriptOf(t *testing.T, name string) string {
+	t.Helper()
+	for _, folder := range []string{"verify/known/cases", shared + "/*"} {
+		pattern, err := filepath.Abs(filepath.Join(root, folder, name+".py"))
+		if found, _ := filepath.Glob(pattern); err == nil && len(found) > 0 {
+			return found[0]
+		}
+	}
+	t.Fatalf("%s names %s, but there is no such case", page, name)
+	return ""
+}
+
+func runCase(t *testing.T, script, program string) outcome {
+	ctx, cancel := context.WithTimeout(t.Context(), hung)
+	defer cancel()
+	run := exec.CommandContext(ctx, "python3", "-B", script, program)
+	run.Dir, run.WaitDelay, run.SysProcAttr = root, time.Second, &syscall.SysProcAttr{Setpgid: true}
+	run.Cancel = func() error { return syscall.Kill(-run.Process.Pid, syscall.SIGKILL) }
+	out, err := run.CombinedOutput()
+	if run.ProcessState == nil {
+		t.Fatal(err)
+	}
+	t.Logf("%v:\n%s", run.ProcessState, out)
+	return outcome(run.ProcessState.ExitCode())
+}
+
+// Each case is expected to fail.
 func TestKnownIssuesStillShow(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(root, shared)); err != nil || os.Geteuid() != 0 {
 		t.Skipf("these need root, and the scripts in %s", shared)
@@ -33,19 +68,17 @@ func TestKnownIssuesStillShow(t *testing.T) {
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	for _, name := range open {
-		t.Run(filepath.Base(name), func(t *testing.T) {
+	for _, name := range slices.DeleteFunc(listedTests(t), isGoTest) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			run := exec.CommandContext(t.Context(), "python3", "-B", name+".py", program)
-			run.Dir = root
-			out, err := run.CombinedOutput()
-			switch exit, failed := errors.AsType[*exec.ExitError](err); {
-			case err == nil:
-				t.Errorf("the bug has gone, so take it off this list and out of docs/known-issues.md:\n%s", out)
-			case !failed || exit.ExitCode() != 1:
-				t.Errorf("the run proved nothing: %v\n%s", err, out)
+			switch last := runCase(t, scriptOf(t, name), program); {
+			case last == showed:
+			case !slices.Contains(certain, name):
+				t.Skip("the bug did not show in this run")
+			case last == held:
+				t.Errorf("the bug has gone, so take it out of %s and the README", page)
 			default:
-				t.Logf("expected to fail:\n%s", out)
+				t.Error("the run proved nothing")
 			}
 		})
 	}

@@ -3,7 +3,6 @@ package known
 import (
 	"io/fs"
 	"os"
-	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -50,12 +49,9 @@ func column(t *testing.T, heading string) (cells []string) {
 	return cells
 }
 
-// shownIssues returns the names of the tests and cases that show a known issue, as the page writes them.
+// shownIssues returns the names of the Go tests that show a known issue, as the page writes them.
 func shownIssues(t *testing.T) (names []string) {
 	t.Helper()
-	for _, script := range open {
-		names = append(names, path.Base(script))
-	}
 	err := fs.WalkDir(os.DirFS(root), ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
@@ -75,19 +71,25 @@ func shownIssues(t *testing.T) (names []string) {
 	return names
 }
 
-func TestThePageListsExactlyTheIssuesThatTestsShow(t *testing.T) {
-	var listed []string
+func listedTests(t *testing.T) (names []string) {
+	t.Helper()
 	for _, cell := range column(t, "Test") {
-		listed = append(listed, strings.Split(strings.ReplaceAll(cell, "`", ""), ", ")...)
+		names = append(names, strings.Split(strings.ReplaceAll(cell, "`", ""), ", ")...)
 	}
-	shown := shownIssues(t)
+	return names
+}
+
+func isGoTest(name string) bool { return !strings.Contains(name, "-") }
+
+func TestThePageListsExactlyTheIssuesThatTestsShow(t *testing.T) {
+	listed, shown := listedTests(t), shownIssues(t)
 	for _, name := range shown {
 		if !slices.Contains(listed, name) {
 			t.Errorf("%s has no row for %s", page, name)
 		}
 	}
 	for _, name := range listed {
-		if !slices.Contains(shown, name) {
+		if isGoTest(name) && !slices.Contains(shown, name) {
 			t.Errorf("%s names %s, but there is no such test", page, name)
 		}
 	}
