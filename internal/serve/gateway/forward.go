@@ -87,7 +87,7 @@ func (g *gateway) forward(w http.ResponseWriter, r *http.Request, to route) erro
 		defer cancel()
 	}
 	g.vet(ctx, to)
-	t, err := g.begin(to, shapeBytes[shape])
+	t, err := g.begin(intake.FromContext(ctx), to, shapeBytes[shape])
 	if err != nil {
 		return err
 	}

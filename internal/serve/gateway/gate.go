@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"headroom/api"
+	"headroom/internal/serve/intake"
 )
 
 const (
@@ -83,7 +84,7 @@ func (g *gate) decide(header http.Header, r *http.Request) error {
 	header.Set(api.EdgeHeader, to.node.ID)
 	defer g.working(r.Context())()
 	g.vet(r.Context(), to)
-	t, err := g.begin(to, callBytes)
+	t, err := g.begin(intake.FromContext(r.Context()), to, callBytes)
 	if err != nil {
 		return err
 	}

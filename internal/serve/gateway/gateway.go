@@ -95,12 +95,16 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	g.speaker.Store(rand.Uint32())
 	g.counts = newCounts(g)
 	g.own = g.ownRoutes()
-	defer g.pulse.start()()
+	beating, stopBeating := context.WithCancel(context.Background()) // It goes on while the last calls end.
+	defer stopBeating()
 	go g.links.follow(ctx, c.Topology)
 	defer g.links.closeUnless(func(*link) bool { return false })
 
 	h1, h2 := g.newHTTP1(), g.newHTTP2()
-	err := port.Serve(ctx, l, port.Config{TLS: c.TLS, Connections: places(maxConnections), Strangers: g.parties.strangers.callers, HTTP1: h1, HTTP2: h2, Log: c.Log})
+	err := port.Serve(ctx, l, port.Config{
+		TLS: c.TLS, Connections: places(maxConnections), Strangers: g.parties.strangers.callers, HTTP1: h1, HTTP2: h2, Log: c.Log,
+		Listening: func(callers *intake.Listener) { g.pulse.start(beating, callers) },
+	})
 
 	ending, cancel := context.WithTimeout(context.Background(), stopPatience)
 	defer cancel()

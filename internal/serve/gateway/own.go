@@ -171,7 +171,7 @@ func searching[Q interface{ GetOwner() string }, A any](g *gateway, search func(
 		}
 		g.counts.searches.Inc()
 		return search(g.Topology.Directory(), ctx, request, func(n *client.Node) (client.Invoker, error) {
-			t, err := g.begin(route{node: n, authorization: authorization}, callBytes)
+			t, err := g.begin(nil, route{node: n, authorization: authorization}, callBytes)
 			return searchTrip{t}, err
 		})
 	}

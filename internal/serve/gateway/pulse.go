@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"headroom/internal/serve/intake"
 )
 
 const beatEvery = time.Second
@@ -15,30 +17,38 @@ var errWasFrozen = status.Error(codes.Unavailable, "the gateway has been frozen,
 
 // pulse notices that the process has been frozen. Callers have given up on what waits in its sockets by then, and
 // a Reserve among that would be admitted if its Release, through another gateway, has been forgotten.
+// There is no telling how long all that takes to read, so every connection from then is dropped.
 type pulse struct {
 	last atomic.Pointer[beat]
 }
 
 type beat struct {
 	at     time.Time
-	thawed bool // It ended a freeze, so what gathered meanwhile is read before the next.
+	thawed bool // A freeze has ended, and a connection from then may have yet to be dropped.
 }
 
-func (p *pulse) start() (stop func()) {
-	ctx, stop := context.WithCancel(context.Background())
+func (p *pulse) start(ctx context.Context, callers *intake.Listener) {
 	p.last.Store(&beat{at: time.Now()})
 	go func() {
 		for ctx.Err() == nil {
 			time.Sleep(beatEvery)
-			p.last.Store(&beat{time.Now(), time.Since(p.last.Load().at) > patience})
+			last, now := p.last.Load(), time.Now()
+			thawed := now.Sub(last.at) > patience
+			if thawed || last.thawed { // The second time catches one that was being accepted at the first.
+				thawed = callers.DropAll() != nil || thawed
+			}
+			p.last.Store(&beat{now, thawed})
 		}
 	}()
-	return stop
 }
 
-// check comes just before anything is sent.
-func (p *pulse) check() error {
+// check comes just before anything is sent for a caller. That is nil if the call changes nothing.
+func (p *pulse) check(caller *intake.Conn) error {
 	if b := p.last.Load(); b.thawed || time.Since(b.at) > patience {
+		return errWasFrozen
+	}
+	if caller != nil && caller.Dropped() {
+		_ = caller.Close() // It is still open only if it was waiting for a place.
 		return errWasFrozen
 	}
 	return nil

@@ -20,7 +20,6 @@ type shortcut struct {
 	room   [4]uplink.Field // It spares most calls an allocation for those.
 
 	call  *rpc.Call
-	conn  *intake.Conn
 	began time.Time
 }
 
@@ -46,14 +45,14 @@ func (g *gateway) offerShortcut(ctx context.Context, path string, header func(st
 	if err != nil || to.node == nil || g.parties.mayProve(to.authorization) {
 		return nil, nil
 	}
-	s := &shortcut{trip: trip{route: to, g: g}, path: path, conn: intake.FromContext(ctx)}
+	s := &shortcut{trip: trip{route: to, g: g, conn: intake.FromContext(ctx)}, path: path}
 	g.parties.claim(s.conn, to.authorization)
 	s.passed = appendPassedOn(s.room[:0], header)
 	return context.WithValue(ctx, shortcutKey{}, s), s.send
 }
 
 func (s *shortcut) send(call *rpc.Call, body []byte) (taken bool) {
-	if s.g.pulse.check() != nil {
+	if s.g.pulse.check(s.conn) != nil {
 		return false
 	}
 	if err := s.begin(shortcutBytes); err != nil {

@@ -100,7 +100,7 @@ func (t *trip) pump(call *uplink.Call, requests io.Reader) {
 	buffer := make([]byte, callBytes)
 	for open := true; open; {
 		switch n, err := requests.Read(buffer); {
-		case t.g.pulse.check() != nil, err != nil && !errors.Is(err, io.EOF):
+		case t.g.pulse.check(t.conn) != nil, err != nil && !errors.Is(err, io.EOF):
 			call.Close()
 			return
 		default:

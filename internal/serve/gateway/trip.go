@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"headroom/api"
+	"headroom/internal/serve/intake"
 	"headroom/internal/serve/uplink"
 )
 
@@ -27,6 +28,7 @@ var errBusy = status.Error(codes.ResourceExhausted, "too many of this token's ca
 type trip struct {
 	route
 	g      *gateway
+	conn   *intake.Conn // The caller's. It is nil for a probe or a search.
 	party  *party
 	link   *link
 	dialed bool // The link was opened for it.
@@ -35,8 +37,8 @@ type trip struct {
 }
 
 // begin takes a call's first bytes of the budget. Unless that fails, the trip must be ended.
-func (g *gateway) begin(to route, bytes int) (*trip, error) {
-	t := &trip{route: to, g: g}
+func (g *gateway) begin(from *intake.Conn, to route, bytes int) (*trip, error) {
+	t := &trip{route: to, g: g, conn: from}
 	return t, t.begin(bytes)
 }
 
@@ -71,7 +73,7 @@ func (t *trip) end() { t.hold(-t.held) }
 
 // onLink sends a call. If the link turns out to have been closed for idleness just before, it takes another.
 func (t *trip) onLink(send func(*uplink.Conn) (sent bool, _ error)) error {
-	if err := t.g.pulse.check(); err != nil {
+	if err := t.g.pulse.check(t.conn); err != nil {
 		return err
 	}
 	sent, err := send(t.link.conn)

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"headroom/internal/host/socket"
@@ -42,6 +43,7 @@ type Listener struct {
 	close     func() error
 
 	evictions, waits SparseLog
+	droppedAt        atomic.Int64 // This is sinceStart at the last DropAll.
 
 	rounds rounds
 	turns  *socket.Slicer // These are for connections that have had their slice.

@@ -33,6 +33,7 @@ type Config struct {
 	HTTP1       *http1.Server // Its Connect must be this package's.
 	HTTP2       *rpc.Server
 	Log         *slog.Logger
+	Listening   func(*intake.Listener) // If it is set, it is called before the first connection is accepted.
 }
 
 type port struct {
@@ -56,6 +57,9 @@ func Serve(ctx context.Context, l net.Listener, c Config) (err error) {
 	}
 	if p.listener, err = intake.Listen(l, c.Connections, c.Strangers, c.Log); err != nil {
 		return err
+	}
+	if c.Listening != nil {
+		c.Listening(p.listener)
 	}
 	var web sync.WaitGroup
 	web.Go(func() { _ = c.HTTP1.Serve(p.http1) }) // It returns only when the port closes its listener.

@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -152,9 +154,16 @@ func TestAGatewayThatWasFrozenPassesOnNothingThatWaited(t *testing.T) {
 	calls.Go(func() { _, _ = stream.Recv() })
 	calls.Go(func() { _, _ = caller.Admission.Reserve(t.Context(), reserveOf("unary")) })
 	calls.Go(func() { fetch(http.DefaultClient, g.URL+"/gate?id=v&path=p&kbps=1", "", api.EdgeHeader, "e1") })
+	slow, err := net.Dial("tcp", g.Address) // Its request is finished after the thaw, as if a long queue had kept it unread.
+	rig.Check(t, err)
+	defer slow.Close()
+	_, err = fmt.Fprintf(slow, "GET /gate?id=slow&path=p&kbps=1 HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n%s: e1\r\n", api.EdgeHeader)
+	rig.Check(t, err)
 	calls.Wait()
 
 	_, err = caller.Reserve(t.Context(), reserveOf("fresh"))
 	rig.Check(t, err)
+	_, _ = io.WriteString(slow, "\r\n") // The connection should be gone.
+	_, _ = io.Copy(io.Discard, slow)
 	rig.Check(t, holds(t, c.Client("e1"), reserveOf("fresh").Kbps))
 }

@@ -68,7 +68,7 @@ func (d *Desk) reserve(r *call.Request, k book.Key, patient bool) *call.Answer {
 		return d.outsidePlan("ttl %v is above max_ttl, %v", r.TTL, d.Router.Plan.MaxTTL)
 	case state == book.Live:
 		return &exists
-	case r.Revision != 0 && (state == book.Dead || !d.OnlyInTail(k, r.Revision, d.Router.Plan)):
+	case r.Revision != 0 && (state == book.Dead || !d.MayRegain(k, r.Tenant, r.Revision, d.Router.Plan)):
 		return d.absent(r, state) // The log has had this reservation, so it has ended.
 	case state == book.Dead && d.Mode().InDoubt:
 		return &maybeLost // It may have expired only for want of an extension that was lost.

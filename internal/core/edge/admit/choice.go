@@ -237,6 +237,11 @@ func (d *Desk) barred(k book.Key, c *choice, was *charge.Holding, old book.Entry
 			return s.Rejection(call.CatchingUp, retryCatchingUp)
 		}
 	}
+	if was.Route != nil && was.Route != c.Route { // A forfeit ends only what lies on its steward's links when the edge hears of it.
+		if i := slices.IndexFunc(was.Route.Shares, (*quota.Share).MayBeForfeit); i >= 0 {
+			return was.Route.Shares[i].Rejection(call.CatchingUp, retryCatchingUp)
+		}
+	}
 	if c.Entry.TenantLen > 0 || d.Router.Plan.OwnerLimit != 0 {
 		if refusal := d.overLimit(c, was); refusal != nil {
 			return refusal

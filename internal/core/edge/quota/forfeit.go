@@ -46,3 +46,6 @@ func (q *Accounts) beginForfeit(now unit.Mono, a *account) unit.Mono {
 	}
 	return unit.Never
 }
+
+// MayBeForfeit reports whether the share's steward has yet to say if the reservations on it have been ended.
+func (s *Share) MayBeForfeit() bool { return s.account != nil && !s.account.checkedIn }

@@ -118,13 +118,30 @@ func (rec *Store) RememberRelease(k book.Key, of unit.Tenant, named call.Revisio
 	const cost = 256 // A tombstone counts as about this many bytes.
 	gaps := rec.State.Breaks.Gaps
 	switch {
-	case len(rec.openGaps(p)) == 0, !rec.lostReleases.Fit(of, 1, min(mostLostReleases, rec.Room/16/cost), p.HasTenants()):
+	case len(rec.openGaps(p)) == 0:
+		return 0
 	case named != 0 && gaps.Admitted(named):
-		rec.lostReleases.Add(of, 1)
-		until = rec.bury(k.OfLife(named), p)
+		k = k.OfLife(named)
 	case named == 0 && found == book.Unknown:
-		rec.lostReleases.Add(of, 1)
-		until = rec.bury(k.OfTails(gaps.Last().To), p)
+		k = k.OfTails(gaps.Last().To)
+	default:
+		return 0
 	}
-	return until
+	switch all := everyID(of).OfTails(gaps.Last().To); {
+	case rec.lostReleases.Fit(of, 1, min(mostLostReleases, rec.Room/16/cost), p.HasTenants()):
+		rec.lostReleases.Add(of, 1)
+		return rec.bury(k, p)
+	case rec.buried(all):
+		return 0
+	default:
+		return rec.bury(all, p)
+	}
+}
+
+// everyID stands for all of a tenant's ids, and is released in place of those that there is no room to remember. No id is empty.
+func everyID(of unit.Tenant) book.Key { return book.KeyIn(of, "") }
+
+// MayRegain is OnlyInTail for a tenant's request, which is also refused if its Release may have gone unrecorded.
+func (rec *Store) MayRegain(k book.Key, of unit.Tenant, r call.Revision, p *plan.Plan) bool {
+	return rec.OnlyInTail(k, r, p) && rec.OnlyInTail(everyID(of), r, p)
 }
