@@ -12,6 +12,7 @@
 package backup
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -44,7 +45,7 @@ type stored struct {
 	front, back *slot // The stream goes into the front one.
 	sealing
 	fed       bool          // This process has put frames of the stream into the front slot.
-	sentTo    unit.Mark     // The edge has said that it sent so much, which a slot that cannot be read may have.
+	sentTo    unit.Mark     // The edge's log ended here after that, so a slot that cannot be read has no more. It is zero until the edge says.
 	owed      *wire.Attempt // This stream waits to hear that all of it is synced.
 	runsUntil unit.Mono     // Its edge counts as running, and needing nothing of this, until then.
 	called    bool          // Its edge has been asked whether it still runs.
@@ -165,7 +166,6 @@ func (k *Keeper) store(now unit.Mono, owner unit.NodeID, m *wire.Ship) {
 	refused := superseded || mustWait || m.Prev != c.front.end || k.wouldRisk(c, m)
 	if !superseded {
 		c.noteOwner(now, m)
-		c.sentTo = slices.MaxFunc([]unit.Mark{c.sentTo, m.Prev}, unit.Mark.Compare)
 	}
 	if !refused {
 		k.take(c, m)
@@ -187,18 +187,28 @@ func (k *Keeper) take(c *stored, m *wire.Ship) {
 		k.write(c, c.front, next, part.Frame, part.Proof)
 		c.fed = true
 	}
+	if c.fed {
+		c.sentTo = cmp.Or(c.sentTo, m.Head)
+		k.dropBack(c)
+	}
 	if m.Sync && c.front.synced != c.front.extent {
 		c.owed = &m.Attempt
 	}
 }
 
+// dropBack erases the other slot once the front one has taken its place.
+func (k *Keeper) dropBack(c *stored) {
+	if c.fed && c.front.synced.whole && c.passedBack() {
+		k.erase(c, c.back)
+	}
+}
+
 // passedBack reports whether the front slot has synced as much as the other may have. A refill is whole before it has caught up.
 func (c *stored) passedBack() bool {
-	end := c.back.end
 	if c.back.unread {
-		end = c.sentTo
+		return c.sentTo != unit.Mark{} && c.front.synced.end.Compare(c.sentTo) >= 0
 	}
-	return c.front.synced.end.Compare(end) >= 0
+	return c.front.synced.end.Compare(c.back.end) >= 0
 }
 
 // turning reports whether both slots are needed: one for the latest whole copy, and one for the latest that would outlast a power loss.
@@ -217,9 +227,9 @@ func (s *slot) replaces(other *slot) bool {
 	return s.synced.whole && (!other.whole || s.synced.end.Compare(other.end) >= 0)
 }
 
-// beginAgain puts an empty slot in front, and keeps the one that has the latest whole copy, or else may have one.
+// beginAgain puts an empty slot in front, and keeps the one that has the latest whole copy, or may have it.
 func (k *Keeper) beginAgain(c *stored) {
-	if c.wholeCopy() == c.front || c.front.unread && !c.back.whole {
+	if c.wholeCopy() == c.front && !c.back.unread || c.front.unread && !c.back.whole {
 		c.turn()
 	}
 	k.erase(c, c.front)
@@ -269,9 +279,7 @@ func (k *Keeper) write(c *stored, s *slot, x extent, f disk.Frame, tags wire.Par
 func (k *Keeper) Saved(log disk.LogID, frames int) {
 	c := k.copies[unit.NodeID(log.N)]
 	c.sealSynced = max(c.sealSynced, c.slot(log).saved(frames))
-	if c.fed && c.front.synced.whole && c.passedBack() {
-		k.erase(c, c.back)
-	}
+	k.dropBack(c)
 	if c.asker != 0 && c.sealSynced == c.seal {
 		k.answerSeal(unit.NodeID(log.N), c)
 	}

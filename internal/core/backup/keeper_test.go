@@ -176,6 +176,7 @@ func TestAnUnreadableCopyIsWaitedForUntilItIsReadOrReplaced(t *testing.T) {
 	for name, mend := range map[string]func(*world, *file){
 		"read": func(_ *world, f *file) { f.unreadable = false },
 		"replaced": func(w *world, _ *file) {
+			w.plan.Features = plan.RepairFeatures
 			w.begin(w.end)
 			w.restate(2)
 			w.run(time.Second)
@@ -198,6 +199,7 @@ func TestAnUnreadableCopyIsWaitedForUntilItIsReadOrReplaced(t *testing.T) {
 
 func TestBackupsThatCanReadNeitherLogAreRefilledOneAtATime(t *testing.T) {
 	w := backedUp(t, first, second)
+	w.plan.Features = plan.RepairFeatures
 	w.takeNumber()
 	w.begin(w.end)
 	w.restate(2)
@@ -235,6 +237,24 @@ func TestAnUnreadableCopyOutlastsARefillThatHasNotCaughtUp(t *testing.T) {
 	base := wire.Part{End: early, Frame: disk.Frame{Base: true, Trim: true, Data: w.dataAt(early)}}
 	h.keeper.Receive(0, owner, &wire.Ship{Number: early.Number, Gap: true, Parts: []wire.Part{base}})
 	h.sync(h.keeper.open(owner).front.log)
+	w.takeNumber()
+	f.unreadable = false
+	w.expectRestored(w.end)
+}
+
+func TestAnUnreadableCopyOutlastsTheRefillsOfARestartedEdge(t *testing.T) {
+	w := backedUp(t, first)
+	h, early := w.hosts[first], w.end
+	w.append(disk.Frame{})
+	w.run(2 * time.Second)
+	f := h.file(h.keeper.open(owner).front.log)
+	f.unreadable = true
+	h.start()
+	base := wire.Part{End: early, Frame: disk.Frame{Base: true, Trim: true, Data: w.dataAt(early)}}
+	for _, head := range []unit.Mark{{}, w.end} {
+		h.keeper.Receive(0, owner, &wire.Ship{Number: early.Number, Gap: true, Parts: []wire.Part{base}, Head: head})
+		h.sync(h.keeper.open(owner).front.log)
+	}
 	w.takeNumber()
 	f.unreadable = false
 	w.expectRestored(w.end)

@@ -65,6 +65,14 @@ func (s *Shipper) mayRisk(t *target) bool {
 	return readable(t) || s.covered(*t.unreadable) || t == s.targets[0] && !slices.ContainsFunc(s.targets, readable)
 }
 
+// toldHead is a shipment's Head. Those that ask for a receipt come often enough.
+func (s *Shipper) toldHead(confirm bool) (head unit.Mark) {
+	if confirm && s.plan.Allows(plan.RepairFeatures) {
+		return s.head
+	}
+	return head
+}
+
 func (s *Shipper) overwrites(t *target) bool {
 	return t.unreadable != nil && s.plan.Allows(plan.RepairFeatures)
 }

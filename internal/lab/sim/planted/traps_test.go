@@ -37,7 +37,7 @@ var trapBugs = []bug{
 	{"a dark backup is not waited for", check.WorseLog, byChaos,
 		"backup/search.go", "mayHaveMore := ", "mayHaveMore := !BUG && "},
 	{"a new stream erases the whole copy at once", check.CopyErased, byChaos,
-		"backup/keeper.go", "if c.wholeCopy() == c.front || c.front.unread", "if !BUG && c.wholeCopy() == c.front || c.front.unread"},
+		"backup/keeper.go", "if c.wholeCopy() == c.front && !c.back.unread || c.front.unread", "if !BUG && c.wholeCopy() == c.front && !c.back.unread || c.front.unread"},
 	{"a replica stays below the highest term that it heard", check.LedgersDiffer, "TestAMemberThatHasHeardOfALaterTermHelpsNoDeposedLeader",
 		"replica/verdict.go", "g.reachTerm(floor.Term)", "if !BUG { g.reachTerm(floor.Term) }"},
 	{"a vote floor is never lowered", check.Stuck, "TestABareMajorityDoesNotWaitForAnEntryThatOnlyADarkLeaderHas",
