@@ -43,8 +43,8 @@ type Data struct {
 	logDir    fileIdentity // The logs were in this folder then.
 }
 
-// OpenData locks the data folder, which it makes if it is missing, and finds out where it comes from. It changes no file,
-// and syncs all of the node's folder, which may just have been copied here.
+// OpenData locks the data folder, which it makes if it is missing, and finds out where it comes from. It syncs
+// all of the node's folder, which may just have been copied here.
 func (n *Node) OpenData() (*Data, error) { return n.openData(watchMachine(DataDir(n.Dir))) }
 
 func (n *Node) openData(machine func() machine) (*Data, error) {

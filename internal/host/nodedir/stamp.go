@@ -63,8 +63,7 @@ func (d *Data) checkStamp() error {
 	case found.Cluster != d.stamp.Cluster || found.Node != d.stamp.Node:
 		return fmt.Errorf("%s is the data of another node or cluster", d.dir)
 	case found.Founder:
-		d.find(disk.Founder, "")
-		return nil
+		return d.checkFounder()
 	}
 	file, anchor, err := d.identifyFiles()
 	logs, logsErr := identifyLogs(d.LogDir())
@@ -84,6 +83,20 @@ func (d *Data) checkStamp() error {
 	}
 	d.stamp = found
 	return err
+}
+
+// checkFounder judges a folder with the stamp that init made, which may have been copied over a later one.
+// A first start notes its origin before it writes any log.
+func (d *Data) checkFounder() error {
+	switch empty, err := IsEmpty(d.LogDir()); {
+	case err != nil, d.Binding.Origin != disk.Own:
+		return err
+	case !empty:
+		d.find(disk.Foreign, "the data folder has logs, but the "+stampFile+" of a new one")
+		return nil
+	}
+	d.find(disk.Founder, "")
+	return d.keepOrigin()
 }
 
 // identifyFiles gives a missing file the zero identity.
