@@ -23,7 +23,11 @@ func (s *Shelf) excess() (bytes int) {
 	for _, r := range s.rows {
 		bytes += r.bytes
 	}
-	return (bytes + s.c.LogWants() - s.c.Space().Unused()) / 2
+	space := s.c.Space()
+	if bytes = (bytes + s.c.LogWants() - space.Unused()) / 2; space.Lacking > 0 { // What the log has unused may all be in its own files.
+		return max(bytes, space.Lacking)
+	}
+	return bytes
 }
 
 func (s *Shelf) roomOf(r *row) int { return min(s.c.Plan.CopySize(), r.bytes-s.excess()) }

@@ -12,6 +12,15 @@ import (
 	"headroom/internal/core/wire"
 )
 
+func TestVolumesLeaveThePlanItsRoom(t *testing.T) {
+	space := disk.Space{Spare: 100 << 20}
+	s := Open(Config{Plan: &plan.Plan{Nodes: make([]plan.Node, 1)}, Space: func() disk.Space { return space }, LogWants: func() int { return 0 }}, nil, 0)
+	s.rows[0].bytes, space.Lacking = 5<<20, 1<<20
+	if room := s.Room(); room != 4<<20 {
+		t.Errorf("the volumes may take %d bytes", room)
+	}
+}
+
 // The default room is full of the smallest volumes, and the newer half have taken the slots of the oldest.
 func BenchmarkOpeningAFullShelf(b *testing.B) {
 	const bytes, count = 64 << 10, plan.DefaultCopyBytes / (64 << 10)

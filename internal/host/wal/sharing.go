@@ -33,9 +33,10 @@ func onDisk(bytes int) int { return bytes + bytes/4 + 6*minSegment }
 
 // sharedDisk has the pools of those logs.
 type sharedDisk struct {
-	mu     sync.Mutex
-	pools  map[disk.LogID]*pool
-	layout *Layout // It is nil until the plan is known.
+	mu       sync.Mutex
+	pools    map[disk.LogID]*pool
+	replicas []*pool // These take what they need, and the others leave it to them.
+	layout   *Layout // It is nil until the plan is known.
 
 	allotting sync.Mutex
 	making    int // Segments of so many bytes are being made, and may not have taken their space yet.
@@ -68,6 +69,13 @@ func (d *sharedDisk) join(id disk.LogID, p *pool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.outlook = o
+}
+
+func (d *sharedDisk) leaveRoomFor(replica *pool) {
+	d.mu.Lock()
+	d.replicas = append(d.replicas, replica)
+	d.mu.Unlock()
+	d.tell(nil)
 }
 
 // tell has the other pools look at the disk again.
@@ -117,6 +125,13 @@ func (d *sharedDisk) outlookOf(p *pool, free int) outlook {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	for _, r := range d.replicas {
+		r.mu.Lock()
+		if r.peak == 0 {
+			o.free -= max(replicaRoom-r.owned(), 0)
+		}
+		r.mu.Unlock()
+	}
 	if d.layout == nil {
 		return o
 	}

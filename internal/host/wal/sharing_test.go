@@ -286,3 +286,15 @@ func TestACopyThatWasErasedForGoodCanBeginAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEdgesLogLeavesRoomForAReplicaThatHasYetToGrow(t *testing.T) {
+	onDiskOf(t, sharedRoom, func(t *testing.T, _ *memFS, u *user) {
+		replica := disk.LogID{Kind: disk.Replica}
+		frames := u.give(replica, 32<<10) + 1
+		u.Write(edgeLog, disk.Frame{Base: true, Reserve: 2 * sharedRoom})
+		time.Sleep(time.Minute)
+		if frames += u.give(replica, 1200<<10); u.saved() != frames {
+			t.Errorf("the replica cannot reach its first compaction: %v", u.Err())
+		}
+	})
+}

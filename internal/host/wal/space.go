@@ -12,6 +12,9 @@ import (
 // leftToOthers is how much of the disk an edge's log and the copies do not take for their spares. The edge stalls if it cannot save a new plan.
 const leftToOthers = 1 << 20
 
+// replicaRoom is how much more they leave for each replica's log, which takes that much before its first compaction has freed any.
+const replicaRoom = 2 << 20
+
 // Space says how much more the edge's log can be given. It never waits for the disk.
 func (s *Store) Space() disk.Space {
 	if k := s.worker(disk.LogID{Kind: disk.Edge}); k != nil {
@@ -52,7 +55,7 @@ func (p *pool) setMirrored(mirrored bool) {
 func (p *pool) space() disk.Space {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	space := disk.Space{Spare: p.left + p.capacityOf(p.spares)}
+	space := disk.Space{Spare: p.left + p.capacityOf(p.spares), Lacking: max(-p.outlook.free, 0)}
 	switch free, unclaimed := p.net(p.outlook.free), p.net(p.outlook.free-p.outlook.claimed); {
 	case p.failure == nil:
 		// Callers can write faster than segments are made, so the end of the disk must be known before it is met.

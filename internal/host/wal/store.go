@@ -164,6 +164,9 @@ func (s *Store) start(id disk.LogID, w *writer) {
 	if id.Kind == disk.Edge {
 		s.shared.join(id, w.pool)
 	}
+	if id.Kind == disk.Replica {
+		s.shared.leaveRoomFor(w.pool)
+	}
 	k := newWorker(id, w, s.config)
 	s.workers[id] = k
 	s.done.Go(func() {

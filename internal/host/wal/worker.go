@@ -50,11 +50,12 @@ type worker struct {
 	config Config
 	wake   signal
 
-	syncGap  time.Duration
-	nextSync time.Time
-	sealAt   time.Time
-	retry    time.Time
-	pause    backoff
+	syncGap   time.Duration
+	steppedAt time.Time
+	nextSync  time.Time
+	sealAt    time.Time
+	retry     time.Time
+	pause     backoff
 
 	mu       sync.Mutex
 	inbox    []disk.Frame
@@ -142,7 +143,10 @@ func (k *worker) collect() bool {
 
 // step writes, syncs and seals what is due. It returns how long until more is due.
 func (k *worker) step(now time.Time) time.Duration {
-	if now.Before(k.retry) {
+	if now.Before(k.steppedAt) { // Go has no monotonic time while the wall clock is past the year 2157.
+		k.nextSync, k.sealAt, k.retry = now, now, now
+	}
+	if k.steppedAt = now; now.Before(k.retry) {
 		return k.retry.Sub(now)
 	}
 	w := k.writer
@@ -160,7 +164,8 @@ func (k *worker) step(now time.Time) time.Duration {
 	if err != nil {
 		k.report(err)
 		pause := k.pause.next()
-		k.retry = time.Now().Add(pause)
+		k.steppedAt = time.Now()
+		k.retry = k.steppedAt.Add(pause)
 		return pause
 	}
 	k.pause = 0

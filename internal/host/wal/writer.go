@@ -10,6 +10,9 @@ import (
 // writeStep bounds the buffer, which would otherwise grow to the size of the largest frame.
 const writeStep = 256 << 10
 
+// lastingFailures in a row, which take about three seconds, show a bad place on the disk.
+const lastingFailures = 12
+
 // progress is how far a log has got.
 type progress struct {
 	tip   pieceName
@@ -61,8 +64,8 @@ type writer struct {
 	receipt     file // It is nil until one is needed.
 	owesReceipt bool
 
-	sealed  bool
-	suspect bool // The last segment has failed, so another is preferred.
+	sealed   bool
+	failures int // So many writes or syncs have failed in a row.
 }
 
 func newWriter(fs fileSystem, dir string) *writer {
@@ -131,14 +134,14 @@ func (w *writer) writeFrame(f disk.Frame) (room bool, err error) {
 	fits := len(f.Data)+pieces*pieceOverhead <= w.room()
 	var fresh []*segment
 	here := 0 // So many pieces go before the first fresh segment.
-	if !fits && !w.suspect {
+	suspect := w.suspect()
+	if !fits && !suspect {
 		here = w.room() / maxPiece
 	}
-	if !fits || w.suspect {
+	if !fits || suspect {
 		if fresh = w.pool.take(pieces-here, erases(f)); fresh == nil && !fits {
 			return false, nil
 		}
-		w.suspect = false
 	}
 	for i := range pieces {
 		turn := len(fresh) > 0 && (i == here || w.current().room() < maxPiece)
@@ -156,6 +159,16 @@ func (w *writer) writeFrame(f disk.Frame) (room bool, err error) {
 	w.written++
 	w.writtenBytes += len(f.Data)
 	return true, nil
+}
+
+// suspect reports whether the last segment has failed, and another is preferred. The rest of it then goes unused until
+// a trim, so only one is left for a failure that may pass.
+func (w *writer) suspect() bool {
+	if w.failures == 0 || w.written > 0 || len(w.live) == 0 {
+		return false
+	}
+	wasLeft := func(s *segment) bool { return s.room() >= 2*maxPiece }
+	return w.failures >= lastingFailures || !slices.ContainsFunc(w.live[:len(w.live)-1], wasLeft)
 }
 
 func (w *writer) addPiece(f disk.Frame, i, pieces int) {
@@ -243,7 +256,7 @@ func (w *writer) sync() (frames int, err error) {
 	}
 	if w.owesSeal {
 		if err := w.saveSeal(w.current()); err != nil {
-			w.suspect = true // The frames stay where they are, since the seal may have reached the disk.
+			w.failures++ // The frames stay where they are, since the seal may have reached the disk.
 			return 0, err
 		}
 		w.owesSeal = false
@@ -261,7 +274,7 @@ func (w *writer) sync() (frames int, err error) {
 func (w *writer) release() {
 	frames, left, trimmed := w.written, w.savedLive-1, w.start > w.saved.start
 	emptied := slices.ContainsFunc(w.unsaved[:frames], erases)
-	w.unsaved, w.lost = slices.Delete(w.unsaved, 0, frames), false
+	w.unsaved, w.lost, w.failures = slices.Delete(w.unsaved, 0, frames), false, 0
 	w.saved = w.progress
 	if left >= 0 && w.live[left] != w.current() {
 		// With this, the log is not taken to end here if the next segment goes missing.
@@ -302,7 +315,8 @@ func (w *writer) rewind() {
 		s := w.current()
 		s.end, s.tail, s.last = w.savedEnd, w.savedTail, w.saved.tip.seq
 	}
-	w.progress, w.buf, w.suspect = w.saved, w.buf[:0], true
+	w.progress, w.buf = w.saved, w.buf[:0]
+	w.failures++
 	w.attempt++
 	w.commit()
 }
