@@ -28,7 +28,11 @@ const (
 	savePeriod = 500 * time.Millisecond
 	// mostUnderWay bounds the events that have been encoded, and that the target has yet to take.
 	mostUnderWay = 1 << 14
+	// mostRewinds is how often a run with Once sends again what its target has lost.
+	mostRewinds = 2
 )
+
+var errGone = errors.New("the export has caught up, but the events named above were gone; the same command goes on from here")
 
 // Config is what an export works with.
 type Config struct {
@@ -48,7 +52,6 @@ type exporter struct {
 	underWay *semaphore.Weighted
 	target   trouble
 	refusing atomic.Int64 // So many edges are refusing the credential.
-	lost     atomic.Int64 // So many gaps have surely had events.
 
 	running   sync.WaitGroup
 	followers map[string]*follower
@@ -68,12 +71,43 @@ func Run(ctx context.Context, c Config) error {
 	if err := c.State.belongTo(c.Fleet.Directory().Cluster()); err != nil {
 		return err
 	}
+	c.State.resume(c.Target)
 	if err := c.State.save(c.Target); err != nil {
 		return err
 	}
+	for _, l := range c.State.losses() {
+		c.Log.Error("an earlier run found that events are lost in a gap: "+l.Gap, "edge", l.Edge)
+	}
+	for rewinds := 0; ; rewinds++ {
+		err := c.export(ctx)
+		switch {
+		case errors.Is(err, errGone):
+			c.State.forgetLosses()
+			return errors.Join(err, c.State.save(c.Target))
+		case !errors.Is(err, errForgotten), ctx.Err() != nil, c.Once && rewinds == mostRewinds:
+			return err
+		}
+		c.Log.Warn("the export sends its latest events again", "cause", err)
+		for _, edge := range c.State.rewind() {
+			c.loseRetired(edge)
+		}
+		c.State.resume(c.Target)
+	}
+}
+
+// lose tells of events that the target will never get. With Once, some run must also fail for them.
+func (c *Config) lose(edge, gap string) {
+	c.Log.Error("events are lost in a gap: "+gap, "edge", edge)
+	if c.Once {
+		c.State.noteLoss(loss{edge, gap})
+	}
+}
+
+// export follows every edge from its place in the state.
+func (c *Config) export(ctx context.Context) error {
 	running, fail := context.WithCancelCause(ctx)
 	x := &exporter{
-		Config: c, fail: fail, underWay: semaphore.NewWeighted(mostUnderWay), target: trouble{log: c.Log.With("target", c.Target.String())},
+		Config: *c, fail: fail, underWay: semaphore.NewWeighted(mostUnderWay), target: trouble{log: c.Log.With("target", c.Target.String())},
 		followers: map[string]*follower{}, outcomes: make(chan outcome), ended: map[string]outcome{},
 	}
 	err := x.supervise(running)
@@ -92,9 +126,11 @@ func Run(ctx context.Context, c Config) error {
 }
 
 func (x *exporter) supervise(ctx context.Context) error {
-	if err := x.deliver(ctx, nil); err != nil {
+	if err := x.resendKept(ctx); err != nil {
 		return err
 	}
+	x.running.Go(func() { x.keepCheckingTarget(ctx) })
+	saving := trouble{log: x.Log}
 	saves := time.NewTicker(savePeriod)
 	defer saves.Stop()
 	directory, changedAt := x.Fleet.Directory(), time.Now()
@@ -103,6 +139,9 @@ func (x *exporter) supervise(ctx context.Context) error {
 		if x.Once && len(x.ended) == len(x.followers) {
 			stale := x.knowsNewer(directory)
 			if stale == nil || time.Since(changedAt) > x.Patience {
+				if err := x.checkTarget(ctx); err != nil {
+					return err
+				}
 				return errors.Join(x.verdict(), stale)
 			}
 			x.Fleet.Refresh()
@@ -118,9 +157,11 @@ func (x *exporter) supervise(ctx context.Context) error {
 				x.ended[o.edge], changedAt = o, time.Now()
 			}
 		case <-saves.C:
-			if err := x.State.save(x.Target); err != nil {
+			err := x.State.save(x.Target)
+			if err != nil && x.Once || errors.Is(err, errForgotten) {
 				return err
 			}
+			saving.note(err)
 		}
 	}
 }
@@ -145,7 +186,7 @@ func (x *exporter) follow(ctx context.Context, d *client.Directory) {
 	}
 	for _, n := range d.Edges() {
 		if x.followers[n.ID] == nil {
-			x.start(ctx, newFollower(x, d.Cluster(), n.ID))
+			x.start(ctx, newFollower(x, d.Cluster(), n.ID, x.State.enrol(n.ID)))
 		}
 	}
 }
@@ -183,19 +224,15 @@ func (x *exporter) verdict() error {
 	case len(behind) > 0:
 		return fmt.Errorf("the export has not caught up with %d of %d edges (%s), and the same command goes on from here; %s: %w",
 			len(behind), len(x.ended), strings.Join(behind[:min(len(behind), mostNamed)], ", "), behind[0], x.ended[behind[0]].err)
-	case x.lost.Load() > 0:
-		return errors.New("the export has caught up, but the events named above were gone; the same command goes on from here")
+	case len(x.State.losses()) > 0:
+		return errGone
 	}
 	return nil
 }
 
-// deliver hands events to the target until it has taken them all. It ends the whole export if it gives up.
-func (x *exporter) deliver(ctx context.Context, events []Event) error {
-	err := x.persist(ctx, &x.target, func() (progress bool, err error) {
-		taken, err := x.Target.Deliver(ctx, events)
-		events = events[taken:]
-		return taken > 0, err
-	})
+// insist repeats an attempt at the target until it succeeds. It ends the whole export if it gives up.
+func (x *exporter) insist(ctx context.Context, attempt func() (progress bool, _ error)) error {
+	err := x.persist(ctx, &x.target, attempt)
 	if err != nil && ctx.Err() == nil {
 		err = fmt.Errorf("%v does not take the events: %w", x.Target, err)
 		x.fail(err)

@@ -38,15 +38,17 @@ type follower struct {
 	log     *slog.Logger
 	encoder encoder
 	reading trouble
-	refused bool // The edge's last answer refused the credential.
+	keeping trouble
+	keptAt  time.Time // It last tried then to keep the edge's last events.
+	refused bool      // The edge's last answer refused the credential.
 	place   place
 	stop    context.CancelFunc
 	reports bool // It has read a page, so the edge is to wait for it.
 }
 
-func newFollower(x *exporter, cluster, edge string) *follower {
+func newFollower(x *exporter, cluster, edge string, from place) *follower {
 	log := x.Log.With("edge", edge)
-	return &follower{exporter: x, edge: edge, log: log, encoder: newEncoder(cluster, edge), reading: trouble{log: log}, place: x.State.enrol(edge)}
+	return &follower{exporter: x, edge: edge, log: log, encoder: newEncoder(cluster, edge), reading: trouble{log: log}, keeping: trouble{log: log}, place: from}
 }
 
 // run reads each page while the target takes the one before.
@@ -64,6 +66,11 @@ func (f *follower) run(ctx context.Context) outcome {
 		for page := range pages {
 			if err := f.pass(ctx, page); err != nil {
 				return err // The context has ended, and so will the reading.
+			}
+			if page.CaughtUp {
+				if err := f.keepLast(ctx); err != nil && ctx.Err() == nil {
+					f.keeping.note(err)
+				}
 			}
 		}
 		return nil
@@ -160,11 +167,7 @@ func (f *follower) pass(ctx context.Context, page *v1.ListEventsResponse) error 
 		f.tell(call.Gap{Kind: call.GapKind(g.Kind), First: g.First, Last: g.Last, Tenant: g.Tenant})
 	}
 	if count := len(page.Events); count > 0 {
-		if err := f.underWay.Acquire(ctx, int64(count)); err != nil {
-			return err
-		}
-		defer f.underWay.Release(int64(count))
-		if err := f.encoder.encode(page.Events, func(events []Event) error { return f.deliver(ctx, events) }); err != nil {
+		if err := f.deliver(ctx, page.Events); err != nil {
 			return err
 		}
 		f.place.Sequence = page.Events[count-1].Sequence
@@ -173,6 +176,22 @@ func (f *follower) pass(ctx context.Context, page *v1.ListEventsResponse) error 
 	f.place.Begun = f.place.Begun || page.CaughtUp || len(page.Events) > 0
 	f.State.advance(f.edge, f.place)
 	return nil
+}
+
+// deliver hands events to the target until it has taken them all. Between attempts it holds nothing that other edges need.
+func (f *follower) deliver(ctx context.Context, events []*v1.Event) error {
+	return f.insist(ctx, func() (progress bool, _ error) {
+		if err := f.underWay.Acquire(ctx, int64(len(events))); err != nil {
+			return false, err
+		}
+		defer f.underWay.Release(int64(len(events)))
+		err := f.encoder.encode(events, func(encoded []Event) error {
+			taken, err := f.Target.Deliver(ctx, encoded)
+			events, progress = events[taken:], taken > 0
+			return err
+		})
+		return progress, err
+	})
 }
 
 func (f *follower) tell(g call.Gap) {
@@ -184,7 +203,6 @@ func (f *follower) tell(g call.Gap) {
 	case !f.place.Begun:
 		f.log.Warn("the export begins after a gap: " + g.String())
 	default:
-		f.lost.Add(1)
-		f.log.Error("events are lost in a gap: " + g.String())
+		f.lose(f.edge, g.String())
 	}
 }

@@ -33,6 +33,9 @@ type jetStream struct {
 	current  *natsLine
 	failure  error // All who have waited for the attempt to connect that failed so share its outcome.
 	failedAt time.Time
+
+	noting sync.Mutex // A save must not wait for an attempt to connect.
+	last   receipt
 }
 
 func newJetStream(u *url.URL, o TargetOptions) (*jetStream, error) {
@@ -70,9 +73,8 @@ func (j *jetStream) connect(ctx context.Context) (*natsLine, error) {
 	if err != nil {
 		return nil, err
 	}
-	streams, err := jetstream.New(l.Conn)
-	if err == nil {
-		err = j.ensureStream(ctx, streams)
+	if l.stream, err = j.ensureStream(ctx, l.streams); err == nil {
+		err = l.inspect(ctx, j.lastReceipt()) // Newer events must not get ahead of lost ones.
 	}
 	if err != nil {
 		l.Close()
@@ -81,24 +83,24 @@ func (j *jetStream) connect(ctx context.Context) (*natsLine, error) {
 	return l, nil
 }
 
-// ensureStream makes a stream unless one takes the subject.
-func (j *jetStream) ensureStream(ctx context.Context, streams jetstream.StreamManager) error {
+// ensureStream makes a stream unless one takes the subject, and returns its name.
+func (j *jetStream) ensureStream(ctx context.Context, streams jetstream.StreamManager) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, targetTimeout)
 	defer cancel()
-	switch _, err := streams.StreamNameBySubject(ctx, j.subject); {
+	switch name, err := streams.StreamNameBySubject(ctx, j.subject); {
 	case err == nil:
-		return nil
+		return name, nil
 	case errors.Is(err, nats.ErrNoResponders):
-		return errors.New("the server does not run JetStream; start it with --jetstream")
+		return "", errors.New("the server does not run JetStream; start it with --jetstream")
 	case !errors.Is(err, jetstream.ErrStreamNotFound):
-		return fmt.Errorf("asking $JS.API.STREAM.NAMES for the stream of %s: %w", j.subject, err)
+		return "", fmt.Errorf("asking $JS.API.STREAM.NAMES for the stream of %s: %w", j.subject, err)
 	}
 	name := strings.ToUpper(strings.ReplaceAll(j.subject, ".", "_"))
 	if _, err := streams.CreateStream(ctx, jetstream.StreamConfig{Name: name, Subjects: []string{j.subject}, Storage: jetstream.FileStorage}); err != nil {
-		return fmt.Errorf("no stream takes %s, and making %s failed: %w", j.subject, name, err)
+		return "", fmt.Errorf("no stream takes %s, and making %s failed: %w", j.subject, name, err)
 	}
 	j.log.Info("made a stream, which keeps every event until you give it limits", "stream", name, "subject", j.subject)
-	return nil
+	return name, nil
 }
 
 func (j *jetStream) Deliver(ctx context.Context, events []Event) (taken int, _ error) {
@@ -106,12 +108,60 @@ func (j *jetStream) Deliver(ctx context.Context, events []Event) (taken int, _ e
 	if err != nil {
 		return 0, err
 	}
-	if taken, err = l.publish(ctx, j.subject, events); err != nil && ctx.Err() == nil {
+	for taken < len(events) && err == nil {
+		some := events[taken:]
+		if l.singly.Load() {
+			some = some[:1]
+		}
+		var count int
+		var r receipt
+		if count, r, err = l.publish(ctx, j.subject, some, j.lastReceipt().Sequence); errors.Is(err, errForgotten) {
+			break // The last receipt stays, as the proof.
+		}
+		taken += count
+		j.note(r)
+	}
+	if _, refused := errors.AsType[*jetstream.APIError](err); refused || errors.Is(err, errUnstored) {
+		l.singly.Store(true)
+	} else if err != nil && ctx.Err() == nil {
 		l.Close() // The next attempt looks for the stream again.
 	}
 	return taken, err
 }
 
+func (j *jetStream) note(r receipt) {
+	j.noting.Lock()
+	defer j.noting.Unlock()
+	if r.Sequence > j.last.Sequence {
+		j.last = r
+	}
+}
+
+func (j *jetStream) lastReceipt() receipt {
+	j.noting.Lock()
+	defer j.noting.Unlock()
+	return j.last
+}
+
+func (j *jetStream) resume(r receipt) {
+	j.Close()
+	j.noting.Lock()
+	defer j.noting.Unlock()
+	j.last = r
+}
+
+func (j *jetStream) check(ctx context.Context, r receipt) error {
+	l, err := j.line(ctx)
+	if err != nil {
+		return err
+	}
+	if err = l.inspect(ctx, r); err != nil && ctx.Err() == nil {
+		l.Close()
+	}
+	return err
+}
+
+// Settle can do nothing, since NATS has no call that syncs a stream.
 func (*jetStream) Settle() error { return nil }
 
 func (j *jetStream) Close() {

@@ -3,13 +3,17 @@ package export
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"os"
 	"sync"
+	"syscall"
 )
 
 // wholeWrite is the most that Linux puts into a pipe whole or not at all, so a kill leaves no half line there.
 const wholeWrite = 4096
+
+var lineFeed = []byte("\n")
 
 // lines writes each event as one line.
 type lines struct {
@@ -17,14 +21,16 @@ type lines struct {
 	file *os.File // It is set if the output is a regular file.
 
 	mu   sync.Mutex
-	torn bool // The output may end in half a line, which must not take the next with it.
+	rest []byte // The output may end in half a line, which this ends, so that it does not take the next with it.
 }
 
 func newLines(out io.Writer) *lines {
 	l := &lines{out: out}
 	if f, isFile := out.(*os.File); isFile {
 		if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
-			l.file, l.torn = f, info.Size() > 0 && !endsLine(f.Name(), info.Size())
+			if l.file = f; info.Size() > 0 && !endsLine(f.Name(), info.Size()) {
+				l.rest = lineFeed
+			}
 		}
 	}
 	return l
@@ -48,44 +54,65 @@ func (l *lines) Deliver(ctx context.Context, events []Event) (taken int, _ error
 	for i, e := range events {
 		texts[i] = e.JSON
 	}
-	text, written := bytes.Join(texts, []byte("\n")), make(chan error, 1)
-	go func() { written <- l.write(text) }()
+	var size int
+	text, written := bytes.Join(texts, lineFeed), make(chan error, 1)
+	go func() {
+		var err error
+		size, err = l.write(text)
+		written <- err
+	}()
 	select {
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	case err := <-written:
-		if err != nil {
+		if err != nil && !mayPass(err) {
 			return 0, finalError{err}
 		}
-		return len(events), nil
+		return bytes.Count(text[:size], lineFeed), err
 	}
 }
 
-func (l *lines) write(text []byte) error {
+// mayPass tells a disk's trouble from an output that is closed for good.
+func mayPass(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO)
+}
+
+func (l *lines) write(text []byte) (size int, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.torn {
-		text, l.torn = append([]byte("\n"), text...), false
-	}
-	for len(text) > 0 {
-		part := text
-		if end := bytes.LastIndexByte(text[:min(len(text), wholeWrite)], '\n'); l.file == nil && end >= 0 {
-			part = text[:end+1]
+	if len(l.rest) > 0 {
+		n, err := l.out.Write(l.rest)
+		if l.rest = l.rest[n:]; err != nil {
+			return 0, err
 		}
-		if _, err := l.out.Write(part); err != nil {
-			l.torn = true
-			return err
-		}
-		text = text[len(part):]
 	}
-	return nil
+	for size < len(text) {
+		part := text[size:]
+		if end := bytes.LastIndexByte(part[:min(len(part), wholeWrite)], '\n'); l.file == nil && end >= 0 {
+			part = part[:end+1]
+		}
+		n, err := l.out.Write(part)
+		if size += n; err != nil {
+			if n > 0 && part[n-1] != '\n' {
+				l.rest = part[n : n+bytes.IndexByte(part[n:], '\n')+1]
+			}
+			return size, err
+		}
+	}
+	return size, nil
 }
 
 func (l *lines) Settle() error {
 	if l.file == nil {
 		return nil
 	}
-	return l.file.Sync()
+	err := l.file.Sync()
+	if err != nil { // The disk may have any part of what was written.
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.rest = lineFeed
+	}
+	return err
 }
 
 func (*lines) Close() {}

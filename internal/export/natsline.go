@@ -5,14 +5,19 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 )
+
+// errUnstored is the answer of a replicated stream that has noted an event's id, and has refused the event or has yet to store it.
+var errUnstored = errors.New("the stream calls an event a repeat, but has not stored it; that ends with its duplicate window")
 
 // natsLine is one connection. The library's reconnecting would send buffered events after others that were lost, and so out of order.
 //
@@ -23,6 +28,11 @@ type natsLine struct {
 	inbox  string
 	closed chan struct{}
 
+	server, stream string
+	streams        jetstream.StreamManager
+	permitted      context.Context // It ends once the server has denied this user a subject.
+	singly         atomic.Bool     // The stream may refuse one event and take the next, so each must wait for the one before.
+
 	mu      sync.Mutex
 	flights map[string]*flight
 	flown   int64
@@ -32,29 +42,40 @@ type natsLine struct {
 type flight struct {
 	stored []bool
 	taken  int        // So many of the first are stored.
+	last   uint64     // This is the highest sequence that the stream has given one,
+	lastAt int        // and this is that one's place.
+	floor  uint64     // The stream had reached this sequence beforehand.
 	ended  chan error // It gets the first refusal, or nil once all are stored.
 }
 
 func dialNATS(url string, options []nats.Option) (_ *natsLine, err error) {
 	l := &natsLine{inbox: nats.NewInbox() + ".", closed: make(chan struct{}), flights: map[string]*flight{}}
+	permitted, deny := context.WithCancel(context.Background())
 	l.Conn, err = nats.Connect(url, append([]nats.Option{
 		nats.Name("headroom export"), nats.NoReconnect(), nats.FlusherTimeout(targetTimeout), nats.ClosedHandler(func(*nats.Conn) { close(l.closed) }),
+		nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) {
+			if errors.Is(err, nats.ErrPermissionViolation) {
+				deny()
+			}
+		}),
 	}, options...)...)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := l.Subscribe(l.inbox+"*", l.hear); err != nil {
+	l.server, l.permitted = l.ConnectedServerId(), permitted
+	if l.streams, err = jetstream.New(l.Conn); err == nil {
+		_, err = l.Subscribe(l.inbox+"*", l.hear)
+	}
+	if err != nil {
 		l.Close()
 		return nil, err
 	}
 	return l, nil
 }
 
-func (l *natsLine) publish(ctx context.Context, subject string, events []Event) (taken int, err error) {
-	if len(events) == 0 {
-		return 0, nil
-	}
-	f := &flight{stored: make([]bool, len(events)), ended: make(chan error, 1)}
+// publish sends events without waiting between them, to a stream that has reached some sequence.
+func (l *natsLine) publish(ctx context.Context, subject string, events []Event, reached uint64) (taken int, _ receipt, err error) {
+	f := &flight{stored: make([]bool, len(events)), floor: reached, ended: make(chan error, 1)}
 	l.mu.Lock()
 	l.flown++
 	number := strconv.FormatInt(l.flown, 36)
@@ -68,7 +89,7 @@ func (l *natsLine) publish(ctx context.Context, subject string, events []Event) 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.flights, number)
-	return f.taken, err
+	return f.taken, receipt{l.server, l.stream, f.last, string(events[f.lastAt].Key)}, err
 }
 
 func (l *natsLine) send(subject, replyPrefix string, events []Event) error {
@@ -102,11 +123,18 @@ func (l *natsLine) hear(reply *nats.Msg) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if f := l.flights[number]; f != nil && err == nil && int(i) < len(f.stored) {
-		f.note(int(i), refusalIn(reply.Data))
+		f.note(int(i), reply.Data)
 	}
 }
 
-func (f *flight) note(i int, refusal error) {
+func (f *flight) note(i int, reply []byte) {
+	sequence, repeat, refusal := readAck(reply)
+	if refusal == nil && !repeat && sequence <= f.floor {
+		refusal = finalError{errForgotten}
+	}
+	if sequence > f.last {
+		f.last, f.lastAt = sequence, i
+	}
 	f.stored[i] = refusal == nil
 	for f.taken < len(f.stored) && f.stored[f.taken] {
 		f.taken++
@@ -116,22 +144,27 @@ func (f *flight) note(i int, refusal error) {
 	}
 }
 
-// refusalIn returns nil if a reply says that a stream has the event.
-func refusalIn(reply []byte) error {
-	if bytes.HasPrefix(reply, []byte(`{"stream":"`)) && !bytes.Contains(reply, []byte(`"error"`)) { // This spares nearly all the decoding.
-		return nil
+// readAck returns where a stream has an event, and whether it had it before.
+func readAck(reply []byte) (sequence uint64, repeat bool, refusal error) {
+	if rest, plain := bytes.CutPrefix(reply, []byte(`{"stream":"`)); plain && !bytes.Contains(rest, []byte(`"error"`)) { // This spares nearly all the decoding.
+		_, rest, _ = bytes.Cut(rest, []byte(`"seq":`))
+		if sequence, err := strconv.ParseUint(string(bytes.TrimSuffix(rest, []byte("}"))), 10, 64); err == nil && sequence > 0 {
+			return sequence, false, nil
+		}
 	}
 	var ack struct {
-		Stream string
-		Error  *jetstream.APIError
+		jetstream.PubAck
+		Error *jetstream.APIError
 	}
 	switch err := json.Unmarshal(reply, &ack); {
 	case len(reply) == 0:
-		return jetstream.ErrNoStreamResponse
+		return 0, false, jetstream.ErrNoStreamResponse
 	case ack.Error != nil:
-		return ack.Error
+		return 0, false, ack.Error
 	case err != nil, ack.Stream == "":
-		return jetstream.ErrInvalidJSAck
+		return 0, false, jetstream.ErrInvalidJSAck
+	case ack.Sequence == 0:
+		return 0, false, errUnstored
 	}
-	return nil
+	return ack.Sequence, ack.Duplicate, nil
 }

@@ -44,7 +44,7 @@ func (f *follower) report(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
 	defer cancel()
-	_, err = edge.Status.ReportExport(ctx, &v1.ReportExportRequest{Name: f.State.stored.Name, Cursor: f.State.savedCursor(f.edge)})
+	_, err = edge.Status.ReportExport(ctx, &v1.ReportExportRequest{Name: f.State.stored.Name, Cursor: f.State.sureCursor(f.edge)})
 	return err
 }
 

@@ -2,7 +2,6 @@ package export
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"unicode"
+
+	"golang.org/x/sys/unix"
 
 	"headroom/api"
 	"headroom/internal/core/call"
@@ -31,7 +32,7 @@ type State struct {
 	mu      sync.Mutex
 	stored  storedState
 	changed bool
-	saved   map[string]place // The file has these.
+	saved   storedState // The file has this.
 
 	unsettled bool // The target has failed to save events that it took. A second sync would succeed without them.
 }
@@ -41,6 +42,17 @@ type storedState struct {
 	Cluster string           `json:"cluster"`
 	Name    string           `json:"name"` // The edges know the export by this.
 	Edges   map[string]place `json:"edges"`
+
+	Lock   string            `json:"lock,omitempty"`   // It tells the lock file beside which the name was taken from any copy.
+	Unsure []stretch         `json:"unsure,omitempty"` // The oldest comes first.
+	Kept   map[string]uint64 `json:"kept,omitempty"`   // A file beside this one has each of these edges' unsure events, up to that sequence.
+	Losses []loss            `json:"losses,omitempty"` // No run has ended with these as its verdict yet.
+}
+
+// loss is a gap that has surely had events.
+type loss struct {
+	Edge string `json:"edge"`
+	Gap  string `json:"gap"`
 }
 
 // place is how far the target has an edge's events.
@@ -57,7 +69,7 @@ func OpenState(path string) (*State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the state file cannot be used: %w", err)
 	}
-	s := &State{path: path, stored: storedState{Format: stateFormat, Edges: map[string]place{}}}
+	s := &State{path: path, stored: storedState{Format: stateFormat, Edges: map[string]place{}, Kept: map[string]uint64{}}}
 	if err := touch(path + ".lock"); err != nil {
 		return nil, fmt.Errorf("the state file cannot be locked: %w", err)
 	}
@@ -68,12 +80,18 @@ func OpenState(path string) (*State, error) {
 		return nil, err
 	}
 	host, err := os.Hostname()
-	if err := errors.Join(err, s.load()); err != nil {
+	var lock unix.Stat_t
+	if err := errors.Join(err, unix.Stat(path+".lock", &lock), s.load()); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	// A container's host name may change at each run, so the first one stays. The path does not: a copy of the file is another export.
-	firstHost, _, _ := strings.Cut(s.stored.Name, ":")
-	s.stored.Name = exportName(cmp.Or(firstHost, host), path)
+	// A copy of the file is another export. But a container's host name may change at each run, so the first one stays while the lock file does.
+	identity := fmt.Sprint(lock.Ino, "-", lock.Ctim.Nano())
+	if s.stored.Lock == identity {
+		host, _, _ = strings.Cut(s.stored.Name, ":")
+	}
+	s.stored.Name, s.stored.Lock = exportName(host, path), identity
+	s.saved = s.stored
+	s.saved.Edges = maps.Clone(s.stored.Edges)
 	return s, nil
 }
 
@@ -122,7 +140,7 @@ func (s *State) load() error {
 	if text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\uFEFF"))); len(text) == 0 {
 		return nil
 	}
-	var found storedState
+	found := storedState{Kept: map[string]uint64{}}
 	err = json.Unmarshal(text, &found)
 	if found.Format > stateFormat {
 		return fmt.Errorf("the state file %s was written by a later release of headroom", s.path)
@@ -138,7 +156,7 @@ func (s *State) load() error {
 }
 
 func (s *storedState) check() error {
-	if s.Format != stateFormat || s.Cluster == "" || s.Edges == nil {
+	if s.Format != stateFormat || s.Cluster == "" || s.Edges == nil || s.Kept == nil {
 		return errors.New("it lacks headroomExport, cluster or edges")
 	}
 	for edge, p := range s.Edges {
@@ -195,35 +213,62 @@ func (s *State) retire(edge string) uint64 {
 	return p.Sequence
 }
 
+// noteLoss comes before the cursor passes a gap, so the two are saved together.
+func (s *State) noteLoss(l loss) {
+	const mostKept = 100
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.stored.Losses) < mostKept && !slices.Contains(s.stored.Losses, l) {
+		s.stored.Losses, s.changed = append(s.stored.Losses, l), true
+	}
+}
+
+func (s *State) losses() []loss {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stored.Losses
+}
+
+// forgetLosses is for when no follower runs.
+func (s *State) forgetLosses() { s.stored.Losses, s.changed = nil, true }
+
 // save writes the file if it is out of date. The target must first have settled all that it says was taken. Only one goroutine calls it.
 func (s *State) save(t Target) error {
 	s.mu.Lock()
+	if target, forgets := t.(forgetful); forgets {
+		s.stored.Unsure = withProgress(s.stored.Unsure, s.saved.Edges, s.stored.Edges, target.lastReceipt())
+	}
 	stored, changed := s.stored, s.changed
-	stored.Edges, s.changed = maps.Clone(stored.Edges), false
+	stored.Edges, stored.Kept, s.changed = maps.Clone(stored.Edges), maps.Clone(stored.Kept), false
 	s.mu.Unlock()
 	if !changed || s.unsettled {
 		return nil
 	}
 	if err := t.Settle(); err != nil {
 		s.unsettled = true
-		return fmt.Errorf("%v has not saved the events: %w", t, err)
+		return fmt.Errorf("%v has not saved the events (%w): %w", t, err, errForgotten)
 	}
 	text, err := json.MarshalIndent(stored, "", "  ")
 	if err == nil {
 		err = fsync.WriteFile(s.path, append(text, '\n'), 0o600)
 	}
-	if err != nil {
-		return fmt.Errorf("the state file cannot be saved: %w", err)
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.saved = stored.Edges
+	if err != nil {
+		s.changed = true
+		return fmt.Errorf("the state file cannot be saved: %w", err)
+	}
+	s.saved = stored
+	s.dropKept()
 	return nil
 }
 
-// savedCursor is one that the export will never need to go back behind.
-func (s *State) savedCursor(edge string) string {
+// sureCursor is one behind which the export will never need the edge again.
+func (s *State) sureCursor(edge string) string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.saved[edge].Cursor
+	if p := s.saved.Edges[edge]; s.saved.Kept[edge] >= p.Sequence {
+		return p.Cursor
+	}
+	return s.saved.surePlace(edge).Cursor
 }

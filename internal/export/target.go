@@ -17,9 +17,8 @@ const targetTimeout = 10 * time.Second
 // Target takes events. Its name shows no secret. It is safe for concurrent use.
 type Target interface {
 	// Deliver returns how many of the first events the target has taken, which is all unless there is an error.
-	// With none, it readies the target.
 	Deliver(ctx context.Context, events []Event) (taken int, _ error)
-	// Settle makes all that has been taken outlast this machine's loss of power.
+	// Settle makes all that has been taken outlast this machine's loss of power, unless the target is forgetful.
 	Settle() error
 	Close()
 	fmt.Stringer

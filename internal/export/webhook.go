@@ -11,7 +11,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
@@ -20,22 +20,24 @@ const webhookRequests = 32
 
 // webhook posts events by the CloudEvents binding for HTTP, in its structured or its batched mode.
 type webhook struct {
-	url       *url.URL
-	batch     int
-	token     string
-	client    http.Client
-	seats     chan struct{}
-	notBefore atomic.Pointer[time.Time] // The webhook has asked to be left alone until then.
+	url    *url.URL
+	batch  int
+	token  string
+	client http.Client
+	seats  chan struct{}
+
+	mu        sync.Mutex
+	notBefore time.Time // The webhook has asked to be left alone until then.
 }
 
 func newWebhook(u *url.URL, o TargetOptions) (*webhook, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = webhookRequests
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: targetTimeout, PingTimeout: targetTimeout} // A request that times out ends only its own stream.
 	w := &webhook{url: u, batch: o.Batch, seats: make(chan struct{}, webhookRequests), client: http.Client{
 		Transport: transport, Timeout: targetTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }, // It would become a GET, whose success says nothing.
 	}}
-	w.notBefore.Store(new(time.Time))
 	if o.Credential == "" {
 		return w, nil
 	}
@@ -82,7 +84,7 @@ func (w *webhook) post(ctx context.Context, events []Event) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if wait := time.Until(*w.notBefore.Load()); wait > 0 {
+	if wait := w.pauseLeft(); wait > 0 {
 		return fmt.Errorf("it has asked for no request in the next %v", wait.Round(time.Millisecond))
 	}
 	media, body := w.bodyOf(events)
@@ -96,7 +98,8 @@ func (w *webhook) post(ctx context.Context, events []Event) error {
 	}
 	answer, err := w.client.Do(request)
 	if err != nil {
-		return errors.Unwrap(err) // Its own text has the whole URL.
+		w.client.CloseIdleConnections() // They may be as dead, and each would take an attempt to find out.
+		return errors.Unwrap(err)       // Its own text has the whole URL.
 	}
 	defer answer.Body.Close()
 	const mostRead = 64 << 10
@@ -110,15 +113,30 @@ func (w *webhook) judge(answer *http.Response, said []byte) error {
 	}
 	after := answer.Header.Get("Retry-After")
 	if seconds, err := strconv.ParseUint(after, 10, 31); err == nil {
-		w.notBefore.Store(new(time.Now().Add(time.Duration(seconds) * time.Second)))
+		w.pauseUntil(time.Now().Add(time.Duration(seconds) * time.Second))
 	} else if date, err := http.ParseTime(after); err == nil {
-		w.notBefore.Store(&date)
+		w.pauseUntil(date)
 	}
 	err := fmt.Errorf("it answers %d %s: %.200q", answer.StatusCode, http.StatusText(answer.StatusCode), bytes.TrimSpace(said))
 	if answer.StatusCode == http.StatusGone {
 		return finalError{err}
 	}
 	return err
+}
+
+// pauseUntil never shortens a pause, since requests that were under way together may get different ones.
+func (w *webhook) pauseUntil(end time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if end.After(w.notBefore) {
+		w.notBefore = end
+	}
+}
+
+func (w *webhook) pauseLeft() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return time.Until(w.notBefore)
 }
 
 func (*webhook) Settle() error { return nil }

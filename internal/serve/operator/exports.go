@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -19,34 +18,46 @@ import (
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
-	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/host/fsync"
 )
 
-// This file keeps an edge from being retired with events that an export has yet to take. See journal/exporting.md.
+// This file is a node's record of the exports.
 
 const (
 	mostExports     = 32
-	exportsLastFor  = 7 * 24 * time.Hour
-	exportsSavedFor = time.Hour // An older cursor in the file only makes a retirement wait for the next report.
-	oldestAsked     = 16
+	exportsKeepRoom = 7 * 24 * time.Hour     // One that has not reported for so long makes way for a new one, if there is no other room.
+	exportsSavedFor = time.Hour              // An older cursor in the file only makes a retirement wait for the next report.
+	savePatience    = 250 * time.Millisecond // Reports that queued behind a stalled disk would take the places of an operator's calls.
 
-	// furtherExports stands for all those past mostExports, and is never done.
+	// furtherExports stands for those whose names are not known, and is never done.
 	furtherExports = "further-exports"
 )
 
-// exports is what an edge knows of the readers that want all its events.
+// exportID is an export's name, and from feature version 7 a line feed and the name of its token. So no token speaks for another's export.
+type exportID string
+
+func (id exportID) name() string {
+	name, _, _ := strings.Cut(string(id), "\n")
+	return name
+}
+
+func (id exportID) token() string {
+	_, token, _ := strings.Cut(string(id), "\n")
+	return token
+}
+
+// exports is what a node knows of the readers that want all events.
 type exports struct {
 	file   string
-	saving sync.Mutex
+	saving chan struct{} // It has one place.
+	news   chan struct{} // It tells of a new name.
 
 	mu           sync.Mutex
-	known, saved map[string]export        // By name.
-	behind       map[unit.NodeID][]string // The node that vets an edge's retirement has found these to lack its events.
+	known, saved map[exportID]export
+	unread       error // The file may have any names, and must not be written over.
 }
 
 type export struct {
@@ -54,35 +65,60 @@ type export struct {
 	HeardAt time.Time `json:"heardAt"`
 }
 
-// KeepExportsIn has the edge remember its exports in a file. It comes before the first call.
+// KeepExportsIn has the node remember its exports in a file. It comes before the first call.
 func (s *Service) KeepExportsIn(file string) {
 	s.exports.file = file
-	text, err := os.ReadFile(file)
-	if err == nil {
-		err = json.Unmarshal(text, &s.exports.saved)
+	if s.exports.read(); s.exports.unread != nil { // That is no reason to admit nothing.
+		s.Log.Warn("the record of exports cannot be read, so 'headroom retire' awaits "+furtherExports+"; if that lasts, remove the file", "file", file, "cause", s.exports.unread)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) { // That is no reason to admit nothing.
-		s.Log.Warn("the edge has forgotten its exports, until each reports again", "file", file, "cause", err)
-	}
-	maps.Copy(s.exports.known, s.exports.saved)
 }
 
-// ReportExport implements StatusService.
-func (s *Service) ReportExport(_ context.Context, r *v1.ReportExportRequest) (*v1.ReportExportResponse, error) {
+func (x *exports) read() {
+	text, err := os.ReadFile(x.file)
+	if err == nil {
+		err = json.Unmarshal(text, &x.saved)
+	}
+	if x.unread = err; errors.Is(err, fs.ErrNotExist) {
+		x.unread = nil
+	}
+	for id, e := range x.saved {
+		if _, known := x.known[id]; !known {
+			x.known[id] = e
+		}
+	}
+}
+
+// refresh comes before each use, with the lock.
+func (x *exports) refresh() {
+	if x.unread != nil {
+		x.read()
+	}
+	if time.Since(x.known[furtherExports].HeardAt) > exportsKeepRoom {
+		delete(x.known, furtherExports)
+	}
+}
+
+// HearOfExport serves StatusService.ReportExport for the token with some name.
+func (s *Service) HearOfExport(token string, r *v1.ReportExportRequest) (*v1.ReportExportResponse, error) {
 	cursor, err := call.ParseEventCursor(r.Cursor)
 	if err != nil || !isExportName(r.Name) {
 		return nil, status.Errorf(codes.InvalidArgument, "an export needs a name of up to %d bytes with no control character, and a cursor that the edge gave out", api.MaxExportNameBytes)
 	}
-	if err := s.node.Plan().Require(plan.FrontDoorFeatures, "an edge to know its exports"); err != nil {
+	p, id := s.node.Plan(), exportID(r.Name)
+	if err := p.Require(plan.FrontDoorFeatures, "an edge to know its exports"); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
-	name, isSaved := s.exports.note(r.Name, export{cursor.String(), time.Now()})
+	if p.Allows(plan.RepairFeatures) && token != "" {
+		id += exportID("\n" + token)
+	}
+	id, isSaved := s.exports.note(id, export{cursor.String(), time.Now()})
 	if !isSaved {
 		if err := s.exports.save(); err != nil {
 			return nil, err
 		}
+		s.exports.announce()
 	}
-	if name == furtherExports {
+	if id == furtherExports {
 		return nil, status.Errorf(codes.ResourceExhausted, "the edge has had %d other exports within a week, and keeps track of no more", mostExports)
 	}
 	return &v1.ReportExportResponse{}, nil
@@ -93,30 +129,64 @@ func isExportName(name string) bool {
 	return name != "" && name != furtherExports && len(name) <= api.MaxExportNameBytes && utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl)
 }
 
-func (x *exports) forgetLapsed() {
-	maps.DeleteFunc(x.known, func(_ string, e export) bool { return time.Since(e.HeardAt) > exportsLastFor })
-}
-
-func (x *exports) note(name string, e export) (notedAs string, isSaved bool) {
+func (x *exports) note(id exportID, e export) (notedAs exportID, isSaved bool) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.forgetLapsed()
-	if _, known := x.known[name]; !known && len(x.known) >= mostExports {
-		name, e.Cursor = furtherExports, ""
+	x.refresh()
+	if _, known := x.known[id]; !known && len(x.known) >= mostExports {
+		oldest := slices.MinFunc(slices.Collect(maps.Keys(x.known)), func(a, b exportID) int { return x.known[a].HeardAt.Compare(x.known[b].HeardAt) })
+		if time.Since(x.known[oldest].HeardAt) > exportsKeepRoom {
+			delete(x.known, oldest)
+		} else {
+			id, e.Cursor = furtherExports, ""
+		}
 	}
-	x.known[name] = e
-	return name, x.file == "" || time.Since(x.saved[name].HeardAt) < exportsSavedFor
+	x.known[id] = e
+	return id, !x.isUnsaved(id)
 }
 
+func (x *exports) isUnsaved(id exportID) bool {
+	return x.file != "" && x.known[id].HeardAt.Sub(x.saved[id].HeardAt) >= exportsSavedFor
+}
+
+// learn takes another node's names, as far as there is room.
+func (x *exports) learn(ids []exportID) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, id := range ids {
+		if _, known := x.known[id]; !known && len(x.known) < mostExports && isExportName(id.name()) && (id.token() == "" || isExportName(id.token())) {
+			x.known[id] = export{HeardAt: time.Now()}
+			x.announce()
+		}
+	}
+}
+
+func (x *exports) announce() {
+	select {
+	case x.news <- struct{}{}:
+	default:
+	}
+}
+
+// save writes the file if it is out of date.
 func (x *exports) save() error {
-	if !x.saving.TryLock() { // Reports that queued behind a stalled disk would take the places of an operator's calls.
+	select {
+	case x.saving <- struct{}{}:
+		defer func() { <-x.saving }()
+	case <-time.After(savePatience):
 		return status.Error(codes.Unavailable, "the edge is saving another report; try again shortly")
 	}
-	defer x.saving.Unlock()
 	x.mu.Lock()
-	known := maps.Clone(x.known)
+	known, err := maps.Clone(x.known), x.unread
+	due := slices.ContainsFunc(slices.Collect(maps.Keys(known)), x.isUnsaved)
 	x.mu.Unlock()
-	text, err := json.Marshal(known)
+	if !due {
+		return nil
+	}
+	var text []byte
+	if err == nil {
+		text, err = json.Marshal(known)
+	}
 	if err == nil {
 		err = fsync.WriteFile(x.file, text, 0o600)
 	}
@@ -129,55 +199,25 @@ func (x *exports) save() error {
 	return nil
 }
 
-// progress names the exports of this edge. One is not done while it lacks an event, or the end of a reservation that is still live.
-func (x *exports) progress(edge *view.Edge) (all, done []string) {
+func (x *exports) all() []exportID {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.forgetLapsed()
-	for name, e := range x.known {
-		if all = append(all, name); edge.Live == 0 && edge.EventCursor != "" && e.Cursor == edge.EventCursor {
-			done = append(done, name)
-		}
+	x.refresh()
+	all := slices.Sorted(maps.Keys(x.known))
+	if x.unread != nil {
+		all = append(all, furtherExports)
 	}
-	return all, done
+	return all
 }
 
-// findExportsBehind takes the reply of an edge that is to be retired. That edge may have been added, or have lost its disk,
-// since an export last ran. Every export reads every edge, so the oldest ones are asked for the names too.
-func (s *Service) findExportsBehind(ctx context.Context, p *plan.Plan, node unit.NodeID, own reply) error {
-	isMachine := func(id unit.NodeID) bool { return p.Nodes[id].StewardMachine }
-	if isMachine(node) || !p.Allows(plan.FrontDoorFeatures) {
-		return nil
-	}
-	edges := slices.DeleteFunc(p.Unretired(), isMachine)
-	oldest, err := s.askEach(ctx, p, edges[:min(len(edges), oldestAsked)], question{Topic: topicEdge})
-	if err != nil {
-		return err
-	}
-	names := own.Exports
-	for _, h := range oldest {
-		names = append(names, h.Exports...)
-	}
-	slices.Sort(names)
-	s.exports.mu.Lock()
-	defer s.exports.mu.Unlock()
-	s.exports.behind[node] = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return slices.Contains(own.ExportsDone, name) })
-	return nil
-}
-
-// checkExports goes by the edge's last reply. The wait may take days, and a restart of the edge must not end it.
-func (s *Service) checkExports(p *plan.Plan, node unit.NodeID, abandoned []string) error {
-	s.exports.mu.Lock()
-	defer s.exports.mu.Unlock()
-	var awaited []string
-	for _, name := range s.exports.behind[node] {
-		if !slices.Contains(abandoned, name) {
-			awaited = append(awaited, topology.ShellWord(name))
+// done leaves out each export that lacks an event of this edge, or the end of a reservation that is still live.
+func (x *exports) done(edge *view.Edge) (done []exportID) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for id, e := range x.known {
+		if edge.Live == 0 && edge.EventCursor != "" && e.Cursor == edge.EventCursor {
+			done = append(done, id)
 		}
 	}
-	if len(awaited) == 0 {
-		return nil
-	}
-	return status.Errorf(codes.FailedPrecondition, "an export lacks the last events of %q: %s; run it, or if it is no longer wanted, name it with --abandon-export",
-		p.Nodes[node].Name, strings.Join(awaited, " and "))
+	return done
 }

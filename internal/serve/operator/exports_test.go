@@ -1,7 +1,12 @@
 package operator
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +17,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 )
 
 var lastEvent = call.EventCursor{Stream: 1, Next: 9}.String()
@@ -39,7 +45,7 @@ func whileDrained(t *testing.T, story func(t *testing.T, leaving *fakeNode, reti
 
 func (n *fakeNode) hearOfExport(t *testing.T, name, cursor string, want codes.Code) {
 	t.Helper()
-	if _, err := n.ReportExport(t.Context(), &v1.ReportExportRequest{Name: name, Cursor: cursor}); status.Code(err) != want {
+	if _, err := n.HearOfExport("admin", &v1.ReportExportRequest{Name: name, Cursor: cursor}); status.Code(err) != want {
 		t.Errorf("the report of %q gave %v", name, err)
 	}
 }
@@ -63,7 +69,7 @@ func TestAnExportThatFindsNoRoomHoldsUpARetirementForAWeek(t *testing.T) {
 		}
 		leaving.hearOfExport(t, "billing", "", codes.ResourceExhausted)
 		retire(codes.FailedPrecondition, "further-exports")
-		time.Sleep(exportsLastFor + time.Second)
+		time.Sleep(exportsKeepRoom + time.Second)
 		retire(codes.OK, "")
 	})
 }
@@ -76,4 +82,84 @@ func TestAnExportsNameCanBeShownAndPasted(t *testing.T) {
 		leaving.hearOfExport(t, "my $state", "", codes.OK)
 		retire(codes.FailedPrecondition, `my\ \$state`)
 	})
+}
+
+func TestASilentEdgeIsAwaitedByANodeThatNeverHeardItsAnswer(t *testing.T) {
+	whileDrained(t, func(t *testing.T, leaving *fakeNode, retire func(codes.Code, string)) {
+		leaving.fleet.nodes[15].hearOfExport(t, "billing", "", codes.OK)
+		leaving.dead = true
+		retire(codes.FailedPrecondition, "billing")
+	})
+}
+
+func TestAnExportThatHasLongBeenAwayIsAwaitedButMakesWayForNewOnes(t *testing.T) {
+	whileDrained(t, func(t *testing.T, leaving *fakeNode, retire func(codes.Code, string)) {
+		leaving.hearOfExport(t, "monthly", "", codes.OK)
+		time.Sleep(30 * 24 * time.Hour)
+		retire(codes.FailedPrecondition, "monthly")
+		for i := range mostExports {
+			leaving.hearOfExport(t, fmt.Sprint("new", i), lastEvent, codes.OK)
+		}
+	})
+}
+
+// shareExports runs until the node has nothing more to do.
+func (n *fakeNode) shareExports(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	go n.ShareExports(ctx)
+	synctest.Wait()
+	stop()
+	synctest.Wait()
+}
+
+func TestAnExportOutlastsANewDiskInEveryNode(t *testing.T) {
+	whileDrained(t, func(t *testing.T, leaving *fakeNode, retire func(codes.Code, string)) {
+		first := leaving.fleet.nodes[0]
+		first.hearOfExport(t, "billing", "", codes.OK)
+		first.shareExports(t)
+		for _, n := range leaving.fleet.nodes {
+			n.Service = NewService(n, tokenOfItsRole)
+			n.shareExports(t)
+		}
+		retire(codes.FailedPrecondition, "billing")
+	})
+}
+
+func TestARecordOfExportsThatCannotBeReadIsAwaitedAndKept(t *testing.T) {
+	whileDrained(t, func(t *testing.T, leaving *fakeNode, retire func(codes.Code, string)) {
+		file := filepath.Join(t.TempDir(), "exports.json")
+		if err := os.Symlink(file, file); err != nil { // It can be replaced, but not read.
+			t.Fatal(err)
+		}
+		leaving.KeepExportsIn(file)
+		leaving.hearOfExport(t, "trial", lastEvent, codes.Unavailable)
+		retire(codes.FailedPrecondition, furtherExports)
+		if err := errors.Join(os.Remove(file), os.WriteFile(file, []byte(`{"billing":{}}`), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		retire(codes.FailedPrecondition, ": billing;")
+	})
+}
+
+func TestATokenDoesNotReportForAnothersExport(t *testing.T) {
+	whileDrained(t, func(t *testing.T, leaving *fakeNode, retire func(codes.Code, string)) {
+		leaving.hearOfExport(t, "billing", "", codes.OK)
+		must(leaving.HearOfExport("dashboard", &v1.ReportExportRequest{Name: "billing", Cursor: lastEvent}))
+		retire(codes.FailedPrecondition, "billing")
+	})
+}
+
+func TestTokensThatShareANameAreAwaitedApartUntilOneIsRevoked(t *testing.T) {
+	p := &plan.Plan{Tokens: []plan.Token{{Name: "old", Role: plan.RoleRead}, {Name: "new", Role: plan.RoleRead}}}
+	expect := func(abandoned string, want ...string) {
+		t.Helper()
+		if got := awaitedExports(p, []exportID{"x", "x\nold", "x\nnew"}, nil, []string{abandoned}); !slices.Equal(got, want) {
+			t.Errorf("with %q abandoned, %q are awaited, and not %q", abandoned, got, want)
+		}
+	}
+	expect("", "new@x", "old@x")
+	expect("old@x", "new@x")
+	expect("x")
+	p.Tokens = p.Tokens[1:]
+	expect("", "x")
 }

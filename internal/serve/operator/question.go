@@ -79,6 +79,7 @@ type question struct {
 	Debts            ledger.Debts `pb:"30" since:"6"`
 	AbandonedExports []string     `pb:"31" since:"6"`
 	Secret           proof.Secret `pb:"40" since:"7"`
+	Exports          []exportID   `pb:"45" since:"7"` // With topicEdge: the sender knows of these.
 }
 
 type reply struct {
@@ -102,8 +103,8 @@ type reply struct {
 	Runs      []lineage.LastRun `pb:"17"` // These are the last that it knew of each edge.
 
 	Debts       ledger.Debts `pb:"30" since:"6"`
-	Exports     []string     `pb:"31" since:"6"` // These have reported to the Edge,
-	ExportsDone []string     `pb:"32" since:"6"` // and these have all its events, with no reservation still to end.
+	Exports     []exportID   `pb:"31" since:"6"` // The node knows of these,
+	ExportsDone []exportID   `pb:"32" since:"6"` // and these have all its events, with no reservation still to end.
 }
 
 // sighting is what a node knows of one steward.
@@ -245,8 +246,8 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 		return reply{}, nil
 	case topicEdge:
 		edge := s.edge()
-		all, done := s.exports.progress(&edge)
-		return reply{Edge: &edge, Release: view.Release, Exports: all, ExportsDone: done}, nil
+		s.exports.learn(q.Exports)
+		return reply{Edge: &edge, Release: view.Release, Exports: s.exports.all(), ExportsDone: s.exports.done(&edge)}, nil
 	case topicUse:
 		return reply{Uses: s.uses(q.Cursor)}, nil
 	case topicPlan:

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"context"
+
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/serve/operator"
 	"headroom/internal/serve/rpc"
@@ -12,7 +14,9 @@ func (r routes) operator(s *rpc.Server, o *operator.Service) {
 	serveLong(s, r, v1.StatusService_GetCluster_FullMethodName, clusterReads, operator.Front(o, v1.StatusService_GetCluster_FullMethodName, o.GetCluster))
 	serveLong(s, r, v1.StatusService_GetLink_FullMethodName, linkReads, operator.Front(o, v1.StatusService_GetLink_FullMethodName, o.GetLink))
 	serveLong(s, r, v1.StatusService_GetEdge_FullMethodName, edgeReads, operator.Front(o, v1.StatusService_GetEdge_FullMethodName, o.GetEdge))
-	serveLong(s, r, v1.StatusService_ReportExport_FullMethodName, edgeReads, o.ReportExport)
+	serveLong(s, r, v1.StatusService_ReportExport_FullMethodName, edgeReads, func(ctx context.Context, q *v1.ReportExportRequest) (*v1.ReportExportResponse, error) {
+		return o.HearOfExport(callerOf(ctx).Name, q)
+	})
 	forAdmin(r, o, v1.AdminService_GetPlan_FullMethodName, o.GetPlan)
 	forAdmin(r, o, v1.AdminService_GetBasis_FullMethodName, o.GetBasis)
 	forAdmin(r, o, v1.AdminService_ProposePlan_FullMethodName, o.ProposePlan)

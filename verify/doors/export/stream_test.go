@@ -1,0 +1,97 @@
+package export_test
+
+import (
+	"errors"
+	"net"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/verify/doors/rig"
+)
+
+// synced returns a loss of power, which takes the broker back to what it has now.
+func (b *broker) synced() (losePower func()) {
+	image := b.t.TempDir()
+	_ = b.Stop(syscall.SIGINT)
+	rig.Check(b.t, os.CopyFS(image, os.DirFS(b.dir)))
+	b.start()
+	return func() {
+		_ = b.Stop(syscall.SIGKILL)
+		rig.Check(b.t, errors.Join(os.RemoveAll(b.dir), os.CopyFS(b.dir, os.DirFS(image))))
+		b.start()
+	}
+}
+
+func (b *broker) limitBytes(most int64) {
+	conn, err := nats.Connect(b.url(), nats.Timeout(rig.Hung))
+	rig.Check(b.t, err)
+	defer conn.Close()
+	js, err := jetstream.New(conn, jetstream.WithDefaultTimeout(rig.Hung))
+	rig.Check(b.t, err)
+	_, err = js.CreateOrUpdateStream(b.t.Context(), jetstream.StreamConfig{Name: "HEADROOM_EVENTS", Subjects: []string{"headroom.events"}, MaxBytes: most, Discard: jetstream.DiscardNew})
+	rig.Check(b.t, err)
+}
+
+func (s *story) onceTo(b *broker, sendsAgain bool) {
+	s.t.Helper()
+	_, told, err := s.once(b.url())
+	rig.Check(s.t, errors.Join(err, rig.Unless(strings.Contains(told, "events again") == sendsAgain, "the export says %q", told)))
+}
+
+func TestAStreamGetsAgainWhatItAcknowledgedAndLost(t *testing.T) {
+	s, b := newStory(t, network("e1", "e2", "e3", "e4")), newBroker(t)
+	s.sessions("e1", "e4")
+	s.onceTo(b, false)
+	losePower := b.synced()
+	s.sessions("e1", "e2")
+	s.onceTo(b, false)
+	losePower()
+	s.sessions("e1")
+	s.onceTo(b, true)
+	rig.Check(t, b.has(s.made))
+
+	x := s.follow(b.url())
+	s.sessions("e4")
+	s.Headroom("retire", "e4")
+	x.AwaitOutput("has been retired")
+	for range 2 {
+		losePower()
+		s.await(x, b)
+	}
+}
+
+func TestAUserWhoMayNotReadTheStreamSendsAgainAfterAnyRestart(t *testing.T) {
+	s, b := newStory(t, network("e1")), newBroker(t)
+	b.limitBytes(-1)
+	host, port, _ := net.SplitHostPort(b.address)
+	config := rig.WriteFile(t, "nats.conf", `authorization {users: [{user: billing, password: secret, permissions: {publish: ["headroom.events", "$JS.API.STREAM.NAMES"]}}]}`)
+	s.sessions("e1")
+	for _, sendsAgain := range []bool{false, true} {
+		_ = b.Stop(syscall.SIGINT)
+		b.Process = rig.Start(t, rig.Installed(t, "nats-server"), "--jetstream", "--addr", host, "--port", port, "--store_dir", b.dir, "--config", config)
+		b.AwaitOutput("Server is ready")
+		s.onceTo(b, sendsAgain)
+		s.onceTo(b, false)
+	}
+}
+
+func TestAFullStreamTakesNoSmallEventAheadOfALargeOne(t *testing.T) {
+	s, b := newStory(t, network("e1")), newBroker(t)
+	large := &v1.ReserveRequest{Id: strings.Repeat("x", 120), Owner: strings.Repeat("o", 120), Path: "out", Kbps: 64, Ttl: durationpb.New(10 * time.Minute)}
+	rig.Eventually(t, func() error { _, err := s.Client("e1").Reserve(t.Context(), large); return err })
+	s.made["e1"] = []string{"admitted " + large.Id}
+	s.sessions("e1")
+	b.limitBytes(850)
+	x := s.follow(b.url())
+	x.AwaitOutput("maximum bytes exceeded")
+	b.limitBytes(1 << 20)
+	s.await(x, b)
+}
