@@ -40,10 +40,9 @@ No limit is shared among the reads, since dead edges would hold its places.
 
 None of those was built. Each export reports its *saved* cursor under a name, and the edge is not retired until that is its present one and nothing is live.
 The edge keeps the names in a file, since it may restart while the export is away. An old cursor there only prolongs the wait, so the file is written once an hour for each name.
-A name lapses after a week, or one trial would hold up every later retirement. Until then `--abandon-export NAME` gets past it.
-A shorter time for an export that has run only once would spare a trial, but it would not cover the first run of a nightly job.
+A name once lapsed after a week, so that a trial would not hold up every later retirement. It [no longer does](bugs/retire-forgot-exports.md). `--abandon-export NAME` gets past it.
 
-The first version still [lost events in five ways](bugs/retire-did-not-wait-for-every-export.md). That entry also has the cases that remain.
+The first version still [lost events in five ways](bugs/retire-did-not-wait-for-every-export.md).
 
 ## Speed
 

@@ -43,8 +43,8 @@ type StatusServiceClient interface {
 	GetLink(ctx context.Context, in *GetLinkRequest, opts ...grpc.CallOption) (*GetLinkResponse, error)
 	// GetEdge gives one edge's own account of itself.
 	GetEdge(ctx context.Context, in *GetEdgeRequest, opts ...grpc.CallOption) (*GetEdgeResponse, error)
-	// ReportExport tells the edge that is called how far a reader has safely stored its events. For a week
-	// from then, no edge is retired with events that the reader lacks, so report to each. It needs feature version 6.
+	// ReportExport tells the edge that is called how far a reader has safely stored its events. From
+	// then on, no edge is retired with events that the reader lacks, so report to each. It needs feature version 6.
 	ReportExport(ctx context.Context, in *ReportExportRequest, opts ...grpc.CallOption) (*ReportExportResponse, error)
 }
 
@@ -114,8 +114,8 @@ type StatusServiceServer interface {
 	GetLink(context.Context, *GetLinkRequest) (*GetLinkResponse, error)
 	// GetEdge gives one edge's own account of itself.
 	GetEdge(context.Context, *GetEdgeRequest) (*GetEdgeResponse, error)
-	// ReportExport tells the edge that is called how far a reader has safely stored its events. For a week
-	// from then, no edge is retired with events that the reader lacks, so report to each. It needs feature version 6.
+	// ReportExport tells the edge that is called how far a reader has safely stored its events. From
+	// then on, no edge is retired with events that the reader lacks, so report to each. It needs feature version 6.
 	ReportExport(context.Context, *ReportExportRequest) (*ReportExportResponse, error)
 	mustEmbedUnimplementedStatusServiceServer()
 }

@@ -27,7 +27,7 @@ func newRetireCommand() *cobra.Command {
 		Use:   "retire EDGE",
 		Short: "Drain an edge and remove it from the cluster for good",
 		Long: `Stop an edge from admitting, wait until its quota is back, its stewards' replicas have
-moved and every export of the last week has all its events, then retire it.
+moved and every export has all its events, then retire it.
 Its peers turn it away from then on.
 
 Its reservations run to their end, so this can take as long as max_ttl; for a dead edge, max_ttl

@@ -14,6 +14,4 @@ A name could also hold a terminal's control characters, and was not quoted for a
 
 The tests are in `internal/serve/operator/exports_test.go` and `verify/doors/export`. Each failed first.
 
-**What remains.** An edge that is dead before it is ready to go is retired without a wait, since its events cannot be read, and an export that knew the edge tells of it.
-So is one that is silent just when another node takes over the vetting. A read token can delay a retirement until its name is abandoned, and one that knows another export's name can report for it.
-Keeping names apart by token would stop that, but each change of a token would then leave a name behind for a week.
+Silent edges and other tokens were [dealt with later](retire-forgot-exports.md).

@@ -95,3 +95,14 @@ func TestAFullStreamTakesNoSmallEventAheadOfALargeOne(t *testing.T) {
 	b.limitBytes(1 << 20)
 	s.await(x, b)
 }
+
+func TestRetireWaitsForAnExportWhoseTargetHasNeverAnswered(t *testing.T) {
+	s := newStory(t, network("e1", "e2", "e3", "e4"))
+	mute, err := net.Listen("tcp", "127.0.0.1:0")
+	rig.Check(t, err)
+	defer mute.Close()
+	s.sessions("e4")
+	_, _, err = s.once("nats://" + mute.Addr().String())
+	rig.Check(t, rig.Unless(err != nil, "the export has caught up"))
+	s.retireAfterExport(history{})
+}
