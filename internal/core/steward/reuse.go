@@ -1,7 +1,9 @@
 package steward
 
 import (
+	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
@@ -12,6 +14,15 @@ import (
 // meansSameLink reports whether an edge's plan and the leader's have one link under a line's number. A limit's is never reused.
 func (l *leader) meansSameLink(line *wire.ReportLine) bool {
 	return int(line.Link) >= len(l.plan.Links) || l.plan.Links[line.Link].Reuses == line.Reuses
+}
+
+// lineOf does not call the number of a forgotten link full. An edge that asks for it has a later plan, in which it has room.
+func (l *leader) lineOf(h *holder, a *ledger.Account) wire.StatementLine {
+	line := h.line(a)
+	if int(line.Link) < len(l.plan.Links) && l.plan.Links[line.Link].Forgotten() && line.Granted == line.Returned {
+		line.Draining, line.Advice, h.advice = false, policy.Advice{}, policy.Advice{}
+	}
+	return line
 }
 
 // forgetDemand drops what edges have asked of the link that had a number before.

@@ -239,11 +239,11 @@ func (l *leader) sendStatement(now unit.Mono, s *session, further bool) {
 		s.lines.Restate(len(s.holders))
 	}
 	if m.Header.Full || further {
-		s.lines.TakeRestated(s.holders, func(h *holder) { m.Lines = append(m.Lines, h.line(a)) })
+		s.lines.TakeRestated(s.holders, func(h *holder) { m.Lines = append(m.Lines, l.lineOf(h, a)) })
 	}
 	s.lines.TakeNews(func(h *holder) {
 		if h.pending && !h.allocation.gone {
-			m.Lines = append(m.Lines, h.line(a))
+			m.Lines = append(m.Lines, l.lineOf(h, a))
 		}
 	})
 	l.site.Pacer.Spend(work.Cost(1+len(m.Lines)) * exchange.LineCost)

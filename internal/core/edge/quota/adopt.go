@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/core/edge/contact"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
 	"headroom/internal/core/wire"
@@ -129,6 +130,9 @@ func (c *linkChange) renames() bool {
 func (q *Accounts) changeLink(c *linkChange, use *usage.Table) {
 	s := c.share
 	q.pacer.Spend(work.Lookup * work.Cost(1+len(c.limits)))
+	if s.reuses != c.planned.Reuses || s.Capacity == 0 { // A removed link was full, which says nothing of the one that has its number now.
+		s.gauge = policy.Estimator{}
+	}
 	if c.renames() && !c.leaving {
 		q.pacer.Spend(work.Lookup)
 		q.linkIDs[c.planned.Name] = s.Link

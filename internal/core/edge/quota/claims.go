@@ -62,6 +62,14 @@ func (s *Share) RoomToMove(rank int) unit.Kbps {
 	return s.Slack() + s.standbyFor(rank) - s.claims.before(rank)
 }
 
+// BeyondStandby is how much of a move's need has to come from the steward. The edge has the rest ready for the move's class.
+func (s *Share) BeyondStandby(rank int, need unit.Kbps) unit.Kbps {
+	if need == NoRate {
+		return need
+	}
+	return max(need-s.standbyFor(rank), 0)
+}
+
 func (c *claims) replace(rank int, was, is Stake) {
 	c.byRank[rank] = c.byRank[rank].Minus(was.Claim).Plus(is.Claim)
 	c.wanted = c.wanted.Minus(was.Want).Plus(is.Want)

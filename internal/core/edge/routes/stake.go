@@ -56,15 +56,18 @@ func (m *Move) stakeOn(now unit.Mono, s *quota.Share, stuck bool) quota.Stake {
 	case !m.heldUpBy(now, s): // More of this link would only lie idle.
 		part := need.UpTo(max(m.room(), m.least))
 		return quota.Stake{Claim: part, Want: part, Made: true}
-	case s.Hopeless(now, m.least) && !s.Full(): // Smaller requests must not be refused on a link with room.
+	case s.Hopeless(now, m.asksOf(s)) && !s.Full(): // Smaller requests must not be refused on a link with room.
 		return quota.Stake{Want: need, Made: true}
 	}
 	return whole
 }
 
+// asksOf is the least that a share's steward has to find for the move.
+func (m *Move) asksOf(s *quota.Share) unit.Kbps { return s.BeyondStandby(m.Rank, m.least) }
+
 // heldUpBy reports whether a share is unlikely to give the move all that it needs soon.
 func (m *Move) heldUpBy(now unit.Mono, s *quota.Share) bool {
-	return s.Full() || s.RoomToMove(m.Rank) < m.least && (now.Sub(m.MovedAt) > moveLull || s.Hopeless(now, m.least))
+	return s.Full() || s.RoomToMove(m.Rank) < m.least && (now.Sub(m.MovedAt) > moveLull || s.Hopeless(now, m.asksOf(s)))
 }
 
 // limitedWithin reports whether a narrower limit on a share's link has no room for the move. What is
@@ -79,7 +82,7 @@ func (m *Move) limitedWithin(now unit.Mono, s *quota.Share) bool {
 // a steward says that the room is lacking, and does not stop for a little progress.
 func (w *mover) waits(now unit.Mono, m *Move, stuck bool) bool {
 	crowded := func(s *quota.Share) bool {
-		return s.Reach(now, m.Rank) > 0 || s.RoomToMove(m.Rank) < m.least && (s.Full() || s.Hopeless(now, m.least))
+		return s.Reach(now, m.Rank) > 0 || s.RoomToMove(m.Rank) < m.least && (s.Full() || s.Hopeless(now, m.asksOf(s)))
 	}
 	return (stuck || m.hasWaited() || slices.ContainsFunc(m.gains, crowded)) && m.live > 0 && m.least != quota.NoRate && w.quota.HasClassAfter(m.Rank)
 }
@@ -165,7 +168,7 @@ func (w *mover) restake(now unit.Mono, m *Move) {
 		if !was.Made && !is.Made {
 			continue
 		}
-		w.quota.Restake(s, quota.Claimant{Rank: m.Rank, Round: w.round, Least: m.least, NotFlowing: w.books.NotFlowing(s)}, was, is)
+		w.quota.Restake(s, quota.Claimant{Rank: m.Rank, Round: w.round, Least: max(m.asksOf(s), 1), NotFlowing: w.books.NotFlowing(s)}, was, is)
 		m.stakes[i] = is
 	}
 }
