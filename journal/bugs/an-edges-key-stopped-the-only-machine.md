@@ -1,12 +1,14 @@
-# An edge's key could stop the only steward machine
+# An edge's key can stop the only steward machine
 
-Found by a model that went through the known issues, in [the refused work](../the-refused-work.md).
+Found by a model that went through the known issues, in [the refused work](../the-refused-work.md). **Its fix was ported, and undone.**
 
-There the edges stand in for the other members, and their bare word was taken, since two copies of the machine may each have drawn a secret. A made-up bar deposed the leader until `attest`, kept a canvass from ending, or parted an honest edge from the steward for good.
+There the edges stand in for the other members, and their bare word is taken, since two copies of the machine may each have drawn a secret. A made-up bar deposes the leader until `attest`, keeps a canvass from ending, or parts an honest edge from the steward.
 
-**Fix.** Two secrets cannot both be in use: once an edge has witnessed a tagged promise, a copy without that secret never leads. The ledger notes when an edge first repeats such a promise, and from then on entries and bars need the tag. The leader has a node drop a false bar, and the node goes back to the others that it has had (`replica/false_bars.go`).
-Believing the secret as soon as it is drawn, and keeping only the highest bar, both overbook. They are planted bugs now.
+**The attempt.** The ledger noted when an edge first repeated a tagged promise. From then on it took any bar or entry without its tag for a lie, and had nodes drop such bars. The argument was that this edge would keep any copy without the secret from leading. Its directed tests and 2,000 chaos seeds passed.
 
-**Cost.** It needs feature version 7. A clone's bar from before that has no tag, so only a promise that was made at version 7 counts as witnessed. No test has a clone that shares the secret and runs beside its original across `finish-upgrade`.
+**Why it was undone.** That edge can forget. In seed 137 of `TestPromisesHoldWithTinyLimits` at 4b21f91d, a machine was cloned before its first commit. The only witness of the clone's secret lost power 50 ms after its statement, and came back with no entry to show. So the original led, with a secret of its own.
+The clone then restarted, called the original's honest bars and entries false, and led in the same term. Two ledgers of one link are worse than a steward that waits.
 
-**Test.** Those of `rig/false_bar_test.go`. The stories of `rig/false_witness_test.go` about stewards now run with one machine too.
+Waiting for the witness's sync would still leave a witness that loses its disk. A secret that is in the machine's folder from the start would need no witness. That was not tried.
+
+**Test.** `TestKnownIssueAnEdgesKeyStopsTheOnlyStewardMachine`.

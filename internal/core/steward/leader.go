@@ -49,7 +49,6 @@ type leader struct {
 	declared uint64 // A link's state last changed by the operation with this number.
 	held     []heldMessage
 	tagger   proof.Tagger
-	taggedAt uint64 // Before any operation after this one was made, the secret was committed and bars were tagged. It is zero until that is known.
 
 	disownedAt uint64 // The last declaration about a member's disk is committed with so many operations.
 

@@ -35,9 +35,6 @@ func remembered(m wire.Message) (wire.Promise, proof.Tag) {
 func (l *leader) crossExamine(edge unit.NodeID, m wire.Message) (agrees bool) {
 	promise, tag := remembered(m)
 	if promise <= l.ahead.Promised(edge) {
-		if !l.ahead.SecretWitnessed && l.taggedAt != 0 && uint64(promise) > l.taggedAt && tag == l.tagPromise(edge, promise) {
-			l.do(ledger.Op{WitnessSecret: new(true)})
-		}
 		return true
 	}
 	if l.takesWordOf(edge) || l.ahead.HasSecret() && tag == l.tagPromise(edge, promise) {
@@ -102,9 +99,6 @@ func (l *leader) lastCommit() wire.Commit {
 func (l *leader) post(to unit.NodeID, m wire.Message) {
 	if l.ahead.Void {
 		return
-	}
-	if l.taggedAt == 0 && l.tags() && l.ahead.Features >= plan.RepairFeatures {
-		l.taggedAt = l.ahead.Applied
 	}
 	switch m := m.(type) {
 	case *wire.Statement:

@@ -24,10 +24,6 @@ var memberBugs = []bug{
 		"replica/witnesses.go", "testify(known wire.Settled) wire.Settled {", "testify(known wire.Settled) wire.Settled {\nif BUG { return known }"},
 	{"a removal does not wait for those who stay", "", "",
 		"steward/memory.go", "promise, tag := remembered(m)", "if BUG { return true }\npromise, tag := remembered(m)"},
-	{"a secret that no edge has witnessed refutes a bar", check.OverGranted, "TestAnOriginalWithASecretOfItsOwnDropsNoBar",
-		"steward/memory.go", "s.committed.SecretWitnessed", "s.committed.SecretWitnessed || BUG && s.committed.HasSecret()"},
-	{"a false bar takes a true one with it", check.OverGranted, "TestAFalseBarThatIsDroppedUncoversTheClones",
-		"replica/false_bars.go", "known.Bar = known.Promised", "if known.Bar = known.Promised; BUG { known.Bar = wire.Bar{} }"},
 	{"an old roster is believed without a canvass", check.LedgersDiffer, "TestASnapshotFromBeforeTheSecondMemberJoinedDoesNotLeadAlone",
 		"replica/canvass.go", "!count.allAnswered || count.blocking {", "BUG || !count.allAnswered || count.blocking {"},
 }

@@ -33,18 +33,9 @@ import (
 // The victim is an edge whose log the stolen one copies, and it holds some reservations.
 func robbed(t *testing.T, story func(s *stage, victim unit.NodeID, ids []string)) {
 	t.Parallel()
-	robbedWith(t, []int{1, 2, 3}, story)
-	robbedWith(t, []int{1}, story)
-}
-
-func robbedWith(t *testing.T, machines []int, story func(s *stage, victim unit.NodeID, ids []string)) {
-	guardedFrom := plan.FrontDoorFeatures
-	if len(machines) == 1 {
-		guardedFrom = plan.RepairFeatures
-	}
-	for _, features := range []plan.Features{plan.BaseFeatures, plan.FrontDoorFeatures, plan.RepairFeatures} {
-		t.Run(fmt.Sprint(len(machines), " machines founded at ", features), func(t *testing.T) {
-			net := withMachines(machines...)()
+	for _, features := range []plan.Features{plan.BaseFeatures, plan.FrontDoorFeatures} {
+		t.Run(fmt.Sprint("founded at ", features), func(t *testing.T) {
+			net := withMachines(1, 2, 3)()
 			net.MaxTTL, net.TrustDisk = eveningTTL, plan.TrustAlways
 			s := &stage{t: t, Cluster: rig.NewAt(features, net, world.Config{Seed: 1, Sync: world.Span{Min: time.Millisecond}, BackupSync: world.Span{Min: time.Second}})}
 			s.Net.Hop, s.Net.Ordered = world.Span{Min: 2 * time.Millisecond, Max: 3 * time.Millisecond}, true
@@ -52,7 +43,7 @@ func robbedWith(t *testing.T, machines []int, story func(s *stage, victim unit.N
 				s.begin()
 				victim := unit.NodeID(slices.IndexFunc(s.Plan().Nodes, func(n plan.Node) bool { return slices.Contains(n.Backups, stolen) }))
 				ids := s.viewers(victim, 3)
-				s.propose(placement.Amend(s.Plan(), func(p *plan.Plan) { p.Features = max(features, guardedFrom) }))
+				s.propose(placement.Amend(s.Plan(), func(p *plan.Plan) { p.Features = plan.FrontDoorFeatures }))
 				s.Run(lease / 2)
 				story(s, victim, append(ids, s.viewers(victim, 3)...))
 			})
@@ -149,7 +140,7 @@ func TestAnEdgesKeyNeitherRemovesAMemberNorDeposesALeader(t *testing.T) {
 
 func TestAMadeUpEntryOrPlanStopsNoStewardAfterABlackout(t *testing.T) {
 	robbed(t, func(s *stage, victim unit.NodeID, _ []string) {
-		madeUp := wire.Commit{Entry: wire.EntryID{Term: 1 << 20, Index: 1 << 30}, Proof: 1}
+		madeUp := wire.Commit{Entry: wire.EntryID{Term: 99, Index: 1 << 30}, Proof: 1}
 		s.forge(&wire.Ship{Commits: []wire.Commit{madeUp}}) // Its backups repeat this in good faith.
 		lies := s.tamper(func(_ unit.NodeID, m wire.Message) bool {
 			switch m := m.(type) {
@@ -373,8 +364,7 @@ func garble(r *rand.Rand, v reflect.Value) {
 
 // The thief has changed an id in each volume, and its hash to match.
 func TestAForgedVolumeOfEventsIsNotTakenBack(t *testing.T) {
-	t.Parallel()
-	robbedWith(t, []int{1, 2, 3}, func(s *stage, victim unit.NodeID, _ []string) {
+	robbed(t, func(s *stage, victim unit.NodeID, _ []string) {
 		volumes := func(on unit.NodeID) map[wire.Volume][]byte {
 			found := map[wire.Volume][]byte{}
 			for _, log := range s.Machines[on].Disk.Logs() {
