@@ -30,6 +30,8 @@ var witnessBugs = []bug{
 		"edge/orders.go", "case shown != e.state.Lineage.Head().Incarnation:", "case !BUG && shown != e.state.Lineage.Head().Incarnation:"},
 	{"a dropped backup leaves the list at once", check.Lost, "TestAFormerBackupKeepsItsCopyUntilTheNewOnesHaveIt",
 		"backup/list.go", "covered(m unit.Mark) bool {", "covered(m unit.Mark) bool {\nif BUG { return true }"},
+	{"a dropped backup leaves the list at once", "", "",
+		"backup/list.go", "case t.outgoing && s.relieved(now):", "case t.outgoing && (BUG || s.relieved(now)):"},
 	{"a copy's ended ids are not restored", check.Revived, "TestAfterALostDiskRepeatsAreNotDeniedAndReleasedIDsStayDead",
 		"edge/durable/replayed.go", "work.Scanning(l.Book.ScanDead, w.End)", "work.Scanning(l.Book.ScanDead, func(k book.Key, until unit.Time) { if BUG { l.Book.Unend(k) } else { w.End(k, until) } })"},
 	{"a restored log's tombstones are believed", check.Lost, "TestEveryCallerOfALostTailIsTold",
