@@ -210,6 +210,10 @@ func TestACloneStartsWhileItsOriginalGoesOn(t *testing.T) {
 				if err := original.exit(); original.ProcessState.ExitCode() != exitSuperseded {
 					t.Errorf("the original ended with %v", err)
 				}
+				again := spawn(t, "edge", "--dir", original.Args[slices.Index(original.Args, "--dir")+1])
+				if err := again.exit(); again.ProcessState.ExitCode() != exitSuperseded {
+					t.Errorf("its next start ended with %v", err)
+				}
 				s.clients[victim] = s.clients["clone"]
 				s.pressNorth()
 			})

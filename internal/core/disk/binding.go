@@ -16,6 +16,8 @@ const (
 type Binding struct {
 	Origin Origin
 	Why    string
+
+	Recalled bool // An earlier start on this machine found the Origin, and the folder has not been moved since.
 }
 
 // Stayed reports whether nothing speaks against the disk. One that is also trusted is bound.

@@ -109,6 +109,9 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runne
 		Binding: c.Disk, Contested: c.Boot.Contested, Last: trail.Recall[start.Run](c.Boot, runKey),
 		Log: c.Trail.Found(commitlog.ID), PlanWentBack: c.Trail.Found(disk.LogID{Kind: disk.Plan}) == trail.Contradicts,
 	}
+	if c.Disk.Origin == disk.Foreign && !c.Disk.Recalled { // The mark may have been cloned with the disk.
+		c.Trail.Disbelieve(commitlog.ID)
+	}
 	own := r.emptyLog()
 	for _, f := range r.framesOf(logs[commitlog.ID]) {
 		if err := own.Replay(f); err != nil {
@@ -153,7 +156,7 @@ func (r *Runner) begin(own *durable.Replayed) {
 	for _, w := range r.state.Witnessed {
 		own.State.Witnessed.Take(w)
 	}
-	r.disk.Refuted, r.disk.InPlace = own.Refuted, own.InPlace
+	r.disk.Refuted, r.disk.InPlace, r.disk.Marked = own.Refuted, own.InPlace, own.Marked
 	r.state, r.starting = own.State, start.New(start.Config{
 		Self: r.self, Plan: r.plan, Env: r.env, Clock: r.clock, Pacer: &r.pacer, Rand: r.rand, Disk: r.disk, Own: own, Empty: r.pacedLog,
 		Write: func(f disk.Frame) {

@@ -47,7 +47,7 @@ func (n *Node) heed(from unit.NodeID, m wire.Message) wire.Message {
 	return m
 }
 
-// heedReport leaves out an order to end fences, unless this node has the operator's word for it.
+// heedReport leaves out of an order each fence for whose end this node lacks the operator's word.
 func (n *Node) heedReport(edge unit.NodeID, m *wire.Report) *wire.Report {
 	isForged := func(fence unit.IncarnationID) bool { return !n.permits[permit{m.Group, edge, fence}] }
 	if m.EndFences == nil || !slices.ContainsFunc(m.EndFences.Fences, isForged) {
@@ -55,6 +55,9 @@ func (n *Node) heedReport(edge unit.NodeID, m *wire.Report) *wire.Report {
 	}
 	heeded := *m
 	heeded.EndFences = nil
+	if permitted := slices.DeleteFunc(slices.Clone(m.EndFences.Fences), isForged); len(permitted) > 0 {
+		heeded.EndFences = &wire.FenceEnd{Fences: permitted, Keep: m.EndFences.Keep}
+	}
 	return &heeded
 }
 

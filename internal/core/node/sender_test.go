@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 
 	"headroom/internal/core/plan"
@@ -36,5 +37,15 @@ func TestEveryKindOfMessageIsEitherAnEdgesOrAStewards(t *testing.T) {
 				t.Errorf("list %T in heed if an edge may send it, and otherwise here", m)
 			}
 		}
+	}
+}
+
+func TestAFenceWithoutAPermitKeepsNoOtherFromEnding(t *testing.T) {
+	n := &Node{site: &steward.Site{Plan: &plan.Plan{MachinesOnly: true, Stewards: make([]plan.Steward, 1)}}}
+	permitted := []unit.IncarnationID{4}
+	n.PermitFenceEnd(0, 1, permitted)
+	heeded := n.heedReport(1, &wire.Report{EndFences: &wire.FenceEnd{Fences: []unit.IncarnationID{2, 4}}}).EndFences
+	if heeded == nil || !slices.Equal(heeded.Fences, permitted) {
+		t.Errorf("the order is taken as %+v", heeded)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// This file ends the earlier of two processes that run as one steward machine. The replicas are safe without that, but the two would
+// This file ends one of two processes that run as one steward machine. The replicas are safe without that, but the two would
 // take turns as the member. The only machine has no other to tell it, and goes by replica.Host.Overtaken.
 
 const (
@@ -36,10 +36,26 @@ func (n *Node) showAlive() unit.Mono {
 		others := slices.DeleteFunc(p.Hosts(), func(id unit.NodeID) bool { return id == n.self })
 		next, _ := slices.BinarySearch(others, n.self)
 		for i := range min(aliveHearers, len(others)) {
-			n.env.Send(others[(next+i)%len(others)], &wire.Alive{Node: n.self, Began: n.duty.started, At: n.clock.Earliest()})
+			n.env.Send(others[(next+i)%len(others)], n.alive())
 		}
 	}
 	return t.showAt
+}
+
+func (n *Node) alive() *wire.Alive {
+	m := &wire.Alive{Node: n.self, Began: n.duty.started, At: n.clock.Earliest()}
+	if n.Plan().Allows(plan.RepairFeatures) {
+		m.Born = n.host.Born()
+	}
+	return m
+}
+
+// succeeds reports whether one process takes over from another. The newer disk does, since a replaced machine may boot at any time.
+func succeeds(a, b *wire.Alive) bool {
+	if a.Born != 0 && b.Born != 0 && a.Born != b.Born {
+		return a.Born > b.Born
+	}
+	return a.Began > b.Began
 }
 
 func (n *Node) hearAlive(from unit.NodeID, m *wire.Alive) {
@@ -47,9 +63,9 @@ func (n *Node) hearAlive(from unit.NodeID, m *wire.Alive) {
 	switch m.Node {
 	case n.self:
 		overlaps := m.At > began && n.clock.Now().Sub(m.At).Abs() < aliveFor
-		t.supplanted = t.supplanted || began != 0 && m.Began > began && overlaps
+		t.supplanted = t.supplanted || began != 0 && succeeds(m, n.alive()) && overlaps
 	case from:
-		if last := t.heard[from]; last.Began > m.Began {
+		if last := t.heard[from]; succeeds(&last, m) {
 			n.env.Send(from, &last)
 		}
 		t.heard[from] = *m
@@ -60,7 +76,7 @@ func (n *Node) hearAlive(from unit.NodeID, m *wire.Alive) {
 type supplantedError struct{}
 
 func (supplantedError) Error() string {
-	return "a later start of this steward machine, on another disk or machine, has taken over; starting this one again would stop that one in turn"
+	return "a later start of this steward machine, on another disk or machine, has taken over"
 }
 
 func (supplantedError) Unwrap() error { return ErrSuperseded }

@@ -129,6 +129,9 @@ func (h *Host) SetStarted(at unit.Time) {
 	h.SetPlan(h.plan)
 }
 
+// Born is when this disk's history began, or zero if that is not known yet.
+func (h *Host) Born() unit.Time { return h.hosting.Born }
+
 // forgetAge makes the disk as old as this process.
 func (h *Host) forgetAge() { h.hosting.Born, h.hosting.dirty = h.started, true }
 

@@ -147,6 +147,14 @@ func (t *Trail) Believe(id disk.LogID, believed bool) {
 	t.publish(id, k)
 }
 
+// Disbelieve keeps the next process from taking a log as proven for being as this one found it.
+func (t *Trail) Disbelieve(id disk.LogID) {
+	if k := t.track(id); k.points[0].evidence == Matches {
+		k.points[0].evidence = Unmarked
+		t.publish(id, k)
+	}
+}
+
 // AcceptDamage lets the next process believe a log that is still damaged, unless a frame is saved to it first.
 // It suits a log whose first new frame is a base, once a run that began without that log is on disk.
 func (t *Trail) AcceptDamage(id disk.LogID) {

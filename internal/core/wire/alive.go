@@ -8,6 +8,7 @@ type Alive struct {
 	Node  unit.NodeID `pb:"1" since:"6"`
 	Began unit.Time   `pb:"2" since:"6"` // The process began no later.
 	At    unit.Time   `pb:"3" since:"6"` // The true time was no earlier.
+	Born  unit.Time   `pb:"4" since:"7"` // Its disk's history began then.
 }
 
 func init() { register[Alive]() }

@@ -58,6 +58,12 @@ func Run(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
+	switch note, err := folder.Superseded(); {
+	case err != nil:
+		return err
+	case note != "":
+		return fmt.Errorf("%w; if that one is off for good, delete %s", ErrSuperseded, note)
+	}
 	log := c.Log.With("edge", folder.Name())
 	identity, err := folder.Identity(log)
 	if err != nil {
@@ -108,6 +114,12 @@ func Run(ctx context.Context, c Config) error {
 		d.serveTether(running, order, orders, c.TetherOut)
 	} else {
 		<-running.Done()
+	}
+
+	if errors.Is(context.Cause(running), ErrSuperseded) {
+		if err := withinTime(diskPatience, folder.NoteSuperseded); err != nil {
+			log.Warn("cannot save that this node was superseded, so keep it from starting again", "error", err)
+		}
 	}
 
 	// If the tether closed, the whole cluster is going, and there is nobody to hand over to.

@@ -84,12 +84,7 @@ func (s *Service) permitFenceEnd(ctx context.Context, edge string, fences []unit
 	if err != nil {
 		return err
 	}
-	q := question{Topic: topicPermit, Edge: id, Fences: fences, Token: tokenOf(ctx)}
-	for _, f := range e.Fences {
-		if len(fences) == 0 && !f.Earlier {
-			q.Fences = append(q.Fences, f.Name)
-		}
-	}
+	q := question{Topic: topicPermit, Edge: id, Fences: fencesMeant(e, fences), Token: tokenOf(ctx)}
 	var members []unit.NodeID
 	for _, a := range e.Accounts {
 		if int(a.Steward) < len(p.Stewards) {

@@ -152,10 +152,11 @@ func (s *Service) endOwnFences(ctx context.Context, q question, author string) e
 	if q.NoWait {
 		return nil
 	}
-	ordered := startName(&e)
+	ordered, names := startName(&e), fencesMeant(&e, q.Fences)
+	stands := func(f view.Fence) bool { return slices.Contains(names, f.Name) }
 	ended := await(ctx, func() bool {
 		e = s.edge()
-		return !e.EndingFences && !e.FencesUnheard
+		return !e.FencesUnheard && (!e.EndingFences || !slices.ContainsFunc(e.Fences, stands)) // An earlier order may have lost its permit.
 	})
 	switch {
 	case fencedSince(ordered, startName(&e)):
@@ -164,6 +165,17 @@ func (s *Service) endOwnFences(ctx context.Context, q question, author string) e
 		return status.Error(codes.Unavailable, "some stewards have not ended their fences yet; the edge keeps asking them")
 	}
 	return nil
+}
+
+// fencesMeant returns the fences that an order ends. One that names none means all but the earlier ones.
+func fencesMeant(e *view.Edge, named []unit.IncarnationID) []unit.IncarnationID {
+	meant := named
+	for _, f := range e.Fences {
+		if len(named) == 0 && !f.Earlier {
+			meant = append(meant, f.Name)
+		}
+	}
+	return meant
 }
 
 var errOrderVoid = status.Error(codes.FailedPrecondition, "it has been fenced again, which voids the order; run the command again")

@@ -30,7 +30,7 @@ const (
 	NoteRedating                    // It holds 1 from a leap of the time until every tombstone has a fresh date, and then 0.
 	NoteRefutation                  // It holds a Refutation.
 	NoteWhole                       // It leads each frame of a Writer, and is empty.
-	NoteInPlace                     // It is empty. See InPlace.
+	NoteInPlace                     // See InPlace and Marked.
 	NoteBurials                     // It holds Burials.
 )
 
@@ -250,3 +250,6 @@ func (r Refutation) Frame() disk.Frame {
 // InPlace returns the frame which says that a start has found the disk in its place, after the last run had ended.
 // The log is then complete wherever its folder goes. Like a refutation, the frame has no position.
 func InPlace() disk.Frame { return disk.Frame{Data: book.AppendNote(nil, NoteInPlace, nil)} }
+
+// Marked is InPlace for a log that the boot mark has proven. It is complete after a reboot too, even on a disk that is not trusted.
+func Marked() disk.Frame { return disk.Frame{Data: book.AppendNote(nil, NoteInPlace, []byte{1})} }

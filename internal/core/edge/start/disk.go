@@ -21,6 +21,7 @@ type Disk struct {
 	Littered bool // It has frames of another log, which a start did not finish saving.
 	Refuted  record.Refutation
 	InPlace  bool // An earlier start has found it so, and no run has followed.
+	Marked   bool // That start had the boot mark's word for the log.
 
 	// The boot mark says these.
 	Log          trail.Evidence
@@ -66,7 +67,7 @@ func (d *Disk) refutation() record.Refutation {
 
 // unchanged reports whether the log is just as a process of this boot left it.
 func (d *Disk) unchanged() bool {
-	return d.Log == trail.Matches && !d.Salvaged && !d.Contested && (d.Stayed() || d.Origin == disk.Touched)
+	return d.Log == trail.Matches && !d.Salvaged && !d.Contested && (d.Stayed() || d.Origin == disk.Touched || d.Origin == disk.Foreign && d.Recalled)
 }
 
 func (d *Disk) resumes(own *record.State) bool {
@@ -92,7 +93,7 @@ func (d *Disk) judge(own *record.State, trusted bool) Verdict {
 		return Verdict{view.Broke, "the log is not as this machine's last process left it"}
 	case empty:
 		return Verdict{view.ClosedLog, "it was the first from this folder"}
-	case d.unchanged():
+	case d.unchanged(), d.Marked:
 		return Verdict{view.MarkedLog, "the log is as the last process in this boot of the machine left it"}
 	case d.attested:
 		return Verdict{view.BoundDisk, "an operator attested that the disk has lost nothing"}

@@ -162,10 +162,15 @@ func (m *Machine) Receive(from unit.NodeID, message wire.Message) {
 	}
 }
 
-// Stop notes a disk that is in its place, which no start could tell once the folder has been moved.
+// Stop notes a disk that is in its place, which no start could tell once the folder has been moved, and what the boot mark
+// proves, which none could after a reboot.
 func (m *Machine) Stop() {
 	d, own := &m.c.Disk, m.c.Own.State
-	if m.phase <= judging && d.Stayed() && d.judge(own, true).Kind == view.BoundDisk && m.plan.Allows(plan.FrontDoorFeatures) {
+	switch kind := d.judge(own, true).Kind; {
+	case m.phase > judging:
+	case kind == view.MarkedLog && m.plan.Allows(plan.RepairFeatures):
+		m.c.Write(record.Marked())
+	case kind == view.BoundDisk && d.Stayed() && m.plan.Allows(plan.FrontDoorFeatures):
 		m.c.Write(record.InPlace())
 	}
 }

@@ -32,6 +32,7 @@ type Image struct {
 	State     *record.State
 	Refuted   record.Refutation
 	InPlace   bool       // See record.InPlace.
+	Marked    bool       // See record.Marked.
 	Watermark unit.Time  // Reservations that expire by this time have ended.
 	undated   []book.Key // These tombstones wait for a trusted clock.
 	Burials   burials
@@ -162,7 +163,7 @@ func (m *Image) Note(tag byte, body []byte) error {
 	case record.NoteRefutation:
 		return codec.Unmarshal(body, &m.Refuted)
 	case record.NoteInPlace:
-		m.InPlace = true
+		m.InPlace, m.Marked = true, m.Marked || len(body) > 0
 		return nil
 	case record.NoteWhole:
 		return nil
@@ -183,7 +184,7 @@ func (m *Image) replayState(body []byte) error {
 	run := m.State.Lineage.Head().Run
 	err := codec.Unmarshal(body, m.State)
 	if m.State.Lineage.Head().Run != run {
-		m.Refuted, m.InPlace = record.Refutation{}, false
+		m.Refuted, m.InPlace, m.Marked = record.Refutation{}, false, false
 	}
 	return err
 }

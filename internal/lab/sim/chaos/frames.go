@@ -53,7 +53,7 @@ func (w writings) add(last, written disk.Frame) {
 		w[end] = append(w[end], f)
 	}
 	before := w.of(last)
-	if f.parents = append(f.parents, before); before != f && bytes.Equal(last.Data, record.InPlace().Data) { // A copy goes on without that one.
+	if f.parents = append(f.parents, before); before != f && (bytes.Equal(last.Data, record.InPlace().Data) || bytes.Equal(last.Data, record.Marked().Data)) { // A copy goes on without that one.
 		f.parents = append(f.parents, before.parents...)
 	}
 }

@@ -35,6 +35,18 @@ func TestAStewardMachineStopsWhenAnotherStartsInItsPlace(t *testing.T) {
 	}
 }
 
+func TestAReplacedStewardMachineThatBootsAgainStopsItself(t *testing.T) {
+	onEitherDisk(t, 3, func(s *stage) {
+		old := s.Machines[s.leaderOf(core)]
+		old.PowerOff()
+		replacement := s.Replace(old.ID)
+		s.Start(replacement.ID)
+		s.Run(10 * time.Second)
+		s.StartOn(old)
+		s.expectToOutlast(replacement, old)
+	})
+}
+
 func TestTheOnlyStewardMachineStopsOnceItsCloneHasGranted(t *testing.T) {
 	onEitherDisk(t, 1, func(s *stage) {
 		original := s.cloneLoneMember()

@@ -1,0 +1,77 @@
+package edge_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/world"
+)
+
+// crashAfterVerdict stops the first edge cleanly, and kills its next start between its start record and its check-in.
+func (c *cluster) crashAfterVerdict() {
+	c.stopCleanly()
+	defer hold[*wire.CheckIn](c)()
+	c.start(0)
+	if c.Run(3 * time.Second); c.node(0).Edge().Stage != view.Judged {
+		c.t.Fatalf("the edge waits for %s", c.node(0).Edge().Waiting)
+	}
+	c.Machines[0].Kill()
+}
+
+// findOrigins has the first edge's next starts find these of its disk, in turn.
+func (c *cluster) findOrigins(found ...disk.Binding) {
+	open := c.Open
+	c.Open = func(b world.Boot) (world.Process, error) {
+		b.Disk, found = found[0], found[1:]
+		return open(b)
+	}
+}
+
+func (c *cluster) expectBreak(want bool) {
+	c.t.Helper()
+	c.start(0)
+	if c.ready(0); c.node(0).Edge().InDoubt != want {
+		c.t.Errorf("the start says that %s", c.node(0).Edge().Start)
+	}
+}
+
+func TestACleanRebootAfterACrashInAStartIsNoBreak(t *testing.T) {
+	c := newCluster(t, network{untrusted: true})
+	c.must(0, c.reserve("tv", mbps))
+	c.crashAfterVerdict()
+	c.cutOff[0] = true
+	c.start(0)
+	c.Run(time.Second)
+	_ = c.stop(0)
+	c.Machines[0].PowerOff()
+	c.cutOff[0] = false
+	c.expectBreak(false)
+
+	c.Machines[0].PowerOff()
+	c.expectBreak(true)
+}
+
+var moved, movedEarlier = disk.Binding{Origin: disk.Foreign}, disk.Binding{Origin: disk.Foreign, Recalled: true}
+
+func TestACrashJustAfterAMoveIsNoBreakUnlessTheFolderMovesAgain(t *testing.T) {
+	for _, next := range []disk.Binding{movedEarlier, moved} {
+		c := newCluster(t, network{untrusted: true})
+		c.must(0, c.reserve("tv", mbps))
+		c.findOrigins(moved, next)
+		c.crashAfterVerdict()
+		c.expectBreak(next == moved)
+	}
+}
+
+func TestACrashDoesNotMakeAClonedBootMarkCount(t *testing.T) {
+	c := newCluster(t, network{untrusted: true})
+	c.must(0, c.reserve("tv", mbps))
+	c.findOrigins(moved, movedEarlier)
+	c.Machines[0].Kill()
+	c.start(0)
+	c.Machines[0].Kill()
+	c.expectBreak(true)
+}
