@@ -1,0 +1,13 @@
+# An unread copy gave way to a restarted edge's refill
+
+**Found by** a model tester.
+
+**How it showed.** After a blackout both backups failed to read their copies for a while. The edge lost its disk in the middle of refilling them, and 3,600 to 5,200 of 8,000 reservations went.
+
+**Cause.** A backup guessed how far the unread copy went from where the shipments began. A restarted edge begins at its base, so the first whole refill passed for enough.
+
+**Fix.** A shipment that asks for a receipt names the log's head. The unread copy stays until the refill has synced that much, and a second refill goes over the first.
+
+**Cost.** A new field, from feature version 7. Until `finish-upgrade` an unread copy stays until it reads, and a break waits for that backup or for an operator.
+
+**Test.** `TestAnUnreadableCopyOutlastsTheRefillsOfARestartedEdge`.
