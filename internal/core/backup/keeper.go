@@ -250,10 +250,9 @@ func (k *Keeper) full(c *stored) bool { return c.unsavedBytes() > maxUnsaved/len
 
 func (c *stored) unsavedBytes() int { return c.front.unsavedBytes + c.back.unsavedBytes }
 
-// halfFills reports whether a frame takes a copy past half of what may wait for the disk. Its stream would soon stop for a lazy sync.
+// halfFills reports whether a frame leaves a copy past half of what may wait for the disk. Its stream would soon stop for a lazy sync.
 func (k *Keeper) halfFills(c *stored, f disk.Frame) bool {
-	left := maxUnsaved/len(k.copies)/2 - c.unsavedBytes()
-	return left >= 0 && left < len(f.Data)
+	return c.unsavedBytes()+len(f.Data) > maxUnsaved/len(k.copies)/2
 }
 
 func (k *Keeper) receipt(c *stored, a wire.Attempt) *wire.Receipt {

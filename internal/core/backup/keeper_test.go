@@ -304,3 +304,15 @@ func TestARefillGoesOverTheLesserOfTwoWholeCopies(t *testing.T) {
 		})
 	}
 }
+
+func TestARefillInSmallFramesDoesNotStopForALazySync(t *testing.T) {
+	h := newWorld(t, first).hosts[first]
+	c := h.keeper.open(owner)
+	c.front.unsavedBytes = maxUnsaved/2 - 2 // The first frame's header takes it past that.
+	for pos := range unit.Position(2) {
+		h.keeper.take(c, &wire.Ship{Parts: []wire.Part{{End: unit.Mark{Pos: 1 + pos}, Frame: disk.Frame{Data: []byte{1}}}}})
+	}
+	if !h.file(c.front.log).frames[1].Prompt {
+		t.Error("half of the room is full, and no sync is asked for")
+	}
+}
