@@ -68,6 +68,7 @@ func (d *Data) find(origin disk.Origin, why string) {
 	if origin > d.Binding.Origin {
 		d.Binding = disk.Binding{Origin: origin, Why: why}
 	}
+	d.Binding.Recalled = d.Binding.Recalled && origin < disk.Foreign
 }
 
 func (d *Data) recallOrigin() error {
@@ -77,7 +78,7 @@ func (d *Data) recallOrigin() error {
 		d.find(disk.Foreign, originFile+" is damaged")
 		return nil
 	}
-	d.find(earlier.Origin, earlier.Why)
+	d.Binding = disk.Binding{Origin: earlier.Origin, Why: earlier.Why, Recalled: err == nil}
 	return unlessMissing(err)
 }
 

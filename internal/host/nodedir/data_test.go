@@ -90,6 +90,20 @@ func TestCopiesOfTheFilesAreNoticed(t *testing.T) {
 	s.binds("the log of an earlier run", disk.Foreign)
 }
 
+func TestACopyIsRecalledOnlyUntilItIsCopiedAgain(t *testing.T) {
+	s := crashedSite(t)
+	for i, moves := range []bool{true, false, true} {
+		if next := t.TempDir(); moves {
+			s.copy(s.dir, next)
+			s.dir = next
+		}
+		d := s.start("a copy", disk.Foreign)
+		if check(d.Close()); d.Binding.Recalled == moves {
+			t.Errorf("start %d finds %+v", i, d.Binding)
+		}
+	}
+}
+
 func TestWhatIsNoCopy(t *testing.T) {
 	s := crashedSite(t)
 	s.copy(s.path(""), t.TempDir())
