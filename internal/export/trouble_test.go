@@ -112,14 +112,18 @@ func TestASilentHTTP2ConnectionIsGivenUpThoughItIsNeverIdle(t *testing.T) {
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		var dials atomic.Int64
+		var dialled, givenUp atomic.Bool
 		transport := w.client.Transport.(*http.Transport)
 		transport.Protocols = new(http.Protocols)
 		transport.Protocols.SetUnencryptedHTTP2(true)
 		transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
-			dials.Add(1)
+			first := !dialled.Swap(true)
 			near, far := net.Pipe()
-			go func() { _, _ = io.Copy(io.Discard, far) }()
+			go func() {
+				if _, _ = io.Copy(io.Discard, far); first {
+					givenUp.Store(true)
+				}
+			}()
 			context.AfterFunc(ctx, func() { _ = far.Close() })
 			return near, nil
 		}
@@ -127,8 +131,8 @@ func TestASilentHTTP2ConnectionIsGivenUpThoughItIsNeverIdle(t *testing.T) {
 			go func() { _, _ = w.Deliver(ctx, []Event{{JSON: []byte("{}")}}) }()
 			time.Sleep(targetTimeout / 3)
 		}
-		if dials.Load() < 2 {
-			t.Errorf("it has made %d connections", dials.Load())
+		if !givenUp.Load() {
+			t.Error("the first connection is still open")
 		}
 	})
 }
