@@ -32,14 +32,19 @@ func (s *Shipper) inFlight(t *target) int { return s.unconfirmed(t) - s.bytesFro
 
 // judgeBacklog counts a stream as behind from when a better line sets the pace of a compaction, until it has been sent all.
 func (s *Shipper) judgeBacklog(now unit.Mono, t *target) {
-	excess := func(t *target) int { return s.unconfirmed(t) - t.pace.window() }
-	better := func(other *target) bool { return other.streams(now) && excess(other) < excess(t) }
 	switch {
-	case s.hurrying && (!t.streams(now) || slices.ContainsFunc(s.targets, better)):
+	case s.hurrying && (!t.streams(now) || s.outpaced(now, t)):
 		t.backlog.behind = true
 	case s.bytesFrom(t.next) == 0, s.unconfirmed(t) < t.backlog.window():
 		t.backlog.behind = false
 	}
+}
+
+// outpaced reports whether another backup's line has more room.
+func (s *Shipper) outpaced(now unit.Mono, t *target) bool {
+	excess := func(t *target) int { return s.unconfirmed(t) - t.pace.window() }
+	better := func(other *target) bool { return other.streams(now) && excess(other) < excess(t) }
+	return slices.ContainsFunc(s.targets, better)
 }
 
 func (t *target) streams(now unit.Mono) bool { return t.next != 0 && t.taking(now) }

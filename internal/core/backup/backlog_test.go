@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -29,6 +30,7 @@ func agree(s *Shipper) {
 type refillLine struct {
 	bytesPerSecond int
 	delay          time.Duration
+	laterDelay     func() time.Duration // If it is set, it gives the delay once the refill has begun.
 	freeAt         unit.Mono
 	longestWait    time.Duration
 	has            unit.Mark
@@ -49,6 +51,9 @@ type refill struct {
 
 func (r *refill) Send(to unit.NodeID, m wire.Message) {
 	l, ship := r.lines[to], m.(*wire.Ship)
+	if l.laterDelay != nil && l.has.Pos > 0 {
+		l.delay = l.laterDelay()
+	}
 	l.freeAt = max(l.freeAt, r.now)
 	for _, p := range ship.Parts {
 		l.freeAt = l.freeAt.Add(time.Duration(len(p.Frame.Data)) * time.Second / time.Duration(l.bytesPerSecond))
@@ -100,6 +105,26 @@ func TestARefillMakesNoLongQueueOnTheSlowerLine(t *testing.T) {
 				t.Errorf("the backup has %d of %d slices", c.line.has.Pos, slices)
 			}
 		})
+	}
+}
+
+func TestARefillKeepsItsPaceOnALineThatHasChanged(t *testing.T) {
+	const slices = 1024 // 32 MiB
+	random := rand.New(rand.NewPCG(1, 1))
+	oneWay := func() time.Duration { return time.Duration(5+random.IntN(41)) * time.Millisecond }
+	for name, trip := range map[string]func() time.Duration{
+		"a little longer": func() time.Duration { return 26 * time.Millisecond },
+		"far longer":      func() time.Duration { return 170 * time.Millisecond },
+		"jittery":         func() time.Duration { return oneWay() + oneWay() },
+	} {
+		line := refillLine{bytesPerSecond: 100_000_000, delay: 2 * time.Millisecond, laterDelay: trip}
+		r := refill{lines: []*refillLine{new(line), new(line)}}
+		r.run(slices, 12*time.Second)
+		for _, l := range r.lines {
+			if l.has.Pos != slices {
+				t.Errorf("%s: a backup has %d of %d slices", name, l.has.Pos, slices)
+			}
+		}
 	}
 }
 

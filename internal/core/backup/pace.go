@@ -19,7 +19,7 @@ const (
 
 // pace is how many unconfirmed bytes a backup's line takes without making a queue.
 type pace struct {
-	quickest time.Duration // It is the shortest round trip, or zero before the first.
+	baseline baseline
 	widened  int
 	slow     int // So many trips running have been slow.
 }
@@ -28,10 +28,8 @@ func (p *pace) window() int { return leastWindow + p.widened }
 
 // confirm takes a receipt for some of the bytes that were unconfirmed. Only a window that was used says anything of the line.
 func (p *pace) confirm(trip, queue time.Duration, bytes, of int) {
-	if p.quickest == 0 || trip < p.quickest {
-		p.quickest = max(trip, 1)
-	}
-	if p.slow++; trip <= p.quickest+queue {
+	p.baseline.lower(trip)
+	if p.slow++; trip <= p.baseline.trip+queue {
 		p.slow = 0
 	}
 	switch {
@@ -55,7 +53,9 @@ func (s *Shipper) Hurry(hurrying bool) {
 			}
 		}
 	}
-	s.hurrying = hurrying
+	if s.hurrying = hurrying; !hurrying {
+		s.sounding = sounding{}
+	}
 }
 
 // Congested reports whether one more slice of a hurried compaction would keep new admits from every backup.
@@ -66,6 +66,9 @@ func (s *Shipper) Congested(now unit.Mono) bool { return s.hurrying && s.Room(no
 func (s *Shipper) Room(now unit.Mono) int {
 	if !slices.ContainsFunc(s.targets, func(t *target) bool { return t.streams(now) }) {
 		return math.MaxInt
+	}
+	if s.sounds(now) {
+		return 0
 	}
 	room := 0
 	for _, t := range s.targets {

@@ -49,6 +49,7 @@ type Shipper struct {
 
 	now      unit.Mono // It is the time of the last Flush.
 	hurrying bool
+	sounding sounding
 	finished bool // The log has its last frame.
 }
 
@@ -174,6 +175,7 @@ func (s *Shipper) hearReceipt(now unit.Mono, from unit.NodeID, r *wire.Receipt) 
 		trip, bytes := now.Sub(r.SentAt), max(unconfirmed-s.unconfirmed(t), 0)
 		t.pace.confirm(trip, queueTime, bytes, unconfirmed)
 		t.backlog.confirm(trip, backlogQueueTime, bytes, unconfirmed)
+		s.sound(now, t, r.SentAt)
 	}
 	if r.Refused || !t.heard {
 		t.heard, t.sent, t.next, t.partial, t.gap = true, r.Has, 0, !r.Whole, false
@@ -353,7 +355,7 @@ func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool
 	switch {
 	case !t.heard, t.stale:
 		t.askAt, t.probe = now.Add(t.probe), min(2*t.probe, confirmPeriod)
-	case t.synced.end == t.sent && t.askedAt == unit.Never:
+	case t.synced.end == t.sent && t.askedAt == unit.Never && s.sounding.of != t:
 		t.askAt = now.Add(idlePeriod)
 	default:
 		t.askAt = now.Add(confirmPeriod)

@@ -30,13 +30,13 @@ type transfer struct {
 
 // line is how long a piece the way from a peer takes without making a queue.
 type line struct {
-	quickest time.Duration // It is zero before the first piece.
+	quickest time.Duration // It counts from the last piece of the least size, whose time is the line's own however long it was.
 	extra    int           // A piece may be so much longer than the least.
 }
 
 func (l *line) measure(bytes int, took time.Duration) {
-	if l.quickest == 0 || took < l.quickest {
-		l.quickest = max(took, 1)
+	if l.extra == 0 || took < l.quickest {
+		l.quickest = took
 	}
 	switch piece := leastPiece + l.extra; {
 	case took > min(l.quickest+2*queueTime, slowPiece):
