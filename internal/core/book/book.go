@@ -415,6 +415,7 @@ func (b *Book) vacate(n uint32) {
 	in := b.blocks.At(n / blockSize)
 	in.filled &^= 1 << (n % blockSize)
 	in.refused &= in.filled
+	in.doubted &= in.filled
 	b.live--
 	s.text, b.vacant = textRef(b.vacant), n+1
 }

@@ -25,6 +25,7 @@ const (
 type block struct {
 	filled   uint64    // It has a bit for each slot that is live.
 	refused  uint64    // It has a bit for each slot that is Book.Refused.
+	doubted  uint64    // It has a bit for each slot that is Book.Doubted.
 	stated   uint64    // It has a bit for each slot that is Book.Stated.
 	statedIn uint64    // Those bits hold only in this Book.era.
 	bound    unit.Time // None of its entries expires before this.

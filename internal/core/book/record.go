@@ -43,9 +43,10 @@ const (
 
 // Event is what a record says of a change, beside the entry that it leaves.
 type Event struct {
-	Kind    call.EventKind
-	Renewal bool      // It changes nothing but the expiry.
-	Until   unit.Time // If the event ends the entry, its id stays dead until then.
+	Kind        call.EventKind
+	Renewal     bool      // It changes nothing but the expiry.
+	Unconfirmed bool      // The entry reads so. Feature version 7 added it.
+	Until       unit.Time // If the event ends the entry, its id stays dead until then.
 
 	// These are set in an event that is only restated, and changes no entry. The first event is number 1.
 	Number uint64
@@ -55,14 +56,21 @@ type Event struct {
 // Ends reports whether the event ends its entry.
 func (v Event) Ends() bool { return v.Kind.Ends() }
 
-// renewalBit shares a byte with an event's kind.
-const renewalBit = 1 << 7
+// These share a byte with an event's kind.
+const (
+	unconfirmedBit = 1 << 6
+	renewalBit     = 1 << 7
+)
 
 func (v Event) tag() byte {
+	tag := byte(v.Kind)
 	if v.Renewal {
-		return byte(v.Kind) | renewalBit
+		tag |= renewalBit
 	}
-	return byte(v.Kind)
+	if v.Unconfirmed {
+		tag |= unconfirmedBit
+	}
+	return tag
 }
 
 // Renews reports whether an entry differs from another only by a later expiry.
@@ -303,7 +311,7 @@ func (d *decoder) entry(c *record) {
 
 func (d *decoder) event(c *record) {
 	tag := d.byte()
-	v := Event{Kind: call.EventKind(tag &^ renewalBit), Renewal: tag&renewalBit != 0}
+	v := Event{Kind: call.EventKind(tag &^ (renewalBit | unconfirmedBit)), Renewal: tag&renewalBit != 0, Unconfirmed: tag&unconfirmedBit != 0}
 	d.entry(c)
 	if last := &c.entry.Terms; c.kind == recordPastEvent {
 		v.Number, v.At, *last = *last, unit.Time(d.word()), 0

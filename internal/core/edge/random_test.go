@@ -131,7 +131,11 @@ func TestUseAndEventsAlwaysAgreeWithTheListing(t *testing.T) {
 						delete(followed, v.Reservation.ID)
 					}
 				}
-				if !maps.EqualFunc(live, followed, func(a, b call.Reservation) bool { return reflect.DeepEqual(a, b) }) {
+				agree := func(listed, told call.Reservation) bool {
+					told.Unconfirmed = told.Unconfirmed || listed.Unconfirmed && c.overdrawn() // An overdraft begins with no event.
+					return reflect.DeepEqual(listed, told)
+				}
+				if !maps.EqualFunc(live, followed, agree) {
 					t.Fatalf("the edge lists %+v, and its events add up to %+v", live, followed)
 				}
 			}
@@ -148,7 +152,6 @@ func (c *cluster) settledListing() map[string]call.Reservation {
 		listed, live := c.list(0, ""), map[string]call.Reservation{}
 		for _, r := range listed {
 			if r.Expires > c.Time().Add(margin) {
-				r.Unconfirmed = r.Unconfirmed && !c.overdrawn() // An overdraft has no event.
 				live[r.ID] = r
 			}
 		}

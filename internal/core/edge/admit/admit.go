@@ -61,9 +61,10 @@ type Desk struct {
 	waits      waits
 	budget     budget
 	expected   expected
-	announcing work.Job
+	announcing announcement
 	replayedTo unit.Time // An earlier run may have freed whatever expired by then.
 	forfeiting work.Job  // It ends the reservations whose quota an operator has freed.
+	forfeitsBy unit.Mono // Expiries wait no longer for word of one. It is zero until they first do.
 
 	// These are reused by each request.
 	mode     Mode
@@ -90,7 +91,7 @@ func Open(c Config, self unit.NodeID, p *plan.Plan, rec *store.Store, q *quota.A
 	rt.Rebind(p, rec.State.Plan)
 	books, charging := charge.New(rec, q, rt)
 	d.Books = books
-	return d, work.InOrder(charging, rec.History.Renewals(d.recallRenewal), func() bool {
+	return d, work.InOrder(charging, d.recallDoubts(), rec.History.Renewals(d.recallRenewal), func() bool {
 		rt.Rebind(p, rec.State.Plan) // Which routes need a move depends on what has now been counted on them.
 		return true
 	})
@@ -130,7 +131,7 @@ func (d *Desk) BeginForfeit(steward unit.StewardID, done func()) (begun bool) {
 				d.Free(k, entry, call.Dropped, d.DeadUntil())
 			}
 		}),
-		func() bool { done(); return true },
+		func() bool { done(); d.forfeitsBy = 0; return true },
 	)
 	return true
 }

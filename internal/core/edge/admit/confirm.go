@@ -1,80 +1,97 @@
 package admit
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
-	"headroom/internal/core/edge/quota"
-	"headroom/internal/core/edge/routes"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
 )
 
-// Whether a reservation is confirmed follows from the quota, and has no event of its own. But a reader who lists and then follows the
-// events must not take it for unconfirmed for good. So the log says which overdrafts a listing has shown, until events have taken that back.
+// Whether a reservation is confirmed follows from the quota, and has no event of its own. But a reader whom a listing or an event has shown
+// it as unconfirmed must not take it so for good. The book notes each such reservation, and the log a link that it waits for, until an event has taken that back.
 
-// noteOverdrafts is called for a route on which a listing shows an unconfirmed reservation.
-func (d *Desk) noteOverdrafts(on *routes.Route) {
-	for _, s := range on.Shares {
-		afterBreak := s.CheckedIn() || d.Mode().InDoubt // Any start lacks its quota for a moment.
-		if s.Overdrawn() && afterBreak {
-			d.noteOverdraft(s)
-		}
-	}
+// announcement is the giving of those events.
+type announcement struct {
+	job     work.Job
+	covered []unit.LinkID // Nothing has been found to wait for these any longer.
+	notTill unit.Mono
 }
 
-func (d *Desk) noteOverdraft(s *quota.Share) {
-	if b := &d.State.Breaks; !slices.Contains(b.Listed, s.Link) {
-		b.Listed = append(b.Listed, s.Link)
+// noteDoubt is called for a live entry that is shown as unconfirmed.
+func (d *Desk) noteDoubt(k book.Key, entry *book.Entry) {
+	d.Pacer.Spend(work.Lookup)
+	d.Book.SetDoubted(k, true)
+	on, a := d.Router.RouteOf(entry), &d.announcing
+	link := cmp.Or(on.Uncovered(entry), on.Shares[0]).Link
+	if i := slices.Index(a.covered, link); i >= 0 { // Its horizon may be too near, and nothing tells when that moves.
+		a.covered, a.notTill = slices.Delete(a.covered, i, i+1), d.Clock.Mono().Add(time.Second)
+	}
+	if b := &d.State.Breaks; !slices.Contains(b.Listed, link) {
+		b.Listed = append(b.Listed, link)
 		d.SaveState()
 	}
 }
 
-// announceCover does a slice of giving an event to each reservation whose listed overdraft has ended.
-func (d *Desk) announceCover() {
-	if d.announcing == nil {
-		d.announcing = d.announcement()
+// recallDoubts returns the job of noting every entry that an earlier process may have shown as unconfirmed.
+func (d *Desk) recallDoubts() work.Job {
+	listed := slices.Sorted(slices.Values(d.State.Breaks.Listed))
+	if len(listed) == 0 {
+		return work.InOrder()
 	}
-	if d.announcing == nil || d.Backlogged() {
+	return work.Scanning(d.Book.Scan, func(k book.Key, _ []byte, entry book.Entry) {
+		for _, s := range d.Router.RouteOf(&entry).Shares {
+			if _, found := slices.BinarySearch(listed, s.Link); found {
+				d.Pacer.Spend(work.Lookup)
+				d.Book.SetDoubted(k, true)
+			}
+		}
+	})
+}
+
+// announceCover does a slice of giving an event to each of those that has been confirmed.
+func (d *Desk) announceCover() {
+	a := &d.announcing
+	if a.job == nil && d.Clock.Trusted() && d.Clock.Mono() >= a.notTill {
+		d.beginAnnouncement()
+	}
+	if a.job == nil || d.Backlogged() {
 		return
 	}
-	if done := d.Pacer.Run(d.announcing); done {
-		d.announcing = nil
+	if done := d.Pacer.Run(a.job); done {
+		a.job, a.covered = nil, nil
 	}
 }
 
-func (d *Desk) announcement() work.Job {
-	b := &d.State.Breaks
-	var covered []unit.LinkID
+func (d *Desk) beginAnnouncement() {
+	a, b := &d.announcing, &d.State.Breaks
 	for _, link := range b.Listed {
-		if !d.Quota.Share(link).Overdrawn() {
-			covered = append(covered, link)
+		if s := d.Quota.Share(link); !s.Overdrawn() && !s.MayBeForfeit() {
+			a.covered = append(a.covered, link)
 		}
 	}
-	if covered == nil {
-		return nil
+	if a.covered == nil {
+		return
 	}
-	slices.Sort(covered)
-	isCovered := func(link unit.LinkID) bool { _, found := slices.BinarySearch(covered, link); return found }
-	return work.InOrder(
-		work.Scanning(d.Book.Scan, func(k book.Key, _ []byte, entry book.Entry) {
-			shares := d.Router.RouteOf(&entry).Shares
-			concerned := slices.ContainsFunc(shares, func(s *quota.Share) bool { return isCovered(s.Link) })
-			switch overdrawn := slices.IndexFunc(shares, (*quota.Share).Overdrawn); {
-			case !concerned, entry.Expires <= d.Clock.Now():
-			case overdrawn >= 0: // The event is now owed for that share.
-				d.noteOverdraft(shares[overdrawn])
-			default:
-				c := d.choiceFrom(k, entry)
-				was := c.Holding
-				d.Restate(k, &c.Change, &was, entry, call.Changed)
-			}
-		}),
-		func() bool {
-			b.Listed = slices.DeleteFunc(b.Listed, isCovered)
-			d.SaveState()
-			return true
-		},
-	)
+	a.job = work.InOrder(work.Scanning(d.Book.Scan, d.announce), func() bool {
+		b.Listed = slices.DeleteFunc(b.Listed, func(link unit.LinkID) bool { return slices.Contains(a.covered, link) })
+		d.SaveState()
+		return true
+	})
+}
+
+func (d *Desk) announce(k book.Key, _ []byte, entry book.Entry) {
+	d.Pacer.Spend(work.Lookup)
+	switch {
+	case !d.Book.Doubted(k), entry.Expires <= d.Clock.Now():
+	case !d.vouchesFor(&entry):
+		d.noteDoubt(k, &entry)
+	default:
+		c := d.choiceFrom(k, entry)
+		was := c.Holding
+		d.Restate(k, &c.Change, &was, entry, book.Event{Kind: call.Changed})
+	}
 }

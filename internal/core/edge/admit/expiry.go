@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"time"
 
 	"headroom/internal/core/book"
@@ -26,9 +27,22 @@ func (d *Desk) expire() unit.Mono {
 			return d.Clock.At(due).Add(expiryGrain)
 		case d.aheadOfDisk(), d.Disk.CompactionFirst(), !turn.Lasts(): // The sync or the pacer wakes the edge.
 			return unit.Never
+		case d.awaitsForfeits():
+			return d.Clock.Mono().Add(expiryGrain)
 		}
 		d.Book.Expire(now.Add(-allowance), d.lapse)
 	}
+}
+
+// awaitsForfeits reports whether what is due may have been ended before that by an operator, and so must not be recorded as expired.
+// One silent steward must not hold up the other links' expiries for long.
+func (d *Desk) awaitsForfeits() bool {
+	const patience = 3 * time.Second
+	if d.forfeiting != nil || !d.Quota.ExpectsForfeit() {
+		return d.forfeiting != nil
+	}
+	d.forfeitsBy = cmp.Or(d.forfeitsBy, d.Clock.Mono().Add(patience))
+	return d.Clock.Mono() < d.forfeitsBy
 }
 
 func (d *Desk) lapse(k book.Key, entry book.Entry) {

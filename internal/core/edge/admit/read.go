@@ -100,7 +100,7 @@ func (d *Desk) list(r *call.Request) *call.Answer {
 		page.After = d.Archive.Resume(r.After)
 	}
 	var texts events.PageTexts
-	visit := func(_ book.Key, text []byte, entry book.Entry) {
+	visit := func(k book.Key, text []byte, entry book.Entry) {
 		switch on := d.Router.RouteOf(&entry); {
 		case d.expired(entry), entry.Expires <= latest:
 		case !on.Named:
@@ -113,7 +113,7 @@ func (d *Desk) list(r *call.Request) *call.Answer {
 			page.Reservations = append(page.Reservations, call.Reservation{})
 			d.present(&page.Reservations[len(page.Reservations)-1], texts.Keep(text, cap(page.Reservations)), &entry)
 			if page.Reservations[len(page.Reservations)-1].Unconfirmed {
-				d.noteOverdrafts(on)
+				d.noteDoubt(k, &entry)
 			}
 		}
 	}

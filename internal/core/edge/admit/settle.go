@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/edge/charge"
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/routes"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
 )
@@ -97,7 +98,13 @@ func (d *Desk) recordStanding(m *routes.Move, k book.Key, old book.Entry) {
 		kind = call.Stranded
 	}
 	c.Entry.Stranded = stranded
-	d.Restate(k, &c.Change, &was, old, kind)
+	unconfirmed := !d.vouchesFor(&old)
+	shown := unconfirmed && d.Router.Plan.Allows(plan.RepairFeatures)
+	doubted := shown || unconfirmed && d.Book.Doubted(k)
+	d.Restate(k, &c.Change, &was, old, book.Event{Kind: kind, Unconfirmed: shown})
+	if doubted {
+		d.noteDoubt(k, &c.Entry)
+	}
 	if m.Movable && c.Route.Move == nil {
 		c.Route.Enrol(m)
 	}
@@ -125,5 +132,8 @@ func (c *choice) followPath(was *charge.Holding, old book.Entry) {
 	raises := func(s *quota.Share) bool { return c.raises(s, was) }
 	if c.Route.Home != nil && !c.stays && (c.outlasts(old) || slices.ContainsFunc(c.Route.Shares, raises)) {
 		c.goHome()
+	}
+	if c.Route == was.Route.Home { // It has named its own path, and been given those links.
+		c.SentHome = true
 	}
 }

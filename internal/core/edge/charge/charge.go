@@ -128,14 +128,14 @@ func (b *Books) admit(asker, k book.Key, c *Change, was *Holding, old book.Entry
 			}
 		}
 	}
-	b.Restate(k, c, was, old, kind)
+	b.Restate(k, c, was, old, book.Event{Kind: kind})
 	if was.Route != nil && (*was != c.Holding || c.Entry.GroupLen != old.GroupLen) {
 		b.recount(k, was, new(b.HoldingOf(c.Text, &c.Entry)))
 	}
 }
 
 // Restate puts a choice into the book in place of old, once the shares have been charged for it.
-func (b *Books) Restate(k book.Key, c *Change, was *Holding, old book.Entry, kind call.EventKind) {
+func (b *Books) Restate(k book.Key, c *Change, was *Holding, old book.Entry, v book.Event) {
 	c.Entry.Rate, c.Entry.Route = c.Rate, b.Routes.File(c.Route).Number
 	if old.Rate == 0 {
 		b.Book.PutBytes(k, c.Text, c.Entry)
@@ -145,7 +145,9 @@ func (b *Books) Restate(k book.Key, c *Change, was *Holding, old book.Entry, kin
 		b.delist(k, b.Book.Text(k), &old, was)
 		b.Book.PutBytes(k, c.Text, c.Entry)
 	}
-	b.RecordEvent(k, book.Event{Kind: kind, Renewal: c.Entry.Renews(old)}, c.Text, c.Entry, c.Route.Names)
+	confirms := len(b.State.Breaks.Listed) > 0 && b.Book.SetDoubted(k, false) // A reader may be spared a mere renewal.
+	v.Renewal = c.Entry.Renews(old) && !confirms
+	b.RecordEvent(k, v, c.Text, c.Entry, c.Route.Names)
 	if old.Rate != 0 && old.Revised() != c.Entry.Revised() {
 		b.RememberRevision(k, old.Revised(), b.Router.Plan)
 	}

@@ -68,6 +68,7 @@ type event struct {
 	route              uint8
 	kind               call.EventKind
 	stranded, renewal  bool
+	unconfirmed        bool
 }
 
 // NewHistory returns one without events.
@@ -126,6 +127,7 @@ func (h *History) store(p *eventPage, v book.Event, text []byte, entry *book.Ent
 	p.events[v.Number%eventsPerPage] = event{
 		at: v.At, expires: entry.Expires, rate: entry.Rate, revision: entry.Revision, route: r.OnPage, textAt: uint16(len(p.texts)), textLen: uint16(len(text)),
 		groupLen: entry.GroupLen, ownerLen: entry.OwnerLen, tenantLen: entry.TenantLen, kind: v.Kind, renewal: v.Renewal, began: entry.Began, stranded: entry.Stranded,
+		unconfirmed: v.Unconfirmed,
 	}
 	p.texts = append(p.texts, text...)
 	memory, record := eventMemory+len(text), book.EventBytes+len(text)
@@ -227,7 +229,7 @@ func (h *History) ReplayNote(n record.Events) {
 
 func (h *History) Restate(to *record.Encoder, number uint64) {
 	v, names, text, entry := h.at(number)
-	to.PastEvent(text, entry, names, book.Event{Kind: v.kind, Renewal: v.renewal, At: v.at, Number: number})
+	to.PastEvent(text, entry, names, book.Event{Kind: v.kind, Renewal: v.renewal, Unconfirmed: v.unconfirmed, At: v.at, Number: number})
 }
 
 // BeginStream gives the events from here on another name and other sequences, since a lost tail may have had their numbers.

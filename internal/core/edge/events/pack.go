@@ -22,9 +22,10 @@ import (
 //
 // A block's first event follows one of zeros, which has its number.
 const (
-	kindBits    = 1<<4 - 1
-	strandedBit = 1 << 4
-	textBefore  = 1 << 5
+	kindBits       = 1<<4 - 1
+	strandedBit    = 1 << 4
+	textBefore     = 1 << 5
+	unconfirmedBit = 1 << 6
 
 	blockSpan     = 256                       // A block's events lie within so many numbers.
 	blockOverhead = 2 * binary.MaxVarintLen64 // Its place and length take so much at most.
@@ -54,6 +55,9 @@ func (d *draft) pack(text []byte, e *book.Entry, v book.Event) {
 	flags, rise := byte(v.Kind), byte(v.Number-p.last.Number)
 	if e.Stranded {
 		flags |= strandedBit
+	}
+	if v.Unconfirmed {
+		flags |= unconfirmedBit
 	}
 	b, hash := d.item, uint32(xxh3.Hash(text))
 	parts := [partCount]byte{e.GroupLen, e.OwnerLen, e.TenantLen}
@@ -104,6 +108,7 @@ type unpacker struct {
 func (u *unpacker) unpack(s *stored) error {
 	flags, e := u.byte(), &s.entry
 	s.Kind, e.Stranded = call.EventKind(flags&kindBits), flags&strandedBit != 0
+	s.Unconfirmed = flags&unconfirmedBit != 0
 	s.Number += uint64(u.byte())
 	source := u
 	if flags&textBefore != 0 {

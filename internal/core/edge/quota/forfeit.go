@@ -26,6 +26,7 @@ func (q *Accounts) forfeited(a *account, m *wire.Standing) {
 	}
 	past := slices.MaxFunc([]unit.Mark{q.head(), m.ForfeitedUpTo}, unit.Mark.Compare)
 	past.Pos++
+	q.hadForfeit = true
 	q.clearForfeits(a, past)
 	q.save()
 	q.wakeAccounts()
@@ -49,3 +50,11 @@ func (q *Accounts) beginForfeit(now unit.Mono, a *account) unit.Mono {
 
 // MayBeForfeit reports whether the share's steward has yet to say if the reservations on it have been ended.
 func (s *Share) MayBeForfeit() bool { return s.account != nil && !s.account.checkedIn }
+
+// ExpectsForfeit reports whether home has yet to say if there was one, or has told of one that another steward may share.
+func (q *Accounts) ExpectsForfeit() bool {
+	open := func(a *account) bool {
+		return !a.checkedIn && (a.heard == nil || a.standing != nil && q.owesForfeit(a))
+	}
+	return q.home != nil && (open(q.home) || q.hadForfeit && slices.ContainsFunc(q.accounts, open))
+}

@@ -79,6 +79,7 @@ type Accounts struct {
 
 	home       *account   // It is nil for an edge that has never had a link.
 	registered bool       // Home has checked the run in.
+	hadForfeit bool       // This process has acted on one.
 	accounts   []*account // Sorted by steward.
 	shares     map[unit.LinkID]*Share
 	sums       *usage.Table           // The shares' use is by these.
