@@ -110,6 +110,10 @@ func (a *authorization) write(ctx context.Context, e *edge, before outcome, want
 		if o.ok() || o.culprit < len(modify) || o.unsure {
 			return o, true
 		}
+		if o.culprit == len(modify) && o.rejection != nil {
+			// The batch stopped at the first direction. The other's links must count this call too, or a second would give way there.
+			e.applyUntil(ctx, time.Time{}, []*v1.Operation{a.extend(down), a.extend(up)})
+		}
 	}
 	return e.applyUntil(ctx, lastTry, modify), false
 }

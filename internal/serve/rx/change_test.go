@@ -64,6 +64,19 @@ func TestAnEdgeThatRefusesANewGroupStillRenews(t *testing.T) {
 	})
 }
 
+func TestOneCallGivesWayForTheLinksOfBothDirections(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway(brief).call()
+		p.gets(diam.Success, p.AAR("other", home))
+		w.edge.do(func() { w.edge.yields = map[string]string{} })
+		w.pass(4 * time.Second)
+		first, second := p.gets(diam.Success, p.AAR(theCall)).Lifetime(), p.gets(diam.Success, p.AAR("other")).Lifetime()
+		if first != 6*time.Second || second != 10*time.Second {
+			w.Errorf("the lifetimes are %v and %v", first, second)
+		}
+	})
+}
+
 func TestALoweringThatDidNotReachTheEdgeIsMadeUp(t *testing.T) {
 	for _, byAnUpdate := range []bool{false, true} {
 		inWorld(t, 1, func(w *world) {

@@ -122,7 +122,8 @@ type fakeEdge struct {
 	fault    fault
 	behind   time.Duration // This is how much its clock is behind the gateways'.
 	maxTTL   time.Duration
-	horizon  time.Duration // If set, it may promise no more.
+	horizon  time.Duration     // If set, it may promise no more.
+	yields   map[string]string // If set, each path refuses to renew one id: the first that asks.
 	draining bool
 	revision uint64      // This is the last that it gave out.
 	tails    [][2]uint64 // It has lost those after the first of each pair, up to the second.
@@ -306,6 +307,9 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 		entry.Kbps, entry.Group, entry.Revision = cmp.Or(modify.GetKbps(), entry.Kbps), *modify.Group, entry.Revision/lives*lives+e.nextRevision()
 	case time.Until(entry.ExpiresAt.AsTime())+e.behind > o.GetExtend().GetTtl().AsDuration():
 		return &v1.Result{Result: &v1.Result_Admitted{Admitted: entry.Reservation}}
+	case e.yields != nil && cmp.Or(e.yields[entry.Path], id) == id:
+		e.yields[entry.Path] = id
+		return rejected
 	case e.fault == giving:
 		return rejected
 	default:

@@ -86,7 +86,7 @@ var (
 	// An edge takes these fields from its clock, or draws them. The rest are each side's word, and its wording of the limit on a message.
 	fleeting = regexp.MustCompile(`"(age|at|expiresAt|expiresIn|retryAfter|revision|incarnation|basis)":\s*"[^"]*"|\d{9,}|(?:one|two)\d\d|the message (?:has|is over) .*`)
 	// These methods show counters that never stand still, so only their status is compared.
-	restless = []protoreflect.Name{"GetCluster", "GetLosses", "GetLink", "GetEdge"}
+	restless = []protoreflect.Name{"GetCluster", "GetLink", "GetEdge"}
 )
 
 // outcomeOf makes a call, and cancels a feed after its first answer.
