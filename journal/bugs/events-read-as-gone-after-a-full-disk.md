@@ -8,6 +8,6 @@
 
 **Fix.** A row that gave up volumes asks as soon as it has room for one, and readers wait from that moment. While the disk is still full they are told `NOT_KEPT`.
 
-**Cost.** One inventory.
+**Cost.** One inventory. A log looks at a full disk twice a second, since an idle one would not learn of the room.
 
-**Test.** `TestVolumesThatGaveWayReturnAsSoonAsThereIsRoom`.
+**Test.** `TestVolumesThatGaveWayReturnAsSoonAsThereIsRoom` and `TestAnIdleLogSeesThatAFullDiskHasRoomAgain`.

@@ -260,7 +260,8 @@ func (g *Group) fromLeader(m *wire.Raft) {
 		}
 		return
 	}
-	if heartbeat || !g.store.backlogged() {
+	piles := pb.MessageType(m.Type) == pb.MsgSnap && !g.store.saved(g.store.installFrame) // A hung disk would keep each in memory.
+	if heartbeat || !g.store.backlogged() && !piles {
 		g.stepPeer(m)
 	}
 	if current && g.leader == m.Route.From {

@@ -41,6 +41,7 @@ type store struct {
 	rosterFrame   frameCount // This frame holds the commit index of the current roster.
 	recoveryFrame frameCount // This frame holds the current RecoveryState.
 	floorFrame    frameCount // This frame holds the outcome of the recovery probe.
+	installFrame  frameCount // This frame holds the last snapshot that a leader sent.
 	held          []heldMessage
 }
 
@@ -112,6 +113,7 @@ func (s *store) install(snapshot *wire.RaftSnapshot) {
 	wasBlank := s.blank
 	s.blank, s.needsSnapshot, s.size = false, true, len(snapshot.State)
 	s.rosterFrame = s.change()
+	s.installFrame = s.rosterFrame
 	if wasBlank {
 		s.recoveryFrame, s.floorFrame = s.rosterFrame, s.rosterFrame
 	}

@@ -92,7 +92,7 @@ func (s *Shelf) releases(r *row, m *wire.Catalogue) bool {
 
 // OnlyCopy finds an edge of whose events this node may have the only copy. It is for a node that is stopping.
 func (s *Shelf) OnlyCopy() (owner unit.NodeID, found bool) {
-	if own := s.rows[0]; len(own.peers) > 0 && slices.ContainsFunc(own.volumes, s.onlyHere) {
+	if own := s.rows[0]; len(own.peers) > 0 && (slices.ContainsFunc(own.volumes, s.onlyHere) || slices.ContainsFunc(s.unread, s.unreplaced)) {
 		return own.owner, true
 	}
 	for _, r := range s.rows[1:] {

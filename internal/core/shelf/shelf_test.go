@@ -21,6 +21,14 @@ func TestVolumesLeaveThePlanItsRoom(t *testing.T) {
 	}
 }
 
+func TestAVolumeThatCannotBeReadMayBeTheOnlyCopy(t *testing.T) {
+	p := &plan.Plan{Nodes: []plan.Node{{Backups: []unit.NodeID{1}}, {}}}
+	s := Open(Config{Plan: p}, map[disk.LogID]disk.Contents{{Kind: disk.Volume}: {Damaged: true, Unread: true}}, 0)
+	if _, found := s.OnlyCopy(); !found {
+		t.Error("a stop would say that the folder may go")
+	}
+}
+
 // The default room is full of the smallest volumes, and the newer half have taken the slots of the oldest.
 func BenchmarkOpeningAFullShelf(b *testing.B) {
 	const bytes, count = 64 << 10, plan.DefaultCopyBytes / (64 << 10)

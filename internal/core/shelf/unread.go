@@ -32,8 +32,13 @@ func (s *Shelf) setAside(slot uint32, l *label) {
 func (s *Shelf) MayRegain(first, next uint64) bool {
 	return s.Restoring() || slices.ContainsFunc(s.unread, func(u *unreadSlot) bool {
 		l := u.label
-		return s.now.Sub(u.since) < awaitUnread && (l == nil || l.Owner == s.c.Self && l.Volume.First < next && first < l.Volume.Next)
+		return s.now.Sub(u.since) < awaitUnread && s.unreplaced(u) && (l == nil || l.Volume.First < next && first < l.Volume.Next)
 	})
+}
+
+// unreplaced reports whether a slot may have a volume of the edge's that has not been fetched again.
+func (s *Shelf) unreplaced(u *unreadSlot) bool {
+	return u.label == nil || u.label.Owner == s.c.Self && s.rows[0].lacks(u.label.Volume)
 }
 
 // reread tries those that are due, and returns when the next will be.

@@ -298,3 +298,22 @@ func TestAnEdgesLogLeavesRoomForAReplicaThatHasYetToGrow(t *testing.T) {
 		}
 	})
 }
+
+func TestAnIdleLogSeesThatAFullDiskHasRoomAgain(t *testing.T) {
+	onDiskOf(t, sharedRoom, func(t *testing.T, fs *memFS, u *user) {
+		u.give(edgeLog, 32<<10)
+		leave := func(free int) {
+			fs.mu.Lock()
+			defer fs.mu.Unlock()
+			fs.space = fs.root.bytes() + free
+		}
+		leave(0)
+		u.shared.tell(nil)
+		time.Sleep(time.Second)
+		full := u.Space()
+		leave(sharedRoom)
+		if time.Sleep(time.Second); full.Lacking == 0 || u.Space().Lacking > 0 {
+			t.Errorf("the log sees %+v while the disk is full, and then %+v", full, u.Space())
+		}
+	})
+}

@@ -228,7 +228,7 @@ func (k *worker) stock(quit <-chan struct{}) {
 		if changed || err != nil {
 			k.wake.raise()
 		}
-		if err != nil {
+		if err != nil || pool.space().Lacking > 0 { // Nothing else says when a full disk has room again.
 			retry = time.After(pause.next())
 		} else {
 			pause = 0
