@@ -42,7 +42,7 @@ func memberWaits(m *world.Machine) bool {
 }
 
 func attest(m *world.Machine, order *v1.AttestRequest) {
-	if order != nil {
+	if order != nil && !NodeOn(m).Plan().Retired(m.ID) { // The service refuses to name a retired node.
 		service, ctx := serviceOn(m)
 		_, err := service.Attest(ctx, order)
 		invariant.Check(err == nil, "a node takes an admin's word")
