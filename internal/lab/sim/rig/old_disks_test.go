@@ -13,6 +13,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
@@ -197,6 +198,11 @@ func TestAFleetThatIsDeclaredPutBackIsFencedUntilAnOperatorEndsTheDoubt(t *testi
 		}
 		s.startAll(s.Others()...)
 		s.Run(2 * time.Second)
+		for id := range unit.StewardID(len(s.Plan().Stewards)) {
+			if _, _, led := s.Leader(id); led {
+				s.failf(check.LedgersDiffer, "s%d goes on from books that were put back", id)
+			}
+		}
 		s.refoundAll()
 		s.within(5*time.Second, "every edge is ready", s.ready(s.Others()...))
 		for _, wait := range []time.Duration{0, time.Minute} {
