@@ -30,8 +30,6 @@ func (l *Ledger) perform(op Op) bool {
 		return l.refute(op.Refute)
 	case op.SetSecret != nil:
 		return l.setSecret(*op.SetSecret)
-	case op.WitnessSecret != nil:
-		return l.witnessSecret()
 	case op.Disown != nil:
 		return l.disown(op.Disown)
 	case op.Seat != nil:

@@ -54,8 +54,6 @@ type Ledger struct {
 	// Secret tags the promises after the first SecretAt operations. It never changes, so books that have gone back still know their later tags.
 	Secret   proof.Secret `pb:"21" since:"6"`
 	SecretAt uint64       `pb:"22" since:"6"`
-	// SecretWitnessed says that an edge has taken such a promise, and so would keep any copy of the books that lacks the secret from leading.
-	SecretWitnessed bool `pb:"45" since:"7"`
 
 	Claims []Claim `pb:"40" since:"7"` // These links were still charged for when a plan forgot them.
 

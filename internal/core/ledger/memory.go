@@ -52,12 +52,6 @@ func (l *Ledger) refute(t *Testimony) bool {
 // HasSecret reports whether the ledger's promises are tagged.
 func (l *Ledger) HasSecret() bool { return l.Secret != proof.Secret{} }
 
-func (l *Ledger) witnessSecret() bool {
-	first := !l.SecretWitnessed
-	l.SecretWitnessed = true
-	return first
-}
-
 func (l *Ledger) setSecret(s proof.Secret) bool {
 	first := !l.HasSecret()
 	if first {

@@ -39,8 +39,7 @@ type Op struct {
 	List       *Listing         `pb:"22"`
 	Restate    *Ledger          `pb:"23"` // Become this ledger. It stands for an entry of an earlier release, whose rules are gone.
 
-	SetSecret     *proof.Secret `pb:"24" since:"6"`
-	WitnessSecret *bool         `pb:"45" since:"7"`
+	SetSecret *proof.Secret `pb:"24" since:"6"`
 }
 
 // Caller is the run that an operation is for. Operations for any but an account's current

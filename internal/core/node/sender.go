@@ -31,7 +31,7 @@ func (n *Node) heed(from unit.NodeID, m wire.Message) wire.Message {
 	case *wire.RaftTestimony, *wire.RaftGone, *wire.Barred: // A replica takes only what a witness can prove.
 		allowed = true
 	case *wire.RaftCanvass:
-		allowed = m.Bar == wire.Bar{} && m.Replaces == nil
+		allowed = m.Bar == wire.Bar{}
 	case *wire.Redirect:
 		allowed = p.HasAuthority(m.Leader)
 	case *wire.Unreached:

@@ -15,7 +15,7 @@ func TestOnlyAStewardMachineIsHeededAboutOthers(t *testing.T) {
 	n := &Node{site: &steward.Site{Plan: &plan.Plan{MachinesOnly: true, Stewards: make([]plan.Steward, 1), Nodes: []plan.Node{{}, {StewardMachine: true}, {}}}}}
 	for _, m := range []wire.Message{
 		new(wire.NewPlan), new(wire.Raft), new(wire.RaftInvite), new(wire.RaftMembers), new(wire.Statement), new(wire.Register), new(wire.FounderBid),
-		&wire.RaftCanvass{Bar: wire.Bar{Term: 9}}, &wire.RaftCanvass{Replaces: &wire.Bar{Term: 9}}, &wire.Unreached{Edge: 0}, &wire.Redirect{Leader: edge},
+		&wire.RaftCanvass{Bar: wire.Bar{Term: 9}}, &wire.Unreached{Edge: 0}, &wire.Redirect{Leader: edge},
 	} {
 		if n.heed(machine, m) == nil || n.heed(edge, m) != nil || n.heed(unknown, m) != nil {
 			t.Errorf("a %T is heeded from the wrong senders", m)

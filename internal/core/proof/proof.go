@@ -36,7 +36,6 @@ const (
 	Synced                     // An edge has synced its log this far.
 	Logged                     // Its log has these bytes between two points.
 	Shelved                    // It has made a volume of events with this label and these bytes.
-	Barred                     // A process of a steward's only member has asked for this bar.
 )
 
 // Tagger makes tags, and allocates only when the secret changes. The zero value is ready.

@@ -30,7 +30,7 @@ func (g *Group) barAbove(term unit.Term) unit.Term {
 
 // outbid reports whether a node has promised the probe's term, or a later one, to another process.
 func (p *probe) outbid(theirs wire.Bar) bool {
-	return p.bar != 0 && theirs.Term >= p.bar && (theirs.Term != p.bar || theirs.For != p.g.incarnation())
+	return p.bar != 0 && theirs.Term >= p.bar && theirs != wire.Bar{Term: p.bar, For: p.g.incarnation()}
 }
 
 // canvassAgain repeats the canvass once all have the bar. A node that was wiped after its answer may have asked some that lacked it.
@@ -72,11 +72,8 @@ func (g *Group) barsTwinsOf(added unit.StewardID) bool {
 // knownBar bars every leader that a finished canvass has. It is zero if there may have been one without this disk.
 func (h *Host) knownBar(g wire.Group) wire.Bar {
 	bar := h.hosting.of(g).Bar
-	// A leader with other voters is heeded unasked, but its term is past any bar from before they joined.
-	if w := h.witnessed(g); bar == leastBar && w.Entry.Term > bar.Term {
-		if bar.Term = w.Entry.Term; w.EntryProof != 0 && h.plan.Allows(plan.RepairFeatures) {
-			bar.Proof, bar.Index = w.EntryProof, w.Entry.Index
-		}
+	if bar == leastBar { // A leader with other voters is heeded unasked, but its term is past any bar from before they joined.
+		bar.Term = max(bar.Term, h.witnessed(g).Entry.Term)
 	}
 	return bar
 }
@@ -85,13 +82,9 @@ func (h *Host) knownBar(g wire.Group) wire.Bar {
 func (h *Host) bar(g wire.Group, asked wire.Bar) {
 	if known := h.hosting.of(g); asked.Term > known.Bar.Term {
 		known.Bar = asked
-		h.remember(known)
+		h.hosting.set(known)
+		h.Env.Remember(barKey(g.Steward), codec.Marshal(&known))
 	}
-}
-
-func (h *Host) remember(known Acquaintance) {
-	h.hosting.set(known)
-	h.Env.Remember(barKey(known.Group.Steward), codec.Marshal(&known))
 }
 
 // Bars reports whether this node must ignore a leader, which it then tells so.
@@ -104,12 +97,7 @@ func (h *Host) Bars(leader unit.NodeID, g wire.Group, term unit.Term) bool {
 }
 
 func (h *Host) tellBarred(leader unit.NodeID, g wire.Group) {
-	bar := h.hosting.of(g).Bar
-	m := &wire.Barred{Group: g, Term: bar.Term}
-	if h.plan.Allows(plan.RepairFeatures) {
-		m.Bar = &bar
-	}
-	h.Env.Send(leader, m)
+	h.Env.Send(leader, &wire.Barred{Group: g, Term: h.hosting.of(g).Bar.Term})
 }
 
 // barsEntries keeps such a leader from growing into a group that needs no canvass.
@@ -125,9 +113,6 @@ func (h *Host) Barred(by unit.NodeID, m *wire.Barred) {
 		return
 	}
 	switch {
-	case len(g.roster.Voters) == 1 && g.sharesSecret() && (m.Bar == nil || m.Bar.Term != m.Term): // An honest node names it once it has the plan.
-	case len(g.roster.Voters) == 1 && m.Bar != nil && g.isFalse(*m.Bar):
-		h.Env.Send(by, &wire.RaftCanvass{Route: g.route(anyReplicaOn(by)), Bar: g.barAt(g.Term()), Replaces: m.Bar})
 	case len(g.roster.Voters) == 1:
 		g.reachTerm(m.Term)
 		g.canvassAfresh()

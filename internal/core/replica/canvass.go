@@ -29,7 +29,7 @@ func (c canvass) replied(h *Host, m *wire.RaftTestimony) {
 // answerCanvass gives the promise that is asked for, if it can, and says what this node knows of the group.
 func (s *slot) answerCanvass(m *wire.RaftCanvass) {
 	h, g := s.host, s.host.present(s.steward)
-	h.promise(g, m.Bar, m.Replaces)
+	h.bar(g, m.Bar)
 	s.answer(&wire.RaftTestimony{
 		Route: m.Route.Back(), Nonce: m.Nonce, Settled: s.known(), Plan: h.plan.Rank(), PutBack: s.putBack,
 		Bar: h.knownBar(g), BarUnsure: h.hosting.of(g).Missed,

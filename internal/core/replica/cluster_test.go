@@ -14,7 +14,6 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -539,7 +538,5 @@ func (m *testMachine) Follow() {
 
 func (*testNode) Remember(disk.LogID, []byte) {}
 func (*testNode) Bind()                       {}
-
-func (*testMachine) Secret() (_ proof.Secret, witnessed bool) { return proof.Secret{}, false }
 
 func (*testMachine) Recognises(wire.Commit) (genuine, canTell bool) { return false, false }

@@ -61,8 +61,6 @@ type Machine interface {
 	Orders(next plan.Rank, entries [][]byte) bool
 	// Recognises reports whether a leader of this group has told of a commit, if the machine can tell.
 	Recognises(c wire.Commit) (genuine, canTell bool)
-	// Secret returns what the group's words are tagged with, if anything, and whether an edge is known to have witnessed one.
-	Secret() (_ proof.Secret, witnessed bool)
 }
 
 // Config is what a Host needs from its node.

@@ -36,7 +36,6 @@ type Acquaintance struct {
 	Heard  wire.EntryID `pb:"5"` // Another edge has witnessed this entry.
 
 	HeardProof proof.Tag `pb:"6" since:"6"`
-	Promised   wire.Bar  `pb:"45" since:"7"` // This is the highest tagged bar that the voter itself has asked for. It outlasts a false one.
 }
 
 // hostingStore is a Hosting, and how far it is saved.
@@ -80,7 +79,6 @@ func (h *Host) recoverHosting(c disk.Contents) error {
 		var marked Acquaintance
 		if codec.Unmarshal(h.Boot.Marks[barKey(id)], &marked) == nil {
 			h.bar(marked.Group, marked.Bar)
-			h.promise(marked.Group, marked.Promised, nil)
 		}
 	}
 	if wentBack {

@@ -30,8 +30,7 @@ type inquiry struct {
 	answered   []unit.NodeID
 	silent     []unit.NodeID // These had not answered when it was last put.
 	searched   int           // So many questions have gone beyond the informants.
-	least      wire.Bar      // This is the highest of the bars that may be outdated.
-	bars       []wire.Bar    // This node had the first, and was told the rest. The highest may be false.
+	least      unit.Term     // This is the highest of the bars that may be outdated.
 	over       bool
 }
 
@@ -123,7 +122,7 @@ func (h *Host) inquires(leader unit.NodeID, g wire.Group, ranBefore bool) bool {
 func (h *Host) inquire(leader unit.NodeID, g wire.Group, ranBefore bool) bool {
 	q := &h.slot(g.Steward).inquiry
 	if q.nonce == 0 || q.generation != g.Generation {
-		*q = inquiry{generation: g.Generation, nonce: h.Rand.Uint64() | 1, began: h.now, askAt: h.now, least: leastBar, bars: []wire.Bar{h.hosting.of(g).Bar}}
+		*q = inquiry{generation: g.Generation, nonce: h.Rand.Uint64() | 1, began: h.now, askAt: h.now}
 	}
 	if q.over {
 		return false
@@ -136,7 +135,7 @@ func (h *Host) inquire(leader unit.NodeID, g wire.Group, ranBefore bool) bool {
 		h.Env.Send(leader, &wire.Ping{Plan: h.plan.Rank()})
 	} else if len(silent) == 0 || enough && h.now.Sub(q.began) >= waitForWitnesses {
 		q.over = true
-		h.learnBar(g, q.least)
+		h.learnBar(g, wire.Bar{Term: max(q.least, leastBar.Term)})
 		return false
 	}
 	if q.silent = silent; h.now < q.askAt {
@@ -176,14 +175,14 @@ func (h *Host) Inquiring() (unit.StewardID, []unit.NodeID) {
 // hearBar takes an answer to the inquiry.
 func (s *slot) hearBar(m *wire.RaftTestimony) {
 	q, node := &s.inquiry, m.Route.From.Node()
-	if q.nonce == 0 || m.Nonce != q.nonce || slices.Contains(q.answered, node) { // A false bar that has been dropped must not come again.
+	if q.nonce == 0 || m.Nonce != q.nonce {
 		return
 	}
-	q.answered, q.bars = append(q.answered, node), append(q.bars, m.Bar)
+	if !slices.Contains(q.answered, node) {
+		q.answered = append(q.answered, node)
+	}
 	if m.BarUnsure && !q.over { // If this node took it now, it would pass for one that is known.
-		if m.Bar.Term > q.least.Term {
-			q.least = m.Bar
-		}
+		q.least = max(q.least, m.Bar.Term)
 		return
 	}
 	if m.Bar.Term != 0 {

@@ -226,16 +226,13 @@ func (p *probe) testified(m *wire.RaftTestimony) {
 		p.g.foundEmpty(m.Settled, false)
 		return
 	}
-	switch {
-	case m.Nonce != p.nonce:
-	case p.outbid(m.Bar) && p.g.isFalse(m.Bar):
-		p.g.host.Env.Send(m.Route.From.Node(), &wire.RaftCanvass{Route: m.Route.Back(), Nonce: p.nonce, Bar: p.g.barAt(p.bar), Replaces: &m.Bar})
-	case p.outbid(m.Bar):
+	if m.Nonce == p.nonce && p.outbid(m.Bar) {
 		p.g.doubtDisk()
 		p.g.reachTerm(m.Bar.Term)
 		p.g.probe = newProbe(p.g, 0)
 		return
-	default:
+	}
+	if m.Nonce == p.nonce {
 		p.outside.replied(m.Route.From.Node())
 		p.canvass.replied(p.g.host, m)
 		p.witnessReplied(m)
@@ -331,7 +328,7 @@ func (p *probe) pursue() {
 		case node == g.host.Self:
 			p.gone = append(p.gone, id) // It was an earlier replica in this same slot.
 		case id == anyReplicaOn(node):
-			g.host.Env.Send(node, &wire.RaftCanvass{Route: g.route(id), Nonce: p.nonce, Bar: g.barAt(p.bar)})
+			g.host.Env.Send(node, &wire.RaftCanvass{Route: g.route(id), Nonce: p.nonce, Bar: wire.Bar{Term: p.bar, For: g.incarnation()}})
 		default:
 			g.host.Env.Send(node, &wire.RaftProbe{
 				Route: g.route(id), Incarnation: g.incarnation(), Nonce: p.nonce, Roster: g.roster.Index, Jump: p.jump, Recovering: g.state == Recovering,

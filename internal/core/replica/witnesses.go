@@ -161,7 +161,7 @@ func (s *slot) credits(c wire.Commit) bool {
 		return false
 	}
 	genuine, canTell := s.group.machine.Recognises(c)
-	twinMayDiffer := len(s.group.roster.Voters) == 1 && !s.group.sharesSecret() // Two copies of an only voter may each have drawn a secret.
+	twinMayDiffer := len(s.group.roster.Voters) == 1 // Two copies of an only voter may each have drawn a secret.
 	return genuine || !canTell || twinMayDiffer
 }
 

@@ -71,11 +71,6 @@ func (s *Steward) Recognises(c wire.Commit) (genuine, canTell bool) {
 	return canTell && c.Proof == tagEntry(new(proof.Tagger), s.committed, c.Entry), canTell
 }
 
-// Secret implements replica.Machine.
-func (s *Steward) Secret() (_ proof.Secret, witnessed bool) {
-	return s.committed.Secret, s.committed.SecretWitnessed
-}
-
 // Orders implements replica.Machine.
 func (s *Steward) Orders(next plan.Rank, entries [][]byte) bool {
 	orders := func(op ledger.Op) bool { return op.Order != nil && op.Order.Rank == next }

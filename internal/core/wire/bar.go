@@ -1,25 +1,17 @@
 package wire
 
-import (
-	"headroom/internal/core/proof"
-	"headroom/internal/core/unit"
-)
+import "headroom/internal/core/unit"
 
 // Bar is a node's promise to a steward's only member, that it heeds no leader of an earlier term.
 type Bar struct {
 	Term unit.Term   `pb:"1"`
 	For  Incarnation `pb:"2"` // This process of the member asked first.
-
-	Proof proof.Tag `pb:"3" since:"7"`
-	Index uint64    `pb:"4" since:"7"` // If it is not zero, the bar stands for a commit of its term, and the Proof is that commit's.
 }
 
 // Barred tells a leader that its term is below a node's Bar.
 type Barred struct {
 	Group Group     `pb:"1"`
 	Term  unit.Term `pb:"2"` // This is the Bar's.
-
-	Bar *Bar `pb:"3" since:"7"`
 }
 
 func init() { register[Barred]() }

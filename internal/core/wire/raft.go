@@ -207,8 +207,6 @@ type RaftCanvass struct {
 	Route Route  `pb:"1"`
 	Nonce uint64 `pb:"2"`
 	Bar   Bar    `pb:"3"` // If it has a term, the sender is the only voter, and asks for this promise.
-
-	Replaces *Bar `pb:"4" since:"7"` // The node is to drop this bar, since no copy of the voter that could lead has asked for it.
 }
 
 // RaftTestimony answers a RaftCanvass.
