@@ -106,7 +106,7 @@ func TestStatusNamesTheDarkMembersAndAttestingGoesOnWithoutThem(t *testing.T) {
 	c.advises("attest core-s1")
 	fails(t, "not attested", c.args("attest all")...)
 
-	check(t, c.prints("over for e1, e2, e3", "attest all --yes"))
+	check(t, c.prints("over for e1, e2, e3", "attest all --disk-intact --yes"))
 	c.awaitStatus(func(s *v1.GetClusterResponse) bool {
 		return !slices.ContainsFunc(s.Stewards, func(s *v1.Steward) bool { return s.Leader == "" })
 	})
