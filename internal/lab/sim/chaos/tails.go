@@ -50,8 +50,12 @@ func (t *trial) loseTails() {
 	t.awaitOrder()
 	r, m := &rush{trial: t, edge: t.hot}, t.Machines[t.hot]
 	for range 1 + t.rand.IntN(3) {
-		t.Run(r.begin())
+		tail := t.between(time.Millisecond, 50*time.Millisecond)
+		t.Run(r.begin() - tail)
+		heal := t.Cut([]unit.NodeID{m.ID}, t.Plan().Nodes[m.ID].Backups) // Otherwise hardly a frame is lost.
+		t.Run(tail)
 		r.loseDisk(m)
+		heal()
 		t.await(patience, "a break", func() string {
 			if e := t.Check.View(m); !e.Ready {
 				return fmt.Sprintf("%v waits for %s", m, e.Waiting)
