@@ -238,6 +238,11 @@ func (h *History) BeginStream(id, sequence uint64) {
 	h.Streams = append(slices.Clone(h.Streams[oldest:]), record.Stream{ID: id, First: h.Next, Sequence: sequence})
 }
 
+// Found begins the events of an edge that has never run. The stream's id is even and a break's is odd, which tells readers that no tail came before.
+func (h *History) Found(random, sequence uint64) { h.BeginStream(random&^1|2, sequence) }
+
+func isFounding(s record.Stream) bool { return s.ID&1 == 0 }
+
 // Branch gives the events from here on another name, and lets their sequences go on. It is for a run that home has yet to
 // check in: another run may go on from the same log in its place, and must not take this one's volumes for its own.
 func (h *History) Branch(id uint64) *record.Events {

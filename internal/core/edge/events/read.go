@@ -180,7 +180,7 @@ func (r *reading) beginAtOldest() error {
 	}
 	if r.next = first.First; first.First > 1 { // Earlier streams are forgotten.
 		r.tell(call.Gap{Kind: call.NotKept, First: 1, Last: first.Sequence - 1})
-	} else if first.Sequence > first.First { // The log begins with a break.
+	} else if first.Sequence > first.First && !isFounding(first) { // The log begins with a break.
 		r.tell(call.Gap{Kind: call.LostTail, First: 1, Last: first.Sequence - 1})
 	}
 	return nil

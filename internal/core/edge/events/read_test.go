@@ -30,3 +30,14 @@ func TestRestartsHideNoEventInSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABreakUndoesTheSequencesBeforeAnEdgesFirst(t *testing.T) {
+	for gaps, begin := range []func(*History, uint64, uint64){(*History).Found, (*History).BeginStream} {
+		h := NewHistory()
+		begin(&h, 7, 5000)
+		a := &Archive{history: &h, shelf: shelf.Open(shelf.Config{Plan: &plan.Plan{Nodes: make([]plan.Node, 1)}}, nil, 0), pacer: new(work.Pacer)}
+		if page, err := a.Read(&call.Request{PastGaps: true}); err != nil || len(page.Gaps) != gaps {
+			t.Errorf("a reader gets %+v and %v, and not %d gaps", page, err, gaps)
+		}
+	}
+}

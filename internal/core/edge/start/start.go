@@ -317,7 +317,7 @@ func (m *Machine) conclude(isOwn bool) phase {
 		head.Incarnation = m.beginIncarnation()
 	case head.Incarnation == 0:
 		head.Incarnation = unit.FirstIncarnation(m.c.Rand.Uint64())
-		m.out.Log.History.BeginStream(m.c.Rand.Uint64()|1, m.firstSequence())
+		m.out.Log.History.Found(m.c.Rand.Uint64(), m.firstSequence())
 	}
 	log.Lineage, log.Closed, log.TakenAt, log.Backups = log.Lineage.Begin(head), false, reaches, m.backups()
 	log.Trusted, log.BeganAt = Distrust(m.plan, m.self) == "", 0
