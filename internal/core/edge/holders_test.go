@@ -255,7 +255,8 @@ func TestALoopOfLossesKeepsTheTailOfTheFirst(t *testing.T) {
 	c.must(0, regaining(lost))
 }
 
-func TestALostAdmitThatIsReleasedStaysEndedWhenItsLastingTombstoneGoes(t *testing.T) {
+// releaseALostAdmit does that under a short max_ttl, and returns the Reserve that asks for it again.
+func releaseALostAdmit(t *testing.T) (*cluster, call.Request) {
 	short := network{}.parse(t)
 	short.MaxTTL, short.Lease = time.Minute, time.Minute
 	c := foundCluster(t, short, 0, 1)
@@ -265,6 +266,11 @@ func TestALostAdmitThatIsReleasedStaysEndedWhenItsLastingTombstoneGoes(t *testin
 	c.release(0, lost)
 	again := regaining(lost)
 	again.TTL = time.Minute
+	return c, again
+}
+
+func TestALostAdmitThatIsReleasedStaysEndedWhenItsLastingTombstoneGoes(t *testing.T) {
+	c, again := releaseALostAdmit(t)
 	for range 200 {
 		c.Run(time.Second)
 		c.expectOutcome(again, call.MaybeLost)

@@ -21,3 +21,15 @@ func TestALostAdmitThatIsReleasedStaysEndedWhenLastingTombstonesRunOut(t *testin
 	c.expectOutcome(regaining(lost), call.MaybeLost)
 	c.must(0, c.reserve("tv", mbps))
 }
+
+func TestALostAdmitThatIsReleasedStaysEndedWhenMaxTTLIsRaised(t *testing.T) {
+	for _, raisedAfter := range []time.Duration{time.Second, 200 * time.Second} {
+		c, again := releaseALostAdmit(t)
+		c.Run(raisedAfter)
+		c.apply(network{})
+		c.Run(200 * time.Second)
+		c.expectOutcome(again, call.MaybeLost)
+		c.reboot()
+		c.expectOutcome(again, call.MaybeLost)
+	}
+}

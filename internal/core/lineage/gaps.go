@@ -19,6 +19,9 @@ type Gap struct {
 
 	// Rejoined is set if a running edge broke. Its run began then, on a log that lacked a tail, and has lost nothing of its own.
 	Rejoined unit.Time `pb:"4" since:"6"`
+
+	// Forgets is when the edge may begin to forget which of the tail's reservations have ended. It is zero while none has.
+	Forgets unit.Time `pb:"5" since:"7"`
 }
 
 // admits returns the first and the last time at which the tail may have admitted, each as a revision would date it.
@@ -47,6 +50,26 @@ func (gs Gaps) Last() Gap {
 // Since returns the gaps that end after a time.
 func (gs Gaps) Since(t unit.Time) Gaps {
 	return gs[sort.Search(len(gs), func(i int) bool { return gs[i].To > t }):]
+}
+
+// Forgetting returns the gaps as they are once something about their tails is remembered only until a time.
+func (gs Gaps) Forgetting(at unit.Time) (_ Gaps, changed bool) {
+	later := func(g Gap) bool { return g.Forgets == 0 || g.Forgets > at }
+	if !slices.ContainsFunc(gs, later) {
+		return gs, false
+	}
+	gs = slices.Clone(gs)
+	for i, g := range gs {
+		if later(g) {
+			gs[i].Forgets = at
+		}
+	}
+	return gs, true
+}
+
+// Remembered returns the gaps of which nothing is forgotten by a time. An older gap never forgets later.
+func (gs Gaps) Remembered(t unit.Time) Gaps {
+	return gs[sort.Search(len(gs), func(i int) bool { return gs[i].Forgets == 0 || gs[i].Forgets > t }):]
 }
 
 // Made reports whether a revision may have been given out in a tail.

@@ -47,13 +47,13 @@ func (rec *Store) reach(p *plan.Plan) time.Duration {
 	return max(p.MaxTTL+p.Lease, p.EarlierReach(rec.clock.Earliest()))
 }
 
-// openGaps lists the gaps whose reservations may not all have expired.
+// openGaps lists the gaps whose reservations may not all have expired. A raise of max_ttl keeps none open past its tombstones.
 func (rec *Store) openGaps(p *plan.Plan) lineage.Gaps {
 	gaps := rec.State.Breaks.Gaps
 	if len(gaps) == 0 {
 		return nil
 	}
-	return gaps.Since(rec.clock.Now().Add(-rec.reach(p)))
+	return gaps.Since(rec.clock.Now().Add(-rec.reach(p))).Remembered(rec.clock.Now())
 }
 
 func (rec *Store) buried(k book.Key) bool {
@@ -68,6 +68,10 @@ func (rec *Store) bury(k book.Key, p *plan.Plan) unit.Time {
 	until += grain - until%grain
 	rec.End(k, until)
 	rec.enc.End(k, until)
+	if gaps, changed := rec.State.Breaks.Gaps.Forgetting(until); changed && p.Allows(plan.RepairFeatures) {
+		rec.State.Breaks.Gaps = gaps
+		rec.SaveState()
+	}
 	return until
 }
 

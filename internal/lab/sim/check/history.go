@@ -106,8 +106,6 @@ type reservation struct {
 	keptFrom  *incarnation // It counts since an operator ended this one's fence, and no answer has confirmed it yet.
 	changedBy []*op        // These requests of other incarnations may have changed what was kept.
 	unvouched bool         // Its claim does not count as traffic: it was restored, or an operator stopped it, and no answer has confirmed it since.
-
-	mayBeOver bool // A lost one was released, which an edge with little memory may or may not remember.
 }
 
 // knowledge is what the answers so far say of an id.

@@ -106,7 +106,7 @@ func (in *incarnation) admittedInTail(id string, r call.Revision) bool {
 
 // asksForLost reports whether a request is a Reserve for such a reservation, of which the incarnation has heard nothing else.
 func (o *op) asksForLost() bool {
-	return o.Op == call.Reserve && o.in.admittedInTail(o.ID, o.Revision) && o.about.unknownBut(o) && !o.about.isOver(o.Revision) && !o.about.mayBeOver
+	return o.Op == call.Reserve && o.in.admittedInTail(o.ID, o.Revision) && o.about.unknownBut(o) && !o.about.isOver(o.Revision)
 }
 
 // lostClaim returns what the incarnation before the break last said of a request's id, or nil.
@@ -123,14 +123,10 @@ func (o *op) stillHeld() bool {
 	return k != nil && o.decided.Add(Allowance) < k.expires
 }
 
-// releaseLost notes the end of a lost reservation that a Release means. An edge with little memory remembers only a few.
+// releaseLost notes the end of a lost reservation that a Release means.
 func (c *Checker) releaseLost(o *op) {
 	if k := o.lostClaim(); k != nil && (o.Revision != 0 || o.about.claim == nil) {
-		switch meant := cmp.Or(o.Revision, k.revision); {
-		case !o.in.admittedInTail(o.ID, meant):
-		case c.FewEvents:
-			o.about.mayBeOver = true
-		default:
+		if meant := cmp.Or(o.Revision, k.revision); o.in.admittedInTail(o.ID, meant) {
 			o.about.over = append(slices.Clip(o.about.over), meant)
 		}
 	}
