@@ -10,4 +10,15 @@
 
 **Cost.** One message to each backup for each frame, in place of 12 to 25 a second, and up to one sync there, in place of one a second. A node that backs up two edges as busy as its own makes up to three times the syncs.
 
+These are two runs each of `bench --scenario steady --edges 3 --rate 1400 --duration 15s`, on four cores and one disk of a busy machine. Syncs were not counted.
+
+| | Backup messages a request | An edge's CPU | p99, ms | p99.9, ms |
+| --- | --- | --- | --- | --- |
+| Before | 0.065 | 33% and 39% | 5.4 and 6.9 | 8 and 11 |
+| After | 2.5 | 59% and 55% | 7.1 and 6.9 | 16 and 15 |
+
+**What is left.** On loopback, 8 lost disks at 1,400 admits a second still took 14 admits and 14 releases, at most one batch of 7 each, answered at the instant of the fault. Another 8, with the backups' power cut too, took none.
+
+**What it uncovered.** With small frames, a header could take a refill past half of its room unnoticed, and the stream then stopped for a lazy sync: see `TestARefillInSmallFramesDoesNotStopForALazySync`. Chaos had relied on the gathering to make its tails, and now cuts the edge off from its backups for up to 50 ms.
+
 **Test.** `TestAConnectedEdgeThatLosesItsDiskAsItAnswersLosesNothing` and `TestEachFrameIsSentAndSyncedAtOnce`.
