@@ -34,12 +34,16 @@ func (c *cluster) blackout(back ...unit.NodeID) {
 	}
 }
 
-func TestABoundOnlyMemberNeedsJustOneNodeToAnswer(t *testing.T) {
+func TestABoundOnlyMemberNeedsEveryNodeToAnswer(t *testing.T) {
 	c := running(t, 1, "aaa", trusted, func(c *cluster) {
 		c.plan.Links, c.plan.Stewards[0].Founders = []plan.Link{{Sharers: []unit.NodeID{1, 2}}}, []unit.NodeID{0}
 		c.plan.Nodes[0].StewardMachine = true
 	})
 	c.blackout(0, 1)
+	if c.run(time.Minute); c.leader() != nil {
+		t.Errorf("it leads, although it may be a clone whose original has served the dark node\n%v", c)
+	}
+	c.nodes[2].start()
 	c.awaitCommit(1500 * ms)
 }
 
@@ -241,7 +245,7 @@ func TestAMemberTellsAnOldDiskThatItsTrustWasWithdrawn(t *testing.T) {
 	c.awaitCommit(3 * time.Second)
 }
 
-func TestABoundOnlyMemberServesWhicheverOfManyEdgesReturns(t *testing.T) {
+func TestAnAttestedOnlyMemberServesWhicheverOfManyEdgesReturns(t *testing.T) {
 	c := running(t, 1, strings.Repeat("a", 2*mostWitnesses), trusted, func(c *cluster) {
 		c.plan.Links, c.plan.Stewards[0].Founders = []plan.Link{{Sharers: c.plan.Unretired()[1:]}}, []unit.NodeID{0}
 		c.plan.Nodes[0].StewardMachine = true
@@ -250,6 +254,7 @@ func TestABoundOnlyMemberServesWhicheverOfManyEdgesReturns(t *testing.T) {
 		c.blackout(0)
 		c.run(2 * time.Second)
 		c.nodes[1+edge].start()
+		c.nodes[0].handle(func() { c.nodes[0].host.Vouch() })
 		c.awaitCommit(2 * time.Second)
 	}
 }

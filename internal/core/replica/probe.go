@@ -82,6 +82,9 @@ func newProbe(g *Group, jump unit.Term) *probe {
 		p.bar = g.barAbove(g.Term())
 		p.term = max(p.term, p.bar)
 	}
+	if p.bar != 0 {
+		g.bound = false // No other member could contradict a clone, so every node must take the bar.
+	}
 	return p
 }
 

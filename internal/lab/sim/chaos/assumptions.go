@@ -150,7 +150,7 @@ func (t *trial) settled() bool { return !t.proposed.After(t.Plan().Rank()) }
 // mayCloneAlone allows a steward's only member to be cloned if it is no edge. The other nodes then stand in for a
 // majority: each must be known to the clone, and run on one machine.
 func (t *trial) mayCloneAlone(m *world.Machine) bool {
-	return t.Plan().Nodes[m.ID].StewardMachine && !t.Trusts(m) && len(t.Originals) == 0 && !t.lostData && t.settled() && t.nodes[m.ID].plan == t.Plan().Rank()
+	return t.Plan().Nodes[m.ID].StewardMachine && len(t.Originals) == 0 && !t.lostData && t.settled() && t.nodes[m.ID].plan == t.Plan().Rank()
 }
 
 // loneOriginalRuns reports whether only the other nodes' bars keep the original of such a member from granting. A node that then

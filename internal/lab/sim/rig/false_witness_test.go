@@ -155,6 +155,7 @@ func TestAMadeUpEntryOrPlanStopsNoStewardAfterABlackout(t *testing.T) {
 		})
 		s.cutPower(s.Plan().Hosts())
 		s.startAll(s.Plan().Hosts()...)
+		s.attestLoneMachine()
 		s.obtain(35*time.Second, "new quota", victim, s.request("out", capacity/2, time.Minute))
 		if *lies == 0 {
 			s.fatalf("the thief was never asked")

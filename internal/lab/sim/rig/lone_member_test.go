@@ -318,7 +318,7 @@ func TestANodeThatIsAddedLearnsTheBarFromTheOthers(t *testing.T) {
 
 // The holder answers the clone and is wiped, and asks the others before the clone has reached them.
 func TestACanvassFindsANodeThatWasWipedAfterItAnswered(t *testing.T) {
-	onUntrustedMachines(t, 1, func(s *stage) {
+	onEitherDisk(t, 1, func(s *stage) {
 		id := s.Plan().Hosts()[0]
 		original := s.Machines[id]
 		image := original.Disk.Image()

@@ -125,6 +125,7 @@ func TestAnEdgeServesWithinThreeSecondsOfABlackoutThatLeavesABareMajority(t *tes
 				booked := s.bookMost()
 				s.cutPower(s.Others())
 				s.startAll(append(s.Plan().Hosts()[machines/2:], holder, rival)...)
+				s.attestLoneMachine()
 				s.within(3*time.Second, "the holder is ready", s.ready(holder))
 				s.expectOrdinary(holder, []string{booked.ID})
 				s.expectNoRoom()

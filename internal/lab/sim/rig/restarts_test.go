@@ -454,11 +454,12 @@ func TestATrustedDiskThatIsPutBackWhileCutOffRejectsNoLiveID(t *testing.T) {
 	})
 }
 
-func TestTheOnlyStewardMachineRebootsBesideADeadEdge(t *testing.T) {
+func TestTheOnlyStewardMachineRebootsBesideADeadEdgeOnAnOperatorsWord(t *testing.T) {
 	scriptOn(t, withOneMachine, 2, func(s *stage) {
 		machine := s.Plan().Hosts()[0]
 		s.cutPower([]unit.NodeID{rival, machine})
 		s.Start(machine)
+		s.attestLoneMachine()
 		s.obtain(10*time.Second, "a refill", holder, s.request("out", most, time.Hour))
 	})
 }
