@@ -244,16 +244,22 @@ func (c *cluster) skip(d time.Duration) {
 	c.Run(d + time.Minute)
 }
 
+// withoutBackups returns a network less the first edge's backups, and those.
+func (c *cluster) withoutBackups(n network) (*topology.Topology, []unit.NodeID) {
+	old, smaller := c.node(0).Plan(), n.parse(c.t)
+	former := old.Nodes[0].Backups
+	smaller.Edges = slices.DeleteFunc(smaller.Edges, func(e topology.Edge) bool {
+		return e.ID == old.Nodes[former[0]].Name || e.ID == old.Nodes[former[1]].Name
+	})
+	return smaller, former
+}
+
 func TestFormerBackupsKeepTheEventsOfAnEdgeThatIsAway(t *testing.T) {
 	t.Parallel()
 	f := keenReader{cluster: startCluster(t, network{edges: 5}, littleMemory, 1)}
 	f.watch(15_000)
 	f.Run(time.Second)
-	old, smaller := f.node(0).Plan(), network{edges: 5}.parse(t)
-	former := old.Nodes[0].Backups
-	smaller.Edges = slices.DeleteFunc(smaller.Edges, func(e topology.Edge) bool {
-		return e.ID == old.Nodes[former[0]].Name || e.ID == old.Nodes[former[1]].Name
-	})
+	smaller, former := f.withoutBackups(network{edges: 5})
 	f.cutOff[0] = true
 	f.Run(5 * time.Second)
 	f.applyTopology(smaller)

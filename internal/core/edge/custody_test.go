@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/node"
@@ -56,11 +55,7 @@ func TestDrainingBackupsKeepTheirCopiesUntilTheEventsAreElsewhere(t *testing.T) 
 	f := keenReader{cluster: startCluster(t, network{edges: 5}, littleMemory, 1)}
 	f.watch(6000)
 	f.Run(time.Second)
-	old, smaller := f.node(0).Plan(), network{edges: 5}.parse(t)
-	former := old.Nodes[0].Backups
-	smaller.Edges = slices.DeleteFunc(smaller.Edges, func(e topology.Edge) bool {
-		return e.ID == old.Nodes[former[0]].Name || e.ID == old.Nodes[former[1]].Name
-	})
+	smaller, former := f.withoutBackups(network{edges: 5})
 	keeps := func(id unit.NodeID) bool { return slices.Contains(f.node(id).Edge().FormerCopies, 0) }
 	release := f.blockPieces(everyPiece)
 	f.wipe(0)
