@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"encoding/binary"
+	"sync/atomic"
 	"time"
 
 	"headroom/internal/core/fair"
@@ -15,6 +16,7 @@ type largeMessage struct {
 	parties *parties
 	party   *party
 	held    int64
+	since   atomic.Pointer[time.Time] // It has had its room since then. Nil if it has none.
 }
 
 // nextMessageBytes is the length of the message that some bytes begin, or zero if they do not yet say.
@@ -34,12 +36,24 @@ func (m *largeMessage) await(ctx context.Context, bytes int) {
 	}
 	ps := m.parties
 	for ctx.Err() == nil && m.party.large.Load() > 0 && !fair.Allows(2*int(m.party.held.Load()), int(ps.limit-ps.held.Load()-needed)) {
+		m.party.starved.Add(1)
 		time.Sleep(lookEvery)
+		m.party.starved.Add(-1)
 	}
 	m.add(needed)
+	m.since.Store(new(time.Now()))
 }
 
-func (m *largeMessage) free() { m.add(-m.held) }
+func (m *largeMessage) free() {
+	m.add(-m.held)
+	m.since.Store(nil)
+}
+
+// starvesOthers reports whether a message has had its room for so long, and another now waits for some. Any goroutine may ask.
+func (m *largeMessage) starvesOthers(after time.Duration) bool {
+	since := m.since.Load()
+	return since != nil && time.Since(*since) >= after && m.party.starved.Load() > 0
+}
 
 func (m *largeMessage) add(bytes int64) {
 	m.held += bytes

@@ -45,6 +45,7 @@ type links struct {
 	nodeTLS  func(*client.Node) *tls.Config
 	failures intake.SparseLog
 	silentAt sync.Map // It has the time.Time at which a link last ended in silence, by its node's id.
+	gathered sync.Map // It has the *atomic.Int64 that a node's links share, by its id.
 
 	mu   sync.RWMutex
 	open map[linkKey]*link
@@ -87,7 +88,8 @@ func (ls *links) dial(key linkKey, n *client.Node) (*link, error) {
 	if u.Scheme == "https" {
 		config = ls.nodeTLS(n)
 	}
-	l, dialled := &link{key: key, node: n, scheme: u.Scheme, host: u.Host, conn: uplink.Dial(u.Host, config)}, time.Now()
+	gathered, _ := ls.gathered.LoadOrStore(n.ID, new(atomic.Int64))
+	l, dialled := &link{key: key, node: n, scheme: u.Scheme, host: u.Host, conn: uplink.Dial(u.Host, config, gathered.(*atomic.Int64))}, time.Now()
 	if at, was := ls.silentAt.Load(n.ID); was && time.Since(at.(time.Time)) < doubtedFor {
 		l.conn.Doubt()
 	}

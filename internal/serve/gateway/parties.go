@@ -20,6 +20,7 @@ type party struct {
 	callers    *intake.Party // The port counts their connections and unread responses against it.
 	held       atomic.Int64  // Its calls tie up so many bytes.
 	large      atomic.Int64  // Large messages of streams take so many of those.
+	starved    atomic.Int32  // So many of its streams wait for room for one.
 	searching  chan struct{} // It has a place for each search that may run at once.
 	seesStatus atomic.Bool   // The last node that was asked let the token read its status.
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -62,7 +63,7 @@ func TestEveryCodePassesWithItsMessageDetailsAndMetadata(t *testing.T) {
 
 func TestACallThatTheGatewaysServerRefusesGetsAStatusOfGRPC(t *testing.T) {
 	t.Parallel()
-	conn := uplink.Dial(strings.TrimPrefix(start(t, 0, startEdge(t, admitting()).URL).url, "http://"), nil)
+	conn := uplink.Dial(strings.TrimPrefix(start(t, 0, startEdge(t, admitting()).URL).url, "http://"), nil, new(atomic.Int64))
 	defer conn.Close()
 	response, _, err := conn.Do(t.Context(), uplink.Fields{
 		{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: "http"}, {Name: ":path", Value: v1.AdmissionService_Get_FullMethodName},

@@ -32,15 +32,15 @@ func (t *trip) stream(ctx context.Context, w http.ResponseWriter, r *http.Reques
 		return err
 	}
 	defer call.Close()
-	go t.cutOffUnread(r.Context(), over, call)
+	large := &largeMessage{parties: &t.g.parties, party: t.party}
+	defer large.free()
+	go t.cutOffUnread(r.Context(), over, call, large)
 	if streams[r.URL.Path] == twoWay {
 		go t.pump(call, r.Body)
 	} else {
 		call.Send(request, true)
 	}
 
-	large := largeMessage{parties: &t.g.parties, party: t.party}
-	defer large.free()
 	var unsent []byte
 	for {
 		part, outcome := call.Receive(unsent)
@@ -81,18 +81,22 @@ func (t *trip) stream(ctx context.Context, w http.ResponseWriter, r *http.Reques
 }
 
 // cutOffUnread gives a caller only so long to read the rest of a stream that its node has ended, as it does for a revoked token.
-func (t *trip) cutOffUnread(ctx context.Context, over <-chan struct{}, call *uplink.Call) {
-	for tick, ended := time.Tick(cmp.Or(t.g.endPatience, patience)), false; ; ended = call.Ended() {
+// The same goes for a large message whose room other streams need.
+func (t *trip) cutOffUnread(ctx context.Context, over <-chan struct{}, call *uplink.Call, large *largeMessage) {
+	const looks = 5
+	limit := cmp.Or(t.g.endPatience, patience)
+	for tick, sinceEnd := time.Tick(limit/looks), 0; sinceEnd <= looks && !large.starvesOthers(limit); {
 		select {
 		case <-over:
 			return
 		case <-tick:
 		}
-		if ended {
-			rpc.CutOff(ctx, t.failure(errors.New("the end of the stream was not read"), true))
-			return
+		if call.Ended() {
+			sinceEnd++
 		}
 	}
+	rpc.CutOff(ctx, t.failure(errors.New("the stream was not read in time"), true))
+	call.Close()
 }
 
 // pump passes a stream's requests on, until they or the call end.

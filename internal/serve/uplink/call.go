@@ -53,13 +53,13 @@ type Call struct {
 	outcome error // It is io.EOF once the response is whole.
 }
 
-// Do makes a call whose request and response are each passed on whole. It appends the response's body to
+// Do makes a call whose request and response are each passed on whole. It writes the response's body over
 // a buffer, which may be the request's own. Sent reports whether any of the request may have left.
 func (c *Conn) Do(ctx context.Context, head Fields, body, buffer []byte) (_ Response, sent bool, _ error) {
 	call := &Call{conn: c, ctx: ctx, news: make(chan struct{}, 1)}
 	if err := c.start(call, head, func() {
 		if call.send(body, true); call.requested && call.unread.Body == nil {
-			call.unread.Body = buffer
+			call.unread.Body = buffer[:0]
 		}
 	}); err != nil {
 		return Response{}, false, err
@@ -211,6 +211,9 @@ func (call *Call) finish(outcome error) {
 	c := call.conn
 	call.outcome = outcome
 	delete(c.calls, call.id)
+	if !call.streamed {
+		c.gathered.Add(-int64(len(call.unread.Body)))
+	}
 	switch {
 	case call.answerer == nil:
 		call.wake()

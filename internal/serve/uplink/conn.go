@@ -12,6 +12,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -52,6 +53,8 @@ type Conn struct {
 	open    context.Context // It ends with the connection, for that cause.
 	end     context.CancelCauseFunc
 
+	gathered *atomic.Int64 // The server's unfinished responses take so many bytes, apart from streams.
+
 	mu     sync.Mutex
 	calls  map[uint32]*Call
 	nextID uint32
@@ -72,8 +75,9 @@ type Conn struct {
 }
 
 // Dial begins to connect to host:port, over TLS unless the configuration is nil. It does not wait.
-func Dial(address string, config *tls.Config) *Conn {
-	c := &Conn{greeted: make(chan struct{}), calls: map[uint32]*Call{}, nextID: 1, maxCalls: lastID, window: Window, callWindow: Window}
+// All connections to one server share gathered.
+func Dial(address string, config *tls.Config, gathered *atomic.Int64) *Conn {
+	c := &Conn{gathered: gathered, greeted: make(chan struct{}), calls: map[uint32]*Call{}, nextID: 1, maxCalls: lastID, window: Window, callWindow: Window}
 	c.open, c.end = context.WithCancelCause(context.Background())
 	c.work.L, c.widened.L = &c.mu, &c.mu
 	c.out, c.encoder = http2.NewFramer((*unsent)(c), nil), hpack.NewEncoder(&c.block)

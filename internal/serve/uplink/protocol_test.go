@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/net/http2"
@@ -35,7 +36,7 @@ func dialScript(t *testing.T, settings ...http2.Setting) (*Conn, script) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	s.check(err)
 	defer l.Close()
-	c := Dial(l.Addr().String(), nil)
+	c := Dial(l.Addr().String(), nil, new(atomic.Int64))
 	server, err := l.Accept()
 	s.check(err)
 	t.Cleanup(func() { _ = server.Close() })

@@ -16,6 +16,8 @@ const (
 	maxHeadBytes = 32 << 10
 	// maxResponseBytes is what the Go client takes. A large fleet's status comes nearest to it.
 	maxResponseBytes = 64 << 20
+	// maxGatheredBytes is for all of one server's together. A node works on two such answers at once.
+	maxGatheredBytes = 2 * maxResponseBytes
 )
 
 var (
@@ -139,9 +141,11 @@ func (r *reader) data(call *Call, f *http2.DataFrame) error {
 		return nil
 	case !call.begun, int(f.Length) > call.allowed:
 		return errProtocol
-	case len(call.unread.Body) > maxResponseBytes:
+	case len(call.unread.Body) > maxResponseBytes, !call.streamed && r.gathered.Load() > maxGatheredBytes:
 		call.cancel(errTooLong)
 		return nil
+	case !call.streamed:
+		r.gathered.Add(int64(len(f.Data())))
 	}
 	call.unread.Body, call.allowed = append(call.unread.Body, f.Data()...), call.allowed-int(f.Length)
 	if !call.streamed && call.allowed < Window*3/4 {
