@@ -134,7 +134,7 @@ only the cluster's folder, and each edge is back as soon as it has its two files
 			if err != nil {
 				return err
 			}
-			expired, err := allExpired(cmd.Context(), &to, folder)
+			expired, err := allExpired(cmd.Context(), folder)
 			if err != nil {
 				return err
 			}

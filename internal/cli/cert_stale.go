@@ -60,12 +60,14 @@ func shownCertificates(ctx context.Context, to *target, folder *nodedir.Cluster)
 }
 
 // allExpired reports whether no node can prove itself any more, because the CA has expired or all certificates that are shown have.
-func allExpired(ctx context.Context, to *target, folder *nodedir.Cluster) (bool, error) {
+// Most of the nodes that are asked must show one, since the others may be at work beyond a cut.
+func allExpired(ctx context.Context, folder *nodedir.Cluster) (bool, error) {
 	if end, err := folder.TrustEnds(); err != nil || time.Now().After(end) {
 		return err == nil, err
 	}
-	shown, err := shownCertificates(ctx, to, folder)
-	return len(shown) > 0 && !slices.ContainsFunc(shown, func(leaf *x509.Certificate) bool { return time.Now().Before(leaf.NotAfter) }), err
+	shown, err := shownCertificates(ctx, new(target), folder)
+	asked := min(len(folder.Plan.Unretired()), probedEdges)
+	return len(shown) > asked/2 && !slices.ContainsFunc(shown, func(leaf *x509.Certificate) bool { return time.Now().Before(leaf.NotAfter) }), err
 }
 
 // catchUpRevocations takes the running plan's counts of revoked keys, if the cluster gives them within a moment.

@@ -117,3 +117,16 @@ func TestTheCAIsReplacedAfterTheNodesCertificatesHaveExpired(t *testing.T) {
 	m.run("cert", "drop-old-ca")
 	m.restartAndReserve("e0")
 }
+
+func TestOneExpiredCertificateDoesNotHideANewCAFromTheCluster(t *testing.T) {
+	t.Parallel()
+	m := startManaged(t)
+	folder, err := nodedir.OpenCluster(m.operator)
+	check(t, err)
+	_, err = folder.Renew(folder.Plan.Unretired(), -time.Hour)
+	check(t, err)
+	m.deliver("e0", "node.pem")
+	if said := m.run("cert", "new-ca", "--edge", "e0"); strings.Contains(said, "no edge was asked") {
+		t.Errorf("it said: %s", said)
+	}
+}
