@@ -280,6 +280,17 @@ func (f *fleet) letTenantIn() (expectConfined func()) {
 	}
 }
 
+// letTenantComeAndGo gives the first edge a plan with a field of feature version 7.
+func (f *fleet) letTenantComeAndGo() {
+	f.t.Helper()
+	for _, change := range [][2]string{{"tenants: [", "{id: isp-c}, "}, {"subscribers: [", "10.2.0.0/16, "}} {
+		f.command(binary, "apply", writeFile(f.t, strings.Replace(f.withNewKeys()[""], change[0], change[0]+change[1], 1)), "--yes")
+	}
+	eventually(f.t, func() error {
+		return errorOf(f.try(binary, "list", "--api", f.edges[0].api, "--subscriber", "10.2.0.1"))
+	})
+}
+
 func errorOf(_ string, err error) error { return err }
 
 func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
@@ -322,6 +333,8 @@ func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	laptop.refuses("release", base, "apply", writeFile(t, f.topology), "--yes")
 	laptop.refuses("release", base, "token", "revoke", "by-the-base")
 	f.expectNoWayBack(base, "supports only up to")
+	f.letTenantComeAndGo()
+	f.expectNoWayBack(base, "a later release of headroom wrote it")
 	f.roll(binary, f.machines[0], f.edges[0])
 	expectConfined()
 	f.awaitRenewals(sessions)
