@@ -248,8 +248,5 @@ func (c *Client) release(ctx context.Context, r *v1.ReleaseRequest) error {
 
 // Get reads a live reservation. The error has codes.NotFound if the edge knows of none.
 func (c *Client) Get(ctx context.Context, id string) (*v1.Reservation, error) {
-	answer, err := retry(ctx, c, func() (*v1.GetResponse, error) {
-		return c.Admission.Get(ctx, &v1.GetRequest{Id: id})
-	})
-	return answer.GetReservation(), err
+	return c.getIn(ctx, "", id)
 }

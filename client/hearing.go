@@ -32,7 +32,7 @@ type testimony struct {
 	from      *Node
 	leaf      *x509.Certificate // Nil without TLS.
 	directory *Directory
-	digest    [sha256.Size]byte
+	digest    [sha256.Size]byte // It leaves the version out, which also rises with what no directory shows.
 	err       error
 }
 
@@ -92,9 +92,10 @@ func (f *Fleet) testify(ctx context.Context, n *Node) *testimony {
 		t.err = pki.CheckNode(leaf, answer.Cluster, leaf.Subject.CommonName, 0)
 	}
 	if t.err == nil {
+		t.directory, t.err = NewDirectory(answer)
+		answer.Generation, answer.Version = 0, 0
 		text, _ := proto.MarshalOptions{Deterministic: true}.Marshal(answer) // It has just been decoded.
 		t.digest = sha256.Sum256(text)
-		t.directory, t.err = NewDirectory(answer)
 	}
 	return t
 }
@@ -110,7 +111,7 @@ func (t *testimony) witness() string {
 // backs reports whether t says the same as another, or says that the other may speak for the cluster.
 func (t *testimony) backs(other *testimony) bool {
 	switch {
-	case t.digest == other.digest:
+	case t.digest == other.digest && !t.directory.isOlderThan(other.directory): // A version that is too high would keep every later one out.
 		return true
 	case pki.IsNode(other.leaf):
 		return t.directory.checkSpeaker(other.leaf) == nil

@@ -112,3 +112,43 @@ func TestARetiredSeedDoesNotSpeakWhileTheMachinesAreAway(t *testing.T) {
 		t.Errorf("the fleet has taken version %d", v)
 	}
 }
+
+func TestTwoEdgesAgreeAlthoughOneHasMissedANewToken(t *testing.T) {
+	t.Parallel()
+	c := newRobbed(t, true)
+	c.machine.server.Stop()
+	c.thief.server.Stop()
+	publish(c.directory(forgedVersion, c.thief), c.other)
+	if v := openFleet(t, c.options, c.honest.url, c.other.url).Directory().Version(); v != 2 {
+		t.Errorf("the fleet began with version %d, which only one edge has", v)
+	}
+}
+
+func TestKnownIssueAFleetDoesNotStartBesideOneEdge(t *testing.T) {
+	t.Parallel()
+	c := newRobbed(t, true)
+	for _, away := range []*fleetNode{c.machine, c.other, c.thief} {
+		away.server.Stop()
+	}
+	if _, err := client.NewFleet(t.Context(), []string{c.honest.url, c.other.url}, c.options); status.Code(err) != codes.Unavailable {
+		t.Errorf("the issue has gone: %v", err)
+	}
+}
+
+func TestKnownIssueAStolenSeedWithAnOlderCertificateIsBelievedAlone(t *testing.T) {
+	t.Parallel()
+	c := newRobbed(t, false)
+	c.honest.server.Stop()
+	if v := openFleet(t, c.options, c.thief.url, c.honest.url).Directory().Version(); v != forgedVersion {
+		t.Errorf("the issue has gone: the fleet began with version %d", v)
+	}
+}
+
+func TestKnownIssueTwoStolenKeysBackEachOther(t *testing.T) {
+	t.Parallel()
+	c := newRobbed(t, true)
+	publish(directoryOf(forgedVersion, c.thief, c.other), c.thief, c.other)
+	if v := openFleet(t, c.options, c.thief.url).Directory().Version(); v != forgedVersion {
+		t.Errorf("the issue has gone: the fleet began with version %d", v)
+	}
+}

@@ -38,6 +38,9 @@ func (c *Client) getIn(ctx context.Context, tenant, id string) (*v1.Reservation,
 	answer, err := retry(ctx, c, func() (*v1.GetResponse, error) {
 		return c.Admission.Get(ctx, &v1.GetRequest{Id: id, Tenant: tenant})
 	})
+	if err == nil && answer.Reservation == nil {
+		err = status.Error(codes.Internal, "the edge's answer has no reservation")
+	}
 	return answer.GetReservation(), err
 }
 

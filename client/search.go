@@ -85,15 +85,22 @@ type searchToken struct {
 }
 
 func (t searchToken) String() string {
-	return base64.RawURLEncoding.EncodeToString([]byte(t.edge + "\n" + t.spent.String() + "\n" + t.page)) // No id has a line break.
+	text := t.edge + "\n" + t.page // No id has a line break.
+	if t.page != "" {
+		text += "\n" + t.spent.String()
+	}
+	return base64.RawURLEncoding.EncodeToString([]byte(text))
 }
 
 func parseSearchToken(text string) (searchToken, error) {
 	raw, err := base64.RawURLEncoding.DecodeString(text)
-	edge, rest, _ := strings.Cut(string(raw), "\n")
-	spentText, page, whole := strings.Cut(rest, "\n")
-	spent, badTime := time.ParseDuration(spentText)
-	if text != "" && (err != nil || !whole || badTime != nil) {
+	edge, page, whole := strings.Cut(string(raw), "\n")
+	var spent time.Duration
+	if end := strings.LastIndexByte(page, '\n'); end >= 0 && err == nil {
+		spent, err = time.ParseDuration(page[end+1:])
+		page = page[:end]
+	}
+	if text != "" && (err != nil || !whole) {
 		return searchToken{}, status.Error(codes.InvalidArgument, "the page token is not from a search of the fleet")
 	}
 	return searchToken{edge, page, spent}, nil

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/base64"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -102,5 +103,30 @@ func TestASearchGivesAnEdgeASecondTry(t *testing.T) {
 				t.Errorf("after %v, the search for rejections gave %v, %v", failure, all, err)
 			}
 		})
+	}
+}
+
+// echoing has one reservation, whose id is the page token that it was given.
+type echoing struct{}
+
+func (echoing) Close() error { return nil }
+
+func (echoing) Invoke(_ context.Context, _ string, request, reply any, _ ...grpc.CallOption) error {
+	reply.(*v1.ListResponse).Reservations = []*v1.Reservation{{Id: request.(*v1.ListRequest).PageToken}}
+	return nil
+}
+
+func TestASearchSharesItsTokensWithGatewaysOfTheLastRelease(t *testing.T) {
+	d, err := client.NewDirectory(&v1.Directory{Nodes: []*v1.DirectoryNode{{Id: "a", Url: "127.0.0.1:1"}, {Id: "b", Url: "127.0.0.1:2"}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	released := func(edge, page string) string {
+		return base64.RawURLEncoding.EncodeToString([]byte(edge + "\n" + page))
+	}
+	request := &v1.ListRequest{Owner: "o", PageSize: 1, PageToken: released("a", "1f")}
+	page, err := d.Search(t.Context(), request, func(*client.Node) (client.Invoker, error) { return echoing{}, nil })
+	if err != nil || page.Reservations[0].Id != "1f" || page.NextPageToken != released("b", "") {
+		t.Errorf("the search gave %v, %v", page, err)
 	}
 }

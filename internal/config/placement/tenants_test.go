@@ -94,3 +94,20 @@ func TestNoPlanHasWhatItsFeatureVersionLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueATenantThatLeftBeforeTheUpgradeIsBroughtBackUnasked(t *testing.T) {
+	p := placement.Found(letting(t), "c")
+	p.Features = plan.FrontDoorFeatures
+	p, _, err := placement.Change(p, letting(t, "isp-b", "isp-c"), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p.Features = plan.RepairFeatures
+	next, _, err := placement.Change(p, letting(t), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if hazards := strings.Join(placement.Hazards(p, next, letting(t)), " "); strings.Contains(hazards, "former tenant") {
+		t.Errorf("the issue has gone: %s", hazards)
+	}
+}
