@@ -28,6 +28,7 @@ const (
 // certain lists the cases whose bug takes no race and no timing. If one of the others holds, that is only logged.
 var certain = []string{
 	"kb1-power-loss-ends-sessions", "power-loss-with-class-limit", "kb3-released-id-revives", "kh6-restart-while-cut-off", "trusted-disk-goes-back-in-a-cut",
+	"tenants-caveats-all-show",
 }
 
 // scriptOf finds a case, which takes the program's path and makes its own namespaces.

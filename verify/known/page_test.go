@@ -83,7 +83,7 @@ func isGoTest(name string) bool { return !strings.Contains(name, "-") }
 
 func TestThePageListsExactlyTheIssuesThatTestsShow(t *testing.T) {
 	listed, shown := listedTests(t), shownIssues(t)
-	for _, name := range shown {
+	for _, name := range slices.Concat(shown, certain) {
 		if !slices.Contains(listed, name) {
 			t.Errorf("%s has no row for %s", page, name)
 		}
