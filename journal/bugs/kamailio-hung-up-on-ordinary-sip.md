@@ -8,6 +8,6 @@
 
 **Fix.** It asks once for each `200`, and drops a reply that would overtake one that waits. For an INVITE with no offer, its own copy gets that phone's last SDP, so the offer in the reply is reserved. The answer in the `ACK` may need no more than that.
 
-**Cost.** A new call with no offer is refused with 488, since nothing says who its subscriber is. The proxy keeps two bodies for each call.
+**Cost.** A new call with no offer was [at first refused](kamailio-refused-a-call-with-no-offer.md). The proxy keeps two bodies for each call.
 
-**Tests.** `TestARepeatedOKEndsNoCall`, `TestAnOfferInTheReplyIsReservedAndItsAnswerMayTakeNoMore`, `TestANewCallWithNoOfferIsRefusedBeforeItRings`.
+**Tests.** `TestARepeatedOKEndsNoCall`, `TestAnOfferInTheReplyIsReservedAndItsAnswerMayTakeNoMore`.

@@ -106,6 +106,9 @@ func readComponent(body diameter.AVPs) (component, *result) {
 	if isReversed(body) {
 		slices.Reverse(c.rate[:])
 	}
+	if isMirrored(body) {
+		c.rate[up] = c.rate[down]
+	}
 	for description := range body.Each(tgpp | avp.MediaSubComponent) {
 		f, refused := readFlow(description.Members())
 		switch {

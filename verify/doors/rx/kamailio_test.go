@@ -69,26 +69,79 @@ func TestAnOfferInTheReplyIsReservedAndItsAnswerMayTakeNoMore(t *testing.T) {
 	}
 }
 
-func TestANewCallWithNoOfferIsRefusedBeforeItRings(t *testing.T) {
-	_, _, p := startProxy(t)
-	rig.Eventually(t, func() error {
-		status, err := p.ask("INVITE", "bob")
-		return rig.Unless(status == "SIP/2.0 488", "the reply is %q, %v", status, err)
-	})
+func TestANewCallWithNoOfferIsReservedAsTheCalleeOffers(t *testing.T) {
+	for class, target := range map[string]string{"emergency": "urn:service:sos", "call": "sip:bob@example.net"} {
+		t.Run(class, func(t *testing.T) {
+			n, p := startProxyWithClasses(t)
+			caller := strings.Replace(dialsWithNoOffer, "INVITE sip:bob@example.net", "INVITE "+target, 1) + later("ACK", 1, sdp(home, 1, 500))
+			p.call(caller, hearsWithout(`request="INVITE"`, "m=audio|application/sdp")+replies("200 OK", ";tag=bob", sdp("127.0.0.1", 1, 700))+hears("ACK"))
+			p.finish()
+			n.holds("down=764 up=764")
+			n.holdsACallOf(class)
+		})
+	}
+}
+
+func TestKnownIssueKamailioHangsUpOnALateAnswerAboveItsOffer(t *testing.T) {
+	n, g, p := startProxy(t)
+	p.call(dialsWithNoOffer+later("ACK", 1, sdp(home, 1, 501))+isCutOff, picksUp(500)+isHungUpOn)
+	p.finish()
+	g.answeredOnce("STR", 2001)
+	n.history("ADMITTED 564, RELEASED 564")
+}
+
+func TestACallThatBeganWithNoOfferGoesOn(t *testing.T) {
+	n, g, p := startProxy(t)
+	p.call(dialsWithNoOffer+later("ACK", 1, sdp(home, 1, 500))+upgrades(600)+hangsUp, picksUp(500)+agrees(900)+isHungUpOn)
+	p.finish()
+	g.answeredOnce("STR", 2001)
+	n.history("ADMITTED 564, CHANGED 964, RELEASED 964")
+}
+
+func TestAnAnswerInAPRACKMayTakeNoMoreEither(t *testing.T) {
+	n, g, p := startProxy(t)
+	caller := dials(home) + isConnected + later("INVITE", 2, noBody) + `<recv response="100" optional="true"/><recv response="183"/>` + later("PRACK", 3, sdp(home, 2, 501))
+	callee := picksUp(500) + `<recv request="INVITE"><action><ereg regexp="Via:.*Via:[[:print:]]*" search_in="msg" assign_to="vias"/></action></recv>` +
+		replies("183 Session Progress", "", sdp("127.0.0.1", 2, 500)) + hears("PRACK") + replies("200 OK", "", noBody) +
+		strings.NewReplacer("[last_Via:]", "[$vias]", "[last_CSeq:]", "CSeq: 2 INVITE").Replace(replies("200 OK", "", noBody)) + hears("ACK")
+	p.call(caller+strings.Repeat(`<recv response="200"/>`, 2)+later("ACK", 2, noBody)+isCutOff, callee+isHungUpOn)
+	p.finish()
+	g.answeredOnce("STR", 2001)
+	n.holds("")
+}
+
+func TestAnAnswerInABodyOfSeveralPartsIsReserved(t *testing.T) {
+	n, _, p := startProxy(t)
+	_, answer, _ := strings.Cut(sdp("127.0.0.1", 1, 600), "\n\n")
+	parts := "Content-Type: multipart/mixed;boundary=part\nContent-Length: [len]\n\n--part\nContent-Type: application/sdp\n\n" + answer +
+		"\n\n--part\nContent-Type: text/plain\n\nhello\n--part--"
+	p.call(dials(home)+isConnected, hears("INVITE")+replies("200 OK", ";tag=bob", parts)+hears("ACK"))
+	p.finish()
+	n.holds("down=664 up=564")
+}
+
+func startProxyWithClasses(t *testing.T) (*network, *proxy) {
+	t.Helper()
+	n, flags := startNetwork(t, "classes: [{id: emergency}, {id: call}]"), []string{"--rx-class", "call", "--rx-emergency-class", "emergency"}
+	return n, n.proxy(n.gateway(flags...), n.gateway(flags...))
+}
+
+func (n *network) holdsACallOf(class string) {
+	n.t.Helper()
+	page, err := n.edge.Admission.List(n.t.Context(), &v1.ListRequest{})
+	if err != nil || len(page.Reservations) != 2 || page.Reservations[0].Class != class {
+		n.t.Errorf("the edge holds %v, %v", page, err)
+	}
 }
 
 func TestOnlyACallToTheEmergencyServiceGetsItsClass(t *testing.T) {
 	for class, name := range map[string]string{"emergency": "INVITE sip:bob@example.net", "call": "<sip:alice@example.net"} {
 		t.Run(class, func(t *testing.T) {
-			n, flags := startNetwork(t, "classes: [{id: emergency}, {id: call}]"), []string{"--rx-class", "call", "--rx-emergency-class", "emergency"}
-			p := n.proxy(n.gateway(flags...), n.gateway(flags...))
+			n, p := startProxyWithClasses(t)
 			before, _, _ := strings.Cut(name, "sip:")
 			p.call(strings.ReplaceAll(dials(home)+isConnected, name, before+"urn:service:sos"), picksUp(500))
 			p.finish()
-			page, err := n.edge.Admission.List(t.Context(), &v1.ListRequest{})
-			if err != nil || len(page.Reservations) != 2 || page.Reservations[0].Class != class {
-				t.Errorf("the edge holds %v, %v", page, err)
-			}
+			n.holdsACallOf(class)
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -25,10 +26,19 @@ type proxy struct {
 	cues                    int
 }
 
+// phoneAtHome returns an address of one of e1's subscribers, with a port that is free.
+func phoneAtHome(t *testing.T) string {
+	t.Helper()
+	socket, err := net.ListenPacket("udp", fmt.Sprintf("127.0.11.%d:0", 1+rand.N(250)))
+	rig.Check(t, err)
+	rig.Check(t, socket.Close())
+	return socket.LocalAddr().String()
+}
+
 func (n *network) proxy(first, second *gateway) *proxy {
 	t := n.t
 	t.Helper()
-	p := &proxy{t: t, address: rig.FreeAddress(t), caller: rig.FreeAddress(t), callee: rig.FreeAddress(t), callerLog: rig.WriteFile(t, "caller.log", "")}
+	p := &proxy{t: t, address: rig.FreeAddress(t), caller: phoneAtHome(t), callee: rig.FreeAddress(t), callerLog: rig.WriteFile(t, "caller.log", "")}
 	example := func(name string, replacements ...string) string {
 		text, err := os.ReadFile(filepath.Join("../../../examples/kamailio", name))
 		rig.Check(t, err)
@@ -190,6 +200,8 @@ func picksUp(videoKbps int) string {
 func agrees(videoKbps int) string {
 	return hears("INVITE") + replies("200 OK", "", sdp("127.0.0.1", 2, videoKbps)) + hears("ACK")
 }
+
+var dialsWithNoOffer = first("INVITE", "", noBody) + mayHearProgress + hearsOK
 
 var (
 	isConnected = hearsOK + later("ACK", 1, noBody)
