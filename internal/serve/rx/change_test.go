@@ -1,6 +1,7 @@
 package rx
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/fiorix/go-diameter/v4/diam/avp"
 	"github.com/fiorix/go-diameter/v4/diam/datatype"
 
+	v1 "headroom/api/headroomv1"
 	"headroom/internal/lab/rxpeer"
 )
 
@@ -168,4 +170,24 @@ func TestAnyGatewayKeepsAShortenedLifetime(t *testing.T) {
 		standby.hearsAbort()
 		w.holds(0, 0)
 	})
+}
+
+func TestAnUpdateAtAGatewayOfThePreviousReleaseEndsAShortenedLifetime(t *testing.T) {
+	for _, components := range []avps{{home}, {home, media(1, 80, 80)}} {
+		inWorld(t, 1, func(w *world) {
+			p := w.gateway().connect(proxy)
+			p.gets(diam.Success, p.AAR(theCall, components...))
+			p.gets(diam.Success, p.AAR(theCall, base(avp.AuthorizationLifetime, datatype.Unsigned32(5))))
+			w.edge.do(func() { // Such a gateway keeps the stamp, and spells the media out anew.
+				for _, id := range []string{upID, downID} {
+					group := strings.Join(strings.Fields(w.edge.book[id].Group), " ")
+					w.edge.decide(&v1.Operation{Call: &v1.Operation_Modify{Modify: &v1.ModifyRequest{Id: id, Group: &group}}})
+				}
+			})
+			later := w.gateway().connect(proxy)
+			w.pass(4 * retryDebts)
+			p.hearsNothing()
+			later.hearsNothing()
+		})
+	}
 }

@@ -108,13 +108,30 @@ func (r routed) lossesAt(ctx context.Context, id string) (*v1.GetLossesResponse,
 	if status.Code(err) != codes.Unimplemented {
 		return losses, err
 	}
-	// During an upgrade, a node of the previous release tells of forfeits only in its status.
-	cluster, err := c.Status.GetCluster(ctx, &v1.GetClusterRequest{Links: 1, Fresh: true})
-	losses = new(v1.GetLossesResponse)
+	// During an upgrade, a node of the previous release tells of losses only in its status.
+	request := &v1.GetClusterRequest{Links: 1, Fresh: true}
+	if slices.ContainsFunc(r.fleet.Directory().Edges(), func(n *client.Node) bool { return n.Draining }) {
+		request.Links = 0 // That is all of them. Only a draining edge does not show by itself which are down.
+	}
+	cluster, err := c.Status.GetCluster(ctx, request)
+	return lossesIn(cluster), err
+}
+
+func lossesIn(cluster *v1.GetClusterResponse) *v1.GetLossesResponse {
+	losses, allHeard := new(v1.GetLossesResponse), cluster.GetMatchingLinks() == cluster.GetLinkCount()
 	for _, e := range cluster.GetEdges() {
-		if e.Forfeited {
+		switch {
+		case e.Forfeited:
 			losses.ForfeitedEdges = append(losses.ForfeitedEdges, e.Id)
+		case e.QuotaKbps > 0, e.Fenced, e.Awaited, e.Answers, e.Health == v1.Health_HEALTH_OK:
+		case allHeard:
+			losses.LapsedEdges = append(losses.LapsedEdges, e.Id)
 		}
 	}
-	return losses, err
+	for _, link := range cluster.GetLinks() {
+		if link.Down {
+			losses.DownLinks = append(losses.DownLinks, link.Id)
+		}
+	}
+	return losses
 }

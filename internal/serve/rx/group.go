@@ -21,6 +21,7 @@ func splitGroup(group string) (stamp, media string) {
 	if !strings.HasPrefix(group, stampPrefix) {
 		return stampPrefix, ""
 	}
+	group = strings.TrimSuffix(group, ttlSeal)
 	if i := strings.IndexAny(group, forkMark+" "); i >= 0 {
 		return group[:i], group[i:]
 	}

@@ -17,6 +17,9 @@ import (
 // There are no spaces. The ttl is in seconds and base 36, and the rest in base 64. The ttl and the digests take only the room that the media leave.
 const (
 	stampPrefix, ttlMark = "rx-", "."
+	// A ttl counts only while the name ends with its seal. A gateway of the previous release keeps the stamp when it grants
+	// a new lifetime, but drops that.
+	ttlSeal = " "
 
 	tagLength, wordLength = 8, 6
 	shortestStamp         = len(stampPrefix) + tagLength + wordLength
@@ -78,21 +81,21 @@ func (s stamp) after(w *wish) stamp {
 	return next
 }
 
-// text has a new tag, and is no longer than room.
-func (s stamp) text(room int) string {
+// group names these media, with a new tag.
+func (s stamp) group(media string) string {
 	text := append([]byte(stampPrefix), newTag()...)
 	put := func(word uint32) {
 		text = base64.RawURLEncoding.AppendEncode(text, binary.BigEndian.AppendUint32(nil, word))
 	}
 	put(uint32(s.latest))
-	ttl := ttlMark + strconv.FormatInt(int64(s.ttl/time.Second), 36)
-	if s.ttl == 0 || len(text)+len(ttl) > room {
-		ttl = ""
+	rest := ttlMark + strconv.FormatInt(int64(s.ttl/time.Second), 36) + media + ttlSeal
+	if s.ttl == 0 || len(text)+len(rest) > longestText {
+		rest = media
 	}
-	for _, d := range s.applied[:min(len(s.applied), digestsKept, (room-len(text)-len(ttl))/wordLength)] {
+	for _, d := range s.applied[:min(len(s.applied), digestsKept, (longestText-len(text)-len(rest))/wordLength)] {
 		put(uint32(d))
 	}
-	return string(text) + ttl
+	return string(text) + rest
 }
 
 func stampIn(group string) (s stamp) {
@@ -110,7 +113,7 @@ func stampIn(group string) (s stamp) {
 	for at := shortestStamp; at+wordLength <= len(text); at += wordLength {
 		s.applied = append(s.applied, digest(word(at)))
 	}
-	if ttl != "" {
+	if strings.HasSuffix(group, ttlSeal) {
 		seconds, _ := strconv.ParseUint(ttl, 36, 32)
 		s.ttl = time.Duration(seconds) * time.Second
 	}
@@ -123,7 +126,7 @@ func (t terms) stamp() stamp { return stampIn(t[up].Group) }
 func (t terms) stamped(s stamp) terms {
 	for d := range t {
 		_, media := splitGroup(t[d].Group)
-		t[d].Group = s.text(longestText-len(media)) + media
+		t[d].Group = s.group(media)
 	}
 	return t
 }
