@@ -58,4 +58,4 @@ I first meant to take back a raise that had gone unanswered. But another gateway
 A seeded test of two gateways before a fake edge then failed 12 of 600 seeds. In most, a gateway took the undoing of a refused admit for the session's end, and later released or forgot a call that was granted. The mark now says which of the two it is.
 The fake had faults of its own too. One kind is left: if a retry at the second gateway changes a refused admit and goes unanswered too, neither can tell that nobody granted it, so it stays for its lifetime. With that allowed, 4,000 seeds pass.
 
-The tester's load on real nodes made 13,825 calls through 13 pairs of faults, with nothing short or leaked. About a dozen calls that their peer had ended still got an abort, by the gateways' counters. I did not trace those.
+The tester's load on real nodes made 13,825 calls through 13 pairs of faults, with nothing short or leaked. About a dozen calls that their peer had ended still got an abort, by the gateways' counters. They were [traced later](bugs/rx-what-stays-open.md).

@@ -261,21 +261,23 @@ func TestACallIsAbortedIfItsEdgeComesBackWithoutItOrItsLastChange(t *testing.T) 
 }
 
 func TestADeadEdgesCallsAreAbortedOnlyOnceItsQuotaIsFreed(t *testing.T) {
-	inWorld(t, 2, func(w *world) {
-		g := w.gateway()
-		w.edges[1].become(dead)
-		w.pass(forfeitTime)
-		if n := w.surveys.Load(); n > 0 {
-			w.Errorf("the stewards were asked %d times about an edge with no calls", n)
-		}
-		p := g.call()
-		w.edge.become(hung) // Its watch has yet to fail.
-		w.pass(2 * forfeitTime)
-		p.hearsNothing()
-		w.losses.Store(&v1.GetLossesResponse{ForfeitedEdges: []string{"0"}})
-		w.pass(forfeitTime)
-		p.hearsAbort()
-	})
+	for _, f := range []fault{dead, hung} { // The watch of one that hangs has yet to fail.
+		inWorld(t, 2, func(w *world) {
+			g := w.gateway()
+			w.edges[1].become(dead)
+			w.pass(forfeitTime)
+			if n := w.surveys.Load(); n > 0 {
+				w.Errorf("the stewards were asked %d times about an edge with no calls", n)
+			}
+			p := g.call()
+			w.edge.become(f)
+			w.pass(2 * forfeitTime)
+			p.hearsNothing()
+			w.losses.Store(&v1.GetLossesResponse{ForfeitedEdges: []string{"0"}})
+			w.pass(forfeitTime)
+			p.hearsAbort()
+		})
+	}
 }
 
 func TestAnotherTenantsReservationOfTheSameIDAbortsNothing(t *testing.T) {

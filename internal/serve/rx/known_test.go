@@ -1,0 +1,101 @@
+package rx
+
+import (
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/fiorix/go-diameter/v4/diam"
+)
+
+// These pass for as long as the issues in docs/known-issues.md show.
+
+func TestKnownIssueAProgramAtAnRxPeersAddressPassesForIt(t *testing.T) {
+	for listed, isAway := range map[string]bool{"pcscf.test=127.0.0.1": true, "pcscf.test=127.0.0.0/31": false} {
+		inWorld(t, 1, func(w *world) {
+			g := w.gateway(listing(listed))
+			if p := g.call(); isAway {
+				p.Close()
+			}
+			g.connect(proxy).gets(diam.Success, proxy.STR(theCall))
+			w.holds(0, 0)
+		})
+	}
+}
+
+func TestKnownIssueAnRxAdmitThatBothGatewaysLeftUnansweredStaysBooked(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		var cut atomic.Bool
+		p, other := w.gateway(w.behind(&cut)).connect(proxy), w.gateway().connect(proxy)
+		w.edge.become(mute)
+		first := p.Send(p.AAR(theCall, home, media(1, 80, 80)))
+		w.set(&cut, true)
+		p.awaits(diam.UnableToComply, first)
+		other.gets(diam.UnableToComply, p.AAR(theCall, home, media(1, 80, 80)))
+		w.edge.become(well)
+		w.set(&cut, false)
+		w.pass(4 * retryDebts)
+		w.holds(80, 80)
+		w.pass(lifetime)
+		w.holds(0, 0)
+	})
+}
+
+func TestKnownIssueAnUnansweredRxRaiseStaysBooked(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().call()
+		w.edge.become(mute)
+		p.gets(diam.UnableToComply, p.AAR(theCall, media(2, 500, 500)))
+		w.edge.become(well)
+		w.pass(4 * retryDebts)
+		p.gets(diam.Success, p.AAR(theCall, media(1, 80, 80)))
+		w.holds(580, 580)
+	})
+}
+
+func TestKnownIssueAFencedEdgeRefusesToLowerAnRxCall(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().call()
+		w.edge.become(overdrawn)
+		p.gets(serviceNotAuthorized, p.AAR(theCall, media(1, 40, 40)))
+		w.holds(80, 80)
+	})
+}
+
+func TestKnownIssueAnRxPeerThatDoesNotCountCanBeRefusedALowering(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		lower := proxy.AAR(theCall, media(1, 40, 40))
+		w.gateway().call()
+		w.pass(replyTime)
+		w.gateway().connect(proxy).gets(diam.UnableToComply, lower)
+		w.holds(80, 80)
+	})
+}
+
+func TestKnownIssueAnRxCallThatEndsOnAFencedEdgeGetsAnAbort(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().call()
+		w.edge.become(overdrawn)
+		w.gateway().connect(proxy).gets(diam.Success, p.STR(theCall))
+		p.hearsAbort()
+	})
+}
+
+func TestKnownIssueAnRxCallThatEndedJustBeforeACrashGetsAnAbort(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "notebook")
+	inWorld(t, 1, func(w *world) {
+		kept := func(c *Config) { c.Notebook = path }
+		g := w.gateway(kept)
+		p := g.call()
+		w.pass(writeTime)
+		written, err := os.ReadFile(path)
+		w.check(err)
+		p.gets(diam.Success, p.STR(theCall))
+		g.stop()
+		w.check(os.WriteFile(path, written, 0o600))
+		p = w.gateway(kept).connect(proxy)
+		w.pass(retryDebts)
+		p.hearsAbort()
+	})
+}
