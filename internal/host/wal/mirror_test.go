@@ -188,3 +188,25 @@ func TestARepairThatFailedToSyncIsMadeAgain(t *testing.T) {
 		r.restartEveryWay()
 	}
 }
+
+func TestALogWhoseReceiptCannotBeSavedGoesOnAndNoticesADroppedSync(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newMirroredRig(t, seed)
+		r.saveSmall(3)
+		if err := r.fs.RemoveAll(testLog + "/" + receiptFile); err != nil {
+			t.Fatal(err)
+		}
+		r.fs.space = r.fs.root.bytes()
+		r.mustOpen()
+		r.saveSmall(3)
+
+		r.give(r.rand.IntN(9000), false, false)
+		for _, lose := range r.writesOf(r.syncOnly)[:2] {
+			lose()
+		}
+		r.fs.root.losePower()
+		if c, err := r.load(); err != nil || !c.Damaged && !sameFrames(c.Frames, afterTrim(r.given)) {
+			r.failf("the log passes for whole with %d of %d frames: %v", len(c.Frames), len(afterTrim(r.given)), err)
+		}
+	}
+}

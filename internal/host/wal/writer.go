@@ -61,8 +61,9 @@ type writer struct {
 	owesSeal bool   // Some of the synced bytes are in none.
 	slot     []byte // It is a buffer.
 
-	receipt     file // It is nil until one is needed.
-	owesReceipt bool
+	receipt       file // It is nil until one is needed.
+	owesReceipt   bool
+	receiptFailed bool
 
 	sealed   bool
 	failures int // So many writes or syncs have failed in a row.
@@ -262,7 +263,8 @@ func (w *writer) sync() (frames int, err error) {
 		w.owesSeal = false
 	}
 	if w.owesReceipt {
-		if err := w.saveReceipt(); err != nil {
+		if err := w.syncAgain(); err != nil {
+			w.failures++
 			return 0, err
 		}
 	}
@@ -281,7 +283,7 @@ func (w *writer) release() {
 		w.sealIn(w.live[left])
 	}
 	if trimmed {
-		w.index = nil
+		w.index, w.receiptFailed = nil, false
 		freed := slices.IndexFunc(w.live, func(s *segment) bool { return s.last >= w.start })
 		w.pool.trim(w.live[:freed], emptied)
 		w.live = slices.Delete(w.live, 0, freed)
