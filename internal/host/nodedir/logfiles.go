@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"headroom/internal/core/unit"
 	"headroom/internal/host/fsync"
@@ -18,11 +19,14 @@ import (
 type logFiles map[string]fileIdentity
 
 func identifyLogs(dir string) (logFiles, error) {
-	paths, err := wal.OwnSegments(dir)
-	files := logFiles{}
+	paths, err := wal.OwnFiles(dir)
+	files, redone := logFiles{}, redoesRenames(dir)
 	for _, path := range paths {
-		switch f, err := identifySegment(filepath.Join(dir, path)); {
+		switch f, err := identifyLogFile(filepath.Join(dir, path)); {
 		case err == nil:
+			if redone && wal.IsSegment(path) { // It got its name by a rename.
+				f.Changed = 0
+			}
 			files[path] = f
 		case !errors.Is(err, fs.ErrNotExist): // A log deletes the files that it can spare.
 			return nil, err
@@ -31,8 +35,8 @@ func identifyLogs(dir string) (logFiles, error) {
 	return files, err
 }
 
-// identifySegment reads the mtime last, so a write meanwhile cannot make that seem the earlier.
-func identifySegment(path string) (fileIdentity, error) {
+// identifyLogFile reads the mtime last, so a write meanwhile cannot make that seem the earlier.
+func identifyLogFile(path string) (fileIdentity, error) {
 	f, err := identify(path)
 	if err != nil {
 		return f, err
@@ -49,9 +53,26 @@ func (l logFiles) replacedIn(now logFiles) bool {
 	return l.any(now, func(was, is fileIdentity) bool { return !is.sameFile(was) })
 }
 
-// touchedIn reports whether one of these has since had its times, owner or mode set.
-func (l logFiles) touchedIn(now logFiles) bool {
-	return l.any(now, func(was, is fileIdentity) bool { return is.Changed != 0 && is.Changed != was.Changed })
+// after keeps the Changed of the files that have since been written to. With lazytime, a power loss can bring it back.
+func (l logFiles) after(earlier logFiles) logFiles {
+	for path, f := range l {
+		if was := earlier[path]; f.Changed == 0 && f.sameFile(was) {
+			l[path] = was
+		}
+	}
+	return l
+}
+
+// longestWalk is how long a command such as chown -R takes between the anchor and a log.
+const longestWalk = time.Minute
+
+// touchedIn reports whether a file of the logs has had its times, owner or mode set since the stamp was written.
+// What changed along with the anchor came before, although a write may have hidden that until the power was lost.
+func (s *stamp) touchedIn(now logFiles, written unit.Time) bool {
+	return s.Logs.any(now, func(was, is fileIdentity) bool {
+		withAnchor := is.Changed < written && is.Changed.Sub(s.Anchor.Changed).Abs() < longestWalk
+		return is.Changed != 0 && is.Changed != was.Changed && !withAnchor
+	})
 }
 
 func (l logFiles) any(now logFiles, differs func(was, is fileIdentity) bool) bool {

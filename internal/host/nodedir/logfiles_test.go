@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/core/unit"
 )
 
 func TestARestoreOfOnlyTheChangedFilesIsNoticed(t *testing.T) {
@@ -26,7 +27,10 @@ func TestARestoreOfOnlyTheChangedFilesIsNoticed(t *testing.T) {
 
 	check(os.WriteFile(segment, []byte("frames"), private))
 	s.binds("a log that has gone on again", disk.Own)
-	check(os.Chtimes(segment, time.Time{}, time.Unix(1e9, 0)))
+	if redoesRenames(s.dir) {
+		t.Skip("a segment's times say nothing on this file system")
+	}
+	s.setTimeBack("log/edge-0/000001.seg")
 	s.binds("a segment that was restored in place, with its time", disk.Touched)
 }
 
@@ -38,4 +42,32 @@ func TestANewFolderThatIsCopiedOverLogsDoesNotVouchForThem(t *testing.T) {
 	s.binds("a first start that crashed before its stamp", disk.Founder)
 	s.copy(fresh, s.dir)
 	s.binds("logs under a new folder's stamp", disk.Foreign)
+}
+
+func TestAReceiptThatWasRestoredInPlaceIsNoticed(t *testing.T) {
+	s := crashedSite(t)
+	check(save(s.path("log/edge-0"), file{"synced", private, nil}))
+	check(os.WriteFile(s.path("log/edge-0/synced"), []byte("later"), private))
+	s.binds("a new log", disk.Own)
+	s.setTimeBack("log/edge-0/synced")
+	s.binds("a receipt with an old time", disk.Touched)
+}
+
+// setTimeBack gives a file an old mtime, and a ctime that is later than the stamp's.
+func (s *site) setTimeBack(name string) {
+	for again := true; again; again = must(identify(s.path(name))).Changed <= must(identify(s.path(stampFile))).Changed {
+		check(os.Chtimes(s.path(name), time.Time{}, time.Unix(1e9, 0)))
+	}
+}
+
+func TestTimesThatAPowerLossTookBackAreNoRestore(t *testing.T) {
+	at := func(d time.Duration) unit.Time { return unit.TimeOf(time.Unix(1e9, 0).Add(d)) }
+	segment := func(changed unit.Time) logFiles { return logFiles{"segment": {Inode: 1, Changed: changed}} }
+	named, chowned, stamped := at(0), at(time.Hour), at(time.Hour+time.Second)
+	s := stamp{Anchor: fileIdentity{Changed: chowned}, Logs: segment(0).after(segment(named))}
+	for changed, want := range map[unit.Time]bool{0: false, named: false, chowned + 1: false, named + 1: true, stamped + 1: true} {
+		if got := s.touchedIn(segment(changed), stamped); got != want {
+			t.Errorf("a ctime of %d counts as a restore: %t", changed, got)
+		}
+	}
 }

@@ -16,5 +16,7 @@ func identify(path string) (fileIdentity, error) {
 	return fileIdentity{s.Ino, unit.Time(s.Btim.Nano()), unit.Time(s.Ctim.Nano())}, nil
 }
 
+func redoesRenames(string) bool { return false }
+
 // watchMachine reads no identifier. On macOS a cluster is a local one.
 func watchMachine(string) func() machine { return func() machine { return machine{} } }

@@ -24,6 +24,12 @@ func identify(path string) (fileIdentity, error) {
 	return fileIdentity{s.Ino, timeOf(s.Btime), timeOf(s.Ctime)}, nil
 }
 
+// redoesRenames reports whether a folder's file system may give a file that was renamed a new ctime after a power loss.
+func redoesRenames(dir string) bool {
+	var s unix.Statfs_t
+	return unix.Statfs(dir, &s) == nil && uint32(s.Type) == unix.BTRFS_SUPER_MAGIC
+}
+
 // watchMachine returns a function that reads the identifiers of this machine, and of the disk under a folder.
 func watchMachine(dir string) func() machine {
 	cards := &cards{dir: "/sys/class/net"}

@@ -78,7 +78,7 @@ func (d *Data) checkStamp() error {
 		return err
 	case found.Logs.replacedIn(logs):
 		d.find(disk.Touched, "some files of the logs are copies")
-	case !found.Stopped && (differ(anchor.Changed, found.Anchor.Changed) || found.Logs.touchedIn(logs)):
+	case !found.Stopped && (differ(anchor.Changed, found.Anchor.Changed) || found.touchedIn(logs, file.Changed)):
 		d.find(disk.Touched, "the data folder was written over, or its owner or mode was changed, after an unclean stop")
 	}
 	d.stamp = found
@@ -123,7 +123,7 @@ func (d *Data) restamp(run wal.Run, stopped bool) error {
 		return err
 	}
 	next := d.stamp
-	next.Logs = segments
+	next.Logs = segments.after(d.stamp.Logs)
 	next.machine, next.Anchor, next.LogRun, next.Stopped = d.machine().or(d.stamp.machine), anchor, run, stopped
 	switch first := d.stampFile == (fileIdentity{}); {
 	case first:
@@ -138,7 +138,7 @@ func (d *Data) restamp(run wal.Run, stopped bool) error {
 	if next.Anchor, err = d.syncAnchor(); err != nil {
 		return err
 	}
-	if err := segments.syncSince(d.stamp.Logs, d.LogDir()); err != nil {
+	if err := next.Logs.syncSince(d.stamp.Logs, d.LogDir()); err != nil {
 		return err
 	}
 	if file, err = d.writeStamp(&next); err == nil {

@@ -119,8 +119,14 @@ func listLogs(fs fileSystem, dir string) (map[disk.LogID]bool, error) {
 	return ids, fs.SyncDir(dir)
 }
 
-// OwnSegments lists the files of a folder's logs, but for the copies of other nodes', each by its path within the folder.
-func OwnSegments(dir string) (paths []string, _ error) {
+// IsSegment reports whether a file of a log is a segment.
+func IsSegment(path string) bool {
+	_, ok := segmentNumber(filepath.Base(path))
+	return ok
+}
+
+// OwnFiles lists the files of a folder's logs, but for the copies of other nodes', each by its path within the folder.
+func OwnFiles(dir string) (paths []string, _ error) {
 	fs := osFileSystem{}
 	logs, err := fs.List(dir)
 	for _, log := range logs {
@@ -132,7 +138,7 @@ func OwnSegments(dir string) (paths []string, _ error) {
 			return nil, err
 		}
 		for _, name := range names {
-			if _, ok := segmentNumber(name); ok {
+			if IsSegment(name) || name == receiptFile {
 				paths = append(paths, filepath.Join(log, name))
 			}
 		}
