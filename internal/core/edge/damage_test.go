@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -53,7 +54,13 @@ func TestASoundPartThatEndsInACloseIsStillABreak(t *testing.T) {
 }
 
 func TestNoFlippedBitChangesWhatAVolumeSaysOfItself(t *testing.T) {
-	c := startCluster(t, network{edges: 1}, littleMemory, 1)
+	if err := startCluster(t, network{edges: 1}, littleMemory, 1).misreadVolume(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// misreadVolume makes a volume, and looks for a bit whose flip changes its label unnoticed.
+func (c *cluster) misreadVolume() error {
 	c.sessions(1500)
 	logs, _ := volumesOn(c.Machines[0])
 	frames := c.Machines[0].Disk.Synced(logs[0])
@@ -62,9 +69,10 @@ func TestNoFlippedBitChangesWhatAVolumeSaysOfItself(t *testing.T) {
 		data := bytes.Clone(frames[0].Data)
 		data[bit/8] ^= 1 << (bit % 8)
 		if whose, got, ok := shelf.Stored([]disk.Frame{{Data: data}}); ok && (whose != owner || got != want) {
-			t.Fatalf("bit %d turns %+v into %+v", bit, want, got)
+			return fmt.Errorf("bit %d turns %+v into %+v", bit, want, got)
 		}
 	}
+	return nil
 }
 
 func TestAReaderWaitsOutAReadErrorOfAMinute(t *testing.T) {

@@ -28,14 +28,18 @@ func TestAFullLogDropsNoEventThatAVolumeLacks(t *testing.T) {
 	f.expectEveryRecord()
 }
 
-func TestEventsThatAFullDiskHadNoRoomForAreSavedOnceItHas(t *testing.T) {
-	t.Parallel()
-	f, space := keenReader{cluster: newCluster(t, network{})}, &disk.Space{Spare: 100 << 20}
+func (f *keenReader) compactOnAFullDisk(space *disk.Space) {
 	f.watchDisk(space)
 	standing := f.must(0, f.reserve("tv", mbps))
 	f.watch(500)
 	space.Claimed = space.Spare
 	f.renewOften(standing, 12_000)
+}
+
+func TestEventsThatAFullDiskHadNoRoomForAreSavedOnceItHas(t *testing.T) {
+	t.Parallel()
+	f, space := keenReader{cluster: newCluster(t, network{})}, &disk.Space{Spare: 100 << 20}
+	f.compactOnAFullDisk(space)
 	space.Claimed = 0
 	f.Run(2 * time.Second)
 	f.reboot()

@@ -57,7 +57,7 @@ func patiently(read func() error) error {
 		err = read()
 	}
 	if errors.Is(err, syscall.EIO) {
-		return fmt.Errorf("%w; nothing was given up: start again once the disk is mended, or replace the disk and start from a new folder", err)
+		return fmt.Errorf("%w; nothing was given up: start again once the disk is mended, or from a copy on another disk of all that still reads", err)
 	}
 	return err
 }
