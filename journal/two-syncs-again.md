@@ -11,9 +11,7 @@ The slots stay, since they repair one lost write with no fence.
 | --- | --- |
 | A seal in the same segment | It needs no new file, but a drive that loses that file's last writes loses the seal too. |
 | A seal in a spare segment | The previous release would read it, but a log may have no spare, and the pool deletes them. |
-| A file of its own (chosen) | A torn or missing one says nothing, so twelve bytes will do. The previous release ignores it, and leaves it too low, which is harmless. It takes one block at the first trusted write, which waits if the disk is full just then. |
-
-Only the last was built.
+| A file of its own (chosen) | A torn or missing one says nothing, so twelve bytes will do. The previous release ignores it, and leaves it too low, which is harmless. It takes one block at the first trusted write, and [a seal stands in](bugs/a-receipt-that-could-not-be-saved-stopped-the-edge.md) if that fails. |
 
 ## Cost
 
