@@ -5,6 +5,9 @@ An entry that is **superseded** describes a design that is gone.
 
 ## Recovery
 
+- [When is a node's data safe elsewhere?](safe-elsewhere.md)
+- [Two syncs again](two-syncs-again.md)
+- [The blind minute, tried again](the-blind-minute-tried-again.md)
 - [Continue or break](continue-or-break.md)
 - [The register at an edge's home](the-register.md)
 - [Whole copies, and who may hold one](whole-copies.md): **partly superseded** by [Copies that stay behind](copies-that-stay-behind.md)
@@ -12,7 +15,7 @@ An entry that is **superseded** describes a design that is gone.
 - [Copies that stay behind](copies-that-stay-behind.md)
 - [Telling a tail's admits from the log's](lasting-tombstones.md)
 - [Binding a disk to its machine](binding-a-disk.md)
-- [One sync on a trusted disk](one-sync.md)
+- [One sync on a trusted disk](one-sync.md): **superseded** by [Two syncs again](two-syncs-again.md)
 - [Stating `trust_disk`, and names that exist by being typed](stating-trust.md)
 - [What nobody can notice](what-nobody-can-notice.md)
 - [What a node may believe about its machine](believing-the-machine.md): **partly superseded** by [Binding a disk to its machine](binding-a-disk.md)
@@ -86,6 +89,10 @@ An entry that is **superseded** describes a design that is gone.
 
 ## Tenants, and other systems
 
+- [A fleet's first directory](first-directory.md)
+- [Rx acts on the edge's record](rx-acts-on-the-edges-record.md)
+- [Four caveats of tenants that stay](tenants-caveats.md)
+- [A target that cannot be made to sync](unsynced-targets.md)
 - [Tenants and limits in the edge](tenants.md)
 - [Sharing an edge's API among tenants](fair-api.md)
 - [One address for every edge](gateway.md)
@@ -126,6 +133,7 @@ An entry that is **superseded** describes a design that is gone.
 
 ## Topologies, formats and upgrades
 
+- [The refused work](the-refused-work.md)
 - [A schema that can grow](schema.md)
 - [One migration](migration.md)
 - [Sending changes of the plan](plan-changes.md)

@@ -1,6 +1,7 @@
 package known
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"os/exec"
@@ -17,18 +18,20 @@ const (
 	hung   = 5 * time.Minute
 )
 
-// outcome is a case's exit status. Any other means that the run proved nothing.
+// outcome is a case's exit status.
 type outcome int
 
 const (
 	held outcome = iota
 	showed
+	unproven
 )
 
 // certain lists the cases whose bug takes no race and no timing. If one of the others holds, that is only logged.
 var certain = []string{
 	"kb1-power-loss-ends-sessions", "power-loss-with-class-limit", "kb3-released-id-revives", "kh6-restart-while-cut-off", "trusted-disk-goes-back-in-a-cut",
-	"tenants-caveats-all-show",
+	"tenants-caveats-all-show", "ducts-with-semicolons-hide-a-cut-circuit", "merge-override-in-another-case-is-refused", "release-claims-a-tenants-reservation",
+	"steward-machine-denies-rejections", "wrong-token-looks-like-a-full-link", "cut-short-protection-is-applied-unasked",
 }
 
 // scriptOf finds a case, which takes the program's path and makes its own namespaces.
@@ -55,6 +58,9 @@ func runCase(t *testing.T, script, program string) outcome {
 		t.Fatal(err)
 	}
 	t.Logf("%v:\n%s", run.ProcessState, out)
+	if bytes.Contains(out, []byte("Traceback")) && !bytes.Contains(out, []byte("VIOLATION")) { // Python exits with 1 for its own errors too.
+		return unproven
+	}
 	return outcome(run.ProcessState.ExitCode())
 }
 
