@@ -1,5 +1,5 @@
 """A typo gives e2's api the address of its own peer port. `apply` must refuse that, or else e2 must come back from a crash once the right file
-has been applied again (F1, G7, O14). CONTROL=1 mistypes the port as a free one."""
+has been applied again. CONTROL=1 mistypes the port as a free one."""
 import sys; sys.path.insert(0, "../shared/bugs/guards")
 from rig import *
 

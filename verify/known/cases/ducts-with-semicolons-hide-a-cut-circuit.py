@@ -1,5 +1,5 @@
 """An inventory has `ducts: river; bridge`, as a spreadsheet's cell lists them. `route --down river` must take that circuit out, or refuse the file
-as it does with a comma (F10, F11). CONTROL=1 writes a comma."""
+as it does with a comma. CONTROL=1 writes a comma."""
 import sys; sys.path.insert(0, "../shared/bugs/guards")
 from rig import *
 

@@ -1,4 +1,4 @@
-"""C5 and G15: a session keeps its reservation live, and one wall clock may be slewed by any amount. The caller's clock is being slewed forward at chrony's
+"""A session keeps its reservation live, and one wall clock may be slewed by any amount. The caller's clock is being slewed forward at chrony's
 default rate, with no other fault. The session must outlast a correction that is larger than its ttl. CONTROL=1 leaves out the slew."""
 from slewed import *
 
