@@ -15,9 +15,9 @@ Any gateway may get the next request, so the edge must hold the time.
 | The gateway's memory | A second gateway, or a restart, knows nothing of it. |
 | Extend at every request, and go by the expiry | Every piece costs a write. An `Extend` leaves the revision, so it could cross a lowering. |
 | One reservation for each rate | A viewer on a full link could not step down. |
-| **A note in the reservation's group** | This was chosen. Writing or clearing it moves the revision, so requests that cross are put in order. |
+| **A note in the reservation's group** | This was chosen. Writing or clearing it moves the revision, so requests that cross are put in order. The revision also dates it. |
 
-**Cost.** Room comes free half a ttl later, and one request's interval. A step down takes four writes in place of one, and steady play takes no more. Listings and events show the note.
+**Cost.** Room comes free half a ttl later, and one request's interval. A step down takes three writes in place of one, and steady play takes no more. Listings and events show the note.
 A change of path needs room for both for up to a ttl. A viewer whose extensions are rejected keeps its rate until the expiry.
 
 **Tests.** `TestAViewerStaysBookedForThePieceThatItWasLastAllowed` and `TestARateFallsToTheHighestThatHalfATTLHasAskedFor`. `TestRequestsThatRaceAtTwoGatesShareOneReservation` had asserted the immediate fall.

@@ -7,56 +7,58 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
 )
 
-// descent is a viewer's way to a lower rate. The last piece at the higher one may take half a ttl to send, so that rate stands so long.
+// descent is the lower rate that a viewer is on its way to, or zero. No request has asked for more since the reservation's last revision.
+// The last piece at the higher rate may take half a ttl to send, so that rate stands so long.
 // Every gateway must know of it, so it is noted in the reservation, as the name of a group of one. See journal/bugs/the-gate-booked-the-latest-rate.md.
-type descent struct {
-	kbps uint32    // No request has asked for more since it began. It is zero if none has begun.
-	at   time.Time // The rate may fall then, by the edge's clock.
-}
+type descent uint32
 
-const descentFormat = "gate: %d kbps from %d for %x"
+const descentFormat = "gate: %d kbps for %x"
 
 func descentOf(r *v1.Reservation) (d descent) {
-	var nanos int64
-	if _, err := fmt.Sscanf(r.Group, descentFormat, &d.kbps, &nanos, new([]byte)); err != nil {
-		return descent{}
+	if _, err := fmt.Sscanf(r.Group, descentFormat, &d, new([]byte)); err != nil {
+		return 0
 	}
-	d.at = time.Unix(0, nanos)
 	return d
 }
 
 func (d descent) group(id string) *string {
-	return new(fmt.Sprintf(descentFormat, d.kbps, d.at.UnixNano(), sha256.Sum256([]byte(id))))
+	return new(fmt.Sprintf(descentFormat, d, sha256.Sum256([]byte(id))))
 }
 
-// descend is renew for a request below the booked rate. The edge's rejections leave that rate, which covers the request.
+// descend is renew for a request below the booked rate.
 func (v *viewer) descend(ctx context.Context, live *v1.Reservation) error {
-	d := descentOf(live)
+	d, asked := descentOf(live), descent(v.kbps)
+	due := time.Unix(0, int64(call.Revision(live.Revision).Passed())).Add(v.ttl / 2)
 	switch {
-	case d.kbps == 0:
-	case d.kbps < v.kbps:
-		d.kbps = v.kbps
-		if err := v.modify(ctx, live, live.Kbps, d.group(live.Id)); err != nil {
+	case d < asked:
+		err := v.modify(ctx, live, live.Kbps, asked.group(live.Id))
+		if d == 0 { // Otherwise the old note would let the rate fall below this request's.
+			err = unlessRefused(err)
+		}
+		if err != nil {
 			return err
 		}
 		fallthrough
-	case v.clock.until(d.at) > 0:
+	case v.clock.until(due) > 0:
 		return v.extendIfDue(ctx, live)
 	}
 	extended, err := v.extend(ctx, live) // Its answer gives the edge's time, which edgeClock may overstate.
-	if extended == nil || !extended.ExpiresAt.AsTime().After(live.ExpiresAt.AsTime()) {
+	if expires := extended.GetExpiresAt().AsTime(); !expires.After(live.ExpiresAt.AsTime()) || expires.Add(-v.ttl).Before(due) {
 		return err
 	}
-	switch now := extended.ExpiresAt.AsTime().Add(-v.ttl); {
-	case d.kbps == 0:
-		err = v.modify(ctx, live, live.Kbps, descent{v.kbps, now.Add(v.ttl / 2)}.group(live.Id))
-	case !now.Before(d.at):
-		err = v.modify(ctx, live, d.kbps, new(""))
-	}
-	if _, rejected := errors.AsType[rejectedError](err); rejected {
+	return unlessRefused(v.modify(ctx, live, uint32(d), new("")))
+}
+
+// unlessRefused overlooks a rejection or a want of memory. Either leaves the booked rate, which covers the request.
+func unlessRefused(err error) error {
+	if _, rejected := errors.AsType[rejectedError](err); rejected || status.Code(err) == codes.ResourceExhausted {
 		return nil
 	}
 	return err

@@ -57,17 +57,22 @@ type viewer struct {
 	elsewhere  []string  // These of its ids are live on other paths.
 }
 
-// ids counts the series. It is long enough for the first to be free again by the time that the last has expired.
-func (v *viewer) ids() int { return max(fewestIDs, int(longestDead/v.ttl)+1) }
+// ids counts the series. Its first half is shared by all paths, and its second is the path's own, since others may use up the first.
+// Each is long enough for its first id to be free again by the time that its last has expired.
+func (v *viewer) ids() int { return 2 * max(fewestIDs, int(longestDead/v.ttl)+1) }
 
 func (v *viewer) nthID(n int) string {
 	if n == 0 {
 		return v.id
 	}
-	if id := fmt.Sprintf("%s~again-%d", v.id, n); len(id) <= call.MaxIDBytes {
+	var ofPath string
+	if n >= v.ids()/2 {
+		ofPath = "~" + v.path
+	}
+	if id := fmt.Sprintf("%s~again-%d%s", v.id, n, ofPath); len(id) <= call.MaxIDBytes {
 		return id
 	}
-	return fmt.Sprintf("%x~again-%d", sha256.Sum256([]byte(v.id)), n)
+	return fmt.Sprintf("%x~again-%d", sha256.Sum256([]byte(v.id+ofPath)), n)
 }
 
 // keep returns nil if the viewer has a live reservation with its terms.
@@ -167,7 +172,7 @@ func (v *viewer) renew(ctx context.Context, live *v1.Reservation) error {
 		return v.descend(ctx, live)
 	}
 	var group *string
-	if descentOf(live).kbps != 0 {
+	if descentOf(live) != 0 {
 		group = new("")
 	}
 	if v.kbps > live.Kbps || group != nil {
