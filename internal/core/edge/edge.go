@@ -203,8 +203,8 @@ func (e *Edge) HoldsExpired(by unit.Time) bool {
 }
 
 // Forfeit begins to end the reservations on a steward's links, unless another forfeit is under way.
-func (e *Edge) Forfeit(of unit.StewardID, done func()) (begun bool) {
-	if begun = e.desk.BeginForfeit(of, done); begun {
+func (e *Edge) Forfeit(of unit.StewardID, at unit.Time, done func()) (begun bool) {
+	if begun = e.desk.BeginForfeit(of, at, done); begun {
 		e.env.Note("an operator freed this edge's quota while it was dead, so its reservations on that steward's links end", "steward", e.plan.Stewards[of].Name)
 	}
 	return begun

@@ -140,7 +140,7 @@ func (l *Ledger) checkIn(c *CheckIn) bool {
 	case a.Mark.Incarnation != r.Mark.Incarnation:
 		l.fence(a)
 	}
-	a.Mark, a.Open, a.Renewed = r.Mark, true, c.Term.Now
+	a.Mark, a.Open, a.Renewed, a.ForfeitedAt = r.Mark, true, c.Term.Now, 0
 	l.withdrawOffer(c.Node)
 	l.dropBequest(c.Node)
 	l.Forfeited = slices.DeleteFunc(l.Forfeited, func(n unit.NodeID) bool { return n == c.Node })

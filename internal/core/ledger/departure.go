@@ -76,6 +76,9 @@ func (l *Ledger) forfeit(f *Forfeit) bool {
 	l.dropFencesOf(f.Node)
 	if !slices.Contains(l.Forfeited, f.Node) {
 		l.Forfeited = append(l.Forfeited, f.Node)
+		if a != nil {
+			a.ForfeitedAt = f.At
+		}
 	}
 	l.stamp(f.Node)
 	return true

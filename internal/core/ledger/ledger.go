@@ -117,6 +117,8 @@ type Account struct {
 	Epoch  unit.Epoch `pb:"2"`
 	Mark   unit.Mark  `pb:"3"` // This run checked in last, and its log had got this far.
 	Open   bool       `pb:"4"` // False from a reclaim until the next check-in.
+
+	ForfeitedAt unit.Time `pb:"5" since:"7"` // If known, this is the time of the first forfeit that the edge has yet to hear of.
 }
 
 // Fence is the charge for an incarnation that has ended.

@@ -115,6 +115,7 @@ type Closing struct {
 type Forfeit struct {
 	Node  unit.NodeID `pb:"1"`
 	Epoch unit.Epoch  `pb:"2"`
+	At    unit.Time   `pb:"3" since:"7"` // It is zero if the leader's clock is not trusted.
 }
 
 // Adopt makes some of the changes that a plan means for the steward.

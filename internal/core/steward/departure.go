@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -53,7 +54,11 @@ func (s *Steward) Forfeit(node unit.NodeID, seen unit.Epoch) error {
 	if l.plan == nil || talk.inTouch || l.site.Clock.Mono().Sub(talk.openedAt) < forfeitWait {
 		return ErrNotSilent
 	}
-	if !l.free(ledger.Op{Forfeit: &ledger.Forfeit{Node: node, Epoch: seen}}) {
+	forfeit := &ledger.Forfeit{Node: node, Epoch: seen}
+	if l.ahead.Features >= plan.RepairFeatures && l.site.Clock.Trusted() {
+		forfeit.At = l.site.Clock.Now()
+	}
+	if !l.free(ledger.Op{Forfeit: forfeit}) {
 		return ErrChanged
 	}
 	l.site.Env.Note("freeing a dead edge's quota on an operator's word", "steward", l.name.Steward, "holder", node)

@@ -67,6 +67,9 @@ type Standing struct {
 
 	// DistrustedIn is the leader's plan, if that does not trust the edge's disk.
 	DistrustedIn plan.Rank `pb:"14"`
+
+	// ForfeitedAt is when this generation freed the quota, if that is known.
+	ForfeitedAt unit.Time `pb:"15" since:"7"`
 }
 
 // CheckIn asks that a run become the account's current one, if its Standing is still as seen.

@@ -121,13 +121,18 @@ func (d *Desk) aheadOfDisk() bool { return d.Overfull() || d.Archive.Behind(d.Cl
 
 // BeginForfeit starts to end the reservations on a steward's links, unless another forfeit is under way. Each gets its event,
 // and is ended by itself, so requests are decided in between, and a restart goes on from wherever the log ends.
-func (d *Desk) BeginForfeit(steward unit.StewardID, done func()) (begun bool) {
+// Those that had expired by the time of the order end as expired.
+func (d *Desk) BeginForfeit(steward unit.StewardID, at unit.Time, done func()) (begun bool) {
 	if d.forfeiting != nil {
 		return false
 	}
 	d.forfeiting = work.InOrder(
 		work.Scanning(d.Book.Scan, func(k book.Key, _ []byte, entry book.Entry) {
-			if slices.ContainsFunc(d.Router.RouteOf(&entry).Shares, func(s *quota.Share) bool { return s.KeptBy(steward) }) {
+			switch {
+			case !slices.ContainsFunc(d.Router.RouteOf(&entry).Shares, func(s *quota.Share) bool { return s.KeptBy(steward) }):
+			case entry.Expires <= at && d.expired(entry):
+				d.Free(k, entry, call.Expired, d.DeadUntil())
+			default:
 				d.Free(k, entry, call.Dropped, d.DeadUntil())
 			}
 		}),

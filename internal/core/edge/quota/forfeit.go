@@ -41,8 +41,11 @@ func (q *Accounts) clearForfeits(a *account, before unit.Mark) {
 
 // beginForfeit returns when the account should next be served. The end of any forfeit wakes it.
 func (q *Accounts) beginForfeit(now unit.Mono, a *account) unit.Mono {
-	standing := a.standing
-	if begun := q.edge.Forfeit(a.Group.Steward, func() { q.forfeited(a, standing) }); begun {
+	standing, at := a.standing, a.standing.ForfeitedAt
+	if standing.ForfeitedUpTo != (unit.Mark{}) {
+		at = 0 // An earlier generation's came first.
+	}
+	if begun := q.edge.Forfeit(a.Group.Steward, at, func() { q.forfeited(a, standing) }); begun {
 		return now
 	}
 	return unit.Never

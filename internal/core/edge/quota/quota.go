@@ -33,7 +33,7 @@ type quotaHolder interface {
 	LastExpiry() unit.Time
 	CaughtUpOnExpiry() bool
 	HoldsExpired(by unit.Time) bool
-	Forfeit(of unit.StewardID, done func()) (begun bool)
+	Forfeit(of unit.StewardID, at unit.Time, done func()) (begun bool)
 }
 
 // Config is what the accounts work with.

@@ -14,7 +14,7 @@ import (
 
 // returnUnheard has an edge go dark with a reservation on a link that its home does not keep, and start before it can hear that link's steward.
 // Meanwhile its path is given a link of its home, and its caller asks for that too.
-func (s *stage) returnUnheard(whileDark func(edge unit.NodeID, link unit.LinkID)) (now *call.Answer, newLink string) {
+func (s *stage) returnUnheard(unheard bool, whileDark func(edge unit.NodeID, link unit.LinkID)) (asked, now *call.Answer, newLink string) {
 	edge := s.bystander()
 	old, next := core, north
 	if home, _ := s.Plan().Home(edge); s.Plan().Links[core].Steward == home {
@@ -35,28 +35,37 @@ func (s *stage) returnUnheard(whileDark func(edge unit.NodeID, link unit.LinkID)
 	whileDark(edge, old)
 	route(next)
 	s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
-		standing, ok := m.(*wire.Standing)
-		return ok && to == edge && standing.Group.Steward == s.Plan().Links[old].Steward
+		var of wire.Group
+		switch m := m.(type) {
+		case *wire.Standing:
+			of = m.Group
+		case *wire.Statement: // That too checks in a run whose quota stands.
+			of = m.Group
+		default:
+			return false
+		}
+		return unheard && to == edge && of.Steward == s.Plan().Links[old].Steward
 	}
 	s.Start(edge)
 	s.Run(5 * time.Second)
 	newLink = s.Plan().Links[next].Name
-	s.ask(edge, call.Request{Op: call.Modify, ID: r.ID, Links: []string{newLink}, Wait: time.Second / 2})
+	asked = s.ask(edge, call.Request{Op: call.Modify, ID: r.ID, Links: []string{newLink}, Wait: time.Second / 2})
 	s.Net.Blocked = nil
 	s.Run(5 * time.Second)
-	return s.get(edge, r.ID), newLink
+	return asked, s.get(edge, r.ID), newLink
+}
+
+func (s *stage) freeQuota(edge unit.NodeID, link unit.LinkID) {
+	s.within(3*time.Minute, "its quota is freed", func() bool {
+		s.Forfeit(edge, func() {})
+		s.Run(5 * time.Second)
+		return !slices.ContainsFunc(s.Books(link).Holders, holds(edge))
+	})
 }
 
 func TestNoMoveTakesAReservationOutOfAForfeitsReach(t *testing.T) {
 	evening(t, plan.TrustAlways, func(s *stage) {
-		a, _ := s.returnUnheard(func(edge unit.NodeID, link unit.LinkID) {
-			s.within(3*time.Minute, "its quota is freed", func() bool {
-				s.Forfeit(edge, func() {})
-				s.Run(5 * time.Second)
-				return !slices.ContainsFunc(s.Books(link).Holders, holds(edge))
-			})
-		})
-		if a.Outcome != call.NotFound {
+		if _, a, _ := s.returnUnheard(true, s.freeQuota); a.Outcome != call.NotFound {
 			s.t.Errorf("the ended reservation reads as %+v", a)
 		}
 	})
@@ -64,8 +73,16 @@ func TestNoMoveTakesAReservationOutOfAForfeitsReach(t *testing.T) {
 
 func TestAReservationMovesOnceItsOldLinksStewardIsHeard(t *testing.T) {
 	evening(t, plan.TrustAlways, func(s *stage) {
-		if a, link := s.returnUnheard(func(unit.NodeID, unit.LinkID) {}); !slices.Equal(a.Reservation.Links, []string{link}) {
+		if _, a, link := s.returnUnheard(true, func(unit.NodeID, unit.LinkID) {}); !slices.Equal(a.Reservation.Links, []string{link}) {
 			s.t.Errorf("the reservation reads as %+v", a)
 		}
+	})
+}
+
+// The edge cannot tell this from the history of the first test.
+func TestKnownIssueARebootedEdgeMovesNothingOffALinkWhoseStewardIsAway(t *testing.T) {
+	knownBreach(t, eveningNetwork(plan.TrustAlways), refused, func(s *stage, away bool) {
+		asked, _, _ := s.returnUnheard(away, func(unit.NodeID, unit.LinkID) {})
+		s.promise(asked.Outcome == call.OK, refused, "a reservation cannot go to a link that has room")
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
 )
 
 func TestAnEventTakesBackAListingFromBeforeAStewardWasHeard(t *testing.T) {
@@ -39,12 +40,62 @@ func TestWhatAnOperatorEndedIsDroppedEvenIfTheEdgeReturnsAfterItsExpiry(t *testi
 		e.Run(ttl)
 		e.restart()
 		e.Run(5 * time.Second)
-		kinds := map[call.EventKind]int{}
-		for _, v := range e.ask(e.id, call.Request{Op: call.ListEvents, After: cursor, PastGaps: true}).Page.Events {
-			kinds[v.Kind]++
-		}
-		if kinds[call.Dropped] != count {
+		if kinds := e.kindsOfEvent(e.id, cursor); kinds[call.Dropped] != count {
 			e.t.Errorf("of %d, the kinds of event are %v", count, kinds)
 		}
+	})
+}
+
+func (s *stage) kindsOfEvent(edge unit.NodeID, after call.EventCursor) map[call.EventKind]int {
+	kinds := map[call.EventKind]int{}
+	for _, v := range s.ask(edge, call.Request{Op: call.ListEvents, After: after, PastGaps: true}).Page.Events {
+		kinds[v.Kind]++
+	}
+	return kinds
+}
+
+func TestWhatHadExpiredBeforeAnOperatorsOrderIsNotDropped(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		for range 2 { // The first order's time must not count for the second.
+			for _, ttl := range []time.Duration{time.Minute, 4 * time.Minute} {
+				e.obtain(5*time.Second, "an admit", e.id, e.request("out", unit.Mbps, ttl))
+			}
+			e.settle()
+			cursor := e.ask(e.id, call.Request{Op: call.List}).Page.After
+			e.Machines[e.id].PowerOff()
+			for range 2 { // The repeat comes after both expiries.
+				e.Run(150 * time.Second)
+				e.forfeit()
+			}
+			e.restart()
+			e.Run(5 * time.Second)
+			if kinds := e.kindsOfEvent(e.id, cursor); kinds[call.Expired] != 1 || kinds[call.Dropped] != 1 {
+				e.t.Errorf("one expired before the order and one after it, and the kinds of event are %v", kinds)
+			}
+		}
+	})
+}
+
+// The edge waits only 3 s for the steward, since other links need the room of what has expired.
+func TestKnownIssueWhatAnOperatorEndedReadsAsExpiredIfItsStewardIsLate(t *testing.T) {
+	const misstated check.Name = "misstated"
+	knownBreach(t, separateStewards, misstated, func(s *stage, late bool) {
+		edge, r := s.outsider(), s.request("", unit.Mbps, 5*time.Minute)
+		r.Links = []string{"core"}
+		s.obtain(2*time.Second, "an admit", edge, r)
+		s.Run(time.Second)
+		cursor := s.ask(edge, call.Request{Op: call.List}).Page.After
+		s.Machines[edge].PowerOff()
+		s.freeQuota(edge, core)
+		s.Run(r.TTL)
+		if late {
+			s.startApartFrom(edge, core)
+		} else {
+			s.Start(edge)
+		}
+		s.Run(10 * time.Second)
+		s.Net.Blocked = nil
+		s.Run(10 * time.Second)
+		s.promise(s.kindsOfEvent(edge, cursor)[call.Dropped] == 1, misstated, "no event says that it was dropped")
 	})
 }
