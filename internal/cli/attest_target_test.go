@@ -60,3 +60,14 @@ func TestAttestVouchesForNoMoreThanItWasTold(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueARepeatOfAttestAllVouchesForMembers(t *testing.T) {
+	edge := &v1.EdgeSummary{Id: "e1", Answers: true, AwaitedBackups: []string{"dark"}}
+	cluster := &v1.GetClusterResponse{Stewards: []*v1.Steward{{Id: "s", Waiting: []string{edge.Id}}}, Edges: []*v1.EdgeSummary{edge}}
+	for _, want := range []v1.Disk{v1.Disk_DISK_UNSPECIFIED, v1.Disk_DISK_REPLICAS_INTACT} {
+		if orders, err := new(admin).draftAttestations(cluster, "all", false); err != nil || len(orders) != 1 || orders[0].Disk != want {
+			t.Errorf("the orders are %v, and not %v, so this may no longer be a known issue: %v", orders, want, err)
+		}
+		edge.AwaitedBackups = nil
+	}
+}

@@ -90,6 +90,21 @@ func TestADeadEdgesQuotaIsFreedButACutOffOnesIsNot(t *testing.T) {
 }
 
 func TestStatusNamesTheDarkMembersAndAttestingGoesOnWithoutThem(t *testing.T) {
+	goOnWithoutDarkMembers(t, func(c console) { check(t, c.prints("over for e1, e2, e3", "attest all --disk-intact --yes")) })
+}
+
+func TestEdgesGoOnWithoutDarkMembersOnNoWordForTheirLogs(t *testing.T) {
+	goOnWithoutDarkMembers(t, func(c console) {
+		check(t, c.prints("over for e1, e2, e3", "attest all --yes"))
+		for _, edge := range c.names[:3] {
+			eventually(t, func() error { // An edge waits for its backups only once its home has a leader.
+				return errors.Join(c.prints("", "attest "+edge+" --yes"), c.prints("fence end", "status "+edge))
+			})
+		}
+	})
+}
+
+func goOnWithoutDarkMembers(t *testing.T, attest func(console)) {
 	c := startTrusting(t, 5, "false")
 	c.awaitFullMembership()
 	// Each steward commits something with the three that will return, so all three have saved a log.
@@ -106,7 +121,7 @@ func TestStatusNamesTheDarkMembersAndAttestingGoesOnWithoutThem(t *testing.T) {
 	c.advises("attest core-s1")
 	fails(t, "not attested", c.args("attest all")...)
 
-	check(t, c.prints("over for e1, e2, e3", "attest all --disk-intact --yes"))
+	attest(c)
 	c.awaitStatus(func(s *v1.GetClusterResponse) bool {
 		return !slices.ContainsFunc(s.Stewards, func(s *v1.Steward) bool { return s.Leader == "" })
 	})

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/check"
+	"headroom/internal/serve/operator"
 )
 
 // In these stories an operator says what is not so, and no node that can be heard knows better. All are expected to fail.
@@ -69,5 +71,19 @@ func TestKnownIssueALinkThatIsRenamedWithoutWasStartsEmpty(t *testing.T) {
 			}
 		})
 		s.promise(!s.admitsMost(rival), check.Overbooked, "most of the fibre is booked under each of its names")
+	})
+}
+
+func TestKnownIssueEndingAFenceFreesWhatALostRaiseUses(t *testing.T) {
+	knownBreach(t, village, check.Overbooked, func(s *stage, attested bool) {
+		e, r := s.estrange(), s.request("out", unit.Mbps, time.Hour)
+		e.obtain(time.Second, "an admit", e.id, r)
+		e.settle()
+		e.onlyWith(1)
+		e.obtain(5*time.Second, "a raise", e.id, call.Request{Op: call.Modify, ID: r.ID, Rate: most})
+		if e.loseDisk(0); attested {
+			e.endFences(operator.FenceChoice{})
+		}
+		s.promise(!s.admitsMost(e.keepers[0]), check.Overbooked, "most of the link is confirmed to two callers")
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
 )
 
 const (
@@ -123,4 +124,19 @@ func TestARefusalFollowsItsReservation(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The first of several classes never gives way.
+func TestKnownIssueNewMembersOfTheFirstClassKeepALoweredLinkOverbooked(t *testing.T) {
+	knownBreach(t, ranked, check.Overbooked, func(s *stage, first bool) {
+		class := "tv"
+		if first {
+			class = "emergency"
+		}
+		for channel := range channels {
+			s.obtain(time.Second, "a channel", 0, s.viewer("out", class, channel))
+		}
+		s.lowerCore(3 * unit.Gbps)
+		s.promise(s.keepJoining("out", class) <= 3, check.Overbooked, "more channels take viewers than fit")
+	})
 }

@@ -246,3 +246,17 @@ func TestKnownIssueAnUntrustedMemberThatLostPowerWaitsForDarkNodes(t *testing.T)
 		})
 	}
 }
+
+// It may be a clone, whose original has served the dark node.
+func TestKnownIssueAnOnlyMemberWaitsForADarkNodeOnATrustedDisk(t *testing.T) {
+	net := withTrust(plan.TrustAlways, func() *topology.Topology { return oneLinkWith(1) })
+	knownBreach(t, net, refused, func(s *stage, dark bool) {
+		machine := s.Plan().Hosts()[0]
+		s.cutPower([]unit.NodeID{rival, machine})
+		if s.Start(machine); !dark {
+			s.Start(rival)
+		}
+		s.Run(time.Minute)
+		s.promise(s.admitsMost(holder), refused, "a member with a trusted disk grants nothing")
+	})
+}
