@@ -51,6 +51,7 @@ type exporter struct {
 	fail     context.CancelCauseFunc
 	underWay *semaphore.Weighted
 	target   trouble
+	checking trouble      // A target may pass its checks while it refuses events.
 	refusing atomic.Int64 // So many edges are refusing the credential.
 
 	running   sync.WaitGroup
@@ -106,8 +107,9 @@ func (c *Config) lose(edge, gap string) {
 // export follows every edge from its place in the state.
 func (c *Config) export(ctx context.Context) error {
 	running, fail := context.WithCancelCause(ctx)
+	log := c.Log.With("target", c.Target.String())
 	x := &exporter{
-		Config: *c, fail: fail, underWay: semaphore.NewWeighted(mostUnderWay), target: trouble{log: c.Log.With("target", c.Target.String())},
+		Config: *c, fail: fail, underWay: semaphore.NewWeighted(mostUnderWay), target: trouble{log: log}, checking: trouble{log: log},
 		followers: map[string]*follower{}, outcomes: make(chan outcome), ended: map[string]outcome{},
 	}
 	err := x.supervise(running)
@@ -231,8 +233,8 @@ func (x *exporter) verdict() error {
 }
 
 // insist repeats an attempt at the target until it succeeds. It ends the whole export if it gives up.
-func (x *exporter) insist(ctx context.Context, attempt func() (progress bool, _ error)) error {
-	err := x.persist(ctx, &x.target, attempt)
+func (x *exporter) insist(ctx context.Context, t *trouble, attempt func() (progress bool, _ error)) error {
+	err := x.persist(ctx, t, attempt)
 	if err != nil && ctx.Err() == nil {
 		err = fmt.Errorf("%v does not take the events: %w", x.Target, err)
 		x.fail(err)

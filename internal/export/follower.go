@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -166,11 +167,11 @@ func (f *follower) pass(ctx context.Context, page *v1.ListEventsResponse) error 
 	for _, g := range page.Gaps {
 		f.tell(call.Gap{Kind: call.GapKind(g.Kind), First: g.First, Last: g.Last, Tenant: g.Tenant})
 	}
-	if count := len(page.Events); count > 0 {
-		if err := f.deliver(ctx, page.Events); err != nil {
+	for events := range slices.Chunk(page.Events, call.MaxPageSize) { // Kept events can be more than may ever be under way.
+		if err := f.deliver(ctx, events); err != nil {
 			return err
 		}
-		f.place.Sequence = page.Events[count-1].Sequence
+		f.place.Sequence = events[len(events)-1].Sequence
 	}
 	f.place.Cursor = page.Next
 	f.place.Begun = f.place.Begun || page.CaughtUp || len(page.Events) > 0
@@ -180,7 +181,7 @@ func (f *follower) pass(ctx context.Context, page *v1.ListEventsResponse) error 
 
 // deliver hands events to the target until it has taken them all. Between attempts it holds nothing that other edges need.
 func (f *follower) deliver(ctx context.Context, events []*v1.Event) error {
-	return f.insist(ctx, func() (progress bool, _ error) {
+	return f.insist(ctx, &f.target, func() (progress bool, _ error) {
 		if err := f.underWay.Acquire(ctx, int64(len(events))); err != nil {
 			return false, err
 		}

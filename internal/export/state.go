@@ -14,8 +14,6 @@ import (
 	"sync"
 	"unicode"
 
-	"golang.org/x/sys/unix"
-
 	"headroom/api"
 	"headroom/internal/core/call"
 	"headroom/internal/host/fsync"
@@ -80,12 +78,11 @@ func OpenState(path string) (*State, error) {
 		return nil, err
 	}
 	host, err := os.Hostname()
-	var lock unix.Stat_t
-	if err := errors.Join(err, unix.Stat(path+".lock", &lock), s.load()); err != nil {
+	identity, unidentified := nodedir.Identity(path + ".lock")
+	if err := errors.Join(err, unidentified, s.load()); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	// A copy of the file is another export. But a container's host name may change at each run, so the first one stays while the lock file does.
-	identity := fmt.Sprint(lock.Ino, "-", lock.Ctim.Nano())
 	if s.stored.Lock == identity {
 		host, _, _ = strings.Cut(s.stored.Name, ":")
 	}

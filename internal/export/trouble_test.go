@@ -60,6 +60,8 @@ func TestAStateFileKeepsItsHostOnlyWhileItIsNoCopy(t *testing.T) {
 	text, err := os.ReadFile(r.state)
 	r.check(err)
 	r.check(os.WriteFile(r.state, bytes.Replace(text, []byte(`"name": "`), []byte(`"name": "former-`), 1), 0o600))
+	time.Sleep(20 * time.Millisecond)         // A file's times move in ticks.
+	r.check(os.Chmod(r.state+".lock", 0o660)) // A container's volume may get this at each start.
 	for _, keeps := range []bool{true, false} {
 		s, err := OpenState(r.state)
 		r.check(err)

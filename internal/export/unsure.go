@@ -107,7 +107,7 @@ func (s *State) confirm(ctx context.Context, target forgetful) error {
 			return err
 		}
 		s.mu.Lock()
-		if s.stored.Unsure[0].EndedAt.Equal(u.EndedAt) {
+		if len(s.stored.Unsure) > 0 && s.stored.Unsure[0].EndedAt.Equal(u.EndedAt) { // Another check may have dropped it.
 			s.stored.Unsure, s.changed = s.stored.Unsure[1:], true
 		}
 		s.mu.Unlock()
@@ -121,7 +121,7 @@ func (x *exporter) checkTarget(ctx context.Context) error {
 	if !forgets {
 		return nil
 	}
-	return x.insist(ctx, func() (bool, error) { return false, x.State.confirm(ctx, target) })
+	return x.insist(ctx, &x.checking, func() (bool, error) { return false, x.State.confirm(ctx, target) })
 }
 
 func (x *exporter) keepCheckingTarget(ctx context.Context) {

@@ -1,14 +1,19 @@
 package export
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	v1 "headroom/api/headroomv1"
 )
@@ -68,4 +73,53 @@ func TestAnEdgeHearsOnlyOfWhatIsSyncedOrKept(t *testing.T) {
 			t.Errorf("it has gone back to %v, too late for %v", s.stored.Edges, tooLate)
 		}
 	})
+}
+
+// slowTarget takes a while over each check.
+type slowTarget struct{ lazyTarget }
+
+func (*slowTarget) check(ctx context.Context, _ receipt) error { return sleep(ctx, time.Second) }
+
+func TestTwoChecksAtOnceDropAStretchOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &State{stored: storedState{Unsure: make([]stretch, 1)}}
+		var both sync.WaitGroup
+		for range 2 {
+			both.Go(func() { _ = s.confirm(t.Context(), new(slowTarget)) })
+		}
+		if both.Wait(); len(s.stored.Unsure) > 0 {
+			t.Errorf("%v is still unsure", s.stored.Unsure)
+		}
+	})
+}
+
+func TestMoreKeptEventsThanMayBeUnderWayComeAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = mostUnderWay + 1
+		r, last, log := newTrial(t), new(v1.ListEventsResponse), slog.New(slog.DiscardHandler)
+		for i := range uint64(count) {
+			last.Events = append(last.Events, &v1.Event{Sequence: i + 1})
+		}
+		s, err := OpenState(r.state)
+		r.check(err)
+		defer s.Close()
+		r.check(s.keep("e", last, count))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		x := &exporter{Config: Config{Target: newLines(&r.out), State: s, Log: log}, underWay: semaphore.NewWeighted(mostUnderWay)}
+		r.check(x.resendKept(ctx))
+		if got := bytes.Count(r.out.Bytes(), lineFeed); got != count || s.stored.Edges["e"].Sequence != count {
+			t.Errorf("%d events have come again, and the export is at %v", got, s.stored.Edges)
+		}
+	})
+}
+
+func TestACheckDoesNotSayThatRefusedEventsGoOn(t *testing.T) {
+	r := newTrial(t)
+	log := slog.New(slog.NewTextHandler(&r.told, nil))
+	x := &exporter{Config: Config{Target: new(lazyTarget), State: new(State)}, target: trouble{log: log}}
+	x.target.note(errors.New("the stream is full"))
+	if r.check(x.checkTarget(t.Context())); bytes.Contains(r.told.Bytes(), []byte("goes on")) {
+		t.Errorf("the export says %q", &r.told)
+	}
 }

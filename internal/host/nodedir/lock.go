@@ -1,6 +1,7 @@
 package nodedir
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -28,3 +29,9 @@ func Lock(dir string) (*os.File, error) {
 }
 
 func waitForLock(f *os.File) error { return unix.Flock(int(f.Fd()), unix.LOCK_EX) }
+
+// Identity tells a lock file from its copies. It outlasts a change of owner or mode, unless the file system keeps no birth times.
+func Identity(path string) (string, error) {
+	f, err := identify(path)
+	return fmt.Sprintf("%d-%d", f.Inode, cmp.Or(f.Born, f.Changed)), err
+}

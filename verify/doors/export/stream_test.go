@@ -30,13 +30,24 @@ func (b *broker) synced() (losePower func()) {
 	}
 }
 
-func (b *broker) limitBytes(most int64) {
+func (b *broker) restartWith(config string) {
+	host, port, _ := net.SplitHostPort(b.address)
+	_ = b.Stop(syscall.SIGINT)
+	b.Process = rig.Start(b.t, rig.Installed(b.t, "nats-server"), "--jetstream", "--addr", host, "--port", port, "--store_dir", b.dir, "--config", rig.WriteFile(b.t, "nats.conf", config))
+	b.AwaitOutput("Server is ready")
+}
+
+func (b *broker) streams() jetstream.StreamManager {
 	conn, err := nats.Connect(b.url(), nats.Timeout(rig.Hung))
 	rig.Check(b.t, err)
-	defer conn.Close()
+	b.t.Cleanup(conn.Close)
 	js, err := jetstream.New(conn, jetstream.WithDefaultTimeout(rig.Hung))
 	rig.Check(b.t, err)
-	_, err = js.CreateOrUpdateStream(b.t.Context(), jetstream.StreamConfig{Name: "HEADROOM_EVENTS", Subjects: []string{"headroom.events"}, MaxBytes: most, Discard: jetstream.DiscardNew})
+	return js
+}
+
+func (b *broker) limitBytes(most int64) {
+	_, err := b.streams().CreateOrUpdateStream(b.t.Context(), jetstream.StreamConfig{Name: "HEADROOM_EVENTS", Subjects: []string{"headroom.events"}, MaxBytes: most, Discard: jetstream.DiscardNew})
 	rig.Check(b.t, err)
 }
 
@@ -71,24 +82,25 @@ func TestAStreamGetsAgainWhatItAcknowledgedAndLost(t *testing.T) {
 func TestAUserWhoMayNotReadTheStreamSendsAgainAfterAnyRestart(t *testing.T) {
 	s, b := newStory(t, network("e1")), newBroker(t)
 	b.limitBytes(-1)
-	host, port, _ := net.SplitHostPort(b.address)
-	config := rig.WriteFile(t, "nats.conf", `authorization {users: [{user: billing, password: secret, permissions: {publish: ["headroom.events", "$JS.API.STREAM.NAMES"]}}]}`)
 	s.sessions("e1")
 	for _, sendsAgain := range []bool{false, true} {
-		_ = b.Stop(syscall.SIGINT)
-		b.Process = rig.Start(t, rig.Installed(t, "nats-server"), "--jetstream", "--addr", host, "--port", port, "--store_dir", b.dir, "--config", config)
-		b.AwaitOutput("Server is ready")
+		b.restartWith(`authorization {users: [{user: billing, password: secret, permissions: {publish: ["headroom.events", "$JS.API.STREAM.NAMES"]}}]}`)
 		s.onceTo(b, sendsAgain)
 		s.onceTo(b, false)
 	}
 }
 
-func TestAFullStreamTakesNoSmallEventAheadOfALargeOne(t *testing.T) {
-	s, b := newStory(t, network("e1")), newBroker(t)
+// largeAndSmallEvents makes one event of over 850 bytes, and then smaller ones.
+func (s *story) largeAndSmallEvents() {
 	large := &v1.ReserveRequest{Id: strings.Repeat("x", 120), Owner: strings.Repeat("o", 120), Path: "out", Kbps: 64, Ttl: durationpb.New(10 * time.Minute)}
-	rig.Eventually(t, func() error { _, err := s.Client("e1").Reserve(t.Context(), large); return err })
+	rig.Eventually(s.t, func() error { _, err := s.Client("e1").Reserve(s.t.Context(), large); return err })
 	s.made["e1"] = []string{"admitted " + large.Id}
 	s.sessions("e1")
+}
+
+func TestAFullStreamTakesNoSmallEventAheadOfALargeOne(t *testing.T) {
+	s, b := newStory(t, network("e1")), newBroker(t)
+	s.largeAndSmallEvents()
 	b.limitBytes(850)
 	x := s.follow(b.url())
 	x.AwaitOutput("maximum bytes exceeded")
