@@ -15,7 +15,7 @@
 | The file of names could not be read. | It is awaited as `further-exports`, read again, and not written over. |
 | An export had not run for a week. | Its name goes only when a new one needs its room. |
 | NATS was down at the export's start, so it reported to no edge. | Followers start without the target. |
-| A copy of the state file ran at the same path on another host. | The first host's name stays only beside the same lock file, by inode and change time. A container with a lasting volume keeps its name. |
+| A copy of the state file ran at the same path on another host. | The first host's name stays only beside the same lock file, by inode and birth time. A container with a lasting volume keeps its name. |
 | Another token reported under the export's name. | Reports are filed by token. A revoked token's entry yields to a valid one's. |
 
 Names in the plan would be committed before any answer, but a read token could then change its version under an operator's command.
