@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
 	"headroom/internal/lab/judge"
 	"headroom/internal/lab/record"
 	"headroom/internal/lab/scenario"
@@ -13,57 +14,96 @@ import (
 	"headroom/internal/lab/workload"
 )
 
-func TestEdgesThatLostTheirDisksAdmitBesideTheirFencesWithinTheDeadMinute(t *testing.T) {
-	t.Parallel()
+// comeback is an edge's start after a lost disk, and its first admit from then on.
+type comeback struct {
+	edge            unit.NodeID
+	start, admitted time.Duration
+}
+
+// lateComebacks plays the faults scenario, and lists the edges that admit nothing within the dead minute after a lost disk.
+func lateComebacks(t *testing.T, adapt func(*workload.Workload)) (rec *record.Record, late []comeback) {
 	w, err := scenario.New("faults", scenario.Options{Edges: 6, Rate: 60, Duration: 11 * time.Minute, Hold: 10 * time.Second, Seed: 7})
 	if err != nil {
 		t.Fatal(err)
 	}
-	w.Focus = &workload.Focus{Edge: 1, Link: 1} // The books of the link that holds up the second edge are then sampled.
-	rec := play(t, w, replay.Options{Refill: replay.DefaultRefill, ReadBack: true, Seed: 1})
+	adapt(w)
+	rec = play(t, w, replay.Options{Refill: replay.DefaultRefill, ReadBack: true, Seed: 1})
 	res := judge.Judge(rec)
 	if !res.Pass {
 		t.Errorf("the judge found %+v", res.Violations)
 	}
-	losses, prompt := 0, 0
+	losses := 0
 	for i, lost := range rec.Events {
 		if lost.Action != record.Wipe && lost.Action != record.Restore {
 			continue
 		}
 		losses++
-		edge, admitted := lost.Edges[0], record.Never
-		start := rec.Events[i+slices.IndexFunc(rec.Events[i:], func(e record.Event) bool { return e.Action == record.Restart })].At
+		c := comeback{edge: lost.Edges[0], admitted: record.Never}
+		c.start = rec.Events[i+slices.IndexFunc(rec.Events[i:], func(e record.Event) bool { return e.Action == record.Restart })].At
 		for _, r := range rec.Requests {
-			if rec.Network.Paths[r.Path].Edge == edge && r.Sent >= start {
-				admitted = min(admitted, r.Admitted)
+			if rec.Network.Paths[r.Path].Edge == c.edge && r.Sent >= c.start {
+				c.admitted = min(c.admitted, r.Admitted)
 			}
 		}
-		if admitted < start+call.DeadTime {
-			prompt++
-			continue
+		if t.Logf("%s first admitted after %v", lost.Target, c.admitted-c.start); c.admitted >= c.start+call.DeadTime {
+			late = append(late, c)
 		}
-		// Most of its paths cross a link on which its restored reservations wait for room beside its fence. Nothing else may hold it up.
-		for _, r := range rec.Requests {
-			waits := rec.Network.Paths[r.Path].Edge == edge && r.Sent >= start+5*time.Second && r.Sent < start+call.DeadTime
-			if waits && (admitted == record.Never || !mostlyFenced(rec, &r)) {
-				t.Fatalf("%s started at %v, first admitted at %v, and refused %+v", lost.Target, start, admitted, r)
-			}
-		}
-		if res.PerEdge[edge].False == 0 {
+		if res.PerEdge[c.edge].False == 0 {
 			t.Errorf("what %s refused meanwhile is not among the false rejects", lost.Target)
 		}
-	}
-	if prompt == 0 {
-		t.Error("no edge admitted within the minute")
 	}
 	if last := rec.LinkSamples[len(rec.LinkSamples)-1]; losses != 2 || last.Fenced == 0 {
 		t.Errorf("%d disks were lost, and %d kbps were fenced at the end", losses, last.Fenced)
 	}
+	return rec, late
 }
 
-// mostlyFenced reports whether a request was refused for a link of which a fence then held over half, so that the same use cannot fit beside it.
-func mostlyFenced(rec *record.Record, r *record.Request) bool {
-	return r.Reason == call.CatchingUp && slices.ContainsFunc(rec.LinkSamples, func(s record.LinkSample) bool {
-		return s.Link == r.Link && (s.At-r.Sent).Abs() <= time.Second && s.Fenced > rec.Network.Links[s.Link].Capacity/2
+// The uplinks have room beside the fences. Most paths still cross a shared link that a fence fills.
+func TestEdgesThatLostTheirDisksAdmitBesideTheirFencesWithinTheDeadMinute(t *testing.T) {
+	t.Parallel()
+	_, late := lateComebacks(t, func(w *workload.Workload) {
+		for _, e := range w.Topology.Edges {
+			w.Topology.Links[e.Paths[0].Links[0]].Capacity *= 3
+		}
 	})
+	for _, c := range late {
+		t.Errorf("edge %d started at %v, and first admitted at %v", c.edge, c.start, c.admitted)
+	}
+}
+
+// On the scenario's own uplinks an edge may be late, but only if each admit of that minute would have spent fenced quota.
+func TestOnlyAFullUplinkKeepsAnEdgeFromAdmittingWithinTheDeadMinute(t *testing.T) {
+	t.Parallel()
+	const edge, uplink = 1, 1
+	rec, late := lateComebacks(t, func(w *workload.Workload) { w.Focus = &workload.Focus{Edge: edge, Link: uplink} }) // Its books are then sampled.
+	for _, c := range late {
+		if c.edge != edge || c.admitted == record.Never {
+			t.Fatalf("edge %d started at %v, and first admitted at %v", c.edge, c.start, c.admitted)
+		}
+		var held unit.Kbps // The edge had so much before it started, so a larger fence excuses nothing.
+		for _, s := range rec.LinkSamples {
+			if s.Link == uplink && s.At < c.start {
+				held = s.Silent
+			}
+		}
+		for _, r := range rec.Requests {
+			path := rec.Network.Paths[r.Path]
+			if path.Edge != edge || r.Sent < c.start || r.Sent >= c.start+call.DeadTime {
+				continue
+			}
+			if live := surelyLive(rec, uplink, r.Answered); !path.Crosses(uplink) || held+live+r.Rate <= rec.Network.Links[uplink].Capacity {
+				t.Fatalf("with %d kbps live beside a fence of %d, it refused %+v", live, held, r)
+			}
+		}
+	}
+}
+
+// surelyLive sums what callers held on a link at some time, by their own record.
+func surelyLive(rec *record.Record, link unit.LinkID, at time.Duration) (live unit.Kbps) {
+	for i := range rec.Requests {
+		if r := &rec.Requests[i]; r.Admitted <= at && at < min(r.ReleaseSent, r.Expires) && rec.Network.Paths[r.Path].Crosses(link) {
+			live += r.Rate
+		}
+	}
+	return live
 }
