@@ -47,6 +47,9 @@ type refill struct {
 	env.Env
 	now   unit.Mono
 	lines []*refillLine
+
+	admits   int // It logs so many bytes of these in each millisecond of the refill.
+	restated unit.Position
 }
 
 func (r *refill) Send(to unit.NodeID, m wire.Message) {
@@ -66,10 +69,15 @@ func (r *refill) run(slices unit.Position, d time.Duration) {
 	s, end := shipperTo(r, 0, 1)
 	s.SetRoom(64 << 20)
 	for r.now = 1; r.now.Sub(0) < d; r.now = r.now.Add(time.Millisecond) {
-		s.Hurry(end.Pos < slices)
-		if s.target(0).heard && s.target(1).heard && end.Pos < slices && !s.Congested(r.now) {
+		s.Hurry(r.restated < slices)
+		if r.admits > 0 && r.restated > 0 && r.restated < slices {
 			end.Pos++
-			s.Append(wire.Part{End: end, Frame: disk.Frame{Data: make([]byte, 32<<10), Base: end.Pos == 1, Trim: end.Pos == slices}})
+			s.Append(wire.Part{End: end, Frame: disk.Frame{Data: make([]byte, r.admits)}})
+		}
+		if s.target(0).heard && s.target(1).heard && r.restated < slices && !s.Congested(r.now) {
+			end.Pos++
+			r.restated++
+			s.Append(wire.Part{End: end, Frame: disk.Frame{Data: make([]byte, 32<<10), Base: end.Pos == 1, Trim: r.restated == slices}})
 		}
 		s.Flush(r.now)
 		for i, l := range r.lines {
@@ -125,6 +133,29 @@ func TestARefillKeepsItsPaceOnALineThatHasChanged(t *testing.T) {
 				t.Errorf("%s: a backup has %d of %d slices", name, l.has.Pos, slices)
 			}
 		}
+	}
+}
+
+func TestARefillBesideManyAdmitsKeepsItsPaceOnALineThatHasGrownLonger(t *testing.T) {
+	const slices = 512 // 16 MiB
+	random := rand.New(rand.NewPCG(1, 1))
+	for name, trip := range map[string]func() time.Duration{
+		"steady":  func() time.Duration { return 200 * time.Millisecond },
+		"jittery": func() time.Duration { return time.Duration(160+random.IntN(81)) * time.Millisecond },
+	} {
+		line := refillLine{bytesPerSecond: 100_000_000, delay: 2 * time.Millisecond, laterDelay: trip}
+		r := refill{lines: []*refillLine{new(line), new(line)}, admits: 1000}
+		if r.run(slices, 12*time.Second); r.restated != slices {
+			t.Errorf("%s: %d of %d slices have been sent", name, r.restated, slices)
+		}
+	}
+}
+
+func TestARefillMakesNoLongQueueOnALineThatAdmitsAlmostFill(t *testing.T) {
+	line := refillLine{bytesPerSecond: 1_200_000, delay: 2 * time.Millisecond, laterDelay: func() time.Duration { return 200 * time.Millisecond }}
+	r := refill{lines: []*refillLine{new(line), new(line)}, admits: 1000}
+	if r.run(512, time.Minute); r.lines[0].longestWait > backlogQueueTime {
+		t.Errorf("an admit would wait for %v", r.lines[0].longestWait)
 	}
 }
 

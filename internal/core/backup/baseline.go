@@ -10,10 +10,9 @@ import (
 
 // This file finds how long a round trip takes with no queue of the stream's own making.
 
-// A sounding counts only within these. Past them it has met a queue of new admits, or a cut.
 const (
-	lightLoad   = 4 * leastWindow
-	longestLine = absentAfter / 2
+	lightLoad   = 4 * leastWindow // With more under way, a sounding may have met a queue of new admits.
+	longestLine = absentAfter / 2 // A longer sounding has met a cut.
 )
 
 // baseline is that round trip.
@@ -21,6 +20,8 @@ type baseline struct {
 	trip   time.Duration // It is zero before the first.
 	latest [queueTrips]time.Duration
 	count  int
+
+	doubted time.Duration // The last sounding took this long, under a heavy load.
 }
 
 // lower goes by the median of a few trips, so that one lucky trip does not make the usual ones slow.
@@ -29,7 +30,7 @@ func (b *baseline) lower(trip time.Duration) {
 	b.trip, b.latest[b.count] = cmp.Or(b.trip, trip), trip
 	if b.count++; b.count == len(b.latest) {
 		slices.Sort(b.latest[:])
-		*b = baseline{trip: min(b.trip, b.latest[(len(b.latest)-1)/2])}
+		b.trip, b.count = min(b.trip, b.latest[(len(b.latest)-1)/2]), 0
 	}
 }
 
@@ -57,7 +58,8 @@ func (s *Shipper) sound(now unit.Mono, t *target, sentAt unit.Mono) {
 	switch trip := now.Sub(sentAt); {
 	case o.of != t:
 	case sentAt >= o.emptyAt:
-		if s.unconfirmed(t) <= lightLoad && trip <= longestLine {
+		steady := (trip - t.pace.baseline.doubted).Abs() <= queueTime // A queue would have grown or drained.
+		if t.pace.baseline.doubted = trip; (steady || s.unconfirmed(t) <= lightLoad) && trip <= longestLine {
 			t.pace.baseline, t.backlog.baseline = baseline{trip: trip}, baseline{trip: trip}
 		}
 		*o, t.pace.slow = sounding{}, 0
