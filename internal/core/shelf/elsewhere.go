@@ -96,7 +96,8 @@ func (s *Shelf) OnlyCopy() (owner unit.NodeID, found bool) {
 		return own.owner, true
 	}
 	for _, r := range s.rows[1:] {
-		if len(r.volumes) > 0 && slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.released }) {
+		unreleased := len(r.volumes) > 0 && slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.released })
+		if unreleased || len(r.peers) > 0 && slices.ContainsFunc(s.unread, r.misses) { // Its edge has not been offered those.
 			return r.owner, true
 		}
 	}

@@ -29,6 +29,21 @@ func TestAVolumeThatCannotBeReadMayBeTheOnlyCopy(t *testing.T) {
 	}
 }
 
+func TestAnotherEdgesVolumeThatCannotBeReadMayBeTheOnlyCopyUntilItIsFetchedAgain(t *testing.T) {
+	s := Open(Config{Plan: &plan.Plan{Nodes: []plan.Node{{}, {Backups: []unit.NodeID{0}}}}}, nil, 0)
+	theirs := label{Owner: 1, Volume: wire.Volume{First: 1, Next: 2}}
+	s.row(theirs.Owner)
+	s.setAside(0, &theirs)
+	if owner, found := s.OnlyCopy(); !found || owner != theirs.Owner {
+		t.Error("a stop would say that the folder may go")
+	}
+	s.file(place{theirs, 1})
+	s.row(theirs.Owner).peers[0].released = true
+	if _, found := s.OnlyCopy(); found {
+		t.Error("a stop would keep the folder for a volume that its edge has")
+	}
+}
+
 // The default room is full of the smallest volumes, and the newer half have taken the slots of the oldest.
 func BenchmarkOpeningAFullShelf(b *testing.B) {
 	const bytes, count = 64 << 10, plan.DefaultCopyBytes / (64 << 10)

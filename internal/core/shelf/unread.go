@@ -38,7 +38,12 @@ func (s *Shelf) MayRegain(first, next uint64) bool {
 
 // unreplaced reports whether a slot may have a volume of the edge's that has not been fetched again.
 func (s *Shelf) unreplaced(u *unreadSlot) bool {
-	return u.label == nil || u.label.Owner == s.c.Self && s.rows[0].lacks(u.label.Volume)
+	return u.label == nil || s.rows[0].misses(u)
+}
+
+// misses reports whether a slot is known to have a volume of the row's that has not been fetched again.
+func (r *row) misses(u *unreadSlot) bool {
+	return u.label != nil && u.label.Owner == r.owner && r.lacks(u.label.Volume)
 }
 
 // reread tries those that are due, and returns when the next will be.
