@@ -20,7 +20,7 @@ const rejoinPatience = 4 * time.Second
 
 // StopLimit is how long a stopping node must be driven at most. Whatever it waits for, it closes its log a second before that.
 const (
-	StopLimit   = 8 * time.Second
+	StopLimit   = 7500 * time.Millisecond
 	closeWithin = StopLimit - time.Second
 )
 

@@ -26,7 +26,8 @@ import (
 
 const (
 	drainPatience = time.Second
-	diskPatience  = time.Second // The disk gets at least this long to save what is left.
+	notePatience  = time.Second
+	lastSaves     = 400 * time.Millisecond // The disk gets this long past node.StopLimit, so that the process has ended within 8 s.
 )
 
 // ErrSuperseded ends a run that must not be restarted.
@@ -117,7 +118,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 
 	if errors.Is(context.Cause(running), ErrSuperseded) {
-		if err := withinTime(diskPatience, folder.NoteSuperseded); err != nil {
+		if err := withinTime(notePatience, folder.NoteSuperseded); err != nil {
 			log.Warn("cannot save that this node was superseded, so keep it from starting again", "error", err)
 		}
 	}
@@ -130,10 +131,7 @@ func Run(ctx context.Context, c Config) error {
 	} else {
 		d.closeRun((*node.Node).Stop, deadline)
 	}
-	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainPatience)
-	defer cancel()
-	_ = d.api.Shutdown(drain) // it fails only by cutting off a slow client
-	end := ending{disk: d.shutDown(max(time.Until(deadline), diskPatience)), asked: ctx.Err() != nil, cause: context.Cause(running)}
+	end := ending{disk: windDown(ctx, deadline, d.api.Shutdown, d.shutDown), asked: ctx.Err() != nil, cause: context.Cause(running)}
 	if !alone { // Until now it could still confirm another edge's close.
 		d.with(func(n *node.Node) { end.unbacked = n.Unbacked() })
 	}
@@ -245,6 +243,14 @@ func (d *driver) closeRun(begin func(*node.Node), deadline time.Time) {
 		}
 	}
 	d.log.Warn("the run's close has reached neither this disk nor every backup, so the next start may be in doubt")
+}
+
+// windDown gives the last callers what is left of a stop's time, and then the disk.
+func windDown(ctx context.Context, deadline time.Time, drain func(context.Context) error, save func(patience time.Duration) error) error {
+	draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), min(drainPatience, time.Until(deadline)))
+	defer cancel()
+	_ = drain(draining) // it fails only by cutting off a slow client
+	return save(max(time.Until(deadline), 0) + lastSaves)
 }
 
 func (d *driver) shutDown(patience time.Duration) error {

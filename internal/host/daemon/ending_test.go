@@ -1,11 +1,15 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"headroom/internal/core/node"
 )
 
 func TestAStopOnAFailedDiskSaysOnlyWhetherToKeepTheFolder(t *testing.T) {
@@ -27,8 +31,23 @@ func TestAStopOnAFailedDiskSaysOnlyWhetherToKeepTheFolder(t *testing.T) {
 func TestAStopDoesNotWaitForADiskThatHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hang := func() error { <-t.Context().Done(); return nil }
-		if err := withinTime(diskPatience, hang); !errors.Is(err, errDiskHangs) {
+		if err := withinTime(lastSaves, hang); !errors.Is(err, errDiskHangs) {
 			t.Errorf("it ends with %v", err)
+		}
+	})
+}
+
+func TestAStopInWhichEverythingHangsEndsWithinEightSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, closing := range []time.Duration{0, node.StopLimit - drainPatience/2, node.StopLimit} {
+			began := time.Now()
+			time.Sleep(closing)
+			_ = windDown(t.Context(), began.Add(node.StopLimit),
+				func(ctx context.Context) error { <-ctx.Done(); return nil },
+				func(patience time.Duration) error { time.Sleep(patience); return nil })
+			if took := time.Since(began); took >= 8*time.Second {
+				t.Errorf("after a close of %v it takes %v", closing, took)
+			}
 		}
 	})
 }
