@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -50,12 +51,12 @@ func (t *trial) loseTails() {
 	t.awaitOrder()
 	r, m := &rush{trial: t, edge: t.hot}, t.Machines[t.hot]
 	for range 1 + t.rand.IntN(3) {
-		tail := t.between(time.Millisecond, 50*time.Millisecond)
-		t.Run(r.begin() - tail)
-		heal := t.Cut([]unit.NodeID{m.ID}, t.Plan().Nodes[m.ID].Backups) // Otherwise hardly a frame is lost.
-		t.Run(tail)
+		if length := r.begin(); t.chance(0.9) {
+			r.outrunBackups(length)
+		} else { // An edge that reaches its backups loses hardly a frame.
+			t.Run(length)
+		}
 		r.loseDisk(m)
-		heal()
 		t.await(patience, "a break", func() string {
 			if e := t.Check.View(m); !e.Ready {
 				return fmt.Sprintf("%v waits for %s", m, e.Waiting)
@@ -95,6 +96,20 @@ func (r *rush) begin() time.Duration {
 		}
 	})
 	return length
+}
+
+// outrunBackups lets a spell pass. Each backup misses its end, from a moment of its own, so that their copies differ. Quota still comes.
+func (r *rush) outrunBackups(length time.Duration) {
+	cutAt, blocked := map[unit.NodeID]time.Duration{}, r.Net.Blocked
+	for _, backup := range r.Plan().Nodes[r.edge].Backups {
+		cutAt[backup] = r.Now() + length - time.Duration(r.rand.Int64N(int64(100*time.Millisecond)))
+	}
+	r.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		at, cut := cutAt[to]
+		return cut && from == r.edge && r.Now() >= at && m.Class() == wire.ClassBackup || blocked(from, to, m)
+	}
+	r.Run(length)
+	r.Net.Blocked = blocked
 }
 
 // loseDisk leaves the edge down for long enough that the checker is sure of what its tail was.
