@@ -10,6 +10,9 @@ import (
 
 // A fence begins when a new incarnation checks in, or when a steward is refounded. It is never merged
 // with another. It ends at its deadline, or on an operator's word that names it.
+//
+// A stray fence is on a link that its edge does not know it holds, since a plan has forgotten that. The edge could
+// neither list its use nor return its quota. So it is not told of the fence, which only a forfeit ends early.
 
 // FencesOf returns an edge's fences, oldest first. The list is valid until the next operation.
 func (l *Ledger) FencesOf(node unit.NodeID) []*Fence {
@@ -36,8 +39,13 @@ func (l *Ledger) RefoundingFence(node unit.NodeID) *Fence {
 
 // addFence makes a fence of all that a charge holds, unless that is nothing.
 func (l *Ledger) addFence(name unit.IncarnationID, of *Charge) {
-	if held := of.amounts(whole); len(held) > 0 {
-		f := &Fence{Charge: Charge{Node: of.Node, Fence: true, Renewed: of.Renewed}, Name: name}
+	l.fill(&Fence{Name: name}, of, of.amounts(whole))
+}
+
+// fill books a new fence with some of what a charge holds, unless that is nothing.
+func (l *Ledger) fill(f *Fence, of *Charge, held []wire.Amount) {
+	if len(held) > 0 {
+		f.Charge = Charge{Node: of.Node, Fence: true, Renewed: of.Renewed}
 		l.raise(&f.Charge, held, of.Deadline, of)
 		_, end := l.findFences(f.Node)
 		l.Fences = slices.Insert(l.Fences, end, f)
@@ -110,16 +118,25 @@ func (l *Ledger) attest(w *Attestation) (changed bool) {
 	for _, f := range slices.Backward(fences) {
 		switch {
 		case !slices.Contains(w.Fences, f.Name):
+		case f.Stray:
 		case f.Name == wire.BeforeRefounding:
 			spare := f.amounts(l.measure(w.Keep).beyond)
 			changed = len(spare) > 0 && l.lower(&f.Charge, spare, f.Deadline, evidence{kind: attested}) || changed
 		default:
+			l.splitOff(f, w.Strays)
 			l.raise(&a.Charge, f.amounts(whole), a.Deadline, &f.Charge)
 			l.dropFence(f, evidence{kind: attested})
 			changed = true
 		}
 	}
 	return changed
+}
+
+// splitOff moves what a fence holds of some links and their limits to a stray one.
+func (l *Ledger) splitOff(f *Fence, links []unit.LinkID) {
+	part := slices.DeleteFunc(f.amounts(whole), func(m wire.Amount) bool { return !slices.Contains(links, l.Link(m.Link).Of) })
+	l.fill(&Fence{Name: f.Name, Stray: true}, &f.Charge, part)
+	l.lower(&f.Charge, part, f.Deadline, evidence{kind: moved})
 }
 
 // keep turns what is left of a refounding's fence into quota, once every charge on its links is known and fits.

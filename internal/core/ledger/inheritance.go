@@ -81,7 +81,8 @@ func (l *Ledger) fenceDebt(f *Fence, now unit.Time) {
 	for _, limit := range l.Limits() {
 		totals = append(totals, Total{Link: limit.ID, Granted: f.Total(limit.Of).Quota()})
 	}
-	l.addFence(f.Name, &Charge{Node: f.Node, Deadline: l.deadline(Term{Now: now, Length: left}), Totals: totals})
+	owed := &Charge{Node: f.Node, Deadline: l.deadline(Term{Now: now, Length: left}), Totals: totals}
+	l.fill(&Fence{Name: f.Name, Stray: f.Stray}, owed, owed.amounts(whole))
 }
 
 // Snapshot encodes a ledger that holds nothing else.

@@ -124,7 +124,8 @@ type Account struct {
 // Fence is the charge for an incarnation that has ended.
 type Fence struct {
 	Charge `pb:"1"`
-	Name   unit.IncarnationID `pb:"2"` // The incarnation, or wire.BeforeRefounding.
+	Name   unit.IncarnationID `pb:"2"`           // The incarnation, or wire.BeforeRefounding.
+	Stray  bool               `pb:"3" since:"7"` // See fence.go.
 }
 
 // New returns the ledger of a steward that has just been founded.

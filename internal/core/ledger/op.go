@@ -103,6 +103,7 @@ type Keeping struct {
 type Attestation struct {
 	Keeping `pb:"1"`
 	Fences  []unit.IncarnationID `pb:"2"`
+	Strays  []unit.LinkID        `pb:"3" since:"7"` // What the fences hold of these stays fenced.
 }
 
 // Closing is a closed run's Keeping. All that it keeps has expired by the end of the Term, unless that is zero.

@@ -1,18 +1,22 @@
 package node
 
 import (
+	"cmp"
+
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 )
 
 // Legacy returns what this node's replica of a steward has for a later generation, or had when it was discarded.
-func (n *Node) Legacy(id unit.StewardID) ledger.Inheritance {
+// Its debts are those that some plan overlooks. Nil means the node's own.
+func (n *Node) Legacy(id unit.StewardID, under *plan.Plan) ledger.Inheritance {
 	legacy := ledger.KeptIn(n.host.RemainsOf(id))
 	if g := n.host.Group(id); g != nil {
 		legacy = stewardOf(g).Legacy()
 	}
-	legacy.Debts = legacy.Debts.OverlookedBy(n.Plan())
+	legacy.Debts = legacy.Debts.OverlookedBy(cmp.Or(under, n.Plan()))
 	return legacy
 }
 

@@ -4,6 +4,7 @@ import (
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 // arrears finds a plan's arrears by the names of their links.
@@ -35,7 +36,7 @@ func (a arrears) unfenced(books *ledger.Ledger, id unit.LinkID, link *plan.Link)
 		for _, owed := range a[name] {
 			if isNew || owed.Since.After(books.Plan) {
 				charge := ledger.Charge{Node: owed.Node, Deadline: ledger.Deadline{Horizon: owed.Until}, Totals: []ledger.Total{{Link: id, Granted: owed.kbps}}}
-				fences = append(fences, &ledger.Fence{Charge: charge, Name: owed.Incarnation})
+				fences = append(fences, &ledger.Fence{Charge: charge, Name: owed.Incarnation, Stray: owed.Incarnation != wire.BeforeRefounding})
 			}
 		}
 	}

@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
 // endFencesOf carries out an operator's order, which the edge repeats until it is done.
 func (l *leader) endFencesOf(s *session, order *wire.FenceEnd) {
-	word := &ledger.Attestation{Keeping: ledger.Keeping{Caller: s.caller, Keep: order.Amounts}, Fences: order.Fences}
+	word := &ledger.Attestation{Keeping: ledger.Keeping{Caller: s.caller, Keep: order.Amounts}, Fences: order.Fences, Strays: l.strays(s.node, order)}
 	if l.free(ledger.Op{Attest: word}) {
 		l.unfenced(s)
 	}
@@ -18,6 +19,22 @@ func (l *leader) endFencesOf(s *session, order *wire.FenceEnd) {
 		s.keeping = s.caller
 		l.keep(s)
 	}
+}
+
+// strays lists the links on which an edge is fenced, although neither it nor the plan knows that it holds any.
+func (l *leader) strays(node unit.NodeID, order *wire.FenceEnd) (links []unit.LinkID) {
+	if !l.plan.Allows(plan.RepairFeatures) {
+		return nil
+	}
+	for _, f := range l.ahead.FencesOf(node) {
+		for _, t := range f.Totals {
+			listed := func(m wire.Amount) bool { return m.Link == t.Link }
+			if !plan.IsLimit(t.Link) && !l.plan.MayHold(node, t.Link) && !slices.ContainsFunc(order.Amounts, listed) {
+				links = append(links, t.Link)
+			}
+		}
+	}
+	return links
 }
 
 // keep gives an edge what it keeps of a refounding's fence, if that fits by now.
@@ -52,6 +69,9 @@ func (l *leader) lapseFences(s *session) {
 // describeFences lists an account's fences for a statement.
 func (l *leader) describeFences(a *ledger.Account, withAmounts bool) (list []wire.Fence) {
 	for _, f := range l.ahead.FencesOf(a.Node) {
+		if f.Stray {
+			continue
+		}
 		told := wire.Fence{Name: f.Name, Until: f.Deadline.Horizon, Renewed: f.Renewed}
 		if withAmounts {
 			for _, t := range f.Totals {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"headroom/internal/core/exchange"
+	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -40,6 +41,29 @@ func TestWhatIsLeftOfARefoundingsFenceGoesOnlyToTheRunThatListedIt(t *testing.T)
 		o.checkIn(1)
 		if o.pass(2 * patrolPeriod); (o.steward.committed.RefoundingFence(0) != nil) != breaks {
 			t.Errorf("with a further break = %v, the link reads %+v", breaks, o.steward.committed.Link(0))
+		}
+	}
+}
+
+func TestADebtOnALinkThatItsEdgeDoesNotKnowNeverBecomesQuota(t *testing.T) {
+	for _, lists := range []bool{false, true} {
+		o := refoundedOffice(t)
+		o.site.Plan.Features, o.site.Features, o.site.Plan.Links[0].Sharers = plan.RepairFeatures, plan.RepairFeatures, []unit.NodeID{1}
+		owed := ledger.Charge{Deadline: ledger.Deadline{Horizon: o.now.Wall.Add(time.Minute)}, Totals: []ledger.Total{{Granted: unit.Gbps}}}
+		o.putBack(ledger.Inheritance{Debts: ledger.Debts{Fences: []*ledger.Fence{{Charge: owed, Name: 2}}}}.Snapshot())
+		o.steward.Receive(0, &wire.CheckIn{Mark: unit.Mark{Incarnation: 4, Number: 1, Run: 1}, InDoubt: true})
+		order, quota := &wire.FenceEnd{Fences: []unit.IncarnationID{2}}, unit.Kbps(0)
+		if lists {
+			order.Amounts, quota = []wire.Amount{{}}, unit.Gbps
+		}
+		o.steward.Receive(0, &wire.Report{Epoch: 1, Run: 1, EndFences: order, Header: new(exchange.End).Next(o.now.Mono, false)})
+		o.pass(10 * time.Millisecond)
+		link := o.steward.committed.Link(0)
+		if told := o.statement(0).Fences; link.Quota != quota || link.Fenced != unit.Gbps-quota || len(told) > 0 {
+			t.Errorf("with the link listed = %v, it reads %+v, and the edge is told of %v", lists, link, told)
+		}
+		if o.pass(time.Minute + 5*time.Second); link.Fenced != 0 {
+			t.Errorf("after the debt's deadline the link reads %+v", link)
 		}
 	}
 }

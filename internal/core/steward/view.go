@@ -58,7 +58,7 @@ func viewFence(f *ledger.Fence, links map[unit.LinkID]*view.Link) {
 }
 
 func (s *Steward) viewAccount(a *ledger.Account, links map[unit.LinkID]*view.Link, holders bool) view.Standing {
-	v := view.Standing{Node: a.Node, Epoch: a.Epoch, Heard: a.Mark, Horizon: a.Deadline.Horizon, Fenced: slices.ContainsFunc(s.committed.FencesOf(a.Node), func(f *ledger.Fence) bool { return f.Name != wire.BeforeRefounding })}
+	v := view.Standing{Node: a.Node, Epoch: a.Epoch, Heard: a.Mark, Horizon: a.Deadline.Horizon, Fenced: slices.ContainsFunc(s.committed.FencesOf(a.Node), func(f *ledger.Fence) bool { return f.Name != wire.BeforeRefounding && !f.Stray })}
 	var talk *session
 	if s.leader != nil {
 		talk = s.leader.sessions[a.Node]

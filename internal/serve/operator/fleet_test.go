@@ -14,6 +14,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/codec"
+	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
 	"headroom/internal/core/proof"
@@ -47,6 +48,7 @@ type fakeNode struct {
 	stewards          map[unit.StewardID]view.Steward
 	mayFound          []string
 	secret            proof.Secret
+	debts             ledger.Debts
 	deposed           bool   // It takes itself for a leader, but commits nothing.
 	proposed          func() // If set, it runs in place of the commit of a proposal.
 	states            map[unit.LinkID]wire.LinkState

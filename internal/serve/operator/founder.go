@@ -41,6 +41,11 @@ func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Pl
 		only := &plan.Plan{Stewards: make([]plan.Steward, id+1)}
 		only.Stewards[id] = next.Stewards[id]
 		order := question{Topic: topicFound, Steward: id, Plan: only, Token: tokenOf(ctx)}
+		if carries(current, next) {
+			if err := s.askDebtsUnder(ctx, next, id, all); err != nil {
+				return err
+			}
+		}
 		i := surviving(current, all)
 		order.States, order.Forfeits, order.Runs, order.Debts = i.States, i.Forfeits, i.Runs, i.Debts
 		next.AddArrears(i.Debts.Arrears)
@@ -52,6 +57,24 @@ func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Pl
 		}
 	}
 	return nil
+}
+
+// askDebtsUnder asks those who have books again. They went by their own plan, which has yet to forget a link or retire an edge as next does.
+func (s *Service) askDebtsUnder(ctx context.Context, next *plan.Plan, id unit.StewardID, all []heard) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	failures, current := make([]error, len(all)), s.node.Plan()
+	var group sync.WaitGroup
+	for i := range all {
+		if h := &all[i]; h.err == nil && h.Debts.Applied > 0 && current.HasAuthority(h.from) {
+			group.Go(func() {
+				r, err := s.ask(ctx, h.from, question{Topic: topicLeader, Steward: id, Bequests: true, Plan: next})
+				h.Debts, failures[i] = r.Debts, err
+			})
+		}
+	}
+	group.Wait()
+	return cmp.Or(failures...)
 }
 
 // unexpired returns a list of the arrears that may still be in use.

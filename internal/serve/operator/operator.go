@@ -65,7 +65,7 @@ type Core interface {
 	Confirm(steward unit.StewardID) (steward.Confirmation, error)
 	LinkState(link unit.LinkID) (wire.LinkState, error)
 	LinkStates(steward unit.StewardID) []wire.LinkState
-	Legacy(steward unit.StewardID) ledger.Inheritance
+	Legacy(steward unit.StewardID, under *plan.Plan) ledger.Inheritance
 	Inherit(steward unit.StewardID, i ledger.Inheritance)
 	SetLinkDown(link unit.LinkID, down bool) error
 }

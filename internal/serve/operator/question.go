@@ -69,7 +69,7 @@ type question struct {
 	States   []wire.LinkState     `pb:"15"`
 	Forfeits []lineage.LastRun    `pb:"16"`
 	Runs     []lineage.LastRun    `pb:"17"`
-	Bequests bool                 `pb:"18"` // The reply is to have Forfeits, Runs and Debts.
+	Bequests bool                 `pb:"18"` // The reply is to have Forfeits, Runs, and the Debts that Plan or else the node's own overlooks.
 	Down     bool                 `pb:"20"`
 	Cursor   int                  `pb:"21"`
 	Backups  []unit.NodeID        `pb:"22"` // These are given up.
@@ -323,7 +323,7 @@ func (s *Service) aboutSteward(q question) reply {
 		books, hosted = c.Steward(q.Steward, q.Topic == topicLink)
 		states = c.LinkStates(q.Steward)
 		if q.Bequests {
-			legacy := c.Legacy(q.Steward)
+			legacy := c.Legacy(q.Steward, q.Plan)
 			r.Forfeits, r.Runs, r.Debts = legacy.Forfeits, legacy.Runs, legacy.Debts
 		}
 	})

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -20,12 +21,15 @@ import (
 	"headroom/internal/core/view"
 )
 
-func (c fakeCore) Legacy(id unit.StewardID) ledger.Inheritance {
+func (c fakeCore) Legacy(id unit.StewardID, under *plan.Plan) ledger.Inheritance {
 	books := c.stewards[id]
 	legacy := ledger.Inheritance{Forfeits: books.Forfeits, Debts: ledger.Debts{Applied: books.Applied}}
 	for _, e := range books.Edges {
 		legacy.Debts.Arrears = append(legacy.Debts.Arrears, plan.Arrear{Node: e.Node})
 		legacy.Runs = append(legacy.Runs, lineage.LastRun{Node: e.Node, Mark: e.Heard})
+	}
+	if c.debts.Applied != 0 {
+		legacy.Debts = c.debts.OverlookedBy(cmp.Or(under, c.Plan()))
 	}
 	return legacy
 }
@@ -48,7 +52,7 @@ func TestFoundersAreToldOfTheForfeitsThatASurvivingReplicaKnowsOf(t *testing.T) 
 		next := must(placement.Refound(d.plan, d.steward, d.plan.Stewards[d.steward].Founders, 3))
 		d.expect("the refounding", codes.OK, d.propose(next))
 		for _, id := range next.Stewards[d.steward].Founders {
-			if told := (fakeCore{d.nodes[id]}).Legacy(d.steward); !slices.Equal(told.Forfeits, known) || !slices.Equal(told.Runs, known) || told.Debts.Applied != 9 {
+			if told := (fakeCore{d.nodes[id]}).Legacy(d.steward, nil); !slices.Equal(told.Forfeits, known) || !slices.Equal(told.Runs, known) || told.Debts.Applied != 9 {
 				d.Errorf("founder %d is told of %+v", id, told)
 			}
 		}
@@ -67,6 +71,28 @@ func TestARefoundingsPlanCarriesTheOldBooksArrears(t *testing.T) {
 			if n.secret != (proof.Secret{}) {
 				d.Errorf("node %d is given a secret, although the plan wants no proof", n.id)
 			}
+		}
+	})
+}
+
+func TestARefoundingThatCarriesAPlanFencesTheLinkThatOnlyThatPlanHasForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, p := guarded()
+		edge, name := p.Links[0].Sharers[0], p.Links[0].Name
+		f.nodes[4].debts = ledger.Debts{
+			Applied: 9, Claims: []ledger.Claim{{Node: edge, Naming: ledger.Naming{Name: name}}},
+			Fences: []*ledger.Fence{{Charge: ledger.Charge{Node: edge, Totals: []ledger.Total{{Granted: 5}}}}},
+		}
+		newer := placement.Amend(p, func(next *plan.Plan) {
+			next.Links = slices.Clone(next.Links)
+			next.Links[0] = plan.Link{Reuses: 1}
+		})
+		next := must(placement.Refound(newer, plan.Arbiter, nil, 3))
+		if err := f.nodes[3].prepareRefoundings(WithToken(t.Context(), "admin"), p, next); err != nil {
+			t.Fatal(err)
+		}
+		if got := next.Arrears; len(got) != 1 || !slices.Equal(got[0].Amounts, []plan.NamedAmount{{Link: name, Kbps: 5}}) {
+			t.Errorf("the plan has the arrears %+v", got)
 		}
 	})
 }

@@ -26,7 +26,7 @@ func (e *estranged) refoundFrom(legacy ledger.Inheritance) {
 
 // bequests is what the leader of the core's steward would tell a refounding.
 func (e *estranged) bequests() ledger.Inheritance {
-	return e.Node(e.leaderOf(core)).Legacy(e.Plan().Links[core].Steward)
+	return e.Node(e.leaderOf(core)).Legacy(e.Plan().Links[core].Steward, nil)
 }
 
 // forfeitUnknown frees the quota of an edge that a refounded steward has never heard from.
@@ -150,7 +150,7 @@ func TestASurvivorThatIsCopiedAfterACrashTellsARefoundingOfAForfeit(t *testing.T
 					e.Start(survivor.ID)
 					e.Run(time.Second)
 				}
-				legacy := e.Node(survivor.ID).Legacy(e.Plan().Links[core].Steward)
+				legacy := e.Node(survivor.ID).Legacy(e.Plan().Links[core].Steward, nil)
 				if len(legacy.Forfeits) != 1 || !slices.Contains(legacy.Runs, legacy.Forfeits[0]) {
 					e.failf(check.Revived, "the survivor tells of the forfeits %v, and of the runs %v", legacy.Forfeits, legacy.Runs)
 				}

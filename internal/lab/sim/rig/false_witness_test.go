@@ -33,7 +33,7 @@ import (
 // The victim is an edge whose log the stolen one copies, and it holds some reservations.
 func robbed(t *testing.T, story func(s *stage, victim unit.NodeID, ids []string)) {
 	t.Parallel()
-	for _, features := range []plan.Features{plan.BaseFeatures, plan.FrontDoorFeatures} {
+	for _, features := range []plan.Features{plan.BaseFeatures, plan.FrontDoorFeatures, plan.SupportedFeatures} {
 		t.Run(fmt.Sprint("founded at ", features), func(t *testing.T) {
 			net := withMachines(1, 2, 3)()
 			net.MaxTTL, net.TrustDisk = eveningTTL, plan.TrustAlways
@@ -43,7 +43,7 @@ func robbed(t *testing.T, story func(s *stage, victim unit.NodeID, ids []string)
 				s.begin()
 				victim := unit.NodeID(slices.IndexFunc(s.Plan().Nodes, func(n plan.Node) bool { return slices.Contains(n.Backups, stolen) }))
 				ids := s.viewers(victim, 3)
-				s.propose(placement.Amend(s.Plan(), func(p *plan.Plan) { p.Features = plan.FrontDoorFeatures }))
+				s.propose(placement.Amend(s.Plan(), func(p *plan.Plan) { p.Features = max(features, plan.FrontDoorFeatures) }))
 				s.Run(lease / 2)
 				story(s, victim, append(ids, s.viewers(victim, 3)...))
 			})

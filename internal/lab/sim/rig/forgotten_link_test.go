@@ -8,6 +8,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/check"
 )
@@ -123,4 +124,35 @@ func TestALinkThatIsAddedAgainElsewhereIsFencedByItsName(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The edge books its reservation on the link's old number, so as quota the fence would be returned too early, or never.
+func TestAFenceByNameOutlastsTheWordOfARunningEdgeAndThenLapses(t *testing.T) {
+	const maxTTL = 3 * time.Minute
+	scriptOn(t, func() *topology.Topology { n := network(); n.MaxTTL = maxTTL; return n }, 1, func(s *stage) {
+		s.obtain(2*time.Second, "most of the link is booked", holder, s.request("out", most, maxTTL))
+		s.forgetCore()
+		s.refoundFromOldBooks()
+		id := s.addLinks(s.Others(), "another", "core")
+		s.Machines[holder].Resume()
+		s.Run(2 * lease)
+		s.endEveryFence(holder)
+		if s.Run(5 * time.Second); s.ShowsFence(holder) || s.Books(id).Fenced < most {
+			s.fatalf("the edge shows the fences %v, and the link has %+v", s.Status(holder).Fences, s.Books(id))
+		}
+		s.Run(maxTTL + lease)
+		s.obtain(5*time.Second, "the link is free again", s.Plan().Links[id].Sharers[0], s.request("out", most, time.Second))
+	})
+}
+
+// Such books know a link only by its number, and the plan no longer knows which name that had.
+func TestKnownIssueBooksFromBeforeFeatureVersion7FenceNoLinkByName(t *testing.T) {
+	scriptOn(t, hourLong, 1, func(s *stage) {
+		s.bookMost()
+		s.forgetCore()
+		id := s.addLinks(s.Others(), "another", "core")
+		if s.refoundFromOldBooks(); s.Books(id).Fenced >= most {
+			s.fatalf("the link is fenced, so this is no longer a known issue")
+		}
+	}, func(s *stage) { s.Plan().Features = plan.FrontDoorFeatures })
 }

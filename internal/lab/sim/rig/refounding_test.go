@@ -429,7 +429,7 @@ func (s *stage) refoundFromOldBooks() {
 	s.Check.Excuse(survivor)
 	s.Machines[survivor].Do(s.Node(survivor).DeclarePutBack)
 	s.Run(tick)
-	legacy := s.Node(survivor).Legacy(id)
+	legacy := s.Node(survivor).Legacy(id, nil)
 	s.Run(2 * time.Second)
 	for _, founder := range s.Others(holder) {
 		s.Node(founder).Inherit(id, legacy)
