@@ -56,4 +56,6 @@ The rule that believes the shown route (`onCourse`) is only in the refused check
 | 91003690 | `stuck` | Chaos's. It left one of three members dark, while the logs held a removal that leaves that one and one other. |
 | 91054622 | `revived` | A trusted disk was put back, and its home, a lone member that had just been cloned, had heard nothing later. That is a known issue which chaos means to avoid. We infer that it went by what the original had heard. |
 
-The last three would each need a looser check or fewer faults, so chaos is unchanged. The two `wrong-way` seeds were not traced.
+Seed 92007913 of bd2e473b is a second case of 91051756: a replaced machine had missed the plan that removed the only steward machine.
+
+The last three in the table would each need a looser check or fewer faults, so chaos is unchanged. The two `wrong-way` seeds were not traced.
