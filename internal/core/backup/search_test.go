@@ -141,9 +141,10 @@ func TestASealIsSyncedBeforeItIsAnswered(t *testing.T) {
 	}
 }
 
-func TestAStartTakesWhatABackupGotAfterItForgotItsSeal(t *testing.T) {
+// forgetSeal has the first backup answer a seal, lose it, and take a frame of the replaced run. It is left dark.
+func forgetSeal(t *testing.T, features plan.Features) *world {
 	w := backedUp(t, first, second)
-	w.plan.Features = plan.RepairFeatures
+	w.plan.Features = features
 	h, sealedAt := w.hosts[first], w.end
 	h.stalled, w.dark[second] = true, true
 	w.takeNumber()
@@ -157,7 +158,21 @@ func TestAStartTakesWhatABackupGotAfterItForgotItsSeal(t *testing.T) {
 	w.run(5 * time.Second)
 
 	w.dark[second] = false
+	return w
+}
+
+func TestAStartTakesWhatABackupGotAfterItForgotItsSeal(t *testing.T) {
+	w := forgetSeal(t, plan.RepairFeatures)
 	w.expectAwaited(first)
 	w.dark[first] = false
 	w.expectRestored(w.end)
+}
+
+// This is expected to fail. The backup cannot yet say that its seal is unsynced.
+func TestKnownIssueAStartBeforeAnUpgradeIsFinishedBelievesAForgottenSeal(t *testing.T) {
+	w := forgetSeal(t, plan.RepairFeatures-1)
+	w.dark[first] = false
+	sealed := w.end
+	sealed.Pos--
+	w.expectRestored(sealed)
 }

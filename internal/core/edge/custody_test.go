@@ -123,3 +123,25 @@ func TestAStopClosesItsLogWhateverItWaitsFor(t *testing.T) {
 		t.Errorf("the next start breaks: %s", c.node(0).Edge().Start)
 	}
 }
+
+// This is expected to fail. Otherwise no alert about such a backup would clear, and no node before it could be retired.
+func TestKnownIssueABackupWithNoRoomForOlderEventsReadsAsCaughtUp(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, network{}, littleMemory, 1)
+	first := c.node(0).Plan()
+	c.Open = func(b world.Boot) (world.Process, error) {
+		config := b.Config(first)
+		config.Space = func() disk.Space { return disk.Space{Spare: 100 << 20, Claimed: 100 << 20} }
+		return node.Open(config, b.Env, b.Logs, b.Now)
+	}
+	for _, id := range first.Nodes[0].Backups {
+		c.Machines[id].Kill()
+		c.start(id)
+	}
+	c.sessions(6000)
+	c.Run(time.Minute)
+	c.within(10*time.Second, "a backup reads as caught up, or else this is no longer a known issue", c.someBackupCaughtUp)
+	if err := c.stop(0); !errors.Is(err, node.ErrUnbacked) {
+		t.Fatalf("the backups lack events, but the stop says %v", err)
+	}
+}

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/config/placement"
 	"headroom/internal/core/call"
+	"headroom/internal/core/node"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/world"
 )
@@ -241,6 +244,28 @@ func TestAPutBackOfARunningEdgeAdmitsOnlyWhatItsDiskLacked(t *testing.T) {
 	c.expectOver(saved)
 	c.expectOver(own)
 	c.must(0, regaining(lost))
+}
+
+// This is expected to fail. The run has not logged when it began, so all that it did counts as a tail.
+func TestKnownIssueAPutBackOfARunFromBeforeAnUpgradeRevivesAReleasedReservation(t *testing.T) {
+	for features, revives := range map[plan.Features]bool{plan.FrontDoorFeatures - 1: true, plan.FrontDoorFeatures: false} {
+		c := foundClusterAt(t, features, network{}.parse(t), littleMemory, 1)
+		c.logOneMore()
+		finished := placement.Amend(c.node(0).Plan(), func(next *plan.Plan) { next.Features = plan.SupportedFeatures })
+		c.onLeader("the upgrade is finished", func(n *node.Node) error { return n.ProposePlan(finished) })
+		c.Run(10 * time.Second)
+		released := c.must(0, c.reserve("tv", mbps))
+		c.release(0, released)
+		c.must(0, c.reserve("tv", mbps, lasting(10*time.Second))) // Later ends follow, since the log's last ones are remembered.
+		c.Run(pastDead)
+		c.release(0, c.must(0, c.reserve("tv", mbps)))
+		c.Machines[0].Do(c.node(0).DeclarePutBack)
+		c.Run(time.Second)
+		c.ready(0)
+		if a := c.ask(0, regaining(released)); (a.Outcome == call.OK) != revives {
+			t.Errorf("at feature version %d its Reserve is answered %+v", features, a)
+		}
+	}
 }
 
 func TestALoopOfLossesKeepsTheTailOfTheFirst(t *testing.T) {

@@ -75,3 +75,13 @@ func TestACrashDoesNotMakeAClonedBootMarkCount(t *testing.T) {
 	c.Machines[0].Kill()
 	c.expectBreak(true)
 }
+
+// This is expected to fail. The start record has reopened the log, and the folder is still noted as a copy.
+func TestKnownIssueAPowerLossJustAfterAMoveBreaksOnATrustedDisk(t *testing.T) {
+	c := newCluster(t, network{})
+	c.must(0, c.reserve("tv", mbps))
+	c.findOrigins(moved, movedEarlier)
+	c.crashAfterVerdict()
+	c.Machines[0].PowerOff()
+	c.expectBreak(true)
+}

@@ -9,7 +9,9 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
@@ -208,10 +210,19 @@ func TestAnEdgeWhoseClocksStoodStillConfirmsNothingThatWasReclaimed(t *testing.T
 		s.edge.Clock.Step, s.edge.Unplugged = -frozen, false
 		s.block(ofType[*wire.Pong])
 		s.edge.Resume()
+		paths := s.Plan().Nodes[s.edge.ID].Paths
+		links := paths[slices.IndexFunc(paths, func(p plan.Path) bool { return p.Name == r.Path })].Links
+		reclaimed := func(a view.Account) bool {
+			return a.Epoch > 1 && slices.ContainsFunc(links, func(l unit.LinkID) bool { return s.Plan().Links[l].Steward == a.Steward })
+		}
+		told := func() bool { return slices.ContainsFunc(s.Check.View(s.edge).Accounts, reclaimed) }
 		for range 50 {
-			if s.Run(100 * time.Millisecond); s.Check.View(s.edge).Accounts[1].Epoch > 1 && s.ask(s.edge.ID, r).Outcome == call.OK {
+			if s.Run(100 * time.Millisecond); told() && s.ask(s.edge.ID, r).Outcome == call.OK {
 				s.fatalf("it is admitted again")
 			}
+		}
+		if !told() {
+			s.fatalf("no steward of its path has told of a reclaim")
 		}
 	})
 }
