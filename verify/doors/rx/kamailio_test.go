@@ -172,6 +172,23 @@ func TestACallOfAnUnknownSubscriberIsRefused(t *testing.T) {
 	n.history("")
 }
 
+func TestARepeatedInviteSavesNoRefusedCall(t *testing.T) {
+	n, g, p := startProxy(t)
+	repeat := first("INVITE", "", sdp("127.0.99.7", 1, 500))
+	p.call(dials("127.0.99.7")+hearsOK+repeat+later("ACK", 1, noBody)+`<recv response="200" optional="true"/>`+isCutOff, picksUp(500)+isHungUpOn)
+	p.finish()
+	g.answeredOnce("AAR", 5065)
+	n.history("")
+}
+
+func TestANewCallWithNoOfferIsHungUpIfItDoesNotFit(t *testing.T) {
+	n, g, p := startProxy(t)
+	p.call(dialsWithNoOffer+later("ACK", 1, sdp(home, 1, 500))+isCutOff, picksUp(20_000)+isHungUpOn)
+	p.finish()
+	g.answeredOnce("AAR", 5063)
+	n.holds("")
+}
+
 func TestAFibreCutEndsACall(t *testing.T) {
 	n, _, p := startProxy(t)
 	p.call(dials(home)+isConnected+pause+isCutOff, picksUp(500)+isHungUpOn)
