@@ -215,6 +215,7 @@ An entry that is **superseded** describes a design that is gone.
 
 ## Benchmarks
 
+- [What the first fixes after 0.7.0 cost](what-the-first-fixes-cost.md)
 - [Making scenarios that stay full at any size](scenarios.md)
 - [Pacing the load, and judging it quickly](load-generator.md)
 - [Faults for a local cluster, and none for production](local-cluster.md)
