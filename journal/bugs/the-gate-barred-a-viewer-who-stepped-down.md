@@ -6,7 +6,7 @@
 
 **Cause.** The [note of a lower rate](the-gate-booked-the-latest-rate.md) takes memory, and the gate took the edge's refusal of it for a refusal of the viewer.
 
-**Fix.** The viewer passes, since its booking covers the request.
+**Fix.** The viewer passes, since its booking covers the request. A second tester found that a viewer with a note of 2 Mbps was still barred at 4 Mbps. The gate now clears a note that it cannot raise.
 
 **Cost.** Its rate stays high until the edge has memory again.
 

@@ -39,8 +39,10 @@ func (v *viewer) descend(ctx context.Context, live *v1.Reservation) error {
 	switch {
 	case d < asked:
 		err := v.modify(ctx, live, live.Kbps, asked.group(live.Id))
-		if d == 0 { // Otherwise the old note would let the rate fall below this request's.
-			err = unlessRefused(err)
+		if refused(err) {
+			if err = nil; d != 0 { // The old note would let the rate fall below this request's.
+				err = v.modify(ctx, live, live.Kbps, new(""))
+			}
 		}
 		if err != nil {
 			return err
@@ -53,13 +55,14 @@ func (v *viewer) descend(ctx context.Context, live *v1.Reservation) error {
 	if expires := extended.GetExpiresAt().AsTime(); !expires.After(live.ExpiresAt.AsTime()) || expires.Add(-v.ttl).Before(due) {
 		return err
 	}
-	return unlessRefused(v.modify(ctx, live, uint32(d), new("")))
+	if err := v.modify(ctx, live, uint32(d), new("")); !refused(err) {
+		return err
+	}
+	return nil
 }
 
-// unlessRefused overlooks a rejection or a want of memory. Either leaves the booked rate, which covers the request.
-func unlessRefused(err error) error {
-	if _, rejected := errors.AsType[rejectedError](err); rejected || status.Code(err) == codes.ResourceExhausted {
-		return nil
-	}
-	return err
+// refused reports a rejection or a want of memory. Either leaves the booked rate, which covers the request.
+func refused(err error) bool {
+	_, rejected := errors.AsType[rejectedError](err)
+	return rejected || status.Code(err) == codes.ResourceExhausted
 }

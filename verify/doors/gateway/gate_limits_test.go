@@ -43,6 +43,9 @@ func TestAViewerStepsDownAtAnEdgeWithNoMemoryToNoteIt(t *testing.T) {
 	c := rig.StartCluster(t, network)
 	g, edge := c.StartGateway(), c.Client("e1")
 	rig.Eventually(t, func() error { return has(knock(g, "id=tv&path=iptv&kbps=8000"), "204") })
+	for _, kbps := range []string{"8000", "2000"} {
+		rig.Eventually(t, func() error { return has(knock(g, "id=noted&path=p&kbps="+kbps), "204") })
+	}
 	for n, full := 0, false; !full; {
 		batch := new(v1.BatchRequest)
 		for range 400 {
@@ -57,6 +60,13 @@ func TestAViewerStepsDownAtAnEdgeWithNoMemoryToNoteIt(t *testing.T) {
 		full = codes.Code(answer.Results[0].GetError().GetCode()) == codes.ResourceExhausted
 	}
 	rig.Check(t, has(knock(g, "id=tv&path=iptv&kbps=2000"), "204"))
+
+	rig.Check(t, has(knock(g, "id=noted&path=p&kbps=4000"), "204"))
+	answer, err := edge.Admission.Get(t.Context(), &v1.GetRequest{Id: "noted"})
+	rig.Check(t, err)
+	if r := answer.Reservation; r.Kbps != 8000 || strings.Contains(r.Group, "2000 kbps") {
+		t.Errorf("a piece at 4000 kbps was allowed, and the booking may fall below that: %v", r)
+	}
 }
 
 // A gateway that is paused delivers its note late, and a piece at the higher rate may have been allowed just before.
