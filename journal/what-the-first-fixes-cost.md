@@ -25,3 +25,19 @@ The fixes were measured together, so which of them costs what is inferred.
 Most of the first table is the shorter tail: each frame now goes to two backups at once, and each syncs it. Twelve edges on one disk thus queue behind three times as many syncs.
 An edge with its own disk has only its own two copies' syncs beside its log, so it should lose less. That was not measured.
 The trusted rows also have [the second sync](two-syncs-again.md). Both fixes stay, since they keep confirmed data.
+
+## Room on small disks
+
+Where a disk is too small for `copy_size`, an edge's own log now gets a fifth of it and not a third, so that a backup's refill fits. Such an edge holds about 40% fewer reservations.
+Two older cases can no longer fill their edges, and prove nothing: `full-disks-wedge-copies` and, we infer for the same reason, `kh9-small-backup-on-larger-disks`. Both are unchanged. The first holds with `MIB=54` in place of 32.
+
+In one run, three edges of f3e7481d with 16,000 reservations each on 32 MiB were upgraded. They went on renewing all of them, and their backups caught up. The one that was asked refused new ones.
+
+## What still held
+
+| Check | Build | Result |
+| --- | --- | --- |
+| The 120 scripts of the fixed bugs | 77434e71 | 119 hold. `refresh-hides-a-lost-raise` no longer loses a raise, and has a replacement that holds. |
+| The older cases that held on f3e7481d | 6dfcaf58 | 176 of 180 hold, and none shows its bug. Two are above, and one outlasts the five minutes that each was given. `put-back-by-region` proves nothing: its fleet does not start, we infer because its restore of files is now noticed. |
+| Chaos, 8,000 seeds from 92,000,000 | bd2e473b | 92007913 fails `usurper`. Chaos expects a node to heed a sender that has no authority in its plan. The check is unchanged. |
+| Chaos, 12,000 seeds from 93,000,000 | 6dfcaf58 | None fails. |
