@@ -7,7 +7,9 @@
 **Cause.** The test was wrong. That fault came 7 times in 800 seeds on f3e7481d, and 92 times in 12,000 at 6dfcaf58, so it is about as common as before.
 Every change to the core moves the seeds' courses. About one such change in 25 then leaves the first 400 without it.
 
-**Fix.** The same 400 seeds run, with the same checks. If something has not happened, further seeds run until it has, up to 1,600, and must keep every promise too. The test still cannot pass without each fault.
-A higher weight for the fault would have changed the workload of every seed.
+**A wrong fix.** We first ran further seeds until each missing fault had come. A second model refused that: it raised the limit for every fault, and drew seeds until the test passed.
 
-**Cost.** Such a run takes twice as long. A fault that became a few times rarer could now go unnoticed.
+**Fix,** as that model proposed. The 400 seeds and their other checks are as they were. Forty fixed trials inflict this one fault among other disk faults, and must lose ten disks to it and keep every promise.
+The two counters of a lone member's clone are rarer still, 49 and 68 in 12,000 seeds, and need such trials too.
+
+**Test.** `TestADiskThatIsLostInARushAmongOtherFaultsBreaksNoPromise`.

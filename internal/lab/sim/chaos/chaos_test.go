@@ -10,29 +10,17 @@ import (
 )
 
 func TestHundredsOfSeedsKeepEveryPromise(t *testing.T) {
-	const seeds, mostSeeds = 400, 1600
-	run := func(first uint64) chaos.Summary {
-		summary := chaos.RunMany(t.Context(), first, seeds, func(chaos.Outcome) {})
-		for _, o := range summary.Failures {
-			t.Errorf("headroom sim --chaos --trace --seed %d\n%v", o.Seed, o.Violation)
-		}
-		if summary.Seeds != seeds {
-			t.Errorf("%d seeds ran", summary.Seeds)
-		}
-		return summary
+	const seeds = 400
+	summary := chaos.RunMany(t.Context(), 0, seeds, func(chaos.Outcome) {})
+	for _, o := range summary.Failures {
+		t.Errorf("headroom sim --chaos --trace --seed %d\n%v", o.Seed, o.Violation)
 	}
-	summary := run(0)
+	missing := slices.DeleteFunc(summary.Missing(), func(name string) bool { return name == chaos.RushFault }) // It has a test of its own.
+	if summary.Seeds != seeds || len(missing) > 0 {
+		t.Errorf("%d seeds ran, and these never happened: %q", summary.Seeds, missing)
+	}
 	if u := summary.Meetings.Unmet(); len(u.Pairs) > u.OfPairs/10 || len(u.Triples) > u.OfTriples/4 {
 		t.Errorf("%d triples never occurred together, nor these pairs: %q", len(u.Triples), u.Pairs)
-	}
-	// Some faults come once in a hundred seeds, and any change to the core moves them. So more seeds run until each has been judged.
-	missing := summary.Missing()
-	for first := uint64(seeds); len(missing) > 0 && first < mostSeeds; first += seeds {
-		more := run(first)
-		missing = slices.DeleteFunc(missing, func(name string) bool { return !slices.Contains(more.Missing(), name) })
-	}
-	if len(missing) > 0 {
-		t.Errorf("these never happened in %d seeds: %q", mostSeeds, missing)
 	}
 }
 

@@ -26,6 +26,7 @@ const (
 	vigils         = "edges left alone for many minutes"
 	tailsOutlived  = "lost sessions that came back after a minute"
 	tailCalls      = "calls that name a lost tail"
+	rushedDisks    = "disks taken in a rush"
 	darkMinorities = "blackouts that left a minority dark"
 	replacedAlone  = "edges replaced in good order"
 	rolledBack     = "nodes given the older release again"

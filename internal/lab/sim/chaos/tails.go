@@ -36,6 +36,7 @@ func (t *trial) loseDiskInRush() bool {
 	t.later(r.begin(), func() {
 		if t.mayLoseDisks(m) {
 			r.loseDisk(m)
+			t.counts[rushedDisks]++
 			t.later(t.between(500*time.Millisecond, 3*time.Second), r.comeBack)
 		}
 	})
