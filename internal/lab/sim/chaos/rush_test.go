@@ -1,45 +1,38 @@
 package chaos
 
 import (
+	"slices"
+	"strings"
 	"testing"
-	"time"
 )
 
-// RushFault comes in only one seed of 120, so the test below inflicts it.
+// RushFault comes in only one seed of 120, so the test below gives it more weight.
 const RushFault = faultPrefix + "disk lost in a rush"
 
 func TestADiskThatIsLostInARushAmongOtherFaultsBreaksNoPromise(t *testing.T) {
-	const trials = 40
-	var rush fault
-	for _, f := range faults {
-		if faultPrefix+f.name == RushFault && f.weight > 0 && f.focus&disks != 0 {
-			rush = f
-		}
-	}
-	if rush.strike == nil {
-		t.Fatal("the fault has left the mix")
-	}
-	var lost uint64
+	const trials, least = 80, 10
+	rush := &faults[slices.IndexFunc(faults, func(f fault) bool { return faultPrefix+f.name == RushFault })]
+	defer func(usual int) { rush.weight = usual }(rush.weight)
+	rush.weight *= 50
+
+	judged := 0
 	for seed, ran := uint64(0), 0; ran < trials; seed++ {
 		if drawFocus(randOf(seed)) != disks {
 			continue
 		}
 		ran++
-		trial := newTrial(seed, nil)
-		violation := trial.Play(func() {
-			trial.every(500*time.Millisecond, &trial.calm, func() {
-				if trial.counts[RushFault] == 0 {
-					trial.inflict(rush)
-				}
-			})
-			trial.script()
-		})
-		if violation != nil {
-			t.Errorf("seed %d: %v", seed, violation)
+		o := Run(seed, nil)
+		if o.Violation != nil {
+			t.Errorf("seed %d: %v", seed, o.Violation)
 		}
-		lost += trial.counts[rushedDisks]
+		another := func(name string) bool {
+			return strings.HasPrefix(name, faultPrefix) && name != RushFault && o.Counts[name] > 0
+		}
+		if o.Counts[rushedDisks] > 0 && slices.ContainsFunc(o.Counts.Names(), another) {
+			judged++
+		}
 	}
-	if t.Logf("%d disks were lost in a rush", lost); lost < trials/4 {
+	if t.Logf("%d seeds lost a disk in a rush, among other faults", judged); judged < least {
 		t.Error("that is too few")
 	}
 }
