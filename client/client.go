@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"weak"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
@@ -69,14 +70,14 @@ type Client struct {
 	Status    v1.StatusServiceClient
 	Directory v1.DirectoryServiceClient
 
-	edge     string
-	conn     line
-	connect  func() (*grpc.ClientConn, error) // It makes another connection like conn.
-	open     context.Context                  // It ends at Close.
-	close    context.CancelFunc
-	patience time.Duration
-	renewer  *renewer
-	shared   *sharer
+	options Options
+	conn    line
+	connect func(context.Context) (*grpc.ClientConn, error) // It makes another connection like conn, for use until the context ends.
+	open    context.Context                                 // It ends at Close.
+	close   context.CancelFunc
+	routes  *routes
+	renewer *renewer
+	shared  *sharer
 }
 
 // ParseAddress reads an edge's address: http://host:port, https://host:port, or host:port,
@@ -118,7 +119,7 @@ func New(address string, o Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newClient(conn, connect, o), nil
+	return newClient(conn, func(context.Context) (*grpc.ClientConn, error) { return connect() }, o), nil
 }
 
 // connector checks an address and its options, and returns what prepares a connection.
@@ -162,29 +163,23 @@ func connector(address string, o Options, more ...grpc.DialOption) (func() (*grp
 	}, nil
 }
 
-func newClient(conn line, connect func() (*grpc.ClientConn, error), o Options) *Client {
+func newClient(conn line, connect func(context.Context) (*grpc.ClientConn, error), o Options) *Client {
 	if o.Patience == 0 {
 		o.Patience = DefaultPatience
 	}
-	admission := v1.NewAdmissionServiceClient(conn)
-	open, closeAll := context.WithCancel(context.Background())
-	return &Client{
-		Admission: admission,
-		Status:    v1.NewStatusServiceClient(conn),
-		Directory: v1.NewDirectoryServiceClient(conn),
-		edge:      o.Edge,
-		conn:      conn,
-		connect:   connect,
-		open:      open,
-		close:     closeAll,
-		patience:  o.Patience,
-		renewer:   newRenewer(admission),
-		shared:    &sharer{edge: admission},
-	}
+	c := &Client{options: o, connect: connect, routes: &routes{clients: map[route]weak.Pointer[Client]{}}}
+	c.open, c.close = context.WithCancel(context.Background())
+	c.use(conn)
+	return c
+}
+
+func (c *Client) use(conn line) {
+	c.Admission, c.Status, c.Directory = v1.NewAdmissionServiceClient(conn), v1.NewStatusServiceClient(conn), v1.NewDirectoryServiceClient(conn)
+	c.conn, c.renewer, c.shared = conn, newRenewer(c.Admission), &sharer{edge: c.Admission}
 }
 
 // EdgeID is the id of the client's edge, if a Fleet gave the client or its options named one.
-func (c *Client) EdgeID() string { return c.edge }
+func (c *Client) EdgeID() string { return c.options.Edge }
 
 // Close ends the client's connections, and the calls and streams on them.
 func (c *Client) Close() error {
@@ -212,12 +207,18 @@ func headersFor(o Options) headers {
 	return headers{h, o.LatestToken}
 }
 
-func (h headers) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	if h.latestToken == nil {
+func (h headers) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
+	leaveOut := ctx.Value(noSubscriber{}) != nil
+	if h.latestToken == nil && !leaveOut {
 		return h.fixed, nil
 	}
 	all := maps.Clone(h.fixed)
-	all["authorization"] = "Bearer " + h.latestToken()
+	if h.latestToken != nil {
+		all["authorization"] = "Bearer " + h.latestToken()
+	}
+	if leaveOut {
+		delete(all, strings.ToLower(api.SubscriberHeader))
+	}
 	return all, nil
 }
 

@@ -57,7 +57,7 @@ func (s *Session) renewModified(ctx context.Context, modified *v1.Reservation) (
 func (n *renewer) hasExpired(s *Session, r *v1.Reservation) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	stated, _ := s.renewal.clock.when(r.ExpiresAt.AsTime())
+	stated, _ := s.renewal.clock.When(r.ExpiresAt.AsTime())
 	return n.timeTo(stated) <= 0
 }
 

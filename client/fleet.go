@@ -97,7 +97,7 @@ func (f *Fleet) clientFor(n *Node, unknown error) (*Client, error) {
 	m := f.members[n.ID]
 	if m == nil {
 		m = &member{fleet: f, id: n.ID}
-		m.client = newClient(m, m.connect, f.optionsFor(n))
+		m.client = newClient(m, m.connectUntil, f.optionsFor(n))
 		f.members[n.ID] = m
 	}
 	return m.client, nil
@@ -171,6 +171,27 @@ func (m *member) connect() (*grpc.ClientConn, error) {
 		return nil, err
 	}
 	return m.fleet.connect(n)
+}
+
+// connectUntil makes a connection beside the member's own, and closes it if the node moves or loses its key before ctx ends.
+func (m *member) connectUntil(ctx context.Context) (*grpc.ClientConn, error) {
+	first := m.fleet.Directory()
+	conn, err := m.connect()
+	if err != nil {
+		return nil, err
+	}
+	go func() {
+		// An edge that has retired may still be sending its last events.
+		for d, was := first, first.byID[m.id]; d.byID[m.id] == nil || was.IsReachedLike(d.byID[m.id]); d = m.fleet.Directory() {
+			select {
+			case <-d.Replaced():
+			case <-ctx.Done():
+				return
+			}
+		}
+		_ = conn.Close() // It fails only the second time.
+	}()
+	return conn, nil
 }
 
 func (m *member) current() (*grpc.ClientConn, error) {

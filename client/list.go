@@ -90,32 +90,27 @@ func (c *Client) ListEvents(ctx context.Context, after string) (*v1.ListEventsRe
 // A page may be empty. Save its Next once its events are handled, to go on from there later.
 //
 // If the edge restarts or cannot be reached, WatchEvents keeps trying, and goes on without a gap or a
-// repeat. It ends with an error: that of ctx, or one that waiting cannot cure, such as codes.OutOfRange or a
-// certificate that does not verify.
+// repeat. It ends with an error: that of ctx, or one that waiting cannot cure, such as codes.OutOfRange, a
+// certificate that does not verify, or ErrNoEdge once a fleet's edge has retired.
 //
 // Each watch has a connection of its own, since a proxy may stop a whole connection while one reader is slow.
 func (c *Client) WatchEvents(ctx context.Context, after string) iter.Seq2[*v1.ListEventsResponse, error] {
 	return func(yield func(*v1.ListEventsResponse, error) bool) {
-		conn, err := c.connect()
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		defer func() { _ = conn.Close() }()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(c.open, cancel)()
 
-		edge, request := v1.NewAdmissionServiceClient(conn), &v1.ListEventsRequest{After: after, PageSize: pageSize}
+		request := &v1.ListEventsRequest{After: after, PageSize: pageSize}
 		for pause := firstPause; ; pause = min(2*pause, lastPause) {
-			after := request.After
-			stopped, err := watch(ctx, edge, request, yield)
+			after, token := request.After, c.latestToken()
+			stopped, err := c.watch(ctx, request, yield)
 			if request.After != after {
 				pause = firstPause
 			}
+			curable := passing(err) && !untrusted(err) || status.Code(err) == codes.Unauthenticated && c.latestToken() != token
 			switch {
 			case stopped:
-			case (!passing(err) || untrusted(err)) && ctx.Err() == nil:
+			case !curable && ctx.Err() == nil:
 				yield(nil, err)
 			case !sleep(ctx, jitter(pause)):
 				yield(nil, status.FromContextError(ctx.Err()).Err())
@@ -127,11 +122,23 @@ func (c *Client) WatchEvents(ctx context.Context, after string) iter.Seq2[*v1.Li
 	}
 }
 
+func (c *Client) latestToken() string {
+	if c.options.LatestToken == nil {
+		return c.options.Token
+	}
+	return c.options.LatestToken()
+}
+
 // watch reads one stream, and moves the request's cursor along. It reports whether yield stopped it.
-func watch(ctx context.Context, edge v1.AdmissionServiceClient, request *v1.ListEventsRequest, yield func(*v1.ListEventsResponse, error) bool) (stopped bool, _ error) {
+func (c *Client) watch(ctx context.Context, request *v1.ListEventsRequest, yield func(*v1.ListEventsResponse, error) bool) (stopped bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := edge.WatchEvents(ctx, request)
+	conn, err := c.connect(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = conn.Close() }()
+	stream, err := v1.NewAdmissionServiceClient(conn).WatchEvents(ctx, request)
 	for err == nil {
 		var page *v1.ListEventsResponse
 		if page, err = stream.Recv(); err == nil {

@@ -68,7 +68,7 @@ func (c *Client) modifyFrom(ctx context.Context, from *v1.Reservation, change fu
 		if status.Code(outcome) != codes.Aborted {
 			return answer.GetAdmitted(), outcome
 		}
-		switch now, err := c.getIn(ctx, from.Tenant, from.Id); {
+		switch now, err := c.getIn(ctx, request.Tenant, from.Id); {
 		case err != nil:
 			return nil, tried.failure(err)
 		case !call.Revision(now.Revision).SameLife(call.Revision(from.Revision)):

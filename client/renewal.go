@@ -13,6 +13,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
+	"headroom/internal/host/stopwatch"
 )
 
 // A renewal that the edge refuses is repeated after a quarter of the time that is left, within these bounds.
@@ -54,7 +55,7 @@ type renewal struct {
 
 	first uint64 // The session began at this revision.
 	terms terms
-	clock edgeClock
+	clock stopwatch.EdgeClock
 
 	step     step
 	ttl      time.Duration // What the next extend asks for. A cut-off edge may grant less than the session's.
@@ -199,21 +200,20 @@ func (r *renewal) keepOpen(from *v1.Reservation) {
 
 // heldUntil is the earliest that a reservation may expire, if the request that shows it asked for a ttl.
 func (s *Session) heldUntil(sent time.Time, ttl time.Duration, shown *v1.Reservation) time.Time {
-	stated, _ := s.renewal.clock.when(shown.ExpiresAt.AsTime())
+	stated, _ := s.renewal.clock.When(shown.ExpiresAt.AsTime())
 	return earlier(stated, sent.Add(ttl))
 }
 
 // extendedUntil is heldUntil for an Extend that has just been answered, which also tells the edge's time.
 func (s *Session) extendedUntil(sent time.Time, ttl time.Duration, shown *v1.Reservation) time.Time {
-	s.renewal.clock.observe(shown.ExpiresAt.AsTime().Add(-ttl), sent, s.client.renewer.now())
+	s.renewal.clock.Observe(shown.ExpiresAt.AsTime().Add(-ttl), sent, s.client.renewer.now())
 	return s.heldUntil(sent, ttl, shown)
 }
 
 func (s *Session) renewed(until time.Time) time.Duration {
 	r := &s.renewal
 	r.until, r.step, r.ttl, r.refused = until, extend, s.ttl, false
-	left := s.client.renewer.timeTo(until)
-	r.expiry.Reset(left)
+	left := s.client.renewer.setExpiry(s)
 	pause := left / 3
 	if r.open != nil {
 		pause = min(pause, r.shutPause)
@@ -254,3 +254,10 @@ func (s *Session) afterFailure(err error) time.Duration {
 
 // jitter spreads out the sessions that began, or began to fail, together.
 func jitter(d time.Duration) time.Duration { return d - time.Duration(rand.Float64()*float64(d)/5) }
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}

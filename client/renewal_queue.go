@@ -56,7 +56,6 @@ type linkLine struct {
 	link     string
 	sessions list.List
 	turn     *list.Element
-	back     bool // The last repeat of a session that it had refused was renewed.
 }
 
 func newTurns() *turns { return &turns{byLink: map[string]*linkLine{}} }
@@ -81,23 +80,11 @@ func (t *turns) remove(s *Session) {
 	}
 }
 
-// heard takes the outcome of a repeat that a link had refused. A link that is back goes first.
-func (t *turns) heard(link string, renewed bool) {
-	line := t.byLink[link]
-	if line == nil {
-		return
-	}
-	line.back = renewed
-	if renewed {
-		t.order.MoveToFront(line.turn)
-	}
-}
-
-// next returns the longest wait at the link whose turn it is. Only a link that is back keeps its turn. A session must be waiting.
+// next returns the longest wait at the link whose turn it is. A session must be waiting.
 func (t *turns) next() *Session {
 	line := t.order.Front().Value.(*linkLine)
-	if !line.back {
-		t.order.MoveToBack(line.turn)
-	}
-	return line.sessions.Front().Value.(*Session)
+	t.order.MoveToBack(line.turn)
+	return line.first()
 }
+
+func (l *linkLine) first() *Session { return l.sessions.Front().Value.(*Session) }

@@ -15,6 +15,7 @@ import (
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/host/stopwatch"
 )
 
 const (
@@ -28,6 +29,15 @@ const (
 	batchBytes = api.MaxMessageBytes / 2
 	// An edge that is short of memory drops large responses and refuses large requests, but serves a batch of leastBatch.
 	leastBatch = 8
+	// While repeats renew nothing, they get one place in futilePart that another session could use.
+	futilePart = 16
+	// A repeat that is renewed clears so many more of the sessions that its link had refused.
+	clearedByOne = 8
+
+	// clocksApart is more than an edge's time and a sound wall clock differ by.
+	clocksApart = 300 * time.Millisecond
+	// peersAnswerWithin is long enough for an edge that was frozen to hear the time from any peer that is in reach.
+	peersAnswerWithin = 2 * time.Second
 )
 
 var errNoAnswer = errors.New("the edge did not answer before the expiry")
@@ -38,26 +48,27 @@ type renewer struct {
 	edge  v1.AdmissionServiceClient
 	epoch time.Time
 
-	suspended func() time.Duration // Every time here is by now, which adds this.
+	lead func() time.Duration // Every time here is by now, which adds this.
 
 	mu      sync.Mutex
 	resting queue // By when each is due.
 	ready   queue // Those that are due, by when each expires,
-	again   queue // and likewise those of them that have been refused.
+	again   queue // and likewise those of them that have been refused, by a link that is not known to be back.
 	refused queue // Those that the edge has turned away since it began to fail, by when it last did.
-	owed    int   // So many places in batches have gone to repeats that renewed nothing, and are owed to the other sessions.
-	futile  int   // The same count, but worked off only by places that go to refused sessions.
+	owed    int   // A repeat has renewed nothing, so the other sessions come first for so many more places in batches.
+	futile  int   // So many repeats have renewed nothing. Each place that goes to a refused session works one off.
+	places  int   // It counts all that have been given out.
 	calls   int
 	batch   int // The most sessions in one call. It halves when a call fails, and doubles when one is answered.
 	alarm   *time.Timer
 
-	sessions       map[*Session]bool
-	watching       bool          // watchForWaking is going to run again.
-	timersAllowFor time.Duration // The machine had been suspended for at least so long when each timer was set.
+	sessions map[*Session]bool
+	watching bool          // watchForWaking is going to run again.
+	lastLead time.Duration // It saw this when it last ran.
 
-	clock      edgeClock // That of the session which is held longest,
-	clockUntil time.Time // and until when it is.
-	admitsShow steadyClock
+	clock      stopwatch.EdgeClock // That of the session which is held longest,
+	clockUntil time.Time           // and until when it is.
+	admitsShow stopwatch.SteadyClock
 
 	failure error // Why the last call failed as a whole, if it did.
 	answers bool  // The edge answered that call, so a full batch that it has not seen need not wait.
@@ -77,14 +88,17 @@ func newRenewer(edge v1.AdmissionServiceClient) *renewer {
 		again:   queue{key: byExpiry, turns: newTurns()},
 		refused: queue{key: byDue},
 
-		suspended: timeSuspended,
-		sessions:  map[*Session]bool{},
+		lead:     stopwatch.Lead,
+		sessions: map[*Session]bool{},
 	}
 }
 
 func (n *renewer) add(s *Session, until time.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if !n.watching {
+		n.lastLead = n.lead()
+	}
 	s.renewal.expiry = time.AfterFunc(n.timeTo(until), func() { n.expire(s) })
 	n.rest(s, s.renewed(until))
 	n.learnClock(s)
@@ -155,12 +169,12 @@ func (n *renewer) modified(s *Session, replaces, named uint64, from, shown *v1.R
 // shorten has a session end by an expiry that the edge has stated, unless it renews first.
 func (n *renewer) shorten(s *Session, expiry time.Time) {
 	r := &s.renewal
-	stated, _ := r.clock.when(expiry)
+	stated, _ := r.clock.When(expiry)
 	if s.Err() != nil || !stated.Before(r.until) {
 		return
 	}
 	r.until = stated
-	r.expiry.Reset(n.timeTo(stated))
+	n.setExpiry(s)
 	if r.queue != nil {
 		heap.Fix(r.queue, r.index)
 	}
@@ -169,7 +183,7 @@ func (n *renewer) shorten(s *Session, expiry time.Time) {
 func (n *renewer) expire(s *Session) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if !n.now().Before(s.renewal.until) { // A renewal may have come while this waited for the lock.
+	if s.Err() == nil && n.setExpiry(s) <= 0 {
 		s.lose(cmp.Or(n.failure, s.renewal.failure, errNoAnswer))
 	}
 }
@@ -227,13 +241,13 @@ func (n *renewer) lineUp(s *Session) {
 }
 
 // next takes the session for the next place in a batch, which is usually the most urgent. But those that are refused
-// again and again become the most urgent of all, so each place that they use up earns one for those that have not been
-// refused. And while repeats renew nothing, the links take turns at every other place of the refused, since one may be back.
+// again and again become the most urgent of all, so while repeats renew nothing, nearly all places go to the
+// others. And the links then take turns at every other place of the refused, since one may be back.
 func (n *renewer) next() *Session {
 	q, index := n.line(), 0
-	if n.owed > 0 {
+	if n.places++; n.owed > 0 {
 		n.owed--
-		if n.ready.Len() > 0 {
+		if n.ready.Len() > 0 && n.places%futilePart != 0 {
 			q = &n.ready
 		}
 	}
@@ -321,10 +335,15 @@ func (n *renewer) call(sessions []*Session, batch *v1.BatchRequest) {
 
 // noteRepeat takes the outcome of a step by a session that a link had refused.
 func (n *renewer) noteRepeat(link string, renewed bool) {
-	n.again.turns.heard(link, renewed)
 	if !renewed {
-		n.owed++
+		n.owed = min(n.owed+futilePart, renewalCalls*streamBatch)
 		n.futile++
+		return
+	}
+	for range clearedByOne {
+		if line := n.again.turns.byLink[link]; line != nil {
+			heap.Push(&n.ready, heap.Remove(&n.again, line.first().renewal.index))
+		}
 	}
 }
 
@@ -386,14 +405,14 @@ func (n *renewer) learnClock(s *Session) {
 // firstClock is the clock of a new session, given the reading in its admit. If the edge seems to have been frozen, it starts
 // from what the other sessions know. That counts for no longer than one of them goes by it, since this machine's stopwatch
 // may have been slewed, and only until the edge has kept to its late time for so long that its peers must have it too.
-func (n *renewer) firstClock(reading, sent time.Time, seemsFrozen bool) (c edgeClock) {
+func (n *renewer) firstClock(reading, sent time.Time, seemsFrozen bool) (c stopwatch.EdgeClock) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	now := n.now()
-	n.admitsShow.follow(reading, sent, now)
-	if seemsFrozen && now.Before(n.clockUntil) && sent.Sub(n.admitsShow.since) < peersAnswerWithin {
+	n.admitsShow.Follow(reading, sent, now)
+	if seemsFrozen && now.Before(n.clockUntil) && sent.Sub(n.admitsShow.Since) < peersAnswerWithin {
 		c = n.clock
 	}
-	c.observe(reading, sent, now)
+	c.Observe(reading, sent, now)
 	return c
 }

@@ -331,3 +331,16 @@ func TestSessionsWhoseLinkIsBackRenewBetweenDoomedAndSoundOnes(t *testing.T) {
 		})
 	}
 }
+
+// The edge renews 2,560 sessions a second, so there is time only if the mended link's get nearly every place.
+func TestDoomedSessionsLeaveTheirPlacesToThoseOfAMendedLink(t *testing.T) {
+	withCrowd(t, "as many of each", func(c *crowd) {
+		c.start("x", 7000, 36*time.Second)
+		c.start("b", 7000, 36*time.Second)
+		c.cut("xb")
+		time.Sleep(31 * time.Second)
+		c.cut("x")
+		time.Sleep(10 * time.Second)
+		c.expectHeld("b")
+	})
+}

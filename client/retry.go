@@ -138,7 +138,7 @@ const (
 // retry repeats attempt while waiting can help and the wait fits within both patience and the
 // context. It returns the last attempt's result, which says more than a time-out would.
 func retry[T any](ctx context.Context, c *Client, attempt func() (T, error)) (T, error) {
-	giveUp := time.Now().Add(c.patience)
+	giveUp := time.Now().Add(c.options.Patience)
 	if deadline, ok := ctx.Deadline(); ok && deadline.Before(giveUp) {
 		giveUp = deadline
 	}

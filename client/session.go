@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
@@ -46,14 +48,18 @@ type Session struct {
 
 // StartSession reserves as Reserve does, and then keeps the reservation renewed. The context bounds
 // only this call. The error wraps ErrLost if the reservation was admitted, but may have expired already.
+//
+// The session stays with the edge and the tenant that this call reaches, and keeps any token in the context's metadata.
 func (c *Client) StartSession(ctx context.Context, request *v1.ReserveRequest) (*Session, error) {
 	var tried attempts
-	suspended := c.renewer.suspended() // A suspension during the call may have come after the last attempt was sent.
-	answer, err := ask(ctx, c, &tried, c.Admission.Reserve, request)
+	var sent time.Time
+	var header metadata.MD
+	answer, err := ask(ctx, c, &tried, timed(c, &sent, c.Admission.Reserve, grpc.Header(&header)), request)
 	if err != nil {
 		return nil, err
 	}
 	r := answer.GetAdmitted()
+	c = c.by(routeOf(ctx, request, header, r))
 	s := &Session{client: c, ttl: request.GetTtl().AsDuration(), changing: make(chan struct{}, 1)}
 	s.renewal.terms.Reservation, s.renewal.first = r, r.Revision
 	s.shown.Store(r)
@@ -63,13 +69,13 @@ func (c *Client) StartSession(ctx context.Context, request *v1.ReserveRequest) (
 	if left > 0 { // An edge of an earlier release does not say.
 		reading := r.ExpiresAt.AsTime().Add(-left)
 		seemsFrozen := tried.sent.Sub(reading) > clocksApart // Or else this machine's wall clock is fast.
-		s.renewal.clock = c.renewer.firstClock(reading, tried.sent.Add(suspended), seemsFrozen)
-		until = s.heldUntil(tried.sent.Add(suspended), s.ttl, r)
+		s.renewal.clock = c.renewer.firstClock(reading, sent, seemsFrozen)
+		until = s.heldUntil(sent, s.ttl, r)
 	}
 	if c.renewer.timeTo(until) <= min(left, s.ttl)/2 { // A slow answer leaves open when in the call the time began to run.
-		if r, err = decide(ctx, c, &tried, c.Admission.Extend, s.renewal.terms.extension(s.ttl)); err == nil {
+		if r, err = decide(ctx, c, &tried, timed(c, &sent, c.Admission.Extend), s.renewal.terms.extension(s.ttl)); err == nil {
 			s.see(r, 0)
-			until = s.extendedUntil(tried.sent.Add(suspended), s.ttl, r)
+			until = s.extendedUntil(sent, s.ttl, r)
 		}
 	}
 	if c.renewer.timeTo(until) <= 0 {
@@ -78,6 +84,14 @@ func (c *Client) StartSession(ctx context.Context, request *v1.ReserveRequest) (
 	s.ctx, s.end = context.WithCancelCause(context.WithoutCancel(ctx))
 	c.renewer.add(s, until)
 	return s, nil
+}
+
+// timed notes by the stopwatch when each attempt is sent.
+func timed[Q, A any](c *Client, sent *time.Time, call method[Q, A], more ...grpc.CallOption) method[Q, A] {
+	return func(ctx context.Context, request Q, options ...grpc.CallOption) (A, error) {
+		*sent = c.renewer.now()
+		return call(ctx, request, append(options, more...)...)
+	}
 }
 
 // Reservation returns the reservation as the edge last showed it. It must not be modified.

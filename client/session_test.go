@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 )
@@ -140,11 +141,17 @@ var takesPings = grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{Min
 // connectInBubble uses no socket, so that a test's clock can jump whenever everything waits.
 func connectInBubble(t *testing.T, e v1.AdmissionServiceServer) *client.Client {
 	t.Helper()
-	l, s := bufconn.Listen(1<<16), grpc.NewServer(takesPings)
+	return connectInBubbleWith(t, e, client.Options{})
+}
+
+func connectInBubbleWith(t *testing.T, e v1.AdmissionServiceServer, o client.Options) *client.Client {
+	t.Helper()
+	l, s := bufconn.Listen(1<<16), grpc.NewServer(takesPings, grpc.MaxRecvMsgSize(api.MaxMessageBytes))
 	v1.RegisterAdmissionServiceServer(s, e)
 	go func() { _ = s.Serve(l) }()
 	t.Cleanup(s.Stop)
-	c, err := client.New("localhost:1", client.Options{Dial: func(ctx context.Context, _ string) (net.Conn, error) { return l.DialContext(ctx) }})
+	o.Dial = func(ctx context.Context, _ string) (net.Conn, error) { return l.DialContext(ctx) }
+	c, err := client.New("localhost:1", o)
 	if err != nil {
 		t.Fatal(err)
 	}

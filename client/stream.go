@@ -32,6 +32,7 @@ var ErrClosed = errors.New("the stream is closed")
 // breaks, open another and submit again what had no result.
 type Stream struct {
 	rpc      v1.AdmissionService_BatchStreamClient
+	tenant   tenant // It is filled in before an operation is measured.
 	cancel   context.CancelFunc
 	finished chan struct{}
 
@@ -65,7 +66,7 @@ func (c *Client) Stream(ctx context.Context) (*Stream, error) {
 		cancel()
 		return nil, err
 	}
-	s := &Stream{rpc: rpc, cancel: cancel, finished: make(chan struct{}), tagged: map[uint32]batchCallback{}}
+	s := &Stream{rpc: rpc, tenant: tenant(c.options.Tenant), cancel: cancel, finished: make(chan struct{}), tagged: map[uint32]batchCallback{}}
 	s.work.L, s.room.L = &s.mu, &s.mu
 	go s.send()
 	go s.receive()
@@ -81,6 +82,7 @@ func (c *Client) Stream(ctx context.Context) (*Stream, error) {
 //
 // All calls of done come from one goroutine, so it must not block, nor call Submit or Close.
 func (s *Stream) Submit(op *v1.Operation, done func(*v1.Result, error)) error {
+	op = s.tenant.namedIn(op).(*v1.Operation)
 	if op.SizeVT()+framingBytes > api.MaxMessageBytes {
 		return status.Errorf(codes.InvalidArgument, "the operation is over the limit of %d bytes", api.MaxMessageBytes)
 	}
@@ -101,7 +103,7 @@ var noOperation = new(v1.Operation)
 // SubmitAtomic is Submit for operations that all take effect, or none does. Their results come together when they
 // are ready, and hold up no other. AtomicError reads them.
 func (s *Stream) SubmitAtomic(operations []*v1.Operation, done func([]*v1.Result, error)) error {
-	batch := &v1.BatchRequest{Operations: operations, Atomic: true}
+	batch := s.tenant.namedIn(&v1.BatchRequest{Operations: operations, Atomic: true}).(*v1.BatchRequest)
 	if n := len(operations); n == 0 || n > api.MaxBatch || batch.SizeVT()+framingBytes > api.MaxMessageBytes {
 		return status.Errorf(codes.InvalidArgument, "an atomic batch has 1 to %d operations, in at most %d bytes", api.MaxBatch, api.MaxMessageBytes)
 	}

@@ -96,3 +96,36 @@ func TestARefusedSessionTellsWhyThoughItsLastTryCameTooLate(t *testing.T) {
 		}
 	})
 }
+
+// slewing is an edge whose clock keeps true time, while the client's is slewed.
+type slewing struct {
+	*keeper
+	lost func() time.Duration
+}
+
+func (s *slewing) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResponse, error) {
+	s.with(func() { s.skew = s.lost() })
+	return s.keeper.Batch(ctx, batch)
+}
+
+func TestASlewedClockEndsASessionNeitherEarlyNorLate(t *testing.T) {
+	for _, perSecond := range []time.Duration{100 * time.Millisecond, -100 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			e := &slewing{keeper: new(keeper)}
+			c := connectInBubble(t, e)
+			e.with(func() { e.lost = c.Slew(perSecond) })
+			s, err := c.StartSession(t.Context(), &v1.ReserveRequest{Id: "r1", Path: "p", Kbps: 8000, Ttl: durationpb.New(sessionTTL)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if time.Sleep(30 * sessionTTL); s.Err() != nil {
+				t.Fatalf("losing %v a second: %v", perSecond, s.Err())
+			}
+			e.with(func() { e.failure = errGateway })
+			<-s.Done()
+			if left := time.Until(e.holds().ExpiresAt.AsTime()) - e.lost(); left < 0 || left > time.Second {
+				t.Errorf("losing %v a second, Done closed with %v left", perSecond, left)
+			}
+		})
+	}
+}

@@ -37,6 +37,9 @@ func (s tenantStream) SendMsg(request any) error {
 
 // namedIn returns a copy of a request, with the tenant wherever that could name one and does not.
 func (t tenant) namedIn(request any) any {
+	if t == "" {
+		return request
+	}
 	named := proto.Clone(request.(proto.Message))
 	t.fill(named.ProtoReflect())
 	return named

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -94,4 +95,31 @@ func TestAWatchOutlivesAMachineThatLosesPower(t *testing.T) {
 			t.Errorf("cursor %q and %v after %v", cursor, err, time.Since(began))
 		}
 	})
+}
+
+// WatchEvents gives one page, whose cursor is the node's URL.
+func (n *fleetNode) WatchEvents(_ *v1.ListEventsRequest, s v1.AdmissionService_WatchEventsServer) error {
+	err := s.Send(&v1.ListEventsResponse{Next: n.url})
+	<-s.Context().Done()
+	return err
+}
+
+func TestAWatchFollowsItsEdgeUntilThatRetires(t *testing.T) {
+	t.Parallel()
+	seed, old, moved := startNode(t, "seed"), startNode(t, "e"), startNode(t, "e")
+	publish(directoryOf(1, seed, old), seed, old)
+	edge, _ := openFleet(t, client.FleetOptions{}, seed.url).Edge("e")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for page, err := range edge.WatchEvents(ctx, "") {
+		switch {
+		case page.GetNext() == old.url:
+			publish(directoryOf(2, seed, moved), seed, old, moved)
+		case page.GetNext() == moved.url:
+			publish(directoryOf(3, seed), seed)
+			moved.server.Stop()
+		case !errors.Is(err, client.ErrNoEdge):
+			t.Error(err)
+		}
+	}
 }

@@ -41,9 +41,11 @@ edge = urllib.request.build_opener(urllib.request.ProxyHandler({}), NoRedirects,
 
 
 def now():
-    """Returns seconds on a clock that goes on while this machine is suspended, as the edge's does."""
-    clock = {"linux": "CLOCK_BOOTTIME", "darwin": "CLOCK_MONOTONIC"}.get(sys.platform)
-    return time.clock_gettime(getattr(time, clock)) if clock else time.monotonic()
+    """Returns seconds on a clock that nothing slews, and that goes on while this machine is suspended, as the edge's does."""
+    if sys.platform == "linux":
+        raw, awake, always = map(time.clock_gettime, (time.CLOCK_MONOTONIC_RAW, time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME))
+        return raw + always - awake if time.clock_gettime(time.CLOCK_MONOTONIC) - awake < 0.001 else now()  # A stop must not pass for a suspension.
+    return time.clock_gettime(time.CLOCK_MONOTONIC_RAW) if sys.platform == "darwin" else time.monotonic()
 
 
 def slices_until(end):

@@ -1,10 +1,14 @@
-# Slewed clock keeps done open past the expiry
+# A slewed clock kept Done open past the expiry
 
-**Found by** a model tester, on real processes of f3e7481d. It is **open**. The cause was read in the code, and no fix has been tried.
+**Found by** a model tester, on real processes of f3e7481d.
 
-- **It takes** a caller whose clock is being slewed back at chrony's default rate (8.3%), and a cut from its edge. Only that process sees the slew (slewed.py). No real chrony ran.
-- **Seen** in 3 of 3. With a ttl of 30 s `Done` closed 2.7 s late, and meanwhile two holders of 600 Mbps shared a link of 1,000. It grows with the ttl, up to the size of the correction.
-- **Control:** no slew.
-- **Cause.** `renewer.now` and the expiry's timer go by CLOCK_MONOTONIC, which Linux slews with the wall clock. `driftPart` allows 0.1%. The edge uses CLOCK_MONOTONIC_RAW, and the client does not.
+**How it showed.** A caller's clock was slewed back at chrony's default rate, 8.3%, while it was cut off. With a ttl of 30 s `Done` closed 2.7 s late, and meanwhile two holders of 600 Mbps shared a link of 1,000.
 
-**Test.** The case `slewed-clock-keeps-done-open-past-the-expiry` is expected to fail.
+**Cause.** The Go client, the gate and the Python example went by clocks that Linux slews with the wall clock. Only the edge did not.
+
+**The fix.** The node's stopwatch is now a package, `internal/host/stopwatch`, which the client and the gate use too. It also has the one rule that relates an edge's time to it. The Python example reads the same clocks.
+Go's timers are still slewed, so an expiry's is set for seven eighths of what is left, and again when it goes off. Setting all of them again for each millisecond of slew would have cost work for every session ten times a second.
+
+**Cost.** Four system calls for each reading of the time, in place of two. On systems other than Linux and macOS nothing changes.
+
+**Tests.** `TestASlewedClockEndsASessionNeitherEarlyNorLate`, `TestTheLeadFollowsSlewsAndNotStops` and `TestThePythonCallerCountsASuspensionAndASlew`. No test slews a gate.

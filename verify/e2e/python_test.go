@@ -102,14 +102,16 @@ func TestThePythonCallerRegainsTheTermsThatItLastSaw(t *testing.T) {
 	}
 }
 
-// From the first sleep on, the clock that counts a suspension is two hours ahead. The monotonic one is not.
-func TestThePythonCallerCountsASuspension(t *testing.T) {
+// From the first sleep on, one clock is two hours ahead of the monotonic one: that which counts a suspension, or that which nothing slews.
+func TestThePythonCallerCountsASuspensionAndASlew(t *testing.T) {
 	t.Parallel()
-	runPythonAfter(t, `
+	for _, clock := range []string{"CLOCK_BOOTTIME", "CLOCK_MONOTONIC_RAW"} {
+		runPythonAfter(t, `
 import time
 read = time.clock_gettime
-def suspend(_): time.clock_gettime = lambda clock: read(clock) + 7200
+def suspend(_): time.clock_gettime = lambda clock: read(clock) + 7200 * (clock == time.`+clock+`)
 time.sleep = suspend`, `{"admitted":{"revision":"7","expiresAt":"2030-05-01T12:00:00Z"},"expiresIn":"3600s"}`)
+	}
 }
 
 // A Release to an edge that has stopped answering would hold up the exit, which is what stops the traffic.

@@ -31,7 +31,7 @@ const (
 var certain = []string{
 	"kb1-power-loss-ends-sessions", "power-loss-with-class-limit", "kb3-released-id-revives", "kh6-restart-while-cut-off", "trusted-disk-goes-back-in-a-cut",
 	"tenants-caveats-all-show", "ducts-with-semicolons-hide-a-cut-circuit", "merge-override-in-another-case-is-refused", "release-claims-a-tenants-reservation",
-	"steward-machine-denies-rejections", "wrong-token-looks-like-a-full-link", "cut-short-protection-is-applied-unasked",
+	"steward-machine-denies-rejections", "cut-short-protection-is-applied-unasked",
 }
 
 // scriptOf finds a case, which takes the program's path and makes its own namespaces.

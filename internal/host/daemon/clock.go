@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"headroom/internal/core/unit"
+	"headroom/internal/host/stopwatch"
 )
 
 const (
@@ -15,8 +16,7 @@ const (
 
 var started = time.Now()
 
-// now reads both clocks, and also returns Go's own reading. Go's monotonic clock will not do for the
-// node: time daemons slew it, and it stands still while the machine is suspended.
+// now reads both clocks, and also returns Go's own reading.
 func now() (unit.Instant, time.Time) {
 	return readTogether(readBoth, func() time.Duration { return time.Since(started) })
 }
@@ -24,7 +24,7 @@ func now() (unit.Instant, time.Time) {
 // readBoth takes the wall clock second. A stop between the two that goes unseen then looks like a leap ahead
 // that is taken back, which needs no peer. The other way round it would end in a leap ahead, which does.
 func readBoth() (unit.Instant, time.Time) {
-	sinceBoot := stopwatch()
+	sinceBoot := unit.Mono(stopwatch.SinceBoot())
 	wall := time.Now()
 	return unit.Instant{Wall: unit.TimeOf(wall), Mono: sinceBoot}, wall
 }

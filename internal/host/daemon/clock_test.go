@@ -23,3 +23,9 @@ func TestReadingsThatAStopHasPartedAreTakenAgain(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkNow(b *testing.B) {
+	for b.Loop() {
+		now()
+	}
+}

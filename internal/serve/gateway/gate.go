@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -54,12 +55,14 @@ func gateStatus(err error) (_ int, decided bool) {
 	switch status.Code(err) {
 	case codes.OK:
 		return http.StatusNoContent, true
-	case codes.FailedPrecondition, codes.PermissionDenied:
+	case codes.FailedPrecondition:
 		return http.StatusForbidden, true
 	case codes.InvalidArgument:
 		return http.StatusBadRequest, true
-	case codes.Unauthenticated:
-		return http.StatusUnauthorized, true
+	case codes.Unauthenticated, codes.PermissionDenied:
+		if !errors.Is(err, errUnguarded) { // No token would do.
+			return http.StatusUnauthorized, true
+		}
 	}
 	return http.StatusForbidden, false
 }

@@ -45,7 +45,7 @@ type links struct {
 	nodeTLS  func(*client.Node) *tls.Config
 	failures intake.SparseLog
 	silentAt sync.Map // It has the time.Time at which a link last ended in silence, by its node's id.
-	gathered sync.Map // It has the *atomic.Int64 that a node's links share, by its id.
+	servers  sync.Map // It has the *uplink.Server that a node's links share, by its id.
 
 	mu   sync.RWMutex
 	open map[linkKey]*link
@@ -88,9 +88,10 @@ func (ls *links) dial(key linkKey, n *client.Node) (*link, error) {
 	if u.Scheme == "https" {
 		config = ls.nodeTLS(n)
 	}
-	gathered, _ := ls.gathered.LoadOrStore(n.ID, new(atomic.Int64))
-	l, dialled := &link{key: key, node: n, scheme: u.Scheme, host: u.Host, conn: uplink.Dial(u.Host, config, gathered.(*atomic.Int64))}, time.Now()
-	if at, was := ls.silentAt.Load(n.ID); was && time.Since(at.(time.Time)) < doubtedFor {
+	shared, _ := ls.servers.LoadOrStore(n.ID, new(uplink.Server))
+	server := shared.(*uplink.Server)
+	l, dialled := &link{key: key, node: n, scheme: u.Scheme, host: u.Host, conn: uplink.Dial(u.Host, config, server)}, time.Now()
+	if at, was := ls.silentAt.Load(n.ID); was && time.Since(at.(time.Time)) < doubtedFor || server.Silent() {
 		l.conn.Doubt()
 	}
 	context.AfterFunc(l.conn.Context(), func() {

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -63,7 +62,7 @@ func TestEveryCodePassesWithItsMessageDetailsAndMetadata(t *testing.T) {
 
 func TestACallThatTheGatewaysServerRefusesGetsAStatusOfGRPC(t *testing.T) {
 	t.Parallel()
-	conn := uplink.Dial(strings.TrimPrefix(start(t, 0, startEdge(t, admitting()).URL).url, "http://"), nil, new(atomic.Int64))
+	conn := uplink.Dial(strings.TrimPrefix(start(t, 0, startEdge(t, admitting()).URL).url, "http://"), nil, new(uplink.Server))
 	defer conn.Close()
 	response, _, err := conn.Do(t.Context(), uplink.Fields{
 		{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: "http"}, {Name: ":path", Value: v1.AdmissionService_Get_FullMethodName},
@@ -88,4 +87,10 @@ func TestEndingTheStreamOfACallerThatHasGoneDoesNotPanic(t *testing.T) {
 	r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, v1.AdmissionService_WatchEvents_FullMethodName, nil)
 	r.Header.Set("Content-Type", "application/connect+proto")
 	writeError(goneCaller{httptest.NewRecorder()}, r, status.Error(codes.Canceled, "gone"))
+}
+
+func TestTheGateDoesNotCallAWrongTokenAFullLink(t *testing.T) {
+	if got, _ := gateStatus(status.Error(codes.PermissionDenied, "the role is read")); got != http.StatusUnauthorized {
+		t.Errorf("got %d", got)
+	}
 }

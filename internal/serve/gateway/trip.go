@@ -24,6 +24,8 @@ const (
 
 var errBusy = status.Error(codes.ResourceExhausted, "too many of this token's calls are waiting in the gateway; try again shortly, with fewer or smaller calls at once")
 
+var errUnguarded = status.Error(codes.PermissionDenied, "the node is on loopback and checks no token, so a gateway that serves TLS passes it nothing")
+
 // trip is one call's way to a node and back, with the memory that it ties up.
 type trip struct {
 	route
@@ -44,7 +46,7 @@ func (g *gateway) begin(from *intake.Conn, to route, bytes int) (*trip, error) {
 
 func (t *trip) begin(bytes int) (err error) {
 	if t.g.TLS != nil && strings.HasPrefix(t.node.URL, "http:") {
-		return status.Errorf(codes.PermissionDenied, "%s is on loopback and checks no token, so a gateway that serves TLS passes it nothing", t.node.ID)
+		return errUnguarded
 	}
 	if t.party = t.g.parties.of(t.authorization); t.brief && t.party == t.g.parties.strangers {
 		t.party = t.g.parties.vetting

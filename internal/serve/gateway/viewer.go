@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -16,10 +16,13 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/core/call"
+	"headroom/internal/host/stopwatch"
 )
 
 const (
 	quotaWait = time.Second
+	// freedWithin is how long an edge that hears its peers may keep the capacity of a reservation that reads as expired.
+	freedWithin = 300 * time.Millisecond
 	// longestDead is more than an edge remembers an id that has ended.
 	longestDead = 2 * call.DeadTime
 	// fewestIDs allows for reservations that are released, and so end sooner than their ttl.
@@ -55,6 +58,7 @@ type viewer struct {
 	clock      *edgeClock
 	waitsUntil time.Time // It waits for quota until then.
 	elsewhere  []string  // These of its ids are live on other paths.
+	returning  bool      // One of them has ended.
 }
 
 // ids counts the series. Its first half is shared by all paths, and its second is the path's own, since others may use up the first.
@@ -82,12 +86,15 @@ func (v *viewer) keep(ctx context.Context) error {
 		pause     = 20 * time.Millisecond
 	)
 	v.waitsUntil = time.Now().Add(quotaWait)
-	for races := 0; ; {
+	for races, waited := 0, false; ; {
 		err := v.try(ctx)
 		rejected, _ := errors.AsType[rejectedError](err)
 		switch {
 		case rejected.GetReason() == v1.Reason_REASON_QUOTA_ON_ITS_WAY && time.Until(v.waitsUntil) > pause:
 			time.Sleep(pause) // Another request for the id has ended this one's wait.
+		case v.returning && !waited && slices.Contains(noRoom, rejected.GetReason()):
+			waited = true
+			time.Sleep(freedWithin) // Its own last reservation may be in the way.
 		case slices.Contains(raced, status.Code(err)) && races < mostRaces:
 			races++
 		default:
@@ -95,6 +102,8 @@ func (v *viewer) keep(ctx context.Context) error {
 		}
 	}
 }
+
+var noRoom = []v1.Reason{v1.Reason_REASON_LINK_FULL, v1.Reason_REASON_OVER_LIMIT}
 
 // raced are the codes that say that a reservation began, changed or ended after it was looked for.
 var raced = []codes.Code{codes.AlreadyExists, codes.Aborted, codes.NotFound, codes.DataLoss}
@@ -147,9 +156,10 @@ func (v *viewer) admit(ctx context.Context) error {
 		if request.Id = v.nthID(n); slices.Contains(v.elsewhere, request.Id) {
 			continue
 		}
-		sent, answer := time.Now(), new(v1.ReserveResponse)
+		sent, answer := stopwatch.Now(), new(v1.ReserveResponse)
 		switch err := v.edge.Invoke(ctx, v1.AdmissionService_Reserve_FullMethodName, request, answer); {
 		case status.Code(err) == codes.FailedPrecondition, status.Code(err) == codes.DataLoss: // This id has ended.
+			v.returning = true
 		case err != nil:
 			return err
 		case answer.GetAdmitted() == nil:
@@ -195,40 +205,51 @@ func (v *viewer) modify(ctx context.Context, live *v1.Reservation, kbps uint32, 
 	return nil
 }
 
+func (v *viewer) isDue(live *v1.Reservation) bool {
+	return v.clock.until(live.ExpiresAt.AsTime()) <= v.ttl/2
+}
+
 // extendIfDue lets the first half of the ttl go without, since each extension is a write to the edge's disk.
 func (v *viewer) extendIfDue(ctx context.Context, live *v1.Reservation) (err error) {
-	if v.clock.until(live.ExpiresAt.AsTime()) <= v.ttl/2 {
+	if v.isDue(live) {
 		_, err = v.extend(ctx, live)
 	}
 	return err
 }
 
-// extend returns nothing after a rejection, since the bandwidth is still the viewer's until the old expiry.
+// extend returns nothing after a rejection, as long as the old expiry leaves the half of a ttl that a piece may take.
 func (v *viewer) extend(ctx context.Context, live *v1.Reservation) (*v1.Reservation, error) {
 	request := &v1.ExtendRequest{Id: live.Id, Revision: live.Revision, Until: &v1.ExtendRequest_Ttl{Ttl: durationpb.New(v.ttl)}}
-	sent, answer := time.Now(), new(v1.ExtendResponse)
+	sent, answer := stopwatch.Now(), new(v1.ExtendResponse)
 	err := v.edge.Invoke(ctx, v1.AdmissionService_Extend_FullMethodName, request, answer)
 	if extended := answer.GetAdmitted(); extended != nil {
 		v.clock.set(sent, extended.ExpiresAt.AsTime().Add(-v.ttl))
+	} else if err == nil && v.isDue(live) {
+		err = rejectedError{answer.GetRejected()}
 	}
 	return answer.GetAdmitted(), err
 }
 
 // edgeClock reads expiries by the edge's time, whatever this machine's clock says. It errs only towards too little time left.
 type edgeClock struct {
-	reading atomic.Pointer[clockReading]
+	mu    sync.Mutex
+	clock stopwatch.SteadyClock
 }
 
-// clockReading says that the edge's clock showed no more than a time, at a moment of this machine's monotonic clock.
-type clockReading struct{ at, showed time.Time }
-
-func (c *edgeClock) set(at, showed time.Time) { c.reading.Store(&clockReading{at, showed}) }
+// set takes the edge's time from the answer that has just come.
+func (c *edgeClock) set(sent, showed time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.clock.Follow(showed, sent, stopwatch.Now())
+}
 
 // until is zero as long as the edge's time is unknown.
 func (c *edgeClock) until(expiry time.Time) time.Duration {
-	r := c.reading.Load()
-	if r == nil {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.clock.Since.IsZero() {
 		return 0
 	}
-	return expiry.Sub(r.showed) - time.Since(r.at)
+	earliest, _ := c.clock.When(expiry)
+	return earliest.Sub(stopwatch.Now())
 }

@@ -10,12 +10,16 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"headroom/internal/serve/intake"
 )
+
+// lastWords is how long a stream has at a shutdown to say why it ends.
+const lastWords = time.Second
 
 // Config is what a server needs.
 type Config struct {
@@ -52,6 +56,7 @@ type Server struct {
 	inner   fasthttp.Server
 	closing context.Context
 	close   context.CancelFunc
+	streams sync.WaitGroup // fasthttp does not wait for their connections.
 }
 
 // NewServer prepares a server.
@@ -82,6 +87,10 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	if err := s.inner.ShutdownWithContext(ctx); err != nil {
 		return fmt.Errorf("HTTP requests were cut off: %w", err)
 	}
+	ctx, cancel := context.WithTimeout(ctx, lastWords)
+	defer cancel()
+	context.AfterFunc(ctx, s.close)
+	s.streams.Wait()
 	return nil
 }
 

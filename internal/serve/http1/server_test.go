@@ -15,6 +15,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/valyala/fasthttp/fasthttputil"
+
 	"headroom/internal/serve/intake"
 )
 
@@ -249,4 +251,22 @@ func TestBareNewlinesAreMendedInTheHeadersOnly(t *testing.T) {
 	if _, body := k.hear("POST"); body != "a\n\nb" {
 		t.Errorf("the body became %q", body)
 	}
+}
+
+func TestAShutdownLetsAStreamSayWhyItEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, s := fasthttputil.NewInmemoryListener(), testServer(func(w http.ResponseWriter, _ *http.Request) {
+			time.Sleep(lastWords / 2)
+			fmt.Fprint(w, "stopping")
+		}, new(fakeSocket))
+		go func() { _ = s.Serve(l) }()
+		conn := must(l.Dial())
+		fmt.Fprint(conn, "POST /stream HTTP/1.1\r\nHost: h\r\nContent-Length: 0\r\n\r\n")
+		synctest.Wait()
+		err := s.Shutdown(t.Context())
+		if heard, _ := io.ReadAll(conn); err != nil || !strings.HasSuffix(string(heard), "stopping") {
+			t.Errorf("heard %q, and the shutdown gave %v", heard, err)
+		}
+		time.Sleep(testTimeout) // fasthttp's workers end.
+	})
 }

@@ -3,6 +3,7 @@ package http1
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -19,6 +20,8 @@ func (x *Exchange) serveStream(r *http.Request) {
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	c := x.conn
+	c.server.streams.Add(1)
+	context.AfterFunc(c.ctx, c.server.streams.Done)
 	x.call.HijackSetNoResponse(true)
 	x.call.Hijack(func(net.Conn) { // The connection is closed when this returns.
 		c.begin(time.Now())

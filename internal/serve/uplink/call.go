@@ -212,7 +212,7 @@ func (call *Call) finish(outcome error) {
 	call.outcome = outcome
 	delete(c.calls, call.id)
 	if !call.streamed {
-		c.gathered.Add(-int64(len(call.unread.Body)))
+		c.server.gathered.Add(-int64(len(call.unread.Body)))
 	}
 	switch {
 	case call.answerer == nil:

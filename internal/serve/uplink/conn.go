@@ -12,7 +12,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -53,7 +52,7 @@ type Conn struct {
 	open    context.Context // It ends with the connection, for that cause.
 	end     context.CancelCauseFunc
 
-	gathered *atomic.Int64 // The server's unfinished responses take so many bytes, apart from streams.
+	server *Server
 
 	mu     sync.Mutex
 	calls  map[uint32]*Call
@@ -75,9 +74,8 @@ type Conn struct {
 }
 
 // Dial begins to connect to host:port, over TLS unless the configuration is nil. It does not wait.
-// All connections to one server share gathered.
-func Dial(address string, config *tls.Config, gathered *atomic.Int64) *Conn {
-	c := &Conn{gathered: gathered, greeted: make(chan struct{}), calls: map[uint32]*Call{}, nextID: 1, maxCalls: lastID, window: Window, callWindow: Window}
+func Dial(address string, config *tls.Config, server *Server) *Conn {
+	c := &Conn{server: server, greeted: make(chan struct{}), calls: map[uint32]*Call{}, nextID: 1, maxCalls: lastID, window: Window, callWindow: Window}
 	c.open, c.end = context.WithCancelCause(context.Background())
 	c.work.L, c.widened.L = &c.mu, &c.mu
 	c.out, c.encoder = http2.NewFramer((*unsent)(c), nil), hpack.NewEncoder(&c.block)
@@ -87,6 +85,7 @@ func Dial(address string, config *tls.Config, gathered *atomic.Int64) *Conn {
 	_ = c.out.WriteSettings(http2.Setting{ID: http2.SettingEnablePush})
 	_ = c.out.WriteWindowUpdate(0, connWindow-Window)
 	c.beginWatch()
+	server.open.Store(c, nil)
 	go func() { c.fail(c.run(address, config)) }()
 	return c
 }
@@ -142,6 +141,7 @@ func (c *Conn) fail(cause error) {
 
 func (c *Conn) failLocked(cause error) {
 	c.end(cause)
+	c.server.open.Delete(c)
 	for _, call := range c.calls {
 		call.finish(context.Cause(c.open))
 	}

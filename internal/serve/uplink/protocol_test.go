@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"golang.org/x/net/http2"
@@ -32,11 +31,16 @@ func (s script) check(errs ...error) {
 // dialScript connects to a script, which has greeted.
 func dialScript(t *testing.T, settings ...http2.Setting) (*Conn, script) {
 	t.Helper()
+	return dialScriptOf(t, new(Server), settings...)
+}
+
+func dialScriptOf(t *testing.T, shared *Server, settings ...http2.Setting) (*Conn, script) {
+	t.Helper()
 	s := script{t: t}
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	s.check(err)
 	defer l.Close()
-	c := Dial(l.Addr().String(), nil, new(atomic.Int64))
+	c := Dial(l.Addr().String(), nil, shared)
 	server, err := l.Accept()
 	s.check(err)
 	t.Cleanup(func() { _ = server.Close() })

@@ -141,11 +141,11 @@ func (r *reader) data(call *Call, f *http2.DataFrame) error {
 		return nil
 	case !call.begun, int(f.Length) > call.allowed:
 		return errProtocol
-	case len(call.unread.Body) > maxResponseBytes, !call.streamed && r.gathered.Load() > maxGatheredBytes:
+	case len(call.unread.Body) > maxResponseBytes, !call.streamed && r.server.gathered.Load() > maxGatheredBytes:
 		call.cancel(errTooLong)
 		return nil
 	case !call.streamed:
-		r.gathered.Add(int64(len(f.Data())))
+		r.server.gathered.Add(int64(len(f.Data())))
 	}
 	call.unread.Body, call.allowed = append(call.unread.Body, f.Data()...), call.allowed-int(f.Length)
 	if !call.streamed && call.allowed < Window*3/4 {

@@ -24,7 +24,7 @@ func dialServer(t *testing.T, handler http.HandlerFunc) (*Conn, *httptest.Server
 	server := httptest.NewUnstartedServer(handler)
 	server.EnableHTTP2, server.Config.HTTP2 = true, &http.HTTP2Config{MaxReceiveBufferPerStream: 20_000}
 	server.StartTLS()
-	c := Dial(server.Listener.Addr().String(), server.Client().Transport.(*http.Transport).TLSClientConfig, new(atomic.Int64))
+	c := Dial(server.Listener.Addr().String(), server.Client().Transport.(*http.Transport).TLSClientConfig, new(Server))
 	t.Cleanup(func() {
 		c.Close()
 		server.Close()

@@ -10,6 +10,7 @@ import (
 // seconds, so it is a ping that tells a slow call from a dead server.
 const (
 	pingAfter   = 100 * time.Millisecond
+	spreadAfter = 150 * time.Millisecond // Its other connections then ping too.
 	silentAfter = 600 * time.Millisecond // It then gets no new calls. One lost packet takes less.
 	dialTimeout = 5 * time.Second
 	deadAfter   = 10 * time.Second
@@ -34,6 +35,7 @@ type watch struct {
 func (c *Conn) beginWatch() {
 	now := time.Now()
 	c.watch = watch{timer: time.AfterFunc(dialTimeout, c.look), due: now.Add(dialTimeout), owedSince: now, used: now}
+	time.AfterFunc(spreadAfter, c.spreadDoubt)
 }
 
 func (w *watch) lookAt(when time.Time) {
@@ -71,16 +73,38 @@ func (c *Conn) look() {
 	case w.pinged:
 		w.lookAt(now.Add(min(quietAfter, deadAfter-owed)))
 	case owed >= pingAfter, len(c.calls) > 0 && now.Sub(w.used) >= quietAfter:
-		_ = c.out.WritePing(false, [8]byte{})
-		// The ping has its whole time even if this process was held up.
-		w.owedSince, w.pinged = now.Add(-pingAfter), true
-		w.lookAt(now.Add(quietAfter))
+		c.ping(now)
+		time.AfterFunc(spreadAfter-pingAfter, c.spreadDoubt)
 	case !w.owedSince.IsZero():
 		w.lookAt(w.owedSince.Add(pingAfter))
 	case now.Sub(w.used) >= idleAfter:
 		c.failLocked(ErrSpent)
 	default:
 		w.lookAt(now.Add(quietAfter))
+	}
+}
+
+// ping has its whole time even if this process was held up.
+func (c *Conn) ping(now time.Time) {
+	_ = c.out.WritePing(false, [8]byte{})
+	c.watch.owedSince, c.watch.pinged = now.Add(-pingAfter), true
+	c.watch.lookAt(now.Add(quietAfter))
+}
+
+// spreadDoubt has every connection find out for itself, if this one is still unanswered. One may be silent while the server is sound.
+func (c *Conn) spreadDoubt() {
+	c.mu.Lock()
+	unanswered := c.open.Err() == nil && (c.watch.pinged || !c.ready)
+	c.mu.Unlock()
+	if !unanswered {
+		return
+	}
+	for other := range c.server.conns() {
+		other.mu.Lock()
+		if other.ready && !other.watch.pinged {
+			other.ping(time.Now())
+		}
+		other.mu.Unlock()
 	}
 }
 

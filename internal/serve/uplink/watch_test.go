@@ -19,3 +19,17 @@ func TestTheFirstCallWaitsForTheDialHoweverLateItComes(t *testing.T) {
 		t.Errorf("the second call gave %v", err)
 	}
 }
+
+func TestAnIdleConnectionLearnsThatItsServerIsSilent(t *testing.T) {
+	server := new(Server)
+	idle, _ := dialScriptOf(t, server)
+	<-idle.greeted
+	used, s := dialScriptOf(t, server)
+	s.start(used)
+	for !idle.Silent() {
+		if used.Context().Err() != nil {
+			t.Fatal("the connection with a call has given up, and the other would still take one")
+		}
+		time.Sleep(pingAfter)
+	}
+}

@@ -101,7 +101,7 @@ func TestARateStandsForHalfATTLFromWhenItsNoteArrives(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTheGateAllowsAPieceThatOutlastsARefusedViewer(t *testing.T) {
+func TestTheGateAllowsNoPieceThatMayOutlastARefusedViewer(t *testing.T) {
 	t.Parallel()
 	c := rig.StartCluster(t, network)
 	g, edge := c.StartGateway(), c.Client("e1")
@@ -113,6 +113,20 @@ func TestKnownIssueTheGateAllowsAPieceThatOutlastsARefusedViewer(t *testing.T) {
 		return answer.Reservation
 	}
 	rig.Eventually(t, func() error { return rig.Unless(get().Stranded, "the edge has yet to hear of the cut") })
-	rig.Check(t, has(fetch(http.DefaultClient, g.URL+"/gate?id=tv&path=iptv&kbps=8000&ttl=1h", "", api.SubscriberHeader, "10.1.0.7"), "204"))
-	rig.Check(t, rig.Unless(time.Until(get().ExpiresAt.AsTime()) < time.Hour/2, "it is booked for half a ttl, so this is no longer a known issue"))
+	rig.Check(t, has(fetch(http.DefaultClient, g.URL+"/gate?id=tv&path=iptv&kbps=8000&ttl=1h", "", api.SubscriberHeader, "10.1.0.7"), `403 e1 rejected on link "thin"`))
+	rig.Check(t, has(knock(g, "id=tv&path=iptv&kbps=8000"), "204")) // Over half of this ttl is left.
+}
+
+func TestAViewerWhoReturnsAtItsExpiryNeedsRoomOnlyOnce(t *testing.T) {
+	t.Parallel()
+	c := rig.StartCluster(t, network)
+	g, edge := c.StartGateway(), c.Client("e1")
+	ask := func() error {
+		return has(fetch(http.DefaultClient, g.URL+"/gate?id=tv&path=iptv&kbps=8000&ttl=1s", "", api.SubscriberHeader, "10.1.0.7"), "204")
+	}
+	rig.Eventually(t, ask)
+	for holds(t, edge, 0) != nil {
+		time.Sleep(2 * time.Millisecond)
+	}
+	rig.Check(t, ask())
 }

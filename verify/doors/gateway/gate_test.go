@@ -80,9 +80,6 @@ func TestFFmpegPlaysThroughNginxOnlyWhatFitsTheLink(t *testing.T) {
 	// Ann pauses until her reservation has expired, and comes back through a gateway that has never seen her.
 	ann.Signal(syscall.SIGSTOP)
 	bob.Await(func() error { return holds(t, edge, 2000) })
-	bob.Await(func() error { // It reads as ended about 65 ms before its capacity is free, and the link has no room for both.
-		return rig.Unless(len(eventsOf(t, edge, "ann", v1.Kind_KIND_EXPIRED)) > 0, "her capacity is not free")
-	})
 	bob.Signal(syscall.SIGSTOP)
 	_ = g.Stop(syscall.SIGKILL)
 	c.StartGatewayAt(g.Address)

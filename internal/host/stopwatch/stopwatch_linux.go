@@ -1,4 +1,4 @@
-package daemon
+package stopwatch
 
 import (
 	"math"
@@ -7,8 +7,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"headroom/internal/core/unit"
 )
 
 // Linux has no one clock that is both unslewed and counts time suspended. CLOCK_MONOTONIC_RAW is the
@@ -26,13 +24,18 @@ type unslewed struct {
 	gap       int64 // This is CLOCK_BOOTTIME less the raw clock, when suspended was last measured.
 }
 
-var stopwatch = newUnslewed(readClock).now
+var kernel = newUnslewed(readClock)
+
+// SinceBoot reads a clock that is never slewed, and that counts the time for which the machine was suspended.
+func SinceBoot() time.Duration { return kernel.now() }
+
+func goClock() time.Duration { return time.Duration(readClock(unix.CLOCK_MONOTONIC)) }
 
 func newUnslewed(read func(uintptr) int64) *unslewed {
 	return &unslewed{read: read, suspended: math.MinInt64, gap: math.MinInt64 / 2}
 }
 
-func (u *unslewed) now() unit.Mono {
+func (u *unslewed) now() time.Duration {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	raw := u.read(unix.CLOCK_MONOTONIC_RAW)
@@ -43,7 +46,7 @@ func (u *unslewed) now() unit.Mono {
 			u.gap = boot - raw
 		}
 	}
-	return unit.Mono(raw + u.suspended)
+	return time.Duration(raw + u.suspended)
 }
 
 // readClock does not use unix.ClockGettime, which would wake Go's monitor thread at every call.

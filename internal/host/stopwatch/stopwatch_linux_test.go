@@ -1,4 +1,4 @@
-package daemon
+package stopwatch
 
 import (
 	"testing"
@@ -20,14 +20,8 @@ func TestTheStopwatchCountsSuspensionsAndIgnoresSlews(t *testing.T) {
 		{time.Hour, 0, 0}, {time.Minute, 5 * time.Second, 0}, {time.Second, 0, time.Hour}, {time.Minute, -5 * time.Second, time.Second},
 	} {
 		ran, slewed, suspended = ran+step.ran, slewed+step.slewed, suspended+step.suspended
-		if got := time.Duration(u.now()); got != ran+suspended {
+		if got := u.now(); got != ran+suspended {
 			t.Errorf("after %+v the stopwatch reads %v, want %v", step, got, ran+suspended)
 		}
-	}
-}
-
-func BenchmarkNow(b *testing.B) {
-	for b.Loop() {
-		now()
 	}
 }
