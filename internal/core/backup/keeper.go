@@ -45,7 +45,7 @@ type stored struct {
 	front, back *slot // The stream goes into the front one.
 	sealing
 	fed       bool          // This process has put frames of the stream into the front slot.
-	sentTo    unit.Mark     // The edge's log ended here after that, so a slot that cannot be read has no more. It is zero until the edge says.
+	sentTo    unit.Mark     // The edge's log ended here after that, so a slot that cannot be read has no more. It is zero until a shipment shows that.
 	owed      *wire.Attempt // This stream waits to hear that all of it is synced.
 	runsUntil unit.Mono     // Its edge counts as running, and needing nothing of this, until then.
 	called    bool          // Its edge has been asked whether it still runs.
@@ -68,7 +68,13 @@ func NewKeeper(self unit.NodeID, p *plan.Plan, e env.Env, logs map[disk.LogID]di
 		c.recall(s, h)
 	}
 	for _, owner := range k.owners() {
-		if k.copies[owner].unread() {
+		c := k.copies[owner]
+		for _, log := range Logs(owner) {
+			if sound := logs[log].Salvaged; len(sound) > 0 {
+				k.keepSoundPart(c, c.slot(log), sound)
+			}
+		}
+		if c.unread() {
 			e.Note("the disk fails to read a copy of another edge's log; it is kept and tried again until that edge has sent a new one", "edge", owner)
 		}
 	}
@@ -96,6 +102,10 @@ func (c *stored) slot(log disk.LogID) *slot {
 func (c *stored) recall(s *slot, h header) {
 	s.extent, s.synced, c.seal = h.extent(), h.extent(), max(c.seal, h.Seal)
 	c.sealWritten, c.sealSynced = max(c.sealWritten, h.Seal), max(c.sealSynced, h.Seal)
+	c.putLaterInFront()
+}
+
+func (c *stored) putLaterInFront() {
 	if !c.fed && c.back.end.Compare(c.front.end) > 0 {
 		c.turn()
 	}
@@ -188,7 +198,7 @@ func (k *Keeper) take(c *stored, m *wire.Ship) {
 		c.fed = true
 	}
 	if c.fed {
-		c.sentTo = cmp.Or(c.sentTo, m.Head)
+		c.sentTo = cmp.Or(c.sentTo, headShownBy(m))
 		k.dropBack(c)
 	}
 	if m.Sync && c.front.synced != c.front.extent {

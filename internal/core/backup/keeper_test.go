@@ -224,6 +224,7 @@ func TestBackupsThatCanReadNeitherLogAreRefilledOneAtATime(t *testing.T) {
 		then     func(*world)
 	}{
 		"version 7":                {plan.RepairFeatures, func(*world) {}},
+		"version 6":                {plan.RepairFeatures - 1, func(*world) {}},
 		"version 6, then upgraded": {plan.RepairFeatures - 1, (*world).finishUpgrade},
 		"version 6, then read": {plan.RepairFeatures - 1, func(w *world) {
 			for _, h := range w.hosts {
@@ -238,12 +239,6 @@ func TestBackupsThatCanReadNeitherLogAreRefilledOneAtATime(t *testing.T) {
 			w.expectRestored(w.end)
 		})
 	}
-}
-
-func TestKnownIssueARefillReplacesNoUnreadableCopyBeforeFinishUpgrade(t *testing.T) {
-	w := refillOneAtATime(t, plan.RepairFeatures-1)
-	w.takeNumber()
-	w.expectAwaited(first, second)
 }
 
 // refillOneAtATime has two backups fail to read either log, and checks that their refills never risk both copies.
@@ -271,6 +266,26 @@ func refillOneAtATime(t *testing.T, features plan.Features) *world {
 	return w
 }
 
+// fullShipment is a whole log that leaves a shipment no room for the frames that follow it.
+func fullShipment(end unit.Mark) []wire.Part {
+	return []wire.Part{{End: end, Frame: disk.Frame{Base: true, Trim: true, Data: make([]byte, leastWindow)}}}
+}
+
+func TestOnlyAShipmentThatEndsTheLogShowsItsHead(t *testing.T) {
+	w := backedUp(t, first)
+	w.size = leastWindow / 8
+	for range 100 {
+		w.append(disk.Frame{})
+	}
+	to := w.shipper.targets[0]
+	for to.backlog = (backlog{behind: true}); to.next <= w.end.Pos; {
+		head := headShownBy(&wire.Ship{Parts: w.shipper.gather(to)})
+		if ends := to.next > w.end.Pos; ends && head != w.end || !ends && head != (unit.Mark{}) {
+			t.Fatalf("the shipment before frame %d shows the head %+v of %+v", to.next, head, w.end)
+		}
+	}
+}
+
 func TestAnUnreadableCopyOutlastsARefillThatHasNotCaughtUp(t *testing.T) {
 	w := backedUp(t, first)
 	h, early := w.hosts[first], w.end
@@ -280,8 +295,7 @@ func TestAnUnreadableCopyOutlastsARefillThatHasNotCaughtUp(t *testing.T) {
 	f.unreadable = true
 	h.start()
 	h.keeper.Receive(0, owner, &wire.Ship{Number: early.Number, Prev: w.end})
-	base := wire.Part{End: early, Frame: disk.Frame{Base: true, Trim: true, Data: w.dataAt(early)}}
-	h.keeper.Receive(0, owner, &wire.Ship{Number: early.Number, Gap: true, Parts: []wire.Part{base}})
+	h.keeper.Receive(0, owner, &wire.Ship{Number: early.Number, Gap: true, Parts: fullShipment(early)})
 	h.sync(h.keeper.open(owner).front.log)
 	w.takeNumber()
 	f.unreadable = false
@@ -296,9 +310,8 @@ func TestAnUnreadableCopyOutlastsTheRefillsOfARestartedEdge(t *testing.T) {
 	f := h.file(h.keeper.open(owner).front.log)
 	f.unreadable = true
 	h.start()
-	base := wire.Part{End: early, Frame: disk.Frame{Base: true, Trim: true, Data: w.dataAt(early)}}
-	for _, head := range []unit.Mark{{}, w.end} {
-		h.keeper.Receive(0, owner, &wire.Ship{Number: early.Number, Gap: true, Parts: []wire.Part{base}, Head: head})
+	for range 2 {
+		h.keeper.Receive(0, owner, &wire.Ship{Number: early.Number, Gap: true, Parts: fullShipment(early)})
 		h.sync(h.keeper.open(owner).front.log)
 	}
 	w.takeNumber()

@@ -106,7 +106,7 @@ func (k *Keeper) Loaded(now unit.Mono, log disk.LogID, c disk.Contents) {
 	}
 	switch {
 	case c.Damaged:
-		k.erase(kept, s)
+		k.keepSoundPart(kept, s, c.Salvaged)
 	case len(l.window) > 0:
 		k.env.Send(s.owner(), l.chunk(m))
 	}

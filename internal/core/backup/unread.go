@@ -42,7 +42,9 @@ func (k *Keeper) reopened(c *stored, s *slot, found disk.Contents) {
 	s.rereading = false
 	if h, err := lastHeader(found); s.unread && !found.Unread && err == nil {
 		s.unread = false
-		c.recall(s, h)
+		if c.recall(s, h); found.Damaged {
+			k.keepSoundPart(c, s, found.Salvaged)
+		}
 	}
 }
 
@@ -65,10 +67,15 @@ func (s *Shipper) mayRisk(t *target) bool {
 	return readable(t) || s.covered(*t.unreadable) || t == s.targets[0] && !slices.ContainsFunc(s.targets, readable)
 }
 
-// toldHead is a shipment's Head. Those that ask for a receipt come often enough.
-func (s *Shipper) toldHead(confirm bool) (head unit.Mark) {
-	if confirm && s.plan.Allows(plan.RepairFeatures) {
-		return s.head
+// headShownBy returns where the edge's log ended when it made a shipment, or the zero mark if that does not show.
+// A shipment takes all the frames that there are, unless they fill it.
+func headShownBy(m *wire.Ship) (head unit.Mark) {
+	size := 0
+	for _, p := range m.Parts {
+		size, head = size+len(p.Frame.Data), p.End
+	}
+	if size >= min(shipBytes, leastWindow) {
+		return unit.Mark{}
 	}
 	return head
 }

@@ -78,6 +78,7 @@ type file struct {
 	frames     []disk.Frame
 	synced     int
 	unreadable bool
+	sound      int // If it is set, the frame after so many is corrupt.
 }
 
 func planWith(backups ...unit.NodeID) *plan.Plan {
@@ -271,6 +272,9 @@ func (h *host) file(log disk.LogID) *file {
 
 func (h *host) Write(log disk.LogID, f disk.Frame) {
 	h.file(log).frames = append(h.file(log).frames, f)
+	if f.Trim {
+		h.file(log).sound = 0
+	}
 }
 
 func (h *host) Read(log disk.LogID) { h.ReadWindow(log, disk.Everything) }
@@ -285,6 +289,9 @@ func (h *host) ReadWindow(log disk.LogID, w disk.Window) {
 func (f *file) contents() disk.Contents {
 	if f.unreadable {
 		return disk.Contents{Damaged: true, Unread: true}
+	}
+	if f.sound > 0 {
+		return disk.Contents{Damaged: true, Salvaged: trimmed(f.frames[:f.sound])}
 	}
 	return disk.Contents{Frames: trimmed(f.frames)}
 }

@@ -64,7 +64,8 @@ type Contents struct {
 	Damaged bool    // Saved frames were unreadable, so Frames is empty and the log starts afresh.
 	Unread  bool    // With Damaged, after Env.Read or for a copy or a volume: the read itself failed, so another may find the frames sound.
 
-	// Salvaged is the edge's log up to its damage, until a Trim has been saved. It may lack anything that came later.
+	// Salvaged is a log up to its damage, and may lack anything that came later. The edge's is given until a Trim has
+	// been saved, and a copy's with Damaged.
 	Salvaged []Frame
 }
 

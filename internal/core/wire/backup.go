@@ -22,8 +22,7 @@ type Ship struct {
 
 	Commits []Commit `pb:"11"` // The edge has witnessed these since its last Ship, and the backup's node bears witness to them too.
 
-	Overwrite bool      `pb:"12" since:"7"` // The edge knows that the backup can read neither of its logs, and does without what they hold.
-	Head      unit.Mark `pb:"13" since:"7"` // With Confirm, no backup has been sent anything past this.
+	Overwrite bool `pb:"12" since:"7"` // The edge knows that the backup can read neither of its logs, and does without what they hold.
 }
 
 // Attempt lets an edge tell answers to its current stream from older ones.

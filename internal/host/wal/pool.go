@@ -44,6 +44,7 @@ type pool struct {
 	left     int        // The writer's segments had room for this many at the last sync, or have been taken since.
 	erasing  bool       // The frame that the writer waits with frees all the rest.
 	mirrored bool       // Segments are taken with their slots in use.
+	salvaged []string   // These files of a damaged log have its sound part, which no whole log has replaced yet.
 	outlook  outlook
 	failure  error
 }
@@ -112,6 +113,7 @@ func (p *pool) give(segments []*segment) {
 // trim takes back the segments that a compaction has freed. A copy that was emptied is not going to need as many again.
 func (p *pool) trim(segments []*segment, emptied bool) {
 	p.mu.Lock()
+	p.salvaged = nil
 	if p.peak = p.used; emptied && p.isCopy {
 		p.peak -= sizeOf(segments)
 	}
@@ -227,11 +229,16 @@ func (p *pool) create(size int, rest func()) (*segment, error) {
 	return createSegment(p.fs, filepath.Join(p.dir, segmentName(p.lastNumber)), size, rest)
 }
 
-// dropEvidence frees the space of a damaged log's files. Their folder stays, as the verdict.
+// dropEvidence frees the space of a damaged log's files, unless a start would need them. Their folder stays, as the verdict.
 func (p *pool) dropEvidence() error {
+	p.mu.Lock()
+	needed := p.salvaged
+	p.mu.Unlock()
 	names, err := p.fs.List(p.dir + damagedSuffix)
 	for _, name := range names {
-		err = errors.Join(err, p.fs.RemoveAll(filepath.Join(p.dir+damagedSuffix, name)))
+		if path := filepath.Join(p.dir+damagedSuffix, name); !slices.Contains(needed, path) {
+			err = errors.Join(err, p.fs.RemoveAll(path))
+		}
 	}
 	return unlessMissing(err)
 }

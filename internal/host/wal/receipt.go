@@ -22,7 +22,10 @@ const (
 // syncAgain is the second sync. A receipt can have no room or a bad block, which must not stop the log. A seal then
 // takes its place until the next trim, and shows a dropped sync too unless all of that file's last writes are lost.
 func (w *writer) syncAgain() error {
-	if w.receiptFailed = w.receiptFailed || w.saveReceipt() != nil; w.receiptFailed {
+	if w.receiptFailure == nil {
+		w.receiptFailure = w.saveReceipt()
+	}
+	if w.receiptFailure != nil {
 		return w.saveSeal(w.current())
 	}
 	return nil

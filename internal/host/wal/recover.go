@@ -62,17 +62,20 @@ func patiently(read func() error) error {
 	return err
 }
 
-// openAtStart is openLog with patience. It adds what is sound of the edge's damaged log, until a whole one has replaced that.
+// openAtStart is openLog with patience. It adds what is sound of an edge's damaged log or copy, until another has replaced that.
 func (s *Store) openAtStart(id disk.LogID) (w *writer, c disk.Contents, err error) {
 	err = patiently(func() (err error) {
 		w, c, err = openLog(s.fs, s.dirOf(id), s.config.SkimBackups && isCopy(id), s.config.Log)
 		return err
 	})
 	if err != nil || id.Kind != disk.Edge || slices.ContainsFunc(c.Frames, func(f disk.Frame) bool { return f.Trim }) {
+		if err == nil && isCopy(id) {
+			w, c = w.withSoundPart(c)
+		}
 		return w, c, err
 	}
 	err = patiently(func() (err error) {
-		c.Salvaged, err = salvage(s.fs, s.dirOf(id)+damagedSuffix)
+		c.Salvaged, w.pool.salvaged, err = salvage(s.fs, s.dirOf(id)+damagedSuffix)
 		return err
 	})
 	if err != nil {

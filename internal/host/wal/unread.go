@@ -52,7 +52,7 @@ func (k *worker) reopen() disk.Contents {
 	if err != nil {
 		w, contents = unreadLog(fsys, dir)
 	}
-	k.writer = w
+	k.writer, contents = w.withSoundPart(contents)
 	return contents
 }
 

@@ -25,7 +25,8 @@ func (w *writer) makeIndex() (*index, disk.Contents, error) {
 	}
 	chain, err := h.chainTo(w.saved.tip)
 	if err != nil {
-		return nil, disk.Contents{Damaged: true}, err
+		sound, unread := x.reader.frames(h.soundChain())
+		return nil, disk.Contents{Damaged: true, Unread: unread != nil, Salvaged: sound}, err
 	}
 	first := 0
 	for i, last := range chain {

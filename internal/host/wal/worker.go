@@ -57,6 +57,8 @@ type worker struct {
 	retry     time.Time
 	pause     backoff
 
+	toldOfReceipt bool
+
 	mu       sync.Mutex
 	inbox    []disk.Frame
 	reads    []reading
@@ -189,6 +191,10 @@ func (k *worker) sync() error {
 	}
 	if err != nil {
 		return err
+	}
+	if cause := k.writer.receiptFailure; cause != nil && !k.toldOfReceipt {
+		k.toldOfReceipt = true
+		k.config.Log.Warn("a log goes on without its file '"+receiptFile+"', so a drive that drops syncs is less surely noticed", "log", nameOf(k.id), "cause", cause)
 	}
 	k.config.Saved(k.id, saved)
 	if len(k.writer.unsaved) > 0 {

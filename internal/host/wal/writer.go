@@ -61,9 +61,9 @@ type writer struct {
 	owesSeal bool   // Some of the synced bytes are in none.
 	slot     []byte // It is a buffer.
 
-	receipt       file // It is nil until one is needed.
-	owesReceipt   bool
-	receiptFailed bool
+	receipt        file // It is nil until one is needed.
+	owesReceipt    bool
+	receiptFailure error
 
 	sealed   bool
 	failures int // So many writes or syncs have failed in a row.
@@ -283,7 +283,7 @@ func (w *writer) release() {
 		w.sealIn(w.live[left])
 	}
 	if trimmed {
-		w.index, w.receiptFailed = nil, false
+		w.index, w.receiptFailure = nil, nil
 		freed := slices.IndexFunc(w.live, func(s *segment) bool { return s.last >= w.start })
 		w.pool.trim(w.live[:freed], emptied)
 		w.live = slices.Delete(w.live, 0, freed)
