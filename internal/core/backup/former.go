@@ -46,7 +46,7 @@ func (k *Keeper) offer(now unit.Mono) unit.Mono {
 // hearFormer lets a copy go that no start would read, once its node has nothing beyond another's, of the log or of older events.
 // Until then that node cannot be retired, and its stop says to keep its folder.
 func (s *Shipper) hearFormer(from unit.NodeID, m *wire.FormerCopy) {
-	succeeds := func(t *target) bool { return s.covers(t, m.Has) && s.events.HasAll(t.node) }
+	succeeds := func(t *target) bool { return s.covers(t, m.Has) && s.events.Succeeds(t.node, from) }
 	if s.roll.agreed(s.homeGroup()) && !s.roll.lists(from) && slices.ContainsFunc(s.targets, succeeds) && !slices.Contains(s.events.Awaited(), from) {
 		s.env.Send(from, &wire.Discard{Has: m.Has})
 	}

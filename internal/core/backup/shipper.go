@@ -56,6 +56,7 @@ type Shipper struct {
 // Events is what a Shipper asks about its edge's older events.
 type Events interface {
 	HasAll(backup unit.NodeID) bool
+	Succeeds(backup, former unit.NodeID) bool
 	Awaited() []unit.NodeID // The edge may yet have to fetch some from these.
 }
 

@@ -53,6 +53,8 @@ type olderEvents struct{ lacking, awaited []unit.NodeID }
 
 func (e *olderEvents) HasAll(backup unit.NodeID) bool { return !slices.Contains(e.lacking, backup) }
 
+func (e *olderEvents) Succeeds(backup, _ unit.NodeID) bool { return e.HasAll(backup) }
+
 func (e *olderEvents) Awaited() []unit.NodeID { return e.awaited }
 
 type flight struct {

@@ -31,7 +31,7 @@ const (
 )
 
 // VolumeHead is how much of a Volume a start is sure to be given.
-const VolumeHead = 272
+const VolumeHead = 304
 
 // Lazy reports whether a log of this kind is written at once, but synced up to a second later.
 func (k Kind) Lazy() bool { return k == Backup || k == SecondBackup }

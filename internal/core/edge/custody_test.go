@@ -124,8 +124,7 @@ func TestAStopClosesItsLogWhateverItWaitsFor(t *testing.T) {
 	}
 }
 
-// This is expected to fail. Otherwise no alert about such a backup would clear, and no node before it could be retired.
-func TestKnownIssueABackupWithNoRoomForOlderEventsReadsAsCaughtUp(t *testing.T) {
+func TestABackupWithNoRoomForOlderEventsIsNotCaughtUp(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, network{}, littleMemory, 1)
 	first := c.node(0).Plan()
@@ -139,8 +138,11 @@ func TestKnownIssueABackupWithNoRoomForOlderEventsReadsAsCaughtUp(t *testing.T) 
 		c.start(id)
 	}
 	c.sessions(6000)
-	c.Run(time.Minute)
-	c.within(10*time.Second, "a backup reads as caught up, or else this is no longer a known issue", c.someBackupCaughtUp)
+	for range 70 {
+		if c.Run(time.Second); c.someBackupCaughtUp() {
+			t.Fatal("a backup reads as caught up")
+		}
+	}
 	if err := c.stop(0); !errors.Is(err, node.ErrUnbacked) {
 		t.Fatalf("the backups lack events, but the stop says %v", err)
 	}

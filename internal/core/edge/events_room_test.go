@@ -56,3 +56,28 @@ func TestVolumesThatGaveWayReturnAsSoonAsThereIsRoom(t *testing.T) {
 	space.Claimed = 0
 	f.expectEveryRecord()
 }
+
+func (f *keenReader) restartOnAFullDisk(end func()) {
+	space := &disk.Space{Spare: 100 << 20}
+	f.compactOnAFullDisk(space)
+	end()
+	space.Claimed = 0
+	f.start(0)
+	f.ready(0)
+}
+
+func TestEventsThatAFullDiskHadNoRoomForOutlastARestart(t *testing.T) {
+	t.Parallel()
+	for _, killed := range []bool{true, false} {
+		f := keenReader{cluster: newCluster(t, network{})}
+		f.restartOnAFullDisk(func() {
+			if killed {
+				f.Run(time.Second)
+				f.Machines[0].Kill()
+			} else if err := f.stop(0); err != nil {
+				t.Error(err)
+			}
+		})
+		f.expectEveryRecord()
+	}
+}

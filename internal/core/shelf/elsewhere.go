@@ -30,6 +30,18 @@ func (h holdings) lack(v wire.Volume, before uint64) bool {
 // SetLogged says that the edge's log has the events from a number on, so that its copies have them too.
 func (s *Shelf) SetLogged(first uint64) { s.parting.logged = first }
 
+// noteHoldings takes what a peer has of the edge's volumes. Only a stop needs to know more of a list than that it is the edge's own.
+func (s *Shelf) noteHoldings(r *row, p *peer, m *wire.Catalogue) {
+	switch {
+	case m.Digest != r.digest || len(m.Volumes) > 0:
+		p.has = holdingsOf(m.Volumes)
+	case s.parting.begun:
+		p.has = holdingsOf(r.volumes)
+	default:
+		p.has = nil
+	}
+}
+
 // judgeBackup takes a backup's catalogue, and offers it again what it may not have heard of.
 func (s *Shelf) judgeBackup(r *row, p *peer, m *wire.Catalogue) {
 	if m.Digest == r.digest {
@@ -37,7 +49,7 @@ func (s *Shelf) judgeBackup(r *row, p *peer, m *wire.Catalogue) {
 		return
 	}
 	var lacking []wire.Volume
-	has, needs, needsNewer := holdingsOf(m.Volumes), false, false
+	has, needs, needsNewer := p.has, false, false
 	for _, v := range r.volumes {
 		older := len(m.Volumes) == 0 || v.Surplus() || byAge(v, m.Volumes[0]) < 0
 		if gaveWay := older && p.current && len(m.Volumes) > 0; gaveWay || !has.lack(v, v.Rest) {
@@ -47,20 +59,29 @@ func (s *Shelf) judgeBackup(r *row, p *peer, m *wire.Catalogue) {
 		lacking, needs, needsNewer = append(lacking, v), needs || needed, needsNewer || needed && !older
 	}
 	noRoom := p.offered && !m.Fetching && !needsNewer
-	p.current, p.offered = !needs || noRoom, len(lacking) > 0 && !m.Fetching
+	p.current, p.offered = !needs || noRoom && len(m.Volumes) > 0, len(lacking) > 0 && !m.Fetching
 	if declined := needs && noRoom; p.offered && !declined {
-		s.c.Env.Send(p.node, s.catalogue(r, p, lacking))
+		s.c.Env.Send(p.node, s.catalogue(r, p, lacking[max(len(lacking)-pageVolumes, 0):]))
 	}
 	if !p.current {
 		p.inquireBy(s.now.Add(firstPatience))
 	}
 }
 
-// HasAll reports whether a backup has said that it has the edge's older events, or all of them that it has room for.
+// HasAll reports whether a backup has said that it has the edge's older events, or the newest of them, as far as it has room.
 // None has while the edge may yet fetch more.
 func (s *Shelf) HasAll(backup unit.NodeID) bool {
 	p := s.rows[0].peer(backup)
 	return p != nil && (p.current || len(s.rows[0].volumes) == 0) && !s.Restoring()
+}
+
+// Succeeds reports whether a backup that HasAll has had room for all the edge's volumes that a former one has.
+func (s *Shelf) Succeeds(backup, former unit.NodeID) bool {
+	own := s.rows[0]
+	p, f := own.peer(backup), own.peer(former)
+	return s.HasAll(backup) && (f == nil || p.has == nil || !slices.ContainsFunc(own.volumes, func(v wire.Volume) bool {
+		return !v.Surplus() && p.has.lack(v, p.asOf) && (f.has == nil || !f.has.lack(v, p.asOf))
+	}))
 }
 
 // Awaited lists the nodes that may have older events which the edge has yet to fetch.
@@ -92,11 +113,13 @@ func (s *Shelf) releases(r *row, m *wire.Catalogue) bool {
 
 // OnlyCopy finds an edge of whose events this node may have the only copy. It is for a node that is stopping.
 func (s *Shelf) OnlyCopy() (owner unit.NodeID, found bool) {
-	if own := s.rows[0]; len(own.peers) > 0 && (slices.ContainsFunc(own.volumes, s.onlyHere) || slices.ContainsFunc(s.unread, s.unreplaced)) {
+	own := s.rows[0]
+	unbacked := slices.ContainsFunc(own.volumes, s.onlyHere) || s.entrusted != nil && s.onlyHere(s.entrusted.Volume)
+	if len(own.peers) > 0 && (unbacked || slices.ContainsFunc(s.unread, own.misses) || s.unlabelled() && !s.complete()) {
 		return own.owner, true
 	}
 	for _, r := range s.rows[1:] {
-		unreleased := len(r.volumes) > 0 && slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.released })
+		unreleased := slices.ContainsFunc(r.peers, func(p *peer) bool { return len(r.volumes) > 0 && !p.released || s.unlabelled() && !p.complete })
 		if unreleased || len(r.peers) > 0 && slices.ContainsFunc(s.unread, r.misses) { // Its edge has not been offered those.
 			return r.owner, true
 		}

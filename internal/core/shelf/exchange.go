@@ -17,8 +17,6 @@ const (
 	firstPatience   = time.Second     // A question is repeated after this long, and then ever less often.
 	newsPeriod      = 2 * time.Second // A peer is asked this soon after a new volume, or after it has failed to answer.
 	expectFor       = 10 * time.Second
-
-	maxOffers = 1 << 16
 )
 
 // peer is the dealings with one node about one edge's volumes.
@@ -29,7 +27,8 @@ type peer struct {
 	told       bool // It has been sent a catalogue since either node started.
 	inquiredAt unit.Mono
 	inquireAt  unit.Mono
-	offers     []wire.Volume // These are still to be fetched from it. The oldest comes first.
+	offers     []wire.Volume     // These are still to be fetched from it. The oldest comes first.
+	pages      []*wire.Catalogue // It has listed these, and has yet to list its older volumes.
 
 	unanswered bool // It has not answered the last inventory.
 
@@ -39,13 +38,15 @@ type peer struct {
 	current bool   // It had all the earlier ones that it has room for.
 	offered bool   // It has been offered what it lacked then, and has asked for none of that.
 
+	has holdings // It last listed these. It is nil if that had all of the edge's, unless this node is stopping.
+
 	line     line
 	fetching *transfer
 	lending  *wire.AskPiece // It is answered once the disk has been read.
 
 	// These are what it has said since this node began to stop.
-	has      holdings // A backup has these.
-	released bool     // An edge needs nothing of this node's.
+	released bool // An edge needs nothing that this node has listed,
+	complete bool // or nothing at all.
 }
 
 func (p *peer) inquireBy(at unit.Mono) { p.inquireAt = min(p.inquireAt, at) }
@@ -102,7 +103,7 @@ func (s *Shelf) Expect() { s.askAfresh(s.rows[0]) }
 func (s *Shelf) Retry(node unit.NodeID) {
 	for _, r := range s.rows {
 		if p := r.peer(node); p != nil {
-			p.inquireAt, p.told, p.current, p.offered = 0, false, false, false
+			p.inquireAt, p.told, p.current, p.offered, p.pages, p.has = 0, false, false, false, nil, nil
 			p.resume()
 		}
 	}
@@ -129,11 +130,11 @@ func (s *Shelf) Restoring() bool {
 
 // inquire returns when to ask a peer what it has. A node without volumes waits to be asked.
 func (s *Shelf) inquire(r *row, p *peer) unit.Mono {
-	if len(r.volumes) == 0 && !s.misses(r, p) {
+	if len(r.volumes) == 0 && !s.misses(r, p) && !s.entrusts(r, p) && !s.doubts(r) {
 		return unit.Never
 	}
 	if !p.told && len(r.volumes) > 0 {
-		s.c.Env.Send(p.node, s.catalogue(r, p, s.listing(r)))
+		s.c.Env.Send(p.node, s.page(r, p, nil))
 	}
 	if s.backs(r, p) && p.digest != r.digest {
 		p.inquireBy(s.now.Add(newsPeriod))
@@ -145,14 +146,14 @@ func (s *Shelf) inquire(r *row, p *peer) unit.Mono {
 }
 
 func (s *Shelf) inventoryAt(r *row, p *peer) unit.Mono {
-	if p.unanswered && (s.misses(r, p) || s.backs(r, p)) {
+	if p.unanswered && (s.misses(r, p) || s.backs(r, p) || len(p.pages) > 0) {
 		return min(p.inquireAt, p.inquiredAt.Add(newsPeriod))
 	}
 	return p.inquireAt
 }
 
 func (s *Shelf) sendInventory(r *row, p *peer) {
-	m := &wire.Inventory{Owner: r.owner, Digest: r.digest}
+	m := &wire.Inventory{Owner: r.owner, Digest: r.digest, Before: p.nextPage(), Doubts: s.doubts(r)}
 	if (r.owner == s.c.Self || s.parting.begun) && !s.c.Plan.Allows(plan.FrontDoorFeatures) {
 		m.Digest++ // The peer must list what it has, since an empty answer could mean all or nothing.
 	}
@@ -161,7 +162,9 @@ func (s *Shelf) sendInventory(r *row, p *peer) {
 		p.current, p.offered = false, false
 	}
 	p.inquiredAt, p.inquireAt = s.now, s.now.Add(inventoryPeriod)
-	p.unanswered, p.asOf, p.digest = true, s.parting.logged, r.digest
+	if p.unanswered = true; m.Before == nil {
+		p.asOf, p.digest = s.parting.logged, r.digest
+	}
 	if s.expects(r, p) || s.parting.begun {
 		p.inquireAt = s.now.Add(firstPatience)
 	}
@@ -178,7 +181,7 @@ func (s *Shelf) Receive(from unit.NodeID, message wire.Message) {
 	case *wire.Inventory:
 		about(m.Owner, func(r *row, p *peer) { s.hearInventory(r, p, m) })
 	case *wire.Catalogue:
-		about(m.Owner, func(r *row, p *peer) { s.hearCatalogue(r, p, m) })
+		about(m.Owner, func(r *row, p *peer) { s.hearPage(r, p, m) })
 	case *wire.AskPiece:
 		about(m.Owner, func(_ *row, p *peer) { s.hearAsk(p, m) })
 	case *wire.Piece:
@@ -197,20 +200,16 @@ func (s *Shelf) hearAsk(p *peer, m *wire.AskPiece) {
 func (s *Shelf) hearInventory(r *row, p *peer, m *wire.Inventory) {
 	p.resume()
 	answer := s.catalogue(r, p, nil)
-	if m.Digest != r.digest || len(r.saving) > 0 {
-		answer.Volumes = s.listing(r)
+	if m.Digest != r.digest || len(r.saving) > 0 || m.Before != nil {
+		answer = s.page(r, p, m.Before)
 	} else if s.c.Plan.Allows(plan.FrontDoorFeatures) {
 		answer.Digest = r.digest
 	}
+	answer.Complete = m.Doubts && s.complete()
 	s.c.Env.Send(p.node, answer)
 	if m.Digest != r.digest && (p.inquiredAt == 0 || s.now.Sub(p.inquiredAt) > inventoryPeriod/2) {
 		s.sendInventory(r, p)
 	}
-}
-
-// listing is what a node says that it has. A backup leaves out what it has not synced, since its edge relies on the answer.
-func (s *Shelf) listing(r *row) []wire.Volume {
-	return slices.DeleteFunc(slices.Clone(r.volumes), func(v wire.Volume) bool { return r.owner != s.c.Self && r.isSaving(v) })
 }
 
 func (s *Shelf) catalogue(r *row, to *peer, volumes []wire.Volume) *wire.Catalogue {
@@ -226,8 +225,12 @@ func (s *Shelf) catalogue(r *row, to *peer, volumes []wire.Volume) *wire.Catalog
 }
 
 func (s *Shelf) hearCatalogue(r *row, p *peer, m *wire.Catalogue) {
+	if r.owner == s.c.Self {
+		s.noteHoldings(r, p, m)
+	}
 	if p.unanswered = false; s.backs(r, p) {
 		s.judgeBackup(r, p, m)
+		s.offerEntrusted(r, p)
 	}
 	if p.heard = true; s.parting.begun {
 		s.hearWhileParting(r, p, m)
@@ -239,7 +242,7 @@ func (s *Shelf) hearCatalogue(r *row, p *peer, m *wire.Catalogue) {
 		p.offers = nil
 	}
 	for _, v := range m.Volumes {
-		if r.lacks(v) && len(p.offers) < maxOffers {
+		if r.lacks(v) && len(p.offers) < s.mostListed() {
 			at, _ := slices.BinarySearchFunc(p.offers, v, byAge)
 			p.offers = slices.Insert(p.offers, at, v)
 		}

@@ -23,9 +23,14 @@ type parting struct {
 // Leave begins a stop.
 func (s *Shelf) Leave() {
 	s.parting.begun, s.parting.lentAt = true, s.now
+	for owner := range s.c.Plan.Nodes {
+		if s.unlabelled() && len(s.partners(unit.NodeID(owner))) > 0 {
+			s.row(unit.NodeID(owner))
+		}
+	}
 	for _, r := range s.rows {
 		for _, p := range r.peers {
-			p.inquireAt = 0
+			p.inquireAt, p.pages, p.has = 0, nil, nil
 		}
 	}
 }
@@ -33,14 +38,8 @@ func (s *Shelf) Leave() {
 func (s *Shelf) hearWhileParting(r *row, p *peer, m *wire.Catalogue) {
 	p.inquireBy(s.now.Add(partingPeriod))
 	if r.owner != s.c.Self {
-		p.released = s.releases(r, m)
-		return
+		p.released, p.complete = s.releases(r, m), m.Complete
 	}
-	volumes := m.Volumes
-	if m.Digest == r.digest {
-		volumes = r.volumes
-	}
-	p.has = holdingsOf(volumes)
 }
 
 // Lending reports whether a stop should wait, since a peer is fetching what only this node has.

@@ -24,7 +24,7 @@ import (
 const MaxBytes = 1 << 20
 
 // MaxFlooderBytes bounds a volume's list of flooders, so that its label fits what a start is given.
-const MaxFlooderBytes = disk.VolumeHead - 124
+const MaxFlooderBytes = disk.VolumeHead - 156
 
 const (
 	maxUnsaved = 4               // So many volumes of one edge may wait for the disk.
@@ -63,6 +63,8 @@ type Shelf struct {
 	tidyAt      unit.Mono
 	expectUntil unit.Mono // The edge waits this long to hear what its backups have.
 	parting     parting
+	entrusted   *opened       // The disk has no room for this volume of the edge's.
+	keptFrom    func() uint64 // It is nil until the edge's log is open.
 }
 
 // row is the volumes of one edge.
@@ -272,10 +274,9 @@ func (s *Shelf) HasRoom(v wire.Volume, bytes int) bool {
 
 // Put adds a volume of the node's own edge, unless there is no room. It fills in the size and the sum, and keeps the data.
 func (s *Shelf) Put(v wire.Volume, data []byte) {
-	v.Bytes, v.Sum = len(data), xxh3.Hash(data)
-	v.Proof = s.tag(v, data)
-	r := s.rows[0]
-	if !s.wants(r, v) {
+	r, v := s.rows[0], s.finished(v, data)
+	if s.entrusted = nil; !s.wants(r, v) {
+		r.squeezed = r.squeezed || r.lacks(v) && s.BackedUp(v)
 		return
 	}
 	s.store(r, v, data)
@@ -283,6 +284,12 @@ func (s *Shelf) Put(v wire.Volume, data []byte) {
 	for _, p := range r.peers {
 		s.c.Env.Send(p.node, s.catalogue(r, p, []wire.Volume{v}))
 	}
+}
+
+func (s *Shelf) finished(v wire.Volume, data []byte) wire.Volume {
+	v.Bytes, v.Sum = len(data), xxh3.Hash(data)
+	v.Proof = s.tag(v, data)
+	return v
 }
 
 func (s *Shelf) store(r *row, v wire.Volume, data []byte) {
@@ -309,6 +316,9 @@ func (s *Shelf) Plan() *plan.Plan { return s.c.Plan }
 
 // Own lists the volumes of the node's edge, oldest first. The list is valid until the shelf next changes.
 func (s *Shelf) Own() []wire.Volume { return s.rows[0].volumes }
+
+// Checked reports whether the label of one of those has a checksum.
+func (s *Shelf) Checked(v wire.Volume) bool { return s.rows[0].held[beginningOf(v)].Check != 0 }
 
 // Load returns one of those if it is in memory. Otherwise it has the disk read, unless that is being done for others.
 func (s *Shelf) Load(v wire.Volume) (data []byte, ok bool) {

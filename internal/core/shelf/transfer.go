@@ -132,7 +132,9 @@ func (s *Shelf) lend(r *row, p *peer) {
 		return
 	}
 	var data []byte
-	if held, found := r.held[beginningOf(m.Volume)]; found && held.Volume == m.Volume {
+	if e := s.entrusted; e != nil && e.Owner == r.owner && e.Volume == m.Volume {
+		data = e.data
+	} else if held, found := r.held[beginningOf(m.Volume)]; found && held.Volume == m.Volume {
 		var loaded bool
 		if data, loaded = s.load(held); !loaded {
 			return

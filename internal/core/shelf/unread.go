@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -44,6 +45,28 @@ func (s *Shelf) unreplaced(u *unreadSlot) bool {
 // misses reports whether a slot is known to have a volume of the row's that has not been fetched again.
 func (r *row) misses(u *unreadSlot) bool {
 	return u.label != nil && u.label.Owner == r.owner && r.lacks(u.label.Volume)
+}
+
+// unlabelled reports whether a slot may have any volume of any edge. It is needed unless each of them is complete.
+func (s *Shelf) unlabelled() bool {
+	return slices.ContainsFunc(s.unread, func(u *unreadSlot) bool { return u.label == nil })
+}
+
+// doubts reports whether another edge is to be asked that.
+func (s *Shelf) doubts(r *row) bool {
+	return s.parting.begun && r.owner != s.c.Self && s.c.Plan.Allows(plan.RepairFeatures) && s.unlabelled()
+}
+
+// SetKeptFrom gives the function that says from which event on the edge has them all.
+func (s *Shelf) SetKeptFrom(first func() uint64) { s.keptFrom = first }
+
+// complete reports whether the edge has every event that it has room for.
+func (s *Shelf) complete() bool {
+	if s.keptFrom == nil {
+		return false
+	}
+	own, first := s.rows[0], s.keptFrom()
+	return first <= 1 || len(own.volumes) > 0 && first <= own.volumes[0].First && own.bytes+MaxBytes > s.roomOf(own)
 }
 
 // reread tries those that are due, and returns when the next will be.

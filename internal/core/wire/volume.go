@@ -25,6 +25,15 @@ type Volume struct {
 	Abridged bool       `pb:"10" since:"6"` // This is the one that lacks the flooders' events.
 
 	Proof proof.Tag `pb:"11" since:"6"` // It is the edge's, if that has a LogKey.
+
+	Follows PriorStream `pb:"12" since:"7"` // This stream had the last event before the volume's stream began.
+}
+
+// PriorStream lets the volumes name the streams that the log has forgotten.
+type PriorStream struct {
+	ID       uint64 `pb:"1" since:"7"`
+	First    uint64 `pb:"2" since:"7"`
+	Sequence uint64 `pb:"3" since:"7"`
 }
 
 // Surplus reports whether an abridged volume has all that is in this one, but for a flood.
@@ -61,6 +70,9 @@ func (l TenantList) Has(tenant string) bool {
 type Inventory struct {
 	Owner  unit.NodeID `pb:"1"` // In each of these messages, it is the sender or the receiver.
 	Digest uint64      `pb:"2"`
+
+	Before *Volume `pb:"3" since:"7"` // It asks for the page of the volumes that are older than this.
+	Doubts bool    `pb:"4" since:"7"` // The sender is stopping with a volume that it cannot read, which may be the receiver's.
 }
 
 // Catalogue lists volumes that the sender has, and that the receiver may lack. The oldest comes first.
@@ -70,6 +82,10 @@ type Catalogue struct {
 
 	Digest   uint64 `pb:"3" since:"6"` // An answer that lists nothing gives the Inventory's.
 	Fetching bool   `pb:"4" since:"6"` // The sender is the owner, and may yet fetch from the receiver.
+
+	Before   *Volume `pb:"5" since:"7"` // It is the Inventory's.
+	More     bool    `pb:"6" since:"7"` // The sender has older volumes too.
+	Complete bool    `pb:"7" since:"7"` // It answers Doubts: the owner lacks no event that it has room for.
 }
 
 // AskPiece asks for a volume's bytes from some place on.

@@ -39,7 +39,7 @@ func (s *Service) checkCopies(ctx context.Context, p *plan.Plan, name string, e 
 	for _, owner := range e.FormerCopies {
 		if int(owner) < len(p.Nodes) && p.Nodes[owner].State != plan.Retired && !s.goesOnAlone(ctx, p, e.Node, owner) {
 			return status.Errorf(codes.FailedPrecondition,
-				"%q keeps a copy of the log of %q, until its new backups are complete or it is retired", name, p.Nodes[owner].Name)
+				"%q keeps a copy of the log of %q, until its new backups are complete or it is retired; they need room for its older events too", name, p.Nodes[owner].Name)
 		}
 	}
 	return nil

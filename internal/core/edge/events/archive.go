@@ -42,6 +42,7 @@ type Archive struct {
 	goal     uint64 // The drafts are being filled up to this event. It is zero while too few wait.
 	floods   floods
 	saving   []unsaved
+	searched int // The shelf had so many volumes when it was last searched for forgotten streams.
 }
 
 // unsaved is a volume that has been put on the shelf, and waits for the disk.
@@ -59,17 +60,20 @@ type frameEnd struct {
 // OpenArchive goes on from the last of the history's events that a volume has.
 func OpenArchive(h *History, s *shelf.Shelf, log *commitlog.Log, pacer *work.Pacer) *Archive {
 	a := &Archive{history: h, shelf: s, log: log, pacer: pacer, synced: h.Next, floods: floods{backlog: map[unit.Tenant]*int{}}}
+	a.recallStreams()
 	next := h.First
 	for _, v := range s.Own() {
 		if a.covers(&v, next) && (!v.Surplus() || a.abridgement(v.Next-1) != nil) {
-			next = a.endOf(&v)
+			next = a.provenEnd(&v, next)
 		}
 	}
 	a.whole.Next = next
 	a.begin("")
 	h.release(next)
 	s.SetLogged(h.logged())
-	if a.lacksAny() {
+	s.SetKeptFrom(a.keptFrom)
+	a.shelveOldStreams()
+	if a.keptFrom() > 1 {
 		s.Expect()
 	}
 	return a
@@ -105,6 +109,8 @@ func (a *Archive) Flush(now unit.Mono) unit.Mono {
 	h.HoldsLog = a.behind(now, a.synced)
 	switch {
 	case a.lacksRoom():
+		a.finish(&a.whole)
+		a.shelf.Entrust(a.whole.Volume, a.whole.data)
 		return now.Add(roomPeriod)
 	case a.Behind(now):
 		return a.patienceEnd()
@@ -148,13 +154,17 @@ func (a *Archive) filled() bool {
 	return a.goal != 0 && (a.whole.Next == a.goal || len(a.whole.data) >= volumeBytes)
 }
 
-// lacksRoom reports whether they must stay in memory, until the disk has room for the smaller.
+// lacksRoom reports whether they must stay in memory, until the disk has room for the smaller, or a backup has their events.
 func (a *Archive) lacksRoom() bool {
+	return a.filled() && !a.fitsDisk() && !a.shelf.BackedUp(a.whole.Volume)
+}
+
+func (a *Archive) fitsDisk() bool {
 	d := &a.whole
 	if d.Flooders != "" {
 		d = &a.abridged
 	}
-	return a.filled() && !a.shelf.HasRoom(d.Volume, d.size()+blockOverhead)
+	return a.shelf.HasRoom(d.Volume, d.size()+blockOverhead)
 }
 
 // step does a small piece of the work.
@@ -201,6 +211,7 @@ func (a *Archive) take() {
 }
 
 func (a *Archive) shelve() {
+	a.history.entrusting = !a.fitsDisk()
 	a.put(&a.whole)
 	if a.whole.Flooders != "" {
 		a.put(&a.abridged)
@@ -208,8 +219,13 @@ func (a *Archive) shelve() {
 	a.goal = 0
 }
 
-func (a *Archive) put(d *draft) {
+func (a *Archive) finish(d *draft) {
 	d.endBlock()
+	d.Follows = a.priorTo(d.First)
+}
+
+func (a *Archive) put(d *draft) {
+	a.finish(d)
 	a.pacer.Spend(work.Cost(len(d.data)/100) * work.Glance)
 	a.saving = append(a.saving, unsaved{d.Volume, d.unshelved()})
 	small := len(d.data) < min(volumeBytes, a.history.Room)/smallPart

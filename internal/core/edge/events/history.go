@@ -2,8 +2,6 @@
 package events
 
 import (
-	"slices"
-	"sort"
 	"strings"
 
 	"headroom/internal/core/book"
@@ -21,7 +19,8 @@ import (
 // History is the latest events. They are numbered from 1.
 type History struct {
 	Streams []record.Stream
-	First   uint64 // The number of the oldest event that is kept.
+	places  map[uint64]int // Each of those is here by its id.
+	First   uint64         // The number of the oldest event that is kept.
 	Next    uint64
 
 	pages   []*eventPage // The first holds the event numbered first.
@@ -34,6 +33,7 @@ type History struct {
 	wanted      uint64 // Those before this one are to go into a volume at once, since the log has no room for them.
 	cut         uint64 // The log may lack those before this one.
 	unshelvable bool   // The disk has no room for the next volume, or is not saving it.
+	entrusting  bool   // It had none for the last, which only backups have.
 	HoldsLog    bool   // So many synced events wait for a volume that the log's next frame must wait too, and with it the callers.
 }
 
@@ -43,9 +43,6 @@ const (
 
 	// Events that no volume has are kept up to so many times the usual limits. That holds all that callers can have unanswered.
 	overrun = 3
-
-	// Every base of the log lists the streams, within a margin that no estimate counts.
-	mostStreams = 1024
 )
 
 // eventPage holds the events whose numbers have one quotient by eventsPerPage.
@@ -172,7 +169,7 @@ func (h *History) trim(upTo uint64) {
 	for len(h.pages) > 1 {
 		oldest, second := h.pages[0], h.First-h.First%eventsPerPage+eventsPerPage
 		count, room := uint64(call.KeptEvents), h.Room
-		if second > h.shelved {
+		if second > h.shelved || h.entrusting {
 			count, room = overrun*count, overrun*room
 		}
 		if second > upTo || h.Next-second < count && h.memory-oldest.memory < room {
@@ -217,64 +214,19 @@ func (h *History) SkipTo(next uint64) {
 	for _, p := range h.pages {
 		h.drop(p)
 	}
-	*h = History{Streams: h.Streams, First: next, Next: next, Room: h.Room}
+	*h = History{Streams: h.Streams, places: h.places, First: next, Next: next, Room: h.Room}
 }
 
 func (h *History) ReplayNote(n record.Events) {
 	if n.Next != h.Next {
 		h.SkipTo(n.Next)
 	}
-	h.Streams = n.Streams
+	h.setStreams(n.Streams)
 }
 
 func (h *History) Restate(to *record.Encoder, number uint64) {
 	v, names, text, entry := h.at(number)
 	to.PastEvent(text, entry, names, book.Event{Kind: v.kind, Renewal: v.renewal, Unconfirmed: v.unconfirmed, At: v.at, Number: number})
-}
-
-// BeginStream gives the events from here on another name and other sequences, since a lost tail may have had their numbers.
-func (h *History) BeginStream(id, sequence uint64) {
-	oldest := max(0, len(h.Streams)-mostStreams+1)
-	h.Streams = append(slices.Clone(h.Streams[oldest:]), record.Stream{ID: id, First: h.Next, Sequence: sequence})
-}
-
-// Found begins the events of an edge that has never run. The stream's id is even and a break's is odd, which tells readers that no tail came before.
-func (h *History) Found(random, sequence uint64) { h.BeginStream(random&^1|2, sequence) }
-
-func isFounding(s record.Stream) bool { return s.ID&1 == 0 }
-
-// Branch gives the events from here on another name, and lets their sequences go on. It is for a run that home has yet to
-// check in: another run may go on from the same log in its place, and must not take this one's volumes for its own.
-func (h *History) Branch(id uint64) *record.Events {
-	h.BeginStream(id, h.sequence(h.Next))
-	return &record.Events{Next: h.Next, Streams: h.Streams}
-}
-
-// streamOf returns the place of the stream that has an event, or will have.
-func (h *History) streamOf(number uint64) int {
-	return max(0, sort.Search(len(h.Streams), func(i int) bool { return h.Streams[i].First > number })-1)
-}
-
-func (h *History) sequence(number uint64) uint64 {
-	s := &h.Streams[h.streamOf(number)]
-	return s.Sequence + number - s.First
-}
-
-// Cursor returns the place before an event.
-func (h *History) Cursor(next uint64) call.EventCursor {
-	return call.EventCursor{Stream: h.Streams[h.streamOf(next)].ID, Next: next}
-}
-
-// EndOf returns the number up to which the log has a stream's events, or zero if the stream is unknown.
-func (h *History) EndOf(stream uint64) uint64 {
-	switch i := slices.IndexFunc(h.Streams, func(s record.Stream) bool { return s.ID == stream }); i {
-	case -1:
-		return 0
-	case len(h.Streams) - 1:
-		return h.Next
-	default:
-		return h.Streams[i+1].First
-	}
 }
 
 // cost is about how many bytes the names take in memory, and in the log.

@@ -37,14 +37,16 @@ func (a *Archive) covers(v *wire.Volume, number uint64) bool {
 	return v.First <= number && number < v.Next && number < a.endOf(v)
 }
 
-func (a *Archive) find(number uint64, abridged bool) *wire.Volume {
+func (a *Archive) find(number uint64, abridged bool) (found *wire.Volume) {
 	own := a.shelf.Own()
 	for i := range own {
 		if v := &own[i]; v.Abridged == abridged && a.covers(v, number) {
-			return v
+			if found = v; number < v.Rest || a.shelf.Checked(*v) { // Otherwise a damaged label may only claim that it was a renewal.
+				break
+			}
 		}
 	}
-	return nil
+	return found
 }
 
 // volume returns one that has an event unless that is a renewal, or nil.
@@ -72,19 +74,21 @@ func (a *Archive) mayRegain(number uint64) bool {
 	return a.shelf.MayRegain(number, a.firstAfter(number, unabridged))
 }
 
-// lacksAny reports whether the edge has had events that this disk may lack.
-func (a *Archive) lacksAny() bool {
+// keptFrom returns the event from which on this disk lacks none.
+func (a *Archive) keptFrom() uint64 {
+	a.recallStreams()
 	first := a.history.First
 	for _, v := range slices.Backward(a.shelf.Own()) {
 		if !v.Abridged && a.covers(&v, first-1) {
 			first = v.First
 		}
 	}
-	return first > 1
+	return first
 }
 
 // Resume returns where a reader goes on, if it has read up to a cursor and now lists the reservations.
 func (a *Archive) Resume(read call.EventCursor) call.EventCursor {
+	a.recallStreams()
 	h := a.history
 	if read == (call.EventCursor{}) {
 		return h.Cursor(h.Next)
@@ -94,7 +98,7 @@ func (a *Archive) Resume(read call.EventCursor) call.EventCursor {
 	if end := h.EndOf(read.Stream); end != 0 {
 		next = min(read.Next, end)
 	}
-	for v := a.volume(next); v != nil && next >= v.Rest && next < h.First; v = a.volume(next) {
+	for v := a.volume(next); v != nil && next >= v.Rest && next < h.First && a.shelf.Checked(*v); v = a.volume(next) {
 		next = min(a.endOf(v), h.First)
 	}
 	switch {
@@ -121,6 +125,7 @@ type reading struct {
 
 // Read returns the events after a request's cursor. A page without any has reached the present, or passed a gap or events that are not for the reader.
 func (a *Archive) Read(request *call.Request) (*call.Page, error) {
+	a.recallStreams()
 	h := a.history
 	r := &reading{Archive: a, request: request, limit: cmp.Or(request.Limit, call.MaxPageSize), page: new(call.Page)}
 	if err := r.begin(); err != nil {
@@ -172,7 +177,7 @@ func (r *reading) oldest() uint64 { return r.firstAfter(0, r.suffices) }
 // beginAtOldest has a reader that wants to know of gaps begin at the first event that there ever was.
 func (r *reading) beginAtOldest() error {
 	first := r.history.Streams[0]
-	if r.next = r.oldest(); r.next > first.First && r.shelf.MayRegain(first.First, r.next) {
+	if r.next = r.oldest(); r.next > 1 && r.shelf.MayRegain(1, r.next) {
 		return ErrRestoring
 	}
 	if !r.request.PastGaps {
@@ -271,7 +276,11 @@ func (r *reading) readFlooded(v *wire.Volume) error {
 
 // readVolume fills the page from a volume, up to a number at most.
 func (r *reading) readVolume(v *wire.Volume, end uint64) error {
-	if end = min(end, r.history.First); r.next >= v.Rest {
+	checked := r.shelf.Checked(*v)
+	if !checked {
+		end = min(end, r.firstAfter(r.next, func(other *wire.Volume) bool { return other.Abridged == v.Abridged }))
+	}
+	if end = min(end, r.history.First); r.next >= v.Rest && (checked || v.Bytes == 0) {
 		r.next = end
 		return nil
 	}
@@ -282,6 +291,9 @@ func (r *reading) readVolume(v *wire.Volume, end uint64) error {
 	const skippedBytes = 128
 	r.pacer.Spend(work.Cost(len(data)/skippedBytes) * work.Glance)
 	c := contents{Volume: v, data: data}
+	if !checked && !c.bearsOutLabel() {
+		return r.passMissing(call.Gap{Kind: call.NotKept}, end)
+	}
 	var badRoute error
 	err := c.each(r.next, func(s *stored) (more bool) {
 		if s.Number >= end || len(r.page.Events) == r.limit {

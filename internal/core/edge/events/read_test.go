@@ -12,13 +12,13 @@ import (
 	"headroom/internal/core/work"
 )
 
-// readAfterRestarts reads an edge that has had one event before each restart.
+// readAfterRestarts reads an edge that has had one event before each restart, and has no volume.
 func readAfterRestarts(t *testing.T, restarts int) *call.Page {
 	h := NewHistory()
 	h.BeginStream(1, 1)
 	for i := range uint64(restarts) {
 		h.Add(book.Event{Kind: call.Admitted}, 1, []byte("id"), new(book.Entry), new(record.Names))
-		h.Branch(2 + i)
+		h.ReplayNote(*h.Branch(2 + i))
 	}
 	a := &Archive{history: &h, shelf: shelf.Open(shelf.Config{Plan: &plan.Plan{Nodes: make([]plan.Node, 1)}}, nil, 0), pacer: new(work.Pacer)}
 	page, err := a.Read(&call.Request{PastGaps: true, Limit: restarts})

@@ -58,7 +58,7 @@ func NewImage(has Memory) *Image {
 
 func (m *Image) Head() *record.Head {
 	return &record.Head{
-		State: *m.State, Watermark: m.Watermark, Events: record.Events{Next: m.History.Next, Streams: m.History.Streams},
+		State: *m.State, Watermark: m.Watermark, Events: m.History.Note(),
 		Links: m.Links, Listed: slices.Collect(maps.Keys(m.listed)), Unconfirmed: m.unconfirmed, Redating: m.redating, Burials: m.Burials.After(m.Watermark),
 	}
 }

@@ -1,0 +1,137 @@
+package shelf
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// The nodes of a trio.
+const (
+	edge unit.NodeID = iota
+	backup
+	former
+)
+
+// trio is three shelves that tell each other what they have, and get no piece of it.
+type trio struct {
+	shelves [3]*Shelf
+	flights []func()
+	longest int // No catalogue has listed more volumes.
+}
+
+type outlet struct {
+	env.Env
+	trio *trio
+	self unit.NodeID
+}
+
+func (outlet) Read(disk.LogID) {}
+
+func (o outlet) Send(to unit.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.AskPiece:
+		return
+	case *wire.Catalogue:
+		o.trio.longest = max(o.trio.longest, len(m.Volumes))
+	}
+	o.trio.flights = append(o.trio.flights, func() { o.trio.shelves[to].Receive(o.self, m) })
+}
+
+func newTrio(copyBytes int) *trio {
+	t := new(trio)
+	for i := range t.shelves {
+		p := &plan.Plan{Features: plan.RepairFeatures, CopyBytes: copyBytes, Nodes: []plan.Node{{Backups: []unit.NodeID{backup}, FormerBackups: []unit.NodeID{former}}, {}, {}}}
+		self := unit.NodeID(i)
+		t.shelves[i] = Open(Config{Self: self, Plan: p, Env: outlet{trio: t, self: self}, HasCopy: func(unit.NodeID) bool { return true }}, nil, 1)
+	}
+	return t
+}
+
+const volumeBytes = 64 << 10
+
+// give has a node hold one volume for each of some events.
+func (t *trio) give(node unit.NodeID, first, next uint64) {
+	for n := first; n < next; n++ {
+		t.shelves[node].file(place{label{Volume: wire.Volume{First: n, Next: n + 1, Rest: n + 1, At: unit.Time(n), Bytes: volumeBytes}}, uint32(n)})
+	}
+}
+
+func (t *trio) run(d time.Duration) {
+	const step = 100 * time.Millisecond
+	for range d / step {
+		for _, s := range t.shelves {
+			s.Advance(s.now.Add(step))
+			s.Flush()
+		}
+		flights := t.flights
+		t.flights = nil
+		for _, deliver := range flights {
+			deliver()
+		}
+	}
+}
+
+func TestANewDiskHearsOfVeryManyVolumesAPageAtATime(t *testing.T) {
+	const count = 2*pageVolumes + 100
+	n := newTrio(count * volumeBytes)
+	n.give(backup, 1, count+1)
+	s := n.shelves[edge]
+	s.Expect()
+	n.run(200 * time.Millisecond)
+	n.flights = nil
+	p := s.rows[0].peer(backup)
+	if p.heard || len(p.pages) == 0 {
+		t.Fatalf("after %d pages, the backup counts as heard: %t", len(p.pages), p.heard)
+	}
+	if n.run(3 * time.Second); !p.heard || len(p.offers) != count-1 || n.longest > pageVolumes || n.longest*disk.VolumeHead > wire.MaxBytes {
+		t.Errorf("%d of %d volumes are to be fetched, and one message has listed %d", len(p.offers)+1, count, n.longest)
+	}
+}
+
+func TestAFormerBackupIsNeededForWhatItsSuccessorHasNoRoomFor(t *testing.T) {
+	for formerFrom, succeeded := range map[uint64]bool{1: false, 5: true} {
+		n := newTrio(8 * volumeBytes)
+		n.shelves[backup].c.Plan.CopyBytes /= 2
+		n.give(edge, 1, 9)
+		n.give(backup, 5, 9)
+		n.give(former, formerFrom, 8)
+		s := n.shelves[edge]
+		s.SetLogged(9)
+		if n.run(time.Minute); !s.HasAll(backup) || s.Succeeds(backup, former) != succeeded {
+			t.Errorf("the former backup has the events from %d on, and may go: %t", formerFrom, !succeeded)
+		}
+	}
+}
+
+func TestKnownIssueABackupWithRoomForOnlyTheNewestEventsReadsAsCaughtUp(t *testing.T) {
+	n := newTrio(8 * volumeBytes)
+	n.shelves[backup].c.Plan.CopyBytes /= 2
+	n.give(edge, 1, 9)
+	n.give(backup, 5, 9)
+	n.shelves[edge].SetLogged(9)
+	if n.run(time.Minute); !n.shelves[edge].HasAll(backup) {
+		t.Error("the backup reads as behind")
+	}
+}
+
+func TestAVolumeThatNeverReadsHoldsUpAStopOnlyWhileAnEdgeLacksEvents(t *testing.T) {
+	for _, stopping := range []unit.NodeID{edge, backup} {
+		n, keptFrom := newTrio(0), uint64(2)
+		n.shelves[edge].SetKeptFrom(func() uint64 { return keptFrom })
+		n.shelves[backup].SetKeptFrom(func() uint64 { return 1 })
+		s := n.shelves[stopping]
+		s.setAside(0, nil)
+		for s.Leave(); keptFrom > 0; keptFrom-- {
+			n.run(time.Second)
+			if _, found := s.OnlyCopy(); found != (keptFrom > 1) {
+				t.Errorf("the edge has its events from %d on, and node %d may have the only copy: %t", keptFrom, stopping, found)
+			}
+		}
+	}
+}
