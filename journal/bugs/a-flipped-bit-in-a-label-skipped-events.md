@@ -6,8 +6,8 @@
 
 **Cause.** The checksum covered the data, and not the label that says which events those are.
 
-**Fix.** The label has its own. A volume that fails it is fetched again, or is a gap.
+**Fix.** The label has its own. A volume that fails it is fetched again, or is a gap. A label from before feature version 7 has none, so it is compared with the volume's last event, with the next volume and with the events in memory. One that its own data belies is told as a gap.
 
-**Cost.** Some ten bytes for each volume, from feature version 7. Volumes from before then stay unchecked until they give way.
+**Cost.** Some ten bytes for each volume, from feature version 7. A reader of an earlier volume scans it twice (not measured).
 
-**Test.** `TestNoFlippedBitChangesWhatAVolumeSaysOfItself`.
+**Test.** `TestNoFlippedBitChangesWhatAVolumeSaysOfItself` and `TestNoFlippedBitInALabelWithoutAChecksumHidesAnEventInSilence`.

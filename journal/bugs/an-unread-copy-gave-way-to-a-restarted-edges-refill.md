@@ -6,8 +6,8 @@
 
 **Cause.** A backup guessed how far the unread copy went from where the shipments began. A restarted edge begins at its base, so the first whole refill passed for enough.
 
-**Fix.** A shipment that asks for a receipt names the log's head. The unread copy stays until the refill has synced that much, and a second refill goes over the first.
+**Fix.** A shipment that is not full ends at the log's head. The unread copy stays until the refill has synced that much, and a second refill goes over the first.
 
-**Cost.** A new field, from feature version 7. Until `finish-upgrade` an unread copy stays until it reads, and a break waits for that backup or for an operator.
+**Cost.** None. At first a new field named the head. That was a regression: until `finish-upgrade` no refill replaced an unread copy, so a break waited for it. 0.7.0 fills its shipments by the same rule, so the field has gone.
 
-**Test.** `TestAnUnreadableCopyOutlastsTheRefillsOfARestartedEdge`.
+**Test.** `TestAnUnreadableCopyOutlastsTheRefillsOfARestartedEdge`, `TestOnlyAShipmentThatEndsTheLogShowsItsHead` and `TestBackupsThatCanReadNeitherLogAreRefilledOneAtATime`.
