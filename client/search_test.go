@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/base64"
 	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -130,18 +129,4 @@ func TestASearchSharesItsTokensWithGatewaysOfTheLastRelease(t *testing.T) {
 	if err != nil || page.Reservations[0].Id != "1f" || page.NextPageToken != released("b", "") {
 		t.Errorf("the search gave %v, %v", page, err)
 	}
-}
-
-// Release 0.7.0 gives the edge all that follows a token's first line.
-func TestKnownIssueAnOlderGatewayRefusesATokenWithinAnEdgesPages(t *testing.T) {
-	d, err := client.NewDirectory(&v1.Directory{Nodes: []*v1.DirectoryNode{{Id: "a", Url: "127.0.0.1:1"}}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	synctest.Test(t, func(t *testing.T) {
-		page, err := d.Search(t.Context(), &v1.ListRequest{Owner: "o", PageSize: 1}, func(*client.Node) (client.Invoker, error) { return endless(1), nil })
-		if raw, _ := base64.RawURLEncoding.DecodeString(page.GetNextPageToken()); !strings.HasPrefix(string(raw), "a\n1\n") {
-			t.Errorf("the issue has gone: the token is %q, with %v", raw, err)
-		}
-	})
 }

@@ -6,8 +6,8 @@
 
 **Cause.** The time that an edge has spent was put in the middle of every page token.
 
-**Fix.** It comes last, and only in a token that points into an edge's own pages.
+**Fix.** It comes last, and only in a token that points into an edge's own pages. A gateway of 0.7.0 hands it on to the edge, which now ignores it.
 
-**Cost.** A gateway of 0.7.0 still refuses such a token. The caller must then begin again, as after an edge's restart. The changelog says so.
+**Cost.** That needs the nodes to be upgraded before the gateways, as Rx does.
 
-**Tests.** `TestASearchSharesItsTokensWithGatewaysOfTheLastRelease`.
+**Tests.** `TestASearchSharesItsTokensWithGatewaysOfTheLastRelease` and `TestASearchGoesOnAtAGatewayOfTheLastRelease`.

@@ -6,8 +6,12 @@
 
 **Cause.** An update was granted if the reservations covered it. But the next update builds on what the edge has recorded.
 
-**Fix.** A rejected update is granted only if it changes no media. A lowering that goes unanswered is still granted, since it may have taken effect, and the gateway repeats it until the edge has it.
+**Fix.** The gateway keeps a covered update that the edge has rejected or left unanswered, builds on it, and repeats it until the edge has it. The end of a fork is refused.
 
-**Cost.** A fenced edge that is short of quota now refuses a lowering with 5063, at which Kamailio hangs up.
+The first fix refused every lowering that the edge rejected, at which Kamailio hung up. Granting it with no later write would bring the leak back.
+But the later write could undo a return to the old rate, which looks like a refresh to another gateway. That gateway aborted the call then, unless it had died, which left the call uncovered.
+So only the gateway whose stamp the edge holds may grant media that the edge has not recorded.
 
-**Tests.** `TestAnUpdateThatTheEdgeRejectsIsGrantedOnlyIfItChangesNothing`, `TestALoweringThatDidNotReachTheEdgeIsMadeUp`, `TestALoweringThatIsMadeUpLeavesNoLaterGrantUncovered`.
+**Cost.** At any other gateway, an update with media is refused while the edge takes no changes, and an unanswered lowering aborts the call. The gateway's file has one more field. A gateway of 0.7.0 does not keep to the rule.
+
+**Tests.** `TestAnUpdateThatTheEdgeRejectsIsGrantedOnlyIfItIsCovered`, `TestALoweringThatDidNotReachTheEdgeIsMadeUp`, `TestALoweringThatIsMadeUpLeavesNoLaterGrantUncovered`.

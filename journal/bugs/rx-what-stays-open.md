@@ -4,9 +4,10 @@
 
 | What | Why it stays |
 | --- | --- |
-| A fenced edge refuses a lowering, which f3e7481d granted without recording it. | A gateway could grant it and write it later. But a raise back to the old rate looks like a refresh to the other gateway, and the later write would undo it. |
+| A second gateway refuses an update while the edge takes no changes. | The edge is all that two gateways share. If both granted what it cannot record, [one could undo the other's grant](rx-granted-an-update-that-the-edge-rejected.md). |
+| Kamailio hangs up on a late answer above what is booked. | It cannot ask for an answer in an `ACK`, and a proxy cannot make a new offer. Lowering the rate in the answer would only mislead the callee, since the caller sends at its own. Letting the call go on would overbook. This is argued, and was not tried. |
 | A peer that does not count its requests can be refused a lowering. | Its request looks like one that was overtaken. |
 | An admit that no gateway answered leaks. A load of 11,558 calls under 12 rounds of faults leaked three, after a gateway's crash. | Neither gateway can tell that the other has not granted it. |
 | An unanswered raise stays booked. | Another gateway may have granted it without a write. |
-| An ended call gets an abort. | Of 14 that were traced under that load, 11 came from a gateway that had been killed and started again, most for calls that ended in its last 200 ms. Three were for calls that ended at the other gateway just after an edge's restart, presumably unmarked. Such a release looks like a stranger's. |
+| A call that ends at the other gateway, while its edge refuses changes, gets an abort. | The mark on a gateway's release is a change, and without it the release looks like a stranger's. Putting the release off would keep a fenced edge from coming to fit, and sparing the abort would leave a stranger's victim unbooked. |
 | A program at a peer's address passes for it. | That needs TLS. |

@@ -92,6 +92,7 @@ func (a *authorization) open(ctx context.Context, e *edge, subscriber netip.Addr
 	}
 	switch {
 	case o.ok() && o.terms() == wanted:
+		a.noteWritten(a.session, o, wanted)
 		return a.grant(e, o, a.left(), nil)
 	case o.ok(), o.is(codes.AlreadyExists): // Another attempt has opened it, or another gateway has changed it since.
 		return a.change(ctx, e)

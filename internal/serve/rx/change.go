@@ -71,6 +71,9 @@ func (a *authorization) changeFrom(ctx context.Context, e *edge, known state, be
 	if onlyRenews && next.ttl == 0 && !o.ok() && !o.is(codes.Aborted) && !o.isGone() { // An edge may refuse a new group, and still renew.
 		o, renewed = a.write(ctx, e, before, before.terms(), !moved, false)
 	}
+	a.noteWritten(a.session, o, wanted)
+	// Only one gateway may grant what the edge has not recorded. Its lowering could otherwise undo another's return to the old rate.
+	isScribe := known.wrote != "" && known.wrote == before.terms().stamp().tag
 	switch {
 	case o.ok() && renewed:
 		return a.grant(e, o, a.left(), nil)
@@ -79,7 +82,9 @@ func (a *authorization) changeFrom(ctx context.Context, e *edge, known state, be
 	case o.is(codes.Aborted):
 		return nil
 	case o.isGone():
-	case onlyRenews, o.unsure && mayKeepStamp && before.terms().covers(wanted):
+	case onlyRenews && !isScribe && len(a.wish.components) == 0:
+		return a.grant(e, before, time.Until(before.expires()), nil)
+	case isScribe && (onlyRenews || (o.unsure || o.rejection != nil) && mayKeepStamp && before.terms().covers(wanted)):
 		return a.grant(e, before, time.Until(before.expires()), &unwritten{before.held[up].GetRevision(), wanted})
 	case o.unsure && !wanted.covers(held): // Neither answer would be sure to be covered.
 		a.table.locked(func() { a.abort(a.session, unconfirmed) })
@@ -87,6 +92,12 @@ func (a *authorization) changeFrom(ctx context.Context, e *edge, known state, be
 		a.noteStray(wanted)
 	}
 	return a.fail(e, o)
+}
+
+func (s *Server) noteWritten(call *session, o outcome, wanted terms) {
+	if o.terms() == wanted {
+		s.table.locked(func() { call.wrote = wanted.stamp().tag })
+	}
 }
 
 // hasLeft reports whether the topology has given a subscriber to another edge, whose links the reservations do not cover.

@@ -11,6 +11,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/lab/rxpeer"
+	"headroom/internal/serve/diameter"
 )
 
 func TestALateCopyOfAnUpdateUndoesNoLaterOne(t *testing.T) {
@@ -38,15 +39,20 @@ func TestAnUpdateThatWasOvertakenTakesNothingAway(t *testing.T) {
 	})
 }
 
-func TestAnUpdateThatTheEdgeRejectsIsGrantedOnlyIfItChangesNothing(t *testing.T) {
+func TestAnUpdateThatTheEdgeRejectsIsGrantedOnlyIfItIsCovered(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		p := w.gateway().call()
 		p.gets(diam.Success, p.AAR(theCall, media(2, 500, 500)))
 		w.edge.become(overdrawn)
 		p.gets(diam.Success, p.AAR(theCall, media(1, 80, 80)))
-		p.gets(serviceNotAuthorized, p.AAR(theCall, rxpeer.Component(2, rxpeer.Number(avp.FlowStatus, flowRemoved))))
-
+		p.gets(serviceNotAuthorized, p.AAR(theCall, media(1, 81, 81)))
+		p.gets(diam.Success, p.AAR(theCall, rxpeer.Component(2, rxpeer.Number(avp.FlowStatus, flowRemoved))))
+		p.gets(diam.Success, p.AAR(theCall, media(1, 40, 40)))
 		w.edge.become(well)
+		w.pass(2 * retryDebts)
+		w.holds(40, 40)
+
+		p.gets(diam.Success, p.AAR(theCall, media(1, 80, 80), media(2, 500, 500)))
 		p.gets(diam.Success, p.AAR(theCall, rxpeer.Number(avp.SIPForkingIndication, severalDialogues)))
 		w.edge.become(overdrawn)
 		p.gets(serviceNotAuthorized, p.AAR(theCall, media(1, 80, 80), media(2, 500, 500)))
@@ -96,17 +102,19 @@ func TestALoweringThatDidNotReachTheEdgeIsMadeUp(t *testing.T) {
 }
 
 func TestALoweringThatIsMadeUpLeavesNoLaterGrantUncovered(t *testing.T) {
-	inWorld(t, 1, func(w *world) {
-		p, other := w.gateway().call(), w.gateway().connect(proxy)
-		w.edge.become(deaf)
-		p.gets(diam.Success, p.AAR(theCall, media(1, 40, 40)))
-		other.gets(diam.Success, p.AAR(theCall, rxpeer.Number(avp.RxRequestType, updateRequest), media(1, 80, 80)))
-		w.pass(time.Second)
-		w.edge.become(well)
-		w.pass(retryDebts)
-		w.holds(40, 40)
-		other.hearsAbort()
-	})
+	for f, refusal := range map[fault]diameter.Result{deaf: diam.UnableToComply, overdrawn: serviceNotAuthorized} {
+		inWorld(t, 1, func(w *world) {
+			p, other, update := w.gateway().call(), w.gateway().connect(proxy), rxpeer.Number(avp.RxRequestType, updateRequest)
+			w.edge.become(f)
+			p.gets(diam.Success, p.AAR(theCall, media(1, 40, 40)))
+			other.gets(refusal, p.AAR(theCall, update, media(1, 80, 80)))
+			other.gets(diam.Success, p.AAR(theCall, update))
+			w.edge.become(well)
+			w.pass(2 * retryDebts)
+			w.holds(40, 40)
+			other.hearsNothing()
+		})
+	}
 }
 
 func TestTheCallOfAMovedSubscriberTakesNoMoreOfItsOldEdge(t *testing.T) {

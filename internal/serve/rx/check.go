@@ -85,6 +85,7 @@ func (c *checkup) makeUp(ctx context.Context) (why cause, again time.Duration) {
 		if !o.ok() {
 			return "", retryDebts
 		}
+		c.noteWritten(c.call, o, u.Terms)
 		c.table.locked(func() { c.call.grantedAs(o) })
 	case u.Terms.stamp().hasPassed(held.stamp().latest) && !held.covers(u.Terms): // An earlier request was recorded in its place.
 		return unconfirmed, 0

@@ -17,6 +17,7 @@ type entry struct {
 	Doubts       []sighting
 	Expires, Cut time.Time
 	Strays       []tag
+	Wrote        tag
 	Unwritten    *unwritten
 
 	Granted, Ended, Release bool
@@ -40,7 +41,7 @@ func (t *table) entryOf(s *session) entry {
 		e.Legs[d], e.Live[d] = l.sighting, l.live
 	}
 	e.Doubts, e.Expires, e.Cut, e.Strays, e.Unwritten = slices.Clone(s.doubts), s.expires, s.cut, slices.Clone(s.strays), s.unwritten
-	e.Granted, e.Ended, e.Release = s.granted, s.ended, s.owed.release
+	e.Wrote, e.Granted, e.Ended, e.Release = s.wrote, s.granted, s.ended, s.owed.release
 	if s.owed.abort != nil {
 		e.Abort = s.owed.abort.cause
 	}
@@ -86,7 +87,7 @@ func (s *Server) recallSession(call *session, e *edge, saved entry) {
 		call.legs[d] = leg{sighting: saved.Legs[d], live: saved.Live[d]}
 	}
 	call.doubts, call.expires, call.cut, call.strays, call.unwritten = saved.Doubts, saved.Expires, saved.Cut, saved.Strays, saved.Unwritten
-	call.granted, call.touched, call.due = saved.Granted, time.Now(), time.Now().Add(relistTime)
+	call.wrote, call.granted, call.touched, call.due = saved.Wrote, saved.Granted, time.Now(), time.Now().Add(relistTime)
 	if saved.Unwritten != nil {
 		call.suspect(0)
 	}

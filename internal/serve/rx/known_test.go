@@ -1,8 +1,6 @@
 package rx
 
 import (
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -54,15 +52,6 @@ func TestKnownIssueAnUnansweredRxRaiseStaysBooked(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAFencedEdgeRefusesToLowerAnRxCall(t *testing.T) {
-	inWorld(t, 1, func(w *world) {
-		p := w.gateway().call()
-		w.edge.become(overdrawn)
-		p.gets(serviceNotAuthorized, p.AAR(theCall, media(1, 40, 40)))
-		w.holds(80, 80)
-	})
-}
-
 func TestKnownIssueAnRxPeerThatDoesNotCountCanBeRefusedALowering(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		lower := proxy.AAR(theCall, media(1, 40, 40))
@@ -82,20 +71,11 @@ func TestKnownIssueAnRxCallThatEndsOnAFencedEdgeGetsAnAbort(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAnRxCallThatEndedJustBeforeACrashGetsAnAbort(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "notebook")
+func TestKnownIssueAFencedEdgesRxCallIsRefusedAtAnotherGateway(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
-		kept := func(c *Config) { c.Notebook = path }
-		g := w.gateway(kept)
-		p := g.call()
-		w.pass(writeTime)
-		written, err := os.ReadFile(path)
-		w.check(err)
-		p.gets(diam.Success, p.STR(theCall))
-		g.stop()
-		w.check(os.WriteFile(path, written, 0o600))
-		p = w.gateway(kept).connect(proxy)
-		w.pass(retryDebts)
-		p.hearsAbort()
+		w.gateway().call()
+		w.edge.become(overdrawn)
+		w.gateway().connect(proxy).gets(serviceNotAuthorized, proxy.AAR(theCall, media(1, 40, 40)))
+		w.holds(80, 80)
 	})
 }

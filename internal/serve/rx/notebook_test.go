@@ -120,3 +120,21 @@ func TestAGatewayThatCannotWriteItsNotebookStillServes(t *testing.T) {
 		w.holds(0, 0)
 	})
 }
+
+func TestACallThatEndedJustBeforeACrashGetsNoAbort(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "notebook")
+	inWorld(t, 1, func(w *world) {
+		kept := func(c *Config) { c.Notebook = path }
+		g := w.gateway(kept)
+		p := g.call()
+		w.pass(writeTime)
+		p.gets(diam.Success, p.STR(theCall))
+		written, err := os.ReadFile(path)
+		w.check(err)
+		g.stop()
+		w.check(os.WriteFile(path, written, 0o600))
+		p = w.gateway(kept).connect(proxy)
+		w.pass(retryDebts)
+		p.hearsNothing()
+	})
+}

@@ -12,7 +12,11 @@ func (s *Server) terminate(ctx context.Context, call *session) *result {
 	s.table.locked(func() { s.table.end(call, debts{release: true}) })
 	call.replies = nil
 	var refused *result
-	e := s.table.stateOf(call).edge
+	known := s.table.stateOf(call)
+	if known.granted { // Its release has no mark, so after a crash it would pass for somebody else's.
+		s.notebook.keep(call)
+	}
+	e := known.edge
 	if e == nil {
 		e, refused = s.locate(ctx, call)
 	}

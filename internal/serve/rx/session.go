@@ -47,6 +47,7 @@ type state struct {
 
 	doubts    []sighting // These were seen before a listing that showed another revision, so the edge may have lost them.
 	strays    []tag      // These are of unanswered admits. The peer was told that those failed.
+	wrote     tag        // This gateway last had the edge record this stamp.
 	unwritten *unwritten
 	hesitated bool // The last check held an abort back.
 

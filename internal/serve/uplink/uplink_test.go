@@ -169,6 +169,7 @@ func TestAServerThatStopsFinishesItsCalls(t *testing.T) {
 func TestASilentServerGetsNoNewCallsUntilItSpeaksAndIsGivenUpInTheEnd(t *testing.T) {
 	t.Parallel()
 	c, server := dialScript(t)
+	<-c.greeted
 	var first sync.WaitGroup
 	first.Go(func() {
 		if _, sent, err := c.Do(t.Context(), post, nil, nil); !sent || !errors.Is(err, ErrSilent) {

@@ -34,7 +34,7 @@ type watch struct {
 
 func (c *Conn) beginWatch() {
 	now := time.Now()
-	c.watch = watch{timer: time.AfterFunc(dialTimeout, c.look), due: now.Add(dialTimeout), owedSince: now, used: now}
+	c.watch = watch{timer: time.AfterFunc(pingAfter, c.look), due: now.Add(pingAfter), owedSince: now, used: now}
 	time.AfterFunc(spreadAfter, c.spreadDoubt)
 }
 
@@ -55,21 +55,30 @@ func (w *watch) sent(now time.Time) {
 
 func (w *watch) heard() { w.owedSince, w.pinged = time.Time{}, false }
 
+// owedFor leaves out the time by which a look is late. This process has been held up then, and an answer may lie unread.
 func (w *watch) owedFor(now time.Time) time.Duration {
 	if w.owedSince.IsZero() {
 		return 0
 	}
-	return now.Sub(w.owedSince)
+	return max(0, min(now.Sub(w.owedSince), w.due.Sub(w.owedSince)))
 }
 
 func (c *Conn) look() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	w, now := &c.watch, time.Now()
-	switch owed := w.owedFor(now); {
+	owed := w.owedFor(now)
+	if !w.owedSince.IsZero() {
+		w.owedSince = now.Add(-owed)
+	}
+	switch awaited := w.pinged || !c.ready; {
 	case c.open.Err() != nil:
-	case !c.ready, w.pinged && owed >= deadAfter:
+	case !c.ready && owed >= dialTimeout, w.pinged && owed >= deadAfter:
 		c.failLocked(ErrSilent)
+	case awaited && owed < silentAfter:
+		w.lookAt(now.Add(pingAfter))
+	case !c.ready:
+		w.lookAt(now.Add(dialTimeout - owed))
 	case w.pinged:
 		w.lookAt(now.Add(min(quietAfter, deadAfter-owed)))
 	case owed >= pingAfter, len(c.calls) > 0 && now.Sub(w.used) >= quietAfter:

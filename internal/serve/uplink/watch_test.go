@@ -9,7 +9,7 @@ import (
 
 func TestTheFirstCallWaitsForTheDialHoweverLateItComes(t *testing.T) {
 	c := &Conn{open: t.Context(), greeted: make(chan struct{})}
-	c.watch.owedSince = time.Now().Add(-2 * silentAfter)
+	c.watch.owedSince, c.watch.due = time.Now().Add(-2*silentAfter), time.Now()
 	ended, end := context.WithCancel(t.Context())
 	end()
 	if err := c.await(ended); !errors.Is(err, context.Canceled) {
@@ -31,5 +31,16 @@ func TestAnIdleConnectionLearnsThatItsServerIsSilent(t *testing.T) {
 			t.Fatal("the connection with a call has given up, and the other would still take one")
 		}
 		time.Sleep(pingAfter)
+	}
+}
+
+func TestAStallOfThisProcessDoesNotCountAgainstTheServer(t *testing.T) {
+	c, pinged := &Conn{open: t.Context(), ready: true}, time.Now().Add(-2*silentAfter)
+	c.watch = watch{timer: time.NewTimer(time.Hour), pinged: true, owedSince: pinged, due: pinged.Add(pingAfter)}
+	if c.Silent() {
+		t.Error("it is silent before the look that is overdue")
+	}
+	if c.look(); c.Silent() {
+		t.Error("it is silent after that look")
 	}
 }

@@ -98,9 +98,17 @@ func TestACallThatBeganWithNoOfferGoesOn(t *testing.T) {
 	n.history("ADMITTED 564, CHANGED 964, RELEASED 964")
 }
 
-func TestAnAnswerInAPRACKMayTakeNoMoreEither(t *testing.T) {
+func TestAnAnswerInAPRACKMayTakeNoMoreEither(t *testing.T) { asksForMoreInAPRACK(t, "") }
+
+func TestARepeatedInviteHidesNoAnswerInAPRACK(t *testing.T) {
+	// With no route, it draws no second 200 that would upset the caller's sipp.
+	asksForMoreInAPRACK(t, callerSends("INVITE", 1, "[next_url]", "[branch]", "Max-Forwards: 9", ";tag=bob", sdp(home, 1, 500)))
+}
+
+func asksForMoreInAPRACK(t *testing.T, justBefore string) {
+	t.Helper()
 	n, g, p := startProxy(t)
-	caller := dials(home) + isConnected + later("INVITE", 2, noBody) + `<recv response="100" optional="true"/><recv response="183"/>` + later("PRACK", 3, sdp(home, 2, 501))
+	caller := dials(home) + isConnected + later("INVITE", 2, noBody) + `<recv response="100" optional="true"/><recv response="183"/>` + justBefore + later("PRACK", 3, sdp(home, 2, 501))
 	callee := picksUp(500) + `<recv request="INVITE"><action><ereg regexp="Via:.*Via:[[:print:]]*" search_in="msg" assign_to="vias"/></action></recv>` +
 		replies("183 Session Progress", "", sdp("127.0.0.1", 2, 500)) + hears("PRACK") + replies("200 OK", "", noBody) +
 		strings.NewReplacer("[last_Via:]", "[$vias]", "[last_CSeq:]", "CSeq: 2 INVITE").Replace(replies("200 OK", "", noBody)) + hears("ACK")
