@@ -20,6 +20,8 @@ import (
 const (
 	// searchedAtOnce bounds the edges that one search waits for.
 	searchedAtOnce = 256
+	// firstHelping is all that an edge is asked for at first, unless the page begins with it. Each might otherwise send a whole page.
+	firstHelping = 16
 	// An edge has searchPatience for its part of one page, and wholeSearchPatience for its parts of all. It could otherwise name further pages for ever.
 	searchPatience, wholeSearchPatience = 3 * time.Second, time.Minute
 	// secondPatience is for a second try. It is short, since every silent edge costs it.
@@ -114,7 +116,10 @@ type search struct {
 	from   searchToken
 	edges  []*Node
 	open   Opener
+	found  atomic.Int64 // The edges have given so many reservations between them.
 }
+
+func (s *search) hasEnough() bool { return int(s.found.Load()) >= s.size }
 
 // find is what one edge gave: at most a page.
 type find struct {
@@ -129,10 +134,9 @@ type find struct {
 // askAll asks the edges in order, until they have given a page.
 func (s *search) askAll(ctx context.Context) []find {
 	finds := make([]find, len(s.edges))
-	var found atomic.Int64
 	asked := visit(ctx, len(s.edges), func(i int) (enough bool) {
 		finds[i] = s.ask(ctx, s.edges[i])
-		return int(found.Add(int64(len(finds[i].reservations)))) >= s.size
+		return s.hasEnough()
 	})
 	return finds[:asked]
 }
@@ -185,16 +189,19 @@ func (s *search) ask(ctx context.Context, n *Node) (f find) {
 	return f
 }
 
-// read takes an edge's pages from a token on, until they make one of the search's.
+// read takes an edge's pages from a token on, until the search has enough for one of its own.
 func (s *search) read(ctx context.Context, n *Node, token string) find {
 	edge, err := s.open(n)
 	if err != nil {
 		return find{err: err}
 	}
 	defer edge.Close()
-	f := find{next: token}
+	f, leads := find{next: token}, n == s.edges[0]
 	for len(f.reservations) < s.size {
 		request, page := &v1.ListRequest{Owner: s.owner, Tenant: s.tenant, PageSize: uint32(s.size - len(f.reservations)), PageToken: f.next}, new(v1.ListResponse)
+		if !leads {
+			request.PageSize = min(request.PageSize, uint32(max(firstHelping, 3*len(f.reservations))))
+		}
 		err := edge.Invoke(ctx, v1.AdmissionService_List_FullMethodName, request, page)
 		if len(page.Reservations) > int(request.PageSize) {
 			page, err = new(v1.ListResponse), errLongPage
@@ -204,7 +211,8 @@ func (s *search) read(ctx context.Context, n *Node, token string) find {
 			f.reservations = append(f.reservations, r)
 		}
 		f.next, f.incomplete, f.err = page.GetNextPageToken(), f.incomplete || page.GetIncomplete(), err
-		if f.oneTenant = cmp.Or(f.oneTenant, page.OneTenant); f.next == "" {
+		s.found.Add(int64(len(page.Reservations)))
+		if f.oneTenant = cmp.Or(f.oneTenant, page.OneTenant); f.next == "" || !leads && s.hasEnough() {
 			break
 		}
 	}

@@ -182,13 +182,19 @@ func (f *follower) pass(ctx context.Context, page *v1.ListEventsResponse) error 
 // deliver hands events to the target until it has taken them all. Between attempts it holds nothing that other edges need.
 func (f *follower) deliver(ctx context.Context, events []*v1.Event) error {
 	return f.insist(ctx, &f.target, func() (progress bool, _ error) {
-		if err := f.underWay.Acquire(ctx, int64(len(events))); err != nil {
-			return false, err
+		if before := f.target.advances.Load(); !f.underWay.TryAcquire(int64(len(events))) {
+			if err := f.underWay.Acquire(ctx, int64(len(events))); err != nil {
+				return false, err
+			}
+			progress = f.target.advances.Load() != before // A wait behind events that the target took is no failure of it.
 		}
 		defer f.underWay.Release(int64(len(events)))
 		err := f.encoder.encode(events, func(encoded []Event) error {
 			taken, err := f.Target.Deliver(ctx, encoded)
-			events, progress = events[taken:], taken > 0
+			if events = events[taken:]; taken > 0 {
+				progress = true
+				f.target.advances.Add(1)
+			}
 			return err
 		})
 		return progress, err

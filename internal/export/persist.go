@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,7 +24,8 @@ func (e finalError) Unwrap() error { return e.error }
 
 // trouble logs when an edge or the target begins and ceases to fail.
 type trouble struct {
-	log *slog.Logger
+	log      *slog.Logger
+	advances atomic.Uint64 // So many attempts have got somewhere.
 
 	mu     sync.Mutex
 	toldAt time.Time // It is zero while all is well.

@@ -153,3 +153,34 @@ func TestARepeatThatNoStreamHasStoredIsNotTaken(t *testing.T) {
 		}
 	}
 }
+
+// sluggishTarget takes a minute over its first delivery, and refuses its second.
+type sluggishTarget struct {
+	lines
+	deliveries atomic.Int32
+}
+
+func (s *sluggishTarget) Deliver(_ context.Context, events []Event) (int, error) {
+	switch s.deliveries.Add(1) {
+	case 1:
+		time.Sleep(time.Minute)
+	case 2:
+		return 0, errors.New("refused")
+	}
+	return len(events), nil
+}
+
+func TestAWaitBehindOtherEdgesUsesUpNoPatience(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, page := slog.New(slog.DiscardHandler), []*v1.Event{{Sequence: 1}}
+		x := &exporter{
+			Config: Config{Target: new(sluggishTarget), Log: log, Once: true, Patience: time.Second},
+			fail:   func(error) {}, underWay: semaphore.NewWeighted(1), target: trouble{log: log},
+		}
+		go func() { _ = newFollower(x, "c", "first", place{}).deliver(t.Context(), page) }()
+		synctest.Wait()
+		if err := newFollower(x, "c", "second", place{}).deliver(t.Context(), page); err != nil {
+			t.Error(err)
+		}
+	})
+}
