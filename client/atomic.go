@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -57,13 +59,18 @@ func AtomicError(results []*v1.Result) error {
 //
 // Give each Modify a revision. Otherwise an attempt that goes unanswered is not repeated, since it could land after a later change.
 func (c *Client) Atomic(ctx context.Context, operations ...*v1.Operation) ([]*v1.Result, error) {
-	request := &v1.BatchRequest{Operations: operations, Atomic: true}
+	made := time.Now()
+	send := func(ctx context.Context, operations []*v1.Operation, options ...grpc.CallOption) (*v1.BatchResponse, error) {
+		return c.datesFor(ctx).Atomic(operations, made, func(batch *v1.BatchRequest) (*v1.BatchResponse, error) {
+			return c.Admission.Batch(ctx, batch, options...)
+		})
+	}
 	unguarded := slices.ContainsFunc(operations, func(o *v1.Operation) bool { return o.GetModify() != nil && o.GetModify().Revision == 0 })
 	retrying, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	var tried attempts
 	answer, err := retry(retrying, c, func() (*v1.BatchResponse, error) {
-		answer, err := attempt(ctx, &tried, c.Admission.Batch, request)
+		answer, err := attempt(ctx, &tried, send, operations)
 		if err == nil {
 			if err = AtomicError(answer.Results); cutShort(err) {
 				tried.unanswered = err

@@ -25,6 +25,7 @@ import (
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/dating"
 )
 
 // DefaultPatience is Options.Patience when that is zero.
@@ -78,6 +79,7 @@ type Client struct {
 	routes  *routes
 	renewer *renewer
 	shared  *sharer
+	dates   *dating.Clock
 }
 
 // ParseAddress reads an edge's address: http://host:port, https://host:port, or host:port,
@@ -175,7 +177,7 @@ func newClient(conn line, connect func(context.Context) (*grpc.ClientConn, error
 
 func (c *Client) use(conn line) {
 	c.Admission, c.Status, c.Directory = v1.NewAdmissionServiceClient(conn), v1.NewStatusServiceClient(conn), v1.NewDirectoryServiceClient(conn)
-	c.conn, c.renewer, c.shared = conn, newRenewer(c.Admission), &sharer{edge: c.Admission}
+	c.conn, c.renewer, c.shared, c.dates = conn, newRenewer(c.Admission), &sharer{edge: c.Admission}, new(dating.Clock)
 }
 
 // EdgeID is the id of the client's edge, if a Fleet gave the client or its options named one.
@@ -228,7 +230,7 @@ func (headers) RequireTransportSecurity() bool { return false } // New has check
 // or after a rejection for REASON_CATCHING_UP, the reservation may exist. Repeat the call, or release the id if nobody else uses it.
 // After codes.AlreadyExists the id is somebody else's, and must not be released.
 func (c *Client) Reserve(ctx context.Context, r *v1.ReserveRequest) (*v1.Reservation, error) {
-	return decide(ctx, c, new(attempts), c.shared.reserve, r)
+	return decide(ctx, c, new(attempts), c.dated(c.shared.reserve), r)
 }
 
 // Extend returns the reservation with its new expiry, or an error as Reserve does.

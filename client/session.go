@@ -54,7 +54,7 @@ func (c *Client) StartSession(ctx context.Context, request *v1.ReserveRequest) (
 	var tried attempts
 	var sent time.Time
 	var header metadata.MD
-	answer, err := ask(ctx, c, &tried, timed(c, &sent, c.Admission.Reserve, grpc.Header(&header)), request)
+	answer, err := ask(ctx, c, &tried, c.dated(timed(c, &sent, c.Admission.Reserve, grpc.Header(&header))), request)
 	if err != nil {
 		return nil, err
 	}

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/dating"
 )
 
 const (
@@ -29,12 +31,14 @@ var ErrClosed = errors.New("the stream is closed")
 
 // Stream sends operations in order without waiting for answers. Whatever is submitted while one
 // batch is being sent becomes the next, so batching adds no delay. It retries nothing: once it
-// breaks, open another and submit again what had no result.
+// breaks, open another and submit again, in order, what had no result. That may have been applied, so leave out
+// a Modify that names no revision, and a Reserve whose id has been released since.
 type Stream struct {
 	rpc      v1.AdmissionService_BatchStreamClient
 	tenant   tenant // It is filled in before an operation is measured.
 	cancel   context.CancelFunc
 	finished chan struct{}
+	dates    dating.Clock
 
 	mu      sync.Mutex
 	work    sync.Cond          // the sender waits on it
@@ -82,7 +86,7 @@ func (c *Client) Stream(ctx context.Context) (*Stream, error) {
 //
 // All calls of done come from one goroutine, so it must not block, nor call Submit or Close.
 func (s *Stream) Submit(op *v1.Operation, done func(*v1.Result, error)) error {
-	op = s.tenant.namedIn(op).(*v1.Operation)
+	op = s.tenant.namedIn(s.dates.DateNew(op)).(*v1.Operation)
 	if op.SizeVT()+framingBytes > api.MaxMessageBytes {
 		return status.Errorf(codes.InvalidArgument, "the operation is over the limit of %d bytes", api.MaxMessageBytes)
 	}
@@ -103,7 +107,7 @@ var noOperation = new(v1.Operation)
 // SubmitAtomic is Submit for operations that all take effect, or none does. Their results come together when they
 // are ready, and hold up no other. AtomicError reads them.
 func (s *Stream) SubmitAtomic(operations []*v1.Operation, done func([]*v1.Result, error)) error {
-	batch := s.tenant.namedIn(&v1.BatchRequest{Operations: operations, Atomic: true}).(*v1.BatchRequest)
+	batch := s.tenant.namedIn(s.dates.AtomicBatch(operations, time.Now())).(*v1.BatchRequest)
 	if n := len(operations); n == 0 || n > api.MaxBatch || batch.SizeVT()+framingBytes > api.MaxMessageBytes {
 		return status.Errorf(codes.InvalidArgument, "an atomic batch has 1 to %d operations, in at most %d bytes", api.MaxBatch, api.MaxMessageBytes)
 	}
@@ -221,6 +225,7 @@ func (s *Stream) deliver() error {
 		if err != nil {
 			return err
 		}
+		s.hearOfDates(response.Results)
 		callbacks, batch := s.takeCallbacks(response)
 		if batch != nil {
 			batch(response.Results, nil)

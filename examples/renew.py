@@ -81,9 +81,9 @@ def call(method, by=float("inf"), **fields):
     return {"code": "deadline_exceeded"}
 
 
-def expiry(reservation):
-    """Returns the stated expiry in seconds. It is by the edge's clock, so only differences are used."""
-    whole, _, fraction = reservation["expiresAt"].rstrip("Z").partition(".")
+def seconds(stated):
+    """Reads a time. It is by the edge's clock, so it is never compared with this machine's."""
+    whole, _, fraction = stated.rstrip("Z").partition(".")
     return datetime.datetime.fromisoformat(whole + "+00:00").timestamp() + float("0." + fraction)
 
 
@@ -101,6 +101,9 @@ class Holder:
     def reserve(self, **more):
         sent = now()
         answer = call("Reserve", ttl=f"{args.ttl}s", wait="0.2s", **more)
+        if (told := answer.get("rejected", {}).get("edgeTime")) and "madeAt" not in more:  # The edge has just lost its disk.
+            made = datetime.datetime.fromtimestamp(seconds(told) - (now() - sent), datetime.timezone.utc)
+            return self.reserve(madeAt=made.isoformat(), **more)
         if "admitted" in answer:  # If the id was live already, Reserve has not renewed it.
             self.own, self.until = answer["admitted"], sent + float(answer["expiresIn"].rstrip("s"))
         return answer
@@ -117,7 +120,7 @@ class Holder:
             self.until = 0
         elif "admitted" in answer:
             # An edge that was frozen grants less than the ttl. Two clocks may also drift apart by a thousandth.
-            gained = (expiry(answer["admitted"]) - expiry(self.own)) * 1.001
+            gained = (seconds(answer["admitted"]["expiresAt"]) - seconds(self.own["expiresAt"])) * 1.001
             self.own, self.until = answer["admitted"], min(sent + args.ttl, self.until + gained) if gained > 0 else sent + args.ttl
         if int(self.own["revision"]) < int(mine["revision"]):  # The edge has lost a change, so the traffic may not fit what it holds.
             self.until = 0

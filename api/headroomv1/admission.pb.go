@@ -466,7 +466,10 @@ type Rejection struct {
 	// With REASON_LINK_FULL, the class whose limit stood in the way. Empty if the whole link is full.
 	Class string `protobuf:"bytes,4,opt,name=class,proto3" json:"class,omitempty"`
 	// With REASON_OVER_LIMIT, whose limit is full.
-	Limit         *Limit `protobuf:"varint,5,opt,name=limit,proto3,enum=headroom.v1.Limit,oneof" json:"limit,omitempty"`
+	Limit *Limit `protobuf:"varint,5,opt,name=limit,proto3,enum=headroom.v1.Limit,oneof" json:"limit,omitempty"`
+	// With REASON_CATCHING_UP, the edge's time, if a Reserve was rejected since it may be from before the edge lost
+	// the end of its log. One that was made later need not wait: send it again with made_at.
+	EdgeTime      *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=edge_time,json=edgeTime,proto3" json:"edge_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +537,13 @@ func (x *Rejection) GetLimit() Limit {
 		return *x.Limit
 	}
 	return Limit_LIMIT_UNSPECIFIED
+}
+
+func (x *Rejection) GetEdgeTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EdgeTime
+	}
+	return nil
 }
 
 // Option is one choice of route and rate. What it leaves out comes from the request.
@@ -642,7 +652,11 @@ type ReserveRequest struct {
 	// in for the path if that has been removed, unless another link has had one of their names.
 	PathLinks []string `protobuf:"bytes,13,rep,name=path_links,json=pathLinks,proto3" json:"path_links,omitempty"`
 	// Empty means the token's own tenant. Only a role that sees all tenants may name another.
-	Tenant        string `protobuf:"bytes,14,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant string `protobuf:"bytes,14,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// When the first attempt was sent, by the edge's clock, or a little earlier: a rejection's edge_time less the
+	// time from that attempt to that answer. For a minute after an edge has lost the end of its log, it admits a
+	// Reserve with no revision only if this is later than the loss.
+	MadeAt        *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=made_at,json=madeAt,proto3" json:"made_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -773,6 +787,13 @@ func (x *ReserveRequest) GetTenant() string {
 		return x.Tenant
 	}
 	return ""
+}
+
+func (x *ReserveRequest) GetMadeAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MadeAt
+	}
+	return nil
 }
 
 type ReserveResponse struct {
@@ -2744,20 +2765,21 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\n" +
 	"_links_keyB\x0e\n" +
 	"\f_incarnationB\a\n" +
-	"\x05_edge\"\xd7\x01\n" +
+	"\x05_edge\"\x90\x02\n" +
 	"\tRejection\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.headroom.v1.ReasonR\x06reason\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12:\n" +
 	"\vretry_after\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"retryAfter\x12\x14\n" +
 	"\x05class\x18\x04 \x01(\tR\x05class\x12-\n" +
-	"\x05limit\x18\x05 \x01(\x0e2\x12.headroom.v1.LimitH\x00R\x05limit\x88\x01\x01B\b\n" +
+	"\x05limit\x18\x05 \x01(\x0e2\x12.headroom.v1.LimitH\x00R\x05limit\x88\x01\x01\x127\n" +
+	"\tedge_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bedgeTimeB\b\n" +
 	"\x06_limit\"\\\n" +
 	"\x06Option\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05links\x18\x02 \x03(\tR\x05links\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12\x14\n" +
-	"\x05group\x18\x04 \x01(\tR\x05group\"\x9b\x03\n" +
+	"\x05group\x18\x04 \x01(\tR\x05group\"\xd0\x03\n" +
 	"\x0eReserveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
@@ -2774,7 +2796,8 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\tlinks_key\x18\f \x01(\tR\blinksKey\x12\x1d\n" +
 	"\n" +
 	"path_links\x18\r \x03(\tR\tpathLinks\x12\x16\n" +
-	"\x06tenant\x18\x0e \x01(\tR\x06tenant\"\xc3\x01\n" +
+	"\x06tenant\x18\x0e \x01(\tR\x06tenant\x123\n" +
+	"\amade_at\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x06madeAt\"\xc3\x01\n" +
 	"\x0fReserveResponse\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x128\n" +
@@ -3029,72 +3052,74 @@ var file_headroom_v1_admission_proto_depIdxs = []int32{
 	0,  // 1: headroom.v1.Rejection.reason:type_name -> headroom.v1.Reason
 	32, // 2: headroom.v1.Rejection.retry_after:type_name -> google.protobuf.Duration
 	1,  // 3: headroom.v1.Rejection.limit:type_name -> headroom.v1.Limit
-	32, // 4: headroom.v1.ReserveRequest.ttl:type_name -> google.protobuf.Duration
-	6,  // 5: headroom.v1.ReserveRequest.options:type_name -> headroom.v1.Option
-	32, // 6: headroom.v1.ReserveRequest.wait:type_name -> google.protobuf.Duration
-	4,  // 7: headroom.v1.ReserveResponse.admitted:type_name -> headroom.v1.Reservation
-	5,  // 8: headroom.v1.ReserveResponse.rejected:type_name -> headroom.v1.Rejection
-	32, // 9: headroom.v1.ReserveResponse.expires_in:type_name -> google.protobuf.Duration
-	32, // 10: headroom.v1.ExtendRequest.ttl:type_name -> google.protobuf.Duration
-	31, // 11: headroom.v1.ExtendRequest.expires_at:type_name -> google.protobuf.Timestamp
-	4,  // 12: headroom.v1.ExtendResponse.admitted:type_name -> headroom.v1.Reservation
-	5,  // 13: headroom.v1.ExtendResponse.rejected:type_name -> headroom.v1.Rejection
-	6,  // 14: headroom.v1.ModifyRequest.options:type_name -> headroom.v1.Option
-	32, // 15: headroom.v1.ModifyRequest.wait:type_name -> google.protobuf.Duration
-	4,  // 16: headroom.v1.ModifyResponse.admitted:type_name -> headroom.v1.Reservation
-	5,  // 17: headroom.v1.ModifyResponse.rejected:type_name -> headroom.v1.Rejection
-	4,  // 18: headroom.v1.GetResponse.reservation:type_name -> headroom.v1.Reservation
-	4,  // 19: headroom.v1.ListResponse.reservations:type_name -> headroom.v1.Reservation
-	21, // 20: headroom.v1.ListRejectionsResponse.rejections:type_name -> headroom.v1.RecentRejection
-	31, // 21: headroom.v1.RecentRejection.at:type_name -> google.protobuf.Timestamp
-	5,  // 22: headroom.v1.RecentRejection.rejected:type_name -> headroom.v1.Rejection
-	30, // 23: headroom.v1.RecentRejection.error:type_name -> headroom.v1.Error
-	25, // 24: headroom.v1.ListEventsResponse.events:type_name -> headroom.v1.Event
-	24, // 25: headroom.v1.ListEventsResponse.gaps:type_name -> headroom.v1.Gap
-	2,  // 26: headroom.v1.Gap.kind:type_name -> headroom.v1.GapKind
-	3,  // 27: headroom.v1.Event.kind:type_name -> headroom.v1.Kind
-	31, // 28: headroom.v1.Event.at:type_name -> google.protobuf.Timestamp
-	4,  // 29: headroom.v1.Event.reservation:type_name -> headroom.v1.Reservation
-	31, // 30: headroom.v1.Event.began_at:type_name -> google.protobuf.Timestamp
-	28, // 31: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
-	29, // 32: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
-	7,  // 33: headroom.v1.Operation.reserve:type_name -> headroom.v1.ReserveRequest
-	9,  // 34: headroom.v1.Operation.release:type_name -> headroom.v1.ReleaseRequest
-	11, // 35: headroom.v1.Operation.extend:type_name -> headroom.v1.ExtendRequest
-	13, // 36: headroom.v1.Operation.modify:type_name -> headroom.v1.ModifyRequest
-	15, // 37: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
-	4,  // 38: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
-	5,  // 39: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
-	10, // 40: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
-	4,  // 41: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
-	30, // 42: headroom.v1.Result.error:type_name -> headroom.v1.Error
-	7,  // 43: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
-	9,  // 44: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
-	11, // 45: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
-	13, // 46: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
-	15, // 47: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
-	17, // 48: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
-	26, // 49: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
-	26, // 50: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
-	22, // 51: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
-	22, // 52: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
-	19, // 53: headroom.v1.AdmissionService.ListRejections:input_type -> headroom.v1.ListRejectionsRequest
-	8,  // 54: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
-	10, // 55: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
-	12, // 56: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
-	14, // 57: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
-	16, // 58: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
-	18, // 59: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
-	27, // 60: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
-	27, // 61: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
-	23, // 62: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
-	23, // 63: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
-	20, // 64: headroom.v1.AdmissionService.ListRejections:output_type -> headroom.v1.ListRejectionsResponse
-	54, // [54:65] is the sub-list for method output_type
-	43, // [43:54] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	31, // 4: headroom.v1.Rejection.edge_time:type_name -> google.protobuf.Timestamp
+	32, // 5: headroom.v1.ReserveRequest.ttl:type_name -> google.protobuf.Duration
+	6,  // 6: headroom.v1.ReserveRequest.options:type_name -> headroom.v1.Option
+	32, // 7: headroom.v1.ReserveRequest.wait:type_name -> google.protobuf.Duration
+	31, // 8: headroom.v1.ReserveRequest.made_at:type_name -> google.protobuf.Timestamp
+	4,  // 9: headroom.v1.ReserveResponse.admitted:type_name -> headroom.v1.Reservation
+	5,  // 10: headroom.v1.ReserveResponse.rejected:type_name -> headroom.v1.Rejection
+	32, // 11: headroom.v1.ReserveResponse.expires_in:type_name -> google.protobuf.Duration
+	32, // 12: headroom.v1.ExtendRequest.ttl:type_name -> google.protobuf.Duration
+	31, // 13: headroom.v1.ExtendRequest.expires_at:type_name -> google.protobuf.Timestamp
+	4,  // 14: headroom.v1.ExtendResponse.admitted:type_name -> headroom.v1.Reservation
+	5,  // 15: headroom.v1.ExtendResponse.rejected:type_name -> headroom.v1.Rejection
+	6,  // 16: headroom.v1.ModifyRequest.options:type_name -> headroom.v1.Option
+	32, // 17: headroom.v1.ModifyRequest.wait:type_name -> google.protobuf.Duration
+	4,  // 18: headroom.v1.ModifyResponse.admitted:type_name -> headroom.v1.Reservation
+	5,  // 19: headroom.v1.ModifyResponse.rejected:type_name -> headroom.v1.Rejection
+	4,  // 20: headroom.v1.GetResponse.reservation:type_name -> headroom.v1.Reservation
+	4,  // 21: headroom.v1.ListResponse.reservations:type_name -> headroom.v1.Reservation
+	21, // 22: headroom.v1.ListRejectionsResponse.rejections:type_name -> headroom.v1.RecentRejection
+	31, // 23: headroom.v1.RecentRejection.at:type_name -> google.protobuf.Timestamp
+	5,  // 24: headroom.v1.RecentRejection.rejected:type_name -> headroom.v1.Rejection
+	30, // 25: headroom.v1.RecentRejection.error:type_name -> headroom.v1.Error
+	25, // 26: headroom.v1.ListEventsResponse.events:type_name -> headroom.v1.Event
+	24, // 27: headroom.v1.ListEventsResponse.gaps:type_name -> headroom.v1.Gap
+	2,  // 28: headroom.v1.Gap.kind:type_name -> headroom.v1.GapKind
+	3,  // 29: headroom.v1.Event.kind:type_name -> headroom.v1.Kind
+	31, // 30: headroom.v1.Event.at:type_name -> google.protobuf.Timestamp
+	4,  // 31: headroom.v1.Event.reservation:type_name -> headroom.v1.Reservation
+	31, // 32: headroom.v1.Event.began_at:type_name -> google.protobuf.Timestamp
+	28, // 33: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
+	29, // 34: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
+	7,  // 35: headroom.v1.Operation.reserve:type_name -> headroom.v1.ReserveRequest
+	9,  // 36: headroom.v1.Operation.release:type_name -> headroom.v1.ReleaseRequest
+	11, // 37: headroom.v1.Operation.extend:type_name -> headroom.v1.ExtendRequest
+	13, // 38: headroom.v1.Operation.modify:type_name -> headroom.v1.ModifyRequest
+	15, // 39: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
+	4,  // 40: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
+	5,  // 41: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
+	10, // 42: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
+	4,  // 43: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
+	30, // 44: headroom.v1.Result.error:type_name -> headroom.v1.Error
+	7,  // 45: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
+	9,  // 46: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
+	11, // 47: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
+	13, // 48: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
+	15, // 49: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
+	17, // 50: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
+	26, // 51: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
+	26, // 52: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
+	22, // 53: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
+	22, // 54: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
+	19, // 55: headroom.v1.AdmissionService.ListRejections:input_type -> headroom.v1.ListRejectionsRequest
+	8,  // 56: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
+	10, // 57: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
+	12, // 58: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
+	14, // 59: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
+	16, // 60: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
+	18, // 61: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
+	27, // 62: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
+	27, // 63: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
+	23, // 64: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
+	23, // 65: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
+	20, // 66: headroom.v1.AdmissionService.ListRejections:output_type -> headroom.v1.ListRejectionsResponse
+	56, // [56:67] is the sub-list for method output_type
+	45, // [45:56] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_admission_proto_init() }

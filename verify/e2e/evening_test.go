@@ -140,7 +140,7 @@ func (a *audience) ask(ctx context.Context) (admitted bool, _ error) {
 	r := a.request(30 * time.Minute)
 	err := untilAnswered(func() error {
 		sent := time.Now()
-		answer, err := a.client.Admission.Reserve(ctx, r)
+		answer, err := reserveOnce(ctx, a.client, r)
 		if admitted = answer.GetAdmitted() != nil; admitted {
 			a.held = append(a.held, r.Id)
 			a.admitted.Store(&sent)
@@ -311,7 +311,7 @@ func TestFullLinksLoseNoSessionToALostDisk(t *testing.T) {
 	}
 	roomy := a.request(time.Hour)
 	roomy.Path, roomy.Wait = "roomy", durationpb.New(time.Second)
-	answer, err := a.client.Admission.Reserve(t.Context(), roomy)
+	answer, err := reserveOnce(t.Context(), a.client, roomy)
 	check(t, errors.Join(err, unless(answer.GetAdmitted() != nil, "a new id on an empty link gets %v", answer), a.release(t.Context(), roomy.Id)))
 
 	succeeds(t, e.args("fence end "+victim+" --yes")...)

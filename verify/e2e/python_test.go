@@ -67,6 +67,14 @@ func runPythonAfter(t *testing.T, prelude string, answers ...string) []string {
 	return calls
 }
 
+func TestThePythonCallerDatesItsReserveByTheEdgesClock(t *testing.T) {
+	t.Parallel()
+	calls := runPythonAgainst(t, `{"rejected":{"reason":"REASON_CATCHING_UP","edgeTime":"2030-05-01T12:59:00.5Z"}}`)
+	if len(calls) != 2 || !strings.Contains(calls[1], `"madeAt": "2030-05-01T12:`) {
+		t.Errorf("it made the calls %q", calls)
+	}
+}
+
 func TestThePythonCallerReleasesNothingOfAnothers(t *testing.T) {
 	t.Parallel()
 	if calls := runPythonAgainst(t, `{"code":"already_exists"}`); len(calls) > 1 {

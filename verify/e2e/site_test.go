@@ -13,8 +13,10 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/client"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
+	"headroom/internal/dating"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/lab/workload"
 )
@@ -80,6 +82,11 @@ func siteOn(c *cluster) *site {
 	return &site{console: console{c}, plan: folder.Plan}
 }
 
+// reserveOnce has a new request decided, with no retry.
+func reserveOnce(ctx context.Context, edge *client.Client, r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
+	return new(dating.Clock).Reserve(r, time.Now(), func(r *v1.ReserveRequest) (*v1.ReserveResponse, error) { return edge.Admission.Reserve(ctx, r) })
+}
+
 // ask makes one try for one more viewer, and fails the test if that overbooks the link.
 func (s *site) ask(edge string) (*v1.ReserveResponse, error) {
 	s.t.Helper()
@@ -87,7 +94,7 @@ func (s *site) ask(edge string) (*v1.ReserveResponse, error) {
 	id := fmt.Sprint("viewer-", s.asked)
 	ctx, cancel := context.WithTimeout(s.t.Context(), hung)
 	defer cancel()
-	answer, err := s.clients[edge].Admission.Reserve(ctx, &v1.ReserveRequest{Id: id, Path: "p", Kbps: viewerKbps, Ttl: durationpb.New(30 * time.Minute)})
+	answer, err := reserveOnce(ctx, s.clients[edge], &v1.ReserveRequest{Id: id, Path: "p", Kbps: viewerKbps, Ttl: durationpb.New(30 * time.Minute)})
 	if answer.GetAdmitted() == nil {
 		return answer, errors.Join(err, fmt.Errorf("%s answered %v, with %d viewers on the link", edge, answer, len(s.viewers)))
 	}

@@ -79,6 +79,9 @@ type Request struct {
 	// Extend and Release any that it has had. With one, Reserve asks again for a reservation that the edge has lost.
 	Revision Revision
 
+	// Made is no later than when a Reserve was first sent, by the edge's clock. It is zero if the caller does not say.
+	Made unit.Time
+
 	// If NamesIncarnation is set, a Modify applies at its Revision only while the edge shows this Incarnation.
 	Incarnation      unit.IncarnationID
 	NamesIncarnation bool
@@ -208,6 +211,7 @@ type Answer struct {
 	Link        string
 	Class       string // If a class's limit on Link refused the request, this names the class.
 	RetryAfter  time.Duration
+	EdgeTime    unit.Time // It is set if a Reserve is rejected that would not be if it had been Made since the last break.
 	Cause       string
 	Left        time.Duration // The Reservation has this long to run.
 	Reservation Reservation   // It comes with OK for Reserve, Extend, Modify and Get. With Rejected it has the ID, Tenant, Owner, Class, Path and Rate that were asked for.

@@ -204,7 +204,7 @@ func (c *cluster) ask(id unit.NodeID, r call.Request) call.Answer {
 // reserve is a request with a fresh id, to which edit may add.
 func (c *cluster) reserve(path string, rate unit.Kbps, edits ...func(*call.Request)) call.Request {
 	c.ids++
-	r := call.Request{Op: call.Reserve, ID: fmt.Sprint("r", c.ids), Path: path, Rate: rate, TTL: hour}
+	r := call.Request{Op: call.Reserve, ID: fmt.Sprint("r", c.ids), Path: path, Rate: rate, TTL: hour, Made: c.Time()}
 	for _, edit := range edits {
 		edit(&r)
 	}

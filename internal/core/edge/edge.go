@@ -86,9 +86,12 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 	e.switchTo(first, usage.New(nil, nil))
 	desk, charging := admit.Open(admit.Config{
 		Archive: events.OpenArchive(&e.records.History, e.shelf, e.log, &e.pacer),
-		Env:     e.env, Clock: e.clock, Pacer: &e.pacer, Log: e.log, Disk: e.frames, Mode: e.mode, Listing: e.rand.Uint64(),
+		Env:     e.env, Clock: e.clock, Pacer: &e.pacer, Log: e.log, Disk: e.frames, Mode: e.mode, Started: e.started, Listing: e.rand.Uint64(),
 	}, e.self, p, e.records, e.quota)
 	e.desk = desk
+	if out.OnlyLostPower {
+		e.records.NotePowerLoss()
+	}
 	return e, work.InOrder(watching, charging, e.records.RememberLastEnds(p))
 }
 

@@ -52,6 +52,7 @@ type site struct {
 	pacer work.Pacer
 	shelf *shelf.Shelf
 
+	started     unit.Mono
 	features    plan.Features
 	memory      store.Memory
 	diskSpace   func() disk.Space
@@ -97,7 +98,7 @@ type Runner struct {
 // Open reads what the disk holds, and begins the first start.
 func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runner, error) {
 	r := &Runner{
-		site: &site{self: c.Self, env: &Ready{notes: c.Trail}, rand: c.Rand, shelf: c.Shelf, features: c.Features, memory: store.Memory{Limit: c.Memory}, diskSpace: c.Space, unsavedPlan: c.UnsavedPlan},
+		site: &site{self: c.Self, env: &Ready{notes: c.Trail}, rand: c.Rand, shelf: c.Shelf, started: now.Mono, features: c.Features, memory: store.Memory{Limit: c.Memory}, diskSpace: c.Space, unsavedPlan: c.UnsavedPlan},
 		plan: c.Plan, trail: c.Trail, boot: c.Boot, wentBack: c.WentBack, memo: trail.Recall[clock.Memo](c.Boot, clockKey), state: new(record.State), readAt: unit.Never,
 	}
 	if r.idle() {

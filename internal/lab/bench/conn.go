@@ -13,6 +13,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/core/call"
+	"headroom/internal/dating"
 	"headroom/internal/host/socket"
 	"headroom/internal/lab/record"
 )
@@ -42,6 +43,7 @@ type conn interface {
 
 // endpoint is every way into one edge.
 type endpoint struct {
+	dates dating.Clock
 	conn
 	url    string
 	token  string

@@ -107,7 +107,9 @@ func (e *endpoint) callGRPC(ctx context.Context, op *v1.Operation) (proto.Messag
 	defer time.AfterFunc(giveUp, cancel).Stop()
 	switch {
 	case op.GetReserve() != nil:
-		return e.client.Admission.Reserve(ctx, op.GetReserve())
+		return e.dates.Reserve(op.GetReserve(), time.Now(), func(r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
+			return e.client.Admission.Reserve(ctx, r)
+		})
 	case op.GetExtend() != nil:
 		return e.client.Admission.Extend(ctx, op.GetExtend())
 	case op.GetModify() != nil:
@@ -121,7 +123,11 @@ func (e *endpoint) callGRPC(ctx context.Context, op *v1.Operation) (proto.Messag
 func (e *endpoint) callJSON(ctx context.Context, op *v1.Operation) (proto.Message, error) {
 	switch {
 	case op.GetReserve() != nil:
-		return e.post(ctx, v1.AdmissionService_Reserve_FullMethodName, op.GetReserve(), new(v1.ReserveResponse))
+		return e.dates.Reserve(op.GetReserve(), time.Now(), func(r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
+			answer := new(v1.ReserveResponse)
+			_, err := e.post(ctx, v1.AdmissionService_Reserve_FullMethodName, r, answer)
+			return answer, err
+		})
 	case op.GetExtend() != nil:
 		return e.post(ctx, v1.AdmissionService_Extend_FullMethodName, op.GetExtend(), new(v1.ExtendResponse))
 	case op.GetModify() != nil:

@@ -16,6 +16,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/core/call"
+	"headroom/internal/dating"
 	"headroom/internal/host/stopwatch"
 )
 
@@ -156,8 +157,8 @@ func (v *viewer) admit(ctx context.Context) error {
 		if request.Id = v.nthID(n); slices.Contains(v.elsewhere, request.Id) {
 			continue
 		}
-		sent, answer := stopwatch.Now(), new(v1.ReserveResponse)
-		switch err := v.edge.Invoke(ctx, v1.AdmissionService_Reserve_FullMethodName, request, answer); {
+		sent := stopwatch.Now()
+		switch answer, err := v.reserve(ctx, request); {
 		case status.Code(err) == codes.FailedPrecondition, status.Code(err) == codes.DataLoss: // This id has ended.
 			v.returning = true
 		case err != nil:
@@ -170,6 +171,13 @@ func (v *viewer) admit(ctx context.Context) error {
 		}
 	}
 	return errNoIDLeft
+}
+
+func (v *viewer) reserve(ctx context.Context, request *v1.ReserveRequest) (*v1.ReserveResponse, error) {
+	return new(dating.Clock).Reserve(request, time.Now(), func(dated *v1.ReserveRequest) (*v1.ReserveResponse, error) {
+		answer := new(v1.ReserveResponse)
+		return answer, v.edge.Invoke(ctx, v1.AdmissionService_Reserve_FullMethodName, dated, answer)
+	})
 }
 
 func (v *viewer) renew(ctx context.Context, live *v1.Reservation) error {

@@ -124,6 +124,10 @@ func (w *plainWriter) rejection(m *headroomv1.Rejection) {
 		w.raw(`"limit":`)
 		w.enum(m.GetLimit())
 	}
+	if m != nil && m.EdgeTime != nil {
+		w.raw(`"edgeTime":`)
+		w.timestamp(m.GetEdgeTime())
+	}
 	w.end('}')
 }
 
@@ -445,6 +449,9 @@ func (r *plainReader) reserveRequest(m *headroomv1.ReserveRequest) *headroomv1.R
 		case "tenant":
 			r.once(&seen, 1<<13)
 			m.Tenant = r.string()
+		case "madeAt", "made_at":
+			r.once(&seen, 1<<14)
+			m.MadeAt = r.timestamp()
 		default:
 			r.decline()
 		}

@@ -14,6 +14,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
+	"headroom/internal/dating"
 	"headroom/internal/serve/diameter"
 	"headroom/internal/serve/intake"
 )
@@ -69,6 +70,7 @@ type edge struct {
 	id       string
 	fleet    Fleet
 	calls    atomic.Int32
+	dates    dating.Clock
 	followed atomic.Bool // Its sessions have been listed, and its events are being read.
 	// whole is a cursor up to which the table has had all of the edge's sessions, or nil.
 	whole atomic.Pointer[string]
@@ -123,12 +125,12 @@ func (k key) release(d direction) *v1.Operation {
 }
 
 // attempt sends pairs of operations as one atomic batch.
-func (e *edge) attempt(ctx context.Context, operations []*v1.Operation) (o outcome) {
+func (e *edge) attempt(ctx context.Context, made time.Time, operations []*v1.Operation) (o outcome) {
 	admission, err := e.fleet.Admission(e.id)
 	if err != nil {
 		return outcome{err: err, culprit: -1}
 	}
-	response, err := admission.Batch(ctx, &v1.BatchRequest{Operations: operations, Atomic: true})
+	response, err := e.dates.Atomic(operations, made, func(batch *v1.BatchRequest) (*v1.BatchResponse, error) { return admission.Batch(ctx, batch) })
 	o.culprit, o.err = -1, err
 	for i, r := range response.GetResults() {
 		switch r := r.Result.(type) {
@@ -161,8 +163,9 @@ func (e *edge) applyUntil(ctx context.Context, lastTry time.Time, operations []*
 	if waiting > maxCallsPerEdge {
 		return outcome{err: errCrowded, culprit: -1}
 	}
+	made := time.Now()
 	for unsure := false; ; sleep(ctx, retryPause) {
-		o := e.attempt(ctx, operations)
+		o := e.attempt(ctx, made, operations)
 		passing := o.unsure || slices.Contains(passingReasons, o.rejection.GetReason())
 		unsure = unsure || o.unsure
 		if !passing || time.Now().After(lastTry) || ctx.Err() != nil {

@@ -115,6 +115,9 @@ func rejection(a *call.Answer) *v1.Rejection {
 	if a.Reason == call.OverLimit {
 		r.Limit = new(limitKinds[a.Limit])
 	}
+	if a.EdgeTime != 0 {
+		r.EdgeTime = timestamppb.New(a.EdgeTime.Std())
+	}
 	if neverFits := (a.Reason == call.LinkFull || a.Reason == call.OverLimit) && a.RetryAfter == 0; !neverFits {
 		r.RetryAfter = durationpb.New(a.RetryAfter)
 	}

@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
@@ -85,7 +86,17 @@ func reserveRequest(r *call.Request, m *v1.ReserveRequest) flaw {
 		return `ttl is missing; give one such as "3600s"`
 	}
 	r.TTL = m.Ttl.AsDuration() // This saturates, so the edge sees a huge ttl as huge.
+	if m.MadeAt != nil {
+		if !isTime(m.MadeAt) {
+			return "madeAt must lie between 1970 and 2262"
+		}
+		r.Made = unit.TimeOf(m.MadeAt.AsTime())
+	}
 	return cmp.Or(withChoices(r, m.Options, m.Wait), withLinksKey(r, m.LinksKey))
+}
+
+func isTime(at *timestamppb.Timestamp) bool {
+	return at.IsValid() && at.Seconds > 0 && at.Seconds < math.MaxInt64/int64(1e9)
 }
 
 func releaseRequest(r *call.Request, m *v1.ReleaseRequest) flaw {
@@ -110,7 +121,7 @@ func extendRequest(r *call.Request, m *v1.ExtendRequest) flaw {
 		}
 	case *v1.ExtendRequest_ExpiresAt:
 		at := until.ExpiresAt
-		if !at.IsValid() || at.Seconds <= 0 || at.Seconds >= math.MaxInt64/int64(1e9) {
+		if !isTime(at) {
 			return "expiresAt must lie between 1970 and 2262"
 		}
 		r.Until = unit.TimeOf(at.AsTime())

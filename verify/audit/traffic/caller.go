@@ -32,6 +32,11 @@ func (c caller) call(op history.Op) history.Op {
 	if c.conn.up() {
 		ctx, cancel := context.WithTimeout(c.ctx, c.timeout)
 		result, err := c.send(ctx, c.request(op))
+		if told := result.GetRejected().GetEdgeTime(); told != nil { // The edge has just lost its tail, and wants the call's date.
+			dated := c.request(op)
+			dated.GetReserve().MadeAt = timestamppb.New(told.AsTime().Add(op.Sent - c.Now()))
+			result, err = c.send(ctx, dated)
+		}
 		cancel()
 		op.Done = c.Now()
 		c.read(&op, result, err)

@@ -50,7 +50,8 @@ type Config struct {
 	Archive *events.Archive
 	Disk    diskRoom
 	Mode    func() Mode
-	Listing uint64 // It is random, and tells page tokens from those of an earlier process.
+	Started unit.Mono // The process began then.
+	Listing uint64    // It is random, and tells page tokens from those of an earlier process.
 }
 
 // Desk decides requests. None of its state is logged.

@@ -52,6 +52,9 @@ func (d *Desk) reserve(r *call.Request, k book.Key, patient bool) *call.Answer {
 	asked, now := fingerprint(r), d.Clock.Now()
 	entry, state := d.find(k)
 	if state == book.Live && repeatsReserve(r, asked, &entry) {
+		if late := d.mayBeLate(r, d.Router.RouteOf(&entry)); late != nil && !d.admittedSinceBreak(&entry) {
+			return late
+		}
 		return d.reaffirm(r.ID, k, &entry)
 	}
 	r = d.withoutRemovedPath(r, "")
@@ -76,6 +79,9 @@ func (d *Desk) reserve(r *call.Request, k book.Key, patient bool) *call.Answer {
 		return &ended
 	case d.crowded(r.Tenant):
 		return d.outOfMemory()
+	}
+	if late := d.mayBeLate(r, choices[0].Route); late != nil {
+		return late
 	}
 	d.replaced = charge.Holding{}
 	c, refusal := d.choose(k, choices, &d.replaced, book.Entry{}, patient)

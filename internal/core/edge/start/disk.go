@@ -102,8 +102,10 @@ func (d *Disk) judge(own *record.State, trusted bool) Verdict {
 	case own.Trusted && trusted:
 		return Verdict{view.BoundDisk, "the last run did not stop cleanly, but the disk is trusted"}
 	}
-	return Verdict{view.Broke, "the last run did not stop cleanly, the boot mark is gone, and the disk is not trusted"}
+	return lostPower
 }
+
+var lostPower = Verdict{view.Broke, "the last run did not stop cleanly, the boot mark is gone, and the disk is not trusted"}
 
 // outdatesMark reports whether a run has begun from the log since the boot mark was last kept, as with another folder for
 // the mark. The log then differs from the mark because it is newer.

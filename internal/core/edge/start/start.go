@@ -63,9 +63,10 @@ type Config struct {
 type Outcome struct {
 	Log *durable.Replayed
 	Verdict
-	From      unit.Mark // The log that was taken ended here.
-	Rewritten bool      // The disk has the start record. Otherwise that is the next frame.
-	Standings []Standing
+	From          unit.Mark // The log that was taken ended here.
+	Rewritten     bool      // The disk has the start record. Otherwise that is the next frame.
+	OnlyLostPower bool      // It is a break, but the disk is in its place, and no node has heard past its log.
+	Standings     []Standing
 }
 
 // Standing is the last word of one steward.
@@ -308,6 +309,7 @@ func (m *Machine) conclude(isOwn bool) phase {
 	m.c.Clock.NotBefore(reaches) // Whatever the log saw expire must not be live again, since its quota may have been returned.
 	m.out.From = log.Lineage.Head()
 	m.out.Rewritten = !isOwn || len(log.Lineage) == 0 || m.c.Disk.Littered || m.c.Disk.Salvaged
+	m.out.OnlyLostPower = isOwn && m.out.Verdict == lostPower && !m.wentBack
 
 	m.noteVerdict()
 

@@ -6,6 +6,8 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -59,9 +61,10 @@ func (t *trial) moveLoad() {
 // send asks, and sometimes asks again: as a client that retries, or as a copy that was delayed.
 func (t *trial) send(m *world.Machine, r request) {
 	if t.chance(0.1) {
+		late := t.copyOf(r)
 		t.After(t.between(100*time.Microsecond, 10*time.Second), func() {
 			if !t.quiet {
-				t.AskOn(m, r, nil)
+				t.AskOn(m, late, nil)
 			}
 		})
 	}
@@ -84,6 +87,18 @@ func (t *trial) send(m *world.Machine, r request) {
 	})
 }
 
+// copyOf returns a request that is being made now, as it would arrive later. Some callers give no date.
+func (t *trial) copyOf(r request) request {
+	switch {
+	case r.Op != call.Reserve, r.Made != 0:
+	case r.Rate%2 == 0:
+		r.Made = rig.Undated
+	default:
+		r.Made = t.Time().Add(-2 * check.Allowance)
+	}
+	return r
+}
+
 func (t *trial) drawRequest(m *world.Machine) request {
 	r, n, edge := t.rand, t.states[m], m.ID
 	kind := r.IntN(100)
@@ -91,7 +106,7 @@ func (t *trial) drawRequest(m *world.Machine) request {
 		fresh := request{Op: call.Reserve, ID: t.drawID(), Rate: t.drawRate(), TTL: t.drawTTL()}
 		t.drawRoute(edge, &fresh)
 		t.adorn(edge, &fresh)
-		n.remember(fresh)
+		n.remember(t.copyOf(fresh))
 		if kind == 0 { // a Release that overtakes its Reserve
 			return request{Op: call.Release, ID: fresh.ID}
 		}

@@ -82,6 +82,8 @@ func (c *Checker) rejected(o *op, a *call.Answer) {
 		for _, earlier := range o.about.open {
 			earlier.refused = earlier.refused || earlier.ticket < o.ticket && earlier.process == o.process
 		}
+	case a.EdgeTime != 0:
+		c.checkBlind(o, a)
 	case o.in.broke && (o.mayDoubt() || o.overdrawn):
 	case o.ready && !o.catchingUp() && !o.edge.forfeited:
 		c.missing(o, o.about, "is rejected when repeated")
@@ -114,7 +116,7 @@ func (r *reservation) onFormerLink(p *plan.Plan) bool {
 
 func sameTerms(a, b *op) bool {
 	x, y := a.Request, b.Request
-	x.Wait, y.Wait = 0, 0
+	x.Wait, y.Wait, x.Made, y.Made = 0, 0, 0, 0
 	return reflect.DeepEqual(x, y)
 }
 
@@ -142,7 +144,7 @@ func (c *Checker) succeeded(o *op, a *call.Answer) {
 		c.Fail(Overdrawn, "n%d admits %s, and does not confirm it", o.edge.id, r.id)
 	}
 	if c.present(o, r, &a.Reservation); o.Op == call.Reserve && o.Revision == 0 {
-		if r.terms == nil {
+		if c.checkLateCopy(o); r.terms == nil {
 			r.terms = o
 		} else if c.Counts.Repeats++; !sameTerms(r.terms, o) {
 			c.Fail(RepeatDiffers, "n%d accepts %s again with other terms", o.edge.id, r.id)

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"headroom/internal/core/unit"
 )
@@ -24,9 +25,10 @@ type incarnation struct {
 	mayUse map[unit.LinkID]load // see mayTake
 	began  unit.Time
 
-	broke  bool
-	parent *incarnation // It took a log of this one, or nil if it took an empty log.
-	from   unit.Mark    // That log ended here.
+	broke     bool
+	lostPower bool         // Nothing else spoke against its disk.
+	parent    *incarnation // It took a log of this one, or nil if it took an empty log.
+	from      unit.Mark    // That log ended here.
 }
 
 func newIncarnation(e *edge) *incarnation {
@@ -81,6 +83,7 @@ func (c *Checker) begin(p *process) *incarnation {
 	in.name, in.began, in.broke = p.view.Written.Incarnation, c.world.Time(), p.broke()
 	if in.broke {
 		c.checkBreak(p)
+		in.lostPower = strings.HasSuffix(p.view.Start, "the disk is not trusted")
 		e.undatedRun = e.undatedRun || p.run != 0 && !e.runs[p.run].dated
 		in.from, in.parent = p.view.From, e.named(p.view.From.Incarnation)
 	}

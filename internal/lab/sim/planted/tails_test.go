@@ -14,4 +14,6 @@ var tailBugs = []bug{
 		"edge/store/lives.go", "case named != 0 &&", "case !BUG && named != 0 &&"},
 	{"the release of a lost id is forgotten", check.Revived, byTails,
 		"edge/store/lives.go", "case named == 0 &&", "case !BUG && named == 0 &&"},
+	{"a late Reserve passes for a new one after a lost disk", check.Revived, "TestALateReserveRevivesNoIDWhoseReleaseWasLost",
+		"edge/admit/blind.go", "if r.Revision != 0 ||", "if BUG || r.Revision != 0 ||"},
 }

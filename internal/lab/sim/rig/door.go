@@ -31,6 +31,20 @@ func forNode(r call.Request) call.Request {
 	return r
 }
 
+// Undated is the Made of a Reserve whose caller gives no date.
+const Undated unit.Time = -1
+
+// dated takes a Reserve that says nothing of its date for a new call, by a client that knows the node's clock.
+func dated(m *world.Machine, r call.Request) call.Request {
+	switch {
+	case r.Made == Undated:
+		r.Made = 0
+	case r.Made == 0 && r.Op == call.Reserve:
+		r.Made = NodeOn(m).Edge().Clock.Now
+	}
+	return r
+}
+
 // forChecker names a request's groups, so that the checker lets no two tenants share a stream.
 func forChecker(r call.Request) call.Request {
 	tenant := forNode(r).Tenant
@@ -65,6 +79,7 @@ type asked struct {
 }
 
 func (c *Cluster) submit(m *world.Machine, r call.Request, then func(*call.Answer)) {
+	r = dated(m, r)
 	t := c.Check.Submitted(m, NodeOn(m), forChecker(r))
 	c.handOver(m, t, forNode(r), asked{func(a *call.Answer) { c.Check.Answered(t, a) }, then})
 }
@@ -98,6 +113,7 @@ func (c *Cluster) AskAtomically(m *world.Machine, parts []call.Request, wait tim
 	m.Do(func() {
 		batch, tickets := call.Request{Op: call.Atomic, Tenant: forNode(parts[0]).Tenant, Wait: wait}, []call.Ticket{}
 		for _, r := range parts {
+			r = dated(m, r)
 			r.Wait = wait
 			batch.Parts, tickets = append(batch.Parts, forNode(r)), append(tickets, c.Check.Submitted(m, NodeOn(m), forChecker(r)))
 		}

@@ -11,6 +11,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -60,6 +61,7 @@ func TestKnownIssueAnOldImageThatNobodyHeardPastAdmitsAReleasedID(t *testing.T) 
 		s.Check.Excuse(edge)
 		heal()
 		s.Start(edge)
+		r.Made = rig.Undated
 		return s.Await(5*time.Second, tick, func() bool { return s.admitsOn(s.Machines[edge], r) })
 	})
 }
@@ -75,7 +77,10 @@ func TestKnownIssueAReplacementAdmitsAnIDThatItsCutOffOriginalHasJustReleased(t 
 		heal()
 		s.Start(edge)
 		s.within(5*time.Second, "it is ready", s.ready(edge))
+		s.Run(call.DeadTime / 2)
 		released := s.admitsOn(original, call.Request{Op: call.Release, ID: r.ID})
+		s.Run(call.DeadTime / 2)
+		r.Made = rig.Undated
 		return released && s.Await(5*time.Second, tick, func() bool { return s.admitsOn(s.Machines[edge], r) })
 	})
 }
@@ -110,18 +115,6 @@ func TestKnownIssueAReleaseThatNoBackupHadIsUndone(t *testing.T) {
 		id := e.viewers(e.id, 1)[0]
 		e.loseTail(func() { e.release(id) })
 		e.knownIssue(e.get(e.id, id).Outcome == call.OK, "a released reservation is restored")
-	})
-}
-
-// A late copy of its Reserve is the same request to the same disks as a new caller's.
-func TestKnownIssueAReleaseThatNoBackupHadKeepsNoIDDead(t *testing.T) {
-	inVillage(t, func(e *estranged) {
-		r := e.request("out", unit.Mbps, time.Hour)
-		e.loseTail(func() {
-			e.obtain(time.Second, "an admit", e.id, r)
-			e.release(r.ID)
-		})
-		e.knownIssue(e.admitsSoon(e.id, r), "the id is admitted within a minute of its Release")
 	})
 }
 

@@ -1,0 +1,31 @@
+package admit
+
+import (
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/edge/routes"
+)
+
+// A tail may have released any id, which must then stay dead for a minute. Only a Reserve's date can show
+// that it is no late copy from before that Release. See journal/dated-reserves.md.
+
+// mayBeLate rejects a Reserve on some route if a lost Release may have followed it.
+func (d *Desk) mayBeLate(r *call.Request, on *routes.Route) *call.Answer {
+	if r.Revision != 0 || len(d.Mode().Gaps) == 0 {
+		return nil
+	}
+	end, now := d.LastLostRelease(), d.Clock.Now()
+	left := end.Add(call.DeadTime).Sub(d.Clock.Earliest())
+	started := now.Add(-d.Clock.Mono().Sub(d.Started)) // A gap ends a little after its break, but no earlier process has answered since this.
+	if end == 0 || left <= 0 || min(end, started) <= r.Made && r.Made <= d.Clock.Latest().Add(d.Clock.Lag()) {
+		return nil
+	}
+	a := on.Shares[0].Rejection(call.CatchingUp, left)
+	a.EdgeTime = now
+	return a
+}
+
+// admittedSinceBreak reports whether an entry is surely not one that was restored.
+func (d *Desk) admittedSinceBreak(entry *book.Entry) bool {
+	return entry.Began > d.Mode().Gaps.Last().From
+}

@@ -1,0 +1,33 @@
+# Dated Reserves
+
+[A late Reserve could revive an id whose Release was in the tail](bugs/released-id-revives.md). An id that was admitted and released there leaves the survivors with the same bytes as one that was never used. So only the request can show that it is new.
+
+## The rule
+
+For a minute after a lost, damaged, copied or old disk, an edge is *blind*. It rejects a Reserve with no revision, of an unknown or a restored id, unless its `made_at` is later than the loss.
+The rejection gives the edge's time. The caller takes off how long its call has run, and asks again at once. No wall clock is trusted, and a call that began before the loss stays rejected however often it is retried.
+
+A gap ends up to half a second after its break, so the first calls would be rejected too. The edge therefore also takes any date since its own process began.
+
+| Option | Why not |
+| --- | --- |
+| Spare nobody | Built, and not kept. It refused emergency calls for a minute, and failed 17 of the edge's 251 tests and 40 of 468 stories. |
+| Spare a connection that was opened after the break | A proxy or a caller repeats an old request on a new connection. So a gateway dates only the calls that it makes itself. |
+| Spare the emergency class | That class's ids would still revive. |
+| Name the incarnation | A caller learns it only from a rejection, and could then not tell whether its call is the older. |
+| Date by the caller's wall clock | A fast one would pass late copies. |
+| Be blind after every break | Built first. Disks are untrusted by default, so every loss of power would cost callers that give no date a minute. |
+
+A break that is only a loss of power leaves a tombstone that says so. That needs no feature version, so it holds during an upgrade, and an edge that lacks it is blind.
+
+## Cost
+
+- A caller that gives no date gets no new reservation for that minute. That includes programs built with the Go client of 0.7.0, and an edge's first start from a folder that `cert issue` made. Renewals and regains go on.
+- A Go client, a stream or an Rx gateway pays one more round trip for its first calls, and the gate for each new viewer. The edge counts those as rejections. Nothing was timed.
+- The API has two more fields. No stored format changed.
+
+## What is left
+
+- A restored reservation whose Release was lost is live again.
+- A caller that makes a *new* call with an id that it released in the tail is admitted, where it would have been told that the id has ended. It knows what it then holds.
+- An old image that no node has heard past is taken for a loss of power. A replaced machine that runs on can release an id after its replacement has started.
