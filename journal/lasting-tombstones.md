@@ -63,7 +63,7 @@ An exhaustive test of package `lineage` covers the repeating dates, which no sim
 
 - A process buries at most 100,000 Releases that found nothing, and fewer with little memory, since callers can make those up. Later ones keep their id dead for the usual minute.
 - A raise of `max_ttl` [can open a gap again](bugs/a-raised-max-ttl-revived-a-released-reservation.md) only for what ended before `finish-upgrade`.
-- A run that began before `finish-upgrade` does not say when, so a `put-back` of it still counts all that it did as tail.
+- A run that began before `finish-upgrade` does not say when, so after a `put-back` of it [nothing is regained](bugs/a-put-back-of-an-undated-run-revived-reservations.md).
 
 ## The other rows about lost sessions
 

@@ -9,6 +9,6 @@
 **Fix** (`Precede` in `lineage/gaps.go`). It asks both. A revision dates its admit only to within a multiple of 2.4 hours, so an older reservation can still be mistaken for a new one.
 
 The first form of the fix wanted the admit after the break. A lost session that is admitted again keeps its first date, so after its release it read as `data_loss`, and `TestASessionReservesAgainAfterALostDisk` failed.
-The admit need now only follow the restored log. That leaves one case: a replaced machine runs on, and changes a reservation from the tail whose id a former holder has left dead.
+The admit need now only follow the restored log. That left [a case with a former holder](a-former-holders-release-harmed-its-successor.md), which is fixed too.
 
 **Test.** `TestARevisionThatAReplacedMachineMakesLaterIsNotDenied` fails without it.

@@ -246,9 +246,9 @@ func TestAPutBackOfARunningEdgeAdmitsOnlyWhatItsDiskLacked(t *testing.T) {
 	c.must(0, regaining(lost))
 }
 
-// This is expected to fail. The run has not logged when it began, so all that it did counts as a tail.
-func TestKnownIssueAPutBackOfARunFromBeforeAnUpgradeRevivesAReleasedReservation(t *testing.T) {
-	for features, revives := range map[plan.Features]bool{plan.FrontDoorFeatures - 1: true, plan.FrontDoorFeatures: false} {
+// The earlier run has not logged when it began, so all that it did is dated like a tail.
+func TestAPutBackOfARunFromBeforeAnUpgradeRevivesNoReleasedReservation(t *testing.T) {
+	for _, features := range []plan.Features{plan.FrontDoorFeatures - 1, plan.FrontDoorFeatures} {
 		c := foundClusterAt(t, features, network{}.parse(t), littleMemory, 1)
 		c.logOneMore()
 		finished := placement.Amend(c.node(0).Plan(), func(next *plan.Plan) { next.Features = plan.SupportedFeatures })
@@ -262,7 +262,7 @@ func TestKnownIssueAPutBackOfARunFromBeforeAnUpgradeRevivesAReleasedReservation(
 		c.Machines[0].Do(c.node(0).DeclarePutBack)
 		c.Run(time.Second)
 		c.ready(0)
-		if a := c.ask(0, regaining(released)); (a.Outcome == call.OK) != revives {
+		if a := c.ask(0, regaining(released)); a.Outcome != call.MaybeLost {
 			t.Errorf("at feature version %d its Reserve is answered %+v", features, a)
 		}
 	}

@@ -26,8 +26,8 @@ ready("e0")
 
 answer = out(reserve(revision=first))
 expect(answer in ("data_loss", "not_found"), "the released holder's Reserve gives " + answer)
-answers = {out(call("e0", "Extend", id="tv", ttl="600s", revision=second)), out(reserve(revision=second))}
-expect(answers == {"data_loss"}, "the second holder is told %s" % answers)
+answer = out(call("e0", "Extend", id="tv", ttl="600s", revision=second))
+expect(answer == "data_loss", "the second holder is told " + answer)
 time.sleep(62)
 expect(out(reserve(revision=first)) != "ok", "the released holder came back after the dead minute")
 expect(within(10, lambda: out(reserve(revision=second)) == "ok"), "the second holder cannot reserve again")

@@ -57,6 +57,9 @@ func (d *Desk) reserve(r *call.Request, k book.Key, patient bool) *call.Answer {
 		}
 		return d.reaffirm(r.ID, k, &entry)
 	}
+	if state == book.Dead && r.Revision != 0 && d.Trial() == nil && d.DeadByName(k) && d.MayRegain(k, r.Tenant, r.Revision, d.Router.Plan) {
+		state = book.Unknown
+	}
 	r = d.withoutRemovedPath(r, "")
 	if _, known := d.Router.Plan.ClassNamed(r.Class); !known {
 		return d.outsidePlan("the topology has no class %.130q", r.Class)
@@ -95,7 +98,10 @@ func (d *Desk) reserve(r *call.Request, k book.Key, patient bool) *call.Answer {
 }
 
 func (d *Desk) release(r *call.Request, k book.Key) *call.Answer {
-	switch entry, state := d.Find(k); {
+	entry, state := d.Find(k)
+	sparesLost := r.Revision != 0 && len(d.Mode().Gaps) > 0 &&
+		(state == book.Unknown || d.DeadByName(k) || state == book.Live && means(r, &entry) && !d.admittedSinceBreak(&entry))
+	switch {
 	case state != book.Live:
 		if refusal := d.countUnknown(r.Tenant); refusal != nil {
 			return refusal
@@ -108,6 +114,9 @@ func (d *Desk) release(r *call.Request, k book.Key) *call.Answer {
 		d.Free(k, entry, call.Expired, d.DeadUntil())
 	default:
 		d.Free(k, entry, call.Released, d.DeadUntil())
+	}
+	if sparesLost {
+		d.EndByName(k, r.Tenant)
 	}
 	return &done
 }

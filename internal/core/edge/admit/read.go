@@ -48,7 +48,7 @@ func (d *Desk) absent(r *call.Request, state book.State) *call.Answer {
 		return &maybeLost
 	case !m.InDoubt:
 		return &notFound
-	case state == book.Dead && m.Gaps.Precede(r.Revision): // Without the tombstone, it might be from a machine that ran on after it was replaced.
+	case state == book.Dead && d.BeganSinceBreak(keyOf(r), r.Revision): // Without the tombstone, it might be from a machine that ran on after it was replaced.
 		return &notFound
 	}
 	return &maybeLost

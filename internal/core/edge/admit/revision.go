@@ -35,7 +35,7 @@ func (d *Desk) mistaken(r *call.Request, k book.Key, entry *book.Entry) *call.An
 		return nil
 	case d.Undone(k, r.Revision, entry.Revised()):
 		return &undone
-	case !means(r, entry) && d.Mode().InDoubt && !d.Mode().Gaps.Precede(r.Revision):
+	case !means(r, entry) && d.Mode().InDoubt && !d.BeganSinceBreak(k, r.Revision):
 		return &maybeLost // It may be from a machine that ran on after it was replaced.
 	case !means(r, entry):
 		return &reused

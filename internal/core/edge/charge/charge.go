@@ -210,3 +210,14 @@ func (b *Books) ReleaseLost(k book.Key, of unit.Tenant, named call.Revision, fou
 	lasts := b.RememberRelease(k, of, named, found, b.Router.Plan)
 	b.countLasting(b.tenant(of), lasts)
 }
+
+// EndByName notes that a Release which leaves an id dead has meant only one of its reservations.
+func (b *Books) EndByName(k book.Key, of unit.Tenant) {
+	if b.trial != nil {
+		b.trial.later(func() { b.EndByName(k, of) })
+		return
+	}
+	if b.RememberNamedEnd(k, b.Router.Plan) {
+		b.countEnd(b.tenant(of))
+	}
+}

@@ -65,6 +65,7 @@ type Outcome struct {
 	Verdict
 	From          unit.Mark // The log that was taken ended here.
 	Rewritten     bool      // The disk has the start record. Otherwise that is the next frame.
+	UndatedRun    bool      // A run has broken whose log does not say when it began.
 	OnlyLostPower bool      // It is a break, but the disk is in its place, and no node has heard past its log.
 	Standings     []Standing
 }
@@ -359,6 +360,7 @@ func (m *Machine) beginIncarnation() unit.IncarnationID {
 	gap := lineage.Gap{Taken: m.out.From.Incarnation, From: m.out.Log.Watermark, To: c.Now().Add(c.Lag() + clock.MaxLead)}
 	if refuted.Late {
 		gap.From, gap.Rejoined = log.TakenAt, log.BeganAt
+		m.out.UndatedRun = log.BeganAt == 0
 	}
 	apart := leastIncarnation + time.Duration(m.c.Rand.Int64N(int64(leastIncarnation))) // An unheard start may have heard the same.
 	for _, earlier := range append(m.heard(), m.out.From) {

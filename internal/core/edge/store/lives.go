@@ -126,7 +126,7 @@ func (rec *Store) RememberRelease(k book.Key, of unit.Tenant, named call.Revisio
 		return 0
 	case named != 0 && gaps.Admitted(named):
 		k = k.OfLife(named)
-	case named == 0 && found == book.Unknown:
+	case named == 0 && (found == book.Unknown || rec.DeadByName(k)):
 		k = k.OfTails(gaps.Last().To)
 	default:
 		return 0
@@ -139,6 +139,36 @@ func (rec *Store) RememberRelease(k book.Key, of unit.Tenant, named call.Revisio
 		return 0
 	default:
 		return rec.bury(all, p)
+	}
+}
+
+// keyOfNamedEnd is dead beside an id that only Releases with a revision have ended.
+func keyOfNamedEnd(k book.Key) book.Key { return k.OfTails(0) }
+
+// RememberNamedEnd takes the news that such a Release leaves an id dead. That says nothing of a later holder which a tail has lost.
+func (rec *Store) RememberNamedEnd(k book.Key, p *plan.Plan) (buried bool) {
+	if buried = len(rec.openGaps(p)) > 0; buried {
+		rec.EndID(keyOfNamedEnd(k))
+	}
+	return buried
+}
+
+// DeadByName reports whether an id is dead for no other reason.
+func (rec *Store) DeadByName(k book.Key) bool { return rec.buried(k) && rec.buried(keyOfNamedEnd(k)) }
+
+// BeganSinceBreak reports whether a revision that is not live is of a reservation that this log has admitted since its last break.
+// One that is dated in a tail may be a replaced machine's, unless the log has its end.
+func (rec *Store) BeganSinceBreak(k book.Key, r call.Revision) bool {
+	gaps := rec.State.Breaks.Gaps
+	return gaps.Precede(r) && (!gaps.Admitted(r) || rec.buried(k.OfLife(r)))
+}
+
+// RegainNothing takes the news of a break whose tail cannot be told from what the log has seen end.
+func (rec *Store) RegainNothing(p *plan.Plan) {
+	to := rec.State.Breaks.Gaps.Last().To
+	rec.bury(everyID(unit.DefaultTenant).OfTails(to), p)
+	for _, t := range p.Tenants {
+		rec.bury(everyID(t.ID).OfTails(to), p)
 	}
 }
 

@@ -207,7 +207,7 @@ func (c *Checker) present(o *op, r *reservation, got *call.Reservation) {
 		c.Fail(Revived, "%s on n%d reads as live after request %.0f showed it ended", r.id, o.edge.id, r.ended.order)
 	case r.releasedByName(o, got):
 		c.Fail(Revived, "%s on n%d reads as live at revision %d after a Release that named it", r.id, o.edge.id, got.Revision)
-	case o.Revision != 0 && r.isOver(got.Revision) && !o.edge.undatedRun:
+	case o.Revision != 0 && r.isOver(got.Revision):
 		c.Fail(Revived, "%s on n%d is live at revision %d, although its log has had that reservation's end", r.id, o.edge.id, got.Revision)
 	case (o.knewTime || !got.Unconfirmed) && o.at.Sub(got.Expires) > Allowance+o.blind:
 		c.Fail(Revived, "%s on n%d reads as live %v after its expiry", r.id, o.edge.id, o.at.Sub(got.Expires))
