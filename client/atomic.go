@@ -33,6 +33,9 @@ var errNotAtomic = status.Error(codes.Unimplemented, "the edge's release does no
 
 // AtomicError returns the *OperationError that the results of an atomic batch show, or nil if it took effect.
 // An edge of an earlier release decides each operation by itself. If that has split the batch, the code is Unimplemented.
+//
+// A Modify that finds its terms at a later revision lets the batch take effect, since it may be a repeat. Those may also be
+// another caller's, so the error then has the code Aborted, and is no *OperationError.
 func AtomicError(results []*v1.Result) error {
 	if i := slices.IndexFunc(results, failed); i >= 0 && slices.ContainsFunc(results, succeeded) {
 		return openOutcomeError{remarkedError{errNotAtomic, fmt.Sprintf(" (operation %d failed)", i+1)}}
@@ -42,6 +45,8 @@ func AtomicError(results []*v1.Result) error {
 		switch {
 		case r.GetRejected() != nil:
 			return &OperationError{i, rejectedError(r.GetRejected())}
+		case r.GetOutdated():
+			return remarkedError{errOutdated, fmt.Sprintf(" (operation %d, beside which the rest of the batch took effect)", i+1)}
 		case r.GetError() == nil:
 			continue
 		}
@@ -57,7 +62,7 @@ func AtomicError(results []*v1.Result) error {
 // Atomic applies all of the operations in one step and returns their results, or else applies none. It retries
 // as Reserve does. An error is an *OperationError or a gRPC status error, and MayHaveTakenEffect holds for both.
 //
-// Give each Modify a revision. Otherwise an attempt that goes unanswered is not repeated, since it could land after a later change.
+// An outdated Modify is reported as by AtomicError. Give each a revision. Otherwise an attempt that goes unanswered is not repeated, since it could land after a later change.
 func (c *Client) Atomic(ctx context.Context, operations ...*v1.Operation) ([]*v1.Result, error) {
 	made := time.Now()
 	send := func(ctx context.Context, operations []*v1.Operation, options ...grpc.CallOption) (*v1.BatchResponse, error) {

@@ -49,6 +49,14 @@ func threeChanges(revision uint64) []*v1.Operation {
 	return slices.Repeat([]*v1.Operation{{Call: &v1.Operation_Modify{Modify: &v1.ModifyRequest{Id: "r", Revision: revision}}}}, 3)
 }
 
+func TestAnAtomicBatchWithAnOutdatedModifyIsNotConfirmed(t *testing.T) {
+	admitted := &v1.Result_Admitted{Admitted: new(v1.Reservation)}
+	err := client.AtomicError([]*v1.Result{{Result: admitted}, {Result: admitted, Outdated: new(true)}})
+	if _, changedNothing := errors.AsType[*client.OperationError](err); changedNothing || status.Code(err) != codes.Aborted || !client.MayHaveTakenEffect(err) {
+		t.Errorf("the error is %v", err)
+	}
+}
+
 func TestAnAtomicBatchIsRetriedWholeAndNamesWhatFailed(t *testing.T) {
 	rejected := func(reason v1.Reason) *v1.Result {
 		return &v1.Result{Result: &v1.Result_Rejected{Rejected: rejection(reason, time.Millisecond)}}
