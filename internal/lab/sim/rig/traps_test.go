@@ -285,3 +285,17 @@ func TestARevisionThatAReplacedMachineMakesLaterIsNotDenied(t *testing.T) {
 		s.expect(call.Request{Op: call.Extend, ID: r.ID, TTL: time.Second, Revision: made}, call.MaybeLost)
 	})
 }
+
+func TestAnIDThatACopyHadEndedStaysDeadAfterARestart(t *testing.T) {
+	playTrap(t, func(s *trap) {
+		r := s.hold(s.edge.ID, unit.Mbps, trapTTL)
+		s.expect(call.Request{Op: call.Release, ID: r.ID}, call.OK)
+		s.inTail(func() {})
+		s.awaitReady()
+		s.edge.Kill()
+		s.StartOn(s.edge)
+		s.hold(s.edge.ID, unit.Mbps, trapTTL)
+		r.Revision = 0
+		s.expect(r, call.MaybeLost)
+	})
+}
