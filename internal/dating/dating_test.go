@@ -18,7 +18,7 @@ func TestOnlyACallFromAfterTheBreakIsDatedSo(t *testing.T) {
 			before := time.Now()
 			time.Sleep(time.Millisecond)
 			broke, attempts := time.Now().Add(ahead), 0
-			edge := func(r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
+			edge := func(r *v1.ReserveRequest) (*v1.ReserveResponse, error) { //nolint:unparam // It stands for a call.
 				now := time.Now().Add(ahead)
 				time.Sleep(time.Second) // The answer is slow.
 				if attempts++; r.MadeAt.AsTime().After(broke) && !r.MadeAt.AsTime().After(now) {
