@@ -7,7 +7,7 @@ An entry that is **superseded** describes a design that is gone.
 
 - [When is a node's data safe elsewhere?](safe-elsewhere.md)
 - [Two syncs again](two-syncs-again.md)
-- [The blind minute, tried again](the-blind-minute-tried-again.md)
+- [Dated Reserves](dated-reserves.md)
 - [Continue or break](continue-or-break.md)
 - [The register at an edge's home](the-register.md)
 - [Whole copies, and who may hold one](whole-copies.md): **partly superseded** by [Copies that stay behind](copies-that-stay-behind.md)
