@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} admits nothing new: its log has reached copy_size. Raise that."
 
+      - alert: HeadroomMemoryFull
+        expr: headroom_admits_nothing{cause="memory"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} admits nothing new: its memory is full. Give it more."
+
       - alert: HeadroomClockSuspect
         expr: headroom_clock_trusted == 0
         for: 1m

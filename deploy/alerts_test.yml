@@ -153,7 +153,13 @@ tests:
       - {series: 'headroom_admits_nothing{job="headroom", instance="b", cause="backups"}', values: 1x30}
       - {series: 'headroom_admits_nothing{job="headroom", instance="c", cause="fence"}', values: 1x30}
       - {series: 'headroom_admits_nothing{job="headroom", instance="d", cause="home"}', values: 0x18 1 0}
+      - {series: 'headroom_admits_nothing{job="headroom", instance="e", cause="memory"}', values: 1x30}
     alert_rule_test:
+      - alertname: HeadroomMemoryFull
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: e, severity: critical, cause: memory}
+            exp_annotations: {summary: "e admits nothing new: its memory is full. Give it more."}
       - alertname: HeadroomEdgeWaitsForHome
         eval_time: 19m
         exp_alerts:

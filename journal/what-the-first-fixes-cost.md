@@ -37,7 +37,7 @@ In one run, three edges of f3e7481d with 16,000 reservations each on 32 MiB were
 
 | Check | Build | Result |
 | --- | --- | --- |
-| The 120 scripts of the fixed bugs | 77434e71 | 119 hold. `refresh-hides-a-lost-raise` no longer loses a raise, and has a replacement that holds. |
+| The scripts of the 119 fixed bugs | 77434e71 | 118 hold. `refresh-hides-a-lost-raise` no longer loses a raise, and has a replacement that holds. |
 | The older cases that held on f3e7481d | 6dfcaf58 | 176 of 180 hold, and none shows its bug. Two are above, and one outlasts the five minutes that each was given. `put-back-by-region` proves nothing: its fleet does not start, we infer because its restore of files is now noticed. |
 | Chaos, 8,000 seeds from 92,000,000 | bd2e473b | 92007913 fails `usurper`. Chaos expects a node to heed a sender that has no authority in its plan. The check is unchanged. |
 | Chaos, 12,000 seeds from 93,000,000 | 6dfcaf58 | None fails. |

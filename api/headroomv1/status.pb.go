@@ -48,6 +48,8 @@ const (
 	Health_HEALTH_LOG_FULL Health = 9
 	// It runs a release that shares no version of the peer protocol with the node that was asked. Its quota is frozen.
 	Health_HEALTH_OTHER_RELEASE Health = 10
+	// It holds as much as its memory allows, so it takes no new reservation.
+	Health_HEALTH_MEMORY_FULL Health = 11
 )
 
 // Enum value maps for Health.
@@ -64,6 +66,7 @@ var (
 		8:  "HEALTH_STOPPED",
 		9:  "HEALTH_LOG_FULL",
 		10: "HEALTH_OTHER_RELEASE",
+		11: "HEALTH_MEMORY_FULL",
 	}
 	Health_value = map[string]int32{
 		"HEALTH_UNSPECIFIED":   0,
@@ -77,6 +80,7 @@ var (
 		"HEALTH_STOPPED":       8,
 		"HEALTH_LOG_FULL":      9,
 		"HEALTH_OTHER_RELEASE": 10,
+		"HEALTH_MEMORY_FULL":   11,
 	}
 )
 
@@ -2500,7 +2504,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x04full\x18\x04 \x01(\bR\x04full\"9\n" +
 	"\x06Backup\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x1b\n" +
-	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp*\xf4\x01\n" +
+	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp*\x8c\x02\n" +
 	"\x06Health\x12\x16\n" +
 	"\x12HEALTH_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tHEALTH_OK\x10\x01\x12\x11\n" +
@@ -2513,7 +2517,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x0eHEALTH_STOPPED\x10\b\x12\x13\n" +
 	"\x0fHEALTH_LOG_FULL\x10\t\x12\x18\n" +
 	"\x14HEALTH_OTHER_RELEASE\x10\n" +
-	"*S\n" +
+	"\x12\x16\n" +
+	"\x12HEALTH_MEMORY_FULL\x10\v*S\n" +
 	"\tPowerLoss\x12\x1a\n" +
 	"\x16POWER_LOSS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPOWER_LOSS_FREE\x10\x01\x12\x15\n" +

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/host/nodedir"
@@ -25,14 +27,12 @@ func newReleaseCommand() *cobra.Command {
 			}
 			defer edge.Close()
 			for _, id := range ids {
-				ctx, cancel := context.WithTimeout(cmd.Context(), callTimeout)
-				err := edge.Release(ctx, id)
-				cancel()
+				outcome, err := release(cmd.Context(), edge, id)
 				if err != nil {
 					return fmt.Errorf("releasing %.128q: %w", id, plainError(err))
 				}
 				if !to.json {
-					fmt.Fprintf(cmd.OutOrStdout(), "%s is released.\n", printable(id))
+					fmt.Fprintf(cmd.OutOrStdout(), "%s %s.\n", printable(id), outcome)
 				}
 			}
 			if to.json {
@@ -44,4 +44,17 @@ func newReleaseCommand() *cobra.Command {
 	to.register(cmd, nodedir.ClientFile, "the `ID` of the edge that holds them")
 	to.registerTenant(cmd, namesTenant)
 	return cmd
+}
+
+// release looks first, since the edge confirms the Release of any id, even one that only another tenant has.
+func release(ctx context.Context, edge *connection, id string) (outcome string, _ error) {
+	looking, stop := context.WithTimeout(ctx, probeTimeout)
+	defer stop()
+	outcome = "is released"
+	if _, err := edge.Get(looking, id); status.Code(err) == codes.NotFound || status.Code(err) == codes.DataLoss {
+		outcome = "was not live, so nothing has ended. If it is another tenant's, give --tenant"
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return outcome, edge.Release(ctx, id)
 }

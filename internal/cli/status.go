@@ -38,6 +38,7 @@ var healthInWords = map[v1.Health]string{
 	v1.Health_HEALTH_WAITING:       "not ready",
 	v1.Health_HEALTH_STOPPED:       "stopped",
 	v1.Health_HEALTH_LOG_FULL:      "log full",
+	v1.Health_HEALTH_MEMORY_FULL:   "memory full",
 	v1.Health_HEALTH_OTHER_RELEASE: "on another release",
 }
 

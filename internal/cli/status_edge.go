@@ -42,8 +42,10 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 		state = "not ready: it is waiting for " + e.Waiting
 	case e.DiskStalled, e.LogFull:
 		state = "running, but admits nothing new"
-	case e.WhyItAdmitsNothing != "":
+	case strings.HasPrefix(e.WhyItAdmitsNothing, "fenced"): // The fence is described below.
 		state = "fenced, and admits nothing new"
+	case e.WhyItAdmitsNothing != "":
+		state = "running, but admits nothing new: " + printable(e.WhyItAdmitsNothing)
 	}
 	fmt.Fprintf(w, "%s is %s. Topology version %d. Release %s.\n%s", e.Id, state, e.PlanVersion, printable(e.Version), labelsInWords(e.Labels))
 	if e.StewardMachine {

@@ -29,7 +29,8 @@ func (t *target) registerTenant(cmd *cobra.Command, use tenantUse) {
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("tenant", complete(&t.dir, tenantNames)))
 	cmd.PreRun = func(cmd *cobra.Command, _ []string) {
 		if (t.tenant != "" || use == listsTenants) && !t.reachTenants(use) {
-			cmd.PrintErrln("Note: this sees only the default tenant. For others, give --credential with a token of theirs, or one that has the role read.")
+			role := map[tenantUse]string{namesTenant: "admin", listsTenants: "read"}[use]
+			cmd.PrintErrf("Note: this sees only the default tenant. For others, give --credential with a token of theirs, or one that has the role %s.\n", role)
 		}
 		// A mistyped tenant would pass for one that holds nothing. It is no error, since reservations outlast their tenant's removal.
 		if id := unit.TenantNamed(t.tenant); id != unit.DefaultTenant && t.api == "" {

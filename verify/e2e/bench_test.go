@@ -32,6 +32,9 @@ func benchPasses(t *testing.T, name string, args ...string) judge.Result {
 	out, err := headroom(append([]string{
 		"bench", "--scenario", name, "--edges=6", "--rate=300", "--hold=10s", "--dir", filepath.Join(dir, "cluster"), "--record", record, "--report", page,
 	}, args...)...)
+	if err != nil {
+		t.Log(err) // It may have left no record to judge.
+	}
 	res := rejudge(t, record)
 	// A backup's 100 ms is a time limit, which a busy machine may miss. The simulator's tests hold it.
 	if len(res.Violations) != 1 || !res.Has(judge.LateBackup) {

@@ -81,6 +81,7 @@ func TestCommandsForCallers(t *testing.T) {
 	eventually(t, func() error { return c.prints("because the link is full", "link shared") })
 	check(t, c.prints("Reservations: 2", "status e1"))
 	check(t, c.prints("released", "release r1 --edge e1"))
+	check(t, c.prints("r1 was not live, so nothing has ended", "release r1 --edge e1"))
 	c.admits("r1", "e2", "1Gbps")
 
 	fails(t, "e1, e2, e3", c.args("list")...)

@@ -134,5 +134,5 @@ func (b *Book) SetRefused(k Key, refused bool) {
 // Refused returns what SetRefused has noted of a live entry.
 func (b *Book) Refused(k Key) bool {
 	_, r := b.locate(k)
-	return b.blocks.At(r.number()/blockSize).refused&(1<<(r.number()%blockSize)) != 0
+	return r != nowhere && b.blocks.At(r.number()/blockSize).refused&(1<<(r.number()%blockSize)) != 0
 }

@@ -84,6 +84,7 @@ func (e *Edge) describeHoldings(v *view.Edge) {
 	v.DiskCrowded = !v.DiskStalled && e.frames.FillsDisk()
 	v.DiskStalled = v.DiskStalled || v.DiskCrowded
 	v.CopySizeNeeded, v.OutgrowsCopies = e.frames.CopySizeNeeded(), e.frames.OutgrowsCopies()
+	v.MemoryFull = e.desk.MemoryFull()
 	e.quota.Describe(v)
 	if e.plan.Allows(plan.FrontDoorFeatures) {
 		v.EventCursor = e.desk.Archive.Resume(call.EventCursor{}).String()
@@ -107,6 +108,7 @@ func (e *Edge) Condition() *view.Condition {
 		DiskStalled: e.frames.Stalled() || e.frames.FillsDisk(), ClockSuspect: !e.clock.Trusted(), DiskTrusted: start.Distrust(e.plan, e.self) == "", InDoubt: e.state.Breaks.InDoubt,
 	}
 	c.OutgrowsCopies = e.plan.Allows(plan.FrontDoorFeatures) && e.frames.OutgrowsCopies()
+	c.MemoryFull = e.plan.Allows(plan.RepairFeatures) && e.desk.MemoryFull()
 	c.BackupsUnsaving, c.BackupsBehind = e.frames.Shipper.Lagging(e.clock.Mono())
 	return c
 }

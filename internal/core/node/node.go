@@ -179,7 +179,7 @@ func (n *Node) Submit(t call.Ticket, r *call.Request) { n.Take(t, r) }
 // Take is Submit, and reports whether the request is kept to wait for something other than the disk.
 func (n *Node) Take(t call.Ticket, r *call.Request) (kept bool) {
 	if self := &n.Plan().Nodes[n.self]; self.StewardMachine {
-		n.env.Answer(t, refusal(self.Name))
+		n.env.Answer(t, call.NotAnEdge(self.Name))
 		return false
 	}
 	if n.defunct { // It has no steward left to tell it that an operator has dropped its reservations.

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -67,11 +66,6 @@ func (n *Node) hearBid(from unit.NodeID, m *wire.FounderBid) {
 	} else if led && leader != n.self && from == m.Founder.Node {
 		n.env.Send(leader, m)
 	}
-}
-
-// refusal is a steward machine's answer to every request.
-func refusal(name string) *call.Answer {
-	return &call.Answer{Outcome: call.Invalid, Cause: name + " is a steward machine, which takes no requests; send this one to an edge"}
 }
 
 // warmPeriod is shorter than the time for which the transport keeps an idle connection.

@@ -26,7 +26,8 @@ type Condition struct {
 	BackupsUnsaving []unit.NodeID `pb:"13"` // These answer, and their disks save nothing of the edge's log.
 	BackupsBehind   []unit.NodeID `pb:"14"` // These have long failed to keep up for another reason.
 
-	OutgrowsCopies bool `pb:"20" since:"6"` // This is as in Edge.
+	OutgrowsCopies bool `pb:"20" since:"6"` // These are as in Edge.
+	MemoryFull     bool `pb:"30" since:"7"`
 }
 
 // Refusal is the sum of the rates that an edge has refused on one link in the last minute.

@@ -106,6 +106,10 @@ type Edge struct {
 	CopySizeNeeded int  `pb:"70" since:"6"` // With a smaller copy_size it takes no new ids. It is zero without backups.
 	OutgrowsCopies bool `pb:"71" since:"6"` // It is DiskCrowded for that reason.
 
+	BarredPaths int  `pb:"90" since:"7"` // So many paths admit nothing whatever their slack. They include FencedPaths and DownPaths.
+	DownPaths   int  `pb:"91" since:"7"` // So many cross a link that is down.
+	MemoryFull  bool `pb:"92" since:"7"` // It takes no new ids for that reason.
+
 	EventsAwaited []unit.NodeID `pb:"81" since:"7"` // These may have older events that it has yet to fetch.
 
 	EventCursor string `pb:"80" since:"6"` // A reader that has every event has this cursor. It is empty while the edge starts.

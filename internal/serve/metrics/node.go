@@ -37,7 +37,7 @@ var (
 	admitsNothing  = gauge("admits_nothing", "1 while the edge can admit nothing new on any path, for this cause.", "cause")
 	admits         = counter("admits_total", "Requests admitted.")
 	rejects        = counter("rejects_total", "Requests rejected.", "reason")
-	lapsed         = counter("reservations_lapsed_total", "Reservations that expired after their last renewal was refused.")
+	lapsed         = counter("reservations_lapsed_total", "Reservations that expired, or were released, after their last renewal was refused.")
 	admitted       = counter("admitted_kbps_total", "Sum of the rates admitted.")
 	moved          = counter("quota_moved_kbps_total", "Sum of the quota received and returned.")
 	backups        = gauge("backups", "Nodes that should keep a copy of this edge's log.")

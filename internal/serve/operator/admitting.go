@@ -18,16 +18,23 @@ const (
 	ByHome     Hindrance = "home"
 	ByBackups  Hindrance = "backups"
 	ByFence    Hindrance = "fence"
+	BySteward  Hindrance = "steward" // Each path needs one that has not checked it in, or whose quota has lapsed, or is barred otherwise.
+	ByLinks    Hindrance = "links"   // Each path crosses one that is down.
+	ByLog      Hindrance = "log"
+	ByMemory   Hindrance = "memory"
 	ByStart    Hindrance = "start" // It is in some other part of a start or a stop.
 )
 
 // Hindrances lists all but Unhindered.
-var Hindrances = []Hindrance{ByDisk, ByClock, ByHome, ByBackups, ByFence, ByStart}
+var Hindrances = []Hindrance{ByDisk, ByClock, ByHome, ByBackups, ByFence, BySteward, ByLinks, ByLog, ByMemory, ByStart}
 
-// HindranceOf finds none in an edge that is cut off or has a steward away, since that admits from what it holds.
+// NeedsCallers reports whether a balancer must still send the edge its calls, since they renew, move or make room.
+func (h Hindrance) NeedsCallers() bool { return h == ByLinks || h == ByLog || h == ByMemory }
+
+// HindranceOf finds none in an edge that is cut off or has a steward away, while that admits from what it holds.
 func HindranceOf(e *view.Edge) Hindrance {
 	switch {
-	case e.DiskStalled && !e.DiskCrowded: // Callers must still reach a crowded edge, to renew and to make room.
+	case e.DiskStalled && !e.DiskCrowded:
 		return ByDisk
 	case !e.Clock.Trusted:
 		return ByClock
@@ -37,8 +44,16 @@ func HindranceOf(e *view.Edge) Hindrance {
 		return ByBackups
 	case !e.Ready && !e.AdmitsInPart:
 		return ByStart
-	case e.Unwitnessed, isFencedIn(e.FencedPaths, e.Paths):
+	case e.Unwitnessed, isAll(e.FencedPaths, e.Paths):
 		return ByFence
+	case isAll(e.DownPaths, e.Paths):
+		return ByLinks
+	case isAll(e.BarredPaths, e.Paths):
+		return BySteward
+	case e.DiskCrowded:
+		return ByLog
+	case e.MemoryFull:
+		return ByMemory
 	}
 	return Unhindered
 }
@@ -46,7 +61,7 @@ func HindranceOf(e *view.Edge) Hindrance {
 // DiskFails reports whether a node's disk is not saving or is full, as against a log that has only reached copy_size.
 func DiskFails(e *view.Edge) bool { return e.DiskStalled && (!e.DiskCrowded || !e.OutgrowsCopies) }
 
-func isFencedIn(fencedPaths, paths int) bool { return paths > 0 && fencedPaths == paths }
+func isAll(some, paths int) bool { return paths > 0 && some == paths }
 
 // DiskNotSaving is ByDisk in words.
 const DiskNotSaving = "the disk is not saving"
@@ -65,6 +80,14 @@ func WhyItAdmitsNothing(p *plan.Plan, e *view.Edge) string {
 		return waiting + "; power up " + placement.SomeOf(nodeNames(p, e.Awaited)) + ", or else run 'headroom attest " + self + "'"
 	case ByFence:
 		return "fenced: it admits nothing new while its old quota is fenced; run 'headroom fence end " + self + "'"
+	case BySteward:
+		return "no path has quota that it may use; give its stewards a majority, and the edge a way to them"
+	case ByLinks:
+		return "every path crosses a link that is down; mend it, and run 'headroom link-up'"
+	case ByLog:
+		return "its log has filled the disk, or reached copy_size"
+	case ByMemory:
+		return "its memory is full; give it more, or wait for reservations to end"
 	default:
 		return waiting
 	}

@@ -5,9 +5,11 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
@@ -23,12 +25,14 @@ func TestAnEdgeThatAdmitsNothingIsToldFromOneThatIsWellAndGetsOneRemedy(t *testi
 		hindrance Hindrance
 		remedy    string
 	}{
-		"well":                  {view.Edge{Ready: true, Paths: 2}, view.Standing{}, Unhindered, ""},
-		"waits for home":        {view.Edge{Obstacle: view.AwaitsHome}, unheard, ByHome, "mend the network between them and the members of r0-s1"},
-		"waits for a backup":    {view.Edge{Obstacle: view.AwaitsBackups, Awaited: []unit.NodeID{1}}, unheard, ByBackups, "'headroom attest e0'"},
-		"overdrawn everywhere":  {view.Edge{Ready: true, InDoubt: true, Paths: 2, FencedPaths: 2}, fenced(2), ByFence, "'headroom fence end e0'"},
-		"has room on one path":  {view.Edge{Ready: true, InDoubt: true, Paths: 2, FencedPaths: 1}, fenced(1), Unhindered, "'headroom fence end e0'"},
-		"has its order already": {view.Edge{Ready: true, InDoubt: true, EndingFences: true, Fences: []view.Fence{{}}}, fenced(0), Unhindered, "Give it a leader"},
+		"well":                   {view.Edge{Ready: true, Paths: 2}, view.Standing{}, Unhindered, ""},
+		"waits for home":         {view.Edge{Obstacle: view.AwaitsHome}, unheard, ByHome, "mend the network between them and the members of r0-s1"},
+		"waits for a backup":     {view.Edge{Obstacle: view.AwaitsBackups, Awaited: []unit.NodeID{1}}, unheard, ByBackups, "'headroom attest e0'"},
+		"overdrawn everywhere":   {view.Edge{Ready: true, InDoubt: true, Paths: 2, FencedPaths: 2}, fenced(2), ByFence, "'headroom fence end e0'"},
+		"has room on one path":   {view.Edge{Ready: true, InDoubt: true, Paths: 2, FencedPaths: 1}, fenced(1), Unhindered, "'headroom fence end e0'"},
+		"has outlived its quota": {view.Edge{Ready: true, Paths: 2, BarredPaths: 2}, unheard, BySteward, "Mend the network"},
+		"is out of memory":       {view.Edge{Ready: true, MemoryFull: true}, view.Standing{Condition: view.Condition{Release: "v1", MemoryFull: true}}, ByMemory, "more memory"},
+		"has its order already":  {view.Edge{Ready: true, InDoubt: true, EndingFences: true, Fences: []view.Fence{{}}}, fenced(0), Unhindered, "Give it a leader"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			p := placement.Found(regionsInTurn(4, 1, 0), "test")
@@ -48,6 +52,22 @@ func TestAnEdgeThatAdmitsNothingIsToldFromOneThatIsWellAndGetsOneRemedy(t *testi
 				t.Errorf("%s: it is shown as %v, with the advice:\n%s", name, e, advice(all))
 			}
 		})
+	}
+}
+
+func TestADrainingNodeThatStillVotesIsMissed(t *testing.T) {
+	p := placement.Found(regionsInTurn(4, 1, 3), "test")
+	machine := p.Hosts()[0]
+	p.Nodes[machine].State = plan.Draining
+	nodes := make([]standing, len(p.Nodes))
+	nodes[machine].asked = true
+	c := &v1.GetClusterResponse{Stewards: []*v1.Steward{{Leader: "another", Voters: []string{nodeName(p, machine)}}}}
+	for _, id := range p.Unretired() {
+		c.Edges = append(c.Edges, nodes[id].describe(p, id, time.Time{}))
+	}
+	c.Problems = findProblems(withFaultsOfDraining(c, p, nodes))
+	if said := advice(c); !strings.Contains(said, "Power up or reconnect") {
+		t.Errorf("it says:\n%s", said)
 	}
 }
 

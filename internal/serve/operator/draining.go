@@ -17,8 +17,9 @@ func withFaultsOfDraining(c *v1.GetClusterResponse, p *plan.Plan, edges []standi
 	for i, id := range p.Unretired() {
 		e, health := c.Edges[i], edges[id].condition()
 		out.Edges = append(out.Edges, e)
-		frozen := health == v1.Health_HEALTH_SILENT && (e.QuotaKbps > 0 || e.Fenced || e.Awaited)
-		if e.Health == v1.Health_HEALTH_DRAINING && (frozen || slices.Contains(faults, health)) {
+		votes := func(s *v1.Steward) bool { return slices.Contains(s.Voters, e.Id) }
+		missed := health == v1.Health_HEALTH_SILENT && (e.QuotaKbps > 0 || e.Fenced || e.Awaited || slices.ContainsFunc(c.Stewards, votes))
+		if e.Health == v1.Health_HEALTH_DRAINING && (missed || slices.Contains(faults, health)) {
 			faulty := proto.CloneOf(e)
 			faulty.Health = health
 			out.Edges = append(out.Edges, faulty)

@@ -62,7 +62,7 @@ func silent(nodes []*v1.EdgeSummary) []string {
 	var machines, edges []string
 	for _, n := range nodes {
 		switch {
-		case n.Answers, n.Unasked, n.Health == v1.Health_HEALTH_OK, n.Health == v1.Health_HEALTH_FENCED:
+		case n.Answers, n.Unasked, n.Health == v1.Health_HEALTH_OK, n.Health == v1.Health_HEALTH_FENCED, n.Health == v1.Health_HEALTH_MEMORY_FULL:
 		case n.StewardMachine:
 			machines = append(machines, n.Id)
 		default:
@@ -226,6 +226,9 @@ var edgeProblems = []edgeProblem{{
 	remedy: func(names []string) string {
 		return fmt.Sprintf("Raise copy_size. 'headroom status %s' says how much it needs.", target(names, "EDGE"))
 	},
+}, {
+	has: is(v1.Health_HEALTH_MEMORY_FULL), text: "These edges' memory is full", cost: "They admit nothing new.", critical: true,
+	remedy: fixed("Give them more memory, or have their callers release some reservations."),
 }, {
 	has: is(v1.Health_HEALTH_OTHER_RELEASE), text: "These edges run a release that cannot talk to this one", critical: true, freezes: true,
 	cost: "They may still admit from the quota that they hold, which is frozen.", remedy: fixed(upgradeRemedy),

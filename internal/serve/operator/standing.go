@@ -124,7 +124,7 @@ func addOwnWords(f *search, edges []standing) {
 			e.own = h.Edge
 			e.Release, e.Rejects = h.Release, h.Edge.Rejects
 			e.DiskStalled, e.DiskTrusted, e.ClockSuspect = h.Edge.DiskStalled, h.Edge.DiskTrusted, !h.Edge.Clock.Trusted
-			e.OutgrowsCopies = h.Edge.OutgrowsCopies && !DiskFails(h.Edge)
+			e.OutgrowsCopies, e.MemoryFull = h.Edge.OutgrowsCopies && !DiskFails(h.Edge), h.Edge.MemoryFull
 		}
 	}
 }
@@ -150,7 +150,7 @@ func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.Edg
 		out.Answers, out.Waiting, out.AwaitedBackups, out.AwaitedHome = true, s.own.Waiting, nodeNames(p, s.own.Awaited), awaitedHome(p, s.own)
 		out.AdmitsNothing = !n.StewardMachine && HindranceOf(s.own) != Unhindered
 	} else if !s.silent {
-		out.AdmitsNothing = s.DiskStalled || s.ClockSuspect || s.unwitnessed || isFencedIn(s.FencedPaths, s.Paths)
+		out.AdmitsNothing = s.DiskStalled || s.ClockSuspect || s.MemoryFull || s.unwitnessed || isAll(s.FencedPaths, s.Paths)
 	}
 	if s.silent && s.silentFor > 0 {
 		out.LastHeard = timestamppb.New(now.Add(-s.silentFor))
@@ -185,6 +185,8 @@ func (s *standing) condition() v1.Health {
 		return v1.Health_HEALTH_SILENT
 	case s.isFenced():
 		return v1.Health_HEALTH_FENCED
+	case s.MemoryFull:
+		return v1.Health_HEALTH_MEMORY_FULL
 	case s.leaderless && s.own == nil:
 	case s.accounts > 0:
 		return v1.Health_HEALTH_OK

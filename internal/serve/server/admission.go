@@ -96,7 +96,7 @@ func withRequest(a call.Answer, r *call.Request) *call.Answer {
 // answered counts an answer, and remembers it if it turns a request for bandwidth down.
 func (a *admission) answered(op call.Op, answer *call.Answer) {
 	a.calls.Answered(op, answer.Outcome)
-	turnsDown := answer.Outcome == call.Rejected || op == call.Reserve && failed(answer) || answer.Outcome == call.Denied && callNames[op] != ""
+	turnsDown := answer.Outcome.Refuses() && callNames[op] != "" || op == call.Reserve && failed(answer)
 	if saysWhat := answer.Reservation.ID != ""; turnsDown && saysWhat {
 		a.calls.TurnedDown(a.backend.Plan(), answer)
 		a.rejections.add(op, answer)

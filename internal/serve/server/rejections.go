@@ -64,6 +64,11 @@ type verdict struct {
 	class, path, link, fullClass string
 }
 
+// repeats tells refusals apart by their causes too. Those of other errors have counts that change.
+func (r *recentRejection) repeats(earlier *recentRejection) bool {
+	return r.verdict == earlier.verdict && (r.cause == earlier.cause || !r.outcome.Refuses())
+}
+
 // kept copies text that may be overwritten, long, or not UTF-8.
 func kept(text string) string {
 	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), rejectionTextBytes)], "\uFFFD"))
@@ -97,7 +102,7 @@ func (t *tenantRejections) add(r recentRejection) (grown int) {
 	}
 	recent := place.Value.([]recentRejection)
 	before := len(recent)
-	if i := slices.IndexFunc(recent, func(earlier recentRejection) bool { return earlier.verdict == r.verdict }); i >= 0 {
+	if i := slices.IndexFunc(recent, func(earlier recentRejection) bool { return r.repeats(&earlier) }); i >= 0 {
 		r.times += recent[i].times
 		recent = slices.Delete(recent, i, i+1)
 	}
@@ -178,6 +183,9 @@ func (a *admission) listRejections(ctx context.Context, m *v1.ListRejectionsRequ
 	flawed := refusal(r.Op, sized(&r), roomForAll)
 	if refused := cmp.Or(who.confine(&r), flawed); refused != nil {
 		return nil, answerError(refused)
+	}
+	if self := &a.backend.Plan().Nodes[a.backend.Self()]; self.StewardMachine {
+		return nil, answerError(call.NotAnEdge(self.Name))
 	}
 	response := &v1.ListRejectionsResponse{OneTenant: a.oneTenant(&r)}
 	for _, found := range a.rejections.list(&r, who.party.readers.pause) {

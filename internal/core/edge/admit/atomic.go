@@ -27,7 +27,7 @@ func (d *Desk) atomic(r *call.Request, patient bool) *call.Answer {
 	if len(r.Parts) == 0 {
 		return &done
 	}
-	b, admits, admitted, logged := &d.batch, d.admits, d.admitted, d.Log.Pending()
+	b, admits, admitted, lapsed, logged := &d.batch, d.admits, d.admitted, d.lapsed, d.Log.Pending()
 	d.Expect(r.Parts)
 	trial := d.BeginTrial(keyOf(&r.Parts[0]), len(r.Parts))
 	defer trial.Close()
@@ -36,12 +36,12 @@ func (d *Desk) atomic(r *call.Request, patient bool) *call.Answer {
 	invariant.Check(d.Log.Pending() == logged, "a trial logs nothing")
 	switch {
 	case failure == nil:
-		failure = d.weighWhole(trial)
+		failure = d.weighWhole(r, trial)
 	case failure.Outcome != call.Unavailable: // That is about the edge, and leaves open what an earlier attempt has done.
 		b.failed = trial.Part
 	}
 	if failure != nil {
-		d.admits, d.admitted = admits, admitted
+		d.admits, d.admitted, d.lapsed = admits, admitted, lapsed
 		return failure
 	}
 	trial.Commit()
@@ -91,7 +91,7 @@ func (d *Desk) overdrawn(s *quota.Share) bool {
 }
 
 // weighWhole puts a batch to the policy as one request. If it does not fit, the quota of all its parts is fetched for the retry.
-func (d *Desk) weighWhole(trial *charge.Trial) (rejection *call.Answer) {
+func (d *Desk) weighWhole(r *call.Request, trial *charge.Trial) (rejection *call.Answer) {
 	w, now := &d.batch.whole, d.Clock.Mono()
 	trial.Quota.ListNeeds(w)
 	d.Quota.Weigh(trial.Asker, w)
@@ -101,7 +101,7 @@ func (d *Desk) weighWhole(trial *charge.Trial) (rejection *call.Answer) {
 	a := w.Refuse(now, trial.Asker, d.Quota.Touch)
 	d.waits.lacking, d.replaced = w.Needs, charge.Holding{}
 	d.batch.failed, d.refused = trial.Quota.Blame(now, a)
-	return a
+	return d.withSubject(&r.Parts[d.batch.failed], a)
 }
 
 // concludeAtomic gives the answer to the batch that was decided last.

@@ -15,7 +15,7 @@ import (
 
 // When to try again after a rejection that no refill will cure.
 const (
-	retryCatchingUp               = 100 * time.Millisecond
+	retryCatchingUp               = quota.RetrySoon
 	retryNever      time.Duration = 0 // The rate is above a whole capacity or limit.
 )
 
@@ -224,16 +224,10 @@ func (d *Desk) barred(k book.Key, c *choice, was *charge.Holding, old book.Entry
 		}
 	}
 	for _, s := range c.Route.Shares {
-		switch {
-		case s.Leaving && (later || c.raises(s, was)):
-			return &call.Answer{Outcome: call.Frozen, Cause: "link " + s.Name + " is no longer on this edge's paths; the reservation stands until it expires"}
-		case !s.CheckedIn():
-			return s.Rejection(call.CatchingUp, retryCatchingUp)
-		case s.Down && (later || c.raises(s, was)):
-			return s.Rejection(call.LinkDown, quota.RetryLater)
-		case c.Entry.Expires > s.Horizon():
-			return s.Rejection(call.CutOff, quota.RetryLater)
-		case d.overdrawn(s) && !s.Covers(c.More(s, was)): // The policy weighs only what a choice adds.
+		if refusal := s.Bars(c.Entry.Expires, func() bool { return later || c.raises(s, was) }); refusal != nil {
+			return refusal
+		}
+		if d.overdrawn(s) && !s.Covers(c.More(s, was)) { // The policy weighs only what a choice adds.
 			return s.Rejection(call.CatchingUp, retryCatchingUp)
 		}
 	}

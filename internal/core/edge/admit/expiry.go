@@ -45,10 +45,15 @@ func (d *Desk) awaitsForfeits() bool {
 	return d.Clock.Mono() < d.forfeitsBy
 }
 
-func (d *Desk) lapse(k book.Key, entry book.Entry) {
+// countLapse is called as a reservation ends. One whose renewal was refused is often released just before its expiry.
+func (d *Desk) countLapse(k book.Key) {
 	if d.refusedExtends && d.Book.Refused(k) {
 		d.lapsed++
 	}
+}
+
+func (d *Desk) lapse(k book.Key, entry book.Entry) {
+	d.countLapse(k)
 	d.Free(k, entry, call.Expired, entry.Expires.Add(clock.MaxLead+call.DeadTime))
 }
 

@@ -30,8 +30,11 @@ type budget struct {
 
 // crowded reports whether requests that would take more memory or disk must be refused.
 func (d *Desk) crowded(tenant unit.Tenant) bool {
-	return d.Footprint(d.Usage) >= d.Room || d.Disk.FillsDisk() || !d.withinShare(tenant, fair.Allows)
+	return d.MemoryFull() || d.Disk.FillsDisk() || !d.withinShare(tenant, fair.Allows)
 }
+
+// MemoryFull reports whether no tenant's new id would get memory.
+func (d *Desk) MemoryFull() bool { return d.Footprint(d.Usage) >= d.Room }
 
 // withinShare reports whether a rule lets a tenant have more of both the memory and the log, after what a trial has added.
 func (d *Desk) withinShare(tenant unit.Tenant, allows func(held, free int) bool) bool {

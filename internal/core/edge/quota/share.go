@@ -75,6 +75,21 @@ func (s *Share) overdraft() unit.Kbps {
 
 func (s *Share) CheckedIn() bool { return s.account != nil && s.account.checkedIn }
 
+// Bars returns the answer to a reservation that no amount of slack would let onto the share, or nil. One that grows asks for more time or a higher rate.
+func (s *Share) Bars(expires unit.Time, grows func() bool) *call.Answer {
+	switch {
+	case s.Leaving && grows():
+		return &call.Answer{Outcome: call.Frozen, Cause: "link " + s.Name + " is no longer on this edge's paths; the reservation stands until it expires"}
+	case !s.CheckedIn():
+		return s.Rejection(call.CatchingUp, RetrySoon)
+	case s.Down && grows():
+		return s.Rejection(call.LinkDown, RetryLater)
+	case expires > s.Horizon():
+		return s.Rejection(call.CutOff, RetryLater)
+	}
+	return nil
+}
+
 // Horizon is the time by which whatever is admitted on a share that is checked in must expire.
 func (s *Share) Horizon() unit.Time { return s.account.horizon }
 
@@ -91,5 +106,8 @@ func (s *Share) Rejection(reason call.Reason, retry time.Duration) *call.Answer 
 	return &call.Answer{Outcome: call.Rejected, Reason: reason, Link: s.Name, Class: s.class, RetryAfter: retry}
 }
 
-// RetryLater is when to try again after a rejection that no refill will cure.
-const RetryLater = time.Second
+// When to try again after a rejection that no refill will cure.
+const (
+	RetrySoon  = 100 * time.Millisecond
+	RetryLater = time.Second
+)

@@ -15,7 +15,13 @@ func (q *Accounts) Describe(v *view.Edge) {
 	v.AdmitsInPart = q.admitsInPart() && v.Obstacle != view.Ended
 	v.Moved, v.Refills, v.Fences, v.FencesUnheard = q.moved, q.refills, q.describeFences(), q.FencesUnheard()
 	v.Paths = len(q.plan.Nodes[q.self].Paths)
-	v.Overdrawn, v.FencedPaths = q.blocked()
+	overdrawn, fenced := q.blocked()
+	now := q.clock.Now()
+	v.Overdrawn, v.FencedPaths = overdrawn, q.countPaths(fenced)
+	v.DownPaths = q.countPaths(func(l unit.LinkID) bool { return q.Share(l).Down })
+	v.BarredPaths = q.countPaths(func(l unit.LinkID) bool {
+		return fenced(l) || q.Share(l).Bars(now, func() bool { return true }) != nil
+	})
 	for _, a := range q.accounts {
 		if v.Obstacle == view.NoObstacle && !a.stocked {
 			v.Obstacle, v.Waiting = view.AwaitsSteward, "its first quota from steward "+q.name(a)
@@ -40,8 +46,8 @@ func (q *Accounts) Describe(v *view.Edge) {
 	}
 }
 
-// blocked counts the links that a break has left overdrawn for any class, and the paths on which it lets nothing be admitted.
-func (q *Accounts) blocked() (links, paths int) {
+// blocked counts the links that a break has left overdrawn for any class, and tells those on which it lets nothing be admitted.
+func (q *Accounts) blocked() (links int, fenced func(unit.LinkID) bool) {
 	overdrawn, barred := map[unit.LinkID]bool{}, map[unit.LinkID]bool{}
 	for _, a := range q.accounts {
 		if !a.checkedIn || q.settled(a) && len(a.fences.list) == 0 {
@@ -57,15 +63,17 @@ func (q *Accounts) blocked() (links, paths int) {
 			}
 		}
 	}
-	if len(barred) == 0 {
-		return len(overdrawn), 0
-	}
+	return len(overdrawn), func(l unit.LinkID) bool { return barred[l] }
+}
+
+// countPaths counts those that now cross such a link.
+func (q *Accounts) countPaths(such func(unit.LinkID) bool) (paths int) {
 	for _, p := range q.plan.Nodes[q.self].Paths {
-		if slices.ContainsFunc(p.Current(func(l unit.LinkID) bool { return q.Share(l).Down }), func(l unit.LinkID) bool { return barred[l] }) {
+		if slices.ContainsFunc(p.Current(func(l unit.LinkID) bool { return q.Share(l).Down }), such) {
 			paths++
 		}
 	}
-	return len(overdrawn), paths
+	return paths
 }
 
 // Awaited names the first steward that has yet to check the run in, or nothing.
@@ -84,7 +92,8 @@ func (q *Accounts) Awaited() string {
 func (q *Accounts) conditionFor(a *account) *view.Condition {
 	c := q.edge.Condition()
 	c.Refused, c.Paths = q.refusals(a), len(q.plan.Nodes[q.self].Paths)
-	c.Overdrawn, c.FencedPaths = q.blocked()
+	overdrawn, fenced := q.blocked()
+	c.Overdrawn, c.FencedPaths = overdrawn, q.countPaths(fenced)
 	return c
 }
 
