@@ -56,6 +56,9 @@ func (h *health) problem() string {
 	}
 	var edge view.Edge
 	h.backend.Do(func(c Core) { edge = c.Edge() })
+	if operator.HindranceOf(&edge).NeedsCallers() {
+		return ""
+	}
 	return operator.WhyItAdmitsNothing(h.backend.Plan(), &edge)
 }
 

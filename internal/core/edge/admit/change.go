@@ -111,8 +111,10 @@ func (d *Desk) release(r *call.Request, k book.Key) *call.Answer {
 	case !means(r, &entry): // The reservation that it names is not live, and another has the id.
 		d.ReleaseLost(k, r.Tenant, r.Revision, state)
 	case d.expired(entry): // Clients have seen it end already, although its bandwidth was not yet freed.
+		d.countLapse(k)
 		d.Free(k, entry, call.Expired, d.DeadUntil())
 	default:
+		d.countLapse(k)
 		d.Free(k, entry, call.Released, d.DeadUntil())
 	}
 	if sparesLost {

@@ -133,7 +133,7 @@ func (d *Desk) conclude(t call.Ticket, r *call.Request, a *call.Answer) {
 
 // note takes account of an operation's last answer, and returns that as its caller is to get it.
 func (d *Desk) note(r *call.Request, a *call.Answer) *call.Answer {
-	switch refused := a.Outcome == call.Rejected || a.Outcome == call.Denied || a.Outcome == call.Frozen; {
+	switch refused := a.Outcome.Refuses(); {
 	case r.Op == call.Release && a.Outcome == call.OK:
 		d.NoteRelease()
 	case r.Op == call.Extend && (refused || a.Outcome == call.OK && d.refusedExtends):
