@@ -15,7 +15,7 @@ var escrowBugs = []bug{
 	{"entries are dated without the pauses", check.FastStopwatch, byChaos,
 		"replica/host.go", "nodeTime() unit.Mono {", "nodeTime() unit.Mono {\nif BUG { return h.now };"},
 	{"no horizon check", check.Overdrawn, byChaos,
-		"edge/admit/choice.go", "case c.Entry.Expires > s.Horizon():", "case !BUG && c.Entry.Expires > s.Horizon():"},
+		"edge/quota/share.go", "case expires > s.Horizon():", "case !BUG && expires > s.Horizon():"},
 	{"no fence", check.EarlyReclaim, byChaos,
 		"ledger/fence.go", "l.addFence(a.Mark.Incarnation, &a.Charge)", "if !BUG { l.addFence(a.Mark.Incarnation, &a.Charge) }"},
 	{"no fence on refounding", check.EarlyReclaim, byChaos,
@@ -113,7 +113,7 @@ var trafficBugs = []bug{
 	{"a class's limit is as large as its link", check.OverLimit, byChaos,
 		"ledger/adopt.go", "if limit, opened := l.setCapacity(m.ID,", "if BUG { m.Capacity = l.Link(m.Of).Capacity }\nif limit, opened := l.setCapacity(m.ID,"},
 	{"a link that is down admits", check.AdmittedOnCut, byChaos,
-		"edge/admit/choice.go", "case s.Down &&", "case !BUG && s.Down &&"},
+		"edge/quota/share.go", "case s.Down &&", "case !BUG && s.Down &&"},
 	{"a release has no event", check.BadEvents, byChaos,
 		"edge/store/store.go", "rec.History.Add(v, now, text, &entry, r)", "if !BUG || v.Kind != 5 { rec.History.Add(v, now, text, &entry, r) }"},
 }
