@@ -34,6 +34,7 @@ type source struct {
 	saidAt  unit.Mono
 	stuck   bool // It has left a fetch unanswered, and said nothing since.
 	givenUp bool
+	obscure bool // This program cannot replay its copy.
 }
 
 // Copy is a whole log. One without frames is the disk's own, or the empty log if it ends at the zero mark.
@@ -135,7 +136,7 @@ func (s *Search) Choose(own unit.Mark) (c Copy, done bool) {
 		return Copy{End: own}, len(s.Awaited()) == 0
 	}
 	s.aim()
-	if !s.fetch.done || s.lastResort() {
+	if s.fetch == nil || !s.fetch.done || s.lastResort() {
 		return Copy{}, false
 	}
 	return s.fetch.Copy, len(s.Awaited()) == 0
@@ -148,7 +149,11 @@ func (b *source) hasLostTail() bool {
 
 // aim points the fetch at a backup that has the best copy. If several do, they take turns until one answers.
 func (s *Search) aim() {
-	holders := slices.DeleteFunc(slices.Clone(s.sources), func(b *source) bool { return b.said == nil || !s.counts(b) || b.said.Whole != s.best })
+	holders := slices.DeleteFunc(slices.Clone(s.sources), func(b *source) bool { return b.said == nil || !s.counts(b) || b.obscure || b.said.Whole != s.best })
+	if len(holders) == 0 {
+		s.fetch = nil
+		return
+	}
 	asked := slices.IndexFunc(holders, func(b *source) bool { return s.fetch != nil && s.fetch.From == b.Node && s.fetch.End == s.best })
 	stuck := asked >= 0 && s.fetch.stuck(s.now)
 	if stuck {
@@ -160,7 +165,7 @@ func (s *Search) aim() {
 	}
 }
 
-// Awaited lists the silent backups without which Choose cannot finish.
+// Awaited lists the backups without which Choose cannot finish.
 func (s *Search) Awaited() (nodes []unit.NodeID) {
 	for _, b := range s.sources {
 		unknown := b.said == nil || b.said.Unsynced && s.now.Sub(b.saidAt) > unsyncedFor
@@ -172,10 +177,17 @@ func (s *Search) Awaited() (nodes []unit.NodeID) {
 	return nodes
 }
 
-// withholds reports whether a backup has fallen silent while it was asked for the best copy, which is still missing.
+// withholds reports whether the best copy is still missing, and a backup has it but has fallen silent or cannot be understood.
 func (s *Search) withholds(b *source) bool {
-	return s.fetch != nil && !s.fetch.done && b.stuck && b.said.Whole == s.best
+	if s.fetch == nil {
+		return b.obscure && b.said.Whole == s.best
+	}
+	return !s.fetch.done && b.stuck && b.said.Whole == s.best
 }
+
+// CannotReplay sets aside the copy that Choose has returned. A later release may have written it, so no lesser log is
+// chosen in its place until its backup is given up.
+func (s *Search) CannotReplay(c Copy) { s.source(c.From).obscure, s.fetch = true, nil }
 
 // GiveUp does without a backup's copy, and reports whether the node is listed.
 func (s *Search) GiveUp(node unit.NodeID) bool {

@@ -176,3 +176,25 @@ func TestKnownIssueAStartBeforeAnUpgradeIsFinishedBelievesAForgottenSeal(t *test
 	sealed.Pos--
 	w.expectRestored(sealed)
 }
+
+func TestNoLesserLogReplacesACopyThatCannotBeReplayed(t *testing.T) {
+	w, shorter := uneven(t)
+	best, _ := w.choose(unit.Mark{}, time.Minute)
+	w.search.CannotReplay(best)
+	w.expectAwaited(second)
+	w.search.GiveUp(second)
+	w.expectRestored(shorter)
+}
+
+func TestAnEqualCopyReplacesOneThatCannotBeReplayed(t *testing.T) {
+	w := backedUp(t, first, second)
+	w.takeNumber()
+	one, _ := w.choose(unit.Mark{}, time.Minute)
+	w.search.CannotReplay(one)
+	other, done := w.choose(unit.Mark{}, time.Minute)
+	if !done || other.End != w.end || other.From == one.From {
+		t.Fatalf("it chose %+v of node %d; done = %v", other.End, other.From, done)
+	}
+	w.search.CannotReplay(other)
+	w.expectAwaited(first, second)
+}

@@ -38,12 +38,11 @@ const (
 
 func (t *Transport) acceptConfig() *tls.Config {
 	config := t.identity.AcceptConfig()
-	config.NextProtos, config.GetConfigForClient = t.protocols, t.queueCaller
+	config.NextProtos, config.GetConfigForClient = t.protocols(), t.queueCaller
 	return config
 }
 
 func (t *Transport) accept(l net.Listener) {
-	config := t.acceptConfig()
 	var strangers lobby
 	for {
 		raw, err := l.Accept()
@@ -61,7 +60,7 @@ func (t *Transport) accept(l net.Listener) {
 		}
 		go func() {
 			defer v.leave()
-			if err := t.welcome(raw, v, config); err != nil {
+			if err := t.welcome(raw, v, t.acceptConfig()); err != nil {
 				if !errors.Is(err, io.EOF) { // An EOF is a port check, or a dial that lost its race.
 					t.refuse(raw, err)
 				}

@@ -125,7 +125,7 @@ func (l *link) connectWithin(ctx context.Context, address string, patience time.
 		return errors.Join(ctx.Err(), raw.Close())
 	}
 	config := l.t.identity.DialConfig(l.peer)
-	config.NextProtos = l.t.protocols
+	config.NextProtos = l.t.protocols()
 	if l.raft.Load() || l.t.isNeighbour(l.peer) {
 		config.NextProtos = append(config.NextProtos, fromNeighbour)
 	}

@@ -159,7 +159,7 @@ func (l *link) adopt(c *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	// A new plan may have come during the handshake.
-	if l.t.ctx.Err() != nil || l.dismissed() || !l.t.identity.Accepts(c.tls.ConnectionState()) {
+	if l.t.ctx.Err() != nil || l.dismissed() || !l.t.suitsPlan(c) {
 		c.close()
 		return
 	}

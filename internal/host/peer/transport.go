@@ -63,7 +63,7 @@ type counters struct{ sent, received, sentBytes, dropped atomic.Uint64 }
 type Transport struct {
 	identity  *pki.Identity
 	log       *slog.Logger
-	protocols []string
+	supported plan.Features
 	handler   Handler
 	gathered  chan Arrival  // Nil unless this is a steward machine.
 	started   chan struct{} // The channel is closed once handler is set.
@@ -95,7 +95,7 @@ type Transport struct {
 // New makes a transport. It can send at once, and receives from Start on.
 func New(c Config) (*Transport, error) {
 	t := &Transport{identity: c.Identity, log: c.Log, started: make(chan struct{}), retired: make(chan struct{}), links: map[unit.NodeID]*link{}}
-	t.protocols = protocolsOf(plan.SupportedFeatures)
+	t.supported = plan.SupportedFeatures
 	traffic := trafficAtOnce
 	if t.isStewardMachine(c.Plan) {
 		traffic = math.MaxInt // No client waits behind it.
@@ -171,19 +171,19 @@ func (t *Transport) Send(to unit.NodeID, m wire.Message) {
 	count.sentBytes.Add(uint64(len(body)))
 }
 
-// SetPlan follows a new plan's addresses, and hangs up on the nodes that it retires and the keys that it revokes.
+// SetPlan follows a new plan's addresses, and hangs up on the nodes that it retires, the keys that it revokes and the releases that it leaves behind.
 func (t *Transport) SetPlan(p *plan.Plan) {
-	if p == t.plan.Load() {
+	old := t.plan.Swap(p)
+	if p == old {
 		return
 	}
-	t.plan.Store(p)
 	t.changeAddresses(func(b *addressBook) { b.nodes = p.Nodes })
 	newKeys := t.identity.SetKeys(p.Cluster, p.Keys)
 	for _, l := range t.allLinks() {
 		if t.isRetired(l.peer) {
 			l.dismiss()
-		} else if newKeys {
-			l.dropIf(func(c *conn) bool { return !t.identity.Accepts(c.tls.ConnectionState()) })
+		} else if newKeys || p.Features > old.Features {
+			l.dropIf(func(c *conn) bool { return !t.suitsPlan(c) })
 		}
 	}
 }

@@ -228,7 +228,7 @@ func TestBlockWorksBothWays(t *testing.T) {
 	a, b := c.nodes[0], c.nodes[1]
 	a.Block([]unit.NodeID{1})
 	a.Send(1, &wire.Ping{Nonce: 1})
-	raw := c.dial(c.nodes[0].protocols[0])
+	raw := c.dial(c.nodes[0].protocols()[0])
 	_, _ = raw.Write(appendFrame(nil, shapeWhole, wire.Append([]byte{byte(kindMessage)}, &wire.Ping{})))
 	_, _ = raw.Write(make([]byte, headerBytes)) // the hang-up shows that all before it was read
 	_, _ = io.Copy(io.Discard, raw)
@@ -261,7 +261,7 @@ func TestOtherProtocolsAreTurnedAway(t *testing.T) {
 	}
 
 	// A message of an unknown kind costs only itself.
-	_, _ = c.dial(c.nodes[0].protocols[0]).Write(append(appendFrame(nil, shapeWhole, []byte{byte(kindMessage), 255}), ping...))
+	_, _ = c.dial(c.nodes[0].protocols()[0]).Write(append(appendFrame(nil, shapeWhole, []byte{byte(kindMessage), 255}), ping...))
 	if a := next(t, c.nodes[0].arrivals); a.from != 1 {
 		t.Errorf("got %+v", a)
 	}

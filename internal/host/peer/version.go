@@ -17,16 +17,17 @@ import (
 // neighbouring releases connect and others do not. What they may then send each other is set by the plan's feature version.
 const protocolFamily = "headroom-peer/"
 
-// protocolsOf lists what a node speaks, the newest first.
-func protocolsOf(supported plan.Features) (protocols []string) {
-	for v := supported; v >= max(supported-1, plan.BaseFeatures); v-- {
+// protocols lists what the node speaks, the newest first. Nothing below the plan's feature version is among them:
+// a program that comes back on an old disk has only its peers to tell it that it cannot read the cluster's logs and plans.
+func (t *Transport) protocols() (protocols []string) {
+	for v := t.supported; v >= max(t.supported-1, plan.BaseFeatures, t.plan.Load().Features); v-- {
 		protocols = append(protocols, fmt.Sprint(protocolFamily, v))
 	}
 	return slices.Clip(protocols)
 }
 
 // ErrOtherRelease is why two nodes that share no version do not connect.
-var ErrOtherRelease = errors.New("it runs a release that shares no version of the peer protocol with this one; the changelog says how to upgrade")
+var ErrOtherRelease = errors.New("it runs a release that shares no version of the peer protocol with this one; after finish-upgrade every node needs the new release, and the changelog says how to upgrade")
 
 // explainRefusal names the cause of a handshake that failed because the two ends share no protocol.
 func (t *Transport) explainRefusal(err error, offered []string) error {
@@ -41,7 +42,13 @@ func (t *Transport) explainRefusal(err error, offered []string) error {
 	return err
 }
 
-func (t *Transport) speaks(protocol string) bool { return slices.Contains(t.protocols, protocol) }
+func (t *Transport) speaks(protocol string) bool { return slices.Contains(t.protocols(), protocol) }
+
+// suitsPlan reports whether the plan still allows a connection's key and version.
+func (t *Transport) suitsPlan(c *conn) bool {
+	state := c.tls.ConnectionState()
+	return t.identity.Accepts(state) && t.speaks(state.NegotiatedProtocol)
+}
 
 // Greet returns nil if a node has agreed on a version with this one. It dials once unless they are connected, and sends nothing.
 func (t *Transport) Greet(ctx context.Context, id unit.NodeID) error {

@@ -19,7 +19,7 @@ func TestEachReleaseSpeaksItsOwnVersionAndTheOneBefore(t *testing.T) {
 	}
 	for i, supported := range []plan.Features{5, 6, 7, 7} {
 		n := must(New(Config{Identity: c.identity(unit.NodeID(i)), Plan: c.plan, Log: slog.New(slog.DiscardHandler)}))
-		n.protocols = protocolsOf(supported)
+		n.supported = supported
 		n.Start(listeners[i], &testNode{hangUps: make(chan unit.NodeID, 16)})
 		t.Cleanup(n.Close)
 		nodes = append(nodes, n)
@@ -40,5 +40,33 @@ func TestEachReleaseSpeaksItsOwnVersionAndTheOneBefore(t *testing.T) {
 			}
 			l.mu.Unlock()
 		}
+	}
+}
+
+func TestAReleaseBelowThePlansFeatureVersionIsShutOut(t *testing.T) {
+	c := newCluster(t, 0)
+	listeners := []net.Listener{listen(), listen()}
+	for _, l := range listeners {
+		c.plan.Nodes = append(c.plan.Nodes, plan.Node{PeerAddr: l.Addr().String()})
+	}
+	c.plan.Features = plan.SupportedFeatures - 1
+	newer := c.start(0, c.plan, listeners[0])
+	older := must(New(Config{Identity: c.identity(1), Plan: c.plan, Log: slog.New(slog.DiscardHandler)}))
+	older.supported = c.plan.Features
+	older.Start(listeners[1], &testNode{hangUps: make(chan unit.NodeID, 16)})
+	t.Cleanup(older.Close)
+	if err := newer.Greet(t.Context(), 1); err != nil {
+		t.Fatal(err)
+	}
+
+	newer.SetPlan(&plan.Plan{Nodes: c.plan.Nodes, Features: plan.SupportedFeatures})
+	if newer.link(1).connections() > 0 {
+		t.Error("its connection outlasts the upgrade")
+	}
+	if err := newer.link(1).connect(t.Context(), c.plan.Nodes[1].PeerAddr); !errors.Is(err, ErrOtherRelease) {
+		t.Errorf("calling it gives %v", err)
+	}
+	if err := older.link(0).connect(t.Context(), c.plan.Nodes[0].PeerAddr); !errors.Is(err, ErrOtherRelease) {
+		t.Errorf("its call gives %v", err)
 	}
 }

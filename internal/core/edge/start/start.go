@@ -10,7 +10,6 @@
 package start
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -276,11 +275,13 @@ func (m *Machine) read() phase {
 		m.c.Pacer.Spend(work.Glance)
 		err = m.out.Log.Replay(m.chosen.Frames[0])
 	}
-	if err == nil && (!m.out.Log.Whole() || m.out.Log.State.Lineage.Head() != m.chosen.End) {
-		err = errors.New("it lacks its beginning or its end")
-	}
-	if err != nil {
-		m.env.Note("a backup's copy is unreadable, and is done without", "backup", m.name(m.chosen.From), "error", err)
+	switch {
+	case err != nil:
+		m.env.Note("this release cannot read a backup's copy; install the cluster's release, or give the backup up with attest", "backup", m.name(m.chosen.From), "error", err)
+		m.search.CannotReplay(m.chosen)
+		m.chosen = backup.Copy{}
+	case !m.out.Log.Whole() || m.out.Log.State.Lineage.Head() != m.chosen.End:
+		m.env.Note("a backup's copy lacks its beginning or its end, and is done without", "backup", m.name(m.chosen.From))
 		m.search.GiveUp(m.chosen.From)
 		m.chosen = backup.Copy{}
 	}
