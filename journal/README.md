@@ -91,7 +91,7 @@ An entry that is **superseded** describes a design that is gone.
 
 - [A fleet's first directory](first-directory.md)
 - [Rx acts on the edge's record](rx-acts-on-the-edges-record.md)
-- [Four caveats of tenants that stay](tenants-caveats.md)
+- [Four caveats of tenants](tenants-caveats.md)
 - [A target that cannot be made to sync](unsynced-targets.md)
 - [Tenants and limits in the edge](tenants.md)
 - [Sharing an edge's API among tenants](fair-api.md)

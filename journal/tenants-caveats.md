@@ -1,10 +1,37 @@
-# Four caveats of tenants that stay
+# Four caveats of tenants
 
-A model tester showed the four caveats that [Tenants](../docs/tenants.md) states. None was changed, and no fix was built. These are the reasons.
+A model tester showed four ways in which a caller escaped the tenants' rules. [The bug's entry](bugs/callers-escaped-the-tenants-rules.md) has the fixes. These are the options that were tried.
 
-| Caveat | Why |
+## A request with no owner
+
+| Option | Outcome |
 | --- | --- |
-| A request with no owner escapes `owner_limit`. | The caller names the owner, and could as well make one up for each request. Refusing would stop honest callers, and no other. `edge_limit` is what binds a tenant. |
-| A tenant reads every edge's prefixes. | Prefixes belong to edges, and not to tenants. `Fleet.EdgeOf` and an Rx gateway need them, and calls with `Headroom-Subscriber` would tell them anyway. |
-| An older token may use any class. | It is the default tenant's, and nothing says whether the operator or an outsider has it. |
-| On loopback, a call with no token is the default tenant's. | Asking for a token once a tenant is listed would close this, but that `apply` would end the sessions of the operator's own callers. |
+| Count every tenant's requests with no owner as one owner's. | Built, and narrowed. The operator's own feeds have no owner and are far above a home's limit. Both of the audit's trials with tenants lost all their transfers of quota, which are such bookings. |
+| Refuse a request with no owner. | Not built. It stops the same feeds, and small requests too. |
+| **Count them so for listed tenants.** | Chosen. The default tenant is the operator, who set the limit. |
+
+A tenant still names its owners, and can make one up for each request. Only `edge_limit` bounds the whole tenant.
+
+## A call with no token, on loopback
+
+| Option | Outcome |
+| --- | --- |
+| Beside tenants, every call needs a token. | Built, and dropped. Seven of the testers' cases with tenants no longer got past their first calls, nor did a gateway that is given only `--api`. |
+| Only calls of `AdmissionService` need one. | Built. The same seven failed. |
+| **Every account but the node's own needs one.** | Chosen. That account can read the node's key and logs, so a token would keep it from nothing. All seven run again. |
+
+The kernel names the owner of the connection's other end, once for each connection. A gateway asks the same of its callers, and marks the calls of other accounts.
+Where the kernel does not say, as on macOS or under the systemd units, everybody needs a token.
+
+## An older token
+
+Nothing records whether the operator or an outsider has a token, and 0.7.0 did not record `--tenant default` either. Taking classes from such tokens would end the operator's own emergency calls at their next renewal.
+So `apply` lists no first tenant until the operator has revoked them or said that they are its own. A cluster that has tenants already must look once by hand.
+
+## The prefixes
+
+Leaving them out of a tenant's directory was built. An Rx gateway with seeds and a tenant's token, which is how the manual deploys one, then found no subscriber's edge and admitted no call. It also hid nothing.
+
+A tenant may reserve for any subscriber, and only that subscriber's edge may take the call. So for every address and edge, the tenant is told whether the one serves the other, and a search by halves finds a prefix's end in 32 calls.
+Hashed prefixes would yield to the same search, offline. To break this argument, find a way to answer a tenant's call for an address that does not depend on who serves it.
+The only one known is to say which addresses each tenant may name. That is a new setting, and was not built. `TestKnownIssueATenantLearnsWhichEdgeServesAnyAddress` shows both ways of learning.

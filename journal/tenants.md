@@ -18,7 +18,7 @@ Only the last was built. Its length took the slot's one byte of padding, so a sl
 A tenant is its name, so a rename is a removal and an addition. A topology cannot drop a tenant that still has tokens: they would be good again for whoever next had the name.
 
 The default tenant's keys are xxh3, as logs have them. That hash makes no claim against chosen inputs, and a tenant that could make another's key could release that reservation. So a listed tenant's ids and groups are keyed by SHA-256: 171 ns against 22.
-The default tenant is the operator's own, and is trusted not to try.
+The default tenant was trusted not to try, [until it proved easy](bugs/chosen-ids-share-a-key.md).
 
 What a tenant can still learn of others is how busy the edge is. Sequences leap over their events, a page token is a slot's number, and a link is full. Sequences of its own for each tenant would stop the edge's id and the sequence from naming an event.
 

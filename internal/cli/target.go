@@ -70,6 +70,7 @@ type target struct {
 	moving         *topology.Topology // The edges may be at its addresses already. It is set only by apply.
 	tokenless      bool               // No token is sent, since the node may be in other hands.
 	revoked        *pki.Revoked       // Nil until revokedKeys has read it.
+	tenanted       *bool              // Nil until hasTenants has read it.
 	json           bool
 }
 
@@ -121,11 +122,12 @@ func (t *target) dial(name, address string) (*connection, error) {
 		return nil, usageError{err}
 	}
 	c := &connection{name: name, url: u.String(), address: u.Host}
-	if u.Scheme == "https" && !isFile(filepath.Join(t.dir, t.credentialName)) && t.hasSpareFor(name, u.Host) {
+	guarded := u.Scheme == "https" || t.hasTenants()
+	if guarded && !isFile(filepath.Join(t.dir, t.credentialName)) && t.hasSpareFor(name, u.Host) {
 		t.credentialName = nodedir.AdminFile
 	}
 	path := t.credential
-	if path == "" && (u.Scheme == "https" || t.credentialName == nodedir.AdminFile) {
+	if path == "" && (guarded || t.credentialName == nodedir.AdminFile) {
 		path = filepath.Join(t.dir, t.credentialName)
 	}
 	if path != "" {
@@ -145,6 +147,15 @@ func (t *target) dial(name, address string) (*connection, error) {
 	}
 	c.Client, err = client.New(c.url, c.options)
 	return c, err
+}
+
+// hasTenants reports whether the folder's cluster has had tenants, and so may want a token on loopback too.
+func (t *target) hasTenants() bool {
+	if t.tenanted == nil {
+		folder, err := t.folder()
+		t.tenanted = new(err == nil && folder.Plan.EverHadTenants())
+	}
+	return *t.tenanted
 }
 
 func (t *target) folder() (*nodedir.Cluster, error) {

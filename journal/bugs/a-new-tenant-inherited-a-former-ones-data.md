@@ -8,6 +8,6 @@
 
 **Fix.** It remembers the last 1,024, and `apply` brings none back unless the operator confirms. Refusing for good would bar the return of a tenant that was removed by mistake, and only the operator can tell the two apart.
 
-**Cost.** A field of the plan, from feature version 7. Tenants that were removed before `finish-upgrade` are not known.
+**Cost.** Two fields of the plan, from feature version 7. Tenants that were removed before `finish-upgrade` are not known, so a cluster that may have had such asks about every new tenant. So does one that has removed over 1,024.
 
-**Tests.** `TestAFormerTenantsIDIsNotReusedUnasked`.
+**Tests.** `TestAFormerTenantsIDIsNotReusedUnasked`, `TestATenantThatLeftBeforeTheUpgradeIsNotBroughtBackUnasked`.

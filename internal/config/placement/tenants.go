@@ -59,6 +59,7 @@ func (d *draft) rememberTenants() {
 		keep(t.ID)
 	}
 	d.next.FormerTenants = former[max(0, len(former)-mostRemembered):]
+	d.next.FormerTenantsWhole = d.next.HadTenants && d.old.KnowsFormerTenants() && len(former) <= mostRemembered
 }
 
 // CheckTenantFlag checks the tenant that an operator has named for a new token, or "" for none.
@@ -98,13 +99,40 @@ func (d *Diff) tenants(old, next *plan.Plan) {
 	}
 }
 
-// tenantHazards lists the changes that end a tenant's sessions, or give it another's data.
-func tenantHazards(old, next *plan.Plan) (hazards []string) {
-	for _, id := range old.FormerTenants {
-		if next.Tenant(id) != nil {
-			hazards = append(hazards, fmt.Sprintf("It brings back the former tenant %s, whose tokens will see and can release all that is left under that id. Give anybody else a new id.", id))
+// returningTenants lists the new tenants that may get what an earlier one has left.
+func returningTenants(old, next *plan.Plan) (hazards []string) {
+	var doubtful []string
+	for _, t := range next.Tenants {
+		if slices.Contains(old.FormerTenants, t.ID) {
+			hazards = append(hazards, fmt.Sprintf("It brings back the former tenant %s, whose tokens will see and can release all that is left under that id. Give anybody else a new id.", t.ID))
+		} else if old.Tenant(t.ID) == nil && !old.KnowsFormerTenants() {
+			doubtful = append(doubtful, string(t.ID))
 		}
 	}
+	if doubtful != nil {
+		hazards = append(hazards, fmt.Sprintf("The cluster does not remember every former tenant. If one had the id %s, the new one will see and can release all that it left.", SomeOf(doubtful)))
+	}
+	return hazards
+}
+
+// unassignedTokens asks about the tokens that were made before any had to name its tenant.
+func unassignedTokens(old, next *plan.Plan) []string {
+	var names []string
+	for _, t := range next.Tokens {
+		if t.Role == plan.RoleReserve && t.Name != plan.FoundingClientToken {
+			names = append(names, t.Name)
+		}
+	}
+	if old.HasTenants() || !next.HasTenants() || names == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("These tokens name no tenant, so they count as your own: %s. They may use every class, release your reservations and read every tenant's metrics. "+
+		"First revoke any that an outsider has.", SomeOf(names))}
+}
+
+// tenantHazards lists the changes that end a tenant's sessions, or give it another's data.
+func tenantHazards(old, next *plan.Plan) []string {
+	hazards := append(returningTenants(old, next), unassignedTokens(old, next)...)
 	for _, was := range old.Tenants {
 		is := next.Tenant(was.ID)
 		if is == nil {

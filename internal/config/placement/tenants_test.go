@@ -95,7 +95,7 @@ func TestNoPlanHasWhatItsFeatureVersionLacks(t *testing.T) {
 	}
 }
 
-func TestKnownIssueATenantThatLeftBeforeTheUpgradeIsBroughtBackUnasked(t *testing.T) {
+func TestATenantThatLeftBeforeTheUpgradeIsNotBroughtBackUnasked(t *testing.T) {
 	p := placement.Found(letting(t), "c")
 	p.Features = plan.FrontDoorFeatures
 	p, _, err := placement.Change(p, letting(t, "isp-b", "isp-c"), 1)
@@ -107,7 +107,32 @@ func TestKnownIssueATenantThatLeftBeforeTheUpgradeIsBroughtBackUnasked(t *testin
 	if err != nil {
 		t.Fatal(err)
 	}
-	if hazards := strings.Join(placement.Hazards(p, next, letting(t)), " "); strings.Contains(hazards, "former tenant") {
-		t.Errorf("the issue has gone: %s", hazards)
+	if hazards := strings.Join(placement.Hazards(p, next, letting(t)), " "); !strings.Contains(hazards, "former tenant") {
+		t.Errorf("it asks only: %s", hazards)
+	}
+}
+
+func TestTheFirstTenantIsNotListedUnaskedBesideOlderTokens(t *testing.T) {
+	for role, asks := range map[plan.Role]bool{plan.RoleReserve: true, plan.RoleRead: false} {
+		p := must(placement.AddToken(placement.Found(letting(t, "tenants:", "#"), "c"), plan.Token{Name: "older", Role: role}))(t)
+		for _, first := range []bool{true, false} {
+			next, _, err := placement.Change(p, letting(t), 1)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if hazards := strings.Join(placement.Hazards(p, next, letting(t)), " "); strings.Contains(hazards, "older") != (asks && first) {
+				t.Errorf("with the role %s, at the first listing (%t): %s", role, first, hazards)
+			}
+			p = next
+		}
+	}
+}
+
+// Such a token looks just like one that 0.7.0 made with --tenant default.
+func TestKnownIssueAnOlderTokenGoesUnaskedWhereThereAreTenantsAlready(t *testing.T) {
+	p := must(placement.AddToken(placement.Found(letting(t), "c"), plan.Token{Name: "older", Role: plan.RoleReserve}))(t)
+	next, _, err := placement.Change(p, letting(t, "2Gbps", "1Gbps"), 1)
+	if hazards := placement.Hazards(p, next, letting(t)); err != nil || len(hazards) > 0 {
+		t.Errorf("the issue has gone: %q, %v", hazards, err)
 	}
 }

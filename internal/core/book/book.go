@@ -19,7 +19,7 @@ import (
 	"headroom/internal/core/work"
 )
 
-// Key stands for one tenant's id. At 128 bits, two ids are taken never to share one.
+// Key stands for one tenant's id. Two ids never share one by chance, but the default tenant's can be made to: see IsNamed.
 type Key [2]uint64
 
 // KeyOf returns the key of an id of the default tenant. Keys are written to logs, so this function must never change.
@@ -36,15 +36,15 @@ func KeyIn(t unit.Tenant, id string) Key {
 	return guardedKey(string(t), id)
 }
 
-func keyOfBytes(tenant, name []byte) Key {
+func keyOfBytes(tenant, id []byte) Key {
 	if len(tenant) > 0 {
-		return guardedKey(tenant, name)
+		return guardedKey(tenant, id)
 	}
-	h := xxh3.Hash128(name)
+	h := xxh3.Hash128(id)
 	return Key{h.Hi, h.Lo}
 }
 
-// guardedKey is the key of a listed tenant's id or group. Under a hash that is merely quick, a tenant could
+// guardedKey is the key of a listed tenant's id, and of any group. Under a hash that is merely quick, a tenant could
 // work out a name of its own that has the key of another's.
 func guardedKey[T string | []byte](tenant, name T) Key {
 	text := make([]byte, 0, 1+call.MaxTenantBytes+call.MaxIDBytes)

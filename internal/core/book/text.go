@@ -34,13 +34,19 @@ func AppendTenant(text []byte, e *Entry, t unit.Tenant) []byte {
 // TenantOf returns the tenant in an entry's text.
 func TenantOf[T string | []byte](text T, e *Entry) T { return text[len(text)-int(e.TenantLen):] }
 
+// IsNamed reports whether an entry is that of a tenant's id.
+func IsNamed(text []byte, e *Entry, t unit.Tenant, id string) bool {
+	own, _, _ := Split(text, e)
+	return string(own) == id && string(TenantOf(text, e)) == string(t)
+}
+
 // GroupOf returns the key of an entry's group among those of all tenants, or zero if it has none.
 func GroupOf(text []byte, e *Entry) Key {
 	if e.GroupLen == 0 {
 		return Key{}
 	}
 	_, group, _ := Split(text, e)
-	return keyOfBytes(TenantOf(text, e), group)
+	return guardedKey(TenantOf(text, e), group)
 }
 
 // Split returns the parts of an entry's text that its caller chose.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"headroom/internal/config/topology"
+	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -349,7 +350,7 @@ func TestAFloodLeavesRoomForOtherTenants(t *testing.T) {
 			copySize int
 		}{{"memory", ispB, smallMachine, 0}, {"copy", unit.DefaultTenant, 0, 4 << 20}} {
 			t.Run(name+" fill the "+scarce.name, func(t *testing.T) {
-				c := foundCluster(t, letting{ownerLimit: mbps, copySize: scarce.copySize}.parse(t), scarce.memory, 1)
+				c := foundCluster(t, letting{ownerLimit: call.MaxRate, copySize: scarce.copySize}.parse(t), scarce.memory, 1)
 				flooded := c.floodAs(scarce.flooder, flood)
 				if got := c.floodAs(ispA, flood); got < flooded/4 || flooded < 1000 {
 					t.Fatalf("after a flood of %d, another tenant got %d", flooded, got)
@@ -432,4 +433,62 @@ func TestOneTenantsWaitsLeaveAnothersAlone(t *testing.T) {
 	if a := c.askAll(0, requests...)[5000]; a.Outcome != call.OK || !a.Waited {
 		t.Fatalf("it is answered %+v", a)
 	}
+}
+
+func TestEachTenantsRequestsWithNoOwnerShareOneOwnersLimit(t *testing.T) {
+	c := letting{}.start(t)
+	for _, tenant := range everyTenant {
+		c.must(0, c.reserve("bare", 4*mbps, ofTenant(tenant)))
+	}
+	c.applyTopology(letting{ownerLimit: 5 * mbps}.parse(t))
+	for round := range 2 {
+		c.must(0, c.reserve("bare", 4*mbps))
+		for _, tenant := range []unit.Tenant{ispA, ispB} {
+			if a := c.expect(call.Rejected, c.reserve("bare", 4*mbps, ofTenant(tenant))); a.Limit != call.OwnerLimit {
+				t.Fatalf("%s gets %+v", tenant.Name(), a)
+			}
+			c.must(0, c.reserve("bare", 4*mbps, ofTenant(tenant), ownedBy(fmt.Sprint("home-", round))))
+		}
+		c.reboot()
+	}
+}
+
+// These two names have one xxh3 of 128 bits. journal/bugs/chosen-ids-share-a-key.md says how they were made.
+const (
+	chosenName = "sessions/viewer/a \u1000a\u00a1\u0334(\u0374B2e"
+	chosenTwin = "sessions/viewer/` \u1000a\u00a1\u0374(\u0374B2e"
+)
+
+func TestAnIDWithAnothersKeyDoesNotReachItsReservation(t *testing.T) {
+	if book.KeyOf(chosenName) != book.KeyOf(chosenTwin) {
+		t.Fatal("the two ids have different keys")
+	}
+	c := letting{}.start(t)
+	first, twin := c.reserve("bare", mbps, withID(chosenName), ownedBy("home")), withID(chosenTwin)
+	c.expect(call.Invalid, call.Request{Op: call.Atomic, Parts: []call.Request{first, {Op: call.Release, ID: chosenTwin}}})
+	held := c.must(0, first)
+	twin(&first)
+	for _, r := range []call.Request{
+		first, about(held, call.Get, twin), about(held, call.Extend, twin, lasting(hour)), about(held, call.Modify, twin, toRate(1)), about(held, call.Release, twin),
+	} {
+		if a := c.expect(call.Invalid, r); a.Reservation.Owner != r.Owner {
+			t.Errorf("%+v is shown %+v", r, a.Reservation)
+		}
+	}
+	if got := c.get(0, chosenName); got.Revision != held.Revision || got.Expires != held.Expires {
+		t.Fatalf("it has become %+v", got)
+	}
+}
+
+func TestGroupsWithChosenNamesCountApart(t *testing.T) {
+	c := letting{}.start(t)
+	c.must(0, c.reserve("bare", mbps, inGroup(chosenName)))
+	c.must(0, c.reserve("bare", mbps, inGroup(chosenTwin)))
+	c.uses(0, 0, 2*mbps)
+}
+
+func TestKnownIssueAChosenIDBarsAnotherWithItsKey(t *testing.T) {
+	c := letting{}.start(t)
+	c.atOnce(0, call.Request{Op: call.Release, ID: chosenTwin})
+	c.expect(call.Ended, c.reserve("bare", mbps, withID(chosenName)))
 }

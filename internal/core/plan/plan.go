@@ -53,6 +53,8 @@ type Plan struct {
 	// FormerTenants are those that earlier versions listed and this one does not, the latest last.
 	FormerTenants []unit.Tenant `pb:"31" since:"7" json:",omitempty"`
 	Arrears       []Arrear      `pb:"40" since:"7" json:",omitempty"`
+
+	FormerTenantsWhole bool `pb:"32" since:"7" json:",omitempty"` // Read it with KnowsFormerTenants.
 }
 
 // Version orders plans. Each change adds one; the first is 1.

@@ -41,6 +41,9 @@ func (p *Plan) HasTenants() bool { return len(p.Tenants) > 0 }
 // All three outlast their tenant's removal.
 func (p *Plan) EverHadTenants() bool { return p.HasTenants() || p.HadTenants }
 
+// KnowsFormerTenants reports whether FormerTenants has every tenant that has ever left.
+func (p *Plan) KnowsFormerTenants() bool { return !p.HadTenants || p.FormerTenantsWhole }
+
 // tenantsClosed reports whether the tenants are in order and fit a log, and each token's tenant is listed.
 func (p *Plan) tenantsClosed() bool {
 	last := unit.DefaultTenant

@@ -61,6 +61,9 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (g *gateway) serve(w http.ResponseWriter, r *http.Request) error {
 	restoreHeaders(r)
+	if g.isAnotherAccounts(r.Context(), r.Header.Get("Authorization")) {
+		r.Header.Set("Authorization", intake.AnotherAccount)
+	}
 	call := requestOf(r)
 	if err := g.check(call); err != nil {
 		return err
@@ -95,6 +98,11 @@ func (g *gateway) serve(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return g.forward(w, r, to)
+}
+
+// isAnotherAccounts reports whether a call must not pass at its node for one that the gateway's own account has made without a token.
+func (g *gateway) isAnotherAccounts(ctx context.Context, authorization string) bool {
+	return g.TLS == nil && strings.TrimSpace(authorization) == "" && !intake.FromContext(ctx).IsOwnAccounts()
 }
 
 // request is what both ServeHTTP and a shortcut know of a call.

@@ -45,6 +45,9 @@ func (g *gateway) offerShortcut(ctx context.Context, path string, header func(st
 	if err != nil || to.node == nil || g.parties.mayProve(to.authorization) {
 		return nil, nil
 	}
+	if g.isAnotherAccounts(ctx, to.authorization) {
+		to.authorization = intake.AnotherAccount
+	}
 	s := &shortcut{trip: trip{route: to, g: g, conn: intake.FromContext(ctx)}, path: path}
 	g.parties.claim(s.conn, to.authorization)
 	s.passed = appendPassedOn(s.room[:0], header)

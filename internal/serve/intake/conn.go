@@ -36,6 +36,9 @@ type Conn struct {
 	inTurn bool          // The bytes being served have waited for a turn.
 	ended  error
 
+	accountAsked sync.Once
+	ownAccount   bool
+
 	working   atomic.Int32
 	idleSince atomic.Int64  // This is a reading of sinceStart.
 	opened    time.Duration // So is this.

@@ -28,7 +28,7 @@ var (
 	errNoToken     = status.Error(codes.Unauthenticated, `this edge needs a token, such as the client token, as "Authorization: Bearer TOKEN"`)
 	errWrongToken  = status.Error(codes.Unauthenticated, "the token is not one of this cluster's, or it has been revoked")
 	errCrossOrigin = status.Error(codes.PermissionDenied, "web pages from other origins may not call this API")
-	errForeignHost = status.Error(codes.PermissionDenied, "this edge asks for no credentials, so it answers only to localhost or a loopback address")
+	errForeignHost = status.Error(codes.PermissionDenied, "this edge has no TLS, so it answers only to localhost or a loopback address")
 )
 
 // unsureOfToken leads with the edge's problem, if it has one, since that is what to mend. The health page tells it to anybody.
@@ -71,10 +71,11 @@ type guard struct {
 	addressee                 addressee
 	parties                   *parties
 
-	keyring atomic.Pointer[keyring]
-	// stranger stands for every caller without a valid token. On loopback it may reserve for the default tenant, and otherwise it has no role.
-	stranger caller
-	rescuer  caller // It has the token of a rescue, which is in no plan.
+	keyring  atomic.Pointer[keyring]
+	stranger caller // It stands for every caller without a valid token, and has no role.
+	// On loopback these two take its place, and may reserve for the default tenant. See tokenless.
+	own, local *caller
+	rescuer    caller // It has the token of a rescue, which is in no plan.
 }
 
 // keyring is the tokens that are valid under one plan. Finding one by its digest takes a time that
@@ -89,8 +90,9 @@ func newGuard(c *Config, parties *parties) *guard {
 	g.planNews.backend, g.planNews.patience = c.Backend, time.Now().Add(cmp.Or(c.planPatience, planPatience))
 	g.addressee.backend, g.stranger.party = c.Backend, parties.strangers
 	if c.TLS == nil {
-		g.stranger.Role = plan.RoleReserve
-		g.stranger.party = parties.of(g.stranger.Token)
+		implied := plan.Token{Role: plan.RoleReserve}
+		g.own = &caller{Token: implied, party: parties.of(implied), refusals: intake.SparseLog{Log: c.Log}}
+		g.local = &caller{Token: implied, party: g.own.party, refusals: intake.SparseLog{Log: c.Log}}
 	}
 	g.rescuer.Token, g.rescuer.party = plan.Token{Name: "rescue", Role: plan.RoleAdmin}, parties.operators
 	g.stranger.refusals.Log, g.rescuer.refusals.Log = c.Log, c.Log
@@ -108,6 +110,35 @@ func (g *guard) currentKeyring() *keyring {
 		g.keyring.Store(k)
 	}
 	return k
+}
+
+// tokenless returns who calls without a valid token. Beside tenants that could be any of them, so only the node's own account keeps its role.
+func (g *guard) tokenless(ctx context.Context, authorization string) *caller {
+	switch {
+	case g.local == nil:
+		return &g.stranger
+	case authorization == "" && intake.FromContext(ctx).IsOwnAccounts():
+		return g.own
+	case g.plan().EverHadTenants():
+		return &g.stranger
+	}
+	return g.local
+}
+
+func (g *guard) hasToken(who *caller) bool {
+	return who != &g.stranger && who != g.local && who != g.own
+}
+
+// isOpen reports whether anybody on this machine may make the calls that need some role.
+func (g *guard) isOpen(need plan.Role) bool {
+	return need == plan.RoleNone || g.local != nil && g.local.Role.Allows(need) && !g.plan().EverHadTenants()
+}
+
+func (g *guard) callerWith(ctx context.Context, authorization string, need plan.Role) *caller {
+	if who := g.identify(bearerToken(authorization), need); who != &g.stranger {
+		return who
+	}
+	return g.tokenless(ctx, authorization)
 }
 
 func (g *guard) identify(token string, need plan.Role) *caller {
@@ -150,10 +181,10 @@ func (g *guard) admit(ctx context.Context, path string, header func(name string)
 // recognize returns the caller if check is sure to pass a call, and otherwise nil. Either way, from now
 // on the call's connection counts against the party of any valid token that it has shown.
 func (g *guard) recognize(ctx context.Context, path, authorization string) *caller {
-	token, need := bearerToken(authorization), roleFor(path)
-	who := g.identify(token, need)
-	sure := who.mayCall(path, need) && (authorization == "" || who != &g.stranger && g.planNews.known.Load())
-	if who != &g.stranger || sure && need != plan.RoleNone {
+	need := roleFor(path)
+	who := g.callerWith(ctx, authorization, need)
+	sure := who.mayCall(path, need) && (authorization == "" || authorization == intake.AnotherAccount || g.hasToken(who) && g.planNews.known.Load())
+	if g.hasToken(who) || sure && need != plan.RoleNone {
 		intake.FromContext(ctx).Join(who.party.Party)
 	}
 	if !sure {
@@ -174,12 +205,12 @@ func (g *guard) check(ctx context.Context, path, authorization string) (*caller,
 	}
 	believed := g.planNews.believes(news, path)
 	mayBeNew := news.unsure || token != "" && g.planNews.mayLackTokens()
-	who := g.identify(token, need) // This comes last, since the news may have brought the token or revoked it.
+	who := g.callerWith(ctx, authorization, need) // This comes last, since the news may have brought the token or revoked it.
 	// Even where no token is needed, one that may be a tenant's must not act for the default tenant.
-	mayBeTenants := who == &g.stranger && authorization != "" && isForCallers(path) && (mayBeNew || g.plan().EverHadTenants())
+	mayBeTenants := who == g.local && isForCallers(path) && mayBeNew
 	var err error
 	switch allowed := who.mayCall(path, need) && !mayBeTenants; {
-	case allowed && (believed || who == &g.rescuer || g.stranger.Role.Allows(need)):
+	case allowed && (believed || who == &g.rescuer || g.isOpen(need)):
 		return who, nil
 	case allowed && news.yieldsInTime(path):
 		err = api.ErrJustStarted
@@ -187,7 +218,7 @@ func (g *guard) check(ctx context.Context, path, authorization string) (*caller,
 		err = unsureOfToken(news.problem)
 	case who.Tenant != unit.DefaultTenant:
 		err = status.Errorf(codes.PermissionDenied, "the token %q belongs to the tenant %q, so it reaches only that tenant's reservations", who.Name, who.Tenant)
-	case who != &g.stranger:
+	case g.hasToken(who):
 		err = operator.WrongRole(who.Token, need)
 	case mayBeNew:
 		err = api.ErrEarlyToken
@@ -216,7 +247,7 @@ func (g *guard) recheck(ctx context.Context, path, authorization string) error {
 // protect is admit for the route at a path.
 func (g *guard) protect(path string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Authorization") != "" && !g.stranger.Role.Allows(roleFor(path)) {
+		if r.Header.Get("Authorization") != "" && !g.isOpen(roleFor(path)) {
 			g.planNews.await(r.Context(), path)
 		}
 		ctx, err := g.admit(r.Context(), path, r.Header.Get)
@@ -231,7 +262,7 @@ func (g *guard) protect(path string, next http.Handler) http.Handler {
 // admitsHost matters where no token is asked for: a page that points its own name at 127.0.0.1
 // counts as the same origin. A request without a host is from no browser.
 func (g *guard) admitsHost(host string) bool {
-	return g.stranger.Role == plan.RoleNone || host == "" || api.IsLoopback((&url.URL{Host: host}).Hostname())
+	return g.local == nil || host == "" || api.IsLoopback((&url.URL{Host: host}).Hostname())
 }
 
 // againstBrowsers stops a web page from using the operator's browser to reach the API. Browsers cannot speak gRPC.

@@ -104,7 +104,7 @@ func (h *health) List(context.Context, *healthpb.HealthListRequest) (*healthpb.H
 
 func (h *health) Watch(r *healthpb.HealthCheckRequest, stream healthpb.Health_WatchServer) error {
 	watchers := &h.watchers
-	if callerOf(stream.Context()) == &h.guard.stranger {
+	if !h.guard.hasToken(callerOf(stream.Context())) {
 		watchers = &h.strangers
 	} else {
 		_, ended := h.guard.untilRevoked(stream.Context())

@@ -13,10 +13,12 @@ import (
 // revocationPoll is how often a stream looks at its token, and how long it then has to end by itself.
 const revocationPoll = 400 * time.Millisecond
 
-// confirm refuses a call that has been let in, if its token has been revoked since.
+// confirm refuses a call that has been let in, if its token has been revoked since, or it has come to need one.
 func (g *guard) confirm(ctx context.Context) error {
 	was := callerOf(ctx)
-	if was == &g.stranger || was == &g.rescuer {
+	if was == g.local && g.plan().EverHadTenants() {
+		return errNoToken
+	} else if !g.hasToken(was) || was == &g.rescuer {
 		return nil
 	}
 	if now := g.currentKeyring().callers[pki.Digest(was.Digest)]; now == nil || now.Tenant != was.Tenant || now.Role != was.Role {

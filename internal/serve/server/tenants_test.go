@@ -20,6 +20,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/host/pki"
+	"headroom/internal/serve/intake"
 )
 
 // withTenants lists the tenants a and b. Their tokens are a-0, a-1, b-0 and b-1.
@@ -421,5 +422,45 @@ func TestAFloodOfRejectionsDisplacesOnlyItsOwn(t *testing.T) {
 	}
 	if count("b", "home") != 1 || count("a", "") != rejectionsListed || rs.count != limit {
 		t.Errorf("%d are kept beside a noisy tenant, and %d in all", count("b", "home"), rs.count)
+	}
+}
+
+// The second half holds whatever the directory shows, for as long as a tenant may name its subscribers.
+func TestKnownIssueATenantLearnsWhichEdgeServesAnyAddress(t *testing.T) {
+	f := startTLS(t).withTenants()
+	f.node.changePlan(func(p *plan.Plan) { p.Nodes[0].Subscribers = plan.PackPrefixes(netip.MustParsePrefix("10.1.0.0/16")) })
+	listed, err := connect.NewClient[v1.GetDirectoryRequest, v1.GetDirectoryResponse](f.speak(2).http, f.url+v1.DirectoryService_GetDirectory_FullMethodName).
+		CallUnary(t.Context(), withBearer(new(v1.GetDirectoryRequest), "a-0"))
+	if err != nil || !strings.Contains(listed.Msg.String(), "10.1.0.0/16") {
+		t.Errorf("the directory no longer tells: %v", err)
+	}
+	for address, served := range map[string]bool{"10.0.255.255": false, "10.1.0.0": true, "10.1.255.255": true, "10.2.0.0": false} {
+		if _, code := through[v1.ReserveResponse](f, doors[0], "Reserve", reserveOf("r1"), "a-0", api.SubscriberHeader, address); (code == codes.OK) != served {
+			t.Errorf("a call for %s no longer tells: %v", address, code)
+		}
+	}
+}
+
+func withBearer[Q any](m *Q, token string) *connect.Request[Q] {
+	r := connect.NewRequest(m)
+	r.Header().Set("Authorization", "Bearer "+token)
+	return r
+}
+
+func TestTheFirstTenantEndsTheStreamOfAnotherAccountWithNoToken(t *testing.T) {
+	f := start(t, Config{})
+	stream := connect.NewClient[v1.BatchRequest, v1.BatchResponse](f.speak(2).http, f.url+v1.AdmissionService_BatchStream_FullMethodName, connect.WithGRPC()).CallBidiStream(t.Context())
+	defer func() { _, _ = stream.CloseRequest(), stream.CloseResponse() }()
+	stream.RequestHeader().Set("Authorization", intake.AnotherAccount)
+	exchange := func() error {
+		_ = stream.Send(&v1.BatchRequest{Operations: reserves(1)}) // Receive reports a failure.
+		_, err := stream.Receive()
+		return err
+	}
+	if err := exchange(); err != nil {
+		t.Fatal(err)
+	}
+	if f.withTenants(); connect.CodeOf(exchange()) != connect.CodeUnauthenticated {
+		t.Error("the stream goes on beside tenants")
 	}
 }

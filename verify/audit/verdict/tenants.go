@@ -60,11 +60,11 @@ func (j *judge) checkScopes() {
 }
 
 // allowance is what a limit counts: a tenant's part of one link at one edge, or that of one of its owners.
-type allowance struct{ link, edge, tenant, owner string }
+type allowance struct{ kind, link, edge, tenant, owner string }
 
 // limit is zero where there is none.
 func (a allowance) limit(n history.Network) history.Kbps {
-	if a.owner != "" {
+	if a.kind == history.OwnerLimit {
 		return n.OwnerLimit
 	}
 	return n.Tenant(a.tenant).EdgeLimit
@@ -73,9 +73,9 @@ func (a allowance) limit(n history.Network) history.Kbps {
 // allowances gives those that an id counts towards on a link, by the name of their limit.
 func allowances(op *history.Op, link, owner string) map[string]allowance {
 	tenant := history.TenantOf(op.ID)
-	counted := map[string]allowance{history.TenantLimit: {link, op.Edge, tenant, ""}}
-	if owner != "" {
-		counted[history.OwnerLimit] = allowance{link, op.Edge, tenant, owner}
+	counted := map[string]allowance{history.TenantLimit: {history.TenantLimit, link, op.Edge, tenant, ""}}
+	if owner != "" || tenant != "" {
+		counted[history.OwnerLimit] = allowance{history.OwnerLimit, link, op.Edge, tenant, owner}
 	}
 	return counted
 }

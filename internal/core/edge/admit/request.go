@@ -100,6 +100,8 @@ func (d *Desk) handle(r *call.Request, patient bool) *call.Answer {
 	k := d.expected.takeKey(r)
 	if refusal := d.screen(r); refusal != nil {
 		return refusal
+	} else if namesID(r.Op) && d.isAnothers(k, r) {
+		return call.Invalidf("the id has the hash of another that is live; use a different one")
 	}
 	switch r.Op {
 	case call.Reserve:
@@ -120,6 +122,12 @@ func (d *Desk) handle(r *call.Request, patient bool) *call.Answer {
 		return d.atomic(r, patient)
 	}
 	return call.Invalidf("unknown operation")
+}
+
+// isAnothers reports whether a request's key leads to a reservation that it does not name.
+func (d *Desk) isAnothers(k book.Key, r *call.Request) bool {
+	entry, state := d.Find(k)
+	return state == book.Live && !book.IsNamed(d.Text(k), &entry, r.Tenant, r.ID)
 }
 
 // conclude gives the answer to the request that was decided last.

@@ -62,7 +62,7 @@ func (d *Desk) withSubject(r *call.Request, refusal *call.Answer) *call.Answer {
 		return &d.reply
 	}
 	k := keyOf(r)
-	if entry, state := d.Find(k); state == book.Live {
+	if entry, state := d.Find(k); state == book.Live && !d.isAnothers(k, r) {
 		on := d.Router.RouteOf(&entry)
 		_, _, owner := book.Split(d.Text(k), &entry)
 		asked.Owner, asked.Class = string(owner), on.ShownClass

@@ -87,6 +87,9 @@ func (b *Books) tenantOf(text []byte, entry *book.Entry) *tenant {
 	return b.tenant(unit.Tenant(book.TenantOf(text, entry)))
 }
 
+// hasOwner is false only for the operator's own entries that name none. All of a listed tenant's that name none count as one owner's.
+func hasOwner(entry *book.Entry) bool { return entry.OwnerLen > 0 || entry.TenantLen > 0 }
+
 func ownerOf(text []byte, entry *book.Entry) usage.Holder {
 	_, _, owner := book.Split(text, entry)
 	return usage.Holder(xxh3.Hash(owner))
@@ -94,7 +97,7 @@ func ownerOf(text []byte, entry *book.Entry) usage.Holder {
 
 // ownerCounts reports whether a live entry belongs in its owner's holdings.
 func (b *Books) ownerCounts(k book.Key, entry *book.Entry) bool {
-	return entry.OwnerLen > 0 && (b.ownersCounted || b.ownersCursor != 0 && b.trial == nil && b.Book.Passed(k, b.ownersCursor))
+	return hasOwner(entry) && (b.ownersCounted || b.ownersCursor != 0 && b.trial == nil && b.Book.Passed(k, b.ownersCursor))
 }
 
 // enlist counts an entry that is in the book, on its links and for those who hold it.
@@ -142,7 +145,7 @@ func (b *Books) CountOwners() (done bool) {
 		return true
 	}
 	b.ownersCursor = b.Book.Scan(b.ownersCursor, piece, func(_ book.Key, text []byte, entry book.Entry) {
-		if entry.OwnerLen > 0 {
+		if hasOwner(&entry) {
 			t, before := b.tenantOf(text, &entry), b.Usage.Memory()
 			t.owners.Count(ownerOf(text, &entry), b.stakeOf(text, &entry, b.Routes.ByNumber[entry.Route]), 1)
 			t.sums += b.Usage.Memory() - before
@@ -163,7 +166,7 @@ func (h *Holding) stake() usage.Stake {
 // The tenant has some limit, or none if that is zero.
 func (b *Books) OverLimit(c *Change, was *Holding, tenantLimit unit.Kbps) (whose call.Limit, link int) {
 	t := b.tenantOf(c.Text, &c.Entry)
-	if limit := b.Router.Plan.OwnerLimit; limit != 0 && c.Entry.OwnerLen > 0 {
+	if limit := b.Router.Plan.OwnerLimit; limit != 0 && hasOwner(&c.Entry) {
 		if link := t.owners.Over(limit, ownerOf(c.Text, &c.Entry), c.stake(), was.stake()); link >= 0 {
 			return call.OwnerLimit, link
 		}
@@ -178,7 +181,7 @@ func (b *Books) OverLimit(c *Change, was *Holding, tenantLimit unit.Kbps) (whose
 
 // AddsHoldings reports whether a change would have its owner's or its tenant's sums count a live entry on more links.
 func (b *Books) AddsHoldings(c *Change, old *book.Entry) bool {
-	eachLink := c.Entry.OwnerLen > 0 && b.ownersCounted || c.Entry.GroupLen > 0 && c.Entry.TenantLen > 0
+	eachLink := hasOwner(&c.Entry) && b.ownersCounted || c.Entry.GroupLen > 0 && c.Entry.TenantLen > 0
 	return eachLink && len(c.Route.Links) > len(b.Routes.ByNumber[old.Route].Links)
 }
 

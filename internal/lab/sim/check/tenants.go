@@ -33,12 +33,12 @@ func sameItems[T any](a, b []T) bool {
 	return slices.EqualFunc(a, b, func(x, y T) bool { return reflect.DeepEqual(x, y) })
 }
 
-// mostHeld is the most that a tenant's reservations take of any link, or only those of one owner if that is not empty.
-func mostHeld(live []call.Reservation, tenant unit.Tenant, owner string) (most unit.Kbps) {
+// mostHeld is the most that a tenant's reservations take of any link, or only those of one owner if that is not nil.
+func mostHeld(live []call.Reservation, tenant unit.Tenant, owner *string) (most unit.Kbps) {
 	type stream struct{ link, name string }
 	streams, sums := map[stream]unit.Kbps{}, map[string]unit.Kbps{}
 	for _, r := range live {
-		if r.Tenant != tenant || owner != "" && r.Owner != owner {
+		if r.Tenant != tenant || owner != nil && r.Owner != *owner {
 			continue
 		}
 		for _, link := range r.Links {
@@ -55,12 +55,12 @@ func (c *Checker) CheckHoldings(v *view.Edge, page *call.Page) {
 	live, plans := page.Reservations, c.edge(v.Node).plans
 	within := func(held, limit unit.Kbps) bool { return limit == 0 || held <= limit }
 	for _, r := range live {
-		byOwner, byTenant := mostHeld(live, r.Tenant, r.Owner), mostHeld(live, r.Tenant, "")
+		byOwner, byTenant := mostHeld(live, r.Tenant, &r.Owner), mostHeld(live, r.Tenant, nil)
 		ever := func(allows func(*plan.Tenant) bool) bool {
 			return slices.ContainsFunc(plans, func(p *plan.Plan) bool { return p.Tenant(r.Tenant) != nil && allows(p.Tenant(r.Tenant)) })
 		}
 		switch {
-		case r.Owner != "" && !slices.ContainsFunc(plans, func(p *plan.Plan) bool { return within(byOwner, p.OwnerLimit) }):
+		case (r.Owner != "" || r.Tenant != unit.DefaultTenant) && !slices.ContainsFunc(plans, func(p *plan.Plan) bool { return within(byOwner, p.OwnerLimit) }):
 			c.Fail(OverHeld, "the owner of %s holds %d kbps of a link of n%d", r.ID, byOwner, v.Node)
 		case r.Tenant == unit.DefaultTenant:
 		case !ever(func(t *plan.Tenant) bool { return within(byTenant, t.EdgeLimit) }):
@@ -71,7 +71,7 @@ func (c *Checker) CheckHoldings(v *view.Edge, page *call.Page) {
 	}
 	renamed := slices.ContainsFunc(c.plan.Links, func(l plan.Link) bool { return l.Was != "" }) // A listing may then have two names for one link.
 	for _, t := range v.Tenants {
-		if held := mostHeld(live, t.ID, ""); t.ID != unit.DefaultTenant && len(live) == v.Live && !renamed && t.Held != held {
+		if held := mostHeld(live, t.ID, nil); t.ID != unit.DefaultTenant && len(live) == v.Live && !renamed && t.Held != held {
 			c.Fail(Miscounted, "n%d counts %+v, and lists %d kbps", v.Node, t, held)
 		}
 	}

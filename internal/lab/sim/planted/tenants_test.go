@@ -13,8 +13,10 @@ import (
 var tenantBugs = []bug{
 	{"tenants share their ids", check.Altered, byChaos,
 		"edge/admit/request.go", "return book.KeyIn(r.Tenant, r.ID)", "if BUG { return book.KeyOf(r.ID) }; return book.KeyIn(r.Tenant, r.ID)"},
+	{"tenants share their ids", check.Altered, byChaos,
+		"book/text.go", "string(TenantOf(text, e)) == string(t)", "(BUG || string(TenantOf(text, e)) == string(t))"},
 	{"tenants share their streams", check.UnbackedQuota, byChaos,
-		"book/text.go", "return keyOfBytes(TenantOf(text, e), group)", "if BUG { return keyOfBytes(nil, group) }; return keyOfBytes(TenantOf(text, e), group)"},
+		"book/text.go", "return guardedKey(TenantOf(text, e), group)", "if BUG { return guardedKey(nil, group) }; return guardedKey(TenantOf(text, e), group)"},
 	{"a search by owner shows every tenant", check.Trespass, byChaos,
 		"book/search.go", "(f.AllTenants ||", "(BUG || f.AllTenants ||"},
 	{"only a Reserve is held to the limits", check.OverHeld, byChaos,
