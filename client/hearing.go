@@ -30,6 +30,7 @@ var errTooFewAgree = status.Error(codes.Unavailable, "too few nodes agree on the
 // testimony is one node's directory, or the reason why it gave none.
 type testimony struct {
 	from      *Node
+	isSeed    bool              // The operator has named it. Any other witness may have been named by a thief.
 	leaf      *x509.Certificate // Nil without TLS.
 	directory *Directory
 	digest    [sha256.Size]byte // It leaves the version out, which also rises with what no directory shows.
@@ -52,7 +53,7 @@ func (f *Fleet) hear(ctx context.Context) (*Directory, error) {
 	}
 	var heard hearing
 	failure, patience := errNoSeed, time.After(hearingPatience)
-	for ended := 0; ended < len(asked) && (patience != nil || heard.verdict() == nil); {
+	for ended := 0; ended < len(asked) && (patience != nil || heard.verdict(len(f.follower.seeds)) == nil); {
 		var t *testimony
 		select {
 		case <-patience:
@@ -61,12 +62,12 @@ func (f *Fleet) hear(ctx context.Context) (*Directory, error) {
 		case t = <-testimonies:
 			ended++
 		}
-		switch isSeed := t.from.ID == ""; {
+		switch {
 		case t.err != nil:
 			failure = noDirectoryFrom(t.from, t.err)
-		case isSeed && t.leaf == nil: // On loopback there are no keys to count.
+		case t.isSeed && t.leaf == nil: // On loopback there are no keys to count.
 			return t.directory, nil
-		case isSeed:
+		case t.isSeed:
 			heard.add(t)
 			for _, n := range slices.Concat(someOf(t.directory.speakers, witnessesOfEachKind), someOf(t.directory.edges, witnessesOfEachKind)) {
 				if n.hasTLS() {
@@ -77,7 +78,7 @@ func (f *Fleet) hear(ctx context.Context) (*Directory, error) {
 			heard.add(t)
 		}
 	}
-	if d := heard.verdict(); d != nil {
+	if d := heard.verdict(len(f.follower.seeds)); d != nil {
 		return d, nil
 	} else if len(heard) > 0 {
 		failure = errTooFewAgree
@@ -87,7 +88,7 @@ func (f *Fleet) hear(ctx context.Context) (*Directory, error) {
 
 func (f *Fleet) testify(ctx context.Context, n *Node) *testimony {
 	answer, leaf, err := f.fetch(ctx, n, nil)
-	t := &testimony{from: n, leaf: leaf, err: err}
+	t := &testimony{from: n, isSeed: n.ID == "", leaf: leaf, err: err}
 	if err == nil && leaf != nil && pki.IsNode(leaf) {
 		t.err = pki.CheckNode(leaf, answer.Cluster, leaf.Subject.CommonName, 0)
 	}
@@ -123,27 +124,35 @@ func (t *testimony) backs(other *testimony) bool {
 type hearing []*testimony
 
 func (h *hearing) add(t *testimony) {
-	if !slices.ContainsFunc(*h, func(o *testimony) bool { return o.witness() == t.witness() }) {
+	if i := slices.IndexFunc(*h, func(o *testimony) bool { return o.witness() == t.witness() }); i < 0 {
 		*h = append(*h, t)
+	} else if t.isSeed {
+		(*h)[i].isSeed = true
 	}
 }
 
-// verdict is the newest of the directories with the most backers, or nil unless those are a majority.
-func (h *hearing) verdict() (best *Directory) {
-	if len(*h) == 1 && pki.IsMereEdge((*h)[0].leaf) {
-		return nil
-	}
+// verdict is the newest of the directories with the most backers, or nil unless those are a majority and carry weight.
+func (h *hearing) verdict(seeds int) (best *Directory) {
 	most := len(*h) / 2
 	for _, t := range *h {
-		backers := 0
-		for _, o := range *h {
-			if o.backs(t) {
-				backers++
-			}
-		}
-		if backers > most || backers == most && best != nil && best.isOlderThan(t.directory) {
-			best, most = t.directory, backers
+		backers := slices.DeleteFunc(slices.Clone(*h), func(o *testimony) bool { return !o.backs(t) })
+		if n := len(backers); (n > most || n == most && best != nil && best.isOlderThan(t.directory)) && h.carryWeight(backers, seeds) {
+			best, most = t.directory, n
 		}
 	}
 	return best
+}
+
+// carryWeight reports whether a majority can be more than one stolen seed and the edges that it has named itself.
+func (h *hearing) carryWeight(backers []*testimony, seeds int) bool {
+	heard := 0
+	for _, t := range *h {
+		if t.isSeed {
+			heard++
+		}
+	}
+	return heard > 1 || slices.ContainsFunc(backers, func(t *testimony) bool {
+		// An older certificate may be a speaker's, so it counts unless it is alone while other seeds are silent.
+		return !pki.IsNode(t.leaf) || pki.IsSpeaker(t.leaf) || !pki.IsMereEdge(t.leaf) && (len(backers) > 1 || seeds == 1)
+	})
 }

@@ -29,7 +29,7 @@ func newRobbed(t *testing.T, marked bool) *robbed {
 		t.Fatal(err)
 	}
 	c := &robbed{
-		machine: startCertified(t, ca, pki.Subject{Cluster: "c", Name: "m"}),
+		machine: startCertified(t, ca, pki.Subject{Cluster: "c", Name: "m", Speaker: marked}),
 		honest:  startCertified(t, ca, pki.Subject{Cluster: "c", ID: 1, Name: "e1", MereEdge: marked}),
 		other:   startCertified(t, ca, pki.Subject{Cluster: "c", ID: 2, Name: "e2", MereEdge: marked}),
 		thief:   startCertified(t, ca, pki.Subject{Cluster: "c", ID: 3, Name: "e3", MereEdge: marked}),
@@ -135,20 +135,47 @@ func TestKnownIssueAFleetDoesNotStartBesideOneEdge(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAStolenSeedWithAnOlderCertificateIsBelievedAlone(t *testing.T) {
+func TestAnOlderCertificateIsNotBelievedAloneWhileAnotherSeedIsSilent(t *testing.T) {
 	t.Parallel()
 	c := newRobbed(t, false)
 	c.honest.server.Stop()
-	if v := openFleet(t, c.options, c.thief.url, c.honest.url).Directory().Version(); v != forgedVersion {
+	if _, err := client.NewFleet(t.Context(), []string{c.thief.url, c.honest.url}, c.options); status.Code(err) != codes.Unavailable {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestAStewardMachineIsBelievedAloneWhileAnotherSeedIsSilent(t *testing.T) {
+	t.Parallel()
+	c := newRobbed(t, true)
+	for _, edge := range []*fleetNode{c.honest, c.other, c.thief} {
+		edge.server.Stop()
+	}
+	wantReached(t, openFleet(t, c.options, c.honest.url, c.machine.url), c.machine)
+}
+
+func TestAStolenSeedIsNotBackedByAKeyThatItNamesItself(t *testing.T) {
+	t.Parallel()
+	c := newRobbed(t, true)
+	publish(directoryOf(forgedVersion, c.thief, c.other), c.thief, c.other)
+	if _, err := client.NewFleet(t.Context(), []string{c.thief.url}, c.options); status.Code(err) != codes.Unavailable {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+// It looks just like a cluster of one.
+func TestKnownIssueAnOnlySeedWithAnOlderCertificateIsBelievedAlone(t *testing.T) {
+	t.Parallel()
+	c := newRobbed(t, false)
+	if v := openFleet(t, c.options, c.thief.url).Directory().Version(); v != forgedVersion {
 		t.Errorf("the issue has gone: the fleet began with version %d", v)
 	}
 }
 
-func TestKnownIssueTwoStolenKeysBackEachOther(t *testing.T) {
+func TestKnownIssueTwoStolenSeedsBackEachOther(t *testing.T) {
 	t.Parallel()
 	c := newRobbed(t, true)
 	publish(directoryOf(forgedVersion, c.thief, c.other), c.thief, c.other)
-	if v := openFleet(t, c.options, c.thief.url).Directory().Version(); v != forgedVersion {
+	if v := openFleet(t, c.options, c.thief.url, c.other.url).Directory().Version(); v != forgedVersion {
 		t.Errorf("the issue has gone: the fleet began with version %d", v)
 	}
 }

@@ -91,6 +91,7 @@ An entry that is **superseded** describes a design that is gone.
 
 - [A fleet's first directory](first-directory.md)
 - [Rx acts on the edge's record](rx-acts-on-the-edges-record.md)
+- [What a stolen key keeps](what-a-stolen-key-keeps.md)
 - [Four caveats of tenants](tenants-caveats.md)
 - [A target that cannot be made to sync](unsynced-targets.md)
 - [Tenants and limits in the edge](tenants.md)

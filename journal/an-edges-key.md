@@ -106,4 +106,4 @@ Each failed with its guard taken out. An old story raised an honest edge's promi
 - **Before a proof exists:** until `finish-upgrade`; against a steward from `init` or from before the proofs that the plan gives the edge and that has never served it; against a founder that has yet to get the books; and against an edge that starts under a refounded home, until it has a new key.
   After an upgrade it can also offer a copy or events from before the key. Such a copy is taken only if no other backup has one, and such events expire with the genuine ones.
 
-`cert revoke` ends them all.
+`cert revoke` ends them all. [A later entry](what-a-stolen-key-keeps.md) has what was tried against them.

@@ -30,6 +30,7 @@ func (f *certFlags) register(cmd *cobra.Command) {
 
 func newCertRenewCommand() *cobra.Command {
 	var f certFlags
+	var yes bool
 	cmd := &cobra.Command{
 		Use:   "renew [EDGE...]",
 		Short: "Give edges new keys and certificates; by default all of them",
@@ -41,6 +42,12 @@ No certificate outlasts the CA. If that ends within 30 days, the command says so
 		RunE: func(cmd *cobra.Command, edges []string) error {
 			cluster, ids, err := f.openToSign(cmd, edges)
 			if err != nil {
+				return err
+			}
+			if !cluster.answered && !yes {
+				return fmt.Errorf("no node answers, so nothing shows that %s is current, and a node would not start with what an old backup signs; if it is current, give --yes", cluster.Dir)
+			}
+			if err := cluster.checkNodes(ids); err != nil {
 				return err
 			}
 			if len(ids) == 0 {
@@ -66,6 +73,7 @@ No certificate outlasts the CA. If that ends within 30 days, the command says so
 		},
 	}
 	f.register(cmd)
+	cmd.Flags().BoolVar(&yes, "yes", false, "sign although no node answers; the folder must not be an old backup")
 	return cmd
 }
 
@@ -83,11 +91,14 @@ or until 'headroom fence end'.`,
 			if err != nil {
 				return err
 			}
+			if err := cluster.checkNodes(ids); err != nil && cluster.hasLeader { // Without one no folder can catch up, and this may be the repair.
+				return err
+			}
 			if err := cluster.Issue(args[1], ids[0], f.validity()); err != nil {
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), args[1])
-			warnOfSigner(cmd, cluster, f.validity())
+			warnOfSigner(cmd, cluster.Cluster, f.validity())
 			return nil
 		},
 	}
@@ -117,12 +128,13 @@ func (f *certFlags) open(edges []string) (*nodedir.Cluster, []unit.NodeID, error
 }
 
 // openToSign is open for a folder that may be an old copy.
-func (f *certFlags) openToSign(cmd *cobra.Command, edges []string) (*nodedir.Cluster, []unit.NodeID, error) {
+func (f *certFlags) openToSign(cmd *cobra.Command, edges []string) (*signer, []unit.NodeID, error) {
 	cluster, ids, err := f.open(edges)
 	if err != nil {
 		return nil, nil, err
 	}
-	return cluster, ids, catchUpKeys(cmd, cluster)
+	s := &signer{Cluster: cluster}
+	return s, ids, s.catchUpKeys(cmd)
 }
 
 func edgeIn(cluster *nodedir.Cluster, name string) (unit.NodeID, error) {

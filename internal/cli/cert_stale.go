@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -13,16 +15,45 @@ import (
 	"github.com/spf13/cobra"
 
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
 )
 
+// signer is a cluster's folder, with what the running nodes have shown of how current it is.
+type signer struct {
+	*nodedir.Cluster
+	answered  bool       // Some node has shown its certificate.
+	later     *plan.Plan // The running plan, if it is known to be newer than the folder's.
+	hasLeader bool       // That plan came from the steward that orders changes.
+}
+
+// checkNodes refuses to sign for nodes, or with none for all, if the running plan would give them other certificates.
+func (s *signer) checkNodes(ids []unit.NodeID) error {
+	if s.later == nil {
+		return nil
+	}
+	if len(ids) == 0 {
+		ids = append(s.Plan.Unretired(), s.later.Unretired()...)
+	}
+	for _, id := range ids {
+		was, wasErr := nodedir.SubjectOf(s.Plan, id)
+		is, isErr := nodedir.SubjectOf(s.later, id)
+		if wasErr != nil || isErr != nil || !reflect.DeepEqual(was, is) {
+			return fmt.Errorf("%.70q has changed since %s last saw the topology, and would get a wrong certificate or none; "+
+				"use the current folder, or bring this one up to date with 'headroom topology > FILE' and 'headroom apply FILE'", cmp.Or(was.Name, is.Name), s.Dir)
+		}
+	}
+	return nil
+}
+
 // catchUpKeys keeps a cluster's folder that was restored from a backup from signing what the nodes would refuse at their next
-// start. It asks only a few nodes, and goes on if none answers, since certificates that have expired leave none that can.
-func catchUpKeys(cmd *cobra.Command, folder *nodedir.Cluster) error {
+// start. It asks only a few nodes.
+func (s *signer) catchUpKeys(cmd *cobra.Command) error {
+	folder := s.Cluster
 	to := &target{dir: folder.Dir, credentialName: nodedir.AdminFile}
 	shown, err := shownCertificates(cmd.Context(), to, folder)
-	if err != nil || len(shown) == 0 {
+	if s.answered = len(shown) > 0; err != nil || !s.answered {
 		return err
 	}
 	trusted, err := folder.TrustedPEM()
@@ -34,7 +65,7 @@ func catchUpKeys(cmd *cobra.Command, folder *nodedir.Cluster) error {
 		return fmt.Errorf("%.70q has a certificate from a newer CA than %s knows, so the cluster would refuse what this folder signs; "+
 			"use the current folder, or run 'headroom rescue' if that is lost", shown[0].Subject.CommonName, folder.Dir)
 	}
-	catchUpRevocations(cmd, to, folder)
+	s.askForPlan(cmd, to)
 	return nil
 }
 
@@ -70,8 +101,8 @@ func allExpired(ctx context.Context, folder *nodedir.Cluster) (bool, error) {
 	return len(shown) > asked/2 && !slices.ContainsFunc(shown, func(leaf *x509.Certificate) bool { return time.Now().Before(leaf.NotAfter) }), err
 }
 
-// catchUpRevocations takes the running plan's counts of revoked keys, if the cluster gives them within a moment.
-func catchUpRevocations(cmd *cobra.Command, to *target, folder *nodedir.Cluster) {
+// askForPlan takes the running plan and its counts of revoked keys, if the cluster gives them within a moment.
+func (s *signer) askForPlan(cmd *cobra.Command, to *target) {
 	ctx, cancel := context.WithTimeout(cmd.Context(), 2*probeTimeout)
 	defer cancel()
 	brief := new(cobra.Command)
@@ -81,9 +112,9 @@ func catchUpRevocations(cmd *cobra.Command, to *target, folder *nodedir.Cluster)
 		return
 	}
 	defer a.close()
-	running, _, err := a.newestPlan()
-	if err == nil && running.Cluster == folder.Plan.Cluster && running.Supersedes(folder.Plan) {
-		folder.LaterRevocations = running.Keys.Revocations
+	running, certain, err := a.newestPlan()
+	if err == nil && running.Cluster == s.Plan.Cluster && running.Supersedes(s.Plan) {
+		s.later, s.hasLeader, s.LaterRevocations = running, certain, running.Keys.Revocations
 	}
 }
 

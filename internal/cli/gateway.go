@@ -122,7 +122,7 @@ To renew it, run this again and copy the file over the old one.`,
 		Example: "  headroom cert gateway gateway.example.net 10.0.0.9 --out gateway.pem",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, hosts []string) error {
-			cluster, _, err := f.open(nil)
+			cluster, _, err := f.openToSign(cmd, nil)
 			if err != nil {
 				return err
 			}
@@ -134,7 +134,7 @@ To renew it, run this again and copy the file over the old one.`,
 			if err != nil {
 				return err
 			}
-			warnOfSigner(cmd, cluster, f.validity())
+			warnOfSigner(cmd, cluster.Cluster, f.validity())
 			return fsync.WriteFile(out, text, 0o600)
 		},
 	}

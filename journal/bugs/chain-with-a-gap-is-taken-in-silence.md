@@ -1,10 +1,11 @@
-# Chain with a gap is taken in silence
+# A chain with a gap was taken in silence
 
-**Found by** a model tester, on real processes of f3e7481d. It is **open**. The cause was read in the code, and no fix has been tried.
+**Found by** a model tester, on real processes of f3e7481d.
 
-- **Takes.** A `--ca-cert` that ends in the root but lacks a CA between, or ends in another root.
-- **Seen.** `init` says nothing, `ca.crt` lacks the root, and OpenSSL callers refuse the edge.
-- **Control.** The whole chain holds.
-- **Cause.** `Authority.HasRoot` asks only whether some certificate is self-issued.
+**How it showed.** `--ca-cert` ended in the root but lacked a CA between, or ended in another root. `init` said nothing, and OpenSSL's callers refused the edges.
 
-**Test.** The case `chain-with-a-gap-is-taken-in-silence` is expected to fail.
+**Cause.** `Authority.HasRoot` asked only whether some certificate was self-issued.
+
+**Fix.** `init` and `cert new-ca` follow the chain, and refuse one that has a root and does not lead to it. A cluster that has such a chain already gets the warning for a missing root.
+
+**Cost.** None. **Test.** `TestAChainWithAGapIsRefused`.

@@ -10,6 +10,9 @@
 
 Closing the oldest at once was not built: in a busy start, honest callers wait in their own queues and in this node's.
 
-**Cost.** A very slow peer may have to dial again. Strangers who send a hello drain at 256 a second, so by arithmetic a full kernel queue of 4,096 still delays a peer by 16 s.
+Strangers who send a hello drained at only 256 a second, which by arithmetic is 16 s for a full kernel queue. So while the lobby is full, a caller is now closed at once if one from its address, or its /64, has had to make way.
+An address is spared if the topology lists it or a peer has proved itself from there, since slow honest callers stall too.
 
-**Tests.** `TestStrangersWhoStallMakeWayForAPeer`.
+**Cost.** A very slow peer may have to dial again. Strangers at a node's own address, or with thousands of addresses, still delay a peer as before. Until the handshake ends, nothing else tells them from it.
+
+**Tests.** `TestStrangersWhoStallMakeWayForAPeer`, `TestStrangersWhoHaveStalledQueueAheadOfNoPeer`.

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestKnownIssueCertIssueMakesAFolderThatAnEarlierFleetCannotStart(t *testing.T) {
+func TestCertIssueMakesAFolderThatAnEarlierFleetCanStartAndUpgrade(t *testing.T) {
 	t.Parallel()
 	old := buildRelease(t, "36f29d99")
 	f := startFleet(t, old)
@@ -13,7 +13,13 @@ func TestKnownIssueCertIssueMakesAFolderThatAnEarlierFleetCannotStart(t *testing
 	f.stop(edge)
 	edge.dir = filepath.Join(t.TempDir(), "new")
 	f.command(binary, "cert", "issue", edge.name, edge.dir)
-	if f.start(old, edge); edge.process.exit() == nil || !edge.process.ProcessState.Exited() {
-		t.Error("the earlier release runs the folder, so this is no longer a known issue")
-	}
+	f.start(old, edge)
+	f.awaitServing(edge)
+
+	f.stop(f.all()...)
+	other := f.edges[1]
+	other.dir = filepath.Join(t.TempDir(), "new")
+	f.command(binary, "cert", "issue", other.name, other.dir)
+	f.start(binary, f.all()...)
+	f.awaitServing(f.edges...)
 }

@@ -81,7 +81,7 @@ func TestCallersGetTheRootAndEdgesDoNotTrustIt(t *testing.T) {
 	far := time.Now().AddDate(5, 0, 0)
 	flags, chain := ownCA(t, far, far)
 	edge := startSecuredEdge(t, flags...)
-	succeeds(t, "cert", "renew", "--dir", edge.dir)
+	succeeds(t, "cert", "renew", "--yes", "--dir", edge.dir)
 	for _, name := range []string{"ca.crt", "nodes/e0/ca.crt"} {
 		trusted, err := pki.ParseCertificates(edge.file(t, name))
 		if err != nil || len(trusted) != 1 || !trusted[0].Equal(pki.AllCertificates(chain)[0]) {

@@ -2,10 +2,14 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/lab/workload"
+	"headroom/verify/doors/rig"
 )
 
 // backUp copies the operator's folder.
@@ -38,6 +42,7 @@ func TestAFolderFromBeforeAChangeOfCASignsNothing(t *testing.T) {
 	m.run("cert", "drop-old-ca")
 	fails(t, "a newer CA", "cert", "renew", "--dir", backup)
 	fails(t, "a newer CA", "cert", "issue", "e1", t.TempDir(), "--dir", backup)
+	fails(t, "a newer CA", "cert", "gateway", "gateway.example", "--out", filepath.Join(t.TempDir(), "gateway.pem"), "--dir", backup)
 }
 
 func TestAFolderFromBeforeARevocationIssuesAGoodFolder(t *testing.T) {
@@ -51,4 +56,31 @@ func TestAFolderFromBeforeARevocationIssuesAGoodFolder(t *testing.T) {
 	check(t, os.Rename(issued, m.folderOf("e1")))
 	m.do(workload.Restart, "e1")
 	check(t, m.awaitReady())
+}
+
+func TestAFolderFromBeforeAnEdgeWasAddedRenewsAllOnlyOnceItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	m := startManaged(t)
+	backup := m.backUp()
+	network, err := topology.Parse("network", []byte(m.run("topology")))
+	check(t, err)
+	network.Edges = append(network.Edges, topology.Edge{ID: "added", Region: network.Edges[0].Region, Paths: network.Edges[0].Paths, Peer: rig.FreeAddress(t), API: rig.FreeAddress(t)})
+	var text strings.Builder
+	check(t, network.Write(&text))
+	file := writeFile(t, text.String())
+	m.run("apply", file)
+	fails(t, `"added" has changed`, "cert", "renew", "--dir", backup)
+	succeeds(t, "cert", "renew", "e1", "--dir", backup)
+	succeeds(t, "apply", file, "--dir", backup)
+	succeeds(t, "cert", "renew", "--dir", backup)
+}
+
+func TestNothingIsRenewedUnaskedWhileNoNodeAnswers(t *testing.T) {
+	t.Parallel()
+	m := startManaged(t)
+	for _, edge := range m.names {
+		m.do(workload.Kill, edge)
+	}
+	fails(t, "no node answers", "cert", "renew", "--dir", m.operator)
+	m.run("cert", "renew", "--yes")
 }

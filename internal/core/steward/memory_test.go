@@ -72,6 +72,19 @@ func TestBooksFromBeforeTheirSecretAreFoundOutByAnEdgeThatTheyNeverServed(t *tes
 	}
 }
 
+// An honest edge says the same to a steward that has been founded again from init's folders, and has drawn another secret.
+func TestKnownIssueAnEdgesKeyVoidsAFirstStewardThatHasNeverServedIt(t *testing.T) {
+	for _, served := range []bool{true, false} {
+		o, _ := guardedOffice(t)
+		if served {
+			o.join(1, new(exchange.End))
+		}
+		if o.isStoppedBy(wire.Witness{Promise: 1000}) == served {
+			t.Errorf("a steward that has served the edge (%t) goes on (%t)", served, o.steward.Leading())
+		}
+	}
+}
+
 var foundedWithSecret = ledger.Inheritance{Secret: proof.Secret{7}}.Snapshot()
 
 func TestLaterBooksThatBeganWithTheirSecretTakeNoBareWord(t *testing.T) {

@@ -15,13 +15,29 @@ import (
 // together is how many syncs wait at once, so that they share the device's flushes.
 const together = 32
 
-// WriteFile replaces a file, whole or not at all, and syncs its name too.
+// WriteFile is Replace, and syncs the file's name too.
 func WriteFile(path string, data []byte, mode os.FileMode) error {
-	dir := filepath.Dir(path)
-	if err := renameio.WriteFile(path, data, mode, renameio.WithTempDir(dir)); err != nil {
+	if err := Replace(path, data, mode); err != nil {
 		return err
 	}
-	return one(dir)
+	return one(filepath.Dir(path))
+}
+
+// Replace writes and syncs a file, whole or not at all. One that was there keeps its mode, and its owner if this user may give files away.
+func Replace(path string, data []byte, mode os.FileMode) (err error) {
+	f, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(mode), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.Cleanup()) }()
+	var old syscall.Stat_t
+	if syscall.Stat(path, &old) == nil {
+		_, _ = f.Chown(-1, int(old.Gid)), f.Chown(int(old.Uid), -1) // Any member may set the group, but only root the owner.
+	}
+	if _, err := f.Write(data); err != nil {
+		return err
+	}
+	return f.CloseAtomicallyReplace()
 }
 
 // Folder is Paths for a folder and what it holds, down to so many levels.

@@ -153,10 +153,9 @@ func UpdateCredential(path string, authoritiesPEM []byte) error {
 	if err != nil {
 		return err
 	}
-	info, err := os.Stat(path)
-	if err != nil {
+	if path, err = filepath.EvalSymlinks(path); err != nil { // Whoever uses the file may not go through the link.
 		return err
 	}
 	credential.CA = string(authoritiesPEM)
-	return save(filepath.Dir(path), file{filepath.Base(path), info.Mode().Perm(), jsonOf(credential)})
+	return save(filepath.Dir(path), file{filepath.Base(path), private, jsonOf(credential)})
 }

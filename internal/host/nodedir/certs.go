@@ -38,17 +38,28 @@ func (c *Cluster) certificate(id unit.NodeID, validity time.Duration) (file, err
 	if err != nil {
 		return file{}, err
 	}
-	n := &c.Plan.Nodes[id]
+	subject, err := SubjectOf(c.Plan, id)
+	if err != nil {
+		return file{}, err
+	}
+	later := plan.Keys{Revocations: c.LaterRevocations}
+	subject.Revocations = max(c.Plan.Keys.RevocationsOf(id), later.RevocationsOf(id))
+	text, err := authority.Issue(subject, validity)
+	return file{certFile, private, text}, err
+}
+
+// SubjectOf returns all that a node's certificate states under a plan, but for its revocations.
+func SubjectOf(p *plan.Plan, id unit.NodeID) (pki.Subject, error) {
+	if int(id) >= len(p.Nodes) || p.Nodes[id].State == plan.Retired {
+		return pki.Subject{}, fmt.Errorf("the cluster has no node number %d", id)
+	}
+	n := &p.Nodes[id]
 	host, _, err := net.SplitHostPort(n.APIAddr)
 	if err != nil {
-		return file{}, fmt.Errorf("the api address of %s: %w", n.Name, err)
+		return pki.Subject{}, fmt.Errorf("the api address of %s: %w", n.Name, err)
 	}
 	// The loopback names are for a client on the edge's own machine.
 	hosts := slices.Compact([]string{host, "127.0.0.1", "::1", "localhost"})
-	later := plan.Keys{Revocations: c.LaterRevocations}
-	revocations := max(c.Plan.Keys.RevocationsOf(id), later.RevocationsOf(id))
-	text, err := authority.Issue(pki.Subject{
-		Cluster: c.Plan.Cluster, ID: id, Name: n.Name, Hosts: hosts, Revocations: revocations, MereEdge: !n.StewardMachine && c.Plan.HasStewardMachines(),
-	}, validity)
-	return file{certFile, private, text}, err
+	speaks := n.StewardMachine || !p.HasStewardMachines()
+	return pki.Subject{Cluster: p.Cluster, ID: id, Name: n.Name, Hosts: hosts, Speaker: speaks, MereEdge: !speaks}, nil
 }

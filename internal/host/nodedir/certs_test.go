@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"headroom/internal/host/pki"
 )
 
-// The folder signs by itself if no node answers.
+// No node answers, and the operator has said that the folder is current.
 func TestKnownIssueAFolderFromBeforeARevocationSignsRevokedCertificates(t *testing.T) {
 	restored := found(t)
 	current := *restored.Plan
@@ -53,5 +54,25 @@ func TestKnownIssueAFolderFromBeforeAChangeOfCASignsWithTheDroppedOne(t *testing
 	t.Log("expected to fail:", err)
 	if !strings.Contains(err.Error(), "headroom rescue") {
 		t.Errorf("the node does not name the way out: %v", err)
+	}
+}
+
+func TestACredentialKeepsItsOwnerAndItsLinksWhenItIsUpdated(t *testing.T) {
+	c := found(t)
+	path, link := filepath.Join(c.Dir, ClientFile), filepath.Join(t.TempDir(), "link.json")
+	user, group := os.Geteuid(), os.Getegid()
+	if user == 0 {
+		user, group = 64990, 64991
+	}
+	check(os.Chown(path, user, group))
+	check(os.Symlink(path, link))
+	for _, name := range []string{path, link} {
+		authorities := must(found(t).TrustedPEM())
+		check(UpdateCredential(name, authorities))
+		var now syscall.Stat_t
+		check(syscall.Stat(path, &now))
+		if updated := must(pki.LoadCredential(path)).CA == string(authorities); !updated || int(now.Uid) != user || int(now.Gid) != group {
+			t.Errorf("through %s it was updated (%t), and belongs to %d:%d", name, updated, now.Uid, now.Gid)
+		}
 	}
 }

@@ -213,6 +213,14 @@ func (c *Cluster) Issue(dir string, id unit.NodeID, validity time.Duration) erro
 	if err := requireEmpty(dir); err != nil {
 		return err
 	}
+	// The folder has this file until it records a change, and so for as long as the nodes may run a release that needs it.
+	earlier, err := os.ReadFile(filepath.Join(c.Dir, migrate.PlanFile))
+	if _, signErr := c.Authority(); err == nil && signErr == nil {
+		err = save(dir, file{migrate.PlanFile, public, earlier})
+	}
+	if err := unlessMissing(err); err != nil {
+		return err
+	}
 	return errors.Join(c.writeNode(dir, id, &planCopies{encoded: encodePlan(c.Plan)}, validity, false), fsync.Paths(dir))
 }
 

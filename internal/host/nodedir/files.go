@@ -20,11 +20,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/google/renameio/v2"
-
 	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/wire"
+	"headroom/internal/host/fsync"
 	"headroom/internal/host/migrate"
 	"headroom/internal/host/pki"
 )
@@ -164,7 +163,7 @@ func save(dir string, files ...file) error {
 		return err
 	}
 	for _, f := range files {
-		if err := renameio.WriteFile(filepath.Join(dir, f.name), f.data, f.mode, renameio.WithTempDir(dir)); err != nil {
+		if err := fsync.Replace(filepath.Join(dir, f.name), f.data, f.mode); err != nil {
 			return err
 		}
 	}

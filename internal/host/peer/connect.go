@@ -44,6 +44,7 @@ func (t *Transport) acceptConfig() *tls.Config {
 
 func (t *Transport) accept(l net.Listener) {
 	var strangers lobby
+	var listed nodeSources
 	for {
 		raw, err := l.Accept()
 		if err != nil {
@@ -54,6 +55,10 @@ func (t *Transport) accept(l net.Listener) {
 			continue
 		}
 		t.arrivals.Wait()
+		if from := sourceOfCaller(raw); strangers.shuns(from) && !listed.has(t.plan.Load(), from) {
+			_ = raw.Close() // It has been promised nothing.
+			continue
+		}
 		v := strangers.enter(raw)
 		for ; v == nil; v = strangers.enter(raw) {
 			time.Sleep(lookForRoomEvery) // A stop ends every handshake, and so this wait.
@@ -98,6 +103,7 @@ func (t *Transport) welcome(raw net.Conn, v *visitor, config *tls.Config) error 
 		turnAway(c)
 		return fmt.Errorf("%s is retired", t.plan.Load().Nodes[id].Name)
 	}
+	v.proved()
 	t.link(id).adopt(c)
 	return nil
 }

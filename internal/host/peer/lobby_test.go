@@ -46,7 +46,7 @@ func (n *testNode) welcomeAlone(raw net.Conn, config *tls.Config) error {
 }
 
 // Each lobby full of them costs a second, and the kernel's queue has room for sixteen.
-func TestKnownIssueStrangersWhoStallAfterTheirHelloDelayAPeer(t *testing.T) {
+func TestKnownIssueStrangersWhoStallAtANodesAddressDelayAPeer(t *testing.T) {
 	const lobbies = 2
 	c, began := newCluster(t, 1), time.Now()
 	for range lobbies * maxHandshakes {

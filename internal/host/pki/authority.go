@@ -46,6 +46,7 @@ const (
 	clusterUnit     = "Headroom cluster " // The cluster's identity follows, since two clusters may share an authority.
 	revocationsUnit = "Revocations "      // Subject.Revocations follows.
 	mereEdgeUnit    = "Edge beside steward machines"
+	speakerUnit     = "Speaks for its cluster"
 )
 
 // unitOf returns what follows a prefix in one of a certificate's organizational units, or "".
@@ -140,12 +141,30 @@ func LoadAuthority(certFile, keyFile string) (*Authority, error) {
 		err = errors.New("the certificate is not that of a CA")
 	}
 	if err == nil {
+		err = a.checkChain()
+	}
+	if err == nil {
 		_, err = a.Issue(Subject{Name: "trial"}, day)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot use %s and %s as a CA: %w", certFile, keyFile, err)
 	}
 	return a, nil
+}
+
+// checkChain refuses a chain that has a root, and does not lead to one. It goes by names, since this program checks fewer kinds of signature than callers may.
+func (a *Authority) checkChain() error {
+	top := a.Certificate()
+	for range a.chain {
+		if i := slices.IndexFunc(a.chain, func(c *x509.Certificate) bool { return bytes.Equal(c.RawSubject, top.RawIssuer) }); i >= 0 {
+			top = a.chain[i]
+		}
+	}
+	endsIt := func(c *x509.Certificate) bool { return isRoot(c) && bytes.Equal(c.RawSubject, top.RawSubject) }
+	if slices.ContainsFunc(a.chain, isRoot) && !slices.ContainsFunc(a.chain, endsIt) {
+		return fmt.Errorf("the chain lacks %q, which signed %q, so callers that trust your root would refuse every edge", top.Issuer.CommonName, top.Subject.CommonName)
+	}
+	return nil
 }
 
 func withoutCertificates(text []byte) (others []byte) {
@@ -167,7 +186,7 @@ func (a *Authority) CertPEM() []byte { return EncodeTrust(a.chain[:1], a.chain) 
 func (a *Authority) Expires() time.Time { return earliestEnd(a.chain) }
 
 // HasRoot reports whether the chain is whole. Callers that are built on OpenSSL need that.
-func (a *Authority) HasRoot() bool { return slices.ContainsFunc(a.chain, isRoot) }
+func (a *Authority) HasRoot() bool { return slices.ContainsFunc(AllCertificates(a.CertPEM()), isRoot) }
 
 func earliestEnd(chain []*x509.Certificate) time.Time {
 	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
@@ -192,6 +211,7 @@ type Subject struct {
 	Name        string
 	Hosts       []string // Clients reach the node's API at these names and IP addresses.
 	Revocations int      // The node's keys have been revoked so many times before this one.
+	Speaker     bool     // It is a steward machine, or the cluster has none. Certificates from before 0.8.0 state neither this nor the next.
 	MereEdge    bool     // It is an edge, and the cluster has steward machines to speak for it.
 }
 
@@ -209,6 +229,9 @@ func (a *Authority) Issue(s Subject, validity time.Duration) ([]byte, error) {
 	}
 	if s.Revocations > 0 {
 		template.Subject.OrganizationalUnit = append(template.Subject.OrganizationalUnit, revocationsUnit+strconv.Itoa(s.Revocations))
+	}
+	if s.Speaker {
+		template.Subject.OrganizationalUnit = append(template.Subject.OrganizationalUnit, speakerUnit)
 	}
 	if s.MereEdge {
 		template.Subject.OrganizationalUnit = append(template.Subject.OrganizationalUnit, mereEdgeUnit)

@@ -100,6 +100,11 @@ func IsMereEdge(leaf *x509.Certificate) bool {
 	return slices.Contains(leaf.Subject.OrganizationalUnit, mereEdgeUnit)
 }
 
+// IsSpeaker returns a certificate's Subject.Speaker.
+func IsSpeaker(leaf *x509.Certificate) bool {
+	return slices.Contains(leaf.Subject.OrganizationalUnit, speakerUnit)
+}
+
 // CheckNode says why a certificate, whose chain has been verified, is not a good one of a cluster's node with some name.
 func CheckNode(leaf *x509.Certificate, cluster, name string, revocations int) error {
 	switch _, err := NodeOf(leaf); {

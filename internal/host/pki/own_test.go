@@ -6,6 +6,8 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -61,6 +63,31 @@ func TestAnEncryptedKeyIsRefusedWithTheCommandThatDecryptsIt(t *testing.T) {
 	for _, key := range []*pem.Block{{Type: "ENCRYPTED PRIVATE KEY"}, {Type: "EC PRIVATE KEY", Headers: map[string]string{"Proc-Type": "4,ENCRYPTED"}}} {
 		if _, err := ParseAuthority(authorityUnder(nil, "root").CertPEM(), pem.EncodeToMemory(key)); err == nil || !strings.Contains(err.Error(), "openssl pkey") {
 			t.Errorf("%s: got %v", key.Type, err)
+		}
+	}
+}
+
+func TestAChainWithAGapIsRefused(t *testing.T) {
+	root := authorityUnder(nil, "root")
+	policy := authorityUnder(root, "policy")
+	issuing := authorityUnder(policy, "issuing")
+	for name, c := range map[string]struct {
+		above []*Authority
+		taken bool
+	}{
+		"whole": {[]*Authority{policy, root}, true}, "out of order": {[]*Authority{root, policy}, true}, "no root": {[]*Authority{policy}, true},
+		"a gap": {[]*Authority{root}, false}, "another root": {[]*Authority{policy, authorityUnder(nil, "other")}, false},
+	} {
+		given := &Authority{chain: []*x509.Certificate{issuing.Certificate()}, key: issuing.key}
+		for _, ca := range c.above {
+			given.chain = append(given.chain, ca.Certificate())
+		}
+		path := filepath.Join(t.TempDir(), "ca.pem")
+		if err := os.WriteFile(path, must(given.KeyPEM()), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := LoadAuthority(path, path); (err == nil) != c.taken {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }

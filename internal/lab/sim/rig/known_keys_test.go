@@ -1,0 +1,114 @@
+package rig_test
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
+)
+
+// These stories show what a stolen key can still do beside steward machines. All are expected to fail.
+
+const believedLie check.Name = "believed-lie"
+
+// offerToken has some nodes offer a machine a plan with another admin token.
+func (s *stage) offerToken(from ...unit.NodeID) {
+	machine := s.Plan().Hosts()[0]
+	forged := placement.Amend(s.Plan(), func(p *plan.Plan) { p.Tokens = []plan.Token{{Name: "thief", Role: plan.RoleAdmin}} })
+	for range 10 {
+		for _, id := range from {
+			s.Machines[machine].Do(func() { s.Node(machine).Receive(id, &wire.Ping{Plan: forged.Rank()}) })
+			s.Machines[machine].Do(func() { s.Node(machine).Receive(id, &wire.NewPlan{Plan: forged}) })
+		}
+		taken := s.Await(time.Second, tick, func() bool { return len(s.Node(machine).Plan().Tokens) > 0 })
+		s.promise(!taken, believedLie, "a steward machine has taken the token")
+	}
+}
+
+func TestKnownIssueAStewardMachinesKeyChangesThePlan(t *testing.T) {
+	knownBreach(t, withMachines(1, 2, 3), believedLie, func(s *stage, isMachine bool) {
+		if s.offerToken(stolen); isMachine {
+			s.offerToken(s.Plan().Hosts()[1])
+		}
+	})
+}
+
+func TestKnownIssueTheKeysOfMostOfAJuryChangeThePlan(t *testing.T) {
+	knownBreach(t, withMachines(1, 2, 3), believedLie, func(s *stage, most bool) {
+		edges := s.Others(s.Plan().Hosts()...)
+		jury := make([]unit.NodeID, min(len(edges), 9))
+		for i := range jury {
+			jury[i] = edges[i*len(edges)/len(jury)]
+		}
+		if s.offerToken(jury[:len(jury)/2]...); most {
+			s.offerToken(jury[:len(jury)/2+1]...)
+		}
+	})
+}
+
+func TestKnownIssueAnEdgesKeyDeclaresItsLinkDownAtARefounding(t *testing.T) {
+	knownBreach(t, withMachines(1, 2, 3), believedLie, func(s *stage, refounds bool) {
+		steward, before := s.Plan().Links[core].Steward, s.Time()
+		s.Run(time.Second)
+		s.tamper(func(_ unit.NodeID, m wire.Message) bool {
+			report, ok := m.(*wire.Report)
+			if ok = ok && report.Group.Steward == steward; ok {
+				report.States = []wire.LinkState{{Link: core, Down: true, At: before}}
+			}
+			return ok
+		})
+		if refounds {
+			s.refound(steward)
+		}
+		s.Ask(stolen, s.request("out", unit.Mbps, time.Second), nil)
+		down := s.Await(5*time.Second, tick, func() bool {
+			_, v, _ := s.Leader(steward)
+			return slices.ContainsFunc(v.Links, func(l view.Link) bool { return l.Down })
+		})
+		s.promise(!down, believedLie, "the link is down on the edge's word")
+	})
+}
+
+// The edge's key was on its disk and in its home's books, and both have gone.
+func TestKnownIssueABackupsKeyForgesACopyUnderARefoundedHome(t *testing.T) {
+	lasting := func() *topology.Topology {
+		net := withMachines(1, 2, 3)()
+		net.MaxTTL = eveningTTL
+		return net
+	}
+	knownBreach(t, lasting, check.Altered, func(s *stage, refounds bool) {
+		victim := unit.NodeID(slices.IndexFunc(s.Plan().Nodes, func(n plan.Node) bool { return len(n.Backups) > 0 && n.Backups[0] == stolen }))
+		r := s.request("out", unit.Mbps, s.Plan().MaxTTL)
+		s.obtain(time.Second, "a reservation", victim, r)
+		s.Run(2 * time.Second)
+		s.wipe(victim)
+		if home, _ := s.Plan().Home(victim); refounds {
+			s.refound(home, victim)
+		}
+		s.tamper(func(_ unit.NodeID, m wire.Message) bool {
+			chunk, ok := m.(*wire.Chunk)
+			for i := 0; ok && i < len(chunk.Frames); i++ {
+				chunk.Frames[i].Data = bytes.ReplaceAll(chunk.Frames[i].Data, []byte("id"), []byte("xx"))
+			}
+			return ok
+		})
+		sound := s.Machines[s.Plan().Nodes[victim].Backups[1]]
+		sound.Shuns = []unit.NodeID{victim}
+		s.Start(victim)
+		s.Run(3 * time.Second)
+		sound.Shuns = nil
+		s.within(5*time.Second, "the edge is ready", s.ready(victim))
+		s.Ask(victim, call.Request{Op: call.Get, ID: strings.Replace(r.ID, "id", "xx", 1)}, nil)
+		s.Run(time.Second)
+	})
+}
