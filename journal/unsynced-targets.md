@@ -12,4 +12,4 @@ Such a stretch is dropped once the stream still has that event 150 s later. A ne
 
 The last two are combined: only a drained edge's unsynced events are copied, and only if there are too many does `retire` wait.
 
-It rests on the server's sync interval, and between runs on the export's wall clock. A stream with other publishers, whose server loses power while the export stays connected to another, could hide its loss.
+A server that syncs later, or a stream with other publishers, needs [two more checks](bugs/nats-lost-events-unnoticed.md).

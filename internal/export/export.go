@@ -89,7 +89,11 @@ func Run(ctx context.Context, c Config) error {
 			return err
 		}
 		c.Log.Warn("the export sends its latest events again", "cause", err)
-		for _, edge := range c.State.rewind() {
+		var tooLate []string
+		if errors.Is(err, errWiped) {
+			tooLate = c.State.doubtAll()
+		}
+		for _, edge := range append(tooLate, c.State.rewind()...) {
 			c.loseRetired(edge)
 		}
 		c.State.resume(c.Target)

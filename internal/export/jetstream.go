@@ -34,8 +34,8 @@ type jetStream struct {
 	failure  error // All who have waited for the attempt to connect that failed so share its outcome.
 	failedAt time.Time
 
-	noting sync.Mutex // A save must not wait for an attempt to connect.
-	last   receipt
+	noting       sync.Mutex // A save must not wait for an attempt to connect.
+	last, synced receipt
 }
 
 func newJetStream(u *url.URL, o TargetOptions) (*jetStream, error) {
@@ -74,7 +74,7 @@ func (j *jetStream) connect(ctx context.Context) (*natsLine, error) {
 		return nil, err
 	}
 	if l.stream, err = j.ensureStream(ctx, l.streams); err == nil {
-		err = l.inspect(ctx, j.lastReceipt()) // Newer events must not get ahead of lost ones.
+		err = l.inspect(ctx, j.lastReceipt(), j.syncedReceipt()) // Newer events must not get ahead of lost ones.
 	}
 	if err != nil {
 		l.Close()
@@ -115,8 +115,15 @@ func (j *jetStream) Deliver(ctx context.Context, events []Event) (taken int, _ e
 		}
 		var count int
 		var r receipt
-		if count, r, err = l.publish(ctx, j.subject, some, j.lastReceipt().Sequence); errors.Is(err, errForgotten) {
+		proved := l.proved.Load()
+		if count, r, err = l.publish(ctx, j.subject, some, j.lastReceipt(), j.syncedReceipt()); errors.Is(err, errForgotten) {
 			break // The last receipt stays, as the proof.
+		}
+		if silences := l.silences.Load(); silences != proved && count > 0 { // The new receipt must not hide the loss of an earlier one.
+			if err := cmp.Or(j.checkOn(ctx, l, j.lastReceipt()), j.checkOn(ctx, l, r)); err != nil {
+				return taken, err
+			}
+			l.proved.Store(silences)
 		}
 		taken += count
 		j.note(r)
@@ -143,6 +150,18 @@ func (j *jetStream) lastReceipt() receipt {
 	return j.last
 }
 
+func (j *jetStream) syncedReceipt() receipt {
+	j.noting.Lock()
+	defer j.noting.Unlock()
+	return j.synced
+}
+
+func (j *jetStream) setSynced(r receipt) {
+	j.noting.Lock()
+	defer j.noting.Unlock()
+	j.synced = r
+}
+
 func (j *jetStream) resume(r receipt) {
 	j.Close()
 	j.noting.Lock()
@@ -155,7 +174,12 @@ func (j *jetStream) check(ctx context.Context, r receipt) error {
 	if err != nil {
 		return err
 	}
-	if err = l.inspect(ctx, r); err != nil && ctx.Err() == nil {
+	return j.checkOn(ctx, l, r)
+}
+
+func (j *jetStream) checkOn(ctx context.Context, l *natsLine, r receipt) error {
+	err := l.inspect(ctx, r, j.syncedReceipt())
+	if err != nil && ctx.Err() == nil {
 		l.Close()
 	}
 	return err

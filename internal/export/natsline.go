@@ -33,9 +33,14 @@ type natsLine struct {
 	permitted      context.Context // It ends once the server has denied this user a subject.
 	singly         atomic.Bool     // The stream may refuse one event and take the next, so each must wait for the one before.
 
-	mu      sync.Mutex
-	flights map[string]*flight
-	flown   int64
+	// The stream has been silent so often, and has proved sound after so many of those times. It may have restarted
+	// behind the connection meanwhile, and other publishers have filled the places of what it lost.
+	silences, proved atomic.Int64
+
+	mu       sync.Mutex
+	flights  map[string]*flight
+	flown    int64
+	storedAt time.Time // The stream last acknowledged an event then.
 }
 
 // flight is the events of one delivery. The line's lock guards it.
@@ -45,6 +50,7 @@ type flight struct {
 	last   uint64     // This is the highest sequence that the stream has given one,
 	lastAt int        // and this is that one's place.
 	floor  uint64     // The stream had reached this sequence beforehand.
+	synced uint64     // It had reached this one long ago.
 	ended  chan error // It gets the first refusal, or nil once all are stored.
 }
 
@@ -73,9 +79,9 @@ func dialNATS(url string, options []nats.Option) (_ *natsLine, err error) {
 	return l, nil
 }
 
-// publish sends events without waiting between them, to a stream that has reached some sequence.
-func (l *natsLine) publish(ctx context.Context, subject string, events []Event, reached uint64) (taken int, _ receipt, err error) {
-	f := &flight{stored: make([]bool, len(events)), floor: reached, ended: make(chan error, 1)}
+// publish sends events without waiting between them, to a stream that has given two receipts.
+func (l *natsLine) publish(ctx context.Context, subject string, events []Event, last, synced receipt) (taken int, _ receipt, err error) {
+	f := &flight{stored: make([]bool, len(events)), floor: last.Sequence, synced: l.placeOf(synced), ended: make(chan error, 1)}
 	l.mu.Lock()
 	l.flown++
 	number := strconv.FormatInt(l.flown, 36)
@@ -123,13 +129,27 @@ func (l *natsLine) hear(reply *nats.Msg) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if f := l.flights[number]; f != nil && err == nil && int(i) < len(f.stored) {
-		f.note(int(i), reply.Data)
+		if f.note(int(i), reply.Data); f.stored[i] {
+			l.noteStored()
+		}
 	}
+}
+
+func (l *natsLine) noteStored() {
+	const quickestRestart = 150 * time.Millisecond
+	if time.Since(l.storedAt) > quickestRestart {
+		l.silences.Add(1)
+	}
+	l.storedAt = time.Now()
 }
 
 func (f *flight) note(i int, reply []byte) {
 	sequence, repeat, refusal := readAck(reply)
-	if refusal == nil && !repeat && sequence <= f.floor {
+	switch {
+	case refusal != nil, repeat:
+	case sequence <= f.synced:
+		refusal = finalError{errWiped}
+	case sequence <= f.floor:
 		refusal = finalError{errForgotten}
 	}
 	if sequence > f.last {

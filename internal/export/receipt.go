@@ -17,13 +17,14 @@ type receipt struct {
 }
 
 // inspect learns whether the stream can refuse single events, and returns errForgotten unless it has what a receipt covers.
-func (l *natsLine) inspect(ctx context.Context, r receipt) error {
+// It returns errWiped if the stream shows that it lacks a synced one too.
+func (l *natsLine) inspect(ctx context.Context, r, synced receipt) error {
 	ctx, cancel := context.WithTimeout(ctx, targetTimeout)
 	defer cancel()
 	defer context.AfterFunc(l.permitted, cancel)()
 	has, err := false, l.permitted.Err()
 	if err == nil {
-		has, err = l.askStream(ctx, r)
+		has, err = l.askStream(ctx, r, synced)
 	}
 	if err != nil && l.permitted.Err() != nil { // This user may only publish.
 		l.singly.Store(true)
@@ -38,7 +39,7 @@ func (l *natsLine) inspect(ctx context.Context, r receipt) error {
 	return nil
 }
 
-func (l *natsLine) askStream(ctx context.Context, r receipt) (has bool, _ error) {
+func (l *natsLine) askStream(ctx context.Context, r, synced receipt) (has bool, _ error) {
 	stream, err := l.streams.Stream(ctx, l.stream)
 	if err != nil {
 		return false, err
@@ -46,6 +47,9 @@ func (l *natsLine) askStream(ctx context.Context, r receipt) (has bool, _ error)
 	info := stream.CachedInfo()
 	if info.Config.Discard == jetstream.DiscardNew || info.Config.MaxMsgSize > 0 {
 		l.singly.Store(true)
+	}
+	if err := l.disprove(ctx, stream, synced); err != nil {
+		return false, err
 	}
 	if r.Stream != l.stream || info.State.LastSeq < r.Sequence {
 		return false, nil
@@ -59,4 +63,30 @@ func (l *natsLine) askStream(ctx context.Context, r receipt) (has bool, _ error)
 	default:
 		return m.Header.Get(jetstream.MsgIDHeader) == r.Key && (r.Server == l.server || info.State.NumDeleted == 0), nil
 	}
+}
+
+// disprove passes an event that is merely gone, since readers and limits remove most old ones.
+func (l *natsLine) disprove(ctx context.Context, stream jetstream.Stream, synced receipt) error {
+	switch at := l.placeOf(synced); {
+	case at == 0:
+		return nil
+	case at > stream.CachedInfo().State.LastSeq:
+		return finalError{errWiped}
+	}
+	m, err := stream.GetMsg(ctx, synced.Sequence)
+	switch {
+	case errors.Is(err, jetstream.ErrMsgNotFound):
+		return nil
+	case err == nil && m.Header.Get(jetstream.MsgIDHeader) != synced.Key:
+		return finalError{errWiped}
+	}
+	return err
+}
+
+// placeOf is a receipt's sequence, or zero if it is another stream's.
+func (l *natsLine) placeOf(r receipt) uint64 {
+	if r.Stream != l.stream {
+		return 0
+	}
+	return r.Sequence
 }

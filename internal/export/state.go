@@ -43,6 +43,7 @@ type storedState struct {
 
 	Lock   string            `json:"lock,omitempty"`   // It tells the lock file beside which the name was taken from any copy.
 	Unsure []stretch         `json:"unsure,omitempty"` // The oldest comes first.
+	Synced receipt           `json:"synced,omitzero"`  // It is that of the last stretch that was dropped.
 	Kept   map[string]uint64 `json:"kept,omitempty"`   // A file beside this one has each of these edges' unsure events, up to that sequence.
 	Losses []loss            `json:"losses,omitempty"` // No run has ended with these as its verdict yet.
 }

@@ -3,6 +3,7 @@ package export
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -19,12 +20,17 @@ const (
 
 var errForgotten = errors.New("it may have lost events that it had taken")
 
+// errWiped says that a target did not sync within syncedAfter, or has gone back since.
+var errWiped = fmt.Errorf("%w, even those of long ago", errForgotten)
+
 // forgetful is a target that takes events before it has synced them, and cannot be made to.
 type forgetful interface {
 	// lastReceipt covers all that has been taken.
 	lastReceipt() receipt
 	// resume sets the last receipt, while nothing is being delivered.
 	resume(receipt)
+	// setSynced gives the last receipt that counts as synced. If the target ever shows otherwise, it fails with errWiped.
+	setSynced(receipt)
 	// check returns errForgotten unless the target still has all that a receipt covers.
 	check(context.Context, receipt) error
 }
@@ -68,7 +74,7 @@ func (s *storedState) surePlace(edge string) place {
 func (s *State) resume(t Target) {
 	target, forgets := t.(forgetful)
 	if !forgets {
-		s.stored.Unsure = nil
+		s.stored.Unsure, s.stored.Synced = nil, receipt{}
 		return
 	}
 	var last receipt
@@ -77,7 +83,23 @@ func (s *State) resume(t Target) {
 			s.stored.Unsure[i].EndedAt = time.Now()
 		}
 	}
+	target.setSynced(s.stored.Synced)
 	target.resume(last)
+}
+
+// doubtAll leaves no place sure, while no follower runs. It returns the retired edges of which only the last events are kept.
+func (s *State) doubtAll() (tooLate []string) {
+	all := stretch{From: map[string]place{}}
+	for edge := range s.stored.Edges {
+		all.From[edge] = place{}
+		if !s.stored.Edges[edge].Retired { // Its kept events would take the export past the earlier ones.
+			delete(s.stored.Kept, edge)
+		} else if s.stored.Kept[edge] > 0 {
+			tooLate = append(tooLate, edge)
+		}
+	}
+	s.saved.Unsure, s.stored.Synced = []stretch{all}, receipt{}
+	return tooLate
 }
 
 // rewind goes back to the sure places, while no follower runs. It returns the retired edges for which that is too late.
@@ -108,7 +130,8 @@ func (s *State) confirm(ctx context.Context, target forgetful) error {
 		}
 		s.mu.Lock()
 		if len(s.stored.Unsure) > 0 && s.stored.Unsure[0].EndedAt.Equal(u.EndedAt) { // Another check may have dropped it.
-			s.stored.Unsure, s.changed = s.stored.Unsure[1:], true
+			s.stored.Unsure, s.stored.Synced, s.changed = s.stored.Unsure[1:], u.Receipt, true
+			target.setSynced(u.Receipt)
 		}
 		s.mu.Unlock()
 	}

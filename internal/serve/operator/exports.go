@@ -57,7 +57,8 @@ type exports struct {
 
 	mu           sync.Mutex
 	known, saved map[exportID]export
-	unread       error // The file may have any names, and must not be written over.
+	lodged       map[exportID]bool // Another node has had these from this process.
+	unread       error             // The file may have any names, and must not be written over.
 }
 
 type export struct {
@@ -120,6 +121,9 @@ func (s *Service) HearOfExport(token string, r *v1.ReportExportRequest) (*v1.Rep
 	}
 	if id == furtherExports {
 		return nil, status.Errorf(codes.ResourceExhausted, "the edge has had %d other exports within a week, and keeps track of no more", mostExports)
+	}
+	if err := s.lodgeExport(p, id); err != nil {
+		return nil, err
 	}
 	return &v1.ReportExportResponse{}, nil
 }

@@ -30,6 +30,11 @@ func (s *Service) checkExports(ctx context.Context, p *plan.Plan, leaving heard,
 	for _, h := range others {
 		all = append(all, h.Exports...)
 	}
+	silent := len(slices.DeleteFunc(append(others, leaving), func(h heard) bool { return h.err == nil }))
+	if 2*silent > len(others)+1 && !slices.Contains(abandoned, furtherExports) {
+		return status.Errorf(codes.FailedPrecondition,
+			"most of the nodes that keep the exports' names do not answer, so one may lack the last events of %q; start them, or give --abandon-export %s", node.Name, furtherExports)
+	}
 	awaited := strings.Join(awaitedExports(p, all, leaving.ExportsDone, abandoned), " and ")
 	switch {
 	case awaited == "":

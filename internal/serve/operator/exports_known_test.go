@@ -37,11 +37,3 @@ func TestKnownIssueAReadTokenHoldsUpARetirement(t *testing.T) {
 		retire(codes.FailedPrecondition, "made-up")
 	})
 }
-
-func TestKnownIssueAnExportThatOneNodeAloneKnowsGoesWithItsDisk(t *testing.T) {
-	whileDrained(t, func(t *testing.T, leaving *fakeNode, retire func(codes.Code, string)) {
-		leaving.hearOfExport(t, "billing", "", codes.OK)
-		leaving.Service = NewService(leaving, tokenOfItsRole)
-		retire(codes.OK, "")
-	})
-}

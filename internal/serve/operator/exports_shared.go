@@ -2,8 +2,12 @@ package operator
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -46,6 +50,31 @@ func (s *Service) ShareExports(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// lodgeExport has another node hear a name before its export is told that it will be awaited.
+func (s *Service) lodgeExport(p *plan.Plan, id exportID) error {
+	const asked = 3
+	x := &s.exports
+	x.mu.Lock()
+	lodged := x.lodged[id]
+	x.mu.Unlock()
+	if lodged || !p.Allows(plan.RepairFeatures) {
+		return nil
+	}
+	others, q := registrarsBut(p, s.node.Self()), s.aboutExports(p)
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	replies, _ := s.askEach(context.Background(), p, others[:min(len(others), asked)], q) // Each question has its own time limit.
+	if len(others) > 0 && !slices.ContainsFunc(replies, func(h heard) bool { return h.err == nil }) {
+		return status.Error(codes.Unavailable, "the edge has saved the report, but reaches no other node, so the export's name would go with its disk")
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.lodged = map[exportID]bool{}
+	for _, id := range q.Exports {
+		x.lodged[id] = true
+	}
+	return nil
 }
 
 // aboutExports asks for a node's names, and tells it of this one's.

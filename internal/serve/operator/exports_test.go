@@ -163,3 +163,29 @@ func TestTokensThatShareANameAreAwaitedApartUntilOneIsRevoked(t *testing.T) {
 	p.Tokens = p.Tokens[1:]
 	expect("", "x")
 }
+
+func TestAReportSucceedsOnlyOnceAnotherNodeHasTheName(t *testing.T) {
+	whileDrained(t, func(t *testing.T, leaving *fakeNode, retire func(codes.Code, string)) {
+		for _, want := range []codes.Code{codes.Unavailable, codes.OK} {
+			for _, n := range leaving.fleet.nodes {
+				n.dead = n != leaving && want != codes.OK
+			}
+			leaving.hearOfExport(t, "billing", "", want)
+		}
+		leaving.Service = NewService(leaving, tokenOfItsRole)
+		retire(codes.FailedPrecondition, "billing")
+	})
+}
+
+func TestNoEdgeIsRetiredWhileMostWhoKnowTheExportsAreSilent(t *testing.T) {
+	whileDrained(t, func(t *testing.T, leaving *fakeNode, _ func(codes.Code, string)) {
+		for _, n := range leaving.fleet.nodes {
+			n.dead = n != leaving
+		}
+		for abandoned, want := range map[string]codes.Code{"trial": codes.FailedPrecondition, furtherExports: codes.OK} {
+			if err := leaving.checkExports(t.Context(), leaving.plan.Load(), heard{from: leaving.id}, []string{abandoned}); status.Code(err) != want {
+				t.Errorf("with %s abandoned, the check gives %v", abandoned, err)
+			}
+		}
+	})
+}
