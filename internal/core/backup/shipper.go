@@ -50,6 +50,7 @@ type Shipper struct {
 	now      unit.Mono // It is the time of the last Flush.
 	hurrying bool
 	sounding sounding
+	stalled  bool // The edge's own disk is not saving, and may have lost the log.
 	finished bool // The log has its last frame.
 }
 
@@ -231,6 +232,9 @@ func (s *Shipper) NeedsTrim() bool {
 	return s.tagging.stage == awaitsTrim || slices.ContainsFunc(s.targets, func(t *target) bool { return t.partial && t.next > s.trimmed && t.taking(s.now) })
 }
 
+// SetStalled says whether the edge's disk has ceased to save.
+func (s *Shipper) SetStalled(stalled bool) { s.stalled = stalled }
+
 // Finish says that the log has its last frame, which the backups are to sync at once.
 func (s *Shipper) Finish() { s.finished = true }
 
@@ -345,7 +349,7 @@ func (s *Shipper) bestBase() (base unit.Position, trimmed bool) {
 func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool) {
 	s.env.Send(t.node, &wire.Ship{
 		Attempt: wire.Attempt{Run: s.head.Run, N: t.attempt}, Prev: t.sent, Parts: parts, SentAt: now, Gap: t.gap, Confirm: confirm, Sync: s.finished,
-		Number: s.head.Number, Fed: t.heard && !s.finished, Called: now < t.calledUntil, Overwrite: s.overwrites(t),
+		Number: s.head.Number, Fed: t.heard && !s.finished && !s.stalled, Called: now < t.calledUntil, Overwrite: s.overwrites(t),
 	})
 	for _, p := range parts {
 		t.sent, t.gap, t.partial = p.End, false, t.partial && !p.Frame.Trim

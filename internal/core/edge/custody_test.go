@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -145,5 +146,17 @@ func TestABackupWithNoRoomForOlderEventsIsNotCaughtUp(t *testing.T) {
 	}
 	if err := c.stop(0); !errors.Is(err, node.ErrUnbacked) {
 		t.Fatalf("the backups lack events, but the stop says %v", err)
+	}
+}
+
+func TestABackupOfAnEdgeWhoseDiskHasFailedKeepsItsFolder(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, network{})
+	backup := c.node(0).Plan().Nodes[0].Backups[0]
+	c.sessions(100)
+	c.Machines[0].Disk.SetHealth(world.Full)
+	c.expectOutcome(call.Request{Op: call.Release, ID: "any"}, call.Unavailable)
+	if err := c.stop(backup); !strings.Contains(fmt.Sprint(err), "a copy of the log") {
+		t.Errorf("the stop says %v", err)
 	}
 }

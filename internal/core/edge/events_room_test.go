@@ -81,3 +81,20 @@ func TestEventsThatAFullDiskHadNoRoomForOutlastARestart(t *testing.T) {
 		f.expectEveryRecord()
 	}
 }
+
+func TestEventsInMemoryWhoseVolumesGaveWayAreSavedOnceThereIsRoom(t *testing.T) {
+	t.Parallel()
+	f, space := keenReader{cluster: newCluster(t, network{})}, &disk.Space{Spare: 100 << 20}
+	f.watchDisk(space)
+	f.blockPieces(everyPiece)
+	f.watch(7000)
+	space.Claimed = space.Spare
+	f.Run(3 * time.Second)
+	space.Claimed = 0
+	f.Run(3 * time.Second)
+	if logs, _ := volumesOn(f.Machines[0]); len(logs) == 0 {
+		t.Error("no volume has the events")
+	}
+	f.reboot()
+	f.expectEveryRecord()
+}

@@ -32,3 +32,13 @@ func (s *Shelf) offerEntrusted(r *row, p *peer) {
 func (s *Shelf) BackedUp(v wire.Volume) bool {
 	return slices.ContainsFunc(s.rows[0].peers, func(p *peer) bool { return p.has[beginningOf(v)] >= v.Next })
 }
+
+// inMemory returns a volume that the disk has no room for, or that has just given way. It is nil for any other.
+func (s *Shelf) inMemory(r *row, v wire.Volume) []byte {
+	for _, o := range append([]*opened{s.entrusted}, s.open...) {
+		if o != nil && o.Owner == r.owner && o.Volume == v {
+			return o.data
+		}
+	}
+	return nil
+}

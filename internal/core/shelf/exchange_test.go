@@ -18,11 +18,12 @@ const (
 	former
 )
 
-// trio is three shelves that tell each other what they have, and get no piece of it.
+// trio is three shelves that tell each other what they have.
 type trio struct {
 	shelves [3]*Shelf
 	flights []func()
-	longest int // No catalogue has listed more volumes.
+	lends   bool // Otherwise they get no piece of it.
+	longest int  // No catalogue has listed more volumes.
 }
 
 type outlet struct {
@@ -31,12 +32,15 @@ type outlet struct {
 	self unit.NodeID
 }
 
-func (outlet) Read(disk.LogID) {}
+func (outlet) Read(disk.LogID)              {}
+func (outlet) Write(disk.LogID, disk.Frame) {}
 
 func (o outlet) Send(to unit.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.AskPiece:
-		return
+		if !o.trio.lends {
+			return
+		}
 	case *wire.Catalogue:
 		o.trio.longest = max(o.trio.longest, len(m.Volumes))
 	}
@@ -133,5 +137,35 @@ func TestAVolumeThatNeverReadsHoldsUpAStopOnlyWhileAnEdgeLacksEvents(t *testing.
 				t.Errorf("the edge has its events from %d on, and node %d may have the only copy: %t", keptFrom, stopping, found)
 			}
 		}
+	}
+}
+
+// limitEdge returns the edge's shelf, and the space that it has.
+func (t *trio) limitEdge(spare int) (*Shelf, *disk.Space) {
+	s, space := t.shelves[edge], &disk.Space{Spare: spare}
+	s.c.Space, s.c.LogWants = func() disk.Space { return *space }, func() int { return 0 }
+	return s, space
+}
+
+func TestAVolumeThatWasDeclinedIsAwaitedAsSoonAsThereIsRoom(t *testing.T) {
+	n := newTrio(0)
+	n.give(backup, 1, 3)
+	s, space := n.limitEdge(0)
+	if n.run(2 * time.Second); s.Restoring() {
+		t.Error("readers wait for volumes that have no room")
+	}
+	if space.Spare = 100 << 20; !s.Restoring() {
+		t.Error("readers are told of a gap that a backup can fill")
+	}
+}
+
+func TestAVolumeThatGivesWayAtOnceStillReachesABackup(t *testing.T) {
+	n := newTrio(0)
+	s, space := n.limitEdge(100 << 20)
+	s.Put(wire.Volume{First: 1, Next: 2, Rest: 2}, []byte("event"))
+	space.Spare, n.lends = 0, true
+	s.tidy()
+	if n.run(time.Second); len(s.Own()) != 0 || len(n.shelves[backup].row(edge).volumes) != 1 {
+		t.Errorf("the edge has %v, and the backup %v", s.Own(), n.shelves[backup].row(edge).volumes)
 	}
 }

@@ -35,6 +35,12 @@ func (s *Shelf) roomOf(r *row) int { return min(s.c.Plan.CopySize(), r.bytes-s.e
 // Room is how many bytes the volumes of the node's edge may take.
 func (s *Shelf) Room() int { return max(s.roomOf(s.rows[0]), 0) }
 
+// Spare is how many of those are unused.
+func (s *Shelf) Spare() int { return s.Room() - s.rows[0].bytes }
+
+// Squeezed reports whether the edge does without volumes, for want of room on the disk.
+func (s *Shelf) Squeezed() bool { return s.rows[0].squeezed }
+
 // expired reports whether a row goes although there is room. A former backup has it for as long as a start may take its
 // copy of the log, and then while the edge or the new backups may be fetching.
 func (s *Shelf) expired(r *row) bool { return s.now.Sub(r.neededAt) > call.KeptEventsFor }
@@ -68,9 +74,20 @@ func (s *Shelf) wants(r *row, v wire.Volume) bool {
 	return r.bytes+v.Bytes <= s.roomOf(r) || r.displaces(v)
 }
 
+// takes is wants for a peer's volume. One that a short disk declines is asked for again as soon as there is room.
+func (s *Shelf) takes(r *row, v wire.Volume) bool {
+	wanted := s.wants(r, v)
+	if !wanted && r.lacks(v) && s.excess() > -MaxBytes {
+		s.squeeze(r)
+	}
+	return wanted
+}
+
+func (s *Shelf) squeeze(r *row) { r.squeezed, s.tidyAt = true, min(s.tidyAt, s.now.Add(tidyPeriod)) }
+
 // relieved reports whether a row has room again for volumes that it gave up, and that its peers may have.
 func (s *Shelf) relieved(r *row) bool {
-	return r.squeezed && len(r.peers) > 0 && s.excess() <= -MaxBytes
+	return r.squeezed && s.excess() <= -MaxBytes
 }
 
 // tidy lets volumes give way. If the disk is short, the edge that has most gives way first.

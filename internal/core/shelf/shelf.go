@@ -276,7 +276,9 @@ func (s *Shelf) HasRoom(v wire.Volume, bytes int) bool {
 func (s *Shelf) Put(v wire.Volume, data []byte) {
 	r, v := s.rows[0], s.finished(v, data)
 	if s.entrusted = nil; !s.wants(r, v) {
-		r.squeezed = r.squeezed || r.lacks(v) && s.BackedUp(v)
+		if r.lacks(v) && s.BackedUp(v) {
+			s.squeeze(r)
+		}
 		return
 	}
 	s.store(r, v, data)
@@ -378,12 +380,12 @@ func (s *Shelf) Flush() unit.Mono {
 		s.open = slices.DeleteFunc(s.open, func(o *opened) bool { return s.now.Sub(o.usedAt) >= openFor })
 		s.tidy()
 	}
-	wake := min(s.tidyAt, s.reread())
+	wake := s.reread()
 	for _, r := range s.rows {
 		for _, p := range r.peers {
 			s.lend(r, p)
 			wake = min(wake, s.inquire(r, p), s.fetch(r, p))
 		}
 	}
-	return wake
+	return min(wake, s.tidyAt)
 }

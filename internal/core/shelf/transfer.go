@@ -76,7 +76,7 @@ func (s *Shelf) fetch(r *row, p *peer) unit.Mono {
 	for p.fetching == nil && len(p.offers) > 0 && !r.busy() {
 		v := p.nextOffer(r)
 		coming := func(other *peer) bool { return other.fetching != nil && other.fetching.volume == v }
-		if s.wants(r, v) && !slices.ContainsFunc(r.peers, coming) {
+		if s.takes(r, v) && !slices.ContainsFunc(r.peers, coming) {
 			p.fetching = &transfer{volume: v, data: make([]byte, 0, v.Bytes)}
 		}
 	}
@@ -120,7 +120,7 @@ func (s *Shelf) hearPiece(r *row, p *peer, m *wire.Piece) {
 	switch whole := sound(t.volume, t.data); {
 	case !whole && r.owner == s.c.Self:
 		s.askAfresh(r)
-	case whole && s.wants(r, t.volume) && !s.forged(r, t.volume, t.data):
+	case whole && s.takes(r, t.volume) && !s.forged(r, t.volume, t.data):
 		s.store(r, t.volume, t.data)
 	}
 }
@@ -132,13 +132,13 @@ func (s *Shelf) lend(r *row, p *peer) {
 		return
 	}
 	var data []byte
-	if e := s.entrusted; e != nil && e.Owner == r.owner && e.Volume == m.Volume {
-		data = e.data
-	} else if held, found := r.held[beginningOf(m.Volume)]; found && held.Volume == m.Volume {
+	if held, found := r.held[beginningOf(m.Volume)]; found && held.Volume == m.Volume {
 		var loaded bool
 		if data, loaded = s.load(held); !loaded {
 			return
 		}
+	} else {
+		data = s.inMemory(r, m.Volume)
 	}
 	data = data[min(max(m.From, 0), len(data)):]
 	s.c.Env.Send(p.node, &wire.Piece{Asked: *m, Data: data[:min(len(data), leastPiece+min(max(m.Extra, 0), MaxBytes))]})

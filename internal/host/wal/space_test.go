@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -93,3 +94,25 @@ func TestAnEdgesReserveLeavesRoomForANewPlan(t *testing.T) {
 		}
 	})
 }
+
+func TestAnIdleLogNoticesSpaceThatIsFreed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := &resizedDisk{fileSystem: newMemFS(1)}
+		fs.free.Store(20 << 20)
+		u := openAs(t, fs, "logs")
+		u.Write(edgeLog, text("frame"))
+		time.Sleep(time.Minute)
+		fs.free.Store(200 << 20)
+		if time.Sleep(2 * surveyPeriod); u.Space().Spare < 100<<20 {
+			t.Errorf("the log has %+v", u.Space())
+		}
+		u.mustClose(t)
+	})
+}
+
+type resizedDisk struct {
+	fileSystem
+	free atomic.Int64
+}
+
+func (d *resizedDisk) Free(string) int { return int(d.free.Load()) }

@@ -19,6 +19,9 @@ const (
 	// Each frame takes the place of the seal before it, so a log that is busier than this needs none.
 	sealAfter = 50 * time.Millisecond
 
+	// The room for older events is judged by what the edge's log finds free, so even an idle one looks so often.
+	surveyPeriod = time.Second
+
 	firstPause   = 5 * time.Millisecond
 	longestPause = 500 * time.Millisecond
 )
@@ -236,8 +239,8 @@ func (k *worker) stock(quit <-chan struct{}) {
 		}
 		if err != nil || pool.space().Lacking > 0 { // Nothing else says when a full disk has room again.
 			retry = time.After(pause.next())
-		} else {
-			pause = 0
+		} else if pause = 0; k.id.Kind == disk.Edge {
+			retry = time.After(surveyPeriod)
 		}
 		if changed {
 			pool.wake.raise()

@@ -86,6 +86,7 @@ func (l *Frames) SetPlan(p *plan.Plan) {
 
 // FeedBackups sends them what is due, logs any change to their list, and returns when to call it again.
 func (l *Frames) FeedBackups(now unit.Mono) unit.Mono {
+	l.Shipper.SetStalled(l.logStalled())
 	if l.Log.Sealed() {
 		return min(l.Log.Watch(now), l.bypassDisk(now), l.Shipper.Flush(now))
 	}

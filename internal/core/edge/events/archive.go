@@ -42,7 +42,8 @@ type Archive struct {
 	goal     uint64 // The drafts are being filled up to this event. It is zero while too few wait.
 	floods   floods
 	saving   []unsaved
-	searched int // The shelf had so many volumes when it was last searched for forgotten streams.
+	squeezed bool // Volumes have given way since reshelve last went back.
+	searched int  // The shelf had so many volumes when it was last searched for forgotten streams.
 }
 
 // unsaved is a volume that has been put on the shelf, and waits for the disk.
@@ -61,12 +62,7 @@ type frameEnd struct {
 func OpenArchive(h *History, s *shelf.Shelf, log *commitlog.Log, pacer *work.Pacer) *Archive {
 	a := &Archive{history: h, shelf: s, log: log, pacer: pacer, synced: h.Next, floods: floods{backlog: map[unit.Tenant]*int{}}}
 	a.recallStreams()
-	next := h.First
-	for _, v := range s.Own() {
-		if a.covers(&v, next) && (!v.Surplus() || a.abridgement(v.Next-1) != nil) {
-			next = a.provenEnd(&v, next)
-		}
-	}
+	next := a.firstUnshelved()
 	a.whole.Next = next
 	a.begin("")
 	h.release(next)
@@ -77,6 +73,30 @@ func OpenArchive(h *History, s *shelf.Shelf, log *commitlog.Log, pacer *work.Pac
 		s.Expect()
 	}
 	return a
+}
+
+func (a *Archive) firstUnshelved() uint64 {
+	next := a.history.First
+	for _, v := range a.shelf.Own() {
+		if a.covers(&v, next) && (!v.Surplus() || a.abridgement(v.Next-1) != nil) {
+			next = a.provenEnd(&v, next)
+		}
+	}
+	return next
+}
+
+// reshelve goes back for the events that memory alone still has, once a disk that made their volumes give way has room again.
+func (a *Archive) reshelve() {
+	h, short := a.history, a.shelf.Squeezed()
+	if a.squeezed = a.squeezed || short; !a.squeezed || short || a.shelf.Spare() < h.Records || a.goal != 0 || a.shelf.Restoring() {
+		return
+	}
+	a.squeezed = false
+	if next := a.firstUnshelved(); next < a.whole.unshelved() {
+		h.Shelve(a.whole.Next)
+		a.whole.Next = next
+		a.begin("")
+	}
 }
 
 // begin starts new drafts where the last ones end.
@@ -94,6 +114,7 @@ func (a *Archive) packs() bool { return a.shelf.Plan().Allows(plan.FrontDoorFeat
 func (a *Archive) Flush(now unit.Mono) unit.Mono {
 	h := a.history
 	a.followLog()
+	a.reshelve()
 	for turn := a.pacer.Turn(); a.hasWork() && turn.Lasts(); {
 		a.step(now)
 	}
