@@ -47,7 +47,11 @@ func expectSynced(t *testing.T, path string, content []byte, use func() error) {
 
 func TestARestoredClusterFolderIsSynced(t *testing.T) {
 	dir := t.TempDir()
-	_, err := nodedir.Found(dir, placement.Found(topology.Builtin(), nodedir.NewClusterID()), pki.DefaultValidity)
+	p := placement.Found(topology.Builtin(), nodedir.NewClusterID())
+	for i := range p.Nodes {
+		p.Nodes[i].APIAddr, p.Nodes[i].PeerAddr = "127.0.0.1:1", "127.0.0.1:2"
+	}
+	_, err := nodedir.Found(dir, p, pki.DefaultValidity)
 	check(t, err)
 	files, err := filepath.Glob(filepath.Join(dir, "*.*"))
 	if check(t, err); len(files) == 0 {
