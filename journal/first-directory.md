@@ -5,7 +5,7 @@ A fleet that starts from seeds knows only the CA. One seed may be a stolen edge,
 | Option | Outcome |
 | --- | --- |
 | Take only steward machines as seeds. | Not built. No gateway could start while they are away, and older certificates do not say who is one. |
-| Save the directory. | Not built. It does nothing for a first start, or for a Go `Fleet`. |
+| Save the directory. | [Added for restarts](bugs/a-gateway-does-not-start-beside-one-edge.md). It does nothing for a first start. |
 | Have the directory signed. | Not built. A revoked seed could still show an old one, and every node would need new credentials. |
 | Ask the speakers that the seed names. | Not enough. A thief names itself. |
 | **Count keys.** | Chosen. It needs no change to the protocol, so it works with nodes of 0.7.0. |
@@ -20,7 +20,7 @@ An older certificate says neither. It counts if another key backs it, or if it i
 
 ## What is left
 
-- With the machines away, a fleet does not start beside one seed alone, or two edges that list different things. An honest edge and a thief look alike there. Saving the directory would mend a restart.
+- With the machines away, a fleet does not start beside one seed alone, or two edges that list different things. An honest edge and a thief look alike there.
 - A thief wins if no other seed answers and its certificate is from before the first steward machine. With one from before 0.8.0, it must also be the only seed, or have a second key.
 - Two stolen keys win if a second seed answers, be it one of them, and they outnumber the honest nodes in reach. Two honest edges beside one thief give the same answers, and a fleet must start there.
 - A gateway or proxy that is given as a seed is believed on the operator's word.

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -62,8 +61,8 @@ func (d *rxDoor) open(fleet *client.Fleet, metrics prometheus.Registerer, log *s
 	if err != nil {
 		return nil, fmt.Errorf("--rx: %w", err)
 	}
-	if cache, err := os.UserCacheDir(); err == nil { // Whoever has the port has the file.
-		c.Notebook = filepath.Join(cache, "headroom-gateway", fmt.Sprintf("rx-%016x", xxh3.HashString(fleet.Directory().Cluster()+" "+c.Host+" "+l.Addr().String())))
+	if path, err := cachePath(fmt.Sprintf("rx-%016x", xxh3.HashString(fleet.Directory().Cluster()+" "+c.Host+" "+l.Addr().String()))); err == nil {
+		c.Notebook = path // Whoever has the port has the file.
 	} else {
 		log.Warn("Rx has no folder for its sessions, so a restart will forget what it owes", "cause", err)
 	}

@@ -56,6 +56,10 @@ func (t *target) openFleet(ctx context.Context, o client.FleetOptions) (*client.
 			options.LatestToken = func() string { return credential.Current().Token }
 			return options
 		}
+		if isService := o.Log != nil; isService && o.Known == nil {
+			fleet, err := savedDirectory{t.seeds, o.Log}.openFleet(ctx, o)
+			return fleet, plainError(err)
+		}
 	}
 	fleet, err := client.NewFleet(ctx, t.seeds, o)
 	return fleet, plainError(err)

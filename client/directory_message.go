@@ -1,0 +1,27 @@
+package client
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "headroom/api/headroomv1"
+)
+
+// Message returns what NewDirectory makes this directory of. A program can save that for FleetOptions.Known at its next start.
+func (d *Directory) Message() *v1.Directory {
+	m := &v1.Directory{
+		Cluster: d.cluster, Generation: d.generation, Version: d.version, MaxTtl: durationpb.New(d.maxTTL),
+		Classes: slices.Clone(d.classes), MachinesOnly: len(d.speakers) < len(d.byID),
+	}
+	for _, id := range slices.Sorted(maps.Keys(d.byID)) {
+		n := d.byID[id]
+		listed := &v1.DirectoryNode{Id: id, Url: n.URL, StewardMachine: n.StewardMachine, Draining: n.Draining, Revocations: uint32(n.Revocations)}
+		for _, p := range n.Subscribers {
+			listed.Subscribers = append(listed.Subscribers, p.String())
+		}
+		m.Nodes = append(m.Nodes, listed)
+	}
+	return m
+}
