@@ -53,7 +53,7 @@ var trapBugs = []bug{
 	{"a revision from the tail is taken for an old one", check.HiddenLoss, "TestEveryCallerOfALostTailIsTold",
 		"edge/admit/revision.go", "case d.Undone(k, r.Revision, entry.Revised()):", "case !BUG && d.Undone(k, r.Revision, entry.Revised()):"},
 	{"a cursor from the tail goes on", check.BadEvents, byChaos,
-		"edge/events/history.go", "EndOf(stream uint64) uint64 {", "EndOf(stream uint64) uint64 {\nif BUG { return h.Next }"},
+		"edge/events/streams.go", "EndOf(stream uint64) uint64 {", "EndOf(stream uint64) uint64 {\nif BUG { return h.Next }"},
 	{"a node answers pings only once its edge has started", check.Stuck, byChaos,
 		"node/node.go", "pong := n.clock.Answer(m)", "if BUG && !n.edge.Judged() { return }\npong := n.clock.Answer(m)"},
 }
