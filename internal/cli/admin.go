@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -80,10 +81,15 @@ func withAdmin(cmd *cobra.Command, to *target, run func(*admin) error) error {
 		return err
 	}
 	defer a.close()
-	if err := run(a); err != nil || !to.json {
+	return a.conclude(run(a))
+}
+
+// conclude prints the result even of a command that has failed, if it did a part of its work.
+func (a *admin) conclude(err error) error {
+	if !a.to.json || err != nil && !a.result.Applied {
 		return plainError(err)
 	}
-	return printJSON(cmd.OutOrStdout(), a.result)
+	return cmp.Or(plainError(err), printJSON(a.cmd.OutOrStdout(), a.result))
 }
 
 // runningPlan fetches the newest plan for a command that only shows it.

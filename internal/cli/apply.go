@@ -160,12 +160,15 @@ func (a *admin) apply(wanted *topology.Topology, dryRun, yes bool) error {
 	}
 	diff := placement.Compare(p.old, p.next)
 	a.result.Hazards = slices.Concat(placement.Hazards(p.old, p.next, wanted), loopbackHazards(p.old, p.next), trustHazards(p.old, p.next), p.returningDown(), p.outgrownCopies())
-	effect := ""
-	if dryRun || !yes && p.needsRehearsal() {
+	effect, heirs := "", placement.Replacements(p.old, p.next)
+	if dryRun || len(heirs) > 0 || !yes && p.needsRehearsal() {
 		if p.frozen, err = a.frozenIn(p.old); err != nil {
 			return err
 		}
 		if a.result.WhatIf, err = a.rehearse(p); err != nil {
+			return err
+		}
+		if err := p.checkReplacements(heirs, a.result.WhatIf); err != nil {
 			return err
 		}
 		effect = a.result.WhatIf.String()

@@ -23,8 +23,13 @@ type whatIf struct {
 	Unheard []string `json:"edgesNotCounted,omitempty"`
 
 	moves     bool     // The change takes away a path, alters one, or gives one to reservations that have none.
-	uncounted []string // These edges are among the Unheard, and their paths would change.
-	unsure    []string // These links would carry a path that is altered, and may be down.
+	uncounted []string // These edges' paths would change, and they have not said how much those carry.
+	shared    []string // Reservations would move to these links, of which an unheard edge may hold any part.
+	demotion  string   // It warns of reservations that would join a new last class.
+
+	uses     map[unit.NodeID]view.Uses
+	silentOn map[unit.LinkID]bool
+	unsure   []string // These links would carry a path that is altered, and may be down.
 }
 
 // changesPaths reports whether a change could strand a reservation. A new path can, if it has the name of one that was removed.
@@ -44,7 +49,7 @@ func pathsBeyond(paths, others []plan.Path) []plan.Path {
 
 // needsRehearsal reports whether a change could end sessions in a way that the plans alone do not show.
 func (p *proposal) needsRehearsal() bool {
-	return p.changesPaths() || len(p.newlyLimited())+len(p.lowered()) > 0
+	return p.changesPaths() || len(p.newlyLimited())+len(p.lowered()) > 0 || p.movesDefaultClass()
 }
 
 // isDown reports whether a link of the next plan is down.
@@ -105,25 +110,30 @@ func (a *admin) rehearse(p *proposal) (*whatIf, error) {
 		}
 		return err
 	})
-	w := &whatIf{Outcome: rehearsal.Rehearse(p.old, p.next, uses, p.frozen, p.isDown)}
+	w := &whatIf{Outcome: rehearsal.Rehearse(p.old, p.next, uses, p.frozen, p.isDown), uses: uses, silentOn: linksOfTheUnheard(old, uses)}
 	for _, id := range edges {
-		use, heard := uses[id]
-		w.weigh(p, id, use, heard)
+		w.weigh(p, id)
 	}
 	slices.Sort(w.unsure)
-	w.unsure = slices.Compact(w.unsure)
+	slices.Sort(w.shared)
+	w.unsure, w.shared, w.demotion = slices.Compact(w.unsure), slices.Compact(w.shared), p.demotedByDefault(w)
 	return w, a.cmd.Context().Err()
 }
 
 // weigh notes what the rehearsal could not tell of one edge.
-func (w *whatIf) weigh(p *proposal, id unit.NodeID, use view.Uses, heard bool) {
+func (w *whatIf) weigh(p *proposal, id unit.NodeID) {
+	use, heard := w.uses[id]
 	was, is := &p.old.Nodes[id], &p.next.Nodes[id]
 	loses, gains := len(pathsBeyond(was.Paths, is.Paths)) > 0, pathsBeyond(is.Paths, was.Paths)
 	w.moves = w.moves || loses
 	if !heard {
 		w.Unheard = append(w.Unheard, was.Name)
 	}
-	if !heard && (loses || len(gains) > 0) { // Only the edge knows whether a new path's name is in use.
+	restored := func(u view.Use) bool {
+		_, altered := plan.FindPath(gains, u.Path)
+		return altered && u.Plain+u.Streams == 0
+	}
+	if !heard && (loses || len(gains) > 0) || slices.ContainsFunc(use.Routes, restored) { // Only the edge knows whether a new path's name is in use.
 		w.uncounted = append(w.uncounted, was.Name)
 	}
 	for _, path := range gains {
@@ -136,7 +146,26 @@ func (w *whatIf) weigh(p *proposal, id unit.NodeID, use view.Uses, heard bool) {
 				w.unsure = append(w.unsure, p.next.Links[l].Name)
 			}
 		}
+		for _, l := range path.Current(p.isDown) {
+			arrives := func(u view.Use) bool { return u.Path == path.Name && !slices.Contains(u.Links, l) }
+			if w.silentOn[l] && p.keepsBooks(l) && slices.ContainsFunc(use.Routes, arrives) {
+				w.shared = append(w.shared, p.next.Links[l].Name)
+			}
+		}
 	}
+}
+
+// linksOfTheUnheard returns the links on which an edge that has not answered may hold quota.
+func linksOfTheUnheard(p *plan.Plan, uses map[unit.NodeID]view.Uses) map[unit.LinkID]bool {
+	links := map[unit.LinkID]bool{}
+	for id := range p.Links {
+		for _, edge := range p.Links[id].Holders() {
+			if _, heard := uses[edge]; !heard && p.Nodes[edge].State != plan.Retired {
+				links[unit.LinkID(id)] = true
+			}
+		}
+	}
+	return links
 }
 
 func (a *admin) useOf(p *plan.Plan, edge unit.NodeID) (all view.Uses, _ error) {
@@ -175,7 +204,13 @@ func (w *whatIf) hazards() (hazards []string) {
 		hazards = append(hazards, fmt.Sprintf("It moves reservations of %s to links on which a tenant or an owner may then be past its limit. Those would be stranded, and their sessions end.", someOf(w.Limited)))
 	}
 	if len(w.uncounted) > 0 {
-		hazards = append(hazards, fmt.Sprintf("It changes paths of %s, which did not answer, so their reservations may be stranded and their sessions end.", someOf(w.uncounted)))
+		hazards = append(hazards, fmt.Sprintf("It changes paths of %s, which did not answer or has unconfirmed reservations, so some may be stranded and their sessions end.", someOf(w.uncounted)))
+	}
+	if len(w.shared) > 0 {
+		hazards = append(hazards, fmt.Sprintf("It moves reservations to %s, where an edge that did not answer may hold the room, so they may be stranded and their sessions end.", someOf(w.shared)))
+	}
+	if w.demotion != "" {
+		hazards = append(hazards, w.demotion)
 	}
 	if len(w.unsure) > 0 {
 		hazards = append(hazards, fmt.Sprintf("It moves reservations to %s, whose steward has no leader, so they may be stranded and their sessions end.", someOf(w.unsure)))
@@ -208,7 +243,7 @@ func (w *whatIf) String() string {
 	switch {
 	case text.Len() > 0:
 		text.WriteString("\n")
-	case len(w.Limited) == 0:
+	case len(w.Limited)+len(w.uncounted)+len(w.shared) == 0:
 		text.WriteString("The live reservations fit, and none would be stranded.\n")
 	}
 	if len(w.Limited) > 0 {

@@ -43,7 +43,7 @@ func TestAttestVouchesForNoMoreThanItWasTold(t *testing.T) {
 	}{
 		{"both", false, words{"both": none}},
 		{"member", false, words{}},
-		{"all", false, words{"both": none}},
+		{"all", true, words{"both": whole, "machine": whole, "member": whole}},
 		{"machine", false, words{"machine": replicas}},
 		{"region:moved", false, words{"member": replicas}},
 		{"s", false, words{"both": replicas, "machine": replicas, "member": replicas}},
@@ -61,13 +61,17 @@ func TestAttestVouchesForNoMoreThanItWasTold(t *testing.T) {
 	}
 }
 
-func TestKnownIssueARepeatOfAttestAllVouchesForMembers(t *testing.T) {
-	edge := &v1.EdgeSummary{Id: "e1", Answers: true, AwaitedBackups: []string{"dark"}}
-	cluster := &v1.GetClusterResponse{Stewards: []*v1.Steward{{Id: "s", Waiting: []string{edge.Id}}}, Edges: []*v1.EdgeSummary{edge}}
-	for _, want := range []v1.Disk{v1.Disk_DISK_UNSPECIFIED, v1.Disk_DISK_REPLICAS_INTACT} {
-		if orders, err := new(admin).draftAttestations(cluster, "all", false); err != nil || len(orders) != 1 || orders[0].Disk != want {
-			t.Errorf("the orders are %v, and not %v, so this may no longer be a known issue: %v", orders, want, err)
+func TestAttestRefusesATargetThatMayMeanBackupsOrDisks(t *testing.T) {
+	edge, steward := &v1.EdgeSummary{Id: "e1", Region: "north", Answers: true, AwaitedBackups: []string{"dark"}}, &v1.Steward{Id: "s"}
+	cluster := &v1.GetClusterResponse{Stewards: []*v1.Steward{steward}, Edges: []*v1.EdgeSummary{edge}}
+	for _, target := range []string{"all", "region:north"} {
+		steward.Waiting = []string{edge.Id}
+		if orders, err := new(admin).draftAttestations(cluster, target, false); err == nil || orders != nil {
+			t.Errorf("%s gives the orders %v, whose repeat would vouch for a disk", target, orders)
 		}
-		edge.AwaitedBackups = nil
+		steward.Waiting = nil
+		if orders, err := new(admin).draftAttestations(cluster, target, false); err != nil || len(orders) != 1 || orders[0].Disk != v1.Disk_DISK_UNSPECIFIED {
+			t.Errorf("with no member waiting, %s gives %v, %v", target, orders, err)
+		}
 	}
 }

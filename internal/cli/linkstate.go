@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,17 +39,7 @@ func linkStateCommand(down bool, state, short, effect string) *cobra.Command {
 		Example: "  headroom link-" + state + " core-1 core-2",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return withAdmin(cmd, &to, func(a *admin) error {
-				if err := a.declareLinks(args, down); err != nil {
-					return err
-				}
-				a.result.Applied = true
-				for _, link := range args {
-					a.result.Changes = append(a.result.Changes, placement.Step{Verb: placement.Alter, Kind: "link", Name: link, Detail: state})
-					a.say("%s is %s. 'headroom link %s' shows what lies on it.\n", link, state, topology.ShellWord(link))
-				}
-				return nil
-			})
+			return withAdmin(cmd, &to, func(a *admin) error { return a.setLinkStates(args, down, state) })
 		},
 	}
 	cmd.ValidArgsFunction = complete(&to.dir, linkNames)
@@ -55,8 +47,27 @@ func linkStateCommand(down bool, state, short, effect string) *cobra.Command {
 	return cmd
 }
 
+func (a *admin) setLinkStates(links []string, down bool, state string) error {
+	done, err := a.declareLinks(links, down)
+	var left []string
+	for _, link := range links {
+		if !slices.Contains(done, link) {
+			left = append(left, link)
+			continue
+		}
+		a.result.Applied = true
+		a.result.Changes = append(a.result.Changes, placement.Step{Verb: placement.Alter, Kind: "link", Name: link, Detail: state})
+		a.say("%s is %s. 'headroom link %s' shows what lies on it.\n", link, state, topology.ShellWord(link))
+	}
+	if err != nil && a.result.Applied {
+		return fmt.Errorf("%s may not be %s yet: %w", someOf(left), state, plainError(err))
+	}
+	return err
+}
+
 // declareLinks repeats an order with the basis that it first had, so that it cannot undo one that has come since.
-func (a *admin) declareLinks(links []string, down bool) error {
+// Each steward's links are done or fail by themselves.
+func (a *admin) declareLinks(links []string, down bool) (done []string, _ error) {
 	insist := func(call func() error) error {
 		return persist(a.cmd.Context(), adminPatience, call, codes.Unavailable, codes.DeadlineExceeded)
 	}
@@ -66,18 +77,27 @@ func (a *admin) declareLinks(links []string, down bool) error {
 		return err
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if len(seen.Parts) > 0 {
 		var orders errgroup.Group
-		for _, part := range seen.Parts {
-			orders.Go(func() error { return a.declareLinks(part.Links, down) })
+		parts := make([][]string, len(seen.Parts))
+		for i, part := range seen.Parts {
+			orders.Go(func() (err error) {
+				parts[i], err = a.declareLinks(part.Links, down)
+				return err
+			})
 		}
-		return orders.Wait()
+		err = orders.Wait()
+		return slices.Concat(parts...), err
 	}
-	return insist(func() error {
+	err = insist(func() error {
 		order := &v1.SetLinkStateRequest{Links: links, Down: down, Basis: seen.Basis}
 		_, err := adminCallWithin[v1.SetLinkStateResponse](a, linkStateTimeout, v1.AdminService_SetLinkState_FullMethodName, order)
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	return links, nil
 }

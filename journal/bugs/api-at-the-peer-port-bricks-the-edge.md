@@ -1,10 +1,13 @@
-# API at the peer port bricks the edge
+# An API at the peer port kept an edge from starting
 
-**Found by** a model tester, on real processes of f3e7481d. It is **open**. The cause was read in the code, and no fix has been tried.
+**Found by** a model tester, on real processes of f3e7481d.
 
-- **Takes.** A typo that makes an edge's `api` equal its `peer`, and one crash.
-- **Seen.** `apply` takes it with no warning. The edge then exits with 1 at every start, "address already in use", even after the right file is applied. `--api-listen` should be a way out; it was not tried.
-- **Control.** A typo that names a free port holds.
-- **Cause.** `checkAddresses` (placement/draft.go) and the parser compare only peer addresses. An `api` equal to another edge's is taken too.
+**How it showed.** A typo made an edge's `api` equal its `peer`. After a crash it exited at every start, and so never heard of the correction.
 
-**Test.** The case `api-at-the-peer-port-bricks-the-edge` is expected to fail.
+**Cause.** The parser compared only peer addresses with each other.
+
+**Fix.** It refuses an `api` that is any node's `peer`, or has its own node's peer port while either is on every interface.
+
+**Cost.** None. A host name beside another name or an address still passes on one port, since the listening flags may part them. `--api-listen` starts such a node.
+
+**Test.** `TestAnAPIAtAPeerPortIsRefused`.

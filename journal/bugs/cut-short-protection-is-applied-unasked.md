@@ -1,11 +1,13 @@
-# Cut short protection is applied unasked
+# A cut-short protection was applied unasked
 
-**Found by** a model tester, on real processes of f3e7481d. It is **open**. The cause was read in the code, and no fix has been tried.
+**Found by** a model tester, on real processes of f3e7481d.
 
-- **Takes.** A block-style file that loses its last line, in a `protect` list, and later a fibre cut.
-- **Seen.** No question. After `link-down`, 400 Mbps were admitted whose real protection link has 100.
-- **Control.** The same cut in `links` is asked about.
-- **Cause.** `cutShort` (placement/hazards.go) compares only `Links`.
-- **Also, in one dry run.** What `headroom topology` prints, cut at a line's end so that the last edge loses its last path, gives no warning while nothing is reserved on that path.
+**How it showed.** A file lost its last line, in a `protect` list. `apply` asked nothing. After `link-down`, 400 Mbps were admitted whose real protection had 100.
 
-**Test.** The case `cut-short-protection-is-applied-unasked` is expected to fail.
+**Cause.** `cutShort` compared only a path's own links, and only whole names.
+
+**Fix.** It compares both lists, and also notices a file that ends within a name, as in `core-1` for `core-12`. A file that loses whole paths is still asked about only if that strands something, since it can overbook nothing.
+
+**Cost.** Removing the protection of just one path of the last edge now needs a confirmation.
+
+**Test.** `TestApplyAsksWhereverAFileEndsWithinAPath` cuts a path at every byte.

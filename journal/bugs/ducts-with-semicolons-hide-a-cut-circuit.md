@@ -1,10 +1,13 @@
-# Ducts with semicolons hide a cut circuit
+# Ducts with semicolons hid a cut circuit
 
-**Found by** a model tester, on real processes of f3e7481d. It is **open**. The cause was read in the code, and no fix has been tried.
+**Found by** a model tester, on real processes of f3e7481d.
 
-- **Takes.** `ducts: river; bridge`, beside another circuit in `river`.
-- **Seen.** `route --down river` exits with 0 and leaves the path on the cut circuit.
-- **Control.** With a comma the file is refused.
-- **Cause.** topology/inventory.go looks only for a comma.
+**How it showed.** With `ducts: river; bridge`, `route --down river` left a path on the cut circuit.
 
-**Test.** The case `ducts-with-semicolons-hide-a-cut-circuit` is expected to fail.
+**Cause.** Only a comma was taken for a sign of several names, and only outside brackets.
+
+**Fix.** A semicolon or a bar counts too, and so does `/`, `+` or `&` between spaces. In brackets, such a name needs quotes.
+
+**Cost.** An inventory that means one duct by such a name must quote it.
+
+**Test.** `TestDuctsWithoutBracketsAreNotTakenForOne`.

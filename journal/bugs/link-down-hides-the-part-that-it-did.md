@@ -1,10 +1,13 @@
-# Link down hides the part that it did
+# `link-down` hid the part that it did
 
-**Found by** a model tester, on real processes of f3e7481d. It is **open**. The cause was read in the code, and no fix has been tried.
+**Found by** a model tester, on real processes of f3e7481d.
 
-- **Takes.** `link-down A B` while only B's steward has no leader.
-- **Seen.** A is down, but the command exits with 1, names neither link and prints no JSON.
-- **Control.** With both leaders it names both.
-- **Cause.** cli/linkstate.go drops the parts that succeeded.
+**How it showed.** `link-down A B` took A down while B's steward had no leader. It exited with 1, named neither link and printed no JSON.
 
-**Test.** The case `link-down-hides-the-part-that-it-did` is expected to fail.
+**Cause.** The command dropped the parts that had succeeded, and no command printed a result beside an error.
+
+**Fix.** It names the links that are done, and its error names the others. Every changing command that fails after it has applied something now prints its JSON too, as `attest` and `fence end` can.
+
+**Cost.** None.
+
+**Test.** `TestLinkDownNamesThePartThatItDidAndThePartThatFailed`.

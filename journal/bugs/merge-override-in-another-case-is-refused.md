@@ -1,10 +1,13 @@
-# Merge override in another case is refused
+# A merge's override in another case was refused
 
-**Found by** a model tester, on real processes of f3e7481d. It is **open**. The cause was read in the code, and no fix has been tried.
+**Found by** a model tester, on real processes of f3e7481d.
 
-- **Takes.** `{<<: *base, Capacity: ...}` where the base has `capacity`.
-- **Seen.** Refused as a repeated key.
-- **Control.** The same case holds.
-- **Cause.** `walker.entries` compares keys exactly, and `fields` in lower case.
+**How it showed.** `{<<: *base, Capacity: ...}` was called a repeated key.
 
-**Test.** The case `merge-override-in-another-case-is-refused` is expected to fail.
+**Cause.** Merging compared keys exactly, and reading fields in lower case.
+
+**Fix.** Fixed keys are merged in lower case. Names of paths, labels and classes are still compared exactly.
+
+**Cost.** None.
+
+**Test.** `TestAKeyOverridesAMergedOneInAnyCaseUnlessItIsAName`.

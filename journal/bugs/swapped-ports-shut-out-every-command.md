@@ -1,10 +1,13 @@
 # Swapped ports shut out every command
 
-**Found by** a model tester, on real processes of f3e7481d. It is **open**. The cause was read in the code, and no fix has been tried.
+**Found by** a model tester, on real processes of f3e7481d.
 
-- **Takes.** One `apply` that exchanges each edge's peer and API ports.
-- **Seen.** Exit 0, and `status` then reaches no edge for the 20 s that were tried. Applying the former file mends it.
-- **Control.** New ports work.
-- **Cause.** daemon/listen.go keeps every former socket, so each listener waits for the other's port.
+**How it showed.** One `apply` exchanged each edge's peer and API ports. `status` then reached no edge.
 
-**Test.** The case `swapped-ports-shut-out-every-command` is expected to fail.
+**Cause.** Each listener kept all of its former sockets, and waited for the other's port.
+
+**Fix.** A listener gives up a former socket when the plan wants that address for the node's other port, or for another node on its host.
+
+**Cost.** None. Open connections stay.
+
+**Test.** `TestTwoListenersCanExchangeTheirPorts`.

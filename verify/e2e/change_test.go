@@ -51,7 +51,9 @@ func TestADrainedLinksNumberServesANewLink(t *testing.T) {
 	}
 	// Booked by its links, it stays where it is when the path moves.
 	eventually(t, func() error { return c.prints("first", "reserve first --links shared --ttl 1h --rate 9Gbps --edge e1") })
-	check(t, c.prints("starts empty", "apply --yes", withLink("second")))
+	fails(t, "keep shared among the links", c.args("apply --yes", withLink("second"))...)
+	both := strings.ReplaceAll(edgesOnOneLink(3, "10Gbps"), "shared", "second")
+	check(t, c.prints("now version 2", "apply --yes", writeFile(t, strings.Replace(both, "links: [", "links: [{id: shared, capacity: 10Gbps}, ", 1))))
 	check(t, c.prints("now version 3", "apply --yes", withLink("third")))
 	check(t, c.prints("9Gbps", "link shared"))
 

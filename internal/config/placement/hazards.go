@@ -2,7 +2,9 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
@@ -73,6 +75,18 @@ func demoted(old, next *plan.Plan) (names []string) {
 // sameLink reports whether is carries on the books of was, as a link in service.
 func sameLink(was, is plan.Link) bool { return is.Capacity > 0 && is.Reuses == was.Reuses }
 
+// Replacements maps each link that a change removes to the new one that takes all of its paths, if there is one.
+// That is also what a rename without `was` looks like.
+func Replacements(old, next *plan.Plan) map[unit.LinkID]unit.LinkID {
+	found := heirs(old, next)
+	maps.DeleteFunc(found, func(id, heir unit.LinkID) bool { return !replaces(old, next, id, heir) })
+	return found
+}
+
+func replaces(old, next *plan.Plan, id, heir unit.LinkID) bool {
+	return !sameLink(next.Links[heir], at(old.Links, int(heir))) && !sameLink(old.Links[id], next.Links[id])
+}
+
 // unstatedRenames finds the links that hand all of their paths to one other link, and then vanish or
 // swap with it.
 func unstatedRenames(old, next *plan.Plan) (hazards []string) {
@@ -83,10 +97,9 @@ func unstatedRenames(old, next *plan.Plan) (hazards []string) {
 			continue
 		}
 		is, other := next.Links[id], next.Links[heir]
-		fresh := !sameLink(other, at(old.Links, int(heir)))
 		back, swaps := heirs[heir]
 		switch {
-		case fresh && !sameLink(was, is):
+		case replaces(old, next, unit.LinkID(id), heir):
 			hazards = append(hazards, fmt.Sprintf("%s takes the place of %s, and starts empty. If they are one fibre, it can be overbooked: give it `was: %[2]s` instead.", other.Name, was.Name))
 		case swaps && int(back) == id && id < int(heir):
 			hazards = append(hazards, fmt.Sprintf("%s and %s change places in every path, but not their reservations. If only their names are swapped, they can be overbooked: give each a `was` instead.", is.Name, other.Name))
@@ -124,24 +137,38 @@ func heirs(old, next *plan.Plan) map[unit.LinkID]unit.LinkID {
 	return heirs
 }
 
-// cutShort finds what a file that ends in the middle of a path would do: one path of its last edge
-// loses its last links, which the other paths keep. Those links would carry traffic without counting it.
+// cutShort finds what a file that ends in the middle of a path would do: one path of its last edge loses the end of its links
+// or of its protection, which the other paths keep. Those links would carry traffic without counting it.
 func cutShort(old, next *plan.Plan, t *topology.Topology) []string {
-	var shortened []string
-	last := t.Edges[len(t.Edges)-1].ID
+	type place struct{ edge, path string }
+	var shortened [2][]place
 	for id, n := range old.Nodes {
 		for _, was := range n.Paths {
 			i, stays := plan.FindPath(next.Nodes[id].Paths, was.Name)
 			if !stays {
 				continue
 			}
-			if is := next.Nodes[id].Paths[i].Links; len(is) < len(was.Links) && slices.Equal(is, was.Links[:len(is)]) {
-				if n.Name != last || shortened != nil {
-					return nil
+			is := next.Nodes[id].Paths[i]
+			for list, cut := range [...]bool{endsEarly(next, was.Links, is.Links), endsEarly(next, was.Protect, is.Protect)} {
+				if cut {
+					shortened[list] = append(shortened[list], place{n.Name, was.Name})
 				}
-				shortened = []string{fmt.Sprintf("Path %s of the file's last edge, %s, loses its last links, as if the file were cut short.", was.Name, last)}
 			}
 		}
 	}
-	return shortened
+	for _, at := range shortened {
+		if len(at) == 1 && at[0].edge == t.Edges[len(t.Edges)-1].ID {
+			return []string{fmt.Sprintf("Path %s of the file's last edge, %s, loses its last links, as if the file were cut short.", at[0].path, at[0].edge)}
+		}
+	}
+	return nil
+}
+
+// endsEarly reports whether one route, as a file spells it, is only the beginning of another. It may end within a name.
+func endsEarly(p *plan.Plan, was, is []unit.LinkID) bool {
+	last := len(is) - 1
+	if len(is) > len(was) || slices.Equal(is, was) {
+		return false
+	}
+	return last < 0 || slices.Equal(is[:last], was[:last]) && strings.HasPrefix(p.Links[was[last]].Name, p.Links[is[last]].Name)
 }

@@ -112,22 +112,16 @@ func (m *matching) madeRenames() (map[string]*topology.Link, error) {
 		if len(ring) < 2 || next != ring[0] {
 			continue
 		}
-		again, err := m.swapsAgain(ring)
-		if err != nil {
+		if err := m.checkSwap(ring); err != nil {
 			return nil, err
-		}
-		for _, l := range ring {
-			if again {
-				delete(made, l.ID)
-			}
 		}
 	}
 	return made, nil
 }
 
-// swapsAgain tells a swap back from a repeat of the swap, which has the same `was` lines. The paths alone
-// cannot, since the two fibres may really be exchanged in them, so the capacities must agree.
-func (m *matching) swapsAgain(ring []*topology.Link) (bool, error) {
+// checkSwap refuses a file that may mean to swap names back. That has the same `was` lines as a repeat of the swap,
+// and nothing proves it: paths may really change fibres, and a line-up that goes with them exchanges the capacities too.
+func (m *matching) checkSwap(ring []*topology.Link) error {
 	var pathsStay, pathsSwap, capacitiesStay, capacitiesSwap, capacitiesChange, used bool
 	for _, l := range ring {
 		namesake, other := m.known[l.ID], m.known[l.Was]
@@ -141,13 +135,10 @@ func (m *matching) swapsAgain(ring []*topology.Link) (bool, error) {
 		}
 	}
 	stay, swap := pathsStay || capacitiesStay && !capacitiesChange || !used, pathsSwap || capacitiesSwap // One capacity may agree by chance.
-	switch {
-	case stay && !swap:
-		return false, nil
-	case pathsSwap && capacitiesSwap && !pathsStay && !capacitiesStay:
-		return true, nil
+	if stay && !swap {
+		return nil
 	}
-	return false, fmt.Errorf("links %s and %s have swapped names already, and this file may mean either that they keep those names or that they swap back; "+
+	return fmt.Errorf("links %s and %s have swapped names already, and this file may mean either that they keep those names or that they swap back; "+
 		"to keep the names, leave `was` out; to swap back, give one link a third name with `was` in this change, and its final name in the next", ring[0].ID, ring[0].Was)
 }
 

@@ -48,8 +48,7 @@ func TestARenameIsMadeAlthoughOneLikeItWasMadeBefore(t *testing.T) {
 		files []string
 		want  string // The links' names, in the order in which their fibres came.
 	}{
-		"a link and its protection swap back": {[]string{unequal, unequalSwapped, "{id: a, was: b, capacity: 1G}, {id: b, was: a, capacity: 2G} | p: {links: [a], protect: [b]}"}, "a b"},
-		"a circuit is replaced twice":         {append(append([]string{"{id: core, capacity: 1G} | p: [core]"}, replace...), replace...), "(removed core) (removed core) 2 core"},
+		"a circuit is replaced twice": {append(append([]string{"{id: core, capacity: 1G} | p: [core]"}, replace...), replace...), "(removed core) (removed core) 2 core"},
 		"a swap follows two others": {[]string{
 			"{id: a, capacity: 1G}, {id: b, capacity: 1G}, {id: c, capacity: 1G} | p: [a], q: [b], r: [c]",
 			"{id: b, was: a, capacity: 1G}, {id: a, was: b, capacity: 1G}, {id: c, capacity: 1G} | p: [b], q: [a], r: [c]",
@@ -74,11 +73,12 @@ func TestARenameIsMadeAlthoughOneLikeItWasMadeBefore(t *testing.T) {
 
 func TestAFileWithTwoReadingsIsRefused(t *testing.T) {
 	for name, files := range map[string][]string{
-		"a swap back, or an exchange of paths":      {equal, equalSwapped, "{id: a, was: b, capacity: 1G}, {id: b, was: a, capacity: 1G} | p: [a], q: [b]"},
-		"the paths swap, but no capacity does":      {unequal, unequalSwapped, "{id: b, was: a, capacity: 1G}, {id: a, was: b, capacity: 2G} | p: {links: [a], protect: [b]}"},
-		"no path is left to compare":                {equal, equalSwapped, "{id: a, was: b, capacity: 1G}, {id: b, was: a, capacity: 1G} | x: [a], y: [b]"},
-		"the file from before a chain":              {equal, "{id: b, was: a, capacity: 1G}, {id: c, was: b, capacity: 1G} | p: [b], q: [c]", equal},
-		"a renamed link's paths stay with its name": {equal, "{id: a, capacity: 1G}, {id: b, capacity: 1G}, {id: x, was: a, capacity: 1G} | p: [a], q: [b]"},
+		"a swap back, or an exchange of paths":             {equal, equalSwapped, "{id: a, was: b, capacity: 1G}, {id: b, was: a, capacity: 1G} | p: [a], q: [b]"},
+		"the paths swap, but no capacity does":             {unequal, unequalSwapped, "{id: b, was: a, capacity: 1G}, {id: a, was: b, capacity: 2G} | p: {links: [a], protect: [b]}"},
+		"a swap back, or a line-up that follows its route": {unequal, unequalSwapped, "{id: a, was: b, capacity: 1G}, {id: b, was: a, capacity: 2G} | p: {links: [a], protect: [b]}"},
+		"no path is left to compare":                       {equal, equalSwapped, "{id: a, was: b, capacity: 1G}, {id: b, was: a, capacity: 1G} | x: [a], y: [b]"},
+		"the file from before a chain":                     {equal, "{id: b, was: a, capacity: 1G}, {id: c, was: b, capacity: 1G} | p: [b], q: [c]", equal},
+		"a renamed link's paths stay with its name":        {equal, "{id: a, capacity: 1G}, {id: b, capacity: 1G}, {id: x, was: a, capacity: 1G} | p: [a], q: [b]"},
 		"a was from an earlier link of that name": {
 			"{id: a, capacity: 1G} | p: [a], q: [a]", "{id: x, was: a, capacity: 1G}, {id: a, capacity: 1G} | p: [x], q: [a]",
 		},
@@ -172,7 +172,8 @@ func TestApplyAsksAboutASwappedNameUnlessTheFileShowsThatItIsCurrent(t *testing.
 func TestOneCapacityThatAgreesByChanceDoesNotShowThatASwapIsMade(t *testing.T) {
 	const swap = "{id: a, capacity: 2G, was: b}, {id: b, capacity: 1G, was: a} | p: [b], q: [a]"
 	_, err := applyEach(t, "{id: a, capacity: 1G}, {id: b, capacity: 2G} | p: [a], q: [b]", swap,
-		"{id: a, capacity: 1G, was: b}, {id: b, capacity: 2G, was: a} | p: [a], q: [b]",
+		"{id: c, capacity: 1G, was: b}, {id: b, capacity: 2G, was: a} | p: [c], q: [b]",
+		"{id: a, capacity: 1G, was: c}, {id: b, capacity: 2G, was: a} | p: [a], q: [b]", swap,
 		"{id: a, capacity: 2G}, {id: b, capacity: 4G} | x: [a], y: [b]", swap)
 	if err == nil || !strings.Contains(err.Error(), "swapped names already") {
 		t.Errorf("the file of the first swap gives %v", err)

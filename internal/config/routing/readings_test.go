@@ -24,8 +24,10 @@ func TestDownTakesOutOneThingOnly(t *testing.T) {
 
 func TestDuctsWithoutBracketsAreNotTakenForOne(t *testing.T) {
 	text := strings.Replace(ring, "{id: B2, ends: [olt-2, hub-b], capacity: 10Gbps}", "id: B2\n    ends: [olt-2, hub-b]\n    capacity: 10Gbps\n    ducts: river, bridge", 1)
-	if _, err := topology.ParseInventory("inventory.yaml", []byte(text)); err == nil || !strings.Contains(err.Error(), "one duct or several") {
-		t.Errorf("got %v", err)
+	for _, ducts := range []string{"river, bridge", "river; bridge", "river|bridge", "river / bridge", "river + bridge", "river & bridge", "[river; bridge]"} {
+		if _, err := topology.ParseInventory("inventory.yaml", []byte(strings.Replace(text, "river, bridge", ducts, 1))); err == nil || !strings.Contains(err.Error(), "one duct or several") {
+			t.Errorf("%s gives %v", ducts, err)
+		}
 	}
 	if inv := inventory(t, strings.Replace(text, "river, bridge", `["river, bridge"]`, 1)); len(inv.Circuits[3].Ducts) != 1 {
 		t.Errorf("a name with a comma gives %q", inv.Circuits[3].Ducts)

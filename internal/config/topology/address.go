@@ -61,23 +61,32 @@ func checkAddress(address string) error {
 	return err
 }
 
-// peerEntry is where a file gives a peer address.
-type peerEntry struct {
+// addressEntry is where a file gives an address.
+type addressEntry struct {
 	endpoint
 	entry *node
 }
 
-func (p *parser) peerAddress(n *node) string {
-	address, _ := p.checked(n, "peer address", checkAddress)
-	if e, err := parseEndpoint(address); err == nil {
-		p.peers = append(p.peers, peerEntry{e, n})
+// addresses reads a node's two addresses.
+func (p *parser) addresses(peerNode, apiNode *node) (peer, api string) {
+	peer, _ = p.checked(peerNode, "peer address", checkAddress)
+	api, _ = p.checked(apiNode, "api address", checkAddress)
+	own, err := parseEndpoint(peer)
+	if err == nil {
+		p.peers = append(p.peers, addressEntry{own, peerNode})
 	}
-	return address
+	if e, err := parseEndpoint(api); err == nil {
+		if e.port == own.port && (e.ip.IsUnspecified() || own.ip.IsUnspecified()) { // The one covers the other.
+			e = own
+		}
+		p.apis = append(p.apis, addressEntry{e, apiNode})
+	}
+	return peer, api
 }
 
 // checkPeers wants each peer address to name one node, since the others dial it. An API may be at 0.0.0.0:7101 on every machine.
 func (p *parser) checkPeers() {
-	severalMachines := slices.ContainsFunc(p.peers, peerEntry.mayBeRemote)
+	severalMachines := slices.ContainsFunc(p.peers, addressEntry.mayBeRemote)
 	lines := map[endpoint]int{}
 	for _, peer := range p.peers {
 		switch line, repeated := lines[peer.endpoint]; {
@@ -87,6 +96,11 @@ func (p *parser) checkPeers() {
 			p.fail(peer.entry, "peer address %q is repeated; it is first on line %d", peer.entry.text, line)
 		default:
 			lines[peer.endpoint] = peer.entry.Line()
+		}
+	}
+	for _, api := range p.apis {
+		if line, taken := lines[api.endpoint]; taken {
+			p.fail(api.entry, "api address %q takes the port of the peer address on line %d; give each a port of its own", api.entry.text, line)
 		}
 	}
 }

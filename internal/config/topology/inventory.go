@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -143,8 +144,8 @@ func (p *inventoryParser) circuit(n *node) {
 	}
 	for _, duct := range p.noneOrMore(f["ducts"], "ducts", MaxDucts) {
 		name, _ := p.checked(duct, "duct", CheckName)
-		if duct == f["ducts"] && strings.Contains(name, ",") {
-			p.fail(duct, "ducts %.70q may be one duct or several; put several in brackets, and one that has a comma in quotes and brackets", name)
+		if (duct == f["ducts"] || duct.bare) && listMark.MatchString(name) {
+			p.fail(duct, "ducts %.70q may be one duct or several; put several in brackets with commas between them, and a single one in quotes and brackets", name)
 		}
 		if other := p.ducts.add(name); other != "" {
 			p.fail(duct, "duct %.70q is also spelt %.70q, and a cut of one would miss the other's circuits; spell them alike, or give them clearly different names", name, other)
@@ -153,6 +154,9 @@ func (p *inventoryParser) circuit(n *node) {
 	}
 	p.result.Circuits = append(p.result.Circuits, c)
 }
+
+// listMark matches what people put between the names in one cell of a table.
+var listMark = regexp.MustCompile(`[,;|]| [/+&] `)
 
 func (p *inventoryParser) metric(n *node) Metric {
 	s, given := p.text(n, "metric")

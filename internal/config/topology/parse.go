@@ -84,15 +84,15 @@ func Parse(name string, data []byte) (*Topology, error) {
 
 type parser struct {
 	walker
-	out        Topology
-	links      map[string]unit.LinkID
-	linkLines  []int
-	edgeLines  map[string]int // by id in lower case, since some file systems ignore case
-	peers      []peerEntry
-	wasLines   map[string]int
-	hops       int
-	regionless []nodeEntry
-	prefixes   map[netip.Prefix]prefixEntry
+	out         Topology
+	links       map[string]unit.LinkID
+	linkLines   []int
+	edgeLines   map[string]int // by id in lower case, since some file systems ignore case
+	peers, apis []addressEntry
+	wasLines    map[string]int
+	hops        int
+	regionless  []nodeEntry
+	prefixes    map[netip.Prefix]prefixEntry
 }
 
 // nodeEntry is where a file describes an edge or a steward machine.
@@ -233,11 +233,11 @@ func (p *parser) node(n *node, kind string, f map[string]*node) Edge {
 		p.regionless = append(p.regionless, nodeEntry{n, kind})
 	}
 	region, _ := p.checked(f["region"], "region", CheckName)
-	api, _ := p.checked(f["api"], "api address", checkAddress)
+	peer, api := p.addresses(f["peer"], f["api"])
 	return Edge{
 		ID:     id,
 		Region: cmp.Or(region, DefaultRegion),
-		Peer:   p.peerAddress(f["peer"]),
+		Peer:   peer,
 		API:    api,
 
 		TrustDisk: p.trust(f["trust_disk"]),

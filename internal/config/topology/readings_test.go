@@ -61,3 +61,21 @@ func TestWhatIsWrittenCanBeRead(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyOverridesAMergedOneInAnyCaseUnlessItIsAName(t *testing.T) {
+	net, err := Parse("t.yaml", []byte(`max_ttl: 1h
+links: [&a {id: a, capacity: 1G}, &b {<<: *a, id: b, Capacity: 2G}, {<<: [*b, *a], ID: c}]
+edges: [{id: e, paths: {<<: {tv: [a]}, TV: [b]}}]`))
+	if err != nil || net.Links[1].Capacity != 2*unit.Gbps || net.Links[2].Capacity != 2*unit.Gbps || len(net.Edges[0].Paths) != 2 {
+		t.Errorf("got %+v, %v", net, err)
+	}
+}
+
+func TestAnAPIAtAPeerPortIsRefused(t *testing.T) {
+	for api, refused := range map[string]bool{"10.0.0.1:7100": true, "10.0.0.2:7101": true, "0.0.0.0:7100": true, "0.0.0.0:7101": false, "10.0.1.1:7100": false} {
+		_, err := Parse("t.yaml", fmt.Appendf(nil, "max_ttl: 1h\nlinks: [{id: a, capacity: 1G}]\nedges: [{id: e, peer: '10.0.0.1:7100', api: %q}, {id: f, peer: '10.0.0.2:7101'}]", api))
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), api) {
+			t.Errorf("%s gives %v", api, err)
+		}
+	}
+}

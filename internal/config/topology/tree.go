@@ -17,6 +17,7 @@ type node struct {
 	children *[]node // An alias shares them with its anchor. A mapping's are keys and values in turn.
 	line     int32
 	kind     kind
+	bare     bool // It is YAML without quotes.
 }
 
 type kind uint8
@@ -150,6 +151,7 @@ func (b *builder) fromYAML(y *yaml.Node, linesBefore int) node {
 		return n
 	}
 	n := b.newNode(yamlKind(y), y.Value, line)
+	n.bare = y.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) == 0
 	if y.Anchor != "" {
 		if b.anchors[y.Anchor] = n; len(b.anchors) > maxAnchors {
 			b.fail(line, "the file has more than the limit of %d anchors", maxAnchors)

@@ -103,6 +103,11 @@ func appendEach(list []*node, items []node) []*node {
 
 // entries returns a mapping's keys and values, with those of YAML's merge key (<<) last.
 func (w *walker) entries(n *node, what, shape string) (all []entry, ok bool) {
+	return w.entriesBy(func(key string) string { return key }, n, what, shape)
+}
+
+// entriesBy is entries where a key overrides each merged one that has the same normal form.
+func (w *walker) entriesBy(normal func(string) string, n *node, what, shape string) (all []entry, ok bool) {
 	if n = w.expect(n, mapping, what, shape); n == nil {
 		return nil, false
 	}
@@ -133,17 +138,17 @@ func (w *walker) entries(n *node, what, shape string) (all []entry, ok bool) {
 	defer func() { *n.children, w.merging = children, w.merging-1 }()
 	seen := map[string]bool{}
 	for _, e := range all {
-		seen[e.key.text] = true
+		seen[normal(e.key.text)] = true
 	}
 	for _, m := range merged {
-		more, _ := w.entries(m, what, shape)
+		more, _ := w.entriesBy(normal, m, what, shape)
 		if !w.visit(m, len(more)) {
 			break
 		}
 		// A key that the merged mapping itself repeats stays repeated, for the caller to report.
-		more = slices.DeleteFunc(more, func(e entry) bool { return seen[e.key.text] })
+		more = slices.DeleteFunc(more, func(e entry) bool { return seen[normal(e.key.text)] })
 		for _, e := range more {
-			seen[e.key.text] = true
+			seen[normal(e.key.text)] = true
 		}
 		all = append(all, more...)
 	}
@@ -161,7 +166,7 @@ var limitingKeys = map[string]string{
 func (w *walker) fields(n *node, what string, required []string, optional ...string) map[string]*node {
 	known := slices.Concat(required, optional)
 	keys := strings.Join(known, ", ")
-	entries, ok := w.entries(n, what, "a mapping with the keys "+keys)
+	entries, ok := w.entriesBy(strings.ToLower, n, what, "a mapping with the keys "+keys)
 	if !ok {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -11,12 +12,14 @@ import (
 	"syscall"
 	"time"
 
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/host/nodedir"
 )
 
 const listenAgainAfter = 500 * time.Millisecond
 
-// listener accepts connections at every address that a node has had since its process started,
+// listener accepts connections at every address that a node has had since its process started and nothing else needs,
 // so that a new address takes effect at once and clients of the old one are not cut off.
 type listener struct {
 	first    net.Addr
@@ -117,14 +120,8 @@ func (l *listener) bind(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	covers := func(wide, narrow *net.TCPAddr) bool {
-		return wide.Port == narrow.Port && (wide.IP == nil || wide.IP.IsUnspecified() || wide.IP.Equal(narrow.IP))
-	}
-	l.mu.Lock()
-	sockets := slices.Clone(l.sockets)
-	l.mu.Unlock()
 	var displaced []string
-	for _, socket := range sockets {
+	for _, socket := range l.open() {
 		switch at := socket.Addr().(*net.TCPAddr); {
 		case covers(at, wanted):
 			return nil, errCovered
@@ -144,6 +141,43 @@ func (l *listener) bind(address string) (net.Listener, error) {
 		}
 	}
 	return nil, err
+}
+
+func covers(wide, narrow *net.TCPAddr) bool {
+	return wide.Port == narrow.Port && (wide.IP == nil || wide.IP.IsUnspecified() || wide.IP.Equal(narrow.IP))
+}
+
+func (l *listener) open() []net.Listener {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.sockets)
+}
+
+// makeWay gives up each former address that keeps another listener from a wanted one, unless a flag has chosen the address.
+func (l *listener) makeWay(own string, wanted []string) {
+	for _, socket := range l.open() {
+		blocks := func(advertised string) bool {
+			at := socket.Addr().(*net.TCPAddr)
+			other, err := net.ResolveTCPAddr("tcp", listenAddress(advertised))
+			return err == nil && (covers(at, other) || covers(other, at))
+		}
+		if l.addresses != nil && !blocks(own) && slices.ContainsFunc(wanted, blocks) {
+			maps.DeleteFunc(l.addresses, func(address string, _ bool) bool { return blocks(address) })
+			l.drop(socket)
+		}
+	}
+}
+
+// addressesBeside lists the addresses of a node, and of the others that a plan puts on its host.
+func addressesBeside(p *plan.Plan, self unit.NodeID) (addresses []string) {
+	host, _, _ := net.SplitHostPort(p.Nodes[self].PeerAddr)
+	for _, id := range p.Unretired() {
+		n := &p.Nodes[id]
+		if other, _, _ := net.SplitHostPort(n.PeerAddr); other == host {
+			addresses = append(addresses, n.PeerAddr, n.APIAddr)
+		}
+	}
+	return addresses
 }
 
 // drop closes one socket. The connections that it has accepted stay.
@@ -222,7 +256,10 @@ func (d *driver) followAddresses(peers, clients *listener) {
 		case <-d.closing:
 			return
 		}
-		self := &d.Plan().Nodes[d.self]
+		p := d.Plan()
+		self, wanted := &p.Nodes[d.self], addressesBeside(p, d.self)
+		peers.makeWay(self.PeerAddr, wanted)
+		clients.makeWay(self.APIAddr, wanted)
 		err := peers.follow(self.PeerAddr)
 		if clients.plain == nodedir.IsLoopback(self.APIAddr) {
 			err = errors.Join(err, clients.follow(self.APIAddr))

@@ -249,7 +249,7 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 		s.exports.learn(q.Exports)
 		return reply{Edge: &edge, Release: view.Release, Exports: s.exports.all(), ExportsDone: s.exports.done(&edge)}, nil
 	case topicUse:
-		return reply{Uses: s.uses(q.Cursor)}, nil
+		return s.uses(q.Cursor)
 	case topicPlan:
 		if !s.awaitPlan(ctx, func(p *plan.Plan) bool { return !q.Rank.After(p.Rank()) }) {
 			return reply{}, status.Errorf(codes.Unavailable, "edge %q has not saved version %d of the plan yet", nodeName(s.node.Plan(), s.node.Self()), q.Rank.Version)

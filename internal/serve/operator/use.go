@@ -2,6 +2,10 @@ package operator
 
 import (
 	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/codec"
@@ -21,7 +25,15 @@ func (s *Service) GetUse(ctx context.Context, r *v1.GetUseRequest) (*v1.GetUseRe
 	return &v1.GetUseResponse{Page: codec.Marshal(&answer.Uses)}, nil
 }
 
-func (s *Service) uses(cursor int) (page view.Uses) {
-	s.node.Do(func(c Core) { page = c.Uses(cursor) })
-	return page
+// uses fails unless the edge has a run, since it does not know before that what it has booked.
+func (s *Service) uses(cursor int) (r reply, err error) {
+	s.node.Do(func(c Core) {
+		if r.Uses = c.Uses(cursor); len(r.Uses.Routes) > 0 {
+			return
+		}
+		if edge := c.Edge(); slices.Contains([]view.Stage{view.Judging, view.Restoring, view.Closed, view.Superseded}, edge.Stage) {
+			err = status.Errorf(codes.FailedPrecondition, "the edge cannot know what it has booked: it is waiting for %s", edge.Waiting)
+		}
+	})
+	return r, err
 }
