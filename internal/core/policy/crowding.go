@@ -35,7 +35,9 @@ type Crowding struct {
 // important, keeps what fits beside those before it. A refusal counts toward them all, so only the one with least room chooses who goes.
 func Relieve(nest []*Crowding) {
 	for _, c := range nest {
-		c.sum()
+		if c.sum(); FirstToGiveWay(c.Classes) > 0 && c.sums[0].staying() > c.Capacity {
+			c.beginCuts(0) // None of its renewals is refused, but its streams take no new members.
+		}
 	}
 	for rank := FirstToGiveWay(nest[0].Classes); rank < nest[0].Classes; rank++ {
 		over := slices.DeleteFunc(slices.Clone(nest), func(c *Crowding) bool { return c.sums[rank].staying() <= c.roomFor(rank) })

@@ -173,9 +173,14 @@ func (s *Share) GivesWay(rank int) *call.Answer {
 
 // RefuseMember is GiveWay for a stream's new member. That has no tenure to mark, so a
 // process which knows only that a link drains takes every stream that may give way for refused.
+// A class that may not give way takes no new members while it alone is too much, or its streams would never end.
 func (q *Accounts) RefuseMember(shares []*Share, g Giver, rate unit.Kbps) *call.Answer {
 	for _, s := range shares {
-		if s.draining && !s.Relieved() && g.rank >= policy.FirstToGiveWay(len(q.plan.Classes)) {
+		closed := s.draining && !s.Relieved()
+		if g.rank < policy.FirstToGiveWay(len(q.plan.Classes)) {
+			closed = s.draining && s.Relieved() && s.chosen() != nil && s.chosen().Rank <= g.rank
+		}
+		if closed {
 			return s.GivesWay(g.rank)
 		}
 	}

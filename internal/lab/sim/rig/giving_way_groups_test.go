@@ -10,7 +10,6 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/lab/sim/check"
 )
 
 const (
@@ -126,17 +125,32 @@ func TestARefusalFollowsItsReservation(t *testing.T) {
 	}
 }
 
-// The first of several classes never gives way.
-func TestKnownIssueNewMembersOfTheFirstClassKeepALoweredLinkOverbooked(t *testing.T) {
-	knownBreach(t, ranked, check.Overbooked, func(s *stage, first bool) {
-		class := "tv"
-		if first {
-			class = "emergency"
-		}
+func TestNewMembersOfTheFirstClassKeepNoStreamAboveALoweredLink(t *testing.T) {
+	scriptOn(t, ranked, 2, func(s *stage) {
+		var last call.Request
 		for channel := range channels {
-			s.obtain(time.Second, "a channel", 0, s.viewer("out", class, channel))
+			last = s.viewer("out", "emergency", channel)
+			s.obtain(time.Second, "a channel", 0, last)
 		}
 		s.lowerCore(3 * unit.Gbps)
-		s.promise(s.keepJoining("out", class) <= 3, check.Overbooked, "more channels take viewers than fit")
+		s.Run(time.Second)
+		if a := s.ask(0, call.Request{Op: call.Extend, ID: last.ID, TTL: viewersTTL}); a.Outcome != call.OK {
+			s.t.Errorf("a renewal of the first class gets %+v", a)
+		}
+		if admitted := s.keepJoining("out", "emergency"); admitted != 3 || s.Check.Live(core) != 3*unit.Gbps {
+			s.t.Errorf("%d channels take viewers, and the link carries %d kbps", admitted, s.Check.Live(core))
+		}
+	})
+}
+
+func TestTheFirstClassTakesNewMembersWhileOnlyLesserOnesMustGo(t *testing.T) {
+	scriptOn(t, ranked, 2, func(s *stage) {
+		s.obtain(time.Second, "an urgent channel", 0, s.viewer("out", "emergency", 0))
+		s.openChannels("out")
+		s.lowerCore(3 * unit.Gbps)
+		s.Run(2 * time.Second)
+		if a := s.ask(0, s.viewer("out", "emergency", 0)); a.Outcome != call.OK || s.Check.Live(core) <= 3*unit.Gbps {
+			s.t.Errorf("with %d kbps live, a new member gets %+v", s.Check.Live(core), a)
+		}
 	})
 }
