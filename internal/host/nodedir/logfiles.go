@@ -3,8 +3,10 @@ package nodedir
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"headroom/internal/core/unit"
@@ -16,6 +18,7 @@ import (
 // touches only those.
 //
 // A write gives a file one time as its mtime and ctime, so Changed is zero unless something else was done to it last.
+// A plain cp looks like a write too, so each log has an anchor of its own, which nothing writes to.
 type logFiles map[string]fileIdentity
 
 func identifyLogs(dir string) (logFiles, error) {
@@ -32,7 +35,33 @@ func identifyLogs(dir string) (logFiles, error) {
 			return nil, err
 		}
 	}
+	for _, path := range anchorsBeside(paths) {
+		if f, err := identify(filepath.Join(dir, path)); err == nil {
+			files[path] = f
+		} else if unlessMissing(err) != nil {
+			return nil, err
+		}
+	}
 	return files, err
+}
+
+func anchorsBeside(paths []string) (anchors []string) {
+	for _, path := range paths {
+		anchors = append(anchors, filepath.Join(filepath.Dir(path), anchorFile))
+	}
+	return slices.Compact(anchors)
+}
+
+// anchor makes the anchors that these logs lack, and adds them. One that cannot be made, as on a full disk, must not stop the node.
+func (l logFiles) anchor(dir string) {
+	for _, path := range anchorsBeside(slices.Sorted(maps.Keys(l))) {
+		if _, exists := l[path]; exists {
+			continue
+		}
+		if f, err := syncAnchor(filepath.Join(dir, path)); err == nil {
+			l[path] = f
+		}
+	}
 }
 
 // identifyLogFile reads the mtime last, so a write meanwhile cannot make that seem the earlier.

@@ -2,6 +2,7 @@ package nodedir
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -51,6 +52,19 @@ func TestAReceiptThatWasRestoredInPlaceIsNoticed(t *testing.T) {
 	s.binds("a new log", disk.Own)
 	s.setTimeBack("log/edge-0/synced")
 	s.binds("a receipt with an old time", disk.Touched)
+}
+
+func TestALogThatWasCopiedBackInPlaceWithoutItsTimesIsNoticed(t *testing.T) {
+	s := crashedSite(t)
+	check(save(s.path("log/edge-0"), file{"synced", private, nil}))
+	s.binds("a new log", disk.Own)
+	stamped := must(identify(s.path(stampFile))).Changed
+	for _, path := range must(filepath.Glob(s.path("log/edge-0/*"))) {
+		for again := true; again; again = must(identify(path)).Changed <= stamped {
+			check(os.WriteFile(path, must(os.ReadFile(path)), private))
+		}
+	}
+	s.binds("a log that was written over", disk.Touched)
 }
 
 // setTimeBack gives a file an old mtime, and a ctime that is later than the stamp's.

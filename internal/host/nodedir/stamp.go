@@ -122,6 +122,7 @@ func (d *Data) restamp(run wal.Run, stopped bool) error {
 	if err := errors.Join(err, logsErr, segmentsErr); err != nil {
 		return err
 	}
+	segments.anchor(d.LogDir())
 	next := d.stamp
 	next.Logs = segments.after(d.stamp.Logs)
 	next.machine, next.Anchor, next.LogRun, next.Stopped = d.machine().or(d.stamp.machine), anchor, run, stopped
@@ -135,7 +136,7 @@ func (d *Data) restamp(run wal.Run, stopped bool) error {
 	case file == d.stampFile && reflect.DeepEqual(next, d.stamp):
 		return nil
 	}
-	if next.Anchor, err = d.syncAnchor(); err != nil {
+	if next.Anchor, err = syncAnchor(filepath.Join(d.dir, anchorFile)); err != nil {
 		return err
 	}
 	if err := next.Logs.syncSince(d.stamp.Logs, d.LogDir()); err != nil {
@@ -147,9 +148,9 @@ func (d *Data) restamp(run wal.Run, stopped bool) error {
 	return err
 }
 
-// syncAnchor makes the anchor if it is missing. It takes a full sync, since fdatasync would not save a new ctime.
-func (d *Data) syncAnchor() (fileIdentity, error) {
-	f, err := os.OpenFile(filepath.Join(d.dir, anchorFile), os.O_RDONLY|os.O_CREATE, private)
+// syncAnchor makes an anchor if it is missing. It takes a full sync, since fdatasync would not save a new ctime.
+func syncAnchor(path string) (fileIdentity, error) {
+	f, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, private)
 	if err != nil {
 		return fileIdentity{}, err
 	}
