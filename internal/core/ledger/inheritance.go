@@ -56,17 +56,17 @@ func (l *Ledger) Legacy() Inheritance {
 	}
 	d := &legacy.Debts
 	d.Applied, d.Claims = l.Applied, l.allClaims()
-	add := func(name unit.IncarnationID, c *Charge) {
+	add := func(name unit.IncarnationID, c *Charge, stray bool) {
 		if !c.Empty() {
-			f := &Fence{Charge: Charge{Node: c.Node, Deadline: c.Deadline, Totals: slices.Clone(c.Totals)}, Name: name}
+			f := &Fence{Charge: Charge{Node: c.Node, Deadline: c.Deadline, Totals: slices.Clone(c.Totals)}, Name: name, Stray: stray}
 			d.Until, d.Fences = max(d.Until, c.Deadline.Horizon), append(d.Fences, f)
 		}
 	}
 	for _, f := range l.Fences {
-		add(f.Name, &f.Charge)
+		add(f.Name, &f.Charge, f.Stray)
 	}
 	for _, a := range l.Accounts {
-		add(a.Mark.Incarnation, &a.Charge)
+		add(a.Mark.Incarnation, &a.Charge, false)
 	}
 	return legacy
 }

@@ -56,7 +56,7 @@ func (l *leader) refound() {
 		if link := &p.Links[id]; link.Steward == l.name.Steward {
 			s := l.setting(id)
 			s.Awaited = link.Holders()
-			op.Links, op.Debts = append(op.Links, s), append(op.Debts, arrears.unfenced(l.ahead, id, link)...)
+			op.Links, op.Debts = append(op.Links, s), append(op.Debts, notAmong(debts.Fences, arrears.unfenced(l.ahead, id, link))...)
 		}
 	}
 	for _, m := range p.Limits {

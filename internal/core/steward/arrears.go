@@ -1,6 +1,8 @@
 package steward
 
 import (
+	"slices"
+
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -41,4 +43,20 @@ func (a arrears) unfenced(books *ledger.Ledger, id unit.LinkID, link *plan.Link)
 		}
 	}
 	return fences
+}
+
+// notAmong leaves out the arrears that the last generation had fenced, and has handed on among its debts. Each debt stands for only one.
+func notAmong(debts, owed []*ledger.Fence) []*ledger.Fence {
+	var taken []*ledger.Fence
+	return slices.DeleteFunc(owed, func(f *ledger.Fence) bool {
+		amount := f.Totals[0]
+		i := slices.IndexFunc(debts, func(d *ledger.Fence) bool {
+			same := d.Stray && d.Node == f.Node && d.Name == f.Name && d.Total(amount.Link).Quota() == amount.Quota()
+			return same && d.Deadline.Horizon >= f.Deadline.Horizon && !slices.Contains(taken, d)
+		})
+		if i >= 0 {
+			taken = append(taken, debts[i])
+		}
+		return i >= 0
+	})
 }

@@ -11,7 +11,7 @@ import (
 
 // endFencesOf carries out an operator's order, which the edge repeats until it is done.
 func (l *leader) endFencesOf(s *session, order *wire.FenceEnd) {
-	word := &ledger.Attestation{Keeping: ledger.Keeping{Caller: s.caller, Keep: order.Amounts}, Fences: order.Fences, Strays: l.strays(s.node, order)}
+	word := &ledger.Attestation{Keeping: ledger.Keeping{Caller: s.caller, Keep: order.Amounts}, Fences: order.Fences, Strays: l.strays(s.node)}
 	if l.free(ledger.Op{Attest: word}) {
 		l.unfenced(s)
 	}
@@ -21,15 +21,15 @@ func (l *leader) endFencesOf(s *session, order *wire.FenceEnd) {
 	}
 }
 
-// strays lists the links on which an edge is fenced, although neither it nor the plan knows that it holds any.
-func (l *leader) strays(node unit.NodeID, order *wire.FenceEnd) (links []unit.LinkID) {
+// strays lists the links on which an edge is fenced, although the plan does not know that it holds any.
+// Its process may, from an earlier plan, but the next one would not.
+func (l *leader) strays(node unit.NodeID) (links []unit.LinkID) {
 	if !l.plan.Allows(plan.RepairFeatures) {
 		return nil
 	}
 	for _, f := range l.ahead.FencesOf(node) {
 		for _, t := range f.Totals {
-			listed := func(m wire.Amount) bool { return m.Link == t.Link }
-			if !plan.IsLimit(t.Link) && !l.plan.MayHold(node, t.Link) && !slices.ContainsFunc(order.Amounts, listed) {
+			if !plan.IsLimit(t.Link) && !l.plan.MayHold(node, t.Link) {
 				links = append(links, t.Link)
 			}
 		}

@@ -52,14 +52,14 @@ func TestADebtOnALinkThatItsEdgeDoesNotKnowNeverBecomesQuota(t *testing.T) {
 		owed := ledger.Charge{Deadline: ledger.Deadline{Horizon: o.now.Wall.Add(time.Minute)}, Totals: []ledger.Total{{Granted: unit.Gbps}}}
 		o.putBack(ledger.Inheritance{Debts: ledger.Debts{Fences: []*ledger.Fence{{Charge: owed, Name: 2}}}}.Snapshot())
 		o.steward.Receive(0, &wire.CheckIn{Mark: unit.Mark{Incarnation: 4, Number: 1, Run: 1}, InDoubt: true})
-		order, quota := &wire.FenceEnd{Fences: []unit.IncarnationID{2}}, unit.Kbps(0)
-		if lists {
-			order.Amounts, quota = []wire.Amount{{}}, unit.Gbps
+		order := &wire.FenceEnd{Fences: []unit.IncarnationID{2}}
+		if lists { // It has a share from an earlier plan, which its next process will not have.
+			order.Amounts = []wire.Amount{{}}
 		}
 		o.steward.Receive(0, &wire.Report{Epoch: 1, Run: 1, EndFences: order, Header: new(exchange.End).Next(o.now.Mono, false)})
 		o.pass(10 * time.Millisecond)
 		link := o.steward.committed.Link(0)
-		if told := o.statement(0).Fences; link.Quota != quota || link.Fenced != unit.Gbps-quota || len(told) > 0 {
+		if told := o.statement(0).Fences; link.Quota != 0 || link.Fenced != unit.Gbps || len(told) > 0 {
 			t.Errorf("with the link listed = %v, it reads %+v, and the edge is told of %v", lists, link, told)
 		}
 		if o.pass(time.Minute + 5*time.Second); link.Fenced != 0 {

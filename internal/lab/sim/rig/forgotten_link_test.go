@@ -127,6 +127,21 @@ func TestALinkThatIsAddedAgainElsewhereIsFencedByItsName(t *testing.T) {
 }
 
 // The edge books its reservation on the link's old number, so as quota the fence would be returned too early, or never.
+func TestEachRefoundingFencesAnArrearOnce(t *testing.T) {
+	scriptOn(t, hourLong, 1, func(s *stage) {
+		s.bookMost()
+		s.forgetCore()
+		id := s.addLinks(s.Others(holder), "another", "core")
+		s.refoundFromOldBooks()
+		once := s.Books(id).Fenced
+		for range 2 {
+			if s.refoundFromOldBooks(); once < most || s.Books(id).Fenced != once {
+				s.fatalf("%d kbps were fenced, and now the link has %+v", once, s.Books(id))
+			}
+		}
+	})
+}
+
 func TestAFenceByNameOutlastsTheWordOfARunningEdgeAndThenLapses(t *testing.T) {
 	const maxTTL = 3 * time.Minute
 	scriptOn(t, func() *topology.Topology { n := network(); n.MaxTTL = maxTTL; return n }, 1, func(s *stage) {
