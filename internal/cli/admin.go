@@ -215,8 +215,8 @@ func (a *admin) awaitSpread() (fleet *v1.GetPlanResponse, _ error) {
 	return fleet, err
 }
 
-// reportStragglers names the edges that the newest plan has not reached after a moment.
-func (a *admin) reportStragglers(consequence string) {
+// reportStragglers names the edges that the newest plan has not reached after a moment, and returns the survey.
+func (a *admin) reportStragglers(consequence string) *v1.GetPlanResponse {
 	fleet, err := a.awaitSpread()
 	a.result.Stragglers = slices.Concat(fleet.GetBehind(), fleet.GetUnreachable())
 	if len(a.result.Stragglers) > 0 {
@@ -224,6 +224,7 @@ func (a *admin) reportStragglers(consequence string) {
 	} else if err != nil {
 		a.say("Cannot tell how far the change has spread: %v.\n", plainError(err))
 	}
+	return fleet
 }
 
 // record brings the cluster's folder up to date, which makes the folders of added edges. With

@@ -231,6 +231,9 @@ func (a *admin) finish(old, now *plan.Plan, err error) error {
 		a.result.Stragglers = fleet.Behind
 		a.say("These nodes run, but have not saved the change: %s. 'headroom status' shows whether their disks are stalled.\n", someOf(fleet.Behind))
 	}
+	if err := a.checkOutlasts(old, now, fleet); err != nil {
+		return err
+	}
 	return a.dateReach(now, fleet)
 }
 

@@ -182,7 +182,7 @@ func (a *admin) revokeToken(name string) error {
 		return fmt.Errorf("the cluster has no token %q; it has %s", name, someOf(tokenNames(now)))
 	}
 	if err == nil {
-		a.reportStragglers("may still take the token")
+		err = a.checkOutlasts(now, now, a.reportStragglers("may still take the token"))
 	}
 	return err
 }
