@@ -5,4 +5,3 @@
 | What happens | Cause | A fix would take | `TestKnownIssue`… or case |
 | --- | --- | --- | --- |
 | A lasting bad block keeps a node down. | A start cannot tell it from an error that passes, and giving the log up would lose what no backup has. | Proof that the block holds no piece of the log | `ABadBlockInItsOwnLogKeepsANodeDown` |
-| A log's files that are written back in place, without their times, pass for the trusted disk. A link of 1,000 Mbps had 1,500. | That looks like the node's own writes. | None is known. | `segments-restored-in-place-pass-for-trusted` |
