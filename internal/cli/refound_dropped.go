@@ -6,6 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -24,6 +27,9 @@ func (r *refounding) checkDropped(seen, newer *plan.Plan, unreachable []string) 
 			continue
 		}
 		use, err := r.useOf(seen, edge)
+		if status.Code(err) == codes.FailedPrecondition { // Its start may be waiting for this refounding, so it counts as silent.
+			continue
+		}
 		if err != nil {
 			return fmt.Errorf("cannot tell whether the newer one would lose count of reservations of %s, so try again or stop that edge: %w", name, plainError(err))
 		}

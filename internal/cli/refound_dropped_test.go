@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/codec"
@@ -40,6 +42,7 @@ func TestARefoundingCarriesNoPlanThatWouldLoseCountOfLiveReservations(t *testing
 		before, since     func(*plan.Plan) *plan.Plan
 		uses              []view.Use // Those of e1. With none, it does not say.
 		unreachable       []string
+		starting          bool
 		refusal, attested string
 	}{
 		"the edge has only left the link": {since: leave, uses: onB},
@@ -49,6 +52,7 @@ func TestARefoundingCarriesNoPlanThatWouldLoseCountOfLiveReservations(t *testing
 		"the link is added again":         {since: addAgain, uses: onB, refusal: "live reservations of e1 (on b)"},
 		"the edge does not say":           {since: forget, refusal: "cannot tell"},
 		"it holds only another link":      {since: forget, uses: onA, attested: "e1 (on b)"},
+		"it is waiting to start":          {since: forget, starting: true, attested: "e1 (on b)"},
 		"it has been stopped":             {since: forget, unreachable: []string{"e1"}, attested: "e1 (on b)"},
 	} {
 		e, a := newScriptedEdge(t)
@@ -58,6 +62,9 @@ func TestARefoundingCarriesNoPlanThatWouldLoseCountOfLiveReservations(t *testing
 			e.plan = c.before(e.plan)
 		}
 		serve(e, v1.AdminService_GetUse_FullMethodName, func(*v1.GetUseRequest) (*v1.GetUseResponse, error) {
+			if c.starting {
+				return nil, connect.NewError(connect.CodeFailedPrecondition, nil)
+			}
 			if c.uses == nil {
 				return nil, errors.New("no answer")
 			}

@@ -6,7 +6,7 @@
 
 **Cause.** An edge with no run answered `GetUse` with an empty page. Likewise, restored reservations that no quota covers were rehearsed with no bandwidth.
 
-**Fix.** Such an edge gives an error, and counts as unheard for every warning. `apply` also asks before it alters a path whose reservations are all unconfirmed.
+**Fix.** Such an edge gives an error, and counts as unheard for every warning. `apply` also asks before it alters a path whose reservations are all unconfirmed. The first form of this stopped `refound`, which asks the same of edges that wait for it. That now takes the operator's word for them, as for silent ones.
 
 **Cost.** None. An edge that still runs 0.7.0 answers as before.
 
