@@ -14,5 +14,4 @@ Never bounding a declared doubt was weighed and dropped: any later raise would [
 
 **Cost.** If an edge is declared, `max_ttl` is then raised, and the Arbiter is first refounded within the new `max_ttl` of the declaration, the edge is fenced needlessly. The log has one more optional field.
 
-**What is left.** Until `refound`, no node knows of the raise. So a doubt can run out meanwhile, and declarations that are further apart than the old `max_ttl + lease` do not stop the old ledger.
-Keeping declarations for ever would let unrelated ones void a sound steward. `TestKnownIssueDeclarationsLapseByTheSnapshotsMaxTTL` shows it.
+**What is left.** Until `refound`, no node knows of the raise. So a doubt can run out meanwhile. Declarations [no longer do](declarations-lapsed-by-the-snapshots-max-ttl.md).

@@ -16,4 +16,4 @@ The sum counts each member of a group, up to all of the move's streams, so a bar
 
 `apply` said "none would be stranded" of a reroute that a limit then barred. An exact answer needs each owner's use of each route from every edge, which is the whole book.
 But routes that cross one link together fit a holder's limit there, and so fit anywhere. So `apply` now asks only if routes with no link in common merge, or a limit tightens in the same change, and they carry more than the limit in all.
-An edge whose paths share an uplink is thus not asked about. It does not foresee a holder that is still above a limit which an earlier `apply` lowered.
+An edge whose paths share an uplink is thus not asked about. It does not foresee a holder that is still above a limit which an earlier `apply` lowered: `TestKnownIssueARehearsalMissesAHolderThatIsAboveItsLimitAlready`. Asking whenever a route carries more than one holder's limit would ask at nearly every reroute. Each edge could count the holders that are above theirs, which is not built.

@@ -123,3 +123,14 @@ func TestAnEdgeIsNamedIfALimitMayBarAMove(t *testing.T) {
 		}
 	}
 }
+
+// This is expected to fail. All 300 may be one owner's, from before the limit was lowered, and the sums are the same if they are not.
+func TestKnownIssueARehearsalMissesAHolderThatIsAboveItsLimitAlready(t *testing.T) {
+	p := &plan.Plan{OwnerLimit: 200, Links: slices.Repeat([]plan.Link{{Capacity: 1000}}, 2), Nodes: []plan.Node{{Paths: []plan.Path{{Name: "p", Links: links(b)}}}}}
+	uses := map[unit.NodeID]view.Uses{0: {Routes: []view.Use{plain("p", "", 300, a)}}}
+	for was, named := range map[unit.Kbps]bool{300: true, 200: false} {
+		if got := Rehearse(&plan.Plan{OwnerLimit: was}, p, uses, nil, func(unit.LinkID) bool { return false }); len(got.Limited) > 0 != named {
+			t.Errorf("after a limit of %d it gives %v, so this may no longer be a known issue", was, got)
+		}
+	}
+}

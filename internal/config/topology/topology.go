@@ -33,7 +33,7 @@ const (
 	MinCopySize    = 1 << 20
 	MaxCopySize    = 1 << 40
 	MinDuration    = time.Second
-	MaxDuration    = 366 * 24 * time.Hour
+	MaxDuration    = plan.MaxDuration
 )
 
 // Defaults for keys that a file leaves out.

@@ -121,15 +121,23 @@ func TestADeclaredDoubtLastsByTheMaxTTLThatARefoundingBringsBack(t *testing.T) {
 	}
 }
 
-// This is expected to fail. No node knows that max_ttl was raised, so each declaration has lapsed by the next.
-func TestKnownIssueDeclarationsLapseByTheSnapshotsMaxTTL(t *testing.T) {
+// No node knows that max_ttl was raised, so by their plan each declaration is long past at the next.
+func TestDeclarationsOutlastTheSnapshotsMaxTTL(t *testing.T) {
 	c := briefCluster(t)
-	c.loseARaise()
+	kept, lost := c.loseARaise()
 	for _, m := range c.Machines {
 		c.declare(m)
 		c.Run(3 * briefTTL)
 	}
-	c.must(0, c.reserve("bare", 600*mbps, lasting(briefTTL)))
+	for _, m := range c.Machines {
+		for _, id := range c.node(m.ID).Hosted() {
+			if books, _ := c.node(m.ID).Steward(id, false); books.Leading {
+				t.Fatalf("steward %d goes on with its old books", id)
+			}
+		}
+	}
+	c.refoundFrom(kept)
+	c.expectFenced(lost)
 }
 
 // goBackToAClose leaves the fleet off, and the first edge's backups with a closed copy that a later run has followed.

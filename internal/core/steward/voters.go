@@ -16,6 +16,9 @@ func (l *leader) noteVoters() {
 	}
 }
 
+// longestReach is how long a declaration counts. The disk may have forgotten a raise of max_ttl and the lease, to any value.
+const longestReach = 2 * plan.MaxDuration
+
 // Disown implements replica.Machine.
 func (s *Steward) Disown(node unit.NodeID) (committed bool) {
 	l := s.leader
@@ -24,7 +27,7 @@ func (s *Steward) Disown(node unit.NodeID) (committed bool) {
 	}
 	l.noteVoters()
 	l.tick()
-	if l.do(ledger.Op{Disown: &ledger.Disowning{Node: node, Seating: ledger.Seating{Voters: l.group.Voters(), Lasts: l.reach()}}}) {
+	if l.do(ledger.Op{Disown: &ledger.Disowning{Node: node, Seating: ledger.Seating{Voters: l.group.Voters(), Lasts: longestReach}}}) {
 		l.disownedAt = l.ahead.Applied
 	}
 	return l.done >= l.disownedAt
