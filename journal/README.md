@@ -17,6 +17,7 @@ An entry that is **superseded** describes a design that is gone.
 - [Binding a disk to its machine](binding-a-disk.md)
 - [One sync on a trusted disk](one-sync.md): **superseded** by [Two syncs again](two-syncs-again.md)
 - [Stating `trust_disk`, and names that exist by being typed](stating-trust.md)
+- [Waiting in both histories: what was tried](waiting-in-both-histories.md)
 - [What nobody can notice](what-nobody-can-notice.md)
 - [What a node may believe about its machine](believing-the-machine.md): **partly superseded** by [Binding a disk to its machine](binding-a-disk.md)
 - [What each outage costs](outage-costs.md): **partly superseded** by [Continue or break](continue-or-break.md)

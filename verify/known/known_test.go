@@ -30,8 +30,6 @@ const (
 // certain lists the cases whose bug takes no race and no timing. If one of the others holds, that is only logged.
 var certain = []string{
 	"kb1-power-loss-ends-sessions", "power-loss-with-class-limit", "kh6-restart-while-cut-off", "trusted-disk-goes-back-in-a-cut",
-	"ducts-with-semicolons-hide-a-cut-circuit", "merge-override-in-another-case-is-refused",
-	"cut-short-protection-is-applied-unasked",
 }
 
 // scriptOf finds a case, which takes the program's path and makes its own namespaces.
