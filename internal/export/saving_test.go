@@ -44,6 +44,7 @@ func TestNoCursorPassesEventsWhoseSyncHasFailed(t *testing.T) {
 	if out.failure = syscall.EIO; !errors.Is(s.save(out), errForgotten) {
 		t.Error("the export would not send the event again")
 	}
+	s.advance("e", place{Sequence: 3})
 	r.check(s.save(out))
 	r.expectSaved(1)
 	s.rewind()

@@ -17,7 +17,7 @@ These are two runs each of `bench --scenario steady --edges 3 --rate 1400 --dura
 | Before | 0.065 | 33% and 39% | 5.4 and 6.9 | 8 and 11 |
 | After | 2.5 | 59% and 55% | 7.1 and 6.9 | 16 and 15 |
 
-**What is left.** On loopback, 8 lost disks at 1,400 admits a second still took 14 admits and 14 releases, at most one batch of 7 each, answered at the instant of the fault. Another 8, with the backups' power cut too, took none.
+**What is left.** On loopback, 8 lost disks at 1,400 admits a second still took 14 admits and 14 releases, at most one batch of 7 each, answered at the instant of the fault. Another 8, with the backups' power cut too, took none. A later pair of runs took none, and 14 with the backups' power cut. None was answered more than 1 ms before its fault, against a bound of 10.
 
 **What it uncovered.** With small frames, a header could take a refill past half of its room unnoticed, and the stream then stopped for a lazy sync: see `TestARefillInSmallFramesDoesNotStopForALazySync`. Chaos had relied on the gathering to make its tails, and now cuts the edge off from its backups for up to 50 ms.
 
