@@ -102,6 +102,9 @@ func (d *Directory) Cluster() string { return d.cluster }
 // Version is that of the topology.
 func (d *Directory) Version() uint32 { return d.version }
 
+// Generation outranks the version. It rises when the first steward is refounded.
+func (d *Directory) Generation() uint32 { return d.generation }
+
 // MaxTTL is the longest ttl that the cluster grants.
 func (d *Directory) MaxTTL() time.Duration { return d.maxTTL }
 

@@ -2553,7 +2553,9 @@ type Result struct {
 	//	*Result_Error
 	Result isResult_Result `protobuf_oneof:"result"`
 	// For modify, as in ModifyResponse.
-	Outdated      *bool `protobuf:"varint,6,opt,name=outdated,proto3,oneof" json:"outdated,omitempty"`
+	Outdated *bool `protobuf:"varint,6,opt,name=outdated,proto3,oneof" json:"outdated,omitempty"`
+	// For get, as in ReserveResponse.
+	ExpiresIn     *durationpb.Duration `protobuf:"bytes,7,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2645,6 +2647,13 @@ func (x *Result) GetOutdated() bool {
 		return *x.Outdated
 	}
 	return false
+}
+
+func (x *Result) GetExpiresIn() *durationpb.Duration {
+	if x != nil {
+		return x.ExpiresIn
+	}
+	return nil
 }
 
 type isResult_Result interface {
@@ -2941,14 +2950,16 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x06extend\x18\x03 \x01(\v2\x1a.headroom.v1.ExtendRequestH\x00R\x06extend\x124\n" +
 	"\x06modify\x18\x04 \x01(\v2\x1a.headroom.v1.ModifyRequestH\x00R\x06modify\x12+\n" +
 	"\x03get\x18\x05 \x01(\v2\x17.headroom.v1.GetRequestH\x00R\x03getB\x06\n" +
-	"\x04call\"\xd4\x02\n" +
+	"\x04call\"\x8e\x03\n" +
 	"\x06Result\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x12:\n" +
 	"\breleased\x18\x03 \x01(\v2\x1c.headroom.v1.ReleaseResponseH\x00R\breleased\x12<\n" +
 	"\vreservation\x18\x04 \x01(\v2\x18.headroom.v1.ReservationH\x00R\vreservation\x12*\n" +
 	"\x05error\x18\x05 \x01(\v2\x12.headroom.v1.ErrorH\x00R\x05error\x12\x1f\n" +
-	"\boutdated\x18\x06 \x01(\bH\x01R\boutdated\x88\x01\x01B\b\n" +
+	"\boutdated\x18\x06 \x01(\bH\x01R\boutdated\x88\x01\x01\x128\n" +
+	"\n" +
+	"expires_in\x18\a \x01(\v2\x19.google.protobuf.DurationR\texpiresInB\b\n" +
 	"\x06resultB\v\n" +
 	"\t_outdated\"5\n" +
 	"\x05Error\x12\x12\n" +
@@ -3093,33 +3104,34 @@ var file_headroom_v1_admission_proto_depIdxs = []int32{
 	10, // 42: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
 	4,  // 43: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
 	30, // 44: headroom.v1.Result.error:type_name -> headroom.v1.Error
-	7,  // 45: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
-	9,  // 46: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
-	11, // 47: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
-	13, // 48: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
-	15, // 49: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
-	17, // 50: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
-	26, // 51: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
-	26, // 52: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
-	22, // 53: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
-	22, // 54: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
-	19, // 55: headroom.v1.AdmissionService.ListRejections:input_type -> headroom.v1.ListRejectionsRequest
-	8,  // 56: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
-	10, // 57: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
-	12, // 58: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
-	14, // 59: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
-	16, // 60: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
-	18, // 61: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
-	27, // 62: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
-	27, // 63: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
-	23, // 64: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
-	23, // 65: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
-	20, // 66: headroom.v1.AdmissionService.ListRejections:output_type -> headroom.v1.ListRejectionsResponse
-	56, // [56:67] is the sub-list for method output_type
-	45, // [45:56] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	32, // 45: headroom.v1.Result.expires_in:type_name -> google.protobuf.Duration
+	7,  // 46: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
+	9,  // 47: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
+	11, // 48: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
+	13, // 49: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
+	15, // 50: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
+	17, // 51: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
+	26, // 52: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
+	26, // 53: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
+	22, // 54: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
+	22, // 55: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
+	19, // 56: headroom.v1.AdmissionService.ListRejections:input_type -> headroom.v1.ListRejectionsRequest
+	8,  // 57: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
+	10, // 58: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
+	12, // 59: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
+	14, // 60: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
+	16, // 61: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
+	18, // 62: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
+	27, // 63: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
+	27, // 64: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
+	23, // 65: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
+	23, // 66: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
+	20, // 67: headroom.v1.AdmissionService.ListRejections:output_type -> headroom.v1.ListRejectionsResponse
+	57, // [57:68] is the sub-list for method output_type
+	46, // [46:57] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_admission_proto_init() }

@@ -52,13 +52,20 @@ func (v *viewer) descend(ctx context.Context, live *v1.Reservation) error {
 		return v.extendIfDue(ctx, live)
 	}
 	extended, err := v.extend(ctx, live) // Its answer gives the edge's time, which edgeClock may overstate.
-	if expires := extended.GetExpiresAt().AsTime(); !expires.After(live.ExpiresAt.AsTime()) || expires.Add(-v.ttl).Before(due) {
+	reached := v.foundAt.Add(-freedWithin)
+	if expires := extended.GetExpiresAt().AsTime(); expires.After(live.ExpiresAt.AsTime()) {
+		reached = expires.Add(-v.ttl)
+	}
+	if reached.Before(due) || err != nil && !refused(err) {
 		return err
 	}
-	if err := v.modify(ctx, live, uint32(d), new("")); !refused(err) {
+	switch lowering := v.modify(ctx, live, uint32(d), new("")); {
+	case refused(lowering):
 		return err
+	case lowering != nil, extended != nil:
+		return lowering
 	}
-	return nil
+	return v.extendIfDue(ctx, live) // The lower rate may fit where the higher did not.
 }
 
 // refused reports a rejection or a want of memory. Either leaves the booked rate, which covers the request.

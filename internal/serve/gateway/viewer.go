@@ -58,6 +58,7 @@ type viewer struct {
 	edge       *trip
 	clock      *edgeClock
 	waitsUntil time.Time // It waits for quota until then.
+	foundAt    time.Time // The edge showed its reservation at most so late, by its own clock.
 	elsewhere  []string  // These of its ids are live on other paths.
 	returning  bool      // One of them has ended.
 }
@@ -145,6 +146,9 @@ func (v *viewer) findAmong(ctx context.Context, from, to int) (*v1.Reservation, 
 		case live != nil && live.Owner == v.owner && live.Path != v.path:
 			v.elsewhere = append(v.elsewhere, live.Id)
 		default:
+			if result.ExpiresIn != nil {
+				v.foundAt = live.GetExpiresAt().AsTime().Add(-result.ExpiresIn.AsDuration())
+			}
 			return live, client.ResultError(result)
 		}
 	}

@@ -240,6 +240,10 @@ func (w *plainWriter) result(m *headroomv1.Result) {
 		w.raw(`"outdated":`)
 		w.bool(m.GetOutdated())
 	}
+	if m != nil && m.ExpiresIn != nil {
+		w.raw(`"expiresIn":`)
+		w.duration(m.GetExpiresIn())
+	}
 	w.end('}')
 }
 

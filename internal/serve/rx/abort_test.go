@@ -2,6 +2,7 @@ package rx
 
 import (
 	"maps"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -302,5 +303,36 @@ func TestEdgesAreFollowedAsTheyComeAndGo(t *testing.T) {
 		p.hearsNothing()
 		w.keepFirst(0)
 		p.hearsAbort()
+	})
+}
+
+func TestAStrandedCallWaitsOutAnElection(t *testing.T) {
+	for _, elected := range []bool{true, false} {
+		inWorld(t, 1, func(w *world) {
+			p := w.gateway().call()
+			w.edge.become(cutOff)
+			w.edge.happen(v1.Kind_KIND_STRANDED, upID)
+			w.pass(4 * time.Second)
+			if p.hearsNothing(); elected {
+				w.edge.happen(v1.Kind_KIND_MOVED, upID)
+			}
+			if w.pass(time.Second); !elected {
+				p.hearsAbort()
+			}
+			p.hearsNothing()
+		})
+	}
+}
+
+func TestAGatewaysOwnChecksCrowdOutNoPeer(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway(brief).connect(proxy)
+		for i := range maxCallsPerEdge {
+			p.gets(diam.Success, p.AAR(strconv.Itoa(i), home))
+		}
+		w.edge.become(hung)
+		w.pass(10*time.Second + grace + time.Second)
+		w.edge.become(lagging)
+		p.gets(diam.Success, p.AAR(theCall, home))
 	})
 }

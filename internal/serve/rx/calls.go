@@ -16,7 +16,7 @@ import (
 const (
 	// grace is how long reservations outlast the lifetime that the peer is told, so that the call ends first.
 	grace = 3 * time.Second
-	// clockError is what the gateway allows between its own clock and an edge's.
+	// clockError is what the gateway allows for the error in its reading of an edge's clock.
 	clockError = time.Second
 	// shortestOffer is the least ttl that the gateway settles for by itself.
 	shortestOffer = time.Minute
@@ -139,9 +139,12 @@ func (a *authorization) noteStray(t terms) {
 }
 
 // left is the ttl, less what a slow answer has taken beyond the grace.
-func (a *authorization) left() time.Duration {
-	return a.ttl - max(0, time.Since(a.began)+clockError-grace)
-}
+func (a *authorization) left() time.Duration { return a.ttl - a.delay() }
+
+// until is left, for reservations that were not renewed.
+func (a *authorization) until(end time.Time) time.Duration { return time.Until(end) - a.delay() }
+
+func (a *authorization) delay() time.Duration { return max(0, time.Since(a.began)+clockError-grace) }
 
 // grant answers with reservations that have so long left. If they do not show the request yet, that stays owed.
 func (a *authorization) grant(e *edge, o outcome, left time.Duration, owed *unwritten) *result {

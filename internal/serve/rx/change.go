@@ -43,14 +43,15 @@ func (a *authorization) changeFrom(ctx context.Context, e *edge, known state, be
 	}
 	last := held.stamp()
 	if slices.Index(last.applied, a.wish.digest) > 0 { // This is a copy, and others have followed the original.
-		return a.grant(e, before, time.Until(before.expires()), known.unwritten)
+		return a.grant(e, before, a.until(before.ends), known.unwritten)
 	}
 	wanted, refused := held.after(a.wish)
 	next, moved := last.after(a.wish), a.hasLeft(e, before.held[up].GetOwner())
-	if time.Until(before.expires()) > a.ttl+clockError {
+	if time.Until(before.ends) > a.ttl+clockError {
 		next.ttl = a.ttl
 	}
-	switch inOrder := known.served == a.via && known.request == last.latest || !last.hasPassed(a.wish.id); {
+	follows := known.served == a.via && known.request == last.latest && !a.wish.resent // A copy's place on a connection says nothing of its age.
+	switch inOrder := follows || !last.hasPassed(a.wish.id); {
 	case refused != nil:
 		return refused
 	case inOrder:
@@ -78,14 +79,14 @@ func (a *authorization) changeFrom(ctx context.Context, e *edge, known state, be
 	case o.ok() && renewed:
 		return a.grant(e, o, a.left(), nil)
 	case o.ok():
-		return a.grant(e, o, time.Until(o.expires()), nil)
+		return a.grant(e, o, a.until(before.ends), nil)
 	case o.is(codes.Aborted):
 		return nil
 	case o.isGone():
 	case onlyRenews && !isScribe && len(a.wish.components) == 0:
-		return a.grant(e, before, time.Until(before.expires()), nil)
+		return a.grant(e, before, a.until(before.ends), nil)
 	case isScribe && (onlyRenews || (o.unsure || o.rejection != nil) && mayKeepStamp && before.terms().covers(wanted)):
-		return a.grant(e, before, time.Until(before.expires()), &unwritten{before.held[up].GetRevision(), wanted})
+		return a.grant(e, before, a.until(before.ends), &unwritten{before.held[up].GetRevision(), wanted})
 	case o.unsure && !wanted.covers(held): // Neither answer would be sure to be covered.
 		a.table.locked(func() { a.abort(a.session, unconfirmed) })
 	case o.unsure && slices.Contains(known.strays, last.tag):

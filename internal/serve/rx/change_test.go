@@ -199,3 +199,14 @@ func TestAnUpdateAtAGatewayOfThePreviousReleaseEndsAShortenedLifetime(t *testing
 		})
 	}
 }
+
+func TestAnUpdateThatIsSentAgainAfterAFailoverUndoesNoLaterOne(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().call()
+		lower := p.AAR(theCall, media(1, 40, 40))
+		lower.Header.CommandFlags |= diam.RetransmittedFlag
+		p.gets(diam.Success, p.AAR(theCall, media(1, 500, 500)))
+		p.gets(diam.UnableToComply, lower)
+		w.holds(500, 500)
+	})
+}

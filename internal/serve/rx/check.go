@@ -1,25 +1,29 @@
 package rx
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	v1 "headroom/api/headroomv1"
 )
 
+// A stranded call waits for so long for a steward that does not answer, and asks so often.
+const electionTime, movePause = 5 * time.Second, 500 * time.Millisecond
+
 // check asks the edge how a session stands, and acts only on its answer. The gateway's memory and clock end no call,
 // since another gateway may have renewed or changed it unseen.
-func (s *Server) check(call *session, known state) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
+func (s *Server) check(ctx context.Context, call *session, known state) {
 	c := checkup{Server: s, call: call, known: known, asked: time.Now()}
 	c.found = known.edge.read(ctx, time.Time{}, call.key, known)
 	why, again := c.judge(ctx)
 
 	s.table.mu.Lock()
 	defer s.table.mu.Unlock()
-	call.hesitated = c.hesitates
+	call.hesitated, call.awaitsQuota = c.hesitates, c.awaitsQuota
 	switch {
 	case call.ended:
 	case why != "":
@@ -29,7 +33,7 @@ func (s *Server) check(call *session, known state) {
 		call.suspect(again)
 	}
 	if c.found.ok() {
-		call.expires = c.found.expires()
+		call.expires = c.found.ends
 		call.doubts = slices.DeleteFunc(slices.Clone(call.doubts), func(seen sighting) bool { return slices.Contains(known.doubts, seen) })
 	}
 }
@@ -37,11 +41,12 @@ func (s *Server) check(call *session, known state) {
 // checkup is one check of a session.
 type checkup struct {
 	*Server
-	call      *session
-	known     state // This is from before the question.
-	asked     time.Time
-	found     outcome
-	hesitates bool
+	call        *session
+	known       state // This is from before the question.
+	asked       time.Time
+	found       outcome
+	hesitates   bool
+	awaitsQuota time.Time
 }
 
 // judge returns the cause for an abort, or else how soon to ask again, or neither.
@@ -59,6 +64,10 @@ func (c *checkup) judge(ctx context.Context) (why cause, again time.Duration) {
 	case slices.Contains(c.known.strays, o.terms().stamp().tag):
 		return "", c.undoStray(ctx)
 	case !c.known.cut.IsZero() && !c.asked.Before(c.known.cut) && o.held[up].GetRevision() == c.known.legs[up].Revision:
+		// The answer has just set the clock, from which this machine's may have drifted.
+		if cut := c.known.edge.clock.hasMade(o.held[up]).when(changedAt(o.held[up]).Add(o.terms().stamp().ttl)); cut.Sub(c.asked) > clockError {
+			return "", max(min(time.Until(cut), retryDebts), retryPause)
+		}
 		return expired, 0
 	}
 	if why, again = c.makeUp(ctx); why == "" && slices.ContainsFunc(c.found.held[:], (*v1.Reservation).GetStranded) {
@@ -102,9 +111,28 @@ func (c *checkup) judgeStranded(ctx context.Context) (why cause, again time.Dura
 		return "", retryDebts
 	case !own.draining && c.known.hesitated: // It has just been given paths again, and may not have moved the call yet.
 		return "", settlingTime
-	case !own.draining, slices.ContainsFunc(slices.Concat(c.found.held[up].GetLinks(), c.found.held[down].GetLinks()), isDown):
+	case !own.draining:
+		return c.judgeMove(ctx)
+	case slices.ContainsFunc(slices.Concat(c.found.held[up].GetLinks(), c.found.held[down].GetLinks()), isDown):
 		return stranded, 0
 	}
 	c.hesitates = true
 	return "", retryDebts
+}
+
+// judgeMove tells a route with no room from one whose steward is electing a leader. The least extension asks the edge for the move.
+func (c *checkup) judgeMove(ctx context.Context) (why cause, again time.Duration) {
+	o := c.known.edge.applyUntil(ctx, time.Time{}, both(func(d direction) *v1.Operation {
+		r := c.found.held[d]
+		later := &v1.ExtendRequest_ExpiresAt{ExpiresAt: timestamppb.New(r.GetExpiresAt().AsTime().Add(time.Millisecond))}
+		return &v1.Operation{Call: &v1.Operation_Extend{Extend: &v1.ExtendRequest{Id: r.GetId(), Revision: r.GetRevision(), Until: later}}}
+	}))
+	switch since := cmp.Or(c.known.awaitsQuota, c.asked); {
+	case o.ok() && !slices.ContainsFunc(o.held[:], (*v1.Reservation).GetStranded):
+		return "", 0
+	case (o.unsure || slices.Contains(passingReasons, o.rejection.GetReason())) && c.asked.Sub(since) < electionTime:
+		c.awaitsQuota = since
+		return "", movePause
+	}
+	return stranded, 0
 }

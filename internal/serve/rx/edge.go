@@ -2,12 +2,14 @@ package rx
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -22,6 +24,8 @@ import (
 const (
 	// An edge that hangs can hold only so many of the gateway's requests.
 	maxCallsPerEdge = 2048
+	// The gateway's own checks and releases leave the rest of those to its peers.
+	maxChoresPerEdge = maxCallsPerEdge / 2
 
 	// quotaWait is how long an edge may wait for quota, and retryTime how long a request is repeated.
 	quotaWait  = 1500 * time.Millisecond
@@ -51,9 +55,16 @@ func (all *edges) get(id string) *edge {
 	e := all.byID[id]
 	if e == nil {
 		e = &edge{id: id, fleet: all.fleet, sessions: map[*session]struct{}{}, planTurn: make(chan struct{}, 1)}
+		e.chores, e.listedBy = semaphore.NewWeighted(maxChoresPerEdge), all.fleet.Edition()
 		all.byID[id] = e
 	}
 	return e
+}
+
+func (all *edges) known() []*edge {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return slices.Collect(maps.Values(all.byID))
 }
 
 func (all *edges) unfollowed() (ids []string) {
@@ -71,6 +82,9 @@ type edge struct {
 	fleet    Fleet
 	calls    atomic.Int32
 	dates    dating.Clock
+	chores   *semaphore.Weighted
+	clock    edgeClock
+	listedBy Edition     // An older directory may not have it yet.
 	followed atomic.Bool // Its sessions have been listed, and its events are being read.
 	// whole is a cursor up to which the table has had all of the edge's sessions, or nil.
 	whole atomic.Pointer[string]
@@ -87,6 +101,7 @@ type edge struct {
 // outcome is how an atomic batch ended: with its reservations, a rejection or an error.
 type outcome struct {
 	held      [directions]*v1.Reservation
+	ends      time.Time // If they were read, the first expires then.
 	rejection *v1.Rejection
 	err       error
 	culprit   int  // This is the operation that failed the batch, or -1.
@@ -105,10 +120,6 @@ func (o *outcome) terms() (t terms) {
 		t[d].Kbps, t[d].Group = r.GetKbps(), r.GetGroup()
 	}
 	return t
-}
-
-func (o *outcome) expires() time.Time {
-	return slices.MinFunc([]time.Time{o.held[up].GetExpiresAt().AsTime(), o.held[down].GetExpiresAt().AsTime()}, time.Time.Compare)
 }
 
 // both makes an operation for each direction.
@@ -132,12 +143,15 @@ func (e *edge) attempt(ctx context.Context, made time.Time, operations []*v1.Ope
 	}
 	response, err := e.dates.Atomic(operations, made, func(batch *v1.BatchRequest) (*v1.BatchResponse, error) { return admission.Batch(ctx, batch) })
 	o.culprit, o.err = -1, err
-	for i, r := range response.GetResults() {
-		switch r := r.Result.(type) {
+	for i, result := range response.GetResults() {
+		switch r := result.Result.(type) {
 		case *v1.Result_Admitted:
 			o.held[i%int(directions)] = r.Admitted
 		case *v1.Result_Reservation:
 			o.held[i%int(directions)] = r.Reservation
+			if ends := e.clock.endOf(r.Reservation, result); o.ends.IsZero() || ends.Before(o.ends) {
+				o.ends = ends
+			}
 		case *v1.Result_Rejected:
 			return outcome{rejection: r.Rejected, culprit: i}
 		case *v1.Result_Error:

@@ -5,17 +5,31 @@ import (
 	"time"
 )
 
+// uptime is how long the gateways that kept one notebook have run. The time between two runs is left out, since only a wall clock
+// could tell it. So a debt may be kept for too long, but never dropped too soon.
+type uptime time.Duration
+
+// uptimeAt is zero for the zero time.
+func (t *table) uptimeAt(moment time.Time) uptime {
+	if moment.IsZero() {
+		return 0
+	}
+	return uptime(moment.Sub(t.epoch))
+}
+
 // entry is what the notebook has of a session. The names of its fields, and of theirs, are the file's format.
 type entry struct {
-	Key   key
-	Gone  bool // It has left the table, or has ended and is owed nothing.
-	Grave grave
+	Key     key
+	Gone    bool // It has left the table, or has ended and is owed nothing.
+	Grave   grave
+	Written uptime
 
 	Edge, Cursor string
+	ListedBy     Edition
 	Legs         [directions]sighting
 	Live         [directions]bool
 	Doubts       []sighting
-	Expires, Cut time.Time
+	Until        uptime
 	Strays       []tag
 	Wrote        tag
 	Unwritten    *unwritten
@@ -26,21 +40,21 @@ type entry struct {
 
 // entryOf needs the table's lock.
 func (t *table) entryOf(s *session) entry {
-	e := entry{Key: s.key}
+	e := entry{Key: s.key, Written: t.uptimeAt(time.Now())}
 	if s.edge != nil {
-		e.Edge, e.Cursor = s.edge.id, s.edge.cursor
+		e.Edge, e.Cursor, e.ListedBy = s.edge.id, s.edge.cursor, s.edge.listedBy
 	}
 	switch current := t.sessions[s.key]; {
 	case current != nil && current != s:
-		return entry{Grave: s.grave()}
+		return entry{Grave: t.graveOf(s), Written: e.Written}
 	case current == nil, s.ended && s.owed == debts{}:
-		e.Gone, e.Grave = true, s.grave()
+		e.Gone, e.Grave = true, t.graveOf(s)
 		return e
 	}
 	for d, l := range s.legs {
 		e.Legs[d], e.Live[d] = l.sighting, l.live
 	}
-	e.Doubts, e.Expires, e.Cut, e.Strays, e.Unwritten = slices.Clone(s.doubts), s.expires, s.cut, slices.Clone(s.strays), s.unwritten
+	e.Doubts, e.Until, e.Strays, e.Unwritten = slices.Clone(s.doubts), t.uptimeAt(s.expires), slices.Clone(s.strays), s.unwritten
 	e.Wrote, e.Granted, e.Ended, e.Release = s.wrote, s.granted, s.ended, s.owed.release
 	if s.owed.abort != nil {
 		e.Abort = s.owed.abort.cause
@@ -50,33 +64,35 @@ func (t *table) entryOf(s *session) entry {
 
 // recall fills the table from the notebook. All of it may be out of date, so each edge that answers is still listed.
 func (s *Server) recall() {
-	nodes, _ := s.config.Fleet.Edges()
-	edges := map[string]*edge{"": nil}
-	for _, n := range nodes {
-		edges[n.ID] = s.edges.get(n.ID)
-	}
 	t := &s.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	var ran uptime
 	s.notebook.read(func(saved entry) {
+		ran = max(ran, saved.Written)
 		if saved.Grave != (grave{}) {
-			t.graves.add(saved.Grave, t.limit)
+			t.graves.add(saved.Grave, t.limit, ran)
 		}
 		if earlier := t.sessions[saved.Key]; earlier != nil {
 			t.remove(earlier)
 		}
-		e, exists := edges[saved.Edge]
-		if e != nil {
-			e.cursor = saved.Cursor
+		var e *edge
+		if saved.Edge != "" {
+			e = s.edges.get(saved.Edge)
+			e.cursor, e.listedBy = saved.Cursor, saved.ListedBy
 		}
-		if peer, _ := saved.Key.split(); saved.Key == "" || saved.Gone || !exists || !s.peers.listed.hasName(peer) {
+		if peer, _ := saved.Key.split(); saved.Key == "" || saved.Gone || !s.peers.listed.hasName(peer) {
 			return
 		}
 		if call := t.open(saved.Key); call != nil {
 			s.recallSession(call, e, saved)
 		}
 	})
+	t.epoch = t.epoch.Add(-time.Duration(ran))
 	for _, call := range t.sessions {
+		if !call.expires.IsZero() {
+			call.expires = call.expires.Add(-time.Duration(ran))
+		}
 		t.schedule(call)
 	}
 }
@@ -86,8 +102,11 @@ func (s *Server) recallSession(call *session, e *edge, saved entry) {
 	for d := range directions {
 		call.legs[d] = leg{sighting: saved.Legs[d], live: saved.Live[d]}
 	}
-	call.doubts, call.expires, call.cut, call.strays, call.unwritten = saved.Doubts, saved.Expires, saved.Cut, saved.Strays, saved.Unwritten
-	call.wrote, call.granted, call.touched, call.due = saved.Wrote, saved.Granted, time.Now(), time.Now().Add(relistTime)
+	call.doubts, call.strays, call.unwritten = saved.Doubts, saved.Strays, saved.Unwritten
+	call.wrote, call.granted, call.touched = saved.Wrote, saved.Granted, time.Now()
+	if saved.Until != 0 {
+		call.expires = s.table.epoch.Add(time.Duration(saved.Until))
+	}
 	if saved.Unwritten != nil {
 		call.suspect(0)
 	}

@@ -20,6 +20,8 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
 )
 
 // fakeFleet has edges that fail in chosen ways and on a test's clock. Edge N serves 10.N.0.0/16 and 2001:db8:N::/48.
@@ -35,6 +37,7 @@ type fakeFleet struct {
 
 	mu       sync.Mutex
 	nodes    []*client.Node
+	edition  Edition
 	replaced chan struct{}
 }
 
@@ -53,10 +56,17 @@ func (f *fakeFleet) Edges() ([]*client.Node, <-chan struct{}) {
 	return f.nodes, f.replaced
 }
 
+func (f *fakeFleet) Edition() Edition {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.edition
+}
+
 func (f *fakeFleet) keepFirst(edges int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	close(f.replaced)
+	f.edition++
 	f.nodes, f.replaced = f.nodes[:edges], make(chan struct{})
 }
 
@@ -149,7 +159,7 @@ func (e *fakeEdge) do(change func()) {
 func (e *fakeEdge) become(f fault) { e.do(func() { e.fault = f }) }
 
 func (e *fakeEdge) record(kind v1.Kind, entry fakeEntry) {
-	e.events = append(e.events, &v1.Event{Kind: kind, At: timestamppb.Now(), Reservation: entry.Reservation})
+	e.events = append(e.events, &v1.Event{Kind: kind, At: timestamppb.New(time.Now().Add(-e.behind)), Reservation: entry.Reservation})
 	e.book[entry.Id] = entry
 	if kind >= v1.Kind_KIND_RELEASED {
 		e.book[entry.Id] = fakeEntry{}
@@ -183,7 +193,7 @@ func (e *fakeEdge) expiry(ttl time.Duration) *timestamppb.Timestamp {
 const lives = 1 << 40
 
 func (e *fakeEdge) nextRevision() uint64 {
-	e.revision++
+	e.revision = uint64(call.Revision(e.revision).Next(unit.TimeOf(time.Now().Add(-e.behind))))
 	return e.revision
 }
 
@@ -275,6 +285,7 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 		rejected.GetRejected().Reason = v1.Reason_REASON_CATCHING_UP
 		return rejected
 	case e.horizon > 0 && reserve.GetTtl().AsDuration() > e.horizon,
+		e.fault == cutOff && entry.GetStranded() && o.GetExtend() != nil,
 		e.fault == cutOff && reserve.GetKbps()+modify.GetKbps() > entry.GetKbps():
 		rejected.GetRejected().Reason = v1.Reason_REASON_CUT_OFF
 		return rejected
@@ -300,7 +311,7 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 	case !live:
 		return failure(codes.NotFound)
 	case o.GetGet() != nil:
-		return &v1.Result{Result: &v1.Result_Reservation{Reservation: entry.Reservation}}
+		return &v1.Result{Result: &v1.Result_Reservation{Reservation: entry.Reservation}, ExpiresIn: durationpb.New(time.Until(entry.ExpiresAt.AsTime()) + e.behind)}
 	case modify.GetRevision() != 0 && modify.Revision != entry.Revision:
 		return failure(codes.Aborted)
 	case modify != nil:

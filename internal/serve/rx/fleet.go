@@ -20,6 +20,7 @@ import (
 type Fleet interface {
 	// Edges returns them all, and a channel that is closed when they may have changed.
 	Edges() (all []*client.Node, replaced <-chan struct{})
+	Edition() Edition
 	EdgeOf(subscriber netip.Addr) (id string, err error)
 	Admission(id string) (v1.AdmissionServiceClient, error)
 	MaxTTL() time.Duration
@@ -29,6 +30,9 @@ type Fleet interface {
 	Losses(ctx context.Context, away []string) (*v1.GetLossesResponse, error)
 }
 
+// Edition orders the directories of a cluster.
+type Edition uint64
+
 // FleetOf reaches the edges through a routing client, with its token.
 func FleetOf(f *client.Fleet) Fleet { return routed{f} }
 
@@ -37,6 +41,11 @@ type routed struct{ fleet *client.Fleet }
 func (r routed) Edges() ([]*client.Node, <-chan struct{}) {
 	d := r.fleet.Directory()
 	return d.Edges(), d.Replaced()
+}
+
+func (r routed) Edition() Edition {
+	d := r.fleet.Directory()
+	return Edition(d.Generation())<<32 | Edition(d.Version())
 }
 
 func (r routed) EdgeOf(subscriber netip.Addr) (string, error) {

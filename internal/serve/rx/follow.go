@@ -29,6 +29,7 @@ func (s *Server) followFleet(ctx context.Context) {
 	defer running.Wait()
 	followers := map[string]context.CancelFunc{}
 	for ctx.Err() == nil {
+		edition := s.config.Fleet.Edition()
 		nodes, replaced := s.config.Fleet.Edges()
 		retired := followers
 		followers = make(map[string]context.CancelFunc, len(nodes))
@@ -42,9 +43,13 @@ func (s *Server) followFleet(ctx context.Context) {
 				running.Go(func() { s.follow(ctx, s.edges.get(id)) })
 			}
 		}
-		for id, stop := range retired {
+		for _, stop := range retired {
 			stop()
-			s.abortAll(s.edges.get(id))
+		}
+		for _, e := range s.edges.known() { // Some are from the notebook.
+			if retired[e.id] != nil || followers[e.id] == nil && e.listedBy <= edition {
+				s.abortAll(e)
+			}
 		}
 		select {
 		case <-replaced:
@@ -121,7 +126,7 @@ func (s *Server) listAndWatch(ctx context.Context, e *edge) error {
 func (s *Server) list(ctx context.Context, e *edge, admission v1.AdmissionServiceClient) (cursor string, complete bool, err error) {
 	s.table.locked(func() { e.listings++ })
 	request, complete := &v1.ListRequest{PageSize: pageSize}, true
-	for more := true; more; more = request.PageToken != "" {
+	for more, timed := true, false; more; more = request.PageToken != "" {
 		page, err := admission.List(ctx, request)
 		if err != nil {
 			return "", false, err
@@ -129,6 +134,7 @@ func (s *Server) list(ctx context.Context, e *edge, admission v1.AdmissionServic
 		if request.PageToken == "" {
 			cursor = page.EventCursor
 		}
+		timed = timed || e.askTime(ctx, page.Reservations)
 		for _, r := range page.Reservations {
 			complete = s.note(e, page, &v1.Event{Kind: listed, Reservation: r}) && complete
 		}
@@ -180,6 +186,9 @@ func (s *Server) readEvents(ctx context.Context, e *edge, request *v1.ListEvents
 // note takes in what an edge has shown of a reservation. It reports false if the table has no room for that.
 func (s *Server) note(e *edge, page interface{ GetOneTenant() bool }, event *v1.Event) (fitted bool) {
 	r, kind := event.Reservation, event.Kind
+	if event.At != nil {
+		e.clock.hasPassed(event.At.AsTime())
+	}
 	k, d, ok := keyIn(r.GetId())
 	ours := page.GetOneTenant() || r.GetTenant() == "" // A token that sees every tenant reserves for the default one.
 	if peer, _ := k.split(); !ok || !ours || !s.peers.listed.hasName(peer) {

@@ -1,8 +1,6 @@
 package rx
 
 import (
-	"time"
-
 	"github.com/zeebo/xxh3"
 
 	"headroom/internal/core/call"
@@ -16,8 +14,8 @@ type graves struct {
 }
 
 type grave struct {
-	Name    uint64
-	Expires int64 // It is in seconds of Unix time.
+	Name  uint64
+	Until uptime
 }
 
 // graveName differs for a later session with the same Session-Id. The revision is zero for one that was terminated unseen.
@@ -34,11 +32,11 @@ func (g *graves) has(name uint64) bool {
 	return found
 }
 
-func (g *graves) add(newest grave, limit int) {
+func (g *graves) add(newest grave, limit int, now uptime) {
 	if !g.has(newest.Name) {
 		g.oldestFirst, g.names[newest.Name] = append(g.oldestFirst, newest), struct{}{}
 	}
-	for over := time.Now().Add(-debtTime).Unix(); len(g.oldestFirst) > limit || len(g.oldestFirst) > 0 && g.oldestFirst[0].Expires < over; {
+	for over := now - uptime(debtTime); len(g.oldestFirst) > limit || len(g.oldestFirst) > 0 && g.oldestFirst[0].Until < over; {
 		delete(g.names, g.oldestFirst[0].Name)
 		g.oldestFirst = g.oldestFirst[1:]
 	}

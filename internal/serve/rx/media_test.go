@@ -66,8 +66,9 @@ func TestEachUpdateChangesOnlyWhatItNamesAtAnyGateway(t *testing.T) {
 					w.gateway().connect(proxy).gets(diam.Success, proxy.AAR(theCall, step.body...))
 					w.holds(step.up, step.down)
 				}
+				p := w.gateway().connect(proxy)
 				before := w.calls.Load()
-				w.gateway().connect(proxy).gets(diam.Success, proxy.STR(theCall))
+				p.gets(diam.Success, proxy.STR(theCall))
 				w.holds(0, 0)
 				if n := w.calls.Load() - before; n != 1 {
 					w.Errorf("ending another gateway's session took %d batches", n)

@@ -135,7 +135,7 @@ func (n *notebook) rewrite() (err error) {
 	n.buffer = bufio.NewWriterSize(n.file, 64<<10)
 	n.encoder, n.entries = gob.NewEncoder(n.buffer), len(graves)
 	for _, g := range graves {
-		if err := n.encoder.Encode(entry{Grave: g}); err != nil {
+		if err := n.encoder.Encode(entry{Grave: g, Written: n.table.uptimeAt(time.Now())}); err != nil {
 			return err
 		}
 	}

@@ -138,3 +138,29 @@ func TestACallThatEndedJustBeforeACrashGetsNoAbort(t *testing.T) {
 		p.hearsNothing()
 	})
 }
+
+func TestARestartedGatewayAbortsARetiredEdgesCalls(t *testing.T) {
+	for _, directory := range []string{"changes before the stop", "changes during the stop", "is older"} {
+		path := filepath.Join(t.TempDir(), "notebook")
+		inWorld(t, 1, func(w *world) {
+			w.Log("the directory", directory)
+			kept := func(c *Config) { c.Notebook = path }
+			w.keepFirst(1)
+			g := w.gateway(kept)
+			g.call().Close()
+			if directory != "changes before the stop" {
+				g.stop()
+			}
+			w.keepFirst(0)
+			w.pass(0)
+			if g.stop(); directory == "is older" {
+				w.edition = 0
+			}
+			p := w.gateway(kept).connect(proxy)
+			if w.pass(retryDebts); directory != "is older" {
+				p.hearsAbort()
+			}
+			p.hearsNothing()
+		})
+	}
+}

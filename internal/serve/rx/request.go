@@ -23,6 +23,7 @@ const (
 type wish struct {
 	id     requestID
 	digest digest
+	resent bool // It has the T flag.
 
 	subscriber []netip.Addr // It may have an address of each family, and an update need give none.
 	components []component

@@ -89,7 +89,7 @@ func New(c Config) (*Server, error) {
 	s.peers = switchboard{listed: c.Peers, sole: map[Peer]*conn{}, realms: map[identity]string{}}
 	s.edges = edges{fleet: c.Fleet, byID: map[string]*edge{}}
 	s.table = table{limit: c.MaxSessions, tend: s.tend, sessions: map[key]*session{}, aborting: map[uint32]*session{}}
-	s.table.changed, s.table.graves.names = map[*session]struct{}{}, map[uint64]struct{}{}
+	s.table.changed, s.table.graves.names, s.table.epoch = map[*session]struct{}{}, map[uint64]struct{}{}, time.Now()
 	s.notebook = notebook{path: c.Notebook, table: &s.table, urgent: make(chan chan struct{}, maxCallsPerEdge)}
 	for _, l := range []*intake.SparseLog{&s.strangers, &s.refusals, &s.failures, &s.aborts, &s.edges.lost, &s.table.overflow, &s.notebook.failures} {
 		l.Log = c.Log
@@ -188,6 +188,7 @@ func (s *Server) begin(c *conn, e *envelope, body diameter.AVPs) *result {
 		if refused != nil {
 			return refused
 		}
+		w.resent = e.header.Flags&diameter.Retransmitted != 0
 		w.identify(requestID(e.header.EndToEnd), body)
 		serve = func(ctx context.Context, call *session) *result {
 			return call.once(e.header.EndToEnd, func() *result { return s.authorize(ctx, call, w, c.life) })

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
 	"headroom/internal/serve/diameter"
 )
 
@@ -31,7 +32,7 @@ type session struct {
 	replies []reply // Only the running job uses these.
 }
 
-// state is what the gateway knows of a session, and what it has still to do about it.
+// state is what the gateway knows of a session, and what it has still to do about it. All of its times but halved are on the monotonic clock.
 type state struct {
 	edge    *edge
 	legs    [directions]leg
@@ -45,11 +46,12 @@ type state struct {
 	granted bool      // This gateway has authorized its latest revision, perhaps before this start.
 	ended   bool
 
-	doubts    []sighting // These were seen before a listing that showed another revision, so the edge may have lost them.
-	strays    []tag      // These are of unanswered admits. The peer was told that those failed.
-	wrote     tag        // This gateway last had the edge record this stamp.
-	unwritten *unwritten
-	hesitated bool // The last check held an abort back.
+	doubts      []sighting // These were seen before a listing that showed another revision, so the edge may have lost them.
+	strays      []tag      // These are of unanswered admits. The peer was told that those failed.
+	wrote       tag        // This gateway last had the edge record this stamp.
+	unwritten   *unwritten
+	awaitsQuota time.Time // It has been stranded since then, for want of a steward's answer.
+	hesitated   bool      // The last check held an abort back.
 
 	owed debts
 	due  time.Time // This is when to see to them.
@@ -86,16 +88,19 @@ func (s *session) saw(d direction, r *v1.Reservation) {
 	if !s.holds() {
 		s.since = time.Now()
 	}
-	l := &s.legs[d]
+	l, clock, ttl := &s.legs[d], s.edge.clock.hasMade(r), stampIn(r.GetGroup()).ttl
 	if l.listing, l.live = s.edge.listings, true; r.GetRevision() > l.Revision {
 		if l.sighting = sightingOf(d, r); d == up {
 			s.cut, s.granted = time.Time{}, false
-			if ttl := stampIn(r.GetGroup()).ttl; ttl > 0 {
+			if ttl > 0 {
 				s.cut = time.Now().Add(ttl)
 			}
 		}
 	}
-	s.lastsUntil(r.GetExpiresAt().AsTime())
+	if cut := clock.when(changedAt(r).Add(call.RevisionGrain + ttl)); d == up && ttl > 0 && r.GetRevision() == l.Revision && (s.cut.IsZero() || cut.Before(s.cut)) {
+		s.cut = cut
+	}
+	s.lastsUntil(clock.when(r.GetExpiresAt().AsTime()))
 	if s.located != nil {
 		close(s.located)
 		s.located = nil
@@ -129,12 +134,12 @@ func (s *state) ends() time.Time {
 	return s.expires
 }
 
-// grave is zero unless the session may have been reserved, and its peer knows that it has ended.
-func (s *session) grave() grave {
+// graveOf is zero unless the session may have been reserved, and its peer knows that it has ended.
+func (t *table) graveOf(s *session) grave {
 	if !s.ended || s.owed.abort != nil || s.expires.IsZero() {
 		return grave{}
 	}
-	return grave{graveName(s.key, s.legs[up].Revision), s.expires.Unix()}
+	return grave{graveName(s.key, s.legs[up].Revision), t.uptimeAt(s.expires)}
 }
 
 func (s *state) canPay() bool {

@@ -13,6 +13,7 @@ const maxJobsPerSession = 16
 // table is the sessions of the whole fleet. Each runs its jobs one at a time and in order, and waits for no other.
 type table struct {
 	limit    int
+	epoch    time.Time      // Its uptime counts from here.
 	tend     func(*session) // This is the job that a session's timer starts.
 	overflow intake.SparseLog
 	running  sync.WaitGroup
@@ -158,8 +159,8 @@ func (t *table) end(s *session, owed debts) {
 }
 
 func (t *table) forget(s *session) {
-	if g := s.grave(); g != (grave{}) {
-		t.graves.add(g, t.limit)
+	if g := t.graveOf(s); g != (grave{}) {
+		t.graves.add(g, t.limit, t.uptimeAt(time.Now()))
 	}
 	t.changed[s] = struct{}{}
 	t.remove(s)

@@ -55,14 +55,22 @@ func (s *Server) tend(call *session) {
 		call.owed.check, call.due = false, time.Now().Add(retryDebts)
 	})
 	if known.owed.check {
-		s.check(call, known)
+		known.edge.chore(func(ctx context.Context) { s.check(ctx, call, known) })
 	}
 	s.table.locked(func() { s.sendAbort(call) })
 	if known = s.table.stateOf(call); known.owed.release && known.edge != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
-		defer cancel()
-		s.release(ctx, time.Time{}, known.edge, call)
+		known.edge.chore(func(ctx context.Context) { s.release(ctx, time.Time{}, known.edge, call) })
 	}
+}
+
+// chore runs work that no peer waits for, in its turn. If that does not come in time, it runs with a context that has ended.
+func (e *edge) chore(work func(context.Context)) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	if e.chores.Acquire(ctx, 1) == nil {
+		defer e.chores.Release(1)
+	}
+	work(ctx)
 }
 
 // sendAbort needs the table's lock.

@@ -189,7 +189,7 @@ func (b *batch) result(op call.Op, a *call.Answer) *v1.Result {
 	case op == call.Release:
 		return released
 	case op == call.Get:
-		return &v1.Result{Result: &v1.Result_Reservation{Reservation: reservation(&a.Reservation, a.Plan)}}
+		return &v1.Result{Result: &v1.Result_Reservation{Reservation: reservation(&a.Reservation, a.Plan)}, ExpiresIn: durationpb.New(a.Left)}
 	}
 	result := &b.takeShown().show(&a.Reservation, a.Plan).result
 	result.Outdated = outdated(a)

@@ -62,7 +62,7 @@ func TestAnAnswerShowsEveryField(t *testing.T) {
 		}}
 	})
 	_, body := f.post("Batch", `{"tag":7,"operations":[{"get":{"id":"a"}},{"modify":{"id":"a"}},{"reserve":`+goodReserve+`}]}`)
-	sameJSON(t, body, `{"tag":7,"results":[{"reservation":`+shown+`},{"admitted":`+shown+`},{"rejected":{"reason":"REASON_LINK_DOWN","link":"x","class":"c","retryAfter":"0s"}}]}`)
+	sameJSON(t, body, `{"tag":7,"results":[{"reservation":`+shown+`,"expiresIn":"0s"},{"admitted":`+shown+`},{"rejected":{"reason":"REASON_LINK_DOWN","link":"x","class":"c","retryAfter":"0s"}}]}`)
 	_, body = f.post("List", "")
 	sameJSON(t, body, `{"reservations":[`+shown+`],"nextPageToken":"","incomplete":false,"unansweredEdges":[],"eventCursor":"`+cursor.String()+`"}`)
 	_, body = f.post("ListEvents", "")

@@ -130,3 +130,16 @@ func TestAViewerWhoReturnsAtItsExpiryNeedsRoomOnlyOnce(t *testing.T) {
 	}
 	rig.Check(t, ask())
 }
+
+func TestAViewerStepsDownAlthoughItsOldRateIsNotRenewed(t *testing.T) {
+	t.Parallel()
+	c := rig.StartCluster(t, network)
+	g, edge := c.StartGateway(), c.Client("e1")
+	ask := func(kbps int) string {
+		return fetch(http.DefaultClient, fmt.Sprintf("%s/gate?id=tv&path=iptv&ttl=30s&kbps=%d", g.URL, kbps), "", api.SubscriberHeader, "10.1.0.7")
+	}
+	rig.Eventually(t, func() error { return has(ask(8000), "204") })
+	rig.Check(t, has(ask(2000), "204"))
+	c.Headroom("link-down", "thin")
+	rig.Eventually(t, func() error { ask(2000); return holds(t, edge, 2000) })
+}
