@@ -21,7 +21,7 @@ A model went through every row of ../shared/known-limits.md at 3512014d.
 | KA10 | Rename without `was` | Wrong guesses are fixed. No fix for the rest: the same file states a new fibre, or a `max_ttl` of 1 h. | `bugs/renames-guessed-wrongly.md`, `…ALinkThatIsRenamedWithoutWasStartsEmpty` |
 | KA11 | Old harm is carried over | **Not reached** | Read. No test: it takes a ledger that f8b4096 has harmed, and in none of the stored histories does an entry raise a link past its capacity. |
 | KA12 | Books part from the wire | No fix for a cut-off edge, or a route that nobody applies. A second `protect` list and stranded traffic were **not reached**. | `…AnEdgeThatIsCutOffAdmitsOnALinkThatIsDown`, `…OneProtectListIsWrongForAnotherCut`, `…AStrandedReservationStaysLiveBesideThoseThatFillItsProtection`. The last two state where the traffic goes, since the simulator moves none. A route that nobody applies has no test. |
-| KA13 | More than one bad clock | No fix after a boot: the time passed, or the clocks are wrong. Refusing the leap of a running majority would leave a frozen cluster behind. | `bugs/frozen-cluster-stays-behind.md`, `…TwoFastClocksOfThreeEndReservationsEarly`, `…AClusterOfOneThatBootsWithAFastClockEndsReservationsEarly`, `…ARefoundingByASlowClockIsOutrankedByAnUndoneOne` |
+| KA13 | More than one bad clock | No fix after a boot: the time passed, or the clocks are wrong. Refusing the leap of a running majority would leave a frozen cluster behind. | `bugs/frozen-cluster-stays-behind.md`, `…FastClocksThatHearNoSoundOneEndReservationsEarly` ([since narrowed](wrong-clocks.md)), `…AClusterOfOneThatBootsWithAFastClockEndsReservationsEarly`, `…ARefoundingByASlowClockIsOutrankedByAnUndoneOne` |
 | KB1 | Power loss ends sessions | Narrowed under 45% full. No fix above half. | Ran `kb1`: **shows**, 86 of 90 lapsed. `bugs/no-room-to-renew.md` |
 | KB2 | Lost disk loses records | No fix while an edge decides alone: nothing that survives has them. | `…AReleaseThatNoBackupHadReadsAsUnconfirmed`, `…AdmitsThatNoBackupHasRoomForGoWithTheDisk` |
 | KB3 | Released id revives | Fixed, except from an image that nobody heard past. | Ran the replaced `kb3`: held. `…AnOldImageThatNobodyHeardPastAdmitsAReleasedID` |
@@ -29,7 +29,7 @@ A model went through every row of ../shared/known-limits.md at 3512014d.
 | KB5 | A live id is rejected | Tried and undone: giving `unavailable` until a witness answers made plain rejections doubtful at every restart. | `bugs/an-unconfirmed-start-rejects-a-live-id.md`, `…ATrustedDiskThatIsPutBackWhileCutOffRejectsALiveID` |
 | KB6 | Events lost | Fixed for a power loss. A lost disk, the bound of 100,000 and an edge that never had paths were **not reached**. | Ran `kb6`: held. `…EventsThatNobodyHasReadMakeWayForNewOnes`, `…EventsThatBothBackupsHaveGoWithTheDisk`, `…ACursorDoesNotOutlastTheRestartOfAnEdgeThatNeverHadPaths`. The last loses no event. An edge whose paths were removed kept its events and cursors through simulated restarts. |
 | KB7 | Freeze of both clocks | No fix: a cut-off edge was frozen, or was not. | `…AnExpiredIDReadsAsLiveAfterAFreezeOfBothClocks`, `…ATTLFallsShortAfterAFreezeOfBothClocks` |
-| KB8 | Faulty clock past 10 s | No fix: the wall clock gains, or the stopwatch loses. | `…ACutOffEdgeFollowsASlowSlewAndEndsIDsEarly` |
+| KB8 | Faulty clock past 10 s | Fixed: the edge says "ended" only once both of its clocks do. | `bugs/a-slow-slew-ended-ids-early.md` |
 | KB9 | Parted clock readings | **Not reached.** The release had fixed the likely cause. | Read `believing-the-machine.md`. The overloaded run was not repeated. |
 | KB10 | Admit before doubt shows | Unchanged, and no harm was found. | A simulated story, which was not kept, made such an admit on three seeds. It stayed live and covered, and pressing the link on one seed overbooked nothing. |
 | KB11 | Class order across edges | **Not reached.** It needs pre-emption, or waiting for every edge. | `…ALesserClassOfOneEdgeTakesTheProtectionFromAnothersCall`, with a lag of 100 ms |

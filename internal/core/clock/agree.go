@@ -34,11 +34,11 @@ type sample struct {
 
 // Hear takes a peer's reply.
 func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
-	i := slices.IndexFunc(c.samples, func(s sample) bool { return s.peer == from })
+	i := slices.IndexFunc(c.samples[:c.asked], func(s sample) bool { return s.peer == from })
 	if i < 0 || p.Time <= 0 {
 		return
 	}
-	s := sample{peer: from, taken: true, at: c.mono, origin: p.Time - unit.Time(c.mono), trusted: p.Trusted}
+	s := sample{peer: from, taken: true, at: c.mono, origin: c.Stated(p) - unit.Time(c.mono), trusted: p.Trusted}
 	s.least = s.origin
 	was := c.trusted
 	if was {
@@ -66,6 +66,9 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 	if !s.disputes(c.wall) { // The other replies may be from before a freeze, so they cannot overrule this one.
 		c.weighWall()
 	}
+	if timed {
+		c.borrow(s)
+	}
 	switch c.decide(); {
 	case !s.confirms(c.origin):
 		c.trusted = c.trusted && was // any support is older than this reply, and a freeze may lie between
@@ -75,6 +78,17 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 	}
 	c.followWalls()
 	c.tick()
+}
+
+// Stated is the time that a reply counts for. That is the peer's wall clock if it is a little ahead, or nodes that were suspended
+// together would talk each other into staying behind. One that has leapt counts only if this node's has too, as it may just be wrong.
+func (c *Clock) Stated(p *wire.Pong) unit.Time {
+	margin := max(0, c.mono.Sub(p.Sent)/2)
+	wall := sample{origin: (p.Wall - unit.Time(c.mono)).Add(margin), margin: margin}
+	if lead := p.Wall.Sub(p.Time); lead > 0 && (lead <= jump || lead <= maxSlip && wall.confirms(c.wall)) {
+		return p.Wall
+	}
+	return p.Time
 }
 
 // forgiveGain accepts what the wall clock had gained when a ping was sent, now that its reply
@@ -129,8 +143,8 @@ func (c *Clock) votes(o origin) (with, against int) {
 // weighWall adopts the wall clock if peers prefer it.
 func (c *Clock) weighWall() {
 	with, _ := c.votes(c.origin)
-	if w, a := c.votes(c.wall); w > 0 && w >= a && (!c.adopted || w > with || w == with && c.wallWinsTie()) {
-		c.origin, c.adopted = c.wall, true
+	if w, a := c.votes(c.wall); w > 0 && w >= a && (!c.adopted || w > with || w == with && (c.borrowed || c.wallWinsTie())) && !c.leapInDoubt() {
+		c.origin, c.adopted, c.borrowed = c.wall, true, false
 	}
 }
 
@@ -138,12 +152,14 @@ func (c *Clock) weighWall() {
 func (c *Clock) decide() {
 	if c.alone { // a cluster of one has only its wall clock to go by, at start and for drift
 		if !c.adopted && c.plausible(c.wall) || c.adopted && c.wall.Sub(c.origin).Abs() <= Tolerance {
-			c.origin, c.adopted = c.wall, true
+			c.origin, c.adopted, c.borrowed = c.wall, true, false
 		}
 		c.trusted, c.lowest = c.adopted, c.wall
 		return
 	}
 	switch with, against := c.votes(c.origin); {
+	case c.leapInDoubt():
+		c.trusted = false
 	case with > 0 && with >= against:
 		c.trusted = c.adopted && c.plausible(c.origin)
 		c.noteAgreement()

@@ -1,23 +1,40 @@
 package clock
 
-// This file brings the time forward after every node has been frozen together. Their times then agree with each
-// other, so a node whose wall clock is put right is talked out of it, and talks the next one out of it in turn.
-// Only the wall clocks themselves can show that they all agree on a later time.
+import "slices"
 
-// followWalls adopts a wall clock that is far ahead once all of the peers' but one agree with it. That is stricter
-// than a majority, since a region's time server may be wrong, and a leap ahead ends reservations.
+// This file brings the time forward after several nodes have been frozen together. No stopwatch has then run
+// through the freeze, so it looks just like wall clocks that were set ahead together, and a leap ends reservations.
+
+// followWalls adopts a wall clock that is far ahead once all of the peers' but one agree with it. The times of nodes that
+// were all frozen agree, so each whose wall clock is put right is talked out of it, and only the wall clocks show the truth.
+// It is stricter than a majority, since a region's time server may be wrong.
 func (c *Clock) followWalls() {
 	if !c.adopted || c.wall.Sub(c.origin) <= maxSlip {
 		return
 	}
-	agreeing := 0
+	agreeing, staying := 0, 0
 	for _, s := range c.samples {
-		if s.origin = s.wall; c.fresh(s) && s.confirms(c.wall) {
+		switch s.origin = s.wall; {
+		case !c.fresh(s):
+		case s.confirms(c.wall):
 			agreeing++
+		case !s.disputes(c.origin):
+			staying++
 		}
 	}
-	if agreeing >= max(len(c.samples)-1, 1) {
-		c.origin, c.trusted = c.wall, false
+	if agreeing >= max(c.peers-1, 1) && (agreeing > 1 || staying == 0 && c.heardOut()) {
+		c.origin, c.trusted, c.borrowed = c.wall, false, false
 		c.askAfresh()
 	}
+}
+
+// leapInDoubt reports whether only unsure peers support a wall clock that is far ahead,
+// while another bears out the stopwatch, or may be about to.
+func (c *Clock) leapInDoubt() bool {
+	if w, a := c.votes(c.wall); !c.adopted || c.wall.Sub(c.origin) <= maxSlip || w == 0 || w < a {
+		return false
+	}
+	witnessed := slices.ContainsFunc(c.samples, func(s sample) bool { return c.fresh(s) && s.trusted && s.confirms(c.wall) })
+	denied := slices.ContainsFunc(c.samples, func(s sample) bool { return c.fresh(s) && !s.disputes(c.origin) })
+	return !witnessed && (denied || !c.heardOut())
 }

@@ -1,5 +1,5 @@
 // Package clock keeps a node's time. That time runs on the monotonic clock, which nothing steps or
-// slews, and it is set by the wall clock only when peers agree with the wall clock.
+// slews, and it is set by the wall clock only when peers agree with the wall clock. Failing that, it is borrowed from them.
 //
 // The package assumes that every wall clock but one is within Accuracy of the true time, and that a
 // monotonic clock drifts no more than maxDrift, or than it has been measured to. It then keeps these invariants:
@@ -58,14 +58,17 @@ type Clock struct {
 	told   origin // This is the latest that a trusted peer has stated since this clock was last trusted.
 	agreed agreement
 
-	adopted bool // The origin came from a wall clock that peers confirmed.
-	trusted bool
-	leapt   bool // Only a leap of the wall clock, on which no peer has spoken yet, withholds trust.
+	adopted  bool // Peers have confirmed the origin.
+	borrowed bool // It came from them, and not from the wall clock.
+	trusted  bool
+	leapt    bool // Only a leap of the wall clock, on which no peer has spoken yet, withholds trust.
 
 	wallDisputed bool
 
 	alone   bool // The node is a cluster of one.
 	samples []sample
+	peers   int // So many of the samples are the peers', and the rest their stand-ins'.
+	asked   int // So many are in use.
 	memo    Memo
 	meter   rateMeter
 	pings
@@ -82,6 +85,7 @@ func New(now unit.Instant, floor unit.Time, rng *rand.Rand) *Clock {
 // SetPeers names the nodes to compare with.
 func (c *Clock) SetPeers(peers []unit.NodeID) {
 	c.alone, c.samples = len(peers) == 0, make([]sample, len(peers))
+	c.peers, c.asked = len(peers), len(peers)
 	for i, p := range peers {
 		c.samples[i].peer = p
 	}

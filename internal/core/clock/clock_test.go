@@ -75,6 +75,7 @@ func TestStartNeedsAPeer(t *testing.T) {
 func TestStepWhileDownIsDisputedUntilCorrected(t *testing.T) {
 	for _, step := range []time.Duration{year, -year, time.Second, -time.Second} {
 		b := newBench(step)
+		b.SetPeers([]unit.NodeID{1}) // Two would lend it their time.
 		b.run(time.Second, true)
 		if b.expect(t, false); !b.Disputed() {
 			t.Fatalf("a step of %v is not disputed", step)
@@ -218,8 +219,8 @@ func TestAWallClockThatLeadsIsOfferedOnlyAsFarAsSuspensionsExplain(t *testing.T)
 		for peer := range unit.NodeID(3) { // they keep it from adopting that clock
 			b.answer(peer+1, -100*time.Millisecond)
 		}
-		pong := b.Answer(&wire.Ping{})
-		if got := pong.Time.Sub(b.truth); !pong.Trusted || got != want || b.Now() != b.truth {
+		pong := b.Answer(&wire.Ping{Sent: b.Mono()})
+		if got := b.Stated(pong).Sub(b.truth); !pong.Trusted || got != want || b.Now() != b.truth {
 			t.Errorf("with the wall clock %v ahead, it answers %+v: %v ahead, want %v", lead, pong, got, want)
 		}
 	}

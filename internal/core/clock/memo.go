@@ -28,7 +28,7 @@ func (c *Clock) Memo() Memo { return c.memo }
 
 func (c *Clock) updateMemo() {
 	switch {
-	case !c.trusted:
+	case !c.vouches():
 		c.memo = Memo{}
 	case c.memo.Origin == 0, c.mono.Sub(c.memo.At) >= memoPeriod, c.origin.Sub(c.memo.Origin).Abs() > creep, c.memo.Lowest.Sub(c.lowest) > creep:
 		c.memo = Memo{At: c.mono, Origin: c.origin, Wall: c.wall, Lowest: c.lowest, AgreedAt: c.agreed.at, AgreedOrigin: c.agreed.origin, Rate: c.meter.rate}

@@ -22,10 +22,11 @@ const maxSlip = Tolerance + 2*Accuracy + jump
 // pings is the schedule of questions to peers.
 type pings struct {
 	rand    *rand.Rand
-	nonce   uint64 // It changes whenever replies to earlier pings must no longer count.
-	settled origin // This is the wall clock's origin when the nonce last changed.
-	dip     origin // This is its earliest origin since then.
-	cursor  int    // This is the peer that a trusted clock pinged last.
+	nonce   uint64    // It changes whenever replies to earlier pings must no longer count.
+	askedAt unit.Mono // It last changed then.
+	settled origin    // This is the wall clock's origin when the nonce last changed.
+	dip     origin    // This is its earliest origin since then.
+	cursor  int       // This is the peer that a trusted clock pinged last.
 	period  time.Duration
 	pingAt  unit.Mono
 	pingAll bool
@@ -34,14 +35,15 @@ type pings struct {
 
 // Poll sends the pings that are due, and returns when the next one is.
 func (c *Clock) Poll(send func(unit.NodeID, *wire.Ping)) unit.Mono {
-	if len(c.samples) == 0 {
+	if c.peers == 0 {
 		return unit.Never
 	}
 	if c.mono < c.pingAt {
 		return c.pingAt
 	}
-	c.cursor, c.pinged = (c.cursor+1)%len(c.samples), unit.Instant{Wall: c.wall + unit.Time(c.mono), Mono: c.mono}
-	for i, s := range c.samples {
+	c.callStandIns()
+	c.cursor, c.pinged = (c.cursor+1)%c.asked, unit.Instant{Wall: c.wall + unit.Time(c.mono), Mono: c.mono}
+	for i, s := range c.samples[:c.asked] {
 		vague := c.fresh(s) && s.margin > Accuracy // A slow reply delays every expiry until it is replaced.
 		if c.pingAll || !c.trusted || i == c.cursor || vague {
 			send(s.peer, &wire.Ping{Nonce: c.nonce, Sent: c.mono})
@@ -62,14 +64,21 @@ func (c *Clock) Retry(peer unit.NodeID) {
 }
 
 // Answer returns the reply to a ping. A node that is unsure offers its wall clock, or a
-// cluster in which every node has just started could never agree. So does one whose wall clock is a
-// little ahead, or nodes that were suspended together would talk each other into staying behind.
+// cluster in which every node has just started could never agree.
 func (c *Clock) Answer(p *wire.Ping) *wire.Pong {
-	pong := &wire.Pong{Nonce: p.Nonce, Sent: p.Sent, Time: c.now, Trusted: c.trusted, Wall: c.wall + unit.Time(c.mono)}
-	if lead := c.wall.Sub(c.origin); !c.trusted || lead > 0 && lead <= maxSlip {
+	pong := &wire.Pong{Nonce: p.Nonce, Sent: p.Sent, Time: c.now, Trusted: c.vouches(), Wall: c.wall + unit.Time(c.mono)}
+	if !pong.Trusted {
 		pong.Time = pong.Wall
 	}
 	return pong
+}
+
+// vouches reports whether another node or process may rely on this clock's time.
+func (c *Clock) vouches() bool { return c.trusted && !c.borrowed }
+
+// heardOut reports whether every peer has answered, or has had the time to.
+func (c *Clock) heardOut() bool {
+	return c.mono.Sub(c.askedAt) >= slowPeriod || !slices.ContainsFunc(c.samples[:c.peers], func(s sample) bool { return !c.fresh(s) })
 }
 
 func (c *Clock) askAfresh() {
@@ -81,5 +90,5 @@ func (c *Clock) askAfresh() {
 
 func (c *Clock) pingAfresh() {
 	c.settled, c.dip, c.nonce = c.wall, c.wall, c.rand.Uint64()
-	c.pingAt, c.pingAll, c.period = c.mono, true, firstPeriod
+	c.askedAt, c.pingAt, c.pingAll, c.period = c.mono, c.mono, true, firstPeriod
 }

@@ -53,8 +53,9 @@ func (d dispute) bars(next dispute) bool {
 }
 
 func (n *Node) hearTime(from unit.NodeID, m *wire.Pong) {
-	d := dispute{mono: n.clock.Mono(), time: n.clock.Now(), lead: m.Time.Sub(n.clock.Now())}
-	if disputes := min(d.lead.Abs(), m.Time.Sub(n.wall).Abs()) > clock.Tolerance; disputes && !n.Plan().HasAuthority(from) {
+	stated := n.clock.Stated(m)
+	d := dispute{mono: n.clock.Mono(), time: n.clock.Now(), lead: stated.Sub(n.clock.Now())}
+	if disputes := min(d.lead.Abs(), stated.Sub(n.wall).Abs()) > clock.Tolerance; disputes && !n.Plan().HasAuthority(from) {
 		by := disputer{from, d.lead > 0}
 		last := n.disputes[by]
 		if last.bars(d) {

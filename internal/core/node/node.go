@@ -140,7 +140,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	}
 	n.clock, n.pacer = n.edge.Clock(), n.edge.Pacer()
 	n.pacer.Dedicated = p.Nodes[c.Self].StewardMachine
-	n.clock.SetPeers(p.Nodes[c.Self].Peers)
+	n.setClockPeers(p)
 	n.site = &steward.Site{Env: e, Clock: n.clock, Pacer: n.pacer, Rand: c.Rand, Plan: p, Self: c.Self, Features: c.Features, InDoubt: n.edge.InDoubt, LostBefore: n.edge.LostBefore}
 	n.duty.openedAt = now.Mono
 	n.defunct = p.Nodes[c.Self].State == plan.Retired

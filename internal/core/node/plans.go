@@ -181,10 +181,23 @@ func (n *Node) followEdge() {
 	n.host.SetPlan(p)
 	// A retired node has no peers, but is no cluster of one, which may trust its wall clock alone.
 	if self := &p.Nodes[n.self]; self.State != plan.Retired {
-		n.clock.SetPeers(self.Peers) // This pings them all, and so spreads the plan.
+		n.setClockPeers(p) // This pings them all, and so spreads the plan.
 	}
 	n.tellMachines()
 	clear(n.spreading.behind)
 	n.spreading.remindAt, n.warmAt = 0, min(n.warmAt, n.clock.Mono().Add(warmPeriod))
 	n.env.Note("adopted a plan", "version", p.Version, "by", p.Author)
+}
+
+// setClockPeers lets the members of this node's home, which a start needs anyway, and of the arbiter stand in for its peers.
+// Whoever confirms the time is also believed that the plan is current, so each must have the authority for that.
+func (n *Node) setClockPeers(p *plan.Plan) {
+	members := p.Stewards[plan.Arbiter].Likely()
+	if home, has := p.Home(n.self); has {
+		members = slices.Concat(p.Stewards[home].Likely(), p.Stewards[home].Founders, members)
+	}
+	n.clock.SetPeers(p.Nodes[n.self].Peers)
+	n.clock.SetStandIns(slices.DeleteFunc(slices.Clone(members), func(id unit.NodeID) bool {
+		return id == n.self || p.Nodes[id].State == plan.Retired || !p.HasAuthority(id)
+	}))
 }

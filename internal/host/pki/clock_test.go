@@ -23,7 +23,7 @@ func TestANodeLearnsFromACallThatItsClockIsOutsideTheCertificates(t *testing.T) 
 	for _, behind := range []time.Duration{400 * 24 * time.Hour, -400 * 24 * time.Hour} {
 		own := identity(t, ca, 1, time.Hour)
 		own.CorrectClock(behind)
-		if shake(t, peer.DialConfig(1), own.AcceptConfig()) || !own.ClockDisputed() {
+		if reset := behind < 0; shake(t, peer.DialConfig(1), own.AcceptConfig()) != reset || !own.ClockDisputed() {
 			t.Errorf("a clock that is off by %v is not disputed", behind)
 		}
 		if own.CorrectClock(0); own.ClockDisputed() {
@@ -33,5 +33,29 @@ func TestANodeLearnsFromACallThatItsClockIsOutsideTheCertificates(t *testing.T) 
 	expired := identity(t, ca, 1, -time.Hour)
 	if shake(t, peer.DialConfig(1), expired.AcceptConfig()) || expired.ClockDisputed() {
 		t.Error("a certificate that has really ended is blamed on the clock")
+	}
+}
+
+func TestANodeWhoseClockWasResetJudgesPeersByTheDateOfItsOwnCertificate(t *testing.T) {
+	ca := must(NewAuthority("ours"))
+	own := identity(t, ca, 1, time.Hour)
+	own.CorrectClock(-50 * 365 * 24 * time.Hour)
+	for validity, want := range map[time.Duration]bool{time.Hour: true, -time.Hour: false} {
+		peer := identity(t, ca, 2, validity)
+		if accepts, dials := shake(t, peer.DialConfig(1), own.AcceptConfig()), shake(t, own.DialConfig(2), peer.AcceptConfig()); accepts != want || dials != want {
+			t.Errorf("a peer with %v left is accepted: %v, and dialled: %v", validity, accepts, dials)
+		}
+	}
+}
+
+// This is expected to fail: the certificates may really have ended.
+func TestKnownIssueAClockPastTheCertificatesTurnsEveryPeerAway(t *testing.T) {
+	ca := must(NewAuthority("ours"))
+	own, peer := identity(t, ca, 1, time.Hour), identity(t, ca, 2, time.Hour)
+	if !shake(t, peer.DialConfig(1), own.AcceptConfig()) {
+		t.Fatal("the peer is refused by a right clock")
+	}
+	if own.CorrectClock(2 * time.Hour); shake(t, peer.DialConfig(1), own.AcceptConfig()) {
+		t.Fatal("this is no longer a known issue")
 	}
 }

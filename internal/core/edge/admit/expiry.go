@@ -2,6 +2,7 @@ package admit
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"headroom/internal/core/book"
@@ -55,6 +56,15 @@ func (d *Desk) countLapse(k book.Key) {
 func (d *Desk) lapse(k book.Key, entry book.Entry) {
 	d.countLapse(k)
 	d.Free(k, entry, call.Expired, entry.Expires.Add(clock.MaxLead+call.DeadTime))
+}
+
+// mayHaveExpired reports whether a request's answer turns on an expiry that only one of the edge's clocks has reached.
+func (d *Desk) mayHaveExpired(r call.Request) bool {
+	if !namesID(r.Op) || r.Op == call.Release {
+		return slices.ContainsFunc(r.Parts, d.mayHaveExpired)
+	}
+	entry, state := d.Find(keyOf(&r))
+	return state == book.Live && entry.Expires <= d.Clock.Now() && !d.expired(entry)
 }
 
 // CaughtUpOnExpiry reports whether use is free of all that has expired. After a start it is not:

@@ -32,7 +32,7 @@ func (d *Desk) find(k book.Key) (book.Entry, book.State) {
 
 // expired reports whether an entry has ended. If so, it sees to it that a restart will agree.
 func (d *Desk) expired(entry book.Entry) bool {
-	if entry.Expires > d.Clock.Now() {
+	if entry.Expires > d.Clock.Passed() {
 		return false
 	}
 	if entry.Expires > d.Watermark {
@@ -102,8 +102,8 @@ func (d *Desk) list(r *call.Request) *call.Answer {
 	var texts events.PageTexts
 	visit := func(k book.Key, text []byte, entry book.Entry) {
 		switch on := d.Router.RouteOf(&entry); {
-		case d.expired(entry), entry.Expires <= latest:
-		case !on.Named:
+		case d.expired(entry):
+		case entry.Expires <= latest, !on.Named:
 			page.Incomplete = true
 		default:
 			if on.Astray && !entry.Stranded {

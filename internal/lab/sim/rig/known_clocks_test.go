@@ -18,10 +18,11 @@ func (s *stage) readAtHolder(id string) {
 	s.Run(100 * time.Millisecond)
 }
 
-func TestKnownIssueTwoFastClocksOfThreeEndReservationsEarly(t *testing.T) {
+func TestKnownIssueFastClocksThatHearNoSoundOneEndReservationsEarly(t *testing.T) {
 	knownBreach(t, firstEdges(3, plan.TrustNever), check.OverGranted, func(s *stage, two bool) {
 		booked := s.bookMost()
 		s.Run(5 * time.Second)
+		s.Isolate([]unit.NodeID{holder, rival})
 		if s.Machines[holder].Clock.Step = 2 * time.Hour; two {
 			s.Machines[rival].Clock.Step = 2 * time.Hour
 		}
@@ -39,6 +40,17 @@ func TestKnownIssueAClusterOfOneThatBootsWithAFastClockEndsReservationsEarly(t *
 		s.Start(holder)
 		s.Run(time.Minute)
 		s.readAtHolder(booked.ID)
+	})
+}
+
+func TestKnownIssueAnEdgeOfTwoThatBootsWithAWrongClockAnswersNothing(t *testing.T) {
+	knownBreach(t, firstEdges(2, plan.TrustAlways), refused, func(s *stage, wrong bool) {
+		if s.Machines[holder].PowerOff(); wrong {
+			s.Machines[holder].Clock.Step = 5 * time.Second
+		}
+		s.Start(holder)
+		s.Run(time.Minute)
+		s.promise(s.ready(holder)(), refused, "it has not started a minute later")
 	})
 }
 
@@ -61,19 +73,6 @@ func TestKnownIssueATTLFallsShortAfterAFreezeOfBothClocks(t *testing.T) {
 			s.freezeBothClocks(20*time.Second, s.Machines[holder])
 		}
 		s.promise(s.admitsOn(s.Machines[holder], s.request("out", unit.Mbps, time.Minute)), refused, "its slack is not spent")
-	})
-}
-
-// The edge takes so slow a slew for the drift of its own stopwatch.
-func TestKnownIssueACutOffEdgeFollowsASlowSlewAndEndsIDsEarly(t *testing.T) {
-	knownBreach(t, withOneMachine, check.EndedEarly, func(s *stage, slewed bool) {
-		get := call.Request{Op: call.Get, ID: s.bookMost().ID}
-		expires := s.ask(holder, get).Reservation.Expires
-		if s.Isolate([]unit.NodeID{holder}); slewed {
-			s.Machines[holder].Clock.Slew(150)
-		}
-		s.Run(expires.Sub(s.Time()) - 400*time.Millisecond)
-		s.readAtHolder(get.ID)
 	})
 }
 

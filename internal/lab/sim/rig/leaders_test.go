@@ -94,12 +94,11 @@ func TestAnEdgeThatIsCutOffMovesNoLead(t *testing.T) {
 func TestAMemberWhoseTimeNobodyConfirmsDoesNotTakeTheLead(t *testing.T) {
 	scriptOn(t, withMachines(1, 2, 3, 4, 5), 3, func(s *stage) {
 		first := s.leaderOf(core)
-		peers := s.Plan().Nodes[first].Peers
 		s.Machines[first].PowerOff()
 		s.Run(6 * time.Second)
-		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
 			isPong := func(m wire.Message) bool { _, ok := m.(*wire.Pong); return ok }
-			return to == first && slices.Contains(peers, from) && slices.ContainsFunc(wire.Parts(m), isPong)
+			return to == first && slices.ContainsFunc(wire.Parts(m), isPong)
 		}
 		s.Start(first)
 		if s.keepsLead(20*time.Second) == first {
