@@ -28,6 +28,7 @@ A break that is only a loss of power leaves a tombstone that says so. That needs
 
 ## What is left
 
+- A Reserve that is over a minute late can still revive its id, or take it from a lost session that has yet to renew. A late Modify with no revision still undoes a later one. Each has the same bytes as a new call that the API allows, so to refuse it is to refuse those calls for good, and not for a minute. Dating every Reserve, and refusing old dates, would protect the callers that do so. That was not built.
 - A restored reservation whose Release was lost is live again.
 - A caller that makes a *new* call with an id that it released in the tail is admitted, where it would have been told that the id has ended. It knows what it then holds.
 - An old image that no node has heard past is taken for a loss of power. A replaced machine that runs on can release an id after its replacement has started.

@@ -69,6 +69,7 @@ func (p *player) submit(m *world.Machine, i uint32, op call.Op) {
 	switch id := strconv.FormatUint(uint64(i), idBase); op {
 	case call.Reserve:
 		p.request = p.rec.Reserve(i, id)
+		p.request.Made = p.Time()
 	case call.Extend:
 		p.request = call.Request{Op: op, ID: id, TTL: p.rec.Requests[i].TTL}
 	default:

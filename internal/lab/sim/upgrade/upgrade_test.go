@@ -167,7 +167,10 @@ func (c *cluster) ask(id unit.NodeID, r call.Request) call.Answer {
 	c.t.Helper()
 	for range 20 {
 		c.ticket, c.answer = c.ticket+1, nil
-		c.Machines[id].Do(func() { c.node(id).Submit(c.ticket, &r) })
+		c.Machines[id].Do(func() {
+			r.Made = c.node(id).Edge().Clock.Now
+			c.node(id).Submit(c.ticket, &r)
+		})
 		if c.Run(100 * time.Millisecond); c.answer == nil {
 			c.t.Fatalf("e%d does not answer %+v", id, r)
 		}
