@@ -20,10 +20,10 @@ type heap struct {
 // choose writes into the edges' cuts who gives way for what a class lacks, and returns how much that is. It changes the last
 // choice as little as it can: an edge meets each reservation only once in a while, so a choice that moved about could miss them all.
 func choose(edges []Holding, rank int, lack unit.Kbps) (goes unit.Kbps) {
-	renewing, others := heapsOf(edges, rank)
-	short := cover(others, cover(renewing, lack))
-	spare(renewing, spare(others, -short))
-	for _, h := range append(renewing, others...) {
+	renewing, joined, others := heapsOf(edges, rank)
+	short := cover(others, cover(joined, cover(renewing, lack)))
+	spare(renewing, spare(joined, spare(others, -short)))
+	for _, h := range append(append(renewing, joined...), others...) {
 		switch cut := h.edge.cut; {
 		case h.goes == 0:
 		case h.size != looseSize:
@@ -38,7 +38,8 @@ func choose(edges []Holding, rank int, lack unit.Kbps) (goes unit.Kbps) {
 
 // heapsOf lists a class's heaps as they were last cut, those of the largest reservations first. Only a renewal can be refused,
 // so those that renew are apart. A lot that has yet to is expected to, if its ttl is no longer than that of one which has.
-func heapsOf(edges []Holding, rank int) (renewing, others []heap) {
+// Streams that new members keep alive come next. They are apart too, since a member may ask for far longer than it stays.
+func heapsOf(edges []Holding, rank int) (renewing, joined, others []heap) {
 	renewedTTL := time.Duration(-1)
 	for _, e := range edges {
 		for _, lot := range e.Census.class(rank).Lots {
@@ -48,7 +49,7 @@ func heapsOf(edges []Holding, rank int) (renewing, others []heap) {
 		}
 	}
 	renewing = make([]heap, 0, 2*len(edges))
-	add := func(h heap, chosen unit.Kbps, renews bool) {
+	add := func(h heap, chosen unit.Kbps, renews, isJoined bool) {
 		if last := h.edge.Relief; last != nil {
 			chosen = last.Cut.Takes(rank, Lot{Size: h.size, Stays: h.stays})
 		}
@@ -57,6 +58,8 @@ func heapsOf(edges []Holding, rank int) (renewing, others []heap) {
 		case h.stays+h.goes == 0:
 		case renews:
 			renewing = append(renewing, h)
+		case isJoined:
+			joined = append(joined, h)
 		default:
 			others = append(others, h)
 		}
@@ -64,14 +67,14 @@ func heapsOf(edges []Holding, rank int) (renewing, others []heap) {
 	for i := range edges {
 		u := edges[i].Census.class(rank)
 		for _, lot := range u.Lots {
-			add(heap{edge: &edges[i], size: lot.Size, grain: lot.Size, stays: sane(lot.Stays)}, lot.Chosen, lot.Renews || lot.TTL <= renewedTTL)
+			add(heap{edge: &edges[i], size: lot.Size, grain: lot.Size, stays: sane(lot.Stays)}, lot.Chosen, lot.Renews || lot.TTL <= renewedTTL, lot.Joined)
 		}
-		add(heap{edge: &edges[i], size: looseSize, grain: u.Grain, stays: u.loose()}, 0, u.Renews)
+		add(heap{edge: &edges[i], size: looseSize, grain: u.Grain, stays: u.loose()}, 0, u.Renews, u.Joined)
 	}
-	for _, heaps := range [][]heap{renewing, others} {
+	for _, heaps := range [][]heap{renewing, joined, others} {
 		slices.SortFunc(heaps, func(a, b heap) int { return cmp.Compare(b.grain, a.grain) })
 	}
-	return renewing, others
+	return renewing, joined, others
 }
 
 func (h *heap) take(more unit.Kbps) { h.stays, h.goes = h.stays-more, h.goes+more }

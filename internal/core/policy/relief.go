@@ -25,6 +25,7 @@ type ClassUse struct {
 	Stranded unit.Kbps `pb:"4"` // This much waits to move onto the link, and could get its other links.
 	Renews   bool      `pb:"5"` // Something loose has been renewed, so more renewals are likely to come.
 	Lots     []Lot     `pb:"6" since:"6"`
+	Joined   bool      `pb:"7" since:"7"` // New members ask for a stream that is loose.
 }
 
 // Lot is an edge's reservations and streams of one class whose ends would each free the same amount.
@@ -34,6 +35,7 @@ type Lot struct {
 	Renews bool          `pb:"3" since:"6"`
 	TTL    time.Duration `pb:"4" since:"6"` // None has been given a shorter one.
 	Chosen unit.Kbps     `pb:"5" since:"7"` // An earlier leader has chosen this part of Stays to give way.
+	Joined bool          `pb:"6" since:"7"` // New members ask for its streams.
 }
 
 // MostLots is how many lots of a class each of a link's edges may list, so that the steward has about as much work however many they are.
@@ -50,7 +52,7 @@ func (u ClassUse) loose() unit.Kbps {
 }
 
 func (u ClassUse) equal(o ClassUse) bool {
-	return u.Used == o.Used && u.Refused == o.Refused && u.Grain == o.Grain && u.Stranded == o.Stranded && u.Renews == o.Renews && slices.Equal(u.Lots, o.Lots)
+	return u.Used == o.Used && u.Refused == o.Refused && u.Grain == o.Grain && u.Stranded == o.Stranded && u.Renews == o.Renews && u.Joined == o.Joined && slices.Equal(u.Lots, o.Lots)
 }
 
 // Equal reports whether two censuses say the same. Either may be nil.

@@ -18,11 +18,12 @@ const mostShapes = 48
 type Habit struct {
 	TTL          time.Duration // None has been given a shorter one.
 	RenewedUntil unit.Time
+	JoinedUntil  unit.Time // A new member has asked to share one of the streams until then.
 }
 
 // With returns the habit of both sets of reservations together.
 func (h Habit) With(o Habit) Habit {
-	return Habit{min(cmp.Or(h.TTL, o.TTL), cmp.Or(o.TTL, h.TTL)), max(h.RenewedUntil, o.RenewedUntil)}
+	return Habit{min(cmp.Or(h.TTL, o.TTL), cmp.Or(o.TTL, h.TTL)), max(h.RenewedUntil, o.RenewedUntil), max(h.JoinedUntil, o.JoinedUntil)}
 }
 
 // shape is the reservations and streams on a link that have the same highest rate in each class.
@@ -100,19 +101,28 @@ func (list *shapes) replace(before, after []level, habit Habit) {
 
 // Renewed notes that a member has been extended by its TTL, until some time.
 func (t *Table) Renewed(m Member, until unit.Time) {
+	t.noteHabit(m, Habit{TTL: m.TTL, RenewedUntil: until})
+}
+
+// Joined notes that a member has asked to share its group's streams until some time, whether or not it was admitted.
+func (t *Table) Joined(m Member, until unit.Time) { t.noteHabit(m, Habit{JoinedUntil: until}) }
+
+func (t *Table) noteHabit(m Member, seen Habit) {
 	var buf [8]level
 	var likely int
 	for _, l := range m.Span.crossed() {
 		tops := append(buf[:0], level{m.Span.class, m.Rate})
 		if m.Group != (Group{}) {
-			tops = t.topsOf(buf[:0], m.Group, l)
+			if tops = t.topsOf(buf[:0], m.Group, l); len(tops) == 0 {
+				continue
+			}
 			slices.SortFunc(tops, level.compare)
 		}
 		habit := &l.ownOf(m.Span.class).unlisted
 		if i, found := l.shapes.find(tops, &likely); found {
 			habit = &(*l.shapes)[i].habit
 		}
-		*habit = habit.With(Habit{m.TTL, until})
+		*habit = habit.With(seen)
 	}
 }
 

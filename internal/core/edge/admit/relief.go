@@ -5,6 +5,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/edge/charge"
 	"headroom/internal/core/edge/quota"
+	"headroom/internal/core/usage"
 )
 
 // undoesRelief rejects a choice that would take room which is owed to the stranded, or keep a stream alive that must give way.
@@ -29,5 +30,6 @@ func (d *Desk) undoesRelief(k book.Key, c *choice, was *charge.Holding) *call.An
 	if len(joined) == 0 {
 		return nil
 	}
+	d.Usage.Joined(usage.Member{Group: c.Group.Key, Span: c.Route.Span}, c.Entry.Expires)
 	return d.Quota.RefuseMember(joined, c.Giver(k), c.Rate)
 }

@@ -279,6 +279,7 @@ func (q *Accounts) useOf(s *Share, rank int) policy.ClassUse {
 		listed := policy.Lot{Size: size.Rate, Stays: stays, Renews: size.RenewedUntil > now, TTL: size.TTL}
 		if q.plan.Allows(plan.RepairFeatures) {
 			listed.Chosen = s.formerCut().Takes(rank, listed)
+			listed.Joined = size.JoinedUntil > now
 		}
 		u.Lots = append(u.Lots, listed)
 		loose.Rate, loose.Pieces = loose.Rate-stays, loose.Pieces-int(stays/size.Rate)
@@ -287,6 +288,7 @@ func (q *Accounts) useOf(s *Share, rank int) policy.ClassUse {
 		loose.Unlisted = loose.Unlisted.With(size.Habit)
 	}
 	u.Grain, u.Renews = max(loose.Rate, 0)/unit.Kbps(max(loose.Pieces, 1)), loose.Unlisted.RenewedUntil > now
+	u.Joined = loose.Unlisted.JoinedUntil > now && q.plan.Allows(plan.RepairFeatures)
 	if s.claims != nil {
 		u.Stranded = max(s.claims.amount(s.claims.stranded[rank])-s.standbyFor(rank), 0)
 	}
