@@ -8,7 +8,7 @@
 
 **Fix.** They wait for home's word, and if that tells of a forfeit, for the other stewards' too.
 
-**Cost.** A start frees its first expired reservation a round trip later. It waits 3 s at most for a silent steward, since expiries are in one queue, and other links need their room. So that steward's reservations can still read as expired.
+**Cost.** A start frees its first expired reservation a round trip later. It waits 3 s at most for a silent steward, since expiries are in one queue, and other links need their room. That steward's reservations [go by home's word](fence-end-away-from-home-read-as-expiry.md).
 The fix also made those that had expired before the order [read as dropped](expiry-before-fence-end-read-as-dropped.md).
 
 **Test.** `TestWhatAnOperatorEndedIsDroppedEvenIfTheEdgeReturnsAfterItsExpiry`.

@@ -54,7 +54,7 @@ func (a account) checkAgainst(p *plan.Plan, seen accountBasis) error {
 	return nil
 }
 
-// accountsOf returns an edge's account with each steward that may hold something for it.
+// accountsOf returns an edge's account with each steward that may hold something for it, its home first.
 func (s *Service) accountsOf(ctx context.Context, p *plan.Plan, id unit.NodeID) ([]account, error) {
 	var stewards []unit.StewardID
 	if home, has := p.Home(id); has {
@@ -127,14 +127,39 @@ func (s *Service) Forfeit(ctx context.Context, r *v1.ForfeitRequest) (*v1.Forfei
 			return nil, err
 		}
 	}
-	var group errgroup.Group
-	for _, a := range slices.DeleteFunc(accounts, func(a account) bool { return !a.held }) {
-		group.Go(func() error {
-			_, err := s.orderLeader(ctx, question{Topic: topicForfeit, Steward: a.Steward, Basis: basis{Accounts: []accountBasis{a.accountBasis}}})
-			return err
-		})
+	return &v1.ForfeitResponse{}, s.orderForfeits(ctx, p, accounts)
+}
+
+// orderForfeits tells the edge's home first, even if that holds nothing, since it is the one steward that a start must hear.
+func (s *Service) orderForfeits(ctx context.Context, p *plan.Plan, accounts []account) error {
+	if !slices.ContainsFunc(accounts, func(a account) bool { return a.held }) {
+		return nil
 	}
-	return &v1.ForfeitResponse{}, group.Wait()
+	order := func(a account) error {
+		_, err := s.orderLeader(ctx, question{Topic: topicForfeit, Steward: a.Steward, Basis: basis{Accounts: []accountBasis{a.accountBasis}}})
+		return err
+	}
+	if accounts[0].isAtHome(p) {
+		if err := order(accounts[0]); err != nil {
+			return err
+		}
+		accounts = accounts[1:]
+	}
+	var group errgroup.Group
+	for _, a := range accounts {
+		if a.held {
+			group.Go(func() error { return order(a) })
+		}
+	}
+	return group.Wait()
+}
+
+func (a account) isAtHome(p *plan.Plan) bool {
+	if int(a.Node) >= len(p.Nodes) {
+		return false
+	}
+	home, has := p.Home(a.Node)
+	return has && home == a.Steward
 }
 
 func (a account) checkSilent(p *plan.Plan, r *v1.ForfeitRequest, now time.Time) error {
@@ -173,11 +198,11 @@ func (s *Service) forfeit(ctx context.Context, q question, author string) error 
 			return s.noLeader(s.node.Plan(), q.Steward)
 		}
 		a := accountIn(&books, seen.Node)
-		if err := a.checkAgainst(c.Plan(), seen); err != nil || !a.held {
+		if err := a.checkAgainst(c.Plan(), seen); err != nil || !a.held && !a.isAtHome(c.Plan()) {
 			return err
 		}
 		due = true
-		return c.Forfeit(q.Steward, seen.Node, seen.Epoch)
+		return c.Forfeit(q.Steward, seen.Node, a.Epoch)
 	})
 	if err == nil && due {
 		s.logChange(author, "free the quota of dead edge "+nodeName(s.node.Plan(), seen.Node))

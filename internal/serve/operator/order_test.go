@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -184,5 +185,23 @@ func TestAnEmptyListOfFencesCountsOnlyFromTheSameStartWithAllStewardsHeard(t *te
 		if err := CheckEnded(order, &v1.GetEdgeResponse{Start: start}); status.Code(err) != want {
 			t.Errorf("start %s: got %v, want %v", start, err, want)
 		}
+	}
+}
+
+func TestAForfeitReachesAHomeThatHoldsNothing(t *testing.T) {
+	for _, elsewhere := range []unit.Kbps{0, 1} {
+		atDesk(t, func(d *desk) {
+			others := outsiders(d.plan)[1:]
+			d.edge = d.nodes[others[slices.IndexFunc(others, func(id unit.NodeID) bool { return *d.plan.Nodes[id].Home != d.steward })]]
+			d.edge.dead = true
+			home, _ := d.plan.Home(d.edge.id)
+			leader := d.nodes[d.plan.Stewards[home].Founders[0]]
+			d.seat(leader.id, view.Steward{Steward: home, Edges: []view.Standing{{Node: d.edge.id, Silent: true}}})
+			d.seat(d.leader.id, view.Steward{Steward: d.steward, Edges: []view.Standing{{Node: d.edge.id, Quota: elsewhere, Silent: true}}})
+			d.expect("the forfeit", codes.OK, failure(d.via.Forfeit(d.ctx, &v1.ForfeitRequest{Edge: d.edgeName()})))
+			if told := len(leader.stewards[home].Edges) == 0; told != (elsewhere > 0) {
+				d.Errorf("with %d kbps held elsewhere, told is %v", elsewhere, told)
+			}
+		})
 	}
 }

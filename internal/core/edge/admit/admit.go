@@ -132,7 +132,7 @@ func (d *Desk) BeginForfeit(steward unit.StewardID, at unit.Time, done func()) (
 			switch {
 			case !slices.ContainsFunc(d.Router.RouteOf(&entry).Shares, func(s *quota.Share) bool { return s.KeptBy(steward) }):
 			case entry.Expires <= at && d.expired(entry):
-				d.Free(k, entry, call.Expired, d.DeadUntil())
+				d.Free(k, entry, d.endOfExpired(&entry), d.DeadUntil())
 			default:
 				d.Free(k, entry, call.Dropped, d.DeadUntil())
 			}
@@ -147,7 +147,7 @@ func (d *Desk) AdvanceForfeit() {
 	if d.forfeiting == nil {
 		return
 	}
-	for turn := d.Pacer.Turn(); d.forfeiting != nil && !d.Backlogged() && turn.Lasts(); {
+	for turn := d.Pacer.Turn(); d.forfeiting != nil && !d.endsMustWait() && turn.Lasts(); {
 		d.Pacer.Spend(work.Glance)
 		if done := d.forfeiting(); done {
 			d.forfeiting = nil

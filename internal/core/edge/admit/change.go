@@ -112,7 +112,7 @@ func (d *Desk) release(r *call.Request, k book.Key) *call.Answer {
 		d.ReleaseLost(k, r.Tenant, r.Revision, state)
 	case d.expired(entry): // Clients have seen it end already, although its bandwidth was not yet freed.
 		d.countLapse(k)
-		d.Free(k, entry, call.Expired, d.DeadUntil())
+		d.Free(k, entry, d.endOfExpired(&entry), d.DeadUntil())
 	default:
 		d.countLapse(k)
 		d.Free(k, entry, call.Released, d.DeadUntil())

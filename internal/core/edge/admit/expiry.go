@@ -26,13 +26,24 @@ func (d *Desk) expire() unit.Mono {
 			return unit.Never
 		case due > now:
 			return d.Clock.At(due).Add(expiryGrain)
-		case d.aheadOfDisk(), d.Disk.CompactionFirst(), !turn.Lasts(): // The sync or the pacer wakes the edge.
+		case d.endsMustWait(), !turn.Lasts(): // The sync or the pacer wakes the edge.
 			return unit.Never
 		case d.awaitsForfeits():
 			return d.Clock.Mono().Add(expiryGrain)
 		}
 		d.Book.Expire(now.Add(-allowance), d.lapse)
 	}
+}
+
+// endsMustWait is Backlogged for work that only ends reservations, for which the disk keeps space.
+func (d *Desk) endsMustWait() bool { return d.aheadOfDisk() || d.Disk.CompactionFirst() }
+
+// endOfExpired is the kind of event that ends an entry whose expiry has passed.
+func (d *Desk) endOfExpired(entry *book.Entry) call.EventKind {
+	if d.Quota.EndedBefore(d.Router.RouteOf(entry).Shares, entry.Expires) {
+		return call.Dropped
+	}
+	return call.Expired
 }
 
 // awaitsForfeits reports whether what is due may have been ended before that by an operator, and so must not be recorded as expired.
@@ -55,7 +66,7 @@ func (d *Desk) countLapse(k book.Key) {
 
 func (d *Desk) lapse(k book.Key, entry book.Entry) {
 	d.countLapse(k)
-	d.Free(k, entry, call.Expired, entry.Expires.Add(clock.MaxLead+call.DeadTime))
+	d.Free(k, entry, d.endOfExpired(&entry), entry.Expires.Add(clock.MaxLead+call.DeadTime))
 }
 
 // mayHaveExpired reports whether a request's answer turns on an expiry that only one of the edge's clocks has reached.

@@ -1,9 +1,11 @@
 package quota
 
 import (
+	"cmp"
 	"slices"
 
 	"headroom/internal/core/edge/record"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -27,6 +29,13 @@ func (q *Accounts) forfeited(a *account, m *wire.Standing) {
 	past := slices.MaxFunc([]unit.Mark{q.head(), m.ForfeitedUpTo}, unit.Mark.Compare)
 	past.Pos++
 	q.hadForfeit = true
+	if a == q.home && q.plan.Allows(plan.RepairFeatures) {
+		for _, other := range q.accounts {
+			if d := q.state.With(other.Group.Steward); !other.checkedIn {
+				d.EndedAt = cmp.Or(d.EndedAt, m.ForfeitedAt)
+			}
+		}
+	}
 	q.clearForfeits(a, past)
 	q.save()
 	q.wakeAccounts()
@@ -41,6 +50,9 @@ func (q *Accounts) clearForfeits(a *account, before unit.Mark) {
 
 // beginForfeit returns when the account should next be served. The end of any forfeit wakes it.
 func (q *Accounts) beginForfeit(now unit.Mono, a *account) unit.Mono {
+	if q.state.Plan.After(q.plan.Rank()) { // The log may have reservations on links of which this plan names no steward.
+		return now.Add(expiryPoll)
+	}
 	standing, at := a.standing, a.standing.ForfeitedAt
 	if standing.ForfeitedUpTo != (unit.Mark{}) {
 		at = 0 // An earlier generation's came first.
@@ -54,10 +66,29 @@ func (q *Accounts) beginForfeit(now unit.Mono, a *account) unit.Mono {
 // MayBeForfeit reports whether the share's steward has yet to say if the reservations on it have been ended.
 func (s *Share) MayBeForfeit() bool { return s.account != nil && !s.account.checkedIn }
 
-// ExpectsForfeit reports whether home has yet to say if there was one, or has told of one that another steward may share.
-func (q *Accounts) ExpectsForfeit() bool {
-	open := func(a *account) bool {
-		return !a.checkedIn && (a.heard == nil || a.standing != nil && q.owesForfeit(a))
+// EndedBefore reports whether home has told of a forfeit before a reservation's expiry, which its own stewards have yet to confirm.
+// The operator vouched that all of the edge's traffic had stopped, so it has not run until then.
+func (q *Accounts) EndedBefore(shares []*Share, expires unit.Time) bool {
+	before := func(at unit.Time) bool { return at != 0 && at < expires }
+	if h := q.home; h != nil && h.standing != nil && q.owesForfeit(h) && before(h.standing.ForfeitedAt) {
+		return true
 	}
-	return q.home != nil && (open(q.home) || q.hadForfeit && slices.ContainsFunc(q.accounts, open))
+	return slices.ContainsFunc(shares, func(s *Share) bool {
+		return s.MayBeForfeit() && before(q.state.With(s.account.Group.Steward).EndedAt)
+	})
+}
+
+// forgetEnd takes the news that a steward has spoken for itself.
+func (q *Accounts) forgetEnd(a *account) {
+	if d := q.state.With(a.Group.Steward); d.EndedAt != 0 {
+		d.EndedAt = 0
+		q.save()
+	}
+}
+
+// ExpectsForfeit reports whether home has yet to say if there was one, or a steward has told of one that another may share.
+func (q *Accounts) ExpectsForfeit() bool {
+	owed := func(a *account) bool { return a.standing != nil && q.owesForfeit(a) }
+	open := func(a *account) bool { return !a.checkedIn && a.heard == nil }
+	return q.home != nil && (open(q.home) || slices.ContainsFunc(q.accounts, owed) || q.hadForfeit && slices.ContainsFunc(q.accounts, open))
 }

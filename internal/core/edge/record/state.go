@@ -45,6 +45,8 @@ type Dealings struct {
 	Ending  FenceOrder         `pb:"4"`
 	Forfeit Forfeit            `pb:"5"` // This is the last that the edge has acted on.
 	Cleared unit.Mark          `pb:"6"` // Any forfeit of a run before this point has been acted on.
+	// EndedAt is the time of a forfeit that home has told of, until the edge has checked in with this steward too.
+	EndedAt unit.Time `pb:"7" since:"7"`
 }
 
 // FenceOrder is an operator's word to end some fences, which a steward has yet to carry out.

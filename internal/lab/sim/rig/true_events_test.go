@@ -6,7 +6,6 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
-	"headroom/internal/lab/sim/check"
 )
 
 func TestAnEventTakesBackAListingFromBeforeAStewardWasHeard(t *testing.T) {
@@ -76,26 +75,57 @@ func TestWhatHadExpiredBeforeAnOperatorsOrderIsNotDropped(t *testing.T) {
 	})
 }
 
-// The edge waits only 3 s for the steward, since other links need the room of what has expired.
-func TestKnownIssueWhatAnOperatorEndedReadsAsExpiredIfItsStewardIsLate(t *testing.T) {
-	const misstated check.Name = "misstated"
-	knownBreach(t, separateStewards, misstated, func(s *stage, late bool) {
-		edge, r := s.outsider(), s.request("", unit.Mbps, 5*time.Minute)
-		r.Links = []string{"core"}
-		s.obtain(2*time.Second, "an admit", edge, r)
-		s.Run(time.Second)
-		cursor := s.ask(edge, call.Request{Op: call.List}).Page.After
-		s.Machines[edge].PowerOff()
-		s.freeQuota(edge, core)
-		s.Run(r.TTL)
-		if late {
-			s.startApartFrom(edge, core)
-		} else {
-			s.Start(edge)
+func TestWhatAnOperatorEndedIsDroppedEvenIfItsStewardIsLate(t *testing.T) {
+	for name, expiresLater := range map[string]bool{"it has expired": false, "it expires after another restart": true} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, separateStewards, 1, func(s *stage) {
+				edge, r := s.outsider(), s.request("", unit.Mbps, 5*time.Minute)
+				r.Links = []string{"core"}
+				s.obtain(2*time.Second, "an admit", edge, r)
+				s.Run(time.Second)
+				cursor := s.ask(edge, call.Request{Op: call.List}).Page.After
+				s.Machines[edge].PowerOff()
+				s.Run(time.Minute) // The command waits until home too finds the edge silent.
+				s.freeQuota(edge, core)
+				if expiresLater {
+					s.startApartFrom(edge, core)
+					s.Run(10 * time.Second)
+					s.Machines[edge].Kill()
+				}
+				s.Run(r.TTL)
+				s.startApartFrom(edge, core)
+				s.Run(10 * time.Second)
+				s.Net.Blocked = nil
+				s.Run(10 * time.Second)
+				s.obtain(2*time.Second, "a later admit", edge, call.Request{Op: call.Reserve, ID: "later", Links: r.Links, Rate: r.Rate, TTL: time.Second})
+				s.Machines[edge].Kill()
+				s.startApartFrom(edge, core)
+				s.Run(10 * time.Second)
+				if kinds := s.kindsOfEvent(edge, cursor); kinds[call.Dropped] != 1 || kinds[call.Expired] != 1 {
+					s.t.Errorf("one was ended and a later one expired, and the kinds of event are %v", kinds)
+				}
+			})
+		})
+	}
+}
+
+// A refounding passes an order on without its time.
+func TestKnownIssueWhatHadExpiredReadsAsDroppedAfterARefounding(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		for _, ttl := range []time.Duration{time.Minute, 4 * time.Minute} {
+			e.obtain(5*time.Second, "an admit", e.id, e.request("out", unit.Mbps, ttl))
 		}
-		s.Run(10 * time.Second)
-		s.Net.Blocked = nil
-		s.Run(10 * time.Second)
-		s.promise(s.kindsOfEvent(edge, cursor)[call.Dropped] == 1, misstated, "no event says that it was dropped")
+		e.settle()
+		cursor := e.ask(e.id, call.Request{Op: call.List}).Page.After
+		e.Machines[e.id].PowerOff()
+		e.Run(150 * time.Second)
+		e.forfeit()
+		e.refoundFrom(e.bequests())
+		e.Run(150 * time.Second)
+		e.restart()
+		e.Run(10 * time.Second)
+		if kinds := e.kindsOfEvent(e.id, cursor); kinds[call.Dropped] != 2 {
+			e.t.Errorf("the kinds of event are %v, so this is no longer the known issue", kinds)
+		}
 	})
 }
