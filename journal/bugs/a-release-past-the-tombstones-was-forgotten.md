@@ -8,6 +8,6 @@
 
 **Fix.** It then leaves one that stands for all of the tenant's ids, and refuses that tenant's regains from the tails so far. Refusing the Release would have left its caller no way to end the reservation.
 
-**Cost.** Those sessions end with `data_loss`. New ids and other tenants are not affected. The tombstone is an ordinary record, which 0.7.0 reads and does not heed.
+**Cost.** Those sessions ended with `data_loss`, until [a filter](given-up-ids-ended-the-tails-sessions.md) spared most. New ids and other tenants are not affected. The tombstone is an ordinary record, which 0.7.0 reads and does not heed.
 
 **Test.** `TestALostAdmitThatIsReleasedStaysEndedWhenLastingTombstonesRunOut`.

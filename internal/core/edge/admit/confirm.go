@@ -7,6 +7,7 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
 )
@@ -42,9 +43,11 @@ func (d *Desk) recallDoubts() work.Job {
 	if len(listed) == 0 {
 		return work.InOrder()
 	}
+	// Nothing tells which routes a limit bound, once it has been lifted.
+	lifted := slices.ContainsFunc(listed, func(id unit.LinkID) bool { return plan.IsLimit(id) && d.Router.Plan.Limit(id) == nil })
 	return work.Scanning(d.Book.Scan, func(k book.Key, _ []byte, entry book.Entry) {
 		for _, s := range d.Router.RouteOf(&entry).Shares {
-			if _, found := slices.BinarySearch(listed, s.Link); found {
+			if _, found := slices.BinarySearch(listed, s.Link); found || lifted {
 				d.Pacer.Spend(work.Lookup)
 				d.Book.SetDoubted(k, true)
 			}

@@ -89,9 +89,17 @@ func (rec *Store) Undone(k book.Key, named, present call.Revision) bool {
 }
 
 // RememberRevision takes the news that a live entry has left a revision. One from the log's last tick would now pass for a tail's.
+// An Extend may name it for as long as the entry lives, which has no bound. But a break leaves only as many as one tick has made.
 func (rec *Store) RememberRevision(k book.Key, r call.Revision, p *plan.Plan) {
-	if rec.State.Breaks.Gaps.Made(r) {
+	const lifelong = 10 * 365 * 24 * time.Hour
+	switch gaps := rec.State.Breaks.Gaps; {
+	case !gaps.Made(r):
+	case gaps.Since(r.Made() - 1)[0].Rejoined != 0: // Such a gap spans a whole run's revisions.
 		rec.bury(keyOfRevision(k, r), p)
+	default:
+		k, until := keyOfRevision(k, r), gaps.Last().To.Add(lifelong)
+		rec.End(k, until)
+		rec.enc.End(k, until)
 	}
 }
 
@@ -123,6 +131,7 @@ func (rec *Store) RememberRelease(k book.Key, of unit.Tenant, named call.Revisio
 	gaps := rec.State.Breaks.Gaps
 	switch {
 	case len(rec.openGaps(p)) == 0:
+		rec.overflow = overflow{}
 		return 0
 	case named != 0 && gaps.Admitted(named):
 		k = k.OfLife(named)
@@ -136,8 +145,11 @@ func (rec *Store) RememberRelease(k book.Key, of unit.Tenant, named call.Revisio
 		rec.lostReleases.Add(of, 1)
 		return rec.bury(k, p)
 	case rec.buried(all):
+		rec.overflow.add(k)
 		return 0
 	default:
+		rec.overflow.begin(all, rec.Room)
+		rec.overflow.add(k)
 		return rec.bury(all, p)
 	}
 }
@@ -177,5 +189,9 @@ func everyID(of unit.Tenant) book.Key { return book.KeyIn(of, "") }
 
 // MayRegain is OnlyInTail for a tenant's request, which is also refused if its Release may have gone unrecorded.
 func (rec *Store) MayRegain(k book.Key, of unit.Tenant, r call.Revision, p *plan.Plan) bool {
-	return rec.OnlyInTail(k, r, p) && rec.OnlyInTail(everyID(of), r, p)
+	unrecorded := func(g lineage.Gap) bool {
+		all := everyID(of).OfTails(g.To)
+		return rec.buried(all) && (rec.overflow.mayHave(all, k.OfLife(r)) || rec.overflow.mayHave(all, k.OfTails(g.To)))
+	}
+	return rec.OnlyInTail(k, r, p) && !slices.ContainsFunc(rec.openGaps(p).Since(r.Made()-1), unrecorded)
 }

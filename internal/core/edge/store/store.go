@@ -24,6 +24,7 @@ type Store struct {
 
 	stateDue     bool       // The next frame must have the state.
 	lostReleases fair.Seats // See RememberRelease.
+	overflow     overflow
 
 	Branch uint64 // Unless it is zero, the next event begins a stream of this name.
 }
