@@ -191,15 +191,19 @@ func TestAnEmptyListOfFencesCountsOnlyFromTheSameStartWithAllStewardsHeard(t *te
 func TestAForfeitReachesAHomeThatHoldsNothing(t *testing.T) {
 	for _, elsewhere := range []unit.Kbps{0, 1} {
 		atDesk(t, func(d *desk) {
-			others := outsiders(d.plan)[1:]
-			d.edge = d.nodes[others[slices.IndexFunc(others, func(id unit.NodeID) bool { return *d.plan.Nodes[id].Home != d.steward })]]
+			home, away := d.steward, unit.StewardID(len(d.plan.Stewards))
+			p := placement.Amend(d.plan, func(p *plan.Plan) {
+				p.Stewards = append(slices.Clone(p.Stewards), p.Stewards[home])
+				p.Links[0].Steward = away
+			})
+			for _, n := range d.nodes {
+				n.plan.Store(p)
+			}
 			d.edge.dead = true
-			home, _ := d.plan.Home(d.edge.id)
-			leader := d.nodes[d.plan.Stewards[home].Founders[0]]
-			d.seat(leader.id, view.Steward{Steward: home, Edges: []view.Standing{{Node: d.edge.id, Silent: true}}})
-			d.seat(d.leader.id, view.Steward{Steward: d.steward, Edges: []view.Standing{{Node: d.edge.id, Quota: elsewhere, Silent: true}}})
+			d.seat(d.leader.id, view.Steward{Steward: home, Edges: []view.Standing{{Node: d.edge.id, Silent: true}}})
+			d.seat(d.leader.id, view.Steward{Steward: away, Edges: []view.Standing{{Node: d.edge.id, Quota: elsewhere, Silent: true}}})
 			d.expect("the forfeit", codes.OK, failure(d.via.Forfeit(d.ctx, &v1.ForfeitRequest{Edge: d.edgeName()})))
-			if told := len(leader.stewards[home].Edges) == 0; told != (elsewhere > 0) {
+			if told := len(d.leader.stewards[home].Edges) == 0; told != (elsewhere > 0) {
 				d.Errorf("with %d kbps held elsewhere, told is %v", elsewhere, told)
 			}
 		})

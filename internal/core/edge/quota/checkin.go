@@ -64,14 +64,14 @@ func (q *Accounts) checkIn(now unit.Mono, a *account) unit.Mono {
 	case a.standing == nil:
 		hello := &wire.Hello{Group: a.Group, Promise: last.Promise, Proof: last.PromiseProof}
 		return a.Greet(now, q.plan, func(to unit.NodeID) { a.post(to, hello) })
+	case q.owesForfeit(a): // Expiries wait for it, so it must not wait for them.
+		return q.beginForfeit(now, a)
 	case a.standing.Epoch == 0 && a.Group.Generation > 0 && !q.edge.CaughtUpOnExpiry():
 		// What has expired may be another's by now, and would turn into slack if it were declared.
 		return now.Add(expiryPoll)
 	case q.edge.HoldsExpired(q.givenAway(a)):
 		// The edge may be behind the time, and would pass such a reservation off under its new horizon.
 		return now.Add(expiryPoll)
-	case q.owesForfeit(a):
-		return q.beginForfeit(now, a)
 	}
 	c := &wire.CheckIn{
 		Group: a.Group, SeenEpoch: a.standing.Epoch, SeenMark: a.standing.Mark,
