@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Only a dark backup has 30 admits. The operator runs `fence end --keep-restored` while the replacement waits for it, which must
 neither free their bandwidth nor cost the copy. After a later power loss, the same command must leave the lost disk's fence alone."""
+from dates import made_now
 from steps import *
 
 E = edges(6)
@@ -20,7 +21,7 @@ for id in theirs: call(other, "Release", id=id)
 start(dark)
 ready("e0")
 expect(len(listed("e0", ids)) == 30, "the dark backup's copy was not restored")
-ids += book("e0", 5)
+ids += book("e0", 5, madeAt=made_now())
 power_cycle("e0")
 ready("e0")
 fences = [f["name"] for f in edge("e0")["fences"]]

@@ -4,6 +4,7 @@
 CONTROL=1 makes the same changes before the snapshot, so that nothing is undone.
 It is a stricter form of operator/folder-keeps-undone-plan.py. The first disk must serve, and no command may refuse."""
 import sys; sys.path.insert(0, "../shared/bugs/operator")
+from dates import made_now
 from rig import *
 
 E = ["e0", "e1", "e2"]
@@ -33,7 +34,7 @@ say("status shows no problem")
 
 bad = []
 say("later, e2's disk is replaced as deploy.md says")
-kept = fill("e2", 10000, 5, path="p"); need(len(kept) == 5, "e2 admits nothing")
+kept = fill("e2", 10000, 5, path="p", madeAt=made_now()); need(len(kept) == 5, "e2 admits nothing")
 stop("e2")
 if reissue("e2").returncode: bad.append("cert issue refused")
 else:

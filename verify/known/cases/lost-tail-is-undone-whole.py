@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A cut-off edge releases one reservation, admits another, and loses its disk. That tail must be undone whole, callers must be able
 to tell, and the link must not be overbooked. A Release that the backups had must stand, and keep its id dead for the minute."""
+from dates import made_now
 from steps import *
 
 found(HEAD, CORE, edges(3))
@@ -27,6 +28,6 @@ expect(out(call("e0", "Release", id="early")) == "ok", "the Release cannot be re
 total = 10 * len(["late"] + lost + fill("e1", 10000, path="p", patience=3) + fill("e0", 10000, path="p"))
 expect(total <= 1000, "%d Mbps are admitted and unreleased on a link of 1000" % total)
 for r in live("e1"): call("e1", "Release", id=r["id"])
-need(within(10, lambda: out(reserve("new")) == "ok"), "the edge admits nothing")
+need(within(10, lambda: out(reserve("new", madeAt=made_now())) == "ok"), "the edge admits nothing")
 revived = within(released + 58 - time.time(), lambda: "admitted" in reserve("saved") or "admitted" in reserve("early"), .2)
 finish(int(revived), "the tail was undone whole, and a repeat of a released id was %sadmitted in its minute" % ("" if revived else "not "))
