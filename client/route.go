@@ -15,18 +15,17 @@ import (
 )
 
 // route is what a session's calls need beside the client's options, to reach the edge and the tenant that its first call did.
+// Only sessions of one route share batches, so it leaves out the context's subscriber.
 type route struct {
-	edge, subscriber, authorization string
-	tenant                          tenant
+	edge, authorization string
+	tenant              tenant
 }
 
 // routeOf reads a Reserve that has been admitted, given its response's header.
 func routeOf(ctx context.Context, request *v1.ReserveRequest, header metadata.MD, admitted *v1.Reservation) (r route) {
 	sent, _ := metadata.FromOutgoingContext(ctx)
 	r.authorization = cmp.Or(sent.Get("authorization")...)
-	if r.edge = cmp.Or(cmp.Or(header.Get(api.EdgeHeader)...), cmp.Or(sent.Get(api.EdgeHeader)...)); r.edge == "" {
-		r.subscriber = cmp.Or(sent.Get(api.SubscriberHeader)...)
-	}
+	r.edge = cmp.Or(cmp.Or(header.Get(api.EdgeHeader)...), cmp.Or(sent.Get(api.EdgeHeader)...))
 	if admitted.Tenant == "" { // The default tenant is shown so, and Options.Tenant would fill that in.
 		r.tenant = tenant(request.Tenant)
 	}
@@ -43,27 +42,23 @@ type routedLine struct {
 // noSubscriber is the key of a context whose calls leave Options.Subscriber out.
 type noSubscriber struct{}
 
-// Invoke implements grpc.ClientConnInterface. A reservation stays where it was made when its subscriber moves, so the subscriber is
+// Invoke implements grpc.ClientConnInterface. A reservation stays where it was made when its subscriber moves, so Options.Subscriber is
 // named only while nothing else names the edge, for a proxy that routes by it.
 func (l routedLine) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	own, _ := metadata.FromOutgoingContext(ctx)
-	request = l.tenant.namedIn(request)
-	invoke := func(ctx context.Context, subscriber string) error {
-		header := own.Copy()
-		token := cmp.Or(cmp.Or(own.Get("authorization")...), l.authorization)
-		for name, value := range map[string]string{api.EdgeHeader: l.edge, api.SubscriberHeader: subscriber, "authorization": token} {
-			if header.Delete(name); value != "" {
-				header.Set(name, value)
-			}
+	header, token := own.Copy(), cmp.Or(cmp.Or(own.Get("authorization")...), l.authorization)
+	for name, value := range map[string]string{api.EdgeHeader: l.edge, api.SubscriberHeader: "", "authorization": token} {
+		if header.Delete(name); value != "" {
+			header.Set(name, value)
 		}
-		return l.line.Invoke(metadata.NewOutgoingContext(ctx, header), method, request, reply, options...)
 	}
+	ctx, request = metadata.NewOutgoingContext(ctx, header), l.tenant.namedIn(request)
 	if !l.named {
-		if err := invoke(ctx, l.subscriber); !api.IsWrongEdge(err) {
+		if err := l.line.Invoke(ctx, method, request, reply, options...); !api.IsWrongEdge(err) {
 			return err
 		}
 	}
-	return invoke(context.WithValue(ctx, noSubscriber{}, true), "")
+	return l.line.Invoke(context.WithValue(ctx, noSubscriber{}, true), method, request, reply, options...)
 }
 
 // routes has a client for each route that some session uses.

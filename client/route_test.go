@@ -87,6 +87,29 @@ func TestASessionKeepsItsEdgeTenantAndToken(t *testing.T) {
 	}
 }
 
+func TestSessionsThatNameTheirOwnSubscribersRenewTogether(t *testing.T) {
+	withCrowd(t, "with no gateway", func(c *crowd) {
+		const sessions = 1000
+		subscriber := netip.MustParseAddr("10.1.0.0")
+		for range sessions {
+			subscriber = subscriber.Next()
+			ctx := metadata.AppendToOutgoingContext(c.t.Context(), api.SubscriberHeader, subscriber.String())
+			s, err := c.edge.StartSession(ctx, &v1.ReserveRequest{Id: subscriber.String(), Ttl: durationpb.New(6 * time.Second)})
+			if err != nil {
+				c.t.Fatal(err)
+			}
+			c.sessions["a"] = append(c.sessions["a"], s)
+		}
+		time.Sleep(7 * time.Second)
+		c.expectHeld("a")
+		c.with(func() {
+			if c.calls >= sessions {
+				c.t.Errorf("they renewed in %d calls", c.calls)
+			}
+		})
+	})
+}
+
 func TestAWatchGoesOnWithANewToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var revoked atomic.Int32
