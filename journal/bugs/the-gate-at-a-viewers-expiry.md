@@ -6,7 +6,10 @@
 
 **The fix.** It gives 403 unless over half a `ttl` is left, which is what every other 204 stands for.
 
-**Cost.** Such a viewer stops half a `ttl` sooner. So does one at a gateway that has yet to learn the edge's time from an admit or an extension.
+**Cost.** Such a viewer stops half a `ttl` sooner.
+
+At first a gateway knew the time left only from an admit or an extension. A model tester restarted one beside a fenced edge, and it refused a viewer who had 9.8 of 10 minutes left.
+It now also goes by what the edge says when it shows the reservation. An edge of 0.7.0 does not say, so upgrade edges before gateways.
 
 **Test.** `TestTheGateAllowsNoPieceThatMayOutlastARefusedViewer`.
 

@@ -59,6 +59,7 @@ type viewer struct {
 	clock      *edgeClock
 	waitsUntil time.Time // It waits for quota until then.
 	foundAt    time.Time // The edge showed its reservation at most so late, by its own clock.
+	heldUntil  time.Time // That lasts at least until then, by the stopwatch. An edge of an earlier release does not say.
 	elsewhere  []string  // These of its ids are live on other paths.
 	returning  bool      // One of them has ended.
 }
@@ -137,6 +138,7 @@ func (v *viewer) findAmong(ctx context.Context, from, to int) (*v1.Reservation, 
 	for n := from; n < to; n++ {
 		gets.Operations = append(gets.Operations, &v1.Operation{Call: &v1.Operation_Get{Get: &v1.GetRequest{Id: v.nthID(n)}}})
 	}
+	sent := stopwatch.Now()
 	if err := v.edge.Invoke(ctx, v1.AdmissionService_Batch_FullMethodName, gets, answer); err != nil {
 		return nil, err
 	}
@@ -148,6 +150,7 @@ func (v *viewer) findAmong(ctx context.Context, from, to int) (*v1.Reservation, 
 		default:
 			if result.ExpiresIn != nil {
 				v.foundAt = live.GetExpiresAt().AsTime().Add(-result.ExpiresIn.AsDuration())
+				v.heldUntil = sent.Add(result.ExpiresIn.AsDuration())
 			}
 			return live, client.ResultError(result)
 		}
@@ -236,7 +239,7 @@ func (v *viewer) extend(ctx context.Context, live *v1.Reservation) (*v1.Reservat
 	err := v.edge.Invoke(ctx, v1.AdmissionService_Extend_FullMethodName, request, answer)
 	if extended := answer.GetAdmitted(); extended != nil {
 		v.clock.set(sent, extended.ExpiresAt.AsTime().Add(-v.ttl))
-	} else if err == nil && v.isDue(live) {
+	} else if err == nil && v.isDue(live) && v.heldUntil.Sub(stopwatch.Now()) <= v.ttl/2 {
 		err = rejectedError{answer.GetRejected()}
 	}
 	return answer.GetAdmitted(), err

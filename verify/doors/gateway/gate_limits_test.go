@@ -115,6 +115,9 @@ func TestTheGateAllowsNoPieceThatMayOutlastARefusedViewer(t *testing.T) {
 	rig.Eventually(t, func() error { return rig.Unless(get().Stranded, "the edge has yet to hear of the cut") })
 	rig.Check(t, has(fetch(http.DefaultClient, g.URL+"/gate?id=tv&path=iptv&kbps=8000&ttl=1h", "", api.SubscriberHeader, "10.1.0.7"), `403 e1 rejected on link "thin"`))
 	rig.Check(t, has(knock(g, "id=tv&path=iptv&kbps=8000"), "204")) // Over half of this ttl is left.
+
+	// A new gateway has had no admit or extension to tell it the edge's time.
+	rig.Check(t, has(knock(c.StartGateway(), "id=tv&path=iptv&kbps=8000"), "204"))
 }
 
 func TestAViewerWhoReturnsAtItsExpiryNeedsRoomOnlyOnce(t *testing.T) {
