@@ -13,5 +13,6 @@ But the later write could undo a return to the old rate, which looks like a refr
 So only the gateway whose stamp the edge holds may grant media that the edge has not recorded.
 
 **Cost.** At any other gateway, an update with media is refused while the edge takes no changes, and an unanswered lowering aborts the call. The gateway's file has one more field. A gateway of 0.7.0 does not keep to the rule.
+A model tester showed that this takes in a refresh with the same media, which used to be granted, and a call's own gateway after an upgrade from 0.7.0. Such a refresh looks just like a return to the old rate.
 
 **Tests.** `TestAnUpdateThatTheEdgeRejectsIsGrantedOnlyIfItIsCovered`, `TestALoweringThatDidNotReachTheEdgeIsMadeUp`, `TestALoweringThatIsMadeUpLeavesNoLaterGrantUncovered`.
