@@ -1,5 +1,5 @@
 // Audit checks a Headroom cluster's promises from outside, under load and faults. It shares no
-// code with Headroom but the generated API. See README.md in its folder.
+// code with Headroom but the generated API and the Diameter peer of its tests. See README.md in its folder.
 package main
 
 import (

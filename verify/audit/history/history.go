@@ -237,21 +237,23 @@ type Echo struct {
 
 // Record is everything that a verdict rests on.
 type Record struct {
-	Network  Network
-	Start    time.Time
-	Length   time.Duration // of the arrivals
-	Skew     time.Duration // how far an edge's clock may be from the clients'
-	Ops      []Op
-	Listings []Listing
-	Feeds    []Feed
-	Knocks   []Knock
-	Exports  []Export
-	Edges    []EdgeStatus
-	Links    []LinkStatus
-	Faults   []Fault
-	Exits    []Exit
-	Syncs    []time.Duration // how long syncs of a file on the edges' disk took meanwhile
-	Echoes   []Echo
+	Network   Network
+	Start     time.Time
+	Length    time.Duration // of the arrivals
+	Skew      time.Duration // how far an edge's clock may be from the clients'
+	Ops       []Op
+	Listings  []Listing
+	Feeds     []Feed
+	Knocks    []Knock
+	Exchanges []Exchange
+	Aborts    []Abort
+	Exports   []Export
+	Edges     []EdgeStatus
+	Links     []LinkStatus
+	Faults    []Fault
+	Exits     []Exit
+	Syncs     []time.Duration // how long syncs of a file on the edges' disk took meanwhile
+	Echoes    []Echo
 }
 
 // Save writes the record, so that it can be judged again.

@@ -32,6 +32,7 @@ type Access struct {
 	Token    string            // where there are tenants, one that sees them all
 	Tokens   map[string]string // by tenant
 	Gateways map[string]string // URLs by name; none, or the two of Gateways
+	Rx       map[string]string // by gateway: where it serves Diameter, if it does
 }
 
 // headers go with every call on a connection.

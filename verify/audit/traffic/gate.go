@@ -41,6 +41,23 @@ func (l *Load) View() {
 	}
 }
 
+// Waver has two viewers of each edge switch between a tenth of ByHand and next to nothing, at every piece.
+func (l *Load) Waver() {
+	for i, edge := range l.network.Edges {
+		for n, gateway := range Gateways {
+			knock := history.Knock{Gateway: gateway, Edge: edge.ID, ID: fmt.Sprint(history.Viewer, "wavering-", n), TTL: viewerTTL}
+			piece := n
+			l.every(viewerTTL/8+time.Duration(i)*viewerTTL/100, func() {
+				piece++
+				knock.Asked = history.Terms{Path: history.ByHand, Kbps: []history.Kbps{gbps / 10, 10}[piece%2]}
+				if !l.stopping.Load() {
+					l.knock(http.DefaultClient, knock, subscriber(i, n))
+				}
+			})
+		}
+	}
+}
+
 func (l *Load) knock(client *http.Client, k history.Knock, subscriber string) {
 	ctx, cancel := context.WithTimeout(l.ctx, 2*time.Second)
 	defer cancel()

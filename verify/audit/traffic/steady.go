@@ -31,6 +31,7 @@ type Crowd struct {
 	Path, Class string
 	Percent     history.Kbps
 	Edges       []string
+	Relayed     bool // Each is a group that lasts by new members, and never renews.
 }
 
 // Settle places the crowds. Their sessions renew until they lapse, or the result is called, and none is replaced.
@@ -45,8 +46,15 @@ func (l *Load) Settle(name string, crowds ...Crowd) (disperse func()) {
 			placing.Add(1)
 			staying.Go(func() {
 				l.sleep(steadyTTL / 3 * time.Duration(n%37) / 37)
-				l.insist(conn.edge, c.id, history.Op{Call: history.Reserve, Asked: history.Terms{Path: crowd.Path, Kbps: kbps}, Tags: history.Tags{Class: crowd.Class}, TTL: steadyTTL})
-				placing.Done()
+				reserve := history.Op{Call: history.Reserve, Asked: history.Terms{Path: crowd.Path, Kbps: kbps}, Tags: history.Tags{Class: crowd.Class}, TTL: steadyTTL}
+				if crowd.Relayed {
+					reserve.Asked.Group = c.id
+				}
+				l.insist(conn.edge, c.id, reserve)
+				if placing.Done(); crowd.Relayed {
+					c.relayUntil(&over, reserve)
+					return
+				}
 				c.renewUntil(&over)
 				c.release()
 			})
@@ -54,6 +62,14 @@ func (l *Load) Settle(name string, crowds ...Crowd) (disperse func()) {
 	}
 	placing.Wait()
 	return func() { over.Store(true); staying.Wait() }
+}
+
+// relayUntil adds a member to a group after each third of its ttl, and leaves them all to expire.
+func (c caller) relayUntil(over *atomic.Bool, reserve history.Op) {
+	for n := 0; c.sleep(steadyTTL/3) && !over.Load(); n++ {
+		c.id = fmt.Sprint(reserve.Asked.Group, "-", n)
+		c.call(reserve)
+	}
 }
 
 // renewUntil extends the id after each third of its ttl, and tries again until it has expired.

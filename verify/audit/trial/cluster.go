@@ -35,7 +35,7 @@ type cluster struct {
 func newCluster(binary, dir string) *cluster {
 	return &cluster{
 		binary: binary, launcher: binary, dir: filepath.Join(dir, "cluster"), topology: filepath.Join(dir, "topology.json"),
-		access:   traffic.Access{URLs: map[string]string{}, Tokens: map[string]string{}, Gateways: map[string]string{}},
+		access:   traffic.Access{URLs: map[string]string{}, Tokens: map[string]string{}, Gateways: map[string]string{}, Rx: map[string]string{}},
 		gateways: map[string]*program{},
 	}
 }

@@ -29,7 +29,14 @@ func (c *cluster) openDoors(network history.Network, gateways bool) error {
 		if err != nil {
 			return err
 		}
-		c.access.Gateways[name], c.gateways[name] = "http://"+address, c.program(name, "gateway", "--listen", address)
+		args := []string{"gateway", "--listen", address}
+		if _, calls := network.Links[history.Directions[0]]; calls {
+			if c.access.Rx[name], err = freeAddress(); err != nil {
+				return err
+			}
+			args = append(args, "--rx", c.access.Rx[name], "--rx-host", name)
+		}
+		c.access.Gateways[name], c.gateways[name] = "http://"+address, c.program(name, args...)
 		if err := c.startGateway(name); err != nil {
 			return err
 		}

@@ -98,6 +98,25 @@ var fronted = []Trial{
 			s.endFence("south-2")
 			s.wait(settle + 2)
 		}},
+	{Name: "calls", gateways: true, calls: true, machines: true, rich: true, byHand: true, maxTTL: longTTL,
+		Needs: []string{verdict.CallGrants, verdict.CallRefusals, verdict.CallCopies, verdict.CallAborts, verdict.Passes}, script: func(s *stage) {
+			s.Phone()
+			s.Waver()
+			s.wait(settle)
+			s.gatewayDown(0, syscall.SIGKILL, func() { s.wait(1) })
+			s.wait(2)
+			// What this one has yet to read is overtaken at the other.
+			s.gatewayDown(1, syscall.SIGSTOP, func() { s.wait(3.5) })
+			s.wait(2)
+			s.gatewayDown(1, syscall.SIGTERM, func() { s.kill("south-1", 0.2) })
+			s.wait(settle)
+			s.pause("west-2", 5)
+			s.kill("all", 0.2)
+			s.wait(settle)
+			s.cutAround("south-2", func() { s.wait(2); s.wipe("south-2") })
+			s.endFence("south-2")
+			s.wait(settle + 6)
+		}},
 	{Name: "exports", rich: true, trusted: true, maxTTL: longTTL,
 		Needs: []string{verdict.Exported, verdict.ExportRepeats, verdict.GapsTold, verdict.Tails}, script: func(s *stage) {
 			hook := s.export()
@@ -138,7 +157,7 @@ var fronted = []Trial{
 			s.drawFaults(0x400, s.Now()+20*time.Second)
 			s.wait(pastHorizon + 2)
 		}},
-	{Name: "giving-way", tiered: true, machines: true, rich: true, maxTTL: longTTL, Needs: []string{verdict.GaveWay, verdict.RoomMade}, script: func(s *stage) {
+	{Name: "giving-way", tiered: true, machines: true, rich: true, maxTTL: longTTL, Needs: []string{verdict.GaveWay, verdict.RoomMade, verdict.RelayedGroups}, script: func(s *stage) {
 		// The classes lie unevenly, so no edge can tell by itself who must leave.
 		crowd := func(path, class string, percent history.Kbps, target string) traffic.Crowd {
 			return traffic.Crowd{Path: path, Class: class, Percent: percent, Edges: s.network.Members(target)}
@@ -163,6 +182,10 @@ var fronted = []Trial{
 			crowd(history.Refuge, history.Urgent, 10, "all"), crowd(history.Refuge, history.Middle, 25, "region:south"), crowd(history.Refuge, history.Ordinary, 45, "all"))
 		round("stranded", func() { s.downAround(history.Steady, shaken) },
 			crowd(history.Steady, history.Middle, 50, "region:south"), crowd(history.Refuge, history.Ordinary, 80, "all"))
+		channels := crowd(history.Refuge, history.Ordinary, 80, "all")
+		channels.Relayed = true
+		round("relayed", func() { s.lower(history.Refuge, squeeze) }, channels)
+		round("displaced", func() { s.downAround(history.Steady, func() { s.wait(squeeze) }) }, crowd(history.Steady, history.Middle, 50, "region:south"), channels)
 		s.wait(settle)
 	}},
 }

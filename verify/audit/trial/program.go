@@ -37,7 +37,7 @@ func (p *program) start(more ...string) error {
 	}
 	defer log.Close()
 	cmd := exec.Command(p.args[0], slices.Concat(p.args[1:], more)...)
-	cmd.Stdout, cmd.Stderr = out, log
+	cmd.Stdout, cmd.Stderr, cmd.Env = out, log, append(os.Environ(), "XDG_CACHE_HOME="+p.stem+".cache")
 	if err := cmd.Start(); err != nil {
 		return err
 	}

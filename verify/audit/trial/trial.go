@@ -31,6 +31,7 @@ type Trial struct {
 	waits    bool          // the topology has a wait
 	tenants  bool          // three tenants share the load, and there are limits
 	gateways bool          // most sessions go through two gateways
+	calls    bool          // the gateways serve Rx, and the network has links for that
 	tiered   bool          // the network has a third class, and links for steady sessions
 	// Upgrades says that the cluster begins on the previous release, which BuildPrevious must have put beside the trial's folder.
 	Upgrades bool
@@ -73,6 +74,9 @@ func (t Trial) network() history.Network {
 	}
 	if t.gateways {
 		network = traffic.WithSubscribers(network)
+	}
+	if t.calls {
+		network = traffic.WithCalls(network)
 	}
 	if t.tiered {
 		network = traffic.Tiered(network)

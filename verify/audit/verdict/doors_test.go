@@ -101,10 +101,33 @@ func (s *script) strandedSession(until float64) {
 	first := s.admit(1, "b1", 40, 5)
 	first.Asked.Path, first.Got.Path, first.Tags.Class, first.Got.Class = history.Steady, history.Steady, history.Middle, history.Middle
 	refusal := s.call(2.5, history.Extend, "b1", history.Rejected)
-	refusal.Reason, refusal.Link = "REASON_LINK_FULL", history.Refuge
+	refusal.Reason, refusal.Link = "REASON_QUOTA_ON_ITS_WAY", history.Refuge
 	for when := 3.0; when < until; when++ {
 		got := &s.show(when, history.Extend, "b1", 40, when+4).Got
 		got.Path, got.Class, got.Astray, got.Links = history.Steady, history.Middle, true, history.Refuge
+	}
+}
+
+// phoned has a call granted at 3 s for 6 s, on links of 10 kbps, and booked until the time.
+func (s *script) phoned(granted, booked history.Kbps, until float64) {
+	feed := history.Feed{Edge: "b", Whole: true, To: at(20)}
+	for i, link := range history.Directions {
+		s.Network.Links[link] = history.Link{Capacity: 10}
+		got := history.Reservation{ID: history.CallPrefix + "c/" + link, Terms: history.Terms{Path: link, Kbps: booked}, Expires: at(until)}
+		feed.Events = append(feed.Events, history.Event{Sequence: uint64(i + 1), Kind: history.Admitted, At: at(3), Got: got})
+	}
+	s.Feeds = append(s.Feeds, feed)
+	s.Exchanges = []history.Exchange{{Edge: "b", Session: "c", Kbps: granted, Sent: at(3), Done: at(3.001), Code: history.Granted, Lifetime: at(6)}}
+}
+
+// relayed is squeezed with only a group of 120, which gets a member for 4 s each second before the time.
+func (s *script) relayed(until float64) {
+	s.squeezed(stays, stays, stays)
+	s.Ops = slices.DeleteFunc(s.Ops, func(op history.Op) bool { return op.Got.Path == history.Refuge })
+	for when := 1.0; when < until; when++ {
+		op := s.admit(when, fmt.Sprint("b", when), 120, when+4)
+		op.Got.Path, op.Got.Group = history.Refuge, "g"
+		op.Asked = op.Got.Terms
 	}
 }
 
@@ -160,6 +183,20 @@ var doorCases = []example{
 	{"a viewer is called wrong", WrongGate, func(s *script) { s.viewed(http.StatusBadRequest, 10) }},
 	{"a viewer overbooks", Overbooked, func(s *script) { s.viewed(http.StatusNoContent, 41, 3); s.Knocks = nil }},
 
+	{"a piece fills the link", right, func(s *script) { s.viewed(http.StatusNoContent, 40, 3); s.Knocks[0].Asked.Kbps, s.Feeds = 40, nil }},
+	{"a piece overbooks it", Overbooked, func(s *script) { s.viewed(http.StatusNoContent, 40, 3); s.Knocks[0].Asked.Kbps, s.Feeds = 41, nil }},
+
+	{"a call is booked", right, func(s *script) { s.phoned(10, 10, 9) }},
+	{"it is booked too low", WrongCall, func(s *script) { s.phoned(10, 9, 9) }},
+	{"it is booked too briefly", WrongCall, func(s *script) { s.phoned(10, 10, 8.9) }},
+	{"it overbooks", Overbooked, func(s *script) { s.phoned(11, 11, 9) }},
+	{"it is aborted after its lifetime", right, func(s *script) { s.phoned(10, 10, 9); s.Aborts = []history.Abort{{Session: "c", At: at(9)}} }},
+	{"it is aborted before", WrongCall, func(s *script) { s.phoned(10, 10, 9); s.Aborts = []history.Abort{{Session: "c", At: at(8.9)}} }},
+	{"it outlasts its termination", WrongCall, func(s *script) {
+		s.phoned(10, 10, 9)
+		s.Exchanges = append(s.Exchanges, history.Exchange{Edge: "b", Session: "c", Sent: at(5), Done: at(5.001), Code: history.Granted})
+	}},
+
 	{"exported, and once again", right, func(s *script) { s.exported(0, 1, 0, 1) }},
 	{"an event is not exported", WrongExport, func(s *script) { s.exported(0) }},
 	{"exported out of order", WrongExport, func(s *script) { s.exported(1, 0) }},
@@ -181,6 +218,18 @@ var doorCases = []example{
 	}},
 	{"it gives way late", SlowWay, func(s *script) { s.squeezed(stays, stays, 10) }},
 	{"a stranded session tries again", right, func(s *script) { s.strandedSession(stays) }},
+	{"it is told that there is no room", WrongWay, func(s *script) {
+		s.strandedSession(stays)
+		s.Ops[slices.IndexFunc(s.Ops, func(op history.Op) bool { return op.Link == history.Refuge })].Reason = "REASON_LINK_FULL"
+	}},
+	{"it is extended where it lies, with nobody in its way", WrongMove, func(s *script) {
+		s.strandedSession(stays)
+		got := &s.show(2.7, history.Extend, "b1", 40, 6.7).Got
+		got.Path, got.Class, got.Stranded = history.Steady, history.Middle, true
+	}},
+	{"a session gives way far from the cut", Refused, func(s *script) { s.strandedSession(stays); s.givesWay() }},
+	{"a group's new members stop in time", right, func(s *script) { s.relayed(8) }},
+	{"they go on", WrongWay, func(s *script) { s.relayed(10) }},
 	{"it lapses", WrongWay, func(s *script) { s.strandedSession(0) }},
 	{"none does", SlowWay, func(s *script) { s.squeezed(stays, stays, stays) }},
 }

@@ -36,7 +36,7 @@ func (j *judge) checkGate() {
 		if !feed.Whole {
 			continue
 		}
-		viewings := j.viewings(feed)
+		viewings := j.viewings(feed, history.Viewer)
 		for _, k := range j.Knocks {
 			if k.Edge == feed.Edge && k.Done < feed.To {
 				j.checkKnock(k, viewings[k.ID])
@@ -60,11 +60,28 @@ func (j *judge) checkGate() {
 	}
 }
 
-// viewings are by the id that was given to the gate, in order.
-func (j *judge) viewings(feed history.Feed) map[string][]viewing {
+// checkPieces adds up what the gates let through, whatever was booked. A piece may flow at its rate for half a ttl, and a viewer takes one at a time.
+func (j *judge) checkPieces() {
+	pieces := map[string][]hold{}
+	for _, k := range j.Knocks {
+		for _, link := range j.Network.Route(k.Edge, k.Asked.Path) {
+			if k.Status == http.StatusNoContent {
+				pieces[link] = append(pieces[link], hold{edge: k.Edge, group: k.ID, kbps: k.Asked.Kbps, live: span{k.Done, k.Sent + k.TTL/2 - j.Skew}})
+			}
+		}
+	}
+	for link, flowing := range pieces {
+		if top := sum(slices.Concat(flowing, j.holds[link]), whenLive).peak(span{0, history.Never}); top.kbps > j.Network.Links[link].Capacity {
+			j.violate(Overbooked, "%s carried %d kbps with the pieces that the gates let through at %v", link, top.kbps, top.at)
+		}
+	}
+}
+
+// viewings are those of the ids with a prefix, in order. A viewer's are all by the id that was given to the gate.
+func (j *judge) viewings(feed history.Feed, prefix string) map[string][]viewing {
 	viewings, latest := map[string][]viewing{}, map[string]int{}
 	for _, e := range feed.Events {
-		if !history.IsViewer(e.Got.ID) {
+		if !strings.HasPrefix(e.Got.ID, prefix) {
 			continue
 		}
 		id, _, again := strings.Cut(e.Got.ID, "~again-")

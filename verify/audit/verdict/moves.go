@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"headroom/verify/audit/history"
@@ -140,7 +141,7 @@ func (j *judge) checkRoutes(s story) {
 		extended := op.Call == history.Extend && seen.after != nil && op.Got.Stranded && op.Got.Expires > j.know(s, op).ceiling+rounding
 		switch {
 		case seen.wrong != "":
-		case extended && op.Got.Class == history.Middle: // The lesser class may be giving way for it.
+		case extended && j.awaitsRoom(op):
 		case op.Got.Stranded && (op.First || extended):
 			seen.wrong, seen.why = WrongMove, "was granted on a link that the edge knows it must leave"
 		case sure && op.Got.Renamed != slices.Contains(seen.links, now.plan.Renamed):
@@ -163,6 +164,31 @@ func (j *judge) checkRoutes(s story) {
 			j.stranded = append(j.stranded, op)
 		}
 	}
+}
+
+// awaitsRoom reports whether a lesser class may still be giving way for a stranded reservation. Such a session must have been
+// live on the protection a moment ago, and two of its ttls must not have passed since the cut.
+func (j *judge) awaitsRoom(op *history.Op) bool {
+	return op.Got.Class == history.Middle && slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
+		return f.Kind == history.LinkDown && f.Start < op.Done && slices.Contains(j.linksOf(op), f.Link) && slices.ContainsFunc(j.lesserOn(j.Network.Protect[op.Got.Path]), func(o *history.Op) bool {
+			return o.Sent < op.Done && op.Sent < o.Got.Expires+recovery && op.Sent < j.heardBy(f.Began, op.Edge)+2*o.TTL
+		})
+	})
+}
+
+// lesserOn gives the admits and renewals of the class Ordinary on any of the links.
+func (j *judge) lesserOn(links []string) []*history.Op {
+	key := strings.Join(links, ",")
+	if _, known := j.lesser[key]; !known {
+		j.lesser[key] = nil
+		for i := range j.Ops {
+			o := &j.Ops[i]
+			if o.Outcome == history.Live && o.TTL > 0 && o.Got.Class == history.Ordinary && slices.ContainsFunc(j.linksOf(o), func(l string) bool { return slices.Contains(links, l) }) {
+				j.lesser[key] = append(j.lesser[key], o)
+			}
+		}
+	}
+	return j.lesser[key]
 }
 
 // checkMoves finds a reservation left stranded although it is urgent, or its path's current links have long had room,

@@ -102,10 +102,32 @@ func (j *judge) checkSureAdmits() {
 
 // mayGiveWay reports whether an operator may have left too little room to extend a reservation that is not urgent.
 func (j *judge) mayGiveWay(s story, op *history.Op) bool {
-	return s.tags().Class != history.Urgent && slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
-		lowered := f.Kind == history.Lowered && (f.Link == op.Link || f.UpTo != 0) && op.Sent < j.heardBy(f.Ended, op.Edge)
-		return f.Start < op.Done && (lowered || f.Kind == history.LinkDown || f.Kind == history.Replanned)
-	})
+	return s.tags().Class != history.Urgent && (j.mayBeCrowded(op) || slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
+		return f.Kind == history.Lowered && (f.Link == op.Link || f.UpTo != 0) && f.Start < op.Done && op.Sent < j.heardBy(f.Ended, op.Edge)
+	}))
+}
+
+// mayBeCrowded reports whether the link of a rejection has lost room, or has come onto a path, so lately that what was live then may be still.
+func (j *judge) mayBeCrowded(op *history.Op) bool {
+	for edge, eras := range j.eras {
+		for i, now := range eras[1:] {
+			was := eras[i]
+			if op.Done < now.from || op.Sent > was.to+was.plan.MaxTTL+recovery {
+				continue
+			}
+			if now.plan.Limit(op.Link, history.Ordinary) < was.plan.Limit(op.Link, history.Ordinary) {
+				return true
+			}
+			for _, e := range now.plan.Edges {
+				for path := range e.Paths {
+					if e.ID == edge && slices.Contains(now.route(edge, path), op.Link) && !slices.Contains(was.route(edge, path), op.Link) {
+						return true
+					}
+				}
+			}
+		}
+	}
+	return false
 }
 
 // freshlyCutOff reports whether a call came in the first half of the lease of a cut that came alone.

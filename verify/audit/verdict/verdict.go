@@ -47,6 +47,7 @@ const (
 	LockedOut     Name = "locked-out"
 	HalfBatch     Name = "half-batch"
 	WrongGate     Name = "wrong-gate"
+	WrongCall     Name = "wrong-call"
 	WrongExport   Name = "wrong-export"
 	WrongWay      Name = "wrong-way"
 	Empty         Name = "empty"
@@ -142,6 +143,11 @@ const (
 	Passes             = "viewers let through"
 	Barred             = "viewers kept out"
 	Returns            = "viewers admitted anew"
+	CallGrants         = "grants to calls"
+	CallRefusals       = "refusals of calls"
+	CallCopies         = "late copies of updates"
+	CallAborts         = "calls aborted"
+	RelayedGroups      = "squeezes of groups that never renew"
 	Exported           = "events exported"
 	ExportRepeats      = "events exported again"
 	GapsTold           = "gaps told"
@@ -173,8 +179,9 @@ type judge struct {
 	allotted    map[allowance]level      // what each may be counted as holding
 	losses      []*loss
 	plans       []plan
-	eras        map[string][]era // by edge
-	stranded    []*history.Op    // the answers that show a stranded reservation
+	eras        map[string][]era         // by edge
+	stranded    []*history.Op            // the answers that show a stranded reservation
+	lesser      map[string][]*history.Op // what lesserOn has found
 	unconfirmed []withheld
 	missed      []*history.Op     // the false rejects, in settled time or not
 	overdue     map[string][]span // by link: when quota was frozen within LimitLateQuota
@@ -184,7 +191,7 @@ type judge struct {
 func Judge(r *history.Record, needs ...string) Verdict {
 	j := &judge{
 		Record: r, Verdict: Verdict{Violations: map[Name][]string{}, Evidence: map[string]int{}},
-		byEdge: map[string][]*history.Op{}, holds: map[string][]hold{}, overdue: map[string][]span{},
+		byEdge: map[string][]*history.Op{}, holds: map[string][]hold{}, overdue: map[string][]span{}, lesser: map[string][]*history.Op{},
 	}
 	slices.SortStableFunc(r.Ops, func(a, b history.Op) int { return cmp.Compare(a.Sent, b.Sent) })
 	slices.SortStableFunc(r.Faults, func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) })
@@ -206,6 +213,8 @@ func Judge(r *history.Record, needs ...string) Verdict {
 	j.checkLimits()
 	j.checkBundles()
 	j.checkGate()
+	j.checkPieces()
+	j.checkCalls()
 	j.checkExports()
 	j.checkGivingWay()
 	j.checkMoves()

@@ -15,7 +15,7 @@ var ranks = []string{history.Urgent, history.Middle, history.Ordinary}
 type steady struct {
 	shown    *history.Op   // its last admit or renewal
 	refusal  *history.Op   // the last that told it to give way
-	reprieve *history.Op   // a renewal after that, with no crash about that could have made its edge or steward forget
+	reprieve *history.Op   // a renewal after that, with no outage about that could have made its edge or steward forget
 	wavered  bool          // it was refused again after its reprieve
 	arrived  time.Duration // when a call was sent that first showed it on Refuge
 	lapsed   bool
@@ -46,33 +46,55 @@ func (j *judge) steadies(f history.Fault) (sessions []*steady) {
 		op := &j.Ops[i]
 		s := byID[op.ID]
 		switch {
-		case op.Done > f.Ending:
+		case op.Done > f.Ending, op.Got.Group != "":
 		case op.Outcome == history.Live && (op.Got.Path == history.Steady || op.Got.Path == history.Refuge):
 			if s == nil {
 				s = &steady{arrived: history.Never}
 				byID[op.ID], sessions = s, append(sessions, s)
 			}
-			if s.refusal != nil && precedes(s.shown, s.refusal) && !j.crashAbout(span{s.refusal.Sent - recovery, op.Done}) {
+			if s.refusal != nil && precedes(s.shown, s.refusal) && !j.outageAbout(span{s.refusal.Sent - recovery, op.Done}) {
 				s.reprieve = op
 			}
 			s.shown, s.lapsed = op, op.Got.Expires < f.Ending
 			if slices.Contains(j.linksOf(op), history.Refuge) {
 				s.arrived = min(s.arrived, op.Sent)
 			}
-		case s != nil && givesWay(op) && s.arrived != history.Never: // One that is stranded may have to try again until room is owed to it.
+		case s != nil && givesWay(op):
 			s.refusal, s.wavered = op, s.reprieve != nil
 		}
 	}
 	return slices.DeleteFunc(sessions, func(s *steady) bool { return s.shown.Got.Expires < f.Start })
 }
 
-func (j *judge) crashAbout(during span) bool {
-	return slices.ContainsFunc(j.Faults, func(f history.Fault) bool { return f.Kills() && f.Overlaps(during.from, during.to) })
+// outageAbout leaves out a brief crash of a process, which a refusal must outlast.
+func (j *judge) outageAbout(during span) bool {
+	return slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
+		return f.Kills() && (f.Label != history.Kill || f.Ended-f.Start > recovery) && f.Overlaps(during.from, during.to)
+	})
+}
+
+// checkRelayed wants Refuge to fit in time also where groups last by new members alone.
+func (j *judge) checkRelayed(f history.Fault, capacity history.Kbps) {
+	holds := j.holds[history.Refuge]
+	i := slices.IndexFunc(holds, func(h hold) bool { return h.group != "" && h.live.has(f.Start) })
+	if i < 0 {
+		return
+	}
+	if due := f.Began + 2*holds[i].story[0].TTL + recovery; due < f.Ending {
+		j.Evidence[RelayedGroups]++
+		if top := sum(holds, whenLive).peak(span{due, f.Ending}); top.kbps > capacity {
+			j.violate(WrongWay, "%v: groups kept %d kbps live in %d at %v", f, top.kbps, capacity, top.at)
+		}
+	}
 }
 
 // checkSqueeze wants a class that fits without the lesser ones left alone, no more ended than is lacking, and all of it over in two ttls.
 func (j *judge) checkSqueeze(f history.Fault, capacity history.Kbps) {
+	j.checkRelayed(f, capacity)
 	sessions := j.steadies(f)
+	if len(sessions) == 0 {
+		return
+	}
 	asked, kept := make([]history.Kbps, len(ranks)), make([]history.Kbps, len(ranks)) // by a class and all before it
 	for _, s := range sessions {
 		for rank := s.rank(); rank < len(ranks); rank++ {
