@@ -187,6 +187,7 @@ An entry that is **superseded** describes a design that is gone.
 - [A second reading of the front door's tests](second-reading-of-the-front-door.md)
 - [The audit of continue or break](audit-of-continue-or-break.md)
 - [The audit of the front door](audit-of-the-front-door.md)
+- [Auditing calls, pieces and groups that never renew](audit-of-calls-and-groups.md)
 - [What the rebuild costs](what-the-rebuild-costs.md)
 - [One core, beside its floor](beside-the-floor.md)
 - [The doors, tenants and recovery, timed on a quiet machine](doors-on-a-quiet-machine.md)

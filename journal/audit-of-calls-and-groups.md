@@ -1,0 +1,31 @@
+# Auditing calls, pieces and groups that never renew
+
+Testers found three kinds of overbooking in f3e7481d that the [audit](../verify/audit/README.md) could not see. It now judges each by what callers were granted. Each result is from one run on four cores of a busy machine, so no target of time was judged fairly.
+
+| Check | f3e7481d | Now |
+| --- | --- | --- |
+| A call is booked as granted. | 92 violations | None in 5,718 grants |
+| The pieces that the gates let through fit the link. | 170% | They fit. |
+| Groups that never renew give way. | 160% of a lowered link, and no room for a stranded class | They do. |
+
+The usual viewers did not show the second, so the trial has viewers that switch rates at every piece.
+
+## Three excuses, narrowed
+
+| It excused | Now |
+| --- | --- |
+| Any extension of a stranded session of the middle class | Only within two ttls of the cut, and beside a lesser session on the protection |
+| A renewal between two refusals near any crash, and any refusal of a stranded session | Only the first, and not near a brief crash of a process |
+| Any refused renewal after any `link-down` or new plan | Only on a link that has lost room or come onto a path, for `max_ttl` |
+
+`giving-way`, `fibre-cuts`, `keeps` and `follows` broke none of the narrower rules. The whole audit has not been run with them.
+
+## What is not known
+
+- `follows` failed once as `unconfirmed`. A renewal got `CATCHING_UP` on a link that an `apply` was just adding to its path. The edge had presumably not checked in for it, which that check does not allow for.
+- With two trials on four cores, answers took seconds, and `giving-way` had 340 `wrong-way` violations. In 133 the session had never been refused. The rest were not traced. Alone it had none.
+
+## Two Rx tests keep their lower rates
+
+They once took 97% and 99.6% of a link. At those rates, twelve at a time on four busy cores, the first passed 72 of 72 runs and the second 71.
+In the failure a starved steward had elected a new leader 0.24 s before, and the edge said `LINK_FULL` of a raise that fitted. That fault is open, and the first test is exposed to it too.
