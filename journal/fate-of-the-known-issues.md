@@ -63,7 +63,7 @@ Of the 136 tests, 57 were gone or renamed after the rebuild. With 17 new ones, 9
 | 43 | Callers accept a dropped intermediate | Stays | [No fix](bugs/own-ca.md): the root signed both chains, and Headroom has no part in that handshake. `…ACallerThatTrustsTheRootAcceptsADroppedCA` |
 | 44 | A session outlasts its expiry after a freeze | Stays | No fix: the edge was frozen, or the caller's clock is ahead. `…AClientsOnlySessionOutlastsItsExpiryAfterAFreeze` |
 | 45 | An operator's word is false | Stays | No fix: the word is asked for because no node can know. `…EndingTheFenceOfAnEdgeThatIsOnlyCutOffFreesWhatItUses` |
-| 46 | Two clocks are fast | Stays | No fix: the time passed, or the clocks are wrong. `…FastClocksThatHearNoSoundOneEndReservationsEarly` ([since narrowed](wrong-clocks.md)) |
+| 46 | Two clocks are fast | Stays | No fix: the time passed, or the clocks are wrong. `…NodesThatBootWithFastClocksTogetherEndReservationsEarly` ([since narrowed](wrong-clocks.md)) |
 | 47 | A cut-off edge's clocks freeze or gain | Stays | No fix: it has no third clock. `…ATTLFallsShortAfterAFreezeOfBothClocks` |
 | 48 | A busy link is lowered, cut or swapped | Changed | Lesser classes [give way](giving-way.md), but keep their stated expiry. A swap has [no fix between edges](four-limits-of-escrow.md#reservations-that-each-need-the-others-room), and within one it was not built. `…ReservationsThatEachNeedTheOthersRoomDoNotChangePlaces` |
 | 49 | Traffic leaves its booked path | Stays | Not tried. `…OneProtectListIsWrongForAnotherCut` |

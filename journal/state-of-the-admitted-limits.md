@@ -21,7 +21,7 @@ A model went through every row of ../shared/known-limits.md at 3512014d.
 | KA10 | Rename without `was` | Wrong guesses are fixed. No fix for the rest: the same file states a new fibre, or a `max_ttl` of 1 h. | `bugs/renames-guessed-wrongly.md`, `…ALinkThatIsRenamedWithoutWasStartsEmpty` |
 | KA11 | Old harm is carried over | **Not reached** | Read. No test: it takes a ledger that f8b4096 has harmed, and in none of the stored histories does an entry raise a link past its capacity. |
 | KA12 | Books part from the wire | No fix for a cut-off edge, or a route that nobody applies. A second `protect` list and stranded traffic were **not reached**. | `…AnEdgeThatIsCutOffAdmitsOnALinkThatIsDown`, `…OneProtectListIsWrongForAnotherCut`, `…AStrandedReservationStaysLiveBesideThoseThatFillItsProtection`. The last two state where the traffic goes, since the simulator moves none. A route that nobody applies has no test. |
-| KA13 | More than one bad clock | No fix after a boot: the time passed, or the clocks are wrong. Refusing the leap of a running majority would leave a frozen cluster behind. | `bugs/frozen-cluster-stays-behind.md`, `…FastClocksThatHearNoSoundOneEndReservationsEarly` ([since narrowed](wrong-clocks.md)), `…AClusterOfOneThatBootsWithAFastClockEndsReservationsEarly`, `…ARefoundingByASlowClockIsOutrankedByAnUndoneOne` |
+| KA13 | More than one bad clock | No fix after a boot: the time passed, or the clocks are wrong. Refusing the leap of a running majority would leave a frozen cluster behind. | `bugs/frozen-cluster-stays-behind.md`, `…NodesThatBootWithFastClocksTogetherEndReservationsEarly` ([since narrowed](wrong-clocks.md)), `…ARefoundingByASlowClockIsOutrankedByAnUndoneOne` |
 | KB1 | Power loss ends sessions | Narrowed under 45% full. No fix above half. | Ran `kb1`: **shows**, 86 of 90 lapsed. `bugs/no-room-to-renew.md` |
 | KB2 | Lost disk loses records | No fix while an edge decides alone: nothing that survives has them. | `…AReleaseThatNoBackupHadReadsAsUnconfirmed`, `…AdmitsThatNoBackupHasRoomForGoWithTheDisk` |
 | KB3 | Released id revives | Fixed, except from an image that nobody heard past. | Ran the replaced `kb3`: held. `…AnOldImageThatNobodyHeardPastAdmitsAReleasedID` |

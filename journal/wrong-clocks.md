@@ -24,3 +24,17 @@ Nodes that were frozen together look just like nodes whose wall clocks were step
 On the word of unsure peers it first hears the others out, for up to 400 ms, and stays suspect while one of them bears out its stopwatch. Only two or more agreeing wall clocks, which are all of its peers' but one, overrule that.
 
 The cost: when two clocks of three are stepped in the same moment, all three nodes reject with `CLOCK_SUSPECT` until one is put right.
+
+If nobody denies the leap, the time follows it, or a frozen cluster would stay behind. But it is noted (`clock.Leap`), as is the boot of a cluster of one, and each earlier reservation is held for what it had left.
+Our first version failed twice. The first node to leap became a sure peer to the next, so a reply now names its sender's last leap. And a crash forgot the hold, so the log lists the leaps. Both need feature version 7.
+
+The cost falls on a cluster of one whose clock was right. Its earlier reservations are freed late, by as long as from its last write to its boot, and give `unavailable` meanwhile. 900 chaos seeds passed. We measured no speed.
+
+## What stays
+
+**Fast clocks at a boot.** We tried counting every boot that no running peer witnesses as a leap, and it passed the test. But every blackout is such a boot.
+A whole fleet would hold its dead sessions' capacity for up to `max_ttl`, just as their viewers return. That breaks promise 5 in an ordinary fault, for the sake of one outside the assumptions, so we took it out.
+
+**A freeze of both clocks.** Every reading on the machine equals that of an edge which was only cut off. To refuse in both histories is to refuse whenever no peer has just answered, and a cut-off edge must decide alone.
+A caller's clock would be a third, but a request need not carry one, and one that does may be the wrong clock, or be frozen with the edge. If it made the edge suspect, any caller could stop a cut-off edge until the heal.
+If it were refused alone, a caller whose clock is fast could not use a sound cut-off edge. We did not build that narrower check, which would guard only callers that send a time.

@@ -116,6 +116,9 @@ func (s *slot) set(e Entry) {
 
 // Book is the table. It is not safe for concurrent use.
 type Book struct {
+	// Due, if set, may give an entry a later place in the order of expiry.
+	Due func(began, expires unit.Time) unit.Time
+
 	index     index
 	slots     chunk.Array[slot] // An entry never moves, which is what makes scans resumable.
 	blocks    chunk.Array[block]

@@ -65,13 +65,20 @@ func (b *Book) members(n uint32) func(yield func(*slot) bool) {
 	}
 }
 
+func (b *Book) due(s *slot) unit.Time {
+	if b.Due == nil {
+		return s.expires
+	}
+	return b.Due(s.began, s.expires)
+}
+
 // tighten makes a block's bound exact, and returns its earliest entry, if it has any.
 func (b *Book) tighten(n uint32) (earliest *slot) {
 	b.pacer.Spend(blockSize / 2 * work.Glance)
 	bound := noExpiry
 	for s := range b.members(n) {
-		if earliest == nil || s.expires < earliest.expires {
-			earliest, bound = s, min(s.expires, noExpiry-1)
+		if due := min(b.due(s), noExpiry-1); due < bound {
+			earliest, bound = s, due
 		}
 	}
 	b.setBound(n, bound)
@@ -96,7 +103,7 @@ func (b *Book) Expire(by unit.Time, visit func(Key, Entry)) int {
 	n := b.expiry.first().item
 	keys, slots := make([]Key, 0, expireRound), make([]*slot, 0, expireRound)
 	for s := range b.members(n) {
-		if s.expires <= by && len(keys) < expireRound {
+		if b.due(s) <= by && len(keys) < expireRound {
 			keys, slots = append(keys, s.key), append(slots, s)
 		}
 	}

@@ -28,6 +28,7 @@ type sample struct {
 	least   origin        // This is the origin as stated, or as first stated if the peer has only repeated itself.
 	wall    origin        // This is its wall clock's, or zero if the reply may be of any age.
 	margin  time.Duration // This is half the round trip.
+	leaptTo unit.Time     // Its last Leap ended then.
 	trusted bool
 	doubted bool // This node may have been frozen since, so the sample supports nothing.
 }
@@ -38,7 +39,7 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 	if i < 0 || p.Time <= 0 {
 		return
 	}
-	s := sample{peer: from, taken: true, at: c.mono, origin: c.Stated(p) - unit.Time(c.mono), trusted: p.Trusted}
+	s := sample{peer: from, taken: true, at: c.mono, origin: c.Stated(p) - unit.Time(c.mono), leaptTo: p.LeaptTo, trusted: p.Trusted}
 	s.least = s.origin
 	was := c.trusted
 	if was {
@@ -144,7 +145,7 @@ func (c *Clock) votes(o origin) (with, against int) {
 func (c *Clock) weighWall() {
 	with, _ := c.votes(c.origin)
 	if w, a := c.votes(c.wall); w > 0 && w >= a && (!c.adopted || w > with || w == with && (c.borrowed || c.wallWinsTie())) && !c.leapInDoubt() {
-		c.origin, c.adopted, c.borrowed = c.wall, true, false
+		c.adoptWall(!c.adopted || c.witnessed())
 	}
 }
 
@@ -152,7 +153,7 @@ func (c *Clock) weighWall() {
 func (c *Clock) decide() {
 	if c.alone { // a cluster of one has only its wall clock to go by, at start and for drift
 		if !c.adopted && c.plausible(c.wall) || c.adopted && c.wall.Sub(c.origin).Abs() <= Tolerance {
-			c.origin, c.adopted, c.borrowed = c.wall, true, false
+			c.adoptWall(c.adopted || c.now == 0) // With no log, nothing is from before the leap.
 		}
 		c.trusted, c.lowest = c.adopted, c.wall
 		return

@@ -23,7 +23,8 @@ func (c *Clock) followWalls() {
 		}
 	}
 	if agreeing >= max(c.peers-1, 1) && (agreeing > 1 || staying == 0 && c.heardOut()) {
-		c.origin, c.trusted, c.borrowed = c.wall, false, false
+		c.adoptWall(c.witnessed())
+		c.trusted = false
 		c.askAfresh()
 	}
 }
@@ -34,7 +35,6 @@ func (c *Clock) leapInDoubt() bool {
 	if w, a := c.votes(c.wall); !c.adopted || c.wall.Sub(c.origin) <= maxSlip || w == 0 || w < a {
 		return false
 	}
-	witnessed := slices.ContainsFunc(c.samples, func(s sample) bool { return c.fresh(s) && s.trusted && s.confirms(c.wall) })
 	denied := slices.ContainsFunc(c.samples, func(s sample) bool { return c.fresh(s) && !s.disputes(c.origin) })
-	return !witnessed && (denied || !c.heardOut())
+	return !slices.ContainsFunc(c.samples, c.vouchedFor) && (denied || !c.heardOut())
 }

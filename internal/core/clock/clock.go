@@ -69,6 +69,7 @@ type Clock struct {
 	samples []sample
 	peers   int // So many of the samples are the peers', and the rest their stand-ins'.
 	asked   int // So many are in use.
+	leaps   Leaps
 	memo    Memo
 	meter   rateMeter
 	pings

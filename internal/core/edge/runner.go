@@ -121,6 +121,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runne
 	}
 	r.state.Witnessed = quota.RecallWitnesses(c.Boot, r.plan)
 	r.clock = clock.Resume(now, own.Watermark, r.memo, c.Rand)
+	r.clock.RecallLeaps(own.State.Leaps)
 	r.begin(own)
 	for r.follow(); r.job != nil; { // A run that is resumed serves at once.
 		r.advanceJob()

@@ -232,7 +232,9 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		}
 	case *wire.Ping:
 		pong := n.clock.Answer(m)
-		pong.Plan = n.Plan().Rank()
+		if pong.Plan = n.Plan().Rank(); n.Plan().Allows(plan.RepairFeatures) {
+			pong.LeaptTo = n.clock.Leaps().End()
+		}
 		n.env.Send(from, pong)
 		if m.Started {
 			n.clock.Retry(from)

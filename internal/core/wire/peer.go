@@ -21,6 +21,8 @@ type Pong struct {
 	Time    unit.Time `pb:"4"`
 	Trusted bool      `pb:"5"` // The sender's own peers have confirmed Time.
 	Wall    unit.Time `pb:"6"` // This is its wall clock, whatever it thinks of that.
+
+	LeaptTo unit.Time `pb:"7" since:"7"` // Its time got there by wall clocks alone.
 }
 
 // HungUp is not sent by a node. The transport delivers it in a node's name when the last connection with that

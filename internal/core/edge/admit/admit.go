@@ -92,6 +92,7 @@ func Open(c Config, self unit.NodeID, p *plan.Plan, rec *store.Store, q *quota.A
 	rt.Rebind(p, rec.State.Plan)
 	books, charging := charge.New(rec, q, rt)
 	d.Books = books
+	d.Book.Due = d.due
 	return d, work.InOrder(charging, d.recallDoubts(), rec.History.Renewals(d.recallRenewal), func() bool {
 		rt.Rebind(p, rec.State.Plan) // Which routes need a move depends on what has now been counted on them.
 		return true

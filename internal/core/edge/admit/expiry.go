@@ -17,6 +17,7 @@ const expiryGrain = 10 * time.Millisecond // Expiries this close together share 
 // without it, by the watermark of any later frame.
 func (d *Desk) expire() unit.Mono {
 	d.ForgetTombstones(d.Backlogged())
+	d.KeepLeaps(d.Router.Plan)
 	now := d.Clock.Now()
 	allowance := d.Clock.Lead() // Capacity stays held for this long, in case the clock is ahead.
 	for turn := d.Pacer.Turn(); ; {
@@ -66,8 +67,10 @@ func (d *Desk) countLapse(k book.Key) {
 
 func (d *Desk) lapse(k book.Key, entry book.Entry) {
 	d.countLapse(k)
-	d.Free(k, entry, d.endOfExpired(&entry), entry.Expires.Add(clock.MaxLead+call.DeadTime))
+	d.Free(k, entry, d.endOfExpired(&entry), d.due(entry.Began, entry.Expires).Add(clock.MaxLead+call.DeadTime))
 }
+
+func (d *Desk) due(began, expires unit.Time) unit.Time { return d.Due(d.Router.Plan, began, expires) }
 
 // mayHaveExpired reports whether a request's answer turns on an expiry that only one of the edge's clocks has reached.
 func (d *Desk) mayHaveExpired(r call.Request) bool {

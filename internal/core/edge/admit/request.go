@@ -193,8 +193,8 @@ func (d *Desk) screen(r *call.Request) *call.Answer {
 		return d.Mode().Refusal
 	case waiting >= maxWaitingReleases, d.Log.Pending() > maxUnwritten, waiting >= maxWaiting && r.Op != call.Release:
 		return &overloaded
-	case d.Clock.Passed() < d.Clock.Now() && d.mayHaveExpired(*r):
-		return &untimed
+	case (d.Clock.Passed() < d.Clock.Now() || len(d.Clock.Leaps()) > 0) && d.mayHaveExpired(*r):
+		return &maybeOver
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"headroom/internal/core/backup"
+	"headroom/internal/core/clock"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -24,6 +25,8 @@ type State struct {
 	Trusted   bool            `pb:"9"` // The plan trusted the disk while the run wrote. Trust that comes later says nothing of the time before.
 
 	BeganAt unit.Time `pb:"10" since:"6"` // The run made no revision before then.
+
+	Leaps clock.Leaps `pb:"15" since:"7"`
 }
 
 // Breaks is what is left of an edge's breaks.

@@ -328,6 +328,9 @@ func (m *Machine) conclude(isOwn bool) phase {
 	if m.plan.Allows(plan.FrontDoorFeatures) {
 		log.BeganAt = m.c.Clock.Now()
 	}
+	if m.c.Clock.RecallLeaps(log.Leaps); m.plan.Allows(plan.RepairFeatures) {
+		log.Leaps = m.c.Clock.Leaps()
+	}
 	if own.Plan.After(log.Plan) {
 		log.Plan = own.Plan
 	}

@@ -18,26 +18,15 @@ func (s *stage) readAtHolder(id string) {
 	s.Run(100 * time.Millisecond)
 }
 
-func TestKnownIssueFastClocksThatHearNoSoundOneEndReservationsEarly(t *testing.T) {
-	knownBreach(t, firstEdges(3, plan.TrustNever), check.OverGranted, func(s *stage, two bool) {
+func TestKnownIssueNodesThatBootWithFastClocksTogetherEndReservationsEarly(t *testing.T) {
+	knownBreach(t, firstEdges(3, plan.TrustAlways), check.OverGranted, func(s *stage, fast bool) {
 		booked := s.bookMost()
-		s.Run(5 * time.Second)
-		s.Isolate([]unit.NodeID{holder, rival})
-		if s.Machines[holder].Clock.Step = 2 * time.Hour; two {
-			s.Machines[rival].Clock.Step = 2 * time.Hour
+		for _, m := range s.Machines {
+			if m.PowerOff(); fast {
+				m.Clock.Step = 2 * time.Hour
+			}
 		}
-		s.Run(time.Minute)
-		s.readAtHolder(booked.ID)
-	})
-}
-
-func TestKnownIssueAClusterOfOneThatBootsWithAFastClockEndsReservationsEarly(t *testing.T) {
-	knownBreach(t, firstEdges(1, plan.TrustAlways), check.OverGranted, func(s *stage, fast bool) {
-		booked, m := s.bookMost(), s.Machines[holder]
-		if m.PowerOff(); fast {
-			m.Clock.Step = 2 * time.Hour
-		}
-		s.Start(holder)
+		s.startAll(s.Others()...)
 		s.Run(time.Minute)
 		s.readAtHolder(booked.ID)
 	})

@@ -32,6 +32,43 @@ func TestTwoFastClocksOfThreeEndNothingEarly(t *testing.T) {
 	}
 }
 
+// expectHeldForItsTTL demands that a reservation outlasts a fault, and a crash after it, and still ends.
+func (s *stage) expectHeldForItsTTL(fault func()) {
+	r := s.request("out", most, time.Minute)
+	s.obtain(2*time.Second, "an admit", holder, r)
+	fault()
+	for range 2 {
+		if s.Run(20 * time.Second); s.ask(holder, call.Request{Op: call.Get, ID: r.ID}).Outcome != call.Unavailable {
+			s.fatalf("the edge claims to know whether it has ended")
+		}
+		s.Machines[holder].Kill()
+		s.Start(holder)
+	}
+	if s.Run(22 * time.Second); s.ask(holder, call.Request{Op: call.Get, ID: r.ID}).Outcome != call.NotFound {
+		s.fatalf("it outlasts its ttl")
+	}
+}
+
+func TestClocksThatAreAllSteppedAheadEndNothingEarly(t *testing.T) {
+	scriptOn(t, firstEdges(3, plan.TrustAlways), 5, func(s *stage) {
+		s.expectHeldForItsTTL(func() {
+			for _, m := range s.Machines {
+				m.Clock.Step = 2 * time.Hour
+			}
+		})
+	})
+}
+
+func TestAClusterOfOneThatBootsWithAFastClockEndsNothingEarly(t *testing.T) {
+	scriptOn(t, firstEdges(1, plan.TrustAlways), 1, func(s *stage) {
+		s.expectHeldForItsTTL(func() {
+			s.Machines[holder].PowerOff()
+			s.Machines[holder].Clock.Step = 2 * time.Hour
+			s.Start(holder)
+		})
+	})
+}
+
 func TestACutOffEdgeThatFollowsASlowSlewEndsNoIDEarly(t *testing.T) {
 	scriptOn(t, withOneMachine, 1, func(s *stage) {
 		get := call.Request{Op: call.Get, ID: s.bookMost().ID}
