@@ -21,19 +21,19 @@ import (
 // buildSlewed builds a headroom whose readings of the clocks pass through testdata/slew.go.txt, as a
 // test may not slew the real ones.
 func buildSlewed(t *testing.T) string {
-	daemon, err := filepath.Abs("../../internal/host/daemon")
+	host, err := filepath.Abs("../../internal/host")
 	check(t, err)
 	shim, err := filepath.Abs("testdata/slew.go.txt")
 	check(t, err)
-	dir, replaced := t.TempDir(), map[string]string{filepath.Join(daemon, "slew.go"): shim}
+	dir, replaced := t.TempDir(), map[string]string{filepath.Join(host, "stopwatch/slew.go"): shim}
 	for file, edit := range map[string][2]string{
-		"clock.go":       {"wall := time.Now()", "wall := slewedNow()"},
-		"clock_linux.go": {"func readClock(", "func readRealClock("},
+		"daemon/clock.go":              {"wall := time.Now()", "wall := stopwatch.SlewedNow()"},
+		"stopwatch/stopwatch_linux.go": {"func readClock(", "func readRealClock("},
 	} {
-		source, err := os.ReadFile(filepath.Join(daemon, file))
+		source, err := os.ReadFile(filepath.Join(host, file))
 		check(t, errors.Join(err, unless(bytes.Count(source, []byte(edit[0])) == 1, "%s no longer has %q", file, edit[0])))
-		replaced[filepath.Join(daemon, file)] = filepath.Join(dir, file)
-		check(t, os.WriteFile(filepath.Join(dir, file), bytes.Replace(source, []byte(edit[0]), []byte(edit[1]), 1), 0o600))
+		replaced[filepath.Join(host, file)] = filepath.Join(dir, filepath.Base(file))
+		check(t, os.WriteFile(filepath.Join(dir, filepath.Base(file)), bytes.Replace(source, []byte(edit[0]), []byte(edit[1]), 1), 0o600))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replaced})
 	check(t, err)

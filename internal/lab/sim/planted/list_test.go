@@ -92,6 +92,8 @@ var recoveryBugs = []bug{
 		"edge/durable/compaction.go", "case !s.last && l.Shipper.NeedsBase(now):", "case !s.last && l.Shipper.NeedsBase(now) && (!BUG || l.Log.Busy()):"},
 	{"a slewed wall clock is followed", check.EndedEarly, "TestASlewedClockEndsNothingEarly",
 		"clock/clock.go", "followDrift(back, forward time.Duration) {", "followDrift(back, forward time.Duration) {\nif BUG { back, forward = 150*back, 150*forward }"},
+	{"a slewed wall clock is followed", "", "",
+		"clock/agreed.go", "if c.agreed.origin == 0 {", "if BUG || c.agreed.origin == 0 {"},
 	{"a replica votes before it has probed", check.LedgersDiffer, "TestASnapshotFromBeforeTheSecondMemberJoinedDoesNotLeadAlone",
 		"replica/slot.go", "s.arrived = false", "if s.arrived = false; BUG { g.probe.end(VoteFloor{}) }"},
 	{"a contradicted replica is believed", check.LedgersDiffer, "TestAFleetPutBackWithinOneBootAdmitsNothingTwice",
