@@ -58,7 +58,7 @@ func (c *Clock) Poll(send func(unit.NodeID, *wire.Ping)) unit.Mono {
 
 // Retry asks again at once if the clock is waiting for its peers, and this is one of them.
 func (c *Clock) Retry(peer unit.NodeID) {
-	if !c.trusted && slices.ContainsFunc(c.samples, func(s sample) bool { return s.peer == peer }) {
+	if !c.trusted && slices.ContainsFunc(c.samples[:c.asked], func(s sample) bool { return s.peer == peer }) {
 		c.pingAt = c.mono
 	}
 }
