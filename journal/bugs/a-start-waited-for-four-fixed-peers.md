@@ -6,6 +6,6 @@
 
 **Cause.** It asked nobody else for the time.
 
-**Fix.** After 350 ms it also asks the members of its home and of the arbiter (`clock/standins.go`). A confirmed time counts as a sign that the plan is current, so only nodes with authority over plans stand in. The cost is a ping to each, every 400 ms, while the time is unconfirmed. That load was not measured.
+**Fix.** After at least 400 ms it also asks the members of its home and of the arbiter (`clock/standins.go`). A confirmed time counts as a sign that the plan is current, so only nodes with authority over plans stand in. The cost is a ping to each, every 400 ms, while the time is unconfirmed. That load was not measured.
 
 **Test.** `TestAnEdgesHomeConfirmsItsTimeWhileItsPeersAreSilent`.

@@ -29,7 +29,7 @@ func (c *Clock) callStandIns() {
 		}
 	}
 	switch {
-	case !c.trusted && c.period == slowPeriod:
+	case !c.trusted && c.mono.Sub(c.askedAt) >= slowPeriod:
 		c.asked = len(c.samples)
 	case c.trusted && answering >= min(c.peers, enough):
 		c.asked = c.peers
