@@ -98,9 +98,9 @@ func (c *conn) serve(ctx context.Context) {
 
 // read returns why the connection must end.
 func (c *conn) read(ctx context.Context) error {
+	c.heard = time.Now()
 	time.Sleep(rand.N(greetingSpread))
 	in := bufio.NewReaderSize(c.socket, maxMessageBytes)
-	c.heard = time.Now()
 	err := c.socket.SetReadDeadline(c.heard.Add(tick))
 	for awake := c.heard; err == nil; {
 		m, readErr := c.peek(in)
