@@ -46,7 +46,7 @@ var trapBugs = []bug{
 		"replica/probe.go", "floor() VoteFloor {", "floor() VoteFloor {\nif BUG { return VoteFloor{Term: p.term, Log: p.log} }"},
 	{"a bare majority of bound replicas waits", check.Stuck, byChaos,
 		"replica/verdict.go", "onTrust := ", "onTrust := !BUG && "},
-	{"replicas do not hear that their disk went back", check.EarlyReclaim, "TestAMemberWhoseEdgeIsContradictedMakesNoMajorityWithThoseThatLag",
+	{"replicas do not hear that their disk went back", check.LedgersDiffer, "TestAMemberWhoseEdgeIsContradictedMakesNoMajorityWithThoseThatLag",
 		"replica/aside.go", "SetAside(why string) {", "SetAside(why string) {\nif BUG { return }"},
 	{"replicas do not hear that their disk went back", "", "",
 		"replica/witnesses.go", "testify(known wire.Settled) wire.Settled {", "testify(known wire.Settled) wire.Settled {\nif BUG { return known }"},

@@ -95,11 +95,10 @@ func TestAMemberWhoseEdgeIsContradictedMakesNoMajorityWithThoseThatLag(t *testin
 		silence(knowing)
 		s.Run(10 * tick)
 		s.Start(forgets)
-		s.Run(4 * time.Second)
-		for _, id := range append(lagging, forgets) {
-			if v, _ := s.Node(id).Steward(steward, false); v.Leading {
-				s.failf(check.LedgersDiffer, "n%d leads without the last grant", id)
-			}
+		leads := func(id unit.NodeID) bool { v, _ := s.Node(id).Steward(steward, false); return v.Leading }
+		// Such a leader may last only until the edge's first message.
+		if s.Await(4*time.Second, tick, func() bool { return leads(forgets) || slices.ContainsFunc(lagging, leads) }) {
+			s.failf(check.LedgersDiffer, "a member leads without the last grant")
 		}
 		s.Net.Blocked = nil
 		s.expectLeader(steward)
