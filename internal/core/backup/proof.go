@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -67,8 +68,9 @@ func beginTagging(head unit.Mark, l wire.BackupList) tagging {
 	return tagging{}
 }
 
-// Secure takes the log one step toward having a key, unless it has one. Every volume so far ends before the given time.
+// Secure takes the log one step toward having a key that no backup knows. Every volume so far ends before the given time.
 func (s *Shipper) Secure(r *rand.Rand, since unit.Time) {
+	key, private := s.roll.Wanted.Key, s.plan.Allows(plan.RepairFeatures)
 	switch t := &s.tagging; {
 	case !s.begun, s.finished:
 	case t.stage == untagged:
@@ -76,11 +78,40 @@ func (s *Shipper) Secure(r *rand.Rand, since unit.Time) {
 	case t.stage == unshipped:
 		t.secret, t.stage = proof.Draw(r), restated
 	case t.stage == restated:
-		next := s.roll.List
-		next.Wanted.Change++
-		next.Wanted.Key = &wire.LogKey{Secret: t.secret, From: t.from, Since: since}
-		s.roll, t.stage = roll{List: next, changed: true}, listed
+		s.listKey(&wire.LogKey{Secret: t.secret, From: t.from, Since: since, Private: private})
+		t.stage = listed
+	case t.stage != listed, key.Private, !private:
+	case !key.Withdrawn:
+		key = new(*key)
+		key.Withdrawn = true
+		s.listKey(key)
+	case s.roll.agreed(s.homeGroup()): // Until now a start would have called a part with any other tag forged.
+		s.listKey(nil)
+		t.stage = untagged
 	}
+}
+
+func (s *Shipper) listKey(key *wire.LogKey) {
+	next := s.roll.List
+	next.Wanted.Change, next.Wanted.Key = next.Wanted.Change+1, key
+	s.roll = roll{List: next, changed: true}
+}
+
+// PrivateSecret returns the key's secret, and whether that is to be kept out of the log.
+func (l List) PrivateSecret() (_ proof.Secret, private bool) {
+	if key := l.Wanted.Key; key != nil && key.Private {
+		return key.Secret, true
+	}
+	return proof.Secret{}, false
+}
+
+// WithPrivateSecret returns the list with another PrivateSecret, if it has one.
+func (l List) WithPrivateSecret(secret proof.Secret) List {
+	if _, private := l.PrivateSecret(); private {
+		l.Wanted.Key = new(*l.Wanted.Key)
+		l.Wanted.Key.Secret = secret
+	}
+	return l
 }
 
 func (t *tagging) appended(p wire.Part) {

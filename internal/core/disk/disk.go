@@ -28,6 +28,7 @@ const (
 	Volume
 
 	Refusal // This entry of the boot mark holds a renewal that had to give way. N is its place in a ring.
+	Secret  // This one holds the secret that the edge tags its log with. N is zero.
 )
 
 // VolumeHead is how much of a Volume a start is sure to be given.

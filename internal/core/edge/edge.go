@@ -122,6 +122,7 @@ func (e *Edge) isRegistered() bool { return e.registered != unit.Mark{} }
 // register lets the run answer, ship and check in elsewhere. Any later start must now hear of it.
 func (e *Edge) register() {
 	e.registered, e.records.Branch = e.frames.End(), 0
+	e.markSecret(e.state.Backups)
 	e.markRun(true)
 	e.quota.Register()
 	e.frames.BeginShipping()

@@ -3,6 +3,7 @@ package edge
 import (
 	"cmp"
 
+	"headroom/internal/core/backup"
 	"headroom/internal/core/clock"
 	"headroom/internal/core/edge/start"
 	"headroom/internal/core/unit"
@@ -21,7 +22,18 @@ func (r *Runner) Secure() {
 	if e.run().Number != unit.FirstRun(0) || len(r.shelf.Own()) > 0 {
 		volumesEnd = r.clock.Now().Add(clock.MaxLead)
 	}
-	e.frames.Shipper.Secure(r.rand, volumesEnd)
+	shipper := e.frames.Shipper
+	before := shipper.List().Wanted.Key
+	if shipper.Secure(r.rand, volumesEnd); shipper.List().Wanted.Key != before {
+		e.markSecret(shipper.List())
+	}
+}
+
+// markSecret keeps what the log lacks of a list for a process that resumes the run. Any other start gets it from home.
+func (e *Edge) markSecret(l backup.List) {
+	if secret, private := l.PrivateSecret(); private {
+		e.env.Remember(secretKey, secret[:])
+	}
 }
 
 // LogKey returns the log's key, or nil. A start does not know it until home has answered.

@@ -62,8 +62,9 @@ type site struct {
 }
 
 var (
-	clockKey = disk.LogID{Kind: disk.Clock}
-	runKey   = disk.LogID{Kind: disk.Run}
+	clockKey  = disk.LogID{Kind: disk.Clock}
+	runKey    = disk.LogID{Kind: disk.Run}
+	secretKey = disk.LogID{Kind: disk.Secret}
 )
 
 // StoredTypes lists the structs that the boot mark holds for the edge.
@@ -110,6 +111,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runne
 		Binding: c.Disk, Contested: c.Boot.Contested, Last: trail.Recall[start.Run](c.Boot, runKey),
 		Log: c.Trail.Found(commitlog.ID), PlanWentBack: c.Trail.Found(disk.LogID{Kind: disk.Plan}) == trail.Contradicts,
 	}
+	copy(r.disk.Secret[:], c.Boot.Marks[secretKey])
 	if c.Disk.Origin == disk.Foreign && !c.Disk.Recalled { // The mark may have been cloned with the disk.
 		c.Trail.Disbelieve(commitlog.ID)
 	}

@@ -20,6 +20,25 @@ type Inheritance struct {
 
 	// Secret is the same for all the founders of an added or refounded steward, so books that go back to their founding take it again.
 	Secret proof.Secret `pb:"40" since:"7"`
+
+	Keys []EdgeKey `pb:"41" since:"7"`
+}
+
+// EdgeKey is what a start without a disk checks its edge's copies with.
+type EdgeKey struct {
+	Node unit.NodeID `pb:"1" since:"7"`
+	Key  wire.LogKey `pb:"2" since:"7"`
+
+	// A private key lasts for as long as the Generation that has committed it. A later one may have lacked it, and its edge then drawn another.
+	Generation unit.Generation `pb:"3" since:"7"`
+}
+
+// KeyOf returns an edge's key, or nil.
+func (i Inheritance) KeyOf(node unit.NodeID) *wire.LogKey {
+	if at := slices.IndexFunc(i.Keys, func(k EdgeKey) bool { return k.Node == node }); at >= 0 {
+		return &i.Keys[at].Key
+	}
+	return nil
 }
 
 // Debts is what some books still charged. A plan says that longer horizons have lapsed, retires an edge or forgets a link, because
@@ -53,6 +72,11 @@ func (l *Ledger) Legacy() Inheritance {
 	legacy := Inheritance{Forfeits: l.Forfeits(), Runs: l.LastRuns()}
 	if l.Features < plan.FrontDoorFeatures {
 		return legacy
+	}
+	for _, r := range l.Registers {
+		if key := r.List.Key; key != nil && key.Private {
+			legacy.Keys = append(legacy.Keys, EdgeKey{r.Node, *key, l.Newest(r.Node).Number.Generation()})
+		}
 	}
 	d := &legacy.Debts
 	d.Applied, d.Claims = l.Applied, l.allClaims()

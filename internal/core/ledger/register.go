@@ -25,6 +25,8 @@ type Numbering struct {
 	Generation unit.Generation `pb:"4"` // It is the steward's own.
 	Heard      Caller          `pb:"5"` // The leader has heard the account's run get this far.
 	Presumed   []wire.Listing  `pb:"6"` // This is the list, if the ledger has none.
+
+	Key *wire.LogKey `pb:"7" since:"7"` // It goes with that list.
 }
 
 // Listing replaces an edge's list of backups.
@@ -46,11 +48,11 @@ func (l *Ledger) findRegister(node unit.NodeID) (int, bool) {
 	return slices.BinarySearchFunc(l.Registers, node, func(r *Register, n unit.NodeID) int { return cmp.Compare(r.Node, n) })
 }
 
-// openRegister returns an edge's register, which begins with some backups if it is new.
-func (l *Ledger) openRegister(node unit.NodeID, backups []wire.Listing) *Register {
+// openRegister returns an edge's register, which begins with some list if it is new.
+func (l *Ledger) openRegister(node unit.NodeID, list wire.BackupList) *Register {
 	i, known := l.findRegister(node)
 	if !known {
-		l.Registers = slices.Insert(l.Registers, i, &Register{Node: node, List: wire.BackupList{Backups: backups}})
+		l.Registers = slices.Insert(l.Registers, i, &Register{Node: node, List: list})
 	}
 	return l.Registers[i]
 }
@@ -80,7 +82,7 @@ func (l *Ledger) takeNumber(n *Numbering) bool {
 	if a := l.Account(n.Node); a != nil && a.Mark.Run == n.Heard.Run {
 		a.Mark.Pos = max(a.Mark.Pos, n.Heard.Pos)
 	}
-	l.openRegister(n.Node, n.Presumed).Numbered = wire.Run{Number: max(n.Seen+1, unit.FirstRun(n.Generation)), ID: n.Run}
+	l.openRegister(n.Node, wire.BackupList{Backups: n.Presumed, Key: n.Key}).Numbered = wire.Run{Number: max(n.Seen+1, unit.FirstRun(n.Generation)), ID: n.Run}
 	l.stamp(n.Node)
 	return true
 }
@@ -89,7 +91,7 @@ func (l *Ledger) list(next *Listing) bool {
 	if next.Run == 0 || next.Run != l.Newest(next.Node).ID {
 		return false
 	}
-	r := l.openRegister(next.Node, nil)
+	r := l.openRegister(next.Node, wire.BackupList{})
 	if r.ListedBy == next.Run && r.List.Change >= next.List.Change {
 		return false
 	}

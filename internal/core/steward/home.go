@@ -22,7 +22,8 @@ func (l *leader) takeNumber(s *session, m *wire.TakeNumber) {
 	r := l.ahead.Register(s.node)
 	if repeat := r != nil && r.Numbered.ID == m.Run; !repeat {
 		l.do(ledger.Op{TakeNumber: &ledger.Numbering{
-			Node: s.node, Run: m.Run, Seen: m.Seen, Generation: l.name.Generation, Heard: s.caller, Presumed: l.presumedBackups(s.node),
+			Node: s.node, Run: m.Run, Seen: m.Seen, Generation: l.name.Generation, Heard: s.caller,
+			Presumed: l.presumedBackups(s.node), Key: l.ahead.Inherited.KeyOf(s.node),
 		}})
 	}
 	if s.inTouch && l.ahead.Current(s.caller) == nil {
@@ -56,6 +57,9 @@ func (l *leader) register(node unit.NodeID) *wire.Register {
 	}
 	if r := l.ahead.Register(node); r != nil {
 		m.Backups, m.Key = r.List.Backups, r.List.Key
+	}
+	if m.Key != nil && m.Key.Withdrawn {
+		m.Key = nil
 	}
 	return m
 }

@@ -70,6 +70,9 @@ type LogKey struct {
 	Secret proof.Secret `pb:"1" since:"6"`
 	From   unit.Mark    `pb:"2" since:"6"` // A copy that ends here or later has a tag on every part.
 	Since  unit.Time    `pb:"3" since:"6"` // So has every volume that ends then or later.
+
+	Private   bool `pb:"4" since:"7"` // No log has the Secret. Any other key can be read in every copy, and is replaced.
+	Withdrawn bool `pb:"5" since:"7"` // Its replacement is about to begin, so home gives it to no start.
 }
 
 // ListBackups asks home to keep a list, unless it has a later one or another run is the newest.

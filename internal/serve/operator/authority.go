@@ -56,9 +56,13 @@ func (s *Service) withholdToken(to unit.NodeID, q question) (_ question, err err
 
 // heedQuestion drops an author that the sender has no right to vouch for.
 func heedQuestion(p *plan.Plan, from unit.NodeID, q *question) {
-	if int(from) >= len(p.Nodes) || !p.Nodes[from].StewardMachine {
+	if !isMachine(p, from) {
 		q.Author = ""
 	}
+}
+
+func isMachine(p *plan.Plan, id unit.NodeID) bool {
+	return int(id) < len(p.Nodes) && p.Nodes[id].StewardMachine
 }
 
 // heedReply drops what only a steward's member can know, if the sender can be none.
@@ -134,7 +138,7 @@ func (s *Service) isHandedOver(ctx context.Context, p *plan.Plan) bool {
 	if p.MachinesOnly || !p.Nodes[s.node.Self()].StewardMachine || !p.HasStewardMachines() || !s.sightOwn(plan.Arbiter).Leading {
 		return false
 	}
-	isEdge := func(id unit.NodeID) bool { return int(id) >= len(p.Nodes) || !p.Nodes[id].StewardMachine }
+	isEdge := func(id unit.NodeID) bool { return !isMachine(p, id) }
 	return !slices.ContainsFunc(s.gather(ctx, p), func(h heard) bool {
 		return h.err != nil || h.Books.Plan < p.Version || slices.ContainsFunc(slices.Concat(h.Books.Voters, h.Books.Learners), isEdge)
 	})

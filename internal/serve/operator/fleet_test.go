@@ -48,6 +48,7 @@ type fakeNode struct {
 	stewards          map[unit.StewardID]view.Steward
 	mayFound          []string
 	secret            proof.Secret
+	keys              []ledger.EdgeKey
 	debts             ledger.Debts
 	deposed           bool   // It takes itself for a leader, but commits nothing.
 	proposed          func() // If set, it runs in place of the commit of a proposal.

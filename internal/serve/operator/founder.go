@@ -52,6 +52,9 @@ func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Pl
 		if next.GivesSecrets() {
 			_, _ = rand.Read(order.Secret[:]) // It never fails.
 		}
+		if next.GivesSecrets() && !carries(current, next) {
+			order.Keys = survivingKeys(current, id, all)
+		}
 		if err := s.orderFounders(ctx, current, order); err != nil {
 			return err
 		}
@@ -101,6 +104,17 @@ func surviving(p *plan.Plan, all []heard) (i ledger.Inheritance) {
 	return i
 }
 
+// survivingKeys returns the edges' keys from the fullest books of a steward's last generation. A key that is out of date would condemn genuine copies.
+func survivingKeys(p *plan.Plan, id unit.StewardID, all []heard) (most []ledger.EdgeKey) {
+	for _, h := range all {
+		keys := slices.DeleteFunc(slices.Clone(h.Keys), func(k ledger.EdgeKey) bool { return k.Generation != p.Stewards[id].Generation })
+		if h.err == nil && isMachine(p, h.from) && len(keys) > len(most) {
+			most = keys
+		}
+	}
+	return most
+}
+
 // orderFounders needs most of a steward's founders to take an order. The steward replaces the others once it has a leader.
 func (s *Service) orderFounders(ctx context.Context, current *plan.Plan, order question) error {
 	founders := order.Plan.Stewards[order.Steward].Founders
@@ -127,7 +141,7 @@ func (s *Service) takeOrder(q question) error {
 	}
 	s.node.Do(func(c Core) {
 		c.TakeOrder(q.Plan)
-		c.Inherit(q.Steward, ledger.Inheritance{States: q.States, Forfeits: q.Forfeits, Runs: q.Runs, Debts: q.Debts, Secret: q.Secret})
+		c.Inherit(q.Steward, ledger.Inheritance{States: q.States, Forfeits: q.Forfeits, Runs: q.Runs, Debts: q.Debts, Secret: q.Secret, Keys: q.Keys})
 	})
 	return nil
 }

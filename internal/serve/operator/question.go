@@ -69,17 +69,18 @@ type question struct {
 	States   []wire.LinkState     `pb:"15"`
 	Forfeits []lineage.LastRun    `pb:"16"`
 	Runs     []lineage.LastRun    `pb:"17"`
-	Bequests bool                 `pb:"18"` // The reply is to have Forfeits, Runs, and the Debts that Plan or else the node's own overlooks.
+	Bequests bool                 `pb:"18"` // The reply is to have Forfeits, Runs, Keys, and the Debts that Plan or else the node's own overlooks.
 	Down     bool                 `pb:"20"`
 	Cursor   int                  `pb:"21"`
 	Backups  []unit.NodeID        `pb:"22"` // These are given up.
 	Edge     unit.NodeID          `pb:"23"`
 	Author   string               `pb:"24"` // In place of Token: the sender has checked the token with this name.
 
-	Debts            ledger.Debts `pb:"30" since:"6"`
-	AbandonedExports []string     `pb:"31" since:"6"`
-	Secret           proof.Secret `pb:"40" since:"7"`
-	Exports          []exportID   `pb:"45" since:"7"` // With topicEdge: the sender knows of these.
+	Debts            ledger.Debts     `pb:"30" since:"6"`
+	AbandonedExports []string         `pb:"31" since:"6"`
+	Secret           proof.Secret     `pb:"40" since:"7"`
+	Keys             []ledger.EdgeKey `pb:"60" since:"7"`
+	Exports          []exportID       `pb:"45" since:"7"` // With topicEdge: the sender knows of these.
 }
 
 type reply struct {
@@ -105,6 +106,8 @@ type reply struct {
 	Debts       ledger.Debts `pb:"30" since:"6"`
 	Exports     []exportID   `pb:"31" since:"6"` // The node knows of these,
 	ExportsDone []exportID   `pb:"32" since:"6"` // and these have all its events, with no reservation still to end.
+
+	Keys []ledger.EdgeKey `pb:"60" since:"7"` // Only a steward machine is told these.
 }
 
 // sighting is what a node knows of one steward.
@@ -221,6 +224,9 @@ func (s *Service) ServePeer(ctx context.Context, from unit.NodeID, encoded []byt
 	if err != nil {
 		r = reply{Code: status.Code(err), Message: status.Convert(err).Message()}
 	}
+	if !isMachine(s.node.Plan(), from) {
+		r.Keys = nil
+	}
 	s.Pause()
 	return codec.Marshal(&r), nil
 }
@@ -324,7 +330,7 @@ func (s *Service) aboutSteward(q question) reply {
 		states = c.LinkStates(q.Steward)
 		if q.Bequests {
 			legacy := c.Legacy(q.Steward, q.Plan)
-			r.Forfeits, r.Runs, r.Debts = legacy.Forfeits, legacy.Runs, legacy.Debts
+			r.Forfeits, r.Runs, r.Debts, r.Keys = legacy.Forfeits, legacy.Runs, legacy.Debts, legacy.Keys
 		}
 	})
 	r.Leading, r.Ordered = hosted && books.Leading, books.Ordered

@@ -23,7 +23,7 @@ import (
 
 func (c fakeCore) Legacy(id unit.StewardID, under *plan.Plan) ledger.Inheritance {
 	books := c.stewards[id]
-	legacy := ledger.Inheritance{Forfeits: books.Forfeits, Debts: ledger.Debts{Applied: books.Applied}}
+	legacy := ledger.Inheritance{Forfeits: books.Forfeits, Keys: c.keys, Debts: ledger.Debts{Applied: books.Applied}}
 	for _, e := range books.Edges {
 		legacy.Debts.Arrears = append(legacy.Debts.Arrears, plan.Arrear{Node: e.Node})
 		legacy.Runs = append(legacy.Runs, lineage.LastRun{Node: e.Node, Mark: e.Heard})
@@ -35,7 +35,7 @@ func (c fakeCore) Legacy(id unit.StewardID, under *plan.Plan) ledger.Inheritance
 }
 
 func (c fakeCore) Inherit(id unit.StewardID, i ledger.Inheritance) {
-	c.secret = i.Secret
+	c.secret, c.keys = i.Secret, i.Keys
 	c.InheritLinkStates(id, i.States)
 	books := c.stewards[id]
 	books.Forfeits, books.Edges, books.Applied = i.Forfeits, nil, i.Debts.Applied
@@ -108,6 +108,27 @@ func TestARefoundingGivesAllItsFoundersOneSecret(t *testing.T) {
 			if got := f.nodes[id].secret; got == (proof.Secret{}) || got != f.nodes[3].secret {
 				t.Errorf("founder %d is given %v", id, got)
 			}
+		}
+	})
+}
+
+func TestFoundersInheritOnlyTheLastGenerationsKeysFromMachines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, first := guarded()
+		p := must(placement.Refound(first, plan.Arbiter, nil, 3))
+		current := []ledger.EdgeKey{{Node: 1, Generation: p.Stewards[plan.Arbiter].Generation}}
+		f.nodes[0].keys, f.nodes[4].keys, f.nodes[5].keys = slices.Repeat(current, 2), []ledger.EdgeKey{{Node: 1}, {Node: 2}}, current
+		next := must(placement.Refound(p, plan.Arbiter, nil, 4))
+		if err := f.nodes[3].prepareRefoundings(WithToken(t.Context(), "admin"), p, next); err != nil {
+			t.Fatal(err)
+		}
+		for _, id := range next.Stewards[plan.Arbiter].Founders {
+			if got := f.nodes[id].keys; !slices.Equal(got, current) {
+				t.Errorf("founder %d is given %v", id, got)
+			}
+		}
+		if r := must(f.nodes[0].ask(t.Context(), 5, question{Topic: topicLeader, Bequests: true})); r.Keys != nil {
+			t.Errorf("an edge is told %v", r.Keys)
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -124,7 +125,7 @@ type Head struct {
 // BeginEra lets the records from here on be read without any before them, as at a base or a start.
 func (c *Encoder) BeginEra(h *Head) {
 	c.era = &era{linkNames: map[unit.LinkID]string{}}
-	c.Note(NoteState, &h.State)
+	c.State(h.State)
 	c.Note(NoteEvents, &h.Events)
 	for i := range h.Links {
 		c.Note(NoteLinkState, &h.Links[i])
@@ -145,6 +146,12 @@ func (c *Encoder) note(tag byte, body []byte) { c.to.Append(book.AppendNote(c.to
 
 // Note appends a note that holds a struct.
 func (c *Encoder) Note(tag byte, v any) { c.note(tag, codec.Marshal(v)) }
+
+// State appends a state. Backups read all that is logged, so it leaves out the secret that guards against them.
+func (c *Encoder) State(s State) {
+	s.Backups = s.Backups.WithPrivateSecret(proof.Secret{})
+	c.Note(NoteState, &s)
+}
 
 // WordBytes is the size of a word, which is little-endian.
 const WordBytes = 8

@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -28,6 +29,7 @@ type Disk struct {
 	PlanWentBack bool
 	Contested    bool // Another process of this node is alive on the machine.
 	Last         Run
+	Secret       proof.Secret // It is that of the run's key, if the log lacks it.
 
 	attested bool
 }
@@ -72,6 +74,9 @@ func (d *Disk) unchanged() bool {
 
 func (d *Disk) resumes(own *record.State) bool {
 	sameRun := d.Last.Resumable && d.Last.Mark.Run == own.Lineage.Head().Run
+	if _, private := own.Backups.PrivateSecret(); private && d.Secret == (proof.Secret{}) {
+		return false
+	}
 	return sameRun && d.unchanged() && !d.PlanWentBack && !own.Closed && d.Refuted.Why == ""
 }
 

@@ -111,6 +111,7 @@ func New(c Config) *Machine {
 	m.SetPlan(c.Plan)
 	awaitsNumber := m.home != nil && m.out.From.Number == 0
 	if c.Disk.resumes(own) && !awaitsNumber {
+		own.Backups = own.Backups.WithPrivateSecret(c.Disk.Secret)
 		m.phase, m.out.Verdict = done, Verdict{view.Resumed, "the process was restarted within one boot of the machine"}
 		m.noteVerdict()
 	}

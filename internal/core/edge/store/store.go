@@ -79,7 +79,7 @@ func (rec *Store) EndFrame(witnesses record.Witnesses) unit.Mark {
 	}
 	if rec.stateDue {
 		rec.stateDue = false
-		rec.enc.Note(record.NoteState, rec.State)
+		rec.enc.State(*rec.State)
 	}
 	rec.State.Lineage.Reach(rec.log.Next())
 	rec.Watermark = rec.clock.Now()

@@ -79,36 +79,78 @@ func TestKnownIssueAnEdgesKeyDeclaresItsLinkDownAtARefounding(t *testing.T) {
 	})
 }
 
-// The edge's key was on its disk and in its home's books, and both have gone.
-func TestKnownIssueABackupsKeyForgesACopyUnderARefoundedHome(t *testing.T) {
-	lasting := func() *topology.Topology {
-		net := withMachines(1, 2, 3)()
-		net.MaxTTL = eveningTTL
-		return net
-	}
-	knownBreach(t, lasting, check.Altered, func(s *stage, refounds bool) {
-		victim := unit.NodeID(slices.IndexFunc(s.Plan().Nodes, func(n plan.Node) bool { return len(n.Backups) > 0 && n.Backups[0] == stolen }))
-		r := s.request("out", unit.Mbps, s.Plan().MaxTTL)
-		s.obtain(time.Second, "a reservation", victim, r)
-		s.Run(2 * time.Second)
-		s.wipe(victim)
-		if home, _ := s.Plan().Home(victim); refounds {
-			s.refound(home, victim)
+func machinesForAnEvening() *topology.Topology {
+	net := withMachines(1, 2, 3)()
+	net.MaxTTL = eveningTTL
+	return net
+}
+
+// offerAlteredCopy takes the disk of an edge whose first backup is stolen. The thief changes the ids in its copy, and is heard first.
+func (s *stage) offerAlteredCopy(meanwhile func(victim unit.NodeID, home unit.StewardID)) {
+	victim := unit.NodeID(slices.IndexFunc(s.Plan().Nodes, func(n plan.Node) bool { return len(n.Backups) > 0 && n.Backups[0] == stolen }))
+	r := s.request("out", unit.Mbps, s.Plan().MaxTTL)
+	s.obtain(time.Second, "a reservation", victim, r)
+	s.Run(2 * time.Second)
+	s.wipe(victim)
+	home, _ := s.Plan().Home(victim)
+	meanwhile(victim, home)
+	s.tamper(func(_ unit.NodeID, m wire.Message) bool {
+		chunk, ok := m.(*wire.Chunk)
+		for i := 0; ok && i < len(chunk.Frames); i++ {
+			chunk.Frames[i].Data = bytes.ReplaceAll(chunk.Frames[i].Data, []byte("id"), []byte("xx"))
 		}
-		s.tamper(func(_ unit.NodeID, m wire.Message) bool {
-			chunk, ok := m.(*wire.Chunk)
-			for i := 0; ok && i < len(chunk.Frames); i++ {
-				chunk.Frames[i].Data = bytes.ReplaceAll(chunk.Frames[i].Data, []byte("id"), []byte("xx"))
-			}
-			return ok
-		})
-		sound := s.Machines[s.Plan().Nodes[victim].Backups[1]]
-		sound.Shuns = []unit.NodeID{victim}
-		s.Start(victim)
-		s.Run(3 * time.Second)
-		sound.Shuns = nil
-		s.within(5*time.Second, "the edge is ready", s.ready(victim))
-		s.Ask(victim, call.Request{Op: call.Get, ID: strings.Replace(r.ID, "id", "xx", 1)}, nil)
-		s.Run(time.Second)
+		return ok
 	})
+	sound := s.Machines[s.Plan().Nodes[victim].Backups[1]]
+	sound.Shuns = []unit.NodeID{victim}
+	s.Start(victim)
+	s.Run(3 * time.Second)
+	sound.Shuns = nil
+	s.within(5*time.Second, "the edge is ready", s.ready(victim))
+	s.Ask(victim, call.Request{Op: call.Get, ID: strings.Replace(r.ID, "id", "xx", 1)}, nil)
+	s.Run(time.Second)
+}
+
+// The edge's key was on its machine and in its home's books, and all have gone.
+func TestKnownIssueABackupsKeyForgesACopyIfNoBooksOutliveItsHome(t *testing.T) {
+	knownBreach(t, machinesForAnEvening, check.Altered, func(s *stage, refounds bool) {
+		s.offerAlteredCopy(func(victim unit.NodeID, home unit.StewardID) {
+			if refounds {
+				s.refound(home, victim)
+			}
+		})
+	})
+}
+
+// The founder has no secret to check a witness with until the books reach it.
+func TestKnownIssueAnEdgesKeyStopsAFounderThatHasYetToGetTheBooks(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ starved, lies bool }{{true, false}, {false, true}, {true, true}} {
+		net := withMachines(1, 2, 3)()
+		net.TrustDisk = plan.TrustNever
+		s := stageOn(t, net, 1)
+		machines := s.Plan().Hosts()
+		v := s.Play(func() {
+			s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool {
+				return c.starved && slices.ContainsFunc(wire.Parts(m), is[*wire.Raft])
+			}
+			for _, m := range s.Machines {
+				s.Start(m.ID)
+			}
+			s.Run(3 * time.Second)
+			s.cutPower(machines)
+			s.tamper(func(_ unit.NodeID, m wire.Message) bool {
+				said, ok := m.(*wire.RaftTestimony)
+				if ok {
+					said.Witnessed = []wire.Commit{{Entry: wire.EntryID{Term: 99, Index: 1 << 30}, Proof: 1}}
+				}
+				return ok && c.lies
+			})
+			s.startAll(machines...)
+			s.promise(s.Await(time.Minute, tick, s.ready(0)), believedLie, "no edge gets its first number")
+		})
+		if shown := v != nil && v.Name == believedLie; shown != (c.starved && c.lies) || v != nil && !shown {
+			t.Errorf("%+v: %v", c, v)
+		}
+	}
 }
