@@ -70,7 +70,7 @@ type target struct {
 	moving         *topology.Topology // The edges may be at its addresses already. It is set only by apply.
 	tokenless      bool               // No token is sent, since the node may be in other hands.
 	revoked        *pki.Revoked       // Nil until revokedKeys has read it.
-	tenanted       *bool              // Nil until hasTenants has read it.
+	loopback       *loopbackRules     // Nil until onLoopback has read it.
 	json           bool
 }
 
@@ -122,7 +122,7 @@ func (t *target) dial(name, address string) (*connection, error) {
 		return nil, usageError{err}
 	}
 	c := &connection{name: name, url: u.String(), address: u.Host}
-	guarded := u.Scheme == "https" || t.hasTenants()
+	guarded := u.Scheme == "https" || t.showsOwnTokenOnLoopback() || t.onLoopback().mayWantToken && t.hasSpareFor(name, u.Host)
 	if guarded && !isFile(filepath.Join(t.dir, t.credentialName)) && t.hasSpareFor(name, u.Host) {
 		t.credentialName = nodedir.AdminFile
 	}
@@ -149,13 +149,26 @@ func (t *target) dial(name, address string) (*connection, error) {
 	return c, err
 }
 
-// hasTenants reports whether the folder's cluster has had tenants, and so may want a token on loopback too.
-func (t *target) hasTenants() bool {
-	if t.tenanted == nil {
-		folder, err := t.folder()
-		t.tenanted = new(err == nil && folder.Plan.EverHadTenants())
+// loopbackRules is what the folder says of calls without TLS.
+type loopbackRules struct {
+	mayWantToken bool // The cluster has had tenants.
+	takesClient  bool
+}
+
+func (t *target) onLoopback() *loopbackRules {
+	if t.loopback == nil {
+		t.loopback = new(loopbackRules)
+		if folder, err := t.folder(); err == nil {
+			*t.loopback = loopbackRules{folder.Plan.EverHadTenants(), len(clientsToken.validIn(folder.Plan)) > 0}
+		}
 	}
-	return *t.tenanted
+	return t.loopback
+}
+
+// showsOwnTokenOnLoopback is false for a token that is revoked or missing, since the nodes' own account gets through with none.
+func (t *target) showsOwnTokenOnLoopback() bool {
+	rules := t.onLoopback()
+	return rules.mayWantToken && (rules.takesClient || t.credentialName != nodedir.ClientFile) && isFile(filepath.Join(t.dir, t.credentialName))
 }
 
 func (t *target) folder() (*nodedir.Cluster, error) {

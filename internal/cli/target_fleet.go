@@ -44,7 +44,7 @@ func (t *target) openFleet(ctx context.Context, o client.FleetOptions) (*client.
 	for _, n := range o.Known.GetNodes() {
 		urls = append(urls, n.Url)
 	}
-	if t.credential != "" || t.hasTenants() || slices.ContainsFunc(urls, func(u string) bool { return strings.HasPrefix(u, "https:") }) {
+	if t.credential != "" || t.showsOwnTokenOnLoopback() || slices.ContainsFunc(urls, func(u string) bool { return strings.HasPrefix(u, "https:") }) {
 		path := cmp.Or(t.credential, filepath.Join(t.dir, t.credentialName))
 		credential, err := pki.Watch(cmp.Or(o.Log, slog.New(slog.DiscardHandler)), func() (pki.Credential, error) { return pki.LoadCredential(path) }, path)
 		if err != nil {
