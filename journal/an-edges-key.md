@@ -73,7 +73,7 @@ The rest of what `node/sender.go` lists is about the sender's own account or log
 So an edge's bare word counts until the ledger has made it a promise under its secret. That one rule also covers the upgrade. For an edge that it has never served, it counts only at a steward from `init`, since no other can be founded twice, and at one that [has lived without a secret](second-reading-of-the-front-door.md#honest-witnesses).
 The secret is never changed or dropped: a witness with a later one would be ignored.
 
-**An edge's secret** is part of its list of backups, which its log and its home both keep. So a lost disk gets it back with its run number, and a refounded home from the running edge.
+**An edge's secret** is part of its list of backups, which its log and its home both keep. The log [now leaves the secret out](bugs/a-backup-could-read-its-edges-secret.md). So a lost disk gets it back with its run number, and a refounded home from the running edge.
 Deriving it from home's secret was the first plan, but each refounding would then have made every copy uncheckable. A tag covers a part's bytes and both of its ends, so none can be left out or moved.
 An edge that was shipped untagged restates its log once, and only then lists the key, with the position from which copies are wholly tagged. No restart is needed after `finish-upgrade`.
 

@@ -14,8 +14,8 @@ In three places the guard was closed outright. Each time the thief's test stoppe
 
 Each time the only honest memory is an edge's, and whatever could check its word was lost with the books. Demanding two edges fails where one is all that there is.
 
-Two gaps in the copies were shown and not attacked. An edge that loses its disk while its home is refounded has no key to check a copy with. And a copy that claims to end before the edge had a key needs no tags.
-The first could compare both backups' copies, or inherit the key from books that survive. The second could be refused once both backups have confirmed a tagged copy, at the price of the last resort after an upgrade.
+An edge that loses its disk while its home is refounded now [gets its key from books that survive](bugs/a-refounded-home-forgot-its-edges-keys.md), and has none only if none do.
+A copy or a volume of events that claims to end before the edge had its key needs no tags. Nothing was tried against that. Such a copy could be refused once both backups have confirmed a tagged one, at the price of the last resort after an upgrade. Volumes could be tagged again.
 
 ## A steward machine's key
 
@@ -45,3 +45,20 @@ Giving a peer's name only to its first connection at each gateway was built. The
 
 Over plain TCP, a peer that has restarted has no state and no secret, so another program at its address can send the very same bytes. The gateway must take both or neither.
 To break this, find something that a restarted peer knows and its neighbour does not. A secret, as in Diameter over TLS, would be one. That is a new feature, and was not built. Until then, the peer's host can keep other accounts from the port.
+
+## A second reading
+
+Another model tester tried to break each argument. Only the first two rows were built and run.
+
+| Argument | Verdict |
+| --- | --- |
+| Tags guard a copy, but for two gaps. | **Broken.** [Every copy held the secret](bugs/a-backup-could-read-its-edges-secret.md). That is fixed. |
+| A founder without books must take an edge's word. | It had no test, and shows in `TestKnownIssueAnEdgesKeyStopsAFounderThatHasYetToGetTheBooks`. Founders of an added or refounded steward are given its secret, and could check with that. Those from `init` would need one in their folders. |
+| A jury must be believed. | Not shown. The machines could wait in both histories, until the operator refounds from a folder that has the later plan. That costs recovery without an operator. |
+| An untagged promise must be believed. | It holds for clusters that exist. Stopping in both histories is what a steward does now. |
+| An edge must be believed about a link's state. | It holds for "down". Refusing every "up" would use no cut fibre, and cost a repeated `link-up`. |
+| A machine's key changes the plan. | It holds, short of signed plans and consensus that bears liars. |
+| A cut-off edge takes a revoked token. | It holds. |
+| A caller accepts a revoked certificate. | It holds. |
+| Overruling the CA takes a commit for each new folder. | Not shown. A second key in the cluster's folder, which the plan lists once, could countersign nodes' keys. `rescue` would have to replace it. |
+| A gateway cannot tell an Rx peer from its neighbour. | It holds between machines. On loopback the kernel names the account, as it does [for tenants](tenants-caveats.md). |
