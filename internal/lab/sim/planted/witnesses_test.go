@@ -34,6 +34,8 @@ var witnessBugs = []bug{
 		"backup/list.go", "case t.outgoing && s.relieved(now):", "case t.outgoing && (BUG || s.relieved(now)):"},
 	{"a copy's ended ids are not restored", check.Revived, "TestAfterALostDiskRepeatsAreNotDeniedAndReleasedIDsStayDead",
 		"edge/durable/replayed.go", "work.Scanning(l.Book.ScanDead, w.End)", "work.Scanning(l.Book.ScanDead, func(k book.Key, until unit.Time) { if BUG { l.Book.Unend(k) } else { w.End(k, until) } })"},
+	{"a copy's ended ids are not saved", check.Revived, "TestAnIDThatACopyHadEndedStaysDeadAfterACrashBeforeTheRun",
+		"edge/durable/replayed.go", "w.End(k, until)", "if !BUG { w.End(k, until) }"}, // It is planted within the one before.
 	{"a restored log's tombstones are believed", check.Lost, "TestEveryCallerOfALostTailIsTold",
 		"edge/admit/change.go", "case state == book.Dead && d.Mode().InDoubt:", "case !BUG && state == book.Dead && d.Mode().InDoubt:"},
 	{"a late pre-vote is counted", check.Panic, byChaos,

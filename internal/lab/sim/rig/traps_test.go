@@ -286,16 +286,29 @@ func TestARevisionThatAReplacedMachineMakesLaterIsNotDenied(t *testing.T) {
 	})
 }
 
+// crashOnCopy has the edge take a copy with a released id, and crash at some point. The id must stay dead.
+func (s *trap) crashOnCopy(await func()) {
+	r := s.hold(s.edge.ID, unit.Mbps, trapTTL)
+	s.expect(call.Request{Op: call.Release, ID: r.ID}, call.OK)
+	s.inTail(func() {})
+	await()
+	s.edge.Kill()
+	s.StartOn(s.edge)
+	s.hold(s.edge.ID, unit.Mbps, trapTTL)
+	s.expect(r, call.MaybeLost)
+}
+
 func TestAnIDThatACopyHadEndedStaysDeadAfterARestart(t *testing.T) {
+	playTrap(t, func(s *trap) { s.crashOnCopy(s.awaitReady) })
+}
+
+// The run restates its book at once, so only a crash before that reads what the start has saved.
+func TestAnIDThatACopyHadEndedStaysDeadAfterACrashBeforeTheRun(t *testing.T) {
 	playTrap(t, func(s *trap) {
-		r := s.hold(s.edge.ID, unit.Mbps, trapTTL)
-		s.expect(call.Request{Op: call.Release, ID: r.ID}, call.OK)
-		s.inTail(func() {})
-		s.awaitReady()
-		s.edge.Kill()
-		s.StartOn(s.edge)
-		s.hold(s.edge.ID, unit.Mbps, trapTTL)
-		r.Revision = 0
-		s.expect(r, call.MaybeLost)
+		s.crashOnCopy(func() {
+			if !s.Await(10*time.Second, 100*time.Microsecond, func() bool { return s.Node(s.edge.ID).Edge().Verdict == view.Broke }) {
+				s.fatalf("the start takes no copy")
+			}
+		})
 	})
 }
