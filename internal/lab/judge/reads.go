@@ -19,6 +19,10 @@ func (t *trial) surelyLiveUntil(r *record.Request) time.Duration {
 	return min(r.ReleaseSent, r.Owed()-expiryTolerance-t.skew[t.edgeOf(r)])
 }
 
+func (t *trial) surelyExpired(r *record.Request, rd *record.Read) bool {
+	return r.Admitted <= rd.Sent && r.Notes&record.RenewalUnsure == 0 && rd.Sent-expiryTolerance-t.skew[t.edgeOf(r)] > r.Expires
+}
+
 // checkReads looks for lost and revived reservations. A read is judged only if its
 // reservation was in one known state from the moment it was sent until its answer, so a
 // Reserve or Release that got no answer may have been applied or not.
@@ -40,7 +44,7 @@ func (t *trial) checkReads() {
 		case r.ReleaseAcked <= rd.Sent:
 			safety.EndedReads++
 			t.checkReleased(r, rd, &wiped[rd.Request])
-		case admitted && r.Notes&record.RenewalUnsure == 0 && rd.Sent-expiryTolerance-t.skew[t.edgeOf(r)] > r.Expires:
+		case t.surelyExpired(r, rd):
 			safety.EndedReads++
 			if rd.Outcome == call.OK {
 				t.res.violate(Revived, "%s expired at %.3f s but read as live at %.3f s", t.describe(r), r.Expires.Seconds(), rd.Sent.Seconds())
@@ -86,9 +90,10 @@ func (t *trial) checkLive(r *record.Request, rd *record.Read, wiped *bool) {
 }
 
 // checkReleased lets a released reservation come back only as the copy of a backup that had not
-// heard of the release.
+// heard of the release, and so with its own terms and until its own expiry.
 func (t *trial) checkReleased(r *record.Request, rd *record.Read, wiped *bool) {
-	if rd.Outcome != call.OK || t.takenByWipe(r, r.ReleaseAcked, rd, wiped, &t.res.Safety.WipedReleases) {
+	asCopied := !rd.Altered && !t.surelyExpired(r, rd)
+	if rd.Outcome != call.OK || asCopied && t.takenByWipe(r, r.ReleaseAcked, rd, wiped, &t.res.Safety.WipedReleases) {
 		return
 	}
 	t.res.violate(Revived, "%s was released at %.3f s but read as live at %.3f s", t.describe(r), r.ReleaseAcked.Seconds(), rd.Sent.Seconds())

@@ -147,6 +147,15 @@ func TestViolations(t *testing.T) {
 			s.read(s.release(s.admit(sec, fromA, 5), 9800*ms), 15*sec, call.OK).Unconfirmed = true
 		}},
 		{"a wiped release, confirmed", pass, func(s *story) { s.wipeA(); s.read(s.release(s.admit(sec, fromA, 5), 9950*ms), 15*sec, call.OK) }},
+		{"a wiped release, with other terms", Revived, func(s *story) {
+			s.wipeA()
+			s.read(s.release(s.admit(sec, fromA, 5), 9950*ms), 15*sec, call.OK).Altered = true
+		}},
+		{"a wiped release, past its expiry", Revived, func(s *story) {
+			s.wipeA()
+			i := s.release(s.admit(sec, fromA, 5), 9950*ms)
+			s.read(i, s.at(i).Expires+5*sec, call.OK)
+		}},
 		{"released after the wipe and still live", Revived, func(s *story) {
 			s.wipeA()
 			s.read(s.release(s.admit(sec, fromA, 5), 14*sec), 15*sec, call.OK).Unconfirmed = true
