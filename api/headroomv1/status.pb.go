@@ -1631,9 +1631,11 @@ type GetEdgeResponse struct {
 	WhyItAdmitsNothing string `protobuf:"bytes,83,opt,name=why_it_admits_nothing,json=whyItAdmitsNothing,proto3" json:"why_it_admits_nothing,omitempty"`
 	Paths              uint32 `protobuf:"varint,84,opt,name=paths,proto3" json:"paths,omitempty"`
 	// So many of them admit nothing until its fence ends, for want of room beside it.
-	FencedPaths   uint32 `protobuf:"varint,85,opt,name=fenced_paths,json=fencedPaths,proto3" json:"fenced_paths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FencedPaths uint32 `protobuf:"varint,85,opt,name=fenced_paths,json=fencedPaths,proto3" json:"fenced_paths,omitempty"`
+	// Set during the minute after a lost disk, in which a new Reserve needs made_at.
+	DatesWantedUntil *timestamppb.Timestamp `protobuf:"bytes,90,opt,name=dates_wanted_until,json=datesWantedUntil,proto3" json:"dates_wanted_until,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetEdgeResponse) Reset() {
@@ -1931,6 +1933,13 @@ func (x *GetEdgeResponse) GetFencedPaths() uint32 {
 		return x.FencedPaths
 	}
 	return 0
+}
+
+func (x *GetEdgeResponse) GetDatesWantedUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DatesWantedUntil
+	}
+	return nil
 }
 
 // Fence is the quota that an edge held before a start that could not continue its log.
@@ -2420,7 +2429,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"returns_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\treturnsAt\x12\x18\n" +
 	"\aunknown\x18\x06 \x01(\bR\aunknown\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xd6\f\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xa0\r\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x14\n" +
@@ -2465,7 +2474,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\fawaited_home\x18R \x01(\tR\vawaitedHome\x121\n" +
 	"\x15why_it_admits_nothing\x18S \x01(\tR\x12whyItAdmitsNothing\x12\x14\n" +
 	"\x05paths\x18T \x01(\rR\x05paths\x12!\n" +
-	"\ffenced_paths\x18U \x01(\rR\vfencedPaths\x1a9\n" +
+	"\ffenced_paths\x18U \x01(\rR\vfencedPaths\x12H\n" +
+	"\x12dates_wanted_until\x18Z \x01(\v2\x1a.google.protobuf.TimestampR\x10datesWantedUntil\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +
@@ -2607,24 +2617,25 @@ var file_headroom_v1_status_proto_depIdxs = []int32{
 	25, // 30: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
 	18, // 31: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
 	25, // 32: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
-	25, // 33: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
-	25, // 34: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
-	25, // 35: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
-	25, // 36: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
-	20, // 37: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
-	4,  // 38: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
-	12, // 39: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
-	16, // 40: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
-	2,  // 41: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
-	5,  // 42: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
-	13, // 43: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
-	17, // 44: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
-	3,  // 45: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
-	42, // [42:46] is the sub-list for method output_type
-	38, // [38:42] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	25, // 33: headroom.v1.GetEdgeResponse.dates_wanted_until:type_name -> google.protobuf.Timestamp
+	25, // 34: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
+	25, // 35: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
+	25, // 36: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
+	25, // 37: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
+	20, // 38: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
+	4,  // 39: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
+	12, // 40: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
+	16, // 41: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
+	2,  // 42: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
+	5,  // 43: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
+	13, // 44: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
+	17, // 45: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
+	3,  // 46: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
+	43, // [43:47] is the sub-list for method output_type
+	39, // [39:43] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_status_proto_init() }

@@ -135,6 +135,9 @@ func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 		fmt.Fprintf(w, "It admits nothing new until %s, since no other node can say that its disk is current. Renewals go on only where a link has room beside the fence, with no raise or move. After a mere power loss, run '%s'.\n",
 			moment(e.NoNewIdsUntil), command)
 	}
+	if e.DatesWantedUntil != nil {
+		fmt.Fprintf(w, "Until %s it rejects a new Reserve that has no madeAt, since it may have lost a Release. The Go client, the gate and Rx add that by themselves.\n", moment(e.DatesWantedUntil))
+	}
 	if e.FencedPaths > 0 {
 		fmt.Fprintf(w, "It admits nothing on %d of its %d paths, whose links have no room beside its fence.\n", e.FencedPaths, e.Paths)
 	}

@@ -16,6 +16,7 @@ func TestAnEdgesStatusSaysWhatToDoIfItAdmitsNothing(t *testing.T) {
 		"'headroom fence end e0' gives it back sooner":             {FencedUntil: until},
 		"It admits nothing on 2 of its 3 paths":                    {FencedPaths: 2, Paths: 3},
 		"Power up or reconnect e1. Otherwise 'headroom attest e0'": {AwaitedBackups: []string{"e1"}},
+		"rejects a new Reserve that has no madeAt":                 {DatesWantedUntil: until},
 		"once it reaches a leader of steward s1":                   {AwaitedHome: "s1"},
 	} {
 		var out strings.Builder

@@ -96,6 +96,9 @@ var limitsInWords = map[v1.Limit]string{
 
 // whyRejected says what is the matter with a rejection's link.
 func whyRejected(r *v1.Rejection) string {
+	if r.EdgeTime != nil {
+		return "the edge had just lost the end of its log, and the request had no later madeAt"
+	}
 	why := cmp.Or(limitsInWords[r.GetLimit()], reasonsInWords[r.Reason], r.Reason.String())
 	if r.Class != "" {
 		why = fmt.Sprintf("%s (this is about the limit of class %s)", why, printable(r.Class))

@@ -92,8 +92,8 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 	if out.UndatedRun {
 		e.records.RegainNothing(p)
 	}
-	if out.OnlyLostPower {
-		e.records.NotePowerLoss()
+	if out.KeptReleases {
+		e.records.NoteReleasesKept()
 	}
 	return e, work.InOrder(watching, charging, e.records.RememberLastEnds(p))
 }

@@ -52,7 +52,7 @@ type site struct {
 	pacer work.Pacer
 	shelf *shelf.Shelf
 
-	started     unit.Mono
+	started     unit.Mono // The process began then, or gave up its last run.
 	features    plan.Features
 	memory      store.Memory
 	diskSpace   func() disk.Space
@@ -162,7 +162,7 @@ func (r *Runner) begin(own *durable.Replayed) {
 	}
 	r.disk.Refuted, r.disk.InPlace, r.disk.Marked = own.Refuted, own.InPlace, own.Marked
 	r.state, r.starting = own.State, start.New(start.Config{
-		Self: r.self, Plan: r.plan, Env: r.env, Clock: r.clock, Pacer: &r.pacer, Rand: r.rand, Disk: r.disk, Own: own, Empty: r.pacedLog,
+		Self: r.self, Plan: r.plan, Env: r.env, Clock: r.clock, SilentSince: r.started, Pacer: &r.pacer, Rand: r.rand, Disk: r.disk, Own: own, Empty: r.pacedLog,
 		Write: func(f disk.Frame) {
 			if f.Trim {
 				r.env.proves = true
@@ -215,6 +215,7 @@ func (r *Runner) runJob() {
 func (r *Runner) drop(answer *call.Answer) {
 	if e := r.edge; e != nil {
 		e.abandon(answer)
+		r.started = r.clock.Mono()
 		r.disk.Last = start.Run{Mark: cmp.Or(e.registered, r.disk.Last.Mark)}
 	}
 	r.starting, r.edge, r.job, r.opensBy, r.readAt = nil, nil, nil, nil, unit.Never

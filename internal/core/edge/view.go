@@ -84,7 +84,7 @@ func (e *Edge) describeHoldings(v *view.Edge) {
 	v.DiskCrowded = !v.DiskStalled && e.frames.FillsDisk()
 	v.DiskStalled = v.DiskStalled || v.DiskCrowded
 	v.CopySizeNeeded, v.OutgrowsCopies = e.frames.CopySizeNeeded(), e.frames.OutgrowsCopies()
-	v.MemoryFull = e.desk.MemoryFull()
+	v.MemoryFull, v.DatesWantedUntil = e.desk.MemoryFull(), e.desk.DatesWantedUntil()
 	e.quota.Describe(v)
 	if e.plan.Allows(plan.FrontDoorFeatures) {
 		v.EventCursor = e.desk.Archive.Resume(call.EventCursor{}).String()

@@ -110,6 +110,8 @@ type Edge struct {
 	DownPaths   int  `pb:"91" since:"7"` // So many cross a link that is down.
 	MemoryFull  bool `pb:"92" since:"7"` // It takes no new ids for that reason.
 
+	DatesWantedUntil unit.Time `pb:"100" since:"7"` // It is set while the edge rejects a new Reserve that has no date.
+
 	EventsAwaited []unit.NodeID `pb:"81" since:"7"` // These may have older events that it has yet to fetch.
 
 	EventCursor string `pb:"80" since:"6"` // A reader that has every event has this cursor. It is empty while the edge starts.

@@ -54,6 +54,7 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 		Verdict:            e.Start,
 		Start:              startName(e),
 		RestoredTo:         timestamp(e.RestoredTo),
+		DatesWantedUntil:   timestamp(e.DatesWantedUntil),
 		AwaitedBackups:     nodeNames(p, e.Awaited),
 		AwaitedHome:        awaitedHome(p, e),
 		WhyItAdmitsNothing: WhyItAdmitsNothing(p, e),

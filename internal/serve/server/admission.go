@@ -25,6 +25,7 @@ type admission struct {
 	stopping context.Context
 
 	rejections  *rejections
+	dates       dateRequests
 	longestHold time.Duration
 	contest     contest
 	streamsEver atomic.Uint64
@@ -96,9 +97,16 @@ func withRequest(a call.Answer, r *call.Request) *call.Answer {
 // answered counts an answer, and remembers it if it turns a request for bandwidth down.
 func (a *admission) answered(op call.Op, answer *call.Answer) {
 	a.calls.Answered(op, answer.Outcome)
+	if op == call.Reserve && a.awaitsDate(answer) {
+		return
+	}
 	turnsDown := answer.Outcome.Refuses() && callNames[op] != "" || op == call.Reserve && failed(answer)
 	if saysWhat := answer.Reservation.ID != ""; turnsDown && saysWhat {
-		a.calls.TurnedDown(a.backend.Plan(), answer)
-		a.rejections.add(op, answer)
+		a.turnedDown(op, answer)
 	}
+}
+
+func (a *admission) turnedDown(op call.Op, answer *call.Answer) {
+	a.calls.TurnedDown(a.backend.Plan(), answer)
+	a.rejections.add(op, answer)
 }

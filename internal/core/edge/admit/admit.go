@@ -50,7 +50,7 @@ type Config struct {
 	Archive *events.Archive
 	Disk    diskRoom
 	Mode    func() Mode
-	Started unit.Mono // The process began then.
+	Started unit.Mono // The process began then, or gave up its last run.
 	Listing uint64    // It is random, and tells page tokens from those of an earlier process.
 }
 
@@ -80,6 +80,9 @@ type Desk struct {
 	admitted unit.Kbps
 	lapsed   uint64
 
+	dateRequests call.DateRequests[book.Key, struct{}] // Rejects has yet to count these.
+	datesAgedAt  unit.Mono
+
 	refusedExtends bool // Until this is set, no entry of the book is Refused.
 }
 
@@ -108,6 +111,7 @@ func (d *Desk) Work(now unit.Mono) unit.Mono {
 	bound := d.Router.Sweep()
 	d.DateTombstones()
 	d.AgeTenants(now)
+	d.ageDateRequests(now)
 	d.announceCover()
 	wake := min(d.expire(), d.Router.MoveSome(now, bound))
 	if len(d.waits.kept) > 0 {

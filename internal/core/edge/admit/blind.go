@@ -4,6 +4,7 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/edge/routes"
+	"headroom/internal/core/unit"
 )
 
 // A tail may have released any id, which must then stay dead for a minute. Only a Reserve's date can show
@@ -16,13 +17,39 @@ func (d *Desk) mayBeLate(r *call.Request, on *routes.Route) *call.Answer {
 	}
 	end, now := d.LastLostRelease(), d.Clock.Now()
 	left := end.Add(call.DeadTime).Sub(d.Clock.Earliest())
-	started := now.Add(-d.Clock.Mono().Sub(d.Started)) // A gap ends a little after its break, but no earlier process has answered since this.
+	started := now.Add(-d.Clock.Mono().Sub(d.Started)) // A gap ends a little after its break, but no earlier run has answered since this.
 	if end == 0 || left <= 0 || min(end, started) <= r.Made && r.Made <= d.Clock.Latest().Add(d.Clock.Lag()) {
 		return nil
 	}
 	a := on.Shares[0].Rejection(call.CatchingUp, left)
 	a.EdgeTime = now
 	return a
+}
+
+// DatesWantedUntil returns the end of that minute while it lasts, or else zero.
+func (d *Desk) DatesWantedUntil() unit.Time {
+	if end := d.LastLostRelease(); end != 0 && end.Add(call.DeadTime) > d.Clock.Earliest() {
+		return end.Add(call.DeadTime)
+	}
+	return 0
+}
+
+// awaitsDate takes the answer to a Reserve, and reports whether it is too early to count that as a rejection.
+func (d *Desk) awaitsDate(r *call.Request, a *call.Answer) bool {
+	if a.EdgeTime != 0 {
+		return d.dateRequests.Hold(keyOf(r), struct{}{})
+	}
+	if !d.dateRequests.Empty() {
+		d.dateRequests.Settle(keyOf(r))
+	}
+	return false
+}
+
+func (d *Desk) ageDateRequests(now unit.Mono) {
+	if now.Sub(d.datesAgedAt) >= call.DatePatience {
+		d.datesAgedAt = now
+		d.Rejects[call.CatchingUp] += uint64(len(d.dateRequests.Age()))
+	}
 }
 
 // admittedSinceBreak reports whether an entry is surely not one that was restored.

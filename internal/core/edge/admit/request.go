@@ -148,6 +148,9 @@ func (d *Desk) note(r *call.Request, a *call.Answer) *call.Answer {
 		d.refusedExtends = true
 		d.Book.SetRefused(keyOf(r), refused)
 	}
+	if r.Op == call.Reserve && d.awaitsDate(r, a) {
+		return a
+	}
 	if a.Outcome == call.Rejected {
 		return d.countRejection(r, a)
 	}

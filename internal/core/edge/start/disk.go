@@ -93,7 +93,7 @@ func (d *Disk) judge(own *record.State, trusted bool) Verdict {
 	case d.Contested:
 		return Verdict{view.Broke, "another process of this edge is alive on this machine"}
 	case empty && (d.Origin != disk.Founder || d.Damaged):
-		return Verdict{view.Broke, "the disk is empty or its log is unreadable"}
+		return noLog
 	case d.Log == trail.Contradicts:
 		return Verdict{view.Broke, "the log is not as this machine's last process left it"}
 	case empty:
@@ -110,7 +110,11 @@ func (d *Disk) judge(own *record.State, trusted bool) Verdict {
 	return lostPower
 }
 
-var lostPower = Verdict{view.Broke, "the last run did not stop cleanly, the boot mark is gone, and the disk is not trusted"}
+var (
+	lostPower  = Verdict{view.Broke, "the last run did not stop cleanly, the boot mark is gone, and the disk is not trusted"}
+	noLog      = Verdict{view.Broke, "the disk is empty or its log is unreadable"}
+	homeForgot = Verdict{view.Broke, "its home was refounded, and cannot say that no other run followed this log"}
+)
 
 // outdatesMark reports whether a run has begun from the log since the boot mark was last kept, as with another folder for
 // the mark. The log then differs from the mark because it is newer.

@@ -48,6 +48,8 @@ type Config struct {
 	Pacer *work.Pacer
 	Rand  *rand.Rand
 
+	SilentSince unit.Mono // No run has answered from this folder since.
+
 	Disk  Disk
 	Own   *durable.Replayed
 	Empty func() *durable.Replayed
@@ -62,11 +64,11 @@ type Config struct {
 type Outcome struct {
 	Log *durable.Replayed
 	Verdict
-	From          unit.Mark // The log that was taken ended here.
-	Rewritten     bool      // The disk has the start record. Otherwise that is the next frame.
-	UndatedRun    bool      // A run has broken whose log does not say when it began.
-	OnlyLostPower bool      // It is a break, but the disk is in its place, and no node has heard past its log.
-	Standings     []Standing
+	From         unit.Mark // The log that was taken ended here.
+	Rewritten    bool      // The disk has the start record. Otherwise that is the next frame.
+	UndatedRun   bool      // A run has broken whose log does not say when it began.
+	KeptReleases bool      // It is a break, but the log has every Release of the last minute.
+	Standings    []Standing
 }
 
 // Standing is the last word of one steward.
@@ -244,7 +246,7 @@ func (m *Machine) crossExamine(v Verdict, log *record.State) Verdict {
 	switch {
 	case v.Kind == view.Broke:
 	case m.register != nil && m.register.Forgotten:
-		return Verdict{view.Broke, "its home was refounded, and cannot say that no other run followed this log"}
+		return homeForgot
 	case m.contradict(log.Lineage):
 		return Verdict{view.Broke, Contradicted}
 	}
@@ -312,7 +314,7 @@ func (m *Machine) conclude(isOwn bool) phase {
 	m.c.Clock.NotBefore(reaches) // Whatever the log saw expire must not be live again, since its quota may have been returned.
 	m.out.From = log.Lineage.Head()
 	m.out.Rewritten = !isOwn || len(log.Lineage) == 0 || m.c.Disk.Littered || m.c.Disk.Salvaged
-	m.out.OnlyLostPower = isOwn && m.out.Verdict == lostPower && !m.wentBack
+	m.out.KeptReleases = isOwn && m.keptReleases()
 
 	m.noteVerdict()
 
