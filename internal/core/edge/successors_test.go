@@ -56,3 +56,19 @@ func TestAFormerHoldersTombstoneDeniesNothingThatAReplacedMachineHasChanged(t *t
 	later.Revision = later.Revision.Next(c.Time())
 	c.expectOutcome(extending(later), call.MaybeLost)
 }
+
+func TestAFormerHoldersReleaseSparesALostSuccessorInAnAtomicBatch(t *testing.T) {
+	c := newCluster(t, network{})
+	former, later := c.succeedUnheard(c.reserve("tv", mbps))
+	c.must(0, releaseByName(former))
+	batch := func(parts ...call.Request) call.Request {
+		return call.Request{Op: call.Atomic, Parts: parts, Wait: time.Second}
+	}
+	c.expectOutcome(batch(releaseByName(later), regaining(later)), call.MaybeLost)
+	c.expectOutcome(batch(call.Request{Op: call.Release, ID: later.ID}, regaining(later)), call.MaybeLost)
+	c.expectOutcome(batch(regaining(later), releaseByName(later), regaining(later)), call.MaybeLost)
+	c.expectOutcome(batch(regaining(later)), call.OK)
+	c.reboot()
+	c.release(0, c.get(0, later.ID))
+	c.expectOutcome(batch(regaining(later)), call.MaybeLost)
+}

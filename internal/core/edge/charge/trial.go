@@ -50,6 +50,14 @@ func (b *Books) BeginTrial(asker book.Key, parts int) *Trial {
 // Trial returns the one that is under way, or nil.
 func (b *Books) Trial() *Trial { return b.trial }
 
+// Tried reports whether a trial has changed a key, whose tombstones it has then yet to make.
+func (b *Books) Tried(k book.Key) (changed bool) {
+	if b.trial != nil {
+		_, changed = b.trial.latest[k]
+	}
+	return changed
+}
+
 // Find is the book's, with any trial's changes.
 func (b *Books) Find(k book.Key) (book.Entry, book.State) {
 	if b.trial != nil {
