@@ -177,7 +177,7 @@ func (e *edge) applyUntil(ctx context.Context, lastTry time.Time, operations []*
 	if waiting > maxCallsPerEdge {
 		return outcome{err: errCrowded, culprit: -1}
 	}
-	made := time.Now()
+	made := dateOf(ctx)
 	for unsure := false; ; sleep(ctx, retryPause) {
 		o := e.attempt(ctx, made, operations)
 		passing := o.unsure || slices.Contains(passingReasons, o.rejection.GetReason())

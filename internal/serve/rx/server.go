@@ -182,7 +182,7 @@ func (s *Server) begin(c *conn, e *envelope, body diameter.AVPs) *result {
 	if refused != nil {
 		return refused
 	}
-	serve := s.terminate
+	serve, heard := s.terminate, c.heard
 	if e.header.Command == diameter.AA {
 		w, refused := readWish(body)
 		if refused != nil {
@@ -191,7 +191,7 @@ func (s *Server) begin(c *conn, e *envelope, body diameter.AVPs) *result {
 		w.resent = e.header.Flags&diameter.Retransmitted != 0
 		w.identify(requestID(e.header.EndToEnd), body)
 		serve = func(ctx context.Context, call *session) *result {
-			return call.once(e.header.EndToEnd, func() *result { return s.authorize(ctx, call, w, c.life) })
+			return call.once(e.header.EndToEnd, func() *result { return s.authorize(withDate(ctx, w, heard), call, w, c.life) })
 		}
 	}
 	weight := int64(len(body)) + goroutineBytes
@@ -203,7 +203,7 @@ func (s *Server) begin(c *conn, e *envelope, body diameter.AVPs) *result {
 		s.inFlight.Release(weight)
 		c.calls.Done()
 	}
-	deadline := c.heard.Add(patience)
+	deadline := heard.Add(patience)
 	refused = s.table.submit(k, func(call *session) {
 		defer done()
 		ctx, cancel := context.WithDeadline(context.Background(), deadline)
