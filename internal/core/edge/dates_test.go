@@ -48,14 +48,14 @@ func TestAnEdgeThatHasWaitedAMinuteForARefoundingWantsNoDates(t *testing.T) {
 }
 
 func TestAClosedLogMayLackAReleaseOnceItsHomeIsRefounded(t *testing.T) {
-	c := newCluster(t, network{})
-	const id = usualEdges - 1
-	m, late := c.Machines[id], c.reserve("tv", mbps, undated)
+	c := briefCluster(t)
+	const id = 0
+	m, late := c.Machines[id], c.reserve("tv", mbps, undated, waiting, lasting(briefTTL))
 	_ = c.stop(id)
 	closed, usual := m.Disk.Image(), c.Net.Blocked
 	c.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { return from == id && m.Class() == wire.ClassBackup }
 	var forget []func()
-	for _, other := range c.Machines[:id] {
+	for _, other := range c.Machines[1:] {
 		image := other.Disk.Image()
 		forget = append(forget, func() { other.PowerOff(); other.Disk.RollBack(image); c.start(other.ID) })
 	}
@@ -69,9 +69,10 @@ func TestAClosedLogMayLackAReleaseOnceItsHomeIsRefounded(t *testing.T) {
 	}
 	c.Net.Blocked = usual
 	c.Run(3 * time.Second)
-	c.refoundStewards(c.node(0).Plan(), id)
+	c.refoundStewards(c.node(1).Plan(), id)
 	c.start(id)
 	c.ready(id)
+	c.Run(2 * briefTTL) // The fences end.
 	if a := c.ask(id, late); a.EdgeTime == 0 {
 		t.Errorf("the start is %q, and a late copy of a released Reserve is answered %+v", c.node(id).Edge().Start, a)
 	}
