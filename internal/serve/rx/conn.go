@@ -98,8 +98,9 @@ func (c *conn) serve(ctx context.Context) {
 
 // read returns why the connection must end.
 func (c *conn) read(ctx context.Context) error {
-	c.heard = time.Now()
+	time.Sleep(rand.N(greetingSpread))
 	in := bufio.NewReaderSize(c.socket, maxMessageBytes)
+	c.heard = time.Now()
 	err := c.socket.SetReadDeadline(c.heard.Add(tick))
 	for awake := c.heard; err == nil; {
 		m, readErr := c.peek(in)
@@ -115,9 +116,6 @@ func (c *conn) read(ctx context.Context) error {
 		default:
 			c.heard, c.asked = now, false
 			c.spoken.Add(1)
-			if c.peer == "" {
-				time.Sleep(rand.N(greetingSpread))
-			}
 			err = c.receive(ctx, m)
 			_, _ = in.Discard(diameter.HeaderBytes + len(m.Body)) // They are in the buffer.
 		}

@@ -90,7 +90,7 @@ func TestOneAddressGetsOnlySoManyConnections(t *testing.T) {
 		}
 		g.dial(proxy, "127.0.0.2").isDropped()
 		g.call()
-		w.pass(greetingTime)
+		w.pass(greetingSpread + greetingTime)
 		g.dial(proxy, "127.0.0.2").gets(diam.Success, proxy.CER(rxpeer.Rx))
 	})
 }
