@@ -73,3 +73,17 @@ others, whose simulations take every core for a minute. It also resumes stopped 
 `TestCommandsGoPastAnEdgeThatIsCutOff` failed once on a loaded machine, after 11 s, with "another change came first". By reading, the command had taken an old plan from a leader that was cut off and did not know it yet.
 That leader held the proposal for 10 s, which was all of the command's patience, so the next edge's refusal was final. A change that is refused in that way is now derived once more, whatever time is left.
 The test is unchanged. The race was not reproduced, so the fix rests on that reading.
+
+## The doors' tests, squeezed
+
+The tests of the gateway, the uplink and the doors came after the search above. At 9847608d they and other suspects ran with `GOMAXPROCS=32` on two or four cores that other work shared, at a load average of about 170.
+
+| Tests | Runs that failed | Cause |
+| --- | --- | --- |
+| The gateway's package, the client's searches, the server's holds and turns, the peer transport, `verify/doors/rx` | 0 of 14, 34, 23, 12 and 4 | |
+| The uplink | 2 of 39 | The process's own stall counted as its server's silence, which is fixed. One test also raced with its own set-up. |
+| `verify/doors/gateway` | 1 of 3 | An edge rightly said that its disk was not saving, while ten builds began on it. |
+| The rolling upgrade, the evenings and the fault trials of `verify/e2e`, all at once on four cores | 2 of 2 | Starts took 7 to 10 s, and a restart missed its 3 s. Sessions of 45 s were gone after a test took 100 s to reach its fault. Two runs of `bench` left no record, for a cause that the test did not show. It now does. |
+
+So the tests on real processes still need a disk that syncs within 2 s, and more than four cores. Their limits are unchanged.
+Repeating the tests in virtual time found [one more](bugs/a-test-forgot-the-rx-greetings-spread.md).
