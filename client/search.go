@@ -22,6 +22,8 @@ const (
 	searchedAtOnce = 256
 	// firstHelping is all that an edge is asked for at first, unless the page begins with it. Each might otherwise send a whole page.
 	firstHelping = 16
+	// mostHeld ends all further helpings. A search gets so many only if its later edges answer long before the earlier.
+	mostHeld = 16 * pageSize
 	// An edge has searchPatience for its part of one page, and wholeSearchPatience for its parts of all. It could otherwise name further pages for ever.
 	searchPatience, wholeSearchPatience = 3 * time.Second, time.Minute
 	// secondPatience is for a second try. It is short, since every silent edge costs it.
@@ -116,10 +118,18 @@ type search struct {
 	from   searchToken
 	edges  []*Node
 	open   Opener
-	found  atomic.Int64 // The edges have given so many reservations between them.
+	found  []atomic.Int64 // Each edge has given so many reservations.
+	held   atomic.Int64   // This is their sum.
 }
 
-func (s *search) hasEnough() bool { return int(s.found.Load()) >= s.size }
+// hasEnough reports whether an edge need give no more. What later ones have given cannot fill the page, which ends at the first that stops short.
+func (s *search) hasEnough(edge int) bool {
+	lacking := s.size
+	for i := range edge + 1 {
+		lacking -= int(s.found[i].Load())
+	}
+	return lacking <= 0 || s.held.Load() >= mostHeld
+}
 
 // find is what one edge gave: at most a page.
 type find struct {
@@ -134,9 +144,10 @@ type find struct {
 // askAll asks the edges in order, until they have given a page.
 func (s *search) askAll(ctx context.Context) []find {
 	finds := make([]find, len(s.edges))
+	s.found = make([]atomic.Int64, len(s.edges))
 	asked := visit(ctx, len(s.edges), func(i int) (enough bool) {
-		finds[i] = s.ask(ctx, s.edges[i])
-		return s.hasEnough()
+		finds[i] = s.ask(ctx, i)
+		return int(s.held.Load()) >= s.size
 	})
 	return finds[:asked]
 }
@@ -174,15 +185,15 @@ func twice(ctx context.Context, try func(context.Context) error) (err error) {
 	return err
 }
 
-func (s *search) ask(ctx context.Context, n *Node) (f find) {
+func (s *search) ask(ctx context.Context, i int) (f find) {
 	from, began := searchToken{}, time.Now()
-	if n.ID == s.from.edge {
+	if s.edges[i].ID == s.from.edge {
 		from = s.from
 	}
 	ctx, cancel := context.WithTimeout(ctx, wholeSearchPatience-from.spent)
 	defer cancel()
 	_ = twice(ctx, func(ctx context.Context) error { // The find has the error.
-		f = s.read(ctx, n, from.page)
+		f = s.read(ctx, i, from.page)
 		return f.err
 	})
 	f.spent = from.spent + time.Since(began)
@@ -190,13 +201,14 @@ func (s *search) ask(ctx context.Context, n *Node) (f find) {
 }
 
 // read takes an edge's pages from a token on, until the search has enough for one of its own.
-func (s *search) read(ctx context.Context, n *Node, token string) find {
+func (s *search) read(ctx context.Context, i int, token string) find {
+	n := s.edges[i]
 	edge, err := s.open(n)
 	if err != nil {
 		return find{err: err}
 	}
 	defer edge.Close()
-	f, leads := find{next: token}, n == s.edges[0]
+	f, leads := find{next: token}, i == 0
 	for len(f.reservations) < s.size {
 		request, page := &v1.ListRequest{Owner: s.owner, Tenant: s.tenant, PageSize: uint32(s.size - len(f.reservations)), PageToken: f.next}, new(v1.ListResponse)
 		if !leads {
@@ -211,8 +223,9 @@ func (s *search) read(ctx context.Context, n *Node, token string) find {
 			f.reservations = append(f.reservations, r)
 		}
 		f.next, f.incomplete, f.err = page.GetNextPageToken(), f.incomplete || page.GetIncomplete(), err
-		s.found.Add(int64(len(page.Reservations)))
-		if f.oneTenant = cmp.Or(f.oneTenant, page.OneTenant); f.next == "" || !leads && s.hasEnough() {
+		count := int64(len(f.reservations))
+		s.held.Add(count - s.found[i].Swap(count))
+		if f.oneTenant = cmp.Or(f.oneTenant, page.OneTenant); f.next == "" || !leads && s.hasEnough(i) {
 			break
 		}
 	}

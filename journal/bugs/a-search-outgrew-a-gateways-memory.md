@@ -4,7 +4,7 @@
 
 **Cause.** Each of 256 edges was asked for a whole page at once, and one of those pages was used.
 
-**Fix.** Only the edge with which a page begins is asked for all of it. The others are asked for 16, and then for three times what they have given, until the search has enough. So a page holds about 8,000 reservations at most, and not 256,000.
+**Fix.** Only the edge with which a page begins is asked for all of it. The others are asked for 16, and then for three times what they have given, until they and those before them have enough. [No more is asked for](a-search-took-a-page-for-each-edge.md) once a page holds 16,000 reservations. It held up to 256,000.
 
 **Cost.** An edge with over 16 takes up to three more round trips, and more pages end within an edge. Speed was not measured.
 
