@@ -47,13 +47,15 @@ func (c *edgeClock) hasMade(r *v1.Reservation) reading {
 }
 
 // endOf returns when the reservation of an answer expires.
-func (c *edgeClock) endOf(r *v1.Reservation, answer *v1.Result) time.Time {
+func (c *edgeClock) endOf(r *v1.Reservation, answer *v1.Result) (earliest, latest time.Time) {
 	expiry := r.GetExpiresAt().AsTime()
 	if answer.ExpiresIn != nil {
-		return c.shows(expiry.Add(-answer.ExpiresIn.AsDuration())).when(expiry)
+		latest = c.shows(expiry.Add(-answer.ExpiresIn.AsDuration())).when(expiry)
+		return latest, latest
 	}
 	// An edge of the previous release does not say. The wall clock may then understate a lifetime, but never overstate one.
-	return time.Now().Add(min(time.Until(c.hasMade(r).when(expiry)), time.Until(expiry)))
+	latest = c.hasMade(r).when(expiry)
+	return time.Now().Add(min(time.Until(latest), time.Until(expiry))), latest
 }
 
 // changedAt is the edge's time of the last Reserve or Modify, rounded down.
