@@ -20,12 +20,18 @@ The usual viewers did not show the second, so the trial has viewers that switch 
 
 `giving-way`, `fibre-cuts`, `keeps` and `follows` broke none of the narrower rules. The whole audit has not been run with them.
 
+## A check that was wrong
+
+`follows` failed once as `unconfirmed`. An `apply` had put a new link on a path, and 0.6 s into that command a renewal got `CATCHING_UP` for that link.
+So did four new requests at two edges, and the edge admitted there 43 ms after that answer. An `Extend` must fit on the path's current links, so it has to wait for a first check-in. The reservation lay on another link, and was never shown as unconfirmed.
+
+The check now allows that answer to an `Extend` only for a link that the plan has just added and the reservation does not lie on, until the edge is due to know of the plan.
+
 ## What is not known
 
-- `follows` failed once as `unconfirmed`. A renewal got `CATCHING_UP` on a link that an `apply` was just adding to its path. The edge had presumably not checked in for it, which that check does not allow for.
 - With two trials on four cores, answers took seconds, and `giving-way` had 340 `wrong-way` violations. In 133 the session had never been refused. The rest were not traced. Alone it had none.
 
 ## Two Rx tests keep their lower rates
 
 They once took 97% and 99.6% of a link. At those rates, twelve at a time on four busy cores, the first passed 72 of 72 runs and the second 71.
-In the failure a starved steward had elected a new leader 0.24 s before, and the edge said `LINK_FULL` of a raise that fitted. That fault is open, and the first test is exposed to it too.
+In the failure a starved steward had elected a new leader 0.24 s before, and the edge said `LINK_FULL` of a raise that fitted. That matches the open `election-calls-a-link-with-room-full`: a new leader counts all the quota of an edge that it has not heard as used. This run was not traced that far. The first test is exposed to it too.

@@ -108,7 +108,7 @@ func (j *judge) checkUnconfirmed() {
 		}
 		overdrawn := j.lastLoss(op.Edge, op.Done) != 0 && slices.ContainsFunc(j.linksOf(w.shown), full)
 		switch {
-		case slices.ContainsFunc(starting[op.Edge], during):
+		case slices.ContainsFunc(starting[op.Edge], during), j.awaitsNewLink(w):
 		case overdrawn && slices.ContainsFunc(fenced[op.Edge], during):
 		case overdrawn && slices.ContainsFunc(j.losses, func(l *loss) bool { return l.edge == op.Edge && l.Label != history.Reboot && l.Start < op.Done }):
 			j.Evidence[Overdrafts]++ // A tail may have released what is restored, and returned its quota.
@@ -116,6 +116,18 @@ func (j *judge) checkUnconfirmed() {
 			j.violate(Unconfirmed, "%s did not vouch for %s: %v", op.Edge, op.ID, op)
 		}
 	}
+}
+
+// awaitsNewLink reports whether a renewal was put off for a link that a new plan has just put on its path. The reservation does not lie there yet,
+// so the answer casts no doubt on it.
+func (j *judge) awaitsNewLink(w withheld) bool {
+	op, eras := w.op, j.eras[w.op.Edge]
+	for i, now := range eras[1:] {
+		if was := eras[i]; now.down == was.down && now.from <= op.Done && op.Sent <= was.to && now.adds(was, op.Edge, op.Link) {
+			return op.Call == history.Extend && !slices.Contains(j.linksOf(w.shown), op.Link)
+		}
+	}
+	return false
 }
 
 // lacksRoom reports whether a link's reservations and frozen quota took 95% of it at some time, or may have.

@@ -71,6 +71,18 @@ func (e era) route(edge, path string) []string {
 	return route
 }
 
+// adds reports whether a link has come onto one of an edge's paths since an earlier era.
+func (e era) adds(was era, edge, link string) bool {
+	for _, listed := range e.plan.Edges {
+		for path := range listed.Paths {
+			if listed.ID == edge && slices.Contains(e.route(edge, path), link) && !slices.Contains(was.route(edge, path), link) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // firstDue is the earliest era that a call's edge may still follow. One that has just lost its disk may have forgotten them all.
 func (j *judge) firstDue(op *history.Op) int {
 	if slices.ContainsFunc(j.losses, func(l *loss) bool {

@@ -32,6 +32,13 @@ func (s *script) detour() {
 	s.event(history.Fault{Kind: history.Replanned, Plan: &plan}, 2)
 }
 
+// putOff has a renewal wait for a link's steward, after a detour to a link that its reservation does not fit.
+func (s *script) putOff(when float64, link string) {
+	s.detour()
+	op := s.call(when, history.Extend, "a1", history.Rejected)
+	op.Reason, op.Link = history.CatchingUp, link
+}
+
 func onSpare(op *history.Op) { op.Got.Astray, op.Got.Links = true, "spare" }
 
 func (s *script) removal(when float64, retired ...string) {
@@ -52,6 +59,10 @@ func (s *script) inOrder(calls int) {
 }
 
 var operatorCases = []example{
+	{"a renewal waits for a new link's steward", right, func(s *script) { s.putOff(2.1, "spare") }},
+	{"it still waits for it after 2 s", Unconfirmed, func(s *script) { s.putOff(4.1, "spare") }},
+	{"it waits for it before the plan", Unconfirmed, func(s *script) { s.putOff(1.9, "spare") }},
+	{"it waits for the old link's", Unconfirmed, func(s *script) { s.putOff(2.1, "wide") }},
 	{"quota used once its fence is ended", right, func(s *script) { s.unfenced("a"); s.admit(6.1, "b1", 100, 9) }},
 	{"quota used before its fence is ended", EarlyReclaim, func(s *script) {
 		s.unfenced("a")

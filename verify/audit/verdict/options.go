@@ -115,15 +115,8 @@ func (j *judge) mayBeCrowded(op *history.Op) bool {
 			if op.Done < now.from || op.Sent > was.to+was.plan.MaxTTL+recovery {
 				continue
 			}
-			if now.plan.Limit(op.Link, history.Ordinary) < was.plan.Limit(op.Link, history.Ordinary) {
+			if now.plan.Limit(op.Link, history.Ordinary) < was.plan.Limit(op.Link, history.Ordinary) || now.adds(was, edge, op.Link) {
 				return true
-			}
-			for _, e := range now.plan.Edges {
-				for path := range e.Paths {
-					if e.ID == edge && slices.Contains(now.route(edge, path), op.Link) && !slices.Contains(was.route(edge, path), op.Link) {
-						return true
-					}
-				}
 			}
 		}
 	}
