@@ -9,10 +9,8 @@ import (
 // Viewer begins each id that is asked for at the gate. No Op names one, since the gateway makes its calls.
 const Viewer = "viewer-"
 
-// IsGateways reports whether an id is a viewer's or a call's.
-func IsGateways(id string) bool {
-	return strings.HasPrefix(id, Viewer) || strings.HasPrefix(id, CallPrefix)
-}
+// IsViewer reports whether an id is the gate's.
+func IsViewer(id string) bool { return strings.HasPrefix(id, Viewer) }
 
 // Knock is one request at a gateway's gate.
 type Knock struct {

@@ -11,6 +11,23 @@ import (
 // abortLimit is how long after an edge's return a gateway may take to abort what that has lost: it tries the edge every 5 s.
 const abortLimit = 5*time.Second + recovery
 
+func callID(session, direction string) string { return history.CallPrefix + session + "/" + direction }
+
+func callEdges(exchanges []history.Exchange) map[string]string {
+	edges := map[string]string{}
+	for _, x := range exchanges {
+		for _, direction := range history.Directions {
+			edges[callID(x.Session, direction)] = x.Edge
+		}
+	}
+	return edges
+}
+
+// isGateways reports whether an id is a viewer's, or that of a call which a peer asked for at the edge.
+func (j *judge) isGateways(edge, id string) bool {
+	return history.IsViewer(id) || j.callEdges[id] == edge
+}
+
 // phoneCall is all that a peer knows of one session.
 type phoneCall struct {
 	exchanges []history.Exchange
@@ -65,7 +82,7 @@ func (j *judge) checkCalls() {
 			j.checkAbort(session, c)
 			granted = append(granted, slices.DeleteFunc(c.grants(), j.mayBeLost)...)
 			for _, direction := range history.Directions {
-				id := history.CallPrefix + session + "/" + direction
+				id := callID(session, direction)
 				j.checkBooking(id, c, booked[id], feed.To)
 			}
 		}

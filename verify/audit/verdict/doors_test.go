@@ -187,6 +187,7 @@ var doorCases = []example{
 	{"a piece overbooks it", Overbooked, func(s *script) { s.viewed(http.StatusNoContent, 40, 3); s.Knocks[0].Asked.Kbps, s.Feeds = 41, nil }},
 
 	{"a call is booked", right, func(s *script) { s.phoned(10, 10, 9) }},
+	{"no peer asked for it", WrongEvents, func(s *script) { s.phoned(10, 10, 9); s.Exchanges = nil }},
 	{"it is booked too low", WrongCall, func(s *script) { s.phoned(10, 9, 9) }},
 	{"it is booked too briefly", WrongCall, func(s *script) { s.phoned(10, 10, 8.9) }},
 	{"it overbooks", Overbooked, func(s *script) { s.phoned(11, 11, 9) }},

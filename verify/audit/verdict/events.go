@@ -31,7 +31,7 @@ func (j *judge) checkFeeds(edge string, stories map[string]story) {
 		byID := map[string][]history.Event{}
 		for _, e := range feed.Events {
 			byID[e.Got.ID] = append(byID[e.Got.ID], e)
-			if stories[e.Got.ID] == nil && !history.IsGateways(e.Got.ID) {
+			if stories[e.Got.ID] == nil && !j.isGateways(edge, e.Got.ID) {
 				j.violate(WrongEvents, "%s gave %s for %q, which nobody asked for", edge, e.Kind, e.Got.ID)
 			}
 		}

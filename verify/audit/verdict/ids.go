@@ -116,7 +116,7 @@ func (j *judge) addListings(edge string, stories map[string]story) {
 				j.violate(WrongAnswer, "%s listed %s of %q for the owner %q", edge, item.ID, item.Owner, listing.Owner)
 			}
 			listed[item.ID] = true
-			if !history.IsGateways(item.ID) {
+			if !j.isGateways(edge, item.ID) {
 				add(history.Live, item)
 			}
 		}

@@ -182,6 +182,7 @@ type judge struct {
 	eras        map[string][]era         // by edge
 	stranded    []*history.Op            // the answers that show a stranded reservation
 	lesser      map[string][]*history.Op // what lesserOn has found
+	callEdges   map[string]string        // by the id of each reservation that a peer asked for
 	unconfirmed []withheld
 	missed      []*history.Op     // the false rejects, in settled time or not
 	overdue     map[string][]span // by link: when quota was frozen within LimitLateQuota
@@ -190,7 +191,7 @@ type judge struct {
 // Judge checks the record. It is empty if it lacks any of the needed kinds of evidence.
 func Judge(r *history.Record, needs ...string) Verdict {
 	j := &judge{
-		Record: r, Verdict: Verdict{Violations: map[Name][]string{}, Evidence: map[string]int{}},
+		Record: r, Verdict: Verdict{Violations: map[Name][]string{}, Evidence: map[string]int{}}, callEdges: callEdges(r.Exchanges),
 		byEdge: map[string][]*history.Op{}, holds: map[string][]hold{}, overdue: map[string][]span{}, lesser: map[string][]*history.Op{},
 	}
 	slices.SortStableFunc(r.Ops, func(a, b history.Op) int { return cmp.Compare(a.Sent, b.Sent) })
