@@ -27,6 +27,16 @@ So did four new requests at two edges, and the edge admitted there 43 ms after t
 
 The check now allows that answer to an `Extend` only for a link that the plan has just added and the reservation does not lie on, until the edge is due to know of the plan.
 
+## A check that was too loose
+
+Any id that began like a call's had passed in events and listings, in every trial. Now only one that a peer asked for at that edge does.
+
+## A false alarm that remains
+
+`calls` failed once as `wrong-not-found`. A tail had taken an extension, and the reservation ended at its restored expiry, during `fence end`. A `List` that spanned that moment rightly left it out.
+A `Get` had shown the restored expiry. It was sent before the command, so `withAbandons` takes the reservation for one that its caller has seen again. But it was answered after the `List` was sent, so the check still holds that to the lost expiry.
+The check is unchanged. To go by the time of the answer there would end some holds early, and so hide overbooking.
+
 ## What is not known
 
 - With two trials on four cores, answers took seconds, and `giving-way` had 340 `wrong-way` violations. In 133 the session had never been refused. The rest were not traced. Alone it had none.
