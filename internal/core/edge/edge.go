@@ -95,7 +95,7 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 	if out.KeptReleases {
 		e.records.NoteReleasesKept()
 	}
-	return e, work.InOrder(watching, charging, e.records.RememberLastEnds(p))
+	return e, work.InOrder(watching, charging, e.records.RememberLastEnds(p), e.records.RememberLastRevisions())
 }
 
 // begin begins or resumes the run.

@@ -16,8 +16,13 @@ func TestAPastRevisionFromTheLogsLastTickRenewsLongAfterTheFence(t *testing.T) {
 	first := c.must(0, c.reserve("tv", 8*mbps, lasting(time.Minute)))
 	c.reboot()
 	c.Run(time.Second)
+	c.expectLastingRevision(first)
+}
+
+// expectLastingRevision modifies a reservation, and names its past revision well after the fence of 11 minutes.
+func (c *cluster) expectLastingRevision(first call.Reservation) {
 	c.must(0, rated(first, 4*mbps))
-	for range 10 {
+	for range 30 {
 		c.must(0, call.Request{Op: call.Extend, ID: first.ID, TTL: time.Minute})
 		c.Run(30 * time.Second)
 	}
@@ -65,4 +70,57 @@ func TestAnEventConfirmsWhatWaitedForALimitThatWasLiftedWhileItsEdgeWasDown(t *t
 	c.ready(0)
 	c.Run(3 * time.Second)
 	c.expectStory(page.After, held.ID, told{call.Changed, false})
+}
+
+func TestARevisionThatWasReplacedInTheLogsLastTickStillRenews(t *testing.T) {
+	c := newCluster(t, network{untrusted: true})
+	c.logOneMore()
+	first := c.must(0, c.reserve("tv", 3*mbps))
+	second := c.must(0, rated(first, 2*mbps))
+	c.reboot()
+	c.Run(time.Second)
+	c.must(0, rated(second, mbps))
+	c.must(0, extending(first))
+	c.reboot()
+	c.must(0, extending(first))
+}
+
+func (c *cluster) breakWhileRunning() {
+	c.Machines[0].Do(c.node(0).DeclarePutBack)
+	c.Run(time.Second)
+	c.ready(0)
+}
+
+func TestAPastRevisionRenewsLongAfterARunningEdgesBreak(t *testing.T) {
+	net := network{}.parse(t)
+	net.MaxTTL = time.Minute
+	c := foundCluster(t, net, 0, 1)
+	first := c.must(0, c.reserve("tv", 8*mbps, lasting(time.Minute)))
+	c.breakWhileRunning()
+	c.expectLastingRevision(first)
+}
+
+// This is expected to fail. The run knew of no tail, so it kept no note of the revisions that it replaced.
+func TestKnownIssueARevisionThatWasReplacedBeforeARunningEdgesBreakReadsAsLost(t *testing.T) {
+	c := newCluster(t, network{})
+	first := c.must(0, c.reserve("tv", 3*mbps))
+	second := c.must(0, rated(first, 2*mbps))
+	c.logOneMore()
+	c.breakWhileRunning()
+	c.must(0, rated(second, mbps))
+	c.expectOutcome(extending(first), call.MaybeLost)
+}
+
+// This is expected to fail. Each change takes the revision a tick further ahead of the clock.
+func TestKnownIssueARevisionThatAFloodReplacedBeforeABreakReadsAsLost(t *testing.T) {
+	c := newCluster(t, network{untrusted: true})
+	var past call.Reservation
+	last := c.must(0, c.reserve("tv", 3*mbps))
+	for range 20 {
+		past, last = last, c.must(0, rated(last, 2*mbps))
+	}
+	c.reboot()
+	c.Run(time.Second)
+	c.must(0, rated(last, mbps))
+	c.expectOutcome(extending(past), call.MaybeLost)
 }

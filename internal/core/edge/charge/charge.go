@@ -149,7 +149,7 @@ func (b *Books) Restate(k book.Key, c *Change, was *Holding, old book.Entry, v b
 	v.Renewal = c.Entry.Renews(old) && !confirms
 	b.RecordEvent(k, v, c.Text, c.Entry, c.Route.Names)
 	if old.Rate != 0 && old.Revised() != c.Entry.Revised() {
-		b.RememberRevision(k, old.Revised(), b.Router.Plan)
+		b.RememberRevision(k, old.Revised())
 	}
 }
 

@@ -45,7 +45,9 @@ type Image struct {
 	// These are used only while a log is replayed.
 	noted    *routes.Notes
 	lastEnds lastEnds
-	now      unit.Time // This is the time of the next event.
+
+	lastRevisions []end     // See replayRevision.
+	now           unit.Time // This is the time of the next event.
 }
 
 // NewImage returns that of an empty log.
@@ -78,7 +80,11 @@ func (m *Image) Replay(f disk.Frame) error {
 // replayPut puts an entry into the book, on the route of a note.
 func (m *Image) replayPut(k book.Key, text []byte, e book.Entry, n *routes.Noted) {
 	e.Route = m.noted.Join(n)
-	m.noted.Leave(m.Book.Find(k))
+	old, state := m.Book.Find(k)
+	if state == book.Live && old.Revised() != e.Revised() {
+		m.replayRevision(k, old.Revised())
+	}
+	m.noted.Leave(old, state)
 	m.Book.PutBytes(k, text, e)
 }
 

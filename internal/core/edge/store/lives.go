@@ -32,12 +32,14 @@ type lastEnds struct {
 	prunedAt unit.Time
 }
 
+func (m *Image) passed(e end) bool { return e.revision.Passed() <= m.Watermark }
+
 func (m *Image) replayEnd(k book.Key, e *book.Entry) {
-	l, passed := &m.lastEnds, func(e end) bool { return e.revision.Passed() <= m.Watermark }
+	l := &m.lastEnds
 	if l.prunedAt != m.Watermark {
-		l.list, l.prunedAt = slices.DeleteFunc(l.list, passed), m.Watermark
+		l.list, l.prunedAt = slices.DeleteFunc(l.list, m.passed), m.Watermark
 	}
-	if ended := (end{k, e.Revised()}); !passed(ended) {
+	if ended := (end{k, e.Revised()}); !m.passed(ended) {
 		l.list = append(l.list, ended)
 	}
 }
@@ -82,28 +84,6 @@ func (rec *Store) OnlyInTail(k book.Key, r call.Revision, p *plan.Plan) bool {
 	return open.Made(r) && rec.State.Breaks.Gaps.Admitted(r) &&
 		!rec.buried(k.OfLife(r)) && !slices.ContainsFunc(open.Since(r.Made()-1), released)
 }
-
-// Undone reports whether a tail has lost a revision of an id, which is live at another.
-func (rec *Store) Undone(k book.Key, named, present call.Revision) bool {
-	return rec.State.Breaks.Gaps.Hide(named, present) && !rec.buried(keyOfRevision(k, named))
-}
-
-// RememberRevision takes the news that a live entry has left a revision. One from the log's last tick would now pass for a tail's.
-// An Extend may name it for as long as the entry lives, which has no bound. But a break leaves only as many as one tick has made.
-func (rec *Store) RememberRevision(k book.Key, r call.Revision, p *plan.Plan) {
-	const lifelong = 10 * 365 * 24 * time.Hour
-	switch gaps := rec.State.Breaks.Gaps; {
-	case !gaps.Made(r):
-	case gaps.Since(r.Made() - 1)[0].Rejoined != 0: // Such a gap spans a whole run's revisions.
-		rec.bury(keyOfRevision(k, r), p)
-	default:
-		k, until := keyOfRevision(k, r), gaps.Last().To.Add(lifelong)
-		rec.End(k, until)
-		rec.enc.End(k, until)
-	}
-}
-
-func keyOfRevision(k book.Key, r call.Revision) book.Key { return k.OfLife(r).OfTails(r.Made()) }
 
 // RememberEnd takes the news that a live entry is ending. It returns the time of the lasting tombstone that this leaves, or zero.
 func (rec *Store) RememberEnd(k book.Key, e *book.Entry, p *plan.Plan) (until unit.Time) {
