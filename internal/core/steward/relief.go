@@ -20,7 +20,7 @@ import (
 const (
 	// censusWait is how long a link waits for all of its edges to say which classes they hold, before any is refused.
 	censusWait = time.Second
-	// absenceWait is how long the reliefs of an awaited link stand for an edge that has restarted or fallen silent.
+	// absenceWait is how long the reliefs of a crowded link stand for an edge that has restarted or fallen silent.
 	absenceWait = 2 * time.Second
 	// The edges' shares are worked out this far apart, or further on a link with many edges.
 	reliefGap, reliefGapPerEdge = 10 * time.Millisecond, 200 * time.Microsecond
@@ -36,9 +36,10 @@ type relief struct {
 	absentSince unit.Mono // the first of them then.
 }
 
-// missCensus notes that an edge may have forgotten what it last said of an awaited link.
+// missCensus notes that an edge may have forgotten what it last said of a crowded link.
+// Without its sessions the link would seem to fit, and the rest of a choice that is partly carried out would be lost.
 func (l *leader) missCensus(h *holder) {
-	if !h.allocation.awaited || !h.counted() || h.lost != nil {
+	if !h.allocation.crowded() || !h.counted() || h.lost != nil {
 		return
 	}
 	r := &l.allocation(h.allocation.link.Of).relief

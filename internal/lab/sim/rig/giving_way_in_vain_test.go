@@ -40,8 +40,9 @@ func TestARiderDoesNotGiveWayForALimitThatOthersMakeRoomUnder(t *testing.T) {
 func TestNoSessionGivesWayInVainAcrossAFault(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(s *stage, leader, edge unit.NodeID){
-		"an election":     func(s *stage, leader, _ unit.NodeID) { s.Machines[leader].Kill() },
-		"an edge's crash": func(s *stage, _, edge unit.NodeID) { s.Machines[edge].Kill(); s.Start(edge) },
+		"an election":       func(s *stage, leader, _ unit.NodeID) { s.Machines[leader].Kill() },
+		"an edge's crash":   func(s *stage, _, edge unit.NodeID) { s.Machines[edge].Kill(); s.Start(edge) },
+		"an edge's restart": func(s *stage, _, edge unit.NodeID) { s.bounce(edge) },
 	} {
 		for before := 1; before < 10; before += 2 {
 			t.Run(fmt.Sprint(name, " before renewal ", before), func(t *testing.T) {
