@@ -45,9 +45,22 @@ func (t *trial) caughtAfterReboot(m *world.Machine, logs []disk.LogID, edgeLogTo
 	return !t.Trusts(m) || (allAnswer || len(replicasIn(logs)) == 0) && (!slices.Contains(logs, edgeLog) || t.homeHasHeardPast(m.ID, edgeLogTo))
 }
 
+// homeHasHeardPast does not count what only the original of a lone member has heard, since its clone may answer the start.
 func (t *trial) homeHasHeardPast(id unit.NodeID, end unit.Mark) bool {
+	past := func(s view.Standing) bool { return s.Node == id && s.Heard.Compare(end) > 0 }
 	home, has := t.Plan().Home(id)
-	return has && slices.ContainsFunc(t.Check.Ledger(home).Edges, func(s view.Standing) bool { return s.Node == id && s.Heard.Compare(end) > 0 })
+	if !has || !slices.ContainsFunc(t.Check.Ledger(home).Edges, past) {
+		return false
+	}
+	voters := t.voters(home)
+	if !t.loneCloned || len(voters) > 1 {
+		return true
+	}
+	if !t.Machines[voters[0]].Up() {
+		return false
+	}
+	clone, _ := t.Node(voters[0]).Steward(home, true)
+	return slices.ContainsFunc(clone.Edges, past)
 }
 
 // marked reports whether a machine's boot mark says where its logs end, so that it shows any that go back.

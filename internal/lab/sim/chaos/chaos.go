@@ -71,7 +71,7 @@ type trial struct {
 	lonely       bool          // some plan has left a node without peers
 	lostData     bool          // some disk has lost something
 	noted        bool          // a node has made a note in the present step
-	fewestVoters int           // that any steward has had
+	fewestVoters int           // that any steward has had, or may have begun to shrink to
 	rosters      map[founding]view.Steward
 	destroyed    map[founding]bool
 	harmed       map[replica]harm
@@ -235,20 +235,21 @@ func (t *trial) received(m *world.Machine, from unit.NodeID, message wire.Messag
 	t.heard(m, from, message)
 	t.checkVersion(from, message)
 	for _, part := range wire.Parts(message) {
-		if s, ok := part.(*wire.Standing); ok && t.mustHeed(m, s) {
+		if s, ok := part.(*wire.Standing); ok && t.mustHeed(m, from, s) {
 			t.Check.HeardOfRun(m, s.Newest.Number, s.Newest.ID)
 		}
 	}
 }
 
 // mustHeed reports whether a message is from the latest leader of an edge's home. A lone member's may be barred.
-func (t *trial) mustHeed(m *world.Machine, s *wire.Standing) bool {
+// Nor may an edge heed a sender that its own plan gives no authority, since that could be the thief of an edge's key.
+func (t *trial) mustHeed(m *world.Machine, from unit.NodeID, s *wire.Standing) bool {
 	p := rig.NodeOn(m).Plan()
 	if home, has := p.Home(m.ID); !has || home != s.Group.Steward || p.Stewards[home].Generation != s.Group.Generation {
 		return false
 	}
 	latest := t.rosters[founding{s.Group.Steward, s.Group.Generation}]
-	return s.Term >= latest.Term && len(latest.Voters) > 1
+	return s.Term >= latest.Term && len(latest.Voters) > 1 && (p.HasAuthority(from) || from == m.ID)
 }
 
 // logPlan goes by way of JSON, since fmt would print the addresses of a plan's pointers.

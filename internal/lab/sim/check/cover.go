@@ -169,16 +169,21 @@ func (s *stake) inHand(after unit.Time) (slack load) {
 }
 
 // liveAfter is the bandwidth of a class and the later ones that outlasts a time.
-func (s *stake) liveAfter(after unit.Time, class int) (live unit.Kbps) {
+func (s *stake) liveAfter(after unit.Time, class int) unit.Kbps {
+	return s.liveOf(class, func(k *claim) bool { return k.expires > after })
+}
+
+// liveOf is the bandwidth that some claims take of a class and the later ones.
+func (s *stake) liveOf(class int, counts func(*claim) bool) (live unit.Kbps) {
 	for k := range s.claims {
-		if k.expires > after {
+		if counts(k) {
 			live += k.load[class]
 		}
 	}
 	for _, group := range s.groups {
 		var most unit.Kbps
 		for _, k := range group.members {
-			if k.expires > after {
+			if counts(k) {
 				most = max(most, k.load[class])
 			}
 		}
@@ -215,7 +220,7 @@ func (c *Checker) checkFit(l *link) {
 		c.Fail(Overbooked, "%s has %d kbps live, over its %d", name, live[0], width)
 	}
 	for class, named := range c.plan.Classes {
-		if live[class] > l.ceiling[class] {
+		if c.overLimit(l, class, live[class]) {
 			c.Fail(OverLimit, "%s has %d kbps live of %s and later classes, over their %d", name, live[class], named.Name, l.ceiling[class])
 		}
 	}
@@ -223,10 +228,31 @@ func (c *Checker) checkFit(l *link) {
 		c.Fail(OverGranted, "%s has %d kbps live or in edges' hands, over its %d", name, need[0], width)
 	}
 	for class, named := range c.plan.Classes {
-		if need[class] > l.ceiling[class] {
+		if c.overLimit(l, class, need[class]) {
 			c.Fail(OverLimit, "%s has %d kbps live or in edges' hands for %s and later classes, over their %d", name, need[class], named.Name, l.ceiling[class])
 		}
 	}
+}
+
+// overLimit reports whether so much of a class and the later ones is too much for a link. A removed link has no limits, so an edge
+// confirms what a break has restored by the link's quota alone. It admits nothing there, so all else is still held to the last limits.
+func (c *Checker) overLimit(l *link, class int, taken unit.Kbps) bool {
+	if taken <= l.ceiling[class] || l.capacity(c.plan) > 0 {
+		return taken > l.ceiling[class]
+	}
+	restored := map[*claim]bool{}
+	for _, e := range c.edges {
+		for _, in := range e.incarnations {
+			for _, r := range in.order {
+				restored[r.claim] = r.claim != nil && !r.touched && r.claim.rate <= r.restored.rate && slices.Contains(r.restored.route, l.id)
+			}
+		}
+	}
+	for i := range l.stakes {
+		s := &l.stakes[i]
+		taken -= s.live[class] - s.liveOf(class, func(k *claim) bool { return !restored[k] })
+	}
+	return taken > l.ceiling[class]
 }
 
 // checkCover is the invariant's first part.

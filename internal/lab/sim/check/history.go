@@ -102,6 +102,7 @@ type reservation struct {
 	changes  []*op // all that have been offered to it
 	versions []version
 
+	restored  charge       // A break brought it back with this.
 	touched   bool         // This incarnation has itself admitted or released the id.
 	keptFrom  *incarnation // It counts since an operator ended this one's fence, and no answer has confirmed it yet.
 	changedBy []*op        // These requests of other incarnations may have changed what was kept.

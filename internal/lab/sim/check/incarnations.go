@@ -161,6 +161,7 @@ func (c *Checker) restore(r, old *reservation) {
 	r.versions = []version{{r.clone(), new(unit.Mark), len(r.changes)}}
 	if r.touched = false; r.claim != nil {
 		c.Counts.Restored++
+		r.restored = r.claim.charge
 		c.mayTake(r.in, &r.claim.charge)
 		c.recountAt(r, r.claim.expires)
 	}

@@ -1,0 +1,57 @@
+package chaos
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/world"
+)
+
+// withMachines plays a story on the first cluster that has so many steward machines.
+func withMachines(t *testing.T, count int, story func(run *trial, edge *world.Machine)) {
+	for seed := uint64(0); ; seed++ {
+		run := newTrial(seed, nil)
+		if run.first = run.Plan(); !run.first.MachinesOnly || len(run.first.Hosts()) != count || run.first.Nodes[1].StewardMachine {
+			continue
+		}
+		v := run.Play(func() {
+			run.enrol(run.Machines, 0)
+			run.awaitOrder()
+			story(run, run.Machines[0])
+		})
+		if v != nil {
+			t.Error(v)
+		}
+		return
+	}
+}
+
+func TestAnEdgeMustHeedOnlyASenderWithAuthority(t *testing.T) {
+	withMachines(t, 3, func(run *trial, edge *world.Machine) {
+		home, _ := run.Plan().Home(edge.ID)
+		news := &wire.Standing{Group: wire.Group{Steward: home}, Term: run.roster(home).Term}
+		for _, from := range run.Others(edge.ID) {
+			if got := run.mustHeed(edge, from, news); got != run.Plan().Nodes[from].StewardMachine {
+				t.Errorf("from n%d it is %v", from, got)
+			}
+		}
+	})
+}
+
+func TestWhatOnlyALoneMembersOriginalHeardCatchesNoPutBack(t *testing.T) {
+	withMachines(t, 1, func(run *trial, edge *world.Machine) {
+		home := run.Machines[run.Plan().Hosts()[0]]
+		before, end := run.imageOf(home), run.Check.Edge(edge.ID).Written
+		run.reserveLeast(edge, "r")
+		if !run.Await(patience, poll, func() bool { return run.homeHasHeardPast(edge.ID, end) }) {
+			t.Fatal("home has not heard of the admit")
+		}
+		run.giveNodeAway(home, before, true)
+		run.loneCloned = true
+		down := run.homeHasHeardPast(edge.ID, end)
+		if run.Start(home.ID); down || run.homeHasHeardPast(edge.ID, end) {
+			t.Error("the clone is taken to have heard of it")
+		}
+	})
+}
