@@ -137,6 +137,7 @@ An entry that is **superseded** describes a design that is gone.
 ## Topologies, formats and upgrades
 
 - [The refused work](the-refused-work.md)
+- [The seeds that failed once in thousands](rare-seeds.md)
 - [A schema that can grow](schema.md)
 - [One migration](migration.md)
 - [Sending changes of the plan](plan-changes.md)

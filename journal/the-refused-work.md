@@ -58,4 +58,4 @@ The rule that believes the shown route (`onCourse`) is only in the refused check
 
 Seed 92007913 of bd2e473b is a second case of 91051756: a replaced machine had missed the plan that removed the only steward machine.
 
-The last three in the table would each need a looser check or fewer faults, so chaos is unchanged. The two `wrong-way` seeds were not traced.
+[A later entry](rare-seeds.md) follows up the last three in the table, and the two `wrong-way` seeds.

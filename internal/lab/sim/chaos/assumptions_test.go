@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"testing"
-	"time"
 
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/world"

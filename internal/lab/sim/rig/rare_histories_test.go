@@ -58,15 +58,17 @@ func TestKnownIssueATrustedDiskThatIsPutBackBesideItsHomesCloneRevivesAnID(t *te
 		home, r := s.Plan().Hosts()[0], s.request("out", unit.Mbps, time.Minute)
 		s.obtain(time.Second, "an admit", holder, r)
 		s.Run(time.Second)
-		image, putBack := s.Machines[home].Disk.Image(), s.snapshot(holder)
+		original, putBack := s.Machines[home], s.snapshot(holder)
+		if cloned {
+			s.Replace(home).Disk.RollBack(original.Disk.Image())
+		}
 		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
 			return m.Class() == wire.ClassBackup || from != holder && to != holder
 		}
 		s.ask(holder, call.Request{Op: call.Release, ID: r.ID})
 		s.Run(s.Plan().Renewal() + time.Second)
 		if putBack(); cloned {
-			s.Machines[home].Unplugged = true
-			s.Replace(home).Disk.RollBack(image)
+			original.Unplugged = true
 			s.Start(home)
 		}
 		s.Net.Blocked = nil

@@ -1,0 +1,46 @@
+# The seeds that failed once in thousands
+
+Chaos found each, and a model traced it. A seed replays only on its own commit, so each has a scripted story in `internal/lab/sim/rig`.
+
+| Seed, at f3e7481d | Check | At fault | Outcome |
+| --- | --- | --- | --- |
+| 91056362 | `wrong-way` | The steward | [Fixed](bugs/a-clean-restart-lost-the-choice-of-who-gives-way.md). |
+| 7101769 | `wrong-way` | The steward | A new leader chose afresh, which [had been fixed](bugs/sessions-gave-way-in-vain.md) for feature version 7. |
+| 91004072 | `over-limit` | The checker | Corrected. |
+| 91051756, and 92007913 at bd2e473b | `usurper` | The checker | Corrected. |
+| 91054622 | `revived` | A known issue | Chaos now avoids it, as it meant to. |
+| 91003690 | `stuck` | A known issue, newly listed | The same. |
+| 94003063, at d909c5f7 | `stuck` | A known issue, newly listed | Chaos can still meet it. |
+
+## A removed link's limit
+
+After a break, a reservation counts for the old incarnation, and again once the new one confirms it. An edge confirms it only if both fit. Removing a link drops its limits, so the edge then goes by the link's quota alone, while the checker kept the last limits.
+On a removed link it now leaves out of a class's sum only what a break restored, at no higher rate. All else is held to the last limits, and everything to the capacity.
+
+`TestRemovingALinkConfirmsWhatOnlyItsLimitHeldBack` failed with the old check. `TestAdmitsOnARemovedLinkAreHeldToItsLastLimit` shows what is still caught.
+
+## A sender with no authority
+
+A replaced machine missed the plan that removed the steward machines. Its home's new leader was an edge, whose word it must drop, since [an edge's key may be stolen](an-edges-key.md). The checker had it stop at that word. It now demands that only of a sender with authority in the receiver's plan. The fence covers such a machine, and that is still checked at every step.
+
+The tests are `TestAnOriginalThatMissedTheLastMachinesRemovalStaysFenced` and `TestAnEdgeMustHeedOnlyASenderWithAuthority`.
+
+## A put-back beside a clone
+
+Chaos puts a trusted disk back across a reboot only if home has heard past the image. Home was a lone member, cloned at 0.524 s. Only its original heard of the `Release`, at 0.624 s, and the clone answered the start. No node that the edge heeded knew better. Chaos now asks the clone's ledger too.
+
+The tests are `TestKnownIssueATrustedDiskThatIsPutBackBesideItsHomesCloneRevivesAnID` and `TestWhatOnlyALoneMembersOriginalHeardCatchesNoPutBack`.
+
+## A steward that has begun to shrink
+
+A plan left two hosts, and the leader proposed to remove the third member just as the other of the two was cut off. The next plan had three hosts again, and chaos then left that other dark. Both survivors held the removal, which may have been committed, and [commits only once most of those who stay have it](../internal/core/replica/repair.go). A pair needs both members, so the steward waited.
+Chaos counted the fewest voters that a steward had had. It now counts the fewest hosts of any plan too.
+
+The test is `TestKnownIssueAStewardThatHasBegunToShrinkToAPairNeedsBoth`.
+
+## Breaks under a second apart
+
+An incarnation is named by a time, 0.5 to 1 s after the last one's at least. A cluster of one broke 177 times in 64 s, so its names ran over a minute ahead, and it doubts until `max_ttl` after the last.
+Going by the clock would end the doubt early if the clock had been set back, and such a cluster has no peer to tell the two apart. So it waits in both.
+
+The test is `TestKnownIssueBreaksUnderASecondApartProlongTheDoubtOfAClusterOfOne`.
