@@ -13,11 +13,21 @@ func (i *Identity) clock() time.Time { return time.Now().Add(time.Duration(i.beh
 
 // now is the time by which peers are judged. A clock that reads before this node's own certificate has been reset, as by a flat battery.
 func (i *Identity) now() time.Time {
-	now, own := i.clock(), i.certificate().Leaf
-	if now.Before(own.NotBefore) {
-		return own.NotBefore.Add(min(backdate, own.NotAfter.Sub(own.NotBefore)))
+	now, latest := i.clock(), i.certificate().Leaf
+	if !now.Before(latest.NotBefore) {
+		return now
 	}
-	return now
+	if peer := i.newest.Load(); peer != nil && peer.NotBefore.After(latest.NotBefore) {
+		latest = peer
+	}
+	return latest.NotBefore.Add(min(backdate, latest.NotAfter.Sub(latest.NotBefore)))
+}
+
+// noteIssue takes a caller's certificate that has not begun yet. If it is this cluster's, it gives a reset clock a later day to go by.
+func (i *Identity) noteIssue(peer *x509.Certificate) {
+	if peer.NotBefore.After(i.now()) && i.trust.Load().verify(peer, peer.NotBefore) == nil {
+		i.newest.Store(peer)
+	}
 }
 
 // noteAccepted takes the certificate of a node that has called. It sends that only once it has accepted this node's, by its own clock.

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -45,6 +46,26 @@ func TestANodeWhoseClockWasResetJudgesPeersByTheDateOfItsOwnCertificate(t *testi
 		if accepts, dials := shake(t, peer.DialConfig(1), own.AcceptConfig()), shake(t, own.DialConfig(2), peer.AcceptConfig()); accepts != want || dials != want {
 			t.Errorf("a peer with %v left is accepted: %v, and dialled: %v", validity, accepts, dials)
 		}
+	}
+}
+
+func TestANodeWhoseClockWasResetLearnsTheDateFromACallersNewerCertificate(t *testing.T) {
+	const century = 100 * 365 * day
+	var ca *Authority
+	var own *Identity
+	synctest.Test(t, func(*testing.T) { // Its time begins in 2000.
+		template := *must(NewAuthority("ours")).Certificate()
+		template.PublicKey = nil
+		ca = must(sign(&template, century, nil))
+		own = identity(t, ca, 1, century)
+	})
+	own.CorrectClock(-century)
+	peer := identity(t, ca, 2, time.Hour)
+	if !shake(t, peer.DialConfig(1), own.AcceptConfig()) || !shake(t, own.DialConfig(2), peer.AcceptConfig()) {
+		t.Error("the peer is refused")
+	}
+	if ended := identity(t, ca, 3, -time.Hour); shake(t, ended.DialConfig(1), own.AcceptConfig()) {
+		t.Error("a certificate that had ended by that date is accepted")
 	}
 }
 

@@ -32,6 +32,7 @@ type Identity struct {
 
 	behind   atomic.Int64                     // This is the duration that CorrectClock was given.
 	accepted atomic.Pointer[x509.Certificate] // See ClockDisputed.
+	newest   atomic.Pointer[x509.Certificate] // See noteIssue.
 
 	// trusting orders the changes of trust. No file is read under it, because a plan must not wait for the disk.
 	trusting sync.Mutex
@@ -183,6 +184,7 @@ func (i *Identity) AcceptConfig() *tls.Config {
 	c.ClientAuth = tls.RequireAnyClientCert
 	c.VerifyConnection = func(state tls.ConnectionState) error {
 		i.noteAccepted(state.PeerCertificates[0])
+		i.noteIssue(state.PeerCertificates[0])
 		return i.trust.Load().verify(state.PeerCertificates[0], i.now())
 	}
 	return c
