@@ -38,3 +38,7 @@ A whole fleet would hold its dead sessions' capacity for up to `max_ttl`, just a
 **A freeze of both clocks.** Every reading on the machine equals that of an edge which was only cut off. To refuse in both histories is to refuse whenever no peer has just answered, and a cut-off edge must decide alone.
 A caller's clock would be a third, but a request need not carry one, and one that does may be the wrong clock, or be frozen with the edge. If it made the edge suspect, any caller could stop a cut-off edge until the heal.
 If it were refused alone, a caller whose clock is fast could not use a sound cut-off edge. We did not build that narrower check, which would guard only callers that send a time.
+
+A second model reader checked this argument. It holds for the edge: short ttls and expired ids that read as live have no fix while a cut-off edge decides alone for callers that send no time.
+It does not show that the Go session has none. The client has the stated expiry and its own wall clock, and could refuse in both histories without stopping the edge.
+That would keep a caller whose clock is a ttl ahead from starting any session, and would miss one that was frozen with the edge. Those are a cost and a limit, so that row says "Not built".
