@@ -8,4 +8,6 @@ const (
 	MaxTenantAtomic = 128
 	// MaxExportNameBytes bounds the name in a ReportExport.
 	MaxExportNameBytes = 256
+	// FurtherExports is no export's own name. It stands for any whose name is not known.
+	FurtherExports = "further-exports"
 )

@@ -35,6 +35,7 @@ type Directory struct {
 	generation, version uint32
 	maxTTL              time.Duration
 	classes             []string
+	abandoned           []*v1.AbandonedEdge
 
 	edges    []*Node
 	speakers []*Node
@@ -47,7 +48,7 @@ type Directory struct {
 // NewDirectory indexes what DirectoryService has answered. A Fleet does that by itself.
 func NewDirectory(m *v1.Directory) (*Directory, error) {
 	d := &Directory{
-		cluster: m.Cluster, generation: m.Generation, version: m.Version, maxTTL: m.MaxTtl.AsDuration(), classes: m.Classes,
+		cluster: m.Cluster, generation: m.Generation, version: m.Version, maxTTL: m.MaxTtl.AsDuration(), classes: m.Classes, abandoned: m.AbandonedEdges,
 		byID: map[string]*Node{}, byPrefix: map[netip.Prefix]*Node{}, lengths: map[int][]int{}, replaced: make(chan struct{}),
 	}
 	for _, listed := range m.Nodes {
@@ -113,6 +114,9 @@ func (d *Directory) Classes() []string { return d.classes }
 
 // Edges lists the edges in the order of their ids, with those that are draining. The list must not be modified.
 func (d *Directory) Edges() []*Node { return d.edges }
+
+// Abandoned lists the edges that were retired without waiting for some export. The list must not be modified.
+func (d *Directory) Abandoned() []*v1.AbandonedEdge { return d.abandoned }
 
 // Speakers lists the nodes that may speak for the whole cluster: the steward machines once all stewards
 // are on those, and otherwise every node. The list must not be modified.

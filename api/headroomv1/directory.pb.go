@@ -252,9 +252,11 @@ type Directory struct {
 	MachinesOnly bool                 `protobuf:"varint,5,opt,name=machines_only,json=machinesOnly,proto3" json:"machines_only,omitempty"`
 	MaxTtl       *durationpb.Duration `protobuf:"bytes,6,opt,name=max_ttl,json=maxTtl,proto3" json:"max_ttl,omitempty"`
 	// Most important first.
-	Classes       []string `protobuf:"bytes,7,rep,name=classes,proto3" json:"classes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Classes []string `protobuf:"bytes,7,rep,name=classes,proto3" json:"classes,omitempty"`
+	// These edges were retired without waiting for some export, from feature version 7 on.
+	AbandonedEdges []*AbandonedEdge `protobuf:"bytes,8,rep,name=abandoned_edges,json=abandonedEdges,proto3" json:"abandoned_edges,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -332,6 +334,13 @@ func (x *Directory) GetMaxTtl() *durationpb.Duration {
 func (x *Directory) GetClasses() []string {
 	if x != nil {
 		return x.Classes
+	}
+	return nil
+}
+
+func (x *Directory) GetAbandonedEdges() []*AbandonedEdge {
+	if x != nil {
+		return x.AbandonedEdges
 	}
 	return nil
 }
@@ -426,6 +435,69 @@ func (x *DirectoryNode) GetRevocations() uint32 {
 	return 0
 }
 
+// AbandonedEdge is a retired edge whose last events some exports may lack.
+type AbandonedEdge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// It tells the edge from any other that has had its id.
+	Number uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// Each is NAME or TOKEN@NAME, or "further-exports", which may be any.
+	Exports       []string `protobuf:"bytes,3,rep,name=exports,proto3" json:"exports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonedEdge) Reset() {
+	*x = AbandonedEdge{}
+	mi := &file_headroom_v1_directory_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonedEdge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonedEdge) ProtoMessage() {}
+
+func (x *AbandonedEdge) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_directory_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonedEdge.ProtoReflect.Descriptor instead.
+func (*AbandonedEdge) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_directory_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AbandonedEdge) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *AbandonedEdge) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *AbandonedEdge) GetExports() []string {
+	if x != nil {
+		return x.Exports
+	}
+	return nil
+}
+
 var File_headroom_v1_directory_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_directory_proto_rawDesc = "" +
@@ -445,7 +517,7 @@ const file_headroom_v1_directory_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\rR\aversion\"f\n" +
 	"\x14GetDirectoryResponse\x124\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x16.headroom.v1.DirectoryR\tdirectory\x12\x18\n" +
-	"\acluster\x18\x02 \x01(\tR\acluster\"\x84\x02\n" +
+	"\acluster\x18\x02 \x01(\tR\acluster\"\xc9\x02\n" +
 	"\tDirectory\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1e\n" +
 	"\n" +
@@ -455,14 +527,19 @@ const file_headroom_v1_directory_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x1a.headroom.v1.DirectoryNodeR\x05nodes\x12#\n" +
 	"\rmachines_only\x18\x05 \x01(\bR\fmachinesOnly\x122\n" +
 	"\amax_ttl\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x06maxTtl\x12\x18\n" +
-	"\aclasses\x18\a \x03(\tR\aclasses\"\xba\x01\n" +
+	"\aclasses\x18\a \x03(\tR\aclasses\x12C\n" +
+	"\x0fabandoned_edges\x18\b \x03(\v2\x1a.headroom.v1.AbandonedEdgeR\x0eabandonedEdges\"\xba\x01\n" +
 	"\rDirectoryNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12 \n" +
 	"\vsubscribers\x18\x03 \x03(\tR\vsubscribers\x12'\n" +
 	"\x0fsteward_machine\x18\x04 \x01(\bR\x0estewardMachine\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12 \n" +
-	"\vrevocations\x18\x06 \x01(\rR\vrevocations2\xb3\x01\n" +
+	"\vrevocations\x18\x06 \x01(\rR\vrevocations\"Q\n" +
+	"\rAbandonedEdge\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12\x18\n" +
+	"\aexports\x18\x03 \x03(\tR\aexports2\xb3\x01\n" +
 	"\x10DirectoryService\x12S\n" +
 	"\fGetDirectory\x12 .headroom.v1.GetDirectoryRequest\x1a!.headroom.v1.GetDirectoryResponse\x12J\n" +
 	"\tGetLosses\x12\x1d.headroom.v1.GetLossesRequest\x1a\x1e.headroom.v1.GetLossesResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
@@ -479,7 +556,7 @@ func file_headroom_v1_directory_proto_rawDescGZIP() []byte {
 	return file_headroom_v1_directory_proto_rawDescData
 }
 
-var file_headroom_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_headroom_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_headroom_v1_directory_proto_goTypes = []any{
 	(*GetLossesRequest)(nil),     // 0: headroom.v1.GetLossesRequest
 	(*GetLossesResponse)(nil),    // 1: headroom.v1.GetLossesResponse
@@ -487,22 +564,24 @@ var file_headroom_v1_directory_proto_goTypes = []any{
 	(*GetDirectoryResponse)(nil), // 3: headroom.v1.GetDirectoryResponse
 	(*Directory)(nil),            // 4: headroom.v1.Directory
 	(*DirectoryNode)(nil),        // 5: headroom.v1.DirectoryNode
-	(*durationpb.Duration)(nil),  // 6: google.protobuf.Duration
+	(*AbandonedEdge)(nil),        // 6: headroom.v1.AbandonedEdge
+	(*durationpb.Duration)(nil),  // 7: google.protobuf.Duration
 }
 var file_headroom_v1_directory_proto_depIdxs = []int32{
-	6, // 0: headroom.v1.GetLossesResponse.age:type_name -> google.protobuf.Duration
+	7, // 0: headroom.v1.GetLossesResponse.age:type_name -> google.protobuf.Duration
 	4, // 1: headroom.v1.GetDirectoryResponse.directory:type_name -> headroom.v1.Directory
 	5, // 2: headroom.v1.Directory.nodes:type_name -> headroom.v1.DirectoryNode
-	6, // 3: headroom.v1.Directory.max_ttl:type_name -> google.protobuf.Duration
-	2, // 4: headroom.v1.DirectoryService.GetDirectory:input_type -> headroom.v1.GetDirectoryRequest
-	0, // 5: headroom.v1.DirectoryService.GetLosses:input_type -> headroom.v1.GetLossesRequest
-	3, // 6: headroom.v1.DirectoryService.GetDirectory:output_type -> headroom.v1.GetDirectoryResponse
-	1, // 7: headroom.v1.DirectoryService.GetLosses:output_type -> headroom.v1.GetLossesResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 3: headroom.v1.Directory.max_ttl:type_name -> google.protobuf.Duration
+	6, // 4: headroom.v1.Directory.abandoned_edges:type_name -> headroom.v1.AbandonedEdge
+	2, // 5: headroom.v1.DirectoryService.GetDirectory:input_type -> headroom.v1.GetDirectoryRequest
+	0, // 6: headroom.v1.DirectoryService.GetLosses:input_type -> headroom.v1.GetLossesRequest
+	3, // 7: headroom.v1.DirectoryService.GetDirectory:output_type -> headroom.v1.GetDirectoryResponse
+	1, // 8: headroom.v1.DirectoryService.GetLosses:output_type -> headroom.v1.GetLossesResponse
+	7, // [7:9] is the sub-list for method output_type
+	5, // [5:7] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_directory_proto_init() }
@@ -516,7 +595,7 @@ func file_headroom_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_directory_proto_rawDesc), len(file_headroom_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

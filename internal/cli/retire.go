@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"headroom/api"
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
@@ -64,9 +65,12 @@ func (a *admin) retire(name string, wait time.Duration, diskLost bool, abandoned
 		return err
 	}
 
-	var said string
+	said, unawaited := "", abandoned
+	if diskLost {
+		unawaited = []string{api.FurtherExports}
+	}
 	err = persist(a.cmd.Context(), wait, func() error {
-		retired := func(old *plan.Plan, _ []string) (*plan.Plan, error) { return placement.Retire(old, id) }
+		retired := func(old *plan.Plan, _ []string) (*plan.Plan, error) { return placement.Retire(old, id, unawaited...) }
 		_, err := (&planChange{admin: a, derive: retired, diskLost: diskLost, abandonedExports: abandoned}).commit()
 		if s := status.Convert(err); s.Code() == codes.FailedPrecondition && s.Message() != said {
 			said = s.Message()

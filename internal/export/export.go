@@ -185,6 +185,7 @@ func (x *exporter) follow(ctx context.Context, d *client.Directory) {
 			delete(x.ended, edge)
 		}
 	}
+	x.tellOfAbandoned(d)
 	for _, edge := range x.State.unretired() {
 		if !listed(edge) {
 			x.Log.Warn("the edge has been retired, which may leave a gap if it was dead or its events were abandoned", "edge", edge, "last_sequence", x.State.retire(edge))

@@ -7,7 +7,8 @@ import (
 	v1 "headroom/api/headroomv1"
 )
 
-func TestKnownIssueOnceSucceedsWithoutARetiredEdgesLastEvents(t *testing.T) {
+// Until then the directory names no abandoned edge.
+func TestKnownIssueOnceSucceedsWithoutAnEdgeThatWasAbandonedBeforeFinishUpgrade(t *testing.T) {
 	r, retired := newTrial(t), &fakeEdge{last: 1}
 	r.check(r.run(&fakeEdge{}, retired))
 	retired.last++

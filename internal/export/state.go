@@ -46,6 +46,8 @@ type storedState struct {
 	Synced receipt           `json:"synced,omitzero"`  // It is that of the last stretch that was dropped.
 	Kept   map[string]uint64 `json:"kept,omitempty"`   // A file beside this one has each of these edges' unsure events, up to that sequence.
 	Losses []loss            `json:"losses,omitempty"` // No run has ended with these as its verdict yet.
+
+	Abandoned []uint32 `json:"abandoned,omitempty"` // The edges with these numbers were retired without some export, and any loss has been told.
 }
 
 // loss is a gap that has surely had events.

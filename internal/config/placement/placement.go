@@ -90,7 +90,7 @@ func (s Survey) Drain(old *plan.Plan, node unit.NodeID, now unit.Time) (*plan.Pl
 
 // Retire returns the plan in which a draining edge has left for good. The caller must first see
 // that it holds no quota and no replica. If the edge is already retired, Retire returns old itself.
-func Retire(old *plan.Plan, node unit.NodeID) (*plan.Plan, error) {
+func Retire(old *plan.Plan, node unit.NodeID, unawaitedExports ...string) (*plan.Plan, error) {
 	switch n := old.Nodes[node]; n.State {
 	case plan.Retired:
 		return old, nil
@@ -100,6 +100,9 @@ func Retire(old *plan.Plan, node unit.NodeID) (*plan.Plan, error) {
 	next := newDraft(old).next
 	n := &next.Nodes[node]
 	n.State, n.Backups, n.FormerBackups, n.Peers = plan.Retired, nil, nil, nil
+	if !n.StewardMachine && old.Allows(plan.RepairFeatures) {
+		n.Unawaited = unawaitedExports
+	}
 	for i := range next.Links {
 		next.Links[i].Former = keep(next.Links[i].Former, func(id unit.NodeID) bool { return id != node })
 	}

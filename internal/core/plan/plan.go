@@ -103,6 +103,9 @@ type Node struct {
 
 	// Subscribers are the addresses that the edge serves. Of all edges' prefixes, the longest decides.
 	Subscribers Prefixes `pb:"18" since:"6" json:",omitempty"`
+
+	// Unawaited names the exports that the edge's retirement did not wait for, as the operator gave them.
+	Unawaited []string `pb:"19" since:"7" json:",omitempty"`
 }
 
 // Kind is what messages call the node.

@@ -75,6 +75,11 @@ func inSlices(p *plan.Plan, pause func()) *v1.Directory {
 			pause()
 		}
 	}
+	for id := range p.Nodes {
+		if n := &p.Nodes[id]; len(n.Unawaited) > 0 {
+			d.AbandonedEdges = append(d.AbandonedEdges, &v1.AbandonedEdge{Id: n.Name, Number: uint32(id), Exports: n.Unawaited})
+		}
+	}
 	return d
 }
 

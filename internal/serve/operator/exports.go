@@ -33,7 +33,7 @@ const (
 	savePatience    = 250 * time.Millisecond // Reports that queued behind a stalled disk would take the places of an operator's calls.
 
 	// furtherExports stands for those whose names are not known, and is never done.
-	furtherExports = "further-exports"
+	furtherExports = api.FurtherExports
 )
 
 // exportID is an export's name, and from feature version 7 a line feed and the name of its token. So no token speaks for another's export.

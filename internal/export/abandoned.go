@@ -1,0 +1,32 @@
+package export
+
+import (
+	"slices"
+	"strings"
+
+	"headroom/api"
+	"headroom/client"
+)
+
+// tellOfAbandoned counts each retirement that did not wait for this export as a loss, once. The export may never have seen that edge.
+func (x *exporter) tellOfAbandoned(d *client.Directory) {
+	const gap = "the edge was retired without waiting for this export, which may lack its last ones"
+	s := x.State
+	s.mu.Lock()
+	name, hasRun, told := s.stored.Name, len(s.stored.Edges) > 0, s.stored.Abandoned
+	s.mu.Unlock()
+	mayBeThis := func(given string) bool {
+		return given == name || given == api.FurtherExports || strings.HasSuffix(given, "@"+name)
+	}
+	for _, e := range d.Abandoned() {
+		if slices.Contains(told, e.Number) {
+			continue
+		}
+		if hasRun && slices.ContainsFunc(e.Exports, mayBeThis) {
+			x.lose(e.Id, gap)
+		}
+		s.mu.Lock()
+		s.stored.Abandoned, s.changed = append(s.stored.Abandoned, e.Number), true
+		s.mu.Unlock()
+	}
+}
