@@ -90,9 +90,9 @@ func (s *State) resume(t Target) {
 // doubtAll leaves no place sure, while no follower runs. It returns the retired edges of which only the last events are kept.
 func (s *State) doubtAll() (tooLate []string) {
 	all := stretch{From: map[string]place{}}
-	for edge := range s.stored.Edges {
-		all.From[edge] = place{}
-		if !s.stored.Edges[edge].Retired { // Its kept events would take the export past the earlier ones.
+	for edge, p := range s.stored.Edges {
+		all.From[edge] = place{Begun: p.Begun} // The target may lack whatever the edge no longer keeps.
+		if !p.Retired {                        // Its kept events would take the export past the earlier ones.
 			delete(s.stored.Kept, edge)
 		} else if s.stored.Kept[edge] > 0 {
 			tooLate = append(tooLate, edge)

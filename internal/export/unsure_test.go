@@ -124,3 +124,16 @@ func TestACheckDoesNotSayThatRefusedEventsGoOn(t *testing.T) {
 		t.Errorf("the export says %q", &r.told)
 	}
 }
+
+func TestEventsThatAreGoneWhenATargetNeedsAllAgainFailTheRun(t *testing.T) {
+	r := newTrial(t)
+	r.check(r.run(&fakeEdge{last: 5}))
+	s, err := OpenState(r.state)
+	r.check(err)
+	s.doubtAll()
+	s.rewind()
+	r.check(s.save(new(lazyTarget)))
+	r.check(s.Close())
+	r.fails(r.run(&fakeEdge{first: 5, last: 5}), "were gone")
+	r.expect("events 1 to 4", "e0/5")
+}

@@ -89,8 +89,9 @@ func (s *Shelf) Awaited() (nodes []unit.NodeID) {
 	own := s.rows[0]
 	// One peer may have been passed over for a volume that another is failing to give.
 	fetching := slices.ContainsFunc(own.peers, (*peer).fetches) || slices.ContainsFunc(own.saving, func(p place) bool { return p.Volume.Next <= s.parting.logged })
+	crowdedOut := own.squeezed && s.Room() < MaxBytes // Its peers have even the newest ones alone.
 	for _, p := range own.peers {
-		if fetching || s.misses(own, p) {
+		if fetching || crowdedOut || s.misses(own, p) {
 			nodes = append(nodes, p.node)
 		}
 	}

@@ -169,3 +169,22 @@ func TestAVolumeThatGivesWayAtOnceStillReachesABackup(t *testing.T) {
 		t.Errorf("the edge has %v, and the backup %v", s.Own(), n.shelves[backup].row(edge).volumes)
 	}
 }
+
+func TestTheKeepersOfAnEdgeWithNoRoomForEventsAreNeeded(t *testing.T) {
+	n := newTrio(0)
+	for node := range n.shelves {
+		n.give(unit.NodeID(node), 1, 9)
+	}
+	s, _ := n.limitEdge(100 << 20)
+	s.SetLogged(9)
+	n.run(time.Second)
+	s.c.LogWants = func() int { return 200 << 20 }
+	s.tidy()
+	for _, keeper := range n.shelves[backup:] {
+		keeper.Leave()
+		n.run(time.Second)
+		if _, found := keeper.OnlyCopy(); !found || len(s.Own()) > 0 {
+			t.Errorf("the edge has %d volumes, and node %d keeps its folder: %t", len(s.Own()), keeper.c.Self, found)
+		}
+	}
+}
