@@ -222,6 +222,7 @@ An entry that is **superseded** describes a design that is gone.
 ## Benchmarks
 
 - [What the first fixes after 0.7.0 cost](what-the-first-fixes-cost.md)
+- [What the second fixes cost](what-the-second-fixes-cost.md)
 - [Making scenarios that stay full at any size](scenarios.md)
 - [Pacing the load, and judging it quickly](load-generator.md)
 - [Faults for a local cluster, and none for production](local-cluster.md)

@@ -9,8 +9,10 @@ Chaos found each, and a model traced it. A seed replays only on its own commit, 
 | 91004072 | `over-limit` | The checker | Corrected. |
 | 91051756, and 92007913 at bd2e473b | `usurper` | The checker | Corrected. |
 | 91054622 | `revived` | A known issue | Chaos now avoids it, as it meant to. |
-| 91003690 | `stuck` | A known issue, newly listed | The same. |
+| 91003690 | `stuck` | A known issue, newly listed | Chaos can still meet it. |
 | 94003063, at d909c5f7 | `stuck` | A known issue, newly listed | Chaos can still meet it. |
+
+A second reader accepted the two corrections, and the narrower put-back beside a clone, which is outside the guarantees.
 
 ## A removed link's limit
 
@@ -34,7 +36,7 @@ The tests are `TestKnownIssueATrustedDiskThatIsPutBackBesideItsHomesCloneRevives
 ## A steward that has begun to shrink
 
 A plan left two hosts, and the leader proposed to remove the third member just as the other of the two was cut off. The next plan had three hosts again, and chaos then left that other dark. Both survivors held the removal, which may have been committed, and [commits only once most of those who stay have it](../internal/core/replica/repair.go). A pair needs both members, so the steward waited.
-Chaos counted the fewest voters that a steward had had. It now counts the fewest hosts of any plan too.
+Chaos counts the fewest voters that a steward has had. Counting the fewest hosts of any plan too would avoid this, but a second reader took that out: it also spared stewards that had never begun to shrink.
 
 The test is `TestKnownIssueAStewardThatHasBegunToShrinkToAPairNeedsBoth`.
 

@@ -71,7 +71,7 @@ type trial struct {
 	lonely       bool          // some plan has left a node without peers
 	lostData     bool          // some disk has lost something
 	noted        bool          // a node has made a note in the present step
-	fewestVoters int           // that any steward has had, or may have begun to shrink to
+	fewestVoters int           // that any steward has had
 	rosters      map[founding]view.Steward
 	destroyed    map[founding]bool
 	harmed       map[replica]harm

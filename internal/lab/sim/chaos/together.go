@@ -130,7 +130,6 @@ func (t *trial) watchPlan() {
 	if t.happenings.plan = p; old == p || old == nil {
 		return
 	}
-	t.fewestVoters = min(t.fewestVoters, len(p.Hosts()))
 	t.sawIf(p.MaxTTL < old.MaxTTL, ttlLowered)
 	t.sawIf(p.MaxTTL > old.MaxTTL, ttlRaised)
 	t.sawIf(len(p.Nodes) > len(old.Nodes), edgeAdded)
