@@ -79,3 +79,10 @@ func TestAnAPIAtAPeerPortIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// This is expected to fail. A file is read without resolving its names.
+func TestKnownIssueAnAPIAtThePeerPortPassesUnderAnotherName(t *testing.T) {
+	if _, err := Parse("t.yaml", []byte("max_ttl: 1h\nlinks: [{id: a, capacity: 1G}]\nedges: [{id: e, peer: '127.0.0.1:7100', api: 'localhost:7100'}]")); err != nil {
+		t.Errorf("it is refused, so this may no longer be a known issue: %v", err)
+	}
+}

@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -138,6 +139,63 @@ func TestDeclarationsOutlastTheSnapshotsMaxTTL(t *testing.T) {
 	}
 	c.refoundFrom(kept)
 	c.expectFenced(lost)
+}
+
+// declareInTurn declares each machine while it is away, long after the one before. They have gone back together, or each by itself.
+// It reports whether the links' steward and the idle Arbiter then have leaders.
+func declareInTurn(t *testing.T, away time.Duration, together bool) (busy, idle bool) {
+	net := network{untrusted: true, edges: 7}.parse(t)
+	net.MaxTTL, net.Lease = briefTTL, 2*time.Second
+	c := foundCluster(t, net, 0, 1)
+	goBack := func(machines ...*world.Machine) {
+		snapshot := images{}.take(machines...)
+		c.Run(briefTTL)
+		snapshot.putBack()
+	}
+	if together {
+		goBack(c.Machines...)
+		c.startFleet()
+	}
+	for _, m := range c.Machines {
+		if together {
+			m.PowerOff()
+		} else {
+			goBack(m)
+		}
+		c.Run(away)
+		m.Disk.PutBack = true
+		c.start(m.ID)
+		c.Run(3 * briefTTL)
+	}
+	led := func(id unit.StewardID) bool {
+		return slices.ContainsFunc(c.Machines, func(m *world.Machine) bool {
+			books, _ := c.node(m.ID).Steward(id, false)
+			return books.Leading
+		})
+	}
+	return led(c.node(0).Plan().Links[mainLink].Steward), led(plan.Arbiter)
+}
+
+func TestPutBacksThatALeaderHasWitnessedDoNotAddUp(t *testing.T) {
+	for _, together := range []bool{true, false} {
+		if led, _ := declareInTurn(t, time.Second, together); led == together {
+			t.Errorf("put back together = %v, and the steward has a leader = %v", together, led)
+		}
+	}
+}
+
+// This is expected to fail. Its log has not grown since any snapshot, so nothing shows that a disk went back alone.
+func TestKnownIssueSeparatePutBacksStopAnIdleSteward(t *testing.T) {
+	if _, led := declareInTurn(t, time.Second, false); led {
+		t.Error("it has a leader, so this may no longer be a known issue")
+	}
+}
+
+// This is expected to fail. A member that is away for 13 s has been removed, and counts only as long as its set of voters does.
+func TestKnownIssueDeclarationsOfReplacedMembersLapseByTheSnapshotsMaxTTL(t *testing.T) {
+	if _, led := declareInTurn(t, 13*time.Second, true); !led {
+		t.Error("it has stopped, so this may no longer be a known issue")
+	}
 }
 
 // goBackToAClose leaves the fleet off, and the first edge's backups with a closed copy that a later run has followed.

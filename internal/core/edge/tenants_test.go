@@ -274,6 +274,30 @@ func TestNobodyGivesWayForAMoveThatALimitBars(t *testing.T) {
 	c.within(3*time.Second, "the heir moves", func() bool { return c.node(0).Edge().Stranded == 1 })
 }
 
+// This is expected to fail. The heirs share one stream, but each of them counts, up to the size of the barred stream.
+func TestKnownIssueSessionsGiveWayForABarredStreamBesideAPopularOne(t *testing.T) {
+	for _, heirs := range []int{1, 5} {
+		c := letting{network: network{classes: "[{id: call}, {id: tv}]"}, edgeLimit: 400 * mbps}.start(t)
+		c.must(0, c.reserve("alt", 400*mbps, inClass("call"), ofTenant(ispB)))
+		c.must(0, c.reserve("tv", 400*mbps, inClass("call"), ofTenant(ispB), inGroup("barred"), lasting(time.Minute)))
+		for range heirs {
+			c.must(0, c.reserve("tv", 75*mbps, inClass("call"), ofTenant(ispA), inGroup("popular"), lasting(time.Minute)))
+		}
+		var lesser []call.Reservation
+		for range 6 {
+			lesser = append(lesser, c.must(0, c.reserve("alt", 90*mbps, ofTenant(ispA), lasting(time.Minute))))
+		}
+		c.setDown(mainLink, true)
+		c.Run(5 * time.Second)
+		refused := slices.DeleteFunc(lesser, func(r call.Reservation) bool {
+			return c.ask(0, about(r, call.Extend, lasting(hour))).Outcome == call.OK
+		})
+		if len(refused) == 0 || len(refused) > 1 != (heirs > 1) {
+			t.Errorf("%d give way for a stream of %d members, so this may no longer be a known issue", len(refused), heirs)
+		}
+	}
+}
+
 func TestANewLimitEndsNothingAndCountsWhatIsThere(t *testing.T) {
 	const owners, each = 50, 400
 	c := letting{}.start(t)

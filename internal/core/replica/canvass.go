@@ -31,7 +31,7 @@ func (s *slot) answerCanvass(m *wire.RaftCanvass) {
 	h, g := s.host, s.host.present(s.steward)
 	h.bar(g, m.Bar)
 	s.answer(&wire.RaftTestimony{
-		Route: m.Route.Back(), Nonce: m.Nonce, Settled: s.known(), Plan: h.plan.Rank(), PutBack: s.putBack,
+		Route: m.Route.Back(), Nonce: m.Nonce, Settled: s.known(), Plan: h.plan.Rank(), PutBack: s.putBack, PutBackTo: s.declaredEnd(),
 		Bar: h.knownBar(g), BarUnsure: h.hosting.of(g).Missed,
 		Witnessed: slices.DeleteFunc(s.witnessed(), func(c wire.Commit) bool { return c.Proof == 0 }),
 	})

@@ -526,8 +526,8 @@ func (m *testMachine) Lead(term unit.Term) {
 	}
 }
 
-func (*testMachine) Disown(unit.NodeID) bool { return true }
-func (*testMachine) Believed() []unit.NodeID { return nil }
+func (*testMachine) Disown(unit.NodeID, bool) bool { return true }
+func (*testMachine) Believed() []unit.NodeID       { return nil }
 
 func (m *testMachine) Follow() {
 	if !m.leading {

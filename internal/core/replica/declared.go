@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
@@ -19,16 +20,34 @@ import (
 
 const askFormerEvery = time.Second
 
+// declaredEnd is what a tombstone tells of the log that it has replaced.
+func (s *slot) declaredEnd() uint64 {
+	if !s.putBack || !s.host.plan.Allows(plan.RepairFeatures) {
+		return 0
+	}
+	return s.putBackTo
+}
+
+func (g *Group) sawSaved(node unit.NodeID, index uint64) {
+	g.savedBy[node] = max(g.savedBy[node], index)
+}
+
+// disown tells the machine of one declaration. If this process has seen the node save more than its
+// declared log held, that disk went back while this one ran on.
+func (g *Group) disown(node unit.NodeID, logEnd uint64) (committed bool) {
+	return g.machine.Disown(node, logEnd != 0 && logEnd < g.savedBy[node])
+}
+
 // passOnDeclarations tells the machine of the disks that were declared put back, and reports whether it has committed them all.
 func (r *repairer) passOnDeclarations() (committed bool) {
 	for _, f := range r.l.followers {
 		if f.putBack && slices.Contains(r.g.roster.Voters, f.id) {
-			if committed := r.g.machine.Disown(f.id.Node()); !committed {
+			if committed := r.g.disown(f.id.Node(), f.putBackTo); !committed {
 				return false
 			}
 		}
 	}
-	return r.disowned == 0 || r.g.machine.Disown(r.disowned.Node())
+	return r.disowned == 0 || r.g.disown(r.disowned.Node(), r.disownedTo)
 }
 
 // offered takes the first node that accepts an invitation.
@@ -36,7 +55,7 @@ func (r *repairer) offered(m *wire.RaftOffer) {
 	switch id := m.Route.From; {
 	case r.changing || r.disowned != 0 || !slices.Contains(r.invited, id.Node()):
 	case m.PutBack:
-		r.disowned, r.l.repairAt = id, r.g.host.now
+		r.disowned, r.disownedTo, r.l.repairAt = id, m.PutBackTo, r.g.host.now
 	default:
 		r.propose(pb.ConfChangeAddLearnerNode, id)
 	}
@@ -59,6 +78,6 @@ func (l *leadership) askFormerVoters() {
 // formerVoterTestified takes the answer to that. The question is repeated until it has taken effect.
 func (l *leadership) formerVoterTestified(m *wire.RaftTestimony) {
 	if node := m.Route.From.Node(); m.PutBack && l.announced && !slices.Contains(l.g.Voters(), node) {
-		l.g.machine.Disown(node)
+		l.g.disown(node, m.PutBackTo)
 	}
 }

@@ -28,6 +28,7 @@ type Group struct {
 	applied    uint64      // The machine holds the entries up to this index.
 	roster     wire.Roster // These are the members as of applied.
 	arrivals   arrivals
+	savedBy    map[unit.NodeID]uint64 // This process has seen these nodes save committed entries up to these indexes.
 
 	raft      *raft.RawNode
 	role      raft.StateType
@@ -52,7 +53,7 @@ type Group struct {
 // newGroup returns a Blank replica around what its log holds.
 func newGroup(s *slot, d *durable) *Group {
 	g := &Group{host: s.host, slot: s, generation: d.generation, id: d.id, roster: d.snapshot.Roster, bound: s.host.Origin == Bound}
-	g.store = newStore(s, d)
+	g.store, g.savedBy = newStore(s, d), map[unit.NodeID]uint64{}
 	g.election = election{g: g, voteNonce: s.host.Rand.Uint64()}
 	g.arrivals.add(0, s.host.nodeTime())
 	node, err := raft.NewRawNode(&raft.Config{
@@ -265,6 +266,7 @@ func (g *Group) fromLeader(m *wire.Raft) {
 		g.stepPeer(m)
 	}
 	if current && g.leader == m.Route.From {
+		g.sawSaved(g.leader.Node(), m.Commit)
 		g.election.strained = m.Strained
 		g.election.heardLeader(m.Calm)
 		g.election.early = nil

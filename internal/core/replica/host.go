@@ -54,7 +54,8 @@ type Machine interface {
 	// Follow ends what Lead began. It also comes before a leading replica is dropped.
 	Follow()
 	// Disown tells a leader that an operator has declared a node's disk put back. It is repeated until that is committed.
-	Disown(node unit.NodeID) (committed bool)
+	// It is witnessed if this process is known to have run since before the disk went back.
+	Disown(node unit.NodeID, witnessed bool) (committed bool)
 	// Believed asks a leader for the recent voters whose declarations would still count.
 	Believed() []unit.NodeID
 	// Orders reports whether the state, or one of some entries that follow it, orders a plan.

@@ -64,7 +64,8 @@ type follower struct {
 	answered     bool      // It has answered in this term.
 	mayTest      bool      // It has just answered, so the library may test with an empty append where its log ends.
 	gone         bool
-	putBack      bool // It is gone because an operator has declared its disk put back.
+	putBack      bool   // It is gone because an operator has declared its disk put back.
+	putBackTo    uint64 // Its log then ended here, if it has said so.
 	fitness      Fitness
 	strained     bool
 	fitAt        unit.Mono     // It was last not Unfit then.
@@ -149,6 +150,7 @@ func (l *leadership) fromFollower(m *wire.Raft) bool {
 	case pb.MessageType(m.Type) != pb.MsgAppResp:
 	case !m.Reject:
 		f.acked = max(f.acked, m.Entry.Index)
+		l.g.sawSaved(f.id.Node(), min(f.acked, l.g.applied))
 		if l.repairer.premature(f) {
 			return false // The follower repeats it after the next heartbeat.
 		}
@@ -174,6 +176,7 @@ func (l *leadership) memberGone(m *wire.RaftGone) {
 	f := l.follower(m.Route.From)
 	if f != nil && (isMember(m.Settled.Roster, f.id) || l.g.since(f.heardAt) >= liveWithin) {
 		f.gone, f.putBack, l.repairAt = true, f.putBack || m.PutBack, l.g.host.now
+		f.putBackTo = m.PutBackTo
 	}
 }
 

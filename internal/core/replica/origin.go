@@ -60,7 +60,9 @@ func (s *slot) judge(d *durable) {
 	old := r.Suspicion == contradicted || h.mark(s.steward) == Contradicted
 	switch {
 	case h.Origin == PutBack:
-		s.disown(last)
+		if s.disown(last); d.id != 0 {
+			s.putBackTo = d.log.last().Index
+		}
 	case d.id == 0:
 		s.tombstone, s.putBack = last, r.Suspicion == declared
 	case h.Origin == Foreign && (!s.current() || r.Suspicion == contradicted || r.Suspicion == unchosen):

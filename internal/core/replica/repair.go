@@ -35,11 +35,12 @@ type repairer struct {
 	changing   bool
 	proposedAt unit.Mono
 
-	queue    []candidate   // These nodes are yet to be invited in this search.
-	invited  []unit.NodeID // These have been.
-	inviteAt unit.Mono
-	disowned wire.ReplicaID // This one was offered with a declaration, and joins once that is committed.
-	bestIn   *plan.Plan     // No exchange improves the present voters under this plan.
+	queue      []candidate   // These nodes are yet to be invited in this search.
+	invited    []unit.NodeID // These have been.
+	inviteAt   unit.Mono
+	disowned   wire.ReplicaID // This one was offered with a declaration, and joins once that is committed.
+	disownedTo uint64         // Its declared log ended here, if it has said so.
+	bestIn     *plan.Plan     // No exchange improves the present voters under this plan.
 }
 
 // candidate is a node that could join. The fields are in order of weight, and lower is better.

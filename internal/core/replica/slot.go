@@ -34,11 +34,12 @@ type slot struct {
 	inquiry  inquiry
 	lastVote wire.ReplicaID // The replica had voted for this one when it was started. As a rule, that is the last leader.
 
-	used       bool // The log holds a replica or a tombstone of this generation.
-	arrived    bool // This process found the replica in a folder that is a copy.
-	founded    bool // This process has founded the replica of this generation.
-	putBack    bool // The log holds a tombstone, and an operator has declared the disk put back since its replica last ran.
-	unburied   bool // The log is damaged, and has no tombstone yet.
+	used       bool   // The log holds a replica or a tombstone of this generation.
+	arrived    bool   // This process found the replica in a folder that is a copy.
+	founded    bool   // This process has founded the replica of this generation.
+	putBack    bool   // The log holds a tombstone, and an operator has declared the disk put back since its replica last ran.
+	putBackTo  uint64 // The declared log ended at this index, if this process found it so on the disk.
+	unburied   bool   // The log is damaged, and has no tombstone yet.
 	generation unit.Generation
 	tombstone  wire.Settled // This is what a discarded replica last knew.
 	remains    []byte       // And this is what is kept of its machine.
@@ -202,6 +203,7 @@ func (s *slot) write(f *Record) {
 		s.waitingSince = s.host.now
 	}
 	s.used, s.unburied, s.putBack = true, false, f.Recovery != nil && f.Recovery.Suspicion == declared
+	s.putBackTo = 0
 	s.written++
 	whole, data := f.Snapshot != nil, codec.Marshal(f)
 	s.host.Env.Write(logOf(s.steward), disk.Frame{Base: whole, Trim: whole, Data: data})
@@ -247,7 +249,7 @@ func (s *slot) receive(m wire.RaftMessage) {
 	case *wire.Raft, *wire.RaftProbe, *wire.RaftProbeReply, *wire.RaftOffer:
 		mayYetFound := (s.bids() || s.unfounded(st) && s.host.hosting.Born == 0) && r.To == wire.NewReplicaID(s.host.Self, founderNumber)
 		if !s.holds(r.To) && !mayYetFound {
-			s.answer(&wire.RaftGone{Route: r.Back(), Settled: s.known(), PutBack: s.putBack})
+			s.answer(&wire.RaftGone{Route: r.Back(), Settled: s.known(), PutBack: s.putBack, PutBackTo: s.declaredEnd()})
 		}
 	}
 }
@@ -294,5 +296,5 @@ func (s *slot) invited(m *wire.RaftInvite) {
 		id := wire.NewReplicaID(h.Self, founderNumber+1+h.Rand.Uint64N(numbers))
 		s.group = newGroup(s, &durable{generation: s.generation, id: id})
 	}
-	h.Env.Send(m.Route.From.Node(), &wire.RaftOffer{Route: s.group.route(m.Route.From), PutBack: s.putBack})
+	h.Env.Send(m.Route.From.Node(), &wire.RaftOffer{Route: s.group.route(m.Route.From), PutBack: s.putBack, PutBackTo: s.declaredEnd()})
 }

@@ -16,18 +16,22 @@ func (l *leader) noteVoters() {
 	}
 }
 
-// longestReach is how long a declaration counts. The disk may have forgotten a raise of max_ttl and the lease, to any value.
+// longestReach is how long a declaration counts if the leader may have gone back too. Its plan may then lack a raise of max_ttl and the lease, to any value.
 const longestReach = 2 * plan.MaxDuration
 
 // Disown implements replica.Machine.
-func (s *Steward) Disown(node unit.NodeID) (committed bool) {
+func (s *Steward) Disown(node unit.NodeID, witnessed bool) (committed bool) {
 	l := s.leader
 	if l.plan == nil {
 		return false
 	}
 	l.noteVoters()
 	l.tick()
-	if l.do(ledger.Op{Disown: &ledger.Disowning{Node: node, Seating: ledger.Seating{Voters: l.group.Voters(), Lasts: longestReach}}}) {
+	lasts := longestReach
+	if witnessed {
+		lasts = l.reach()
+	}
+	if l.do(ledger.Op{Disown: &ledger.Disowning{Node: node, Seating: ledger.Seating{Voters: l.group.Voters(), Lasts: lasts}}}) {
 		l.disownedAt = l.ahead.Applied
 	}
 	return l.done >= l.disownedAt

@@ -194,6 +194,8 @@ type RaftGone struct {
 	Route   Route   `pb:"1"`
 	Settled Settled `pb:"2"` // This is the most that its node knows.
 	PutBack bool    `pb:"3"` // An operator has declared that its disk was put back.
+
+	PutBackTo uint64 `pb:"4" since:"7"` // The declared log ended at this index. It is zero if that is not known.
 }
 
 // RaftUnfounded comes only from programs of feature version 5, and is ignored.
@@ -220,6 +222,7 @@ type RaftTestimony struct {
 	BarUnsure bool      `pb:"7"` // A canvass may have set a higher bar while the node was draining.
 
 	Witnessed []Commit `pb:"8" since:"6"` // The node can prove these.
+	PutBackTo uint64   `pb:"9" since:"7"` // This is as in RaftGone.
 }
 
 // RaftInvite asks the node of Route.To for a new replica.
@@ -232,6 +235,8 @@ type RaftInvite struct {
 type RaftOffer struct {
 	Route   Route `pb:"1"`
 	PutBack bool  `pb:"2"` // An operator has declared that the disk of the node's last replica was put back.
+
+	PutBackTo uint64 `pb:"3" since:"7"` // This is as in RaftGone.
 }
 
 // Class implements Message.

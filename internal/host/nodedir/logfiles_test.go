@@ -55,16 +55,26 @@ func TestAReceiptThatWasRestoredInPlaceIsNoticed(t *testing.T) {
 }
 
 func TestALogThatWasCopiedBackInPlaceWithoutItsTimesIsNoticed(t *testing.T) {
+	writtenOver(t, "*").binds("a log that was written over", disk.Touched)
+}
+
+// This is expected to fail. Such a copy leaves the same traces as the node's own writes.
+func TestKnownIssueALogThatIsCopiedBackWithoutItsAnchorPassesForItsOwn(t *testing.T) {
+	writtenOver(t, "synced").binds("a log that was written over, all but its anchor", disk.Own)
+}
+
+// writtenOver returns a crashed site, some of whose log's files have since been written in place.
+func writtenOver(t *testing.T, pattern string) *site {
 	s := crashedSite(t)
 	check(save(s.path("log/edge-0"), file{"synced", private, nil}))
 	s.binds("a new log", disk.Own)
 	stamped := must(identify(s.path(stampFile))).Changed
-	for _, path := range must(filepath.Glob(s.path("log/edge-0/*"))) {
+	for _, path := range must(filepath.Glob(s.path("log/edge-0/" + pattern))) {
 		for again := true; again; again = must(identify(path)).Changed <= stamped {
 			check(os.WriteFile(path, must(os.ReadFile(path)), private))
 		}
 	}
-	s.binds("a log that was written over", disk.Touched)
+	return s
 }
 
 // setTimeBack gives a file an old mtime, and a ctime that is later than the stamp's.

@@ -3,6 +3,7 @@
 That edge's fence is ended, and it is killed and started. The link must be free after max_ttl + lease. CONTROL=1 leaves the edge running."""
 import sys
 sys.path.insert(0, "../shared/bugs/plans")
+from dates import made_now
 from rig import *
 
 E = ["e%d" % i for i in range(6)]
@@ -28,6 +29,7 @@ must("fence", "end", "e0")
 if not CONTROL: kill("e0"); start("e0"); need(ready("e0"), "e0 did not start")
 need(time.time() < admitted + 49, "too slow")
 time.sleep(admitted + 70 - time.time())
-more = 10 * len(fill("e2", 10000, path="x", ttl="20s"))
+# The put-back was under a minute ago, so the edge wants a date. Release 0.7.0 refuses one.
+more = 10 * len(fill("e2", 10000, path="x", ttl="20s", madeAt=made_now()) or fill("e2", 10000, path="x", ttl="20s"))
 cli("link", "x")
 finish(int(more < 90), "all has expired, and e2 gets %d Mbps of 100" % more)

@@ -10,6 +10,8 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
 )
 
 const (
@@ -152,5 +154,21 @@ func TestTheFirstClassTakesNewMembersWhileOnlyLesserOnesMustGo(t *testing.T) {
 		if a := s.ask(0, s.viewer("out", "emergency", 0)); a.Outcome != call.OK || s.Check.Live(core) <= 3*unit.Gbps {
 			s.t.Errorf("with %d kbps live, a new member gets %+v", s.Check.Live(core), a)
 		}
+	})
+}
+
+// Without its steward, an edge knows that the link drains, but not whether lesser classes elsewhere can make the room.
+func TestKnownIssueACutOffEdgeKeepsStreamsOfTheFirstClassAboveALoweredLink(t *testing.T) {
+	knownBreach(t, ranked, check.Overbooked, func(s *stage, cutOff bool) {
+		for channel := range channels {
+			s.obtain(time.Second, "a channel", 0, s.viewer("out", "emergency", channel))
+		}
+		s.lowerCore(3 * unit.Gbps)
+		s.Run(time.Second)
+		s.Net.Blocked = func(from, to unit.NodeID, _ wire.Message) bool { return cutOff && (from == 0 || to == 0) }
+		s.Machines[0].Kill()
+		s.Start(0)
+		s.Run(2 * time.Second)
+		s.promise(s.ask(0, s.viewer("out", "emergency", 0)).Outcome != call.OK, check.Overbooked, "a stream that does not fit takes a viewer")
 	})
 }
