@@ -1,5 +1,7 @@
 package clock
 
+import "headroom/internal/core/unit"
+
 // This file gives the time to a node whose wall clock no peer confirms. Such a node vouches for
 // that time to nobody, so that errors do not add up from one node to the next.
 
@@ -19,7 +21,13 @@ func (c *Clock) borrow(from sample) {
 			sure++
 		}
 	}
-	if sure > 1 {
-		c.origin, c.adopted, c.borrowed = from.origin, true, true
+	switch {
+	case sure < enough:
+		return
+	case !c.adopted && c.plausible(c.wall): // Only the peers say that this wall clock is the wrong one.
+		c.noteLeap(max(c.now, c.wall+unit.Time(c.mono)), from.origin)
+	case from.leaptTo > c.now:
+		c.noteLeap(c.now, from.origin)
 	}
+	c.origin, c.adopted, c.borrowed = from.origin, true, true
 }

@@ -51,10 +51,17 @@ func (c *Clock) ForgetLeaps(period time.Duration) {
 
 // adoptWall sets the time by the wall clock.
 func (c *Clock) adoptWall(witnessed bool) {
-	if to := c.wall + unit.Time(c.mono); !witnessed && to.Sub(c.now) > maxSlip {
-		c.leaps = append(slices.Clip(c.leaps), Leap{c.now, to})
+	if !witnessed {
+		c.noteLeap(c.now, c.wall)
 	}
 	c.origin, c.adopted, c.borrowed = c.wall, true, false
+}
+
+// noteLeap records a Leap if an origin is far ahead of a time.
+func (c *Clock) noteLeap(from unit.Time, o origin) {
+	if to := o + unit.Time(c.mono); to.Sub(from) > maxSlip {
+		c.leaps = append(slices.Clip(c.leaps), Leap{from, to})
+	}
 }
 
 // witnessed reports whether a sure peer confirms the wall clock, and did not itself leap there.

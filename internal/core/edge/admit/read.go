@@ -33,10 +33,11 @@ func (d *Desk) find(k book.Key) (book.Entry, book.State) {
 
 // expired reports whether an entry has ended. If so, it sees to it that a restart will agree.
 func (d *Desk) expired(entry book.Entry) bool {
-	if d.due(entry.Began, entry.Expires) > d.Clock.Passed() {
+	due := d.due(entry.Began, entry.Expires)
+	if due > d.Clock.Passed() {
 		return false
 	}
-	if entry.Expires > d.Watermark {
+	if due > d.Watermark {
 		d.Log.Touch()
 	}
 	return true

@@ -127,3 +127,47 @@ func TestAnEdgesHomeConfirmsItsTimeWhileItsPeersAreSilent(t *testing.T) {
 		s.within(5*time.Second, "it starts", s.ready(holder))
 	})
 }
+
+func TestASoundEdgeThatBorrowsAFastTimeEndsNothingEarly(t *testing.T) {
+	for name, boot := range map[string]bool{"its peers leap": false, "its peers boot": true} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, firstEdges(3, plan.TrustAlways), 3, func(s *stage) {
+				booked := s.bookMost()
+				s.Machines[holder].PowerOff()
+				for _, id := range s.Others(holder) {
+					if boot {
+						s.Machines[id].PowerOff()
+					}
+					s.Machines[id].Clock.Step = 2 * time.Hour
+				}
+				if boot {
+					s.startAll(s.Others(holder)...)
+				}
+				s.Run(5 * time.Second)
+				s.Start(holder)
+				s.Run(time.Minute)
+				s.readAtHolder(booked.ID)
+				s.obtain(time.Second, "a release", holder, call.Request{Op: call.Release, ID: booked.ID})
+			})
+		})
+	}
+}
+
+func TestAPowerLossDoesNotUndoAnExpiryThatALeapDelayed(t *testing.T) {
+	scriptOn(t, firstEdges(1, plan.TrustAlways), 1, func(s *stage) {
+		r := s.request("out", most, 7*time.Second)
+		s.obtain(2*time.Second, "an admit", holder, r)
+		ended := func() bool { return s.ask(holder, call.Request{Op: call.Get, ID: r.ID}).Outcome == call.NotFound }
+		reboot := func() {
+			s.Machines[holder].PowerOff()
+			s.Run(10 * time.Second)
+			s.Start(holder)
+			s.within(5*time.Second, "it starts", s.ready(holder))
+		}
+		reboot()
+		s.within(10*time.Second, "it ends", ended)
+		if reboot(); !ended() {
+			s.fatalf("it no longer reads as ended")
+		}
+	})
+}
