@@ -13,7 +13,7 @@
 A node takes one peer's time if two sure peers confirm it and none disputes it. One of any two is sound, so the bound is the usual 250 ms.
 It still answers pings as an unsure node, so errors do not add up. A running node whose own two clocks agree never borrows.
 
-The costs: a borrowed time does not outlast a crash, so that edge needs its peers again. A sound node that boots among peers which are all wrong alike now joins them, where it used to wait.
+The costs: a borrowed time does not outlast a crash, so that edge needs its peers again. A sound node that boots among peers which are all wrong alike now joins them, where it used to wait, but [holds its reservations](bugs/a-sound-edge-borrowed-a-fast-time.md).
 And like one whose clock is stepped while it runs, a node that borrows raises no alert.
 
 With only one other node in reach, either may be the wrong one. To take its word would let one fast clock end a sound edge's reservations, so the edge waits.
