@@ -1,7 +1,7 @@
 # Waiting in both histories: what was tried
 
 Where a node cannot tell a harmful history from a harmless one, it can often wait or refuse in both. A model tried that on the issues about orders, old disks and protection.
-It worked for [declarations](bugs/declarations-lapsed-by-the-snapshots-max-ttl.md), and in part for [changes](bugs/a-confirmed-change-was-lost-at-a-refounding.md) and [renames](bugs/a-rename-without-was-overbooked.md). The rest is below. No second reader has checked the arguments.
+It worked for [declarations](bugs/declarations-lapsed-by-the-snapshots-max-ttl.md), and in part for [changes](bugs/a-confirmed-change-was-lost-at-a-refounding.md) and [renames](bugs/a-rename-without-was-overbooked.md). The rest is below.
 
 ## Built, and undone
 
@@ -31,3 +31,17 @@ All were run in the simulator or in unit tests only.
 | --- | --- |
 | A dead edge's `fence end` goes with all of its steward's disks | The order in the plan, with the run or date that it covers. `fence end` would then need a leader for `core-s1` too. |
 | A replaced machine that runs on lifts a refounding's fence | The backups' word on the newest run, before a report lifts the fence. A dark backup would then keep its edge's links fenced. |
+
+## Second reading
+
+Another model read the arguments, and did not repeat the attempts.
+
+| Issue | Verdict |
+| --- | --- |
+| Replaced while off | A real attempt, rightly undone. It does not show that no fix exists, and it names one. |
+| A late backup; books from before version 7 | Sound. Each fix would take away what a setting or a guard is for. |
+| A stranded reservation; one `protect` list; `fence end` on a cut-off edge | Sound. A fix would break another promise, or needs what no node is told. |
+| A refounding with no books | It shows that waiting costs too much, and not that it is impossible. |
+| A slow clock | Sound for the choice of the number. It does not ask whether nodes could refuse the undone plan when it returns. |
+| A lone member's clone | Sound for the double grant only. A command that failed would at least not confirm a change that is then lost. |
+| The two that were not built | Open bugs with a fix left to try. Their costs are of availability, which does not outrank a double grant. |

@@ -8,6 +8,6 @@
 
 **Fix.** It counts for the most that any plan allows, which is 732 days of the steward's running, or until a refounding.
 
-**Cost.** Unrelated put-backs of most of one set of members now stop their steward, even months apart, and it needs `refound`. Meanwhile a leader asks each former member of that set once a second. A fleet that runs before it is declared still grants from old books until most members are.
+**Cost.** Unrelated put-backs of most of one set of members now stop their steward, even months apart, and it needs `refound`. That was [narrowed later](separate-put-backs-stopped-a-sound-steward.md). Meanwhile a leader asks each former member of that set once a second. A fleet that runs before it is declared still grants from old books until most members are.
 
 **Test.** `TestDeclarationsOutlastTheSnapshotsMaxTTL`.
