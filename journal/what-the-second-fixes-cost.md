@@ -25,5 +25,5 @@ The larger costs are in availability: [a minute with no new id for callers that 
 
 | Check | Build | Result |
 | --- | --- | --- |
-| 300 scripts of bugs that were fixed before | e7a5fcad | 288 hold, and none shows its bug. Four proved nothing before either. Seven newly prove nothing, since each needs a new id within the blind minute and gives no date. One outlasts the five minutes that it was given. |
+| 300 scripts of bugs that were fixed before | e7a5fcad | 288 hold, and none shows its bug. Four proved nothing before either. Seven newly prove nothing, since each needs a new id within the blind minute and gives no date. One outlasts the five minutes that it was given, as before. |
 | Chaos, 8,000 seeds from 94,000,000 | d909c5f7 | 94003063 fails `stuck`. |
