@@ -60,7 +60,7 @@ func AtomicError(results []*v1.Result) error {
 }
 
 // Atomic applies all of the operations in one step and returns their results, or else applies none. It retries
-// as Reserve does. An error is an *OperationError or a gRPC status error, and MayHaveTakenEffect holds for both.
+// as Reserve does. An error is an *OperationError or a gRPC status error, and MayHaveTakenEffect judges either.
 //
 // An outdated Modify is reported as by AtomicError. Give each a revision. Otherwise an attempt that goes unanswered is not repeated, since it could land after a later change.
 func (c *Client) Atomic(ctx context.Context, operations ...*v1.Operation) ([]*v1.Result, error) {

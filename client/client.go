@@ -53,7 +53,7 @@ type Options struct {
 	// of its subscribers. A gateway routes by them, and an edge that is not the one named refuses.
 	Edge       string
 	Subscriber netip.Addr
-	// Tenant has a token that sees all tenants act for this one, and list only this one. It may be "default".
+	// Tenant has a token that sees all tenants read only this one, and an admin token act for it. It may be "default".
 	Tenant string
 }
 

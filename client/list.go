@@ -89,8 +89,9 @@ func (c *Client) ListEvents(ctx context.Context, after string) (*v1.ListEventsRe
 // WatchEvents yields the events after a cursor, a page at a time, and then new ones as they happen.
 // A page may be empty. Save its Next once its events are handled, to go on from there later.
 //
-// If the edge restarts or cannot be reached, WatchEvents keeps trying, and goes on without a gap or a
-// repeat. It ends with an error: that of ctx, or one that waiting cannot cure, such as codes.OutOfRange, a
+// If the edge restarts or cannot be reached, WatchEvents keeps trying, and goes on where it was. It
+// skips only renewals that the edge no longer keeps, and repeats only if the edge has lost two disks in quick
+// succession, so drop repeats by their sequence. It ends with an error: that of ctx, or one that waiting cannot cure, such as codes.OutOfRange, a
 // certificate that does not verify, or ErrNoEdge once a fleet's edge has retired.
 //
 // Each watch has a connection of its own, since a proxy may stop a whole connection while one reader is slow.

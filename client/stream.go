@@ -81,8 +81,8 @@ func (c *Client) Stream(ctx context.Context) (*Stream, error) {
 // are unanswered. Unless it returns an error, done is called once, with the result or with the
 // error that broke the stream; the operation may then have been applied.
 //
-// Results come in the order of submission, except those of operations that have a wait. Such a
-// result comes when it is ready, and holds up no other.
+// Results come in the order of submission, except those of operations that state a wait. Such a
+// result comes when it is ready, and holds up none about another id. One that has only the topology's wait holds up all.
 //
 // All calls of done come from one goroutine, so it must not block, nor call Submit or Close.
 func (s *Stream) Submit(op *v1.Operation, done func(*v1.Result, error)) error {

@@ -168,6 +168,7 @@ An entry that is **superseded** describes a design that is gone.
 
 ## Models, checkers and audits
 
+- [Where the manual disagreed with itself](where-the-manual-disagreed.md)
 - [Three tests that failed once frames left before their answers](second-reading-of-the-tails-tests.md)
 - [Modelling continue or break](continue-or-break-models.md)
 - [Making the model small enough to check](model.md)

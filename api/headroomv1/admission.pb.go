@@ -1195,8 +1195,8 @@ type ModifyRequest struct {
 	Wait *durationpb.Duration `protobuf:"bytes,7,opt,name=wait,proto3" json:"wait,omitempty"`
 	// The revision that the change starts from. Once this Modify is admitted, no other that names
 	// the same revision can be, so a late copy undoes nothing. At a later revision it changes
-	// nothing: it returns the reservation if that has terms which it asks for, and is aborted
-	// otherwise. Without a revision it changes whatever it finds.
+	// nothing: it returns the reservation in the cases that ModifyResponse.outdated names, and is
+	// aborted otherwise. Without a revision it changes whatever it finds.
 	Revision uint64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Beside links that are asked for again, the links_key that came with them. It decides which
 	// links are meant, since their names may have passed to others.
@@ -2554,7 +2554,7 @@ type Result struct {
 	Result isResult_Result `protobuf_oneof:"result"`
 	// For modify, as in ModifyResponse.
 	Outdated *bool `protobuf:"varint,6,opt,name=outdated,proto3,oneof" json:"outdated,omitempty"`
-	// For get, as in ReserveResponse.
+	// For get, as in ReserveResponse. To learn it after a repeated reserve, add a get to the batch.
 	ExpiresIn     *durationpb.Duration `protobuf:"bytes,7,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

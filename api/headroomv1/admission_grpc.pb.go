@@ -71,8 +71,8 @@ const (
 //	                     tenant than the token's, or the tenant may not use the class.
 //
 // After unavailable, a time-out or a broken connection the call may have taken effect.
-// Every call is safe to repeat. An attempt that was not answered may also arrive late, so give
-// every Modify a revision, and repeat no Reserve more than a minute after its id has ended.
+// An attempt that was not answered may also arrive late. A call is safe to repeat if every
+// Modify has a revision, and no Reserve comes more than a minute after its id has ended.
 type AdmissionServiceClient interface {
 	// Reserve takes the rate on all links of a route, or on none. Repeating an admitted request
 	// returns the reservation as it now stands and takes nothing more. A rejected id may be
@@ -276,8 +276,8 @@ func (c *admissionServiceClient) ListRejections(ctx context.Context, in *ListRej
 //	                     tenant than the token's, or the tenant may not use the class.
 //
 // After unavailable, a time-out or a broken connection the call may have taken effect.
-// Every call is safe to repeat. An attempt that was not answered may also arrive late, so give
-// every Modify a revision, and repeat no Reserve more than a minute after its id has ended.
+// An attempt that was not answered may also arrive late. A call is safe to repeat if every
+// Modify has a revision, and no Reserve comes more than a minute after its id has ended.
 type AdmissionServiceServer interface {
 	// Reserve takes the rate on all links of a route, or on none. Repeating an admitted request
 	// returns the reservation as it now stands and takes nothing more. A rejected id may be

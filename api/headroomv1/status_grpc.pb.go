@@ -30,7 +30,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // StatusService shows the cluster to operators. It changes no reservation or topology, any edge can answer, and
-// it takes the same credentials as AdmissionService.
+// it takes the same credentials as AdmissionService, except a listed tenant's.
 //
 // Bandwidths and counts are whole numbers. They are typed double because they can pass 32 bits,
 // and JSON would show a 64-bit integer as a string.
@@ -44,7 +44,8 @@ type StatusServiceClient interface {
 	// GetEdge gives one edge's own account of itself.
 	GetEdge(ctx context.Context, in *GetEdgeRequest, opts ...grpc.CallOption) (*GetEdgeResponse, error)
 	// ReportExport tells the edge that is called how far a reader has safely stored its events. From
-	// then on, no edge is retired with events that the reader lacks, so report to each. It needs feature version 6.
+	// then on, no edge is retired with events that the reader lacks, unless the operator gives up that
+	// reader or the edge's disk. Report to each edge. It needs feature version 6.
 	ReportExport(ctx context.Context, in *ReportExportRequest, opts ...grpc.CallOption) (*ReportExportResponse, error)
 }
 
@@ -101,7 +102,7 @@ func (c *statusServiceClient) ReportExport(ctx context.Context, in *ReportExport
 // for forward compatibility.
 //
 // StatusService shows the cluster to operators. It changes no reservation or topology, any edge can answer, and
-// it takes the same credentials as AdmissionService.
+// it takes the same credentials as AdmissionService, except a listed tenant's.
 //
 // Bandwidths and counts are whole numbers. They are typed double because they can pass 32 bits,
 // and JSON would show a 64-bit integer as a string.
@@ -115,7 +116,8 @@ type StatusServiceServer interface {
 	// GetEdge gives one edge's own account of itself.
 	GetEdge(context.Context, *GetEdgeRequest) (*GetEdgeResponse, error)
 	// ReportExport tells the edge that is called how far a reader has safely stored its events. From
-	// then on, no edge is retired with events that the reader lacks, so report to each. It needs feature version 6.
+	// then on, no edge is retired with events that the reader lacks, unless the operator gives up that
+	// reader or the edge's disk. Report to each edge. It needs feature version 6.
 	ReportExport(context.Context, *ReportExportRequest) (*ReportExportResponse, error)
 	mustEmbedUnimplementedStatusServiceServer()
 }
