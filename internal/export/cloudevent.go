@@ -2,6 +2,7 @@ package export
 
 import (
 	"encoding/json"
+	"fmt"
 	"strconv"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
 )
 
 // The media types of CloudEvents 1.0 in JSON.
@@ -56,6 +58,18 @@ func (c *encoder) encode(events []*v1.Event, use func([]Event) error) error {
 		b.events = append(b.events, Event{Key: b.text[key:body], JSON: b.text[body:]})
 	}
 	return use(b.events)
+}
+
+// undoneType is that of the CloudEvent which takes back an edge's events with a range of sequences.
+const undoneType = "headroom.events.undone"
+
+// undone is the notice of a lost tail. Its sequence is one that no event has, and gives it its place in the edge's order.
+func (c *encoder) undone(tail call.Gap) Event {
+	return Event{
+		Key: fmt.Appendf(nil, "%s%d", c.keyPrefix, tail.Last),
+		JSON: fmt.Appendf(nil, `%s%d%s,"type":%q,"datacontenttype":"application/json","data":{"sequence":"%[2]d","first":"%[5]d","last":"%[2]d"}}`,
+			c.beforeSequence, tail.Last, c.afterSequence, undoneType, tail.First),
+	}
 }
 
 func typeOf(kind v1.Kind) string {

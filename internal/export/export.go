@@ -54,6 +54,8 @@ type exporter struct {
 	checking trouble      // A target may pass its checks while it refuses events.
 	refusing atomic.Int64 // So many edges are refusing the credential.
 
+	exact bool // The target had no event past the places when this began.
+
 	running   sync.WaitGroup
 	followers map[string]*follower
 	outcomes  chan outcome
@@ -73,6 +75,8 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	c.State.resume(c.Target)
+	exact := c.State.stored.Exact
+	c.State.setExact(false)
 	if err := c.State.save(c.Target); err != nil {
 		return err
 	}
@@ -80,7 +84,7 @@ func Run(ctx context.Context, c Config) error {
 		c.Log.Error("an earlier run found that events are lost in a gap: "+l.Gap, "edge", l.Edge)
 	}
 	for rewinds := 0; ; rewinds++ {
-		err := c.export(ctx)
+		err := c.export(ctx, exact && rewinds == 0)
 		switch {
 		case errors.Is(err, errGone):
 			c.State.forgetLosses()
@@ -109,16 +113,17 @@ func (c *Config) lose(edge, gap string) {
 }
 
 // export follows every edge from its place in the state.
-func (c *Config) export(ctx context.Context) error {
+func (c *Config) export(ctx context.Context, exact bool) error {
 	running, fail := context.WithCancelCause(ctx)
 	log := c.Log.With("target", c.Target.String())
 	x := &exporter{
-		Config: *c, fail: fail, underWay: semaphore.NewWeighted(mostUnderWay), target: trouble{log: log}, checking: trouble{log: log},
+		Config: *c, exact: exact, fail: fail, underWay: semaphore.NewWeighted(mostUnderWay), target: trouble{log: log}, checking: trouble{log: log},
 		followers: map[string]*follower{}, outcomes: make(chan outcome), ended: map[string]outcome{},
 	}
 	err := x.supervise(running)
 	fail(nil)
 	x.running.Wait()
+	c.State.setExact(!errors.Is(err, errForgotten) && x.endsExact())
 	switch {
 	case ctx.Err() == nil, err == nil:
 	case c.Once:
@@ -129,6 +134,15 @@ func (c *Config) export(ctx context.Context) error {
 	err = errors.Join(err, c.State.save(c.Target))
 	x.reportToAll(ctx)
 	return err
+}
+
+func (x *exporter) endsExact() bool {
+	for _, f := range x.followers {
+		if !f.exact {
+			return false
+		}
+	}
+	return len(x.followers) > 0
 }
 
 func (x *exporter) supervise(ctx context.Context) error {
@@ -200,7 +214,7 @@ func (x *exporter) follow(ctx context.Context, d *client.Directory) {
 
 func (x *exporter) start(ctx context.Context, f *follower) {
 	ctx, f.stop = context.WithCancel(ctx)
-	x.followers[f.edge] = f
+	x.followers[f.edge], f.exact = f, x.exact
 	x.running.Go(func() {
 		o := f.run(ctx)
 		if ctx.Err() != nil {

@@ -35,6 +35,7 @@ type fakeEdge struct {
 	version     uint32
 	refusal     error
 	unnumbered  bool
+	tail        *v1.Gap
 }
 
 func (e *fakeEdge) ListEvents(_ context.Context, r *v1.ListEventsRequest) (*v1.ListEventsResponse, error) {
@@ -42,6 +43,9 @@ func (e *fakeEdge) ListEvents(_ context.Context, r *v1.ListEventsRequest) (*v1.L
 	page, next := new(v1.ListEventsResponse), max(cursor.Next, 1)
 	if next < e.first {
 		page.Gaps, next = []*v1.Gap{{Kind: v1.GapKind_GAP_KIND_NOT_KEPT, First: next, Last: e.first - 1}}, e.first
+	}
+	if e.tail != nil && e.tail.First <= next && next <= e.tail.Last {
+		page.Gaps, next = append(page.Gaps, e.tail), e.tail.Last+1
 	}
 	for ; next <= e.last && len(page.Events) < 2; next++ {
 		page.Events = append(page.Events, &v1.Event{Sequence: next})

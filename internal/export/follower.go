@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sort"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,6 +44,7 @@ type follower struct {
 	keptAt  time.Time // It last tried then to keep the edge's last events.
 	refused bool      // The edge's last answer refused the credential.
 	place   place
+	exact   bool // The target has no event past the place.
 	stop    context.CancelFunc
 	reports bool // It has read a page, so the edge is to wait for it.
 }
@@ -66,6 +68,7 @@ func (f *follower) run(ctx context.Context) outcome {
 	both.Go(func() error {
 		for page := range pages {
 			if err := f.pass(ctx, page); err != nil {
+				f.exact = false
 				return err // The context has ended, and so will the reading.
 			}
 			if page.CaughtUp {
@@ -162,36 +165,64 @@ func (f *follower) noteRefusal(refused bool) {
 	f.refused = refused
 }
 
-// pass tells of a page's gaps, delivers its events, and only then moves the cursor.
+// pass tells of a page's gaps, delivers its events and takes back each lost tail that the target may have, and only then moves the cursor.
 func (f *follower) pass(ctx context.Context, page *v1.ListEventsResponse) error {
+	events := page.Events
 	for _, g := range page.Gaps {
-		f.tell(call.Gap{Kind: call.GapKind(g.Kind), First: g.First, Last: g.Last, Tenant: g.Tenant})
-	}
-	for events := range slices.Chunk(page.Events, call.MaxPageSize) { // Kept events can be more than may ever be under way.
-		if err := f.deliver(ctx, events); err != nil {
+		gap := call.Gap{Kind: call.GapKind(g.Kind), First: g.First, Last: g.Last, Tenant: g.Tenant}
+		f.tell(gap)
+		f.exact = f.exact && gap.Kind != call.UnknownCursor
+		if gap.Kind != call.LostTail || f.exact && f.place.Sequence < gap.First {
+			continue
+		}
+		before := sort.Search(len(events), func(i int) bool { return events[i].Sequence > gap.Last })
+		if err := f.deliver(ctx, events[:before]); err != nil {
 			return err
 		}
-		f.place.Sequence = events[len(events)-1].Sequence
+		if err := f.takeBack(ctx, gap); err != nil {
+			return err
+		}
+		events, f.place.Sequence = events[before:], gap.Last
+	}
+	if err := f.deliver(ctx, events); err != nil {
+		return err
 	}
 	f.place.Cursor = page.Next
 	f.place.Begun = f.place.Begun || page.CaughtUp || len(page.Events) > 0
+	f.exact = f.exact || page.CaughtUp
 	f.State.advance(f.edge, f.place)
 	return nil
 }
 
-// deliver hands events to the target until it has taken them all. Between attempts it holds nothing that other edges need.
-func (f *follower) deliver(ctx context.Context, events []*v1.Event) error {
+func (f *follower) takeBack(ctx context.Context, tail call.Gap) error {
+	return f.handOver(ctx, 1, func(_ int, use func([]Event) error) error { return use([]Event{f.encoder.undone(tail)}) })
+}
+
+func (f *follower) deliver(ctx context.Context, all []*v1.Event) error {
+	for events := range slices.Chunk(all, call.MaxPageSize) { // Kept events can be more than may ever be under way.
+		if err := f.handOver(ctx, len(events), func(from int, use func([]Event) error) error { return f.encoder.encode(events[from:], use) }); err != nil {
+			return err
+		}
+		f.place.Sequence = events[len(events)-1].Sequence
+	}
+	return nil
+}
+
+// handOver offers so many events to the target until it has taken them all. Between attempts it holds nothing that other edges need.
+func (f *follower) handOver(ctx context.Context, count int, encode func(from int, use func([]Event) error) error) error {
+	var done int
 	return f.insist(ctx, &f.target, func() (progress bool, _ error) {
-		if before := f.target.advances.Load(); !f.underWay.TryAcquire(int64(len(events))) {
-			if err := f.underWay.Acquire(ctx, int64(len(events))); err != nil {
+		left := int64(count - done)
+		if before := f.target.advances.Load(); !f.underWay.TryAcquire(left) {
+			if err := f.underWay.Acquire(ctx, left); err != nil {
 				return false, err
 			}
 			progress = f.target.advances.Load() != before // A wait behind events that the target took is no failure of it.
 		}
-		defer f.underWay.Release(int64(len(events)))
-		err := f.encoder.encode(events, func(encoded []Event) error {
+		defer f.underWay.Release(left)
+		err := encode(done, func(encoded []Event) error {
 			taken, err := f.Target.Deliver(ctx, encoded)
-			if events = events[taken:]; taken > 0 {
+			if done += taken; taken > 0 {
 				progress = true
 				f.target.advances.Add(1)
 			}

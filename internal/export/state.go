@@ -47,6 +47,7 @@ type storedState struct {
 	Kept   map[string]uint64 `json:"kept,omitempty"`   // A file beside this one has each of these edges' unsure events, up to that sequence.
 	Losses []loss            `json:"losses,omitempty"` // No run has ended with these as its verdict yet.
 
+	Exact     bool     `json:"exact,omitempty"`     // The last run has ended, and left the target no event past the places.
 	Abandoned []uint32 `json:"abandoned,omitempty"` // The edges with these numbers were retired without some export, and any loss has been told.
 }
 
@@ -59,7 +60,7 @@ type loss struct {
 // place is how far the target has an edge's events.
 type place struct {
 	Cursor   string `json:"cursor"`
-	Sequence uint64 `json:"sequence,string"`   // This is the last event's.
+	Sequence uint64 `json:"sequence,string"`   // This is the last event's, or the last of a lost tail after that.
 	Begun    bool   `json:"begun,omitempty"`   // The export has reached an event or the present, so it should have had whatever is missing from here on.
 	Retired  bool   `json:"retired,omitempty"` // The edge has left the topology, and that has been told.
 }
@@ -70,7 +71,7 @@ func OpenState(path string) (*State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the state file cannot be used: %w", err)
 	}
-	s := &State{path: path, stored: storedState{Format: stateFormat, Edges: map[string]place{}, Kept: map[string]uint64{}}}
+	s := &State{path: path, stored: storedState{Format: stateFormat, Exact: true, Edges: map[string]place{}, Kept: map[string]uint64{}}}
 	if err := touch(path + ".lock"); err != nil {
 		return nil, fmt.Errorf("the state file cannot be locked: %w", err)
 	}
@@ -228,6 +229,9 @@ func (s *State) losses() []loss {
 	defer s.mu.Unlock()
 	return s.stored.Losses
 }
+
+// setExact is for when no follower runs.
+func (s *State) setExact(exact bool) { s.stored.Exact, s.changed = exact, true }
 
 // forgetLosses is for when no follower runs.
 func (s *State) forgetLosses() { s.stored.Losses, s.changed = nil, true }

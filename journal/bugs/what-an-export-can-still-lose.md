@@ -6,7 +6,6 @@
 | --- | --- | --- |
 | Unread events make way. | An edge could refuse admits while an export is behind. But no export reaches a cut-off edge, so it would stop deciding alone, and any read token could stop every edge. On a finite disk, either that happens or events go. | `EventsThatOutgrowTheirRoomMakeWayUnread` |
 | `--once` succeeds after an edge was given up below feature version 7. | [The fix](once-succeeded-without-an-abandoned-edge.md) needs a field of the plan, which an older node would drop. | `OnceSucceedsWithoutAnEdgeThatWasAbandonedBeforeFinishUpgrade` |
-| A target keeps events that a lost tail undid. | Telling it takes a type of event with no reservation, which today's receivers do not expect. Serving only what a backup has would hold up every reader while the backups are away. | `ATargetIsNotToldOfEventsThatWereUndone` |
 | A clone of a whole disk reports for its original. | Each run could name the run before it, and the edge await both ends of a fork. A state file that is put back forks in the same way, and would then need `--abandon-export` at each retirement. | `ACloneOfAnExportReportsForIt` |
 | Below feature version 6, `retire` waits for no export. | The node that decides may run a release that knows none, and no message may name one. The node that takes the command could refuse every such retirement, also where there is no export. | `NoExportIsAwaitedBelowFeatureVersion6` |
 | A full NATS server takes a small event ahead of a large one. | Nothing is lost. A client cannot see the server's own limit, so only one round trip for every event would keep the order. | `AFullAccountTakesASmallEventAheadOfALargeOne` |
@@ -20,7 +19,7 @@ Another model tried to break each argument. Most show a price, and not that no f
 | --- | --- |
 | Unread events | It holds. Events can be refused only with their admits, and a cut-off edge must admit. |
 | `--once` | Broken, and [fixed](once-succeeded-without-an-abandoned-edge.md) from version 7. Backups could also serve a dead edge's volumes, but a new disk already brings those back. |
-| An undone tail | No fix can keep such events from every target while an edge decides alone and readers are served at once. Telling the target is possible, at the price of a new type of event. |
+| An undone tail | No fix can keep such events from every target while an edge decides alone and readers are served at once. The target is [now told](a-target-kept-undone-events.md). |
 | A clone | It does not hold. A fork and a put-back look alike, so `retire` can wait in both. Reports would have to name their run and the one before. |
 | Below version 6 | It does not hold. The command could refuse until `finish-upgrade`, unless it is given `--disk-lost` or `--abandon-export`. That would stop retirements in clusters that have no export. |
 | A full server | It holds for the server's limit. An account's limit can be read, so the export could go singly near it. That takes a permission that users have not been told to give, and any denial now stops its checks of the stream. |

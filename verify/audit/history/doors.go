@@ -29,6 +29,13 @@ type Export struct {
 	Target string
 	Events []Delivery
 	Gaps   map[string][]string // by edge: the lines of standard error that tell of one
+	Undone map[string][]Tail   // by edge: what the target was told to take back
+}
+
+// Tail is a range of an edge's sequences.
+type Tail struct {
+	First uint64 `json:",string"`
+	Last  uint64 `json:",string"`
 }
 
 // Delivery is a CloudEvent that the target took.

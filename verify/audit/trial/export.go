@@ -81,7 +81,7 @@ func (e *exporter) finish() history.Export {
 	s := e.stage
 	e.kill()
 	s.must(errors.Join(e.start("--once"), e.wait()))
-	export := history.Export{Target: "standard output", Gaps: map[string][]string{}}
+	export := history.Export{Target: "standard output", Gaps: map[string][]string{}, Undone: map[string][]history.Tail{}}
 	var taken []json.RawMessage
 	if e.hook != nil {
 		e.hook.Close()
@@ -103,11 +103,17 @@ func (e *exporter) finish() history.Export {
 	}
 	for _, text := range taken {
 		var cloud struct {
-			ID, Edge string
-			Data     json.RawMessage
+			ID, Edge, Type string
+			Data           json.RawMessage
 		}
 		var event pb.Event
 		err := json.Unmarshal(text, &cloud)
+		if cloud.Type == "headroom.events.undone" {
+			var tail history.Tail
+			s.must(json.Unmarshal(cloud.Data, &tail))
+			export.Undone[cloud.Edge] = append(export.Undone[cloud.Edge], tail)
+			continue
+		}
 		if err = errors.Join(err, protojson.Unmarshal(cloud.Data, &event)); err != nil {
 			s.must(err)
 			break

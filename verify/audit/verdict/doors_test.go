@@ -53,13 +53,14 @@ func (s *script) exported(order ...int) *history.Export {
 var toldGap = []string{"a gap is possible: its events go on at 900"}
 
 // exportedOverBreak has the target also get an event of that time, which a wipe at 2 s then took.
-func (s *script) exportedOverBreak(lost float64, told []string) {
+func (s *script) exportedOverBreak(lost float64, told []string) *history.Tail {
 	s.fault(history.DiskLoss, "wipe", 2, 3)
 	s.Ops = s.Ops[:1] // The admit after it has no events.
 	s.Length = at(4)
 	export := s.exported(0, 1)
 	export.Events = slices.Insert(export.Events, 1, history.Delivery{Edge: "a", ID: "lost", Event: history.Event{Sequence: 2, At: at(lost)}})
-	export.Gaps["a"] = told
+	export.Gaps["a"], export.Undone = told, map[string][]history.Tail{"a": {{First: 2, Last: 899}}}
+	return &export.Undone["a"][0]
 }
 
 func (s *script) slowThrough(gateway string) {
@@ -206,6 +207,8 @@ var doorCases = []example{
 	{"two events have one id", WrongExport, func(s *script) { s.exported(0, 1).Events[1].ID = "a/0" }},
 	{"a gap is told", right, func(s *script) { s.exportedOverBreak(1.95, toldGap) }},
 	{"a gap is not told", WrongExport, func(s *script) { s.exportedOverBreak(1.95, nil) }},
+	{"an undone event is not taken back", WrongExport, func(s *script) { s.exportedOverBreak(1.95, toldGap).First++ }},
+	{"a sound event is taken back", WrongExport, func(s *script) { s.exportedOverBreak(1.95, toldGap).First-- }},
 	{"an exported event of no tail is gone", WrongExport, func(s *script) { s.exportedOverBreak(1.8, toldGap) }},
 	{"a gap is made up", WrongExport, func(s *script) { s.exported(0, 1).Gaps["a"] = toldGap }},
 

@@ -21,7 +21,7 @@ func (j *judge) checkExports() {
 			gaps := export.Gaps[whole.Edge]
 			got, why := j.delivered(export, whole.Edge)
 			if why == "" {
-				why = j.checkDelivered(whole, got, gaps)
+				why = j.checkDelivered(whole, got, gaps, export.Undone[whole.Edge])
 			}
 			if why != "" {
 				j.violate(WrongExport, "the export of %s to %s %s; it said %q", whole.Edge, export.Target, why, gaps)
@@ -60,12 +60,18 @@ func (j *judge) delivered(export history.Export, edge string) (got map[uint64]hi
 }
 
 // checkDelivered wants every event that survives, no other but those of a tail, and word of each gap and of nothing else.
-func (j *judge) checkDelivered(whole history.Feed, got map[uint64]history.Event, gaps []string) (why string) {
+func (j *judge) checkDelivered(whole history.Feed, got map[uint64]history.Event, gaps []string, undone []history.Tail) (why string) {
+	takenBack := func(e history.Event) bool {
+		return slices.ContainsFunc(undone, func(t history.Tail) bool { return t.First <= e.Sequence && e.Sequence <= t.Last })
+	}
 	var last uint64 // The export goes on after it.
 	for i, e := range whole.Events {
 		last = e.Sequence
 		if got[e.Sequence] != e {
 			return fmt.Sprintf("has %v for %s %v", got[e.Sequence], e.Got.ID, e)
+		}
+		if takenBack(e) {
+			return fmt.Sprintf("took back an event that the edge has: %v", e)
 		}
 		delete(got, e.Sequence)
 		j.Evidence[Exported]++
@@ -80,6 +86,9 @@ func (j *judge) checkDelivered(whole history.Feed, got map[uint64]history.Event,
 	for _, e := range got {
 		if e.Sequence < last && !j.mayLose(whole.Edge, e.At, whole.To) {
 			return fmt.Sprintf("has an event that the edge has not, and that was in no tail: %v", e)
+		}
+		if e.Sequence < last && !takenBack(e) {
+			return fmt.Sprintf("did not take back an event that was undone: %v", e)
 		}
 	}
 	if gaps != nil && j.lastLoss(whole.Edge, history.Never) == 0 {
