@@ -10,6 +10,8 @@
 
 **Cost.** None. Older programs take any id, so the format is the same.
 
-**What remains.** A successor that first ran on 0.7.0 still tells of that tail. So does one that loses every copy of its log, since nothing then says where its own sequences began.
+**A second fix.** A successor that first ran on 0.7.0 still told of that tail. So did one that lost every copy of its log, since nothing then says where its own sequences began.
+Such an edge now says that the sequences before its log's first are not kept, which fails one `--once`. So none of them is taken back, not even its own.
+The plan could have dated the successor, but by the clock of whoever ran `apply`, which nothing checks. A slow one would again undo real events.
 
-**Tests.** `TestOnlyABreakUndoesTheSequencesBeforeAnEdgesFirst`.
+**Tests.** `TestOnlyABreakUndoesTheSequencesBeforeAnEdgesFirst` and `TestAReusedIDUndoesNoneOfItsPredecessorsEvents`.

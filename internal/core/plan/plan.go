@@ -3,6 +3,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"headroom/internal/core/unit"
@@ -114,6 +115,11 @@ func (n *Node) Kind() string {
 		return "steward machine"
 	}
 	return "edge"
+}
+
+// ReusesID reports whether a retired node has had a node's name.
+func (p *Plan) ReusesID(id unit.NodeID) bool {
+	return slices.ContainsFunc(p.Nodes[:id], func(n Node) bool { return n.Name == p.Nodes[id].Name })
 }
 
 // Trust is what the operator says of an edge's disk: whether a start after a reboot may believe it.

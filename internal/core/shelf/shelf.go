@@ -316,6 +316,9 @@ func (s *Shelf) store(r *row, v wire.Volume, data []byte) {
 // Plan is the one that the shelf goes by.
 func (s *Shelf) Plan() *plan.Plan { return s.c.Plan }
 
+// Self is the node that has the shelf.
+func (s *Shelf) Self() unit.NodeID { return s.c.Self }
+
 // Own lists the volumes of the node's edge, oldest first. The list is valid until the shelf next changes.
 func (s *Shelf) Own() []wire.Volume { return s.rows[0].volumes }
 

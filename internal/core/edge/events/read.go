@@ -186,7 +186,11 @@ func (r *reading) beginAtOldest() error {
 	if r.next = first.First; first.First > 1 { // Earlier streams are forgotten.
 		r.tell(call.Gap{Kind: call.NotKept, First: 1, Last: first.Sequence - 1})
 	} else if first.Sequence > first.First && !isFounding(first) { // The log begins with a break.
-		r.tell(call.Gap{Kind: call.LostTail, First: 1, Last: first.Sequence - 1})
+		kind := call.LostTail
+		if r.shelf.Plan().ReusesID(r.shelf.Self()) { // Nothing says where the predecessor's events end, and those stand.
+			kind = call.NotKept
+		}
+		r.tell(call.Gap{Kind: kind, First: 1, Last: first.Sequence - 1})
 	}
 	return nil
 }

@@ -351,8 +351,7 @@ func (m *Machine) conclude(isOwn bool) phase {
 
 // firstSequence keeps an edge's events apart from those of a retired edge that had its id.
 func (m *Machine) firstSequence() uint64 {
-	name := m.plan.Nodes[m.self].Name
-	if slices.ContainsFunc(m.plan.Nodes[:m.self], func(n plan.Node) bool { return n.Name == name }) {
+	if m.plan.ReusesID(m.self) {
 		return uint64(unit.IncarnationAt(m.c.Clock.Now()))
 	}
 	return 1
