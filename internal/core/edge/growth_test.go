@@ -59,13 +59,13 @@ func (c *cluster) mustAll(count int, request func(i int) call.Request) {
 	}
 }
 
-// restartsWithin demands that the first edge starts again, with tables of no more than so many bytes.
-func (c *cluster) restartsWithin(most int) {
+// restartsSmall demands that the first edge starts again, with tables of no more than a quarter of a small machine.
+func (c *cluster) restartsSmall() {
 	c.t.Helper()
 	c.Machines[0].PowerOff()
 	before := heapBytes()
 	c.start(0)
-	if tables := heapBytes() - before; tables > most {
+	if tables := heapBytes() - before; tables > smallMachine/4 {
 		c.t.Fatalf("a start takes %d MiB", tables>>20)
 	}
 	c.ready(0)
@@ -85,7 +85,7 @@ func TestAFullEdgeLowersMembersOfSmallGroupsWithinItsMemory(t *testing.T) {
 	c.mustAll(len(held), func(i int) call.Request {
 		return call.Request{Op: call.Modify, ID: held[i].ID, Rate: unit.Kbps(1 + i%7)}
 	})
-	c.restartsWithin(smallMachine / 4)
+	c.restartsSmall()
 }
 
 func TestAFullEdgeMovesSmallGroupsWithinItsMemory(t *testing.T) {
@@ -97,7 +97,71 @@ func TestAFullEdgeMovesSmallGroupsWithinItsMemory(t *testing.T) {
 		if grown := heapBytes() - before; grown > smallMachine/3 { // The simulated disks count too.
 			t.Fatalf("moving groups of %d took %d MiB", members, grown>>20)
 		}
-		c.restartsWithin(smallMachine / 4)
+		c.restartsSmall()
+	}
+}
+
+// detoured has so many paths of two links, p0 and on, whose protection has 31.
+func detoured(t *testing.T, paths int, ownerLimit unit.Kbps) *topology.Topology {
+	var text strings.Builder
+	text.WriteString("max_ttl: 2h\ntrust_disk: true\nlinks:\n")
+	for _, name := range longLinks {
+		fmt.Fprintf(&text, "  - {id: %s, capacity: 100Tbps}\n", name)
+	}
+	text.WriteString("edges:\n  - id: e0\n    paths:\n")
+	for i := range paths {
+		fmt.Fprintf(&text, "      p%d: {links: [%s, %s], protect: [%s]}\n", i, longLinks[0], longLinks[1], strings.Join(longLinks[1:], ", "))
+	}
+	fmt.Fprintf(&text, "  - {id: e1, paths: {p: [%s]}}\n  - {id: e2, paths: {p: [%[1]s]}}\n", longLinks[1])
+	parsed, err := topology.Parse("test", []byte(text.String()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	parsed.OwnerLimit = ownerLimit
+	return parsed
+}
+
+func TestAFullEdgeMovesItsOwnersToALongerPathWithinItsMemory(t *testing.T) {
+	for name, story := range map[string]struct {
+		each             int
+		grouped, lateCap bool
+	}{
+		"one each": {each: 1}, "many each": {each: 33}, "streams": {each: 1000, grouped: true},
+		"limited when full": {each: 1, lateCap: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			limited := detoured(t, 1, call.MaxRate)
+			first := limited
+			if story.lateCap {
+				first = detoured(t, 1, 0)
+			}
+			c := foundCluster(t, first, smallMachine, 1)
+			c.flood(func() call.Request {
+				r := c.reserve("p0", 8, ownedBy(fmt.Sprint(c.ids/story.each)))
+				if story.grouped {
+					r.Group = r.ID
+				}
+				return r
+			})
+			if story.lateCap {
+				c.applyTopology(limited)
+			}
+			c.cutAndMove()
+			c.restartsSmall()
+		})
+	}
+}
+
+// This is expected to fail. A group on many paths takes memory for each of their links.
+func TestKnownIssueAFullEdgeCannotMoveWideGroupsToLongerPaths(t *testing.T) {
+	const paths = 12
+	c := foundCluster(t, detoured(t, paths, 0), smallMachine, 1)
+	c.flood(func() call.Request {
+		return c.reserve(fmt.Sprint("p", c.ids%paths), 8, inGroup(fmt.Sprint(c.ids/paths)))
+	})
+	c.setDown(0, true)
+	if c.Run(10 * time.Second); c.node(0).Edge().Stranded == 0 {
+		t.Error("all have moved, so this may no longer be a known issue")
 	}
 }
 
@@ -126,7 +190,7 @@ func TestAStartKeepsOnlyTheListsOfLinksThatAreInUse(t *testing.T) {
 		return call.Request{Op: call.Modify, ID: fmt.Sprint("r", 1+i%50), Links: links[:24]}
 	})
 	links := c.get(0, "r1").Links
-	c.restartsWithin(smallMachine / 4)
+	c.restartsSmall()
 	if now := c.get(0, "r1").Links; !slices.Equal(now, links) {
 		t.Fatalf("the links were %q, and are %q", links, now)
 	}

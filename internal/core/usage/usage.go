@@ -22,6 +22,7 @@ type class uint32
 type Span struct {
 	Number uint32 // The table finds the span again by this, for as long as a member has it.
 	class  class
+	ids    []unit.LinkID
 	links  []*Link // The last two, own and Table.anywhere, count only streams.
 	own    Link
 	plain  unit.Kbps
@@ -67,6 +68,7 @@ type Table struct {
 	groups map[Group]group
 	flows  map[flow]tree // Only wide groups have flows.
 	rates  forest
+	stakes stakeLists
 
 	members   int // The groups have so many together.
 	crossings int // The wide groups' spans have so many links together.
@@ -109,14 +111,14 @@ func (t *Table) Link(id unit.LinkID) *Link {
 	return l
 }
 
-// NewSpan returns a span, which its caller numbers.
+// NewSpan returns a span, which its caller numbers. It keeps the list of links.
 func (t *Table) NewSpan(links []unit.LinkID, className string) *Span {
 	c := slices.Index(t.classes, className)
 	if c < 0 {
 		c, t.classes, t.ranks = len(t.classes), append(t.classes, className), append(t.ranks, t.rankOf(className))
 	}
 	t.numbered++
-	s := &Span{class: class(c), links: make([]*Link, 0, len(links)+2), own: Link{number: t.numbered}}
+	s := &Span{class: class(c), ids: links, links: make([]*Link, 0, len(links)+2), own: Link{number: t.numbered}}
 	for _, id := range links {
 		s.links = append(s.links, t.Link(id))
 	}
@@ -137,7 +139,12 @@ func (t *Table) Memory() int {
 // Widens reports whether a member on a span would have its group take memory for each of the span's links.
 func (t *Table) Widens(key Group, s *Span) bool {
 	g := t.groups[key]
-	return !g.uniform() && g.spans >= narrow && (t.rates.top(g.kinds, class(s.Number), level{}) == 0 || t.span(s.Number) != s)
+	return !g.uniform() && g.spans >= narrow && !t.among(g.kinds, s)
+}
+
+// among reports whether a tree of spans and rates has a span, which may have no number yet.
+func (t *Table) among(kinds tree, s *Span) bool {
+	return t.rates.top(kinds, class(s.Number), level{}) != 0 && t.span(s.Number) == s
 }
 
 // Add counts a reservation.

@@ -135,7 +135,7 @@ func (b *Books) count(k book.Key, text []byte, entry *book.Entry, on *routes.Rou
 
 func (b *Books) stakeOf(text []byte, entry *book.Entry, on *routes.Route) usage.Stake {
 	b.Router.Pacer.Spend(work.Cost(len(on.Links)) * work.Lookup)
-	return usage.Stake{Group: usage.Group(book.GroupOf(text, entry)), Links: on.Links, Rate: entry.Rate}
+	return usage.Stake{Group: usage.Group(book.GroupOf(text, entry)), Span: on.Span, Rate: entry.Rate}
 }
 
 // CountOwners is the job that must be done before a plan with a limit for owners is followed.
@@ -159,7 +159,7 @@ func (h *Holding) stake() usage.Stake {
 	if h.Route == nil {
 		return usage.Stake{}
 	}
-	return usage.Stake{Group: h.Group.Key, Links: h.Route.Links, Rate: h.Rate}
+	return usage.Stake{Group: h.Group.Key, Span: h.Route.Span, Rate: h.Rate}
 }
 
 // OverLimit returns whose limit a change would rise above, or zero, and the place of that link in its route.
@@ -179,10 +179,13 @@ func (b *Books) OverLimit(c *Change, was *Holding, tenantLimit unit.Kbps) (whose
 	return 0, 0
 }
 
-// AddsHoldings reports whether a change would have its owner's or its tenant's sums count a live entry on more links.
+// AddsHoldings reports whether its owner's or its tenant's sums would take more memory for a live entry, because its route grows longer.
 func (b *Books) AddsHoldings(c *Change, old *book.Entry) bool {
-	eachLink := hasOwner(&c.Entry) && b.ownersCounted || c.Entry.GroupLen > 0 && c.Entry.TenantLen > 0
-	return eachLink && len(c.Route.Links) > len(b.Routes.ByNumber[old.Route].Links)
+	if len(c.Route.Links) <= len(b.Routes.ByNumber[old.Route].Links) {
+		return false
+	}
+	t, owner, stake := b.tenantOf(c.Text, &c.Entry), ownerOf(c.Text, &c.Entry), c.stake()
+	return t.owners.Spreads(owner, stake) || t.owners.Widens(owner, stake) || t.whole.Widens(0, stake)
 }
 
 // Burden returns what a tenant takes of the edge's memory, and of its log.
