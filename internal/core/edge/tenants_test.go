@@ -274,27 +274,70 @@ func TestNobodyGivesWayForAMoveThatALimitBars(t *testing.T) {
 	c.within(3*time.Second, "the heir moves", func() bool { return c.node(0).Edge().Stranded == 1 })
 }
 
-// This is expected to fail. The heirs share one stream, but each of them counts, up to the size of the barred stream.
-func TestKnownIssueSessionsGiveWayForABarredStreamBesideAPopularOne(t *testing.T) {
-	for _, heirs := range []int{1, 5} {
-		c := letting{network: network{classes: "[{id: call}, {id: tv}]"}, edgeLimit: 400 * mbps}.start(t)
-		c.must(0, c.reserve("alt", 400*mbps, inClass("call"), ofTenant(ispB)))
-		c.must(0, c.reserve("tv", 400*mbps, inClass("call"), ofTenant(ispB), inGroup("barred"), lasting(time.Minute)))
-		for range heirs {
-			c.must(0, c.reserve("tv", 75*mbps, inClass("call"), ofTenant(ispA), inGroup("popular"), lasting(time.Minute)))
+// cutBesideTV fills the spare link with so many sessions of 10 Mbps, cuts the main one, and returns those that give way.
+func (c *cluster) cutBesideTV(sessions int) []call.Reservation {
+	var lesser []call.Reservation
+	for range sessions {
+		lesser = append(lesser, c.must(1, c.reserve("alt", 10*mbps, lasting(time.Minute))))
+	}
+	c.setDown(mainLink, true)
+	refused := map[string]bool{}
+	var renewals []call.Request
+	for _, r := range lesser {
+		renewals = append(renewals, about(r, call.Extend, lasting(time.Minute)))
+	}
+	for range 60 {
+		for i, a := range c.askAll(1, renewals...) {
+			refused[lesser[i].ID] = refused[lesser[i].ID] || a.Outcome != call.OK
 		}
-		var lesser []call.Reservation
-		for range 6 {
-			lesser = append(lesser, c.must(0, c.reserve("alt", 90*mbps, ofTenant(ispA), lasting(time.Minute))))
-		}
-		c.setDown(mainLink, true)
-		c.Run(5 * time.Second)
-		refused := slices.DeleteFunc(lesser, func(r call.Reservation) bool {
-			return c.ask(0, about(r, call.Extend, lasting(hour))).Outcome == call.OK
+		c.Run(50 * time.Millisecond)
+	}
+	return slices.DeleteFunc(lesser, func(r call.Reservation) bool { return !refused[r.ID] })
+}
+
+func TestSessionsGiveWayOnlyForWhatWillMove(t *testing.T) {
+	type stranded struct {
+		count               int
+		rate                unit.Kbps
+		tenant              unit.Tenant
+		class, group, owner string
+	}
+	for name, story := range map[string]struct {
+		stranded     []stranded
+		ownerLimit   unit.Kbps
+		giveWay, get int
+	}{
+		"a feed above the capacity":     {[]stranded{{1, 2000 * mbps, ispA, "call", "", ""}, {1, 10 * mbps, ispA, "call", "", ""}}, 0, 1, 1},
+		"a feed above the room":         {[]stranded{{1, 700 * mbps, ispA, "call", "", ""}, {1, 10 * mbps, ispA, "call", "", ""}}, 0, 1, 1},
+		"room for one of two":           {[]stranded{{2, 350 * mbps, ispA, "call", "", ""}}, 0, 35, 1},
+		"a tenant's limit":              {[]stranded{{8, 50 * mbps, ispB, "call", "", ""}}, 0, 5, 1},
+		"a limit over two classes":      {[]stranded{{1, 50 * mbps, ispB, "call", "", ""}, {1, 40 * mbps, ispB, "urgent", "", ""}}, 0, 4, 1},
+		"a stream within a limit":       {[]stranded{{3, 50 * mbps, ispB, "call", "news", ""}, {3, 50 * mbps, ispB, "call", "sport", ""}}, 0, 5, 3},
+		"an owner's limit":              {[]stranded{{4, 20 * mbps, ispB, "call", "", "home"}}, 420 * mbps, 2, 1},
+		"a barred and a popular stream": {[]stranded{{1, 400 * mbps, ispB, "call", "barred", ""}, {5, 70 * mbps, ispA, "call", "popular", ""}}, 0, 7, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			net := network{up: "10Gbps", main: "10Gbps", classes: "[{id: urgent}, {id: call}, {id: tv}]"}
+			c := letting{network: net, edgeLimit: 450 * mbps, ownerLimit: story.ownerLimit}.start(t)
+			c.must(0, c.reserve("alt", 400*mbps, inClass("urgent"), ofTenant(ispB), ownedBy("home")))
+			var all []call.Reservation
+			for _, s := range story.stranded {
+				for range s.count {
+					all = append(all, c.must(0, c.reserve("tv", s.rate, inClass(s.class), ofTenant(s.tenant), inGroup(s.group), ownedBy(s.owner), lasting(time.Minute))))
+				}
+			}
+			refused := c.cutBesideTV(60)
+			heirs := slices.DeleteFunc(all, func(r call.Reservation) bool {
+				return c.ask(0, about(r, call.Extend, lasting(hour))).Outcome != call.OK
+			})
+			if len(refused) != story.giveWay || len(heirs) != story.get {
+				t.Fatalf("%d give way for %d, want %d for %d", len(refused), len(heirs), story.giveWay, story.get)
+			}
+			c.release(1, refused...)
+			c.within(3*time.Second, "the heirs move", func() bool {
+				return !slices.ContainsFunc(heirs, func(r call.Reservation) bool { return c.ask(0, about(r, call.Get)).Reservation.Stranded })
+			})
 		})
-		if len(refused) == 0 || len(refused) > 1 != (heirs > 1) {
-			t.Errorf("%d give way for a stream of %d members, so this may no longer be a known issue", len(refused), heirs)
-		}
 	}
 }
 

@@ -37,6 +37,9 @@ func (l Load) Plus(o Load) Load { return Load{l.Plain + o.Plain, l.Streams + o.S
 // Minus returns the difference.
 func (l Load) Minus(o Load) Load { return Load{l.Plain - o.Plain, l.Streams - o.Streams} }
 
+// Within returns as much of each part as another load has.
+func (l Load) Within(o Load) Load { return Load{min(l.Plain, o.Plain), min(l.Streams, o.Streams)} }
+
 // UpTo returns as much of the load as a rate holds.
 func (l Load) UpTo(rate unit.Kbps) Load {
 	plain := min(l.Plain, rate)

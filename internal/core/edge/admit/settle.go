@@ -61,15 +61,15 @@ func (d *Desk) tryMove(m *routes.Move, k book.Key, old book.Entry) (moved bool) 
 	switch refusal := d.barred(k, c, &was, old); {
 	case refusal == nil && lacks == 0:
 		d.Admit(k, &c.Change, &was, old, call.Moved)
-		m.MovedAt = d.Clock.Mono()
+		m.Moved(d.Clock.Mono(), k, was.Group.Key, old.Rate)
 		return true
-	case refusal != nil && refusal.Reason == call.OverLimit:
+	case neverFits(refusal), refusal != nil && refusal.Reason == call.OverLimit:
 		m.Bar(k)
 		return false
 	case lacks > 0 && (refusal == nil || refusal.Reason == call.CatchingUp || refusal.Reason == call.Kept): // A new link's steward has yet to answer, or others go first.
 		m.Lacking = min(m.Lacking, lacks)
 	}
-	m.Wait(k, was.Group.Key, old.Rate)
+	m.Wait(k, was.Group.Key, old.Rate, d.Allowances(&c.Change, &was))
 	return false
 }
 

@@ -35,16 +35,12 @@ func (d *Desk) denied(c *choice, was *charge.Holding, old *book.Entry) *call.Ans
 
 // overLimit rejects a choice that would take its owner or its tenant above a limit on some link.
 func (d *Desk) overLimit(c *choice, was *charge.Holding) *call.Answer {
-	limits := [...]unit.Kbps{call.OwnerLimit: d.Router.Plan.OwnerLimit, call.TenantLimit: 0}
-	if tenant := d.Router.Plan.Tenant(unit.Tenant(book.TenantOf(c.Text, &c.Entry))); tenant != nil {
-		limits[call.TenantLimit] = tenant.EdgeLimit
-	}
-	whose, link := d.OverLimit(&c.Change, was, limits[call.TenantLimit])
+	whose, limit, link := d.OverLimit(&c.Change, was)
 	if whose == 0 {
 		return nil
 	}
 	a := c.Route.Shares[link].Rejection(call.OverLimit, quota.RetryLater)
-	if a.Limit = whose; c.Rate > limits[whose] {
+	if a.Limit = whose; c.Rate > limit {
 		a.RetryAfter = retryNever
 	}
 	return a

@@ -162,21 +162,50 @@ func (h *Holding) stake() usage.Stake {
 	return usage.Stake{Group: h.Group.Key, Span: h.Route.Span, Rate: h.Rate}
 }
 
-// OverLimit returns whose limit a change would rise above, or zero, and the place of that link in its route.
-// The tenant has some limit, or none if that is zero.
-func (b *Books) OverLimit(c *Change, was *Holding, tenantLimit unit.Kbps) (whose call.Limit, link int) {
-	t := b.tenantOf(c.Text, &c.Entry)
-	if limit := b.Router.Plan.OwnerLimit; limit != 0 && hasOwner(&c.Entry) {
-		if link := t.owners.Over(limit, ownerOf(c.Text, &c.Entry), c.stake(), was.stake()); link >= 0 {
-			return call.OwnerLimit, link
+// bound is the limit of a reservation's owner or tenant.
+type bound struct {
+	routes.Holding // It names no link.
+	sums           *usage.Holdings
+	limit          unit.Kbps
+}
+
+// boundsOf appends those that a change has.
+func (b *Books) boundsOf(list []bound, c *Change) []bound {
+	t, p := b.tenantOf(c.Text, &c.Entry), b.Router.Plan
+	if p.OwnerLimit != 0 && hasOwner(&c.Entry) {
+		list = append(list, bound{routes.Holding{Whose: call.OwnerLimit, Tenant: t.id, Owner: ownerOf(c.Text, &c.Entry)}, &t.owners, p.OwnerLimit})
+	}
+	if listed := p.Tenant(t.id); listed != nil && listed.EdgeLimit != 0 {
+		list = append(list, bound{routes.Holding{Whose: call.TenantLimit, Tenant: t.id}, &t.whole, listed.EdgeLimit})
+	}
+	return list
+}
+
+// OverLimit returns whose limit a change would rise above, or zero, with that limit and the place of the link in its route.
+func (b *Books) OverLimit(c *Change, was *Holding) (whose call.Limit, limit unit.Kbps, link int) {
+	for _, by := range b.boundsOf(make([]bound, 0, 2), c) {
+		if link := by.sums.Over(by.limit, by.Owner, c.stake(), was.stake()); link >= 0 {
+			return by.Whose, by.limit, link
 		}
 	}
-	if tenantLimit != 0 {
-		if link := t.whole.Over(tenantLimit, 0, c.stake(), was.stake()); link >= 0 {
-			return call.TenantLimit, link
+	return 0, 0, 0
+}
+
+// Allowances lists what its limits leave of the links that a change would gain. It omits a limit that all of the holder's reservations fit together.
+func (b *Books) Allowances(c *Change, was *Holding) (list []routes.Allowance) {
+	for _, by := range b.boundsOf(make([]bound, 0, 2), c) {
+		if by.sums.Total(by.Owner) <= by.limit {
+			continue
+		}
+		b.Router.Pacer.Spend(work.Cost(len(c.Route.Links)) * 4 * work.Lookup)
+		for _, by.Link = range c.Route.Links {
+			if !slices.Contains(was.Route.Links, by.Link) {
+				left, flowing := by.limit-by.sums.Has(by.Owner, by.Link), by.sums.Flowing(by.Owner, c.Group.Key, by.Link, usage.Stake{})
+				list = append(list, routes.Allowance{Holding: by.Holding, Left: left, Flowing: flowing})
+			}
 		}
 	}
-	return 0, 0
+	return list
 }
 
 // AddsHoldings reports whether its owner's or its tenant's sums would take more memory for a live entry, because its route grows longer.

@@ -60,6 +60,8 @@ type mover struct {
 	byKey map[string]*Move
 	key   []byte
 
+	pledges pledges
+
 	// An index from routes to entries would tax every Reserve for a rare event, so a scan finds them.
 	unfound bool // Some move lacks its keys.
 	scans   uint64
@@ -83,11 +85,15 @@ type Move struct {
 	stakes  []quota.Stake  // There is one for each gain.
 	live    int
 	load    usage.Load
-	reach   unit.Kbps // So much of it will fit once lesser classes have given way.
-	dropped bool      // Its work is done.
+	reach   unit.Kbps  // So much of it will fit once lesser classes have given way.
+	owed    usage.Load // They are to do so for this part.
+	dropped bool       // Its work is done.
+
+	pledges pledges               // These are the mover's,
+	pledged map[Holding]unit.Kbps // and this is its own part of them.
 
 	startAt unit.Mono
-	MovedAt unit.Mono // It last moved a reservation then.
+	movedAt unit.Mono // It last moved a reservation then.
 	progress
 }
 
@@ -96,6 +102,7 @@ type progress struct {
 	foundIn  uint64 // The mover's scan that found them.
 	waiting  keyQueue
 	left     int  // The present pass has yet to look at this many.
+	begun    bool // It has had its first turn.
 	Overdue  bool // Passes record what they cannot move as stranded.
 	passed   bool
 	passedAt unit.Mono
@@ -151,7 +158,7 @@ func (w *mover) moveFor(r *Route, movable bool) *Move {
 		return m
 	}
 	m := &Move{key: string(w.key), Rank: r.Rank, Movable: movable, gains: slices.Clone(gains), stakes: make([]quota.Stake, len(gains))}
-	m.least = 1
+	m.least, m.pledges, m.pledged = 1, w.pledges, map[Holding]unit.Kbps{}
 	w.byKey[m.key], w.moves = m, append(w.moves, m)
 	return m
 }
@@ -241,6 +248,7 @@ func (w *mover) tend(now unit.Mono, m *Move) {
 func (w *mover) dropNext() {
 	last := len(w.moves) - 1
 	w.moves[w.next].dropped = true
+	w.moves[w.next].unpledge()
 	delete(w.byKey, w.moves[w.next].key)
 	w.moves[w.next], w.moves[last] = w.moves[last], nil
 	w.moves = w.moves[:last]
@@ -256,7 +264,7 @@ func (w *mover) consider(now unit.Mono, m *Move) {
 		return
 	}
 	m.left, m.Lacking, m.Overdue = m.waiting.len, quota.NoRate, !m.Movable || now >= m.startAt.Add(movePatience)
-	m.nextHeirs = heirs{of: m.share(), left: m.share(), rates: map[quota.Giver]unit.Kbps{}}
+	m.begun = false
 	w.passing[m.Rank] = append(w.passing[m.Rank], m)
 }
 
@@ -282,6 +290,10 @@ func (w *mover) pass(now unit.Mono) unit.Mono {
 	for rank := range w.passing {
 		for len(w.passing[rank]) > 0 && !w.books.Backlogged() && turn.Lasts() {
 			m := w.passing[rank][0]
+			if !m.begun {
+				m.begun = true
+				m.beginHeirs()
+			}
 			keys := m.waiting.pop(min(m.left, settlePiece))
 			w.books.Settle(m, keys)
 			m.left -= len(keys)

@@ -208,7 +208,7 @@ type Config struct {
 
 // NewRouter takes over the routes of a replayed log, and counts no entry on them yet. It must be bound before it is used.
 func NewRouter(c Config) *Router {
-	rt := &Router{Config: c, mover: &mover{books: c.Books, quota: c.Quota, pacer: c.Pacer, byKey: map[string]*Move{}, unfound: true}}
+	rt := &Router{Config: c, mover: &mover{books: c.Books, quota: c.Quota, pacer: c.Pacer, byKey: map[string]*Move{}, pledges: pledges{}, unfound: true}}
 	rt.Usage = usage.New(func(number uint32) *usage.Span { return c.Routes.ByNumber[number].Span }, func(class string) int { return rankOf(rt.Plan, class) })
 	for r := range c.Routes.all {
 		r.live = 0

@@ -17,14 +17,14 @@ const moveLull = 300 * time.Millisecond
 
 // stayers is what a pass could not move.
 type stayers struct {
-	someBarred bool       // Their tenants' or owners' limits keep some off the new links.
-	others     usage.Load // The rest take no more than this. Each member of a group counts.
+	limited bool       // Limits may keep some off the new links, whatever room those have.
+	others  usage.Load // The rest take no more than this. Each member of a group counts.
 }
 
 // need is the part of a move's load that quota is of use to. Nothing is claimed for the rest, and nobody gives way.
 func (m *Move) need() usage.Load {
-	if s := &m.stayed; s.someBarred {
-		return usage.Load{Plain: min(m.load.Plain, s.others.Plain), Streams: min(m.load.Streams, s.others.Streams)}
+	if m.stayed.limited {
+		return m.load.Within(m.stayed.others)
 	}
 	return m.load
 }
@@ -67,7 +67,7 @@ func (m *Move) asksOf(s *quota.Share) unit.Kbps { return s.BeyondStandby(m.Rank,
 
 // heldUpBy reports whether a share is unlikely to give the move all that it needs soon.
 func (m *Move) heldUpBy(now unit.Mono, s *quota.Share) bool {
-	return s.Full() || s.RoomToMove(m.Rank) < m.least && (now.Sub(m.MovedAt) > moveLull || s.Hopeless(now, m.asksOf(s)))
+	return s.Full() || s.RoomToMove(m.Rank) < m.least && (now.Sub(m.movedAt) > moveLull || s.Hopeless(now, m.asksOf(s)))
 }
 
 // limitedWithin reports whether a narrower limit on a share's link has no room for the move. What is
@@ -102,39 +102,25 @@ func (m *Move) attainable(now unit.Mono) unit.Kbps {
 	return reach
 }
 
-// heirs is those of a move's reservations that will get the room which is being made, if that is not enough for all.
-type heirs struct {
-	of    unit.Kbps // There was this much to share out,
-	left  unit.Kbps // and this is what none of them gets.
-	rates map[quota.Giver]unit.Kbps
+// Moved notes that a reservation has moved.
+func (m *Move) Moved(now unit.Mono, k book.Key, group usage.Group, rate unit.Kbps) {
+	m.movedAt = now
+	m.heirs.settle(quota.GiverOf(k, group, m.Rank), group, rate)
 }
 
-// share is the room that a move's heirs are chosen for. It is nothing if all can have theirs.
-func (m *Move) share() unit.Kbps {
-	if !m.stayed.someBarred && m.load.UpTo(m.reach) == m.load {
-		return 0
-	}
-	return m.reach
-}
-
-// Bar puts a reservation back into the queue that a limit keeps from moving.
+// Bar puts a reservation back into the queue that no room would let move.
 func (m *Move) Bar(k book.Key) {
 	m.waiting.push(k)
-	m.staying.someBarred = true
+	m.staying.limited = true
 }
 
 // Wait puts a reservation that could not move back into the queue. The room that is being made goes to the first there that fit it.
-func (m *Move) Wait(k book.Key, group usage.Group, rate unit.Kbps) {
+// It is given those of its limits that others could use up first.
+func (m *Move) Wait(k book.Key, group usage.Group, rate unit.Kbps, limits []Allowance) {
 	m.waiting.push(k)
-	if group == (usage.Group{}) {
-		m.staying.others.Plain += rate
-	} else {
-		m.staying.others.Streams = min(m.staying.others.Streams+rate, m.load.Streams)
-	}
-	h, g := &m.nextHeirs, quota.GiverOf(k, group, m.Rank)
-	if more := rate - h.rates[g]; more > 0 && more <= h.left {
-		h.rates[g], h.left = rate, h.left-more
-	}
+	m.staying.others = m.staying.others.Plus(loadOf(group, rate)).Within(m.load)
+	m.staying.limited = m.staying.limited || len(limits) > 0
+	m.offerRoom(quota.GiverOf(k, group, m.Rank), group, rate, limits)
 }
 
 // AwaitsRoom reports whether lesser classes are giving way so that a stranded reservation of some rate can follow its path.
@@ -160,10 +146,11 @@ func (w *mover) restake(now unit.Mono, m *Move) {
 	if m.reach = 0; waits {
 		m.reach = m.attainable(now)
 	}
+	m.owed = m.inheritance()
 	for i, s := range m.gains {
 		was, is := m.stakes[i], m.stakeOn(now, s, stuck)
 		if waits {
-			is.Made, is.Waits, is.Stranded = true, true, m.need().UpTo(m.reach)
+			is.Made, is.Waits, is.Stranded = true, true, m.owed
 		}
 		if !was.Made && !is.Made {
 			continue
