@@ -1,6 +1,6 @@
 # Where the manual disagreed with itself
 
-A model reviewer listed what 0.7.0 promised, and found 39 places where two pages differed or one took a promise back. Another listed nine promises that had been narrowed in place of a fix.
+A model reviewer listed what 0.7.0 promised, and found 38 places where two pages differed or one took a promise back. Another listed nine promises that had been narrowed in place of a fix.
 The rule for each was to keep the stronger promise if the system can. Otherwise both pages now state the weaker one, and the guarantees call that a shortfall.
 
 ## The stronger promise was kept

@@ -9,14 +9,18 @@ import (
 //
 // Go's usual call tells the scheduler that it might. That wakes the monitor thread, which then
 // looks in every 20 µs, and on one core each look is two context switches.
-func Read(fd uintptr, b []byte) (int, error) { return call(syscall.SYS_READ, fd, b) }
+func Read(fd uintptr, b []byte) (int, error) {
+	return call(syscall.SYS_READ, fd, unsafe.Pointer(unsafe.SliceData(b)), len(b))
+}
 
 // Write is write(2), in the manner of Read.
-func Write(fd uintptr, b []byte) (int, error) { return call(syscall.SYS_WRITE, fd, b) }
+func Write(fd uintptr, b []byte) (int, error) {
+	return call(syscall.SYS_WRITE, fd, unsafe.Pointer(unsafe.SliceData(b)), len(b))
+}
 
-func call(number, fd uintptr, b []byte) (int, error) {
+func call(number, fd uintptr, second unsafe.Pointer, third int) (int, error) {
 	for {
-		n, _, errno := syscall.RawSyscall(number, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
+		n, _, errno := syscall.RawSyscall(number, fd, uintptr(second), uintptr(third))
 		if errno == 0 {
 			return int(n), nil
 		}

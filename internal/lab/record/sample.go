@@ -30,7 +30,7 @@ type Timing int
 
 // What a node times. Earlier versions have only the first.
 const (
-	AnswerTime  Timing = iota // from handing a call or batch to the edge until its last answer is durable
+	AnswerTime  Timing = iota // from a call's or batch's arrival at the edge until its last answer is durable
 	EdgeSync                  // one sync of the edge's log
 	ReplicaSync               // one sync of its replicas' logs
 	Turn                      // one event, while others wait

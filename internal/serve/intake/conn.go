@@ -41,7 +41,8 @@ type Conn struct {
 
 	working   atomic.Int32
 	idleSince atomic.Int64  // This is a reading of sinceStart.
-	opened    time.Duration // So is this.
+	arrived   atomic.Int64  // So is this.
+	opened    time.Duration // And this.
 	evicted   chan struct{} // Closing it takes the connection out of all lines, which could otherwise grow past the number of places.
 }
 
@@ -49,9 +50,11 @@ func newConn(l *Listener, tcp *net.TCPConn) (*Conn, error) {
 	c := &Conn{listener: l, opened: sinceStart(), evicted: make(chan struct{})}
 	c.attempt = c.readSocket
 	c.party.Store(l.strangers)
-	var errs [2]error
+	var errs [4]error
 	c.Conn, errs[0] = socket.Wrap(tcp)
-	c.raw, errs[1] = tcp.SyscallConn()
+	if c.raw, errs[1] = tcp.SyscallConn(); errs[1] == nil {
+		errs[2] = c.raw.Control(func(fd uintptr) { errs[3] = socket.Stamp(fd) })
+	}
 	return c, errors.Join(errs[:]...)
 }
 
@@ -129,8 +132,9 @@ func (c *Conn) readSocket(fd uintptr) bool {
 	if want := slice - c.unread.Len(); want > 0 && c.ended == nil {
 		c.unread.Grow(want)
 		room := c.unread.AvailableBuffer()[:want]
-		switch n, err := socket.Read(fd, room); {
+		switch n, lay, err := socket.ReadStamped(fd, room); {
 		case n > 0:
+			c.arrived.Store(int64(sinceStart() - lay))
 			c.unread.Write(room[:n])
 		case err == nil:
 			c.ended = io.EOF
@@ -162,6 +166,9 @@ func (c *Conn) AwaitTurn() {
 
 // YieldTurn follows a whole slice of work, and returns once every other connection has been heard.
 func (c *Conn) YieldTurn() { c.listener.awaitTurn(c.Party(), c.evicted) }
+
+// Arrived is when the last bytes that were read had reached the machine. On a busy core, that is long before.
+func (c *Conn) Arrived() time.Time { return start.Add(time.Duration(c.arrived.Load())) }
 
 // BeginWork keeps the connection from being closed to make room, until the matching EndWork.
 func (c *Conn) BeginWork() { c.working.Add(1) }

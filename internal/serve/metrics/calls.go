@@ -37,7 +37,7 @@ type Calls struct {
 func newCalls() *Calls {
 	return &Calls{seconds: prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name:    "headroom_call_duration_seconds",
-		Help:    "Time from handing a call or batch to the edge until its last answer is durable.",
+		Help:    "Time from a call's or batch's arrival at the machine until its last answer is durable.",
 		Buckets: delayBuckets,
 	})}
 }

@@ -115,9 +115,11 @@ func (p *pendingCall) begin(requests []call.Request) {
 	if p.decides {
 		a.background.beginDeciding()
 		a.contest.note(p.party)
+		p.started = p.conn.Arrived()
+	} else {
+		p.started = time.Now() // Readers wait by design, and a watch asks only once for all of its pages.
 	}
 	p.conn.BeginWork()
-	p.started = time.Now()
 }
 
 // listedBytes is the memory that a request's lists take. That can be a hundred times a plain request's.
