@@ -169,7 +169,12 @@ type ReportExportRequest struct {
 	// It tells this reader from others, and is shown to operators. At most 256 bytes. An edge keeps 32 names.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The next of the last page of ListEvents that is stored. Empty means that none is.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Optional: a new random text of at most 256 bytes at each start of the reader, stored before it is reported.
+	// From feature version 7, the edge gives ALREADY_EXISTS if the name's last report came from another run than these.
+	// The reader's state was then copied, put back or lost, and it must take another name.
+	Run           string   `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	EarlierRuns   []string `protobuf:"bytes,4,rep,name=earlier_runs,json=earlierRuns,proto3" json:"earlier_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +221,20 @@ func (x *ReportExportRequest) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *ReportExportRequest) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *ReportExportRequest) GetEarlierRuns() []string {
+	if x != nil {
+		return x.EarlierRuns
+	}
+	return nil
 }
 
 type ReportExportResponse struct {
@@ -2291,10 +2310,12 @@ var File_headroom_v1_status_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x18headroom/v1/status.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"A\n" +
+	"\x18headroom/v1/status.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"v\n" +
 	"\x13ReportExportRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\tR\x03run\x12!\n" +
+	"\fearlier_runs\x18\x04 \x03(\tR\vearlierRuns\"\x16\n" +
 	"\x14ReportExportResponse\"\x8e\x01\n" +
 	"\x11GetClusterRequest\x12\x14\n" +
 	"\x05links\x18\x01 \x01(\rR\x05links\x12\x14\n" +

@@ -8,9 +8,10 @@ import (
 	"headroom/client"
 )
 
+const unawaited = "the edge's retirement is not known to have waited for this export, which may lack its last ones"
+
 // tellOfAbandoned counts each retirement that did not wait for this export as a loss, once. The export may never have seen that edge.
 func (x *exporter) tellOfAbandoned(d *client.Directory) {
-	const gap = "the edge was retired without waiting for this export, which may lack its last ones"
 	s := x.State
 	s.mu.Lock()
 	name, hasRun, told := s.stored.Name, len(s.stored.Edges) > 0, s.stored.Abandoned
@@ -23,10 +24,21 @@ func (x *exporter) tellOfAbandoned(d *client.Directory) {
 			continue
 		}
 		if hasRun && slices.ContainsFunc(e.Exports, mayBeThis) {
-			x.lose(e.Id, gap)
+			x.lose(e.Id, unawaited)
 		}
 		s.mu.Lock()
 		s.stored.Abandoned, s.changed = append(s.stored.Abandoned, e.Number), true
 		s.mu.Unlock()
 	}
+}
+
+// doubtDeparted counts the retirements since the last run as losses if a clone may have answered for this export.
+func (x *exporter) doubtDeparted() {
+	if !x.State.forked.Load() {
+		return
+	}
+	for _, edge := range x.departed {
+		x.lose(edge, unawaited)
+	}
+	x.departed = nil
 }

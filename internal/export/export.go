@@ -60,6 +60,7 @@ type exporter struct {
 	followers map[string]*follower
 	outcomes  chan outcome
 	ended     map[string]outcome
+	departed  []string // These edges have been retired, in the belief that this export was awaited.
 }
 
 // outcome is how a follower has ended, which it does only with Once.
@@ -138,7 +139,7 @@ func (c *Config) export(ctx context.Context, exact bool) error {
 
 func (x *exporter) endsExact() bool {
 	for _, f := range x.followers {
-		if !f.exact {
+		if !f.exact || x.State.forked.Load() && !f.doubted {
 			return false
 		}
 	}
@@ -159,7 +160,7 @@ func (x *exporter) supervise(ctx context.Context) error {
 		if x.Once && len(x.ended) == len(x.followers) {
 			stale := x.knowsNewer(directory)
 			if stale == nil || time.Since(changedAt) > x.Patience {
-				if err := x.checkTarget(ctx); err != nil {
+				if err := x.conclude(ctx); err != nil {
 					return err
 				}
 				return errors.Join(x.verdict(), stale)
@@ -177,6 +178,7 @@ func (x *exporter) supervise(ctx context.Context) error {
 				x.ended[o.edge], changedAt = o, time.Now()
 			}
 		case <-saves.C:
+			x.doubtDeparted()
 			err := x.State.save(x.Target)
 			if err != nil && x.Once || errors.Is(err, errForgotten) {
 				return err
@@ -184,6 +186,22 @@ func (x *exporter) supervise(ctx context.Context) error {
 			saving.note(err)
 		}
 	}
+}
+
+// conclude is for when all followers have ended. Any edge's answer to a report can show that the target has more than the state says.
+func (x *exporter) conclude(ctx context.Context) error {
+	for _, f := range x.followers {
+		if f.reports {
+			<-f.answered
+		}
+	}
+	for _, f := range x.followers {
+		if err := f.reconsider(ctx); err != nil {
+			return err
+		}
+	}
+	x.doubtDeparted()
+	return x.checkTarget(ctx)
 }
 
 // follow gives each edge of a directory a follower, and ends the others.
@@ -203,6 +221,7 @@ func (x *exporter) follow(ctx context.Context, d *client.Directory) {
 	for _, edge := range x.State.unretired() {
 		if !listed(edge) {
 			x.Log.Warn("the edge has been retired, which may leave a gap if it was dead or its events were abandoned", "edge", edge, "last_sequence", x.State.retire(edge))
+			x.departed = append(x.departed, edge)
 		}
 	}
 	for _, n := range d.Edges() {

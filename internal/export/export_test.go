@@ -36,6 +36,7 @@ type fakeEdge struct {
 	refusal     error
 	unnumbered  bool
 	tail        *v1.Gap
+	hear        func(*v1.ReportExportRequest) error
 }
 
 func (e *fakeEdge) ListEvents(_ context.Context, r *v1.ListEventsRequest) (*v1.ListEventsResponse, error) {
@@ -59,6 +60,13 @@ func (e *fakeEdge) ListEvents(_ context.Context, r *v1.ListEventsRequest) (*v1.L
 
 func (e *fakeEdge) GetEdge(context.Context, *v1.GetEdgeRequest) (*v1.GetEdgeResponse, error) {
 	return &v1.GetEdgeResponse{PlanVersion: e.version}, nil
+}
+
+func (e *fakeEdge) ReportExport(_ context.Context, r *v1.ReportExportRequest) (_ *v1.ReportExportResponse, err error) {
+	if e.hear != nil {
+		err = e.hear(r)
+	}
+	return new(v1.ReportExportResponse), err
 }
 
 // trial runs exports with Once, on one state file.

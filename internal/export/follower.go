@@ -47,11 +47,15 @@ type follower struct {
 	exact   bool // The target has no event past the place.
 	stop    context.CancelFunc
 	reports bool // It has read a page, so the edge is to wait for it.
+
+	answered chan struct{} // It is closed once the first report has ended.
+	spared   []call.Gap    // The target was taken to have nothing of these tails.
+	doubted  bool          // It has heard that the state has forked.
 }
 
 func newFollower(x *exporter, cluster, edge string, from place) *follower {
 	log := x.Log.With("edge", edge)
-	return &follower{exporter: x, edge: edge, log: log, encoder: newEncoder(cluster, edge), reading: trouble{log: log}, keeping: trouble{log: log}, place: from}
+	return &follower{exporter: x, edge: edge, log: log, encoder: newEncoder(cluster, edge), reading: trouble{log: log}, keeping: trouble{log: log}, place: from, answered: make(chan struct{})}
 }
 
 // run reads each page while the target takes the one before.
@@ -167,12 +171,19 @@ func (f *follower) noteRefusal(refused bool) {
 
 // pass tells of a page's gaps, delivers its events and takes back each lost tail that the target may have, and only then moves the cursor.
 func (f *follower) pass(ctx context.Context, page *v1.ListEventsResponse) error {
+	if err := f.reconsider(ctx); err != nil {
+		return err
+	}
 	events := page.Events
 	for _, g := range page.Gaps {
 		gap := call.Gap{Kind: call.GapKind(g.Kind), First: g.First, Last: g.Last, Tenant: g.Tenant}
 		f.tell(gap)
 		f.exact = f.exact && gap.Kind != call.UnknownCursor
-		if gap.Kind != call.LostTail || f.exact && f.place.Sequence < gap.First {
+		if gap.Kind != call.LostTail {
+			continue
+		}
+		if f.exact && f.place.Sequence < gap.First {
+			f.spared = append(f.spared, gap)
 			continue
 		}
 		before := sort.Search(len(events), func(i int) bool { return events[i].Sequence > gap.Last })
@@ -191,6 +202,20 @@ func (f *follower) pass(ctx context.Context, page *v1.ListEventsResponse) error 
 	f.place.Begun = f.place.Begun || page.CaughtUp || len(page.Events) > 0
 	f.exact = f.exact || page.CaughtUp
 	f.State.advance(f.edge, f.place)
+	return nil
+}
+
+// reconsider takes back the tails that a run may have delivered of which the state knows nothing.
+func (f *follower) reconsider(ctx context.Context) error {
+	if f.doubted || !f.State.forked.Load() {
+		return nil
+	}
+	f.doubted, f.exact = true, false
+	for _, tail := range f.spared {
+		if err := f.takeBack(ctx, tail); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

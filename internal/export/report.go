@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
@@ -18,12 +19,19 @@ const (
 )
 
 func (f *follower) keepReporting(ctx context.Context) {
-	for failing := false; ctx.Err() == nil; {
+	answered := sync.OnceFunc(func() { close(f.answered) })
+	for failing := false; ; {
 		directory, period := f.Fleet.Directory(), reportPeriod
-		err := f.report(ctx)
-		if err != nil && !failing {
+		r, renamed := f.State.nextReport(f.edge)
+		err := f.report(ctx, r)
+		if status.Code(err) == codes.AlreadyExists {
+			if name, isNew := f.State.leaveName(r.Name); isNew {
+				f.Log.Warn("another export has had this one's name, or its state file was put back or lost; 'headroom retire' now waits for both names", "former", r.Name, "name", name)
+			}
+		} else if err != nil && !failing {
 			f.log.Warn("the edge has not heard how far the export is, which 'headroom retire' goes by", "cause", status.Convert(err).Message())
 		}
+		answered()
 		failing = err != nil
 		if n, unlisted := directory.Node(f.edge); failing || unlisted == nil && n.Draining {
 			period = savePeriod
@@ -31,20 +39,26 @@ func (f *follower) keepReporting(ctx context.Context) {
 		select {
 		case <-time.After(period):
 		case <-directory.Replaced():
+		case <-renamed:
 		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			return
 		}
 	}
 }
 
 // report outlasts its context, so that it cannot arrive after a later one.
-func (f *follower) report(ctx context.Context) error {
+func (f *follower) report(ctx context.Context, r *v1.ReportExportRequest) error {
 	edge, err := f.Fleet.Edge(f.edge)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
 	defer cancel()
-	_, err = edge.Status.ReportExport(ctx, &v1.ReportExportRequest{Name: f.State.stored.Name, Cursor: f.State.sureCursor(f.edge)})
+	if _, err = edge.Status.ReportExport(ctx, r); err == nil {
+		f.State.noteConfirmed(f.edge, r.Run)
+	}
 	return err
 }
 
@@ -53,7 +67,8 @@ func (x *exporter) reportToAll(ctx context.Context) {
 	var all sync.WaitGroup
 	for _, f := range x.followers {
 		if f.reports {
-			all.Go(func() { _ = f.report(ctx) }) // An edge that misses it only waits for the next run.
+			r, _ := x.State.nextReport(f.edge)
+			all.Go(func() { _ = f.report(ctx, r) }) // An edge that misses it only waits for the next run.
 		}
 	}
 	all.Wait()

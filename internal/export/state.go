@@ -10,11 +10,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
-	"unicode"
+	"sync/atomic"
 
-	"headroom/api"
 	"headroom/internal/core/call"
 	"headroom/internal/host/fsync"
 	"headroom/internal/host/nodedir"
@@ -32,6 +30,9 @@ type State struct {
 	changed bool
 	saved   storedState // The file has this.
 
+	renamed chan struct{} // It is closed, and replaced, when the name changes.
+	forked  atomic.Bool   // An edge has heard from a run that the state knows nothing of.
+
 	unsettled bool // The target has failed to save events that it took. A second sync would succeed without them.
 }
 
@@ -46,6 +47,10 @@ type storedState struct {
 	Synced receipt           `json:"synced,omitzero"`  // It is that of the last stretch that was dropped.
 	Kept   map[string]uint64 `json:"kept,omitempty"`   // A file beside this one has each of these edges' unsure events, up to that sequence.
 	Losses []loss            `json:"losses,omitempty"` // No run has ended with these as its verdict yet.
+
+	Suffix string              `json:"suffix,omitempty"` // It ends the name, since another export had that without it.
+	Runs   []string            `json:"runs,omitempty"`   // These are the latest, and the last is the present one.
+	Told   map[string][]string `json:"told,omitempty"`   // For each edge: the last run that it has confirmed, and the last that has reported to it.
 
 	Exact     bool     `json:"exact,omitempty"`     // The last run has ended, and left the target no event past the places.
 	Abandoned []uint32 `json:"abandoned,omitempty"` // The edges with these numbers were retired without some export, and any loss has been told.
@@ -86,21 +91,10 @@ func OpenState(path string) (*State, error) {
 	if err := errors.Join(err, unidentified, s.load()); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	// A copy of the file is another export. But a container's host name may change at each run, so the first one stays while the lock file does.
-	if s.stored.Lock == identity {
-		host, _, _ = strings.Cut(s.stored.Name, ":")
-	}
-	s.stored.Name, s.stored.Lock = exportName(host, path), identity
+	s.beginRun(host, identity)
 	s.saved = s.stored
 	s.saved.Edges = maps.Clone(s.stored.Edges)
 	return s, nil
-}
-
-// exportName keeps the end of a path that is too long, and leaves out what an edge would refuse.
-func exportName(host, path string) string {
-	room := max(0, api.MaxExportNameBytes-len(host+":"))
-	name := strings.ToValidUTF8(host+":"+path[max(0, len(path)-room):], "")
-	return strings.Join(strings.FieldsFunc(name, unicode.IsControl), "")
 }
 
 // resolveState makes an empty file if there is none, and returns the path that a new version must take.
@@ -243,7 +237,7 @@ func (s *State) save(t Target) error {
 		s.stored.Unsure = withProgress(s.stored.Unsure, s.saved.Edges, s.stored.Edges, target.lastReceipt())
 	}
 	stored, changed := s.stored, s.changed
-	stored.Edges, stored.Kept, s.changed = maps.Clone(stored.Edges), maps.Clone(stored.Kept), false
+	stored.Edges, stored.Kept, stored.Told, s.changed = maps.Clone(stored.Edges), maps.Clone(stored.Kept), maps.Clone(stored.Told), false
 	s.mu.Unlock()
 	if !changed || s.unsettled {
 		return nil

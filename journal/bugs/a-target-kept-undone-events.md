@@ -8,6 +8,7 @@
 
 **Fix.** A CloudEvent of the type `headroom.events.undone` names the range. It stands in the tail's place, and the cursor passes the tail only once the target has it. A stream that loses it gets it again.
 It is left out only if the export knows that the target has nothing of the tail. The state file says so with `exact`, which a run clears before it delivers anything. So a kill, a failed delivery, an unknown cursor and a file of 0.7.0 all lead to a notice.
+So does a state file that was put back or lost, once [an edge says so](a-clone-reported-for-its-export.md).
 
 **Tried first.** A notice for every tail. Most lost disks undo nothing, and receivers that expect a reservation in each event would have failed there for no gain.
 

@@ -34,6 +34,8 @@ const (
 
 	// furtherExports stands for those whose names are not known, and is never done.
 	furtherExports = api.FurtherExports
+	// unnamedRun stands for a reader that names no run, and has reported after one that does. No run goes on from it.
+	unnamedRun = "\n"
 )
 
 // exportID is an export's name, and from feature version 7 a line feed and the name of its token. So no token speaks for another's export.
@@ -64,6 +66,7 @@ type exports struct {
 type export struct {
 	Cursor  string    `json:"cursor"`
 	HeardAt time.Time `json:"heardAt"`
+	Run     string    `json:"run,omitempty"` // Only this run and those that go on from it may report. Empty means any.
 }
 
 // KeepExportsIn has the node remember its exports in a file. It comes before the first call.
@@ -105,14 +108,23 @@ func (s *Service) HearOfExport(token string, r *v1.ReportExportRequest) (*v1.Rep
 	if err != nil || !isExportName(r.Name) {
 		return nil, status.Errorf(codes.InvalidArgument, "an export needs a name of up to %d bytes with no control character, and a cursor that the edge gave out", api.MaxExportNameBytes)
 	}
+	if r.Run != "" && !isExportName(r.Run) {
+		return nil, status.Errorf(codes.InvalidArgument, "an export's run may have up to %d bytes, and no control character", api.MaxExportNameBytes)
+	}
 	p, id := s.node.Plan(), exportID(r.Name)
 	if err := p.Require(plan.FrontDoorFeatures, "an edge to know its exports"); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
-	if p.Allows(plan.RepairFeatures) && token != "" {
-		id += exportID("\n" + token)
+	report := export{Cursor: cursor.String(), HeardAt: time.Now()}
+	if p.Allows(plan.RepairFeatures) {
+		if report.Run = r.Run; token != "" {
+			id += exportID("\n" + token)
+		}
 	}
-	id, isSaved := s.exports.note(id, export{cursor.String(), time.Now()})
+	id, isSaved, err := s.exports.note(id, report, r.EarlierRuns)
+	if err != nil {
+		return nil, err
+	}
 	if !isSaved {
 		if err := s.exports.save(); err != nil {
 			return nil, err
@@ -133,24 +145,40 @@ func isExportName(name string) bool {
 	return name != "" && name != furtherExports && len(name) <= api.MaxExportNameBytes && utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl)
 }
 
-func (x *exports) note(id exportID, e export) (notedAs exportID, isSaved bool) {
+func (x *exports) note(id exportID, e export, earlierRuns []string) (notedAs exportID, isSaved bool, _ error) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.refresh()
+	goesOnFrom := func(last export) bool {
+		return last.Run != "" && (last.Run == e.Run || slices.Contains(earlierRuns, last.Run))
+	}
+	switch last := x.known[id]; {
+	case last.Run == "":
+	case e.Run == "":
+		e.Run = unnamedRun // It would not take another name, so the other must.
+	case !goesOnFrom(last):
+		return "", false, status.Error(codes.AlreadyExists, "another export has reported under this name, or this one's state has gone back")
+	}
+	for former, last := range x.known {
+		if former.name() != id.name() && former.token() == id.token() && goesOnFrom(last) {
+			x.known[former] = export{HeardAt: last.HeardAt} // It has left that name to another, which may be behind.
+		}
+	}
 	if _, known := x.known[id]; !known && len(x.known) >= mostExports {
 		oldest := slices.MinFunc(slices.Collect(maps.Keys(x.known)), func(a, b exportID) int { return x.known[a].HeardAt.Compare(x.known[b].HeardAt) })
 		if time.Since(x.known[oldest].HeardAt) > exportsKeepRoom {
 			delete(x.known, oldest)
 		} else {
-			id, e.Cursor = furtherExports, ""
+			id, e = furtherExports, export{HeardAt: e.HeardAt}
 		}
 	}
 	x.known[id] = e
-	return id, !x.isUnsaved(id)
+	return id, !x.isUnsaved(id), nil
 }
 
 func (x *exports) isUnsaved(id exportID) bool {
-	return x.file != "" && x.known[id].HeardAt.Sub(x.saved[id].HeardAt) >= exportsSavedFor
+	known, saved := x.known[id], x.saved[id]
+	return x.file != "" && (known.Run != saved.Run || known.HeardAt.Sub(saved.HeardAt) >= exportsSavedFor)
 }
 
 // learn takes another node's names, as far as there is room.

@@ -189,3 +189,43 @@ func TestNoEdgeIsRetiredWhileMostWhoKnowTheExportsAreSilent(t *testing.T) {
 		}
 	})
 }
+
+func (n *fakeNode) hearOfRun(t *testing.T, name, cursor string, want codes.Code, run string, earlier ...string) {
+	t.Helper()
+	if _, err := n.HearOfExport("admin", &v1.ReportExportRequest{Name: name, Cursor: cursor, Run: run, EarlierRuns: earlier}); status.Code(err) != want {
+		t.Errorf("the report of the run %q gave %v", run, err)
+	}
+}
+
+func TestACloneOfAnExportDoesNotReportForItEvenAfterARestart(t *testing.T) {
+	whileDrained(t, func(t *testing.T, leaving *fakeNode, retire func(codes.Code, string)) {
+		file := filepath.Join(t.TempDir(), "exports.json")
+		leaving.KeepExportsIn(file)
+		leaving.hearOfRun(t, "billing", "", codes.OK, "first")
+		leaving.hearOfRun(t, "billing", "", codes.OK, "original", "first")
+		leaving.Service = NewService(leaving, tokenOfItsRole)
+		leaving.KeepExportsIn(file)
+		leaving.hearOfRun(t, "billing", lastEvent, codes.AlreadyExists, "clone", "first")
+		retire(codes.FailedPrecondition, "billing")
+		leaving.hearOfRun(t, "billing", lastEvent, codes.OK, "next", "first", "original")
+		retire(codes.OK, "")
+	})
+}
+
+func TestAnExportThatTakesANewNameTakesBackWhatItSaidUnderTheOld(t *testing.T) {
+	whileDrained(t, func(t *testing.T, leaving *fakeNode, retire func(codes.Code, string)) {
+		leaving.hearOfRun(t, "billing", lastEvent, codes.OK, "clone") // Only other edges have heard the original.
+		leaving.hearOfRun(t, "billing+2", lastEvent, codes.OK, "clone")
+		retire(codes.FailedPrecondition, ": billing;")
+		leaving.hearOfRun(t, "billing", lastEvent, codes.OK, "original")
+		retire(codes.OK, "")
+	})
+}
+
+func TestAReaderThatNamesNoRunSharesItsNameWithNoneThatDoes(t *testing.T) {
+	whileDrained(t, func(t *testing.T, leaving *fakeNode, _ func(codes.Code, string)) {
+		leaving.hearOfRun(t, "billing", "", codes.OK, "first")
+		leaving.hearOfExport(t, "billing", "", codes.OK)
+		leaving.hearOfRun(t, "billing", lastEvent, codes.AlreadyExists, "next", "first")
+	})
+}

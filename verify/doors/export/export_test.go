@@ -317,3 +317,19 @@ func TestAbandoningATrialLeavesRetireWaitingForTheOtherExports(t *testing.T) {
 	s.sessions("e4")
 	s.retireAfterExport(got, abandoning(t, trial))
 }
+
+func TestACloneWithTheSameHostAndPathDoesNotSpeakForTheOriginal(t *testing.T) {
+	s, got := newStory(t, network("e1", "e2", "e3", "e4")), history{}
+	runAndCopy := func() (putBack func()) {
+		s.catchUp(got)
+		state, err := os.ReadFile(s.state)
+		rig.Check(t, err)
+		return func() { rig.Check(t, os.WriteFile(s.state, state, 0o600)) }
+	}
+	becomeClone, becomeOriginal := runAndCopy(), runAndCopy()
+	s.sessions("e4")
+	becomeClone()
+	s.catchUp(history{})
+	becomeOriginal()
+	s.retireAfterExport(got)
+}
