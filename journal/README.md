@@ -57,6 +57,7 @@ An entry that is **superseded** describes a design that is gone.
 ## Sharing links
 
 - [The sharing policy, as of 0.7.0](the-sharing-policy.md)
+- [False rejects through the fixes of 0.8.0](false-rejects-in-0.8.0.md)
 - [Slack goes where it prevents most false rejects](ladders.md)
 - [Slack in whole request sizes](whole-sizes.md)
 - [Making the one retry succeed](retries.md)

@@ -96,7 +96,7 @@ func (s *edgeState) bound(advice *Advice) {
 	switch {
 	case s.insolvent():
 		advice.Low, advice.Keep, advice.Boost = 0, 0, 0
-	case spendable == 0:
+	case spendable == 0, s.signal.OffPath:
 	case s.used > spendable: // Its reservations have yet to follow their paths.
 	case s.used+s.need+advice.Keep < spendable:
 		advice.High = min(advice.High, spendable)

@@ -16,12 +16,17 @@ type Estimator struct {
 	Edge *Activity
 	// Trusted says that the edge's disk is believed after a reboot.
 	Trusted bool
+	// Sole says that no other edge shares the link, and that its steward may be told of Draws.
+	Sole bool
+	// OffPathUntil is until when Signal.OffPath is so.
+	OffPathUntil unit.Mono
 
 	started         bool
 	requests, frees eventRate
 	portion         portion
 	sizes           sizes
 	gaps            gapCounter
+	draws           draws
 	lastFreed       unit.Kbps
 	freedSize       float64 // the recent mean
 	contested       float64 // the recent share of requests
@@ -37,6 +42,7 @@ type Estimator struct {
 
 	told     Signal
 	toldUsed unit.Kbps
+	toldAt   unit.Mono
 	news     bool // the steward should hear from this edge at once
 	asking   bool
 	askedAt  unit.Mono
@@ -111,6 +117,9 @@ func (e *Estimator) PastPromise(used unit.Kbps) bool {
 // Admitted notes that a request was taken from slack.
 func (e *Estimator) Admitted(now unit.Mono, r Request) {
 	retry := e.note(now, r)
+	if !retry {
+		e.draws.ask(now, r.Rate, e.refillTime())
+	}
 	if !retry || e.sizes.outsized(r.Rate) {
 		e.sizes.add(now, r.Rate)
 	}
@@ -126,6 +135,9 @@ func (e *Estimator) Rejected(now unit.Mono, r Request, own, worst Fit, retryAfte
 		return // quota here would only lie idle
 	}
 	retry := e.noteRejected(now, r)
+	if !retry && !own.Full() {
+		e.draws.ask(now, r.room(), e.refillTime())
+	}
 	switch {
 	case own == Shed:
 		e.news = e.news || now.Sub(e.advisedAt) > stale && !e.asking
@@ -172,6 +184,7 @@ func (e *Estimator) Freed(now unit.Mono, rate unit.Kbps) {
 	e.freedSize += (float64(rate) - e.freedSize) / min(e.frees.count+1, remembered)
 	e.frees.tick(now, e.refillTime())
 	e.lastFreed = rate
+	e.draws.end(now, rate)
 	e.gaps.release(now)
 	e.Edge.release()
 }
@@ -210,7 +223,8 @@ func (e *Estimator) Timed(now unit.Mono, refill time.Duration) {
 // Review says what to do, given the link's figures. slack is quota less used.
 func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	e.start(now)
-	m := Move{Next: min(e.holds.expire(now), e.sizes.age(now))}
+	unclaimed, next := e.holds.expire(now)
+	m := Move{Next: min(next, e.sizes.age(now), e.reviewDraws(now, unclaimed))}
 	a, spare, unreported := &e.advice, slack-e.kept(), used-e.toldUsed
 	if until := e.gaps.last.Add(a.Linger.duration()); a.Boost > 0 && now < until {
 		spare, m.Next = spare-a.Boost, min(m.Next, until)
@@ -235,6 +249,7 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 		m.Send = Quiet // a retry has taken what the steward still thinks is free
 	}
 	e.news = e.news || e.told.Trusted && !e.Trusted || e.told.Sizes.Peak > 2*e.sizes.peak // its band may now be too high
+	e.news = e.news || now < e.OffPathUntil && !e.told.OffPath                            // or too low
 	// Where slack is scarce it goes by rate, so the steward should hear of a new one before the next request.
 	if m.Send == Silent && a.TooLarge > 0 && (a.Scarce || a.Low <= 2*e.told.Sizes.Large) && e.Edge.known() {
 		if rate, told := e.perSecond(now)+negligible, float64(e.told.Requests)/1000+negligible; differs(rate, told, newsworthy) {
@@ -250,6 +265,17 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 		}
 	}
 	return m
+}
+
+// reviewDraws takes what was held for retries that never came. It has the steward told when demand on which
+// the band rests has not come back, and returns when to look again.
+func (e *Estimator) reviewDraws(now unit.Mono, unclaimed unit.Kbps) unit.Mono {
+	e.draws.end(now, unclaimed)
+	if told := e.told.Draws.Lately; told == 0 || told < e.advice.Low/2 {
+		return unit.Never
+	}
+	e.news = e.news || e.draws.summary().Lately < e.told.Draws.Lately && e.toldAt < e.draws.vacated.since
+	return e.draws.vacated.since.Add(steadyGap)
 }
 
 // kept is the slack that is set aside for retries and the want. A recall leaves only what the steward is serving,
@@ -268,7 +294,7 @@ func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 	e.start(now)
 	refill := e.refillTime()
 	e.advice.Promised -= used - e.toldUsed
-	e.toldUsed, e.told = used, Signal{
+	e.toldAt, e.toldUsed, e.told = now, used, Signal{
 		Requests:  perThousandSeconds(e.perSecond(now)),
 		Freed:     kbps(e.frees.perSecond(now, refill) * e.freedSize),
 		Refill:    micros(e.lag(now)),
@@ -282,6 +308,11 @@ func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 		Trusted:   e.Trusted,
 		Want:      e.want,
 		WantLeast: e.wantLeast,
+		OffPath:   now < e.OffPathUntil,
+	}
+	if e.Sole {
+		e.draws.age(now)
+		e.told.Draws = e.draws.summary()
 	}
 	return e.told
 }

@@ -77,16 +77,19 @@ func (h *holds) least() unit.Kbps {
 	return least
 }
 
-// expire ends the holds whose time is up, and returns when the next one's is.
-func (h *holds) expire(now unit.Mono) unit.Mono {
+// expire ends the holds whose time is up. It returns what those had been promised, and when the next one's time is up.
+func (h *holds) expire(now unit.Mono) (unclaimed unit.Kbps, next unit.Mono) {
 	next, kept := unit.Never, h.list[:0]
 	for _, x := range h.list {
 		if x.until > now {
 			next, kept = min(next, x.until), append(kept, x)
-		} else {
-			h.total, h.spurned = h.total-x.room(), true
+			continue
+		}
+		h.total, h.spurned = h.total-x.room(), true
+		if !x.plea {
+			unclaimed += x.room()
 		}
 	}
 	h.list = kept
-	return next
+	return unclaimed, next
 }

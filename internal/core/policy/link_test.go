@@ -23,6 +23,7 @@ type link struct {
 	pool      unit.Kbps
 	allocator Allocator
 	dealAt    unit.Mono
+	hop       time.Duration
 	edges     []*edge
 	later     map[unit.Mono][]func()
 	messages  int
@@ -47,10 +48,10 @@ func (e *edge) slack() unit.Kbps { return max(e.quota-e.used, 0) }
 func newLink(t testing.TB, capacity unit.Kbps, sharers int) *link {
 	l := &link{
 		t: t, rand: rand.New(rand.NewPCG(1, 2)), capacity: capacity, pool: capacity,
-		dealAt: unit.Never, later: map[unit.Mono][]func(){},
+		hop: hop, dealAt: unit.Never, later: map[unit.Mono][]func(){},
 	}
 	for i := range sharers {
-		l.edges = append(l.edges, &edge{Estimator: Estimator{Trusted: true}, node: unit.NodeID(i), owes: true})
+		l.edges = append(l.edges, &edge{Estimator: Estimator{Trusted: true, Sole: sharers == 1}, node: unit.NodeID(i), owes: true})
 	}
 	l.run(time.Second)
 	return l
@@ -179,13 +180,13 @@ func (l *link) deal() {
 		}
 		l.send(e, func() {
 			e.quota, e.owes = e.quota+o.Grant, e.owes || o.Send == Urgent
-			e.Advised(l.now, o.Advice, 2*hop)
+			e.Advised(l.now, o.Advice, 2*l.hop)
 		})
 	}
 }
 
 func (l *link) send(e *edge, deliver func()) {
 	if l.messages++; !e.cut {
-		l.after(hop-tick, deliver)
+		l.after(l.hop-tick, deliver)
 	}
 }

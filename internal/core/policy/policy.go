@@ -35,6 +35,14 @@ type Signal struct {
 	Least     unit.Kbps `pb:"11"` // the smallest of those requests
 	Want      unit.Kbps `pb:"12"` // slack that the edge wants until it says otherwise
 	WantLeast unit.Kbps `pb:"13"` // the smallest part of that which is of use
+	Draws     Draws     `pb:"14" since:"7"`
+	OffPath   bool      `pb:"15" since:"7"` // some of its demand lies on no whole path, so the other links of its paths do not bound it
+}
+
+// Draws is how much slack the demand at a link's only sharer can take before a refill comes.
+type Draws struct {
+	Largest unit.Kbps `pb:"1" since:"7"` // in the last minutes
+	Lately  unit.Kbps `pb:"2" since:"7"` // so much of that has ended in the last seconds, and is likely to come back
 }
 
 // Sizes sums up an edge's recent requests.

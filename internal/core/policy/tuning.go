@@ -57,6 +57,12 @@ const (
 	leanStep       = 0.03 // It hands back this much at a time.
 )
 
+// A sole sharer's draws. Each of these periods counts for once to twice its length.
+const (
+	drawRefills = 2               // Demand that comes within so many refills is one draw.
+	steadyGap   = 8 * time.Second // Demand that stays away for longer may not be coming back.
+)
+
 // Retries.
 const (
 	longestGrace = 200 * time.Millisecond // A retry may be so late and still find its slack.

@@ -149,6 +149,9 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 		if old.Rate != 0 && d.changesNothing(k, c, old) {
 			c.Verdict, c.refusal = policy.Fits, d.unconfirmable(&old)
 		} else if c.refusal = d.barred(k, c, was, old); c.refusal == nil {
+			if c.Route.OffPath {
+				d.Quota.NoteOffPath(c.Route.Shares)
+			}
 			c.listNeeds(was)
 			c.refusal = c.BehindMoves(c.Route.Rank)
 			c.Verdict = policy.Fits

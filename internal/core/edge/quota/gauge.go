@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"headroom/internal/core/book"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
@@ -21,6 +22,20 @@ func (q *Accounts) Weigh(k book.Key, w *Weighing) {
 		q.touchAll()
 	}
 	w.weigh(now, k)
+}
+
+// NoteOffPath notes demand for shares by a route that is not one of the plan's. It counts for as long as a reservation can last.
+func (q *Accounts) NoteOffPath(shares []*Share) {
+	if !q.plan.Allows(plan.RepairFeatures) {
+		return
+	}
+	now := q.clock.Mono()
+	for _, s := range shares {
+		if now >= s.offPathUntil {
+			q.Touch(s)
+		}
+		s.offPathUntil = now.Add(q.plan.MaxTTL + q.plan.Lease)
+	}
 }
 
 // Hopeless reports whether the link is known to have no room for the rate, whoever held its quota.

@@ -29,6 +29,8 @@ type Share struct {
 	wanting  bool    // It has asked for quota for its standby or its claims.
 	claims   *claims // Nil unless reservations wait to move onto it.
 
+	offPathUntil unit.Mono // See Accounts.NoteOffPath.
+
 	yielding *yielding // Nil unless the link has lately lacked room.
 
 	Of            *Share    // This is the link's own share, which may be this one.

@@ -135,7 +135,8 @@ func (rt *Router) bind(r *Route) {
 		rt.Stranded -= r.live
 	}
 	r.Home, r.Astray, r.former = nil, r.Down, false
-	switch p := rt.Path(r.Path); {
+	p := rt.Path(r.Path)
+	switch {
 	case r.Path == "": // The caller chose the links.
 	case !r.Named: // The plan is older than the reservations, and so is its idea of the path.
 	case p == nil: // The path is gone. Its reservations may stay for as long as their links do.
@@ -146,6 +147,9 @@ func (rt *Router) bind(r *Route) {
 	}
 	if r.Astray {
 		rt.Stranded += r.live
+	}
+	if r.OffPath = p == nil || r.former; r.OffPath && r.Filed {
+		rt.Quota.NoteOffPath(r.Shares)
 	}
 	rt.mover.assign(r, rt.Clock.Mono())
 }

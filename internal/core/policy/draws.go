@@ -1,0 +1,70 @@
+package policy
+
+import (
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// This file is what a link's only sharer measures for its band. A draw is how far demand rises before a refill
+// could come, whether by one large request, by a clump or by chance.
+
+// draws remembers the largest draw. It counts only demand that comes back, since a link that is being filled
+// for the first time will not be filled so again.
+type draws struct {
+	vacant  unit.Kbps // Demand is this far below its highest.
+	vacated periods   // It has lately fallen by this much of that.
+	rise    periods   // This is the draw that is under way.
+	largest periods
+}
+
+// ask notes a first try that the link has room for, whether or not it found slack.
+func (d *draws) ask(now unit.Mono, rate unit.Kbps, refill time.Duration) {
+	d.age(now)
+	d.rise.age(now, drawRefills*refill)
+	back := min(rate, d.vacant)
+	d.vacant -= back
+	d.vacated.take(rate)
+	d.rise.newer += back
+	d.largest.newer = max(d.largest.newer, d.rise.sum())
+}
+
+// end notes that demand has gone: it was released, or it was rejected and will not be repeated.
+func (d *draws) end(now unit.Mono, rate unit.Kbps) {
+	d.age(now)
+	d.vacant += rate
+	d.vacated.newer += rate
+	d.rise.take(rate)
+}
+
+func (d *draws) age(now unit.Mono) {
+	d.largest.age(now, peakLife/2)
+	d.vacated.age(now, steadyGap)
+}
+
+func (d *draws) summary() Draws {
+	largest := max(d.largest.newer, d.largest.older)
+	return Draws{Largest: largest, Lately: min(largest, d.vacated.sum())}
+}
+
+// periods has an amount for the present period, and one for the period before.
+type periods struct {
+	newer, older unit.Kbps
+	since        unit.Mono
+}
+
+func (p *periods) sum() unit.Kbps { return p.newer + p.older }
+
+// take lowers the sum, but not below zero, beginning with the older amount.
+func (p *periods) take(amount unit.Kbps) {
+	p.newer, p.older = max(min(p.newer, p.sum()-amount), 0), max(p.older-amount, 0)
+}
+
+func (p *periods) age(now unit.Mono, length time.Duration) {
+	switch passed := now.Sub(p.since); {
+	case passed >= 2*length:
+		*p = periods{since: now}
+	case passed >= length:
+		*p = periods{older: p.newer, since: p.since.Add(length)}
+	}
+}
