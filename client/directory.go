@@ -36,6 +36,7 @@ type Directory struct {
 	maxTTL              time.Duration
 	classes             []string
 	abandoned           []*v1.AbandonedEdge
+	listsAbandoned      bool
 
 	edges    []*Node
 	speakers []*Node
@@ -48,7 +49,8 @@ type Directory struct {
 // NewDirectory indexes what DirectoryService has answered. A Fleet does that by itself.
 func NewDirectory(m *v1.Directory) (*Directory, error) {
 	d := &Directory{
-		cluster: m.Cluster, generation: m.Generation, version: m.Version, maxTTL: m.MaxTtl.AsDuration(), classes: m.Classes, abandoned: m.AbandonedEdges,
+		cluster: m.Cluster, generation: m.Generation, version: m.Version, maxTTL: m.MaxTtl.AsDuration(), classes: m.Classes,
+		abandoned: m.AbandonedEdges, listsAbandoned: m.ListsAbandonedEdges,
 		byID: map[string]*Node{}, byPrefix: map[netip.Prefix]*Node{}, lengths: map[int][]int{}, replaced: make(chan struct{}),
 	}
 	for _, listed := range m.Nodes {
@@ -115,8 +117,10 @@ func (d *Directory) Classes() []string { return d.classes }
 // Edges lists the edges in the order of their ids, with those that are draining. The list must not be modified.
 func (d *Directory) Edges() []*Node { return d.edges }
 
-// Abandoned lists the edges that were retired without waiting for some export. The list must not be modified.
-func (d *Directory) Abandoned() []*v1.AbandonedEdge { return d.abandoned }
+// Abandoned lists the edges that may have been retired without waiting for some export. A node of 0.7.0 does not know them. The list must not be modified.
+func (d *Directory) Abandoned() (_ []*v1.AbandonedEdge, known bool) {
+	return d.abandoned, d.listsAbandoned
+}
 
 // Speakers lists the nodes that may speak for the whole cluster: the steward machines once all stewards
 // are on those, and otherwise every node. The list must not be modified.

@@ -13,7 +13,7 @@ import (
 func (d *Directory) Message() *v1.Directory {
 	m := &v1.Directory{
 		Cluster: d.cluster, Generation: d.generation, Version: d.version, MaxTtl: durationpb.New(d.maxTTL),
-		Classes: slices.Clone(d.classes), MachinesOnly: len(d.speakers) < len(d.byID),
+		Classes: slices.Clone(d.classes), MachinesOnly: len(d.speakers) < len(d.byID), AbandonedEdges: slices.Clone(d.abandoned), ListsAbandonedEdges: d.listsAbandoned,
 	}
 	for _, id := range slices.Sorted(maps.Keys(d.byID)) {
 		n := d.byID[id]

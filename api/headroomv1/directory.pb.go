@@ -253,10 +253,12 @@ type Directory struct {
 	MaxTtl       *durationpb.Duration `protobuf:"bytes,6,opt,name=max_ttl,json=maxTtl,proto3" json:"max_ttl,omitempty"`
 	// Most important first.
 	Classes []string `protobuf:"bytes,7,rep,name=classes,proto3" json:"classes,omitempty"`
-	// These edges were retired without waiting for some export, from feature version 7 on.
+	// These edges were retired without waiting for some export, or below feature version 7, which does not record that.
 	AbandonedEdges []*AbandonedEdge `protobuf:"bytes,8,rep,name=abandoned_edges,json=abandonedEdges,proto3" json:"abandoned_edges,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unset if the node's release lists none, so that any retired edge may be one.
+	ListsAbandonedEdges bool `protobuf:"varint,15,opt,name=lists_abandoned_edges,json=listsAbandonedEdges,proto3" json:"lists_abandoned_edges,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -343,6 +345,13 @@ func (x *Directory) GetAbandonedEdges() []*AbandonedEdge {
 		return x.AbandonedEdges
 	}
 	return nil
+}
+
+func (x *Directory) GetListsAbandonedEdges() bool {
+	if x != nil {
+		return x.ListsAbandonedEdges
+	}
+	return false
 }
 
 // DirectoryNode is an edge or a steward machine.
@@ -517,7 +526,7 @@ const file_headroom_v1_directory_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\rR\aversion\"f\n" +
 	"\x14GetDirectoryResponse\x124\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x16.headroom.v1.DirectoryR\tdirectory\x12\x18\n" +
-	"\acluster\x18\x02 \x01(\tR\acluster\"\xc9\x02\n" +
+	"\acluster\x18\x02 \x01(\tR\acluster\"\xfd\x02\n" +
 	"\tDirectory\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1e\n" +
 	"\n" +
@@ -528,7 +537,8 @@ const file_headroom_v1_directory_proto_rawDesc = "" +
 	"\rmachines_only\x18\x05 \x01(\bR\fmachinesOnly\x122\n" +
 	"\amax_ttl\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x06maxTtl\x12\x18\n" +
 	"\aclasses\x18\a \x03(\tR\aclasses\x12C\n" +
-	"\x0fabandoned_edges\x18\b \x03(\v2\x1a.headroom.v1.AbandonedEdgeR\x0eabandonedEdges\"\xba\x01\n" +
+	"\x0fabandoned_edges\x18\b \x03(\v2\x1a.headroom.v1.AbandonedEdgeR\x0eabandonedEdges\x122\n" +
+	"\x15lists_abandoned_edges\x18\x0f \x01(\bR\x13listsAbandonedEdges\"\xba\x01\n" +
 	"\rDirectoryNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12 \n" +

@@ -5,13 +5,13 @@ import (
 	"strings"
 
 	"headroom/api"
-	"headroom/client"
+	v1 "headroom/api/headroomv1"
 )
 
 const unawaited = "the edge's retirement is not known to have waited for this export, which may lack its last ones"
 
 // tellOfAbandoned counts each retirement that did not wait for this export as a loss, once. The export may never have seen that edge.
-func (x *exporter) tellOfAbandoned(d *client.Directory) {
+func (x *exporter) tellOfAbandoned(abandoned []*v1.AbandonedEdge) {
 	s := x.State
 	s.mu.Lock()
 	name, hasRun, told := s.stored.Name, len(s.stored.Edges) > 0, s.stored.Abandoned
@@ -19,7 +19,7 @@ func (x *exporter) tellOfAbandoned(d *client.Directory) {
 	mayBeThis := func(given string) bool {
 		return given == name || given == api.FurtherExports || strings.HasSuffix(given, "@"+name)
 	}
-	for _, e := range d.Abandoned() {
+	for _, e := range abandoned {
 		if slices.Contains(told, e.Number) {
 			continue
 		}

@@ -217,11 +217,16 @@ func (x *exporter) follow(ctx context.Context, d *client.Directory) {
 			delete(x.ended, edge)
 		}
 	}
-	x.tellOfAbandoned(d)
+	abandoned, known := d.Abandoned()
+	x.tellOfAbandoned(abandoned)
 	for _, edge := range x.State.unretired() {
 		if !listed(edge) {
 			x.Log.Warn("the edge has been retired, which may leave a gap if it was dead or its events were abandoned", "edge", edge, "last_sequence", x.State.retire(edge))
-			x.departed = append(x.departed, edge)
+			if known {
+				x.departed = append(x.departed, edge)
+			} else {
+				x.lose(edge, unawaited)
+			}
 		}
 	}
 	for _, n := range d.Edges() {

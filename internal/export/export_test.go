@@ -75,6 +75,7 @@ type trial struct {
 	cluster, state, to string
 	options            TargetOptions
 	patience           time.Duration
+	olderNodes         bool
 	out, told          bytes.Buffer
 }
 
@@ -93,7 +94,7 @@ func (r *trial) check(err error) {
 func (r *trial) run(edges ...*fakeEdge) error {
 	r.out.Reset()
 	r.told.Reset()
-	directory := &v1.Directory{Cluster: r.cluster, Version: 1}
+	directory := &v1.Directory{Cluster: r.cluster, Version: 1, ListsAbandonedEdges: !r.olderNodes}
 	for i, e := range edges {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		r.check(err)

@@ -5,8 +5,6 @@
 | What happens | Why it stays | `TestKnownIssue`… |
 | --- | --- | --- |
 | Unread events make way. | An edge could refuse admits while an export is behind. But no export reaches a cut-off edge, so it would stop deciding alone, and any read token could stop every edge. On a finite disk, either that happens or events go. | `EventsThatOutgrowTheirRoomMakeWayUnread` |
-| `--once` succeeds after an edge was given up below feature version 7. | [The fix](once-succeeded-without-an-abandoned-edge.md) needs a field of the plan, which an older node would drop. | `OnceSucceedsWithoutAnEdgeThatWasAbandonedBeforeFinishUpgrade` |
-| Below feature version 6, `retire` waits for no export. | The node that decides may run a release that knows none, and no message may name one. The node that takes the command could refuse every such retirement, also where there is no export. | `NoExportIsAwaitedBelowFeatureVersion6` |
 | A full NATS server takes a small event ahead of a large one. | Nothing is lost. A client cannot see the server's own limit, so only one round trip for every event would keep the order. | `AFullAccountTakesASmallEventAheadOfALargeOne` |
 | A read token holds up a retirement. | Exports use such tokens, so a made-up name looks like a real one. Waiting is the safe answer to both. | `AReadTokenHoldsUpARetirement` |
 
@@ -20,6 +18,6 @@ Another model tried to break each argument. Most show a price, and not that no f
 | `--once` | Broken, and [fixed](once-succeeded-without-an-abandoned-edge.md) from version 7. Backups could also serve a dead edge's volumes, but a new disk already brings those back. |
 | An undone tail | No fix can keep such events from every target while an edge decides alone and readers are served at once. The target is [now told](a-target-kept-undone-events.md). |
 | A clone | It does not hold. A fork and a put-back look alike, so `retire` can wait in both. It [now does](a-clone-reported-for-its-export.md). |
-| Below version 6 | It does not hold. The command could refuse until `finish-upgrade`, unless it is given `--disk-lost` or `--abandon-export`. That would stop retirements in clusters that have no export. |
+| Below version 6 | It does not hold. The command [now refuses](retirements-before-finish-upgrade-lost-events.md). |
 | A full server | It holds for the server's limit. An account's limit can be read, so the export could go singly near it. That takes a permission that users have not been told to give, and any denial now stops its checks of the stream. |
 | A read token | It holds while exports use read tokens. Nothing is lost, and `retire` shows the name. |

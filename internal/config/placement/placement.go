@@ -101,7 +101,7 @@ func Retire(old *plan.Plan, node unit.NodeID, unawaitedExports ...string) (*plan
 	n := &next.Nodes[node]
 	n.State, n.Backups, n.FormerBackups, n.Peers = plan.Retired, nil, nil, nil
 	if !n.StewardMachine && old.Allows(plan.RepairFeatures) {
-		n.Unawaited = unawaitedExports
+		n.Unawaited, n.AwaitedOthers = unawaitedExports, true
 	}
 	for i := range next.Links {
 		next.Links[i].Former = keep(next.Links[i].Former, func(id unit.NodeID) bool { return id != node })

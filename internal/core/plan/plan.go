@@ -107,6 +107,8 @@ type Node struct {
 
 	// Unawaited names the exports that the edge's retirement did not wait for, as the operator gave them.
 	Unawaited []string `pb:"19" since:"7" json:",omitempty"`
+	// AwaitedOthers says that it waited for all the rest. An earlier feature version recorded neither.
+	AwaitedOthers bool `pb:"29" since:"7" json:",omitempty"`
 }
 
 // Kind is what messages call the node.

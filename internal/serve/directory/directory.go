@@ -58,7 +58,7 @@ func inSlices(p *plan.Plan, pause func()) *v1.Directory {
 	const nodesInSlice = 64 // About 0.1 ms.
 	d := &v1.Directory{
 		Cluster: p.Cluster, Generation: uint32(p.Rank().Arbiter), Version: uint32(p.Version),
-		MachinesOnly: p.MachinesOnly, MaxTtl: durationpb.New(p.MaxTTL),
+		MachinesOnly: p.MachinesOnly, MaxTtl: durationpb.New(p.MaxTTL), ListsAbandonedEdges: true,
 	}
 	for _, c := range p.Classes {
 		d.Classes = append(d.Classes, c.Name)
@@ -76,11 +76,19 @@ func inSlices(p *plan.Plan, pause func()) *v1.Directory {
 		}
 	}
 	for id := range p.Nodes {
-		if n := &p.Nodes[id]; len(n.Unawaited) > 0 {
-			d.AbandonedEdges = append(d.AbandonedEdges, &v1.AbandonedEdge{Id: n.Name, Number: uint32(id), Exports: n.Unawaited})
+		if n := &p.Nodes[id]; len(unawaited(n)) > 0 {
+			d.AbandonedEdges = append(d.AbandonedEdges, &v1.AbandonedEdge{Id: n.Name, Number: uint32(id), Exports: unawaited(n)})
 		}
 	}
 	return d
+}
+
+// unawaited names the exports that a node's retirement may not have waited for.
+func unawaited(n *plan.Node) []string {
+	if n.State == plan.Retired && !n.StewardMachine && !n.AwaitedOthers {
+		return []string{api.FurtherExports}
+	}
+	return n.Unawaited
 }
 
 // URL is where a node serves the API.

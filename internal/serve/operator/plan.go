@@ -178,6 +178,9 @@ func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v
 	if err != nil {
 		return nil, err
 	}
+	if err := placement.CheckUnknownExports(current, next, r.DiskLost, r.AbandonedExports); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
 	ctx, cancel := context.WithTimeout(ctx, 4*changeTimeout)
 	defer cancel()
 	order := question{Topic: topicPropose, Plan: next, DiskLost: r.DiskLost, Basis: b, Token: tokenOf(ctx)}
