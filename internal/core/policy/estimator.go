@@ -317,6 +317,9 @@ func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 	return e.told
 }
 
+// HadRoomFor reports whether a rate fitted by the steward's last word, however old that is.
+func (e *Estimator) HadRoomFor(rate unit.Kbps) bool { return rate < e.advice.TooLarge }
+
 // Asking reports whether the edge is waiting for the answer to an urgent line.
 func (e *Estimator) Asking() bool { return e.asking }
 

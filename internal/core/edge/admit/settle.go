@@ -67,7 +67,7 @@ func (d *Desk) tryMove(m *routes.Move, k book.Key, old book.Entry) (moved bool) 
 		m.Bar(k)
 		return false
 	case lacks > 0 && (refusal == nil || refusal.Reason == call.CatchingUp || refusal.Reason == call.Kept): // A new link's steward has yet to answer, or others go first.
-		m.Lacking = min(m.Lacking, lacks)
+		m.Lacks(lacks, func(s *quota.Share) unit.Kbps { return c.More(s, &was) })
 	}
 	m.Wait(k, was.Group.Key, old.Rate, d.Allowances(&c.Change, &was))
 	return false

@@ -43,6 +43,9 @@ func (s *Share) Hopeless(now unit.Mono, rate unit.Kbps) bool {
 	return s.draining || s.gauge.NoRoom(now, rate)
 }
 
+// HadRoomFor is as in policy.Estimator.
+func (s *Share) HadRoomFor(rate unit.Kbps) bool { return s.gauge.HadRoomFor(rate) }
+
 func (s *Share) Full() bool { return s.draining || s.gauge.Full() }
 
 // Use changes what a reservation takes of a link.

@@ -107,10 +107,11 @@ type progress struct {
 	passed   bool
 	passedAt unit.Mono
 	least    unit.Kbps // The smallest amount of quota that the last pass lacked, or noRate.
-	Lacking  unit.Kbps // The same for the present pass.
+	lacking  unit.Kbps // The same for the present pass.
 
 	heirs, nextHeirs heirs   // The last pass chose the first, and the present one is choosing the second.
 	stayed, staying  stayers // The last pass could not move the first, and the present one the second.
+	parking
 }
 
 func (m *Move) add(live int, load usage.Load) { m.live, m.load = m.live+live, m.load.Plus(load) }
@@ -137,7 +138,7 @@ func (w *mover) assign(r *Route, now unit.Mono) {
 	}
 	m := w.moveFor(r, movable)
 	if m != r.Move {
-		m.startAt = max(m.startAt, now.Add(time.Duration(m.Rank)*m.stagger()))
+		m.startAt = max(m.startAt, now.Add(time.Duration(m.Rank)*min(m.refillTime(), longestStagger)))
 	}
 	w.unfound = w.unfound || m != r.Move || !movable
 	w.roundAt = 0
@@ -163,11 +164,11 @@ func (w *mover) moveFor(r *Route, movable bool) *Move {
 	return m
 }
 
-func (m *Move) stagger() (d time.Duration) {
+func (m *Move) refillTime() (d time.Duration) {
 	for _, s := range m.gains {
 		d = max(d, s.RefillTime())
 	}
-	return min(d, longestStagger)
+	return d
 }
 
 // pause gives up a scan that is under way, since routes are about to change their moves.
@@ -242,6 +243,7 @@ func (w *mover) goRound(now unit.Mono, found bool) unit.Mono {
 
 func (w *mover) tend(now unit.Mono, m *Move) {
 	w.pacer.Spend(work.Lookup * work.Cost(1+len(m.gains)))
+	w.dueAt = min(w.dueAt, m.park(now))
 	w.restake(now, m)
 }
 
@@ -263,7 +265,7 @@ func (w *mover) consider(now unit.Mono, m *Move) {
 		w.dueAt = min(w.dueAt, due)
 		return
 	}
-	m.left, m.Lacking, m.Overdue = m.waiting.len, quota.NoRate, !m.Movable || now >= m.startAt.Add(movePatience)
+	m.left, m.lacking, m.Overdue = m.waiting.len, quota.NoRate, !m.Movable || now >= m.startAt.Add(movePatience)
 	m.begun = false
 	w.passing[m.Rank] = append(w.passing[m.Rank], m)
 }
@@ -298,8 +300,8 @@ func (w *mover) pass(now unit.Mono) unit.Mono {
 			w.books.Settle(m, keys)
 			m.left -= len(keys)
 			if m.left == 0 {
-				m.passed, m.passedAt, m.least, m.heirs = true, now, m.Lacking, m.nextHeirs
-				m.stayed, m.staying = m.staying, stayers{}
+				m.passed, m.passedAt, m.least, m.heirs = true, now, m.lacking, m.nextHeirs
+				m.stayed, m.staying, m.takes, m.taking = m.staying, stayers{}, m.taking, m.takes[:0]
 				w.passing[rank], wake = w.passing[rank][1:], max(w.roundAt, now)
 			}
 			w.tend(now, m)

@@ -49,6 +49,8 @@ func (m *Move) stakeOn(now unit.Mono, s *quota.Share, stuck bool) quota.Stake {
 		return quota.Stake{Made: true}
 	case now < m.startAt:
 		return quota.Stake{Claim: need, Made: true}
+	case m.awaited != nil:
+		return m.parkedStake(now, s)
 	case !stuck:
 		return whole
 	case m.limitedWithin(now, s):
@@ -155,7 +157,11 @@ func (w *mover) restake(now unit.Mono, m *Move) {
 		if !was.Made && !is.Made {
 			continue
 		}
-		w.quota.Restake(s, quota.Claimant{Rank: m.Rank, Round: w.round, Least: max(m.asksOf(s), 1), NotFlowing: w.books.NotFlowing(s)}, was, is)
+		least := max(m.asksOf(s), 1)
+		if m.awaited != nil && is.Want == (usage.Load{}) && is.Stranded.Streams == 0 { // The steward must not serve another move a part that only this one could use.
+			least = quota.NoRate
+		}
+		w.quota.Restake(s, quota.Claimant{Rank: m.Rank, Round: w.round, Least: least, NotFlowing: w.books.NotFlowing(s)}, was, is)
 		m.stakes[i] = is
 	}
 }

@@ -1,0 +1,95 @@
+package rig_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+// evenlyRanked has a core of 30 Gbps, and two links of 10 that protect it.
+func evenlyRanked() *topology.Topology {
+	t := ranked()
+	t.Links[core].Capacity, t.Links[bridge].Capacity = 3*capacity, capacity
+	return t
+}
+
+func (s *stage) bookInClass(edge unit.NodeID, class, path string, rate unit.Kbps) call.Request {
+	r := s.request(path, rate, time.Hour)
+	r.Class = class
+	s.obtain(time.Second, "an admit", edge, r)
+	return r
+}
+
+func TestAStrandedReservationHoldsNothingOfALinkThatItCannotReach(t *testing.T) {
+	for _, class := range []string{"tv", "emergency"} {
+		for busy, free := range map[string]string{"side": "far", "far": "side"} {
+			t.Run(class+"/"+busy, func(t *testing.T) {
+				scriptOn(t, evenlyRanked, 2, func(s *stage) {
+					blocking, feed := s.bookInClass(2, "tv", busy, 5*unit.Gbps), s.bookInClass(0, class, "out", 6*unit.Gbps)
+					s.bookInClass(2, "tv", free, 4*unit.Gbps)
+					s.SetLinkDown(core, true)
+					s.Run(3 * time.Second)
+					for i := range 200 {
+						edge, r := unit.NodeID(i%2), s.request([]string{free, busy}[i/2%2], 64, time.Minute)
+						if r.Class = "emergency"; i < 4 {
+							r.Wait = time.Second
+						}
+						if a := s.ask(edge, r); a.Outcome != call.OK {
+							s.fatalf("call %d on %s gets %+v", i, r.Path, a)
+						}
+						s.ask(edge, call.Request{Op: call.Release, ID: r.ID})
+						s.Run(100 * time.Millisecond)
+					}
+					s.ask(2, call.Request{Op: call.Release, ID: blocking.ID})
+					s.within(3*time.Second, "it moves", func() bool { return !s.get(0, feed.ID).Reservation.Stranded })
+				})
+			})
+		}
+	}
+}
+
+func TestOneOfSomeStrandedReservationsGetsAllTheLinksThatTheyWaitFor(t *testing.T) {
+	ownLink := func(edge unit.NodeID) unit.LinkID { return bridge + 1 + unit.LinkID(edge) }
+	apart := func() *topology.Topology {
+		net := evenlyRanked()
+		for edge := range unit.NodeID(5) {
+			net.Links = append(net.Links, topology.Link{ID: fmt.Sprint("own-", edge), Capacity: capacity})
+			net.Edges[edge].Paths[1].Links = []unit.LinkID{ownLink(edge)}
+		}
+		return net
+	}
+	for _, rates := range [][]unit.Kbps{{6000, 4500}, {6000, 5500, 5800, 5900, 6100}} {
+		edges := unit.NodeID(len(rates))
+		for _, busy := range [][]string{{"side"}, {"far"}, {"side", "far"}} {
+			t.Run(fmt.Sprint(edges, busy), func(t *testing.T) {
+				scriptOn(t, apart, 3, func(s *stage) {
+					var blocking []call.Request
+					for _, path := range busy {
+						blocking = append(blocking, s.bookInClass(5, "tv", path, 5*unit.Gbps))
+					}
+					for edge := range edges {
+						s.bookInClass(edge, "tv", "out", rates[edge]*unit.Mbps)
+					}
+					for edge := range edges {
+						s.SetLinkDown(ownLink(edge), true)
+						s.Run(3 * time.Second)
+					}
+					for _, r := range blocking {
+						s.ask(5, call.Request{Op: call.Release, ID: r.ID})
+					}
+					s.within(3*time.Second, "one moves", func() bool {
+						var stranded int
+						for edge := range edges {
+							stranded += s.Node(edge).Edge().Stranded
+						}
+						return stranded < int(edges)
+					})
+				})
+			})
+		}
+	}
+}
