@@ -10,6 +10,6 @@ A stop's exit status, `retire` and `caughtUp` all answer this, and each had its 
 
 `retire` first seemed to need a list of volumes in the operator's protocol. Holding back the edge's `Discard` does the same with no new message, so it works beside 0.7.0, and the copy on disk is the saved obligation.
 
-A backup whose disk is too small counts as caught up once it has been offered the rest and has declined. Otherwise its alert could never clear, and no node before it could be retired. The edge's own stop still exits with 4.
+A backup whose disk is too small is not caught up. Once it has been offered the rest and has declined, it still relieves an outgoing one, or no node before it could be retired.
 
 An acknowledgement for each volume would be prompter than asking, but needs a new message. The answer to an inventory is a digest as long as the two agree.

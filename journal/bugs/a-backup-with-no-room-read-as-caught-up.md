@@ -10,6 +10,6 @@
 
 **Cost.** `retire` waits until the successor has room or those events have given way. Otherwise stop the node, and give `--disk-lost`.
 
-**Left.** A backup that keeps only the newest still reads as caught up. On small disks each node's oldest give way at a slightly different point, so a strict rule would raise an alert that never clears.
+A backup that keeps only the newest was [dealt with later](small-disks-hid-who-had-older-events.md).
 
 **Test.** `TestABackupWithNoRoomForOlderEventsIsNotCaughtUp` and `TestAFormerBackupIsNeededForWhatItsSuccessorHasNoRoomFor`.

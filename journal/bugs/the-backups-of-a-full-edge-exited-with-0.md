@@ -8,6 +8,6 @@
 
 **Fix.** While it has no room for a whole volume, an edge counts every backup as one that it may yet fetch from.
 
-**Cost.** Meanwhile those that have volumes exit with 4, and a former one cannot be retired. An edge with room for some volumes holds no backup for the older ones, or a small disk would do so for ever.
+**Cost.** Meanwhile those that have volumes exit with 4, and a former one cannot be retired. An edge with room for some volumes was [dealt with later](small-disks-hid-who-had-older-events.md).
 
 **Test.** `TestTheKeepersOfAnEdgeWithNoRoomForEventsAreNeeded`.

@@ -22,7 +22,12 @@ func (s *Shipper) couldRestore(now unit.Mono, t *target) bool {
 
 // caughtUp reports whether it also lags by no more than shipping takes.
 func (s *Shipper) caughtUp(now unit.Mono, t *target) bool {
-	return s.couldRestore(now, t) && s.bytesFrom(t.next) < shipBytes && s.unconfirmed(t) < widestWindow
+	return s.settled(now, t) && s.events.HasAll(t.node)
+}
+
+// settled reports whether a backup is caught up as far as there is room.
+func (s *Shipper) settled(now unit.Mono, t *target) bool {
+	return s.keepsUp(now, t) && s.events.HasItsFill(t.node) && s.bytesFrom(t.next) < shipBytes && s.unconfirmed(t) < widestWindow
 }
 
 // noteLag counts a backup as lagging while it could not restore its edge, or is more than a tail behind.

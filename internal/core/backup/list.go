@@ -110,7 +110,7 @@ func (s *Shipper) reviewList(now unit.Mono) {
 
 // relieved reports whether the edge can do without its outgoing backups: one of the plan's keeps up, or it is to have none.
 func (s *Shipper) relieved(now unit.Mono) bool {
-	return len(s.Backups()) == 0 || slices.ContainsFunc(s.targets, func(t *target) bool { return !t.outgoing && s.caughtUp(now, t) })
+	return len(s.Backups()) == 0 || slices.ContainsFunc(s.targets, func(t *target) bool { return !t.outgoing && s.settled(now, t) })
 }
 
 func (s *Shipper) stop(t *target) {

@@ -57,6 +57,7 @@ type Shipper struct {
 // Events is what a Shipper asks about its edge's older events.
 type Events interface {
 	HasAll(backup unit.NodeID) bool
+	HasItsFill(backup unit.NodeID) bool // It has all that it has room for, and that the edge can give it.
 	Succeeds(backup, former unit.NodeID) bool
 	Awaited() []unit.NodeID // The edge may yet have to fetch some from these.
 }

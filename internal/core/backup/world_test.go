@@ -55,6 +55,8 @@ func (e *olderEvents) HasAll(backup unit.NodeID) bool { return !slices.Contains(
 
 func (e *olderEvents) Succeeds(backup, _ unit.NodeID) bool { return e.HasAll(backup) }
 
+func (e *olderEvents) HasItsFill(backup unit.NodeID) bool { return e.HasAll(backup) }
+
 func (e *olderEvents) Awaited() []unit.NodeID { return e.awaited }
 
 type flight struct {

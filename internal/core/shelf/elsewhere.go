@@ -68,18 +68,23 @@ func (s *Shelf) judgeBackup(r *row, p *peer, m *wire.Catalogue) {
 	}
 }
 
-// HasAll reports whether a backup has said that it has the edge's older events, or the newest of them, as far as it has room.
+// HasItsFill reports whether a backup has said that it has the edge's older events, or the newest of them, as far as it has room.
 // None has while the edge may yet fetch more.
-func (s *Shelf) HasAll(backup unit.NodeID) bool {
+func (s *Shelf) HasItsFill(backup unit.NodeID) bool {
 	p := s.rows[0].peer(backup)
 	return p != nil && (p.current || len(s.rows[0].volumes) == 0) && !s.Restoring()
 }
 
-// Succeeds reports whether a backup that HasAll has had room for all the edge's volumes that a former one has.
+// HasAll reports whether such a backup lacks none that the edge or another of its keepers has.
+func (s *Shelf) HasAll(backup unit.NodeID) bool {
+	return s.HasItsFill(backup) && !s.rows[0].peer(backup).overflow.short
+}
+
+// Succeeds reports whether a backup that HasItsFill has had room for all the edge's volumes that a former one has.
 func (s *Shelf) Succeeds(backup, former unit.NodeID) bool {
 	own := s.rows[0]
 	p, f := own.peer(backup), own.peer(former)
-	return s.HasAll(backup) && (f == nil || p.has == nil || !slices.ContainsFunc(own.volumes, func(v wire.Volume) bool {
+	return s.HasItsFill(backup) && (f == nil || p.has == nil || !slices.ContainsFunc(own.volumes, func(v wire.Volume) bool {
 		return !v.Surplus() && p.has.lack(v, p.asOf) && (f.has == nil || !f.has.lack(v, p.asOf))
 	}))
 }
@@ -91,7 +96,7 @@ func (s *Shelf) Awaited() (nodes []unit.NodeID) {
 	fetching := slices.ContainsFunc(own.peers, (*peer).fetches) || slices.ContainsFunc(own.saving, func(p place) bool { return p.Volume.Next <= s.parting.logged })
 	crowdedOut := own.squeezed && s.Room() < MaxBytes // Its peers have even the newest ones alone.
 	for _, p := range own.peers {
-		if fetching || crowdedOut || s.misses(own, p) {
+		if fetching || crowdedOut || s.misses(own, p) || own.squeezed && (p.overflow.needed || !p.overflow.listed) {
 			nodes = append(nodes, p.node)
 		}
 	}

@@ -38,7 +38,8 @@ type peer struct {
 	current bool   // It had all the earlier ones that it has room for.
 	offered bool   // It has been offered what it lacked then, and has asked for none of that.
 
-	has holdings // It last listed these. It is nil if that had all of the edge's, unless this node is stopping.
+	has      holdings // It last listed these. It is nil if that had all of the edge's, unless this node is stopping.
+	overflow overflow
 
 	line     line
 	fetching *transfer
@@ -57,6 +58,7 @@ func (s *Shelf) SetPlan(p *plan.Plan) {
 	for _, r := range s.rows {
 		s.meet(r)
 	}
+	s.judgeOverflow()
 }
 
 // partners lists the nodes with which this one deals about an edge's volumes.
@@ -104,9 +106,11 @@ func (s *Shelf) Retry(node unit.NodeID) {
 	for _, r := range s.rows {
 		if p := r.peer(node); p != nil {
 			p.inquireAt, p.told, p.current, p.offered, p.pages, p.has = 0, false, false, false, nil, nil
+			p.overflow = overflow{}
 			p.resume()
 		}
 	}
+	s.judgeOverflow()
 }
 
 func (s *Shelf) askAfresh(r *row) {
@@ -231,6 +235,10 @@ func (s *Shelf) hearCatalogue(r *row, p *peer, m *wire.Catalogue) {
 	if p.unanswered = false; s.backs(r, p) {
 		s.judgeBackup(r, p, m)
 		s.offerEntrusted(r, p)
+	}
+	if r.owner == s.c.Self {
+		s.noteOverflow(p, m)
+		s.judgeOverflow()
 	}
 	if p.heard = true; s.parting.begun {
 		s.hearWhileParting(r, p, m)

@@ -107,20 +107,9 @@ func TestAFormerBackupIsNeededForWhatItsSuccessorHasNoRoomFor(t *testing.T) {
 		n.give(former, formerFrom, 8)
 		s := n.shelves[edge]
 		s.SetLogged(9)
-		if n.run(time.Minute); !s.HasAll(backup) || s.Succeeds(backup, former) != succeeded {
+		if n.run(time.Minute); !s.HasItsFill(backup) || s.Succeeds(backup, former) != succeeded {
 			t.Errorf("the former backup has the events from %d on, and may go: %t", formerFrom, !succeeded)
 		}
-	}
-}
-
-func TestKnownIssueABackupWithRoomForOnlyTheNewestEventsReadsAsCaughtUp(t *testing.T) {
-	n := newTrio(8 * volumeBytes)
-	n.shelves[backup].c.Plan.CopyBytes /= 2
-	n.give(edge, 1, 9)
-	n.give(backup, 5, 9)
-	n.shelves[edge].SetLogged(9)
-	if n.run(time.Minute); !n.shelves[edge].HasAll(backup) {
-		t.Error("the backup reads as behind")
 	}
 }
 

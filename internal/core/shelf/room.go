@@ -83,7 +83,12 @@ func (s *Shelf) takes(r *row, v wire.Volume) bool {
 	return wanted
 }
 
-func (s *Shelf) squeeze(r *row) { r.squeezed, s.tidyAt = true, min(s.tidyAt, s.now.Add(tidyPeriod)) }
+func (s *Shelf) squeeze(r *row) {
+	if s.tidyAt = min(s.tidyAt, s.now.Add(tidyPeriod)); !r.squeezed {
+		r.squeezed = true
+		s.judgeOverflow()
+	}
+}
 
 // relieved reports whether a row has room again for volumes that it gave up, and that its peers may have.
 func (s *Shelf) relieved(r *row) bool {
@@ -110,8 +115,14 @@ func (s *Shelf) tidy() {
 		if fullest.bytes == 0 || s.excess() <= 0 {
 			break
 		}
-		s.erase(fullest, fullest.firstToGo())
+		v := fullest.firstToGo()
+		if s.erase(fullest, v); fullest.owner == s.c.Self {
+			s.spill(v)
+		}
 		fullest.squeezed = true
+	}
+	if s.Squeezed() {
+		s.judgeOverflow()
 	}
 	for _, r := range s.rows {
 		if s.relieved(r) {

@@ -39,7 +39,7 @@ func backupProblems(p *plan.Plan, edges []standing) []edgeProblem {
 		has:  func(e *v1.EdgeSummary) bool { return exposed[e.Id] },
 		text: "These edges have a backup that is not caught up", cost: "A lost disk would lose the changes that no backup has.",
 		remedy: func(names []string) string {
-			return fmt.Sprintf("'headroom status %s' names the backup. Check its disk, and the network between the two.", target(names, "EDGE"))
+			return fmt.Sprintf("'headroom status %s' names the backup. Check the free space of both, its disk, and the network between the two.", target(names, "EDGE"))
 		},
 	}}
 }
