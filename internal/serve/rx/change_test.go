@@ -180,6 +180,23 @@ func TestAnyGatewayKeepsAShortenedLifetime(t *testing.T) {
 	})
 }
 
+func TestACallWithTheMostMediaIsShortened(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().call()
+		p.gets(diam.Success, p.AAR(theCall, media(1, 8000, 8000)))
+		for n := uint32(2); ; n++ {
+			answer, err := p.Send(p.AAR(theCall, media(n, 1, 1)))()
+			if w.check(err); answer.Code() != diam.Success {
+				break
+			}
+		}
+		p.gets(diam.Success, p.AAR(theCall, lasting(5)))
+		w.pass(5*time.Second + grace)
+		p.hearsAbort()
+		w.holds(0, 0)
+	})
+}
+
 func TestAnUpdateAtAGatewayOfThePreviousReleaseEndsAShortenedLifetime(t *testing.T) {
 	for _, components := range []avps{{home}, {home, media(1, 80, 80)}} {
 		inWorld(t, 1, func(w *world) {

@@ -79,19 +79,3 @@ func TestKnownIssueAFencedEdgesRxCallIsRefusedAtAnotherGateway(t *testing.T) {
 		w.holds(80, 80)
 	})
 }
-
-func TestKnownIssueAnRxCallWithTheMostMediaIsNotShortened(t *testing.T) {
-	inWorld(t, 1, func(w *world) {
-		p := w.gateway().call()
-		p.gets(diam.Success, p.AAR(theCall, media(1, 8000, 8000)))
-		for n := uint32(2); ; n++ {
-			answer, err := p.Send(p.AAR(theCall, media(n, 1, 1)))()
-			if w.check(err); answer.Code() != diam.Success {
-				break
-			}
-		}
-		p.gets(diam.Success, p.AAR(theCall, lasting(5)))
-		w.pass(4 * retryDebts)
-		p.hearsNothing()
-	})
-}

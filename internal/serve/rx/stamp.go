@@ -14,7 +14,8 @@ import (
 //
 //	rx-TAG REQUEST DIGEST... .TTL
 //
-// There are no spaces. The ttl is in seconds and base 36, and the rest in base 64. The ttl and the digests take only the room that the media leave.
+// There are no spaces. The ttl is in seconds and base 36, and the rest in base 64. The digests take only the room that the media leave.
+// If the ttl finds none, it takes the place of the request upward, and is left out downward.
 const (
 	stampPrefix, ttlMark = "rx-", "."
 	// A ttl counts only while the name ends with its seal. A gateway of the previous release keeps the stamp when it grants
@@ -82,18 +83,21 @@ func (s stamp) after(w *wish) stamp {
 }
 
 // group names these media, with a new tag.
-func (s stamp) group(media string) string {
+func (s stamp) group(d direction, media string) string {
 	text := append([]byte(stampPrefix), newTag()...)
 	put := func(word uint32) {
 		text = base64.RawURLEncoding.AppendEncode(text, binary.BigEndian.AppendUint32(nil, word))
 	}
 	put(uint32(s.latest))
 	rest := ttlMark + strconv.FormatInt(int64(s.ttl/time.Second), 36) + media + ttlSeal
-	if s.ttl == 0 || len(text)+len(rest) > longestText {
+	switch excess := len(text) + len(rest) - longestText; {
+	case s.ttl == 0, excess > wordLength, excess > 0 && d == down:
 		rest = media
+	case excess > 0:
+		return string(text[:len(text)-wordLength]) + rest
 	}
-	for _, d := range s.applied[:min(len(s.applied), digestsKept, (longestText-len(text)-len(rest))/wordLength)] {
-		put(uint32(d))
+	for _, applied := range s.applied[:min(len(s.applied), digestsKept, (longestText-len(text)-len(rest))/wordLength)] {
+		put(uint32(applied))
 	}
 	return string(text) + rest
 }
@@ -101,7 +105,7 @@ func (s stamp) group(media string) string {
 func stampIn(group string) (s stamp) {
 	text, _ := splitGroup(group)
 	text, ttl, _ := strings.Cut(text, ttlMark)
-	if len(text) < shortestStamp {
+	if len(text) < shortestStamp && (ttl == "" || len(text) != shortestStamp-wordLength) {
 		return s
 	}
 	word := func(at int) uint32 {
@@ -109,7 +113,9 @@ func stampIn(group string) (s stamp) {
 		_, _ = base64.RawURLEncoding.Decode(b[:], []byte(text[at:at+wordLength])) // Only a stranger writes anything else.
 		return binary.BigEndian.Uint32(b[:])
 	}
-	s.tag, s.latest = tag(text[len(stampPrefix):][:tagLength]), requestID(word(shortestStamp-wordLength))
+	if s.tag = tag(text[len(stampPrefix):][:tagLength]); len(text) >= shortestStamp {
+		s.latest = requestID(word(shortestStamp - wordLength))
+	}
 	for at := shortestStamp; at+wordLength <= len(text); at += wordLength {
 		s.applied = append(s.applied, digest(word(at)))
 	}
@@ -120,13 +126,19 @@ func stampIn(group string) (s stamp) {
 	return s
 }
 
-func (t terms) stamp() stamp { return stampIn(t[up].Group) }
+func (t terms) stamp() stamp {
+	s := stampIn(t[up].Group)
+	if s.tag != "" && s.latest == 0 {
+		s.latest = stampIn(t[down].Group).latest
+	}
+	return s
+}
 
 // stamped returns the same media under another stamp.
 func (t terms) stamped(s stamp) terms {
-	for d := range t {
+	for d := range directions {
 		_, media := splitGroup(t[d].Group)
-		t[d].Group = s.group(media)
+		t[d].Group = s.group(d, media)
 	}
 	return t
 }
