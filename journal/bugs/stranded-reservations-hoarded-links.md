@@ -11,8 +11,8 @@ Two such reservations each held one of two empty links, and neither ever moved.
 It parks on the lowest id that it lacks, drops the higher ids at once, and the lower ones one such spell later. So of two moves that have each other's link, one gets both.
 On the awaited link it bars its own edge's requests only if the link is full, or the steward's last word was that the move fits.
 
-**Wrong guesses.** With no claim on the awaited link unless that was full, a new request took room that had just been freed: `TestStrandedReservationsGetAFullLinksRoomBeforeAnyEdgesNewRequests` failed.
-With a claim unless the link was known to be hopeless, calls were rejected whenever that word was over a second old.
+**A wrong guess.** With no claim on the awaited link unless that was full, a new request took room that had just been freed: `TestStrandedReservationsGetAFullLinksRoomBeforeAnyEdgesNewRequests` failed.
+A claim that also returns once a refusal is a second old passed the same tests. It was dropped only on the argument that it could reject calls.
 
 **Cost.** None in format. A parked move needs one more refill once its room comes, and others may have filled its other links meanwhile. Lesser classes still cannot, while any is giving way for it.
 In its first 1.3 s, and for 0.6 s of each later attempt, a move still holds what it may not get to use.

@@ -178,13 +178,23 @@ func (q *Accounts) RefuseMember(shares []*Share, g Giver, rate unit.Kbps) *call.
 	for _, s := range shares {
 		closed := s.draining && !s.Relieved()
 		if g.rank < policy.FirstToGiveWay(len(q.plan.Classes)) {
-			closed = s.draining && s.Relieved() && s.chosen() != nil && s.chosen().Rank <= g.rank
+			closed = s.draining && q.mayOverfill(s, g.rank)
 		}
 		if closed {
 			return s.GivesWay(g.rank)
 		}
 	}
 	return q.GiveWay(shares, g, rate)
+}
+
+// mayOverfill reports whether a class that never gives way may be too much for a draining share by itself.
+// Without a cut, only a steward that is in touch can be taken to deny that.
+func (q *Accounts) mayOverfill(s *Share, rank int) bool {
+	if s.Relieved() && s.chosen() != nil {
+		return s.chosen().Rank <= rank
+	}
+	inTouch := s.stated && s.account != nil && !s.account.end.Silent(q.clock.Mono())
+	return !inTouch || q.sums.PartOf(q.sums.Link(s.Of.Link), rank, s.Rank).Rate > s.Capacity
 }
 
 // GiveWay decides whether a renewal at some rate is refused on any of its shares.

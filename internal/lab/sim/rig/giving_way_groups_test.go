@@ -11,7 +11,6 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
-	"headroom/internal/lab/sim/check"
 )
 
 const (
@@ -158,17 +157,36 @@ func TestTheFirstClassTakesNewMembersWhileOnlyLesserOnesMustGo(t *testing.T) {
 }
 
 // Without its steward, an edge knows that the link drains, but not whether lesser classes elsewhere can make the room.
-func TestKnownIssueACutOffEdgeKeepsStreamsOfTheFirstClassAboveALoweredLink(t *testing.T) {
-	knownBreach(t, ranked, check.Overbooked, func(s *stage, cutOff bool) {
-		for channel := range channels {
-			s.obtain(time.Second, "a channel", 0, s.viewer("out", "emergency", channel))
-		}
-		s.lowerCore(3 * unit.Gbps)
-		s.Run(time.Second)
-		s.Net.Blocked = func(from, to unit.NodeID, _ wire.Message) bool { return cutOff && (from == 0 || to == 0) }
-		s.Machines[0].Kill()
-		s.Start(0)
-		s.Run(2 * time.Second)
-		s.promise(s.ask(0, s.viewer("out", "emergency", 0)).Outcome != call.OK, check.Overbooked, "a stream that does not fit takes a viewer")
+func TestACutOffEdgeKeepsNoStreamOfTheFirstClassAboveALoweredLink(t *testing.T) {
+	for _, restarts := range []bool{true, false} {
+		t.Run(fmt.Sprint("restarts: ", restarts), func(t *testing.T) {
+			scriptOn(t, ranked, 2, func(s *stage) {
+				edge, cutOff := s.Others(s.leaderOf(core))[0], false
+				for channel := range channels {
+					s.obtain(time.Second, "a channel", edge, s.viewer("out", "emergency", channel))
+				}
+				s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+					cutOff = cutOff || !restarts && to == edge && bringsCut(m)
+					return cutOff && (from == edge || to == edge)
+				}
+				s.lowerCore(3 * unit.Gbps)
+				s.Run(time.Second)
+				if cutOff = true; restarts {
+					s.Machines[edge].Kill()
+					s.Start(edge)
+				}
+				s.Run(2 * time.Second)
+				if a := s.ask(edge, s.viewer("out", "emergency", 0)); a.Reason != call.LinkFull {
+					s.t.Errorf("a new viewer of a stream that does not fit gets %+v", a)
+				}
+			})
+		})
+	}
+}
+
+func bringsCut(sent wire.Message) bool {
+	return slices.ContainsFunc(wire.Parts(sent), func(part wire.Message) bool {
+		m, ok := part.(*wire.Statement)
+		return ok && slices.ContainsFunc(m.Lines, func(l wire.StatementLine) bool { return l.Relief != nil && l.Relief.Cut != nil })
 	})
 }
