@@ -142,6 +142,6 @@ Neither came back in 388 more runs, but one upgrade was refused while a starved 
 | Reason | Change |
 | --- | --- |
 | `CUT_OFF`, after 1 s of the 4 that a request has. Kamailio then hangs up the call, and leaks its rate. | The gateway repeats that rejection too, for 2 s. So a refusal by an edge that is really cut off takes that long. |
-| `LINK_FULL`, just after the election, for 99.6% of a link that two other edges share. 61% was admitted. | Promise 5 does not hold during a fault, so the tests no longer need the whole link. |
+| `LINK_FULL`, just after the election, for 99.6% of a link that two other edges share. 61% was admitted. | The tests took less of the link until [that was fixed](bugs/election-called-a-link-with-room-full.md). |
 
 220 of 220 runs on one busy core passed with the first change.

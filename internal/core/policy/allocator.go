@@ -27,13 +27,14 @@ type Allocator struct {
 	link    linkState
 	stirred bool // there is more to see to than routine reports
 	passes
+	roll
 
 	orders  []Order
 	ordered []*edgeState
 }
 
-// Assume notes an edge that holds quota and has not been heard: one that a new leader finds in the
-// ledger, or one that has gone silent. All of its quota counts as used, and it gets no orders.
+// Assume notes an edge whose quota no other can have, such as one that has gone silent.
+// All of its quota counts as used, and it gets no orders.
 func (a *Allocator) Assume(node unit.NodeID, quota unit.Kbps) {
 	s := a.edge(node)
 	a.count(s, -1)
@@ -56,7 +57,7 @@ func (a *Allocator) Hear(now unit.Mono, node unit.NodeID, sig Signal, used, quot
 	s.answer = s.answer || urgent || !s.live
 	a.stirred = a.stirred || s.answer || s.recalled
 	s.live, s.recalled, s.heardAt, s.fade = true, false, now, 1
-	s.need, s.wanted, s.boosted = 0, 0, 0
+	s.need, s.wanted, s.boosted, s.unheard = 0, 0, 0, 0
 	s.quota, s.used, s.signal = quota, min(sane(used), quota), sig
 	s.curve.reset()
 	s.appraised = false // that waits until the Books are known
@@ -85,6 +86,8 @@ func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order
 	l.capacity, l.pool, l.free = b.Capacity, max(b.Pool, 0), max(b.Capacity-b.Fenced-a.taken, 0)
 	l.unfenced = max(b.Capacity-b.Fenced, 0)
 	l.sharers = max(sharers, len(a.edges), 1)
+	rollAt := a.callRoll(now)
+	l.hoped = max(l.unfenced-a.taken+a.unheard, 0) - l.free
 	l.setFloor(a.common)
 	a.bias.prompt = l.free < promptRequests*a.common.Large*unit.Kbps(l.sharers)
 	for _, s := range a.queue {
@@ -106,7 +109,7 @@ func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order
 	a.settle()
 	eased := wasFull && !l.full
 	if !a.stirred && !eased {
-		return orders, unit.Never // so an idle link stays silent
+		return orders, rollAt // so an idle link stays silent
 	}
 
 	a.orders = orders
@@ -116,7 +119,7 @@ func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order
 		s.ordered = false
 	}
 	orders, a.orders, a.ordered = a.orders, nil, a.ordered[:0]
-	return orders, next
+	return orders, min(next, rollAt)
 }
 
 func (a *Allocator) reappraise(s *edgeState, fade float64) {

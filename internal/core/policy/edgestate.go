@@ -17,6 +17,9 @@ type edgeState struct {
 	bounds      Bounds
 	region      *region // nil unless its bounds name one
 
+	unheard      unit.Kbps // its quota, while it is awaited
+	awaitedUntil unit.Mono
+
 	appraised    bool // the curve is for this signal
 	demand       demand
 	curve        curve
@@ -122,6 +125,7 @@ func (s *edgeState) faded(now unit.Mono) float64 {
 type sums struct {
 	market   market
 	taken    unit.Kbps // used by those who answer, and all the quota of those who do not
+	unheard  unit.Kbps // the part of that which is the quota of those who are awaited
 	needs    unit.Kbps
 	wants    unit.Kbps
 	boosts   unit.Kbps
@@ -135,6 +139,7 @@ type sums struct {
 // count adds an edge, or with a sign of -1 takes it out.
 func (t *sums) count(s *edgeState, sign unit.Kbps) {
 	t.taken += sign * s.used
+	t.unheard += sign * s.unheard
 	if s.live {
 		t.live += int(sign)
 		t.claimed = max(t.claimed+float64(sign)*s.claimed(), 0)

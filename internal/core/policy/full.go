@@ -24,7 +24,7 @@ type fullness struct {
 // settleFull decides whether the link is full. Each state ends at a lower fill than it begins.
 func (a *Allocator) settleFull() {
 	l := &a.link
-	free, capacity := float64(l.free), float64(l.capacity)
+	free, capacity := float64(l.free+l.hoped), float64(l.capacity)
 	large, turnover := float64(a.common.Large), float64(a.turnover)
 
 	// What is freed before the edges can be told must not take the link below the promised fill.
@@ -56,7 +56,7 @@ func (a *Allocator) settleFull() {
 // that the edges together admit what they free.
 func (a *Allocator) tollFor(mark, ends float64) unit.Kbps {
 	const leastOdds = 0.01
-	free := float64(a.link.free)
+	free := float64(a.link.free + a.link.hoped)
 	if free >= ends {
 		return 0
 	}

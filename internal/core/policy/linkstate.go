@@ -10,6 +10,7 @@ import (
 type linkState struct {
 	capacity, free, pool unit.Kbps
 	unfenced             unit.Kbps // the capacity less the fences
+	hoped                unit.Kbps // so much more may turn out to be free
 	sharers              int
 	reserve              unit.Kbps // what the pool should hold
 	floor                unit.Kbps // the slack that every edge gets, however quiet
@@ -76,7 +77,7 @@ func (a *Allocator) advise(s *edgeState) Advice {
 	advice := Advice{
 		Boost: a.boostFor(s), Linger: micros(s.boost.linger), Retain: micros(s.retain),
 		Declined: s.need < sane(s.signal.Need)+sane(s.signal.Want), Served: s.need,
-		TooLarge: min(a.roomFor(s), l.free) + 1, Promised: l.free - kbps(passed*float64(l.capacity)), Turnover: a.turnover, Trip: micros(a.trip),
+		TooLarge: min(a.roomFor(s), l.free) + l.hoped + 1, Promised: l.free + l.hoped - kbps(passed*float64(l.capacity)), Turnover: a.turnover, Trip: micros(a.trip),
 		Scarce:  !l.brimming && l.sharers > 1 && float64(l.free) < scarceRequests*s.demand.large*float64(l.sharers),
 		Refused: s.refused, Full: l.full, Rationed: l.rationed, Shed: l.toll,
 	}

@@ -35,8 +35,9 @@ func (a *Allocator) weighNeed(now unit.Mono, s *edgeState) {
 		sig.Need, sig.Least = 0, 0
 	}
 	least := sane(sig.Least)
-	s.refused = least > 0 && least > a.roomFor(s)-s.wanted
-	a.noteWait(now, s, least > 0 && !s.refused && least > s.slack()-s.wanted)
+	room := a.roomFor(s) - s.wanted
+	s.refused = least > 0 && least > room+a.link.hoped
+	a.noteWait(now, s, least > 0 && least <= room && least > s.slack()-s.wanted)
 
 	free, inHand := a.link.free-(a.needs-s.need)-s.wanted, s.slack()-s.wanted
 	if a.senior != nil && a.senior.node < s.node {

@@ -79,7 +79,8 @@ const (
 	longestRefill  = 2 * time.Second
 	// A refill's time that is older than slowSpell is taken to be at most slowestLasting.
 	slowSpell, slowestLasting = 3 * time.Second, 200 * time.Millisecond
-	stale                     = time.Second // Older word of how full a link is must be confirmed.
+	stale                     = time.Second     // Older word of how full a link is must be confirmed.
+	reportWait                = 3 * time.Second // An edge that is in reach finds a new leader and reports within this time.
 )
 
 // A link's rate at one edge.

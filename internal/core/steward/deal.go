@@ -128,7 +128,7 @@ func (l *leader) addHolders(t *allocation) {
 			l.site.Pacer.Spend(2 * work.Change)
 			holder := t.holder(l.session(a.Node))
 			holder.used = total.Quota()
-			t.allocator.Assume(a.Node, total.Quota())
+			t.allocator.Await(l.site.Clock.Mono(), a.Node, total.Quota())
 		}
 	}
 }
@@ -141,8 +141,8 @@ func (t *allocation) holder(s *session) *holder {
 	return t.holders[s.node]
 }
 
-// resetHolders tells the allocators that all they know of an edge is what the ledger says.
-func (l *leader) resetHolders(s *session) {
+// resetHolders tells the allocators that all they know of an edge is what the ledger says. It is silent, or else about to report.
+func (l *leader) resetHolders(s *session, silent bool) {
 	l.site.Pacer.Spend(work.Cost(len(s.holders)) * work.Lookup)
 	for _, holder := range s.holders {
 		holder.allocation.allocator.Remove(s.node)
@@ -154,7 +154,11 @@ func (l *leader) resetHolders(s *session) {
 		for _, total := range a.Totals {
 			t := l.allocation(total.Link)
 			t.holder(s).used = total.Quota()
-			t.allocator.Assume(s.node, total.Quota())
+			if silent {
+				t.allocator.Assume(s.node, total.Quota())
+			} else {
+				t.allocator.Await(l.site.Clock.Mono(), s.node, total.Quota())
+			}
 		}
 	}
 }

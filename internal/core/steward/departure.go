@@ -38,7 +38,7 @@ func (l *leader) closed(s *session, c ledger.Caller, m *wire.Report) bool {
 func (l *leader) acceptOffer(s *session) {
 	if o := l.ahead.OfferOf(s.node); o != nil && !o.Accepted && l.stopwatch()-o.At >= offerWait {
 		l.do(ledger.Op{Accept: new(o.Caller)})
-		l.resetHolders(s)
+		l.resetHolders(s, true)
 	}
 }
 

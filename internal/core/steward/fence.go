@@ -47,7 +47,7 @@ func (l *leader) keep(s *session) {
 
 // unfenced begins a full exchange with an edge whose fences have changed, from which the allocators learn of its new quota.
 func (l *leader) unfenced(s *session) {
-	l.resetHolders(s)
+	l.resetHolders(s, !s.inTouch)
 	s.end.Restart()
 	l.list(s)
 }

@@ -106,5 +106,5 @@ func (l *leader) reclaim(s *session, a *ledger.Account) {
 
 func (l *leader) loseTouch(s *session) {
 	s.inTouch, s.announceAt = false, 0
-	l.resetHolders(s)
+	l.resetHolders(s, true)
 }

@@ -108,7 +108,7 @@ func (l *leader) checkIn(s *session, m *wire.CheckIn) {
 			return
 		}
 		s.newcomer, a = a == nil, l.ahead.Account(s.node)
-		l.resetHolders(s)
+		l.resetHolders(s, false)
 	}
 	l.greet(s, ledger.Caller{Node: s.node, Epoch: a.Epoch, Run: a.Mark.Run})
 }

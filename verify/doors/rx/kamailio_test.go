@@ -19,15 +19,15 @@ func startProxy(t *testing.T, flags ...string) (*network, *gateway, *proxy) {
 
 func TestACallAndItsUpgrade(t *testing.T) {
 	n, g, p := startProxy(t)
-	p.call(dials(home)+isConnected+pause+upgrades(4000)+pause+hangsUp, picksUp(4500)+agrees(6000)+isHungUpOn)
-	n.holds("down=4564 up=564")
+	p.call(dials(home)+isConnected+pause+upgrades(4000)+pause+hangsUp, picksUp(700)+agrees(9900)+isHungUpOn)
+	n.holds("down=764 up=564")
 	p.goOn()
-	n.holds("down=6064 up=4064") // The new rate would not fit beside the old.
+	n.holds("down=9964 up=4064") // The new rate would not fit beside the old.
 	p.goOn()
 	p.finish()
 	g.answeredOnce("STR", 2001)
 	n.holds("")
-	n.history("ADMITTED 4564, CHANGED 6064, RELEASED 6064")
+	n.history("ADMITTED 764, CHANGED 9964, RELEASED 9964")
 }
 
 func TestTheCalleesUpgradeIsReservedInTheRightDirections(t *testing.T) {
@@ -165,11 +165,11 @@ func TestARefusedUpgradeKeepsTheOldRateInBothDirections(t *testing.T) {
 
 func TestACallOverAFullLinkIsRefused(t *testing.T) {
 	n, g, p := startProxy(t)
-	n.Headroom("reserve", "film", "--edge", "e1", "--path", "down", "--rate", "5000kbps", "--ttl", "1h", "--wait", "10s")
-	p.call(dials(home)+isRefused, rings(4937))
+	n.Headroom("reserve", "film", "--edge", "e1", "--path", "down", "--rate", "9700kbps", "--ttl", "1h", "--wait", "10s")
+	p.call(dials(home)+isRefused, rings(500))
 	p.finish()
 	g.answeredOnce("AAR", 5063)
-	n.holds("down=5000")
+	n.holds("down=9700")
 }
 
 func TestACallOfAnUnknownSubscriberIsRefused(t *testing.T) {

@@ -1,6 +1,7 @@
 package rig_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -32,5 +33,29 @@ func TestARouteByLinksIsNotBoundByTheOtherLinksOfThePaths(t *testing.T) {
 				s.fatalf("request %d is answered %+v", i, a)
 			}
 		}
+	})
+}
+
+func TestANewLeaderCallsNoLinkFullBeforeItsEdgesHaveReported(t *testing.T) {
+	script(t, func(s *stage) {
+		edge, leader := s.bystander(), s.Machines[s.leaderOf(core)]
+		leader.Pause()
+		steward := s.Plan().Links[core].Steward
+		members := s.Plan().Stewards[steward].Founders
+		heal := s.Cut(s.Others(append(slices.Clone(members), edge)...), members)
+		s.within(5*time.Second, "another member leads", func() bool {
+			id, _, led := s.Leader(steward)
+			return led && id != leader.ID
+		})
+		s.After(300*tick, heal)
+		r := s.request("", capacity*3/4, maxTTL)
+		r.Links = []string{"core"}
+		s.within(5*time.Second, "most of the link is admitted", func() bool {
+			a := s.ask(edge, r)
+			if a.Reason == call.LinkFull {
+				s.fatalf("an empty link is called full: %+v", a)
+			}
+			return a.Outcome == call.OK
+		})
 	})
 }
