@@ -17,6 +17,9 @@ import (
 	"headroom/internal/config/topology"
 )
 
+// optionWait outlasts a refill from a distant steward, and an election.
+const optionWait = 2 * time.Second
+
 // terms are the flags that reserve and modify share.
 type terms struct {
 	path, rate, group, wait string
@@ -30,7 +33,7 @@ func (t *terms) register(cmd *cobra.Command) {
 	flags.StringVar(&t.rate, "rate", "", "the `RATE`, such as 8Mbps")
 	flags.StringVar(&t.group, "group", "", "share one stream with the edge's other reservations of this `NAME`")
 	flags.StringArrayVar(&t.options, "option", nil, "a `CHOICE` of RATE, PATH@RATE or PATH@; repeat it, best first")
-	flags.StringVar(&t.wait, "wait", "", "let the edge wait up to this `DURATION` for quota that is on its way")
+	flags.StringVar(&t.wait, "wait", "", "let the edge wait up to this `DURATION` for quota that is on its way (default "+optionWait.String()+" with several options)")
 	cmd.MarkFlagsMutuallyExclusive("path", "links")
 }
 
@@ -50,6 +53,9 @@ func (t *terms) request() (*v1.ReserveRequest, error) {
 			return nil, usagef("%w; a choice is RATE, PATH@RATE, or PATH@ for a path alone", err)
 		}
 		r.Options = append(r.Options, &v1.Option{Path: text[:max(at, 0)], Kbps: kbps})
+	}
+	if t.wait == "" && len(r.Options) > 1 { // The client repeats only a rejection, and a lesser option is none.
+		r.Wait = durationpb.New(optionWait)
 	}
 	return r, errors.Join(rateErr, waitErr)
 }
