@@ -25,6 +25,7 @@ type link struct {
 	dealAt    unit.Mono
 	hop       time.Duration
 	edges     []*edge
+	absent    int // more sharers, which do not run
 	later     map[unit.Mono][]func()
 	messages  int
 	heard     int           // reports
@@ -171,7 +172,7 @@ func (l *link) review(e *edge) {
 func (l *link) deal() {
 	var orders []Order
 	began := time.Now()
-	orders, l.dealAt = l.allocator.Allocate(l.now, Books{Capacity: l.capacity, Pool: l.pool}, len(l.edges), nil)
+	orders, l.dealAt = l.allocator.Allocate(l.now, Books{Capacity: l.capacity, Pool: l.pool}, len(l.edges)+l.absent, nil)
 	l.dealing += time.Since(began)
 	for _, o := range orders {
 		e := l.edges[o.Node]

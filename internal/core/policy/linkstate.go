@@ -43,12 +43,12 @@ func (l *linkState) setFloor(common Sizes) {
 	}
 }
 
-// settle works out the price. The part of the sharers that have not been heard stays in the pool.
+// settle works out the price.
 func (a *Allocator) settle() {
 	l := &a.link
 	a.settleFull()
 
-	budget := kbps(float64(l.free-a.needs-a.boosts) * float64(len(a.edges)) / float64(l.sharers))
+	budget := kbps(float64(l.free-a.needs-a.boosts) * a.dealtShare())
 	free := l.freeShare()
 	l.cost = messageCost * math.Pow(fullMessageCost/messageCost, between(free, fullEnds, sheddingBegins))
 	// On a tight link, capacity in the pool admits nobody. On a roomy one it serves a surge or a

@@ -6,7 +6,9 @@ import "headroom/internal/core/unit"
 
 // roll is how long those are waited for.
 type roll struct {
-	rollAt unit.Mono // No edge's wait ends before then.
+	rollAt   unit.Mono // No edge's wait ends before then.
+	closesAt unit.Mono // Until then, a part of the link is kept for the sharers that hold no quota. It is zero before the first deal.
+	closed   bool
 }
 
 // Await is Assume for an edge that is about to report. Its quota is dealt to nobody, but may all be slack,
@@ -18,8 +20,33 @@ func (a *Allocator) Await(now unit.Mono, node unit.NodeID, quota unit.Kbps) {
 	a.unheard, a.rollAt = a.unheard+quota, min(a.rollAt, s.awaitedUntil)
 }
 
-// callRoll takes the edges whose time is up for silent, and returns when to call it again.
+// callRoll ends the waits whose time is up, and returns when to call it again.
 func (a *Allocator) callRoll(now unit.Mono) unit.Mono {
+	return min(a.endAwaiting(now), a.closeRoll(now))
+}
+
+// dealtShare is how much of the free capacity is for the edges that are known. Edges often start together, and the first must
+// not be dealt what would have to be recalled a moment later. Those that stay away may never come.
+func (a *Allocator) dealtShare() float64 {
+	if a.closed {
+		return 1
+	}
+	return float64(len(a.edges)) / float64(a.link.sharers)
+}
+
+func (a *Allocator) closeRoll(now unit.Mono) unit.Mono {
+	if a.closesAt == 0 {
+		a.closesAt = now.Add(reportWait)
+	}
+	if now < a.closesAt {
+		return a.closesAt
+	}
+	a.stirred, a.closed = a.stirred || a.dealtShare() < 1, true
+	return unit.Never
+}
+
+// endAwaiting takes the edges whose time is up for silent.
+func (a *Allocator) endAwaiting(now unit.Mono) unit.Mono {
 	if a.unheard == 0 {
 		return unit.Never
 	}

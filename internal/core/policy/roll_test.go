@@ -30,3 +30,15 @@ func TestALinkIsCalledFullOnlyOnceAnUnheardEdgeHasHadItsTime(t *testing.T) {
 		t.Errorf("verdict %d beside a silent edge's quota", v)
 	}
 }
+
+func TestSharersThatDoNotRunKeepNoRoomFromThoseThatDo(t *testing.T) {
+	l := newLink(t, 100*unit.Gbps, 2)
+	l.absent = 98
+	l.fill(l.edges[1], 92*unit.Gbps)
+	first := func(i int) float64 { return map[bool]float64{true: 600}[i == 0] }
+	l.offer(5*time.Second, 300*tick, first)
+	l.resetCounts()
+	if l.offer(20*time.Second, 300*tick, first); l.edges[0].wrongly > 0 {
+		t.Errorf("%d false rejects, with %d kbps in the pool", l.edges[0].wrongly, l.pool)
+	}
+}
