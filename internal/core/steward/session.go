@@ -157,10 +157,12 @@ func (l *leader) hear(s *session, m *wire.Report) {
 	if s.ordering {
 		l.endFencesOf(s, m.EndFences)
 	}
-	term := l.horizon()
-	if m.Header.Urgent && l.site.Clock.Trusted() && term.Now.Add(term.Length).Sub(a.Deadline.Horizon) >= l.plan.Renewal()/2 && (!l.withholds(s.node) || a.Empty()) {
+	term, renews := l.horizon(), m.Header.Urgent || m.Header.Full // A full report follows each new plan, whose term may be longer.
+	if renews && l.site.Clock.Trusted() && term.Now.Add(term.Length).Sub(a.Deadline.Horizon) >= l.plan.Renewal()/2 && (!l.withholds(s.node) || a.Empty()) {
 		l.tick()
 		l.do(ledger.Op{Renew: &ledger.Renew{Caller: c, Term: term}})
+		s.news = s.news || !m.Header.Urgent
+		s.urgent = s.urgent || !m.Header.Urgent // The edge awaits no answer, so it would not miss this one.
 	}
 	l.list(s)
 }

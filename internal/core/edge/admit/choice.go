@@ -227,7 +227,7 @@ func (d *Desk) barred(k book.Key, c *choice, was *charge.Holding, old book.Entry
 		}
 	}
 	for _, s := range c.Route.Shares {
-		if refusal := s.Bars(c.Entry.Expires, func() bool { return later || c.raises(s, was) }); refusal != nil {
+		if refusal := s.Bars(d.Clock.Mono(), c.Entry.Expires, func() bool { return later || c.raises(s, was) }); refusal != nil {
 			return refusal
 		}
 		if d.overdrawn(s) && !s.Covers(c.More(s, was)) { // The policy weighs only what a choice adds.
@@ -285,6 +285,7 @@ func (c *choice) listNeeds(was *charge.Holding) {
 func (d *Desk) rejectChoice(k book.Key, c *choice) *call.Answer {
 	d.refused = c.Rate
 	if c.refusal != nil {
+		d.waits.lacking = nil
 		return c.refusal
 	}
 	d.waits.lacking = c.Needs

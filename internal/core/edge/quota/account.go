@@ -35,6 +35,8 @@ type account struct {
 	mark      accountMark
 	offering  bool // The run has closed, and the steward has yet to take the offer of its slack.
 
+	outgrown unit.Time // A plan has raised max_ttl, so the horizon will move to at least this time.
+
 	fences fenceList
 
 	carriedUntil unit.Time // This was the horizon under the steward's previous generation, if that is known.
@@ -77,6 +79,11 @@ func (a *account) enter(epoch unit.Epoch) {
 		s.granted, s.returned, s.sent, s.draining, s.gauge = 0, 0, 0, false, policy.Estimator{}
 		s.inherits, s.stated = false, false
 	}
+}
+
+// horizonOnItsWay reports whether a steward that answers has yet to follow a raise of max_ttl.
+func (a *account) horizonOnItsWay(now unit.Mono) bool {
+	return a.horizon < a.outgrown && !a.end.Silent(now)
 }
 
 // Flush serves the accounts that are due, and returns when the next will be.

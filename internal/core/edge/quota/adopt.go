@@ -100,6 +100,7 @@ func (s *Share) Limits() []*Share { return s.nest[min(1, len(s.nest)):] }
 
 // SwitchTo makes a plan the present one.
 func (q *Accounts) SwitchTo(a *Adoption, use *usage.Table) {
+	raised, latest := q.plan != nil && a.Plan.MaxTTL > q.plan.MaxTTL, q.clock.Now().Add(a.Plan.MaxTTL)
 	q.plan = a.Plan
 	for i := range a.changes { // Links may swap their names, so all the old ones go first.
 		if c := &a.changes[i]; c.renames() && q.linkIDs[c.share.Name] == c.share.Link {
@@ -116,6 +117,9 @@ func (q *Accounts) SwitchTo(a *Adoption, use *usage.Table) {
 		}
 		if account.Group.Generation != q.plan.Stewards[account.Group.Steward].Generation {
 			account.refound(contact.New(q.plan, q.self, account.Group.Steward, nil))
+		}
+		if raised || latest < account.outgrown {
+			account.outgrown = latest
 		}
 		account.end.Resync(q.clock.Mono())
 		account.wake, account.renewAt = 0, 0 // A renewal says which plan the edge follows.

@@ -78,7 +78,7 @@ func (s *Share) overdraft() unit.Kbps {
 func (s *Share) CheckedIn() bool { return s.account != nil && s.account.checkedIn }
 
 // Bars returns the answer to a reservation that no amount of slack would let onto the share, or nil. One that grows asks for more time or a higher rate.
-func (s *Share) Bars(expires unit.Time, grows func() bool) *call.Answer {
+func (s *Share) Bars(now unit.Mono, expires unit.Time, grows func() bool) *call.Answer {
 	switch {
 	case s.Leaving && grows():
 		return &call.Answer{Outcome: call.Frozen, Cause: "link " + s.Name + " is no longer on this edge's paths; the reservation stands until it expires"}
@@ -86,6 +86,8 @@ func (s *Share) Bars(expires unit.Time, grows func() bool) *call.Answer {
 		return s.Rejection(call.CatchingUp, RetrySoon)
 	case s.Down && grows():
 		return s.Rejection(call.LinkDown, RetryLater)
+	case expires > s.Horizon() && s.account.horizonOnItsWay(now):
+		return s.Rejection(call.QuotaOnItsWay, s.RefillTime())
 	case expires > s.Horizon():
 		return s.Rejection(call.CutOff, RetryLater)
 	}

@@ -20,7 +20,7 @@ func (q *Accounts) Describe(v *view.Edge) {
 	v.Overdrawn, v.FencedPaths = overdrawn, q.countPaths(fenced)
 	v.DownPaths = q.countPaths(func(l unit.LinkID) bool { return q.Share(l).Down })
 	v.BarredPaths = q.countPaths(func(l unit.LinkID) bool {
-		return fenced(l) || q.Share(l).Bars(now, func() bool { return true }) != nil
+		return fenced(l) || q.Share(l).Bars(q.clock.Mono(), now, func() bool { return true }) != nil
 	})
 	for _, a := range q.accounts {
 		if v.Obstacle == view.NoObstacle && !a.stocked {

@@ -48,7 +48,7 @@ func TestANewLeaderCallsNoLinkFullBeforeItsEdgesHaveReported(t *testing.T) {
 			return led && id != leader.ID
 		})
 		s.After(300*tick, heal)
-		r := s.request("", capacity*3/4, maxTTL)
+		r := s.request("", capacity*95/100, maxTTL)
 		r.Links = []string{"core"}
 		s.within(5*time.Second, "most of the link is admitted", func() bool {
 			a := s.ask(edge, r)
@@ -56,6 +56,35 @@ func TestANewLeaderCallsNoLinkFullBeforeItsEdgesHaveReported(t *testing.T) {
 				s.fatalf("an empty link is called full: %+v", a)
 			}
 			return a.Outcome == call.OK
+		})
+	})
+}
+
+func TestARaisedMaxTTLServesAsSoonAsAnEdgeHasThePlan(t *testing.T) {
+	seldomRenewing := func() *topology.Topology {
+		net := network()
+		net.Lease = time.Minute
+		return net
+	}
+	scriptOn(t, seldomRenewing, 5, func(s *stage) {
+		next, answers := s.edited(func(net *topology.Topology) { net.MaxTTL = time.Hour }), 0
+		s.propose(next)
+		unasked := s.Active()
+		s.within(10*time.Second, "every edge answers", func() bool {
+			unasked = slices.DeleteFunc(unasked, func(edge unit.NodeID) bool {
+				if s.Node(edge).Plan().Version != next.Version {
+					return false
+				}
+				r := s.request("out", unit.Mbps, time.Hour)
+				r.Wait = 3 * time.Second
+				s.Ask(edge, r, func(a *call.Answer) {
+					if answers++; a.Outcome != call.OK {
+						s.t.Errorf("n%d answers %+v", edge, a)
+					}
+				})
+				return true
+			})
+			return answers == len(s.Active())
 		})
 	})
 }
