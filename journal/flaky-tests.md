@@ -87,3 +87,7 @@ The tests of the gateway, the uplink and the doors came after the search above. 
 
 So the tests on real processes still need a disk that syncs within 2 s, and more than four cores. Their limits are unchanged.
 Repeating the tests in virtual time found [one more](bugs/a-test-forgot-the-rx-greetings-spread.md).
+
+`TestBenchPassesThroughEveryFault` then ran as eight copies, or about a hundred processes, at low priority on two cores that other work shared. Two failed, and each left its record.
+The judge counts an edge as up from 1 s after its process was spawned. In one run a backup began to listen 1.4 s after its edge, so what its edge answered meanwhile was called lost. In the other, an edge took 3.7 s, was killed again, and outlasted a read's 10 s.
+Both readings come from the logs. Counting the second from when a process listens might pass both, but is less strict, so the test is unchanged. No run without a record came again. The cluster's first start took up to 12.5 s, so a start that timed out is the likely cause of those.

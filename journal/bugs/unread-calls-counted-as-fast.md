@@ -15,7 +15,7 @@ Listings keep the old start, since readers wait by design and a watch sends one 
 | `tcpi_last_data_recv` | It takes a second system call, and counts in ticks of up to 10 ms. |
 | Alert on Go's scheduling delay | It says nothing of what callers saw. |
 
-**Cost.** `recvmsg` in place of `read`, and a reading of the clock for each packet that the machine receives.
+**Cost.** `recvmsg` in place of `read`, and a reading of the clock for each packet that the machine receives. In three alternating runs at 6,000 JSON calls a second, an edge took 92.1% to 95.6% of its core, against 93.3% to 95.7% before.
 
 **Limits.** Calls that share a connection get its latest stamp, so their time can still be too short. macOS stamps no TCP data.
 
