@@ -37,16 +37,11 @@ func spreadAdvice(t *topology.Topology) string {
 	if len(t.Stewards) < 3 {
 		return "With fewer than three steward machines, the loss of one stops every refill.\n"
 	}
-	members, inRegion := min(plan.Members, len(t.Stewards)), map[string]int{}
-	regions := t.Regions()
-	seats := 0 // So many members fit, with no more in any region than can be lost.
+	inRegion := map[string]int{}
 	for _, machine := range t.Stewards {
 		inRegion[machine.Region]++
-		if inRegion[machine.Region] <= (members-1)/2 {
-			seats++
-		}
 	}
-	if seats < members && len(regions) > 1 {
+	if _, spread := plan.SizeIn(inRegion); !spread && len(t.Regions()) > 1 {
 		return "The blackout of one region can stop a steward. Spread the steward machines evenly over three regions or more.\n"
 	}
 	return ""

@@ -52,7 +52,7 @@ type hostKind struct {
 
 func newHosts(p *plan.Plan, candidates []unit.NodeID) *hosts {
 	h := &hosts{
-		plan: p, members: min(plan.Members, len(candidates)),
+		plan: p, members: p.SizeAmong(candidates),
 		hosted: make([]int, len(p.Nodes)), led: make([]int, len(p.Nodes)),
 	}
 	for _, s := range p.Stewards {
@@ -85,7 +85,7 @@ func (h *hosts) count(founders []unit.NodeID) {
 func (h *hosts) founders(s *plan.Steward) []unit.NodeID {
 	var picked []unit.NodeID
 	for range h.members {
-		rate := h.plan.RateJoining(s, picked)
+		rate := h.plan.RateJoining(s, h.members, picked)
 		id, _ := h.candidates.cheapest(picked, func(id unit.NodeID) cost {
 			led := 0
 			if len(picked) == 0 {

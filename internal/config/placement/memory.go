@@ -31,7 +31,7 @@ func Neediest(t *topology.Topology) (node *plan.Node, bytes int64) {
 	p.DeriveLimits(d.old)
 	p.Stewards = make([]plan.Steward, 1)
 	needs, hosts := p.NodeMemory(), p.Hosts()
-	each := p.StewardMemory()[0] * int64(min(plan.Members, len(hosts))) / int64(len(hosts))
+	each := p.StewardMemory()[0] * int64(p.SizeAmong(hosts)) / int64(len(hosts))
 	for _, id := range hosts {
 		needs[id] += each
 	}

@@ -66,7 +66,7 @@ func newSeating(p *plan.Plan, loads, order []int) *seating {
 		dealt[slices.Index(dealt, slices.Min(dealt))] += loads[i]
 		s.mean += loads[i]
 	}
-	s.members, s.mean, s.fair = min(plan.Members, len(s.machines)), s.mean/len(s.machines), slices.Max(dealt)*fairLoad/100
+	s.members, s.mean, s.fair = p.SizeAmong(s.machines), s.mean/len(s.machines), slices.Max(dealt)*fairLoad/100
 	return s
 }
 
@@ -103,7 +103,7 @@ func (s *seating) leaders(order, loads []int) []unit.NodeID {
 func (s *seating) seats(st *plan.Steward, leader unit.NodeID, load int) []unit.NodeID {
 	seats := []unit.NodeID{leader}
 	for len(seats) < s.members {
-		rate := s.plan.RateJoining(&plan.Steward{Region: st.Region}, seats)
+		rate := s.plan.RateJoining(&plan.Steward{Region: st.Region}, s.members, seats)
 		id, _ := cheapest(s.machines, seats, func(id unit.NodeID) cost {
 			excess := max(0, s.kept[id]+load-s.members*s.mean*fairLoad/100)
 			return cost{rate(id), ties{excess, one(!slices.Contains(st.Seats, id)), s.kept[id], mix(leader, id)}}

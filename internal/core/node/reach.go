@@ -13,7 +13,8 @@ import (
 //
 // Raft keeps a leader that reaches its followers, and a leader cannot tell an edge that it has lost from one that is
 // dead. So the edges bear witness. One that is sent to a leader pings it, and tells the other members if it gets no
-// answer. It goes on pinging and telling after the lead has moved, which keeps that member from taking it back.
+// answer. It pings those as well, so that the lead goes straight to one that it reaches.
+// It goes on pinging and telling after the lead has moved, which keeps that member from taking it back.
 
 const (
 	reachPeriod = 500 * time.Millisecond // An edge pings and tells this often.
@@ -32,7 +33,7 @@ type reach struct {
 	dueAt      unit.Mono
 }
 
-// suspect is a node that this edge has been sent to, and that has not answered a ping since.
+// suspect is a member that has not answered a ping since this edge was sent to its steward's leader.
 type suspect struct {
 	group wire.Group
 	node  unit.NodeID
@@ -82,10 +83,19 @@ func (r *reach) answered(node unit.NodeID) {
 
 func (n *Node) suspectLeader(m *wire.Redirect) {
 	r := &n.reach
-	listed := slices.ContainsFunc(r.suspects, func(s suspect) bool { return s.group == m.Group && s.node == m.Leader })
-	if !listed && m.Leader != n.self && int(m.Leader) < len(n.Plan().Nodes) {
+	add := func(node unit.NodeID) (added bool) {
+		listed := slices.ContainsFunc(r.suspects, func(s suspect) bool { return s.group == m.Group && s.node == node })
+		if listed || node == n.self || int(node) >= len(n.Plan().Nodes) {
+			return false
+		}
 		r.rouse(n.clock.Mono())
-		r.suspects = append(r.suspects, suspect{group: m.Group, node: m.Leader})
+		r.suspects = append(r.suspects, suspect{group: m.Group, node: node})
+		return true
+	}
+	if add(m.Leader) {
+		for _, node := range n.edge.Members(m.Group) {
+			add(node)
+		}
 	}
 }
 
@@ -151,7 +161,7 @@ func (n *Node) pingSuspects() {
 	for i := range n.reach.suspects {
 		s := &n.reach.suspects[i]
 		if s.pings == pingsToMiss {
-			n.env.Note("a steward's leader does not answer this edge, which asks for another", "steward", s.group.Steward, "leader", n.Plan().Nodes[s.node].Name)
+			n.env.Note("a steward's member does not answer this edge, which asks that another lead", "steward", s.group.Steward, "member", n.Plan().Nodes[s.node].Name)
 		}
 		s.pings++
 		if !slices.Contains(pinged, s.node) {

@@ -6,8 +6,53 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// Members is how many replicas a steward has, in a cluster with as many active nodes.
+// Members is the most voters that a steward has, except while one is exchanged.
 const Members = 5
+
+// fewestSpread is the fewest voters that can do without any one of them.
+const fewestSpread = 3
+
+// SizeAmong is how many of some nodes a steward should have as voters: the most that can be spread so that the loss of
+// any region leaves a majority, or else as many as may be.
+func (p *Plan) SizeAmong(nodes []unit.NodeID) int {
+	size, _ := SizeIn(p.countRegions(nodes))
+	return size
+}
+
+// SizeIn is SizeAmong for so many nodes in each region. It also reports whether the voters can be spread so.
+func SizeIn(regions map[string]int) (size int, spread bool) {
+	places := func(each int) (sum int) {
+		for _, nodes := range regions {
+			sum += min(nodes, each)
+		}
+		return sum
+	}
+	for size := Members; size >= fewestSpread; size-- {
+		if places(dispensable(size)) >= size {
+			return size, true
+		}
+	}
+	return min(places(Members), Members), false
+}
+
+// Spread reports whether some voters keep a majority without any one region.
+func (p *Plan) Spread(voters []unit.NodeID) bool {
+	most := 0
+	for _, nodes := range p.countRegions(voters) {
+		most = max(most, nodes)
+	}
+	return most <= dispensable(len(voters))
+}
+
+func dispensable(voters int) int { return (voters - 1) / 2 }
+
+func (p *Plan) countRegions(nodes []unit.NodeID) map[string]int {
+	regions := map[string]int{}
+	for _, id := range nodes {
+		regions[p.siteOf(&Steward{}, id).region]++
+	}
+	return regions
+}
 
 // Rating says how well a set of nodes suits a steward as its members. Lower is better, and each
 // element outweighs all later ones. Only sets of one size are compared.
@@ -27,8 +72,8 @@ const (
 // Compare orders ratings, with the better one first.
 func (r Rating) Compare(other Rating) int { return slices.Compare(r[:], other[:]) }
 
-// Rate rates the members of a steward. A node that only a later plan knows is taken to be in no region.
-func (p *Plan) Rate(s *Steward, members []unit.NodeID) (r Rating) {
+// Rate rates the members of a steward that is to have a size. A node that only a later plan knows is taken to be in no region.
+func (p *Plan) Rate(s *Steward, size int, members []unit.NodeID) (r Rating) {
 	r[noneAtHome] = 1
 	for i, id := range members {
 		site := p.siteOf(s, id)
@@ -41,7 +86,7 @@ func (p *Plan) Rate(s *Steward, members []unit.NodeID) (r Rating) {
 				before++
 			}
 		}
-		r[crowding] += max(0, before+1-Members/2)
+		r[crowding] += max(0, before+1-max(dispensable(size), 1))
 		r[sharedRegion] += before
 		if site.preference == Avoid {
 			r[avoided]++
@@ -60,7 +105,7 @@ func (p *Plan) Rate(s *Steward, members []unit.NodeID) (r Rating) {
 
 // RateJoining returns a function that rates the members together with one more node. It is quick
 // enough to be asked about every node.
-func (p *Plan) RateJoining(s *Steward, members []unit.NodeID) func(unit.NodeID) Rating {
+func (p *Plan) RateJoining(s *Steward, size int, members []unit.NodeID) func(unit.NodeID) Rating {
 	// All regions rate alike that are neither the steward's nor a member's.
 	type kind struct {
 		site
@@ -77,7 +122,7 @@ func (p *Plan) RateJoining(s *Steward, members []unit.NodeID) func(unit.NodeID) 
 		}
 		r, ok := known[k]
 		if !ok {
-			r = p.Rate(s, append(slices.Clip(members), id))
+			r = p.Rate(s, size, append(slices.Clip(members), id))
 			known[k] = r
 		}
 		return r

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"headroom/internal/core/disk"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -145,7 +144,7 @@ func chaos(t *testing.T, seed uint64, regions string) *cluster {
 		}
 		c.awaitCommit(5 * time.Second)
 		c.run(time.Second)
-		c.awaitVoters(15*time.Second, func(v []unit.NodeID) bool { return len(v) == min(plan.Members, len(c.nodes)) })
+		c.awaitVoters(15*time.Second, func(v []unit.NodeID) bool { return len(v) == c.plan.SizeAmong(c.plan.Unretired()) })
 		c.run(time.Second)
 	}
 	return c

@@ -57,7 +57,7 @@ func (c *cluster) wantDiscard(node unit.NodeID, why string) {
 func TestEverySizeCommitsAndSurvivesAWholeRestart(t *testing.T) {
 	for size := 1; size <= 6; size++ {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			c := running(t, 1, "abcabc"[:size])
+			c := running(t, 1, "abcdab"[:size])
 			c.wantLeaders(1)
 			if c.leader().id != 0 {
 				t.Fatalf("node %d leads, want the first founder", c.leader().id)

@@ -106,6 +106,7 @@ type Host struct {
 	Config
 	plan      *plan.Plan
 	hosts     []unit.NodeID // The plan lets these nodes hold replicas.
+	size      int           // A steward should have so many of them as voters.
 	fitness   Fitness
 	leaving   bool
 	overtaken bool
@@ -183,6 +184,7 @@ func (h *Host) SetPlan(p *plan.Plan) {
 
 func (h *Host) follow(p *plan.Plan) {
 	h.plan, h.plannedAt, h.hosts, h.takeovers = p, h.now, p.Hosts(), takeovers(p)
+	h.size = max(p.SizeAmong(h.hosts), 1)
 	h.longestTakeover = slices.Max(append(h.takeovers, 0))
 }
 

@@ -33,7 +33,7 @@ func (h *Host) Spared() bool {
 }
 
 func (g *Group) spared() bool {
-	return g.host.wantedSize() <= 2 && len(g.roster.Voters) <= 2 || !g.indispensable()
+	return g.host.size <= 2 && len(g.roster.Voters) <= 2 || !g.indispensable()
 }
 
 // indispensable reports whether too few have answered the roll call, in some roster in which this replica votes or is about to.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"headroom/internal/core/disk"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -37,7 +36,7 @@ func (c *cluster) wantAllBack() {
 	c.t.Helper()
 	onTrial := func(n *testNode) bool { return len(n.host.Aside()) > 0 }
 	c.awaitVoters(3*time.Second, func(v []unit.NodeID) bool {
-		return len(v) == min(len(c.nodes), plan.Members) && !slices.ContainsFunc(c.nodes, onTrial)
+		return len(v) == c.plan.SizeAmong(c.plan.Unretired()) && !slices.ContainsFunc(c.nodes, onTrial)
 	})
 }
 
@@ -51,7 +50,7 @@ func (c *cluster) wantNoCommit(d time.Duration) {
 }
 
 func TestMovesInTurnNeedNoOperatorHoweverQuickTheyAre(t *testing.T) {
-	for _, regions := range []string{"abc", "aabc", "aabbc", "aaaaa", "aabbcab"} {
+	for _, regions := range []string{"abc", "aabc", "abcd", "aabbc", "aaaaa", "aabbcab"} {
 		for seed := range uint64(5) {
 			c := running(t, seed, regions)
 			for range 2 {

@@ -15,6 +15,7 @@ import (
 const (
 	replaceAfter    = 10 * time.Second // A member is replaced after this much silence, or of acknowledging nothing.
 	learnerPatience = 3 * time.Second  // A silent learner goes sooner, since it is in the way of the next one.
+	fewestKept      = 3                // A group that should have more keeps so many voters, since a pair can replace neither.
 	inviteAtOnce    = 4
 	inviteEvery     = 300 * time.Millisecond
 	searchEvery     = time.Second // A search for better members begins again this long after every candidate has failed to answer.
@@ -29,6 +30,7 @@ const (
 //  3. A sound voter is exchanged only for a strictly better plan.Rating, so moves come to an end.
 //  4. A removal is committed only once a majority of the voters who stay have saved it.
 //  5. A group shrinks to one voter only in a cluster of one, since nobody would witness its commits.
+//  6. A working voter that the plan has dropped stays for as long as the group would survive less without it, or until all that are wanted have joined.
 type repairer struct {
 	g          *Group
 	l          *leadership
@@ -71,32 +73,33 @@ func (r *repairer) repair() {
 	for _, f := range l.followers {
 		learner := slices.Contains(g.roster.Learners, f.id)
 		switch {
-		case f.gone && (learner || len(g.roster.Voters) > 2 || g.host.wantedSize() == 1), learner && (r.failing(f.id) && !r.standsIn(f.id) || g.since(max(f.heardAt, f.excusedUntil)) > learnerPatience):
+		case f.gone && (learner || len(g.roster.Voters) > 2 || g.host.size == 1), learner && (r.failing(f.id) && !r.standsIn(f.id) || g.since(max(f.heardAt, f.excusedUntil)) > learnerPatience):
 			r.propose(pb.ConfChangeRemoveNode, f.id)
 			return
-		case learner && l.caughtUp(f):
+		case learner && l.caughtUp(f) && !r.awaitsPartner(f.id):
 			r.propose(pb.ConfChangeAddNode, f.id)
 			return
 		}
 	}
-	size, sound := g.host.wantedSize(), g.roster.Voters
+	size, sound := g.host.size, g.roster.Voters
 	if slices.ContainsFunc(sound, r.failing) {
 		sound = slices.DeleteFunc(slices.Clone(sound), r.failing)
 	}
 	room := size
-	if len(sound) < size && slices.ContainsFunc(g.roster.Voters, r.standsIn) {
-		room = plan.Members
+	if len(sound) < size && len(sound) < len(r.working()) {
+		room = max(r.interimSize(), min(size, fewestKept))
 	}
 	switch {
 	case len(g.roster.Voters) > room:
-		if worst := r.worstVoter(); worst == g.id {
+		if worst := r.worstVoter(room); worst == g.id {
 			l.handOver(func(*follower) bool { return true })
 		} else if r.holdsWithout(worst) {
 			r.propose(pb.ConfChangeRemoveNode, worst)
 		}
-	case len(g.roster.Learners) > 0:
+	case len(g.roster.Learners) > 1, len(g.roster.Learners) == 1 && !r.awaitsPartner(g.roster.Learners[0]):
 	case len(sound) < size:
-		r.recruit(func() []candidate { return append(r.additions(sound, g.host.hosts), r.standIns()...) }, inviteEvery) // A node that is stopping may be waiting for this.
+		joined := slices.Concat(sound, g.roster.Learners)
+		r.recruit(func() []candidate { return append(r.additions(size, joined, g.host.hosts), r.standIns()...) }, inviteEvery) // A node that is stopping may be waiting for this.
 	case r.bestIn != g.host.plan && !slices.ContainsFunc(l.followers, func(f *follower) bool { return !l.live(f) }):
 		r.recruit(r.improvements, searchEvery)
 	default:
@@ -107,11 +110,36 @@ func (r *repairer) repair() {
 // blocked reports whether a change has been waiting for too long, as for a member who stays and takes no part.
 func (r *repairer) blocked() bool { return r.changing && r.g.since(r.proposedAt) > changeTimeout }
 
-// wantedSize is how many voters a steward should have.
-func (h *Host) wantedSize() int { return min(max(len(h.hosts), 1), plan.Members) }
+// working lists the voters that take part, whether or not the plan still wants them.
+func (r *repairer) working() []wire.ReplicaID {
+	return slices.DeleteFunc(slices.Clone(r.g.roster.Voters), r.stuck)
+}
+
+// interimSize is how many voters the group keeps until all that the plan wants have joined.
+func (r *repairer) interimSize() int {
+	nodes := slices.Concat(nodesOf(r.working()), r.spareEdges())
+	slices.Sort(nodes)
+	return r.g.host.plan.SizeAmong(slices.Compact(nodes))
+}
+
+// awaitsPartner tells whether a learner must not vote before a second can, since its region could then stop the group.
+func (r *repairer) awaitsPartner(learner wire.ReplicaID) bool {
+	p, voters := r.g.host.plan, r.g.roster.Voters
+	for _, f := range r.l.followers {
+		if votes := slices.Contains(voters, f.id); votes && !r.l.live(f) || !votes && f.id != learner && r.l.caughtUp(f) {
+			return false
+		}
+	}
+	grown := append(slices.Clip(voters), learner)
+	last := len(slices.DeleteFunc(slices.Clone(grown), r.failing)) >= r.g.host.size
+	makesWay := func(id wire.ReplicaID) bool {
+		return r.stuck(id) || r.failing(id) && p.Spread(nodesOf(without(grown, id)))
+	}
+	return !last && p.Spread(nodesOf(voters)) && !p.Spread(nodesOf(grown)) && !slices.ContainsFunc(voters, makesWay)
+}
 
 // pair reports whether a steward has no majority without each of its members, and so can replace neither.
-func (h *Host) pair() bool { return h.wantedSize() == 2 }
+func (h *Host) pair() bool { return h.size == 2 }
 
 // mayHost reports whether the plan wants replicas on a node. One that only a newer plan knows is taken to be such.
 func (h *Host) mayHost(node unit.NodeID) bool {
@@ -137,10 +165,10 @@ func (r *repairer) standsIn(id wire.ReplicaID) bool {
 
 // worstVoter picks the one to do without: one that is failing, or else the one that leaves the best
 // placed. Of equals it takes one that is not answering, then the newest, and the leader last.
-func (r *repairer) worstVoter() wire.ReplicaID {
+func (r *repairer) worstVoter(size int) wire.ReplicaID {
 	g := r.g
 	rest := func(id wire.ReplicaID) plan.Rating {
-		return g.host.plan.Rate(r.g.steward(), nodesOf(without(g.roster.Voters, id)))
+		return g.host.plan.Rate(r.g.steward(), size, nodesOf(without(g.roster.Voters, id)))
 	}
 	worth := func(id wire.ReplicaID) int {
 		f := r.l.follower(id)
@@ -150,7 +178,8 @@ func (r *repairer) worstVoter() wire.ReplicaID {
 	slices.Reverse(newestFirst)
 	return slices.MinFunc(newestFirst, func(a, b wire.ReplicaID) int {
 		if r.failing(a) || r.failing(b) {
-			return cmp.Or(cmp.Compare(one(!r.failing(a)), one(!r.failing(b))), cmp.Compare(one(r.standsIn(a)), one(r.standsIn(b))), cmp.Compare(worth(a), worth(b)))
+			return cmp.Or(cmp.Compare(one(!r.failing(a)), one(!r.failing(b))), cmp.Compare(one(!r.stuck(a)), one(!r.stuck(b))),
+				cmp.Compare(one(r.standsIn(a)), one(r.standsIn(b))), cmp.Compare(min(worth(a), 1), min(worth(b), 1)), rest(a).Compare(rest(b)), cmp.Compare(worth(a), worth(b)))
 		}
 		return cmp.Or(rest(a).Compare(rest(b)), cmp.Compare(worth(a), worth(b)))
 	})
@@ -200,19 +229,27 @@ func (r *repairer) premature(acker *follower) bool {
 }
 
 // additions lists those of some nodes that could join the sound voters.
-func (r *repairer) additions(sound []wire.ReplicaID, nodes []unit.NodeID) []candidate {
-	rate := r.g.host.plan.RateJoining(r.g.steward(), nodesOf(sound))
+func (r *repairer) additions(size int, sound []wire.ReplicaID, nodes []unit.NodeID) []candidate {
+	rate := r.g.host.plan.RateJoining(r.g.steward(), size, nodesOf(sound))
 	return r.candidates(nodes, func(node unit.NodeID) (plan.Rating, bool) { return rate(node), true })
 }
 
 // standIns lists the edges that could fill an empty place, while edges still host the steward for machines that have not joined.
 func (r *repairer) standIns() []candidate {
-	h, voters := r.g.host, r.g.roster.Voters
-	working := slices.DeleteFunc(slices.Clone(voters), func(id wire.ReplicaID) bool { return r.failing(id) && !r.standsIn(id) })
-	if len(working) >= plan.Members || !slices.ContainsFunc(voters, r.standsIn) {
+	size, staying := r.interimSize(), slices.DeleteFunc(r.working(), func(id wire.ReplicaID) bool { return r.failing(id) && !r.standsIn(id) })
+	if spare := r.spareEdges(); len(spare) > 0 && len(staying) < size {
+		return r.additions(size, staying, spare)
+	}
+	return nil
+}
+
+// spareEdges lists the active edges, if some voter stands in.
+func (r *repairer) spareEdges() []unit.NodeID {
+	h := r.g.host
+	if !slices.ContainsFunc(r.g.roster.Voters, r.standsIn) {
 		return nil
 	}
-	return r.additions(working, slices.DeleteFunc(h.plan.Unretired(), func(id unit.NodeID) bool { return h.mayHost(id) || h.node(id).State != plan.Active }))
+	return slices.DeleteFunc(h.plan.Unretired(), func(id unit.NodeID) bool { return h.mayHost(id) || h.node(id).State != plan.Active })
 }
 
 // improvements lists the nodes that would be better placed than one of the voters.
@@ -220,9 +257,9 @@ func (r *repairer) improvements() []candidate {
 	p, voters := r.g.host.plan, r.g.roster.Voters
 	var exchanges []func(unit.NodeID) plan.Rating
 	for _, id := range voters {
-		exchanges = append(exchanges, p.RateJoining(r.g.steward(), nodesOf(without(voters, id))))
+		exchanges = append(exchanges, p.RateJoining(r.g.steward(), r.g.host.size, nodesOf(without(voters, id))))
 	}
-	present := p.Rate(r.g.steward(), nodesOf(voters))
+	present := p.Rate(r.g.steward(), r.g.host.size, nodesOf(voters))
 	all := r.candidates(r.g.host.hosts, func(node unit.NodeID) (plan.Rating, bool) {
 		best := present
 		for _, rate := range exchanges {

@@ -101,7 +101,12 @@ func (s *slot) obey(st *plan.Steward) {
 		s.remains = nil
 	}
 	switch {
-	case s.generation > st.Generation, s.bids():
+	case s.generation > st.Generation:
+	case !s.host.plan.HasAuthority(s.host.Self): // No member would hear it, and so none could tell it of its removal.
+		if s.dormant != nil || s.holdsData() {
+			s.discard("steward machines have taken over", s.known())
+		}
+	case s.bids():
 	case s.dormant != nil:
 		d := s.dormant
 		s.dormant = nil

@@ -185,3 +185,11 @@ func TestADeposedLeadersWordOnALinkIsNeitherConfirmedNorSpread(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLeadGoesStraightToTheOnlyMemberThatAnEdgeReaches(t *testing.T) {
+	scriptOn(t, withMachines(1, 2, 3, 4, 5), 5, func(s *stage) {
+		s.Run(5 * time.Second)
+		s.sever(s.Plan().Stewards[s.Plan().Links[core].Steward].Seats[:4], []unit.NodeID{0})
+		s.refillOfCore(6*time.Second, 0)
+	})
+}

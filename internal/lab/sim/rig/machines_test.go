@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -23,7 +24,7 @@ func (s *stage) unseated() string {
 		leader, v, led := s.Leader(unit.StewardID(id))
 		strays := slices.ContainsFunc(v.Voters, func(n unit.NodeID) bool { return !slices.Contains(p.Hosts(), n) })
 		seated := len(steward.Seats) == 0 || leader == steward.Seats[0] && slices.Equal(slices.Sorted(slices.Values(v.Voters)), slices.Sorted(slices.Values(steward.Seats)))
-		if !led || strays || !seated || len(v.Voters) != min(plan.Members, len(p.Hosts())) {
+		if !led || strays || !seated || len(v.Voters) != p.SizeAmong(p.Hosts()) {
 			return fmt.Sprintf("s%d is led by n%d among %v, and its seats are %v", id, leader, v.Voters, steward.Seats)
 		}
 	}
@@ -154,5 +155,20 @@ func replaceStandIns(t *testing.T, machines []int) {
 			s.Start(m.ID)
 		}
 		s.within(time.Minute, "the machines have their seats", func() bool { return s.unseated() == "" })
+	})
+}
+
+func TestAnEdgeThatMissedTheHandOverToMachinesDropsItsReplica(t *testing.T) {
+	scriptOn(t, func() *topology.Topology { return edgesIn("abc") }, 2, func(s *stage) {
+		s.Machines[0].PowerOff()
+		s.Run(2 * time.Second)
+		machines := s.announce(machinesIn("m", "abc"))
+		s.startAll(machines...)
+		s.within(30*time.Second, "the machines have their seats", func() bool { return s.unseated() == "" })
+		s.enact(placement.Amend(s.Plan(), func(p *plan.Plan) { p.MachinesOnly = true }))
+		s.Run(time.Second)
+		s.Start(0)
+		s.obtain(10*time.Second, "an admit", 0, s.request("out", unit.Gbps, time.Second))
+		s.within(5*time.Second, "the edge hosts nothing", func() bool { return len(s.Node(0).Hosted()) == 0 })
 	})
 }

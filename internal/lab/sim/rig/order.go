@@ -60,7 +60,6 @@ func (c *Cluster) Disorder() string {
 
 // Weakness names a steward that is short of voters or has one that is leaving, or is empty.
 func (c *Cluster) Weakness() string {
-	const replicas = 5
 	active := c.Plan().Hosts()
 	for id := range c.Plan().Stewards {
 		_, v, _ := c.Leader(unit.StewardID(id))
@@ -70,7 +69,7 @@ func (c *Cluster) Weakness() string {
 				return fmt.Sprintf("s%d has no replica on its voter n%d", id, voter)
 			}
 		}
-		if len(staying) < len(v.Voters) || len(staying) < min(replicas, len(active)) {
+		if len(staying) < len(v.Voters) || len(staying) < c.Plan().SizeAmong(active) {
 			return fmt.Sprintf("s%d has voters %v and learners %v among the hosts %v", id, v.Voters, v.Learners, active)
 		}
 	}
