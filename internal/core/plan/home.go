@@ -23,12 +23,19 @@ func (p *Plan) Home(id unit.NodeID) (home unit.StewardID, has bool) {
 	return *p.Nodes[id].Home, true
 }
 
+// HomeKnowsEveryRun reports whether no generation of an edge's home before this one can have let it run.
+func (p *Plan) HomeKnowsEveryRun(edge unit.NodeID, g unit.Generation) bool {
+	return g == 0 || g == p.Nodes[edge].HomeSince
+}
+
 // AssignHomes gives each edge that has no home the steward of its first link, or else of a link that it once had.
 // It writes to the nodes, so they must not be shared yet.
 func (p *Plan) AssignHomes() {
 	assign := func(n *Node, l *Link) {
 		if n.Home == nil {
-			n.Home = new(l.Steward)
+			if n.Home = new(l.Steward); p.Allows(RepairFeatures) {
+				n.HomeSince = p.Stewards[l.Steward].Generation
+			}
 		}
 	}
 	for i := range p.Nodes {

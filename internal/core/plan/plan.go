@@ -109,6 +109,9 @@ type Node struct {
 	Unawaited []string `pb:"19" since:"7" json:",omitempty"`
 	// AwaitedOthers says that it waited for all the rest. An earlier feature version recorded neither.
 	AwaitedOthers bool `pb:"29" since:"7" json:",omitempty"`
+
+	// HomeSince is the generation that its home had when it was given one. Read it with HomeKnowsEveryRun.
+	HomeSince unit.Generation `pb:"24" since:"7" json:",omitempty"`
 }
 
 // Kind is what messages call the node.

@@ -19,26 +19,32 @@ func (l *leader) takeNumber(s *session, m *wire.TakeNumber) {
 	if !l.isHomeOf(s.node) {
 		return
 	}
-	r := l.ahead.Register(s.node)
+	r, forgotten := l.ahead.Register(s.node), l.mayHaveForgotten(s.node, m.Seen)
 	if repeat := r != nil && r.Numbered.ID == m.Run; !repeat {
 		l.do(ledger.Op{TakeNumber: &ledger.Numbering{
 			Node: s.node, Run: m.Run, Seen: m.Seen, Generation: l.name.Generation, Heard: s.caller,
-			Presumed: l.presumedBackups(s.node), Key: l.ahead.Inherited.KeyOf(s.node),
+			Presumed: l.presumedBackups(s.node, forgotten), Key: l.ahead.Inherited.KeyOf(s.node),
 		}})
 	}
 	if s.inTouch && l.ahead.Current(s.caller) == nil {
 		l.loseTouch(s)
 	}
-	l.send(s, l.register(s.node))
+	l.send(s, l.register(s.node, forgotten))
 	if !s.inTouch && l.ahead.Newest(s.node).ID == m.Run { // This saves the run a round trip before its check-in.
 		l.sendStanding(s)
 	}
 }
 
+// mayHaveForgotten reports whether an edge may have run under an earlier generation. Its own number shows that
+// if the refounding undid the plan that first added it.
+func (l *leader) mayHaveForgotten(node unit.NodeID, seen unit.RunNumber) bool {
+	return !l.plan.HomeKnowsEveryRun(node, l.name.Generation) || seen != 0 && seen.Generation() < l.name.Generation
+}
+
 // presumedBackups lists the nodes that may have a copy of which this ledger was never told.
 // An edge ships only once it has checked in at home, so one that never has can have none.
-func (l *leader) presumedBackups(node unit.NodeID) (list []wire.Listing) {
-	neverCheckedIn := l.name.Generation == 0 && l.ahead.Account(node) == nil
+func (l *leader) presumedBackups(node unit.NodeID, forgotten bool) (list []wire.Listing) {
+	neverCheckedIn := !forgotten && l.ahead.Account(node) == nil
 	if neverCheckedIn || l.ahead.Register(node) != nil {
 		return nil
 	}
@@ -48,12 +54,12 @@ func (l *leader) presumedBackups(node unit.NodeID) (list []wire.Listing) {
 	return list
 }
 
-func (l *leader) register(node unit.NodeID) *wire.Register {
+func (l *leader) register(node unit.NodeID, forgotten bool) *wire.Register {
 	m := &wire.Register{Group: l.name, Term: l.term, Voters: slices.Clone(l.group.Voters()), Newest: l.ahead.Newest(node), DistrustedIn: l.site.Plan.Distrusts(node)}
 	if a := l.ahead.Account(node); a != nil {
 		m.Heard = a.Mark
 	} else {
-		m.Forgotten = l.name.Generation > 0
+		m.Forgotten = forgotten
 	}
 	if r := l.ahead.Register(node); r != nil {
 		m.Backups, m.Key = r.List.Backups, r.List.Key
