@@ -27,9 +27,9 @@ const (
 // Until then the earlier release can come back. It answers handshakes meanwhile, so nodes that wait for each other
 // all go on, and it calls tell whenever what it waits for has changed. The transport must not have been started.
 func (f *Folder) Await(ctx context.Context, t *peer.Transport, l net.Listener, tell func(waiting string)) error {
-	var peers eavesdropper
-	t.Start(l, &peers)
 	home, members, err := f.home()
+	peers := eavesdropper{send: t.Send, home: wire.Group{Steward: home, Generation: f.Plan.Stewards[home].Generation}}
+	t.Start(l, &peers)
 	if err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func (f *Folder) Await(ctx context.Context, t *peer.Transport, l net.Listener, t
 		call[id] = ungreeted
 		greeters.Go(func() { greet(ctx, t, id, greetings) })
 	}
-	for told := ""; !call.suffices(peers.heard.Load()); {
+	for told := ""; !call.suffices(peers.led.Load()); {
 		if waiting := f.describe(home, members, call); waiting != told {
 			told = waiting
 			tell(waiting)
@@ -102,14 +102,14 @@ func greet(ctx context.Context, t *peer.Transport, member unit.NodeID, greetings
 
 type rollCall map[unit.NodeID]answer
 
-// suffices takes a peer that runs this release for proof that the cluster has been upgraded, unless a member says otherwise.
+// suffices takes a steward that has a leader under this release for proof that the cluster has been upgraded, unless a member says otherwise.
 // The members that a folder knows of may have been replaced long ago.
-func (c rollCall) suffices(peerRuns bool) bool {
+func (c rollCall) suffices(led bool) bool {
 	count := map[answer]int{}
 	for _, a := range c {
 		count[a]++
 	}
-	return count[upgraded] > len(c)/2 || peerRuns && count[notUpgraded]+count[ungreeted] == 0
+	return count[upgraded] > len(c)/2 || led && count[notUpgraded]+count[ungreeted] == 0
 }
 
 func (f *Folder) describe(home unit.StewardID, members []unit.NodeID, call rollCall) string {
@@ -121,14 +121,24 @@ func (f *Folder) describe(home unit.StewardID, members []unit.NodeID, call rollC
 	return fmt.Sprintf("most members of steward %s to run this release: %s", f.Plan.Stewards[home].Name, strings.Join(each, ", "))
 }
 
-// eavesdropper is a peer.Handler that only notes whether any peer runs. One that is waiting sends nothing.
+// eavesdropper is a peer.Handler that finds out whether a steward has had a leader under this release.
+// That a peer runs shows nothing, since one with an empty folder waits for nobody.
 type eavesdropper struct {
-	heard atomic.Bool
+	send func(unit.NodeID, wire.Message)
+	home wire.Group
+	led  atomic.Bool
 }
 
-func (e *eavesdropper) Receive(_ unit.NodeID, batch []wire.Message) {
-	if _, own := batch[0].(*wire.HungUp); !own {
-		e.heard.Store(true)
+func (e *eavesdropper) Receive(from unit.NodeID, batch []wire.Message) {
+	for _, m := range batch {
+		switch m := m.(type) {
+		case *wire.Bundle:
+			e.Receive(from, m.Parts)
+		case *wire.Ping:
+			e.send(from, &wire.Hello{Group: e.home})
+		case *wire.Redirect, *wire.Standing, *wire.RaftInvite, *wire.Seal, *wire.Ship: // An edge seals and ships only with a number from its home.
+			e.led.Store(true)
+		}
 	}
 }
 
