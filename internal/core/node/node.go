@@ -43,6 +43,9 @@ type Config struct {
 
 	Space func() disk.Space // It says what the edge's log has of the disk. Nil means no limit.
 
+	// Speaks reports whether a peer's certificate says that it speaks for the cluster. Nil means that none does.
+	Speaks func(unit.NodeID) bool
+
 	SharedPlan bool // Many nodes share the memory of Plan, so none gains by encoding it or cutting it down at its start.
 
 	// Planned, if it is set, is given the newest plan before the logs are replayed. Its error ends the start.
@@ -78,6 +81,8 @@ type Node struct {
 	inherited map[unit.StewardID]ledger.Inheritance // It lasts as the order to refound does, until the founding saves it.
 	spreading spreading
 	fetching  fetching
+	speaks    func(unit.NodeID) bool
+	meetings  meetings
 	news      planNews
 	twins     twins
 	wall      unit.Time
@@ -113,7 +118,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	marks := trail.New(saves, c.Boot.Marks, logs)
 	marks.Believe(planlog.ID, true)
 	e = marks
-	n := &Node{self: c.Self, env: e, post: post, trail: marks, saves: saves, features: c.Features, marked: !c.NoBootMark && !c.Boot.Contested, unbound: c.Disk.Origin != disk.Own, plans: plans, memory: c.Memory}
+	n := &Node{self: c.Self, env: e, post: post, trail: marks, saves: saves, features: c.Features, marked: !c.NoBootMark && !c.Boot.Contested, unbound: c.Disk.Origin != disk.Own, plans: plans, memory: c.Memory, speaks: c.Speaks}
 	n.twins.heard, n.disputes = map[unit.NodeID]wire.Alive{}, map[disputer]dispute{}
 	n.spreading.behind = map[unit.NodeID]straggler{}
 	n.inherited = map[unit.StewardID]ledger.Inheritance{}
@@ -327,7 +332,7 @@ func (n *Node) Flush() unit.Mono {
 	if !n.announced {
 		n.announce()
 	}
-	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.fetchPlan(), n.keepWarm(), n.showAlive(), n.weighNews(), n.watchReach(), n.keeper.Flush(n.clock.Mono()), n.shelf.Flush())
+	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.introduce(), n.fetchPlan(), n.keepWarm(), n.showAlive(), n.weighNews(), n.watchReach(), n.keeper.Flush(n.clock.Mono()), n.shelf.Flush())
 	n.updateDuty()
 	n.budgetStewards()
 	raftWake := n.host.Flush()

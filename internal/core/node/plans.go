@@ -90,6 +90,7 @@ func (n *Node) comparePlans(peer unit.NodeID, theirs plan.Rank) {
 	p, now := n.Plan(), n.clock.Mono()
 	if !p.Rank().After(theirs) {
 		delete(n.spreading.behind, peer)
+		delete(n.meetings.unmet, peer)
 		return
 	}
 	s, known := n.spreading.behind[peer]

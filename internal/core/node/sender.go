@@ -37,11 +37,12 @@ func (n *Node) heed(from unit.NodeID, m wire.Message) wire.Message {
 	case *wire.Unreached:
 		allowed = m.Edge == from
 	case *wire.NewPlan:
-		allowed = n.tallyPlan(from, m)
+		allowed = n.isSuccessor(from) || n.tallyPlan(from, m)
 	case *wire.Report:
 		return n.heedReport(from, m)
 	}
 	if !allowed {
+		n.askSuccessor(from)
 		return nil
 	}
 	return m
