@@ -1,0 +1,20 @@
+# Edges that missed new machines never returned
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** Four edges of seven were away while every steward machine was replaced and retired. Back and connected, they answered nothing for the 75 s watched.
+
+**Cause.** An edge took a plan only from a machine that its own plan names, or from most of a jury, on which the other stale edges sat.
+
+**Fix.** A certificate already says whether its node speaks for the cluster. A node now takes a plan, and nothing else, from such a peer if its own plan does not list that one. It asks for the plan whenever it ignores that peer's words.
+Once a machine has been dropped, the members of `core-s1` ping every node until it has shown them a current plan. The same case now ends within seconds.
+
+Going back to no machines leaves nobody with such a certificate. So every draining machine then pings, and `retire` keeps the last until each active edge has the plan.
+
+Two options were weighed and not built. If stale jurors abstained, two stolen keys would do in a fleet of any size. If every `retire` waited for every edge, one dark edge would block it, and machines that die would still strand their edges.
+
+**Cost.** After a machine has been dropped, each process of a member of `core-s1` greets every node once, 32 a second, and dark nodes again and again. An edge waits for its turn in that round. The key of a later machine, even a revoked one, is believed by an edge that has yet to hear of that machine.
+
+**Test.** `TestEdgesThatMissedTheReplacementOfEveryMachineReturn` and `TestTheLastStewardMachineIsNotRetiredWhileAnEdgeBelievesOnlyMachines`. `TestAnEdgeTakesNoPlanFromAnEdgeThatItHasNotHeardOf` guards the other side.
+
+**What is left.** If the last machine is given up with `--disk-lost` while most edges are away, those need new folders. The edges that know more look like thieves.
