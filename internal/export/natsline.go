@@ -98,11 +98,14 @@ func (l *natsLine) publish(ctx context.Context, subject string, events []Event, 
 	return f.taken, receipt{l.server, l.stream, f.last, string(events[f.lastAt].Key)}, err
 }
 
+// send pads each message to the size of the one before, so that a server with no room for one has none for the next.
 func (l *natsLine) send(subject, replyPrefix string, events []Event) error {
-	id := make([]string, 1)
-	m := &nats.Msg{Subject: subject, Header: nats.Header{jetstream.MsgIDHeader: id, "Content-Type": {eventMedia}}}
+	id, padding, longest := make([]string, 1), make([]string, 1), 0
+	m := &nats.Msg{Subject: subject, Header: nats.Header{jetstream.MsgIDHeader: id, "Content-Type": {eventMedia}, "Pad": padding}}
 	for i, e := range events {
-		m.Reply, m.Data, id[0] = replyPrefix+strconv.Itoa(i), e.JSON, string(e.Key)
+		size := len(e.Key) + len(e.JSON)
+		longest = max(longest, size)
+		m.Reply, m.Data, id[0], padding[0] = replyPrefix+strconv.Itoa(i), e.JSON, string(e.Key), strings.Repeat("-", 1+longest-size)
 		if err := l.PublishMsg(m); err != nil {
 			return err
 		}

@@ -121,8 +121,9 @@ func (b *broker) has(want history) error {
 		return err
 	}
 	got := history{}
-	for i := range stream.CachedInfo().State.LastSeq {
-		m, err := stream.GetMsg(b.t.Context(), i+1)
+	state := stream.CachedInfo().State
+	for i := range state.Msgs {
+		m, err := stream.GetMsg(b.t.Context(), state.FirstSeq+i) // A full account uses up a sequence for each refusal.
 		rig.Check(b.t, err)
 		got.add(b.t, m.Data)
 	}

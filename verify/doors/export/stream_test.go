@@ -108,6 +108,19 @@ func TestAFullStreamTakesNoSmallEventAheadOfALargeOne(t *testing.T) {
 	s.await(x, b)
 }
 
+func TestAFullAccountTakesNoSmallEventAheadOfALargeOne(t *testing.T) {
+	s, b := newStory(t, network("e1")), newBroker(t)
+	limit := func(bytes string) {
+		b.restartWith(`accounts {A {jetstream {max_file: ` + bytes + `}, users: [{user: billing, password: secret}]}}`)
+	}
+	limit("850")
+	s.largeAndSmallEvents()
+	x := s.follow(b.url())
+	x.AwaitOutput("resource limits exceeded")
+	limit("1MB")
+	s.await(x, b)
+}
+
 func TestRetireWaitsForAnExportWhoseTargetHasNeverAnswered(t *testing.T) {
 	s := newStory(t, network("e1", "e2", "e3", "e4"))
 	mute, err := net.Listen("tcp", "127.0.0.1:0")
