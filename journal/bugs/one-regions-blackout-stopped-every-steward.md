@@ -11,3 +11,6 @@
 **Cost.** With many, 1 and 1 hosts, a steward survives any region or any one node, where it survived any two nodes. A member that reboots on an untrusted disk needs both others.
 
 **Test.** `TestNoRegionsBlackoutStopsAStewardHoweverUnevenTheyAre` and `TestEdgesStaySpreadAsRegionsBecomeUnevenAndMachinesAreAwaited`. `TestAStewardIsAsLargeAsCanOutliveAnyRegion` checks the size against every subset, since the simulator's checks now go by it.
+
+**A second bug.** The case still failed in 3 of 4 runs: the status called one steward leaderless, and named its leader a second later. A search asked each member once, so it missed a lead that changed hands meanwhile.
+It now tries the members that answered once more before it gives up, and 5 of 5 runs held. See `TestASearchFindsALeadThatChangedHandsWhileItRan`.

@@ -21,7 +21,7 @@ const (
 )
 
 // search finds the leaders of some stewards, and puts a question to each. It asks ever wider circles what they know of
-// all those stewards and follows their hints, so a known leader costs one question, and any other node at most one.
+// all those stewards and follows their hints, so a known leader costs one question, and any node but a member at most one.
 // See journal/bounded-status.md.
 type search struct {
 	*canvass
@@ -71,7 +71,7 @@ func (f *search) run(ctx context.Context) {
 	waves, ends := f.waves(), time.Now().Add(searchTime)
 	impatient := time.NewTicker(waveDelay)
 	defer impatient.Stop()
-	for len(f.missing) > 0 && ctx.Err() == nil {
+	for lookedAgain := false; len(f.missing) > 0 && ctx.Err() == nil; {
 		if time.Now().After(ends) {
 			waves, f.queue = nil, nil
 		}
@@ -79,8 +79,24 @@ func (f *search) run(ctx context.Context) {
 		case outcome == progressed:
 		case len(waves) > 0:
 			f.queue, waves = append(f.queue, waves[0]()...), waves[1:]
-		case outcome == exhausted:
+		case outcome != exhausted:
+		case lookedAgain:
 			return
+		default:
+			lookedAgain = true
+			f.lookAgain(ctx)
+		}
+	}
+}
+
+// lookAgain tries the members that have answered once more, since the lead may have passed from one to another meanwhile.
+func (f *search) lookAgain(ctx context.Context) {
+	clear(f.tried)
+	for node, h := range f.words {
+		for _, seen := range h.Sightings {
+			if seen.Replica != nil && slices.Contains(f.missing, seen.Steward) {
+				f.try(ctx, claim{seen.Steward, node})
+			}
 		}
 	}
 }
