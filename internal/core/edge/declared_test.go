@@ -143,7 +143,7 @@ func TestDeclarationsOutlastTheSnapshotsMaxTTL(t *testing.T) {
 
 // declareInTurn declares each machine while it is away, long after the one before. They have gone back together, or each by itself.
 // It reports whether the links' steward and the idle Arbiter then have leaders.
-func declareInTurn(t *testing.T, away time.Duration, together bool) (busy, idle bool) {
+func declareInTurn(t *testing.T, away time.Duration, together bool, meanwhile ...func(*cluster)) (busy, idle bool) {
 	net := network{untrusted: true, edges: 7}.parse(t)
 	net.MaxTTL, net.Lease = briefTTL, 2*time.Second
 	c := foundCluster(t, net, 0, 1)
@@ -161,6 +161,9 @@ func declareInTurn(t *testing.T, away time.Duration, together bool) (busy, idle 
 			m.PowerOff()
 		} else {
 			goBack(m)
+		}
+		for _, do := range meanwhile {
+			do(c)
 		}
 		c.Run(away)
 		m.Disk.PutBack = true
@@ -184,9 +187,25 @@ func TestPutBacksThatALeaderHasWitnessedDoNotAddUp(t *testing.T) {
 	}
 }
 
-// This is expected to fail. Its log has not grown since any snapshot, so nothing shows that a disk went back alone.
-func TestKnownIssueSeparatePutBacksStopAnIdleSteward(t *testing.T) {
-	if _, led := declareInTurn(t, time.Second, false); led {
+func TestSeparatePutBacksDoNotStopAnIdleSteward(t *testing.T) {
+	for _, together := range []bool{true, false} {
+		if _, led := declareInTurn(t, time.Second, together); led == together {
+			t.Errorf("put back together = %v, and the steward has a leader = %v", together, led)
+		}
+	}
+}
+
+// This is expected to fail. No process that hears a declaration has seen that disk go back, so all may have gone back with it.
+func TestKnownIssueSeparatePutBacksThatNoLeaderSawStopASteward(t *testing.T) {
+	restartOthers := func(c *cluster) {
+		for _, m := range c.Machines {
+			if m.Running() {
+				m.Kill()
+				c.start(m.ID)
+			}
+		}
+	}
+	if led, _ := declareInTurn(t, time.Second, false, restartOthers); led {
 		t.Error("it has a leader, so this may no longer be a known issue")
 	}
 }

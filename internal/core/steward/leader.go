@@ -52,6 +52,9 @@ type leader struct {
 
 	disownedAt uint64 // The last declaration about a member's disk is committed with so many operations.
 
+	grewTo uint64    // The ledger has had so many operations
+	grewAt unit.Mono // since then.
+
 	sessions map[unit.NodeID]*session
 	roster   []*session           // The roster has the sessions in a fixed order.
 	due      work.Queue[*session] // These sessions have something to send.

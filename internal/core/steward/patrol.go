@@ -44,6 +44,7 @@ func (l *leader) round() work.Job {
 		if waiting && l.stopwatch()-l.ahead.Stopwatch >= stopwatchSave {
 			l.tick()
 		}
+		l.ageSnapshots()
 		return true
 	})
 }

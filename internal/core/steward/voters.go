@@ -16,6 +16,15 @@ func (l *leader) noteVoters() {
 	}
 }
 
+// ageSnapshots makes an idle log grow as often as one edge's renewals would. Only a log that has shrunk shows that a disk went back alone.
+func (l *leader) ageSnapshots() {
+	if now := l.site.Clock.Mono(); l.ahead.Applied != l.grewTo {
+		l.grewTo, l.grewAt = l.ahead.Applied, now
+	} else if now.Sub(l.grewAt) >= l.plan.Renewal() {
+		l.tick()
+	}
+}
+
 // longestReach is how long a declaration counts if the leader may have gone back too. Its plan may then lack a raise of max_ttl and the lease, to any value.
 const longestReach = 2 * plan.MaxDuration
 
