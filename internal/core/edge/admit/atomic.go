@@ -20,6 +20,7 @@ type batch struct {
 	failed  int           // Otherwise the answer is this part's, or the whole batch's if this is negative.
 	weighed int           // Its parts have weighed so many shares.
 	whole   quota.Weighing
+	search  search
 }
 
 // atomic returns OK, or the answer of the part that failed.
@@ -27,26 +28,39 @@ func (d *Desk) atomic(r *call.Request, patient bool) *call.Answer {
 	if len(r.Parts) == 0 {
 		return &done
 	}
-	b, admits, admitted, lapsed, logged := &d.batch, d.admits, d.admitted, d.lapsed, d.Log.Pending()
 	d.Expect(r.Parts)
+	d.batch.search.begin(len(r.Parts))
+	for {
+		if a := d.attempt(r, patient); a != nil {
+			return a
+		}
+	}
+}
+
+// attempt is one trial of a batch. It returns nil if another is to follow, with a lesser option for some part.
+func (d *Desk) attempt(r *call.Request, patient bool) *call.Answer {
+	b, admits, admitted, lapsed, logged := &d.batch, d.admits, d.admitted, d.lapsed, d.Log.Pending()
 	trial := d.BeginTrial(keyOf(&r.Parts[0]), len(r.Parts))
 	defer trial.Close()
 	results, failure := d.tryParts(r, trial, patient)
 	trial.TakeBack()
 	invariant.Check(d.Log.Pending() == logged, "a trial logs nothing")
+	if failure == nil && d.weighWhole(trial) == policy.Fits {
+		trial.Commit()
+		b.results = results
+		return &done
+	}
+	d.admits, d.admitted, d.lapsed = admits, admitted, lapsed
 	switch {
 	case failure == nil:
-		failure = d.weighWhole(r, trial)
-	case failure.Outcome != call.Unavailable: // That is about the edge, and leaves open what an earlier attempt has done.
+		return d.rejectWhole(r, trial)
+	case failure.Outcome == call.Unavailable: // That is about the edge, and leaves open what an earlier attempt has done.
+	case failure.Reason == call.OverLimit && !neverFits(failure) && b.search.next(trial.Part, nil, b.weighed):
+		return nil
+	default:
 		b.failed = trial.Part
 	}
-	if failure != nil {
-		d.admits, d.admitted, d.lapsed = admits, admitted, lapsed
-		return failure
-	}
-	trial.Commit()
-	b.results = results
-	return &done
+	return failure
 }
 
 func (d *Desk) tryParts(r *call.Request, trial *charge.Trial, patient bool) (results []call.Answer, failure *call.Answer) {
@@ -90,13 +104,31 @@ func (d *Desk) overdrawn(s *quota.Share) bool {
 	return s.Overdrawn() || d.Trial() != nil && d.Trial().Quota.Eased(s)
 }
 
-// weighWhole puts a batch to the policy as one request. If it does not fit, the quota of all its parts is fetched for the retry.
-func (d *Desk) weighWhole(r *call.Request, trial *charge.Trial) (rejection *call.Answer) {
-	w, now := &d.batch.whole, d.Clock.Mono()
+// weigh puts a choice to the policy. In a trial, it comes on top of the earlier parts.
+func (d *Desk) weigh(asker book.Key, c *choice, was *charge.Holding) {
+	if trial := d.Trial(); trial != nil {
+		trial.Quota.Weigh(d.Quota, asker, &c.Weighing, c.Route.Rank, c.Ahead(was))
+	} else {
+		d.Quota.Weigh(asker, &c.Weighing)
+	}
+}
+
+// weighWhole puts a batch to the policy as one request.
+func (d *Desk) weighWhole(trial *charge.Trial) policy.Fit {
+	w := &d.batch.whole
 	trial.Quota.ListNeeds(w)
 	d.Quota.Weigh(trial.Asker, w)
-	if w.Verdict == policy.Fits {
-		return nil
+	return w.Verdict
+}
+
+// rejectWhole answers a batch that does not fit, and fetches the quota of all its parts for the retry.
+// It returns nil instead if no refill would help, but a lesser option of an earlier part might.
+func (d *Desk) rejectWhole(r *call.Request, trial *charge.Trial) *call.Answer {
+	w, now := &d.batch.whole, d.Clock.Mono()
+	if bar := w.Incurable(now); bar != nil {
+		if part, _ := trial.Quota.Blame(now, bar); d.batch.search.next(part, trial.Quota.Takers(bar), d.batch.weighed) {
+			return nil
+		}
 	}
 	a := w.Refuse(now, trial.Asker, d.Quota.Touch)
 	d.waits.lacking, d.replaced = w.Needs, charge.Holding{}

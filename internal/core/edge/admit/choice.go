@@ -143,6 +143,7 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 	asker, weighs := k, true
 	if trial := d.Trial(); trial != nil {
 		asker, weighs = trial.Asker, len(choices) > 1 // A batch is weighed as a whole, and a part only to pick its option.
+		d.batch.search.arrange(trial.Part, choices)
 	}
 	for i := range choices {
 		c := &choices[i]
@@ -156,7 +157,7 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 			c.refusal = c.BehindMoves(c.Route.Rank)
 			c.Verdict = policy.Fits
 			if c.refusal == nil && weighs {
-				d.Quota.Weigh(asker, &c.Weighing)
+				d.weigh(asker, c, was)
 			}
 		}
 		switch {

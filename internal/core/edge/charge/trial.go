@@ -136,7 +136,7 @@ func (t *Trial) take(is, was *Holding) {
 	}
 	for _, s := range was.shares() {
 		if is.RateOn(s) == 0 {
-			t.Quota.Use(s, -was.frees(s), t.Part, 0, 0)
+			t.Quota.Use(s, -was.frees(s), t.Part, was.Route.Rank, 0)
 		}
 	}
 }

@@ -20,6 +20,7 @@ type Need struct {
 	Spare     unit.Kbps // the slack that this request may use
 	Verdict   policy.Fit
 	contested bool // as in policy.Request
+	decided   bool // Verdict is what decide has said of these very figures, in this step
 }
 
 func (n *Need) request(k book.Key) policy.Request {
@@ -68,7 +69,9 @@ func (w *Weighing) weigh(now unit.Mono, k book.Key) {
 	for i := range w.Needs {
 		n := &w.Needs[i]
 		n.contested = past > 1 || past == 1 && !n.pastPromise()
-		n.Verdict = n.decide(now, k)
+		if !n.decided {
+			n.Verdict = n.decide(now, k)
+		}
 		if n.Verdict > w.Verdict {
 			w.Verdict, w.blame = n.Verdict, i
 		}
@@ -123,6 +126,19 @@ func (w *Weighing) CutOff(now unit.Mono) bool {
 		}
 	}
 	return false
+}
+
+// Incurable returns the rejection by a link that has no room for the request or whose steward is silent, or nil.
+func (w *Weighing) Incurable(now unit.Mono) *call.Answer {
+	for _, n := range w.Needs {
+		switch {
+		case n.Verdict != policy.Fits && n.Share.account.end.Silent(now):
+			return n.Share.Rejection(call.CutOff, RetryLater)
+		case n.Verdict == policy.NoRoom:
+			return n.Share.Rejection(call.LinkFull, RetryLater)
+		}
+	}
+	return nil
 }
 
 // AddNeed notes that the request would take so much more of a share. It is of the class with some rank, and the claims of so many classes go first.

@@ -3,7 +3,10 @@ package quota
 import (
 	"slices"
 
+	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 )
 
@@ -16,42 +19,107 @@ type Trial struct {
 
 // trialLoad is what a batch would take of one share.
 type trialLoad struct {
-	share  *Share
-	before unit.Kbps // This was the share's use.
-	rank   int       // No part that takes any is of a later class,
-	ahead  int       // or comes after the claims of more classes.
-	totals []trialTotal
-	total  unit.Kbps
-	owed   unit.Kbps // It has freed this much of a draining link, which goes to the steward and not to its later parts.
-	peak   unit.Kbps
+	share   *Share
+	before  unit.Kbps    // This was the share's use.
+	standby unit.Kbps    // This was its standby.
+	classes []trialClass // By rank; nil without a standby.
+	weighed []weighed    // The policy has been asked these.
+	totals  []trialTotal
+	total   unit.Kbps
+	owed    unit.Kbps // It has freed this much of a draining link, which goes to the steward and not to its later parts.
+	peak    unit.Kbps
 
 	wasOverdrawn bool
 }
 
 // trialTotal is what the parts up to one take together.
 type trialTotal struct {
-	part  int
-	total unit.Kbps
+	part    int
+	total   unit.Kbps
+	standby unit.Kbps // So much of it comes from there.
+	ahead   int       // As in AddNeed.
+}
+
+// trialClass is how much of a share's standby a class may use, and how much of the share its parts take.
+type trialClass struct{ standby, total unit.Kbps }
+
+type weighed struct {
+	more, spare unit.Kbps
+	verdict     policy.Fit
+}
+
+func (t *Trial) load(s *Share) *trialLoad {
+	if l := t.byShare[s]; l != nil {
+		return l
+	}
+	if t.byShare == nil {
+		t.byShare = map[*Share]*trialLoad{}
+	}
+	s.KeepStandby()
+	l := &trialLoad{share: s, before: s.used, standby: s.standby, wasOverdrawn: s.Overdrawn()}
+	for rank := 0; rank < plan.MaxClasses && s.standbyFor(rank) > 0; rank++ {
+		l.classes = append(l.classes, trialClass{standby: s.standbyFor(rank)})
+	}
+	t.loads, t.byShare[s] = append(t.loads, l), l
+	return l
+}
+
+// with is the total if a part took so much more.
+func (l *trialLoad) with(more unit.Kbps, part, rank, ahead int) trialTotal {
+	upTo := trialTotal{part: part, total: l.total + l.owed + more, ahead: ahead}
+	for i, c := range slices.Backward(l.classes) { // A class may use whatever a later one may.
+		if i == rank {
+			c.total += more
+		}
+		upTo.standby = min(upTo.standby+max(c.total, 0), c.standby)
+	}
+	return upTo
+}
+
+// need is a total as one request. The share must stand as it did before the trial.
+func (l *trialLoad) need(upTo trialTotal) Need {
+	s := l.share
+	return Need{Share: s, More: upTo.total - min(upTo.standby, s.standby), Spare: max(s.Slack()-s.claims.before(upTo.ahead), 0)}
+}
+
+// swap has the share stand as it did before the trial, or else again as in it.
+func (l *trialLoad) swap() {
+	s := l.share
+	s.used, l.before, s.standby, l.standby = l.before, s.used, l.standby, s.standby
+}
+
+// Weigh decides one of a part's options by what the batch would then take, with the parts before it.
+func (t *Trial) Weigh(q *Accounts, k book.Key, w *Weighing, rank, ahead int) {
+	w.Needs = slices.DeleteFunc(w.Needs, func(n Need) bool { return n.More <= 0 })
+	for _, n := range w.Needs {
+		t.load(n.Share) // It reads the link's other shares, so it comes before any swap.
+	}
+	for i, n := range w.Needs {
+		l := t.load(n.Share)
+		l.swap()
+		w.Needs[i] = l.need(l.with(n.More, 0, rank, ahead))
+	}
+	q.Weigh(k, w)
+	for _, n := range w.Needs {
+		l := t.load(n.Share)
+		l.swap()
+		l.weighed = append(l.weighed, weighed{n.More, n.Spare, n.Verdict})
+	}
 }
 
 // Use changes what the batch takes of a share, for a part whose rank and ahead are as in AddNeed. What the quota
 // lacks is left out of the share's use, which would otherwise read as overdrawn.
 func (t *Trial) Use(s *Share, more unit.Kbps, part, rank, ahead int) {
-	l := t.byShare[s]
-	if l == nil {
-		if t.byShare == nil {
-			t.byShare = map[*Share]*trialLoad{}
-		}
-		l = &trialLoad{share: s, before: s.used, wasOverdrawn: s.Overdrawn()}
-		t.loads, t.byShare[s] = append(t.loads, l), l
-	}
-	l.total += more
-	switch needed := l.total + l.owed; {
+	l := t.load(s)
+	switch {
 	case more > 0:
-		l.rank, l.ahead = max(l.rank, rank), max(l.ahead, ahead)
-		l.peak, l.totals = max(l.peak, needed), append(l.totals, trialTotal{part, needed})
+		upTo := l.with(more, part, rank, ahead)
+		l.peak, l.totals = max(l.peak, upTo.total), append(l.totals, upTo)
 	case s.draining:
 		l.owed -= more
+	}
+	if l.total += more; rank < len(l.classes) {
+		l.classes[rank].total += more
 	}
 	s.used = min(l.before+l.total, max(l.before, s.quota()))
 }
@@ -76,19 +144,48 @@ func (t *Trial) Undo() {
 func (t *Trial) ListNeeds(w *Weighing) {
 	w.Needs = w.Needs[:0]
 	for _, l := range t.loads {
-		w.AddNeed(l.share, l.peak, l.rank, l.ahead)
+		w.Needs = append(w.Needs, l.greatestNeed())
 	}
+}
+
+// greatestNeed is the total that leaves the least to spare. If an option was picked by it, that verdict stands,
+// since a full link that is asked twice may answer in two ways.
+func (l *trialLoad) greatestNeed() Need {
+	most := Need{Share: l.share}
+	for _, upTo := range l.totals {
+		if n := l.need(upTo); n.More > 0 && (most.More == 0 || n.More-n.Spare > most.More-most.Spare) {
+			most = n
+		}
+	}
+	for _, was := range l.weighed {
+		if was.more == most.More && was.spare == most.Spare && (!most.decided || was.verdict < most.Verdict) {
+			most.Verdict, most.decided = was.verdict, true
+		}
+	}
+	return most
 }
 
 // Blame returns the first part with which the batch needs too much of the share that its rejection names, and all that it needs there.
 func (t *Trial) Blame(now unit.Mono, a *call.Answer) (part int, needed unit.Kbps) {
-	l := t.loads[slices.IndexFunc(t.loads, func(l *trialLoad) bool { return l.share.Name == a.Link && l.share.class == a.Class })]
+	l := t.blamed(a)
 	for _, upTo := range l.totals {
 		s := l.share
 		part = upTo.part
-		if upTo.total > s.Slack() && (a.Reason != call.LinkFull || s.used+upTo.total > s.Capacity || s.Hopeless(now, upTo.total)) {
+		if more := l.need(upTo).More; more > s.Slack() && (a.Reason != call.LinkFull || s.used+upTo.total > s.Capacity || s.Hopeless(now, more)) {
 			break
 		}
 	}
 	return part, l.peak
+}
+
+func (t *Trial) blamed(a *call.Answer) *trialLoad {
+	return t.loads[slices.IndexFunc(t.loads, func(l *trialLoad) bool { return l.share.Name == a.Link && l.share.class == a.Class })]
+}
+
+// Takers lists the parts that take some of the share that the batch's rejection names.
+func (t *Trial) Takers(a *call.Answer) (parts []int) {
+	for _, upTo := range t.blamed(a).totals {
+		parts = append(parts, upTo.part)
+	}
+	return parts
 }
