@@ -29,7 +29,8 @@ func TestCheckAdvisesOnStewardMachines(t *testing.T) {
 		"this network needs 5":             fleetText(101, "", "r0", "r1", "r2"),
 		"Steward machines: 3.\nNo link":    fleetText(6, "", "r0", "r1", "r2"),
 		"the loss of one stops":            fleetText(6, "", "r0", "r1"),
-		"The blackout of one region":       fleetText(6, "", "r0", "r0", "r0", "r1", "r2"),
+		"The blackout of one region":       fleetText(6, "", "r0", "r0", "r0", "r1", "r1"),
+		"Steward machines: 5.\nNo link is": fleetText(6, "", "r0", "r0", "r0", "r1", "r2"),
 		"Steward machines: 6.\nNo link is": fleetText(6, "", "r0", "r0", "r0", "r1", "r1", "r2"),
 	} {
 		if out, errs, code := runCheck(t, text); code != 0 || !strings.Contains(out, want) {

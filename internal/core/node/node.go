@@ -200,6 +200,7 @@ func (n *Node) Take(t call.Ticket, r *call.Request) (kept bool) {
 func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 	switch m := n.heed(from, m).(type) {
 	case nil:
+		n.askSuccessor(from)
 	case *wire.Hello:
 		n.forSteward(from, m.Group, m)
 	case *wire.CheckIn:

@@ -42,7 +42,6 @@ func (n *Node) heed(from unit.NodeID, m wire.Message) wire.Message {
 		return n.heedReport(from, m)
 	}
 	if !allowed {
-		n.askSuccessor(from)
 		return nil
 	}
 	return m
