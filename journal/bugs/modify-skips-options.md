@@ -12,7 +12,7 @@ An option drifts only if it leaves out a field that this very Modify has changed
 Judging by the fields that the met option *gives* needs no bits, but would never raise "200 Mbps, or else 4 on this path". The test is `TestARepeatedModifyStillTriesItsBetterOptions`.
 Its first version asked in the instant of the release that made room, and was turned away by the link's rationing, which I first took for a flaw in the mark.
 
-**Cost.** The fingerprint has 13 bits where it had 16. So one in 8,191 of the Modifys that follow a marked one, and that have an option which is met already, passes over options that leave out a marked field.
+**Cost.** The fingerprint was left with 13 bits, which [proved too few](a-modify-was-taken-for-another.md).
 "200 Mbps, or else the wide path" still does not become 200 Mbps on the wide path when it is run again. A caller who wants that lists it.
 
 ## "Main, or else spare" stayed on the cut fibre

@@ -63,7 +63,7 @@ type Entry struct {
 	Terms     uint64        // A hash of the first request's terms
 	Began     unit.Time     // Zero if it is from a log that does not say.
 	Revision  call.Revision // Zero if it is from a log that has none. See Revised.
-	Asked     uint16        // A hash of the last Modify, if the edge needs one to know a repeat of it.
+	Asked     uint64        // A hash of the last Modify, if the edge needs one to know a repeat of it.
 	Stranded  bool          // The edge has recorded that it lies on a link that is down.
 	GroupLen  uint8         // See Split.
 	OwnerLen  uint8
@@ -91,10 +91,10 @@ type slot struct {
 	terms     uint64
 	began     unit.Time
 	revision  call.Revision
+	asked     uint64
 	route     Route
 	text      textRef // In a vacant slot it is the next vacant slot's number plus one.
 	textLen   uint16
-	asked     uint16
 	groupLen  uint8
 	ownerLen  uint8
 	tenantLen uint8
@@ -154,7 +154,7 @@ func (b *Book) Dead() int { return b.dead.count }
 // What an entry and a tombstone take of memory, apart from the text. Each includes a cell of the
 // index when that is at its emptiest.
 const (
-	entryMemory     = 100
+	entryMemory     = 108
 	tombstoneMemory = 48
 )
 

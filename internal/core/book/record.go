@@ -25,7 +25,7 @@ const (
 	flagLabelled // The lengths of the group and the owner follow that of the id.
 	flagBegan    // Then comes a word.
 	flagRevised  // Then comes a word.
-	flagAsked    // Then comes a varint.
+	flagAsked    // Then comes a varint. Before feature version 7 it had 16 bits.
 	flagTenant   // Then comes the length of the tenant. Feature version 6 added it.
 	allFlags     = 1<<iota - 1
 )
@@ -153,7 +153,7 @@ func (e *Entry) appendHead(buf []byte, textLen int) []byte {
 		buf = binary.LittleEndian.AppendUint64(buf, uint64(e.Revision))
 	}
 	if flags&flagAsked != 0 {
-		buf = binary.AppendUvarint(buf, uint64(e.Asked))
+		buf = binary.AppendUvarint(buf, e.Asked)
 	}
 	if flags&flagTenant != 0 {
 		buf = append(buf, e.TenantLen)
@@ -294,7 +294,7 @@ func (d *decoder) entry(c *record) {
 		e.Revision = call.Revision(d.word())
 	}
 	if flags&flagAsked != 0 {
-		e.Asked = uint16(d.varint())
+		e.Asked = d.varint()
 	}
 	if flags&flagTenant != 0 {
 		e.TenantLen = d.byte()

@@ -114,3 +114,17 @@ func TestSomebodyElsesTermsDoNotPassForAFallback(t *testing.T) {
 		}
 	}
 }
+
+func TestAModifyIsNotTakenForARepeatOfAnother(t *testing.T) {
+	c := newCluster(t, network{})
+	held := c.must(0, c.reserve("tv", 25*mbps))
+	modify := func(options ...call.Option) {
+		held = c.must(0, call.Request{Op: call.Modify, ID: held.ID, Options: options, Wait: time.Second})
+	}
+	modify(call.Option{Rate: 8*mbps + 1, Group: "home"})
+	modify(call.Option{Rate: 8 * mbps}, call.Option{Group: "sd"})
+	const channel = "channel-15156" // With it, these two have the same short mark.
+	if modify(call.Option{Group: channel}, call.Option{Rate: 8 * mbps}); held.Group != channel {
+		t.Errorf("it has %+v", held)
+	}
+}

@@ -205,7 +205,7 @@ func (m *image) entry(r *reader, flags byte) reservation {
 		e.Revision = call.Revision(r.word())
 	}
 	if flags&flagAsked != 0 {
-		e.Asked = uint16(r.varint())
+		e.Asked = r.varint()
 	}
 	e.text = r.bytes(idLen + uint64(e.GroupLen) + uint64(e.OwnerLen))
 	e.key = book.KeyOf(string(e.text[:idLen]))

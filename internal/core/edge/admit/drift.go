@@ -47,9 +47,12 @@ func (d *Desk) changedBy(k book.Key, c *choice, old *book.Entry) fields {
 		groupField.when(!bytes.Equal(c.Text, d.Text(k))))
 }
 
-// driftMark is a short fingerprint of a Modify that has several options, and otherwise zero.
+// shortMark is the part of a mark that is kept before feature version 7.
+const shortMark = math.MaxUint16
+
+// driftMark is a fingerprint of a Modify that has several options, and otherwise zero.
 // Below it are the fields that the Modify has changed, unless every option gives those.
-func driftMark(r *call.Request, changed fields) uint16 {
+func driftMark(r *call.Request, changed fields) uint64 {
 	if len(r.Options) < 2 {
 		return 0
 	}
@@ -58,12 +61,13 @@ func driftMark(r *call.Request, changed fields) uint16 {
 	if r.LeaveGroup {
 		sum++
 	}
-	return max(1, uint16(sum%(math.MaxUint16/uint64(allFields+1))))*uint16(allFields+1) | uint16(changed)
+	return sum&^shortMark | max(1, sum%(shortMark/uint64(allFields+1)))*uint64(allFields+1) | uint64(changed)
 }
 
 // cameLast reports whether a Modify with several options is the same as the entry's last.
 func cameLast(r *call.Request, old *book.Entry) bool {
-	return old.Asked != 0 && old.Asked == driftMark(r, fields(old.Asked)&allFields)
+	mark := driftMark(r, fields(old.Asked)&allFields)
+	return mark != 0 && (old.Asked == mark || old.Asked == mark&shortMark)
 }
 
 // changedBefore returns the fields that a Modify has changed already, if it was the entry's last and some option leaves one out.
