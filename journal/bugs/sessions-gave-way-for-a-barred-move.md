@@ -16,4 +16,10 @@ The sum counts each member of a group, so it no longer says who gives way: [the 
 
 `apply` said "none would be stranded" of a reroute that a limit then barred. An exact answer needs each owner's use of each route from every edge, which is the whole book.
 But routes that cross one link together fit a holder's limit there, and so fit anywhere. So `apply` now asks only if routes with no link in common merge, or a limit tightens in the same change, and they carry more than the limit in all.
-An edge whose paths share an uplink is thus not asked about. It does not foresee a holder that is still above a limit which an earlier `apply` lowered: `TestKnownIssueARehearsalMissesAHolderThatIsAboveItsLimitAlready`. Asking whenever a route carries more than one holder's limit would ask at nearly every reroute. Each edge could count the holders that are above theirs, which is not built.
+An edge whose paths share an uplink is thus not asked about.
+That missed a holder which was still above a limit that an earlier `apply` had lowered. So each edge now says whether all its holders are within their limits (`charge/excess.go`), and `apply` treats one that does not say so as if the limit had just tightened.
+It takes one paced scan after a start or a tightening, and no memory: the scan waits at the first holder that is above.
+
+**Cost.** One new field, from feature version 7. Before that, and while a scan runs, `apply` asks whenever more than a limit moves to one link.
+
+**Tests.** `TestAnEdgeIsNamedIfAHolderMayBeAboveItsLimitAlready` and `TestAnEdgeSaysWhetherAllHoldersAreWithinTheirLimits`.

@@ -64,7 +64,7 @@ func Rehearse(old, next *plan.Plan, uses map[unit.NodeID]view.Uses, frozen map[u
 	for id := range next.Nodes {
 		first := len(r.flows)
 		r.addEdge(&next.Nodes[id], uses[unit.NodeID(id)], down)
-		if mayPassALimit(r.flows[first:], old, next) {
+		if mayPassALimit(r.flows[first:], old, next, uses[unit.NodeID(id)].WithinLimits) {
 			limited = append(limited, next.Nodes[id].Name)
 		}
 	}
@@ -132,8 +132,8 @@ func (r *rehearsal) addEdge(edge *plan.Node, uses view.Uses, down func(unit.Link
 }
 
 // mayPassALimit reports whether some link that one edge's flows move to could then have more of one holder than its limit.
-// Flows that cross a link together now fit there, so they fit anywhere, unless the limit is new or lower.
-func mayPassALimit(flows []*flow, old, next *plan.Plan) bool {
+// Flows that cross a link together now fit anywhere, if all holders are within their limits and those are no tighter.
+func mayPassALimit(flows []*flow, old, next *plan.Plan, within bool) bool {
 	wanted, gained, common := load{}, map[unit.LinkID]bool{}, map[unit.LinkID][]unit.LinkID{}
 	for _, f := range flows {
 		for id := range f.to {
@@ -155,8 +155,8 @@ func mayPassALimit(flows []*flow, old, next *plan.Plan) bool {
 		}
 	}
 	passes := func(was, is unit.Kbps) bool {
-		tighter := was == 0 || is < was
-		return is != 0 && (mostMerged > float64(is) || tighter && most > float64(is))
+		mayBeAbove := plan.Tighter(is, was) || !within
+		return is != 0 && (mostMerged > float64(is) || mayBeAbove && most > float64(is))
 	}
 	return passes(old.OwnerLimit, next.OwnerLimit) || slices.ContainsFunc(next.Tenants, func(t plan.Tenant) bool {
 		was := old.Tenant(t.ID)

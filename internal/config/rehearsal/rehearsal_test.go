@@ -116,7 +116,7 @@ func TestAnEdgeIsNamedIfALimitMayBarAMove(t *testing.T) {
 			next := limited(story.is)
 			next.Links = slices.Repeat([]plan.Link{{Capacity: 1000}}, 3)
 			next.Nodes = []plan.Node{{Name: "e", Paths: []plan.Path{{Name: "p", Links: links(b)}, {Name: "q", Links: links(b)}}}}
-			got := Rehearse(limited(story.was), next, map[unit.NodeID]view.Uses{0: {Routes: story.uses}}, nil, func(unit.LinkID) bool { return false })
+			got := Rehearse(limited(story.was), next, map[unit.NodeID]view.Uses{0: {Routes: story.uses, WithinLimits: true}}, nil, func(unit.LinkID) bool { return false })
 			if slices.Contains(got.Limited, "e") != story.named {
 				t.Errorf("%s, for %s: got %v", name, holder, got)
 			}
@@ -124,13 +124,13 @@ func TestAnEdgeIsNamedIfALimitMayBarAMove(t *testing.T) {
 	}
 }
 
-// This is expected to fail. All 300 may be one owner's, from before the limit was lowered, and the sums are the same if they are not.
-func TestKnownIssueARehearsalMissesAHolderThatIsAboveItsLimitAlready(t *testing.T) {
+// All 300 may be one owner's, from before the limit was lowered. Only the edge can tell.
+func TestAnEdgeIsNamedIfAHolderMayBeAboveItsLimitAlready(t *testing.T) {
 	p := &plan.Plan{OwnerLimit: 200, Links: slices.Repeat([]plan.Link{{Capacity: 1000}}, 2), Nodes: []plan.Node{{Paths: []plan.Path{{Name: "p", Links: links(b)}}}}}
-	uses := map[unit.NodeID]view.Uses{0: {Routes: []view.Use{plain("p", "", 300, a)}}}
-	for was, named := range map[unit.Kbps]bool{300: true, 200: false} {
-		if got := Rehearse(&plan.Plan{OwnerLimit: was}, p, uses, nil, func(unit.LinkID) bool { return false }); len(got.Limited) > 0 != named {
-			t.Errorf("after a limit of %d it gives %v, so this may no longer be a known issue", was, got)
+	for _, within := range []bool{false, true} {
+		uses := map[unit.NodeID]view.Uses{0: {Routes: []view.Use{plain("p", "", 300, a)}, WithinLimits: within}}
+		if got := Rehearse(p, p, uses, nil, func(unit.LinkID) bool { return false }); len(got.Limited) == 0 != within {
+			t.Errorf("with all within their limits %t, it gives %v", within, got)
 		}
 	}
 }

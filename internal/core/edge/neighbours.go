@@ -116,7 +116,9 @@ func (r *Runner) Uses(cursor int) view.Uses {
 	if r.edge == nil {
 		return view.Uses{}
 	}
-	return r.edge.desk.Router.Uses(cursor)
+	page := r.edge.desk.Router.Uses(cursor)
+	page.WithinLimits = !r.edge.desk.MayExceedLimits() && r.edge.plan.Allows(plan.RepairFeatures)
+	return page
 }
 
 // Retry takes the news that a node has started. If it is a backup, it may have missed a question.

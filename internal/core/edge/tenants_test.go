@@ -341,6 +341,31 @@ func TestSessionsGiveWayOnlyForWhatWillMove(t *testing.T) {
 	}
 }
 
+func TestAnEdgeSaysWhetherAllHoldersAreWithinTheirLimits(t *testing.T) {
+	for _, lowered := range []letting{{ownerLimit: 10 * mbps}, {edgeLimit: 10 * mbps}} {
+		c := letting{ownerLimit: 50 * mbps, edgeLimit: 50 * mbps}.start(t)
+		expect := func(when string, want bool) {
+			if c.Run(2 * time.Second); c.node(0).Uses(0).WithinLimits != want {
+				t.Fatalf("%s, it says %t", when, !want)
+			}
+		}
+		var held []call.Reservation
+		for _, path := range []string{"bare", "bare", "alt", "alt"} {
+			held = append(held, c.must(0, c.reserve(path, 8*mbps, ofTenant(ispB), ownedBy("home"))))
+			c.mustAll(20, func(int) call.Request { return c.reserve(path, 1, waiting) })
+		}
+		expect("at first", true)
+		c.applyTopology(lowered.parse(t))
+		expect("once the limit is lowered", false)
+		c.reboot()
+		expect("after a reboot", false)
+		c.atOnce(0, about(held[3], call.Release))
+		expect("while one link has too much", false)
+		c.atOnce(0, about(held[0], call.Release))
+		expect("once both fit", true)
+	}
+}
+
 func TestANewLimitEndsNothingAndCountsWhatIsThere(t *testing.T) {
 	const owners, each = 50, 400
 	c := letting{}.start(t)

@@ -58,3 +58,17 @@ func (p *Plan) tenantsClosed() bool {
 	}
 	return len(p.Tenants) <= MaxTenants && p.OwnerLimit >= 0 && !slices.ContainsFunc(p.Tokens, stray)
 }
+
+// Tighter reports whether a tenant's or an owner's limit is new, or lower than it was. Zero is no limit.
+func Tighter(is, was unit.Kbps) bool { return is != 0 && (was == 0 || is < was) }
+
+// TightensLimits reports whether any such limit is Tighter than in an earlier plan.
+func (p *Plan) TightensLimits(earlier *Plan) bool {
+	return Tighter(p.OwnerLimit, earlier.OwnerLimit) || slices.ContainsFunc(p.Tenants, func(t Tenant) bool {
+		var was unit.Kbps
+		if listed := earlier.Tenant(t.ID); listed != nil {
+			was = listed.EdgeLimit
+		}
+		return Tighter(t.EdgeLimit, was)
+	})
+}

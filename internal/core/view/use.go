@@ -9,6 +9,8 @@ type Uses struct {
 	// Streams is what all of the edge's groups take together. A group is in the Streams of every route that
 	// it takes, so on any one link the sum of those is capped by this.
 	Streams unit.Kbps `pb:"3"`
+	// WithinLimits says that no tenant or owner has more of a link than its limit.
+	WithinLimits bool `pb:"4" since:"7"`
 }
 
 // Use is the reservations of one class on one list of links. Restored ones are counted, but take nothing.

@@ -113,7 +113,7 @@ func (d *Desk) Work(now unit.Mono) unit.Mono {
 	d.AgeTenants(now)
 	d.ageDateRequests(now)
 	d.announceCover()
-	wake := min(d.expire(), d.Router.MoveSome(now, bound))
+	wake := min(d.expire(), d.Router.MoveSome(now, bound), d.SeekExcess(now))
 	if len(d.waits.kept) > 0 {
 		wake = min(wake, d.waits.repeatKept(now))
 	}

@@ -12,6 +12,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/edge/routes"
 	"headroom/internal/core/edge/store"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
 	"headroom/internal/core/view"
@@ -55,10 +56,13 @@ type tenancy struct {
 	// Owners are counted only once some plan has limited them. A scan then counts the entries that are there already.
 	ownersCounted bool
 	ownersCursor  uint64
+
+	excess excess
 }
 
 func (b *Books) beginTenancy() {
 	b.tenancy = tenancy{byDefault: b.newTenant(unit.DefaultTenant), others: map[unit.Tenant]*tenant{}, ownersCounted: b.Router.Plan.OwnerLimit != 0}
+	b.excess.limits = &plan.Plan{} // The log may be from a time without any.
 	for _, found := range b.Burials.After(b.Watermark) {
 		b.tenant(found.Tenant).addLasting(found.Until, found.Count)
 	}
@@ -169,11 +173,11 @@ type bound struct {
 	limit          unit.Kbps
 }
 
-// boundsOf appends those that a change has.
-func (b *Books) boundsOf(list []bound, c *Change) []bound {
-	t, p := b.tenantOf(c.Text, &c.Entry), b.Router.Plan
-	if p.OwnerLimit != 0 && hasOwner(&c.Entry) {
-		list = append(list, bound{routes.Holding{Whose: call.OwnerLimit, Tenant: t.id, Owner: ownerOf(c.Text, &c.Entry)}, &t.owners, p.OwnerLimit})
+// boundsOf appends those that an entry has.
+func (b *Books) boundsOf(list []bound, text []byte, entry *book.Entry) []bound {
+	t, p := b.tenantOf(text, entry), b.Router.Plan
+	if p.OwnerLimit != 0 && hasOwner(entry) {
+		list = append(list, bound{routes.Holding{Whose: call.OwnerLimit, Tenant: t.id, Owner: ownerOf(text, entry)}, &t.owners, p.OwnerLimit})
 	}
 	if listed := p.Tenant(t.id); listed != nil && listed.EdgeLimit != 0 {
 		list = append(list, bound{routes.Holding{Whose: call.TenantLimit, Tenant: t.id}, &t.whole, listed.EdgeLimit})
@@ -183,7 +187,7 @@ func (b *Books) boundsOf(list []bound, c *Change) []bound {
 
 // OverLimit returns whose limit a change would rise above, or zero, with that limit and the place of the link in its route.
 func (b *Books) OverLimit(c *Change, was *Holding) (whose call.Limit, limit unit.Kbps, link int) {
-	for _, by := range b.boundsOf(make([]bound, 0, 2), c) {
+	for _, by := range b.boundsOf(make([]bound, 0, 2), c.Text, &c.Entry) {
 		if link := by.sums.Over(by.limit, by.Owner, c.stake(), was.stake()); link >= 0 {
 			return by.Whose, by.limit, link
 		}
@@ -193,7 +197,7 @@ func (b *Books) OverLimit(c *Change, was *Holding) (whose call.Limit, limit unit
 
 // Allowances lists what its limits leave of the links that a change would gain. It omits a limit that all of the holder's reservations fit together.
 func (b *Books) Allowances(c *Change, was *Holding) (list []routes.Allowance) {
-	for _, by := range b.boundsOf(make([]bound, 0, 2), c) {
+	for _, by := range b.boundsOf(make([]bound, 0, 2), c.Text, &c.Entry) {
 		if by.sums.Total(by.Owner) <= by.limit {
 			continue
 		}
