@@ -62,7 +62,7 @@ func TestKnownIssueAnRxPeerThatDoesNotCountCanBeRefusedALowering(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAnRxCallThatEndsOnAFencedEdgeGetsAnAbort(t *testing.T) {
+func TestKnownIssueAnRxCallThatEndsOnAnEdgeThatOnlyReleasesGetsAnAbort(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		p := w.gateway().call()
 		w.edge.become(overdrawn)

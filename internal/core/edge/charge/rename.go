@@ -1,0 +1,18 @@
+package charge
+
+import (
+	"slices"
+
+	"headroom/internal/core/book"
+)
+
+// Rename tries a change that leaves the route, and the use of every share, as they are.
+func (t *Trial) Rename(k book.Key, c *Change, was Holding, old book.Entry, v book.Event) {
+	b, own := t.books, *c
+	b.Router.Hold(c.Route)
+	own.Text = slices.Clone(c.Text)
+	t.try(k, standing{own.Text, own.Entry}, func() {
+		b.Restate(k, &own, &was, old, v)
+		b.recount(k, &was, new(b.HoldingOf(own.Text, &own.Entry)))
+	})
+}

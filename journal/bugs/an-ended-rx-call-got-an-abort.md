@@ -1,0 +1,17 @@
+# An Rx call that ended on a fenced edge got an abort
+
+**Found by** a model that reviewed Rx.
+
+**How it showed.** A peer ended a call at the second gateway, and the first then told it to abort that call.
+
+**Cause.** A gateway marks such a release by renaming the group in the same batch. An overdrawn edge rejected the renaming, so the release went unmarked and looked like an operator's.
+
+**Fix.** From feature version 7, an edge that is catching up takes a renaming if the next part releases that reservation and no link's use changes. It takes no quota, and the answer and the event say `unconfirmed`.
+
+**Considered.** Holding the release until the mark is taken would keep the link overdrawn. Marking by the order of the two releases would let an operator's batch pass for a gateway's, and its call run unbooked.
+
+**Cost.** One exception to the rule that a batch does what its parts would.
+
+**What remains.** An edge with no trusted clock cannot date a revision, and one with no room takes no change. Both still release unmarked. Nothing is lost or overbooked. A `Release` would have to carry a note, which is a new field of the API and the log.
+
+**Test.** `TestABatchRenamesAGroupOnAnOverdrawnLinkOnlyAsItReleasesItsOnlyMember`.
