@@ -9,6 +9,7 @@
 | On an overloaded link, 1 in 499 batches was refused although each part ended with its present terms. | The sum was put to the shedding again, after the options had been picked. |
 
 **Fix.** An option is weighed by the batch's running total, exactly as the whole is, and its verdict stands for the whole. Each class's parts draw on that class's standby.
+What a part frees of a reserved band goes back to that standby. Before, a later part of a lesser class could take it, as a tester had suspected.
 
 An earlier part's best option can still leave no room for a later part, on a link or under a tenant's or owner's limit. The batch is then tried again with that part's next option, and so on in order.
 This stops after 128 parts in all, since a batch is one step and the search can be exponential. That covers two parts with any options. A batch of over 64 parts gets one trial, in which each part takes its first option that fits.

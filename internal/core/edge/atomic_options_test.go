@@ -84,3 +84,14 @@ func TestABatchFallsBackToOptionsThatFitItsOwnersLimit(t *testing.T) {
 	home := ownedBy("home")
 	c.expectRates(patiently(atomically(c.reserve("bare", 0, home, atRates(8*mbps, 2*mbps)), c.reserve("bare", 4*mbps, home))), 2*mbps, 4*mbps)
 }
+
+func TestWhatABatchFreesOfAStandbyGoesToNoLesserClass(t *testing.T) {
+	c := newCluster(t, network{main: "100Mbps", classes: "[{id: voice}, {id: video, up_to: 98%}]"})
+	sound := c.must(0, c.reserve("bare", 300, inClass("voice")))
+	for rate := 64 * mbps; rate > 0; rate /= 2 {
+		c.ask(1, patiently(c.reserve("bare", rate, inClass("voice"))))
+		c.Run(2 * time.Second)
+	}
+	c.expectParts(patiently(atomically(about(sound, call.Release), c.reserve("bare", 300))), call.Aborted, call.Rejected)
+	c.expect(call.OK, atomically(about(sound, call.Release), c.reserve("bare", 300, inClass("voice"))))
+}

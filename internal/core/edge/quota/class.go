@@ -61,13 +61,18 @@ func (s *Share) standbyFor(rank int) unit.Kbps {
 	if s.standby == 0 {
 		return 0
 	}
+	return max(0, s.standby-s.wantedAbove(rank))
+}
+
+// wantedAbove is how much of a share the classes before some rank want as their standby.
+func (s *Share) wantedAbove(rank int) unit.Kbps {
 	own := s.Of
 	for _, inner := range s.Of.nest {
 		if inner.Rank <= rank {
 			own = inner
 		}
 	}
-	return max(0, s.standby-(s.standbyWanted-own.standbyWanted))
+	return s.standbyWanted - own.standbyWanted
 }
 
 // restock brings the standbys of a share's link up to date, and asks for the quota that the share's standby

@@ -22,7 +22,7 @@ type trialLoad struct {
 	share   *Share
 	before  unit.Kbps    // This was the share's use.
 	standby unit.Kbps    // This was its standby.
-	classes []trialClass // By rank; nil without a standby.
+	classes []trialClass // By rank; nil on a link without limits.
 	weighed []weighed    // The policy has been asked these.
 	totals  []trialTotal
 	total   unit.Kbps
@@ -36,12 +36,15 @@ type trialLoad struct {
 type trialTotal struct {
 	part    int
 	total   unit.Kbps
-	standby unit.Kbps // So much of it comes from there.
+	standby unit.Kbps // So much of it comes from there, or if negative goes there.
 	ahead   int       // As in AddNeed.
 }
 
-// trialClass is how much of a share's standby a class may use, and how much of the share its parts take.
-type trialClass struct{ standby, total unit.Kbps }
+// trialClass is one class's part in a trialLoad.
+type trialClass struct {
+	standby, wantedAbove unit.Kbps // It could use so much of the share's standby, and had to leave so much to others.
+	total                unit.Kbps
+}
 
 type weighed struct {
 	more, spare unit.Kbps
@@ -57,8 +60,8 @@ func (t *Trial) load(s *Share) *trialLoad {
 	}
 	s.KeepStandby()
 	l := &trialLoad{share: s, before: s.used, standby: s.standby, wasOverdrawn: s.Overdrawn()}
-	for rank := 0; rank < plan.MaxClasses && s.standbyFor(rank) > 0; rank++ {
-		l.classes = append(l.classes, trialClass{standby: s.standbyFor(rank)})
+	for rank := 0; rank < plan.MaxClasses && s.Of.nest != nil; rank++ {
+		l.classes = append(l.classes, trialClass{standby: s.standbyFor(rank), wantedAbove: s.wantedAbove(rank)})
 	}
 	t.loads, t.byShare[s] = append(t.loads, l), l
 	return l
@@ -72,6 +75,9 @@ func (l *trialLoad) with(more unit.Kbps, part, rank, ahead int) trialTotal {
 			c.total += more
 		}
 		upTo.standby = min(upTo.standby+max(c.total, 0), c.standby)
+	}
+	if rank < len(l.classes) { // What more important classes have freed goes to their standby first.
+		upTo.standby -= max(l.share.wantedAbove(rank)-l.classes[rank].wantedAbove, 0)
 	}
 	return upTo
 }
