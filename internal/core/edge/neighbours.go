@@ -15,11 +15,18 @@ import (
 
 // Judged reports whether the disk has all that the edge makes of its disk.Origin.
 func (r *Runner) Judged() bool {
-	return r.idle() || r.edge != nil && r.edge.log.Synced() >= r.edge.startRecord
+	return r.idle() || r.starting != nil && r.starting.AwaitsBinding() || r.edge != nil && r.edge.log.Synced() >= r.edge.startRecord
 }
 
 // Bound takes the news that later starts will find nothing against the disk.
 func (r *Runner) Bound() { r.disk.Binding = disk.Binding{} }
+
+// BindingSaved says that not even a power loss can undo Bound.
+func (r *Runner) BindingSaved() {
+	if r.starting != nil {
+		r.starting.Bound()
+	}
+}
 
 // Clock returns the node's clock, which starts from the edge's log.
 func (r *Runner) Clock() *clock.Clock { return r.clock }

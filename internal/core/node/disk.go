@@ -40,6 +40,9 @@ func (n *Node) bind() {
 	}
 }
 
+// BindingSaved tells the node that what Env.Bind asked for is synced.
+func (n *Node) BindingSaved() { n.edge.BindingSaved() }
+
 // Stalled reports whether the disk has stopped saving, so that a newer plan may not become current for long.
 func (n *Node) Stalled() bool { return n.edge.Stalled() || n.saves.stalled }
 

@@ -19,6 +19,7 @@ type binder struct {
 	log   *slog.Logger
 
 	asked   chan struct{} // The node signals it once it has acted on where its disk comes from.
+	saved   func()        // It tells the node that this has been done.
 	settled bool
 	failing bool
 }
@@ -31,6 +32,9 @@ func (b *binder) run(closing <-chan struct{}) {
 		case <-tick:
 		case <-b.asked:
 			b.settled = true
+			b.update(b.data.Stamp)
+			b.saved()
+			continue
 		case <-closing:
 			return
 		}

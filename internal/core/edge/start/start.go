@@ -138,6 +138,19 @@ func (m *Machine) Attest() bool {
 	return true
 }
 
+// AwaitsBinding reports whether the disk is a copy with a closed log. That is as good as the original, but only until the start record reopens it.
+func (m *Machine) AwaitsBinding() bool {
+	d := &m.c.Disk
+	return m.phase <= judging && d.Origin == disk.Foreign && d.judge(m.own, true).Kind == view.ClosedLog
+}
+
+// Bound takes the news that later starts will find nothing against the disk.
+func (m *Machine) Bound() {
+	if m.AwaitsBinding() {
+		m.c.Disk.Binding = disk.Binding{}
+	}
+}
+
 // GiveUp takes an operator's word to do without a backup, and reports whether the start was waiting for it.
 func (m *Machine) GiveUp(node unit.NodeID) bool {
 	return slices.Contains(m.awaited(), node) && m.search.GiveUp(node)
@@ -235,7 +248,7 @@ func (m *Machine) judge() phase {
 	case m.out.Kind == view.Broke:
 		m.chosen = backup.Copy{}
 		return choosing
-	case !m.heardEnough(), !m.c.Clock.Trusted():
+	case !m.heardEnough(), !m.c.Clock.Trusted(), m.AwaitsBinding() && m.now < m.waitUntil:
 		return judging
 	}
 	return m.conclude(true)

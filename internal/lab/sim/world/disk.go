@@ -196,6 +196,9 @@ func (d *Disk) startBinding() {
 			if d.binding && d.health == Healthy {
 				w.Logf("%v has bound its disk", d.machine)
 				d.origin, d.binding, d.PutBack = disk.Own, false, false
+				if p, waits := d.machine.Process.(interface{ BindingSaved() }); waits {
+					d.machine.Do(p.BindingSaved)
+				}
 			}
 		})
 	}
