@@ -77,7 +77,6 @@ type trial struct {
 	harmed       map[replica]harm
 	emptied      map[replica]bool           // harmed, or since removed without getting data again
 	seated       map[replica]bool           // It has at some time applied an entry.
-	bereft       map[unit.NodeID]bool       // One of its disks has lost something.
 	leaderless   map[founding]time.Duration // since when, after the faults
 }
 
@@ -109,7 +108,7 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 	t := &trial{
 		rand: r, counts: Counts{}, states: map[*world.Machine]*machineState{}, seen: map[string][]call.Revision{},
 		rosters: map[founding]view.Steward{}, harmed: map[replica]harm{}, emptied: map[replica]bool{},
-		leaderless: map[founding]time.Duration{}, destroyed: map[founding]bool{}, seated: map[replica]bool{}, bereft: map[unit.NodeID]bool{},
+		leaderless: map[founding]time.Duration{}, destroyed: map[founding]bool{}, seated: map[replica]bool{},
 	}
 	t.focus = drawFocus(r)
 	t.features = t.drawFeatures()

@@ -248,7 +248,6 @@ func (t *trial) replaceDeadDisk() bool {
 func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
 	t.lostData = true
 	t.custody.harm(m.ID)
-	t.bereft[m.ID] = true
 	t.sawIf(inPlace == nil, diskLost)
 	t.sawIf(inPlace != nil, diskPutBack)
 	if slices.Contains(logs, planLog) {

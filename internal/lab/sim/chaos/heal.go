@@ -218,7 +218,6 @@ func (t *trial) rescue() {
 	if t.unaided {
 		return
 	}
-	t.reissueMachines()
 	t.repeatRefounding()
 	for id, st := range t.Plan().Stewards {
 		s := unit.StewardID(id)

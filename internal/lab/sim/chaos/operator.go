@@ -66,7 +66,7 @@ func (t *trial) proposeTo(m *world.Machine, next *plan.Plan) {
 		if m.Replaced() { // Like a change that was already on its way, it could be committed where no new machine would find it.
 			return
 		}
-		if n := rig.NodeOn(m); next.Version == n.Plan().Version+1 && n.ProposePlan(next) == nil {
+		if n := rig.NodeOn(m); (next.Version == n.Plan().Version+1 || t.carries(n.Plan(), next)) && n.ProposePlan(next) == nil {
 			if next.Rank().After(t.offered) {
 				t.offered = next.Rank()
 			}

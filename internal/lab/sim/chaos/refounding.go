@@ -155,6 +155,10 @@ func (t *trial) keepRefounding(s unit.StewardID, generation unit.Generation) {
 	if !t.calm && t.chance(0.1) && !slices.Contains(down, t.hot) { // The operator reaches no other.
 		down = t.Others(t.hot)
 	}
+	if old := t.newestWithAuthority(); t.calm && s == plan.Arbiter && old != nil && p.Rank().After(old.Rank()) {
+		p = placement.Carry(old, p) // The command goes on from the cluster's folder, but reaches only the nodes that the machines know.
+		down = append(down, slices.DeleteFunc(t.Others(), func(id unit.NodeID) bool { return int(id) < len(old.Nodes) })...)
+	}
 	next, err := placement.Refound(p, s, down, t.Time())
 	switch {
 	case err != nil:
@@ -165,6 +169,28 @@ func (t *trial) keepRefounding(s unit.StewardID, generation unit.Generation) {
 	case t.OrderFounders(next):
 		t.propose(next)
 	}
+}
+
+// newestWithAuthority returns the latest plan that a running node could give a command, or nil.
+func (t *trial) newestWithAuthority() (newest *plan.Plan) {
+	for _, id := range t.Plan().Unretired() {
+		if int(id) >= len(t.Machines) || !t.Machines[id].Running() {
+			continue
+		}
+		if p := t.Node(id).Plan(); p.HasAuthority(id) && (newest == nil || p.Rank().After(newest.Rank())) {
+			newest = p
+		}
+	}
+	return newest
+}
+
+// carries reports whether refound would give a plan to a node that has missed some before it.
+func (t *trial) carries(own, next *plan.Plan) bool {
+	if !t.calm || next.Version <= own.Version || !next.Refounds(own, plan.Arbiter) {
+		return false
+	}
+	newest := t.newestWithAuthority()
+	return newest != nil && newest.Rank() == own.Rank() && next.Refounds(t.Plan(), plan.Arbiter)
 }
 
 // revive boots a machine that was replaced and powered off, as if nobody had removed its service.
