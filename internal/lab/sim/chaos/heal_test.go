@@ -79,7 +79,7 @@ func stoppedLate(d time.Duration) *check.Violation {
 		run.reserveLeast(edge, "r")
 		run.Run(time.Second)
 		edge.Stop(func() {
-			run.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { _, is := m.(*wire.CheckIn); return is }
+			run.Net.Blocked = func(from, _ unit.NodeID, _ wire.Message) bool { return from == edge.ID } // If it led its home, its check-in would cross no network.
 			run.StartOn(edge)
 		})
 		run.After(d, func() { run.Net.Blocked = nil })
