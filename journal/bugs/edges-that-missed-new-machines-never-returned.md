@@ -18,3 +18,6 @@ Two options were weighed and not built. If stale jurors abstained, two stolen ke
 **Test.** `TestEdgesThatMissedTheReplacementOfEveryMachineReturn` and `TestTheLastStewardMachineIsNotRetiredWhileAnEdgeBelievesOnlyMachines`. `TestAnEdgeTakesNoPlanFromAnEdgeThatItHasNotHeardOf` guards the other side.
 
 **What is left.** If the last machine is given up with `--disk-lost` while most edges are away, those need new folders. The edges that know more look like thieves.
+
+**In chaos.** The simulated operator used to give a new folder to any machine that could not learn the plan, which hid such hangs. Without that, 2 of 1,500 seeds stuck. In both, `core-s1` had lost its majority and every machine the plan.
+The real `refound` carries the plan from the cluster's folder there. The simulated one now does too, and issues no folders.

@@ -1,0 +1,14 @@
+# A power loss just after a move was a break
+
+**Found by** a model that read the fix for a crash just after a move.
+
+**How it showed.** An edge was stopped cleanly and moved. It lost power just after its first start's verdict, and broke although its disk was trusted.
+
+**Cause.** The start record reopened the log before the folder ceased to be noted as a copy.
+
+**Fix.** A copy of a closed log is as good as the original, so the node binds such a folder first. The host now tells the node when that is synced, and the start record waits for it.
+The first idea was to have the log show on which machine its record was written. The order needs no new format.
+
+**Cost.** None as a rule, since the binding runs beside the round trip to home. The start waits for it no longer than for its witnesses, 2 s, so that a replica's stuck log cannot keep the edge down. On a disk that slow the window remains, as it does for an open log that `attest` has vouched for.
+
+**Test.** `TestAPowerLossAtAnyMomentAfterAMoveIsNoBreakOnATrustedDisk`. Two of its four moments broke before.
