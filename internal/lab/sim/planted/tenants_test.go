@@ -25,7 +25,7 @@ var tenantBugs = []bug{
 		"edge/charge/charge.go", "{ b.enlist(k, text, &entry) }", "{ if BUG && entry.GroupLen == 0 { rt.Enlist(text, &entry) } else { b.enlist(k, text, &entry) } }"},
 	{"a batch that fails keeps its earlier parts", check.HalfBatch, byChaos,
 		"edge/admit/atomic.go", "trial.TakeBack()", `trial.TakeBack()
-		if BUG && failure != nil && d.weighWhole(r, trial) == nil { trial.Commit(); return &call.Answer{Outcome: call.Unavailable} }`},
+		if BUG && failure != nil && d.weighWhole(trial) == policy.Fits { trial.Commit(); return &call.Answer{Outcome: call.Unavailable} }`},
 }
 
 // Chaos sees what nodes send each other before an upgrade is finished. This also sees all that they encode for their disks and
