@@ -23,7 +23,14 @@ func choose(edges []Holding, rank int, lack unit.Kbps) (goes unit.Kbps) {
 	renewing, joined, others := heapsOf(edges, rank)
 	short := cover(others, cover(joined, cover(renewing, lack)))
 	spare(renewing, spare(joined, spare(others, -short)))
+	for _, e := range edges {
+		for len(e.cut.Totals) < rank {
+			e.cut.Totals = append(e.cut.Totals, most)
+		}
+		e.cut.Totals = append(e.cut.Totals, 0)
+	}
 	for _, h := range append(append(renewing, joined...), others...) {
+		h.edge.cut.Totals[rank] += h.stays
 		switch cut := h.edge.cut; {
 		case h.goes == 0:
 		case h.size != looseSize:

@@ -94,6 +94,8 @@ type Cut struct {
 	Rank int       `pb:"1"`           // No class before this one gives way, and nothing loose of a later one stays.
 	Keep unit.Kbps `pb:"2"`           // So much of what is loose in this class stays.
 	Lots []LotCut  `pb:"3" since:"6"` // The other lots stay whole.
+	// By rank, so much stays of each class in all. A reservation leaves its lot by changing its rate.
+	Totals []unit.Kbps `pb:"4" since:"7"`
 }
 
 // LotCut says how much of a Lot stays.
@@ -109,7 +111,7 @@ func (r *Relief) Equal(o *Relief) bool {
 }
 
 func (c *Cut) equal(o *Cut) bool {
-	return c == o || c != nil && o != nil && c.Rank == o.Rank && c.Keep == o.Keep && slices.Equal(c.Lots, o.Lots)
+	return c == o || c != nil && o != nil && c.Rank == o.Rank && c.Keep == o.Keep && slices.Equal(c.Lots, o.Lots) && slices.Equal(c.Totals, o.Totals)
 }
 
 // looseSize stands in for the size of a lot, to mean what is in none.
@@ -137,11 +139,32 @@ func (c *Cut) Takes(rank int, l Lot) unit.Kbps { return max(l.Stays-c.keep(rank,
 // Refuses reports whether a renewal must give way, given what its end would free and the use of its class.
 // A loose one that is far larger than what is lacking is passed over, if there is a smaller one.
 func (c *Cut) Refuses(rank int, frees unit.Kbps, u ClassUse) bool {
+	switch {
+	case c == nil, rank >= len(c.Totals):
+	case u.staying() <= c.Totals[rank]: // Others may have slipped into a lot that was chosen.
+		return false
+	case c.catches(rank, frees, u):
+		return true
+	}
 	if i := slices.IndexFunc(u.Lots, func(l Lot) bool { return l.Size == frees }); i >= 0 {
 		return c.Takes(rank, u.Lots[i]) > 0
 	}
 	over := u.loose() - c.keep(rank, looseSize)
 	return frees > 0 && over > 0 && (frees <= over+2*u.Grain || frees >= u.loose())
+}
+
+// catches reports whether too much of a class would stay although all that the cut names went, and a renewal may be one that has slipped from it.
+func (c *Cut) catches(rank int, frees unit.Kbps, u ClassUse) bool {
+	slipped, largest := min(u.loose(), c.keep(rank, looseSize))-c.Totals[rank], unit.Kbps(0)
+	for _, l := range u.Lots {
+		slipped += l.Stays - c.Takes(rank, l)
+	}
+	for _, l := range c.Lots {
+		if l.Rank == rank {
+			largest = max(largest, l.Size)
+		}
+	}
+	return frees > 0 && slipped > 0 && frees <= max(slipped, largest)
 }
 
 // FirstToGiveWay is the rank of the most important class that may give way, among so many. The first of several never does.
