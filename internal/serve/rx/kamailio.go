@@ -2,6 +2,8 @@ package rx
 
 import (
 	"bytes"
+	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -10,7 +12,7 @@ import (
 	"headroom/internal/serve/diameter"
 )
 
-// This file allows for Kamailio 5.6. Its configuration cannot add an AVP, so examples/kamailio says three things in those that it can reach.
+// This file allows for Kamailio 5.6. Its configuration cannot add an AVP, so examples/kamailio says four things in those that it can reach.
 
 // greetingSpread keeps two gateways from answering its greetings in the same instant, which can crash it.
 const greetingSpread = 20 * time.Millisecond
@@ -26,12 +28,48 @@ func isMirrored(component diameter.AVPs) bool {
 }
 
 func hasAttribute(component diameter.AVPs, side, name string) bool {
+	_, found := afterAttribute(component, side, name+"\r")
+	return found
+}
+
+// afterAttribute returns what follows the first attribute of a side's SDP that begins so.
+func afterAttribute(component diameter.AVPs, side, start string) (_ []byte, found bool) {
 	for sdp := range component.Each(tgpp | avp.CodecData) {
-		if bytes.HasPrefix(sdp.Data, []byte(side)) && bytes.Contains(sdp.Data, []byte("\na="+name+"\r")) {
-			return true
+		if _, after, found := bytes.Cut(sdp.Data, []byte("\na="+start)); found && bytes.HasPrefix(sdp.Data, []byte(side)) {
+			return after, true
 		}
 	}
-	return false
+	return nil, false
+}
+
+// remainderNumber is far above those of ims_qos, which counts a call's streams.
+const remainderNumber = math.MaxUint16
+
+// remainder is a component for what the whole call is said to need beyond its streams' rates. ims_qos reads only each stream's b=AS.
+// It can only add to them, since behind another proxy a phone could write that attribute.
+func remainder(body diameter.AVPs, streams []component) (_ component, stated bool) {
+	for description := range body.Each(tgpp | avp.MediaComponentDescription) {
+		text, found := afterAttribute(description.Members(), "downlink", "headroom-kbps:")
+		if !found {
+			continue
+		}
+		var whole [directions]uint32
+		if _, err := fmt.Sscanf(string(text), "%d %d", &whole[up], &whole[down]); err != nil {
+			continue
+		}
+		rest := component{number: remainderNumber, rate: [directions]kbps{up: kbps(whole[up]), down: kbps(whole[down])}, senders: unstated, receivers: unstated}
+		for _, stream := range streams {
+			if stream.number == remainderNumber {
+				return component{}, false
+			}
+			for d, rate := range stream.rate {
+				rest.rate[d] -= min(rest.rate[d], rate.or(0))
+			}
+		}
+		rest.removed = rest.rate == [directions]kbps{}
+		return rest, true
+	}
+	return component{}, false
 }
 
 // privateURN returns a Service-URN that is given as a Subscription-Id. What a phone says of itself never gets the private type.

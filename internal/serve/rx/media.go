@@ -86,6 +86,9 @@ func readComponents(body diameter.AVPs) (all []component, _ *result) {
 		}
 		all = append(all, c)
 	}
+	if rest, stated := remainder(body, all); stated {
+		all = append(all, rest)
+	}
 	return all, nil
 }
 

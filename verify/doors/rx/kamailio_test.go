@@ -109,9 +109,9 @@ func asksForMoreInAPRACK(t *testing.T, justBefore string) {
 	t.Helper()
 	n, g, p := startProxy(t)
 	caller := dials(home) + isConnected + later("INVITE", 2, noBody) + `<recv response="100" optional="true"/><recv response="183"/>` + justBefore + later("PRACK", 3, sdp(home, 2, 501))
-	callee := picksUp(500) + `<recv request="INVITE"><action><ereg regexp="Via:.*Via:[[:print:]]*" search_in="msg" assign_to="vias"/></action></recv>` +
+	callee := picksUp(500) + remembersInvite +
 		replies("183 Session Progress", "", sdp("127.0.0.1", 2, 500)) + hears("PRACK") + replies("200 OK", "", noBody) +
-		strings.NewReplacer("[last_Via:]", "[$vias]", "[last_CSeq:]", "CSeq: 2 INVITE").Replace(replies("200 OK", "", noBody)) + hears("ACK")
+		repliesToInvite(2, "200 OK", "", noBody) + hears("ACK")
 	p.call(caller+strings.Repeat(`<recv response="200"/>`, 2)+later("ACK", 2, noBody)+isCutOff, callee+isHungUpOn)
 	p.finish()
 	g.answeredOnce("STR", 2001)
@@ -126,6 +126,29 @@ func TestAnAnswerInABodyOfSeveralPartsIsReserved(t *testing.T) {
 	p.call(dials(home)+isConnected, hears("INVITE")+replies("200 OK", ";tag=bob", parts)+hears("ACK"))
 	p.finish()
 	n.holds("down=664 up=564")
+}
+
+func TestARateThatIsNotAStreamsASIsReserved(t *testing.T) {
+	for name, c := range map[string]struct {
+		edits []string
+		held  string
+	}{
+		"the session's":        {[]string{"\nb=AS:64", "", "\nb=AS:500", "", "t=0", "b=AS:4000\nt=0"}, "down=4000 up=4000"},
+		"the session's beside": {[]string{"t=0", "b=AS:4000\nt=0"}, "down=564 up=564"},
+		"TIAS":                 {[]string{"b=AS:500", "b=TIAS:1900000"}, "down=2088 up=2088"},
+		"a data stream's":      {[]string{"m=video 40002 RTP/AVP 34", "m=application 40002 UDP/DTLS/SCTP webrtc-datachannel"}, "down=564 up=564"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, _, p := startProxy(t)
+			edit := strings.NewReplacer(c.edits...).Replace
+			p.call(edit(dials(home))+isConnected+pause+upgrades(100), edit(picksUp(500))+agrees(200))
+			p.awaitPause()
+			n.holds(c.held)
+			p.goOn()
+			p.finish()
+			n.holds("down=264 up=164")
+		})
+	}
 }
 
 func startProxyWithClasses(t *testing.T) (*network, *proxy) {

@@ -22,7 +22,7 @@ type proxy struct {
 	t                       *testing.T
 	address, caller, callee string
 	phones                  []*rig.Process
-	callerLog               string
+	callerLog, calleeLog    string
 	cues                    int
 }
 
@@ -39,6 +39,7 @@ func (n *network) proxy(first, second *gateway) *proxy {
 	t := n.t
 	t.Helper()
 	p := &proxy{t: t, address: rig.FreeAddress(t), caller: phoneAtHome(t), callee: rig.FreeAddress(t), callerLog: rig.WriteFile(t, "caller.log", "")}
+	p.calleeLog = rig.WriteFile(t, "callee.log", "")
 	example := func(name string, replacements ...string) string {
 		text, err := os.ReadFile(filepath.Join("../../../examples/kamailio", name))
 		rig.Check(t, err)
@@ -99,17 +100,25 @@ func (p *proxy) call(caller, callee string) {
 		phone := rig.Start(p.t, rig.Installed(p.t, "sipp"), append(args, "-sf", file, "-i", host, "-p", port, "-mi", host, "-ci", host, "-m", "1", "-nostdin")...)
 		p.phones = append(p.phones, phone)
 	}
-	start(p.callee, callee) // Kamailio repeats the INVITE until this listens.
+	start(p.callee, callee, "-trace_logs", "-log_file", p.calleeLog) // Kamailio repeats the INVITE until this listens.
 	start(p.caller, caller, p.address, "-cid_str", "the-call", "-trace_logs", "-log_file", p.callerLog)
 }
 
 // awaitPause returns once the caller has come to its next pause.
 func (p *proxy) awaitPause() {
 	p.t.Helper()
-	p.phones[1].Await(func() error {
-		log, err := os.ReadFile(p.callerLog)
-		return errors.Join(err, rig.Unless(bytes.Count(log, []byte("paused")) > p.cues, "the caller has not come to pause %d", p.cues+1))
-	})
+	p.phones[1].Await(func() error { return hasPaused(p.callerLog, p.cues+1) })
+}
+
+// awaitCallee returns once the callee has come to notesPause.
+func (p *proxy) awaitCallee() {
+	p.t.Helper()
+	p.phones[0].Await(func() error { return hasPaused(p.calleeLog, 1) })
+}
+
+func hasPaused(logFile string, times int) error {
+	log, err := os.ReadFile(logFile)
+	return errors.Join(err, rig.Unless(bytes.Count(log, []byte("paused")) >= times, "the phone has not come to pause %d", times))
 }
 
 func (p *proxy) goOn() {
@@ -129,7 +138,10 @@ func (p *proxy) finish() {
 
 // The rest make up sipp's scripts.
 
-const pause = `<nop><action><log message="paused"/></action></nop>` + "\n" + `<recv request="INFO"/>` + "\n"
+const (
+	notesPause = `<nop><action><log message="paused"/></action></nop>` + "\n"
+	pause      = notesPause + `<recv request="INFO"/>` + "\n"
+)
 
 func sends(lines ...string) string {
 	return "<send><![CDATA[\n" + strings.Join(lines, "\n") + "\n]]></send>\n"
@@ -175,6 +187,17 @@ func replies(status, toTag, body string) string {
 		"[last_Call-ID:]", "[last_CSeq:]", "Contact: <sip:phone@[local_ip]:[local_port]>", body)
 }
 
+func failsWith(status string) string {
+	return `<recv response="` + status + `"/>` + first("ACK", "[peer_tag_param]", noBody)
+}
+
+// remembersInvite lets repliesToInvite follow other requests.
+const remembersInvite = `<recv request="INVITE"><action><ereg regexp="Via:.*Via:[[:print:]]*" search_in="msg" assign_to="vias"/></action></recv>`
+
+func repliesToInvite(sequence int, status, toTag, body string) string {
+	return strings.NewReplacer("[last_Via:]", "[$vias]", "[last_CSeq:]", fmt.Sprint("CSeq: ", sequence, " INVITE")).Replace(replies(status, toTag, body))
+}
+
 func hears(method string) string { return `<recv request="` + method + `"/>` + "\n" }
 
 // hearsWithout fails the call if a message matches a pattern.
@@ -205,7 +228,7 @@ var dialsWithNoOffer = first("INVITE", "", noBody) + mayHearProgress + hearsOK
 
 var (
 	isConnected = hearsOK + later("ACK", 1, noBody)
-	isRefused   = `<recv response="488"/>` + first("ACK", "[peer_tag_param]", noBody)
+	isRefused   = failsWith("488")
 	hangsUp     = later("BYE", 3, noBody) + hearsOK
 	isHungUpOn  = hears("BYE") + replies("200 OK", "", noBody)
 	// Kamailio sends the callee no BYE if the caller's reply gets in first, as it can on a busy machine. So there is none.

@@ -1,0 +1,92 @@
+package rx
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// These calls have SDP before their INVITE is over.
+
+const (
+	progress      = "183 Session Progress"
+	mayHearTrying = `<recv response="100" optional="true"/>`
+	hearsProgress = mayHearTrying + `<recv response="183" rrs="true"/>`
+)
+
+var invites = first("INVITE", "", sdp(home, 1, 500))
+
+func TestTheHighestOfSeveralForksIsReserved(t *testing.T) {
+	n, _, p := startProxy(t)
+	fork := func(tag string, videoKbps int) string {
+		return replies(progress, ";tag="+tag, sdp("127.0.0.1", 1, videoKbps))
+	}
+	p.call(invites+strings.Repeat(hearsProgress, 3), hears("INVITE")+fork("a", 100)+fork("b", 4000)+fork("c", 200))
+	p.finish()
+	n.holds("down=4064 up=564")
+}
+
+func TestAnUpgradeThatIsAnsweredEarlyIsReserved(t *testing.T) {
+	n, _, p := startProxy(t)
+	p.call(dials(home)+isConnected+later("INVITE", 2, sdp(home, 2, 3000))+mayHearTrying+hearsWithout(`response="183"`, "headroom"),
+		picksUp(500)+hears("INVITE")+replies(progress, "", sdp("127.0.0.1", 2, 100)))
+	p.finish()
+	n.holds("down=564 up=3064") // The INVITE may yet fail, so the downlink keeps its rate.
+}
+
+func TestARepeatedAnswerUndoesNoEarlyRaise(t *testing.T) {
+	n, _, p := startProxy(t)
+	answer := sdp("127.0.0.1", 1, 500)
+	caller := invites + hearsProgress + later("UPDATE", 2, sdp(home, 2, 8000)) + strings.Repeat(`<recv response="200"/>`, 2) + later("ACK", 1, noBody) +
+		pause + later("UPDATE", 3, sdp(home, 3, 100)) + hearsOK
+	callee := remembersInvite + replies(progress, ";tag=bob", answer) + hears("UPDATE") + replies("200 OK", "", sdp("127.0.0.1", 2, 7000)) +
+		repliesToInvite(1, "200 OK", "", answer) + hears("ACK") + hears("UPDATE") + replies("200 OK", "", sdp("127.0.0.1", 3, 200))
+	p.call(caller, callee)
+	p.awaitPause()
+	n.holds("down=7064 up=8064")
+	p.goOn()
+	p.finish()
+	n.holds("down=264 up=164")
+}
+
+var isCancelled = hears("CANCEL") + replies("200 OK", ";tag=bob", noBody) + repliesToInvite(1, "487 Request Terminated", ";tag=bob", noBody) + hears("ACK")
+
+func TestAFailureWhileAnEarlyAnswerWaitsEndsTheCall(t *testing.T) {
+	n, g, p := startProxy(t)
+	g.Signal(syscall.SIGSTOP)
+	p.call(dials(home)+failsWith("486"), rings(500)+replies("486 Busy Here", ";tag=bob", noBody)+notesPause+hears("ACK"))
+	p.awaitCallee()
+	g.Signal(syscall.SIGCONT)
+	p.finish()
+	g.answeredOnce("STR", 2001)
+	n.history("ADMITTED 564, RELEASED 564")
+}
+
+func TestACancelWhileAnEarlyAnswerWaitsEndsTheCall(t *testing.T) {
+	n, g, p := startProxy(t)
+	g.Signal(syscall.SIGSTOP)
+	p.call(invites+`<recv response="100"/>`+pause+first("CANCEL", "", noBody)+`<recv response="200"/>`+notesPause+mayHearProgress+failsWith("487"),
+		remembersInvite+replies(progress, ";tag=bob", sdp("127.0.0.1", 1, 500))+notesPause+isCancelled)
+	p.awaitCallee()
+	p.goOn()
+	p.awaitPause()
+	g.Signal(syscall.SIGCONT)
+	p.finish()
+	g.answeredOnce("STR", 2001)
+	n.history("ADMITTED 564, RELEASED 564")
+}
+
+func TestTheCalleeOfARefusedEarlyAnswerIsCancelled(t *testing.T) {
+	n, _, p := startProxy(t)
+	p.call(dials(home)+isRefused, remembersInvite+replies(progress, ";tag=bob", sdp("127.0.0.1", 1, 20_000))+isCancelled)
+	p.finish()
+	n.holds("")
+}
+
+func TestTheCalleeOfARefusedEarlyUpdateIsCancelled(t *testing.T) {
+	_, g, p := startProxy(t)
+	p.call(invites+hearsProgress+later("UPDATE", 2, sdp(home, 2, 20_000)),
+		remembersInvite+replies(progress, ";tag=bob", sdp("127.0.0.1", 1, 500))+hears("UPDATE")+replies("200 OK", "", sdp("127.0.0.1", 2, 20_000))+isCancelled)
+	p.finish()
+	g.answeredOnce("AAR", 5063)
+}
