@@ -96,3 +96,13 @@ func TestAPowerLossAtAnyMomentAfterAMoveIsNoBreakOnATrustedDisk(t *testing.T) {
 		c.expectBreak(false)
 	}
 }
+
+// This is expected to fail. The start record has reopened the log, and the folder is still noted as a copy.
+func TestKnownIssueAPowerLossAfterAMoveBreaksIfTheBindingWasNotSaved(t *testing.T) {
+	c := newCluster(t, network{})
+	c.must(0, c.reserve("tv", mbps))
+	c.findOrigins(moved, movedEarlier)
+	c.crashAfterVerdict()
+	c.Machines[0].PowerOff()
+	c.expectBreak(true)
+}

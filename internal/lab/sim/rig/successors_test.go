@@ -10,6 +10,7 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
 )
 
 func oldMachines() *topology.Topology { return machinesIn("old", "abc") }
@@ -88,5 +89,21 @@ func TestAnEdgeThatIsAddedAfterARefoundingWaitsForNoBackup(t *testing.T) {
 		if s.Run(8 * time.Second); len(s.Check.Edge(edge).Awaited) == 0 {
 			s.fatalf("after another refounding it awaits no backup, but %q", s.Check.Edge(edge).Waiting)
 		}
+	})
+}
+
+// This is expected to fail. The one edge that has the later plan looks like a thief.
+func TestKnownIssueEdgesThatMissedTheEndOfAllMachinesStayBehindIfThoseAreLost(t *testing.T) {
+	knownBreach(t, oldMachines, check.Stuck, func(s *stage, lost bool) {
+		back, machines := s.Isolate([]unit.NodeID{0, 1}), s.Plan().Hosts()
+		s.announce(edgesIn("cba"))
+		if s.Run(3 * time.Second); lost {
+			for _, id := range machines {
+				s.Machines[id].PowerOff()
+			}
+		}
+		back()
+		s.Run(10 * time.Second)
+		s.promise(s.Node(0).Plan().Rank() == s.Plan().Rank(), check.Stuck, "the edge still believes only machines")
 	})
 }
