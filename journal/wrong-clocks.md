@@ -35,6 +35,10 @@ The cost falls on a cluster of one whose clock was right. Its earlier reservatio
 **Fast clocks at a boot.** We tried counting every boot that no running peer witnesses as a leap, and it passed the test. But every blackout is such a boot.
 A whole fleet would hold its dead sessions' capacity for up to `max_ttl`, just as their viewers return. That breaks promise 5 in an ordinary fault, for the sake of one outside the assumptions, so we took it out.
 
+**The downtime of a cluster of one.** A model tester saw a link stay full 13 s after its reservations had expired. But a boot after two hours, and a boot at once with a clock two hours fast, leave the same disk and the same readings.
+One wrong clock is within the assumptions, and in that history the callers still use their bandwidth. To free it in either is to overbook in one. So the edge waits in both, by its stopwatch, for exactly what each had left.
+The kernel's word that its clock is synchronised is no witness: it says the same of a wrong source.
+
 **A freeze of both clocks.** Every reading on the machine equals that of an edge which was only cut off. To refuse in both histories is to refuse whenever no peer has just answered, and a cut-off edge must decide alone.
 A caller's clock would be a third, but a request need not carry one, and one that does may be the wrong clock, or be frozen with the edge. If it made the edge suspect, any caller could stop a cut-off edge until the heal.
 If it were refused alone, a caller whose clock is fast could not use a sound cut-off edge. We did not build that narrower check, which would guard only callers that send a time.

@@ -6,6 +6,11 @@
 
 **Cause.** `Leaps.Delay` goes by when a reservation began, and not by when its expiry was set.
 
-**Fix.** None was tried. Nothing is lost or overbooked.
+**Fix.** Such a renewal leaves a `book.Hold`: its own time, and when the earlier expiry was due. Only later leaps delay it.
+Its time alone would not do. With a fast clock, a short renewal would then end the reservation before its first ttl had passed.
 
-**Test.** `renewal-after-a-restart-outlasts-its-ttl` is expected to fail.
+**Cost.** 16 bytes in the record and up to 64 of memory for each, until a renewal finds the leap forgotten. It needs feature version 7. Nothing was timed.
+
+**What is left.** The reservation is still held for what it had left at the stop, [which has no fix](../wrong-clocks.md#what-stays). So `renewal-after-a-restart-outlasts-its-ttl`, whose renewal is shorter than that, still fails.
+
+**Test.** `TestARenewalAfterALeapEndsWithItsOwnTTLOrWithWhatWasLeft`.

@@ -64,8 +64,9 @@ type Entry struct {
 	Began     unit.Time     // Zero if it is from a log that does not say.
 	Revision  call.Revision // Zero if it is from a log that has none. See Revised.
 	Asked     uint64        // A hash of the last Modify, if the edge needs one to know a repeat of it.
-	Stranded  bool          // The edge has recorded that it lies on a link that is down.
-	GroupLen  uint8         // See Split.
+	Hold      Hold
+	Stranded  bool  // The edge has recorded that it lies on a link that is down.
+	GroupLen  uint8 // See Split.
 	OwnerLen  uint8
 	TenantLen uint8
 }
@@ -101,10 +102,10 @@ type slot struct {
 	stranded  bool
 }
 
-func (s *slot) entry() Entry {
+func (b *Book) entry(s *slot) Entry {
 	return Entry{
 		Rate: s.rate, Route: s.route, Expires: s.expires, Terms: s.terms, Began: s.began, Revision: s.revision, Asked: s.asked,
-		Stranded: s.stranded, GroupLen: s.groupLen, OwnerLen: s.ownerLen, TenantLen: s.tenantLen,
+		Stranded: s.stranded, GroupLen: s.groupLen, OwnerLen: s.ownerLen, TenantLen: s.tenantLen, Hold: b.holds.of(s.key),
 	}
 }
 
@@ -116,8 +117,8 @@ func (s *slot) set(e Entry) {
 
 // Book is the table. It is not safe for concurrent use.
 type Book struct {
-	// Due, if set, may give an entry a later place in the order of expiry.
-	Due func(began, expires unit.Time) unit.Time
+	// Due, if set, may give an entry a later place in the order of expiry. It is given the Term.
+	Due func(from, until unit.Time) unit.Time
 
 	index     index
 	slots     chunk.Array[slot] // An entry never moves, which is what makes scans resumable.
@@ -130,6 +131,7 @@ type Book struct {
 	textBytes int     // The sum of the lengths of the live entries' texts.
 	expiry    dueHeap // It orders the blocks by their bounds.
 	dead      tombstones
+	holds     holds
 	latest    unit.Time // No entry has ever had a later expiry.
 	era       uint64    // It counts the calls of Unstate.
 	pacer     *work.Pacer
@@ -160,7 +162,7 @@ const (
 
 // Memory is how many bytes the book's contents take. What has been vacated is not counted, since it is used again first.
 func (b *Book) Memory() int {
-	return Size{Live: b.live, TextBytes: b.texts.bytes(), Dead: b.dead.cells}.Memory()
+	return Size{Live: b.live, TextBytes: b.texts.bytes(), Dead: b.dead.cells}.Memory() + len(b.holds)*holdMemory
 }
 
 // Vacant is how many bytes of the pages that a tenant's texts keep in use hold no text.
@@ -184,7 +186,7 @@ func (s Size) RecordBytes() (live, dead int) { return s.Live*putBytes + s.TextBy
 
 // RecordBytes is about how many bytes of records it takes to restate the live entries, and the tombstones.
 func (b *Book) RecordBytes() (live, dead int) {
-	return Size{Live: b.live, TextBytes: b.textBytes, Dead: b.Dead()}.RecordBytes()
+	return Size{Live: b.live, TextBytes: b.textBytes + len(b.holds)*holdBytes, Dead: b.Dead()}.RecordBytes()
 }
 
 // locate returns k's place in the index, and what that holds: nowhere if k is unknown.
@@ -213,7 +215,7 @@ func (b *Book) Find(k Key) (Entry, State) {
 	case r.dead():
 		return Entry{}, Dead
 	default:
-		return b.slots.At(r.number()).entry(), Live
+		return b.entry(b.slots.At(r.number())), Live
 	}
 }
 
@@ -236,6 +238,7 @@ func put[T string | []byte](b *Book, k Key, text T, e Entry) {
 	b.pacer.Spend(work.Lookup)
 	p, r := b.locate(k)
 	n := r.number()
+	b.holds.set(k, e.Hold)
 	if r == nowhere || r.dead() {
 		if r.dead() {
 			b.dead.cancel(n)
@@ -349,7 +352,7 @@ func (b *Book) Scan(cursor uint64, most int, visit func(k Key, text []byte, e En
 func (b *Book) Restate(cursor uint64, most int, visit func(text []byte, e Entry)) (next uint64) {
 	return b.scan(cursor, most, func(slot uint32) {
 		s := b.slots.At(slot)
-		visit(b.textOf(s), s.entry())
+		visit(b.textOf(s), b.entry(s))
 		b.state(slot)
 	})
 }
@@ -386,7 +389,7 @@ func scanStart(cursor uint64, size uint32) uint32 {
 }
 
 func (b *Book) visit(s *slot, visit func(Key, []byte, Entry)) {
-	visit(s.key, b.visited[:copy(b.visited[:], b.textOf(s))], s.entry())
+	visit(s.key, b.visited[:copy(b.visited[:], b.textOf(s))], b.entry(s))
 }
 
 // ScanDead is Scan for tombstones. It goes from the newest to the oldest, so a slow scan never meets
@@ -420,5 +423,6 @@ func (b *Book) vacate(n uint32) {
 	in.refused &= in.filled
 	in.doubted &= in.filled
 	b.live--
+	b.holds.set(s.key, Hold{})
 	s.text, b.vacant = textRef(b.vacant), n+1
 }

@@ -69,7 +69,7 @@ func (b *Book) due(s *slot) unit.Time {
 	if b.Due == nil {
 		return s.expires
 	}
-	return b.Due(s.began, s.expires)
+	return b.Due(b.holds.of(s.key).term(s.began, s.expires))
 }
 
 // tighten makes a block's bound exact, and returns its earliest entry, if it has any.
@@ -109,7 +109,7 @@ func (b *Book) Expire(by unit.Time, visit func(Key, Entry)) int {
 	}
 	b.Warm(keys)
 	for _, s := range slots {
-		visit(s.key, s.entry())
+		visit(s.key, b.entry(s))
 	}
 	b.tighten(n)
 	return len(keys)
@@ -121,7 +121,7 @@ func (b *Book) Earliest() (Key, Entry, bool) {
 	for b.live > 0 {
 		first := b.expiry.first()
 		if s := b.tighten(first.item); b.blocks.At(first.item).bound == first.when {
-			return s.key, s.entry(), true
+			return s.key, b.entry(s), true
 		}
 	}
 	return Key{}, Entry{}, false

@@ -27,6 +27,7 @@ const (
 	flagRevised  // Then comes a word.
 	flagAsked    // Then comes a varint. Before feature version 7 it had 16 bits.
 	flagTenant   // Then comes the length of the tenant. Feature version 6 added it.
+	flagHeld     // Then come two words. Feature version 7 added it.
 	allFlags     = 1<<iota - 1
 )
 
@@ -76,7 +77,7 @@ func (v Event) tag() byte {
 // Renews reports whether an entry differs from another only by a later expiry.
 func (e *Entry) Renews(old Entry) bool {
 	later := e.Expires > old.Expires
-	old.Expires = e.Expires
+	old.Expires, old.Hold = e.Expires, e.Hold
 	return later && *e == old
 }
 
@@ -137,6 +138,9 @@ func (e *Entry) flags() (flags uint64) {
 	if e.TenantLen != 0 {
 		flags |= flagTenant
 	}
+	if e.Hold != (Hold{}) {
+		flags |= flagHeld
+	}
 	return flags
 }
 
@@ -157,6 +161,10 @@ func (e *Entry) appendHead(buf []byte, textLen int) []byte {
 	}
 	if flags&flagTenant != 0 {
 		buf = append(buf, e.TenantLen)
+	}
+	if flags&flagHeld != 0 {
+		buf = binary.LittleEndian.AppendUint64(buf, uint64(e.Hold.Since))
+		buf = binary.LittleEndian.AppendUint64(buf, uint64(e.Hold.Until))
 	}
 	return buf
 }
@@ -298,6 +306,9 @@ func (d *decoder) entry(c *record) {
 	}
 	if flags&flagTenant != 0 {
 		e.TenantLen = d.byte()
+	}
+	if flags&flagHeld != 0 {
+		e.Hold = Hold{unit.Time(d.word()), unit.Time(d.word())}
 	}
 	c.text = d.bytes(uint64(idLen) + uint64(e.GroupLen) + uint64(e.OwnerLen) + uint64(e.TenantLen))
 	rate, route := d.varint(), d.varint()

@@ -18,7 +18,7 @@ func (b *Book) RestateKey(k Key, live func(text []byte, e Entry), dead func(k Ke
 		dead(k, b.dead.at(r.number()).until)
 	default:
 		s := b.slots.At(r.number())
-		live(b.textOf(s), s.entry())
+		live(b.textOf(s), b.entry(s))
 		b.state(r.number())
 	}
 }

@@ -91,7 +91,7 @@ func (b *Book) Search(f Filter, cursor uint64, most int, visit func(k Key, text 
 		if i < 0 || b.blocks.At(left/blockSize).filled&(1<<(left%blockSize)) == 0 {
 			continue
 		}
-		if s := b.slots.At(left); f.passes(b.textOf(s), s.entry()) {
+		if s := b.slots.At(left); f.passes(b.textOf(s), b.entry(s)) {
 			b.visit(s, visit)
 			most--
 		}

@@ -183,7 +183,8 @@ func (e *Edge) close(by unit.Mono) {
 func (e *Edge) offerSlack() {
 	from, until := e.clock.Earliest(), e.clock.Now()
 	e.records.Each(func(_ book.Key, _ []byte, entry book.Entry) {
-		until = max(until, e.records.Due(e.plan, entry.Began, entry.Expires))
+		began, expires := entry.Term()
+		until = max(until, e.records.Due(e.plan, began, expires))
 	})
 	if !e.clock.Trusted() {
 		from, until = 0, 0

@@ -152,6 +152,7 @@ func (d *Desk) extend(r *call.Request) *call.Answer {
 	if !c.outlasts(old) {
 		return d.change(r, k, d.choices[:1], old, false)
 	}
+	c.Entry.Hold = d.HoldOfRenewal(d.Router.Plan, &old)
 	if refusal := d.Quota.GiveWay(c.Route.Shares, c.Giver(k), c.Rate); refusal != nil {
 		d.Quota.MarkRefusal(c.Route.Shares, c.Giver(k), quota.Tenure{Key: k, Expires: old.Expires})
 		d.refused, d.replaced = 0, charge.Holding{} // It asks for no more of the link.

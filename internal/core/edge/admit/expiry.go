@@ -67,7 +67,7 @@ func (d *Desk) countLapse(k book.Key) {
 
 func (d *Desk) lapse(k book.Key, entry book.Entry) {
 	d.countLapse(k)
-	d.Free(k, entry, d.endOfExpired(&entry), d.due(entry.Began, entry.Expires).Add(clock.MaxLead+call.DeadTime))
+	d.Free(k, entry, d.endOfExpired(&entry), d.due(entry.Term()).Add(clock.MaxLead+call.DeadTime))
 }
 
 func (d *Desk) due(began, expires unit.Time) unit.Time { return d.Due(d.Router.Plan, began, expires) }

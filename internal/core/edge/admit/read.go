@@ -33,7 +33,7 @@ func (d *Desk) find(k book.Key) (book.Entry, book.State) {
 
 // expired reports whether an entry has ended. If so, it sees to it that a restart will agree.
 func (d *Desk) expired(entry book.Entry) bool {
-	due := d.due(entry.Began, entry.Expires)
+	due := d.due(entry.Term())
 	if due > d.Clock.Passed() {
 		return false
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"headroom/internal/core/book"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -13,6 +14,15 @@ func (rec *Store) Due(p *plan.Plan, began, expires unit.Time) unit.Time {
 		return leaps.Delay(began, expires, rec.reach(p))
 	}
 	return expires
+}
+
+// HoldOfRenewal keeps the leaps so far from delaying the expiry that an entry gets now, and lets it keep the time that it had.
+func (rec *Store) HoldOfRenewal(p *plan.Plan, old *book.Entry) book.Hold {
+	if old.Began >= rec.clock.Leaps().End() || !p.Allows(plan.RepairFeatures) {
+		return book.Hold{}
+	}
+	began, expires := old.Term()
+	return book.Hold{Since: rec.clock.Now(), Until: rec.Due(p, began, expires)}
 }
 
 // KeepLeaps has the log list the leaps that may still delay an expiry.

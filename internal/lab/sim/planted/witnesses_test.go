@@ -23,7 +23,7 @@ var witnessBugs = []bug{
 	{"an offer is never taken", check.Stuck, "TestACleanStopForGoodGivesBackItsSlackWithinTenSeconds",
 		"steward/departure.go", "!o.Accepted &&", "!BUG && !o.Accepted &&"},
 	{"an offer forgets the last expiry", check.EarlyReclaim, "TestACleanStopForGoodGivesBackTheRestWhenItsLastReservationExpires",
-		"edge/edge.go", "until = max(until, e.records.Due(e.plan, entry.Began, entry.Expires))", "if !BUG { until = max(until, e.records.Due(e.plan, entry.Began, entry.Expires)) }"},
+		"edge/edge.go", "until = max(until, e.records.Due(e.plan, began, expires))", "if !BUG { until = max(until, e.records.Due(e.plan, began, expires)) }"},
 	{"a superseded run goes on", check.Usurper, byChaos,
 		"edge/runner.go", "start.Supersedes(m, e.run())", "!BUG && start.Supersedes(m, e.run())"},
 	{"a fence is ended for a start that was not shown", check.EarlyReclaim, "TestAnOrderToEndAFenceLapsesWithTheStartThatWasShown",

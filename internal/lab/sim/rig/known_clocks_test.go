@@ -74,3 +74,21 @@ func TestKnownIssueACutOffEdgeWhoseClockIsSteppedForwardAdmitsNothing(t *testing
 		s.promise(s.ask(holder, s.request("out", unit.Mbps, time.Minute)).Reason != call.ClockSuspect, refused, "it gives CLOCK_SUSPECT a minute later")
 	})
 }
+
+// Its disk and its clocks read just as in TestAClusterOfOneThatBootsWithAFastClockEndsNothingEarly.
+func TestKnownIssueAClusterOfOneHoldsWhatExpiredWhileItWasDown(t *testing.T) {
+	knownBreach(t, firstEdges(1, plan.TrustAlways), refused, func(s *stage, reboots bool) {
+		s.obtain(2*time.Second, "an admit", holder, s.request("out", most, time.Minute))
+		if reboots {
+			s.Machines[holder].PowerOff()
+		} else {
+			s.Machines[holder].Kill()
+		}
+		s.Run(2 * time.Hour)
+		s.Start(holder)
+		s.Run(20 * time.Second)
+		next := s.request("out", most, time.Minute)
+		next.Wait = time.Second
+		s.promise(s.ask(holder, next).Outcome == call.OK, refused, "an empty link is full")
+	})
+}

@@ -171,3 +171,32 @@ func TestAPowerLossDoesNotUndoAnExpiryThatALeapDelayed(t *testing.T) {
 		}
 	})
 }
+
+func TestARenewalAfterALeapEndsWithItsOwnTTLOrWithWhatWasLeft(t *testing.T) {
+	const first = time.Minute
+	for _, ttl := range []time.Duration{40 * time.Second, 70 * time.Second} {
+		t.Run(ttl.String(), func(t *testing.T) {
+			scriptOn(t, firstEdges(1, plan.TrustAlways), 1, func(s *stage) {
+				r := s.request("out", most, first)
+				s.obtain(2*time.Second, "an admit", holder, r)
+				s.Machines[holder].PowerOff()
+				s.Run(30 * time.Second) // To the edge, a fast clock looks the same.
+				s.Start(holder)
+				booted := s.Time()
+				s.obtain(3*time.Second, "a renewal", holder, call.Request{Op: call.Extend, ID: r.ID, TTL: ttl})
+				ends := max(booted.Add(first), s.Time().Add(ttl))
+				s.Machines[holder].Kill()
+				s.Start(holder)
+				s.Run(ends.Sub(s.Time()) - time.Second)
+				get := call.Request{Op: call.Get, ID: r.ID}
+				if s.ask(holder, get).Outcome == call.NotFound {
+					s.fatalf("it has ended early")
+				}
+				if s.Run(2 * time.Second); s.ask(holder, get).Outcome != call.NotFound {
+					s.fatalf("it outlasts its ttl")
+				}
+				s.obtain(time.Second, "its room", holder, s.request("out", most, first))
+			})
+		})
+	}
+}
