@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
@@ -24,11 +25,35 @@ func (c *Client) datesFor(ctx context.Context) *dating.Clock {
 
 type reserveMethod = method[*v1.ReserveRequest, *v1.ReserveResponse]
 
-// dated makes the attempts of a call that begins now.
+// callDate is when a call was made. Until an attempt has left this machine there is no copy that could be late, so each begins it afresh.
+type callDate struct {
+	made time.Time
+	left bool
+}
+
+// next returns the date of an attempt that begins now.
+func (d *callDate) next() time.Time {
+	if !d.left {
+		d.made = time.Now()
+	}
+	return d.made
+}
+
+// sender returns what sends the requests of an attempt, and notes whether they leave.
+func sender[Q, A any](ctx context.Context, d *callDate, call method[Q, A], options []grpc.CallOption) func(Q) (A, error) {
+	return func(request Q) (A, error) {
+		var reached peer.Peer
+		answer, err := call(ctx, request, append(options, grpc.Peer(&reached))...)
+		d.left = d.left || err == nil || reached.Addr != nil
+		return answer, err
+	}
+}
+
+// dated makes the attempts of one call.
 func (c *Client) dated(reserve reserveMethod) reserveMethod {
-	made := time.Now()
+	var date callDate
 	return func(ctx context.Context, r *v1.ReserveRequest, options ...grpc.CallOption) (*v1.ReserveResponse, error) {
-		return c.datesFor(ctx).Reserve(r, made, func(r *v1.ReserveRequest) (*v1.ReserveResponse, error) { return reserve(ctx, r, options...) })
+		return c.datesFor(ctx).Reserve(r, date.next(), sender(ctx, &date, reserve, options))
 	}
 }
 

@@ -1,0 +1,74 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+)
+
+// blind answers nothing until it is back on an empty disk, and then admits only what was made since.
+type blind struct {
+	v1.UnimplementedAdmissionServiceServer
+	back time.Time
+}
+
+func (b blind) Reserve(_ context.Context, r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
+	if time.Now().Before(b.back) {
+		return nil, errGateway
+	} else if r.MadeAt.AsTime().Before(b.back) {
+		late := rejection(v1.Reason_REASON_CATCHING_UP, time.Minute)
+		late.EdgeTime = timestamppb.Now()
+		return &v1.ReserveResponse{Result: &v1.ReserveResponse_Rejected{Rejected: late}}, nil
+	}
+	return &v1.ReserveResponse{Result: &v1.ReserveResponse_Admitted{Admitted: &v1.Reservation{Id: r.Id}}}, nil
+}
+
+func (b blind) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResponse, error) {
+	r, err := b.Reserve(ctx, batch.Operations[0].GetReserve())
+	result := &v1.Result{Result: &v1.Result_Admitted{Admitted: r.GetAdmitted()}}
+	if r.GetRejected() != nil {
+		result.Result = &v1.Result_Rejected{Rejected: r.GetRejected()}
+	}
+	return &v1.BatchResponse{Results: []*v1.Result{result}}, err
+}
+
+func TestACallIsDatedByItsFirstAttemptThatLeft(t *testing.T) {
+	for _, connects := range []bool{false, true} {
+		for _, atomic := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				edge, l, s := blind{back: time.Now().Add(3 * time.Second)}, bufconn.Listen(1<<16), grpc.NewServer()
+				v1.RegisterAdmissionServiceServer(s, edge)
+				go func() { _ = s.Serve(l) }()
+				defer s.Stop()
+				c, err := client.New("localhost:1", client.Options{Patience: 30 * time.Second, Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+					if !connects && time.Now().Before(edge.back) {
+						return nil, errors.New("connection refused")
+					}
+					return l.DialContext(ctx)
+				}})
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer func() { _ = c.Close() }()
+				if r := (&v1.ReserveRequest{Id: "r1"}); atomic {
+					_, err = c.Atomic(t.Context(), &v1.Operation{Call: &v1.Operation_Reserve{Reserve: r}})
+				} else {
+					_, err = c.Reserve(t.Context(), r)
+				}
+				if refused := err != nil; refused != connects {
+					t.Errorf("connects = %v, atomic = %v: %v", connects, atomic, err)
+				}
+			})
+		}
+	}
+}
