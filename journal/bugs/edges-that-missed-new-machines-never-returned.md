@@ -21,3 +21,13 @@ Two options were weighed and not built. If stale jurors abstained, two stolen ke
 
 **In chaos.** The simulated operator used to give a new folder to any machine that could not learn the plan, which hid such hangs. Without that, 2 of 1,500 seeds stuck. In both, `core-s1` had lost its majority and every machine the plan.
 The real `refound` carries the plan from the cluster's folder there. The simulated one now does too, and issues no folders.
+
+## A second reading
+
+A model tester read the fix, and tried these in the simulator. Revoking or retiring gives a key nothing that it lacked. But the fix lets two kinds of key reach nodes that they did not reach before.
+
+- **A later machine's, after its retirement or revocation.** The node that missed the addition missed that too. It was already open to the former machines that its own plan names. By the code, a machine whose addition a refounding undid is unknown even to current nodes, until its id is used again.
+  A node that reaches nobody else cannot tell such a key from a true successor's. One that reaches a machine of its own plan could prefer that one's word, which was not tried. The fix stays, since the hang needed no theft.
+- **An edge's, from a time without machines.** Its certificate says that it speaks for the cluster, as a machine's does. The cure is a mark that only machines get.
+
+The argument under "What is left" holds: a minority of edges that offer a plan without machines is just what thieves would send.

@@ -12,3 +12,5 @@ Whatever gives them a leader in one history grants that link twice in the other.
 **Cost.** The wait stays. `attest` or `trust_disk` ends it, and the manual now lists it.
 
 **Test.** `TestKnownIssueFourRebootedMembersOfOneRegionWaitForAnOutsider` and `TestFourMembersThatArePutBackTogetherDoNotOutvoteTheOnlyWitness` are the two histories.
+
+**A second reading** found no gap in the argument. The four have the same disks and messages in both histories, and a cut-off edge keeps its quota, so no wait tells them apart.

@@ -107,3 +107,38 @@ func TestKnownIssueEdgesThatMissedTheEndOfAllMachinesStayBehindIfThoseAreLost(t 
 		s.promise(s.Node(0).Plan().Rank() == s.Plan().Rank(), check.Stuck, "the edge still believes only machines")
 	})
 }
+
+// This is expected to fail. The edge has heard neither of the machine nor of its end.
+func TestKnownIssueARetiredMachinesKeyGivesAPlanToANodeThatNeverKnewIt(t *testing.T) {
+	knownBreach(t, oldMachines, believedLie, func(s *stage, away bool) {
+		if away {
+			s.Isolate([]unit.NodeID{0})
+		}
+		added := s.announce(machinesIn("old", "abca"))[0]
+		s.announce(oldMachines())
+		next, err := placement.Retire(s.Plan(), added)
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		s.enact(next)
+		s.Run(3 * time.Second)
+		if p := s.Node(0).Plan(); int(added) >= len(p.Nodes) || !p.Retired(added) { // Otherwise the handshake refuses the key.
+			s.offerTokenTo(0, added)
+		}
+	})
+}
+
+// This is expected to fail. A certificate from a time without machines reads as a machine's does.
+func TestKnownIssueAnEdgeFromATimeWithoutMachinesGivesAPlanToANodeThatNeverKnewIt(t *testing.T) {
+	knownBreach(t, oldMachines, believedLie, func(s *stage, between bool) {
+		s.Isolate([]unit.NodeID{0})
+		without, with := edgesIn("cbaa"), oldMachines()
+		with.Edges = without.Edges
+		added := unit.NodeID(len(s.Plan().Nodes))
+		if between {
+			s.announce(without)
+		}
+		s.announce(with)
+		s.offerTokenTo(0, added)
+	})
+}
