@@ -8,6 +8,7 @@ An entry that is **superseded** describes a design that is gone.
 - [When is a node's data safe elsewhere?](safe-elsewhere.md)
 - [Two syncs again](two-syncs-again.md)
 - [Dated Reserves](dated-reserves.md)
+- [Unfinished fixes](unfinished-fixes.md)
 - [Continue or break](continue-or-break.md)
 - [The register at an edge's home](the-register.md)
 - [Whole copies, and who may hold one](whole-copies.md): **partly superseded** by [Copies that stay behind](copies-that-stay-behind.md)
