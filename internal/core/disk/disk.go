@@ -37,6 +37,9 @@ const VolumeHead = 304
 // Lazy reports whether a log of this kind is written at once, but synced up to a second later.
 func (k Kind) Lazy() bool { return k == Backup || k == SecondBackup }
 
+// Binding reports whether others rely on every saved frame of such a log, so that each is written Twice.
+func (k Kind) Binding() bool { return k == Plan || k == Replica || k == Hosting }
+
 // LogID names one log of a node.
 type LogID struct {
 	Kind Kind
@@ -54,7 +57,7 @@ type Frame struct {
 	Trim bool   `pb:"2"`
 	Data []byte `pb:"3"`
 
-	Prompt  bool `pb:"-"` // A lazy log is synced at once after this frame.
+	Prompt  bool `pb:"-"` // A lazy log is synced at once after this frame, which is written Twice.
 	Twice   bool `pb:"-"` // The frame is written twice under one sync, so that one lost write can be repaired. A second sync shows if the first is lost.
 	Reserve int  `pb:"-"` // From here on, the log is to have so much Space.Spare at least, as far as the disk allows.
 }

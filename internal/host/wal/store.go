@@ -208,6 +208,7 @@ func (s *Store) Write(log disk.LogID, f disk.Frame) {
 		if f.Reserve > 0 {
 			k.writer.pool.hold(f.Reserve)
 		}
+		f.Twice = f.Twice || f.Prompt || log.Kind.Binding()
 		k.write(f)
 	}
 }

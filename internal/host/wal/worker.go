@@ -158,7 +158,7 @@ func (k *worker) step(now time.Time) time.Duration {
 	err := w.stage()
 	switch {
 	case err != nil || !w.syncDue():
-	case w.owes() || !now.Before(k.nextSync) || w.writtenBytes >= lazySyncBytes || w.unsaved[w.written-1].Prompt:
+	case w.owes() || !now.Before(k.nextSync) || w.writtenBytes >= lazySyncBytes || w.prompted():
 		k.nextSync, k.sealAt = now.Add(k.syncGap), now.Add(sealAfter)
 		err = k.sync()
 	default:

@@ -242,6 +242,11 @@ func (w *writer) save() error {
 // syncDue reports whether sync has anything to do.
 func (w *writer) syncDue() bool { return w.written > 0 || w.owes() }
 
+// prompted reports whether a Prompt frame is staged, or waits for the sync of those that are.
+func (w *writer) prompted() bool {
+	return slices.ContainsFunc(w.unsaved[w.written-1:min(w.written+1, len(w.unsaved))], func(f disk.Frame) bool { return f.Prompt })
+}
+
 // owes reports whether frames that are synced wait for something else.
 func (w *writer) owes() bool { return w.owesSeal || w.owesReceipt }
 
