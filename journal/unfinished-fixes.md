@@ -17,3 +17,13 @@ It is meant for [one bad block in a steward's log](bugs/one-bad-block-in-a-stewa
 
 - `Prompt` marks more than seals, so copies would keep switching their mirror on and off. Take it out of `Store.Write`, and set `Twice` where a backup seals.
 - Each write of a replica takes two syncs, and its smallest segment grows from 64 to 256 KiB. Neither cost is measured.
+
+## Ideas that nobody has run
+
+| For | Idea |
+| --- | --- |
+| What had expired reads as dropped after a refounding | Keep the order's time in `lineage.LastRun`, also for edges with no account. |
+| A replaced revision reads as lost | At a running edge's break, remember each replaced revision in the kept events. |
+| A flood of Releases and a restart | Log the filter with its count of set bits, so that a partial one fails safe. |
+| A Go client's only session after a freeze | Bound its hold by the wall clock when the lag is well under a ttl. |
+| A very late `Reserve` | Refuse a `made_at` from before the dead minute. The Go client and Rx would have to stop sending such dates. |

@@ -31,3 +31,8 @@ A model tester read the fix, and tried these in the simulator. Revoking or retir
 - **An edge's, from a time without machines.** Its certificate says that it speaks for the cluster, as a machine's does. The cure is a mark that only machines get.
 
 The argument under "What is left" holds: a minority of edges that offer a plan without machines is just what thieves would send.
+
+## Undone
+
+**The bug is open again.** The fix, 46fc88e1, traded a hang that an operator can avoid for a way in which one stolen or retired key takes over a node. It was taken out whole, with `retire`'s guard and their tests.
+87e1248b has the two tests that showed those holes. A second attempt must turn both into guards.

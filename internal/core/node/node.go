@@ -43,9 +43,6 @@ type Config struct {
 
 	Space func() disk.Space // It says what the edge's log has of the disk. Nil means no limit.
 
-	// Speaks reports whether a peer's certificate says that it speaks for the cluster. Nil means that none does.
-	Speaks func(unit.NodeID) bool
-
 	SharedPlan bool // Many nodes share the memory of Plan, so none gains by encoding it or cutting it down at its start.
 
 	// Planned, if it is set, is given the newest plan before the logs are replayed. Its error ends the start.
@@ -81,8 +78,6 @@ type Node struct {
 	inherited map[unit.StewardID]ledger.Inheritance // It lasts as the order to refound does, until the founding saves it.
 	spreading spreading
 	fetching  fetching
-	speaks    func(unit.NodeID) bool
-	meetings  meetings
 	news      planNews
 	twins     twins
 	wall      unit.Time
@@ -118,7 +113,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	marks := trail.New(saves, c.Boot.Marks, logs)
 	marks.Believe(planlog.ID, true)
 	e = marks
-	n := &Node{self: c.Self, env: e, post: post, trail: marks, saves: saves, features: c.Features, marked: !c.NoBootMark && !c.Boot.Contested, unbound: c.Disk.Origin != disk.Own, plans: plans, memory: c.Memory, speaks: c.Speaks}
+	n := &Node{self: c.Self, env: e, post: post, trail: marks, saves: saves, features: c.Features, marked: !c.NoBootMark && !c.Boot.Contested, unbound: c.Disk.Origin != disk.Own, plans: plans, memory: c.Memory}
 	n.twins.heard, n.disputes = map[unit.NodeID]wire.Alive{}, map[disputer]dispute{}
 	n.spreading.behind = map[unit.NodeID]straggler{}
 	n.inherited = map[unit.StewardID]ledger.Inheritance{}
@@ -200,7 +195,6 @@ func (n *Node) Take(t call.Ticket, r *call.Request) (kept bool) {
 func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 	switch m := n.heed(from, m).(type) {
 	case nil:
-		n.askSuccessor(from)
 	case *wire.Hello:
 		n.forSteward(from, m.Group, m)
 	case *wire.CheckIn:
@@ -333,7 +327,7 @@ func (n *Node) Flush() unit.Mono {
 	if !n.announced {
 		n.announce()
 	}
-	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.introduce(), n.fetchPlan(), n.keepWarm(), n.showAlive(), n.weighNews(), n.watchReach(), n.keeper.Flush(n.clock.Mono()), n.shelf.Flush())
+	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.fetchPlan(), n.keepWarm(), n.showAlive(), n.weighNews(), n.watchReach(), n.keeper.Flush(n.clock.Mono()), n.shelf.Flush())
 	n.updateDuty()
 	n.budgetStewards()
 	raftWake := n.host.Flush()

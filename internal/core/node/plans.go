@@ -90,7 +90,6 @@ func (n *Node) comparePlans(peer unit.NodeID, theirs plan.Rank) {
 	p, now := n.Plan(), n.clock.Mono()
 	if !p.Rank().After(theirs) {
 		delete(n.spreading.behind, peer)
-		delete(n.meetings.unmet, peer)
 		return
 	}
 	s, known := n.spreading.behind[peer]

@@ -45,11 +45,6 @@ func (p *Plan) HasAuthority(id unit.NodeID) bool {
 	return !p.MachinesOnly || int(id) < len(p.Nodes) && p.Nodes[id].StewardMachine
 }
 
-// Speaks reports whether a certificate that is issued to a node now says that it speaks for the cluster.
-func (p *Plan) Speaks(id unit.NodeID) bool {
-	return p.Nodes[id].StewardMachine || !p.HasStewardMachines()
-}
-
 // Distrusts returns the plan's rank if it does not trust a node's disk, and else zero. An old disk has an old plan, which may.
 func (p *Plan) Distrusts(id unit.NodeID) Rank {
 	if int(id) < len(p.Nodes) && p.Nodes[id].TrustDisk != TrustAlways {

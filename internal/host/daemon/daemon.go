@@ -180,7 +180,6 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 		Boot:       boot,
 		NoBootMark: !d.marked,
 		Planned:    ports.open,
-		Speaks:     transport.Speaks,
 	}, effects{d}, logs, d.now)
 	if err != nil {
 		// The lock is kept, so that a write that the node had begun reports to nobody.

@@ -60,6 +60,6 @@ func SubjectOf(p *plan.Plan, id unit.NodeID) (pki.Subject, error) {
 	}
 	// The loopback names are for a client on the edge's own machine.
 	hosts := slices.Compact([]string{host, "127.0.0.1", "::1", "localhost"})
-	speaks := p.Speaks(id)
+	speaks := n.StewardMachine || !p.HasStewardMachines()
 	return pki.Subject{Cluster: p.Cluster, ID: id, Name: n.Name, Hosts: hosts, Speaker: speaks, MereEdge: !speaks}, nil
 }

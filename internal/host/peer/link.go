@@ -13,7 +13,6 @@ import (
 
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
-	"headroom/internal/host/pki"
 	"headroom/internal/host/socket"
 )
 
@@ -35,7 +34,6 @@ type conn struct {
 	tls     *tls.Conn
 	socket  *socket.Conn
 	dialled bool        // This end dialled.
-	speaker bool        // The other end's certificate says that it speaks for the cluster.
 	used    atomic.Bool // Something has passed since the idle reaper last looked.
 	pulse   pulse
 	window  window
@@ -157,7 +155,6 @@ func (l *link) discard() {
 
 // adopt starts to use a connection whose handshake is done.
 func (l *link) adopt(c *conn) {
-	c.speaker = pki.IsSpeaker(c.tls.ConnectionState().PeerCertificates[0])
 	c.used.Store(true)
 	l.mu.Lock()
 	defer l.mu.Unlock()

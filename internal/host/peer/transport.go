@@ -198,14 +198,6 @@ func (t *Transport) Block(nodes []unit.NodeID) {
 	t.blocked.Store(&set)
 }
 
-// Speaks reports whether a node is connected with a certificate that says that it speaks for the cluster.
-func (t *Transport) Speaks(id unit.NodeID) bool {
-	l := t.link(id)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.conns) > 0 && !slices.ContainsFunc(l.conns, func(c *conn) bool { return !c.speaker })
-}
-
 // Traffic returns the counts so far.
 func (t *Transport) Traffic() Traffic {
 	var out Traffic

@@ -143,25 +143,3 @@ func (s *Service) isHandedOver(ctx context.Context, p *plan.Plan) bool {
 		return h.err != nil || h.Books.Plan < p.Version || slices.ContainsFunc(slices.Concat(h.Books.Voters, h.Books.Learners), isEdge)
 	})
 }
-
-// checkLastMachine keeps the last steward machine while an edge may still believe only machines, and so could get the plan from nobody else.
-func (s *Service) checkLastMachine(ctx context.Context, p *plan.Plan, node unit.NodeID) error {
-	if !isMachine(p, node) || slices.ContainsFunc(p.Unretired(), func(id unit.NodeID) bool { return id != node && isMachine(p, id) }) {
-		return nil
-	}
-	all, err := s.survey(ctx)
-	if err != nil {
-		return err
-	}
-	var lacking []string
-	for _, h := range all {
-		if int(h.from) < len(p.Nodes) && p.Nodes[h.from].State == plan.Active && (h.err != nil || p.Rank().After(h.Rank)) {
-			lacking = append(lacking, nodeName(p, h.from))
-		}
-	}
-	if len(lacking) > 0 {
-		return status.Errorf(codes.FailedPrecondition, "%q is the last steward machine, and these edges may take the topology from no other node: %s; start them, or take them out of the topology",
-			nodeName(p, node), placement.SomeOf(lacking))
-	}
-	return nil
-}

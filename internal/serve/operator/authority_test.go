@@ -94,30 +94,3 @@ func TestEdgesLoseTheirAuthorityOnceTheLastStewardHasLeftThem(t *testing.T) {
 		}
 	})
 }
-
-func TestTheLastStewardMachineIsNotRetiredWhileAnEdgeBelievesOnlyMachines(t *testing.T) {
-	f, first := guarded()
-	p, _, _ := placement.Change(first, regionsInTurn(3, 1, 0), 1)
-	p = must(placement.Retire(p, 3))
-	adopt := func(p *plan.Plan, nodes ...unit.NodeID) {
-		for _, id := range nodes {
-			f.nodes[id].plan.Store(p)
-			f.nodes[id].edge.Plan = p.Version
-		}
-		for id := range unit.StewardID(len(p.Stewards)) {
-			f.seat(0, view.Steward{Steward: id})
-		}
-	}
-	adopt(p, 0, 1, 4, 5)
-	p = must(placement.Retire(p, 4))
-	propose(t, f.nodes[0], "admin", p, codes.OK, "")
-	p = f.nodes[0].Plan()
-	adopt(p, 0, 1, 5)
-	adopt(first, 2)
-	last := must(placement.Retire(p, 5))
-	for _, f.nodes[2].dead = range []bool{true, false} {
-		propose(t, f.nodes[0], "admin", last, codes.FailedPrecondition, "is the last steward machine")
-	}
-	adopt(p, 2)
-	propose(t, f.nodes[0], "admin", last, codes.OK, "")
-}

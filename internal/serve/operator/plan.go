@@ -428,8 +428,8 @@ func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.Nod
 	case err != nil && order.DiskLost:
 		return nil
 	case err != nil:
-		return cmp.Or(s.checkExports(ctx, p, heard{from: node, err: err}, order.AbandonedExports), s.checkSilentCopies(ctx, p, node, stewards), s.checkLastMachine(ctx, p, node))
+		return cmp.Or(s.checkExports(ctx, p, heard{from: node, err: err}, order.AbandonedExports), s.checkSilentCopies(ctx, p, node, stewards))
 	default:
-		return cmp.Or(s.checkExports(ctx, p, heard{from: node, reply: r}, order.AbandonedExports), s.checkCopies(ctx, p, name, r.Edge), s.checkLastMachine(ctx, p, node))
+		return cmp.Or(s.checkExports(ctx, p, heard{from: node, reply: r}, order.AbandonedExports), s.checkCopies(ctx, p, name, r.Edge))
 	}
 }

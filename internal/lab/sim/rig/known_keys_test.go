@@ -22,17 +22,16 @@ import (
 const believedLie check.Name = "believed-lie"
 
 // offerToken has some nodes offer a machine a plan with another admin token.
-func (s *stage) offerToken(from ...unit.NodeID) { s.offerTokenTo(s.Plan().Hosts()[0], from...) }
-
-func (s *stage) offerTokenTo(to unit.NodeID, from ...unit.NodeID) {
+func (s *stage) offerToken(from ...unit.NodeID) {
+	machine := s.Plan().Hosts()[0]
 	forged := placement.Amend(s.Plan(), func(p *plan.Plan) { p.Tokens = []plan.Token{{Name: "thief", Role: plan.RoleAdmin}} })
 	for range 10 {
 		for _, id := range from {
-			s.Machines[to].Do(func() { s.Node(to).Receive(id, &wire.Ping{Plan: forged.Rank()}) })
-			s.Machines[to].Do(func() { s.Node(to).Receive(id, &wire.NewPlan{Plan: forged}) })
+			s.Machines[machine].Do(func() { s.Node(machine).Receive(id, &wire.Ping{Plan: forged.Rank()}) })
+			s.Machines[machine].Do(func() { s.Node(machine).Receive(id, &wire.NewPlan{Plan: forged}) })
 		}
-		taken := s.Await(time.Second, tick, func() bool { return len(s.Node(to).Plan().Tokens) > 0 })
-		s.promise(!taken, believedLie, "a node has taken the token")
+		taken := s.Await(time.Second, tick, func() bool { return len(s.Node(machine).Plan().Tokens) > 0 })
+		s.promise(!taken, believedLie, "a steward machine has taken the token")
 	}
 }
 

@@ -90,7 +90,6 @@ func (c *Cluster) open(b world.Boot) (world.Process, error) {
 	if config.Memory = c.Memory; c.Release != nil {
 		config.Features = c.Release(b.Self)
 	}
-	config.Speaks = func(id unit.NodeID) bool { return c.folders[id].Speaks(id) }
 	return node.Open(config, b.Env, b.Logs, b.Now)
 }
 
