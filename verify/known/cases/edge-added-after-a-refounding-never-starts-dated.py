@@ -1,0 +1,4 @@
+"""The shared case of this name, with a caller that dates a Reserve when asked."""
+from dates import run_with_dates
+
+run_with_dates("changes/edge-added-after-a-refounding-never-starts")
