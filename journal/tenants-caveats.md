@@ -26,7 +26,7 @@ Where the kernel does not say, as on macOS or under the systemd units, everybody
 ## An older token
 
 Nothing records whether the operator or an outsider has a token, and 0.7.0 did not record `--tenant default` either. Taking classes from such tokens would end the operator's own emergency calls at their next renewal.
-So `apply` lists no first tenant until the operator has revoked them or said that they are its own. A cluster that has tenants already must look once by hand.
+So `apply` lists no first tenant until the operator has revoked them or said that they are its own. In a cluster that has tenants already, [`finish-upgrade` asks](bugs/an-older-token-went-unasked.md).
 
 ## The prefixes
 
@@ -44,7 +44,7 @@ Another model tester tried to break each argument.
 | --- | --- |
 | No owner | It holds, for as little as it claims. |
 | No token | It holds. Another account got nothing from an edge, from the gate, or in some 11,000 calls to an edge that started five times on a folder from before the tenants. The change [broke two commands](bugs/a-revoked-client-token-was-sent-on-loopback.md), which is fixed. Rx on loopback asks for no account. |
-| An older token | No node can tell whose it is. But `finish-upgrade` could ask a cluster that has tenants what `apply` asks one that gets its first. That was not built. |
+| An older token | No node can tell whose it is. But `finish-upgrade` could ask a cluster that has tenants what `apply` asks one that gets its first. It now does. |
 | The prefixes | It holds. Even through a gateway, an answer names the edge's own links. |
 
 ## One wrong limit in the audit

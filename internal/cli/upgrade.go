@@ -12,7 +12,10 @@ import (
 )
 
 func newFinishUpgradeCommand() *cobra.Command {
-	var to target
+	var (
+		to  target
+		yes bool
+	)
 	cmd := &cobra.Command{
 		Use:   "finish-upgrade",
 		Short: "Turn on the features of a release, once every node runs it",
@@ -20,14 +23,25 @@ func newFinishUpgradeCommand() *cobra.Command {
 side, and a node can go back. This raises that version to this command's own, and fails unless every node
 answers and supports it. From then on an earlier release refuses to run, and its command to change the cluster.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return withAdmin(cmd, &to, (*admin).finishUpgrade) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return withAdmin(cmd, &to, func(a *admin) error { return a.finishUpgrade(yes) })
+		},
 	}
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
+	cmd.Flags().BoolVar(&yes, "yes", false, "go on without asking")
 	return cmd
 }
 
-func (a *admin) finishUpgrade() error {
-	switch _, fleet, err := a.fetchPlan(&v1.GetPlanRequest{Survey: true}); {
+func upgraded(old *plan.Plan) *plan.Plan {
+	if old.Allows(plan.SupportedFeatures) {
+		return old
+	}
+	return placement.Amend(old, func(next *plan.Plan) { next.Features = plan.SupportedFeatures })
+}
+
+func (a *admin) finishUpgrade(yes bool) error {
+	seen, fleet, err := a.fetchPlan(&v1.GetPlanRequest{Survey: true})
+	switch {
 	case err != nil:
 		return err
 	case len(fleet.Unreachable) > 0:
@@ -35,12 +49,16 @@ func (a *admin) finishUpgrade() error {
 	case plan.Features(fleet.SupportedFeatures) < plan.SupportedFeatures:
 		return fmt.Errorf("some nodes still run a release that supports only feature version %d; 'headroom status' counts them", fleet.SupportedFeatures)
 	}
-	p, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {
-		if old.Allows(plan.SupportedFeatures) {
-			return old, nil
+	a.result.Hazards = placement.UnassignedTokens(seen, upgraded(seen))
+	for _, hazard := range a.result.Hazards {
+		a.cmd.PrintErrln(hazard)
+	}
+	if len(a.result.Hazards) > 0 && !yes {
+		if err := a.confirm(); err != nil {
+			return err
 		}
-		return placement.Amend(old, func(next *plan.Plan) { next.Features = plan.SupportedFeatures }), nil
-	})
+	}
+	p, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) { return upgraded(old), nil })
 	if err == nil {
 		a.say("The feature version is %d, the highest that this command supports.\n", p.Features)
 	}

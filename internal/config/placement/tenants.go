@@ -115,15 +115,17 @@ func returningTenants(old, next *plan.Plan) (hazards []string) {
 	return hazards
 }
 
-// unassignedTokens asks about the tokens that were made before any had to name its tenant.
-func unassignedTokens(old, next *plan.Plan) []string {
+// UnassignedTokens asks about the tokens that may have been made before any had to name its tenant. It does so at the first tenant,
+// or else when the upgrade from a release that did not ask is finished.
+func UnassignedTokens(old, next *plan.Plan) []string {
 	var names []string
 	for _, t := range next.Tokens {
-		if t.Role == plan.RoleReserve && t.Name != plan.FoundingClientToken {
+		if t.Role == plan.RoleReserve && t.Tenant == unit.DefaultTenant && t.Name != plan.FoundingClientToken {
 			names = append(names, t.Name)
 		}
 	}
-	if old.HasTenants() || !next.HasTenants() || names == nil {
+	finishesUpgrade := !old.Allows(plan.RepairFeatures) && next.Allows(plan.RepairFeatures)
+	if old.HasTenants() && !finishesUpgrade || !next.HasTenants() || names == nil {
 		return nil
 	}
 	return []string{fmt.Sprintf("These tokens name no tenant, so they count as your own: %s. They may use every class, release your reservations and read every tenant's metrics. "+
@@ -132,7 +134,7 @@ func unassignedTokens(old, next *plan.Plan) []string {
 
 // tenantHazards lists the changes that end a tenant's sessions, or give it another's data.
 func tenantHazards(old, next *plan.Plan) []string {
-	hazards := append(returningTenants(old, next), unassignedTokens(old, next)...)
+	hazards := append(returningTenants(old, next), UnassignedTokens(old, next)...)
 	for _, was := range old.Tenants {
 		is := next.Tenant(was.ID)
 		if is == nil {

@@ -127,12 +127,3 @@ func TestTheFirstTenantIsNotListedUnaskedBesideOlderTokens(t *testing.T) {
 		}
 	}
 }
-
-// Such a token looks just like one that 0.7.0 made with --tenant default.
-func TestKnownIssueAnOlderTokenGoesUnaskedWhereThereAreTenantsAlready(t *testing.T) {
-	p := must(placement.AddToken(placement.Found(letting(t), "c"), plan.Token{Name: "older", Role: plan.RoleReserve}))(t)
-	next, _, err := placement.Change(p, letting(t, "2Gbps", "1Gbps"), 1)
-	if hazards := placement.Hazards(p, next, letting(t)); err != nil || len(hazards) > 0 {
-		t.Errorf("the issue has gone: %q, %v", hazards, err)
-	}
-}

@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/core/plan"
+)
+
+func TestAnUpgradeIsNotFinishedUnaskedBesideTenantsAndOlderTokens(t *testing.T) {
+	const tenants = "\ntenants: [{id: isp-b}]\n"
+	for name, c := range map[string]struct {
+		tenants   string
+		token     plan.Token
+		from      plan.Features
+		yes, asks bool
+	}{
+		"an older token":   {tenants, plan.Token{Role: plan.RoleReserve}, plan.FrontDoorFeatures, false, true},
+		"confirmed":        {tenants, plan.Token{Role: plan.RoleReserve}, plan.FrontDoorFeatures, true, true},
+		"finished already": {tenants, plan.Token{Role: plan.RoleReserve}, plan.RepairFeatures, false, false},
+		"a tenant's token": {tenants, plan.Token{Role: plan.RoleReserve, Tenant: "isp-b"}, plan.FrontDoorFeatures, false, false},
+		"a reader's token": {tenants, plan.Token{Role: plan.RoleRead}, plan.FrontDoorFeatures, false, false},
+		"no tenants":       {"", plan.Token{Role: plan.RoleReserve}, plan.FrontDoorFeatures, false, false},
+	} {
+		e, a := newScriptedEdge(t)
+		a.cmd.SetIn(strings.NewReader(""))
+		c.token.Name = "older"
+		e.plan = sure(placement.AddToken(placement.Found(parseTopology(t, oneEdge+c.tenants), "test"), c.token))
+		e.plan.Features = c.from
+		err := a.finishUpgrade(c.yes)
+		asks, finishes := strings.Contains(fmt.Sprint(a.result.Hazards), "older"), c.yes || !c.asks
+		if asks != c.asks || (err == nil) != finishes || e.plan.Allows(plan.RepairFeatures) != finishes {
+			t.Errorf("%s: it asks %q, gives %v, and leaves feature version %d", name, a.result.Hazards, err, e.plan.Features)
+		}
+	}
+}
