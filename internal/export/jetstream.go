@@ -108,6 +108,11 @@ func (j *jetStream) Deliver(ctx context.Context, events []Event) (taken int, _ e
 	if err != nil {
 		return 0, err
 	}
+	if cmp.Or(j.lastReceipt(), j.syncedReceipt()) != (receipt{}) {
+		if err := closeAt(ctx, l, l.survey(ctx, j.lastReceipt)); err != nil {
+			return 0, err
+		}
+	}
 	for taken < len(events) && err == nil {
 		some := events[taken:]
 		if l.singly.Load() {
@@ -178,7 +183,11 @@ func (j *jetStream) check(ctx context.Context, r receipt) error {
 }
 
 func (j *jetStream) checkOn(ctx context.Context, l *natsLine, r receipt) error {
-	err := l.inspect(ctx, r, j.syncedReceipt())
+	return closeAt(ctx, l, l.inspect(ctx, r, j.syncedReceipt()))
+}
+
+// closeAt ends a line whose stream has failed a check, so that the next attempt looks for the stream again.
+func closeAt(ctx context.Context, l *natsLine, err error) error {
 	if err != nil && ctx.Err() == nil {
 		l.Close()
 	}

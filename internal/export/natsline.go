@@ -37,6 +37,11 @@ type natsLine struct {
 	// behind the connection meanwhile, and other publishers have filled the places of what it lost.
 	silences, proved atomic.Int64
 
+	first atomic.Pointer[jetstream.StreamInfo] // The stream described itself so when the line was new.
+
+	surveying  sync.Mutex
+	surveyedAt time.Time // The last survey that passed began then.
+
 	mu       sync.Mutex
 	flights  map[string]*flight
 	flown    int64
@@ -81,7 +86,7 @@ func dialNATS(url string, options []nats.Option) (_ *natsLine, err error) {
 
 // publish sends events without waiting between them, to a stream that has given two receipts.
 func (l *natsLine) publish(ctx context.Context, subject string, events []Event, last, synced receipt) (taken int, _ receipt, err error) {
-	f := &flight{stored: make([]bool, len(events)), floor: last.Sequence, synced: l.placeOf(synced), ended: make(chan error, 1)}
+	f := &flight{stored: make([]bool, len(events)), floor: last.Sequence, synced: synced.Sequence, ended: make(chan error, 1)}
 	l.mu.Lock()
 	l.flown++
 	number := strconv.FormatInt(l.flown, 36)
@@ -95,7 +100,7 @@ func (l *natsLine) publish(ctx context.Context, subject string, events []Event, 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.flights, number)
-	return f.taken, receipt{l.server, l.stream, f.last, string(events[f.lastAt].Key)}, err
+	return f.taken, receipt{l.server, l.stream, l.made(), f.last, string(events[f.lastAt].Key)}, err
 }
 
 // send pads each message to the size of the one before, so that a server with no room for one has none for the next.

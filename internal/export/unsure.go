@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ const (
 
 var errForgotten = errors.New("it may have lost events that it had taken")
 
-// errWiped says that a target did not sync within syncedAfter, or has gone back since.
+// errWiped says that a target did not sync within syncedAfter, has gone back since, or is another.
 var errWiped = fmt.Errorf("%w, even those of long ago", errForgotten)
 
 // forgetful is a target that takes events before it has synced them, and cannot be made to.
@@ -83,7 +84,13 @@ func (s *State) resume(t Target) {
 			s.stored.Unsure[i].EndedAt = time.Now()
 		}
 	}
-	target.setSynced(s.stored.Synced)
+	synced := s.stored.Synced
+	for edge := range s.stored.Edges {
+		if s.stored.surePlace(edge).Sequence > 0 {
+			synced = cmp.Or(synced, someEvent)
+		}
+	}
+	target.setSynced(synced)
 	target.resume(last)
 }
 

@@ -1,11 +1,22 @@
-# A remade stream lacks events, or gets them out of order
+# A remade stream lacked events, or got them out of order
 
-**Found by** a model tester, on real processes of 9f70c727. **It is open.**
+**Found by** a model tester, on real processes of 9f70c727.
 
-**How it showed.** A stream that was made anew under another name got 1 of 101 events, and `--once` exited with 0. One that was made anew under a running export got 101, 102, 1, 2 and so on.
+**How it showed.** A stream that was made anew under another name got 1 of 101 events, and `--once` exited with 0. So did one of the same name, soon after an upgrade from 0.7.0. One that was made anew under a running export got 101, 102, 1, 2 and so on.
 
-**Cause,** by reading. The export does not always notice that the stream is another, and checks only after it has published.
+**Cause.** The export knew a stream only by sequences. It passed over receipts of another name, a state file of 0.7.0 has none, and it checked only after it had published.
 
-**To try.** Keep the stream's name and time of creation in the receipt, and check them before the first event after a silence.
+**Fix.**
 
-**Tests.** `remade-stream-silently-lacks-events`, `remade-stream-gets-ends-before-admits`.
+- A receipt has the stream's name and time of creation. Another name means another stream. So does another time, unless the stream shows the receipt's event: I did not want to rely on every server keeping that time through restarts.
+- A state file that has progress and no receipt still says that the stream has had one event.
+- Each page waits for a question that began after it was ready: is this the same stream, with the same subjects, and has it not gone back? Pages that wait together share one.
+
+**Considered,** and not built. Asking only after a silence misses a script, which remakes a stream between two polls. The server's notice of a deletion needs another permission.
+`Nats-Expected-Last-Sequence` would have the server check, but only with one publisher that sends one event at a time.
+
+**Cost.** One or two more round trips and up to 5 ms for each page, and at most 200 questions a second. The rate was not measured again. A state file that moves to an empty stream sends all that the edges keep.
+
+**Left.** A user who may only publish learns of a new stream from an acknowledgement, and so does a page that is on its way just then. If the stream is remade before the first run after 0.7.0, and another publisher uses it first, nothing shows that.
+
+**Tests.** `TestAStreamThatIsMadeAnewGetsEveryEvent`, `TestAStreamThatIsMadeAnewAroundAnUpgradeGetsEveryEvent` and `TestAStreamThatIsMadeAnewUnderAnExportGetsNoEventOutOfTurn`.

@@ -91,12 +91,12 @@ func (s *story) once(to string, more ...string) (out []byte, told string, _ erro
 // broker is a NATS server that can be killed and started again.
 type broker struct {
 	*rig.Process
-	t            *testing.T
-	address, dir string
+	t                    *testing.T
+	address, dir, stream string
 }
 
 func newBroker(t *testing.T) *broker {
-	b := &broker{t: t, address: rig.FreeAddress(t), dir: t.TempDir()}
+	b := &broker{t: t, address: rig.FreeAddress(t), dir: t.TempDir(), stream: "HEADROOM_EVENTS"}
 	b.start()
 	return b
 }
@@ -116,7 +116,7 @@ func (b *broker) has(want history) error {
 	defer conn.Close()
 	js, err := jetstream.New(conn, jetstream.WithDefaultTimeout(rig.Hung))
 	rig.Check(b.t, err)
-	stream, err := js.Stream(b.t.Context(), "HEADROOM_EVENTS")
+	stream, err := js.Stream(b.t.Context(), b.stream)
 	if err != nil {
 		return err
 	}

@@ -3,8 +3,6 @@ package export_test
 import (
 	"fmt"
 	"log/slog"
-	"os"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -22,11 +20,7 @@ func TestAStreamThatSyncsLateGetsAgainWhatItLost(t *testing.T) {
 	losePower := b.synced()
 	s.sessions("e1")
 	s.onceTo(b, false)
-	state, err := os.ReadFile(s.state)
-	rig.Check(t, err)
-	yearsLater := regexp.MustCompile(`"endedAt": "\d+`).ReplaceAll(state, []byte(`"endedAt": "2000`))
-	rig.Check(t, os.WriteFile(s.state, yearsLater, 0o600))
-	s.onceTo(b, false)
+	s.outwaitSyncs(b)
 	losePower()
 	s.onceTo(b, true)
 	rig.Check(t, b.has(s.made))
@@ -61,9 +55,14 @@ func TestAnotherPublisherHidesNoLoss(t *testing.T) {
 	}
 }
 
+// addBlindUser returns the URL of a user who may not read the stream.
+func (b *broker) addBlindUser() string {
+	b.restartWith(`authorization {users: [{user: billing, password: secret}, {user: blind, password: secret, permissions: {publish: ["headroom.events", "$JS.API.STREAM.NAMES"]}}]}`)
+	return "nats://blind:secret@" + b.address
+}
+
 func TestKnownIssueAnotherPublisherHidesALossFromAUserWhoMayNotRead(t *testing.T) {
 	t.Parallel()
 	b := newBroker(t)
-	b.restartWith(`authorization {users: [{user: billing, password: secret}, {user: blind, password: secret, permissions: {publish: ["headroom.events", "$JS.API.STREAM.NAMES"]}}]}`)
-	rig.Check(t, deliverAfterAHiddenLoss(t, b, "nats://blind:secret@"+b.address))
+	rig.Check(t, deliverAfterAHiddenLoss(t, b, b.addBlindUser()))
 }
