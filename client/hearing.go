@@ -21,6 +21,8 @@ import (
 const (
 	// witnessesOfEachKind is how many speakers, and how many edges, are heard of those that a seed lists.
 	witnessesOfEachKind = 4
+	// leastPromoted is how many edges must say that the steward machines have gone, while their certificates say otherwise.
+	leastPromoted = 3
 	// hearingPatience is how long nodes that are slow may still overturn what the others have said.
 	hearingPatience = 2 * time.Second
 )
@@ -151,7 +153,13 @@ func (h *hearing) carryWeight(backers []*testimony, seeds int) bool {
 			heard++
 		}
 	}
-	return heard > 1 || slices.ContainsFunc(backers, func(t *testimony) bool {
+	promoted := 0
+	for _, t := range backers {
+		if pki.IsNode(t.leaf) && t.directory.checkSpeaker(t.leaf) == nil {
+			promoted++
+		}
+	}
+	return heard > 1 || promoted >= leastPromoted || slices.ContainsFunc(backers, func(t *testimony) bool {
 		// An older certificate may be a speaker's, so it counts unless it is alone while other seeds are silent.
 		return !pki.IsNode(t.leaf) || pki.IsSpeaker(t.leaf) || !pki.IsMereEdge(t.leaf) && (len(backers) > 1 || seeds == 1)
 	})

@@ -179,3 +179,29 @@ func TestKnownIssueTwoStolenSeedsBackEachOther(t *testing.T) {
 		t.Errorf("the issue has gone: the fleet began with version %d", v)
 	}
 }
+
+func TestEdgesWhoseStewardMachinesHaveGoneGiveAFleetItsFirstDirectory(t *testing.T) {
+	t.Parallel()
+	c := newRobbed(t, true)
+	c.machine.server.Stop()
+	start := func() error {
+		f, err := client.NewFleet(t.Context(), []string{c.thief.url}, c.options)
+		if err == nil {
+			err = f.Close()
+		}
+		return err
+	}
+	edges := []*fleetNode{c.honest, c.other, c.thief}
+	publish(c.directory(2, c.thief), edges...)
+	if err := start(); status.Code(err) != codes.Unavailable {
+		t.Errorf("with the machine only away, it gave %v", err)
+	}
+	publish(directoryOf(forgedVersion, edges...), c.thief)
+	if err := start(); status.Code(err) != codes.Unavailable {
+		t.Errorf("one edge's word that the machine has gone gave %v", err)
+	}
+	publish(directoryOf(3, edges...), edges...)
+	if err := start(); err != nil {
+		t.Errorf("with the machine gone, it gave %v", err)
+	}
+}

@@ -1,11 +1,15 @@
-# No export starts once the steward machines are gone
+# No export started once the steward machines were gone
 
-**Found by** a model tester, on real processes of 9f70c727. **It is open.**
+**Found by** a model tester, on real processes of 9f70c727.
 
 **How it showed.** After the manual's steps to go back to no machines, a gateway or export with one `--api` did not start on a healthy cluster. 0.7.0 did.
 
-**Cause,** by reading. The edges' certificates still say that they do not speak for the cluster, and the guard on the [first directory](../first-directory.md) goes by those.
+**Cause.** The edges' certificates still said that they do not speak for the cluster, and the guard on the [first directory](../first-directory.md) went only by those.
 
-**To try.** Count three agreeing keys for a directory with no machines, or renew the certificates as part of going back.
+**Fix.** A directory also carries weight if three of its backers each list themselves as a speaker. An honest edge does that only once the machines have gone, so one or two stolen keys gain nothing. The manual's steps now end with new certificates.
 
-**Test.** `no-export-starts-once-the-machines-are-gone`.
+**Cost.** Three stolen edge keys, one of them the only seed that answers, can mislead a start. They give the same answers as the honest cluster.
+
+**Left.** A cluster of one or two edges needs the new certificates, or two seeds. It looks just like one or two thieves, as in `TestAStolenSeedIsNotBackedByAKeyThatItNamesItself`.
+
+**Test.** `TestEdgesWhoseStewardMachinesHaveGoneGiveAFleetItsFirstDirectory`.
