@@ -1,6 +1,6 @@
 # Unfinished fixes
 
-Two fixes were written but not checked well enough to ship. Their commits are in the history, and none of their changes is in the tree. `git cherry-pick` brings one back.
+One fix was written but not checked well enough to ship. Its commit is in the history, and none of its changes is in the tree. `git cherry-pick` brings it back.
 
 ## Renewing in part after a break: 0c92d19f
 
@@ -10,13 +10,6 @@ The commit has its own journal entries. In Spin, renewing inside the fence overb
 - Its last merge was never built, and its tests were not seen to fail without it.
 - By reading, `Trial.Rename` would let a batch confirm an entry that no quota covers. Each caller of `try` must set `covered`, and `IsCovered` must return that for a key that was tried.
 - It loosens `check/fit.go` to count only confirmed reservations, which needs a second reader.
-
-## Writing a steward's log twice: fd01b380
-
-It is meant for [one bad block in a steward's log](bugs/one-bad-block-in-a-stewards-log-overbooks.md). Only the existing tests of `wal` and `migrate` have run on it.
-
-- `Prompt` marks more than seals, so copies would keep switching their mirror on and off. Take it out of `Store.Write`, and set `Twice` where a backup seals.
-- Each write of a replica takes two syncs, and its smallest segment grows from 64 to 256 KiB. Neither cost is measured.
 
 ## Ideas that nobody has run
 

@@ -32,7 +32,7 @@ func main() {
 		log.Fatal(err)
 	}
 	save := func(kind disk.Kind, twice bool) {
-		store.Write(disk.LogID{Kind: kind}, disk.Frame{Base: true, Trim: true, Twice: twice, Data: make([]byte, 64)})
+		store.Write(disk.LogID{Kind: kind}, disk.Frame{Base: true, Trim: true, Prompt: true, Twice: twice, Data: make([]byte, 64)})
 		<-saved
 	}
 	variants := []struct {
@@ -40,10 +40,10 @@ func main() {
 		commit func()
 		times  []time.Duration
 	}{
-		{name: "once", commit: func() { save(disk.Replica, false) }},
+		{name: "once", commit: func() { save(disk.Backup, false) }},
 		{name: "twice", commit: func() { save(disk.Edge, true) }},
 		// The position may not be ahead of the log, so its sync cannot overlap the log's.
-		{name: "second sync", commit: func() { save(disk.Replica, false); save(disk.Plan, false) }},
+		{name: "second sync", commit: func() { save(disk.Backup, false); save(disk.SecondBackup, false) }},
 	}
 	for range rounds {
 		for i := range variants {

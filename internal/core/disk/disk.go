@@ -37,6 +37,9 @@ const VolumeHead = 304
 // Lazy reports whether a log of this kind is written at once, but synced up to a second later.
 func (k Kind) Lazy() bool { return k == Backup || k == SecondBackup }
 
+// Binding reports whether a node votes or decides by every saved frame of such a log, so that each is written Twice.
+func (k Kind) Binding() bool { return k == Plan || k == Replica || k == Hosting }
+
 // LogID names one log of a node.
 type LogID struct {
 	Kind Kind

@@ -31,6 +31,8 @@ type pool struct {
 	tenant tenant
 	isCopy bool
 
+	thrifty bool // Its segments may be small although they are mirrored, since it has little of the disk.
+
 	// For tend alone.
 	lastNumber uint64
 	dirMade    bool
@@ -180,7 +182,7 @@ func (p *pool) review(most int) (size int, surplus *segment) {
 	most = max(most, p.need())
 	goal := min(p.goal(), most)
 	size = min((goal/8/minSegment+1)*minSegment, maxSegment)
-	if p.mirrored {
+	if p.mirrored && !p.thrifty {
 		size = max(size, mirroredSegment)
 	}
 

@@ -74,3 +74,15 @@ func checkReceipt(fsys fileSystem, dir string, chain []*found) error {
 	}
 	return nil
 }
+
+// guardEnd gives a log that an earlier release wrote once a slot with its last block, or else a receipt.
+func (w *writer) guardEnd() error {
+	if w.mirrored || len(w.live) == 0 {
+		return nil
+	}
+	if err := w.setMirrored(true); err != nil || w.current().mirrored {
+		return err
+	}
+	w.receiptFailure = w.saveReceipt()
+	return nil
+}

@@ -66,6 +66,11 @@ func patiently(read func() error) error {
 func (s *Store) openAtStart(id disk.LogID) (w *writer, c disk.Contents, err error) {
 	err = patiently(func() (err error) {
 		w, c, err = openLog(s.fs, s.dirOf(id), s.config.SkimBackups && isCopy(id), s.config.Log)
+		if err == nil && id.Kind.Binding() {
+			if err = w.guardEnd(); err != nil {
+				w.close()
+			}
+		}
 		return err
 	})
 	if err != nil || id.Kind != disk.Edge || slices.ContainsFunc(c.Frames, func(f disk.Frame) bool { return f.Trim }) {

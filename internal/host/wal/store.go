@@ -173,6 +173,7 @@ func (s *Store) start(id disk.LogID, w *writer) {
 	if id.Kind == disk.Replica {
 		s.shared.leaveRoomFor(w.pool)
 	}
+	w.pool.thrifty = id.Kind.Binding()
 	k := newWorker(id, w, s.config)
 	s.workers[id] = k
 	s.done.Go(func() {
@@ -208,6 +209,7 @@ func (s *Store) Write(log disk.LogID, f disk.Frame) {
 		if f.Reserve > 0 {
 			k.writer.pool.hold(f.Reserve)
 		}
+		f.Twice = f.Twice || log.Kind.Binding()
 		k.write(f)
 	}
 }
