@@ -1,11 +1,16 @@
-# The nginx recipe refuses every viewer
+# The nginx recipe refused every viewer
 
-**Found by** a model tester, on real processes of 9f70c727. **It is open.**
+**Found by** a model tester, on real processes of 9f70c727.
 
 **How it showed.** The recipes, run in order, gave the viewer 401. 0.7.0 gave 200.
 
-**Cause.** An earlier recipe lists a tenant. From then on [only the node's own account may call without a token](../tenants-caveats.md), and nginx's workers have another.
+**Cause.** An earlier recipe lists a tenant. From then on [only the node's own account may call without a token](../tenants-caveats.md), and nginx's workers have another. The only test ran nginx with no workers and no tenant.
 
-**To try.** Give the recipe and its example a `reserve` token.
+**Fix.** The recipe makes a `reserve` token, and puts it in a file that only nginx's master reads. The example includes that file if it exists.
+The manual's other proxies pass on their callers' tokens, `/healthz` needs none, and its Prometheus and Rx recipes had one.
 
-**Test.** `nginx-recipe-refuses-every-viewer`.
+**Considered.** A gate that asks for no token would let any local tenant reserve as the default one.
+
+**Cost.** Two more lines in the recipe.
+
+**Test.** `TestTheNginxRecipeAdmitsAViewerBeforeAndAfterTheTenantRecipe` runs the page's own commands. It replaces the tester's script, which ran the example without them.

@@ -18,6 +18,22 @@ import (
 	"headroom/verify/doors/rig"
 )
 
+func nginxExample(t *testing.T) string {
+	t.Helper()
+	example, err := os.ReadFile("../../../examples/nginx-gate.conf")
+	rig.Check(t, err)
+	return string(example)
+}
+
+// nginxConfig has nginx write only under /srv/hls, with more for its main and http blocks.
+func nginxConfig(inMain, inHTTP string) string {
+	config := inMain + "daemon off; pid /srv/hls/pid; error_log stderr; events {} http { access_log off;\n"
+	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		config += kind + "_temp_path /srv/hls/tmp;\n"
+	}
+	return config + inHTTP + "}"
+}
+
 // startOrigin serves two renditions of a film with the manual's configuration, and returns its URL.
 func startOrigin(t *testing.T, ffmpeg, gateway string, ttl time.Duration) string {
 	t.Helper()
@@ -26,13 +42,7 @@ func startOrigin(t *testing.T, ffmpeg, gateway string, ttl time.Duration) string
 	rig.Check(t, os.Symlink("hd", filepath.Join(work, "sd")))
 	_, err := rig.Run(ffmpeg, append(strings.Fields("-nostdin -f lavfi -i testsrc=d=300:s=64x48:r=10 -c:v mpeg2video -g 5 -f hls -hls_time 1 -hls_playlist_type vod"), work+"/hd/film.m3u8")...)
 	rig.Check(t, err)
-	example, err := os.ReadFile("../../../examples/nginx-gate.conf")
-	rig.Check(t, err)
-	config := "daemon off; master_process off; pid /srv/hls/pid; error_log stderr; events {} http { access_log off;\n"
-	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
-		config += kind + "_temp_path /srv/hls/tmp;\n"
-	}
-	config = strings.NewReplacer("/srv/hls", work, "127.0.0.1:7000", gateway, "8080", address, "30s", ttl.String()).Replace(config + string(example) + "}")
+	config := strings.NewReplacer("/etc/nginx", work, "/srv/hls", work, "127.0.0.1:7000", gateway, "8080", address, "30s", ttl.String()).Replace(nginxConfig("master_process off;", nginxExample(t)))
 	rig.Start(t, nginx, "-e", "stderr", "-c", rig.WriteFile(t, "nginx.conf", config)).AwaitListening(address)
 	return "http://" + address
 }
