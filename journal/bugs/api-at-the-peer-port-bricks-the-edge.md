@@ -6,8 +6,9 @@
 
 **Cause.** The parser compared only peer addresses with each other.
 
-**Fix.** It refuses an `api` that is any node's `peer`, or has its own node's peer port while either is on every interface.
+**Fix.** It refuses an `api` that is any node's `peer`, or has its own node's peer port while either is on every interface or has a host name. `localhost` counts as 127.0.0.1.
+A name is not resolved, since it may lead elsewhere on the node, or tomorrow.
 
-**Cost.** None. A host name beside another name or an address still passes on one port, since the listening flags may part them. `--api-listen` starts such a node.
+**Cost.** A file that gives one node the same port under two names is refused even if they lead to two addresses. Running nodes are not affected.
 
-**Test.** `TestAnAPIAtAPeerPortIsRefused`.
+**Tests.** `TestAnAPIAtAPeerPortIsRefused` and `TestAnAPIAtThePeerPortIsRefusedUnderAnyName`.

@@ -42,6 +42,8 @@ func parseEndpoint(address string) (endpoint, error) {
 		return endpoint{}, errors.New("is a multicast address, which TCP cannot reach")
 	case err == nil:
 		return endpoint{ip: ip.Unmap(), port: uint16(port)}, nil
+	case name == "localhost": // A node listens there for that name.
+		return endpoint{ip: netip.AddrFrom4([4]byte{127, 0, 0, 1}), port: uint16(port)}, nil
 	case endsInNumber.MatchString(name):
 		return endpoint{}, errors.New("looks like an IP address, but is not four numbers from 0 to 255 without leading zeros")
 	case len(name) > maxHostBytes || !hostPattern.MatchString(name):
@@ -55,6 +57,9 @@ func parseEndpoint(address string) (endpoint, error) {
 func (e endpoint) mayBeRemote() bool {
 	return !e.ip.IsUnspecified() && !e.ip.IsLoopback() && !api.IsLoopback(e.name)
 }
+
+// mayBeAnyAddress reports whether a listener at the endpoint can take its port at any of its machine's addresses. A name may lead to each.
+func (e endpoint) mayBeAnyAddress() bool { return e.name != "" || e.ip.IsUnspecified() }
 
 func checkAddress(address string) error {
 	_, err := parseEndpoint(address)
@@ -76,7 +81,7 @@ func (p *parser) addresses(peerNode, apiNode *node) (peer, api string) {
 		p.peers = append(p.peers, addressEntry{own, peerNode})
 	}
 	if e, err := parseEndpoint(api); err == nil {
-		if e.port == own.port && (e.ip.IsUnspecified() || own.ip.IsUnspecified()) { // The one covers the other.
+		if e.port == own.port && (e.mayBeAnyAddress() || own.mayBeAnyAddress()) {
 			e = own
 		}
 		p.apis = append(p.apis, addressEntry{e, apiNode})

@@ -80,9 +80,19 @@ func TestAnAPIAtAPeerPortIsRefused(t *testing.T) {
 	}
 }
 
-// This is expected to fail. A file is read without resolving its names.
-func TestKnownIssueAnAPIAtThePeerPortPassesUnderAnotherName(t *testing.T) {
-	if _, err := Parse("t.yaml", []byte("max_ttl: 1h\nlinks: [{id: a, capacity: 1G}]\nedges: [{id: e, peer: '127.0.0.1:7100', api: 'localhost:7100'}]")); err != nil {
-		t.Errorf("it is refused, so this may no longer be a known issue: %v", err)
+func TestAnAPIAtThePeerPortIsRefusedUnderAnyName(t *testing.T) {
+	for edges, refused := range map[string]bool{
+		"{id: e, peer: '127.0.0.1:7100', api: 'localhost:7100'}":                                  true,
+		"{id: e, peer: 'e.example:7100', api: '10.0.0.1:7100'}":                                   true,
+		"{id: e, peer: '10.0.0.1:7100', api: 'e.example:7100'}":                                   true,
+		"{id: e, peer: 'e.example:7100', api: 'api.example:7100'}":                                true,
+		"{id: e, peer: '127.0.0.1:7100', api: 'localhost:7101'}, {id: f, peer: '127.0.0.1:7101'}": true,
+		"{id: e, peer: '127.0.0.1:7100'}, {id: f, peer: 'localhost:7100'}":                        true,
+		"{id: e, peer: 'e.example:7100', api: 'e.example:7101'}, {id: f, peer: 'f.example:7101'}": false,
+	} {
+		_, err := Parse("t.yaml", []byte("max_ttl: 1h\nlinks: [{id: a, capacity: 1G}]\nedges: ["+edges+"]"))
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "peer address") {
+			t.Errorf("%s gives %v", edges, err)
+		}
 	}
 }
