@@ -51,7 +51,7 @@ Of the 136 tests, 57 were gone or renamed after the rebuild. With 17 new ones, 9
 | 31 | An upgrade in doubt buries an id | Gone | The unread copy is never merged, so what only it has is tail. `TestAnEdgeInDoubtKeepsWhatItHasRestored` |
 | 32 | `put-back` of a running edge revives sessions | Gone | A log [says when its run began](lasting-tombstones.md#the-rule): `TestAPutBackOfARunningEdgeAdmitsOnlyWhatItsDiskLacked` |
 | 33 | A put-back forgets a `link-down` | Stays | No fix: no disk has the order. `…AFleetThatIsPutBackForgetsALinkDown` |
-| 34 | A refounding forgets a `fence end` | Stays | No fix: no disk that answers has the order. `…AForfeitThatNoSurvivorKnowsOfIsLostAtARefounding` |
+| 34 | A refounding forgets a `fence end` | Fixed | [The plan keeps the order](bugs/fence-end-went-with-its-stewards-disks.md). |
 | 35 | A draining backup undoes a `fence end` | Gone | `TestEndingAFenceDropsNothingAndMakesNoEvent` |
 | 36 | A tight backup costs events | Gone | No backup's room limits the log. As row 17. |
 | 37 | Added space is not noticed | Gone | As row 17. |

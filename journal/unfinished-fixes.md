@@ -15,7 +15,6 @@ The commit has its own journal entries. In Spin, renewing inside the fence overb
 
 | For | Idea |
 | --- | --- |
-| What had expired reads as dropped after a refounding | Keep the order's time in `lineage.LastRun`, also for edges with no account. |
 | A replaced revision reads as lost | At a running edge's break, remember each replaced revision in the kept events. |
 | A flood of Releases and a restart | Log the filter with its count of set bits, so that a partial one fails safe. |
 | A Go client's only session after a freeze | Bound its hold by the wall clock when the lag is well under a ttl. |

@@ -1,7 +1,7 @@
 # Waiting in both histories: what was tried
 
 Where a node cannot tell a harmful history from a harmless one, it can often wait or refuse in both. A model tried that on the issues about orders, old disks and protection.
-It worked for [declarations](bugs/declarations-lapsed-by-the-snapshots-max-ttl.md), and in part for [changes](bugs/a-confirmed-change-was-lost-at-a-refounding.md) and [renames](bugs/a-rename-without-was-overbooked.md). The rest is below.
+It worked for [declarations](bugs/declarations-lapsed-by-the-snapshots-max-ttl.md), and in part for [changes](bugs/a-confirmed-change-was-lost-at-a-refounding.md) and [renames](bugs/a-rename-without-was-overbooked.md). A dead edge's `fence end` is now [kept in the plan](bugs/fence-end-went-with-its-stewards-disks.md). The rest is below.
 
 ## Built, and undone
 
@@ -29,7 +29,6 @@ All were run in the simulator or in unit tests only.
 
 | Issue | What a fix needs |
 | --- | --- |
-| A dead edge's `fence end` goes with all of its steward's disks | The order in the plan, with the run or date that it covers. `fence end` would then need a leader for `core-s1` too. |
 | A replaced machine that runs on lifts a refounding's fence | The backups' word on the newest run, before a report lifts the fence. A dark backup would then keep its edge's links fenced. |
 
 ## Second reading

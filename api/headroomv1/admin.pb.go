@@ -326,7 +326,7 @@ type GetBasisResponse struct {
 	Basis []byte `protobuf:"bytes,1,opt,name=basis,proto3" json:"basis,omitempty"`
 	// In place of a basis, if the links have several stewards. Ask for each part, so that none waits for another's steward.
 	Parts []*GetBasisRequest `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
-	// For Forfeit: some steward holds quota or a fence for the edge.
+	// For Forfeit: some steward holds quota or a fence for the edge, or has freed them and the plan has no record of that.
 	Held          bool `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -882,7 +882,9 @@ func (x *ForfeitRequest) GetBasis() []byte {
 }
 
 type ForfeitResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Opaque. It is what the plan must record, or a refounding that none of a steward's disks survive would undo the order.
+	Record        []byte `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -915,6 +917,13 @@ func (x *ForfeitResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ForfeitResponse.ProtoReflect.Descriptor instead.
 func (*ForfeitResponse) Descriptor() ([]byte, []int) {
 	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ForfeitResponse) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
 }
 
 type AttestRequest struct {
@@ -1187,8 +1196,9 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x0eForfeitRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12=\n" +
 	"\fsilent_since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vsilentSince\x12\x14\n" +
-	"\x05basis\x18\x03 \x01(\fR\x05basis\"\x11\n" +
-	"\x0fForfeitResponse\"\x88\x01\n" +
+	"\x05basis\x18\x03 \x01(\fR\x05basis\")\n" +
+	"\x0fForfeitResponse\x12\x16\n" +
+	"\x06record\x18\x01 \x01(\fR\x06record\"\x88\x01\n" +
 	"\rAttestRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12%\n" +
 	"\x04disk\x18\x02 \x01(\x0e2\x11.headroom.v1.DiskR\x04disk\x12\x14\n" +

@@ -15,7 +15,9 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
+	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/serve/operator"
 )
@@ -95,7 +97,8 @@ type frozen struct {
 	running *v1.GetEdgeResponse
 	order   *v1.EndFencesRequest // Set for an edge that runs.
 	dead    *v1.EdgeSummary
-	forfeit *v1.ForfeitRequest // Set for one that is dead.
+	forfeit *v1.ForfeitRequest      // Set for one that is dead.
+	record  *operator.ForfeitRecord // The answer to that fills it in.
 }
 
 func (a *admin) endFences(target string, choice operator.FenceChoice, yes bool) error {
@@ -127,6 +130,7 @@ func (a *admin) endFences(target string, choice operator.FenceChoice, yes bool) 
 		}
 		return a.awaitFenceEnd(f.order, deadline)
 	})
+	unrecorded := a.recordForfeits(found)
 	for _, name := range ended {
 		a.result.Changes = append(a.result.Changes, placement.Step{Verb: placement.Remove, Kind: "fence", Name: name})
 	}
@@ -136,7 +140,7 @@ func (a *admin) endFences(target string, choice operator.FenceChoice, yes bool) 
 	if left := withFencesLeft(found); len(left) > 0 {
 		a.say("The fences marked \"stays\" stand, for %s. --fence or --every-fence ends them.\n", someOf(left))
 	}
-	return errors.Join(skipped, err, unfinished)
+	return errors.Join(skipped, err, unfinished, unrecorded)
 }
 
 // chooseFences drafts each running edge's order. The error is about the edges for which there is none.
@@ -239,7 +243,7 @@ func (a *admin) lookAt(p *plan.Plan, cluster *v1.GetClusterResponse, e *v1.EdgeS
 	if err != nil || !seen.Held && e.QuotaKbps == 0 && !e.Fenced && !e.Awaited && !unsure {
 		return nil, err
 	}
-	return []frozen{{name: e.Id, dead: e, forfeit: &v1.ForfeitRequest{Edge: e.Id, SilentSince: cluster.GatheredAt, Basis: seen.Basis}}}, nil
+	return []frozen{{name: e.Id, dead: e, forfeit: &v1.ForfeitRequest{Edge: e.Id, SilentSince: cluster.GatheredAt, Basis: seen.Basis}, record: new(operator.ForfeitRecord)}}, nil
 }
 
 func needsItRunning(err error) error {
@@ -301,9 +305,33 @@ func (a *admin) endFence(f frozen) error {
 		return err
 	}
 	return persist(a.cmd.Context(), silencePatience, func() error {
-		_, err := adminCall[v1.ForfeitResponse](a, v1.AdminService_Forfeit_FullMethodName, f.forfeit)
-		return err
+		answer, err := adminCall[v1.ForfeitResponse](a, v1.AdminService_Forfeit_FullMethodName, f.forfeit)
+		if err != nil {
+			return err
+		}
+		return codec.Unmarshal(answer.Record, f.record)
 	}, codes.Unavailable)
+}
+
+// recordForfeits puts the orders for dead edges in the plan, so that they outlast their stewards' disks.
+func (a *admin) recordForfeits(found []frozen) error {
+	byEdge := map[unit.NodeID][]plan.Forfeit{}
+	for _, f := range found {
+		if f.record != nil && len(f.record.Forfeits) > 0 {
+			byEdge[f.record.Edge] = f.record.Forfeits
+		}
+	}
+	if len(byEdge) == 0 {
+		return nil
+	}
+	now, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {
+		return placement.RecordForfeits(old, byEdge), nil
+	})
+	if err != nil {
+		return fmt.Errorf("the dead edges' quota is freed, but a refounding could bring their reservations back, so run this again: %w", plainError(err))
+	}
+	fleet, _ := a.awaitSpread() // With neither a survey nor a folder, the check fails.
+	return a.checkOutlasts(now, now, fleet)
 }
 
 func (a *admin) awaitFenceEnd(order *v1.EndFencesRequest, deadline time.Time) error {

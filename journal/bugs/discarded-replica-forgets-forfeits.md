@@ -14,4 +14,4 @@ At a start they come from the snapshot and the entries that the log calls commit
 
 **Cost.** A discard reads the ledger once more. The forfeits go where a snapshot has its state, which earlier releases ignore in a tombstone.
 
-**What is left.** If no disk that knew the forfeit to be committed answers, nobody can tell this history from one without the `fence end` (`TestKnownIssueAForfeitThatNoSurvivorKnowsOfIsLostAtARefounding`).
+For the case that no such disk answers, [the plan now keeps the order](fence-end-went-with-its-stewards-disks.md).

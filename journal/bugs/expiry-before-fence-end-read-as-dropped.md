@@ -8,6 +8,6 @@
 
 **Fix.** The steward records the time of the first order that the edge has yet to hear of, and tells it. Whatever had expired by then ends as expired.
 
-**Cost.** A field in an operation, an account and a message, all of feature version 7. The time is unknown before `finish-upgrade`, under a leader whose clock is suspect, and after a refounding. All then read as dropped, and the event's `expiresAt` still bounds the bill.
+**Cost.** A field in an operation, an account and a message, all of feature version 7. The time is unknown before `finish-upgrade`, and under a leader whose clock is suspect. All then read as dropped, and the event's `expiresAt` still bounds the bill.
 
 **Test.** `TestWhatHadExpiredBeforeAnOperatorsOrderIsNotDropped`.

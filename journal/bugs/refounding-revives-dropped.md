@@ -14,6 +14,6 @@ A survivor may be behind: the edge may have heard, checked in and admitted since
 | Tell the edge's backups | They are two nodes, which may well be off with the edge. |
 
 `TestAForfeitOutlastsARefoundingAndEndsNothingLater` plays both histories, and fails if the steward keeps the word to itself.
-If no replica that knew of the forfeit answers, nobody knows of it, and the reservations return as unconfirmed behind the refounding's fence. A forfeit that was itself made after a refounding [names an inherited run](second-refounding-revives-dropped.md).
+For the case that no replica answers, [the plan now keeps the order](fence-end-went-with-its-stewards-disks.md) after all. A forfeit that was itself made after a refounding [names an inherited run](second-refounding-revives-dropped.md).
 
 A survivor that has given up its replica [keeps the forfeits in its tombstone](discarded-replica-forgets-forfeits.md).

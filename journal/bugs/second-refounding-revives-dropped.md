@@ -23,5 +23,4 @@ On real processes none of the 80 return, with one refounding on each side of the
 **The same mistake elsewhere.** By reading, link states and inherited forfeits pass through any number of refoundings, and so does an edge's memory of its fences and draining links.
 An edge that misses a whole generation forgets its old slack and horizon, and so only claims less.
 
-**What is left.** If no survivor of the first refounding told of the edge, no run is known, and the reservations return as unconfirmed behind the second one's fence (`TestKnownIssueAForfeitBetweenTwoRefoundingsIsLostIfTheFirstHadNoSurvivor`).
-A survivor that runs cadb773 tells of none. If the survivors had missed the edge's last start, what it changed since then returns too. A second `fence end` before the edge starts drops them all.
+If no survivor of the first refounding told of the edge, or all had missed its last start, no good run is known. So a forfeit [now names its generation too](fence-end-went-with-its-stewards-disks.md).

@@ -99,7 +99,7 @@ func Retire(old *plan.Plan, node unit.NodeID, unawaitedExports ...string) (*plan
 	}
 	next := newDraft(old).next
 	n := &next.Nodes[node]
-	n.State, n.Backups, n.FormerBackups, n.Peers = plan.Retired, nil, nil, nil
+	n.State, n.Backups, n.FormerBackups, n.Peers, n.Forfeits = plan.Retired, nil, nil, nil, nil
 	if !n.StewardMachine && old.Allows(plan.RepairFeatures) {
 		n.Unawaited, n.AwaitedOthers = unawaitedExports, true
 	}

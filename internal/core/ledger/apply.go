@@ -140,9 +140,9 @@ func (l *Ledger) checkIn(c *CheckIn) bool {
 	case a.Mark.Incarnation != r.Mark.Incarnation:
 		l.fence(a)
 	}
-	a.Mark, a.Open, a.Renewed, a.ForfeitedAt = r.Mark, true, c.Term.Now, 0
+	a.Mark, a.Open, a.Renewed = r.Mark, true, c.Term.Now
 	l.withdrawOffer(c.Node)
-	l.dropBequest(c.Node)
+	l.Bequests, l.FirstForfeits = slices.DeleteFunc(l.Bequests, about(c.Node)), slices.DeleteFunc(l.FirstForfeits, about(c.Node))
 	l.Forfeited = slices.DeleteFunc(l.Forfeited, func(n unit.NodeID) bool { return n == c.Node })
 	return l.raise(&a.Charge, nil, l.deadline(c.Term), fromPool)
 }

@@ -76,9 +76,7 @@ func (l *Ledger) forfeit(f *Forfeit) bool {
 	l.dropFencesOf(f.Node)
 	if !slices.Contains(l.Forfeited, f.Node) {
 		l.Forfeited = append(l.Forfeited, f.Node)
-		if a != nil {
-			a.ForfeitedAt = f.At
-		}
+		l.noteFirstForfeit(f)
 	}
 	l.stamp(f.Node)
 	return true

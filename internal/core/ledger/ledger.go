@@ -57,6 +57,9 @@ type Ledger struct {
 
 	Claims []Claim `pb:"40" since:"7"` // These links were still charged for when a plan forgot them.
 
+	// FirstForfeits has, for each edge in Forfeited, the first order that it has yet to hear of. They have no Mark.
+	FirstForfeits []lineage.LastRun `pb:"45" since:"7"`
+
 	changedAt map[unit.NodeID]uint64
 	effect    effect
 }
@@ -117,8 +120,6 @@ type Account struct {
 	Epoch  unit.Epoch `pb:"2"`
 	Mark   unit.Mark  `pb:"3"` // This run checked in last, and its log had got this far.
 	Open   bool       `pb:"4"` // False from a reclaim until the next check-in.
-
-	ForfeitedAt unit.Time `pb:"5" since:"7"` // If known, this is the time of the first forfeit that the edge has yet to hear of.
 }
 
 // Fence is the charge for an incarnation that has ended.
@@ -156,6 +157,7 @@ func (l *Ledger) Clone() *Ledger {
 	c := *l
 	c.Offers, c.Forfeited, c.Promises = slices.Clone(l.Offers), slices.Clone(l.Forfeited), slices.Clone(l.Promises)
 	c.Bequests, c.Claims, c.Registers = slices.Clone(l.Bequests), slices.Clone(l.Claims), cloneEach(l.Registers)
+	c.FirstForfeits = slices.Clone(l.FirstForfeits)
 	c.Links, c.Accounts, c.Fences = cloneEach(l.Links), cloneEach(l.Accounts), cloneEach(l.Fences)
 	c.changedAt, c.effect = map[unit.NodeID]uint64{}, effect{}
 	for charge := range c.charges {

@@ -117,6 +117,8 @@ type Forfeit struct {
 	Node  unit.NodeID `pb:"1"`
 	Epoch unit.Epoch  `pb:"2"`
 	At    unit.Time   `pb:"3" since:"7"` // It is zero if the leader's clock is not trusted.
+
+	In unit.Generation `pb:"4" since:"7"` // It is the ledger's own.
 }
 
 // Adopt makes some of the changes that a plan means for the steward.

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"slices"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -51,6 +52,32 @@ func (l Lineage) Lacks(heard unit.Mark) bool {
 type LastRun struct {
 	Node unit.NodeID `pb:"1"`
 	Mark unit.Mark   `pb:"2"`
+
+	// Unmet is the generation that freed the quota, if the edge had never checked in with it. The Mark is then an earlier one's, or zero.
+	Unmet unit.Generation `pb:"3" since:"7"`
+	At    unit.Time       `pb:"4" since:"7"` // The quota was freed then, if that is known.
+}
+
+// ForfeitsIn returns the forfeits by one steward that a plan has recorded.
+func ForfeitsIn(p *plan.Plan, by unit.StewardID) (list []LastRun) {
+	for id := range p.Nodes {
+		for _, f := range p.Nodes[id].Forfeits {
+			if f.Steward == by {
+				list = append(list, LastRun{Node: unit.NodeID(id), Mark: f.Mark, Unmet: f.Unmet, At: f.At})
+			}
+		}
+	}
+	return list
+}
+
+// ForPlan returns an edge's forfeits among those of one steward, as a plan records them.
+func ForPlan(forfeits []LastRun, by unit.StewardID, edge unit.NodeID) (list []plan.Forfeit) {
+	for _, f := range forfeits {
+		if f.Node == edge {
+			list = append(list, plan.Forfeit{Steward: by, Mark: f.Mark, Unmet: f.Unmet, At: f.At})
+		}
+	}
+	return list
 }
 
 // Latest returns the latest of each edge's runs in some lists, sorted by edge.

@@ -112,6 +112,8 @@ type Node struct {
 
 	// HomeSince is the generation that its home had when it was given one. Read it with HomeKnowsEveryRun.
 	HomeSince unit.Generation `pb:"24" since:"7" json:",omitempty"`
+
+	Forfeits []Forfeit `pb:"45" since:"7" json:",omitempty"`
 }
 
 // Kind is what messages call the node.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
@@ -72,7 +73,13 @@ func (l *leader) inherit() {
 	for _, state := range l.ahead.Inherited.States {
 		l.setState(state)
 	}
-	for _, forfeit := range l.ahead.Inherited.Forfeits {
+	if l.name.Generation == 0 {
+		return
+	}
+	for _, forfeit := range append(lineage.ForfeitsIn(l.plan, l.name.Steward), l.ahead.Inherited.Forfeits...) {
+		if l.ahead.Features < plan.RepairFeatures { // The refounding has undone an upgrade.
+			forfeit = lineage.LastRun{Node: forfeit.Node, Mark: forfeit.Mark}
+		}
 		l.do(ledger.Op{Bequeath: &forfeit})
 	}
 }

@@ -55,8 +55,10 @@ func (s *Steward) Forfeit(node unit.NodeID, seen unit.Epoch) error {
 		return ErrNotSilent
 	}
 	forfeit := &ledger.Forfeit{Node: node, Epoch: seen}
-	if l.ahead.Features >= plan.RepairFeatures && l.site.Clock.Trusted() {
-		forfeit.At = l.site.Clock.Now()
+	if l.ahead.Features >= plan.RepairFeatures {
+		if forfeit.In = l.name.Generation; l.site.Clock.Trusted() {
+			forfeit.At = l.site.Clock.Now()
+		}
 	}
 	if !l.free(ledger.Op{Forfeit: forfeit}) {
 		return ErrChanged

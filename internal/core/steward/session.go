@@ -86,13 +86,16 @@ func (l *leader) sendStanding(s *session) { l.send(s, l.standing(s)) }
 func (l *leader) standing(s *session) *wire.Standing {
 	m := &wire.Standing{Group: l.name, Term: l.term, Voters: slices.Clone(l.group.Voters()), Newest: l.ahead.Newest(s.node), DistrustedIn: l.site.Plan.Distrusts(s.node)}
 	if a := l.ahead.Account(s.node); a != nil {
-		m.Epoch, m.Mark, m.Open, m.Horizon, m.ForfeitedAt = a.Epoch, a.Mark, a.Open, a.Deadline.Horizon, a.ForfeitedAt
+		m.Epoch, m.Mark, m.Open, m.Horizon = a.Epoch, a.Mark, a.Open, a.Deadline.Horizon
 		if s.caller.Run == a.Mark.Run {
 			m.Heard = s.caller.Pos
 		}
 	}
 	m.Closed, m.Forfeited = l.ahead.OfferOf(s.node) != nil, slices.Contains(l.ahead.Forfeited, s.node)
-	m.ForfeitedUpTo = l.ahead.BequestFor(s.node)
+	m.ForfeitedAt = l.ahead.FirstForfeit(s.node).At
+	if m.Bequests, m.ForfeitedUpTo = l.ahead.BequestsFor(s.node); l.ahead.Features < plan.RepairFeatures {
+		m.Bequests = nil
+	}
 	return m
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"headroom/internal/core/exchange"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/proof"
@@ -70,6 +71,9 @@ type Standing struct {
 
 	// ForfeitedAt is when this generation freed the quota, if that is known.
 	ForfeitedAt unit.Time `pb:"15" since:"7"`
+
+	// Bequests are the forfeits behind ForfeitedUpTo, and those that name no run.
+	Bequests []lineage.LastRun `pb:"45" since:"7"`
 }
 
 // CheckIn asks that a run become the account's current one, if its Standing is still as seen.

@@ -13,6 +13,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/codec"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -34,6 +35,24 @@ type account struct {
 	accountBasis
 	standing view.Standing
 	held     bool
+	forfeits []plan.Forfeit // The edge has yet to hear of these.
+}
+
+// ForfeitRecord is the record in a ForfeitResponse.
+type ForfeitRecord struct {
+	Edge     unit.NodeID    `pb:"1"`
+	Forfeits []plan.Forfeit `pb:"2"`
+}
+
+func forfeitsOf(accounts []account) (list []plan.Forfeit) {
+	for _, a := range accounts {
+		list = append(list, a.forfeits...)
+	}
+	return list
+}
+
+func holdsAny(accounts []account) bool {
+	return slices.ContainsFunc(accounts, func(a account) bool { return a.held })
 }
 
 func accountIn(books *view.Steward, id unit.NodeID) account {
@@ -41,7 +60,10 @@ func accountIn(books *view.Steward, id unit.NodeID) account {
 	if i := slices.IndexFunc(books.Edges, func(e view.Standing) bool { return e.Node == id }); i >= 0 {
 		e = books.Edges[i]
 	}
-	return account{accountBasis{books.Steward, books.Generation, id, e.Epoch, e.Heard.Run, e.Horizon}, e, books.HoldsFor(id)}
+	return account{
+		accountBasis{books.Steward, books.Generation, id, e.Epoch, e.Heard.Run, e.Horizon}, e, books.HoldsFor(id),
+		lineage.ForPlan(books.Forfeits, books.Steward, id),
+	}
 }
 
 // checkAgainst fails if the edge may have run since an operator saw its account. A steward itself only lowers
@@ -101,7 +123,8 @@ func (s *Service) basisToForfeit(ctx context.Context, edge string) (*v1.GetBasis
 	for _, a := range accounts {
 		b.Accounts = append(b.Accounts, a.accountBasis)
 	}
-	return &v1.GetBasisResponse{Basis: codec.Marshal(&b), Held: slices.ContainsFunc(accounts, func(a account) bool { return a.held })}, nil
+	_, unrecorded := p.WithForfeits(id, forfeitsOf(accounts))
+	return &v1.GetBasisResponse{Basis: codec.Marshal(&b), Held: holdsAny(accounts) || unrecorded}, nil
 }
 
 // Forfeit implements AdminService. It frees nothing unless every steward that may hold something for
@@ -127,12 +150,18 @@ func (s *Service) Forfeit(ctx context.Context, r *v1.ForfeitRequest) (*v1.Forfei
 			return nil, err
 		}
 	}
-	return &v1.ForfeitResponse{}, s.orderForfeits(ctx, p, accounts)
+	if err := s.orderForfeits(ctx, p, accounts); err != nil || !p.Allows(plan.RepairFeatures) {
+		return &v1.ForfeitResponse{}, err
+	}
+	if accounts, err = s.accountsOf(ctx, p, id); err != nil {
+		return nil, err
+	}
+	return &v1.ForfeitResponse{Record: codec.Marshal(&ForfeitRecord{id, forfeitsOf(accounts)})}, nil
 }
 
 // orderForfeits tells the edge's home first, even if that holds nothing, since it is the one steward that a start must hear.
 func (s *Service) orderForfeits(ctx context.Context, p *plan.Plan, accounts []account) error {
-	if !slices.ContainsFunc(accounts, func(a account) bool { return a.held }) {
+	if !holdsAny(accounts) {
 		return nil
 	}
 	order := func(a account) error {

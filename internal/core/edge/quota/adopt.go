@@ -115,6 +115,9 @@ func (q *Accounts) SwitchTo(a *Adoption, use *usage.Table) {
 		if q.dropped.Len() > dropped {
 			account.shares = slices.DeleteFunc(account.shares, func(s *Share) bool { return s.account == nil })
 		}
+		if account.checkedIn { // The feature version may have risen.
+			q.meet(account.Group)
+		}
 		if account.Group.Generation != q.plan.Stewards[account.Group.Steward].Generation {
 			account.refound(contact.New(q.plan, q.self, account.Group.Steward, nil))
 		}

@@ -130,6 +130,7 @@ func (q *Accounts) welcome(a *account) {
 	began := runs[slices.IndexFunc(runs, func(m unit.Mark) bool { return m.Run == q.head().Run })]
 	began.Pos = 0
 	q.clearForfeits(a, began)
+	q.meet(a.Group)
 	q.forgetEnd(a)
 }
 

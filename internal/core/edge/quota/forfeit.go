@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"headroom/internal/core/edge/record"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -12,17 +13,50 @@ import (
 
 // This file keeps a run from checking in with reservations whose quota an operator freed while the edge was dead.
 
-// owesForfeit reports whether the standing that is to be answered tells of a forfeit which the log does not reflect.
-// The word of an earlier generation may be from a replica that was behind, so it counts only if no later run has checked in.
+// owedForfeit reports whether a standing tells of a forfeit which the log does not reflect, and the time of the first such, if known.
+// The word of an earlier generation may be old, so it counts only if the edge has not checked in since.
+func (q *Accounts) owedForfeit(m *wire.Standing) (at unit.Time, owed bool) {
+	d := q.state.With(m.Group.Steward)
+	owe := func(since unit.Time) {
+		if !owed || since < at {
+			at, owed = since, true
+		}
+	}
+	if acted := d.Forfeit.Made && d.Forfeit.Generation == m.Group.Generation && d.Forfeit.Epoch >= m.Epoch; m.Forfeited && !acted {
+		owe(m.ForfeitedAt)
+	}
+	bequests := m.Bequests
+	if len(bequests) == 0 {
+		bequests = []lineage.LastRun{{Mark: m.ForfeitedUpTo}}
+	}
+	for _, b := range bequests {
+		if b.Mark != (unit.Mark{}) && b.Mark.Compare(d.Cleared) >= 0 || d.Unmet != 0 && d.Unmet <= min(b.Unmet, m.Group.Generation) {
+			owe(b.At)
+		}
+	}
+	return at, owed
+}
+
+// owesForfeit is owedForfeit for the standing that is to be answered.
 func (q *Accounts) owesForfeit(a *account) bool {
-	m, d := a.standing, q.state.With(a.Group.Steward)
-	acted := d.Forfeit.Made && d.Forfeit.Generation == a.Group.Generation && d.Forfeit.Epoch >= m.Epoch
-	bequeathed := m.ForfeitedUpTo != unit.Mark{} && m.ForfeitedUpTo.Compare(d.Cleared) >= 0
-	return m.Forfeited && !acted || bequeathed
+	_, owed := q.owedForfeit(a.standing)
+	return owed
+}
+
+// meet notes that the log reflects all that a generation of a steward, or an earlier one, has ordered.
+func (q *Accounts) meet(g wire.Group) {
+	unmet := g.Generation + 1
+	if !q.plan.Allows(plan.RepairFeatures) {
+		unmet = 0
+	}
+	if d := q.state.With(g.Steward); d.Unmet != unmet {
+		d.Unmet = unmet
+		q.save()
+	}
 }
 
 // forfeited logs that the edge has acted on a standing.
-func (q *Accounts) forfeited(a *account, m *wire.Standing) {
+func (q *Accounts) forfeited(a *account, m *wire.Standing, at unit.Time) {
 	if m.Forfeited {
 		q.state.With(a.Group.Steward).Forfeit = record.Forfeit{Made: true, Generation: m.Group.Generation, Epoch: m.Epoch}
 	}
@@ -32,11 +66,12 @@ func (q *Accounts) forfeited(a *account, m *wire.Standing) {
 	if a == q.home && q.plan.Allows(plan.RepairFeatures) {
 		for _, other := range q.accounts {
 			if d := q.state.With(other.Group.Steward); !other.checkedIn {
-				d.EndedAt = cmp.Or(d.EndedAt, m.ForfeitedAt)
+				d.EndedAt = cmp.Or(d.EndedAt, at)
 			}
 		}
 	}
 	q.clearForfeits(a, past)
+	q.meet(m.Group)
 	q.save()
 	q.wakeAccounts()
 }
@@ -53,11 +88,9 @@ func (q *Accounts) beginForfeit(now unit.Mono, a *account) unit.Mono {
 	if q.state.Plan.After(q.plan.Rank()) { // The log may have reservations on links of which this plan names no steward.
 		return now.Add(expiryPoll)
 	}
-	standing, at := a.standing, a.standing.ForfeitedAt
-	if standing.ForfeitedUpTo != (unit.Mark{}) {
-		at = 0 // An earlier generation's came first.
-	}
-	if begun := q.edge.Forfeit(a.Group.Steward, at, func() { q.forfeited(a, standing) }); begun {
+	standing := a.standing
+	at, _ := q.owedForfeit(standing)
+	if begun := q.edge.Forfeit(a.Group.Steward, at, func() { q.forfeited(a, standing, at) }); begun {
 		return now
 	}
 	return unit.Never
@@ -70,8 +103,10 @@ func (s *Share) MayBeForfeit() bool { return s.account != nil && !s.account.chec
 // The operator vouched that all of the edge's traffic had stopped, so it has not run until then.
 func (q *Accounts) EndedBefore(shares []*Share, expires unit.Time) bool {
 	before := func(at unit.Time) bool { return at != 0 && at < expires }
-	if h := q.home; h != nil && h.standing != nil && q.owesForfeit(h) && before(h.standing.ForfeitedAt) {
-		return true
+	if h := q.home; h != nil && h.standing != nil {
+		if at, _ := q.owedForfeit(h.standing); before(at) {
+			return true
+		}
 	}
 	return slices.ContainsFunc(shares, func(s *Share) bool {
 		return s.MayBeForfeit() && before(q.state.With(s.account.Group.Steward).EndedAt)

@@ -50,6 +50,8 @@ type Dealings struct {
 	Cleared unit.Mark          `pb:"6"` // Any forfeit of a run before this point has been acted on.
 	// EndedAt is the time of a forfeit that home has told of, until the edge has checked in with this steward too.
 	EndedAt unit.Time `pb:"7" since:"7"`
+	// Unmet is the first generation whose forfeits the edge may have missed. It is zero if that is not known.
+	Unmet unit.Generation `pb:"8" since:"7"`
 }
 
 // FenceOrder is an operator's word to end some fences, which a steward has yet to carry out.

@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"headroom/internal/core/call"
+	"headroom/internal/config/placement"
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/serve/operator"
 )
@@ -78,16 +81,63 @@ func TestAForfeitAfterARefoundingOutlastsTheNextAndEndsNothingLater(t *testing.T
 	}
 }
 
-func TestKnownIssueAForfeitBetweenTwoRefoundingsIsLostIfTheFirstHadNoSurvivor(t *testing.T) {
-	inVillage(t, func(e *estranged) {
-		dropped := e.viewers(e.id, 3)
-		e.Machines[e.id].PowerOff()
-		e.refoundFrom(ledger.Inheritance{})
-		e.forfeitUnknown()
-		e.refoundFrom(e.bequests())
-		e.restart()
-		e.knownIssue(e.ask(e.id, call.Request{Op: call.Get, ID: dropped[0]}).Outcome == call.OK, "a dropped reservation is back")
-	})
+// recordForfeits puts the leader's forfeits of the edge in the plan, as the command does.
+func (e *estranged) recordForfeits() {
+	forfeits := lineage.ForPlan(e.bequests().Forfeits, e.Plan().Links[core].Steward, e.id)
+	next := placement.RecordForfeits(e.Plan(), map[unit.NodeID][]plan.Forfeit{e.id: forfeits})
+	e.propose(next)
+	e.within(5*time.Second, "the plan records the order", func() bool { return e.Plan().Version == next.Version })
+}
+
+// keepOrder returns how to refound the steward so that its order reaches the next generation through a survivor, or else through the plan.
+func (e *estranged) keepOrder(survivor bool) (refound func()) {
+	legacy := e.bequests()
+	if !survivor {
+		e.recordForfeits()
+		legacy = ledger.Inheritance{}
+	}
+	return func() { e.refoundFrom(legacy) }
+}
+
+func TestAForfeitOutlastsRefoundingsWithNoSurvivorAndEndsNothingLater(t *testing.T) {
+	for name, c := range map[string]struct{ unmet, survivor bool }{
+		"none survives the next":                  {},
+		"none survived the last":                  {unmet: true, survivor: true},
+		"none survives the last one, or the next": {unmet: true},
+	} {
+		for fate, since := range map[string]func(*estranged){
+			"the edge is still off": nil,
+			"it has returned":       (*estranged).restart,
+			"it has a new disk":     func(e *estranged) { e.Replace(e.id); e.restart(); e.endFences(operator.FenceChoice{}) },
+		} {
+			t.Run(name+"/"+fate, func(t *testing.T) {
+				inVillage(t, func(e *estranged) {
+					dropped := e.viewers(e.id, 3)
+					if e.settle(); c.unmet {
+						e.Machines[e.id].PowerOff()
+						e.refoundFrom(ledger.Inheritance{})
+						e.forfeitUnknown()
+					} else {
+						e.forfeit()
+					}
+					refound := e.keepOrder(c.survivor)
+					var later []string
+					if since != nil {
+						since(e)
+						later = e.viewers(e.id, 3)
+						e.Machines[e.id].PowerOff()
+					}
+					refound()
+					refound()
+					e.restart()
+					e.expectEnded(dropped...)
+					if since != nil {
+						e.expectLive(e.id, later)
+					}
+				})
+			})
+		}
+	}
 }
 
 func TestAForfeitOutlastsARefoundingAndEndsNothingLater(t *testing.T) {
@@ -151,7 +201,7 @@ func TestASurvivorThatIsCopiedAfterACrashTellsARefoundingOfAForfeit(t *testing.T
 					e.Run(time.Second)
 				}
 				legacy := e.Node(survivor.ID).Legacy(e.Plan().Links[core].Steward, nil)
-				if len(legacy.Forfeits) != 1 || !slices.Contains(legacy.Runs, legacy.Forfeits[0]) {
+				if len(legacy.Forfeits) != 1 || !slices.Contains(legacy.Runs, lineage.LastRun{Node: e.id, Mark: legacy.Forfeits[0].Mark}) || legacy.Forfeits[0].Node != e.id {
 					e.failf(check.Revived, "the survivor tells of the forfeits %v, and of the runs %v", legacy.Forfeits, legacy.Runs)
 				}
 				survivor.Unplugged = false
@@ -165,17 +215,6 @@ func TestASurvivorThatIsCopiedAfterACrashTellsARefoundingOfAForfeit(t *testing.T
 			})
 		})
 	}
-}
-
-// No disk that answers differs from what it would be without the operator's order.
-func TestKnownIssueAForfeitThatNoSurvivorKnowsOfIsLostAtARefounding(t *testing.T) {
-	inVillage(t, func(e *estranged) {
-		dropped := e.viewers(e.id, 3)
-		e.forfeit()
-		e.refoundFrom(ledger.Inheritance{})
-		e.restart()
-		e.knownIssue(e.ask(e.id, call.Request{Op: call.Get, ID: dropped[0]}).Outcome == call.OK, "a dropped reservation is back")
-	})
 }
 
 func (e *estranged) churn(ids int) {

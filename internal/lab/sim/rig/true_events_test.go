@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -109,23 +110,53 @@ func TestWhatAnOperatorEndedIsDroppedEvenIfItsStewardIsLate(t *testing.T) {
 	}
 }
 
-// A refounding passes an order on without its time.
-func TestKnownIssueWhatHadExpiredReadsAsDroppedAfterARefounding(t *testing.T) {
-	inVillage(t, func(e *estranged) {
-		for _, ttl := range []time.Duration{time.Minute, 4 * time.Minute} {
-			e.obtain(5*time.Second, "an admit", e.id, e.request("out", unit.Mbps, ttl))
-		}
+func TestWhatHadExpiredBeforeAnOrderIsNotDroppedAfterARefounding(t *testing.T) {
+	for name, c := range map[string]struct{ before, after, survivor bool }{
+		"a survivor has the order":    {after: true, survivor: true},
+		"the plan has it":             {after: true},
+		"it follows the refounding":   {before: true, survivor: true},
+		"it lies between two of them": {before: true, after: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inVillage(t, func(e *estranged) {
+				for _, ttl := range []time.Duration{time.Minute, 5 * time.Minute} {
+					e.obtain(5*time.Second, "an admit", e.id, e.request("out", unit.Mbps, ttl))
+				}
+				e.settle()
+				cursor := e.ask(e.id, call.Request{Op: call.List}).Page.After
+				e.Machines[e.id].PowerOff()
+				if e.Run(150 * time.Second); c.before {
+					e.refoundFrom(e.bequests())
+					e.forfeitUnknown()
+				} else {
+					e.forfeit()
+				}
+				if refound := e.keepOrder(c.survivor); c.after {
+					refound()
+				}
+				e.Run(200 * time.Second)
+				e.restart()
+				e.Run(10 * time.Second)
+				if kinds := e.kindsOfEvent(e.id, cursor); kinds[call.Expired] != 1 || kinds[call.Dropped] != 1 {
+					e.t.Errorf("one expired before the order and one after it, and the kinds of event are %v", kinds)
+				}
+			})
+		})
+	}
+}
+
+// Feature version 6 has no field for the order's time.
+func TestKnownIssueWhatHadExpiredReadsAsDroppedIfTheOrderHasNoTime(t *testing.T) {
+	scriptOn(t, village, 1, func(s *stage) {
+		e := s.estrange()
+		e.obtain(5*time.Second, "an admit", e.id, e.request("out", unit.Mbps, time.Minute))
 		e.settle()
 		cursor := e.ask(e.id, call.Request{Op: call.List}).Page.After
 		e.Machines[e.id].PowerOff()
 		e.Run(150 * time.Second)
 		e.forfeit()
-		e.refoundFrom(e.bequests())
-		e.Run(150 * time.Second)
 		e.restart()
 		e.Run(10 * time.Second)
-		if kinds := e.kindsOfEvent(e.id, cursor); kinds[call.Dropped] != 2 {
-			e.t.Errorf("the kinds of event are %v, so this is no longer the known issue", kinds)
-		}
-	})
+		e.knownIssue(e.kindsOfEvent(e.id, cursor)[call.Dropped] == 1, "what had expired before the order reads as dropped")
+	}, func(s *stage) { s.Plan().Features = plan.FrontDoorFeatures })
 }
