@@ -173,8 +173,11 @@ type ReportExportRequest struct {
 	// Optional: a new random text of at most 256 bytes at each start of the reader, stored before it is reported.
 	// From feature version 7, the edge gives ALREADY_EXISTS if the name's last report came from another run than these.
 	// The reader's state was then copied, put back or lost, and it must take another name.
-	Run           string   `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
-	EarlierRuns   []string `protobuf:"bytes,4,rep,name=earlier_runs,json=earlierRuns,proto3" json:"earlier_runs,omitempty"`
+	Run         string   `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	EarlierRuns []string `protobuf:"bytes,4,rep,name=earlier_runs,json=earlierRuns,proto3" json:"earlier_runs,omitempty"`
+	// Optional: it counts a run's attempts to report to this edge, from 1. One that is no higher than the run's last gives
+	// ALREADY_EXISTS too, since the reader was then copied with its memory. It must then begin another run as well.
+	Attempt       uint64 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +238,13 @@ func (x *ReportExportRequest) GetEarlierRuns() []string {
 		return x.EarlierRuns
 	}
 	return nil
+}
+
+func (x *ReportExportRequest) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 type ReportExportResponse struct {
@@ -2310,12 +2320,13 @@ var File_headroom_v1_status_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x18headroom/v1/status.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"v\n" +
+	"\x18headroom/v1/status.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x90\x01\n" +
 	"\x13ReportExportRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\tR\x03run\x12!\n" +
-	"\fearlier_runs\x18\x04 \x03(\tR\vearlierRuns\"\x16\n" +
+	"\fearlier_runs\x18\x04 \x03(\tR\vearlierRuns\x12\x18\n" +
+	"\aattempt\x18\x05 \x01(\x04R\aattempt\"\x16\n" +
 	"\x14ReportExportResponse\"\x8e\x01\n" +
 	"\x11GetClusterRequest\x12\x14\n" +
 	"\x05links\x18\x01 \x01(\rR\x05links\x12\x14\n" +

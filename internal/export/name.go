@@ -28,9 +28,11 @@ func (s *State) beginRun(host, lock string) {
 		s.stored.Runs, s.stored.Told = nil, nil
 	}
 	s.stored.Runs = s.stored.Runs[max(0, len(s.stored.Runs)+1-mostRuns):]
-	s.stored.Name, s.stored.Lock, s.stored.Runs = name, lock, append(s.stored.Runs, rand.Text()[:runLetters])
-	s.renamed = make(chan struct{})
+	s.stored.Name, s.stored.Lock, s.stored.Runs = name, lock, append(s.stored.Runs, newRun())
+	s.renamed, s.attempts = make(chan struct{}), map[string]uint64{}
 }
+
+func newRun() string { return rand.Text()[:runLetters] }
 
 // exportName keeps the end of a path that is too long, and leaves out what an edge would refuse.
 func exportName(host, path string) string {
@@ -45,7 +47,10 @@ func (s *State) nextReport(edge string) (_ *v1.ReportExportRequest, renamed <-ch
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last, told := len(s.stored.Runs)-1, s.stored.Told[edge]
-	r := &v1.ReportExportRequest{Name: s.stored.Name, Cursor: cursor, Run: s.stored.Runs[last], EarlierRuns: slices.Concat(told, s.stored.Runs[:last])}
+	s.attempts[edge]++
+	r := &v1.ReportExportRequest{
+		Name: s.stored.Name, Cursor: cursor, Run: s.stored.Runs[last], EarlierRuns: slices.Concat(told, s.stored.Runs[:last]), Attempt: s.attempts[edge],
+	}
 	s.setTold(edge, slices.Concat(told[:min(len(told), 1)], []string{r.Run}))
 	return r, s.renamed
 }
@@ -75,6 +80,8 @@ func (s *State) leaveName(refused string) (taken string, isNew bool) {
 	host, _, _ := strings.Cut(refused, ":")
 	s.stored.Suffix = "+" + rand.Text()[:suffixLetters]
 	s.stored.Name, s.changed = exportName(host, s.path+s.stored.Suffix), true
+	// A clone of this process may go on with the present run. So each edge hears of that only until it has had the new name.
+	s.stored.Runs = slices.Concat(s.stored.Runs[:len(s.stored.Runs)-1], []string{newRun()})
 	s.forked.Store(true)
 	close(s.renamed)
 	s.renamed = make(chan struct{})

@@ -56,3 +56,23 @@ func TestOneRunFailsIfACloneMayHaveLetAnEdgeRetire(t *testing.T) {
 	r.fails(r.run(witness), "were gone")
 	r.check(r.run(witness))
 }
+
+// A clone of its process goes on with that run, and each report that names it takes back the clone's.
+func TestAnExportThatLeavesItsNameNamesItsRunOnlyUntilAnEdgeHasHeardThat(t *testing.T) {
+	r := newTrial(t)
+	s, err := OpenState(r.state)
+	r.check(err)
+	defer s.Close()
+	first, _ := s.nextReport("e")
+	s.noteConfirmed("e", first.Run)
+	s.leaveName(first.Name)
+	for i, namesIt := range []bool{true, true, false} {
+		next, _ := s.nextReport("e")
+		if next.Run == first.Run || slices.Contains(next.EarlierRuns, first.Run) != namesIt || next.Attempt != uint64(i+2) {
+			t.Errorf("after %v it reports %v", first, next)
+		}
+		if i > 0 {
+			s.noteConfirmed("e", next.Run)
+		}
+	}
+}

@@ -30,8 +30,9 @@ type State struct {
 	changed bool
 	saved   storedState // The file has this.
 
-	renamed chan struct{} // It is closed, and replaced, when the name changes.
-	forked  atomic.Bool   // An edge has heard from a run that the state knows nothing of.
+	renamed  chan struct{}     // It is closed, and replaced, when the name changes.
+	attempts map[string]uint64 // It has tried so often to report to each edge.
+	forked   atomic.Bool       // An edge has heard from a run that the state knows nothing of.
 
 	unsettled bool // The target has failed to save events that it took. A second sync would succeed without them.
 }

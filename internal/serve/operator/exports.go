@@ -67,6 +67,7 @@ type export struct {
 	Cursor  string    `json:"cursor"`
 	HeardAt time.Time `json:"heardAt"`
 	Run     string    `json:"run,omitempty"` // Only this run and those that go on from it may report. Empty means any.
+	Attempt uint64    `json:"-"`             // A run's reports must rise in this. A restart forgets it, and the next report tells it again.
 }
 
 // KeepExportsIn has the node remember its exports in a file. It comes before the first call.
@@ -117,7 +118,7 @@ func (s *Service) HearOfExport(token string, r *v1.ReportExportRequest) (*v1.Rep
 	}
 	report := export{Cursor: cursor.String(), HeardAt: time.Now()}
 	if p.Allows(plan.RepairFeatures) {
-		if report.Run = r.Run; token != "" {
+		if report.Run, report.Attempt = r.Run, r.Attempt; token != "" {
 			id += exportID("\n" + token)
 		}
 	}
@@ -156,7 +157,7 @@ func (x *exports) note(id exportID, e export, earlierRuns []string) (notedAs exp
 	case last.Run == "":
 	case e.Run == "":
 		e.Run = unnamedRun // It would not take another name, so the other must.
-	case !goesOnFrom(last):
+	case !goesOnFrom(last), e.Run == last.Run && e.Attempt != 0 && e.Attempt <= last.Attempt:
 		return "", false, status.Error(codes.AlreadyExists, "another export has reported under this name, or this one's state has gone back")
 	}
 	for former, last := range x.known {

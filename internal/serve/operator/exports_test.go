@@ -212,6 +212,24 @@ func TestACloneOfAnExportDoesNotReportForItEvenAfterARestart(t *testing.T) {
 	})
 }
 
+func TestACloneOfAnExportsProcessDoesNotReportForIt(t *testing.T) {
+	whileDrained(t, func(t *testing.T, leaving *fakeNode, retire func(codes.Code, string)) {
+		report := func(attempt uint64, cursor string, want codes.Code) {
+			t.Helper()
+			if _, err := leaving.HearOfExport("admin", &v1.ReportExportRequest{Name: "billing", Cursor: cursor, Run: "both", Attempt: attempt}); status.Code(err) != want {
+				t.Errorf("attempt %d gave %v", attempt, err)
+			}
+		}
+		report(1, "", codes.OK)
+		report(3, "", codes.OK)
+		report(2, lastEvent, codes.AlreadyExists)
+		report(3, lastEvent, codes.AlreadyExists)
+		retire(codes.FailedPrecondition, "billing")
+		report(4, lastEvent, codes.OK)
+		retire(codes.OK, "")
+	})
+}
+
 func TestAnExportThatTakesANewNameTakesBackWhatItSaidUnderTheOld(t *testing.T) {
 	whileDrained(t, func(t *testing.T, leaving *fakeNode, retire func(codes.Code, string)) {
 		leaving.hearOfRun(t, "billing", lastEvent, codes.OK, "clone") // Only other edges have heard the original.

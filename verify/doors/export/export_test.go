@@ -22,6 +22,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/client"
 	"headroom/internal/lab/workload"
 	"headroom/verify/doors/rig"
 )
@@ -333,4 +334,36 @@ func TestACloneWithTheSameHostAndPathDoesNotSpeakForTheOriginal(t *testing.T) {
 	s.catchUp(history{})
 	becomeOriginal()
 	s.retireAfterExport(got)
+}
+
+func TestACloneOfARunningExportDoesNotSpeakForTheOriginal(t *testing.T) {
+	s, b := newStory(t, network("e1", "e2", "e3", "e4")), newBroker(t)
+	credential := filepath.Join(t.TempDir(), "billing.json")
+	words := strings.Fields(s.Headroom("token", "add", "billing", "--role", "read", "--out", credential))
+	edge := rig.Connect(t, s.API("e4"), client.Options{Token: words[len(words)-1], Patience: rig.Hung})
+	s.sessions("e4")
+	x := rig.Start(t, rig.Binary, s.args(b.url(), "--credential", credential)...)
+	var memory struct {
+		Name string
+		Told map[string][]string
+	}
+	x.Await(func() error {
+		state, _ := os.ReadFile(s.state) // It may have yet to be made.
+		return errors.Join(json.Unmarshal(state, &memory), rig.Unless(len(memory.Told["e4"]) > 0, "it has not reported"))
+	})
+	clone := &v1.ReportExportRequest{Name: memory.Name, Run: memory.Told["e4"][0], Attempt: 1000}
+	_, err := edge.Status.ReportExport(t.Context(), clone)
+	rig.Check(t, err)
+	retire := rig.Start(t, rig.Binary, "retire", "e4", "--dir", s.Dir)
+	x.AwaitOutput("waits for both names")
+	retire.AwaitOutput(s.state)
+	page, err := edge.ListEvents(t.Context(), "")
+	rig.Check(t, errors.Join(err, rig.Unless(retire.Running(), "the edge was retired without the clone")))
+	clone.Cursor = page.Next
+	rig.Eventually(t, func() error {
+		clone.Attempt++
+		_, _ = edge.Status.ReportExport(t.Context(), clone) // The edge stops once it is retired.
+		return rig.Unless(!retire.Running(), "retire still waits")
+	})
+	rig.Check(t, retire.Wait())
 }
