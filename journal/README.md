@@ -10,6 +10,7 @@ An entry that is **superseded** describes a design that is gone.
 - [Dated Reserves](dated-reserves.md)
 - [Unfinished fixes](unfinished-fixes.md)
 - [Continue or break](continue-or-break.md)
+- [Renewing in part after a break](renewing-in-part.md)
 - [The register at an edge's home](the-register.md)
 - [Whole copies, and who may hold one](whole-copies.md): **partly superseded** by [Copies that stay behind](copies-that-stay-behind.md)
 - [Room for copies on a shared disk](room-for-copies.md)

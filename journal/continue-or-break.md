@@ -66,7 +66,7 @@ many fields of shares and routes. But only `quota` can change a total, and only 
 
 ## Limits
 
-- After a break, a link whose fence leaves no room for the restored reservations renews none of them until `fence end`.
+- After a break, a link whose fence leaves no room for the restored reservations renewed none of them until `fence end`. It now [renews a part](renewing-in-part.md).
 - A reservation that was extended only in the tail lapses at its restored expiry.
 - A replaced machine that is cut off goes on making revisions. If another caller has modified the reservation at the new edge since, an Extend that names one of those passes.
 - If the release of an id and its next admit were both in the tail, the restored holder keeps the id.

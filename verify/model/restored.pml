@@ -24,6 +24,9 @@
 #ifndef LONGEST
 #define LONGEST 1 /* the longest term of a horizon */
 #endif
+#ifndef RESTARTS
+#define RESTARTS 0
+#endif
 #ifndef BREAKS
 #define BREAKS 1
 #endif
@@ -32,7 +35,8 @@ typedef Terms {
 	unsigned rate : 2; /* zero if there is no reservation */
 	unsigned route : 2; /* its links, as bits */
 	unsigned ends : 2;
-	bit grouped
+	bit grouped;
+	bit covered /* The process knows that this incarnation has confirmed it. In the copy: its room has been freed since. */
 }
 
 /* Books are rows of one table. */
@@ -55,13 +59,14 @@ Ledger ledgers[LINKS];
 byte breaks;
 byte ordered; /* the fences, as bits, that an operator has told this incarnation to end, */
 byte spoken; /* or any incarnation */
+bit restarted; /* The process is not the one that broke. */
 
 bool overbooked;
-mtype = { RENEWED, OVERDRAWN, MOVED, HALF_ENDED, TWO_FENCES }; /* to be reached */
+mtype = { RENEWED, OVERDRAWN, MOVED, HALF_ENDED, TWO_FENCES, IN_PART, CARRIED_ON }; /* to be reached */
 
 Terms asked; /* These three hold nothing between steps. */
 byte id, s;
-hidden byte i, k, n, when, sum, peak, fit, before;
+hidden byte i, k, n, when, sum, peak, fit, before, part;
 
 #include "reach.h"
 
@@ -80,15 +85,18 @@ inline copy(to, from) {
 }
 
 inline erase(x) {
-	x.rate = 0; x.route = 0; x.ends = 0; x.grouped = 0
+	x.rate = 0; x.route = 0; x.ends = 0; x.grouped = 0; x.covered = 0
 }
 
 /* What some books take of a link at a time. */
-inline measure(first, last, link, time) {
+#define measure(first, last, link, time) total(first, last, link, time, 0)
+#define measureCovered(book, link) total(book, book, link, 1, 1)
+
+inline total(first, last, link, time, least) {
 	sum = 0; peak = 0;
 	for (i : (first) * IDS .. (last) * IDS + IDS - 1) {
 		if
-		:: crosses(table[i], link) && table[i].ends >= time ->
+		:: crosses(table[i], link) && table[i].ends >= time && table[i].covered >= least ->
 			peak = max(peak, table[i].grouped * table[i].rate); sum = sum + (1 - table[i].grouped) * table[i].rate
 		:: else
 		fi
@@ -97,6 +105,21 @@ inline measure(first, last, link, time) {
 }
 
 /* Requests. */
+
+/* Whatever is not marked as covered is in use only under a fence. */
+#if defined(NO_WHOLE_AFTER_ORDER)
+#define apart (breaks > 0 && !restarted)
+#elif defined(NO_WHOLE_AFTER_RESTART)
+#define apart (breaks > 0 && ordered == 0)
+#else
+#define apart (breaks > 0 && ordered == 0 && !restarted)
+#endif
+
+#ifdef NO_SAME_GROUP
+#define carriesOn (entry.covered && crosses(entry, k) && asked.rate <= entry.rate)
+#else
+#define carriesOn (entry.covered && crosses(entry, k) && asked.rate <= entry.rate && asked.grouped >= entry.grouped)
+#endif
 
 #define repeats (within(asked, entry) && within(entry, asked) && entry.rate > 0)
 
@@ -110,6 +133,8 @@ inline measure(first, last, link, time) {
 #define excused (entry.rate == 0 && sum == before)
 #elif defined(NO_FIT_KEPT_LINK)
 #define excused (asked.route != entry.route && crosses(entry, k) && asked.ends <= entry.ends)
+#elif defined(INSIDE_FENCE) /* a rule that the code lacks */
+#define excused (breaks > 0 && !entry.covered && asked.rate <= entry.rate && asked.route == entry.route && asked.ends <= ledgers[k].fence[0].ends)
 #else
 #define excused false
 #endif
@@ -128,13 +153,27 @@ inline measure(first, last, link, time) {
 
 hidden Terms old;
 
+/* With HOLD_FREED, which the code lacks too, freed room is not spent until the copy knows of it. */
+inline measureUse(link) {
+#ifdef HOLD_FREED
+	measureCovered(COPY, link); n = sum;
+	measure(BOOK, BOOK, link, 1); sum = sum + n
+#else
+	measure(BOOK, BOOK, link, 1)
+#endif
+}
+
 /* Any Reserve, Extend, Modify or move, and a Get that does not say `unconfirmed`. */
 inline put() {
 	fit = true;
-	copy(old, entry);
+	copy(old, entry); old.covered = entry.covered;
 	for (k : 0 .. LINKS - 1) {
 		measure(BOOK, BOOK, k, 1); before = sum;
-		copy(entry, asked); measure(BOOK, BOOK, k, 1); copy(entry, old);
+		copy(entry, asked); entry.covered = 1;
+		measureCovered(BOOK, k); part = sum;
+		measureUse(k);
+		copy(entry, old); entry.covered = old.covered;
+		sum = (apart || carriesOn -> part : sum);
 		fit = fit && (!crosses(asked, k) || usable && (sum <= ledgers[k].account.amount && asked.ends <= horizon || excused))
 	}
 	if
@@ -142,7 +181,10 @@ inline put() {
 		reach(RENEWED, ordered > 0 && row(TOLD, id).rate > 0 && asked.ends > entry.ends && entry.rate == CAPACITY);
 		reach(MOVED, breaks > 0 && entry.route == 1 && asked.route == 2 && ledgers[0].account.amount == 0);
 		end();
-		copy(entry, asked); copy(row(TOLD + breaks, id), asked)
+		copy(entry, asked); copy(row(TOLD + breaks, id), asked); entry.covered = (breaks > 0);
+		measure(BOOK, BOOK, 0, 1);
+		reach(IN_PART, old.rate > 0 && asked.ends > old.ends && sum > ledgers[0].account.amount);
+		reach(CARRIED_ON, restarted && sum > ledgers[0].account.amount)
 	:: else
 	fi
 }
@@ -155,7 +197,10 @@ inline end() {
 	:: else -> break
 	od;
 	if
-	:: entry.rate > 0 -> erase(row(TOLD + n, id)); erase(entry)
+	:: entry.rate > 0 -> erase(row(TOLD + n, id)); erase(entry);
+#ifdef HOLD_FREED
+		row(COPY, id).covered = (row(COPY, id).rate > 0)
+#endif
 	:: else
 	fi
 }
@@ -192,7 +237,10 @@ inline endFence(name) {
 }
 
 inline giveBack() {
-	measure(BOOK, BOOK, s, 1);
+	if
+	:: apart -> measureCovered(BOOK, s)
+	:: else -> measureUse(s)
+	fi;
 #ifdef NO_RESTORED_USE
 	measure(TOLD + breaks, TOLD + breaks, s, 1);
 #endif
@@ -218,18 +266,23 @@ inline tick() {
 }
 
 inline ship() {
-	for (i : 0 .. IDS - 1) { copy(row(COPY, i), row(BOOK, i)) }
+	for (i : 0 .. IDS - 1) { copy(row(COPY, i), row(BOOK, i)); row(COPY, i).covered = 0 }
 }
 
 inline restore() {
-	breaks++; ordered = 0;
+	breaks++; ordered = 0; restarted = 0;
 	for (i : 0 .. IDS - 1) {
-		copy(row(BOOK, i), row(COPY, i));
+		copy(row(BOOK, i), row(COPY, i)); row(BOOK, i).covered = 0;
 		if
 		:: breaks == BREAKS -> erase(row(COPY, i))
 		:: else
 		fi
 	}
+}
+
+/* A later process knows only of some that they were confirmed. */
+inline restart(forgotten) {
+	restarted = 1; row(BOOK, forgotten).covered = 0
 }
 
 inline check() {
@@ -265,6 +318,8 @@ active proctype world() {
 	STEP(true, tick())
 	STEP(breaks < BREAKS, ship())
 	STEP(breaks < BREAKS, restore())
+	STEP(RESTARTS && breaks > 0, restart(0))
+	STEP(RESTARTS && breaks > 0, restart(1))
 	STEP(breaks > 0, order(0))
 	STEP(breaks > 1, order(1))
 	:: atomic {

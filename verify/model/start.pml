@@ -402,13 +402,17 @@ inline giveWay() {
 #else
 #define markFits(k) (disk.has != 0 && (disk.head == k.synced.version || disk.head == k.inFlight))
 #endif
+#ifdef NO_FINAL_CLOSE
+#define resumable(k) (k.resumes && markFits(k))
+#else
 #define resumable(k) (k.resumes && markFits(k) && !disk.closed)
+#endif
 
 inline start() {
 	starts++;
 	moved = moved || m == 1;
 	if
-	:: resumable(machine) -> machine.phase = SERVING; machine.reverted = false; noteSync()
+	:: resumable(machine) -> machine.phase = SERVING; machine.reverted = false; disk.closed = false; noteSync()
 #ifdef NO_LOCK /* The second machine is a second folder on the first, whose mark it shares. */
 	:: m == 1 && resumable(machines[0]) ->
 		machine.phase = SERVING; machine.number = disk.number; machine.checkedIn[HOME] = true; machine.quota[HOME] = machines[0].quota[HOME]
@@ -535,6 +539,9 @@ inline stop() {
 		:: skip
 		fi;
 		offer(disk); voidMark()
+#ifdef NO_FINAL_CLOSE /* No other node hears of the close, so the same boot may take it back. */
+	:: true -> noteSync(); die()
+#endif
 #ifdef NO_VOID_BEFORE_WRITE
 	:: true -> reachDisk(); machine.inFlight = disk.head; die()
 #endif

@@ -36,6 +36,12 @@ func KeyIn(t unit.Tenant, id string) Key {
 	return guardedKey(string(t), id)
 }
 
+// KeyOfEntry returns the key of an entry that has this text.
+func KeyOfEntry(text []byte, e *Entry) Key {
+	id, _, _ := Split(text, e)
+	return keyOfBytes(TenantOf(text, e), id)
+}
+
 func keyOfBytes(tenant, id []byte) Key {
 	if len(tenant) > 0 {
 		return guardedKey(tenant, id)
@@ -422,6 +428,7 @@ func (b *Book) vacate(n uint32) {
 	in.filled &^= 1 << (n % blockSize)
 	in.refused &= in.filled
 	in.doubted &= in.filled
+	in.covered &= in.filled
 	b.live--
 	b.holds.set(s.key, Hold{})
 	s.text, b.vacant = textRef(b.vacant), n+1

@@ -26,6 +26,7 @@ type block struct {
 	filled   uint64    // It has a bit for each slot that is live.
 	refused  uint64    // It has a bit for each slot that is Book.Refused.
 	doubted  uint64    // It has a bit for each slot that is Book.Doubted.
+	covered  uint64    // It has a bit for each slot that is Book.Covered.
 	stated   uint64    // It has a bit for each slot that is Book.Stated.
 	statedIn uint64    // Those bits hold only in this Book.era.
 	bound    unit.Time // None of its entries expires before this.

@@ -26,9 +26,10 @@ func (c *cluster) overdraw() (first call.Request, held []call.Reservation) {
 	return first, held
 }
 
-func TestNothingIsCalledAdmittedOnAnOverdrawnLink(t *testing.T) {
+func TestNothingIsCalledAdmittedBeyondTheQuotaOfAnOverdrawnLink(t *testing.T) {
 	c := newCluster(t, network{})
 	first, held := c.overdraw()
+	renewed := len(c.renewSome(held[3:]))
 	for name, r := range map[string]call.Request{
 		"a repeat":                     first,
 		"a repeat by revision":         regaining(held[1]),
@@ -43,12 +44,12 @@ func TestNothingIsCalledAdmittedOnAnOverdrawnLink(t *testing.T) {
 			t.Errorf("%s is answered %+v", name, a)
 		}
 	}
-	if v := c.node(0).Edge(); !c.get(0, first.ID).Unconfirmed || v.Unconfirmed != len(held) || v.Overdrawn != 1 || v.FencedPaths != 2 {
+	if v := c.node(0).Edge(); !c.get(0, first.ID).Unconfirmed || v.Unconfirmed != len(held)-renewed || v.Overdrawn != 1 || v.FencedPaths != 2 {
 		t.Errorf("the edge shows %+v", v)
 	}
 	c.must(0, c.reserve("alt", 100*mbps))
 	c.must(0, call.Request{Op: call.Modify, ID: held[2].ID, Path: "alt"})
-	c.must(1, c.reserve("bare", 1000*mbps-c.share(0, mainLink).Fenced-50*mbps)) // Quota that cannot cover the overdraft is left to others.
+	c.must(1, c.reserve("bare", 1000*mbps-c.share(0, mainLink).Fenced-unit.Kbps(renewed)*100*mbps-10*mbps)) // Quota that covers no further reservation is left to others.
 }
 
 func TestReleasesEndAnOverdraft(t *testing.T) {

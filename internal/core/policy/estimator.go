@@ -323,6 +323,9 @@ func (e *Estimator) HadRoomFor(rate unit.Kbps) bool { return rate < e.advice.Too
 // Asking reports whether the edge is waiting for the answer to an urgent line.
 func (e *Estimator) Asking() bool { return e.asking }
 
+// Declined reports whether the steward last said that it cannot serve all that the edge asks for.
+func (e *Estimator) Declined() bool { return e.advice.Declined }
+
 // Full reports whether the link is full, as far as this edge knows.
 func (e *Estimator) Full() bool { return e.advice.Full }
 

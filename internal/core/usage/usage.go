@@ -6,6 +6,7 @@
 package usage
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +27,10 @@ type Span struct {
 	links  []*Link // The last two, own and Table.anywhere, count only streams.
 	own    Link
 	plain  unit.Kbps
+	Least  unit.Kbps // No member has had a lower rate.
+
+	part   *Span // It stands for this one in the table's Part.
+	InPart int   // So many members are there.
 }
 
 // Load is bandwidth, with what groups take apart from the rest.
@@ -76,6 +81,9 @@ type Table struct {
 	members   int // The groups have so many together.
 	crossings int // The wide groups' spans have so many links together.
 	held      int // The Holdings take so many bytes.
+
+	Part   *Table // See part.go. It may be nil.
+	isPart bool
 }
 
 // group is the members of one group. Most groups are uniform, with one span and one rate, and need no more than this.
@@ -100,6 +108,9 @@ func New(span func(number uint32) *Span, rankOf func(class string) int) *Table {
 func (t *Table) Rerank() {
 	for c, name := range t.classes {
 		t.ranks[c] = t.rankOf(name)
+	}
+	if t.Part != nil {
+		t.Part.Rerank()
 	}
 }
 
@@ -152,6 +163,7 @@ func (t *Table) among(kinds tree, s *Span) bool {
 
 // Add counts a reservation.
 func (t *Table) Add(m Member) {
+	m.Span.Least = min(cmp.Or(m.Span.Least, m.Rate), m.Rate)
 	if m.Group == (Group{}) {
 		m.Span.addPlain(m.Rate, m.TTL)
 		return
@@ -211,6 +223,8 @@ func (t *Table) Highest(key Group, l *Link, fromRank int, without Member) (rate 
 	}
 	if without.Group != key {
 		without = Member{}
+	} else if t.isPart {
+		without.Span = without.Span.part
 	}
 	var buf [8]level
 	for _, top := range t.topsWithout(buf[:0], key, g, l, without) {

@@ -74,7 +74,7 @@ type Edge struct {
 	FencesUnheard bool      `pb:"19"` // Some steward has yet to tell this process what is fenced, so Fences may lack some.
 	EndingFences  bool      `pb:"20"` // An operator's order to end fences is under way.
 	Links         int       `pb:"21"` // Its paths cross so many links.
-	Overdrawn     int       `pb:"22"` // On so many, its reservations take more than its quota of the link or of a limit, so the classes which that binds get nothing there.
+	Overdrawn     int       `pb:"22"` // On so many, restored reservations wait for quota of the link or of a limit, so the classes which that binds get nothing new there.
 	Paths         int       `pb:"23"` // It has so many paths.
 	FencedPaths   int       `pb:"24"` // So many admit nothing, because a link is overdrawn, or is full while the edge has a fence on it.
 	Unwitnessed   bool      `pb:"25"` // It is in doubt and only renews, since no other node has joined one of its stewards.

@@ -54,6 +54,8 @@ type Share struct {
 	Fenced unit.Kbps   `pb:"4"` // The steward holds this much for the edge's earlier incarnations.
 	Full   bool        `pb:"5"` // The link is full, as far as the edge knows.
 	Down   bool        `pb:"6"`
+
+	Excused unit.Kbps `pb:"-"` // So much of Used is left to a fence, and takes none of the slack.
 }
 
 // Backup is how far one backup has copied an edge's log.

@@ -32,7 +32,7 @@ var (
 	clockOffset    = gauge("clock_offset_seconds", "The peers' time less this node's.")
 	reservations   = gauge("reservations", "Live reservations.")
 	restored       = gauge("reservations_restored", "Live reservations that read as unconfirmed, since the edge's quota is not known to cover them.")
-	overdrawn      = gauge("links_overdrawn", "Links on which the edge's reservations exceed its quota, of the link or of a class's limit.")
+	overdrawn      = gauge("links_overdrawn", "Links on which restored reservations wait for quota, of the link or of a class's limit.")
 	fencedPaths    = gauge("paths_fenced", "Paths that admit nothing until the edge's fence ends.")
 	admitsNothing  = gauge("admits_nothing", "1 while the edge can admit nothing new on any path, for this cause.", "cause")
 	admits         = counter("admits_total", "Requests admitted.")

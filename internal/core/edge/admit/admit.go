@@ -114,6 +114,9 @@ func (d *Desk) Work(now unit.Mono) unit.Mono {
 	d.ageDateRequests(now)
 	d.announceCover()
 	wake := min(d.expire(), d.Router.MoveSome(now, bound), d.SeekExcess(now))
+	if bound {
+		wake = min(wake, d.Provide(now))
+	}
 	if len(d.waits.kept) > 0 {
 		wake = min(wake, d.waits.repeatKept(now))
 	}

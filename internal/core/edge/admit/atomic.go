@@ -99,11 +99,6 @@ func (d *Desk) turnDown(asker book.Key, c *choice) (*choice, *call.Answer) {
 	return nil, d.rejectChoice(asker, c)
 }
 
-// overdrawn reports whether a share is, or was when a trial began. A batch is weighed only by what it adds to the use that it found.
-func (d *Desk) overdrawn(s *quota.Share) bool {
-	return s.Overdrawn() || d.Trial() != nil && d.Trial().Quota.Eased(s)
-}
-
 // weigh puts a choice to the policy. In a trial, it comes on top of the earlier parts.
 func (d *Desk) weigh(asker book.Key, c *choice, was *charge.Holding) {
 	if trial := d.Trial(); trial != nil {

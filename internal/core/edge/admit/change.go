@@ -173,8 +173,7 @@ func (d *Desk) extend(r *call.Request) *call.Answer {
 // recallRenewal takes one from the log. A reservation that had been renewed would otherwise pass for a longer one that never is,
 // and a steward would pick others to give way in its place.
 func (d *Desk) recallRenewal(text []byte, renewed book.Entry, at unit.Time) {
-	id, _, _ := book.Split(text, &renewed)
-	k := book.KeyIn(unit.Tenant(book.TenantOf(text, &renewed)), string(id))
+	k := book.KeyOfEntry(text, &renewed)
 	if entry, state := d.Book.Find(k); state == book.Live && entry.Expires == renewed.Expires {
 		h := d.HoldingOf(d.Text(k), &entry)
 		d.Usage.Renewed(usage.Member{Group: h.Group.Key, Span: h.Route.Span, Rate: h.Rate, TTL: entry.Expires.Sub(at)}, entry.Expires)

@@ -148,7 +148,7 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 	for i := range choices {
 		c := &choices[i]
 		if old.Rate != 0 && d.changesNothing(k, c, old) {
-			c.Verdict, c.refusal = policy.Fits, d.unconfirmable(&old)
+			c.Verdict, c.refusal = policy.Fits, d.unconfirmable(k, &old)
 		} else if c.refusal = d.barred(k, c, was, old); c.refusal == nil {
 			if c.Route.OffPath {
 				d.Quota.NoteOffPath(c.Route.Shares)
@@ -231,7 +231,7 @@ func (d *Desk) barred(k book.Key, c *choice, was *charge.Holding, old book.Entry
 		if refusal := s.Bars(d.Clock.Mono(), c.Entry.Expires, func() bool { return later || c.raises(s, was) }); refusal != nil {
 			return refusal
 		}
-		if d.overdrawn(s) && !s.Covers(c.More(s, was)) { // The policy weighs only what a choice adds.
+		if d.Overdraws(k, s, &c.Holding, was) { // The policy weighs only what a choice adds.
 			return s.Rejection(call.CatchingUp, retryCatchingUp)
 		}
 	}
@@ -299,9 +299,8 @@ func (d *Desk) leaveRoomForTheForgotten(c *choice, was *charge.Holding) *call.An
 	if !d.Mode().OnlyRenews {
 		return nil
 	}
-	leavesGroup := was.Group.Exists() && c.Group != was.Group
 	for _, s := range c.Route.Shares {
-		if leavesGroup || c.Rate > was.RateOn(s) {
+		if !c.CarriesOn(s, was) {
 			return s.Rejection(call.CatchingUp, quota.RetryLater)
 		}
 	}

@@ -1,12 +1,12 @@
 package admit
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/edge/charge"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
@@ -26,8 +26,8 @@ type announcement struct {
 func (d *Desk) noteDoubt(k book.Key, entry *book.Entry) {
 	d.Pacer.Spend(work.Lookup)
 	d.Book.SetDoubted(k, true)
-	on, a := d.Router.RouteOf(entry), &d.announcing
-	link := cmp.Or(on.Uncovered(entry), on.Shares[0]).Link
+	d.DoubtsCovered = d.DoubtsCovered || d.IsCovered(k)
+	link, a := d.awaitedBy(entry).Link, &d.announcing
 	if i := slices.Index(a.covered, link); i >= 0 { // Its horizon may be too near, and nothing tells when that moves.
 		a.covered, a.notTill = slices.Delete(a.covered, i, i+1), d.Clock.Mono().Add(time.Second)
 	}
@@ -72,11 +72,11 @@ func (d *Desk) announceCover() {
 func (d *Desk) beginAnnouncement() {
 	a, b := &d.announcing, &d.State.Breaks
 	for _, link := range b.Listed {
-		if s := d.Quota.Share(link); !s.Overdrawn() && !s.MayBeForfeit() {
+		if s := d.Quota.Share(link); d.DoubtsCovered || !s.Lacking() && !s.MayBeForfeit() {
 			a.covered = append(a.covered, link)
 		}
 	}
-	if a.covered == nil {
+	if d.DoubtsCovered = false; a.covered == nil {
 		return
 	}
 	a.job = work.InOrder(work.Scanning(d.Book.Scan, d.announce), func() bool {
@@ -90,7 +90,7 @@ func (d *Desk) announce(k book.Key, _ []byte, entry book.Entry) {
 	d.Pacer.Spend(work.Lookup)
 	switch {
 	case !d.Book.Doubted(k), entry.Expires <= d.Clock.Now():
-	case !d.vouchesFor(&entry):
+	case !d.vouchesFor(k, &entry, charge.Announced):
 		d.noteDoubt(k, &entry)
 	default:
 		c := d.choiceFrom(k, entry)

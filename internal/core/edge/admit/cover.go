@@ -5,6 +5,8 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/edge/charge"
+	"headroom/internal/core/edge/quota"
 )
 
 // This file holds the one test of whether the stewards still charge the edge for a reservation in its book. The book alone
@@ -12,22 +14,27 @@ import (
 // while the edge's clocks stood still. A reservation that fails the test reads as unconfirmed.
 
 // vouchesFor reports whether an answer may call a live entry confirmed.
-func (d *Desk) vouchesFor(entry *book.Entry) bool {
-	return d.Clock.Trusted() && d.Router.RouteOf(entry).Uncovered(entry) == nil
+func (d *Desk) vouchesFor(k book.Key, entry *book.Entry, why charge.Occasion) bool {
+	return d.Clock.Trusted() && d.Confirm(k, entry, why)
 }
 
 // unconfirmable rejects a call that would leave a live entry as it is, if that is not confirmed. Any other reason would say that it holds nothing.
-func (d *Desk) unconfirmable(entry *book.Entry) *call.Answer {
-	if d.vouchesFor(entry) {
+func (d *Desk) unconfirmable(k book.Key, entry *book.Entry) *call.Answer {
+	if d.vouchesFor(k, entry, charge.Asked) {
 		return nil
 	}
+	return d.awaitedBy(entry).Rejection(call.CatchingUp, retryCatchingUp)
+}
+
+// awaitedBy returns the share to blame for an entry that is not confirmed.
+func (d *Desk) awaitedBy(entry *book.Entry) *quota.Share {
 	r := d.Router.RouteOf(entry)
-	return cmp.Or(r.Uncovered(entry), r.Shares[0]).Rejection(call.CatchingUp, retryCatchingUp)
+	return cmp.Or(r.Uncovered(entry, (*quota.Share).Lacking), r.Shares[0])
 }
 
 // reaffirm answers a call that asks for what a live entry has already.
 func (d *Desk) reaffirm(id string, k book.Key, entry *book.Entry) *call.Answer {
-	if refusal := d.unconfirmable(entry); refusal != nil {
+	if refusal := d.unconfirmable(k, entry); refusal != nil {
 		return refusal
 	}
 	return d.describe(id, k, entry)

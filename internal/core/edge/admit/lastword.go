@@ -32,8 +32,11 @@ func (d *Desk) decidePart(parts []call.Request, patient bool) *call.Answer {
 		return a
 	}
 	d.revise(r, k, c, &old)
-	d.Trial().Rename(k, &c.Change, was, old, book.Event{Kind: call.Changed, Unconfirmed: !d.vouchesFor(&old)})
-	return d.describe(r.ID, k, &c.Entry)
+	event := book.Event{Kind: call.Changed}
+	d.Trial().Rename(k, &c.Change, was, old, &event)
+	a = d.describe(r.ID, k, &c.Entry)
+	event.Unconfirmed = a.Reservation.Unconfirmed // The covered use may not fit under the new name, although it did under the old.
+	return a
 }
 
 // isLastWord reports whether a part changes only a group, and the next is sure to end that reservation.

@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/edge/charge"
 	"headroom/internal/core/edge/events"
 	"headroom/internal/core/work"
 )
@@ -77,17 +78,17 @@ func (d *Desk) describe(id string, k book.Key, entry *book.Entry) *call.Answer {
 		id = string(d.Text(k))
 	}
 	d.reply = call.Answer{Outcome: call.OK, Left: entry.Expires.Sub(d.Clock.Latest())}
-	d.present(&d.reply.Reservation, id, entry)
+	d.present(&d.reply.Reservation, k, id, entry)
 	d.reply.Reservation.Incarnation = d.Mode().Incarnation
 	return &d.reply
 }
 
 // present shows a live entry.
-func (d *Desk) present(to *call.Reservation, text string, entry *book.Entry) {
+func (d *Desk) present(to *call.Reservation, k book.Key, text string, entry *book.Entry) {
 	r := d.Router.RouteOf(entry)
 	events.Present(r.Names, to, text, entry)
 	to.Stranded = r.Astray
-	to.Unconfirmed = !d.vouchesFor(entry)
+	to.Unconfirmed = !d.vouchesFor(k, entry, charge.Shown)
 }
 
 // list pages through the book. A cursor's upper half names the process, as the order changes at a restart.
@@ -113,7 +114,7 @@ func (d *Desk) list(r *call.Request) *call.Answer {
 			}
 			d.Pacer.Spend(work.Lookup)
 			page.Reservations = append(page.Reservations, call.Reservation{})
-			d.present(&page.Reservations[len(page.Reservations)-1], texts.Keep(text, cap(page.Reservations)), &entry)
+			d.present(&page.Reservations[len(page.Reservations)-1], k, texts.Keep(text, cap(page.Reservations)), &entry)
 			if page.Reservations[len(page.Reservations)-1].Unconfirmed {
 				d.noteDoubt(k, &entry)
 			}

@@ -98,7 +98,7 @@ func (d *Desk) recordStanding(m *routes.Move, k book.Key, old book.Entry) {
 		kind = call.Stranded
 	}
 	c.Entry.Stranded = stranded
-	unconfirmed := !d.vouchesFor(&old)
+	unconfirmed := !d.vouchesFor(k, &old, charge.Announced)
 	shown := unconfirmed && d.Router.Plan.Allows(plan.RepairFeatures)
 	doubted := shown || unconfirmed && d.Book.Doubted(k)
 	d.Restate(k, &c.Change, &was, old, book.Event{Kind: kind, Unconfirmed: shown})

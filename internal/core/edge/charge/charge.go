@@ -24,8 +24,11 @@ type Books struct {
 	Router *routes.Router
 	Usage  *usage.Table
 
+	DoubtsCovered bool // Some covered entry was last shown as unconfirmed, so its event may be due although its links lack quota.
+
 	tenancy
-	trial *Trial
+	provider provider
+	trial    *Trial
 }
 
 // New returns the books of a replayed log, and the job of charging every live entry, which must be done before any other use.
@@ -119,7 +122,6 @@ func (b *Books) admit(asker, k book.Key, c *Change, was *Holding, old book.Entry
 		} else {
 			b.Quota.Use(s, asker, more)
 		}
-		invariant.Check(s.Covers(0), "whatever is admitted fits the quota")
 	}
 	if was.Route != nil && was.Route != c.Route {
 		for _, s := range was.Route.Shares {
@@ -129,6 +131,13 @@ func (b *Books) admit(asker, k book.Key, c *Change, was *Holding, old book.Entry
 		}
 	}
 	b.Restate(k, c, was, old, book.Event{Kind: kind})
+	if b.tracksCover() {
+		b.cover(k, &c.Entry)
+		b.Quota.Recounted(c.Route.Shares)
+	}
+	for _, s := range c.Route.Shares {
+		invariant.Check(b.Quota.Fits(s), "whatever is admitted fits the quota")
+	}
 	if was.Route != nil && (*was != c.Holding || c.Entry.GroupLen != old.GroupLen) {
 		b.recount(k, was, new(b.HoldingOf(c.Text, &c.Entry)))
 	}

@@ -109,6 +109,9 @@ func (b *Books) enlist(k book.Key, text []byte, entry *book.Entry) {
 	before := b.Usage.Memory()
 	b.Router.Enlist(text, entry)
 	b.count(k, text, entry, b.Routes.ByNumber[entry.Route], 1, before)
+	if b.IsCovered(k) {
+		b.countCovered(text, entry, b.Routes.ByNumber[entry.Route], 1)
+	}
 }
 
 // delist undoes enlist, while the key is still live.
@@ -116,6 +119,10 @@ func (b *Books) delist(k book.Key, text []byte, entry *book.Entry, was *Holding)
 	before := b.Usage.Memory()
 	b.Router.Delist(was.member(), entry)
 	b.count(k, text, entry, was.Route, -1, before)
+	if b.IsCovered(k) {
+		b.countCovered(text, entry, was.Route, -1)
+	}
+	b.Quota.Recounted(was.Route.Shares)
 }
 
 // count adds an entry to what its tenant and its owner have if one is 1, and takes it away if that is -1.

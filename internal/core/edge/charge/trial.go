@@ -27,10 +27,11 @@ type Trial struct {
 	deeds   []func() // These make the changes.
 }
 
-// standing is a key's text and entry. Both are zero if it is not live.
+// standing is a key's text and entry, and whether it is covered. All are zero if it is not live.
 type standing struct {
-	text  []byte
-	entry book.Entry
+	text    []byte
+	entry   book.Entry
+	covered bool
 }
 
 func (s *standing) live() bool { return s.entry.Rate != 0 }
@@ -89,7 +90,7 @@ func (t *Trial) admit(k book.Key, c *Change, was Holding, old book.Entry, kind c
 	c.Entry.Rate, c.Entry.Route = c.Rate, c.Route.Number
 	own := *c
 	own.Text = slices.Clone(c.Text)
-	t.try(k, standing{own.Text, own.Entry}, func() { t.books.admit(t.Asker, k, &own, &was, old, kind) })
+	t.try(k, standing{own.Text, own.Entry, t.books.tracksCover()}, func() { t.books.admit(t.Asker, k, &own, &was, old, kind) })
 }
 
 func (t *Trial) free(k book.Key, entry book.Entry, kind call.EventKind, until unit.Time) {
@@ -101,7 +102,7 @@ func (t *Trial) try(k book.Key, is standing, deed func()) {
 	b := t.books
 	var was standing
 	if entry, state := b.Find(k); state == book.Live {
-		was = standing{b.Text(k), entry}
+		was = standing{b.Text(k), entry, b.IsCovered(k)}
 	}
 	held := t.holding(&was)
 	refused := b.refusedOn(k, &held)
@@ -156,6 +157,9 @@ func (t *Trial) count(k book.Key, s *standing, one int) {
 		b.Usage.Remove(m)
 	}
 	b.count(k, s.text, &s.entry, on, one, before)
+	if s.covered {
+		b.countCovered(s.text, &s.entry, on, one)
+	}
 }
 
 // TakeBack ends the trying, and leaves the shares and the sums as they were.

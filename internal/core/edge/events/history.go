@@ -93,6 +93,21 @@ func (h *History) Renewals(visit func(text []byte, entry book.Entry, at unit.Tim
 	})
 }
 
+// Granted is the job of visiting the admits and renewals of the present incarnation, as far as memory has them.
+func (h *History) Granted(present unit.IncarnationID, visit func(text []byte, entry book.Entry)) work.Job {
+	first := h.Next
+	for _, s := range h.Streams {
+		if s.Sequence == uint64(present) { // A break's first sequence is its name.
+			first = max(h.First, s.First)
+		}
+	}
+	return work.Count(int(h.Next-first), func(i int) {
+		if v, _, text, entry := h.at(first + uint64(i)); v.renewal || v.kind == call.Admitted {
+			visit(text, entry)
+		}
+	})
+}
+
 // Add appends the next event.
 func (h *History) Add(v book.Event, at unit.Time, text []byte, entry *book.Entry, r *record.Names) {
 	if len(h.pages) == 0 || h.Next%eventsPerPage == 0 {

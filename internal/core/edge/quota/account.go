@@ -305,6 +305,7 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 	a.answered = a.answered || answered
 	a.stocked = a.stocked || a.answered && !slices.ContainsFunc(a.shares, unstated)
 	q.trySettle(a)
+	q.ProvisionsStale = true
 }
 
 // standInForLimitsAfter has a link's quota cover the limits that the plan has and the ledger has yet to make.

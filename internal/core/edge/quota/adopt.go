@@ -151,7 +151,7 @@ func (q *Accounts) changeLink(c *linkChange, use *usage.Table) {
 	}
 	for _, old := range s.Limits() {
 		if !slices.Contains(c.nest, old) {
-			old.account = nil
+			old.account, old.excused, old.provision = nil, 0, nil
 			q.dropped.Push(old)
 		}
 	}
@@ -164,7 +164,7 @@ func (q *Accounts) changeLink(c *linkChange, use *usage.Table) {
 		planned := c.limits[i]
 		limit.Name, limit.Leaving, limit.band, limit.standby, limit.standbyWanted = s.Name, s.Leaving, 0, 0, 0
 		limit.Capacity, limit.Rank, limit.class = planned.Capacity, planned.Class, q.plan.Classes[planned.Class].Name
-		limit.used = use.Use(use.Link(s.Link), limit.Rank)
+		limit.used, limit.excused = use.Use(use.Link(s.Link), limit.Rank), 0
 	}
 	s.sizeBands()
 }

@@ -51,7 +51,7 @@ func (s *Share) KeepStandby() {
 		if outer.draining {
 			outer.standby = 0
 		} else {
-			outer.standby = min(wanted, max(0, outer.quota()-outer.used))
+			outer.standby = min(wanted, max(0, outer.quota()-outer.charged()))
 		}
 	}
 }
@@ -78,6 +78,7 @@ func (s *Share) wantedAbove(rank int) unit.Kbps {
 // restock brings the standbys of a share's link up to date, and asks for the quota that the share's standby
 // and the moves lack, ahead of any edge's band. It runs before the policy reviews the share.
 func (q *Accounts) restock(s *Share) {
+	q.boundExcuse(s)
 	if s.Of.nest != nil {
 		s.Of.KeepStandby()
 		for _, sibling := range s.Of.nest {
@@ -94,8 +95,9 @@ func (q *Accounts) restock(s *Share) {
 	if s.claims != nil {
 		amount += s.claims.amount(s.claims.wanted)
 	}
-	if s.Overdrawn() { // Nothing can be admitted or renewed until all of it is there.
-		amount, least = s.overdraft(), s.overdraft()
+	if s.Lacking() {
+		amount, least = s.lacks()
+		amount += s.Slack() // A want is for slack, and this is too little to cover any.
 	}
 	if amount > 0 || s.wanting {
 		s.gauge.Want(amount, min(least, amount))

@@ -144,6 +144,7 @@ func (q *Accounts) EndFences(names []unit.IncarnationID) error {
 	if len(names) == 0 && len(fences) > 0 {
 		return errors.New("none of the edge's fences was named, and each is older than its last break; look at it again")
 	}
+	q.CountWhole()
 	all := true
 	for _, a := range q.accounts {
 		order := record.FenceOrder{Generation: a.Group.Generation}

@@ -87,6 +87,9 @@ type Accounts struct {
 	dropped    work.Queue[*Share]     // The plan no longer has these limits.
 	closing    wire.Closing           // A closed run offers its slack on these terms.
 
+	apart           bool // See restored.go.
+	ProvisionsStale bool // Quota or use has changed since they were worked out.
+
 	unlogged record.Witnesses
 	logAt    unit.Mono // They need a frame from then on.
 	reviews  reviews

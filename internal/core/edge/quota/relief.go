@@ -237,7 +237,8 @@ func (q *Accounts) Refuse(s *Share, g Giver, rate unit.Kbps) {
 // partOf returns what a giver's end would free of a share, and whether it lies there at all. A reservation by itself has some rate there.
 func (q *Accounts) partOf(s *Share, g Giver, rate unit.Kbps) (frees unit.Kbps, flows bool) {
 	if g.group != (usage.Group{}) {
-		return q.sums.GroupPartOf(g.group, q.sums.Link(s.Of.Link), g.rank, s.Rank)
+		sums := q.renewable(s)
+		return sums.GroupPartOf(g.group, sums.Link(s.Of.Link), g.rank, s.Rank)
 	}
 	return rate, rate > 0
 }
@@ -277,7 +278,8 @@ func (s *Share) formerCut() *policy.Cut {
 func (s *Share) chosen() *policy.Cut { return cmp.Or(s.yielding.asked.Cut, s.yielding.recalled) }
 
 func (q *Accounts) useOf(s *Share, rank int) policy.ClassUse {
-	part := q.sums.PartOf(q.sums.Link(s.Of.Link), rank, s.Rank)
+	sums := q.renewable(s)
+	part := sums.PartOf(sums.Link(s.Of.Link), rank, s.Rank)
 	y, now, lots := q.yieldingOf(s), q.clock.Now(), 0
 	if q.plan.Allows(plan.FrontDoorFeatures) {
 		lots = min(policy.MostLots(s.sharers), len(part.Sizes))

@@ -31,6 +31,9 @@ type Share struct {
 
 	offPathUntil unit.Mono // See Accounts.NoteOffPath.
 
+	excused   unit.Kbps  // So much of the use is not covered, and is to have no quota.
+	provision *Provision // Nil unless the edge counts that use apart.
+
 	yielding *yielding // Nil unless the link has lately lacked room.
 
 	Of            *Share    // This is the link's own share, which may be this one.
@@ -56,7 +59,7 @@ type Share struct {
 func (s *Share) quota() unit.Kbps { return s.granted - s.returned }
 
 // taken is the part of the quota that the policy may neither spend nor hand back.
-func (s *Share) taken() unit.Kbps { return s.used + s.standby }
+func (s *Share) taken() unit.Kbps { return s.charged() + s.standby }
 
 func (s *Share) Slack() unit.Kbps { return max(0, s.quota()-s.taken()) }
 

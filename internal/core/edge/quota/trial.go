@@ -127,7 +127,7 @@ func (t *Trial) Use(s *Share, more unit.Kbps, part, rank, ahead int) {
 	if l.total += more; rank < len(l.classes) {
 		l.classes[rank].total += more
 	}
-	s.used = min(l.before+l.total, max(l.before, s.quota()))
+	s.used = min(l.before+l.total, max(l.before, s.quota()+s.excused))
 }
 
 // Eased reports whether the batch has changed a share that was overdrawn.

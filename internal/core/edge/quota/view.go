@@ -32,7 +32,7 @@ func (q *Accounts) Describe(v *view.Edge) {
 			Epoch: a.epoch, Horizon: a.horizon, Fenced: len(a.fences.list) > 0,
 		}
 		for _, s := range a.shares {
-			line := view.Share{Link: s.Link, Quota: s.quota(), Used: s.used, Fenced: s.fenced(), Full: s.Full(), Down: s.Down}
+			line := view.Share{Link: s.Link, Quota: s.quota(), Used: s.used, Excused: s.excused, Fenced: s.fenced(), Full: s.Full(), Down: s.Down}
 			if s.Of != s {
 				shown.Limits = append(shown.Limits, line)
 				continue
@@ -54,11 +54,11 @@ func (q *Accounts) blocked() (links int, fenced func(unit.LinkID) bool) {
 			continue
 		}
 		for _, s := range a.shares {
-			if s.Overdrawn() {
+			if s.Lacking() {
 				overdrawn[s.Of.Link] = true
 			}
 			fencedFull := s.Full() && s.Slack() == 0 && (s.fenced() > 0 || a.fences.has(wire.BeforeRefounding))
-			if bindsAll := s.Rank == 0; bindsAll && (s.Overdrawn() || fencedFull) {
+			if bindsAll := s.Rank == 0; bindsAll && (s.Lacking() || fencedFull) {
 				barred[s.Of.Link] = true
 			}
 		}

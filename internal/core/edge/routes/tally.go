@@ -102,20 +102,23 @@ func (rt *Router) Uses(cursor int) view.Uses {
 	return page
 }
 
-// CountUnconfirmed counts the reservations that cross a share which is overdrawn, or not checked in.
+// CountUnconfirmed counts the reservations that cross a share which is not checked in, or wait for the quota of one.
 func (rt *Router) CountUnconfirmed() (count int) {
 	for r := range rt.Routes.all {
-		if slices.ContainsFunc(r.Shares, func(s *quota.Share) bool { return !s.CheckedIn() || s.Overdrawn() }) {
+		switch {
+		case slices.ContainsFunc(r.Shares, func(s *quota.Share) bool { return !s.CheckedIn() || !rt.Quota.Fits(s) }):
 			count += r.live
+		case slices.ContainsFunc(r.Shares, (*quota.Share).Lacking):
+			count += r.live - r.Span.InPart
 		}
 	}
 	return count
 }
 
 // Uncovered returns a link on which the edge is not known to be charged for an entry until it expires, or nil.
-func (r *Route) Uncovered(entry *book.Entry) *quota.Share {
+func (r *Route) Uncovered(entry *book.Entry, overdraws func(*quota.Share) bool) *quota.Share {
 	for _, s := range r.Shares {
-		if !s.CheckedIn() || entry.Expires > s.Horizon() || s.Overdrawn() {
+		if !s.CheckedIn() || entry.Expires > s.Horizon() || overdraws(s) {
 			return s
 		}
 	}

@@ -43,7 +43,7 @@ func (m *Image) Fit(has Memory) {
 }
 
 func (m *Image) tableMemory(sums *usage.Table) int {
-	return m.Book.Memory() + sums.Memory() + m.Routes.Memory + 32*len(m.undated)
+	return m.Book.Memory() + sums.Memory() + sums.PartMemory() + m.Routes.Memory + 32*len(m.undated)
 }
 
 // Footprint is what the image and the sums of its links count as.

@@ -91,9 +91,10 @@ func TestAConfirmationAfterABreakMustFitTheQuotaAlone(t *testing.T) {
 		h.hold(quota)
 	}
 	judge(t, []story{
-		{"a lowering that fits", "", func(h *history) { restore(h, 30); h.modify(20) }},
-		{"one that leaves the account overdrawn", check.Overdrawn, func(h *history) { restore(h, 29); h.modify(20) }},
-		{"a new id beside restored ones", check.Overdrawn, func(h *history) { restore(h, 10); h.take("new", 10, "l") }},
+		{"a lowering that fits", "", func(h *history) { restore(h, 20); h.modify(20) }},
+		{"one that does not", check.Overdrawn, func(h *history) { restore(h, 19); h.modify(20) }},
+		{"a new id that fits beside a confirmed one", "", func(h *history) { restore(h, 30); h.modify(20); h.take("new", 10, "l") }},
+		{"a new id that does not", check.Overdrawn, func(h *history) { restore(h, 29); h.modify(20); h.take("new", 10, "l") }},
 		{"a read that says unconfirmed", "", func(h *history) { restore(h, 10); h.get(h.unconfirmed(50)) }},
 		{"a repeat that says so", check.Overdrawn, func(h *history) { restore(h, 10); h.call(0, reserve(50), h.unconfirmed(50)) }},
 		{"an expiry past the horizon", check.Overdrawn, func(h *history) { restore(h, 30); h.edge.Accounts[0].Horizon = h.expires - 1; h.modify(20) }},

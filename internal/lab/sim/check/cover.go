@@ -143,7 +143,7 @@ func (c *Checker) readSlack(p *process) {
 // slackByClass is what a process could admit on a link, given its shares of the link's class limits.
 func (p *process) slackByClass(account *view.Account, share view.Share) (slack load) {
 	for class := range slack {
-		slack[class] = max(share.Quota-share.Used, 0)
+		slack[class] = max(share.Quota-share.Used+share.Excused, 0)
 	}
 	if p.readPlan().Links[share.Link].Capacity == 0 {
 		return load{slack[0]} // A removed link has no limits, and admits no class.
@@ -151,7 +151,7 @@ func (p *process) slackByClass(account *view.Account, share view.Share) (slack l
 	for _, part := range account.Limits {
 		if limit := p.readPlan().Limit(part.Link); limit != nil && limit.Link == share.Link {
 			for class := limit.Class; class < len(slack); class++ {
-				slack[class] = min(slack[class], max(part.Quota-part.Used, 0))
+				slack[class] = min(slack[class], max(part.Quota-part.Used+part.Excused, 0))
 			}
 		}
 	}

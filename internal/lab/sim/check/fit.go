@@ -12,7 +12,7 @@ import (
 
 // After a break an account may be overdrawn, and the fence would hide that from the invariant in cover.go.
 // So an answer that confirms a reservation is also held to the quota alone: all that its incarnation has
-// live, restored or not, must fit on each of the reservation's links and class limits, within the horizon.
+// live and has ever confirmed must fit on each of the reservation's links and class limits, within the horizon.
 
 // need is what an answer says that a process's quota on one link covers.
 type need struct {
@@ -72,6 +72,7 @@ func (c *Checker) use(in *incarnation, link unit.LinkID, by turn) (sum, most loa
 		}
 		most.add(c.loadOf(&r.claim.charge), 1)
 		switch sure := c.sure(r); {
+		case r.unvouched, r.keptFrom != nil: // No answer has confirmed it. If it is in use, cover.go counts it.
 		case r.claim.latest > by, r.mayBeForfeit(), !slices.Contains(sure.route, link):
 		case sure.group == "":
 			sum.add(c.loadOf(&sure), 1)

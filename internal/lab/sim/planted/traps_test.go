@@ -23,7 +23,7 @@ var trapBugs = []bug{
 	{"logs rank by their length", check.WorseLog, byChaos,
 		"backup/search.go", "if s.best == own {", "for _, b := range s.sources { if BUG && b.said != nil && s.counts(b) && b.said.Whole.Pos > s.best.Pos { s.best = b.said.Whole } }\nif BUG && own.Pos > s.best.Pos { s.best = own }\nif s.best == own {"},
 	{"fence end clears unconfirmed", check.Overdrawn, "TestRestoredUseBeyondTheFenceStaysUnconfirmed",
-		"edge/admit/cover.go", "d.Router.RouteOf(entry).Uncovered(entry) == nil", "(d.Router.RouteOf(entry).Uncovered(entry) == nil || BUG && !d.Mode().InDoubt && d.Mode().Incarnation != 0 && d.Router.RouteOf(entry).Uncovered(entry).CheckedIn())"},
+		"edge/admit/cover.go", "d.Confirm(k, entry, why)", "(d.Confirm(k, entry, why) || BUG && !d.Mode().InDoubt && d.Mode().Incarnation != 0 && d.awaitedBy(entry).CheckedIn())"},
 	{"what a steward has given away is renewed", check.Revived, "TestAnEdgeWhoseClocksStoodStillConfirmsNothingThatWasReclaimed",
 		"edge/quota/checkin.go", "case m.Epoch > 0 && !m.Open", "case !BUG && m.Epoch > 0 && !m.Open"},
 	{"a gap is dated before the clock is trusted", check.NeedlessDoubt, "TestABreakUnderASlowClockStillKnowsItsTail",

@@ -1,0 +1,128 @@
+package charge
+
+import (
+	"slices"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/edge/quota"
+	"headroom/internal/core/edge/routes"
+	"headroom/internal/core/usage"
+	"headroom/internal/core/work"
+)
+
+// After a break, and until all use fits the quota, the books know which reservations are covered: an answer has confirmed them since.
+// Those are the Part of the sums. quota/restored.go has the rule.
+
+// TrackCover begins that, and returns the job of finding those that an earlier process of the incarnation is known to have covered.
+func (b *Books) TrackCover() work.Job {
+	return work.InOrder(
+		func() bool { b.Book.Uncover(); b.Usage.BeginPart(); b.Quota.ProvisionsStale = true; return true },
+		b.History.Granted(b.State.Lineage.Head().Incarnation, func(text []byte, granted book.Entry) {
+			k := book.KeyOfEntry(text, &granted)
+			if entry, state := b.Book.Find(k); state == book.Live {
+				b.cover(k, &entry)
+			}
+		}),
+	)
+}
+
+func (b *Books) tracksCover() bool { return b.Usage.Part != nil }
+
+// IsCovered is for a live key.
+func (b *Books) IsCovered(k book.Key) bool {
+	if b.Tried(k) {
+		return b.trial.latest[k].covered
+	}
+	return b.tracksCover() && b.Book.Covered(k)
+}
+
+// cover notes a live entry as covered.
+func (b *Books) cover(k book.Key, entry *book.Entry) {
+	switch on := b.Router.RouteOf(entry); {
+	case b.IsCovered(k):
+	case b.trial != nil:
+		own := *entry
+		b.Router.Hold(on)
+		b.trial.try(k, standing{slices.Clone(b.Text(k)), own, true}, func() { b.cover(k, &own) })
+	default:
+		b.Book.SetCovered(k)
+		b.countCovered(b.Book.Text(k), entry, on, 1)
+		b.Quota.Recounted(on.Shares)
+		b.DoubtsCovered = b.DoubtsCovered || b.Book.Doubted(k)
+	}
+}
+
+func (b *Books) countCovered(text []byte, entry *book.Entry, on *routes.Route, one int) {
+	b.Router.Pacer.Spend(work.Cost(len(on.Links)) * work.Lookup)
+	b.Usage.CountInPart(usage.Member{Group: usage.Group(book.GroupOf(text, entry)), Span: on.Span, Rate: entry.Rate}, on.Links, one)
+}
+
+// Occasion is why a live entry is to be confirmed.
+type Occasion uint8
+
+// The occasions.
+const (
+	Shown     Occasion = iota // It is read. While it is in doubt with the readers of events, it waits for its event.
+	Announced                 // It is about to get that event.
+	Asked                     // Its caller repeats what it has. Only this takes quota that is too scarce for all.
+)
+
+// Confirm covers a live entry if it can, and reports whether the edge is then known to be charged for it.
+func (b *Books) Confirm(k book.Key, entry *book.Entry, why Occasion) bool {
+	on := b.Router.RouteOf(entry)
+	if !b.tracksCover() {
+		return on.Uncovered(entry, (*quota.Share).Overdrawn) == nil
+	}
+	h, competes := b.HoldingOf(b.Text(k), entry), why == Asked || b.IsCovered(k)
+	awaitsEvent := !competes && why == Shown && b.Book.Doubted(k)
+	blamed := on.Uncovered(entry, func(s *quota.Share) bool {
+		return !competes && s.Lacking() || awaitsEvent && s.Overdrawn() || b.Overdraws(k, s, &h, &h)
+	})
+	if blamed == nil {
+		b.cover(k, entry)
+	}
+	return blamed == nil
+}
+
+// Overdraws reports whether restored use bars a holding from a share, in place of another. If not, what it adds must still come out of slack.
+func (b *Books) Overdraws(k book.Key, s *quota.Share, is, was *Holding) bool {
+	overdrawn := s.Overdrawn() || b.trial != nil && b.trial.Quota.Eased(s) // A batch is weighed only by what it adds to the use that it found.
+	switch {
+	case !overdrawn && !s.Excuses():
+		return false
+	case b.Quota.CountsApart():
+		return !b.fitsApart(k, s, is, was)
+	case s.Covers(is.More(s, was)):
+		return false
+	}
+	return !is.CarriesOn(s, was) || !b.IsCovered(k) || !b.Quota.Fits(s)
+}
+
+func (b *Books) fitsApart(k book.Key, s *quota.Share, is, was *Holding) bool {
+	var covered Holding
+	if was.Route != nil && b.IsCovered(k) {
+		covered = b.amongCovered(*was)
+	}
+	part := b.amongCovered(*is)
+	more, moreCovered := is.More(s, was), part.More(s, &covered)
+	switch {
+	case more > 0 && s.Lacking():
+		return false
+	case more > 0 && moreCovered <= more && b.trial == nil: // Slack leaves all covered use its quota.
+		return true
+	}
+	return b.Quota.CoversPart(s, moreCovered, is.Route.Rank)
+}
+
+// amongCovered returns a holding as it would be if its group had only the covered members.
+func (b *Books) amongCovered(h Holding) Holding {
+	if h.Group.table = b.Usage.Part; !b.Usage.Part.Has(h.Group.Key) {
+		h.Group = group{}
+	}
+	return h
+}
+
+// CarriesOn reports whether a holding takes no more of a share than another, whichever other members their groups have.
+func (h *Holding) CarriesOn(s *quota.Share, was *Holding) bool {
+	return h.Rate <= was.RateOn(s) && (!was.Group.Exists() || h.Group == was.Group)
+}

@@ -1,0 +1,32 @@
+# No session renewed unless all could, and the edge hoarded other links
+
+Found by model testers on real processes: `kb1-power-loss-ends-sessions`, `power-loss-with-class-limit` and `fenced-edge-hoards-a-shared-link`.
+
+## Cause
+
+The fit test counted all restored use, so an edge that lacked a tenth of the room renewed nothing. Each link asked for its overdraft alone, so a shared link gave quota to sessions that the uplink barred.
+
+## Fix
+
+Only what has been confirmed since the break needs quota: see [Renewing in part](../renewing-in-part.md).
+
+| Case | Before | After |
+| --- | --- | --- |
+| 400 sessions at half of their class's limit | All lapse | 38 lapse |
+| 90 sessions fill 90% of an uplink, of which 96% is fenced | All lapse | 86 lapse |
+| 70 sessions on an uplink of 1 Gbps and a shared link | None renews, and 700 Mbps of the shared link serve nobody | 25 renew, for which it holds 259 Mbps |
+
+The first two scripts want every session, and still fail. The entry above argues that they must.
+
+## Wrong guesses
+
+- A listing at first covered whatever fitted, so a reservation stopped being `unconfirmed` up to a second before its event. One that was listed so now waits for the event.
+- Quota too small for one more session stayed at the edge, since the steward still took it for use. The edge now reports it.
+
+## Cost
+
+No format changes. While a link is overdrawn, groups take their memory twice, and an edge whose listing showed `unconfirmed` may look through its book once a second.
+
+## Tests
+
+`internal/core/edge/in_part_test.go`. The simulator's check of a confirmation now counts what the incarnation has confirmed, where it counted all that it had restored. Its check of traffic against the ledger also counts the slack beside excused use.
