@@ -13,6 +13,8 @@ import (
 // After a break an account may be overdrawn, and the fence would hide that from the invariant in cover.go.
 // So an answer that confirms a reservation is also held to the quota alone: all that its incarnation has
 // live and has ever confirmed must fit on each of the reservation's links and class limits, within the horizon.
+// Only the process that broke knows all that has been confirmed. In a later one the rest must fit too, unless the answer
+// is about a reservation that the incarnation may have granted before.
 
 // need is what an answer says that a process's quota on one link covers.
 type need struct {
@@ -38,11 +40,18 @@ func (c *Checker) checkConfirmed(o *op, r *reservation) {
 		if met() {
 			continue
 		}
-		n.use, r.in.mayUse[l] = c.use(r.in, l, o.order)
+		n.use, r.in.mayUse[l] = c.use(r.in, l, o.order, o.process.broke() || r.mayBeGrantedBefore(o))
 		if !met() {
 			o.process.needs = append(o.process.needs, n)
 		}
 	}
+}
+
+// mayBeGrantedBefore reports whether an earlier request may have admitted or renewed the reservation in its incarnation.
+func (r *reservation) mayBeGrantedBefore(o *op) bool {
+	return slices.ContainsFunc(r.changes, func(earlier *op) bool {
+		return earlier.in == r.in && earlier.order < o.order && admits(earlier) && !earlier.void
+	})
 }
 
 // mayTake adds a charge to an incarnation's bound on its use, which spares most answers a walk through its whole record.
@@ -64,7 +73,7 @@ func (c *Checker) checkNeeds(p *process) {
 }
 
 // use is the least that an incarnation had live on a link when it decided a request, and the most that its claims so far can come to.
-func (c *Checker) use(in *incarnation, link unit.LinkID, by turn) (sum, most load) {
+func (c *Checker) use(in *incarnation, link unit.LinkID, by turn, onlyConfirmed bool) (sum, most load) {
 	groups := map[string]load{}
 	for _, r := range in.order {
 		if r.claim == nil || r.released || c.world.Time() >= r.claim.expires || !slices.Contains(r.claim.route, link) {
@@ -72,7 +81,7 @@ func (c *Checker) use(in *incarnation, link unit.LinkID, by turn) (sum, most loa
 		}
 		most.add(c.loadOf(&r.claim.charge), 1)
 		switch sure := c.sure(r); {
-		case r.unvouched, r.keptFrom != nil: // No answer has confirmed it. If it is in use, cover.go counts it.
+		case onlyConfirmed && (r.unvouched || r.keptFrom != nil): // If it is in use, cover.go counts it.
 		case r.claim.latest > by, r.mayBeForfeit(), !slices.Contains(sure.route, link):
 		case sure.group == "":
 			sum.add(c.loadOf(&sure), 1)
