@@ -180,9 +180,13 @@ func TestWhatIsConfirmedAfterABreakAlwaysFitsTheQuota(t *testing.T) {
 				}
 				return r
 			}
+			lastWord := func() call.Request {
+				r := pick(c, held...)
+				return atomically(request(), call.Request{Op: call.Modify, ID: r.ID, Group: pick(c, "news", "over")}, about(r, call.Release), request())
+			}
 			confirmed, inPart := map[string]bool{}, 0
 			for range 150 {
-				c.ask(0, pick(c, request, func() call.Request { return atomically(request(), request(), request()) })())
+				c.ask(0, pick(c, request, request, lastWord, func() call.Request { return atomically(request(), request(), request()) })())
 				c.Run(10 * tick)
 				live := slices.DeleteFunc(c.list(0, ""), func(r call.Reservation) bool {
 					if r.Unconfirmed && confirmed[r.ID] {
