@@ -22,6 +22,7 @@ The first two scripts want every session, and still fail. The entry above argues
 
 - A listing at first covered whatever fitted, so a reservation stopped being `unconfirmed` up to a second before its event. One that was listed so now waits for the event.
 - Quota too small for one more session stayed at the edge, since the steward still took it for use. The edge now reports it.
+- A trial took every key that it had tried for covered. A batch's last word renames a reservation without asking for quota, and so could have confirmed it from the room of a more important class.
 
 ## Cost
 
@@ -29,4 +30,12 @@ No format changes. While a link is overdrawn, groups take their memory twice, an
 
 ## Tests
 
-`internal/core/edge/in_part_test.go`. The simulator's check of a confirmation now counts what the incarnation has confirmed, where it counted all that it had restored. Its check of traffic against the ledger also counts the slack beside excused use.
+`internal/core/edge/in_part_test.go`. `TestARenameTakesNoRoomThatIsKeptForAMoreImportantClass` is for the last word.
+
+Three checks had the old rule in them, and now have the new one.
+
+| Check | Before | Now |
+| --- | --- | --- |
+| The simulator's, of a confirmation | All that was restored must fit the quota. | All that was confirmed must. In a later process all that was restored still must, unless the reservation had been granted before. |
+| Its check of traffic against the ledger | Slack is quota less use. | It also counts the slack beside excused use, which is stricter. |
+| `TestFullLinksLoseNoSessionToALostDisk` | No session is confirmed beside a fence of 90%. | No more than 10% of the link is. |

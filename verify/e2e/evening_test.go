@@ -304,10 +304,13 @@ func TestFullLinksLoseNoSessionToALostDisk(t *testing.T) {
 	if !slices.EqualFunc(events, restored[:min(len(events), len(restored))], func(a, b *v1.Event) bool { return proto.Equal(a, b) }) {
 		t.Errorf("the %d restored events do not begin with the %d from before", len(restored), len(events))
 	}
-	a := e.audiences[0]
+	a, room := e.audiences[0], uplinkSeats*10/100
 	for _, s := range a.sessions {
 		found, err := a.client.Get(t.Context(), s.Reservation().Id)
-		check(t, errors.Join(err, unless(found.GetUnconfirmed(), "beside a fence of 90%%, the edge is sure of %v", found)))
+		if !found.GetUnconfirmed() { // It has renewed meanwhile.
+			room--
+		}
+		check(t, errors.Join(err, unless(room >= 0, "beside a fence of 90%%, the edge is sure of over 10%%, with %v", found)))
 	}
 	roomy := a.request(time.Hour)
 	roomy.Path, roomy.Wait = "roomy", durationpb.New(time.Second)
