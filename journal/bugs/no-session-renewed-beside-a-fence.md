@@ -32,10 +32,11 @@ No format changes. While a link is overdrawn, groups take their memory twice, an
 
 `internal/core/edge/in_part_test.go`. `TestARenameTakesNoRoomThatIsKeptForAMoreImportantClass` is for the last word.
 
-Three checks had the old rule in them, and now have the new one.
+Four checks had the old rule in them, and now have the new one.
 
 | Check | Before | Now |
 | --- | --- | --- |
 | The simulator's, of a confirmation | All that was restored must fit the quota. | All that was confirmed must. In a later process all that was restored still must, unless the reservation had been granted before. |
 | Its check of traffic against the ledger | Slack is quota less use. | It also counts the slack beside excused use, which is stricter. |
 | `TestFullLinksLoseNoSessionToALostDisk` | No session is confirmed beside a fence of 90%. | No more than 10% of the link is. |
+| `TestRemovingALinkConfirmsWhatOnlyItsLimitHeldBack` | It relied on the hoarded quota of the link. | The edge restarts first, since a later process still holds that. |

@@ -132,6 +132,8 @@ func TestRemovingALinkConfirmsWhatOnlyItsLimitHeldBack(t *testing.T) {
 		s.wipe(edge)
 		s.Start(edge)
 		s.Run(5 * time.Second)
+		s.crashFor(time.Millisecond, edge) // The process that broke holds no quota of the link for what the limit bars.
+		s.Run(5 * time.Second)
 		confirmed := func() bool {
 			a := s.ask(edge, call.Request{Op: call.Get, ID: r.ID})
 			return a.Outcome == call.OK && !a.Reservation.Unconfirmed
