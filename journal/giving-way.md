@@ -115,3 +115,4 @@ They left 7 of 600 links that were crowded with such groups refusing a session i
 The check still allows one session for each edge there, and before an upgrade is finished, when no lots are sent.
 
 The same rounding remains among the sizes that are not listed, and where several links of one path lack room. An edge forgets its refusals when its machine reboots, and all but the latest 4,096 when its process restarts. It then chooses again, which can add a ttl. A cut-off edge hears of no lowering.
+`rig/giving_way_known_test.go` shows these, all but the 4,096.
