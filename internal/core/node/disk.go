@@ -19,8 +19,10 @@ func (n *Node) origin(b disk.Binding) replica.Origin {
 	switch {
 	case b.Origin == disk.PutBack:
 		return replica.PutBack
-	case b.Origin == disk.Foreign, b.Origin == disk.Touched && !n.trail.FoundUnchanged():
+	case b.Origin == disk.Foreign:
 		return replica.Foreign
+	case b.Origin == disk.Touched && !n.trail.FoundUnchanged():
+		return replica.Overwritten
 	case n.Plan().Nodes[n.self].TrustDisk == plan.TrustAlways:
 		return replica.Bound
 	}

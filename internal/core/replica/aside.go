@@ -66,6 +66,9 @@ func (g *Group) recoverAgain() {
 
 // answerFromAside lets a prober go on as if this replica had lost its data.
 func (g *Group) answerFromAside(m *wire.RaftProbe) {
+	if m.Recovering {
+		g.slot.overwritten = false // The prober may have gone back too, and will soon pass for sound.
+	}
 	reply := &wire.RaftProbeReply{Route: g.route(m.Route.From), Incarnation: g.incarnation(), Nonce: m.Nonce, Settled: g.slot.testify(g.settled()), Aside: true}
 	g.store.sendAfter(g.store.recoveryFrame, reply)
 }
@@ -77,7 +80,7 @@ func (p *probe) judgeAside() {
 		g.slot.discard("it was set aside, and the group runs without it", p.settled)
 	case p.neededToShrink():
 		g.reachTerm(p.term + 1) // The next leader counts on no ack that this log may lack.
-		g.acquit()
+		g.acquit(unproven)
 	case p.tally().allAnswered && g.since(p.heardAt) > waitForLast:
 		p.live, p.recovered, p.gone = nil, nil, nil // They are asked again, since the members may have changed, or a twin may have answered.
 	}

@@ -73,7 +73,7 @@ func (h *Host) recoverHosting(c disk.Contents) error {
 	}
 	s.Served = false // Should a program of version 5 return, this claims the least.
 	h.countStart()
-	wentBack := h.Origin == Foreign || h.Origin == PutBack
+	wentBack := h.Origin.copied() || h.Origin == PutBack
 	for id := range unit.StewardID(len(h.plan.Stewards)) {
 		wentBack = wentBack || h.mark(id) == Contradicted
 		var marked Acquaintance

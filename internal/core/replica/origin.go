@@ -14,7 +14,7 @@ import (
 //	proven by the boot mark          goes on at once.
 //	on a Bound disk                  probes, and makes do with a bare majority after waitForAll.
 //	on a disk that has Stayed        probes until enough others have answered to block every majority.
-//	on a Foreign disk                is set aside.
+//	Overwritten, or Foreign          is set aside.
 //	PutBack, contradicted or damaged is known to lack something, and is discarded.
 //
 // A bound replica has forgotten nothing, and so needs no probe. It makes one in case the operator's trust is misplaced.
@@ -24,11 +24,14 @@ type Origin uint8
 
 // The origins of a disk.
 const (
-	Stayed  Origin = iota // Nothing speaks against it, but it is not trusted.
-	Bound                 // It is trusted, and nothing speaks against it.
-	Foreign               // It is a copy, or has changed machines.
-	PutBack               // An operator has declared that it was put back.
+	Stayed      Origin = iota // Nothing speaks against it, but it is not trusted.
+	Bound                     // It is trusted, and nothing speaks against it.
+	Overwritten               // Its files were written over in place, so it has no original that could be running.
+	Foreign                   // It is a copy, or has changed machines.
+	PutBack                   // An operator has declared that it was put back.
 )
+
+func (o Origin) copied() bool { return o == Overwritten || o == Foreign }
 
 // Mark is what the boot mark says of a replica's log.
 type Mark uint8
@@ -65,11 +68,11 @@ func (s *slot) judge(d *durable) {
 		}
 	case d.id == 0:
 		s.tombstone, s.putBack = last, r.Suspicion == declared
-	case h.Origin == Foreign && (!s.current() || r.Suspicion == contradicted || r.Suspicion == unchosen):
+	case h.Origin.copied() && (!s.current() || r.Suspicion == contradicted || r.Suspicion == unchosen):
 		s.discard("its data folder is a copy", last) // No operator could vouch for it.
-	case h.Origin == Foreign:
+	case h.Origin.copied():
 		if r.Suspicion != aside {
-			s.knewAtCopy = r.Incarnations
+			s.knewAtCopy, s.overwritten = r.Incarnations, h.Origin == Overwritten
 		}
 		s.arrived, r.Suspicion = true, aside
 	case old && (!h.pair() || r.Suspicion == unchosen):

@@ -177,7 +177,9 @@ func (p *probe) replied(m *wire.RaftProbeReply) {
 	p.weigh(m)
 	switch {
 	case p.acquitted():
-		p.g.acquit()
+		p.g.acquit(unproven)
+	case p.besideSoundPartner():
+		p.g.acquit(contradicted)
 	case m.Aside:
 		p.aside = append(p.aside, from)
 		p.learn(m.Settled)

@@ -43,9 +43,17 @@ func (p *probe) neededToShrink() bool {
 	return count.allAnswered && count.vouched && len(sound) >= majority(len(voters))
 }
 
+// besideSoundPartner reports whether this is one of a pair, was written over in place, and has heard that the other needs no recovery.
+// The other then has every commit, and could never replace this one.
+func (p *probe) besideSoundPartner() bool {
+	g := p.g
+	sound := func(id wire.ReplicaID) bool { return p.cleared[id] }
+	return g.slot.overwritten && len(g.roster.Voters) == 2 && slices.ContainsFunc(g.roster.Voters, sound) && g.votes() && len(g.pendingRosters()) == 0
+}
+
 // acquit lets the replica recover like one that has stayed on its machine.
-func (g *Group) acquit() {
-	g.store.recovery.Suspicion, g.slot.knewAtCopy = unproven, nil
+func (g *Group) acquit(left Suspicion) {
+	g.store.recovery.Suspicion, g.slot.knewAtCopy, g.slot.overwritten = left, nil, false
 	g.store.recoveryChanged()
 	g.probe = newProbe(g, 0)
 }

@@ -119,7 +119,7 @@ func (c *cluster) snapshot(edge string) error {
 	return os.CopyFS(filepath.Join(c.dir, "snapshot-"+edge), os.DirFS(c.logs(edge)))
 }
 
-// rollBack puts the snapshot back inside the data folder, which therefore does not look like a copy.
+// rollBack puts the snapshot back inside the data folder, which stays on its machine.
 func (c *cluster) rollBack(edge string) error {
 	return errors.Join(os.RemoveAll(c.logs(edge)), os.Rename(filepath.Join(c.dir, "snapshot-"+edge), c.logs(edge)))
 }

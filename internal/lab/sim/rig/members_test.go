@@ -217,6 +217,12 @@ func TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand(t *testing.T) {
 			s.Check.Excuse(id)
 			s.Start(id)
 		},
+		"written over in place": func(s *stage, id unit.NodeID, image *world.Image) {
+			s.Machines[id].PowerOff()
+			s.Machines[id].Disk.Overwrite(image)
+			s.Check.Excuse(id)
+			s.Start(id)
+		},
 		"cloned": func(s *stage, id unit.NodeID, _ *world.Image) { s.cloneBehindACut(id) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -230,6 +236,27 @@ func TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand(t *testing.T) {
 					s.expectWhole()
 					s.viewers(1-id, 30)
 					s.PowerOffOriginals(id)
+				}
+			})
+		})
+	}
+}
+
+func TestAMemberOfAPairThatIsWrittenOverWaitsUnlessTheOtherIsSound(t *testing.T) {
+	for name, spoil := range map[string]func(*world.Disk, *world.Image){"written over too": (*world.Disk).Overwrite, "a copy": (*world.Disk).Restore, "put back unnoticed": (*world.Disk).RollBack} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, oneRegion(2), 2, func(s *stage) {
+				images := []*world.Image{s.Machines[0].Disk.Image(), s.Machines[1].Disk.Image()}
+				s.viewers(0, 100)
+				for _, m := range s.Machines {
+					m.PowerOff()
+					s.Check.Excuse(m.ID)
+				}
+				s.Machines[0].Disk.Overwrite(images[0])
+				spoil(&s.Machines[1].Disk, images[1])
+				s.startAll(0, 1)
+				if s.Await(5*time.Second, tick, func() bool { _, _, led := s.Leader(regional); return led }) {
+					s.failf(check.LedgersDiffer, "a replica that is old leads")
 				}
 			})
 		})
