@@ -30,11 +30,12 @@ func (n *Node) Saturated() bool { return n.pacer.Dedicated && n.pacer.Behind() }
 func (n *Node) updateDuty() {
 	d, fitness := &n.duty, replica.Fit
 	switch {
-	case d.stopping || n.Stalled() || n.clock.Disputed():
+	case d.stopping || n.clock.Disputed():
 		fitness = replica.Unfit
 	case !n.clock.Trusted(), n.Plan().Outline: // It could check nobody in, renew no horizon and reclaim nothing.
 		fitness = replica.Unready
 	}
+	n.host.SetStalled(n.Stalled())
 	if fitness != d.fitness {
 		d.fitness = fitness
 		n.host.SetFitness(fitness)

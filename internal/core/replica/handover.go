@@ -11,7 +11,8 @@ import (
 const (
 	handoverTimeout = 300 * time.Millisecond // Nothing can be proposed meanwhile.
 	handoverRetry   = time.Second
-	minTenure       = 5 * time.Second // A leader that is only misplaced stays this long, so that leadership does not bounce.
+	longestStall    = 30 * time.Second // After this, any member that can still save is the better leader.
+	minTenure       = 5 * time.Second  // A leader that is only misplaced stays this long, so that leadership does not bounce.
 	// A leader that cannot serve stays only as long as it takes to learn who can. The time of a node that has just
 	// started is confirmed within a round trip. Edges need longer to tell a new leader whom else they cannot reach.
 	unreadyTenure, missedTenure = 300 * time.Millisecond, 3 * time.Second
@@ -69,8 +70,8 @@ func (l *leadership) considerHandover() {
 	}
 	successor := l.handOver(func(f *follower) bool {
 		switch order := l.service(f).compare(own); {
-		case fitness == Unfit:
-			return true
+		case fitness == Unfit: // A disk that is about as slow would stall in its turn, and each election takes several syncs.
+			return g.host.mustNotLead() || g.slot.stalledFor() > min(slowFactor*f.sync, longestStall)
 		case order != 0:
 			return order < 0 && g.since(l.began) >= own.tenure()
 		case quicker(f):
@@ -80,7 +81,14 @@ func (l *leadership) considerHandover() {
 		}
 		return f.fitness < fitness || f.fitness == fitness && !f.strained && g.betterSeated(f.id.Node())
 	})
-	if successor != nil && quicker(successor) {
+	if successor == nil {
+		return
+	}
+	if fitness == Unfit { // It must first save the whole log, which may take it two syncs.
+		l.abortAt = l.abortAt.Add(min(2*successor.sync, replaceAfter))
+		l.handoverAt = max(l.handoverAt, l.abortAt)
+	}
+	if quicker(successor) {
 		g.slot.remorse.begin(g.host.now, g.slot.slowestSync())
 	}
 }

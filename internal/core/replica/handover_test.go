@@ -101,3 +101,44 @@ func TestEdgesStayMembersUntilTheMachinesHaveJoined(t *testing.T) {
 	})
 	c.awaitVoters(10*time.Second, exactly(0, 1, 2, 3, 4))
 }
+
+func TestALeaderStaysWhileEveryDiskStallsAlike(t *testing.T) {
+	for _, syncTime := range []time.Duration{1100 * ms, 2200 * ms, 4400 * ms} {
+		for _, proposeEvery := range []time.Duration{20 * ms, 3 * time.Second} {
+			for name, c := range map[string]*cluster{"on edges": running(t, 1, "abc"), "on machines": seated(t, 1)} {
+				first := c.leader()
+				c.proposeEvery = time.Second // No sync is under way when the disks slow down, so none is ahead of another.
+				c.run(500 * ms)
+				c.syncTime, c.proposeEvery = syncTime, proposeEvery
+				for i, n := range c.nodes {
+					n.syncTime = time.Duration(i) * syncTime / 20
+				}
+				for range 600 {
+					if c.run(100 * ms); c.leader() != first {
+						t.Fatalf("%s, with syncs of %v, the lead has moved\n%s", name, syncTime, c)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestSlowMembersReplaceALeaderThatCannotGoOn(t *testing.T) {
+	for name, fail := range map[string]func(*testNode){
+		"its log hangs":     func(n *testNode) { n.stalledUntil = n.c.now.Add(time.Hour) },
+		"another log hangs": func(n *testNode) { n.handle(func() { n.host.SetStalled(true) }) },
+		"it is stopping":    func(n *testNode) { n.handle(func() { n.host.SetFitness(Unfit) }) },
+		"it is dead":        (*testNode).crash,
+	} {
+		for _, syncTime := range []time.Duration{1100 * ms, 2200 * ms, 4400 * ms} {
+			for seed := range uint64(3) {
+				c := running(t, seed, "abc")
+				first := c.leader()
+				c.syncTime, c.proposeEvery = syncTime, 3*time.Second
+				c.run(10 * time.Second)
+				fail(first)
+				c.await(name, 15*syncTime, func() bool { return c.leader() != nil && c.leader() != first })
+			}
+		}
+	}
+}

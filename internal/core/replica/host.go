@@ -108,6 +108,8 @@ type Host struct {
 	hosts     []unit.NodeID // The plan lets these nodes hold replicas.
 	size      int           // A steward should have so many of them as voters.
 	fitness   Fitness
+	stalled   bool
+	stalledAt unit.Mono
 	leaving   bool
 	overtaken bool
 	slots     []*slot     // Sorted by steward.
@@ -190,6 +192,14 @@ func (h *Host) follow(p *plan.Plan) {
 
 // SetFitness says how suitable this node is to lead.
 func (h *Host) SetFitness(f Fitness) { h.fitness = f }
+
+// SetStalled says whether any of this node's logs has waited too long for the disk. That makes it Unfit.
+func (h *Host) SetStalled(stalled bool) {
+	if stalled && !h.stalled {
+		h.stalledAt = h.now
+	}
+	h.stalled = stalled
+}
 
 // Advance sets the time. The timers that are due run in Flush, after the messages that waited.
 func (h *Host) Advance(now unit.Mono) {

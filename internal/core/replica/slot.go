@@ -223,17 +223,31 @@ func (s *slot) latestFrame() frameCount {
 	return s.written
 }
 
-// fitness is the node's, made worse if it is leaving or this log's disk has stalled.
+// fitness is the node's, made worse if it is leaving or its disk has stalled.
 func (s *slot) fitness() Fitness {
-	h := s.host
-	if h.node(h.Self).State != plan.Active || s.stalled() {
+	if s.host.mustNotLead() || s.host.stalled || s.stalled() {
 		return Unfit
 	}
-	return h.fitness
+	return s.host.fitness
 }
 
 func (s *slot) stalled() bool {
 	return s.saved < s.written && s.host.now.Sub(s.waitingSince) > stallAfter
+}
+
+// mustNotLead reports whether the node is Unfit whatever its disk does.
+func (h *Host) mustNotLead() bool { return h.fitness == Unfit || h.node(h.Self).State != plan.Active }
+
+// stalledFor is how long this log has waited for the disk, or another that has stalled.
+func (s *slot) stalledFor() (d time.Duration) {
+	h := s.host
+	if s.saved < s.written {
+		d = h.now.Sub(s.waitingSince)
+	}
+	if h.stalled {
+		d = max(d, stallAfter+h.now.Sub(h.stalledAt))
+	}
+	return d
 }
 
 func (s *slot) receive(m wire.RaftMessage) {

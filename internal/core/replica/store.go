@@ -184,6 +184,9 @@ func (s *store) release(step func(*pb.Message)) {
 		case !s.saved(m.frame):
 			waiting = append(waiting, m)
 		case m.out != nil:
+			if w, ok := m.out.(*wire.Raft); ok {
+				w.Sync = s.slot.admittedSync() // It must count the sync that it has waited for.
+			}
 			s.sendAfter(m.frame, m.out)
 		default:
 			step(m.local)
