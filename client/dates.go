@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/dating"
 )
@@ -25,7 +27,7 @@ func (c *Client) datesFor(ctx context.Context) *dating.Clock {
 
 type reserveMethod = method[*v1.ReserveRequest, *v1.ReserveResponse]
 
-// callDate is when a call was made. Until an attempt has left this machine there is no copy that could be late, so each begins it afresh.
+// callDate is when a call was made. Until an attempt has left this machine and its gateway, no copy could be late, so each begins it afresh.
 type callDate struct {
 	made time.Time
 	left bool
@@ -44,7 +46,7 @@ func sender[Q, A any](ctx context.Context, d *callDate, call method[Q, A], optio
 	return func(request Q) (A, error) {
 		var reached peer.Peer
 		answer, err := call(ctx, request, append(options, grpc.Peer(&reached))...)
-		d.left = d.left || err == nil || reached.Addr != nil
+		d.left = d.left || err == nil || reached.Addr != nil && !strings.Contains(err.Error(), api.NotPassedOn(reached.LocalAddr))
 		return answer, err
 	}
 }

@@ -9,9 +9,12 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 )
@@ -19,12 +22,15 @@ import (
 // blind answers nothing until it is back on an empty disk, and then admits only what was made since.
 type blind struct {
 	v1.UnimplementedAdmissionServiceServer
+	outage
 	back time.Time
 }
 
 func (b blind) Reserve(_ context.Context, r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
 	if time.Now().Before(b.back) {
-		return nil, errGateway
+		return nil, b.said
+	} else if time.Since(b.back) < b.wait {
+		return nil, status.Error(codes.Unavailable, "it is starting")
 	} else if r.MadeAt.AsTime().Before(b.back) {
 		late := rejection(v1.Reason_REASON_CATCHING_UP, time.Minute)
 		late.EdgeTime = timestamppb.Now()
@@ -42,33 +48,62 @@ func (b blind) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResp
 	return &v1.BatchResponse{Results: []*v1.Result{result}}, err
 }
 
-func TestACallIsDatedByItsFirstAttemptThatLeft(t *testing.T) {
-	for _, connects := range []bool{false, true} {
-		for _, atomic := range []bool{false, true} {
-			synctest.Test(t, func(t *testing.T) {
-				edge, l, s := blind{back: time.Now().Add(3 * time.Second)}, bufconn.Listen(1<<16), grpc.NewServer()
-				v1.RegisterAdmissionServiceServer(s, edge)
-				go func() { _ = s.Serve(l) }()
-				defer s.Stop()
-				c, err := client.New("localhost:1", client.Options{Patience: 30 * time.Second, Dial: func(ctx context.Context, _ string) (net.Conn, error) {
-					if !connects && time.Now().Before(edge.back) {
-						return nil, errors.New("connection refused")
-					}
-					return l.DialContext(ctx)
-				}})
-				if err != nil {
-					t.Fatal(err)
+// outage is what a call meets for its first three seconds.
+type outage struct {
+	refused bool          // It finds no connection.
+	said    error         // Otherwise it is told this.
+	wait    time.Duration // The edge then says for so long that it is starting.
+}
+
+// passesOutage fails unless a Reserve and an atomic batch that begin in an outage are admitted, or else are not.
+func passesOutage(t *testing.T, o outage, admitted bool) {
+	for _, atomic := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			edge, l, s := blind{outage: o, back: time.Now().Add(3 * time.Second)}, bufconn.Listen(1<<16), grpc.NewServer()
+			v1.RegisterAdmissionServiceServer(s, edge)
+			go func() { _ = s.Serve(l) }()
+			defer s.Stop()
+			c, err := client.New("localhost:1", client.Options{Patience: 30 * time.Second, Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+				if o.refused && time.Now().Before(edge.back) {
+					return nil, errors.New("connection refused")
 				}
-				defer func() { _ = c.Close() }()
-				if r := (&v1.ReserveRequest{Id: "r1"}); atomic {
-					_, err = c.Atomic(t.Context(), &v1.Operation{Call: &v1.Operation_Reserve{Reserve: r}})
-				} else {
-					_, err = c.Reserve(t.Context(), r)
-				}
-				if refused := err != nil; refused != connects {
-					t.Errorf("connects = %v, atomic = %v: %v", connects, atomic, err)
-				}
-			})
-		}
+				conn, err := l.DialContext(ctx)
+				return fromCaller{conn}, err
+			}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer func() { _ = c.Close() }()
+			if r := (&v1.ReserveRequest{Id: "r1"}); atomic {
+				_, err = c.Atomic(t.Context(), &v1.Operation{Call: &v1.Operation_Reserve{Reserve: r}})
+			} else {
+				_, err = c.Reserve(t.Context(), r)
+			}
+			if (err == nil) != admitted {
+				t.Errorf("%+v, atomic = %v: %v", o, atomic, err)
+			}
+		})
 	}
+}
+
+var callerAddress, proxyAddress = &net.TCPAddr{IP: net.IPv4(10, 0, 0, 1), Port: 5000}, &net.TCPAddr{IP: net.IPv4(10, 0, 0, 1), Port: 50001}
+
+type fromCaller struct{ net.Conn }
+
+func (fromCaller) LocalAddr() net.Addr { return callerAddress }
+
+func notPassedOn(from net.Addr) error { return status.Error(codes.Unavailable, api.NotPassedOn(from)) }
+
+func TestACallIsDatedByItsFirstAttemptThatLeft(t *testing.T) {
+	passesOutage(t, outage{refused: true}, true)
+	passesOutage(t, outage{said: notPassedOn(callerAddress)}, true)
+	passesOutage(t, outage{said: errGateway}, false)
+}
+
+func TestKnownIssueACallThroughAProxyIsLateAfterALostDisk(t *testing.T) {
+	passesOutage(t, outage{said: notPassedOn(proxyAddress)}, false)
+}
+
+func TestKnownIssueACallThatWaitsThroughALongStartIsLate(t *testing.T) {
+	passesOutage(t, outage{said: notPassedOn(callerAddress), wait: 10 * time.Second}, false)
 }
