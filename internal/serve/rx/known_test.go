@@ -71,6 +71,19 @@ func TestKnownIssueAnRxCallThatEndsOnAnEdgeThatOnlyReleasesGetsAnAbort(t *testin
 	})
 }
 
+func TestKnownIssueAnRxCallOfALostTailIsNotReservedAgain(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p := w.gateway().call()
+		w.edge.become(dead)
+		w.pass(longestBackoff)
+		w.edge.do(func() { clear(w.edge.book) })
+		w.edge.become(well)
+		w.pass(longestBackoff)
+		p.hearsAbort()
+		w.holds(0, 0)
+	})
+}
+
 func TestKnownIssueAFencedEdgesRxCallIsRefusedAtAnotherGateway(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		w.gateway().call()
