@@ -27,11 +27,12 @@ type blind struct {
 }
 
 func (b blind) Reserve(_ context.Context, r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
-	if time.Now().Before(b.back) {
+	switch {
+	case time.Now().Before(b.back):
 		return nil, b.said
-	} else if time.Since(b.back) < b.wait {
+	case time.Since(b.back) < b.wait:
 		return nil, status.Error(codes.Unavailable, "it is starting")
-	} else if r.MadeAt.AsTime().Before(b.back) {
+	case r.MadeAt.AsTime().Before(b.back):
 		late := rejection(v1.Reason_REASON_CATCHING_UP, time.Minute)
 		late.EdgeTime = timestamppb.Now()
 		return &v1.ReserveResponse{Result: &v1.ReserveResponse_Rejected{Rejected: late}}, nil
