@@ -13,7 +13,7 @@ A model went through every row of ../shared/known-limits.md at 3512014d.
 | KA2 | Lone member cloned or put back | The same. No fix for a cluster of one that has a proof. | Ran all three `ka2`: held. `what-nobody-can-notice.md`, `…AClusterOfOneThatIsPutBackToACleanStopGrantsTwice`, `…TheOriginalOfALoneMemberTakesAppliesThatUndoTheClones` |
 | KA3 | Trusted disk goes back | A lost tail is fixed. No fix for an unheard put-back. | Ran `ka3`: **shows**. `bugs/trusted-tail-is-lost.md`, `…ATrustedDiskThatIsPutBackUnheardForgets` |
 | KA4 | Newest topology lost | Fixed if the cluster's folder has it. No fix otherwise. | Ran `ka4`: held. `…AChangeThatOnlyLostDisksHadIsGoneAfterARefounding` |
-| KA5 | Refounding beside a superseded machine | No fix if all who know of its successor are silent: it was replaced, or never was. Asking its backups, which would narrow that, was **not reached**. | `…AReplacedMachineThatReportsFirstLiftsARefoundingsFence`, in which the steward could have asked them |
+| KA5 | Refounding beside a superseded machine | No fix if all who know of its successor are silent: it was replaced, or never was. The edge now [asks its backups](bugs/a-replaced-machine-lifted-a-refoundings-fence.md), which narrows that. | `…AReplacedMachineWhoseBackupsAreDarkLiftsARefoundingsFence` |
 | KA6 | Whole fleet put back | No fix: it was off since the snapshot, or ran. | `…AClusterOfOneThatIsPutBackOnATrustedDiskGrantsTwice`, `…AFleetThatIsPutBackForgetsALinkDown`. Folders that were made with one region were not looked into. |
 | KA7 | Fork with memory | No fix | `bugs/what-an-edge-cannot-know.md`, `…AMachineThatIsForkedWithItsMemorySpendsItsQuotaTwice` |
 | KA8 | Added steward founded twice | Fixed, except across a refounding of `core-s1`, which was **not reached**. | Ran the replaced `ka8`: held. `…AReplacedFounderWinsItsPlaceAgainAfterARefounding` shows one such founder, and no overbooking. |

@@ -1,7 +1,7 @@
 # Waiting in both histories: what was tried
 
 Where a node cannot tell a harmful history from a harmless one, it can often wait or refuse in both. A model tried that on the issues about orders, old disks and protection.
-It worked for [declarations](bugs/declarations-lapsed-by-the-snapshots-max-ttl.md), and in part for [changes](bugs/a-confirmed-change-was-lost-at-a-refounding.md) and [renames](bugs/a-rename-without-was-overbooked.md). A dead edge's `fence end` is now [kept in the plan](bugs/fence-end-went-with-its-stewards-disks.md). The rest is below.
+It worked for [declarations](bugs/declarations-lapsed-by-the-snapshots-max-ttl.md), and in part for [changes](bugs/a-confirmed-change-was-lost-at-a-refounding.md) and [renames](bugs/a-rename-without-was-overbooked.md). A dead edge's `fence end` is now [kept in the plan](bugs/fence-end-went-with-its-stewards-disks.md). A replaced machine [asks its backups](bugs/a-replaced-machine-lifted-a-refoundings-fence.md) before it lifts a fence. The rest is below.
 
 ## Built, and undone
 
@@ -25,12 +25,6 @@ All were run in the simulator or in unit tests only.
 | An `apply` goes with a lone member's clone | Failing the command changes nothing in the story: the original grants by its own plan, as after a plain reboot. Three steward machines avoid it. |
 | `fence end` on an edge that is only cut off | It admits alone until its horizon. A shorter lease to wait out would stop cut-off edges from deciding, and would not end what they had admitted. |
 
-## Not built
-
-| Issue | What a fix needs |
-| --- | --- |
-| A replaced machine that runs on lifts a refounding's fence | The backups' word on the newest run, before a report lifts the fence. A dark backup would then keep its edge's links fenced. |
-
 ## Second reading
 
 Another model read the arguments, and did not repeat the attempts.
@@ -43,4 +37,3 @@ Another model read the arguments, and did not repeat the attempts.
 | A refounding with no books | It shows that waiting costs too much, and not that it is impossible. |
 | A slow clock | Sound for the choice of the number. It does not ask whether nodes could refuse the undone plan when it returns. |
 | A lone member's clone | Sound for the double grant only. A command that failed would at least not confirm a change that is then lost. |
-| The two that were not built | Open bugs with a fix left to try. Their costs are of availability, which does not outrank a double grant. |

@@ -153,6 +153,9 @@ func Refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now uni
 		return nil, errors.New("no node is left to found the steward on; start one that is not draining, from a folder that 'headroom cert issue' makes if its disk is lost")
 	}
 	s.Founders = newHosts(next, alive).founders(s)
+	if old.Allows(plan.RepairFeatures) {
+		s.Absent = slices.DeleteFunc(next.Unretired(), runs)
+	}
 	s.FoundedAt = max(now, s.FoundedAt+1)
 	// A count would repeat one that lost or put-back disks have taken with them, and an old copy of that history could outrank this one.
 	s.Generation = max(s.Generation+1, unit.Generation(s.FoundedAt.Std().Unix()))

@@ -71,11 +71,13 @@ type target struct {
 	stale       bool // What it has said may no longer hold, and it has been asked again.
 	suspect     bool // It is silent, and home has been asked for a sign of life since.
 	full        bool // It takes nothing until its disk has saved more.
+	forgot      bool // It has been seen to lose all of its copy.
 	has         unit.Mark
 	unreadable  *unit.Mark // It cannot read its copy, which ends no later than here.
 	synced      extent
 	savingSince unit.Mono // Its disk has had something to save, and saved nothing, since then.
 	heardAt     unit.Mono
+	answeredFor unit.Mono // The latest shipment that it has answered left then.
 	lagsAt      unit.Mono // It counts as lagging from then on. It is zero while it keeps up.
 	pace        pace
 	backlog     backlog
@@ -168,8 +170,10 @@ func (s *Shipper) hearReceipt(now unit.Mono, from unit.NodeID, r *wire.Receipt) 
 		t.askAt = min(t.askAt, now.Add(firstProbe))
 	}
 	unconfirmed := s.unconfirmed(t)
+	t.forgot = t.forgot || t.has != unit.Mark{} && r.Heard == unit.Mark{}
 	t.has, t.synced, t.full, t.stale = r.Has, extent{end: r.Synced, whole: r.SyncedWhole && !r.Unreadable}, r.Full, false
 	s.noteUnreadable(t, r.Unreadable)
+	t.answeredFor = max(t.answeredFor, r.SentAt)
 	t.heardAt, t.askedAt, t.asks, t.probe, t.suspect = now, unit.Never, 0, firstProbe, false
 	if t.full && t.saving() { // It will have room after one sync.
 		t.askAt = min(t.askAt, now.Add(firstProbe))
@@ -201,6 +205,24 @@ func (s *Shipper) RetryAll() {
 	for _, t := range s.targets {
 		s.Retry(t.node)
 	}
+}
+
+// AskAll asks every backup for a receipt at once.
+func (s *Shipper) AskAll() {
+	for _, t := range s.targets {
+		t.askAt = 0
+	}
+}
+
+// Vouch reports whether a backup has answered a shipment that left at a time or later, or all are among some absent nodes.
+// One that has lost its copy may have lost word of a later run with it, and so counts only if there is no other.
+func (s *Shipper) Vouch(since unit.Mono, absent []unit.NodeID) bool {
+	answered := func(t *target) bool { return t.answeredFor >= since }
+	present := slices.DeleteFunc(slices.Clone(s.targets), func(t *target) bool { return !answered(t) && slices.Contains(absent, t.node) })
+	if slices.ContainsFunc(present, func(t *target) bool { return !t.forgot }) {
+		present = slices.DeleteFunc(present, func(t *target) bool { return t.forgot })
+	}
+	return len(present) == 0 || slices.ContainsFunc(present, answered)
 }
 
 // Unanswered counts the backups that have not answered since Retry, and might yet.

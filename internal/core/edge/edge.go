@@ -218,6 +218,14 @@ func (e *Edge) HoldsExpired(by unit.Time) bool {
 	return ok && next <= by
 }
 
+// AskBackups has every backup asked for a receipt at once.
+func (e *Edge) AskBackups() { e.frames.Shipper.AskAll() }
+
+// BackupsVouch reports whether the backups have shown since some time that they know of no later run, as far as those in reach can.
+func (e *Edge) BackupsVouch(since unit.Mono, absent []unit.NodeID) bool {
+	return e.frames.Shipper.Vouch(since, absent)
+}
+
 // Forfeit begins to end the reservations on a steward's links, unless another forfeit is under way.
 func (e *Edge) Forfeit(of unit.StewardID, at unit.Time, done func()) (begun bool) {
 	if begun = e.desk.BeginForfeit(of, at, done); begun {

@@ -197,6 +197,9 @@ type Steward struct {
 	// Seats are the steward machines that should be its members, in the order in which they should lead.
 	// There are none in a cluster without such machines.
 	Seats []unit.NodeID `pb:"6" json:",omitempty"`
+
+	// Absent are the nodes that did not answer when this generation was ordered. No edge waits for their word on its successor.
+	Absent []unit.NodeID `pb:"45" since:"7" json:",omitempty"`
 }
 
 // FirstFounding is the FoundedAt of a cluster's first stewards. Only the disks that init made are

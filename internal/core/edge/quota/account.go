@@ -40,6 +40,7 @@ type account struct {
 	fences fenceList
 
 	carriedUntil unit.Time // This was the horizon under the steward's previous generation, if that is known.
+	succession   succession
 
 	end     exchange.End
 	refill  refillTimer
@@ -67,7 +68,7 @@ func (a *account) refound(c contact.Contact) {
 			s.fitted = wire.Unknown
 		}
 	}
-	*a = account{Contact: c, shares: a.shares, lines: a.lines, carriedUntil: a.horizon}
+	*a = account{Contact: c, shares: a.shares, lines: a.lines, carriedUntil: a.horizon, succession: succession{open: true}}
 	a.enter(0)
 }
 

@@ -58,6 +58,8 @@ func (q *Accounts) checkIn(now unit.Mono, a *account) unit.Mono {
 	switch {
 	case a != q.home && !q.registered:
 		return unit.Never
+	case q.awaitsBackups(now, a): // A new number would outrank the replacement's.
+		return now.Add(expiryPoll)
 	case a == q.home && head.Number.Generation() < a.Group.Generation:
 		ask := &wire.TakeNumber{Group: a.Group, Run: head.Run, Seen: head.Number, Promise: last.Promise, Proof: last.PromiseProof}
 		return a.Greet(now, q.plan, func(to unit.NodeID) { a.post(to, ask) })
@@ -107,7 +109,7 @@ func (q *Accounts) hearRegister(from unit.NodeID, m *wire.Register) {
 // Use counts as quota only if it is known to have fitted. A restored reservation may have been released, and its room be another's.
 func (q *Accounts) declare(a *account, c *wire.CheckIn) {
 	settled := q.settled(a)
-	c.InDoubt, c.OldHorizon = !settled || q.clock.Earliest() < q.OutlastsLedgers(q.state.Breaks.PutBackAt), a.carriedUntil
+	c.InDoubt, c.OldHorizon = !settled || a.succession.open || q.clock.Earliest() < q.OutlastsLedgers(q.state.Breaks.PutBackAt), a.carriedUntil
 	for _, s := range a.shares {
 		claim := wire.Claim{Link: s.Link, Used: s.used, Quota: s.carried}
 		if settled {

@@ -129,6 +129,7 @@ func (q *Accounts) ResumeAccounts(b disk.Boot) {
 		a.end.Resume(nth)
 		m := trail.Recall[markedAccount](b, a.markKey())
 		if !m.CheckedIn || m.Of.Group != a.Group || m.Of.Run != q.head().Run {
+			a.succession.open = a.Group.Generation > 0
 			continue
 		}
 		// A check-in would fetch the ledger's totals, which lack the returns that are still on their way under this run.

@@ -34,6 +34,8 @@ type quotaHolder interface {
 	CaughtUpOnExpiry() bool
 	HoldsExpired(by unit.Time) bool
 	Forfeit(of unit.StewardID, at unit.Time, done func()) (begun bool)
+	AskBackups()
+	BackupsVouch(since unit.Mono, absent []unit.NodeID) bool
 }
 
 // Config is what the accounts work with.

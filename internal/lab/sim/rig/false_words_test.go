@@ -16,29 +16,14 @@ import (
 
 // In these stories an operator says what is not so, and no node that can be heard knows better. All are expected to fail.
 
-func TestKnownIssueAReplacedMachineThatReportsFirstLiftsARefoundingsFence(t *testing.T) {
+func TestKnownIssueAReplacedMachineWhoseBackupsAreDarkLiftsARefoundingsFence(t *testing.T) {
 	knownBreach(t, withOneMachine, check.EarlyReclaim, func(s *stage, runsOn bool) {
-		const taker, twice unit.NodeID = 0, 1
-		original, host := s.Machines[twice], s.Plan().Hosts()[0]
-		original.Unplugged = true
-		replacement := s.Replace(twice)
-		s.Start(twice)
-		s.within(10*time.Second, "the replacement is ready", s.ready(twice))
-		s.obtain(2*time.Second, "it books most of the link", twice, s.request("out", most, time.Hour))
-		s.Run(2 * time.Second)
-
-		replacement.Unplugged = true
-		s.Machines[host].PowerOff()
-		s.Machines[host].Disk.Wipe()
-		s.Check.Excuse(host)
-		s.Start(host)
-		original.Unplugged, original.Shuns = false, s.Others(twice, host)
-		if !runsOn {
+		if original := s.replaceAndLoseTheBooks(); !runsOn {
 			original.PowerOff()
 		}
 		s.Run(time.Second)
-		s.refound(plan.Arbiter)
-		s.admitsMost(taker)
+		s.refound(plan.Arbiter, s.Plan().Nodes[runsTwice].Backups...) // They miss the command, and are back soon after.
+		s.admitsMost(rivalOfTwice)
 	})
 }
 
