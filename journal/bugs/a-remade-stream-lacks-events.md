@@ -15,7 +15,7 @@
 **Considered,** and not built. Asking only after a silence misses a script, which remakes a stream between two polls. The server's notice of a deletion needs another permission.
 `Nats-Expected-Last-Sequence` would have the server check, but only with one publisher that sends one event at a time.
 
-**Cost.** One or two more round trips and up to 5 ms for each page, and at most 200 questions a second. The rate was not measured again. A state file that moves to an empty stream sends all that the edges keep.
+**Cost.** One or two more round trips and up to 5 ms for each page, and at most 200 questions a second. A backlog of 8 edges went at 91,000 and 84,000 events a second, and before at 94,000 and 89,000 (`benchmarks/export`, on four cores of a busy machine, over loopback). A state file that moves to an empty stream sends all that the edges keep.
 
 **Left.** A user who may only publish learns of a new stream from an acknowledgement, and so does a page that is on its way just then. If the stream is remade before the first run after 0.7.0, and another publisher uses it first, nothing shows that.
 
