@@ -4,7 +4,7 @@
 
 | What happens | Cause | A fix would take | `TestKnownIssue`… or case |
 | --- | --- | --- | --- |
-| A lasting bad block keeps a node down. | A start cannot tell it from an error that passes, and giving the log up would lose what no backup has. | Proof that the block holds no piece of the log | `ABadBlockInItsOwnLogKeepsANodeDown` |
+| A lasting bad block keeps a node down. | A start cannot tell it from an error that passes, and giving the log up would lose what no backup has. | [Since fixed](an-unused-bad-block-kept-a-node-down.md) for blocks that hold no piece of the log | `ABadBlockThatMayHoldARecordKeepsANodeDown` |
 
 A second model read the argument about the bad block. It holds for a block that may have a piece of the log: the node refuses in both histories, and loses nothing.
 It does not show that no fix exists. A start could keep the files and go on as after a lost disk, at the price of a fence and the tail whenever the error would have passed. That has not been tried.

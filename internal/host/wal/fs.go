@@ -19,6 +19,7 @@ type fileSystem interface {
 	Open(path string) (file, error)
 	ReadFile(path string, into []byte) ([]byte, error) // It overwrites into, if that has room.
 	ReadHead(path string, bytes int) ([]byte, error)   // It gives fewer only if the file has no more.
+	ReadBlock(path string, at int) ([]byte, error)     // Likewise.
 	Rename(from, to string) error
 	RemoveAll(path string) error
 	Free(dir string) int // So many more bytes fit on its disk.
@@ -84,6 +85,15 @@ func (osFileSystem) ReadHead(path string, bytes int) ([]byte, error) {
 	}
 	defer f.Close()
 	return io.ReadAll(io.LimitReader(f, int64(bytes)))
+}
+
+func (osFileSystem) ReadBlock(path string, at int) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(io.NewSectionReader(f, int64(at), blockSize))
 }
 
 func (osFileSystem) List(dir string) ([]string, error) {

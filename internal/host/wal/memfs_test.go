@@ -174,6 +174,13 @@ func (m *memFS) ReadHead(path string, bytes int) ([]byte, error) {
 	return all[:min(bytes, len(all))], err
 }
 
+func (m *memFS) ReadBlock(path string, at int) (block []byte, err error) {
+	err = m.look("read", path, func(n *inode, _ bool) {
+		block = slices.Clone(n.cache[min(at, len(n.cache)):min(at+blockSize, len(n.cache))])
+	})
+	return block, err
+}
+
 func (m *memFS) Free(string) int {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -64,7 +64,7 @@ func patiently(read func() error) error {
 
 // openAtStart is openLog with patience. It adds what is sound of an edge's damaged log or copy, until another has replaced that.
 func (s *Store) openAtStart(id disk.LogID) (w *writer, c disk.Contents, err error) {
-	err = patiently(func() (err error) {
+	try := func() (err error) {
 		w, c, err = openLog(s.fs, s.dirOf(id), s.config.SkimBackups && isCopy(id), s.config.Log)
 		if err == nil && id.Kind.Binding() {
 			if err = w.guardEnd(); err != nil {
@@ -72,7 +72,13 @@ func (s *Store) openAtStart(id disk.LogID) (w *writer, c disk.Contents, err erro
 			}
 		}
 		return err
-	})
+	}
+	if err = patiently(try); errors.Is(err, syscall.EIO) {
+		if blocks := clearBadBlocks(s.fs, s.dirOf(id)); blocks > 0 {
+			s.config.Log.Warn("the disk has bad blocks, which held nothing; replace it", "log", nameOf(id), "blocks", blocks)
+			err = patiently(try)
+		}
+	}
 	if err != nil || id.Kind != disk.Edge || slices.ContainsFunc(c.Frames, func(f disk.Frame) bool { return f.Trim }) {
 		if err == nil && isCopy(id) {
 			w, c = w.withSoundPart(c)
@@ -107,20 +113,9 @@ func setAside(fsys fileSystem, dir string) error {
 }
 
 func (w *writer) recover(skim bool) ([]disk.Frame, error) {
-	names, err := w.pool.fs.List(w.pool.dir)
-	if err != nil {
-		return nil, unlessMissing(err)
-	}
 	r := &reader{fs: w.pool.fs}
-	h, err := w.pool.load(r, names)
-	if err != nil {
-		return nil, err
-	}
-	chain, err := h.chain()
-	if err == nil {
-		err = checkReceipt(r.fs, w.pool.dir, chain)
-	}
-	if err != nil {
+	h, chain, err := w.pool.readChain(r)
+	if h == nil {
 		return nil, err
 	}
 	wanted := chain
@@ -135,6 +130,26 @@ func (w *writer) recover(skim bool) ([]disk.Frame, error) {
 		return nil, err
 	}
 	return frames, w.resume(h.run+1, chain)
+}
+
+// readChain finds the log's pieces. It gives no history if that fails, or if the log has no folder.
+func (p *pool) readChain(r *reader) (*history, []*found, error) {
+	names, err := p.fs.List(p.dir)
+	if err != nil {
+		return nil, nil, unlessMissing(err)
+	}
+	h, err := p.load(r, names)
+	if err != nil {
+		return nil, nil, err
+	}
+	chain, err := h.chain()
+	if err == nil {
+		err = checkReceipt(p.fs, p.dir, chain)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return h, chain, nil
 }
 
 // load opens the named files as spares, and reads them.

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"errors"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -76,16 +75,4 @@ func TestAWriteReplacesACopyThatCannotBeRead(t *testing.T) {
 	u.await(1)
 	u.mustClose(t)
 	expectLogs(t, dir, map[disk.LogID][]disk.Frame{backupLog: {fresh}})
-}
-
-func TestKnownIssueABadBlockInItsOwnLogKeepsANodeDown(t *testing.T) {
-	t.Parallel()
-	dir, device := t.TempDir(), new(badDevice)
-	u := openAs(t, device, dir)
-	u.Write(edgeLog, text("frame"))
-	u.mustClose(t)
-	device.failing.Store(true)
-	if _, _, err := open(Config{Dir: dir, Log: quiet}, device); !errors.Is(err, syscall.EIO) {
-		t.Errorf("the start gives %v", err)
-	}
 }
