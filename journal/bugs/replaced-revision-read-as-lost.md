@@ -10,10 +10,13 @@
 
 **Cost.** A few tombstones of 25 bytes for each such reservation, and a comparison for each replayed change. Nothing was timed. The format is the same.
 
+**A running edge.** Its gap spans its whole run, which kept no note of the revisions that it replaced. So a start that has such a gap walks the kept events, and gives the tombstone to each replaced revision of a live entry.
+That costs at most one tombstone for each kept event, and a walk of those at each start. `TestARevisionThatWasReplacedBeforeARunningEdgesBreakStillRenews` shows it.
+
 **What is left.**
 
-- A running edge's gap spans its whole run, which kept no note of the revisions that it replaced. Ending that gap at the run's start would spare them, but would also hide what a replaced machine changed after that. It was not built.
+- A running edge's revisions whose events have left the log. The volumes have those, but a start must not wait for them, and a tombstone for each would have no bound. Ending the gap at the run's start would spare them, but would hide what a replaced machine changed after that.
 - A flood of changes to one reservation takes its revisions ahead of the clock, and only those within 8 ms are noted. 250 ms was tried: a loop of breaks then doubled the log, and `TestALoopOfCrashesDoesNotLengthenTheLog` failed.
 - By reading, a log that was compacted in its last tick lacks the replaced revisions too.
 
-**Test.** `TestARevisionThatWasReplacedInTheLogsLastTickStillRenews`. For the rest, `TestKnownIssueARevisionThatWasReplacedBeforeARunningEdgesBreakReadsAsLost` and `TestKnownIssueARevisionThatAFloodReplacedBeforeABreakReadsAsLost`.
+**Test.** `TestARevisionThatWasReplacedInTheLogsLastTickStillRenews`. For the rest, `TestKnownIssueARevisionThatWasReplacedLongBeforeARunningEdgesBreakReadsAsLost` and `TestKnownIssueARevisionThatAFloodReplacedBeforeABreakReadsAsLost`.

@@ -101,7 +101,7 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 	if out.Kind == view.Broke || e.state.Breaks.InDoubt {
 		charging = work.InOrder(charging, desk.TrackCover())
 	}
-	return e, work.InOrder(watching, charging, e.records.RememberLastEnds(p), e.records.RememberLastRevisions())
+	return e, work.InOrder(watching, charging, e.records.RememberLastEnds(p), e.records.RememberLastRevisions(), e.records.RememberRunsRevisions())
 }
 
 // begin begins or resumes the run.

@@ -100,12 +100,32 @@ func TestAPastRevisionRenewsLongAfterARunningEdgesBreak(t *testing.T) {
 	c.expectLastingRevision(first)
 }
 
-// This is expected to fail. The run knew of no tail, so it kept no note of the revisions that it replaced.
-func TestKnownIssueARevisionThatWasReplacedBeforeARunningEdgesBreakReadsAsLost(t *testing.T) {
+func TestARevisionThatWasReplacedBeforeARunningEdgesBreakStillRenews(t *testing.T) {
+	c := newCluster(t, network{untrusted: true})
+	first := c.must(0, c.reserve("tv", 3*mbps))
+	second := c.must(0, rated(first, 2*mbps))
+	c.Run(time.Second)
+	third := c.must(0, rated(second, 4*mbps))
+	c.logOneMore()
+	c.breakWhileRunning()
+	c.must(0, rated(third, mbps))
+	unseen := second // Another machine of this edge might have made it.
+	unseen.Revision++
+	for range 2 {
+		c.must(0, extending(first))
+		c.must(0, extending(second))
+		c.expectOutcome(extending(unseen), call.MaybeLost)
+		c.reboot()
+	}
+}
+
+// This is expected to fail. The log has dropped the event that had the revision.
+func TestKnownIssueARevisionThatWasReplacedLongBeforeARunningEdgesBreakReadsAsLost(t *testing.T) {
 	c := newCluster(t, network{})
 	first := c.must(0, c.reserve("tv", 3*mbps))
 	second := c.must(0, rated(first, 2*mbps))
-	c.logOneMore()
+	c.floodEvents(2*call.KeptEvents, 500)
+	c.Run(time.Second)
 	c.breakWhileRunning()
 	c.must(0, rated(second, mbps))
 	c.expectOutcome(extending(first), call.MaybeLost)

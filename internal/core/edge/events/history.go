@@ -108,6 +108,15 @@ func (h *History) Granted(present unit.IncarnationID, visit func(text []byte, en
 	})
 }
 
+// Revisions returns the job of visiting the kept events that left an entry at a revision of interest.
+func (h *History) Revisions(wanted func(call.Revision) bool, visit func(text []byte, entry book.Entry)) work.Job {
+	return work.Count(int(h.Next-h.First), func(i int) {
+		if _, _, text, entry := h.at(h.First + uint64(i)); wanted(entry.Revised()) {
+			visit(text, entry)
+		}
+	})
+}
+
 // Add appends the next event.
 func (h *History) Add(v book.Event, at unit.Time, text []byte, entry *book.Entry, r *record.Names) {
 	if len(h.pages) == 0 || h.Next%eventsPerPage == 0 {

@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/work"
 )
 
@@ -17,7 +18,7 @@ func (rec *Store) Undone(k book.Key, named, present call.Revision) bool {
 }
 
 // RememberRevision takes the news that an entry has left a revision. An Extend may name that for as long as the entry lives,
-// which has no bound. But a break leaves only as many as its last moment has made, or one for each entry if the edge was running.
+// which has no bound. But a break leaves only as many as its last moment has made, or one for each entry and kept event if the edge was running.
 func (rec *Store) RememberRevision(k book.Key, r call.Revision) {
 	const lifelong = 10 * 365 * 24 * time.Hour
 	if gaps := rec.State.Breaks.Gaps; gaps.Made(r) && !rec.buried(keyOfRevision(k, r)) {
@@ -34,6 +35,22 @@ func (rec *Store) RememberLastRevisions() work.Job {
 	left := slices.DeleteFunc(rec.lastRevisions, rec.passed)
 	rec.lastRevisions = nil
 	return work.Each(left, func(e end) { rec.RememberRevision(e.key, e.revision) })
+}
+
+// RememberRunsRevisions returns the job of doing the same for a run that broke while it ran. All of its revisions are dated
+// like its tail's, and it knew of no tail as it left them. So only the events tell of them.
+func (rec *Store) RememberRunsRevisions() work.Job {
+	runs := slices.DeleteFunc(slices.Clone(rec.State.Breaks.Gaps), func(g lineage.Gap) bool { return g.Rejoined == 0 })
+	if len(runs) == 0 {
+		return work.InOrder()
+	}
+	return rec.History.Revisions(runs.Made, func(text []byte, was book.Entry) {
+		rec.pacer.Spend(work.Lookup)
+		k, r := book.KeyOfEntry(text, &was), was.Revised()
+		if is, state := rec.Book.Find(k); state == book.Live && r.SameLife(is.Revised()) && r.Before(is.Revised()) {
+			rec.RememberRevision(k, r)
+		}
+	})
 }
 
 // replayRevision notes a revision that a replayed entry has left. It keeps only a few of each entry,
