@@ -57,6 +57,10 @@ type renewal struct {
 	terms terms
 	clock stopwatch.EdgeClock
 
+	// An edge that was behind this machine's wall clock may leap to it. Steps that are sent before leapsBy allow for that.
+	wall    stopwatch.EdgeClock
+	leapsBy time.Time
+
 	step     step
 	ttl      time.Duration // What the next extend asks for. A cut-off edge may grant less than the session's.
 	named    uint64        // The latest revision when the last step was sent.
@@ -201,6 +205,10 @@ func (r *renewal) keepOpen(from *v1.Reservation) {
 // heldUntil is the earliest that a reservation may expire, if the request that shows it asked for a ttl.
 func (s *Session) heldUntil(sent time.Time, ttl time.Duration, shown *v1.Reservation) time.Time {
 	stated, _ := s.renewal.clock.When(shown.ExpiresAt.AsTime())
+	if r := &s.renewal; sent.Before(r.leapsBy) {
+		byWall, _ := r.wall.When(shown.ExpiresAt.AsTime())
+		stated = earlier(stated, byWall)
+	}
 	return earlier(stated, sent.Add(ttl))
 }
 

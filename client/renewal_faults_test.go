@@ -71,11 +71,11 @@ func TestASessionOutlastsTheEndOfAVeryLongExtension(t *testing.T) {
 	}
 }
 
-// outlastsAFreeze starts a session at an edge whose clock has stood for half a ttl. The edge then hears the time and
+// outlastsAFreeze starts a session at an edge whose clock has stood for some time. The edge then hears the time and
 // renews nothing. It returns by how much Done closes after the expiry.
-func outlastsAFreeze(t *testing.T, k *keeper, c *client.Client) time.Duration {
+func outlastsAFreeze(t *testing.T, k *keeper, c *client.Client, frozenFor time.Duration) time.Duration {
 	t.Helper()
-	k.with(func() { k.held, k.skew = nil, -sessionTTL/2 })
+	k.with(func() { k.held, k.skew = nil, -frozenFor })
 	s, err := c.StartSession(t.Context(), &v1.ReserveRequest{Id: "r2", Path: "p", Kbps: 8000, Ttl: durationpb.New(sessionTTL)})
 	if err != nil {
 		t.Fatal(err)
@@ -95,7 +95,7 @@ func TestANewSessionKnowsOfAFreezeFromItsClientsOthers(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.Sleep(2 * sessionTTL)
-		if late := outlastsAFreeze(t, k, c); late > 0 {
+		if late := outlastsAFreeze(t, k, c, sessionTTL*4/5); late > 0 {
 			t.Errorf("Done closed %v after the expiry", late)
 		}
 		time.Sleep(sessionTTL)
@@ -131,11 +131,37 @@ func TestALongSessionBarsNoShortOnesAfterAFreezeOfTheWholeCluster(t *testing.T) 
 	})
 }
 
+func TestAClientsOnlySessionEndsByItsExpiryAfterAFreeze(t *testing.T) {
+	for _, frozenFor := range []time.Duration{sessionTTL / 4, sessionTTL / 2, sessionTTL * 3 / 4} {
+		synctest.Test(t, func(t *testing.T) {
+			k := new(keeper)
+			if late := outlastsAFreeze(t, k, connectInBubble(t, k), frozenFor); late > 0 {
+				t.Errorf("after a freeze of %v, Done closed %v after the expiry", frozenFor, late)
+			}
+		})
+	}
+}
+
+func TestAFastWallClockShortensOnlyASessionsFirstTerms(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := &keeper{skew: -sessionTTL * 3 / 4}
+		s := startSession(t, k)
+		if time.Sleep(10 * sessionTTL); s.Err() != nil {
+			t.Fatal(s.Err())
+		}
+		k.with(func() { k.failure = errGateway })
+		<-s.Done()
+		if left := time.Until(k.expiry()); left < 0 || left > sessionTTL/100 {
+			t.Errorf("Done closed with %v left", left)
+		}
+	})
+}
+
 // This is expected to fail: a frozen edge looks to a new client just as a sound one does to a client whose wall clock is fast.
-func TestKnownIssueAClientsOnlySessionOutlastsItsExpiryAfterAFreeze(t *testing.T) {
+func TestKnownIssueAClientsOnlySessionOutlastsItsExpiryAfterALongFreeze(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := new(keeper)
-		late := outlastsAFreeze(t, k, connectInBubble(t, k))
+		late := outlastsAFreeze(t, k, connectInBubble(t, k), sessionTTL*4/5)
 		if late <= 0 {
 			t.Fatal("this is no longer a known issue")
 		}

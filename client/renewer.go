@@ -404,15 +404,16 @@ func (n *renewer) learnClock(s *Session) {
 
 // firstClock is the clock of a new session, given the reading in its admit. If the edge seems to have been frozen, it starts
 // from what the other sessions know. That counts for no longer than one of them goes by it, since this machine's stopwatch
-// may have been slewed, and only until the edge has kept to its late time for so long that its peers must have it too.
-func (n *renewer) firstClock(reading, sent time.Time, seemsFrozen bool) (c stopwatch.EdgeClock) {
+// may have been slewed, and only until the edge has kept to its late time for so long that its peers must have it too, which is at steadyAt.
+func (n *renewer) firstClock(reading, sent time.Time, seemsFrozen bool) (c stopwatch.EdgeClock, steadyAt time.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	now := n.now()
 	n.admitsShow.Follow(reading, sent, now)
-	if seemsFrozen && now.Before(n.clockUntil) && sent.Sub(n.admitsShow.Since) < peersAnswerWithin {
+	steadyAt = n.admitsShow.Since.Add(peersAnswerWithin)
+	if seemsFrozen && now.Before(n.clockUntil) && sent.Before(steadyAt) {
 		c = n.clock
 	}
 	c.Observe(reading, sent, now)
-	return c
+	return c, steadyAt
 }

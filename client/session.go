@@ -68,8 +68,14 @@ func (c *Client) StartSession(ctx context.Context, request *v1.ReserveRequest) (
 	left := answer.ExpiresIn.AsDuration()
 	if left > 0 { // An edge of an earlier release does not say.
 		reading := r.ExpiresAt.AsTime().Add(-left)
-		seemsFrozen := tried.sent.Sub(reading) > clocksApart // Or else this machine's wall clock is fast.
-		s.renewal.clock = c.renewer.firstClock(reading, sent, seemsFrozen)
+		lag := tried.sent.Sub(reading)
+		seemsFrozen := lag > clocksApart // Or else this machine's wall clock is fast.
+		var steadyAt time.Time
+		s.renewal.clock, steadyAt = c.renewer.firstClock(reading, sent, seemsFrozen)
+		if seemsFrozen && lag <= left-left/4 { // With less than that left, a fast wall clock would keep sessions from starting.
+			s.renewal.wall.Observe(tried.sent.Round(0), sent, sent)
+			s.renewal.leapsBy = steadyAt
+		}
 		until = s.heldUntil(sent, s.ttl, r)
 	}
 	if c.renewer.timeTo(until) <= min(left, s.ttl)/2 { // A slow answer leaves open when in the call the time began to run.

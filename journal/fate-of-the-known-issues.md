@@ -61,7 +61,7 @@ Of the 136 tests, 57 were gone or renamed after the rebuild. With 17 new ones, 9
 | 41 | A delayed request undoes a later one | Stays | No fix: it was held up, or has just been sent. `…AModifyWithNoRevisionUndoesALaterOne` |
 | 42 | A cut-off edge misses a change | Stays | No fix: the order was given, or was not. `…AnEdgeThatIsCutOffAdmitsOnALinkThatIsDown` |
 | 43 | Callers accept a dropped intermediate | Stays | [No fix](bugs/own-ca.md): the root signed both chains, and Headroom has no part in that handshake. `…ACallerThatTrustsTheRootAcceptsADroppedCA` |
-| 44 | A session outlasts its expiry after a freeze | Stays | Not built: the edge was frozen, or the caller's clock is ahead, and [the client could refuse in both](wrong-clocks.md#what-stays). `…AClientsOnlySessionOutlastsItsExpiryAfterAFreeze` |
+| 44 | A session outlasts its expiry after a freeze | Narrowed | [The client now goes by its wall clock](bugs/new-session-after-a-freeze.md#a-clients-only-session) after all but long freezes. `…AClientsOnlySessionOutlastsItsExpiryAfterALongFreeze` |
 | 45 | An operator's word is false | Stays | No fix: the word is asked for because no node can know. `…EndingTheFenceOfAnEdgeThatIsOnlyCutOffFreesWhatItUses` |
 | 46 | Two clocks are fast | Stays | No fix: the time passed, or the clocks are wrong. `…NodesThatBootWithFastClocksTogetherEndReservationsEarly` ([since narrowed](wrong-clocks.md)) |
 | 47 | A cut-off edge's clocks freeze or gain | Stays | No fix: it has no third clock. `…ATTLFallsShortAfterAFreezeOfBothClocks` |

@@ -45,4 +45,4 @@ If it were refused alone, a caller whose clock is fast could not use a sound cut
 
 A second model reader checked this argument. It holds for the edge: short ttls and expired ids that read as live have no fix while a cut-off edge decides alone for callers that send no time.
 It does not show that the Go session has none. The client has the stated expiry and its own wall clock, and could refuse in both histories without stopping the edge.
-That would keep a caller whose clock is a ttl ahead from starting any session, and would miss one that was frozen with the edge. Those are a cost and a limit, so that row says "Not built".
+That would keep a caller whose clock is a ttl ahead from starting any session, and would miss one that was frozen with the edge. So it [does that only for a lag that leaves a quarter of the ttl](bugs/new-session-after-a-freeze.md#a-clients-only-session).

@@ -12,11 +12,15 @@ The first version shared that knowledge always. But Go's stopwatch is slewed wit
 
 **Test.** `TestANewSessionKnowsOfAFreezeFromItsClientsOthers`.
 
-## What has no fix
+## A client's only session
 
 A client with no other session sees the same answer from a frozen edge as from a sound one while its own wall clock is fast, and the frozen edge knows no better until a peer answers.
-Believing the wall clock would keep a caller whose clock is a ttl ahead from ever starting a session, where the manual promises that it does not matter. Asking a peer before each admit would break the third guarantee.
-`TestKnownIssueAClientsOnlySessionOutlastsItsExpiryAfterAFreeze` shows it. A wall clock that is slow by the length of the freeze hides it too.
+So it takes the earlier expiry in both: by its wall clock, until the edge has kept to its late time for 2 s. `TestAClientsOnlySessionEndsByItsExpiryAfterAFreeze` shows it.
+
+**Cost.** With a wall clock that is fast, a client's first sessions renew sooner, and end early if those first renewals fail. Later terms are whole, as `TestAFastWallClockShortensOnlyASessionsFirstTerms` shows.
+
+**What is left.** The rule holds for a lag of up to 3/4 of the ttl. It was run for any lag, and undone: a caller whose clock is an hour fast could then start no session, and `TestASessionRenewsUntilItIsReleased` and one more failed.
+`TestKnownIssueAClientsOnlySessionOutlastsItsExpiryAfterALongFreeze` shows the rest. A wall clock that is slow by the length of the freeze hides it too. Asking a peer before each admit would break the third guarantee.
 
 ## The fix barred new sessions after a freeze of the whole cluster
 
