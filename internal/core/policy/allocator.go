@@ -56,7 +56,7 @@ func (a *Allocator) Hear(now unit.Mono, node unit.NodeID, sig Signal, used, quot
 	a.learn(now, &sig)
 	s.answer = s.answer || urgent || !s.live
 	a.stirred = a.stirred || s.answer || s.recalled
-	s.live, s.recalled, s.heardAt, s.fade = true, false, now, 1
+	s.live, s.recalled, s.polled, s.heardAt, s.fade = true, false, false, now, 1
 	s.need, s.wanted, s.boosted, s.unheard = 0, 0, 0, 0
 	s.quota, s.used, s.signal = quota, min(sane(used), quota), sig
 	s.curve.reset()
@@ -88,6 +88,7 @@ func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order
 	l.sharers = max(sharers, len(a.edges), 1)
 	rollAt := a.callRoll(now)
 	l.hoped = max(l.unfenced-a.taken+a.unheard, 0) - l.free
+	l.audited = now.Sub(a.auditedAt) <= stale
 	l.setFloor(a.common)
 	a.bias.prompt = l.free < promptRequests*a.common.Large*unit.Kbps(l.sharers)
 	for _, s := range a.queue {
@@ -196,9 +197,12 @@ func (a *Allocator) tell(s *edgeState, grant unit.Kbps, send Urgency) {
 		s.ordered, s.order = true, len(a.orders)
 		a.orders, a.ordered = append(a.orders, Order{Node: s.node}), append(a.ordered, s)
 	}
+	a.countUnsaid(s, -1)
 	s.quota += grant
 	a.link.pool -= grant
+	s.told = Advice{} // So nothing of its own is unsaid, as the sums now have it.
 	s.told, s.answer, s.recalled = a.advise(s), false, s.recalled || send == Urgent
+	a.countUnsaid(s, 1)
 	a.noteSpread(s)
 	o := &a.orders[s.order]
 	o.Grant, o.Send, o.Advice = o.Grant+grant, max(o.Send, send), s.told

@@ -40,6 +40,7 @@ type edgeState struct {
 	told     Advice
 	spread   unit.Kbps // the part of that which counts against its region
 	recalled bool      // it has been recalled, and has not answered yet
+	polled   bool      // the same for an audit
 	queued   bool
 	answer   bool // it is owed an Order
 	ordered  bool // it has an Order among those being made
@@ -123,17 +124,19 @@ func (s *edgeState) faded(now unit.Mono) float64 {
 
 // sums are totals over a link's edges.
 type sums struct {
-	market   market
-	taken    unit.Kbps // used by those who answer, and all the quota of those who do not
-	unheard  unit.Kbps // the part of that which is the quota of those who are awaited
-	needs    unit.Kbps
-	wants    unit.Kbps
-	boosts   unit.Kbps
-	comfort  unit.Kbps
-	asked    unit.Kbps // in a second
-	turnover unit.Kbps // freed in a second
-	claimed  float64   // requests a second
-	live     int
+	market     market
+	taken      unit.Kbps // used by those who answer, and all the quota of those who do not
+	unheard    unit.Kbps // the part of that which is the quota of those who are awaited
+	needs      unit.Kbps
+	wants      unit.Kbps
+	unsaid     unit.Kbps
+	unanswered unit.Kbps // the part of that which an audit has asked about
+	boosts     unit.Kbps
+	comfort    unit.Kbps
+	asked      unit.Kbps // in a second
+	turnover   unit.Kbps // freed in a second
+	claimed    float64   // requests a second
+	live       int
 }
 
 // count adds an edge, or with a sign of -1 takes it out.
@@ -142,6 +145,7 @@ func (t *sums) count(s *edgeState, sign unit.Kbps) {
 	t.unheard += sign * s.unheard
 	if s.live {
 		t.live += int(sign)
+		t.countUnsaid(s, sign)
 		t.claimed = max(t.claimed+float64(sign)*s.claimed(), 0)
 		t.needs += sign * s.need
 		t.wants += sign * s.wanted

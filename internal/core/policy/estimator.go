@@ -203,7 +203,9 @@ func (e *Estimator) Advised(now unit.Mono, a Advice, refill time.Duration) {
 		e.turns.owed = -mostCredit / 2 // so that shedding which soon ends turns nobody away
 	}
 	e.advice, e.advisedAt, e.asking, e.unreviewed = a, now, false, true
-	e.sizes.prove(now, a.TooLarge)
+	if !a.Declined || a.Refused { // Otherwise the steward may not know yet.
+		e.sizes.prove(now, a.TooLarge)
+	}
 	if a.Refused {
 		e.refusedUntil = now.Add(5 * e.RetryAfter())
 	}

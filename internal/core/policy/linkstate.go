@@ -11,6 +11,7 @@ type linkState struct {
 	capacity, free, pool unit.Kbps
 	unfenced             unit.Kbps // the capacity less the fences
 	hoped                unit.Kbps // so much more may turn out to be free
+	audited              bool      // the edges have lately been asked for their figures
 	sharers              int
 	reserve              unit.Kbps // what the pool should hold
 	floor                unit.Kbps // the slack that every edge gets, however quiet
@@ -77,7 +78,7 @@ func (a *Allocator) advise(s *edgeState) Advice {
 	advice := Advice{
 		Boost: a.boostFor(s), Linger: micros(s.boost.linger), Retain: micros(s.retain),
 		Declined: s.need < sane(s.signal.Need)+sane(s.signal.Want), Served: s.need,
-		TooLarge: min(a.roomFor(s), l.free) + l.hoped + 1, Promised: l.free + l.hoped - kbps(passed*float64(l.capacity)), Turnover: a.turnover, Trip: micros(a.trip),
+		TooLarge: min(a.roomFor(s), l.free) + a.hopeFor(s) + 1, Promised: l.free + l.hoped - kbps(passed*float64(l.capacity)), Turnover: a.turnover, Trip: micros(a.trip),
 		Scarce:  !l.brimming && l.sharers > 1 && float64(l.free) < scarceRequests*s.demand.large*float64(l.sharers),
 		Refused: s.refused, Full: l.full, Rationed: l.rationed, Shed: l.toll,
 	}

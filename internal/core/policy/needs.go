@@ -36,7 +36,7 @@ func (a *Allocator) weighNeed(now unit.Mono, s *edgeState) {
 	}
 	least := sane(sig.Least)
 	room := a.roomFor(s) - s.wanted
-	s.refused = least > 0 && least > room+a.link.hoped
+	s.refused = least > 0 && least > room+a.hopeFor(s)
 	a.noteWait(now, s, least > 0 && least <= room && least > s.slack()-s.wanted)
 
 	free, inHand := a.link.free-(a.needs-s.need)-s.wanted, s.slack()-s.wanted
@@ -47,9 +47,9 @@ func (a *Allocator) weighNeed(now unit.Mono, s *edgeState) {
 	if least <= max(free, inHand) || s == a.senior {
 		need += min(sane(sig.Need), max(least, free/2, inHand))
 	}
-	if s.refused {
+	if least > 0 && least > room {
 		// Edges keep quiet about what they free within their bands, so there may be room after all.
-		a.audit = a.audit || s.answer && a.link.toll == 0 && now.Sub(a.auditedAt) > stale
+		a.audit = a.audit || (s.answer || !s.refused) && a.link.toll == 0 && !a.link.audited
 	}
 	a.needs, s.need = a.needs+need-s.need, need
 	var boosted unit.Kbps

@@ -131,7 +131,13 @@ func (a *Allocator) poll(now unit.Mono) {
 		a.audit, a.auditedAt = false, now
 	}
 	for _, s := range a.edges {
-		if s.live && !s.recalled && s.heardAt < a.auditedAt && s.used > 0 && s.told.High > s.slack() {
+		if !s.live || s.heardAt >= a.auditedAt || s.unsaid() == 0 {
+			continue
+		}
+		if !s.polled {
+			s.polled, a.unanswered = true, a.unanswered+s.unsaid()
+		}
+		if !s.recalled {
 			a.volunteer(s, 0, Urgent)
 		}
 	}

@@ -2,7 +2,7 @@ package policy
 
 import "headroom/internal/core/unit"
 
-// This file is about the sharers that an Allocator has yet to hear, as a new leader's has.
+// This file is about what an Allocator has yet to hear: from any edge if its leader is new, and otherwise of small releases.
 
 // roll is how long those are waited for.
 type roll struct {
@@ -64,4 +64,27 @@ func (a *Allocator) endAwaiting(now unit.Mono) unit.Mono {
 		}
 	}
 	return a.rollAt
+}
+
+// unsaid is how much the edge may have freed without leaving its band, and so without a word.
+func (s *edgeState) unsaid() unit.Kbps { return min(s.used, max(s.told.High-s.slack(), 0)) }
+
+func (t *sums) countUnsaid(s *edgeState, sign unit.Kbps) {
+	t.unsaid += sign * s.unsaid()
+	if s.polled {
+		t.unanswered += sign * s.unsaid()
+	}
+}
+
+// hopeFor is how much more room an edge may yet turn out to have. No request that needs only that is too large.
+// A refusal stands for as long as its audit does, and the edges of a full link say what they free.
+func (a *Allocator) hopeFor(s *edgeState) unit.Kbps {
+	switch l := &a.link; {
+	case s.refused && l.audited || l.full || s.signal.Want > 0:
+		return l.hoped
+	case l.audited:
+		return l.hoped + a.unanswered
+	default:
+		return l.hoped + a.unsaid - s.unsaid()
+	}
 }
