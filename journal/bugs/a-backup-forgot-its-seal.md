@@ -11,3 +11,11 @@
 **Cost.** One more sync in each start. The flag needs feature version 7.
 
 **Test.** `TestASealIsSyncedBeforeItIsAnswered` and `TestAStartTakesWhatABackupGotAfterItForgotItsSeal`.
+
+## Before an upgrade is finished
+
+Below feature version 7 no backup can say that its seal is unsynced, and 0.7.0 does not even wait for the sync. So a start there doubts every answer: it keeps asking, and chooses only on fresh ones.
+
+**Cost.** Until `finish-upgrade`, a break also waits for a backup that answered and then went dark, as it does for one that never answered. `TestAFetchTurnsToAnotherBackupWithTheSameCopy` therefore runs at version 7.
+
+**Test.** The second test above now runs at both versions, and failed at 6 before.

@@ -91,6 +91,7 @@ func TestABackupThatFallsSilentAfterItsSealIsWaitedFor(t *testing.T) {
 func TestAFetchTurnsToAnotherBackupWithTheSameCopy(t *testing.T) {
 	for _, silent := range []unit.NodeID{first, second} {
 		w := backedUp(t, first, second)
+		w.plan.Features = plan.RepairFeatures // Before that, a backup that falls silent may have forgotten its seal.
 		w.takeNumber()
 		w.run(time.Second)
 		w.dark[silent] = true
@@ -161,20 +162,14 @@ func forgetSeal(t *testing.T, features plan.Features) *world {
 	return w
 }
 
+// Before an upgrade is finished, the backup cannot say that its seal is unsynced.
 func TestAStartTakesWhatABackupGotAfterItForgotItsSeal(t *testing.T) {
-	w := forgetSeal(t, plan.RepairFeatures)
-	w.expectAwaited(first)
-	w.dark[first] = false
-	w.expectRestored(w.end)
-}
-
-// This is expected to fail. The backup cannot yet say that its seal is unsynced.
-func TestKnownIssueAStartBeforeAnUpgradeIsFinishedBelievesAForgottenSeal(t *testing.T) {
-	w := forgetSeal(t, plan.RepairFeatures-1)
-	w.dark[first] = false
-	sealed := w.end
-	sealed.Pos--
-	w.expectRestored(sealed)
+	for _, features := range []plan.Features{plan.RepairFeatures, plan.RepairFeatures - 1} {
+		w := forgetSeal(t, features)
+		w.expectAwaited(first)
+		w.dark[first] = false
+		w.expectRestored(w.end)
+	}
 }
 
 func TestNoLesserLogReplacesACopyThatCannotBeReplayed(t *testing.T) {
