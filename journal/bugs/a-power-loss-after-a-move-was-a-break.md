@@ -12,3 +12,14 @@ The first idea was to have the log show on which machine its record was written.
 **Cost.** None as a rule, since the binding runs beside the round trip to home. The start waits for it no longer than for its witnesses, 2 s, so that a replica's stuck log cannot keep the edge down. On a disk that slow the window remains, as it does for an open log that `attest` has vouched for.
 
 **Test.** `TestAPowerLossAtAnyMomentAfterAMoveIsNoBreakOnATrustedDisk`. Two of its four moments broke before.
+
+## If the binding is not saved in time
+
+The window remained on a slow disk, when the binding failed, and after `attest`. To wait for the binding without limit would let a replica's full log keep the edge down.
+
+**Fix.** The host gives each finding against a folder a random number, which it keeps in `origin.json` and draws anew whenever a start finds anything more. The start record names the one that it has weighed.
+A later start that is given the same number knows that the folder has stayed since, just as if the note had been removed. A copy of the folder gets a new number, so the record proves nothing there.
+
+**Cost.** One field in the edge's state, from feature version 7. Below that only the order above helps. The simulator's host gives no numbers, so chaos runs do not try this.
+
+**Tests.** `TestAPowerLossBeforeAMoveIsBoundBreaksOnlyIfMoreSpeaksAgainstTheDisk`, which failed before, and `TestAFindingIsNamedAgainOnlyIfNothingNewIsFound`.

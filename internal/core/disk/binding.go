@@ -18,7 +18,13 @@ type Binding struct {
 	Why    string
 
 	Recalled bool // An earlier start on this machine found the Origin, and the folder has not been moved since.
+
+	Finding Finding
 }
+
+// Finding names one discovery of an Origin, at random. A start gets the same again only if it has found nothing new against the disk.
+// Zero names none.
+type Finding uint64
 
 // Stayed reports whether nothing speaks against the disk. One that is also trusted is bound.
 func (b Binding) Stayed() bool { return b.Origin == Own || b.Origin == Founder }

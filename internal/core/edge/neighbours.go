@@ -3,7 +3,6 @@ package edge
 import (
 	"headroom/internal/core/clock"
 	"headroom/internal/core/commitlog"
-	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -19,7 +18,7 @@ func (r *Runner) Judged() bool {
 }
 
 // Bound takes the news that later starts will find nothing against the disk.
-func (r *Runner) Bound() { r.disk.Binding = disk.Binding{} }
+func (r *Runner) Bound() { r.disk.Bind() }
 
 // BindingSaved says that not even a power loss can undo Bound.
 func (r *Runner) BindingSaved() {

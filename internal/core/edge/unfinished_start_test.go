@@ -97,12 +97,19 @@ func TestAPowerLossAtAnyMomentAfterAMoveIsNoBreakOnATrustedDisk(t *testing.T) {
 	}
 }
 
-// This is expected to fail. The start record has reopened the log, and the folder is still noted as a copy.
-func TestKnownIssueAPowerLossAfterAMoveBreaksIfTheBindingWasNotSaved(t *testing.T) {
-	c := newCluster(t, network{})
-	c.must(0, c.reserve("tv", mbps))
-	c.findOrigins(moved, movedEarlier)
-	c.crashAfterVerdict()
-	c.Machines[0].PowerOff()
-	c.expectBreak(true)
+// The start record has reopened the log, and the folder is still noted as a copy.
+func TestAPowerLossBeforeAMoveIsBoundBreaksOnlyIfMoreSpeaksAgainstTheDisk(t *testing.T) {
+	for _, tc := range []struct {
+		first, next       disk.Finding
+		untrusted, breaks bool
+	}{{first: 1, next: 1}, {first: 1, next: 2, breaks: true}, {breaks: true}, {first: 1, next: 1, untrusted: true, breaks: true}} {
+		c := newCluster(t, network{untrusted: tc.untrusted})
+		c.must(0, c.reserve("tv", mbps))
+		first, next := moved, movedEarlier
+		first.Finding, next.Finding = tc.first, tc.next
+		c.findOrigins(first, next)
+		c.crashAfterVerdict()
+		c.Machines[0].PowerOff()
+		c.expectBreak(tc.breaks)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -25,8 +26,9 @@ const (
 
 type storedOrigin struct {
 	versioned
-	Origin disk.Origin `json:"origin"`
-	Why    string      `json:"why,omitempty"`
+	Origin  disk.Origin  `json:"origin"`
+	Why     string       `json:"why,omitempty"`
+	Finding disk.Finding `json:"finding,omitempty"`
 }
 
 // Data is a node's data folder, locked against other processes. It is not safe for concurrent use.
@@ -69,6 +71,7 @@ func (d *Data) find(origin disk.Origin, why string) {
 		d.Binding = disk.Binding{Origin: origin, Why: why}
 	}
 	d.Binding.Recalled = d.Binding.Recalled && origin < disk.Foreign
+	d.Binding.Finding = disk.Finding(rand.Uint64())
 }
 
 func (d *Data) recallOrigin() error {
@@ -78,7 +81,7 @@ func (d *Data) recallOrigin() error {
 		d.find(disk.Foreign, originFile+" is damaged")
 		return nil
 	}
-	d.Binding = disk.Binding{Origin: earlier.Origin, Why: earlier.Why, Recalled: err == nil}
+	d.Binding = disk.Binding{Origin: earlier.Origin, Why: earlier.Why, Recalled: err == nil, Finding: earlier.Finding}
 	return unlessMissing(err)
 }
 
@@ -105,7 +108,7 @@ func (d *Data) keepOrigin() error {
 	if d.Binding.Origin == disk.Own {
 		return nil
 	}
-	return save(d.dir, file{originFile, private, jsonOf(storedOrigin{current(), d.Binding.Origin, d.Binding.Why})})
+	return save(d.dir, file{originFile, private, jsonOf(storedOrigin{current(), d.Binding.Origin, d.Binding.Why, d.Binding.Finding})})
 }
 
 // Bind makes a stamped folder the node's own. Call it once the node has saved what it makes of the Binding.

@@ -1,6 +1,7 @@
 package nodedir
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"os/exec"
@@ -100,6 +101,45 @@ func TestACopyIsRecalledOnlyUntilItIsCopiedAgain(t *testing.T) {
 		d := s.start("a copy", disk.Foreign)
 		if check(d.Close()); d.Binding.Recalled == moves {
 			t.Errorf("start %d finds %+v", i, d.Binding)
+		}
+	}
+}
+
+func TestAFindingIsNamedAgainOnlyIfNothingNewIsFound(t *testing.T) {
+	move := func(s *site) {
+		next := t.TempDir()
+		s.copy(s.dir, next)
+		s.dir = next
+	}
+	finding := func(s *site) disk.Finding {
+		d := s.start("a copy", disk.Foreign)
+		check(d.Close())
+		return d.Binding.Finding
+	}
+	for name, harm := range map[string]func(*site){
+		"another move":    move,
+		"another machine": func(s *site) { s.machine = machine{"other", "other", "other", []string{"c"}} },
+		"a touched anchor": func(s *site) {
+			for was := must(identify(s.path(anchorFile))); must(identify(s.path(anchorFile))) == was; {
+				check(os.Chmod(s.path(anchorFile), private))
+			}
+		},
+		"a new folder's stamp": func(s *site) {
+			fresh := must(os.ReadFile(newSite(t).path(stampFile)))
+			var stamp map[string]any
+			check(json.Unmarshal(fresh, &stamp))
+			stamp["cluster"] = must(OpenNode(s.dir)).Plan.Cluster
+			check(os.WriteFile(s.path(stampFile), jsonOf(stamp), private))
+		},
+	} {
+		s := crashedSite(t)
+		move(s)
+		first := finding(s)
+		if again := finding(s); first == 0 || again != first {
+			t.Fatalf("two starts find %d and %d", first, again)
+		}
+		if harm(s); finding(s) == first || finding(s) == first {
+			t.Errorf("%s passes for the first move", name)
 		}
 	}
 }

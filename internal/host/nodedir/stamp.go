@@ -90,6 +90,7 @@ func (d *Data) checkStamp() error {
 func (d *Data) checkFounder() error {
 	switch empty, err := IsEmpty(d.LogDir()); {
 	case err != nil, d.Binding.Origin != disk.Own:
+		d.Binding.Finding = 0 // This stamp cannot show that the folder has stayed.
 		return err
 	case !empty:
 		d.find(disk.Foreign, "the data folder has logs, but the "+stampFile+" of a new one")

@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/core/backup"
 	"headroom/internal/core/clock"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -27,6 +28,8 @@ type State struct {
 	BeganAt unit.Time `pb:"10" since:"6"` // The run made no revision before then.
 
 	Leaps clock.Leaps `pb:"15" since:"7"`
+
+	Weighed disk.Finding `pb:"17" since:"7"` // The run's start knew of this, so it says nothing against what the run wrote.
 }
 
 // Breaks is what is left of an edge's breaks.

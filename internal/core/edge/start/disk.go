@@ -67,6 +67,14 @@ func (d *Disk) refutation() record.Refutation {
 	return d.Refuted
 }
 
+// Bind forgets what spoke against the disk. The Finding stays, since the host may fail to forget it.
+func (d *Disk) Bind() { d.Binding = disk.Binding{Finding: d.Finding} }
+
+// stayedUnder reports whether the disk is where a log's last run wrote to it.
+func (d *Disk) stayedUnder(own *record.State) bool {
+	return d.InPlace || d.Stayed() || d.Finding != 0 && d.Finding == own.Weighed
+}
+
 // unchanged reports whether the log is just as a process of this boot left it.
 func (d *Disk) unchanged() bool {
 	return d.Log == trail.Matches && !d.Salvaged && !d.Contested && (d.Stayed() || d.Origin == disk.Touched || d.Origin == disk.Foreign && d.Recalled)
@@ -102,7 +110,7 @@ func (d *Disk) judge(own *record.State, trusted bool) Verdict {
 		return Verdict{view.MarkedLog, "the log is as the last process in this boot of the machine left it"}
 	case d.attested:
 		return Verdict{view.BoundDisk, "an operator attested that the disk has lost nothing"}
-	case !d.InPlace && !d.Stayed():
+	case !d.stayedUnder(own):
 		return Verdict{view.Broke, "the last run did not stop cleanly, and " + cmp.Or(d.Why, "the data folder is a copy")}
 	case own.Trusted && trusted:
 		return Verdict{view.BoundDisk, "the last run did not stop cleanly, but the disk is trusted"}

@@ -147,7 +147,7 @@ func (m *Machine) AwaitsBinding() bool {
 // Bound takes the news that later starts will find nothing against the disk.
 func (m *Machine) Bound() {
 	if m.AwaitsBinding() {
-		m.c.Disk.Binding = disk.Binding{}
+		m.c.Disk.Bind()
 	}
 }
 
@@ -345,7 +345,7 @@ func (m *Machine) conclude(isOwn bool) phase {
 		log.BeganAt = m.c.Clock.Now()
 	}
 	if m.c.Clock.RecallLeaps(log.Leaps); m.plan.Allows(plan.RepairFeatures) {
-		log.Leaps = m.c.Clock.Leaps()
+		log.Leaps, log.Weighed = m.c.Clock.Leaps(), m.c.Disk.Finding
 	}
 	if own.Plan.After(log.Plan) {
 		log.Plan = own.Plan

@@ -43,7 +43,7 @@ var recoveryBugs = []bug{
 	{"every disk is trusted", check.UnbackedQuota, "TestACloneFencesItsOriginal",
 		"edge/start/disk.go", "case own.Trusted && trusted:", "case BUG || own.Trusted && trusted:"},
 	{"no disk is trusted", check.NeedlessBreak, byChaos,
-		"edge/start/disk.go", "case !d.InPlace", "case BUG, !d.InPlace"},
+		"edge/start/disk.go", "case !d.stayedUnder", "case BUG, !d.stayedUnder"},
 	{"a copy of a trusted disk is trusted", check.UnbackedQuota, byChaos,
 		"edge/start/disk.go", "!d.Stayed():", "!BUG && !d.Stayed():"},
 	{"the mark is no evidence", check.UnbackedQuota, "TestASnapshotThatNobodyHeardPastIsNotBelieved",
