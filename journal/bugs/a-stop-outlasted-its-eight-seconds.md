@@ -11,6 +11,6 @@
 **Cost.** A stop that waits for everything closes its log at 6.5 s and not 7, so a refill has that much less time.
 
 **Left.** A stop now takes 7.6 s on a slow line, and 7.9 s on a frozen disk. With a second for each flush it logs its end at 7.9 s, but the process lasts for 9.1 to 10.1, presumably since the kernel finishes its syncs first. 0.7.0 took 14.1 s.
-Beginning no sync that recent ones say would end too late has not been tried. `slow-disk-stop-outlasts-its-8-seconds` shows it.
+Beginning no sync that recent ones say would end too late has not been tried: those syncs may hold the close of a log, and one earlier stall would make a sound disk skip them. `slow-disk-stop-outlasts-its-8-seconds` shows it.
 
 **Test.** `TestAStopInWhichEverythingHangsEndsWithinEightSeconds`.
