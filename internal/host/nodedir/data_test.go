@@ -138,7 +138,8 @@ func TestAFindingIsNamedAgainOnlyIfNothingNewIsFound(t *testing.T) {
 		if again := finding(s); first == 0 || again != first {
 			t.Fatalf("two starts find %d and %d", first, again)
 		}
-		if harm(s); finding(s) == first || finding(s) == first {
+		harm(s)
+		if found, recalled := finding(s), finding(s); found == first || recalled == first {
 			t.Errorf("%s passes for the first move", name)
 		}
 	}
