@@ -45,7 +45,7 @@ var recoveryBugs = []bug{
 	{"no disk is trusted", check.NeedlessBreak, byChaos,
 		"edge/start/disk.go", "case !d.stayedUnder", "case BUG, !d.stayedUnder"},
 	{"a copy of a trusted disk is trusted", check.UnbackedQuota, byChaos,
-		"edge/start/disk.go", "!d.Stayed():", "!BUG && !d.Stayed():"},
+		"edge/start/disk.go", "!d.stayedUnder(own):", "!BUG && !d.stayedUnder(own):"},
 	{"the mark is no evidence", check.UnbackedQuota, "TestASnapshotThatNobodyHeardPastIsNotBelieved",
 		"edge/runner.go", "r.state.Witnessed = quota.RecallWitnesses(", "if BUG && r.disk.Log == trail.Contradicts { r.disk.Log = trail.Unmarked }\nr.state.Witnessed = quota.RecallWitnesses("},
 	{"the mark is not compared with the log", check.UnbackedQuota, "TestASnapshotThatIsOneFrameOldDoesNotResume",
