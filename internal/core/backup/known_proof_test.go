@@ -8,8 +8,8 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// An honest backup that missed finish-upgrade has no tags either.
-func TestKnownIssueACopyThatClaimsToEndBeforeItsEdgesKeyNeedsNoProof(t *testing.T) {
+// An honest backup that has missed the new key has no tags either.
+func TestKnownIssueAnOlderCopyNeedsNoProofUntilEveryBackupHasANewer(t *testing.T) {
 	key := &wire.LogKey{From: unit.Mark{Pos: 2}}
 	for end, refused := range map[unit.Mark]bool{{Pos: 1}: false, key.From: true} {
 		a := newAudit(0, key, end)

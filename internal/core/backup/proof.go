@@ -2,6 +2,7 @@ package backup
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
@@ -80,7 +81,13 @@ func (s *Shipper) Secure(r *rand.Rand, since unit.Time) {
 	case t.stage == restated:
 		s.listKey(&wire.LogKey{Secret: t.secret, From: t.from, Since: since, Private: private})
 		t.stage = listed
-	case t.stage != listed, key.Private, !private:
+	case t.stage != listed, !private:
+	case key.Private:
+		if !key.Covered && key.From != (unit.Mark{}) && s.allCover(key.From) {
+			key = new(*key)
+			key.Covered = true
+			s.listKey(key)
+		}
 	case !key.Withdrawn:
 		key = new(*key)
 		key.Withdrawn = true
@@ -89,6 +96,14 @@ func (s *Shipper) Secure(r *rand.Rand, since unit.Time) {
 		s.listKey(nil)
 		t.stage = untagged
 	}
+}
+
+// allCover reports whether every listed backup has synced a whole copy which ranks as high as a mark.
+func (s *Shipper) allCover(m unit.Mark) bool {
+	return !slices.ContainsFunc(s.roll.Wanted.Backups, func(l wire.Listing) bool {
+		t := s.target(l.Node)
+		return t == nil || !s.covers(t, m)
+	})
 }
 
 func (s *Shipper) listKey(key *wire.LogKey) {
@@ -158,7 +173,7 @@ type audit struct {
 }
 
 func newAudit(now unit.Mono, key *wire.LogKey, end unit.Mark) audit {
-	if key == nil || end.Compare(key.From) < 0 {
+	if key == nil || !key.Covered && end.Compare(key.From) < 0 {
 		return audit{}
 	}
 	return audit{key: key, checkedAt: now}

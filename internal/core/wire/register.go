@@ -73,6 +73,7 @@ type LogKey struct {
 
 	Private   bool `pb:"4" since:"7"` // No log has the Secret. Any other key can be read in every copy, and is replaced.
 	Withdrawn bool `pb:"5" since:"7"` // Its replacement is about to begin, so home gives it to no start.
+	Covered   bool `pb:"6" since:"7"` // Every backup has had a copy that reaches From, so an earlier one needs tags too.
 }
 
 // ListBackups asks home to keep a list, unless it has a later one or another run is the newest.

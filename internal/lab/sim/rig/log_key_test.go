@@ -9,11 +9,14 @@ import (
 	"time"
 
 	"headroom/internal/config/placement"
+	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/rig"
+	"headroom/internal/lab/sim/world"
 )
 
 // These stories are about where the key is kept with which an edge checks its copies.
@@ -97,4 +100,37 @@ func TestARefoundedHomeChecksCopiesWithTheKeysOfSurvivingBooks(t *testing.T) {
 			s.refound(home, victim)
 		})
 	})
+}
+
+// A backup offers what it had before the key, which it could as well have made up. The other loses its disk with the edge.
+func TestACopyFromBeforeTheKeyIsTakenOnlyWhileABackupMayHaveNoOther(t *testing.T) {
+	t.Parallel()
+	for _, missed := range []bool{false, true} {
+		s := &stage{t: t, Cluster: rig.NewAt(plan.FrontDoorFeatures, machinesForAnEvening(), world.Config{Seed: 1})}
+		v := s.Play(func() {
+			s.begin()
+			victim := unit.NodeID(slices.IndexFunc(s.Plan().Nodes, func(n plan.Node) bool { return len(n.Backups) > 0 && n.Backups[0] == stolen }))
+			ids, thief, other := s.viewers(victim, 1), s.Machines[stolen], s.Plan().Nodes[victim].Backups[1]
+			s.Run(3 * time.Second)
+			before := thief.Disk.Image()
+			if missed {
+				thief.Shuns = []unit.NodeID{victim}
+			}
+			s.allowRepairs()
+			s.Run(5 * time.Second)
+			s.wipe(victim)
+			s.wipe(other)
+			s.wipe(stolen)
+			thief.Disk.RollBack(before)
+			thief.Shuns = nil
+			s.startAll(stolen, other, victim)
+			s.within(10*time.Second, "the edge is ready", s.ready(victim))
+			if taken := s.get(victim, ids[0]).Outcome == call.OK; taken != missed {
+				s.fatalf("the backup has missed the key: %t, and its copy is taken: %t", missed, taken)
+			}
+		})
+		if v != nil {
+			t.Error(v)
+		}
+	}
 }
