@@ -18,7 +18,7 @@ type Inheritance struct {
 	Runs     []lineage.LastRun `pb:"3"` // Each edge's account had got this far. They are sorted by edge.
 	Debts    Debts             `pb:"4" since:"6"`
 
-	// Secret is the same for all the founders of an added or refounded steward, so books that go back to their founding take it again.
+	// Secret is the same for all the founders of a steward, so books that go back to their founding take it again.
 	Secret proof.Secret `pb:"40" since:"7"`
 
 	Keys []EdgeKey `pb:"41" since:"7"`

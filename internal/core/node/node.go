@@ -20,6 +20,7 @@ import (
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/replica"
 	"headroom/internal/core/shelf"
 	"headroom/internal/core/steward"
@@ -36,6 +37,8 @@ type Config struct {
 	Rand     *rand.Rand // It must differ at every start.
 	Disk     disk.Binding
 	Features plan.Features // The node supports no later version. Zero means plan.SupportedFeatures.
+
+	FirstSecret proof.Secret // Only the steward machines that init has made have it.
 
 	Boot       disk.Boot
 	NoBootMark bool  // Env.Remember keeps nothing, so a crash of the process costs what a power loss does.
@@ -146,13 +149,14 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	n.defunct = p.Nodes[c.Self].State == plan.Retired
 	n.host, err = replica.Open(replica.Config{
 		Self: c.Self, Env: e, Rand: c.Rand, Origin: n.origin(c.Disk), Founder: c.Disk.Origin == disk.Founder, Boot: c.Boot,
-		Mark:       n.markOf,
-		Witnessed:  n.edge.Witnessed,
-		FirstState: n.firstState,
-		Remains:    ledger.Remains,
-		StaysAlone: unwitnessed,
-		MissedBy:   n.reach.missedBy,
-		NewMachine: func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
+		FirstSecret: c.FirstSecret,
+		Mark:        n.markOf,
+		Witnessed:   n.edge.Witnessed,
+		FirstState:  n.firstState,
+		Remains:     ledger.Remains,
+		StaysAlone:  unwitnessed,
+		MissedBy:    n.reach.missedBy,
+		NewMachine:  func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
 	}, p, logs, now.Mono)
 	if err == nil {
 		teller.host = n.host

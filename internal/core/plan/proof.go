@@ -11,7 +11,7 @@ import (
 // WantsProof reports whether an edge must prove what it says that a steward or another edge has told it.
 func (p *Plan) WantsProof() bool { return p.MachinesOnly && p.Allows(FrontDoorFeatures) }
 
-// GivesSecrets reports whether the founders of an added or refounded steward are given its secret.
+// GivesSecrets reports whether the founders of a steward are given its secret.
 func (p *Plan) GivesSecrets() bool { return p.WantsProof() && p.Allows(RepairFeatures) }
 
 // MayHold reports whether an edge has a path over a link, or once had one.

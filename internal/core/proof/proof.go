@@ -23,6 +23,15 @@ func Draw(r *rand.Rand) (s Secret) {
 	return s
 }
 
+// Derive returns the secret of one of several parties, which says nothing of another's. Those of none are none.
+func (s Secret) Derive(party uint64) Secret {
+	if s == (Secret{}) {
+		return s
+	}
+	sum := sha256.Sum256(binary.LittleEndian.AppendUint64(s[:], party))
+	return Secret(sum[:len(s)])
+}
+
 // Tag is the first 64 bits of an HMAC-SHA-256. A forger learns whether a guess is right only by sending it.
 type Tag uint64
 

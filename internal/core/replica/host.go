@@ -75,8 +75,10 @@ type Config struct {
 	Mark    func(disk.LogID) Mark // Nil means that every log is Unmarked.
 	// Witnessed returns what this node's edge remembers of a steward, from the start of the process on. Nil remembers nothing.
 	Witnessed func(wire.Group) wire.Witness
+	// FirstSecret is what init has given the first steward machines, or zero.
+	FirstSecret proof.Secret
 	// FirstState is the snapshot that a steward which is founded here begins with. Nil, or none, means an empty machine.
-	// The secret is the one that the Arbiter has given an added steward, or zero.
+	// The secret is the one that init has given a first steward, or the Arbiter an added one, or zero.
 	FirstState func(unit.StewardID, proof.Secret) []byte
 	// Remains picks what a tombstone keeps of a machine, from a snapshot and the entries committed since. Nil keeps nothing.
 	Remains func(snapshot []byte, entries [][]byte) []byte

@@ -126,7 +126,11 @@ func (s *slot) found(st *plan.Steward) {
 	for _, n := range st.Founders {
 		empty.Roster.Voters = append(empty.Roster.Voters, wire.NewReplicaID(n, founderNumber))
 	}
-	empty.State = s.firstState(proof.Secret{})
+	var secret proof.Secret
+	if st.FoundedAt == plan.FirstFounding {
+		secret = s.host.FirstSecret.Derive(uint64(s.steward))
+	}
+	empty.State = s.firstState(secret)
 	id := wire.NewReplicaID(s.host.Self, founderNumber)
 	d := &durable{generation: st.Generation, id: id, hard: HardState{Term: 1, Commit: foundingIndex}, snapshot: empty}
 	d.log.reset(empty.Last)

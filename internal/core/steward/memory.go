@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"slices"
 
 	"headroom/internal/core/ledger"
@@ -61,14 +62,15 @@ func (l *leader) tagPromise(edge unit.NodeID, p wire.Promise) proof.Tag {
 	return l.tagger.Tag(l.ahead.Secret, proof.Promised, nil, uint64(edge), uint64(p))
 }
 
-func tagEntry(t *proof.Tagger, books *ledger.Ledger, e wire.EntryID) proof.Tag {
-	return t.Tag(books.Secret, proof.Committed, nil, uint64(e.Term), e.Index)
+func tagEntry(t *proof.Tagger, secret proof.Secret, e wire.EntryID) proof.Tag {
+	return t.Tag(secret, proof.Committed, nil, uint64(e.Term), e.Index)
 }
 
 // Recognises implements replica.Machine.
 func (s *Steward) Recognises(c wire.Commit) (genuine, canTell bool) {
-	canTell = s.committed.HasSecret()
-	return canTell && c.Proof == tagEntry(new(proof.Tagger), s.committed, c.Entry), canTell
+	secret := cmp.Or(s.committed.Secret, s.committed.Inherited.Secret) // A founder has the one that its first leader will set.
+	canTell = secret != proof.Secret{}
+	return canTell && c.Proof == tagEntry(new(proof.Tagger), secret, c.Entry), canTell
 }
 
 // Orders implements replica.Machine.
@@ -85,7 +87,7 @@ func (l *leader) tags() bool { return l.ahead.HasSecret() && l.ahead.SecretAt <=
 func (l *leader) lastCommit() wire.Commit {
 	c := wire.Commit{Group: l.name, Entry: l.group.Committed()}
 	if l.tags() {
-		c.Proof = tagEntry(&l.tagger, l.ahead, c.Entry)
+		c.Proof = tagEntry(&l.tagger, l.ahead.Secret, c.Entry)
 	}
 	return c
 }

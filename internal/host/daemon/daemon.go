@@ -139,6 +139,10 @@ func Run(ctx context.Context, c Config) error {
 }
 
 func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.Order, stop func(error), log *slog.Logger) (*driver, error) {
+	secret, err := folder.FirstSecret()
+	if err != nil {
+		return nil, err
+	}
 	transport, err := peer.New(peer.Config{Identity: ports.identity, Plan: folder.Plan, Log: log})
 	if err != nil {
 		return nil, err
@@ -180,6 +184,8 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 		Boot:       boot,
 		NoBootMark: !d.marked,
 		Planned:    ports.open,
+
+		FirstSecret: secret,
 	}, effects{d}, logs, d.now)
 	if err != nil {
 		// The lock is kept, so that a write that the node had begun reports to nobody.

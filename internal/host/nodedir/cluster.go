@@ -80,6 +80,9 @@ func FoundWith(authority *pki.Authority, dir string, p *plan.Plan, validity time
 	err = EachNode(p.Unretired(), func(id unit.NodeID) error {
 		return c.writeNode(c.NodeDir(id), id, copies, validity, true)
 	})
+	if err == nil {
+		err = c.giveFirstSecret()
+	}
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(filepath.Join(dir, nodesDir)), os.RemoveAll(filepath.Join(dir, AllTenantsFile)))
 	}

@@ -8,6 +8,7 @@
 //	  admin.json admin.token             node.pem   key and certificate
 //	  client.json client.token           data/      all that the node writes
 //	  nodes/EDGE/    node folders          stamp.json, anchor, log/
+//	                                     secret.json  only at the first steward machines
 package nodedir
 
 import (

@@ -412,3 +412,68 @@ func TestAForgedVolumeOfEventsIsNotTakenBack(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEdgesKeyStopsNoFounderThatHasYetToGetTheBooks(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ starved, lies bool }{{true, false}, {false, true}, {true, true}} {
+		net := withMachines(1, 2, 3)()
+		net.TrustDisk = plan.TrustNever
+		s := stageOn(t, net, 1)
+		machines := s.Plan().Hosts()
+		v := s.Play(func() {
+			s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool {
+				return c.starved && slices.ContainsFunc(wire.Parts(m), is[*wire.Raft])
+			}
+			for _, m := range s.Machines {
+				s.Start(m.ID)
+			}
+			s.Run(3 * time.Second)
+			s.cutPower(machines)
+			s.tamper(func(_ unit.NodeID, m wire.Message) bool {
+				said, ok := m.(*wire.RaftTestimony)
+				if ok {
+					said.Witnessed = []wire.Commit{{Entry: wire.EntryID{Term: 99, Index: 1 << 30}, Proof: 1}}
+				}
+				return ok && c.lies
+			})
+			s.startAll(machines...)
+			s.promise(s.Await(time.Minute, tick, s.ready(0)), believedLie, "no edge gets its first number")
+		})
+		if v != nil {
+			t.Errorf("%+v: %v", c, v)
+		}
+	}
+}
+
+func TestFoundersThatArePutBackToBeforeTheirBooksHeedAnHonestWitness(t *testing.T) {
+	t.Parallel()
+	net := withMachines(1, 2, 3)()
+	net.TrustDisk = plan.TrustNever
+	s := stageOn(t, net, 1)
+	machines, images := s.Plan().Hosts(), map[unit.NodeID]*world.Image{}
+	v := s.Play(func() {
+		s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return slices.ContainsFunc(wire.Parts(m), is[*wire.Raft]) }
+		for _, m := range s.Machines {
+			s.Start(m.ID)
+		}
+		s.Run(3 * time.Second)
+		for _, id := range machines {
+			images[id] = s.Machines[id].Disk.Image()
+		}
+		s.Net.Blocked = nil
+		s.within(time.Minute, "an edge is ready", s.ready(0))
+		s.obtain(time.Second, "an admit", 0, s.request("out", unit.Mbps, time.Second))
+		s.cutPower(machines)
+		for _, id := range machines {
+			s.Machines[id].Disk.RollBack(images[id])
+		}
+		s.startAll(machines...)
+		home, _ := s.Plan().Home(0)
+		if s.Await(10*time.Second, tick, func() bool { _, _, led := s.Leader(home); return led }) {
+			s.fatalf("the empty books have a leader")
+		}
+	})
+	if v != nil {
+		t.Error(v)
+	}
+}

@@ -121,36 +121,3 @@ func TestKnownIssueABackupsKeyForgesACopyIfNoBooksOutliveItsHome(t *testing.T) {
 		})
 	})
 }
-
-// The founder has no secret to check a witness with until the books reach it.
-func TestKnownIssueAnEdgesKeyStopsAFounderThatHasYetToGetTheBooks(t *testing.T) {
-	t.Parallel()
-	for _, c := range []struct{ starved, lies bool }{{true, false}, {false, true}, {true, true}} {
-		net := withMachines(1, 2, 3)()
-		net.TrustDisk = plan.TrustNever
-		s := stageOn(t, net, 1)
-		machines := s.Plan().Hosts()
-		v := s.Play(func() {
-			s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool {
-				return c.starved && slices.ContainsFunc(wire.Parts(m), is[*wire.Raft])
-			}
-			for _, m := range s.Machines {
-				s.Start(m.ID)
-			}
-			s.Run(3 * time.Second)
-			s.cutPower(machines)
-			s.tamper(func(_ unit.NodeID, m wire.Message) bool {
-				said, ok := m.(*wire.RaftTestimony)
-				if ok {
-					said.Witnessed = []wire.Commit{{Entry: wire.EntryID{Term: 99, Index: 1 << 30}, Proof: 1}}
-				}
-				return ok && c.lies
-			})
-			s.startAll(machines...)
-			s.promise(s.Await(time.Minute, tick, s.ready(0)), believedLie, "no edge gets its first number")
-		})
-		if shown := v != nil && v.Name == believedLie; shown != (c.starved && c.lies) || v != nil && !shown {
-			t.Errorf("%+v: %v", c, v)
-		}
-	}
-}

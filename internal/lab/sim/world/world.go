@@ -14,6 +14,7 @@ import (
 	"headroom/internal/core/env"
 	"headroom/internal/core/node"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -45,10 +46,14 @@ type Boot struct {
 
 // Config is the configuration of a node whose folder holds the plan p.
 func (b Boot) Config(p *plan.Plan) node.Config {
-	return node.Config{
+	c := node.Config{
 		Self: b.Self, Plan: p, Rand: b.Rand, Disk: b.Disk,
 		Boot: disk.Boot{Marks: b.Marks, Contested: b.Contested},
 	}
+	if p.GivesSecrets() {
+		c.FirstSecret = proof.Secret{1}
+	}
+	return c
 }
 
 // Span is a range of durations, drawn from evenly.
