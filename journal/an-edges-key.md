@@ -103,7 +103,7 @@ Each failed with its guard taken out. An old story raised an honest edge's promi
 - **Withhold** a copy's end, or stay silent. That is a backup whose disk is lost or dark, and may take an `attest`. It can also crowd other edges' commits out of what its own backups remember.
 - **Cost time.** It can flood a node, add 30 s to a blackout of the machines, make its peers refuse for a round trip each second, and move a steward's lead by saying that it cannot reach it.
 - **With only one steward machine,** stop a steward until `attest` or `refound`. The edges stand in for the other members there. Two copies of that machine may each have drawn a secret, so its canvass must take bare words.
-- **Before a proof exists:** until `finish-upgrade`; against a steward from `init` or from before the proofs that the plan gives the edge and that has never served it; against a founder that has yet to get the books; and against an edge that starts under a refounded home, until it has a new key.
+- **Before a proof exists:** until `finish-upgrade`; against a steward from `init` or from before the proofs that the plan gives the edge and that has never served it; and against an edge that starts under a refounded home, until it has a new key.
   After an upgrade it can also offer a copy or events from before the key. Such a copy is taken only if no other backup has one, and such events expire with the genuine ones.
 
 `cert revoke` ends them all. [A later entry](what-a-stolen-key-keeps.md) has what was tried against them.

@@ -9,13 +9,13 @@ In three places the guard was closed outright. Each time the thief's test stoppe
 | The change | What then failed | What could be tried next |
 | --- | --- | --- |
 | No plan is taken from a jury of edges. | `TestMachinesThatArePutBackToBeforeARefoundingWaitForTheJury`. Only edges have the later plan there. | Plans that their orderer signs, as below. |
-| No steward takes an untagged promise from an edge that it has never served. | `TestBooksThatHaveGoneBackAreFoundOutWithOrWithoutTheirSecret` and `TestBooksFromBeforeTheirSecretAreFoundOutByAnEdgeThatTheyNeverServed`. Old books went on granting, which overbooks, where the thief only stops a steward. | `init` could give the first stewards their secrets. That helps no cluster that exists. |
+| No steward takes an untagged promise from an edge that it has never served. | `TestBooksThatHaveGoneBackAreFoundOutWithOrWithoutTheirSecret` and `TestBooksFromBeforeTheirSecretAreFoundOutByAnEdgeThatTheyNeverServed`. Old books went on granting, which overbooks, where the thief only stops a steward. | `init` now gives the first stewards their secrets, so they could demand tags. That helps no older cluster, and a folder that lacked the file would overbook. |
 | A refounded steward takes no link's state from an edge. | `TestALateEdgeAndARefoundedStewardAgreeOnALinksState`. A cut fibre would be used again. | A tag on each state, under a secret that outlives the books. |
 
 Each time the only honest memory is an edge's, and whatever could check its word was lost with the books. Demanding two edges fails where one is all that there is.
 
 An edge that loses its disk while its home is refounded now [gets its key from books that survive](bugs/a-refounded-home-forgot-its-edges-keys.md), and has none only if none do.
-A copy or a volume of events that claims to end before the edge had its key needs no tags. Nothing was tried against that. Such a copy could be refused once both backups have confirmed a tagged one, at the price of the last resort after an upgrade. Volumes could be tagged again.
+A copy that claims to end before the edge had its key needs no tags [until every backup has had a later one](bugs/an-older-copy-needed-no-tags.md). Such a volume of events needs none. Volumes could be tagged again.
 
 ## A steward machine's key
 
@@ -53,7 +53,7 @@ Another model tester tried to break each argument. Only the first two rows were 
 | Argument | Verdict |
 | --- | --- |
 | Tags guard a copy, but for two gaps. | **Broken.** [Every copy held the secret](bugs/a-backup-could-read-its-edges-secret.md). That is fixed. |
-| A founder without books must take an edge's word. | It had no test, and shows in `TestKnownIssueAnEdgesKeyStopsAFounderThatHasYetToGetTheBooks`. Founders of an added or refounded steward are given its secret, and could check with that. Those from `init` would need one in their folders. |
+| A founder without books must take an edge's word. | **Broken.** [Founders now have their steward's secret](bugs/an-edges-key-stopped-a-founder.md). |
 | A jury must be believed. | Not shown. The machines could wait in both histories, until the operator refounds from a folder that has the later plan. That costs recovery without an operator. |
 | An untagged promise must be believed. | It holds for clusters that exist. Stopping in both histories is what a steward does now. |
 | An edge must be believed about a link's state. | It holds for "down". Refusing every "up" would use no cut fibre, and cost a repeated `link-up`. |

@@ -1,0 +1,16 @@
+# An older copy needed no tags
+
+**Found by** a model tester, who read [what a stolen key keeps](../what-a-stolen-key-keeps.md).
+
+**How it showed.** An edge got its key at `finish-upgrade`. At any later time, a backup could offer a copy that claimed to end before that. The edge restored it unchecked if its own disk and its other backup's were lost.
+
+**Cause.** An honest backup may have missed the key, and nothing recorded that none had.
+
+**Fix.** Once every listed backup has synced a whole copy that reaches the key, the edge lists the key as `Covered`. A start then checks every copy.
+
+Checking every copy from the first was built, and undone. One of the test's two histories then lost a confirmed reservation: its only copy was at an honest backup that had missed the key.
+So the gap stays while a backup is away, or if a thief has its key by then and never confirms. `status` names such a backup.
+
+**Cost.** One field, and one more list for each edge after an upgrade. If a backup's disk is put back to before the key, its copy is called forged and done without.
+
+**Tests.** `TestACopyFromBeforeTheKeyIsTakenOnlyWhileABackupMayHaveNoOther`, `TestKnownIssueAnOlderCopyNeedsNoProofUntilEveryBackupHasANewer`.
