@@ -15,7 +15,7 @@ In three places the guard was closed outright. Each time the thief's test stoppe
 Each time the only honest memory is an edge's, and whatever could check its word was lost with the books. Demanding two edges fails where one is all that there is.
 
 An edge that loses its disk while its home is refounded now [gets its key from books that survive](bugs/a-refounded-home-forgot-its-edges-keys.md), and has none only if none do.
-A copy that claims to end before the edge had its key needs no tags [until every backup has had a later one](bugs/an-older-copy-needed-no-tags.md). Such a volume of events needs none. Volumes could be tagged again.
+A copy that claims to end before the edge had its key needs no tags [until every backup has had a later one](bugs/an-older-copy-needed-no-tags.md). Such a volume of events [mostly needs none](bugs/a-backdated-volume-needed-no-tag.md).
 
 ## A steward machine's key
 

@@ -1,6 +1,8 @@
 package shelf
 
 import (
+	"slices"
+
 	"headroom/internal/core/codec"
 	"headroom/internal/core/proof"
 	"headroom/internal/core/wire"
@@ -31,5 +33,11 @@ func (s *Shelf) tag(v wire.Volume, data []byte) proof.Tag {
 // forged reports whether a volume that was fetched passes for the edge's own, and is not.
 func (s *Shelf) forged(r *row, v wire.Volume, data []byte) bool {
 	key, known := s.key()
-	return r.owner == s.c.Self && (!known || key != nil && v.At >= key.Since && v.Proof != s.tag(v, data))
+	return r.owner == s.c.Self && (!known || key != nil && r.endsAfterKey(v, key) && v.Proof != s.tag(v, data))
+}
+
+// endsAfterKey reports whether a volume must have a tag. Its date may be false, so it is also placed among those of the row.
+func (r *row) endsAfterKey(v wire.Volume, key *wire.LogKey) bool {
+	tagged := r.volumes[olderThan(&wire.Volume{At: key.Since}, r.volumes):]
+	return v.At >= key.Since || slices.ContainsFunc(tagged, func(own wire.Volume) bool { return own.Stream == v.Stream && own.Next <= v.Next })
 }
