@@ -89,6 +89,7 @@ func openEdge(s *site, p *plan.Plan, out *start.Outcome) (*Edge, work.Job) {
 		Env:     e.env, Clock: e.clock, Pacer: &e.pacer, Log: e.log, Disk: e.frames, Mode: e.mode, Started: e.started, Listing: e.rand.Uint64(),
 	}, e.self, p, e.records, e.quota)
 	e.desk = desk
+	e.records.SpareWorth = func() int { return min(e.records.SpareWorthIn(desk.Usage), e.frames.RoomLeft()/2) }
 	if out.UndatedRun {
 		e.records.RegainNothing(p)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -30,25 +31,81 @@ func (c *cluster) expectLastingRevision(first call.Reservation) {
 }
 
 func TestReleasesOfOtherIDsBarNoLostSessionWhenLastingTombstonesRunOut(t *testing.T) {
-	c, lost := floodAfterALoss(t)
+	c, lost, _ := floodAfterALoss(t, plan.SupportedFeatures)
 	c.must(0, regaining(lost))
 }
 
-// This is expected to fail. Which ids those Releases named is only in memory.
-func TestKnownIssueAFloodOfReleasesAndARestartBarLostSessions(t *testing.T) {
-	c, lost := floodAfterALoss(t)
+func TestAFloodOfReleasesAndARestartBarOnlyTheSessionsThatWereReleased(t *testing.T) {
+	for name, fault := range map[string]func(*cluster){
+		"a reboot": (*cluster).reboot,
+		"a compaction": func(c *cluster) {
+			c.beginCompaction()
+			c.reboot() // The start hurries another.
+			c.within(10*time.Second, "a compaction ends", func() bool { return !c.compacting() })
+			c.reboot()
+		},
+		"crashes all through a compaction": func(c *cluster) {
+			c.beginCompaction()
+			for i := 0; i < 200 && c.compacting(); i++ {
+				c.Machines[0].Kill()
+				c.start(0)
+				before := c.logBytes()
+				c.Await(200*tick, tick/4, func() bool { return c.logBytes() > before+40<<10 || !c.compacting() })
+			}
+			if c.compacting() {
+				c.t.Fatal("the compaction never ends")
+			}
+			c.reboot()
+		},
+		"a second lost disk": func(c *cluster) {
+			c.doubt()
+			c.reboot()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, lost, released := floodAfterALoss(t, plan.SupportedFeatures)
+			fault(c)
+			for _, r := range released {
+				if a := c.ask(0, regaining(r)); a.Outcome != call.MaybeLost && a.Outcome != call.NotFound {
+					t.Errorf("a session that was released gets %+v", a)
+				}
+			}
+			c.must(0, regaining(lost))
+		})
+	}
+}
+
+func (c *cluster) beginCompaction() {
+	for !c.compacting() {
+		c.floodEvents(100, 100)
+	}
+}
+
+// This is expected to fail. Feature version 6 has no record for the ids that those Releases named.
+func TestKnownIssueAFloodOfReleasesAndARestartBarLostSessionsInMidUpgrade(t *testing.T) {
+	c, lost, _ := floodAfterALoss(t, plan.FrontDoorFeatures)
 	c.reboot()
 	c.expectOutcome(regaining(lost), call.MaybeLost)
 }
 
-func floodAfterALoss(t *testing.T) (c *cluster, lost call.Reservation) {
-	c = startCluster(t, network{}, smallMachine, 1)
+// floodAfterALoss loses some sessions, and releases all but one of them when there is no room for lasting tombstones.
+func floodAfterALoss(t *testing.T, features plan.Features) (c *cluster, lost call.Reservation, released []call.Reservation) {
+	c = foundClusterAt(t, features, network{}.parse(t), smallMachine, 1)
 	c.must(0, c.reserve("tv", 8*mbps))
 	c.Run(time.Second)
-	lost = c.loseDiskAfter(func() call.Reservation { return c.must(0, c.reserve("tv", mbps)) })
+	lost = c.loseDiskAfter(func() call.Reservation {
+		for range 20 {
+			released = append(released, c.must(0, c.reserve("tv", 1)))
+		}
+		return c.must(0, c.reserve("tv", mbps))
+	})
 	c.flood(func() call.Request { return call.Request{Op: call.Release, ID: c.reserve("", 0).ID} })
 	c.Run(2 * call.DeadTime)
-	return c, lost
+	for _, r := range released {
+		c.must(0, call.Request{Op: call.Release, ID: r.ID})
+	}
+	c.Run(2 * call.DeadTime)
+	return c, lost, released
 }
 
 func TestAnEventConfirmsWhatWaitedForALimitThatWasLiftedWhileItsEdgeWasDown(t *testing.T) {

@@ -39,6 +39,7 @@ type compaction struct {
 	sliceAt unit.Mono // A hurried compaction takes its next slice then.
 
 	remainder  *store.Remainder // It is set while the compaction of an earlier process is being finished.
+	overflowAt int              // The filter of released ids is restated up to this byte.
 	restated   int              // This one has restated so many bytes.
 	eventBytes int              // So many of them are events.
 	mostLive   int              // The live entries were worth so many bytes at most, at any of its slices.
@@ -56,6 +57,7 @@ const (
 	restatingLive
 	restatingDead
 	restatingRemainder // It stands for the two phases before it.
+	restatingOverflow
 	restatingEvents
 )
 
@@ -158,7 +160,7 @@ func (l *Frames) restateSlice(room int) (done bool) {
 		if done := l.Records.RestateRemainder(s.remainder, room); !done {
 			return false
 		}
-		s.phase = restatingEvents
+		s.phase = restatingOverflow
 	}
 	if s.phase == restatingLive {
 		s.cursor = l.Records.Book.Restate(s.cursor, room*l.Records.Book.Live()/(live+1)+1, l.Records.RestateEntry)
@@ -170,6 +172,12 @@ func (l *Frames) restateSlice(room int) (done bool) {
 	if s.phase == restatingDead {
 		s.cursor = l.Records.Book.ScanDead(s.cursor, room*l.Records.Book.Dead()/(dead+1)+1, l.Records.RestateTombstone)
 		if s.cursor != 0 {
+			return false
+		}
+		s.phase = restatingOverflow
+	}
+	if s.phase == restatingOverflow {
+		if s.overflowAt = l.Records.RestateOverflow(s.overflowAt, room); s.overflowAt != 0 {
 			return false
 		}
 		s.phase = restatingEvents

@@ -23,7 +23,8 @@ func (l *Frames) resumeCompaction(frames []disk.Frame, now unit.Mono) {
 		return
 	}
 	s.phase, s.hurried, s.sliceAt, s.events = restatingRemainder, true, now, stated.History.First
-	s.restated, s.eventBytes = stated.Worth()+stated.History.Records, stated.History.Records
+	at, left := stated.OverflowReplayed()
+	s.overflowAt, s.restated, s.eventBytes = at, stated.Worth()-left+stated.History.Records, stated.History.Records
 	s.remainder = l.Records.LackedBy(stated)
 	s.wanted = false
 }

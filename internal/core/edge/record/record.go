@@ -33,11 +33,12 @@ const (
 	NoteWhole                       // It leads each frame of a Writer, and is empty.
 	NoteInPlace                     // See InPlace and Marked.
 	NoteBurials                     // It holds Burials.
+	NoteOverflow                    // It holds an Overflow.
 )
 
 // StoredTypes lists the structs that notes hold.
 func StoredTypes() []any {
-	return []any{new(State), new(RouteNote), new(LinkName), new(wire.LinkState), new(Events), new(Witness), new(Refutation), new(VolumeRoute), new(Burials)}
+	return []any{new(State), new(RouteNote), new(LinkName), new(wire.LinkState), new(Events), new(Witness), new(Refutation), new(VolumeRoute), new(Burials), new(Overflow)}
 }
 
 // RouteNote gives a route its number in the log.
@@ -66,6 +67,31 @@ type Burials struct {
 	Tenant unit.Tenant `pb:"1" since:"6"`
 	Until  unit.Time   `pb:"2" since:"6"`
 	Count  int         `pb:"3" since:"6"`
+}
+
+// Overflow is a part of the Bloom filter of Releases that got no lasting tombstone. Its bits are added to those that are set.
+type Overflow struct {
+	Size   int    `pb:"1" since:"7"` // The filter has so many bytes. One of another size is replaced.
+	At     int    `pb:"2" since:"7"`
+	Bits   []byte `pb:"3" since:"7"` // These are its bytes from At on.
+	Added  []Key  `pb:"4" since:"7"`
+	Covers []Key  `pb:"5" since:"7"` // From here on, the log has all that these tombstones stand for.
+}
+
+// Key is a book.Key in a note.
+type Key struct {
+	High uint64 `pb:"1" since:"7"`
+	Low  uint64 `pb:"2" since:"7"`
+}
+
+func (k Key) Key() book.Key { return book.Key{k.High, k.Low} }
+
+// KeysOf returns keys as a note has them.
+func KeysOf(keys ...book.Key) (list []Key) {
+	for _, k := range keys {
+		list = append(list, Key{k[0], k[1]})
+	}
+	return list
 }
 
 // RouteMark tells a route from others in any run. Two that share one only get needless events.

@@ -36,6 +36,7 @@ type Image struct {
 	Watermark unit.Time  // Reservations that expire by this time have ended.
 	undated   []book.Key // These tombstones wait for a trusted clock.
 	Burials   burials
+	overflow  overflow
 	Memory    Memory
 	Room      int // Its reservations and ended ids may count as so many bytes of memory.
 
@@ -166,6 +167,9 @@ func (m *Image) Note(tag byte, body []byte) error {
 		return decoding(body, func(w record.Witness) { m.State.Witnessed.Take(w) })
 	case record.NoteBurials:
 		return decoding(body, func(b record.Burials) { *m.Burials.of(b.Tenant, b.Until, m.Watermark) = b })
+	case record.NoteOverflow:
+		var n record.Overflow
+		return cmp.Or(codec.Unmarshal(body, &n), m.overflow.take(&n))
 	case record.NoteRefutation:
 		return codec.Unmarshal(body, &m.Refuted)
 	case record.NoteInPlace:
@@ -238,7 +242,7 @@ func (l *linkStates) take(state wire.LinkState) bool {
 // Worth is how many bytes it takes to restate the tables.
 func (m *Image) Worth() int {
 	live, dead := m.Book.RecordBytes()
-	return live + dead + m.Routes.Memory/8
+	return live + dead + m.Routes.Memory/8 + worthOf(m.overflow.loggedBytes())
 }
 
 // OwedToEnds is how many bytes it takes to end every live entry, and to restate its tombstone.

@@ -58,8 +58,8 @@ func (rec *Store) openGaps(p *plan.Plan) lineage.Gaps {
 	return gaps.Since(rec.clock.Now().Add(-rec.reach(p))).Remembered(rec.clock.Now())
 }
 
-func (rec *Store) buried(k book.Key) bool {
-	_, state := rec.Book.Find(k)
+func (m *Image) buried(k book.Key) bool {
+	_, state := m.Book.Find(k)
 	return state == book.Dead
 }
 
@@ -111,7 +111,6 @@ func (rec *Store) RememberRelease(k book.Key, of unit.Tenant, named call.Revisio
 	gaps := rec.State.Breaks.Gaps
 	switch {
 	case len(rec.openGaps(p)) == 0:
-		rec.overflow = overflow{}
 		return 0
 	case named != 0 && gaps.Admitted(named):
 		k = k.OfLife(named)
@@ -125,11 +124,11 @@ func (rec *Store) RememberRelease(k book.Key, of unit.Tenant, named call.Revisio
 		rec.lostReleases.Add(of, 1)
 		return rec.bury(k, p)
 	case rec.buried(all):
-		rec.overflow.add(k)
+		rec.addOverflow(k)
 		return 0
 	default:
-		rec.overflow.begin(all, rec.Room)
-		rec.overflow.add(k)
+		rec.beginOverflow(all, p)
+		rec.addOverflow(k)
 		return rec.bury(all, p)
 	}
 }

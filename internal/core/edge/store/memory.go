@@ -53,6 +53,11 @@ func (m *Image) Footprint(sums *usage.Table) int {
 
 func footprint(tables, worth int) int { return 2*tables + 2*LongestLog*worth }
 
+// SpareWorthIn is how much the Worth may grow by before that takes half of the memory that is left.
+func (m *Image) SpareWorthIn(sums *usage.Table) int {
+	return (m.Room - m.Footprint(sums)) / (2 * footprint(0, 1))
+}
+
 // Burden returns the Footprint and the Owed of a part of the book, whose sums and routes take so many bytes.
 func Burden(part book.Size, sums, routes int) (memory, log int) {
 	live, dead := part.RecordBytes()

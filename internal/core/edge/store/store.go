@@ -24,7 +24,8 @@ type Store struct {
 
 	stateDue     bool       // The next frame must have the state.
 	lostReleases fair.Seats // See RememberRelease.
-	overflow     overflow
+
+	SpareWorth func() int // The log and the memory can well afford so much more Worth.
 
 	Branch uint64 // Unless it is zero, the next event begins a stream of this name.
 }
