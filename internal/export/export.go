@@ -76,8 +76,10 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	c.State.resume(c.Target)
-	exact := c.State.stored.Exact
-	c.State.setExact(false)
+	exact, err := c.State.takeExact()
+	if err != nil {
+		return fmt.Errorf("the state file cannot be saved: %w", err)
+	}
 	if err := c.State.save(c.Target); err != nil {
 		return err
 	}

@@ -54,6 +54,7 @@ type storedState struct {
 	Told   map[string][]string `json:"told,omitempty"`   // For each edge: the last run that it has confirmed, and the last that has reported to it.
 
 	Exact     bool     `json:"exact,omitempty"`     // The last run has ended, and left the target no event past the places.
+	RunFile   string   `json:"runFile,omitempty"`   // It tells the file that this run made from any other.
 	Abandoned []uint32 `json:"abandoned,omitempty"` // The edges with these numbers were retired without some export, and any loss has been told.
 }
 
@@ -145,7 +146,7 @@ func (s *State) load() error {
 		err = found.check()
 	}
 	if err != nil {
-		return fmt.Errorf("the state file %s is damaged, or is not an export's (%w); put back any older copy, or name a new file to export again all that the edges keep", s.path, err)
+		return fmt.Errorf("the state file %s is damaged, or is not an export's (%w); put back any older copy, or remove it to export again all that the edges keep", s.path, err)
 	}
 	s.stored = found
 	return nil
@@ -223,6 +224,21 @@ func (s *State) losses() []loss {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.stored.Losses
+}
+
+// takeExact begins a run. It believes only the state of the last one, which it knows by a file that each run makes anew.
+func (s *State) takeExact() (exact bool, err error) {
+	path := s.path + ".run"
+	last, err := nodedir.Identity(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		last = ""
+	}
+	exact = s.stored.Exact && s.stored.RunFile == last
+	s.setExact(false)
+	if err = fsync.WriteFile(path, nil, 0o600); err == nil {
+		s.stored.RunFile, err = nodedir.Identity(path)
+	}
+	return exact, err
 }
 
 // setExact is for when no follower runs.

@@ -81,3 +81,34 @@ func TestATailIsTakenBackIfARunMayHaveDeliveredItUnsaved(t *testing.T) {
 		r.expect("", "e0/99", "e0/100")
 	}
 }
+
+// In each of these, no edge remembers the run that delivered the tail.
+func (r *trial) exportsATailAfterItsStateChanges(change func(older []byte)) {
+	r.check(r.run(&fakeEdge{last: 4}))
+	older, err := os.ReadFile(r.state)
+	r.check(err)
+	r.check(r.run(&fakeEdge{last: 6}))
+	change(older)
+	r.check(r.run(&fakeEdge{first: 5, last: 100, tail: lostTail}))
+}
+
+func TestATailIsTakenBackIfTheStateWasPutBackOrLost(t *testing.T) {
+	putBack, lost := newTrial(t), newTrial(t)
+	putBack.exportsATailAfterItsStateChanges(func(older []byte) { putBack.check(os.WriteFile(putBack.state, older, 0o600)) })
+	putBack.expect("", "e0/99", "e0/100")
+	lost.exportsATailAfterItsStateChanges(func([]byte) { lost.check(os.Remove(lost.state)) })
+	lost.expect("", "e0/99", "e0/100")
+}
+
+func TestKnownIssueAnExportWithANewStateFileTakesBackNoEarlierTail(t *testing.T) {
+	r := newTrial(t)
+	r.exportsATailAfterItsStateChanges(func([]byte) { r.state += ".new" })
+	r.expect("may have lost the tail", "e0/100")
+}
+
+func TestAStateThatHasGoneBackDoesNotKnowWhatTheTargetHas(t *testing.T) {
+	s := &State{stored: storedState{Exact: true}} // The sync at the end of a run has failed.
+	if s.rewind(); s.stored.Exact {
+		t.Error("a kill in the next attempt would leave a tail standing")
+	}
+}

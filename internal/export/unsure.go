@@ -118,7 +118,8 @@ func (s *State) rewind() (tooLate []string) {
 		}
 		s.stored.Edges[edge] = sure
 	}
-	s.stored.Unsure, s.unsettled, s.changed = nil, false, true
+	s.stored.Unsure, s.unsettled = nil, false
+	s.setExact(false)
 	s.saved.Edges, s.saved.Unsure = maps.Clone(s.stored.Edges), nil // The next stretch begins here.
 	return tooLate
 }
