@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,9 +46,11 @@ func afterAttribute(component diameter.AVPs, side, start string) (_ []byte, foun
 // remainderNumber is far above those of ims_qos, which counts a call's streams.
 const remainderNumber = math.MaxUint16
 
-// remainder is a component for what the whole call is said to need beyond its streams' rates. ims_qos reads only each stream's b=AS.
-// It can only add to them, since behind another proxy a phone could write that attribute.
-func remainder(body diameter.AVPs, streams []component) (_ component, stated bool) {
+// wholeCall is a component for what the whole call is said to need. ims_qos reads only each stream's b=AS.
+func wholeCall(body diameter.AVPs, streams []component) (_ component, stated bool) {
+	if slices.ContainsFunc(streams, func(c component) bool { return c.number == remainderNumber }) {
+		return component{}, false
+	}
 	for description := range body.Each(tgpp | avp.MediaComponentDescription) {
 		text, found := afterAttribute(description.Members(), "downlink", "headroom-kbps:")
 		if !found {
@@ -57,19 +60,23 @@ func remainder(body diameter.AVPs, streams []component) (_ component, stated boo
 		if _, err := fmt.Sscanf(string(text), "%d %d", &whole[up], &whole[down]); err != nil {
 			continue
 		}
-		rest := component{number: remainderNumber, rate: [directions]kbps{up: kbps(whole[up]), down: kbps(whole[down])}, senders: unstated, receivers: unstated}
-		for _, stream := range streams {
-			if stream.number == remainderNumber {
-				return component{}, false
-			}
-			for d, rate := range stream.rate {
-				rest.rate[d] -= min(rest.rate[d], rate.or(0))
-			}
-		}
-		rest.removed = rest.rate == [directions]kbps{}
-		return rest, true
+		rate := [directions]kbps{up: kbps(whole[up]), down: kbps(whole[down])}
+		return component{number: remainderNumber, whole: true, rate: rate, senders: unstated, receivers: unstated}, true
 	}
 	return component{}, false
+}
+
+// remainder is what a whole call needs beyond its streams, with those that only earlier requests have described.
+// It can only add to them, since behind another proxy a phone could write that attribute.
+func (b *breakdown) remainder(whole component, d direction) component {
+	rest := whole
+	for _, s := range b.shares {
+		if s.number != remainderNumber {
+			rest.rate[d] -= min(rest.rate[d], s.rate, s.total())
+		}
+	}
+	rest.removed = rest.rate[d] == 0
+	return rest
 }
 
 // privateURN returns a Service-URN that is given as a Subscription-Id. What a phone says of itself never gets the private type.

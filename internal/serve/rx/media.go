@@ -38,6 +38,7 @@ type component struct {
 	number             uint32
 	removed            bool
 	needsRate          bool
+	whole              bool             // It comes last, and its rate includes those of all the others.
 	rate               [directions]kbps // This is for each of its flows of media.
 	senders, receivers kbps             // These are for RTCP.
 	flows              []flow           // There may be others.
@@ -86,8 +87,8 @@ func readComponents(body diameter.AVPs) (all []component, _ *result) {
 		}
 		all = append(all, c)
 	}
-	if rest, stated := remainder(body, all); stated {
-		all = append(all, rest)
+	if whole, stated := wholeCall(body, all); stated {
+		all = append(all, whole)
 	}
 	return all, nil
 }

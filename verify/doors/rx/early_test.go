@@ -26,6 +26,38 @@ func TestTheHighestOfSeveralForksIsReserved(t *testing.T) {
 	n.holds("down=4064 up=564")
 }
 
+func TestAForkThatDeclinesTheVideoDoesNotHaveItReservedTwice(t *testing.T) {
+	n, _, p := startProxy(t)
+	voicemail := strings.Replace(sdp("127.0.0.1", 1, 6000), "40002", "0", 1)
+	p.call(invites+hearsProgress+isConnected+pause+hangsUp,
+		hears("INVITE")+replies(progress, ";tag=a", sdp("127.0.0.1", 1, 6000))+replies("200 OK", ";tag=bob", voicemail)+hears("ACK")+isHungUpOn)
+	p.goOn()
+	p.finish()
+	n.history("ADMITTED 6064, RELEASED 6064")
+}
+
+func onAnotherBranch(script string) string {
+	return strings.ReplaceAll(script, "z9hG4bK-first", "z9hG4bK-second")
+}
+
+func TestAnInviteThatIsTriedAgainOnAnotherBranchIsReserved(t *testing.T) {
+	n, _, p := startProxy(t)
+	p.call(invites+hearsProgress+failsWith("500")+pause+onAnotherBranch(invites)+hearsProgress,
+		rings(700)+replies("500 Server Internal Error", ";tag=bob", noBody)+hears("ACK")+rings(600))
+	p.awaitPause()
+	n.holds("")
+	p.goOn()
+	p.finish()
+	n.holds("down=664 up=564")
+}
+
+func TestASecondInviteOfACallThatHasNotFailedIsRefused(t *testing.T) {
+	n, _, p := startProxy(t)
+	p.call(invites+hearsProgress+onAnotherBranch(invites+failsWith("482")), rings(700))
+	p.finish()
+	n.holds("down=764 up=564")
+}
+
 func TestAnUpgradeThatIsAnsweredEarlyIsReserved(t *testing.T) {
 	n, _, p := startProxy(t)
 	p.call(dials(home)+isConnected+later("INVITE", 2, sdp(home, 2, 3000))+mayHearTrying+hearsWithout(`response="183"`, "headroom"),
@@ -50,6 +82,37 @@ func TestARepeatedAnswerUndoesNoEarlyRaise(t *testing.T) {
 }
 
 var isCancelled = hears("CANCEL") + replies("200 OK", ";tag=bob", noBody) + repliesToInvite(1, "487 Request Terminated", ";tag=bob", noBody) + hears("ACK")
+
+// ofUpgrade is a request of the second INVITE's transaction.
+func ofUpgrade(method, body string) string {
+	return callerSends(method, 2, "[next_url]", "z9hG4bK-upgrade", "[routes]", ";tag=bob", body)
+}
+
+func TestACancelWhileAnUpgradesEarlyAnswerWaitsLosesNoReply(t *testing.T) {
+	_, g, p := startProxy(t)
+	const mayHearOK = `<recv response="200" optional="true"/>`
+	caller := dials(home) + isConnected + pause + ofUpgrade("INVITE", sdp(home, 2, 2000)) + `<recv response="100"/>` + pause +
+		ofUpgrade("CANCEL", noBody) + `<recv response="200"/>` + notesPause + `<recv response="183"/>` + mayHearOK + `<recv response="487"/>` + ofUpgrade("ACK", noBody)
+	p.call(caller, picksUp(500)+remembersInvite+replies(progress, "", sdp("127.0.0.1", 2, 2000))+notesPause+
+		hears("CANCEL")+replies("200 OK", "", noBody)+repliesToInvite(2, "487 Request Terminated", "", noBody)+hears("ACK"))
+	p.awaitPause()
+	g.Signal(syscall.SIGSTOP)
+	p.goOn()
+	p.awaitCallee()
+	p.goOn()
+	p.awaitPause()
+	g.Signal(syscall.SIGCONT)
+	p.finish()
+}
+
+func TestKnownIssueKamailioHangsUpIfAnUpgradesAnswerCrossesItsCancel(t *testing.T) {
+	_, _, p := startProxy(t)
+	caller := dials(home) + isConnected + ofUpgrade("INVITE", sdp(home, 2, 2000)) + mayHearTrying + `<recv response="180"/>` +
+		ofUpgrade("CANCEL", noBody) + strings.Repeat(`<recv response="200"/>`, 2) + later("ACK", 2, noBody) + isCutOff
+	p.call(caller, picksUp(500)+remembersInvite+replies("180 Ringing", "", noBody)+hears("CANCEL")+replies("200 OK", "", noBody)+
+		repliesToInvite(2, "200 OK", "", sdp("127.0.0.1", 2, 2000))+hears("ACK")+isCutOff)
+	p.finish()
+}
 
 func TestAFailureWhileAnEarlyAnswerWaitsEndsTheCall(t *testing.T) {
 	n, g, p := startProxy(t)

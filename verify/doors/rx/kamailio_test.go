@@ -137,6 +137,13 @@ func TestARateThatIsNotAStreamsASIsReserved(t *testing.T) {
 		"the session's beside": {[]string{"t=0", "b=AS:4000\nt=0"}, "down=564 up=564"},
 		"TIAS":                 {[]string{"b=AS:500", "b=TIAS:1900000"}, "down=2088 up=2088"},
 		"a data stream's":      {[]string{"m=video 40002 RTP/AVP 34", "m=application 40002 UDP/DTLS/SCTP webrtc-datachannel"}, "down=564 up=564"},
+		"with no RTP":          {[]string{"RTP/AVP", "udptl"}, "down=564 up=564"},
+		"with no RTP, in parts": {[]string{"application/sdp", "multipart/mixed;boundary=b", "RTP/AVP", "udptl", "m=audio", "m=image", "m=video", "m=image",
+			"v=0", "--b\nContent-Type: application/sdp\n\nv=0", "b=AS:500", "b=AS:500\n--b--"}, "down=564 up=564"},
+		"after a binary part": {[]string{
+			"application/sdp", "multipart/mixed;boundary=b", "b=AS:500", "b=TIAS:1900000\n--b--",
+			"v=0", "--b\nContent-Type: application/isup\n\n\\x01\\x00\\x49\n--b\nContent-Type: application/sdp\n\nv=0",
+		}, "down=2088 up=2088"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, _, p := startProxy(t)
@@ -149,6 +156,13 @@ func TestARateThatIsNotAStreamsASIsReserved(t *testing.T) {
 			n.holds("down=264 up=164")
 		})
 	}
+}
+
+func TestATIASOfTenDigitsIsRefused(t *testing.T) {
+	_, g, p := startProxy(t)
+	p.call(dials(home)+isRefused, strings.Replace(rings(500), "b=AS:500", "b=TIAS:3000000000", 1))
+	p.finish()
+	g.answeredOnce("AAR", 5063)
 }
 
 func startProxyWithClasses(t *testing.T) (*network, *proxy) {
@@ -189,7 +203,7 @@ func TestARefusedUpgradeKeepsTheOldRateInBothDirections(t *testing.T) {
 func TestACallOverAFullLinkIsRefused(t *testing.T) {
 	n, g, p := startProxy(t)
 	n.Headroom("reserve", "film", "--edge", "e1", "--path", "down", "--rate", "9700kbps", "--ttl", "1h", "--wait", "10s")
-	p.call(dials(home)+isRefused, rings(500))
+	p.call(dials(home)+isRefused, rings(237)) // It is 1 kbps too much.
 	p.finish()
 	g.answeredOnce("AAR", 5063)
 	n.holds("down=9700")
