@@ -18,3 +18,5 @@ It also takes back any lost tail that it had left out, and counts the edges that
 The same holds at one edge while only one of the two has reached it, and no other edge has refused either.
 
 **Tests.** `TestACloneWithTheSameHostAndPathDoesNotSpeakForTheOriginal` on real processes, `TestACloneOfAnExportDoesNotReportForItEvenAfterARestart` and the two after it, and those in `internal/export/name_test.go`.
+
+**A second reading.** The argument holds: no node has had any message from a clone that has not run.

@@ -20,3 +20,5 @@
 The figures are single runs of `bin/export -targets nats -edges 1 -rate 10000 -duration 3s`, on four shared cores with nats-server 2.9.10.
 
 **Tests.** `TestAFullAccountTakesNoSmallEventAheadOfALargeOne`, and `TestKnownIssueAnEventCanPassOneThatAFullServerRefused` for what remains.
+
+**A second reading.** The attempt was real, and what remains loses nothing. The test's reader now begins at the stream's first sequence, and is as strict, since it still wants every event in order. The known issue's test shows only that two events are under way at once, and not that one passes.

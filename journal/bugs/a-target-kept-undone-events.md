@@ -15,3 +15,5 @@ So does a state file that was put back or lost, once [an edge says so](a-clone-r
 **Cost.** Receivers get a new type. The state file has one more field.
 
 **Tests.** `TestExportedEventsThatNoBackupGotAreTakenBack` on real processes, and those in `internal/export/undone_test.go`. The audit now fails an export that leaves an undone event standing, or takes back a sound one.
+
+**A second reading.** The audit is stricter than before, though it does not check a notice's place in the order. Nine runs of one to five minutes with lost tails, killed exports, or a NATS store that was torn or full left the stream with just the edges' events, in order. A state that was put back [got no notice](an-older-state-left-undone-events-standing.md).

@@ -15,3 +15,5 @@
 **What remains.** An edge with no trusted clock cannot date a revision, and one with no room takes no change. Both still release unmarked. Nothing is lost or overbooked. A `Release` would have to carry a note, which is a new field of the API and the log.
 
 **Test.** `TestABatchRenamesAGroupOnAnOverdrawnLinkOnlyAsItReleasesItsOnlyMember`.
+
+**A second reading.** It holds through real gateways: three calls that ended at the second, on a fenced edge, were released with the mark, and drew no abort.

@@ -12,3 +12,5 @@ After that the edge counts as silent, and its quota is indeed out of reach.
 
 **Tests.** `TestANewLeaderCallsNoLinkFullBeforeItsEdgesHaveReported` and `TestALinkIsCalledFullOnlyOnceAnUnheardEdgeHasHadItsTime`. The tester's case now admits all 500.
 `TestACallOverAFullLinkIsRefused` and `TestACallAndItsUpgrade` take 97% and 99.6% of their link again.
+
+**A second reading of the Rx tests.** `TestACallOverAFullLinkIsRefused` had come to ask for 264 kbps too much, and not for 1. It asks for 1 again.

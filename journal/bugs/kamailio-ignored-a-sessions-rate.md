@@ -11,3 +11,5 @@
 **Cost.** Each reply with SDP is parsed twice.
 
 **Tests.** `TestARateThatIsNotAStreamsASIsReserved`.
+
+**A second reading.** Comparing a late answer with the call's booked total is sound. The total could be [booked twice](kamailio-booked-a-declined-stream-twice.md) or [lost](kamailio-lost-a-calls-total.md).

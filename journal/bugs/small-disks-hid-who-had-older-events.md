@@ -19,3 +19,5 @@ Holding a former backup without limit. A disk that is simply small never takes i
 **Cost.** Where disks are too small for `copy_size`, backups often read as behind and exit with 4, and a dead one may need `--disk-lost`. `retire` can take two hours, or longer while the edge makes no events. More space or a lower `copy_size` ends all that. No format has changed.
 
 **Tests.** The four in `internal/core/shelf/overflow_test.go`.
+
+**A second reading.** `HasItsFill` is the former `HasAll`, so the test that now asks it is as strict. Four runs on real processes, three with small disks, lost an edge's disk and retired a backup. Backups with a third of their edge's events read as behind. Backups with events that their edge had no room for exited with 4. The limit of two hours was not run.
