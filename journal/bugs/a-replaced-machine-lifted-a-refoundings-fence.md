@@ -14,6 +14,8 @@ If none answers in 2 s, it reports that it is in doubt, and the fence stays. A b
 | Stay fenced even if no backup answered `refound` either | It cures the rest of the story. But a sound edge whose two backups are dark then freezes its links, and `TestAStewardThatIsRefoundedOnEdgesWithOutlinesFencesEveryLink` failed. Undone. |
 | Wait for every backup that answered `refound` | One backup that the edge cannot reach then does the same, and `TestNewIDsAreAdmittedAtOnceAfterAnyStart` failed. Undone. |
 
+**The first version caused a bug,** which chaos seed 830041 found. An edge took any fence for a sign of its own break, and so gave `data_loss` for ended ids. A refounding's fence no longer counts so at an edge whose use is settled.
+
 **Cost.** A round trip before a running edge reports to a refounded steward. A sound edge that is cut off from its backups just then keeps what it holds, but its links grant nothing more until `fence end`. The list is a field of feature version 7, and the rule holds from then on.
 
 **Test.** `TestAReplacedMachineThatReportsFirstLiftsNoFenceOfARefounding`, and for the cost `TestASoundEdgeThatReachesNoBackupAtARefoundingRenewsAndItsFenceCanBeEnded`.

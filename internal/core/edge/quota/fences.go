@@ -66,7 +66,7 @@ func (s *Share) fenced() unit.Kbps { return s.account.fences.known()[s.Link] }
 
 func (q *Accounts) hearFences(a *account, told []wire.Fence) {
 	a.fences.hear(told)
-	if b := &q.state.Breaks; len(a.fences.list) > 0 && !b.InDoubt { // The plan by which the doubt ended lacked this steward.
+	if b := &q.state.Breaks; !b.InDoubt && q.fencedForABreak(a) { // The plan by which the doubt ended lacked this steward.
 		b.InDoubt = true
 		q.save()
 	}
@@ -74,6 +74,13 @@ func (q *Accounts) hearFences(a *account, told []wire.Fence) {
 		d.Ending = record.FenceOrder{}
 		q.save()
 	}
+}
+
+// fencedForABreak reports whether a steward holds a fence for what this edge may have lost. A refounding's may stand only
+// because no backup vouched for the run, which has then lost nothing of its own.
+func (q *Accounts) fencedForABreak(a *account) bool {
+	whole := q.settled(a) && q.state.Breaks.PutBackAt == 0
+	return slices.ContainsFunc(a.fences.list, func(f wire.Fence) bool { return f.Name != wire.BeforeRefounding || !whole })
 }
 
 func (l *fenceList) has(name unit.IncarnationID) bool {

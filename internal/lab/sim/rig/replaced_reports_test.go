@@ -77,6 +77,9 @@ func TestASoundEdgeThatReachesNoBackupAtARefoundingRenewsAndItsFenceCanBeEnded(t
 		if len(e.Check.Edge(e.id).Fences) == 0 {
 			e.fatalf("it has no fence")
 		}
+		if a := e.get(e.id, "unknown"); a.Outcome != call.NotFound {
+			e.fatalf("it has lost nothing, but says %+v", a)
+		}
 		e.obtain(time.Second, "a renewal", e.id, call.Request{Op: call.Extend, ID: ids[0], TTL: time.Hour})
 		e.endFences(operator.FenceChoice{})
 		e.obtain(2*time.Second, "another edge's admit", e.keepers[0], e.request("out", most, time.Hour))
