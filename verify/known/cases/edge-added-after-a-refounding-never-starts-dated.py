@@ -1,4 +1,4 @@
 """The shared case of this name, with a caller that dates a Reserve when asked."""
-from dates import run_with_dates
+import dates, shared
 
-run_with_dates("changes/edge-added-after-a-refounding-never-starts")
+shared.run("changes/edge-added-after-a-refounding-never-starts", dates.give_dates)

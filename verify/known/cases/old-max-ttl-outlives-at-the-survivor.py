@@ -4,6 +4,7 @@ loss, still last for the old value. CONTROL=1 has the low value from the start.
 It is a stricter form of operator/old-max-ttl-outlives.py, which asks only a replaced edge. This one also asks the survivor for more than its quota."""
 import sys; sys.path.insert(0, "../shared/bugs/operator")
 from rig import *
+from dates import made_now
 
 E, OLD, NEW, LEASE, ASKED = ["e0", "e1", "e2"], 30, 2, 2, 900000
 net = lambda ttl: topology("max_ttl: %ds\nlease: %ds" % (ttl, LEASE), "[{id: L, capacity: 1Gbps}]", {e: "{p: [L]}" for e in E})
@@ -22,5 +23,5 @@ need(ready(*E), "not ready after refound")
 say([p for p in problems("e2") if "does not know" in p])
 need(within(60, lambda: "admitted" in call("e2", "Reserve", id=uuid.uuid4().hex, path="p", kbps=ASKED, ttl="1s")), "the link never granted again")
 took = time.time() - since
-need(within(5, lambda: "admitted" in call("e0", "Reserve", id=uuid.uuid4().hex, path="p", kbps=1000, ttl="1s")), "the replacement never admitted")
+need(within(5, lambda: "admitted" in call("e0", "Reserve", id=uuid.uuid4().hex, path="p", kbps=1000, ttl="1s", madeAt=made_now())), "the replacement never admitted")
 finish(1 if took > NEW + LEASE + 10 else 0, "the empty link granted nothing for %.1f s after the refounding; max_ttl plus lease is %d s" % (took, NEW + LEASE))

@@ -1,4 +1,4 @@
 """The shared case of this name, with a caller that dates a Reserve when asked."""
-from dates import run_with_dates
+import dates, shared
 
-run_with_dates("access/released-reservation-returns-after-a-break")
+shared.run("access/released-reservation-returns-after-a-break", dates.give_dates)
