@@ -8,7 +8,7 @@ Five TV sessions of 90 Mbps were refused their renewals there, where one made al
 **Cause.** A move claims the load of its routes, and a limit bars single reservations.
 
 **Fix.** Each pass sums what it could not move for any other reason. If it met a limit, the move claims and reports no more than that sum, and the barred are no heirs of the room.
-The sum counts each member of a group, so it no longer says who gives way: [the heirs do](sessions-gave-way-for-more-than-could-move.md).
+That sum no longer says who gives way: [the heirs do](sessions-gave-way-for-more-than-could-move.md).
 
 **Test.** `TestNobodyGivesWayForAMoveThatALimitBars`.
 

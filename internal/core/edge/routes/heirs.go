@@ -126,7 +126,7 @@ func (m *Move) inheritance() usage.Load {
 	load := m.owed
 	switch {
 	case m.passed && m.share() == 0:
-		load = m.load
+		load = usage.Load{Plain: m.load.Plain, Streams: m.stayed.others.Streams} // Its own load has a stream once for each route.
 	case m.heirs.of != 0:
 		load = m.heirs.load
 	}

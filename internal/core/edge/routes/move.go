@@ -301,6 +301,7 @@ func (w *mover) pass(now unit.Mono) unit.Mono {
 			m.left -= len(keys)
 			if m.left == 0 {
 				m.passed, m.passedAt, m.least, m.heirs = true, now, m.lacking, m.nextHeirs
+				m.staying.streams = nil
 				m.stayed, m.staying, m.takes, m.taking = m.staying, stayers{}, m.taking, m.takes[:0]
 				w.passing[rank], wake = w.passing[rank][1:], max(w.roundAt, now)
 			}

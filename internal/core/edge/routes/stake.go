@@ -17,8 +17,21 @@ const moveLull = 300 * time.Millisecond
 
 // stayers is what a pass could not move.
 type stayers struct {
-	limited bool       // Limits may keep some off the new links, whatever room those have.
-	others  usage.Load // The rest take no more than this. Each member of a group counts.
+	limited bool                      // Limits may keep some off the new links, whatever room those have.
+	others  usage.Load                // The rest take no more than this.
+	streams map[usage.Group]unit.Kbps // A group counts once in that, with its highest rate.
+}
+
+// add counts one of the rest.
+func (s *stayers) add(group usage.Group, rate unit.Kbps) {
+	if group != (usage.Group{}) {
+		if s.streams == nil {
+			s.streams = map[usage.Group]unit.Kbps{}
+		}
+		rate = max(rate-s.streams[group], 0)
+		s.streams[group] += rate
+	}
+	s.others = s.others.Plus(loadOf(group, rate))
 }
 
 // need is the part of a move's load that quota is of use to. Nothing is claimed for the rest, and nobody gives way.
@@ -120,7 +133,7 @@ func (m *Move) Bar(k book.Key) {
 // It is given those of its limits that others could use up first.
 func (m *Move) Wait(k book.Key, group usage.Group, rate unit.Kbps, limits []Allowance) {
 	m.waiting.push(k)
-	m.staying.others = m.staying.others.Plus(loadOf(group, rate)).Within(m.load)
+	m.staying.add(group, rate)
 	m.staying.limited = m.staying.limited || len(limits) > 0
 	m.offerRoom(quota.GiverOf(k, group, m.Rank), group, rate, limits)
 }

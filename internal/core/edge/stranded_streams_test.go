@@ -1,0 +1,47 @@
+package edge_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/config/topology"
+)
+
+// giveWayForAStream strands one of 200 Mbps that has a member on each of some paths, beside 100 Mbps of room.
+// It returns how many sessions of 10 Mbps give way.
+func giveWayForAStream(t *testing.T, paths ...string) int {
+	const each = `paths: {alt: [spare], a: {links: [main], protect: [spare]}, b: {links: [main], protect: [spare]}, long: {links: [main], protect: [up, spare]}}`
+	net, err := topology.Parse("test", []byte(`{max_ttl: 2h, classes: [{id: call}, {id: tv}],
+links: [{id: up, capacity: 1Gbps}, {id: main, capacity: 1Gbps}, {id: spare, capacity: 1Gbps}],
+edges: [{id: e0, `+each+`}, {id: e1, `+each+`}, {id: e2, `+each+`}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := foundCluster(t, net, 0, 1)
+	c.must(0, c.reserve("a", 200*mbps, inGroup("lesser"), lasting(time.Minute)))
+	var members []call.Reservation
+	for _, path := range paths {
+		members = append(members, c.must(0, c.reserve(path, 200*mbps, inClass("call"), inGroup("news"), lasting(time.Minute))))
+	}
+	refused := c.cutBesideTV(90)
+	c.release(1, refused...)
+	c.within(3*time.Second, "the stream moves", func() bool {
+		return !slices.ContainsFunc(members, func(r call.Reservation) bool { return c.ask(0, about(r, call.Get)).Reservation.Stranded })
+	})
+	return len(refused)
+}
+
+func TestSessionsGiveWayOnceForAStreamOnSeveralPaths(t *testing.T) {
+	if gone := giveWayForAStream(t, "a", "b"); gone != 10 {
+		t.Errorf("%d give way, want 10", gone)
+	}
+}
+
+// This is expected to fail. Paths that gain different links are different moves, and each claims the stream.
+func TestKnownIssueSessionsGiveWayTwiceForAStreamWithTwoProtections(t *testing.T) {
+	if gone := giveWayForAStream(t, "a", "long"); gone <= 10 {
+		t.Errorf("%d give way, so this may no longer be a known issue", gone)
+	}
+}
