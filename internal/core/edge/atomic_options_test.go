@@ -95,3 +95,29 @@ func TestWhatABatchFreesOfAStandbyGoesToNoLesserClass(t *testing.T) {
 	c.expectParts(patiently(atomically(about(sound, call.Release), c.reserve("bare", 300))), call.Aborted, call.Rejected)
 	c.expect(call.OK, atomically(about(sound, call.Release), c.reserve("bare", 300, inClass("voice"))))
 }
+
+func TestABatchFallsBackWhicheverLinkItsRejectionNames(t *testing.T) {
+	among := func(options ...call.Option) func(*call.Request) {
+		return func(r *call.Request) { r.Options = options }
+	}
+	onMain := func(rate unit.Kbps) call.Option { return call.Option{Path: "bare", Rate: rate} }
+	onSpare := func(rate unit.Kbps) call.Option { return call.Option{Path: "alt", Rate: rate} }
+	for _, last := range []string{"full", "down"} {
+		t.Run("the last option's link is "+last, func(t *testing.T) {
+			c := newCluster(t, network{})
+			c.must(0, c.reserve("alt", 700*mbps))
+			if last == "down" {
+				c.setDown(spare, true)
+			}
+			c.Run(2 * time.Second)
+			first, second := c.reserve("bare", 0, atRates(600*mbps, 100*mbps)), c.reserve("bare", 0, among(onMain(500*mbps), onSpare(400*mbps)))
+			c.expectRates(patiently(atomically(first, second)), 100*mbps, 500*mbps)
+		})
+	}
+	t.Run("an earlier part can leave the link", func(t *testing.T) {
+		c := newCluster(t, network{})
+		held := c.must(0, c.reserve("bare", 700*mbps))
+		c.Run(2 * time.Second)
+		c.expectRates(patiently(atomically(about(held, call.Modify, among(onMain(600*mbps), onSpare(500*mbps))), c.reserve("bare", 800*mbps))), 500*mbps, 800*mbps)
+	})
+}

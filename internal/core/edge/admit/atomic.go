@@ -55,7 +55,7 @@ func (d *Desk) attempt(r *call.Request, patient bool) *call.Answer {
 	case failure == nil:
 		return d.rejectWhole(r, trial)
 	case failure.Outcome == call.Unavailable: // That is about the edge, and leaves open what an earlier attempt has done.
-	case failure.Reason == call.OverLimit && !neverFits(failure) && b.search.next(trial.Part, nil, b.weighed):
+	case b.search.mayCure(trial.Part, failure) && b.search.next(trial.Part, nil, b.weighed):
 		return nil
 	default:
 		b.failed = trial.Part

@@ -1,6 +1,10 @@
 package admit
 
-import "slices"
+import (
+	"slices"
+
+	"headroom/internal/core/call"
+)
 
 // Each part of an atomic batch takes its best option that fits beside the earlier parts. That may leave none for a later part,
 // so the batch is then tried again, with a lesser option for an earlier one.
@@ -10,8 +14,9 @@ const mostSearchedParts, mostSearchedShares = 128, 2048
 
 // search is which options the trials of one batch have got to.
 type search struct {
-	parts            []searched
-	decided, weighed int
+	parts             []searched
+	decided, weighed  int
+	skipped, thorough bool // It has left out the options of a part that was no suspect, and has begun again to leave out none.
 }
 
 // searched is how many choices a part has, and how many of them it passes over.
@@ -30,18 +35,34 @@ func (s *search) arrange(part int, choices []choice) {
 }
 
 // next moves on after a trial that weighed so many shares and failed at some part, and reports whether another is to be made.
-// If suspects is not nil, only those parts can have been in its way.
+// If suspects is not nil, those parts are the likeliest to have been in its way, and their options are tried first.
 func (s *search) next(failed int, suspects []int, weighed int) bool {
 	s.decided, s.weighed = s.decided+len(s.parts), s.weighed+weighed
 	if s.decided+len(s.parts) > mostSearchedParts || s.weighed+weighed > mostSearchedShares {
 		return false
 	}
 	for i, p := range slices.Backward(s.parts[:failed]) {
-		if p.passed+1 < p.choices && (suspects == nil || slices.Contains(suspects, i)) {
+		switch {
+		case p.passed+1 >= p.choices:
+		case s.thorough, suspects == nil, slices.Contains(suspects, i):
 			s.parts[i].passed++
 			clear(s.parts[i+1:])
 			return true
+		default:
+			s.skipped = true
 		}
 	}
-	return false
+	if !s.skipped {
+		return false
+	}
+	// Any part may hold a link that it could leave, or have pushed a later one onto the link that is named.
+	s.skipped, s.thorough = false, true
+	clear(s.parts)
+	return true
+}
+
+// mayCure reports whether lesser options before some part might change its refusal. That speaks of only one of the part's own options.
+func (s *search) mayCure(part int, a *call.Answer) bool {
+	barred := a.Reason == call.LinkFull || a.Reason == call.LinkDown || a.Reason == call.Kept || a.Reason == call.CutOff
+	return !neverFits(a) && (a.Reason == call.OverLimit || barred && s.parts[part].choices > 1)
 }
