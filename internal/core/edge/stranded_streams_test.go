@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"headroom/internal/core/call"
 	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
 )
 
 // giveWayForAStream strands one of 200 Mbps that has a member on each of some paths, beside 100 Mbps of room.

@@ -43,7 +43,9 @@ type Estimator struct {
 	told     Signal
 	toldUsed unit.Kbps
 	toldAt   unit.Mono
-	news     bool // the steward should hear from this edge at once
+	used     unit.Kbps // at the last review
+	usedThen unit.Kbps // toldUsed when the advice came
+	news     bool      // the steward should hear from this edge at once
 	asking   bool
 	askedAt  unit.Mono
 	late     time.Duration // how long an ask had waited at lateAt
@@ -99,14 +101,14 @@ func (e *Estimator) guarded(now unit.Mono, r Request, slack unit.Kbps) unit.Kbps
 
 // NoRoom reports whether a request would not fit even if quota were fetched. The edge believes a
 // steward that has just refused it, or that will say when the link is no longer full. Other word
-// of the free capacity soon goes out of date on a link where much is freed.
+// of the free capacity soon goes out of date on a link where much is freed, and leaves out what this edge has freed since.
 func (e *Estimator) NoRoom(now unit.Mono, rate unit.Kbps) bool {
 	a, age := &e.advice, now.Sub(e.advisedAt)
 	if a.TooLarge == 0 || rate < a.TooLarge {
 		return false
 	}
 	freed := float64(a.Turnover) * (age + 2*e.refillTime()).Seconds()
-	return a.Full || now < e.refusedUntil || age < stale && freed < float64(rate)/10
+	return a.Full || rate >= a.TooLarge+e.usedThen-e.used && (now < e.refusedUntil || age < stale && freed < float64(rate)/10)
 }
 
 // PastPromise reports whether the link seems to be past the promised fill, now that this edge uses so much.
@@ -202,7 +204,7 @@ func (e *Estimator) Advised(now unit.Mono, a Advice, refill time.Duration) {
 	if e.advice.Shed == 0 {
 		e.turns.owed = -mostCredit / 2 // so that shedding which soon ends turns nobody away
 	}
-	e.advice, e.advisedAt, e.asking, e.unreviewed = a, now, false, true
+	e.advice, e.advisedAt, e.usedThen, e.asking, e.unreviewed = a, now, e.toldUsed, false, true
 	if !a.Declined || a.Refused { // Otherwise the steward may not know yet.
 		e.sizes.prove(now, a.TooLarge)
 	}
@@ -225,6 +227,7 @@ func (e *Estimator) Timed(now unit.Mono, refill time.Duration) {
 // Review says what to do, given the link's figures. slack is quota less used.
 func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	e.start(now)
+	e.used = used
 	unclaimed, next := e.holds.expire(now)
 	m := Move{Next: min(next, e.sizes.age(now), e.reviewDraws(now, unclaimed))}
 	a, spare, unreported := &e.advice, slack-e.kept(), used-e.toldUsed
