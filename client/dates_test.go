@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,12 +42,19 @@ func (b blind) Reserve(_ context.Context, r *v1.ReserveRequest) (*v1.ReserveResp
 }
 
 func (b blind) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResponse, error) {
-	r, err := b.Reserve(ctx, batch.Operations[0].GetReserve())
-	result := &v1.Result{Result: &v1.Result_Admitted{Admitted: r.GetAdmitted()}}
-	if r.GetRejected() != nil {
-		result.Result = &v1.Result_Rejected{Rejected: r.GetRejected()}
+	response := new(v1.BatchResponse)
+	for _, op := range batch.Operations {
+		r, err := b.Reserve(ctx, op.GetReserve())
+		if err != nil {
+			return nil, err
+		}
+		result := &v1.Result{Result: &v1.Result_Admitted{Admitted: r.GetAdmitted()}}
+		if r.GetRejected() != nil {
+			result.Result = &v1.Result_Rejected{Rejected: r.GetRejected()}
+		}
+		response.Results = append(response.Results, result)
 	}
-	return &v1.BatchResponse{Results: []*v1.Result{result}}, err
+	return response, nil
 }
 
 // outage is what a call meets for its first three seconds.
@@ -107,4 +115,37 @@ func TestKnownIssueACallThroughAProxyIsLateAfterALostDisk(t *testing.T) {
 
 func TestKnownIssueACallThatWaitsThroughALongStartIsLate(t *testing.T) {
 	passesOutage(t, outage{said: notPassedOn(callerAddress), wait: 10 * time.Second}, false)
+}
+
+// A machine that is off refuses no connection, so the first attempt waits for one.
+func TestACallThatAwaitsAConnectionIsDatedByThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge, l, s := blind{back: time.Now().Add(3 * time.Second)}, bufconn.Listen(1<<16), grpc.NewServer()
+		v1.RegisterAdmissionServiceServer(s, edge)
+		go func() { _ = s.Serve(l) }()
+		defer s.Stop()
+		c, err := client.New("localhost:1", client.Options{Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+			time.Sleep(time.Until(edge.back))
+			return l.DialContext(ctx)
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = c.Close() }()
+		var calls sync.WaitGroup
+		for i := range 20 { // So many share batches.
+			calls.Go(func() {
+				var err error
+				if r := (&v1.ReserveRequest{Id: "r1"}); i == 0 {
+					_, err = c.Atomic(t.Context(), &v1.Operation{Call: &v1.Operation_Reserve{Reserve: r}})
+				} else {
+					_, err = c.Reserve(t.Context(), r)
+				}
+				if err != nil {
+					t.Errorf("call %d: %v", i, err)
+				}
+			})
+		}
+		calls.Wait()
+	})
 }

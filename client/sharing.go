@@ -53,6 +53,7 @@ type sharedBatch struct {
 	answered chan struct{}
 	results  []*v1.Result // Each has its operation's index.
 	reached  peer.Peer
+	date     callDate
 	err      error
 }
 
@@ -129,7 +130,7 @@ func (s *sharer) dispatch() {
 
 func (b *sharedBatch) send(ctx context.Context, edge v1.AdmissionServiceClient) ([]*v1.Result, error) {
 	wanted := slices.DeleteFunc(slices.Clone(b.operations), func(op *v1.Operation) bool { return op == nil })
-	response, err := edge.Batch(ctx, &v1.BatchRequest{Operations: wanted}, grpc.Peer(&b.reached))
+	response, err := edge.Batch(ctx, &v1.BatchRequest{Operations: wanted}, grpc.Peer(&b.reached), grpc.PerRPCCredentials(&b.date))
 	if err != nil {
 		return nil, err
 	}
