@@ -39,6 +39,12 @@ A whole fleet would hold its dead sessions' capacity for up to `max_ttl`, just a
 One wrong clock is within the assumptions, and in that history the callers still use their bandwidth. To free it in either is to overbook in one. So the edge waits in both, by its stopwatch, for exactly what each had left.
 The kernel's word that its clock is synchronised is no witness: it says the same of a wrong source.
 
+A second model reader tried to break this. It holds for the time in which the machine was off, which no stopwatch saw. It does not hold for two other parts of the wait, where the readings differ.
+If only the boot mark was lost, as with a new container, the kernel's boot id is the same and its stopwatch saw the whole downtime. `renewal-after-a-restart-outlasts-its-ttl` and the tester's case are of that kind.
+And a new boot of the same machine began after the last write, so its uptime at the edge's start has surely passed. Both need the boot id and the stopwatch's reading on the disk, which was not built.
+"Exactly" means from the last write. An idle edge writes at least every 10 s, and one that lost power with 2 s left was held for 6 s.
+On real processes, renewals by ttl, by time and in a batch were held no longer than stated here, also across a crash, a stop and a second loss of power.
+
 **A freeze of both clocks.** Every reading on the machine equals that of an edge which was only cut off. To refuse in both histories is to refuse whenever no peer has just answered, and a cut-off edge must decide alone.
 A caller's clock would be a third, but a request need not carry one, and one that does may be the wrong clock, or be frozen with the edge. If it made the edge suspect, any caller could stop a cut-off edge until the heal.
 If it were refused alone, a caller whose clock is fast could not use a sound cut-off edge. We did not build that narrower check, which would guard only callers that send a time.

@@ -14,3 +14,5 @@ Its time alone would not do. With a fast clock, a short renewal would then end t
 **What is left.** The reservation is still held for what it had left at the stop, [which has no fix](../wrong-clocks.md#what-stays). So `renewal-after-a-restart-outlasts-its-ttl`, whose renewal is shorter than that, still fails.
 
 **Test.** `TestARenewalAfterALeapEndsWithItsOwnTTLOrWithWhatWasLeft`.
+
+A second model reader found that the planted offer which forgets the last expiry only follows the renamed arguments, and is as strict.

@@ -17,3 +17,5 @@ This stops after 128 parts in all, since a batch is one step and the search can 
 **Cost.** A small batch that is rejected can take as long as one of 128 parts.
 
 **Tests.** Those of internal/core/edge/atomic_options_test.go.
+
+A second model reader compared the planted half batch with its earlier form. It plants the same fault under the same condition. The search itself [had a gap](a-batchs-search-skipped-the-part-in-its-way.md).

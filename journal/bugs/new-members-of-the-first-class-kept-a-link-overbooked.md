@@ -21,3 +21,5 @@ Putting the cut into the boot mark was weighed and not built: it changes a forma
 **Cost.** Such an edge also refuses the members where lesser classes would have made the room. An edge may not find its steward silent before it next renews its horizon.
 
 **Test.** `TestACutOffEdgeKeepsNoStreamOfTheFirstClassAboveALoweredLink`. Without the edge's own count, one seed of its second story still failed.
+
+A second model reader found it stricter than the known-issue test that it replaced: it demands `LINK_FULL`, and adds a cut-off with no restart.

@@ -22,3 +22,5 @@ The figure does not grow until a pass has chosen, since one round of a guess ref
 | Eight calls, of which a tenant's limit allows one | 40 | 5 |
 | Two classes under one limit | 9 | 4 |
 | A barred stream and a popular one | 47 | 7 |
+
+A second model reader found the story of a barred and a popular stream stricter than the known-issue test that it replaced: it fixes how many give way, and has the heirs move.

@@ -14,3 +14,5 @@ New members of a stream are put to the same test.
 **Cost.** One new field, from feature version 7, so the bug stays until `finish-upgrade`. Until the steward has heard of a change of rate, another session of the class may be refused in the place of the one that changed.
 
 **Test.** `TestSessionsThatTrimTheirRatesGiveWayAllTheSame`. Of 34 sessions, 12 fit. Before, all stayed if they renewed together, and 7 or 8 if they did so in turn.
+
+A second model reader notes that the exception in docs/api.md, for just after a change of rate, weakens that promise and is no fix. It has its row among the known issues.

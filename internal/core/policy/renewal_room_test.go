@@ -128,3 +128,23 @@ func TestKnownIssueASteadyFeedTakesTheRoomToRenew(t *testing.T) {
 		t.Errorf("a rare feed now gets the verdict %d", v)
 	}
 }
+
+// The peak came only once, but an earlier draw makes its end look like that of a steady feed.
+func TestKnownIssueAPeakThatFollowsARefillTakesTheRoomToRenew(t *testing.T) {
+	for _, refills := range []bool{false, true} {
+		l := newLink(t, unit.Gbps, 1)
+		e := l.edges[0]
+		if refills {
+			l.fill(e, 440*unit.Mbps)
+			l.release(e, e.used)
+			l.run(time.Second)
+		}
+		l.reserveTwice(e, 440*unit.Mbps)
+		l.run(time.Minute)
+		l.fill(e, 300*unit.Mbps)
+		l.release(e, 300*unit.Mbps)
+		if l.run(2 * time.Second); e.ledger+e.used > l.capacity != refills {
+			t.Errorf("refills = %v: a quota of %d kbps beside %d in use", refills, e.ledger, e.used)
+		}
+	}
+}
