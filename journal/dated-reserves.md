@@ -51,7 +51,7 @@ The judge still passes a lost Release whose reservation returns confirmed, since
 ## What is left
 
 - [A late Rx request](bugs/a-late-rx-request-revived-its-call.md) that is not marked as a retransmission is dated as new.
-- A Reserve that is over a minute late can still revive its id, or take it from a lost session that has yet to renew. A late Modify with no revision still undoes a later one. Each has the same bytes as a new call that the API allows, so to refuse it is to refuse those calls for good, and not for a minute. Dating every Reserve, and refusing old dates, would protect the callers that do so. That was not built.
+- An undated Reserve that is over a minute late can still revive its id, or take it from a lost session that has yet to renew. A late Modify with no revision still undoes a later one. Each has the same bytes as a new call that the API allows, so to refuse it is to refuse those calls for good, and not for a minute. A dated one [is refused](bugs/a-dated-reserve-outlasted-its-tombstone.md).
 - A restored reservation whose Release was lost is live again.
 - A caller that makes a *new* call with an id that it released in the tail is admitted, where it would have been told that the id has ended. It knows what it then holds.
 - An old image that no node has heard past is taken for a loss of power. A replaced machine that runs on can release an id after its replacement has started.

@@ -655,7 +655,7 @@ type ReserveRequest struct {
 	Tenant string `protobuf:"bytes,14,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// When the first attempt was sent, by the edge's clock, or a little earlier: a rejection's edge_time less the
 	// time from that attempt to that answer. For a minute after an edge has lost the end of its log, it admits a
-	// Reserve with no revision only if this is later than the loss.
+	// Reserve with no revision only if this is later than the loss. At any time, it admits none that is dated a minute ago or more.
 	MadeAt        *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=made_at,json=madeAt,proto3" json:"made_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -33,8 +33,8 @@ func (c *Clock) Hear(r *v1.Rejection) (asks bool) {
 
 // at returns a time that the edge's clock had reached at some moment.
 func (r *reading) at(moment time.Time) time.Time {
-	if !moment.Before(r.by) {
-		return r.reached
+	if after := moment.Sub(r.by); after >= 0 { // A date must keep up, since an edge refuses one that is a minute old.
+		return r.reached.Add(after - after/8)
 	}
 	before := max(r.by.Sub(moment), r.by.Round(0).Sub(moment)) // Only the wall clock counts a suspension.
 	return r.reached.Add(-before - before/8)                   // Linux slews a stopwatch by up to a tenth.
@@ -67,8 +67,8 @@ func (c *Clock) dateOperation(op *v1.Operation, made time.Time) *v1.Operation {
 
 // DateNew returns what to send for an operation that is being made now.
 func (c *Clock) DateNew(op *v1.Operation) *v1.Operation {
-	if r := c.current(); r != nil {
-		return c.dateOperation(op, r.by)
+	if c.current() != nil {
+		return c.dateOperation(op, time.Now())
 	}
 	return op
 }

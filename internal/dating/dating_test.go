@@ -43,3 +43,15 @@ func TestOnlyACallFromAfterTheBreakIsDatedSo(t *testing.T) {
 		})
 	}
 }
+
+func TestANewCallsDateKeepsUpWithTheEdgesClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var clock dating.Clock
+		clock.Hear(&v1.Rejection{EdgeTime: timestamppb.Now(), RetryAfter: durationpb.New(time.Minute)})
+		time.Sleep(59 * time.Second)
+		op := clock.DateNew(&v1.Operation{Call: &v1.Operation_Reserve{Reserve: new(v1.ReserveRequest)}})
+		if age := time.Since(op.GetReserve().MadeAt.AsTime()); age < 59*time.Second/10 || age > 10*time.Second {
+			t.Errorf("it is dated %v ago", age)
+		}
+	})
+}

@@ -181,7 +181,11 @@ func (c *cluster) send(id unit.NodeID, requests ...call.Request) []call.Answer {
 		for i := range requests {
 			c.ticket++
 			c.answers[c.ticket] = func(a *call.Answer) { answers[i] = *a }
-			c.node(id).Submit(c.ticket, &requests[i])
+			r := requests[i]
+			if c.Time().Sub(r.Made) > call.DeadTime-time.Second { // An old date alone would bar its id, and so hide a missing tombstone.
+				r.Made = 0
+			}
+			c.node(id).Submit(c.ticket, &r)
 		}
 	})
 	return answers

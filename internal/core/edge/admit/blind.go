@@ -26,6 +26,13 @@ func (d *Desk) mayBeLate(r *call.Request, on *routes.Route) *call.Answer {
 	return a
 }
 
+var tooLate = call.Answer{Outcome: call.Ended, Cause: "this request was made over a minute ago, so its id may have been released since; use a new id"}
+
+// outlastsTombstones reports whether a Reserve is dated so long ago that a Release which followed it may be forgotten.
+func (d *Desk) outlastsTombstones(r *call.Request) bool {
+	return r.Revision == 0 && r.Made != 0 && d.Clock.Trusted() && d.Clock.Now().Sub(r.Made) >= call.DeadTime
+}
+
 // DatesWantedUntil returns the end of that minute while it lasts, or else zero.
 func (d *Desk) DatesWantedUntil() unit.Time {
 	if end := d.LastLostRelease(); end != 0 && end.Add(call.DeadTime) > d.Clock.Earliest() {

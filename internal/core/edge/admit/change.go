@@ -86,6 +86,11 @@ func (d *Desk) reserve(r *call.Request, k book.Key, patient bool) *call.Answer {
 	if late := d.mayBeLate(r, choices[0].Route); late != nil {
 		return late
 	}
+	if late := d.outlastsTombstones(r); late && d.Mode().InDoubt {
+		return &maybeLost // A tail may have admitted it.
+	} else if late {
+		return &tooLate
+	}
 	d.replaced = charge.Holding{}
 	c, refusal := d.choose(k, choices, &d.replaced, book.Entry{}, patient)
 	if refusal != nil {

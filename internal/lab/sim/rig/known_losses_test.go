@@ -40,12 +40,13 @@ func TestKnownIssueAModifyWithNoRevisionUndoesALaterOne(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAReserveThatIsOverAMinuteLateRevivesItsID(t *testing.T) {
+func TestKnownIssueAnUndatedReserveThatIsOverAMinuteLateRevivesItsID(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
 		edge, r := s.outsider(), s.request("out", unit.Mbps, time.Minute)
 		s.obtain(time.Second, "an admit", edge, r)
 		s.obtain(time.Second, "a release", edge, call.Request{Op: call.Release, ID: r.ID})
 		s.Run(3 * time.Minute)
+		r.Made = rig.Undated
 		s.knownIssue(s.Await(2*time.Second, tick, func() bool { return s.ask(edge, r).Outcome == call.OK }), "a copy of the Reserve is admitted")
 	})
 }
