@@ -113,6 +113,9 @@ func (s *Share) relief() policy.Relief {
 // Relieved reports whether the steward is following the classes on the share's link.
 func (s *Share) Relieved() bool { return s.yielding != nil && s.yielding.asked != nil }
 
+// RefusedEnough reports whether the steward follows the share's classes, and asks for no more refusals.
+func (s *Share) RefusedEnough() bool { return s.Relieved() && s.yielding.asked.Cut == nil }
+
 // KeptFrom reports whether the share's room is owed to the stranded reservations of a class before a rank.
 func (s *Share) KeptFrom(rank int) bool {
 	return s.Relieved() && s.yielding.asked.Kept > 0 && rank >= s.yielding.asked.Kept

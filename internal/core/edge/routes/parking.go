@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
 )
 
 // A move needs all of its shares at once, and each steward serves its own link alone. So one that lacks some share for long
@@ -36,12 +37,16 @@ func (m *Move) Lacks(most unit.Kbps, takes func(*quota.Share) unit.Kbps) {
 // attempt is how long a move may hold some shares while it waits for others.
 func (m *Move) attempt() time.Duration { return max(moveLull, m.refillTime()) }
 
+// roomIsDue reports whether all that must give way for the move on a share have been refused, and so are going to end.
+// If it parked there, lesser classes would take again what they have given up of its other shares, and it might never have all at once.
+func (m *Move) roomIsDue(s *quota.Share) bool { return m.owed != usage.Load{} && s.RefusedEnough() }
+
 // park parks a move or ends that, and returns when to look again.
 func (m *Move) park(now unit.Mono) unit.Mono {
 	var first *quota.Share
 	stays := false
 	for i, least := range m.takes {
-		if s := m.gains[i]; m.Overdue && max(s.RoomToMove(m.Rank), 0) < least {
+		if s := m.gains[i]; m.Overdue && max(s.RoomToMove(m.Rank), 0) < least && !m.roomIsDue(s) {
 			stays = stays || s == m.awaited
 			if (first == nil || s.Link < first.Link) && !m.limitedWithin(now, s) {
 				first = s

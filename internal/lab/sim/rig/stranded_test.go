@@ -2,6 +2,7 @@ package rig_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,4 +93,46 @@ func TestOneOfSomeStrandedReservationsGetsAllTheLinksThatTheyWaitFor(t *testing.
 			})
 		}
 	}
+}
+
+func TestAStrandedReservationGetsAllTheLinksOnWhichSessionsGiveWayForIt(t *testing.T) {
+	const rate, shortest = 250 * unit.Mbps, 3 * time.Second
+	links := []unit.LinkID{bridge + 1, bridge + 2, bridge + 3, bridge + 4}
+	ttlOn := func(i int) time.Duration { return shortest + time.Duration(i)*time.Second }
+	long := func() *topology.Topology {
+		net := evenlyRanked()
+		for i, link := range links {
+			net.Links = append(net.Links, topology.Link{ID: fmt.Sprint("hop-", i), Capacity: capacity})
+			for edge := range net.Edges {
+				net.Edges[edge].Paths[1].Protect = links
+				net.Edges[edge].Paths = append(net.Edges[edge].Paths, topology.Path{Name: fmt.Sprint("via-", i), Links: []unit.LinkID{link}})
+			}
+		}
+		return net
+	}
+	scriptOn(t, long, 3, func(s *stage) {
+		feed := s.bookInClass(0, "emergency", "out", 2*unit.Gbps)
+		var viewers [3][]call.Request
+		crowd := func(d time.Duration) { // Each viewer renews every second, and newcomers take whatever is free.
+			for turn := range int(d / (time.Second / 3)) {
+				edge := unit.NodeID(turn % 3)
+				viewers[edge] = slices.DeleteFunc(viewers[edge], func(r call.Request) bool {
+					return s.ask(edge, call.Request{Op: call.Extend, ID: r.ID, TTL: r.TTL}).Outcome != call.OK
+				})
+				for i := range 5 * len(links) {
+					r := s.request(fmt.Sprint("via-", i%len(links)), rate, ttlOn(i%len(links)))
+					if s.ask(edge, r).Outcome == call.OK {
+						viewers[edge] = append(viewers[edge], r)
+					}
+				}
+				s.Run(time.Second / 3)
+			}
+		}
+		crowd(6 * time.Second)
+		s.SetLinkDown(core, true)
+		crowd(2 * ttlOn(len(links)-1))
+		if s.get(0, feed.ID).Reservation.Stranded {
+			s.fatalf("it is still stranded after two of the longest ttl")
+		}
+	})
 }
