@@ -19,6 +19,12 @@ func (p *Plan) SizeAmong(nodes []unit.NodeID) int {
 	return size
 }
 
+// CanSpread reports whether so many of the nodes can be spread so.
+func (p *Plan) CanSpread(nodes []unit.NodeID) bool {
+	_, spread := SizeIn(p.countRegions(nodes))
+	return spread
+}
+
 // SizeIn is SizeAmong for so many nodes in each region. It also reports whether the voters can be spread so.
 func SizeIn(regions map[string]int) (size int, spread bool) {
 	places := func(each int) (sum int) {
@@ -71,6 +77,9 @@ const (
 
 // Compare orders ratings, with the better one first.
 func (r Rating) Compare(other Rating) int { return slices.Compare(r[:], other[:]) }
+
+// Crowding is how many members are beyond a minority in their region.
+func (r Rating) Crowding() int { return r[crowding] }
 
 // Rate rates the members of a steward that is to have a size. A node that only a later plan knows is taken to be in no region.
 func (p *Plan) Rate(s *Steward, size int, members []unit.NodeID) (r Rating) {

@@ -108,7 +108,8 @@ type Host struct {
 	Config
 	plan      *plan.Plan
 	hosts     []unit.NodeID // The plan lets these nodes hold replicas.
-	size      int           // A steward should have so many of them as voters.
+	size      int           // A steward should have so many of them as voters,
+	spreads   bool          // which can be placed so that no region's loss stops it.
 	fitness   Fitness
 	stalled   bool
 	stalledAt unit.Mono
@@ -188,7 +189,7 @@ func (h *Host) SetPlan(p *plan.Plan) {
 
 func (h *Host) follow(p *plan.Plan) {
 	h.plan, h.plannedAt, h.hosts, h.takeovers = p, h.now, p.Hosts(), takeovers(p)
-	h.size = max(p.SizeAmong(h.hosts), 1)
+	h.size, h.spreads = max(p.SizeAmong(h.hosts), 1), p.CanSpread(h.hosts)
 	h.longestTakeover = slices.Max(append(h.takeovers, 0))
 }
 

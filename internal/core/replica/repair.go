@@ -85,8 +85,11 @@ func (r *repairer) repair() {
 	if slices.ContainsFunc(sound, r.failing) {
 		sound = slices.DeleteFunc(slices.Clone(sound), r.failing)
 	}
-	room := size
-	if len(sound) < size && len(sound) < len(r.working()) {
+	room, placed, guarded := size, len(sound), r.guardsSpread(sound)
+	if guarded {
+		placed -= g.host.plan.Rate(g.steward(), size, nodesOf(sound)).Crowding()
+	}
+	if placed < size && len(sound) < len(r.working()) {
 		room = max(r.interimSize(), min(size, fewestKept))
 	}
 	switch {
@@ -97,14 +100,27 @@ func (r *repairer) repair() {
 			r.propose(pb.ConfChangeRemoveNode, worst)
 		}
 	case len(g.roster.Learners) > 1, len(g.roster.Learners) == 1 && !r.awaitsPartner(g.roster.Learners[0]):
-	case len(sound) < size:
+	case placed < size:
 		joined := slices.Concat(sound, g.roster.Learners)
-		r.recruit(func() []candidate { return append(r.additions(size, joined, g.host.hosts), r.standIns()...) }, inviteEvery) // A node that is stopping may be waiting for this.
+		r.recruit(func() []candidate { return append(r.successors(joined, guarded), r.standIns()...) }, inviteEvery) // A node that is stopping may be waiting for this.
 	case r.bestIn != g.host.plan && !slices.ContainsFunc(l.followers, func(f *follower) bool { return !l.live(f) }):
 		r.recruit(r.improvements, searchEvery)
 	default:
 		r.queue, r.invited = nil, nil
 	}
+}
+
+// guardsSpread tells whether the group is being changed while every voter works, and can outlive any region both before and after.
+// A node that would crowd its region then takes the place of none that is yet to start.
+func (r *repairer) guardsSpread(sound []wire.ReplicaID) bool {
+	h, voters := r.g.host, r.g.roster.Voters
+	switch {
+	case !h.spreads, slices.ContainsFunc(voters, r.stuck):
+		return false
+	case len(sound) < len(voters):
+		return h.plan.CanSpread(nodesOf(voters))
+	}
+	return len(voters) < h.size && h.plan.Spread(nodesOf(voters))
 }
 
 // blocked reports whether a change has been waiting for too long, as for a member who stays and takes no part.
@@ -232,6 +248,13 @@ func (r *repairer) premature(acker *follower) bool {
 func (r *repairer) additions(size int, sound []wire.ReplicaID, nodes []unit.NodeID) []candidate {
 	rate := r.g.host.plan.RateJoining(r.g.steward(), size, nodesOf(sound))
 	return r.candidates(nodes, func(node unit.NodeID) (plan.Rating, bool) { return rate(node), true })
+}
+
+// successors lists the hosts that could join some members, or only those that crowd no region.
+func (r *repairer) successors(members []wire.ReplicaID, spread bool) []candidate {
+	h := r.g.host
+	present := h.plan.Rate(r.g.steward(), h.size, nodesOf(members)).Crowding()
+	return slices.DeleteFunc(r.additions(h.size, members, h.hosts), func(c candidate) bool { return spread && c.rating.Crowding() > present })
 }
 
 // standIns lists the edges that could fill an empty place, while edges still host the steward for machines that have not joined.

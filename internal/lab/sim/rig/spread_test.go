@@ -102,6 +102,7 @@ func TestEdgesStaySpreadAsRegionsBecomeUnevenAndMachinesAreAwaited(t *testing.T)
 func TestAStewardIsNoWeakerWhileItsNewMachinesAreInstalledOneByOne(t *testing.T) {
 	for _, c := range []struct{ before, name, after string }{
 		{"abcab", "new", "abc"}, {"abcab", "new", "ccbba"}, {"abc", "new", "abc"}, {"abc", "old", "abcab"}, {"abc", "new", "aabbc"}, {"abc", "new", "a"},
+		{"abc", "new", "aabc"}, {"abc", "new", "aaabc"}, {"abc", "old", "abcaaab"}, {"abcab", "new", "aaabbc"},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			scriptOn(t, func() *topology.Topology { return machinesIn("old", c.before) }, 2, func(s *stage) {
@@ -114,4 +115,15 @@ func TestAStewardIsNoWeakerWhileItsNewMachinesAreInstalledOneByOne(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestMachinesThatStayInOneRegionDoNotReplaceAnothersBeforeItsSuccessorRuns(t *testing.T) {
+	scriptOn(t, func() *topology.Topology { return machinesIn("old", "aabbc") }, 2, func(s *stage) {
+		net := machinesIn("old", "aab")
+		net.Stewards = append(net.Stewards, topology.Edge{ID: "new", Region: "c"})
+		added := s.announce(net)
+		s.keepsSpread(8*time.Second, 3)
+		s.Start(added[0])
+		s.within(30*time.Second, "the new machine has its seat", func() bool { return s.unseated() == "" })
+	})
 }
