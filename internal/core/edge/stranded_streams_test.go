@@ -45,3 +45,20 @@ func TestKnownIssueSessionsGiveWayTwiceForAStreamWithTwoProtections(t *testing.T
 		t.Errorf("%d give way, so this may no longer be a known issue", gone)
 	}
 }
+
+// This is expected to fail. While room is being made on a link, no lesser class moves onto it or waits for what will be left.
+func TestKnownIssueAStrandedLesserSessionCannotRenewWhileRoomIsBeingMade(t *testing.T) {
+	c := newCluster(t, network{classes: "[{id: call}, {id: tv}]"})
+	large := c.must(1, c.reserve("alt", 900*mbps, lasting(time.Minute)))
+	c.must(0, c.reserve("tv", 200*mbps, inClass("call")))
+	small := c.must(0, c.reserve("tv", 5*mbps, lasting(time.Minute)))
+	c.setDown(mainLink, true)
+	c.Run(5 * time.Second)
+	renewal := about(small, call.Extend, lasting(hour))
+	if a := c.ask(0, renewal); a.Reason != call.Kept {
+		t.Errorf("it gets %+v, so this may no longer be a known issue", a)
+	}
+	c.release(1, large)
+	c.Run(5 * time.Second)
+	c.expect(call.OK, renewal)
+}
