@@ -35,7 +35,7 @@ var (
 func unsureOfToken(problem string) error {
 	if problem == "" {
 		return status.Error(codes.Unavailable, "the edge has yet to hear that its plan is the current one, so it cannot know whether the token has been revoked; "+
-			"if it is a steward machine and all of those have lost their disks, give it a folder from 'headroom cert issue'")
+			"if it is a steward machine and all of those have lost their disks or been put back, give it a folder from 'headroom cert issue'")
 	}
 	return status.Error(codes.Unavailable, "the edge cannot yet tell who may call it, and reports: "+problem)
 }
