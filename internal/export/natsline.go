@@ -100,7 +100,7 @@ func (l *natsLine) publish(ctx context.Context, subject string, events []Event, 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.flights, number)
-	return f.taken, receipt{l.server, l.stream, l.made(), f.last, string(events[f.lastAt].Key)}, err
+	return f.taken, receipt{Server: l.server, Stream: l.stream, Made: l.made(), Sequence: f.last, Key: string(events[f.lastAt].Key)}, err
 }
 
 // send pads each message to the size of the one before, so that a server with no room for one has none for the next.

@@ -18,10 +18,22 @@ type receipt struct {
 	Made     time.Time `json:"made,omitzero"` // It tells the stream from another of its name. A user who may only publish does not learn it.
 	Sequence uint64    `json:"sequence,string"`
 	Key      string    `json:"key"`
+	TakenBy  time.Time `json:"takenBy,omitzero"` // Only someEvent has this.
 }
 
-// someEvent stands for the receipts that a state file lacks, as one of 0.7.0 does. Whatever stream took its events has had a first.
-var someEvent = receipt{Sequence: 1}
+// someEvent stands for the receipts that a state file lacks, as one of 0.7.0 does. Whatever stream took its events
+// has had a first, and was there when the file was written.
+func someEvent(written time.Time) receipt {
+	return receipt{Sequence: 1, TakenBy: written.Add(FileTimeStep).UTC()}
+}
+
+// FileTimeStep is how far a file's time can lag, since the kernel takes it from its last tick.
+const FileTimeStep = 10 * time.Millisecond
+
+// predates reports whether a receipt is known to be older than a stream and all that it has.
+func (r receipt) predates(stream *jetstream.StreamInfo) bool {
+	return !r.TakenBy.IsZero() && r.TakenBy.Before(stream.Created) && (stream.State.Msgs == 0 || r.TakenBy.Before(stream.State.FirstTime))
+}
 
 // surveyPeriod is the least time between two questions that deliveries cause.
 const surveyPeriod = 5 * time.Millisecond
@@ -147,7 +159,7 @@ func (l *natsLine) disprove(ctx context.Context, stream jetstream.Stream, newest
 		proof = newest
 	}
 	switch {
-	case proof.Sequence > stream.CachedInfo().State.LastSeq:
+	case proof.Sequence > stream.CachedInfo().State.LastSeq, proof.predates(stream.CachedInfo()):
 		return finalError{errWiped}
 	case proof.Key == "":
 		return nil

@@ -128,6 +128,10 @@ func touch(path string) error {
 
 func (s *State) load() error {
 	text, err := os.ReadFile(s.path)
+	var file fs.FileInfo
+	if err == nil {
+		file, err = os.Stat(s.path)
+	}
 	if err != nil {
 		return fmt.Errorf("the state file cannot be read: %w", err)
 	}
@@ -148,6 +152,7 @@ func (s *State) load() error {
 	if err != nil {
 		return fmt.Errorf("the state file %s is damaged, or is not an export's (%w); put back any older copy, or remove it to export again all that the edges keep", s.path, err)
 	}
+	found.vouch(file.ModTime())
 	s.stored = found
 	return nil
 }

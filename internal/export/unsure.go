@@ -84,14 +84,17 @@ func (s *State) resume(t Target) {
 			s.stored.Unsure[i].EndedAt = time.Now()
 		}
 	}
-	synced := s.stored.Synced
-	for edge := range s.stored.Edges {
-		if s.stored.surePlace(edge).Sequence > 0 {
-			synced = cmp.Or(synced, someEvent)
+	target.setSynced(s.stored.Synced)
+	target.resume(last)
+}
+
+// vouch gives a file that has sure progress and no receipt for it a stand-in, which keeps the file's time through later saves.
+func (s *storedState) vouch(written time.Time) {
+	for edge := range s.Edges {
+		if s.surePlace(edge).Sequence > 0 {
+			s.Synced = cmp.Or(s.Synced, someEvent(written))
 		}
 	}
-	target.setSynced(synced)
-	target.resume(last)
 }
 
 // doubtAll leaves no place sure, while no follower runs. It returns the retired edges of which only the last events are kept.

@@ -2,11 +2,18 @@ package export_test
 
 import (
 	"bytes"
+	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/nats-io/nats.go/jetstream"
+
+	"headroom/internal/export"
 	"headroom/verify/doors/rig"
 )
 
@@ -49,4 +56,54 @@ func TestAStreamThatIsMadeAnewAroundAnUpgradeGetsEveryEvent(t *testing.T) {
 		s.onceTo(b, true)
 		rig.Check(t, b.has(s.made))
 	}
+}
+
+// remakeBehindAnotherPublisher leaves a new stream that has had a message, and shows none.
+func (b *broker) remakeBehindAnotherPublisher() {
+	js, _ := b.streams().(jetstream.JetStream)
+	stream := b.remake(js, b.stream)
+	_, err := js.Publish(b.t.Context(), export.DefaultSubject, nil)
+	rig.Check(b.t, errors.Join(err, stream.Purge(b.t.Context())))
+}
+
+// exportByRelease returns once its state file counts as older than whatever comes next.
+func (s *story) exportByRelease(released string, b *broker) {
+	s.sessions("e1")
+	rig.Check(s.t, exec.CommandContext(s.t.Context(), released, s.args(b.url(), "--once")...).Run())
+	time.Sleep(export.FileTimeStep)
+}
+
+// A run that delivers nothing gets no receipt, and writes the state file all the same.
+func TestAnotherPublisherHidesNoStreamThatIsMadeAnewAroundAnUpgrade(t *testing.T) {
+	s := newStory(t, network("e1"))
+	released := buildRelease(t)
+	for _, between := range []func(*broker){
+		func(b *broker) { b.remakeBehindAnotherPublisher() },
+		func(b *broker) { s.onceTo(b, false); b.remakeBehindAnotherPublisher() },
+		func(b *broker) {
+			b.remakeBehindAnotherPublisher()
+			x := s.follow("nats://" + rig.FreeAddress(t))
+			rig.Eventually(t, func() error {
+				state, err := os.ReadFile(s.state)
+				return errors.Join(err, rig.Unless(bytes.Contains(state, []byte(`"runs"`)), "the state file is as the release left it"))
+			})
+			_ = x.Stop(syscall.SIGKILL)
+		},
+	} {
+		b := newBroker(t)
+		s.state += ".next"
+		s.exportByRelease(released, b)
+		between(b)
+		s.onceTo(b, true)
+		rig.Check(t, b.has(s.made))
+	}
+}
+
+func TestKnownIssueACopiedStateFileOfAReleaseHidesAStreamThatWasMadeAnew(t *testing.T) {
+	s, b := newStory(t, network("e1")), newBroker(t)
+	s.exportByRelease(buildRelease(t), b)
+	b.remakeBehindAnotherPublisher()
+	rig.Check(t, os.Chtimes(s.state, time.Time{}, time.Now()))
+	s.onceTo(b, false)
+	rig.Check(t, rig.Unless(b.has(s.made) != nil, "the stream has every event"))
 }
