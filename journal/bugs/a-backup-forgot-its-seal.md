@@ -19,3 +19,5 @@ Below feature version 7 no backup can say that its seal is unsynced, and 0.7.0 d
 **Cost.** Until `finish-upgrade`, a break also waits for a backup that answered and then went dark, as it does for one that never answered. `TestAFetchTurnsToAnotherBackupWithTheSameCopy` therefore runs at version 7.
 
 **Test.** The second test above now runs at both versions, and failed at 6 before.
+
+**A second reader** agrees with the move of that test to version 7. Its checks are the same, and the other test demands the wait at version 6.

@@ -17,3 +17,5 @@ It costs a few words in that error. On real processes such a call was barred bef
 A date also allows for a slewed stopwatch, by an eighth of the call's wait. So a call that reaches the new process early, and waits long for its start, dates itself before that process. The edge could tell its time while it starts, which was not built.
 
 **Tests.** `TestACallIsDatedByItsFirstAttemptThatLeft` and `TestAGatewayTellsItsCallerThatItPassedNothingToADeadEdge`.
+
+**A second reader** agrees that a client cannot tell the two histories apart behind a proxy that retries. A NAT repeats nothing, but the client cannot tell it from such a proxy. The gateway's test fails without the address.

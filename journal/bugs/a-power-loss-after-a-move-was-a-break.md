@@ -23,3 +23,6 @@ A later start that is given the same number knows that the folder has stayed sin
 **Cost.** One field in the edge's state, from feature version 7. Below that only the order above helps. The simulator's host gives no numbers, so chaos runs do not try this.
 
 **Tests.** `TestAPowerLossBeforeAMoveIsBoundBreaksOnlyIfMoreSpeaksAgainstTheDisk`, which failed before, and `TestAFindingIsNamedAgainOnlyIfNothingNewIsFound`.
+
+**A second reader** saw the second test fail with a fixed number, and kept `origin.json` in a real folder. A power loss in place was no break. A copy of the folder or of its logs, and a restore over it, each were one.
+The two planted bugs that follow `stayedUnder` plant the same faults as before.

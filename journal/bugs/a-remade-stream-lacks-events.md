@@ -17,6 +17,9 @@
 
 **Cost.** One or two more round trips and up to 5 ms for each page, and at most 200 questions a second. A backlog of 8 edges went at 91,000 and 84,000 events a second, and before at 94,000 and 89,000 (`benchmarks/export`, on four cores of a busy machine, over loopback). A state file that moves to an empty stream sends all that the edges keep.
 
-**Left.** A user who may only publish learns of a new stream from an acknowledgement, and so does a page that is on its way just then. If the stream is remade before the first run after 0.7.0, and another publisher uses it first, nothing shows that.
+**Left.** A user who may only publish learns of a new stream from an acknowledgement, and so does a page that is on its way just then. [Another publisher hid a stream](another-publisher-hid-a-remade-stream.md) that was remade after 0.7.0.
 
 **Tests.** `TestAStreamThatIsMadeAnewGetsEveryEvent`, `TestAStreamThatIsMadeAnewAroundAnUpgradeGetsEveryEvent` and `TestAStreamThatIsMadeAnewUnderAnExportGetsNoEventOutOfTurn`.
+
+**A second reader** ran an export into an emptied work queue on nats-server 2.9.10. With three replicas, changes of leader, updates and restarts kept the date, and nothing came again.
+A lone server changed it at a restart after an update, and the stream got all 80 events again. That stays: a remade stream behind another publisher looks the same, and repeats are allowed.

@@ -17,3 +17,7 @@ The kernel may fail a block's neighbours with it: one bad block read as four.
 
 **Test.** `TestAStartDoesWithoutABadBlockOnlyIfItLosesNothing` makes each block bad in turn. It fails without the fix, and without any one of the three rules on the next piece.
 On real processes, with a drive that never read a block of a spare segment, the edge lost nothing and had no fence. Before, it stayed down.
+
+**A second reader** found no single fault that breaks the proof. It leans on the receipt in one place: a slot counts as unused, although after a power cut it may have the only copy of the last block.
+The receipt then shows the loss, and nothing is cleared. So it takes a ruined last block, an unreadable slot and no readable receipt together, as in a log that 0.7.0 left at that power cut. That was not run.
+On real processes, 43 power cuts were each followed by one random unreadable block. 36 starts went on, 7 stayed down until it read again, and none lost anything.

@@ -14,3 +14,5 @@ The manual's other proxies pass on their callers' tokens, `/healthz` needs none,
 **Cost.** Two more lines in the recipe.
 
 **Test.** `TestTheNginxRecipeAdmitsAViewerBeforeAndAfterTheTenantRecipe` runs the page's own commands. It replaces the tester's script, which ran the example without them.
+
+**A second reader** finds it as strict under root, which the script needed too: it runs the tenant's recipe first, has real workers, and also checks the booking.

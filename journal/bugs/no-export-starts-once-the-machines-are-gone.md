@@ -13,3 +13,5 @@
 **Left.** A cluster of one or two edges needs the new certificates, or two seeds. It looks just like one or two thieves, as in `TestAStolenSeedIsNotBackedByAKeyThatItNamesItself`.
 
 **Test.** `TestEdgesWhoseStewardMachinesHaveGoneGiveAFleetItsFirstDirectory`.
+
+**A second reader** found no way, by reading, for fewer than three keys to use the new rule, since witnesses count by the name in their certificates. It does give up a guard against three, which 0.7.0 never had.

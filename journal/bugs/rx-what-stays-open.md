@@ -12,3 +12,5 @@
 | A call that ends at the other gateway, while its edge refuses changes, gets an abort. | The mark on a gateway's release is a change, and without it the release looks like a stranger's. Putting the release off would keep a fenced edge from coming to fit, and sparing the abort would leave a stranger's victim unbooked. |
 | A call that was admitted or changed in a lost tail is aborted. | The same tail may have held its end at the other gateway, so reserving it again could book an ended call for its lifetime. The gateway would first have to ask the peer, with a Re-Auth-Request, and keep each call's terms in its file. This is argued, and was not tried. |
 | A program at a peer's address passes for it. | That needs TLS. |
+
+A second reader notes that the lost tail's row says *Not built* because a fix is known, the Re-Auth-Request. Nothing shows that it is impossible, and no code has tried it.
