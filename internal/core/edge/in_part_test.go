@@ -8,6 +8,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 // In these tests a break leaves room beside the fence for only a part of what it has restored.
@@ -214,4 +215,68 @@ func TestWhatIsConfirmedAfterABreakAlwaysFitsTheQuota(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The shared link has room, but holds no quota for the sessions that the uplink bars.
+func TestALinkWithRoomFetchesQuotaBesideSessionsThatCannotRenew(t *testing.T) {
+	const large = 6000 * mbps
+	for name, request := range map[string]func(c *cluster, restored call.Reservation) call.Request{
+		"a batch": func(c *cluster, _ call.Reservation) call.Request {
+			return atomically(c.reserve("bare", large), c.reserve("bare", large))
+		},
+		"a batch that renews too": func(c *cluster, restored call.Reservation) call.Request {
+			return atomically(c.reserve("bare", large), extending(restored))
+		},
+		"a raise": func(_ *cluster, restored call.Reservation) call.Request { return rated(restored, large) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{main: "20Gbps", tv: "[up, main]"})
+			c.openSessions("tv", 70)
+			restored := c.openSessions("bare", 1)[0]
+			c.doubt()
+			r := request(c, restored)
+			r.Wait = time.Second
+			if a := c.ask(0, r); a.Outcome != call.OK || a.Reservation.Unconfirmed {
+				t.Fatalf("it gets %+v on %+v", a, c.share(0, mainLink))
+			}
+		})
+	}
+}
+
+func TestABatchTakesNoRoomFromTheUnconfirmedSessionsThatItReleases(t *testing.T) {
+	for name, n := range map[string]network{"on the link that bars them": {}, "on another": {main: "2Gbps", tv: "[up, main]"}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, n)
+			held := c.openSessions("tv", 70)
+			c.doubt()
+			renewed := len(c.renewSome(held))
+			c.fill(1, "bare", mbps)
+			c.expectOutcome(inPlaceOf(held[renewed:], c.reserve("bare", 2*sessionRate)), call.Rejected)
+		})
+	}
+	t.Run("while their quota is awaited", func(t *testing.T) {
+		c := newCluster(t, network{})
+		held := c.openSessions("bare", 30)
+		c.Run(2 * time.Second)
+		c.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
+			_, report := m.(*wire.Report)
+			return from == 0 && report
+		}
+		c.Machines[0].PowerOff()
+		c.Machines[0].Disk.Wipe()
+		c.start(0)
+		c.Run(3 * time.Second)
+		if s := c.share(0, mainLink); s.Quota >= 200*mbps || s.Excused > 0 {
+			t.Fatalf("it awaits too little: %+v", s)
+		}
+		c.expectOutcome(inPlaceOf(held, c.reserve("bare", 200*mbps)), call.Rejected)
+	})
+}
+
+func inPlaceOf(held []call.Reservation, r call.Request) call.Request {
+	var parts []call.Request
+	for _, old := range held {
+		parts = append(parts, about(old, call.Release))
+	}
+	return atomically(append(parts, r)...)
 }

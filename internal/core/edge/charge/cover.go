@@ -108,7 +108,8 @@ func (b *Books) fitsApart(k book.Key, s *quota.Share, is, was *Holding) bool {
 	switch {
 	case more > 0 && s.Lacking():
 		return false
-	case more > 0 && moreCovered <= more && b.trial == nil: // Slack leaves all covered use its quota.
+	case b.trial != nil && b.trial.Quota.FoundShort(s): // What the batch frees there is no slack.
+	case b.Quota.LeavesToSlack(s, moreCovered-more, is.Route.Rank):
 		return true
 	}
 	return b.Quota.CoversPart(s, moreCovered, is.Route.Rank)

@@ -109,9 +109,26 @@ func (q *Accounts) CoversPart(s *Share, more unit.Kbps, rank int) bool {
 		if s.provision == nil {
 			return false
 		}
-		more += min(s.provision.before(rank), max(0, q.uncovered(s, s.Rank)-q.uncovered(s, rank)))
+		more += q.awaitedAbove(s, rank)
 	}
 	return q.Covered(s)+more <= s.quota()
+}
+
+// LeavesToSlack reports whether a change that takes so much out of the uncovered use needs only slack for what it adds to all use.
+// That is so if the share has quota for all that is not excused, and nothing excused becomes covered.
+func (q *Accounts) LeavesToSlack(s *Share, covers unit.Kbps, rank int) bool {
+	if s.provision == nil || s.short() {
+		return false
+	}
+	if covers > 0 {
+		covers += q.awaitedAbove(s, rank)
+	}
+	return covers <= q.uncovered(s, s.Rank)-s.excused
+}
+
+// awaitedAbove is what the classes before a rank have yet to take of a share that has a provision.
+func (q *Accounts) awaitedAbove(s *Share, rank int) unit.Kbps {
+	return min(s.provision.before(rank), max(0, q.uncovered(s, s.Rank)-q.uncovered(s, rank)))
 }
 
 // Fits reports whether all that is known to need a share's quota has it.
@@ -136,6 +153,8 @@ func (s *Share) Excuses() bool { return s.excused > 0 }
 
 // charged is the use that the share wants quota for.
 func (s *Share) charged() unit.Kbps { return s.used - s.excused }
+
+func (s *Share) short() bool { return s.charged() > s.quota() }
 
 func (s *Share) shortfall() unit.Kbps { return max(0, s.overdraft()-s.excused) }
 

@@ -29,7 +29,7 @@ type trialLoad struct {
 	owed    unit.Kbps // It has freed this much of a draining link, which goes to the steward and not to its later parts.
 	peak    unit.Kbps
 
-	wasOverdrawn bool
+	wasOverdrawn, wasShort bool
 }
 
 // trialTotal is what the parts up to one take together.
@@ -59,7 +59,7 @@ func (t *Trial) load(s *Share) *trialLoad {
 		t.byShare = map[*Share]*trialLoad{}
 	}
 	s.KeepStandby()
-	l := &trialLoad{share: s, before: s.used, standby: s.standby, wasOverdrawn: s.Overdrawn()}
+	l := &trialLoad{share: s, before: s.used, standby: s.standby, wasOverdrawn: s.Overdrawn(), wasShort: s.short()}
 	for rank := 0; rank < plan.MaxClasses && s.Of.nest != nil; rank++ {
 		l.classes = append(l.classes, trialClass{standby: s.standbyFor(rank), wantedAbove: s.wantedAbove(rank)})
 	}
@@ -134,6 +134,12 @@ func (t *Trial) Use(s *Share, more unit.Kbps, part, rank, ahead int) {
 func (t *Trial) Eased(s *Share) bool {
 	l := t.byShare[s]
 	return l != nil && l.wasOverdrawn
+}
+
+// FoundShort reports whether the batch has changed a share that lacked quota for use which is not excused.
+func (t *Trial) FoundShort(s *Share) bool {
+	l := t.byShare[s]
+	return l != nil && l.wasShort
 }
 
 // Undo leaves the shares as they were.
