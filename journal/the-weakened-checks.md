@@ -29,3 +29,9 @@ Five cases on real processes stopped in their set-up. Four send a Reserve with n
 [Their replacements](../verify/known/cases/README.md#other-set-ups) run the same scripts and change only that step. All five show their bug on 0.7.0, and hold on 0.8.0.
 
 Three cases of older bugs had stopped in the same way, and hold with a date, a larger disk, or old bytes written into the same files.
+
+## A second reading
+
+A model tester who had not written the replacements read all five, and ran the two about calls on both versions. The wrappers change only the set-up, and every verdict is the original's.
+But `removed-video-stays-booked-dated` had come to hold by accident. It needs the edge to reject a removal, which [now fits beside the fence](renewing-in-part.md).
+`removed-video-stays-booked-on-full-links` replaces it: another edge fills the links, and the case proves nothing unless the removal is rejected. It shows the bug on 0.7.0, and holds on 0.8.0.

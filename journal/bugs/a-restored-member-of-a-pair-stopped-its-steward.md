@@ -11,7 +11,7 @@ We first searched the changes to the replicas, in vain.
 
 **A first attempt was unsafe.** It took any partner that called itself recovered. But a partner that had gone back unnoticed recovers on this very replica's answer, and the two then led with old books. So the chance ends once a recovering member has asked.
 
-**Cost.** None. If the partner has rebooted too, the pair still needs an operator.
+**Cost.** None. If the partner has rebooted too, the pair still needs an operator. So it does if the restored member restarts before they have met, as a tester of this fix found: only memory says why the replica was set aside. A log could say so, but would also have to record each answer to a recovering member.
 
 **Tests.** `TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand/written_over_in_place` fails without the fix, and `TestAMemberOfAPairThatIsWrittenOverWaitsUnlessTheOtherIsSound` with the first attempt. The trial is unchanged, and has a leader within 0.2 s.
 

@@ -40,3 +40,16 @@ Four checks had the old rule in them, and now have the new one.
 | Its check of traffic against the ledger | Slack is quota less use. | It also counts the slack beside excused use, which is stricter. |
 | `TestFullLinksLoseNoSessionToALostDisk` | No session is confirmed beside a fence of 90%. | No more than 10% of the link is. |
 | `TestRemovingALinkConfirmsWhatOnlyItsLimitHeldBack` | It relied on the hoarded quota of the link. | The edge restarts first, since a later process still holds that. |
+
+## A second reading
+
+A model tester who had not written the change read those checks.
+
+| Check | Verdict |
+| --- | --- |
+| Of a confirmation | It is as strict as the new rule allows, but for one state. After a `fence end` in the process that broke, the rule counts all use and this check only the confirmed. There the check of traffic against the ledger and `TestAnEndedFenceCoversNoPartOfWhatWasRestored` stand in. |
+| `TestFullLinksLoseNoSessionToALostDisk` | Sound. The bound is what fits beside the fence, and it still demands that no session is lost. |
+| `TestRemovingALinkConfirmsWhatOnlyItsLimitHeldBack` | It tests the same code as before. But the restart steps round a loss: in the process that broke, such a reservation now stays unconfirmed on the removed link. |
+| That none can renew inside the fence | We found no way round the argument. |
+
+Real processes then ran random batches, groups, classes, moves, restarts, second breaks and `fence end`, most beside a lost tail that filled the fence. No link or limit was overbooked. It found [one needless refusal](a-batch-beside-a-fence-fetched-no-quota.md).

@@ -263,6 +263,31 @@ func TestAMemberOfAPairThatIsWrittenOverWaitsUnlessTheOtherIsSound(t *testing.T)
 	}
 }
 
+func TestKnownIssueAMemberOfAPairThatIsWrittenOverAndRestartsAloneNeedsAnOperator(t *testing.T) {
+	for name, restarts := range map[string]bool{"control": false, "it restarts": true} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, oneRegion(2), 1, func(s *stage) {
+				image := s.Machines[0].Disk.Image()
+				s.viewers(0, 100)
+				s.Machines[0].PowerOff()
+				s.Machines[0].Disk.Overwrite(image)
+				s.Check.Excuse(0)
+				usual := s.Net.Blocked
+				s.Net.Blocked = func(_, _ unit.NodeID, _ wire.Message) bool { return true }
+				s.Start(0)
+				if s.Run(time.Second); restarts {
+					s.crashFor(time.Millisecond, 0)
+				}
+				s.Net.Blocked = usual
+				s.Run(10 * time.Second)
+				if _, _, led := s.Leader(regional); led == restarts {
+					s.fatalf("that the steward has a leader is %v", led)
+				}
+			})
+		})
+	}
+}
+
 // Each process ends once more before they meet, so only their logs still know of the boot mark's evidence.
 func TestTwoEdgesPutBackWithinOneBootDoNotVouchForEachOther(t *testing.T) {
 	scriptOn(t, oneRegion(2), 3, func(s *stage) {

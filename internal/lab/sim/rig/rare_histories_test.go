@@ -118,7 +118,14 @@ func TestAnOriginalThatMissedTheLastMachinesRemovalStaysFenced(t *testing.T) {
 }
 
 // The restored reservation fits the link a second time beside its fence, but not its class's limit, which goes with the link.
-func TestRemovingALinkConfirmsWhatOnlyItsLimitHeldBack(t *testing.T) {
+func TestRemovingALinkConfirmsWhatOnlyItsLimitHeldBack(t *testing.T) { removeLimitedLink(t, true) }
+
+// The process that broke holds no quota of the link for what the limit bars.
+func TestKnownIssueWhatALimitHeldBackStaysUnconfirmedOnARemovedLink(t *testing.T) {
+	removeLimitedLink(t, false)
+}
+
+func removeLimitedLink(t *testing.T, restarts bool) {
 	limited := func() *topology.Topology {
 		net := ranked()
 		net.Classes[2].UpTo = plan.Whole * 3 / 10
@@ -132,8 +139,10 @@ func TestRemovingALinkConfirmsWhatOnlyItsLimitHeldBack(t *testing.T) {
 		s.wipe(edge)
 		s.Start(edge)
 		s.Run(5 * time.Second)
-		s.crashFor(time.Millisecond, edge) // The process that broke holds no quota of the link for what the limit bars.
-		s.Run(5 * time.Second)
+		if restarts {
+			s.crashFor(time.Millisecond, edge)
+			s.Run(5 * time.Second)
+		}
 		confirmed := func() bool {
 			a := s.ask(edge, call.Request{Op: call.Get, ID: r.ID})
 			return a.Outcome == call.OK && !a.Reservation.Unconfirmed
@@ -147,6 +156,10 @@ func TestRemovingALinkConfirmsWhatOnlyItsLimitHeldBack(t *testing.T) {
 				net.Edges[i].Paths = []topology.Path{{Name: "far", Links: []unit.LinkID{1}}, {Name: "side", Links: []unit.LinkID{0}}}
 			}
 		})
-		s.within(time.Second, "it is confirmed", confirmed)
+		if restarts {
+			s.within(time.Second, "it is confirmed", confirmed)
+		} else if s.Run(5 * time.Second); confirmed() {
+			s.fatalf("it is confirmed, so this is no longer a known issue")
+		}
 	})
 }
