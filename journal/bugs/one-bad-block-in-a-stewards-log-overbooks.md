@@ -23,3 +23,6 @@ The case `one-bad-block-in-a-stewards-log-overbooks` holds, also after a clean s
 **A second reader** saw the test of small disks fail with large segments. On real processes, edges with filled disks and plans of up to 1,500 links came from 0.7.0, took changes and went back.
 The second sync halves the slowest disk that a steward can bear. With one member of three dead, a change took 8 s against 0.7.0's 4 s at 0.25 s a flush, and 21 s against 11 s at 0.6 s.
 At 1.1 s quota was still granted, but no command's change was committed in four runs: the commit that confirms the lead seems to outlast its wait. With one sync, two runs of three got one through.
+
+Slots leave a small segment less room. In memory, on a disk with no free byte at the upgrade, 2 of 133 plan sizes up to 400 KiB could no longer be saved. None failed once the log had been written twice before the disk filled.
+That stays open, as `TestKnownIssueAPlanCanOutgrowItsLogOnADiskThatIsFullAtTheUpgrade`: it stalls a node and loses nothing.

@@ -2,10 +2,13 @@ package wal
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"headroom/internal/core/disk"
 )
@@ -109,4 +112,29 @@ func TestBindingLogsFitTheRoomThatIsLeftToThem(t *testing.T) {
 	}
 	u.Write(disk.LogID{Kind: disk.Replica}, disk.Frame{Base: true, Trim: true, Data: make([]byte, 20_000)})
 	u.mustClose(t)
+}
+
+// Such a plan fits one segment if it is written once, and takes two beside slots.
+func TestKnownIssueAPlanCanOutgrowItsLogOnADiskThatIsFullAtTheUpgrade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs, id, plan := newMemFS(1), disk.LogID{Kind: disk.Plan}, disk.Frame{Base: true, Trim: true, Data: make([]byte, 53<<10)}
+		u := openAs(t, fs, "logs")
+		for range 5 {
+			u.Write(edgeLog, plan)
+			u.await(1)
+			synctest.Wait()
+		}
+		u.mustClose(t)
+		if err := fs.Rename(testLog, filepath.Join("logs", nameOf(id))); err != nil {
+			t.Fatal(err)
+		}
+		fs.space = fs.root.bytes()
+		u = openAs(t, fs, "logs")
+		for range 5 {
+			u.Write(id, plan)
+		}
+		if err := u.Close(); !errors.Is(err, syscall.ENOSPC) {
+			t.Errorf("the log ends with %v", err)
+		}
+	})
 }
