@@ -12,8 +12,12 @@
 
 **Cost.** One exception to the rule that a batch does what its parts would.
 
-**What remains.** An edge with no trusted clock cannot date a revision, and one with no room takes no change. Both still release unmarked. Nothing is lost or overbooked. A `Release` would have to carry a note, which is a new field of the API and the log.
+**The same on other edges.** One with no trusted clock, or with no memory or disk for new ids, also refused the renaming. It now takes it. The batch frees more than it takes, and needs no quota.
+Without a trusted clock, the revision moves one step past the last, or past any that were lost. Dating it by that clock could have put it far ahead.
 
-**Test.** `TestABatchRenamesAGroupOnAnOverdrawnLinkOnlyAsItReleasesItsOnlyMember`.
+**What remains.** Three edges still release unmarked. One with no space even to renew keeps what is left for ends. One that awaits the current topology cannot name the reservation's links. And one whose doubted clock may be past the expiry must not show the reservation as live.
+Nothing is lost or overbooked. A `Release` would have to carry a note, which is a new field of the API and the log.
+
+**Tests.** `TestABatchRenamesAGroupOnAnOverdrawnLinkOnlyAsItReleasesItsOnlyMember` and `TestABatchRenamesAGroupAsItReleasesOnAnEdgeWithNoTrustedClockOrNoRoom`.
 
 **A second reading.** It holds through real gateways: three calls that ended at the second, on a fenced edge, were released with the mark, and drew no abort.

@@ -1,7 +1,9 @@
 package edge_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"headroom/internal/core/call"
 )
@@ -23,12 +25,56 @@ func TestABatchRenamesAGroupOnAnOverdrawnLinkOnlyAsItReleasesItsOnlyMember(t *te
 	if !a.Part(0).Reservation.Unconfirmed {
 		t.Error("the reservation is called confirmed")
 	}
-	for _, e := range c.ask(0, call.Request{Op: call.ListEvents}).Page.Events {
-		if e.Kind == call.Released && e.Reservation.Group == "over" {
-			return
+	c.expectLastWord(call.EventCursor{})
+}
+
+// expectLastWord demands that a release under the group's new name follows a cursor.
+func (c *cluster) expectLastWord(after call.EventCursor) {
+	c.t.Helper()
+	events, _ := c.events(after)
+	if !slices.ContainsFunc(events, func(e call.Event) bool { return e.Kind == call.Released && e.Reservation.Group == "over" }) {
+		c.t.Error("no release has the new name")
+	}
+}
+
+func TestABatchRenamesAGroupAsItReleasesOnAnEdgeWithNoTrustedClockOrNoRoom(t *testing.T) {
+	stepped := func(by time.Duration) func(*cluster) {
+		return func(c *cluster) {
+			c.Machines[0].Unplugged = true
+			c.Machines[0].Suspend()
+			c.Run(3 * time.Second)
+			c.Machines[0].Clock.Step = by
+			c.Machines[0].Resume()
 		}
 	}
-	t.Error("no release has the new name")
+	for name, hinder := range map[string]func(*cluster){
+		"a slow clock": stepped(-2 * time.Second),
+		"a fast clock": stepped(time.Minute),
+		"no memory":    func(c *cluster) { c.flood(func() call.Request { return c.reserve("alt", 1) }) },
+		"a full disk":  func(c *cluster) { c.fillDisk(c.limitDisk(3<<20), hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, network{edges: 3}, smallMachine, 1)
+			held := c.must(0, c.reserve("bare", mbps, inGroup("call"), lasting(hour)))
+			before := c.present()
+			hinder(c)
+			renaming := call.Request{Op: call.Modify, ID: held.ID, Group: "over"}
+			if a := c.ask(0, renaming); a.Outcome == call.OK {
+				t.Fatal("the edge renames a group that stays")
+			}
+			a := c.expectParts(atomically(renaming, about(held, call.Release)), call.OK, call.OK)
+			if got := a.Part(0).Reservation.Revision; !held.Revision.Before(got) || got.Made() > c.Time() {
+				t.Errorf("revision %v follows %v", got, held.Revision)
+			}
+			c.expectLastWord(before)
+			c.Machines[0].Unplugged, c.Machines[0].Clock.Step = false, 0
+			c.Machines[0].Kill()
+			c.start(0)
+			c.ready(0)
+			c.expect(call.NotFound, about(held, call.Get))
+			c.expectLastWord(before)
+		})
+	}
 }
 
 func TestARenameTakesNoRoomThatIsKeptForAMoreImportantClass(t *testing.T) {

@@ -9,19 +9,19 @@ import (
 	"headroom/internal/core/plan"
 )
 
-// This file lets a batch rename a reservation's group as it releases it, even on an overdrawn link. An Rx gateway so tells
-// the others why a call has ended. The reservation never stands under the new name, so that needs no quota.
+// This file lets a batch rename a reservation's group as it releases it, even on an edge that takes no other change. An Rx gateway so tells
+// the others why a call has ended. The reservation never stands under the new name, so that needs no quota, memory or trusted clock.
 
 // decidePart decides the first of the parts that are left of a batch.
 func (d *Desk) decidePart(parts []call.Request, patient bool) *call.Answer {
 	r := &parts[0]
 	a := d.decide(r, patient)
-	if a.Reason != call.CatchingUp || len(parts) == 1 || !isLastWord(r, &parts[1]) || !d.Clock.Trusted() || d.Router.Outdated || !d.Router.Plan.Allows(plan.RepairFeatures) {
+	if len(parts) == 1 || !isLastWord(r, &parts[1]) || !d.barsOnlyWhatStays(r, a) || d.Router.Outdated || !d.Router.Plan.Allows(plan.RepairFeatures) {
 		return a
 	}
 	k := keyOf(r)
 	old, state := d.find(k)
-	if state != book.Live || d.screen(r) != nil {
+	if state != book.Live || old.Expires <= d.Clock.Latest() || d.screen(r) != nil {
 		return a
 	}
 	c := d.choiceFrom(k, old)
@@ -37,6 +37,14 @@ func (d *Desk) decidePart(parts []call.Request, patient bool) *call.Answer {
 	a = d.describe(r.ID, k, &c.Entry)
 	event.Unconfirmed = a.Reservation.Unconfirmed // The covered use may not fit under the new name, although it did under the old.
 	return a
+}
+
+// barsOnlyWhatStays reports whether an answer refuses a change for want of quota, a trusted clock or room.
+func (d *Desk) barsOnlyWhatStays(r *call.Request, a *call.Answer) bool {
+	if a.Outcome == call.Overloaded || a.Outcome == call.Unavailable {
+		return d.crowded(r.Tenant)
+	}
+	return a.Reason == call.CatchingUp || a.Reason == call.ClockSuspect
 }
 
 // isLastWord reports whether a part changes only a group, and the next is sure to end that reservation.

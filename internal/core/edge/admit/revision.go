@@ -44,7 +44,13 @@ func (d *Desk) mistaken(r *call.Request, k book.Key, entry *book.Entry) *call.An
 	return nil
 }
 
-func (d *Desk) revisionTime() unit.Time { return d.Mode().Gaps.After(d.Clock.Now()) }
+// revisionTime leaves out a clock that is not trusted. A revision then only moves past the last, and past any that were lost.
+func (d *Desk) revisionTime() unit.Time {
+	if !d.Clock.Trusted() {
+		return d.Mode().Gaps.After(0)
+	}
+	return d.Mode().Gaps.After(d.Clock.Now())
+}
 
 // repeatsReserve reports whether a live entry is what a Reserve with some fingerprint asks for.
 func repeatsReserve(r *call.Request, asked uint64, entry *book.Entry) bool {
