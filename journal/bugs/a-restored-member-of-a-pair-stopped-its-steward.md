@@ -11,8 +11,10 @@ We first searched the changes to the replicas, in vain.
 
 **A first attempt was unsafe.** It took any partner that called itself recovered. But a partner that had gone back unnoticed recovers on this very replica's answer, and the two then led with old books. So the chance ends once a recovering member has asked.
 
-**Cost.** None. If the partner has rebooted too, the pair still needs an operator. So it does if the restored member restarts before they have met, as a tester of this fix found: only memory says why the replica was set aside. A log could say so, but would also have to record each answer to a recovering member.
+**A second one kept the reason in memory.** A model tester restarted the member before it had met its partner, and the steward was stuck again. The replica's log now says why it is aside, from feature version 7. It takes that back before it answers a recovering member.
 
-**Tests.** `TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand/written_over_in_place` fails without the fix, and `TestAMemberOfAPairThatIsWrittenOverWaitsUnlessTheOtherIsSound` with the first attempt. The trial is unchanged, and has a leader within 0.2 s.
+**Cost.** One field in a replica's log. If the partner has rebooted too, the pair still needs an operator.
+
+**Tests.** `TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand/written_over_in_place` fails without the fix, and `TestAMemberOfAPairThatIsWrittenOverWaitsUnlessTheOtherIsSound` with the first attempt. `TestAMemberOfAPairThatIsWrittenOverMayRestartBeforeItMeetsTheOther` fails with the second. The trial is unchanged, and has a leader within 0.2 s.
 
 **What it shows of the audit.** Its rollbacks replace the logs' files, so nodes now notice them all. The simulator still puts disks back unnoticed.

@@ -45,7 +45,7 @@ func (h *Host) SetAside(why string) {
 
 // distrust stops a replica whose disk has gone back.
 func (g *Group) distrust() {
-	g.bound, g.store.recovery.Suspicion = false, aside
+	g.bound, g.store.recovery.Suspicion, g.store.recovery.Overwritten = false, aside, false
 	if len(g.roster.Voters) <= 2 { // No others can have a leader without it, so it asks all who could know more.
 		g.store.recovery.Suspicion = unproven
 	}
@@ -66,8 +66,9 @@ func (g *Group) recoverAgain() {
 
 // answerFromAside lets a prober go on as if this replica had lost its data.
 func (g *Group) answerFromAside(m *wire.RaftProbe) {
-	if m.Recovering {
-		g.slot.overwritten = false // The prober may have gone back too, and will soon pass for sound.
+	if r := &g.store.recovery; m.Recovering && r.Overwritten { // The prober may have gone back too, and will soon pass for sound.
+		r.Overwritten = false
+		g.store.recoveryChanged()
 	}
 	reply := &wire.RaftProbeReply{Route: g.route(m.Route.From), Incarnation: g.incarnation(), Nonce: m.Nonce, Settled: g.slot.testify(g.settled()), Aside: true}
 	g.store.sendAfter(g.store.recoveryFrame, reply)
@@ -90,7 +91,7 @@ func (p *probe) judgeAside() {
 // of a cluster that was moved one by one would, if they were all started again, form a second group.
 func (g *Group) noticeMove(latest wire.Incarnation) {
 	if latest-g.incarnation() >= moveLeap/2 && !g.contradicted() {
-		g.store.recovery.Suspicion = aside
+		g.store.recovery.Suspicion, g.store.recovery.Overwritten = aside, false
 		g.store.recoveryChanged()
 	}
 }

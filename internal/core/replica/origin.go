@@ -72,8 +72,9 @@ func (s *slot) judge(d *durable) {
 		s.discard("its data folder is a copy", last) // No operator could vouch for it.
 	case h.Origin.copied():
 		if r.Suspicion != aside {
-			s.knewAtCopy, s.overwritten = r.Incarnations, h.Origin == Overwritten
+			s.knewAtCopy = r.Incarnations
 		}
+		r.Overwritten = h.Origin == Overwritten && (r.Suspicion != aside || r.Overwritten)
 		s.arrived, r.Suspicion = true, aside
 	case old && (!h.pair() || r.Suspicion == unchosen):
 		s.discard(contradiction, last)

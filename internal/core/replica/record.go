@@ -39,6 +39,8 @@ type RecoveryState struct {
 	Suspicion    Suspicion         `pb:"3"` // It lasts until the replica has recovered.
 	HeardOf      wire.EntryID      `pb:"4"` // A probe has shown this entry to be committed, so the floor is never lowered below it.
 	Owed         wire.EntryID      `pb:"5"` // The replica may have acknowledged a log this good, and forgotten it. Trust does not lower the floor below it.
+
+	Overwritten bool `pb:"6" since:"7"` // It is aside only because its files were written over, and no member has recovered without it since.
 }
 
 // Suspicion is a reason why a log is not believed, even on a bound disk.

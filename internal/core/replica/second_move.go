@@ -48,12 +48,12 @@ func (p *probe) neededToShrink() bool {
 func (p *probe) besideSoundPartner() bool {
 	g := p.g
 	sound := func(id wire.ReplicaID) bool { return p.cleared[id] }
-	return g.slot.overwritten && len(g.roster.Voters) == 2 && slices.ContainsFunc(g.roster.Voters, sound) && g.votes() && len(g.pendingRosters()) == 0
+	return g.aside() && g.store.recovery.Overwritten && len(g.roster.Voters) == 2 && slices.ContainsFunc(g.roster.Voters, sound) && g.votes() && len(g.pendingRosters()) == 0
 }
 
 // acquit lets the replica recover like one that has stayed on its machine.
 func (g *Group) acquit(left Suspicion) {
-	g.store.recovery.Suspicion, g.slot.knewAtCopy, g.slot.overwritten = left, nil, false
+	g.store.recovery.Suspicion, g.slot.knewAtCopy = left, nil
 	g.store.recoveryChanged()
 	g.probe = newProbe(g, 0)
 }

@@ -44,8 +44,7 @@ type slot struct {
 	tombstone  wire.Settled // This is what a discarded replica last knew.
 	remains    []byte       // And this is what is kept of its machine.
 
-	overwritten bool              // This start has set the replica aside for that, and no member has recovered without it since.
-	knewAtCopy  wire.Incarnations // The replica that has arrived knew these before it was set aside.
+	knewAtCopy wire.Incarnations // The replica that has arrived knew these before it was set aside.
 
 	written, saved frameCount
 	waitingSince   unit.Mono
@@ -201,7 +200,7 @@ func (s *slot) entomb(why string, last wire.Settled, declaration *RecoveryState)
 		s.group.follow()
 		s.group.enter(Discarded)
 	}
-	s.group, s.dormant, s.founded, s.tombstone, s.knewAtCopy, s.overwritten = nil, nil, false, last, nil, false
+	s.group, s.dormant, s.founded, s.tombstone, s.knewAtCopy = nil, nil, false, last, nil
 	s.write(&Record{Generation: s.generation, Snapshot: &wire.RaftSnapshot{Last: last.Entry, Roster: last.Roster, State: s.remains}, Recovery: declaration})
 	s.host.relist()
 	s.host.Env.Note("replica discarded", "steward", s.steward, "why", why)

@@ -4,6 +4,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"headroom/internal/core/invariant"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -148,7 +149,8 @@ func (s *store) write(applied uint64, snapshot func() *wire.RaftSnapshot) {
 		s.log.forget(applied - min(applied, keptEntries))
 	}
 	if s.needsRecovery {
-		f.Recovery = &s.recovery
+		f.Recovery = new(s.recovery)
+		f.Recovery.Overwritten = s.recovery.Overwritten && s.slot.host.plan.Allows(plan.RepairFeatures)
 	}
 	f.Entries = toWireEntries(s.log.after(f.After))
 	s.slot.write(&f)

@@ -127,7 +127,7 @@ func (p *probe) end(floor VoteFloor) {
 		r.Owed = floor.Log
 	}
 	r.Floor, r.Suspicion = floor, unsuspected
-	g.slot.knewAtCopy, g.slot.overwritten, g.vouchedFor = nil, false, p.tally().vouched
+	g.slot.knewAtCopy, g.vouchedFor = nil, p.tally().vouched
 	g.store.recoveryChanged()
 	g.store.floorFrame = g.store.recoveryFrame
 	g.enter(Following)

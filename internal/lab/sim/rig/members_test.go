@@ -263,7 +263,7 @@ func TestAMemberOfAPairThatIsWrittenOverWaitsUnlessTheOtherIsSound(t *testing.T)
 	}
 }
 
-func TestKnownIssueAMemberOfAPairThatIsWrittenOverAndRestartsAloneNeedsAnOperator(t *testing.T) {
+func TestAMemberOfAPairThatIsWrittenOverMayRestartBeforeItMeetsTheOther(t *testing.T) {
 	for name, restarts := range map[string]bool{"control": false, "it restarts": true} {
 		t.Run(name, func(t *testing.T) {
 			scriptOn(t, oneRegion(2), 1, func(s *stage) {
@@ -280,8 +280,8 @@ func TestKnownIssueAMemberOfAPairThatIsWrittenOverAndRestartsAloneNeedsAnOperato
 				}
 				s.Net.Blocked = usual
 				s.Run(10 * time.Second)
-				if _, _, led := s.Leader(regional); led == restarts {
-					s.fatalf("that the steward has a leader is %v", led)
+				if _, _, led := s.Leader(regional); !led {
+					s.fatalf("the steward has no leader")
 				}
 			})
 		})
