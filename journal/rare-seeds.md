@@ -11,6 +11,7 @@ Chaos found each, and a model traced it. A seed replays only on its own commit, 
 | 91054622 | `revived` | A known issue | Chaos now avoids it, as it meant to. |
 | 91003690 | `stuck` | A known issue, newly listed | Chaos can still meet it. |
 | 94003063, at d909c5f7 | `stuck` | A known issue, newly listed | Chaos can still meet it. |
+| 830211 at dbdde4cb, and 98002328 at 04e7b5e8 | `stuck` | `refound` | [Fixed](bugs/a-refounding-through-a-later-machine-reached-nobody.md). Its story is in `verify/e2e`, since the fault was the command's. |
 
 A second reader accepted the two corrections, and the narrower put-back beside a clone, which is outside the guarantees.
 

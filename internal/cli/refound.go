@@ -59,7 +59,7 @@ type refounding struct {
 	*admin
 	id      unit.StewardID
 	name    string
-	carried *plan.Plan // The cluster's folder has this plan, which is newer than any that the nodes in reach have.
+	carried *plan.Plan // This plan is newer than any that the node in use can get.
 	dropped []string   // Each names an edge and the links on which it may have admitted, and the carried plan cannot fence it.
 }
 
@@ -76,7 +76,6 @@ func (a *admin) refound(name string, yes bool) error {
 	if err != nil {
 		return err
 	}
-	unreachable := fleet.Unreachable
 	names := stewardNames(seen)
 	id := slices.Index(names, name)
 	if id < 0 {
@@ -84,12 +83,14 @@ func (a *admin) refound(name string, yes bool) error {
 	}
 	// The cluster checks this too. Doing it here spares the operator a needless attestation.
 	// The Arbiter may have been refounded a moment ago, so it gets the time for an election.
-	err = persist(a.cmd.Context(), adminPatience, func() error { return a.checkRefoundable(name, names[plan.Arbiter], unreachable) }, codes.Aborted)
+	err = persist(a.cmd.Context(), adminPatience, func() error { return a.checkRefoundable(name, names[plan.Arbiter], fleet.Unreachable) }, codes.Aborted)
 	if err != nil {
 		return err
 	}
 	r := &refounding{admin: a, id: unit.StewardID(id), name: name}
-	if err := r.consultFolder(seen, fleet); err != nil {
+	newest := seen
+	seen, fleet = r.turnToOlder(seen, fleet)
+	if err := r.carry(newest, seen, fleet); err != nil {
 		return err
 	}
 	if kept := cmp.Or(r.carried, seen).Version; plan.Version(fleet.AheadVersion) > kept {
@@ -106,7 +107,7 @@ You attest that:
     machines of an edge that ran on two at once;
   - nobody is refounding it from the other side of a partition;
   - no edge that does not answer, and no lost or replaced disk, had a newer topology than version %d%s.
-If the old steward is still granting somewhere, links can be overbooked.`, name, cmp.Or(someOf(unreachable), "none"), cmp.Or(r.carried, seen).Version, r.droppedClause()))
+If the old steward is still granting somewhere, links can be overbooked.`, name, cmp.Or(someOf(fleet.Unreachable), "none"), cmp.Or(r.carried, seen).Version, r.droppedClause()))
 	if err != nil {
 		return err
 	}
@@ -137,23 +138,32 @@ func neverFounded(s *v1.Steward) bool {
 	return len(s.Voters) > 0 && len(s.Dark) == 0 && 2*len(s.Lost) >= len(s.Voters)
 }
 
-// consultFolder has a refounding of the Arbiter keep the changes that only the cluster's folder still knows of.
-func (r *refounding) consultFolder(seen *plan.Plan, fleet *v1.GetPlanResponse) error {
-	if r.id != plan.Arbiter || !r.hasFolder() {
+// carry has a refounding of the Arbiter keep the changes that only the cluster's folder still knows of, or only the machines that have newest.
+func (r *refounding) carry(newest, seen *plan.Plan, fleet *v1.GetPlanResponse) error {
+	if r.id != plan.Arbiter {
 		return nil
 	}
-	folder, err := nodedir.OpenCluster(r.to.dir)
-	if err != nil || !folder.Plan.Supersedes(seen) {
-		return err
+	holder := "a later steward machine"
+	if r.hasFolder() {
+		folder, err := nodedir.OpenCluster(r.to.dir)
+		if err != nil {
+			return err
+		}
+		if folder.Plan.Supersedes(newest) {
+			newest, holder = folder.Plan, r.to.dir
+		}
 	}
-	newer := fmt.Sprintf("%s has version %d of the topology, and the nodes in reach only version %d", r.to.dir, folder.Plan.Version, seen.Version)
-	if err := folder.Plan.Follows(seen); err != nil {
+	if !newest.Supersedes(seen) {
+		return nil
+	}
+	newer := fmt.Sprintf("%s has version %d of the topology, and the nodes in reach only version %d", holder, newest.Version, seen.Version)
+	if err := newest.Follows(seen); err != nil {
 		return fmt.Errorf("%s, which it cannot replace: %w; to go on from theirs, give --api and no --dir", newer, err)
 	}
-	if err := r.checkDropped(seen, folder.Plan, fleet.Unreachable); err != nil {
+	if err := r.checkDropped(seen, newest, fleet.Unreachable); err != nil {
 		return fmt.Errorf("%s; %w", newer, err)
 	}
-	r.carried = folder.Plan
+	r.carried = newest
 	r.cmd.PrintErrf("%s. The refounding keeps these changes:\n%s\n", newer, placement.Compare(seen, r.carried))
 	return nil
 }

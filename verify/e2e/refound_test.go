@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -38,4 +39,36 @@ func TestFenceEndOutlastsEveryDiskOfItsSteward(t *testing.T) {
 			return unless(found == nil, "a reservation that was ended is back: %v", found)
 		})
 	}
+}
+
+// The nodes that are put back believe no plan of m4's, of which they have never heard.
+func TestARefoundingThroughAMachineThatWasAddedSinceASnapshotReachesTheOthers(t *testing.T) {
+	t.Parallel()
+	network := siteNetwork(2, trusted)
+	s := startSiteOf(t, binary, withMachines(network, 1, 2, 3))
+	earlier := append([]string{"m1", "m2", "m3"}, s.names...)
+	s.doAll(workload.Copy, earlier...)
+	s.run("apply", writeFile(t, withMachines(network, 1, 2, 3, 4)))
+	check(t, s.awaitReady())
+	before := saved(t, "topology", "--dir", s.dir)
+
+	s.do(workload.Kill, "all")
+	s.doAll(workload.Restore, earlier...)
+	for _, name := range append(earlier, "m4") {
+		succeeds(t, "put-back", "--node-dir", s.folderOf(name))
+	}
+	s.do(workload.Restart, "all")
+	eventually(t, func() error { // Without --yes it stops at the question.
+		out, _ := headroom("refound", s.plan.Stewards[plan.Arbiter].Name, "--edge", "m4", "--dir", s.dir)
+		return unless(strings.Contains(out, "Edges that do not answer: none"), "%s", out)
+	})
+	for _, steward := range s.plan.Stewards {
+		s.run("refound", steward.Name, "--yes", "--edge", "m4")
+	}
+	check(t, s.awaitReady())
+	if saved(t, "topology", "--dir", s.dir) != before {
+		t.Error("the topology has changed")
+	}
+	s.run("fence", "end", "all", "--yes")
+	s.fillsUp(rival)
 }

@@ -155,7 +155,9 @@ func (t *trial) keepRefounding(s unit.StewardID, generation unit.Generation) {
 	if !t.calm && t.chance(0.1) && !slices.Contains(down, t.hot) { // The operator reaches no other.
 		down = t.Others(t.hot)
 	}
-	if old := t.newestWithAuthority(); t.calm && s == plan.Arbiter && old != nil && p.Rank().After(old.Rank()) {
+	old := t.commandsPlan()
+	carried := t.calm && s == plan.Arbiter && old != nil && p.Rank().After(old.Rank())
+	if carried {
 		p = placement.Carry(old, p) // The command goes on from the cluster's folder, but reaches only the nodes that the machines know.
 		down = append(down, slices.DeleteFunc(t.Others(), func(id unit.NodeID) bool { return int(id) < len(old.Nodes) })...)
 	}
@@ -163,7 +165,9 @@ func (t *trial) keepRefounding(s unit.StewardID, generation unit.Generation) {
 	switch {
 	case err != nil:
 	case s == plan.Arbiter:
-		if m := t.anyMachine(); t.mayRefoundArbiter() && m.Running() && p.Nodes[m.ID].State != plan.Retired && t.OrderFounders(next) {
+		m := t.anyMachine()
+		inUse := m.Running() && p.Nodes[m.ID].State != plan.Retired && (!carried || t.Node(m.ID).Plan().Rank() == old.Rank())
+		if t.mayRefoundArbiter() && inUse && t.OrderFounders(next) {
 			t.proposeTo(m, next)
 		}
 	case t.OrderFounders(next):
@@ -171,12 +175,31 @@ func (t *trial) keepRefounding(s unit.StewardID, generation unit.Generation) {
 	}
 }
 
-// newestWithAuthority returns the latest plan that a running node could give a command, or nil.
-func (t *trial) newestWithAuthority() (newest *plan.Plan) {
-	for _, id := range t.Plan().Unretired() {
-		if int(id) >= len(t.Machines) || !t.Machines[id].Running() {
-			continue
+// commandsPlan returns the plan that refound would go on from, or nil. That is the newest, unless half of the nodes are
+// behind. The command then turns to a machine that cannot get the newest, if there is one.
+func (t *trial) commandsPlan() *plan.Plan {
+	newest, running := t.newestWithAuthority(t.Plan()), t.runningIn(t.Plan())
+	behind := slices.DeleteFunc(slices.Clone(running), func(id unit.NodeID) bool { return newest == nil || !newest.Rank().After(t.Node(id).Plan().Rank()) })
+	if 2*len(behind) < len(running) {
+		return newest
+	}
+	for _, id := range behind {
+		if own := t.Node(id).Plan(); own.Nodes[id].StewardMachine {
+			if older := t.newestWithAuthority(own); older != nil && newest.Supersedes(older) {
+				return older
+			}
 		}
+	}
+	return newest
+}
+
+func (t *trial) runningIn(p *plan.Plan) []unit.NodeID {
+	return slices.DeleteFunc(p.Unretired(), func(id unit.NodeID) bool { return int(id) >= len(t.Machines) || !t.Machines[id].Running() })
+}
+
+// newestWithAuthority returns the latest plan that a running node of some plan could give a command, or nil.
+func (t *trial) newestWithAuthority(among *plan.Plan) (newest *plan.Plan) {
+	for _, id := range t.runningIn(among) {
 		if p := t.Node(id).Plan(); p.HasAuthority(id) && (newest == nil || p.Rank().After(newest.Rank())) {
 			newest = p
 		}
@@ -189,7 +212,7 @@ func (t *trial) carries(own, next *plan.Plan) bool {
 	if !t.calm || next.Version <= own.Version || !next.Refounds(own, plan.Arbiter) {
 		return false
 	}
-	newest := t.newestWithAuthority()
+	newest := t.commandsPlan()
 	return newest != nil && newest.Rank() == own.Rank() && next.Refounds(t.Plan(), plan.Arbiter)
 }
 
