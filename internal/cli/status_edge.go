@@ -141,7 +141,9 @@ func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 	if e.FencedPaths > 0 {
 		fmt.Fprintf(w, "It admits nothing on %d of its %d paths, whose links have no room beside its fence.\n", e.FencedPaths, e.Paths)
 	}
-	if e.FencedUntil != nil {
+	if e.FencedUntil != nil && e.DoubtUntil == nil {
+		fmt.Fprintf(w, "A refounding has fenced its old quota until %s; '%s' gives it back sooner.\n", moment(e.FencedUntil), command)
+	} else if e.FencedUntil != nil {
 		fmt.Fprintf(w, "Its old quota is fenced until %s; '%s' gives it back sooner. Until then an unknown id may be one that was lost.\n", moment(e.FencedUntil), command)
 		fmt.Fprintf(w, "Its restored log reaches %s. Before this start it was last heard at about %s.\n", pastMoment(e.RestoredTo), pastMoment(e.LastHeard))
 	}

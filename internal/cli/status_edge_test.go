@@ -13,7 +13,8 @@ func TestAnEdgesStatusSaysWhatToDoIfItAdmitsNothing(t *testing.T) {
 	until := timestamppb.Now()
 	for want, e := range map[string]*v1.GetEdgeResponse{
 		"After a mere power loss, run 'headroom fence end e0'":     {NoNewIdsUntil: until, Ready: true},
-		"'headroom fence end e0' gives it back sooner":             {FencedUntil: until},
+		"'headroom fence end e0' gives it back sooner":             {FencedUntil: until, DoubtUntil: until},
+		"A refounding has fenced its old quota":                    {FencedUntil: until},
 		"It admits nothing on 2 of its 3 paths":                    {FencedPaths: 2, Paths: 3},
 		"Power up or reconnect e1. Otherwise 'headroom attest e0'": {AwaitedBackups: []string{"e1"}},
 		"rejects a new Reserve that has no madeAt":                 {DatesWantedUntil: until},

@@ -62,11 +62,11 @@ func fenceProblems(p *plan.Plan, edges []standing, summaries []*v1.EdgeSummary) 
 		named[p.Nodes[id].Name] = &edges[id]
 	}
 	needsOrder := func(e *v1.EdgeSummary) bool {
-		fenced := e.Fenced || e.Awaited && named[e.Id].InDoubt || named[e.Id].unwitnessed
+		fenced := e.Fenced || e.Awaited && (named[e.Id].InDoubt || named[e.Id].unvouched) || named[e.Id].unwitnessed
 		runs := e.Answers || e.LastHeard == nil && e.Health != v1.Health_HEALTH_SILENT
 		return fenced && runs && !named[e.Id].ordered
 	}
-	// One command serves both kinds of fenced edge, and those whose start is about to meet a refounding's fence.
+	// One command serves every kind of fenced edge, and those whose start is about to meet a refounding's fence.
 	var names []string
 	for _, e := range summaries {
 		if needsOrder(e) || e.Awaited && e.Health == v1.Health_HEALTH_WAITING {
@@ -84,7 +84,11 @@ func fenceProblems(p *plan.Plan, edges []standing, summaries []*v1.EdgeSummary) 
 		text: "These edges admit nothing new, because their old quota is fenced", critical: true, remedy: remedy,
 		cost: "Reservations that their new quota does not cover are not renewed." + costOfBeingAlone(p, edges),
 	}, {
-		has:  func(e *v1.EdgeSummary) bool { return needsOrder(e) && !e.AdmitsNothing },
+		has:  func(e *v1.EdgeSummary) bool { return needsOrder(e) && !e.AdmitsNothing && named[e.Id].unvouched },
+		text: "These edges reached no backup after a refounding, so other machines may have replaced them", critical: true, remedy: remedy,
+		cost: "They renew what they hold, but their old quota is fenced.",
+	}, {
+		has:  func(e *v1.EdgeSummary) bool { return needsOrder(e) && !e.AdmitsNothing && !named[e.Id].unvouched },
 		text: "These edges started without proof that their disks are current", critical: true, remedy: remedy,
 		cost: "Their old quota is fenced, so they admit and renew only where a link has room beside it.",
 	}, {

@@ -29,6 +29,7 @@ type standing struct {
 	otherRelease bool       // It could not, for that reason.
 
 	unwitnessed bool // It is fenced, and is the only voter of some steward.
+	unvouched   bool // It has lost nothing, but has heard that a refounded steward keeps its fence.
 	ordered     bool // It has an order to end fences that is not carried out.
 }
 
@@ -119,6 +120,7 @@ func addOwnWords(f *search, edges []standing) {
 			continue
 		}
 		e.unwitnessed, e.ordered = h.Edge.Unwitnessed, h.Edge.EndingFences && len(h.Edge.Fences) > 0
+		e.unvouched = !h.Edge.InDoubt && len(h.Edge.Fences) > 0
 		e.InDoubt, e.Paths, e.FencedPaths = h.Edge.InDoubt, h.Edge.Paths, h.Edge.FencedPaths
 		if e.asked {
 			e.own = h.Edge
