@@ -177,3 +177,20 @@ func TestTheKeepersOfAnEdgeWithNoRoomForEventsAreNeeded(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupIsOfferedWhatItsEdgeFetchesAfterBothHaveLostTheirDisks(t *testing.T) {
+	n, data := newTrio(0), []byte("event")
+	s, lender := n.shelves[edge], n.shelves[former]
+	n.give(edge, 5, 6)
+	n.give(backup, 5, 6)
+	older := place{label: label{Volume: s.finished(wire.Volume{First: 1, Next: 2, Rest: 2, At: 1}, data)}}
+	lender.file(older)
+	lender.keepOpen(older.label, data)
+	s.SetLogged(6)
+	n.run(time.Second / 2)
+	n.lends = true
+	n.run(inventoryPeriod / 5)
+	if offered := n.shelves[backup].row(edge).peer(edge).fetches(); len(s.Own()) != 2 || !offered {
+		t.Errorf("the edge has %v, and its backup is fetching: %t", s.Own(), offered)
+	}
+}

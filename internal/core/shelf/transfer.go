@@ -122,6 +122,11 @@ func (s *Shelf) hearPiece(r *row, p *peer, m *wire.Piece) {
 		s.askAfresh(r)
 	case whole && s.takes(r, t.volume) && !s.forged(r, t.volume, t.data):
 		s.store(r, t.volume, t.data)
+		for _, other := range r.peers {
+			if other != p { // It may never have had this one, so its lack is no sign of a full disk.
+				other.current, other.offered = false, false
+			}
+		}
 	}
 }
 
