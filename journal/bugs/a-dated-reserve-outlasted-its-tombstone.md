@@ -14,3 +14,5 @@ The Go client, the gate and Rx had given new calls the time of the edge's last r
 **Test.** `TestADatedReserveRevivesNoIDHoweverLateItIs`, and `TestANewCallsDateKeepsUpWithTheEdgesClock`.
 
 **What is left.** An undated copy has the same bytes as a new call, and our own clients date calls only when an edge asks. `TestKnownIssueAnUndatedReserveThatIsOverAMinuteLateRevivesItsID` shows it.
+
+**A second reading,** by another model. The edge's tests now send a request undated once its date is 59 s old. That is as strict as before, since only a tombstone can then refuse it.

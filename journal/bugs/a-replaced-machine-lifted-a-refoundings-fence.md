@@ -21,3 +21,5 @@ If none answers in 2 s, it reports that it is in doubt, and the fence stays. A b
 **Test.** `TestAReplacedMachineThatReportsFirstLiftsNoFenceOfARefounding`, and for the cost `TestASoundEdgeThatReachesNoBackupAtARefoundingRenewsAndItsFenceCanBeEnded`.
 
 **What is left.** The operator's word is all there is if both backups are dark, or if the one that answers has not heard of the successor, as when it was given up. `TestKnownIssueAReplacedMachineWhoseBackupsAreDarkLiftsARefoundingsFence` shows the first.
+
+**A second reading,** by another model. The second version left [`status` with no command](status-gave-no-command-for-a-sound-edges-fence.md) for such an edge. The tests pass without the line in `ResumeAccounts` that has a resumed run ask its backups, so nothing checks that.

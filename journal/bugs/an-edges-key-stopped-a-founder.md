@@ -13,3 +13,5 @@
 **What is left.** Stewards that were founded below feature version 7 were given no secret. Their books have drawn one since, so only a return to a snapshot from their founding leaves them without.
 
 **Tests.** `TestAnEdgesKeyStopsNoFounderThatHasYetToGetTheBooks`, `TestFoundersThatArePutBackToBeforeTheirBooksHeedAnHonestWitness`, `TestOnlyANewClustersStewardMachinesShareASecret`.
+
+**A second reading,** by another model. On real processes, a machine with no `secret.json` led first, and all three then started again from `init`'s folders. The empty books got no leader, and granted nothing.

@@ -14,3 +14,6 @@ So the gap stays while a backup is away, or if a thief has its key by then and n
 **Cost.** One field, and one more list for each edge after an upgrade. If a backup's disk is put back to before the key, its copy is called forged and done without.
 
 **Tests.** `TestACopyFromBeforeTheKeyIsTakenOnlyWhileABackupMayHaveNoOther`, `TestKnownIssueAnOlderCopyNeedsNoProofUntilEveryBackupHasANewer`.
+
+**A second reading,** by another model. Upgrades from 0.7.0 on real processes, with disks lost before, during and after `finish-upgrade`, kept every reservation and event. That includes an only copy at a backup which had missed the key.
+The attempt was real, but it does not show that no fix exists. A start could wait in both histories, until an operator accepts the unchecked copy. There is no such order yet.

@@ -12,3 +12,5 @@ Taking their rights away unasked was not built: they look just like those made w
 **Cost.** A script needs `--yes` for such a cluster. Until that step the token keeps its rights, as under 0.7.0.
 
 **Test.** `TestAnUpgradeIsNotFinishedUnaskedBesideTenantsAndOlderTokens`.
+
+**A second reading,** by another model. `--yes` is the confirmation that other commands have, and sets no behaviour. The changelog has the step for scripts.

@@ -23,3 +23,6 @@ It did so too if the order lay between two refoundings, of which the first had n
 A program that calls `AdminService.Forfeit` itself records nothing.
 
 **Test.** `TestAForfeitOutlastsRefoundingsWithNoSurvivorAndEndsNothingLater`, `TestWhatHadExpiredBeforeAnOrderIsNotDroppedAfterARefounding`, and on real processes `TestFenceEndOutlastsEveryDiskOfItsSteward`.
+
+**A second reading,** by another model. Random walks of orders, returns, lost disks and refoundings on real processes revived nothing and ended nothing later. So did an order with no folder, and one beside `apply`.
+Two rests have a fix left to try. A leader with a suspect clock could refuse the order. Before `finish-upgrade` the command could refuse it too, or keep it in the cluster's folder. Only what 0.7.0 has ordered is beyond repair.

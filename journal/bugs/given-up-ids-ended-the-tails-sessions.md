@@ -25,3 +25,5 @@ A compaction that a start finishes goes on from the last byte that was restated.
 
 **What is left.** The filter is not logged before `finish-upgrade`, or if it would take over half of the memory or log space that is left, since a tenant's flood must not stop others' admits.
 And callers can make up ids without bound, so any store of them fills. The edge must then refuse too many or revive one. `TestKnownIssueAFloodOfReleasesAndARestartBarLostSessionsInMidUpgrade` shows the first.
+
+**A second reading,** by another model. On real processes, ten restarts and a second lost disk after 105,000 Releases revived none of 200 released sessions, and barred none of 200 others. The argument holds for ids without bound only: short of space, a smaller filter could be logged. No test notices if a rewritten log leaves the filter out, which would refuse too many.

@@ -37,3 +37,5 @@ Undoing the first fix would have brought back the wrong answer in the common cas
 
 **Cost.** If the freeze was longer than their ttl, the sessions that a client starts in the 2 s after its first late admit still get `ErrLost`.
 If a frozen edge hears no peer for longer, or the whole cluster's time catches up later, a new session is as exposed as a client's only one.
+
+**A second reading,** by another model. With its longer freeze, `TestANewSessionKnowsOfAFreezeFromItsClientsOthers` still fails if sessions do not share their clock.
