@@ -10,7 +10,16 @@
 
 **Cost.** A stop that waits for everything closes its log at 6.5 s and not 7, so a refill has that much less time.
 
-**Left.** A stop now takes 7.6 s on a slow line, and 7.9 s on a frozen disk. With a second for each flush it logs its end at 7.9 s, but the process lasts for 9.1 to 10.1, presumably since the kernel finishes its syncs first. 0.7.0 took 14.1 s.
-Beginning no sync that recent ones say would end too late has not been tried: those syncs may hold the close of a log, and one earlier stall would make a sound disk skip them. `slow-disk-stop-outlasts-its-8-seconds` shows it.
+**On a slow disk.** With a second for each flush, the end was logged at 7.9 s, but the process lasted for up to 10.1 s, since it cannot end in the middle of a sync. 0.7.0 took 14.1 s.
+A stop now leaves the disk once the next sync would end too late. It goes by the last two syncs that did not overlap, so one stall does not make it leave a sound disk.
 
-**Test.** `TestAStopInWhichEverythingHangsEndsWithinEightSeconds`.
+| Each flush | Before | After |
+| --- | --- | --- |
+| 1 s | 8.1 to 10.0 s in 4 runs | 6.1 to 7.2 s in 6 |
+| 2 s | 8.0 and 10.1 s | 8.0 to 8.1 s in 3 |
+
+That costs a slow disk the last sync that it would have begun. If no backup has the log's close either, the exit status says so.
+
+**Left.** A stop takes 7.6 s on a slow line, and 7.9 s on a frozen disk. A sync that takes far longer than those before it still holds the process, as does one that begins while the core waits for peers. Only syncing in another process could bound that, and it was not tried. `slow-disk-stop-outlasts-its-8-seconds` shows it, with 6 s for each flush.
+
+**Tests.** `TestAStopInWhichEverythingHangsEndsWithinEightSeconds`, `TestAStopLeavesASlowDiskInTimeForItsLastSync` and `TestOneStallDoesNotMakeAStopLeaveASoundDisk`.

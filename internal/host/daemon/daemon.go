@@ -118,7 +118,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 
 	if errors.Is(context.Cause(running), ErrSuperseded) {
-		if err := withinTime(notePatience, folder.NoteSuperseded); err != nil {
+		if err := new(diskPace).withinTime(notePatience, folder.NoteSuperseded); err != nil {
 			log.Warn("cannot save that this node was superseded, so keep it from starting again", "error", err)
 		}
 	}
@@ -161,7 +161,7 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 		due:          unset,
 	}
 	memory := limitMemory() // It must be in force while the logs are read.
-	store, logs, err := wal.Open(wal.Config{Dir: data.LogDir(), Saved: d.saved, Loaded: d.loaded, Synced: d.timings.Synced, Log: log, SkimBackups: true})
+	store, logs, err := wal.Open(wal.Config{Dir: data.LogDir(), Saved: d.saved, Loaded: d.loaded, Synced: d.synced, Log: log, SkimBackups: true})
 	if err != nil {
 		return nil, err
 	}
@@ -263,25 +263,11 @@ func windDown(ctx context.Context, deadline time.Time, drain func(context.Contex
 func (d *driver) shutDown(patience time.Duration) error {
 	d.close()
 	defer d.transport.Close()
-	return withinTime(patience, func() error {
+	return d.pace.withinTime(patience, func() error {
 		err := d.store.Close()
 		if d.binding.Wait(); err == nil {
 			d.binder.update(d.binder.data.StampStopped)
 		}
 		return err
 	})
-}
-
-var errDiskHangs = errors.New("the disk does not answer")
-
-// withinTime leaves work on a disk that hangs to itself, so that the stop still says whether the folder may go.
-func withinTime(patience time.Duration, work func() error) error {
-	done := make(chan error, 1)
-	go func() { done <- work() }()
-	select {
-	case err := <-done:
-		return err
-	case <-time.After(patience):
-		return errDiskHangs
-	}
 }

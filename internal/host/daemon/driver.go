@@ -44,6 +44,7 @@ type driver struct {
 	identity  *pki.Identity
 	api       *server.Server
 	timings   *metrics.Timings
+	pace      diskPace
 
 	plan         atomic.Pointer[plan.Plan]
 	newPlan      chan struct{} // The channel is signalled when plan changes.
@@ -298,4 +299,10 @@ func (e effects) Answer(t call.Ticket, a *call.Answer) {
 	if !e.closed {
 		e.tickets.answer(t, a)
 	}
+}
+
+// synced takes the news of how long a log's sync took.
+func (d *driver) synced(kind disk.Kind, took time.Duration) {
+	d.timings.Synced(kind, took)
+	d.pace.synced(took)
 }

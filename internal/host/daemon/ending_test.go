@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -31,7 +32,48 @@ func TestAStopOnAFailedDiskSaysOnlyWhetherToKeepTheFolder(t *testing.T) {
 func TestAStopDoesNotWaitForADiskThatHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hang := func() error { <-t.Context().Done(); return nil }
-		if err := withinTime(lastSaves, hang); !errors.Is(err, errDiskHangs) {
+		if err := new(diskPace).withinTime(lastSaves, hang); !errors.Is(err, errDiskHangs) {
+			t.Errorf("it ends with %v", err)
+		}
+	})
+}
+
+func TestAStopLeavesASlowDiskInTimeForItsLastSync(t *testing.T) {
+	for _, each := range []time.Duration{700 * time.Millisecond, time.Second, 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			var pace diskPace
+			var left atomic.Bool
+			exited, began := make(chan struct{}), time.Now()
+			_ = pace.withinTime(node.StopLimit+lastSaves, func() error {
+				for !left.Load() {
+					time.Sleep(each)
+					pace.synced(each)
+					time.Sleep(20 * time.Millisecond)
+				}
+				close(exited)
+				return nil
+			})
+			left.Store(true)
+			if <-exited; time.Since(began) > 8*time.Second {
+				t.Errorf("with %v for each sync, it takes %v", each, time.Since(began))
+			}
+		})
+	}
+}
+
+func TestOneStallDoesNotMakeAStopLeaveASoundDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stall = 6 * time.Second
+		var pace diskPace
+		pace.synced(time.Millisecond)
+		if err := pace.withinTime(node.StopLimit, func() error {
+			time.Sleep(stall)
+			for range 3 { // It has held up every log.
+				pace.synced(stall)
+			}
+			time.Sleep(time.Second)
+			return nil
+		}); err != nil {
 			t.Errorf("it ends with %v", err)
 		}
 	})

@@ -11,7 +11,7 @@ def calls(e):
         if not going: return
         e.call("Reserve", id="c%d" % i, path="p", kbps=100, ttl="5s"); time.sleep(.05)
 for e in es: threading.Thread(target=calls, args=(e,), daemon=True).start()
-if not CONTROL: slow.order(flush_time=setting("FLUSH", 1.0))
+if not CONTROL: slow.order(flush_time=setting("FLUSH", 6.0))
 time.sleep(8)
 began = time.time(); code = slow.stop(50); took = time.time() - began
 going = False
