@@ -35,3 +35,14 @@ Three cases of older bugs had stopped in the same way, and hold with a date, a l
 A model tester who had not written the replacements read all five, and ran the two about calls on both versions. The wrappers change only the set-up, and every verdict is the original's.
 But `removed-video-stays-booked-dated` had come to hold by accident. It needs the edge to reject a removal, which [now fits beside the fence](renewing-in-part.md).
 `removed-video-stays-booked-on-full-links` replaces it: another edge fills the links, and the case proves nothing unless the removal is rejected. It shows the bug on 0.7.0, and holds on 0.8.0.
+
+Another model tester read that case and the three of older bugs, and found each as strict as its original.
+
+| Case | On the version that had the bug | On 0.8.0 |
+| --- | --- | --- |
+| `removed-video-stays-booked-on-full-links` | 6,064 kbps stay booked. | 64 do. |
+| `old-max-ttl-outlives-dated` | The link waits 33 s. | It waits 5 s. |
+| `put-back-by-region-unnoticed` | 1,070 Mbps are live on 1,000. | 940 are. With `put-back` left out 1,710 are, so the nodes do not notice by themselves. |
+| `whole-copy-skipped-on-a-larger-disk` | 85,970 of 100,000 are lost. | None is. |
+
+The last waits until the backup reads as caught up, which now means whole, so on 0.8.0 it no longer strikes during the refill. Three runs that lost the disk before that, on both sizes of disk, lost nothing either.

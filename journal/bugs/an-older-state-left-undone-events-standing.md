@@ -15,3 +15,6 @@ By reading, a run whose last sync failed also went on saying so while it sent ev
 A notice for every tail cures both, and was built and undone. Three reboots of an idle edge on an untrusted disk then gave three notices for no event, against none. Receivers written for 0.7.0 can fail at each.
 
 **Tests.** `TestATailIsTakenBackIfTheStateWasPutBackOrLost`, `TestAStateThatHasGoneBackDoesNotKnowWhatTheTargetHas`, and `TestKnownIssueAnExportWithANewStateFileTakesBackNoEarlierTail` for what remains.
+
+**A second reading.** Another model tester ran three exports to NATS for 70 s each. State files were put back and removed, streams torn and made anew, and an edge lost its disk again and again. After 28 notices, what stood in each stream was just what the edges had, in order.
+The reason for what remains holds only for receivers of 0.7.0: a needless notice names no event that stands.

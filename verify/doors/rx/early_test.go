@@ -58,6 +58,15 @@ func TestASecondInviteOfACallThatHasNotFailedIsRefused(t *testing.T) {
 	n.holds("down=764 up=564")
 }
 
+func TestARepeatOfAFailedInviteHoldsUpNoOther(t *testing.T) {
+	n, _, p := startProxy(t)
+	const mayHearChallenge = `<recv response="407" optional="true"/>`
+	p.call(invites+mayHearTrying+failsWith("407")+invites+onAnotherBranch(invites)+mayHearChallenge+hearsProgress,
+		hears("INVITE")+replies("407 Proxy Authentication Required", ";tag=bob", noBody)+hears("ACK")+rings(600))
+	p.finish()
+	n.holds("down=664 up=564")
+}
+
 func TestAnUpgradeThatIsAnsweredEarlyIsReserved(t *testing.T) {
 	n, _, p := startProxy(t)
 	p.call(dials(home)+isConnected+later("INVITE", 2, sdp(home, 2, 3000))+mayHearTrying+hearsWithout(`response="183"`, "headroom"),

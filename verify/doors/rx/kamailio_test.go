@@ -138,6 +138,7 @@ func TestARateThatIsNotAStreamsASIsReserved(t *testing.T) {
 		"TIAS":                 {[]string{"b=AS:500", "b=TIAS:1900000"}, "down=2088 up=2088"},
 		"a data stream's":      {[]string{"m=video 40002 RTP/AVP 34", "m=application 40002 UDP/DTLS/SCTP webrtc-datachannel"}, "down=564 up=564"},
 		"with no RTP":          {[]string{"RTP/AVP", "udptl"}, "down=564 up=564"},
+		"with no RTP, in 9 KB": {[]string{"RTP/AVP", "udptl", "t=0 0", "t=0 0" + strings.Repeat("\na=tool:"+strings.Repeat("x", 90), 90)}, "down=564 up=564"},
 		"with no RTP, in parts": {[]string{"application/sdp", "multipart/mixed;boundary=b", "RTP/AVP", "udptl", "m=audio", "m=image", "m=video", "m=image",
 			"v=0", "--b\nContent-Type: application/sdp\n\nv=0", "b=AS:500", "b=AS:500\n--b--"}, "down=564 up=564"},
 		"after a binary part": {[]string{
@@ -156,6 +157,17 @@ func TestARateThatIsNotAStreamsASIsReserved(t *testing.T) {
 			n.holds("down=264 up=164")
 		})
 	}
+}
+
+func TestAFaxIsReservedAfterAnInviteWithNoOffer(t *testing.T) {
+	n, _, p := startProxy(t)
+	fax := strings.NewReplacer("RTP/AVP", "udptl").Replace
+	caller := dials(home) + isConnected + hears("INVITE") + replies("200 OK", "", sdp(home, 2, 3000)) + hears("ACK")
+	callee := `<recv request="INVITE" rrs="true"/>` + replies("200 OK", ";tag=bob", sdp("127.0.0.1", 1, 500)) + hears("ACK") +
+		calleeSends("INVITE", noBody) + mayHearProgress + `<recv response="200"/>` + calleeSends("ACK", sdp("127.0.0.1", 2, 500))
+	p.call(fax(caller), fax(callee))
+	p.finish()
+	n.holds("down=564 up=3064")
 }
 
 func TestATIASOfTenDigitsIsRefused(t *testing.T) {
