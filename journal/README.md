@@ -8,7 +8,6 @@ An entry that is **superseded** describes a design that is gone.
 - [When is a node's data safe elsewhere?](safe-elsewhere.md)
 - [Two syncs again](two-syncs-again.md)
 - [Dated Reserves](dated-reserves.md)
-- [Unfinished fixes](unfinished-fixes.md)
 - [Continue or break](continue-or-break.md)
 - [Renewing in part after a break](renewing-in-part.md)
 - [The register at an edge's home](the-register.md)
