@@ -149,3 +149,8 @@ func TestACallThatAwaitsAConnectionIsDatedByThat(t *testing.T) {
 		calls.Wait()
 	})
 }
+
+// The edge may have run on while only this client could not reach it, and another caller may have released the id meanwhile.
+func TestKnownIssueACallThatFoundNoConnectionBeforeALostDiskPassesForNew(t *testing.T) {
+	passesOutage(t, outage{refused: true}, true)
+}

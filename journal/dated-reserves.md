@@ -5,7 +5,7 @@
 ## The rule
 
 For a minute after a lost, damaged, copied or old disk, an edge is *blind*. It rejects a Reserve with no revision, of an unknown or a restored id, unless its `made_at` is later than the loss.
-The rejection gives the edge's time. The caller takes off how long its call has run, and asks again at once. No wall clock is trusted, and a call that began before the loss stays rejected however often it is retried.
+The rejection gives the edge's time. The caller takes off how long its call has run, and asks again at once. No wall clock is trusted, and a call that [left its caller](bugs/a-call-that-never-left-revives-its-id.md) before the loss stays rejected however often it is retried.
 
 A gap ends up to half a second after its break, so the first calls would be rejected too. The edge therefore also takes any date since its own process began.
 

@@ -12,3 +12,5 @@ A batch is judged by the share as it found it. What it frees of a share that was
 **Cost.** None. A change that covers or releases sessions which another link bars must still fit the quota in hand. Releasing them first helps.
 
 **Tests.** `TestALinkWithRoomFetchesQuotaBesideSessionsThatCannotRenew` fails without the fix, and `TestABatchTakesNoRoomFromTheUnconfirmedSessionsThatItReleases` without the rule for batches.
+
+**A second model reader** found the rule sound: once a batch has released excused use, its later parts must fit the quota in hand. Eight random runs on real processes, with batches beside excused sessions, crashes and `fence end`, overbooked nothing.

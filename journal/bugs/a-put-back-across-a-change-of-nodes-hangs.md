@@ -17,3 +17,6 @@ A plan that is signed with the CA's key, which `refound` could hand to any node,
 By the code, `refound` then no longer sees the old plan, whose `max_ttl` and retired edges matter if an edge has admitted under it since the put-back.
 
 **Tests.** `put-back-before-machines-were-replaced-strands-every-edge` and `put-back-before-edges-were-added-locks-the-operator-out` are expected to fail. Each showed in 2 runs of 2, and held with `CONTROL=1`.
+
+**A second model reader** compared the runbook's step with the code, and did not run it. The copy skips a longer reach for the old `max_ttl`, and the check for retired edges and removed links. Both matter only for what an edge has promised on its old disk since the put-back.
+That includes renewals, which the step now names.

@@ -15,3 +15,5 @@ Two options were weighed and not built. Keeping every link from lesser classes w
 A link that came free before another's sessions were all refused can still be filled once more. In about 500 random reroutes and releases, every move that could fit did so within five ttls, and nearly all within two.
 
 **Test.** `TestAStrandedReservationGetsAllTheLinksOnWhichSessionsGiveWayForIt` failed on every seed.
+
+This also held links on which nobody had given way, so it [was narrowed](a-move-held-an-empty-link-behind-a-long-refusal.md).

@@ -45,6 +45,7 @@ type yielding struct {
 	asked   *policy.Relief
 	askedAt unit.Mono // The last one was still in force then.
 	askedIn unit.Term // Only this term's leader withdraws it by saying nothing. Another may not have heard of the excess.
+	hasCut  bool      // This relief or one before it had a cut, with no withdrawal since.
 
 	recalled *policy.Cut // An earlier process was carrying it out. It is only told to the steward, since the excess may be over.
 
@@ -115,6 +116,9 @@ func (s *Share) Relieved() bool { return s.yielding != nil && s.yielding.asked !
 
 // RefusedEnough reports whether the steward follows the share's classes, and asks for no more refusals.
 func (s *Share) RefusedEnough() bool { return s.Relieved() && s.yielding.asked.Cut == nil }
+
+// GaveWay reports whether the steward has asked for refusals since it began to follow the share's classes.
+func (s *Share) GaveWay() bool { return s.Relieved() && s.yielding.hasCut }
 
 // KeptFrom reports whether the share's room is owed to the stranded reservations of a class before a rank.
 func (s *Share) KeptFrom(rank int) bool {
@@ -346,7 +350,7 @@ func (y *yielding) ask(now unit.Mono, r *policy.Relief, term unit.Term) {
 			fall = max(fall, y.asked.Reach[rank]-r.Reach[rank])
 		}
 	}
-	y.movedIn = max(y.movedIn-fall, 0)
+	y.movedIn, y.hasCut = max(y.movedIn-fall, 0), r != nil && (y.hasCut || r.Cut != nil)
 	y.asked, y.askedAt, y.askedIn, y.lapsesAt, y.recalled = r, now, term, 0, nil
 }
 

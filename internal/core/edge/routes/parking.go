@@ -1,6 +1,7 @@
 package routes
 
 import (
+	"slices"
 	"time"
 
 	"headroom/internal/core/edge/quota"
@@ -37,16 +38,19 @@ func (m *Move) Lacks(most unit.Kbps, takes func(*quota.Share) unit.Kbps) {
 // attempt is how long a move may hold some shares while it waits for others.
 func (m *Move) attempt() time.Duration { return max(moveLull, m.refillTime()) }
 
-// roomIsDue reports whether all that must give way for the move on a share have been refused, and so are going to end.
-// If it parked there, lesser classes would take again what they have given up of its other shares, and it might never have all at once.
-func (m *Move) roomIsDue(s *quota.Share) bool { return m.owed != usage.Load{} && s.RefusedEnough() }
+// keeps reports whether a parked move holds on to what lesser classes have given up of a share's link. It does once all that must give way
+// on the awaited share have been refused, and so are going to end. Otherwise newcomers would take that again, and it might never have all at once.
+func (m *Move) keeps(s *quota.Share) bool {
+	gaveWay := func(gain *quota.Share) bool { return gain.Of == s.Of && gain.GaveWay() }
+	return m.owed != usage.Load{} && m.awaited.RefusedEnough() && slices.ContainsFunc(m.gains, gaveWay)
+}
 
 // park parks a move or ends that, and returns when to look again.
 func (m *Move) park(now unit.Mono) unit.Mono {
 	var first *quota.Share
 	stays := false
 	for i, least := range m.takes {
-		if s := m.gains[i]; m.Overdue && max(s.RoomToMove(m.Rank), 0) < least && !m.roomIsDue(s) {
+		if s := m.gains[i]; m.Overdue && max(s.RoomToMove(m.Rank), 0) < least {
 			stays = stays || s == m.awaited
 			if (first == nil || s.Link < first.Link) && !m.limitedWithin(now, s) {
 				first = s

@@ -62,7 +62,7 @@ func (m *Move) stakeOn(now unit.Mono, s *quota.Share, stuck bool) quota.Stake {
 		return quota.Stake{Made: true}
 	case now < m.startAt:
 		return quota.Stake{Claim: need, Made: true}
-	case m.awaited != nil:
+	case m.awaited != nil && !m.keeps(s):
 		return m.parkedStake(now, s)
 	case !stuck:
 		return whole

@@ -136,3 +136,49 @@ func TestAStrandedReservationGetsAllTheLinksOnWhichSessionsGiveWayForIt(t *testi
 		}
 	})
 }
+
+// awaitLongRefusal strands a feed behind a lesser reservation that is refused, and has an hour left.
+// It returns the answer to a large call of the feed's class on the other link, which is empty by then.
+func awaitLongRefusal(s *stage, busy, free string, gaveWay bool) *call.Answer {
+	feed, blocking := s.bookInClass(0, "emergency", "out", 6*unit.Gbps), s.bookInClass(2, "tv", busy, 5*unit.Gbps)
+	var passing call.Request
+	if gaveWay {
+		passing = s.bookInClass(2, "tv", free, 5*unit.Gbps)
+	}
+	s.SetLinkDown(core, true)
+	s.Run(3 * time.Second)
+	if a := s.ask(2, call.Request{Op: call.Extend, ID: blocking.ID, TTL: time.Hour}); a.Reason != call.Kept {
+		s.fatalf("the renewal gets %+v", a)
+	}
+	if gaveWay {
+		s.ask(2, call.Request{Op: call.Release, ID: passing.ID})
+	}
+	s.Run(5 * time.Second)
+	r := s.request(free, 5*unit.Gbps, time.Minute)
+	r.Class, r.Wait = "emergency", time.Second
+	a := s.ask(1, r)
+	s.ask(1, call.Request{Op: call.Release, ID: r.ID})
+	s.ask(2, call.Request{Op: call.Release, ID: blocking.ID})
+	s.within(3*time.Second, "it moves", func() bool { return !s.get(0, feed.ID).Reservation.Stranded })
+	return a
+}
+
+func TestAStrandedReservationHoldsNoLinkOnWhichNobodyGaveWayForIt(t *testing.T) {
+	for busy, free := range map[string]string{"side": "far", "far": "side"} {
+		t.Run(busy, func(t *testing.T) {
+			scriptOn(t, evenlyRanked, 2, func(s *stage) {
+				if a := awaitLongRefusal(s, busy, free, false); a.Outcome != call.OK {
+					s.fatalf("a call on an empty link gets %+v", a)
+				}
+			})
+		})
+	}
+}
+
+func TestKnownIssueAStrandedReservationHoldsWhatWasGivenUpForItFromItsOwnClass(t *testing.T) {
+	scriptOn(t, evenlyRanked, 2, func(s *stage) {
+		if a := awaitLongRefusal(s, "side", "far", true); a.Reason != call.LinkFull {
+			s.fatalf("a call on an empty link now gets %+v", a)
+		}
+	})
+}
