@@ -186,14 +186,14 @@ func (r *refounding) replace(lost unit.Generation) (*plan.Plan, error) {
 		if old.Stewards[r.id].Generation > lost {
 			return old, nil
 		}
-		from := old
-		if r.carried != nil && r.carried.Supersedes(old) {
-			from = placement.Carry(old, r.carried)
-		}
 		answers := func(id unit.NodeID) bool {
 			return int(id) < len(old.Nodes) && !slices.Contains(unreachable, old.Nodes[id].Name)
 		}
-		return placement.Refound(from, r.id, slices.DeleteFunc(from.Unretired(), answers), unit.TimeOf(time.Now().Add(ahead)))
+		now := unit.TimeOf(time.Now().Add(ahead))
+		if r.carried != nil && r.carried.Supersedes(old) {
+			return placement.RefoundCarrying(old, r.carried, slices.DeleteFunc(r.carried.Unretired(), answers), now)
+		}
+		return placement.Refound(old, r.id, slices.DeleteFunc(old.Unretired(), answers), now)
 	})
 }
 

@@ -1,6 +1,6 @@
 # A refounding through a later machine reached nobody
 
-**Found by** chaos, in two seeds that ended with `s0 has no leader`. A model traced them, and repeated the fault on real processes.
+**Found by** chaos, in three seeds that ended as `stuck`. A model traced them, and repeated the fault on real processes.
 
 **How it showed.** A steward machine was added, and the other nodes then went back to before that, by a snapshot or by lost disks and old folders.
 `refound core-s1` through the new machine ordered the steward three times and failed. So did the next run. Through an old machine it worked, and the command picks one by chance.
@@ -8,7 +8,8 @@
 **Cause.** The new machine had the newest plan, so it saved the refounding. The old nodes take a plan only from a machine that their own plan names, or from most edges. The founders had the order, and never the plan.
 
 **Fix.** If half of the nodes that answer are behind, the command asks each machine among them for the newest plan that it can get. If that is older, the command goes on through that machine, and carries the newer plan as it would the cluster folder's.
-The simulated operator does the same, and both seeds then pass on their own commits.
+If the carried plan is draining every machine that the old nodes know, those found the steward, and hand it to their successors. The command used to say that no machine answers.
+The simulated operator does the same, and the seeds then pass on their own commits.
 
 **An option that was built and dropped.** The new machine handed the plan to the old ones, with the operator's token. That ended the hang too, but went round the checks of a carried plan.
 Nodes that were put back may have admitted under a longer `max_ttl`, or on a link that the newer plan has forgotten, and their fence would have been short or missing.

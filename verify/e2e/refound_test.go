@@ -44,20 +44,27 @@ func TestFenceEndOutlastsEveryDiskOfItsSteward(t *testing.T) {
 // The nodes that are put back believe no plan of m4's, of which they have never heard.
 func TestARefoundingThroughAMachineThatWasAddedSinceASnapshotReachesTheOthers(t *testing.T) {
 	t.Parallel()
+	t.Run("it has joined them", func(t *testing.T) { refoundAcrossNewMachine(t, 1, 2, 3, 4) })
+	t.Run("it is to replace them", func(t *testing.T) { refoundAcrossNewMachine(t, 4) })
+}
+
+func refoundAcrossNewMachine(t *testing.T, machines ...int) {
+	t.Parallel()
 	network := siteNetwork(2, trusted)
 	s := startSiteOf(t, binary, withMachines(network, 1, 2, 3))
 	earlier := append([]string{"m1", "m2", "m3"}, s.names...)
 	s.doAll(workload.Copy, earlier...)
-	s.run("apply", writeFile(t, withMachines(network, 1, 2, 3, 4)))
+	s.run("apply", writeFile(t, withMachines(network, machines...)), "--yes")
 	check(t, s.awaitReady())
 	before := saved(t, "topology", "--dir", s.dir)
 
-	s.do(workload.Kill, "all")
+	all := append([]string{"m4"}, earlier...)
+	s.doAll(workload.Kill, all...)
 	s.doAll(workload.Restore, earlier...)
-	for _, name := range append(earlier, "m4") {
+	for _, name := range all {
 		succeeds(t, "put-back", "--node-dir", s.folderOf(name))
 	}
-	s.do(workload.Restart, "all")
+	s.doAll(workload.Restart, all...)
 	eventually(t, func() error { // Without --yes it stops at the question.
 		out, _ := headroom("refound", s.plan.Stewards[plan.Arbiter].Name, "--edge", "m4", "--dir", s.dir)
 		return unless(strings.Contains(out, "Edges that do not answer: none"), "%s", out)

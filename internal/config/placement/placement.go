@@ -138,11 +138,27 @@ func DroppedShares(old, newer *plan.Plan) map[unit.NodeID][]unit.LinkID {
 
 // Refound returns the plan that starts a steward's next generation, on nodes other than the dead ones.
 func Refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now unit.Time) (*plan.Plan, error) {
+	return refound(old, steward, dead, now, nil)
+}
+
+// RefoundCarrying refounds the Arbiter from what Carry gives. The nodes in reach believe only old's machines, so if the newer
+// plan is draining all of those, they host it until their successors have joined.
+func RefoundCarrying(old, newer *plan.Plan, dead []unit.NodeID, now unit.Time) (*plan.Plan, error) {
+	leaving := keep(old.Hosts(), func(id unit.NodeID) bool {
+		return int(id) < len(newer.Nodes) && newer.Nodes[id].StewardMachine && newer.Nodes[id].State == plan.Draining
+	})
+	return refound(Carry(old, newer), plan.Arbiter, dead, now, leaving)
+}
+
+func refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now unit.Time, spareMachines []unit.NodeID) (*plan.Plan, error) {
 	next := newDraft(old).next
 	s := &next.Stewards[steward]
 	s.Founders = nil // so that they do not count as load
 	runs := func(id unit.NodeID) bool { return !slices.Contains(dead, id) }
 	alive := keep(next.Hosts(), runs)
+	if len(alive) == 0 && next.MachinesOnly {
+		alive = keep(spareMachines, runs)
+	}
 	if len(alive) == 0 && next.MachinesOnly {
 		return nil, errors.New("no steward machine answers; start one, from a folder that 'headroom cert issue' makes if its disk is lost")
 	}

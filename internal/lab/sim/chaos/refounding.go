@@ -157,11 +157,11 @@ func (t *trial) keepRefounding(s unit.StewardID, generation unit.Generation) {
 	}
 	old := t.commandsPlan()
 	carried := t.calm && s == plan.Arbiter && old != nil && p.Rank().After(old.Rank())
-	if carried {
-		p = placement.Carry(old, p) // The command goes on from the cluster's folder, but reaches only the nodes that the machines know.
-		down = append(down, slices.DeleteFunc(t.Others(), func(id unit.NodeID) bool { return int(id) < len(old.Nodes) })...)
-	}
 	next, err := placement.Refound(p, s, down, t.Time())
+	if carried { // The command goes on from the cluster's folder, but reaches only the nodes that the machines know.
+		down = append(down, slices.DeleteFunc(t.Others(), func(id unit.NodeID) bool { return int(id) < len(old.Nodes) })...)
+		next, err = placement.RefoundCarrying(old, p, down, t.Time())
+	}
 	switch {
 	case err != nil:
 	case s == plan.Arbiter:
