@@ -23,3 +23,7 @@ That costs a slow disk the last sync that it would have begun. If no backup has 
 **Left.** A stop takes 7.6 s on a slow line, and 7.9 s on a frozen disk. A sync that takes far longer than those before it still holds the process, as does one that begins while the core waits for peers. Only syncing in another process could bound that, and it was not tried. `slow-disk-stop-outlasts-its-8-seconds` shows it, with 6 s for each flush.
 
 **Tests.** `TestAStopInWhichEverythingHangsEndsWithinEightSeconds`, `TestAStopLeavesASlowDiskInTimeForItsLastSync` and `TestOneStallDoesNotMakeAStopLeaveASoundDisk`.
+
+**A second reading.** Another model tester stopped three nodes at once under load, all on slow disks, and then cut their power. Nothing was lost, and no edge was in doubt.
+With 0.3 or 0.6 s for each flush, they took up to 7.5 s, against 8.7 before. With 1 s they still took 8.0 to 10.1 s, so that stays listed. Giving up the wait for peers sooner might cure it, but could cost a log its close, and was not tried.
+The case's slower default shows what is left. With `FLUSH=1` it is the old one, and holds.
