@@ -183,7 +183,11 @@ func (n *renewer) shorten(s *Session, expiry time.Time) {
 func (n *renewer) expire(s *Session) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if s.Err() == nil && n.setExpiry(s) <= 0 {
+	switch {
+	case s.Err() != nil:
+	case n.timeTo(s.renewal.until) > 0:
+		n.setExpiry(s)
+	default:
 		s.lose(cmp.Or(n.failure, s.renewal.failure, errNoAnswer))
 	}
 }
