@@ -29,11 +29,9 @@ The [six scenarios](../false-rejects-in-0.8.0.md) did not change.
 
 ## A second reading
 
-A second model reader accepts the argument for a steady feed whose requests do not wait. It does not cover two cases, in which the edge gives up the room to renew all the same.
+A second model reader accepts the argument for a steady feed whose requests do not wait. It does not cover two cases.
 
 - A feed with a `wait` could fetch its quota each time. The edge does not tell it from one without.
-- A peak that came only once passes for steady demand, if any large draw came in the ten minutes before. On real processes, 44% was released and reserved again, and 30% more came and went.
-  A loss of power 2 s later ended the sessions in 3 runs of 3, and on f3e7481d in none of 2. This adds up to 16 s to the peak itself, in which a break ends them anyway.
-  To demand a recent draw too would reject every repeat of a feed that lasts over 16 s, so that was not built. `TestKnownIssueAPeakThatFollowsARefillTakesTheRoomToRenew` shows it.
+- A peak that came only once passed for steady demand. That is [fixed](a-single-peak-passed-for-steady-demand.md).
 
 Sessions at 30% and 44% did renew after a mass release and refill, churn, changes of rate and a single feed.

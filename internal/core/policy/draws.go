@@ -16,6 +16,7 @@ type draws struct {
 	vacated periods   // It has lately fallen by this much of that.
 	rise    periods   // This is the draw that is under way.
 	largest periods
+	steady  *comebacks // Nil until the edge is the link's only sharer.
 }
 
 // ask notes a first try that the link has room for, whether or not it found slack.
@@ -24,7 +25,10 @@ func (d *draws) ask(now unit.Mono, rate unit.Kbps, refill time.Duration) {
 	d.rise.age(now, drawRefills*refill)
 	back := min(rate, d.vacant)
 	d.vacant -= back
-	d.vacated.take(rate)
+	if d.steady != nil {
+		d.steady.ask(now, rate, d.vacated.sum(), drawRefills*refill)
+	}
+	d.vacated.takeNewest(rate) // Or churn would keep an old fall recent.
 	d.rise.newer += back
 	d.largest.newer = max(d.largest.newer, d.rise.sum())
 }
@@ -35,6 +39,9 @@ func (d *draws) end(now unit.Mono, rate unit.Kbps) {
 	d.vacant += rate
 	d.vacated.newer += rate
 	d.rise.take(rate)
+	if d.steady != nil {
+		d.steady.end(rate)
+	}
 }
 
 func (d *draws) age(now unit.Mono) {
@@ -44,7 +51,12 @@ func (d *draws) age(now unit.Mono) {
 
 func (d *draws) summary() Draws {
 	largest := max(d.largest.newer, d.largest.older)
-	return Draws{Largest: largest, Lately: min(largest, d.vacated.sum())}
+	lately := min(largest, d.vacated.sum())
+	// Half is enough, since other demand shifts the levels while a feed lasts.
+	if undone := d.steady.within(d.vacated.sum()); 2*undone < lately {
+		lately = undone
+	}
+	return Draws{Largest: largest, Lately: lately}
 }
 
 // periods has an amount for the present period, and one for the period before.
@@ -58,6 +70,11 @@ func (p *periods) sum() unit.Kbps { return p.newer + p.older }
 // take lowers the sum, but not below zero, beginning with the older amount.
 func (p *periods) take(amount unit.Kbps) {
 	p.newer, p.older = max(min(p.newer, p.sum()-amount), 0), max(p.older-amount, 0)
+}
+
+// takeNewest is take, beginning with the newer amount.
+func (p *periods) takeNewest(amount unit.Kbps) {
+	p.newer, p.older = max(p.newer-amount, 0), max(min(p.older, p.sum()-amount), 0)
 }
 
 func (p *periods) age(now unit.Mono, length time.Duration) {

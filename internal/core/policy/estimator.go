@@ -316,6 +316,9 @@ func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 		OffPath:   now < e.OffPathUntil,
 	}
 	if e.Sole {
+		if e.draws.steady == nil {
+			e.draws.steady = &comebacks{}
+		}
 		e.draws.age(now)
 		e.told.Draws = e.draws.summary()
 	}

@@ -129,22 +129,89 @@ func TestKnownIssueASteadyFeedTakesTheRoomToRenew(t *testing.T) {
 	}
 }
 
-// The peak came only once, but an earlier draw makes its end look like that of a steady feed.
-func TestKnownIssueAPeakThatFollowsARefillTakesTheRoomToRenew(t *testing.T) {
-	for _, refills := range []bool{false, true} {
-		l := newLink(t, unit.Gbps, 1)
-		e := l.edges[0]
-		if refills {
-			l.fill(e, 440*unit.Mbps)
-			l.release(e, e.used)
+// churn has one small reservation after another end and come back.
+func (l *link) churn(e *edge, lasting time.Duration) {
+	for range lasting / (100 * tick) {
+		l.release(e, 5*unit.Mbps)
+		l.run(50 * tick)
+		l.reserveTwice(e, 5*unit.Mbps)
+		l.run(50 * tick)
+	}
+}
+
+// refilled returns a link whose only sharer has reserved one amount, released it, and reserved another.
+func refilled(t *testing.T, first, second unit.Kbps) (*link, *edge) {
+	l := newLink(t, unit.Gbps, 1)
+	e := l.edges[0]
+	l.fill(e, first)
+	l.release(e, e.used)
+	l.run(time.Second)
+	l.reserveTwice(e, second)
+	return l, e
+}
+
+func TestASoleSharerTakesNoSinglePeakForSteadyDemand(t *testing.T) {
+	const sessions, peak = 440 * unit.Mbps, 300 * unit.Mbps
+	for name, rise := range map[string]func(*link, *edge){
+		"at once": func(l *link, e *edge) { l.reserveTwice(e, peak) },
+		"amid churn": func(l *link, e *edge) {
+			l.churn(e, time.Minute)
+			l.reserveTwice(e, peak)
+			l.churn(e, time.Second)
+		},
+		"by steps": func(l *link, e *edge) {
+			for e.used < sessions+peak {
+				l.reserveTwice(e, 5*unit.Mbps)
+				l.churn(e, 100*tick)
+			}
+		},
+		"long after a feed": func(l *link, e *edge) {
+			for range 3 {
+				l.clump(e, 1, peak, time.Second)
+			}
+			l.run(time.Minute)
+			l.reserveTwice(e, peak)
+		},
+	} {
+		for _, first := range []unit.Kbps{sessions, sessions + peak} {
+			l, e := refilled(t, first, sessions)
+			l.run(time.Minute)
+			rise(l, e)
 			l.run(time.Second)
+			l.release(e, peak)
+			if l.churn(e, 2*time.Second); e.used != sessions || e.ledger+e.used > l.capacity {
+				t.Errorf("%s, after %d kbps: a quota of %d beside %d in use", name, first, e.ledger, e.used)
+			}
 		}
-		l.reserveTwice(e, 440*unit.Mbps)
-		l.run(time.Minute)
-		l.fill(e, 300*unit.Mbps)
-		l.release(e, 300*unit.Mbps)
-		if l.run(2 * time.Second); e.ledger+e.used > l.capacity != refills {
-			t.Errorf("refills = %v: a quota of %d kbps beside %d in use", refills, e.ledger, e.used)
+	}
+}
+
+func TestChurnDoesNotKeepAStoppedFeedSteady(t *testing.T) {
+	l, e := refilled(t, 350*unit.Mbps, 350*unit.Mbps)
+	for range 3 {
+		l.clump(e, 1, 400*unit.Mbps, time.Second)
+	}
+	if l.churn(e, 2*steadyGap); e.ledger+e.used > l.capacity {
+		t.Errorf("a quota of %d kbps beside %d in use", e.ledger, e.used)
+	}
+}
+
+func TestASoleSharerHoldsALongFeedWhileOtherDemandShifts(t *testing.T) {
+	for _, feed := range []unit.Kbps{200 * unit.Mbps, 400 * unit.Mbps} {
+		l, e := refilled(t, 410*unit.Mbps, 410*unit.Mbps)
+		for round := range 6 {
+			l.resetCounts()
+			if l.reserveTwice(e, feed); round >= 2 && e.wrongly > 0 {
+				t.Errorf("feed %d of %d kbps was rejected", round, feed)
+			}
+			if l.churn(e, 30*time.Second); round%2 == 0 {
+				l.reserveTwice(e, 30*unit.Mbps)
+			} else {
+				l.release(e, 30*unit.Mbps)
+			}
+			l.churn(e, 30*time.Second)
+			l.release(e, feed)
+			l.churn(e, 3*time.Second)
 		}
 	}
 }
