@@ -8,9 +8,9 @@
 
 **Fix.** A pass counts each group that it leaves behind once, and lesser classes give way for no more. Where the room is too little for all, [the heirs](sessions-gave-way-for-more-than-could-move.md) were counted so already.
 
-**Cost.** A pass keeps a map of those groups while it runs. Nothing was timed.
+Paths that gain different links are different moves, and at first each still claimed the stream on a link that they share: 15 sessions ended again. To leave it to one move would depend on that one's other links.
+So each move names the groups that it claims for, and the edge reports no more for a class than their union.
 
-**What is left.** Paths that gain different links are different moves, and each still claims the stream on a link that they share.
-One could leave it to the other only while that one claims it too, which depends on its other links. That was not built.
+**Cost.** A stranded move keeps a map of its groups. Where several wait for one link, the union is worked out after each pass, in one step. Nothing was timed.
 
-**Tests.** `TestSessionsGiveWayOnceForAStreamOnSeveralPaths`, in which 30 gave way before and 10 do now. `TestKnownIssueSessionsGiveWayTwiceForAStreamWithTwoProtections` shows the rest.
+**Tests.** `TestSessionsGiveWayOnceForAStreamOnSeveralPaths` and `TestSessionsGiveWayOnceForAStreamWithTwoProtections`, in each of which 30 gave way before and 10 do now. On real processes five give way in both cases.

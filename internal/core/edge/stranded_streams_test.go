@@ -9,9 +9,11 @@ import (
 	"headroom/internal/core/call"
 )
 
-// giveWayForAStream strands one of 200 Mbps that has a member on each of some paths, beside 100 Mbps of room.
+type streamMember struct{ path, group string }
+
+// giveWayForStreams strands some of 200 Mbps, beside 100 Mbps of room.
 // It returns how many sessions of 10 Mbps give way.
-func giveWayForAStream(t *testing.T, paths ...string) int {
+func giveWayForStreams(t *testing.T, asked ...streamMember) int {
 	const each = `paths: {alt: [spare], a: {links: [main], protect: [spare]}, b: {links: [main], protect: [spare]}, long: {links: [main], protect: [up, spare]}}`
 	net, err := topology.Parse("test", []byte(`{max_ttl: 2h, classes: [{id: call}, {id: tv}],
 links: [{id: up, capacity: 1Gbps}, {id: main, capacity: 1Gbps}, {id: spare, capacity: 1Gbps}],
@@ -22,8 +24,8 @@ edges: [{id: e0, `+each+`}, {id: e1, `+each+`}, {id: e2, `+each+`}]}`))
 	c := foundCluster(t, net, 0, 1)
 	c.must(0, c.reserve("a", 200*mbps, inGroup("lesser"), lasting(time.Minute)))
 	var members []call.Reservation
-	for _, path := range paths {
-		members = append(members, c.must(0, c.reserve(path, 200*mbps, inClass("call"), inGroup("news"), lasting(time.Minute))))
+	for _, m := range asked {
+		members = append(members, c.must(0, c.reserve(m.path, 200*mbps, inClass("call"), inGroup(m.group), lasting(time.Minute))))
 	}
 	refused := c.cutBesideTV(90)
 	c.release(1, refused...)
@@ -34,15 +36,25 @@ edges: [{id: e0, `+each+`}, {id: e1, `+each+`}, {id: e2, `+each+`}]}`))
 }
 
 func TestSessionsGiveWayOnceForAStreamOnSeveralPaths(t *testing.T) {
-	if gone := giveWayForAStream(t, "a", "b"); gone != 10 {
+	if gone := giveWayForStreams(t, streamMember{"a", "news"}, streamMember{"b", "news"}); gone != 10 {
 		t.Errorf("%d give way, want 10", gone)
 	}
 }
 
-// This is expected to fail. Paths that gain different links are different moves, and each claims the stream.
-func TestKnownIssueSessionsGiveWayTwiceForAStreamWithTwoProtections(t *testing.T) {
-	if gone := giveWayForAStream(t, "a", "long"); gone <= 10 {
-		t.Errorf("%d give way, so this may no longer be a known issue", gone)
+// Paths that gain different links are different moves, which share a stream only if their members have one group.
+func TestSessionsGiveWayOnceForAStreamWithTwoProtections(t *testing.T) {
+	for _, c := range []struct {
+		members []streamMember
+		want    int
+	}{
+		{[]streamMember{{"a", "news"}, {"long", "news"}}, 10},
+		{[]streamMember{{"a", "news"}, {"long", "sport"}}, 30},
+		{[]streamMember{{"a", "news"}, {"long", "news"}, {"long", "sport"}}, 30},
+		{[]streamMember{{"a", "news"}, {"a", "sport"}, {"b", "news"}, {"long", "news"}, {"long", "sport"}}, 30},
+	} {
+		if gone := giveWayForStreams(t, c.members...); gone != c.want {
+			t.Errorf("%v: %d give way, want %d", c.members, gone, c.want)
+		}
 	}
 }
 

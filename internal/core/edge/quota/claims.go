@@ -21,6 +21,7 @@ type claims struct {
 	moves  int
 
 	stranded [plan.MaxClasses]usage.Load // Lesser classes are to give way for this.
+	streams  [plan.MaxClasses]overlay    // These are the groups in that.
 	waiting  int                         // So many moves wait for them to.
 
 	// A channel is in the load of every route that it takes, but needs a link only once. So all the
@@ -39,6 +40,7 @@ type Stake struct {
 
 	Waits    bool       // The share holds the move up, and has lesser classes than the move's.
 	Stranded usage.Load // So much could move if those gave way.
+	Streams  *Streams   // Its groups are among these. Nil if it has none.
 }
 
 func (c *claims) amount(l usage.Load) unit.Kbps { return l.Plain + min(l.Streams, c.mostStreams) }
@@ -74,6 +76,7 @@ func (c *claims) replace(rank int, was, is Stake) {
 	c.byRank[rank] = c.byRank[rank].Minus(was.Claim).Plus(is.Claim)
 	c.wanted = c.wanted.Minus(was.Want).Plus(is.Want)
 	c.stranded[rank] = c.stranded[rank].Minus(was.Stranded).Plus(is.Stranded)
+	c.streams[rank].replace(was.Streams, is.Streams)
 	c.moves, c.waiting = c.moves+one(is.Made)-one(was.Made), c.waiting+one(is.Waits)-one(was.Waits)
 }
 

@@ -309,7 +309,7 @@ func (q *Accounts) useOf(s *Share, rank int) policy.ClassUse {
 	u.Grain, u.Renews = max(loose.Rate, 0)/unit.Kbps(max(loose.Pieces, 1)), loose.Unlisted.RenewedUntil > now
 	u.Joined = loose.Unlisted.JoinedUntil > now && q.plan.Allows(plan.RepairFeatures)
 	if s.claims != nil {
-		u.Stranded = max(s.claims.amount(s.claims.stranded[rank])-s.standbyFor(rank), 0)
+		u.Stranded = max(s.claims.amount(s.claims.streams[rank].once(s.claims.stranded[rank]))-s.standbyFor(rank), 0)
 	}
 	return u
 }

@@ -15,6 +15,7 @@ type heirs struct {
 	of      unit.Kbps  // There was this much to share out,
 	load    usage.Load // and they take this much of it.
 	rates   map[quota.Giver]unit.Kbps
+	groups  *quota.Streams
 	streams map[pledgedStream]unit.Kbps
 }
 
@@ -70,7 +71,7 @@ func (m *Move) share() unit.Kbps {
 // beginHeirs begins a pass's choice.
 func (m *Move) beginHeirs() {
 	m.unpledge()
-	m.nextHeirs = heirs{of: m.share(), rates: map[quota.Giver]unit.Kbps{}, streams: map[pledgedStream]unit.Kbps{}}
+	m.nextHeirs = heirs{of: m.share(), rates: map[quota.Giver]unit.Kbps{}, groups: &quota.Streams{}, streams: map[pledgedStream]unit.Kbps{}}
 }
 
 // unpledge gives other moves the limits that this one's heirs had.
@@ -103,6 +104,9 @@ func (m *Move) offerRoom(g quota.Giver, group usage.Group, rate unit.Kbps, limit
 			h.streams[stream] = max(h.streams[stream], rate)
 		}
 	}
+	if group != (usage.Group{}) {
+		h.groups.Add(group, rate)
+	}
 	h.load, h.rates[g] = load, max(h.rates[g], rate)
 }
 
@@ -121,14 +125,15 @@ func loadOf(group usage.Group, rate unit.Kbps) usage.Load {
 	return usage.Load{Streams: rate}
 }
 
-// inheritance is what lesser classes are to give way for. It does not grow until a pass has said who would use the room.
-func (m *Move) inheritance() usage.Load {
-	load := m.owed
+// inheritance is what lesser classes are to give way for, and for which groups. It does not grow until a pass has said who would use the room.
+func (m *Move) inheritance() (usage.Load, *quota.Streams) {
+	load, groups := m.owed, m.owedTo
 	switch {
 	case m.passed && m.share() == 0:
 		load = usage.Load{Plain: m.load.Plain, Streams: m.stayed.others.Streams} // Its own load has a stream once for each route.
+		groups = m.stayed.streams
 	case m.heirs.of != 0:
-		load = m.heirs.load
+		load, groups = m.heirs.load, m.heirs.groups
 	}
-	return load.Within(m.load).UpTo(m.reach)
+	return load.Within(m.load).UpTo(m.reach), groups
 }

@@ -85,9 +85,10 @@ type Move struct {
 	stakes  []quota.Stake  // There is one for each gain.
 	live    int
 	load    usage.Load
-	reach   unit.Kbps  // So much of it will fit once lesser classes have given way.
-	owed    usage.Load // They are to do so for this part.
-	dropped bool       // Its work is done.
+	reach   unit.Kbps      // So much of it will fit once lesser classes have given way.
+	owed    usage.Load     // They are to do so for this part.
+	owedTo  *quota.Streams // Its groups are among these.
+	dropped bool           // Its work is done.
 
 	pledges pledges               // These are the mover's,
 	pledged map[Holding]unit.Kbps // and this is its own part of them.
@@ -301,7 +302,6 @@ func (w *mover) pass(now unit.Mono) unit.Mono {
 			m.left -= len(keys)
 			if m.left == 0 {
 				m.passed, m.passedAt, m.least, m.heirs = true, now, m.lacking, m.nextHeirs
-				m.staying.streams = nil
 				m.stayed, m.staying, m.takes, m.taking = m.staying, stayers{}, m.taking, m.takes[:0]
 				w.passing[rank], wake = w.passing[rank][1:], max(w.roundAt, now)
 			}

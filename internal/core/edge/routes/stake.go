@@ -17,19 +17,18 @@ const moveLull = 300 * time.Millisecond
 
 // stayers is what a pass could not move.
 type stayers struct {
-	limited bool                      // Limits may keep some off the new links, whatever room those have.
-	others  usage.Load                // The rest take no more than this.
-	streams map[usage.Group]unit.Kbps // A group counts once in that, with its highest rate.
+	limited bool           // Limits may keep some off the new links, whatever room those have.
+	others  usage.Load     // The rest take no more than this.
+	streams *quota.Streams // A group counts once in that, with its highest rate.
 }
 
 // add counts one of the rest.
 func (s *stayers) add(group usage.Group, rate unit.Kbps) {
 	if group != (usage.Group{}) {
 		if s.streams == nil {
-			s.streams = map[usage.Group]unit.Kbps{}
+			s.streams = &quota.Streams{}
 		}
-		rate = max(rate-s.streams[group], 0)
-		s.streams[group] += rate
+		rate = s.streams.Add(group, rate)
 	}
 	s.others = s.others.Plus(loadOf(group, rate))
 }
@@ -161,11 +160,13 @@ func (w *mover) restake(now unit.Mono, m *Move) {
 	if m.reach = 0; waits {
 		m.reach = m.attainable(now)
 	}
-	m.owed = m.inheritance()
+	if m.owed, m.owedTo = m.inheritance(); m.owed.Streams == 0 {
+		m.owedTo = nil
+	}
 	for i, s := range m.gains {
 		was, is := m.stakes[i], m.stakeOn(now, s, stuck)
 		if waits {
-			is.Made, is.Waits, is.Stranded = true, true, m.owed
+			is.Made, is.Waits, is.Stranded, is.Streams = true, true, m.owed, m.owedTo
 		}
 		if !was.Made && !is.Made {
 			continue
