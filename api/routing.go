@@ -2,7 +2,6 @@ package api
 
 import (
 	"fmt"
-	"net"
 	"net/netip"
 	"strings"
 
@@ -40,10 +39,4 @@ func WrongEdge(format string, args ...any) error {
 func IsWrongEdge(err error) bool {
 	s := status.Convert(err)
 	return s.Code() == codes.FailedPrecondition && strings.HasPrefix(s.Message(), wrongEdge)
-}
-
-// NotPassedOn is a gateway's remark on an error, that a call from some address has gone no further.
-// It proves that only to a caller at that very address, since a proxy may have sent the call elsewhere before.
-func NotPassedOn(from net.Addr) string {
-	return fmt.Sprintf(" (the call from %v was not passed on)", from)
 }

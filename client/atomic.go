@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -63,9 +64,11 @@ func AtomicError(results []*v1.Result) error {
 //
 // An outdated Modify is reported as by AtomicError. Give each a revision. Otherwise an attempt that goes unanswered is not repeated, since it could land after a later change.
 func (c *Client) Atomic(ctx context.Context, operations ...*v1.Operation) ([]*v1.Result, error) {
-	var date callDate
+	made := time.Now()
 	send := func(ctx context.Context, operations []*v1.Operation, options ...grpc.CallOption) (*v1.BatchResponse, error) {
-		return c.datesFor(ctx).Atomic(operations, date.next(), sender(ctx, &date, c.Admission.Batch, options))
+		return c.datesFor(ctx).Atomic(operations, made, func(batch *v1.BatchRequest) (*v1.BatchResponse, error) {
+			return c.Admission.Batch(ctx, batch, options...)
+		})
 	}
 	unguarded := slices.ContainsFunc(operations, func(o *v1.Operation) bool { return o.GetModify() != nil && o.GetModify().Revision == 0 })
 	retrying, giveUp := context.WithCancel(ctx)

@@ -82,7 +82,6 @@ func share[Q request, A any](ctx context.Context, s *sharer, alone method[Q, *A]
 	if err := s.await(ctx, at); err != nil {
 		return nil, err
 	}
-	at.tellDate(options)
 	switch {
 	case cutShort(at.err):
 		at.tellPeer(options)

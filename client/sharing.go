@@ -53,7 +53,6 @@ type sharedBatch struct {
 	answered chan struct{}
 	results  []*v1.Result // Each has its operation's index.
 	reached  peer.Peer
-	date     callDate
 	err      error
 }
 
@@ -130,7 +129,7 @@ func (s *sharer) dispatch() {
 
 func (b *sharedBatch) send(ctx context.Context, edge v1.AdmissionServiceClient) ([]*v1.Result, error) {
 	wanted := slices.DeleteFunc(slices.Clone(b.operations), func(op *v1.Operation) bool { return op == nil })
-	response, err := edge.Batch(ctx, &v1.BatchRequest{Operations: wanted}, grpc.Peer(&b.reached), grpc.PerRPCCredentials(&b.date))
+	response, err := edge.Batch(ctx, &v1.BatchRequest{Operations: wanted}, grpc.Peer(&b.reached))
 	if err != nil {
 		return nil, err
 	}

@@ -82,20 +82,20 @@ func (c *Clock) AtomicBatch(operations []*v1.Operation, made time.Time) *v1.Batc
 	return &v1.BatchRequest{Operations: dated, Atomic: true}
 }
 
-// Reserve sends a request that was made at some moment, and once more if the edge asks for its date. Sending may correct that moment.
-func (c *Clock) Reserve(request *v1.ReserveRequest, made *time.Time, send func(*v1.ReserveRequest) (*v1.ReserveResponse, error)) (*v1.ReserveResponse, error) {
-	answer, err := send(c.date(request, *made))
+// Reserve sends a request that was made at some moment, and once more if the edge asks for its date.
+func (c *Clock) Reserve(request *v1.ReserveRequest, made time.Time, send func(*v1.ReserveRequest) (*v1.ReserveResponse, error)) (*v1.ReserveResponse, error) {
+	answer, err := send(c.date(request, made))
 	if c.Hear(answer.GetRejected()) {
-		return send(c.date(request, *made))
+		return send(c.date(request, made))
 	}
 	return answer, err
 }
 
 // Atomic is Reserve for an atomic batch.
-func (c *Clock) Atomic(operations []*v1.Operation, made *time.Time, send func(*v1.BatchRequest) (*v1.BatchResponse, error)) (*v1.BatchResponse, error) {
-	answer, err := send(c.AtomicBatch(operations, *made))
+func (c *Clock) Atomic(operations []*v1.Operation, made time.Time, send func(*v1.BatchRequest) (*v1.BatchResponse, error)) (*v1.BatchResponse, error) {
+	answer, err := send(c.AtomicBatch(operations, made))
 	if slices.ContainsFunc(answer.GetResults(), func(r *v1.Result) bool { return c.Hear(r.GetRejected()) }) {
-		return send(c.AtomicBatch(operations, *made))
+		return send(c.AtomicBatch(operations, made))
 	}
 	return answer, err
 }

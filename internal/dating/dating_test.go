@@ -32,7 +32,7 @@ func TestOnlyACallFromAfterTheBreakIsDatedSo(t *testing.T) {
 			expect := func(made time.Time, admitted bool, tries int) {
 				t.Helper()
 				attempts = 0
-				if answer, _ := clock.Reserve(request, &made, edge); (answer.GetAdmitted() != nil) != admitted || attempts != tries || request.MadeAt != nil {
+				if answer, _ := clock.Reserve(request, made, edge); (answer.GetAdmitted() != nil) != admitted || attempts != tries || request.MadeAt != nil {
 					t.Errorf("an edge that is %v ahead answers %v to %v, after %d attempts", ahead, answer, request, attempts)
 				}
 			}

@@ -1,5 +1,7 @@
 # A call that began in an outage passed for a late one
 
+**This fix has been undone,** with its tests, since [it revived released ids](a-call-that-never-left-revives-its-id.md).
+
 **Found by** a model tester, on real processes. No release had it.
 
 **How it showed.** A Go Reserve began 3 s after its edge had died, and waited. The edge returned on an empty disk and barred it for a minute.

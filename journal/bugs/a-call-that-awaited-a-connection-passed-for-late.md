@@ -1,5 +1,7 @@
 # A call that awaited a connection passed for a late one
 
+**This fix has been undone,** with its tests, since [it revived released ids](a-call-that-never-left-revives-its-id.md).
+
 **Found by** a model tester, on real processes, in [the fix for a call that began in an outage](a-call-begun-in-an-outage-passed-for-late.md). No release had it.
 
 **How it showed.** A Go Reserve began while its edge's machine was off. The edge returned on an empty disk, and barred it for a minute.

@@ -84,7 +84,7 @@ func siteOn(c *cluster) *site {
 
 // reserveOnce has a new request decided, with no retry.
 func reserveOnce(ctx context.Context, edge *client.Client, r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
-	return new(dating.Clock).Reserve(r, new(time.Now()), func(r *v1.ReserveRequest) (*v1.ReserveResponse, error) { return edge.Admission.Reserve(ctx, r) })
+	return new(dating.Clock).Reserve(r, time.Now(), func(r *v1.ReserveRequest) (*v1.ReserveResponse, error) { return edge.Admission.Reserve(ctx, r) })
 }
 
 // ask makes one try for one more viewer, and fails the test if that overbooks the link.

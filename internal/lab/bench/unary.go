@@ -107,7 +107,7 @@ func (e *endpoint) callGRPC(ctx context.Context, op *v1.Operation) (proto.Messag
 	defer time.AfterFunc(giveUp, cancel).Stop()
 	switch {
 	case op.GetReserve() != nil:
-		return e.dates.Reserve(op.GetReserve(), new(time.Now()), func(r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
+		return e.dates.Reserve(op.GetReserve(), time.Now(), func(r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
 			return e.client.Admission.Reserve(ctx, r)
 		})
 	case op.GetExtend() != nil:
@@ -123,7 +123,7 @@ func (e *endpoint) callGRPC(ctx context.Context, op *v1.Operation) (proto.Messag
 func (e *endpoint) callJSON(ctx context.Context, op *v1.Operation) (proto.Message, error) {
 	switch {
 	case op.GetReserve() != nil:
-		return e.dates.Reserve(op.GetReserve(), new(time.Now()), func(r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
+		return e.dates.Reserve(op.GetReserve(), time.Now(), func(r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
 			answer := new(v1.ReserveResponse)
 			_, err := e.post(ctx, v1.AdmissionService_Reserve_FullMethodName, r, answer)
 			return answer, err

@@ -108,11 +108,7 @@ func (t *trip) failure(cause error, sent bool) error {
 	case errors.Is(cause, uplink.ErrFull):
 		return errBusy
 	}
-	var remark string
-	if t.conn != nil {
-		remark = api.NotPassedOn(t.conn.RemoteAddr())
-	}
-	return status.Errorf(code, "the gateway cannot reach %s: %v%s", t.node.ID, cause, remark)
+	return status.Errorf(code, "the gateway cannot reach %s: %v", t.node.ID, cause)
 }
 
 // head begins a request's headers.

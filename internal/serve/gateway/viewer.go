@@ -181,7 +181,7 @@ func (v *viewer) admit(ctx context.Context) error {
 }
 
 func (v *viewer) reserve(ctx context.Context, request *v1.ReserveRequest) (*v1.ReserveResponse, error) {
-	return new(dating.Clock).Reserve(request, new(time.Now()), func(dated *v1.ReserveRequest) (*v1.ReserveResponse, error) {
+	return new(dating.Clock).Reserve(request, time.Now(), func(dated *v1.ReserveRequest) (*v1.ReserveResponse, error) {
 		answer := new(v1.ReserveResponse)
 		return answer, v.edge.Invoke(ctx, v1.AdmissionService_Reserve_FullMethodName, dated, answer)
 	})

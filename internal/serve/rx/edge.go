@@ -142,7 +142,7 @@ func (e *edge) attempt(ctx context.Context, made time.Time, operations []*v1.Ope
 	if err != nil {
 		return outcome{err: err, culprit: -1}
 	}
-	response, err := e.dates.Atomic(operations, &made, func(batch *v1.BatchRequest) (*v1.BatchResponse, error) { return admission.Batch(ctx, batch) })
+	response, err := e.dates.Atomic(operations, made, func(batch *v1.BatchRequest) (*v1.BatchResponse, error) { return admission.Batch(ctx, batch) })
 	o.culprit, o.err = -1, err
 	for i, result := range response.GetResults() {
 		switch r := result.Result.(type) {

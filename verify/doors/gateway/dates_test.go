@@ -2,15 +2,11 @@ package gateway
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/lab/workload"
@@ -51,16 +47,4 @@ func TestNewCallsPassAGatewayWhileItsEdgeRejectsLateOnes(t *testing.T) {
 		return <-result
 	})
 	rig.Check(t, lateIsRejected())
-}
-
-func TestAGatewayTellsItsCallerThatItPassedNothingToADeadEdge(t *testing.T) {
-	t.Parallel()
-	c := rig.StartCluster(t, network)
-	c.Do(workload.Kill, "e1")
-	caller := rig.Connect(t, c.StartGateway().URL, client.Options{Subscriber: homeAt(1)})
-	rig.Eventually(t, func() error {
-		var reached peer.Peer
-		_, err := caller.Admission.Reserve(t.Context(), reserveOf("early"), grpc.Peer(&reached))
-		return has(fmt.Sprint(err), api.NotPassedOn(reached.LocalAddr))
-	})
 }
