@@ -12,7 +12,7 @@ Chaos found each, and a model traced it. A seed replays only on its own commit, 
 | 91003690 | `stuck` | A known issue, newly listed | Chaos can still meet it. |
 | 94003063, at d909c5f7 | `stuck` | A known issue, newly listed | Chaos can still meet it. |
 | 830211 and 910106 at dbdde4cb, and 98002328 at 04e7b5e8 | `stuck` | `refound` | [Fixed](bugs/a-refounding-through-a-later-machine-reached-nobody.md). Its story is in `verify/e2e`, since the fault was the command's. |
-| 98005066, at ad493ae0 | `stuck` | A known issue | Chaos can still meet it. |
+| 98005066 at ad493ae0, and 98017352 at ca7b575f | `stuck` | `refound`, and then the simulated operator | The same fix, where the last machine was being removed. |
 
 A second reader accepted the two corrections, and the narrower put-back beside a clone, which is outside the guarantees.
 
@@ -48,10 +48,3 @@ An incarnation is named by a time, 0.5 to 1 s after the last one's at least. A c
 Going by the clock would end the doubt early if the clock had been set back, and such a cluster has no peer to tell the two apart. So it waits in both.
 
 The test is `TestKnownIssueBreaksUnderASecondApartProlongTheDoubtOfAClusterOfOne`.
-
-## The end of all machines, forgotten
-
-A plan drained the only steward machine. That machine and one of the two first edges then lost their disks, and started from their first folders. The edge believes only the machine, and the machine only both edges.
-The one that still has the later plan looks like a thief, so the two need folders from `cert issue`, which chaos does not give.
-
-The test is `TestKnownIssueEdgesThatMissedTheEndOfAllMachinesStayBehindIfThoseAreLost`.

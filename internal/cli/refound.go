@@ -138,12 +138,12 @@ func neverFounded(s *v1.Steward) bool {
 	return len(s.Voters) > 0 && len(s.Dark) == 0 && 2*len(s.Lost) >= len(s.Voters)
 }
 
-// carry has a refounding of the Arbiter keep the changes that only the cluster's folder still knows of, or only the machines that have newest.
+// carry has a refounding of the Arbiter keep the changes that only the cluster's folder still knows of, or only the nodes that have newest.
 func (r *refounding) carry(newest, seen *plan.Plan, fleet *v1.GetPlanResponse) error {
 	if r.id != plan.Arbiter {
 		return nil
 	}
-	holder := "a later steward machine"
+	holder := "the node that was asked first"
 	if r.hasFolder() {
 		folder, err := nodedir.OpenCluster(r.to.dir)
 		if err != nil {

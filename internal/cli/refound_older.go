@@ -31,7 +31,7 @@ func (r *refounding) turnToOlder(seen *plan.Plan, fleet *v1.GetPlanResponse) (*p
 			}
 			r.close()
 			r.connection, r.lines, seen, fleet = there.connection, there.lines, older, itsFleet
-			r.cmd.PrintErrf("Half or more of the nodes have a topology from before the latest steward machines, so this goes through %s.\n", n.Name)
+			r.cmd.PrintErrf("Half or more of the nodes have a topology from before a change of steward machines, so this goes through %s.\n", n.Name)
 			return nil
 		}
 		return failure

@@ -1,9 +1,10 @@
 # A refounding through a later machine reached nobody
 
-**Found by** chaos, in three seeds that ended as `stuck`. A model traced them, and repeated the fault on real processes.
+**Found by** chaos, in five seeds that ended as `stuck`. A model traced them, and repeated the fault on real processes.
 
 **How it showed.** A steward machine was added, and the other nodes then went back to before that, by a snapshot or by lost disks and old folders.
 `refound core-s1` through the new machine ordered the steward three times and failed. So did the next run. Through an old machine it worked, and the command picks one by chance.
+It failed likewise through an edge that knew of the removal of the last machine, if that machine and the other edge had gone back to before it. On real processes that too failed before the fix and passed after, once each.
 
 **Cause.** The new machine had the newest plan, so it saved the refounding. The old nodes take a plan only from a machine that their own plan names, or from most edges. The founders had the order, and never the plan.
 
@@ -14,7 +15,8 @@ The simulated operator does the same, and the seeds then pass on their own commi
 **An option that was built and dropped.** The new machine handed the plan to the old ones, with the operator's token. That ended the hang too, but went round the checks of a carried plan.
 Nodes that were put back may have admitted under a longer `max_ttl`, or on a link that the newer plan has forgotten, and their fence would have been short or missing.
 
-**A wrong guess.** It first looked like the simulated operator's fault, as if old nodes would turn the new machine's order away. They take it, for its token.
+**Wrong guesses.** It first looked like the simulated operator's fault, as if old nodes would turn the new machine's order away. They take it, for its token.
+The removal of the last machine was taken for the known issue in which all machines are lost. But the machine runs, and only the simulated operator had it believe an edge's plan.
 
 **Cost.** An old machine takes no token for 30 s after a stranger has named a later plan, and the command waits for that. The new machine's replica is not asked for its books, as it never was on the way that worked. No format changes.
 

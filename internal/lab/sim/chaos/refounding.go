@@ -178,14 +178,16 @@ func (t *trial) keepRefounding(s unit.StewardID, generation unit.Generation) {
 // commandsPlan returns the plan that refound would go on from, or nil. That is the newest, unless half of the nodes are
 // behind. The command then turns to a machine that cannot get the newest, if there is one.
 func (t *trial) commandsPlan() *plan.Plan {
-	newest, running := t.newestWithAuthority(t.Plan()), t.runningIn(t.Plan())
+	running := t.runningIn(t.Plan())
+	newest := t.newestWithAuthority(running)
 	behind := slices.DeleteFunc(slices.Clone(running), func(id unit.NodeID) bool { return newest == nil || !newest.Rank().After(t.Node(id).Plan().Rank()) })
 	if 2*len(behind) < len(running) {
 		return newest
 	}
 	for _, id := range behind {
 		if own := t.Node(id).Plan(); own.Nodes[id].StewardMachine {
-			if older := t.newestWithAuthority(own); older != nil && newest.Supersedes(older) {
+			believed := slices.DeleteFunc(t.runningIn(own), func(id unit.NodeID) bool { return !own.HasAuthority(id) })
+			if older := t.newestWithAuthority(believed); older != nil && newest.Supersedes(older) {
 				return older
 			}
 		}
@@ -197,9 +199,9 @@ func (t *trial) runningIn(p *plan.Plan) []unit.NodeID {
 	return slices.DeleteFunc(p.Unretired(), func(id unit.NodeID) bool { return int(id) >= len(t.Machines) || !t.Machines[id].Running() })
 }
 
-// newestWithAuthority returns the latest plan that a running node of some plan could give a command, or nil.
-func (t *trial) newestWithAuthority(among *plan.Plan) (newest *plan.Plan) {
-	for _, id := range t.runningIn(among) {
+// newestWithAuthority returns the latest plan that one of some running nodes could give a command, or nil.
+func (t *trial) newestWithAuthority(among []unit.NodeID) (newest *plan.Plan) {
+	for _, id := range among {
 		if p := t.Node(id).Plan(); p.HasAuthority(id) && (newest == nil || p.Rank().After(newest.Rank())) {
 			newest = p
 		}
