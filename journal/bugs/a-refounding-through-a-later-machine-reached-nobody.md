@@ -22,4 +22,6 @@ The removal of the last machine was taken for the known issue in which all machi
 
 **What is left.** The command must reach an old machine's API, with a token that its plan has. If two nodes were added, [the old machines can refuse every token](a-put-back-across-a-change-of-nodes-hangs.md).
 
+**A second reading.** A model tester ran it on real processes with three commands at once, with no folder, with an old machine dark, and with the new machine never stopped. Each run kept the newer plan, ended with one leader, and filled a link exactly to its lowered capacity. Beside a leader, the command was refused.
+
 **Test.** `TestARefoundingThroughAMachineThatWasAddedSinceASnapshotReachesTheOthers`.

@@ -15,6 +15,9 @@ We first searched the changes to the replicas, in vain.
 
 **Cost.** One field in a replica's log. If the partner has rebooted too, the pair still needs an operator.
 
+**What is left.** Each start makes a new `stamp.json`, so files from before the last start pass for a copy, whose original may be running. The steward then needs `refound`, as on 0.7.0. A model tester found that on real processes, and the same restore without a restart before it held.
+The anchor keeps its inode, and could tell the two apart. That is not built: `TestKnownIssueAMemberOfAPairWhoseFolderIsAnOldCopyNeedsAnOperator`.
+
 **Tests.** `TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand/written_over_in_place` fails without the fix, and `TestAMemberOfAPairThatIsWrittenOverWaitsUnlessTheOtherIsSound` with the first attempt. `TestAMemberOfAPairThatIsWrittenOverMayRestartBeforeItMeetsTheOther` fails with the second. The trial is unchanged, and has a leader within 0.2 s.
 
 **What it shows of the audit.** Its rollbacks replace the logs' files, so nodes now notice them all. The simulator still puts disks back unnoticed.

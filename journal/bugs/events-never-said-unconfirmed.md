@@ -14,3 +14,5 @@ The log still notes only a link, so after a restart all that was restored on tha
 **Cost.** The flag is a new bit in two formats, and is written only at feature version 7. The book takes one more bit for each reservation. Speed was not measured.
 
 **Tests.** `TestEventsShowAReservationAsUnconfirmedWhileItIs`, `TestAnEventTakesBackAListingFromBeforeAStewardWasHeard` and `TestOnlyWhatWasShownAsUnconfirmedIsAnnounced`.
+
+**A second reading.** `events-call-unconfirmed-reservations-confirmed-in-part` replaces the case that found the first way, since 25 of its 70 sessions now renew. It judged only the other 45, and so was less strict. It now judges all 70 before any renews, and still fails on 0.7.0.

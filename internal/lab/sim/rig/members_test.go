@@ -288,6 +288,26 @@ func TestAMemberOfAPairThatIsWrittenOverMayRestartBeforeItMeetsTheOther(t *testi
 	}
 }
 
+// On a real disk, files from before a node's last start pass for a copy even if they are written over in place.
+func TestKnownIssueAMemberOfAPairWhoseFolderIsAnOldCopyNeedsAnOperator(t *testing.T) {
+	for name, spoil := range map[string]func(*world.Disk, *world.Image){"control": (*world.Disk).Overwrite, "a copy": (*world.Disk).Restore} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, oneRegion(2), 1, func(s *stage) {
+				image := s.Machines[0].Disk.Image()
+				s.viewers(0, 100)
+				s.Machines[0].PowerOff()
+				spoil(&s.Machines[0].Disk, image)
+				s.Check.Excuse(0)
+				s.Start(0)
+				s.Run(10 * time.Second)
+				if _, _, led := s.Leader(regional); led != (name == "control") {
+					s.fatalf("that the steward has a leader is %v", led)
+				}
+			})
+		})
+	}
+}
+
 // Each process ends once more before they meet, so only their logs still know of the boot mark's evidence.
 func TestTwoEdgesPutBackWithinOneBootDoNotVouchForEachOther(t *testing.T) {
 	scriptOn(t, oneRegion(2), 3, func(s *stage) {
