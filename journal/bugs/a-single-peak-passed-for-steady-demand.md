@@ -18,3 +18,6 @@ A sole sharer keeps 16 bytes for each power of two up to its largest draw, and r
 **Afterwards** the tester's case renews. The clumps at half full still have 0 rejects in 236, and the past feed ends no session.
 
 **Tests.** `TestASoleSharerTakesNoSinglePeakForSteadyDemand` and `TestChurnDoesNotKeepAStoppedFeedSteady` fail without the fix. `TestASoleSharerHoldsALongFeedWhileOtherDemandShifts` guards what worked before.
+
+**A second reading** finds these as strict as the test that they replaced. On real processes, feeds beside churn and drift, with late retries or none, were rejected as often as before.
+One more cost showed. Smaller feeds no longer keep a larger one recent, so one that came back after 10 and 12 s was rejected: 6 first tries of 18, against 4 before.

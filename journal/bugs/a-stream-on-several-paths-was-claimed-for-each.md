@@ -14,3 +14,5 @@ So each move names the groups that it claims for, and the edge reports no more f
 **Cost.** A stranded move keeps a map of its groups. Where several wait for one link, the union is worked out after each pass, in one step. Nothing was timed.
 
 **Tests.** `TestSessionsGiveWayOnceForAStreamOnSeveralPaths` and `TestSessionsGiveWayOnceForAStreamWithTwoProtections`, in each of which 30 gave way before and 10 do now. On real processes five give way in both cases.
+
+A second model reader finds the new test stricter than the one that it replaced, and [two cases that stay](streams-are-claimed-for-more-than-they-add.md).

@@ -7,13 +7,12 @@ import (
 
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
 )
 
 type streamMember struct{ path, group string }
 
-// giveWayForStreams strands some of 200 Mbps, beside 100 Mbps of room.
-// It returns how many sessions of 10 Mbps give way.
-func giveWayForStreams(t *testing.T, asked ...streamMember) int {
+func newClusterWithTwoProtections(t *testing.T) *cluster {
 	const each = `paths: {alt: [spare], a: {links: [main], protect: [spare]}, b: {links: [main], protect: [spare]}, long: {links: [main], protect: [up, spare]}}`
 	net, err := topology.Parse("test", []byte(`{max_ttl: 2h, classes: [{id: call}, {id: tv}],
 links: [{id: up, capacity: 1Gbps}, {id: main, capacity: 1Gbps}, {id: spare, capacity: 1Gbps}],
@@ -21,7 +20,13 @@ edges: [{id: e0, `+each+`}, {id: e1, `+each+`}, {id: e2, `+each+`}]}`))
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := foundCluster(t, net, 0, 1)
+	return foundCluster(t, net, 0, 1)
+}
+
+// giveWayForStreams strands some of 200 Mbps, beside 100 Mbps of room.
+// It returns how many sessions of 10 Mbps give way.
+func giveWayForStreams(t *testing.T, asked ...streamMember) int {
+	c := newClusterWithTwoProtections(t)
 	c.must(0, c.reserve("a", 200*mbps, inGroup("lesser"), lasting(time.Minute)))
 	var members []call.Reservation
 	for _, m := range asked {
@@ -55,6 +60,39 @@ func TestSessionsGiveWayOnceForAStreamWithTwoProtections(t *testing.T) {
 		if gone := giveWayForStreams(t, c.members...); gone != c.want {
 			t.Errorf("%v: %d give way, want %d", c.members, gone, c.want)
 		}
+	}
+}
+
+// This is expected to fail. The stream's whole rate is claimed, although its lesser member has brought a part of it along.
+func TestKnownIssueSessionsGiveWayInVainForAStreamWithTwoRates(t *testing.T) {
+	for least, want := range map[unit.Kbps]int{300 * mbps: 20, 100 * mbps: 30} {
+		c := newClusterWithTwoProtections(t)
+		for _, rate := range []unit.Kbps{least, 300 * mbps} {
+			c.must(0, c.reserve("a", rate, inClass("call"), inGroup("news"), lasting(time.Minute)))
+		}
+		if gone := len(c.cutBesideTV(90)); gone != want {
+			t.Errorf("from %d kbps: %d give way, want %d while this is a known issue, and then 20", least, gone, want)
+		}
+	}
+}
+
+// This is expected to fail. There is room for one stream, and each move chooses its own heirs.
+func TestKnownIssueTwoProtectionsChooseDifferentStreamsForOneRoom(t *testing.T) {
+	c := newClusterWithTwoProtections(t)
+	c.must(2, c.reserve("alt", 700*mbps, inClass("call"), lasting(time.Minute)))
+	asked := []streamMember{{"a", "news"}, {"a", "sport"}, {"long", "sport"}, {"long", "news"}}
+	var members []call.Reservation
+	for _, m := range asked {
+		members = append(members, c.must(0, c.reserve(m.path, 200*mbps, inClass("call"), inGroup(m.group), lasting(time.Minute))))
+	}
+	gone, renewed := len(c.cutBesideTV(20)), map[string]int{}
+	for i, r := range members {
+		if c.ask(0, about(r, call.Extend, lasting(time.Minute))).Outcome == call.OK {
+			renewed[asked[i].group]++
+		}
+	}
+	if gone <= 10 || renewed["news"] != 1 || renewed["sport"] != 1 {
+		t.Errorf("%d give way and %v renew, so this may no longer be a known issue", gone, renewed)
 	}
 }
 
