@@ -13,6 +13,7 @@ Chaos found each, and a model traced it. A seed replays only on its own commit, 
 | 94003063, at d909c5f7 | `stuck` | A known issue, newly listed | Chaos can still meet it. |
 | 830211 and 910106 at dbdde4cb, and 98002328 at 04e7b5e8 | `stuck` | `refound` | [Fixed](bugs/a-refounding-through-a-later-machine-reached-nobody.md). Its story is in `verify/e2e`, since the fault was the command's. |
 | 98005066 at ad493ae0, and 98017352 at ca7b575f | `stuck` | `refound`, and then the simulated operator | The same fix, where the last machine was being removed. |
+| 98023003, at 361ae47d | `stuck` | [A known issue](bugs/a-put-back-across-a-change-of-nodes-hangs.md) | Two of three edges went back to before the last machine was retired. Chaos can still meet it. |
 
 A second reader accepted the two corrections, and the narrower put-back beside a clone, which is outside the guarantees.
 
