@@ -227,6 +227,7 @@ An entry that is **superseded** describes a design that is gone.
 
 - [What the first fixes after 0.7.0 cost](what-the-first-fixes-cost.md)
 - [What the second fixes cost](what-the-second-fixes-cost.md)
+- [What all the fixes of 0.8.0 cost](what-0.8.0-costs.md)
 - [Making scenarios that stay full at any size](scenarios.md)
 - [Pacing the load, and judging it quickly](load-generator.md)
 - [Faults for a local cluster, and none for production](local-cluster.md)
