@@ -1,0 +1,31 @@
+# The sweep of 0.8.0: failures other than `stuck`
+
+The sweep ran `headroom sim --chaos` at f163c771. Replay a seed there with `headroom sim --chaos --trace --seed N`.
+Nothing was changed for these seeds, in the product or in a check, so each still fails.
+
+| Seed | Failure | At fault | Cause |
+| --- | --- | --- | --- |
+| 111088466 | `bad-events` | Checker | It takes the first sequence of an edge with a retired one's id for a leap over lost events. |
+| 111050831 | `ledgers-differ` | The product, in a known issue | Four of five members were put back 1.3 ms after a commit that the fifth lacked, and no node remembered it. |
+
+## 111088466: an edge with a reused id
+
+`edge6` is retired, and n12 takes its id. A reader comes to n12 with another edge's cursor, is told so, and gets all 16 of n12's events from the first.
+Their sequences begin at the time of n12's first start, which keeps them apart from the predecessor's. Nothing was lost, and [no gap is told, by design](bugs/reused-edge-id-undid-its-predecessors-events.md).
+
+`playEvents` in `internal/lab/sim/chaos/volumes.go` wants a gap before every leap of over 2^32, also from zero to a reader's first event.
+In a trial build that exempts the first event of an edge with a reused id, the seed passes to its end. That exemption is too wide to keep, as it would also pass such an edge that lost its first events in silence.
+A check as strict as the present one must know the sequence at which the edge was founded.
+
+## 111050831: a member that lags vouches for the rest
+
+1. n2 leads the Arbiter, and commits entry 492 with n3 and n5. The appends to n0 arrive out of order, and its log ends at 491.
+2. 1.3 ms later, five of the six nodes are put back. Only n0 is left.
+3. The members ask every node, and none bears witness to an entry past 490. So n0's log passes for whole. It is elected, and writes another entry 492.
+
+Two messages that told of the commit were still on their way, to n1 and n5. They came from the leader's ended run, and the new runs took no witness from them.
+
+The checker is right: a committed entry was replaced. It is the [known issue](../docs/known-issues.md#snapshots-clones-and-false-words) of members that are put back and reach no node that remembers more,
+which `TestKnownIssueAMemberThatLagsVouchesForThoseThatArePutBack` shows. The run ends at the violation, with no link overbooked by then.
+
+The simulator means to stay out of that case. `putBackAmidFaults` allows for a remaining member that lags, but `putRegionBack` only asks for a witness to something later than the snapshot.
