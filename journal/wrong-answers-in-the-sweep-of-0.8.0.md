@@ -7,6 +7,7 @@ Nothing was changed for these seeds, in the product or in a check, so each still
 | --- | --- | --- | --- |
 | 111088466 | `bad-events` | Checker | It takes the first sequence of an edge with a retired one's id for a leap over lost events. |
 | 111050831 | `ledgers-differ` | The product, in a known issue | Four of five members were put back 1.3 ms after a commit that the fifth lacked, and no node remembered it. |
+| 111031613 | `unbacked-quota` | Checker | It counts one reservation twice, in two incarnations of its edge. |
 
 ## 111088466: an edge with a reused id
 
@@ -29,3 +30,13 @@ The checker is right: a committed entry was replaced. It is the [known issue](..
 which `TestKnownIssueAMemberThatLagsVouchesForThoseThatArePutBack` shows. The run ends at the violation, with no link overbooked by then.
 
 The simulator means to stay out of that case. `putBackAmidFaults` allows for a remaining member that lags, but `putRegionBack` only asks for a witness to something later than the snapshot.
+
+## 111031613: one reservation counted twice
+
+1. n5 admits `id91` at 1,064 kbps, and breaks. A repeat of the Reserve confirms it in the second incarnation.
+2. An operator ends a refounding's fence, but the order is not carried out yet. n5 breaks again, and its log has both the order and `id91`.
+3. The order is carried out 6.8 s after it was given, and a listing shows `id91` as confirmed in the third incarnation.
+
+The checker's 7,002 kbps are `id70`, `id79` and `id81`, and `id91` twice. Counted once, they make 5,938 kbps, which is just what the ledger holds.
+`takeUp` in `internal/lab/sim/check/words.go` stops counting an earlier incarnation's record only if an operator kept it, and not if its caller confirmed it.
+In a trial build that does so for `id91` too, the seed passes to its end.
