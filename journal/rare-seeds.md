@@ -14,6 +14,9 @@ Chaos found each, and a model traced it. A seed replays only on its own commit, 
 | 830211 and 910106 at dbdde4cb, and 98002328 at 04e7b5e8 | `stuck` | `refound` | [Fixed](bugs/a-refounding-through-a-later-machine-reached-nobody.md). Its story is in `verify/e2e`, since the fault was the command's. |
 | 98005066 at ad493ae0, and 98017352 at ca7b575f | `stuck` | `refound`, and then the simulated operator | The same fix, where the last machine was being removed. |
 | 98023003, at 361ae47d | `stuck` | [A known issue](bugs/a-put-back-across-a-change-of-nodes-hangs.md) | Two of three edges went back to before the last machine was retired. Chaos can still meet it. |
+| 111000940, at f163c771 | `stuck` | [A known issue, newly listed](bugs/old-nodes-believe-no-later-machine.md) | Both edges and the only old machine went back to before three machines were added, and those still led. Chaos can still meet it. |
+| 111041567, at f163c771 | `stuck` | [A known issue, newly listed](bugs/old-nodes-believe-no-later-machine.md) | The first machine of one edge went back to before the second, and missed every refounding. Chaos can still meet it. |
+| 111003833, at f163c771 | `stuck` | [A known issue, newly listed](bugs/old-nodes-believe-no-later-machine.md) | The first machine of one edge lost its disk, and kept its folder's plan. Chaos can still meet it. |
 
 A second reader accepted the two corrections, and the narrower put-back beside a clone, which is outside the guarantees.
 

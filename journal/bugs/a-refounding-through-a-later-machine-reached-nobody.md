@@ -20,7 +20,8 @@ The removal of the last machine was taken for the known issue in which all machi
 
 **Cost.** An old machine takes no token for 30 s after a stranger has named a later plan, and the command waits for that. The new machine's replica is not asked for its books, as it never was on the way that worked. No format changes.
 
-**What is left.** The command must reach an old machine's API, with a token that its plan has. If two nodes were added, [the old machines can refuse every token](a-put-back-across-a-change-of-nodes-hangs.md).
+**What is left.** The command must reach an old machine's API, with a token that its plan has. `TestKnownIssueARefoundingAfterAPutBackFailsWithATokenThatWasAddedSince` shows the token's part; an API out of reach was not run.
+The command does not turn for [one old machine beside one edge](old-nodes-believe-no-later-machine.md). If two nodes were added, [the old machines can refuse every token](a-put-back-across-a-change-of-nodes-hangs.md).
 
 **A second reading.** A model tester ran it on real processes with three commands at once, with no folder, with an old machine dark, and with the new machine never stopped. Each run kept the newer plan, ended with one leader, and filled a link exactly to its lowered capacity. Beside a leader, the command was refused.
 

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -48,15 +49,15 @@ func TestARefoundingThroughAMachineThatWasAddedSinceASnapshotReachesTheOthers(t 
 	t.Run("it is to replace them", func(t *testing.T) { refoundAcrossNewMachine(t, 4) })
 }
 
-func refoundAcrossNewMachine(t *testing.T, machines ...int) {
-	t.Parallel()
+// putBackAcrossNewMachine returns a site whose nodes have gone back to before m4 was added, and before whatever meanwhile does.
+func putBackAcrossNewMachine(t *testing.T, machines []int, meanwhile func(*site)) *site {
 	network := siteNetwork(2, trusted)
 	s := startSiteOf(t, binary, withMachines(network, 1, 2, 3))
 	earlier := append([]string{"m1", "m2", "m3"}, s.names...)
 	s.doAll(workload.Copy, earlier...)
 	s.run("apply", writeFile(t, withMachines(network, machines...)), "--yes")
 	check(t, s.awaitReady())
-	before := saved(t, "topology", "--dir", s.dir)
+	meanwhile(s)
 
 	all := append([]string{"m4"}, earlier...)
 	s.doAll(workload.Kill, all...)
@@ -69,6 +70,13 @@ func refoundAcrossNewMachine(t *testing.T, machines ...int) {
 		out, _ := headroom("refound", s.plan.Stewards[plan.Arbiter].Name, "--edge", "m4", "--dir", s.dir)
 		return unless(strings.Contains(out, "Edges that do not answer: none"), "%s", out)
 	})
+	return s
+}
+
+func refoundAcrossNewMachine(t *testing.T, machines ...int) {
+	t.Parallel()
+	var before string
+	s := putBackAcrossNewMachine(t, machines, func(s *site) { before = saved(t, "topology", "--dir", s.dir) })
 	for _, steward := range s.plan.Stewards {
 		s.run("refound", steward.Name, "--yes", "--edge", "m4")
 	}
@@ -78,4 +86,14 @@ func refoundAcrossNewMachine(t *testing.T, machines ...int) {
 	}
 	s.run("fence", "end", "all", "--yes")
 	s.fillsUp(rival)
+}
+
+// This is expected to fail. The old machines must take the order, and their plan lacks the token.
+func TestKnownIssueARefoundingAfterAPutBackFailsWithATokenThatWasAddedSince(t *testing.T) {
+	t.Parallel()
+	later := filepath.Join(t.TempDir(), "later.json")
+	s := putBackAcrossNewMachine(t, []int{1, 2, 3, 4}, func(s *site) { s.run("token", "add", "later", "--role", "admin", "--out", later) })
+	refound := []string{"refound", s.plan.Stewards[plan.Arbiter].Name, "--yes", "--edge", "m4"}
+	fails(t, "valid admin token", append(refound, "--credential", later, "--dir", s.dir)...)
+	s.run(refound...)
 }

@@ -1,0 +1,83 @@
+package rig_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
+)
+
+// outlastsJury is longer than a node waits for edges to give it a plan.
+const outlastsJury = 35 * time.Second
+
+func oneEdgeWithMachinesIn(regions string) *topology.Topology {
+	net := machinesIn("m", regions)
+	net.Edges = net.Edges[:1]
+	return net
+}
+
+// addMachinesAndPutBack adds steward machines, and returns some nodes to a snapshot from just before that, or from just after.
+func (s *stage) addMachinesAndPutBack(grown *topology.Topology, toBefore bool, nodes ...unit.NodeID) {
+	putBack := s.snapshot(nodes...)
+	s.startAll(s.announce(grown)...)
+	if s.Run(5 * time.Second); !toBefore {
+		putBack = s.snapshot(nodes...)
+	}
+	putBack()
+	for _, id := range nodes {
+		s.Machines[id].Disk.PutBack = true
+		s.Start(id)
+	}
+}
+
+// This is expected to fail. The later machines keep their majority, so there is nothing to refound, and no other node believes them.
+func TestKnownIssueNodesThatArePutBackDoNotFollowLaterMachinesThatStillLead(t *testing.T) {
+	knownBreach(t, func() *topology.Topology { return machinesIn("m", "a") }, check.Stuck, func(s *stage, toBefore bool) {
+		s.addMachinesAndPutBack(machinesIn("m", "abc"), toBefore, s.Plan().Unretired()...)
+		ready := s.Await(outlastsJury, tick, func() bool { return s.Check.Edge(holder).Ready })
+		if _, _, led := s.Leader(plan.Arbiter); !led {
+			s.fatalf("the later machines have no leader")
+		}
+		s.promise(ready, check.Stuck, "the edge answers nothing")
+	})
+}
+
+// This is expected to fail. The first machine believes neither the second nor a single edge, and a pair needs both founders.
+func TestKnownIssueAMachineThatIsPutBackBesideOneEdgeMissesARefoundingThroughALaterOne(t *testing.T) {
+	knownBreach(t, func() *topology.Topology { return oneEdgeWithMachinesIn("a") }, check.Stuck, func(s *stage, toBefore bool) {
+		s.addMachinesAndPutBack(oneEdgeWithMachinesIn("ab"), toBefore, s.Plan().Hosts()...)
+		s.Run(2 * time.Second)
+		next, err := placement.Refound(s.Plan(), plan.Arbiter, nil, s.Time())
+		if err != nil || !s.OrderFounders(next) {
+			s.fatalf("the founders have no order: %v", err)
+		}
+		later := s.Machines[s.Plan().Hosts()[1]]
+		later.Do(func() { err = s.Node(later.ID).ProposePlan(next) })
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		s.promise(s.Await(outlastsJury, tick, func() bool {
+			_, v, led := s.Leader(plan.Arbiter)
+			return led && v.Generation == next.Stewards[plan.Arbiter].Generation
+		}), check.Stuck, "the refounded steward has no leader")
+	})
+}
+
+// This is expected to fail. Its folder's plan names only itself and one edge, and a jury takes two.
+func TestKnownIssueTheFirstMachineOfOneEdgeNeverRejoinsLaterOnesAfterALostDisk(t *testing.T) {
+	knownBreach(t, func() *topology.Topology { return oneEdgeWithMachinesIn("a") }, check.Stuck, func(s *stage, lost bool) {
+		first := s.Machines[s.Plan().Hosts()[0]]
+		s.startAll(s.announce(oneEdgeWithMachinesIn("abc"))...)
+		s.Run(5 * time.Second)
+		if first.PowerOff(); lost {
+			s.wipe(first.ID)
+		}
+		s.Start(first.ID)
+		s.Run(outlastsJury)
+		s.promise(s.Node(first.ID).Plan().Rank() == s.Plan().Rank(), check.Stuck, "the machine still has its folder's plan")
+	})
+}
