@@ -8,6 +8,7 @@ Nothing was changed for these seeds, in the product or in a check, so each still
 | 111088466 | `bad-events` | Checker | It takes the first sequence of an edge with a retired one's id for a leap over lost events. |
 | 111050831 | `ledgers-differ` | The product, in a known issue | Four of five members were put back 1.3 ms after a commit that the fifth lacked, and no node remembered it. |
 | 111031613 | `unbacked-quota` | Checker | It counts one reservation twice, in two incarnations of its edge. |
+| 111033535 | `lost` | The product, in a new known issue | A rebooted edge that had missed a link's removal refused a repeat with `CATCHING_UP`. Nothing was lost. |
 
 ## 111088466: an edge with a reused id
 
@@ -40,3 +41,16 @@ The simulator means to stay out of that case. `putBackAmidFaults` allows for a r
 The checker's 7,002 kbps are `id70`, `id79` and `id81`, and `id91` twice. Counted once, they make 5,938 kbps, which is just what the ledger holds.
 `takeUp` in `internal/lab/sim/check/words.go` stops counting an earlier incarnation's record only if an operator kept it, and not if its caller confirmed it.
 In a trial build that does so for `id91` too, the seed passes to its end.
+
+## 111033535: an edge that missed a link's removal
+
+1. n2 admits a reservation of the class `tv` on `link2`.
+2. A plan removes `link2`, and its steward drops the link's class limits. n2's disk has stalled, and it loses power without that plan.
+3. It checks in. The steward states its quota of the link, and none of the limits that its older plan still has.
+4. So what lies under those limits reads as `unconfirmed`, and a repeat of the Reserve is rejected with `CATCHING_UP`.
+
+That reason says nothing of earlier attempts, but the checker allows it for a live id only with a cause, and this one is needless.
+In a trial build that lets the answer pass, n2 lists the reservation 5 ms later, adopts the plan after 0.4 s, and later confirms it. The seed then passes to its end.
+
+No fix was tried: the edge must not take a limit that a statement leaves out for one that binds no more, unless it can tell that from having no quota of it.
+`TestKnownIssueAnEdgeThatRebootsBeforeItHearsOfALinksRemovalConfirmsNothingUnderItsLimits` shows it. Whether 0.7.0 does the same was not checked.

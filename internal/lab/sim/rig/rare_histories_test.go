@@ -163,3 +163,33 @@ func removeLimitedLink(t *testing.T, restarts bool) {
 		}
 	})
 }
+
+// The steward has dropped the link's limits, and the edge's older plan still asks for quota of them.
+func TestKnownIssueAnEdgeThatRebootsBeforeItHearsOfALinksRemovalConfirmsNothingUnderItsLimits(t *testing.T) {
+	limited := func() *topology.Topology {
+		net := ranked()
+		net.Classes[2].UpTo, net.TrustDisk = plan.Whole*3/10, plan.TrustAlways
+		return net
+	}
+	knownBreach(t, limited, refused, func(s *stage, behind bool) {
+		edge, r := s.bystander(), s.request("", unit.Mbps, time.Hour)
+		r.Links, r.Class = []string{"core"}, "tv"
+		s.obtain(time.Second, "an admit", edge, r)
+		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool { return behind && to == edge && is[*wire.NewPlan](m) }
+		s.edit(func(net *topology.Topology) {
+			net.Links = net.Links[1:]
+			for i := range net.Edges {
+				net.Edges[i].Paths = []topology.Path{{Name: "far", Links: []unit.LinkID{1}}, {Name: "side", Links: []unit.LinkID{0}}}
+			}
+		})
+		s.Run(time.Second)
+		s.Machines[edge].PowerOff()
+		s.Start(edge)
+		s.Run(5 * time.Second)
+		a := s.ask(edge, call.Request{Op: call.Get, ID: r.ID})
+		if a.Outcome != call.OK {
+			s.fatalf("it reads as %+v", a)
+		}
+		s.promise(!a.Reservation.Unconfirmed, refused, "it is unconfirmed")
+	})
+}
