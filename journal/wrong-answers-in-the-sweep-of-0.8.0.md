@@ -1,6 +1,6 @@
 # The sweep of 0.8.0: failures other than `stuck`
 
-The sweep ran `headroom sim --chaos` at f163c771. Replay a seed there with `headroom sim --chaos --trace --seed N`.
+The sweep ran `headroom sim --chaos` on 94,500 seeds at f163c771. Four failed other than as `stuck`, and all four are diagnosed. Replay a seed there with `headroom sim --chaos --trace --seed N`.
 Nothing was changed for these seeds, in the product or in a check, so each still fails.
 
 | Seed | Failure | At fault | Cause |
