@@ -14,8 +14,10 @@ const (
 	FrontDoorFeatures Features = 6
 	// RepairFeatures adds all that the fixes of release 0.8.0 write or send.
 	RepairFeatures Features = 7
+	// GrowthFeatures adds all that release 0.9.0 writes or sends beyond that.
+	GrowthFeatures Features = 8
 	// SupportedFeatures is the highest version that this program understands. A new cluster starts at it.
-	SupportedFeatures = RepairFeatures
+	SupportedFeatures = GrowthFeatures
 )
 
 // Allows reports whether every node is known to understand a feature version.
