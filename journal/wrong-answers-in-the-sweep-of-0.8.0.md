@@ -1,7 +1,7 @@
 # The sweep of 0.8.0: failures other than `stuck`
 
 The sweep ran `headroom sim --chaos` on 94,500 seeds at f163c771. Four failed other than as `stuck`, and all four are diagnosed. Replay a seed there with `headroom sim --chaos --trace --seed N`.
-Nothing was changed for these seeds, in the product or in a check, so each still fails.
+Nothing was changed for these seeds in that release. The two faults of the checker were [corrected afterwards](#the-checkers-corrections).
 
 | Seed | Failure | At fault | Cause |
 | --- | --- | --- | --- |
@@ -54,3 +54,16 @@ In a trial build that lets the answer pass, n2 lists the reservation 5 ms later,
 
 No fix was tried: the edge must not take a limit that a statement leaves out for one that binds no more, unless it can tell that from having no quota of it.
 `TestKnownIssueAnEdgeThatRebootsBeforeItHearsOfALinksRemovalConfirmsNothingUnderItsLimits` shows it. Whether 0.7.0 does the same was not checked.
+
+## The checker's corrections
+
+Both seeds pass on 0.8.0 with these two changes, and nothing else.
+
+**A reused id.** The first idea was to give the checker the exact sequence of the founding. It cannot see that without asking the product, and the edge's clock is only near the true time.
+But the old check never was exact either. A leap of over 2^32 means just one thing, which is that the event comes after a break. So the check now asks that directly:
+a reader's first event needs no gap if the edge has a reused id and the sequence is below the time of each of its breaks. A successor that loses its first events in silence still fails.
+
+**A reservation counted twice.** The first idea was to stop counting an earlier incarnation's record whenever a later one confirms the reservation. That is too wide.
+The earlier machine may still run, so its fence must cover the record, and the checker would no longer see a fence that ends too soon.
+The cause was narrower. An order to end a refounding's fence also covers what the *present* incarnation had before the refounding, and the checker noted the order only for earlier ones.
+It now marks those records too, until their own incarnation confirms them again. `TestAnOrderThatOutlastsABreakLeavesAReservationCountedOnce` has the right history beside three wrong ones.

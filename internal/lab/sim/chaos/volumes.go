@@ -92,7 +92,8 @@ func (t *trial) playEvents(m *world.Machine, p *pass, page *call.Page) {
 	const leap = 1 << 32 // No run has so many renewals.
 	for _, v := range page.Events {
 		explains := func(g call.Gap) bool { return g.Last < v.Sequence && v.Sequence-g.Last < leap }
-		if v.Sequence <= p.last || v.Sequence-p.last > leap && !slices.ContainsFunc(p.gaps, explains) {
+		begins := p.last == 0 && t.Check.MayBeginAt(m.ID, v.Sequence)
+		if v.Sequence <= p.last || v.Sequence-p.last > leap && !begins && !slices.ContainsFunc(p.gaps, explains) {
 			t.Check.Fail(check.BadEvents, "%v gives event %d after %d, and has told only of the gaps %v", m, v.Sequence, p.last, p.gaps)
 		}
 		p.last = v.Sequence

@@ -339,7 +339,7 @@ func (c *Checker) record(o *op, r *reservation, routes [][]unit.LinkID, got *cal
 	}
 	k := r.claim
 	if !got.Unconfirmed {
-		r.unvouched, r.keptFrom, r.changedBy, k.confirmedBy = false, nil, nil, o.ticket
+		r.unvouched, r.ordered, r.keptFrom, r.changedBy, k.confirmedBy = false, false, nil, nil, o.ticket
 	}
 	if got.Expires != k.expires {
 		c.recountAt(r, got.Expires)

@@ -19,17 +19,20 @@ const ttl = 10 * time.Second
 // checker reads, and shows whatever the test has put in it.
 type history struct {
 	*world.World
-	checker *check.Checker
-	plan    *plan.Plan
-	edge    view.Edge
-	ledger  view.Steward
-	expires unit.Time // of the last admit
+	checker    *check.Checker
+	plan       *plan.Plan
+	edge       view.Edge
+	ledger     view.Steward
+	generation unit.Generation
+	expires    unit.Time // of the last admit
 }
 
-func (h *history) Plan() *plan.Plan                                  { return h.plan }
-func (h *history) Edge() view.Edge                                   { return h.edge }
-func (h *history) Hosted() []unit.StewardID                          { return []unit.StewardID{0} }
-func (h *history) Applied(unit.StewardID) (unit.Generation, uint64)  { return 0, h.ledger.Applied }
+func (h *history) Plan() *plan.Plan         { return h.plan }
+func (h *history) Edge() view.Edge          { return h.edge }
+func (h *history) Hosted() []unit.StewardID { return []unit.StewardID{0} }
+func (h *history) Applied(unit.StewardID) (unit.Generation, uint64) {
+	return h.generation, h.ledger.Applied
+}
 func (h *history) Steward(unit.StewardID, bool) (view.Steward, bool) { return h.ledger, true }
 
 func newHistory() *history {

@@ -187,6 +187,13 @@ func (in *incarnation) followsInSequence(number uint64) bool {
 	return false
 }
 
+// MayBeginAt reports whether an edge's events can begin at a sequence that is far from zero, with none missing before it.
+// An edge that has a retired one's id counts from the time of its first start. Each break counts on from its own time, which is later.
+func (c *Checker) MayBeginAt(id unit.NodeID, sequence uint64) bool {
+	precedes := func(in *incarnation) bool { return in.broke && uint64(in.name) <= sequence }
+	return c.plan.ReusesID(id) && !slices.ContainsFunc(c.edge(id).incarnations, precedes)
+}
+
 // play goes through the events that have been shown, as far as they have no gap.
 func (c *Checker) play(in *incarnation) {
 	v := &in.events

@@ -22,8 +22,11 @@ func (c *Checker) Attested(m *world.Machine, fences []unit.IncarnationID) {
 	}
 	for _, in := range present.edge.incarnations {
 		for _, old := range in.order {
-			if in != present && (ended(in) || ended(old.keptFrom)) {
+			switch {
+			case in != present && (ended(in) || ended(old.keptFrom)):
 				c.handOver(old, present)
+			case ended(in): // A refounding's fence also covers what the present incarnation had before it.
+				old.ordered = true
 			}
 		}
 	}
@@ -34,7 +37,7 @@ func (c *Checker) Attested(m *world.Machine, fences []unit.IncarnationID) {
 func (r *reservation) keptTwins() (twins []*reservation) {
 	for _, in := range r.in.edge.incarnations {
 		other := in.ids[r.id]
-		if other != nil && other != r && other.keptFrom != nil && r.claim != nil && other.claim != nil && other.claim.revision.SameLife(r.claim.revision) {
+		if other != nil && other != r && other.ordered && r.claim != nil && other.claim != nil && other.claim.revision.SameLife(r.claim.revision) {
 			twins = append(twins, other)
 		}
 	}
@@ -66,7 +69,7 @@ func (c *Checker) mayEndTwins(o *op, r *reservation) {
 func (c *Checker) handOver(old *reservation, to *incarnation) {
 	if r := to.ids[old.id]; r != nil && r.unvouched && r.sameAs(old) {
 		c.Counts.Kept++
-		r.unvouched, r.keptFrom = false, cmp.Or(old.keptFrom, old.in)
+		r.unvouched, r.ordered, r.keptFrom = false, true, cmp.Or(old.keptFrom, old.in)
 		c.recount(r)
 	}
 	old.unvouched = true
