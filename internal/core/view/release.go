@@ -3,7 +3,7 @@ package view
 import "runtime/debug"
 
 // release is in the source, so that every way of building knows it.
-const release = "0.8.0"
+const release = "0.9.0"
 
 // Release names this program: its release, and its commit if the Go toolchain has stamped that in.
 var Release = releaseOf(debug.ReadBuildInfo())

@@ -115,7 +115,7 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 	t.trusting = pick(t.rand, 0, 0, 0.5, 1, 1)
 	version := plan.SupportedFeatures
 	if t.uses(mixedReleases) {
-		version = olderRelease(seed)
+		version = olderRelease
 	}
 	t.Cluster = rig.NewAt(version, t.drawTopology(), world.Config{
 		Seed:       seed,

@@ -13,12 +13,10 @@ import (
 
 // Some seeds are in the middle of an upgrade. Their nodes move between two releases, either way, until an operator
 // finishes it.
-const newerRelease = plan.SupportedFeatures
-
-// olderRelease is where a seed's upgrade starts. A cluster may be at any earlier version, since old folders are converted to the first.
-func olderRelease(seed uint64) plan.Features {
-	return plan.BaseFeatures + plan.Features(seed%uint64(newerRelease-plan.BaseFeatures))
-}
+const (
+	olderRelease = plan.SupportedFeatures - 1
+	newerRelease = plan.SupportedFeatures
+)
 
 // upgrade is how far that has got.
 type upgrade struct {
