@@ -9,6 +9,7 @@ package headroomv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -1101,7 +1102,13 @@ func (x *SetLinkStateRequest) GetBasis() []byte {
 }
 
 type SetLinkStateResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster keeps an inventory, and has routed around all that is declared down.
+	Rerouted bool `protobuf:"varint,1,opt,name=rerouted,proto3" json:"rerouted,omitempty"`
+	// Why a cluster with an inventory has not done so yet. It keeps trying by itself.
+	NotRerouted string `protobuf:"bytes,2,opt,name=not_rerouted,json=notRerouted,proto3" json:"not_rerouted,omitempty"`
+	// These links are not declared down, but an outage still covers them.
+	StillOut      []string `protobuf:"bytes,3,rep,name=still_out,json=stillOut,proto3" json:"still_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1136,11 +1143,361 @@ func (*SetLinkStateResponse) Descriptor() ([]byte, []int) {
 	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
+func (x *SetLinkStateResponse) GetRerouted() bool {
+	if x != nil {
+		return x.Rerouted
+	}
+	return false
+}
+
+func (x *SetLinkStateResponse) GetNotRerouted() string {
+	if x != nil {
+		return x.NotRerouted
+	}
+	return ""
+}
+
+func (x *SetLinkStateResponse) GetStillOut() []string {
+	if x != nil {
+		return x.StillOut
+	}
+	return nil
+}
+
+type GetOutagesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOutagesRequest) Reset() {
+	*x = GetOutagesRequest{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOutagesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOutagesRequest) ProtoMessage() {}
+
+func (x *GetOutagesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOutagesRequest.ProtoReflect.Descriptor instead.
+func (*GetOutagesRequest) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+type GetOutagesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The earliest comes first.
+	Outages       []*Outage `protobuf:"bytes,1,rep,name=outages,proto3" json:"outages,omitempty"`
+	PlanVersion   uint32    `protobuf:"varint,2,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
+	Basis         []byte    `protobuf:"bytes,3,opt,name=basis,proto3" json:"basis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOutagesResponse) Reset() {
+	*x = GetOutagesResponse{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOutagesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOutagesResponse) ProtoMessage() {}
+
+func (x *GetOutagesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOutagesResponse.ProtoReflect.Descriptor instead.
+func (*GetOutagesResponse) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *GetOutagesResponse) GetOutages() []*Outage {
+	if x != nil {
+		return x.Outages
+	}
+	return nil
+}
+
+func (x *GetOutagesResponse) GetPlanVersion() uint32 {
+	if x != nil {
+		return x.PlanVersion
+	}
+	return 0
+}
+
+func (x *GetOutagesResponse) GetBasis() []byte {
+	if x != nil {
+		return x.Basis
+	}
+	return nil
+}
+
+// OutageOrder adds an outage unless there is such a one already, or ends some.
+type OutageOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A circuit, a duct or a node. It may begin with circuit:, duct: or node:.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// End those that are in force, or with `from` the one that starts then.
+	End bool `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	// Unset, or past, means now.
+	From *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	// Unset means until it is ended.
+	Until *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"`
+	// Each alarm has an outage of its own, and an end that names one is for no other. At most 128 bytes.
+	Alarm string `protobuf:"bytes,5,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	// For the end of an alarm: its outage lasts this much longer. That doubles for each of the first five times
+	// that the alarm comes back meanwhile, up to an hour.
+	Hold          *durationpb.Duration `protobuf:"bytes,6,opt,name=hold,proto3" json:"hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutageOrder) Reset() {
+	*x = OutageOrder{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutageOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutageOrder) ProtoMessage() {}
+
+func (x *OutageOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutageOrder.ProtoReflect.Descriptor instead.
+func (*OutageOrder) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *OutageOrder) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *OutageOrder) GetEnd() bool {
+	if x != nil {
+		return x.End
+	}
+	return false
+}
+
+func (x *OutageOrder) GetFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *OutageOrder) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *OutageOrder) GetAlarm() string {
+	if x != nil {
+		return x.Alarm
+	}
+	return ""
+}
+
+func (x *OutageOrder) GetHold() *durationpb.Duration {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+type ChangeOutagesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000.
+	Orders        []*OutageOrder `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
+	Basis         []byte         `protobuf:"bytes,2,opt,name=basis,proto3" json:"basis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeOutagesRequest) Reset() {
+	*x = ChangeOutagesRequest{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeOutagesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeOutagesRequest) ProtoMessage() {}
+
+func (x *ChangeOutagesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeOutagesRequest.ProtoReflect.Descriptor instead.
+func (*ChangeOutagesRequest) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ChangeOutagesRequest) GetOrders() []*OutageOrder {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *ChangeOutagesRequest) GetBasis() []byte {
+	if x != nil {
+		return x.Basis
+	}
+	return nil
+}
+
+type ChangeOutagesResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Outages     []*Outage              `protobuf:"bytes,1,rep,name=outages,proto3" json:"outages,omitempty"`
+	PlanVersion uint32                 `protobuf:"varint,2,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
+	// False if all was as ordered already.
+	Changed       bool   `protobuf:"varint,3,opt,name=changed,proto3" json:"changed,omitempty"`
+	ReroutedPaths uint32 `protobuf:"varint,4,opt,name=rerouted_paths,json=reroutedPaths,proto3" json:"rerouted_paths,omitempty"`
+	// The edges that now have a path for which no circuits are left.
+	Isolated []string `protobuf:"bytes,5,rep,name=isolated,proto3" json:"isolated,omitempty"`
+	// Why some orders were passed over.
+	Refused       []string `protobuf:"bytes,6,rep,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeOutagesResponse) Reset() {
+	*x = ChangeOutagesResponse{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeOutagesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeOutagesResponse) ProtoMessage() {}
+
+func (x *ChangeOutagesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeOutagesResponse.ProtoReflect.Descriptor instead.
+func (*ChangeOutagesResponse) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ChangeOutagesResponse) GetOutages() []*Outage {
+	if x != nil {
+		return x.Outages
+	}
+	return nil
+}
+
+func (x *ChangeOutagesResponse) GetPlanVersion() uint32 {
+	if x != nil {
+		return x.PlanVersion
+	}
+	return 0
+}
+
+func (x *ChangeOutagesResponse) GetChanged() bool {
+	if x != nil {
+		return x.Changed
+	}
+	return false
+}
+
+func (x *ChangeOutagesResponse) GetReroutedPaths() uint32 {
+	if x != nil {
+		return x.ReroutedPaths
+	}
+	return 0
+}
+
+func (x *ChangeOutagesResponse) GetIsolated() []string {
+	if x != nil {
+		return x.Isolated
+	}
+	return nil
+}
+
+func (x *ChangeOutagesResponse) GetRefused() []string {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
 var File_headroom_v1_admin_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17headroom/v1/admin.proto\x12\vheadroom.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"B\n" +
+	"\x17headroom/v1/admin.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18headroom/v1/status.proto\"B\n" +
 	"\x0eGetPlanRequest\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\bR\x06survey\x12\x18\n" +
 	"\adrained\x18\x02 \x01(\bR\adrained\"\xce\x02\n" +
@@ -1209,13 +1566,38 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\bR\x04down\x12\x14\n" +
 	"\x05links\x18\x03 \x03(\tR\x05links\x12\x14\n" +
-	"\x05basis\x18\x04 \x01(\fR\x05basis\"\x16\n" +
-	"\x14SetLinkStateResponse*Z\n" +
+	"\x05basis\x18\x04 \x01(\fR\x05basis\"r\n" +
+	"\x14SetLinkStateResponse\x12\x1a\n" +
+	"\brerouted\x18\x01 \x01(\bR\brerouted\x12!\n" +
+	"\fnot_rerouted\x18\x02 \x01(\tR\vnotRerouted\x12\x1b\n" +
+	"\tstill_out\x18\x03 \x03(\tR\bstillOut\"\x13\n" +
+	"\x11GetOutagesRequest\"|\n" +
+	"\x12GetOutagesResponse\x12-\n" +
+	"\aoutages\x18\x01 \x03(\v2\x13.headroom.v1.OutageR\aoutages\x12!\n" +
+	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x14\n" +
+	"\x05basis\x18\x03 \x01(\fR\x05basis\"\xda\x01\n" +
+	"\vOutageOrder\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\bR\x03end\x12.\n" +
+	"\x04from\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +
+	"\x05until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x14\n" +
+	"\x05alarm\x18\x05 \x01(\tR\x05alarm\x12-\n" +
+	"\x04hold\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x04hold\"^\n" +
+	"\x14ChangeOutagesRequest\x120\n" +
+	"\x06orders\x18\x01 \x03(\v2\x18.headroom.v1.OutageOrderR\x06orders\x12\x14\n" +
+	"\x05basis\x18\x02 \x01(\fR\x05basis\"\xe0\x01\n" +
+	"\x15ChangeOutagesResponse\x12-\n" +
+	"\aoutages\x18\x01 \x03(\v2\x13.headroom.v1.OutageR\aoutages\x12!\n" +
+	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x18\n" +
+	"\achanged\x18\x03 \x01(\bR\achanged\x12%\n" +
+	"\x0ererouted_paths\x18\x04 \x01(\rR\rreroutedPaths\x12\x1a\n" +
+	"\bisolated\x18\x05 \x03(\tR\bisolated\x12\x18\n" +
+	"\arefused\x18\x06 \x03(\tR\arefused*Z\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x10DISK_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vDISK_INTACT\x10\x01\x12\x11\n" +
 	"\rDISK_PUT_BACK\x10\x02\x12\x18\n" +
-	"\x14DISK_REPLICAS_INTACT\x10\x032\xbd\x05\n" +
+	"\x14DISK_REPLICAS_INTACT\x10\x032\xe4\x06\n" +
 	"\fAdminService\x12D\n" +
 	"\aGetPlan\x12\x1b.headroom.v1.GetPlanRequest\x1a\x1c.headroom.v1.GetPlanResponse\x12G\n" +
 	"\bGetBasis\x12\x1c.headroom.v1.GetBasisRequest\x1a\x1d.headroom.v1.GetBasisResponse\x12A\n" +
@@ -1225,7 +1607,10 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\tEndFences\x12\x1d.headroom.v1.EndFencesRequest\x1a\x1e.headroom.v1.EndFencesResponse\x12D\n" +
 	"\aForfeit\x12\x1b.headroom.v1.ForfeitRequest\x1a\x1c.headroom.v1.ForfeitResponse\x12A\n" +
 	"\x06Attest\x12\x1a.headroom.v1.AttestRequest\x1a\x1b.headroom.v1.AttestResponse\x12S\n" +
-	"\fSetLinkState\x12 .headroom.v1.SetLinkStateRequest\x1a!.headroom.v1.SetLinkStateResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
+	"\fSetLinkState\x12 .headroom.v1.SetLinkStateRequest\x1a!.headroom.v1.SetLinkStateResponse\x12M\n" +
+	"\n" +
+	"GetOutages\x12\x1e.headroom.v1.GetOutagesRequest\x1a\x1f.headroom.v1.GetOutagesResponse\x12V\n" +
+	"\rChangeOutages\x12!.headroom.v1.ChangeOutagesRequest\x1a\".headroom.v1.ChangeOutagesResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
 
 var (
 	file_headroom_v1_admin_proto_rawDescOnce sync.Once
@@ -1240,7 +1625,7 @@ func file_headroom_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_headroom_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_headroom_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_headroom_v1_admin_proto_goTypes = []any{
 	(Disk)(0),                        // 0: headroom.v1.Disk
 	(*GetPlanRequest)(nil),           // 1: headroom.v1.GetPlanRequest
@@ -1261,37 +1646,54 @@ var file_headroom_v1_admin_proto_goTypes = []any{
 	(*AttestResponse)(nil),           // 16: headroom.v1.AttestResponse
 	(*SetLinkStateRequest)(nil),      // 17: headroom.v1.SetLinkStateRequest
 	(*SetLinkStateResponse)(nil),     // 18: headroom.v1.SetLinkStateResponse
-	nil,                              // 19: headroom.v1.SuggestAddressesRequest.PeersEntry
-	(*timestamppb.Timestamp)(nil),    // 20: google.protobuf.Timestamp
+	(*GetOutagesRequest)(nil),        // 19: headroom.v1.GetOutagesRequest
+	(*GetOutagesResponse)(nil),       // 20: headroom.v1.GetOutagesResponse
+	(*OutageOrder)(nil),              // 21: headroom.v1.OutageOrder
+	(*ChangeOutagesRequest)(nil),     // 22: headroom.v1.ChangeOutagesRequest
+	(*ChangeOutagesResponse)(nil),    // 23: headroom.v1.ChangeOutagesResponse
+	nil,                              // 24: headroom.v1.SuggestAddressesRequest.PeersEntry
+	(*timestamppb.Timestamp)(nil),    // 25: google.protobuf.Timestamp
+	(*Outage)(nil),                   // 26: headroom.v1.Outage
+	(*durationpb.Duration)(nil),      // 27: google.protobuf.Duration
 }
 var file_headroom_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: headroom.v1.GetBasisResponse.parts:type_name -> headroom.v1.GetBasisRequest
-	19, // 1: headroom.v1.SuggestAddressesRequest.peers:type_name -> headroom.v1.SuggestAddressesRequest.PeersEntry
-	20, // 2: headroom.v1.ForfeitRequest.silent_since:type_name -> google.protobuf.Timestamp
+	24, // 1: headroom.v1.SuggestAddressesRequest.peers:type_name -> headroom.v1.SuggestAddressesRequest.PeersEntry
+	25, // 2: headroom.v1.ForfeitRequest.silent_since:type_name -> google.protobuf.Timestamp
 	0,  // 3: headroom.v1.AttestRequest.disk:type_name -> headroom.v1.Disk
-	1,  // 4: headroom.v1.AdminService.GetPlan:input_type -> headroom.v1.GetPlanRequest
-	3,  // 5: headroom.v1.AdminService.GetBasis:input_type -> headroom.v1.GetBasisRequest
-	5,  // 6: headroom.v1.AdminService.GetUse:input_type -> headroom.v1.GetUseRequest
-	9,  // 7: headroom.v1.AdminService.ProposePlan:input_type -> headroom.v1.ProposePlanRequest
-	7,  // 8: headroom.v1.AdminService.SuggestAddresses:input_type -> headroom.v1.SuggestAddressesRequest
-	11, // 9: headroom.v1.AdminService.EndFences:input_type -> headroom.v1.EndFencesRequest
-	13, // 10: headroom.v1.AdminService.Forfeit:input_type -> headroom.v1.ForfeitRequest
-	15, // 11: headroom.v1.AdminService.Attest:input_type -> headroom.v1.AttestRequest
-	17, // 12: headroom.v1.AdminService.SetLinkState:input_type -> headroom.v1.SetLinkStateRequest
-	2,  // 13: headroom.v1.AdminService.GetPlan:output_type -> headroom.v1.GetPlanResponse
-	4,  // 14: headroom.v1.AdminService.GetBasis:output_type -> headroom.v1.GetBasisResponse
-	6,  // 15: headroom.v1.AdminService.GetUse:output_type -> headroom.v1.GetUseResponse
-	10, // 16: headroom.v1.AdminService.ProposePlan:output_type -> headroom.v1.ProposePlanResponse
-	8,  // 17: headroom.v1.AdminService.SuggestAddresses:output_type -> headroom.v1.SuggestAddressesResponse
-	12, // 18: headroom.v1.AdminService.EndFences:output_type -> headroom.v1.EndFencesResponse
-	14, // 19: headroom.v1.AdminService.Forfeit:output_type -> headroom.v1.ForfeitResponse
-	16, // 20: headroom.v1.AdminService.Attest:output_type -> headroom.v1.AttestResponse
-	18, // 21: headroom.v1.AdminService.SetLinkState:output_type -> headroom.v1.SetLinkStateResponse
-	13, // [13:22] is the sub-list for method output_type
-	4,  // [4:13] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	26, // 4: headroom.v1.GetOutagesResponse.outages:type_name -> headroom.v1.Outage
+	25, // 5: headroom.v1.OutageOrder.from:type_name -> google.protobuf.Timestamp
+	25, // 6: headroom.v1.OutageOrder.until:type_name -> google.protobuf.Timestamp
+	27, // 7: headroom.v1.OutageOrder.hold:type_name -> google.protobuf.Duration
+	21, // 8: headroom.v1.ChangeOutagesRequest.orders:type_name -> headroom.v1.OutageOrder
+	26, // 9: headroom.v1.ChangeOutagesResponse.outages:type_name -> headroom.v1.Outage
+	1,  // 10: headroom.v1.AdminService.GetPlan:input_type -> headroom.v1.GetPlanRequest
+	3,  // 11: headroom.v1.AdminService.GetBasis:input_type -> headroom.v1.GetBasisRequest
+	5,  // 12: headroom.v1.AdminService.GetUse:input_type -> headroom.v1.GetUseRequest
+	9,  // 13: headroom.v1.AdminService.ProposePlan:input_type -> headroom.v1.ProposePlanRequest
+	7,  // 14: headroom.v1.AdminService.SuggestAddresses:input_type -> headroom.v1.SuggestAddressesRequest
+	11, // 15: headroom.v1.AdminService.EndFences:input_type -> headroom.v1.EndFencesRequest
+	13, // 16: headroom.v1.AdminService.Forfeit:input_type -> headroom.v1.ForfeitRequest
+	15, // 17: headroom.v1.AdminService.Attest:input_type -> headroom.v1.AttestRequest
+	17, // 18: headroom.v1.AdminService.SetLinkState:input_type -> headroom.v1.SetLinkStateRequest
+	19, // 19: headroom.v1.AdminService.GetOutages:input_type -> headroom.v1.GetOutagesRequest
+	22, // 20: headroom.v1.AdminService.ChangeOutages:input_type -> headroom.v1.ChangeOutagesRequest
+	2,  // 21: headroom.v1.AdminService.GetPlan:output_type -> headroom.v1.GetPlanResponse
+	4,  // 22: headroom.v1.AdminService.GetBasis:output_type -> headroom.v1.GetBasisResponse
+	6,  // 23: headroom.v1.AdminService.GetUse:output_type -> headroom.v1.GetUseResponse
+	10, // 24: headroom.v1.AdminService.ProposePlan:output_type -> headroom.v1.ProposePlanResponse
+	8,  // 25: headroom.v1.AdminService.SuggestAddresses:output_type -> headroom.v1.SuggestAddressesResponse
+	12, // 26: headroom.v1.AdminService.EndFences:output_type -> headroom.v1.EndFencesResponse
+	14, // 27: headroom.v1.AdminService.Forfeit:output_type -> headroom.v1.ForfeitResponse
+	16, // 28: headroom.v1.AdminService.Attest:output_type -> headroom.v1.AttestResponse
+	18, // 29: headroom.v1.AdminService.SetLinkState:output_type -> headroom.v1.SetLinkStateResponse
+	20, // 30: headroom.v1.AdminService.GetOutages:output_type -> headroom.v1.GetOutagesResponse
+	23, // 31: headroom.v1.AdminService.ChangeOutages:output_type -> headroom.v1.ChangeOutagesResponse
+	21, // [21:32] is the sub-list for method output_type
+	10, // [10:21] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_admin_proto_init() }
@@ -1299,13 +1701,14 @@ func file_headroom_v1_admin_proto_init() {
 	if File_headroom_v1_admin_proto != nil {
 		return
 	}
+	file_headroom_v1_status_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_admin_proto_rawDesc), len(file_headroom_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

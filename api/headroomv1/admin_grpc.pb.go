@@ -28,6 +28,8 @@ const (
 	AdminService_Forfeit_FullMethodName          = "/headroom.v1.AdminService/Forfeit"
 	AdminService_Attest_FullMethodName           = "/headroom.v1.AdminService/Attest"
 	AdminService_SetLinkState_FullMethodName     = "/headroom.v1.AdminService/SetLinkState"
+	AdminService_GetOutages_FullMethodName       = "/headroom.v1.AdminService/GetOutages"
+	AdminService_ChangeOutages_FullMethodName    = "/headroom.v1.AdminService/ChangeOutages"
 )
 
 // AdminServiceClient is the client API for AdminService service.
@@ -35,7 +37,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // AdminService is what the commands that change a cluster call. It always needs a token with
-// the admin role, or the role operate to read the plan and declare links down or up. It is served over HTTP POST only, because a plan can be far larger than
+// the admin role, or the role operate to read the plan and its use, change outages, and declare links down or up.
+// It is served over HTTP POST only, because a plan can be far larger than
 // the gRPC server lets a message be. Plans are opaque: use the commands.
 //
 // An order that times out may still be on its way. So each takes a basis, which names the state that it
@@ -65,6 +68,12 @@ type AdminServiceClient interface {
 	// SetLinkState declares links cut or mended, and answers once their stewards have committed that.
 	// If a name is unknown, nothing changes. It fails with aborted if a link was declared otherwise since the basis.
 	SetLinkState(ctx context.Context, in *SetLinkStateRequest, opts ...grpc.CallOption) (*SetLinkStateResponse, error)
+	// GetOutages lists the outages that are in force or planned, with the basis for changing them.
+	GetOutages(ctx context.Context, in *GetOutagesRequest, opts ...grpc.CallOption) (*GetOutagesResponse, error)
+	// ChangeOutages adds and ends outages and reroutes the paths, in one step, and answers once that is committed. It passes over
+	// an order that cannot be carried out, and fails with invalid_argument if none can. It fails with failed_precondition
+	// if the cluster keeps no inventory, and with aborted if anything has been changed since the basis.
+	ChangeOutages(ctx context.Context, in *ChangeOutagesRequest, opts ...grpc.CallOption) (*ChangeOutagesResponse, error)
 }
 
 type adminServiceClient struct {
@@ -165,12 +174,33 @@ func (c *adminServiceClient) SetLinkState(ctx context.Context, in *SetLinkStateR
 	return out, nil
 }
 
+func (c *adminServiceClient) GetOutages(ctx context.Context, in *GetOutagesRequest, opts ...grpc.CallOption) (*GetOutagesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetOutagesResponse)
+	err := c.cc.Invoke(ctx, AdminService_GetOutages_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) ChangeOutages(ctx context.Context, in *ChangeOutagesRequest, opts ...grpc.CallOption) (*ChangeOutagesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangeOutagesResponse)
+	err := c.cc.Invoke(ctx, AdminService_ChangeOutages_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServiceServer is the server API for AdminService service.
 // All implementations must embed UnimplementedAdminServiceServer
 // for forward compatibility.
 //
 // AdminService is what the commands that change a cluster call. It always needs a token with
-// the admin role, or the role operate to read the plan and declare links down or up. It is served over HTTP POST only, because a plan can be far larger than
+// the admin role, or the role operate to read the plan and its use, change outages, and declare links down or up.
+// It is served over HTTP POST only, because a plan can be far larger than
 // the gRPC server lets a message be. Plans are opaque: use the commands.
 //
 // An order that times out may still be on its way. So each takes a basis, which names the state that it
@@ -200,6 +230,12 @@ type AdminServiceServer interface {
 	// SetLinkState declares links cut or mended, and answers once their stewards have committed that.
 	// If a name is unknown, nothing changes. It fails with aborted if a link was declared otherwise since the basis.
 	SetLinkState(context.Context, *SetLinkStateRequest) (*SetLinkStateResponse, error)
+	// GetOutages lists the outages that are in force or planned, with the basis for changing them.
+	GetOutages(context.Context, *GetOutagesRequest) (*GetOutagesResponse, error)
+	// ChangeOutages adds and ends outages and reroutes the paths, in one step, and answers once that is committed. It passes over
+	// an order that cannot be carried out, and fails with invalid_argument if none can. It fails with failed_precondition
+	// if the cluster keeps no inventory, and with aborted if anything has been changed since the basis.
+	ChangeOutages(context.Context, *ChangeOutagesRequest) (*ChangeOutagesResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }
 
@@ -236,6 +272,12 @@ func (UnimplementedAdminServiceServer) Attest(context.Context, *AttestRequest) (
 }
 func (UnimplementedAdminServiceServer) SetLinkState(context.Context, *SetLinkStateRequest) (*SetLinkStateResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetLinkState not implemented")
+}
+func (UnimplementedAdminServiceServer) GetOutages(context.Context, *GetOutagesRequest) (*GetOutagesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetOutages not implemented")
+}
+func (UnimplementedAdminServiceServer) ChangeOutages(context.Context, *ChangeOutagesRequest) (*ChangeOutagesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeOutages not implemented")
 }
 func (UnimplementedAdminServiceServer) mustEmbedUnimplementedAdminServiceServer() {}
 func (UnimplementedAdminServiceServer) testEmbeddedByValue()                      {}
@@ -420,6 +462,42 @@ func _AdminService_SetLinkState_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_GetOutages_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetOutagesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).GetOutages(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_GetOutages_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).GetOutages(ctx, req.(*GetOutagesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_ChangeOutages_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangeOutagesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).ChangeOutages(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_ChangeOutages_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).ChangeOutages(ctx, req.(*ChangeOutagesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AdminService_ServiceDesc is the grpc.ServiceDesc for AdminService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -462,6 +540,14 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetLinkState",
 			Handler:    _AdminService_SetLinkState_Handler,
+		},
+		{
+			MethodName: "GetOutages",
+			Handler:    _AdminService_GetOutages_Handler,
+		},
+		{
+			MethodName: "ChangeOutages",
+			Handler:    _AdminService_ChangeOutages_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

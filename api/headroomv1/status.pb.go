@@ -394,6 +394,8 @@ type GetClusterResponse struct {
 	FrozenLinks uint32  `protobuf:"varint,18,opt,name=frozen_links,json=frozenLinks,proto3" json:"frozen_links,omitempty"`
 	// gathered_at is a time that the peers of seen_from have confirmed, and not merely its wall clock's.
 	TimeConfirmed bool `protobuf:"varint,19,opt,name=time_confirmed,json=timeConfirmed,proto3" json:"time_confirmed,omitempty"`
+	// The outages that are in force or planned, the earliest first.
+	Outages       []*Outage `protobuf:"bytes,30,rep,name=outages,proto3" json:"outages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +563,137 @@ func (x *GetClusterResponse) GetTimeConfirmed() bool {
 	return false
 }
 
+func (x *GetClusterResponse) GetOutages() []*Outage {
+	if x != nil {
+		return x.Outages
+	}
+	return nil
+}
+
+// Outage is one reason for which a circuit, a duct or a node carries nothing for a time.
+type Outage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// circuit, duct or node.
+	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Paths avoid it. Otherwise it is planned.
+	InForce bool                   `protobuf:"varint,3,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
+	From    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	// Unset if it lasts until it is ended. For an alarm's outage it means that the alarm has cleared.
+	Until *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
+	// The name of the token that made it.
+	Author string                 `protobuf:"bytes,6,opt,name=author,proto3" json:"author,omitempty"`
+	MadeAt *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=made_at,json=madeAt,proto3" json:"made_at,omitempty"`
+	// Empty unless an alarm made it.
+	Alarm string `protobuf:"bytes,8,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	// How often that alarm has cleared and come back.
+	Flaps uint32 `protobuf:"varint,9,opt,name=flaps,proto3" json:"flaps,omitempty"`
+	// Set if link-down made it. It lasts until that link is declared up.
+	Link          string `protobuf:"bytes,10,opt,name=link,proto3" json:"link,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outage) Reset() {
+	*x = Outage{}
+	mi := &file_headroom_v1_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outage) ProtoMessage() {}
+
+func (x *Outage) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outage.ProtoReflect.Descriptor instead.
+func (*Outage) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Outage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Outage) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Outage) GetInForce() bool {
+	if x != nil {
+		return x.InForce
+	}
+	return false
+}
+
+func (x *Outage) GetFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Outage) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *Outage) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *Outage) GetMadeAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MadeAt
+	}
+	return nil
+}
+
+func (x *Outage) GetAlarm() string {
+	if x != nil {
+		return x.Alarm
+	}
+	return ""
+}
+
+func (x *Outage) GetFlaps() uint32 {
+	if x != nil {
+		return x.Flaps
+	}
+	return 0
+}
+
+func (x *Outage) GetLink() string {
+	if x != nil {
+		return x.Link
+	}
+	return ""
+}
+
 // Address is where a node serves its API and its live page.
 type Address struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -574,7 +707,7 @@ type Address struct {
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_headroom_v1_status_proto_msgTypes[4]
+	mi := &file_headroom_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +719,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[4]
+	mi := &file_headroom_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +732,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Address) GetId() string {
@@ -638,7 +771,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_headroom_v1_status_proto_msgTypes[5]
+	mi := &file_headroom_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +783,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[5]
+	mi := &file_headroom_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +796,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Problem) GetText() string {
@@ -715,7 +848,7 @@ type Steward struct {
 
 func (x *Steward) Reset() {
 	*x = Steward{}
-	mi := &file_headroom_v1_status_proto_msgTypes[6]
+	mi := &file_headroom_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +860,7 @@ func (x *Steward) String() string {
 func (*Steward) ProtoMessage() {}
 
 func (x *Steward) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[6]
+	mi := &file_headroom_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +873,7 @@ func (x *Steward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steward.ProtoReflect.Descriptor instead.
 func (*Steward) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Steward) GetId() string {
@@ -855,7 +988,7 @@ type EdgeSummary struct {
 
 func (x *EdgeSummary) Reset() {
 	*x = EdgeSummary{}
-	mi := &file_headroom_v1_status_proto_msgTypes[7]
+	mi := &file_headroom_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +1000,7 @@ func (x *EdgeSummary) String() string {
 func (*EdgeSummary) ProtoMessage() {}
 
 func (x *EdgeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[7]
+	mi := &file_headroom_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1013,7 @@ func (x *EdgeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeSummary.ProtoReflect.Descriptor instead.
 func (*EdgeSummary) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EdgeSummary) GetId() string {
@@ -1040,7 +1173,7 @@ type Rejects struct {
 
 func (x *Rejects) Reset() {
 	*x = Rejects{}
-	mi := &file_headroom_v1_status_proto_msgTypes[8]
+	mi := &file_headroom_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1185,7 @@ func (x *Rejects) String() string {
 func (*Rejects) ProtoMessage() {}
 
 func (x *Rejects) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[8]
+	mi := &file_headroom_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1198,7 @@ func (x *Rejects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejects.ProtoReflect.Descriptor instead.
 func (*Rejects) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Rejects) GetLinkFull() float64 {
@@ -1142,7 +1275,7 @@ type Link struct {
 	ExcessKbps float64 `protobuf:"fixed64,8,opt,name=excess_kbps,json=excessKbps,proto3" json:"excess_kbps,omitempty"`
 	// The sum of the rates that were refused on it in about the last minute. Each retry counts.
 	RefusedKbps float64 `protobuf:"fixed64,9,opt,name=refused_kbps,json=refusedKbps,proto3" json:"refused_kbps,omitempty"`
-	// An operator has declared it cut.
+	// An operator has declared it cut, or an outage covers it.
 	Down   bool              `protobuf:"varint,10,opt,name=down,proto3" json:"down,omitempty"`
 	Labels map[string]string `protobuf:"bytes,11,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The classes for which edges hold more than a lowered limit. Each is rejected until that has drained.
@@ -1150,14 +1283,16 @@ type Link struct {
 	// The classes whose limit is at least 95% reserved or frozen. Each may be rejected, with all later ones.
 	FullClasses []string `protobuf:"bytes,13,rep,name=full_classes,json=fullClasses,proto3" json:"full_classes,omitempty"`
 	// A refounded steward does not know what some edges hold. The link grants nothing, and excess_kbps is at least 1.
-	Unknown       bool `protobuf:"varint,20,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	Unknown bool `protobuf:"varint,20,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	// An outage covers it, so paths avoid it.
+	Out           bool `protobuf:"varint,30,opt,name=out,proto3" json:"out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	mi := &file_headroom_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1304,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	mi := &file_headroom_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1317,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Link) GetId() string {
@@ -1283,6 +1418,13 @@ func (x *Link) GetUnknown() bool {
 	return false
 }
 
+func (x *Link) GetOut() bool {
+	if x != nil {
+		return x.Out
+	}
+	return false
+}
+
 type GetLinkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1292,7 +1434,7 @@ type GetLinkRequest struct {
 
 func (x *GetLinkRequest) Reset() {
 	*x = GetLinkRequest{}
-	mi := &file_headroom_v1_status_proto_msgTypes[10]
+	mi := &file_headroom_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1446,7 @@ func (x *GetLinkRequest) String() string {
 func (*GetLinkRequest) ProtoMessage() {}
 
 func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[10]
+	mi := &file_headroom_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1459,7 @@ func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkRequest.ProtoReflect.Descriptor instead.
 func (*GetLinkRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetLinkRequest) GetId() string {
@@ -1342,7 +1484,7 @@ type GetLinkResponse struct {
 
 func (x *GetLinkResponse) Reset() {
 	*x = GetLinkResponse{}
-	mi := &file_headroom_v1_status_proto_msgTypes[11]
+	mi := &file_headroom_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1496,7 @@ func (x *GetLinkResponse) String() string {
 func (*GetLinkResponse) ProtoMessage() {}
 
 func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[11]
+	mi := &file_headroom_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1509,7 @@ func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkResponse.ProtoReflect.Descriptor instead.
 func (*GetLinkResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetLinkResponse) GetLink() *Link {
@@ -1411,7 +1553,7 @@ type ClassLimit struct {
 
 func (x *ClassLimit) Reset() {
 	*x = ClassLimit{}
-	mi := &file_headroom_v1_status_proto_msgTypes[12]
+	mi := &file_headroom_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1565,7 @@ func (x *ClassLimit) String() string {
 func (*ClassLimit) ProtoMessage() {}
 
 func (x *ClassLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[12]
+	mi := &file_headroom_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1578,7 @@ func (x *ClassLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassLimit.ProtoReflect.Descriptor instead.
 func (*ClassLimit) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClassLimit) GetClass() string {
@@ -1478,7 +1620,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_headroom_v1_status_proto_msgTypes[13]
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1632,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[13]
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1645,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Holder) GetEdge() string {
@@ -1558,7 +1700,7 @@ type GetEdgeRequest struct {
 
 func (x *GetEdgeRequest) Reset() {
 	*x = GetEdgeRequest{}
-	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	mi := &file_headroom_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1712,7 @@ func (x *GetEdgeRequest) String() string {
 func (*GetEdgeRequest) ProtoMessage() {}
 
 func (x *GetEdgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	mi := &file_headroom_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1725,7 @@ func (x *GetEdgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEdgeRequest.ProtoReflect.Descriptor instead.
 func (*GetEdgeRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetEdgeRequest) GetId() string {
@@ -1669,7 +1811,7 @@ type GetEdgeResponse struct {
 
 func (x *GetEdgeResponse) Reset() {
 	*x = GetEdgeResponse{}
-	mi := &file_headroom_v1_status_proto_msgTypes[15]
+	mi := &file_headroom_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1823,7 @@ func (x *GetEdgeResponse) String() string {
 func (*GetEdgeResponse) ProtoMessage() {}
 
 func (x *GetEdgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[15]
+	mi := &file_headroom_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1836,7 @@ func (x *GetEdgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEdgeResponse.ProtoReflect.Descriptor instead.
 func (*GetEdgeResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetEdgeResponse) GetId() string {
@@ -1990,7 +2132,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_headroom_v1_status_proto_msgTypes[16]
+	mi := &file_headroom_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2144,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[16]
+	mi := &file_headroom_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2157,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Fence) GetName() string {
@@ -2081,7 +2223,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_headroom_v1_status_proto_msgTypes[17]
+	mi := &file_headroom_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2235,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[17]
+	mi := &file_headroom_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2248,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Share) GetLink() string {
@@ -2207,7 +2349,7 @@ type ClassShare struct {
 
 func (x *ClassShare) Reset() {
 	*x = ClassShare{}
-	mi := &file_headroom_v1_status_proto_msgTypes[18]
+	mi := &file_headroom_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2361,7 @@ func (x *ClassShare) String() string {
 func (*ClassShare) ProtoMessage() {}
 
 func (x *ClassShare) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[18]
+	mi := &file_headroom_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2374,7 @@ func (x *ClassShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassShare.ProtoReflect.Descriptor instead.
 func (*ClassShare) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClassShare) GetClass() string {
@@ -2274,7 +2416,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_headroom_v1_status_proto_msgTypes[19]
+	mi := &file_headroom_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2428,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[19]
+	mi := &file_headroom_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2441,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Backup) GetEdge() string {
@@ -2333,7 +2475,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x1f\n" +
 	"\vlink_filter\x18\x03 \x01(\tR\n" +
 	"linkFilter\x12,\n" +
-	"\x12unreached_are_down\x18\x04 \x01(\bR\x10unreachedAreDown\"\xb7\x06\n" +
+	"\x12unreached_are_down\x18\x04 \x01(\bR\x10unreachedAreDown\"\xe6\x06\n" +
 	"\x12GetClusterResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1b\n" +
 	"\tseen_from\x18\x02 \x01(\tR\bseenFrom\x12;\n" +
@@ -2357,7 +2499,20 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\vfrozen_kbps\x18\x11 \x01(\x01R\n" +
 	"frozenKbps\x12!\n" +
 	"\ffrozen_links\x18\x12 \x01(\rR\vfrozenLinks\x12%\n" +
-	"\x0etime_confirmed\x18\x13 \x01(\bR\rtimeConfirmed\"E\n" +
+	"\x0etime_confirmed\x18\x13 \x01(\bR\rtimeConfirmed\x12-\n" +
+	"\aoutages\x18\x1e \x03(\v2\x13.headroom.v1.OutageR\aoutages\"\xba\x02\n" +
+	"\x06Outage\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x19\n" +
+	"\bin_force\x18\x03 \x01(\bR\ainForce\x12.\n" +
+	"\x04from\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +
+	"\x05until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x16\n" +
+	"\x06author\x18\x06 \x01(\tR\x06author\x123\n" +
+	"\amade_at\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x06madeAt\x12\x14\n" +
+	"\x05alarm\x18\b \x01(\tR\x05alarm\x12\x14\n" +
+	"\x05flaps\x18\t \x01(\rR\x05flaps\x12\x12\n" +
+	"\x04link\x18\n" +
+	" \x01(\tR\x04link\"E\n" +
 	"\aAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +
@@ -2415,7 +2570,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\tlink_down\x18\x06 \x01(\x01R\blinkDown\x12\x12\n" +
 	"\x04kept\x18\a \x01(\x01R\x04kept\x12\x1d\n" +
 	"\n" +
-	"over_limit\x18\b \x01(\x01R\toverLimit\"\x89\x04\n" +
+	"over_limit\x18\b \x01(\x01R\toverLimit\"\x9b\x04\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asteward\x18\x02 \x01(\tR\asteward\x12#\n" +
@@ -2434,7 +2589,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x06labels\x18\v \x03(\v2\x1d.headroom.v1.Link.LabelsEntryR\x06labels\x12)\n" +
 	"\x10draining_classes\x18\f \x03(\tR\x0fdrainingClasses\x12!\n" +
 	"\ffull_classes\x18\r \x03(\tR\vfullClasses\x12\x18\n" +
-	"\aunknown\x18\x14 \x01(\bR\aunknown\x1a9\n" +
+	"\aunknown\x18\x14 \x01(\bR\aunknown\x12\x10\n" +
+	"\x03out\x18\x1e \x01(\bR\x03out\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\" \n" +
@@ -2585,7 +2741,7 @@ func file_headroom_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_headroom_v1_status_proto_goTypes = []any{
 	(Health)(0),                   // 0: headroom.v1.Health
 	(PowerLoss)(0),                // 1: headroom.v1.PowerLoss
@@ -2593,81 +2749,86 @@ var file_headroom_v1_status_proto_goTypes = []any{
 	(*ReportExportResponse)(nil),  // 3: headroom.v1.ReportExportResponse
 	(*GetClusterRequest)(nil),     // 4: headroom.v1.GetClusterRequest
 	(*GetClusterResponse)(nil),    // 5: headroom.v1.GetClusterResponse
-	(*Address)(nil),               // 6: headroom.v1.Address
-	(*Problem)(nil),               // 7: headroom.v1.Problem
-	(*Steward)(nil),               // 8: headroom.v1.Steward
-	(*EdgeSummary)(nil),           // 9: headroom.v1.EdgeSummary
-	(*Rejects)(nil),               // 10: headroom.v1.Rejects
-	(*Link)(nil),                  // 11: headroom.v1.Link
-	(*GetLinkRequest)(nil),        // 12: headroom.v1.GetLinkRequest
-	(*GetLinkResponse)(nil),       // 13: headroom.v1.GetLinkResponse
-	(*ClassLimit)(nil),            // 14: headroom.v1.ClassLimit
-	(*Holder)(nil),                // 15: headroom.v1.Holder
-	(*GetEdgeRequest)(nil),        // 16: headroom.v1.GetEdgeRequest
-	(*GetEdgeResponse)(nil),       // 17: headroom.v1.GetEdgeResponse
-	(*Fence)(nil),                 // 18: headroom.v1.Fence
-	(*Share)(nil),                 // 19: headroom.v1.Share
-	(*ClassShare)(nil),            // 20: headroom.v1.ClassShare
-	(*Backup)(nil),                // 21: headroom.v1.Backup
-	nil,                           // 22: headroom.v1.EdgeSummary.LabelsEntry
-	nil,                           // 23: headroom.v1.Link.LabelsEntry
-	nil,                           // 24: headroom.v1.GetEdgeResponse.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
+	(*Outage)(nil),                // 6: headroom.v1.Outage
+	(*Address)(nil),               // 7: headroom.v1.Address
+	(*Problem)(nil),               // 8: headroom.v1.Problem
+	(*Steward)(nil),               // 9: headroom.v1.Steward
+	(*EdgeSummary)(nil),           // 10: headroom.v1.EdgeSummary
+	(*Rejects)(nil),               // 11: headroom.v1.Rejects
+	(*Link)(nil),                  // 12: headroom.v1.Link
+	(*GetLinkRequest)(nil),        // 13: headroom.v1.GetLinkRequest
+	(*GetLinkResponse)(nil),       // 14: headroom.v1.GetLinkResponse
+	(*ClassLimit)(nil),            // 15: headroom.v1.ClassLimit
+	(*Holder)(nil),                // 16: headroom.v1.Holder
+	(*GetEdgeRequest)(nil),        // 17: headroom.v1.GetEdgeRequest
+	(*GetEdgeResponse)(nil),       // 18: headroom.v1.GetEdgeResponse
+	(*Fence)(nil),                 // 19: headroom.v1.Fence
+	(*Share)(nil),                 // 20: headroom.v1.Share
+	(*ClassShare)(nil),            // 21: headroom.v1.ClassShare
+	(*Backup)(nil),                // 22: headroom.v1.Backup
+	nil,                           // 23: headroom.v1.EdgeSummary.LabelsEntry
+	nil,                           // 24: headroom.v1.Link.LabelsEntry
+	nil,                           // 25: headroom.v1.GetEdgeResponse.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 27: google.protobuf.Duration
 }
 var file_headroom_v1_status_proto_depIdxs = []int32{
-	25, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
-	8,  // 1: headroom.v1.GetClusterResponse.stewards:type_name -> headroom.v1.Steward
-	9,  // 2: headroom.v1.GetClusterResponse.edges:type_name -> headroom.v1.EdgeSummary
-	11, // 3: headroom.v1.GetClusterResponse.links:type_name -> headroom.v1.Link
-	10, // 4: headroom.v1.GetClusterResponse.rejects:type_name -> headroom.v1.Rejects
-	11, // 5: headroom.v1.GetClusterResponse.most_refused:type_name -> headroom.v1.Link
-	7,  // 6: headroom.v1.GetClusterResponse.problems:type_name -> headroom.v1.Problem
-	26, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
-	6,  // 8: headroom.v1.GetClusterResponse.unreached:type_name -> headroom.v1.Address
-	0,  // 9: headroom.v1.EdgeSummary.health:type_name -> headroom.v1.Health
-	25, // 10: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
-	10, // 11: headroom.v1.EdgeSummary.rejects:type_name -> headroom.v1.Rejects
-	1,  // 12: headroom.v1.EdgeSummary.power_loss:type_name -> headroom.v1.PowerLoss
-	22, // 13: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
-	25, // 14: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
-	23, // 15: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
-	11, // 16: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
-	15, // 17: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
-	14, // 18: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
-	0,  // 19: headroom.v1.Holder.health:type_name -> headroom.v1.Health
-	25, // 20: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
-	26, // 21: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
-	25, // 22: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
-	10, // 23: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
-	19, // 24: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
-	21, // 25: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
-	24, // 26: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
-	1,  // 27: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
-	25, // 28: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	25, // 29: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
-	25, // 30: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
-	18, // 31: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
-	25, // 32: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
-	25, // 33: headroom.v1.GetEdgeResponse.dates_wanted_until:type_name -> google.protobuf.Timestamp
-	25, // 34: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
-	25, // 35: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
-	25, // 36: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
-	25, // 37: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
-	20, // 38: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
-	4,  // 39: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
-	12, // 40: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
-	16, // 41: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
-	2,  // 42: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
-	5,  // 43: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
-	13, // 44: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
-	17, // 45: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
-	3,  // 46: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
-	43, // [43:47] is the sub-list for method output_type
-	39, // [39:43] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	26, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
+	9,  // 1: headroom.v1.GetClusterResponse.stewards:type_name -> headroom.v1.Steward
+	10, // 2: headroom.v1.GetClusterResponse.edges:type_name -> headroom.v1.EdgeSummary
+	12, // 3: headroom.v1.GetClusterResponse.links:type_name -> headroom.v1.Link
+	11, // 4: headroom.v1.GetClusterResponse.rejects:type_name -> headroom.v1.Rejects
+	12, // 5: headroom.v1.GetClusterResponse.most_refused:type_name -> headroom.v1.Link
+	8,  // 6: headroom.v1.GetClusterResponse.problems:type_name -> headroom.v1.Problem
+	27, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
+	7,  // 8: headroom.v1.GetClusterResponse.unreached:type_name -> headroom.v1.Address
+	6,  // 9: headroom.v1.GetClusterResponse.outages:type_name -> headroom.v1.Outage
+	26, // 10: headroom.v1.Outage.from:type_name -> google.protobuf.Timestamp
+	26, // 11: headroom.v1.Outage.until:type_name -> google.protobuf.Timestamp
+	26, // 12: headroom.v1.Outage.made_at:type_name -> google.protobuf.Timestamp
+	0,  // 13: headroom.v1.EdgeSummary.health:type_name -> headroom.v1.Health
+	26, // 14: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
+	11, // 15: headroom.v1.EdgeSummary.rejects:type_name -> headroom.v1.Rejects
+	1,  // 16: headroom.v1.EdgeSummary.power_loss:type_name -> headroom.v1.PowerLoss
+	23, // 17: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
+	26, // 18: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
+	24, // 19: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
+	12, // 20: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
+	16, // 21: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
+	15, // 22: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
+	0,  // 23: headroom.v1.Holder.health:type_name -> headroom.v1.Health
+	26, // 24: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
+	27, // 25: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
+	26, // 26: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
+	11, // 27: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
+	20, // 28: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
+	22, // 29: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
+	25, // 30: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
+	1,  // 31: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
+	26, // 32: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	26, // 33: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
+	26, // 34: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
+	19, // 35: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
+	26, // 36: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
+	26, // 37: headroom.v1.GetEdgeResponse.dates_wanted_until:type_name -> google.protobuf.Timestamp
+	26, // 38: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
+	26, // 39: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
+	26, // 40: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
+	26, // 41: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
+	21, // 42: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
+	4,  // 43: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
+	13, // 44: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
+	17, // 45: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
+	2,  // 46: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
+	5,  // 47: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
+	14, // 48: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
+	18, // 49: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
+	3,  // 50: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
+	47, // [47:51] is the sub-list for method output_type
+	43, // [43:47] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_status_proto_init() }
@@ -2675,14 +2836,14 @@ func file_headroom_v1_status_proto_init() {
 	if File_headroom_v1_status_proto != nil {
 		return
 	}
-	file_headroom_v1_status_proto_msgTypes[15].OneofWrappers = []any{}
+	file_headroom_v1_status_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_status_proto_rawDesc), len(file_headroom_v1_status_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -39,5 +39,7 @@ func (l *Link) Names() []string {
 
 // CompleteFrom copies what the node that commits a plan adds to a command's proposal. The plan must not be shared yet.
 func (p *Plan) CompleteFrom(other *Plan) {
-	p.Author, p.Arrears = other.Author, other.Arrears
+	earlier, _ := p.History.splitAt(p.Version)
+	_, own := other.History.splitAt(p.Version)
+	p.Author, p.Arrears, p.History = other.Author, other.Arrears, slices.Concat(earlier, own)
 }

@@ -19,6 +19,9 @@ type Change struct {
 
 	NewLimits bool         `pb:"7"` // Limits replaces the limits. Otherwise they stay.
 	Limits    packedLimits `pb:"8"`
+
+	KeepsInventory bool `pb:"60" since:"8"` // The inventory stays, so Head is without it.
+	KeptDeeds      int  `pb:"61" since:"8"` // So many of the last deeds stay, and Head has only those that follow them.
 }
 
 // Entry is a new or altered element of a list.
@@ -37,6 +40,11 @@ func (p *Plan) ChangeTo(next *Plan) Change {
 	if c.NewLimits {
 		c.Limits = pack(next.Limits)
 	}
+	if c.KeepsInventory = p.Inventory != nil && slices.Equal(p.Inventory, next.Inventory); c.KeepsInventory {
+		c.Head.Inventory = nil
+	}
+	c.KeptDeeds = p.History.overlap(next.History)
+	c.Head.History = next.History[c.KeptDeeds:]
 	return c
 }
 
@@ -63,6 +71,10 @@ func (p *Plan) Apply(c *Change, self unit.NodeID) (*Plan, error) {
 	if !c.NewLimits {
 		next.Limits = p.Limits
 	}
+	if c.KeepsInventory {
+		next.Inventory = p.Inventory
+	}
+	next.History = slices.Concat(p.History.Last(c.KeptDeeds), next.History)
 	if !nodesFit || !linksFit || !stewardsFit || !limitsFit || c.From != p.Rank() || c.To != next.Rank() {
 		return nil, errBadChange
 	}
@@ -110,7 +122,7 @@ func everyPlace[T any](list []T) []int {
 	return at
 }
 
-// OutlineFor returns the plan without what only stewards and operators' changes need: the other
+// OutlineFor returns the plan without what only stewards and operators' changes need: the inventory, the history, the other
 // nodes' paths, and who shares the links on which this node can hold nothing. That is most of a plan.
 func (p *Plan) OutlineFor(self unit.NodeID) *Plan {
 	outline := *p
@@ -121,7 +133,7 @@ func (p *Plan) OutlineFor(self unit.NodeID) *Plan {
 
 // trim writes to the lists at these places, so they must not be shared yet.
 func (p *Plan) trim(self unit.NodeID, nodes, links []int) {
-	p.Outline = true
+	p.Outline, p.Inventory, p.History = true, nil, nil
 	for _, i := range nodes {
 		if i != int(self) {
 			p.Nodes[i].Paths = nil

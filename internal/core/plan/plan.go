@@ -56,6 +56,11 @@ type Plan struct {
 	Arrears       []Arrear      `pb:"40" since:"7" json:",omitempty"`
 
 	FormerTenantsWhole bool `pb:"32" since:"7" json:",omitempty"` // Read it with KnowsFormerTenants.
+
+	Inventory Inventory `pb:"60" since:"8" json:",omitempty"` // It is nil in a cluster that was given a topology, and in an outline.
+	Outages   []Outage  `pb:"61" since:"8" json:",omitempty"`
+	RoutedAt  unit.Time `pb:"62" since:"8" json:",omitempty"` // The paths avoid the outages that are in force then. It is zero without an inventory.
+	History   History   `pb:"63" since:"8" json:",omitempty"` // It is nil in an outline.
 }
 
 // Version orders plans. Each change adds one; the first is 1.
@@ -181,6 +186,10 @@ type Link struct {
 	Reuses    uint32   `pb:"9" json:",omitempty"`  // It counts the links with this number that were forgotten.
 	UpTo      []Class  `pb:"10" json:",omitempty"` // These replace the plan's limits. Read them with ClassLimits.
 	Labels    []Label  `pb:"11" json:",omitempty"` // Sorted by key.
+
+	Out bool `pb:"60" since:"8" json:",omitempty"` // An outage covers it, so it is down whatever its steward says.
+	// Lineup is what an inventory's line-ups take of the circuit, beside Capacity. An outage can move them, but keeps the sum.
+	Lineup unit.Kbps `pb:"61" since:"8" json:",omitempty"`
 }
 
 // Forgotten reports whether no link has this number at present.
