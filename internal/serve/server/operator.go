@@ -25,5 +25,7 @@ func (r routes) operator(s *rpc.Server, o *operator.Service) {
 	forAdmin(r, o, v1.AdminService_Attest_FullMethodName, o.Attest)
 	forAdmin(r, o, v1.AdminService_GetUse_FullMethodName, o.GetUse)
 	forAdmin(r, o, v1.AdminService_SetLinkState_FullMethodName, o.SetLinkState)
+	forAdmin(r, o, v1.AdminService_GetOutages_FullMethodName, o.GetOutages)
+	forAdmin(r, o, v1.AdminService_ChangeOutages_FullMethodName, o.ChangeOutages)
 	forAdmin(r, o, v1.AdminService_EndFences_FullMethodName, o.EndFences)
 }
