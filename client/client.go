@@ -227,7 +227,7 @@ func (h headers) GetRequestMetadata(ctx context.Context, _ ...string) (map[strin
 func (headers) RequireTransportSecurity() bool { return false } // New has checked
 
 // Reserve returns the reservation, a *RejectedError, or a gRPC status error. If MayHaveTakenEffect says so,
-// or after a rejection for REASON_CATCHING_UP, the reservation may exist. Repeat the call, or release the id if nobody else uses it.
+// or a rejection has EarlierMayBeLive, the reservation may exist. Repeat the call, or release the id if nobody else uses it.
 // After codes.AlreadyExists the id is somebody else's, and must not be released.
 func (c *Client) Reserve(ctx context.Context, r *v1.ReserveRequest) (*v1.Reservation, error) {
 	return decide(ctx, c, new(attempts), c.dated(c.shared.reserve), r)

@@ -16,14 +16,17 @@ import (
 	v1 "headroom/api/headroomv1"
 )
 
-// RejectedError is an edge's refusal to admit. Nothing was taken, except that REASON_CATCHING_UP says
-// nothing of earlier attempts, and a call may have made several.
+// RejectedError is an edge's refusal to admit. Nothing was taken, unless EarlierMayBeLive is set.
 type RejectedError struct {
 	Reason     v1.Reason
 	Link       string
 	Class      string // Set if a class's limit stood in the way, and not the link's capacity.
 	RetryAfter time.Duration
 	Limit      v1.Limit // With REASON_OVER_LIMIT, it says whose limit is full.
+
+	// EarlierMayBeLive says that the edge cannot speak for earlier attempts with this id, of which a call may have made several.
+	// Repeat the call, or release the id.
+	EarlierMayBeLive bool
 }
 
 // NeverFits reports whether the rate is above the link's whole capacity, or above a whole limit.
@@ -43,7 +46,10 @@ func (e *RejectedError) Error() string {
 }
 
 func rejectedError(r *v1.Rejection) *RejectedError {
-	return &RejectedError{Reason: r.Reason, Link: r.Link, Class: r.Class, RetryAfter: r.RetryAfter.AsDuration(), Limit: r.GetLimit()}
+	return &RejectedError{
+		Reason: r.Reason, Link: r.Link, Class: r.Class, RetryAfter: r.RetryAfter.AsDuration(), Limit: r.GetLimit(),
+		EarlierMayBeLive: r.GetEarlierMayBeLive() || r.Reason == v1.Reason_REASON_CATCHING_UP, // During an upgrade, an edge of 0.8.0 says it only by the reason.
+	}
 }
 
 type decision interface {

@@ -35,7 +35,7 @@ const (
 	// The edge cannot reach the link's steward, and has run out of quota or may not promise so
 	// late an expiry. A smaller or shorter request may be admitted.
 	Reason_REASON_CUT_OFF Reason = 3
-	// The edge has just started and has not yet checked in with the link's steward, or has a fence.
+	// The edge has just started and has not yet checked in with the link's steward, or lacks quota beside its fence.
 	Reason_REASON_CATCHING_UP Reason = 4
 	// The edge's clock disagrees with its peers'.
 	Reason_REASON_CLOCK_SUSPECT Reason = 5
@@ -453,8 +453,7 @@ func (x *Reservation) GetEdge() string {
 	return ""
 }
 
-// Rejection says that this request took nothing, and why. After REASON_CATCHING_UP an earlier
-// attempt with the same id may still be live: repeat the request, or release the id.
+// Rejection says that this request took nothing, and why.
 type Rejection struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=headroom.v1.Reason" json:"reason,omitempty"`
@@ -469,9 +468,12 @@ type Rejection struct {
 	Limit *Limit `protobuf:"varint,5,opt,name=limit,proto3,enum=headroom.v1.Limit,oneof" json:"limit,omitempty"`
 	// With REASON_CATCHING_UP, the edge's time, if a Reserve was rejected since it may be from before the edge lost
 	// the end of its log. One that was made later need not wait: send it again with made_at.
-	EdgeTime      *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=edge_time,json=edgeTime,proto3" json:"edge_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EdgeTime *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=edge_time,json=edgeTime,proto3" json:"edge_time,omitempty"`
+	// The edge cannot rule out that an earlier attempt with the same id is live: repeat the request, or release the id.
+	// It is set with REASON_CATCHING_UP, and with any reason when a fenced edge rejects a Reserve.
+	EarlierMayBeLive *bool `protobuf:"varint,7,opt,name=earlier_may_be_live,json=earlierMayBeLive,proto3,oneof" json:"earlier_may_be_live,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Rejection) Reset() {
@@ -544,6 +546,13 @@ func (x *Rejection) GetEdgeTime() *timestamppb.Timestamp {
 		return x.EdgeTime
 	}
 	return nil
+}
+
+func (x *Rejection) GetEarlierMayBeLive() bool {
+	if x != nil && x.EarlierMayBeLive != nil {
+		return *x.EarlierMayBeLive
+	}
+	return false
 }
 
 // Option is one choice of route and rate. What it leaves out comes from the request.
@@ -2774,7 +2783,7 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\n" +
 	"_links_keyB\x0e\n" +
 	"\f_incarnationB\a\n" +
-	"\x05_edge\"\x90\x02\n" +
+	"\x05_edge\"\xdc\x02\n" +
 	"\tRejection\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.headroom.v1.ReasonR\x06reason\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12:\n" +
@@ -2782,8 +2791,10 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"retryAfter\x12\x14\n" +
 	"\x05class\x18\x04 \x01(\tR\x05class\x12-\n" +
 	"\x05limit\x18\x05 \x01(\x0e2\x12.headroom.v1.LimitH\x00R\x05limit\x88\x01\x01\x127\n" +
-	"\tedge_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bedgeTimeB\b\n" +
-	"\x06_limit\"\\\n" +
+	"\tedge_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bedgeTime\x122\n" +
+	"\x13earlier_may_be_live\x18\a \x01(\bH\x01R\x10earlierMayBeLive\x88\x01\x01B\b\n" +
+	"\x06_limitB\x16\n" +
+	"\x14_earlier_may_be_live\"\\\n" +
 	"\x06Option\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05links\x18\x02 \x03(\tR\x05links\x12\x12\n" +

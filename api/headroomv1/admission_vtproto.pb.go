@@ -196,6 +196,16 @@ func (m *Rejection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierMayBeLive != nil {
+		i--
+		if *m.EarlierMayBeLive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.EdgeTime != nil {
 		size, err := (*timestamppb.Timestamp)(m.EdgeTime).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2479,6 +2489,9 @@ func (m *Rejection) SizeVT() (n int) {
 		l = (*timestamppb.Timestamp)(m.EdgeTime).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.EarlierMayBeLive != nil {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4058,6 +4071,27 @@ func (m *Rejection) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierMayBeLive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.EarlierMayBeLive = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -135,6 +135,10 @@ func decide(cmd *cobra.Command, to *target, id string, wait *durationpb.Duration
 		if !rejected.NeverFits() {
 			advice, rejection.RetryAfter = fmt.Sprint("Try again after ", rejected.RetryAfter.Round(time.Millisecond)), durationpb.New(rejected.RetryAfter)
 		}
+		if rejected.EarlierMayBeLive {
+			rejection.EarlierMayBeLive = new(true)
+			holders += ". An earlier attempt with this id may still be live, so repeat the command or release the id"
+		}
 		err = fmt.Errorf("rejected at link %s: %s. %s; %s", printable(rejected.Link), whyRejected(rejection), advice, holders)
 		if to.json {
 			err = errors.Join(err, printMessage(out, &v1.ReserveResponse{Result: &v1.ReserveResponse_Rejected{Rejected: rejection}}))

@@ -208,6 +208,7 @@ type Answer struct {
 	Limit       Limit // It comes with OverLimit.
 	Waited      bool  // The first decision was that quota is on its way, and the edge repeated the request.
 	Stale       bool  // With OK, a Modify named an earlier revision, and found terms that it asks for.
+	InDoubt     bool  // With Rejected, a break may have lost an earlier attempt of this Reserve.
 	Link        string
 	Class       string // If a class's limit on Link refused the request, this names the class.
 	RetryAfter  time.Duration
@@ -218,6 +219,9 @@ type Answer struct {
 	Page        *Page         // It comes with OK for a listing, and with an Atomic whose parts were decided.
 	Plan        *plan.Plan    // With OK, the answer was decided under this.
 }
+
+// EarlierMayBeLive reports whether a rejection leaves open that an earlier attempt with its id holds something.
+func (a *Answer) EarlierMayBeLive() bool { return a.InDoubt || a.Reason == CatchingUp }
 
 // Part returns the result of one part of an Atomic. An answer that is about the edge is that of every part.
 func (a *Answer) Part(i int) *Answer {

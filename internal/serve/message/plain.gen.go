@@ -128,6 +128,10 @@ func (w *plainWriter) rejection(m *headroomv1.Rejection) {
 		w.raw(`"edgeTime":`)
 		w.timestamp(m.GetEdgeTime())
 	}
+	if m != nil && m.EarlierMayBeLive != nil {
+		w.raw(`"earlierMayBeLive":`)
+		w.bool(m.GetEarlierMayBeLive())
+	}
 	w.end('}')
 }
 

@@ -112,6 +112,9 @@ func reservation(r *call.Reservation, p *plan.Plan) *v1.Reservation {
 
 func rejection(a *call.Answer) *v1.Rejection {
 	r := &v1.Rejection{Reason: reasons[a.Reason], Link: a.Link, Class: a.Class}
+	if a.EarlierMayBeLive() {
+		r.EarlierMayBeLive = new(true)
+	}
 	if a.Reason == call.OverLimit {
 		r.Limit = new(limitKinds[a.Limit])
 	}
