@@ -9,6 +9,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"headroom/internal/host/names"
 )
 
 // edgesTried bounds what a failure costs that is not the edge's own, such as a steward without a leader.
@@ -43,7 +45,7 @@ func (l *lines) use(c *connection) {
 		return
 	}
 	// The transport takes the same way as the gRPC connection, through a proxy or not.
-	transport := &http.Transport{TLSClientConfig: c.options.TLS, Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: atOnce}
+	transport := &http.Transport{DialContext: names.DialContext, TLSClientConfig: c.options.TLS, Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: atOnce}
 	l.current = &line{c, &http.Client{Transport: transport}}
 	l.open = append(l.open, l.current)
 }

@@ -14,6 +14,8 @@ import (
 
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
+
+	"headroom/internal/host/names"
 )
 
 // errUnstored is the answer of a replicated stream that has noted an event's id, and has refused the event or has yet to store it.
@@ -64,6 +66,7 @@ func dialNATS(url string, options []nats.Option) (_ *natsLine, err error) {
 	permitted, deny := context.WithCancel(context.Background())
 	l.Conn, err = nats.Connect(url, append([]nats.Option{
 		nats.Name("headroom export"), nats.NoReconnect(), nats.FlusherTimeout(targetTimeout), nats.ClosedHandler(func(*nats.Conn) { close(l.closed) }),
+		nats.SkipHostLookup(), nats.SetCustomDialer(names.Dialer(targetTimeout)),
 		nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) {
 			if errors.Is(err, nats.ErrPermissionViolation) {
 				deny()

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"headroom/internal/host/names"
 )
 
 // webhookRequests bounds the requests that are under way. Each edge has one at a time, which keeps its events in order.
@@ -32,7 +34,7 @@ type webhook struct {
 
 func newWebhook(u *url.URL, o TargetOptions) (*webhook, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost = webhookRequests
+	transport.DialContext, transport.MaxIdleConnsPerHost = names.DialContext, webhookRequests
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: targetTimeout, PingTimeout: targetTimeout} // A request that times out ends only its own stream.
 	w := &webhook{url: u, batch: o.Batch, seats: make(chan struct{}, webhookRequests), client: http.Client{
 		Transport: transport, Timeout: targetTimeout,

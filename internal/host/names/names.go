@@ -27,6 +27,19 @@ var process = book{lookUp: net.DefaultResolver.LookupHost, connect: new(net.Dial
 // Dial connects to host:port over TCP.
 func Dial(ctx context.Context, address string) (net.Conn, error) { return process.dial(ctx, address) }
 
+// DialContext is Dial for an http.Transport. The standard dialer would spend a call's whole deadline on an address that drops packets.
+func DialContext(ctx context.Context, _, address string) (net.Conn, error) { return Dial(ctx, address) }
+
+// Dialer is Dial for a library that has no context to give. It is the longest that one dial may take.
+type Dialer time.Duration
+
+// Dial connects to host:port over TCP.
+func (d Dialer) Dial(_, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(d))
+	defer cancel()
+	return Dial(ctx, address)
+}
+
 // Await returns once the hosts of some addresses have been looked up. A caller that gives a node only
 // a few seconds to answer starts counting them after this. A lookup that fails is for Dial to report.
 func Await(ctx context.Context, addresses ...string) {

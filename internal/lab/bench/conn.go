@@ -14,6 +14,7 @@ import (
 	"headroom/client"
 	"headroom/internal/core/call"
 	"headroom/internal/dating"
+	"headroom/internal/host/names"
 	"headroom/internal/host/socket"
 	"headroom/internal/lab/record"
 )
@@ -83,7 +84,7 @@ func dial(ctx context.Context, address string, t Transport, o client.Options) (*
 
 // dialQuietly gives a connection whose reads and writes wake no other thread, which would take the core from the edge.
 func dialQuietly(ctx context.Context, address string) (net.Conn, error) {
-	c, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	c, err := names.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}

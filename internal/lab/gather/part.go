@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"headroom/internal/core/unit"
+	"headroom/internal/host/names"
 	"headroom/internal/lab/record"
 )
 
@@ -41,7 +42,7 @@ func NewPart(judge, name string) (*Part, error) {
 		return nil, fmt.Errorf("%q is not a judge's address, such as http://judge.example.net:7099", judge)
 	}
 	// A proxy would only blur the round trips.
-	return &Part{judge: u, name: name, http: &http.Client{Transport: &http.Transport{}}}, nil
+	return &Part{judge: u, name: name, http: &http.Client{Transport: &http.Transport{DialContext: names.DialContext}}}, nil
 }
 
 // Arrive waits some time for the judge to listen, and then until half of the parts have come.

@@ -13,6 +13,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/unit"
+	"headroom/internal/host/names"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
 	"headroom/internal/lab/workload"
@@ -48,7 +49,7 @@ func command[A, Q any](ctx context.Context, c *Cluster, through []unit.NodeID, m
 	if err != nil {
 		return err
 	}
-	client := &http.Client{Transport: &http.Transport{TLSClientConfig: credential.TLS()}, Timeout: operatorTry}
+	client := &http.Client{Transport: &http.Transport{DialContext: names.DialContext, TLSClientConfig: credential.TLS()}, Timeout: operatorTry}
 	defer client.CloseIdleConnections()
 	for try, began := 0, time.Now(); ; try++ {
 		address, scheme := c.folder.Plan.Nodes[through[try%len(through)]].APIAddr, "https"
