@@ -118,7 +118,7 @@ func TestALinkCountsTheRateThatItRefused(t *testing.T) {
 		c.Run(time.Second)
 		return len(refused) > 0
 	})
-	if refused[0].Link != spare || refused[0].Rate > 60*8*mbps {
+	if refused[0].Link != spare || refused[0].Rate != 8*mbps {
 		t.Fatalf("the edge reports %+v", refused)
 	}
 }

@@ -1,8 +1,6 @@
 package view
 
 import (
-	"time"
-
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -30,41 +28,8 @@ type Condition struct {
 	MemoryFull     bool `pb:"30" since:"7"`
 }
 
-// Refusal is the sum of the rates that an edge has refused on one link in the last minute.
+// Refusal is the Demand that an edge has refused on one link.
 type Refusal struct {
 	Link unit.LinkID `pb:"1"`
 	Rate unit.Kbps   `pb:"2"`
-}
-
-// MeterWindow is how far back a Meter looks.
-const MeterWindow = time.Minute
-
-// Meter estimates the sum of the rates that were added in the last MeterWindow. It keeps the sums of
-// two fixed windows, and takes the earlier one to have been even. The zero Meter is empty.
-type Meter struct {
-	window            int64
-	current, previous unit.Kbps
-}
-
-// Add counts a rate.
-func (m *Meter) Add(now unit.Mono, rate unit.Kbps) {
-	m.advance(now)
-	m.current += rate
-}
-
-// Sum returns the estimate.
-func (m *Meter) Sum(now unit.Mono) unit.Kbps {
-	m.advance(now)
-	overlap := 1 - float64(time.Duration(now)%MeterWindow)/float64(MeterWindow)
-	return m.current + unit.Kbps(overlap*float64(m.previous))
-}
-
-func (m *Meter) advance(now unit.Mono) {
-	switch window := int64(time.Duration(now) / MeterWindow); window {
-	case m.window:
-	case m.window + 1:
-		*m = Meter{window: window, previous: m.current}
-	default:
-		*m = Meter{window: window}
-	}
 }

@@ -104,6 +104,9 @@ func (w *Weighing) Refuse(now unit.Mono, k book.Key, touch func(*Share)) *call.A
 			touch(n.Share)
 		}
 	}
+	if reason == call.LinkFull {
+		retry = max(retry, RetryLater) // Room comes only as reservations end, so the time of a refill says nothing about it.
+	}
 	return w.Needs[blame].Share.Rejection(reason, retry)
 }
 

@@ -152,6 +152,7 @@ func (q *Accounts) unchecked() *account {
 func (q *Accounts) refusals(a *account) (list []view.Refusal) {
 	q.pacer.Spend(work.Cost(len(a.shares)) * work.Glance)
 	for _, s := range a.shares {
+		q.pacer.Spend(work.Cost(s.Refused.Len()/8) * work.Glance)
 		if rate := s.Refused.Sum(q.clock.Mono()); rate > 0 {
 			list = append(list, view.Refusal{Link: s.Link, Rate: rate})
 		}

@@ -1,0 +1,79 @@
+package edge_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// refusedOn follows what edge 0 last told a steward of the demand that it has refused on a link.
+func (c *cluster) refusedOn(link unit.LinkID) *unit.Kbps {
+	told := new(unit.Kbps)
+	c.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
+		if r, ok := m.(*wire.Report); ok && from == 0 && r.Condition != nil {
+			*told = 0
+			for _, refusal := range r.Condition.Refused {
+				if refusal.Link == link {
+					*told = refusal.Rate
+				}
+			}
+		}
+		return false
+	}
+	return told
+}
+
+func TestACallerThatObeysAFullLinkAsksSeldomCountsOnceAndGetsTheRoomThatComes(t *testing.T) {
+	for class, held := range map[string]unit.Kbps{"emergency": 930 * mbps, "tv": 890 * mbps} {
+		for _, holder := range []unit.NodeID{0, 1} {
+			t.Run(fmt.Sprint(class, "/", holder), func(t *testing.T) {
+				c := newCluster(t, network{classes: threeClasses})
+				big := c.must(holder, c.reserve("alt", held, inClass(class)))
+				c.fill(holder, "alt", 5*mbps, inClass(class))
+				c.Run(2 * time.Minute)
+				refused, r := c.refusedOn(spare), c.reserve("alt", 25*mbps, inClass(class))
+				tries := 0
+				for began := c.Now(); c.Now()-began < 90*time.Second; tries++ {
+					a := c.ask(0, r)
+					if a.Outcome != call.Rejected || a.RetryAfter == 0 {
+						t.Fatalf("it is answered %+v", a)
+					}
+					c.Run(a.RetryAfter)
+				}
+				if tries > 2*90 || *refused != 25*mbps {
+					t.Errorf("in 90 s it asks %d times, and counts as %d kbps", tries, *refused)
+				}
+				c.release(holder, big)
+				freed := c.Now()
+				for a := c.ask(0, r); a.Outcome != call.OK; a = c.ask(0, r) {
+					if c.Run(a.RetryAfter); c.Now()-freed > 3*time.Second {
+						t.Fatalf("with room on the link it is still answered %+v", a)
+					}
+				}
+				if c.Run(time.Minute + 10*time.Second); *refused != 0 {
+					t.Errorf("a minute and a report later, %d kbps still count as refused", *refused)
+				}
+			})
+		}
+	}
+}
+
+func TestRefusedDemandCountsEachTenantsIDAndEachGroupOnce(t *testing.T) {
+	c := letting{}.start(t)
+	c.setDown(spare, true)
+	c.within(time.Second, "the edge hears", func() bool { return c.share(0, spare).Down })
+	refused := c.refusedOn(spare)
+	for range 3 {
+		for _, tenant := range everyTenant {
+			rejected(t, c.ask(0, c.reserve("alt", mbps, ofTenant(tenant), withID("same"))), call.LinkDown, "spare", "")
+		}
+		rejected(t, c.ask(0, c.reserve("alt", 8*mbps, inGroup("news"))), call.LinkDown, "spare", "")
+	}
+	if c.Run(15 * time.Second); *refused != 11*mbps {
+		t.Errorf("%d kbps count as refused", *refused)
+	}
+}
