@@ -11,6 +11,8 @@ import (
 )
 
 // This file gets a node the plans that it hears of, in a network where no single edge is believed about them.
+// The log takes no plan that an admin has not signed. What is left to believe is the cluster's own part of a plan,
+// such as its outages, and all of a plan from before finish-upgrade has brought signatures.
 
 const (
 	// A node asks one steward machine after another, with a pause that doubles between these two.
@@ -20,6 +22,8 @@ const (
 	mostFetches = 60
 	// If the machines are slow to give the plan, they may all have lost it, or been replaced. It then asks so many edges too.
 	jurySize = 9
+	// It replaces those that have not answered in so many tries.
+	jurorPatience = 3
 )
 
 // fetching is the search for a plan that a peer has named.
@@ -33,6 +37,7 @@ type fetching struct {
 
 type juror struct {
 	edge    unit.NodeID
+	missed  int               // It has not answered so many pings in a row.
 	offered [sha256.Size]byte // A plan's own digest would not do, since another plan can be made to match it.
 }
 
@@ -57,6 +62,9 @@ func laterPlan(a, b plan.Rank) plan.Rank {
 
 func (n *Node) hearOfPlan(peer unit.NodeID, theirs plan.Rank) {
 	news, p := &n.news, n.Plan()
+	if j := n.fetching.juror(peer); j != nil {
+		j.missed = 0
+	}
 	switch {
 	case p.HasAuthority(peer), !theirs.After(p.Rank()):
 		news.sure = laterPlan(news.sure, theirs)
@@ -118,7 +126,11 @@ func (n *Node) fetchPlan() unit.Mono {
 	if machinesFail := len(sources) == 0 || f.pause == lastFetchPause; machinesFail && f.jury == nil {
 		f.jury = n.pickJury()
 	}
-	for _, j := range f.jury {
+	for i := range f.jury {
+		j := &f.jury[i]
+		if j.missed++; j.missed > jurorPatience && p.WantsSeal() { // Without a seal, any five keys would then own the node.
+			*j = juror{edge: n.nextJuror(j.edge)}
+		}
 		n.ping(j.edge, &wire.Ping{})
 	}
 	f.tries, f.pause = f.tries+1, min(max(2*f.pause, firstFetchPause), lastFetchPause)
@@ -126,10 +138,32 @@ func (n *Node) fetchPlan() unit.Mono {
 	return f.at
 }
 
+func (f *fetching) juror(edge unit.NodeID) *juror {
+	if i := slices.IndexFunc(f.jury, func(j juror) bool { return j.edge == edge }); i >= 0 {
+		return &f.jury[i]
+	}
+	return nil
+}
+
+func (n *Node) mayBeJuror(id unit.NodeID) bool {
+	p := n.Plan()
+	return id != n.self && !p.Retired(id) && !p.Nodes[id].StewardMachine
+}
+
+// nextJuror returns the next edge that is not on the jury, or the same if all are.
+func (n *Node) nextJuror(silent unit.NodeID) unit.NodeID {
+	count := unit.NodeID(len(n.Plan().Nodes))
+	for id := (silent + 1) % count; id != silent; id = (id + 1) % count {
+		if n.mayBeJuror(id) && n.fetching.juror(id) == nil {
+			return id
+		}
+	}
+	return silent
+}
+
 // pickJury takes other edges from all over the topology.
 func (n *Node) pickJury() []juror {
-	p := n.Plan()
-	edges := slices.DeleteFunc(p.Unretired(), func(id unit.NodeID) bool { return id == n.self || p.Nodes[id].StewardMachine })
+	edges := slices.DeleteFunc(n.Plan().Unretired(), func(id unit.NodeID) bool { return !n.mayBeJuror(id) })
 	jury := make([]juror, min(len(edges), jurySize))
 	for i := range jury {
 		jury[i].edge = edges[i*len(edges)/len(jury)]
@@ -137,17 +171,30 @@ func (n *Node) pickJury() []juror {
 	return jury
 }
 
+// believesOffer reports whether a plan may come from a node to which this one's plan gives no authority.
+func (n *Node) believesOffer(from unit.NodeID, m *wire.NewPlan) bool {
+	own := n.plans.Newest()
+	if theirs := m.Plan; own.WantsSeal() && theirs != nil {
+		if theirs.Seal != own.Seal && theirs.HasAuthority(from) && !theirs.Retired(from) { // An admin has given it authority since.
+			return true
+		}
+		if machinesFail := n.fetching.jury != nil; machinesFail && m.IsAsSigned() { // No seal covers the author and the history.
+			return true
+		}
+	}
+	return n.tallyPlan(from, m)
+}
+
 // tallyPlan notes an edge's offer, and reports whether most of the jury, and more than one, have made the same.
 func (n *Node) tallyPlan(from unit.NodeID, m *wire.NewPlan) (agreed bool) {
-	jury := n.fetching.jury
-	i := slices.IndexFunc(jury, func(j juror) bool { return j.edge == from })
-	if i < 0 || m.Change != nil && m.Change.From != n.plans.Newest().Rank() {
+	jury, sender := n.fetching.jury, n.fetching.juror(from)
+	if sender == nil || m.Change != nil && m.Change.From != n.plans.Newest().Rank() {
 		return false
 	}
-	jury[i].offered = sha256.Sum256(m.Encoded())
+	sender.offered = sha256.Sum256(m.Encoded())
 	votes := 0
 	for _, j := range jury {
-		if j.offered == jury[i].offered {
+		if j.offered == sender.offered {
 			votes++
 		}
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 var (
 	ErrNotLeader = errors.New("this node does not lead the steward that orders changes")
 	ErrStalePlan = errors.New("another change came first")
+	ErrNotSigned = errors.New("the change needs a signature")
 	ErrBusy      = errors.New("the steward that orders changes has not finished with an earlier proposal; it needs most of its members, with working disks")
 	ErrNoTime    = errors.New("the steward that orders changes has been refounded, and takes none until a peer confirms its leader's clock; start more edges, or mend their clocks")
 )
@@ -48,6 +50,9 @@ func (n *Node) Plan() *plan.Plan { return n.site.Plan }
 // returns nil until the rest has been read from disk, which then takes one long step.
 func (n *Node) WholePlan() *plan.Plan { return n.plans.Whole() }
 
+// SetRescuer lets the node take plans under the key of a rescue, once an operator has put that into its folder.
+func (n *Node) SetRescuer(key func() (plan.PublicKey, bool)) { n.plans.SetRescuer(key) }
+
 // ProposePlan asks that next follow the current plan. It has, once Plan returns it; a racing
 // proposal may win instead. Only the Arbiter's leader can be asked, except for a plan that
 // refounds the Arbiter, which has nobody left to order it.
@@ -64,6 +69,11 @@ func (n *Node) Propose(p *planlog.Proposal) error {
 	current, next := n.Plan(), p.Next
 	if p.Old.Rank() != current.Rank() {
 		return ErrStalePlan
+	}
+	if err := n.plans.CheckSeal(p.Whole); err != nil && n.plans.Newest().Rank() != current.Rank() {
+		return ErrStalePlan
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", ErrNotSigned, err)
 	}
 	if next.Rank().Arbiter > current.Rank().Arbiter && current.HasAuthority(n.self) {
 		n.savePlan(p.Order)

@@ -37,7 +37,7 @@ func (n *Node) heed(from unit.NodeID, m wire.Message) wire.Message {
 	case *wire.Unreached:
 		allowed = m.Edge == from
 	case *wire.NewPlan:
-		allowed = n.tallyPlan(from, m)
+		allowed = n.believesOffer(from, m)
 	case *wire.Report:
 		return n.heedReport(from, m)
 	}

@@ -48,9 +48,10 @@ func (p *Plan) ChangeTo(next *Plan) Change {
 	return c
 }
 
+// differing goes by the encodings, so that a command and a node find the same change although one has an empty list where the other has none.
 func differing[T any](old, next []T) (entries []Entry[T]) {
 	for i := range next {
-		if i >= len(old) || !reflect.DeepEqual(&old[i], &next[i]) {
+		if i >= len(old) || !reflect.DeepEqual(&old[i], &next[i]) && !sameEncoding(&old[i], &next[i]) {
 			entries = append(entries, Entry[T]{At: uint32(i), Value: next[i]})
 		}
 	}

@@ -15,7 +15,8 @@ const Arbiter unit.StewardID = 0
 // Plan is one version of the description. It is never modified once shared. A later version
 // only appends to Nodes, Links and Stewards, so ids stay valid.
 //
-// The zero value of a field that is added must mean what plans meant before it existed.
+// The zero value of a field that is added must mean what plans meant before it existed. Only an admin's
+// signature can change a field, unless charter.go leaves it to the cluster.
 type Plan struct {
 	Cluster  string        `pb:"1"` // A random identity that init made.
 	Version  Version       `pb:"2"`
@@ -61,6 +62,9 @@ type Plan struct {
 	Outages   []Outage  `pb:"61" since:"8" json:",omitempty"`
 	RoutedAt  unit.Time `pb:"62" since:"8" json:",omitempty"` // The paths avoid the outages that are in force then. It is zero without an inventory.
 	History   History   `pb:"63" since:"8" json:",omitempty"` // It is nil in an outline.
+
+	Signers []Signer `pb:"70" since:"8" json:",omitempty"` // Each comes after the one that added it.
+	Seal    Seal     `pb:"71" since:"8" json:",omitzero"`
 }
 
 // Version orders plans. Each change adds one; the first is 1.

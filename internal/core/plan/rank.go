@@ -11,18 +11,29 @@ import (
 )
 
 // Rank orders plans. Refounding the Arbiter outranks whatever its old members may have committed.
+// Next, a later signature outranks any number of versions that were made under an earlier one.
 type Rank struct {
-	Arbiter unit.Generation `pb:"1"`
-	Version Version         `pb:"2"`
+	Arbiter  unit.Generation `pb:"1"`
+	Version  Version         `pb:"2"`
+	Unsigned Version         `pb:"3" since:"8"` // The cluster has made so many of the versions by itself.
 }
 
 // Rank returns the plan's place in the order.
-func (p *Plan) Rank() Rank { return Rank{Arbiter: p.Stewards[Arbiter].Generation, Version: p.Version} }
+func (p *Plan) Rank() Rank {
+	r := Rank{Arbiter: p.Stewards[Arbiter].Generation, Version: p.Version}
+	if p.Seal.Number != 0 {
+		r.Unsigned = p.Version - p.Seal.Number
+	}
+	return r
+}
 
 // After reports whether r supersedes o.
 func (r Rank) After(o Rank) bool {
-	return r.Arbiter > o.Arbiter || r.Arbiter == o.Arbiter && r.Version > o.Version
+	return cmp.Or(cmp.Compare(r.Arbiter, o.Arbiter), cmp.Compare(r.Version-r.Unsigned, o.Version-o.Unsigned), cmp.Compare(r.Version, o.Version)) > 0
 }
+
+// Succeeds reports whether r is the very next after o, with no refounding between them.
+func (r Rank) Succeeds(o Rank) bool { return r.Arbiter == o.Arbiter && r.Version == o.Version+1 }
 
 // Supersedes is Rank.After for an operator's folder, which can hold a plan of a history that was put back.
 // Earlier releases counted generations, so two such histories can have the same one.
@@ -31,7 +42,7 @@ func (p *Plan) Supersedes(o *Plan) bool {
 	if is.FoundedAt != was.FoundedAt {
 		return is.FoundedAt > was.FoundedAt
 	}
-	return p.Version > o.Version
+	return p.Rank().After(o.Rank())
 }
 
 // Renewal is how often an edge renews its horizons.

@@ -10,6 +10,7 @@ import (
 type Proposal struct {
 	Old, Next *plan.Plan
 	Order     *wire.Order
+	Whole     *wire.NewPlan // It has been weighed.
 }
 
 // Propose does all the work on a new plan that grows with the fleet. It touches no node, so it can be
@@ -22,6 +23,7 @@ func Propose(old, next *plan.Plan) (*Proposal, error) {
 		return nil, err
 	}
 	whole := &wire.NewPlan{Plan: next}
+	whole.Weigh()
 	order := &wire.Order{Rank: next.Rank(), Whole: whole.Encoded()}
 	switch {
 	case old.Outline:
@@ -33,7 +35,7 @@ func Propose(old, next *plan.Plan) (*Proposal, error) {
 			order.Change = change.Encoded()
 		}
 	}
-	return &Proposal{Old: old, Next: next, Order: order}, nil
+	return &Proposal{Old: old, Next: next, Order: order, Whole: whole}, nil
 }
 
 // mostGrowth is how many bytes of changes may follow a whole plan of some size.
@@ -42,7 +44,7 @@ func mostGrowth(whole int) int { return max(whole/4, SmallPlan) }
 // Obey saves a plan that has been decided on this node, if it is the newest so far. It returns the
 // message that spreads it, or nil.
 func (l *Log) Obey(o *wire.Order) *wire.NewPlan {
-	if !l.wants(o.Rank) {
+	if !l.wants(o.Rank) || o.Rank == l.disobeyed {
 		return nil
 	}
 	encodings := [][]byte{o.Change, o.Whole}
@@ -58,5 +60,6 @@ func (l *Log) Obey(o *wire.Order) *wire.NewPlan {
 			return m
 		}
 	}
+	l.disobeyed = o.Rank
 	return nil
 }

@@ -5,6 +5,7 @@
 //  1. A plan becomes current only once it is saved, since the edge's log will refer to its links.
 //  2. A change is applied only to the very plan that it was made from.
 //  3. The log can always give the whole plan back, so no copy is lost by keeping only an outline in memory.
+//  4. A plan that follows a signed one is saved only if an admin has signed it too, whoever it comes from.
 package planlog
 
 import (
@@ -51,12 +52,14 @@ type Config struct {
 type Log struct {
 	Config
 	supported plan.Features
+	rescuer   func() (plan.PublicKey, bool)
 
-	current *plan.Plan
-	saving  []*plan.Plan // One for each frame in flight.
-	since   unit.Mono    // The oldest of those has waited for the disk since then.
-	refused plan.Rank    // The node has said why it refuses this plan, and need not say so each second.
-	reading bool
+	current   *plan.Plan
+	saving    []*plan.Plan // One for each frame in flight.
+	since     unit.Mono    // The oldest of those has waited for the disk since then.
+	refused   plan.Rank    // The node has said why it refuses this plan, and need not say so each second.
+	disobeyed plan.Rank    // The order for this plan was refused, and need not be read in each step.
+	reading   bool
 
 	// These describe the newest plan, saved or not.
 	digest  wire.Digest // Zero until it is first needed.
@@ -155,13 +158,13 @@ func (l *Log) Newest() *plan.Plan {
 	return l.current
 }
 
-func (l *Log) wants(r plan.Rank) bool { return r.After(l.Newest().Rank()) && r != l.refused }
+func (l *Log) wants(r plan.Rank) bool { return r.After(l.Newest().Rank()) }
 
 // Hear saves what a peer has sent, if that leads to the newest plan so far, and reports whether it does.
 func (l *Log) Hear(m *wire.NewPlan) bool {
 	old, next := l.Newest(), m.Plan
 	if m.Change == nil {
-		if next == nil || len(next.Stewards) == 0 || !l.wants(next.Rank()) || !l.accepts(next.Rank(), cmp.Or(l.supported.Check(next.Features), next.Follows(old))) {
+		if next == nil || len(next.Stewards) == 0 || !l.wants(next.Rank()) || !l.accepts(next.Rank(), cmp.Or(l.supported.Check(next.Features), l.CheckSeal(m), next.Follows(old))) {
 			return false
 		}
 		if next.Version <= old.Version {
@@ -180,15 +183,16 @@ func (l *Log) Hear(m *wire.NewPlan) bool {
 		return false // The peer sends the whole plan when it finds this node still behind.
 	}
 	next, err := old.Apply(&m.Change.Change, l.Self)
-	if !l.accepts(m.Change.To, cmp.Or(l.supported.Check(m.Change.Head.Features), err)) {
+	if !l.accepts(m.Change.To, cmp.Or(l.supported.Check(m.Change.Head.Features), l.CheckSeal(m), err)) {
 		return false
 	}
 	l.save(next, m)
 	return true
 }
 
+// accepts does not hold a fault against the next plan of the same rank, or a forgery would bar the true one.
 func (l *Log) accepts(r plan.Rank, fault error) bool {
-	if fault != nil {
+	if fault != nil && r != l.refused {
 		l.refused = r
 		l.Env.Note("refused a plan", "version", r.Version, "error", fault)
 	}

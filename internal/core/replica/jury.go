@@ -54,15 +54,13 @@ func (p *probe) awaitsSource() bool { return p.g.host.sourceAnswers() && p.misse
 // missesPlan reports whether peers have named a later plan, for which this group's log does not account.
 func (p *probe) missesPlan() bool {
 	g, h := p.g, p.g.host
-	next := h.plan.Rank()
-	next.Version++
 	switch {
 	case !h.heardPlan.After(h.plan.Rank()):
 		return false
-	case g.ID() != plan.Arbiter, h.heardPlan != next:
+	case g.ID() != plan.Arbiter, !h.heardPlan.Succeeds(h.plan.Rank()):
 		return true
 	case compareLogs(p.log, g.store.log.last()) > 0:
 		return false // Only a member with that log can get this one's vote, and it judges for itself.
 	}
-	return !g.machine.Orders(next, proposals(g.store.log.after(g.applied)))
+	return !g.machine.Orders(h.heardPlan, proposals(g.store.log.after(g.applied)))
 }

@@ -19,6 +19,8 @@ type NewPlan struct {
 
 	encoded []byte
 	digest  Digest
+	fit     plan.Fit  // This is for a whole plan,
+	hash    plan.Hash // and this for a change.
 }
 
 // PlanChange is a change to exactly one plan. Ranks alone would not do, since operators on two sides
@@ -62,6 +64,30 @@ func (m *NewPlan) Digest() Digest {
 	return m.digest
 }
 
+// Weigh does the part of CheckSeal that grows with the message, once. It can be done outside a node's step.
+func (m *NewPlan) Weigh() {
+	switch {
+	case m.Change != nil && m.hash == plan.Hash{}:
+		m.hash = m.Change.Hash()
+	case m.Change == nil && m.fit == 0:
+		m.fit = m.Plan.Fit()
+	}
+}
+
+// IsAsSigned reports whether the message has a whole plan in which nothing differs from its seal. That may still be anybody's.
+func (m *NewPlan) IsAsSigned() bool {
+	m.Weigh()
+	return m.fit == plan.AsSigned
+}
+
+// CheckSeal fails unless the message leads from a signed plan to one that an admin has signed.
+func (m *NewPlan) CheckSeal(old *plan.Plan, a plan.Anchors) error {
+	if m.Weigh(); m.Change != nil {
+		return old.CheckChange(&m.Change.Change, m.hash, a)
+	}
+	return old.CheckWhole(m.Plan, m.fit, a)
+}
+
 // Retires reports whether the message tells a node that it is retired.
 func (m *NewPlan) Retires(node unit.NodeID) bool {
 	if m.Change == nil {
@@ -86,6 +112,15 @@ func DecodePlan(b []byte) (*NewPlan, error) {
 	}
 	m := &NewPlan{Plan: news.Plan, Change: news.Change, encoded: bytes.Clone(b)}
 	m.Digest() // The transport decodes outside the node's lock.
+	return m, nil
+}
+
+func decodePeersPlan(b []byte) (Message, error) {
+	m, err := DecodePlan(b)
+	if err != nil {
+		return nil, err
+	}
+	m.Weigh()
 	return m, nil
 }
 

@@ -71,7 +71,7 @@ func Decode(b []byte) (Message, error) {
 	case bundleKind:
 		return decodeBundle(b[1:])
 	case (*NewPlan)(nil).kind():
-		return DecodePlan(b[1:])
+		return decodePeersPlan(b[1:])
 	}
 	create, ok := blank[kind(b[0])]
 	if !ok {
