@@ -71,11 +71,7 @@ func (a *admin) retire(name string, wait time.Duration, diskLost bool, abandoned
 	}
 	err = persist(a.cmd.Context(), wait, func() error {
 		retired := func(old *plan.Plan, _ []string) (*plan.Plan, error) {
-			next, err := placement.Retire(old, id, unawaited...)
-			if err != nil {
-				return nil, err
-			}
-			return next, placement.CheckUnknownExports(old, next, diskLost, abandoned) // Waiting would end with the upgrade, before any export has reported.
+			return placement.Retire(old, id, unawaited...)
 		}
 		_, err := (&planChange{admin: a, derive: retired, diskLost: diskLost, abandonedExports: abandoned}).commit()
 		if s := status.Convert(err); s.Code() == codes.FailedPrecondition && s.Message() != said {

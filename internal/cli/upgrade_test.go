@@ -17,12 +17,12 @@ func TestAnUpgradeIsNotFinishedUnaskedBesideTenantsAndOlderTokens(t *testing.T) 
 		from      plan.Features
 		yes, asks bool
 	}{
-		"an older token":   {tenants, plan.Token{Role: plan.RoleReserve}, plan.FrontDoorFeatures, false, true},
-		"confirmed":        {tenants, plan.Token{Role: plan.RoleReserve}, plan.FrontDoorFeatures, true, true},
-		"finished already": {tenants, plan.Token{Role: plan.RoleReserve}, plan.RepairFeatures, false, false},
-		"a tenant's token": {tenants, plan.Token{Role: plan.RoleReserve, Tenant: "isp-b"}, plan.FrontDoorFeatures, false, false},
-		"a reader's token": {tenants, plan.Token{Role: plan.RoleRead}, plan.FrontDoorFeatures, false, false},
-		"no tenants":       {"", plan.Token{Role: plan.RoleReserve}, plan.FrontDoorFeatures, false, false},
+		"an older token":   {tenants, plan.Token{Role: plan.RoleReserve}, plan.BaseFeatures - 1, false, true},
+		"confirmed":        {tenants, plan.Token{Role: plan.RoleReserve}, plan.BaseFeatures - 1, true, true},
+		"finished already": {tenants, plan.Token{Role: plan.RoleReserve}, plan.BaseFeatures, false, false},
+		"a tenant's token": {tenants, plan.Token{Role: plan.RoleReserve, Tenant: "isp-b"}, plan.BaseFeatures - 1, false, false},
+		"a reader's token": {tenants, plan.Token{Role: plan.RoleRead}, plan.BaseFeatures - 1, false, false},
+		"no tenants":       {"", plan.Token{Role: plan.RoleReserve}, plan.BaseFeatures - 1, false, false},
 	} {
 		e, a := newScriptedEdge(t)
 		a.cmd.SetIn(strings.NewReader(""))
@@ -31,7 +31,7 @@ func TestAnUpgradeIsNotFinishedUnaskedBesideTenantsAndOlderTokens(t *testing.T) 
 		e.plan.Features = c.from
 		err := a.finishUpgrade(c.yes)
 		asks, finishes := strings.Contains(fmt.Sprint(a.result.Hazards), "older"), c.yes || !c.asks
-		if asks != c.asks || (err == nil) != finishes || e.plan.Allows(plan.RepairFeatures) != finishes {
+		if asks != c.asks || (err == nil) != finishes || e.plan.Allows(plan.SupportedFeatures) != finishes {
 			t.Errorf("%s: it asks %q, gives %v, and leaves feature version %d", name, a.result.Hazards, err, e.plan.Features)
 		}
 	}

@@ -44,7 +44,7 @@ func (s Survey) Change(old *plan.Plan, t *topology.Topology, now unit.Time) (*pl
 	if stay := activeNodes(d.next); int(stay[0]) >= len(old.Nodes) {
 		return nil, nil, errors.New("no present edge is in the new topology; add the new edges first, and remove the old ones once those run")
 	}
-	if err := cmp.Or(d.checkFeatures(), d.checkTokens(), d.checkAddresses()); err != nil {
+	if err := cmp.Or(d.checkTokens(), d.checkAddresses()); err != nil {
 		return nil, nil, err
 	}
 	d.place(now)
@@ -100,7 +100,7 @@ func Retire(old *plan.Plan, node unit.NodeID, unawaitedExports ...string) (*plan
 	next := newDraft(old).next
 	n := &next.Nodes[node]
 	n.State, n.Backups, n.FormerBackups, n.Peers, n.Forfeits = plan.Retired, nil, nil, nil, nil
-	if !n.StewardMachine && old.Allows(plan.RepairFeatures) {
+	if !n.StewardMachine {
 		n.Unawaited, n.AwaitedOthers = unawaitedExports, true
 	}
 	for i := range next.Links {
@@ -169,9 +169,7 @@ func refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now uni
 		return nil, errors.New("no node is left to found the steward on; start one that is not draining, from a folder that 'headroom cert issue' makes if its disk is lost")
 	}
 	s.Founders = newHosts(next, alive).founders(s)
-	if old.Allows(plan.RepairFeatures) {
-		s.Absent = slices.DeleteFunc(next.Unretired(), runs)
-	}
+	s.Absent = slices.DeleteFunc(next.Unretired(), runs)
 	s.FoundedAt = max(now, s.FoundedAt+1)
 	// A count would repeat one that lost or put-back disks have taken with them, and an old copy of that history could outrank this one.
 	s.Generation = max(s.Generation+1, unit.Generation(s.FoundedAt.Std().Unix()))

@@ -11,19 +11,6 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// checkFeatures refuses the keys of a topology that some node's release may not know yet.
-func (d *draft) checkFeatures() error {
-	switch p := d.next; {
-	case p.HasTenants():
-		return p.Require(plan.FrontDoorFeatures, "tenants")
-	case p.OwnerLimit != 0:
-		return p.Require(plan.FrontDoorFeatures, "owner_limit")
-	case slices.ContainsFunc(p.Nodes, func(n plan.Node) bool { return len(n.Subscribers) > 0 }):
-		return p.Require(plan.FrontDoorFeatures, "subscribers")
-	}
-	return nil
-}
-
 // checkTokens keeps a tenant until its tokens are revoked, since they would be good again for whoever next had its id.
 func (d *draft) checkTokens() error {
 	for _, t := range d.old.Tenants {
@@ -43,9 +30,7 @@ func (d *draft) checkTokens() error {
 // rememberTenants keeps the ids of the tenants that leave, since their reservations and events stay under those.
 func (d *draft) rememberTenants() {
 	const mostRemembered = 4 * plan.MaxTenants
-	if d.next.HadTenants = d.old.EverHadTenants(); !d.old.Allows(plan.RepairFeatures) {
-		return
-	}
+	d.next.HadTenants = d.old.EverHadTenants()
 	var former []unit.Tenant
 	keep := func(id unit.Tenant) {
 		if d.next.Tenant(id) == nil {
@@ -75,8 +60,7 @@ func CheckTenantFlag(p *plan.Plan, role plan.Role, name string) error {
 	case name != "" && role != plan.RoleReserve:
 		return fmt.Errorf("the role %s sees every tenant; only a token with the role reserve can have --tenant", role)
 	case tenant != unit.DefaultTenant && p.Tenant(tenant) == nil:
-		unknown := fmt.Errorf("the topology has no tenant %.70q; it lists %s", name, cmp.Or(SomeOf(ids), "none"))
-		return cmp.Or(p.Require(plan.FrontDoorFeatures, "tenants"), unknown)
+		return fmt.Errorf("the topology has no tenant %.70q; it lists %s", name, cmp.Or(SomeOf(ids), "none"))
 	}
 	return nil
 }
@@ -124,7 +108,7 @@ func UnassignedTokens(old, next *plan.Plan) []string {
 			names = append(names, t.Name)
 		}
 	}
-	finishesUpgrade := !old.Allows(plan.RepairFeatures) && next.Allows(plan.RepairFeatures)
+	finishesUpgrade := old.PredatesBase() && !next.PredatesBase()
 	if old.HasTenants() && !finishesUpgrade || !next.HasTenants() || names == nil {
 		return nil
 	}

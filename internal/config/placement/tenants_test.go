@@ -9,7 +9,6 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/planlog"
 )
 
 func letting(t *testing.T, replacements ...string) *topology.Topology {
@@ -83,26 +82,13 @@ func TestATokenNeedsATenantThatIsListed(t *testing.T) {
 	}
 }
 
-func TestNoPlanHasWhatItsFeatureVersionLacks(t *testing.T) {
-	old := placement.Found(letting(t, "tenants:", "#", ", subscribers: [10.1.0.0/16]", ""), "c")
-	old.Features = plan.BaseFeatures
-	_, _, byCommand := placement.Change(old, letting(t), 1)
-	_, byNode := planlog.Propose(old, placement.Amend(old, func(next *plan.Plan) { next.OwnerLimit = 1 }))
-	for _, err := range []error{byCommand, byNode} {
-		if !strings.Contains(fmt.Sprint(err), "finish-upgrade") {
-			t.Errorf("it gives: %v", err)
-		}
-	}
-}
-
 func TestATenantThatLeftBeforeTheUpgradeIsNotBroughtBackUnasked(t *testing.T) {
 	p := placement.Found(letting(t), "c")
-	p.Features = plan.FrontDoorFeatures
 	p, _, err := placement.Change(p, letting(t, "isp-b", "isp-c"), 1)
 	if err != nil {
 		t.Fatal(err)
 	}
-	p.Features = plan.RepairFeatures
+	p.FormerTenants, p.FormerTenantsWhole = nil, false // Release 0.7.0 kept neither.
 	next, _, err := placement.Change(p, letting(t), 1)
 	if err != nil {
 		t.Fatal(err)

@@ -175,18 +175,8 @@ func TestAFailedDiskHoldsLittleForAllItsCopiesTogether(t *testing.T) {
 func TestAnUnreadableCopyIsWaitedForUntilItIsReadOrReplaced(t *testing.T) {
 	for name, mend := range map[string]func(*world, *file){
 		"read": func(_ *world, f *file) { f.unreadable = false },
-		"read after a refill at version 6": func(w *world, f *file) {
-			w.refillAt(plan.RepairFeatures - 1)
-			w.takeNumber()
-			f.unreadable = false
-		},
 		"replaced": func(w *world, _ *file) {
-			w.refillAt(plan.RepairFeatures)
-			w.takeNumber()
-		},
-		"refilled at version 6, and replaced after the upgrade": func(w *world, _ *file) {
-			w.refillAt(plan.RepairFeatures - 1)
-			w.finishUpgrade()
+			w.refill()
 			w.takeNumber()
 		},
 	} {
@@ -204,48 +194,17 @@ func TestAnUnreadableCopyIsWaitedForUntilItIsReadOrReplaced(t *testing.T) {
 	}
 }
 
-// refillAt ends a start, and sends the backups its whole log.
-func (w *world) refillAt(features plan.Features) {
-	w.plan.Features = features
+// refill ends a start, and sends the backups its whole log.
+func (w *world) refill() {
 	w.begin(w.end)
 	w.restate(2)
 	w.run(time.Second)
 }
 
-func (w *world) finishUpgrade() {
-	w.plan.Features = plan.RepairFeatures
-	w.serve(7 * time.Second)
-	w.run(time.Second)
-}
-
 func TestBackupsThatCanReadNeitherLogAreRefilledOneAtATime(t *testing.T) {
-	for name, c := range map[string]struct {
-		features plan.Features
-		then     func(*world)
-	}{
-		"version 7":                {plan.RepairFeatures, func(*world) {}},
-		"version 6":                {plan.RepairFeatures - 1, func(*world) {}},
-		"version 6, then upgraded": {plan.RepairFeatures - 1, (*world).finishUpgrade},
-		"version 6, then read": {plan.RepairFeatures - 1, func(w *world) {
-			for _, h := range w.hosts {
-				h.files[0].unreadable, h.files[1].unreadable = false, false
-			}
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := refillOneAtATime(t, c.features)
-			c.then(w)
-			w.takeNumber()
-			w.expectRestored(w.end)
-		})
-	}
-}
-
-// refillOneAtATime has two backups fail to read either log, and checks that their refills never risk both copies.
-func refillOneAtATime(t *testing.T, features plan.Features) *world {
 	w := backedUp(t, first, second)
 	w.takeNumber()
-	w.refillAt(features)
+	w.refill()
 	had := w.end
 	for _, id := range w.shipper.Backups() {
 		h := w.hosts[id]
@@ -263,7 +222,8 @@ func refillOneAtATime(t *testing.T, features plan.Features) *world {
 	w.hosts[first].stalled = false
 	w.serve(7 * time.Second)
 	w.run(time.Second)
-	return w
+	w.takeNumber()
+	w.expectRestored(w.end)
 }
 
 // fullShipment is a whole log that leaves a shipment no room for the frames that follow it.
@@ -322,7 +282,6 @@ func TestAnUnreadableCopyOutlastsTheRefillsOfARestartedEdge(t *testing.T) {
 func TestARefillThatIsMeantForAnotherMachineGoesOverNoUnreadableCopy(t *testing.T) {
 	w := backedUp(t, first)
 	h := w.hosts[first]
-	h.keeper.plan.Features = plan.RepairFeatures
 	unread := map[disk.LogID]disk.Contents{}
 	for _, log := range Logs(owner) {
 		unread[log] = disk.Contents{Damaged: true, Unread: true}

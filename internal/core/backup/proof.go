@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"headroom/internal/core/disk"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/proof"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -71,7 +70,7 @@ func beginTagging(head unit.Mark, l wire.BackupList) tagging {
 
 // Secure takes the log one step toward having a key that no backup knows. Every volume so far ends before the given time.
 func (s *Shipper) Secure(r *rand.Rand, since unit.Time) {
-	key, private := s.roll.Wanted.Key, s.plan.Allows(plan.RepairFeatures)
+	key := s.roll.Wanted.Key
 	switch t := &s.tagging; {
 	case !s.begun, s.finished:
 	case t.stage == untagged:
@@ -79,9 +78,9 @@ func (s *Shipper) Secure(r *rand.Rand, since unit.Time) {
 	case t.stage == unshipped:
 		t.secret, t.stage = proof.Draw(r), restated
 	case t.stage == restated:
-		s.listKey(&wire.LogKey{Secret: t.secret, From: t.from, Since: since, Private: private})
+		s.listKey(&wire.LogKey{Secret: t.secret, From: t.from, Since: since, Private: true})
 		t.stage = listed
-	case t.stage != listed, !private:
+	case t.stage != listed:
 	case key.Private:
 		if !key.Covered && key.From != (unit.Mark{}) && s.allCover(key.From) {
 			key = new(*key)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"headroom/internal/core/disk"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -43,7 +42,7 @@ func (k *Keeper) seal(now unit.Mono, owner unit.NodeID, run unit.RunNumber) {
 }
 
 func (k *Keeper) answerSeal(owner unit.NodeID, c *stored) {
-	m := &wire.Sealed{Number: c.asker, Seal: c.seal, Unsynced: c.sealSynced < c.seal && k.plan.Allows(plan.RepairFeatures)}
+	m := &wire.Sealed{Number: c.asker, Seal: c.seal, Unsynced: c.sealSynced < c.seal}
 	if c.asker = 0; c.unread() {
 		return
 	}

@@ -88,7 +88,7 @@ func (s *Search) Flush(now unit.Mono) unit.Mono {
 	if now >= s.sealAt {
 		s.sealAt, s.probe = now.Add(s.probe), min(2*s.probe, confirmPeriod)
 		for _, b := range s.sources {
-			if (b.said == nil || s.mayForget(b)) && s.counts(b) {
+			if (b.said == nil || b.said.Unsynced) && s.counts(b) {
 				s.env.Send(b.Node, &wire.Seal{Number: s.run})
 			}
 		}
@@ -97,11 +97,6 @@ func (s *Search) Flush(now unit.Mono) unit.Mono {
 		return s.sealAt
 	}
 	return min(s.sealAt, s.fetch.flush(now, s.env))
-}
-
-// mayForget reports whether a backup that has answered may not have synced its seal. Before an upgrade is finished, none can say.
-func (s *Search) mayForget(b *source) bool {
-	return b.said.Unsynced || !s.plan.Allows(plan.RepairFeatures)
 }
 
 // Witnesses returns how far the backups have said that the log got, and whether all have that are not stopped.
@@ -173,7 +168,7 @@ func (s *Search) aim() {
 // Awaited lists the backups without which Choose cannot finish.
 func (s *Search) Awaited() (nodes []unit.NodeID) {
 	for _, b := range s.sources {
-		unknown := b.said == nil || s.mayForget(b) && s.now.Sub(b.saidAt) > unsyncedFor
+		unknown := b.said == nil || b.said.Unsynced && s.now.Sub(b.saidAt) > unsyncedFor
 		mayHaveMore := unknown && (!b.Stopped || b.At.Compare(s.best) > 0)
 		if s.choosing && s.counts(b) && (mayHaveMore || s.withholds(b)) {
 			nodes = append(nodes, b.Node)
@@ -209,7 +204,7 @@ func (s *Search) List() List {
 	var backups []wire.Listing
 	for _, b := range s.sources {
 		l := b.Listing
-		if b.givenUp && s.choosing && s.plan.Allows(plan.FrontDoorFeatures) {
+		if b.givenUp && s.choosing {
 			l.GivenUp = wire.GivenUp{By: s.run, From: s.best}
 		}
 		backups = append(backups, l)

@@ -91,7 +91,6 @@ func TestABackupThatFallsSilentAfterItsSealIsWaitedFor(t *testing.T) {
 func TestAFetchTurnsToAnotherBackupWithTheSameCopy(t *testing.T) {
 	for _, silent := range []unit.NodeID{first, second} {
 		w := backedUp(t, first, second)
-		w.plan.Features = plan.RepairFeatures // Before that, a backup that falls silent may have forgotten its seal.
 		w.takeNumber()
 		w.run(time.Second)
 		w.dark[silent] = true
@@ -143,9 +142,8 @@ func TestASealIsSyncedBeforeItIsAnswered(t *testing.T) {
 }
 
 // forgetSeal has the first backup answer a seal, lose it, and take a frame of the replaced run. It is left dark.
-func forgetSeal(t *testing.T, features plan.Features) *world {
+func forgetSeal(t *testing.T) *world {
 	w := backedUp(t, first, second)
-	w.plan.Features = features
 	h, sealedAt := w.hosts[first], w.end
 	h.stalled, w.dark[second] = true, true
 	w.takeNumber()
@@ -162,14 +160,11 @@ func forgetSeal(t *testing.T, features plan.Features) *world {
 	return w
 }
 
-// Before an upgrade is finished, the backup cannot say that its seal is unsynced.
 func TestAStartTakesWhatABackupGotAfterItForgotItsSeal(t *testing.T) {
-	for _, features := range []plan.Features{plan.RepairFeatures, plan.RepairFeatures - 1} {
-		w := forgetSeal(t, features)
+w := forgetSeal(t)
 		w.expectAwaited(first)
 		w.dark[first] = false
 		w.expectRestored(w.end)
-	}
 }
 
 func TestNoLesserLogReplacesACopyThatCannotBeReplayed(t *testing.T) {

@@ -372,7 +372,7 @@ func (s *Shipper) bestBase() (base unit.Position, trimmed bool) {
 func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool) {
 	s.env.Send(t.node, &wire.Ship{
 		Attempt: wire.Attempt{Run: s.head.Run, N: t.attempt}, Prev: t.sent, Parts: parts, SentAt: now, Gap: t.gap, Confirm: confirm, Sync: s.finished,
-		Number: s.head.Number, Fed: t.heard && !s.finished && !s.stalled, Called: now < t.calledUntil, Overwrite: s.overwrites(t),
+		Number: s.head.Number, Fed: t.heard && !s.finished && !s.stalled, Called: now < t.calledUntil, Overwrite: t.unreadable != nil,
 	})
 	for _, p := range parts {
 		t.sent, t.gap, t.partial = p.End, false, t.partial && !p.Frame.Trim

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"headroom/internal/core/disk"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -80,11 +79,7 @@ func headShownBy(m *wire.Ship) (head unit.Mark) {
 	return head
 }
 
-func (s *Shipper) overwrites(t *target) bool {
-	return t.unreadable != nil && s.plan.Allows(plan.RepairFeatures)
-}
-
 // wouldRisk reports whether a refill would go over a log that cannot be read, unknown to its edge. It may be meant for another machine of this node.
 func (k *Keeper) wouldRisk(c *stored, m *wire.Ship) bool {
-	return c.front.unread && c.back.unread && len(m.Parts) > 0 && !m.Overwrite && k.plan.Allows(plan.RepairFeatures)
+	return c.front.unread && c.back.unread && len(m.Parts) > 0 && !m.Overwrite
 }

@@ -11,7 +11,6 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/node"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/world"
@@ -73,9 +72,9 @@ func TestDrainingBackupsKeepTheirCopiesUntilTheEventsAreElsewhere(t *testing.T) 
 	f.expectEveryRecord()
 }
 
-func TestAStopKnowsOfOlderEventsBeforeAnUpgradeIsFinished(t *testing.T) {
+func TestAStopKnowsOfOlderEventsOnEitherSide(t *testing.T) {
 	t.Parallel()
-	c := foundClusterAt(t, plan.FrontDoorFeatures-1, network{}.parse(t), littleMemory, 1)
+	c := foundCluster(t, network{}.parse(t), littleMemory, 1)
 	backup := c.node(0).Plan().Nodes[0].Backups[0]
 	expect := func(id unit.NodeID, want error) {
 		t.Helper()

@@ -246,10 +246,8 @@ func TestAPutBackOfARunningEdgeAdmitsOnlyWhatItsDiskLacked(t *testing.T) {
 	c.must(0, regaining(lost))
 }
 
-// The earlier run has not logged when it began, so all that it did is dated like a tail.
 func TestAPutBackOfARunFromBeforeAnUpgradeRevivesNoReleasedReservation(t *testing.T) {
-	for _, features := range []plan.Features{plan.FrontDoorFeatures - 1, plan.FrontDoorFeatures} {
-		c := foundClusterAt(t, features, network{}.parse(t), littleMemory, 1)
+c := foundClusterAt(t, plan.BaseFeatures, network{}.parse(t), littleMemory, 1)
 		c.logOneMore()
 		finished := placement.Amend(c.node(0).Plan(), func(next *plan.Plan) { next.Features = plan.SupportedFeatures })
 		c.onLeader("the upgrade is finished", func(n *node.Node) error { return n.ProposePlan(finished) })
@@ -263,9 +261,8 @@ func TestAPutBackOfARunFromBeforeAnUpgradeRevivesNoReleasedReservation(t *testin
 		c.Run(time.Second)
 		c.ready(0)
 		if a := c.ask(0, regaining(released)); a.Outcome != call.MaybeLost {
-			t.Errorf("at feature version %d its Reserve is answered %+v", features, a)
-		}
-	}
+			t.Errorf("its Reserve is answered %+v", a)
+}
 }
 
 func TestALoopOfLossesKeepsTheTailOfTheFirst(t *testing.T) {

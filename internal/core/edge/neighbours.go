@@ -123,7 +123,7 @@ func (r *Runner) Uses(cursor int) view.Uses {
 		return view.Uses{}
 	}
 	page := r.edge.desk.Router.Uses(cursor)
-	page.WithinLimits = !r.edge.desk.MayExceedLimits() && r.edge.plan.Allows(plan.RepairFeatures)
+	page.WithinLimits = !r.edge.desk.MayExceedLimits()
 	return page
 }
 

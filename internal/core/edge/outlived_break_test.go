@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -31,7 +30,7 @@ func (c *cluster) expectLastingRevision(first call.Reservation) {
 }
 
 func TestReleasesOfOtherIDsBarNoLostSessionWhenLastingTombstonesRunOut(t *testing.T) {
-	c, lost, _ := floodAfterALoss(t, plan.SupportedFeatures)
+	c, lost, _ := floodAfterALoss(t)
 	c.must(0, regaining(lost))
 }
 
@@ -63,7 +62,7 @@ func TestAFloodOfReleasesAndARestartBarOnlyTheSessionsThatWereReleased(t *testin
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, lost, released := floodAfterALoss(t, plan.SupportedFeatures)
+			c, lost, released := floodAfterALoss(t)
 			fault(c)
 			for _, r := range released {
 				if a := c.ask(0, regaining(r)); a.Outcome != call.MaybeLost && a.Outcome != call.NotFound {
@@ -81,16 +80,20 @@ func (c *cluster) beginCompaction() {
 	}
 }
 
-// This is expected to fail. Feature version 6 has no record for the ids that those Releases named.
-func TestKnownIssueAFloodOfReleasesAndARestartBarLostSessionsInMidUpgrade(t *testing.T) {
-	c, lost, _ := floodAfterALoss(t, plan.FrontDoorFeatures)
-	c.reboot()
+// The filter that tells the released ids from the others fills up.
+func TestKnownIssueFloodUponFloodOfReleasesBarsLostSessions(t *testing.T) {
+	t.Parallel()
+	c, lost, _ := floodAfterALoss(t)
+	for c.ids < 2_000_000 {
+		c.flood(func() call.Request { return call.Request{Op: call.Release, ID: c.reserve("", 0).ID} })
+		c.Run(2 * call.DeadTime)
+	}
 	c.expectOutcome(regaining(lost), call.MaybeLost)
 }
 
 // floodAfterALoss loses some sessions, and releases all but one of them when there is no room for lasting tombstones.
-func floodAfterALoss(t *testing.T, features plan.Features) (c *cluster, lost call.Reservation, released []call.Reservation) {
-	c = foundClusterAt(t, features, network{}.parse(t), smallMachine, 1)
+func floodAfterALoss(t *testing.T) (c *cluster, lost call.Reservation, released []call.Reservation) {
+	c = foundCluster(t, network{}.parse(t), smallMachine, 1)
 	c.must(0, c.reserve("tv", 8*mbps))
 	c.Run(time.Second)
 	lost = c.loseDiskAfter(func() call.Reservation {

@@ -86,9 +86,7 @@ func (e *Edge) describeHoldings(v *view.Edge) {
 	v.CopySizeNeeded, v.OutgrowsCopies = e.frames.CopySizeNeeded(), e.frames.OutgrowsCopies()
 	v.MemoryFull, v.DatesWantedUntil = e.desk.MemoryFull(), e.desk.DatesWantedUntil()
 	e.quota.Describe(v)
-	if e.plan.Allows(plan.FrontDoorFeatures) {
-		v.EventCursor = e.desk.Archive.Resume(call.EventCursor{}).String()
-	}
+	v.EventCursor = e.desk.Archive.Resume(call.EventCursor{}).String()
 	if v.InDoubt {
 		v.DoubtUntil, v.RestoredTo = e.unfencedUntil(), e.quota.RestoredTo()
 		if v.FencesUnheard {
@@ -107,8 +105,8 @@ func (e *Edge) Condition() *view.Condition {
 		Release: view.Release, Features: e.features, Plan: e.plan.Rank(), Rejects: e.desk.Rejects,
 		DiskStalled: e.frames.Stalled() || e.frames.FillsDisk(), ClockSuspect: !e.clock.Trusted(), DiskTrusted: start.Distrust(e.plan, e.self) == "", InDoubt: e.state.Breaks.InDoubt,
 	}
-	c.OutgrowsCopies = e.plan.Allows(plan.FrontDoorFeatures) && e.frames.OutgrowsCopies()
-	c.MemoryFull = e.plan.Allows(plan.RepairFeatures) && e.desk.MemoryFull()
+	c.OutgrowsCopies = e.frames.OutgrowsCopies()
+	c.MemoryFull = e.desk.MemoryFull()
 	c.BackupsUnsaving, c.BackupsBehind = e.frames.Shipper.Lagging(e.clock.Mono())
 	return c
 }

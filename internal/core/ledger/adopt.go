@@ -12,11 +12,14 @@ import (
 // adopt sets capacities. A lower one takes nothing from anybody: it only empties the pool.
 // A refounded steward's first plan gives every edge that may hold anything a fence of unknown amount.
 func (l *Ledger) adopt(a *Adopt) bool {
-	if !a.Plan.After(l.Plan) || l.Begun.After(a.Plan) {
+	converts := a.Plan == l.Plan && l.unconverted() && a.Features >= plan.BaseFeatures
+	if !a.Plan.After(l.Plan) && !converts || l.Begun.After(a.Plan) {
 		return false
 	}
 	first, awaited := len(l.Links) == 0, map[unit.NodeID][]unit.LinkID{}
-	l.Begun, l.Features = a.Plan, max(l.Features, a.Features)
+	if l.Begun = a.Plan; !converts || !a.More { // The last piece ends a conversion.
+		l.Features = max(l.Features, a.Features)
+	}
 	if !a.More {
 		l.Plan, l.Claims = a.Plan, slices.DeleteFunc(l.Claims, l.settled)
 	}
@@ -41,6 +44,10 @@ func (l *Ledger) adopt(a *Adopt) bool {
 	}
 	return true
 }
+
+// unconverted reports whether the books are from before plan.BaseFeatures. A leader converts them by adopting their plan again.
+// Replicas stop at different entries, so those before that one keep the rules under which they were written.
+func (l *Ledger) unconverted() bool { return l.Features < plan.BaseFeatures }
 
 // setCapacity opens a link's books if it has none, and reports whether it did.
 func (l *Ledger) setCapacity(id, of unit.LinkID, capacity unit.Kbps) (link *Link, opened bool) {

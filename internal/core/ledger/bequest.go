@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"headroom/internal/core/lineage"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -43,7 +42,7 @@ func (l *Ledger) FirstForfeit(node unit.NodeID) lineage.LastRun {
 }
 
 func (l *Ledger) noteFirstForfeit(f *Forfeit) {
-	if l.Features < plan.RepairFeatures {
+	if l.unconverted() {
 		return
 	}
 	first := lineage.LastRun{Node: f.Node, At: f.At}
@@ -90,7 +89,7 @@ func (l *Ledger) bequeath(b lineage.LastRun) bool {
 	if l.Account(b.Node) != nil || slices.Contains(has, b) {
 		return false
 	}
-	if l.Features < plan.RepairFeatures {
+	if l.unconverted() {
 		if b.Mark.Compare(upTo) <= 0 {
 			return false
 		}

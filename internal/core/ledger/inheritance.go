@@ -70,9 +70,6 @@ func (d Debts) OverlookedBy(p *plan.Plan) Debts {
 // Legacy returns what a later generation needs to know of the edges.
 func (l *Ledger) Legacy() Inheritance {
 	legacy := Inheritance{Forfeits: l.Forfeits(), Runs: l.LastRuns()}
-	if l.Features < plan.FrontDoorFeatures {
-		return legacy
-	}
 	for _, r := range l.Registers {
 		if key := r.List.Key; key != nil && key.Private {
 			legacy.Keys = append(legacy.Keys, EdgeKey{r.Node, *key, l.Newest(r.Node).Number.Generation()})

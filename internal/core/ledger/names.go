@@ -10,7 +10,7 @@ import (
 // This file keeps track of which link a charge is for. A plan forgets a link once its books show nothing held, and may give its number to
 // another. Books that have gone back can still charge for it, and are then all that is left of its name.
 
-// Naming says which link has a number. It is zero before plan.RepairFeatures.
+// Naming says which link has a number. It is zero in books that have yet to be converted.
 type Naming struct {
 	Name   string `pb:"1" since:"7"`
 	Reuses uint32 `pb:"2" since:"7"` // As in plan.Link.
@@ -18,9 +18,6 @@ type Naming struct {
 
 // NamingIn returns the naming of a number in a plan.
 func NamingIn(p *plan.Plan, id unit.LinkID) Naming {
-	if !p.Allows(plan.RepairFeatures) {
-		return Naming{}
-	}
 	return Naming{Name: p.Links[id].Name, Reuses: p.Links[id].Reuses}
 }
 

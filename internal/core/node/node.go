@@ -236,9 +236,7 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		}
 	case *wire.Ping:
 		pong := n.clock.Answer(m)
-		if pong.Plan = n.Plan().Rank(); n.Plan().Allows(plan.RepairFeatures) {
-			pong.LeaptTo = n.clock.Leaps().End()
-		}
+		pong.Plan, pong.LeaptTo = n.Plan().Rank(), n.clock.Leaps().End()
 		n.env.Send(from, pong)
 		if m.Started {
 			n.clock.Retry(from)

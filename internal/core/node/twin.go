@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -28,7 +27,7 @@ type twins struct {
 // showAlive tells the next few machines that this process runs, and returns when to do so again.
 func (n *Node) showAlive() unit.Mono {
 	t, p, now := &n.twins, n.Plan(), n.clock.Mono()
-	if !p.Nodes[n.self].StewardMachine || !p.Allows(plan.FrontDoorFeatures) || n.duty.started == 0 || !n.clock.Trusted() {
+	if !p.Nodes[n.self].StewardMachine || n.duty.started == 0 || !n.clock.Trusted() {
 		return unit.Never
 	}
 	if now >= t.showAt {
@@ -43,11 +42,7 @@ func (n *Node) showAlive() unit.Mono {
 }
 
 func (n *Node) alive() *wire.Alive {
-	m := &wire.Alive{Node: n.self, Began: n.duty.started, At: n.clock.Earliest()}
-	if n.Plan().Allows(plan.RepairFeatures) {
-		m.Born = n.host.Born()
-	}
-	return m
+	return &wire.Alive{Node: n.self, Began: n.duty.started, At: n.clock.Earliest(), Born: n.host.Born()}
 }
 
 // succeeds reports whether one process takes over from another. The newer disk does, since a replaced machine may boot at any time.

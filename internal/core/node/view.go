@@ -25,9 +25,7 @@ func (n *Node) Edge() view.Edge {
 		v.DiskStalled, v.DiskCrowded = true, false
 	}
 	v.BootMark, v.FormerCopies, v.Memory = n.marked, n.keeper.Former(), n.memory
-	if n.Plan().Allows(plan.RepairFeatures) {
-		v.EventsAwaited = n.shelf.Awaited()
-	}
+	v.EventsAwaited = n.shelf.Awaited()
 	return v
 }
 

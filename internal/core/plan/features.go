@@ -8,27 +8,30 @@ import "fmt"
 type Features uint32
 
 const (
-	// BaseFeatures is the first version whose formats can grow. The earlier ones each needed a full stop.
-	BaseFeatures Features = 5
-	// FrontDoorFeatures adds tenants, limits for owners and the edges' subscribers, and all else that their release writes or sends.
-	FrontDoorFeatures Features = 6
-	// RepairFeatures adds all that the fixes of release 0.8.0 write or send.
-	RepairFeatures Features = 7
+	// BaseFeatures is the lowest version that runs. It is that of release 0.8.0.
+	BaseFeatures Features = 7
 	// GrowthFeatures adds all that release 0.9.0 writes or sends beyond that.
 	GrowthFeatures Features = 8
 	// SupportedFeatures is the highest version that this program understands. A new cluster starts at it.
 	SupportedFeatures = GrowthFeatures
 )
 
+// FeatureVersion is the version at which the cluster runs.
+func (p *Plan) FeatureVersion() Features { return max(p.Features, BaseFeatures) }
+
+// PredatesBase reports whether the plan states a version below BaseFeatures, as a converted folder's does until finish-upgrade.
+// Only nodes of this release may then meet, since an earlier one would act on that version. See journal/lowest-version.md.
+func (p *Plan) PredatesBase() bool { return p.Features < BaseFeatures }
+
 // Allows reports whether every node is known to understand a feature version.
-func (p *Plan) Allows(f Features) bool { return p.Features >= f }
+func (p *Plan) Allows(f Features) bool { return p.FeatureVersion() >= f }
 
 // Require returns the error for an operator who asks for something of a version that the plan does not allow yet, or nil.
 func (p *Plan) Require(f Features, what string) error {
 	if p.Allows(f) {
 		return nil
 	}
-	return fmt.Errorf("the cluster runs at feature version %d, and needs %d for %s; upgrade every node, and then run 'headroom finish-upgrade'", p.Features, f, what)
+	return fmt.Errorf("the cluster runs at feature version %d, and needs %d for %s; upgrade every node, and then run 'headroom finish-upgrade'", p.FeatureVersion(), f, what)
 }
 
 // Check returns an error if a program that supports up to f must not act in a cluster of some version.

@@ -22,7 +22,7 @@ func (f Forfeit) replaces(old Forfeit) bool {
 
 // WithForfeits returns what an edge's list becomes with some more, and whether that differs.
 func (p *Plan) WithForfeits(edge unit.NodeID, more []Forfeit) (list []Forfeit, changed bool) {
-	if !p.Allows(RepairFeatures) || p.Retired(edge) {
+	if p.Retired(edge) {
 		return nil, false
 	}
 	list = slices.Clone(p.Nodes[edge].Forfeits)

@@ -33,9 +33,7 @@ func (p *Plan) HomeKnowsEveryRun(edge unit.NodeID, g unit.Generation) bool {
 func (p *Plan) AssignHomes() {
 	assign := func(n *Node, l *Link) {
 		if n.Home == nil {
-			if n.Home = new(l.Steward); p.Allows(RepairFeatures) {
-				n.HomeSince = p.Stewards[l.Steward].Generation
-			}
+			n.Home, n.HomeSince = new(l.Steward), p.Stewards[l.Steward].Generation
 		}
 	}
 	for i := range p.Nodes {

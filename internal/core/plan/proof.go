@@ -9,10 +9,8 @@ import (
 // This file says what an edge's word is good for, where steward machines hold every steward.
 
 // WantsProof reports whether an edge must prove what it says that a steward or another edge has told it.
-func (p *Plan) WantsProof() bool { return p.MachinesOnly && p.Allows(FrontDoorFeatures) }
-
-// GivesSecrets reports whether the founders of a steward are given its secret.
-func (p *Plan) GivesSecrets() bool { return p.WantsProof() && p.Allows(RepairFeatures) }
+// A steward's founders are then given its secret.
+func (p *Plan) WantsProof() bool { return p.MachinesOnly }
 
 // MayHold reports whether an edge has a path over a link, or once had one.
 func (p *Plan) MayHold(edge unit.NodeID, link unit.LinkID) bool {

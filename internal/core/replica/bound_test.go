@@ -230,7 +230,7 @@ func TestABoundReplicaThatLearnsItsTrustWasWithdrawnNeedsMoreThanABareMajority(t
 
 func TestAMemberTellsAnOldDiskThatItsTrustWasWithdrawn(t *testing.T) {
 	c, frames := lagging(t)
-	c.plan.Features, c.plan.Nodes[2].TrustDisk, c.nodes[2].frames = plan.RepairFeatures, plan.TrustAlways, c.nodes[2].frames[:frames]
+	c.plan.Nodes[2].TrustDisk, c.nodes[2].frames = plan.TrustAlways, c.nodes[2].frames[:frames]
 	c.blackout(1, 2)
 	later := *c.plan
 	later.Version, later.Nodes = later.Version+1, slices.Clone(later.Nodes)

@@ -22,7 +22,7 @@ const askFormerEvery = time.Second
 
 // declaredEnd is what a tombstone tells of the log that it has replaced.
 func (s *slot) declaredEnd() uint64 {
-	if !s.putBack || !s.host.plan.Allows(plan.RepairFeatures) {
+	if !s.putBack {
 		return 0
 	}
 	return s.putBackTo

@@ -115,9 +115,7 @@ func (g *Group) answerProbe(m *wire.RaftProbe) {
 		Route: g.route(m.Route.From), Incarnation: g.incarnation(), Known: g.store.recovery.Incarnations, Cofounder: g.foundedWith(m),
 		Nonce: m.Nonce, Term: g.Term(), Led: g.election.led(), Recovered: g.state != Recovering && !g.shirks(m), Settled: g.slot.testify(g.settled()),
 	}
-	if p := g.host.plan; p.Allows(plan.RepairFeatures) {
-		reply.DistrustedIn = p.Distrusts(m.Route.From.Node())
-	}
+	reply.DistrustedIn = g.host.plan.Distrusts(m.Route.From.Node())
 	if g.votes() { // Otherwise the others could wait for ever on a log whose holder cannot campaign.
 		reply.Last, reply.Pending = g.store.log.last(), g.pendingRosters()
 	}

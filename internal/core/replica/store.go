@@ -4,7 +4,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"headroom/internal/core/invariant"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -150,7 +149,6 @@ func (s *store) write(applied uint64, snapshot func() *wire.RaftSnapshot) {
 	}
 	if s.needsRecovery {
 		f.Recovery = new(s.recovery)
-		f.Recovery.Overwritten = s.recovery.Overwritten && s.slot.host.plan.Allows(plan.RepairFeatures)
 	}
 	f.Entries = toWireEntries(s.log.after(f.After))
 	s.slot.write(&f)

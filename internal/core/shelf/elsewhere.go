@@ -3,7 +3,6 @@ package shelf
 import (
 	"slices"
 
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -106,15 +105,6 @@ func (s *Shelf) Awaited() (nodes []unit.NodeID) {
 // misses reports whether the edge has found that it lacks events, and a peer has not answered since.
 func (s *Shelf) misses(r *row, p *peer) bool {
 	return r.owner == s.c.Self && !p.heard && s.expectUntil != 0
-}
-
-// releases reports whether an edge's catalogue shows that it needs nothing of a row.
-func (s *Shelf) releases(r *row, m *wire.Catalogue) bool {
-	if s.c.Plan.Allows(plan.FrontDoorFeatures) {
-		return !m.Fetching
-	}
-	has := holdingsOf(m.Volumes)
-	return !slices.ContainsFunc(r.volumes, func(v wire.Volume) bool { return has.lack(v, v.Rest) })
 }
 
 // OnlyCopy finds an edge of whose events this node may have the only copy. It is for a node that is stopping.

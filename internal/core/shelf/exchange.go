@@ -158,9 +158,6 @@ func (s *Shelf) inventoryAt(r *row, p *peer) unit.Mono {
 
 func (s *Shelf) sendInventory(r *row, p *peer) {
 	m := &wire.Inventory{Owner: r.owner, Digest: r.digest, Before: p.nextPage(), Doubts: s.doubts(r)}
-	if (r.owner == s.c.Self || s.parting.begun) && !s.c.Plan.Allows(plan.FrontDoorFeatures) {
-		m.Digest++ // The peer must list what it has, since an empty answer could mean all or nothing.
-	}
 	s.c.Env.Send(p.node, m)
 	if p.unanswered {
 		p.current, p.offered = false, false
@@ -206,7 +203,7 @@ func (s *Shelf) hearInventory(r *row, p *peer, m *wire.Inventory) {
 	answer := s.catalogue(r, p, nil)
 	if m.Digest != r.digest || len(r.saving) > 0 || m.Before != nil {
 		answer = s.page(r, p, m.Before)
-	} else if s.c.Plan.Allows(plan.FrontDoorFeatures) {
+	} else {
 		answer.Digest = r.digest
 	}
 	answer.Complete = m.Doubts && s.complete()
@@ -218,11 +215,9 @@ func (s *Shelf) hearInventory(r *row, p *peer, m *wire.Inventory) {
 
 func (s *Shelf) catalogue(r *row, to *peer, volumes []wire.Volume) *wire.Catalogue {
 	m := &wire.Catalogue{Owner: r.owner, Volumes: volumes}
-	switch {
-	case !s.c.Plan.Allows(plan.FrontDoorFeatures):
-	case r.owner == s.c.Self:
+	if r.owner == s.c.Self {
 		m.Fetching = s.parting.logged == 0 || slices.Contains(s.Awaited(), to.node) // Until its log is open, it cannot tell what it lacks.
-	default:
+	} else {
 		m.Fetching = to.fetches() || len(r.saving) > 0
 	}
 	return m

@@ -50,7 +50,7 @@ func (o outlet) Send(to unit.NodeID, m wire.Message) {
 func newTrio(copyBytes int) *trio {
 	t := new(trio)
 	for i := range t.shelves {
-		p := &plan.Plan{Features: plan.RepairFeatures, CopyBytes: copyBytes, Nodes: []plan.Node{{Backups: []unit.NodeID{backup}, FormerBackups: []unit.NodeID{former}}, {}, {}}}
+		p := &plan.Plan{CopyBytes: copyBytes, Nodes: []plan.Node{{Backups: []unit.NodeID{backup}, FormerBackups: []unit.NodeID{former}}, {}, {}}}
 		self := unit.NodeID(i)
 		t.shelves[i] = Open(Config{Self: self, Plan: p, Env: outlet{trio: t, self: self}, HasCopy: func(unit.NodeID) bool { return true }}, nil, 1)
 	}

@@ -30,7 +30,7 @@ func olderThan(v *wire.Volume, list []wire.Volume) int {
 // page is what a node says that it has. A backup leaves out what it has not synced, since its edge relies on the answer.
 func (s *Shelf) page(r *row, p *peer, before *wire.Volume) *wire.Catalogue {
 	from, to := 0, olderThan(before, r.volumes)
-	if to > pageVolumes && s.c.Plan.Allows(plan.RepairFeatures) {
+	if to > pageVolumes {
 		from = olderThan(&r.volumes[to-pageVolumes], r.volumes) // Volumes of one age stay together.
 	}
 	unsynced := func(v wire.Volume) bool { return r.owner != s.c.Self && r.isSaving(v) }

@@ -38,7 +38,7 @@ func (s *Shelf) Leave() {
 func (s *Shelf) hearWhileParting(r *row, p *peer, m *wire.Catalogue) {
 	p.inquireBy(s.now.Add(partingPeriod))
 	if r.owner != s.c.Self {
-		p.released, p.complete = s.releases(r, m), m.Complete
+		p.released, p.complete = !m.Fetching, m.Complete
 	}
 }
 

@@ -304,9 +304,7 @@ func (s *Shelf) store(r *row, v wire.Volume, data []byte) {
 		p.slot, s.slots = s.slots, s.slots+1
 	}
 	p.label = label{Owner: r.owner, Volume: v}
-	if s.c.Plan.Allows(plan.RepairFeatures) {
-		p.Check = p.check()
-	}
+	p.Check = p.check()
 	s.write(p, append(protowire.AppendBytes(nil, codec.Marshal(&p.label)), data...))
 	r.saving = append(r.saving, p)
 	s.file(p)

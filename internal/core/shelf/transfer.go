@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -91,7 +90,7 @@ func (s *Shelf) fetch(r *row, p *peer) unit.Mono {
 		return s.now
 	default:
 		ask := &wire.AskPiece{Owner: r.owner, Volume: t.volume, From: len(t.data)}
-		if t.tries == 0 && s.c.Plan.Allows(plan.FrontDoorFeatures) {
+		if t.tries == 0 {
 			ask.Extra = p.line.extra
 		}
 		s.c.Env.Send(p.node, ask)

@@ -5,7 +5,6 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -54,7 +53,7 @@ func (s *Shelf) unlabelled() bool {
 
 // doubts reports whether another edge is to be asked that.
 func (s *Shelf) doubts(r *row) bool {
-	return s.parting.begun && r.owner != s.c.Self && s.c.Plan.Allows(plan.RepairFeatures) && s.unlabelled()
+	return s.parting.begun && r.owner != s.c.Self && s.unlabelled()
 }
 
 // SetKeptFrom gives the function that says from which event on the edge has them all.

@@ -51,7 +51,7 @@ func (l *leader) refound() {
 	l.closeFoundings()
 	l.tick()
 	now, debts := l.site.Clock.Now(), l.ahead.Inherited.Debts.OverlookedBy(p)
-	op := &ledger.Adopt{Plan: p.Rank(), Features: p.Features, Term: ledger.Term{Now: now, Length: max(l.reach(), debts.Until.Sub(now))}, Debts: debts.Fences}
+	op := &ledger.Adopt{Plan: p.Rank(), Features: p.FeatureVersion(), Term: ledger.Term{Now: now, Length: max(l.reach(), debts.Until.Sub(now))}, Debts: debts.Fences}
 	arrears := arrearsOf(p)
 	for id := range unit.LinkID(len(p.Links)) {
 		if link := &p.Links[id]; link.Steward == l.name.Steward {
@@ -77,9 +77,6 @@ func (l *leader) inherit() {
 		return
 	}
 	for _, forfeit := range append(lineage.ForfeitsIn(l.plan, l.name.Steward), l.ahead.Inherited.Forfeits...) {
-		if l.ahead.Features < plan.RepairFeatures { // The refounding has undone an upgrade.
-			forfeit = lineage.LastRun{Node: forfeit.Node, Mark: forfeit.Mark}
-		}
 		l.do(ledger.Op{Bequeath: &forfeit})
 	}
 }
@@ -184,7 +181,7 @@ func (a *adoption) sendIfFull() {
 }
 
 func (a *adoption) sendPiece() {
-	a.piece.Plan, a.piece.Features = a.plan.Rank(), a.plan.Features
+	a.piece.Plan, a.piece.Features = a.plan.Rank(), a.plan.FeatureVersion()
 	if len(a.piece.Debts) > 0 {
 		a.tick()
 		a.piece.Term.Now = a.site.Clock.Earliest()

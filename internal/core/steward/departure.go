@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"headroom/internal/core/ledger"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -54,11 +53,9 @@ func (s *Steward) Forfeit(node unit.NodeID, seen unit.Epoch) error {
 	if l.plan == nil || talk.inTouch || l.site.Clock.Mono().Sub(talk.openedAt) < forfeitWait {
 		return ErrNotSilent
 	}
-	forfeit := &ledger.Forfeit{Node: node, Epoch: seen}
-	if l.ahead.Features >= plan.RepairFeatures {
-		if forfeit.In = l.name.Generation; l.site.Clock.Trusted() {
-			forfeit.At = l.site.Clock.Now()
-		}
+	forfeit := &ledger.Forfeit{Node: node, Epoch: seen, In: l.name.Generation}
+	if l.site.Clock.Trusted() {
+		forfeit.At = l.site.Clock.Now()
 	}
 	if !l.free(ledger.Op{Forfeit: forfeit}) {
 		return ErrChanged

@@ -24,9 +24,6 @@ func (l *leader) endFencesOf(s *session, order *wire.FenceEnd) {
 // strays lists the links on which an edge is fenced, although the plan does not know that it holds any.
 // Its process may, from an earlier plan, but the next one would not.
 func (l *leader) strays(node unit.NodeID) (links []unit.LinkID) {
-	if !l.plan.Allows(plan.RepairFeatures) {
-		return nil
-	}
 	for _, f := range l.ahead.FencesOf(node) {
 		for _, t := range f.Totals {
 			if !plan.IsLimit(t.Link) && !l.plan.MayHold(node, t.Link) {

@@ -48,7 +48,7 @@ func TestWhatIsLeftOfARefoundingsFenceGoesOnlyToTheRunThatListedIt(t *testing.T)
 func TestADebtOnALinkThatItsEdgeDoesNotKnowNeverBecomesQuota(t *testing.T) {
 	for _, lists := range []bool{false, true} {
 		o := refoundedOffice(t)
-		o.site.Plan.Features, o.site.Features, o.site.Plan.Links[0].Sharers = plan.RepairFeatures, plan.RepairFeatures, []unit.NodeID{1}
+		o.site.Plan.Features, o.site.Features, o.site.Plan.Links[0].Sharers = plan.BaseFeatures, plan.BaseFeatures, []unit.NodeID{1}
 		owed := ledger.Charge{Deadline: ledger.Deadline{Horizon: o.now.Wall.Add(time.Minute)}, Totals: []ledger.Total{{Granted: unit.Gbps}}}
 		o.putBack(ledger.Inheritance{Debts: ledger.Debts{Fences: []*ledger.Fence{{Charge: owed, Name: 2}}}}.Snapshot())
 		o.steward.Receive(0, &wire.CheckIn{Mark: unit.Mark{Incarnation: 4, Number: 1, Run: 1}, InDoubt: true})

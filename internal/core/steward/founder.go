@@ -11,7 +11,7 @@ import (
 // choose answers a bid once the winner of its place is committed. A founder need not be an edge of this steward, so it joins no roster.
 func (l *leader) choose(bid wire.Founder) {
 	secret, founded := l.ahead.SecretOf(bid.Steward)
-	if !founded && l.plan.GivesSecrets() {
+	if !founded && l.plan.WantsProof() {
 		secret = proof.Draw(l.site.Rand)
 	}
 	bid.Secret = secret

@@ -105,9 +105,7 @@ func (l *leader) post(to unit.NodeID, m wire.Message) {
 			w.PromiseProof = l.tagPromise(to, w.Promise)
 		}
 	case *wire.BackupsListed:
-		if l.plan.Allows(plan.FrontDoorFeatures) {
-			m.Commit = l.lastCommit()
-		}
+		m.Commit = l.lastCommit()
 	}
 	l.site.Env.Send(to, m)
 }

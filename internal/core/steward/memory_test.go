@@ -18,7 +18,7 @@ func guardedOffice(t testing.TB) (o *office, secretless []byte) {
 	o = newOffice(t)
 	secretless = o.steward.Snapshot()
 	next := *o.site.Plan
-	next.Version, next.MachinesOnly, next.Features = 2, true, plan.FrontDoorFeatures
+	next.Version, next.MachinesOnly, next.Features = 2, true, plan.BaseFeatures
 	next.Stewards = []plan.Steward{{FoundedAt: plan.FirstFounding}}
 	o.site.Plan, o.site.Features, o.site.Rand = &next, next.Features, rand.New(rand.NewPCG(3, 4))
 	o.pass(10 * time.Millisecond)
@@ -99,7 +99,7 @@ func TestLaterBooksThatBeganWithTheirSecretTakeNoBareWord(t *testing.T) {
 	}
 }
 
-// Books that were founded before plan.RepairFeatures draw another secret, and so cannot tell the honest edge from the one in the test above.
+// Books that were founded before feature version 7 draw another secret, and so cannot tell the honest edge from the one in the test above.
 func TestKnownIssueLaterBooksThatArePutBackToBeforeTheirFirstCommitIgnoreALateWitness(t *testing.T) {
 	for _, hadCommitted := range []bool{true, false} {
 		o, _ := guardedOffice(t)
@@ -127,9 +127,7 @@ func TestBooksThatWereGivenTheirSecretHeedAWitnessFromTheirFirstCommit(t *testin
 
 func TestTheArbiterGivesAllFoundersOfAStewardOneSecret(t *testing.T) {
 	guarded, _ := guardedOffice(t)
-	guarded.site.Plan.Features, guarded.site.Features = plan.RepairFeatures, plan.RepairFeatures
-	upgrading, _ := guardedOffice(t)
-	for o, want := range map[*office]int{guarded: 2, upgrading: 0, newOffice(t): 0} {
+	for o, want := range map[*office]int{guarded: 2, newOffice(t): 0} {
 		for node := range unit.NodeID(2) {
 			for _, steward := range []unit.StewardID{1, 2} {
 				o.steward.Receive(node, &wire.FounderBid{Founder: wire.Founder{Steward: steward, Node: node, Disk: 5, Secret: proof.Secret{1}}})

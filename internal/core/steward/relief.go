@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"headroom/internal/core/ledger"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -151,9 +150,6 @@ func (l *leader) shareRelief(r *relief, holders [][]*holder, young bool) {
 		for j, h := range holders[i] {
 			next := c.Edges[j].Relief
 			next.Excess = next.Excess || young
-			if next.Cut != nil && !l.plan.Allows(plan.RepairFeatures) {
-				next.Cut.Totals = nil
-			}
 			l.ask(h, next)
 			cut = cut || h.relief.Cut != nil
 		}

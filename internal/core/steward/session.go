@@ -93,9 +93,7 @@ func (l *leader) standing(s *session) *wire.Standing {
 	}
 	m.Closed, m.Forfeited = l.ahead.OfferOf(s.node) != nil, slices.Contains(l.ahead.Forfeited, s.node)
 	m.ForfeitedAt = l.ahead.FirstForfeit(s.node).At
-	if m.Bequests, m.ForfeitedUpTo = l.ahead.BequestsFor(s.node); l.ahead.Features < plan.RepairFeatures {
-		m.Bequests = nil
-	}
+	m.Bequests, m.ForfeitedUpTo = l.ahead.BequestsFor(s.node)
 	return m
 }
 

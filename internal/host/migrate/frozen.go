@@ -8,6 +8,9 @@ import (
 // The structs of this package are frozen. Their names, order and cbor tags say how the earlier releases stored a value,
 // and their pb tags say which field of today's struct takes it. The schema's guard keeps those numbers from moving.
 
+// firstFeatures is the version that a plan or a ledger states once it is no longer CBOR.
+const firstFeatures = 5
+
 // recast returns today's struct for a frozen one.
 func recast[Today, Frozen any](v Frozen) (today Today) {
 	if err := codec.Unmarshal(codec.Marshal(&v), &today); err != nil {

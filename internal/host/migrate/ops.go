@@ -8,7 +8,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"headroom/internal/core/ledger"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -56,7 +55,7 @@ func (e entry) translation() (ops []ledger.Op, exact bool) {
 func (o op) today() ledger.Op {
 	today := recast[ledger.Op](o)
 	if today.Adopt != nil {
-		today.Adopt.Features = plan.BaseFeatures
+		today.Adopt.Features = firstFeatures
 	}
 	if c := today.CheckIn; c != nil { // An edge kept at least what it used, where today it keeps at most its quota.
 		for i := range c.Request.Claims {

@@ -44,10 +44,11 @@ func (old *oldPlan) convert() (*plan.Plan, error) {
 	if err := p.Follows(&plan.Plan{Cluster: p.Cluster}); err != nil {
 		return nil, err
 	}
-	p.Features = plan.BaseFeatures
-	p.AssignHomes()
+	p.Features = firstFeatures
+	p.AssignHomes() // Any earlier generation of an edge's home may have known it.
 	for i := range p.Nodes {
-		if n := &p.Nodes[i]; n.StewardMachine { // It has no log of reservations any more.
+		n := &p.Nodes[i]
+		if n.HomeSince = 0; n.StewardMachine { // It has no log of reservations any more.
 			n.Backups, n.FormerBackups = nil, nil
 		}
 	}

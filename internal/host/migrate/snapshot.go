@@ -40,7 +40,7 @@ func restore(data []byte) (books, error) {
 		return books{}, err
 	}
 	if s.Begun.Version != 0 { // A ledger gets its feature version with its first plan.
-		s.Features = plan.BaseFeatures
+		s.Features = firstFeatures
 	}
 	l, err := ledger.Restore(codec.Marshal(&s))
 	return books{l}, err

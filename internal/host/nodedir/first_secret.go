@@ -19,7 +19,7 @@ type firstSecret struct {
 }
 
 func (c *Cluster) giveFirstSecret() error {
-	if !c.Plan.GivesSecrets() {
+	if !c.Plan.WantsProof() {
 		return nil
 	}
 	given := firstSecret{versioned: current()}

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -20,7 +19,12 @@ const protocolFamily = "headroom-peer/"
 // protocols lists what the node speaks, the newest first. Nothing below the plan's feature version is among them:
 // a program that comes back on an old disk has only its peers to tell it that it cannot read the cluster's logs and plans.
 func (t *Transport) protocols() (protocols []string) {
-	for v := t.supported; v >= max(t.supported-1, plan.BaseFeatures, t.plan.Load().Features); v-- {
+	p := t.plan.Load()
+	lowest := max(t.supported-1, p.Features)
+	if p.PredatesBase() {
+		lowest = t.supported
+	}
+	for v := t.supported; v >= lowest; v-- {
 		protocols = append(protocols, fmt.Sprint(protocolFamily, v))
 	}
 	return slices.Clip(protocols)

@@ -17,7 +17,8 @@ func TestEachReleaseSpeaksItsOwnVersionAndTheOneBefore(t *testing.T) {
 	for _, l := range listeners {
 		c.plan.Nodes = append(c.plan.Nodes, plan.Node{PeerAddr: l.Addr().String()})
 	}
-	for i, supported := range []plan.Features{5, 6, 7, 7} {
+	c.plan.Features = 7
+	for i, supported := range []plan.Features{7, 8, 9, 9} {
 		n := must(New(Config{Identity: c.identity(unit.NodeID(i)), Plan: c.plan, Log: slog.New(slog.DiscardHandler)}))
 		n.supported = supported
 		n.Start(listeners[i], &testNode{hangUps: make(chan unit.NodeID, 16)})
@@ -27,7 +28,7 @@ func TestEachReleaseSpeaksItsOwnVersionAndTheOneBefore(t *testing.T) {
 	for _, pair := range []struct {
 		from, to unit.NodeID
 		agreed   string
-	}{{0, 1, "5"}, {2, 1, "6"}, {2, 3, "7"}, {0, 2, ""}, {3, 0, ""}} {
+	}{{0, 1, "7"}, {2, 1, "8"}, {2, 3, "9"}, {0, 2, ""}, {3, 0, ""}} {
 		switch err := nodes[pair.from].Greet(t.Context(), pair.to); {
 		case pair.agreed == "" && errors.Is(err, ErrOtherRelease):
 		case err != nil:
@@ -68,5 +69,22 @@ func TestAReleaseBelowThePlansFeatureVersionIsShutOut(t *testing.T) {
 	}
 	if err := older.link(0).connect(t.Context(), c.plan.Nodes[0].PeerAddr); !errors.Is(err, ErrOtherRelease) {
 		t.Errorf("its call gives %v", err)
+	}
+}
+
+func TestAConvertedClusterShutsOutTheReleaseBefore(t *testing.T) {
+	c := newCluster(t, 0)
+	listeners := []net.Listener{listen(), listen()}
+	for _, l := range listeners {
+		c.plan.Nodes = append(c.plan.Nodes, plan.Node{PeerAddr: l.Addr().String()})
+	}
+	c.plan.Features = plan.BaseFeatures - 1
+	newer := c.start(0, c.plan, listeners[0])
+	older := must(New(Config{Identity: c.identity(1), Plan: c.plan, Log: slog.New(slog.DiscardHandler)}))
+	older.supported = plan.BaseFeatures
+	older.Start(listeners[1], &testNode{hangUps: make(chan unit.NodeID, 16)})
+	t.Cleanup(older.Close)
+	if err := newer.Greet(t.Context(), 1); !errors.Is(err, ErrOtherRelease) {
+		t.Errorf("calling it gives %v", err)
 	}
 }

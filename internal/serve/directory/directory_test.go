@@ -8,13 +8,13 @@ import (
 )
 
 func TestARetirementThatRecordedNothingCountsAsAbandonedEvenAfterTheUpgrade(t *testing.T) {
-	for features, want := range map[plan.Features]int{plan.FrontDoorFeatures: 1, plan.RepairFeatures: 0} {
-		p, err := placement.Retire(&plan.Plan{Features: features, Stewards: make([]plan.Steward, 1), Nodes: []plan.Node{{State: plan.Draining}, {State: plan.Retired, StewardMachine: true}}}, 0)
+	for recorded, want := range map[bool]int{false: 1, true: 0} {
+		p, err := placement.Retire(&plan.Plan{Stewards: make([]plan.Steward, 1), Nodes: []plan.Node{{State: plan.Draining}, {State: plan.Retired, StewardMachine: true}}}, 0)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if p.Features = plan.RepairFeatures; len(Of(p).AbandonedEdges) != want {
-			t.Errorf("after a retirement at feature version %d, the directory lists %v", features, Of(p).AbandonedEdges)
+		if p.Nodes[0].AwaitedOthers = p.Nodes[0].AwaitedOthers && recorded; len(Of(p).AbandonedEdges) != want {
+			t.Errorf("after a retirement that was recorded (%t), the directory lists %v", recorded, Of(p).AbandonedEdges)
 		}
 	}
 }

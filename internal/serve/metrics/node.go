@@ -90,7 +90,7 @@ func (n nodeCollector) Collect(out chan<- prometheus.Metric) {
 
 func collectEdge(out chan<- prometheus.Metric, p *plan.Plan, e *view.Edge) {
 	emit(out, info, 1, p.Nodes[e.Node].Name, p.Nodes[e.Node].Region, view.Release)
-	emit(out, features, int(p.Features))
+	emit(out, features, int(p.FeatureVersion()))
 	emit(out, diskTrusted, bit(e.DiskTrusted))
 	emit(out, keepsMark, bit(e.BootMark))
 	emit(out, stranded, e.Stranded)

@@ -115,7 +115,7 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, words map
 		SeenFrom:       nodeName(p, self),
 		GatheredAt:     timestamppb.Now(),
 		PlanVersion:    uint32(p.Version),
-		FeatureVersion: uint32(p.Features),
+		FeatureVersion: uint32(p.FeatureVersion()),
 		LongestFreeze:  durationpb.New(p.MaxTTL + p.Lease),
 	}
 	for i := range p.Links {

@@ -19,7 +19,6 @@ import (
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/view"
 	"headroom/internal/host/fsync"
 )
@@ -38,7 +37,7 @@ const (
 	unnamedRun = "\n"
 )
 
-// exportID is an export's name, and from feature version 7 a line feed and the name of its token. So no token speaks for another's export.
+// exportID is an export's name, then a line feed and the name of its token. So no token speaks for another's export.
 type exportID string
 
 func (id exportID) name() string {
@@ -113,15 +112,10 @@ func (s *Service) HearOfExport(token string, r *v1.ReportExportRequest) (*v1.Rep
 		return nil, status.Errorf(codes.InvalidArgument, "an export's run may have up to %d bytes, and no control character", api.MaxExportNameBytes)
 	}
 	p, id := s.node.Plan(), exportID(r.Name)
-	if err := p.Require(plan.FrontDoorFeatures, "an edge to know its exports"); err != nil {
-		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	if token != "" {
+		id += exportID("\n" + token)
 	}
-	report := export{Cursor: cursor.String(), HeardAt: time.Now()}
-	if p.Allows(plan.RepairFeatures) {
-		if report.Run, report.Attempt = r.Run, r.Attempt; token != "" {
-			id += exportID("\n" + token)
-		}
-	}
+	report := export{Cursor: cursor.String(), HeardAt: time.Now(), Run: r.Run, Attempt: r.Attempt}
 	id, isSaved, err := s.exports.note(id, report, r.EarlierRuns)
 	if err != nil {
 		return nil, err

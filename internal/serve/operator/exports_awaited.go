@@ -18,11 +18,11 @@ import (
 // It may have been added, or have lost its disk, since an export last ran, so the registrars are asked for names too.
 func (s *Service) checkExports(ctx context.Context, p *plan.Plan, leaving heard, abandoned []string) error {
 	node := &p.Nodes[leaving.from]
-	if node.StewardMachine || !p.Allows(plan.FrontDoorFeatures) {
+	if node.StewardMachine {
 		return nil
 	}
 	s.exports.learn(leaving.Exports) // It may be the only one to know them, and fall silent.
-	others, err := s.askEach(ctx, p, registrarsBut(p, leaving.from), s.aboutExports(p))
+	others, err := s.askEach(ctx, p, registrarsBut(p, leaving.from), s.aboutExports())
 	if err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ func registrarsBut(p *plan.Plan, node unit.NodeID) []unit.NodeID {
 func (s *Service) ShareExports(ctx context.Context) {
 	told := map[unit.NodeID][]exportID{}
 	for pause := firstSharingPause; ; pause = min(2*pause, lastSharingPause) {
-		if p := s.node.Plan(); p.Allows(plan.FrontDoorFeatures) && slices.Contains(registrars(p), s.node.Self()) {
+		if p := s.node.Plan(); slices.Contains(registrars(p), s.node.Self()) {
 			s.tradeExports(ctx, p, told)
 		}
 		_ = s.exports.save() // The next round tries again, and any export that reports is told.
@@ -59,10 +59,10 @@ func (s *Service) lodgeExport(p *plan.Plan, id exportID) error {
 	x.mu.Lock()
 	lodged := x.lodged[id]
 	x.mu.Unlock()
-	if lodged || !p.Allows(plan.RepairFeatures) {
+	if lodged {
 		return nil
 	}
-	others, q := registrarsBut(p, s.node.Self()), s.aboutExports(p)
+	others, q := registrarsBut(p, s.node.Self()), s.aboutExports()
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	replies, _ := s.askEach(context.Background(), p, others[:min(len(others), asked)], q) // Each question has its own time limit.
 	if len(others) > 0 && !slices.ContainsFunc(replies, func(h heard) bool { return h.err == nil }) {
@@ -78,16 +78,12 @@ func (s *Service) lodgeExport(p *plan.Plan, id exportID) error {
 }
 
 // aboutExports asks for a node's names, and tells it of this one's.
-func (s *Service) aboutExports(p *plan.Plan) question {
-	q := question{Topic: topicEdge}
-	if p.Allows(plan.RepairFeatures) {
-		q.Exports = s.exports.all()
-	}
-	return q
+func (s *Service) aboutExports() question {
+	return question{Topic: topicEdge, Exports: s.exports.all()}
 }
 
 func (s *Service) tradeExports(ctx context.Context, p *plan.Plan, told map[unit.NodeID][]exportID) {
-	q := s.aboutExports(p)
+	q := s.aboutExports()
 	untold := slices.DeleteFunc(registrarsBut(p, s.node.Self()), func(id unit.NodeID) bool {
 		had, asked := told[id]
 		return asked && slices.Equal(had, q.Exports)

@@ -248,17 +248,3 @@ func TestAReaderThatNamesNoRunSharesItsNameWithNoneThatDoes(t *testing.T) {
 	})
 }
 
-func TestNoEdgeIsRetiredBeforeExportsCanReportUnlessAllAreGivenUp(t *testing.T) {
-	whileDrained(t, func(t *testing.T, leaving *fakeNode, _ func(codes.Code, string)) {
-		p := *leaving.plan.Load()
-		p.Features = plan.FrontDoorFeatures - 1
-		for _, n := range leaving.fleet.nodes {
-			n.plan.Store(&p)
-		}
-		leaving.fleet.seatAll(&p)
-		retired := must(placement.Retire(&p, leaving.id))
-		propose(t, leaving, "admin", retired, codes.FailedPrecondition, "finish-upgrade")
-		must(leaving.ProposePlan(WithToken(t.Context(), "admin"), &v1.ProposePlanRequest{Change: leaving.fleet.changeTo(retired), AbandonedExports: []string{furtherExports}}))
-		synctest.Wait()
-	})
-}

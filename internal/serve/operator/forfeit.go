@@ -150,8 +150,8 @@ func (s *Service) Forfeit(ctx context.Context, r *v1.ForfeitRequest) (*v1.Forfei
 			return nil, err
 		}
 	}
-	if err := s.orderForfeits(ctx, p, accounts); err != nil || !p.Allows(plan.RepairFeatures) {
-		return &v1.ForfeitResponse{}, err
+	if err := s.orderForfeits(ctx, p, accounts); err != nil {
+		return nil, err
 	}
 	if accounts, err = s.accountsOf(ctx, p, id); err != nil {
 		return nil, err

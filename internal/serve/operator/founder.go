@@ -49,10 +49,10 @@ func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Pl
 		i := surviving(current, all)
 		order.States, order.Forfeits, order.Runs, order.Debts = i.States, i.Forfeits, i.Runs, i.Debts
 		next.AddArrears(i.Debts.Arrears)
-		if next.GivesSecrets() {
+		if next.WantsProof() {
 			_, _ = rand.Read(order.Secret[:]) // It never fails.
 		}
-		if next.GivesSecrets() && !carries(current, next) {
+		if next.WantsProof() && !carries(current, next) {
 			order.Keys = survivingKeys(current, id, all)
 		}
 		if err := s.orderFounders(ctx, current, order); err != nil {

@@ -178,15 +178,9 @@ func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v
 	if err != nil {
 		return nil, err
 	}
-	if err := placement.CheckUnknownExports(current, next, r.DiskLost, r.AbandonedExports); err != nil {
-		return nil, status.Error(codes.FailedPrecondition, err.Error())
-	}
 	ctx, cancel := context.WithTimeout(ctx, 4*changeTimeout)
 	defer cancel()
-	order := question{Topic: topicPropose, Plan: next, DiskLost: r.DiskLost, Basis: b, Token: tokenOf(ctx)}
-	if current.Allows(plan.FrontDoorFeatures) {
-		order.AbandonedExports = r.AbandonedExports
-	}
+	order := question{Topic: topicPropose, Plan: next, DiskLost: r.DiskLost, Basis: b, Token: tokenOf(ctx), AbandonedExports: r.AbandonedExports}
 	if _, err := s.ask(ctx, to.from, order); err != nil {
 		return nil, err
 	}

@@ -167,7 +167,5 @@ func (d *Desk) AdvanceForfeit() {
 func (d *Desk) Count(v *view.Edge) {
 	v.Live, v.Unconfirmed, v.Stranded = d.Book.Live(), d.Router.CountUnconfirmed(), d.Router.Stranded
 	v.Admits, v.Rejects, v.Admitted = d.admits, d.Rejects, d.admitted
-	if d.Router.Plan.Allows(plan.FrontDoorFeatures) {
-		v.Tenants, v.Lapsed = d.DescribeTenants(), d.lapsed
-	}
+	v.Tenants, v.Lapsed = d.DescribeTenants(), d.lapsed
 }

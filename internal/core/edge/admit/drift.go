@@ -47,7 +47,7 @@ func (d *Desk) changedBy(k book.Key, c *choice, old *book.Entry) fields {
 		groupField.when(!bytes.Equal(c.Text, d.Text(k))))
 }
 
-// shortMark is the part of a mark that is kept before feature version 7.
+// shortMark is the part of a mark that a log from before feature version 7 has.
 const shortMark = math.MaxUint16
 
 // driftMark is a fingerprint of a Modify that has several options, and otherwise zero.

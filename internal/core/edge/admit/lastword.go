@@ -6,7 +6,6 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/edge/quota"
-	"headroom/internal/core/plan"
 )
 
 // This file lets a batch rename a reservation's group as it releases it, even on an edge that takes no other change. An Rx gateway so tells
@@ -16,7 +15,7 @@ import (
 func (d *Desk) decidePart(parts []call.Request, patient bool) *call.Answer {
 	r := &parts[0]
 	a := d.decide(r, patient)
-	if len(parts) == 1 || !isLastWord(r, &parts[1]) || !d.barsOnlyWhatStays(r, a) || d.Router.Outdated || !d.Router.Plan.Allows(plan.RepairFeatures) {
+	if len(parts) == 1 || !isLastWord(r, &parts[1]) || !d.barsOnlyWhatStays(r, a) || d.Router.Outdated {
 		return a
 	}
 	k := keyOf(r)

@@ -9,7 +9,6 @@ import (
 	"headroom/internal/core/edge/charge"
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/routes"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
 )
@@ -99,10 +98,8 @@ func (d *Desk) recordStanding(m *routes.Move, k book.Key, old book.Entry) {
 	}
 	c.Entry.Stranded = stranded
 	unconfirmed := !d.vouchesFor(k, &old, charge.Announced)
-	shown := unconfirmed && d.Router.Plan.Allows(plan.RepairFeatures)
-	doubted := shown || unconfirmed && d.Book.Doubted(k)
-	d.Restate(k, &c.Change, &was, old, book.Event{Kind: kind, Unconfirmed: shown})
-	if doubted {
+	d.Restate(k, &c.Change, &was, old, book.Event{Kind: kind, Unconfirmed: unconfirmed})
+	if unconfirmed {
 		d.noteDoubt(k, &c.Entry)
 	}
 	if m.Movable && c.Route.Move == nil {

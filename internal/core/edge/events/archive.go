@@ -7,7 +7,6 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/commitlog"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/shelf"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -102,13 +101,11 @@ func (a *Archive) reshelve() {
 // begin starts new drafts where the last ones end.
 func (a *Archive) begin(flooders wire.TenantList) {
 	first := a.whole.Next
-	v := wire.Volume{Stream: a.history.Cursor(first).Stream, First: first, Next: first, Packed: a.packs(), Flooders: flooders}
+	v := wire.Volume{Stream: a.history.Cursor(first).Stream, First: first, Next: first, Packed: true, Flooders: flooders}
 	a.whole, a.goal = draft{Volume: v}, 0
 	v.Abridged = true
 	a.abridged = draft{Volume: v}
 }
-
-func (a *Archive) packs() bool { return a.shelf.Plan().Allows(plan.FrontDoorFeatures) }
 
 // Flush puts events into volumes, and returns when to call it again.
 func (a *Archive) Flush(now unit.Mono) unit.Mono {
@@ -207,7 +204,7 @@ func (a *Archive) step(now unit.Mono) {
 func (a *Archive) aim(now unit.Mono) {
 	h := a.history
 	flooders := a.floods.judge(now, a.shelf.Room(), 2*min(volumeBytes, h.Room/4)) // It looks only once for each volume.
-	if d := &a.whole; flooders != d.Flooders || a.packs() != d.Packed || h.Cursor(d.Next).Stream != d.Stream {
+	if d := &a.whole; flooders != d.Flooders || !d.Packed || h.Cursor(d.Next).Stream != d.Stream {
 		a.begin(flooders)
 	}
 	a.goal = min(h.EndOf(a.whole.Stream), a.synced)

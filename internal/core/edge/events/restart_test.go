@@ -7,7 +7,11 @@ import (
 	"testing"
 
 	"headroom/internal/core/book"
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"headroom/internal/core/call"
+	"headroom/internal/core/codec"
+	"headroom/internal/core/wire"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/env"
@@ -21,22 +25,40 @@ import (
 type loneEdge struct {
 	env.Env
 	*Archive
-	features plan.Features
+	oldLabels bool // Its volumes are labelled as before feature version 7.
 	files    map[disk.LogID]disk.Contents
 	pending  []func()
 }
 
-func newLoneEdge(features plan.Features) *loneEdge {
+func newLoneEdge(oldLabels bool) *loneEdge {
 	h := NewHistory()
 	h.BeginStream(1<<63, 1)
-	e := &loneEdge{Archive: &Archive{history: &h}, features: features, files: map[disk.LogID]disk.Contents{}}
+	e := &loneEdge{Archive: &Archive{history: &h}, oldLabels: oldLabels, files: map[disk.LogID]disk.Contents{}}
 	e.restart()
 	return e
 }
 
 func (*loneEdge) Note(string, ...any) {}
 
+// withOldLabel leaves the checksum and the prior stream out of a volume's label.
+func withOldLabel(file []byte) []byte {
+	var label struct {
+		Owner  unit.NodeID `pb:"1"`
+		Volume wire.Volume `pb:"2"`
+		Check  uint64      `pb:"3"`
+	}
+	encoded, n := protowire.ConsumeBytes(file)
+	if err := codec.Unmarshal(encoded, &label); err != nil {
+		panic(err)
+	}
+	label.Check, label.Volume.Follows = 0, wire.PriorStream{}
+	return append(protowire.AppendBytes(nil, codec.Marshal(&label)), file[n:]...)
+}
+
 func (e *loneEdge) Write(log disk.LogID, f disk.Frame) {
+	if e.oldLabels && len(f.Data) > 0 {
+		f.Data = withOldLabel(f.Data)
+	}
 	e.files[log] = disk.Contents{Frames: []disk.Frame{f}}
 	e.pending = append(e.pending, func() { e.shelf.Synced(log, 1) })
 }
@@ -47,7 +69,7 @@ func (e *loneEdge) Read(log disk.LogID) {
 
 func (e *loneEdge) restart() {
 	e.history.ReplayNote(e.history.Note())
-	s := shelf.Open(shelf.Config{Plan: &plan.Plan{Features: e.features, Nodes: make([]plan.Node, 1)}, Env: e, HasCopy: func(unit.NodeID) bool { return false }}, e.files, 0)
+	s := shelf.Open(shelf.Config{Plan: &plan.Plan{Nodes: make([]plan.Node, 1)}, Env: e, HasCopy: func(unit.NodeID) bool { return false }}, e.files, 0)
 	e.Archive = OpenArchive(e.history, s, nil, new(work.Pacer))
 	e.settle()
 }
@@ -85,8 +107,8 @@ func (e *loneEdge) readVolumes() (all call.Page) {
 }
 
 // readAfterManyStarts also returns how many events there were. Only some of the starts have had one.
-func readAfterManyStarts(features plan.Features) (_ call.Page, events int) {
-	e := newLoneEdge(features)
+func readAfterManyStarts(oldLabels bool) (_ call.Page, events int) {
+	e := newLoneEdge(oldLabels)
 	for i := range uint64(3 * mostStreams) {
 		if i%7 == 0 && i < mostStreams {
 			e.add(false)
@@ -99,13 +121,13 @@ func readAfterManyStarts(features plan.Features) (_ call.Page, events int) {
 }
 
 func TestEventsOutlastAnyNumberOfStarts(t *testing.T) {
-	if page, events := readAfterManyStarts(plan.RepairFeatures); len(page.Events) != events || len(page.Gaps) > 0 {
+	if page, events := readAfterManyStarts(false); len(page.Events) != events || len(page.Gaps) > 0 {
 		t.Errorf("a reader gets %d of %d events, and the gaps %v", len(page.Events), events, page.Gaps)
 	}
 }
 
 func TestKnownIssueEventsFromBeforeFinishUpgradeOutlastOnly1024Starts(t *testing.T) {
-	if page, events := readAfterManyStarts(plan.FrontDoorFeatures); len(page.Events) == events || len(page.Gaps) == 0 {
+	if page, events := readAfterManyStarts(true); len(page.Events) == events || len(page.Gaps) == 0 {
 		t.Errorf("a reader gets %d of %d events, and the gaps %v", len(page.Events), events, page.Gaps)
 	}
 }
@@ -115,7 +137,7 @@ func TestNoFlippedBitInALabelWithoutAChecksumHidesAnEventInSilence(t *testing.T)
 	isRenewal := func(number uint64) bool { return number%5 == 0 }
 	for slot := range uint32(volumes) {
 		for bit, bits := 0, 1; bit < bits; bit++ {
-			e := newLoneEdge(plan.FrontDoorFeatures)
+			e := newLoneEdge(true)
 			for number := uint64(1); number < (volumes+1)*each; number++ {
 				if e.add(isRenewal(number)); number%each == 0 {
 					e.shelveAll()

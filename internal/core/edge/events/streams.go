@@ -6,7 +6,6 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/edge/record"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/wire"
 )
 
@@ -62,7 +61,7 @@ func (a *Archive) shelveOldStreams() {
 // priorTo is what a volume that begins at an event says of the stream before its own.
 func (a *Archive) priorTo(number uint64) (prior wire.PriorStream) {
 	h := a.history
-	if first := h.Streams[h.streamOf(number)].First; first > h.Streams[0].First && a.shelf.Plan().Allows(plan.RepairFeatures) {
+	if first := h.Streams[h.streamOf(number)].First; first > h.Streams[0].First {
 		return wire.PriorStream(h.Streams[h.streamOf(first-1)])
 	}
 	return prior

@@ -8,7 +8,6 @@ import (
 
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/lineage"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -78,9 +77,9 @@ func (q *Accounts) hearFences(a *account, told []wire.Fence) {
 }
 
 // fencedForABreak reports whether a steward holds a fence for what this edge may have lost. A refounding's may stand only
-// because no backup vouched for the run, which has then lost nothing of its own. That is never so before feature version 7.
+// because no backup vouched for the run, which has then lost nothing of its own.
 func (q *Accounts) fencedForABreak(a *account) bool {
-	whole := q.plan.Allows(plan.RepairFeatures) && q.settled(a) && q.state.Breaks.PutBackAt == 0
+	whole := q.settled(a) && q.state.Breaks.PutBackAt == 0
 	return slices.ContainsFunc(a.fences.list, func(f wire.Fence) bool { return f.Name != wire.BeforeRefounding || !whole })
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/lineage"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -45,11 +44,7 @@ func (q *Accounts) owesForfeit(a *account) bool {
 
 // meet notes that the log reflects all that a generation of a steward, or an earlier one, has ordered.
 func (q *Accounts) meet(g wire.Group) {
-	unmet := g.Generation + 1
-	if !q.plan.Allows(plan.RepairFeatures) {
-		unmet = 0
-	}
-	if d := q.state.With(g.Steward); d.Unmet != unmet {
+	if d, unmet := q.state.With(g.Steward), g.Generation+1; d.Unmet != unmet {
 		d.Unmet = unmet
 		q.save()
 	}
@@ -63,7 +58,7 @@ func (q *Accounts) forfeited(a *account, m *wire.Standing, at unit.Time) {
 	past := slices.MaxFunc([]unit.Mark{q.head(), m.ForfeitedUpTo}, unit.Mark.Compare)
 	past.Pos++
 	q.hadForfeit = true
-	if a == q.home && q.plan.Allows(plan.RepairFeatures) {
+	if a == q.home {
 		for _, other := range q.accounts {
 			if d := q.state.With(other.Group.Steward); !other.checkedIn {
 				d.EndedAt = cmp.Or(d.EndedAt, at)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"headroom/internal/core/book"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
@@ -26,9 +25,6 @@ func (q *Accounts) Weigh(k book.Key, w *Weighing) {
 
 // NoteOffPath notes demand for shares by a route that is not one of the plan's. It counts for as long as a reservation can last.
 func (q *Accounts) NoteOffPath(shares []*Share) {
-	if !q.plan.Allows(plan.RepairFeatures) {
-		return
-	}
 	now := q.clock.Mono()
 	for _, s := range shares {
 		if now >= s.offPathUntil {

@@ -7,7 +7,6 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
@@ -69,7 +68,7 @@ func (m *refusalMarks) add(l Tenure) disk.LogID {
 
 // MarkRefusal tells the next process of a tenure that GiveWay has refused.
 func (q *Accounts) MarkRefusal(shares []*Share, g Giver, l Tenure) {
-	if q.markedRefusals.has[l] || !q.plan.Allows(plan.FrontDoorFeatures) {
+	if q.markedRefusals.has[l] {
 		return
 	}
 	m := MarkedRefusal{KeyHigh: l.Key[0], KeyLow: l.Key[1], Expires: l.Expires}
@@ -78,7 +77,7 @@ func (q *Accounts) MarkRefusal(shares []*Share, g Giver, l Tenure) {
 			continue
 		}
 		by := markedRelief{Link: s.Link, Term: s.yielding.askedIn, Kept: s.relief().Kept}
-		if cut := s.chosen(); cut != nil && len(cut.Lots) <= mostMarkedLots && q.plan.Allows(plan.RepairFeatures) {
+		if cut := s.chosen(); cut != nil && len(cut.Lots) <= mostMarkedLots {
 			by.Cut = cut
 		}
 		m.By = append(m.By, by)

@@ -287,19 +287,14 @@ func (s *Share) chosen() *policy.Cut { return cmp.Or(s.yielding.asked.Cut, s.yie
 func (q *Accounts) useOf(s *Share, rank int) policy.ClassUse {
 	sums := q.renewable(s)
 	part := sums.PartOf(sums.Link(s.Of.Link), rank, s.Rank)
-	y, now, lots := q.yieldingOf(s), q.clock.Now(), 0
-	if q.plan.Allows(plan.FrontDoorFeatures) {
-		lots = min(policy.MostLots(s.sharers), len(part.Sizes))
-	}
+	y, now, lots := q.yieldingOf(s), q.clock.Now(), min(policy.MostLots(s.sharers), len(part.Sizes))
 	u, loose := policy.ClassUse{Used: part.Rate, Refused: y.sums[rank]}, part
 	loose.Rate, loose.Pieces = loose.Rate-u.Refused, loose.Pieces-y.pieces[rank]
 	for _, size := range part.Sizes[:lots] {
 		stays := max(size.Rate*unit.Kbps(size.Count)-y.byLot[lot{rank, size.Rate}], 0)
 		listed := policy.Lot{Size: size.Rate, Stays: stays, Renews: size.RenewedUntil > now, TTL: size.TTL}
-		if q.plan.Allows(plan.RepairFeatures) {
-			listed.Chosen = s.formerCut().Takes(rank, listed)
-			listed.Joined = size.JoinedUntil > now
-		}
+		listed.Chosen = s.formerCut().Takes(rank, listed)
+		listed.Joined = size.JoinedUntil > now
 		u.Lots = append(u.Lots, listed)
 		loose.Rate, loose.Pieces = loose.Rate-stays, loose.Pieces-int(stays/size.Rate)
 	}
@@ -307,7 +302,7 @@ func (q *Accounts) useOf(s *Share, rank int) policy.ClassUse {
 		loose.Unlisted = loose.Unlisted.With(size.Habit)
 	}
 	u.Grain, u.Renews = max(loose.Rate, 0)/unit.Kbps(max(loose.Pieces, 1)), loose.Unlisted.RenewedUntil > now
-	u.Joined = loose.Unlisted.JoinedUntil > now && q.plan.Allows(plan.RepairFeatures)
+	u.Joined = loose.Unlisted.JoinedUntil > now
 	if s.claims != nil {
 		u.Stranded = max(s.claims.amount(s.claims.streams[rank].once(s.claims.stranded[rank]))-s.standbyFor(rank), 0)
 	}

@@ -3,7 +3,6 @@ package quota
 import (
 	"time"
 
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -31,6 +30,6 @@ func (q *Accounts) awaitsBackups(now unit.Mono, a *account) bool {
 		s.askedAt = now
 		q.edge.AskBackups()
 	}
-	s.open = q.plan.Allows(plan.RepairFeatures) && !q.edge.BackupsVouch(s.askedAt, q.plan.Stewards[a.Group.Steward].Absent)
+	s.open = !q.edge.BackupsVouch(s.askedAt, q.plan.Stewards[a.Group.Steward].Absent)
 	return s.open && now.Sub(s.askedAt) < backupPatience
 }

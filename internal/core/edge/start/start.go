@@ -185,9 +185,9 @@ func (m *Machine) Stop() {
 	d, own := &m.c.Disk, m.c.Own.State
 	switch kind := d.judge(own, true).Kind; {
 	case m.phase > judging:
-	case kind == view.MarkedLog && m.plan.Allows(plan.RepairFeatures):
+	case kind == view.MarkedLog:
 		m.c.Write(record.Marked())
-	case kind == view.BoundDisk && d.Stayed() && m.plan.Allows(plan.FrontDoorFeatures):
+	case kind == view.BoundDisk && d.Stayed():
 		m.c.Write(record.InPlace())
 	}
 }
@@ -340,13 +340,9 @@ func (m *Machine) conclude(isOwn bool) phase {
 		m.out.Log.History.Found(m.c.Rand.Uint64(), m.firstSequence())
 	}
 	log.Lineage, log.Closed, log.TakenAt, log.Backups = log.Lineage.Begin(head), false, reaches, m.backups()
-	log.Trusted, log.BeganAt = Distrust(m.plan, m.self) == "", 0
-	if m.plan.Allows(plan.FrontDoorFeatures) {
-		log.BeganAt = m.c.Clock.Now()
-	}
-	if m.c.Clock.RecallLeaps(log.Leaps); m.plan.Allows(plan.RepairFeatures) {
-		log.Leaps, log.Weighed = m.c.Clock.Leaps(), m.c.Disk.Finding
-	}
+	log.Trusted, log.BeganAt = Distrust(m.plan, m.self) == "", m.c.Clock.Now()
+	m.c.Clock.RecallLeaps(log.Leaps)
+	log.Leaps, log.Weighed = m.c.Clock.Leaps(), m.c.Disk.Finding
 	if own.Plan.After(log.Plan) {
 		log.Plan = own.Plan
 	}

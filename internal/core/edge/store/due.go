@@ -18,7 +18,7 @@ func (rec *Store) Due(p *plan.Plan, began, expires unit.Time) unit.Time {
 
 // HoldOfRenewal keeps the leaps so far from delaying the expiry that an entry gets now, and lets it keep the time that it had.
 func (rec *Store) HoldOfRenewal(p *plan.Plan, old *book.Entry) book.Hold {
-	if old.Began >= rec.clock.Leaps().End() || !p.Allows(plan.RepairFeatures) {
+	if old.Began >= rec.clock.Leaps().End() {
 		return book.Hold{}
 	}
 	began, expires := old.Term()
@@ -30,7 +30,7 @@ func (rec *Store) KeepLeaps(p *plan.Plan) {
 	if len(rec.clock.Leaps()) == 0 {
 		return
 	}
-	if rec.clock.ForgetLeaps(rec.reach(p)); p.Allows(plan.RepairFeatures) && !slices.Equal(rec.State.Leaps, rec.clock.Leaps()) {
+	if rec.clock.ForgetLeaps(rec.reach(p)); !slices.Equal(rec.State.Leaps, rec.clock.Leaps()) {
 		rec.State.Leaps = rec.clock.Leaps()
 		rec.SaveState()
 	}

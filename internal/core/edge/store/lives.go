@@ -70,7 +70,7 @@ func (rec *Store) bury(k book.Key, p *plan.Plan) unit.Time {
 	until += grain - until%grain
 	rec.End(k, until)
 	rec.enc.End(k, until)
-	if gaps, changed := rec.State.Breaks.Gaps.Forgetting(until); changed && p.Allows(plan.RepairFeatures) {
+	if gaps, changed := rec.State.Breaks.Gaps.Forgetting(until); changed {
 		rec.State.Breaks.Gaps = gaps
 		rec.SaveState()
 	}
@@ -127,7 +127,7 @@ func (rec *Store) RememberRelease(k book.Key, of unit.Tenant, named call.Revisio
 		rec.addOverflow(k)
 		return 0
 	default:
-		rec.beginOverflow(all, p)
+		rec.beginOverflow(all)
 		rec.addOverflow(k)
 		return rec.bury(all, p)
 	}

@@ -6,7 +6,6 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/edge/record"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/work"
 )
 
@@ -26,7 +25,7 @@ const (
 type overflow struct {
 	bits   []byte
 	covers []book.Key // It has all that these tombstones stand for.
-	logged bool       // Otherwise the log had no room or no format for it, and it ends with the process.
+	logged bool       // Otherwise the log had no room for it, and it ends with the process.
 
 	replayedTo int // A replay has read so many of its first bytes.
 }
@@ -101,11 +100,11 @@ func (o *overflow) note(to *record.Encoder, n record.Overflow) {
 }
 
 // beginOverflow has the filter cover a tombstone that is about to be made.
-func (rec *Store) beginOverflow(all book.Key, p *plan.Plan) {
+func (rec *Store) beginOverflow(all book.Key) {
 	o := &rec.overflow
 	if o.bits == nil {
 		o.bits = make([]byte, min(mostOverflowBytes, max(rec.Room/64, 1)))
-		o.logged = p.Allows(plan.RepairFeatures) && worthOf(len(o.bits)) <= rec.SpareWorth()
+		o.logged = worthOf(len(o.bits)) <= rec.SpareWorth()
 	}
 	o.covers = append(o.covers, all)
 	o.note(&rec.enc, record.Overflow{Covers: record.KeysOf(all)})

@@ -6,7 +6,6 @@ import (
 
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/check"
@@ -58,7 +57,7 @@ func (t *trial) squeeze() {
 // restartAtOnce crashes a node's process or stops it cleanly, which hands over what it leads.
 func (t *trial) restartAtOnce(id unit.NodeID) {
 	m := t.Machines[id]
-	if !m.Up() || m.Stopping() || !t.Plan().Allows(plan.FrontDoorFeatures) { // Until then a process marks no refusals.
+	if !m.Up() || m.Stopping() {
 		return
 	}
 	t.Logf("FAULT %v restarts while a link gives way", m)

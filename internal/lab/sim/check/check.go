@@ -87,7 +87,6 @@ type edge struct {
 	registered   map[unit.RunID]bool          // the runs that home has checked in
 	machines     map[*world.Machine]unit.Time // when a process was last seen on each
 	crashes      int
-	undatedRun   bool        // A run has broken that may have begun before logs said when, so that the edge may admit no lost reservation again.
 	forfeited    bool        // an operator has had its quota taken,
 	forfeitedAt  call.Ticket // last before this request
 }

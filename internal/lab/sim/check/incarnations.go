@@ -84,7 +84,6 @@ func (c *Checker) begin(p *process) *incarnation {
 	if in.broke {
 		c.checkBreak(p)
 		in.lostPower = strings.HasSuffix(p.view.Start, "the disk is not trusted")
-		e.undatedRun = e.undatedRun || p.run != 0 && !e.runs[p.run].dated
 		in.from, in.parent = p.view.From, e.named(p.view.From.Incarnation)
 	}
 	e.incarnations = append(e.incarnations, in)

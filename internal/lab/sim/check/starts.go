@@ -14,7 +14,6 @@ import (
 type run struct {
 	serial int       // So many of its edge's had been seen before it.
 	began  unit.Time // Its first process started then.
-	dated  bool      // Its log surely says when it began.
 }
 
 // excuse is why the next run on a machine may break. It lasts until a later run than those known has synced its start there.
@@ -48,7 +47,7 @@ func (c *Checker) followRun(p *process) {
 		return
 	}
 	if _, known := e.runs[now.Run]; !known {
-		e.runs[now.Run] = run{len(e.runs), p.began, p.plans[0].Allows(plan.FrontDoorFeatures)}
+		e.runs[now.Run] = run{len(e.runs), p.began}
 		for m := range e.machines {
 			if m != p.machine {
 				c.ExcuseOn(m)

@@ -85,7 +85,7 @@ func (c *Checker) checkTail(o *op, a *call.Answer) {
 		c.Fail(NeedlessDoubt, "the doubt of n%d is over, but it says of %s: %s", o.edge.id, o.ID, a.Cause)
 	case made != nil && o.in.inTail(made) && a.Outcome == call.OK && (o.Op == call.Extend || o.Op == call.Modify):
 		c.Fail(HiddenLoss, "n%d accepts the lost revision %d of %s", o.edge.id, o.Revision, o.ID)
-	case lost && o.asksForLost() && !o.edge.undatedRun && (o.stillHeld() || c.fenced(o.in)):
+	case lost && o.asksForLost() && (o.stillHeld() || c.fenced(o.in)):
 		c.Fail(NeedlessDoubt, "n%d refuses for good to admit %s again, which was admitted in the tail", o.edge.id, o.ID)
 	case !c.fenced(o.in):
 	case a.Outcome == call.NotFound && !o.namesLater():

@@ -13,7 +13,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
@@ -29,23 +28,30 @@ import (
 
 // In these stories the holder of one edge's key lies about what stewards and other edges have told it.
 
-// robbed plays a story in a cluster that was founded with proofs, and in one that got them from finish-upgrade while it ran.
+// robbed plays a story in a cluster that was founded with proofs, and in one that got them while it ran.
 // The victim is an edge whose log the stolen one copies, and it holds some reservations.
 func robbed(t *testing.T, story func(s *stage, victim unit.NodeID, ids []string)) {
+	besideAThief(t, func(s *stage, victim unit.NodeID, ids []string) {
+		s.demandProof()
+		s.Run(lease / 2)
+		story(s, victim, append(ids, s.viewers(victim, 3)...))
+	})
+}
+
+// besideAThief is robbed for a story that demands the proofs itself.
+func besideAThief(t *testing.T, story func(s *stage, victim unit.NodeID, ids []string)) {
 	t.Parallel()
-	for _, features := range []plan.Features{plan.BaseFeatures, plan.FrontDoorFeatures, plan.SupportedFeatures} {
-		t.Run(fmt.Sprint("founded at ", features), func(t *testing.T) {
+	for _, proven := range []bool{false, true} {
+		t.Run(fmt.Sprint("founded with proofs ", proven), func(t *testing.T) {
 			net := withMachines(1, 2, 3)()
 			net.MaxTTL, net.TrustDisk = eveningTTL, plan.TrustAlways
-			s := &stage{t: t, Cluster: rig.NewAt(features, net, world.Config{Seed: 1, Sync: world.Span{Min: time.Millisecond}, BackupSync: world.Span{Min: time.Second}})}
+			s := &stage{t: t, Cluster: rig.New(net, world.Config{Seed: 1, Sync: world.Span{Min: time.Millisecond}, BackupSync: world.Span{Min: time.Second}})}
+			s.Plan().MachinesOnly = proven
 			s.Net.Hop, s.Net.Ordered = world.Span{Min: 2 * time.Millisecond, Max: 3 * time.Millisecond}, true
 			v := s.Play(func() {
 				s.begin()
 				victim := unit.NodeID(slices.IndexFunc(s.Plan().Nodes, func(n plan.Node) bool { return slices.Contains(n.Backups, stolen) }))
-				ids := s.viewers(victim, 3)
-				s.propose(placement.Amend(s.Plan(), func(p *plan.Plan) { p.Features = max(features, plan.FrontDoorFeatures) }))
-				s.Run(lease / 2)
-				story(s, victim, append(ids, s.viewers(victim, 3)...))
+				story(s, victim, s.viewers(victim, 3))
 			})
 			if v != nil {
 				t.Error(v)

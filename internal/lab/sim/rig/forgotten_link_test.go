@@ -8,7 +8,6 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/check"
 )
@@ -158,16 +157,4 @@ func TestAFenceByNameOutlastsTheWordOfARunningEdgeAndThenLapses(t *testing.T) {
 		s.Run(maxTTL + lease)
 		s.obtain(5*time.Second, "the link is free again", s.Plan().Links[id].Sharers[0], s.request("out", most, time.Second))
 	})
-}
-
-// Such books know a link only by its number, and the plan no longer knows which name that had.
-func TestKnownIssueBooksFromBeforeFeatureVersion7FenceNoLinkByName(t *testing.T) {
-	scriptOn(t, hourLong, 1, func(s *stage) {
-		s.bookMost()
-		s.forgetCore()
-		id := s.addLinks(s.Others(), "another", "core")
-		if s.refoundFromOldBooks(); s.Books(id).Fenced >= most {
-			s.fatalf("the link is fenced, so this is no longer a known issue")
-		}
-	}, func(s *stage) { s.Plan().Features = plan.FrontDoorFeatures })
 }

@@ -6,7 +6,6 @@ import (
 
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/check"
 )
@@ -40,18 +39,6 @@ func TestKnownIssueASessionGivesWayInVainAmongMoreRatesThanAnEdgeLists(t *testin
 		}
 		s.renewBesideALargeOne(calls)
 	})
-}
-
-func TestKnownIssueASessionGivesWayInVainBeforeAnUpgradeFromFeatureVersion5IsFinished(t *testing.T) {
-	t.Parallel()
-	for _, features := range []plan.Features{plan.BaseFeatures, plan.FrontDoorFeatures} {
-		s := stageOn(t, ranked(), 1)
-		s.Plan().Features = features
-		v := s.Play(func() { s.begin(); s.renewBesideALargeOne(0) })
-		if (v != nil) != (features == plan.BaseFeatures) || v != nil && v.Name != refused {
-			t.Errorf("at feature version %d: %v", features, v)
-		}
-	}
 }
 
 // Each link chooses alone. The core needs only the small session's room, and the detour takes the large one off both.

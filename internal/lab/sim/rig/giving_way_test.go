@@ -111,10 +111,10 @@ func TestOfSixLargeSessionsOnSixEdgesOnlyOneGivesWay(t *testing.T) {
 	})
 }
 
-// atEitherVersion also plays a story before an upgrade is finished, when edges list no sizes.
+// atEitherVersion also plays a story before an upgrade is finished.
 func atEitherVersion(t *testing.T, net func() *topology.Topology, seeds uint64, story func(s *stage)) {
 	t.Parallel()
-	for _, features := range []plan.Features{plan.BaseFeatures, plan.FrontDoorFeatures, plan.SupportedFeatures} {
+	for _, features := range []plan.Features{plan.BaseFeatures, plan.SupportedFeatures} {
 		t.Run(fmt.Sprint("at ", features), func(t *testing.T) {
 			scriptOn(t, net, seeds, story, func(s *stage) { s.Plan().Features = features })
 		})

@@ -21,8 +21,8 @@ import (
 
 // These stories are about where the key is kept with which an edge checks its copies.
 
-func (s *stage) allowRepairs() {
-	s.propose(placement.Amend(s.Plan(), func(p *plan.Plan) { p.Features = plan.RepairFeatures }))
+func (s *stage) demandProof() {
+	s.propose(placement.Amend(s.Plan(), func(p *plan.Plan) { p.MachinesOnly = true }))
 }
 
 // outliveDisk takes an edge's disk, and demands that it gets its reservations back.
@@ -37,7 +37,6 @@ func (s *stage) outliveDisk(edge unit.NodeID, ids []string) {
 
 func TestNoCopyHoldsTheSecretThatItIsCheckedWith(t *testing.T) {
 	robbed(t, func(s *stage, victim unit.NodeID, ids []string) {
-		s.allowRepairs()
 		var key *wire.LogKey
 		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
 			for _, part := range wire.Parts(m) {
@@ -58,12 +57,12 @@ func TestNoCopyHoldsTheSecretThatItIsCheckedWith(t *testing.T) {
 	})
 }
 
-// The edge is parted from its home after so many of its lists have got there, and the last of three has the new key.
-func TestAResumedRunsCopiesAreGoodAtEachStepOfAChangeOfKey(t *testing.T) {
+// The edge is parted from its home after so many of its lists have got there.
+func TestAResumedRunsCopiesAreGoodAtEachStepToAKey(t *testing.T) {
 	t.Parallel()
 	for lists := range uint32(4) {
 		t.Run(fmt.Sprint(lists), func(t *testing.T) {
-			robbed(t, func(s *stage, victim unit.NodeID, ids []string) {
+			besideAThief(t, func(s *stage, victim unit.NodeID, ids []string) {
 				var first uint32
 				s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
 					return from == victim && slices.ContainsFunc(wire.Parts(m), func(part wire.Message) bool {
@@ -74,7 +73,7 @@ func TestAResumedRunsCopiesAreGoodAtEachStepOfAChangeOfKey(t *testing.T) {
 						return ok && told.List.Change >= first+lists
 					})
 				}
-				s.allowRepairs()
+				s.demandProof()
 				s.Run(3 * time.Second)
 				s.Machines[victim].Shuns = s.Plan().Hosts()
 				s.Machines[victim].Kill()
@@ -106,7 +105,8 @@ func TestARefoundedHomeChecksCopiesWithTheKeysOfSurvivingBooks(t *testing.T) {
 func TestACopyFromBeforeTheKeyIsTakenOnlyWhileABackupMayHaveNoOther(t *testing.T) {
 	t.Parallel()
 	for _, missed := range []bool{false, true} {
-		s := &stage{t: t, Cluster: rig.NewAt(plan.FrontDoorFeatures, machinesForAnEvening(), world.Config{Seed: 1})}
+		s := &stage{t: t, Cluster: rig.New(machinesForAnEvening(), world.Config{Seed: 1})}
+		s.Plan().MachinesOnly = false
 		v := s.Play(func() {
 			s.begin()
 			victim := unit.NodeID(slices.IndexFunc(s.Plan().Nodes, func(n plan.Node) bool { return len(n.Backups) > 0 && n.Backups[0] == stolen }))
@@ -116,7 +116,7 @@ func TestACopyFromBeforeTheKeyIsTakenOnlyWhileABackupMayHaveNoOther(t *testing.T
 			if missed {
 				thief.Shuns = []unit.NodeID{victim}
 			}
-			s.allowRepairs()
+			s.demandProof()
 			s.Run(5 * time.Second)
 			s.wipe(victim)
 			s.wipe(other)

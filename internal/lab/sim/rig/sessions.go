@@ -149,10 +149,10 @@ func (c *crowd) rides(s *Session) bool {
 }
 
 // rounding is how much of a class may give way in vain. That is nothing if the steward knows what the end of each session would free,
-// and otherwise one session of each edge. It does not know before an upgrade is finished, or if that depends on another class.
+// and otherwise one session of each edge. It does not know if that depends on another class.
 func (c *crowd) rounding(rank int) (sum unit.Kbps) {
 	depends := slices.ContainsFunc(c.sessions, func(s *Session) bool { return s.Group != "" && c.rank(s) == rank && c.rides(s) })
-	if c.Plan().Allows(plan.FrontDoorFeatures) && !depends {
+	if !depends {
 		return 0
 	}
 	largest := map[unit.NodeID]unit.Kbps{}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 func TestAnEventTakesBackAListingFromBeforeAStewardWasHeard(t *testing.T) {
@@ -145,7 +145,7 @@ func TestWhatHadExpiredBeforeAnOrderIsNotDroppedAfterARefounding(t *testing.T) {
 	}
 }
 
-// Feature version 6 has no field for the order's time.
+// An order that was given before feature version 7 has no time, and nor has one under a leader with a suspect clock.
 func TestKnownIssueWhatHadExpiredReadsAsDroppedIfTheOrderHasNoTime(t *testing.T) {
 	scriptOn(t, village, 1, func(s *stage) {
 		e := s.estrange()
@@ -155,8 +155,16 @@ func TestKnownIssueWhatHadExpiredReadsAsDroppedIfTheOrderHasNoTime(t *testing.T)
 		e.Machines[e.id].PowerOff()
 		e.Run(150 * time.Second)
 		e.forfeit()
+		e.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool {
+			for _, part := range wire.Parts(m) {
+				if standing, ok := part.(*wire.Standing); ok {
+					standing.ForfeitedAt = 0
+				}
+			}
+			return false
+		}
 		e.restart()
 		e.Run(10 * time.Second)
 		e.knownIssue(e.kindsOfEvent(e.id, cursor)[call.Dropped] == 1, "what had expired before the order reads as dropped")
-	}, func(s *stage) { s.Plan().Features = plan.FrontDoorFeatures })
+	})
 }

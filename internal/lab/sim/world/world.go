@@ -50,7 +50,7 @@ func (b Boot) Config(p *plan.Plan) node.Config {
 		Self: b.Self, Plan: p, Rand: b.Rand, Disk: b.Disk,
 		Boot: disk.Boot{Marks: b.Marks, Contested: b.Contested},
 	}
-	if p.GivesSecrets() {
+	if p.WantsProof() {
 		c.FirstSecret = proof.Secret{1}
 	}
 	return c
