@@ -173,7 +173,7 @@ func (n *Node) pickJury() []juror {
 
 // believesOffer reports whether a plan may come from a node to which this one's plan gives no authority.
 func (n *Node) believesOffer(from unit.NodeID, m *wire.NewPlan) bool {
-	own := n.plans.Newest()
+	own := n.Plan()
 	if theirs := m.Plan; own.WantsSeal() && theirs != nil {
 		if theirs.Seal != own.Seal && theirs.HasAuthority(from) && !theirs.Retired(from) { // An admin has given it authority since.
 			return true
