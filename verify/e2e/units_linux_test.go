@@ -48,10 +48,10 @@ func TestTheUnitsAllowTheSocketsThatTheProgramOpensAndKillItForNoCall(t *testing
 // The standard dialer gives a name's first address most of a call's time, even if that address drops packets.
 func TestOnlyThePackageNamesDials(t *testing.T) {
 	t.Parallel()
-	direct := regexp.MustCompile(`\b(net|tls)\.Dial|http\.(DefaultClient|Get\(|Post\()`)
+	direct := regexp.MustCompile(`\b(net|tls)\.Dial|http\.(Get|Post)\(`)
 	library, given := regexp.MustCompile(`http\.(Transport\{|DefaultTransport)|nats\.Connect\(`), regexp.MustCompile(`names\.Dial`)
 	for path, text := range productSource(t) {
-		if !strings.Contains(path, "/host/names/") && !strings.Contains(text, `"unix"`) && (direct.MatchString(text) || library.MatchString(text) && !given.MatchString(text)) {
+		if !strings.Contains(path, "/host/names/") && (direct.MatchString(text) || library.MatchString(text) && !given.MatchString(text)) {
 			t.Errorf("%s dials by itself", path)
 		}
 	}

@@ -41,6 +41,9 @@ func (n *Need) decide(now unit.Mono, k book.Key) policy.Fit {
 	if !n.Share.draining {
 		v = n.Share.gauge.Decide(now, n.request(k), n.Spare)
 	}
+	if v == policy.Fits {
+		n.Share.spell.fit(n.More, n.Share.Full())
+	}
 	switch {
 	case n.More <= n.Spare:
 		return v
@@ -104,8 +107,10 @@ func (w *Weighing) Refuse(now unit.Mono, k book.Key, touch func(*Share)) *call.A
 			touch(n.Share)
 		}
 	}
-	if reason == call.LinkFull {
-		retry = max(retry, RetryLater) // Room comes only as reservations end, so the time of a refill says nothing about it.
+	for _, n := range w.Needs {
+		if n.Verdict.Full() {
+			retry = max(retry, n.Share.spell.refuse(now, n.More, n.Share.Full()))
+		}
 	}
 	return w.Needs[blame].Share.Rejection(reason, retry)
 }
