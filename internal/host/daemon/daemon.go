@@ -192,6 +192,7 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 		d.transport.Close()
 		return nil, cmp.Or(ports.err, fmt.Errorf("%s: %w", data.LogDir(), err))
 	}
+	d.node.SetRescuer(folder.RescueKey)
 	d.timer = time.AfterFunc(time.Hour, d.wake)
 	d.setPlan(d.node.Plan())
 	d.binder.saved = func() { d.with((*node.Node).BindingSaved) }

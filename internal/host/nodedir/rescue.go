@@ -2,6 +2,7 @@ package nodedir
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,16 +13,28 @@ import (
 
 // An operator who has lost the cluster's folder proves the right to a new one by writing to the edges' folders.
 const (
-	// RescueFile holds the digest of a token. An edge that has it in its folder takes that token as an admin's.
+	// RescueFile holds the digest of a token, and a public key. An edge that has it in its folder takes both as an admin's.
 	RescueFile = "rescue.sha256"
-	// RescueCredential holds that token in the new folder, until the rescue is finished.
+	// RescueCredential holds that token and the signing key in the new folder, until the rescue is finished.
 	RescueCredential = "rescue.json"
 )
 
 // IsRescueToken reports whether the node's folder has a RescueFile for this token.
 func (n *Node) IsRescueToken(token string) bool {
-	text, err := os.ReadFile(filepath.Join(n.Dir, RescueFile))
-	return err == nil && pki.Digest(strings.TrimSpace(string(text))).Matches(token)
+	words := n.rescueWords()
+	return len(words) > 0 && pki.Digest(words[0]).Matches(token)
+}
+
+// RescueKey returns the key in the node's RescueFile, if it has one.
+func (n *Node) RescueKey() (key plan.PublicKey, given bool) {
+	words := n.rescueWords()
+	given = len(words) > 1 && key.UnmarshalText([]byte(words[1])) == nil
+	return key, given
+}
+
+func (n *Node) rescueWords() []string {
+	text, _ := os.ReadFile(filepath.Join(n.Dir, RescueFile)) // There is mostly none.
+	return strings.Fields(string(text))
 }
 
 // BeginRescue starts a new cluster folder in a missing or empty dir, from the public files of a node's folder.
@@ -34,11 +47,12 @@ func BeginRescue(dir string, from *Node) error {
 		return err
 	}
 	credential := pki.NewCredential(authorities)
+	credential.SigningKey = pki.NewSigningKey()
 	return save(dir,
 		file{planFile, public, encodePlan(from.Plan)},
 		file{caCertFile, public, authorities},
 		file{RescueCredential, private, jsonOf(credential)},
-		file{RescueFile, public, []byte(pki.DigestOf(credential.Token) + "\n")},
+		file{RescueFile, public, fmt.Appendf(nil, "%s\n%x\n", pki.DigestOf(credential.Token), credential.SigningKey.Public())},
 		file{clusterFile, public, jsonOf(clusterIdentity{current(), from.Plan.Cluster, from.AdminDigest, from.ClientDigest})},
 	)
 }
@@ -71,6 +85,9 @@ func (c *Cluster) newToken(credentialFile string, tokenFiles ...string) (string,
 		return "", err
 	}
 	credential := pki.NewCredential(authorities)
+	if credentialFile == AdminFile {
+		credential.SigningKey = pki.NewSigningKey()
+	}
 	var files []file
 	for _, name := range tokenFiles {
 		files = append(files, file{name, private, []byte(credential.Token + "\n")})

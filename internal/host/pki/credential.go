@@ -7,7 +7,11 @@ import (
 	"crypto/tls"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
+
+	"headroom/internal/core/plan"
 )
 
 // credentialFormat is the version of a credential file's layout.
@@ -19,6 +23,34 @@ type Credential struct {
 	Format int    `json:"format"`
 	CA     string `json:"ca"` // It holds one or more certificates in PEM.
 	Token  string `json:"token"`
+
+	// Only an admin's has these. Nodes see its token, but never the key with which it signs changes of the plan.
+	SigningKey plan.SigningKey  `json:"signingKey,omitzero"`
+	Signers    []plan.PublicKey `json:"signers,omitempty"` // It believes a plan that these, or those whom they have added, have signed.
+}
+
+// NewSigningKey makes a key for an admin.
+func NewSigningKey() (key plan.SigningKey) {
+	_, _ = rand.Read(key[:]) // It never fails.
+	return key
+}
+
+// TrustSignersOf has an admin's credential believe a plan, and its admins.
+func (c *Credential) TrustSignersOf(p *plan.Plan) {
+	if c.SigningKey == (plan.SigningKey{}) || !p.WantsSeal() {
+		return
+	}
+	if c.Signers = p.Anchors().Valid; !slices.Contains(c.Signers, p.Seal.By) {
+		c.Signers = append(c.Signers, p.Seal.By)
+	}
+}
+
+// Anchors lists the keys that the credential believes, with its own.
+func (c Credential) Anchors() []plan.PublicKey {
+	if c.SigningKey == (plan.SigningKey{}) {
+		return nil
+	}
+	return append(slices.Clip(c.Signers), c.SigningKey.Public())
 }
 
 // NewCredential makes a credential with a fresh token.
@@ -36,7 +68,9 @@ func LoadCredential(path string) (Credential, error) {
 	if err != nil {
 		return c, err
 	}
-	if err := json.Unmarshal(withoutBOM(text), &c); err != nil || c.Token == "" {
+	if err := json.Unmarshal(withoutBOM(text), &c); errors.Is(err, plan.ErrBadKey) {
+		return c, fmt.Errorf("%s is damaged: %w", path, err)
+	} else if err != nil || c.Token == "" {
 		return c, fmt.Errorf("%s is not a credential: use the client.json or admin.json that 'headroom init' made", path)
 	}
 	if c.Format != credentialFormat {

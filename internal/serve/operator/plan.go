@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/codec"
+	"headroom/internal/core/node"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
 	"headroom/internal/core/unit"
@@ -284,7 +286,9 @@ func (s *Service) propose(current, next *plan.Plan, seen *planBasis) (term unit.
 		books, _ := c.Steward(plan.Arbiter, false)
 		if term = books.Term; seen != nil && *seen != (planBasis{books.Generation, books.Term, s.settled.Load()}) {
 			err = status.Error(codes.Aborted, "another command, or a change of leader, came first")
-		} else if err = c.Propose(proposal); err != nil {
+		} else if err = c.Propose(proposal); errors.Is(err, node.ErrNotSigned) {
+			err = status.Errorf(codes.FailedPrecondition, "the change was not taken: %v", err)
+		} else if err != nil {
 			err = status.Errorf(codes.Unavailable, "the change was not taken: %v", err)
 		}
 	})
