@@ -5,6 +5,7 @@ An entry that is **superseded** describes a design that is gone.
 
 ## Recovery
 
+- [Models for deciding alone](models-for-deciding-alone.md): **not built yet**
 - [When is a node's data safe elsewhere?](safe-elsewhere.md)
 - [Two syncs again](two-syncs-again.md)
 - [Dated Reserves](dated-reserves.md)

@@ -21,7 +21,7 @@ search() {
 	# A search that ends at a counter-example is shorter than an optimizing compile.
 	if [ "$want" = none ]; then level=-O1; else level=-O0; fi
 	${CC:-cc} $level -DSAFETY -DNOREDUCE -DMEMLIM="${MEGABYTES:-2000}" -w -o pan pan.c
-	./pan -n -m100000 -w"${HASH_BITS:-24}" >out || true
+	./pan -n -m1000000 -w"${HASH_BITS:-24}" >out || true
 	broken=$(sed -n 's/.*assertion violated *!(\([a-z]*\)).*/\1/p' out)
 	states=$(sed -n 's/^ *\([0-9.e+]*\) states, stored.*/\1/p' out)
 	if [ "$want" = none ] && { ! grep -q 'errors: 0' out || grep -q 'too small\|not completed\|out of memory\|MEMLIM' out; } ||
