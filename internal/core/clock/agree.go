@@ -68,7 +68,7 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 		c.weighWall()
 	}
 	if timed {
-		c.borrow(s)
+		c.borrow()
 	}
 	switch c.decide(); {
 	case !s.confirms(c.origin):

@@ -1,33 +1,53 @@
 package clock
 
-import "headroom/internal/core/unit"
-
 // This file gives the time to a node whose wall clock no peer confirms. Such a node vouches for
 // that time to nobody, so that errors do not add up from one node to the next.
 
-// borrow takes a peer's time if two sure peers confirm it, one of which is sound, and none disputes it.
+// borrow takes the time that two sure peers have certainly reached, if both confirm it and none disputes it.
 // A node whose own two clocks agree keeps to them, since the peers may be wrong together.
-func (c *Clock) borrow(from sample) {
+func (c *Clock) borrow() {
 	if c.adopted && !c.borrowed && c.wall.Sub(c.origin).Abs() <= Tolerance || !c.heardOut() {
 		return
 	}
-	sure := 0
+	reached, sure := c.reachedByTwo(), 0
 	for _, s := range c.samples {
 		switch {
 		case !c.fresh(s):
-		case s.confirms(c.wall), c.adopted && s.confirms(c.origin), s.disputes(from.origin):
+		case s.confirms(c.wall), c.adopted && !c.borrowed && s.confirms(c.origin), s.disputes(reached):
 			return
-		case s.trusted && s.confirms(from.origin):
+		case s.trusted && s.confirms(reached):
 			sure++
 		}
 	}
-	switch {
-	case sure < enough:
-		return
-	case !c.adopted && c.plausible(c.wall): // Only the peers say that this wall clock is the wrong one.
-		c.noteLeap(max(c.now, c.wall+unit.Time(c.mono)), from.origin)
-	case from.leaptTo > c.now:
-		c.noteLeap(c.now, from.origin)
+	if sure >= enough && (!c.borrowed || reached.Sub(c.origin).Abs() > creep) {
+		switch {
+		case !c.adopted && c.plausible(c.wall): // Only the peers say that this wall clock is the wrong one.
+			c.noteLeap(max(c.now, c.wall+origin(c.mono)), reached)
+		case c.peerLeapt():
+			c.noteLeap(c.now, reached)
+		}
+		c.origin, c.adopted, c.borrowed = reached, true, true
 	}
-	c.origin, c.adopted, c.borrowed = from.origin, true, true
+}
+
+func (c *Clock) peerLeapt() bool {
+	for _, s := range c.samples {
+		if c.fresh(s) && s.leaptTo > c.now {
+			return true
+		}
+	}
+	return false
+}
+
+// reachedByTwo is the latest origin that two sure peers have shown theirs to be at or past. One of any two is sound, so it is
+// not ahead of a sound clock. A reply was made at some unknown moment of its round trip, so each counts as made on arrival.
+func (c *Clock) reachedByTwo() origin {
+	var first, second origin
+	for _, s := range c.samples {
+		if c.fresh(s) && s.trusted {
+			low := s.origin.Add(-s.margin)
+			first, second = max(first, low), max(second, min(first, low))
+		}
+	}
+	return second
 }

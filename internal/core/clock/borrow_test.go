@@ -56,3 +56,33 @@ func TestUnevenDelayDoesNotKeepASoundClockUntrusted(t *testing.T) {
 	}
 	b.expect(t, true)
 }
+
+// Pings wait in a queue until a connection opens, and the replies then come at once.
+func TestRepliesThatWereSlowOnTheWayOutPutNoTimeAhead(t *testing.T) {
+	for _, wallError := range []time.Duration{0, year} {
+		b := newBench(wallError)
+		b.run(time.Second, false)
+		for _, queued := range []time.Duration{700 * time.Millisecond, 300 * time.Millisecond, 150 * time.Millisecond, 0} {
+			for peer := range unit.NodeID(3) {
+				b.Hear(peer+1, &wire.Pong{Nonce: b.nonce, Sent: b.Mono().Add(-queued), Time: b.truth, Trusted: true, Wall: b.truth})
+			}
+			if lead := b.Now().Sub(b.truth); lead > 0 {
+				t.Fatalf("with a wall clock off by %v, after pings that waited %v, the time is %v ahead", wallError, queued, lead)
+			}
+		}
+		b.expect(t, true)
+	}
+}
+
+func TestOnePeerThatIsALittleAheadLendsNobodyItsLead(t *testing.T) {
+	b := newBench(year)
+	for range 3 {
+		b.run(time.Second, false)
+		b.answer(2, 150*time.Millisecond)
+		b.answer(1, 0)
+		b.answer(2, 150*time.Millisecond)
+	}
+	if b.expect(t, true); b.Now() > b.truth {
+		t.Errorf("the time is %v ahead", b.Now().Sub(b.truth))
+	}
+}

@@ -71,6 +71,7 @@ type trial struct {
 	lonely       bool          // some plan has left a node without peers
 	lostData     bool          // some disk has lost something
 	noted        bool          // a node has made a note in the present step
+	fastestWall  time.Duration // No wall clock has been further ahead.
 	fewestVoters int           // that any steward has had
 	rosters      map[founding]view.Steward
 	destroyed    map[founding]bool
@@ -220,6 +221,7 @@ func (t *trial) watch(m *world.Machine) {
 	t.watchArbiter(m)
 	t.watchSeats(m)
 	t.watchClock(m)
+	t.watchLead(m)
 	if rig.NodeOn(m).Superseded() != nil {
 		t.counts[superseded]++
 		down := t.spell() // An operator finds it stopped.

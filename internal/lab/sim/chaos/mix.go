@@ -94,6 +94,8 @@ var faults = append([]fault{
 	{"clock step", 3, disks | clocks, (*trial).stepClock},
 	{"clock slew", 3, clocks, (*trial).slewClock},
 	{"sound clocks corrected", 2, clocks | trusted, (*trial).wander},
+	{"lopsided delay", 3, clocks | trusted, (*trial).lopsidedDelay},
+	{"boot before its connections open", 3, clocks | trusted, (*trial).bootUnconnected},
 	{"suspension", 2, clocks, (*trial).suspend},
 	{"suspension of many", 1, clocks, (*trial).suspendMany},
 	{"freezes under a wrong clock", 3, clocks, (*trial).freezeOften},

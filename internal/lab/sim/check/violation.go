@@ -23,6 +23,7 @@ const (
 const (
 	Lost          Name = "lost"            // a live reservation is missing after a restart
 	EndedEarly    Name = "ended-early"     // or without one
+	RunsAhead     Name = "runs-ahead"      // a node's time is ahead of every clock, so that it would end reservations early
 	Revived       Name = "revived"         // an ended reservation reads as live
 	Shortened     Name = "shortened"       // an expiry is earlier than was asked for or stated
 	Altered       Name = "altered"         // a reservation reads as no request made it

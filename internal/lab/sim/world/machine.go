@@ -23,6 +23,8 @@ type Machine struct {
 	Shuns []unit.NodeID
 	// Lag and LagIn are added to what it sends to other machines, and to what they send it.
 	Lag, LagIn time.Duration
+	// ConnectsAt is when its connections open. What it sends and is sent before then waits in a queue, as in the daemon.
+	ConnectsAt time.Duration
 	In, Out    Line
 	Sent       [wire.Classes]uint64 // to other machines, since it last started
 	// Peers are the machines that it has sent to or heard from, since it last started.

@@ -90,7 +90,7 @@ func (n *Network) carry(from *Machine, to unit.NodeID, m wire.Message) {
 		n.Lost++
 		return
 	}
-	at += n.Hop.Draw(w.Rand) + from.Lag + target.LagIn
+	at = max(at, from.ConnectsAt, target.ConnectsAt) + n.Hop.Draw(w.Rand) + from.Lag + target.LagIn
 	if n.Ordered {
 		if missing := int(to) + 1 - len(from.lastArrival); missing > 0 {
 			from.lastArrival = append(from.lastArrival, make([]time.Duration, missing)...)
