@@ -13,6 +13,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/config/routing"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -36,6 +37,7 @@ func newApplyCommand() *cobra.Command {
 		Use:   "apply FILE",
 		Short: "Change the running cluster's topology to that in a file",
 		Long: `Compare FILE with the running cluster's topology, and make the difference in one step.
+FILE may be an inventory. The cluster then keeps it, and routes it around the outages that it has.
 It is safe to interrupt and to repeat. If someone else's change comes first, nothing is done.
 
 It asks before it removes an edge, a link or a class, before it would end sessions or demote a class, and if
@@ -49,7 +51,7 @@ and the least important class is refused renewals until it fits. A removed
 edge admits nothing more and waits for 'headroom retire'. An added edge gets a folder in
 DIR/nodes to run from; 'headroom up' starts it by itself. Edges whose machines have moved are sought
 at the file's addresses too.`,
-		Example: "  headroom apply network.yaml\n  headroom route inventory.yaml --down river | headroom apply --dry-run -",
+		Example: "  headroom apply network.yaml\n  headroom apply inventory.yaml --dry-run",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			defer debug.SetGCPercent(debug.SetGCPercent(applyGarbage))
@@ -57,7 +59,7 @@ at the file's addresses too.`,
 			if err != nil {
 				return err
 			}
-			wanted, err := topology.Parse(name, text)
+			wanted, err := routing.Parse(name, text)
 			if err != nil {
 				return err
 			}
@@ -116,8 +118,9 @@ func (p *proposal) derive(old *plan.Plan, _ []string) (*plan.Plan, error) {
 	return next, placement.CheckSize(next)
 }
 
-func (a *admin) propose(wanted *topology.Topology) (*proposal, error) {
-	p := &proposal{admin: a, wanted: wanted}
+// surveyBooks returns a proposal that has only the cluster as it stands.
+func (a *admin) surveyBooks() (*proposal, error) {
+	p := &proposal{admin: a}
 	err := persist(a.cmd.Context(), a.patience, func() error {
 		old, answer, err := a.fetchPlan(&v1.GetPlanRequest{Drained: true})
 		p.old = old
@@ -125,7 +128,12 @@ func (a *admin) propose(wanted *topology.Topology) (*proposal, error) {
 		p.unheard = numbered[unit.StewardID](answer.GetUnheardStewards())
 		return err
 	}, codes.Unavailable)
-	if err == nil {
+	return p, err
+}
+
+func (a *admin) propose(wanted *topology.Topology) (*proposal, error) {
+	p, err := a.surveyBooks()
+	if p.wanted = wanted; err == nil {
 		p.next, err = p.derive(p.old, nil)
 	}
 	return p, err

@@ -53,7 +53,9 @@ func (p *proposal) needsRehearsal() bool {
 }
 
 // isDown reports whether a link of the next plan is down.
-func (p *proposal) isDown(l unit.LinkID) bool { return slices.Contains(p.down, l) && p.keepsBooks(l) }
+func (p *proposal) isDown(l unit.LinkID) bool {
+	return p.next.IsOut(l) || slices.Contains(p.down, l) && p.keepsBooks(l)
+}
 
 // keepsBooks reports whether a link of the next plan is one of the old plan's. One that has taken a forgotten link's number is not.
 func (p *proposal) keepsBooks(l unit.LinkID) bool {

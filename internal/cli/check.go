@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"headroom/internal/config/placement"
+	"headroom/internal/config/routing"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/workload"
@@ -134,7 +135,7 @@ func checkInput(path string, largest unit.Kbps, memory int64) (checkResult, erro
 
 func loadForCheck(path string) (*topology.Topology, *workload.Workload, error) {
 	if info, err := os.Stat(path); err != nil || !info.IsDir() {
-		t, err := topology.Load(path)
+		t, err := routing.Load(path)
 		return t, nil, err
 	}
 	w, err := workload.Load(path)

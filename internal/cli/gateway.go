@@ -34,7 +34,8 @@ func newGatewayCommand() *cobra.Command {
 		Short: "Serve the API of every edge at one address",
 		Long: `Serve the whole API, until SIGINT or SIGTERM. Each call goes to the edge that its header
 Headroom-Subscriber or Headroom-Edge names, with the caller's own token. A List with an owner and
-neither header searches every edge. GET /gate admits a web server's viewers.
+neither header searches every edge. GET /gate admits a web server's viewers, and POST /alerts
+turns Alertmanager's alerts into outages.
 
 Gateways share no state, so run as many as you like. It follows the topology with its own credential,
 which needs only the role read, and goes on with the last topology while the stewards are away.

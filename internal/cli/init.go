@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"headroom/internal/config/placement"
-	"headroom/internal/config/topology"
+	"headroom/internal/config/routing"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
 	"headroom/internal/lab/local"
@@ -31,7 +31,7 @@ A topology with an address off loopback must state trust_disk, for all nodes or 
 		Example: "  headroom init --topology network.yaml --dir prod",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			t, err := topology.Load(file)
+			t, err := routing.Load(file)
 			if err != nil {
 				return err
 			}
@@ -65,7 +65,7 @@ A topology with an address off loopback must state trust_disk, for all nodes or 
 			return nil
 		},
 	}
-	cmd.Flags().StringVar(&file, "topology", "", "the network's `file`")
+	cmd.Flags().StringVar(&file, "topology", "", "the network's `file`: a topology, or an inventory for the cluster to keep")
 	cmd.Flags().StringVar(&dir, "dir", nodedir.DefaultDir, "the cluster's `folder`")
 	own.register(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("topology"))

@@ -134,6 +134,8 @@ func linkOutlook(l *v1.Link) string {
 		frozen = roundedRate(l.FrozenKbps) + " is frozen, and no other edge can have it until it returns.\n"
 	}
 	switch {
+	case l.Out:
+		return frozen + "An outage covers it, which 'headroom outage list' shows. What is still reserved on it is stranded."
 	case l.Down:
 		return frozen + "It is down, and admits and extends nothing until 'headroom link-up " + topology.ShellWord(l.Id) + "'. What is reserved on it is stranded."
 	case l.Unknown:

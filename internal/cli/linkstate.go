@@ -21,13 +21,18 @@ const linkStateTimeout = 3 * time.Second
 func newLinkDownCommand() *cobra.Command {
 	return linkStateCommand(true, "down", "Declare links cut", `The links then admit and extend nothing. Edges move the reservations on them to their paths' protection,
 the most important class first. What does not fit is marked stranded: it is never evicted, and moves
-when there is room. An edge that is cut off hears of it when it is back.`)
+when there is room. An edge that is cut off hears of it when it is back.
+
+In a cluster that keeps an inventory, each link's circuit also gets an outage, so paths go around it.
+That needs the steward core-s1, and happens by itself once that has a leader.`)
 }
 
 func newLinkUpCommand() *cobra.Command {
 	return linkStateCommand(false, "up", "Declare links mended", `The links then admit again, and edges move their paths' reservations back from protection. What does not
 fit is marked stranded, as after a cut. If your routing does not revert by itself, put this off until
-you switch the traffic back.`)
+you switch the traffic back.
+
+With an inventory it ends the outages that link-down made. Others end with 'headroom outage end'.`)
 }
 
 func linkStateCommand(down bool, state, short, effect string) *cobra.Command {
@@ -51,7 +56,7 @@ func (a *admin) setLinkStates(links []string, down bool, state string) error {
 	done, err := a.declareLinks(links, down)
 	var left []string
 	for _, link := range links {
-		if !slices.Contains(done, link) {
+		if !slices.ContainsFunc(done, func(d declaration) bool { return slices.Contains(d.links, link) }) {
 			left = append(left, link)
 			continue
 		}
@@ -62,12 +67,42 @@ func (a *admin) setLinkStates(links []string, down bool, state string) error {
 	if err != nil && a.result.Applied {
 		return fmt.Errorf("%s may not be %s yet: %w", someOf(left), state, plainError(err))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return a.reportRerouting(done)
+}
+
+// declaration is one steward's links, once it has taken them.
+type declaration struct {
+	links []string
+	*v1.SetLinkStateResponse
+}
+
+// reportRerouting says what a cluster with an inventory has made of some declarations.
+func (a *admin) reportRerouting(done []declaration) error {
+	var stillOut []string
+	for _, d := range done {
+		if d.NotRerouted != "" {
+			a.warn("The paths have not followed yet: " + d.NotRerouted + ". The cluster keeps trying, and 'headroom outage list' shows when they have.")
+			return nil
+		}
+		stillOut = append(stillOut, d.StillOut...)
+	}
+	if !slices.ContainsFunc(done, func(d declaration) bool { return d.Rerouted }) {
+		return nil
+	}
+	if len(stillOut) > 0 {
+		a.warn(fmt.Sprintf("An outage still keeps paths off %s. 'headroom outage list' shows it, and 'headroom outage end' ends it.", someOf(stillOut)))
+	} else {
+		a.say("The paths have followed.\n")
+	}
+	return a.secureReroute()
 }
 
 // declareLinks repeats an order with the basis that it first had, so that it cannot undo one that has come since.
 // Each steward's links are done or fail by themselves.
-func (a *admin) declareLinks(links []string, down bool) (done []string, _ error) {
+func (a *admin) declareLinks(links []string, down bool) (done []declaration, _ error) {
 	insist := func(call func() error) error {
 		return persist(a.cmd.Context(), adminPatience, call, codes.Unavailable, codes.DeadlineExceeded)
 	}
@@ -81,7 +116,7 @@ func (a *admin) declareLinks(links []string, down bool) (done []string, _ error)
 	}
 	if len(seen.Parts) > 0 {
 		var orders errgroup.Group
-		parts := make([][]string, len(seen.Parts))
+		parts := make([][]declaration, len(seen.Parts))
 		for i, part := range seen.Parts {
 			orders.Go(func() (err error) {
 				parts[i], err = a.declareLinks(part.Links, down)
@@ -91,13 +126,14 @@ func (a *admin) declareLinks(links []string, down bool) (done []string, _ error)
 		err = orders.Wait()
 		return slices.Concat(parts...), err
 	}
-	err = insist(func() error {
+	made := declaration{links: links}
+	err = insist(func() (err error) {
 		order := &v1.SetLinkStateRequest{Links: links, Down: down, Basis: seen.Basis}
-		_, err := adminCallWithin[v1.SetLinkStateResponse](a, linkStateTimeout, v1.AdminService_SetLinkState_FullMethodName, order)
+		made.SetLinkStateResponse, err = adminCallWithin[v1.SetLinkStateResponse](a, linkStateTimeout, v1.AdminService_SetLinkState_FullMethodName, order)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return links, nil
+	return []declaration{made}, nil
 }

@@ -36,9 +36,9 @@ func addCommands(root *cobra.Command) {
 	group("Run a cluster:", newUpCommand(), newRouteCommand(), newCheckCommand(), newInitCommand(), newEdgeCommand(), newGatewayCommand(), newCertCommand())
 	group("Reserve:", newReserveCommand(), newModifyCommand(), newExtendCommand(), newReleaseCommand(), newGetCommand(), newListCommand(), newEventsCommand(), newExportCommand(),
 		newRejectionsCommand())
-	group("See and change a cluster:", newStatusCommand(), newLinkCommand(), newTopologyCommand(), newApplyCommand(), newRetireCommand(),
+	group("See and change a cluster:", newStatusCommand(), newLinkCommand(), newTopologyCommand(), newHistoryCommand(), newApplyCommand(), newRetireCommand(),
 		newTokenCommand(), newFinishUpgradeCommand())
-	group("Answer a fault:", newLinkDownCommand(), newLinkUpCommand(), newFenceCommand(), newAttestCommand(), newRefoundCommand(), newPutBackCommand(),
+	group("Answer a fault:", newOutageCommand(), newLinkDownCommand(), newLinkUpCommand(), newFenceCommand(), newAttestCommand(), newRefoundCommand(), newPutBackCommand(),
 		newRescueCommand())
 	group("Test and measure:", newFaultCommand(), newBenchCommand(), newSimCommand(), newScenarioCommand(), newJudgeCommand())
 	root.AddCommand(newVersionCommand())

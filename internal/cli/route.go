@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"headroom/internal/config/placement"
 	"headroom/internal/config/routing"
 	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -24,6 +27,7 @@ func newRouteCommand() *cobra.Command {
 		Long: `Print a topology with a link for each direction of each circuit, and the shortest path for each service at
 each edge. Every branch of an equal-cost split is charged in full. With --down it prints the network as routing
 would reconverge, with the same links. An edge that a service can then no longer reach loses that path.
+To follow real cuts, apply the inventory itself, and use 'headroom outage'.
 
 In a GraphML map, such as the Topology Zoo's, every node is an edge, with a path to each other node.
 INVENTORY may be - for standard input.`,
@@ -43,6 +47,9 @@ INVENTORY may be - for standard input.`,
 			for _, w := range routed.Warnings {
 				cmd.PrintErrf("warning: %s\n", w)
 			}
+			if err := markRoutedAround(routed); err != nil {
+				return err
+			}
 			var text bytes.Buffer
 			if err := routed.Topology.Write(&text); err != nil {
 				return err
@@ -57,6 +64,22 @@ INVENTORY may be - for standard input.`,
 	cmd.Flags().StringArrayVar(&down, "down", nil, "leave the circuit, duct or node `NAME` out of service; may be repeated, and may begin with circuit:, duct: or node:")
 	cmd.Flags().StringVar(&capacity, "capacity", "", "the `RATE` of a GraphML map's circuits that state no speed")
 	return cmd
+}
+
+// markRoutedAround labels the links that are down, so that status shows them, and apply asks before it puts them back.
+func markRoutedAround(routed *routing.Result) error {
+	for i := range routed.Topology.Links {
+		l := &routed.Topology.Links[i]
+		at, has := slices.BinarySearchFunc(l.Labels, placement.DownLabel, func(l plan.Label, key string) int { return strings.Compare(l.Key, key) })
+		switch {
+		case has || !routed.IsOut(unit.LinkID(i)):
+		case len(l.Labels) == topology.MaxLabels:
+			return fmt.Errorf("link %q has the limit of %d labels, and needs one more to say that it is down; take one from its circuit", l.ID, topology.MaxLabels)
+		default:
+			l.Labels = slices.Insert(slices.Clone(l.Labels), at, plan.Label{Key: placement.DownLabel, Value: "true"})
+		}
+	}
+	return nil
 }
 
 func loadInventory(cmd *cobra.Command, path, capacity string) (*topology.Inventory, error) {

@@ -197,7 +197,12 @@ func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 		troubledFirst(edges, isTroubled)
 		troubledFirst(machines, isTroubled)
 	}
-	err := printStewards(w, c.Stewards[:show(len(c.Stewards), statusStewards, "stewards")])
+	var err error
+	if len(c.Outages) > 0 {
+		err = printOutages(w, c.Outages[:show(len(c.Outages), statusLinks, "outages")])
+		fmt.Fprintln(w)
+	}
+	err = errors.Join(err, printStewards(w, c.Stewards[:show(len(c.Stewards), statusStewards, "stewards")]))
 	fmt.Fprintln(w)
 	if len(machines) > 0 {
 		err = errors.Join(err, printMachines(w, machines[:show(len(machines), statusEdges, "steward machines")], c.Stewards))

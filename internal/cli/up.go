@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"headroom/internal/config/topology"
+	"headroom/internal/config/routing"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/lab/local"
 )
@@ -28,7 +28,7 @@ are written to cluster.json in the folder. Each edge logs to nodes/EDGE/edge.log
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if file != "" {
-				if config.Topology, err = topology.Load(file); err != nil {
+				if config.Topology, err = routing.Load(file); err != nil {
 					return err
 				}
 				// A folder that has a cluster is resumed, whatever its edges are called.
@@ -54,7 +54,7 @@ are written to cluster.json in the folder. Each edge logs to nodes/EDGE/edge.log
 			return cluster.Stop()
 		},
 	}
-	cmd.Flags().StringVar(&file, "topology", "", "the network's `file` (default: a small built-in network)")
+	cmd.Flags().StringVar(&file, "topology", "", "the network's `file`, a topology or an inventory (default: a small built-in network)")
 	cmd.Flags().StringVar(&config.Dir, "dir", nodedir.DefaultDir, "the cluster's `folder`")
 	return cmd
 }

@@ -51,7 +51,10 @@ func TestTheManualsInventoryGoesThroughACutAndItsRepair(t *testing.T) {
 	eventually(t, func() error { return c.prints("stranded", "get film --edge olt-1") })
 
 	out, err = apply(whole, "")
-	check(t, unless(err == nil, "the repair strands nothing, and should need no --yes:\n%s", out))
+	check(t, unless(err != nil && strings.Contains(out, "back in service") && !strings.Contains(out, "sessions end"),
+		"the repair strands nothing, and should ask only whether the circuit is mended:\n%s", out))
+	_, err = apply(whole, "--yes")
+	check(t, err)
 	for _, id := range []string{"calls", "film"} {
 		eventually(t, func() error { return c.prints("CKT-1/olt-1", "get --edge olt-1", id) })
 		eventually(t, func() error { return c.prints(id, "extend --edge olt-1 --ttl 2h", id) })

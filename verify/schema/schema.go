@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 
+	"headroom/internal/config/routing"
 	"headroom/internal/core/backup"
 	"headroom/internal/core/edge"
 	"headroom/internal/core/edge/record"
@@ -24,7 +25,8 @@ const versionLine = "// Feature version %d.\n"
 func roots() []any {
 	return slices.Concat(
 		slices.Collect(maps.Values(wire.Bodies())), peer.SentTypes(), operator.SentTypes(),
-		ledger.StoredTypes(), replica.StoredTypes(), backup.StoredTypes(), edge.StoredTypes(), record.StoredTypes(), shelf.StoredTypes())
+		ledger.StoredTypes(), replica.StoredTypes(), backup.StoredTypes(), edge.StoredTypes(), record.StoredTypes(), shelf.StoredTypes(),
+		routing.StoredTypes())
 }
 
 // Current returns this program's schema.

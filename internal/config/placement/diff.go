@@ -26,7 +26,7 @@ const (
 // Step is one difference between two plans.
 type Step struct {
 	Verb   Verb   `json:"verb"`
-	Kind   string `json:"kind"` // setting, link, edge, steward machine, path, steward, tenant, token, ca or fence
+	Kind   string `json:"kind"` // setting, link, edge, steward machine, path, outage, steward, tenant, token, ca or fence
 	Name   string `json:"name"` // a path's is EDGE/PATH
 	Detail string `json:"detail,omitempty"`
 }
@@ -51,6 +51,7 @@ func (d Diff) String() string {
 // but for a node's first backup outside its region, which is worth a change by itself.
 func Compare(old, next *plan.Plan) Diff {
 	var d Diff
+	d.outages(old, next)
 	d.altered("setting", "max_ttl", "", topology.FormatDuration(old.MaxTTL), topology.FormatDuration(next.MaxTTL))
 	d.altered("setting", "lease", "", topology.FormatDuration(old.Lease), topology.FormatDuration(next.Lease))
 	d.altered("setting", "wait", "", topology.FormatDuration(old.Wait), topology.FormatDuration(next.Wait))
@@ -83,6 +84,7 @@ func Compare(old, next *plan.Plan) Diff {
 			d.add(Alter, "steward", s.Name, "refounded on "+founders)
 		}
 	}
+	d.inventory(old, next)
 	return d
 }
 
@@ -232,10 +234,4 @@ func joined[ID any](ids []ID, name func(ID) string) string {
 }
 
 // SomeOf lists the first few names.
-func SomeOf(names []string) string {
-	const shown = 8
-	if len(names) <= shown {
-		return strings.Join(names, ", ")
-	}
-	return fmt.Sprintf("%s and %d more", strings.Join(names[:shown], ", "), len(names)-shown)
-}
+func SomeOf(names []string) string { return topology.SomeOf(names) }

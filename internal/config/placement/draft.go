@@ -21,7 +21,7 @@ type draft struct {
 func newDraft(old *plan.Plan) *draft {
 	next := *old
 	next.Version++
-	next.Author = ""
+	next.Author, next.History = "", old.History.Last(plan.MostDeeds-1)
 	next.Reach = max(old.Reach, old.MaxTTL+old.Lease)
 	next.Nodes = slices.Clone(old.Nodes)
 	next.Links = slices.Clone(old.Links)
@@ -37,6 +37,7 @@ func (d *draft) follow(t *topology.Topology) error {
 	}
 	d.next.Classes, d.next.Tenants, d.next.OwnerLimit = t.Classes, t.Tenants, t.OwnerLimit
 	d.rememberTenants()
+	d.next.Inventory = t.Inventory
 	linkIDs, err := d.followLinks(t)
 	if err != nil {
 		return err

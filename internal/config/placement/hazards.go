@@ -54,7 +54,7 @@ func Hazards(old, next *plan.Plan, t *topology.Topology) []string {
 		hazards = append(hazards, fmt.Sprintf("It lowers max_ttl from %s to %s. A session that renews with a longer ttl is refused, and ends.",
 			topology.FormatDuration(old.MaxTTL), topology.FormatDuration(next.MaxTTL)))
 	}
-	return slices.Concat(hazards, tenantHazards(old, next), fewRenames(slices.Concat(unstatedRenames(old, next), returningNames(old, next, t))), cutShort(old, next, t))
+	return slices.Concat(hazards, tenantHazards(old, next), outageHazards(old, next), fewRenames(slices.Concat(unstatedRenames(old, next), returningNames(old, next, t))), cutShort(old, next, t))
 }
 
 // demoted lists the classes that another of the old ones overtakes.

@@ -24,6 +24,9 @@ func Found(t *topology.Topology, cluster string) *plan.Plan {
 	}
 	d.next.MachinesOnly = true
 	d.place(plan.FirstFounding)
+	if err := d.reroute(); err != nil {
+		panic(err) // The topology is what routing made of that very inventory.
+	}
 	return d.next
 }
 
@@ -48,9 +51,15 @@ func (s Survey) Change(old *plan.Plan, t *topology.Topology, now unit.Time) (*pl
 		return nil, nil, err
 	}
 	d.place(now)
+	if err := d.reroute(); err != nil {
+		return nil, nil, err
+	}
 	diff := Compare(old, d.next)
-	if len(diff) == 0 {
+	if len(diff) == 0 || t.Inventory == nil && diff.onlyForgetsInventory() {
 		return old, nil, nil
+	}
+	if err := d.checkInventory(); err != nil {
+		return nil, nil, err
 	}
 	return d.next, diff, nil
 }
@@ -178,7 +187,7 @@ func refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now uni
 
 // Topology returns the network that a plan describes, without what has been removed from it.
 func Topology(p *plan.Plan) *topology.Topology {
-	t := &topology.Topology{MaxTTL: p.MaxTTL, Lease: p.Lease, Wait: p.Wait, CopySize: p.CopyBytes, Classes: p.Classes, Tenants: p.Tenants, OwnerLimit: p.OwnerLimit}
+	t := &topology.Topology{MaxTTL: p.MaxTTL, Lease: p.Lease, Wait: p.Wait, CopySize: p.CopyBytes, Classes: p.Classes, Tenants: p.Tenants, OwnerLimit: p.OwnerLimit, Inventory: p.Inventory}
 	indexes := make([]unit.LinkID, len(p.Links))
 	for id, l := range p.Links {
 		if l.Capacity > 0 {

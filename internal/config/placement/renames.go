@@ -23,7 +23,7 @@ type matching struct {
 	byOld map[unit.LinkID]string
 }
 
-// matchLinks finds the plan's link for each link of a file, by four rules in order of strength.
+// matchLinks finds the plan's link for each link of a file, by five rules in order of strength.
 func matchLinks(old *plan.Plan, t *topology.Topology) (*matching, error) {
 	m := &matching{old: old.Links, file: t.Links, known: map[string]unit.LinkID{}, byNew: map[string]unit.LinkID{}, byOld: map[unit.LinkID]string{}}
 	formerly := map[string]unit.LinkID{}
@@ -58,6 +58,7 @@ func matchLinks(old *plan.Plan, t *topology.Topology) (*matching, error) {
 	for _, l := range m.file {
 		m.pair(l.ID, formerly, cmp.Or(l.Was, l.ID))
 	}
+	m.pairCircuits(old.Inventory, t.Inventory)
 	return m, cmp.Or(m.checkRenames(), m.checkReusedNames(), m.checkRemovals())
 }
 

@@ -3,12 +3,12 @@
 package routing
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
-	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
 )
@@ -17,11 +17,38 @@ import (
 type Result struct {
 	Topology *topology.Topology
 	Warnings []string
+
+	cut      outage
+	overlong error
+	upstream map[edgePath][]unit.LinkID
 }
+
+type edgePath struct{ edge, path string }
+
+// Upstream returns the links that bring a line-up to an edge's path, and are no part of it.
+func (r *Result) Upstream(edge, path string) []unit.LinkID { return r.upstream[edgePath{edge, path}] }
+
+// IsOut reports whether one of the topology's links is out of service.
+func (r *Result) IsOut(l unit.LinkID) bool { return r.cut.circuits[l/2] }
+
+// CircuitOf returns the circuit that a link of the routed topology is one direction of.
+func CircuitOf(inv *topology.Inventory, l unit.LinkID) *topology.Circuit { return &inv.Circuits[l/2] }
+
+// LinkName names the direction of a circuit that leads to one of its ends.
+func LinkName(circuit string, to topology.Site) string { return circuit + "/" + to.ID }
 
 // Route finds every service's path at every edge, with the named circuits, ducts and nodes out of service.
 // The links and their ids are the same whatever is down.
 func Route(inv *topology.Inventory, down []string) (*Result, error) {
+	routed, err := RouteWhatFits(inv, down)
+	if err == nil && routed.overlong != nil {
+		return nil, routed.overlong
+	}
+	return routed, err
+}
+
+// RouteWhatFits is Route for a cut that cannot be refused. It leaves out a path that would have too many links.
+func RouteWhatFits(inv *topology.Inventory, down []string) (*Result, error) {
 	cut, err := outOfService(inv, down)
 	if err != nil {
 		return nil, err
@@ -31,7 +58,7 @@ func Route(inv *topology.Inventory, down []string) (*Result, error) {
 	if t.Links, err = linksOf(inv); err != nil {
 		return nil, err
 	}
-	r := router{inv: inv, out: &t, net: newNetwork(inv, cut), lineups: make([]unit.Kbps, len(t.Links))}
+	r := router{inv: inv, out: &t, net: newNetwork(inv, cut), lineups: make([]unit.Kbps, len(t.Links)), upstream: map[edgePath][]unit.LinkID{}}
 	for _, s := range inv.Services {
 		if err := r.route(s); err != nil {
 			return nil, err
@@ -45,7 +72,7 @@ func Route(inv *topology.Inventory, down []string) (*Result, error) {
 	if len(faults) > 0 && len(down) == 0 && !inv.Islands {
 		return nil, errors.New(strings.Join(faults, "\n"))
 	}
-	return &Result{Topology: &t, Warnings: faults}, nil
+	return &Result{Topology: &t, Warnings: faults, cut: cut, overlong: r.overlong, upstream: r.upstream}, nil
 }
 
 // linksOf gives circuit i the links 2i and 2i+1, which lead to its first and second end.
@@ -54,10 +81,10 @@ func linksOf(inv *topology.Inventory) ([]topology.Link, error) {
 	madeBy := map[string]string{}
 	for _, c := range inv.Circuits {
 		for _, end := range c.Ends {
-			link, suffix := c.Link, "/"+inv.Sites[end].ID
-			link.ID += suffix
+			link := c.Link
+			link.ID = LinkName(c.ID, inv.Sites[end])
 			if link.Was != "" {
-				link.Was += suffix
+				link.Was = LinkName(c.Was, inv.Sites[end])
 			}
 			if err := topology.CheckName(link.ID); err != nil {
 				return nil, fmt.Errorf("the id of link %q %w; shorten that of its circuit or node", link.ID, err)
@@ -71,50 +98,15 @@ func linksOf(inv *topology.Inventory) ([]topology.Link, error) {
 	return links, nil
 }
 
-// outage says which sites and circuits carry nothing.
-type outage struct{ sites, circuits []bool }
-
-func outOfService(inv *topology.Inventory, down []string) (outage, error) {
-	cut := outage{make([]bool, len(inv.Sites)), make([]bool, len(inv.Circuits))}
-	for _, name := range down {
-		var meanings []string
-		names := func(kind, id string) bool {
-			full := kind + ":" + id
-			named := name == id || name == full
-			if named && !slices.Contains(meanings, full) {
-				meanings = append(meanings, full)
-			}
-			return named
-		}
-		for i, s := range inv.Sites {
-			cut.sites[i] = names("node", s.ID) || cut.sites[i]
-		}
-		for i, c := range inv.Circuits {
-			cut.circuits[i] = names("circuit", c.ID) || cut.circuits[i]
-			for _, duct := range c.Ducts {
-				cut.circuits[i] = names("duct", duct) || cut.circuits[i]
-			}
-		}
-		switch {
-		case len(meanings) == 0:
-			return cut, fmt.Errorf("no circuit, duct or node is named %q; letter case matters", name)
-		case len(meanings) > 1:
-			return cut, fmt.Errorf("%q names more than one thing; say which is down by giving one of %q", name, meanings)
-		}
-	}
-	for i, c := range inv.Circuits {
-		cut.circuits[i] = cut.circuits[i] || cut.sites[c.Ends[0]] || cut.sites[c.Ends[1]]
-	}
-	return cut, nil
-}
-
 type router struct {
 	inv       *topology.Inventory
 	out       *topology.Topology
 	net       *network
 	lineups   []unit.Kbps // By link.
+	upstream  map[edgePath][]unit.LinkID
 	hops      int
 	unreached []string
+	overlong  error
 }
 
 // route adds one service's path to each edge.
@@ -135,11 +127,11 @@ func (r *router) route(s topology.Service) error {
 		}
 		switch {
 		case s.Lineup > 0:
-			links = slices.DeleteFunc(links, func(l unit.LinkID) bool {
-				upstream := r.net.head(l) != topology.SiteID(i)
-				carriesLineup[l] = carriesLineup[l] || upstream
-				return upstream
-			})
+			last := max(0, slices.IndexFunc(links, func(l unit.LinkID) bool { return r.net.head(l) == topology.SiteID(i) }))
+			for _, l := range links[:last] {
+				carriesLineup[l] = true
+			}
+			r.upstream[edgePath{edge.ID, s.ID}], links = links[:last], links[last:]
 		case s.Outbound:
 			slices.Reverse(links)
 			for hop, l := range links {
@@ -150,29 +142,26 @@ func (r *router) route(s topology.Service) error {
 			return err
 		}
 	}
-	for l, carries := range carriesLineup {
-		if carries {
-			r.lineups[l] += s.Lineup
-		}
+	for l := range carriesLineup {
+		r.lineups[l] += s.Lineup
 	}
 	if len(missing) > 0 {
-		r.unreached = append(r.unreached, fmt.Sprintf("no circuits join service %q to %s, so it has no path there", s.ID, placement.SomeOf(missing)))
+		r.unreached = append(r.unreached, fmt.Sprintf("no circuits join service %q to %s, so it has no path there", s.ID, topology.SomeOf(missing)))
 	}
 	return nil
 }
 
 func (r *router) addPath(edge *topology.Edge, path topology.Path) error {
-	r.hops += len(path.Links)
 	switch {
 	case len(path.Links) == 0: // The edge is cut off, or is itself the service's site.
 	case len(path.Links) > topology.MaxPathLinks:
-		return fmt.Errorf("path %q of edge %q has %d links over all of its equal-cost branches, and the limit is %d; give the circuits metrics that tell the branches apart, or make parallel ones a bundle",
-			path.Name, edge.ID, len(path.Links), topology.MaxPathLinks)
-	case r.hops > topology.MaxHops:
+		r.overlong = cmp.Or(r.overlong, fmt.Errorf("path %q of edge %q has %d links over all of its equal-cost branches, and the limit is %d; give the circuits metrics that tell the branches apart, or make parallel ones a bundle",
+			path.Name, edge.ID, len(path.Links), topology.MaxPathLinks))
+	case r.hops+len(path.Links) > topology.MaxHops:
 		return fmt.Errorf("the paths of %d edges for %d services have more than the limit of %d links in all; write an inventory with fewer services or edges",
 			len(r.out.Edges), len(r.inv.Services), topology.MaxHops)
 	default:
-		edge.Paths = append(edge.Paths, path)
+		edge.Paths, r.hops = append(edge.Paths, path), r.hops+len(path.Links)
 	}
 	return nil
 }

@@ -62,6 +62,32 @@ func ParseInventory(name string, data []byte) (*Inventory, error) {
 		problem.Cause = strings.Replace(problem.Cause, "links and edges", "nodes, circuits and services", 1)
 		return nil, &FileError{File: name, Problems: []Problem{problem}}
 	}
+	return parseInventory(name, root)
+}
+
+// isInventory lets a topology's own keys decide, so that a stray one gets the message that names it.
+func isInventory(root *node) bool {
+	entries, _ := new(walker).entries(root, "the file", "a mapping")
+	has := func(key string) bool {
+		return slices.ContainsFunc(entries, func(e entry) bool { return strings.EqualFold(e.key.text, key) })
+	}
+	return (has("circuits") || has("services")) && !has("links")
+}
+
+// ParseEither is ParseInventory for a file that lists circuits or services, and otherwise Parse.
+func ParseEither(name string, data []byte) (t *Topology, inv *Inventory, err error) {
+	switch root, problem := decode(data); {
+	case root == nil:
+		err = &FileError{File: name, Problems: []Problem{problem}}
+	case isInventory(root):
+		inv, err = parseInventory(name, root)
+	default:
+		t, err = parseTopology(name, root)
+	}
+	return t, inv, err
+}
+
+func parseInventory(name string, root *node) (*Inventory, error) {
 	p := inventoryParser{parser: newParser(), sites: map[string]SiteID{}, siteLines: map[string]int{}, serviceLines: map[string]int{}, ducts: newSpellings()}
 	p.inventory(root)
 	if err := p.fileError(name); err != nil {

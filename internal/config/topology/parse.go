@@ -17,14 +17,15 @@ import (
 
 // Load reads and checks a topology file. If its content is at fault, the error is a *FileError.
 func Load(path string) (*Topology, error) {
-	data, err := readFile(path)
+	data, err := ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
 	return Parse(path, data)
 }
 
-func readFile(path string) ([]byte, error) {
+// ReadFile is ReadLimited for a path.
+func ReadFile(path string) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -39,7 +40,7 @@ func ReadLimited(r io.Reader) ([]byte, error) { return io.ReadAll(io.LimitReader
 // LoadAddresses reads only the id, region and api of each edge and then each steward machine, from a
 // topology or any other file that lists them as a topology does.
 func LoadAddresses(path string) ([]Edge, error) {
-	data, err := readFile(path)
+	data, err := ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -74,6 +75,10 @@ func Parse(name string, data []byte) (*Topology, error) {
 	if root == nil {
 		return nil, &FileError{File: name, Problems: []Problem{problem}}
 	}
+	return parseTopology(name, root)
+}
+
+func parseTopology(name string, root *node) (*Topology, error) {
 	p := newParser()
 	p.file(root)
 	if err := p.fileError(name); err != nil {

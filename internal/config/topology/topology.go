@@ -59,6 +59,8 @@ type Topology struct {
 
 	Tenants    []plan.Tenant // Sorted by id.
 	OwnerLimit unit.Kbps     // Zero for none.
+
+	Inventory plan.Inventory // It is set if the links and paths come from one that the cluster is to keep.
 }
 
 // Nodes returns the edges and then the steward machines.

@@ -15,6 +15,9 @@ type Inventory []byte
 // HasInventory reports whether the cluster works its paths out itself. An outline can tell too.
 func (p *Plan) HasInventory() bool { return p.RoutedAt != 0 }
 
+// IsOut reports whether an outage covers a link. One that only a later plan has is not out.
+func (p *Plan) IsOut(l unit.LinkID) bool { return int(l) < len(p.Links) && p.Links[l].Out }
+
 // Outage is one reason for which a circuit, a duct or a node carries nothing for a time.
 type Outage struct {
 	Name   string    `pb:"1" since:"8"` // It begins with circuit:, duct: or node:.

@@ -51,6 +51,7 @@ func (g *gateway) ownRoutes() *http.ServeMux {
 	serveOwn(mux, v1.AdmissionService_ListRejections_FullMethodName, searching(g, (*client.Directory).SearchRejections))
 	mux.Handle("GET "+metricsPath, g.forOperators(promhttp.HandlerFor(g.Metrics, promhttp.HandlerOpts{})))
 	mux.Handle("GET "+gatePath, &gate{gateway: g})
+	mux.HandleFunc("POST "+alertsPath, g.serveAlerts)
 	return mux
 }
 

@@ -34,7 +34,7 @@ func (s *Service) author(q question) (string, error) {
 	switch {
 	case q.Token == "" || !token.Role.Allows(plan.RoleOperate):
 		return "", ErrNotAdmin
-	case q.Topic != topicLinkState && token.Role != plan.RoleAdmin: // Every other order can end reservations or overbook a link.
+	case q.Topic != topicLinkState && q.Topic != topicDeclared && token.Role != plan.RoleAdmin: // Every other order can end reservations or overbook a link.
 		return "", WrongRole(token, plan.RoleAdmin)
 	}
 	return token.Name, nil

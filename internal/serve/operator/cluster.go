@@ -80,6 +80,7 @@ func (all overview) answer(r *v1.GetClusterRequest) *v1.GetClusterResponse {
 		Cluster: all.Cluster, SeenFrom: all.SeenFrom, GatheredAt: all.GatheredAt, TimeConfirmed: all.TimeConfirmed, PlanVersion: all.PlanVersion,
 		Stewards: all.Stewards, Edges: all.Edges, Links: links, LinkCount: all.LinkCount, Rejects: all.Rejects,
 		MostRefused: all.MostRefused, Problems: all.Problems, FeatureVersion: all.FeatureVersion, LongestFreeze: all.LongestFreeze,
+		Outages:       all.Outages,
 		MatchingLinks: uint32(len(links)), FrozenKbps: all.FrozenKbps, FrozenLinks: all.FrozenLinks,
 	}
 	if r.Links > 0 && r.Links < out.MatchingLinks {
@@ -117,6 +118,7 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, words map
 		PlanVersion:    uint32(p.Version),
 		FeatureVersion: uint32(p.FeatureVersion()),
 		LongestFreeze:  durationpb.New(p.MaxTTL + p.Lease),
+		Outages:        DescribeOutages(p),
 	}
 	for i := range p.Links {
 		if p.Links[i].Capacity > 0 {
@@ -151,6 +153,7 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, words map
 	out.Rejects = describeRejects(total)
 	out.Problems = findProblems(withFaultsOfDraining(out, p, edges), append(fenceProblems(p, edges, out.Edges), backupProblems(p, edges)...)...)
 	out.Problems = append(out.Problems, missedProblems(p, stewards, silent)...)
+	out.Problems = append(out.Problems, outageProblems(p)...)
 	return out
 }
 

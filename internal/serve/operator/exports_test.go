@@ -247,4 +247,3 @@ func TestAReaderThatNamesNoRunSharesItsNameWithNoneThatDoes(t *testing.T) {
 		leaving.hearOfRun(t, "billing", lastEvent, codes.AlreadyExists, "next", "first")
 	})
 }
-

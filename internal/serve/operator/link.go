@@ -120,7 +120,8 @@ func describeLink(p *plan.Plan, books *view.Steward, l view.Link) *v1.Link {
 		FrozenKbps:   float64(frozen),
 		ExcessKbps:   float64(max(held-planned.Capacity, 0)),
 		Unknown:      l.Unknown > 0,
-		Down:         l.Down,
+		Down:         l.Down || planned.Out,
+		Out:          planned.Out,
 		Labels:       describeLabels(planned.Labels),
 	}
 }

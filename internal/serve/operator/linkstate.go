@@ -92,12 +92,19 @@ func (s *Service) SetLinkState(ctx context.Context, r *v1.SetLinkStateRequest) (
 	if err != nil || len(r.Basis) > 0 && (len(parts) > 1 || !slices.Equal(linkNames(given.Links), names)) {
 		return nil, errWrongBasis
 	}
+	if err := s.declare(ctx, parts, given, r.Down); err != nil {
+		return nil, err
+	}
+	return s.rerouteDeclared(ctx, names, r.Down), nil
+}
+
+func (s *Service) declare(ctx context.Context, parts []linkOrder, given basis, down bool) error {
 	declare := func(o linkOrder, b basis) (err error) {
 		if b.Links == nil {
 			b, err = s.lookAtLinks(ctx, o)
 		}
 		if err == nil {
-			_, err = s.orderLeader(ctx, question{Topic: topicLinkState, Steward: o.steward, Basis: b, Down: r.Down})
+			_, err = s.orderLeader(ctx, question{Topic: topicLinkState, Steward: o.steward, Basis: b, Down: down})
 		}
 		return err
 	}
@@ -107,7 +114,7 @@ func (s *Service) SetLinkState(ctx context.Context, r *v1.SetLinkStateRequest) (
 		orders.Go(func() { errs[i] = declare(part, given) })
 	}
 	orders.Wait()
-	return &v1.SetLinkStateResponse{}, cmp.Or(errs...)
+	return cmp.Or(errs...)
 }
 
 // present returns a link as a leader has it now. A number means nothing without its plan, so it fails unless
@@ -125,11 +132,14 @@ func (l linkBasis) present(c Core, steward unit.StewardID) (now linkBasis, down 
 func (s *Service) ownLinkBasis(ctx context.Context, q question) (r reply, err error) {
 	err = s.actAsLeader(ctx, q.Steward, func(c Core) error {
 		for _, l := range q.Basis.Links {
-			now, _, err := l.present(c, q.Steward)
+			now, down, err := l.present(c, q.Steward)
 			if err != nil {
 				return err
 			}
 			r.Basis.Links = append(r.Basis.Links, now)
+			if down && c.Plan().Allows(plan.GrowthFeatures) {
+				r.Down = append(r.Down, l.Name)
+			}
 		}
 		return nil
 	})

@@ -45,7 +45,7 @@ func (s *Service) findLosses(ctx context.Context) *losses {
 			continue
 		}
 		for _, link := range h.Books.Links {
-			if link.Down && int(link.Link) < len(p.Links) && slices.ContainsFunc(p.Links[link.Link].Former, isDraining) {
+			if (link.Down || p.IsOut(link.Link)) && int(link.Link) < len(p.Links) && slices.ContainsFunc(p.Links[link.Link].Former, isDraining) {
 				l.downLinks = append(l.downLinks, p.Links[link.Link].Name)
 			}
 		}

@@ -92,6 +92,7 @@ type Service struct {
 	machine    atomic.Pointer[unit.NodeID] // This steward machine last served a call for this edge.
 	turns      chan struct{}
 	committing sync.Mutex
+	rerouting  rerouting
 	settled    atomic.Uint64 // It counts the times that this node has confirmed the plan in force to a command.
 	attested   attestations
 	exports    exports
@@ -111,7 +112,8 @@ func NewService(node Node, tokens Tokens) *Service {
 	return &Service{
 		Log: slog.New(slog.DiscardHandler), Pause: func() {},
 		node: node, tokens: tokens, awaitNames: names.Await, turns: make(chan struct{}, turns), attested: attestations{process: rand.Uint64()},
-		exports: exports{known: map[exportID]export{}, saving: make(chan struct{}, 1), news: make(chan struct{}, 1)},
+		rerouting: rerouting{ordered: make(chan struct{}, 1)},
+		exports:   exports{known: map[exportID]export{}, saving: make(chan struct{}, 1), news: make(chan struct{}, 1)},
 	}
 }
 

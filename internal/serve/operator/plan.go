@@ -252,6 +252,7 @@ func (s *Service) commit(ctx context.Context, q question, author string) error {
 		return s.settle(ctx, next)
 	}
 	next.Author, next.Arrears = author, s.unexpired(next.Arrears)
+	next.History = s.historyOf(current, next)
 	if err := s.vet(ctx, current, next, q); err != nil {
 		return err
 	}

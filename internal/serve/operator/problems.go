@@ -288,7 +288,7 @@ const drainRemedy = "Renewals of the least important class are refused for as mu
 func linkProblems(links []*v1.Link) (problems []*v1.Problem) {
 	var down, over, limited, full []string
 	for _, l := range links {
-		if l.Down {
+		if l.Down && !l.Out {
 			down = append(down, l.Id)
 		}
 		switch {

@@ -48,6 +48,7 @@ const (
 	topicPermit                     // Believe Edge when it ends Fences with Stewards.
 
 	topicReplicasIntact // As topicIntact, but not for your edge. 0.7.0 refuses it.
+	topicDeclared       // Links have been declared down or up, so make their outages agree.
 )
 
 // question is what one node asks another on an operator's behalf.
@@ -81,6 +82,8 @@ type question struct {
 	Secret           proof.Secret     `pb:"40" since:"7"`
 	Keys             []ledger.EdgeKey `pb:"60" since:"7"`
 	Exports          []exportID       `pb:"45" since:"7"` // With topicEdge: the sender knows of these.
+
+	Links []string `pb:"80" since:"8"`
 }
 
 type reply struct {
@@ -108,6 +111,8 @@ type reply struct {
 	ExportsDone []exportID   `pb:"32" since:"6"` // and these have all its events, with no reservation still to end.
 
 	Keys []ledger.EdgeKey `pb:"60" since:"7"` // Only a steward machine is told these.
+
+	Down []string `pb:"80" since:"8"` // Of the links that were asked about.
 }
 
 // sighting is what a node knows of one steward.
@@ -166,7 +171,9 @@ func (q question) readReply(encoded []byte, r *reply) error {
 }
 
 // SentTypes lists what this service sends to other nodes and to commands.
-func SentTypes() []any { return []any{new(question), new(reply), new(basis), new(view.Uses)} }
+func SentTypes() []any {
+	return []any{new(question), new(reply), new(basis), new(outageBasis), new(view.Uses)}
+}
 
 // unanswered is the failure of a question to reach a node, or of its reply to come back.
 type unanswered struct {
@@ -270,6 +277,9 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 	author, err := s.author(q)
 	if err != nil {
 		return reply{}, err
+	}
+	if q.Topic == topicDeclared {
+		return s.followDeclared(ctx, q.Links, author)
 	}
 	return reply{}, s.obey(ctx, q, author)
 }

@@ -122,6 +122,15 @@ function showRefused({ mostRefused }) {
   byId("refusing").hidden = mostRefused.length === 0;
 }
 
+const outageState = ({ inForce, alarm, until }) => (!inForce ? "planned" : alarm && until ? "held down" : "in force");
+const dayAndTime = (stamp) => (stamp ? new Date(stamp).toLocaleString([], { dateStyle: "short", timeStyle: "short" }) : "–");
+
+function showOutages({ outages = [] }) {
+  fill("outages", ...outages.map((o) =>
+    row(cell(`${o.kind} ${o.name}`), figure(outageState(o)), cell(dayAndTime(o.from)), cell(dayAndTime(o.until)), cell(o.alarm ? `${o.author}: ${o.alarm}` : o.author))));
+  byId("outage-list").hidden = outages.length === 0;
+}
+
 function showEdges(edges) {
   fill("edge-counts", ...[...Map.groupBy(edges, health)].map(([name, group]) => element("li", {}, tile(name), `${count(group.length)} ${name}`)));
   const edgeTile = (edge) => tile(health(edge), { title: labelled(`${edge.id}: ${health(edge)} ${edge.version}`.trim(), edge) });
@@ -152,6 +161,7 @@ function show(cluster, open) {
   showRejects(cluster);
   byId("nodes").hidden = cluster.cutOff; // it would show healthy nodes as dead; links come from their leaders, and are right from anywhere
   showLinks(cluster, open);
+  showOutages(cluster);
   showRefused(cluster);
   showEdges(edges);
   showMachines(machines, cluster.stewards);

@@ -49,7 +49,8 @@ func roleFor(path string) plan.Role {
 	case v1.AdmissionService_Get_FullMethodName, v1.AdmissionService_List_FullMethodName,
 		v1.AdmissionService_ListEvents_FullMethodName, v1.AdmissionService_WatchEvents_FullMethodName, v1.AdmissionService_ListRejections_FullMethodName:
 		return plan.RoleRead
-	case v1.AdminService_SetLinkState_FullMethodName, v1.AdminService_GetBasis_FullMethodName, v1.AdminService_GetPlan_FullMethodName:
+	case v1.AdminService_SetLinkState_FullMethodName, v1.AdminService_GetBasis_FullMethodName, v1.AdminService_GetPlan_FullMethodName,
+		v1.AdminService_GetUse_FullMethodName, v1.AdminService_GetOutages_FullMethodName, v1.AdminService_ChangeOutages_FullMethodName:
 		return plan.RoleOperate
 	}
 	switch serviceOf(path) {

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"headroom/client"
-	"headroom/internal/config/topology"
+	"headroom/internal/config/routing"
 	"headroom/internal/host/bootmark"
 	"headroom/internal/lab/local"
 	"headroom/internal/lab/workload"
@@ -134,10 +134,10 @@ func (f failer) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// StartCluster runs a topology, given as YAML, until the test ends. It returns once every edge can admit.
+// StartCluster runs a topology or an inventory, given as YAML, until the test ends. It returns once every edge can admit.
 func StartCluster(t *testing.T, yaml string) *Cluster {
 	t.Helper()
-	network, err := topology.Parse("network.yaml", []byte(yaml))
+	network, err := routing.Parse("network.yaml", []byte(yaml))
 	Check(t, err)
 	c := &Cluster{t: t, Dir: t.TempDir()}
 	t.Cleanup(func() { showLogs(t, filepath.Join(c.Dir, "nodes", "*", "edge.log")) })

@@ -23,6 +23,7 @@ type Adoption struct {
 	shares map[unit.LinkID]*Share
 	share  func(unit.LinkID) *Share
 	pacer  *work.Pacer
+	old    *plan.Plan // It is nil for the first.
 
 	Plan     *plan.Plan
 	Prepare  work.Job
@@ -40,7 +41,7 @@ type linkChange struct {
 }
 
 func (q *Accounts) NewAdoption(p *plan.Plan) *Adoption {
-	a := &Adoption{Plan: p, self: q.self, shares: q.shares, share: q.Share, pacer: q.pacer, limitsOn: map[unit.LinkID][]*plan.Limit{}}
+	a := &Adoption{Plan: p, self: q.self, shares: q.shares, share: q.Share, pacer: q.pacer, old: q.plan, limitsOn: map[unit.LinkID][]*plan.Limit{}}
 	a.Prepare = work.InOrder(
 		work.Count(len(p.Limits), func(i int) {
 			a.pacer.Spend(work.Lookup)
@@ -70,7 +71,7 @@ func (a *Adoption) compareLink(id unit.LinkID) {
 	_, sharer := slices.BinarySearch(c.planned.Sharers, a.self)
 	c.leaving = !sharer
 	slices.SortFunc(c.limits, func(x, y *plan.Limit) int { return cmp.Compare(x.Class, y.Class) })
-	if c.changesNothing(a.Plan) {
+	if c.changesNothing(a.Plan) && a.old.IsOut(id) == c.planned.Out {
 		return
 	}
 	if len(c.limits) > 0 {
@@ -145,7 +146,7 @@ func (q *Accounts) changeLink(c *linkChange, use *usage.Table) {
 		q.linkIDs[c.planned.Name] = s.Link
 	}
 	s.Leaving, s.Name, s.Capacity, s.sharers = c.leaving, c.planned.Name, c.planned.Capacity, len(c.planned.Sharers)
-	s.reuses = c.planned.Reuses
+	s.reuses, s.Down = c.planned.Reuses, c.planned.Out // MarkDown follows.
 	if s.account == nil {
 		q.openAccount(c.planned.Steward).add(s)
 	}
@@ -185,7 +186,7 @@ func (q *Accounts) ForgetDropped() {
 func (q *Accounts) MarkDown(states []wire.LinkState) {
 	for _, state := range states {
 		if s := q.shares[state.Link]; s != nil {
-			s.Down = state.DownIn(q.plan)
+			s.Down = state.DownIn(q.plan) || q.plan.IsOut(state.Link)
 		}
 	}
 }

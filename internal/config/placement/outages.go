@@ -1,0 +1,202 @@
+package placement
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"headroom/internal/config/routing"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// This file keeps the list of outages.
+
+const (
+	// MaxOutages bounds the list, which is part of every change of plan.
+	MaxOutages = 1000
+	// MaxHold is the longest that an outage outlasts its alarm.
+	MaxHold = time.Hour
+	// An alarm's hold doubles with each of its first few flaps.
+	mostDoublings = 5
+)
+
+// ErrNoInventory refuses an outage in a cluster that was given a topology.
+var ErrNoInventory = errors.New("the cluster has a topology and no inventory, so it cannot work out new paths; 'headroom apply' the inventory first, or use 'headroom link-down'")
+
+// OutageOrder adds an outage, or ends some.
+type OutageOrder struct {
+	Name  string
+	End   bool
+	From  unit.Time // Zero means now. An end that gives it calls off the outage that begins then.
+	Until unit.Time
+	Alarm string        // An end that gives it is only for that alarm's outage,
+	Hold  time.Duration // which lasts this much longer, in case the alarm comes back.
+	Link  string        // In place of Name: the outage is that of this link's circuit, while the link is declared down.
+}
+
+// OrderOutages returns the plan in which the orders have been carried out, or old itself if they change nothing.
+// It passes over each order that is at fault, and says why.
+func OrderOutages(old *plan.Plan, orders []OutageOrder, author string, now unit.Time) (next *plan.Plan, refused []error, _ error) {
+	if old.Inventory == nil {
+		return nil, nil, ErrNoInventory
+	}
+	inv, err := routing.Unpack(old.Inventory)
+	if err != nil {
+		return nil, nil, err
+	}
+	list := outageList{all: slices.Clone(old.Outages), inv: inv, parts: routing.PartsOf(inv), author: author, now: max(now, old.RoutedAt)}
+	for _, o := range orders {
+		if err := list.obey(o); err != nil {
+			refused = append(refused, err)
+		}
+	}
+	if slices.Equal(list.all, old.Outages) {
+		return old, refused, nil
+	}
+	next, err = routeAround(old, list.all, list.now)
+	for _, o := range orders {
+		if planned := !o.End && o.From > list.now; planned && err == nil { // Unlike a cut, it can wait until the inventory is mended.
+			_, err = routing.Route(inv, downAt(next.Outages, list.parts, o.From))
+		}
+	}
+	return next, refused, err
+}
+
+// Advance returns the plan for a later time, by which outages may have begun or ended.
+func Advance(old *plan.Plan, now unit.Time) (*plan.Plan, error) {
+	return routeAround(old, old.Outages, max(now, old.RoutedAt))
+}
+
+// routeAround is the one change that needs no operator. It touches only the outages and what follows from them.
+func routeAround(old *plan.Plan, outages []plan.Outage, now unit.Time) (*plan.Plan, error) {
+	d := newDraft(old)
+	d.next.Reach, d.next.RoutedAt = old.Reach, now
+	d.next.Outages = slices.DeleteFunc(slices.Clone(outages), func(o plan.Outage) bool { return o.Over(now) })
+	return d.next, d.reroute()
+}
+
+// NextAdvance returns when a plan is due for Advance, if it ever is.
+func NextAdvance(p *plan.Plan) (due unit.Time, ever bool) {
+	var times []unit.Time
+	for _, o := range p.Outages {
+		times = append(times, o.From, o.Until)
+	}
+	if times = slices.DeleteFunc(times, func(at unit.Time) bool { return at <= p.RoutedAt }); len(times) == 0 {
+		return 0, false
+	}
+	return slices.Min(times), true
+}
+
+// Outages lists those that are in force or planned, the earliest first.
+func Outages(p *plan.Plan) []plan.Outage {
+	return slices.SortedStableFunc(slices.Values(p.Outages), func(a, b plan.Outage) int { return cmp.Compare(a.From, b.From) })
+}
+
+type outageList struct {
+	all    []plan.Outage
+	inv    *topology.Inventory
+	parts  routing.Parts
+	author string
+	now    unit.Time
+}
+
+func (l *outageList) obey(o OutageOrder) (err error) {
+	if len(o.Alarm) > topology.MaxNameBytes {
+		return fmt.Errorf("the name of alarm %.40q has more than the limit of %d bytes", o.Alarm, topology.MaxNameBytes)
+	}
+	if o.Name, err = l.fullName(o); err != nil {
+		return err
+	}
+	if !o.End {
+		return l.add(o)
+	}
+	l.end(o)
+	return nil
+}
+
+// fullName lets an outage be ended although the inventory no longer has its subject.
+// An alarm goes on using the name that it fired with, although its circuit has been renamed.
+func (l *outageList) fullName(o OutageOrder) (string, error) {
+	if o.Link != "" {
+		return routing.CircuitNameOf(l.inv, o.Link)
+	}
+	listed := slices.DeleteFunc(routing.Meanings(o.Name), func(full string) bool {
+		return !slices.ContainsFunc(l.all, func(has plan.Outage) bool { return has.Name == full })
+	})
+	if o.End && len(listed) == 1 {
+		return listed[0], nil
+	}
+	full, err := l.parts.FullName(o.Name)
+	if circuit, none := routing.CircuitNameOf(l.inv, o.Name); err != nil && none == nil {
+		err = fmt.Errorf("%q is one direction of a circuit, and an outage is for both; name %q", o.Name, circuit)
+	}
+	if err != nil && o.Alarm != "" {
+		if i := slices.IndexFunc(l.all, func(has plan.Outage) bool { return has.Alarm == o.Alarm }); i >= 0 {
+			return l.all[i].Name, nil
+		}
+	}
+	return full, err
+}
+
+func (l *outageList) add(o OutageOrder) error {
+	made := plan.Outage{Name: o.Name, From: max(o.From, l.now), Until: o.Until, Author: l.author, MadeAt: l.now, Alarm: o.Alarm, Link: o.Link}
+	if made.Over(made.From) {
+		return fmt.Errorf("the outage would end at %s, which is not after its start at %s", timeText(made.Until), timeText(made.From))
+	}
+	for i := range l.all {
+		switch has := &l.all[i]; {
+		case has.Name != o.Name || has.Alarm != o.Alarm || has.Link != o.Link || max(has.From, l.now) != made.From:
+		case has.Until == o.Until:
+			return nil
+		case o.Alarm != "":
+			has.Until, has.Flaps = o.Until, has.Flaps+1
+			return nil
+		}
+	}
+	if len(l.all) >= MaxOutages {
+		return fmt.Errorf("the cluster has %d outages, which is the limit; end some, or name a duct or a node in place of its circuits", MaxOutages)
+	}
+	l.all = append(l.all, made)
+	return nil
+}
+
+func (l *outageList) end(o OutageOrder) {
+	meant := func(has plan.Outage) bool {
+		switch {
+		case has.Name != o.Name, o.Alarm != "" && has.Alarm != o.Alarm, o.Link != "" && has.Link != o.Link:
+			return false
+		case o.From != 0:
+			return has.From == o.From
+		}
+		return has.InForce(l.now)
+	}
+	if o.Hold == 0 {
+		l.all = slices.DeleteFunc(l.all, meant)
+		return
+	}
+	for i, has := range l.all {
+		if meant(has) && has.Until == 0 {
+			l.all[i].Until = l.now.Add(min(o.Hold<<min(has.Flaps, mostDoublings), MaxHold))
+		}
+	}
+}
+
+func timeText(t unit.Time) string { return t.Std().Format(time.RFC3339) }
+
+// Isolated names the edges that have a path for which the outages leave no circuits.
+func Isolated(p *plan.Plan) (edges []string) {
+	if len(p.Outages) == 0 {
+		return nil
+	}
+	isOut := func(l unit.LinkID) bool { return p.Links[l].Out }
+	for i := range p.Nodes {
+		if n := &p.Nodes[i]; slices.ContainsFunc(n.Paths, func(path plan.Path) bool { return slices.ContainsFunc(path.Links, isOut) }) {
+			edges = append(edges, n.Name)
+		}
+	}
+	return edges
+}

@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/placement"
+	"headroom/internal/serve/intake"
+	"headroom/internal/serve/uplink"
+)
+
+// This file turns Alertmanager's webhook into outages. The cluster counts the alarms and holds them down,
+// so any gateway may take any notification, and take it twice.
+
+const (
+	alertsPath = "/alerts"
+	// outageLabel on an alert names the circuit, duct or node that is down.
+	outageLabel = "headroom_outage"
+	defaultHold = 30 * time.Second
+
+	// Alertmanager repeats a notification that gets a status of 500 or more, and gives up on any other.
+	alertPatience = 8 * time.Second
+	alertPause    = 50 * time.Millisecond
+)
+
+// notification is the part of the webhook's body that matters here.
+type notification struct {
+	TruncatedAlerts int `json:"truncatedAlerts"`
+	Alerts          []struct {
+		Status      string            `json:"status"`
+		Labels      map[string]string `json:"labels"`
+		Fingerprint string            `json:"fingerprint"`
+	} `json:"alerts"`
+}
+
+func (g *gateway) serveAlerts(w http.ResponseWriter, r *http.Request) {
+	if err := g.takeAlerts(r); err != nil {
+		g.counts.failed(err)
+		writeError(w, r, err)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
+}
+
+func (g *gateway) takeAlerts(r *http.Request) error {
+	ctx, cancel := context.WithTimeout(r.Context(), alertPatience)
+	defer cancel()
+	to, err := g.anySpeaker(ctx, route{authorization: r.Header.Get("Authorization")})
+	if err != nil {
+		return err
+	}
+	defer g.working(ctx)()
+	g.vet(ctx, to)
+	t, err := g.begin(intake.FromContext(ctx), to, callBytes)
+	if err != nil {
+		return err
+	}
+	defer t.end()
+	body, err := t.readBody(r, make([]byte, 0, usualBytes))
+	if err != nil {
+		return err
+	}
+	orders, faults, err := ordersOf(body, r.URL.Query().Get("hold"))
+	if err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	for some := range slices.Chunk(orders, placement.MaxOutages) {
+		refused, err := t.changeOutages(ctx, some)
+		if err != nil {
+			return err
+		}
+		faults = append(faults, refused...)
+	}
+	if len(faults) > 0 { // Alertmanager logs and counts this.
+		return status.Errorf(codes.InvalidArgument, "the other alerts were taken, but: %s", placement.SomeOf(faults))
+	}
+	return nil
+}
+
+// ordersOf passes over the alerts that have no outageLabel. The faults do not stop the other alerts.
+func ordersOf(body []byte, givenHold string) (orders []*v1.OutageOrder, faults []string, err error) {
+	hold := defaultHold
+	if givenHold != "" {
+		if hold, err = time.ParseDuration(givenHold); err != nil || hold < 0 || hold > placement.MaxHold {
+			return nil, nil, fmt.Errorf("hold is %.40q, but must be from 0s to 1h", givenHold)
+		}
+	}
+	var n notification
+	if err := json.Unmarshal(body, &n); err != nil || n.Alerts == nil {
+		return nil, nil, fmt.Errorf("the body is not JSON with a list of alerts, as Alertmanager's webhook sends it: %.80q", body)
+	}
+	if n.TruncatedAlerts > 0 {
+		faults = append(faults, fmt.Sprintf("max_alerts has cut %d off, so leave that setting out", n.TruncatedAlerts))
+	}
+	for _, a := range n.Alerts {
+		order := &v1.OutageOrder{Name: a.Labels[outageLabel], Alarm: fmt.Sprintf("%.24s/%s", a.Labels["alertname"], a.Fingerprint)}
+		switch {
+		case order.Name == "":
+		case a.Status == "firing":
+			orders = append(orders, order)
+		case a.Status == "resolved":
+			order.End, order.Hold = true, durationpb.New(hold)
+			orders = append(orders, order)
+		default:
+			faults = append(faults, fmt.Sprintf("alert %.60q is neither firing nor resolved", order.Alarm))
+		}
+	}
+	return orders, faults, nil
+}
+
+// changeOutages names the state that it has seen, so that a notification which was given up cannot land after a later one.
+func (t *trip) changeOutages(ctx context.Context, orders []*v1.OutageOrder) (refused []string, _ error) {
+	for ; ctx.Err() == nil; time.Sleep(alertPause) {
+		var seen v1.GetOutagesResponse
+		if err := t.post(ctx, v1.AdminService_GetOutages_FullMethodName, &v1.GetOutagesRequest{}, &seen); err != nil {
+			return nil, err
+		}
+		var made v1.ChangeOutagesResponse
+		err := t.post(ctx, v1.AdminService_ChangeOutages_FullMethodName, &v1.ChangeOutagesRequest{Orders: orders, Basis: seen.Basis}, &made)
+		if status.Code(err) != codes.Aborted {
+			return made.Refused, err
+		}
+	}
+	return nil, status.Error(codes.Unavailable, "other changes to the cluster kept coming first")
+}
+
+// post is Invoke for AdminService, which is not served as gRPC.
+func (t *trip) post(ctx context.Context, method string, request, reply proto.Message) error {
+	body, err := proto.Marshal(request)
+	if err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	head := append(t.head(nil, http.MethodPost, method), uplink.Field{Name: "content-type", Value: "application/proto"})
+	response, err := t.exchange(ctx, method, head, body)
+	if err == nil {
+		err = statusOf(response)
+	}
+	if err == nil && proto.Unmarshal(response.Body, reply) != nil {
+		return status.Errorf(codes.Internal, "the answer of %s cannot be read", t.node.ID)
+	}
+	return err
+}

@@ -1,0 +1,185 @@
+package outages
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/lab/workload"
+	"headroom/verify/doors/rig"
+)
+
+func TestOutagesAddUpAndOutlastAnApply(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	_, noc := c.token("noc", "operate")
+	_, viewer := c.token("viewer", "read")
+	c.prints("EAST/east", "reserve", "film", "--edge", "e1", "--path", "vod", "--rate", "500Mbps", "--ttl", "10m")
+	routed := rig.WriteFile(t, "topology.yaml", c.saved("topology"))
+
+	c.refuses("needs the role operate", "outage", "add", "river", "--credential", viewer)
+	c.refuses("no circuit, duct or node is named", "outage", "add", "River")
+	c.refuses("not after its start", "outage", "add", "river", "--from", "2h", "--until", "1h")
+	c.Headroom("outage", "add", "river", "--credential", noc)
+	c.prints("has this outage already", "outage", "add", "duct:river")
+	c.prints("CROSS/east", "get", "film", "--edge", "e1")
+
+	c.prints("LAST/east   all    500Mbps  300Mbps", "outage", "add", "CROSS", "--dry-run", "--credential", noc)
+	c.await("CROSS", 0, firing)
+	c.Headroom("outage", "add", "CROSS")
+	c.prints("paths avoid them: duct river, circuit CROSS", "status")
+	c.refuses("the cluster has outages", "apply", routed, "--yes")
+	c.prints("already has this topology", "apply", rig.WriteFile(t, "now.yaml", c.saved("topology")))
+	wider := strings.NewReplacer("300Mbps", "600Mbps", "id: CROSS,", "id: BRIDGE, was: CROSS,").Replace(inventory)
+	c.Headroom("apply", rig.WriteFile(t, "wider.yaml", wider))
+	c.prints("LAST/east", "get", "film", "--edge", "e1")
+	c.await("river", 1, func(o *v1.Outage) bool { return o.Author == "noc" && o.Kind == "duct" && o.InForce })
+	c.await("BRIDGE", 1, firing)
+
+	c.prints("No circuits are left for some paths of e1, e2", "outage", "add", "LAST")
+	c.prints("down", "reserve", "--edge", "e2", "--path", "vod", "--rate", "1Mbps", "--ttl", "1m")
+	c.prints("river", "status")
+	c.Headroom("outage", "end", "river", "--credential", noc)
+	c.prints("EAST/east", "get", "film", "--edge", "e1")
+	c.prints("noc    remove outage duct:river", "history")
+
+	c.Headroom("outage", "add", "LAST", "--from", "1h")
+	c.Headroom("outage", "end", "LAST")
+	c.await("LAST", 1, func(o *v1.Outage) bool { return !o.InForce })
+	c.Headroom("outage", "end", "LAST")
+	c.await("LAST", 0, firing)
+}
+
+func TestARoutedCutShowsInStatusAndIsNotUndoneUnasked(t *testing.T) {
+	t.Parallel()
+	file := rig.WriteFile(t, "inventory.yaml", inventory)
+	route := func(flags ...string) string {
+		out, err := rig.Run(rig.Binary, append([]string{"route", file}, flags...)...)
+		rig.Check(t, err)
+		return out
+	}
+	c := cluster{rig.StartCluster(t, route()), t}
+	c.refuses("no inventory", "outage", "add", "river")
+	c.Headroom("apply", rig.WriteFile(t, "first.yaml", route("--down", "river")))
+	c.prints("taken them out of the paths: EAST/east, EAST/head", "status")
+	for _, undoing := range []string{route("--down", "A3"), route(), inventory} {
+		c.refuses("It puts EAST/east, EAST/head back in service", "apply", rig.WriteFile(t, "second.yaml", undoing))
+	}
+	c.Headroom("apply", rig.WriteFile(t, "both.yaml", route("--down", "river", "--down", "A3")))
+	c.Headroom("apply", "--yes", rig.WriteFile(t, "mended.yaml", route()))
+	c.Headroom("apply", file)
+	c.refuses("in place of 'route --down'", "apply", "--yes", rig.WriteFile(t, "first.yaml", route("--down", "river")))
+	c.refuses("forgets its inventory", "apply", rig.WriteFile(t, "plain.yaml", strings.Replace(route(), "300Mbps", "400Mbps", 1)))
+	c.Headroom("outage", "add", "river")
+}
+
+func TestLinkDownReroutes(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	_, noc := c.token("noc", "operate")
+	c.prints("EAST/east", "reserve", "film", "--edge", "e1", "--path", "vod", "--rate", "5Mbps", "--ttl", "10m")
+	c.Headroom("link-down", "EAST/east", "EAST/head", "--credential", noc)
+	if all := c.outages(); len(all) != 2 || all[0].Name != "EAST" || all[0].Link != "EAST/east" || all[0].Author != "noc" {
+		t.Errorf("once link-down has returned, the outages are %v", all)
+	}
+	c.prints("CROSS/east", "get", "film", "--edge", "e1")
+	c.prints("still keeps paths off EAST/east", "link-up", "EAST/east")
+	c.Headroom("link-up", "EAST/head")
+	c.await("EAST", 0, firing)
+	c.prints("EAST/east", "get", "film", "--edge", "e1")
+
+	c.Headroom("link-down", "EAST/east")
+	c.prints("CROSS/east", "get", "film", "--edge", "e1")
+	c.Headroom("outage", "end", "EAST", "--credential", noc)
+	c.prints("EAST/east", "get", "film", "--edge", "e1")
+	c.prints("EAST/east", "reserve", "second", "--edge", "e2", "--path", "vod", "--rate", "5Mbps", "--ttl", "10m")
+}
+
+// Nobody tells the steward that orders changes of this link, so it must find it by itself.
+func TestALinkThatWasDownBeforeTheInventoryIsRoutedAround(t *testing.T) {
+	t.Parallel()
+	file := rig.WriteFile(t, "inventory.yaml", inventory)
+	plain, err := rig.Run(rig.Binary, "route", file)
+	rig.Check(t, err)
+	c := cluster{rig.StartCluster(t, plain), t}
+	c.prints("EAST/east", "reserve", "film", "--edge", "e1", "--path", "vod", "--rate", "5Mbps", "--ttl", "10m")
+	c.Headroom("link-down", "EAST/east")
+	c.Headroom("apply", "--yes", file)
+	c.prints("CROSS/east", "get", "film", "--edge", "e1")
+}
+
+func TestOutagesOutlastARestartOfEveryNode(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	c.Headroom("outage", "add", "river")
+	c.Headroom("outage", "add", "A3", "--from", "3s")
+	c.Do(workload.Kill, "all")
+	c.Do(workload.Restart, "all")
+	c.prints("CROSS/east", "reserve", "film", "--edge", "e1", "--path", "vod", "--rate", "5Mbps", "--ttl", "10m")
+	c.await("A3", 1, (*v1.Outage).GetInForce)
+}
+
+func TestACircuitIsDownUntilItsLastAlarmHasClearedForAWhile(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	alarms := c.startAlertmanager(10 * time.Minute)
+	c.prints("EAST/east", "reserve", "film", "--edge", "e1", "--path", "vod", "--rate", "5Mbps", "--ttl", "10m")
+	alarms.set("DiskFull", "", true)
+	alarms.set("LossOfLight", "EAST", true)
+	alarms.set("AdjacencyDown", "EAST", true)
+	c.await("EAST", 2, func(o *v1.Outage) bool { return firing(o) && o.Author == "alarms" })
+	c.prints("CROSS/east", "get", "film", "--edge", "e1")
+
+	alarms.set("LossOfLight", "EAST", false)
+	c.await("EAST", 1, firing)
+	alarms.set("LossOfLight", "EAST", true)
+	c.await("EAST", 2, firing)
+	alarms.set("LossOfLight", "EAST", false)
+	alarms.set("AdjacencyDown", "EAST", false)
+	c.await("EAST", 0, firing)
+	c.await("EAST", 1, func(o *v1.Outage) bool { return o.Flaps == 1 && time.Until(o.Until.AsTime()) > 15*time.Minute })
+	c.prints("held down", "status")
+	c.prints("CROSS/east", "get", "film", "--edge", "e1")
+	c.Headroom("outage", "end", "EAST")
+	c.prints("EAST/east", "get", "film", "--edge", "e1")
+}
+
+func TestTheWebhookRefusesWhatItCannotTake(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	noc, _ := c.token("noc", "operate")
+	viewer, _ := c.token("viewer", "read")
+	url := c.StartGateway().URL + "/alerts"
+	alert := func(circuit string) string {
+		return `{"status":"firing","fingerprint":"1","labels":{"headroom_outage":"` + circuit + `"}}`
+	}
+	for _, try := range []struct {
+		token, query, body string
+		want               int
+	}{
+		{"", "", `{"alerts":[` + alert("EAST") + `]}`, http.StatusUnauthorized},
+		{viewer, "", `{"alerts":[` + alert("EAST") + `]}`, http.StatusForbidden},
+		{noc, "?hold=soon", `{"alerts":[` + alert("EAST") + `]}`, http.StatusBadRequest},
+		{noc, "", `{}`, http.StatusBadRequest},
+		{noc, "", `{"alerts":[` + alert("NOWHERE") + `,` + alert("A3") + `]}`, http.StatusBadRequest},
+		{noc, "", `{"alerts":[` + alert("CROSS") + `]}`, http.StatusNoContent},
+	} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+try.query, strings.NewReader(try.body))
+		rig.Check(t, err)
+		request.Header.Set("Content-Type", "application/json")
+		if try.token != "" {
+			request.Header.Set("Authorization", "Bearer "+try.token)
+		}
+		answer, err := http.DefaultClient.Do(request)
+		rig.Check(t, err)
+		rig.Check(t, answer.Body.Close())
+		if answer.StatusCode != try.want {
+			t.Errorf("%s%s gets %s, and not %d", try.query, try.body, answer.Status, try.want)
+		}
+	}
+	if all := c.outages(); len(all) != 2 || all[0].Name != "A3" || all[1].Name != "CROSS" {
+		t.Errorf("the outages are %v", all)
+	}
+}

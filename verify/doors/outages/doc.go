@@ -1,0 +1,2 @@
+// Package outages tests outages on real processes, with the real Alertmanager.
+package outages
