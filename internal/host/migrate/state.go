@@ -194,7 +194,7 @@ func stewardsOf(p *plan.Plan, edge unit.NodeID) (stewards []unit.StewardID) {
 }
 
 func (s *state) deal(d *record.Dealings, generation unit.Generation) {
-	if !s.inDoubt() {
+	if !s.inDoubt() && s.Ending == nil { // An order ended the doubt at once, where today the end of the fences does.
 		d.Settled = s.head().Incarnation
 	}
 	if s.Ending != nil {
