@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -221,11 +220,10 @@ func (f *fleet) contend(ctx context.Context, h *host) {
 	}
 }
 
-// withNewKeys returns the fleet's topology with each key that needs feature version 6, and under the empty name with them all.
-func (f *fleet) withNewKeys() map[string]string {
-	const tenants, limit = "tenants: [{id: isp-b, classes: [game], edge_limit: 30Mbps}]\n", "owner_limit: 20Mbps\n"
-	subscribed := strings.Replace(f.topology, "{id: n0,", "{id: n0, subscribers: [10.1.0.0/16],", 1)
-	return map[string]string{"tenants": f.topology + tenants, "owner_limit": f.topology + limit, "subscribers": subscribed, "": subscribed + tenants + limit}
+// withTenant returns the fleet's topology with a tenant, a limit for owners, and the first edge's subscribers.
+func (f *fleet) withTenant() string {
+	return strings.Replace(f.topology, "{id: n0,", "{id: n0, subscribers: [10.1.0.0/16],", 1) +
+		"tenants: [{id: isp-b, classes: [game], edge_limit: 30Mbps}]\nowner_limit: 20Mbps\n"
 }
 
 func (f *fleet) refuses(says, program string, args ...string) {
@@ -233,14 +231,6 @@ func (f *fleet) refuses(says, program string, args ...string) {
 	if out, err := f.try(program, args...); err == nil || !strings.Contains(out, says) {
 		f.t.Errorf("%v does not fail with %q: %s", args, says, out)
 	}
-}
-
-func (f *fleet) expectNothingNew() {
-	f.t.Helper()
-	for key, text := range f.withNewKeys() {
-		f.refuses(key+"; upgrade every node, and then run 'headroom finish-upgrade'", binary, "apply", writeFile(f.t, text), "--yes")
-	}
-	f.refuses("finish-upgrade", binary, "token", "add", "early", "--role", "reserve", "--tenant", "isp-b")
 }
 
 // callBothWays admits a call's two directions in an atomic batch, or finds them admitted. That needs no new format.
@@ -262,7 +252,7 @@ func (f *fleet) callBothWays(h *host) {
 func (f *fleet) letTenantIn() (expectConfined func()) {
 	f.t.Helper()
 	credential := filepath.Join(f.t.TempDir(), "isp-b.json")
-	f.command(binary, "apply", writeFile(f.t, f.withNewKeys()[""]), "--yes")
+	f.command(binary, "apply", writeFile(f.t, f.withTenant()), "--yes")
 	f.command(binary, "token", "add", "portal", "--role", "reserve", "--tenant", "isp-b", "--out", credential)
 	as := func(words string) []string {
 		return append(strings.Fields(words), "--api", f.edges[0].api, "--subscriber", "10.1.2.3", "--credential", credential)
@@ -278,17 +268,6 @@ func (f *fleet) letTenantIn() (expectConfined func()) {
 			f.t.Errorf("the tenant lists:\n%s", out)
 		}
 	}
-}
-
-// letTenantComeAndGo gives the first edge a plan with a field of feature version 7.
-func (f *fleet) letTenantComeAndGo() {
-	f.t.Helper()
-	for _, change := range [][2]string{{"tenants: [", "{id: isp-c}, "}, {"subscribers: [", "10.2.0.0/16, "}} {
-		f.command(binary, "apply", writeFile(f.t, strings.Replace(f.withNewKeys()[""], change[0], change[0]+change[1], 1)), "--yes")
-	}
-	eventually(f.t, func() error {
-		return errorOf(f.try(binary, "list", "--api", f.edges[0].api, "--subscriber", "10.2.0.1"))
-	})
 }
 
 func errorOf(_ string, err error) error { return err }
@@ -333,8 +312,6 @@ func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	laptop.refuses("release", base, "apply", writeFile(t, f.topology), "--yes")
 	laptop.refuses("release", base, "token", "revoke", "by-the-base")
 	f.expectNoWayBack(base, "supports only up to")
-	f.letTenantComeAndGo()
-	f.expectNoWayBack(base, "a later release of headroom wrote it")
 	f.roll(binary, f.machines[0], f.edges[0])
 	expectConfined()
 	f.awaitRenewals(sessions)
@@ -376,67 +353,4 @@ func (f *fleet) copyForOperator() *fleet {
 		check(f.t, errors.Join(err, os.WriteFile(filepath.Join(other.dir, file.Name()), content, 0o600)))
 	}
 	return other
-}
-
-func contentsOf(t *testing.T, dir string) map[string]string {
-	files := map[string]string{}
-	check(t, filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
-		var content []byte
-		if err == nil && !d.IsDir() {
-			content, err = os.ReadFile(path)
-		}
-		files[path] = string(content)
-		return err
-	}))
-	return files
-}
-
-func TestAFolderIsNotConvertedBeforeItsHomeIsUpgraded(t *testing.T) {
-	t.Parallel()
-	old := buildRelease(t, "36f29d99")
-	f := startFleet(t, old)
-	sessions := f.startSessions(20, time.Hour)
-
-	early := []*host{f.edges[0], f.machines[0]}
-	f.stop(early...)
-	before := []map[string]string{contentsOf(t, early[0].dir), contentsOf(t, early[1].dir)}
-	f.start(binary, early...)
-	for _, h := range early {
-		eventually(t, func() error {
-			log := h.process.log
-			return errors.Join(logHas(log, "n4 runs it"), logHas(log, "n5 runs an earlier one"), logHas(log, "n6 runs an earlier one"))
-		})
-	}
-	for i, h := range early {
-		if err := h.process.stop(syscall.SIGTERM); h.process.ProcessState.ExitCode() != 4 {
-			t.Errorf("%s cannot know that its folder may go, and its stop ends with %v", h.name, err)
-		}
-		if !maps.Equal(before[i], contentsOf(t, h.dir)) {
-			t.Errorf("the folder of %s has changed", h.name)
-		}
-	}
-	f.start(old, early...)
-	f.awaitServing(early...)
-	f.expectHeld(sessions)
-
-	// One edge is killed rather than stopped, and one steward machine stays down.
-	_ = f.edges[1].process.stop(syscall.SIGKILL)
-	f.stop(f.all()...)
-	most := slices.Concat(f.edges, f.machines[:2])
-	f.start(binary, most...)
-	f.awaitServing(f.edges...)
-	f.expectHeld(sessions)
-	f.command(binary, "token", "add", "afterwards", "--role", "read")
-	f.start(binary, f.machines[2])
-	f.awaitServing(f.machines[2])
-	f.expectNothingNew()
-	eventually(t, func() error { return errorOf(f.try(binary, "finish-upgrade")) })
-	f.letTenantIn()()
-	f.expectHeld(sessions)
-
-	f.stop(early[0])
-	converted := contentsOf(t, early[0].dir)
-	if f.start(old, early[0]); early[0].process.exit() == nil || !maps.Equal(converted, contentsOf(t, early[0].dir)) {
-		t.Error("the earlier release did not leave a converted folder alone")
-	}
 }

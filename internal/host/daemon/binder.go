@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/wal"
 )
@@ -17,6 +18,7 @@ type binder struct {
 	data  *nodedir.Data
 	store *wal.Store
 	log   *slog.Logger
+	plan  func() *plan.Plan
 
 	asked   chan struct{} // The node signals it once it has acted on where its disk comes from.
 	saved   func()        // It tells the node that this has been done.
@@ -48,6 +50,7 @@ func (b *binder) update(stamp func(wal.Run) error) {
 	if b.settled || len(b.asked) > 0 {
 		err = b.data.Bind()
 	}
+	b.data.SetConverted(b.plan().PredatesBase())
 	err = errors.Join(err, stamp(b.store.EdgeRun()))
 	if err != nil && !b.failing {
 		b.log.Warn("cannot bind the data folder to this machine, so the next start may take it for a copy", "error", err)

@@ -195,7 +195,7 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 	d.node.SetRescuer(folder.RescueKey)
 	d.timer = time.AfterFunc(time.Hour, d.wake)
 	d.setPlan(d.node.Plan())
-	d.binder.saved = func() { d.with((*node.Node).BindingSaved) }
+	d.binder.plan, d.binder.saved = d.Plan, func() { d.with((*node.Node).BindingSaved) }
 	d.binder.update(data.Stamp) // Nothing leaves the node before this.
 	d.binding.Go(func() { d.binder.run(d.closing) })
 	d.mu.Unlock()

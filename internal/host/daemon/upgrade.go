@@ -17,6 +17,9 @@ import (
 // date meanwhile, and returns context.Canceled with the folder as it was if the context or the orders end first.
 func upgrade(ctx context.Context, folder *nodedir.Node, data *nodedir.Data, ports *ports, order *tether.Order, orders <-chan tether.Order) error {
 	old, err := migrate.Open(data.LogDir(), folder.ID, folder.Plan)
+	if old == nil && err == nil && !data.Converted() {
+		old = migrate.OpenUnfinished(data.LogDir(), folder.ID, folder.Plan)
+	}
 	if old == nil {
 		return err
 	}

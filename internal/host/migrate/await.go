@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/host/peer"
@@ -38,6 +41,10 @@ func (f *Folder) Await(ctx context.Context, t *peer.Transport, l net.Listener, t
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	call, greetings := rollCall{}, make(chan greeting)
+	alone := slices.Equal(members, []unit.NodeID{f.self})
+	if alone {
+		members = f.neighbours()
+	}
 	for _, id := range members {
 		if id == f.self {
 			call[id] = upgraded
@@ -46,8 +53,8 @@ func (f *Folder) Await(ctx context.Context, t *peer.Transport, l net.Listener, t
 		call[id] = ungreeted
 		greeters.Go(func() { greet(ctx, t, id, greetings) })
 	}
-	for told := ""; !call.suffices(peers.led.Load()); {
-		if waiting := f.describe(home, members, call); waiting != told {
+	for told := ""; !call.suffices(peers.led.Load() || alone); {
+		if waiting := f.describe(home, members, call, alone); waiting != told {
 			told = waiting
 			tell(waiting)
 		}
@@ -59,6 +66,13 @@ func (f *Folder) Await(ctx context.Context, t *peer.Transport, l net.Listener, t
 		}
 	}
 	return nil
+}
+
+// neighbours are asked in place of the members where the node is its home's only one, and so always a majority.
+func (f *Folder) neighbours() []unit.NodeID {
+	const asked = 3
+	others := slices.DeleteFunc(f.Plan.Unretired(), func(id unit.NodeID) bool { return id == f.self })
+	return others[:min(len(others), asked)]
 }
 
 // answer is what the latest greeting has shown of a member.
@@ -112,13 +126,25 @@ func (c rollCall) suffices(led bool) bool {
 	return count[upgraded] > len(c)/2 || led && count[notUpgraded]+count[ungreeted] == 0
 }
 
-func (f *Folder) describe(home unit.StewardID, members []unit.NodeID, call rollCall) string {
+func (f *Folder) describe(home unit.StewardID, members []unit.NodeID, call rollCall, alone bool) string {
 	words := [...]string{ungreeted: "is being asked", upgraded: "runs it", notUpgraded: "runs an earlier one", silent: "does not answer"}
 	var each []string
 	for _, id := range members {
 		each = append(each, f.Plan.Nodes[id].Name+" "+words[call[id]])
 	}
-	return fmt.Sprintf("most members of steward %s to run this release: %s", f.Plan.Stewards[home].Name, strings.Join(each, ", "))
+	awaited := "most members of steward " + f.Plan.Stewards[home].Name
+	if alone {
+		awaited = "the other nodes"
+	}
+	waiting := fmt.Sprintf("%s to run this release: %s", awaited, strings.Join(each, ", "))
+	if !slices.Contains(slices.Collect(maps.Values(call)), notUpgraded) {
+		return waiting
+	}
+	waiting += fmt.Sprintf(". This release joins no running cluster below feature version %d, so stop every node and start them all on it", plan.BaseFeatures)
+	if f.unfinished {
+		waiting += ", or else start this one on release 0.8.0 and run 'headroom finish-upgrade' with that release first"
+	}
+	return waiting
 }
 
 // eavesdropper is a peer.Handler that finds out whether a steward has had a leader under this release.

@@ -1,6 +1,6 @@
-// Package migrate converts the folders of the releases from before feature version 5, which stored CBOR. It is the only
-// package that knows their formats, and it runs before the node starts. Later formats only grow, and need no migration.
-// See journal/migration.md.
+// Package migrate opens the folders from before the lowest feature version that runs, before the node starts. It converts
+// those from before version 5, which stored CBOR, and is the only package that knows their formats. Later formats only grow,
+// so a folder of version 5 or 6 only waits for its cluster. See journal/migration.md and journal/lowest-version.md.
 package migrate
 
 import (
@@ -17,6 +17,7 @@ import (
 	"headroom/internal/core/codec"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/replica"
 	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -44,9 +45,11 @@ type Folder struct {
 	self      unit.NodeID
 	logs      map[disk.LogID]string
 	shardsFor func(ids int) uint64
+
+	unfinished bool // It is of feature version 5 or 6.
 }
 
-// Open returns nil unless a node's folder of logs is an earlier release's, and then leaves it as it is. The caller
+// Open returns nil unless a node's folder of logs holds CBOR, and then leaves it as it is. The caller
 // must hold the node's lock, and gives the plan that the node's folder was made with.
 func Open(dir string, self unit.NodeID, issued *plan.Plan) (*Folder, error) {
 	if err := finish(dir); err != nil {
@@ -105,12 +108,8 @@ func (f *Folder) home() (home unit.StewardID, members []unit.NodeID, _ error) {
 	if !has {
 		home = plan.Arbiter
 	}
-	stored, err := f.read(disk.LogID{Kind: replicaKind, N: uint32(home)})
-	if err != nil || len(stored.Frames) == 0 {
-		return home, f.Plan.Stewards[home].Likely(), err
-	}
-	r, err := convertReplica(stored.Frames)
-	if err != nil || r.ID == 0 || r.Generation != f.Plan.Stewards[home].Generation {
+	r, err := f.replica(home)
+	if r == nil || r.ID == 0 || r.Generation != f.Plan.Stewards[home].Generation {
 		return home, f.Plan.Stewards[home].Likely(), err
 	}
 	for _, voter := range r.Snapshot.Roster.Voters {
@@ -119,6 +118,18 @@ func (f *Folder) home() (home unit.StewardID, members []unit.NodeID, _ error) {
 		}
 	}
 	return home, members, nil
+}
+
+// replica returns nil if the folder has none of a steward.
+func (f *Folder) replica(steward unit.StewardID) (*replica.Record, error) {
+	if f.unfinished {
+		return f.unfinishedReplica(steward)
+	}
+	stored, err := f.read(disk.LogID{Kind: replicaKind, N: uint32(steward)})
+	if err != nil || len(stored.Frames) == 0 {
+		return nil, err
+	}
+	return convertReplica(stored.Frames)
 }
 
 // Machine is what a conversion needs from outside the logs.
@@ -131,6 +142,9 @@ type Machine struct {
 
 // Convert replaces the logs by those of today. The earlier release can no longer open them then.
 func (f *Folder) Convert(m Machine) error {
+	if f.unfinished {
+		return nil
+	}
 	for _, step := range f.steps(m) {
 		if err := step(); err != nil {
 			return fmt.Errorf("converting the logs of an earlier release: %w", err)

@@ -18,7 +18,7 @@ import (
 // convertReplica returns one record for a whole log. It puts what is committed into the snapshot. Each later entry keeps its
 // term and index, and gets data that depends only on the log up to it. So logs that matched still do, wherever each had got to.
 func convertReplica(frames []disk.Frame) (*replica.Record, error) {
-	r, err := replayReplica(frames)
+	r, err := replayReplica(frames, decodeRecord)
 	if err != nil {
 		return nil, err
 	}
@@ -92,9 +92,9 @@ func rosterAfter(r wire.Roster, e wire.RaftEntry, index uint64) wire.Roster {
 var errMisfit = errors.New("its frames do not fit together")
 
 // replayReplica adds a log's frames up. The ledger's snapshot and entries are still as they were stored.
-func replayReplica(frames []disk.Frame) (whole *replica.Record, _ error) {
+func replayReplica(frames []disk.Frame, decode func([]byte) (replica.Record, error)) (whole *replica.Record, _ error) {
 	for _, f := range frames {
-		r, err := decodeRecord(f.Data)
+		r, err := decode(f.Data)
 		if err != nil {
 			return nil, err
 		}

@@ -43,6 +43,7 @@ type Data struct {
 	stamp     stamp        // This is the latest that was read or written.
 	stampFile fileIdentity // It is zero until this process has written a stamp.
 	logDir    fileIdentity // The logs were in this folder then.
+	converted bool
 }
 
 // OpenData locks the data folder, which it makes if it is missing, and finds out where it comes from. It syncs

@@ -55,7 +55,7 @@ func TestDataIsRefused(t *testing.T) {
 	_, err := b.OpenData()
 	wantError(t, err, "another node")
 
-	check(os.WriteFile(filepath.Join(DataDir(b.Dir), stampFile), []byte(`{"format":2,"node":"x"}`), private))
+	check(os.WriteFile(filepath.Join(DataDir(b.Dir), stampFile), []byte(`{"format":3,"node":"x"}`), private))
 	_, err = b.OpenData()
 	wantError(t, err, "has format 2")
 }

@@ -36,6 +36,25 @@ type stamp struct {
 	Stopped bool         `json:"stopped,omitempty"` // The node has stopped cleanly, and may since have been given to another user.
 }
 
+// convertedFormat is a stamp's while its node runs with a plan that states a feature version below the lowest. The layout is
+// the same. It keeps the releases which would go by that version out of the folder, and spares later starts the wait for the cluster.
+const convertedFormat = format + 1
+
+// unmarshalStamp lets load take convertedFormat too.
+func unmarshalStamp(b []byte, v any) error {
+	err := json.Unmarshal(b, v)
+	if head, is := v.(*versioned); is && head.Format == convertedFormat {
+		head.Format = format
+	}
+	return err
+}
+
+// Converted reports whether the stamp has, or is to get, convertedFormat.
+func (d *Data) Converted() bool { return d.converted }
+
+// SetConverted takes effect with the next stamp.
+func (d *Data) SetConverted(converted bool) { d.converted = converted }
+
 // fileIdentity leaves out the device number, which may change at a reboot. The birth time
 // tells apart files that were given the same inode; it is zero where the file system has none.
 type fileIdentity struct {
@@ -51,7 +70,7 @@ func (f fileIdentity) sameFile(g fileIdentity) bool {
 // checkStamp returns an error in reading a file, which may pass. To call the folder a copy would fence its quota for hours.
 func (d *Data) checkStamp() error {
 	var found stamp
-	switch err := load(filepath.Join(d.dir, stampFile), json.Unmarshal, &found); {
+	switch err := load(filepath.Join(d.dir, stampFile), unmarshalStamp, &found); {
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errDamaged):
 		empty, err := IsEmpty(d.LogDir())
 		if !empty {
@@ -65,6 +84,7 @@ func (d *Data) checkStamp() error {
 	case found.Founder:
 		return d.checkFounder()
 	}
+	d.converted = found.Format == convertedFormat
 	file, anchor, err := d.identifyFiles()
 	logs, logsErr := identifyLogs(d.LogDir())
 	err = errors.Join(err, logsErr)
@@ -125,6 +145,9 @@ func (d *Data) restamp(run wal.Run, stopped bool) error {
 	}
 	segments.anchor(d.LogDir())
 	next := d.stamp
+	if next.Format = format; d.converted {
+		next.Format = convertedFormat
+	}
 	next.Logs = segments.after(d.stamp.Logs)
 	next.machine, next.Anchor, next.LogRun, next.Stopped = d.machine().or(d.stamp.machine), anchor, run, stopped
 	switch first := d.stampFile == (fileIdentity{}); {
