@@ -47,6 +47,7 @@ func forEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 type listed struct {
 	ID, Path, Class string
 	Group, Owner    string
+	Tenant          string
 	Links           []string
 	Kbps            unit.Kbps
 	ExpiresAt       time.Time
@@ -119,16 +120,22 @@ func (c *cluster) convert(folder *nodedir.Node) map[disk.LogID]disk.Contents {
 	t.Helper()
 	old, err := migrate.Open(dir, folder.ID, folder.Plan)
 	check(t, err)
-	check(t, old.Convert(migrate.Machine{
-		Marks: readMark(folder.Dir + ".mark"), Remember: func(disk.LogID, []byte) error { return nil },
-		Log: slog.New(slog.NewTextHandler(&c.said, nil)),
-	}))
+	if old != nil {
+		check(t, old.Convert(migrate.Machine{
+			Marks: readMark(folder.Dir + ".mark"), Remember: func(disk.LogID, []byte) error { return nil },
+			Log: slog.New(slog.NewTextHandler(&c.said, nil)),
+		}))
+	}
 	store, logs, err := wal.Open(wal.Config{Dir: dir})
 	check(t, err)
 	check(t, store.Close())
 	for id, contents := range logs {
 		if contents.Damaged {
 			t.Fatalf("%s: %s is damaged", folder.Name(), world.LogName(id))
+		}
+		if id.Kind == disk.Volume { // Opening reads only its head.
+			contents.Frames[0].Data, err = os.ReadFile(filepath.Join(dir, "events", fmt.Sprint(id.N, ".volume")))
+			check(t, err)
 		}
 	}
 	return logs
@@ -196,13 +203,14 @@ func reserve(id, path string, rate unit.Kbps) call.Request {
 func (c *cluster) expectListed(id unit.NodeID, inDoubt bool) {
 	c.t.Helper()
 	var got, want []string
-	for r, more := (call.Request{Op: call.List, Limit: call.MaxPageSize}), true; more; more = r.Cursor != 0 {
+	for r, more := (call.Request{Op: call.List, Limit: call.MaxPageSize, AllTenants: true}), true; more; more = r.Cursor != 0 {
 		a := c.ask(id, r)
 		if a.Outcome != call.OK || a.Page.Incomplete != inDoubt {
 			c.t.Fatalf("e%d answers a listing with %+v", id, a)
 		}
 		for _, live := range a.Page.Reservations {
 			live.Unconfirmed = live.Unconfirmed && !inDoubt // That depends on the room beside its fence.
+			live.Began = 0                                  // No listing shows it.
 			got = append(got, fmt.Sprintf("%+v", live))
 		}
 		r.Cursor = a.Page.Next
@@ -215,7 +223,7 @@ func (c *cluster) expectListed(id unit.NodeID, inDoubt bool) {
 			}
 		}
 		want = append(want, fmt.Sprintf("%+v", call.Reservation{
-			ID: l.ID, Path: l.Path, Class: l.Class, Group: l.Group, Owner: l.Owner, Links: l.Links, LinkIDs: ids, Rate: l.Kbps,
+			ID: l.ID, Path: l.Path, Class: l.Class, Group: l.Group, Owner: l.Owner, Tenant: unit.TenantNamed(l.Tenant), Links: l.Links, LinkIDs: ids, Rate: l.Kbps,
 			Expires: unit.TimeOf(l.ExpiresAt), Revision: cmp.Or(l.Revision, call.Unrevised),
 		}))
 	}
@@ -229,7 +237,7 @@ func (c *cluster) expectListed(id unit.NodeID, inDoubt bool) {
 func (c *cluster) expectEvents(id unit.NodeID) {
 	c.t.Helper()
 	var got, want []string
-	for r, more := (call.Request{Op: call.ListEvents, Limit: call.MaxPageSize}), true; more; {
+	for r, more := (call.Request{Op: call.ListEvents, Limit: call.MaxPageSize, AllTenants: true}), true; more; {
 		page := c.ask(id, r).Page
 		for _, e := range page.Events {
 			got = append(got, fmt.Sprintln(e.At, e.Reservation.ID, e.Reservation.Rate, e.Reservation.Owner))
@@ -240,7 +248,7 @@ func (c *cluster) expectEvents(id unit.NodeID) {
 		want = append(want, fmt.Sprintln(unit.TimeOf(e.At), e.Reservation.ID, e.Reservation.Kbps, e.Reservation.Owner))
 	}
 	if got = got[max(0, len(got)-len(want)):]; !slices.Equal(got, want) {
-		c.t.Errorf("the events of e%d end with\n%s\nwant\n%s", id, got, want)
+		c.t.Errorf("the events of e%d end with\n%.2000s\nwant\n%.2000s", id, fmt.Sprint(got), fmt.Sprint(want))
 	}
 }
 
