@@ -57,7 +57,7 @@ func TestDataIsRefused(t *testing.T) {
 
 	check(os.WriteFile(filepath.Join(DataDir(b.Dir), stampFile), []byte(`{"format":3,"node":"x"}`), private))
 	_, err = b.OpenData()
-	wantError(t, err, "has format 2")
+	wantError(t, err, "has format 3")
 }
 
 func TestWrongFoldersAreExplained(t *testing.T) {
