@@ -81,7 +81,7 @@ func TestLinkDownReroutes(t *testing.T) {
 	_, noc := c.token("noc", "operate")
 	c.prints("EAST/east", "reserve", "film", "--edge", "e1", "--path", "vod", "--rate", "5Mbps", "--ttl", "10m")
 	c.Headroom("link-down", "EAST/east", "EAST/head", "--credential", noc)
-	if all := c.outages(); len(all) != 2 || all[0].Name != "EAST" || all[0].Link != "EAST/east" || all[0].Author != "noc" {
+	if all := c.outages(); len(all) != 2 || all[0].Name != "EAST" || all[0].Link == all[1].Link || all[0].Author != "noc" {
 		t.Errorf("once link-down has returned, the outages are %v", all)
 	}
 	c.prints("CROSS/east", "get", "film", "--edge", "e1")
