@@ -38,19 +38,37 @@ func (c *Client) List(ctx context.Context) iter.Seq2[*v1.Reservation, error] {
 // ListOwner is List for one owner's reservations. The empty owner means every reservation.
 // At a gateway, a client that names no edge searches the fleet, as Fleet.ListOwner does.
 func (c *Client) ListOwner(ctx context.Context, owner string) iter.Seq2[*v1.Reservation, error] {
-	return allPages(owner, func(request *v1.ListRequest) (*v1.ListResponse, error) {
+	return c.list(ctx, owner, false)
+}
+
+// ListStranded is ListOwner for the reservations that are stranded. At a gateway it needs no owner to search the fleet.
+func (c *Client) ListStranded(ctx context.Context, owner string) iter.Seq2[*v1.Reservation, error] {
+	return c.list(ctx, owner, true)
+}
+
+func (c *Client) list(ctx context.Context, owner string, stranded bool) iter.Seq2[*v1.Reservation, error] {
+	return allPages(owner, stranded, func(request *v1.ListRequest) (*v1.ListResponse, error) {
 		return retry(ctx, c, func() (*v1.ListResponse, error) { return c.Admission.List(ctx, request) })
 	})
 }
 
 // ListOwner yields an owner's reservations on all edges, each with its Edge. An error, such as an *UnansweredError, comes last.
 func (f *Fleet) ListOwner(ctx context.Context, owner string) iter.Seq2[*v1.Reservation, error] {
-	return allPages(owner, func(request *v1.ListRequest) (*v1.ListResponse, error) { return f.List(ctx, request) })
+	return f.list(ctx, owner, false)
 }
 
-func allPages(owner string, list func(*v1.ListRequest) (*v1.ListResponse, error)) iter.Seq2[*v1.Reservation, error] {
+// ListStranded is ListOwner for the reservations that are stranded. The empty owner means everybody's.
+func (f *Fleet) ListStranded(ctx context.Context, owner string) iter.Seq2[*v1.Reservation, error] {
+	return f.list(ctx, owner, true)
+}
+
+func (f *Fleet) list(ctx context.Context, owner string, stranded bool) iter.Seq2[*v1.Reservation, error] {
+	return allPages(owner, stranded, func(request *v1.ListRequest) (*v1.ListResponse, error) { return f.List(ctx, request) })
+}
+
+func allPages(owner string, stranded bool, list func(*v1.ListRequest) (*v1.ListResponse, error)) iter.Seq2[*v1.Reservation, error] {
 	return func(yield func(*v1.Reservation, error) bool) {
-		request := &v1.ListRequest{PageSize: pageSize, Owner: owner}
+		request := &v1.ListRequest{PageSize: pageSize, Owner: owner, Stranded: stranded}
 		incomplete := false
 		var unanswered []string
 		for {
@@ -60,7 +78,7 @@ func allPages(owner string, list func(*v1.ListRequest) (*v1.ListResponse, error)
 				return
 			}
 			for _, r := range page.Reservations {
-				if !yield(r, nil) {
+				if (r.Stranded || !stranded) && !yield(r, nil) { // An edge of an older release lists them all.
 					return
 				}
 			}

@@ -58,7 +58,7 @@ func (f *Fleet) ListRejections(ctx context.Context, request *v1.ListRejectionsRe
 // openOwn gives a search connections of its own, or it would leave as many open as there are edges.
 func (f *Fleet) openOwn(n *Node) (Invoker, error) { return f.connect(n) }
 
-// Search reads one page of an owner's reservations, in the order of their edges' ids. Each shows its Edge.
+// Search reads one page of an owner's reservations, or of the stranded ones, in the order of their edges' ids. Each shows its Edge.
 // An edge that gives no answer is named in UnansweredEdges, and is not asked again for later pages.
 // It fails only if ctx ends, or if the request or its token is one that no edge takes.
 func (d *Directory) Search(ctx context.Context, request *v1.ListRequest, open Opener) (*v1.ListResponse, error) {
@@ -66,7 +66,7 @@ func (d *Directory) Search(ctx context.Context, request *v1.ListRequest, open Op
 	switch {
 	case err != nil:
 		return nil, err
-	case request.Owner == "":
+	case request.Owner == "" && !request.Stranded:
 		return nil, errNoOwner
 	case request.After != "":
 		return nil, status.Error(codes.InvalidArgument, "an event cursor is one edge's, so a search of the fleet takes none")
@@ -74,7 +74,7 @@ func (d *Directory) Search(ctx context.Context, request *v1.ListRequest, open Op
 		return nil, status.Errorf(codes.InvalidArgument, "a page may have at most %d entries", pageSize)
 	}
 	first, _ := slices.BinarySearchFunc(d.edges, from.edge, func(n *Node, id string) int { return cmp.Compare(n.ID, id) })
-	s := search{owner: request.Owner, tenant: request.Tenant, size: int(cmp.Or(request.PageSize, defaultPageSize)), from: from, edges: d.edges[first:], open: open}
+	s := search{owner: request.Owner, stranded: request.Stranded, tenant: request.Tenant, size: int(cmp.Or(request.PageSize, defaultPageSize)), from: from, edges: d.edges[first:], open: open}
 	finds := s.askAll(ctx)
 	if ctx.Err() != nil {
 		return nil, status.FromContextError(ctx.Err()).Err()
@@ -112,14 +112,15 @@ func parseSearchToken(text string) (searchToken, error) {
 
 // search is the work for one page.
 type search struct {
-	owner  string
-	tenant *string
-	size   int
-	from   searchToken
-	edges  []*Node
-	open   Opener
-	found  []atomic.Int64 // Each edge has given so many reservations.
-	held   atomic.Int64   // This is their sum.
+	owner    string
+	stranded bool
+	tenant   *string
+	size     int
+	from     searchToken
+	edges    []*Node
+	open     Opener
+	found    []atomic.Int64 // Each edge has given so many reservations.
+	held     atomic.Int64   // This is their sum.
 }
 
 // hasEnough reports whether an edge need give no more. What later ones have given cannot fill the page, which ends at the first that stops short.
@@ -210,7 +211,7 @@ func (s *search) read(ctx context.Context, i int, token string) find {
 	defer edge.Close()
 	f, leads := find{next: token}, i == 0
 	for len(f.reservations) < s.size {
-		request, page := &v1.ListRequest{Owner: s.owner, Tenant: s.tenant, PageSize: uint32(s.size - len(f.reservations)), PageToken: f.next}, new(v1.ListResponse)
+		request, page := &v1.ListRequest{Owner: s.owner, Stranded: s.stranded, Tenant: s.tenant, PageSize: uint32(s.size - len(f.reservations)), PageToken: f.next}, new(v1.ListResponse)
 		if !leads {
 			request.PageSize = min(request.PageSize, uint32(max(firstHelping, 3*len(f.reservations))))
 		}

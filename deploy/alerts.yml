@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} admits nothing new: its memory is full. Give it more."
 
+      - alert: HeadroomEdgeHasNoPath
+        expr: headroom_admits_nothing{cause=~"links|paths"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} admits nothing new: it has no path, or each crosses a link that is down."
+
       - alert: HeadroomClockSuspect
         expr: headroom_clock_trusted == 0
         for: 1m
@@ -97,7 +104,10 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has reservations on a link that is down or off their path, and no room to move them."
+          summary: >-
+            {{ $labels.instance }} has {{ $value }} stranded reservations
+            {{- with printf "1000 * headroom_stranded_kbps{instance=%q}" $labels.instance | query }} of {{ . | first | value | humanize }}bps{{ end }},
+            on a link that is down or off their path. 'headroom list --stranded' names them.
 
       - alert: HeadroomFirstClassRefused
         expr: increase(headroom_first_class_refusals_total[5m]) > 0

@@ -106,6 +106,7 @@ tests:
       - {series: 'headroom_keeps_mark{job="headroom", instance="b"}', values: 1x30}
       - {series: 'headroom_reservations_stranded{job="headroom", instance="a"}', values: 0x30}
       - {series: 'headroom_reservations_stranded{job="headroom", instance="b"}', values: 7x30}
+      - {series: 'headroom_stranded_kbps{job="headroom", instance="b"}', values: 5000000x30}
     alert_rule_test:
       - alertname: HeadroomNoBootMark
         eval_time: 19m
@@ -116,7 +117,23 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: b, severity: warning}
-            exp_annotations: {summary: "b has reservations on a link that is down or off their path, and no room to move them."}
+            exp_annotations: {summary: "b has 7 stranded reservations of 5Gbps, on a link that is down or off their path. 'headroom list --stranded' names them."}
+
+  - name: "HeadroomEdgeHasNoPath: c only waits for a backup"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_admits_nothing{job="headroom", instance="a", cause="paths"}', values: 1x30}
+      - {series: 'headroom_admits_nothing{job="headroom", instance="b", cause="links"}', values: 1x30}
+      - {series: 'headroom_admits_nothing{job="headroom", instance="c", cause="paths"}', values: 0x30}
+      - {series: 'headroom_admits_nothing{job="headroom", instance="c", cause="backups"}', values: 1x30}
+    alert_rule_test:
+      - alertname: HeadroomEdgeHasNoPath
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: a, cause: paths, severity: critical}
+            exp_annotations: {summary: "a admits nothing new: it has no path, or each crosses a link that is down."}
+          - exp_labels: {job: headroom, instance: b, cause: links, severity: critical}
+            exp_annotations: {summary: "b admits nothing new: it has no path, or each crosses a link that is down."}
 
   - name: "HeadroomNoBackup: b is alone, and needs none"
     interval: 1m

@@ -1539,7 +1539,10 @@ type ListRequest struct {
 	// reader has not had, unless the cursor is too old. Only the first page needs it.
 	After string `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
 	// If set, only this tenant's reservations are listed, and "default" or "" means the default tenant.
-	Tenant        *string `protobuf:"bytes,5,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`
+	Tenant *string `protobuf:"bytes,5,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`
+	// Only stranded reservations are listed. At a gateway, with no header that names an edge, the whole
+	// fleet is searched for them. An edge of a release before 0.9.0 lists the others too.
+	Stranded      bool `protobuf:"varint,6,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1607,6 +1610,13 @@ func (x *ListRequest) GetTenant() string {
 		return *x.Tenant
 	}
 	return ""
+}
+
+func (x *ListRequest) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
+	}
+	return false
 }
 
 type ListResponse struct {
@@ -2870,14 +2880,15 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"I\n" +
 	"\vGetResponse\x12:\n" +
-	"\vreservation\x18\x01 \x01(\v2\x18.headroom.v1.ReservationR\vreservation\"\x9d\x01\n" +
+	"\vreservation\x18\x01 \x01(\v2\x18.headroom.v1.ReservationR\vreservation\"\xb9\x01\n" +
 	"\vListRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x1b\n" +
-	"\x06tenant\x18\x05 \x01(\tH\x00R\x06tenant\x88\x01\x01B\t\n" +
+	"\x06tenant\x18\x05 \x01(\tH\x00R\x06tenant\x88\x01\x01\x12\x1a\n" +
+	"\bstranded\x18\x06 \x01(\bR\bstrandedB\t\n" +
 	"\a_tenant\"\x95\x02\n" +
 	"\fListResponse\x12<\n" +
 	"\freservations\x18\x01 \x03(\v2\x18.headroom.v1.ReservationR\freservations\x12&\n" +

@@ -1153,6 +1153,16 @@ func (m *ListRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stranded {
+		i--
+		if m.Stranded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Tenant != nil {
 		i -= len(*m.Tenant)
 		copy(dAtA[i:], *m.Tenant)
@@ -2911,6 +2921,9 @@ func (m *ListRequest) SizeVT() (n int) {
 	if m.Tenant != nil {
 		l = len(*m.Tenant)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Stranded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6447,6 +6460,26 @@ func (m *ListRequest) UnmarshalVT(dAtA []byte) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.Tenant = &s
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stranded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stranded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

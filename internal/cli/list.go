@@ -18,30 +18,53 @@ import (
 
 func newListCommand() *cobra.Command {
 	var to target
-	var owner string
+	var wanted listFilter
 	cmd := &cobra.Command{
 		Use:   "list",
-		Short: "List an edge's live reservations, or an owner's on all edges",
-		Long: `List an edge's live reservations, soonest to expire first. With --owner and no edge, search
-every edge, and name those that did not answer. More than 100,000 are printed as they arrive,
+		Short: "List an edge's live reservations, or an owner's or the stranded ones on all edges",
+		Long: `List an edge's live reservations, soonest to expire first. With --owner or --stranded and no edge,
+search every edge, and name those that did not answer. More than 100,000 are printed as they arrive,
 in parts of that size, and each part is sorted by itself.
 
 One marked "unconfirmed" was read from a disk or backup that may be out of date.
 One marked "stranded" lies on a link that is down, or has not been moved to its path's current links.
 With --json, eventCursor is where 'headroom events --after' goes on from this listing.`,
-		Example: "  headroom list --edge edge-001\n  headroom list --owner home-17",
+		Example: "  headroom list --edge edge-001\n  headroom list --owner home-17\n  headroom list --stranded",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if owner != "" && to.leavesEdgeOpen() {
-				return searchFleet(cmd, &to, owner)
+			if wanted.searches() && to.leavesEdgeOpen() {
+				return searchFleet(cmd, &to, wanted)
 			}
-			return listEdge(cmd, &to, owner)
+			return listEdge(cmd, &to, wanted)
 		},
 	}
 	to.register(cmd, nodedir.ClientFile, "the `ID` of the edge")
 	to.registerTenant(cmd, listsTenants)
-	cmd.Flags().StringVar(&owner, "owner", "", "list only this owner's reservations")
+	cmd.Flags().StringVar(&wanted.owner, "owner", "", "list only this owner's reservations")
+	cmd.Flags().BoolVar(&wanted.stranded, "stranded", false, "list only stranded reservations")
 	return cmd
+}
+
+// listFilter says which reservations a listing is for.
+type listFilter struct {
+	owner    string
+	stranded bool
+}
+
+// searches reports whether it is narrow enough for a search of the fleet.
+func (f listFilter) searches() bool { return f != listFilter{} }
+
+// lister is an edge, a gateway or a fleet.
+type lister interface {
+	ListOwner(ctx context.Context, owner string) iter.Seq2[*v1.Reservation, error]
+	ListStranded(ctx context.Context, owner string) iter.Seq2[*v1.Reservation, error]
+}
+
+func (f listFilter) read(ctx context.Context, from lister) iter.Seq2[*v1.Reservation, error] {
+	if f.stranded {
+		return from.ListStranded(ctx, f.owner)
+	}
+	return from.ListOwner(ctx, f.owner)
 }
 
 // leavesEdgeOpen reports whether the command line names no edge, in a cluster that has several.
@@ -53,16 +76,16 @@ func (t *target) leavesEdgeOpen() bool {
 	return err == nil && len(edgeNames(folder.Plan)) > 1
 }
 
-func searchFleet(cmd *cobra.Command, to *target, owner string) error {
+func searchFleet(cmd *cobra.Command, to *target, wanted listFilter) error {
 	fleet, err := to.openFleet(cmd.Context(), client.FleetOptions{})
 	if err != nil {
 		return err
 	}
 	defer fleet.Close()
-	return printListing(cmd.Context(), cmd, to, fleet.ListOwner(cmd.Context(), owner), "")
+	return printListing(cmd.Context(), cmd, to, wanted.read(cmd.Context(), fleet), "")
 }
 
-func listEdge(cmd *cobra.Command, to *target, owner string) error {
+func listEdge(cmd *cobra.Command, to *target, wanted listFilter) error {
 	edge, err := to.oneEdge()
 	if err != nil {
 		return err
@@ -76,13 +99,13 @@ func listEdge(cmd *cobra.Command, to *target, owner string) error {
 
 	cursor, err := eventCursor(ctx, edge, "")
 	switch {
-	case errors.Is(err, api.ErrNoRoute) && owner != "": // A gateway bounds its own wait for each edge, and a search has no cursor.
-		return printListing(cmd.Context(), cmd, to, edge.ListOwner(cmd.Context(), owner), "")
+	case errors.Is(err, api.ErrNoRoute) && wanted.searches(): // A gateway bounds its own wait for each edge, and a search has no cursor.
+		return printListing(cmd.Context(), cmd, to, wanted.read(cmd.Context(), edge), "")
 	case err != nil:
 		return cmp.Or(context.Cause(ctx), plainError(err))
 	}
 	return printListing(ctx, cmd, to, func(yield func(*v1.Reservation, error) bool) {
-		for r, err := range edge.ListOwner(ctx, owner) {
+		for r, err := range wanted.read(ctx, edge) {
 			stalled.Stop() // A slow reader of the output is no fault of the edge's.
 			if !yield(r, err) {
 				return

@@ -47,7 +47,7 @@ func (s Survey) Change(old *plan.Plan, t *topology.Topology, now unit.Time) (*pl
 	if stay := activeNodes(d.next); int(stay[0]) >= len(old.Nodes) {
 		return nil, nil, errors.New("no present edge is in the new topology; add the new edges first, and remove the old ones once those run")
 	}
-	if err := cmp.Or(d.checkTokens(), d.checkAddresses()); err != nil {
+	if err := cmp.Or(d.checkTenants(t), d.checkAddresses()); err != nil {
 		return nil, nil, err
 	}
 	d.place(now)

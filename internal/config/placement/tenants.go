@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -10,6 +11,15 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
+
+// checkTenants refuses paths that some node's release may not know yet, or that are misspelt.
+func (d *draft) checkTenants(t *topology.Topology) error {
+	var early error
+	if slices.ContainsFunc(t.Tenants, func(t plan.Tenant) bool { return t.Paths != nil }) {
+		early = d.next.Require(plan.GrowthFeatures, "a tenant's paths")
+	}
+	return cmp.Or(early, t.CheckTenantPaths(d.old), d.checkTokens())
+}
 
 // checkTokens keeps a tenant until its tokens are revoked, since they would be good again for whoever next had its id.
 func (d *draft) checkTokens() error {
@@ -67,6 +77,7 @@ func CheckTenantFlag(p *plan.Plan, role plan.Role, name string) error {
 
 func (d *Diff) tenants(old, next *plan.Plan) {
 	classes := func(t *plan.Tenant) string { return cmp.Or(strings.Join(t.Classes, ", "), "every class") }
+	paths := func(t *plan.Tenant) string { return cmp.Or(strings.Join(t.Paths, ", "), "every path") }
 	for _, was := range old.Tenants {
 		if next.Tenant(was.ID) == nil {
 			d.add(Remove, "tenant", string(was.ID), "its reservations run to their end")
@@ -75,9 +86,10 @@ func (d *Diff) tenants(old, next *plan.Plan) {
 	for _, is := range next.Tenants {
 		name, limit := string(is.ID), topology.FormatLimit(is.EdgeLimit)
 		if was := old.Tenant(is.ID); was == nil {
-			d.add(Add, "tenant", name, fmt.Sprintf("may use %s; edge_limit %s", classes(&is), cmp.Or(limit, "none")))
+			d.add(Add, "tenant", name, fmt.Sprintf("may use %s on %s; edge_limit %s", classes(&is), paths(&is), cmp.Or(limit, "none")))
 		} else {
 			d.altered("tenant", name, "may use", classes(was), classes(&is))
+			d.altered("tenant", name, "may book", paths(was), paths(&is))
 			d.altered("tenant", name, "edge_limit", topology.FormatLimit(was.EdgeLimit), limit)
 		}
 	}
@@ -134,6 +146,25 @@ func tenantHazards(old, next *plan.Plan) []string {
 		if lost != nil {
 			hazards = append(hazards, fmt.Sprintf("Tenant %s can no longer make or extend reservations that name %s.", was.ID, strings.Join(lost, " or ")))
 		}
+		if lost := lostPaths(old, &was, is); lost != nil {
+			hazards = append(hazards, fmt.Sprintf("Tenant %s can no longer make or extend reservations on these paths: %s.", was.ID, SomeOf(lost)))
+		}
 	}
 	return hazards
+}
+
+// lostPaths names the paths of a plan that a tenant was given, and is given no longer.
+func lostPaths(p *plan.Plan, was, is *plan.Tenant) []string {
+	if slices.Equal(was.Paths, is.Paths) {
+		return nil
+	}
+	lost := map[string]bool{}
+	for i := range p.Nodes {
+		for _, path := range p.Nodes[i].Paths {
+			if was.MayBook(path.Name) && !is.MayBook(path.Name) {
+				lost[path.Name] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(lost))
 }

@@ -17,7 +17,7 @@ func letting(t *testing.T, replacements ...string) *topology.Topology {
 classes: [{id: call}, {id: game}]
 tenants: [{id: isp-b, classes: [game], edge_limit: 2Gbps}]
 links: [{id: l, capacity: 10G}]
-edges: [{id: a, paths: {p: [l]}, subscribers: [10.1.0.0/16]}, {id: b, paths: {p: [l]}}]
+edges: [{id: a, paths: {p: [l]}, subscribers: [10.1.0.0/16]}, {id: b, paths: {p: [l], q: [l]}}]
 `)))
 	if err != nil {
 		t.Fatal(err)
@@ -32,6 +32,8 @@ func TestChangesToTenantsAndSubscribersAreShown(t *testing.T) {
 		{"max_ttl", "owner_limit: 1G\nmax_ttl", "owner_limit: none -> 1Gbps", ""},
 		{"[game]", "[call]", "may use game -> call", "that name game or no class"},
 		{"{id: game}", "{id: game}, {id: bulk}", "setting classes", "that name no class"},
+		{"[game]", "[game], paths: [p]", "may book every path -> p", "extend reservations on these paths: q."},
+		{"[game]", "[game], paths: [q, p]", "may book every path -> p, q", ""},
 		{"isp-b", "isp-c", "remove tenant isp-b", "It removes tenant isp-b"},
 		{"10.1.0.0/16", "10.1.0.0/16, 10.2.0.0/16", "edge a: gains the subscribers 10.2.0.0/16\n", ""},
 	} {
@@ -44,6 +46,25 @@ func TestChangesToTenantsAndSubscribersAreShown(t *testing.T) {
 		if !strings.Contains(diff.String(), c.step) || !strings.Contains(hazards, c.hazard) || c.hazard == "" && hazards != "" || !reflect.DeepEqual(placement.Topology(next), wanted) {
 			t.Errorf("%s gives:\n%s%s", c.with, diff, hazards)
 		}
+	}
+}
+
+func TestATenantGetsOnlyPathsThatExistButKeepsOneThatARerouteTakesAway(t *testing.T) {
+	misspelt, given := letting(t, "[game]", "[game], paths: [Q]"), letting(t, "[game]", "[game], paths: [q]")
+	p := placement.Found(given, "c")
+	_, _, applied := placement.Change(p, misspelt, 1)
+	for _, err := range []error{applied, misspelt.CheckNewNames(nil)} {
+		if err == nil || !strings.Contains(err.Error(), `name "Q", which no edge has`) {
+			t.Errorf("a misspelt path gives %v", err)
+		}
+	}
+	if _, _, err := placement.Change(p, letting(t, "[game]", "[game], paths: [q]", ", q: [l]", ""), 1); err != nil {
+		t.Error(err)
+	}
+	p = placement.Found(letting(t), "c")
+	p.Features = plan.GrowthFeatures - 1
+	if _, _, err := placement.Change(p, given, 1); err == nil || !strings.Contains(err.Error(), "finish-upgrade") {
+		t.Errorf("before the upgrade is finished, paths give %v", err)
 	}
 }
 

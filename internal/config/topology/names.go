@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"headroom/internal/core/plan"
 )
 
 var edgeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
@@ -43,6 +45,9 @@ func (t *Topology) CheckNewNames(running []Edge) error {
 		case other != "" && !bothRun:
 			return fmt.Errorf("%s has the region %q and another node has %q, which would count as two regions that never fail together; spell them alike, or give them clearly different names", n.ID, n.Region, other)
 		}
+	}
+	if running == nil { // A change of a running cluster checks them against its plan.
+		return t.CheckTenantPaths(&plan.Plan{})
 	}
 	return nil
 }

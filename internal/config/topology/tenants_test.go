@@ -17,7 +17,7 @@ const (
 classes: [{id: call}, {id: game}]
 owner_limit: 200Mbps
 tenants:
-  - {id: isp-b, classes: [game, call], edge_limit: 2Gbps}
+  - {id: isp-b, classes: [game, call], paths: [vod, tv], edge_limit: 2Gbps}
   - {id: isp-a}
 `
 	letting = lettingKeys + `links: [{id: l, capacity: 10G}]
@@ -33,7 +33,7 @@ func TestTenantsAndSubscribersAreReadAndWritten(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	tenants := []plan.Tenant{{ID: "isp-a"}, {ID: "isp-b", Classes: []string{"call", "game"}, EdgeLimit: 2 * unit.Gbps}}
+	tenants := []plan.Tenant{{ID: "isp-a"}, {ID: "isp-b", Classes: []string{"call", "game"}, Paths: []string{"tv", "vod"}, EdgeLimit: 2 * unit.Gbps}}
 	prefixes := []string{"10.1.0.0/16", "10.9.0.0/16", "192.0.2.7/32", "2001:db8:1::/48"}
 	if !reflect.DeepEqual(got.Tenants, tenants) || got.OwnerLimit != 200*unit.Mbps || !slices.Equal(FormatPrefixes(got.Edges[0].Subscribers), prefixes) {
 		t.Errorf("it reads as %+v", got)
@@ -64,6 +64,9 @@ func TestMistakesInTenantsAndSubscribersAreNamed(t *testing.T) {
 		{"isp-a", strings.Repeat("a", plan.MaxTenantBytes+1), "is longer than 63 bytes"},
 		{"[game, call]", "[gaem]", "unknown class \"gaem\"; the classes are call, game"},
 		{"[game, call]", "[]", "leave the key out to allow them all"},
+		{"[vod, tv]", "[]", "paths of tenant \"isp-b\" is empty"},
+		{"[vod, tv]", "null", "line 5: paths of a tenant is empty"},
+		{"[vod, tv]", "[tv, tv]", "path \"tv\" is repeated"},
 		{"[game, call]", "null", "line 5: classes of a tenant is empty"},
 		{"[{id: call}, {id: game}]", "", "line 2: classes of the topology is empty"},
 		{"2Gbps", "", "line 5: edge_limit of a tenant is empty"},

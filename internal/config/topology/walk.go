@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -157,9 +158,10 @@ func (w *walker) entriesBy(normal func(string) string, n *node, what, shape stri
 
 // limitingKeys may not be left blank, since to take one for absent would lift a limit. Each has its advice.
 var limitingKeys = map[string]string{
-	"classes":     "list them, or leave the key out",
-	"edge_limit":  "for no limit, leave the key out",
-	"owner_limit": "for no limit, leave the key out",
+	"classes":           "list them, or leave the key out",
+	"paths of a tenant": "list them, or leave the key out",
+	"edge_limit":        "for no limit, leave the key out",
+	"owner_limit":       "for no limit, leave the key out",
 }
 
 // fields returns the values of a mapping with fixed keys, which may be in any letter case.
@@ -185,7 +187,7 @@ func (w *walker) fields(n *node, what string, required []string, optional ...str
 		lines[key] = e.key.Line()
 		if e.value.kind != null {
 			values[key] = e.value
-		} else if advice, limits := limitingKeys[key]; limits {
+		} else if advice := cmp.Or(limitingKeys[key], limitingKeys[key+" of "+what]); advice != "" {
 			w.fail(e.key, "%s of %s is empty; %s", key, what, advice)
 		}
 	}

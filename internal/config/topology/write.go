@@ -211,6 +211,7 @@ func tenantsNode(tenants []plan.Tenant) *yaml.Node {
 		tenant := &yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle}
 		setText(tenant, "id", string(t.ID))
 		setUnlessEmpty(tenant, "classes", textsNode(t.Classes))
+		setUnlessEmpty(tenant, "paths", textsNode(t.Paths))
 		setText(tenant, "edge_limit", FormatLimit(t.EdgeLimit))
 		list.Content = append(list.Content, tenant)
 	}

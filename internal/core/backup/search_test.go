@@ -161,10 +161,10 @@ func forgetSeal(t *testing.T) *world {
 }
 
 func TestAStartTakesWhatABackupGotAfterItForgotItsSeal(t *testing.T) {
-w := forgetSeal(t)
-		w.expectAwaited(first)
-		w.dark[first] = false
-		w.expectRestored(w.end)
+	w := forgetSeal(t)
+	w.expectAwaited(first)
+	w.dark[first] = false
+	w.expectRestored(w.end)
 }
 
 func TestNoLesserLogReplacesACopyThatCannotBeReplayed(t *testing.T) {

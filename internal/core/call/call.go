@@ -67,6 +67,7 @@ type Request struct {
 	Group      string // The members of a group on one edge share a stream.
 	LeaveGroup bool   // Modify takes the reservation out of its group.
 	AllTenants bool   // A listing shows every tenant, and not only the request's.
+	Stranded   bool   // A listing shows only stranded reservations.
 	Owner      string
 	Options    []Option      // The best comes first.
 	Wait       time.Duration // The edge may repeat the request for this long while quota is on its way.

@@ -247,22 +247,22 @@ func TestAPutBackOfARunningEdgeAdmitsOnlyWhatItsDiskLacked(t *testing.T) {
 }
 
 func TestAPutBackOfARunFromBeforeAnUpgradeRevivesNoReleasedReservation(t *testing.T) {
-c := foundClusterAt(t, plan.BaseFeatures, network{}.parse(t), littleMemory, 1)
-		c.logOneMore()
-		finished := placement.Amend(c.node(0).Plan(), func(next *plan.Plan) { next.Features = plan.SupportedFeatures })
-		c.onLeader("the upgrade is finished", func(n *node.Node) error { return n.ProposePlan(finished) })
-		c.Run(10 * time.Second)
-		released := c.must(0, c.reserve("tv", mbps))
-		c.release(0, released)
-		c.must(0, c.reserve("tv", mbps, lasting(10*time.Second))) // Later ends follow, since the log's last ones are remembered.
-		c.Run(pastDead)
-		c.release(0, c.must(0, c.reserve("tv", mbps)))
-		c.Machines[0].Do(c.node(0).DeclarePutBack)
-		c.Run(time.Second)
-		c.ready(0)
-		if a := c.ask(0, regaining(released)); a.Outcome != call.MaybeLost {
-			t.Errorf("its Reserve is answered %+v", a)
-}
+	c := foundClusterAt(t, plan.BaseFeatures, network{}.parse(t), littleMemory, 1)
+	c.logOneMore()
+	finished := placement.Amend(c.node(0).Plan(), func(next *plan.Plan) { next.Features = plan.SupportedFeatures })
+	c.onLeader("the upgrade is finished", func(n *node.Node) error { return n.ProposePlan(finished) })
+	c.Run(10 * time.Second)
+	released := c.must(0, c.reserve("tv", mbps))
+	c.release(0, released)
+	c.must(0, c.reserve("tv", mbps, lasting(10*time.Second))) // Later ends follow, since the log's last ones are remembered.
+	c.Run(pastDead)
+	c.release(0, c.must(0, c.reserve("tv", mbps)))
+	c.Machines[0].Do(c.node(0).DeclarePutBack)
+	c.Run(time.Second)
+	c.ready(0)
+	if a := c.ask(0, regaining(released)); a.Outcome != call.MaybeLost {
+		t.Errorf("its Reserve is answered %+v", a)
+	}
 }
 
 func TestALoopOfLossesKeepsTheTailOfTheFirst(t *testing.T) {

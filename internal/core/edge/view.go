@@ -55,6 +55,8 @@ func (r *Runner) View() view.Edge {
 		r.edge.describeHoldings(&v)
 	}
 	v.Plan, v.PlanBehind, v.PlanUnheard = p.Version, r.heardPlan.After(p.Rank()), r.heardPlan == plan.Rank{} && len(p.Nodes[r.self].Peers) > 0
+	self := &p.Nodes[r.self]
+	v.Pathless = self.State == plan.Active && !self.StewardMachine && len(self.Paths) == 0
 	v.DiskTrustWhy = start.Distrust(p, r.self)
 	v.DiskTrusted, v.Ready = v.DiskTrustWhy == "", v.Obstacle == view.NoObstacle
 	return v
@@ -107,6 +109,9 @@ func (e *Edge) Condition() *view.Condition {
 	}
 	c.OutgrowsCopies = e.frames.OutgrowsCopies()
 	c.MemoryFull = e.desk.MemoryFull()
+	if e.plan.Allows(plan.GrowthFeatures) {
+		c.Stranded, c.StrandedRate = e.desk.Router.Stranded, e.desk.Router.StrandedRate()
+	}
 	c.BackupsUnsaving, c.BackupsBehind = e.frames.Shipper.Lagging(e.clock.Mono())
 	return c
 }

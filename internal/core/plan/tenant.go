@@ -18,6 +18,13 @@ type Tenant struct {
 	ID        unit.Tenant `pb:"1" since:"6"`
 	Classes   []string    `pb:"2" since:"6" json:",omitempty"` // In the plan's order. With none it may use every class.
 	EdgeLimit unit.Kbps   `pb:"3" since:"6" json:",omitempty"` // The most that it may hold on one link of an edge, or zero.
+	Paths     []string    `pb:"4" since:"8" json:",omitempty"` // Sorted. With none it may book every path.
+}
+
+// MayBook reports whether the tenant may reserve on the paths with a name.
+func (t *Tenant) MayBook(path string) bool {
+	_, listed := slices.BinarySearch(t.Paths, path)
+	return listed || len(t.Paths) == 0
 }
 
 // MayUse reports whether the tenant may reserve in the class with a name.
@@ -48,7 +55,7 @@ func (p *Plan) KnowsFormerTenants() bool { return !p.HadTenants || p.FormerTenan
 func (p *Plan) tenantsClosed() bool {
 	last := unit.DefaultTenant
 	for _, t := range p.Tenants {
-		if t.ID <= last || len(t.ID) > MaxTenantBytes || t.EdgeLimit < 0 {
+		if t.ID <= last || len(t.ID) > MaxTenantBytes || t.EdgeLimit < 0 || !slices.IsSorted(t.Paths) {
 			return false
 		}
 		last = t.ID

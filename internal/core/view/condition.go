@@ -26,6 +26,9 @@ type Condition struct {
 
 	OutgrowsCopies bool `pb:"20" since:"6"` // These are as in Edge.
 	MemoryFull     bool `pb:"30" since:"7"`
+
+	Stranded     int       `pb:"40" since:"8"`
+	StrandedRate unit.Kbps `pb:"41" since:"8"`
 }
 
 // Refusal is the Demand that an edge has refused on one link.

@@ -110,6 +110,9 @@ type Edge struct {
 	DownPaths   int  `pb:"91" since:"7"` // So many cross a link that is down.
 	MemoryFull  bool `pb:"92" since:"7"` // It takes no new ids for that reason.
 
+	StrandedRate unit.Kbps `pb:"130" since:"8"` // The Stranded have this bandwidth.
+	Pathless     bool      `pb:"131" since:"8"` // It is an edge in service, and its plan gives it no path.
+
 	DatesWantedUntil unit.Time `pb:"100" since:"7"` // It is set while the edge rejects a new Reserve that has no date.
 
 	EventsAwaited []unit.NodeID `pb:"81" since:"7"` // These may have older events that it has yet to fetch.

@@ -150,7 +150,7 @@ func (g *gateway) forOperators(next http.Handler) http.Handler {
 // searching makes a method of a search of the fleet.
 func searching[Q interface{ GetOwner() string }, A any](g *gateway, search func(*client.Directory, context.Context, Q, client.Opener) (*A, error)) func(context.Context, Q) (*A, error) {
 	return func(ctx context.Context, request Q) (*A, error) {
-		if request.GetOwner() == "" {
+		if listing, _ := any(request).(*v1.ListRequest); request.GetOwner() == "" && !listing.GetStranded() {
 			return nil, api.ErrNoRoute
 		}
 		defer g.working(ctx)()

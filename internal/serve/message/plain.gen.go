@@ -633,6 +633,9 @@ func (r *plainReader) listRequest(m *headroomv1.ListRequest) *headroomv1.ListReq
 		case "tenant":
 			r.once(&seen, 1<<4)
 			m.Tenant = new(r.string())
+		case "stranded":
+			r.once(&seen, 1<<5)
+			m.Stranded = r.bool()
 		default:
 			r.decline()
 		}

@@ -20,16 +20,20 @@ const (
 	ByFence    Hindrance = "fence"
 	BySteward  Hindrance = "steward" // Each path needs one that has not checked it in, or whose quota has lapsed, or is barred otherwise.
 	ByLinks    Hindrance = "links"   // Each path crosses one that is down.
+	ByPaths    Hindrance = "paths"   // It has none.
 	ByLog      Hindrance = "log"
 	ByMemory   Hindrance = "memory"
 	ByStart    Hindrance = "start" // It is in some other part of a start or a stop.
 )
 
 // Hindrances lists all but Unhindered.
-var Hindrances = []Hindrance{ByDisk, ByClock, ByHome, ByBackups, ByFence, BySteward, ByLinks, ByLog, ByMemory, ByStart}
+var Hindrances = []Hindrance{ByDisk, ByClock, ByHome, ByBackups, ByFence, BySteward, ByLinks, ByPaths, ByLog, ByMemory, ByStart}
 
-// NeedsCallers reports whether a balancer must still send the edge its calls, since they renew, move or make room.
-func (h Hindrance) NeedsCallers() bool { return h == ByLinks || h == ByLog || h == ByMemory }
+// NeedsCallers reports whether a balancer must still send a hindered edge its calls, since they renew, move or release.
+func NeedsCallers(e *view.Edge) bool {
+	h := HindranceOf(e)
+	return h == ByLinks || h == ByLog || h == ByMemory || h == ByPaths && e.Live > 0
+}
 
 // HindranceOf finds none in an edge that is cut off or has a steward away, while that admits from what it holds.
 func HindranceOf(e *view.Edge) Hindrance {
@@ -44,6 +48,8 @@ func HindranceOf(e *view.Edge) Hindrance {
 		return ByBackups
 	case !e.Ready && !e.AdmitsInPart:
 		return ByStart
+	case e.Pathless:
+		return ByPaths
 	case e.Unwitnessed, isAll(e.FencedPaths, e.Paths):
 		return ByFence
 	case isAll(e.DownPaths, e.Paths):
@@ -84,6 +90,8 @@ func WhyItAdmitsNothing(p *plan.Plan, e *view.Edge) string {
 		return "no path has quota that it may use; give its stewards a majority, and the edge a way to them"
 	case ByLinks:
 		return "every path crosses a link that is down; mend it, and run 'headroom link-up'"
+	case ByPaths:
+		return "the topology gives it no path; apply one that does, or retire it"
 	case ByLog:
 		return "its log has filled the disk, or reached copy_size"
 	case ByMemory:

@@ -56,7 +56,7 @@ func (h *health) problem() string {
 	}
 	var edge view.Edge
 	h.backend.Do(func(c Core) { edge = c.Edge() })
-	if operator.HindranceOf(&edge).NeedsCallers() {
+	if operator.NeedsCallers(&edge) {
 		return ""
 	}
 	return operator.WhyItAdmitsNothing(h.backend.Plan(), &edge)

@@ -156,7 +156,7 @@ const badCursor flaw = "after is not a cursor that ListEvents or List gave"
 
 func listRequest(r *call.Request, m *v1.ListRequest) flaw {
 	after, err := call.ParseEventCursor(m.After)
-	r.Op, r.Owner, r.After = call.List, m.Owner, after
+	r.Op, r.Owner, r.Stranded, r.After = call.List, m.Owner, m.Stranded, after
 	nameTenant(r, m.GetTenant(), m.Tenant != nil)
 	if err != nil {
 		return badCursor

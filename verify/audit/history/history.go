@@ -93,6 +93,7 @@ type Op struct {
 	Repeated bool          // a Reserve that may wait, with a repeat right behind it on the same stream
 	Repeat   bool          // that repeat, which does not wait
 	Intrudes bool          // sent with another tenant's token, and naming the id's tenant
+	LastHop  bool          // a Reserve that names only the last link of its path, which is no path by itself
 	Gateway  string        // the one that it went through, if any
 	Bundle   string        // names the ids that are only ever changed together and alike; those sent at once were one batch
 	Atomic   bool          // that batch was atomic

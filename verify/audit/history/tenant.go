@@ -11,6 +11,7 @@ import (
 type Tenant struct {
 	ID        string   `json:"id"`
 	Classes   []string `json:"classes,omitempty"`
+	Paths     []string `json:"paths,omitempty"`
 	EdgeLimit Kbps     `json:"edge_limit,omitempty"`
 }
 
@@ -36,6 +37,9 @@ func (n Network) Tenant(name string) Tenant {
 func (t Tenant) MayUse(class string) bool {
 	return t.Classes == nil || slices.Contains(t.Classes, cmp.Or(class, Ordinary))
 }
+
+// MayBook reports whether the tenant may ask for a path.
+func (t Tenant) MayBook(path string) bool { return t.Paths == nil || slices.Contains(t.Paths, path) }
 
 // Qualified is what a record calls a tenant's id or group. Tenants send the same names, and a record
 // keeps them apart, so every check on an id also finds what another tenant's call did to it.

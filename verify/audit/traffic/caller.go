@@ -73,8 +73,12 @@ func (c caller) request(op history.Op) *pb.Operation {
 	}
 	switch op.Call {
 	case history.Reserve:
+		path, links := op.Asked.Path, []string(nil)
+		if route := c.network.Route(op.Edge, path); op.LastHop {
+			path, links = "", route[len(route)-1:]
+		}
 		return &pb.Operation{Call: &pb.Operation_Reserve{Reserve: &pb.ReserveRequest{
-			Id: id, Path: op.Asked.Path, Kbps: kbps, Ttl: durationpb.New(op.TTL),
+			Id: id, Path: path, Links: links, Kbps: kbps, Ttl: durationpb.New(op.TTL),
 			Group: group, Options: options, Wait: wait, Class: op.Tags.Class, Owner: op.Tags.Owner, Revision: op.Revision,
 		}}}
 	case history.Modify:

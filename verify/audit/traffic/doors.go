@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,10 +14,18 @@ import (
 // Gateways are the names of the two. Calls through the first name their edge, and through the second a subscriber.
 var Gateways = []string{"gateway-1", "gateway-2"}
 
-// WithTenants adds two tenants to an enriched network. The busier edges' load meets each of the limits.
+// WithTenants adds two tenants to an enriched network. The busier edges' load meets each of the limits. The second may not book the batons.
 func WithTenants(n history.Network) history.Network {
 	n.OwnerLimit = 280_000
 	n.Tenants = []history.Tenant{{ID: "isp-a", EdgeLimit: 800_000}, {ID: "isp-b", Classes: []string{history.Ordinary}}}
+	for _, edge := range n.Edges {
+		for path := range edge.Paths {
+			if n.Links[path].Baton == nil && !slices.Contains(n.Tenants[1].Paths, path) {
+				n.Tenants[1].Paths = append(n.Tenants[1].Paths, path)
+			}
+		}
+	}
+	slices.Sort(n.Tenants[1].Paths)
 	return n
 }
 
@@ -102,6 +111,19 @@ func (s *session) intrude() {
 	c := others[s.random.IntN(len(others))]
 	send := []transport{c.unary, c.overJSON, c.overStream}[s.random.IntN(3)]
 	caller{s.Load, c, send, s.id, time.Second}.call(history.Op{Call: []history.Call{history.Get, history.Release}[s.random.IntN(2)]})
+}
+
+// stray has a listed tenant ask for the last hop of a path alone, or for a path that it has not been given.
+func (s *session) stray() {
+	op := history.Op{Call: history.Reserve, Asked: history.Terms{Path: "thin", Kbps: 64}, TTL: time.Second, LastHop: true}
+	for _, link := range slices.Sorted(maps.Keys(s.network.Links)) {
+		if s.network.Route(s.conn.edge, link) != nil && !s.network.Tenant(s.conn.tenant).MayBook(link) && s.chance(50) {
+			op.Asked.Path, op.LastHop = link, false
+		}
+	}
+	other := s.caller
+	other.id += "-astray"
+	other.call(op)
 }
 
 // Search has each gateway search the fleet for an owner once a second, for the last tenant, until the load ends.

@@ -119,6 +119,9 @@ func (s *session) hold(admitted history.Reservation) {
 		if s.network.Tenants != nil && s.chance(3) {
 			s.intrude()
 		}
+		if s.conn.tenant != "" && s.chance(3) {
+			s.stray()
+		}
 		op := s.nextCall(mayModify)
 		if careful && (op.Call == history.Extend || op.Call == history.Modify) {
 			op.Revision = revision

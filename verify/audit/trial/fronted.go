@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	tenantEvidence  = []string{verdict.Namesakes, verdict.Intrusions, verdict.BarredClasses, verdict.TenantListings, verdict.TenantEvents, verdict.FullTenants, verdict.FullOwners}
+	tenantEvidence  = []string{verdict.Namesakes, verdict.Intrusions, verdict.BarredClasses, verdict.BarredPaths, verdict.LastHops, verdict.TenantListings, verdict.TenantEvents, verdict.FullTenants, verdict.FullOwners}
 	gatewayEvidence = []string{verdict.Failovers, verdict.Searches, verdict.Passes, verdict.Barred, verdict.Returns}
 )
 

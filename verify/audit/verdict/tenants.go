@@ -7,15 +7,20 @@ import (
 	"headroom/verify/audit/history"
 )
 
-// checkPermission wants permission_denied for another tenant's id and for a barred class, and a good token refused for nothing else.
+// checkPermission wants permission_denied for another tenant's id and for a barred class or route, and a good token refused for nothing else.
 func (j *judge) checkPermission(op *history.Op) (Name, string) {
 	tenant := history.TenantOf(op.ID)
 	barred := op.Call == history.Reserve && !j.Network.Tenant(tenant).MayUse(op.Tags.Class)
+	barredPath := op.Call == history.Reserve && !j.Network.Tenant(tenant).MayBook(op.Asked.Path)
 	switch {
 	case op.Outcome == history.Denied && op.Intrudes:
 		j.Evidence[Intrusions]++
 	case op.Outcome == history.Denied && barred:
 		j.Evidence[BarredClasses]++
+	case op.Outcome == history.Denied && barredPath:
+		j.Evidence[BarredPaths]++
+	case op.Outcome == history.Denied && op.LastHop:
+		j.Evidence[LastHops]++
 	case op.Outcome == history.Denied, op.Outcome == history.Stranger:
 		return LockedOut, "had a token that allows it"
 	case op.Intrudes && op.Decided():
@@ -24,6 +29,8 @@ func (j *judge) checkPermission(op *history.Op) (Name, string) {
 		return Trespass, "shows another tenant's reservation"
 	case barred && op.Outcome == history.Live:
 		return Trespass, "was admitted in a class that its tenant may not use"
+	case (barredPath || op.LastHop) && op.Outcome == history.Live:
+		return Trespass, "was admitted on a route that its tenant may not book"
 	}
 	return "", ""
 }

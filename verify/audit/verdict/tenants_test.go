@@ -72,6 +72,16 @@ var tenantCases = []example{
 		op.Tags.Class, op.First = history.Urgent, true
 	}},
 	{"a barred class is admitted", Trespass, func(s *script) { s.ofTenant(s.admit(2, "b1", 1, 5)).Tags.Class = history.Urgent }},
+	{"a last hop is denied", right, func(s *script) { s.ofTenant(s.refuse(2, "b1", 1, history.Denied)).LastHop = true }},
+	{"a last hop is admitted", Trespass, func(s *script) { s.ofTenant(s.admit(2, "b1", 1, 5)).LastHop = true }},
+	{"a barred path is denied", right, func(s *script) {
+		s.ofTenant(s.refuse(2, "b1", 1, history.Denied))
+		s.Network.Tenants[0].Paths = []string{"other"}
+	}},
+	{"a barred path is admitted", Trespass, func(s *script) {
+		s.ofTenant(s.admit(2, "b1", 1, 5))
+		s.Network.Tenants[0].Paths = []string{"other"}
+	}},
 	{"its own class is denied", LockedOut, func(s *script) { s.ofTenant(s.refuse(2, "b1", 1, history.Denied)) }},
 	{"its token is unknown", LockedOut, func(s *script) { s.ofTenant(s.refuse(2, "b1", 1, history.Stranger)) }},
 	{"left out of another tenant's listing", right, func(s *script) { s.listedFor("t") }},

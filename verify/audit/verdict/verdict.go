@@ -131,6 +131,8 @@ const (
 	Namesakes          = "ids that tenants had live at once"
 	Intrusions         = "intrusions denied"
 	BarredClasses      = "barred classes denied"
+	BarredPaths        = "barred paths denied"
+	LastHops           = "parts of paths denied"
 	TenantListings     = "listings of one tenant"
 	TenantEvents       = "events read by their tenant"
 	FullTenants        = "rejections at a tenant's limit"

@@ -166,6 +166,7 @@ func (d *Desk) AdvanceForfeit() {
 // Count adds the desk's figures to a view.
 func (d *Desk) Count(v *view.Edge) {
 	v.Live, v.Unconfirmed, v.Stranded = d.Book.Live(), d.Router.CountUnconfirmed(), d.Router.Stranded
+	v.StrandedRate = d.Router.StrandedRate()
 	v.Admits, v.Rejects, v.Admitted = d.admits, d.Rejects, d.admitted
 	v.Tenants, v.Lapsed = d.DescribeTenants(), d.lapsed
 }

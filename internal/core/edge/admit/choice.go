@@ -120,6 +120,9 @@ func (d *Desk) fillChoice(c *choice, r *call.Request, o *call.Option, given *def
 	case mayStay && c.Route.MeantBy(o, given.entry.Rate): // Naming its own path asks for no move.
 	case c.Route == nil || o.Path != "" || len(o.Links) > 0:
 		c.Route, refusal = d.Router.Resolve(o, given.class, d.outsidePlan)
+		if refusal == nil {
+			refusal = d.deniedMove(r, given.route, c.Route)
+		}
 		if refusal != nil {
 			return refusal
 		}

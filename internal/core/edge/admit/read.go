@@ -105,7 +105,7 @@ func (d *Desk) list(r *call.Request) *call.Answer {
 	var texts events.PageTexts
 	visit := func(k book.Key, text []byte, entry book.Entry) {
 		switch on := d.Router.RouteOf(&entry); {
-		case d.expired(entry):
+		case r.Stranded && !on.Astray, d.expired(entry):
 		case entry.Expires <= latest, !on.Named:
 			page.Incomplete = true
 		default:
@@ -120,10 +120,24 @@ func (d *Desk) list(r *call.Request) *call.Answer {
 			}
 		}
 	}
-	if r.Owner == "" {
+	if r.Owner == "" && !r.Stranded {
 		page.Reservations = make([]call.Reservation, 0, min(limit, d.Book.Live()))
 	}
-	page.Next = d.Book.Search(book.Filter{Tenant: r.Tenant, AllTenants: r.AllTenants, Owner: r.Owner}, r.Cursor&half, limit, visit)
+	filter := book.Filter{Tenant: r.Tenant, AllTenants: r.AllTenants, Owner: r.Owner}
+	switch {
+	case !r.Stranded:
+		page.Next = d.Book.Search(filter, r.Cursor&half, limit, visit)
+	case d.Router.MayHaveStranded():
+		// Few of the entries may be stranded, so a page goes on for about half a millisecond.
+		const patience = 10_000 * work.Glance
+		began := d.Pacer.Spent()
+		for page.Next = r.Cursor & half; ; {
+			page.Next = d.Book.Search(filter, page.Next, limit-len(page.Reservations), visit)
+			if page.Next == 0 || len(page.Reservations) == limit || d.Pacer.Spent()-began > patience {
+				break
+			}
+		}
+	}
 	if page.Next != 0 {
 		page.Next |= d.Listing &^ half
 	}

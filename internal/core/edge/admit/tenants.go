@@ -2,31 +2,66 @@ package admit
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/edge/charge"
 	"headroom/internal/core/edge/quota"
+	"headroom/internal/core/edge/routes"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
-// This file holds tenants to their classes, and tenants and owners to their limits. A change of plan ends nothing that is live.
+// This file holds tenants to their classes and paths, and tenants and owners to their limits. A change of plan ends nothing that is live.
 // What a tenant may no longer use runs to its expiry. What is above a lowered limit may go on being extended, but may not grow.
 
 // denied refuses a choice that its tenant may not have, unless it only lowers or moves what the tenant has already.
 func (d *Desk) denied(c *choice, was *charge.Holding, old *book.Entry) *call.Answer {
 	p, id := d.Router.Plan, book.TenantOf(c.Text, &c.Entry)
 	tenant, class := p.Tenant(unit.Tenant(id)), p.CountsAs(c.Route.Class)
-	var a *call.Answer
 	switch keeps := c.Group == was.Group && (c.Route == was.Route || c.SentHome); {
-	case tenant != nil && tenant.MayUse(class), keeps && c.Rate <= old.Rate && !c.outlasts(*old):
+	case keeps && c.Rate <= old.Rate && !c.outlasts(*old):
 		return nil
 	case tenant == nil:
-		a = d.outsidePlan("the topology has no tenant %q", id)
-	default:
-		a = d.outsidePlan("tenant %s may not use class %q; its classes are %s", id, class, strings.Join(tenant.Classes, ", "))
+		return d.deny("the topology has no tenant %q", string(id))
+	case !tenant.MayUse(class):
+		return d.deny("tenant %s may not use class %q; its classes are %s", tenant.ID, class, strings.Join(tenant.Classes, ", "))
 	}
+	return d.deniedRoute(tenant, c.Route)
+}
+
+// deniedRoute refuses a route that is not the whole of one of a tenant's paths. With only a part,
+// the tenant's traffic would cross links whose books know nothing of it.
+func (d *Desk) deniedRoute(tenant *plan.Tenant, r *routes.Route) *call.Answer {
+	paths := []string{r.Path}
+	if r.Path == "" {
+		paths = d.Router.PathsOver(r.Links)
+	}
+	switch {
+	case slices.ContainsFunc(paths, tenant.MayBook):
+		return nil
+	case len(paths) == 0:
+		return d.deny("the links of tenant %s must be the whole of one of this edge's paths or protections; name the path instead", tenant.ID)
+	}
+	return d.deny("tenant %s may not book path %q; its paths are %.400s", tenant.ID, paths[0], strings.Join(tenant.Paths, ", "))
+}
+
+// deniedMove refuses a request that names another route than its reservation has, if its tenant may not book that.
+// It is an error in the whole request, like a path that does not exist, and so no other option is tried.
+func (d *Desk) deniedMove(r *call.Request, from, to *routes.Route) *call.Answer {
+	if r.Tenant == unit.DefaultTenant || from != nil && (to == from || to == from.Home) {
+		return nil
+	}
+	if tenant := d.Router.Plan.Tenant(r.Tenant); tenant != nil {
+		return d.deniedRoute(tenant, to)
+	}
+	return nil
+}
+
+func (d *Desk) deny(format string, args ...any) *call.Answer {
+	a := d.outsidePlan(format, args...)
 	if a.Outcome == call.Invalid {
 		a.Outcome = call.Denied
 	}

@@ -6,18 +6,18 @@ import (
 	"slices"
 	"testing"
 
-	"headroom/internal/core/book"
 	"google.golang.org/protobuf/encoding/protowire"
+	"headroom/internal/core/book"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/codec"
-	"headroom/internal/core/wire"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/edge/record"
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/shelf"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
 )
 
@@ -26,8 +26,8 @@ type loneEdge struct {
 	env.Env
 	*Archive
 	oldLabels bool // Its volumes are labelled as before feature version 7.
-	files    map[disk.LogID]disk.Contents
-	pending  []func()
+	files     map[disk.LogID]disk.Contents
+	pending   []func()
 }
 
 func newLoneEdge(oldLabels bool) *loneEdge {

@@ -30,9 +30,12 @@ type Router struct {
 	pinned   int              // Their routes take so many bytes.
 	swept    int              // The routes below this number are bound.
 	sweeping bool
-	Stranded int // So many live entries are on routes that are astray.
+
+	Stranded     int // So many live entries are on routes that are astray.
+	strandedLoad usage.Load
 
 	formerNames map[string]bool // Nil until givenUp is first called in a binding.
+	whole       wholePaths
 }
 
 // path is one of the plan's paths from this edge, in the present binding.
@@ -132,7 +135,7 @@ func (rt *Router) bind(r *Route) {
 	rt.bindShares(r)
 
 	if r.Astray {
-		rt.Stranded -= r.live
+		rt.Stranded, rt.strandedLoad = rt.Stranded-r.live, rt.strandedLoad.Minus(r.Span.Load())
 	}
 	r.Home, r.Astray, r.former = nil, r.Down, false
 	p := rt.Path(r.Path)
@@ -146,7 +149,7 @@ func (rt *Router) bind(r *Route) {
 		r.former = !slices.Equal(p.planned.Links, r.Links) && !slices.Equal(p.planned.Protect, r.Links)
 	}
 	if r.Astray {
-		rt.Stranded += r.live
+		rt.Stranded, rt.strandedLoad = rt.Stranded+r.live, rt.strandedLoad.Plus(r.Span.Load())
 	}
 	if r.OffPath = p == nil || r.former; r.OffPath && r.Filed {
 		rt.Quota.NoteOffPath(r.Shares)

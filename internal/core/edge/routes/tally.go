@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/edge/quota"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
 	"headroom/internal/core/view"
 	"headroom/internal/core/work"
@@ -43,12 +44,18 @@ func (rt *Router) tally(r *Route, entry *book.Entry, one int, before usage.Load)
 		r.stranded += one
 	}
 	if r.Astray {
-		rt.Stranded += one
+		rt.Stranded, rt.strandedLoad = rt.Stranded+one, rt.strandedLoad.Plus(r.Span.Load().Minus(before))
 	}
 	if r.Move != nil {
 		r.Move.add(one, r.Span.Load().Minus(before))
 	}
 }
+
+// StrandedRate is the bandwidth of the stranded reservations. A group counts once for each of its routes.
+func (rt *Router) StrandedRate() unit.Kbps { return rt.strandedLoad.Plain + rt.strandedLoad.Streams }
+
+// MayHaveStranded is false only if no reservation is stranded. Routes that are yet to be bound are not counted.
+func (rt *Router) MayHaveStranded() bool { return rt.Stranded > 0 || rt.sweeping }
 
 // RouteOf returns a live entry's route, bound.
 func (rt *Router) RouteOf(entry *book.Entry) *Route {

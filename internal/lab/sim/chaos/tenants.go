@@ -22,13 +22,16 @@ func (t *trial) inSomeTenant() string {
 	return rig.NameIn(everyTenant[t.named%len(everyTenant)], t.lengthen(fmt.Sprint("own", t.named/len(everyTenant)), call.MaxIDBytes))
 }
 
-// drawTenants sets the tenants and the limits. The second tenant never has the first class, and is never without a limit.
+// drawTenants sets the tenants and the limits. The second tenant never has the first class, and is never without a limit. The first may be held to one path.
 func (t *trial) drawTenants(net *topology.Topology) {
 	limit := func() unit.Kbps { return pick[unit.Kbps](t.rand, 10, 25, 40) * unit.Mbps }
 	net.OwnerLimit = pick(t.rand, 0, limit(), limit(), limit())
 	net.Tenants = []plan.Tenant{{ID: everyTenant[1], EdgeLimit: pick(t.rand, 0, limit())}, {ID: everyTenant[2], EdgeLimit: limit()}}
 	if len(net.Classes) > 0 {
 		net.Tenants[1].Classes = pick(t.rand, []string{"call", "tv"}, []string{"call", "tv"}, []string{"call"}, []string{"tv"})
+	}
+	if edge := pick(t.rand, net.Edges...); len(edge.Paths) > 0 && t.chance(0.3) {
+		net.Tenants[0].Paths = []string{pick(t.rand, edge.Paths...).Name}
 	}
 	if t.chance(0.15) {
 		net.Tenants = net.Tenants[1:]

@@ -13,7 +13,7 @@ import (
 
 // Tenants, limits and atomic batches.
 const (
-	Trespass   Name = "trespass"   // a tenant is shown other than its own, or holds a class that it never might
+	Trespass   Name = "trespass"   // a tenant is shown other than its own, or holds a class or a route that it never might
 	OverHeld   Name = "over-held"  // an owner or a tenant holds more of a link than any plan has let it
 	Miscounted Name = "miscounted" // an edge's count of what a tenant holds is not what it lists
 	HalfBatch  Name = "half-batch" // some of an atomic batch has taken effect, and not all
@@ -67,6 +67,8 @@ func (c *Checker) CheckHoldings(v *view.Edge, page *call.Page) {
 			c.Fail(OverHeld, "%s holds %d kbps of a link of n%d", r.Tenant, byTenant, v.Node)
 		case !ever(func(t *plan.Tenant) bool { return t.MayUse(r.Class) }):
 			c.Fail(Trespass, "n%d lists %s in class %q", v.Node, r.ID, r.Class)
+		case !slices.ContainsFunc(plans, func(p *plan.Plan) bool { return allowsRoute(p, plans, v.Node, &r) }):
+			c.Fail(Trespass, "n%d lists %s of %s on path %q and links %v", v.Node, r.ID, r.Tenant, r.Path, r.Links)
 		}
 	}
 	renamed := slices.ContainsFunc(c.plan.Links, func(l plan.Link) bool { return l.Was != "" }) // A listing may then have two names for one link.
@@ -75,6 +77,25 @@ func (c *Checker) CheckHoldings(v *view.Edge, page *call.Page) {
 			c.Fail(Miscounted, "n%d counts %+v, and lists %d kbps", v.Node, t, held)
 		}
 	}
+}
+
+// allowsRoute reports whether a plan lets a listed tenant have a reservation's path, or else its links as the whole of a path.
+// The links may have the names of any of the plans.
+func allowsRoute(p *plan.Plan, plans []*plan.Plan, edge unit.NodeID, r *call.Reservation) bool {
+	tenant := p.Tenant(r.Tenant)
+	if tenant == nil || int(edge) >= len(p.Nodes) {
+		return false
+	}
+	shown := func(l unit.LinkID) bool {
+		return slices.ContainsFunc(plans, func(q *plan.Plan) bool { return int(l) < len(q.Links) && slices.Contains(r.Links, q.Links[l].Name) })
+	}
+	just := func(links []unit.LinkID) bool {
+		return len(links) == len(r.Links) && !slices.ContainsFunc(links, func(l unit.LinkID) bool { return !shown(l) })
+	}
+	return slices.ContainsFunc(p.Nodes[edge].Paths, func(path plan.Path) bool {
+		given := tenant.Paths == nil || slices.Contains(tenant.Paths, path.Name)
+		return given && (path.Name == r.Path || r.Path == "" && (just(path.Links) || just(path.Protect)))
+	})
 }
 
 // CheckPair takes the answers to two Gets of one step. Their ids have only ever been given the same terms, in atomic batches.
