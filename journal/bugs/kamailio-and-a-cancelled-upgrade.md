@@ -11,3 +11,5 @@
 **What is open.** If a re-INVITE's 200 crosses its CANCEL, the call is hung up. It seems that `tm` lets no cancelled transaction wait, so the proxy cannot ask. Nothing is overbooked, but the old rate stays reserved for its lifetime. An answer that needs no more could be let through. That was not built.
 
 **Tests.** `TestACancelWhileAnUpgradesEarlyAnswerWaitsLosesNoReply`, `TestKnownIssueKamailioHangsUpIfAnUpgradesAnswerCrossesItsCancel`.
+
+**Since then.** [A shadow call](../a-shadow-call-for-kamailio.md) has closed what was open, and replaced the known issue's test.

@@ -11,3 +11,5 @@
 **Still open.** `ims_qos` asks only on a reply, so an answer in the `ACK` that needs more than the offer is hung up. A request that the proxy sends to itself might ask for it, but would race the call's `BYE`. That was not tried.
 
 **Tests.** `TestANewCallWithNoOfferIsReservedAsTheCalleeOffers`, `TestACallThatBeganWithNoOfferGoesOn`, `TestKnownIssueKamailioHangsUpOnALateAnswerAboveItsOffer`.
+
+**Since then.** [A shadow call](../a-shadow-call-for-kamailio.md) has closed what was open, and replaced the known issue's test.

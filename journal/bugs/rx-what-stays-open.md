@@ -5,7 +5,7 @@
 | What | Why it stays |
 | --- | --- |
 | A second gateway refuses an update while the edge takes no changes. | The edge is all that two gateways share. If both granted what it cannot record, [one could undo the other's grant](rx-granted-an-update-that-the-edge-rejected.md). |
-| Kamailio hangs up on a late answer above what is booked. | It cannot ask for an answer in an `ACK`, and a proxy cannot make a new offer. Lowering the rate in the answer would only mislead the callee, since the caller sends at its own. Letting the call go on would overbook. This is argued, and was not tried. |
+| Kamailio hung up on a late answer above what is booked. | We argued that it cannot ask for an answer in an `ACK`. That was wrong: it can, [through a shadow call](../a-shadow-call-for-kamailio.md). |
 | A peer that does not count its requests can be refused a lowering. | Its request looks like one that was overtaken. |
 | An admit that no gateway answered leaks. A load of 11,558 calls under 12 rounds of faults leaked three, after a gateway's crash. | Neither gateway can tell that the other has not granted it. |
 | An unanswered raise stays booked. | Another gateway may have granted it without a write. |

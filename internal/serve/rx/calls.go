@@ -39,6 +39,18 @@ type authorization struct {
 
 // authorize opens a session or changes it. Most peers do not say which they mean.
 func (s *Server) authorize(ctx context.Context, call *session, w *wish, via life) *result {
+	r := s.openOrChange(ctx, call, w, via)
+	if r.code != diameter.Success && w.endsIfRefused {
+		s.table.locked(func() {
+			if call.holds() {
+				s.abort(call, notRaised)
+			}
+		})
+	}
+	return r
+}
+
+func (s *Server) openOrChange(ctx context.Context, call *session, w *wish, via life) *result {
 	lifetime := min(cmp.Or(w.lifetime, s.config.Lifetime), s.config.Lifetime)
 	a := authorization{s, call, w, via, min(lifetime+grace, s.config.Fleet.MaxTTL()), time.Now()}
 	switch known := s.table.stateOf(call); {

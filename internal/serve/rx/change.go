@@ -26,13 +26,31 @@ func (a *authorization) change(ctx context.Context, e *edge) *result {
 	for {
 		known := a.table.stateOf(a.session)
 		before := e.read(ctx, time.Now().Add(retryTime), a.session.key, known)
-		if !before.ok() {
+		switch {
+		case before.ok():
+		case !before.isGone() && a.needsNoMore(known):
+			return a.carryOn(known)
+		default:
 			return a.fail(e, before)
 		}
 		if r := a.changeFrom(ctx, e, known, before); r != nil {
 			return r
 		}
 	}
+}
+
+// needsNoMore reports whether a request is covered whatever its edge would say. The rates that this gateway has seen do not show that,
+// since another may have lowered them unseen. They only keep a false claim from raising the call.
+func (a *authorization) needsNoMore(known state) bool {
+	wanted, refused := terms{}.after(a.wish)
+	fits := func(d direction) bool { return kbps(wanted[d].Kbps) <= known.legs[d].Kbps }
+	claimed := a.wish.covered && refused == nil && fits(up) && fits(down)
+	return (claimed || len(a.wish.components) == 0) && known.isActive() && time.Until(known.ends()) > grace
+}
+
+// carryOn grants a request that the edge has not recorded, for the time that the reservations are known to have left.
+func (a *authorization) carryOn(known state) *result {
+	return &result{code: diameter.Success, lifetime: max(min(a.until(known.ends()), a.ttl)-grace, time.Second)}
 }
 
 // changeFrom returns nil if somebody else has changed the reservations since they were read.
@@ -87,6 +105,8 @@ func (a *authorization) changeFrom(ctx context.Context, e *edge, known state, be
 		return a.grant(e, before, a.until(before.ends), nil)
 	case isScribe && (onlyRenews || (o.unsure || o.rejection != nil) && mayKeepStamp && before.terms().covers(wanted)):
 		return a.grant(e, before, a.until(before.ends), &unwritten{before.held[up].GetRevision(), wanted})
+	case a.wish.covered && (onlyRenews || !o.unsure) && before.terms().covers(wanted): // Nothing is left to land later.
+		return a.grant(e, before, a.until(before.ends), known.unwritten)
 	case o.unsure && !wanted.covers(held): // Neither answer would be sure to be covered.
 		a.table.locked(func() { a.abort(a.session, unconfirmed) })
 	case o.unsure && slices.Contains(known.strays, last.tag):

@@ -2,9 +2,7 @@ package rx
 
 import (
 	"bytes"
-	"fmt"
-	"math"
-	"slices"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -14,69 +12,35 @@ import (
 )
 
 // This file allows for Kamailio 5.6. Its configuration cannot add an AVP, so examples/kamailio says four things in those that it can reach.
+// Behind another proxy a phone could write such an attribute, so none of them gets a call more than is reserved for it.
 
 // greetingSpread keeps two gateways from answering its greetings in the same instant, which can crash it.
 const greetingSpread = 20 * time.Millisecond
 
-// isReversed reports whether a component's rates are given from the far end's side.
-func isReversed(component diameter.AVPs) bool {
-	return hasAttribute(component, "downlink", "headroom-reversed")
-}
-
-// isMirrored reports whether the subscriber has yet to state a rate, and is taken to send what it receives.
-func isMirrored(component diameter.AVPs) bool {
-	return hasAttribute(component, "uplink", "headroom-mirrored")
-}
-
-func hasAttribute(component diameter.AVPs, side, name string) bool {
-	_, found := afterAttribute(component, side, name+"\r")
-	return found
-}
-
-// afterAttribute returns what follows the first attribute of a side's SDP that begins so.
-func afterAttribute(component diameter.AVPs, side, start string) (_ []byte, found bool) {
-	for sdp := range component.Each(tgpp | avp.CodecData) {
-		if _, after, found := bytes.Cut(sdp.Data, []byte("\na="+start)); found && bytes.HasPrefix(sdp.Data, []byte(side)) {
-			return after, true
-		}
-	}
-	return nil, false
-}
-
-// remainderNumber is far above those of ims_qos, which counts a call's streams.
-const remainderNumber = math.MaxUint16
-
-// wholeCall is a component for what the whole call is said to need. ims_qos reads only each stream's b=AS.
-func wholeCall(body diameter.AVPs, streams []component) (_ component, stated bool) {
-	if slices.ContainsFunc(streams, func(c component) bool { return c.number == remainderNumber }) {
-		return component{}, false
-	}
+// readAttributes takes in what the example says in the SDP that it makes up.
+func (w *wish) readAttributes(body diameter.AVPs) {
 	for description := range body.Each(tgpp | avp.MediaComponentDescription) {
-		text, found := afterAttribute(description.Members(), "downlink", "headroom-kbps:")
-		if !found {
-			continue
+		for sdp := range description.Members().Each(tgpp | avp.CodecData) {
+			for line := range bytes.Lines(sdp.Data) {
+				if attribute, ours := bytes.CutPrefix(line, []byte("a=headroom-")); ours {
+					w.readAttribute(strings.TrimSpace(string(attribute)))
+				}
+			}
 		}
-		var whole [directions]uint32
-		if _, err := fmt.Sscanf(string(text), "%d %d", &whole[up], &whole[down]); err != nil {
-			continue
-		}
-		rate := [directions]kbps{up: kbps(whole[up]), down: kbps(whole[down])}
-		return component{number: remainderNumber, whole: true, rate: rate, senders: unstated, receivers: unstated}, true
 	}
-	return component{}, false
 }
 
-// remainder is what a whole call needs beyond its streams, with those that only earlier requests have described.
-// It can only add to them, since behind another proxy a phone could write that attribute.
-func (b *breakdown) remainder(whole component, d direction) component {
-	rest := whole
-	for _, s := range b.shares {
-		if s.number != remainderNumber {
-			rest.rate[d] -= min(rest.rate[d], s.rate, s.total())
+func (w *wish) readAttribute(attribute string) {
+	switch name, value, _ := strings.Cut(attribute, ":"); name {
+	case "covered":
+		w.covered = true
+	case "raises":
+		w.endsIfRefused = true
+	case "or": // This is the phone's own address, in case the call has come through another proxy.
+		if address, err := netip.ParseAddr(value); err == nil && len(w.subscriber) == 1 {
+			w.subscriber = append(w.subscriber, address.Unmap())
 		}
 	}
-	rest.removed = rest.rate[d] == 0
-	return rest
 }
 
 // privateURN returns a Service-URN that is given as a Subscription-Id. What a phone says of itself never gets the private type.

@@ -38,7 +38,6 @@ type component struct {
 	number             uint32
 	removed            bool
 	needsRate          bool
-	whole              bool             // It comes last, and its rate includes those of all the others.
 	rate               [directions]kbps // This is for each of its flows of media.
 	senders, receivers kbps             // These are for RTCP.
 	flows              []flow           // There may be others.
@@ -87,9 +86,6 @@ func readComponents(body diameter.AVPs) (all []component, _ *result) {
 		}
 		all = append(all, c)
 	}
-	if whole, stated := wholeCall(body, all); stated {
-		all = append(all, whole)
-	}
 	return all, nil
 }
 
@@ -106,12 +102,6 @@ func readComponent(body diameter.AVPs) (component, *result) {
 		rate:      requested(body),
 		senders:   readBitRate(body, tgpp|avp.RSBandwidth),
 		receivers: readBitRate(body, tgpp|avp.RRBandwidth),
-	}
-	if isReversed(body) {
-		slices.Reverse(c.rate[:])
-	}
-	if isMirrored(body) {
-		c.rate[up] = c.rate[down]
 	}
 	for description := range body.Each(tgpp | avp.MediaSubComponent) {
 		f, refused := readFlow(description.Members())

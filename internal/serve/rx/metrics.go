@@ -27,7 +27,7 @@ func newMetrics(s *Server) *metrics {
 		aborts:   factory.NewCounterVec(prometheus.CounterOpts{Name: "aborts_total", Help: "Calls that a peer was told to end."}, []string{"cause"}),
 		searches: factory.NewCounter(prometheus.CounterOpts{Name: "searches_total", Help: "Sessions that every edge had to be asked for."}),
 	}
-	for _, why := range []cause{stranded, expired, released, lost, unconfirmed} {
+	for _, why := range []cause{stranded, expired, released, lost, unconfirmed, notRaised} {
 		m.aborts.WithLabelValues(string(why))
 	}
 	return m

@@ -31,6 +31,9 @@ type wish struct {
 	update     bool          // The peer says that the session exists. Many never say.
 	forked     bool
 	emergency  bool
+
+	covered       bool // The peer says that it needs no more than it was last granted, by whichever gateway.
+	endsIfRefused bool // The peer then hangs up, but cannot terminate the session.
 }
 
 func readOrigin(body diameter.AVPs) (host identity, realm string, refused *result) {
@@ -77,6 +80,7 @@ func readWish(body diameter.AVPs) (w *wish, refused *result) {
 	if w.subscriber, refused = readSubscriber(body); refused != nil {
 		return nil, refused
 	}
+	w.readAttributes(body)
 	w.components, refused = readComponents(body)
 	return w, refused
 }

@@ -137,9 +137,6 @@ func (b *breakdown) apply(w *wish, d direction) *result {
 	}
 	b.forked = b.forked || w.forked
 	for _, c := range w.components {
-		if c.whole {
-			c = b.remainder(c, d)
-		}
 		switch i, known := b.find(c.number); {
 		case c.removed && known && !w.forked:
 			b.shares = slices.Delete(b.shares, i, i+1)

@@ -24,11 +24,12 @@ type sighting struct {
 	Revision  uint64
 	Media     uint64 // This is a hash.
 	Request   digest
+	Kbps      kbps
 }
 
 func sightingOf(d direction, r *v1.Reservation) sighting {
 	_, media := splitGroup(r.GetGroup())
-	return sighting{d, r.GetRevision(), xxh3.HashString(media), stampIn(r.GetGroup()).last()}
+	return sighting{d, r.GetRevision(), xxh3.HashString(media), stampIn(r.GetGroup()).last(), kbps(r.GetKbps())}
 }
 
 // isOf reports whether a reservation is the one that was seen, and not a later one with its id.

@@ -22,6 +22,7 @@ const (
 	released    cause = "released"    // Somebody other than its peer released it.
 	lost        cause = "lost"        // Its edge has lost it, a change to it, or the quota for it.
 	unconfirmed cause = "unconfirmed" // Its edge did not answer a request that may have taken effect.
+	notRaised   cause = "refused"     // Its peer hangs up at a refused raise, and would leave the old rates reserved.
 )
 
 // abort is an Abort-Session-Request that has not been answered.

@@ -23,7 +23,7 @@ func TestTheHighestOfSeveralForksIsReserved(t *testing.T) {
 	}
 	p.call(invites+strings.Repeat(hearsProgress, 3), hears("INVITE")+fork("a", 100)+fork("b", 4000)+fork("c", 200))
 	p.finish()
-	n.holds("down=4064 up=564")
+	n.holds("down=564 up=4064")
 }
 
 func TestAForkThatDeclinesTheVideoDoesNotHaveItReservedTwice(t *testing.T) {
@@ -33,7 +33,7 @@ func TestAForkThatDeclinesTheVideoDoesNotHaveItReservedTwice(t *testing.T) {
 		hears("INVITE")+replies(progress, ";tag=a", sdp("127.0.0.1", 1, 6000))+replies("200 OK", ";tag=bob", voicemail)+hears("ACK")+isHungUpOn)
 	p.goOn()
 	p.finish()
-	n.history("ADMITTED 6064, RELEASED 6064")
+	n.historyUp("ADMITTED 6064, RELEASED 6064")
 }
 
 func onAnotherBranch(script string) string {
@@ -48,14 +48,14 @@ func TestAnInviteThatIsTriedAgainOnAnotherBranchIsReserved(t *testing.T) {
 	n.holds("")
 	p.goOn()
 	p.finish()
-	n.holds("down=664 up=564")
+	n.holds("down=564 up=664")
 }
 
 func TestASecondInviteOfACallThatHasNotFailedIsRefused(t *testing.T) {
 	n, _, p := startProxy(t)
 	p.call(invites+hearsProgress+onAnotherBranch(invites+failsWith("482")), rings(700))
 	p.finish()
-	n.holds("down=764 up=564")
+	n.holds("down=564 up=764")
 }
 
 func TestARepeatOfAFailedInviteHoldsUpNoOther(t *testing.T) {
@@ -64,7 +64,7 @@ func TestARepeatOfAFailedInviteHoldsUpNoOther(t *testing.T) {
 	p.call(invites+mayHearTrying+failsWith("407")+invites+onAnotherBranch(invites)+mayHearChallenge+hearsProgress,
 		hears("INVITE")+replies("407 Proxy Authentication Required", ";tag=bob", noBody)+hears("ACK")+rings(600))
 	p.finish()
-	n.holds("down=664 up=564")
+	n.holds("down=564 up=664")
 }
 
 func TestAnUpgradeThatIsAnsweredEarlyIsReserved(t *testing.T) {
@@ -72,7 +72,7 @@ func TestAnUpgradeThatIsAnsweredEarlyIsReserved(t *testing.T) {
 	p.call(dials(home)+isConnected+later("INVITE", 2, sdp(home, 2, 3000))+mayHearTrying+hearsWithout(`response="183"`, "headroom"),
 		picksUp(500)+hears("INVITE")+replies(progress, "", sdp("127.0.0.1", 2, 100)))
 	p.finish()
-	n.holds("down=564 up=3064") // The INVITE may yet fail, so the downlink keeps its rate.
+	n.holds("down=3064 up=564") // The INVITE may yet fail, so the uplink keeps its rate.
 }
 
 func TestARepeatedAnswerUndoesNoEarlyRaise(t *testing.T) {
@@ -84,10 +84,10 @@ func TestARepeatedAnswerUndoesNoEarlyRaise(t *testing.T) {
 		repliesToInvite(1, "200 OK", "", answer) + hears("ACK") + hears("UPDATE") + replies("200 OK", "", sdp("127.0.0.1", 3, 200))
 	p.call(caller, callee)
 	p.awaitPause()
-	n.holds("down=7064 up=8064")
+	n.holds("down=8064 up=7064")
 	p.goOn()
 	p.finish()
-	n.holds("down=264 up=164")
+	n.holds("down=164 up=264")
 }
 
 var isCancelled = hears("CANCEL") + replies("200 OK", ";tag=bob", noBody) + repliesToInvite(1, "487 Request Terminated", ";tag=bob", noBody) + hears("ACK")
@@ -114,13 +114,17 @@ func TestACancelWhileAnUpgradesEarlyAnswerWaitsLosesNoReply(t *testing.T) {
 	p.finish()
 }
 
-func TestKnownIssueKamailioHangsUpIfAnUpgradesAnswerCrossesItsCancel(t *testing.T) {
-	_, _, p := startProxy(t)
+func TestAnUpgradesAnswerThatCrossesItsCancelIsReserved(t *testing.T) {
+	n, _, p := startProxy(t)
 	caller := dials(home) + isConnected + ofUpgrade("INVITE", sdp(home, 2, 2000)) + mayHearTrying + `<recv response="180"/>` +
-		ofUpgrade("CANCEL", noBody) + strings.Repeat(`<recv response="200"/>`, 2) + later("ACK", 2, noBody) + isCutOff
-	p.call(caller, picksUp(500)+remembersInvite+replies("180 Ringing", "", noBody)+hears("CANCEL")+replies("200 OK", "", noBody)+
-		repliesToInvite(2, "200 OK", "", sdp("127.0.0.1", 2, 2000))+hears("ACK")+isCutOff)
+		ofUpgrade("CANCEL", noBody) + strings.Repeat(`<recv response="200"/>`, 2) + later("ACK", 2, noBody)
+	p.call(caller+pause+hangsUp, picksUp(500)+remembersInvite+replies("180 Ringing", "", noBody)+hears("CANCEL")+replies("200 OK", "", noBody)+
+		repliesToInvite(2, "200 OK", "", sdp("127.0.0.1", 2, 3000))+hears("ACK")+isHungUpOn)
+	p.awaitPause()
+	n.holds("down=2064 up=3064")
+	p.goOn()
 	p.finish()
+	n.holds("")
 }
 
 func TestAFailureWhileAnEarlyAnswerWaitsEndsTheCall(t *testing.T) {
@@ -131,7 +135,7 @@ func TestAFailureWhileAnEarlyAnswerWaitsEndsTheCall(t *testing.T) {
 	g.Signal(syscall.SIGCONT)
 	p.finish()
 	g.answeredOnce("STR", 2001)
-	n.history("ADMITTED 564, RELEASED 564")
+	n.historyUp("ADMITTED 564, RELEASED 564")
 }
 
 func TestACancelWhileAnEarlyAnswerWaitsEndsTheCall(t *testing.T) {
@@ -145,7 +149,7 @@ func TestACancelWhileAnEarlyAnswerWaitsEndsTheCall(t *testing.T) {
 	g.Signal(syscall.SIGCONT)
 	p.finish()
 	g.answeredOnce("STR", 2001)
-	n.history("ADMITTED 564, RELEASED 564")
+	n.historyUp("ADMITTED 564, RELEASED 564")
 }
 
 func TestTheCalleeOfARefusedEarlyAnswerIsCancelled(t *testing.T) {

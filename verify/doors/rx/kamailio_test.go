@@ -20,14 +20,14 @@ func startProxy(t *testing.T, flags ...string) (*network, *gateway, *proxy) {
 func TestACallAndItsUpgrade(t *testing.T) {
 	n, g, p := startProxy(t)
 	p.call(dials(home)+isConnected+pause+upgrades(4000)+pause+hangsUp, picksUp(700)+agrees(9900)+isHungUpOn)
-	n.holds("down=764 up=564")
+	n.holds("down=564 up=764")
 	p.goOn()
-	n.holds("down=9964 up=4064") // The new rate would not fit beside the old.
+	n.holds("down=4064 up=9964") // The new rate would not fit beside the old.
 	p.goOn()
 	p.finish()
 	g.answeredOnce("STR", 2001)
 	n.holds("")
-	n.history("ADMITTED 764, CHANGED 9964, RELEASED 9964")
+	n.historyUp("ADMITTED 764, CHANGED 9964, RELEASED 9964")
 }
 
 func TestTheCalleesUpgradeIsReservedInTheRightDirections(t *testing.T) {
@@ -37,7 +37,7 @@ func TestTheCalleesUpgradeIsReservedInTheRightDirections(t *testing.T) {
 		calleeSends("INVITE", sdp("127.0.0.1", 2, 4000)) + mayHearProgress + hearsWithout(`response="200"`, "headroom") + calleeSends("ACK", noBody)
 	p.call(caller, callee)
 	p.finish()
-	n.holds("down=4064 up=1064")
+	n.holds("down=1064 up=4064")
 }
 
 func TestARepeatedOKEndsNoCall(t *testing.T) {
@@ -49,45 +49,36 @@ func TestARepeatedOKEndsNoCall(t *testing.T) {
 		hears("INVITE")+ok+strings.Replace(repeat, "<send>", `<pause milliseconds="500"/><send retrans="5000">`, 1)+hears("ACK")+agrees(600)+isHungUpOn)
 	p.finish()
 	g.answeredOnce("STR", 2001)
-	n.history("ADMITTED 564, CHANGED 664, RELEASED 664")
+	n.historyUp("ADMITTED 564, CHANGED 664, RELEASED 664")
 }
 
-func TestAnOfferInTheReplyIsReservedAndItsAnswerMayTakeNoMore(t *testing.T) {
+func TestAnAnswerInAnACKIsReserved(t *testing.T) {
 	for name, c := range map[string]struct {
 		answerKbps int
-		then       string
-	}{"the same": {500, hangsUp}, "more": {501, isCutOff}} {
+		then, held string
+	}{"the same": {500, "", "down=564 up=2064"}, "more": {501, "", "down=565 up=2064"}, "less": {100, "", "down=164 up=2064"}, "too much": {20_000, isHungUpOn, ""}} {
 		t.Run(name, func(t *testing.T) {
-			n, g, p := startProxy(t)
+			n, _, p := startProxy(t)
 			caller := dials(home) + isConnected + later("INVITE", 2, noBody) + mayHearProgress + hearsOK + later("ACK", 2, sdp(home, 2, c.answerKbps))
 			callee := picksUp(500) + hearsWithout(`request="INVITE"`, "m=audio|application/sdp") + replies("200 OK", "", sdp("127.0.0.1", 2, 2000)) + hears("ACK")
-			p.call(caller+c.then, callee+isHungUpOn)
+			p.call(caller+c.then, callee+c.then)
 			p.finish()
-			g.answeredOnce("STR", 2001)
-			n.history("ADMITTED 564, CHANGED 2064, RELEASED 2064")
+			n.holds(c.held)
 		})
 	}
 }
 
-func TestANewCallWithNoOfferIsReservedAsTheCalleeOffers(t *testing.T) {
+func TestANewCallWithNoOfferIsReservedForItsAnswer(t *testing.T) {
 	for class, target := range map[string]string{"emergency": "urn:service:sos", "call": "sip:bob@example.net"} {
 		t.Run(class, func(t *testing.T) {
 			n, p := startProxyWithClasses(t)
-			caller := strings.Replace(dialsWithNoOffer, "INVITE sip:bob@example.net", "INVITE "+target, 1) + later("ACK", 1, sdp(home, 1, 500))
+			caller := strings.Replace(dialsWithNoOffer, "INVITE sip:bob@example.net", "INVITE "+target, 1) + later("ACK", 1, sdp(home, 1, 900))
 			p.call(caller, hearsWithout(`request="INVITE"`, "m=audio|application/sdp")+replies("200 OK", ";tag=bob", sdp("127.0.0.1", 1, 700))+hears("ACK"))
 			p.finish()
-			n.holds("down=764 up=764")
+			n.holds("down=964 up=764")
 			n.holdsACallOf(class)
 		})
 	}
-}
-
-func TestKnownIssueKamailioHangsUpOnALateAnswerAboveItsOffer(t *testing.T) {
-	n, g, p := startProxy(t)
-	p.call(dialsWithNoOffer+later("ACK", 1, sdp(home, 1, 501))+isCutOff, picksUp(500)+isHungUpOn)
-	p.finish()
-	g.answeredOnce("STR", 2001)
-	n.history("ADMITTED 564, RELEASED 564")
 }
 
 func TestACallThatBeganWithNoOfferGoesOn(t *testing.T) {
@@ -95,10 +86,10 @@ func TestACallThatBeganWithNoOfferGoesOn(t *testing.T) {
 	p.call(dialsWithNoOffer+later("ACK", 1, sdp(home, 1, 500))+upgrades(600)+hangsUp, picksUp(500)+agrees(900)+isHungUpOn)
 	p.finish()
 	g.answeredOnce("STR", 2001)
-	n.history("ADMITTED 564, CHANGED 964, RELEASED 964")
+	n.historyUp("ADMITTED 564, CHANGED 964, RELEASED 964")
 }
 
-func TestAnAnswerInAPRACKMayTakeNoMoreEither(t *testing.T) { asksForMoreInAPRACK(t, "") }
+func TestAnAnswerInAPRACKIsReserved(t *testing.T) { asksForMoreInAPRACK(t, "") }
 
 func TestARepeatedInviteHidesNoAnswerInAPRACK(t *testing.T) {
 	// With no route, it draws no second 200 that would upset the caller's sipp.
@@ -107,15 +98,14 @@ func TestARepeatedInviteHidesNoAnswerInAPRACK(t *testing.T) {
 
 func asksForMoreInAPRACK(t *testing.T, justBefore string) {
 	t.Helper()
-	n, g, p := startProxy(t)
+	n, _, p := startProxy(t)
 	caller := dials(home) + isConnected + later("INVITE", 2, noBody) + `<recv response="100" optional="true"/><recv response="183"/>` + justBefore + later("PRACK", 3, sdp(home, 2, 501))
 	callee := picksUp(500) + remembersInvite +
 		replies("183 Session Progress", "", sdp("127.0.0.1", 2, 500)) + hears("PRACK") + replies("200 OK", "", noBody) +
 		repliesToInvite(2, "200 OK", "", noBody) + hears("ACK")
-	p.call(caller+strings.Repeat(`<recv response="200"/>`, 2)+later("ACK", 2, noBody)+isCutOff, callee+isHungUpOn)
+	p.call(caller+strings.Repeat(`<recv response="200"/>`, 2)+later("ACK", 2, noBody), callee)
 	p.finish()
-	g.answeredOnce("STR", 2001)
-	n.holds("")
+	n.holds("down=565 up=564")
 }
 
 func TestAnAnswerInABodyOfSeveralPartsIsReserved(t *testing.T) {
@@ -125,7 +115,7 @@ func TestAnAnswerInABodyOfSeveralPartsIsReserved(t *testing.T) {
 		"\n\n--part\nContent-Type: text/plain\n\nhello\n--part--"
 	p.call(dials(home)+isConnected, hears("INVITE")+replies("200 OK", ";tag=bob", parts)+hears("ACK"))
 	p.finish()
-	n.holds("down=664 up=564")
+	n.holds("down=564 up=664")
 }
 
 func TestARateThatIsNotAStreamsASIsReserved(t *testing.T) {
@@ -154,7 +144,7 @@ func TestARateThatIsNotAStreamsASIsReserved(t *testing.T) {
 			n.holds(c.held)
 			p.goOn()
 			p.finish()
-			n.holds("down=264 up=164")
+			n.holds("down=164 up=264")
 		})
 	}
 }
@@ -167,7 +157,7 @@ func TestAFaxIsReservedAfterAnInviteWithNoOffer(t *testing.T) {
 		calleeSends("INVITE", noBody) + mayHearProgress + `<recv response="200"/>` + calleeSends("ACK", sdp("127.0.0.1", 2, 500))
 	p.call(fax(caller), fax(callee))
 	p.finish()
-	n.holds("down=564 up=3064")
+	n.holds("down=3064 up=564")
 }
 
 func TestATIASOfTenDigitsIsRefused(t *testing.T) {
@@ -203,39 +193,43 @@ func TestOnlyACallToTheEmergencyServiceGetsItsClass(t *testing.T) {
 	}
 }
 
-func TestARefusedUpgradeKeepsTheOldRateInBothDirections(t *testing.T) {
+func TestARefusedUpgradeChangesNeitherDirectionAndEndsTheCall(t *testing.T) {
 	n, g, p := startProxy(t)
 	p.call(dials(home)+isConnected+upgrades(4000)+isCutOff, picksUp(700)+agrees(20_000)+isHungUpOn)
 	p.finish()
 	g.answeredOnce("AAR", 5063)
-	n.holds("down=764 up=564") // Kamailio terminates no session that has had a refusal.
-	n.history("ADMITTED 764")
+	g.counts(`aborts_total{cause="refused"} 1`) // Kamailio terminates no session that has had a refusal.
+	n.holds("")
+	n.historyUp("ADMITTED 764, RELEASED 764")
+	n.history("ADMITTED 564, RELEASED 564")
 }
 
 func TestACallOverAFullLinkIsRefused(t *testing.T) {
 	n, g, p := startProxy(t)
-	n.Headroom("reserve", "film", "--edge", "e1", "--path", "down", "--rate", "9700kbps", "--ttl", "1h", "--wait", "10s")
+	n.Headroom("reserve", "film", "--edge", "e1", "--path", "up", "--rate", "9700kbps", "--ttl", "1h", "--wait", "10s")
 	p.call(dials(home)+isRefused, rings(237)) // It is 1 kbps too much.
 	p.finish()
 	g.answeredOnce("AAR", 5063)
-	n.holds("down=9700")
+	n.holds("up=9700")
 }
 
 func TestACallOfAnUnknownSubscriberIsRefused(t *testing.T) {
 	n, g, p := startProxy(t)
+	p.caller = phoneAt(t, 99)
 	p.call(dials("127.0.99.7")+isConnected+isCutOff, picksUp(500)+isHungUpOn)
 	p.finish()
 	g.answeredOnce("AAR", 5065)
-	n.history("")
+	n.historyUp("")
 }
 
 func TestARepeatedInviteSavesNoRefusedCall(t *testing.T) {
 	n, g, p := startProxy(t)
+	p.caller = phoneAt(t, 99)
 	repeat := first("INVITE", "", sdp("127.0.99.7", 1, 500))
 	p.call(dials("127.0.99.7")+hearsOK+repeat+later("ACK", 1, noBody)+`<recv response="200" optional="true"/>`+isCutOff, picksUp(500)+isHungUpOn)
 	p.finish()
 	g.answeredOnce("AAR", 5065)
-	n.history("")
+	n.historyUp("")
 }
 
 func TestANewCallWithNoOfferIsHungUpIfItDoesNotFit(t *testing.T) {
@@ -297,7 +291,7 @@ func TestAnotherGatewayChangesAndEndsTheCallOfOneThatWasKilled(t *testing.T) {
 	p.finish()
 	g.answeredOnce("STR", 2001)
 	n.holds("")
-	n.history("ADMITTED 564, CHANGED 2064, RELEASED 2064")
+	n.historyUp("ADMITTED 564, CHANGED 2064, RELEASED 2064")
 }
 
 func TestAnotherGatewayFindsTheEdgeFromTheSessionIDAlone(t *testing.T) {
@@ -305,7 +299,7 @@ func TestAnotherGatewayFindsTheEdgeFromTheSessionIDAlone(t *testing.T) {
 	g, p := takeOver(n, hangsUp, isHungUpOn)
 	p.finish()
 	g.answeredOnce("STR", 2001)
-	n.history("ADMITTED 564, RELEASED 564")
+	n.historyUp("ADMITTED 564, RELEASED 564")
 }
 
 func TestAnotherGatewayAbortsTheCallOfOneThatWasKilled(t *testing.T) {

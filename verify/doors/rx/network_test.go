@@ -45,10 +45,15 @@ var places = make(chan struct{}, 4)
 
 func startNetwork(t *testing.T, moreKeys ...string) *network {
 	t.Helper()
+	return startNetworkOf(t, topology+strings.Join(moreKeys, "\n"))
+}
+
+func startNetworkOf(t *testing.T, yaml string) *network {
+	t.Helper()
 	t.Parallel()
 	places <- struct{}{}
 	t.Cleanup(func() { <-places })
-	c := rig.StartCluster(t, topology+strings.Join(moreKeys, "\n"))
+	c := rig.StartCluster(t, yaml)
 	n := &network{c, t, c.Client("e1")}
 	t.Cleanup(func() {
 		if t.Failed() { // Kamailio does not say why a call was refused.
@@ -77,11 +82,22 @@ func (n *network) holds(want string) {
 // history checks all that has happened on the path down, such as "ADMITTED 80, RELEASED 80". It leaves out renewals.
 func (n *network) history(want string) {
 	n.t.Helper()
+	n.historyOn("down", want)
+}
+
+// historyUp is for the direction whose rate a callee states.
+func (n *network) historyUp(want string) {
+	n.t.Helper()
+	n.historyOn("up", want)
+}
+
+func (n *network) historyOn(path, want string) {
+	n.t.Helper()
 	page, err := n.edge.Admission.ListEvents(n.t.Context(), &v1.ListEventsRequest{})
 	var got []string
 	var kbps uint32
 	for _, e := range page.GetEvents() {
-		if r := e.Reservation; r.Path == "down" && (e.Kind != v1.Kind_KIND_CHANGED || r.Kbps != kbps) {
+		if r := e.Reservation; r.Path == path && (e.Kind != v1.Kind_KIND_CHANGED || r.Kbps != kbps) {
 			got, kbps = append(got, fmt.Sprint(strings.TrimPrefix(e.Kind.String(), "KIND_"), " ", r.Kbps)), r.Kbps
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -24,12 +25,15 @@ type proxy struct {
 	phones                  []*rig.Process
 	callerLog, calleeLog    string
 	cues                    int
+	config                  string
+	gateways                [2]*gateway
+	kamailio                *rig.Process
 }
 
-// phoneAtHome returns an address of one of e1's subscribers, with a port that is free.
-func phoneAtHome(t *testing.T) string {
+// phoneAt returns an address in 127.0.N.0/24, with a port that is free. Edge e1 has 11.
+func phoneAt(t *testing.T, network int) string {
 	t.Helper()
-	socket, err := net.ListenPacket("udp", fmt.Sprintf("127.0.11.%d:0", 1+rand.N(250)))
+	socket, err := net.ListenPacket("udp", fmt.Sprintf("127.0.%d.%d:0", network, 1+rand.N(250)))
 	rig.Check(t, err)
 	rig.Check(t, socket.Close())
 	return socket.LocalAddr().String()
@@ -38,7 +42,7 @@ func phoneAtHome(t *testing.T) string {
 func (n *network) proxy(first, second *gateway) *proxy {
 	t := n.t
 	t.Helper()
-	p := &proxy{t: t, address: rig.FreeAddress(t), caller: phoneAtHome(t), callee: rig.FreeAddress(t), callerLog: rig.WriteFile(t, "caller.log", "")}
+	p := &proxy{t: t, address: rig.FreeAddress(t), caller: phoneAt(t, 11), callee: rig.FreeAddress(t), callerLog: rig.WriteFile(t, "caller.log", "")}
 	p.calleeLog = rig.WriteFile(t, "callee.log", "")
 	example := func(name string, replacements ...string) string {
 		text, err := os.ReadFile(filepath.Join("../../../examples/kamailio", name))
@@ -49,18 +53,44 @@ func (n *network) proxy(first, second *gateway) *proxy {
 	for name, g := range map[string]*gateway{"gateway-a.example.net": first, "gateway-b.example.net": second} {
 		names = append(names, name+`" port="3868`, g.host+`" port="`+g.port, name, g.host)
 	}
-	config := example("kamailio.cfg", "/etc/kamailio/cdp.xml", example("cdp.xml", names...), "proxy.example.net:5060", p.address, "core.example.net:5060", p.callee)
+	p.config = example("kamailio.cfg", "/etc/kamailio/cdp.xml", example("cdp.xml", names...), "proxy.example.net:5060", p.address, "core.example.net:5060", p.callee)
+	p.gateways = [2]*gateway{first, second}
+	p.start()
+	return p
+}
+
+func (p *proxy) restart() {
+	p.t.Helper()
+	_ = p.kamailio.Stop(syscall.SIGKILL)
+	rig.Eventually(p.t, func() error { // Its other processes may take a moment longer.
+		socket, err := net.ListenPacket("udp", p.address)
+		if err != nil {
+			return err
+		}
+		return socket.Close()
+	})
+	p.start()
+}
+
+func (p *proxy) start() {
+	t, first, second := p.t, p.gateways[0], p.gateways[1]
+	t.Helper()
 	// Kamailio reads the answer to its greeting after it has freed that, so a second answer at that moment can crash it.
 	second.Signal(syscall.SIGSTOP)
 	resume := sync.OnceFunc(func() { second.Signal(syscall.SIGCONT) })
 	defer resume()
-	kamailio := rig.Start(t, rig.Installed(t, "kamailio"), "-f", config, "-DD", "-E", "-T", "-Y", t.TempDir())
+	kamailio := rig.Start(t, rig.Installed(t, "kamailio"), "-f", p.config, "-DD", "-E", "-T", "-Y", t.TempDir())
 	t.Cleanup(func() { kamailio.Signal(syscall.SIGKILL) }) // After SIGTERM it now and then hangs for a minute.
+	t.Cleanup(func() { // A route goes on after such a fault, with a wrong value.
+		rig.Check(t, rig.Unless(!routeFault.MatchString(kamailio.Output()), "the example has a fault: %s", routeFault.FindString(kamailio.Output())))
+	})
 	kamailio.Await(func() error { return p.hasConnected(first) })
 	resume()
 	kamailio.Await(func() error { return errors.Join(p.hasConnected(first), p.hasConnected(second)) })
-	return p
+	p.kamailio = kamailio
 }
+
+var routeFault = regexp.MustCompile(`.*(core/[lr]value|core/action|core/parser|pv_trans|bogus event).*`)
 
 const bareRequest = "%s sip:%s@%s SIP/2.0\r\nVia: SIP/2.0/UDP %s;branch=z9hG4bK%[5]d\r\nFrom: <sip:test@example.net>\r\nTo: <sip:test@example.net>\r\n" +
 	"Call-ID: the-call\r\nCSeq: %[5]d %[1]s\r\nContent-Length: 0\r\n\r\n"
@@ -231,6 +261,5 @@ var (
 	isRefused   = failsWith("488")
 	hangsUp     = later("BYE", 3, noBody) + hearsOK
 	isHungUpOn  = hears("BYE") + replies("200 OK", "", noBody)
-	// Kamailio sends the callee no BYE if the caller's reply gets in first, as it can on a busy machine. So there is none.
-	isCutOff = hears("BYE")
+	isCutOff    = hears("BYE") // This phone does not even reply.
 )

@@ -1,0 +1,62 @@
+# Kamailio asks through a shadow call
+
+## The problem
+
+Model testers ran the Kamailio example with the SDP of real phones, and six things went wrong.
+
+| What happened | Why |
+| --- | --- |
+| Unequal rates were booked in the wrong directions. Three calls that each received 6 Mbps stood on a downlink of 10. | `b=AS` is what its writer wants to receive (RFC 3264, 5.1). `ims_qos` takes the request's for the uplink. Our tests had copied that, so they asserted the fault. |
+| A phone behind NAT was booked at the edge of its private address. | `ims_qos` reads the subscriber from the offer's `c=`. |
+| An offer with `c=` only in its streams was hung up. | `ims_qos` hands `getaddrinfo` a string that has no end there. |
+| After a restart, an upgrade to 50 Mbps went through unbooked. | Without a dialog, `ims_qos` cannot ask and `ims_dialog` cannot hang up. |
+| A refresh while the edge was down hung the call up. | The gateway said 5012, and the example took any failure for a refusal. |
+| No call lasted over two hours. | `rx_auth_expiry` was left at its default, and two of the example's tables forgot a call by then. |
+
+Reading the source of Kamailio 5.6.3 showed four more. None of these four was reproduced on the old example.
+
+- An `UPDATE` without SDP, which is the refresh that RFC 4028 recommends, renewed nothing.
+- After a 407, the session's id could be stored in the failed dialog, which is found first, so that the next offer opened a second session.
+- `ims_dialog` numbers its `BYE` from the first INVITE. A phone that has seen later requests must refuse that.
+- Audio with no stated rate counted as 64 kbps. G.711 takes 80 with its headers.
+
+Earlier releases had fixed many bugs of this example, most by editing the real message just before `ims_qos` read it and undoing that afterwards.
+All have one cause: `ims_qos` reads real calls, and is bound to their dialogs and transactions.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| One more mark for each bug | It could swap the directions and replace the address. It could not ask about an answer in an `ACK`, a cancelled transaction or a forgotten dialog. |
+| Write the requests ourselves, with `ims_diameter_server` | This was the first choice, since the Session-Id could then come from the Call-ID and outlast a restart. By its source, 5.6.3 always adds a Session-Id of its own, gives no answer to the route of an asynchronous request, and leaks each synchronous answer. It was not run. |
+| Keep the dialogs in a database | The Rx sessions would still be lost, and the example would need a database. |
+| Ask by a request that the proxy sends to itself, within the real dialog | By the source, `ims_qos` would take whichever dialog the last reply had left in the context, or a failed one with the same Call-ID. It was not run. |
+| **A shadow call with its own Call-ID** | Chosen. |
+
+## How it works
+
+The proxy weighs the real SDP itself. To book, it calls itself: the shadow's offer states the uplink's rate and the subscriber's address, and its answer the downlink's rate.
+`ims_qos` sees only that, and so sends a plain request with one component. The real reply waits in a table, unchanged, and is sent to the proxy again after the verdict.
+When `ims_dialog` hangs a shadow up, the proxy sends the real phones their `BYE`s from what it has seen of their requests. It can learn that from any request, so it needs no dialog.
+
+| Change | Gain | Cost |
+| --- | --- | --- |
+| The shadow call | Directions, addresses, late answers, a crossed `CANCEL`, bare refreshes, dropped streams and restarts need no case of their own. The gateway loses its code for reversed, mirrored and total rates. | Four or five datagrams on loopback for each question. The example grows from 430 lines to about 730. |
+| The subscriber is the INVITE's source, and the gateway tries the phone's own address second | It is right behind NAT, and still right behind a border controller. | One private attribute. |
+| The gateway grants a covered request while the edge is away | The session stays open in Kamailio, so its `BYE` still releases it and an abort still ends it. | One private attribute, and each direction's rate in the gateway's table. |
+| The gateway aborts a call whose raise it has refused | The old rate is free at once. It used to stay for up to two hours, just when the link was full. | One private attribute. |
+
+## Wrong guesses
+
+- **The proxy can ignore a failure if the call needs no more.** It cannot tell 5012 from 5002, after which the call has no booking. And after any refusal Kamailio neither terminates the session nor obeys an abort. So the gateway has to say 2001.
+- **The gateway can tell from its own table that a request is covered.** Another gateway may have lowered the call unseen. Only the peer knows what it was last granted, so it says so. The table only bounds that claim.
+- **The source address always names the subscriber.** An older script sends from outside every prefix with the subscriber in `c=`, as a border controller would.
+- **An `ACK` with an answer should wait like a reply.** The caller's next INVITE overtook it in the first run. It now goes on, and a refusal hangs up afterwards.
+- **`$(hfl(Via)[-1])` is the last Via.** In 5.6.3 it counts one too many, and gives nothing.
+
+## What is left
+
+A restarted proxy has lost its Session-Ids. A call's old reservations stay until their lifetime ends, beside the new ones, and a call that never sends SDP again is neither renewed nor hung up.
+The proxy could carry the first offer's rate in its `Record-Route`, but not the answer's, nor any later change.
+
+**Tests.** `verify/doors/rx/phones_test.go`, and `internal/serve/rx/kamailio_test.go`.
