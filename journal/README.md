@@ -102,6 +102,7 @@ An entry that is **superseded** describes a design that is gone.
 - [Sharing an edge's API among tenants](fair-api.md)
 - [One address for every edge](gateway.md)
 - [Diameter Rx](diameter-rx.md)
+- [Kamailio asks through a shadow call](a-shadow-call-for-kamailio.md)
 - [Exporting events](exporting.md)
 - [The Debian package, and discovery](package.md)
 
