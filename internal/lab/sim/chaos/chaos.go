@@ -113,6 +113,9 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 	}
 	t.focus = drawFocus(r)
 	t.features = t.drawFeatures()
+	if t.drawsOutages(seed) {
+		t.features |= outages
+	}
 	t.trusting = pick(t.rand, 0, 0, 0.5, 1, 1)
 	version := plan.SupportedFeatures
 	if t.uses(mixedReleases) {
@@ -180,6 +183,7 @@ func (t *trial) suffer() {
 		t.After(first, func() { t.inflict(fault{name: "clone of a lone member", strike: (*trial).cloneLoneMember}) })
 	}
 	t.After(first, t.startFaults)
+	t.startOutages()
 	if t.uses(mixedReleases) {
 		t.every(t.millis(200, 500, 1000), &t.calm, t.moveUpgrade)
 	}

@@ -29,6 +29,7 @@ const (
 	tenants
 	batches
 	mixedReleases
+	outages // See drawsOutages.
 )
 
 func (t *trial) drawFeatures() (f features) {

@@ -69,6 +69,7 @@ func (t *trial) heal() {
 	if !t.longTerms() && t.chance(0.05) {
 		t.forfeitAlone()
 	}
+	t.endOutages()
 	if t.chance(0.08) {
 		t.moveInTurn()
 	}

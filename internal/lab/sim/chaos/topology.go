@@ -48,6 +48,9 @@ func (t *trial) drawTopology() *topology.Topology {
 	if t.uses(tenants) && !t.uses(mixedReleases) {
 		t.drawTenants(net)
 	}
+	if t.uses(outages) {
+		return t.drawInventory(net)
+	}
 	return net
 }
 

@@ -136,7 +136,7 @@ func (c *Checker) Submitted(m *world.Machine, n Node, req call.Request) call.Tic
 		Request: req, ticket: ticket, order: turn(ticket), at: c.world.Time(), after: p.view.Written,
 		edge: p.edge, process: p, in: p.incarnation, plan: n.Plan(), takenUnder: n.Plan().Version,
 		accounts: [][]view.Account{p.view.Accounts}, ready: p.view.Ready, knewTime: p.view.Clock.Trusted,
-		inDoubt: p.view.InDoubt, overdrawn: p.view.Unconfirmed > 0, down: p.linksDown(),
+		inDoubt: p.view.InDoubt, overdrawn: p.view.Unconfirmed > 0, down: p.linksDown(n.Plan()),
 	}
 	c.ops = append(c.ops, o)
 	if req.Wait == 0 {

@@ -146,11 +146,11 @@ func (c *Checker) adopt(p *plan.Plan) {
 	}
 }
 
-// linksDown lists the links that a process knows to be down.
-func (p *process) linksDown() (down []unit.LinkID) {
+// linksDown lists the links that a process knows to be down: those that it says are, and those that an outage covers in the plan that it follows.
+func (p *process) linksDown(newest *plan.Plan) (down []unit.LinkID) {
 	for i := range p.view.Accounts {
 		for _, share := range p.view.Accounts[i].Links {
-			if share.Down {
+			if share.Down || p.view.Plan == newest.Version && newest.IsOut(share.Link) {
 				down = append(down, share.Link)
 			}
 		}

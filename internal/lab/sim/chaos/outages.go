@@ -1,0 +1,138 @@
+package chaos
+
+import (
+	"time"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/config/routing"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
+)
+
+// drawsOutages gives one seed in seven an inventory. That replaces all links and paths, so it is rarer than the other features.
+func (t *trial) drawsOutages(seed uint64) bool {
+	return seed%7 == 5 && !t.longTerms() && !t.uses(mixedReleases)
+}
+
+const outageOrdered = "outage ordered"
+
+// The circuits between the two hubs and the head end.
+var coreCircuits = []string{"east-head", "west-head", "east-west"}
+
+// drawInventory joins a topology's edges to a head end, by way of one hub or two.
+func (t *trial) drawInventory(net *topology.Topology) *topology.Topology {
+	const head, east, west topology.SiteID = 0, 1, 2
+	inv := &topology.Inventory{Base: *net, Sites: []topology.Site{{ID: "head"}, {ID: "east"}, {ID: "west"}}}
+	join := func(id string, a, b topology.SiteID, capacity unit.Kbps) {
+		c := topology.Circuit{Link: topology.Link{ID: id, Capacity: capacity}, Ends: [2]topology.SiteID{a, b}, Metric: pick[topology.Metric](t.rand, 1, 2, 5)}
+		if len(inv.Circuits) == 0 || t.chance(0.2) {
+			c.Ducts = []string{"river"}
+		}
+		inv.Circuits = append(inv.Circuits, c)
+	}
+	join(coreCircuits[0], east, head, t.drawCapacity())
+	join(coreCircuits[1], west, head, t.drawCapacity())
+	join(coreCircuits[2], east, west, t.drawCapacity())
+	for i := range net.Edges {
+		net.Edges[i].Paths, inv.Sites = nil, append(inv.Sites, topology.Site{ID: net.Edges[i].ID, Edge: true})
+		for _, hub := range t.rand.Perm(2)[:pick(t.rand, 1, 1, 2)] {
+			join(t.name("access"), topology.SiteID(len(inv.Sites)-1), east+topology.SiteID(hub), 250*unit.Mbps)
+		}
+	}
+	inv.Services = []topology.Service{{ID: "a", Sites: []topology.SiteID{head}}}
+	switch t.rand.IntN(4) {
+	case 0:
+		inv.Services = append(inv.Services, topology.Service{ID: "b", Sites: []topology.SiteID{head}, Outbound: true})
+	case 1:
+		inv.Services = append(inv.Services, topology.Service{ID: "b", Sites: []topology.SiteID{head}, Lineup: 10 * unit.Mbps})
+	}
+	routed, err := routing.ToKeep(inv)
+	if err != nil {
+		panic(err) // Every node is joined to the head end.
+	}
+	return routed
+}
+
+// startOutages changes the outages on a clock of its own, so that every other fault meets a reroute. It also stands in for the schedule.
+func (t *trial) startOutages() {
+	if !t.uses(outages) {
+		return
+	}
+	t.every(t.millis(300, 700, 2000), &t.calm, func() { t.inflict(fault{name: outageOrdered, strike: (*trial).orderOutage}) })
+	t.every(100*time.Millisecond, &t.calm, func() {
+		if next := t.scheduled(); next != nil && t.Now() >= t.lullUntil {
+			t.propose(next)
+		}
+	})
+}
+
+func (t *trial) orderOutage() bool {
+	p := t.Plan()
+	inv, err := routing.Unpack(p.Inventory)
+	if err != nil {
+		t.Check.Fail(check.Stuck, "version %d of the plan has lost the inventory", p.Version)
+		return false
+	}
+	order := placement.OutageOrder{Name: pick(t.rand, pick(t.rand, coreCircuits...), pick(t.rand, coreCircuits...), pick(t.rand, inv.Circuits...).ID, "river", "east")}
+	switch {
+	case len(p.Outages) > 0 && t.chance(0.5):
+		o := pick(t.rand, p.Outages...)
+		order = placement.OutageOrder{Name: o.Name, End: true, From: o.From}
+	case t.chance(0.6):
+		order.From = t.Time().Add(t.between(200*time.Millisecond, 5*time.Second))
+		order.Until = order.From.Add(t.spell())
+	}
+	return t.order(order)
+}
+
+// order proposes the plan that some orders make of the newest, and reports whether they change anything.
+func (t *trial) order(orders ...placement.OutageOrder) bool {
+	next, _, err := placement.OrderOutages(t.Plan(), orders, "operator", t.Time())
+	if err != nil {
+		t.Check.Fail(check.Stuck, "the orders %+v cannot be routed: %v", orders, err)
+	}
+	if err != nil || next == t.Plan() {
+		return false
+	}
+	t.propose(next)
+	return true
+}
+
+// scheduled returns the plan that is due because an outage's time has come, or nil.
+func (t *trial) scheduled() *plan.Plan {
+	if due, ever := placement.NextAdvance(t.Plan()); !ever || due > t.Time() {
+		return nil
+	}
+	next, err := placement.Advance(t.Plan(), t.Time())
+	if err != nil {
+		t.Check.Fail(check.Stuck, "the outages cannot be routed: %v", err)
+		return nil
+	}
+	return next
+}
+
+// endOutages ends them all in the healed cluster. It then takes the inventory away, so that what follows can edit the links.
+func (t *trial) endOutages() {
+	if !t.uses(outages) {
+		return
+	}
+	t.await(patience, "the end of the outages", func() string {
+		p := t.Plan()
+		var orders []placement.OutageOrder
+		for _, o := range p.Outages {
+			orders = append(orders, placement.OutageOrder{Name: o.Name, End: true, From: o.From})
+		}
+		switch {
+		case len(orders) > 0:
+			t.order(orders...)
+		case p.HasInventory():
+			t.propose(placement.Amend(p, func(next *plan.Plan) { next.Inventory, next.RoutedAt = nil, 0 }))
+		default:
+			return ""
+		}
+		return "the cluster has not taken the change"
+	})
+	t.awaitOrder()
+}
