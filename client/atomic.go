@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
@@ -26,20 +25,11 @@ func (e *OperationError) Error() string {
 
 func (e *OperationError) Unwrap() error { return e.Err }
 
-func failed(r *v1.Result) bool    { return r.GetRejected() != nil || r.GetError() != nil }
-func succeeded(r *v1.Result) bool { return !failed(r) }
-
-var errNotAtomic = status.Error(codes.Unimplemented, "the edge's release does not know atomic batches, and has applied a part of this one")
-
 // AtomicError returns the *OperationError that the results of an atomic batch show, or nil if it took effect.
-// An edge of an earlier release decides each operation by itself. If that has split the batch, the code is Unimplemented.
 //
 // A Modify that finds its terms at a later revision lets the batch take effect, since it may be a repeat. Those may also be
 // another caller's, so the error then has the code Aborted, and is no *OperationError.
 func AtomicError(results []*v1.Result) error {
-	if i := slices.IndexFunc(results, failed); i >= 0 && slices.ContainsFunc(results, succeeded) {
-		return openOutcomeError{remarkedError{errNotAtomic, fmt.Sprintf(" (operation %d failed)", i+1)}}
-	}
 	var failure error
 	for i, r := range results {
 		switch {

@@ -90,26 +90,6 @@ func TestAnAtomicBatchIsRetriedWholeAndNamesWhatFailed(t *testing.T) {
 	}
 }
 
-// earlierEdge does not know atomic. It admits the first operation, and rejects the others.
-type earlierEdge struct {
-	v1.UnimplementedAdmissionServiceServer
-}
-
-func (earlierEdge) Batch(_ context.Context, m *v1.BatchRequest) (*v1.BatchResponse, error) {
-	results := slices.Repeat([]*v1.Result{{Result: &v1.Result_Rejected{Rejected: rejection(v1.Reason_REASON_LINK_FULL, time.Second)}}}, len(m.Operations))
-	results[0] = &v1.Result{Result: &v1.Result_Admitted{Admitted: &v1.Reservation{}}}
-	return &v1.BatchResponse{Results: results}, nil
-}
-
-func TestABatchThatAnEarlierReleaseHasSplitIsNotCalledUndone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		_, err := connectInBubble(t, earlierEdge{}).Atomic(t.Context(), threeChanges(7)...)
-		if _, undone := errors.AsType[*client.OperationError](err); undone || status.Code(err) != codes.Unimplemented || !client.MayHaveTakenEffect(err) {
-			t.Errorf("got %v", err)
-		}
-	})
-}
-
 func TestAStreamKeepsAnAtomicBatchApartAndInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e, answered := new(atomicEdge), 0

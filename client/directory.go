@@ -117,7 +117,7 @@ func (d *Directory) Classes() []string { return d.classes }
 // Edges lists the edges in the order of their ids, with those that are draining. The list must not be modified.
 func (d *Directory) Edges() []*Node { return d.edges }
 
-// Abandoned lists the edges that may have been retired without waiting for some export. A node of 0.7.0 does not know them. The list must not be modified.
+// Abandoned lists the edges that may have been retired without waiting for some export. The list must not be modified.
 func (d *Directory) Abandoned() (_ []*v1.AbandonedEdge, known bool) {
 	return d.abandoned, d.listsAbandoned
 }

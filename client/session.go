@@ -66,7 +66,7 @@ func (c *Client) StartSession(ctx context.Context, request *v1.ReserveRequest) (
 
 	var until time.Time
 	left := answer.ExpiresIn.AsDuration()
-	if left > 0 { // An edge of an earlier release does not say.
+	if left > 0 {
 		reading := r.ExpiresAt.AsTime().Add(-left)
 		lag := tried.sent.Sub(reading)
 		seemsFrozen := lag > clocksApart // Or else this machine's wall clock is fast.

@@ -7,8 +7,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
@@ -128,9 +126,6 @@ var attestedInWords = map[v1.Disk]string{
 func (a *admin) attestDisks(orders []*v1.AttestRequest) ([]string, error) {
 	done, err := forEach(orders, (*v1.AttestRequest).GetEdge, func(order *v1.AttestRequest) error {
 		_, err := adminCall[v1.AttestResponse](a, v1.AdminService_Attest_FullMethodName, order)
-		if code := status.Code(err); order.Disk == v1.Disk_DISK_REPLICAS_INTACT && (code == codes.InvalidArgument || code == codes.Unimplemented) {
-			return fmt.Errorf("%w; a node that still runs 0.7.0 takes this word only for its edge too, with --disk-intact", plainError(err))
-		}
 		return err
 	})
 	for _, order := range orders {

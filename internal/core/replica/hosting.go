@@ -21,7 +21,7 @@ type Hosting struct {
 	// Born is when this disk's history began, or zero until the clock is trusted. A disk founds
 	// only the groups that were ordered after that, since an earlier disk may have founded the others.
 	Born     unit.Time      `pb:"1"`
-	Served   bool           `pb:"2"` // Only programs of feature version 5 use it.
+	Served   bool           `pb:"2"` // It is only in logs of feature version 5, and means nothing now.
 	Returns  int            `pb:"3"` // This is the node's plan.Node.Returns, as last seen.
 	Stewards []Acquaintance `pb:"4"`
 	Starts   uint64         `pb:"5"` // Each process counts one more.
@@ -31,7 +31,7 @@ type Hosting struct {
 type Acquaintance struct {
 	Group  wire.Group   `pb:"1"`
 	Bar    wire.Bar     `pb:"2"`
-	Unmet  bool         `pb:"3"` // Only programs of feature version 5 use it.
+	Unmet  bool         `pb:"3"` // It is only in logs of feature version 5, and means nothing now.
 	Missed bool         `pb:"4"` // It may have canvassed without this node, which was draining.
 	Heard  wire.EntryID `pb:"5"` // Another edge has witnessed this entry.
 
@@ -71,7 +71,6 @@ func (h *Host) recoverHosting(c disk.Contents) error {
 			s.Born = plan.FirstFounding - 1
 		}
 	}
-	s.Served = false // Should a program of version 5 return, this claims the least.
 	h.countStart()
 	wentBack := h.Origin.copied() || h.Origin == PutBack
 	for id := range unit.StewardID(len(h.plan.Stewards)) {

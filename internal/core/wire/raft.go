@@ -198,7 +198,7 @@ type RaftGone struct {
 	PutBackTo uint64 `pb:"4" since:"7"` // The declared log ended at this index. It is zero if that is not known.
 }
 
-// RaftUnfounded comes only from programs of feature version 5, and is ignored.
+// RaftUnfounded is never sent. It keeps its kind, which the released schema has, from being used again.
 type RaftUnfounded struct {
 	Route Route  `pb:"1"`
 	Nonce uint64 `pb:"2"`

@@ -246,9 +246,6 @@ func (s *state) hosting(n *plan.Node) *replica.Hosting {
 			of(w.Group).Bar = recast[wire.Bar](w.Bar)
 		}
 	}
-	for _, g := range s.Unmet {
-		of(g).Unmet = true
-	}
 	for _, g := range s.Missed {
 		of(g).Missed = n.State != plan.Draining // One that is draining misses all again when it returns.
 	}

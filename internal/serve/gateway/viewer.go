@@ -59,7 +59,7 @@ type viewer struct {
 	clock      *edgeClock
 	waitsUntil time.Time // It waits for quota until then.
 	foundAt    time.Time // The edge showed its reservation at most so late, by its own clock.
-	heldUntil  time.Time // That lasts at least until then, by the stopwatch. An edge of an earlier release does not say.
+	heldUntil  time.Time // That lasts at least until then, by the stopwatch.
 	elsewhere  []string  // These of its ids are live on other paths.
 	returning  bool      // One of them has ended.
 }

@@ -47,7 +47,7 @@ const (
 	topicGiveUp                     // Start without the copies on Backups.
 	topicPermit                     // Believe Edge when it ends Fences with Stewards.
 
-	topicReplicasIntact // As topicIntact, but not for your edge. 0.7.0 refuses it.
+	topicReplicasIntact // As topicIntact, but not for your edge.
 	topicDeclared       // Links have been declared down or up, so make their outages agree.
 )
 

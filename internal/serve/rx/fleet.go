@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
@@ -113,34 +111,5 @@ func (r routed) lossesAt(ctx context.Context, id string) (*v1.GetLossesResponse,
 	if err != nil {
 		return nil, err
 	}
-	losses, err := c.Directory.GetLosses(ctx, &v1.GetLossesRequest{})
-	if status.Code(err) != codes.Unimplemented {
-		return losses, err
-	}
-	// During an upgrade, a node of the previous release tells of losses only in its status.
-	request := &v1.GetClusterRequest{Links: 1, Fresh: true}
-	if slices.ContainsFunc(r.fleet.Directory().Edges(), func(n *client.Node) bool { return n.Draining }) {
-		request.Links = 0 // That is all of them. Only a draining edge does not show by itself which are down.
-	}
-	cluster, err := c.Status.GetCluster(ctx, request)
-	return lossesIn(cluster), err
-}
-
-func lossesIn(cluster *v1.GetClusterResponse) *v1.GetLossesResponse {
-	losses, allHeard := new(v1.GetLossesResponse), cluster.GetMatchingLinks() == cluster.GetLinkCount()
-	for _, e := range cluster.GetEdges() {
-		switch {
-		case e.Forfeited:
-			losses.ForfeitedEdges = append(losses.ForfeitedEdges, e.Id)
-		case e.QuotaKbps > 0, e.Fenced, e.Awaited, e.Answers, e.Health == v1.Health_HEALTH_OK:
-		case allHeard:
-			losses.LapsedEdges = append(losses.LapsedEdges, e.Id)
-		}
-	}
-	for _, link := range cluster.GetLinks() {
-		if link.Down {
-			losses.DownLinks = append(losses.DownLinks, link.Id)
-		}
-	}
-	return losses
+	return c.Directory.GetLosses(ctx, &v1.GetLossesRequest{})
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"strconv"
-	"strings"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -162,8 +161,7 @@ func listRequest(r *call.Request, m *v1.ListRequest) flaw {
 		return badCursor
 	}
 	if m.PageToken != "" {
-		own, _, _ := strings.Cut(m.PageToken, "\n") // A gateway of 0.7.0 passes on the line that a later one adds in a search.
-		if r.Cursor, err = strconv.ParseUint(own, 16, 64); err != nil {
+		if r.Cursor, err = strconv.ParseUint(m.PageToken, 16, 64); err != nil {
 			return "pageToken is not one that List gave"
 		}
 	}
