@@ -116,7 +116,7 @@ type Closing struct {
 type Forfeit struct {
 	Node  unit.NodeID `pb:"1"`
 	Epoch unit.Epoch  `pb:"2"`
-	At    unit.Time   `pb:"3" since:"7"` // It is zero if the leader's clock is not trusted.
+	At    unit.Time   `pb:"3" since:"7"` // An earlier release's order may have none.
 
 	In unit.Generation `pb:"4" since:"7"` // It is the ledger's own.
 }

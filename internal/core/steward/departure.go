@@ -18,8 +18,9 @@ const (
 
 // Why an edge's quota was not forfeited.
 var (
-	ErrNotSilent = errors.New("the edge is in touch with this steward, or has not been silent for long enough")
-	ErrChanged   = errors.New("the edge's account has changed since it was shown")
+	ErrNotSilent    = errors.New("the edge is in touch with this steward, or has not been silent for long enough")
+	ErrChanged      = errors.New("the edge's account has changed since it was shown")
+	ErrClockSuspect = errors.New("the clock of the steward's leader is suspect, so it cannot date the order; mend that clock, and try again")
 )
 
 // closed takes the offer in a closed run's report, and reports whether the run has made one.
@@ -53,11 +54,10 @@ func (s *Steward) Forfeit(node unit.NodeID, seen unit.Epoch) error {
 	if l.plan == nil || talk.inTouch || l.site.Clock.Mono().Sub(talk.openedAt) < forfeitWait {
 		return ErrNotSilent
 	}
-	forfeit := &ledger.Forfeit{Node: node, Epoch: seen, In: l.name.Generation}
-	if l.site.Clock.Trusted() {
-		forfeit.At = l.site.Clock.Now()
+	if !l.site.Clock.Trusted() { // The edge needs the time to tell what had expired from what was ended.
+		return ErrClockSuspect
 	}
-	if !l.free(ledger.Op{Forfeit: forfeit}) {
+	if !l.free(ledger.Op{Forfeit: &ledger.Forfeit{Node: node, Epoch: seen, At: l.site.Clock.Now(), In: l.name.Generation}}) {
 		return ErrChanged
 	}
 	l.site.Env.Note("freeing a dead edge's quota on an operator's word", "steward", l.name.Steward, "holder", node)

@@ -1,4 +1,4 @@
-"""An edge of 0.7.0 loses only power, and is then upgraded. CONTROL=1 upgrades it before the loss.
+"""An edge of 0.7.0 loses only power, and its cluster is then stopped and upgraded. CONTROL=1 upgrades before the loss.
 That release's program is $HEADROOM_f3e7481d, or is built from this checkout's history."""
 import sys; sys.path.insert(0, "../shared/bugs/history")
 import rig
@@ -10,7 +10,11 @@ new, rig.BIN = BIN, old or DIR + "/old/headroom"
 init({"max_ttl": "60s", "trust_disk": False, "links": [{"id": "A", "capacity": "10Gbps"}]}, [{"p": ["A"]}] * 3)
 def reserve(): return call(0, "Reserve", id=fresh(), path="p", kbps=1000, ttl="30s", wait="1s")
 def admits(): return within(15, lambda: out(reserve()) == "ok")
-def upgrade(): stop(0); rig.BIN = new; start(0); ready(0)
+def upgrade():
+    for i in range(3): stop(i)
+    rig.BIN = new
+    for i in range(3): start(i)
+    ready(0)
 
 if not admits(): end(2, "the edge admits nothing")
 if CONTROL: upgrade()

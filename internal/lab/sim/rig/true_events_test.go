@@ -145,7 +145,7 @@ func TestWhatHadExpiredBeforeAnOrderIsNotDroppedAfterARefounding(t *testing.T) {
 	}
 }
 
-// An order that was given before feature version 7 has no time, and nor has one under a leader with a suspect clock.
+// An earlier release gave an order no time below feature version 7, or under a leader with a suspect clock.
 func TestKnownIssueWhatHadExpiredReadsAsDroppedIfTheOrderHasNoTime(t *testing.T) {
 	scriptOn(t, village, 1, func(s *stage) {
 		e := s.estrange()
