@@ -16,6 +16,7 @@ import (
 
 // changePlan applies an edited topology. Sometimes a second operator races the first.
 func (t *trial) changePlan() (proposed bool) {
+	t.tryKeys()
 	for range pick(t.rand, 1, 1, 2) {
 		proposed = t.applyEdit(func(net *topology.Topology) {
 			for range 1 + t.rand.IntN(3) {
@@ -49,7 +50,7 @@ func (t *trial) applyEdit(edit func(*topology.Topology)) bool {
 
 // propose offers a plan to every node, so to deposed leaders of the Arbiter too.
 func (t *trial) propose(next *plan.Plan) {
-	if !t.mayPropose(next) {
+	if !t.mayPropose(t.Sign(next)) {
 		return
 	}
 	t.lonely = t.lonely || lonely(next)
@@ -66,7 +67,7 @@ func (t *trial) proposeTo(m *world.Machine, next *plan.Plan) {
 		if m.Replaced() { // Like a change that was already on its way, it could be committed where no new machine would find it.
 			return
 		}
-		if n := rig.NodeOn(m); (next.Version == n.Plan().Version+1 || t.carries(n.Plan(), next)) && n.ProposePlan(next) == nil {
+		if n := rig.NodeOn(m); (next.Version == n.Plan().Version+1 || t.carries(n.Plan(), next)) && n.ProposePlan(t.Sign(next)) == nil {
 			if next.Rank().After(t.offered) {
 				t.offered = next.Rank()
 			}

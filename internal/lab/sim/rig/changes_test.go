@@ -162,7 +162,7 @@ func TestARefoundedStewardIsNotToldOfExpiredUse(t *testing.T) {
 			s.fatalf("%v", err)
 		}
 		s.OrderFounders(next)
-		s.Machines[others[2]].Do(func() { _ = s.Node(others[2]).ProposePlan(next) })
+		s.Machines[others[2]].Do(func() { _ = s.Node(others[2]).ProposePlan(s.Sign(next)) })
 		s.within(2*time.Second, "the steward is refounded", func() bool { return s.Check.Ledger(id).Generation > 0 })
 
 		s.Start(restarted)
@@ -196,7 +196,7 @@ func TestAFreedReservationIsNotClaimedAgain(t *testing.T) {
 		}
 		arbiter := s.leaderOf(core)
 		s.OrderFounders(next)
-		s.Machines[arbiter].Do(func() { _ = s.Node(arbiter).ProposePlan(next) })
+		s.Machines[arbiter].Do(func() { _ = s.Node(arbiter).ProposePlan(s.Sign(next)) })
 		s.within(2*time.Second, "it is freed", func() bool { return s.Share(edge, north).Used == 0 })
 		s.Run(2 * tick)
 

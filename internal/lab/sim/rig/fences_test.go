@@ -411,7 +411,7 @@ func TestAnEdgeThatStartsRetiredVouchesForNothing(t *testing.T) {
 		s.propose(retired)
 		s.Run(time.Second)
 		s.Start(edge)
-		m.Do(func() { s.Node(edge).Receive(s.leaderOf(core), &wire.NewPlan{Plan: retired}) })
+		m.Do(func() { s.Node(edge).Receive(s.leaderOf(core), &wire.NewPlan{Plan: s.Sign(retired)}) })
 		s.within(time.Second, "it learns that it is retired", func() bool { return s.Node(edge).Plan().Version == retired.Version })
 		m.PowerOff()
 		s.Start(edge)

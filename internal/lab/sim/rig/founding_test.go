@@ -53,8 +53,8 @@ func (s *stage) foundBesideOldMachines(count int) {
 	}
 	other := s.Others(founders...)[0]
 	for _, old := range replaced {
-		s.Machines[old.ID].Do(func() { err = errors.Join(err, s.Node(old.ID).ProposePlan(next)) })
-		old.Do(func() { rig.NodeOn(old).Receive(other, &wire.NewPlan{Plan: next}) })
+		s.Machines[old.ID].Do(func() { err = errors.Join(err, s.Node(old.ID).ProposePlan(s.Sign(next))) })
+		old.Do(func() { rig.NodeOn(old).Receive(other, &wire.NewPlan{Plan: s.Sign(next)}) })
 	}
 	s.Run(2 * time.Second)
 	for _, old := range replaced {
@@ -144,7 +144,7 @@ func TestOnlyOneMachineOfAnEdgeFoundsAnAddedSteward(t *testing.T) {
 		s.StartOn(old)
 		s.propose(next)
 		s.Run(time.Second)
-		old.Do(func() { rig.NodeOn(old).Receive(arbiters[0], &wire.NewPlan{Plan: next}) })
+		old.Do(func() { rig.NodeOn(old).Receive(arbiters[0], &wire.NewPlan{Plan: s.Sign(next)}) })
 		s.Run(3 * time.Second)
 		hosts := func(m *world.Machine) bool {
 			if rig.NodeOn(m).Plan().Rank() != next.Rank() {

@@ -116,7 +116,7 @@ func atEitherVersion(t *testing.T, net func() *topology.Topology, seeds uint64, 
 	t.Parallel()
 	for _, features := range []plan.Features{plan.BaseFeatures, plan.SupportedFeatures} {
 		t.Run(fmt.Sprint("at ", features), func(t *testing.T) {
-			scriptOn(t, net, seeds, story, func(s *stage) { s.Plan().Features = features })
+			scriptOn(t, net, seeds, story, func(s *stage) { s.FoundAt(features) })
 		})
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
@@ -20,41 +19,6 @@ import (
 // These stories show what a stolen key can still do beside steward machines. All are expected to fail.
 
 const believedLie check.Name = "believed-lie"
-
-// offerToken has some nodes offer a machine a plan with another admin token.
-func (s *stage) offerToken(from ...unit.NodeID) {
-	machine := s.Plan().Hosts()[0]
-	forged := placement.Amend(s.Plan(), func(p *plan.Plan) { p.Tokens = []plan.Token{{Name: "thief", Role: plan.RoleAdmin}} })
-	for range 10 {
-		for _, id := range from {
-			s.Machines[machine].Do(func() { s.Node(machine).Receive(id, &wire.Ping{Plan: forged.Rank()}) })
-			s.Machines[machine].Do(func() { s.Node(machine).Receive(id, &wire.NewPlan{Plan: forged}) })
-		}
-		taken := s.Await(time.Second, tick, func() bool { return len(s.Node(machine).Plan().Tokens) > 0 })
-		s.promise(!taken, believedLie, "a steward machine has taken the token")
-	}
-}
-
-func TestKnownIssueAStewardMachinesKeyChangesThePlan(t *testing.T) {
-	knownBreach(t, withMachines(1, 2, 3), believedLie, func(s *stage, isMachine bool) {
-		if s.offerToken(stolen); isMachine {
-			s.offerToken(s.Plan().Hosts()[1])
-		}
-	})
-}
-
-func TestKnownIssueTheKeysOfMostOfAJuryChangeThePlan(t *testing.T) {
-	knownBreach(t, withMachines(1, 2, 3), believedLie, func(s *stage, most bool) {
-		edges := s.Others(s.Plan().Hosts()...)
-		jury := make([]unit.NodeID, min(len(edges), 9))
-		for i := range jury {
-			jury[i] = edges[i*len(edges)/len(jury)]
-		}
-		if s.offerToken(jury[:len(jury)/2]...); most {
-			s.offerToken(jury[:len(jury)/2+1]...)
-		}
-	})
-}
 
 func TestKnownIssueAnEdgesKeyDeclaresItsLinkDownAtARefounding(t *testing.T) {
 	knownBreach(t, withMachines(1, 2, 3), believedLie, func(s *stage, refounds bool) {

@@ -381,7 +381,7 @@ func TestASlowClockDoesNotLetANewDiskFoundAStewardAgain(t *testing.T) {
 		}
 		arbiter := s.leaderOf(core)
 		s.OrderFounders(next)
-		s.Machines[arbiter].Do(func() { _ = s.Node(arbiter).ProposePlan(next) })
+		s.Machines[arbiter].Do(func() { _ = s.Node(arbiter).ProposePlan(s.Sign(next)) })
 		s.within(100*time.Millisecond, "it founds the steward", func() bool {
 			v, hosted := s.Node(founder.ID).Steward(id, false)
 			return hosted && v.Generation > 0

@@ -80,7 +80,7 @@ func TestKnownIssueTheOriginalOfALoneMemberTakesAppliesThatUndoTheClones(t *test
 			if err != nil {
 				s.fatalf("%v", err)
 			}
-			original.Do(func() { _ = n.ProposePlan(next) })
+			original.Do(func() { _ = n.ProposePlan(s.Sign(next)) })
 			s.Run(time.Second)
 		}
 		original.Shuns = nil
@@ -123,7 +123,7 @@ func (s *stage) addStewardBesideACutOffClone() bool {
 	next := s.withLink(func(net *topology.Topology, link unit.LinkID) {
 		net.Edges = append(net.Edges, topology.Edge{ID: "early", Paths: pathOver(link)}, topology.Edge{ID: "late", Paths: pathOver(link)})
 	})
-	original.Do(func() { _ = rig.NodeOn(original).ProposePlan(next) })
+	original.Do(func() { _ = rig.NodeOn(original).ProposePlan(s.Sign(next)) })
 	s.within(5*time.Second, "the plan is taken", func() bool { return s.Plan().Version == next.Version })
 	grown := s.Grow()
 	early, late := grown[0].ID, grown[1].ID

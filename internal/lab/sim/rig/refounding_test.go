@@ -320,7 +320,7 @@ func TestKnownIssueAChangeThatOnlyLostDisksHadIsGoneAfterARefounding(t *testing.
 			s.fatalf("%v", err)
 		}
 		s.OrderFounders(next)
-		s.Machines[others[0]].Do(func() { _ = s.Node(others[0]).ProposePlan(next) })
+		s.Machines[others[0]].Do(func() { _ = s.Node(others[0]).ProposePlan(s.Sign(next)) })
 		s.within(10*time.Second, "the steward is refounded", func() bool { return s.Check.Ledger(plan.Arbiter).Generation > 0 })
 		for _, id := range members {
 			s.Start(id)

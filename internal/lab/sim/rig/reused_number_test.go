@@ -34,7 +34,7 @@ func TestALinkIsNotFullBecauseItsNumberWasARemovedLinks(t *testing.T) {
 			s.fatalf("the new link has another number: %v", err)
 		}
 		s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { _, isPlan := m.(*wire.NewPlan); return isPlan }
-		s.Machines[holder].Do(func() { s.Node(holder).Receive(s.Plan().Hosts()[0], &wire.NewPlan{Plan: next}) })
+		s.Machines[holder].Do(func() { s.Node(holder).Receive(s.Plan().Hosts()[0], &wire.NewPlan{Plan: s.Sign(next)}) })
 		for range 50 { // The steward is one plan behind.
 			if a := s.ask(holder, s.request("successor", capacity/2, time.Second)); a.Reason == call.LinkFull {
 				s.fatalf("the empty link is called full")

@@ -49,7 +49,7 @@ func New(t *topology.Topology, config world.Config) *Cluster {
 // NewAt is New for a cluster of some feature version.
 func NewAt(features plan.Features, t *topology.Topology, config world.Config) *Cluster {
 	first := placement.Found(t, "simulated")
-	first.Features = features
+	foundAt(first, features)
 	c := &Cluster{closed: map[*world.Machine]bool{}, cuts: map[route]int{}, waiting: map[call.Ticket]asked{}}
 	config.Open, config.Answered, config.Stepped = c.open, c.answered, c.stepped
 	config.MidStep, config.Crashed, config.Rebooted = c.midStep, c.crashed, c.rebooted
@@ -111,6 +111,10 @@ func (c *Cluster) stepped(m *world.Machine) {
 	n := NodeOn(m)
 	if cost := n.StepCost(); cost > work.StepBudget {
 		c.Check.Fail(check.LongStep, "a step of %v cost %d, over the budget of %d", m, cost, work.StepBudget)
+	}
+	if n.Plan().Author == thief {
+		c.Check.Fail(Forged, "%v has taken a forged plan", m)
+		return
 	}
 	c.Check.Stepped(m, n)
 	c.watchStop(m)

@@ -197,6 +197,7 @@ func (s *stage) inStage(edge unit.NodeID, stage view.Stage) func() bool {
 // propose offers the next plan to the steward that orders them.
 func (s *stage) propose(next *plan.Plan) {
 	s.t.Helper()
+	s.Sign(next)
 	var arbiter unit.NodeID
 	s.within(5*time.Second, "a node can take the plan", func() (led bool) {
 		if arbiter, _, led = s.Leader(plan.Arbiter); !led && next.MachinesOnly {
@@ -252,6 +253,14 @@ func knownBreach(t *testing.T, net func() *topology.Topology, breach check.Name,
 		t.Fatalf("in place of %s: %v", breach, v)
 	default:
 		t.Logf("expected to fail: %v", v)
+	}
+}
+
+// keptEitherWay is for a story that once ended in a breach with its trigger.
+func keptEitherWay(t *testing.T, net func() *topology.Topology, story func(s *stage, triggered bool)) {
+	t.Parallel()
+	for _, triggered := range []bool{false, true} {
+		t.Run(fmt.Sprint("triggered ", triggered), func(t *testing.T) { scriptOn(t, net, 2, func(s *stage) { story(s, triggered) }) })
 	}
 }
 

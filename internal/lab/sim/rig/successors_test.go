@@ -61,9 +61,9 @@ func TestAnEdgeThatIsAddedAfterARefoundingWaitsForNoBackup(t *testing.T) {
 	})
 }
 
-// This is expected to fail. The one edge that has the later plan looks like a thief.
-func TestKnownIssueEdgesThatMissedTheEndOfAllMachinesStayBehindIfThoseAreLost(t *testing.T) {
-	knownBreach(t, oldMachines, check.Stuck, func(s *stage, lost bool) {
+// Only one edge has the later plan.
+func TestEdgesThatMissedTheEndOfAllMachinesCatchUpIfThoseAreLost(t *testing.T) {
+	keptEitherWay(t, oldMachines, func(s *stage, lost bool) {
 		back, machines := s.Isolate([]unit.NodeID{0, 1}), s.Plan().Hosts()
 		s.announce(edgesIn("cba"))
 		if s.Run(3 * time.Second); lost {

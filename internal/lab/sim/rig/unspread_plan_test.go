@@ -20,7 +20,7 @@ func (s *stage) blackOutAfterAnOrder() *plan.Plan {
 	}
 	s.propose(next)
 	s.within(15*time.Second, "the leader has the plan", func() bool { return s.Node(leader).Plan().Rank() == next.Rank() })
-	s.Machines[holder].Do(func() { s.Node(holder).Receive(leader, &wire.NewPlan{Plan: next}) })
+	s.Machines[holder].Do(func() { s.Node(holder).Receive(leader, &wire.NewPlan{Plan: s.Sign(next)}) })
 	s.Run(20 * tick)
 	s.Net.Blocked = nil
 	s.cutPower(s.Others())

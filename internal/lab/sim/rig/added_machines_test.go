@@ -34,9 +34,9 @@ func (s *stage) addMachinesAndPutBack(grown *topology.Topology, toBefore bool, n
 	}
 }
 
-// This is expected to fail. The later machines keep their majority, so there is nothing to refound, and no other node believes them.
-func TestKnownIssueNodesThatArePutBackDoNotFollowLaterMachinesThatStillLead(t *testing.T) {
-	knownBreach(t, func() *topology.Topology { return machinesIn("m", "a") }, check.Stuck, func(s *stage, toBefore bool) {
+// The later machines keep their majority, so there is nothing to refound, and no other node's plan names them.
+func TestNodesThatArePutBackFollowLaterMachinesThatStillLead(t *testing.T) {
+	keptEitherWay(t, func() *topology.Topology { return machinesIn("m", "a") }, func(s *stage, toBefore bool) {
 		s.addMachinesAndPutBack(machinesIn("m", "abc"), toBefore, s.Plan().Unretired()...)
 		ready := s.Await(outlastsJury, tick, func() bool { return s.Check.Edge(holder).Ready })
 		if _, _, led := s.Leader(plan.Arbiter); !led {
@@ -46,9 +46,9 @@ func TestKnownIssueNodesThatArePutBackDoNotFollowLaterMachinesThatStillLead(t *t
 	})
 }
 
-// This is expected to fail. The first machine believes neither the second nor a single edge, and a pair needs both founders.
-func TestKnownIssueAMachineThatIsPutBackBesideOneEdgeMissesARefoundingThroughALaterOne(t *testing.T) {
-	knownBreach(t, func() *topology.Topology { return oneEdgeWithMachinesIn("a") }, check.Stuck, func(s *stage, toBefore bool) {
+// The first machine's plan does not name the second, and a pair needs both founders.
+func TestAMachineThatIsPutBackBesideOneEdgeTakesARefoundingThroughALaterOne(t *testing.T) {
+	keptEitherWay(t, func() *topology.Topology { return oneEdgeWithMachinesIn("a") }, func(s *stage, toBefore bool) {
 		s.addMachinesAndPutBack(oneEdgeWithMachinesIn("ab"), toBefore, s.Plan().Hosts()...)
 		s.Run(2 * time.Second)
 		next, err := placement.Refound(s.Plan(), plan.Arbiter, nil, s.Time())
@@ -56,7 +56,7 @@ func TestKnownIssueAMachineThatIsPutBackBesideOneEdgeMissesARefoundingThroughALa
 			s.fatalf("the founders have no order: %v", err)
 		}
 		later := s.Machines[s.Plan().Hosts()[1]]
-		later.Do(func() { err = s.Node(later.ID).ProposePlan(next) })
+		later.Do(func() { err = s.Node(later.ID).ProposePlan(s.Sign(next)) })
 		if err != nil {
 			s.fatalf("%v", err)
 		}
@@ -67,9 +67,9 @@ func TestKnownIssueAMachineThatIsPutBackBesideOneEdgeMissesARefoundingThroughALa
 	})
 }
 
-// This is expected to fail. Its folder's plan names only itself and one edge, and a jury takes two.
-func TestKnownIssueTheFirstMachineOfOneEdgeNeverRejoinsLaterOnesAfterALostDisk(t *testing.T) {
-	knownBreach(t, func() *topology.Topology { return oneEdgeWithMachinesIn("a") }, check.Stuck, func(s *stage, lost bool) {
+// Its folder's plan names only itself and one edge, and a jury takes two.
+func TestTheFirstMachineOfOneEdgeRejoinsLaterOnesAfterALostDisk(t *testing.T) {
+	keptEitherWay(t, func() *topology.Topology { return oneEdgeWithMachinesIn("a") }, func(s *stage, lost bool) {
 		first := s.Machines[s.Plan().Hosts()[0]]
 		s.startAll(s.announce(oneEdgeWithMachinesIn("abc"))...)
 		s.Run(5 * time.Second)

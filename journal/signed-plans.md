@@ -1,0 +1,77 @@
+# Signed plans
+
+**The problem.** Cabinets stand in the street. Up to 100 edges the default is no steward machines, and there one edge's key could give every node a new admin token: any peer was believed about the plan.
+With machines, one machine's key could, and so could five edges' of the nine that a node asks when no machine answers. Three tests showed this.
+The same rule also caused hangs. A node took a plan only from those that its own plan names, so [old nodes believed no later machine](bugs/old-nodes-believe-no-later-machine.md).
+
+Both come from judging a plan by who sends it. Now an admin signs it, and every node checks that before it saves the plan.
+
+## Where the key lives
+
+| Option | Verdict |
+| --- | --- |
+| Derive it from the admin's token | No. Nodes see tokens, and without machines every edge does. |
+| Use the CA's key | No. It may be kept offline, and `apply` and `token add` must work with only a credential file. |
+| One key for the cluster, copied to every admin | No. Revoking one admin would need a new file for all the others. |
+| **One Ed25519 key for each admin, in the credential file** | Chosen. It is never sent. It ends with its token, so there is no new command. |
+
+These were weighed by reasoning, and only the last was built.
+
+The plan lists every key that has ever been added, each with the signature of the key that added it. A node with an old plan follows that chain from a key which it knows. It never passes through one that it knows to be revoked.
+An entry takes about 140 bytes, and none is removed.
+
+| Procedure | What it does with keys |
+| --- | --- |
+| `init`, `up` | They put a key into `admin.json`, and sign the first plan. |
+| `apply`, `token`, `retire`, `refound`, `fence end`, `cert revoke`, `cert new-ca` | They all make their plan through one function, which signs it. |
+| `cert renew`, `cert issue`, `put-back`, `attest`, `link-down`, `outage` | They need no key. An own CA changes nothing either. |
+| `token add --role admin --out FILE` | It writes a new key to the file, and adds it under the command's own. |
+| `token revoke` | It drops the token's key. That is the cure for a leaked one. |
+| `finish-upgrade` | It saves a key in the credential file first, and then commits the first signed plan under the old rules. Other admins must be added again, since a node could supply a key of its own in their name. |
+| `rescue` | It is the cure when every key is lost. The file that the operator copies to each node now has a public key too. |
+
+## What is signed
+
+The cluster changes the plan by itself in three ways. The node that commits a plan adds its author, its history and a refounding's arrears. The machines turn on `MachinesOnly` once no steward is left on an edge. With an inventory, outages change paths.
+`plan/charter.go` blanks just those fields, and hashes the rest, which it calls the charter. So a new field is signed unless somebody names it there.
+
+A seal has three hashes:
+
+- **The charter's.** No node takes a plan that does not match it.
+- **The whole plan's,** but for the author and the history. A plan that matches this too is taken from any single edge once the machines fail to give it. A refounding has none, because its node adds arrears after the signature, and an edge could strip them.
+- **The change's.** An edge of a large fleet keeps only an outline, and could hash neither of the others without reading its disk. A tree of hashes would have cost each edge a megabyte.
+
+A plan that the cluster has amended is believed from a node with authority, either in the receiver's plan or in a later signed one, or else from a jury of edges.
+So the jury could not be deleted. Without it, the only machine could not get the plan back after a lost disk, if the last change was an outage. Having the machines sign their amendments would replace it, but the core knows no certificates. That was not built.
+Jurors that stay silent are now replaced. Below feature version 8 they are not, since any five keys would then own the node, where now it takes five of a certain nine.
+
+## Replays and large versions
+
+An unsigned version must be able to follow a signed one. So a thief could offer the seal from before a revocation under a huge version, and the true plan would then rank lower for ever.
+A rank therefore counts signed versions first. Without an inventory the cluster may make no version at all but the one for `MachinesOnly`. With one it may make 2^24 between two signatures.
+A node never swaps its seal for another of the same number, or a proposal that had lost a race could be amended until it won.
+
+The plan's log used to remember the rank that it had last refused, and skip it. One forgery would have barred the true plan of that rank. It now only uses that to keep its log quiet.
+
+## A command must not sign a lie
+
+A command signs a whole plan, most of which a node has just told it. The first design missed that, and a thief's node could have had its own token signed. So a command checks every plan that it fetches, against the keys in its credential file and its folder.
+Checking only the plan that it finally changes was not enough, since `apply` keeps what it made of the preview. A command with a folder also refuses to go on from an older plan than the folder's, unless it is refounding `core-s1`.
+
+## How it was checked
+
+[The model](../verify/model/README.md#signing) was written after the first code, and not before. Its first run found a revoked token returning: a thief had put in force a revocation that had lost its race, and the next true plan undid it.
+The command had reported no success there, so the assertion now covers committed revocations only. What that leaves is listed below.
+
+The simulator's admins sign, and are replaced now and then. A thief offers 42 kinds of forgery, whole and as changes, and replays. Any node that adopts one fails the run.
+
+## What is left
+
+- **A node with authority still speaks for the stewards.** That is every edge where there are no machines. Its key can overbook links, stop stewards, or name a plan that does not exist, after which nodes refuse all tokens until they restart.
+  Letting such a claim lapse was not built: an honest node's word is what keeps a steward that has gone back from granting twice, and the thief could still stop Raft. It also sees admins' tokens, which suffice for `fence end`, `attest`, `put-back` and `link-down`.
+- **The cluster's own part is only as good as its sender.** Such a key, or those of most of a jury, can set the outages, and with an inventory the paths and class limits. Nodes could work the paths out again, but routing is outside the core.
+- **A proposal that failed is still signed.** A thief whose node relayed it can put it in force until the next change. If that next change races it, some nodes can keep the wrong one of the two until the change after.
+- **A command with no folder** cannot know that a genuine plan is old. One change on top of an old plan ranks too low, but two in a row, or a refounding, can undo a revocation.
+- **A node that has not heard of a revocation** takes that admin's plans, from somebody who has a node's key too. Nodes that have heard refuse them.
+- **A node whose only plan is from before `finish-upgrade`** knows no key.
+- **A rescue breaks the chain.** A node needs the rescue's file until it has a later plan, and other admins need `cert trust`. A second rescue cannot trace the running plan, and warns that it signs it as it is.
