@@ -45,7 +45,8 @@ type StatusServiceClient interface {
 	GetEdge(ctx context.Context, in *GetEdgeRequest, opts ...grpc.CallOption) (*GetEdgeResponse, error)
 	// ReportExport tells the edge that is called how far a reader has safely stored its events. From
 	// then on, no edge is retired with events that the reader lacks, unless the operator gives up that
-	// reader or the edge's disk. Report to each edge. It needs feature version 6.
+	// reader or the edge's disk. Report to each edge. From feature version 8 it is denied to the roles
+	// read and operate, so give the reader a token with the role export.
 	ReportExport(ctx context.Context, in *ReportExportRequest, opts ...grpc.CallOption) (*ReportExportResponse, error)
 }
 
@@ -117,7 +118,8 @@ type StatusServiceServer interface {
 	GetEdge(context.Context, *GetEdgeRequest) (*GetEdgeResponse, error)
 	// ReportExport tells the edge that is called how far a reader has safely stored its events. From
 	// then on, no edge is retired with events that the reader lacks, unless the operator gives up that
-	// reader or the edge's disk. Report to each edge. It needs feature version 6.
+	// reader or the edge's disk. Report to each edge. From feature version 8 it is denied to the roles
+	// read and operate, so give the reader a token with the role export.
 	ReportExport(context.Context, *ReportExportRequest) (*ReportExportResponse, error)
 	mustEmbedUnimplementedStatusServiceServer()
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"path/filepath"
 	"slices"
 
@@ -24,7 +23,7 @@ var (
 )
 
 func (k folderToken) rescued(digest pki.Digest) plan.Token {
-	return plan.Token{Name: fmt.Sprintf("%s-%.6s", k.name, digest), Role: k.role, Digest: string(digest)}
+	return plan.Token{Name: plan.RescuedName(k.name, string(digest)), Role: k.role, Digest: string(digest)}
 }
 
 // validIn lists the tokens of this kind, from the founding or from any rescue.

@@ -21,7 +21,7 @@ import (
 
 const rolesHelp = `A token with the role "read" may read reservations, events, status and metrics. One with "reserve" may
 also reserve, modify, extend and release, but sees only its tenant's reservations, and with --tenant nothing else.
-One with "operate" may read, and run link-down and link-up.
+One with "operate" may read, and run link-down and link-up. One with "export" may read, and retire waits for its exports.
 One with "admin" may do all of this, change the topology and the credentials, and give the orders that rest
 on an operator's word: fence end, attest, put-back and refound.`
 
@@ -35,7 +35,7 @@ func newTokenAddCommand() *cobra.Command {
 		roleName, tenant, out string
 	)
 	cmd := &cobra.Command{
-		Use:   "add NAME --role read|reserve|operate|admin",
+		Use:   "add NAME --role read|export|reserve|operate|admin",
 		Short: "Make a token, and print it once",
 		Long: `Make a token, and print it alone on standard output. The cluster keeps only its hash.
 
@@ -45,7 +45,7 @@ func newTokenAddCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			role, ok := plan.RoleNamed(roleName)
 			if !ok {
-				return usagef("--role is read, reserve, operate or admin, not %.40q", roleName)
+				return usagef("--role is read, export, reserve, operate or admin, not %.40q", roleName)
 			}
 			if err := topology.CheckName(args[0]); err != nil {
 				return usagef("a token's name %w", err)
@@ -54,7 +54,7 @@ func newTokenAddCommand() *cobra.Command {
 		},
 	}
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
-	cmd.Flags().StringVar(&roleName, "role", "", "what the token may do: read, reserve, operate or admin")
+	cmd.Flags().StringVar(&roleName, "role", "", "what the token may do: read, export, reserve, operate or admin")
 	cmd.Flags().StringVar(&tenant, "tenant", "", "the `ID` of a reserve token's tenant, which it needs once the topology lists any")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("tenant", complete(&to.dir, tenantNames)))
 	cmd.Flags().StringVar(&out, "out", "", "also write a credential `FILE`, for --credential")

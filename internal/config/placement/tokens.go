@@ -29,6 +29,8 @@ func AddToken(old *plan.Plan, token plan.Token) (*plan.Plan, error) {
 	switch {
 	case slices.Contains(valid, token):
 		return old, nil
+	case token.Role == plan.RoleExport && !old.Allows(plan.GrowthFeatures):
+		return nil, old.Require(plan.GrowthFeatures, "the role export")
 	case slices.ContainsFunc(valid, named(token.Name)):
 		return nil, fmt.Errorf("the cluster has a token %q already; revoke it first, or choose another name", token.Name)
 	case len(valid) >= MaxTokens:

@@ -17,9 +17,10 @@ const (
 	RoleReserve             // May read, and reserve, modify, extend and release.
 	RoleAdmin               // May do anything.
 	RoleOperate             // May read, and declare links down and up.
+	RoleExport              // May read, and have retirements wait for its exports. It needs GrowthFeatures.
 )
 
-var roleNames = []string{"none", "read", "reserve", "admin", "operate"}
+var roleNames = []string{"none", "read", "reserve", "admin", "operate", "export"}
 
 // Allows reports whether a token with this role may make a call that needs another.
 func (r Role) Allows(need Role) bool {
@@ -53,6 +54,12 @@ const (
 	FoundingClientToken = "client"
 )
 
+// AllTenantsToken names the token with which a cluster's folder reads across tenants.
+const AllTenantsToken = "all-tenants"
+
+// RescuedName is the name of the token that a rescue gives a new folder in the place of another.
+func RescuedName(name, digest string) string { return fmt.Sprintf("%s-%.6s", name, digest) }
+
 // Token is a named credential for the API.
 type Token struct {
 	Name   string `pb:"1"`
@@ -64,7 +71,14 @@ type Token struct {
 
 // SeesAll reports whether the token is not confined to its tenant.
 func (t Token) SeesAll() bool {
-	return t.Role == RoleRead || t.Role == RoleOperate || t.Role == RoleAdmin
+	return t.Role == RoleRead || t.Role == RoleOperate || t.Role == RoleAdmin || t.Role == RoleExport
+}
+
+// AwaitsExportsOf reports whether a token may have retirements wait for an export. Dashboards and alarm systems may not.
+// The token of the cluster's folder may, under whatever name a rescue has given it, since exports use that by default.
+func (p *Plan) AwaitsExportsOf(t Token) bool {
+	isFolders := t.Name == AllTenantsToken || t.Name == RescuedName(AllTenantsToken, t.Digest)
+	return isFolders || t.Role != RoleRead && t.Role != RoleOperate || !p.Allows(GrowthFeatures)
 }
 
 // SpentToken is the entry that ends a rescue token, which edges take on the word of a file in their own folders.

@@ -37,7 +37,7 @@ const (
 
 	// AllTenantsToken has the role read, and AllTenantsFile is its credential. Commands list every tenant with it,
 	// since the client token sees only one, and the admin's may not go to every edge.
-	AllTenantsToken = "all-tenants"
+	AllTenantsToken = plan.AllTenantsToken
 	AllTenantsFile  = AllTenantsToken + ".json"
 )
 

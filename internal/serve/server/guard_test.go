@@ -103,7 +103,7 @@ func TestEveryMethodHoldsEveryTokenToItsRole(t *testing.T) {
 			}
 			for method, need := range neededRoles() {
 				want := codes.OK
-				if role < need {
+				if role < need || role == plan.RoleRead && method == v1.StatusService_ReportExport_FullMethodName {
 					want = refusal
 				}
 				before := len(f.node.await(0))

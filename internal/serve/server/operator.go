@@ -4,6 +4,7 @@ import (
 	"context"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/plan"
 	"headroom/internal/serve/operator"
 	"headroom/internal/serve/rpc"
 )
@@ -15,6 +16,9 @@ func (r routes) operator(s *rpc.Server, o *operator.Service) {
 	serveLong(s, r, v1.StatusService_GetLink_FullMethodName, linkReads, operator.Front(o, v1.StatusService_GetLink_FullMethodName, o.GetLink))
 	serveLong(s, r, v1.StatusService_GetEdge_FullMethodName, edgeReads, operator.Front(o, v1.StatusService_GetEdge_FullMethodName, o.GetEdge))
 	serveLong(s, r, v1.StatusService_ReportExport_FullMethodName, edgeReads, func(ctx context.Context, q *v1.ReportExportRequest) (*v1.ReportExportResponse, error) {
+		if token := callerOf(ctx).Token; !r.guard.plan().AwaitsExportsOf(token) {
+			return nil, operator.WrongRole(token, plan.RoleExport)
+		}
 		return o.HearOfExport(callerOf(ctx).Name, q)
 	})
 	forAdmin(r, o, v1.AdminService_GetPlan_FullMethodName, o.GetPlan)
