@@ -22,10 +22,10 @@ func (c *cluster) openSessions(path string, count int, edits ...func(*call.Reque
 	return held
 }
 
-// renewSome asks once for each, and returns those that were renewed.
+// renewSome asks for each until its quota has had the time to come, and returns those that were renewed.
 func (c *cluster) renewSome(held []call.Reservation) (renewed []call.Reservation) {
 	for _, r := range held {
-		if c.ask(0, extending(r)).Outcome == call.OK {
+		if c.insist(extending(r)) {
 			renewed = append(renewed, r)
 		}
 	}
@@ -107,12 +107,12 @@ func TestAFencedEdgeHoldsNoMoreOfALinkThanItsOtherLinksLetItRenew(t *testing.T) 
 			}
 			c.doubt()
 			room := 1000*mbps - taken - c.share(0, up).Fenced
+			c.expectRoomUsed(up, 1000*mbps-taken, len(c.renewSome(held)))
 			others, _ := c.fill(1, "bare", sessionRate)
 			if idle := 2000*mbps - taken - c.share(0, mainLink).Fenced - unit.Kbps(len(others))*sessionRate; idle > room+sessionRate {
 				t.Fatalf("%d kbps are kept from another edge, for sessions of which %d can renew", idle, room)
 			}
-			c.expectRoomUsed(up, 1000*mbps-taken, len(c.renewSome(held)))
-			c.Run(2 * time.Second)
+			c.Run(12 * time.Second) // The last asks lapse.
 			moved := c.node(0).Edge().Moved
 			if c.Run(5 * time.Second); c.node(0).Edge().Moved != moved {
 				t.Errorf("quota goes on moving with no request")
@@ -266,7 +266,7 @@ func TestABatchTakesNoRoomFromTheUnconfirmedSessionsThatItReleases(t *testing.T)
 		c.Machines[0].Disk.Wipe()
 		c.start(0)
 		c.Run(3 * time.Second)
-		if s := c.share(0, mainLink); s.Quota >= 200*mbps || s.Excused > 0 {
+		if s := c.share(0, mainLink); s.Quota >= 200*mbps {
 			t.Fatalf("it awaits too little: %+v", s)
 		}
 		c.expectOutcome(inPlaceOf(held, c.reserve("bare", 200*mbps)), call.Rejected)

@@ -59,6 +59,7 @@ func (a *Allocator) Hear(now unit.Mono, node unit.NodeID, sig Signal, used, quot
 	s.live, s.recalled, s.polled, s.heardAt, s.fade = true, false, false, now, 1
 	s.need, s.wanted, s.boosted, s.unheard = 0, 0, 0, 0
 	s.quota, s.used, s.signal = quota, min(sane(used), quota), sig
+	s.unrenewed = max(sane(s.bounds.Unrenewed)-sane(sig.Want), 0)
 	s.curve.reset()
 	s.appraised = false // that waits until the Books are known
 	a.count(s, 1)
@@ -83,7 +84,7 @@ func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order
 	l := &a.link
 	wasFull := l.full
 	a.stirred = a.stirred || max(b.Pool, 0) != l.pool || b.Capacity != l.capacity
-	l.capacity, l.pool, l.free = b.Capacity, max(b.Pool, 0), max(b.Capacity-b.Fenced-a.taken, 0)
+	l.capacity, l.pool, l.free = b.Capacity, max(b.Pool, 0), a.Free(b)
 	l.unfenced = max(b.Capacity-b.Fenced, 0)
 	l.sharers = max(sharers, len(a.edges), 1)
 	rollAt := a.callRoll(now)
@@ -188,7 +189,7 @@ func (a *Allocator) starved(s *edgeState, advice Advice) bool {
 		return false
 	}
 	farAbove := int(s.curve.gradeAt(spare)) > int(a.link.price.grade)+2*gradesPerE
-	return farAbove && spare < advice.Low/2 || a.link.worthSending(s, spare, advice.Low)
+	return farAbove && spare < advice.Low/2 || spare < a.loanTo(s) || a.link.worthSending(s, spare, advice.Low)
 }
 
 // tell orders a line for an edge, or adds to the one that it has.

@@ -12,6 +12,8 @@ type Bounds struct {
 	Spendable unit.Kbps
 	// Overdrawn says that it uses more than its quota, so that a grant of less than its want would admit nobody.
 	Overdrawn bool
+	// Unrenewed is the use that a break has restored, and that has no quota yet.
+	Unrenewed unit.Kbps
 }
 
 // region is the sum of the curves of the edges that may go dark together.

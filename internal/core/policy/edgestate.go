@@ -29,10 +29,11 @@ type edgeState struct {
 	boost        boost
 	retain       time.Duration // for which it keeps what a release has freed
 
-	need    unit.Kbps // what is being fetched or held for its retries and its want
-	wanted  unit.Kbps // the part of that which is for its want
-	boosted unit.Kbps // its boost, while that lasts
-	refused bool      // its retries do not fit
+	need      unit.Kbps // what is being fetched or held for its retries and its want
+	wanted    unit.Kbps // the part of that which is for its want
+	unrenewed unit.Kbps // the part of Bounds.Unrenewed that its want leaves out
+	boosted   unit.Kbps // its boost, while that lasts
+	refused   bool      // its retries do not fit
 
 	waiting      bool // it lacks the slack for a retry that would fit
 	waitingSince unit.Mono
@@ -132,6 +133,7 @@ type sums struct {
 	unsaid     unit.Kbps
 	unanswered unit.Kbps // the part of that which an audit has asked about
 	boosts     unit.Kbps
+	unrenewed  unit.Kbps
 	comfort    unit.Kbps
 	asked      unit.Kbps // in a second
 	turnover   unit.Kbps // freed in a second
@@ -150,6 +152,7 @@ func (t *sums) count(s *edgeState, sign unit.Kbps) {
 		t.needs += sign * s.need
 		t.wants += sign * s.wanted
 		t.boosts += sign * s.boosted
+		t.unrenewed += sign * s.unrenewed
 		t.comfort += sign * s.comfort()
 		t.asked += sign * kbps(s.demand.requests*s.demand.mean)
 		t.turnover += sign * kbps(s.demand.freed)

@@ -328,6 +328,17 @@ func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 // HadRoomFor reports whether a rate fitted by the steward's last word, however old that is.
 func (e *Estimator) HadRoomFor(rate unit.Kbps) bool { return rate < e.advice.TooLarge }
 
+// Advises reports whether the steward has said anything of the link.
+func (e *Estimator) Advises() bool { return e.advice.TooLarge > 0 }
+
+// Room is how much more would fit by the steward's last word, now that the edge uses so much.
+func (e *Estimator) Room(used unit.Kbps) unit.Kbps {
+	if !e.Advises() {
+		return 0
+	}
+	return e.advice.TooLarge - 1 + e.usedThen - used
+}
+
 // Asking reports whether the edge is waiting for the answer to an urgent line.
 func (e *Estimator) Asking() bool { return e.asking }
 

@@ -49,7 +49,7 @@ func (a *Allocator) settle() {
 	l := &a.link
 	a.settleFull()
 
-	budget := kbps(float64(l.free-a.needs-a.boosts) * a.dealtShare())
+	budget := kbps(float64(l.free-a.needs-a.boosts-a.loanable()) * a.dealtShare())
 	free := l.freeShare()
 	l.cost = messageCost * math.Pow(fullMessageCost/messageCost, between(free, fullEnds, sheddingBegins))
 	// On a tight link, capacity in the pool admits nobody. On a roomy one it serves a surge or a
@@ -84,9 +84,11 @@ func (a *Allocator) advise(s *edgeState) Advice {
 	}
 	if l.sharers == 1 {
 		advice.Low, advice.Keep, advice.High = l.soleBand(s)
+		a.lend(s, &advice)
 		advice.Boost, advice.Floor = 0, s.used+advice.Keep // That band is worked out for this quota.
 	} else {
 		advice.Low, advice.Keep, advice.High = a.sharedBand(s)
+		a.lend(s, &advice)
 	}
 	s.bound(&advice)
 	return advice

@@ -24,10 +24,12 @@ type allocation struct {
 	draining     bool
 	toldEarly    bool // a line has shown a change of draining ahead of the deal, which may find it undone
 	frozen       bool
-	listed       bool   // it is in dealing.due
-	gone         bool   // the ledger no longer has the link
-	awaited      bool   // a census has said that stranded reservations wait for it
-	relief       relief // a limit's is kept with its link
+	listed       bool      // it is in dealing.due
+	gone         bool      // the ledger no longer has the link
+	awaited      bool      // a census has said that stranded reservations wait for it
+	restoring    bool      // some edge has said that it has restored use
+	rollAt       unit.Mono // every edge was then asked whether it has any
+	relief       relief    // a limit's is kept with its link
 	alarm        work.Alarm
 }
 
@@ -40,8 +42,11 @@ type holder struct {
 	census     *policy.Census
 	lost       *policy.Census // its last, while the link waits for it to give the like again
 	relief     *policy.Relief
-	heard      bool // this leader has had a line of it
-	pending    bool // it is in the session's next statement
+	returner   policy.Returner
+	byClass    []unit.Kbps // as last reported
+	lineAt     unit.Mono   // zero unless it has had a line since it last checked in or fell silent
+	heard      bool        // this leader has had a line of it
+	pending    bool        // it is in the session's next statement
 	urgent     bool
 	recalled   bool // it has not answered an urgent line, so every restatement repeats that
 }
@@ -148,6 +153,7 @@ func (l *leader) resetHolders(s *session, silent bool) {
 		holder.allocation.allocator.Remove(s.node)
 		l.missCensus(holder)
 		holder.used, holder.advice, holder.census = 0, policy.Advice{}, nil
+		holder.returner, holder.lineAt = policy.Returner{}, 0
 		l.redeal(holder.allocation)
 	}
 	if a := l.ahead.Account(s.node); a != nil {
@@ -186,6 +192,7 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 	holder.used = taken - min(max(line.Standby, 0), taken)
 	if fresh {
 		holder.hearCensus(line, quota)
+		l.hearRestored(now, holder, line)
 	}
 	switch {
 	case t.link.Unknown > 0: // Nothing can be granted, so the allocator has nothing to recall slack for.
@@ -247,6 +254,8 @@ func (l *leader) dealLink(now unit.Mono, t *allocation) {
 	}
 	fenced := link.Frozen()
 	books := policy.Books{Capacity: link.Capacity, Fenced: fenced, Pool: link.Capacity - link.Quota - fenced}
+	withheld := l.keepTurns(t, books)
+	books.Fenced, books.Pool = books.Fenced+withheld, books.Pool-withheld
 	orders, next := t.allocator.Allocate(now, books, t.sharers, l.dealing.orders[:0])
 	l.site.Pacer.Spend(dealCost + work.Cost(len(orders))*work.Change)
 	l.dealing.orders = orders
@@ -279,7 +288,7 @@ func (s *holder) line(a *ledger.Account) wire.StatementLine {
 	total := a.Total(link.ID)
 	l := wire.StatementLine{
 		Link: total.Link, Granted: total.Granted, Returned: total.Returned,
-		Draining: link.Draining(), Urgent: s.urgent || s.recalled, Advice: s.advice, Relief: s.relief,
+		Draining: link.Draining(), Urgent: s.urgent || s.recalled, Advice: s.advice, Relief: s.relief, UpTo: s.returner.Turns,
 	}
 	s.pending, s.urgent, s.recalled = false, false, l.Urgent
 	return l

@@ -24,14 +24,6 @@ func (t *Table) CountInPart(m Member, links []unit.LinkID, one int) {
 	}
 }
 
-// Rest is what the members outside the Part add to the span's load.
-func (s *Span) Rest() Load {
-	if s.part == nil {
-		return s.Load()
-	}
-	return s.Load().Minus(s.part.Load())
-}
-
 // PartMemory is the Memory of the Part, if there is one.
 func (t *Table) PartMemory() int {
 	if t.Part == nil {

@@ -6,7 +6,7 @@
 package usage
 
 import (
-	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -27,7 +27,6 @@ type Span struct {
 	links  []*Link // The last two, own and Table.anywhere, count only streams.
 	own    Link
 	plain  unit.Kbps
-	Least  unit.Kbps // No member has had a lower rate.
 
 	part   *Span // It stands for this one in the table's Part.
 	InPart int   // So many members are there.
@@ -163,7 +162,6 @@ func (t *Table) among(kinds tree, s *Span) bool {
 
 // Add counts a reservation.
 func (t *Table) Add(m Member) {
-	m.Span.Least = min(cmp.Or(m.Span.Least, m.Rate), m.Rate)
 	if m.Group == (Group{}) {
 		m.Span.addPlain(m.Rate, m.TTL)
 		return
@@ -236,8 +234,11 @@ func (t *Table) Highest(key Group, l *Link, fromRank int, without Member) (rate 
 }
 
 // Use is what all reservations take of a link in the classes from a rank on.
-func (t *Table) Use(l *Link, fromRank int) (sum unit.Kbps) {
-	bound := func(c class) bool { return t.ranks[c] >= fromRank }
+func (t *Table) Use(l *Link, fromRank int) unit.Kbps { return t.UseBetween(l, fromRank, math.MaxInt) }
+
+// UseBetween is what the classes from one rank on and before another would take of a link, if there were no others.
+func (t *Table) UseBetween(l *Link, fromRank, beforeRank int) (sum unit.Kbps) {
+	bound := func(c class) bool { return t.ranks[c] >= fromRank && t.ranks[c] < beforeRank }
 	for _, own := range l.own {
 		if bound(own.class) {
 			sum += own.rate

@@ -195,6 +195,9 @@ type ReportLine struct {
 	Urgent   bool           `pb:"7"` // The answer must have this link's line.
 	Signal   policy.Signal  `pb:"8"`
 	Census   *policy.Census `pb:"9"`
+
+	Restored *policy.Restored `pb:"10" since:"8"`
+	ByClass  []unit.Kbps      `pb:"11" since:"8"` // By rank, that class and those before it use so much. It is empty without classes.
 }
 
 // Statement is what a steward tells a checked-in edge. All its totals are committed.
@@ -227,6 +230,8 @@ type StatementLine struct {
 	Urgent   bool           `pb:"5"` // This is a recall, and the answer must have this link's line.
 	Advice   policy.Advice  `pb:"6"`
 	Relief   *policy.Relief `pb:"7"`
+
+	UpTo []unit.Kbps `pb:"8" since:"8"` // These are the Turns of a policy.Returner.
 }
 
 func init() {

@@ -115,7 +115,7 @@ func (d *Desk) Work(now unit.Mono) unit.Mono {
 	d.announceCover()
 	wake := min(d.expire(), d.Router.MoveSome(now, bound), d.SeekExcess(now))
 	if bound {
-		wake = min(wake, d.Provide(now))
+		wake = min(wake, d.ReviewCover(now))
 	}
 	if len(d.waits.kept) > 0 {
 		wake = min(wake, d.waits.repeatKept(now))

@@ -234,9 +234,6 @@ func (d *Desk) barred(k book.Key, c *choice, was *charge.Holding, old book.Entry
 		if refusal := s.Bars(d.Clock.Mono(), c.Entry.Expires, func() bool { return later || c.raises(s, was) }); refusal != nil {
 			return refusal
 		}
-		if d.Overdraws(k, s, &c.Holding, was) { // The policy weighs only what a choice adds.
-			return s.Rejection(call.CatchingUp, retryCatchingUp)
-		}
 	}
 	if was.Route != nil && was.Route != c.Route { // A forfeit ends only what lies on its steward's links when the edge hears of it.
 		if i := slices.IndexFunc(was.Route.Shares, (*quota.Share).MayBeForfeit); i >= 0 {
@@ -246,6 +243,12 @@ func (d *Desk) barred(k book.Key, c *choice, was *charge.Holding, old book.Entry
 	if c.Entry.TenantLen > 0 || d.Router.Plan.OwnerLimit != 0 {
 		if refusal := d.overLimit(c, was); refusal != nil {
 			return refusal
+		}
+	}
+	for _, s := range c.Route.Shares {
+		if d.Overdraws(k, s, &c.Holding, was) { // The policy weighs only what a choice adds.
+			d.Ask(k, &c.Holding, was)
+			return s.Rejection(call.CatchingUp, retryCatchingUp)
 		}
 	}
 	if refusal := d.undoesRelief(k, c, was); refusal != nil {

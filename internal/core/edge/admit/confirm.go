@@ -72,7 +72,7 @@ func (d *Desk) announceCover() {
 func (d *Desk) beginAnnouncement() {
 	a, b := &d.announcing, &d.State.Breaks
 	for _, link := range b.Listed {
-		if s := d.Quota.Share(link); d.DoubtsCovered || !s.Lacking() && !s.MayBeForfeit() {
+		if s := d.Quota.Share(link); d.DoubtsCovered || !s.Scarce() && !s.MayBeForfeit() {
 			a.covered = append(a.covered, link)
 		}
 	}
@@ -90,7 +90,7 @@ func (d *Desk) announce(k book.Key, _ []byte, entry book.Entry) {
 	d.Pacer.Spend(work.Lookup)
 	switch {
 	case !d.Book.Doubted(k), entry.Expires <= d.Clock.Now():
-	case !d.vouchesFor(k, &entry, charge.Announced):
+	case !d.vouchesFor(k, &entry, charge.Shown):
 		d.noteDoubt(k, &entry)
 	default:
 		c := d.choiceFrom(k, entry)

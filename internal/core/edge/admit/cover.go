@@ -29,7 +29,7 @@ func (d *Desk) unconfirmable(k book.Key, entry *book.Entry) *call.Answer {
 // awaitedBy returns the share to blame for an entry that is not confirmed.
 func (d *Desk) awaitedBy(entry *book.Entry) *quota.Share {
 	r := d.Router.RouteOf(entry)
-	return cmp.Or(r.Uncovered(entry, (*quota.Share).Lacking), r.Shares[0])
+	return cmp.Or(r.Uncovered(entry, (*quota.Share).Scarce), r.Shares[0])
 }
 
 // reaffirm answers a call that asks for what a live entry has already.

@@ -97,7 +97,7 @@ func (d *Desk) recordStanding(m *routes.Move, k book.Key, old book.Entry) {
 		kind = call.Stranded
 	}
 	c.Entry.Stranded = stranded
-	unconfirmed := !d.vouchesFor(k, &old, charge.Announced)
+	unconfirmed := !d.vouchesFor(k, &old, charge.Shown)
 	d.Restate(k, &c.Change, &was, old, book.Event{Kind: kind, Unconfirmed: unconfirmed})
 	if unconfirmed {
 		d.noteDoubt(k, &c.Entry)

@@ -27,8 +27,8 @@ type Books struct {
 	DoubtsCovered bool // Some covered entry was last shown as unconfirmed, so its event may be due although its links lack quota.
 
 	tenancy
-	provider provider
-	trial    *Trial
+	lookAt unit.Mono // The books do not look before then whether all use fits.
+	trial  *Trial
 }
 
 // New returns the books of a replayed log, and the job of charging every live entry, which must be done before any other use.
@@ -133,7 +133,7 @@ func (b *Books) admit(asker, k book.Key, c *Change, was *Holding, old book.Entry
 	b.Restate(k, c, was, old, book.Event{Kind: kind})
 	if b.tracksCover() {
 		b.cover(k, &c.Entry)
-		b.Quota.Recounted(c.Route.Shares)
+		b.Quota.Recounted(c.Route.Shares, c.Giver(k))
 	}
 	for _, s := range c.Route.Shares {
 		invariant.Check(b.Quota.Fits(s), "whatever is admitted fits the quota")

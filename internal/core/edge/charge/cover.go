@@ -2,10 +2,12 @@ package charge
 
 import (
 	"slices"
+	"time"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/routes"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
 	"headroom/internal/core/work"
 )
@@ -16,7 +18,7 @@ import (
 // TrackCover begins that, and returns the job of finding those that an earlier process of the incarnation is known to have covered.
 func (b *Books) TrackCover() work.Job {
 	return work.InOrder(
-		func() bool { b.Book.Uncover(); b.Usage.BeginPart(); b.Quota.ProvisionsStale = true; return true },
+		func() bool { b.Book.Uncover(); b.Usage.BeginPart(); b.Quota.ExcuseAll(); return true },
 		b.History.Granted(b.State.Lineage.Head().Incarnation, func(text []byte, granted book.Entry) {
 			k := book.KeyOfEntry(text, &granted)
 			if entry, state := b.Book.Find(k); state == book.Live {
@@ -24,6 +26,22 @@ func (b *Books) TrackCover() work.Job {
 			}
 		}),
 	)
+}
+
+// ReviewCover stops the tracking once all use fits, and returns when to look again. Every route must be bound.
+func (b *Books) ReviewCover(now unit.Mono) unit.Mono {
+	const gap = 20 * time.Millisecond
+	switch {
+	case !b.tracksCover() || !b.Quota.CoverChanged:
+		return unit.Never
+	case now < b.lookAt:
+		return b.lookAt
+	}
+	if b.Quota.CoverChanged, b.lookAt = false, now.Add(gap); b.Quota.AllFits() {
+		b.Quota.CountWhole()
+		b.Usage.Part = nil
+	}
+	return unit.Never
 }
 
 func (b *Books) tracksCover() bool { return b.Usage.Part != nil }
@@ -47,7 +65,7 @@ func (b *Books) cover(k book.Key, entry *book.Entry) {
 	default:
 		b.Book.SetCovered(k)
 		b.countCovered(b.Book.Text(k), entry, on, 1)
-		b.Quota.Recounted(on.Shares)
+		b.Quota.Recounted(on.Shares, new(b.HoldingOf(b.Book.Text(k), entry)).Giver(k))
 		b.DoubtsCovered = b.DoubtsCovered || b.Book.Doubted(k)
 	}
 }
@@ -62,9 +80,8 @@ type Occasion uint8
 
 // The occasions.
 const (
-	Shown     Occasion = iota // It is read. While it is in doubt with the readers of events, it waits for its event.
-	Announced                 // It is about to get that event.
-	Asked                     // Its caller repeats what it has. Only this takes quota that is too scarce for all.
+	Shown Occasion = iota // It is read, or is about to get an event.
+	Asked                 // Its caller repeats what it has. Only this fetches quota, or takes any that is too scarce for all.
 )
 
 // Confirm covers a live entry if it can, and reports whether the edge is then known to be charged for it.
@@ -74,10 +91,10 @@ func (b *Books) Confirm(k book.Key, entry *book.Entry, why Occasion) bool {
 		return on.Uncovered(entry, (*quota.Share).Overdrawn) == nil
 	}
 	h, competes := b.HoldingOf(b.Text(k), entry), why == Asked || b.IsCovered(k)
-	awaitsEvent := !competes && why == Shown && b.Book.Doubted(k)
-	blamed := on.Uncovered(entry, func(s *quota.Share) bool {
-		return !competes && s.Lacking() || awaitsEvent && s.Overdrawn() || b.Overdraws(k, s, &h, &h)
-	})
+	blamed := on.Uncovered(entry, func(s *quota.Share) bool { return !competes && s.Scarce() || b.Overdraws(k, s, &h, &h) })
+	if blamed != nil && why == Asked {
+		b.Ask(k, &h, &h)
+	}
 	if blamed == nil {
 		b.cover(k, entry)
 	}
@@ -99,20 +116,44 @@ func (b *Books) Overdraws(k book.Key, s *quota.Share, is, was *Holding) bool {
 }
 
 func (b *Books) fitsApart(k book.Key, s *quota.Share, is, was *Holding) bool {
+	more, moreCovered := is.More(s, was), b.moreCovered(k, s, is, was)
+	if more > 0 && b.Quota.Displaces(s, more, is.Route.Rank) || b.Quota.OutOfTurn(s, moreCovered, is.Route.Rank) {
+		return false
+	}
+	fromSlack := b.trial == nil || !b.trial.Quota.FoundShort(s) // What a batch frees there is no slack.
+	return fromSlack && b.Quota.LeavesToSlack(s, moreCovered-more) || b.Quota.CoversPart(s, moreCovered)
+}
+
+// moreCovered is how much the covered use of a share rises if a holding takes the place of another.
+func (b *Books) moreCovered(k book.Key, s *quota.Share, is, was *Holding) unit.Kbps {
 	var covered Holding
 	if was.Route != nil && b.IsCovered(k) {
 		covered = b.amongCovered(*was)
 	}
 	part := b.amongCovered(*is)
-	more, moreCovered := is.More(s, was), part.More(s, &covered)
-	switch {
-	case more > 0 && s.Lacking():
-		return false
-	case b.trial != nil && b.trial.Quota.FoundShort(s): // What the batch frees there is no slack.
-	case b.Quota.LeavesToSlack(s, moreCovered-more, is.Route.Rank):
-		return true
+	return part.More(s, &covered)
+}
+
+// Ask fetches quota for a holding that restored use has barred. It fetches none for new use, unless that needs restored use covered.
+func (b *Books) Ask(k book.Key, is, was *Holding) {
+	var lacks []quota.Lack
+	for _, s := range is.Route.Shares {
+		if !s.CheckedIn() || !b.Overdraws(k, s, is, was) {
+			continue
+		}
+		amount := is.Rate
+		if b.Quota.CountsApart() {
+			more := is.More(s, was)
+			if amount = b.moreCovered(k, s, is, was); more > 0 && b.Quota.Displaces(s, more, is.Route.Rank) || b.Quota.LeavesToSlack(s, amount-more) && more > 0 {
+				return
+			}
+			if b.trial != nil { // The earlier parts of the batch need theirs too.
+				amount += max(b.Quota.Covered(s)-b.trial.Quota.ChargedBefore(s), 0)
+			}
+		}
+		lacks = append(lacks, quota.Lack{Share: s, Amount: max(amount, 1)})
 	}
-	return b.Quota.CoversPart(s, moreCovered, is.Route.Rank)
+	b.Quota.Ask(is.Giver(k), lacks)
 }
 
 // amongCovered returns a holding as it would be if its group had only the covered members.

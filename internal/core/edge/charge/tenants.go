@@ -122,7 +122,9 @@ func (b *Books) delist(k book.Key, text []byte, entry *book.Entry, was *Holding)
 	if b.IsCovered(k) {
 		b.countCovered(text, entry, was.Route, -1)
 	}
-	b.Quota.Recounted(was.Route.Shares)
+	if b.tracksCover() {
+		b.Quota.Recounted(was.Route.Shares, was.Giver(k))
+	}
 }
 
 // count adds an entry to what its tenant and its owner have if one is 1, and takes it away if that is -1.

@@ -78,7 +78,7 @@ func (a *account) enter(epoch unit.Epoch) {
 	a.fences = fenceList{}
 	for _, s := range a.shares {
 		s.granted, s.returned, s.sent, s.draining, s.gauge = 0, 0, 0, false, policy.Estimator{}
-		s.inherits, s.stated = false, false
+		s.inherits, s.stated, s.renewals = false, false, nil
 	}
 }
 
@@ -306,7 +306,7 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 	a.answered = a.answered || answered
 	a.stocked = a.stocked || a.answered && !slices.ContainsFunc(a.shares, unstated)
 	q.trySettle(a)
-	q.ProvisionsStale = true
+	q.CoverChanged = true
 }
 
 // standInForLimitsAfter has a link's quota cover the limits that the plan has and the ledger has yet to make.

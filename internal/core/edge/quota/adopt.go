@@ -152,7 +152,7 @@ func (q *Accounts) changeLink(c *linkChange, use *usage.Table) {
 	}
 	for _, old := range s.Limits() {
 		if !slices.Contains(c.nest, old) {
-			old.account, old.excused, old.provision = nil, 0, nil
+			old.account, old.excused, old.renewals = nil, 0, nil
 			q.dropped.Push(old)
 		}
 	}

@@ -75,10 +75,10 @@ func (s *Share) wantedAbove(rank int) unit.Kbps {
 	return s.standbyWanted - own.standbyWanted
 }
 
-// restock brings the standbys of a share's link up to date, and asks for the quota that the share's standby
-// and the moves lack, ahead of any edge's band. It runs before the policy reviews the share.
+// restock brings the standbys of a share's link up to date, and asks for the quota that the share's standby,
+// the moves and the renewals lack, ahead of any edge's band. It runs before the policy reviews the share.
 func (q *Accounts) restock(s *Share) {
-	q.boundExcuse(s)
+	q.excuse(s)
 	if s.Of.nest != nil {
 		s.Of.KeepStandby()
 		for _, sibling := range s.Of.nest {
@@ -95,9 +95,12 @@ func (q *Accounts) restock(s *Share) {
 	if s.claims != nil {
 		amount += s.claims.amount(s.claims.wanted)
 	}
-	if s.Lacking() {
-		amount, least = s.lacks()
-		amount += s.Slack() // A want is for slack, and this is too little to cover any.
+	switch is := q.restored(s); {
+	case is == nil:
+	case s.short(), amount == 0:
+		amount, least = is.Want(), is.Least
+	default:
+		amount += is.Want()
 	}
 	if amount > 0 || s.wanting {
 		s.gauge.Want(amount, min(least, amount))

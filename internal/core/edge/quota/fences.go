@@ -100,6 +100,7 @@ func (q *Accounts) trySettle(a *account) {
 	knowsEveryLink := !q.state.Plan.After(q.plan.Rank())
 	if !q.settled(a) && knowsEveryLink && a.unfenced() && !slices.ContainsFunc(a.shares, (*Share).Overdrawn) {
 		q.state.With(a.Group.Steward).Settled = q.head().Incarnation
+		q.excuseAll(a)
 		q.save()
 	}
 }

@@ -79,7 +79,7 @@ func (q *Accounts) reviewShare(now unit.Mono, s *Share) unit.Mono {
 	if move.Send != policy.Silent {
 		s.mention(move.Send == policy.Urgent)
 	}
-	return min(move.Next, q.reviewRelief(now, s))
+	return min(move.Next, q.reviewRelief(now, s), q.reviewRenewals(now, s))
 }
 
 // handBack returns some of a share's slack. The next report says so, once the releases behind it are synced.
@@ -117,7 +117,7 @@ func (s *Share) queueLine() {
 func (q *Accounts) line(now unit.Mono, s *Share) wire.ReportLine {
 	l := wire.ReportLine{
 		Link: s.Link, Reuses: s.reuses, Returned: s.returned, Used: s.taken(), Standby: s.standby, Leaving: s.Leaving, Urgent: s.urgent,
-		Signal: s.gauge.Signal(now, s.taken()), Census: q.takeCensus(now, s),
+		Signal: s.gauge.Signal(now, s.taken()), Census: q.takeCensus(now, s), Restored: q.takeRestored(now, s), ByClass: q.useByClass(s),
 	}
 	s.pending, s.urgent, s.told = false, false, s.used
 	return l
@@ -128,6 +128,9 @@ func (q *Accounts) advise(now unit.Mono, s *Share, l *wire.StatementLine, refill
 	s.draining = l.Draining
 	q.hearRelief(now, s, l.Relief)
 	s.gauge.Advised(now, l.Advice, refill)
+	if s.renewals != nil && l.Advice.TooLarge > 0 { // Otherwise the leader has yet to hear of the share.
+		s.renewals.upTo = l.UpTo
+	}
 	if l.Urgent {
 		s.mention(false)
 	}

@@ -176,10 +176,10 @@ func (w *Weighing) BehindMoves(rank int) *call.Answer {
 	return nil
 }
 
-// AwaitCover returns the rejection that makes a request wait, if it crosses an overdrawn share whose link may have room for the overdraft.
+// AwaitCover returns the rejection that makes a request wait, if it crosses a share that may get the quota which restored reservations wait for.
 func (w *Weighing) AwaitCover(now unit.Mono, shares []*Share) *call.Answer {
-	i := slices.IndexFunc(shares, func(s *Share) bool { return s.CheckedIn() && s.shortfall() > 0 })
-	if i < 0 || shares[i].Hopeless(now, shares[i].shortfall()) || shares[i].account.end.Silent(now) {
+	i := slices.IndexFunc(shares, func(s *Share) bool { return s.CheckedIn() && s.awaited() > 0 })
+	if i < 0 || shares[i].Hopeless(now, shares[i].awaited()) || shares[i].account.end.Silent(now) {
 		return nil
 	}
 	w.Needs = append(w.Needs[:0], Need{Share: shares[i], More: 1})

@@ -89,8 +89,8 @@ type Accounts struct {
 	dropped    work.Queue[*Share]     // The plan no longer has these limits.
 	closing    wire.Closing           // A closed run offers its slack on these terms.
 
-	apart           bool // See restored.go.
-	ProvisionsStale bool // Quota or use has changed since they were worked out.
+	apart        bool // See restored.go.
+	CoverChanged bool // Quota or use has changed since the books last looked whether all fits.
 
 	unlogged record.Witnesses
 	logAt    unit.Mono // They need a frame from then on.

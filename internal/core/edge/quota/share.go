@@ -31,8 +31,8 @@ type Share struct {
 
 	offPathUntil unit.Mono // See Accounts.NoteOffPath.
 
-	excused   unit.Kbps  // So much of the use is not covered, and is to have no quota.
-	provision *Provision // Nil unless the edge counts that use apart.
+	excused  unit.Kbps // So much of the use is not covered, and is to have no quota.
+	renewals *renewals // Nil unless some use is restored and has no quota.
 
 	yielding *yielding // Nil unless the link has lately lacked room.
 

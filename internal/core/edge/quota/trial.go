@@ -130,6 +130,14 @@ func (t *Trial) Use(s *Share, more unit.Kbps, part, rank, ahead int) {
 	s.used = min(l.before+l.total, max(l.before, s.quota()+s.excused))
 }
 
+// ChargedBefore is the use that a share held quota for when the trial began.
+func (t *Trial) ChargedBefore(s *Share) unit.Kbps {
+	if l := t.byShare[s]; l != nil {
+		return l.before - s.excused
+	}
+	return s.charged()
+}
+
 // Eased reports whether the batch has changed a share that was overdrawn.
 func (t *Trial) Eased(s *Share) bool {
 	l := t.byShare[s]

@@ -115,7 +115,7 @@ func (rt *Router) CountUnconfirmed() (count int) {
 		switch {
 		case slices.ContainsFunc(r.Shares, func(s *quota.Share) bool { return !s.CheckedIn() || !rt.Quota.Fits(s) }):
 			count += r.live
-		case slices.ContainsFunc(r.Shares, (*quota.Share).Lacking):
+		case slices.ContainsFunc(r.Shares, (*quota.Share).Scarce):
 			count += r.live - r.Span.InPart
 		}
 	}

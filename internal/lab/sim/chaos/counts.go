@@ -12,32 +12,34 @@ import (
 type Counts map[string]uint64
 
 const (
-	faultPrefix    = "fault: "
-	replaced       = "replicas replaced"
-	rescued        = "refoundings after chance losses"
-	tornFrames     = "unsynced frames lost"
-	superseded     = "runs superseded"
-	revivals       = "replaced machines booted again"
-	retirements    = "edges retired"
-	fencesEnded    = "fences ended"
-	forfeits       = "quotas forfeited"
-	squeezes       = "links lowered under sessions"
-	movedInTurn    = "edges moved in turn"
-	vigils         = "edges left alone for many minutes"
-	tailsOutlived  = "lost sessions that came back after a minute"
-	tailCalls      = "calls that name a lost tail"
-	rushedDisks    = "disks taken in a rush"
-	darkMinorities = "blackouts that left a minority dark"
-	replacedAlone  = "edges replaced in good order"
-	rolledBack     = "nodes given the older release again"
-	wholeCopies    = "whole copies checked"
-	handedOn       = "copies handed on to another backup"
-	outdated       = "modifies from an earlier revision"
-	barsWiped      = "nodes wiped after a lone member's clone"
-	barsPutBack    = "nodes put back after a lone member's clone"
-	backAmidFaults = faultPrefix + "region put back among other faults"
-	regionBack     = faultPrefix + "region put back"
-	proofPrefix    = "starts with proof: "
+	faultPrefix     = "fault: "
+	replaced        = "replicas replaced"
+	rescued         = "refoundings after chance losses"
+	tornFrames      = "unsynced frames lost"
+	superseded      = "runs superseded"
+	revivals        = "replaced machines booted again"
+	retirements     = "edges retired"
+	fencesEnded     = "fences ended"
+	forfeits        = "quotas forfeited"
+	squeezes        = "links lowered under sessions"
+	rankedBreaks    = "breaks of two edges with different classes"
+	unrenewedBreaks = "breaks that restored what nobody renews"
+	movedInTurn     = "edges moved in turn"
+	vigils          = "edges left alone for many minutes"
+	tailsOutlived   = "lost sessions that came back after a minute"
+	tailCalls       = "calls that name a lost tail"
+	rushedDisks     = "disks taken in a rush"
+	darkMinorities  = "blackouts that left a minority dark"
+	replacedAlone   = "edges replaced in good order"
+	rolledBack      = "nodes given the older release again"
+	wholeCopies     = "whole copies checked"
+	handedOn        = "copies handed on to another backup"
+	outdated        = "modifies from an earlier revision"
+	barsWiped       = "nodes wiped after a lone member's clone"
+	barsPutBack     = "nodes put back after a lone member's clone"
+	backAmidFaults  = faultPrefix + "region put back among other faults"
+	regionBack      = faultPrefix + "region put back"
+	proofPrefix     = "starts with proof: "
 )
 
 func (t *trial) tally() {
@@ -75,7 +77,7 @@ func (t *trial) tally() {
 		"reservations restored":       seen.Restored,
 		"restored and kept":           seen.Kept,
 	})
-	for _, name := range []string{faultPrefix + outageOrdered, replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, squeezes, volumesKept, thinPages, vigils, tailsOutlived, darkMinorities, replacedAlone, wholeCopies, handedOn, outdated, rolledBack} {
+	for _, name := range []string{faultPrefix + outageOrdered, replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, squeezes, rankedBreaks, unrenewedBreaks, volumesKept, thinPages, vigils, tailsOutlived, darkMinorities, replacedAlone, wholeCopies, handedOn, outdated, rolledBack} {
 		t.counts[name] += 0
 	}
 	for _, verdict := range []view.Verdict{view.Resumed, view.ClosedLog, view.BoundDisk, view.Broke} {

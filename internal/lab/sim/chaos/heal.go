@@ -101,6 +101,8 @@ func (t *trial) heal() {
 	})
 	if !t.longTerms() && t.chance(0.15) {
 		t.squeeze()
+	} else if !t.longTerms() && t.chance(0.15) {
+		t.comeback()
 	}
 }
 

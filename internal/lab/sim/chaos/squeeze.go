@@ -22,10 +22,7 @@ func (t *trial) squeeze() {
 	if link.Capacity == 0 || len(link.Sharers) == 0 || t.Check.Violation() != nil {
 		return
 	}
-	t.Run(p.MaxTTL + time.Second) // What has filled the links expires, some of it by an earlier max_ttl.
-	if !t.Await(patience, poll, func() bool { return !t.isInUse(unit.LinkID(id)) }) {
-		t.Check.Fail(check.Stuck, "what has filled %s does not expire", link.Name)
-	}
+	t.awaitUnused(unit.LinkID(id))
 	t.impose(func(net *topology.Topology) { net.MaxTTL = ttl })
 	var sessions []*rig.Session
 	for range tries {

@@ -70,14 +70,14 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 	}
 }
 
-// rejected checks that a rejected Reserve holds nothing. Only the reason CatchingUp says nothing
-// of earlier attempts, and a live id gets it only from an edge that cannot confirm it.
+// rejected checks that a rejected Reserve holds nothing. Only a rejection that says so leaves earlier
+// attempts open, and a live id gets that only from an edge that cannot confirm it.
 func (c *Checker) rejected(o *op, a *call.Answer) {
 	c.Counts.Rejects++
 	c.checkGaveWay(o, a)
 	switch {
 	case o.Op != call.Reserve:
-	case a.Reason != call.CatchingUp:
+	case !a.EarlierMayBeLive():
 		c.denied(o, o.about, "is rejected when repeated")
 		for _, earlier := range o.about.open {
 			earlier.refused = earlier.refused || earlier.ticket < o.ticket && earlier.process == o.process

@@ -30,7 +30,7 @@ func TestAfterALostDiskRepeatsAreNotDeniedAndReleasedIDsStayDead(t *testing.T) {
 		s.Start(edge)
 		s.within(time.Second, "it is in doubt", s.inStage(edge, view.InDoubt))
 		for range 20 {
-			if a := s.ask(edge, unshipped); a.Outcome == call.Rejected && a.Reason != call.CatchingUp {
+			if a := s.ask(edge, unshipped); a.Outcome == call.Rejected && !a.EarlierMayBeLive() {
 				s.fatalf("a repeat of a live admit is answered %+v", a)
 			}
 			for _, again := range []call.Request{released, named} {

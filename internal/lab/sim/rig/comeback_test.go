@@ -1,0 +1,150 @@
+package rig_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/rig"
+)
+
+// In these tests edges that share a link lose power on untrusted disks.
+
+func untrustedRanks(tvUpTo plan.Share) func() *topology.Topology {
+	return func() *topology.Topology {
+		net := ranked()
+		net.TrustDisk, net.Classes[2].UpTo = plan.TrustNever, tvUpTo
+		for i := range 3 {
+			net.Stewards = append(net.Stewards, topology.Edge{ID: fmt.Sprint("steward-", i), Region: fmt.Sprint("r", i)})
+		}
+		return net
+	}
+}
+
+const (
+	viewerRate = capacity / 100
+	callRate   = capacity / 1000
+)
+
+func (s *stage) streams(count int, class string, rate unit.Kbps, edge unit.NodeID) (opened []*rig.Session) {
+	for i := range 2 * count {
+		opened = append(opened, s.rankedSession(edge, call.Request{Class: class, Path: "out", Rate: rate, Group: fmt.Sprint(class, i/2)}))
+	}
+	return opened
+}
+
+func TestTheFirstClassRenewsAfterABreakWhicheverEdgeComesBackFirst(t *testing.T) {
+	const viewers, callers, neighbour = 0, 1, 2
+	plain := func(s *stage) (tv, calls []*rig.Session) {
+		return s.sessions(60, "tv", "out", viewerRate, viewers), s.sessions(20, "emergency", "out", callRate, callers)
+	}
+	type story struct {
+		tvUpTo      plan.Share
+		open        func(s *stage) (tv, calls []*rig.Session)
+		first, last unit.NodeID
+		meanwhile   func(s *stage)
+	}
+	for name, o := range map[string]story{
+		"the viewers' edge": {plan.Whole, plain, viewers, callers, nil},
+		"the callers' edge": {plan.Whole, plain, callers, viewers, nil},
+		"under a limit":     {plan.Whole * 99 / 100, plain, viewers, callers, nil},
+		"with groups": {plan.Whole, func(s *stage) (tv, calls []*rig.Session) {
+			calls = s.streams(10, "emergency", callRate, callers)
+			rider := s.rankedSession(callers, call.Request{Class: "tv", Path: "out", Rate: callRate, Group: calls[0].Group})
+			return append(s.streams(60, "tv", viewerRate, viewers), rider), calls
+		}, viewers, callers, nil},
+		"with viewers on both": {plan.Whole, func(s *stage) (tv, calls []*rig.Session) {
+			return s.sessions(60, "tv", "out", viewerRate, viewers, callers), s.sessions(20, "emergency", "out", callRate, callers)
+		}, viewers, callers, nil},
+		"under a new leader": {plan.Whole, plain, viewers, callers, func(s *stage) {
+			leader := s.leaderOf(core)
+			s.Machines[leader].Stop(func() { s.Start(leader) })
+		}},
+		"while a neighbour's viewers want all": {plan.Whole, plain, viewers, callers, func(s *stage) {
+			for range 100 {
+				r := s.request("out", callRate*4, time.Minute)
+				r.Class, r.Wait = "tv", time.Second/10
+				s.ask(neighbour, r)
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, untrustedRanks(o.tvUpTo), 2, func(s *stage) {
+				tv, calls := o.open(s)
+				s.Machines[viewers].PowerOff()
+				s.Machines[callers].PowerOff()
+				s.Start(o.first)
+				s.within(5*time.Second, "the first edge is back", func() bool { return s.Check.Edge(o.first).Ready })
+				if o.meanwhile != nil {
+					o.meanwhile(s)
+				}
+				s.Run(sessionTTL / 4)
+				s.Start(o.last)
+				s.ExpectPrecedence(slices.Concat(tv, calls))
+				s.Run(time.Second)
+				if slices.ContainsFunc(calls, func(c *rig.Session) bool { return !s.Lives(c) }) {
+					s.fatalf("only %d kbps of calls are left", s.Carried(calls))
+				}
+				taken := s.Books(core).Fenced + s.Carried(slices.Concat(tv, calls)) + s.Share(neighbour, core).Used
+				if taken < capacity*90/100 {
+					s.fatalf("viewers have lapsed, although only %d kbps are taken", taken)
+				}
+			})
+		})
+	}
+}
+
+func TestViewersRenewAfterABreakBesideAnEdgeOfViewersThatStaysDark(t *testing.T) {
+	scriptOn(t, untrustedRanks(plan.Whole), 2, func(s *stage) {
+		tv := s.sessions(15, "tv", "out", viewerRate, 0)
+		s.sessions(30, "tv", "out", viewerRate, 1)
+		s.Run(2 * s.Plan().Renewal())
+		s.Machines[0].PowerOff()
+		s.Machines[1].PowerOff()
+		s.Start(0)
+		s.Run(2 * sessionTTL)
+		s.expectCarried("the viewers of the edge that is back", tv, 15*viewerRate)
+	})
+}
+
+func TestANeighbourGetsTheRoomThatNothingAsksToRenew(t *testing.T) {
+	type story struct {
+		percent, beside int
+		class           string
+		restarts        bool
+	}
+	for name, o := range map[string]story{
+		"that fits whole":       {30, 0, "tv", false},
+		"that fits in part":     {55, 0, "tv", false},
+		"of the first class":    {30, 0, "emergency", false},
+		"after a restart":       {17, 60, "tv", true},
+		"on a nearly free link": {15, 0, "tv", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, untrustedRanks(plan.Whole), 2, func(s *stage) {
+				for i := range o.percent + o.beside {
+					r := s.request("out", viewerRate, time.Hour)
+					r.Class = o.class
+					s.obtain(time.Second, "an admit", unit.NodeID(min(i/o.percent, 1)), r)
+				}
+				s.Machines[0].PowerOff()
+				s.Start(0)
+				s.Run(5 * time.Second)
+				if o.restarts {
+					s.Machines[0].Kill()
+					s.Start(0)
+					s.Run(5 * time.Second)
+				}
+				if s.Books(core).Fenced == 0 {
+					s.fatalf("nothing is fenced")
+				}
+				s.ExpectRoomBesideFences(1, core, 3*time.Second)
+			})
+		})
+	}
+}
