@@ -155,6 +155,7 @@ An entry that is **superseded** describes a design that is gone.
 ## Operators and credentials
 
 - [Status that names the remedy](telling-the-operator.md)
+- [Whole paths for tenants, true retry advice, and what is stranded](what-operators-are-told.md)
 - [Showing an edge that admits nothing](what-an-operator-says.md)
 - [What an operator's call may cost](bounded-status.md)
 - [Seeing and changing the cluster from any edge](seeing-the-cluster.md): **partly superseded** by [What an operator's call may cost](bounded-status.md)

@@ -50,6 +50,8 @@ const (
 	Health_HEALTH_OTHER_RELEASE Health = 10
 	// It holds as much as its memory allows, so it takes no new reservation.
 	Health_HEALTH_MEMORY_FULL Health = 11
+	// It has no path, or each of its paths crosses a link that is down, so it admits nothing new.
+	Health_HEALTH_NO_PATH Health = 12
 )
 
 // Enum value maps for Health.
@@ -67,6 +69,7 @@ var (
 		9:  "HEALTH_LOG_FULL",
 		10: "HEALTH_OTHER_RELEASE",
 		11: "HEALTH_MEMORY_FULL",
+		12: "HEALTH_NO_PATH",
 	}
 	Health_value = map[string]int32{
 		"HEALTH_UNSPECIFIED":   0,
@@ -81,6 +84,7 @@ var (
 		"HEALTH_LOG_FULL":      9,
 		"HEALTH_OTHER_RELEASE": 10,
 		"HEALTH_MEMORY_FULL":   11,
+		"HEALTH_NO_PATH":       12,
 	}
 )
 
@@ -293,8 +297,10 @@ type GetClusterRequest struct {
 	LinkFilter string `protobuf:"bytes,3,opt,name=link_filter,json=linkFilter,proto3" json:"link_filter,omitempty"`
 	// The caller has found that the nodes in `unreached` are not running, so the view is not a cut-off one.
 	UnreachedAreDown bool `protobuf:"varint,4,opt,name=unreached_are_down,json=unreachedAreDown,proto3" json:"unreached_are_down,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Do not cut most_refused short.
+	AllRefused    bool `protobuf:"varint,5,opt,name=all_refused,json=allRefused,proto3" json:"all_refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetClusterRequest) Reset() {
@@ -355,6 +361,13 @@ func (x *GetClusterRequest) GetUnreachedAreDown() bool {
 	return false
 }
 
+func (x *GetClusterRequest) GetAllRefused() bool {
+	if x != nil {
+		return x.AllRefused
+	}
+	return false
+}
+
 type GetClusterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster's identity.
@@ -373,7 +386,7 @@ type GetClusterResponse struct {
 	LinkCount uint32 `protobuf:"varint,8,opt,name=link_count,json=linkCount,proto3" json:"link_count,omitempty"`
 	// The sum over edges.
 	Rejects *Rejects `protobuf:"bytes,9,opt,name=rejects,proto3" json:"rejects,omitempty"`
-	// The links on which bandwidth was refused in the last minute, at most 30. Those that are full, or have
+	// The links on which bandwidth was refused in the last minute, at most 30 unless all_refused is set. Those that are full, or have
 	// a class at its limit, come first, and then those that refused most.
 	MostRefused []*Link `protobuf:"bytes,10,rep,name=most_refused,json=mostRefused,proto3" json:"most_refused,omitempty"`
 	// What needs an operator, most urgent first.
@@ -395,7 +408,10 @@ type GetClusterResponse struct {
 	// gathered_at is a time that the peers of seen_from have confirmed, and not merely its wall clock's.
 	TimeConfirmed bool `protobuf:"varint,19,opt,name=time_confirmed,json=timeConfirmed,proto3" json:"time_confirmed,omitempty"`
 	// The outages that are in force or planned, the earliest first.
-	Outages       []*Outage `protobuf:"bytes,30,rep,name=outages,proto3" json:"outages,omitempty"`
+	Outages []*Outage `protobuf:"bytes,30,rep,name=outages,proto3" json:"outages,omitempty"`
+	// How many links have refused bandwidth, before most_refused is cut short.
+	RefusingLinks uint32    `protobuf:"varint,40,opt,name=refusing_links,json=refusingLinks,proto3" json:"refusing_links,omitempty"`
+	Stranded      *Stranded `protobuf:"bytes,41,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -570,6 +586,83 @@ func (x *GetClusterResponse) GetOutages() []*Outage {
 	return nil
 }
 
+func (x *GetClusterResponse) GetRefusingLinks() uint32 {
+	if x != nil {
+		return x.RefusingLinks
+	}
+	return 0
+}
+
+func (x *GetClusterResponse) GetStranded() *Stranded {
+	if x != nil {
+		return x.Stranded
+	}
+	return nil
+}
+
+// Stranded is the reservations that lie on a link that is down, or off their path, as edges last reported.
+type Stranded struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Reservations float64                `protobuf:"fixed64,1,opt,name=reservations,proto3" json:"reservations,omitempty"`
+	// A group counts once for each edge and route.
+	Kbps float64 `protobuf:"fixed64,2,opt,name=kbps,proto3" json:"kbps,omitempty"`
+	// So many edges may have more. They are out of touch, or the upgrade from 0.8.0 is not finished.
+	UnknownEdges  uint32 `protobuf:"varint,3,opt,name=unknown_edges,json=unknownEdges,proto3" json:"unknown_edges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stranded) Reset() {
+	*x = Stranded{}
+	mi := &file_headroom_v1_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stranded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stranded) ProtoMessage() {}
+
+func (x *Stranded) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stranded.ProtoReflect.Descriptor instead.
+func (*Stranded) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Stranded) GetReservations() float64 {
+	if x != nil {
+		return x.Reservations
+	}
+	return 0
+}
+
+func (x *Stranded) GetKbps() float64 {
+	if x != nil {
+		return x.Kbps
+	}
+	return 0
+}
+
+func (x *Stranded) GetUnknownEdges() uint32 {
+	if x != nil {
+		return x.UnknownEdges
+	}
+	return 0
+}
+
 // Outage is one reason for which a circuit, a duct or a node carries nothing for a time.
 type Outage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -596,7 +689,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_headroom_v1_status_proto_msgTypes[4]
+	mi := &file_headroom_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +701,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[4]
+	mi := &file_headroom_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +714,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Outage) GetName() string {
@@ -707,7 +800,7 @@ type Address struct {
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_headroom_v1_status_proto_msgTypes[5]
+	mi := &file_headroom_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +812,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[5]
+	mi := &file_headroom_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +825,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Address) GetId() string {
@@ -764,14 +857,16 @@ type Problem struct {
 	// Which machines to power up or which command to run, and what that command attests.
 	Remedy string `protobuf:"bytes,2,opt,name=remedy,proto3" json:"remedy,omitempty"`
 	// It freezes capacity, or stops an edge, a steward or a link.
-	Critical      bool `protobuf:"varint,3,opt,name=critical,proto3" json:"critical,omitempty"`
+	Critical bool `protobuf:"varint,3,opt,name=critical,proto3" json:"critical,omitempty"`
+	// All the nodes or links that it is about, if text names only some of them.
+	AllNamed      []string `protobuf:"bytes,4,rep,name=all_named,json=allNamed,proto3" json:"all_named,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_headroom_v1_status_proto_msgTypes[6]
+	mi := &file_headroom_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +878,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[6]
+	mi := &file_headroom_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +891,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Problem) GetText() string {
@@ -818,6 +913,13 @@ func (x *Problem) GetCritical() bool {
 		return x.Critical
 	}
 	return false
+}
+
+func (x *Problem) GetAllNamed() []string {
+	if x != nil {
+		return x.AllNamed
+	}
+	return nil
 }
 
 // Steward is a Raft group that keeps the books of some links.
@@ -848,7 +950,7 @@ type Steward struct {
 
 func (x *Steward) Reset() {
 	*x = Steward{}
-	mi := &file_headroom_v1_status_proto_msgTypes[7]
+	mi := &file_headroom_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +962,7 @@ func (x *Steward) String() string {
 func (*Steward) ProtoMessage() {}
 
 func (x *Steward) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[7]
+	mi := &file_headroom_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +975,7 @@ func (x *Steward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steward.ProtoReflect.Descriptor instead.
 func (*Steward) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Steward) GetId() string {
@@ -981,14 +1083,17 @@ type EdgeSummary struct {
 	// Its home steward, if it answers nothing until that has checked it in.
 	AwaitedHome string `protobuf:"bytes,19,opt,name=awaited_home,json=awaitedHome,proto3" json:"awaited_home,omitempty"`
 	// An operator has freed all of its quota, which has ended its reservations, and it has not been back since.
-	Forfeited     bool `protobuf:"varint,20,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
+	Forfeited bool `protobuf:"varint,20,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
+	// Its part of the cluster's stranded reservations. They are zero if that is not known.
+	Stranded      uint32  `protobuf:"varint,40,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	StrandedKbps  float64 `protobuf:"fixed64,41,opt,name=stranded_kbps,json=strandedKbps,proto3" json:"stranded_kbps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EdgeSummary) Reset() {
 	*x = EdgeSummary{}
-	mi := &file_headroom_v1_status_proto_msgTypes[8]
+	mi := &file_headroom_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1105,7 @@ func (x *EdgeSummary) String() string {
 func (*EdgeSummary) ProtoMessage() {}
 
 func (x *EdgeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[8]
+	mi := &file_headroom_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1118,7 @@ func (x *EdgeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeSummary.ProtoReflect.Descriptor instead.
 func (*EdgeSummary) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EdgeSummary) GetId() string {
@@ -1156,6 +1261,20 @@ func (x *EdgeSummary) GetForfeited() bool {
 	return false
 }
 
+func (x *EdgeSummary) GetStranded() uint32 {
+	if x != nil {
+		return x.Stranded
+	}
+	return 0
+}
+
+func (x *EdgeSummary) GetStrandedKbps() float64 {
+	if x != nil {
+		return x.StrandedKbps
+	}
+	return 0
+}
+
 // Rejects counts rejections by reason since an edge last started.
 type Rejects struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1173,7 +1292,7 @@ type Rejects struct {
 
 func (x *Rejects) Reset() {
 	*x = Rejects{}
-	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	mi := &file_headroom_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1304,7 @@ func (x *Rejects) String() string {
 func (*Rejects) ProtoMessage() {}
 
 func (x *Rejects) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	mi := &file_headroom_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1317,7 @@ func (x *Rejects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejects.ProtoReflect.Descriptor instead.
 func (*Rejects) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Rejects) GetLinkFull() float64 {
@@ -1273,7 +1392,8 @@ type Link struct {
 	FrozenKbps float64 `protobuf:"fixed64,7,opt,name=frozen_kbps,json=frozenKbps,proto3" json:"frozen_kbps,omitempty"`
 	// Still held above a lowered capacity. It drains as reservations end. It is zero only once the link is known to fit.
 	ExcessKbps float64 `protobuf:"fixed64,8,opt,name=excess_kbps,json=excessKbps,proto3" json:"excess_kbps,omitempty"`
-	// The sum of the rates that were refused on it in about the last minute. Each retry counts.
+	// The sum of the rates that were refused on it in the minute before each edge's last report. Each id, and each
+	// group of an edge, counts once. Edges that are out of touch are left out.
 	RefusedKbps float64 `protobuf:"fixed64,9,opt,name=refused_kbps,json=refusedKbps,proto3" json:"refused_kbps,omitempty"`
 	// An operator has declared it cut, or an outage covers it.
 	Down   bool              `protobuf:"varint,10,opt,name=down,proto3" json:"down,omitempty"`
@@ -1292,7 +1412,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_headroom_v1_status_proto_msgTypes[10]
+	mi := &file_headroom_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1424,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[10]
+	mi := &file_headroom_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1437,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Link) GetId() string {
@@ -1434,7 +1554,7 @@ type GetLinkRequest struct {
 
 func (x *GetLinkRequest) Reset() {
 	*x = GetLinkRequest{}
-	mi := &file_headroom_v1_status_proto_msgTypes[11]
+	mi := &file_headroom_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1566,7 @@ func (x *GetLinkRequest) String() string {
 func (*GetLinkRequest) ProtoMessage() {}
 
 func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[11]
+	mi := &file_headroom_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1579,7 @@ func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkRequest.ProtoReflect.Descriptor instead.
 func (*GetLinkRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetLinkRequest) GetId() string {
@@ -1484,7 +1604,7 @@ type GetLinkResponse struct {
 
 func (x *GetLinkResponse) Reset() {
 	*x = GetLinkResponse{}
-	mi := &file_headroom_v1_status_proto_msgTypes[12]
+	mi := &file_headroom_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1616,7 @@ func (x *GetLinkResponse) String() string {
 func (*GetLinkResponse) ProtoMessage() {}
 
 func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[12]
+	mi := &file_headroom_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1629,7 @@ func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkResponse.ProtoReflect.Descriptor instead.
 func (*GetLinkResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetLinkResponse) GetLink() *Link {
@@ -1553,7 +1673,7 @@ type ClassLimit struct {
 
 func (x *ClassLimit) Reset() {
 	*x = ClassLimit{}
-	mi := &file_headroom_v1_status_proto_msgTypes[13]
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1685,7 @@ func (x *ClassLimit) String() string {
 func (*ClassLimit) ProtoMessage() {}
 
 func (x *ClassLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[13]
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1698,7 @@ func (x *ClassLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassLimit.ProtoReflect.Descriptor instead.
 func (*ClassLimit) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClassLimit) GetClass() string {
@@ -1620,7 +1740,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	mi := &file_headroom_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1752,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	mi := &file_headroom_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1765,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Holder) GetEdge() string {
@@ -1700,7 +1820,7 @@ type GetEdgeRequest struct {
 
 func (x *GetEdgeRequest) Reset() {
 	*x = GetEdgeRequest{}
-	mi := &file_headroom_v1_status_proto_msgTypes[15]
+	mi := &file_headroom_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1832,7 @@ func (x *GetEdgeRequest) String() string {
 func (*GetEdgeRequest) ProtoMessage() {}
 
 func (x *GetEdgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[15]
+	mi := &file_headroom_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1845,7 @@ func (x *GetEdgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEdgeRequest.ProtoReflect.Descriptor instead.
 func (*GetEdgeRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetEdgeRequest) GetId() string {
@@ -1778,6 +1898,8 @@ type GetEdgeResponse struct {
 	FencedUntil *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=fenced_until,json=fencedUntil,proto3" json:"fenced_until,omitempty"`
 	// Its reservations that lie on a link that is down, or have not been moved to their path's links.
 	Stranded uint32 `protobuf:"varint,24,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// Their bandwidth.
+	StrandedKbps float64 `protobuf:"fixed64,110,opt,name=stranded_kbps,json=strandedKbps,proto3" json:"stranded_kbps,omitempty"`
 	// What it made of its disk when it started, in words.
 	Verdict string `protobuf:"bytes,25,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// Why it would not believe its disk after a power loss, if it would not.
@@ -1811,7 +1933,7 @@ type GetEdgeResponse struct {
 
 func (x *GetEdgeResponse) Reset() {
 	*x = GetEdgeResponse{}
-	mi := &file_headroom_v1_status_proto_msgTypes[16]
+	mi := &file_headroom_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1945,7 @@ func (x *GetEdgeResponse) String() string {
 func (*GetEdgeResponse) ProtoMessage() {}
 
 func (x *GetEdgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[16]
+	mi := &file_headroom_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1958,7 @@ func (x *GetEdgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEdgeResponse.ProtoReflect.Descriptor instead.
 func (*GetEdgeResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetEdgeResponse) GetId() string {
@@ -2021,6 +2143,13 @@ func (x *GetEdgeResponse) GetStranded() uint32 {
 	return 0
 }
 
+func (x *GetEdgeResponse) GetStrandedKbps() float64 {
+	if x != nil {
+		return x.StrandedKbps
+	}
+	return 0
+}
+
 func (x *GetEdgeResponse) GetVerdict() string {
 	if x != nil {
 		return x.Verdict
@@ -2132,7 +2261,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_headroom_v1_status_proto_msgTypes[17]
+	mi := &file_headroom_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2273,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[17]
+	mi := &file_headroom_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2286,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Fence) GetName() string {
@@ -2223,7 +2352,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_headroom_v1_status_proto_msgTypes[18]
+	mi := &file_headroom_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2364,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[18]
+	mi := &file_headroom_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2377,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Share) GetLink() string {
@@ -2349,7 +2478,7 @@ type ClassShare struct {
 
 func (x *ClassShare) Reset() {
 	*x = ClassShare{}
-	mi := &file_headroom_v1_status_proto_msgTypes[19]
+	mi := &file_headroom_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2490,7 @@ func (x *ClassShare) String() string {
 func (*ClassShare) ProtoMessage() {}
 
 func (x *ClassShare) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[19]
+	mi := &file_headroom_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2503,7 @@ func (x *ClassShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassShare.ProtoReflect.Descriptor instead.
 func (*ClassShare) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClassShare) GetClass() string {
@@ -2416,7 +2545,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_headroom_v1_status_proto_msgTypes[20]
+	mi := &file_headroom_v1_status_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2557,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[20]
+	mi := &file_headroom_v1_status_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2570,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{20}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Backup) GetEdge() string {
@@ -2469,13 +2598,15 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x03run\x18\x03 \x01(\tR\x03run\x12!\n" +
 	"\fearlier_runs\x18\x04 \x03(\tR\vearlierRuns\x12\x18\n" +
 	"\aattempt\x18\x05 \x01(\x04R\aattempt\"\x16\n" +
-	"\x14ReportExportResponse\"\x8e\x01\n" +
+	"\x14ReportExportResponse\"\xaf\x01\n" +
 	"\x11GetClusterRequest\x12\x14\n" +
 	"\x05links\x18\x01 \x01(\rR\x05links\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x1f\n" +
 	"\vlink_filter\x18\x03 \x01(\tR\n" +
 	"linkFilter\x12,\n" +
-	"\x12unreached_are_down\x18\x04 \x01(\bR\x10unreachedAreDown\"\xe6\x06\n" +
+	"\x12unreached_are_down\x18\x04 \x01(\bR\x10unreachedAreDown\x12\x1f\n" +
+	"\vall_refused\x18\x05 \x01(\bR\n" +
+	"allRefused\"\xc0\a\n" +
 	"\x12GetClusterResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1b\n" +
 	"\tseen_from\x18\x02 \x01(\tR\bseenFrom\x12;\n" +
@@ -2500,7 +2631,13 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"frozenKbps\x12!\n" +
 	"\ffrozen_links\x18\x12 \x01(\rR\vfrozenLinks\x12%\n" +
 	"\x0etime_confirmed\x18\x13 \x01(\bR\rtimeConfirmed\x12-\n" +
-	"\aoutages\x18\x1e \x03(\v2\x13.headroom.v1.OutageR\aoutages\"\xba\x02\n" +
+	"\aoutages\x18\x1e \x03(\v2\x13.headroom.v1.OutageR\aoutages\x12%\n" +
+	"\x0erefusing_links\x18( \x01(\rR\rrefusingLinks\x121\n" +
+	"\bstranded\x18) \x01(\v2\x15.headroom.v1.StrandedR\bstranded\"g\n" +
+	"\bStranded\x12\"\n" +
+	"\freservations\x18\x01 \x01(\x01R\freservations\x12\x12\n" +
+	"\x04kbps\x18\x02 \x01(\x01R\x04kbps\x12#\n" +
+	"\runknown_edges\x18\x03 \x01(\rR\funknownEdges\"\xba\x02\n" +
 	"\x06Outage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x19\n" +
@@ -2516,11 +2653,12 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\aAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +
-	"\arefuses\x18\x03 \x01(\bR\arefuses\"Q\n" +
+	"\arefuses\x18\x03 \x01(\bR\arefuses\"n\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n" +
 	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12\x1a\n" +
-	"\bcritical\x18\x03 \x01(\bR\bcritical\"\x82\x02\n" +
+	"\bcritical\x18\x03 \x01(\bR\bcritical\x12\x1b\n" +
+	"\tall_named\x18\x04 \x03(\tR\ballNamed\"\x82\x02\n" +
 	"\aSteward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
@@ -2531,7 +2669,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\awaiting\x18\a \x03(\tR\awaiting\x12\x12\n" +
 	"\x04lost\x18\b \x03(\tR\x04lost\x12\x1c\n" +
 	"\tforgetful\x18\f \x01(\bR\tforgetful\x12\x18\n" +
-	"\aunasked\x18\r \x01(\rR\aunasked\"\xa6\x06\n" +
+	"\aunasked\x18\r \x01(\rR\aunasked\"\xe7\x06\n" +
 	"\vEdgeSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12+\n" +
@@ -2556,7 +2694,9 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\aunasked\x18\x11 \x01(\bR\aunasked\x12%\n" +
 	"\x0eadmits_nothing\x18\x12 \x01(\bR\radmitsNothing\x12!\n" +
 	"\fawaited_home\x18\x13 \x01(\tR\vawaitedHome\x12\x1c\n" +
-	"\tforfeited\x18\x14 \x01(\bR\tforfeited\x1a9\n" +
+	"\tforfeited\x18\x14 \x01(\bR\tforfeited\x12\x1a\n" +
+	"\bstranded\x18( \x01(\rR\bstranded\x12#\n" +
+	"\rstranded_kbps\x18) \x01(\x01R\fstrandedKbps\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfe\x01\n" +
@@ -2617,7 +2757,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"returns_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\treturnsAt\x12\x18\n" +
 	"\aunknown\x18\x06 \x01(\bR\aunknown\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xa0\r\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xc5\r\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x14\n" +
@@ -2650,7 +2790,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"last_heard\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\tlastHeard\x12=\n" +
 	"\ffenced_until\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\vfencedUntil\x12\x1a\n" +
-	"\bstranded\x18\x18 \x01(\rR\bstranded\x12\x18\n" +
+	"\bstranded\x18\x18 \x01(\rR\bstranded\x12#\n" +
+	"\rstranded_kbps\x18n \x01(\x01R\fstrandedKbps\x12\x18\n" +
 	"\averdict\x18\x19 \x01(\tR\averdict\x121\n" +
 	"\x15why_power_loss_fences\x18\x1a \x01(\tR\x12whyPowerLossFences\x12+\n" +
 	"\x0fclock_drift_ppm\x18( \x01(\x11H\x00R\rclockDriftPpm\x88\x01\x01\x12'\n" +
@@ -2702,7 +2843,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x04full\x18\x04 \x01(\bR\x04full\"9\n" +
 	"\x06Backup\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x1b\n" +
-	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp*\x8c\x02\n" +
+	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp*\xa0\x02\n" +
 	"\x06Health\x12\x16\n" +
 	"\x12HEALTH_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tHEALTH_OK\x10\x01\x12\x11\n" +
@@ -2716,7 +2857,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x0fHEALTH_LOG_FULL\x10\t\x12\x18\n" +
 	"\x14HEALTH_OTHER_RELEASE\x10\n" +
 	"\x12\x16\n" +
-	"\x12HEALTH_MEMORY_FULL\x10\v*S\n" +
+	"\x12HEALTH_MEMORY_FULL\x10\v\x12\x12\n" +
+	"\x0eHEALTH_NO_PATH\x10\f*S\n" +
 	"\tPowerLoss\x12\x1a\n" +
 	"\x16POWER_LOSS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPOWER_LOSS_FREE\x10\x01\x12\x15\n" +
@@ -2741,7 +2883,7 @@ func file_headroom_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_headroom_v1_status_proto_goTypes = []any{
 	(Health)(0),                   // 0: headroom.v1.Health
 	(PowerLoss)(0),                // 1: headroom.v1.PowerLoss
@@ -2749,86 +2891,88 @@ var file_headroom_v1_status_proto_goTypes = []any{
 	(*ReportExportResponse)(nil),  // 3: headroom.v1.ReportExportResponse
 	(*GetClusterRequest)(nil),     // 4: headroom.v1.GetClusterRequest
 	(*GetClusterResponse)(nil),    // 5: headroom.v1.GetClusterResponse
-	(*Outage)(nil),                // 6: headroom.v1.Outage
-	(*Address)(nil),               // 7: headroom.v1.Address
-	(*Problem)(nil),               // 8: headroom.v1.Problem
-	(*Steward)(nil),               // 9: headroom.v1.Steward
-	(*EdgeSummary)(nil),           // 10: headroom.v1.EdgeSummary
-	(*Rejects)(nil),               // 11: headroom.v1.Rejects
-	(*Link)(nil),                  // 12: headroom.v1.Link
-	(*GetLinkRequest)(nil),        // 13: headroom.v1.GetLinkRequest
-	(*GetLinkResponse)(nil),       // 14: headroom.v1.GetLinkResponse
-	(*ClassLimit)(nil),            // 15: headroom.v1.ClassLimit
-	(*Holder)(nil),                // 16: headroom.v1.Holder
-	(*GetEdgeRequest)(nil),        // 17: headroom.v1.GetEdgeRequest
-	(*GetEdgeResponse)(nil),       // 18: headroom.v1.GetEdgeResponse
-	(*Fence)(nil),                 // 19: headroom.v1.Fence
-	(*Share)(nil),                 // 20: headroom.v1.Share
-	(*ClassShare)(nil),            // 21: headroom.v1.ClassShare
-	(*Backup)(nil),                // 22: headroom.v1.Backup
-	nil,                           // 23: headroom.v1.EdgeSummary.LabelsEntry
-	nil,                           // 24: headroom.v1.Link.LabelsEntry
-	nil,                           // 25: headroom.v1.GetEdgeResponse.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 27: google.protobuf.Duration
+	(*Stranded)(nil),              // 6: headroom.v1.Stranded
+	(*Outage)(nil),                // 7: headroom.v1.Outage
+	(*Address)(nil),               // 8: headroom.v1.Address
+	(*Problem)(nil),               // 9: headroom.v1.Problem
+	(*Steward)(nil),               // 10: headroom.v1.Steward
+	(*EdgeSummary)(nil),           // 11: headroom.v1.EdgeSummary
+	(*Rejects)(nil),               // 12: headroom.v1.Rejects
+	(*Link)(nil),                  // 13: headroom.v1.Link
+	(*GetLinkRequest)(nil),        // 14: headroom.v1.GetLinkRequest
+	(*GetLinkResponse)(nil),       // 15: headroom.v1.GetLinkResponse
+	(*ClassLimit)(nil),            // 16: headroom.v1.ClassLimit
+	(*Holder)(nil),                // 17: headroom.v1.Holder
+	(*GetEdgeRequest)(nil),        // 18: headroom.v1.GetEdgeRequest
+	(*GetEdgeResponse)(nil),       // 19: headroom.v1.GetEdgeResponse
+	(*Fence)(nil),                 // 20: headroom.v1.Fence
+	(*Share)(nil),                 // 21: headroom.v1.Share
+	(*ClassShare)(nil),            // 22: headroom.v1.ClassShare
+	(*Backup)(nil),                // 23: headroom.v1.Backup
+	nil,                           // 24: headroom.v1.EdgeSummary.LabelsEntry
+	nil,                           // 25: headroom.v1.Link.LabelsEntry
+	nil,                           // 26: headroom.v1.GetEdgeResponse.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
 }
 var file_headroom_v1_status_proto_depIdxs = []int32{
-	26, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
-	9,  // 1: headroom.v1.GetClusterResponse.stewards:type_name -> headroom.v1.Steward
-	10, // 2: headroom.v1.GetClusterResponse.edges:type_name -> headroom.v1.EdgeSummary
-	12, // 3: headroom.v1.GetClusterResponse.links:type_name -> headroom.v1.Link
-	11, // 4: headroom.v1.GetClusterResponse.rejects:type_name -> headroom.v1.Rejects
-	12, // 5: headroom.v1.GetClusterResponse.most_refused:type_name -> headroom.v1.Link
-	8,  // 6: headroom.v1.GetClusterResponse.problems:type_name -> headroom.v1.Problem
-	27, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
-	7,  // 8: headroom.v1.GetClusterResponse.unreached:type_name -> headroom.v1.Address
-	6,  // 9: headroom.v1.GetClusterResponse.outages:type_name -> headroom.v1.Outage
-	26, // 10: headroom.v1.Outage.from:type_name -> google.protobuf.Timestamp
-	26, // 11: headroom.v1.Outage.until:type_name -> google.protobuf.Timestamp
-	26, // 12: headroom.v1.Outage.made_at:type_name -> google.protobuf.Timestamp
-	0,  // 13: headroom.v1.EdgeSummary.health:type_name -> headroom.v1.Health
-	26, // 14: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
-	11, // 15: headroom.v1.EdgeSummary.rejects:type_name -> headroom.v1.Rejects
-	1,  // 16: headroom.v1.EdgeSummary.power_loss:type_name -> headroom.v1.PowerLoss
-	23, // 17: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
-	26, // 18: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
-	24, // 19: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
-	12, // 20: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
-	16, // 21: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
-	15, // 22: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
-	0,  // 23: headroom.v1.Holder.health:type_name -> headroom.v1.Health
-	26, // 24: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
-	27, // 25: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
-	26, // 26: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
-	11, // 27: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
-	20, // 28: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
-	22, // 29: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
-	25, // 30: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
-	1,  // 31: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
-	26, // 32: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	26, // 33: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
-	26, // 34: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
-	19, // 35: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
-	26, // 36: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
-	26, // 37: headroom.v1.GetEdgeResponse.dates_wanted_until:type_name -> google.protobuf.Timestamp
-	26, // 38: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
-	26, // 39: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
-	26, // 40: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
-	26, // 41: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
-	21, // 42: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
-	4,  // 43: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
-	13, // 44: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
-	17, // 45: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
-	2,  // 46: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
-	5,  // 47: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
-	14, // 48: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
-	18, // 49: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
-	3,  // 50: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
-	47, // [47:51] is the sub-list for method output_type
-	43, // [43:47] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	27, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
+	10, // 1: headroom.v1.GetClusterResponse.stewards:type_name -> headroom.v1.Steward
+	11, // 2: headroom.v1.GetClusterResponse.edges:type_name -> headroom.v1.EdgeSummary
+	13, // 3: headroom.v1.GetClusterResponse.links:type_name -> headroom.v1.Link
+	12, // 4: headroom.v1.GetClusterResponse.rejects:type_name -> headroom.v1.Rejects
+	13, // 5: headroom.v1.GetClusterResponse.most_refused:type_name -> headroom.v1.Link
+	9,  // 6: headroom.v1.GetClusterResponse.problems:type_name -> headroom.v1.Problem
+	28, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
+	8,  // 8: headroom.v1.GetClusterResponse.unreached:type_name -> headroom.v1.Address
+	7,  // 9: headroom.v1.GetClusterResponse.outages:type_name -> headroom.v1.Outage
+	6,  // 10: headroom.v1.GetClusterResponse.stranded:type_name -> headroom.v1.Stranded
+	27, // 11: headroom.v1.Outage.from:type_name -> google.protobuf.Timestamp
+	27, // 12: headroom.v1.Outage.until:type_name -> google.protobuf.Timestamp
+	27, // 13: headroom.v1.Outage.made_at:type_name -> google.protobuf.Timestamp
+	0,  // 14: headroom.v1.EdgeSummary.health:type_name -> headroom.v1.Health
+	27, // 15: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
+	12, // 16: headroom.v1.EdgeSummary.rejects:type_name -> headroom.v1.Rejects
+	1,  // 17: headroom.v1.EdgeSummary.power_loss:type_name -> headroom.v1.PowerLoss
+	24, // 18: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
+	27, // 19: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
+	25, // 20: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
+	13, // 21: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
+	17, // 22: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
+	16, // 23: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
+	0,  // 24: headroom.v1.Holder.health:type_name -> headroom.v1.Health
+	27, // 25: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
+	28, // 26: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
+	27, // 27: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
+	12, // 28: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
+	21, // 29: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
+	23, // 30: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
+	26, // 31: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
+	1,  // 32: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
+	27, // 33: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	27, // 34: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
+	27, // 35: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
+	20, // 36: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
+	27, // 37: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
+	27, // 38: headroom.v1.GetEdgeResponse.dates_wanted_until:type_name -> google.protobuf.Timestamp
+	27, // 39: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
+	27, // 40: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
+	27, // 41: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
+	27, // 42: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
+	22, // 43: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
+	4,  // 44: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
+	14, // 45: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
+	18, // 46: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
+	2,  // 47: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
+	5,  // 48: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
+	15, // 49: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
+	19, // 50: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
+	3,  // 51: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
+	48, // [48:52] is the sub-list for method output_type
+	44, // [44:48] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_status_proto_init() }
@@ -2836,14 +2980,14 @@ func file_headroom_v1_status_proto_init() {
 	if File_headroom_v1_status_proto != nil {
 		return
 	}
-	file_headroom_v1_status_proto_msgTypes[16].OneofWrappers = []any{}
+	file_headroom_v1_status_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_status_proto_rawDesc), len(file_headroom_v1_status_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
