@@ -76,7 +76,7 @@ func (f *gatewayFlags) run(cmd *cobra.Command, log *slog.Logger) (err error) {
 		return err
 	}
 	defer l.Close()
-	serveRx, err := f.rx.open(fleet, config.Metrics, log)
+	serveRx, err := f.rx.open(fleet, config.TLS, config.Metrics, log)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,6 +18,7 @@ import (
 
 	"headroom/client"
 	"headroom/internal/host/nodedir"
+	"headroom/internal/host/pki"
 	"headroom/internal/serve/rx"
 )
 
@@ -23,6 +26,7 @@ import (
 type rxDoor struct {
 	address string
 	peers   []string
+	peerCA  string
 	config  rx.Config
 }
 
@@ -30,6 +34,7 @@ func (d *rxDoor) register(cmd *cobra.Command) {
 	flags, c := cmd.Flags(), &d.config
 	flags.StringVar(&d.address, "rx", "", "also serve Diameter Rx at this `host:port`; its usual port is 3868")
 	flags.StringSliceVar(&d.peers, "rx-peer", nil, "an Rx peer's Origin-Host and its IP address or prefix, as `NAME=ADDRESS`; repeatable, and needed off loopback")
+	flags.StringVar(&d.peerCA, "rx-peer-ca", "", "serve Rx only over TLS, with --cert, to peers whose certificate names them and is from an authority in this PEM `FILE`")
 	flags.StringVar(&c.Host, "rx-host", "", "the gateway's Origin-Host (default: this machine's `name`, or localhost on loopback)")
 	flags.StringVar(&c.Realm, "rx-realm", "", "the gateway's Origin-Realm (default: each peer's own `realm`)")
 	flags.StringVar(&c.UpPath, "rx-up-path", "up", "the `path` of what a subscriber sends in a call")
@@ -41,7 +46,7 @@ func (d *rxDoor) register(cmd *cobra.Command) {
 }
 
 // open checks the flags and listens. Without --rx, serve is nil.
-func (d *rxDoor) open(fleet *client.Fleet, metrics prometheus.Registerer, log *slog.Logger) (serve func(context.Context) error, err error) {
+func (d *rxDoor) open(fleet *client.Fleet, ownTLS *tls.Config, metrics prometheus.Registerer, log *slog.Logger) (serve func(context.Context) error, err error) {
 	if err := d.check(fleet.Directory()); err != nil || d.address == "" {
 		return nil, err
 	}
@@ -53,6 +58,16 @@ func (d *rxDoor) open(fleet *client.Fleet, metrics prometheus.Registerer, log *s
 			return nil, fmt.Errorf("--rx-peer %q: %w", text, err)
 		}
 		c.Peers = append(c.Peers, peer)
+	}
+	if d.peerCA != "" {
+		if ownTLS == nil {
+			return nil, usagef("--rx-peer-ca needs --cert, which 'headroom cert gateway' makes")
+		}
+		authorities, err := pki.Watch(log, func() ([]*x509.Certificate, error) { return pki.LoadAuthorities(d.peerCA) }, d.peerCA)
+		if err != nil {
+			return nil, fmt.Errorf("--rx-peer-ca: %w", err)
+		}
+		c.TLS, c.PeerAuthorities = ownTLS, authorities.Current
 	}
 	if c.Host, err = d.host(); err != nil {
 		return nil, err
@@ -70,7 +85,7 @@ func (d *rxDoor) open(fleet *client.Fleet, metrics prometheus.Registerer, log *s
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
-	log.Info("serving Diameter Rx", "address", l.Addr().String(), "origin_host", c.Host, "lifetime", min(c.Lifetime, c.Fleet.MaxTTL()).String(), "file", c.Notebook)
+	log.Info("serving Diameter Rx", "address", l.Addr().String(), "tls", c.TLS != nil, "origin_host", c.Host, "lifetime", min(c.Lifetime, c.Fleet.MaxTTL()).String(), "file", c.Notebook)
 	return func(ctx context.Context) error { return server.Serve(ctx, l) }, nil
 }
 
@@ -83,6 +98,8 @@ func (d *rxDoor) check(cluster *client.Directory) error {
 	switch {
 	case d.address == "" && len(d.peers) > 0:
 		return errors.New("--rx-peer needs --rx")
+	case d.address == "" && d.peerCA != "":
+		return errors.New("--rx-peer-ca needs --rx")
 	case d.address != "" && len(d.peers) == 0 && !nodedir.IsLoopback(d.address):
 		return fmt.Errorf("--rx %s is not a host:port on loopback, so list who may use it with --rx-peer NAME=ADDRESS", d.address)
 	case d.config.Lifetime < time.Second:

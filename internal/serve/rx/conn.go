@@ -3,6 +3,8 @@ package rx
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -44,6 +46,7 @@ var (
 type conn struct {
 	server *Server
 	socket net.Conn
+	stream net.Conn // This is the socket, or TLS over it.
 	from   netip.Addr
 	out    outbox
 	calls  sync.WaitGroup // These are the requests that are not answered yet.
@@ -52,9 +55,10 @@ type conn struct {
 	agent  atomic.Bool   // It passes on the messages of other hosts.
 
 	// The exchange of capabilities sets these, before anybody else can see the connection.
-	peer   identity
-	realm  string
-	origin diameter.AVPs // This is the gateway's own host and realm.
+	peer        identity
+	realm       string
+	origin      diameter.AVPs     // This is the gateway's own host and realm.
+	certificate *x509.Certificate // This is the peer's, or nil without TLS.
 
 	// Only the reader uses these.
 	heard    time.Time
@@ -88,6 +92,9 @@ func (c *conn) serve(ctx context.Context) {
 	c.calls.Wait()
 	c.out.flush()
 
+	if secured, ok := c.stream.(*tls.Conn); ok {
+		_ = secured.CloseWrite() // The peer may be gone.
+	}
 	// Closing with input unread would reset the connection, which can destroy the last answer.
 	if tcp, ok := c.socket.(*net.TCPConn); ok {
 		_, _ = tcp.CloseWrite(), tcp.SetReadDeadline(time.Now().Add(farewellTime))
@@ -99,7 +106,10 @@ func (c *conn) serve(ctx context.Context) {
 // read returns why the connection must end.
 func (c *conn) read(ctx context.Context) error {
 	time.Sleep(rand.N(greetingSpread))
-	in := bufio.NewReaderSize(c.socket, maxMessageBytes)
+	if err := c.shakeHands(ctx); err != nil {
+		return err
+	}
+	in := bufio.NewReaderSize(c.stream, maxMessageBytes)
 	c.heard = time.Now()
 	err := c.socket.SetReadDeadline(c.heard.Add(tick))
 	for awake := c.heard; err == nil; {

@@ -37,9 +37,11 @@ func (c *conn) greet(m diameter.Message) *result {
 		return refused
 	case !c.server.peers.listed.has(peer, c.from):
 		return unlisted(diameter.UnknownPeer, peer, c.from)
+	case !c.isCertifiedAs(peer):
+		return uncertified(diameter.UnknownPeer, peer)
 	case !offers(m.Body, rxApp) && !relay:
 		return refusal(diameter.NoCommonApplication, "only Rx is served here, which is application %d", rxApp)
-	case namesSecurity && !m.Body.Says(avp.InbandSecurityID, noInbandSecurity):
+	case namesSecurity && c.certificate == nil && !m.Body.Says(avp.InbandSecurityID, noInbandSecurity):
 		return refusal(diameter.NoCommonSecurity, "this port has no TLS")
 	}
 	c.peer, c.realm, c.origin = peer, realm, c.server.origin(realm)
@@ -53,6 +55,10 @@ func (c *conn) greet(m diameter.Message) *result {
 
 func unlisted(code diameter.Result, peer identity, from netip.Addr) *result {
 	return refusal(code, "the gateway has no --rx-peer %s=%s", peer, from)
+}
+
+func uncertified(code diameter.Result, peer identity) *result {
+	return refusal(code, "the connection's certificate does not name %s", peer)
 }
 
 func offers(body diameter.AVPs, application uint32) bool {
@@ -89,6 +95,8 @@ func (c *conn) sender(body diameter.AVPs) (identity, *result) {
 		return "", refusal(diameter.AuthorizationRejected, "%s is no relay and has added no Route-Record, so it cannot speak for %s", c.peer, host)
 	case !c.server.peers.listed.has(host, c.from):
 		return "", unlisted(diameter.AuthorizationRejected, host, c.from)
+	case !c.isCertifiedAs(host):
+		return "", uncertified(diameter.AuthorizationRejected, host)
 	}
 	c.agent.Store(true)
 	c.server.peers.noteRealm(host, realm)

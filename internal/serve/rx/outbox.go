@@ -1,6 +1,7 @@
 package rx
 
 import (
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ const (
 // outbox writes to a socket without ever holding up its callers. What gathers during one write goes out in the next.
 type outbox struct {
 	socket net.Conn
+	stream io.Writer // This may be TLS over the socket. To close it could block.
 
 	mu      sync.Mutex
 	unsent  []byte
@@ -49,7 +51,7 @@ func (o *outbox) write() {
 		o.unsent = nil
 		o.mu.Unlock()
 		_ = o.socket.SetWriteDeadline(time.Now().Add(writePatience)) // If this fails, so does the write.
-		_, err := o.socket.Write(batch)
+		_, err := o.stream.Write(batch)
 		o.mu.Lock()
 		if err != nil {
 			o.giveUp()

@@ -115,7 +115,7 @@ func (b *switchboard) route(to identity, turn int, tried []life) (via *conn, rea
 		case slices.Contains(tried, c.life):
 		case c.peer == to:
 			own = append(own, c)
-		case c.agent.Load() && b.listed.has(to, c.from):
+		case c.agent.Load() && b.listed.has(to, c.from) && c.isCertifiedAs(to):
 			agents = append(agents, c)
 		}
 	}

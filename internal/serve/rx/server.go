@@ -8,6 +8,8 @@ package rx
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -45,6 +47,9 @@ type Config struct {
 	Host, Realm string
 	// With no Peers, any name is served, and only from loopback.
 	Peers []Peer
+	// With TLS, each peer also needs a certificate for its name from one of the PeerAuthorities.
+	TLS             *tls.Config
+	PeerAuthorities func() []*x509.Certificate
 
 	UpPath, DownPath      string
 	Class, EmergencyClass string
@@ -137,7 +142,8 @@ func (s *Server) accept(ctx context.Context, socket net.Conn, running *sync.Wait
 		_ = socket.Close() // Nothing was sent.
 		return
 	}
-	c := &conn{server: s, socket: socket, from: from, out: outbox{socket: socket}, life: make(life), origin: s.origin(s.config.Host)}
+	stream := s.streamOn(socket)
+	c := &conn{server: s, socket: socket, stream: stream, from: from, out: outbox{socket: socket, stream: stream}, life: make(life), origin: s.origin(s.config.Host)}
 	running.Go(func() {
 		defer s.unseat(from)
 		c.serve(ctx)

@@ -81,7 +81,7 @@ func (p *proxy) start() {
 	defer resume()
 	kamailio := rig.Start(t, rig.Installed(t, "kamailio"), "-f", p.config, "-DD", "-E", "-T", "-Y", t.TempDir())
 	t.Cleanup(func() { kamailio.Signal(syscall.SIGKILL) }) // After SIGTERM it now and then hangs for a minute.
-	t.Cleanup(func() { // A route goes on after such a fault, with a wrong value.
+	t.Cleanup(func() {                                     // A route goes on after such a fault, with a wrong value.
 		rig.Check(t, rig.Unless(!routeFault.MatchString(kamailio.Output()), "the example has a fault: %s", routeFault.FindString(kamailio.Output())))
 	})
 	kamailio.Await(func() error { return p.hasConnected(first) })
