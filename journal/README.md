@@ -144,6 +144,7 @@ An entry that is **superseded** describes a design that is gone.
 - [The seeds that failed once in thousands](rare-seeds.md)
 - [A schema that can grow](schema.md)
 - [One migration](migration.md)
+- [Seven is the lowest version that runs](lowest-version.md)
 - [Sending changes of the plan](plan-changes.md)
 - [Reading topologies and traces](input-files.md)
 - [Reading a large topology cheaply](large-topologies.md)

@@ -18,3 +18,7 @@ The whole fix was not built:
 **Cost.** One pass over the edge's later volumes for each older one that it fetches. Speed was not measured.
 
 **Tests.** `TestAnEarlyDateDoesNotSpareAVolumeOfLaterEventsItsTag`, `TestKnownIssueAVolumeThatClaimsToEndBeforeItsEdgesKeyNeedsNoProof`.
+
+**A second attempt,** once [7 was the lowest version](../lowest-version.md). I had hoped that the exception served only running clusters of version 6, and demanded a tag of every volume.
+A converted edge that then lost its disk got back 1,139 of the 18,034 events in a folder of 0.7.0, and 1,133 of 18,028 in one at version 5. Its honest backups' volumes have no tag under the new key.
+So that was undone, and `TestTheBackupsOfEachFeatureVersionRestoreAWipedEdge` now fails for it. The three steps above are still what a fix needs, and were not built.

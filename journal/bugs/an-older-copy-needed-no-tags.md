@@ -17,3 +17,6 @@ So the gap stays while a backup is away, or if a thief has its key by then and n
 
 **A second reading,** by another model. Upgrades from 0.7.0 on real processes, with disks lost before, during and after `finish-upgrade`, kept every reservation and event. That includes an only copy at a backup which had missed the key.
 The attempt was real, but it does not show that no fix exists. A start could wait in both histories, until an operator accepts the unchecked copy. There is no such order yet.
+
+**Since [7 is the lowest version](../lowest-version.md).** No cluster now runs with a key that its backups can read, so the time until an operator's `finish-upgrade` is gone.
+On the folders of 0.7.0, and of 0.8.0 at version 5, every key was `Covered` 650 ms after the start in the simulator. The gap stays for as long as a backup is away then, and after the first steward machines or a refounding that no books survive. The order to accept an unchecked copy has still not been built.

@@ -26,3 +26,6 @@ A program that calls `AdminService.Forfeit` itself records nothing.
 
 **A second reading,** by another model. Random walks of orders, returns, lost disks and refoundings on real processes revived nothing and ended nothing later. So did an order with no folder, and one beside `apply`.
 Two rests have a fix left to try. A leader with a suspect clock could refuse the order. Before `finish-upgrade` the command could refuse it too, or keep it in the cluster's folder. Only what 0.7.0 has ordered is beyond repair.
+
+**Both rests are gone.** No cluster runs below [version 7](../lowest-version.md), and a leader with a suspect clock refuses the order. It checks no edge in either, so the quota would be of little use until then.
+An order that an earlier release took without a time still has none. The test is `TestNoQuotaIsFreedWithoutTheTimeOfTheOrder`.

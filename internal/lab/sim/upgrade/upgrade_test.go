@@ -66,6 +66,7 @@ type cluster struct {
 	listed  map[string][]listed
 	events  map[string][]listedEvent
 	said    strings.Builder // The conversions have logged this.
+	memory  int64           // Zero means plenty.
 	answer  *call.Answer
 	ticket  call.Ticket
 }
@@ -98,7 +99,9 @@ func unpack(t *testing.T, release string) *cluster {
 	c.World = world.New(world.Config{
 		Sync: quick, BackupSync: quick,
 		Open: func(b world.Boot) (world.Process, error) {
-			return node.Open(b.Config(c.folders[b.Self].Plan), b.Env, b.Logs, b.Now)
+			config := b.Config(c.folders[b.Self].Plan)
+			config.Memory = c.memory
+			return node.Open(config, b.Env, b.Logs, b.Now)
 		},
 		Answered: func(_ *world.Machine, _ call.Ticket, a *call.Answer) { c.answer = new(*a) },
 	})
@@ -247,8 +250,12 @@ func (c *cluster) expectEvents(id unit.NodeID) {
 	for _, e := range c.events[c.folders[id].Name()] {
 		want = append(want, fmt.Sprintln(unit.TimeOf(e.At), e.Reservation.ID, e.Reservation.Kbps, e.Reservation.Owner))
 	}
+	if c.memory != 0 {
+		renewed := func(event string) bool { return strings.Contains(event, " early-r0 ") } // Volumes leave renewals out.
+		got, want = slices.DeleteFunc(got, renewed), slices.DeleteFunc(want, renewed)
+	}
 	if got = got[max(0, len(got)-len(want)):]; !slices.Equal(got, want) {
-		c.t.Errorf("the events of e%d end with\n%.2000s\nwant\n%.2000s", id, fmt.Sprint(got), fmt.Sprint(want))
+		c.t.Errorf("the last %d events of e%d differ from the %d that it listed: %.300s", len(got), id, len(want), fmt.Sprint(got))
 	}
 }
 

@@ -37,7 +37,9 @@ func atEachVersion(t *testing.T, test func(c *cluster, version plan.Features)) {
 	for release, version := range versions {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
-			test(unpack(t, release), version)
+			c := unpack(t, release)
+			c.memory = 16 << 20 // The older events are then only in the volumes.
+			test(c, version)
 		})
 	}
 }
@@ -90,11 +92,11 @@ func TestTheBackupsOfEachFeatureVersionRestoreAWipedEdge(t *testing.T) {
 				c.restart((*world.Machine).PowerOff)
 				c.Run(time.Minute)
 			}
-			c.Machines[holder].PowerOff()
-			c.Machines[holder].Disk.Wipe()
+			c.Machines[busy].PowerOff()
+			c.Machines[busy].Disk.Wipe()
 			c.restart((*world.Machine).PowerOff)
-			c.expectListed(holder, true)
-			c.expectEvents(holder)
+			c.expectListed(busy, converted) // Until it has run again, its copies are closed.
+			c.expectEvents(busy)
 		})
 	}
 }

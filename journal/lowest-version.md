@@ -1,0 +1,55 @@
+# Seven is the lowest version that runs
+
+**Problem.** Release 0.8.0 ran at feature versions 5, 6 and 7. Nearly ninety places in over fifty files asked which, chaos split its upgrade seeds between them, and the checker had excuses for the older two.
+Version 8 would have added a fourth. But the folders of every release must still open, and a whole cluster may be stopped with its members at different entries, and with a change of the plan half spread.
+
+## What an older folder lacks
+
+| Version 7 has | Where a converted cluster gets it |
+| --- | --- |
+| A secret for each steward | The first leader draws one, as it did after `finish-upgrade`. |
+| A key for each edge's copies that no backup has | Each edge withdraws its old key, restates its log and lists a new one. In the simulator, with hops of 1 ms, all four edges of a folder of 0.7.0 had done so 650 ms after their start. |
+| The links' names in the books | The leader adopts the plan again. See below. |
+| Checksums and prior streams in the volumes' labels, times of forfeits, the generation of an edge's home | Nowhere. Each is absent in the old data, and its readers already took that for "not known". |
+
+A node that was killed just after it had saved the plan of `finish-upgrade` has always started in this state. So the edges needed no new code.
+
+## The plan
+
+| Option | Outcome |
+| --- | --- |
+| Rewrite the version in each stored plan | The plan's digest changes. Copies are in the node's folder, its log, the cluster's folder, and the Arbiter's books and entries, where an order may wait to be obeyed. Missing one brings version 6 back. |
+| Make it a new version of the plan, as `finish-upgrade` does | Nodes stop at different versions, so one rank would name two plans. |
+| Have the Arbiter order that change by itself | The nodes would run below 7 until then, which needs every gate. |
+| **Leave the bytes, and read anything below 7 as 7** (chosen) | No digest moves. The plan states 5 or 6 until the operator's `finish-upgrade` takes it to 8. |
+
+The price is that 0.8.0 reads the same plan as 6, so the two releases must not meet while it says so. Three things see to that.
+
+1. A node with such a plan offers only version 8 of the peer protocol.
+2. Before its first start it waits, with its folder untouched, until most members of its home answer in that protocol. This is [the wait](migration.md#waiting) that older folders already had. A node that is its home's only member asks up to three other nodes instead.
+3. While it runs with such a plan, its stamp has a format that earlier releases refuse. That also tells later starts not to wait, so a crash while cut off costs nothing more.
+
+I first meant to put a file of its own in the folder. But a node folder keeps the plan that it was made with, so an edge that loses its disk in a cluster at 7 starts with a plan of 6, and must still be able to go back to 0.8.0.
+The stamp is rewritten as the node runs, so the bar lifts within a second of a newer plan. For the same reason an empty folder does not wait: its home may have no majority left, and `refound` needs the node to answer.
+
+## The books
+
+Two rules of the ledger differ below 7, both about forfeits. I meant to replay the old entries in `migrate` and restate the open ones, as for CBOR.
+That is right only if every replica converts. A replica that comes back on an old disk, in a cluster that finished its upgrade on 0.8.0, is sent the old entries unconverted, and would apply them by the wrong rules.
+
+So those two rules stay, under one predicate, and no replica's log is touched. The books convert at one entry for all: the leader adopts the plan that they already have, which the ledger accepts only while it is below 7.
+No earlier release proposes such an entry, so the rule changes nothing for their logs.
+
+## What it found
+
+An edge of f8b4096 whose order to end its fences was still waiting was converted as settled. From version 7 a settled edge takes a refounding's fence for harmless, so its listings no longer said that they might be incomplete.
+The test of that folder had only ever run at version 5. The conversion now leaves such an edge unsettled.
+
+## What it costs
+
+- A cluster below 7 upgrades by a full stop, or by way of `finish-upgrade` on 0.8.0.
+- An edge that loses its disk in mid-upgrade, and whose folder was made below 7, reaches only nodes of this release until it has a newer plan.
+- Each start of a node whose folder was made below 7 reads the plan's log once more. That was not timed.
+- Chaos no longer meets a key that backups have had. The folders in `internal/lab/sim/upgrade` cover its replacement, with a crash at each step.
+
+**Tests.** `TestTheFoldersOfEachFeatureVersionOpenWhole`, `TestAConvertedClusterGetsWhatVersion7NeedsWithoutAnOperator`, `TestCopiesAreGoodAtEachStepFromAKeyThatBackupsHad`, and on real processes `TestAFolderIsNotConvertedBeforeItsHomeIsUpgraded`.
