@@ -32,9 +32,9 @@ func (x *exporter) tellOfAbandoned(abandoned []*v1.AbandonedEdge) {
 	}
 }
 
-// doubtDeparted counts the retirements since the last run as losses if a clone may have answered for this export.
+// doubtDeparted counts the retirements since the last run as losses if they may not have waited for this export.
 func (x *exporter) doubtDeparted() {
-	if !x.State.forked.Load() {
+	if !x.State.unawaited.Load() {
 		return
 	}
 	for _, edge := range x.departed {

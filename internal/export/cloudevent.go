@@ -64,10 +64,12 @@ func (c *encoder) encode(events []*v1.Event, use func([]Event) error) error {
 const undoneType = "headroom.events.undone"
 
 // undone is the notice of a lost tail. Its sequence is one that no event has, and gives it its place in the edge's order.
+// Its data has a kind and a reservation that match nothing, so that a receiver which reads those of every event does not fail at it.
 func (c *encoder) undone(tail call.Gap) Event {
 	return Event{
 		Key: fmt.Appendf(nil, "%s%d", c.keyPrefix, tail.Last),
-		JSON: fmt.Appendf(nil, `%s%d%s,"type":%q,"datacontenttype":"application/json","data":{"sequence":"%[2]d","first":"%[5]d","last":"%[2]d"}}`,
+		JSON: fmt.Appendf(nil, `%s%d%s,"type":%q,"datacontenttype":"application/json","data":{"kind":"KIND_UNSPECIFIED","reservation":{"id":""},`+
+			`"sequence":"%[2]d","first":"%[5]d","last":"%[2]d"}}`,
 			c.beforeSequence, tail.Last, c.afterSequence, undoneType, tail.First),
 	}
 }

@@ -53,8 +53,7 @@ type exporter struct {
 	target   trouble
 	checking trouble      // A target may pass its checks while it refuses events.
 	refusing atomic.Int64 // So many edges are refusing the credential.
-
-	exact bool // The target had no event past the places when this began.
+	denied   sync.Once    // It tells that the credential may not report.
 
 	running   sync.WaitGroup
 	followers map[string]*follower
@@ -76,25 +75,24 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	c.State.resume(c.Target)
-	exact, err := c.State.takeExact()
-	if err != nil {
-		return fmt.Errorf("the state file cannot be saved: %w", err)
-	}
 	if err := c.State.save(c.Target); err != nil {
 		return err
 	}
 	for _, l := range c.State.losses() {
 		c.Log.Error("an earlier run found that events are lost in a gap: "+l.Gap, "edge", l.Edge)
 	}
-	for rewinds := 0; ; rewinds++ {
-		err := c.export(ctx, exact && rewinds == 0)
+	for rewinds, wasShared := 0, false; ; rewinds++ {
+		err := c.export(ctx)
 		switch {
 		case errors.Is(err, errGone):
 			c.State.forgetLosses()
 			return errors.Join(err, c.State.save(c.Target))
 		case !errors.Is(err, errForgotten), ctx.Err() != nil, c.Once && rewinds == mostRewinds:
 			return err
+		case wasShared && errors.Is(err, errShared): // Once, it may have been a late event of an earlier connection.
+			return err
 		}
+		wasShared = errors.Is(err, errShared)
 		c.Log.Warn("the export sends its latest events again", "cause", err)
 		var tooLate []string
 		if errors.Is(err, errWiped) {
@@ -116,17 +114,16 @@ func (c *Config) lose(edge, gap string) {
 }
 
 // export follows every edge from its place in the state.
-func (c *Config) export(ctx context.Context, exact bool) error {
+func (c *Config) export(ctx context.Context) error {
 	running, fail := context.WithCancelCause(ctx)
 	log := c.Log.With("target", c.Target.String())
 	x := &exporter{
-		Config: *c, exact: exact, fail: fail, underWay: semaphore.NewWeighted(mostUnderWay), target: trouble{log: log}, checking: trouble{log: log},
+		Config: *c, fail: fail, underWay: semaphore.NewWeighted(mostUnderWay), target: trouble{log: log}, checking: trouble{log: log},
 		followers: map[string]*follower{}, outcomes: make(chan outcome), ended: map[string]outcome{},
 	}
 	err := x.supervise(running)
 	fail(nil)
 	x.running.Wait()
-	c.State.setExact(!errors.Is(err, errForgotten) && x.endsExact())
 	switch {
 	case ctx.Err() == nil, err == nil:
 	case c.Once:
@@ -137,15 +134,6 @@ func (c *Config) export(ctx context.Context, exact bool) error {
 	err = errors.Join(err, c.State.save(c.Target))
 	x.reportToAll(ctx)
 	return err
-}
-
-func (x *exporter) endsExact() bool {
-	for _, f := range x.followers {
-		if !f.exact || x.State.forked.Load() && !f.doubted {
-			return false
-		}
-	}
-	return len(x.followers) > 0
 }
 
 func (x *exporter) supervise(ctx context.Context) error {
@@ -190,16 +178,11 @@ func (x *exporter) supervise(ctx context.Context) error {
 	}
 }
 
-// conclude is for when all followers have ended. Any edge's answer to a report can show that the target has more than the state says.
+// conclude is for when all followers have ended. Any edge's answer to a report can show that this export is not awaited.
 func (x *exporter) conclude(ctx context.Context) error {
 	for _, f := range x.followers {
 		if f.reports {
 			<-f.answered
-		}
-	}
-	for _, f := range x.followers {
-		if err := f.reconsider(ctx); err != nil {
-			return err
 		}
 	}
 	x.doubtDeparted()
@@ -240,7 +223,7 @@ func (x *exporter) follow(ctx context.Context, d *client.Directory) {
 
 func (x *exporter) start(ctx context.Context, f *follower) {
 	ctx, f.stop = context.WithCancel(ctx)
-	x.followers[f.edge], f.exact = f, x.exact
+	x.followers[f.edge] = f
 	x.running.Go(func() {
 		o := f.run(ctx)
 		if ctx.Err() != nil {

@@ -29,7 +29,7 @@ const (
 )
 
 var errOneTenant = errors.New("this credential sees only one tenant's events, so the export would lack the others; " +
-	"make one with 'headroom token add NAME --role read', and give it with --credential")
+	"make one with 'headroom token add NAME --role export', and give it with --credential")
 
 var errUnnumbered = errors.New("its release gives events no sequence, so all would pass for repeats of one; upgrade it")
 
@@ -44,13 +44,10 @@ type follower struct {
 	keptAt  time.Time // It last tried then to keep the edge's last events.
 	refused bool      // The edge's last answer refused the credential.
 	place   place
-	exact   bool // The target has no event past the place.
 	stop    context.CancelFunc
 	reports bool // It has read a page, so the edge is to wait for it.
 
 	answered chan struct{} // It is closed once the first report has ended.
-	spared   []call.Gap    // The target was taken to have nothing of these tails.
-	doubted  bool          // It has heard that the state has forked.
 }
 
 func newFollower(x *exporter, cluster, edge string, from place) *follower {
@@ -72,7 +69,6 @@ func (f *follower) run(ctx context.Context) outcome {
 	both.Go(func() error {
 		for page := range pages {
 			if err := f.pass(ctx, page); err != nil {
-				f.exact = false
 				return err // The context has ended, and so will the reading.
 			}
 			if page.CaughtUp {
@@ -169,21 +165,14 @@ func (f *follower) noteRefusal(refused bool) {
 	f.refused = refused
 }
 
-// pass tells of a page's gaps, delivers its events and takes back each lost tail that the target may have, and only then moves the cursor.
+// pass tells of a page's gaps, delivers its events and takes back each lost tail, and only then moves the cursor.
+// No state file can say that the target has nothing of a tail, since another may have served the same target.
 func (f *follower) pass(ctx context.Context, page *v1.ListEventsResponse) error {
-	if err := f.reconsider(ctx); err != nil {
-		return err
-	}
 	events := page.Events
 	for _, g := range page.Gaps {
 		gap := call.Gap{Kind: call.GapKind(g.Kind), First: g.First, Last: g.Last, Tenant: g.Tenant}
 		f.tell(gap)
-		f.exact = f.exact && gap.Kind != call.UnknownCursor
 		if gap.Kind != call.LostTail {
-			continue
-		}
-		if f.exact && f.place.Sequence < gap.First {
-			f.spared = append(f.spared, gap)
 			continue
 		}
 		before := sort.Search(len(events), func(i int) bool { return events[i].Sequence > gap.Last })
@@ -200,22 +189,7 @@ func (f *follower) pass(ctx context.Context, page *v1.ListEventsResponse) error 
 	}
 	f.place.Cursor = page.Next
 	f.place.Begun = f.place.Begun || page.CaughtUp || len(page.Events) > 0
-	f.exact = f.exact || page.CaughtUp
 	f.State.advance(f.edge, f.place)
-	return nil
-}
-
-// reconsider takes back the tails that a run may have delivered of which the state knows nothing.
-func (f *follower) reconsider(ctx context.Context) error {
-	if f.doubted || !f.State.forked.Load() {
-		return nil
-	}
-	f.doubted, f.exact = true, false
-	for _, tail := range f.spared {
-		if err := f.takeBack(ctx, tail); err != nil {
-			return err
-		}
-	}
 	return nil
 }
 
@@ -224,7 +198,11 @@ func (f *follower) takeBack(ctx context.Context, tail call.Gap) error {
 }
 
 func (f *follower) deliver(ctx context.Context, all []*v1.Event) error {
-	for events := range slices.Chunk(all, call.MaxPageSize) { // Kept events can be more than may ever be under way.
+	portion := call.MaxPageSize // Kept events can be more than may ever be under way.
+	if _, isStream := f.Target.(*jetStream); isStream {
+		portion = streamPortion
+	}
+	for events := range slices.Chunk(all, portion) {
 		if err := f.handOver(ctx, len(events), func(from int, use func([]Event) error) error { return f.encoder.encode(events[from:], use) }); err != nil {
 			return err
 		}

@@ -20,6 +20,12 @@ import (
 // DefaultSubject is the one for a NATS URL without a path.
 const DefaultSubject = "headroom.events"
 
+// streamPortion is how many events an edge hands over at once. Since each edge has only one on its way, many edges must fit into mostUnderWay.
+const streamPortion = 64
+
+// quickestRestart is less than a stream takes to lose events and be back, behind a connection that lasts.
+const quickestRestart = 150 * time.Millisecond
+
 var subjectPattern = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*$`)
 
 // jetStream publishes events to one subject, and counts each as taken once a stream has stored it.
@@ -56,10 +62,14 @@ func (j *jetStream) line(ctx context.Context) (*natsLine, error) {
 	asked := time.Now()
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	switch {
-	case j.current != nil && !j.current.IsClosed():
-		return j.current, nil
-	case j.failedAt.After(asked):
+	if j.current != nil {
+		ended := context.Cause(j.current.usable)
+		if _, final := errors.AsType[finalError](ended); ended == nil || final {
+			return j.current, ended
+		}
+		j.current.Close()
+	}
+	if j.failedAt.After(asked) {
 		return nil, j.failure
 	}
 	if j.current, j.failure = j.connect(ctx); j.failure != nil {
@@ -73,20 +83,41 @@ func (j *jetStream) connect(ctx context.Context) (*natsLine, error) {
 	if err != nil {
 		return nil, err
 	}
-	if l.stream, err = j.ensureStream(ctx, l.streams); err == nil {
-		err = l.inspect(ctx, j.lastReceipt(), j.syncedReceipt()) // Newer events must not get ahead of lost ones.
-	}
-	if err != nil {
+	if err := j.ready(ctx, l); err != nil {
 		l.Close()
 		return nil, err
 	}
 	return l, nil
 }
 
+// ready binds a new line to the stream that takes the subject, once that has shown what it has.
+func (j *jetStream) ready(ctx context.Context, l *natsLine) error {
+	var name string
+	err := l.within(ctx, func(ctx context.Context) (err error) {
+		name, err = j.ensureStream(ctx, l.streams)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := l.meet(ctx, name, j.subject); err != nil {
+		return err
+	}
+	if standIn := j.syncedReceipt(); standIn.standsIn() {
+		r, err := l.adopt(ctx, standIn)
+		if err != nil {
+			return err
+		}
+		j.setSynced(r)
+	}
+	if err := l.begin(ctx, j.lastReceipt(), j.syncedReceipt()); err != nil {
+		return err
+	}
+	return l.listen()
+}
+
 // ensureStream makes a stream unless one takes the subject, and returns its name.
 func (j *jetStream) ensureStream(ctx context.Context, streams jetstream.StreamManager) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, targetTimeout)
-	defer cancel()
 	switch name, err := streams.StreamNameBySubject(ctx, j.subject); {
 	case err == nil:
 		return name, nil
@@ -103,42 +134,47 @@ func (j *jetStream) ensureStream(ctx context.Context, streams jetstream.StreamMa
 	return name, nil
 }
 
+// Deliver sends each event only once the stream has the one before. A stream can refuse or miss any one message and take the next.
 func (j *jetStream) Deliver(ctx context.Context, events []Event) (taken int, _ error) {
 	l, err := j.line(ctx)
 	if err != nil {
 		return 0, err
 	}
-	if cmp.Or(j.lastReceipt(), j.syncedReceipt()) != (receipt{}) {
-		if err := closeAt(ctx, l, l.survey(ctx, j.lastReceipt)); err != nil {
-			return 0, err
+	err = j.survey(ctx, l, time.Now()) // The events must not get ahead of what the stream has lost since the last.
+	for err == nil && taken < len(events) {
+		if err = j.store(ctx, l, events[taken]); err == nil {
+			taken++
 		}
 	}
-	for taken < len(events) && err == nil {
-		some := events[taken:]
-		if l.singly.Load() {
-			some = some[:1]
-		}
-		var count int
-		var r receipt
-		proved := l.proved.Load()
-		if count, r, err = l.publish(ctx, j.subject, some, j.lastReceipt(), j.syncedReceipt()); errors.Is(err, errForgotten) {
-			break // The last receipt stays, as the proof.
-		}
-		if silences := l.silences.Load(); silences != proved && count > 0 { // The new receipt must not hide the loss of an earlier one.
-			if err := cmp.Or(j.checkOn(ctx, l, j.lastReceipt()), j.checkOn(ctx, l, r)); err != nil {
-				return taken, err
-			}
-			l.proved.Store(silences)
-		}
-		taken += count
-		j.note(r)
+	return taken, endAt(ctx, l, err)
+}
+
+// store leaves the last receipt as it is unless the stream still has that too, since a new one would hide the loss.
+func (j *jetStream) store(ctx context.Context, l *natsLine, e Event) error {
+	last, synced, sentAt := j.lastReceipt(), j.syncedReceipt(), time.Now()
+	r, repeat, err := l.publish(ctx, j.subject, e)
+	switch {
+	case err != nil:
+		return err
+	case !repeat && r.Sequence <= synced.Sequence:
+		return finalError{errWiped}
+	case !repeat && r.Sequence <= last.Sequence:
+		return finalError{errForgotten}
 	}
-	if _, refused := errors.AsType[*jetstream.APIError](err); refused || errors.Is(err, errUnstored) {
-		l.singly.Store(true)
-	} else if err != nil && ctx.Err() == nil {
-		l.Close() // The next attempt looks for the stream again.
+	if err := j.survey(ctx, l, time.Now().Add(-quickestRestart)); err != nil {
+		return err
 	}
-	return taken, err
+	if time.Since(sentAt) > quickestRestart { // Another edge's receipt may be about to pass this one.
+		if err := l.inspect(ctx, r, synced); err != nil {
+			return err
+		}
+	}
+	j.note(r)
+	return nil
+}
+
+func (j *jetStream) survey(ctx context.Context, l *natsLine, after time.Time) error {
+	return l.survey(ctx, after, func() error { return l.inspect(ctx, j.lastReceipt(), j.syncedReceipt()) })
 }
 
 func (j *jetStream) note(r receipt) {
@@ -179,17 +215,13 @@ func (j *jetStream) check(ctx context.Context, r receipt) error {
 	if err != nil {
 		return err
 	}
-	return j.checkOn(ctx, l, r)
+	return endAt(ctx, l, l.inspect(ctx, r, j.syncedReceipt()))
 }
 
-func (j *jetStream) checkOn(ctx context.Context, l *natsLine, r receipt) error {
-	return closeAt(ctx, l, l.inspect(ctx, r, j.syncedReceipt()))
-}
-
-// closeAt ends a line whose stream has failed a check, so that the next attempt looks for the stream again.
-func closeAt(ctx context.Context, l *natsLine, err error) error {
-	if err != nil && ctx.Err() == nil {
-		l.Close()
+// endAt ends a line at any failure but the refusal of an event, so that the next attempt looks for the stream again.
+func endAt(ctx context.Context, l *natsLine, err error) error {
+	if _, refused := errors.AsType[refusal](err); err != nil && !refused && ctx.Err() == nil {
+		l.end(err)
 	}
 	return err
 }
@@ -203,6 +235,7 @@ func (j *jetStream) Close() {
 	if j.current != nil {
 		j.current.Close()
 	}
+	j.current, j.failedAt = nil, time.Time{}
 }
 
 func (j *jetStream) String() string { return nameOf(&j.server) }

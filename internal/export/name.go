@@ -82,7 +82,7 @@ func (s *State) leaveName(refused string) (taken string, isNew bool) {
 	s.stored.Name, s.changed = exportName(host, s.path+s.stored.Suffix), true
 	// A clone of this process may go on with the present run. So each edge hears of that only until it has had the new name.
 	s.stored.Runs = slices.Concat(s.stored.Runs[:len(s.stored.Runs)-1], []string{newRun()})
-	s.forked.Store(true)
+	s.unawaited.Store(true)
 	close(s.renamed)
 	s.renamed = make(chan struct{})
 	return s.stored.Name, true

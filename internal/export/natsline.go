@@ -1,11 +1,11 @@
 package export
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,67 +18,68 @@ import (
 	"headroom/internal/host/names"
 )
 
+const (
+	// refusalGrace is how long the stream has to store an event that a stream of its name in some domain has refused.
+	refusalGrace = 200 * time.Millisecond
+	// answersKept is how many events later a second answer is still compared with the first.
+	answersKept = 1 << 14
+)
+
 // errUnstored is the answer of a replicated stream that has noted an event's id, and has refused the event or has yet to store it.
 var errUnstored = errors.New("the stream calls an event a repeat, but has not stored it; that ends with its duplicate window")
 
-// natsLine is one connection. The library's reconnecting would send buffered events after others that were lost, and so out of order.
+// natsLine is one connection to one stream. The library's reconnecting would skip the checks that a new connection needs.
 //
-// It counts acknowledgements itself, since the library's future for each event doubles the cost: see journal/exporting.md.
-// An event's reply subject is the inbox, its flight's number and its place in that.
+// It reads the answers to events itself, since the library takes the first one for the stream's, whoever has sent it.
+// An event's reply subject is the inbox and its serial number.
 type natsLine struct {
 	*nats.Conn
-	inbox  string
-	closed chan struct{}
+	inbox, server string
+	usable        context.Context // Its cause says what has ended the line.
+	end           context.CancelCauseFunc
 
-	server, stream string
-	streams        jetstream.StreamManager
-	permitted      context.Context // It ends once the server has denied this user a subject.
-	singly         atomic.Bool     // The stream may refuse one event and take the next, so each must wait for the one before.
+	streams  jetstream.StreamManager
+	messages nats.JetStreamManager // Unlike the newer API, it reads a message from the stream's leader, and never from a replica or a mirror.
 
-	// The stream has been silent so often, and has proved sound after so many of those times. It may have restarted
-	// behind the connection meanwhile, and other publishers have filled the places of what it lost.
-	silences, proved atomic.Int64
-
-	first atomic.Pointer[jetstream.StreamInfo] // The stream described itself so when the line was new.
+	// The stream described itself so when the line was new.
+	first *jetstream.StreamInfo
+	// The stream had this sequence before the line sent anything, if nothing but the export has written to it.
+	start uint64
+	sent  atomic.Uint64
 
 	surveying  sync.Mutex
-	surveyedAt time.Time // The last survey that passed began then.
+	surveyedAt atomic.Pointer[time.Time] // The last survey that passed began then.
 
 	mu       sync.Mutex
-	flights  map[string]*flight
-	flown    int64
-	storedAt time.Time // The stream last acknowledged an event then.
+	awaited  map[uint64]chan<- answer
+	answered [answersKept]struct{ serial, sequence uint64 }
 }
 
-// flight is the events of one delivery. The line's lock guards it.
-type flight struct {
-	stored []bool
-	taken  int        // So many of the first are stored.
-	last   uint64     // This is the highest sequence that the stream has given one,
-	lastAt int        // and this is that one's place.
-	floor  uint64     // The stream had reached this sequence beforehand.
-	synced uint64     // It had reached this one long ago.
-	ended  chan error // It gets the first refusal, or nil once all are stored.
+// answer is what a stream says to an event.
+type answer struct {
+	jetstream.PubAck
+	Error *jetstream.APIError
 }
+
+// refusal is of one event, by a stream that may take it later.
+type refusal struct{ error }
 
 func dialNATS(url string, options []nats.Option) (_ *natsLine, err error) {
-	l := &natsLine{inbox: nats.NewInbox() + ".", closed: make(chan struct{}), flights: map[string]*flight{}}
-	permitted, deny := context.WithCancel(context.Background())
+	l := &natsLine{inbox: nats.NewInbox() + ".", awaited: map[uint64]chan<- answer{}}
+	l.surveyedAt.Store(new(time.Time))
+	l.usable, l.end = context.WithCancelCause(context.Background())
 	l.Conn, err = nats.Connect(url, append([]nats.Option{
-		nats.Name("headroom export"), nats.NoReconnect(), nats.FlusherTimeout(targetTimeout), nats.ClosedHandler(func(*nats.Conn) { close(l.closed) }),
+		nats.Name("headroom export"), nats.NoReconnect(), nats.FlusherTimeout(targetTimeout),
 		nats.SkipHostLookup(), nats.SetCustomDialer(names.Dialer(targetTimeout)),
-		nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) {
-			if errors.Is(err, nats.ErrPermissionViolation) {
-				deny()
-			}
-		}),
+		nats.ClosedHandler(func(c *nats.Conn) { l.end(cmp.Or(c.LastError(), nats.ErrConnectionClosed)) }),
+		nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) { l.end(err) }),
 	}, options...)...)
 	if err != nil {
 		return nil, err
 	}
-	l.server, l.permitted = l.ConnectedServerId(), permitted
+	l.server = l.ConnectedServerId()
 	if l.streams, err = jetstream.New(l.Conn); err == nil {
-		_, err = l.Subscribe(l.inbox+"*", l.hear)
+		l.messages, err = l.JetStream()
 	}
 	if err != nil {
 		l.Close()
@@ -87,115 +88,101 @@ func dialNATS(url string, options []nats.Option) (_ *natsLine, err error) {
 	return l, nil
 }
 
-// publish sends events without waiting between them, to a stream that has given two receipts.
-func (l *natsLine) publish(ctx context.Context, subject string, events []Event, last, synced receipt) (taken int, _ receipt, err error) {
-	f := &flight{stored: make([]bool, len(events)), floor: last.Sequence, synced: synced.Sequence, ended: make(chan error, 1)}
-	l.mu.Lock()
-	l.flown++
-	number := strconv.FormatInt(l.flown, 36)
-	l.flights[number] = f
-	l.mu.Unlock()
-
-	if err = l.send(subject, l.inbox+number+"-", events); err == nil {
-		err = l.await(ctx, f)
+// within gives some calls of the server's API their time, and ends them with the line, since a server answers no call that it denies.
+func (l *natsLine) within(ctx context.Context, calls func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, targetTimeout)
+	defer cancel()
+	defer context.AfterFunc(l.usable, cancel)()
+	err := calls(ctx)
+	if errors.Is(err, context.Canceled) {
+		return cmp.Or(context.Cause(l.usable), err)
 	}
-
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	delete(l.flights, number)
-	return f.taken, receipt{Server: l.server, Stream: l.stream, Made: l.made(), Sequence: f.last, Key: string(events[f.lastAt].Key)}, err
+	return err
 }
 
-// send pads each message to the size of the one before, so that a server with no room for one has none for the next.
-func (l *natsLine) send(subject, replyPrefix string, events []Event) error {
-	id, padding, longest := make([]string, 1), make([]string, 1), 0
-	m := &nats.Msg{Subject: subject, Header: nats.Header{jetstream.MsgIDHeader: id, "Content-Type": {eventMedia}, "Pad": padding}}
-	for i, e := range events {
-		size := len(e.Key) + len(e.JSON)
-		longest = max(longest, size)
-		m.Reply, m.Data, id[0], padding[0] = replyPrefix+strconv.Itoa(i), e.JSON, string(e.Key), strings.Repeat("-", 1+longest-size)
-		if err := l.PublishMsg(m); err != nil {
-			return err
-		}
+// listen comes once the stream is known, and before any event.
+func (l *natsLine) listen() error {
+	_, err := l.Subscribe(l.inbox+"*", l.hear)
+	return err
+}
+
+// publish returns once the stream has stored an event, or has said that it had it before.
+func (l *natsLine) publish(ctx context.Context, subject string, e Event) (_ receipt, repeat bool, _ error) {
+	if err := context.Cause(l.usable); err != nil {
+		return receipt{}, false, err
+	}
+	serial, answered := l.sent.Add(1), make(chan answer, 1)
+	l.mu.Lock()
+	l.awaited[serial] = answered
+	l.mu.Unlock()
+	key := string(e.Key)
+	header := nats.Header{jetstream.MsgIDHeader: {key}, "Content-Type": {eventMedia}}
+	if err := l.PublishMsg(&nats.Msg{Subject: subject, Reply: l.inbox + strconv.FormatUint(serial, 10), Header: header, Data: e.JSON}); err != nil {
+		return receipt{}, false, err
+	}
+	timeout := time.NewTimer(targetTimeout)
+	defer timeout.Stop()
+	select {
+	case a := <-answered:
+		return l.receiptOf(a.Sequence, key), a.Duplicate, a.err()
+	case <-l.usable.Done():
+		return receipt{}, false, context.Cause(l.usable)
+	case <-timeout.C:
+		return receipt{}, false, nats.ErrTimeout
+	case <-ctx.Done():
+		return receipt{}, false, ctx.Err()
+	}
+}
+
+// hear passes on only what the line's stream says. A stream behind a leaf node may take the subject too, and any subscriber can answer.
+func (l *natsLine) hear(reply *nats.Msg) {
+	if len(reply.Data) == 0 && reply.Header.Get("Status") == "503" {
+		l.end(jetstream.ErrNoStreamResponse)
+	}
+	serial, err := strconv.ParseUint(strings.TrimPrefix(reply.Subject, l.inbox), 10, 64)
+	switch a := readAnswer(reply.Data); {
+	case err != nil, a.Stream != l.first.Config.Name:
+	case a.Domain == l.first.Domain:
+		l.compare(serial, a)
+		l.settle(serial, a)
+	case a.Domain == "" && a.Error != nil: // A refusal names no domain.
+		time.AfterFunc(refusalGrace, func() { l.settle(serial, a) })
+	}
+}
+
+// compare ends the line if two answers to one event differ. One stream can answer twice, when its leader changes, but says the same.
+func (l *natsLine) compare(serial uint64, a answer) {
+	last := &l.answered[serial%answersKept]
+	if last.serial == serial && last.sequence != a.Sequence {
+		l.end(finalError{fmt.Errorf("two streams named %s take the subject, and nothing tells their answers apart; "+
+			"give their servers different JetStream domains, or have one stream take the other as its source", a.Stream)})
+	}
+	last.serial, last.sequence = serial, a.Sequence
+}
+
+func (l *natsLine) settle(serial uint64, a answer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if answered := l.awaited[serial]; answered != nil {
+		delete(l.awaited, serial)
+		answered <- a
+	}
+}
+
+// readAnswer gives no stream's name to a reply that is no stream's answer.
+func readAnswer(reply []byte) (a answer) {
+	if json.Unmarshal(reply, &a) != nil {
+		return answer{}
+	}
+	return a
+}
+
+func (a answer) err() error {
+	switch {
+	case a.Error != nil:
+		return refusal{a.Error}
+	case a.Sequence == 0:
+		return refusal{errUnstored}
 	}
 	return nil
-}
-
-func (l *natsLine) await(ctx context.Context, f *flight) error {
-	select {
-	case err := <-f.ended:
-		return err
-	case <-l.closed:
-		return cmp.Or(l.LastError(), nats.ErrConnectionClosed)
-	case <-time.After(targetTimeout):
-		return cmp.Or(l.LastError(), nats.ErrTimeout)
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (l *natsLine) hear(reply *nats.Msg) {
-	number, place, _ := strings.Cut(strings.TrimPrefix(reply.Subject, l.inbox), "-")
-	i, err := strconv.ParseUint(place, 10, 31)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if f := l.flights[number]; f != nil && err == nil && int(i) < len(f.stored) {
-		if f.note(int(i), reply.Data); f.stored[i] {
-			l.noteStored()
-		}
-	}
-}
-
-func (l *natsLine) noteStored() {
-	const quickestRestart = 150 * time.Millisecond
-	if time.Since(l.storedAt) > quickestRestart {
-		l.silences.Add(1)
-	}
-	l.storedAt = time.Now()
-}
-
-func (f *flight) note(i int, reply []byte) {
-	sequence, repeat, refusal := readAck(reply)
-	switch {
-	case refusal != nil, repeat:
-	case sequence <= f.synced:
-		refusal = finalError{errWiped}
-	case sequence <= f.floor:
-		refusal = finalError{errForgotten}
-	}
-	if sequence > f.last {
-		f.last, f.lastAt = sequence, i
-	}
-	f.stored[i] = refusal == nil
-	for f.taken < len(f.stored) && f.stored[f.taken] {
-		f.taken++
-	}
-	if over := refusal != nil || f.taken == len(f.stored); over && len(f.ended) == 0 {
-		f.ended <- refusal
-	}
-}
-
-// readAck returns where a stream has an event, and whether it had it before.
-func readAck(reply []byte) (sequence uint64, repeat bool, refusal error) {
-	if rest, plain := bytes.CutPrefix(reply, []byte(`{"stream":"`)); plain && !bytes.Contains(rest, []byte(`"error"`)) { // This spares nearly all the decoding.
-		_, rest, _ = bytes.Cut(rest, []byte(`"seq":`))
-		if sequence, err := strconv.ParseUint(string(bytes.TrimSuffix(rest, []byte("}"))), 10, 64); err == nil && sequence > 0 {
-			return sequence, false, nil
-		}
-	}
-	var ack struct {
-		jetstream.PubAck
-		Error *jetstream.APIError
-	}
-	switch err := json.Unmarshal(reply, &ack); {
-	case len(reply) == 0:
-		return 0, false, jetstream.ErrNoStreamResponse
-	case ack.Error != nil:
-		return 0, false, ack.Error
-	case err != nil, ack.Stream == "":
-		return 0, false, jetstream.ErrInvalidJSAck
-	case ack.Sequence == 0:
-		return 0, false, errUnstored
-	}
-	return ack.Sequence, ack.Duplicate, nil
 }

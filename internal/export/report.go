@@ -28,11 +28,17 @@ func (f *follower) keepReporting(ctx context.Context) {
 			if name, isNew := f.State.leaveName(r.Name); isNew {
 				f.Log.Warn("another export has had this one's name, or its state file was put back or lost; 'headroom retire' now waits for both names", "former", r.Name, "name", name)
 			}
+		} else if status.Code(err) == codes.PermissionDenied {
+			f.State.unawaited.Store(true)
+			f.denied.Do(func() {
+				f.Log.Error("'headroom retire' cannot learn how far this export is, which may leave a gap; give it a credential from 'headroom token add NAME --role export'",
+					"cause", status.Convert(err).Message())
+			})
 		} else if err != nil && !failing {
 			f.log.Warn("the edge has not heard how far the export is, which 'headroom retire' goes by", "cause", status.Convert(err).Message())
 		}
 		answered()
-		failing = err != nil
+		failing = err != nil && status.Code(err) != codes.PermissionDenied
 		if n, unlisted := directory.Node(f.edge); failing || unlisted == nil && n.Draining {
 			period = savePeriod
 		}

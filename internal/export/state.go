@@ -30,9 +30,9 @@ type State struct {
 	changed bool
 	saved   storedState // The file has this.
 
-	renamed  chan struct{}     // It is closed, and replaced, when the name changes.
-	attempts map[string]uint64 // It has tried so often to report to each edge.
-	forked   atomic.Bool       // An edge has heard from a run that the state knows nothing of.
+	renamed   chan struct{}     // It is closed, and replaced, when the name changes.
+	attempts  map[string]uint64 // It has tried so often to report to each edge.
+	unawaited atomic.Bool       // A retirement may not have waited for this export: a clone has had its name, or its token may not report.
 
 	unsettled bool // The target has failed to save events that it took. A second sync would succeed without them.
 }
@@ -53,8 +53,6 @@ type storedState struct {
 	Runs   []string            `json:"runs,omitempty"`   // These are the latest, and the last is the present one.
 	Told   map[string][]string `json:"told,omitempty"`   // For each edge: the last run that it has confirmed, and the last that has reported to it.
 
-	Exact     bool     `json:"exact,omitempty"`     // The last run has ended, and left the target no event past the places.
-	RunFile   string   `json:"runFile,omitempty"`   // It tells the file that this run made from any other.
 	Abandoned []uint32 `json:"abandoned,omitempty"` // The edges with these numbers were retired without some export, and any loss has been told.
 }
 
@@ -78,7 +76,7 @@ func OpenState(path string) (*State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the state file cannot be used: %w", err)
 	}
-	s := &State{path: path, stored: storedState{Format: stateFormat, Exact: true, Edges: map[string]place{}, Kept: map[string]uint64{}}}
+	s := &State{path: path, stored: storedState{Format: stateFormat, Edges: map[string]place{}, Kept: map[string]uint64{}}}
 	if err := touch(path + ".lock"); err != nil {
 		return nil, fmt.Errorf("the state file cannot be locked: %w", err)
 	}
@@ -128,10 +126,6 @@ func touch(path string) error {
 
 func (s *State) load() error {
 	text, err := os.ReadFile(s.path)
-	var file fs.FileInfo
-	if err == nil {
-		file, err = os.Stat(s.path)
-	}
 	if err != nil {
 		return fmt.Errorf("the state file cannot be read: %w", err)
 	}
@@ -152,7 +146,6 @@ func (s *State) load() error {
 	if err != nil {
 		return fmt.Errorf("the state file %s is damaged, or is not an export's (%w); put back any older copy, or remove it to export again all that the edges keep", s.path, err)
 	}
-	found.vouch(file.ModTime())
 	s.stored = found
 	return nil
 }
@@ -231,24 +224,6 @@ func (s *State) losses() []loss {
 	return s.stored.Losses
 }
 
-// takeExact begins a run. It believes only the state of the last one, which it knows by a file that each run makes anew.
-func (s *State) takeExact() (exact bool, err error) {
-	path := s.path + ".run"
-	last, err := nodedir.Identity(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		last = ""
-	}
-	exact = s.stored.Exact && s.stored.RunFile == last
-	s.setExact(false)
-	if err = fsync.WriteFile(path, nil, 0o600); err == nil {
-		s.stored.RunFile, err = nodedir.Identity(path)
-	}
-	return exact, err
-}
-
-// setExact is for when no follower runs.
-func (s *State) setExact(exact bool) { s.stored.Exact, s.changed = exact, true }
-
 // forgetLosses is for when no follower runs.
 func (s *State) forgetLosses() { s.stored.Losses, s.changed = nil, true }
 
@@ -257,6 +232,9 @@ func (s *State) save(t Target) error {
 	s.mu.Lock()
 	if target, forgets := t.(forgetful); forgets {
 		s.stored.Unsure = withProgress(s.stored.Unsure, s.saved.Edges, s.stored.Edges, target.lastReceipt())
+		if found := target.syncedReceipt(); found.Sequence > s.stored.Synced.Sequence {
+			s.stored.Synced, s.changed = found, true
+		}
 	}
 	stored, changed := s.stored, s.changed
 	stored.Edges, stored.Kept, stored.Told, s.changed = maps.Clone(stored.Edges), maps.Clone(stored.Kept), maps.Clone(stored.Told), false

@@ -139,21 +139,6 @@ func TestASilentHTTP2ConnectionIsGivenUpThoughItIsNeverIdle(t *testing.T) {
 	})
 }
 
-func TestARepeatThatNoStreamHasStoredIsNotTaken(t *testing.T) {
-	for reply, want := range map[string]error{
-		`{"stream":"S", "seq":8}`:                  nil,
-		`{"stream":"S","seq":3,"duplicate": true}`: nil,
-		`{"stream":"S","seq":0,"duplicate": true}`: errUnstored,
-		`{"stream":"S","domain":"d","seq":7}`:      errForgotten,
-	} {
-		f := flight{stored: make([]bool, 1), floor: 7, ended: make(chan error, 1)}
-		f.note(0, []byte(reply))
-		if err := <-f.ended; !errors.Is(err, want) || (f.taken == 1) != (want == nil) {
-			t.Errorf("after %s it has taken %d, with %v", reply, f.taken, err)
-		}
-	}
-}
-
 // sluggishTarget takes a minute over its first delivery, and refuses its second.
 type sluggishTarget struct {
 	lines

@@ -14,7 +14,7 @@ import (
 
 var lostTail = &v1.Gap{Kind: v1.GapKind_GAP_KIND_LOST_TAIL, First: 5, Last: 99}
 
-// passTail gives one page to an export that does not know what its target has.
+// passTail gives one page to an export.
 func (r *trial) passTail(events ...*v1.Event) (reached map[string]place, _ error) {
 	log, state := slog.New(slog.NewTextHandler(&r.told, nil)), &State{stored: storedState{Edges: map[string]place{}}}
 	x := &exporter{
@@ -31,7 +31,7 @@ func TestATargetIsToldOfUndoneEventsInTheirPlace(t *testing.T) {
 	r.check(err)
 	r.expect("may have lost the tail", "e/4", "e/99", "e/100")
 	const notice = `{"specversion":"1.0","id":"e/99","source":"urn:headroom:c:e","edge":"e","type":"headroom.events.undone",` +
-		`"datacontenttype":"application/json","data":{"sequence":"99","first":"5","last":"99"}}`
+		`"datacontenttype":"application/json","data":{"kind":"KIND_UNSPECIFIED","reservation":{"id":""},"sequence":"99","first":"5","last":"99"}}`
 	if !strings.Contains(r.out.String(), notice) {
 		t.Errorf("the target has %s", &r.out)
 	}
@@ -50,12 +50,12 @@ func TestNoCursorPassesATailUntilTheTargetHasItsNotice(t *testing.T) {
 	}
 }
 
-func TestATailIsTakenBackOnlyIfTheTargetMayHaveSomeOfIt(t *testing.T) {
-	for exported, want := range map[uint64][]string{4: {"e0/100"}, 5: {"e0/99", "e0/100"}} {
+func TestATailIsTakenBackThoughThisStateDeliveredNoneOfIt(t *testing.T) {
+	for _, exported := range []uint64{4, 5} {
 		r := newTrial(t)
 		r.check(r.run(&fakeEdge{last: exported}))
 		r.check(r.run(&fakeEdge{last: 100, tail: lostTail}))
-		r.expect("may have lost the tail", want...)
+		r.expect("may have lost the tail", "e0/99", "e0/100")
 	}
 }
 
@@ -100,15 +100,8 @@ func TestATailIsTakenBackIfTheStateWasPutBackOrLost(t *testing.T) {
 	lost.expect("", "e0/99", "e0/100")
 }
 
-func TestKnownIssueAnExportWithANewStateFileTakesBackNoEarlierTail(t *testing.T) {
+func TestAnExportWithANewStateFileTakesBackAnEarlierTail(t *testing.T) {
 	r := newTrial(t)
 	r.exportsATailAfterItsStateChanges(func([]byte) { r.state += ".new" })
-	r.expect("may have lost the tail", "e0/100")
-}
-
-func TestAStateThatHasGoneBackDoesNotKnowWhatTheTargetHas(t *testing.T) {
-	s := &State{stored: storedState{Exact: true}} // The sync at the end of a run has failed.
-	if s.rewind(); s.stored.Exact {
-		t.Error("a kill in the next attempt would leave a tail standing")
-	}
+	r.expect("may have lost the tail", "e0/99", "e0/100")
 }

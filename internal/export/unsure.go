@@ -32,6 +32,8 @@ type forgetful interface {
 	resume(receipt)
 	// setSynced gives the last receipt that counts as synced. If the target ever shows otherwise, it fails with errWiped.
 	setSynced(receipt)
+	// syncedReceipt returns that receipt, or the one that the target has found for a stand-in.
+	syncedReceipt() receipt
 	// check returns errForgotten unless the target still has all that a receipt covers.
 	check(context.Context, receipt) error
 }
@@ -84,17 +86,19 @@ func (s *State) resume(t Target) {
 			s.stored.Unsure[i].EndedAt = time.Now()
 		}
 	}
-	target.setSynced(s.stored.Synced)
+	if s.stored.Synced.Key == "" { // Release 0.8.0 may have stored a stand-in.
+		s.stored.Synced = receipt{}
+	}
+	synced := s.stored.Synced
+	if cmp.Or(last, synced) == (receipt{}) && s.stored.hasProgress() {
+		synced = someEvent(s.stored.Cluster)
+	}
+	target.setSynced(synced)
 	target.resume(last)
 }
 
-// vouch gives a file that has sure progress and no receipt for it a stand-in, which keeps the file's time through later saves.
-func (s *storedState) vouch(written time.Time) {
-	for edge := range s.Edges {
-		if s.surePlace(edge).Sequence > 0 {
-			s.Synced = cmp.Or(s.Synced, someEvent(written))
-		}
-	}
+func (s *storedState) hasProgress() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.Edges)), func(p place) bool { return p.Sequence > 0 })
 }
 
 // doubtAll leaves no place sure, while no follower runs. It returns the retired edges of which only the last events are kept.
@@ -121,8 +125,7 @@ func (s *State) rewind() (tooLate []string) {
 		}
 		s.stored.Edges[edge] = sure
 	}
-	s.stored.Unsure, s.unsettled = nil, false
-	s.setExact(false)
+	s.stored.Unsure, s.unsettled, s.changed = nil, false, true
 	s.saved.Edges, s.saved.Unsure = maps.Clone(s.stored.Edges), nil // The next stretch begins here.
 	return tooLate
 }

@@ -25,6 +25,7 @@ type lazyTarget struct {
 }
 
 func (l *lazyTarget) lastReceipt() receipt { return receipt{Sequence: l.taken} }
+func (*lazyTarget) syncedReceipt() receipt { return receipt{} }
 func (*lazyTarget) setSynced(receipt)      {}
 func (l *lazyTarget) resume(r receipt)     { l.taken = r.Sequence }
 

@@ -4,16 +4,7 @@ import (
 	"testing"
 
 	"google.golang.org/grpc/codes"
-
-	v1 "headroom/api/headroomv1"
 )
-
-func TestKnownIssueAReadTokenHoldsUpARetirement(t *testing.T) {
-	whileDrained(t, func(_ *testing.T, leaving *fakeNode, retire func(codes.Code, string)) {
-		must(leaving.HearOfExport("dashboard", &v1.ReportExportRequest{Name: "made-up"}))
-		retire(codes.FailedPrecondition, "made-up")
-	})
-}
 
 func TestKnownIssueACloneThatHasYetToRunIsNotAwaited(t *testing.T) {
 	whileDrained(t, func(t *testing.T, leaving *fakeNode, retire func(codes.Code, string)) {

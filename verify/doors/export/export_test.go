@@ -167,6 +167,7 @@ func TestJetStreamGetsEachEventOnceThroughKillsOfEverything(t *testing.T) {
 	s.Do(workload.Kill, "e3")
 	s.Do(workload.Wipe, "e3")
 	s.Do(workload.Restart, "e3")
+	s.made["e3"] = append(s.made["e3"], "headroom.events.undone ")
 	s.sessions("e3")
 	s.await(x, b)
 	x.AwaitOutput("may have lost the tail")
@@ -209,7 +210,7 @@ func TestOnceWritesLinesOnlyWithACredentialThatSeesEveryTenant(t *testing.T) {
 			t.Errorf("with %v the export gives %q and %v", flags, out, err)
 		}
 	}
-	reader, got := credential("billing", "--role", "read"), history{}
+	reader, got := credential("billing", "--role", "export"), history{}
 	for range 2 {
 		s.sessions("e1")
 		out, _, err := s.once("-", reader)
@@ -339,7 +340,7 @@ func TestACloneWithTheSameHostAndPathDoesNotSpeakForTheOriginal(t *testing.T) {
 func TestACloneOfARunningExportDoesNotSpeakForTheOriginal(t *testing.T) {
 	s, b := newStory(t, network("e1", "e2", "e3", "e4")), newBroker(t)
 	credential := filepath.Join(t.TempDir(), "billing.json")
-	words := strings.Fields(s.Headroom("token", "add", "billing", "--role", "read", "--out", credential))
+	words := strings.Fields(s.Headroom("token", "add", "billing", "--role", "export", "--out", credential))
 	edge := rig.Connect(t, s.API("e4"), client.Options{Token: words[len(words)-1], Patience: rig.Hung})
 	s.sessions("e4")
 	x := rig.Start(t, rig.Binary, s.args(b.url(), "--credential", credential)...)

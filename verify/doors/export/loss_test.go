@@ -55,14 +55,3 @@ func TestAnotherPublisherHidesNoLoss(t *testing.T) {
 	}
 }
 
-// addBlindUser returns the URL of a user who may not read the stream.
-func (b *broker) addBlindUser() string {
-	b.restartWith(`authorization {users: [{user: billing, password: secret}, {user: blind, password: secret, permissions: {publish: ["headroom.events", "$JS.API.STREAM.NAMES"]}}]}`)
-	return "nats://blind:secret@" + b.address
-}
-
-func TestKnownIssueAnotherPublisherHidesALossFromAUserWhoMayNotRead(t *testing.T) {
-	t.Parallel()
-	b := newBroker(t)
-	rig.Check(t, deliverAfterAHiddenLoss(t, b, b.addBlindUser()))
-}

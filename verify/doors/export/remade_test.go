@@ -111,9 +111,3 @@ func TestAStreamThatIsMadeAnewUnderAnExportGetsNoEventOutOfTurn(t *testing.T) {
 	}
 }
 
-func TestKnownIssueARemadeStreamGetsAnEventOutOfTurnFromAUserWhoMayNotRead(t *testing.T) {
-	t.Parallel()
-	b := newBroker(t)
-	ahead := deliverToARemadeStream(t, b, b.addBlindUser(), func(js jetstream.StreamManager) jetstream.Stream { return b.remake(js, b.stream) })
-	rig.Check(t, rig.Unless(ahead == 1, "%d events have come out of turn", ahead))
-}

@@ -79,17 +79,6 @@ func TestAStreamGetsAgainWhatItAcknowledgedAndLost(t *testing.T) {
 	}
 }
 
-func TestAUserWhoMayNotReadTheStreamSendsAgainAfterAnyRestart(t *testing.T) {
-	s, b := newStory(t, network("e1")), newBroker(t)
-	b.limitBytes(-1)
-	s.sessions("e1")
-	for _, sendsAgain := range []bool{false, true} {
-		b.restartWith(`authorization {users: [{user: billing, password: secret, permissions: {publish: ["headroom.events", "$JS.API.STREAM.NAMES"]}}]}`)
-		s.onceTo(b, sendsAgain)
-		s.onceTo(b, false)
-	}
-}
-
 // largeAndSmallEvents makes one event of over 850 bytes, and then smaller ones.
 func (s *story) largeAndSmallEvents() {
 	large := &v1.ReserveRequest{Id: strings.Repeat("x", 120), Owner: strings.Repeat("o", 120), Path: "out", Kbps: 64, Ttl: durationpb.New(10 * time.Minute)}

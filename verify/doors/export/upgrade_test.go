@@ -66,11 +66,9 @@ func (b *broker) remakeBehindAnotherPublisher() {
 	rig.Check(b.t, errors.Join(err, stream.Purge(b.t.Context())))
 }
 
-// exportByRelease returns once its state file counts as older than whatever comes next.
 func (s *story) exportByRelease(released string, b *broker) {
 	s.sessions("e1")
 	rig.Check(s.t, exec.CommandContext(s.t.Context(), released, s.args(b.url(), "--once")...).Run())
-	time.Sleep(export.FileTimeStep)
 }
 
 // A run that delivers nothing gets no receipt, and writes the state file all the same.
@@ -99,11 +97,20 @@ func TestAnotherPublisherHidesNoStreamThatIsMadeAnewAroundAnUpgrade(t *testing.T
 	}
 }
 
-func TestKnownIssueACopiedStateFileOfAReleaseHidesAStreamThatWasMadeAnew(t *testing.T) {
+func TestACopiedStateFileOfAReleaseHidesNoStreamThatWasMadeAnew(t *testing.T) {
 	s, b := newStory(t, network("e1")), newBroker(t)
 	s.exportByRelease(buildRelease(t), b)
 	b.remakeBehindAnotherPublisher()
 	rig.Check(t, os.Chtimes(s.state, time.Time{}, time.Now()))
+	s.onceTo(b, true)
+	rig.Check(t, b.has(s.made))
+}
+
+func TestAStreamThatHasShownTheEventsOfAReleaseNeedNotShowThemAgain(t *testing.T) {
+	s, b := newStory(t, network("e1")), newBroker(t)
+	s.exportByRelease(buildRelease(t), b)
 	s.onceTo(b, false)
-	rig.Check(t, rig.Unless(b.has(s.made) != nil, "the stream has every event"))
+	stream, err := b.streams().Stream(t.Context(), b.stream)
+	rig.Check(t, errors.Join(err, stream.Purge(t.Context())))
+	s.onceTo(b, false)
 }
