@@ -54,4 +54,3 @@ func TestAnotherPublisherHidesNoLoss(t *testing.T) {
 		t.Errorf("the next delivery gives %v", err)
 	}
 }
-

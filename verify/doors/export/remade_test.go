@@ -110,4 +110,3 @@ func TestAStreamThatIsMadeAnewUnderAnExportGetsNoEventOutOfTurn(t *testing.T) {
 		}
 	}
 }
-

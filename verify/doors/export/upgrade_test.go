@@ -17,15 +17,29 @@ import (
 	"headroom/verify/doors/rig"
 )
 
-func buildRelease(t *testing.T) string {
-	released := filepath.Join(t.TempDir(), "headroom")
-	rig.Check(t, rig.Build(rig.ReleasedSource(t, "f3e7481d"), released, "./cmd/headroom"))
-	return released
+// TestTheStateFilesOfReleases has the program of each release write them.
+func TestTheStateFilesOfReleases(t *testing.T) {
+	t.Parallel()
+	for _, commit := range []string{"f3e7481d", "6ead4b46"} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			released := filepath.Join(t.TempDir(), "headroom")
+			rig.Check(t, rig.Build(rig.ReleasedSource(t, commit), released, "./cmd/headroom"))
+			for name, test := range map[string]func(t *testing.T, released string){
+				"an export goes on":                   anExportGoesOn,
+				"a remade stream gets every event":    aRemadeStreamGetsEveryEvent,
+				"another publisher hides none":        anotherPublisherHidesNoRemadeStream,
+				"a copied state file hides none":      aCopiedStateFileHidesNoRemadeStream,
+				"a stream shows its events only once": aStreamShowsItsEventsOnlyOnce,
+			} {
+				t.Run(name, func(t *testing.T) { test(t, released) })
+			}
+		})
+	}
 }
 
-func TestAnExportGoesOnFromTheStateFileOfARelease(t *testing.T) {
+func anExportGoesOn(t *testing.T, released string) {
 	s := newStory(t, network("e1", "e2", "e3"))
-	released := buildRelease(t)
 
 	got := history{}
 	for _, program := range []string{released, rig.Binary, rig.Binary} {
@@ -41,9 +55,8 @@ func TestAnExportGoesOnFromTheStateFileOfARelease(t *testing.T) {
 	}
 }
 
-func TestAStreamThatIsMadeAnewAroundAnUpgradeGetsEveryEvent(t *testing.T) {
+func aRemadeStreamGetsEveryEvent(t *testing.T, released string) {
 	s := newStory(t, network("e1"))
-	released := buildRelease(t)
 	for _, runsBetween := range []bool{false, true} {
 		b := newBroker(t)
 		s.state += ".next"
@@ -72,18 +85,19 @@ func (s *story) exportByRelease(released string, b *broker) {
 }
 
 // A run that delivers nothing gets no receipt, and writes the state file all the same.
-func TestAnotherPublisherHidesNoStreamThatIsMadeAnewAroundAnUpgrade(t *testing.T) {
+func anotherPublisherHidesNoRemadeStream(t *testing.T, released string) {
 	s := newStory(t, network("e1"))
-	released := buildRelease(t)
 	for _, between := range []func(*broker){
 		func(b *broker) { b.remakeBehindAnotherPublisher() },
 		func(b *broker) { s.onceTo(b, false); b.remakeBehindAnotherPublisher() },
 		func(b *broker) {
 			b.remakeBehindAnotherPublisher()
+			asLeft, err := os.ReadFile(s.state)
+			rig.Check(t, err)
 			x := s.follow("nats://" + rig.FreeAddress(t))
 			rig.Eventually(t, func() error {
 				state, err := os.ReadFile(s.state)
-				return errors.Join(err, rig.Unless(bytes.Contains(state, []byte(`"runs"`)), "the state file is as the release left it"))
+				return errors.Join(err, rig.Unless(!bytes.Equal(state, asLeft), "the state file is as the release left it"))
 			})
 			_ = x.Stop(syscall.SIGKILL)
 		},
@@ -97,18 +111,18 @@ func TestAnotherPublisherHidesNoStreamThatIsMadeAnewAroundAnUpgrade(t *testing.T
 	}
 }
 
-func TestACopiedStateFileOfAReleaseHidesNoStreamThatWasMadeAnew(t *testing.T) {
+func aCopiedStateFileHidesNoRemadeStream(t *testing.T, released string) {
 	s, b := newStory(t, network("e1")), newBroker(t)
-	s.exportByRelease(buildRelease(t), b)
+	s.exportByRelease(released, b)
 	b.remakeBehindAnotherPublisher()
 	rig.Check(t, os.Chtimes(s.state, time.Time{}, time.Now()))
 	s.onceTo(b, true)
 	rig.Check(t, b.has(s.made))
 }
 
-func TestAStreamThatHasShownTheEventsOfAReleaseNeedNotShowThemAgain(t *testing.T) {
+func aStreamShowsItsEventsOnlyOnce(t *testing.T, released string) {
 	s, b := newStory(t, network("e1")), newBroker(t)
-	s.exportByRelease(buildRelease(t), b)
+	s.exportByRelease(released, b)
 	s.onceTo(b, false)
 	stream, err := b.streams().Stream(t.Context(), b.stream)
 	rig.Check(t, errors.Join(err, stream.Purge(t.Context())))
