@@ -103,7 +103,10 @@ An entry that is **superseded** describes a design that is gone.
 - [One address for every edge](gateway.md)
 - [Diameter Rx](diameter-rx.md)
 - [Kamailio asks through a shadow call](a-shadow-call-for-kamailio.md)
-- [Exporting events](exporting.md)
+- [Exporting events](exporting.md): **partly superseded** by [What a NATS stream must be](what-a-stream-must-be.md)
+- [What a NATS stream must be](what-a-stream-must-be.md)
+- [A notice for every lost tail](a-notice-for-every-tail.md)
+- [A role for exports](a-role-for-exports.md)
 - [The Debian package, and discovery](package.md)
 
 ## Inside an edge
