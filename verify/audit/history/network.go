@@ -27,6 +27,8 @@ type Network struct {
 	Tiered bool
 	// Tenants are those beside the default one.
 	Tenants []Tenant
+	// Circuits are by link. If there are any, the cluster is given them as an inventory.
+	Circuits map[string]Circuit
 	// OwnerLimit is the most that an owner may hold on one link of an edge, or zero for no limit.
 	OwnerLimit Kbps
 }
@@ -175,7 +177,12 @@ func (n Network) Topology() ([]byte, error) {
 		}
 		edges = append(edges, edge{e, paths})
 	}
-	file := map[string]any{"max_ttl": n.MaxTTL.String(), "lease": n.Lease.String(), "links": links, "edges": edges}
+	file := map[string]any{"max_ttl": n.MaxTTL.String(), "lease": n.Lease.String()}
+	if n.Circuits == nil {
+		file["links"], file["edges"] = links, edges
+	} else {
+		file["nodes"], file["circuits"], file["services"] = n.inventory()
+	}
 	if n.UpTo != 0 {
 		classes := []map[string]string{{"id": Urgent}, {"id": Ordinary, "up_to": fmt.Sprint(n.UpTo, "%")}}
 		if n.Tiered {

@@ -142,7 +142,8 @@ func (l *Load) reservation(edge string, r *pb.Reservation) history.Reservation {
 		Terms: history.Terms{Path: r.GetPath(), Kbps: history.Kbps(r.GetKbps()), Group: history.Qualified(r.GetTenant(), r.GetGroup())},
 		Tags:  history.Tags{Class: r.GetClass(), Owner: r.GetOwner()}, Stranded: r.GetStranded(),
 		Expires: l.offset(r.GetExpiresAt()), Revision: r.GetRevision(), Unconfirmed: r.GetUnconfirmed(),
-		Astray: !slices.Equal(links, l.network.Route(edge, r.GetPath())), Renamed: !slices.Equal(links, r.GetLinks()),
+		Astray:  !slices.Equal(links, l.network.Route(edge, r.GetPath())),
+		Renamed: slices.ContainsFunc(r.GetLinks(), func(link string) bool { return strings.HasSuffix(link, history.NewName) }),
 	}
 	if got.Astray {
 		got.Links = strings.Join(links, ",")
@@ -152,4 +153,7 @@ func (l *Load) reservation(edge string, r *pb.Reservation) history.Reservation {
 
 func (l *Load) offset(t *timestamppb.Timestamp) time.Duration { return t.AsTime().Sub(l.start) }
 
-func firstName(link string) string { return strings.TrimSuffix(link, history.NewName) }
+func firstName(link string) string {
+	circuit, _, _ := strings.Cut(link, "/")
+	return strings.TrimSuffix(circuit, history.NewName)
+}

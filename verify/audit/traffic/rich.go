@@ -44,7 +44,7 @@ func Enriched(n history.Network) history.Network {
 // enrich gives a session's Reserve an owner, and some of the other optional fields.
 func (s *session) enrich() {
 	s.reserve.Tags.Owner = owners[s.random.IntN(len(owners))]
-	if s.chance(12) {
+	if s.chance(12) || s.network.Circuits != nil && s.chance(25) {
 		s.reserve.Asked.Path = Guarded
 	}
 	if s.chance(2) && s.reserve.Asked.Path != "thin" {

@@ -68,7 +68,7 @@ func (l *Load) askLink(c *conn, link string) {
 	ctx, cancel := context.WithTimeout(l.ctx, 500*time.Millisecond)
 	defer cancel()
 	sent := l.Now()
-	reply, err := c.status.GetLink(ctx, &pb.GetLinkRequest{Id: link})
+	reply, err := c.status.GetLink(ctx, &pb.GetLinkRequest{Id: l.network.FullName(link)})
 	if status.Code(err) == codes.NotFound {
 		reply, err = c.status.GetLink(ctx, &pb.GetLinkRequest{Id: link + history.NewName})
 	}

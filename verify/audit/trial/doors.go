@@ -44,13 +44,19 @@ func (c *cluster) openDoors(network history.Network, gateways bool) error {
 	return nil
 }
 
+func (c *cluster) token(name string) (string, error) {
+	var credential struct{ Token string }
+	text, err := os.ReadFile(c.credential(name))
+	err = errors.Join(err, json.Unmarshal(text, &credential))
+	return credential.Token, err
+}
+
 func (c *cluster) addTenants(network history.Network) error {
 	err := c.apply(network)
 	token := func(name string) string {
-		var credential struct{ Token string }
-		text, unread := os.ReadFile(c.credential(name))
-		err = errors.Join(err, unread, json.Unmarshal(text, &credential))
-		return credential.Token
+		token, unread := c.token(name)
+		err = errors.Join(err, unread)
+		return token
 	}
 	c.access.Token, c.access.Tokens[""] = token("admin"), token("client")
 	for _, tenant := range network.Tenants {

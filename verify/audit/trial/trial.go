@@ -32,6 +32,7 @@ type Trial struct {
 	tenants  bool          // three tenants share the load, and there are limits
 	gateways bool          // most sessions go through two gateways
 	calls    bool          // the gateways serve Rx, and the network has links for that
+	routed   bool          // the cluster is given an inventory
 	tiered   bool          // the network has a third class, and links for steady sessions
 	// Upgrades says that the cluster begins on the previous release, which BuildPrevious must have put beside the trial's folder.
 	Upgrades bool
@@ -44,6 +45,9 @@ const (
 	collectAfter = time.Second
 	heapLimit    = 2 << 30
 )
+
+// skew is how far a node's time may be from the load's, on one machine.
+const skew = 5 * time.Millisecond
 
 func (t Trial) network() history.Network {
 	network := traffic.NewNetwork(1)
@@ -77,6 +81,9 @@ func (t Trial) network() history.Network {
 	}
 	if t.calls {
 		network = traffic.WithCalls(network)
+	}
+	if t.routed {
+		network = traffic.Routed(network, ways...)
 	}
 	if t.tiered {
 		network = traffic.Tiered(network)
@@ -137,7 +144,7 @@ func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*histo
 	for _, e := range s.exporters {
 		record.Exports = append(record.Exports, e.finish())
 	}
-	record.Syncs, record.Echoes, record.Skew = syncs, echoes, 5*time.Millisecond
+	record.Syncs, record.Echoes, record.Skew = syncs, echoes, skew
 	err = errors.Join(s.err, err, c.stop(), ctx.Err())
 	record.Exits = c.exits()
 	for _, e := range s.exporters {
