@@ -97,11 +97,11 @@ func frozenByLink(p *plan.Plan, cluster *v1.GetClusterResponse) (map[unit.LinkID
 	return frozen, nil
 }
 
-// rehearse asks every edge what it uses, and works out what would not fit under the next plan.
-func (a *admin) rehearse(p *proposal) (*whatIf, error) {
+// askForUses asks all of a plan's edges what they have booked, and returns the answers of those that give one.
+func (a *admin) askForUses(old *plan.Plan) (edges []unit.NodeID, uses map[unit.NodeID]view.Uses) {
 	var mutex sync.Mutex
-	old, uses := p.old, map[unit.NodeID]view.Uses{}
-	edges := slices.DeleteFunc(old.Unretired(), func(id unit.NodeID) bool { return old.Nodes[id].StewardMachine })
+	uses = map[unit.NodeID]view.Uses{}
+	edges = slices.DeleteFunc(old.Unretired(), func(id unit.NodeID) bool { return old.Nodes[id].StewardMachine })
 	// An edge that does not answer is named in the result, since a cut is rehearsed most when something is wrong.
 	_, _ = forEach(edges, func(id unit.NodeID) string { return old.Nodes[id].Name }, func(id unit.NodeID) error {
 		use, err := a.useOf(old, id)
@@ -112,7 +112,13 @@ func (a *admin) rehearse(p *proposal) (*whatIf, error) {
 		}
 		return err
 	})
-	w := &whatIf{Outcome: rehearsal.Rehearse(p.old, p.next, uses, p.frozen, p.isDown), uses: uses, silentOn: linksOfTheUnheard(old, uses)}
+	return edges, uses
+}
+
+// rehearse works out what would not fit under the next plan.
+func (a *admin) rehearse(p *proposal) (*whatIf, error) {
+	edges, uses := a.askForUses(p.old)
+	w := &whatIf{Outcome: rehearsal.Rehearse(p.old, p.next, uses, p.frozen, p.isDown), uses: uses, silentOn: linksOfTheUnheard(p.old, uses)}
 	for _, id := range edges {
 		w.weigh(p, id)
 	}

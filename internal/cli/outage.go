@@ -28,7 +28,8 @@ import (
 const aboutOutageTimes = `TIME is such as 2030-05-01T02:00:00Z, or "2030-05-01 02:00" in this machine's time zone, or a time from now, such as 90m.`
 
 func newOutageCommand() *cobra.Command {
-	return commandGroup("outage", "Take circuits, ducts and nodes out of service, now or at a planned time", newOutageAddCommand(), newOutageEndCommand(), newOutageListCommand())
+	return commandGroup("outage", "Take circuits, ducts and nodes out of service, now or at a planned time", newOutageAddCommand(), newOutageEndCommand(), newOutageListCommand(),
+		newOutageRankCommand())
 }
 
 func newOutageAddCommand() *cobra.Command {

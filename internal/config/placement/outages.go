@@ -189,12 +189,8 @@ func timeText(t unit.Time) string { return t.Std().Format(time.RFC3339) }
 
 // Isolated names the edges that have a path for which the outages leave no circuits.
 func Isolated(p *plan.Plan) (edges []string) {
-	if len(p.Outages) == 0 {
-		return nil
-	}
-	isOut := func(l unit.LinkID) bool { return p.Links[l].Out }
 	for i := range p.Nodes {
-		if n := &p.Nodes[i]; slices.ContainsFunc(n.Paths, func(path plan.Path) bool { return slices.ContainsFunc(path.Links, isOut) }) {
+		if n := &p.Nodes[i]; slices.ContainsFunc(n.Paths, func(path plan.Path) bool { return slices.ContainsFunc(path.Links, p.IsOut) }) {
 			edges = append(edges, n.Name)
 		}
 	}

@@ -56,10 +56,7 @@ type rehearsal struct {
 
 // Rehearse moves what each edge uses to the links that its paths have in next, the most important class first.
 func Rehearse(old, next *plan.Plan, uses map[unit.NodeID]view.Uses, frozen map[unit.LinkID]unit.Kbps, down func(unit.LinkID) bool) Outcome {
-	r := rehearsal{next: next, limits: map[unit.LinkID][]plan.Limit{}}
-	for _, l := range next.Limits {
-		r.limits[l.Link] = append(r.limits[l.Link], l)
-	}
+	r := newRehearsal(next)
 	var limited []string
 	for id := range next.Nodes {
 		first := len(r.flows)
@@ -68,7 +65,25 @@ func Rehearse(old, next *plan.Plan, uses map[unit.NodeID]view.Uses, frozen map[u
 			limited = append(limited, next.Nodes[id].Name)
 		}
 	}
-	taken, wanted := load{}, load{}
+	wanted := load{}
+	for _, f := range r.flows {
+		wanted.add(f.to, 1)
+	}
+	r.moveAll(r.taken(frozen))
+	return Outcome{Overfilled: r.overfilled(wanted), Stranded: r.stranded(), Limited: limited}
+}
+
+func newRehearsal(next *plan.Plan) *rehearsal {
+	r := &rehearsal{next: next, limits: map[unit.LinkID][]plan.Limit{}}
+	for _, l := range next.Limits {
+		r.limits[l.Link] = append(r.limits[l.Link], l)
+	}
+	return r
+}
+
+// taken is what is held of each link and limit before anything moves.
+func (r *rehearsal) taken(frozen map[unit.LinkID]unit.Kbps) load {
+	taken := load{}
 	for id, kbps := range frozen {
 		taken[id] = float64(kbps)
 		for _, limit := range r.limits[id] { // It may be of any class.
@@ -77,16 +92,18 @@ func Rehearse(old, next *plan.Plan, uses map[unit.NodeID]view.Uses, frozen map[u
 	}
 	for _, f := range r.flows {
 		taken.add(f.from, 1)
-		wanted.add(f.to, 1)
 	}
+	return taken
+}
+
+func (r *rehearsal) moveAll(taken load) {
 	// What moves frees its old links, which may let more move.
 	const rounds = 20
 	for range rounds {
-		for class := range max(1, len(next.Classes)) {
+		for class := range max(1, len(r.next.Classes)) {
 			r.move(class, taken)
 		}
 	}
-	return Outcome{Overfilled: r.overfilled(wanted), Stranded: r.stranded(), Limited: limited}
 }
 
 func (l load) add(other load, times float64) {

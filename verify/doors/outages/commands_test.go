@@ -1,6 +1,8 @@
 package outages
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -73,6 +75,27 @@ func TestARoutedCutShowsInStatusAndIsNotUndoneUnasked(t *testing.T) {
 	c.refuses("in place of 'route --down'", "apply", "--yes", rig.WriteFile(t, "first.yaml", route("--down", "river")))
 	c.refuses("forgets its inventory", "apply", rig.WriteFile(t, "plain.yaml", strings.Replace(route(), "300Mbps", "400Mbps", 1)))
 	c.Headroom("outage", "add", "river")
+}
+
+func TestRankPutsTheWorstFailureFirst(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	_, noc := c.token("noc", "operate")
+	c.prints("EAST/east", "reserve", "film", "--edge", "e1", "--path", "vod", "--rate", "1200Mbps", "--ttl", "10m")
+	c.prints("EAST/east", "reserve", "show", "--edge", "e2", "--path", "vod", "--rate", "100Mbps", "--ttl", "10m")
+	var ranked struct {
+		Failures []struct {
+			Name         string
+			StrandedKbps int
+		}
+	}
+	rig.Check(t, json.Unmarshal([]byte(c.saved("outage", "rank", "--json", "--credential", noc)), &ranked))
+	want := "[{head 1300000} {east 1300000} {A1 1200000} {e1 1200000} {EAST 300000} {river 300000} {A2 100000} {e2 100000} " +
+		"{w1 0} {west 0} {A3 0} {B3 0} {CROSS 0} {LAST 0} {WEST 0}]"
+	if got := fmt.Sprint(ranked.Failures); got != want {
+		t.Errorf("the failures are %s", got)
+	}
+	c.prints("river    duct     300Mbps", "outage", "rank")
 }
 
 func TestLinkDownReroutes(t *testing.T) {
