@@ -55,6 +55,15 @@ func (b *Book) setBound(n uint32, bound unit.Time) {
 	b.expiry.move(n, bound)
 }
 
+// Reschedule takes the news that Due may now be earlier for any entry. Expire then finds each block's bound afresh.
+func (b *Book) Reschedule() {
+	b.pacer.Spend(work.Cost(b.blocks.Len()) * work.Glance)
+	for n := range b.blocks.Len() {
+		b.blocks.At(n).bound = 0
+	}
+	b.expiry.reset(0)
+}
+
 // members yields the filled slots of a block.
 func (b *Book) members(n uint32) func(yield func(*slot) bool) {
 	return func(yield func(*slot) bool) {

@@ -40,6 +40,13 @@ func (h *dueHeap) remove(item uint32) {
 	}
 }
 
+// reset gives every item the same time.
+func (h *dueHeap) reset(when unit.Time) {
+	for i := range h.size {
+		h.nodes.At(i).when = when
+	}
+}
+
 // settle fills the hole at i, and puts d where it belongs.
 func (h *dueHeap) settle(i uint32, d dueItem) {
 	for i > 0 {

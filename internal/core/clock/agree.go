@@ -28,7 +28,7 @@ type sample struct {
 	least   origin        // This is the origin as stated, or as first stated if the peer has only repeated itself.
 	wall    origin        // This is its wall clock's, or zero if the reply may be of any age.
 	margin  time.Duration // This is half the round trip.
-	leaptTo unit.Time     // Its last Leap ended then.
+	reading Reading
 	trusted bool
 	doubted bool // This node may have been frozen since, so the sample supports nothing.
 }
@@ -39,7 +39,8 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 	if i < 0 || p.Time <= 0 {
 		return
 	}
-	s := sample{peer: from, taken: true, at: c.mono, origin: c.Stated(p) - unit.Time(c.mono), leaptTo: p.LeaptTo, trusted: p.Trusted}
+	s := sample{peer: from, taken: true, at: c.mono, origin: c.Stated(p) - unit.Time(c.mono), reading: Reading{p.Stopwatch, p.Shows}, trusted: p.Trusted}
+	c.count.read(s.reading, c.moment())
 	s.least = s.origin
 	was := c.trusted
 	if was {
@@ -78,7 +79,9 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 		c.meter.take(comparison{c.mono, c.wall, c.now.Add(c.offset()) - unit.Time(c.mono)})
 	}
 	c.followWalls()
-	c.tick()
+	if c.tick(); timed {
+		c.sight(s, p)
+	}
 }
 
 // Stated is the time that a reply counts for. That is the peer's wall clock if it is a little ahead, or nodes that were suspended
@@ -145,15 +148,18 @@ func (c *Clock) votes(o origin) (with, against int) {
 func (c *Clock) weighWall() {
 	with, _ := c.votes(c.origin)
 	if w, a := c.votes(c.wall); w > 0 && w >= a && (!c.adopted || w > with || w == with && (c.borrowed || c.wallWinsTie())) && !c.leapInDoubt() {
-		c.adoptWall(!c.adopted || c.witnessed())
+		c.adoptWall()
 	}
 }
+
+// adoptWall sets the time by the wall clock.
+func (c *Clock) adoptWall() { c.origin, c.adopted, c.borrowed = c.wall, true, false }
 
 // decide judges whether the time is trusted.
 func (c *Clock) decide() {
 	if c.alone { // a cluster of one has only its wall clock to go by, at start and for drift
 		if !c.adopted && c.plausible(c.wall) || c.adopted && c.wall.Sub(c.origin).Abs() <= Tolerance {
-			c.adoptWall(c.adopted || c.now == 0) // With no log, nothing is from before the leap.
+			c.adoptWall()
 		}
 		c.trusted, c.lowest = c.adopted, c.wall
 		return

@@ -3,7 +3,7 @@ package clock
 import "slices"
 
 // This file brings the time forward after several nodes have been frozen together. No stopwatch has then run
-// through the freeze, so it looks just like wall clocks that were set ahead together, and a leap ends reservations.
+// through the freeze, so it looks just like wall clocks that were set ahead together.
 
 // followWalls adopts a wall clock that is far ahead once all of the peers' but one agree with it. The times of nodes that
 // were all frozen agree, so each whose wall clock is put right is talked out of it, and only the wall clocks show the truth.
@@ -23,7 +23,7 @@ func (c *Clock) followWalls() {
 		}
 	}
 	if agreeing >= max(c.peers-1, 1) && (agreeing > 1 || staying == 0 && c.heardOut()) {
-		c.adoptWall(c.witnessed())
+		c.adoptWall()
 		c.trusted = false
 		c.askAfresh()
 	}
@@ -36,5 +36,6 @@ func (c *Clock) leapInDoubt() bool {
 		return false
 	}
 	denied := slices.ContainsFunc(c.samples, func(s sample) bool { return c.fresh(s) && !s.disputes(c.origin) })
-	return !slices.ContainsFunc(c.samples, c.vouchedFor) && (denied || !c.heardOut())
+	vouched := slices.ContainsFunc(c.samples, func(s sample) bool { return c.fresh(s) && s.trusted && s.confirms(c.wall) })
+	return !vouched && (denied || !c.heardOut())
 }

@@ -20,23 +20,8 @@ func (c *Clock) borrow() {
 		}
 	}
 	if sure >= enough && (!c.borrowed || reached.Sub(c.origin).Abs() > creep) {
-		switch {
-		case !c.adopted && c.plausible(c.wall): // Only the peers say that this wall clock is the wrong one.
-			c.noteLeap(max(c.now, c.wall+origin(c.mono)), reached)
-		case c.peerLeapt():
-			c.noteLeap(c.now, reached)
-		}
 		c.origin, c.adopted, c.borrowed = reached, true, true
 	}
-}
-
-func (c *Clock) peerLeapt() bool {
-	for _, s := range c.samples {
-		if c.fresh(s) && s.leaptTo > c.now {
-			return true
-		}
-	}
-	return false
 }
 
 // reachedByTwo is the latest origin that two sure peers have shown theirs to be at or past. One of any two is sound, so it is

@@ -11,6 +11,8 @@
 //     however it is stepped or slewed.
 //  4. Now may be far behind, after a start or a freeze. The clock is not Trusted while any reading
 //     or reply gives reason to think so.
+//
+// Beyond that assumption, its Count says how much of the time only wall clocks have shown, so that no ttl need rest on them.
 package clock
 
 import (
@@ -69,7 +71,8 @@ type Clock struct {
 	samples []sample
 	peers   int // So many of the samples are the peers', and the rest their stand-ins'.
 	asked   int // So many are in use.
-	leaps   Leaps
+	count   Count
+	counted origin // The count knows of every move of the time up to this one.
 	memo    Memo
 	meter   rateMeter
 	pings
@@ -78,7 +81,7 @@ type Clock struct {
 // New returns a clock that knows only that the time is at least floor.
 func New(now unit.Instant, floor unit.Time, rng *rand.Rand) *Clock {
 	c := &Clock{mono: now.Mono, now: floor, origin: floor - unit.Time(now.Mono), wall: now.Wall - unit.Time(now.Mono)}
-	c.rand, c.lowest = rng, c.wall
+	c.rand, c.lowest, c.counted = rng, c.wall, c.origin
 	c.askAfresh()
 	return c
 }
@@ -124,7 +127,7 @@ func (c *Clock) followDrift(back, forward time.Duration) {
 	case gap < 0 && -gap <= creep+back:
 		c.origin = c.origin.Add(-min(-gap, back))
 	case gap > 0 && gap <= jump+forward && c.trusted:
-		c.origin, c.lowest = c.origin.Add(min(gap, forward)), c.lowest.Add(min(gap, forward))
+		c.correctDrift(min(gap, forward))
 	}
 }
 
@@ -138,6 +141,7 @@ func (c *Clock) tick() {
 	if c.alone && c.trusted { // It may be given a peer at any time, and its error then counts from here.
 		c.agreed = agreement{c.mono, c.origin}
 	}
+	c.recount()
 	c.updateMemo()
 }
 

@@ -7,19 +7,27 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// Leap is time that only wall clocks have shown to pass. They may all be wrong together.
+// Leap is the part of a gap that no stopwatch has measured. Only wall clocks say that it has passed, and they may all be wrong together.
+// It ends where the gap does, and delays whatever began before that.
 type Leap struct {
 	From unit.Time `pb:"1" since:"7"`
 	To   unit.Time `pb:"2" since:"7"`
 }
 
-// Leaps are in order of time.
+func leapTo(end unit.Time, length time.Duration) Leap { return Leap{end.Add(-length), end} }
+
+func (l Leap) length() time.Duration { return l.To.Sub(l.From) }
+
+// Leaps are in order of time. A list is never changed in place, since a log's state shares it.
 type Leaps []Leap
+
+// mostLeaps bounds a list. Wall clocks that are all being slewed make a leap every second or two, for hours.
+const mostLeaps = 16
 
 // Delay returns when something that was to last from began until end has surely done so. Nothing lasts longer than most.
 func (ls Leaps) Delay(began, end unit.Time, most time.Duration) unit.Time {
 	for _, l := range ls {
-		if began <= l.From && end > l.From {
+		if began < l.To { // What ended before the leap is shifted too, so that an allowance after its end is also counted by stopwatches.
 			end = max(end, l.To.Add(min(end.Sub(l.From), most)))
 		}
 	}
@@ -27,46 +35,29 @@ func (ls Leaps) Delay(began, end unit.Time, most time.Duration) unit.Time {
 }
 
 // End is where the last leap ended, or zero.
-func (ls Leaps) End() unit.Time {
+func (ls Leaps) End() unit.Time { return ls.last().To }
+
+func (ls Leaps) last() Leap {
 	if len(ls) == 0 {
-		return 0
+		return Leap{}
 	}
-	return ls[len(ls)-1].To
+	return ls[len(ls)-1]
 }
 
-// Leaps returns those that the time has made.
-func (c *Clock) Leaps() Leaps { return c.leaps }
+func (ls Leaps) withoutLast() Leaps { return ls[:len(ls)-1] }
 
-// RecallLeaps takes those of earlier processes.
-func (c *Clock) RecallLeaps(earlier Leaps) {
-	c.leaps = slices.Concat(earlier, slices.DeleteFunc(slices.Clone(c.leaps), func(l Leap) bool { return l.To <= earlier.End() }))
-}
-
-// ForgetLeaps drops those since which a period has surely passed.
-func (c *Clock) ForgetLeaps(period time.Duration) {
-	for len(c.leaps) > 0 && c.leaps[1:].Delay(0, c.leaps[0].To.Add(period), period) < c.Earliest() {
-		c.leaps = c.leaps[1:]
+// with adds a leap. To make room, the shortest is joined to the one after it, and so also delays what began between the two.
+func (ls Leaps) with(next Leap) Leaps {
+	ls = slices.Clone(ls)
+	if len(ls) >= mostLeaps {
+		shortest := 0
+		for i, l := range ls.withoutLast() {
+			if l.length() < ls[shortest].length() {
+				shortest = i
+			}
+		}
+		ls[shortest+1].From = ls[shortest+1].From.Add(-ls[shortest].length())
+		ls = slices.Delete(ls, shortest, shortest+1)
 	}
+	return append(ls, next)
 }
-
-// adoptWall sets the time by the wall clock.
-func (c *Clock) adoptWall(witnessed bool) {
-	if !witnessed {
-		c.noteLeap(c.now, c.wall)
-	}
-	c.origin, c.adopted, c.borrowed = c.wall, true, false
-}
-
-// noteLeap records a Leap if an origin is far ahead of a time.
-func (c *Clock) noteLeap(from unit.Time, o origin) {
-	if to := o + unit.Time(c.mono); to.Sub(from) > maxSlip {
-		c.leaps = append(slices.Clip(c.leaps), Leap{from, to})
-	}
-}
-
-// witnessed reports whether a sure peer confirms the wall clock, and did not itself leap there.
-func (c *Clock) witnessed() bool {
-	return slices.ContainsFunc(c.samples, func(s sample) bool { return c.vouchedFor(s) && s.leaptTo <= c.now })
-}
-
-func (c *Clock) vouchedFor(s sample) bool { return c.fresh(s) && s.trusted && s.confirms(c.wall) }

@@ -2,6 +2,8 @@
 // Package wal puts them in files, and the simulator fakes them.
 package disk
 
+import "headroom/internal/core/unit"
+
 // Kind is what a log is for.
 type Kind uint8
 
@@ -78,4 +80,6 @@ type Contents struct {
 type Boot struct {
 	Marks     map[LogID][]byte // These are the last values given to Env.Remember.
 	Contested bool             // Another process of this node is alive on this machine, and owns the mark.
+
+	Stopwatch unit.StopwatchID // It names the monotonic clock that this process reads, and is known even without a mark.
 }

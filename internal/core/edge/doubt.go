@@ -33,15 +33,24 @@ func (e *Edge) reviewDoubt() unit.Mono {
 func (e *Edge) outlastedDeclaration() bool {
 	b, arbiter := &e.state.Breaks, &e.plan.Stewards[plan.Arbiter]
 	refoundedSince := arbiter.Generation > 0 && b.Gaps.Last().Taken != 0 && arbiter.FoundedAt > b.Gaps.Last().From
-	return refoundedSince && e.planCurrent() && e.clock.Earliest() >= e.quota.OutlastsLedgers(b.PutBackAt)
+	return refoundedSince && e.planCurrent() && e.clock.Earliest() >= e.outlasts(b.PutBackAt)
 }
 
 // unfencedUntil is how long a lost reservation may last that no fence covers.
 func (e *Edge) unfencedUntil() unit.Time {
 	if e.onlyRenews() {
-		return e.quota.OutlastsLedgers(e.state.Breaks.Gaps.Last().To)
+		return e.outlasts(e.state.Breaks.Gaps.Last().To)
 	}
-	return e.quota.OutlastsLedgers(e.state.Breaks.PutBackAt)
+	return e.outlasts(e.state.Breaks.PutBackAt)
+}
+
+// outlasts is when stopwatches will have counted out all that a break at some time may have lost.
+func (e *Edge) outlasts(broke unit.Time) unit.Time {
+	until := e.quota.OutlastsLedgers(broke)
+	if until == 0 {
+		return 0
+	}
+	return e.records.Due(e.plan, broke, until)
 }
 
 func (e *Edge) onlyRenews() bool {

@@ -191,7 +191,7 @@ func (e *Edge) offerSlack() {
 	from, until := e.clock.Earliest(), e.clock.Now()
 	e.records.Each(func(_ book.Key, _ []byte, entry book.Entry) {
 		began, expires := entry.Term()
-		until = max(until, e.records.Due(e.plan, began, expires))
+		until = max(until, e.records.Due(e.plan, began, expires).Add(e.clock.Count().Ahead()))
 	})
 	if !e.clock.Trusted() {
 		from, until = 0, 0
@@ -213,10 +213,10 @@ func (e *Edge) LastExpiry() unit.Time { return e.records.Book.Latest() }
 // CaughtUpOnExpiry reports whether use is free of all that has expired.
 func (e *Edge) CaughtUpOnExpiry() bool { return e.desk.CaughtUpOnExpiry() }
 
-// HoldsExpired reports whether the book has an entry that expires by a time.
+// HoldsExpired reports whether the book has an entry that expires by a time, and that is due or could still read as live.
 func (e *Edge) HoldsExpired(by unit.Time) bool {
 	next, ok := e.records.Book.NextExpiry()
-	return ok && next <= by
+	return ok && (next <= by || e.clock.Now() < by && len(e.clock.Count().Leaps()) > 0)
 }
 
 // AskBackups has every backup asked for a receipt at once.

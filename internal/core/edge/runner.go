@@ -104,6 +104,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runne
 	}
 	if r.idle() {
 		r.clock = clock.Resume(now, 0, r.memo, c.Rand)
+		r.clock.SetStopwatch(c.Boot.Stopwatch)
 		return r, nil
 	}
 	r.env.twice = start.Distrust(r.plan, r.self) == ""
@@ -123,7 +124,8 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runne
 	}
 	r.state.Witnessed = quota.RecallWitnesses(c.Boot, r.plan)
 	r.clock = clock.Resume(now, own.Watermark, r.memo, c.Rand)
-	r.clock.RecallLeaps(own.State.Leaps)
+	r.clock.SetStopwatch(c.Boot.Stopwatch)
+	r.clock.TakeLog(own.TimeAccount(), r.disk.Log == trail.Matches)
 	r.begin(own)
 	for r.follow(); r.job != nil; { // A run that is resumed serves at once.
 		r.advanceJob()
@@ -260,6 +262,7 @@ func (r *Runner) replaying(frames []disk.Frame) work.Job {
 			if r.env.written > 0 {
 				r.disk.Log = r.trail.Says(commitlog.ID)
 			}
+			r.clock.TakeLog(own.TimeAccount(), false)
 			r.begin(own)
 			return true
 		}
@@ -325,10 +328,13 @@ func (r *Runner) Flush() unit.Mono {
 // markClock leaves the time for the next process of this boot, but not a time that has leapt before the log says so.
 func (r *Runner) markClock() {
 	memo := r.clock.Memo()
-	if r.edge != nil && !r.edge.log.Sealed() {
-		if saved := r.edge.records.NoticeLeap(); !saved {
-			memo = clock.Memo{}
-		}
+	saved := r.idle() || r.clock.Count().Leaps().End() <= r.state.Leaps.End()
+	if e := r.edge; e != nil && !e.log.Sealed() {
+		e.records.KeepCount(e.plan)
+		saved = e.records.NoticeLeap()
+	}
+	if !saved {
+		memo = clock.Memo{}
 	}
 	if memo != r.memo {
 		r.memo = memo

@@ -235,9 +235,7 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 			n.Receive(from, part)
 		}
 	case *wire.Ping:
-		pong := n.clock.Answer(m)
-		pong.Plan, pong.LeaptTo = n.Plan().Rank(), n.clock.Leaps().End()
-		n.env.Send(from, pong)
+		n.env.Send(from, n.pong(m))
 		if m.Started {
 			n.clock.Retry(from)
 			n.edge.Retry(from)
@@ -369,6 +367,17 @@ func (n *Node) announce() {
 func (n *Node) ping(to unit.NodeID, p *wire.Ping) {
 	p.Plan = n.Plan().Rank()
 	n.env.Send(to, p)
+}
+
+func (n *Node) pong(to *wire.Ping) *wire.Pong {
+	pong := n.clock.Answer(to)
+	pong.Plan = n.Plan().Rank()
+	if own := n.clock.Reading(); n.Plan().Allows(plan.GrowthFeatures) {
+		pong.Stopwatch, pong.Shows = own.Stopwatch, own.Shows
+	} else {
+		pong.LeaptTo = n.clock.Count().Leaps().End()
+	}
+	return pong
 }
 
 // SetWallDisputed says whether the host has learnt, without any message, that a peer disagrees with the wall clock.

@@ -37,6 +37,9 @@ func (t Time) Std() time.Time { return time.Unix(0, int64(t)).UTC() }
 // another machine or after a reboot.
 type Mono int64
 
+// StopwatchID names one run of a machine's monotonic clock, so that two readings with the same one can be compared. Zero names none.
+type StopwatchID uint64
+
 // Never is later than every reading.
 const Never Mono = math.MaxInt64
 

@@ -22,7 +22,11 @@ type Pong struct {
 	Trusted bool      `pb:"5"` // The sender's own peers have confirmed Time.
 	Wall    unit.Time `pb:"6"` // This is its wall clock, whatever it thinks of that.
 
-	LeaptTo unit.Time `pb:"7" since:"7"` // Its time got there by wall clocks alone.
+	// Its time got there by wall clocks alone. Only release 0.8.0 reads this, so it is sent only at feature version 7.
+	LeaptTo unit.Time `pb:"7" since:"7"`
+
+	Stopwatch unit.StopwatchID `pb:"8" since:"8"` // These are its monotonic clock, and what that shows.
+	Shows     unit.Mono        `pb:"9" since:"8"`
 }
 
 // HungUp is not sent by a node. The transport delivers it in a node's name when the last connection with that

@@ -24,6 +24,9 @@ func openMark(folder *nodedir.Node, log *slog.Logger) (*bootmark.Mark, disk.Boot
 	if err != nil {
 		log.Warn(noMark, "cause", err)
 	}
+	if boot.Stopwatch, err = bootmark.Stopwatch(); err != nil {
+		log.Warn("this machine's stopwatch has no name, so it cannot measure how long the node was down", "cause", err)
+	}
 	return mark, boot
 }
 

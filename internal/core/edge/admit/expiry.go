@@ -17,9 +17,8 @@ const expiryGrain = 10 * time.Millisecond // Expiries this close together share 
 // without it, by the watermark of any later frame.
 func (d *Desk) expire() unit.Mono {
 	d.ForgetTombstones(d.Backlogged())
-	d.KeepLeaps(d.Router.Plan)
 	now := d.Clock.Now()
-	allowance := d.Clock.Lead() // Capacity stays held for this long, in case the clock is ahead.
+	allowance := d.Allowance()
 	for turn := d.Pacer.Turn(); ; {
 		next, ok := d.Book.NextExpiry()
 		switch due := next.Add(allowance); {
@@ -85,5 +84,5 @@ func (d *Desk) mayHaveExpired(r call.Request) bool {
 // the log holds everything since its last base.
 func (d *Desk) CaughtUpOnExpiry() bool {
 	next, ok := d.Book.NextExpiry()
-	return !ok || d.Clock.Trusted() && next > d.replayedTo && next.Add(d.Clock.Lead()) > d.Clock.Now()
+	return !ok || d.Clock.Trusted() && next > d.replayedTo && next.Add(d.Allowance()) > d.Clock.Now()
 }

@@ -207,7 +207,7 @@ func (d *Desk) screen(r *call.Request) *call.Answer {
 		return d.Mode().Refusal
 	case waiting >= maxWaitingReleases, d.Log.Pending() > maxUnwritten, waiting >= maxWaiting && r.Op != call.Release:
 		return &overloaded
-	case (d.Clock.Passed() < d.Clock.Now() || len(d.Clock.Leaps()) > 0) && d.mayHaveExpired(*r):
+	case (d.Clock.Passed() < d.Clock.Now() || len(d.Clock.Count().Leaps()) > 0) && d.mayHaveExpired(*r):
 		return &maybeOver
 	}
 	return nil

@@ -27,7 +27,8 @@ type State struct {
 
 	BeganAt unit.Time `pb:"10" since:"6"` // The run made no revision before then.
 
-	Leaps clock.Leaps `pb:"15" since:"7"`
+	Leaps     clock.Leaps      `pb:"15" since:"7"`
+	Sightings []clock.Sighting `pb:"25" since:"8"` // They measure the gap after the log's end.
 
 	Weighed disk.Finding `pb:"17" since:"7"` // The run's start knew of this, so it says nothing against what the run wrote.
 }

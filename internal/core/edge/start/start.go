@@ -325,6 +325,9 @@ func (m *Machine) weigh(final bool) phase {
 func (m *Machine) conclude(isOwn bool) phase {
 	log, own, reaches := m.out.Log.State, m.c.Own.State, m.out.Log.Watermark
 	m.c.Clock.NotBefore(reaches) // Whatever the log saw expire must not be live again, since its quota may have been returned.
+	if !isOwn {
+		m.c.Clock.TakeLog(m.out.Log.TimeAccount(), false)
+	}
 	m.out.From = log.Lineage.Head()
 	m.out.Rewritten = !isOwn || len(log.Lineage) == 0 || m.c.Disk.Littered || m.c.Disk.Salvaged
 	m.out.KeptReleases = isOwn && m.keptReleases()
@@ -341,8 +344,7 @@ func (m *Machine) conclude(isOwn bool) phase {
 	}
 	log.Lineage, log.Closed, log.TakenAt, log.Backups = log.Lineage.Begin(head), false, reaches, m.backups()
 	log.Trusted, log.BeganAt = Distrust(m.plan, m.self) == "", m.c.Clock.Now()
-	m.c.Clock.RecallLeaps(log.Leaps)
-	log.Leaps, log.Weighed = m.c.Clock.Leaps(), m.c.Disk.Finding
+	log.Weighed = m.c.Disk.Finding
 	if own.Plan.After(log.Plan) {
 		log.Plan = own.Plan
 	}

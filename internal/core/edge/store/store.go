@@ -18,6 +18,7 @@ type Store struct {
 	*Image
 	enc   record.Encoder
 	leap  leap
+	count loggedCount
 	log   *commitlog.Log
 	clock *clock.Clock
 	pacer *work.Pacer
@@ -91,7 +92,7 @@ func (rec *Store) EndFrame(witnesses record.Witnesses) unit.Mark {
 // Open readies a replayed image for a run.
 func Open(m *Image, log *commitlog.Log, c *clock.Clock, pacer *work.Pacer) *Store {
 	rec := &Store{Image: m, enc: record.NewEncoder(log), log: log, clock: c, pacer: pacer}
-	m.noted = nil
+	m.noted, rec.count.measures = nil, c.Count().Measures()
 	m.listed.Recall(&m.Routes)
 	return rec
 }

@@ -38,7 +38,7 @@ func (rec *Store) NoticeLeap() (saved bool) {
 	if l.origin != 0 || rec.clock.Trusted() {
 		l.origin = origin
 	}
-	return l.notedAt <= rec.log.Synced()
+	return max(l.notedAt, rec.count.leaptAt) <= rec.log.Synced()
 }
 
 func (rec *Store) setRedating(underWay bool) {

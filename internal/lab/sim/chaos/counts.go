@@ -25,6 +25,7 @@ const (
 	rankedBreaks    = "breaks of two edges with different classes"
 	unrenewedBreaks = "breaks that restored what nobody renews"
 	movedInTurn     = "edges moved in turn"
+	fastAlike       = "clocks that ran fast alike"
 	vigils          = "edges left alone for many minutes"
 	tailsOutlived   = "lost sessions that came back after a minute"
 	tailCalls       = "calls that name a lost tail"
@@ -77,7 +78,7 @@ func (t *trial) tally() {
 		"reservations restored":       seen.Restored,
 		"restored and kept":           seen.Kept,
 	})
-	for _, name := range []string{faultPrefix + outageOrdered, replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, squeezes, rankedBreaks, unrenewedBreaks, volumesKept, thinPages, vigils, tailsOutlived, darkMinorities, replacedAlone, wholeCopies, handedOn, outdated, rolledBack} {
+	for _, name := range []string{faultPrefix + outageOrdered, replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, fastAlike, squeezes, rankedBreaks, unrenewedBreaks, volumesKept, thinPages, vigils, tailsOutlived, darkMinorities, replacedAlone, wholeCopies, handedOn, outdated, rolledBack} {
 		t.counts[name] += 0
 	}
 	for _, verdict := range []view.Verdict{view.Resumed, view.ClosedLog, view.BoundDisk, view.Broke} {

@@ -103,6 +103,8 @@ func (t *trial) heal() {
 		t.squeeze()
 	} else if !t.longTerms() && t.chance(0.15) {
 		t.comeback()
+	} else if !t.longTerms() && t.chance(0.25) {
+		t.runFastAlike()
 	}
 }
 

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"fmt"
 	"time"
 
 	"headroom/internal/core/clock"
@@ -47,4 +48,49 @@ func (t *trial) watchLead(m *world.Machine) {
 	if lead := t.Check.View(m).Clock.Now.Sub(t.Time()); lead > most {
 		t.Check.Fail(check.RunsAhead, "the time of %v is %v ahead, and no clock has been ahead by over %v", m, lead, most)
 	}
+}
+
+// runFastAlike has one bad time server put many wall clocks ahead, or all. No room may come free early, and if the nodes
+// all agree it must come free in the end. Expiries that are stated by such clocks mean nothing, so it is the last thing that a trial does.
+func (t *trial) runFastAlike() {
+	if t.Check.Violation() != nil {
+		return
+	}
+	term := t.Plan().MaxTTL
+	t.Run(term + time.Second) // What has filled the links expires.
+	for _, id := range t.Active() {
+		t.admitOnEachLink(t.Machines[id])
+	}
+	t.Run(t.between(50*time.Millisecond, term/2))
+	fast, step := pick(t.rand, t.Others(), t.Others(), t.side()), t.between(300*time.Millisecond, pick(t.rand, term, 3*time.Hour)+time.Second)
+	reboots, slews := pick(t.rand, 0, 0.5, 1, 1), t.chance(0.3)
+	t.Logf("FAULT the wall clocks of %v run ahead by %v, slewed: %v", fast, step, slews)
+	t.counts[fastAlike]++
+	t.fastestWall += step + patience
+	for _, id := range fast {
+		if clock := &t.Machines[id].Clock; slews {
+			clock.Slew(chronySlew)
+			t.After(min(12*step, term), func() { clock.Slew(0) })
+		} else {
+			clock.Step = step
+		}
+	}
+	for _, m := range t.Machines {
+		if m.Up() && t.chance(reboots) {
+			m.PowerOff()
+			t.After(t.between(time.Millisecond, term/2), func() { t.start(m.ID) })
+		}
+	}
+	t.Run(2 * term)
+	if len(fast) < len(t.Machines) {
+		return
+	}
+	t.await(patience, "the end of what was reserved", func() string {
+		for _, id := range t.Active() {
+			if e := t.Check.Edge(id); e.Live > 0 {
+				return fmt.Sprintf("n%d keeps the room of %d reservations", id, e.Live)
+			}
+		}
+		return ""
+	})
 }

@@ -23,7 +23,7 @@ var witnessBugs = []bug{
 	{"an offer is never taken", check.Stuck, "TestACleanStopForGoodGivesBackItsSlackWithinTenSeconds",
 		"steward/departure.go", "!o.Accepted &&", "!BUG && !o.Accepted &&"},
 	{"an offer forgets the last expiry", check.EarlyReclaim, "TestACleanStopForGoodGivesBackTheRestWhenItsLastReservationExpires",
-		"edge/edge.go", "until = max(until, e.records.Due(e.plan, began, expires))", "if !BUG { until = max(until, e.records.Due(e.plan, began, expires)) }"},
+		"edge/edge.go", "began, expires := entry.Term()", "if BUG { return }; began, expires := entry.Term()"},
 	{"a superseded run goes on", check.Usurper, byChaos,
 		"edge/runner.go", "start.Supersedes(m, e.run())", "!BUG && start.Supersedes(m, e.run())"},
 	{"a fence is ended for a start that was not shown", check.EarlyReclaim, "TestAnOrderToEndAFenceLapsesWithTheStartThatWasShown",
@@ -74,7 +74,7 @@ var refoundingBugs = []bug{
 		"ledger/fence.go", "!listed && n[limit.Of]", "(BUG || !listed) && n[limit.Of]"},
 }
 
-// These break the rules by which a node notices that it has been frozen.
+// These break the rules by which a node keeps its time, and notices that it has been frozen.
 var clockBugs = []bug{
 	{"an untrusted process leaves the last memo", check.Shortened, "TestAFreezeThatOneProcessSawBindsTheNext",
 		"edge/runner.go", "r.clock = clock.Resume(now, own.Watermark, r.memo, c.Rand)", "if r.clock = clock.Resume(now, own.Watermark, r.memo, c.Rand); BUG { r.memo = clock.Memo{} }"},
@@ -90,4 +90,12 @@ var clockBugs = []bug{
 		"edge/routes/tally.go", "if !s.CheckedIn() || entry", "if BUG { continue }; if !s.CheckedIn() || entry"},
 	{"capacity is freed with no allowance for the clock", check.UnbackedQuota, byChaos,
 		"clock/clock.go", "Lead() time.Duration {", "Lead() time.Duration { if BUG { return 0 };"},
+	{"a reply is as old as half its round trip", check.RunsAhead, byChaos,
+		"clock/borrow.go", "low := s.origin.Add(-s.margin)", "low := s.origin.Add(-s.margin); if BUG { low = s.origin }"},
+	{"a boot opens no gap", check.UnbackedQuota, byChaos,
+		"clock/gap.go", "if k.ahead <= leastLeap &&", "if BUG && isOpen { k.ahead = 0 }; if k.ahead <= leastLeap &&"},
+	{"small gains do not add up", check.UnbackedQuota, byChaos,
+		"clock/gap.go", "k.ahead = max(0, k.ahead+by)", "if BUG && by <= maxSlip { return }; k.ahead = max(0, k.ahead+by)"},
+	{"any stopwatch measures a gap", check.UnbackedQuota, byChaos,
+		"clock/sighting.go", "s.Reading.Stopwatch == r.Stopwatch &&", "(BUG || s.Reading.Stopwatch == r.Stopwatch) &&"},
 }

@@ -18,20 +18,6 @@ func (s *stage) readAtHolder(id string) {
 	s.Run(100 * time.Millisecond)
 }
 
-func TestKnownIssueNodesThatBootWithFastClocksTogetherEndReservationsEarly(t *testing.T) {
-	knownBreach(t, firstEdges(3, plan.TrustAlways), check.OverGranted, func(s *stage, fast bool) {
-		booked := s.bookMost()
-		for _, m := range s.Machines {
-			if m.PowerOff(); fast {
-				m.Clock.Step = 2 * time.Hour
-			}
-		}
-		s.startAll(s.Others()...)
-		s.Run(time.Minute)
-		s.readAtHolder(booked.ID)
-	})
-}
-
 func TestKnownIssueAnEdgeOfTwoThatBootsWithAWrongClockAnswersNothing(t *testing.T) {
 	knownBreach(t, firstEdges(2, plan.TrustAlways), refused, func(s *stage, wrong bool) {
 		if s.Machines[holder].PowerOff(); wrong {

@@ -18,6 +18,7 @@ type Clock struct {
 	Missed time.Duration
 
 	world *World
+	id    unit.StopwatchID
 	zero  time.Duration // the true time at which the monotonic clock would have read zero
 
 	slew      int64 // how much the wall clock gains, in parts a million
@@ -25,6 +26,12 @@ type Clock struct {
 }
 
 const million = 1_000_000
+
+// startAt makes the monotonic clock a new one, which read zero at a true time.
+func (c *Clock) startAt(zero time.Duration) {
+	c.world.stopwatches++
+	c.zero, c.id = zero, c.world.stopwatches
+}
 
 // Off is the wall clock's gross error: its steps, and what it has been slewed by.
 func (c *Clock) Off() time.Duration {

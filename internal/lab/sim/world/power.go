@@ -35,7 +35,7 @@ func (m *Machine) Start() error {
 	if m.marks == nil {
 		m.Boots++
 		m.marks = map[disk.LogID][]byte{}
-		m.Clock.zero = w.now - Span{0, time.Minute}.Draw(w.Rand)
+		m.Clock.startAt(w.now - Span{0, time.Minute}.Draw(w.Rand))
 	}
 	m.wakeAt, m.alarmAt = never, never
 	p, err := w.Open(m.boot(effects{m}, rand.New(rand.NewPCG(w.Rand.Uint64(), w.Rand.Uint64()))))
@@ -62,6 +62,7 @@ func (m *Machine) boot(e env.Env, r *rand.Rand) Boot {
 		Env:       e,
 		Logs:      m.Disk.contents(),
 		Now:       m.Clock.Read(),
+		Stopwatch: m.Clock.id,
 	}
 }
 
@@ -75,13 +76,13 @@ func cloneMarks(marks map[disk.LogID][]byte) map[disk.LogID][]byte {
 
 // ShareBoot makes the machine stand for a second folder on another one, whose boot mark and uptime its next process finds.
 func (m *Machine) ShareBoot(with *Machine) {
-	m.beside, m.marks, m.Clock.zero = with, cloneMarks(with.marks), with.Clock.zero
+	m.beside, m.marks, m.Clock.zero, m.Clock.id = with, cloneMarks(with.marks), with.Clock.zero, with.Clock.id
 }
 
 // ShiftClock moves the monotonic clock of a machine that is down, as starting in another time namespace does.
 // The daemon sees that, and withholds the boot mark's entry for the clock.
 func (m *Machine) ShiftClock(by time.Duration) {
-	m.Clock.zero = min(m.Clock.zero-by, m.world.now)
+	m.Clock.startAt(min(m.Clock.zero-by, m.world.now))
 	delete(m.marks, disk.LogID{Kind: disk.Clock})
 }
 

@@ -42,13 +42,14 @@ type Boot struct {
 	Env       env.Env
 	Logs      map[disk.LogID]disk.Contents
 	Now       unit.Instant
+	Stopwatch unit.StopwatchID
 }
 
 // Config is the configuration of a node whose folder holds the plan p.
 func (b Boot) Config(p *plan.Plan) node.Config {
 	c := node.Config{
 		Self: b.Self, Plan: p, Rand: b.Rand, Disk: b.Disk,
-		Boot: disk.Boot{Marks: b.Marks, Contested: b.Contested},
+		Boot: disk.Boot{Marks: b.Marks, Contested: b.Contested, Stopwatch: b.Stopwatch},
 	}
 	if p.WantsProof() {
 		c.FirstSecret = proof.Secret{1}
@@ -107,10 +108,11 @@ type World struct {
 	Machines []*Machine // by node; each is the machine that has the node's address
 	Steps    uint64
 
-	now    time.Duration
-	queue  queue
-	digest uint64
-	halted bool
+	now         time.Duration
+	stopwatches unit.StopwatchID // So many have been started.
+	queue       queue
+	digest      uint64
+	halted      bool
 }
 
 // New makes a world with no machines.

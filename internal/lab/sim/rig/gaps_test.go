@@ -1,0 +1,142 @@
+package rig_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// In these stories an edge's stopwatch misses some time. What frees its room is whether another one ran through that.
+
+func (s *stage) stepAll(by time.Duration) {
+	for _, m := range s.Machines {
+		m.Clock.Step = by
+	}
+}
+
+// bookForAMinute returns the request that reads the reservation. The peers' stopwatches have been sighted by then.
+func (s *stage) bookForAMinute() (get call.Request) {
+	s.Run(5 * time.Second)
+	r := s.request("out", most, time.Minute)
+	s.obtain(2*time.Second, "an admit", holder, r)
+	return call.Request{Op: call.Get, ID: r.ID}
+}
+
+func (s *stage) expectRead(get call.Request, want call.Outcome, when string) {
+	s.t.Helper()
+	if a := s.ask(holder, get); a.Outcome != want {
+		s.fatalf("%s, it answers %+v", when, a)
+	}
+}
+
+func (s *stage) bootAgain(ids ...unit.NodeID) {
+	s.startAll(ids...)
+	for _, id := range ids {
+		s.within(10*time.Second, "it starts", s.ready(id))
+	}
+}
+
+func TestNodesThatBootWithFastClocksTogetherEndNothingEarly(t *testing.T) {
+	scriptOn(t, firstEdges(3, plan.TrustAlways), 3, func(s *stage) {
+		s.expectHeldForItsTTL(func() {
+			s.cutPower(s.Others())
+			s.stepAll(2 * time.Hour)
+			s.startAll(s.Others()...)
+		})
+	})
+}
+
+func TestClocksThatAreAllSlewedAheadEndNothingEarly(t *testing.T) {
+	scriptOn(t, firstEdges(3, plan.TrustAlways), 2, func(s *stage) {
+		get := s.bookForAMinute()
+		for _, m := range s.Machines {
+			m.Clock.Slew(83_333)
+		}
+		s.Run(58 * time.Second)
+		s.expectRead(get, call.Unavailable, "past its expiry by the wall clocks alone")
+		s.Run(3 * time.Second)
+		s.expectRead(get, call.NotFound, "after its ttl")
+	})
+}
+
+func TestOnePeersStopwatchMeasuresADowntime(t *testing.T) {
+	scriptOn(t, firstEdges(3, plan.TrustAlways), 3, func(s *stage) {
+		get := s.bookForAMinute()
+		s.cutPower([]unit.NodeID{holder, rival})
+		s.Run(61 * time.Second)
+		s.bootAgain(holder, rival)
+		s.expectRead(get, call.NotFound, "after a downtime that a peer ran through")
+		s.obtain(2*time.Second, "its room", rival, s.request("out", most, time.Minute))
+	})
+}
+
+func TestAMeasuredDowntimeCountsAlthoughEveryWallClockIsFast(t *testing.T) {
+	scriptOn(t, firstEdges(3, plan.TrustAlways), 3, func(s *stage) {
+		get := s.bookForAMinute()
+		ends := s.Time().Add(time.Minute)
+		s.Machines[holder].PowerOff()
+		s.stepAll(2 * time.Hour)
+		s.Run(30 * time.Second)
+		s.bootAgain(holder)
+		s.Run(ends.Sub(s.Time()) - time.Second)
+		s.expectRead(get, call.Unavailable, "a second short of its ttl")
+		s.Run(2 * time.Second)
+		s.expectRead(get, call.NotFound, "after its ttl")
+	})
+}
+
+func TestAStopwatchThatAnswersLateStillMeasuresTheGap(t *testing.T) {
+	scriptOn(t, firstEdges(3, plan.TrustAlways), 3, func(s *stage) {
+		get, witness := s.bookForAMinute(), s.Others(holder, rival)
+		s.cutPower([]unit.NodeID{holder, rival})
+		heal := s.Isolate(witness)
+		s.Run(61 * time.Second)
+		s.bootAgain(holder, rival)
+		s.Run(2 * time.Second)
+		s.expectRead(get, call.Unavailable, "while no stopwatch has measured the gap")
+		heal()
+		s.within(5*time.Second, "its room is freed", func() bool { return s.Check.Edge(holder).Live == 0 })
+	})
+}
+
+func TestTheKernelsStopwatchMeasuresADowntimeWithoutTheBootMark(t *testing.T) {
+	scriptOn(t, firstEdges(1, plan.TrustAlways), 1, func(s *stage) {
+		get := s.bookForAMinute()
+		s.Machines[holder].Kill()
+		s.Machines[holder].SetMarkAside()
+		s.Run(61 * time.Second)
+		s.bootAgain(holder)
+		s.expectRead(get, call.NotFound, "after a downtime within one boot")
+	})
+}
+
+func TestAPeersStopwatchMeasuresASuspension(t *testing.T) {
+	scriptOn(t, firstEdges(3, plan.TrustAlways), 3, func(s *stage) {
+		get := s.bookForAMinute()
+		s.Machines[holder].Suspend()
+		s.Run(61 * time.Second)
+		s.Machines[holder].Resume()
+		s.Run(time.Second)
+		s.expectRead(get, call.NotFound, "after a suspension that its peers ran through")
+	})
+}
+
+func TestABackupsCopyHasTheSightingsThatMeasureALostDisksGap(t *testing.T) {
+	scriptOn(t, firstEdges(3, plan.TrustAlways), 3, func(s *stage) {
+		s.bookForAMinute()
+		s.Run(2 * time.Second)
+		s.Machines[holder].PowerOff()
+		s.Machines[holder].Disk.Wipe()
+		s.Check.Excuse(holder)
+		s.stepAll(2 * time.Hour)
+		s.Run(30 * time.Second)
+		s.bootAgain(holder)
+		if s.Run(20 * time.Second); s.Check.Edge(holder).Live != 1 {
+			s.fatalf("it has ended early")
+		}
+		s.within(10*time.Second, "it ends", func() bool { return s.Check.Edge(holder).Live == 0 })
+	})
+}
