@@ -24,17 +24,18 @@ func (f *follower) keepReporting(ctx context.Context) {
 		directory, period := f.Fleet.Directory(), reportPeriod
 		r, renamed := f.State.nextReport(f.edge)
 		err := f.report(ctx, r)
-		if status.Code(err) == codes.AlreadyExists {
+		switch code := status.Code(err); {
+		case code == codes.AlreadyExists:
 			if name, isNew := f.State.leaveName(r.Name); isNew {
 				f.Log.Warn("another export has had this one's name, or its state file was put back or lost; 'headroom retire' now waits for both names", "former", r.Name, "name", name)
 			}
-		} else if status.Code(err) == codes.PermissionDenied {
+		case code == codes.PermissionDenied:
 			f.State.unawaited.Store(true)
 			f.denied.Do(func() {
 				f.Log.Error("'headroom retire' cannot learn how far this export is, which may leave a gap; give it a credential from 'headroom token add NAME --role export'",
 					"cause", status.Convert(err).Message())
 			})
-		} else if err != nil && !failing {
+		case err != nil && !failing:
 			f.log.Warn("the edge has not heard how far the export is, which 'headroom retire' goes by", "cause", status.Convert(err).Message())
 		}
 		answered()

@@ -100,8 +100,8 @@ func newHubAndLeaf(t *testing.T, atHub, atLeaf string) (hub, leaf *broker) {
 	return hub, start("leaf", atLeaf, fmt.Sprintf(`remotes: [{url: "nats://billing:secret@%s"}]`, address))
 }
 
-// reach has a message from the leaf stored at the hub, whose stream takes the subject "earlier".
-func (leaf *broker) reach() {
+// reachHub has a message from the leaf stored at the hub, whose stream takes the subject "earlier".
+func reachHub(leaf *broker) {
 	js := leaf.client()
 	rig.Eventually(leaf.t, func() error { _, err := js.Publish(leaf.t.Context(), "earlier", []byte("{}")); return err })
 }
@@ -112,7 +112,7 @@ func twoStreams(t *testing.T, atHub, atLeaf string) (hub, leaf *broker) {
 	hub.makeStream(jetstream.StreamConfig{Subjects: []string{"earlier"}})
 	leaf.makeStream(jetstream.StreamConfig{})
 	for range 100 {
-		leaf.reach()
+		reachHub(leaf)
 	}
 	return hub, leaf
 }
@@ -143,7 +143,7 @@ func TestAnotherPublisherIsRefusedWhereItCouldHideALoss(t *testing.T) {
 	s := newStory(t, network("e1"))
 	hub, leaf := newHubAndLeaf(t, "domain: hub", noJetStream)
 	stream, js := hub.makeStream(jetstream.StreamConfig{Subjects: []string{"earlier"}}), hub.client()
-	leaf.reach()
+	reachHub(leaf)
 	rig.Check(t, stream.Purge(t.Context()))
 	x := s.follow(leaf.url())
 	s.sessions("e1")
