@@ -74,6 +74,21 @@ func TestANodeThatWasUpgradedTooSoonJoinsAfterFinishUpgradeOnTheReleaseBefore(t 
 	}
 }
 
+func TestAStewardsOnlyMemberDoesNotConvertBesideEdgesOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	f := startFleetOn(t, buildRelease(t, "f3e7481d"), 1)
+	sessions, machine := f.startSessions(20, time.Hour), f.machines[0]
+	f.stop(machine)
+	f.start(binary, machine)
+	eventually(t, func() error {
+		return logHas(machine.process.log, "the other nodes to run this release: n0 runs an earlier one")
+	})
+	f.stop(f.edges...)
+	f.start(binary, f.edges...)
+	f.awaitServing(f.all()...)
+	f.expectHeld(sessions)
+}
+
 func (f *fleet) runsAt(h *host, version int) error {
 	answer, err := http.Get(h.api + "/metrics")
 	if err != nil {

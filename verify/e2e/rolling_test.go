@@ -43,8 +43,10 @@ type host struct {
 // tightSeats is how many viewers fit on a fleet's link "tight". Its link "wide" is never full.
 const tightSeats = 10
 
-func startFleet(t *testing.T, program string) *fleet {
-	const edges, machines = 4, 3
+func startFleet(t *testing.T, program string) *fleet { return startFleetOn(t, program, 3) }
+
+func startFleetOn(t *testing.T, program string, machines int) *fleet {
+	const edges = 4
 	f := &fleet{t: t, dir: t.TempDir()}
 	text := untrusted + "\nmax_ttl: 1h\nclasses: [{id: emergency}, {id: game}]\nlinks: [{id: wide, capacity: 100Gbps}, {id: tight, capacity: 100Mbps}]\nedges:\n"
 	for i, n := range spareAddresses(t, edges+machines) {
