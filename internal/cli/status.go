@@ -39,6 +39,7 @@ var healthInWords = map[v1.Health]string{
 	v1.Health_HEALTH_STOPPED:       "stopped",
 	v1.Health_HEALTH_LOG_FULL:      "log full",
 	v1.Health_HEALTH_MEMORY_FULL:   "memory full",
+	v1.Health_HEALTH_NO_PATH:       "without a path",
 	v1.Health_HEALTH_OTHER_RELEASE: "on another release",
 }
 
@@ -83,11 +84,11 @@ With EDGE, show what that edge holds of each link, and why it would reject a req
 
 // lookAtCluster gets the remedies for dead machines from a cut-off view only if it finds that they are dead.
 func lookAtCluster(ctx context.Context, all *lines, links uint32) (*v1.GetClusterResponse, error) {
-	view, err := widestView(ctx, all, &v1.GetClusterRequest{Links: links})
+	view, err := widestView(ctx, all, &v1.GetClusterRequest{Links: links, AllRefused: true})
 	if err != nil || !view.CutOff || !areNotRunning(ctx, view.Unreached) {
 		return view, err
 	}
-	return widestView(ctx, all, &v1.GetClusterRequest{Links: links, UnreachedAreDown: true})
+	return widestView(ctx, all, &v1.GetClusterRequest{Links: links, AllRefused: true, UnreachedAreDown: true})
 }
 
 // areNotRunning reports whether each node's machine says that nothing listens at its address. Silence would
@@ -166,9 +167,7 @@ func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 	if len(machines) > 0 {
 		fmt.Fprintf(w, "Steward machines: %s.\n", healthsInWords(machines))
 	}
-	if c.FrozenLinks > 0 {
-		fmt.Fprintf(w, "Frozen: %s, on %d of the links.\n", roundedRate(c.FrozenKbps), c.FrozenLinks)
-	}
+	printTotals(w, c)
 	fmt.Fprintf(w, "Versions: %s. Feature version %d.\n", tally(releases, releaseInWords), c.FeatureVersion)
 	if fencing := costs[v1.PowerLoss_POWER_LOSS_FENCES]; fencing > 0 {
 		count := wholeNumber(float64(fencing))
@@ -190,6 +189,9 @@ func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 		return limit
 	}
 	for _, p := range c.Problems[:show(len(c.Problems), statusProblems, "problems")] {
+		if all && p.AllNamed != nil {
+			p.Remedy += "\n  All of them: " + strings.Join(p.AllNamed, ", ") + "."
+		}
 		printProblem(w, p)
 	}
 	if !all {
@@ -214,11 +216,33 @@ func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 	if len(c.MostRefused) > 0 {
 		fmt.Fprintln(w)
 		err = errors.Join(err, printRefusing(w, c.MostRefused[:show(len(c.MostRefused), statusLinks, "refusing links")]))
+		if slices.ContainsFunc(edges, func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_SILENT }) {
+			fmt.Fprintln(w, "This leaves out what the edges that are silent or out of touch refuse.")
+		}
 	}
 	if len(hidden) > 0 {
 		fmt.Fprintf(w, "\nShowing %s; --all shows the rest.\n", strings.Join(hidden, ", "))
 	}
 	return err
+}
+
+// printTotals says how much is frozen or stranded, and for how many links or edges that is not known.
+func printTotals(w io.Writer, c *v1.GetClusterResponse) {
+	line := func(heading string, some bool, amount string, unknown int, of string) {
+		var parts []string
+		if some {
+			parts = append(parts, amount)
+		}
+		if unknown > 0 {
+			parts = append(parts, fmt.Sprintf("unknown for %d of the %s", unknown, of))
+		}
+		if parts != nil {
+			fmt.Fprintf(w, "%s: %s.\n", heading, strings.Join(parts, "; "))
+		}
+	}
+	line("Frozen", c.FrozenLinks > 0, fmt.Sprintf("%s, on %d of the links", roundedRate(c.FrozenKbps), c.FrozenLinks), int(c.LinkCount)-int(c.MatchingLinks), "links")
+	s := c.GetStranded()
+	line("Stranded", s.GetReservations() > 0, fmt.Sprintf("%s of the reservations, with %s", wholeNumber(s.GetReservations()), roundedRate(s.GetKbps())), int(s.GetUnknownEdges()), "edges")
 }
 
 func releaseInWords(release string) string {
@@ -237,7 +261,7 @@ func tally[K cmp.Ordered](counts map[K]int, words func(K) string) string {
 	return strings.Join(parts, ", ")
 }
 
-func isTroubled(e *v1.EdgeSummary) bool { return e.Health != v1.Health_HEALTH_OK }
+func isTroubled(e *v1.EdgeSummary) bool { return e.Health != v1.Health_HEALTH_OK || e.Stranded > 0 }
 
 func troubledFirst[T any](list []T, troubled func(T) bool) {
 	rank := map[bool]int{true: 0, false: 1}
@@ -296,13 +320,20 @@ func printEdges(w io.Writer, edges []*v1.EdgeSummary, releases bool) error {
 		if e.Health == v1.Health_HEALTH_SILENT && e.QuotaKbps > 0 {
 			health += "; quota returns " + moment(e.Horizon)
 		}
-		t.row(columns(cmp.Or(e.Version, "unknown"), e.Id, e.Region, health, powerLossInWords[e.PowerLoss], rejectsInWords(e.Rejects))...)
+		if e.Stranded > 0 {
+			health += fmt.Sprintf("; %d stranded", e.Stranded)
+		}
+		rejects := "unknown"
+		if e.Version != "" {
+			rejects = rejectsInWords(e.Rejects)
+		}
+		t.row(columns(cmp.Or(e.Version, "unknown"), e.Id, e.Region, health, powerLossInWords[e.PowerLoss], rejects)...)
 	}
 	return t.end()
 }
 
 func printRefusing(w io.Writer, links []*v1.Link) error {
-	t := newTable(w, "REFUSES MOST", "REFUSED IN THE LAST MINUTE", "CAPACITY", "RESERVED")
+	t := newTable(w, "REFUSES MOST", "IN THE LAST REPORTED MINUTE", "CAPACITY", "RESERVED")
 	for _, l := range links {
 		t.row(l.Id, roundedRate(l.RefusedKbps), capacityInWords(l), partOf(l, l.ReservedKbps))
 	}

@@ -80,6 +80,9 @@ func printHoldings(w io.Writer, e *v1.GetEdgeResponse) error {
 	if e.Stranded > 0 {
 		fmt.Fprintf(w, ", with %d stranded on a link that is down or off their path", e.Stranded)
 	}
+	if e.StrandedKbps > 0 {
+		fmt.Fprintf(w, " (%s)", roundedRate(e.StrandedKbps))
+	}
 	fmt.Fprintf(w, ".\nAdmits since it started: %s. Rejects: %s.\n", wholeNumber(e.Admits), rejectsInWords(e.Rejects))
 	var backups []string
 	for _, b := range e.Backups {

@@ -80,8 +80,11 @@ func (all overview) answer(r *v1.GetClusterRequest) *v1.GetClusterResponse {
 		Cluster: all.Cluster, SeenFrom: all.SeenFrom, GatheredAt: all.GatheredAt, TimeConfirmed: all.TimeConfirmed, PlanVersion: all.PlanVersion,
 		Stewards: all.Stewards, Edges: all.Edges, Links: links, LinkCount: all.LinkCount, Rejects: all.Rejects,
 		MostRefused: all.MostRefused, Problems: all.Problems, FeatureVersion: all.FeatureVersion, LongestFreeze: all.LongestFreeze,
-		Outages:       all.Outages,
+		Outages: all.Outages, Stranded: all.Stranded,
 		MatchingLinks: uint32(len(links)), FrozenKbps: all.FrozenKbps, FrozenLinks: all.FrozenLinks,
+	}
+	if out.RefusingLinks = uint32(len(all.MostRefused)); !r.AllRefused {
+		out.MostRefused = all.MostRefused[:min(len(all.MostRefused), mostRefused)]
 	}
 	if r.Links > 0 && r.Links < out.MatchingLinks {
 		out.Links = links[:r.Links]
@@ -107,7 +110,7 @@ func rankRefusing(links []*v1.Link) []*v1.Link {
 	slices.SortStableFunc(refusing, func(a, b *v1.Link) int {
 		return cmp.Or(cmp.Compare(room(a), room(b)), cmp.Compare(b.RefusedKbps, a.RefusedKbps))
 	})
-	return refusing[:min(len(refusing), mostRefused)]
+	return refusing
 }
 
 func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, words map[unit.NodeID]heard, edges []standing) *v1.GetClusterResponse {
@@ -151,7 +154,9 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, words map
 		}
 	}
 	out.Rejects = describeRejects(total)
-	out.Problems = findProblems(withFaultsOfDraining(out, p, edges), append(fenceProblems(p, edges, out.Edges), backupProblems(p, edges)...)...)
+	sumStranded(out, p, edges)
+	more := slices.Concat(fenceProblems(p, edges, out.Edges), []edgeProblem{pathlessProblem, strandedProblem(out)}, backupProblems(p, edges))
+	out.Problems = findProblems(withFaultsOfDraining(out, p, edges), more...)
 	out.Problems = append(out.Problems, missedProblems(p, stewards, silent)...)
 	out.Problems = append(out.Problems, outageProblems(p)...)
 	return out

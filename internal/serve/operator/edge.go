@@ -61,6 +61,7 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 		Paths:              uint32(e.Paths),
 		FencedPaths:        uint32(e.FencedPaths),
 		Stranded:           uint32(e.Stranded),
+		StrandedKbps:       float64(e.StrandedRate),
 	}
 	if e.Clock.Measured {
 		out.ClockDriftPpm = new(int32(e.Clock.GainPPM))

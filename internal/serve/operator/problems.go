@@ -38,7 +38,7 @@ func findProblems(c *v1.GetClusterResponse, more ...edgeProblem) (problems []*v1
 			continue
 		}
 		names = slices.Compact(names) // A draining node may be listed twice.
-		problem := &v1.Problem{Text: kind.text + ": " + placement.SomeOf(names) + ". " + kind.cost, Remedy: kind.remedy(names), Critical: kind.critical}
+		problem := &v1.Problem{Text: kind.text + ": " + placement.SomeOf(names) + ". " + kind.cost, Remedy: kind.remedy(names), Critical: kind.critical, AllNamed: ifCutShort(names)}
 		if kind.freezes && !horizon.IsZero() {
 			problem.Text += " It returns by itself soon after " + horizon.Format(time.RFC3339) + "."
 		}
@@ -47,6 +47,14 @@ func findProblems(c *v1.GetClusterResponse, more ...edgeProblem) (problems []*v1
 	problems = append(problems, linkProblems(c.Links)...)
 	slices.SortStableFunc(problems, func(a, b *v1.Problem) int { return falseLast(a.Critical) - falseLast(b.Critical) })
 	return problems
+}
+
+// ifCutShort returns the names of which a problem's text has only some, or else nil.
+func ifCutShort(names []string) []string {
+	if placement.SomeOf(names) == strings.Join(names, ", ") {
+		return nil
+	}
+	return names
 }
 
 // falseLast is a key for sorting.
@@ -62,7 +70,7 @@ func silent(nodes []*v1.EdgeSummary) []string {
 	var machines, edges []string
 	for _, n := range nodes {
 		switch {
-		case n.Answers, n.Unasked, n.Health == v1.Health_HEALTH_OK, n.Health == v1.Health_HEALTH_FENCED, n.Health == v1.Health_HEALTH_MEMORY_FULL:
+		case n.Answers, n.Unasked, n.Health == v1.Health_HEALTH_OK, n.Health == v1.Health_HEALTH_FENCED, n.Health == v1.Health_HEALTH_MEMORY_FULL, n.Health == v1.Health_HEALTH_NO_PATH:
 		case n.StewardMachine:
 			machines = append(machines, n.Id)
 		default:
@@ -305,25 +313,25 @@ func linkProblems(links []*v1.Link) (problems []*v1.Problem) {
 		problems = append(problems, &v1.Problem{
 			Text:     "These links have been declared down: " + placement.SomeOf(down) + ". They admit and extend nothing, and what is still reserved on them is stranded.",
 			Remedy:   fmt.Sprintf("Once the fibre is mended, run 'headroom link-up %s'.", target(down, "LINK")),
-			Critical: true,
+			Critical: true, AllNamed: ifCutShort(down),
 		})
 	}
 	if len(over) > 0 {
 		problems = append(problems, &v1.Problem{
 			Text:   "These links hold more than their lowered capacity: " + placement.SomeOf(over) + ". They admit nothing new until they fit.",
-			Remedy: drainRemedy + " Do not reduce the real link before then.",
+			Remedy: drainRemedy + " Do not reduce the real link before then.", AllNamed: ifCutShort(over),
 		})
 	}
 	if len(limited) > 0 {
 		problems = append(problems, &v1.Problem{
 			Text:   "These links hold more of a class than its lowered limit: " + placement.SomeOf(limited) + ". That class and later ones are rejected until it fits.",
-			Remedy: drainRemedy,
+			Remedy: drainRemedy, AllNamed: ifCutShort(limited),
 		})
 	}
 	if len(full) > 0 {
 		problems = append(problems, &v1.Problem{
 			Text:   "These links have a class at its limit: " + placement.SomeOf(full) + ". That class and later ones may be rejected although the link has room.",
-			Remedy: "Frozen quota counts towards the limit, so free any first. Otherwise raise the class's up_to, or add capacity.",
+			Remedy: "Frozen quota counts towards the limit, so free any first. Otherwise raise the class's up_to, or add capacity.", AllNamed: ifCutShort(full),
 		})
 	}
 	return problems

@@ -24,6 +24,9 @@ type standing struct {
 	forfeited               bool // Some steward has yet to tell it that its quota was freed.
 	leaderless              bool // One of its stewards has no leader, so the others cannot tell whether it admits.
 
+	pathless bool // It can book no path, whatever else is so of it.
+
+	spoke        bool // It was asked for any reason, and answered.
 	asked        bool
 	own          *view.Edge // Set if the edge answered.
 	otherRelease bool       // It could not, for that reason.
@@ -62,6 +65,7 @@ func standingsOf(p *plan.Plan, stewards []heard) []standing {
 			}
 		}
 	}
+	markPathless(p, stewards, edges)
 	return edges
 }
 
@@ -104,7 +108,7 @@ func worthAsking(p *plan.Plan, edges []standing) []unit.NodeID {
 			unheard = append(unheard, id)
 		case e.isFenced():
 			fenced = append(fenced, id)
-		case e.leaderless:
+		case e.leaderless, e.Stranded > 0: // A report may have caught reservations that were about to move.
 			unsure = append(unsure, id)
 		}
 	}
@@ -122,6 +126,7 @@ func addOwnWords(f *search, edges []standing) {
 		e.unwitnessed, e.ordered = h.Edge.Unwitnessed, h.Edge.EndingFences && len(h.Edge.Fences) > 0
 		e.unvouched = !h.Edge.InDoubt && len(h.Edge.Fences) > 0
 		e.InDoubt, e.Paths, e.FencedPaths = h.Edge.InDoubt, h.Edge.Paths, h.Edge.FencedPaths
+		e.spoke, e.Stranded, e.StrandedRate = true, h.Edge.Stranded, h.Edge.StrandedRate
 		if e.asked {
 			e.own = h.Edge
 			e.Release, e.Rejects = h.Release, h.Edge.Rejects
@@ -152,7 +157,7 @@ func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.Edg
 		out.Answers, out.Waiting, out.AwaitedBackups, out.AwaitedHome = true, s.own.Waiting, nodeNames(p, s.own.Awaited), awaitedHome(p, s.own)
 		out.AdmitsNothing = !n.StewardMachine && HindranceOf(s.own) != Unhindered
 	} else if !s.silent {
-		out.AdmitsNothing = s.DiskStalled || s.ClockSuspect || s.MemoryFull || s.unwitnessed || isAll(s.FencedPaths, s.Paths)
+		out.AdmitsNothing = s.DiskStalled || s.ClockSuspect || s.MemoryFull || s.unwitnessed || s.pathless || isAll(s.FencedPaths, s.Paths)
 	}
 	if s.silent && s.silentFor > 0 {
 		out.LastHeard = timestamppb.New(now.Add(-s.silentFor))
@@ -190,10 +195,11 @@ func (s *standing) condition() v1.Health {
 	case s.MemoryFull:
 		return v1.Health_HEALTH_MEMORY_FULL
 	case s.leaderless && s.own == nil:
-	case s.accounts > 0:
+	case s.accounts > 0, s.own != nil && len(s.own.Accounts) == 0: // A node with no paths has no stewards.
+		if s.pathless {
+			return v1.Health_HEALTH_NO_PATH
+		}
 		return v1.Health_HEALTH_OK
-	case s.own != nil && len(s.own.Accounts) == 0:
-		return v1.Health_HEALTH_OK // It has no paths, and so no stewards.
 	case s.own != nil:
 		return v1.Health_HEALTH_SILENT
 	}

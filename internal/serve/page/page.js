@@ -16,7 +16,7 @@ const reasons = {
   overLimit: "Over limit",
 };
 
-const wanted = { links: linksAtFirst, linkFilter: "", openLink: null, allHolders: false };
+const wanted = { links: linksAtFirst, linkFilter: "", openLink: null, whole: new Set() };
 
 const count = new Intl.NumberFormat("en", { maximumFractionDigits: 1 }).format;
 const counted = (n, thing) => `${count(n)} ${thing}${n === 1 ? "" : "s"}`;
@@ -33,6 +33,10 @@ const figure = (text) => element("td", { class: "figure" }, text);
 const row = (...cells) => element("tr", {}, ...cells);
 const note = (text) => element("p", { class: "faint" }, text);
 const tile = (kind, attributes = {}) => element("i", { class: kind, ...attributes });
+
+// Each list that is cut short has a button that shows all of it, until it is pressed again.
+const isWhole = (list) => wanted.whole.has(list);
+const showAll = (list, text) => element("button", { "data-list": list, "aria-expanded": isWhole(list) }, text);
 
 function rate(kbps) {
   const [size, unit] = [[1e9, "Tbps"], [1e6, "Gbps"], [1e3, "Mbps"]].find(([size]) => kbps >= size) ?? [1, "kbps"];
@@ -65,35 +69,43 @@ function linkRow(link) {
 
 function holderRow(holder) {
   const frozen = health(holder) !== "ok";
-  const state = frozen ? ` (${health(holder)}${holder.returnsAt ? `, returns at ${time(holder.returnsAt)}` : ""})` : "";
+  const state = frozen ? ` (${health(holder)}${holder.returnsAt ? `, returns ${dayAndTime(holder.returnsAt)}` : ""})` : "";
   return row(cell((holder.edge || "edges not yet heard") + state), figure(rate(holder.quotaKbps)), figure(frozen ? "unknown" : rate(holder.reservedKbps)));
 }
 
 function holdersOf({ link, leader, holders, limits }) {
   const frozenFirst = (a, b) => (health(a) === "ok") - (health(b) === "ok") || b.reservedKbps - a.reservedKbps;
-  const shown = wanted.allHolders ? holders.length : shownHolders;
+  const shown = isWhole("holders") ? holders.length : shownHolders;
   const head = row(element("th", { class: "name" }, "Holder"), element("th", {}, "Quota"), element("th", {}, "Reserved"));
   return [
     note(`Of what is free, ${rate(link.slackKbps)} is ready at edges and ${rate(link.poolKbps)} is in the pool. Steward ${link.steward} keeps the books, led by ${leader}.`),
     ...limits.map((limit) => note(`Class ${limit.class} and those after it hold ${rate(limit.reservedKbps)}, and may hold ${rate(limit.limitKbps)}.`)),
     element("table", {}, head, ...holders.toSorted(frozenFirst).slice(0, shown).map(holderRow)),
-    ...(holders.length > shownHolders ? [element("button", { id: "all-holders", "aria-expanded": wanted.allHolders }, `All ${count(holders.length)} holders`)] : []),
+    ...(holders.length > shownHolders ? [showAll("holders", `All ${count(holders.length)} holders`)] : []),
   ];
 }
+
+// A total is "nothing" only if every part of it is known.
+const total = (known, unknownFor) => [known, unknownFor && `unknown ${unknownFor}`].filter(Boolean).join(", and ") || "nothing";
 
 function showLinks(cluster, open) {
   const details = (link) =>
     element("tr", { class: "holders", "data-key": `holders ${link.id}` }, element("td", { colspan: 5 }, ...(open.link ? holdersOf(open) : [note(open.message)])));
   fill("links", ...cluster.links.flatMap((link) => (link.id === open?.id ? [linkRow(link), details(link)] : [linkRow(link)])));
-  fill("frozen", cluster.frozenLinks ? `frozen by silent edges or fences: ${rate(cluster.frozenKbps)} on ${counted(cluster.frozenLinks, "link")}` : "frozen: nothing");
-  fill("shown", cluster.matchingLinks ? `Showing ${count(cluster.links.length)} of ${counted(cluster.matchingLinks, "link")}.` : "No link to show.");
+  const unheard = cluster.stewards.filter((steward) => !steward.leader).length;
+  const frozen = cluster.frozenLinks && `${rate(cluster.frozenKbps)} on ${counted(cluster.frozenLinks, "link")}`;
+  fill("frozen", `frozen by silent edges or fences: ${total(frozen, unheard && `for the links of ${counted(unheard, "steward")}`)}`);
+  const { reservations, kbps, unknownEdges } = cluster.stranded ?? { unknownEdges: cluster.edges.length };
+  fill("stranded", `stranded: ${total(reservations && `${counted(reservations, "reservation")} of ${rate(kbps)}`, unknownEdges && `for ${counted(unknownEdges, "edge")}`)}`);
+  fill("shown", cluster.matchingLinks ? `Showing ${count(cluster.links.length)} of ${counted(cluster.matchingLinks, "link")}.` : "No link to show.",
+    unheard ? ` This leaves out the links of ${counted(unheard, "steward")} with no leader in reach.` : "");
   byId("more").hidden = cluster.links.length >= cluster.matchingLinks;
 }
 
 // Odd parts are the commands that a remedy quotes, which one click then selects whole.
 const withCommands = (text) => text.split(/'(headroom (?:\\.|[^'\\])*)'/).map((part, i) => (i % 2 ? element("code", {}, part) : part));
 
-function stateOf({ cutOff, refusing, seenFrom, problems, edges }) {
+function stateOf({ cutOff, refusing, seenFrom, problems, edges, frozenLinks }) {
   const critical = problems.filter((problem) => problem.critical).length;
   if (cutOff) return ["critical", `Half of the nodes or more do not answer ${seenFrom}. Either it is cut off, or they are down. If one of them serves this page, go by that.`];
   if (refusing) {
@@ -102,7 +114,13 @@ function stateOf({ cutOff, refusing, seenFrom, problems, edges }) {
   if (critical) return ["critical", `${counted(critical, "problem")} to mend.`];
   if (problems.length) return ["", `Nothing is critical, but see ${problems.length === 1 ? "this note" : "these notes"}.`];
   if (edges.some((edge) => health(edge) !== "ok")) return ["", "No problem is known, but some nodes have not been heard yet."];
+  if (frozenLinks) return ["", "No problem is known, but some capacity is frozen."];
   return ["healthy", "Healthy: every edge reports, every steward has a leader, and nothing is frozen."];
+}
+
+function problemItem({ text, remedy, critical, allNamed = [] }) {
+  const names = allNamed.length ? [" ", showAll(remedy, `All ${count(allNamed.length)} names`), ...(isWhole(remedy) ? [note(allNamed.join(", "))] : [])] : [];
+  return element("li", { class: critical ? "critical" : "", "data-key": remedy }, element("strong", {}, text), " ", ...withCommands(remedy), ...names);
 }
 
 function showProblems(cluster) {
@@ -110,16 +128,18 @@ function showProblems(cluster) {
   const [kind, text] = stateOf(cluster);
   byId("state").className = kind;
   fill("state", text);
-  const items = problems.slice(0, shownProblems).map((problem) =>
-    element("li", { class: problem.critical ? "critical" : "", "data-key": problem.remedy }, element("strong", {}, problem.text), " ", ...withCommands(problem.remedy)));
-  if (problems.length > shownProblems) items.push(element("li", {}, ...withCommands(`${count(problems.length - shownProblems)} more: see 'headroom status --all'.`)));
+  const items = (isWhole("problems") ? problems : problems.slice(0, shownProblems)).map(problemItem);
+  if (problems.length > shownProblems) items.push(element("li", { "data-key": "all" }, showAll("problems", `All ${count(problems.length)} problems`)));
   fill("problems", ...items);
   fill("elsewhere", ...unreached.map(({ id, url }) => element("a", { href: `${url}/` }, id)));
 }
 
-function showRefused({ mostRefused }) {
+function showRefused({ mostRefused, refusingLinks, edges }) {
   fill("refused", ...mostRefused.map((link) => row(cell(linkName(link)), figure(rate(link.refusedKbps)), figure(share(link.reservedKbps, link)))));
-  byId("refusing").hidden = mostRefused.length === 0;
+  const unheard = edges.filter((edge) => !edge.stewardMachine && edge.health === "HEALTH_SILENT").length;
+  fill("refused-notes", unheard ? `This leaves out ${counted(unheard, "edge")} that a steward does not hear. ` : "",
+    ...(refusingLinks > mostRefused.length || isWhole("refused") ? [showAll("refused", `All ${count(refusingLinks)} links`)] : []));
+  byId("refusing").hidden = mostRefused.length === 0 && !unheard;
 }
 
 const outageState = ({ inForce, alarm, until }) => (!inForce ? "planned" : alarm && until ? "held down" : "in force");
@@ -133,7 +153,7 @@ function showOutages({ outages = [] }) {
 
 function showEdges(edges) {
   fill("edge-counts", ...[...Map.groupBy(edges, health)].map(([name, group]) => element("li", {}, tile(name), `${count(group.length)} ${name}`)));
-  const edgeTile = (edge) => tile(health(edge), { title: labelled(`${edge.id}: ${health(edge)} ${edge.version}`.trim(), edge) });
+  const edgeTile = (edge) => tile(health(edge), { title: labelled(`${edge.id}: ${health(edge)} ${edge.version}`.trim() + (edge.stranded ? `, ${count(edge.stranded)} stranded` : ""), edge) });
   fill("regions", ...[...Map.groupBy(edges, (edge) => edge.region)].flatMap(([region, group]) =>
     [element("span", {}, region), element("div", { class: "tiles" }, ...group.map(edgeTile))]));
 }
@@ -145,10 +165,11 @@ function showMachines(machines, stewards) {
 }
 
 function showRejects(cluster) {
-  const recent = recentRejects(cluster, performance.now());
+  const { sums, seconds } = recentRejects(cluster, performance.now());
+  fill("recent", seconds ? `Last ${seconds} s` : "Lately");
   fill("rejects", ...Object.entries(reasons).map(([key, label]) => {
     const worst = cluster.edges.reduce((most, edge) => (edge.rejects[key] > (most?.rejects[key] ?? 0) ? edge : most), null);
-    return row(figure(label), figure(count(cluster.rejects[key])), figure(count(recent[key] ?? 0)), cell(worst?.id ?? "–"));
+    return row(figure(label), figure(count(cluster.rejects[key])), figure(seconds ? count(sums[key] ?? 0) : "unknown"), cell(worst?.id ?? "–"));
   }));
 }
 
@@ -188,7 +209,7 @@ async function lookAtCluster(request) {
 async function refresh() {
   const { links, linkFilter, openLink: id } = wanted;
   const [[response, body], open] = await Promise.all([
-    lookAtCluster({ links, linkFilter }),
+    lookAtCluster({ links, linkFilter, ...(isWhole("refused") && { allRefused: true }) }),
     id === null ? null : ask("GetLink", { id }).then(async (answer) => ({ id, ...(await answer.json()) })),
   ]);
   byId("login").hidden = response.status !== 401;
@@ -216,9 +237,15 @@ byId("login").addEventListener("submit", (event) => {
 });
 byId("search").addEventListener("input", ({ target }) => want({ linkFilter: target.value.trim(), links: linksAtFirst }));
 byId("more").addEventListener("click", () => want({ links: 4 * wanted.links }));
-byId("links").addEventListener("click", ({ target }) => {
-  if (target.id === "all-holders") want({ allHolders: !wanted.allHolders });
-  else if (target.matches("button")) want({ openLink: target.value === wanted.openLink ? null : target.value, allHolders: false });
+byId("view").addEventListener("click", ({ target }) => {
+  const { list } = target.dataset;
+  if (list !== undefined) {
+    if (!wanted.whole.delete(list)) wanted.whole.add(list);
+    want({});
+  } else if (target.matches("#links button")) {
+    wanted.whole.delete("holders");
+    want({ openLink: target.value === wanted.openLink ? null : target.value });
+  }
 });
 
 async function poll() {

@@ -211,11 +211,42 @@ func TestEveryRefusalAndHolderCanBeSeenAndTheKeyboardKeepsItsPlace(t *testing.T)
 		link().click();
 		await sleep(4);
 		const kept = page.activeElement === link();
-		byId("all-holders")?.click();
+		page.querySelector("[data-list=holders]")?.click();
 		await sleep(1);
 		return ["focus " + kept, link().closest("tr").textContent, link().nextSibling.className,
 			byId("refused").rows.length + " refuse", page.querySelector(".holders table").rows.length - 1 + " hold"].join("|")`)
 	wantAll(t, document, "focus true|", "7 Mbps|bar down|", "|30 refuse|", "|25 hold")
+}
+
+func TestWhatIsNotKnownIsNotShownAsNothing(t *testing.T) {
+	c := smallCluster()
+	c.Stewards, c.Stranded = []*v1.Steward{{Id: "core", Leader: "a"}}, &v1.Stranded{}
+	look := serve(func(*v1.GetClusterRequest, int) *v1.GetClusterResponse { return c })
+	wantAll(t, render(t, look, ""), "fences: nothing<", "stranded: nothing<", `<td class="figure">unknown</td>`)
+
+	c.Stewards, c.Stranded = append(c.Stewards, &v1.Steward{Id: "north"}), &v1.Stranded{Reservations: 2, Kbps: 5e6, UnknownEdges: 1}
+	c.Edges = append(c.Edges, &v1.EdgeSummary{Id: "b", Health: v1.Health_HEALTH_SILENT, Rejects: &v1.Rejects{}}, &v1.EdgeSummary{Id: "c", Health: v1.Health_HEALTH_NO_PATH, Rejects: &v1.Rejects{}})
+	wantAll(t, render(t, look, ""), "fences: unknown for the links of 1 steward<", "stranded: 2 reservations of 5 Gbps, and unknown for 1 edge<",
+		"leaves out the links of 1 steward", "leaves out 1 edge", "1 no-path")
+}
+
+func TestEachListThatIsCutShortCanBeShownWhole(t *testing.T) {
+	document := render(t, serve(func(r *v1.GetClusterRequest, _ int) *v1.GetClusterResponse {
+		c := smallCluster()
+		for i := range 12 {
+			c.Problems = append(c.Problems, &v1.Problem{Text: "Wrong.", Remedy: fmt.Sprint("Mend ", i)})
+		}
+		c.Problems[11].AllNamed = []string{"first", markup}
+		if c.RefusingLinks, c.MostRefused = 45, slices.Repeat(c.Links, 30); r.AllRefused {
+			c.MostRefused = slices.Repeat(c.Links, 45)
+		}
+		return c
+	}), `for (const list of ["problems", "Mend 11", "refused"]) {
+			page.querySelector("[data-list='" + list + "']").click();
+			await sleep(2);
+		}
+		return [byId("problems").children.length + " items", byId("problems").querySelector("p").textContent, byId("refused").rows.length + " refuse"].join("|")`)
+	wantAll(t, document, "13 items|first, &lt;img", "|45 refuse")
 }
 
 func TestOnAPhoneALinkIsFoundAndOpenedAndACommandStaysSelected(t *testing.T) {
