@@ -73,6 +73,12 @@ func run(edges int) error {
 		return err
 	}
 	p, self := placement.Found(w.Topology, "timed"), unit.NodeID(edges/2)
+	var admin plan.SigningKey
+	p.AddSigner(plan.FoundingAdminToken, admin.Public(), admin)
+	p.Sign(nil, admin)
+	began := time.Now()
+	p.Fit()
+	fmt.Printf("checking a whole plan's seal, outside a node's steps: %.0f ms\n", time.Since(began).Seconds()*1000)
 	origin, err := planlog.Open(p, disk.Contents{}, plan.SupportedFeatures)
 	if err != nil {
 		return err
@@ -91,7 +97,9 @@ func run(edges int) error {
 			next := *origin.Newest()
 			next.Version++
 			change.edit(&next, self)
-			fmt.Printf("%-16s", change.name)
+			began = time.Now()
+			next.Sign(origin.Newest(), admin)
+			fmt.Printf("%-16ssigning %.0f ms; ", change.name, time.Since(began).Seconds()*1000)
 			if err := spread(origin, n, &next, p.Nodes[self].Peers[0]); err != nil {
 				return err
 			}

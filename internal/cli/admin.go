@@ -45,6 +45,7 @@ type admin struct {
 	unsure      bool           // The last change has failed, but may have been made, or may still be.
 	result      changeResult
 	fetched     lastPlan
+	doubt       error // Some plan that was fetched is not as an admin signed it, so the command changes nothing.
 }
 
 // changeResult is what --json prints for a change.
@@ -175,9 +176,13 @@ func (a *admin) fetchPlan(request *v1.GetPlanRequest) (*plan.Plan, *v1.GetPlanRe
 	if err != nil {
 		return nil, nil, err
 	}
+	before := a.fetched.sum
 	p, err := a.fetched.decode(answer.Plan)
 	if err != nil {
 		return nil, nil, fmt.Errorf("the cluster's plan cannot be read, so it probably runs a release from before 0.7; use that release's command: %w", err)
+	}
+	if a.fetched.sum != before {
+		a.weigh(p)
 	}
 	return p, answer, plan.SupportedFeatures.Check(p.Features)
 }

@@ -9,7 +9,6 @@ import (
 	"headroom/internal/core/codec"
 	"headroom/internal/core/plan"
 	"headroom/internal/host/nodedir"
-	"headroom/internal/host/pki"
 )
 
 // A change of the plan names the digest of the version before it, so only the very same bytes can take it.
@@ -19,13 +18,9 @@ func TestAnAddedNodesFolderHasThePlanJustAsTheClusterHasIt(t *testing.T) {
 	e, a := newScriptedEdge(t)
 	e.plan = placement.Found(parseTopology(t, first), "test")
 	e.propose = func(next *plan.Plan) error { next.Author, e.plan = "alice", next; return nil }
-	a.to.api, a.to.dir = "", filepath.Join(t.TempDir(), "cluster")
-	folder, err := nodedir.Found(a.to.dir, e.plan, pki.DefaultValidity)
-	if err != nil {
-		t.Fatal(err)
-	}
+	folder := foundSigned(t, e, a)
 	twoEdges := parseTopology(t, first+second)
-	_, err = a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {
+	_, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {
 		next, _, err := placement.Change(old, twoEdges, plan.FirstFounding+1)
 		return next, err
 	})

@@ -309,7 +309,7 @@ func newCertTrustCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "trust CREDENTIAL_FILE...",
 		Short:   "Make credential files trust the cluster's present CAs",
-		Long:    "Rewrite the CA certificates in files that 'headroom token add --out' made. Their tokens stay the same.",
+		Long:    "Rewrite the CA certificates, and an admin's list of signers, in files that 'headroom token add --out' made. Their tokens stay the same.",
 		Example: "  headroom cert trust alice.json --dir prod",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, files []string) error {
@@ -319,7 +319,7 @@ func newCertTrustCommand() *cobra.Command {
 			}
 			text, err := folder.TrustedPEM()
 			for i := 0; i < len(files) && err == nil; i++ {
-				err = nodedir.UpdateCredential(files[i], text)
+				err = folder.UpdateCredential(files[i], text)
 			}
 			return err
 		},

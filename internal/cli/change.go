@@ -78,8 +78,16 @@ func (c *planChange) attempt() error {
 	if err != nil {
 		return err
 	}
+	if c.doubt != nil {
+		return c.doubt
+	}
 	if c.next, err = c.derive(old, answer.Unreachable); err != nil {
 		return err
+	}
+	if c.next.Version != old.Version {
+		if err := c.sign(old, c.next); err != nil {
+			return err
+		}
 	}
 	change := wire.ChangeOf(&wire.NewPlan{Plan: old}, &wire.NewPlan{Plan: c.next})
 	request := &v1.ProposePlanRequest{Change: codec.Marshal(change), Basis: answer.Basis, DiskLost: c.diskLost, AbandonedExports: c.abandonedExports}
@@ -113,7 +121,7 @@ func (c *planChange) attempt() error {
 // settles a change that has itself cost the Arbiter its leader, as revoking a member's key can.
 func (c *planChange) hasSpread() bool {
 	newest, unreachable, err := c.getPlan(true)
-	if err != nil || newest.Rank() != *c.open {
+	if err != nil || newest.Rank() != *c.open || c.doubt != nil {
 		return false
 	}
 	c.next, err = c.derive(newest, unreachable)

@@ -113,12 +113,12 @@ func (a *admin) finishRescue(own *pki.Authority) error {
 	}
 	// The edge that is asked may itself take a moment to learn of the token.
 	_ = persist(a.cmd.Context(), spreadPatience, func() error { _, _, err := a.getPlan(false); return err }, codes.Unauthenticated) // The report names any failure.
-	a.reportStragglers("do not know the new tokens yet")
+	a.reportStragglers("do not know the new tokens yet; they take none of it without " + nodedir.RescueFile)
 	a.say("%s is the cluster's folder now. If the lost one may have been stolen, finish replacing the CA at once, and check 'headroom token list'.\n", folder.Dir)
 	for _, t := range lostTokens(folder) {
 		a.say("In that case also run: headroom token revoke %s --dir %s\n", t.Name, topology.ShellWord(folder.Dir))
 	}
-	return folder.EndRescue()
+	return errors.Join(folder.SaveTrust(), folder.EndRescue())
 }
 
 func (a *admin) catchUp(folder *nodedir.Cluster) error {
@@ -127,8 +127,20 @@ func (a *admin) catchUp(folder *nodedir.Cluster) error {
 		if err != nil {
 			return err
 		}
-		return folder.CatchUp(running)
+		return a.takeRunningPlan(folder, running)
 	}, codes.Unavailable)
+}
+
+// takeRunningPlan goes on even from a plan that it cannot trace to the fetched one, since an earlier rescue breaks that chain.
+func (a *admin) takeRunningPlan(folder *nodedir.Cluster, running *plan.Plan) error {
+	if errors.Is(a.doubt, plan.ErrAltered) {
+		return a.doubt
+	} else if a.doubt != nil {
+		a.doubt = nil
+		a.cmd.PrintErrln("Warning: no admin that the fetched plan.pb knows has signed the running topology. That is expected if the cluster has been rescued or upgraded since that was made. " +
+			"The rescue signs it as it is, so check 'headroom topology' and 'headroom token list' afterwards.")
+	}
+	return folder.CatchUp(running)
 }
 
 // commitRescue gives the cluster the folder's CA and tokens.
@@ -146,11 +158,18 @@ func (a *admin) commitRescue(folder *nodedir.Cluster, own *pki.Authority) error 
 	if err := a.newCA(folder, own); err != nil {
 		return err
 	}
+	heir, heirErr := pki.LoadCredential(filepath.Join(folder.Dir, nodedir.AdminFile))
+	rescue, rescueErr := pki.LoadCredential(filepath.Join(folder.Dir, nodedir.RescueCredential))
+	if err := cmp.Or(heirErr, rescueErr); err != nil {
+		return err
+	}
 	return a.changeKeys(folder, func(old *plan.Plan) (*plan.Plan, error) {
 		if slices.Contains(old.Tokens, tokens[0]) {
 			return old, nil
 		}
-		return placement.ReplaceTokens(old, tokens), nil
+		next, spent := placement.ReplaceTokens(old, tokens), tokens[len(tokens)-1].Name
+		a.withSigner(next, spent, rescue.SigningKey).DropSigners(spent)
+		return a.withSigner(next, plan.FoundingAdminToken, heir.SigningKey), nil
 	})
 }
 
@@ -161,7 +180,7 @@ func (a *admin) adviseRepair(folder *nodedir.Cluster, cause error) error {
 	if err != nil {
 		return cause
 	}
-	if err := folder.CatchUp(newest); err != nil {
+	if err := a.takeRunningPlan(folder, newest); err != nil {
 		return err
 	}
 	return fmt.Errorf("%w. Do what 'headroom status --dir %s --credential %s' says, with the same flags, and then finish the rescue",

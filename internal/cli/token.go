@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
 
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
@@ -23,7 +23,7 @@ const rolesHelp = `A token with the role "read" may read reservations, events, s
 also reserve, modify, extend and release, but sees only its tenant's reservations, and with --tenant nothing else.
 One with "operate" may read, and run link-down and link-up. One with "export" may read, and retire waits for its exports.
 One with "admin" may do all of this, change the topology and the credentials, and give the orders that rest
-on an operator's word: fence end, attest, put-back and refound.`
+on an operator's word: fence end, attest, put-back and refound. It signs its changes with a key that only the file from --out has.`
 
 func newTokenCommand() *cobra.Command {
 	return commandGroup("token", "Add, list and revoke named tokens", newTokenAddCommand(), newTokenListCommand(), newTokenRevokeCommand())
@@ -64,8 +64,10 @@ func newTokenAddCommand() *cobra.Command {
 
 func (a *admin) addToken(name string, role plan.Role, tenant, out string) error {
 	a.talk = a.cmd.ErrOrStderr()
-	credential := a.credential
-	credential.Token = rand.Text()
+	credential, err := a.newCredential(role, out != "")
+	if err != nil {
+		return err
+	}
 	// The file comes first, because a token that was added but could not be saved is of no use.
 	if out != "" {
 		if err := writeCredential(out, credential); err != nil {
@@ -77,7 +79,11 @@ func (a *admin) addToken(name string, role plan.Role, tenant, out string) error 
 		if err := placement.CheckTenantFlag(old, role, tenant); err != nil {
 			return nil, err
 		}
-		return placement.AddToken(old, token)
+		next, err := placement.AddToken(old, token)
+		if err != nil || next == old || credential.SigningKey == (plan.SigningKey{}) {
+			return next, err
+		}
+		return a.withSigner(next, name, credential.SigningKey), nil
 	})
 	if a.unsure && out != "" {
 		return fmt.Errorf("%w; the token may have been added, or may still be, so %s is kept: see 'headroom token list'", plainError(err), out)
@@ -94,6 +100,27 @@ func (a *admin) addToken(name string, role plan.Role, tenant, out string) error 
 		fmt.Fprintln(a.cmd.OutOrStdout(), credential.Token)
 	}
 	return err
+}
+
+// newCredential has nothing secret of the command's own. An admin's gets a signing key, if there is a file to keep it in.
+func (a *admin) newCredential(role plan.Role, saved bool) (pki.Credential, error) {
+	credential := pki.NewCredential([]byte(a.credential.CA))
+	if role != plan.RoleAdmin {
+		return credential, nil
+	}
+	if !saved {
+		a.say("Without --out this token gets no signing key, so it cannot change the topology, tokens or certificates.\n")
+		return credential, nil
+	}
+	err := persist(a.cmd.Context(), a.patience, func() error {
+		p, _, err := a.getPlan(false)
+		if err == nil && p.WantsSeal() {
+			credential.SigningKey = pki.NewSigningKey()
+			credential.TrustSignersOf(p)
+		}
+		return err
+	}, codes.Unavailable)
+	return credential, err
 }
 
 func writeCredential(path string, c pki.Credential) error {
@@ -189,12 +216,8 @@ func (a *admin) revokeToken(name string) error {
 
 // tokenName names the admin token that the command uses. The founding one is the only one that a plan has no digest of.
 func (a *admin) tokenName(p *plan.Plan) string {
-	for _, t := range placement.Tokens(p) {
-		if pki.Digest(t.Digest).Matches(a.options.Token) {
-			return t.Name
-		}
-	}
-	return plan.FoundingAdminToken
+	name, _ := adminNamed(p, a.options.Token)
+	return name
 }
 
 func tokenNames(p *plan.Plan) (names []string) {

@@ -21,7 +21,11 @@ func newFinishUpgradeCommand() *cobra.Command {
 		Short: "Turn on the features of a release, once every node runs it",
 		Long: `Nodes use only the features of the cluster's feature version, so a release and the one before it can run side by
 side, and a node can go back. This raises that version to this command's own, and fails unless every node
-answers and supports it. From then on an earlier release refuses to run, and its command to change the cluster.`,
+answers and supports it. From then on an earlier release refuses to run, and its command to change the cluster.
+
+From feature version 8 an admin signs each change of the topology, tokens and certificates. The command saves a signing
+key in the credential file that it uses. It signs the cluster as it stands, so check 'headroom token list' and
+'headroom topology' first.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return withAdmin(cmd, &to, func(a *admin) error { return a.finishUpgrade(yes) })
@@ -58,9 +62,20 @@ func (a *admin) finishUpgrade(yes bool) error {
 			return err
 		}
 	}
-	p, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) { return upgraded(old), nil })
-	if err == nil {
-		a.say("The feature version is %d, the highest that this command supports.\n", p.Features)
+	var signers []firstSigner
+	p, err := a.change(false, func(old *plan.Plan, _ []string) (next *plan.Plan, err error) {
+		if next = upgraded(old); next == old || old.WantsSeal() {
+			return next, nil
+		}
+		signers, err = a.makeFirstSigners(old)
+		for _, s := range signers {
+			next.AddSigner(s.token, s.key.Public(), signers[0].key)
+		}
+		return next, err
+	})
+	if err != nil {
+		return err
 	}
-	return err
+	a.say("The feature version is %d, the highest that this command supports.\n", p.Features)
+	return a.reportFirstSigners(p, signers)
 }

@@ -2,11 +2,13 @@ package cli
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
+	"headroom/internal/host/pki"
 )
 
 func TestAnUpgradeIsNotFinishedUnaskedBesideTenantsAndOlderTokens(t *testing.T) {
@@ -25,6 +27,10 @@ func TestAnUpgradeIsNotFinishedUnaskedBesideTenantsAndOlderTokens(t *testing.T) 
 		"no tenants":       {"", plan.Token{Role: plan.RoleReserve}, plan.BaseFeatures - 1, false, false},
 	} {
 		e, a := newScriptedEdge(t)
+		a.to.credential = filepath.Join(t.TempDir(), "admin.json")
+		if err := writeCredential(a.to.credential, sure(pki.NewAuthority("test")).NewCredential()); err != nil {
+			t.Fatal(err)
+		}
 		a.cmd.SetIn(strings.NewReader(""))
 		c.token.Name = "older"
 		e.plan = sure(placement.AddToken(placement.Found(parseTopology(t, oneEdge+c.tenants), "test"), c.token))

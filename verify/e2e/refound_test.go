@@ -88,12 +88,10 @@ func refoundAcrossNewMachine(t *testing.T, machines ...int) {
 	s.fillsUp(rival)
 }
 
-// This is expected to fail. The old machines must take the order, and their plan lacks the token.
-func TestKnownIssueARefoundingAfterAPutBackFailsWithATokenThatWasAddedSince(t *testing.T) {
+// The old machines must take the order, so they must first have the plan with the token.
+func TestARefoundingAfterAPutBackTakesATokenThatWasAddedSince(t *testing.T) {
 	t.Parallel()
 	later := filepath.Join(t.TempDir(), "later.json")
 	s := putBackAcrossNewMachine(t, []int{1, 2, 3, 4}, func(s *site) { s.run("token", "add", "later", "--role", "admin", "--out", later) })
-	refound := []string{"refound", s.plan.Stewards[plan.Arbiter].Name, "--yes", "--edge", "m4"}
-	fails(t, "valid admin token", append(refound, "--credential", later, "--dir", s.dir)...)
-	s.run(refound...)
+	s.run("refound", s.plan.Stewards[plan.Arbiter].Name, "--yes", "--edge", "m4", "--credential", later)
 }

@@ -39,6 +39,7 @@ func ReplaceTokens(old *plan.Plan, tokens []plan.Token) *plan.Plan {
 	return Amend(old, func(next *plan.Plan) {
 		for _, t := range tokens {
 			next.Tokens = sortedTokens(append(without(next.Tokens, t.Name), t))
+			next.DropSigners(t.Name)
 		}
 	})
 }

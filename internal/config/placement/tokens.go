@@ -52,7 +52,10 @@ func RevokeToken(old *plan.Plan, name string) (*plan.Plan, error) {
 	if name == plan.FoundingAdminToken || name == plan.FoundingClientToken {
 		tokens = sortedTokens(append(tokens, plan.Token{Name: name, Role: plan.RoleNone}))
 	}
-	return Amend(old, func(next *plan.Plan) { next.Tokens = tokens }), nil
+	return Amend(old, func(next *plan.Plan) {
+		next.Tokens = tokens
+		next.DropSigners(name)
+	}), nil
 }
 
 func named(name string) func(plan.Token) bool {

@@ -135,7 +135,7 @@ func (c *Cluster) SaveTrust() error {
 		return err
 	}
 	for _, name := range []string{AdminFile, ClientFile, AllTenantsFile, RescueCredential} {
-		if err := UpdateCredential(filepath.Join(c.Dir, name), text); err != nil && !errors.Is(err, os.ErrNotExist) {
+		if err := c.UpdateCredential(filepath.Join(c.Dir, name), text); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 	}
@@ -147,8 +147,16 @@ func (c *Cluster) SaveTrust() error {
 	return save(c.Dir, file{caCertFile, public, text})
 }
 
-// UpdateCredential makes a credential file trust other authorities, and keeps its token.
-func UpdateCredential(path string, authoritiesPEM []byte) error {
+// UpdateCredential makes a credential file trust some authorities and the folder's admins, and keeps its token.
+func (c *Cluster) UpdateCredential(path string, authoritiesPEM []byte) error {
+	return EditCredential(path, func(credential *pki.Credential) {
+		credential.CA = string(authoritiesPEM)
+		credential.TrustSignersOf(c.Plan)
+	})
+}
+
+// EditCredential replaces a credential file, whole or not at all.
+func EditCredential(path string, edit func(*pki.Credential)) error {
 	credential, err := pki.LoadCredential(path)
 	if err != nil {
 		return err
@@ -156,6 +164,6 @@ func UpdateCredential(path string, authoritiesPEM []byte) error {
 	if path, err = filepath.EvalSymlinks(path); err != nil { // Whoever uses the file may not go through the link.
 		return err
 	}
-	credential.CA = string(authoritiesPEM)
+	edit(&credential)
 	return save(filepath.Dir(path), file{filepath.Base(path), private, jsonOf(credential)})
 }

@@ -68,7 +68,7 @@ func TestACredentialKeepsItsOwnerAndItsLinksWhenItIsUpdated(t *testing.T) {
 	check(os.Symlink(path, link))
 	for _, name := range []string{path, link} {
 		authorities := must(found(t).TrustedPEM())
-		check(UpdateCredential(name, authorities))
+		check(c.UpdateCredential(name, authorities))
 		var now syscall.Stat_t
 		check(syscall.Stat(path, &now))
 		if updated := must(pki.LoadCredential(path)).CA == string(authorities); !updated || int(now.Uid) != user || int(now.Gid) != group {

@@ -75,6 +75,7 @@ func FoundWith(authority *pki.Authority, dir string, p *plan.Plan, validity time
 			return nil, err
 		}
 	}
+	c.signFirstPlan(&admin)
 	encoded := encodePlan(c.Plan)
 	copies := &planCopies{encoded: encoded}
 	err = EachNode(p.Unretired(), func(id unit.NodeID) error {
@@ -96,6 +97,18 @@ func FoundWith(authority *pki.Authority, dir string, p *plan.Plan, validity time
 		file{"client.token", private, []byte(client.Token + "\n")},
 		file{clusterFile, public, jsonOf(c.identity)}, // last: it says that the folder is complete
 	))
+}
+
+func (c *Cluster) signFirstPlan(admin *pki.Credential) {
+	first := *c.Plan
+	if !first.Allows(plan.GrowthFeatures) {
+		return
+	}
+	admin.SigningKey, first.Signers = pki.NewSigningKey(), nil
+	first.AddSigner(plan.FoundingAdminToken, admin.SigningKey.Public(), admin.SigningKey)
+	first.Sign(nil, admin.SigningKey)
+	c.Plan = &first
+	admin.TrustSignersOf(c.Plan)
 }
 
 func (c *Cluster) foundAllTenantsToken() error {
