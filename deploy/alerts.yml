@@ -66,7 +66,7 @@ groups:
           summary: "{{ $labels.instance }} admits nothing new: it has no path, or each crosses a link that is down."
 
       - alert: HeadroomClockSuspect
-        expr: headroom_clock_trusted == 0
+        expr: headroom_clock_suspect == 1
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -53,8 +53,9 @@ tests:
   - name: "HeadroomClockSuspect"
     interval: 1m
     input_series:
-      - {series: 'headroom_clock_trusted{job="headroom", instance="a"}', values: 0x30}
-      - {series: 'headroom_clock_trusted{job="headroom", instance="b"}', values: 1x30}
+      - {series: 'headroom_clock_suspect{job="headroom", instance="a"}', values: 1x30}
+      - {series: 'headroom_clock_suspect{job="headroom", instance="b"}', values: 0x30}
+      - {series: 'headroom_clock_trusted{job="headroom", instance="b"}', values: 0x30} # It has booted cut off.
     alert_rule_test:
       - alertname: HeadroomClockSuspect
         eval_time: 19m

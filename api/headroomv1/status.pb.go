@@ -1085,8 +1085,10 @@ type EdgeSummary struct {
 	// An operator has freed all of its quota, which has ended its reservations, and it has not been back since.
 	Forfeited bool `protobuf:"varint,20,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
 	// Its part of the cluster's stranded reservations. They are zero if that is not known.
-	Stranded      uint32  `protobuf:"varint,40,opt,name=stranded,proto3" json:"stranded,omitempty"`
-	StrandedKbps  float64 `protobuf:"fixed64,41,opt,name=stranded_kbps,json=strandedKbps,proto3" json:"stranded_kbps,omitempty"`
+	Stranded     uint32  `protobuf:"varint,40,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	StrandedKbps float64 `protobuf:"fixed64,41,opt,name=stranded_kbps,json=strandedKbps,proto3" json:"stranded_kbps,omitempty"`
+	// Unset if it has none, or that is not known.
+	Overdue       *Overdue `protobuf:"bytes,50,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1273,6 +1275,13 @@ func (x *EdgeSummary) GetStrandedKbps() float64 {
 		return x.StrandedKbps
 	}
 	return 0
+}
+
+func (x *EdgeSummary) GetOverdue() *Overdue {
+	if x != nil {
+		return x.Overdue
+	}
+	return nil
 }
 
 // Rejects counts rejections by reason since an edge last started.
@@ -1927,8 +1936,12 @@ type GetEdgeResponse struct {
 	FencedPaths uint32 `protobuf:"varint,85,opt,name=fenced_paths,json=fencedPaths,proto3" json:"fenced_paths,omitempty"`
 	// Set during the minute after a lost disk, in which a new Reserve needs made_at.
 	DatesWantedUntil *timestamppb.Timestamp `protobuf:"bytes,90,opt,name=dates_wanted_until,json=datesWantedUntil,proto3" json:"dates_wanted_until,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Its peers dispute its clock, or that has jumped. A node that has only not heard the time has neither this nor clock_trusted.
+	ClockSuspect bool `protobuf:"varint,150,opt,name=clock_suspect,json=clockSuspect,proto3" json:"clock_suspect,omitempty"`
+	// Unset if it has none.
+	Overdue       *Overdue `protobuf:"bytes,151,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetEdgeResponse) Reset() {
@@ -2242,6 +2255,84 @@ func (x *GetEdgeResponse) GetDatesWantedUntil() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *GetEdgeResponse) GetClockSuspect() bool {
+	if x != nil {
+		return x.ClockSuspect
+	}
+	return false
+}
+
+func (x *GetEdgeResponse) GetOverdue() *Overdue {
+	if x != nil {
+		return x.Overdue
+	}
+	return nil
+}
+
+// Overdue is the reservations that keep their room past their expiries, because no stopwatch measured a downtime of their edge.
+// It is counted every second, and every 20 s for a million reservations.
+type Overdue struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Reservations uint32                 `protobuf:"varint,1,opt,name=reservations,proto3" json:"reservations,omitempty"`
+	// The sum of their rates. A group counts for each of its members.
+	Kbps float64 `protobuf:"fixed64,2,opt,name=kbps,proto3" json:"kbps,omitempty"`
+	// When the last of them ends by itself.
+	Until         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overdue) Reset() {
+	*x = Overdue{}
+	mi := &file_headroom_v1_status_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overdue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overdue) ProtoMessage() {}
+
+func (x *Overdue) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_status_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overdue.ProtoReflect.Descriptor instead.
+func (*Overdue) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Overdue) GetReservations() uint32 {
+	if x != nil {
+		return x.Reservations
+	}
+	return 0
+}
+
+func (x *Overdue) GetKbps() float64 {
+	if x != nil {
+		return x.Kbps
+	}
+	return 0
+}
+
+func (x *Overdue) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
 // Fence is the quota that an edge held before a start that could not continue its log.
 type Fence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2261,7 +2352,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_headroom_v1_status_proto_msgTypes[18]
+	mi := &file_headroom_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2364,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[18]
+	mi := &file_headroom_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2377,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Fence) GetName() string {
@@ -2352,7 +2443,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_headroom_v1_status_proto_msgTypes[19]
+	mi := &file_headroom_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2455,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[19]
+	mi := &file_headroom_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2468,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Share) GetLink() string {
@@ -2478,7 +2569,7 @@ type ClassShare struct {
 
 func (x *ClassShare) Reset() {
 	*x = ClassShare{}
-	mi := &file_headroom_v1_status_proto_msgTypes[20]
+	mi := &file_headroom_v1_status_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2581,7 @@ func (x *ClassShare) String() string {
 func (*ClassShare) ProtoMessage() {}
 
 func (x *ClassShare) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[20]
+	mi := &file_headroom_v1_status_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2594,7 @@ func (x *ClassShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassShare.ProtoReflect.Descriptor instead.
 func (*ClassShare) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{20}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClassShare) GetClass() string {
@@ -2545,7 +2636,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_headroom_v1_status_proto_msgTypes[21]
+	mi := &file_headroom_v1_status_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2648,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[21]
+	mi := &file_headroom_v1_status_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2661,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{21}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Backup) GetEdge() string {
@@ -2669,7 +2760,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\awaiting\x18\a \x03(\tR\awaiting\x12\x12\n" +
 	"\x04lost\x18\b \x03(\tR\x04lost\x12\x1c\n" +
 	"\tforgetful\x18\f \x01(\bR\tforgetful\x12\x18\n" +
-	"\aunasked\x18\r \x01(\rR\aunasked\"\xe7\x06\n" +
+	"\aunasked\x18\r \x01(\rR\aunasked\"\x97\a\n" +
 	"\vEdgeSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12+\n" +
@@ -2696,7 +2787,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\fawaited_home\x18\x13 \x01(\tR\vawaitedHome\x12\x1c\n" +
 	"\tforfeited\x18\x14 \x01(\bR\tforfeited\x12\x1a\n" +
 	"\bstranded\x18( \x01(\rR\bstranded\x12#\n" +
-	"\rstranded_kbps\x18) \x01(\x01R\fstrandedKbps\x1a9\n" +
+	"\rstranded_kbps\x18) \x01(\x01R\fstrandedKbps\x12.\n" +
+	"\aoverdue\x182 \x01(\v2\x14.headroom.v1.OverdueR\aoverdue\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfe\x01\n" +
@@ -2757,7 +2849,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"returns_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\treturnsAt\x12\x18\n" +
 	"\aunknown\x18\x06 \x01(\bR\aunknown\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xc5\r\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x9c\x0e\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x14\n" +
@@ -2804,11 +2896,17 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x15why_it_admits_nothing\x18S \x01(\tR\x12whyItAdmitsNothing\x12\x14\n" +
 	"\x05paths\x18T \x01(\rR\x05paths\x12!\n" +
 	"\ffenced_paths\x18U \x01(\rR\vfencedPaths\x12H\n" +
-	"\x12dates_wanted_until\x18Z \x01(\v2\x1a.google.protobuf.TimestampR\x10datesWantedUntil\x1a9\n" +
+	"\x12dates_wanted_until\x18Z \x01(\v2\x1a.google.protobuf.TimestampR\x10datesWantedUntil\x12$\n" +
+	"\rclock_suspect\x18\x96\x01 \x01(\bR\fclockSuspect\x12/\n" +
+	"\aoverdue\x18\x97\x01 \x01(\v2\x14.headroom.v1.OverdueR\aoverdue\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +
-	"\x10_clock_drift_ppm\"\xdf\x01\n" +
+	"\x10_clock_drift_ppm\"s\n" +
+	"\aOverdue\x12\"\n" +
+	"\freservations\x18\x01 \x01(\rR\freservations\x12\x12\n" +
+	"\x04kbps\x18\x02 \x01(\x01R\x04kbps\x120\n" +
+	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xdf\x01\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
 	"\n" +
@@ -2883,7 +2981,7 @@ func file_headroom_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_headroom_v1_status_proto_goTypes = []any{
 	(Health)(0),                   // 0: headroom.v1.Health
 	(PowerLoss)(0),                // 1: headroom.v1.PowerLoss
@@ -2905,74 +3003,78 @@ var file_headroom_v1_status_proto_goTypes = []any{
 	(*Holder)(nil),                // 17: headroom.v1.Holder
 	(*GetEdgeRequest)(nil),        // 18: headroom.v1.GetEdgeRequest
 	(*GetEdgeResponse)(nil),       // 19: headroom.v1.GetEdgeResponse
-	(*Fence)(nil),                 // 20: headroom.v1.Fence
-	(*Share)(nil),                 // 21: headroom.v1.Share
-	(*ClassShare)(nil),            // 22: headroom.v1.ClassShare
-	(*Backup)(nil),                // 23: headroom.v1.Backup
-	nil,                           // 24: headroom.v1.EdgeSummary.LabelsEntry
-	nil,                           // 25: headroom.v1.Link.LabelsEntry
-	nil,                           // 26: headroom.v1.GetEdgeResponse.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
+	(*Overdue)(nil),               // 20: headroom.v1.Overdue
+	(*Fence)(nil),                 // 21: headroom.v1.Fence
+	(*Share)(nil),                 // 22: headroom.v1.Share
+	(*ClassShare)(nil),            // 23: headroom.v1.ClassShare
+	(*Backup)(nil),                // 24: headroom.v1.Backup
+	nil,                           // 25: headroom.v1.EdgeSummary.LabelsEntry
+	nil,                           // 26: headroom.v1.Link.LabelsEntry
+	nil,                           // 27: headroom.v1.GetEdgeResponse.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 29: google.protobuf.Duration
 }
 var file_headroom_v1_status_proto_depIdxs = []int32{
-	27, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
+	28, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
 	10, // 1: headroom.v1.GetClusterResponse.stewards:type_name -> headroom.v1.Steward
 	11, // 2: headroom.v1.GetClusterResponse.edges:type_name -> headroom.v1.EdgeSummary
 	13, // 3: headroom.v1.GetClusterResponse.links:type_name -> headroom.v1.Link
 	12, // 4: headroom.v1.GetClusterResponse.rejects:type_name -> headroom.v1.Rejects
 	13, // 5: headroom.v1.GetClusterResponse.most_refused:type_name -> headroom.v1.Link
 	9,  // 6: headroom.v1.GetClusterResponse.problems:type_name -> headroom.v1.Problem
-	28, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
+	29, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
 	8,  // 8: headroom.v1.GetClusterResponse.unreached:type_name -> headroom.v1.Address
 	7,  // 9: headroom.v1.GetClusterResponse.outages:type_name -> headroom.v1.Outage
 	6,  // 10: headroom.v1.GetClusterResponse.stranded:type_name -> headroom.v1.Stranded
-	27, // 11: headroom.v1.Outage.from:type_name -> google.protobuf.Timestamp
-	27, // 12: headroom.v1.Outage.until:type_name -> google.protobuf.Timestamp
-	27, // 13: headroom.v1.Outage.made_at:type_name -> google.protobuf.Timestamp
+	28, // 11: headroom.v1.Outage.from:type_name -> google.protobuf.Timestamp
+	28, // 12: headroom.v1.Outage.until:type_name -> google.protobuf.Timestamp
+	28, // 13: headroom.v1.Outage.made_at:type_name -> google.protobuf.Timestamp
 	0,  // 14: headroom.v1.EdgeSummary.health:type_name -> headroom.v1.Health
-	27, // 15: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
+	28, // 15: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
 	12, // 16: headroom.v1.EdgeSummary.rejects:type_name -> headroom.v1.Rejects
 	1,  // 17: headroom.v1.EdgeSummary.power_loss:type_name -> headroom.v1.PowerLoss
-	24, // 18: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
-	27, // 19: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
-	25, // 20: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
-	13, // 21: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
-	17, // 22: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
-	16, // 23: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
-	0,  // 24: headroom.v1.Holder.health:type_name -> headroom.v1.Health
-	27, // 25: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
-	28, // 26: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
-	27, // 27: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
-	12, // 28: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
-	21, // 29: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
-	23, // 30: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
-	26, // 31: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
-	1,  // 32: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
-	27, // 33: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	27, // 34: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
-	27, // 35: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
-	20, // 36: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
-	27, // 37: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
-	27, // 38: headroom.v1.GetEdgeResponse.dates_wanted_until:type_name -> google.protobuf.Timestamp
-	27, // 39: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
-	27, // 40: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
-	27, // 41: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
-	27, // 42: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
-	22, // 43: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
-	4,  // 44: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
-	14, // 45: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
-	18, // 46: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
-	2,  // 47: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
-	5,  // 48: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
-	15, // 49: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
-	19, // 50: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
-	3,  // 51: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
-	48, // [48:52] is the sub-list for method output_type
-	44, // [44:48] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	25, // 18: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
+	28, // 19: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
+	20, // 20: headroom.v1.EdgeSummary.overdue:type_name -> headroom.v1.Overdue
+	26, // 21: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
+	13, // 22: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
+	17, // 23: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
+	16, // 24: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
+	0,  // 25: headroom.v1.Holder.health:type_name -> headroom.v1.Health
+	28, // 26: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
+	29, // 27: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
+	28, // 28: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
+	12, // 29: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
+	22, // 30: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
+	24, // 31: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
+	27, // 32: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
+	1,  // 33: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
+	28, // 34: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	28, // 35: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
+	28, // 36: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
+	21, // 37: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
+	28, // 38: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
+	28, // 39: headroom.v1.GetEdgeResponse.dates_wanted_until:type_name -> google.protobuf.Timestamp
+	20, // 40: headroom.v1.GetEdgeResponse.overdue:type_name -> headroom.v1.Overdue
+	28, // 41: headroom.v1.Overdue.until:type_name -> google.protobuf.Timestamp
+	28, // 42: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
+	28, // 43: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
+	28, // 44: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
+	28, // 45: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
+	23, // 46: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
+	4,  // 47: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
+	14, // 48: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
+	18, // 49: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
+	2,  // 50: headroom.v1.StatusService.ReportExport:input_type -> headroom.v1.ReportExportRequest
+	5,  // 51: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
+	15, // 52: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
+	19, // 53: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
+	3,  // 54: headroom.v1.StatusService.ReportExport:output_type -> headroom.v1.ReportExportResponse
+	51, // [51:55] is the sub-list for method output_type
+	47, // [47:51] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_status_proto_init() }
@@ -2987,7 +3089,7 @@ func file_headroom_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_status_proto_rawDesc), len(file_headroom_v1_status_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

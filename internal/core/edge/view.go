@@ -40,8 +40,8 @@ func (r *Runner) progress() view.Edge {
 		v.Obstacle, v.Waiting = view.AwaitsDisk, "its disk to save"
 	case r.clock.Disputed():
 		v.Obstacle, v.Waiting = view.AwaitsClock, "its clock to agree with its peers'"
-	case !r.clock.Trusted():
-		v.Obstacle, v.Waiting = view.AwaitsClock, "a peer to confirm its clock"
+	case !r.clock.Trusted() && v.Obstacle != view.AwaitsHome: // Its home would tell it the time too.
+		v.Obstacle, v.Waiting = view.AwaitsTime, "a peer to confirm its clock"
 	}
 	return v
 }
@@ -105,12 +105,13 @@ func (e *Edge) describeHoldings(v *view.Edge) {
 func (e *Edge) Condition() *view.Condition {
 	c := &view.Condition{
 		Release: view.Release, Features: e.features, Plan: e.plan.Rank(), Rejects: e.desk.Rejects,
-		DiskStalled: e.frames.Stalled() || e.frames.FillsDisk(), ClockSuspect: !e.clock.Trusted(), DiskTrusted: start.Distrust(e.plan, e.self) == "", InDoubt: e.state.Breaks.InDoubt,
+		DiskStalled: e.frames.Stalled() || e.frames.FillsDisk(), ClockSuspect: e.clock.Disputed(), DiskTrusted: start.Distrust(e.plan, e.self) == "", InDoubt: e.state.Breaks.InDoubt,
 	}
 	c.OutgrowsCopies = e.frames.OutgrowsCopies()
 	c.MemoryFull = e.desk.MemoryFull()
 	if e.plan.Allows(plan.GrowthFeatures) {
 		c.Stranded, c.StrandedRate = e.desk.Router.Stranded, e.desk.Router.StrandedRate()
+		c.Overdue = e.desk.Overdue()
 	}
 	c.BackupsUnsaving, c.BackupsBehind = e.frames.Shipper.Lagging(e.clock.Mono())
 	return c

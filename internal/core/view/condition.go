@@ -29,6 +29,8 @@ type Condition struct {
 
 	Stranded     int       `pb:"40" since:"8"`
 	StrandedRate unit.Kbps `pb:"41" since:"8"`
+
+	Overdue Overdue `pb:"50" since:"8"`
 }
 
 // Refusal is the Demand that an edge has refused on one link.

@@ -41,12 +41,13 @@ const (
 	NoObstacle Obstacle = iota
 	Ended               // Its run is closed or superseded.
 	AwaitsDisk
-	AwaitsClock
+	AwaitsClock // Its peers dispute its time, or its own two clocks disagree.
 	AwaitsPlan
 	AwaitsHome
 	AwaitsWitnesses // This wait ends by itself, within seconds.
 	AwaitsBackups
 	AwaitsSteward // It answers, and admits on the links of the other stewards.
+	AwaitsTime    // No peer has told it the time yet, and nothing speaks against its clock.
 )
 
 // Edge is one edge's own state.
@@ -111,7 +112,9 @@ type Edge struct {
 	MemoryFull  bool `pb:"92" since:"7"` // It takes no new ids for that reason.
 
 	StrandedRate unit.Kbps `pb:"130" since:"8"` // The Stranded have this bandwidth.
-	Pathless     bool      `pb:"131" since:"8"` // It is an edge in service, and its plan gives it no path.
+
+	Overdue  Overdue `pb:"150" since:"8"`
+	Pathless bool    `pb:"131" since:"8"` // It is an edge in service, and its plan gives it no path.
 
 	DatesWantedUntil unit.Time `pb:"100" since:"7"` // It is set while the edge rejects a new Reserve that has no date.
 
@@ -122,6 +125,16 @@ type Edge struct {
 	Tenants []Tenant `pb:"47" since:"6"` // Sorted by id, so the default tenant comes first.
 	Lapsed  uint64   `pb:"60" since:"6"` // So many reservations have expired after their last Extend was refused.
 }
+
+// Overdue is the reservations that keep their room past their expiries, because no stopwatch measured a gap in their ttls.
+type Overdue struct {
+	Count int       `pb:"1" since:"8"`
+	Rate  unit.Kbps `pb:"2" since:"8"` // This is the sum of their rates, so a group counts for each of its members.
+	Until unit.Time `pb:"3" since:"8"` // The last of them ends then.
+}
+
+// ClockSuspect reports whether something speaks against the node's clock, as opposed to its not having heard the time.
+func (e *Edge) ClockSuspect() bool { return e.Obstacle == AwaitsClock }
 
 // Tenant is what one tenant has at an edge.
 type Tenant struct {

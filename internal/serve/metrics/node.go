@@ -29,6 +29,8 @@ var (
 	logFull        = gauge("log_full", "1 while the edge's log needs more than copy_size, so that it takes no new reservation.")
 	copySizeNeeded = gauge("copy_size_needed_bytes", "The copy_size that the edge's log needs.")
 	clockTrusted   = gauge("clock_trusted", "1 while the clock agrees with the peers'.")
+	clockSuspect   = gauge("clock_suspect", "1 while the peers dispute the clock, or it has jumped and none has confirmed that. It is 0 on a node that has only not heard the time.")
+	overdueRate    = gauge("overdue_kbps", "Bandwidth that reservations keep past their expiries, because no stopwatch measured a downtime.")
 	clockDrift     = gauge("clock_drift_ratio", "How much this node's oscillator gains in a second, in seconds. Absent until measured.")
 	clockOffset    = gauge("clock_offset_seconds", "The peers' time less this node's.")
 	reservations   = gauge("reservations", "Live reservations.")
@@ -102,6 +104,8 @@ func collectEdge(out chan<- prometheus.Metric, p *plan.Plan, e *view.Edge) {
 	emit(out, logFull, bit(e.OutgrowsCopies))
 	emit(out, copySizeNeeded, e.CopySizeNeeded)
 	emit(out, clockTrusted, bit(e.Clock.Trusted))
+	emit(out, clockSuspect, bit(e.ClockSuspect()))
+	emit(out, overdueRate, e.Overdue.Rate)
 	emit(out, clockOffset, e.Clock.Offset.Seconds())
 	if e.Clock.Measured {
 		emit(out, clockDrift, float64(e.Clock.GainPPM)/1e6)

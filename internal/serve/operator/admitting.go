@@ -40,7 +40,7 @@ func HindranceOf(e *view.Edge) Hindrance {
 	switch {
 	case e.DiskStalled && !e.DiskCrowded:
 		return ByDisk
-	case !e.Clock.Trusted:
+	case e.ClockSuspect():
 		return ByClock
 	case e.Obstacle == view.AwaitsHome:
 		return ByHome

@@ -63,6 +63,7 @@ type Desk struct {
 	budget     budget
 	expected   expected
 	announcing announcement
+	census     census
 	replayedTo unit.Time // An earlier run may have freed whatever expired by then.
 	forfeiting work.Job  // It ends the reservations whose quota an operator has freed.
 	forfeitsBy unit.Mono // Expiries wait no longer for word of one. It is zero until they first do.
@@ -113,7 +114,7 @@ func (d *Desk) Work(now unit.Mono) unit.Mono {
 	d.AgeTenants(now)
 	d.ageDateRequests(now)
 	d.announceCover()
-	wake := min(d.expire(), d.Router.MoveSome(now, bound), d.SeekExcess(now))
+	wake := min(d.expire(), d.Router.MoveSome(now, bound), d.SeekExcess(now), d.countOverdue())
 	if bound {
 		wake = min(wake, d.ReviewCover(now))
 	}
@@ -166,7 +167,7 @@ func (d *Desk) AdvanceForfeit() {
 // Count adds the desk's figures to a view.
 func (d *Desk) Count(v *view.Edge) {
 	v.Live, v.Unconfirmed, v.Stranded = d.Book.Live(), d.Router.CountUnconfirmed(), d.Router.Stranded
-	v.StrandedRate = d.Router.StrandedRate()
+	v.StrandedRate, v.Overdue = d.Router.StrandedRate(), d.Overdue()
 	v.Admits, v.Rejects, v.Admitted = d.admits, d.Rejects, d.admitted
 	v.Tenants, v.Lapsed = d.DescribeTenants(), d.lapsed
 }

@@ -7,6 +7,8 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/serve/operator"
 )
 
 // In these stories an edge's stopwatch misses some time. What frees its room is whether another one ran through that.
@@ -138,5 +140,37 @@ func TestABackupsCopyHasTheSightingsThatMeasureALostDisksGap(t *testing.T) {
 			s.fatalf("it has ended early")
 		}
 		s.within(10*time.Second, "it ends", func() bool { return s.Check.Edge(holder).Live == 0 })
+	})
+}
+
+func TestAnEdgeSaysHowMuchRoomItKeepsAfterABlackout(t *testing.T) {
+	scriptOn(t, firstEdges(3, plan.TrustAlways), 1, func(s *stage) {
+		get := s.bookForAMinute()
+		s.obtain(2*time.Second, "one that is still live afterwards", holder, s.request("out", unit.Mbps, time.Hour))
+		s.cutPower(s.Others())
+		s.Run(10 * time.Minute)
+		s.bootAgain(s.Others()...)
+		s.Run(2 * time.Second)
+		kept := s.Check.Edge(holder).Overdue
+		if left := kept.Until.Sub(s.Time()); kept.Count != 1 || kept.Rate != most || left < 50*time.Second || left > time.Minute {
+			s.fatalf("it says that it keeps %+v, for %v", kept, left)
+		}
+		s.obtain(time.Second, "a release", holder, call.Request{Op: call.Release, ID: get.ID})
+		s.within(2*time.Second, "it keeps nothing", func() bool { return s.Check.Edge(holder).Overdue == view.Overdue{} })
+	})
+}
+
+func TestOnlyAnEdgeThatHasHeardAnotherTimeSuspectsItsClock(t *testing.T) {
+	scriptOn(t, firstEdges(2, plan.TrustAlways), 1, func(s *stage) {
+		s.Machines[holder].PowerOff()
+		s.Machines[holder].Clock.Step = time.Hour
+		heal := s.Isolate([]unit.NodeID{holder})
+		s.Start(holder)
+		s.Run(5 * time.Second)
+		if e := s.Check.Edge(holder); e.ClockSuspect() || operator.HindranceOf(e) != operator.ByHome {
+			s.fatalf("cut off, it is hindered by %q and waits for %s", operator.HindranceOf(e), e.Waiting)
+		}
+		heal()
+		s.within(5*time.Second, "it suspects its clock", func() bool { return operator.HindranceOf(s.Check.Edge(holder)) == operator.ByClock })
 	})
 }
