@@ -1,6 +1,6 @@
 # A put-back across a change of nodes hangs
 
-**Open.** **Found by** a model tester, on real processes, following the runbook. 0.7.0 does the same.
+**Found by** a model tester, on real processes, following the runbook. 0.7.0 does the same.
 
 **How it shows.** A whole fleet with steward machines is put back and declared.
 
@@ -20,3 +20,7 @@ By the code, `refound` then no longer sees the old plan, whose `max_ttl` and ret
 
 **A second model reader** compared the runbook's step with the code, and did not run it. The copy skips a longer reach for the old `max_ttl`, and the check for retired edges and removed links. Both matter only for what an edge has promised on its old disk since the put-back.
 That includes renewals, which the step now names.
+
+## Fixed by signed plans
+
+[Signed plans](../signed-plans.md) cure this from feature version 8, and both cases held, in one run each. The runbook's step remains for a snapshot from before `finish-upgrade`.

@@ -17,6 +17,14 @@ And `attest` gives up the backups that are awaited, which in the thief's history
 
 **Cost.** Some 60 bytes for each edge in the order to refound and the new books. Speed was not measured.
 
-**What is left.** Nothing is inherited if no such books answer, or if the refounding carries a later topology than the machine has. Each backup could hold a share of the secret, so that two give it back. That was not built.
+**What is left.** Nothing is inherited if no such books answer, or if the refounding carries a later topology than the machine has. 
+
+Each backup could hold a share of the secret, so that two give it back. That was not built: a thief's false share makes both copies fail, and nothing says which backup lied.
+
+**A second attempt** kept the secret in the edge's folder, where `cert issue` could put it again. In a prototype the secret came from the node's number, and a start whose refounded home had no key demanded tags under it.
+The thief's story then kept the promise, and the simulator's other stories about keys and copies still passed.
+But a new honest story lost acknowledged reservations in 2 seeds of 2, and passed without the prototype. There an edge loses its disk, steward machines take over, and its home is refounded. Its genuine copies have no tags, and were called forged.
+A rescue would do the same, since the new folder cannot make the old secret. That trades a loss which needs a thief for one which needs none, so it was not kept.
+To finish it, the [signed plan](../signed-plans.md) could state for each edge the hash of a secret under which all of its copies are tagged. Something must then withdraw that statement before the edge runs with any other secret.
 
 **Tests.** `TestARefoundedHomeChecksCopiesWithTheKeysOfSurvivingBooks`, `TestFoundersInheritOnlyTheLastGenerationsKeysFromMachines`, `TestKnownIssueABackupsKeyForgesACopyIfNoBooksOutliveItsHome`.

@@ -26,3 +26,7 @@ The command does not turn for [one old machine beside one edge](old-nodes-believ
 **A second reading.** A model tester ran it on real processes with three commands at once, with no folder, with an old machine dark, and with the new machine never stopped. Each run kept the newer plan, ended with one leader, and filled a link exactly to its lowered capacity. Beside a leader, the command was refused.
 
 **Test.** `TestARefoundingThroughAMachineThatWasAddedSinceASnapshotReachesTheOthers`.
+
+## Fixed by signed plans
+
+[Signed plans](../signed-plans.md) let the old machines take the later plan, and so its tokens. `TestARefoundingAfterAPutBackTakesATokenThatWasAddedSince` shows that. The command still turns to an older machine, for a snapshot from before `finish-upgrade`.

@@ -36,3 +36,8 @@ The argument under "What is left" holds: a minority of edges that offer a plan w
 
 **The bug is open again.** The fix, 46fc88e1, traded a hang that an operator can avoid for a way in which one stolen or retired key takes over a node. It was taken out whole, with `retire`'s guard and their tests.
 87e1248b has the two tests that showed those holes. A second attempt must turn both into guards.
+
+## Fixed by signed plans
+
+[Signed plans](../signed-plans.md) cure this from feature version 8, and `edge-that-missed-a-change-of-machines-never-returns` held in one run. It is the signed plan that says who is a later machine, and not a certificate.
+So neither a retired machine's key nor an edge's can give a node any tokens or nodes that an admin has not signed. `TestNoNodesKeysChangeThePlan` guards that. A retired machine can still give a node that never heard of it an older genuine plan, with false outages.

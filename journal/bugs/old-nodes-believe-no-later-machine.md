@@ -1,6 +1,6 @@
 # Old nodes believe no later machine
 
-**Open.** **Found by** chaos, in three seeds at f163c771 that ended as `stuck`. A model traced them, and repeated the first two on real processes. None broke a check of safety.
+**Found by** chaos, in three seeds at f163c771 that ended as `stuck`. A model traced them, and repeated the first two on real processes. None broke a check of safety.
 
 **How it shows.**
 
@@ -18,3 +18,7 @@ It is the cause of [the hang after all machines were replaced](a-put-back-across
 
 **Tests.** These are expected to fail, and each holds without its trigger:
 `TestKnownIssueNodesThatArePutBackDoNotFollowLaterMachinesThatStillLead`, `TestKnownIssueAMachineThatIsPutBackBesideOneEdgeMissesARefoundingThroughALaterOne` and `TestKnownIssueTheFirstMachineOfOneEdgeNeverRejoinsLaterOnesAfterALostDisk`.
+
+## Fixed by signed plans
+
+[Signed plans](../signed-plans.md) cure all three, from feature version 8. A node takes a later plan from any machine that this plan names, since an admin has signed that. The three tests are now in `added_machines_test.go`, and expect the nodes to catch up. The three chaos seeds were not replayed, since other changes have moved every seed.

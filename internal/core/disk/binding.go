@@ -20,6 +20,8 @@ type Binding struct {
 	Recalled bool // An earlier start on this machine found the Origin, and the folder has not been moved since.
 
 	Finding Finding
+	// Declaration is for a PutBack. A start gets the same again only if the operator has not declared again, and it has found nothing else.
+	Declaration Finding
 }
 
 // Finding names one discovery of an Origin, at random. A start gets the same again only if it has found nothing new against the disk.

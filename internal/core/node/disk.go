@@ -6,7 +6,6 @@ import (
 	"headroom/internal/core/commitlog"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/replica"
 	"headroom/internal/core/trail"
 	"headroom/internal/core/unit"
@@ -23,10 +22,8 @@ func (n *Node) origin(b disk.Binding) replica.Origin {
 		return replica.Foreign
 	case b.Origin == disk.Touched && !n.trail.FoundUnchanged():
 		return replica.Overwritten
-	case n.Plan().Nodes[n.self].TrustDisk == plan.TrustAlways:
-		return replica.Bound
 	}
-	return replica.Stayed
+	return replica.InPlace(n.Plan().Nodes[n.self].TrustDisk)
 }
 
 func (n *Node) markOf(log disk.LogID) replica.Mark {

@@ -148,7 +148,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	n.duty.openedAt = now.Mono
 	n.defunct = p.Nodes[c.Self].State == plan.Retired
 	n.host, err = replica.Open(replica.Config{
-		Self: c.Self, Env: e, Rand: c.Rand, Origin: n.origin(c.Disk), Founder: c.Disk.Origin == disk.Founder, Boot: c.Boot,
+		Self: c.Self, Env: e, Rand: c.Rand, Origin: n.origin(c.Disk), Declaration: c.Disk.Declaration, Founder: c.Disk.Origin == disk.Founder, Boot: c.Boot,
 		FirstSecret: c.FirstSecret,
 		Mark:        n.markOf,
 		Witnessed:   n.edge.Witnessed,

@@ -71,8 +71,10 @@ type Config struct {
 	Rand    *rand.Rand // It must differ at every start, since replica ids come from it.
 	Origin  Origin
 	Founder bool // The folder is as init made it.
-	Boot    disk.Boot
-	Mark    func(disk.LogID) Mark // Nil means that every log is Unmarked.
+	// Declaration names the operator's word behind a PutBack. Zero names none.
+	Declaration disk.Finding
+	Boot        disk.Boot
+	Mark        func(disk.LogID) Mark // Nil means that every log is Unmarked.
 	// Witnessed returns what this node's edge remembers of a steward, from the start of the process on. Nil remembers nothing.
 	Witnessed func(wire.Group) wire.Witness
 	// FirstSecret is what init has given the first steward machines, or zero.

@@ -25,6 +25,8 @@ type Hosting struct {
 	Returns  int            `pb:"3"` // This is the node's plan.Node.Returns, as last seen.
 	Stewards []Acquaintance `pb:"4"`
 	Starts   uint64         `pb:"5"` // Each process counts one more.
+
+	Obeyed disk.Finding `pb:"6" since:"8"` // Every replica that was here at this declaration of a put-back is discarded.
 }
 
 // Acquaintance is what a node knows of one generation of a steward.
@@ -72,6 +74,7 @@ func (h *Host) recoverHosting(c disk.Contents) error {
 		}
 	}
 	h.countStart()
+	h.recallObedience()
 	wentBack := h.Origin.copied() || h.Origin == PutBack
 	for id := range unit.StewardID(len(h.plan.Stewards)) {
 		wentBack = wentBack || h.mark(id) == Contradicted
@@ -109,6 +112,7 @@ func (s *hostingStore) set(a Acquaintance) {
 func (s *hostingStore) latestFrame() frameCount { return s.written + frameCount(one(s.dirty)) }
 
 func (h *Host) writeHosting() {
+	h.noteObedience()
 	if s := &h.hosting; s.dirty && s.saved == s.written {
 		s.dirty, s.written = false, s.written+1
 		h.Env.Write(hostingLog, disk.Frame{Base: true, Trim: true, Data: codec.Marshal(&s.Hosting)})

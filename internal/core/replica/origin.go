@@ -57,6 +57,29 @@ func (h *Host) mark(id unit.StewardID) Mark {
 	return h.Mark(logOf(id))
 }
 
+// A declaration stands until the node's edge has judged its log, which can take until its home is refounded. The replicas
+// obey it once, or a restart meanwhile would discard those of the stewards that have been refounded since.
+
+func (h *Host) noteObedience() {
+	if s := &h.hosting; h.Origin == PutBack && s.Obeyed != h.Declaration && h.plan.Allows(plan.GrowthFeatures) && !h.Opening() {
+		s.Obeyed, s.dirty = h.Declaration, true
+	}
+}
+
+func (h *Host) recallObedience() {
+	if h.Origin == PutBack && h.Declaration != 0 && h.hosting.Obeyed == h.Declaration {
+		h.Origin = InPlace(h.node(h.Self).TrustDisk)
+	}
+}
+
+// InPlace is the origin of a disk against which nothing speaks.
+func InPlace(trust plan.Trust) Origin {
+	if trust == plan.TrustAlways {
+		return Bound
+	}
+	return Stayed
+}
+
 // judge decides what becomes of a replica or a tombstone that was found on disk.
 func (s *slot) judge(d *durable) {
 	h, r, last := s.host, &d.recovery, settledIn(&d.snapshot)

@@ -29,6 +29,9 @@ type storedOrigin struct {
 	Origin  disk.Origin  `json:"origin"`
 	Why     string       `json:"why,omitempty"`
 	Finding disk.Finding `json:"finding,omitempty"`
+
+	Declaration disk.Finding `json:"declaration,omitempty"`
+	DeclaredIn  fileIdentity `json:"declaredIn,omitzero"`
 }
 
 // Data is a node's data folder, locked against other processes. It is not safe for concurrent use.
@@ -40,10 +43,11 @@ type Data struct {
 	lock    *os.File
 	machine func() machine
 
-	stamp     stamp        // This is the latest that was read or written.
-	stampFile fileIdentity // It is zero until this process has written a stamp.
-	logDir    fileIdentity // The logs were in this folder then.
-	converted bool
+	stamp      stamp        // This is the latest that was read or written.
+	stampFile  fileIdentity // It is zero until this process has written a stamp.
+	logDir     fileIdentity // The logs were in this folder then.
+	converted  bool
+	declaredIn fileIdentity // This is the putBackFile, which each declaration replaces.
 }
 
 // OpenData locks the data folder, which it makes if it is missing, and finds out where it comes from. It syncs
@@ -72,7 +76,10 @@ func (d *Data) find(origin disk.Origin, why string) {
 		d.Binding = disk.Binding{Origin: origin, Why: why}
 	}
 	d.Binding.Recalled = d.Binding.Recalled && origin < disk.Foreign
-	d.Binding.Finding = disk.Finding(rand.Uint64())
+	d.Binding.Finding, d.Binding.Declaration = disk.Finding(rand.Uint64()), 0
+	if d.Binding.Origin == disk.PutBack {
+		d.Binding.Declaration = d.Binding.Finding
+	}
 }
 
 func (d *Data) recallOrigin() error {
@@ -82,16 +89,22 @@ func (d *Data) recallOrigin() error {
 		d.find(disk.Foreign, originFile+" is damaged")
 		return nil
 	}
-	d.Binding = disk.Binding{Origin: earlier.Origin, Why: earlier.Why, Recalled: err == nil, Finding: earlier.Finding}
+	d.Binding = disk.Binding{Origin: earlier.Origin, Why: earlier.Why, Recalled: err == nil, Finding: earlier.Finding, Declaration: earlier.Declaration}
+	d.declaredIn = earlier.DeclaredIn
 	return unlessMissing(err)
 }
 
 func (d *Data) checkPutBack() error {
-	_, err := os.Stat(filepath.Join(d.node.Dir, putBackFile))
-	if err == nil {
-		d.find(disk.PutBack, "an operator has declared that the disk was put back")
+	file, err := identify(filepath.Join(d.node.Dir, putBackFile))
+	if err != nil {
+		return unlessMissing(err)
 	}
-	return unlessMissing(err)
+	earlier := d.Binding.Declaration
+	if d.find(disk.PutBack, "an operator has declared that the disk was put back"); file == d.declaredIn {
+		d.Binding.Declaration = earlier
+	}
+	d.declaredIn = file
+	return nil
 }
 
 // CheckLog adds to the Binding what the run of the edge's log shows. An empty log speaks for itself.
@@ -109,7 +122,7 @@ func (d *Data) keepOrigin() error {
 	if d.Binding.Origin == disk.Own {
 		return nil
 	}
-	return save(d.dir, file{originFile, private, jsonOf(storedOrigin{current(), d.Binding.Origin, d.Binding.Why, d.Binding.Finding})})
+	return save(d.dir, file{originFile, private, jsonOf(storedOrigin{current(), d.Binding.Origin, d.Binding.Why, d.Binding.Finding, d.Binding.Declaration, d.declaredIn})})
 }
 
 // Bind makes a stamped folder the node's own. Call it once the node has saved what it makes of the Binding.

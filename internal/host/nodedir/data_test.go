@@ -91,6 +91,34 @@ func TestCopiesOfTheFilesAreNoticed(t *testing.T) {
 	s.binds("the log of an earlier run", disk.Foreign)
 }
 
+func TestADeclarationIsNamedAgainOnlyIfNothingHasHappenedSince(t *testing.T) {
+	declare := func(s *site) { check(must(OpenNode(s.dir)).DeclarePutBack()) }
+	declaration := func(s *site) disk.Finding {
+		d := s.start("a declared disk", disk.PutBack)
+		check(d.Close())
+		return d.Binding.Declaration
+	}
+	for name, since := range map[string]func(*site){
+		"another declaration": declare,
+		"another machine":     func(s *site) { s.machine = machine{"other", "other", "other", []string{"c"}} },
+		"a touched anchor":    (*site).chmod,
+		"an earlier log":      func(s *site) { s.run = 1 },
+		"lost data":           func(s *site) { check(os.RemoveAll(s.path(""))) },
+	} {
+		s := crashedSite(t)
+		s.run = 2
+		declare(s)
+		first := declaration(s)
+		if again := declaration(s); first == 0 || again != first {
+			t.Errorf("a restart names %d, after %d", again, first)
+		}
+		since(s)
+		if declaration(s) == first || declaration(s) == first {
+			t.Errorf("%s passes for the first declaration", name)
+		}
+	}
+}
+
 func TestACopyIsRecalledOnlyUntilItIsCopiedAgain(t *testing.T) {
 	s := crashedSite(t)
 	for i, moves := range []bool{true, false, true} {

@@ -451,6 +451,33 @@ func (s *stage) survivesDeclarations(away time.Duration) bool {
 	return led
 }
 
+// The edges still wait for their homes, so the declarations stand.
+func TestARestartDoesNotRepeatAPutBackUnlessThatIsDeclaredAgain(t *testing.T) {
+	keptEitherWay(t, network, func(s *stage, again bool) {
+		declare := func() {
+			s.snapshot(s.Others()...)()
+			for _, m := range s.Machines {
+				m.Disk.PutBack = true
+				s.Check.Excuse(m.ID)
+			}
+		}
+		declare()
+		s.startAll(s.Others()...)
+		s.Run(2 * time.Second)
+		s.refound(plan.Arbiter)
+		for _, m := range s.Machines {
+			m.Kill()
+		}
+		if again {
+			declare()
+		}
+		s.startAll(s.Others()...)
+		if led := s.Await(10*time.Second, tick, func() bool { _, _, led := s.Leader(plan.Arbiter); return led }); led == again {
+			s.fatalf("the refounded steward has a leader: %t", led)
+		}
+	})
+}
+
 func TestFoldersThatAreDeclaredPutBackInTurnLeaveNoLedger(t *testing.T) {
 	scriptOn(t, eveningNetwork(plan.TrustNever), 3, func(s *stage) {
 		if s.survivesDeclarations(0) {

@@ -25,7 +25,8 @@ type Disk struct {
 	origin  disk.Origin
 	binding bool // The process has asked for the disk to be bound, and the stamp is not yet saved.
 	// PutBack is an operator's word that the disk is old. It stands until the disk is bound again.
-	PutBack bool
+	PutBack     bool
+	declaration disk.Finding // It names that word, from the first start that finds it.
 }
 
 // log is one log. Its frames are never modified in place, so images can share them.
@@ -183,7 +184,8 @@ func (d *Disk) contents() map[disk.LogID]disk.Contents {
 // Binding is what a start would find out about the disk.
 func (d *Disk) Binding() disk.Binding {
 	if d.PutBack {
-		return disk.Binding{Origin: disk.PutBack, Why: "an operator has declared that the disk was put back"}
+		d.declaration = cmp.Or(d.declaration, disk.Finding(1+d.machine.world.Steps))
+		return disk.Binding{Origin: disk.PutBack, Why: "an operator has declared that the disk was put back", Declaration: d.declaration}
 	}
 	why := map[disk.Origin]string{disk.Touched: "the folder was written over in place", disk.Foreign: "the folder is a copy"}
 	return disk.Binding{Origin: d.origin, Why: why[d.origin]}
@@ -195,7 +197,7 @@ func (d *Disk) startBinding() {
 		w.After(w.Sync.Draw(w.Rand), func() {
 			if d.binding && d.health == Healthy {
 				w.Logf("%v has bound its disk", d.machine)
-				d.origin, d.binding, d.PutBack = disk.Own, false, false
+				d.origin, d.binding, d.PutBack, d.declaration = disk.Own, false, false, 0
 				if p, waits := d.machine.Process.(interface{ BindingSaved() }); waits {
 					d.machine.Do(p.BindingSaved)
 				}
