@@ -61,6 +61,7 @@ func TestANodeThatWasUpgradedTooSoonJoinsAfterFinishUpgradeOnTheReleaseBefore(t 
 	t.Parallel()
 	f, old := startUnfinishedFleet(t)
 	sessions, edge := f.startSessions(20, time.Hour), f.edges[0]
+	f.refuses("run finish-upgrade with that release's command", binary, "finish-upgrade")
 	f.stop(edge)
 	f.start(binary, edge)
 	eventually(t, func() error { return logHas(edge.process.log, "run 'headroom finish-upgrade' with that release first") })
