@@ -310,10 +310,10 @@ func TestALoadedClusterRollsForwardAndBack(t *testing.T) {
 	if out := f.command(binary, "finish-upgrade"); !strings.Contains(out, fmt.Sprint("version is ", plan.SupportedFeatures)) {
 		t.Errorf("finish-upgrade says: %s", out)
 	}
-	f.refuses("supports only up to", base, "token", "revoke", "by-the-base")
+	f.refuses("written by another version of headroom", base, "token", "revoke", "by-the-base")
 	laptop.refuses("release", base, "apply", writeFile(t, f.topology), "--yes")
 	laptop.refuses("release", base, "token", "revoke", "by-the-base")
-	f.expectNoWayBack(base, "supports only up to")
+	f.expectNoWayBack(base, "a later release of headroom wrote it")
 	f.roll(binary, f.machines[0], f.edges[0])
 	expectConfined()
 	f.awaitRenewals(sessions)
