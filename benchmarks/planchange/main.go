@@ -100,7 +100,7 @@ func run(edges int) error {
 			began = time.Now()
 			next.Sign(origin.Newest(), admin)
 			fmt.Printf("%-16ssigning %.0f ms; ", change.name, time.Since(began).Seconds()*1000)
-			if err := spread(origin, n, &next, p.Nodes[self].Peers[0]); err != nil {
+			if err := spread(origin, n, &next, p.Hosts()[0]); err != nil {
 				return err
 			}
 		}
