@@ -47,6 +47,9 @@ func (c *Clock) current() *reading {
 	return nil
 }
 
+// IsWanted reports whether the edge still asks for dates, since it may have lost a Release.
+func (c *Clock) IsWanted() bool { return c.current() != nil }
+
 // date returns a dated copy of a request that was made at some moment, or the request itself if it needs none.
 func (c *Clock) date(request *v1.ReserveRequest, made time.Time) *v1.ReserveRequest {
 	r := c.current()

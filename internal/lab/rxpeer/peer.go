@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fiorix/go-diameter/v4/diam"
+	"github.com/fiorix/go-diameter/v4/diam/avp"
 	"github.com/fiorix/go-diameter/v4/diam/dict"
 )
 
@@ -101,6 +102,9 @@ func (p *Peer) SendBytes(frame []byte) (await func() (Answer, error)) {
 // Reply answers one of the gateway's requests.
 func (p *Peer) Reply(request *diam.Message, code uint32) error {
 	answer := request.Answer(code)
+	if id, err := request.FindAVP(avp.SessionID, 0); err == nil {
+		answer.InsertAVP(id)
+	}
 	for _, a := range p.origin() {
 		answer.AddAVP(a)
 	}

@@ -34,6 +34,7 @@ type Command uint32
 // The commands of a server that authorizes sessions.
 const (
 	CapabilitiesExchange Command = 257
+	ReAuth               Command = 258
 	AA                   Command = 265
 	AbortSession         Command = 274
 	SessionTermination   Command = 275

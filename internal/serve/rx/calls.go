@@ -105,7 +105,11 @@ func (a *authorization) open(ctx context.Context, e *edge, subscriber netip.Addr
 	switch {
 	case o.ok() && o.terms() == wanted:
 		a.noteWritten(a.session, o, wanted)
-		return a.grant(e, o, a.left(), nil)
+		granted := a.grant(e, o, a.left(), nil)
+		if e.dates.IsWanted() { // The edge may have lost this call's end, and then this is a late request that looks new.
+			a.table.locked(a.doubtSession)
+		}
+		return granted
 	case o.ok(), o.is(codes.AlreadyExists): // Another attempt has opened it, or another gateway has changed it since.
 		return a.change(ctx, e)
 	case o.culprit >= 0 && o.is(codes.FailedPrecondition, codes.DataLoss):
@@ -145,9 +149,15 @@ func (a *authorization) noteStray(t terms) {
 			a.session.strays = append(a.session.strays, t.stamp().tag)
 		}
 		a.session.lastsUntil(time.Now().Add(a.ttl))
-		a.session.suspect(0)
+		a.doubtSession()
 	})
 	a.notebook.keep(a.session)
+}
+
+// doubtSession needs the table's lock.
+func (a *authorization) doubtSession() {
+	a.session.doubt = doubt{on: a.via}
+	a.session.suspect(0)
 }
 
 // left is the ttl, less what a slow answer has taken beyond the grace.
@@ -165,6 +175,7 @@ func (a *authorization) grant(e *edge, o outcome, left time.Duration, owed *unwr
 		call.place(e)
 		call.grantedAs(o)
 		call.served, call.request, call.strays, call.unwritten = a.via, a.wish.id, nil, owed
+		call.doubt = doubt{}
 		if !call.cut.IsZero() && o.terms().stamp().last() != a.wish.digest {
 			left = min(left, time.Until(call.cut))
 		}

@@ -20,6 +20,9 @@ func (s *Server) check(ctx context.Context, call *session, known state) {
 	c := checkup{Server: s, call: call, known: known, asked: time.Now()}
 	c.found = known.edge.read(ctx, time.Time{}, call.key, known)
 	why, again := c.judge(ctx)
+	if why == "" && again == 0 && c.found.ok() && !s.table.stateOf(call).ended {
+		again = c.pursueDoubt(ctx)
+	}
 
 	s.table.mu.Lock()
 	defer s.table.mu.Unlock()

@@ -185,6 +185,15 @@ func (c *conn) baseRequest(command diameter.Command, more ...diameter.AVP) diame
 	return diameter.Message{Header: header, Body: slices.Clone(c.origin).With(more...)}
 }
 
+func (c *conn) sessionRequest(command diameter.Command, id uint32, k key, realm string, more diameter.AVP) diameter.Message {
+	peer, sessionID := k.split()
+	header := diameter.Header{Flags: diameter.Request | diameter.Proxiable, Command: command, Application: rxApp, HopByHop: id, EndToEnd: id}
+	body := append(diameter.AVPs{}.With(diameter.Text(avp.SessionID, sessionID)), c.origin...)
+	return diameter.Message{Header: header, Body: body.With(
+		diameter.Text(avp.DestinationRealm, realm), diameter.Text(avp.DestinationHost, string(peer)), diameter.Number(avp.AuthApplicationID, rxApp), more,
+	)}
+}
+
 func (c *conn) answer(to *envelope, r *result) {
 	var more []diameter.AVP
 	if to.header.Command == diameter.CapabilitiesExchange {
@@ -211,6 +220,8 @@ func (c *conn) receive(ctx context.Context, m diameter.Message) error {
 	case m.Command == diameter.AbortSession:
 		code, _ := m.Body.Number(avp.ResultCode)
 		c.server.abortAnswered(c.life, m.HopByHop, diameter.Result(code))
+	case m.Command == diameter.ReAuth:
+		c.server.reAuthAnswered(c, m)
 	}
 	return nil // Hearing any other answer was all that the watchdog wanted.
 }

@@ -22,18 +22,19 @@ func TestKnownIssueAProgramAtAnRxPeersAddressPassesForIt(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnRxAdmitThatBothGatewaysLeftUnansweredStaysBooked(t *testing.T) {
+func TestKnownIssueAnRxAdmitWhoseGatewayCrashedStaysBooked(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		var cut atomic.Bool
-		p, other := w.gateway(w.behind(&cut)).connect(proxy), w.gateway().connect(proxy)
+		g, other := w.gateway(w.behind(&cut)), w.gateway().connect(proxy)
+		p := g.connect(proxy)
 		w.edge.become(mute)
 		first := p.Send(p.AAR(theCall, home, media(1, 80, 80)))
 		w.set(&cut, true)
 		p.awaits(diam.UnableToComply, first)
-		other.gets(diam.UnableToComply, p.AAR(theCall, home, media(1, 80, 80)))
+		g.stop() // It has no notebook, as if it had crashed before it could write that.
 		w.edge.become(well)
-		w.set(&cut, false)
 		w.pass(4 * retryDebts)
+		other.hearsNothing()
 		w.holds(80, 80)
 		w.pass(lifetime)
 		w.holds(0, 0)

@@ -90,6 +90,15 @@ func (b *switchboard) remove(c *conn) {
 	}
 }
 
+func (b *switchboard) find(l life) *conn {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if i := slices.IndexFunc(b.open, func(c *conn) bool { return c.life == l }); i >= 0 {
+		return b.open[i]
+	}
+	return nil
+}
+
 func (b *switchboard) count() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()

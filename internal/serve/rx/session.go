@@ -48,7 +48,8 @@ type state struct {
 
 	doubts      []sighting // These were seen before a listing that showed another revision, so the edge may have lost them.
 	strays      []tag      // These are of unanswered admits. The peer was told that those failed.
-	wrote       tag        // This gateway last had the edge record this stamp.
+	doubt       doubt
+	wrote       tag // This gateway last had the edge record this stamp.
 	unwritten   *unwritten
 	awaitsQuota time.Time // It has been stranded since then, for want of a steward's answer.
 	hesitated   bool      // The last check held an abort back.

@@ -80,26 +80,22 @@ func (s *Server) sendAbort(call *session) {
 	if a == nil {
 		return
 	}
-	peer, sessionID := call.key.split()
+	peer, _ := call.key.split()
 	c, realm := s.peers.route(peer, a.bounces, a.sentOn)
 	if c == nil || c.out.isCrowded() {
 		return
 	}
-	header := diameter.Header{Flags: diameter.Request | diameter.Proxiable, Command: diameter.AbortSession, Application: rxApp, HopByHop: a.id, EndToEnd: a.id}
+	const bearerReleased = 0
+	request := c.sessionRequest(diameter.AbortSession, a.id, call.key, realm, diameter.Number(tgpp|avp.AbortCause, bearerReleased))
 	if a.sentOn != nil {
-		header.Flags |= diameter.Retransmitted
+		request.Flags |= diameter.Retransmitted
 	}
 	if !a.counted {
 		s.metrics.aborts.WithLabelValues(string(a.cause)).Inc()
 		s.aborts.Warn("aborted an Rx session", "session", call.key, "cause", a.cause)
 	}
 	a.counted, a.sentOn = true, append(slices.DeleteFunc(a.sentOn, func(l life) bool { return !l.goesOn() }), c.life)
-	const bearerReleased = 0
-	body := append(diameter.AVPs{}.With(diameter.Text(avp.SessionID, sessionID)), c.origin...)
-	c.out.send(diameter.Message{Header: header, Body: body.With(
-		diameter.Text(avp.DestinationRealm, realm), diameter.Text(avp.DestinationHost, string(peer)),
-		diameter.Number(avp.AuthApplicationID, rxApp), diameter.Number(tgpp|avp.AbortCause, bearerReleased),
-	)})
+	c.out.send(request)
 }
 
 func (s *Server) abortAnswered(on life, id uint32, code diameter.Result) {

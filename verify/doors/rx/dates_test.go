@@ -36,7 +36,7 @@ func TestANewCallIsAdmittedWhileItsEdgeRejectsLateReserves(t *testing.T) {
 }
 
 // lateCopyGets has a new gateway get the first request of a call whose admit and end a disk has taken with it.
-func lateCopyGets(t *testing.T, code uint32, flags uint8) *network {
+func lateCopyGets(t *testing.T, code uint32, flags uint8) (*network, peer) {
 	n := startNetwork(t)
 	g := n.gateway()
 	p := g.connect()
@@ -50,16 +50,26 @@ func lateCopyGets(t *testing.T, code uint32, flags uint8) *network {
 	})
 	n.fetchQuota()
 	first.Header.CommandFlags |= flags
-	n.gateway().connect().gets(code, first)
-	return n
+	p = n.gateway().connect()
+	p.gets(code, first)
+	return n, p
 }
 
 func TestARetransmissionRevivesNoCallWhoseEndWasLost(t *testing.T) {
 	const serviceNotAuthorized = 5063
-	lateCopyGets(t, serviceNotAuthorized, diam.RetransmittedFlag).holds("")
+	n, _ := lateCopyGets(t, serviceNotAuthorized, diam.RetransmittedFlag)
+	n.holds("")
 }
 
-// It has the same bytes as a new call.
-func TestKnownIssueAnUnmarkedLateRxRequestRevivesACallWhoseEndWasLost(t *testing.T) {
-	lateCopyGets(t, diam.Success, 0).holds("down=50 up=50")
+// It has the same bytes as a new call, so only the peer can tell.
+func TestAnUnmarkedLateRequestIsUndoneOnceItsPeerDisownsTheCall(t *testing.T) {
+	n, p := lateCopyGets(t, diam.Success, 0)
+	for request := range p.Requests {
+		if request.Header.CommandCode == diam.ReAuth {
+			n.holds("down=50 up=50")
+			rig.Check(t, p.Reply(request, diam.UnknownSessionID))
+			break
+		}
+	}
+	n.holds("")
 }
