@@ -903,7 +903,10 @@ type ReleaseRequest struct {
 	// Any revision of the reservation that is meant. Another that has the id by now is left alone.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// As in ReserveRequest.
-	Tenant        string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// A number from 1 to 7 that says why, for whoever reads the events. Its meaning is the caller's. Even an edge
+	// that takes no other change keeps it, but only from feature version 8.
+	Note          uint32 `protobuf:"varint,4,opt,name=note,proto3" json:"note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -957,6 +960,13 @@ func (x *ReleaseRequest) GetTenant() string {
 		return x.Tenant
 	}
 	return ""
+}
+
+func (x *ReleaseRequest) GetNote() uint32 {
+	if x != nil {
+		return x.Note
+	}
+	return 0
 }
 
 type ReleaseResponse struct {
@@ -2233,7 +2243,9 @@ type Event struct {
 	// Set on an end: when the reservation was admitted. Unset if a release that did not record this admitted it.
 	BeganAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
 	// The reservation's tenant.
-	Tenant        string `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant string `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Set with KIND_RELEASED, if the Release that ended it had one.
+	Note          uint32 `protobuf:"varint,7,opt,name=note,proto3" json:"note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2308,6 +2320,13 @@ func (x *Event) GetTenant() string {
 		return x.Tenant
 	}
 	return ""
+}
+
+func (x *Event) GetNote() uint32 {
+	if x != nil {
+		return x.Note
+	}
+	return 0
 }
 
 type BatchRequest struct {
@@ -2833,11 +2852,12 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x128\n" +
 	"\n" +
 	"expires_in\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\texpiresInB\b\n" +
-	"\x06result\"T\n" +
+	"\x06result\"h\n" +
 	"\x0eReleaseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
-	"\x06tenant\x18\x03 \x01(\tR\x06tenant\"\x11\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04note\x18\x04 \x01(\rR\x04note\"\x11\n" +
 	"\x0fReleaseResponse\"\xc8\x01\n" +
 	"\rExtendRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
@@ -2947,14 +2967,15 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.headroom.v1.GapKindR\x04kind\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x16\n" +
-	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\x81\x02\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\x95\x02\n" +
 	"\x05Event\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.headroom.v1.KindR\x04kind\x12*\n" +
 	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12:\n" +
 	"\vreservation\x18\x03 \x01(\v2\x18.headroom.v1.ReservationR\vreservation\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x125\n" +
 	"\bbegan_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\abeganAt\x12\x16\n" +
-	"\x06tenant\x18\x06 \x01(\tR\x06tenant\"}\n" +
+	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04note\x18\a \x01(\rR\x04note\"}\n" +
 	"\fBatchRequest\x126\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x16.headroom.v1.OperationR\n" +

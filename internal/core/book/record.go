@@ -47,6 +47,7 @@ type Event struct {
 	Kind        call.EventKind
 	Renewal     bool      // It changes nothing but the expiry.
 	Unconfirmed bool      // The entry reads so. Feature version 7 added it.
+	Note        call.Note // Feature version 8 added it.
 	Until       unit.Time // If the event ends the entry, its id stays dead until then.
 
 	// These are set in an event that is only restated, and changes no entry. The first event is number 1.
@@ -59,12 +60,13 @@ func (v Event) Ends() bool { return v.Kind.Ends() }
 
 // These share a byte with an event's kind.
 const (
+	noteShift      = 3 // The kind has the bits below.
 	unconfirmedBit = 1 << 6
 	renewalBit     = 1 << 7
 )
 
 func (v Event) tag() byte {
-	tag := byte(v.Kind)
+	tag := byte(v.Kind) | byte(v.Note)<<noteShift
 	if v.Renewal {
 		tag |= renewalBit
 	}
@@ -72,6 +74,18 @@ func (v Event) tag() byte {
 		tag |= unconfirmedBit
 	}
 	return tag
+}
+
+func eventWithTag(tag byte) Event {
+	return Event{
+		Kind: call.EventKind(tag & (1<<noteShift - 1)), Note: call.Note(tag>>noteShift) & call.MaxNote,
+		Renewal: tag&renewalBit != 0, Unconfirmed: tag&unconfirmedBit != 0,
+	}
+}
+
+// IsWellFormed reports whether an event has a kind, and a note only if it is a release.
+func (v Event) IsWellFormed() bool {
+	return call.Admitted <= v.Kind && v.Kind <= call.Dropped && v.Note <= call.MaxNote && (v.Note == 0 || v.Kind == call.Released)
 }
 
 // Renews reports whether an entry differs from another only by a later expiry.
@@ -116,7 +130,7 @@ func AppendEvent(buf, text []byte, e *Entry, v Event) []byte {
 
 // AppendEndEvent appends the record of an event that ends an entry which is Stated.
 func AppendEndEvent(buf []byte, k Key, v Event) []byte {
-	return appendEnding(append(buf, recordEndEvent, byte(v.Kind)), k, v.Until)
+	return appendEnding(append(buf, recordEndEvent, v.tag()), k, v.Until)
 }
 
 func (e *Entry) flags() (flags uint64) {
@@ -276,9 +290,9 @@ func (d *decoder) record(c *record) bool {
 	case recordEvent, recordPastEvent:
 		d.event(c)
 	case recordEndEvent:
-		c.event = Event{Kind: call.EventKind(d.byte())}
+		c.event = eventWithTag(d.byte())
 		c.key, c.event.Until = Key{d.word(), d.word()}, unit.Time(d.word())
-		d.bad = d.bad || !c.event.Ends() || c.event.Kind > call.Dropped
+		d.bad = d.bad || !c.event.Ends() || !c.event.IsWellFormed() || c.event.Renewal || c.event.Unconfirmed
 	case recordEnd:
 		c.key, c.entry.Expires = Key{d.word(), d.word()}, unit.Time(d.word())
 	case recordNote:
@@ -321,8 +335,7 @@ func (d *decoder) entry(c *record) {
 }
 
 func (d *decoder) event(c *record) {
-	tag := d.byte()
-	v := Event{Kind: call.EventKind(tag &^ (renewalBit | unconfirmedBit)), Renewal: tag&renewalBit != 0, Unconfirmed: tag&unconfirmedBit != 0}
+	v := eventWithTag(d.byte())
 	d.entry(c)
 	if last := &c.entry.Terms; c.kind == recordPastEvent {
 		v.Number, v.At, *last = *last, unit.Time(d.word()), 0
@@ -330,7 +343,7 @@ func (d *decoder) event(c *record) {
 	} else if v.Ends() {
 		v.Until, *last = unit.Time(*last), 0
 	}
-	c.event, d.bad = v, d.bad || v.Kind < call.Admitted || v.Kind > call.Dropped
+	c.event, d.bad = v, d.bad || !v.IsWellFormed()
 }
 
 func (d *decoder) bytes(n uint64) []byte {

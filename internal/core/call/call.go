@@ -66,6 +66,7 @@ type Request struct {
 	Class      string // An empty class is the least important one.
 	Group      string // The members of a group on one edge share a stream.
 	LeaveGroup bool   // Modify takes the reservation out of its group.
+	Note       Note   // The event of a Release repeats this.
 	AllTenants bool   // A listing shows every tenant, and not only the request's.
 	Stranded   bool   // A listing shows only stranded reservations.
 	Owner      string

@@ -34,10 +34,17 @@ const (
 // Ends reports whether an event of this kind is its reservation's last.
 func (k EventKind) Ends() bool { return k >= Released }
 
+// Note is what a Release says of why it was made. Its meaning is the caller's, and zero says nothing.
+type Note uint8
+
+// MaxNote fits beside an event's kind in the log. So a note takes no space, and an edge that can release can keep it.
+const MaxNote Note = 7
+
 // Event is one change to a reservation.
 type Event struct {
 	Sequence    uint64 // With the edge, it names the event for good. It rises by one, and leaps at a break.
 	Kind        EventKind
+	Note        Note        // Only a release has one.
 	At          unit.Time   // The edge recorded it then, which for an expiry is a little after Reservation.Expires.
 	Reservation Reservation // As the change left it, or as it stood when it ended.
 }

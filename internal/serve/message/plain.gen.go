@@ -303,6 +303,8 @@ func (w *plainWriter) event(m *headroomv1.Event) {
 	}
 	w.raw(`"tenant":`)
 	w.string(m.GetTenant())
+	w.raw(`"note":`)
+	w.uint32(m.GetNote())
 	w.end('}')
 }
 
@@ -507,6 +509,9 @@ func (r *plainReader) releaseRequest(m *headroomv1.ReleaseRequest) *headroomv1.R
 		case "tenant":
 			r.once(&seen, 1<<2)
 			m.Tenant = r.string()
+		case "note":
+			r.once(&seen, 1<<3)
+			m.Note = r.uint32()
 		default:
 			r.decline()
 		}

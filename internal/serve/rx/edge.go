@@ -132,8 +132,10 @@ func (k key) get(d direction) *v1.Operation {
 	return &v1.Operation{Call: &v1.Operation_Get{Get: &v1.GetRequest{Id: k.id(d)}}}
 }
 
-func (k key) release(d direction) *v1.Operation {
-	return &v1.Operation{Call: &v1.Operation_Release{Release: &v1.ReleaseRequest{Id: k.id(d)}}}
+func (k key) release(note uint32) []*v1.Operation {
+	return both(func(d direction) *v1.Operation {
+		return &v1.Operation{Call: &v1.Operation_Release{Release: &v1.ReleaseRequest{Id: k.id(d), Note: note}}}
+	})
 }
 
 // attempt sends pairs of operations as one atomic batch.

@@ -128,19 +128,20 @@ type fakeEdge struct {
 	v1.AdmissionServiceClient
 	fleet *fakeFleet
 
-	mu       sync.Mutex
-	fault    fault
-	previous bool          // It is of the previous release, whose Get does not say how long is left.
-	behind   time.Duration // This is how much its clock is behind the gateways'.
-	maxTTL   time.Duration
-	horizon  time.Duration     // If set, it may promise no more.
-	yields   map[string]string // If set, each path refuses to renew one id: the first that asks.
-	draining bool
-	revision uint64      // This is the last that it gave out.
-	tails    [][2]uint64 // It has lost those after the first of each pair, up to the second.
-	book     map[string]fakeEntry
-	events   []*v1.Event
-	changed  chan struct{}
+	mu         sync.Mutex
+	fault      fault
+	previous   bool          // It is of the previous release, whose Get does not say how long is left.
+	behind     time.Duration // This is how much its clock is behind the gateways'.
+	maxTTL     time.Duration
+	horizon    time.Duration     // If set, it may promise no more.
+	yields     map[string]string // If set, each path refuses to renew one id: the first that asks.
+	draining   bool
+	dropsNotes bool        // It is at feature version 7.
+	revision   uint64      // This is the last that it gave out.
+	tails      [][2]uint64 // It has lost those after the first of each pair, up to the second.
+	book       map[string]fakeEntry
+	events     []*v1.Event
+	changed    chan struct{}
 }
 
 // A fakeEntry with no reservation is an id that has ended.
@@ -293,6 +294,9 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 	case o.GetRelease() != nil:
 		if live {
 			e.record(v1.Kind_KIND_RELEASED, entry)
+			if !e.dropsNotes {
+				e.events[len(e.events)-1].Note = o.GetRelease().Note
+			}
 		}
 		e.book[id] = fakeEntry{}
 		return &v1.Result{Result: &v1.Result_Released{}}

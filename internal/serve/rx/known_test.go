@@ -63,15 +63,6 @@ func TestKnownIssueAnRxPeerThatDoesNotCountCanBeRefusedALowering(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAnRxCallThatEndsOnAnEdgeThatOnlyReleasesGetsAnAbort(t *testing.T) {
-	inWorld(t, 1, func(w *world) {
-		p := w.gateway().call()
-		w.edge.become(overdrawn)
-		w.gateway().connect(proxy).gets(diam.Success, p.STR(theCall))
-		p.hearsAbort()
-	})
-}
-
 func TestKnownIssueAnRxCallOfALostTailIsNotReservedAgain(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		p := w.gateway().call()

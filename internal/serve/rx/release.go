@@ -7,13 +7,16 @@ import (
 	v1 "headroom/api/headroomv1"
 )
 
+// overNote is on each release of a session whose peer knows that it has ended. It tells the other gateways not to abort it.
+const overNote = 1
+
 // terminate answers a Session-Termination-Request. No peer asks twice, so a release that fails stays owed.
 func (s *Server) terminate(ctx context.Context, call *session) *result {
 	s.table.locked(func() { s.table.end(call, debts{release: true}) })
 	call.replies = nil
 	var refused *result
 	known := s.table.stateOf(call)
-	if known.granted { // Its release has no mark, so after a crash it would pass for somebody else's.
+	if known.granted { // Below feature version 8 its release has no note, so after a crash it would pass for somebody else's.
 		s.notebook.keep(call)
 	}
 	e := known.edge
@@ -34,7 +37,8 @@ func (s *Server) terminate(ctx context.Context, call *session) *result {
 	return refused
 }
 
-// release marks the session as it frees it, if another gateway has granted it last. An edge that refuses the mark still releases.
+// release frees a session. An edge below feature version 8 drops the note, so one that another gateway has granted last is also marked,
+// unless the edge refuses that.
 func (s *Server) release(ctx context.Context, lastTry time.Time, e *edge, call *session) (o outcome) {
 	plain := s.table.stateOf(call).granted
 	if !plain {
@@ -45,7 +49,7 @@ func (s *Server) release(ctx context.Context, lastTry time.Time, e *edge, call *
 		plain = !o.ok() && (o.culprit >= 0 || !o.unsure)
 	}
 	if plain {
-		o = e.applyUntil(ctx, lastTry, both(call.key.release))
+		o = e.applyUntil(ctx, lastTry, call.key.release(overNote))
 	}
 	if o.ok() {
 		s.table.locked(func() { call.owed.release = false })
@@ -56,7 +60,7 @@ func (s *Server) release(ctx context.Context, lastTry time.Time, e *edge, call *
 // markAndRelease takes effect only at one revision of the reservation upward, or with zero at any.
 func (k key) markAndRelease(why ending, revision uint64) []*v1.Operation {
 	mark := &v1.ModifyRequest{Id: k.id(up), Group: new(why.group()), Revision: revision, Wait: noWait}
-	return append([]*v1.Operation{{Call: &v1.Operation_Modify{Modify: mark}}}, both(k.release)...)
+	return append([]*v1.Operation{{Call: &v1.Operation_Modify{Modify: mark}}}, k.release(0)...)
 }
 
 // noteRelease tells a gateway's release from somebody else's. It needs the table's lock.
@@ -65,7 +69,7 @@ func (s *Server) noteRelease(call *session, d direction, event *v1.Event) {
 	call.legs[d].live = false
 	switch at := event.At.AsTime(); {
 	case call.ended:
-	case over.marks(r.GetGroup()):
+	case event.GetNote() == overNote, over.marks(r.GetGroup()):
 		s.table.end(call, debts{})
 	case undone.marks(r.GetGroup()):
 		s.noteUndoing(call, r)

@@ -66,7 +66,7 @@ func TestAnAnswerShowsEveryField(t *testing.T) {
 	_, body = f.post("List", "")
 	sameJSON(t, body, `{"reservations":[`+shown+`],"nextPageToken":"","incomplete":false,"unansweredEdges":[],"eventCursor":"`+cursor.String()+`"}`)
 	_, body = f.post("ListEvents", "")
-	sameJSON(t, body, `{"events":[{"kind":"KIND_MOVED","sequence":"7","tenant":"","at":"2030-05-01T12:00:00Z","reservation":`+shown+`}],"gaps":[],"caughtUp":false,"next":"`+cursor.String()+`"}`)
+	sameJSON(t, body, `{"events":[{"kind":"KIND_MOVED","sequence":"7","note":0,"tenant":"","at":"2030-05-01T12:00:00Z","reservation":`+shown+`}],"gaps":[],"caughtUp":false,"next":"`+cursor.String()+`"}`)
 }
 
 func TestRequestsReachTheEdgeAsGiven(t *testing.T) {

@@ -101,6 +101,10 @@ func isTime(at *timestamppb.Timestamp) bool {
 func releaseRequest(r *call.Request, m *v1.ReleaseRequest) flaw {
 	r.Op, r.ID, r.Revision = call.Release, m.GetId(), call.Revision(m.GetRevision())
 	nameTenant(r, m.GetTenant(), m.GetTenant() != "")
+	if m.GetNote() > uint32(call.MaxNote) {
+		return flaw(fmt.Sprintf("note is %d; the limit is %d", m.GetNote(), call.MaxNote))
+	}
+	r.Note = call.Note(m.GetNote())
 	return sized(r)
 }
 

@@ -68,7 +68,7 @@ func (d *Desk) tryParts(r *call.Request, trial *charge.Trial, patient bool) (res
 	for trial.Part = range r.Parts {
 		spent := d.Pacer.Spent()
 		d.countRelease(r, &r.Parts[trial.Part])
-		a := d.decidePart(r.Parts[trial.Part:], patient)
+		a := d.decide(&r.Parts[trial.Part], patient)
 		d.Pacer.Served(spent)
 		if a.Outcome != call.OK {
 			return nil, a

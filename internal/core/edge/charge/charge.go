@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/edge/routes"
 	"headroom/internal/core/edge/store"
 	"headroom/internal/core/invariant"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
 	"headroom/internal/core/work"
@@ -164,8 +165,20 @@ func (b *Books) Restate(k book.Key, c *Change, was *Holding, old book.Entry, v b
 
 // Free frees what a live entry takes, and leaves its id dead until the given time.
 func (b *Books) Free(k book.Key, entry book.Entry, kind call.EventKind, until unit.Time) {
+	b.free(k, entry, book.Event{Kind: kind}, until)
+}
+
+// Release is Free for a caller, whose note is kept once every node can read that.
+func (b *Books) Release(k book.Key, entry book.Entry, note call.Note, until unit.Time) {
+	if note != 0 && !b.Router.Plan.Allows(plan.GrowthFeatures) {
+		note = 0
+	}
+	b.free(k, entry, book.Event{Kind: call.Released, Note: note}, until)
+}
+
+func (b *Books) free(k book.Key, entry book.Entry, v book.Event, until unit.Time) {
 	if b.trial != nil {
-		b.trial.free(k, entry, kind, until)
+		b.trial.try(k, standing{}, func() { b.free(k, entry, v, until) })
 		return
 	}
 	text, r := b.Book.Text(k), b.Router.RouteOf(&entry)
@@ -180,7 +193,7 @@ func (b *Books) Free(k book.Key, entry book.Entry, kind call.EventKind, until un
 	if until != store.Undated { // Quick changes take a revision ahead of the clock, and the id's next holder must begin above it.
 		until = max(until, min(entry.Revised().Passed(), until.Add(b.Router.Plan.MaxTTL)))
 	}
-	v := book.Event{Kind: kind, Until: until}
+	v.Until = until
 	b.RecordEvent(k, v, text, entry, r.Names)
 	b.delist(k, text, &entry, &was)
 	of := b.tenantOf(text, &entry)

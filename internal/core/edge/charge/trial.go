@@ -7,7 +7,6 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/routes"
-	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
 	"headroom/internal/core/work"
 )
@@ -91,10 +90,6 @@ func (t *Trial) admit(k book.Key, c *Change, was Holding, old book.Entry, kind c
 	own := *c
 	own.Text = slices.Clone(c.Text)
 	t.try(k, standing{own.Text, own.Entry, t.books.tracksCover()}, func() { t.books.admit(t.Asker, k, &own, &was, old, kind) })
-}
-
-func (t *Trial) free(k book.Key, entry book.Entry, kind call.EventKind, until unit.Time) {
-	t.try(k, standing{}, func() { t.books.Free(k, entry, kind, until) })
 }
 
 // try lets a key stand in another way, or end. The deed makes that change for good.

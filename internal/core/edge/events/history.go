@@ -64,6 +64,7 @@ type event struct {
 	tenantLen          uint8
 	route              uint8
 	kind               call.EventKind
+	note               call.Note
 	stranded, renewal  bool
 	unconfirmed        bool
 }
@@ -148,7 +149,7 @@ func (h *History) store(p *eventPage, v book.Event, text []byte, entry *book.Ent
 	p.events[v.Number%eventsPerPage] = event{
 		at: v.At, expires: entry.Expires, rate: entry.Rate, revision: entry.Revision, route: r.OnPage, textAt: uint16(len(p.texts)), textLen: uint16(len(text)),
 		groupLen: entry.GroupLen, ownerLen: entry.OwnerLen, tenantLen: entry.TenantLen, kind: v.Kind, renewal: v.Renewal, began: entry.Began, stranded: entry.Stranded,
-		unconfirmed: v.Unconfirmed,
+		unconfirmed: v.Unconfirmed, note: v.Note,
 	}
 	p.texts = append(p.texts, text...)
 	memory, record := eventMemory+len(text), book.EventBytes+len(text)
@@ -250,7 +251,7 @@ func (h *History) ReplayNote(n record.Events) {
 
 func (h *History) Restate(to *record.Encoder, number uint64) {
 	v, names, text, entry := h.at(number)
-	to.PastEvent(text, entry, names, book.Event{Kind: v.kind, Renewal: v.renewal, Unconfirmed: v.unconfirmed, At: v.at, Number: number})
+	to.PastEvent(text, entry, names, book.Event{Kind: v.kind, Note: v.note, Renewal: v.renewal, Unconfirmed: v.unconfirmed, At: v.at, Number: number})
 }
 
 // cost is about how many bytes the names take in memory, and in the log.

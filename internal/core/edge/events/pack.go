@@ -16,6 +16,7 @@ import (
 //
 //	flags    a byte: the kind, and the bits below
 //	number   a byte: by how much it has risen
+//	note     a byte, with notedBit
 //	text     its length as a varint, the lengths of its group, owner and tenant, and itself;
 //	         or with textBefore a varint, which is where in the volume an earlier block has all that
 //	figures  signed varints: by how much the time, expiry, beginning, revision, rate and route have risen
@@ -26,6 +27,7 @@ const (
 	strandedBit    = 1 << 4
 	textBefore     = 1 << 5
 	unconfirmedBit = 1 << 6
+	notedBit       = 1 << 7 // Feature version 8 added it.
 
 	blockSpan     = 256                       // A block's events lie within so many numbers.
 	blockOverhead = 2 * binary.MaxVarintLen64 // Its place and length take so much at most.
@@ -59,12 +61,16 @@ func (d *draft) pack(text []byte, e *book.Entry, v book.Event) {
 	if v.Unconfirmed {
 		flags |= unconfirmedBit
 	}
-	b, hash := d.item, uint32(xxh3.Hash(text))
+	b, hash := append(d.item, flags, rise), uint32(xxh3.Hash(text))
+	if v.Note != 0 {
+		b[len(d.item)] |= notedBit
+		b = append(b, byte(v.Note))
+	}
 	parts := [partCount]byte{e.GroupLen, e.OwnerLen, e.TenantLen}
 	if known := p.texts[hash%textPlaces]; known.hash == hash && hasText(d.data, int(known.at), parts, text) {
-		b = binary.AppendUvarint(append(b, flags|textBefore, rise), uint64(known.at))
+		b[len(d.item)] |= textBefore
+		b = binary.AppendUvarint(b, uint64(known.at))
 	} else {
-		b = append(b, flags, rise)
 		p.fresh = append(p.fresh, textPlace{hash, uint32(len(b))})
 		b = append(append(binary.AppendUvarint(b, uint64(len(text))), parts[:]...), text...)
 	}
@@ -110,6 +116,9 @@ func (u *unpacker) unpack(s *stored) error {
 	s.Kind, e.Stranded = call.EventKind(flags&kindBits), flags&strandedBit != 0
 	s.Unconfirmed = flags&unconfirmedBit != 0
 	s.Number += uint64(u.byte())
+	if s.Note = 0; flags&notedBit != 0 {
+		s.Note = call.Note(u.byte())
+	}
 	source := u
 	if flags&textBefore != 0 {
 		source = &unpacker{volume: u.volume, at: int(min(u.uvarint(), uint64(u.end))), end: u.end}
@@ -123,7 +132,7 @@ func (u *unpacker) unpack(s *stored) error {
 	e.Revision += call.Revision(u.varint())
 	e.Rate += unit.Kbps(u.varint())
 	e.Route += book.Route(u.varint())
-	if u.bad || source.bad || s.Kind < call.Admitted || s.Kind > call.Dropped {
+	if u.bad || source.bad || !s.IsWellFormed() {
 		return book.ErrMalformed
 	}
 	return nil

@@ -329,7 +329,7 @@ func (r *reading) readHistory() {
 	for ; r.next < end && len(r.page.Events) < r.limit; r.next++ {
 		r.pacer.Spend(work.Glance)
 		if v, names, text, entry := h.at(r.next); r.sees(text, &entry) {
-			r.show(&stored{book.Event{Kind: v.kind, Unconfirmed: v.unconfirmed, At: v.at, Number: r.next}, entry, text}, names, end)
+			r.show(&stored{book.Event{Kind: v.kind, Note: v.note, Unconfirmed: v.unconfirmed, At: v.at, Number: r.next}, entry, text}, names, end)
 		}
 	}
 }
@@ -343,7 +343,7 @@ func (r *reading) show(s *stored, names *record.Names, end uint64) {
 	if r.page.Events == nil {
 		r.page.Events = make([]call.Event, 0, min(uint64(r.limit), end-s.Number))
 	}
-	r.page.Events = append(r.page.Events, call.Event{Sequence: r.history.sequence(s.Number), Kind: s.Kind, At: s.At})
+	r.page.Events = append(r.page.Events, call.Event{Sequence: r.history.sequence(s.Number), Kind: s.Kind, Note: s.Note, At: s.At})
 	to := &r.page.Events[len(r.page.Events)-1].Reservation
 	Present(names, to, r.texts.Keep(s.text, cap(r.page.Events)), &s.entry)
 	to.Stranded, to.Unconfirmed = s.entry.Stranded, s.Unconfirmed

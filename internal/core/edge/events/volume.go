@@ -75,7 +75,7 @@ func (d *draft) take(v *event, names *record.Names, text []byte, entry *book.Ent
 		route, cost = d.note(names), cost+2*work.Change
 	}
 	entry.Route, d.Rest = route, d.Next
-	if past := (book.Event{Kind: v.kind, Unconfirmed: v.unconfirmed, At: v.at, Number: number}); d.Packed {
+	if past := (book.Event{Kind: v.kind, Note: v.note, Unconfirmed: v.unconfirmed, At: v.at, Number: number}); d.Packed {
 		d.pack(text, entry, past)
 	} else {
 		d.item = book.AppendEvent(d.item[:0], text, entry, past)

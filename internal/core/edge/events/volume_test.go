@@ -29,13 +29,16 @@ func randomVolume(seed uint64, packed bool) (d *draft, kept []stored) {
 		for rarity := 1 + r.IntN(3)*r.IntN(200); r.IntN(700) > 0; {
 			text := bytes.Repeat([]byte{byte(r.IntN(9))}, 6+r.IntN(9))
 			v := event{kind: call.Admitted + call.EventKind(r.IntN(int(call.Dropped))), at: unit.Time(figure())}
+			if v.kind == call.Released {
+				v.note = call.Note(v.at) & call.MaxNote
+			}
 			entry := book.Entry{
 				Rate: unit.Kbps(uint32(figure())), Expires: unit.Time(figure()), Began: unit.Time(figure()), Revision: call.Revision(figure()),
 				Stranded: r.IntN(2) == 0, GroupLen: uint8(r.IntN(2)), OwnerLen: uint8(r.IntN(2)), TenantLen: uint8(r.IntN(2)),
 			}
 			keeps := r.IntN(rarity) == 0
 			if d.take(&v, routes[r.IntN(2)], text, &entry, keeps); keeps {
-				kept = append(kept, stored{book.Event{Kind: v.kind, At: v.at, Number: d.Next - 1}, entry, text})
+				kept = append(kept, stored{book.Event{Kind: v.kind, Note: v.note, At: v.at, Number: d.Next - 1}, entry, text})
 			}
 		}
 		d.endBlock()

@@ -116,7 +116,7 @@ func (t *trial) drawRequest(m *world.Machine) request {
 	change := request{ID: old.ID}
 	switch {
 	case kind < 56:
-		change.Op = call.Release
+		change.Op, change.Note = call.Release, call.Note(kind)%(call.MaxNote+1)
 	case kind < 62:
 		change.Op, change.TTL = call.Extend, t.drawTTL()
 	case kind < 66:
