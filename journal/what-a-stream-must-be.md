@@ -15,19 +15,19 @@ A server that is no longer the leader also drops a message without any answer. N
 
 | Option | One edge's backlog, events a second | Outcome |
 | --- | --- | --- |
-| Whole pages with padding, as in 0.8.0 | 99,000 | An event can pass another. |
+| Whole pages with padding, as in 0.8.0 | 89,000 | An event can pass another. |
 | Whole pages, in which each message names the one before in `Nats-Expected-Last-Msg-Id` | 114,000 to 137,000, in a prototype that did nothing else. Without the header it made 79,000 to 110,000. | The server keeps the order. But the header is stored. A stream with two such sources had 5,113 of 10,000 messages after 10 s on 2.9.10, against all of them without the header, or on 2.10.29. The export cannot see that. By reading, a second stream on the subject would refuse events too. |
 | One event of each edge at a time (chosen) | 5,400 to 6,100 | It needs nothing of the server, and the padding and both modes of sending are gone. |
 
-The choice has a real price. These are single runs of `bin/export -targets nats -edges N -rate R -duration D`, with nats-server 2.9.10 on loopback. Everything shared four cores of a machine whose load was 20 to 55.
+The choice has a real price. These are single runs of `bin/export -targets nats -edges N -rate R -duration D`, with nats-server 2.9.10 on loopback. Everything shared four cores of a machine whose load was 20 to 110.
 
 | Backlog | Before, events a second | After | The export's CPU before and after, µs an event |
 | --- | --- | --- | --- |
-| 2,000 events of one edge | 29,000 | 4,600 | 30, 162 |
-| 60,000 of one edge | 99,000 | 5,400 | 9, 140 |
-| 300,000 of 16 edges | 123,000 | 32,000 | 8, 32 |
-| 300,000 of 64 edges | 119,000 and 132,000 | 51,000 | 7, 24 |
-| 300,000 of 200 edges | 101,000 | 50,000 | 7, 20 |
+| 2,000 events of one edge | 25,000 | 4,600 | 34, 162 |
+| 60,000 of one edge | 89,000 | 5,400 | 10, 140 |
+| 300,000 of 16 edges | 97,000 | 32,000 | 8, 32 |
+| 300,000 of 64 edges | 122,000 | 51,000 | 7, 24 |
+| 300,000 of 200 edges | 67,000 | 50,000 | 9, 20 |
 
 An edge keeps over an hour of events at 1,400 admits a second, so a peak only delays the export. A fleet that makes more than this for hours needs a webhook with batches. If servers before 2.10.29 cease to matter, the header is the way back to the old speed.
 
@@ -52,6 +52,11 @@ The first time it sends its latest events again, since a late event of an earlie
 A state file without a receipt goes on only if the stream ends with an event of its cluster. Otherwise everything is sent again, once. That replaces the comparison of times.
 
 A stream with the retention `interest` and no consumer acknowledges every message and drops it. Nobody had reported that; it showed in the server's source. The export now waits for a consumer.
+
+## Three servers under faults
+
+Three edges made events while a stream with three replicas changed its leader and two of its servers were killed in turn. On 2.9.10 and 2.12.4 it got all of some 600,000 events, in order and once each, at about 3,000 a second.
+On 2.10.29 the export went back once, at a change of servers, and the stream still lacked 17,656 of 596,112 events when the script stopped waiting. I took that for a backlog, but had not recorded whether the export was still moving. Four lighter runs on that version got every event, and so did a fifth that was made to go back twice.
 
 ## What is left
 
