@@ -58,6 +58,21 @@ The plan's log used to remember the rank that it had last refused, and skip it. 
 A command signs a whole plan, most of which a node has just told it. The first design missed that, and a thief's node could have had its own token signed. So a command checks every plan that it fetches, against the keys in its credential file and its folder.
 Checking only the plan that it finally changes was not enough, since `apply` keeps what it made of the preview. A command with a folder also refuses to go on from an older plan than the folder's, unless it is refounding `core-s1`.
 
+`cert renew` and the commands that only record a plan in the folder check it too. A false count of revocations would have given the thief's node a certificate that no later revocation reached.
+
+## What it costs
+
+`go run ./benchmarks/planchange -edges 10000` has a plan of 13 MB. These are the medians of its nine changes, with and without the three lines that sign. The machine was very busy, so the times are rough.
+
+| | Unsigned | Signed |
+| --- | --- | --- |
+| The command signs | | 255 ms |
+| The machine prepares the change, outside its steps | 260 ms | 400 ms |
+| An edge checks and saves it, in a step | 1.6 ms | 2.1 ms |
+| A change of one token, as it is sent | 77 bytes | 472 bytes |
+
+Checking a whole plan takes 134 ms there. A command does that for each plan that it fetches. A node does it outside its steps, unless it is a member of `core-s1` that takes a whole plan from its own log. An edge's memory stayed at 15.2 MiB, and no request touches any of this.
+
 ## How it was checked
 
 [The model](../verify/model/README.md#signing) was written after the first code, and not before. Its first run found a revoked token returning: a thief had put in force a revocation that had lost its race, and the next true plan undid it.

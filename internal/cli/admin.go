@@ -238,6 +238,9 @@ func (a *admin) record(p *plan.Plan) error {
 	if !a.hasFolder() {
 		return nil
 	}
+	if a.doubt != nil { // Later commands believe the folder's plan.
+		return a.doubt
+	}
 	folder, err := nodedir.OpenCluster(a.to.dir)
 	if err != nil {
 		return err

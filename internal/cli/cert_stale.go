@@ -113,7 +113,8 @@ func (s *signer) askForPlan(cmd *cobra.Command, to *target) {
 	}
 	defer a.close()
 	running, certain, err := a.newestPlan()
-	if err == nil && running.Cluster == s.Plan.Cluster && running.Supersedes(s.Plan) {
+	genuine := a.doubt == nil // A false count would make a certificate that no revocation reaches.
+	if err == nil && genuine && running.Cluster == s.Plan.Cluster && running.Supersedes(s.Plan) {
 		s.later, s.hasLeader, s.LaterRevocations = running, certain, running.Keys.Revocations
 	}
 }

@@ -53,7 +53,8 @@ func TestACommandSignsNothingThatALyingNodeShowsIt(t *testing.T) {
 			if _, err := changeWait(a); e.plan.Seal != shown {
 				t.Errorf("shown %s, with a folder (%t), the command has signed: %v", name, withFolder, err)
 			}
-			if kept := sure(nodedir.OpenCluster(a.to.dir)).Plan; kept.Seal != genuine.Seal {
+			_ = a.record(placement.Amend(e.plan, func(*plan.Plan) {})) // Some commands record a plan that they did not make.
+			if kept := sure(nodedir.OpenCluster(a.to.dir)).Plan; kept.Version != genuine.Version {
 				t.Errorf("shown %s, the folder has taken it", name)
 			}
 		}

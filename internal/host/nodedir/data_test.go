@@ -113,7 +113,7 @@ func TestADeclarationIsNamedAgainOnlyIfNothingHasHappenedSince(t *testing.T) {
 			t.Errorf("a restart names %d, after %d", again, first)
 		}
 		since(s)
-		if declaration(s) == first || declaration(s) == first {
+		if next, afterRestart := declaration(s), declaration(s); next == first || afterRestart == first {
 			t.Errorf("%s passes for the first declaration", name)
 		}
 	}
