@@ -60,7 +60,7 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 	case e.LogFull:
 		fmt.Fprintf(w, "Its log has reached copy_size, so it takes no new reservation until some end. Raise that well above %s.\n", roundedSize(e.CopySizeNeeded))
 	}
-	if !e.ClockTrusted {
+	if e.ClockSuspect {
 		fmt.Fprintf(w, "Its clock is not confirmed by its peers (offset %s), so it admits nothing.\n", e.ClockOffset.AsDuration().Round(time.Millisecond))
 	}
 	if e.ClockDriftPpm != nil {
@@ -84,6 +84,10 @@ func printHoldings(w io.Writer, e *v1.GetEdgeResponse) error {
 		fmt.Fprintf(w, " (%s)", roundedRate(e.StrandedKbps))
 	}
 	fmt.Fprintf(w, ".\nAdmits since it started: %s. Rejects: %s.\n", wholeNumber(e.Admits), rejectsInWords(e.Rejects))
+	if o := e.Overdue; o != nil {
+		fmt.Fprintf(w, "Past their expiries: %d, which keep up to %s until they are released, or until %s. No stopwatch measured the edge's downtime.\n",
+			o.Reservations, roundedRate(o.Kbps), moment(o.Until))
+	}
 	var backups []string
 	for _, b := range e.Backups {
 		if b.CaughtUp {
@@ -115,7 +119,7 @@ func printMachine(w io.Writer, e *v1.GetEdgeResponse) error {
 	if e.DiskStalled {
 		fmt.Fprintln(w, "Its disk is not saving, so it commits nothing.")
 	}
-	if !e.ClockTrusted {
+	if e.ClockSuspect {
 		fmt.Fprintf(w, "Its clock is not confirmed by its peers (offset %s).\n", e.ClockOffset.AsDuration().Round(time.Millisecond))
 	}
 	_, err := fmt.Fprintln(w, "It is a steward machine, and takes no requests. 'headroom status' shows the stewards that it leads.")

@@ -48,6 +48,15 @@ func TestAnEdgesStatusSaysOnlyWhatIsSo(t *testing.T) {
 		"it waits for home": {
 			&v1.GetEdgeResponse{AwaitedHome: "s1"}, "leader of steward s1", []string{"Its start", "Reservations", "Backups", "LINK"},
 		},
+		"it has not heard the time": {
+			&v1.GetEdgeResponse{AwaitedHome: "s1"}, "leader of steward s1", []string{"Its clock"},
+		},
+		"its peers dispute its time": {
+			&v1.GetEdgeResponse{ClockSuspect: true}, "Its clock is not confirmed", nil,
+		},
+		"it keeps what has expired": {
+			&v1.GetEdgeResponse{Ready: true, Overdue: &v1.Overdue{Reservations: 3, Kbps: 8e6}}, "Past their expiries: 3, which keep up to 8Gbps", nil,
+		},
 		"it waits for a backup": {
 			&v1.GetEdgeResponse{Verdict: "the disk is empty", AwaitedBackups: []string{"e1"}}, "Its start: the disk is empty", []string{"Reservations", "Backups"},
 		},

@@ -46,6 +46,8 @@ type End struct {
 	latest   uint64    // This is the newest urgent message.
 	since    unit.Mono // The awaited message was sent then. Zero means that the time is not known.
 	deadline unit.Mono
+	latestAt unit.Mono // The newest urgent message was sent then.
+	askedAt  unit.Mono // See AskedAt.
 	tries    int
 	unheard  bool // The other side was silent before a Resync, and has not answered since.
 
@@ -57,7 +59,7 @@ type End struct {
 
 // Restart forgets the other side, which has been replaced, and begins a full exchange with the new one.
 func (e *End) Restart() {
-	*e = End{sent: e.sent, trip: e.trip, owed: true, full: true, resend: true}
+	*e = End{sent: e.sent, trip: e.trip, askedAt: e.askedAt, owed: true, full: true, resend: true}
 }
 
 // Resync is Restart on news that does not show that the other side can hear this one.
@@ -77,7 +79,11 @@ func (e *End) Receive(now unit.Mono, h Header) (fresh, answer bool) {
 	e.got, e.acked = h.Seq, h.Ack
 	e.owed = e.owed || h.Urgent || h.Resend
 	e.full = e.full || h.Resend
+	if e.latest != 0 && h.Ack >= e.latest {
+		e.askedAt = e.latestAt
+	}
 	if e.timed != 0 && h.Ack >= e.timed {
+		e.askedAt = max(e.askedAt, e.timedAt)
 		if e.repeated == 0 || h.Ack < e.repeated {
 			trip := now.Sub(e.timedAt)
 			e.measure(trip - min(max(h.Deferred, 0), trip))
@@ -118,6 +124,9 @@ func (e *End) measure(trip time.Duration) {
 	}
 	e.lastTrip = trip
 }
+
+// AskedAt is when the last urgent message was sent that the other side is known to have had, or zero.
+func (e *End) AskedAt() unit.Mono { return e.askedAt }
 
 // Trip is the usual time from an urgent message to its answer, or zero before the first.
 func (e *End) Trip() time.Duration { return e.trip }
@@ -163,7 +172,7 @@ func (e *End) Next(now unit.Mono, urgent bool) Header {
 	h.Urgent = urgent || h.Resend
 	e.owed, e.full, e.resend = false, false, false
 	if h.Urgent {
-		e.latest = e.sent
+		e.latest, e.latestAt = e.sent, now
 	}
 	if h.Urgent && e.timed == 0 {
 		e.timed, e.timedAt, e.repeated = e.sent, now, 0

@@ -231,6 +231,9 @@ func (l *leader) sendStatement(now unit.Mono, s *session, further bool) {
 		Group: l.name, Term: l.term, Epoch: a.Epoch, Run: a.Mark.Run, Horizon: a.Deadline.Horizon,
 		Routine: s.routine && !s.news, NewestLimit: l.ahead.NewestLimit(), Witness: wire.Witness{Promise: l.ahead.Promised(s.node)}, Lone: l.lone(),
 	}
+	if l.plan.Allows(plan.GrowthFeatures) {
+		m.Lasts = max(1, a.Deadline.Stopwatch-l.stopwatch())
+	}
 	if further {
 		m.Header = s.end.NextPage(now)
 	} else {

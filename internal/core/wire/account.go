@@ -219,6 +219,8 @@ type Statement struct {
 
 	Witness Witness `pb:"12"`
 	Lone    bool    `pb:"13"` // The leader is the only voter.
+
+	Lasts time.Duration `pb:"30" since:"8"` // The steward's stopwatch had so long to run to the horizon. It is at least 1, where it is set.
 }
 
 // StatementLine is a steward's news of one link.

@@ -39,6 +39,8 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 		Ready:              e.Ready,
 		Waiting:            e.Waiting,
 		ClockTrusted:       e.Clock.Trusted,
+		ClockSuspect:       e.ClockSuspect(),
+		Overdue:            describeOverdue(e.Overdue),
 		ClockOffset:        durationpb.New(e.Clock.Offset),
 		DiskStalled:        DiskFails(e),
 		CopySizeNeeded:     float64(e.CopySizeNeeded),

@@ -22,7 +22,7 @@ func findProblems(c *v1.GetClusterResponse, more ...edgeProblem) (problems []*v1
 	}
 	// A steward without a leader may hold quota for any edge.
 	unsure := slices.ContainsFunc(c.Stewards, func(s *v1.Steward) bool { return s.Leader == "" })
-	for _, kind := range slices.Concat(waitProblems(c), silentProblems(unsure), more, edgeProblems, machineProblems) {
+	for _, kind := range slices.Concat(waitProblems(c), silentProblems(unsure), more, edgeProblems, []edgeProblem{overdueProblem(c)}, machineProblems) {
 		var names []string
 		var horizon time.Time
 		for _, e := range c.Edges {

@@ -108,7 +108,7 @@ func worthAsking(p *plan.Plan, edges []standing) []unit.NodeID {
 			unheard = append(unheard, id)
 		case e.isFenced():
 			fenced = append(fenced, id)
-		case e.leaderless, e.Stranded > 0: // A report may have caught reservations that were about to move.
+		case e.leaderless, e.Stranded > 0, e.Overdue.Count > 0: // A report may have caught reservations that were about to move or end.
 			unsure = append(unsure, id)
 		}
 	}
@@ -126,11 +126,12 @@ func addOwnWords(f *search, edges []standing) {
 		e.unwitnessed, e.ordered = h.Edge.Unwitnessed, h.Edge.EndingFences && len(h.Edge.Fences) > 0
 		e.unvouched = !h.Edge.InDoubt && len(h.Edge.Fences) > 0
 		e.InDoubt, e.Paths, e.FencedPaths = h.Edge.InDoubt, h.Edge.Paths, h.Edge.FencedPaths
+		e.Overdue = h.Edge.Overdue
 		e.spoke, e.Stranded, e.StrandedRate = true, h.Edge.Stranded, h.Edge.StrandedRate
 		if e.asked {
 			e.own = h.Edge
 			e.Release, e.Rejects = h.Release, h.Edge.Rejects
-			e.DiskStalled, e.DiskTrusted, e.ClockSuspect = h.Edge.DiskStalled, h.Edge.DiskTrusted, !h.Edge.Clock.Trusted
+			e.DiskStalled, e.DiskTrusted, e.ClockSuspect = h.Edge.DiskStalled, h.Edge.DiskTrusted, h.Edge.ClockSuspect()
 			e.OutgrowsCopies, e.MemoryFull = h.Edge.OutgrowsCopies && !DiskFails(h.Edge), h.Edge.MemoryFull
 		}
 	}
@@ -158,6 +159,9 @@ func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.Edg
 		out.AdmitsNothing = !n.StewardMachine && HindranceOf(s.own) != Unhindered
 	} else if !s.silent {
 		out.AdmitsNothing = s.DiskStalled || s.ClockSuspect || s.MemoryFull || s.unwitnessed || s.pathless || isAll(s.FencedPaths, s.Paths)
+	}
+	if s.spoke || !s.silent {
+		out.Overdue = describeOverdue(s.Overdue)
 	}
 	if s.silent && s.silentFor > 0 {
 		out.LastHeard = timestamppb.New(now.Add(-s.silentFor))

@@ -32,6 +32,7 @@ type account struct {
 	stocked   bool // It has also stated each share that is in use, which may take many pages.
 	epoch     unit.Epoch
 	horizon   unit.Time
+	promise   promise
 	mark      accountMark
 	offering  bool // The run has closed, and the steward has yet to take the offer of its slack.
 
@@ -75,6 +76,7 @@ func (a *account) refound(c contact.Contact) {
 // enter begins an epoch, whose totals start from zero.
 func (a *account) enter(epoch unit.Epoch) {
 	a.epoch, a.checkedIn, a.horizon = epoch, false, 0
+	a.promise.until, a.promise.lastsTo = 0, 0
 	a.fences = fenceList{}
 	for _, s := range a.shares {
 		s.granted, s.returned, s.sent, s.draining, s.gauge = 0, 0, 0, false, policy.Estimator{}
@@ -91,6 +93,7 @@ func (a *account) horizonOnItsWay(now unit.Mono) bool {
 func (q *Accounts) Flush(now unit.Mono) unit.Mono {
 	wake := unit.Never
 	for _, a := range q.accounts {
+		q.followHorizon(a)
 		if now >= a.wake || a.lines.Owed() {
 			q.serve(now, a)
 		}
@@ -266,7 +269,8 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 	if answered {
 		refill = a.end.Trip()
 	}
-	a.horizon, a.wake = max(a.horizon, m.Horizon), 0
+	q.hearHorizon(a, m)
+	a.wake = 0
 	q.pacer.Spend(work.Cost(len(m.Lines)) * work.Change)
 	q.hearFences(a, m.Fences)
 	moved := q.moved
@@ -300,6 +304,7 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 		q.rememberLeader(a)
 	}
 	if !a.checkedIn {
+		a.promise.checkInAt = 0
 		q.welcome(a)
 	}
 	unstated := func(s *Share) bool { return !s.stated && !s.Leaving && s.Overdrawn() }

@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -86,6 +87,7 @@ func (q *Accounts) checkIn(now unit.Mono, a *account) unit.Mono {
 	// The position is at or past the start record, so another copy of the log that the run began with is found out.
 	a.gate, a.standing = q.log.Latest(), nil
 	c.Mark.Pos = a.gate
+	a.promise.checkInAt = cmp.Or(a.promise.checkInAt, now)
 	a.post(a.Leader, c)
 	a.GreetAt = now.Add(contact.SlowGreeting / 2)
 	return a.GreetAt

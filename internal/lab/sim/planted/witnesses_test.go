@@ -96,6 +96,10 @@ var clockBugs = []bug{
 		"clock/gap.go", "if k.ahead <= leastLeap &&", "if BUG && isOpen { k.ahead = 0 }; if k.ahead <= leastLeap &&"},
 	{"small gains do not add up", check.UnbackedQuota, byChaos,
 		"clock/gap.go", "k.ahead = max(0, k.ahead+by)", "if BUG && by <= maxSlip { return }; k.ahead = max(0, k.ahead+by)"},
+	{"a horizon goes by the calendar alone", check.Outlasts, "TestAnEdgeCountsAHorizonOnItsOwnStopwatch",
+		"edge/quota/horizon.go", "if p := &a.promise;", "if BUG { a.horizon = max(a.horizon, a.promise.until) }; if p := &a.promise;"},
+	{"a horizon is counted from the answer", check.Outlasts, "TestAnEdgeCountsAHorizonOnItsOwnStopwatch",
+		"edge/quota/horizon.go", "asked := max(p.checkInAt, a.end.AskedAt())", "asked := max(p.checkInAt, a.end.AskedAt()); if BUG { asked = q.clock.Mono() }"},
 	{"any stopwatch measures a gap", check.UnbackedQuota, byChaos,
 		"clock/sighting.go", "s.Reading.Stopwatch == r.Stopwatch &&", "(BUG || s.Reading.Stopwatch == r.Stopwatch) &&"},
 }

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 	"headroom/internal/serve/operator"
 )
 
@@ -172,5 +173,23 @@ func TestOnlyAnEdgeThatHasHeardAnotherTimeSuspectsItsClock(t *testing.T) {
 		}
 		heal()
 		s.within(5*time.Second, "it suspects its clock", func() bool { return operator.HindranceOf(s.Check.Edge(holder)) == operator.ByClock })
+	})
+}
+
+// The steward's own ledger is left alone, so the checker fails an edge that takes the horizon at its word.
+func TestAnEdgeCountsAHorizonOnItsOwnStopwatch(t *testing.T) {
+	scriptOn(t, withOneMachine, 2, func(s *stage) {
+		s.bookMost()
+		s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool {
+			for _, part := range wire.Parts(m) {
+				if statement, ok := part.(*wire.Statement); ok { // It reads like one from a steward whose time is fast.
+					statement.Horizon = statement.Horizon.Add(2 * time.Hour)
+				}
+			}
+			return false
+		}
+		s.Machines[holder].LagIn = 3 * time.Second
+		s.Run(30 * time.Second)
+		s.obtain(time.Second, "the longest ttl", holder, s.request("out", unit.Kbps(1), s.Plan().MaxTTL))
 	})
 }
