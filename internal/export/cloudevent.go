@@ -116,7 +116,8 @@ func appendData(b []byte, e *v1.Event) []byte {
 	}
 	b = appendWord(b, `,"sequence":`, e.Sequence)
 	b = appendTime(b, `,"beganAt":`, e.BeganAt)
-	return append(appendText(b, `,"tenant":`, e.Tenant), '}')
+	b = appendText(b, `,"tenant":`, e.Tenant)
+	return append(strconv.AppendUint(append(b, `,"note":`...), uint64(e.Note), 10), '}')
 }
 
 func appendReservation(b []byte, r *v1.Reservation) []byte {
