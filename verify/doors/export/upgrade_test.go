@@ -38,13 +38,17 @@ func TestTheStateFilesOfReleases(t *testing.T) {
 	}
 }
 
+// onceBy does without the cluster's folder, which an older release cannot read.
+func (s *story) onceBy(program, to string) *exec.Cmd {
+	return exec.CommandContext(s.t.Context(), program, "export", "--once", "--api", s.API("e1"), "--credential", filepath.Join(s.Dir, "client.json"), "--state", s.state, "--to", to)
+}
+
 func anExportGoesOn(t *testing.T, released string) {
 	s := newStory(t, network("e1", "e2", "e3"))
-
 	got := history{}
 	for _, program := range []string{released, rig.Binary, rig.Binary} {
 		s.sessions("e1", "e2", "e3")
-		out, err := exec.CommandContext(t.Context(), program, s.args("-", "--once")...).Output()
+		out, err := s.onceBy(program, "-").Output()
 		rig.Check(t, err)
 		for line := range bytes.Lines(out) {
 			got.add(t, line)
@@ -61,7 +65,7 @@ func aRemadeStreamGetsEveryEvent(t *testing.T, released string) {
 		b := newBroker(t)
 		s.state += ".next"
 		s.sessions("e1")
-		rig.Check(t, exec.CommandContext(t.Context(), released, s.args(b.url(), "--once")...).Run())
+		rig.Check(t, s.onceBy(released, b.url()).Run())
 		if s.sessions("e1"); runsBetween {
 			s.onceTo(b, false)
 		}
@@ -81,7 +85,7 @@ func (b *broker) remakeBehindAnotherPublisher() {
 
 func (s *story) exportByRelease(released string, b *broker) {
 	s.sessions("e1")
-	rig.Check(s.t, exec.CommandContext(s.t.Context(), released, s.args(b.url(), "--once")...).Run())
+	rig.Check(s.t, s.onceBy(released, b.url()).Run())
 }
 
 // A run that delivers nothing gets no receipt, and writes the state file all the same.
