@@ -114,3 +114,15 @@ func (s *edgeState) bound(advice *Advice) {
 
 // insolvent reports whether the edge is overdrawn by more than the link has free.
 func (s *edgeState) insolvent() bool { return s.bounds.Overdrawn && s.wanted == 0 }
+
+// leanSlack is the most slack that a shared link's edges should hold together. A power cut fences the slack of those with untrusted
+// disks as well as their use, and their sessions must then renew out of the rest. Well past the fill at which all could, it bounds nothing.
+// See journal/room-after-a-break.md.
+func (a *Allocator) leanSlack() unit.Kbps {
+	l := &a.link
+	if a.untrusted == 0 || l.sharers == 1 {
+		return most
+	}
+	spare := l.free - a.untrusted
+	return max(kbps(leanShare*float64(spare)), -leanEnds*spare, kbps(leanest*float64(l.capacity)))
+}

@@ -133,6 +133,7 @@ type sums struct {
 	unsaid     unit.Kbps
 	unanswered unit.Kbps // the part of that which an audit has asked about
 	boosts     unit.Kbps
+	untrusted  unit.Kbps // used by edges that would break at a power loss
 	unrenewed  unit.Kbps
 	comfort    unit.Kbps
 	asked      unit.Kbps // in a second
@@ -150,6 +151,9 @@ func (t *sums) count(s *edgeState, sign unit.Kbps) {
 		t.countUnsaid(s, sign)
 		t.claimed = max(t.claimed+float64(sign)*s.claimed(), 0)
 		t.needs += sign * s.need
+		if !s.signal.Trusted {
+			t.untrusted += sign * s.used
+		}
 		t.wants += sign * s.wanted
 		t.boosts += sign * s.boosted
 		t.unrenewed += sign * s.unrenewed

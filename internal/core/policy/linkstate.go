@@ -49,7 +49,7 @@ func (a *Allocator) settle() {
 	l := &a.link
 	a.settleFull()
 
-	budget := kbps(float64(l.free-a.needs-a.boosts-a.loanable()) * a.dealtShare())
+	budget := kbps(float64(min(l.free-a.needs-a.boosts-a.loanable(), a.leanSlack())) * a.dealtShare())
 	free := l.freeShare()
 	l.cost = messageCost * math.Pow(fullMessageCost/messageCost, between(free, fullEnds, sheddingBegins))
 	// On a tight link, capacity in the pool admits nobody. On a roomy one it serves a surge or a

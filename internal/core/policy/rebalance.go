@@ -57,11 +57,12 @@ func (a *Allocator) rebalanceIfDue(now unit.Mono, short unit.Kbps, due bool) uni
 	a.lowPool = min(a.lowPool, l.pool)
 	low := short > 0 || l.pool < l.reserve/4
 	grown := l.pool > l.reserve && l.pool-a.lowPool > max(l.free/8, a.common.Mean/2)
-	a.due = a.due || due || low || grown || a.audit || a.glutted
+	fat := l.free - l.pool - a.needs - a.boosts - a.loanable() - a.leanSlack()
+	a.due = a.due || due || low || fat > 0 || grown || a.audit || a.glutted
 	if a.due && now >= a.nextPass {
 		a.unasked = 0
-		if low {
-			a.recall(short + l.reserve - l.pool)
+		if low || fat > 0 {
+			a.recall(max(short+l.reserve-l.pool, fat))
 		}
 		if a.audit || a.polling {
 			a.poll(now)

@@ -52,6 +52,13 @@ const (
 	pleaGap         = 4    // times RetryAfter, between an edge's asks that may be refused
 )
 
+// The slack of a shared link whose edges have untrusted disks.
+const (
+	leanShare = 0.8  // of what would be free beside their fences once all had renewed; an edge may be at the top of its band
+	leanest   = 0.09 // of the capacity, however little that is
+	leanEnds  = 3    // It rises again by so many times what could not renew.
+)
+
 // A link's only sharer. These are shares of what the link's fences leave.
 const (
 	survivableFill = 0.45 // Up to this, all of its sessions can renew after a break.
