@@ -120,6 +120,9 @@ func (p *Precedence) before(rank int) unit.Kbps {
 // find some when they ask. It is never more than the part of a link that may lie idle in any case.
 func (p *Precedence) Withheld(free, capacity unit.Kbps) unit.Kbps {
 	last := len(p.unheard) - 1
+	if fitsWhole(p.before(last+1), free, capacity) {
+		return 0
+	}
 	kept := min(p.before(last), free, kbps(promised*float64(capacity)))
 	for _, r := range p.Returners {
 		for rank := range last {
@@ -202,10 +205,15 @@ func (p *Precedence) dealClass(rank int, room unit.Kbps, set func(edge int, leve
 // first try. It is slack like any other, and is recalled as the link fills.
 func (a *Allocator) loanable() unit.Kbps {
 	spare := a.link.free - a.needs
-	if a.link.sharers > 1 {
+	if a.link.sharers > 1 && !fitsWhole(a.unrenewed, spare, a.link.capacity) {
 		spare -= kbps(neverLent * float64(a.link.capacity))
 	}
 	return min(max(spare, 0), a.unrenewed)
+}
+
+// fitsWhole reports whether restored use could all renew, and leave the edges as much slack as they have at the promised fill.
+func fitsWhole(unrenewed, free, capacity unit.Kbps) bool {
+	return unrenewed+kbps(fullEnds*float64(capacity)) <= free
 }
 
 // loanTo is an edge's part of that.

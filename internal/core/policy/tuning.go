@@ -8,7 +8,7 @@ import "time"
 // Shares of a link's capacity that are free.
 const (
 	roomy          = 0.3
-	neverLent      = 0.2 // So much is left to the other edges before any holds quota for renewals that have not been asked for.
+	neverLent      = 0.2 // If restored use does not fit whole, so much is left to the other edges before any is lent for it.
 	farFromPromise = 0.07
 	nearPromise    = 0.06
 	promised       = 0.05  // With more than this free, a reject is a false one.
