@@ -51,6 +51,7 @@ type recentRejection struct {
 	rate             unit.Kbps
 	retryAfter       time.Duration
 	edgeTime         unit.Time
+	inDoubt          bool
 	at               time.Time
 	times            uint32
 }
@@ -80,7 +81,7 @@ func (rs *rejections) add(op call.Op, a *call.Answer) {
 	asked := &a.Reservation
 	r := recentRejection{
 		verdict: verdict{op, a.Outcome, a.Reason, a.Limit, unit.Tenant(kept(string(asked.Tenant))), kept(asked.Class), kept(asked.Path), a.Link, a.Class},
-		id:      kept(asked.ID), owner: kept(asked.Owner), cause: kept(a.Cause), rate: asked.Rate, retryAfter: a.RetryAfter, edgeTime: a.EdgeTime, at: time.Now(), times: 1,
+		id:      kept(asked.ID), owner: kept(asked.Owner), cause: kept(a.Cause), rate: asked.Rate, retryAfter: a.RetryAfter, edgeTime: a.EdgeTime, inDoubt: a.InDoubt, at: time.Now(), times: 1,
 	}
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
@@ -169,7 +170,7 @@ func (r *recentRejection) message() *v1.RecentRejection {
 		At: timestamppb.New(r.at), Count: r.times, Call: callNames[r.op], Tenant: string(r.tenant), Owner: r.owner, Id: r.id,
 		Class: r.class, Path: r.path, Kbps: uint32(r.rate),
 	}
-	a := &call.Answer{Outcome: r.outcome, Reason: r.reason, Limit: r.limit, Link: r.link, Class: r.fullClass, RetryAfter: r.retryAfter, EdgeTime: r.edgeTime, Cause: r.cause}
+	a := &call.Answer{Outcome: r.outcome, Reason: r.reason, Limit: r.limit, Link: r.link, Class: r.fullClass, RetryAfter: r.retryAfter, EdgeTime: r.edgeTime, InDoubt: r.inDoubt, Cause: r.cause}
 	if failed(a) {
 		m.Result = &v1.RecentRejection_Error{Error: errorMessage(a)}
 	} else {

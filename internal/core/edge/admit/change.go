@@ -165,7 +165,7 @@ func (d *Desk) extend(r *call.Request) *call.Answer {
 	}
 	c.stays = c.Route.AwaitsRoom(c.Giver(k), c.Rate)
 	lies := c.Route
-	a := d.change(r, k, d.choices[:1], old, d.Trial() != nil) // An atomic batch may be able to wait for its quota.
+	a := d.change(r, k, d.choices[:1], old, true) // With no lesser choice, it is told if its quota is on its way.
 	switch {
 	case a.Reason == call.LinkFull && !neverFits(a) && d.Router.MayGetRoom(d.Clock.Mono(), lies):
 		return &call.Answer{Outcome: call.Rejected, Reason: call.QuotaOnItsWay, Link: a.Link, Class: a.Class, RetryAfter: retryCatchingUp}

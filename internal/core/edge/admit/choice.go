@@ -185,7 +185,7 @@ func (d *Desk) choose(k book.Key, choices []choice, was *charge.Holding, old boo
 	if coming != nil {
 		return d.turnDown(asker, coming)
 	}
-	// Only this reason leaves open whether an earlier attempt holds anything, so it must not be hidden.
+	// A choice that waits for the edge may yet fit, and its reason leaves open whether an earlier attempt holds anything.
 	for i := range choices {
 		if a := choices[i].refusal; a != nil && a.Reason == call.CatchingUp {
 			return nil, a

@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -178,8 +177,7 @@ func (d *Desk) countRejection(r *call.Request, a *call.Answer) *call.Answer {
 	}
 	if r.Op == call.Reserve && d.Mode().InDoubt {
 		d.reply = *a
-		d.reply.Reason = call.CatchingUp // Any other reason would say that the id holds nothing.
-		d.reply.RetryAfter = cmp.Or(a.RetryAfter, retryCatchingUp)
+		d.reply.InDoubt = true
 		a = &d.reply
 	}
 	d.Rejects[a.Reason]++

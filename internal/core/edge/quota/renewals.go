@@ -78,6 +78,11 @@ func (r *renewals) least() unit.Kbps {
 	return least
 }
 
+// wereOutOfTurn reports whether the asks that the steward last heard of had to leave the room to more important classes.
+func (r *renewals) wereOutOfTurn() bool {
+	return r.told != nil && slices.Max(r.told.Asked) > 0 && r.told.Want() == 0
+}
+
 // allows reports whether the steward lets a class raise the share to some level, as in policy.Returner.
 func (r *renewals) allows(rank int, level unit.Kbps) bool {
 	return r == nil || rank >= len(r.upTo) || level <= r.upTo[rank]
@@ -101,7 +106,7 @@ func (q *Accounts) Ask(g Giver, lacks []Lack) {
 	now := q.clock.Mono()
 	hopeless := func(l Lack) bool {
 		s := l.Share
-		declined := l.Amount > s.Slack() && (s.Hopeless(now, l.Amount) || s.wanting && s.gauge.Declined())
+		declined := l.Amount > s.Slack() && (l.Amount > s.unfenced() || s.Hopeless(now, l.Amount) || s.wanting && s.gauge.Declined())
 		return declined || q.OutOfTurn(s, l.Amount, g.rank)
 	}
 	if slices.ContainsFunc(lacks, hopeless) {
@@ -148,8 +153,11 @@ func (s *Share) room() unit.Kbps {
 	if s.account == nil {
 		return 0
 	}
-	return max(s.Slack(), min(s.gauge.Room(s.taken()), s.Capacity-s.fenced()-s.taken()))
+	return max(s.Slack(), min(s.gauge.Room(s.taken()), s.unfenced()-s.standby))
 }
+
+// unfenced is what the edge's own use and fences leave of a share that has an account.
+func (s *Share) unfenced() unit.Kbps { return s.Capacity - s.fenced() - s.charged() }
 
 // Lacking reports whether the share's restored reservations could not all renew.
 func (s *Share) Lacking() bool { return s.short() || s.Overdrawn() && s.excused > s.room() }
@@ -165,7 +173,7 @@ func (s *Share) awaited() unit.Kbps {
 	switch {
 	case s.short():
 		return s.charged() - s.quota()
-	case s.renewals.anyAsks():
+	case s.renewals.anyAsks() && !s.renewals.wereOutOfTurn() && s.renewals.least() <= s.room():
 		return s.renewals.least()
 	case s.Excuses() && !s.gauge.Advises(): // The steward has yet to say how much is free.
 		return 1
@@ -238,7 +246,7 @@ func (q *Accounts) reviewRenewals(now unit.Mono, s *Share) unit.Mono {
 		s.renewals = nil
 		return unit.Never
 	case r.barred || !is.Equal(r.told):
-	case s.Lacking() && s.used <= s.Capacity-s.fenced(): // It is other edges that have the room.
+	case s.Lacking() && s.excused <= s.unfenced(): // It is other edges that have the room.
 		gap = roomGap
 	default:
 		return next

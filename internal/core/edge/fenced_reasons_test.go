@@ -1,0 +1,72 @@
+package edge_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+func TestAFencedEdgeGivesTheTrueReasonAndLeavesEarlierAttemptsOpen(t *testing.T) {
+	for name, sessions := range map[string]int{"with room": 1, "without room": 60} {
+		t.Run(name, func(t *testing.T) {
+			topology := network{}.parse(t)
+			topology.OwnerLimit = 100 * mbps
+			c := foundCluster(t, topology, 0, 1)
+			c.openSessions("bare", sessions)
+			c.setDown(spare, true)
+			c.Run(time.Second)
+			reasons := func(fenced bool) {
+				t.Helper()
+				for want, r := range map[call.Reason]call.Request{
+					call.LinkFull:  c.reserve("bare", 2000*mbps),
+					call.OverLimit: c.reserve("bare", 200*mbps, ownedBy("home")),
+					call.LinkDown:  {Op: call.Reserve, ID: "down", Links: []string{"main", "spare"}, Rate: mbps, TTL: hour, Made: c.Time()},
+				} {
+					if a := c.ask(0, r); a.Reason != want || a.EarlierMayBeLive() != fenced || want != call.LinkDown && a.RetryAfter != 0 {
+						t.Errorf("while fenced is %t, a request that calls for reason %d is answered %+v", fenced, want, a)
+					}
+				}
+			}
+			reasons(false)
+			c.doubt()
+			reasons(true)
+			c.endFences()
+			reasons(false)
+		})
+	}
+}
+
+func TestARenewalIsToldWhetherItsQuotaIsOnItsWay(t *testing.T) {
+	c := newCluster(t, network{})
+	held := c.openSessions("bare", 60)
+	c.doubt()
+	var renewals []call.Request
+	for _, r := range held[:15] {
+		renewals = append(renewals, extending(r))
+	}
+	if a := c.askAll(0, renewals...)[len(renewals)-1]; a.Reason != call.QuotaOnItsWay {
+		t.Errorf("one that fits is answered %+v", a)
+	}
+	c.renewSome(held)
+	if a := c.ask(0, extending(held[len(held)-1])); a.Reason != call.CatchingUp {
+		t.Errorf("one that does not is answered %+v", a)
+	}
+}
+
+// This is expected to fail. A read that does not say unconfirmed vouches for the reservation, which then needs quota for good.
+func TestKnownIssueAListingAfterABreakTakesRoomForWhatNobodyRenews(t *testing.T) {
+	for _, listed := range []bool{false, true} {
+		c := newCluster(t, network{})
+		c.openSessions("bare", 30)
+		c.doubt()
+		if listed {
+			c.list(0, "")
+		}
+		others, _ := c.fill(1, "bare", sessionRate)
+		if idle := 1000*mbps - c.share(0, mainLink).Fenced - sessionRate*unit.Kbps(len(others)); (idle >= 300*mbps) != listed {
+			t.Errorf("while listed is %t, %d kbps are kept from another edge", listed, idle)
+		}
+	}
+}
