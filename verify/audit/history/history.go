@@ -103,6 +103,7 @@ type Op struct {
 	Outcome      Outcome
 	Got          Reservation
 	Reason, Link string // of a rejection; for an error, Reason is its message
+	MayBeLive    bool   // the rejection says that an earlier attempt may be live
 	Garbled      bool   // Uncertain, with the code internal, which the API never gives
 	Limit        string // beside OverLimit
 	Incarnation  uint64 // beside Got
@@ -110,6 +111,9 @@ type Op struct {
 
 // CatchingUp is the reason of every rejection that an edge gives for want of knowledge.
 const CatchingUp = "REASON_CATCHING_UP"
+
+// LeavesOpen reports whether a rejection says nothing of earlier attempts. The release 0.8.0 says so only by the reason.
+func (o Op) LeavesOpen() bool { return o.MayBeLive || o.Reason == CatchingUp }
 
 // Decided reports whether the edge answered from its book.
 func (o Op) Decided() bool {

@@ -34,9 +34,14 @@ func (l *Load) Take(edge, id string, ttl time.Duration) (answer history.Op, rele
 
 // Place reserves 1% of ByHand on an edge so many times, and stops at the first that is rejected for half a second.
 func (l *Load) Place(edge, prefix string, count int, ttl time.Duration) (ids []string) {
+	return l.PlaceIn("", edge, prefix, count, ttl)
+}
+
+// PlaceIn is Place for a class.
+func (l *Load) PlaceIn(class, edge, prefix string, count int, ttl time.Duration) (ids []string) {
 	for n := range count {
 		id := fmt.Sprint(prefix, n)
-		if !l.insist(edge, id, history.Op{Call: history.Reserve, Asked: history.Terms{Path: history.ByHand, Kbps: gbps / 100}, TTL: ttl}) {
+		if !l.insist(edge, id, history.Op{Call: history.Reserve, Asked: history.Terms{Path: history.ByHand, Kbps: gbps / 100}, Tags: history.Tags{Class: class}, TTL: ttl}) {
 			break
 		}
 		ids = append(ids, id)

@@ -45,4 +45,30 @@ var handed = []Trial{
 		s.Renew(edge, []string{takenID}, time.Minute)
 		s.wait(settle)
 	}},
+	{Name: "comebacks", maxTTL: longTTL, byHand: true, rich: true, machines: true, Needs: append(richEvidence, verdict.UrgentRenewals, verdict.UnaskedRoom), script: func(s *stage) {
+		const ttl = 20 * time.Second
+		// Two edges lose power, and the one with the lesser class is back first.
+		last := slices.DeleteFunc(s.network.Members("region:west"), func(id string) bool { return slices.Contains(s.Backups("south-1"), id) })[0]
+		urgent, lesser := s.PlaceIn(history.Urgent, last, "urgent", 8, ttl), s.PlaceIn(history.Ordinary, "south-1", "lesser", 45, ttl)
+		s.wait(1)
+		s.spoil(history.Reboot, last, func() {
+			s.do("power-off", last)()
+			s.reboot("south-1")
+			s.wait(2.5)
+			s.Renew("south-1", lesser, ttl)
+		})
+		s.wait(1)
+		s.Renew(last, urgent, ttl)
+		s.keepFence(last)
+		s.keepFence("south-1")
+		s.wait(ttl.Seconds())
+		// Nobody renews what an edge has restored, and its neighbour asks for the rest of the link.
+		s.PlaceIn(history.Ordinary, "north-1", "idle", 45, ttl)
+		s.wait(1)
+		s.reboot("north-1")
+		s.wait(2)
+		s.PlaceIn(history.Ordinary, "north-2", "next", 100, ttl/2)
+		s.keepFence("north-1")
+		s.wait(ttl.Seconds())
+	}},
 }

@@ -370,7 +370,7 @@ func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 		return WrongAnswer, "says that an id has ended which nothing before it had used"
 	case denies && op.Revision == 0 && !op.Original && j.surelyInDoubt(op):
 		return WrongNotFound, "denies an id that the edge cannot know about"
-	case op.Reason == history.CatchingUp && op.Call != history.Modify && live(k.kept):
+	case op.LeavesOpen() && op.Call != history.Modify && live(k.kept):
 		j.unconfirmed = append(j.unconfirmed, withheld{op, s.lastShown(op)})
 		return "", ""
 	case givesWay(op) && !j.mayGiveWay(s, op):

@@ -52,7 +52,7 @@ func (j *judge) checkWait(op *history.Op) (why string) {
 // checkRepeat wants a Reserve that waited to take no effect once its repeat has been rejected.
 func (j *judge) checkRepeat(s story) {
 	i := slices.IndexFunc(s, func(op *history.Op) bool {
-		return op.Repeat && op.Outcome == history.Rejected && op.Reason != history.CatchingUp
+		return op.Repeat && op.Outcome == history.Rejected && !op.LeavesOpen()
 	})
 	if i < 0 {
 		return

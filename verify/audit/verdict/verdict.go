@@ -126,6 +126,8 @@ const (
 	EarlierFences      = "earlier fences seen to stay"
 	AdmitsUnderLimit   = "admits under a lowered limit"
 	RenewalsFirst      = "renewals after new admits had filled the link"
+	UrgentRenewals     = "urgent renewals after a lesser edge was back first"
+	UnaskedRoom        = "links filled beside what nobody renews"
 	MachineLeaders     = "answers of a steward machine that led"
 	OrderedCalls       = "calls behind others in a batch"
 	Namesakes          = "ids that tenants had live at once"
@@ -226,6 +228,8 @@ func Judge(r *history.Record, needs ...string) Verdict {
 	j.checkUnknown()
 	j.checkDoubt()
 	j.checkUnconfirmed()
+	j.checkUrgentRenewals()
+	j.checkUnaskedRoom()
 	j.checkWaitsForHome()
 	j.checkWaitsForBackups()
 	j.checkExits()
