@@ -4,7 +4,7 @@ from rig import *
 
 nodes, links = ["e1", "e2", "e3"], ["metro-north-ring-%d-downstream" % i for i in range(8)]
 fives = "".join(", o%d: [%s]" % (o, ", ".join((links * 2)[o:o + 5])) for o in range(8))  # Each option's links are a whole path.
-import rig; rig.HERE = os.path.abspath("../shared/bugs/gateway")
+import rig; rig.HERE = os.path.join(ROOT, "../shared/bugs/gateway")
 program = build("streamer.go")
 found(topology("max_ttl: 1h\ntenants: [{id: wholesale-isp}]", "[%s]" % ", ".join("{id: %s, capacity: 10Gbps}" % l for l in links), {n: "{p: [%s]%s}" % (", ".join(links), fives) for n in nodes}), *nodes)
 admin = token(PROD + "/admin.json")
