@@ -229,3 +229,15 @@ func TestACallGoesOnIfASecondForkAnswersAndIsHungUpOn(t *testing.T) {
 	g.answeredOnce("STR", 2001)
 	n.history("ADMITTED 564, CHANGED 964, RELEASED 964")
 }
+
+func TestAForgottenCallWhoseRouteNamesNoSubscriberCannotBeRaised(t *testing.T) {
+	for _, parameters := range []string{"", ";at=1.2.3", ";at=;raised=0"} {
+		t.Run(parameters, func(t *testing.T) {
+			n, _, p := startProxy(t)
+			route := "Route: <sip:" + p.address + ";lr;ftag=alice" + parameters + ">"
+			p.call(callerSends("UPDATE", 2, "sip:"+p.callee, "[branch]", route, ";tag=bob", sdp(home, 2, 500))+`<recv response="488"/>`, hears("UPDATE"))
+			rig.Check(t, p.phones[1].Wait())
+			n.history("")
+		})
+	}
+}
