@@ -120,7 +120,7 @@ func (d *Desk) release(r *call.Request, k book.Key) *call.Answer {
 		d.Free(k, entry, d.endOfExpired(&entry), d.DeadUntil())
 	default:
 		d.countLapse(k)
-		d.Free(k, entry, call.Released, d.DeadUntil())
+		d.Release(k, entry, r.Note, d.DeadUntil())
 	}
 	if sparesLost {
 		d.EndByName(k, r.Tenant)
