@@ -72,6 +72,9 @@ func (a *admin) sign(old, next *plan.Plan) error {
 	case !next.WantsSeal():
 		return nil
 	case a.credential.SigningKey == plan.SigningKey{}:
+		if _, isAdmin := adminNamed(old, a.options.Token); !isAdmin {
+			return nil // The cluster says which role it needs.
+		}
 		return errNoSigningKey
 	case len(next.Anchors().Valid) == 0:
 		return errors.New("no admin with a signing key would be left, and nobody could change the cluster; first add one with 'headroom token add NAME --role admin --out FILE'")

@@ -94,6 +94,9 @@ func (a *admin) addToken(name string, role plan.Role, tenant, out string) error 
 		}
 		return err
 	}
+	if role == plan.RoleAdmin && out == "" && p.WantsSeal() {
+		a.say("Without --out this token has no signing key, so it cannot change the topology, tokens or certificates.\n")
+	}
 	a.reportStragglers("do not know the token yet")
 	a.result.Token = credential.Token
 	if !a.to.json || err != nil {
@@ -105,11 +108,7 @@ func (a *admin) addToken(name string, role plan.Role, tenant, out string) error 
 // newCredential has nothing secret of the command's own. An admin's gets a signing key, if there is a file to keep it in.
 func (a *admin) newCredential(role plan.Role, saved bool) (pki.Credential, error) {
 	credential := pki.NewCredential([]byte(a.credential.CA))
-	if role != plan.RoleAdmin {
-		return credential, nil
-	}
-	if !saved {
-		a.say("Without --out this token gets no signing key, so it cannot change the topology, tokens or certificates.\n")
+	if role != plan.RoleAdmin || !saved {
 		return credential, nil
 	}
 	err := persist(a.cmd.Context(), a.patience, func() error {
