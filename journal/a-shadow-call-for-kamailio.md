@@ -41,7 +41,7 @@ When `ims_dialog` hangs a shadow up, the proxy sends the real phones their `BYE`
 
 | Change | Gain | Cost |
 | --- | --- | --- |
-| The shadow call | Directions, addresses, late answers, a crossed `CANCEL`, bare refreshes, dropped streams and restarts need no case of their own. The gateway loses its code for reversed, mirrored and total rates. | Four or five datagrams on loopback for each question. The example grows from 430 lines to about 730. |
+| The shadow call | Directions, addresses, late answers, a crossed `CANCEL`, bare refreshes, dropped streams and restarts need no case of their own. The gateway loses its code for reversed, mirrored and total rates. | Four or five datagrams on loopback for each question. The example grows from 430 lines to about 780. |
 | The subscriber is the INVITE's source, and the gateway tries the phone's own address second | It is right behind NAT, and still right behind a border controller. | One private attribute. |
 | The gateway grants a covered request while the edge is away | The session stays open in Kamailio, so its `BYE` still releases it and an abort still ends it. | One private attribute, and each direction's rate in the gateway's table. |
 | The gateway aborts a call whose raise it has refused | The old rate is free at once. It used to stay for up to two hours, just when the link was full. | One private attribute. |
@@ -54,9 +54,21 @@ When `ims_dialog` hangs a shadow up, the proxy sends the real phones their `BYE`
 - **An `ACK` with an answer should wait like a reply.** The caller's next INVITE overtook it in the first run. It now goes on, and a refusal hangs up afterwards.
 - **`$(hfl(Via)[-1])` is the last Via.** In 5.6.3 it counts one too many, and gives nothing.
 
+## After a restart
+
+At first a forgotten call was simply booked anew. A call of 6 Mbps on a link of 10 would then be refused for its own old reservations, a `BYE` released nothing, and an `UPDATE` without SDP had no rates to ask for.
+Now each session has a component with no rate, whose number is a hash of the Call-ID. A restarted proxy says that it resumes a call. The gateway lists the subscriber's reservations, and releases the old session in the batch that opens the new one, with the old rates if none are given.
+That costs 12 bytes of each group, and one listing for each resumed call. The subscriber's address and the emergency mark come back in the `Route` of every request.
+
+A phone behind another proxy could have written these attributes, and so have put two calls on one booking. They now count only beside the example's private `Subscription-Id`.
+
+## What it costs Kamailio
+
+3,000 calls, each with an INVITE, an UPDATE and a BYE, ran at about 110 a second on a busy machine. Shared memory peaked at 72 MB, and came back to the byte after each half, with the example's tables set to expire after 10 s.
+A first run with the default of 64 MB ran out after 634 calls, since `tm` keeps every transaction for 5 s and a shadow doubles their number. The old example was not measured.
+
 ## What is left
 
-A restarted proxy has lost its Session-Ids. A call's old reservations stay until their lifetime ends, beside the new ones, and a call that never sends SDP again is neither renewed nor hung up.
-The proxy could carry the first offer's rate in its `Record-Route`, but not the answer's, nor any later change.
+A restarted proxy knows nothing of a call until that sends a request, so it cannot hang up one that stays silent. It would need a database for that.
 
 **Tests.** `verify/doors/rx/phones_test.go`, and `internal/serve/rx/kamailio_test.go`.

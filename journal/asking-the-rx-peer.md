@@ -36,4 +36,11 @@ But an edge beside a fence renews and takes no new group, so a second gateway ca
 We had the second gateway owe a write, and abort the call if it found the raise gone. That closed it, until a test stopped the second gateway too: the call then went on at 580 with 80 reserved, and nobody knew.
 It turned a leak into an overbooking, so it was taken out. The Kamailio example does not have this leak, since it hangs up at a refused raise and the gateway then aborts the call.
 
+## What was tried for the fourth, and not kept
+
+A prototype kept each call's last reservations in the gateway. If the edge had lost them, it asked the peer, and at 2001 reserved them again by their revision. The call then went on, with no abort.
+
+A second history looks just the same to that gateway and to the peer's answer. The other gateway had granted a raise to 580 kbps in the same tail, before the first had read of it, and then stopped.
+The prototype reserved 80 kbps and aborted nothing, where today the call is aborted. Only a peer that states its rates again could tell the two apart, and Rx has no way to make it. So the abort stays.
+
 **Tests.** `internal/serve/rx/doubt_test.go`, and `TestAnUnmarkedLateRequestIsUndoneOnceItsPeerDisownsTheCall` on real processes.

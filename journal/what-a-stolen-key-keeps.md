@@ -47,6 +47,9 @@ Giving a peer's name only to its first connection at each gateway was built. The
 Over plain TCP, a peer that has restarted has no state and no secret, so another program at its address can send the very same bytes. The gateway must take both or neither.
 To break this, find something that a restarted peer knows and its neighbour does not. A secret, as in Diameter over TLS, would be one. That is a new feature, and was not built. Until then, the peer's host can keep other accounts from the port.
 
+It has since been built, as `--rx-peer-ca`. A connection may speak only for the hosts that its certificate names. That holds for agents too, since a certified neighbour could otherwise call itself a relay, and end the peer's calls or take its aborts.
+The authority is the operator's own and not the cluster's, so that a proxy's certificate is good for nothing else. It cannot be the default: Kamailio 5.6 has no TLS for Diameter, and there is no certificate that a gateway could assume.
+
 ## A second reading
 
 Another model tester tried to break each argument. Only the first two rows were built and run.

@@ -13,3 +13,5 @@
 **What is left.** If the original is the one that comes late, it has no flag, and the same bytes as a new call. A gateway that did not see the call end admits it. To refuse it is to refuse every new call for that minute, which was built before and not kept.
 
 **Tests.** `TestARetransmissionRevivesNoCallWhoseEndWasLost`, `TestKnownIssueAnUnmarkedLateRxRequestRevivesACallWhoseEndWasLost`.
+
+**Since then.** The gateway [asks the peer](../asking-the-rx-peer.md) about such a call, and releases it if the peer does not have it.

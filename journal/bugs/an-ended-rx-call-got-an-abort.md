@@ -23,3 +23,5 @@ Nothing is lost or overbooked. A `Release` would have to carry a note, which is 
 **A second reading.** It holds through real gateways: three calls that ended at the second, on a fenced edge, were released with the mark, and drew no abort.
 It holds for a doubted clock too. Five calls ended there on a cut-off edge whose clock was a minute fast. They drew an abort before the change, and none after it. They stayed ended through a kill, and through a lost disk once the backups had heard.
 On a full disk, 19,484 reservations were renamed to groups of 128 bytes and released. None was refused, and none came back after a loss of power.
+
+**Since then.** [A note on Release](../a-note-on-release.md) has replaced this exception and its tests, and closed what remained.

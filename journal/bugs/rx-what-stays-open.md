@@ -14,3 +14,5 @@
 | A program at a peer's address passes for it. | That needs TLS. |
 
 A second reader notes that the lost tail's row says *Not built* because a fix is known, the Re-Auth-Request. Nothing shows that it is impossible, and no code has tried it.
+
+**Since then.** [A note on Release](../a-note-on-release.md) and [a Re-Auth-Request](../asking-the-rx-peer.md) were built, and so was TLS. The second entry has the attempts on the unanswered raise and the lost tail.

@@ -75,7 +75,12 @@ func (s *Server) openOrChange(ctx context.Context, call *session, w *wish, via l
 
 func (a *authorization) open(ctx context.Context, e *edge, subscriber netip.Addr) *result {
 	k := a.session.key
-	wanted, refused := terms{}.after(a.wish)
+	owner, wait := subscriber.String(), durationpb.New(quotaWait)
+	earlier, refused := a.findPredecessor(ctx, e, owner)
+	if refused != nil {
+		return refused
+	}
+	wanted, refused := earlier.opening(a.wish)
 	if refused != nil {
 		// What is too little for a new session may be an update of one that the table does not have yet.
 		if o := e.apply(ctx, both(k.get)); o.ok() {
@@ -88,13 +93,12 @@ func (a *authorization) open(ctx context.Context, e *edge, subscriber netip.Addr
 		class = cmp.Or(a.config.EmergencyClass, class)
 	}
 	wanted = wanted.stamped(stamp{}.after(a.wish))
-	owner, wait := subscriber.String(), durationpb.New(quotaWait)
 	reserve := func() []*v1.Operation {
-		return both(func(d direction) *v1.Operation {
+		return append(earlier.release(), both(func(d direction) *v1.Operation {
 			return &v1.Operation{Call: &v1.Operation_Reserve{Reserve: &v1.ReserveRequest{
 				Id: k.id(d), Path: paths[d], Kbps: wanted[d].Kbps, Group: wanted[d].Group, Class: class, Owner: owner, Ttl: durationpb.New(a.ttl), Wait: wait,
 			}}}
-		})
+		})...)
 	}
 	o := a.applyWithTTL(ctx, e, time.Now().Add(retryTime), reserve)
 	// An edge that is cut off may have the quota, but promises less time the longer that lasts.

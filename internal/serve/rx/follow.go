@@ -183,15 +183,20 @@ func (s *Server) readEvents(ctx context.Context, e *edge, request *v1.ListEvents
 	}
 }
 
+// edgePage is a page of reservations or events.
+type edgePage interface{ GetOneTenant() bool }
+
+// isOurs allows for a token that sees every tenant, which reserves for the default one.
+func isOurs(page edgePage, r *v1.Reservation) bool { return page.GetOneTenant() || r.GetTenant() == "" }
+
 // note takes in what an edge has shown of a reservation. It reports false if the table has no room for that.
-func (s *Server) note(e *edge, page interface{ GetOneTenant() bool }, event *v1.Event) (fitted bool) {
+func (s *Server) note(e *edge, page edgePage, event *v1.Event) (fitted bool) {
 	r, kind := event.Reservation, event.Kind
 	if event.At != nil {
 		e.clock.hasPassed(event.At.AsTime())
 	}
 	k, d, ok := keyIn(r.GetId())
-	ours := page.GetOneTenant() || r.GetTenant() == "" // A token that sees every tenant reserves for the default one.
-	if peer, _ := k.split(); !ok || !ours || !s.peers.listed.hasName(peer) {
+	if peer, _ := k.split(); !ok || !isOurs(page, r) || !s.peers.listed.hasName(peer) {
 		return true
 	}
 	s.table.mu.Lock()

@@ -3,6 +3,7 @@ package rx
 import (
 	"bytes"
 	"net/netip"
+	"strconv"
 	"strings"
 	"time"
 
@@ -11,8 +12,7 @@ import (
 	"headroom/internal/serve/diameter"
 )
 
-// This file allows for Kamailio 5.6. Its configuration cannot add an AVP, so examples/kamailio says four things in those that it can reach.
-// Behind another proxy a phone could write such an attribute, so none of them gets a call more than is reserved for it.
+// This file allows for Kamailio 5.6. Its configuration cannot add an AVP, so examples/kamailio says a few things in those that it can reach.
 
 // greetingSpread keeps two gateways from answering its greetings in the same instant, which can crash it.
 const greetingSpread = 20 * time.Millisecond
@@ -36,6 +36,14 @@ func (w *wish) readAttribute(attribute string) {
 		w.covered = true
 	case "raises":
 		w.endsIfRefused = true
+	case "keeps": // ims_qos must state some rate.
+		w.components = nil
+	case "resumes":
+		w.resumes = true
+	case "call":
+		if n, err := strconv.ParseUint(value, 16, 28); err == nil {
+			w.mark = leastMark | callMark(n)
+		}
 	case "or": // This is the phone's own address, in case the call has come through another proxy.
 		if address, err := netip.ParseAddr(value); err == nil && len(w.subscriber) == 1 {
 			w.subscriber = append(w.subscriber, address.Unmap())
@@ -43,12 +51,14 @@ func (w *wish) readAttribute(attribute string) {
 	}
 }
 
-// privateURN returns a Service-URN that is given as a Subscription-Id. What a phone says of itself never gets the private type.
-func privateURN(body diameter.AVPs) string {
+// privateID returns the Subscription-Id that shows a request to be the example's, which may be a Service-URN.
+// What a phone says of itself never gets the private type. So behind another proxy, it gains nothing by writing these attributes.
+func privateID(body diameter.AVPs) string {
 	const endUserPrivate = 4
 	for id := range body.Each(avp.SubscriptionID) {
-		if urn := id.Members().Text(avp.SubscriptionIDData); id.Members().Says(avp.SubscriptionIDType, endUserPrivate) && strings.HasPrefix(urn, "urn:service:") {
-			return urn
+		text := id.Members().Text(avp.SubscriptionIDData)
+		if id.Members().Says(avp.SubscriptionIDType, endUserPrivate) && (text == "headroom-shadow" || strings.HasPrefix(text, "urn:service:")) {
+			return text
 		}
 	}
 	return ""

@@ -1,6 +1,7 @@
 package rx
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/fiorix/go-diameter/v4/diam"
@@ -8,10 +9,17 @@ import (
 	"github.com/fiorix/go-diameter/v4/diam/datatype"
 
 	"headroom/internal/lab/rxpeer"
+	"headroom/internal/serve/diameter"
 )
 
-func saying(attribute string) *diam.AVP {
-	return rxpeer.TGPP(avp.CodecData, datatype.OctetString("uplink\noffer\nm=audio 9 RTP/AVP 0\r\na=headroom-"+attribute+"\r\n\x00"))
+// shadow is what the example says of a call.
+func shadow(upKbps, downKbps uint32, attributes ...string) avps {
+	const endUserPrivate = 4
+	sdp := "uplink\noffer\nm=audio 9 RTP/AVP 0\r\na=headroom-" + strings.Join(attributes, "\r\na=headroom-") + "\r\n\x00"
+	return avps{
+		grouped(avp.SubscriptionID, base(avp.SubscriptionIDType, datatype.Enumerated(endUserPrivate)), base(avp.SubscriptionIDData, datatype.UTF8String("headroom-shadow"))),
+		media(1, upKbps, downKbps, rxpeer.TGPP(avp.CodecData, datatype.OctetString(sdp))),
+	}
 }
 
 func TestWhatNeedsNoMoreIsGrantedWhileItsEdgeIsAwayButNotRenewed(t *testing.T) {
@@ -20,8 +28,9 @@ func TestWhatNeedsNoMoreIsGrantedWhileItsEdgeIsAwayButNotRenewed(t *testing.T) {
 		granted bool
 	}{
 		"no media":           {nil, true},
-		"a covered lowering": {avps{media(1, 40, 80, saying("covered"))}, true},
-		"a false claim":      {avps{media(1, 40, 81, saying("covered"))}, false},
+		"a covered lowering": {shadow(40, 80, "covered"), true},
+		"a false claim":      {shadow(40, 81, "covered"), false},
+		"a phone's claim":    {shadow(40, 80, "covered")[1:], false},
 		"no claim":           {avps{media(1, 80, 80)}, false}, // Another gateway may have lowered it unseen.
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -49,8 +58,8 @@ func TestAnyGatewayGrantsWhatIsCoveredOnAFencedEdge(t *testing.T) {
 		w.gateway().call()
 		w.edge.become(overdrawn)
 		p := w.gateway().connect(proxy)
-		p.gets(diam.Success, p.AAR(theCall, media(1, 40, 40, saying("covered"))))
-		p.gets(serviceNotAuthorized, p.AAR(theCall, media(1, 81, 40, saying("covered"))))
+		p.gets(diam.Success, p.AAR(theCall, shadow(40, 40, "covered")...))
+		p.gets(serviceNotAuthorized, p.AAR(theCall, shadow(81, 40, "covered")...))
 		w.holds(80, 80)
 	})
 }
@@ -58,7 +67,7 @@ func TestAnyGatewayGrantsWhatIsCoveredOnAFencedEdge(t *testing.T) {
 func TestACallThatEndsAtARefusedRaiseIsReleasedOnceItsPeerAgrees(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		p := w.gateway().call()
-		p.gets(serviceNotAuthorized, p.AAR(theCall, media(1, 80, fakeCapacity+1, saying("raises"))))
+		p.gets(serviceNotAuthorized, p.AAR(theCall, shadow(80, fakeCapacity+1, "raises")...))
 		abort := p.hearsAbort()
 		w.holds(80, 80)
 		w.check(p.Reply(abort, diam.Success))
@@ -69,8 +78,34 @@ func TestACallThatEndsAtARefusedRaiseIsReleasedOnceItsPeerAgrees(t *testing.T) {
 func TestASecondAddressCountsOnlyIfNoEdgeServesTheFirst(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		p := w.gateway().connect(proxy)
-		p.gets(diam.Success, p.AAR(theCall, home, media(1, 80, 80, saying("or:10.1.0.7"))))
-		p.gets(diam.Success, p.AAR(theCall+"2", rxpeer.Subscriber("10.9.0.7"), media(1, 5, 5, saying("or:2001:db8::7"))))
+		p.gets(diam.Success, p.AAR(theCall, append(shadow(80, 80, "or:10.1.0.7"), home)...))
+		p.gets(diam.Success, p.AAR(theCall+"2", append(shadow(5, 5, "or:2001:db8::7"), rxpeer.Subscriber("10.9.0.7"))...))
 		w.holds(85, 85)
+	})
+}
+
+func TestARestartedProxysSessionTakesThePlaceOfItsCallsLast(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p, other := w.gateway().connect(proxy), w.gateway().connect(proxy)
+		opens := func(via peer, code diameter.Result, session string, upKbps, downKbps uint32, attributes ...string) {
+			w.Helper()
+			via.gets(code, via.AAR(session, append(shadow(upKbps, downKbps, attributes...), home)...))
+		}
+		opens(p, diam.Success, "first", 500, 6000, "call:00000a1")
+		opens(p, diam.Success, "another call", 10, 10, "call:00000b2")
+		opens(other, serviceNotAuthorized, "too much", 500, fakeCapacity, "call:00000a1", "resumes")
+		opens(w.gateway().connect("other.test"), diam.UnknownSessionID, "another peer's", 1, 1, "call:00000a1", "resumes", "keeps")
+		w.holds(510, 6010)
+		opens(other, diam.Success, "second", 600, 7000, "call:00000a1", "resumes")
+		w.holds(610, 7010)
+		opens(p, diam.Success, "third", 1, 1, "call:00000a1", "resumes", "keeps")
+		opens(p, diam.Success, "third", 1, 1, "call:00000a1", "resumes", "keeps")
+		w.holds(610, 7010)
+		p.gets(diam.Success, p.STR("third"))
+		opens(p, diam.UnknownSessionID, "fourth", 1, 1, "call:00000a1", "resumes", "keeps")
+		w.pass(2 * settlingTime)
+		w.holds(10, 10)
+		p.hearsNothing()
+		other.hearsNothing()
 	})
 }

@@ -34,6 +34,8 @@ type wish struct {
 
 	covered       bool // The peer says that it needs no more than it was last granted, by whichever gateway.
 	endsIfRefused bool // The peer then hangs up, but cannot terminate the session.
+	mark          callMark
+	resumes       bool // The peer has restarted since the call began.
 }
 
 func readOrigin(body diameter.AVPs) (host identity, realm string, refused *result) {
@@ -69,7 +71,8 @@ func readKey(body diameter.AVPs, peer identity) (key, *result) {
 }
 
 func readWish(body diameter.AVPs) (w *wish, refused *result) {
-	service, _, _ := strings.Cut(strings.TrimPrefix(strings.ToLower(cmp.Or(body.Text(tgpp|avp.ServiceURN), privateURN(body))), "urn:service:"), ".")
+	private := privateID(body)
+	service, _, _ := strings.Cut(strings.TrimPrefix(strings.ToLower(cmp.Or(body.Text(tgpp|avp.ServiceURN), private)), "urn:service:"), ".")
 	seconds, _ := body.Number(avp.AuthorizationLifetime)
 	w = &wish{
 		lifetime:  time.Duration(seconds) * time.Second,
@@ -80,8 +83,9 @@ func readWish(body diameter.AVPs) (w *wish, refused *result) {
 	if w.subscriber, refused = readSubscriber(body); refused != nil {
 		return nil, refused
 	}
-	w.readAttributes(body)
-	w.components, refused = readComponents(body)
+	if w.components, refused = readComponents(body); refused == nil && private != "" {
+		w.readAttributes(body)
+	}
 	return w, refused
 }
 

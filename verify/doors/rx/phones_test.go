@@ -172,30 +172,40 @@ func TestACallThatNeedsNoMoreOutlastsAnOutage(t *testing.T) {
 	}
 }
 
-func TestACallIsReservedAnewAfterTheProxyRestarts(t *testing.T) {
+// The call takes more than half of the downlink, so it would not fit beside its own old reservations.
+func TestARefreshTakesOverItsCallAfterTheProxyRestarts(t *testing.T) {
+	wide := strings.NewReplacer("b=AS:500", "b=AS:6000").Replace
 	for name, parts := range refreshes() {
-		if !strings.HasSuffix(name, "callee's INVITE") && !strings.HasSuffix(name, "caller's bare INVITE") && !strings.HasSuffix(name, "caller's UPDATE") {
+		if strings.Contains(name, "hold") {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
 			n, p := startProxyWithClasses(t)
 			caller := strings.Replace(dials(home), "INVITE sip:bob@example.net", "INVITE urn:service:sos", 1) + isConnected + pause + later("INFO", 2, noBody) + hearsOK
-			p.call(caller+parts[0]+pause+hangsUp, picksUpAndLearns+hears("INFO")+replies("200 OK", "", noBody)+parts[1]+isHungUpOn)
+			p.call(wide(caller+parts[0])+pause+hangsUp, picksUpAndLearns+hears("INFO")+replies("200 OK", "", noBody)+parts[1]+isHungUpOn)
 			p.awaitPause()
 			p.restart()
 			p.goOn()
 			p.awaitPause()
-			n.holds("down=564 down=564 up=564 up=564")
-			page, err := n.edge.Admission.List(t.Context(), &v1.ListRequest{})
-			rig.Check(t, err)
-			for _, r := range page.Reservations {
-				rig.Check(t, rig.Unless(r.Class == "emergency", "the edge holds %v", r))
-			}
+			n.holds("down=6064 up=564")
+			n.holdsACallOf("emergency")
 			p.goOn()
 			p.finish()
-			n.holds("down=564 up=564") // The session from before runs out.
+			n.holds("")
+			n.history("ADMITTED 6064, RELEASED 6064, ADMITTED 6064, RELEASED 6064")
 		})
 	}
+}
+
+func TestAByeReleasesItsCallAfterTheProxyRestarts(t *testing.T) {
+	n, _, p := startProxy(t)
+	p.call(dials(home)+isConnected+pause+hangsUp, picksUp(500)+isHungUpOn)
+	p.awaitPause()
+	p.restart()
+	n.holds("down=564 up=564")
+	p.goOn()
+	p.finish()
+	n.holds("")
 }
 
 func TestAnUpgradeThatDoesNotFitIsHungUpAfterTheProxyRestarts(t *testing.T) {
@@ -208,15 +218,15 @@ func TestAnUpgradeThatDoesNotFitIsHungUpAfterTheProxyRestarts(t *testing.T) {
 	g.answeredOnce("AAR", 5063)
 }
 
-func TestKnownIssueKamailioForgetsACallThatSendsNoSDPAfterARestart(t *testing.T) {
+func TestKnownIssueARestartedKamailioCannotHangUpASilentCall(t *testing.T) {
 	n, g, p := startProxy(t)
-	p.call(dials(home)+isConnected+pause+later("UPDATE", 2, noBody)+hearsOK+hangsUp, picksUp(500)+hears("UPDATE")+replies("200 OK", "", noBody)+isHungUpOn)
+	p.call(dials(home)+isConnected+pause+hangsUp, picksUp(500)+isHungUpOn)
 	p.awaitPause()
 	p.restart()
+	n.Headroom("link-down", "inward")
+	g.counts(`aborts_total{cause="stranded"} 1`)
 	p.goOn()
-	p.finish()
-	g.answeredOnce("AAR", 2001)
-	n.holds("down=564 up=564")
+	p.finish() // A BYE from the proxy would have upset both phones.
 }
 
 func TestACallGoesOnIfASecondForkAnswersAndIsHungUpOn(t *testing.T) {

@@ -1,0 +1,75 @@
+package rx
+
+import (
+	"context"
+	"slices"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/serve/diameter"
+)
+
+// A proxy that has restarted has forgotten its Session-Ids, but still knows each call. Its new session for one takes the place of the old,
+// so that the call is not counted twice. The old one is found by a component with no rate, whose number stands for the call.
+
+// callMark is the number of such a component, or zero.
+type callMark uint32
+
+// leastMark is far above the numbers of a call's streams.
+const leastMark callMark = 1 << 28
+
+func (m callMark) component() component {
+	return component{number: uint32(m), rate: noRates, senders: unstated, receivers: unstated}
+}
+
+func (m callMark) isIn(group string) bool {
+	return slices.ContainsFunc(breakdownIn(group).shares, func(s share) bool { return s.number == uint32(m) })
+}
+
+// predecessor is the session that a new one replaces. It is zero if there is none.
+type predecessor struct {
+	key   key
+	terms terms
+}
+
+// opening returns the terms of a new session.
+func (p predecessor) opening(w *wish) (terms, *result) {
+	if w.mark != 0 {
+		marked := *w
+		marked.components = append(slices.Clone(w.components), w.mark.component())
+		w = &marked
+	}
+	return p.terms.after(w)
+}
+
+func (p predecessor) release() []*v1.Operation {
+	if p.key == "" {
+		return nil
+	}
+	return p.key.release(overNote)
+}
+
+func (a *authorization) findPredecessor(ctx context.Context, e *edge, owner string) (p predecessor, _ *result) {
+	if !a.wish.resumes || a.wish.mark == 0 {
+		return p, nil
+	}
+	admission, err := e.fleet.Admission(e.id)
+	peer, _ := a.session.key.split()
+	for request, more := (&v1.ListRequest{Owner: owner, PageSize: pageSize}), true; more && err == nil; more = request.PageToken != "" {
+		var page *v1.ListResponse
+		page, err = admission.List(ctx, request)
+		for _, r := range page.GetReservations() {
+			k, d, ok := keyIn(r.Id)
+			if of, _ := k.split(); ok && isOurs(page, r) && of == peer && k != a.session.key && (p.key == "" || p.key == k) && a.wish.mark.isIn(r.Group) {
+				p.key, p.terms[d].Group = k, r.Group
+			}
+		}
+		request.PageToken = page.GetNextPageToken()
+	}
+	switch {
+	case err != nil:
+		return p, e.refusalFor(outcome{err: err})
+	case len(a.wish.components) == 0 && (p.terms[up].Group == "" || p.terms[down].Group == ""):
+		return p, refusal(diameter.UnknownSessionID, "the call is no longer reserved, and the request has no rates")
+	}
+	return p, nil
+}
