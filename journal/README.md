@@ -103,6 +103,8 @@ An entry that is **superseded** describes a design that is gone.
 - [One address for every edge](gateway.md)
 - [Diameter Rx](diameter-rx.md)
 - [Kamailio asks through a shadow call](a-shadow-call-for-kamailio.md)
+- [A note on Release](a-note-on-release.md)
+- [Asking the Rx peer about a doubtful call](asking-the-rx-peer.md)
 - [Exporting events](exporting.md): **partly superseded** by [What a NATS stream must be](what-a-stream-must-be.md)
 - [What a NATS stream must be](what-a-stream-must-be.md)
 - [A notice for every lost tail](a-notice-for-every-tail.md)

@@ -41,7 +41,7 @@ When `ims_dialog` hangs a shadow up, the proxy sends the real phones their `BYE`
 
 | Change | Gain | Cost |
 | --- | --- | --- |
-| The shadow call | Directions, addresses, late answers, a crossed `CANCEL`, bare refreshes, dropped streams and restarts need no case of their own. The gateway loses its code for reversed, mirrored and total rates. | Four or five datagrams on loopback for each question. The example grows from 430 lines to about 780. |
+| The shadow call | Directions, addresses, late answers, a crossed `CANCEL`, bare refreshes, dropped streams and restarts need no case of their own. The gateway loses its code for reversed, mirrored and total rates. | Four or five datagrams on loopback for each question. The example grows from 430 lines to about 770. |
 | The subscriber is the INVITE's source, and the gateway tries the phone's own address second | It is right behind NAT, and still right behind a border controller. | One private attribute. |
 | The gateway grants a covered request while the edge is away | The session stays open in Kamailio, so its `BYE` still releases it and an abort still ends it. | One private attribute, and each direction's rate in the gateway's table. |
 | The gateway aborts a call whose raise it has refused | The old rate is free at once. It used to stay for up to two hours, just when the link was full. | One private attribute. |
