@@ -65,7 +65,7 @@ func (a *authorization) changeFrom(ctx context.Context, e *edge, known state, be
 	}
 	wanted, refused := held.after(a.wish)
 	next, moved := last.after(a.wish), a.hasLeft(e, before.held[up].GetOwner())
-	if time.Until(before.endsBy) > a.ttl+clockError {
+	if time.Until(before.ends) > a.ttl+clockError {
 		next.ttl = a.ttl
 	}
 	follows := known.served == a.via && known.request == last.latest && !a.wish.resent // A copy's place on a connection says nothing of its age.

@@ -47,15 +47,9 @@ func (c *edgeClock) hasMade(r *v1.Reservation) reading {
 }
 
 // endOf returns when the reservation of an answer expires.
-func (c *edgeClock) endOf(r *v1.Reservation, answer *v1.Result) (earliest, latest time.Time) {
+func (c *edgeClock) endOf(r *v1.Reservation, answer *v1.Result) time.Time {
 	expiry := r.GetExpiresAt().AsTime()
-	if answer.ExpiresIn != nil {
-		latest = c.shows(expiry.Add(-answer.ExpiresIn.AsDuration())).when(expiry)
-		return latest, latest
-	}
-	// An edge of the previous release does not say. The wall clock may then understate a lifetime, but never overstate one.
-	latest = c.hasMade(r).when(expiry)
-	return time.Now().Add(min(time.Until(latest), time.Until(expiry))), latest
+	return c.shows(expiry.Add(-answer.ExpiresIn.AsDuration())).when(expiry)
 }
 
 // changedAt is the edge's time of the last Reserve or Modify, rounded down.

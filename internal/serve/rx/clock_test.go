@@ -83,14 +83,3 @@ func TestARestartWithAFastClockEndsNoShortenedCall(t *testing.T) {
 		w.holds(80, 80)
 	})
 }
-
-func TestAWrongClockShortensACallAtAnEdgeOfThePreviousRelease(t *testing.T) {
-	withWrongClocks(t, func(w *world) {
-		w.edge.previous = true
-		w.gateway().call().gets(diam.Success, proxy.AAR(theCall, lasting(20)))
-		w.pass(20 * time.Second)
-		w.holds(80, 80)
-		w.pass(grace + retryPause)
-		w.holds(0, 0)
-	})
-}

@@ -102,7 +102,6 @@ type edge struct {
 type outcome struct {
 	held      [directions]*v1.Reservation
 	ends      time.Time // If they were read, the first expires then.
-	endsBy    time.Time // It has surely expired by then. That is later only beside an edge of the previous release.
 	rejection *v1.Rejection
 	err       error
 	culprit   int  // This is the operation that failed the batch, or -1.
@@ -152,8 +151,8 @@ func (e *edge) attempt(ctx context.Context, made time.Time, operations []*v1.Ope
 			o.held[i%int(directions)] = r.Admitted
 		case *v1.Result_Reservation:
 			o.held[i%int(directions)] = r.Reservation
-			if ends, by := e.clock.endOf(r.Reservation, result); o.ends.IsZero() || ends.Before(o.ends) {
-				o.ends, o.endsBy = ends, by
+			if ends := e.clock.endOf(r.Reservation, result); o.ends.IsZero() || ends.Before(o.ends) {
+				o.ends = ends
 			}
 		case *v1.Result_Rejected:
 			return outcome{rejection: r.Rejected, culprit: i}

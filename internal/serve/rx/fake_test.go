@@ -130,7 +130,6 @@ type fakeEdge struct {
 
 	mu         sync.Mutex
 	fault      fault
-	previous   bool          // It is of the previous release, whose Get does not say how long is left.
 	behind     time.Duration // This is how much its clock is behind the gateways'.
 	maxTTL     time.Duration
 	horizon    time.Duration     // If set, it may promise no more.
@@ -315,8 +314,6 @@ func (e *fakeEdge) decide(o *v1.Operation) *v1.Result {
 		return failure(codes.DataLoss)
 	case !live:
 		return failure(codes.NotFound)
-	case o.GetGet() != nil && e.previous:
-		return &v1.Result{Result: &v1.Result_Reservation{Reservation: entry.Reservation}}
 	case o.GetGet() != nil:
 		return &v1.Result{Result: &v1.Result_Reservation{Reservation: entry.Reservation}, ExpiresIn: durationpb.New(time.Until(entry.ExpiresAt.AsTime()) + e.behind)}
 	case modify.GetRevision() != 0 && modify.Revision != entry.Revision:
