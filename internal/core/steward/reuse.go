@@ -19,6 +19,7 @@ func (l *leader) meansSameLink(line *wire.ReportLine) bool {
 // lineOf does not call the number of a forgotten link full. An edge that asks for it has a later plan, in which it has room.
 func (l *leader) lineOf(h *holder, a *ledger.Account) wire.StatementLine {
 	line := h.line(a)
+	line.Removed = h.allocation.link.Capacity == 0 && l.plan.Allows(plan.GrowthFeatures)
 	if int(line.Link) < len(l.plan.Links) && l.plan.Links[line.Link].Forgotten() && line.Granted == line.Returned {
 		line.Draining, line.Advice, h.advice = false, policy.Advice{}, policy.Advice{}
 	}

@@ -233,7 +233,8 @@ type StatementLine struct {
 	Advice   policy.Advice  `pb:"6"`
 	Relief   *policy.Relief `pb:"7"`
 
-	UpTo []unit.Kbps `pb:"8" since:"8"` // These are the Turns of a policy.Returner.
+	UpTo    []unit.Kbps `pb:"8" since:"8"` // These are the Turns of a policy.Returner.
+	Removed bool        `pb:"9" since:"8"` // The link has been removed, and its limits with it. The edge's plan may still have them.
 }
 
 func init() {

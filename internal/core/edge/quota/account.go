@@ -285,7 +285,11 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 			q.moved += gained
 		}
 		s.granted, s.returned, s.sent = max(s.granted, l.Granted), max(s.returned, l.Returned), max(s.sent, l.Returned)
-		if !s.stated {
+		switch {
+		case s.stated:
+		case l.Removed:
+			s.standInForLimitsAfter(0)
+		default:
 			s.standInForLimitsAfter(m.NewestLimit)
 		}
 		s.inherits, s.stated = false, true
@@ -314,7 +318,7 @@ func (q *Accounts) hearStatement(from unit.NodeID, m *wire.Statement) {
 	q.CoverChanged = true
 }
 
-// standInForLimitsAfter has a link's quota cover the limits that the plan has and the ledger has yet to make.
+// standInForLimitsAfter has a link's quota cover the limits that the plan has and the ledger lacks.
 func (s *Share) standInForLimitsAfter(newest unit.LinkID) {
 	for _, limit := range s.Limits() {
 		if limit.Link > newest && !limit.stated {

@@ -165,17 +165,17 @@ func removeLimitedLink(t *testing.T, restarts bool) {
 }
 
 // The steward has dropped the link's limits, and the edge's older plan still asks for quota of them.
-func TestKnownIssueAnEdgeThatRebootsBeforeItHearsOfALinksRemovalConfirmsNothingUnderItsLimits(t *testing.T) {
+func TestAnEdgeThatRebootsBeforeItHearsOfALinksRemovalConfirmsWhatLayUnderItsLimits(t *testing.T) {
 	limited := func() *topology.Topology {
 		net := ranked()
 		net.Classes[2].UpTo, net.TrustDisk = plan.Whole*3/10, plan.TrustAlways
 		return net
 	}
-	knownBreach(t, limited, refused, func(s *stage, behind bool) {
+	scriptOn(t, limited, 3, func(s *stage) {
 		edge, r := s.bystander(), s.request("", unit.Mbps, time.Hour)
 		r.Links, r.Class = []string{"core"}, "tv"
 		s.obtain(time.Second, "an admit", edge, r)
-		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool { return behind && to == edge && is[*wire.NewPlan](m) }
+		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool { return to == edge && is[*wire.NewPlan](m) }
 		s.edit(func(net *topology.Topology) {
 			net.Links = net.Links[1:]
 			for i := range net.Edges {
@@ -187,9 +187,9 @@ func TestKnownIssueAnEdgeThatRebootsBeforeItHearsOfALinksRemovalConfirmsNothingU
 		s.Start(edge)
 		s.Run(5 * time.Second)
 		a := s.ask(edge, call.Request{Op: call.Get, ID: r.ID})
-		if a.Outcome != call.OK {
+		if a.Outcome != call.OK || a.Reservation.Unconfirmed {
 			s.fatalf("it reads as %+v", a)
 		}
-		s.promise(!a.Reservation.Unconfirmed, refused, "it is unconfirmed")
+		s.obtain(time.Millisecond, "a repeat", edge, r)
 	})
 }
