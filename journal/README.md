@@ -10,7 +10,8 @@ An entry that is **superseded** describes a design that is gone.
 - [Two syncs again](two-syncs-again.md)
 - [Dated Reserves](dated-reserves.md)
 - [Continue or break](continue-or-break.md)
-- [Renewing in part after a break](renewing-in-part.md)
+- [Renewing in part after a break](renewing-in-part.md): **partly superseded** by [Who gets the room after a break](room-after-a-break.md)
+- [Who gets the room after a break](room-after-a-break.md)
 - [The register at an edge's home](the-register.md)
 - [Whole copies, and who may hold one](whole-copies.md): **partly superseded** by [Copies that stay behind](copies-that-stay-behind.md)
 - [Room for copies on a shared disk](room-for-copies.md)

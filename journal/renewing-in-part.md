@@ -15,7 +15,9 @@ A later process knows those that were admitted or renewed since the break, as fa
 
 A share's `used` is still all use, so settling, declaring, a close's offer and `fence end` are as they were. The covered use is a second table of sums, since a group counts once. It is dropped when all use fits.
 
-## Who gets the room
+## Who got the room in 0.8.0
+
+This part is [superseded](room-after-a-break.md).
 
 Those who ask first, except that a class leaves what the more important ones have yet to take. Choosing beforehand would spend room on reservations that nobody renews.
 

@@ -53,6 +53,8 @@ That reason says nothing of earlier attempts, but the checker allows it for a li
 In a trial build that lets the answer pass, n2 lists the reservation 5 ms later, adopts the plan after 0.4 s, and later confirms it. The seed then passes to its end.
 
 No fix was tried: the edge must not take a limit that a statement leaves out for one that binds no more, unless it can tell that from having no quota of it.
+
+It was fixed in 0.9.0. The link's line now says that it is removed, and the link's quota stands in for its limits, as it does for one that the ledger has yet to make. A limit that is lifted from a link that stays is not covered: while the ledger replaces one limit by another, the old one must still bind.
 `TestKnownIssueAnEdgeThatRebootsBeforeItHearsOfALinksRemovalConfirmsNothingUnderItsLimits` shows it. Whether 0.7.0 does the same was not checked.
 
 ## The checker's corrections

@@ -12,6 +12,9 @@ Such pairs exist in valid UTF-8. One id then read, changed and released the othe
 Keying ids so too was not built. Logs and copies hold ends and tombstones by key alone, so these cannot be converted, and an edge would have to look up both keys for as long as any copy has one.
 So an id can still bar another that has its key, while it is live or dead.
 
+Keying every id by SHA-256 was tried for 0.9.0, and undone. The chosen id then barred nothing, but an earlier release's folder no longer opened as it was written: `TestFencesThatWereEndedStaySo` failed on its listing.
+Looking up both keys would not close the hole either, while the old key of a tombstone is honoured. It needs a mark in each edge's log from which on only the new keys count, set when the last old tombstone has passed, and the same in every copy and volume. That was not built.
+
 **Cost.** A second lookup for each call, and SHA-256 in place of xxh3 for the default tenant's groups: 171 ns against 22, as [measured before](../tenants.md).
 
 **Tests.** `TestAnIDWithAnothersKeyDoesNotReachItsReservation`, `TestGroupsWithChosenNamesCountApart`, `TestKnownIssueAChosenIDBarsAnotherWithItsKey`.

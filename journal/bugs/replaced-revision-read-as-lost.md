@@ -16,6 +16,7 @@ That costs at most one tombstone for each kept event, and a walk of those at eac
 **What is left.**
 
 - A running edge's revisions whose events have left the log. The volumes have those, but a start must not wait for them, and a tombstone for each would have no bound. Ending the gap at the run's start would spare them, but would hide what a replaced machine changed after that.
+  That was built for 0.9.0 and undone. The old revision then renewed, and so did one that this machine never gave out, which `TestARevisionThatWasReplacedBeforeARunningEdgesBreakStillRenews` caught. A revision does not name its machine, so the two look alike. A needless `data_loss` costs a `Get`, and a missing one leaves a caller using a rate that is not booked.
 - A flood of changes to one reservation takes its revisions ahead of the clock, and only those within 8 ms are noted. 250 ms was tried: a loop of breaks then doubled the log, and `TestALoopOfCrashesDoesNotLengthenTheLog` failed.
 - By reading, a log that was compacted in its last tick lacks the replaced revisions too.
 

@@ -1,0 +1,103 @@
+# Who gets the room after a break
+
+## The problem
+
+Model testers found three faults of 0.8.0 on real processes.
+
+| What happened | Cause |
+| --- | --- |
+| Two edges lost power. 57 to 60 of one's 60 emergency calls lapsed, while the other's TV renewed. | Each edge put only its own classes in order, and the first one back took all the room. |
+| A wiped edge's neighbours said `LINK_FULL` at 70%. | The edge wanted quota for all that it had restored, although nobody renewed any of it. A want goes before every other edge's requests. |
+| A region's power cut ended a third of the sessions on a link that was 40% full. | The fences took 75% of the link, since the edges' slack was almost as large as their use. |
+
+The first two have one cause: restored use was a claim on quota before anybody had asked for it.
+
+## Restored use is not use until it asks
+
+All uncovered use is now excused, so the policy does not see it. [The fit test](renewing-in-part.md) is as it was: the covered use must fit the quota. `restored.pml` already lets an edge return any quota above its covered use, so the model needed no change. Everything below is soft state, and can cost a renewal but not overbook.
+
+A renewal that lacks slack is rejected, and is remembered as an **ask** for 5 to 10 s. The edge wants the sum of its asks. A group asks once. If one link of the route has no room, only that link is asked.
+That replaces the survey of routes, which guessed how much of each link the tightest one could match. It is deleted.
+
+**Asks alone were not enough.** Every first renewal would be rejected, and every restored reservation would read as `unconfirmed` for an hour, even on an almost empty link. So the steward **lends** quota for what has not asked. A loan raises the edge's band, so it is slack: it counts as free, and the usual recall takes it back.
+
+| Loan | Result |
+| --- | --- |
+| Whatever leaves 20% of the link free | The first design. The audit demands that a reservation is confirmed wherever the fence and all use fit in 95% of the link, and between 80% and 95% this does not. That was found by reading the audit. |
+| All, if that leaves 4.5% free, and otherwise whatever leaves 20% | Chosen. The audit's rule stands as it was. |
+
+A link's only sharer is lent all that is free, since nobody else could use it.
+
+### Reads
+
+A read that does not say `unconfirmed` vouches for the reservation, so it covers it for good. It does so only while the loan is whole. A listing then turns the loan into use, and neighbours that grow later cannot have that room.
+Not covering on a read would show every restored reservation as unconfirmed until the fence ends. This is left as a known issue.
+
+A process that restarts keeps its loan too, since it does not know which reads the last one answered. It asks for more only once a request needs it.
+
+## Classes across edges
+
+Giving way cannot help here. A TV session that has renewed holds its room for a whole ttl, and by then the calls have expired. So the room must be kept before the calls' edge is back.
+
+Each edge that has uncovered use reports it by class, with its asks. The steward gives each a **turn** for each class: a level up to which that class may raise the covered use. A class's turns add up to the free capacity, less all that more important classes may yet cover anywhere.
+The asks are served first. A turn that is lowered goes to another edge only once the first has echoed it, so two edges never spend the same room.
+
+**An edge that is still dark.** The steward may not even have noticed that it is gone. So when one edge returns, the steward calls on all the others, and counts each as broken until it answers.
+
+| What is kept for it | Result |
+| --- | --- |
+| Its whole quota | It needs no report in calm times. But an edge of viewers that stays dark would then end the TV sessions of an edge that is back. Rejected on paper. |
+| Its quota, less the use of lesser classes that it last reported | Chosen. Each line of a shared link carries one number for each class. A new leader that has no report keeps the whole quota. |
+| Room for every edge's important classes, dark or not | It would also serve an edge that breaks later. But it takes that room from the lesser classes after every break. Rejected on paper. |
+
+**Healthy edges** have no turns, so their new viewers could still take the calls' room. The steward therefore deals up to 5% of the link to nobody, while restored use of any class but the last waits and does not fit whole. More would let a wiped edge's idle reservations starve its neighbours again.
+
+**A wrong guess.** The first turn bounded the covered use alone. An edge's own calls then used up its TV's turn as they renewed, and a property test found reservations that read as unconfirmed although all had quota. A turn now bounds the covered use plus the edge's own more important classes.
+
+Until `finish-upgrade` no steward follows the classes, so an edge asks for all that it has restored, and orders only its own.
+
+## Lean slack on untrusted disks
+
+A power cut fences slack as well as use. So the slack that a shared link's edges hold together is now at most 0.8 of what would be free beside the fences once all had renewed, and never bounded below 9% of the link. Past half full not all could renew in any case, and the bound rises again. The steward recalls what was dealt while the link was emptier.
+Only the use of edges with untrusted disks counts, so nothing changes with `trust_disk: true`.
+
+| Fill | Fenced before | Sessions that could not renew | Fenced now | Now |
+| --- | --- | --- | --- | --- |
+| 40% | 75% | 1,482 of 4,002 | 59% | 0 of 4,010 |
+| 44% | not run | not run | 54% | 0 of 3,990 |
+
+Those two runs had 0.9 in place of 0.8, and left only 0.9% of the link to spare at 40%.
+
+## A fenced edge's reason
+
+The reason used to say both why a request was rejected and whether an earlier attempt may be live. `earlier_may_be_live` now says the second. Keeping `CATCHING_UP` and adding a second reason would have spared old callers, but every caller would then have to read two reasons for ever.
+The gate, Rx, the Python example and the judge never drew that conclusion from the reason. The Go client, the commands, the simulator's checker and the audit did, and read the field.
+The test of restored use also comes last now, so that a link that is down or an owner's limit is not hidden behind it.
+
+## Measured
+
+These are simulated first decisions, in false rejects a million. The runs are small, since they had four cores.
+
+| `headroom sim --scenario` | 0.8.0 | Now |
+| --- | --- | --- |
+| `faults --edges 48`, seed 0 | 4,033 | 3,261 |
+| The same, seed 1 | 4,761 | 3,946 |
+| The same, seed 2 | 3,258 | 2,315 |
+| `steady` and `evening`, 24 edges | 0 and 0 | 0 and 0 |
+
+The scenarios trust their disks, so lean slack has no part in that gain. Nearly all that is left is `CATCHING_UP` at the two edges that broke, which keep their room for their own restored reservations. Nobody renews in this scenario, but an edge cannot know that. Admitting new ids there would end sessions, which the audit's trial `renewals` forbids.
+
+Lean slack was measured by itself, with the scenarios' disks made untrusted, on 24 edges.
+
+| Scenario | False rejects without | With | Messages to rebalance, for each request |
+| --- | --- | --- | --- |
+| `evening` | 0 | 0 | 0.091 to 0.096 |
+| `kickoff` | 4 | 5 | 0.184 to 0.200 |
+| `step` | 0 | 0 | 0.173 to 0.176 |
+| `bursts` | 2 | 3 | 0.218 to 0.212 |
+
+An untrusted edge that is cut off at such a fill also has less slack to admit from. That was not measured.
+
+## Checks
+
+Some chaos trials end with a **comeback**: two edges with different classes lose power and return in turn, or one restores what nobody renews. The audit has the trial `comebacks`, which finds both faults in 0.8.0.
