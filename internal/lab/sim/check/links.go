@@ -135,6 +135,7 @@ func (c *Checker) adopt(p *plan.Plan) {
 			c.links = append(c.links, &link{id: unit.LinkID(i)})
 		}
 		c.links[i].follow(p)
+		c.links[i].cut = c.links[i].cut || pl.Out
 		c.linkIDs[pl.Name] = unit.LinkID(i)
 	}
 	for id, n := range p.Nodes {
