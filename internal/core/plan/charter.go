@@ -30,7 +30,7 @@ func (p *Plan) headOfCharter() *Plan {
 	h.Version, h.Arrears, h.MachinesOnly = 0, nil, false // keepsItsBounds bounds the first and the last.
 	h.Reach = max(h.Reach, h.MaxTTL+h.Lease)             // The next version has this, whoever makes it.
 	if p.HasInventory() {
-		h.Outages, h.RoutedAt, h.LimitsMade = nil, 1, 0
+		h.Outages, h.Detours, h.RoutedAt, h.LimitsMade = nil, nil, 1, 0
 	}
 	return h
 }

@@ -62,6 +62,7 @@ type Plan struct {
 	Outages   []Outage  `pb:"61" since:"8" json:",omitempty"`
 	RoutedAt  unit.Time `pb:"62" since:"8" json:",omitempty"` // The paths avoid the outages that are in force then. It is zero without an inventory.
 	History   History   `pb:"63" since:"8" json:",omitempty"` // It is nil in an outline.
+	Detours   []Detour  `pb:"64" since:"8" json:",omitempty"` // Sorted by node, and then oldest first. It is nil in an outline.
 
 	Signers []Signer `pb:"70" since:"8" json:",omitempty"` // Each comes after the one that added it.
 	Seal    Seal     `pb:"71" since:"8" json:",omitzero"`

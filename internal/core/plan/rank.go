@@ -117,7 +117,7 @@ func (p *Plan) closed(nodes, links []int) bool {
 			return false
 		}
 	}
-	if len(p.Classes) > MaxClasses || !p.limitsClosed() || !p.tenantsClosed() {
+	if len(p.Classes) > MaxClasses || !p.limitsClosed() || !p.tenantsClosed() || !p.detoursClosed() {
 		return false
 	}
 	return !slices.ContainsFunc(p.Stewards, func(s Steward) bool {

@@ -1,0 +1,62 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"headroom/internal/core/unit"
+)
+
+// An edge that has not heard of a reroute goes on booking on its old links, while its traffic crosses the new ones.
+// So a reroute copies what each edge was charged, and the new links' stewards keep that much from everybody until
+// the edge follows the plan. See journal/a-silent-edges-detour.md.
+
+// Detour is what one edge may have booked on the paths that one reroute changed.
+type Detour struct {
+	Node  unit.NodeID  `pb:"1" since:"8"`
+	Since Rank         `pb:"2" since:"8"` // This plan made the change.
+	Until unit.Time    `pb:"3" since:"8"` // All of it has expired by then.
+	Paths []FormerPath `pb:"4" since:"8"`
+}
+
+// FormerPath is a path as it was before a reroute. Its edge was charged Kbps on the link Bound, and no less on the others.
+type FormerPath struct {
+	Name  string        `pb:"1" since:"8"`
+	Links []unit.LinkID `pb:"2" since:"8"`
+	Bound unit.LinkID   `pb:"3" since:"8"`
+	Kbps  unit.Kbps     `pb:"4" since:"8"`
+}
+
+// detoursClosed reports whether the detours are in order, and refer only to what the plan lists.
+func (p *Plan) detoursClosed() bool {
+	unlisted := func(was FormerPath) bool { return int(was.Bound) >= len(p.Links) || was.Kbps < 0 }
+	return slices.IsSortedFunc(p.Detours, func(a, b Detour) int { return cmp.Compare(a.Node, b.Node) }) &&
+		!slices.ContainsFunc(p.Detours, func(d Detour) bool { return int(d.Node) >= len(p.Nodes) || slices.ContainsFunc(d.Paths, unlisted) })
+}
+
+// DetoursOf returns an edge's detours, the oldest first.
+func (p *Plan) DetoursOf(node unit.NodeID) []Detour {
+	byNode := func(d Detour, id unit.NodeID) int { return cmp.Compare(d.Node, id) }
+	from, _ := slices.BinarySearchFunc(p.Detours, node, byNode)
+	to, _ := slices.BinarySearchFunc(p.Detours, node+1, byNode)
+	return p.Detours[from:to]
+}
+
+// Uncounted returns the most that a detour's traffic can take of each link on which it is not booked.
+func (p *Plan) Uncounted(d *Detour) map[unit.LinkID]unit.Kbps {
+	paths := p.Nodes[d.Node].Paths
+	most, counted := map[unit.LinkID]unit.Kbps{}, map[[2]unit.LinkID]bool{}
+	for _, was := range d.Paths {
+		i, stays := FindPath(paths, was.Name)
+		if !stays || slices.ContainsFunc(paths[i].Links, p.IsOut) { // Its traffic goes nowhere.
+			continue
+		}
+		for _, l := range paths[i].Links {
+			// Paths with the same bound share that one charge.
+			if pair := [2]unit.LinkID{l, was.Bound}; !counted[pair] && !slices.Contains(was.Links, l) {
+				most[l], counted[pair] = most[l]+was.Kbps, true
+			}
+		}
+	}
+	return most
+}

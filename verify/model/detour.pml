@@ -1,0 +1,87 @@
+/*
+ * A reroute sends an edge's path from the link L to the link P, whose steward is another. The edge is dead or cut off, and
+ * may go on admitting on L, while its traffic really crosses P. The plan carries a copy of its charge on L, which P's steward withholds.
+ * README.md says what is left out.
+ *
+ * Every deadline is a number of ticks that are left. Defining NO_<rule> removes a rule.
+ */
+
+#define CAPACITY 3
+#define TERM 3
+#define IDS 2
+
+byte charge, deadline, reported; /* L's books of the edge */
+byte quota, horizon; /* what the edge knows of them */
+byte live[IDS];
+bool follows; /* The edge has the new plan. */
+
+bool rerouted;
+byte copy, until; /* in the plan */
+
+bool adopted, heard; /* by P's leader */
+byte others; /* the other edges' quota of P */
+bool granted; /* P has granted some of that since it adopted the plan. */
+
+bool overbooked, arrived;
+
+#define USE ((live[0] > 0) + (live[1] > 0))
+#define WITHHELD ((adopted && !heard && until > 0) -> copy : 0)
+#define TICK(x) x = (x > 0 -> x - 1 : 0)
+
+active proctype world() {
+	do
+	:: atomic {
+		if
+		:: TICK(deadline); TICK(horizon); TICK(until); TICK(live[0]); TICK(live[1])
+
+		/* An edge that is in touch with a steward gets the new plan, so L gives it more only beforehand. */
+		:: !rerouted && charge < 2 -> charge++
+		:: !rerouted -> deadline = TERM; reported = USE
+		:: quota = charge /* Its answers may come late. */
+		:: horizon = deadline
+		:: !follows && horizon > 0 && (live[0] > 0 || USE < quota) -> live[0] = horizon
+		:: !follows && horizon > 0 && (live[1] > 0 || USE < quota) -> live[1] = horizon
+		:: live[0] = 0
+		:: live[1] = 0
+
+		:: !rerouted ->
+			rerouted = true
+#if defined(NO_COPY)
+			copy = 0
+#elif defined(NO_WHOLE_QUOTA)
+			copy = reported
+#else
+			copy = charge
+#endif
+#ifdef NO_DEADLINE
+			until = 1
+#else
+			until = deadline
+#endif
+
+		:: rerouted -> follows = true
+		:: rerouted -> adopted = true
+		:: follows -> heard = true
+#ifdef NO_PLAN_IN_REPORT
+		:: heard = true /* A report from under the old plan counts too. */
+#endif
+		:: heard = false /* Another member leads. */
+		:: follows -> copy = 0 /* A later plan drops the copy. */
+#ifdef NO_EVIDENCE
+		:: copy = 0
+#endif
+
+		:: !adopted && others < CAPACITY -> others++
+		:: adopted && others + WITHHELD < CAPACITY -> others++; granted = true
+		:: others > 0 -> others--
+		fi
+		/* What was granted earlier is not judged, and nor is an edge that can say what it has stranded. */
+		overbooked = granted && !follows && others + USE > CAPACITY
+		assert(!overbooked)
+#ifdef REACH
+		arrived = granted && !follows && USE > 0 && others + USE == CAPACITY
+		assert(!arrived)
+#endif
+	}
+	od
+}
