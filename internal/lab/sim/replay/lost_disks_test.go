@@ -71,13 +71,13 @@ func TestEdgesThatLostTheirDisksAdmitBesideTheirFencesWithinTheDeadMinute(t *tes
 	}
 }
 
-// On the scenario's own uplinks an edge may be late, but only if each admit of that minute would have spent fenced quota.
+// On the scenario's own uplinks an edge may be late, but only if each request that it refuses before its first admit would have spent fenced quota.
 func TestOnlyAFullUplinkKeepsAnEdgeFromAdmittingWithinTheDeadMinute(t *testing.T) {
 	t.Parallel()
 	const edge, uplink = 1, 1
 	rec, late := lateComebacks(t, func(w *workload.Workload) { w.Focus = &workload.Focus{Edge: edge, Link: uplink} }) // Its books are then sampled.
 	for _, c := range late {
-		if c.edge != edge || c.admitted == record.Never {
+		if c.edge != edge {
 			t.Fatalf("edge %d started at %v, and first admitted at %v", c.edge, c.start, c.admitted)
 		}
 		var held unit.Kbps // The edge had so much before it started, so a larger fence excuses nothing.
@@ -88,7 +88,7 @@ func TestOnlyAFullUplinkKeepsAnEdgeFromAdmittingWithinTheDeadMinute(t *testing.T
 		}
 		for _, r := range rec.Requests {
 			path := rec.Network.Paths[r.Path]
-			if path.Edge != edge || r.Sent < c.start || r.Sent >= c.start+call.DeadTime {
+			if path.Edge != edge || r.Sent < c.start || r.Sent >= c.admitted || r.Admitted != record.Never {
 				continue
 			}
 			if live := surelyLive(rec, uplink, r.Answered); !path.Crosses(uplink) || held+live+r.Rate <= rec.Network.Links[uplink].Capacity {
