@@ -61,7 +61,8 @@ func (d *draft) pack(text []byte, e *book.Entry, v book.Event) {
 	if v.Unconfirmed {
 		flags |= unconfirmedBit
 	}
-	b, hash := append(d.item, flags, rise), uint32(xxh3.Hash(text))
+	b, hash := d.item, uint32(xxh3.Hash(text))
+	b = append(b, flags, rise)
 	if v.Note != 0 {
 		b[len(d.item)] |= notedBit
 		b = append(b, byte(v.Note))
