@@ -153,7 +153,7 @@ func (d *Diff) node(old, next *plan.Plan, was, is plan.Node) {
 	case was.Name == "":
 		d.add(Add, kind, is.Name, "in region "+is.Region)
 		was.Region, was.PeerAddr, was.APIAddr = is.Region, is.PeerAddr, is.APIAddr
-		was.TrustDisk, was.Steward, was.Labels = is.TrustDisk, is.Steward, is.Labels
+		was.TrustDisk, was.TrustRTC, was.Steward, was.Labels = is.TrustDisk, is.TrustRTC, is.Steward, is.Labels
 	case was.State == is.State:
 	case is.State == plan.Active:
 		d.add(Add, kind, is.Name, "stops draining")
@@ -215,6 +215,7 @@ func prefixesOnlyIn(these, others plan.Prefixes) (texts []string) {
 
 func (d *Diff) trust(was, is plan.Node) {
 	d.altered(is.Kind(), is.Name, "trust_disk", topology.FormatTrust(was.TrustDisk), topology.FormatTrust(is.TrustDisk))
+	d.altered(is.Kind(), is.Name, "trust_rtc", topology.FormatTrust(batteryTrust(was)), topology.FormatTrust(batteryTrust(is)))
 }
 
 // at returns the zero value for what the older plan does not have yet.

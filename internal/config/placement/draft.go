@@ -87,6 +87,9 @@ func (d *draft) followNodes(t *topology.Topology, linkIDs []unit.LinkID) error {
 		n.State, n.Region, n.Subscribers = plan.Active, e.Region, e.Subscribers
 		moveNode(n, cmp.Or(e.Peer, n.PeerAddr), cmp.Or(e.API, n.APIAddr))
 		n.TrustDisk, n.Steward, n.Labels = cmp.Or(e.TrustDisk, t.TrustDisk), e.Steward, e.Labels
+		if n.TrustRTC = cmp.Or(e.TrustRTC, t.TrustRTC) == plan.TrustAlways; n.TrustRTC && !d.next.Allows(plan.GrowthFeatures) {
+			return d.next.Require(plan.GrowthFeatures, "trust_rtc")
+		}
 		for _, p := range e.Paths {
 			n.Paths = append(n.Paths, plan.Path{Name: p.Name, Links: renumber(p.Links, linkIDs), Protect: renumber(p.Protect, linkIDs)})
 		}

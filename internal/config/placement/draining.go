@@ -6,12 +6,16 @@ import (
 	"headroom/internal/core/plan"
 )
 
-// limitDrainingTrust trusts a draining node's disk only while every other node's is. The file no longer lists it,
+// limitDrainingTrust trusts a draining node's disk or battery clock only while every other node's is. The file no longer lists it,
 // and so could not withdraw that trust by name.
 func (d *draft) limitDrainingTrust() {
 	nodes := d.next.Nodes
 	untrusted := slices.IndexFunc(nodes, func(n plan.Node) bool { return n.State == plan.Active && n.TrustDisk != plan.TrustAlways })
+	doubted := slices.ContainsFunc(nodes, func(n plan.Node) bool { return n.State == plan.Active && !n.TrustRTC })
 	for id := range nodes {
+		if doubted && nodes[id].State == plan.Draining {
+			nodes[id].TrustRTC = false
+		}
 		if n := &nodes[id]; untrusted >= 0 && n.State == plan.Draining && n.TrustDisk == plan.TrustAlways {
 			n.TrustDisk = nodes[untrusted].TrustDisk
 		}

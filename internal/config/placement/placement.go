@@ -199,7 +199,7 @@ func Topology(p *plan.Plan) *topology.Topology {
 		n := p.Nodes[id]
 		e := topology.Edge{
 			ID: n.Name, Region: n.Region, Peer: n.PeerAddr, API: n.APIAddr,
-			TrustDisk: n.TrustDisk, Steward: n.Steward, Labels: n.Labels, Subscribers: n.Subscribers,
+			TrustDisk: n.TrustDisk, TrustRTC: batteryTrust(n), Steward: n.Steward, Labels: n.Labels, Subscribers: n.Subscribers,
 		}
 		for _, path := range n.Paths {
 			e.Paths = append(e.Paths, topology.Path{Name: path.Name, Links: renumber(path.Links, indexes), Protect: renumber(path.Protect, indexes)})
@@ -210,14 +210,29 @@ func Topology(p *plan.Plan) *topology.Topology {
 			t.Edges = append(t.Edges, e)
 		}
 	}
-	// A setting that every node has is written once, so that edges added to the file get it too.
-	if trust := t.Edges[0].TrustDisk; !slices.ContainsFunc(t.Nodes(), func(e topology.Edge) bool { return e.TrustDisk != trust }) {
-		t.TrustDisk = trust
-		for i := range len(t.Edges) + len(t.Stewards) {
-			t.Node(unit.NodeID(i)).TrustDisk = plan.TrustUnset
-		}
-	}
+	t.TrustDisk = takeShared(t, func(e *topology.Edge) *plan.Trust { return &e.TrustDisk })
+	t.TrustRTC = takeShared(t, func(e *topology.Edge) *plan.Trust { return &e.TrustRTC })
 	return t
+}
+
+// takeShared takes a setting off the nodes if all have the same. It is then written once, so that edges added to the file get it too.
+func takeShared(t *topology.Topology, of func(*topology.Edge) *plan.Trust) plan.Trust {
+	shared := *of(&t.Edges[0])
+	if slices.ContainsFunc(t.Nodes(), func(e topology.Edge) bool { return *of(&e) != shared }) {
+		return plan.TrustUnset
+	}
+	for i := range len(t.Edges) + len(t.Stewards) {
+		*of(t.Node(unit.NodeID(i))) = plan.TrustUnset
+	}
+	return shared
+}
+
+// batteryTrust is a node's trust_rtc as a file would have it.
+func batteryTrust(n plan.Node) plan.Trust {
+	if n.TrustRTC {
+		return plan.TrustAlways
+	}
+	return plan.TrustUnset
 }
 
 // NodeNamed finds a node. Retired nodes' names may be used again, so it returns the latest.

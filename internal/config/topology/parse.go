@@ -124,15 +124,15 @@ func (p *parser) file(root *node) {
 
 // These optional keys are the same in a topology and in an inventory.
 var (
-	sharedKeys = []string{"lease", "wait", "trust_disk", "copy_size", "classes", "stewards", "tenants", "owner_limit"}
-	edgeKeys   = []string{"region", "peer", "api", "trust_disk", "steward", "labels", "subscribers"}
+	sharedKeys = []string{"lease", "wait", "trust_disk", "trust_rtc", "copy_size", "classes", "stewards", "tenants", "owner_limit"}
+	edgeKeys   = []string{"region", "peer", "api", "trust_disk", "trust_rtc", "steward", "labels", "subscribers"}
 	linkKeys   = []string{"was", "up_to", "labels"}
 )
 
 func (p *parser) settings(f map[string]*node) {
 	p.out.MaxTTL = p.duration(f["max_ttl"], "max_ttl")
 	p.out.Lease = cmp.Or(p.duration(f["lease"], "lease"), DefaultLease)
-	p.out.TrustDisk = p.trust(f["trust_disk"])
+	p.out.TrustDisk, p.out.TrustRTC = p.trust(f["trust_disk"], "trust_disk"), p.trust(f["trust_rtc"], "trust_rtc")
 	p.out.Wait = p.wait(f["wait"])
 	if text, given := p.text(f["copy_size"], "copy_size"); given {
 		var err error
@@ -217,7 +217,7 @@ func (p *parser) link(f map[string]*node, kind string) {
 }
 
 func (p *parser) stewardMachine(n *node) {
-	f := p.fields(n, "a steward machine", []string{"id"}, "region", "peer", "api", "trust_disk", "labels")
+	f := p.fields(n, "a steward machine", []string{"id"}, "region", "peer", "api", "trust_disk", "trust_rtc", "labels")
 	p.out.Stewards = append(p.out.Stewards, p.node(n, "steward machine", f))
 }
 
@@ -245,7 +245,8 @@ func (p *parser) node(n *node, kind string, f map[string]*node) Edge {
 		Peer:   peer,
 		API:    api,
 
-		TrustDisk: p.trust(f["trust_disk"]),
+		TrustDisk: p.trust(f["trust_disk"], "trust_disk"),
+		TrustRTC:  p.trust(f["trust_rtc"], "trust_rtc"),
 		Labels:    p.labels(f["labels"]),
 	}
 }
@@ -258,8 +259,8 @@ var (
 	preferenceWords = map[string]plan.Preference{"prefer": plan.Prefer, "avoid": plan.Avoid}
 )
 
-func (p *parser) trust(n *node) plan.Trust {
-	return choice(p, n, "trust_disk", "true or false", trustWords)
+func (p *parser) trust(n *node, key string) plan.Trust {
+	return choice(p, n, key, "true or false", trustWords)
 }
 
 // choice reads one of a few words, in any letter case. An absent key gives the zero value.

@@ -49,6 +49,7 @@ type Topology struct {
 	MaxTTL    time.Duration
 	Lease     time.Duration
 	TrustDisk plan.Trust   // It applies to the edges that have no setting of their own.
+	TrustRTC  plan.Trust   // So does this.
 	Classes   []plan.Class // The most important comes first.
 	Links     []Link
 	Edges     []Edge
@@ -92,6 +93,7 @@ type Edge struct {
 	Paths  []Path // sorted by name
 
 	TrustDisk plan.Trust
+	TrustRTC  plan.Trust
 	Steward   plan.Preference
 	Labels    []plan.Label // Sorted by key.
 

@@ -144,7 +144,8 @@ func (t *Topology) settingsNode() *yaml.Node {
 	if t.Wait > 0 {
 		setText(root, "wait", FormatDuration(t.Wait))
 	}
-	setTrust(root, t.TrustDisk)
+	setTrust(root, "trust_disk", t.TrustDisk)
+	setTrust(root, "trust_rtc", t.TrustRTC)
 	if t.CopySize > 0 {
 		setText(root, "copy_size", FormatSize(t.CopySize))
 	}
@@ -177,7 +178,8 @@ func entryOf(e Edge) *yaml.Node {
 	setText(edge, "region", e.Region)
 	setText(edge, "peer", e.Peer)
 	setText(edge, "api", e.API)
-	setTrust(edge, e.TrustDisk)
+	setTrust(edge, "trust_disk", e.TrustDisk)
+	setTrust(edge, "trust_rtc", e.TrustRTC)
 	setText(edge, "steward", FormatPreference(e.Steward))
 	setUnlessEmpty(edge, "labels", labelsNode(e.Labels))
 	setUnlessEmpty(edge, "subscribers", textsNode(FormatPrefixes(e.Subscribers)))
@@ -242,7 +244,7 @@ func labelsNode(labels []plan.Label) *yaml.Node {
 	return mapping
 }
 
-// FormatTrust writes a setting of trust_disk as a file has it. It is empty if the key is not set.
+// FormatTrust writes a setting of trust_disk or trust_rtc as a file has it. It is empty if the key is not set.
 func FormatTrust(t plan.Trust) string {
 	return map[plan.Trust]string{plan.TrustAlways: "true", plan.TrustNever: "false"}[t]
 }
@@ -252,9 +254,9 @@ func FormatPreference(p plan.Preference) string {
 	return map[plan.Preference]string{plan.Prefer: "prefer", plan.Avoid: "avoid"}[p]
 }
 
-func setTrust(mapping *yaml.Node, t plan.Trust) {
+func setTrust(mapping *yaml.Node, key string, t plan.Trust) {
 	if t != plan.TrustUnset {
-		set(mapping, "trust_disk", &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!bool", Value: FormatTrust(t)})
+		set(mapping, key, &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!bool", Value: FormatTrust(t)})
 	}
 }
 

@@ -125,12 +125,20 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Runne
 	r.state.Witnessed = quota.RecallWitnesses(c.Boot, r.plan)
 	r.clock = clock.Resume(now, own.Watermark, r.memo, c.Rand)
 	r.clock.SetStopwatch(c.Boot.Stopwatch)
-	r.clock.TakeLog(own.TimeAccount(), r.disk.Log == trail.Matches)
+	r.takeTime(own, r.disk.Log == trail.Matches)
 	r.begin(own)
 	for r.follow(); r.job != nil; { // A run that is resumed serves at once.
 		r.advanceJob()
 	}
 	return r, nil
+}
+
+// takeTime has the clock count on from the end of the disk's log.
+func (r *Runner) takeTime(own *durable.Replayed, marked bool) {
+	if !r.disk.Stayed() {
+		own.State.Sightings = clock.Elsewhere(own.State.Sightings)
+	}
+	r.clock.TakeLog(own.TimeAccount(), marked)
 }
 
 func (r *Runner) idle() bool { return r.plan.Nodes[r.self].StewardMachine }
@@ -262,7 +270,7 @@ func (r *Runner) replaying(frames []disk.Frame) work.Job {
 			if r.env.written > 0 {
 				r.disk.Log = r.trail.Says(commitlog.ID)
 			}
-			r.clock.TakeLog(own.TimeAccount(), false)
+			r.takeTime(own, false)
 			r.begin(own)
 			return true
 		}

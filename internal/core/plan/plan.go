@@ -124,6 +124,9 @@ type Node struct {
 	HomeSince unit.Generation `pb:"24" since:"7" json:",omitempty"`
 
 	Forfeits []Forfeit `pb:"45" since:"7" json:",omitempty"`
+
+	// TrustRTC is an operator's word that the battery clock runs through a loss of power, and that nothing sets it.
+	TrustRTC bool `pb:"70" since:"8" json:",omitempty"`
 }
 
 // Kind is what messages call the node.

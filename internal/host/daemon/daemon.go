@@ -108,6 +108,7 @@ func Run(ctx context.Context, c Config) error {
 	if d.mark != nil {
 		go d.watchMark(running)
 	}
+	go d.watchBattery(running)
 	go d.watchRetirement(running)
 	go paceCollector(running)
 	go watchCertificate(running, identity, log)

@@ -326,6 +326,7 @@ func (m *Machine) conclude(isOwn bool) phase {
 	log, own, reaches := m.out.Log.State, m.c.Own.State, m.out.Log.Watermark
 	m.c.Clock.NotBefore(reaches) // Whatever the log saw expire must not be live again, since its quota may have been returned.
 	if !isOwn {
+		log.Sightings = clock.Elsewhere(log.Sightings)
 		m.c.Clock.TakeLog(m.out.Log.TimeAccount(), false)
 	}
 	m.out.From = log.Lineage.Head()

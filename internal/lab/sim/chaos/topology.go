@@ -18,6 +18,9 @@ const maxMachines = 14
 func (t *trial) drawTopology() *topology.Topology {
 	r := t.rand
 	net := &topology.Topology{MaxTTL: t.drawTerm(), Lease: t.drawTerm(), Wait: t.millis(0, 0, 0, 20, 200), Classes: t.drawClasses()}
+	if !t.uses(mixedReleases) && t.chance(0.3) {
+		net.TrustRTC = plan.TrustAlways
+	}
 	for range pick(r, 1, 2, 2, 3, 4) {
 		t.addLink(net)
 	}

@@ -1,9 +1,11 @@
 package rig_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -192,4 +194,55 @@ func TestAnEdgeCountsAHorizonOnItsOwnStopwatch(t *testing.T) {
 		s.Run(30 * time.Second)
 		s.obtain(time.Second, "the longest ttl", holder, s.request("out", unit.Kbps(1), s.Plan().MaxTTL))
 	})
+}
+
+func withBatteries(edges int) func() *topology.Topology {
+	return func() *topology.Topology {
+		net := firstEdges(edges, plan.TrustAlways)()
+		net.TrustRTC = plan.TrustAlways
+		return net
+	}
+}
+
+func TestATrustedBatteryClockMeasuresABlackout(t *testing.T) {
+	for _, edges := range []int{1, 3} {
+		t.Run(fmt.Sprint(edges, " edges"), func(t *testing.T) {
+			scriptOn(t, withBatteries(edges), 3, func(s *stage) {
+				get := s.bookForAMinute()
+				ends := s.Time().Add(time.Minute)
+				for range 2 {
+					s.cutPower(s.Others())
+					s.stepAll(2 * time.Hour)
+					s.Run(20 * time.Second)
+					s.bootAgain(s.Others()...)
+					s.Run(3 * time.Second)
+				}
+				s.Run(ends.Sub(s.Time()) - 100*time.Millisecond)
+				s.expectRead(get, call.Unavailable, "just short of its ttl")
+				s.Run(5 * time.Second) // Each blackout is measured up to 2 s short.
+				s.expectRead(get, call.NotFound, "after its ttl")
+			})
+		})
+	}
+}
+
+func TestAnotherMachinesBatteryClockMeasuresNothing(t *testing.T) {
+	for name, wiped := range map[string]bool{"the disk is moved": false, "a backup's copy is taken": true} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, withBatteries(3), 2, func(s *stage) {
+				s.bookForAMinute()
+				s.Run(2 * time.Second)
+				s.cutPower(s.Others())
+				if m := s.Move(holder); wiped {
+					m.Disk.Wipe()
+				}
+				s.Check.Excuse(holder)
+				s.stepAll(2 * time.Hour)
+				s.bootAgain(s.Others()...)
+				if s.Run(20 * time.Second); s.Check.Edge(holder).Live != 1 {
+					s.fatalf("it has ended early")
+				}
+			})
+		})
+	}
 }

@@ -21,6 +21,9 @@ type Clock struct {
 	id    unit.StopwatchID
 	zero  time.Duration // the true time at which the monotonic clock would have read zero
 
+	batteryAtFirst time.Duration // what the battery clock showed when the world began
+	batteryReadAt  time.Duration // the true time at which the process is next given that clock's reading
+
 	slew      int64 // how much the wall clock gains, in parts a million
 	slewSince time.Duration
 }
@@ -48,6 +51,11 @@ func (c *Clock) Read() unit.Instant {
 		Wall: c.world.Time().Add(c.Skew + c.Off()),
 		Mono: unit.Mono(ran + ran*c.Drift/million),
 	}
+}
+
+// battery is what the battery clock shows. It runs through a loss of power and a freeze, drifts as the monotonic clock does, and nothing sets it.
+func (c *Clock) battery() time.Duration {
+	return (c.batteryAtFirst + c.world.now + c.world.now/million*time.Duration(c.Drift)).Truncate(time.Second)
 }
 
 // when is the true time at which a timer rings that is set now for a monotonic reading.

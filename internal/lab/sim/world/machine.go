@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"headroom/internal/core/clock"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -168,6 +169,19 @@ func (m *Machine) ring() {
 	}
 }
 
+// readBattery does as the daemon does, though only in a step that the process takes anyway.
+func (m *Machine) readBattery() {
+	if m.world.now < m.Clock.batteryReadAt {
+		return
+	}
+	m.Clock.batteryReadAt = m.world.now + clock.BatteryPeriod
+	if p, reads := m.Process.(interface {
+		ReadBattery(time.Duration, unit.Mono)
+	}); reads {
+		p.ReadBattery(m.Clock.battery(), m.Clock.Read().Mono)
+	}
+}
+
 func (m *Machine) step() {
 	w, p := m.world, m.Process
 	w.Steps++
@@ -176,6 +190,7 @@ func (m *Machine) step() {
 	m.inbox, m.stepping = m.spare, true
 
 	p.Advance(m.Clock.Read())
+	m.readBattery()
 	for i := range batch {
 		if i > 0 && w.MidStep != nil {
 			w.MidStep(m)

@@ -37,7 +37,7 @@ func (m *Machine) Start() error {
 		m.marks = map[disk.LogID][]byte{}
 		m.Clock.startAt(w.now - Span{0, time.Minute}.Draw(w.Rand))
 	}
-	m.wakeAt, m.alarmAt = never, never
+	m.wakeAt, m.alarmAt, m.Clock.batteryReadAt = never, never, 0
 	p, err := w.Open(m.boot(effects{m}, rand.New(rand.NewPCG(w.Rand.Uint64(), w.Rand.Uint64()))))
 	if err != nil {
 		return err
