@@ -77,3 +77,23 @@ func TestRefusedDemandCountsEachTenantsIDAndEachGroupOnce(t *testing.T) {
 		t.Errorf("%d kbps count as refused", *refused)
 	}
 }
+
+func TestRefusedDemandCountsAGroupOnceHoweverItsMembersNameIt(t *testing.T) {
+	c := letting{}.start(t)
+	var members []string
+	for range 3 {
+		members = append(members, c.must(0, c.reserve("tv", mbps, inGroup("news"))).ID)
+	}
+	c.setDown(spare, true)
+	c.within(time.Second, "the edge hears", func() bool { return c.share(0, spare).Down })
+	refused := c.refusedOn(spare)
+	for _, id := range members {
+		joins := c.reserve("alt", 8*mbps)
+		joins.Options = []call.Option{{Group: "sport"}}
+		rejected(t, c.ask(0, joins), call.LinkDown, "spare", "")
+		rejected(t, c.ask(0, call.Request{Op: call.Modify, ID: id, Path: "alt"}), call.LinkDown, "spare", "")
+	}
+	if c.Run(15 * time.Second); *refused != 9*mbps {
+		t.Errorf("%d kbps count as refused", *refused)
+	}
+}

@@ -126,7 +126,7 @@ func (d *Desk) rejectWhole(r *call.Request, trial *charge.Trial) *call.Answer {
 		}
 	}
 	a := w.Refuse(now, trial.Asker, d.Quota.Touch)
-	d.waits.lacking, d.replaced = w.Needs, charge.Holding{}
+	d.waits.lacking, d.replaced, d.asker = w.Needs, charge.Holding{}, trial.Asker
 	d.batch.failed, d.refused = trial.Quota.Blame(now, a)
 	return d.withSubject(&r.Parts[d.batch.failed], a)
 }

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -290,7 +291,7 @@ func (c *choice) listNeeds(was *charge.Holding) {
 
 // rejectChoice answers with the reason why a choice does not fit, and fetches quota for its retry.
 func (d *Desk) rejectChoice(k book.Key, c *choice) *call.Answer {
-	d.refused = c.Rate
+	d.refused, d.asker = c.Rate, cmp.Or(book.GroupOf(c.Text, &c.Entry), k) // A group's members would share one stream.
 	if c.refusal != nil {
 		d.waits.lacking = nil
 		return c.refusal

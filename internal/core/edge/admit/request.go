@@ -3,8 +3,6 @@ package admit
 import (
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/commitlog"
@@ -173,7 +171,7 @@ func (d *Desk) send(t call.Ticket, r *call.Request, a *call.Answer) {
 func (d *Desk) countRejection(r *call.Request, a *call.Answer) *call.Answer {
 	unmet := a.Reason == call.LinkFull && !neverFits(a) || a.Reason == call.CutOff || a.Reason == call.LinkDown || a.Reason == call.Kept // The other reasons ask for a retry, and blame no link.
 	if s := d.Quota.LinkNamed(a.Link); s != nil && unmet {
-		s.Refused.Add(d.Clock.Mono(), askerOf(r), max(0, d.refused-d.replaced.RateOn(s)))
+		s.Refused.Add(d.Clock.Mono(), d.asker[0], max(0, d.refused-d.replaced.RateOn(s)))
 	}
 	if r.Op == call.Reserve && d.Mode().InDoubt {
 		d.reply = *a
@@ -182,15 +180,6 @@ func (d *Desk) countRejection(r *call.Request, a *call.Answer) *call.Answer {
 	}
 	d.Rejects[a.Reason]++
 	return a
-}
-
-// askerOf is the same for a request and its retries, and for the members of a group, since those would share one stream.
-func askerOf(r *call.Request) uint64 {
-	tenant := xxh3.HashString(string(r.Tenant))
-	if r.Group != "" {
-		return xxh3.HashStringSeed(r.Group, ^tenant)
-	}
-	return xxh3.HashStringSeed(r.ID, tenant)
 }
 
 // screen refuses what is malformed or too much, before anything is looked up.

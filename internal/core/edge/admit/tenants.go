@@ -43,7 +43,7 @@ func (d *Desk) deniedRoute(tenant *plan.Tenant, r *routes.Route) *call.Answer {
 	case slices.ContainsFunc(paths, tenant.MayBook):
 		return nil
 	case len(paths) == 0:
-		return d.deny("the links of tenant %s must be the whole of one of this edge's paths or protections; name the path instead", tenant.ID)
+		return d.deny("the links of tenant %s must be the whole of one of this edge's paths or protections; name the path instead, in a Modify if the reservation is live", tenant.ID)
 	}
 	return d.deny("tenant %s may not book path %q; its paths are %.400s", tenant.ID, paths[0], strings.Join(tenant.Paths, ", "))
 }
