@@ -262,6 +262,9 @@ func (s *search) page(finds []find) (*v1.ListResponse, error) {
 			break
 		}
 	}
+	if s.stranded { // An edge of 0.8.0 lists them all.
+		page.Reservations = slices.DeleteFunc(page.Reservations, func(r *v1.Reservation) bool { return !r.Stranded })
+	}
 	return page, nil
 }
 

@@ -130,3 +130,14 @@ func TestASearchSharesItsTokensWithGatewaysOfTheLastRelease(t *testing.T) {
 		t.Errorf("the search gave %v, %v", page, err)
 	}
 }
+
+func TestASearchForTheStrandedLeavesOutWhatElseAnOlderEdgeLists(t *testing.T) {
+	d, err := client.NewDirectory(&v1.Directory{Nodes: []*v1.DirectoryNode{{Id: "a", Url: "127.0.0.1:1"}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	page, err := d.Search(t.Context(), &v1.ListRequest{Stranded: true}, func(*client.Node) (client.Invoker, error) { return echoing{}, nil })
+	if err != nil || len(page.Reservations) > 0 {
+		t.Errorf("the search gave %v, %v", page, err)
+	}
+}

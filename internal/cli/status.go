@@ -110,20 +110,30 @@ func areNotRunning(ctx context.Context, nodes []*v1.Address) bool {
 	return err == nil
 }
 
-func printProblem(w io.Writer, p *v1.Problem) {
+func printProblem(w io.Writer, p *v1.Problem, all bool) {
 	heading := "Note"
 	if p.Critical {
 		heading = "CRITICAL"
 	}
-	fmt.Fprintf(w, "%s: %s\n  %s\n\n", heading, p.Text, p.Remedy)
+	fmt.Fprintf(w, "%s: %s\n  %s\n", heading, p.Text, p.Remedy)
+	switch {
+	case len(p.AllNamed) == 0:
+	case all:
+		fmt.Fprintf(w, "  All of them: %s.\n", strings.Join(p.AllNamed, ", "))
+	default:
+		fmt.Fprintln(w, "  --all shows every name.")
+	}
+	fmt.Fprintln(w)
 }
 
 // printCutOff leaves out the tables, which would show a healthy cluster as dead.
-func printCutOff(w io.Writer, c *v1.GetClusterResponse) error {
-	printProblem(w, c.Problems[0])
+func printCutOff(w io.Writer, c *v1.GetClusterResponse, all bool) error {
+	printProblem(w, c.Problems[0], all)
 	t := newTable(w, "NOT IN ITS REACH", "API")
-	for _, n := range c.Unreached[:min(len(c.Unreached), statusLinks)] {
-		t.row(n.Id, n.Url)
+	for i, n := range c.Unreached {
+		if all || i < statusLinks {
+			t.row(n.Id, n.Url)
+		}
 	}
 	return t.end()
 }
@@ -150,7 +160,7 @@ func healthsInWords(nodes []*v1.EdgeSummary) string {
 func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 	fmt.Fprintf(w, "Topology version %d, seen from %s.\n", c.PlanVersion, c.SeenFrom)
 	if c.CutOff {
-		return printCutOff(w, c)
+		return printCutOff(w, c, all)
 	}
 	var edges, machines []*v1.EdgeSummary
 	releases, costs := map[string]int{}, map[v1.PowerLoss]int{}
@@ -189,10 +199,7 @@ func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 		return limit
 	}
 	for _, p := range c.Problems[:show(len(c.Problems), statusProblems, "problems")] {
-		if all && p.AllNamed != nil {
-			p.Remedy += "\n  All of them: " + strings.Join(p.AllNamed, ", ") + "."
-		}
-		printProblem(w, p)
+		printProblem(w, p, all)
 	}
 	if !all {
 		troubledFirst(c.Stewards, func(s *v1.Steward) bool { return s.Leader == "" })
@@ -242,7 +249,11 @@ func printTotals(w io.Writer, c *v1.GetClusterResponse) {
 	}
 	line("Frozen", c.FrozenLinks > 0, fmt.Sprintf("%s, on %d of the links", roundedRate(c.FrozenKbps), c.FrozenLinks), int(c.LinkCount)-int(c.MatchingLinks), "links")
 	s := c.GetStranded()
-	line("Stranded", s.GetReservations() > 0, fmt.Sprintf("%s of the reservations, with %s", wholeNumber(s.GetReservations()), roundedRate(s.GetKbps())), int(s.GetUnknownEdges()), "edges")
+	stranded := wholeNumber(s.GetReservations()) + " of the reservations"
+	if !slices.ContainsFunc(c.Edges, func(e *v1.EdgeSummary) bool { return e.Stranded > 0 && e.StrandedKbps == 0 }) { // An edge of 0.8.0 gives only the count.
+		stranded += ", with " + roundedRate(s.GetKbps())
+	}
+	line("Stranded", s.GetReservations() > 0, stranded, int(s.GetUnknownEdges()), "edges")
 }
 
 func releaseInWords(release string) string {

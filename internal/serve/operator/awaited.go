@@ -23,36 +23,40 @@ func waitProblems(c *v1.GetClusterResponse) []edgeProblem {
 	}
 	slices.Sort(homes)
 	slices.Sort(backups)
+	forHomes, homes := reachHomes(c, slices.Compact(homes))
+	forBackups, backups := reachBackups(c, slices.Compact(backups))
 	return []edgeProblem{{
 		has:  func(e *v1.EdgeSummary) bool { return e.AwaitedHome != "" },
 		text: "These edges have started, and wait for their home stewards", cost: "They admit and renew nothing meanwhile.", critical: true,
-		remedy: func([]string) string { return reachHomes(c, slices.Compact(homes)) },
+		remedy: fixed(forHomes + placement.SomeOf(homes) + "."), alsoNamed: labelled("steward", ifCutShort(homes)),
 	}, {
 		has:  func(e *v1.EdgeSummary) bool { return len(e.AwaitedBackups) > 0 },
 		text: "These edges wait for their backups' copies of their logs", cost: "They admit and renew nothing meanwhile.", critical: true,
 		remedy: func(names []string) string {
-			return fmt.Sprintf("%s Otherwise give up each edge's copies, as with 'headroom attest %s'. Whatever only they have is lost, and the old quota is fenced.",
-				reachBackups(c, slices.Compact(backups)), attestTarget(c, topology.EdgePrefix, edgeTarget(names[:1], ""))) // A wider target may vouch for members.
+			return fmt.Sprintf("%s%s. Otherwise give up each edge's copies, as with 'headroom attest %s'. Whatever only they have is lost, and the old quota is fenced.",
+				forBackups, placement.SomeOf(backups), attestTarget(c, topology.EdgePrefix, edgeTarget(names[:1], ""))) // A wider target may vouch for members.
 		},
+		alsoNamed: labelled("backup", ifCutShort(backups)),
 	}}
 }
 
-func reachHomes(c *v1.GetClusterResponse, homes []string) string {
+// reachHomes returns the start of a sentence, and the stewards with which it ends.
+func reachHomes(c *v1.GetClusterResponse, homes []string) (string, []string) {
 	isLed := func(name string) bool {
 		return slices.ContainsFunc(c.Stewards, func(s *v1.Steward) bool { return s.Id == name && s.Leader != "" })
 	}
 	if unled := slices.DeleteFunc(slices.Clone(homes), isLed); len(unled) > 0 {
-		return "They go on by themselves once these stewards have leaders: " + placement.SomeOf(unled) + "."
+		return "They go on by themselves once these stewards have leaders: ", unled
 	}
-	return "If this lasts, mend the network between them and the members of " + placement.SomeOf(homes) + "."
+	return "If this lasts, mend the network between them and the members of ", homes
 }
 
 // reachBackups advises powering up only the backups that were asked and do not answer.
-func reachBackups(c *v1.GetClusterResponse, backups []string) string {
+func reachBackups(c *v1.GetClusterResponse, backups []string) (string, []string) {
 	if dark := slices.DeleteFunc(silent(c.Edges), func(name string) bool { return !slices.Contains(backups, name) }); len(dark) > 0 {
-		return "Power up or reconnect " + placement.SomeOf(dark) + "."
+		return "Power up or reconnect ", dark
 	}
-	return "See that these backups run, reach them, and can read their disks: " + placement.SomeOf(backups) + "."
+	return "See that these backups run, reach them, and can read their disks: ", backups
 }
 
 // fenceProblems are about the running edges that have a fence. They need more than an edge's summary has.

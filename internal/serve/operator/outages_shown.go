@@ -27,7 +27,7 @@ func outageProblems(p *plan.Plan) (problems []*v1.Problem) {
 	if edges := placement.Isolated(p); len(edges) > 0 {
 		problems = append(problems, &v1.Problem{
 			Text:   "The outages leave no circuits for some paths of " + placement.SomeOf(edges) + ". Those admit and extend nothing, and their reservations are stranded.",
-			Remedy: remedy, Critical: true,
+			Remedy: remedy, Critical: true, AllNamed: ifCutShort(edges),
 		})
 	}
 	var down []string
@@ -37,12 +37,13 @@ func outageProblems(p *plan.Plan) (problems []*v1.Problem) {
 		}
 	}
 	if len(down) > 0 {
-		problems = append(problems, &v1.Problem{Text: "These are out of service, so paths avoid them: " + placement.SomeOf(down) + ".", Remedy: remedy})
+		problems = append(problems, &v1.Problem{Text: "These are out of service, so paths avoid them: " + placement.SomeOf(down) + ".", Remedy: remedy, AllNamed: ifCutShort(down)})
 	}
 	if links := placement.RoutedAround(p); len(links) > 0 {
 		problems = append(problems, &v1.Problem{
-			Text:   fmt.Sprintf("These links are down, and 'route --down' has taken them out of the paths: %s.", placement.SomeOf(links)),
-			Remedy: "Once they are mended, apply the whole network. A cluster that is given the inventory itself keeps a list of what is down: see 'headroom outage'.",
+			Text:     fmt.Sprintf("These links are down, and 'route --down' has taken them out of the paths: %s.", placement.SomeOf(links)),
+			Remedy:   "Once they are mended, apply the whole network. A cluster that is given the inventory itself keeps a list of what is down: see 'headroom outage'.",
+			AllNamed: ifCutShort(links),
 		})
 	}
 	return problems

@@ -38,7 +38,7 @@ func findProblems(c *v1.GetClusterResponse, more ...edgeProblem) (problems []*v1
 			continue
 		}
 		names = slices.Compact(names) // A draining node may be listed twice.
-		problem := &v1.Problem{Text: kind.text + ": " + placement.SomeOf(names) + ". " + kind.cost, Remedy: kind.remedy(names), Critical: kind.critical, AllNamed: ifCutShort(names)}
+		problem := &v1.Problem{Text: kind.text + ": " + placement.SomeOf(names) + ". " + kind.cost, Remedy: kind.remedy(names), Critical: kind.critical, AllNamed: slices.Concat(ifCutShort(names), kind.alsoNamed)}
 		if kind.freezes && !horizon.IsZero() {
 			problem.Text += " It returns by itself soon after " + horizon.Format(time.RFC3339) + "."
 		}
@@ -55,6 +55,14 @@ func ifCutShort(names []string) []string {
 		return nil
 	}
 	return names
+}
+
+// labelled tells a remedy's names from those of the edges that its problem is about.
+func labelled(kind string, names []string) (all []string) {
+	for _, name := range names {
+		all = append(all, kind+" "+name)
+	}
+	return all
 }
 
 // falseLast is a key for sorting.
@@ -107,6 +115,11 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse, silent []string) *v1.Pr
 			p.Text += " " + part.state + ": " + placement.SomeOf(part.members) + "."
 		}
 	}
+	// A steward has too few members for those lists to be cut short.
+	powerUp := func(nodes []string) string {
+		p.AllNamed = ifCutShort(nodes)
+		return placement.SomeOf(nodes)
+	}
 	missing := len(s.Voters)/2 + 1 - (len(s.Voters) - len(s.Dark) - len(s.Lost))
 	refound := fmt.Sprintf("'headroom refound %s' attests that most of its members are gone for good, and starts it afresh.", topology.ShellWord(s.Id))
 	attest := fmt.Sprintf("'headroom attest %s' attests that the waiting members' disks lost nothing and were not cloned, and lets them go on.", attestTarget(c, topology.StewardPrefix, topology.ShellWord(s.Id)))
@@ -114,40 +127,42 @@ func leaderless(s *v1.Steward, c *v1.GetClusterResponse, silent []string) *v1.Pr
 	// The replica that named the members may itself have been replaced while it was down.
 	// Even beside steward machines an edge may be a member, until they have taken over or once they are draining.
 	others := slices.DeleteFunc(slices.Clone(silent), func(name string) bool { return slices.Contains(s.Voters, name) })
-	unlessReplaced := refound
-	if len(others) > 0 {
-		unlessReplaced = fmt.Sprintf("power up or reconnect %s, which may have replaced those members and be leading it. If it has no leader even then, or they are gone for good too, %s",
-			placement.SomeOf(others), refound)
+	unlessReplaced := func() string {
+		if len(others) == 0 {
+			return refound
+		}
+		return fmt.Sprintf("power up or reconnect %s, which may have replaced those members and be leading it. If it has no leader even then, or they are gone for good too, %s",
+			powerUp(others), refound)
 	}
-	lastResort := "make sure that their machines are off. Then " + unlessReplaced
+	lastResort := func() string { return "make sure that their machines are off. Then " + unlessReplaced() }
 	switch dark := placement.SomeOf(s.Dark); {
 	case len(s.Voters) == 0 && len(others) == 0:
 		p.Remedy = "No replica is left. " + refound
 	case len(s.Voters) == 0:
 		p.Text += " No node that answers holds a replica of it."
-		p.Remedy = fmt.Sprintf("Power up or reconnect the nodes that may: %s. If their disks are lost, %s", placement.SomeOf(others), refound)
+		p.Remedy = fmt.Sprintf("Power up or reconnect the nodes that may: %s. If their disks are lost, %s", powerUp(others), refound)
 	case s.Forgetful && missing <= 0:
 		p.Text += " Other nodes remember decisions that none of its replicas has, as when disks are put back or cloned."
 		p.Remedy = refound
 		if away := slices.Concat(s.Dark, others); len(away) > 0 {
-			p.Remedy = fmt.Sprintf("Power up or reconnect %s, which may have them. If that does not help, %s", placement.SomeOf(away), refound)
+			p.Remedy = fmt.Sprintf("Power up or reconnect %s, which may have them. If that does not help, %s", powerUp(away), refound)
 		}
 	case missing > len(s.Dark) && len(others) > 0:
 		p.Remedy = fmt.Sprintf("Power up or reconnect %s, which may have replaced those members. If too few replicas are left even then, %s",
-			placement.SomeOf(slices.Concat(others, s.Dark)), refound)
+			powerUp(slices.Concat(others, s.Dark)), refound)
 	case missing > len(s.Dark):
 		p.Remedy = "Too few replicas are left. " + refound
 	case missing > 0:
 		p.Remedy = fmt.Sprintf("Power up at least %d of %s, or reconnect %s to them. If they run, see whether its log says that they are on another release. "+
-			"If their disks are lost, %s", missing, dark, c.SeenFrom, unlessReplaced)
+			"If their disks are lost, %s", missing, dark, c.SeenFrom, unlessReplaced())
 	case len(s.Waiting) > 0 && len(s.Dark) > 0:
-		p.Remedy = fmt.Sprintf("Power up %s; one may be enough. Otherwise %s%s, and the members that do not answer are gone for good too (%s), %s", dark, attest, oldCopy, dark, lastResort)
+		p.Remedy = fmt.Sprintf("Power up %s; one may be enough. Otherwise %s%s, and the members that do not answer are gone for good too (%s), %s", dark, attest, oldCopy, dark, lastResort())
 	case len(s.Waiting) > 0:
-		reach := "check that they reach each other's peer ports."
+		reach, otherwise := "check that they reach each other's peer ports.", lastResort()
 		if (len(s.Lost) > 0 || len(s.Voters) == 1) && len(silent) > 0 {
-			reach = fmt.Sprintf("power up or reconnect %s: with so few replicas left, they ask every node.", placement.SomeOf(silent))
+			reach = fmt.Sprintf("power up or reconnect %s: with so few replicas left, they ask every node.", powerUp(silent)) // These include the others.
 		}
-		p.Remedy = "After a planned move, 'headroom attest all' finishes it. If they have only rebooted and this lasts, " + reach + " Otherwise " + attest + oldCopy + ", " + lastResort
+		p.Remedy = "After a planned move, 'headroom attest all' finishes it. If they have only rebooted and this lasts, " + reach + " Otherwise " + attest + oldCopy + ", " + otherwise
 	case len(s.Dark) > 0:
 		p.Remedy = fmt.Sprintf("Power up %s. Enough others run for an election, so check their disks too, and that they reach each other's peer ports.", dark)
 	default:
@@ -191,6 +206,7 @@ type edgeProblem struct {
 	has               func(*v1.EdgeSummary) bool
 	text, cost        string
 	remedy            func(names []string) string
+	alsoNamed         []string // The remedy has only some of these.
 	critical, freezes bool
 	machines          bool // It is about steward machines, and not edges.
 }

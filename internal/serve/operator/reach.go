@@ -114,6 +114,6 @@ func (o overview) cutOffProblem() *v1.Problem {
 			o.SeenFrom, len(r.unreached), r.asked, kind, stewards),
 		Remedy: fmt.Sprintf("Look from one of them, as with 'headroom status --edge %s', and mend the network. If they are down, power them up. "+
 			"If they are gone for good, see \"Answer a fault\" in docs/operating.md.", o.elsewhere()[0].Id),
-		Critical: true,
+		Critical: true, AllNamed: ifCutShort(leaderless),
 	}
 }

@@ -54,6 +54,9 @@ func sumStranded(c *v1.GetClusterResponse, p *plan.Plan, edges []standing) {
 	}
 }
 
+// givesOnlyCount is true of an edge of 0.8.0 that has stranded reservations, since it does not know their bandwidth.
+func givesOnlyCount(e *v1.EdgeSummary) bool { return e.Stranded > 0 && e.StrandedKbps == 0 }
+
 // strandedProblem leaves out the edges that are draining, whose reservations all read as stranded since they have no paths.
 func strandedProblem(c *v1.GetClusterResponse) edgeProblem {
 	has := func(e *v1.EdgeSummary) bool { return e.Stranded > 0 && e.Health != v1.Health_HEALTH_DRAINING }
@@ -67,7 +70,7 @@ func strandedProblem(c *v1.GetClusterResponse) edgeProblem {
 	if count == 1 {
 		text = "1 reservation is stranded"
 	}
-	if rate > 0 { // An edge of 0.8.0 gives only the count.
+	if !slices.ContainsFunc(c.Edges, givesOnlyCount) {
 		text += ", with " + topology.FormatCapacity(topology.RoundCapacity(rate)) + ","
 	}
 	return edgeProblem{

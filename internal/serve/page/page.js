@@ -96,7 +96,8 @@ function showLinks(cluster, open) {
   const frozen = cluster.frozenLinks && `${rate(cluster.frozenKbps)} on ${counted(cluster.frozenLinks, "link")}`;
   fill("frozen", `frozen by silent edges or fences: ${total(frozen, unheard && `for the links of ${counted(unheard, "steward")}`)}`);
   const { reservations, kbps, unknownEdges } = cluster.stranded ?? { unknownEdges: cluster.edges.length };
-  fill("stranded", `stranded: ${total(reservations && `${counted(reservations, "reservation")} of ${rate(kbps)}`, unknownEdges && `for ${counted(unknownEdges, "edge")}`)}`);
+  const weighed = cluster.edges.every((edge) => !edge.stranded || edge.strandedKbps); // an edge of 0.8.0 gives only the count
+  fill("stranded", `stranded: ${total(reservations && counted(reservations, "reservation") + (weighed ? ` of ${rate(kbps)}` : ""), unknownEdges && `for ${counted(unknownEdges, "edge")}`)}`);
   fill("shown", cluster.matchingLinks ? `Showing ${count(cluster.links.length)} of ${counted(cluster.matchingLinks, "link")}.` : "No link to show.",
     unheard ? ` This leaves out the links of ${counted(unheard, "steward")} with no leader in reach.` : "");
   byId("more").hidden = cluster.links.length >= cluster.matchingLinks;

@@ -228,6 +228,9 @@ func TestWhatIsNotKnownIsNotShownAsNothing(t *testing.T) {
 	c.Edges = append(c.Edges, &v1.EdgeSummary{Id: "b", Health: v1.Health_HEALTH_SILENT, Rejects: &v1.Rejects{}}, &v1.EdgeSummary{Id: "c", Health: v1.Health_HEALTH_NO_PATH, Rejects: &v1.Rejects{}})
 	wantAll(t, render(t, look, ""), "fences: unknown for the links of 1 steward<", "stranded: 2 reservations of 5 Gbps, and unknown for 1 edge<",
 		"leaves out the links of 1 steward", "leaves out 1 edge", "1 no-path")
+
+	c.Edges[2].Stranded = 1 // An edge of 0.8.0 gives no bandwidth.
+	wantAll(t, render(t, look, ""), "stranded: 2 reservations, and unknown for 1 edge<")
 }
 
 func TestEachListThatIsCutShortCanBeShownWhole(t *testing.T) {
