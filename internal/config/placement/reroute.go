@@ -29,7 +29,7 @@ func (d *draft) reroute() error {
 		d.next.Links[id].Out, d.next.Links[id].Lineup = false, 0
 	}
 	if d.next.Inventory == nil {
-		d.next.Outages, d.next.RoutedAt = nil, 0
+		d.next.Outages, d.next.Detours, d.next.RoutedAt = nil, nil, 0
 		return nil
 	}
 	d.next.RoutedAt = max(d.next.RoutedAt, plan.FirstFounding)

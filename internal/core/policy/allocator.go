@@ -83,7 +83,7 @@ func (a *Allocator) Remove(node unit.NodeID) {
 func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order) ([]Order, unit.Mono) {
 	l := &a.link
 	wasFull := l.full
-	a.stirred = a.stirred || max(b.Pool, 0) != l.pool || b.Capacity != l.capacity
+	a.stirred = a.stirred || max(b.Pool, 0) != l.pool || b.Capacity != l.capacity || b.Owed > 0
 	l.capacity, l.pool, l.free = b.Capacity, max(b.Pool, 0), a.Free(b)
 	l.unfenced = max(b.Capacity-b.Fenced, 0)
 	l.sharers = max(sharers, len(a.edges), 1)
@@ -115,7 +115,7 @@ func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order
 	}
 
 	a.orders = orders
-	next := a.rebalanceIfDue(now, a.serve(), eased)
+	next := a.rebalanceIfDue(now, a.serve()+b.Owed, eased)
 	a.stirred = next != unit.Never
 	for _, s := range a.ordered {
 		s.ordered = false

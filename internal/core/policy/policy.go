@@ -161,6 +161,7 @@ type Books struct {
 	Capacity unit.Kbps // the figure being drained to, if that is lower
 	Fenced   unit.Kbps
 	Pool     unit.Kbps // negative while the link is draining
+	Owed     unit.Kbps // what Fenced includes beyond the pool, and must get from the edges' slack
 }
 
 // Order is a line that an Allocator wants sent to one edge, once its Grant is committed.

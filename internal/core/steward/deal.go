@@ -186,6 +186,7 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 	} else if !fresh {
 		return
 	}
+	l.detours.noteReport(s)
 	holder, quota := t.holder(s), a.Total(line.Link).Quota()
 	taken := min(max(line.Used, 0), quota)
 	holder.recalled = holder.recalled && !fresh
@@ -215,6 +216,7 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 func (l *leader) deal(now unit.Mono) unit.Mono {
 	d := &l.dealing
 	d.behind = false
+	l.reviewReported()
 	for turn := l.site.Pacer.LongTurn(promptDeals * dealCost); ; {
 		switch {
 		case d.due.Len() == 0 && d.timed.Next() > now && d.all == nil:
@@ -252,8 +254,9 @@ func (l *leader) dealLink(now unit.Mono, t *allocation) {
 			}
 		}
 	}
-	fenced := link.Frozen()
+	fenced := l.frozen(link)
 	books := policy.Books{Capacity: link.Capacity, Fenced: fenced, Pool: link.Capacity - link.Quota - fenced}
+	books.Owed = max(fenced-link.Frozen()-link.Pool(), 0)
 	withheld := l.keepTurns(t, books)
 	books.Fenced, books.Pool = books.Fenced+withheld, books.Pool-withheld
 	orders, next := t.allocator.Allocate(now, books, t.sharers, l.dealing.orders[:0])
@@ -263,7 +266,7 @@ func (l *leader) dealLink(now unit.Mono, t *allocation) {
 	for _, o := range l.dealing.orders {
 		holder := t.holders[o.Node]
 		if s := holder.session; o.Grant > 0 {
-			total := l.ahead.Account(s.node).Total(link.ID).Granted + min(o.Grant, link.Pool())
+			total := l.ahead.Account(s.node).Total(link.ID).Granted + min(o.Grant, max(link.Pool()-l.detours.byLink[link.ID], 0))
 			l.grant(s, link.ID, total)
 		}
 		holder.advice = o.Advice

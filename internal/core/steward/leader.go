@@ -67,6 +67,7 @@ type leader struct {
 
 	allocations map[unit.LinkID]*allocation
 	dealing     dealing
+	detours     detours
 }
 
 type heldMessage struct {
@@ -80,7 +81,7 @@ func newLeader(site *Site, g Group, term unit.Term, ahead *ledger.Ledger, zero t
 	return &leader{
 		site: site, group: g, name: wire.Group{Steward: g.ID(), Generation: g.Generation()}, term: term,
 		ahead: ahead, zero: zero, done: ahead.Applied,
-		sessions: map[unit.NodeID]*session{}, allocations: map[unit.LinkID]*allocation{},
+		sessions: map[unit.NodeID]*session{}, allocations: map[unit.LinkID]*allocation{}, detours: newDetours(),
 	}
 }
 

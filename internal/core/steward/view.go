@@ -26,6 +26,9 @@ func (s *Steward) View(holders bool) view.Steward {
 			Link: k.ID, Capacity: k.Capacity, Quota: k.Quota, Fenced: k.Frozen(), Unknown: k.Unknown, Pool: k.Pool(),
 			Down: l.State(k.ID).DownIn(s.site.Plan),
 		}
+		if s.leader != nil {
+			v.Links[i].Detoured = s.leader.detours.byLink[k.ID]
+		}
 		links[k.ID] = &v.Links[i]
 	}
 	v.Forfeits = l.Forfeits()

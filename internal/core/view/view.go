@@ -109,6 +109,9 @@ type Link struct {
 	Silent   unit.Kbps   `pb:"8"` // A leader finds this much of Quota held by edges that do not answer.
 	Down     bool        `pb:"9"`
 	Holders  []Holder    `pb:"10"` // Listed only on request.
+
+	// Detoured is what a leader withholds for edges that have not heard of a reroute. It may be more than the Pool.
+	Detoured unit.Kbps `pb:"60" since:"8"`
 }
 
 // Holder is an edge's quota on a link, or a fence.

@@ -14,7 +14,11 @@ func (s *Service) historyOf(current, next *plan.Plan) plan.History {
 	if !current.Allows(plan.GrowthFeatures) {
 		return nil
 	}
+	diff := placement.Compare(current, next)
+	if len(diff) == 0 && len(next.Detours) < len(current.Detours) {
+		return next.History // This follows every reroute, and would crowd the rest out.
+	}
 	now, _ := s.now()
-	deed := plan.Deed{Version: next.Version, At: unit.TimeOf(now), Author: next.Author, Summary: placement.Compare(current, next).Summary()}
+	deed := plan.Deed{Version: next.Version, At: unit.TimeOf(now), Author: next.Author, Summary: diff.Summary()}
 	return append(slices.Clip(next.History), deed)
 }

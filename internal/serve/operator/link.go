@@ -110,14 +110,16 @@ func describeLink(p *plan.Plan, books *view.Steward, l view.Link) *v1.Link {
 	if l.Unknown > 0 {
 		frozen = l.Silent + held - l.Quota
 	}
+	pool := max(planned.Capacity-held, 0)
+	detoured := min(l.Detoured, pool)
 	return &v1.Link{
 		Id:           planned.Name,
 		Steward:      p.Stewards[planned.Steward].Name,
 		CapacityKbps: float64(planned.Capacity),
 		ReservedKbps: float64(reserved),
 		SlackKbps:    float64(held - frozen - reserved),
-		PoolKbps:     float64(max(planned.Capacity-held, 0)),
-		FrozenKbps:   float64(frozen),
+		PoolKbps:     float64(pool - detoured),
+		FrozenKbps:   float64(frozen + detoured),
 		ExcessKbps:   float64(max(held-planned.Capacity, 0)),
 		Unknown:      l.Unknown > 0,
 		Down:         l.Down || planned.Out,

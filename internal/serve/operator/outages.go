@@ -120,7 +120,7 @@ func (s *Service) obeyOutages(ctx context.Context, orders []placement.OutageOrde
 	if err := s.liftDeclarations(ctx, p, next); err != nil {
 		return nil, err
 	}
-	if err := s.commitRoutes(ctx, next, seen, author); err != nil {
+	if err := s.commitRoutes(ctx, p, next, seen, author); err != nil {
 		return nil, err
 	}
 	out := &v1.ChangeOutagesResponse{Outages: DescribeOutages(next), PlanVersion: uint32(next.Version), Changed: next != p, Isolated: placement.Isolated(next)}
@@ -135,7 +135,8 @@ func (s *Service) obeyOutages(ctx context.Context, orders []placement.OutageOrde
 	return out, nil
 }
 
-func (s *Service) commitRoutes(ctx context.Context, next *plan.Plan, seen outageBasis, author string) error {
+func (s *Service) commitRoutes(ctx context.Context, current, next *plan.Plan, seen outageBasis, author string) error {
+	s.copyCharges(ctx, current, next)
 	if err := placement.CheckSize(next); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}

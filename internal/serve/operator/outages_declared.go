@@ -72,7 +72,7 @@ func (s *Service) followDeclared(ctx context.Context, names []string, author str
 		return r, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	if next != p {
-		err = s.commitRoutes(context.WithoutCancel(ctx), next, seen, author)
+		err = s.commitRoutes(context.WithoutCancel(ctx), p, next, seen, author)
 	}
 	r.Down = slices.DeleteFunc(names, func(name string) bool {
 		id, _ := placement.LinkNamed(next, name)
@@ -117,9 +117,11 @@ func (s *Service) liftDeclarations(ctx context.Context, current, next *plan.Plan
 	return s.declare(ctx, parts, basis{}, false)
 }
 
-// WatchDeclarations runs until ctx ends. While this node leads the Arbiter, it looks for links whose stewards disagree with the outages.
+// WatchDeclarations runs until ctx ends. While this node leads the Arbiter, it looks for links whose stewards disagree with the outages,
+// and for detours that are over.
 func (s *Service) WatchDeclarations(ctx context.Context) {
 	failures := retriedWork{s: s, what: "cannot reroute after a link-down or link-up"}
+	settling := retriedWork{s: s, what: "cannot free the room that was kept for edges' detours"}
 	for each := time.Tick(declaredPoll); ; {
 		select {
 		case <-each:
@@ -130,7 +132,11 @@ func (s *Service) WatchDeclarations(ctx context.Context) {
 		if !p.HasInventory() || !s.sightOwn(plan.Arbiter).Leading {
 			continue
 		}
-		if links := disagreeing(p, s.gather(ctx, p)); len(links) > 0 {
+		stewards := s.gather(ctx, p)
+		if len(p.Detours) > 0 {
+			settling.note(s.settleDetours(ctx, p, stewards))
+		}
+		if links := disagreeing(p, stewards); len(links) > 0 {
 			_, err := s.followDeclared(ctx, links, declaredAuthor)
 			failures.note(err)
 		}

@@ -45,7 +45,7 @@ func (s *Service) followSchedule(ctx context.Context) (time.Duration, error) {
 	case now.Before(due.Std()):
 		return min(due.Std().Sub(now), idleOutagePoll), nil
 	case s.sightOwn(plan.Arbiter).Leading:
-		return outagePoll, s.advance(ctx, p)
+		return outagePoll, s.replace(ctx, p, s.advance)
 	}
 	return outagePoll, nil
 }
@@ -55,23 +55,28 @@ func (s *Service) hostsArbiter() (hosts bool) {
 	return hosts
 }
 
-// advance commits the plan that follows one at the present time, unless that has been replaced.
-func (s *Service) advance(ctx context.Context, from *plan.Plan) error {
+// advance returns the plan that follows one at the present time.
+func (s *Service) advance(p *plan.Plan) (*plan.Plan, error) {
+	now, err := s.routingTime()
+	if err != nil {
+		return nil, err
+	}
+	return placement.Advance(p, now)
+}
+
+// replace commits a change that nobody has ordered, unless another has come first.
+func (s *Service) replace(ctx context.Context, from *plan.Plan, change func(*plan.Plan) (*plan.Plan, error)) error {
 	s.rerouting.Lock()
 	defer s.rerouting.Unlock()
 	p, seen, err := s.planInForce(ctx)
 	if err != nil || p.Rank() != from.Rank() {
 		return err
 	}
-	now, err := s.routingTime()
+	next, err := change(p)
 	if err != nil {
 		return err
 	}
-	next, err := placement.Advance(p, now)
-	if err != nil {
-		return err
-	}
-	return s.commitRoutes(ctx, next, seen, scheduleAuthor)
+	return s.commitRoutes(ctx, p, next, seen, scheduleAuthor)
 }
 
 // retriedWork logs a failure once for as long as it lasts.

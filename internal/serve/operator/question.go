@@ -49,6 +49,7 @@ const (
 
 	topicReplicasIntact // As topicIntact, but not for your edge.
 	topicDeclared       // Links have been declared down or up, so make their outages agree.
+	topicHolders        // As topicBooks, with the holders of every link.
 )
 
 // question is what one node asks another on an operator's behalf.
@@ -207,7 +208,7 @@ func (s *Service) askWithin(ctx context.Context, patience time.Duration, to unit
 // answers reports whether r has the part that q asks for.
 func (r *reply) answers(q question) bool {
 	switch q.Topic {
-	case topicBooks, topicLink:
+	case topicBooks, topicLink, topicHolders:
 		return !r.Leading || r.Books != nil
 	case topicSureBooks:
 		return r.Books != nil
@@ -240,7 +241,7 @@ func (s *Service) ServePeer(ctx context.Context, from unit.NodeID, encoded []byt
 
 func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 	switch q.Topic {
-	case topicLeader, topicBooks, topicLink:
+	case topicLeader, topicBooks, topicLink, topicHolders:
 		return s.aboutSteward(q), nil
 	case topicNode:
 		return s.aboutNode(q.Stewards), nil
@@ -336,7 +337,7 @@ func (s *Service) aboutSteward(q question) reply {
 	)
 	s.node.Do(func(c Core) {
 		r.Rank, r.Features = c.Plan().Rank(), plan.SupportedFeatures
-		books, hosted = c.Steward(q.Steward, q.Topic == topicLink)
+		books, hosted = c.Steward(q.Steward, q.Topic == topicLink || q.Topic == topicHolders)
 		states = c.LinkStates(q.Steward)
 		if q.Bequests {
 			legacy := c.Legacy(q.Steward, q.Plan)
@@ -349,7 +350,7 @@ func (s *Service) aboutSteward(q question) reply {
 		r.Replica.States = states
 	}
 	switch {
-	case r.Leading && q.Topic == topicBooks:
+	case r.Leading && (q.Topic == topicBooks || q.Topic == topicHolders):
 		r.Books = &books
 	case r.Leading && q.Topic == topicLink:
 		books.Edges = slices.DeleteFunc(books.Edges, func(e view.Standing) bool { return len(e.Condition.Refused) == 0 })

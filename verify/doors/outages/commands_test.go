@@ -77,6 +77,30 @@ func TestARoutedCutShowsInStatusAndIsNotUndoneUnasked(t *testing.T) {
 	c.Headroom("outage", "add", "river")
 }
 
+// WEST has 1 Gbps, and the dead edge's film takes 600 Mbps of that once EAST is out.
+func TestADeadEdgesTrafficIsCountedOnTheWayRound(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	reserve := func(id, edge, rate string) []string {
+		return []string{"reserve", id, "--edge", edge, "--path", "vod", "--rate", rate, "--ttl", "10m", "--wait", "1s"}
+	}
+	c.prints("EAST/east", reserve("film", "e1", "600Mbps")...)
+	c.Do(workload.Kill, "e1")
+	c.prints("have not confirmed the change", "outage", "add", "river")
+	c.refuses("WEST/west", reserve("large", "w1", "500Mbps")...)
+	c.prints("have not heard of a reroute: e1", "status")
+	c.Do(workload.Restart, "e1")
+	c.prints("WEST/west", "get", "film", "--edge", "e1")
+	c.prints("EXPIRES", reserve("rest", "w1", "350Mbps")...)
+
+	c.Headroom("release", "rest", "--edge", "w1")
+	c.Do(workload.Kill, "e1")
+	c.Headroom("outage", "add", "CROSS")
+	c.refuses("LAST/east", reserve("small", "e2", "100Mbps")...)
+	c.prints("freed", "fence", "end", "e1", "--yes")
+	c.prints("EXPIRES", reserve("small", "e2", "100Mbps")...)
+}
+
 func TestRankPutsTheWorstFailureFirst(t *testing.T) {
 	t.Parallel()
 	c := start(t)

@@ -96,13 +96,19 @@ func (t *trial) order(orders ...placement.OutageOrder) bool {
 	if err != nil || next == t.Plan() {
 		return false
 	}
-	t.propose(next)
+	t.propose(t.Rerouted(next))
 	return true
 }
 
-// scheduled returns the plan that is due because an outage's time has come, or nil.
+// scheduled returns the plan that is due because an outage's time has come or a detour is over, or nil.
 func (t *trial) scheduled() *plan.Plan {
 	if due, ever := placement.NextAdvance(t.Plan()); !ever || due > t.Time() {
+		if len(t.Plan().Detours) == 0 || t.chance(0.95) {
+			return nil
+		}
+		if next := placement.SettleDetours(t.Plan(), t.LeadersBooks(), t.Time()); next != t.Plan() {
+			return t.Unsigned(next)
+		}
 		return nil
 	}
 	next, err := placement.Advance(t.Plan(), t.Time())
@@ -110,7 +116,7 @@ func (t *trial) scheduled() *plan.Plan {
 		t.Check.Fail(check.Stuck, "the outages cannot be routed: %v", err)
 		return nil
 	}
-	return next
+	return t.Rerouted(next)
 }
 
 // endOutages ends them all in the healed cluster. It then takes the inventory away, so that what follows can edit the links.
@@ -128,7 +134,7 @@ func (t *trial) endOutages() {
 		case len(orders) > 0:
 			t.order(orders...)
 		case p.HasInventory():
-			t.propose(placement.Amend(p, func(next *plan.Plan) { next.Inventory, next.RoutedAt = nil, 0 }))
+			t.propose(placement.Amend(p, func(next *plan.Plan) { next.Inventory, next.Detours, next.RoutedAt = nil, nil, 0 }))
 		default:
 			return ""
 		}

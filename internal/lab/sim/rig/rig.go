@@ -33,10 +33,11 @@ type Cluster struct {
 	// Originals are the machines whose nodes have been given to others.
 	Originals []*world.Machine
 
-	closed  map[*world.Machine]bool // Its log ends with a synced close record.
-	folders []*plan.Plan            // the plan that each node's folder was made with
-	cuts    map[route]int
-	waiting map[call.Ticket]asked
+	closed   map[*world.Machine]bool // Its log ends with a synced close record.
+	folders  []*plan.Plan            // the plan that each node's folder was made with
+	cuts     map[route]int
+	reroutes []*plan.Plan // The cluster has made these by itself, so nobody signs them.
+	waiting  map[call.Ticket]asked
 }
 
 type route struct{ from, to unit.NodeID }

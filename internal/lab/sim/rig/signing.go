@@ -14,7 +14,7 @@ func AdminKey(token string) plan.SigningKey { return sha256.Sum256([]byte(token)
 // Sign does what a command does to the plan that it has made, unless that is signed already. It signs with the
 // newest admin's key, and brings the first key with finish-upgrade. It returns its argument.
 func (c *Cluster) Sign(next *plan.Plan) *plan.Plan {
-	if next.Seal.Version != next.Version {
+	if next.Seal.Version != next.Version && !slices.Contains(c.reroutes, next) {
 		sign(c.madeFrom(next), next)
 	}
 	return next

@@ -1,0 +1,32 @@
+package rig
+
+import (
+	"headroom/internal/config/placement"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// LeadersBooks returns what each steward's leader would tell the node that orders changes.
+func (c *Cluster) LeadersBooks() placement.Books {
+	books := make(placement.Books, len(c.Plan().Stewards))
+	for id := range books {
+		if leader, _, led := c.Leader(unit.StewardID(id)); led {
+			if v, hosted := c.Node(leader).Steward(unit.StewardID(id), true); hosted {
+				books[id] = &v
+			}
+		}
+	}
+	return books
+}
+
+// Rerouted completes a plan that outages have made of the newest, as the node that orders changes does.
+func (c *Cluster) Rerouted(next *plan.Plan) *plan.Plan {
+	placement.CopyCharges(c.Plan(), next, c.LeadersBooks())
+	return c.Unsigned(next)
+}
+
+// Unsigned marks a plan as one that the cluster makes by itself.
+func (c *Cluster) Unsigned(next *plan.Plan) *plan.Plan {
+	c.reroutes = append(c.reroutes, next)
+	return next
+}

@@ -1,0 +1,204 @@
+package rig_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/config/routing"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
+)
+
+// The east's edges take the circuit EAST, and without it WEST, which the west's always take. Its last resort is LAST.
+func twoHubs() *topology.Topology { return hubsWith() }
+
+// hubsWith takes pairs of a text and its replacement.
+func hubsWith(edits ...string) *topology.Topology {
+	net, err := routing.Parse("inventory", []byte(strings.NewReplacer(edits...).Replace(`
+max_ttl: 2m
+lease: 20s
+classes: [{id: call}, {id: tv}]
+nodes:
+  - {id: e1, edge: true, region: east}
+  - {id: e2, edge: true, region: east}
+  - {id: w1, edge: true, region: west}
+  - {id: w2, edge: true, region: west}
+  - {id: east}
+  - {id: west}
+  - {id: head}
+stewards: [{id: s1, region: a}, {id: s2, region: b}, {id: s3, region: c}]
+circuits:
+  - {id: E1, ends: [e1, east], capacity: 10Gbps}
+  - {id: E2, ends: [e2, east], capacity: 10Gbps}
+  - {id: W1, ends: [w1, west], capacity: 10Gbps}
+  - {id: W2, ends: [w2, west], capacity: 10Gbps}
+  - {id: EAST, ends: [east, head], capacity: 1Gbps}
+  - {id: WEST, ends: [west, head], capacity: 1Gbps}
+  - {id: CROSS, ends: [east, west], capacity: 10Gbps}
+  - {id: LAST, ends: [east, head], capacity: 1Gbps, metric: 10}
+services: [{id: vod, from: [head]}, {id: live, from: [head]}]
+`)))
+	if err != nil {
+		panic(err)
+	}
+	return net
+}
+
+const (
+	silentEast, liveEast, liveWest unit.NodeID = 0, 1, 2
+
+	silentUse = 400 * unit.Mbps
+)
+
+func (s *stage) orderOutage(name string, end bool) {
+	s.t.Helper()
+	next, refused, err := placement.OrderOutages(s.Plan(), []placement.OutageOrder{{Name: name, End: end}}, "noc", s.Time())
+	if err != nil || len(refused) > 0 {
+		s.fatalf("%v %v", err, refused)
+	}
+	s.enact(s.Rerouted(next))
+	s.Run(500 * time.Millisecond)
+}
+
+func (s *stage) settleDetours() {
+	if next := placement.SettleDetours(s.Plan(), s.LeadersBooks(), s.Time()); next != s.Plan() {
+		s.enact(s.Unsigned(next))
+	}
+}
+
+// roomAt books all that an edge can get, releases it again, and returns how much that was.
+func (s *stage) roomAt(edge unit.NodeID) (room unit.Kbps) {
+	var ids []string
+	for {
+		r := s.request("vod", 10*unit.Mbps, time.Minute)
+		if r.Wait = 500 * time.Millisecond; s.ask(edge, r).Outcome != call.OK {
+			break
+		}
+		ids, room = append(ids, r.ID), room+r.Rate
+	}
+	for _, id := range ids {
+		s.ask(edge, call.Request{Op: call.Release, ID: id})
+	}
+	return room
+}
+
+// expectRoom demands that an edge can book all but the last twentieth of what is left of a link, and no more than that.
+func (s *stage) expectRoom(edge unit.NodeID, left unit.Kbps, when string) {
+	s.t.Helper()
+	switch room := s.roomAt(edge); {
+	case room > left:
+		s.failf(check.Overbooked, "%s, n%d books %d kbps where %d are left", when, edge, room, left)
+	case room < left-unit.Gbps/20:
+		s.failf(check.Stuck, "%s, n%d books only %d kbps where %d are left", when, edge, room, left)
+	}
+}
+
+// silenceAndCut returns what the link WEST has left beside all that the silent edge may send over it.
+func (s *stage) silenceAndCut(silence func()) (left unit.Kbps) {
+	for _, path := range []string{"vod", "live"} {
+		s.obtain(time.Second, "a film", silentEast, s.request(path, silentUse/2, 2*time.Minute))
+	}
+	s.Run(time.Second)
+	silence()
+	s.Run(100 * time.Millisecond) // No steward has missed it yet.
+	east, _ := placement.LinkNamed(s.Plan(), "EAST/east")
+	left = unit.Gbps
+	for _, l := range s.LeadersBooks()[s.Plan().Links[east].Steward].Links {
+		for _, h := range l.Holders {
+			if l.Link == east && h.Node == silentEast {
+				left -= h.Quota
+			}
+		}
+	}
+	s.orderOutage("EAST", false)
+	return left
+}
+
+func TestASilentEdgesTrafficIsCountedOnItsNewLinksUntilItIsBack(t *testing.T) {
+	scriptOn(t, twoHubs, 2, func(s *stage) {
+		var heal func()
+		left := s.silenceAndCut(func() { heal = s.Isolate([]unit.NodeID{silentEast}) })
+		s.expectRoom(liveWest, left, "after the cut")
+
+		s.settleDetours()
+		west, _ := placement.LinkNamed(s.Plan(), "WEST/west")
+		s.crashFor(2*time.Second, s.leaderOf(west))
+		s.Run(3 * time.Second)
+		s.expectRoom(liveEast, left, "under another leader")
+
+		s.orderOutage("CROSS", false)
+		s.expectRoom(liveEast, left, "on the last resort")
+		s.expectRoom(liveWest, unit.Gbps, "once the east has left the west's link")
+
+		heal()
+		s.within(5*time.Second, "the edge moves its films", func() bool {
+			v := s.Check.View(s.Machines[silentEast])
+			return v.Plan == s.Plan().Version && v.Stranded == 0
+		})
+		s.Run(time.Second)
+		s.expectRoom(liveEast, unit.Gbps-silentUse, "once the edge is back")
+		if s.settleDetours(); len(s.Plan().Detours) > 0 {
+			s.fatalf("the plan still has %+v", s.Plan().Detours)
+		}
+	})
+}
+
+func TestADeadEdgesDetourEndsWithItsQuota(t *testing.T) {
+	for name, end := range map[string]func(s *stage){
+		"at its horizon": func(s *stage) { s.Run(2*time.Minute + 25*time.Second) },
+		"by an operator's word": func(s *stage) {
+			s.Run(10 * time.Second)
+			s.Forfeit(silentEast, func() {})
+			s.Run(time.Second)
+			s.settleDetours()
+			s.Run(time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, twoHubs, 1, func(s *stage) {
+				s.expectRoom(liveWest, s.silenceAndCut(s.Machines[silentEast].PowerOff), "after the cut")
+				end(s)
+				s.expectRoom(liveWest, unit.Gbps, "at the end")
+			})
+		})
+	}
+}
+
+// An idle edge that has a link to itself holds half of it, which it must give up although nobody asks for it.
+func TestADetourTakesBackAnIdleEdgesSlack(t *testing.T) {
+	scriptOn(t, func() *topology.Topology {
+		return hubsWith("w2, edge: true, region: west", "w2", "[east, head], capacity: 1Gbps}", "[east, head], capacity: 4Gbps}")
+	}, 2, func(s *stage) {
+		s.obtain(time.Second, "a large film", silentEast, s.request("vod", unit.Gbps, 2*time.Minute))
+		s.silenceAndCut(s.Machines[silentEast].PowerOff)
+		if s.ask(liveWest, s.request("vod", 100*unit.Mbps, time.Minute)).Outcome == call.OK {
+			s.failf(check.Overbooked, "the west admits on a link that the dead edge's films fill")
+		}
+	})
+}
+
+func TestADetourMakesNobodyGiveWay(t *testing.T) {
+	scriptOn(t, twoHubs, 1, func(s *stage) {
+		sessions := s.sessions(90, "tv", "vod", 10*unit.Mbps, liveWest)
+		s.silenceAndCut(s.Machines[silentEast].PowerOff)
+		s.Run(30 * time.Second)
+		s.expectCarried("the west's television", sessions, 900*unit.Mbps)
+		s.expectRoom(liveEast, 0, "on a link that is really overfull")
+	})
+}
+
+func TestAnEdgeAdmitsNothingOnAPathThatOutagesCutOff(t *testing.T) {
+	scriptOn(t, twoHubs, 1, func(s *stage) {
+		s.obtain(time.Second, "a film", liveWest, s.request("vod", unit.Mbps, time.Minute))
+		s.orderOutage("W1", false)
+		if a := s.ask(liveWest, s.request("vod", unit.Mbps, time.Minute)); a.Reason != call.LinkDown {
+			s.fatalf("the answer is %+v", a)
+		}
+		s.orderOutage("W1", true)
+		s.obtain(time.Second, "an admit after the repair", liveWest, s.request("vod", unit.Mbps, time.Minute))
+	})
+}
