@@ -157,6 +157,8 @@ An entry that is **superseded** describes a design that is gone.
 - [Memory and disk of `check`, `init` and `list`](command-memory.md)
 - [The commands at 10,000 edges and 1.5 million reservations](commands-at-scale.md)
 - [Routes from an inventory, and rehearsing a change](inventories.md)
+- [The cluster knows its outages](outages.md)
+- [Room for a silent edge's detour](a-silent-edges-detour.md)
 - [Renaming, removing and forgetting links](renaming-links.md)
 
 ## Operators and credentials

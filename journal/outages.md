@@ -1,0 +1,80 @@
+# The cluster knows its outages
+
+## The problem
+
+What was down lived in an operator's shell history. A model tester applied a cut with `route --down`, and found it nowhere in `status`. A colleague's next `apply` booked traffic back onto the cut fibre, and asked nothing.
+After `link-down` on a ring, even a top-class call was refused although the other way round was empty. An alarm system's role could not reroute, and nothing could be planned.
+
+Most of this design was first built in commit 17c7af15, which was never released. Unless a figure is given, the alternatives below are arguments, and were not built.
+
+## Outages are part of the plan
+
+Paths are a function of the inventory, the list of outages and the time at which the plan was routed. The Arbiter's leader computes it outside the core, and commits an ordinary change.
+
+| Choice | The alternative, and why not |
+| --- | --- |
+| The leader routes. | If the command did, the role `operate` could propose any plan, and a planned start would need a process of the operator's. |
+| A planned start is a commit. | Edges could switch by their clocks, even cut off. But each would hold every future set of paths, and one that missed a cancellation would switch alone. |
+| The inventory is in the plan, compressed, and in a change only if it differs. | In the Arbiter's ledger it would cost edges nothing, but a refounding would lose it. An outline leaves it out. |
+| The plan says when it was routed. | With the clock of whoever runs `apply`, a retry could show another difference, and a fast clock would start a maintenance. |
+| A path with no circuits left keeps its usual links, which are down. | Removing it, as `route --down` does, tells callers that their request is invalid, and sessions give up. |
+| Each alarm is an outage, and its hold is an end time. | Counting in the gateway would tie Alertmanager to one gateway, and lose the count with it. |
+| A link records what line-ups take beside its capacity. | A reroute moves line-ups, and so changes capacities. With the sum fixed, the admin's signature still covers it. |
+
+## A cluster without an inventory
+
+`route --down` labels the links that it avoids, since two plans alone cannot tell a forgotten cut from a repair. The first version asked only if a file put some links back while it took others out.
+That spared a repair the question, and let through the very case that had been reported: a colleague applies the whole network. Now every return to service asks. The price is a `--yes` in each repair.
+
+## link-down
+
+We wanted one way to say that something is down, and weighed three.
+
+| Design | Outcome |
+| --- | --- |
+| The command orders an outage instead. | It would then need the Arbiter. `link-down` works with only the link's steward, which matters most when a cut has split the cluster. |
+| The command does both, or falls back. | A caller of the API, a command that is interrupted, and a link that was down before the inventory came would each leave a link down with no reroute. |
+| The steward's word stays the truth, and the Arbiter's leader copies it into the list. | Chosen. The node that takes the order prompts the leader, which also compares every 5 s. A late or repeated prompt does no harm, since the leader asks the steward itself. |
+
+For a moment the link is down and the paths have not changed, so reservations read as stranded. `outage end` must declare such a link up first, or the outage would come back.
+`link-up` ends only what `link-down` made. Otherwise a script that follows a flapping port would end a maintenance.
+
+## Which of apply's guards a reroute needs
+
+| Guard | For a reroute |
+| --- | --- |
+| The checks of the node that commits: memory, size, and a cluster of one that is fenced | They apply, since it is the same commit. |
+| An order takes effect at most once | The first version fetched a new basis for every retry, so an order with an unknown outcome could undo a later one. Now it is repeated only while the plan has not moved. |
+| A change must outlast the Arbiter's members | The command saves the plan in the cluster's folder, or sees it on another node. It also names the edges that lack it. An alarm and the schedule have no such check, but both are repeated. |
+| Renames, removals, and files that look cut short | They cannot arise, since no link comes or goes. |
+| The question before reservations are stranded | A cut has happened already. `--dry-run` gives the figures. |
+
+`apply` itself needed one more: moving a circuit out of a duct that is cut puts it back in service, so that asks.
+
+## Ranking failures
+
+A dry run for each of 1,450 failures would route the network twice and rehearse every edge. `outage rank` routes once for each, on all cores, and rehearses only the edges that the failure touches, against the load of all.
+A test holds each figure to that of the full dry run, on random meshes.
+
+## What it takes
+
+`benchmarks/reroute` takes a core router out, which changes every edge's paths. These runs had four cores of a busy machine.
+
+| Fleet | Every edge has the paths | All has moved | `outage rank` |
+| --- | --- | --- | --- |
+| 100 edges and 560 links, real processes, 300 reservations each | 322 to 456 ms | 524 to 922 ms | 0.6 s |
+| 200 edges and 1,040 links, the same | 907 to 1,650 ms | 2.2 to 3.3 s | 2.0 s |
+| 400 edges and 2,000 links, real processes, 90 each | The four cores could not keep 410 processes answering. | | 17 s |
+| The same, simulated, with hops of 2 to 3 ms | 61 ms after the proposal | 161 to 184 ms | 3.4 s, without asking the edges |
+
+The real runs were made before a reroute [copied charges](a-silent-edges-detour.md). Routing the cut takes 16 ms at 400 edges. The inventory is 7.8 kB of a plan of 156 kB.
+On all 32 cores, commit 17c7af15 had 400 real edges on their new paths in 456 to 753 ms. That run has not been repeated.
+
+## What the checker had wrong
+
+Two chaos seeds in 300 failed with `unbacked-quota` in the step that adopted an outage. We first suspected the stewards, which we had just changed.
+Chaos had added an edge with a `protect` list, which no inventory has. The edge rightly moved to it, and the checker allowed that only for a link that had been declared down. It now takes an outage for a cut too.
+
+## What is left out
+
+No room is kept ahead of a planned outage, and classes do not take turns across edges. Commit 17c7af15 has both, and its journal has their figures. They caused 29 of its 101 failing seeds, as needless refusals, so they need rebuilding.
