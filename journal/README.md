@@ -126,7 +126,8 @@ An entry that is **superseded** describes a design that is gone.
 - [An edge's own path, beside a bare server](one-wake-up.md)
 - [Time: a lower bound, and whether to trust it](time.md)
 - [A clock that nothing slews](slewed-clocks.md)
-- [Living with a wrong clock](wrong-clocks.md)
+- [Living with a wrong clock](wrong-clocks.md): **partly superseded** by the next
+- [Only stopwatches free capacity](only-stopwatches-free-capacity.md)
 - [Giving the edge's parts types of their own](parts-of-the-edge.md): **superseded** by [Continue or break](continue-or-break.md)
 
 ## Ports and connections
