@@ -16,16 +16,22 @@ import (
 // It is the last thing that a trial does.
 func (t *trial) comeback() {
 	const ttl = 15 * time.Second
-	p, id := t.Plan(), unit.LinkID(t.rand.IntN(len(t.Plan().Links)))
-	link := p.Links[id]
-	if link.Capacity == 0 || len(link.Sharers) < 2 || len(t.dark) > 0 || !p.Allows(plan.GrowthFeatures) || t.Check.Violation() != nil {
+	p := t.Plan()
+	ids := slices.DeleteFunc(t.rand.Perm(len(p.Links)), func(id int) bool { return p.Links[id].Capacity == 0 || len(p.Links[id].Sharers) < 2 })
+	if len(ids) == 0 || len(t.dark) > 0 || !p.Allows(plan.GrowthFeatures) || t.Check.Violation() != nil {
 		return
 	}
+	id, link, unlimited := unit.LinkID(ids[0]), p.Links[ids[0]], t.chance(0.6)
 	t.awaitUnused(id)
 	order := t.rand.Perm(len(link.Sharers))
 	one, other := link.Sharers[order[0]], link.Sharers[order[1]]
 	t.impose(func(net *topology.Topology) {
 		net.MaxTTL = ttl
+		for i := range net.Classes {
+			if unlimited { // A tight limit leaves the first class its room by itself.
+				net.Classes[i].UpTo = plan.Whole
+			}
+		}
 		for i := range net.Edges {
 			net.Edges[i].TrustDisk = plan.TrustNever
 		}
@@ -36,7 +42,7 @@ func (t *trial) comeback() {
 	if len(p.Classes) > 0 {
 		r.Class = p.Classes[len(p.Classes)-1].Name
 	}
-	if len(p.Classes) < 2 || t.chance(0.4) {
+	if len(p.Classes) < 2 || t.chance(0.2) {
 		t.comeBackUnrenewed(id, r, one, other)
 	} else {
 		t.comeBackInTurn(r, one, other)
@@ -68,7 +74,7 @@ func (t *trial) comeBackInTurn(r request, viewers, callers unit.NodeID) {
 		}
 	}
 	for range 2 + t.rand.IntN(4) {
-		open(callers, request{Links: r.Links, Class: t.Plan().Classes[0].Name, Rate: r.Rate / 2, TTL: r.TTL})
+		open(callers, request{Links: r.Links, Class: t.Plan().Classes[0].Name, Rate: r.Rate, TTL: r.TTL})
 	}
 	for range 28 + t.rand.IntN(10) {
 		open(pick(t.rand, viewers, viewers, viewers, viewers, callers), r)
