@@ -13,7 +13,7 @@ Model testers ran the Kamailio example with the SDP of real phones, and six thin
 | A refresh while the edge was down hung the call up. | The gateway said 5012, and the example took any failure for a refusal. |
 | No call lasted over two hours. | `rx_auth_expiry` was left at its default, and two of the example's tables forgot a call by then. |
 
-Reading the source of Kamailio 5.6.3 showed four more. None of these four was reproduced on the old example.
+Reading the source of Kamailio 5.6.3 showed four more. The new tests show the first and the last on the old example, and the other two were only read.
 
 - An `UPDATE` without SDP, which is the refresh that RFC 4028 recommends, renewed nothing.
 - After a 407, the session's id could be stored in the failed dialog, which is found first, so that the next offer opened a second session.
@@ -71,4 +71,4 @@ A first run with the default of 64 MB ran out after 634 calls, since `tm` keeps 
 
 A restarted proxy knows nothing of a call until that sends a request, so it cannot hang up one that stays silent. It would need a database for that.
 
-**Tests.** `verify/doors/rx/phones_test.go`, and `internal/serve/rx/kamailio_test.go`.
+**Tests.** `verify/doors/rx/phones_test.go`, and `internal/serve/rx/kamailio_test.go`. Of 51 new cases that were run on 0.8.0 with its example, 36 failed. Signalling over IPv6 was tried once with a script, and has no test.

@@ -21,6 +21,7 @@ func TestEachPhonesRateIsForWhatItReceives(t *testing.T) {
 	}{
 		"unequal":               {[]string{video, "b=AS:6000"}, nil, "down=6064 up=564"},
 		"only one states it":    {[]string{video, "b=AS:6000\na=sendonly"}, []string{video, "a=recvonly"}, "down=6064 up=6064"},
+		"one states zero":       {[]string{"b=AS:64", "b=AS:0"}, []string{"b=AS:64", "b=AS:38"}, "down=538 up=538"},
 		"neither states it":     {[]string{"\nb=AS:64", "", video, "a=sendrecv"}, []string{"\nb=AS:64", "", video, "b=AS:0"}, "down=208 up=208"},
 		"a session's TIAS":      {[]string{video, "a=sendrecv", "t=0", "b=TIAS:1900000\nt=0"}, nil, "down=2024 up=564"},
 		"AS beside TIAS":        {[]string{video, "b=TIAS:1900000\nb=AS:2100"}, []string{video, "b=AS:300\nb=TIAS:250000"}, "down=2164 up=364"},
