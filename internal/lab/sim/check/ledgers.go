@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 
+	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/world"
@@ -53,7 +54,7 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 			c.compare(&s.view, &v)
 		} else {
 			clear(s.opened)
-			s.lone, c.refoundedAt = nil, c.world.Time()
+			s.lone, c.refoundedAt, c.takenAtRefounding = nil, c.world.Time(), call.Ticket(len(c.ops))
 		}
 		for _, e := range v.Edges {
 			if _, known := s.opened[e.Node]; !known && e.Heard != (unit.Mark{}) {

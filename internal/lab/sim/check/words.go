@@ -25,7 +25,8 @@ func (c *Checker) Attested(m *world.Machine, fences []unit.IncarnationID) {
 			switch {
 			case in != present && (ended(in) || ended(old.keptFrom)):
 				c.handOver(old, present)
-			case ended(in): // A refounding's fence also covers what the present incarnation had before it.
+			case ended(in) && old.claim != nil && old.claim.confirmedBy < c.takenAtRefounding:
+				// A refounding's fence also covers what the present incarnation had before it, and has not confirmed since.
 				old.ordered = true
 			}
 		}

@@ -34,6 +34,12 @@ func TestAnOrderThatOutlastsABreakLeavesAReservationCountedOnce(t *testing.T) {
 		{"the next incarnation confirms it", "", func(h *history) { refound(h); order(h); goOn(h, 60) }},
 		{"with too little quota", check.EarlyReclaim, func(h *history) { refound(h); order(h); goOn(h, 49) }},
 		{"with no order", check.UnbackedQuota, func(h *history) { refound(h); goOn(h, 60) }},
+		{"it was confirmed after the refounding, whose fence then no longer covers it", check.UnbackedQuota, func(h *history) {
+			refound(h)
+			confirm(h)
+			order(h)
+			goOn(h, 60)
+		}},
 		{"it was confirmed after the order, so the break's own fence must cover it", check.UnbackedQuota, func(h *history) {
 			refound(h)
 			order(h)
