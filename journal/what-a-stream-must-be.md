@@ -10,6 +10,8 @@ I read how nats-server 2.9.10 and 2.10.29 take a message before choosing anythin
 
 ## Keeping the order
 
+**This choice is superseded** by [Sending events ahead](sending-ahead.md), since it could not keep up over a link of 10 ms.
+
 The plan was to demand a bounded stream, so that no event could be refused in the middle of a page. **That guess was wrong.** `max_bytes` only reserves room against other reservations. The server compares what an account really uses with its limit at every message, so an unbounded neighbour can still have one event refused and the next taken.
 A server that is no longer the leader also drops a message without any answer. No setting of a stream makes sending ahead safe.
 
@@ -60,7 +62,7 @@ On 2.10.29 the export went back once, at a change of servers, and the stream sti
 
 ## What is left
 
-- An event that is on its way while the stream is deleted and made anew gets into the new one first. The window was a page, and is now one round trip. Only the stored header above could close it.
+- An event that is on its way while the stream is deleted and made anew gets into the new one first. The window is one flight. Only the stored header above could close it.
 - A publisher that breaks the rule can go unseen, if it fills exactly the lost places of a distant stream, readers empty that before the next check, and it never publishes otherwise.
 
 ## Tests

@@ -69,3 +69,7 @@ a reader's first event needs no gap if the edge has a reused id and the sequence
 The earlier machine may still run, so its fence must cover the record, and the checker would no longer see a fence that ends too soon.
 The cause was narrower. An order to end a refounding's fence also covers what the *present* incarnation had before the refounding, and the checker noted the order only for earlier ones.
 It now marks those records too, until their own incarnation confirms them again. `TestAnOrderThatOutlastsABreakLeavesAReservationCountedOnce` has the right history beside three wrong ones.
+
+A second model found a fourth wrong history, which the old checker failed and this one passed. A record that its incarnation confirmed *between* the refounding and the order was marked too, although that fence no longer covers it.
+Now only a record that was last confirmed before the refounding is marked, and seed 111031613 still passes.
+The check of a reused id catches events that a break has lost. It does not catch a successor whose very first sequence is wrong, which the old check failed only because it failed every successor.

@@ -198,11 +198,7 @@ func (f *follower) takeBack(ctx context.Context, tail call.Gap) error {
 }
 
 func (f *follower) deliver(ctx context.Context, all []*v1.Event) error {
-	portion := call.MaxPageSize // Kept events can be more than may ever be under way.
-	if _, isStream := f.Target.(*jetStream); isStream {
-		portion = streamPortion
-	}
-	for events := range slices.Chunk(all, portion) {
+	for events := range slices.Chunk(all, call.MaxPageSize) { // Kept events can be more than may ever be under way.
 		if err := f.handOver(ctx, len(events), func(from int, use func([]Event) error) error { return f.encoder.encode(events[from:], use) }); err != nil {
 			return err
 		}

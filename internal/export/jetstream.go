@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -19,9 +20,6 @@ import (
 
 // DefaultSubject is the one for a NATS URL without a path.
 const DefaultSubject = "headroom.events"
-
-// streamPortion is how many events an edge hands over at once. Since each edge has only one on its way, many edges must fit into mostUnderWay.
-const streamPortion = 64
 
 // quickestRestart is less than a stream takes to lose events and be back, behind a connection that lasts.
 const quickestRestart = 150 * time.Millisecond
@@ -134,43 +132,75 @@ func (j *jetStream) ensureStream(ctx context.Context, streams jetstream.StreamMa
 	return name, nil
 }
 
-// Deliver sends each event only once the stream has the one before. A stream can refuse or miss any one message and take the next.
+// Deliver sends each flight only once the stream has all of the one before.
 func (j *jetStream) Deliver(ctx context.Context, events []Event) (taken int, _ error) {
 	l, err := j.line(ctx)
 	if err != nil {
 		return 0, err
 	}
 	err = j.survey(ctx, l, time.Now()) // The events must not get ahead of what the stream has lost since the last.
-	for err == nil && taken < len(events) {
-		if err = j.store(ctx, l, events[taken]); err == nil {
-			taken++
+	for began := time.Now(); err == nil && taken < len(events); {
+		next := events[taken:]
+		if !mayHurry(len(events), time.Since(began)) {
+			next = next[:1]
 		}
+		var stored int
+		stored, err = j.store(ctx, l, next)
+		taken += stored
 	}
 	return taken, endAt(ctx, l, err)
 }
 
-// store leaves the last receipt as it is unless the stream still has that too, since a new one would hide the loss.
-func (j *jetStream) store(ctx context.Context, l *natsLine, e Event) error {
-	last, synced, sentAt := j.lastReceipt(), j.syncedReceipt(), time.Now()
-	r, repeat, err := l.publish(ctx, j.subject, e)
-	switch {
-	case err != nil:
-		return err
-	case !repeat && r.Sequence <= synced.Sequence:
-		return finalError{errWiped}
-	case !repeat && r.Sequence <= last.Sequence:
-		return finalError{errForgotten}
+// store sends one flight, and returns how many of the first events a receipt now covers.
+// It leaves the last receipt as it is unless the stream still has that too, since a new one would hide the loss.
+func (j *jetStream) store(ctx context.Context, l *natsLine, events []Event) (stored int, refused error) {
+	newest, synced, sentAt := j.lastReceipt(), j.syncedReceipt(), time.Now()
+	answers, err := l.publish(ctx, j.subject, events)
+	for stored < len(answers) && answers[stored].stored() {
+		stored++
+	}
+	j.tellOfPassing(events[stored:], answers[stored:])
+	if err != nil {
+		return 0, err
+	}
+	if stored < len(answers) {
+		refused = answers[stored].err()
+	}
+	if stored == 0 {
+		return 0, refused
+	}
+	var r receipt
+	for i, a := range answers[:stored] {
+		switch {
+		case !a.Duplicate && a.Sequence <= synced.Sequence:
+			return 0, finalError{errWiped}
+		case !a.Duplicate && a.Sequence <= max(newest.Sequence, r.Sequence):
+			return 0, finalError{errForgotten}
+		case a.Sequence > r.Sequence:
+			r = l.receiptOf(a.Sequence, string(events[i].Key))
+		}
 	}
 	if err := j.survey(ctx, l, time.Now().Add(-quickestRestart)); err != nil {
-		return err
+		return 0, err
 	}
 	if time.Since(sentAt) > quickestRestart { // Another edge's receipt may be about to pass this one.
 		if err := l.inspect(ctx, r, synced); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	j.note(r)
-	return nil
+	return stored, refused
+}
+
+// tellOfPassing is given the rest of a flight, from the first event that the stream has not acknowledged.
+func (j *jetStream) tellOfPassing(events []Event, answers []answer) {
+	for i, a := range slices.Backward(answers) {
+		if a.stored() && !a.Duplicate {
+			j.log.Error("events may be out of order in the stream, which has stored one after it refused or missed an earlier one; none is lost",
+				"first", string(events[0].Key), "last", string(events[i].Key))
+			return
+		}
+	}
 }
 
 func (j *jetStream) survey(ctx context.Context, l *natsLine, after time.Time) error {

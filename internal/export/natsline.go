@@ -45,17 +45,29 @@ type natsLine struct {
 	first *jetstream.StreamInfo
 	// The stream had this sequence before the line sent anything, if nothing but the export has written to it.
 	start uint64
-	sent  atomic.Uint64
+	// It has sent so many events, and waits no more for so many of those.
+	sent, landed atomic.Uint64
+
+	sending sync.Mutex // Events go out in the order of their serial numbers.
+	pace    pace
 
 	surveying  sync.Mutex
 	surveyedAt atomic.Pointer[time.Time] // The last survey that passed began then.
 
 	mu       sync.Mutex
-	awaited  map[uint64]chan<- answer
+	awaited  map[uint64]*flight
 	answered [answersKept]struct{ serial, sequence uint64 }
 }
 
-// answer is what a stream says to an event.
+// flight is some events of one edge that are on their way together. The line's lock guards it.
+type flight struct {
+	first    uint64 // This is its first serial number.
+	answers  []answer
+	open     int           // So many have no answer yet.
+	answered chan struct{} // It is closed once none is open.
+}
+
+// answer is what a stream says to an event. The zero one stands for silence.
 type answer struct {
 	jetstream.PubAck
 	Error *jetstream.APIError
@@ -65,7 +77,7 @@ type answer struct {
 type refusal struct{ error }
 
 func dialNATS(url string, options []nats.Option) (_ *natsLine, err error) {
-	l := &natsLine{inbox: nats.NewInbox() + ".", awaited: map[uint64]chan<- answer{}}
+	l := &natsLine{inbox: nats.NewInbox() + ".", awaited: map[uint64]*flight{}}
 	l.surveyedAt.Store(new(time.Time))
 	l.usable, l.end = context.WithCancelCause(context.Background())
 	l.Conn, err = nats.Connect(url, append([]nats.Option{
@@ -106,31 +118,64 @@ func (l *natsLine) listen() error {
 	return err
 }
 
-// publish returns once the stream has stored an event, or has said that it had it before.
-func (l *natsLine) publish(ctx context.Context, subject string, e Event) (_ receipt, repeat bool, _ error) {
+// publish sends one or more of the first events, and returns an answer for each of those. Only with an error can some be silence.
+func (l *natsLine) publish(ctx context.Context, subject string, events []Event) ([]answer, error) {
 	if err := context.Cause(l.usable); err != nil {
-		return receipt{}, false, err
+		return nil, err
 	}
-	serial, answered := l.sent.Add(1), make(chan answer, 1)
+	sentAt := time.Now()
+	f, err := l.send(subject, events)
+	if err == nil {
+		err = l.await(ctx, f)
+	}
 	l.mu.Lock()
-	l.awaited[serial] = answered
-	l.mu.Unlock()
-	key := string(e.Key)
-	header := nats.Header{jetstream.MsgIDHeader: {key}, "Content-Type": {eventMedia}}
-	if err := l.PublishMsg(&nats.Msg{Subject: subject, Reply: l.inbox + strconv.FormatUint(serial, 10), Header: header, Data: e.JSON}); err != nil {
-		return receipt{}, false, err
+	for i := range f.answers {
+		delete(l.awaited, f.first+uint64(i))
 	}
-	timeout := time.NewTimer(targetTimeout)
-	defer timeout.Stop()
+	l.mu.Unlock()
+	l.landed.Add(uint64(len(f.answers)))
+	l.pace.noteFlight(f.answers, time.Since(sentAt))
+	return f.answers, err
+}
+
+// send pads each message to the size of the one before, so that a server with no room for one has none for the next.
+func (l *natsLine) send(subject string, events []Event) (*flight, error) {
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	sent := l.sent.Load()
+	count := min(len(events), l.pace.allows(sent))
+	f := &flight{first: sent + 1, answers: make([]answer, count), open: count, answered: make(chan struct{})}
+	l.sent.Add(uint64(count))
+	l.mu.Lock()
+	for i := range count {
+		l.awaited[f.first+uint64(i)] = f
+	}
+	l.mu.Unlock()
+
+	id, padding, longest := make([]string, 1), make([]string, 1), 0
+	m := &nats.Msg{Subject: subject, Header: nats.Header{jetstream.MsgIDHeader: id, "Content-Type": {eventMedia}, "Pad": padding}}
+	for i, e := range events[:count] {
+		size := len(e.Key) + len(e.JSON)
+		longest = max(longest, size)
+		m.Reply, m.Data = l.inbox+strconv.FormatUint(f.first+uint64(i), 10), e.JSON
+		id[0], padding[0] = string(e.Key), strings.Repeat("-", 1+longest-size)
+		if err := l.PublishMsg(m); err != nil {
+			return f, err
+		}
+	}
+	return f, nil
+}
+
+func (l *natsLine) await(ctx context.Context, f *flight) error {
 	select {
-	case a := <-answered:
-		return l.receiptOf(a.Sequence, key), a.Duplicate, a.err()
+	case <-f.answered:
+		return nil
 	case <-l.usable.Done():
-		return receipt{}, false, context.Cause(l.usable)
-	case <-timeout.C:
-		return receipt{}, false, nats.ErrTimeout
+		return context.Cause(l.usable)
+	case <-time.After(targetTimeout):
+		return nats.ErrTimeout
 	case <-ctx.Done():
-		return receipt{}, false, ctx.Err()
+		return ctx.Err()
 	}
 }
 
@@ -160,12 +205,22 @@ func (l *natsLine) compare(serial uint64, a answer) {
 	last.serial, last.sequence = serial, a.Sequence
 }
 
+// settle lets a later answer take the place of a refusal, which may have been another stream's.
 func (l *natsLine) settle(serial uint64, a answer) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if answered := l.awaited[serial]; answered != nil {
-		delete(l.awaited, serial)
-		answered <- a
+	f := l.awaited[serial]
+	if f == nil {
+		return
+	}
+	was := &f.answers[serial-f.first]
+	if was.Stream == "" {
+		if f.open--; f.open == 0 {
+			close(f.answered)
+		}
+	}
+	if !was.stored() {
+		*was = a
 	}
 }
 
@@ -176,6 +231,8 @@ func readAnswer(reply []byte) (a answer) {
 	}
 	return a
 }
+
+func (a answer) stored() bool { return a.err() == nil }
 
 func (a answer) err() error {
 	switch {

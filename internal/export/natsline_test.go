@@ -14,7 +14,12 @@ import (
 )
 
 // scriptedLine leads to a server that gives every event some replies, and counts the events. Its stream is S, in some domain.
-func scriptedLine(r *trial, domain string, replies ...string) (_ *natsLine, events *atomic.Int32) {
+func scriptedLine(r *trial, domain string, replies ...string) (*natsLine, *atomic.Int32) {
+	return lineTo(r, domain, func(int32) []string { return replies })
+}
+
+// lineTo leads to such a server, whose replies depend on how many events it has had.
+func lineTo(r *trial, domain string, replies func(events int32) []string) (_ *natsLine, events *atomic.Int32) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	r.check(err)
 	r.Cleanup(func() { _ = listener.Close() })
@@ -31,8 +36,7 @@ func scriptedLine(r *trial, domain string, replies ...string) (_ *natsLine, even
 			case "PING":
 				fmt.Fprint(conn, "PONG\r\n")
 			case "HPUB":
-				events.Add(1)
-				for _, reply := range replies {
+				for _, reply := range replies(events.Add(1)) {
 					fmt.Fprintf(conn, "MSG %s 1 %d\r\n%s\r\n", words[2], len(reply), reply)
 				}
 			}
@@ -56,8 +60,8 @@ func TestOnlyTheStreamsOwnAnswerCounts(t *testing.T) {
 		`{"error":{"code":503},"stream":"T"}`, fullStream, own,
 	} {
 		l, _ := scriptedLine(newTrial(t), "site", other, own, other)
-		if r, _, err := l.publish(t.Context(), DefaultSubject, Event{}); err != nil || r.Sequence != 8 || l.Flush() != nil || l.usable.Err() != nil {
-			t.Errorf("beside %s the event gets the sequence %d, with %v", other, r.Sequence, err)
+		if a, err := l.publish(t.Context(), DefaultSubject, make([]Event, 1)); err != nil || a[0].Sequence != 8 || l.Flush() != nil || l.usable.Err() != nil {
+			t.Errorf("beside %s the event gets the answer %v, with %v", other, a, err)
 		}
 	}
 }

@@ -71,6 +71,7 @@ func (l *natsLine) begin(ctx context.Context, last, synced receipt) error {
 func (l *natsLine) inspect(ctx context.Context, r, synced receipt) error {
 	name := l.first.Config.Name
 	return aboutStream(name, l.within(ctx, func(ctx context.Context) error {
+		landed := l.landed.Load() // The answer may not count any later event.
 		stream, err := l.streams.Stream(ctx, name)
 		if err != nil {
 			return err
@@ -85,6 +86,7 @@ func (l *natsLine) inspect(ctx context.Context, r, synced receipt) error {
 		if err := unready(info); err != nil {
 			return err
 		}
+		l.pace.noteStream(info, landed)
 		if err := l.disprove(ctx, info, cmp.Or(r, synced), synced); err != nil || r.Sequence <= synced.Sequence {
 			return err
 		}

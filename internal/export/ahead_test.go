@@ -1,0 +1,113 @@
+package export
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nats-io/nats.go/jetstream"
+)
+
+// roomyTarget has a stream without limits, on a quick line.
+func roomyTarget(r *trial, replies func(events int32) []string) (_ *jetStream, sent func() int32) {
+	l, events := lineTo(r, "", replies)
+	l.pace.most, l.pace.roomUntil = math.MaxInt32, math.MaxInt32
+	return &jetStream{current: l, subject: DefaultSubject, log: slog.New(slog.NewTextHandler(&r.told, nil))}, func() int32 {
+		r.check(l.Flush())
+		return events.Load()
+	}
+}
+
+func storedAt(sequence int32) []string {
+	return []string{fmt.Sprintf(`{"stream":"S","seq":%d}`, sequence)}
+}
+
+func backlog() []Event {
+	events := make([]Event, fewEvents+1)
+	for i := range events {
+		events[i].Key = []byte("c/e/" + strconv.Itoa(i+1))
+	}
+	return events
+}
+
+func TestOnlyABacklogIsSentAhead(t *testing.T) {
+	for count, want := range map[int]int32{fewEvents: 1, fewEvents + 1: fewEvents + 1} {
+		target, sent := roomyTarget(newTrial(t), func(int32) []string { return []string{fullStream} })
+		if taken, err := target.Deliver(t.Context(), backlog()[:count]); taken > 0 || err == nil || sent() != want {
+			t.Errorf("of %d events it has sent %d and taken %d, with %v", count, sent(), taken, err)
+		}
+	}
+}
+
+func TestAFewEventsAreSentAheadOnlyOnceTheyHaveTakenLong(t *testing.T) {
+	if mayHurry(10, leisure/2) || !mayHurry(10, leisure) {
+		t.Error("a distant server gets one event for each round trip, or a near one gets several")
+	}
+}
+
+func TestAThinLinkGetsNoFlightThatWouldTimeOut(t *testing.T) {
+	p := pace{roomUntil: math.MaxInt32}
+	p.noteFlight(slices.Repeat([]answer{readAnswer([]byte(storedAt(1)[0]))}, 100), targetTimeout)
+	if n := p.allows(0); n < 2 || n > 50 {
+		t.Errorf("the next flight has %d events", n)
+	}
+}
+
+func TestTheSizeAtWhichAnAccountWasFullIsALimitForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p pace
+		allowsAt := func(size uint64) int {
+			p.noteStream(&jetstream.StreamInfo{State: jetstream.StreamState{Bytes: size}}, 0)
+			p.most = 1000
+			return p.allows(0)
+		}
+		p.noteFlight([]answer{readAnswer([]byte(`{"error":{"code":400,"err_code":10002},"stream":"S"}`))}, time.Second)
+		got := []int{allowsAt(50 * largestMessage), allowsAt(20 * largestMessage), allowsAt(60 * largestMessage)}
+		time.Sleep(fullMemory)
+		if got = append(got, allowsAt(60*largestMessage)); !slices.Equal(got, []int{1, 30, 1, 1000}) {
+			t.Errorf("it allows flights of %v", got)
+		}
+	})
+}
+
+func TestKnownIssueAnEventOfABacklogCanPassOneThatWasRefused(t *testing.T) {
+	r := newTrial(t)
+	target, sent := roomyTarget(r, func(n int32) []string {
+		if n == 1 || n > fewEvents+1 {
+			return []string{fullStream}
+		}
+		return storedAt(n)
+	})
+	taken, err := target.Deliver(t.Context(), backlog())
+	if _, refused := errors.AsType[refusal](err); !refused || taken > 0 || !strings.Contains(r.told.String(), "first=c/e/1 last=c/e/201") {
+		t.Errorf("it has taken %d, with %v, and says %s", taken, err, &r.told)
+	}
+	if _, _ = target.Deliver(t.Context(), backlog()); sent() != fewEvents+2 {
+		t.Errorf("after a refusal it has sent %d events in all", sent())
+	}
+}
+
+func TestASequenceThatGoesBackWithinAFlightShowsALoss(t *testing.T) {
+	target, _ := roomyTarget(newTrial(t), func(n int32) []string { return storedAt(n%100 + 1) })
+	if taken, err := target.Deliver(t.Context(), backlog()); taken > 0 || !errors.Is(err, errForgotten) {
+		t.Errorf("it has taken %d, with %v", taken, err)
+	}
+}
+
+func TestAStreamsOwnAnswerOutweighsARefusalThatCameFirst(t *testing.T) {
+	f := &flight{first: 1, answers: make([]answer, 2), open: 2}
+	l := &natsLine{awaited: map[uint64]*flight{1: f, 2: f}}
+	for _, reply := range []string{fullStream, storedAt(8)[0], fullStream} {
+		l.settle(1, readAnswer([]byte(reply)))
+	}
+	if f.answers[0].Sequence != 8 || f.open != 1 {
+		t.Errorf("the flight is %+v", f)
+	}
+}
