@@ -107,7 +107,8 @@ An entry that is **superseded** describes a design that is gone.
 - [A note on Release](a-note-on-release.md)
 - [Asking the Rx peer about a doubtful call](asking-the-rx-peer.md)
 - [Exporting events](exporting.md): **partly superseded** by [What a NATS stream must be](what-a-stream-must-be.md)
-- [What a NATS stream must be](what-a-stream-must-be.md)
+- [What a NATS stream must be](what-a-stream-must-be.md): **partly superseded** by [Sending events ahead](sending-ahead.md)
+- [Sending events ahead to a NATS stream](sending-ahead.md)
 - [A notice for every lost tail](a-notice-for-every-tail.md)
 - [A role for exports](a-role-for-exports.md)
 - [The Debian package, and discovery](package.md)
