@@ -71,7 +71,7 @@ type trial struct {
 	lonely       bool          // some plan has left a node without peers
 	lostData     bool          // some disk has lost something
 	noted        bool          // a node has made a note in the present step
-	fastestWall  time.Duration // No wall clock has been further ahead.
+	fastestWall  time.Duration // No process has read a wall clock with a greater gross error ahead.
 	fewestVoters int           // that any steward has had
 	rosters      map[founding]view.Steward
 	destroyed    map[founding]bool
@@ -216,6 +216,7 @@ func (t *trial) watch(m *world.Machine) {
 		t.watchRosters(m)
 	}
 	t.custody.stepped(m)
+	t.watchLead(m)
 	if t.readClocks(m); m.Replaced() {
 		t.watchOriginal(m)
 		return
@@ -225,7 +226,6 @@ func (t *trial) watch(m *world.Machine) {
 	t.watchArbiter(m)
 	t.watchSeats(m)
 	t.watchClock(m)
-	t.watchLead(m)
 	if rig.NodeOn(m).Superseded() != nil {
 		t.counts[superseded]++
 		down := t.spell() // An operator finds it stopped.

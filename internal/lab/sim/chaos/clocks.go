@@ -52,7 +52,6 @@ func (t *trial) setStep(m *world.Machine, step, d time.Duration) {
 	t.Logf("n%d has its wall clock off by %v", m.ID, step)
 	t.saw(clockWrong)
 	m.Clock.Slew(0)
-	t.fastestWall = max(t.fastestWall, m.Clock.Step, step)
 	m.Clock.Step, t.nodes[m.ID].stepped = step, true
 	t.later(d, func() {
 		if m.Clock.Step == step {
@@ -90,7 +89,6 @@ func (t *trial) slewClock() bool {
 	rate := pick(t.rand, chronySlew, chronySlew, 500, t.rand.Int64N(chronySlew)) * pick[int64](t.rand, 1, -1)
 	t.Logf("n%d has its wall clock slewed by %d ppm", m.ID, rate)
 	m.Clock.Slew(rate)
-	t.fastestWall = max(t.fastestWall, m.Clock.Off()+2*d/1_000_000*time.Duration(rate))
 	m.Clock.Step++ // The fault has begun, though the clock has yet to show it.
 	t.nodes[m.ID].stepped = true
 	if t.chance(0.4) {

@@ -44,6 +44,7 @@ func (t *trial) bootUnconnected() bool {
 // watchLead fails a node whose time no wall clock accounts for, even with all that a stopwatch can have gained since the run began.
 // The checker alone would miss that, since it must allow for a node that believes a wall clock which is a little wrong.
 func (t *trial) watchLead(m *world.Machine) {
+	t.fastestWall = max(t.fastestWall, m.Clock.Off())
 	most := t.fastestWall + maxSkew + t.Now()/1_000_000*maxDrift + time.Millisecond
 	if lead := t.Check.View(m).Clock.Now.Sub(t.Time()); lead > most {
 		t.Check.Fail(check.RunsAhead, "the time of %v is %v ahead, and no clock has been ahead by over %v", m, lead, most)
@@ -66,7 +67,6 @@ func (t *trial) runFastAlike() {
 	reboots, slews := pick(t.rand, 0, 0.5, 1, 1), t.chance(0.3)
 	t.Logf("FAULT the wall clocks of %v run ahead by %v, slewed: %v", fast, step, slews)
 	t.counts[fastAlike]++
-	t.fastestWall += step + patience
 	for _, id := range fast {
 		if clock := &t.Machines[id].Clock; slews {
 			clock.Slew(chronySlew)

@@ -100,6 +100,10 @@ var clockBugs = []bug{
 		"edge/quota/horizon.go", "if p := &a.promise;", "if BUG { a.horizon = max(a.horizon, a.promise.until) }; if p := &a.promise;"},
 	{"a horizon is counted from the answer", check.Outlasts, "TestAnEdgeCountsAHorizonOnItsOwnStopwatch",
 		"edge/quota/horizon.go", "asked := max(p.checkInAt, a.end.AskedAt())", "asked := max(p.checkInAt, a.end.AskedAt()); if BUG { asked = q.clock.Mono() }"},
+	{"a start leaves a time that no log has heard of", check.UnbackedQuota, "TestACrashDuringAStartForgetsNoLeap",
+		"edge/runner.go", "saved := r.idle() ||", "saved := BUG || r.idle() ||"},
+	{"a battery clock goes with the disk", check.EndedEarly, "TestAnotherMachinesBatteryClockMeasuresNothing",
+		"clock/battery.go", "return s.Reading.Stopwatch == battery", "return !BUG && s.Reading.Stopwatch == battery"},
 	{"any stopwatch measures a gap", check.UnbackedQuota, byChaos,
 		"clock/sighting.go", "s.Reading.Stopwatch == r.Stopwatch &&", "(BUG || s.Reading.Stopwatch == r.Stopwatch) &&"},
 }

@@ -2,6 +2,7 @@ package rig_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/rig"
+	"headroom/internal/lab/sim/world"
 	"headroom/internal/serve/operator"
 )
 
@@ -140,7 +144,7 @@ func TestABackupsCopyHasTheSightingsThatMeasureALostDisksGap(t *testing.T) {
 		s.Run(30 * time.Second)
 		s.bootAgain(holder)
 		if s.Run(20 * time.Second); s.Check.Edge(holder).Live != 1 {
-			s.fatalf("it has ended early")
+			s.failf(check.EndedEarly, "its room has been freed")
 		}
 		s.within(10*time.Second, "it ends", func() bool { return s.Check.Edge(holder).Live == 0 })
 	})
@@ -240,9 +244,52 @@ func TestAnotherMachinesBatteryClockMeasuresNothing(t *testing.T) {
 				s.stepAll(2 * time.Hour)
 				s.bootAgain(s.Others()...)
 				if s.Run(20 * time.Second); s.Check.Edge(holder).Live != 1 {
-					s.fatalf("it has ended early")
+					s.failf(check.EndedEarly, "its room has been freed")
 				}
 			})
 		})
 	}
+}
+
+// The boot mark vouches for the log, and would for the time too, though no log has heard of its leap.
+func TestACrashDuringAStartForgetsNoLeap(t *testing.T) {
+	scriptOn(t, firstEdges(3, plan.TrustAlways), 2, func(s *stage) {
+		get := s.bookForAMinute()
+		s.Machines[holder].Stop(nil)
+		s.within(10*time.Second, "it stops", func() bool { return !s.Machines[holder].Up() })
+		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
+			return to == holder && slices.ContainsFunc(wire.Parts(m), is[*wire.Register])
+		}
+		s.Start(holder)
+		s.Run(time.Second)
+		s.stepAll(2 * time.Hour)
+		s.within(5*time.Second, "its time leaps", func() bool {
+			c := s.Check.Edge(holder).Clock
+			return c.Trusted && c.Now.Sub(s.Time()) > time.Hour
+		})
+		s.Machines[holder].Kill()
+		s.Net.Blocked = nil
+		s.bootAgain(holder)
+		s.Run(2 * time.Second)
+		s.expectRead(get, call.Unavailable, "well within its ttl")
+	})
+}
+
+func TestBeforeTheUpgradeIsFinishedARebootEndsNothingEarlyAndACrashDelaysNothing(t *testing.T) {
+	atBase := func(s *stage) {
+		config := world.Config{Sync: s.Sync, BackupSync: s.BackupSync}
+		s.Cluster = rig.NewAt(plan.BaseFeatures, firstEdges(3, plan.TrustAlways)(), config)
+	}
+	scriptOn(t, firstEdges(3, plan.TrustAlways), 1, func(s *stage) {
+		get := s.bookForAMinute()
+		s.Machines[holder].Kill()
+		s.Run(61 * time.Second)
+		s.bootAgain(holder)
+		s.expectRead(get, call.NotFound, "after a crash")
+		s.expectHeldForItsTTL(func() {
+			s.cutPower(s.Others())
+			s.stepAll(2 * time.Hour)
+			s.startAll(s.Others()...)
+		})
+	}, atBase)
 }
