@@ -99,11 +99,13 @@ func (t *trial) heal() {
 		}
 		return ""
 	})
-	if !t.longTerms() && t.chance(0.15) {
+	switch {
+	case t.longTerms():
+	case t.chance(0.15):
 		t.squeeze()
-	} else if !t.longTerms() && t.chance(0.15) {
+	case t.chance(0.15):
 		t.comeback()
-	} else if !t.longTerms() && t.chance(0.25) {
+	case t.chance(0.25):
 		t.runFastAlike()
 	}
 }

@@ -20,9 +20,9 @@ import (
 
 // In these stories an edge's stopwatch misses some time. What frees its room is whether another one ran through that.
 
-func (s *stage) stepAll(by time.Duration) {
+func (s *stage) makeAllClocksFast() {
 	for _, m := range s.Machines {
-		m.Clock.Step = by
+		m.Clock.Step = 2 * time.Hour
 	}
 }
 
@@ -52,7 +52,7 @@ func TestNodesThatBootWithFastClocksTogetherEndNothingEarly(t *testing.T) {
 	scriptOn(t, firstEdges(3, plan.TrustAlways), 3, func(s *stage) {
 		s.expectHeldForItsTTL(func() {
 			s.cutPower(s.Others())
-			s.stepAll(2 * time.Hour)
+			s.makeAllClocksFast()
 			s.startAll(s.Others()...)
 		})
 	})
@@ -87,7 +87,7 @@ func TestAMeasuredDowntimeCountsAlthoughEveryWallClockIsFast(t *testing.T) {
 		get := s.bookForAMinute()
 		ends := s.Time().Add(time.Minute)
 		s.Machines[holder].PowerOff()
-		s.stepAll(2 * time.Hour)
+		s.makeAllClocksFast()
 		s.Run(30 * time.Second)
 		s.bootAgain(holder)
 		s.Run(ends.Sub(s.Time()) - time.Second)
@@ -140,7 +140,7 @@ func TestABackupsCopyHasTheSightingsThatMeasureALostDisksGap(t *testing.T) {
 		s.Machines[holder].PowerOff()
 		s.Machines[holder].Disk.Wipe()
 		s.Check.Excuse(holder)
-		s.stepAll(2 * time.Hour)
+		s.makeAllClocksFast()
 		s.Run(30 * time.Second)
 		s.bootAgain(holder)
 		if s.Run(20 * time.Second); s.Check.Edge(holder).Live != 1 {
@@ -216,7 +216,7 @@ func TestATrustedBatteryClockMeasuresABlackout(t *testing.T) {
 				ends := s.Time().Add(time.Minute)
 				for range 2 {
 					s.cutPower(s.Others())
-					s.stepAll(2 * time.Hour)
+					s.makeAllClocksFast()
 					s.Run(20 * time.Second)
 					s.bootAgain(s.Others()...)
 					s.Run(3 * time.Second)
@@ -241,7 +241,7 @@ func TestAnotherMachinesBatteryClockMeasuresNothing(t *testing.T) {
 					m.Disk.Wipe()
 				}
 				s.Check.Excuse(holder)
-				s.stepAll(2 * time.Hour)
+				s.makeAllClocksFast()
 				s.bootAgain(s.Others()...)
 				if s.Run(20 * time.Second); s.Check.Edge(holder).Live != 1 {
 					s.failf(check.EndedEarly, "its room has been freed")
@@ -262,7 +262,7 @@ func TestACrashDuringAStartForgetsNoLeap(t *testing.T) {
 		}
 		s.Start(holder)
 		s.Run(time.Second)
-		s.stepAll(2 * time.Hour)
+		s.makeAllClocksFast()
 		s.within(5*time.Second, "its time leaps", func() bool {
 			c := s.Check.Edge(holder).Clock
 			return c.Trusted && c.Now.Sub(s.Time()) > time.Hour
@@ -288,7 +288,7 @@ func TestBeforeTheUpgradeIsFinishedARebootEndsNothingEarlyAndACrashDelaysNothing
 		s.expectRead(get, call.NotFound, "after a crash")
 		s.expectHeldForItsTTL(func() {
 			s.cutPower(s.Others())
-			s.stepAll(2 * time.Hour)
+			s.makeAllClocksFast()
 			s.startAll(s.Others()...)
 		})
 	}, atBase)
