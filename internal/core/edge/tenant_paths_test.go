@@ -58,6 +58,7 @@ func TestWhatIsNoLongerAWholePathOfATenantsMayBeEndedLoweredOrMovedButNotRenewed
 			first := c.reserve("", 8*mbps, ofTenant(ispA), overLinks("up"), lasting(time.Minute))
 			held, other := c.must(0, first), c.must(0, c.reserve("", mbps, ofTenant(ispA), overLinks("up")))
 			change(c)
+			c.expect(call.Denied, about(held, call.Extend, lasting(hour)))
 			c.reboot()
 			c.expect(call.Denied, about(held, call.Extend, lasting(hour)))
 			c.expect(call.Denied, about(held, call.Modify, toRate(9*mbps)))

@@ -79,3 +79,20 @@ func BenchmarkDemand(b *testing.B) {
 		})
 	}
 }
+
+func TestDemandFollowsAFlowOfNewAskersAsItRisesAndFalls(t *testing.T) {
+	var d Demand
+	random, second := rand.New(rand.NewPCG(1, 2)), 0
+	for _, flow := range []struct{ perSecond, percentOff int }{{1, 0}, {1000, 15}, {300, 15}, {20, 15}, {2, 0}} {
+		for began := second; second < began+300; second++ {
+			now := at(time.Duration(second) * time.Second)
+			for range flow.perSecond {
+				d.Add(now, random.Uint64(), 100)
+			}
+			sum, want := int(d.Sum(now)), 60*100*flow.perSecond
+			if second-began > 120 && max(sum-want, want-sum) > want*flow.percentOff/100 {
+				t.Fatalf("after %d s of %d askers a second, the last minute had %d, not %d", second-began, flow.perSecond, sum, want)
+			}
+		}
+	}
+}

@@ -42,7 +42,7 @@ func (n *Need) decide(now unit.Mono, k book.Key) policy.Fit {
 		v = n.Share.gauge.Decide(now, n.request(k), n.Spare)
 	}
 	if v == policy.Fits {
-		n.Share.spell.fit(n.More, n.Share.Full())
+		n.Share.spells.fit(now, n.More, n.Share.Full())
 	}
 	switch {
 	case n.More <= n.Spare:
@@ -109,7 +109,7 @@ func (w *Weighing) Refuse(now unit.Mono, k book.Key, touch func(*Share)) *call.A
 	}
 	for _, n := range w.Needs {
 		if n.Verdict.Full() {
-			retry = max(retry, n.Share.spell.refuse(now, n.More, n.Share.Full()))
+			retry = max(retry, n.Share.spells.refuse(now, n.More, n.Share.Full()))
 		}
 	}
 	return w.Needs[blame].Share.Rejection(reason, retry)

@@ -53,7 +53,7 @@ type Share struct {
 	sent    unit.Kbps  // This much of returned has left in reports, or is known to the steward.
 	carried unit.Kbps  // It had this quota under the steward's previous generation.
 	fitted  unit.Kbps  // The link is not known to fit a capacity below this. It outlasts a refounding.
-	spell   spell
+	spells  spells
 	Refused view.Demand
 }
 
