@@ -97,3 +97,17 @@ func TestRefusedDemandCountsAGroupOnceHoweverItsMembersNameIt(t *testing.T) {
 		t.Errorf("%d kbps count as refused", *refused)
 	}
 }
+
+func TestRefusedDemandCountsAnIDOnceThatAsksForOneGroupAfterAnother(t *testing.T) {
+	c := letting{}.start(t)
+	c.setDown(spare, true)
+	c.within(time.Second, "the edge hears", func() bool { return c.share(0, spare).Down })
+	refused := c.refusedOn(spare)
+	rejected(t, c.ask(0, c.reserve("alt", 8*mbps, inGroup("news"))), call.LinkDown, "spare", "")
+	for _, channel := range []string{"films", "news", "music", "sport"} {
+		rejected(t, c.ask(0, c.reserve("alt", 8*mbps, inGroup(channel), withID("box"))), call.LinkDown, "spare", "")
+	}
+	if c.Run(15 * time.Second); *refused != 16*mbps {
+		t.Errorf("%d kbps count as refused", *refused)
+	}
+}

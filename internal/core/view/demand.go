@@ -12,7 +12,7 @@ import (
 const (
 	// DemandWindow is how far back a Demand looks.
 	DemandWindow = time.Minute
-	// mostAskers bounds a Demand's memory, at 32 bytes each.
+	// mostAskers bounds a Demand's memory, at 40 bytes each.
 	mostAskers = 1024
 )
 
@@ -27,8 +27,13 @@ type Demand struct {
 	threshold unit.Kbps
 }
 
+// Asker has uniform hashes of an id and of the group that it asks to be in, or zero for none. A group's members would share
+// one stream, so they count as one asker.
+type Asker struct{ ID, Group uint64 }
+
 type ask struct {
 	asker        uint64
+	onlyID       uint64 // Zero if several have asked for the group.
 	at           unit.Mono
 	rate, weight unit.Kbps
 }
@@ -38,20 +43,37 @@ func (a *ask) isSampledAt(threshold unit.Kbps) bool {
 	return uint64(a.rate) > needed
 }
 
-// Add counts a request. The asker must be a uniform hash.
-func (d *Demand) Add(now unit.Mono, asker uint64, rate unit.Kbps) {
-	a := ask{asker, now, rate, max(rate, d.threshold)}
+// Add counts a request.
+func (d *Demand) Add(now unit.Mono, by Asker, rate unit.Kbps) {
+	a := ask{cmp.Or(by.Group, by.ID), by.ID, now, rate, max(rate, d.threshold)}
+	if by.Group != 0 {
+		d.withdraw(by)
+	}
 	if !a.isSampledAt(d.threshold) {
 		return
 	}
-	i, known := slices.BinarySearchFunc(d.asks, asker, func(a ask, asker uint64) int { return cmp.Compare(a.asker, asker) })
+	i, known := slices.BinarySearchFunc(d.asks, a.asker, func(a ask, asker uint64) int { return cmp.Compare(a.asker, asker) })
 	if known {
+		if d.asks[i].onlyID != by.ID {
+			a.onlyID = 0
+		}
 		d.asks[i] = a
 		return
 	}
 	if d.asks = slices.Insert(d.asks, i, a); len(d.asks) == mostAskers {
 		d.forget(now)
 		d.thin()
+	}
+}
+
+// withdraw drops what else an id alone has asked for. It is a plain loop, since slices.DeleteFunc takes several times as long.
+func (d *Demand) withdraw(by Asker) {
+	asks := d.asks
+	for i := range asks {
+		if asks[i].onlyID == by.ID && asks[i].asker != by.Group {
+			d.asks = slices.Delete(asks, i, i+1)
+			return
+		}
 	}
 }
 

@@ -15,13 +15,13 @@ func TestAnAskerCountsOnceUntilAMinuteAfterItsLastTry(t *testing.T) {
 	var d Demand
 	for second := range 300 {
 		now := at(time.Duration(second) * time.Second)
-		d.Add(now, math.MaxUint64, 25_000)
-		d.Add(now, 7, 64)
+		d.Add(now, Asker{ID: math.MaxUint64}, 25_000)
+		d.Add(now, Asker{ID: 7}, 64)
 		if sum := d.Sum(now); sum != 25_064 {
 			t.Fatalf("after %d s two askers count as %d", second, sum)
 		}
 	}
-	d.Add(at(310*time.Second), math.MaxUint64, 8_000)
+	d.Add(at(310*time.Second), Asker{ID: math.MaxUint64}, 8_000)
 	for _, step := range []struct {
 		after time.Duration
 		want  unit.Kbps
@@ -41,7 +41,7 @@ func TestACrowdThatRetriesIsEstimatedInBoundedMemory(t *testing.T) {
 			want = 0
 			for range askers {
 				rate := []unit.Kbps{64, 64, 64, 8_000, 8_000, 25_000, 1_000_000}[random.IntN(7)]
-				d.Add(now, random.Uint64(), rate)
+				d.Add(now, Asker{ID: random.Uint64()}, rate)
 				want += rate
 			}
 			tolerance := want / 10
@@ -53,7 +53,7 @@ func TestACrowdThatRetriesIsEstimatedInBoundedMemory(t *testing.T) {
 			}
 		}
 		d.Sum(at(time.Hour))
-		if d.Add(at(time.Hour), math.MaxUint64, 64); d.Sum(at(time.Hour)) != 64 {
+		if d.Add(at(time.Hour), Asker{ID: math.MaxUint64}, 64); d.Sum(at(time.Hour)) != 64 {
 			t.Errorf("after a crowd of %d, one small asker is not counted exactly", askers)
 		}
 	}
@@ -62,7 +62,7 @@ func TestACrowdThatRetriesIsEstimatedInBoundedMemory(t *testing.T) {
 func TestAskersThatWerePickedForTheirHashesTakeNoMoreMemory(t *testing.T) {
 	var d Demand
 	for asker := range uint64(10 * mostAskers) {
-		d.Add(at(0), asker, 1000)
+		d.Add(at(0), Asker{ID: asker}, 1000)
 	}
 	if sum := d.Sum(at(0)); d.Len() >= mostAskers || sum <= 0 {
 		t.Errorf("%d are kept, and count as %d", d.Len(), sum)
@@ -74,7 +74,7 @@ func BenchmarkDemand(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			var d Demand
 			for i := uint64(0); b.Loop(); i++ {
-				d.Add(at(time.Duration(i)*time.Microsecond), (i%askers+1)*0x9e3779b97f4a7c15, 25_000)
+				d.Add(at(time.Duration(i)*time.Microsecond), Asker{ID: (i%askers + 1) * 0x9e3779b97f4a7c15}, 25_000)
 			}
 		})
 	}
@@ -87,7 +87,7 @@ func TestDemandFollowsAFlowOfNewAskersAsItRisesAndFalls(t *testing.T) {
 		for began := second; second < began+300; second++ {
 			now := at(time.Duration(second) * time.Second)
 			for range flow.perSecond {
-				d.Add(now, random.Uint64(), 100)
+				d.Add(now, Asker{ID: random.Uint64()}, 100)
 			}
 			sum, want := int(d.Sum(now)), 60*100*flow.perSecond
 			if second-began > 120 && max(sum-want, want-sum) > want*flow.percentOff/100 {

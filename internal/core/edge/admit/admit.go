@@ -73,7 +73,7 @@ type Desk struct {
 	choices  [call.MaxOptions]choice
 	replaced charge.Holding // The reservation that it would change takes this.
 	refused  unit.Kbps      // The choice that its rejection is about has this rate.
-	asker    book.Key       // That rate counts once for this id, batch or group.
+	asker    view.Asker     // That rate counts once for it.
 	reply    call.Answer
 	batch    batch
 

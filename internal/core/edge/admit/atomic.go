@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/invariant"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 )
 
 // The parts of an atomic batch are decided by the usual handlers, in a trial. Only if all succeed are their changes made, one
@@ -126,7 +127,7 @@ func (d *Desk) rejectWhole(r *call.Request, trial *charge.Trial) *call.Answer {
 		}
 	}
 	a := w.Refuse(now, trial.Asker, d.Quota.Touch)
-	d.waits.lacking, d.replaced, d.asker = w.Needs, charge.Holding{}, trial.Asker
+	d.waits.lacking, d.replaced, d.asker = w.Needs, charge.Holding{}, view.Asker{ID: trial.Asker[0]}
 	d.batch.failed, d.refused = trial.Quota.Blame(now, a)
 	return d.withSubject(&r.Parts[d.batch.failed], a)
 }

@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"headroom/internal/core/edge/quota"
 	"headroom/internal/core/edge/routes"
 	"headroom/internal/core/policy"
+	"headroom/internal/core/view"
 )
 
 // When to try again after a rejection that no refill will cure.
@@ -291,7 +291,7 @@ func (c *choice) listNeeds(was *charge.Holding) {
 
 // rejectChoice answers with the reason why a choice does not fit, and fetches quota for its retry.
 func (d *Desk) rejectChoice(k book.Key, c *choice) *call.Answer {
-	d.refused, d.asker = c.Rate, cmp.Or(book.GroupOf(c.Text, &c.Entry), k) // A group's members would share one stream.
+	d.refused, d.asker = c.Rate, view.Asker{ID: k[0], Group: book.GroupOf(c.Text, &c.Entry)[0]}
 	if c.refusal != nil {
 		d.waits.lacking = nil
 		return c.refusal

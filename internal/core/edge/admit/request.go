@@ -171,7 +171,7 @@ func (d *Desk) send(t call.Ticket, r *call.Request, a *call.Answer) {
 func (d *Desk) countRejection(r *call.Request, a *call.Answer) *call.Answer {
 	unmet := a.Reason == call.LinkFull && !neverFits(a) || a.Reason == call.CutOff || a.Reason == call.LinkDown || a.Reason == call.Kept // The other reasons ask for a retry, and blame no link.
 	if s := d.Quota.LinkNamed(a.Link); s != nil && unmet {
-		s.Refused.Add(d.Clock.Mono(), d.asker[0], max(0, d.refused-d.replaced.RateOn(s)))
+		s.Refused.Add(d.Clock.Mono(), d.asker, max(0, d.refused-d.replaced.RateOn(s)))
 	}
 	if r.Op == call.Reserve && d.Mode().InDoubt {
 		d.reply = *a
