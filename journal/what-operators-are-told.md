@@ -43,7 +43,7 @@ Each retry was added to a sum of two fixed minutes. So 25 Mbps read as 8 to 14 G
 | Two Bloom filters by turns | When they fill, demand reads as nothing. They also cannot follow an id across a window's end. Not built. |
 | A sample by the ids' hashes, weighted by rate | Taken. A retry is sampled as its first try was, so the estimate does not depend on retries. |
 
-Each link of an edge keeps at most 1,024 ids, in 32 KB, and nothing while it refuses nothing. The sum is exact up to 896 ids. With 3,000 and 200,000 ids of mixed rates, it was within a tenth in each of 15 rounds.
+Each link of an edge keeps at most 1,024 ids, in 40 KB, and nothing while it refuses nothing. The sum is exact up to 896 ids. With 3,000 and 200,000 ids of mixed rates, it was within a tenth in each of 15 rounds.
 Counting a rejection takes 12 ns for one id, 92 ns among a thousand, and 4 ns in a flood (`BenchmarkDemand`, on a shared Xeon).
 The members of a group count once, since they would share one stream.
 
@@ -69,3 +69,32 @@ Under `strace`, an edge and a gateway made no call outside the filter while some
 
 gRPC raced a name's addresses, but the admin commands and the export's targets used other dialers, which try them in turn. All now go through `host/names`, and a test reads the source for any that does not.
 With the first address of every name dropping packets, each command that was tried took under a second, but for `retire` and an export to a webhook, which took about two.
+
+## What a second model found
+
+A model tester that had not written these changes tried them on real processes.
+
+| What it saw | Cause | What changed |
+| --- | --- | --- |
+| Beside a dead edge's frozen quota, a caller of 4 Gbps asked 94 times in 10 s, while smaller requests came and went. | A share had one spell, with the rate that it refused last. Room for 400 Mbps then ended the spell of 4 Gbps. | A share has a spell for each power of two. The same caller asked 11 times. Keeping only the largest rate would have made small callers wait a second for room that lacked only briefly. |
+| By reading, and then in a test: after one large request was refused, the link advised a whole second when it next filled, hours later. | Only room for that rate ended a spell. | Any room ends a spell whose callers have stopped asking. |
+| Five callers of one 200 Mbps group counted as 1 Gbps. | Their group was in an option. A `Modify` that keeps its group was missed too. | The count goes by the choice that was refused. |
+| In a test, a box that tried four channels counted four times. | A request with a group counted only under that group. | An entry remembers its id while no other has asked for it, and goes when that id asks for another group. Among 1,000 refused groups, that search makes a rejection take 0.6 µs to count, or 2.7 µs with `slices.DeleteFunc`. |
+| During an upgrade, `status` said that 3 Mbps of stranded reservations had 1 Mbps. | Edges of 0.8.0 give only a count. | It then gives no bandwidth. |
+| In a test, a search for the stranded returned all that an edge of 0.8.0 holds, unless the caller was the Go client. | Only the client left them out. | The search does too, once a page is made. Doing so while it reads would have let a large edge use up its 3 s. |
+
+The problems about outages, leaderless stewards and awaited nodes also had no way to show all of their names, and now do.
+
+Eighteen faults were planted in a copy, each undoing a part of the changes above, and the tests that came with the changes caught sixteen. They missed an index of paths that outlives its plan, since the test restarted the edge first,
+and a spell that never ends. Both have tests now, and so does a steady flow of new ids, which the test of the old two-minute sum had covered.
+
+These held:
+
+- A tenant could not book a part of a path, or a barred path, by a Reserve, an option, a Modify, a group, either kind of batch, a gateway, the gate or Rx. That was so in any order of links, and after a reroute, an outage, a rename, a restart and a lost disk.
+  In a rolling upgrade from 0.8.0, none of 750 requests for whole paths was denied.
+- `list --stranded` took 50 ms beside an edge with 400,000 other reservations, and 2.7 s to list them all once they were stranded. It named a paused edge, and a tenant saw only its own.
+- `rescue` took under a second where each name's first address dropped packets. `refound` took 29 s, against 4 s, since a dead process behind such a name is silent and refuses nothing. For the same reason `status` cannot tell that it is dead.
+- `retire` had once seemed to hang with such names. It does the same with plain ones: it waits, and says so, for an export that ran with `--once` and has not seen the edge's last events.
+
+One fault is older, and was not fixed. In a cluster of three, `retire` was run within half a second of another edge's losing its disk. The leader still counted the lost member as live, and removed the sound one.
+That left a pair with a lost member, which needs `refound`, as in any cluster of two. 0.8.0 does the same. With two seconds between them, the retirement succeeded.
