@@ -10,14 +10,14 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// refusedOn follows what edge 0 last told a steward of the demand that it has refused on a link.
-func (c *cluster) refusedOn(link unit.LinkID) *unit.Kbps {
+// refusedOnSpare follows what edge 0 last told a steward of the demand that it has refused on the link spare.
+func (c *cluster) refusedOnSpare() *unit.Kbps {
 	told := new(unit.Kbps)
 	c.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
 		if r, ok := m.(*wire.Report); ok && from == 0 && r.Condition != nil {
 			*told = 0
 			for _, refusal := range r.Condition.Refused {
-				if refusal.Link == link {
+				if refusal.Link == spare {
 					*told = refusal.Rate
 				}
 			}
@@ -35,7 +35,7 @@ func TestACallerThatObeysAFullLinkAsksSeldomCountsOnceAndGetsTheRoomThatComes(t 
 				big := c.must(holder, c.reserve("alt", held, inClass(class)))
 				c.fill(holder, "alt", 5*mbps, inClass(class))
 				c.Run(2 * time.Minute)
-				refused, r := c.refusedOn(spare), c.reserve("alt", 25*mbps, inClass(class))
+				refused, r := c.refusedOnSpare(), c.reserve("alt", 25*mbps, inClass(class))
 				tries := 0
 				for began := c.Now(); c.Now()-began < 90*time.Second; tries++ {
 					a := c.ask(0, r)
@@ -66,7 +66,7 @@ func TestRefusedDemandCountsEachTenantsIDAndEachGroupOnce(t *testing.T) {
 	c := letting{}.start(t)
 	c.setDown(spare, true)
 	c.within(time.Second, "the edge hears", func() bool { return c.share(0, spare).Down })
-	refused := c.refusedOn(spare)
+	refused := c.refusedOnSpare()
 	for range 3 {
 		for _, tenant := range everyTenant {
 			rejected(t, c.ask(0, c.reserve("alt", mbps, ofTenant(tenant), withID("same"))), call.LinkDown, "spare", "")
@@ -86,7 +86,7 @@ func TestRefusedDemandCountsAGroupOnceHoweverItsMembersNameIt(t *testing.T) {
 	}
 	c.setDown(spare, true)
 	c.within(time.Second, "the edge hears", func() bool { return c.share(0, spare).Down })
-	refused := c.refusedOn(spare)
+	refused := c.refusedOnSpare()
 	for _, id := range members {
 		joins := c.reserve("alt", 8*mbps)
 		joins.Options = []call.Option{{Group: "sport"}}
@@ -102,7 +102,7 @@ func TestRefusedDemandCountsAnIDOnceThatAsksForOneGroupAfterAnother(t *testing.T
 	c := letting{}.start(t)
 	c.setDown(spare, true)
 	c.within(time.Second, "the edge hears", func() bool { return c.share(0, spare).Down })
-	refused := c.refusedOn(spare)
+	refused := c.refusedOnSpare()
 	rejected(t, c.ask(0, c.reserve("alt", 8*mbps, inGroup("news"))), call.LinkDown, "spare", "")
 	for _, channel := range []string{"films", "news", "music", "sport"} {
 		rejected(t, c.ask(0, c.reserve("alt", 8*mbps, inGroup(channel), withID("box"))), call.LinkDown, "spare", "")

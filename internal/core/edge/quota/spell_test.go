@@ -34,13 +34,13 @@ func TestALinkThatFillsAgainAdvisesAShortWaitAgain(t *testing.T) {
 func TestRoomThatComesAndGoesForSmallRatesKeepsALargeOnesAdviceLong(t *testing.T) {
 	const small, large = 400 * unit.Mbps, 4000 * unit.Mbps
 	var s spells
-	for second := range time.Duration(20) {
-		now := unit.Mono(0).Add(second * time.Second)
-		if wait := s.refuse(now, large, false); wait != min(second*time.Second/10, RetryLater) {
-			t.Fatalf("after %d s the large rate is advised %v", second, wait)
+	for since := time.Duration(0); since < 20*time.Second; since += time.Second {
+		now := unit.Mono(0).Add(since)
+		if wait := s.refuse(now, large, false); wait != min(since/10, RetryLater) {
+			t.Fatalf("after %v the large rate is advised %v", since, wait)
 		}
 		if wait := s.refuse(now, small, false); wait != 0 {
-			t.Fatalf("after %d s the small rate, which has just fitted, is advised %v", second, wait)
+			t.Fatalf("after %v the small rate, which has just fitted, is advised %v", since, wait)
 		}
 		s.fit(now, small, false)
 	}
