@@ -28,12 +28,13 @@ type Service struct {
 func (s *Service) GetDirectory(_ context.Context, have *v1.GetDirectoryRequest) (*v1.GetDirectoryResponse, error) {
 	p := s.Plan()
 	answer := &v1.GetDirectoryResponse{Cluster: p.Cluster}
-	if !p.Rank().After(rankOf(have)) {
+	own := plan.Rank{Arbiter: p.Rank().Arbiter, Version: p.Version} // A directory does not say which versions were signed.
+	if !own.After(rankOf(have)) {
 		return answer, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if rankOf(s.latest) != p.Rank() {
+	if rankOf(s.latest) != own {
 		s.latest = inSlices(p, s.Pause)
 	}
 	answer.Directory = s.latest
@@ -46,7 +47,7 @@ type ranked interface {
 	GetVersion() uint32
 }
 
-// rankOf is the place of a directory's plan in the order of plans.
+// rankOf is a directory's place among the others. It cannot be compared with a plan's own rank.
 func rankOf(d ranked) plan.Rank {
 	return plan.Rank{Arbiter: unit.Generation(d.GetGeneration()), Version: plan.Version(d.GetVersion())}
 }
