@@ -24,12 +24,11 @@ type allocation struct {
 	draining     bool
 	toldEarly    bool // a line has shown a change of draining ahead of the deal, which may find it undone
 	frozen       bool
-	listed       bool      // it is in dealing.due
-	gone         bool      // the ledger no longer has the link
-	awaited      bool      // a census has said that stranded reservations wait for it
-	restoring    bool      // some edge has said that it has restored use
-	rollAt       unit.Mono // every edge was then asked whether it has any
-	relief       relief    // a limit's is kept with its link
+	listed       bool // it is in dealing.due
+	gone         bool // the ledger no longer has the link
+	awaited      bool // a census has said that stranded reservations wait for it
+	turns        turns
+	relief       relief // a limit's is kept with its link
 	alarm        work.Alarm
 }
 
@@ -257,12 +256,12 @@ func (l *leader) dealLink(now unit.Mono, t *allocation) {
 	fenced := l.frozen(link)
 	books := policy.Books{Capacity: link.Capacity, Fenced: fenced, Pool: link.Capacity - link.Quota - fenced}
 	books.Owed = max(fenced-link.Frozen()-link.Pool(), 0)
-	withheld := l.keepTurns(t, books)
-	books.Fenced, books.Pool = books.Fenced+withheld, books.Pool-withheld
+	turnsAt := l.keepTurns(now, t, books)
+	books.Fenced, books.Pool = books.Fenced+t.turns.withheld, books.Pool-t.turns.withheld
 	orders, next := t.allocator.Allocate(now, books, t.sharers, l.dealing.orders[:0])
 	l.site.Pacer.Spend(dealCost + work.Cost(len(orders))*work.Change)
 	l.dealing.orders = orders
-	l.dealing.timed.Set(&t.alarm, t, max(min(next, l.relieve(now, t)), now+1))
+	l.dealing.timed.Set(&t.alarm, t, max(min(next, turnsAt, l.relieve(now, t)), now+1))
 	for _, o := range l.dealing.orders {
 		holder := t.holders[o.Node]
 		if s := holder.session; o.Grant > 0 {
