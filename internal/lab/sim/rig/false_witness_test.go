@@ -41,12 +41,19 @@ func robbed(t *testing.T, story func(s *stage, victim unit.NodeID, ids []string)
 // besideAThief is robbed for a story that demands the proofs itself.
 func besideAThief(t *testing.T, story func(s *stage, victim unit.NodeID, ids []string)) {
 	t.Parallel()
-	for _, proven := range []bool{false, true} {
-		t.Run(fmt.Sprint("founded with proofs ", proven), func(t *testing.T) {
+	for name, founded := range map[string]struct {
+		features plan.Features
+		proven   bool
+	}{
+		"with proofs":                {plan.SupportedFeatures, true},
+		"without proofs":             {plan.SupportedFeatures, false},
+		"with proofs, in an upgrade": {plan.BaseFeatures, true},
+	} {
+		t.Run("founded "+name, func(t *testing.T) {
 			net := withMachines(1, 2, 3)()
 			net.MaxTTL, net.TrustDisk = eveningTTL, plan.TrustAlways
-			s := &stage{t: t, Cluster: rig.New(net, world.Config{Seed: 1, Sync: world.Span{Min: time.Millisecond}, BackupSync: world.Span{Min: time.Second}})}
-			s.Plan().MachinesOnly = proven
+			s := &stage{t: t, Cluster: rig.NewAt(founded.features, net, world.Config{Seed: 1, Sync: world.Span{Min: time.Millisecond}, BackupSync: world.Span{Min: time.Second}})}
+			s.Plan().MachinesOnly = founded.proven
 			s.Net.Hop, s.Net.Ordered = world.Span{Min: 2 * time.Millisecond, Max: 3 * time.Millisecond}, true
 			v := s.Play(func() {
 				s.begin()

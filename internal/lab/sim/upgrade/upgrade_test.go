@@ -59,6 +59,8 @@ type listedEvent struct {
 	Reservation listed
 }
 
+type bootMark = map[disk.LogID][]byte
+
 type cluster struct {
 	*world.World
 	t       *testing.T
@@ -67,6 +69,8 @@ type cluster struct {
 	events  map[string][]listedEvent
 	said    strings.Builder // The conversions have logged this.
 	memory  int64           // Zero means plenty.
+	marks   []bootMark      // The archive has these,
+	resumes bool            // and a process finds its machine's while this is set.
 	answer  *call.Answer
 	ticket  call.Ticket
 }
@@ -100,7 +104,9 @@ func unpack(t *testing.T, release string) *cluster {
 		Sync: quick, BackupSync: quick,
 		Open: func(b world.Boot) (world.Process, error) {
 			config := b.Config(c.folders[b.Self].Plan)
-			config.Memory = c.memory
+			if config.Memory = c.memory; c.resumes {
+				config.Boot.Marks = c.marks[b.Self]
+			}
 			return node.Open(config, b.Env, b.Logs, b.Now)
 		},
 		Answered: func(_ *world.Machine, _ call.Ticket, a *call.Answer) { c.answer = new(*a) },
@@ -109,7 +115,7 @@ func unpack(t *testing.T, release string) *cluster {
 	for i := range len(last.Edges) {
 		folder, err := nodedir.OpenNode(filepath.Join(dir, fmt.Sprint("e", i)))
 		check(t, err)
-		c.folders = append(c.folders, folder)
+		c.folders, c.marks = append(c.folders, folder), append(c.marks, readMark(folder.Dir+".mark"))
 		m := c.Add()
 		m.Clock.Step = unit.TimeOf(last.Killed.Add(time.Second)).Sub(world.Origin)
 		m.Disk.Install(c.convert(folder))
@@ -145,11 +151,11 @@ func (c *cluster) convert(folder *nodedir.Node) map[disk.LogID]disk.Contents {
 }
 
 // readMark returns the values in a boot mark's file, if there is one. Package bootmark would take it for another boot's.
-func readMark(path string) map[disk.LogID][]byte {
+func readMark(path string) bootMark {
 	const head = 13
 	file, _ := os.ReadFile(path)
 	_, rest, _ := bytes.Cut(file, []byte("\n"))
-	marks := map[disk.LogID][]byte{}
+	marks := bootMark{}
 	for len(rest) > 0 {
 		end := head + binary.LittleEndian.Uint32(rest[4:])
 		marks[disk.LogID{Kind: disk.Kind(rest[8]), N: binary.LittleEndian.Uint32(rest[9:])}], rest = rest[head:end], rest[end:]
