@@ -141,6 +141,9 @@ func callOn[A, Q any](ctx context.Context, l *line, token, method string, reques
 	answer, err := connect.NewClient[Q, A](l.http, l.url+method).CallUnary(ctx, r)
 	if failure, ok := errors.AsType[*connect.Error](err); ok {
 		message := failure.Message()
+		if failure.Code() == connect.CodeUnimplemented {
+			message = fmt.Sprintf("%s does not know this command (%s); if it runs an earlier release, upgrade every node, and then run 'headroom finish-upgrade'", l.url, message)
+		}
 		if host, secure := strings.CutPrefix(l.url, "https://"); secure && !connect.IsWireError(err) {
 			message += client.ProxyNote(host)
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/host/pki"
@@ -40,5 +41,12 @@ func TestAnUpgradeIsNotFinishedUnaskedBesideTenantsAndOlderTokens(t *testing.T) 
 		if asks != c.asks || (err == nil) != finishes || e.plan.Allows(plan.SupportedFeatures) != finishes {
 			t.Errorf("%s: it asks %q, gives %v, and leaves feature version %d", name, a.result.Hazards, err, e.plan.Features)
 		}
+	}
+}
+
+func TestANodeThatLacksACommandIsNamedWithTheRemedy(t *testing.T) {
+	_, a := newScriptedEdge(t) // Like a node of 0.8.0, it knows no outages.
+	if _, err := a.sendOutageOrder(&v1.OutageOrder{Name: "river"}); err == nil || !strings.Contains(err.Error(), "finish-upgrade") {
+		t.Errorf("an outage gives %v", err)
 	}
 }

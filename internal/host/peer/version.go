@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -31,17 +32,26 @@ func (t *Transport) protocols() (protocols []string) {
 }
 
 // ErrOtherRelease is why two nodes that share no version do not connect.
-var ErrOtherRelease = errors.New("it runs a release that shares no version of the peer protocol with this one; after finish-upgrade every node needs the new release, and the changelog says how to upgrade")
+var ErrOtherRelease = errors.New("it runs a release that shares no version of the peer protocol with this one")
+
+// otherRelease is ErrOtherRelease with its remedy.
+func (t *Transport) otherRelease() error {
+	if t.plan.Load().PredatesBase() {
+		return fmt.Errorf("%w; this node's topology is from before feature version %d, so it meets only this release. If the cluster is at that version "+
+			"and this node has lost its data, give it a new folder with 'headroom cert issue'. Otherwise the changelog says how to upgrade", ErrOtherRelease, plan.BaseFeatures)
+	}
+	return fmt.Errorf("%w; after finish-upgrade every node needs the new release, and the changelog says how to upgrade", ErrOtherRelease)
+}
 
 // explainRefusal names the cause of a handshake that failed because the two ends share no protocol.
 func (t *Transport) explainRefusal(err error, offered []string) error {
 	const noApplicationProtocol = tls.AlertError(120) // RFC 7301; crypto/tls exposes a received alert only as text
 	if remote, ok := errors.AsType[*net.OpError](err); ok && remote.Err.Error() == noApplicationProtocol.Error() {
-		return ErrOtherRelease
+		return t.otherRelease()
 	}
 	isNode := slices.ContainsFunc(offered, func(p string) bool { return strings.HasPrefix(p, protocolFamily) })
 	if isNode && !slices.ContainsFunc(offered, t.speaks) {
-		return ErrOtherRelease
+		return t.otherRelease()
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"strings"
 	"testing"
 
 	"headroom/internal/core/plan"
@@ -84,7 +85,7 @@ func TestAConvertedClusterShutsOutTheReleaseBefore(t *testing.T) {
 	older.supported = plan.BaseFeatures
 	older.Start(listeners[1], &testNode{hangUps: make(chan unit.NodeID, 16)})
 	t.Cleanup(older.Close)
-	if err := newer.Greet(t.Context(), 1); !errors.Is(err, ErrOtherRelease) {
+	if err := newer.Greet(t.Context(), 1); !errors.Is(err, ErrOtherRelease) || !strings.Contains(err.Error(), "cert issue") {
 		t.Errorf("calling it gives %v", err)
 	}
 }
