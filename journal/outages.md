@@ -36,7 +36,8 @@ We wanted one way to say that something is down, and weighed three.
 | The command does both, or falls back. | A caller of the API, a command that is interrupted, and a link that was down before the inventory came would each leave a link down with no reroute. |
 | The steward's word stays the truth, and the Arbiter's leader copies it into the list. | Chosen. The node that takes the order prompts the leader, which also compares every 5 s. A late or repeated prompt does no harm, since the leader asks the steward itself. |
 
-For a moment the link is down and the paths have not changed, so reservations read as stranded. `outage end` must declare such a link up first, or the outage would come back.
+For a moment the link is down and the paths have not changed, so reservations read as stranded. At first each also got the event for that, 80 ms before its move, and the Rx gateway judges a call at that event. An edge now waits 2 s for the reroute before it records one.
+`outage end` must declare such a link up first, or the outage would come back.
 `link-up` ends only what `link-down` made. Otherwise a script that follows a flapping port would end a maintenance.
 
 ## Which of apply's guards a reroute needs

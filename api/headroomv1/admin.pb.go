@@ -1106,9 +1106,7 @@ type SetLinkStateResponse struct {
 	// The cluster keeps an inventory, and has routed around all that is declared down.
 	Rerouted bool `protobuf:"varint,1,opt,name=rerouted,proto3" json:"rerouted,omitempty"`
 	// Why a cluster with an inventory has not done so yet. It keeps trying by itself.
-	NotRerouted string `protobuf:"bytes,2,opt,name=not_rerouted,json=notRerouted,proto3" json:"not_rerouted,omitempty"`
-	// These links are not declared down, but an outage still covers them.
-	StillOut      []string `protobuf:"bytes,3,rep,name=still_out,json=stillOut,proto3" json:"still_out,omitempty"`
+	NotRerouted   string `protobuf:"bytes,2,opt,name=not_rerouted,json=notRerouted,proto3" json:"not_rerouted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,13 +1153,6 @@ func (x *SetLinkStateResponse) GetNotRerouted() string {
 		return x.NotRerouted
 	}
 	return ""
-}
-
-func (x *SetLinkStateResponse) GetStillOut() []string {
-	if x != nil {
-		return x.StillOut
-	}
-	return nil
 }
 
 type GetOutagesRequest struct {
@@ -1566,11 +1557,10 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\bR\x04down\x12\x14\n" +
 	"\x05links\x18\x03 \x03(\tR\x05links\x12\x14\n" +
-	"\x05basis\x18\x04 \x01(\fR\x05basis\"r\n" +
+	"\x05basis\x18\x04 \x01(\fR\x05basis\"U\n" +
 	"\x14SetLinkStateResponse\x12\x1a\n" +
 	"\brerouted\x18\x01 \x01(\bR\brerouted\x12!\n" +
-	"\fnot_rerouted\x18\x02 \x01(\tR\vnotRerouted\x12\x1b\n" +
-	"\tstill_out\x18\x03 \x03(\tR\bstillOut\"\x13\n" +
+	"\fnot_rerouted\x18\x02 \x01(\tR\vnotRerouted\"\x13\n" +
 	"\x11GetOutagesRequest\"|\n" +
 	"\x12GetOutagesResponse\x12-\n" +
 	"\aoutages\x18\x01 \x03(\v2\x13.headroom.v1.OutageR\aoutages\x12!\n" +

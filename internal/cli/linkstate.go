@@ -70,7 +70,7 @@ func (a *admin) setLinkStates(links []string, down bool, state string) error {
 	if err != nil {
 		return err
 	}
-	return a.reportRerouting(done)
+	return a.reportRerouting(done, down)
 }
 
 // declaration is one steward's links, once it has taken them.
@@ -80,24 +80,34 @@ type declaration struct {
 }
 
 // reportRerouting says what a cluster with an inventory has made of some declarations.
-func (a *admin) reportRerouting(done []declaration) error {
-	var stillOut []string
+func (a *admin) reportRerouting(done []declaration, down bool) error {
 	for _, d := range done {
 		if d.NotRerouted != "" {
 			a.warn("The paths have not followed yet: " + d.NotRerouted + ". The cluster keeps trying, and 'headroom outage list' shows when they have.")
 			return nil
 		}
-		stillOut = append(stillOut, d.StillOut...)
 	}
 	if !slices.ContainsFunc(done, func(d declaration) bool { return d.Rerouted }) {
 		return nil
+	}
+	p, err := a.secureReroute()
+	if p == nil {
+		return err
+	}
+	var stillOut []string
+	for _, d := range done {
+		for _, name := range d.links {
+			if id, known := placement.LinkNamed(p, name); !down && known && p.IsOut(id) {
+				stillOut = append(stillOut, name)
+			}
+		}
 	}
 	if len(stillOut) > 0 {
 		a.warn(fmt.Sprintf("An outage still keeps paths off %s. 'headroom outage list' shows it, and 'headroom outage end' ends it.", someOf(stillOut)))
 	} else {
 		a.say("The paths have followed.\n")
 	}
-	return a.secureReroute()
+	return err
 }
 
 // declareLinks repeats an order with the basis that it first had, so that it cannot undo one that has come since.

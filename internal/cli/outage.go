@@ -194,7 +194,8 @@ func (a *admin) orderOutage(order *v1.OutageOrder) error {
 	if err := printOutages(a.talk, made.Outages); err != nil {
 		return err
 	}
-	return a.secureReroute()
+	_, err = a.secureReroute()
+	return err
 }
 
 func (a *admin) warn(warnings ...string) {
@@ -205,20 +206,20 @@ func (a *admin) warn(warnings ...string) {
 }
 
 // secureReroute does for a plan that the cluster has made what apply does for its own. It names the edges that lack the plan,
-// and sees that a refounding would find it.
-func (a *admin) secureReroute() error {
+// and sees that a refounding would find it. It returns the newest plan, if it could fetch that.
+func (a *admin) secureReroute() (*plan.Plan, error) {
 	fleet := a.reportStragglers("go on admitting on their old paths until they hear of it")
 	if fleet == nil {
-		return nil // reportStragglers has said so.
+		return nil, nil // reportStragglers has said so.
 	}
 	p, err := a.fetched.decode(fleet.Plan)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := a.record(p); err != nil {
-		return err
+		return p, err
 	}
-	return a.checkOutlasts(p, p, fleet)
+	return p, a.checkOutlasts(p, p, fleet)
 }
 
 func isolationWarning(edges []string) []string {

@@ -95,7 +95,7 @@ func (s *Service) SetLinkState(ctx context.Context, r *v1.SetLinkStateRequest) (
 	if err := s.declare(ctx, parts, given, r.Down); err != nil {
 		return nil, err
 	}
-	return s.rerouteDeclared(ctx, names, r.Down), nil
+	return s.rerouteDeclared(ctx, names), nil
 }
 
 func (s *Service) declare(ctx context.Context, parts []linkOrder, given basis, down bool) error {

@@ -30,7 +30,7 @@ const (
 )
 
 // rerouteDeclared has the Arbiter's leader look at some links that have just been declared.
-func (s *Service) rerouteDeclared(ctx context.Context, names []string, down bool) *v1.SetLinkStateResponse {
+func (s *Service) rerouteDeclared(ctx context.Context, names []string) *v1.SetLinkStateResponse {
 	if !s.node.Plan().HasInventory() {
 		return &v1.SetLinkStateResponse{}
 	}
@@ -38,25 +38,21 @@ func (s *Service) rerouteDeclared(ctx context.Context, names []string, down bool
 	defer cancel()
 	leader, err := s.arbiter(ctx)
 	if err == nil {
-		leader.reply, err = s.askPatiently(ctx, leader.from, question{Topic: topicDeclared, Links: names})
+		_, err = s.askPatiently(ctx, leader.from, question{Topic: topicDeclared, Links: names})
 	}
 	if err != nil {
 		return &v1.SetLinkStateResponse{NotRerouted: status.Convert(err).Message()}
 	}
-	out := &v1.SetLinkStateResponse{Rerouted: true}
-	if !down {
-		out.StillOut = leader.Down
-	}
-	return out
+	return &v1.SetLinkStateResponse{Rerouted: true}
 }
 
-// followDeclared makes the outages of some links agree with their stewards. The reply lists those that are then out of service.
-func (s *Service) followDeclared(ctx context.Context, names []string, author string) (r reply, _ error) {
+// followDeclared makes the outages of some links agree with their stewards.
+func (s *Service) followDeclared(ctx context.Context, names []string, author string) error {
 	s.rerouting.Lock()
 	defer s.rerouting.Unlock()
 	p, seen, err := s.planInForce(ctx)
 	if err != nil || !p.HasInventory() {
-		return r, err
+		return err
 	}
 	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		id, known := placement.LinkNamed(p, name)
@@ -65,20 +61,16 @@ func (s *Service) followDeclared(ctx context.Context, names []string, author str
 	orders, unread := s.readDeclarations(ctx, p, names)
 	now, err := s.routingTime()
 	if err != nil {
-		return r, err
+		return err
 	}
 	next, refused, err := placement.OrderOutages(p, orders, author, now)
 	if err != nil {
-		return r, status.Error(codes.FailedPrecondition, err.Error())
+		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	if next != p {
 		err = s.commitRoutes(context.WithoutCancel(ctx), p, next, seen, author)
 	}
-	r.Down = slices.DeleteFunc(names, func(name string) bool {
-		id, _ := placement.LinkNamed(next, name)
-		return !next.IsOut(id)
-	})
-	return r, cmp.Or(err, unread, errors.Join(refused...))
+	return cmp.Or(err, unread, errors.Join(refused...))
 }
 
 // readDeclarations asks the stewards' leaders, each of which shows by a commit that it still leads. It returns the orders for those that answer.
@@ -137,8 +129,7 @@ func (s *Service) WatchDeclarations(ctx context.Context) {
 			settling.note(s.settleDetours(ctx, p, stewards))
 		}
 		if links := disagreeing(p, stewards); len(links) > 0 {
-			_, err := s.followDeclared(ctx, links, declaredAuthor)
-			failures.note(err)
+			failures.note(s.followDeclared(ctx, links, declaredAuthor))
 		}
 	}
 }

@@ -279,9 +279,6 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	if q.Topic == topicDeclared {
-		return s.followDeclared(ctx, q.Links, author)
-	}
 	return reply{}, s.obey(ctx, q, author)
 }
 
@@ -300,6 +297,8 @@ func (s *Service) obey(ctx context.Context, q question, author string) error {
 		return s.forfeit(ctx, q, author)
 	case topicLinkState:
 		return s.setLinkState(ctx, q, author)
+	case topicDeclared:
+		return s.followDeclared(ctx, q.Links, author)
 	case topicIntact, topicReplicasIntact, topicPutBack, topicGiveUp:
 		return s.attestOwnDisk(ctx, q, author)
 	default:

@@ -137,6 +137,11 @@ func TestLinkDownReroutes(t *testing.T) {
 	c.await("EAST", 0, firing)
 	c.prints("EAST/east", "get", "film", "--edge", "e1")
 
+	c.Headroom("link-down", "EAST/east", "EAST/head")
+	if out := c.Headroom("link-up", "EAST/east", "EAST/head"); !strings.Contains(out, "The paths have followed") {
+		t.Errorf("link-up of both directions says: %s", out)
+	}
+
 	c.Headroom("link-down", "EAST/east")
 	c.prints("CROSS/east", "get", "film", "--edge", "e1")
 	c.Headroom("outage", "end", "EAST", "--credential", noc)

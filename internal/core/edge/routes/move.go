@@ -23,6 +23,8 @@ const (
 	longestStagger = 100 * time.Millisecond
 	// What has not moved this long after its class began is recorded as stranded.
 	movePatience = time.Second
+	// Nothing is recorded as stranded this soon after a link-down that the cluster is about to route around.
+	reroutePatience = 2 * time.Second
 
 	// A round looks for room for every move. Rounds are this far apart, or further if there are many moves.
 	roundRest   = 2 * time.Millisecond
@@ -129,7 +131,7 @@ func (r *Route) Enrol(m *Move) {
 }
 
 // assign gives a route that has just been bound to the move that it needs.
-func (w *mover) assign(r *Route, now unit.Mono) {
+func (w *mover) assign(r *Route, now unit.Mono, awaitsReroute bool) {
 	movable := r.Home != nil && !r.Home.Down
 	r.Retracting = r.listed && !r.Astray
 	unrecorded := r.Renamed || r.Retracting || r.Astray && r.stranded < r.live || !r.Astray && r.stranded > 0
@@ -140,6 +142,9 @@ func (w *mover) assign(r *Route, now unit.Mono) {
 	m := w.moveFor(r, movable)
 	if m != r.Move {
 		m.startAt = max(m.startAt, now.Add(time.Duration(m.Rank)*min(m.refillTime(), longestStagger)))
+	}
+	if m != r.Move && awaitsReroute {
+		m.startAt = max(m.startAt, now.Add(reroutePatience))
 	}
 	w.unfound = w.unfound || m != r.Move || !movable
 	w.roundAt = 0

@@ -154,7 +154,14 @@ func (rt *Router) bind(r *Route) {
 	if r.OffPath = p == nil || r.former; r.OffPath && r.Filed {
 		rt.Quota.NoteOffPath(r.Shares)
 	}
-	rt.mover.assign(r, rt.Clock.Mono())
+	rt.mover.assign(r, rt.Clock.Mono(), p != nil && rt.awaitsReroute(p))
+}
+
+// awaitsReroute reports whether a path has a link that is declared down, and has no outage yet although it will get one.
+// A caller may end its session when it reads that its reservation is stranded.
+func (rt *Router) awaitsReroute(p *path) bool {
+	isDown := func(l unit.LinkID) bool { return rt.Quota.Share(l).Down }
+	return rt.Plan.HasInventory() && !slices.ContainsFunc(p.links, rt.Plan.IsOut) && slices.ContainsFunc(p.links, isDown)
 }
 
 func (rt *Router) bindShares(r *Route) {

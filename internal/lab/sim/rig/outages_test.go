@@ -191,6 +191,35 @@ func TestADetourMakesNobodyGiveWay(t *testing.T) {
 	})
 }
 
+// The Rx gateway hangs a call up at this event.
+func TestALinkDownRecordsNothingAsStrandedUnlessTheRerouteFailsToCome(t *testing.T) {
+	scriptOn(t, twoHubs, 1, func(s *stage) {
+		strandings := func() (n int) {
+			for _, e := range s.ask(liveEast, call.Request{Op: call.ListEvents, Limit: 100}).Page.Events {
+				if e.Kind == call.Stranded {
+					n++
+				}
+			}
+			return n
+		}
+		declare := func(name string) {
+			link, _ := placement.LinkNamed(s.Plan(), name)
+			s.SetLinkDown(link, true)
+			s.Run(1200 * time.Millisecond)
+		}
+		s.obtain(time.Second, "a call", liveEast, s.request("vod", unit.Mbps, time.Minute))
+		declare("EAST/east")
+		s.orderOutage("EAST", false)
+		if s.Run(3 * time.Second); strandings() > 0 {
+			s.fatalf("a call that the reroute has moved was recorded as stranded")
+		}
+		declare("CROSS/east")
+		if s.Run(time.Second); strandings() != 1 {
+			s.fatalf("a call for which no reroute came has %d such events", strandings())
+		}
+	})
+}
+
 func TestAnEdgeAdmitsNothingOnAPathThatOutagesCutOff(t *testing.T) {
 	scriptOn(t, twoHubs, 1, func(s *stage) {
 		s.obtain(time.Second, "a film", liveWest, s.request("vod", unit.Mbps, time.Minute))
