@@ -45,12 +45,12 @@ func (a *authorization) needsNoMore(known state) bool {
 	wanted, refused := terms{}.after(a.wish)
 	fits := func(d direction) bool { return kbps(wanted[d].Kbps) <= known.legs[d].Kbps }
 	claimed := a.wish.covered && refused == nil && fits(up) && fits(down)
-	return (claimed || len(a.wish.components) == 0) && known.isActive() && time.Until(known.ends()) > grace
+	return (claimed || len(a.wish.components) == 0) && time.Until(known.sureUntil()) > grace
 }
 
 // carryOn grants a request that the edge has not recorded, for the time that the reservations are known to have left.
 func (a *authorization) carryOn(known state) *result {
-	return &result{code: diameter.Success, lifetime: max(min(a.until(known.ends()), a.ttl)-grace, time.Second)}
+	return &result{code: diameter.Success, lifetime: max(min(a.until(known.sureUntil()), a.ttl)-grace, time.Second)}
 }
 
 // changeFrom returns nil if somebody else has changed the reservations since they were read.

@@ -23,6 +23,12 @@ type edgeClock struct {
 	best reading
 }
 
+func (c *edgeClock) when(t time.Time) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.best.when(t)
+}
+
 // shows takes the time at which the edge has just answered.
 func (c *edgeClock) shows(t time.Time) reading {
 	c.mu.Lock()

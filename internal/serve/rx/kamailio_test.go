@@ -1,6 +1,7 @@
 package rx
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -107,5 +108,26 @@ func TestARestartedProxysSessionTakesThePlaceOfItsCallsLast(t *testing.T) {
 		w.holds(10, 10)
 		p.hearsNothing()
 		other.hearsNothing()
+	})
+}
+
+// Its file leaves out the time for which it was down, so the call would seem to last for that much longer.
+func TestARestartedGatewayStatesNoLifetimeUntilItHasHeardFromTheEdge(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "notebook")
+	kept := func(c *Config) { c.Notebook = path }
+	inWorld(t, 1, func(w *world) {
+		first := w.gateway(kept)
+		first.call()
+		first.stop()
+		w.edge.become(dead)
+		w.pass(lifetime / 2)
+		p := w.gateway(kept).connect(proxy)
+		p.gets(diam.UnableToComply, p.AAR(theCall))
+		w.edge.become(well)
+		w.pass(longestBackoff)
+		w.edge.become(dead)
+		if left := p.gets(diam.Success, p.AAR(theCall)).Lifetime(); left > lifetime/2-longestBackoff {
+			w.Errorf("the lifetime is %v", left)
+		}
 	})
 }

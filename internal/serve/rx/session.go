@@ -32,11 +32,12 @@ type session struct {
 	replies []reply // Only the running job uses these.
 }
 
-// state is what the gateway knows of a session, and what it has still to do about it. All of its times but halved are on the monotonic clock.
+// state is what the gateway knows of a session, and what it has still to do about it. All of its times but halved and booked are on the monotonic clock.
 type state struct {
 	edge    *edge
 	legs    [directions]leg
-	expires time.Time
+	expires time.Time // Its reservations last no longer, as far as this gateway knows. They may end sooner.
+	booked  time.Time // This is the expiry that its edge has last shown since this start.
 	cut     time.Time // If its lifetime was shortened, it is over by then.
 	since   time.Time // This is when it was first seen. It is zero if that was before this start.
 	halved  time.Time // Its edge released one direction then.
@@ -101,7 +102,8 @@ func (s *session) saw(d direction, r *v1.Reservation) {
 	if cut := clock.when(changedAt(r).Add(call.RevisionGrain + ttl)); d == up && ttl > 0 && r.GetRevision() == l.Revision && (s.cut.IsZero() || cut.Before(s.cut)) {
 		s.cut = cut
 	}
-	s.lastsUntil(clock.when(r.GetExpiresAt().AsTime()))
+	s.booked = r.GetExpiresAt().AsTime()
+	s.lastsUntil(clock.when(s.booked))
 	if s.located != nil {
 		close(s.located)
 		s.located = nil
@@ -133,6 +135,17 @@ func (s *state) ends() time.Time {
 		return s.cut
 	}
 	return s.expires
+}
+
+// sureUntil is the end that may be promised to a peer without asking the edge. It is zero if there is none.
+func (s *state) sureUntil() time.Time {
+	if !s.isActive() || s.booked.IsZero() {
+		return time.Time{}
+	}
+	if end := s.edge.clock.when(s.booked); end.Before(s.ends()) {
+		return end
+	}
+	return s.ends()
 }
 
 // graveOf is zero unless the session may have been reserved, and its peer knows that it has ended.
