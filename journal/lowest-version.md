@@ -53,3 +53,27 @@ The test of that folder had only ever run at version 5. The conversion now leave
 - Chaos no longer meets a key that backups have had. The folders in `internal/lab/sim/upgrade` cover its replacement, with a crash at each step.
 
 **Tests.** `TestTheFoldersOfEachFeatureVersionOpenWhole`, `TestAConvertedClusterGetsWhatVersion7NeedsWithoutAnOperator`, `TestCopiesAreGoodAtEachStepFromAKeyThatBackupsHad`, and on real processes `TestAFolderIsNotConvertedBeforeItsHomeIsUpgraded`.
+
+## What a tester found
+
+A model tester built all seven releases, and ran them as processes with TLS, in a network namespace. Each power loss was a kill and the loss of the boot mark, so no unsynced write was dropped.
+
+| Tried | Outcome |
+| --- | --- |
+| Full stops from each release, and from chains of two and three. They mixed steward machines, tenants, fences, 40,000 events, dead nodes and clusters of two. | Every reservation, event and cursor was kept, through `finish-upgrade`, `apply`, a new token and a wiped disk. No link was overbooked. |
+| Fourteen kills or power losses during the first start. A put-back to a folder of version 6 or earlier, before and after `finish-upgrade`. An operator who rolls an older cluster although its nodes wait. | The same. Each earlier release that was tried on a converted folder exited, and left it whole. |
+| Rolls from 0.8.0 under load, back, and forward again. After each step came a random kill, power loss, wipe, pause, `link-down`, `apply`, token or `fence end`, with either release's program. | Nothing was lost or revived outside a break's tail. One state file served the exports of both releases by turns, and missed no admit. |
+| In a mixed cluster: a new CA, a new edge, `retire`, `put-back`, `refound`, and each feature of version 8. | The features were refused with their remedy, but for the first row below. Every node then went back to 0.8.0. |
+| Records of `bench` from five releases | The judge read each. |
+
+| Fault | What was done |
+| --- | --- |
+| `outage add` through a node of 0.8.0 said only "404 Not Found". | It names the node and the remedy. |
+| A wiped node with a folder from before version 7 meets no node of 0.8.0, and cannot go back until it has met one of this release. Its log said that the upgrade had been finished. | The log and the manual now say to use `cert issue`. The node cannot tell a cluster at 7 from one at 6 when it dials, since 0.8.0 picks version 7 in both. |
+| After `finish-upgrade`, no command, gateway or export of 0.8.0 starts with `--dir`. The steps of the upgrade did not mention them. | The steps and the changelog do. |
+| After a stop of 10 s and a conversion from 36f29d99, expired reservations kept their room for 10 to 14 s. From 0.7.0 it was 0 to 2 s. | The manual says so. It errs on the safe side. |
+| The edges' tests and the upgrade's passed without the rule for a run that has no date, and without the short form of a Modify's mark. A run of 0.8.0 at version 5 that goes on by its boot mark still needs both. | A new archive has boot marks, and a test for each fails without its rule. |
+| The stories of a stolen key no longer ran at version 7. | They do again. |
+
+The checker lost only excuses, so it is stricter. The model of founding keeps its variant `MIXED`, since a converted folder can hold what a founder of version 5 began.
+`EndFencesRequest.keep_restored` is still set, because an edge from before 0.7.0 would drop its reservations without it.

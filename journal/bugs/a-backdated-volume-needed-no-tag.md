@@ -22,3 +22,16 @@ The whole fix was not built:
 **A second attempt,** once [7 was the lowest version](../lowest-version.md). I had hoped that the exception served only running clusters of version 6, and demanded a tag of every volume.
 A converted edge that then lost its disk got back 1,139 of the 18,034 events in a folder of 0.7.0, and 1,133 of 18,028 in one at version 5. Its honest backups' volumes have no tag under the new key.
 So that was undone, and `TestTheBackupsOfEachFeatureVersionRestoreAWipedEdge` now fails for it. The three steps above are still what a fix needs, and were not built.
+
+**A third attempt,** by a model tester, built the three steps in about 110 lines. They are in `experiments/events/retagging.patch`, with the stories below.
+A volume's label names the key that tagged it, so a start need not read every volume to find the untagged ones. The digest covers that name. The key gets a flag in place of a zero `Since`, so that an edge whose disk was put back still knows which volumes to tag again.
+
+| Story, in the simulator | The edge lists that every volume needs a tag | Events after it then loses its disk |
+| --- | --- | --- |
+| No fault, on the three archives below version 7 | Yes | All come back. |
+| One backup is cut off from the edge | No, so the gap stays | All come back. |
+| One backup is put back to before the upgrade, and the other loses its disk | Yes | 1,139 of 18,031 come back from the archive of 0.7.0, and 1,133 of 18,026 from the one at version 5. Without the demand for a tag, all do. |
+
+It was undone because of the last row. That honest backup offers just what a thief would, so the fix trades a forgery, which needs a stolen key, for the loss of confirmed events, which needs none.
+It also rewrites up to `copy_size` of volumes on three disks for each edge at `finish-upgrade`, which was not timed. An edge with no volume never asks its backups what they have, and so never listed the flag in these runs.
+What is still missing is an operator's order to accept untagged volumes. With that, an edge could refuse them without losing them.

@@ -20,3 +20,6 @@ The attempt was real, but it does not show that no fix exists. A start could wai
 
 **Since [7 is the lowest version](../lowest-version.md).** No cluster now runs with a key that its backups can read, so the time until an operator's `finish-upgrade` is gone.
 On the folders of 0.7.0, and of 0.8.0 at version 5, every key was `Covered` 650 ms after the start in the simulator. The gap stays for as long as a backup is away then, and after the first steward machines or a refounding that no books survive. The order to accept an unchecked copy has still not been built.
+
+**Another attempt,** by a model tester. Tagging the old copy again is what the restatement does already, and it cannot reach a backup that is away. So I had the edge list `Covered` as soon as any one backup has a tagged copy, which takes from a thief the power to keep the gap open.
+`TestACopyFromBeforeTheKeyIsTakenOnlyWhileABackupMayHaveNoOther` then lost its confirmed reservation, whose only copy was at the honest backup that had missed the key. That was undone.
