@@ -99,13 +99,14 @@ func (t *trial) heal() {
 		}
 		return ""
 	})
+	const squeezes, comebacks, fastClocks = 0.15, 0.15, 0.25 // Each is a share of the trials that the one before has left.
 	switch {
 	case t.longTerms():
-	case t.chance(0.15):
+	case t.chance(squeezes):
 		t.squeeze()
-	case t.chance(0.15):
+	case t.chance(comebacks):
 		t.comeback()
-	case t.chance(0.25):
+	case t.chance(fastClocks):
 		t.runFastAlike()
 	}
 }
