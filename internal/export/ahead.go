@@ -17,7 +17,7 @@ import (
 const (
 	// A delivery of up to fewEvents goes one at a time, until that has taken leisure.
 	fewEvents, leisure = 200, 100 * time.Millisecond
-	// flightSpan is how long a flight may take at the pace of the one before, so that a thin link is not taken for a dead one.
+	// flightSpan is how long all that is on its way may take at the line's last pace, so that a thin link is not taken for a dead one.
 	flightSpan = targetTimeout / 5
 	// fullMemory is how long the size at which a server or an account was full counts as the stream's limit.
 	fullMemory = 5 * time.Minute
@@ -41,17 +41,18 @@ type pace struct {
 	fullBytes int64     // and the stream had this size. It is zero until the stream has said.
 }
 
-// allows returns the size of the largest flight that may follow so many events.
-func (p *pace) allows(sent uint64) int {
+// allows returns the size of the largest flight that may follow so many sent events, of which so many have landed.
+func (p *pace) allows(sent, landed uint64) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return max(min(p.most, int(max(p.roomUntil, sent)-sent)), 1)
+	return max(min(p.most-int(sent-landed), int(max(p.roomUntil, sent)-sent)), 1)
 }
 
-func (p *pace) noteFlight(answers []answer, took time.Duration) {
+// noteFlight takes the answers to a flight, during which the line has heard so many for all edges.
+func (p *pace) noteFlight(answers []answer, heard uint64, took time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.most = int(time.Duration(len(answers)) * flightSpan / max(took, time.Microsecond))
+	p.most = int(time.Duration(heard) * flightSpan / max(took, time.Microsecond))
 	for _, a := range answers {
 		if !a.stored() {
 			p.most = 1

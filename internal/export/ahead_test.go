@@ -1,6 +1,7 @@
 package export
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -54,9 +55,30 @@ func TestAFewEventsAreSentAheadOnlyOnceTheyHaveTakenLong(t *testing.T) {
 
 func TestAThinLinkGetsNoFlightThatWouldTimeOut(t *testing.T) {
 	p := pace{roomUntil: math.MaxInt32}
-	p.noteFlight(slices.Repeat([]answer{readAnswer([]byte(storedAt(1)[0]))}, 100), targetTimeout)
-	if n := p.allows(0); n < 2 || n > 50 {
-		t.Errorf("the next flight has %d events", n)
+	p.noteFlight(nil, 100, targetTimeout)
+	if alone, second := p.allows(0, 0), p.allows(20, 0); alone < 2 || alone > 50 || second != 1 {
+		t.Errorf("one edge may send %d events, and then another %d", alone, second)
+	}
+}
+
+func TestAPassingIsToldThoughItsFlightWasCutShort(t *testing.T) {
+	r := newTrial(t)
+	target, _ := roomyTarget(r, func(int32) []string { return nil })
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if taken, err := target.Deliver(ended, backlog()); taken > 0 || err == nil {
+		t.Fatalf("it has taken %d, with %v", taken, err)
+	}
+	next, _ := roomyTarget(r, func(n int32) []string {
+		if n <= 100 {
+			return storedAt(1000 + n)
+		}
+		return []string{fmt.Sprintf(`{"stream":"S","seq":%d,"duplicate":true}`, n)}
+	})
+	target.current = next.current
+	_, _ = target.Deliver(t.Context(), backlog())
+	if told := r.told.String(); strings.Count(told, "out of order") != 1 || !strings.Contains(told, "event=c/e/101 passed=c/e/100") {
+		t.Errorf("it says %q", told)
 	}
 }
 
@@ -66,9 +88,9 @@ func TestTheSizeAtWhichAnAccountWasFullIsALimitForAWhile(t *testing.T) {
 		allowsAt := func(size uint64) int {
 			p.noteStream(&jetstream.StreamInfo{State: jetstream.StreamState{Bytes: size}}, 0)
 			p.most = 1000
-			return p.allows(0)
+			return p.allows(0, 0)
 		}
-		p.noteFlight([]answer{readAnswer([]byte(`{"error":{"code":400,"err_code":10002},"stream":"S"}`))}, time.Second)
+		p.noteFlight([]answer{readAnswer([]byte(`{"error":{"code":400,"err_code":10002},"stream":"S"}`))}, 1, time.Second)
 		got := []int{allowsAt(50 * largestMessage), allowsAt(20 * largestMessage), allowsAt(60 * largestMessage)}
 		time.Sleep(fullMemory)
 		if got = append(got, allowsAt(60*largestMessage)); !slices.Equal(got, []int{1, 30, 1, 1000}) {
@@ -86,7 +108,7 @@ func TestKnownIssueAnEventOfABacklogCanPassOneThatWasRefused(t *testing.T) {
 		return storedAt(n)
 	})
 	taken, err := target.Deliver(t.Context(), backlog())
-	if _, refused := errors.AsType[refusal](err); !refused || taken > 0 || !strings.Contains(r.told.String(), "first=c/e/1 last=c/e/201") {
+	if _, refused := errors.AsType[refusal](err); !refused || taken > 0 || !strings.Contains(r.told.String(), "event=c/e/2 passed=c/e/1") {
 		t.Errorf("it has taken %d, with %v, and says %s", taken, err, &r.told)
 	}
 	if _, _ = target.Deliver(t.Context(), backlog()); sent() != fewEvents+2 {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -40,6 +41,8 @@ type jetStream struct {
 
 	noting       sync.Mutex // A save must not wait for an attempt to connect.
 	last, synced receipt
+
+	cutShort atomic.Bool // Some flight has ended without all its answers.
 }
 
 func newJetStream(u *url.URL, o TargetOptions) (*jetStream, error) {
@@ -139,68 +142,70 @@ func (j *jetStream) Deliver(ctx context.Context, events []Event) (taken int, _ e
 		return 0, err
 	}
 	err = j.survey(ctx, l, time.Now()) // The events must not get ahead of what the stream has lost since the last.
+	var before answer
 	for began := time.Now(); err == nil && taken < len(events); {
 		next := events[taken:]
 		if !mayHurry(len(events), time.Since(began)) {
 			next = next[:1]
 		}
-		var stored int
+		var stored []answer
 		stored, err = j.store(ctx, l, next)
-		taken += stored
+		for _, a := range stored {
+			if a.Sequence < before.Sequence && j.cutShort.Load() { // A repeat's answer shows where an earlier flight has put it.
+				j.tellOfPassing(events[taken], events[taken-1])
+			}
+			taken, before = taken+1, a
+		}
 	}
 	return taken, endAt(ctx, l, err)
 }
 
-// store sends one flight, and returns how many of the first events a receipt now covers.
+// store sends one flight, and returns the answers to those of the first events that a receipt now covers.
 // It leaves the last receipt as it is unless the stream still has that too, since a new one would hide the loss.
-func (j *jetStream) store(ctx context.Context, l *natsLine, events []Event) (stored int, refused error) {
+func (j *jetStream) store(ctx context.Context, l *natsLine, events []Event) (_ []answer, refused error) {
 	newest, synced, sentAt := j.lastReceipt(), j.syncedReceipt(), time.Now()
 	answers, err := l.publish(ctx, j.subject, events)
-	for stored < len(answers) && answers[stored].stored() {
-		stored++
-	}
-	j.tellOfPassing(events[stored:], answers[stored:])
 	if err != nil {
-		return 0, err
+		if len(answers) > 1 {
+			j.cutShort.Store(true)
+		}
+		return nil, err
 	}
-	if stored < len(answers) {
-		refused = answers[stored].err()
+	if first := slices.IndexFunc(answers, func(a answer) bool { return !a.stored() }); first >= 0 {
+		if i := slices.IndexFunc(answers[first:], func(a answer) bool { return a.stored() && !a.Duplicate }); i >= 0 {
+			j.tellOfPassing(events[first+i], events[first])
+		}
+		answers, refused = answers[:first], answers[first].err()
 	}
-	if stored == 0 {
-		return 0, refused
+	if len(answers) == 0 {
+		return nil, refused
 	}
 	var r receipt
-	for i, a := range answers[:stored] {
+	for i, a := range answers {
 		switch {
 		case !a.Duplicate && a.Sequence <= synced.Sequence:
-			return 0, finalError{errWiped}
+			return nil, finalError{errWiped}
 		case !a.Duplicate && a.Sequence <= max(newest.Sequence, r.Sequence):
-			return 0, finalError{errForgotten}
+			return nil, finalError{errForgotten}
 		case a.Sequence > r.Sequence:
 			r = l.receiptOf(a.Sequence, string(events[i].Key))
 		}
 	}
 	if err := j.survey(ctx, l, time.Now().Add(-quickestRestart)); err != nil {
-		return 0, err
+		return nil, err
 	}
 	if time.Since(sentAt) > quickestRestart { // Another edge's receipt may be about to pass this one.
 		if err := l.inspect(ctx, r, synced); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
 	j.note(r)
-	return stored, refused
+	return answers, refused
 }
 
-// tellOfPassing is given the rest of a flight, from the first event that the stream has not acknowledged.
-func (j *jetStream) tellOfPassing(events []Event, answers []answer) {
-	for i, a := range slices.Backward(answers) {
-		if a.stored() && !a.Duplicate {
-			j.log.Error("events may be out of order in the stream, which has stored one after it refused or missed an earlier one; none is lost",
-				"first", string(events[0].Key), "last", string(events[i].Key))
-			return
-		}
-	}
+func (j *jetStream) tellOfPassing(later, earlier Event) {
+	j.log.Error("events may be out of order in the stream, which has refused or missed some and stored later ones; none is lost",
+		"event", string(later.Key), "passed", string(earlier.Key))
 }
 
 func (j *jetStream) survey(ctx context.Context, l *natsLine, after time.Time) error {

@@ -45,8 +45,8 @@ type natsLine struct {
 	first *jetstream.StreamInfo
 	// The stream had this sequence before the line sent anything, if nothing but the export has written to it.
 	start uint64
-	// It has sent so many events, and waits no more for so many of those.
-	sent, landed atomic.Uint64
+	// It has sent so many events, has heard so many answers, and waits no more for so many.
+	sent, heard, landed atomic.Uint64
 
 	sending sync.Mutex // Events go out in the order of their serial numbers.
 	pace    pace
@@ -123,7 +123,7 @@ func (l *natsLine) publish(ctx context.Context, subject string, events []Event) 
 	if err := context.Cause(l.usable); err != nil {
 		return nil, err
 	}
-	sentAt := time.Now()
+	sentAt, heard := time.Now(), l.heard.Load()
 	f, err := l.send(subject, events)
 	if err == nil {
 		err = l.await(ctx, f)
@@ -134,7 +134,7 @@ func (l *natsLine) publish(ctx context.Context, subject string, events []Event) 
 	}
 	l.mu.Unlock()
 	l.landed.Add(uint64(len(f.answers)))
-	l.pace.noteFlight(f.answers, time.Since(sentAt))
+	l.pace.noteFlight(f.answers, l.heard.Load()-heard, time.Since(sentAt))
 	return f.answers, err
 }
 
@@ -143,7 +143,7 @@ func (l *natsLine) send(subject string, events []Event) (*flight, error) {
 	l.sending.Lock()
 	defer l.sending.Unlock()
 	sent := l.sent.Load()
-	count := min(len(events), l.pace.allows(sent))
+	count := min(len(events), l.pace.allows(sent, l.landed.Load()))
 	f := &flight{first: sent + 1, answers: make([]answer, count), open: count, answered: make(chan struct{})}
 	l.sent.Add(uint64(count))
 	l.mu.Lock()
@@ -200,7 +200,7 @@ func (l *natsLine) compare(serial uint64, a answer) {
 	last := &l.answered[serial%answersKept]
 	if last.serial == serial && last.sequence != a.Sequence {
 		l.end(finalError{fmt.Errorf("two streams named %s take the subject, and nothing tells their answers apart; "+
-			"give their servers different JetStream domains, or have one stream take the other as its source", a.Stream)})
+			"give their servers different JetStream domains, with neither left out, or have one stream take the other as its source", a.Stream)})
 	}
 	last.serial, last.sequence = serial, a.Sequence
 }
@@ -215,6 +215,7 @@ func (l *natsLine) settle(serial uint64, a answer) {
 	}
 	was := &f.answers[serial-f.first]
 	if was.Stream == "" {
+		l.heard.Add(1)
 		if f.open--; f.open == 0 {
 			close(f.answered)
 		}
