@@ -7,3 +7,5 @@ This had been [built once and undone](bugs/an-older-state-left-undone-events-sta
 That worry was real. Of eight older scripts that read an export's lines, one failed at once on the missing `reservation`. So a notice's `data` now has the kind `KIND_UNSPECIFIED` and a reservation with an empty id, which match nothing. It still has no `subject` and no `time`.
 
 The cost is one more message for each break of an edge.
+
+A receiver that goes by `type`, as 0.8.0 told it to, is not affected. One that told a notice by the lack of a reservation would now miss it, so the changelog says so.

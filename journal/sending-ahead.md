@@ -38,8 +38,8 @@ The export sends ahead only when it must, and only into room that it knows of.
 2. A flight is no larger than the room that the stream's own limits left at the last inspection. Beyond that, events go one at a time. So a stream with `discard: new` refuses nothing in the middle of a flight.
 3. Each message is padded to the size of the one before, as in 0.8.0. A full account that stays full then takes none out of turn.
 4. A stream's description does not show the limit of its account or its server. Once one of those has refused an event, the stream's size counts as its limit for five minutes.
-5. A flight is as large as the last one's pace would carry in two seconds, so that a thin link does not time out for ever. A new connection begins with one event.
-6. The export waits for every answer of a flight. If one was stored after another was refused or unanswered, it logs an error with the range.
+5. All flights together are no larger than what the connection's last pace would carry in two seconds. A new connection begins with one event of each edge.
+6. The export logs an error if an event of a flight was stored after one that was refused. If a flight was cut short, the answers to its repeats show the same: a repeat then has a lower sequence than the event before it.
 
 Here 30,000 events went over 10 ms into a work queue, whose reader took some 1,500 a second. Each run had 40 s.
 
@@ -51,14 +51,25 @@ Here 30,000 events went over 10 ms into a work queue, whose reader took some 1,5
 | | With one at a time for 10 s after a refusal, in place of rule 4 | 14,500 | 3,541 | 6 |
 | | Chosen | 26,900 | 1,291 | 2 |
 
+Rule 5 was first a limit for each flight. Eight edges behind a proxy of 500 kbit/s then timed out again and again, and the stream got 1,191 events in a minute, nearly all in the first half. With one limit for all it got 4,202 at an even pace.
+
 My guess that a pause after a refusal would do **was wrong**: the backlog filled the account again after each pause.
 
-With `bin/export -targets nats -duration 3s` at a load of 50 to 70, the backlog of 16 edges goes at 116,000 events a second, that of 64 at 84,000, and that of 200 at 61,000. One at a time it was 32,000, 51,000 and 50,000.
+With `bin/export -targets nats -duration 3s` at a load of 50 to 90, two runs gave a backlog of 16 edges 116,000 and 136,000 events a second, one of 64 edges 84,000 and 108,000, and one of 200 edges 61,000 and 72,000. One at a time it was 32,000, 51,000 and 50,000.
 
 ## What is left
 
 Events of a flight can pass one another when an account or a server first fills while something frees room in it. That is the last row above.
-They could also do so when a replicated stream changes its leader within a flight. Both are logged, unless the connection ends before the answers come.
+They can also do so when a replicated stream changes its leader within a flight. That goes unlogged if the export is killed then, or if the stream has forgotten the events' ids before they are sent again, which takes two minutes by default.
 
-Five runs with three replicas had eight changes of leader each, two of them by a kill. They used 2.9.10, 2.10.29 and 2.12.4, work queues and plain streams, backlogs and a delay of 10 ms.
-All 724,000 events arrived, and none was out of order. One run logged the error for events that had been stored without an answer, which is why it says "may".
+Streams with three replicas had their leader changed 8 or 16 times a run, by steps down and by kills, as work queues and as plain streams. No run lost an event.
+
+| Server and load | Runs | Runs with events out of order |
+| --- | --- | --- |
+| 2.9.10, 2.10.29 and 2.12.4 on loopback, and 2.10.29 at 10 ms with no backlog | 6 | 0 |
+| 2.12.4 at 10 ms, with a backlog of 360,000 and 16 changes | 7 | 7, with 79 to 2,100 of some 440,000 events |
+| The same with the export of 0.8.0 | 7 | 3, with 859 to 1,415 events, and none logged. An eighth run fell behind and never ended. |
+
+The first version looked only at a flight's own answers. It logged four errors where events had been stored without an answer, and none for the 1,708, whose connection it had ended first. Reading the repeats' answers logged an error in each of the six later runs.
+
+So on 2.12.4 this is **not rare**: about one change of leader in eight did it. I did not find out why 0.8.0 does it less often. The chained header would close it, and is the next thing to try once mirrors older than 2.12 need not be served.

@@ -68,3 +68,9 @@ On 2.10.29 the export went back once, at a change of servers, and the stream sti
 ## Tests
 
 `verify/doors/export/demands_test.go` has real hubs and leaf nodes, and `internal/export/natsline_test.go` has each kind of foreign answer.
+
+## What a model tester tried
+
+- The run on 2.10.29 that lacked events did not come again. Runs there with up to 688,000 events, eight kills and two returns to an earlier place got every event, and so did one that still sent one event at a time. The first run's cause stays unproved.
+- A full stream of the same name at a hub did not disturb a leaf that has a domain. If only the hub has one, the export ends, since a refusal names no domain and could be its own stream's. The manual now demands a domain on both.
+- A stream that was made anew under a backlog got every event.

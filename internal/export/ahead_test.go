@@ -70,13 +70,18 @@ func TestAPassingIsToldThoughItsFlightWasCutShort(t *testing.T) {
 		t.Fatalf("it has taken %d, with %v", taken, err)
 	}
 	next, _ := roomyTarget(r, func(n int32) []string {
+		if n == 1 {
+			time.Sleep(quickestRestart)
+		}
 		if n <= 100 {
 			return storedAt(1000 + n)
 		}
 		return []string{fmt.Sprintf(`{"stream":"S","seq":%d,"duplicate":true}`, n)}
 	})
 	target.current = next.current
-	_, _ = target.Deliver(t.Context(), backlog())
+	if taken, err := target.Deliver(t.Context(), backlog()); taken != fewEvents+1 || err != nil {
+		t.Errorf("with the repeats it has taken %d, with %v", taken, err)
+	}
 	if told := r.told.String(); strings.Count(told, "out of order") != 1 || !strings.Contains(told, "event=c/e/101 passed=c/e/100") {
 		t.Errorf("it says %q", told)
 	}

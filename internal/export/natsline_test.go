@@ -35,6 +35,12 @@ func lineTo(r *trial, domain string, replies func(events int32) []string) (_ *na
 			switch words := append(strings.Fields(lines.Text()), ""); words[0] {
 			case "PING":
 				fmt.Fprint(conn, "PONG\r\n")
+			case "PUB": // A slow flight has the stream inspected. Readers have emptied it.
+				reply := `{"error":{"code":404,"err_code":10037}}`
+				if strings.Contains(words[1], "STREAM.INFO") {
+					reply = `{"config":{"name":"S"},"state":{"last_seq":1000000}}`
+				}
+				fmt.Fprintf(conn, "MSG %s 2 %d\r\n%s\r\n", words[2], len(reply), reply)
 			case "HPUB":
 				for _, reply := range replies(events.Add(1)) {
 					fmt.Fprintf(conn, "MSG %s 1 %d\r\n%s\r\n", words[2], len(reply), reply)
@@ -46,6 +52,7 @@ func lineTo(r *trial, domain string, replies func(events int32) []string) (_ *na
 	r.check(err)
 	r.Cleanup(l.Close)
 	l.first = &jetstream.StreamInfo{Config: jetstream.StreamConfig{Name: "S"}, Domain: domain}
+	l.start = 1000000
 	l.surveyedAt.Store(new(time.Now().Add(time.Hour)))
 	r.check(l.listen())
 	return l, events

@@ -36,7 +36,7 @@ func TestOffLoopbackNeedsTLS(t *testing.T) {
 
 func (s *stub) addTokens() {
 	s.changePlan(func(p *plan.Plan) {
-		for _, role := range []plan.Role{plan.RoleRead, plan.RoleReserve, plan.RoleAdmin} {
+		for _, role := range []plan.Role{plan.RoleRead, plan.RoleReserve, plan.RoleAdmin, plan.RoleExport} {
 			p.Tokens = append(p.Tokens, plan.Token{Name: "named-" + role.String(), Role: role, Digest: string(pki.DigestOf("secret-" + role.String()))})
 		}
 	})
@@ -92,7 +92,7 @@ func TestEveryMethodHoldsEveryTokenToItsRole(t *testing.T) {
 		f.node.addTokens()
 		for token, role := range map[string]plan.Role{
 			"": plan.RoleNone, "wrong": plan.RoleNone, "client": plan.RoleReserve, "admin": plan.RoleAdmin,
-			"secret-read": plan.RoleRead, "secret-reserve": plan.RoleReserve, "secret-admin": plan.RoleAdmin,
+			"secret-read": plan.RoleRead, "secret-reserve": plan.RoleReserve, "secret-admin": plan.RoleAdmin, "secret-export": plan.RoleExport,
 		} {
 			refusal := codes.PermissionDenied
 			if role == plan.RoleNone {
@@ -103,7 +103,7 @@ func TestEveryMethodHoldsEveryTokenToItsRole(t *testing.T) {
 			}
 			for method, need := range neededRoles() {
 				want := codes.OK
-				if role < need || role == plan.RoleRead && method == v1.StatusService_ReportExport_FullMethodName {
+				if role < need || role == plan.RoleExport && need > plan.RoleRead || role == plan.RoleRead && method == v1.StatusService_ReportExport_FullMethodName {
 					want = refusal
 				}
 				before := len(f.node.await(0))
