@@ -68,7 +68,7 @@ Streams with three replicas had their leader changed 8 or 16 times a run, by ste
 | --- | --- | --- |
 | 2.9.10, 2.10.29 and 2.12.4 on loopback, and 2.10.29 at 10 ms with no backlog | 6 | 0 |
 | 2.12.4 at 10 ms, with a backlog of 360,000 and 16 changes | 7 | 7, with 79 to 2,100 of some 440,000 events |
-| The same with the export of 0.8.0 | 7 | 3, with 859 to 1,415 events, and none logged. An eighth run fell behind and never ended. |
+| The same with the export of 0.8.0 | 8 | 4, with 443 to 1,415 events, and none logged. One of those also fell to 50 events a second, and had not caught up at the timeout. |
 
 The first version looked only at a flight's own answers. It logged four errors where events had been stored without an answer, and none for the 1,708, whose connection it had ended first. Reading the repeats' answers logged an error in each of the six later runs.
 
