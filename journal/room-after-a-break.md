@@ -55,6 +55,8 @@ The asks are served first. A turn that is lowered goes to another edge only once
 
 **Healthy edges** have no turns, so their new viewers could still take the calls' room. The steward therefore deals up to 5% of the link to nobody, while restored use of any class but the last waits and does not fit whole. More would let a wiped edge's idle reservations starve its neighbours again.
 
+**A miss that chaos found,** in one seed of about 6,000. The steward still took the dark edge for running, and topped up its band by 1,956 kbps after a viewer had renewed. That was fenced too, and the last call lacked its room. An edge that is called on is now dealt nothing until it answers, and all of its quota counts as taken.
+
 **A wrong guess.** The first turn bounded the covered use alone. An edge's own calls then used up its TV's turn as they renewed, and a property test found reservations that read as unconfirmed although all had quota. A turn now bounds the covered use plus the edge's own more important classes.
 
 Until `finish-upgrade` no steward follows the classes, so an edge asks for all that it has restored, and orders only its own.
@@ -86,6 +88,7 @@ These are simulated first decisions, in false rejects a million. The runs are sm
 | `faults --edges 48`, seed 0 | 4,033 | 3,261 |
 | The same, seed 1 | 4,761 | 3,946 |
 | The same, seed 2 | 3,258 | 2,315 |
+| `faults --edges 120`, seed 0 | 1,183 | 735 |
 | `steady` and `evening`, 24 edges | 0 and 0 | 0 and 0 |
 
 The scenarios trust their disks, so lean slack has no part in that gain. Nearly all that is left is `CATCHING_UP` at the two edges that broke, which keep their room for their own restored reservations. Nobody renews in this scenario, but an edge cannot know that. Admitting new ids there would end sessions, which the audit's trial `renewals` forbids.
@@ -104,3 +107,4 @@ An untrusted edge that is cut off at such a fill also has less slack to admit fr
 ## Checks
 
 Some chaos trials end with a **comeback**: two edges with different classes lose power and return in turn, or one restores what nobody renews. The audit has the trial `comebacks`, which finds both faults in 0.8.0.
+With an edge that wants all that it has restored, 15 of 600 chaos seeds fail. With a steward that keeps no turns, 9 of 600 do.

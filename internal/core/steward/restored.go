@@ -44,8 +44,13 @@ func (l *leader) hearRestored(now unit.Mono, h *holder, line *wire.ReportLine) {
 	t.turns.rollAt = now
 	l.site.Pacer.Spend(work.Cost(len(t.holders)) * work.Lookup)
 	for _, node := range l.plan.Sharers(t.link.ID) {
-		if other := t.holders[node]; other != nil && other != h {
-			l.mention(other, true)
+		other := t.holders[node]
+		if other == nil || other == h {
+			continue
+		}
+		l.mention(other, true)
+		if a := l.ahead.Account(node); a != nil && other.lineAt != 0 && other.returner.Restored == nil { // If it has broken, whatever it were dealt now would be fenced too.
+			t.allocator.Await(now, node, a.Total(t.link.ID).Quota())
 		}
 	}
 }

@@ -122,7 +122,7 @@ func TestANeighbourGetsTheRoomThatNothingAsksToRenew(t *testing.T) {
 		"that fits whole":       {30, 0, "tv", false},
 		"that fits in part":     {55, 0, "tv", false},
 		"of the first class":    {30, 0, "emergency", false},
-		"after a restart":       {17, 60, "tv", true},
+		"after a restart":       {18, 60, "tv", true}, // It fits whole, but too closely to be lent.
 		"on a nearly free link": {15, 0, "tv", false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -147,4 +147,31 @@ func TestANeighbourGetsTheRoomThatNothingAsksToRenew(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Whatever it is dealt is fenced when it comes back, and takes the room that was kept for its calls.
+func TestAnEdgeThatHasNotAnsweredSinceAnotherCameBackIsDealtNothing(t *testing.T) {
+	scriptOn(t, untrustedRanks(plan.Whole), 2, func(s *stage) {
+		const viewers, callers, neighbour = 0, 1, 2
+		s.sessions(10, "tv", "out", viewerRate, viewers)
+		leaving := s.sessions(75, "tv", "out", viewerRate, neighbour)
+		s.sessions(4, "emergency", "out", viewerRate, callers)
+		s.Machines[viewers].PowerOff()
+		s.Machines[callers].PowerOff()
+		s.Start(viewers)
+		s.within(5*time.Second, "the first edge is back", func() bool { return s.Check.Edge(viewers).Ready })
+		quota := func() (sum unit.Kbps) {
+			for _, h := range s.Books(core).Holders {
+				if h.Node == callers {
+					sum += h.Quota
+				}
+			}
+			return sum
+		}
+		before := quota()
+		s.HangUp(leaving...) // Every band grows.
+		if s.Run(2 * time.Second); quota() > before {
+			s.fatalf("the dark edge's quota has grown from %d to %d kbps", before, quota())
+		}
+	})
 }
