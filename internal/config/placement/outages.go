@@ -22,6 +22,8 @@ const (
 	MaxHold = time.Hour
 	// An alarm's hold doubles with each of its first few flaps.
 	mostDoublings = 5
+	// A plan that was routed later than this from now has a false date. Up to that, the time of routing never goes back.
+	mostAhead = time.Minute
 )
 
 // ErrNoInventory refuses an outage in a cluster that was given a topology.
@@ -49,6 +51,9 @@ func OrderOutages(old *plan.Plan, orders []OutageOrder, author string, now unit.
 		return nil, nil, err
 	}
 	list := outageList{all: slices.Clone(old.Outages), inv: inv, parts: routing.PartsOf(inv), author: author, now: max(now, old.RoutedAt)}
+	if old.RoutedAt > now.Add(mostAhead) {
+		list.rewind(now)
+	}
 	for _, o := range orders {
 		if err := list.obey(o); err != nil {
 			refused = append(refused, err)
@@ -102,6 +107,16 @@ type outageList struct {
 	parts  routing.Parts
 	author string
 	now    unit.Time
+}
+
+// rewind takes the list back to an earlier time. What has begun stays in force.
+func (l *outageList) rewind(now unit.Time) {
+	for i, o := range l.all {
+		if o.InForce(l.now) {
+			l.all[i].From = min(o.From, now)
+		}
+	}
+	l.now = now
 }
 
 func (l *outageList) obey(o OutageOrder) (err error) {

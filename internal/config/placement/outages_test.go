@@ -198,3 +198,15 @@ func TestAPathWithTooManyBranchesDoesNotStopTheSchedule(t *testing.T) {
 		t.Errorf("the edges with a path that is down are %v", got)
 	}
 }
+
+// A stolen key can date a plan, and so can clocks that were all wrong alike.
+func TestOutagesGoOnAfterAPlanThatWasRoutedInTheFuture(t *testing.T) {
+	p := ordered(t, placement.Found(routed(t, ringInventory), "test"), dusk.Add(1000*time.Hour), placement.OutageOrder{Name: "A"})
+	p = ordered(t, p, dusk, placement.OutageOrder{Name: "B", From: dusk.Add(time.Hour), Until: dusk.Add(2 * time.Hour)})
+	if due, _ := placement.NextAdvance(p); due != dusk.Add(time.Hour) {
+		t.Errorf("the planned outage is due at %v", due.Std())
+	}
+	if id, _ := placement.LinkNamed(p, "A/a"); !p.IsOut(id) {
+		t.Error("the outage that was in force has been put off")
+	}
+}
