@@ -86,7 +86,7 @@ type proposal struct {
 
 // derive returns old itself if it already describes the topology.
 func (p *proposal) derive(old *plan.Plan, _ []string) (*plan.Plan, error) {
-	if p.next != nil && old.Rank() == p.old.Rank() {
+	if p.next != nil && old.Rank() == p.old.Rank() && old.Seal == p.old.Seal {
 		return p.next, nil
 	}
 	if p.next != nil {

@@ -49,7 +49,7 @@ func checkGenuine(p, folder *plan.Plan, credential pki.Credential) error {
 		known := folder.Anchors()
 		anchors.Valid = append(anchors.Valid, known.Valid...)
 		switch {
-		case p.Seal == folder.Seal, !p.Supersedes(folder): // Its signer may have been revoked since.
+		case p.Seal == folder.Seal, folder.Supersedes(p): // Its signer may have been revoked since.
 			anchors.Valid = append(append(anchors.Valid, known.Dropped...), folder.Seal.By)
 		case !p.WantsSeal():
 			return plan.ErrUnsigned
@@ -101,16 +101,22 @@ type firstSigner struct {
 	key         plan.SigningKey
 }
 
-// makeFirstSigners saves a signing key in the credential file in use, and in the folder's if that is another admin's.
+// firstFiles are the credential file in use, and the folder's, which may be another admin's.
+func (a *admin) firstFiles(p *plan.Plan) []string {
+	paths := []string{cmp.Or(a.to.credential, filepath.Join(a.to.dir, a.to.credentialName))}
+	if inFolder := filepath.Join(a.to.dir, nodedir.AdminFile); inFolder != paths[0] && a.folderPlan(p.Cluster) != nil && isFile(inFolder) {
+		paths = append(paths, inFolder)
+	}
+	return paths
+}
+
+// makeFirstSigners saves a signing key in each of the firstFiles.
 // The files come first, since a cluster that trusts a key which was not saved would need a rescue.
 func (a *admin) makeFirstSigners(p *plan.Plan) ([]firstSigner, error) {
-	paths := []string{cmp.Or(a.to.credential, filepath.Join(a.to.dir, a.to.credentialName))}
+	paths := a.firstFiles(p)
 	if len(a.credential.Signers) > 0 {
 		return nil, fmt.Errorf("%s says that the cluster signs its topology already, and the cluster gives an unsigned one; %s. "+
 			"If the nodes were put back to before finish-upgrade, delete \"signers\" from that file", paths[0], askAnother)
-	}
-	if inFolder := filepath.Join(a.to.dir, nodedir.AdminFile); a.folderPlan(p.Cluster) != nil && isFile(inFolder) {
-		paths = append(paths, inFolder)
 	}
 	var signers []firstSigner
 	for i, path := range paths {
@@ -144,10 +150,27 @@ func adminNamed(p *plan.Plan, token string) (name string, valid bool) {
 	return plan.FoundingAdminToken, slices.Contains(placement.Tokens(p), plan.Token{Name: plan.FoundingAdminToken, Role: plan.RoleAdmin})
 }
 
+// unreportedSigners finds the keys that an earlier run has saved, if that was interrupted.
+func (a *admin) unreportedSigners(p *plan.Plan) (signers []firstSigner) {
+	for _, path := range a.firstFiles(p) {
+		if c, err := pki.LoadCredential(path); err == nil && len(c.Signers) == 0 {
+			signers = append(signers, firstSigner{path: path, key: c.SigningKey})
+		}
+	}
+	return signers
+}
+
 // reportFirstSigners notes the cluster's keys in the files that have one, and names the admins that have none.
 func (a *admin) reportFirstSigners(p *plan.Plan, signers []firstSigner) error {
 	for _, s := range signers {
-		if err := nodedir.EditCredential(s.path, func(c *pki.Credential) { c.TrustSignersOf(p) }); err != nil {
+		if !slices.Contains(p.Anchors().Valid, s.key.Public()) {
+			continue // Another admin's run came first.
+		}
+		err := nodedir.EditCredential(s.path, func(c *pki.Credential) {
+			c.SigningKey = s.key // A run that has lost the race may have saved its own.
+			c.TrustSignersOf(p)
+		})
+		if err != nil {
 			return err
 		}
 		a.say("%s now has the signing key that changes need. Back it up, and replace any copies of it.\n", s.path)

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -90,5 +93,121 @@ func TestFinishUpgradeDoesNotBeginAgainForANodeThatShowsAnUnsignedPlan(t *testin
 	e.plan, a.to.api = unsigned, api
 	if err := a.finishUpgrade(true); err == nil || e.plan != unsigned {
 		t.Errorf("the command says %v", err)
+	}
+}
+
+// withRevokedAdmin founds a cluster that has added and revoked a second admin, and returns that one's key.
+func withRevokedAdmin(t *testing.T, e *scriptedEdge, a *admin) plan.SigningKey {
+	e.plan = withAddresses(e.plan)
+	foundSigned(t, e, a)
+	file := filepath.Join(t.TempDir(), "former.json")
+	if err := cmp.Or(a.addToken("former", plan.RoleAdmin, "", file), a.revokeToken("former")); err != nil {
+		t.Fatal(err)
+	}
+	return sure(pki.LoadCredential(file)).SigningKey
+}
+
+// forgedWith returns a plan of the same rank that has a thief's token.
+func forgedWith(genuine *plan.Plan, key plan.SigningKey) *plan.Plan {
+	forged := new(*genuine)
+	forged.Tokens = []plan.Token{{Name: "thief", Role: plan.RoleAdmin}}
+	forged.Sign(nil, key)
+	return forged
+}
+
+func TestARevokedAdminsPlanDoesNotPassForTheFolders(t *testing.T) {
+	e, a := newScriptedEdge(t)
+	key := withRevokedAdmin(t, e, a)
+	forged := forgedWith(e.plan, key)
+	e.plan = forged
+	if _, err := changeWait(a); err == nil || e.plan != forged {
+		t.Errorf("the command has signed: %v", err)
+	}
+}
+
+func TestApplyKeepsNothingOfAPreviewThatHadAnotherSeal(t *testing.T) {
+	e, a := newScriptedEdge(t)
+	key := withRevokedAdmin(t, e, a)
+	genuine, older := e.plan, new(*e.plan)
+	older.Stewards = slices.Clone(older.Stewards)
+	older.Stewards[plan.Arbiter].FoundedAt-- // An older plan may be by an admin who has been revoked since.
+	e.plan = forgedWith(older, key)
+	p := sure(a.propose(parseTopology(t, oneEdge+"lease: 1h\n")))
+	e.plan = genuine
+	if _, err := a.change(false, p.derive); slices.Contains(tokenNames(e.plan), "thief") {
+		t.Errorf("the command has signed the thief's token: %v", err)
+	}
+}
+
+// A credential file lists keys that were valid, and hears of no revocation.
+func TestKnownIssueACommandWithNoFolderBelievesARevokedAdmin(t *testing.T) {
+	e, a := newScriptedEdge(t)
+	api := a.to.api
+	key := withRevokedAdmin(t, e, a)
+	e.plan, a.to.api = forgedWith(e.plan, key), api
+	if _, err := changeWait(a); err != nil || e.plan.Seal.By != a.credential.SigningKey.Public() {
+		t.Errorf("the issue has gone: %v", err)
+	}
+}
+
+// beforeSigning gives the command the folder of an earlier release's cluster, and a second admin's file, which it uses.
+func beforeSigning(t *testing.T, e *scriptedEdge, a *admin) (files []string) {
+	e.plan = withAddresses(e.plan)
+	e.plan.Features = plan.BaseFeatures
+	foundSigned(t, e, a)
+	files = []string{filepath.Join(t.TempDir(), "alice.json"), filepath.Join(a.to.dir, nodedir.AdminFile)}
+	if err := a.addToken("alice", plan.RoleAdmin, "", files[0]); err != nil {
+		t.Fatal(err)
+	}
+	a.startAgainWith(files[0])
+	return files
+}
+
+func (a *admin) startAgainWith(file string) {
+	a.to.credential, a.credential, a.doubt, a.fetched = file, sure(pki.LoadCredential(file)), nil, lastPlan{}
+}
+
+func TestFinishUpgradeIsRepeatedWithEitherFileAfterAnInterruption(t *testing.T) {
+	for again := range 2 {
+		e, a := newScriptedEdge(t)
+		files := beforeSigning(t, e, a)
+		running := a.cmd.Context()
+		interrupted, interrupt := context.WithCancel(running)
+		a.cmd.SetContext(interrupted)
+		e.propose = func(next *plan.Plan) error { e.plan = next; interrupt(); return errAnswerLost }
+		if err := a.finishUpgrade(true); err == nil {
+			t.Fatal("the command was not interrupted")
+		}
+
+		var said strings.Builder
+		a.cmd.SetContext(running)
+		a.startAgainWith(files[again])
+		a.talk = &said
+		if err := a.finishUpgrade(true); err != nil || !strings.Contains(said.String(), files[again]+" now has the signing key") {
+			t.Errorf("with %s the command gives %v, and says: %s", files[again], err, &said)
+		}
+		if len(sure(pki.LoadCredential(files[again])).Signers) == 0 {
+			t.Errorf("%s does not say that the cluster signs", files[again])
+		}
+		for _, file := range files {
+			if err := checkGenuine(e.plan, nil, sure(pki.LoadCredential(file))); err != nil {
+				t.Errorf("%s does not believe the cluster: %v", file, err)
+			}
+		}
+	}
+}
+
+func TestFinishUpgradeKeepsItsKeyAlthoughARivalRunHasSavedAnother(t *testing.T) {
+	e, a := newScriptedEdge(t)
+	files := beforeSigning(t, e, a)
+	e.propose = func(next *plan.Plan) error {
+		e.plan = next
+		return nodedir.EditCredential(files[0], func(c *pki.Credential) { c.SigningKey = pki.NewSigningKey() })
+	}
+	if err := a.finishUpgrade(true); err != nil {
+		t.Fatal(err)
+	}
+	if sure(pki.LoadCredential(files[0])).SigningKey.Public() != e.plan.Seal.By {
+		t.Error("the key that the cluster trusts is in no file")
 	}
 }

@@ -71,8 +71,8 @@ func (a *admin) finishUpgrade(yes bool) error {
 			return next, nil
 		}
 		signers, err = a.makeFirstSigners(old)
-		for _, s := range signers {
-			next.AddSigner(s.token, s.key.Public(), signers[0].key)
+		for i, s := range signers { // Two keys add each other, so that either file believes the plan before it lists any signer.
+			next.AddSigner(s.token, s.key.Public(), signers[len(signers)-1-i].key)
 		}
 		return next, err
 	})
@@ -80,5 +80,8 @@ func (a *admin) finishUpgrade(yes bool) error {
 		return err
 	}
 	a.say("The feature version is %d, the highest that this command supports.\n", p.Features)
+	if signers == nil {
+		signers = a.unreportedSigners(p)
+	}
 	return a.reportFirstSigners(p, signers)
 }
