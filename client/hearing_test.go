@@ -205,3 +205,28 @@ func TestEdgesWhoseStewardMachinesHaveGoneGiveAFleetItsFirstDirectory(t *testing
 		t.Errorf("with the machine gone, it gave %v", err)
 	}
 }
+
+// No admin signs a directory, and without steward machines every edge speaks for the cluster.
+func TestKnownIssueAnEdgesKeyTakesARunningFleetAwayFromTheCluster(t *testing.T) {
+	t.Parallel()
+	c := newRobbed(t, false)
+	edges := []*fleetNode{c.honest, c.other, c.thief}
+	publish(directoryOf(2, edges...), edges...)
+	f := openFleet(t, c.options, c.honest.url, c.thief.url)
+	publish(directoryOf(forgedVersion, c.thief), c.thief)
+	for rounds := 0; f.Directory().Version() != forgedVersion; rounds++ {
+		if awaitRounds(f, 1); rounds == 60 { // Each asks one edge of the three.
+			t.Fatal("the issue has gone")
+		}
+	}
+
+	revoked := directoryOf(3, edges...)
+	revoked.Nodes[2].Revocations = 1
+	publish(revoked, c.honest, c.other)
+	if awaitRounds(f, 2); f.Directory().Version() != forgedVersion {
+		t.Error("the issue has changed: the revocation has reached the fleet")
+	}
+	if v := openFleet(t, c.options, c.honest.url, c.thief.url).Directory().Version(); v != 3 {
+		t.Errorf("after a restart the fleet has version %d", v)
+	}
+}

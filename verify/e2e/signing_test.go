@@ -1,15 +1,12 @@
 package e2e
 
 import (
-	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"headroom/internal/host/nodedir"
-	"headroom/internal/host/peer"
 	"headroom/internal/host/pki"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/workload"
@@ -18,26 +15,14 @@ import (
 func TestAnEdgesKeyChangesNoPlanWithoutStewardMachines(t *testing.T) {
 	t.Parallel()
 	m := startManaged(t)
-	m.do(workload.Kill, "e0")
-	stolen, err := nodedir.OpenNode(m.folderOf("e0"))
-	check(t, err)
-	quiet := slog.New(slog.DiscardHandler)
-	identity, err := stolen.Identity(quiet)
-	check(t, err)
-	transport, err := peer.New(peer.Config{Identity: identity, Plan: stolen.Plan, Log: quiet})
-	check(t, err)
-	defer transport.Close()
-	peers, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	transport.Start(peers, impostor{t, "no token comes this way"})
-
-	for _, id := range stolen.Plan.Unretired()[1:] {
+	transport, p := steal(m.cluster, "e0")
+	for _, id := range p.Unretired()[1:] {
 		for kind := range rig.Forgeries {
-			for _, offer := range rig.Forge(stolen.Plan, kind) {
+			for _, offer := range rig.Forge(p, kind) {
 				transport.Send(id, offer)
 			}
 		}
-		eventually(t, func() error { return logHas(m.logOf(stolen.Plan.Nodes[id].Name), "refused a plan") })
+		eventually(t, func() error { return logHas(m.logOf(p.Nodes[id].Name), "refused a plan") })
 		_, err := transport.Call(t.Context(), id, nil)
 		check(t, err)
 	}
@@ -113,4 +98,20 @@ func TestAnotherAdminSignsOnAfterARescue(t *testing.T) {
 	}
 	succeeds(t, m.withOnly(alice, add...)...)
 	m.run("token", "revoke", "alice")
+}
+
+func TestANodeThatWasAwayGetsTheRescuesFileAfterwards(t *testing.T) {
+	t.Parallel()
+	m := startManaged(t)
+	m.operator = filepath.Join(t.TempDir(), "new")
+	m.run("rescue", "begin", m.leak("e0"))
+	m.do(workload.Stop, "e4")
+	for _, edge := range m.names[:4] {
+		m.copy(m.operator, m.folderOf(edge), nodedir.RescueFile)
+	}
+	m.run("rescue", "finish")
+	m.do(workload.Restart, "e4")
+	eventually(t, func() error { return logHas(m.logOf("e4"), "refused a plan") })
+	m.copy(m.operator, m.folderOf("e4"), nodedir.RescueFile)
+	eventually(t, func() error { return logHas(m.logOf("e4"), "version=3 by=rescue") })
 }

@@ -95,7 +95,7 @@ func (c *Cluster) newToken(credentialFile string, tokenFiles ...string) (string,
 	return credential.Token, save(c.Dir, append(files, file{credentialFile, private, jsonOf(credential)})...)
 }
 
-// EndRescue removes the rescue token from the folder, once the plan lists it as spent.
+// EndRescue removes the rescue token from the folder, once the plan lists it as spent. The RescueFile stays, for nodes that were away.
 func (c *Cluster) EndRescue() error {
-	return errors.Join(os.Remove(filepath.Join(c.Dir, RescueCredential)), os.RemoveAll(filepath.Join(c.Dir, RescueFile)), syncDir(c.Dir))
+	return errors.Join(os.Remove(filepath.Join(c.Dir, RescueCredential)), syncDir(c.Dir))
 }

@@ -1,0 +1,122 @@
+package e2e
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/config/routing"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/host/peer"
+	"headroom/internal/lab/workload"
+)
+
+// steal switches an edge off, and gives its key to a thief, who is blocked once the transport is closed.
+func steal(c *cluster, edge string) (*peer.Transport, *plan.Plan) {
+	c.t.Helper()
+	c.do(workload.Kill, edge)
+	stolen, err := nodedir.OpenNode(c.folderOf(edge))
+	check(c.t, err)
+	quiet := slog.New(slog.DiscardHandler)
+	identity, err := stolen.Identity(quiet)
+	check(c.t, err)
+	transport, err := peer.New(peer.Config{Identity: identity, Plan: stolen.Plan, Log: quiet})
+	check(c.t, err)
+	c.t.Cleanup(transport.Close)
+	peers, err := net.Listen("tcp", "127.0.0.1:0")
+	check(c.t, err)
+	transport.Start(peers, impostor{c.t, "no token comes this way"})
+	return transport, stolen.Plan
+}
+
+// startRobbed runs the manual's inventory, and gives a thief the key of olt-3.
+func startRobbed(t *testing.T) (c console, inventory string, thief *peer.Transport, p *plan.Plan) {
+	t.Parallel()
+	text := block(t, "modelling.md", "max_ttl")
+	network, err := routing.Parse("inventory", []byte(text))
+	check(t, err)
+	c = console{startCluster(t, network)}
+	thief, p = steal(c.cluster, "olt-3")
+	return c, writeFile(t, text), thief, p
+}
+
+// insist has a thief say something to the other two edges until it has been heard.
+func (c console) insist(thief *peer.Transport, m wire.Message, heard func() error) {
+	c.t.Helper()
+	eventually(c.t, func() error {
+		thief.Send(0, m)
+		thief.Send(1, m)
+		return heard()
+	})
+}
+
+// The first half shows what the thief can do, which is a known issue. The second is the manual's recovery.
+func TestKnownIssueAnEdgesKeySetsAnInventorysPathsUntilItIsAppliedAgain(t *testing.T) {
+	c, inventory, thief, p := startRobbed(t)
+	genuine := succeeds(t, c.args("topology")...)
+	forged := placement.Amend(p, func(next *plan.Plan) {
+		next.Version += 1000
+		next.RoutedAt = unit.TimeOf(time.Now().AddDate(50, 0, 0))
+		for i := range next.Links {
+			l := &next.Links[i]
+			l.Capacity, l.Lineup = l.Capacity+l.Lineup, 0
+		}
+		next.Nodes[0].Paths = slices.Clone(next.Nodes[0].Paths)
+		vod, _ := plan.FindPath(next.Nodes[0].Paths, "vod")
+		next.Nodes[0].Paths[vod].Links = next.Nodes[0].Paths[vod].Links[1:]
+		next.Outages = []plan.Outage{{Name: "circuit:CKT-4", From: plan.FirstFounding}}
+	})
+	c.insist(thief, &wire.NewPlan{Plan: forged}, func() error {
+		return errors.Join(c.prints("vod: [CKT-1/olt-1]", "topology"), c.prints("{id: CKT-5/hub, capacity: 100Gbps}", "topology"))
+	})
+	phantom := forged.Rank()
+	phantom.Version *= 1000
+	thief.Send(0, &wire.Ping{Plan: phantom})
+	_, err := thief.Call(t.Context(), 0, nil) // Its answer shows that the ping has arrived.
+	check(t, err)
+
+	succeeds(t, c.args("cert revoke olt-3 --edge olt-1")...) // The thief is not blocked, but a node that was running takes the token.
+	for _, edge := range []string{"olt-1", "olt-2"} {
+		c.do(workload.Kill, edge)
+		c.do(workload.Restart, edge)
+	}
+	eventually(t, func() error { return c.prints("version", "apply --yes", inventory) })
+	check(t, c.prints("vod: [CKT-5/hub, CKT-1/olt-1]", "topology"))
+	succeeds(t, c.args("outage end CKT-4")...)
+	if now := succeeds(t, c.args("topology")...); now != genuine {
+		t.Errorf("the topology is still:\n%s", now)
+	}
+	succeeds(t, c.args("outage add CKT-2 --from 1h --until 2h")...)
+	check(t, c.prints("planned", "outage list"))
+	eventually(t, func() error { return c.prints("CKT-5/hub", "reserve film --edge olt-1 --path vod --rate 1Gbps --ttl 1h") })
+}
+
+// No admin signs a plan's arrears, and each later version fences this one again.
+func TestKnownIssueAnEdgesKeyFreezesALinkBeyondItsRevocation(t *testing.T) {
+	c, inventory, thief, p := startRobbed(t)
+	forged := placement.Amend(p, func(next *plan.Plan) {
+		next.Arrears = []plan.Arrear{{
+			Node: 1, Incarnation: 77, Until: unit.TimeOf(time.Now().AddDate(50, 0, 0)), Since: plan.Rank{Arbiter: 1 << 30},
+			Amounts: []plan.NamedAmount{{Link: "CKT-2/olt-2", Kbps: 10_000_000}},
+		}}
+	})
+	c.insist(thief, &wire.NewPlan{Plan: forged}, func() error { return c.prints("fenced", "link CKT-2/olt-2") })
+	succeeds(t, c.args("cert revoke olt-3")...)
+	succeeds(t, c.args("apply --yes", inventory)...)
+	succeeds(t, c.args("fence end olt-2 --every-fence --yes")...)
+	eventually(t, func() error { return c.prints("fenced", "link CKT-2/olt-2") })
+
+	text := block(t, "modelling.md", "max_ttl")
+	succeeds(t, c.args("apply --yes", writeFile(t, regexp.MustCompile(".*CKT-2.*\n").ReplaceAllString(text, "")))...)
+	succeeds(t, c.args("apply --yes", writeFile(t, strings.ReplaceAll(text, "CKT-2", "CKT-2b")))...)
+	eventually(t, func() error { return c.prints("CKT-2b/olt-2", "reserve film --edge olt-2 --path vod --rate 1Gbps --ttl 1h") })
+}
