@@ -37,8 +37,12 @@ func (a *admin) folderPlan(cluster string) *plan.Plan {
 
 // weigh notes a doubt about a plan that a node has given. It lasts, since the command may keep what it has made of that plan.
 func (a *admin) weigh(p *plan.Plan) {
+	advice := "After a rescue, run 'headroom cert trust' on your credential file"
+	if len(a.credential.Signers) == 0 {
+		advice = "If another admin's finish-upgrade came first, have that admin revoke your token and add it again with --out"
+	}
 	if err := checkGenuine(p, a.folderPlan(p.Cluster), a.credential); err != nil {
-		a.doubt = fmt.Errorf("version %d of the topology, as a node gives it, cannot be believed: %w. After a rescue, run 'headroom cert trust' on your credential file; %s", p.Version, err, askAnother)
+		a.doubt = fmt.Errorf("version %d of the topology, as a node gives it, cannot be believed: %w. %s; %s", p.Version, err, advice, askAnother)
 	}
 }
 
