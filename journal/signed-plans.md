@@ -90,3 +90,31 @@ The simulator's admins sign, and are replaced now and then. A thief offers 42 ki
 - **A node that has not heard of a revocation** takes that admin's plans, from somebody who has a node's key too. Nodes that have heard refuse them.
 - **A node whose only plan is from before `finish-upgrade`** knows no key.
 - **A rescue breaks the chain.** A node needs the rescue's file until it has a later plan, and other admins need `cert trust`. A second rescue cannot trace the running plan, and warns that it signs it as it is.
+
+## What a tester found
+
+A model tester who had not written this ran the manual's procedures on real processes, and then played the thief.
+
+| Found | Cause | Now |
+| --- | --- | --- |
+| After two reroutes, gateways, exports and fleets missed later changes, such as a new edge or a revoked key. No thief was needed. | A node compared its plan's rank, which counts signed versions first, with a directory's bare version. Each further reroute hid one more change. | It compares versions. |
+| After an interrupted `finish-upgrade` with another admin's file, the folder's `admin.json` did not believe the cluster. No later run named the file to back up. | A file learnt the other's key only after the commit. | The two keys add each other, and a later run completes the files. |
+| Two runs of `finish-upgrade` with one file could leave the trusted key in no file. | Each saved a key, and the loser could save last. | The winner saves its key again. |
+| With a revoked admin's key, a node had a command with the folder sign its token. | A plan of the folder's own rank counted as older, and `apply` knew its preview by the rank alone. | Only an older plan may be by a revoked admin, and the preview must have the same seal. |
+| One false date barred planned outages for good. | The time of routing never went back. | It goes back if it is over a minute ahead of a confirmed clock, and what has begun stays in force. |
+| `rescue finish` deleted the file that nodes which were away still need. | It dated from when the file held only a token. | The file stays. |
+
+The recovery from a theft had been reasoned and never run. As it was written, it left the thief's paths in force, left gateways with the thief, and restarted too few nodes. The manual now has [six steps](../docs/credentials.md#recover-from-a-theft).
+One claim was too dark. A node that has once confirmed its plan goes on taking tokens whatever a thief names, so the revocation went through while the thief was still connected.
+
+These were weighed and not built:
+
+- **Nodes could route the inventory again,** and refuse other paths. That takes 16 ms at 400 edges, which no step may, and an edge with an outline has no inventory. Two releases would also have to route alike to the last tie, or an upgrade would split the cluster. The thief would keep the outages, and its power to overbook.
+- **A node could forget a named plan once its namer is revoked.** A ping that is already on its way would name it again, so the restart would stay in the manual.
+- **A fleet could want a second speaker for each directory.** Beside one node that lags it would then miss changes, and in a cluster of two the thief could hold back its own revocation. Signing the directory is the real cure, and needs an admin's public key in every caller's credential.
+- **A credential file could list revoked keys.** Commands would have to write to a file that is often a read-only secret, and it would still miss what other admins revoke.
+
+A thief's false arrear stays in the plan, and is fenced again at each version if it claims to be from a later one. Refusing that claim would not close the hole, since a thief that leads a steward can write any fence into its books.
+
+These held: put-backs across `finish-upgrade` and across two admins' revocations, a node that was away while its only known admin was revoked, a lost `admin.json`, a read-only credential file, and six races of two `finish-upgrade` runs.
+Three planted faults in the checks of a seal were each caught by chaos within 15 seeds, and a fourth, which lets a revoked admin sign, by a script.
