@@ -44,6 +44,9 @@ A reservation's room is freed once its stated expiry has passed and stopwatches 
 | Horizons | An edge that is told a horizon two hours too late, over a link with 3 s of delay, keeps within the ledger's. |
 | The battery clock | See the last table. |
 
+With all of them, 4,000 fresh seeds from 710000 had one failure, which was the new check's own. It worked out the fastest wall clock from the faults that had been ordered, and in seed 711485 an earlier fault began a slew on top of a step.
+It now takes that figure from what each process read. The next 3,000 seeds, from 820000, all passed. Chaos catches the four planted bugs that are left to it within 16, 24, 38 and 92 seeds.
+
 ## What it costs
 
 These compare the commit that brought gaps with its parent, in the simulator.
