@@ -16,7 +16,7 @@ byte live[IDS];
 bool follows; /* The edge has the new plan. */
 
 bool rerouted;
-byte copy, until; /* in the plan */
+byte copy; /* in the plan */
 
 bool adopted, heard; /* by P's leader */
 byte others; /* the other edges' quota of P */
@@ -25,17 +25,18 @@ bool granted; /* P has granted some of that since it adopted the plan. */
 bool overbooked, arrived;
 
 #define USE ((live[0] > 0) + (live[1] > 0))
-#define WITHHELD ((adopted && !heard && until > 0) -> copy : 0)
+#define WITHHELD ((adopted && !heard) -> copy : 0)
 #define TICK(x) x = (x > 0 -> x - 1 : 0)
 
 active proctype world() {
 	do
 	:: atomic {
 		if
-		:: TICK(deadline); TICK(horizon); TICK(until); TICK(live[0]); TICK(live[1])
+		:: TICK(deadline); TICK(horizon); TICK(live[0]); TICK(live[1])
 
 		/* An edge that is in touch with a steward gets the new plan, so L gives it more only beforehand. */
 		:: !rerouted && charge < 2 -> charge++
+		:: deadline == 0 -> charge = 0; quota = 0
 		:: !rerouted -> deadline = TERM; reported = USE
 		:: quota = charge /* Its answers may come late. */
 		:: horizon = deadline
@@ -53,10 +54,14 @@ active proctype world() {
 #else
 			copy = charge
 #endif
-#ifdef NO_DEADLINE
-			until = 1
+#ifdef NO_BOUND
+		:: !rerouted -> rerouted = true /* L's steward does not answer. */
 #else
-			until = deadline
+		:: !rerouted -> rerouted = true; copy = CAPACITY
+#endif
+		:: rerouted -> copy = charge /* A later plan copies the charge anew. */
+#ifdef NO_DEADLINE
+		:: deadline > 0 -> copy = 0 /* A wall clock says that the deadline has passed. */
 #endif
 
 		:: rerouted -> follows = true

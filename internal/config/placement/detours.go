@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 )
 
 // Books are what each steward's leader says, in the plan's order. They are nil where none has answered.
@@ -25,86 +25,114 @@ func eachRerouted(old, next *plan.Plan, visit func(unit.NodeID, plan.Path)) {
 	}
 }
 
+func stewardsOf(p *plan.Plan, links []unit.LinkID) (stewards []unit.StewardID) {
+	for _, l := range links {
+		stewards = append(stewards, p.Links[l].Steward)
+	}
+	return stewards
+}
+
 // StewardsLeft lists the stewards whose books CopyCharges needs.
 func StewardsLeft(old, next *plan.Plan) (stewards []unit.StewardID) {
-	eachRerouted(old, next, func(_ unit.NodeID, was plan.Path) {
-		for _, l := range was.Links {
-			stewards = append(stewards, old.Links[l].Steward)
-		}
-	})
+	eachRerouted(old, next, func(_ unit.NodeID, was plan.Path) { stewards = append(stewards, stewardsOf(old, was.Links)...) })
 	slices.Sort(stewards)
 	return slices.Compact(stewards)
 }
 
-// charge is an edge's quota and fences on a link.
-type charge struct {
-	kbps    unit.Kbps
-	until   unit.Time
-	unknown bool
+// StewardsOfDetours lists those whose books SettleDetours needs. An edge's home hears that it follows the plan, whatever its paths are.
+func StewardsOfDetours(p *plan.Plan) (stewards []unit.StewardID) {
+	for _, d := range p.Detours {
+		if home, has := p.Home(d.Node); has {
+			stewards = append(stewards, home)
+		}
+		for _, was := range d.Paths {
+			stewards = append(stewards, stewardsOf(p, was.Links)...)
+		}
+	}
+	slices.Sort(stewards)
+	return slices.Compact(stewards)
 }
 
-// charges has an entry for each link whose books are known.
-func (b Books) charges(p *plan.Plan) map[unit.LinkID]map[unit.NodeID]charge {
-	all := map[unit.LinkID]map[unit.NodeID]charge{}
+// charges are the edges' quota and fences on each link whose books are known. They are wire.Unknown for an edge that a refounded steward awaits.
+type charges map[unit.LinkID]map[unit.NodeID]unit.Kbps
+
+func (b Books) charges(p *plan.Plan) charges {
+	all, read := charges{}, make([]bool, len(p.Stewards))
 	for id, books := range b {
-		if books == nil || books.Generation != p.Stewards[id].Generation {
+		if read[id] = books != nil && books.Generation == p.Stewards[id].Generation && books.Plan != 0; !read[id] {
 			continue
 		}
 		for _, l := range books.Links {
-			all[l.Link] = map[unit.NodeID]charge{}
+			held := map[unit.NodeID]unit.Kbps{}
 			for _, h := range l.Holders {
-				c := all[l.Link][h.Node]
-				all[l.Link][h.Node] = charge{c.kbps + h.Quota, max(c.until, h.Horizon), c.unknown || h.Unowned}
+				if h.Unowned || held[h.Node] == wire.Unknown {
+					held[h.Node] = wire.Unknown
+				} else {
+					held[h.Node] += h.Quota
+				}
 			}
+			all[l.Link] = held
+		}
+	}
+	for id := range unit.LinkID(len(p.Links)) {
+		if l := &p.Links[id]; l.Capacity == 0 && read[l.Steward] && all[id] == nil { // It was removed, and has drained.
+			all[id] = map[unit.NodeID]unit.Kbps{}
 		}
 	}
 	return all
 }
 
-// CopyCharges gives a reroute a detour for each edge whose paths it alters. The books must list their holders, and next must not be shared yet.
-// Any one link of a path bounds what is booked on it, so a path is left out only if the books of none are known.
-func CopyCharges(old, next *plan.Plan, books Books) {
-	charges, made := books.charges(old), []plan.Detour(nil)
-	eachRerouted(old, next, func(node unit.NodeID, was plan.Path) {
-		least, bound := charge{unknown: true}, unit.LinkID(0)
-		for _, l := range was.Links {
-			holders, known := charges[l]
-			// Of equal charges the same link is always taken, so that the paths which share it count it once.
-			if c := holders[node]; known && !c.unknown && (least.unknown || cmp.Or(cmp.Compare(c.kbps, least.kbps), cmp.Compare(l, bound)) < 0) {
-				least, bound = c, l
-			}
-		}
-		if least.kbps == 0 {
-			return
-		}
-		if len(made) == 0 || made[len(made)-1].Node != node {
-			made = append(made, plan.Detour{Node: node, Since: next.Rank()})
-		}
-		d := &made[len(made)-1]
-		d.Until, d.Paths = max(d.Until, least.until), append(d.Paths, plan.FormerPath{Name: was.Name, Links: was.Links, Bound: bound, Kbps: least.kbps})
-	})
-	next.Detours = append(books.unsettled(old, next.RoutedAt), made...)
-	slices.SortStableFunc(next.Detours, func(a, b plan.Detour) int { return cmp.Compare(a.Node, b.Node) })
+func (c charges) of(node unit.NodeID, link unit.LinkID) (_ unit.Kbps, known bool) {
+	held, read := c[link]
+	return held[node], read && held[node] != wire.Unknown
 }
 
-// SettleDetours returns the plan without the detours that are over, or old itself if none is.
-func SettleDetours(old *plan.Plan, books Books, now unit.Time) *plan.Plan {
-	left := books.unsettled(old, now)
-	if len(left) == len(old.Detours) {
+// rebound gives a path the least that its edge is charged on any one of its links, since each of those bounds what is booked on it.
+// The bound that it has stands for as long as that link's charge is unknown.
+func (c charges) rebound(node unit.NodeID, was plan.FormerPath) plan.FormerPath {
+	if kbps, known := c.of(node, was.Bound); known {
+		was.Kbps = kbps
+	}
+	for _, l := range was.Links {
+		// Of equal charges the same link is always taken, so that the paths which share it count it once.
+		if kbps, known := c.of(node, l); known && cmp.Or(cmp.Compare(kbps, was.Kbps), cmp.Compare(l, was.Bound)) < 0 {
+			was.Kbps, was.Bound = kbps, l
+		}
+	}
+	return was
+}
+
+// CopyCharges gives a reroute a detour for each edge whose paths it alters. The books must list their holders, and next must not be shared yet.
+// Where they say nothing of a path, its edge may have booked all of the narrowest link.
+func CopyCharges(old, next *plan.Plan, books Books) {
+	all := slices.Clone(old.Detours)
+	eachRerouted(old, next, func(node unit.NodeID, was plan.Path) {
+		if last := len(all) - 1; last < len(old.Detours) || all[last].Node != node {
+			all = append(all, plan.Detour{Node: node, Since: next.Rank()})
+		}
+		narrowest := slices.MinFunc(was.Links, func(a, b unit.LinkID) int { return cmp.Compare(old.Links[a].Capacity, old.Links[b].Capacity) })
+		d := &all[len(all)-1]
+		d.Paths = append(d.Paths, plan.FormerPath{Name: was.Name, Links: was.Links, Bound: narrowest, Kbps: old.Links[narrowest].Capacity})
+	})
+	slices.SortStableFunc(all, func(a, b plan.Detour) int { return cmp.Compare(a.Node, b.Node) })
+	next.Detours = books.revise(old, all)
+}
+
+// SettleDetours returns the plan whose detours agree with some books, or old itself if they do already. The books must list their holders.
+func SettleDetours(old *plan.Plan, books Books) *plan.Plan {
+	left := books.revise(old, old.Detours)
+	samePath := func(a, b plan.FormerPath) bool { return a.Bound == b.Bound && a.Kbps == b.Kbps }
+	if slices.EqualFunc(left, old.Detours, func(a, b plan.Detour) bool { return slices.EqualFunc(a.Paths, b.Paths, samePath) }) {
 		return old
 	}
 	return Amend(old, func(next *plan.Plan) { next.Detours = left })
 }
 
-// unsettled leaves out a detour if its edge has been heard to follow the plan, if its time is up, or if the links that bound
-// it charge the edge nothing any more, as after an operator has freed a dead edge's quota.
-func (b Books) unsettled(p *plan.Plan, now unit.Time) (left []plan.Detour) {
-	type account struct {
-		steward unit.StewardID
-		node    unit.NodeID
-	}
-	follows, charged := map[unit.NodeID]plan.Rank{}, map[account]bool{}
-	for id, books := range b {
+// revise copies the charges anew. It leaves out a detour whose edge has been heard to follow the plan, and a path for which it is charged nothing.
+// So no clock ends a detour: it lasts until the old link's steward has freed the quota, by its stopwatch or on an operator's word.
+func (b Books) revise(p *plan.Plan, detours []plan.Detour) (left []plan.Detour) {
+	charges, follows := b.charges(p), map[unit.NodeID]plan.Rank{}
+	for _, books := range b {
 		if books == nil {
 			continue
 		}
@@ -112,19 +140,20 @@ func (b Books) unsettled(p *plan.Plan, now unit.Time) (left []plan.Detour) {
 			if e.Condition.Plan.After(follows[e.Node]) {
 				follows[e.Node] = e.Condition.Plan
 			}
-			charged[account{unit.StewardID(id), e.Node}] = e.Quota > 0 || e.Fenced
-		}
-		for _, node := range books.Awaited {
-			charged[account{unit.StewardID(id), node}] = true
 		}
 	}
-	for _, d := range p.Detours {
-		mayBeHeld := func(path plan.FormerPath) bool {
-			id := p.Links[path.Bound].Steward
-			return b[id] == nil || b[id].Generation != p.Stewards[id].Generation || b[id].Plan == 0 || charged[account{id, d.Node}]
+	for _, d := range detours {
+		if !d.Since.After(follows[d.Node]) || p.Nodes[d.Node].State == plan.Retired {
+			continue
 		}
-		if d.Since.After(follows[d.Node]) && now < d.Until.Add(ledger.Allowance) && slices.ContainsFunc(d.Paths, mayBeHeld) {
-			left = append(left, d)
+		revised := plan.Detour{Node: d.Node, Since: d.Since}
+		for _, was := range d.Paths {
+			if is := charges.rebound(d.Node, was); is.Kbps > 0 {
+				revised.Paths = append(revised.Paths, is)
+			}
+		}
+		if len(revised.Paths) > 0 {
+			left = append(left, revised)
 		}
 	}
 	return left

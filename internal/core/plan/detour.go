@@ -15,11 +15,10 @@ import (
 type Detour struct {
 	Node  unit.NodeID  `pb:"1" since:"8"`
 	Since Rank         `pb:"2" since:"8"` // This plan made the change.
-	Until unit.Time    `pb:"3" since:"8"` // All of it has expired by then.
 	Paths []FormerPath `pb:"4" since:"8"`
 }
 
-// FormerPath is a path as it was before a reroute. Its edge was charged Kbps on the link Bound, and no less on the others.
+// FormerPath is a path as it was before a reroute. Its edge is charged at most Kbps on Bound, which is one of its links.
 type FormerPath struct {
 	Name  string        `pb:"1" since:"8"`
 	Links []unit.LinkID `pb:"2" since:"8"`
@@ -29,7 +28,9 @@ type FormerPath struct {
 
 // detoursClosed reports whether the detours are in order, and refer only to what the plan lists.
 func (p *Plan) detoursClosed() bool {
-	unlisted := func(was FormerPath) bool { return int(was.Bound) >= len(p.Links) || was.Kbps < 0 }
+	unlisted := func(was FormerPath) bool {
+		return !slices.Contains(was.Links, was.Bound) || int(slices.Max(was.Links)) >= len(p.Links) || was.Kbps < 0
+	}
 	return slices.IsSortedFunc(p.Detours, func(a, b Detour) int { return cmp.Compare(a.Node, b.Node) }) &&
 		!slices.ContainsFunc(p.Detours, func(d Detour) bool { return int(d.Node) >= len(p.Nodes) || slices.ContainsFunc(d.Paths, unlisted) })
 }

@@ -265,7 +265,7 @@ func (l *leader) dealLink(now unit.Mono, t *allocation) {
 	for _, o := range l.dealing.orders {
 		holder := t.holders[o.Node]
 		if s := holder.session; o.Grant > 0 {
-			total := l.ahead.Account(s.node).Total(link.ID).Granted + min(o.Grant, max(link.Pool()-l.detours.byLink[link.ID], 0))
+			total := l.ahead.Account(s.node).Total(link.ID).Granted + min(o.Grant, max(link.Pool()-l.detours.on(link), 0))
 			l.grant(s, link.ID, total)
 		}
 		holder.advice = o.Advice

@@ -61,7 +61,7 @@ func (l *leader) weighDetours(node unit.NodeID) {
 	kept := map[unit.LinkID]unit.Kbps{}
 	for _, d := range l.plan.DetoursOf(node) {
 		l.site.Pacer.Spend(work.Glance)
-		if !d.Since.After(follows) || l.site.Clock.Trusted() && l.site.Clock.Earliest() >= d.Until.Add(ledger.Allowance) {
+		if !d.Since.After(follows) {
 			continue
 		}
 		l.site.Pacer.Spend(work.Cost(len(d.Paths)) * 4 * work.Lookup)
@@ -87,8 +87,12 @@ func (l *leader) withhold(s *session, kept map[unit.LinkID]unit.Kbps) {
 		if l.detours.byLink[link] += kept[link] - before[link]; l.detours.byLink[link] == 0 {
 			delete(l.detours.byLink, link)
 		}
-		if t := l.allocations[link]; t != nil {
-			l.redeal(t)
+		l.redealIfKnown(link)
+	}
+	l.site.Pacer.Spend(work.Cost(len(l.ahead.Limits())) * work.Glance)
+	for _, limit := range l.ahead.Limits() {
+		if kept[limit.Of] != before[limit.Of] {
+			l.redealIfKnown(limit.ID)
 		}
 	}
 	if l.detours.byEdge[s.node] = kept; len(kept) == 0 {
@@ -96,7 +100,16 @@ func (l *leader) withhold(s *session, kept map[unit.LinkID]unit.Kbps) {
 	}
 }
 
+func (l *leader) redealIfKnown(id unit.LinkID) {
+	if t := l.allocations[id]; t != nil {
+		l.redeal(t)
+	}
+}
+
+// on is what is withheld of a link or of one of its limits. Nobody knows the classes of that traffic, so it counts against them all.
+func (d *detours) on(link *ledger.Link) unit.Kbps { return d.byLink[link.Of] }
+
 // frozen is what is dealt to nobody of a link: its fences, and the room for detours.
 func (l *leader) frozen(link *ledger.Link) unit.Kbps {
-	return link.Frozen() + min(l.detours.byLink[link.ID], max(link.Capacity-link.Frozen(), 0))
+	return link.Frozen() + min(l.detours.on(link), max(link.Capacity-link.Frozen(), 0))
 }

@@ -27,7 +27,7 @@ func (s *Steward) View(holders bool) view.Steward {
 			Down: l.State(k.ID).DownIn(s.site.Plan),
 		}
 		if s.leader != nil {
-			v.Links[i].Detoured = s.leader.detours.byLink[k.ID]
+			v.Links[i].Detoured = s.leader.detours.on(k)
 		}
 		links[k.ID] = &v.Links[i]
 	}

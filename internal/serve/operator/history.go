@@ -15,7 +15,7 @@ func (s *Service) historyOf(current, next *plan.Plan) plan.History {
 		return nil
 	}
 	diff := placement.Compare(current, next)
-	if len(diff) == 0 && len(next.Detours) < len(current.Detours) {
+	if len(diff) == 0 && len(current.Detours) > 0 && next.Author == scheduleAuthor {
 		return next.History // This follows every reroute, and would crowd the rest out.
 	}
 	now, _ := s.now()

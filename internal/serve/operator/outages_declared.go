@@ -124,12 +124,11 @@ func (s *Service) WatchDeclarations(ctx context.Context) {
 		if !p.HasInventory() || !s.sightOwn(plan.Arbiter).Leading {
 			continue
 		}
-		stewards := s.gather(ctx, p)
-		if len(p.Detours) > 0 {
-			settling.note(s.settleDetours(ctx, p, stewards))
-		}
-		if links := disagreeing(p, stewards); len(links) > 0 {
+		if links := disagreeing(p, s.gather(ctx, p)); len(links) > 0 {
 			failures.note(s.followDeclared(ctx, links, declaredAuthor))
+		}
+		if len(p.Detours) > 0 {
+			settling.note(s.settleDetours(ctx, p))
 		}
 	}
 }

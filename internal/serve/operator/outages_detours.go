@@ -14,37 +14,29 @@ import (
 // chargesPatience is how long a reroute waits for stewards that have no leader in reach.
 const chargesPatience = time.Second
 
-func booksOf(stewards []heard) (books placement.Books) {
-	for _, h := range stewards {
-		books = append(books, h.Books)
+// holdersAt fetches the books of those of some stewards that answer in time.
+func (s *Service) holdersAt(ctx context.Context, patience time.Duration, p *plan.Plan, stewards []unit.StewardID) placement.Books {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	f := s.newSearch(p, stewards, question{Topic: topicHolders})
+	f.run(ctx)
+	books := make(placement.Books, len(p.Stewards))
+	for _, id := range stewards {
+		books[id] = f.leader(id).Books
 	}
 	return books
 }
 
 // copyCharges has a reroute keep room on the new links for the edges that will not hear of it.
 func (s *Service) copyCharges(ctx context.Context, current, next *plan.Plan) {
-	stewards := placement.StewardsLeft(current, next)
-	if len(stewards) == 0 {
-		return
+	if stewards := placement.StewardsLeft(current, next); len(stewards) > 0 {
+		placement.CopyCharges(current, next, s.holdersAt(ctx, chargesPatience, current, stewards))
 	}
-	ctx, cancel := context.WithTimeout(ctx, chargesPatience)
-	defer cancel()
-	f := s.newSearch(current, stewards, question{Topic: topicHolders})
-	f.run(ctx)
-	books := make(placement.Books, len(current.Stewards))
-	for _, id := range stewards {
-		books[id] = f.leader(id).Books
-	}
-	placement.CopyCharges(current, next, books)
 }
 
-// settleDetours commits a plan without the detours that some books show to be over.
-func (s *Service) settleDetours(ctx context.Context, from *plan.Plan, stewards []heard) error {
-	now, err := s.routingTime()
-	if err != nil {
-		return err
-	}
-	next := placement.SettleDetours(from, booksOf(stewards), now)
+// settleDetours commits a plan whose detours agree with the books, unless they do already.
+func (s *Service) settleDetours(ctx context.Context, from *plan.Plan) error {
+	next := placement.SettleDetours(from, s.holdersAt(ctx, declaredPoll, from, placement.StewardsOfDetours(from)))
 	if next == from {
 		return nil
 	}

@@ -106,7 +106,7 @@ func (t *trial) scheduled() *plan.Plan {
 		if len(t.Plan().Detours) == 0 || t.chance(0.95) {
 			return nil
 		}
-		if next := placement.SettleDetours(t.Plan(), t.LeadersBooks(), t.Time()); next != t.Plan() {
+		if next := placement.SettleDetours(t.Plan(), t.LeadersBooks()); next != t.Plan() {
 			return t.Unsigned(next)
 		}
 		return nil

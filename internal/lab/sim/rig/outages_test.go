@@ -1,6 +1,7 @@
 package rig_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/check"
 )
 
@@ -65,8 +67,9 @@ func (s *stage) orderOutage(name string, end bool) {
 }
 
 func (s *stage) settleDetours() {
-	if next := placement.SettleDetours(s.Plan(), s.LeadersBooks(), s.Time()); next != s.Plan() {
+	if next := placement.SettleDetours(s.Plan(), s.LeadersBooks()); next != s.Plan() {
 		s.enact(s.Unsigned(next))
+		s.Run(time.Second)
 	}
 }
 
@@ -105,6 +108,12 @@ func (s *stage) silenceAndCut(silence func()) (left unit.Kbps) {
 	s.Run(time.Second)
 	silence()
 	s.Run(100 * time.Millisecond) // No steward has missed it yet.
+	left = s.leftBesideTheSilentEdge()
+	s.orderOutage("EAST", false)
+	return left
+}
+
+func (s *stage) leftBesideTheSilentEdge() (left unit.Kbps) {
 	east, _ := placement.LinkNamed(s.Plan(), "EAST/east")
 	left = unit.Gbps
 	for _, l := range s.LeadersBooks()[s.Plan().Links[east].Steward].Links {
@@ -114,7 +123,6 @@ func (s *stage) silenceAndCut(silence func()) (left unit.Kbps) {
 			}
 		}
 	}
-	s.orderOutage("EAST", false)
 	return left
 }
 
@@ -154,18 +162,59 @@ func TestADeadEdgesDetourEndsWithItsQuota(t *testing.T) {
 			s.Run(10 * time.Second)
 			s.Forfeit(silentEast, func() {})
 			s.Run(time.Second)
-			s.settleDetours()
-			s.Run(time.Second)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			scriptOn(t, twoHubs, 1, func(s *stage) {
 				s.expectRoom(liveWest, s.silenceAndCut(s.Machines[silentEast].PowerOff), "after the cut")
 				end(s)
+				s.settleDetours()
 				s.expectRoom(liveWest, unit.Gbps, "at the end")
 			})
 		})
 	}
+}
+
+func TestARerouteThatCannotReadTheOldBooksKeepsAllThatThePathCouldCarry(t *testing.T) {
+	scriptOn(t, twoHubs, 2, func(s *stage) {
+		s.obtain(time.Second, "a film", silentEast, s.request("vod", silentUse, 2*time.Minute))
+		s.Run(time.Second)
+		s.Machines[silentEast].PowerOff()
+		next, _, err := placement.OrderOutages(s.Plan(), []placement.OutageOrder{{Name: "EAST"}}, "noc", s.Time())
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		placement.CopyCharges(s.Plan(), next, make(placement.Books, len(next.Stewards)))
+		s.enact(s.Unsigned(next))
+		s.Run(time.Second)
+		s.expectRoom(liveWest, 0, "while nobody knows what the dead edge holds")
+		s.settleDetours()
+		s.expectRoom(liveWest, s.leftBesideTheSilentEdge(), "once the books have been read")
+	})
+}
+
+func TestClocksThatAreAllSteppedAheadEndNoDetour(t *testing.T) {
+	scriptOn(t, twoHubs, 1, func(s *stage) {
+		left := s.silenceAndCut(s.Machines[silentEast].PowerOff)
+		for _, m := range s.Machines {
+			m.Clock.Step = 2 * time.Hour
+		}
+		s.Run(30 * time.Second)
+		s.settleDetours()
+		west, _ := placement.LinkNamed(s.Plan(), "WEST/west")
+		links := s.LeadersBooks()[s.Plan().Links[west].Steward].Links
+		if kept := links[slices.IndexFunc(links, func(l view.Link) bool { return l.Link == west })].Detoured; kept != unit.Gbps-left {
+			s.failf(check.Overbooked, "half a minute after the cut, %d kbps are kept for the dead edge's %d", kept, unit.Gbps-left)
+		}
+	})
+}
+
+// Nobody knows the classes of a silent edge's traffic, so it may all be television.
+func TestADetourCountsAgainstClassLimits(t *testing.T) {
+	scriptOn(t, func() *topology.Topology { return hubsWith("{id: tv}", "{id: tv, up_to: 90%}") }, 1, func(s *stage) {
+		left := s.silenceAndCut(s.Machines[silentEast].PowerOff)
+		s.expectRoom(liveWest, left-unit.Gbps/10, "under the limit of television")
+	})
 }
 
 // An idle edge that has a link to itself holds half of it, which it must give up although nobody asks for it.
