@@ -25,8 +25,6 @@ import (
 	"headroom/internal/serve/operator"
 )
 
-const aboutOutageTimes = `TIME is such as 2030-05-01T02:00:00Z, or "2030-05-01 02:00" in this machine's time zone, or a time from now, such as 90m.`
-
 func newOutageCommand() *cobra.Command {
 	return commandGroup("outage", "Take circuits, ducts and nodes out of service, now or at a planned time", newOutageAddCommand(), newOutageEndCommand(), newOutageListCommand(),
 		newOutageRankCommand())
@@ -56,11 +54,13 @@ func newOutageEndCommand() *cobra.Command {
 	cmd := outageCommand(order, &cobra.Command{
 		Use:   "end NAME",
 		Short: "End an outage, or call a planned one off",
-		Long: `End all of NAME's outages that are in force, those of alarms and of link-down too. If none is, call off the next that is planned.
-Paths go back as far as the other outages let them, and reservations follow.
+		Long: `End all of NAME's outages that are in force, those of alarms and of link-down too. Paths go back as far as
+the other outages let them, and reservations follow. It is safe to repeat.
+
+To call off a planned outage, give its start with --from, as 'headroom outage list' shows it.
 
 ` + aboutOutageTimes,
-		Example: "  headroom outage end river",
+		Example: "  headroom outage end river\n  headroom outage end CKT-1 --from 2030-05-01T02:00:00Z",
 	})
 	cmd.Flags().Var(&timeFlag{&order.From}, "from", "end only the outage that was planned to start then")
 	return cmd
@@ -84,36 +84,14 @@ func outageCommand(order *v1.OutageOrder, cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
-// timeFlag reads a TIME.
-type timeFlag struct{ into **timestamppb.Timestamp }
-
-func (*timeFlag) Type() string   { return "TIME" }
-func (*timeFlag) String() string { return "" }
-
-func (f *timeFlag) Set(text string) error {
-	if wait, err := time.ParseDuration(text); err == nil {
-		*f.into = timestamppb.New(time.Now().Add(wait))
-		return nil
-	}
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04"} {
-		if at, err := time.ParseInLocation(layout, strings.ToUpper(strings.Replace(strings.TrimSpace(text), " ", "T", 1)), time.Local); err == nil {
-			*f.into = timestamppb.New(at)
-			return nil
-		}
-	}
-	return errors.New("it is neither a time such as 2030-05-01T02:00:00Z, nor a time from now such as 90m")
-}
-
 func named(order *v1.OutageOrder, outages []*v1.Outage) []*v1.Outage {
 	return slices.DeleteFunc(slices.Clone(outages), func(o *v1.Outage) bool { return !slices.Contains(routing.Meanings(order.Name), o.Kind+":"+o.Name) })
 }
 
-// aim makes an order to end an outage call off the next planned one, if none is in force. It is done once, or a repeat would end one more.
+// aim gives an order that calls off an outage its exact start, of which a list shows whole seconds.
 func aim(order *v1.OutageOrder, outages []*v1.Outage) {
-	own := named(order, outages)
-	for _, o := range own {
-		asListed := order.From != nil && o.From.Seconds == order.From.Seconds // A list shows whole seconds.
-		if order.End && (asListed || order.From == nil && !own[0].InForce) {
+	for _, o := range named(order, outages) {
+		if order.End && order.From != nil && o.From.Seconds == order.From.Seconds {
 			order.From = o.From
 			return
 		}
@@ -185,6 +163,8 @@ func (a *admin) orderOutage(order *v1.OutageOrder) error {
 			a.say("Paths rerouted: %d.\n", made.ReroutedPaths)
 		}
 		a.result.Changes = append(a.result.Changes, step)
+	case order.End && order.From == nil && len(named(order, made.Outages)) > 0:
+		a.say("No outage of %s is in force, so nothing was changed. To call off a planned one, give its start with --from.\n", order.Name)
 	case order.End:
 		a.say("%s has no such outage, so nothing was changed.\n", order.Name)
 	default:

@@ -43,9 +43,22 @@ func (s *Steward) View(holders bool) view.Steward {
 			viewFence(f, links)
 		}
 	}
+	if holders && s.leader != nil {
+		s.leader.viewDetours(links)
+	}
 	n := len(l.Links) - len(l.Limits())
 	v.Links, v.Limits = v.Links[:n:n], v.Links[n:]
 	return v
+}
+
+func (l *leader) viewDetours(links map[unit.LinkID]*view.Link) {
+	for _, s := range l.roster {
+		for id, kbps := range l.detours.byEdge[s.node] {
+			if k := links[id]; k != nil {
+				k.Detours = append(k.Detours, view.Holder{Node: s.node, Quota: kbps, Silent: true})
+			}
+		}
+	}
 }
 
 func viewFence(f *ledger.Fence, links map[unit.LinkID]*view.Link) {

@@ -112,6 +112,7 @@ type Link struct {
 
 	// Detoured is what a leader withholds for edges that have not heard of a reroute. It may be more than the Pool.
 	Detoured unit.Kbps `pb:"60" since:"8"`
+	Detours  []Holder  `pb:"61" since:"8"` // They add up to that, and are listed along with the Holders.
 }
 
 // Holder is an edge's quota on a link, or a fence.

@@ -152,7 +152,7 @@ func (s *Service) GetLink(ctx context.Context, r *v1.GetLinkRequest) (*v1.GetLin
 		return nil, status.Errorf(codes.NotFound, "link %q has been removed", r.Id)
 	}
 	out := &v1.GetLinkResponse{Link: described[0], Leader: nodeName(p, h.from), Limits: describeLimits(p, id, h.Books.Limits)}
-	for _, holder := range h.Books.Links[0].Holders {
+	for _, holder := range slices.Concat(h.Books.Links[0].Holders, h.Books.Links[0].Detours) {
 		out.Holders = append(out.Holders, describeHolder(p, holder))
 	}
 	slices.SortStableFunc(out.Holders, func(a, b *v1.Holder) int { return cmp.Compare(b.QuotaKbps, a.QuotaKbps) })

@@ -43,19 +43,26 @@ func (s *Service) settleDetours(ctx context.Context, from *plan.Plan) error {
 	return s.replace(ctx, from, func(*plan.Plan) (*plan.Plan, error) { return next, nil })
 }
 
+// detourProblems goes by the plan that each edge was last heard to follow, since its stewards miss it only some seconds after it has died.
 func detourProblems(p *plan.Plan, edges []standing) []*v1.Problem {
-	var silent []unit.NodeID
+	var behind []unit.NodeID
+	var links []string
 	for _, d := range p.Detours {
-		if !edges[d.Node].answers() && len(p.Uncounted(&d)) > 0 {
-			silent = append(silent, d.Node)
+		if d.Since.After(edges[d.Node].Plan) {
+			for l := range p.Uncounted(&d) {
+				behind, links = append(behind, d.Node), append(links, p.Links[l].Name)
+			}
 		}
 	}
-	if len(silent) == 0 {
+	if len(behind) == 0 {
 		return nil
 	}
+	slices.Sort(links)
+	names := nodeNames(p, slices.Compact(behind))
 	return []*v1.Problem{{
-		Text: "These edges have not heard of a reroute: " + placement.SomeOf(nodeNames(p, slices.Compact(silent))) +
-			". As much as they hold on their old links is frozen on the new ones, since their traffic may take those now.",
-		Remedy: "Power up or reconnect them. For one that is off for good, run 'headroom fence end EDGE'.",
+		Text: "These edges have not heard of a reroute: " + placement.SomeOf(names) + ". Their traffic may now take " + placement.SomeOf(slices.Compact(links)) +
+			", so as much as their whole quota is frozen there too. Other edges' requests may be rejected, and their reservations stranded, until that quota has returned.",
+		Remedy:   "Power up or reconnect them. If one is off, and none of its reservations carries traffic, 'headroom fence end EDGE' frees the room.",
+		AllNamed: ifCutShort(names),
 	}}
 }

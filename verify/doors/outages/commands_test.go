@@ -49,8 +49,10 @@ func TestOutagesAddUpAndOutlastAnApply(t *testing.T) {
 
 	c.Headroom("outage", "add", "LAST", "--from", "1h")
 	c.Headroom("outage", "end", "LAST")
+	c.prints("nothing was changed. To call off a planned one", "outage", "end", "LAST")
 	c.await("LAST", 1, func(o *v1.Outage) bool { return !o.InForce })
-	c.Headroom("outage", "end", "LAST")
+	planned := c.outages()[1]
+	c.Headroom("outage", "end", "LAST", "--from", planned.From.AsTime().Format(time.RFC3339))
 	c.await("LAST", 0, firing)
 }
 
@@ -87,8 +89,11 @@ func TestADeadEdgesTrafficIsCountedOnTheWayRound(t *testing.T) {
 	c.prints("EAST/east", reserve("film", "e1", "600Mbps")...)
 	c.Do(workload.Kill, "e1")
 	c.prints("have not confirmed the change", "outage", "add", "river")
+	if out := c.Headroom("status"); !strings.Contains(out, "have not heard of a reroute: e1") || !strings.Contains(out, "may now take CROSS/east, WEST/west") {
+		t.Errorf("just after the reroute, the status is:\n%s", out)
+	}
+	c.prints("\ne1 ", "link", "WEST/west")
 	c.refuses("WEST/west", reserve("large", "w1", "500Mbps")...)
-	c.prints("have not heard of a reroute: e1", "status")
 	c.Do(workload.Restart, "e1")
 	c.prints("WEST/west", "get", "film", "--edge", "e1")
 	c.prints("EXPIRES", reserve("rest", "w1", "350Mbps")...)
