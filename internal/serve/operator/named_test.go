@@ -52,3 +52,15 @@ func TestAStrandedBandwidthThatIsPartlyUnknownIsNotGiven(t *testing.T) {
 		t.Errorf("it says %q, and beside an edge of 0.8.0 %q", known, mixed)
 	}
 }
+
+func TestAProblemOfAnUnheardRerouteHasAllOfItsLinks(t *testing.T) {
+	p, path := new(plan.Plan), plan.Path{Name: "tv"}
+	for i := range 11 {
+		p.Links, path.Links = append(p.Links, plan.Link{Name: fmt.Sprint("l", i)}), append(path.Links, unit.LinkID(i))
+	}
+	p.Nodes = []plan.Node{{Name: "dark", Paths: []plan.Path{path}}}
+	p.Detours = []plan.Detour{{Since: plan.Rank{Version: 2}, Paths: []plan.FormerPath{{Name: "tv", Kbps: 1}}}}
+	if problems := detourProblems(p, make([]standing, 1)); len(problems) != 1 || len(problems[0].AllNamed) != len(p.Links) {
+		t.Errorf("the problems are %v", problems)
+	}
+}

@@ -58,11 +58,11 @@ func detourProblems(p *plan.Plan, edges []standing) []*v1.Problem {
 		return nil
 	}
 	slices.Sort(links)
-	names := nodeNames(p, slices.Compact(behind))
+	names, links := nodeNames(p, slices.Compact(behind)), slices.Compact(links)
 	return []*v1.Problem{{
-		Text: "These edges have not heard of a reroute: " + placement.SomeOf(names) + ". Their traffic may now take " + placement.SomeOf(slices.Compact(links)) +
+		Text: "These edges have not heard of a reroute: " + placement.SomeOf(names) + ". Their traffic may now take " + placement.SomeOf(links) +
 			", so as much as their whole quota is frozen there too. Other edges' requests may be rejected, and their reservations stranded, until that quota has returned.",
 		Remedy:   "Power up or reconnect them. If one is off, and none of its reservations carries traffic, 'headroom fence end EDGE' frees the room.",
-		AllNamed: ifCutShort(names),
+		AllNamed: slices.Concat(ifCutShort(names), labelled("link", ifCutShort(links))),
 	}}
 }
