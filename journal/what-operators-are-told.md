@@ -98,3 +98,7 @@ These held:
 
 One fault is older, and was not fixed. In a cluster of three, `retire` was run within half a second of another edge's losing its disk. The leader still counted the lost member as live, and removed the sound one.
 That left a pair with a lost member, which needs `refound`, as in any cluster of two. 0.8.0 does the same. With two seconds between them, the retirement succeeded.
+
+Of about 1,950 chaos seeds run at commit 7143d104 or just before it, one failed: 701357, as `stuck`. It fails in the same way without the longer advice, and passes on later commits, whose draws differ.
+The trace shows that the link was in fact full. A `Reserve` of 9,296 kbps, on a link of 11,111, was still waiting when `ServeRetries` had every edge listed. It was admitted 34 ms later, and held for 10 s.
+The checker did not count it, probably because its answer was lost. If so, `listAll` should first let waiting requests end. That was neither confirmed nor changed.
