@@ -1,6 +1,7 @@
 package rx
 
 import (
+	"net"
 	"strings"
 	"syscall"
 	"testing"
@@ -29,12 +30,43 @@ func TestEachPhonesRateIsForWhatItReceives(t *testing.T) {
 		"a stream is declined":  {nil, []string{"40002", "0"}, "down=64 up=64"},
 		"a stream is bundled":   {[]string{"40002", "0", video, video + "\na=bundle-only"}, nil, "down=564 up=564"},
 		"a rate has odd digits": {[]string{video, "b=AS: 0700 "}, nil, "down=764 up=564"},
+		"a rate has odd spaces": {[]string{video, "b= AS :\t700"}, nil, "down=764 up=564"},
+		"a fax states none":     {[]string{"m=video", "m=image", video, "a=T38MaxBitRate:14400"}, []string{"m=video", "m=image", video, "a=sendrecv"}, "down=144 up=144"},
+		"another part follows": {nil, []string{
+			"application/sdp", "multipart/mixed;boundary=b", "v=0", "--b\nContent-Type: application/sdp\n\nv=0", video, video + "\n--b\n\nb=AS:1\n--b--",
+		}, "down=564 up=564"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, _, p := startProxy(t)
 			p.call(strings.NewReplacer(c.caller...).Replace(dials(home))+isConnected, strings.NewReplacer(c.callee...).Replace(picksUp(500)))
 			p.finish()
 			n.holds(c.held)
+		})
+	}
+}
+
+// The uplink is full, so a rate that is guessed too high would end the call.
+func TestARateThatARefreshLeavesOutStays(t *testing.T) {
+	const audio, video = "\nb=AS:64", "\nb=AS:500"
+	wide, unrated := []string{video, "\nb=AS:6000"}, []string{audio, "", video, ""}
+	for name, c := range map[string]struct {
+		atFirst, offer, answer []string // These are edits, and the first is of the caller's first offer.
+		held                   string
+	}{
+		"from both":        {wide, unrated, unrated, "down=6064"},
+		"from the answer":  {wide, wide, unrated, "down=6064"},
+		"as zero, on hold": {wide, []string{video, "\nb=AS:0\na=inactive"}, []string{video, "\nb=AS:0\na=inactive"}, "down=6064"},
+		"of a session":     {[]string{audio, "", video, "", "t=0", "b=AS:4000\nt=0"}, unrated, nil, "down=4000"},
+		"for a session's":  {nil, []string{audio, "", video, "", "t=0", "b=AS:4000\nt=0"}, nil, "down=4000"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, g, p := startProxy(t)
+			edit := func(script string, edits []string) string { return strings.NewReplacer(edits...).Replace(script) }
+			n.Headroom("reserve", "film", "--edge", "e1", "--path", "up", "--rate", "9436kbps", "--ttl", "1h", "--wait", "10s")
+			p.call(edit(dials(home), c.atFirst)+isConnected+edit(upgrades(500), c.offer), picksUp(500)+edit(agrees(500), c.answer))
+			p.finish()
+			g.counts(`answers_total{request="AAR",result="2001"} 2`)
+			n.holds(c.held + " up=564 up=9436")
 		})
 	}
 }
@@ -207,6 +239,42 @@ func TestAByeReleasesItsCallAfterTheProxyRestarts(t *testing.T) {
 	p.goOn()
 	p.finish()
 	n.holds("")
+}
+
+// The BYE is first in a socket that is full, so what the proxy then sends to itself is lost.
+func TestACallThatEndsInABurstIsReleased(t *testing.T) {
+	n, _, p := startProxy(t)
+	p.call(dials(home)+isConnected+pause+later("BYE", 3, noBody), picksUp(500)+isHungUpOn)
+	p.awaitPause()
+	n.holds("down=564 up=564")
+	p.kamailio.Signal(syscall.SIGSTOP)
+	p.goOn()
+	rig.Check(t, p.phones[1].Wait())
+	conn, err := net.Dial("udp", p.address)
+	rig.Check(t, err)
+	defer conn.Close()
+	for range 20_000 {
+		_, err := conn.Write([]byte("\r\n\r\n"))
+		rig.Check(t, err)
+	}
+	p.kamailio.Signal(syscall.SIGCONT)
+	n.holds("")
+}
+
+func TestAProxyThatIsShortOfMemoryTakesOnlyEmergencyCalls(t *testing.T) {
+	for name, c := range map[string]struct{ caller, held string }{
+		"an ordinary call": {dials(home) + failsWith("503"), ""},
+		"an emergency":     {strings.Replace(dials(home), "INVITE sip:bob@example.net", "INVITE urn:service:sos", 1) + isConnected, "down=564 up=564"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, _, p := startProxy(t)
+			p.flags = []string{"-m", "20"}
+			p.restart()
+			p.call(c.caller, picksUp(500))
+			rig.Check(t, p.phones[1].Wait())
+			n.holds(c.held)
+		})
+	}
 }
 
 func TestAnUpgradeThatDoesNotFitIsHungUpAfterTheProxyRestarts(t *testing.T) {

@@ -26,6 +26,7 @@ type proxy struct {
 	callerLog, calleeLog    string
 	cues                    int
 	config                  string
+	flags                   []string
 	gateways                [2]*gateway
 	kamailio                *rig.Process
 }
@@ -79,7 +80,7 @@ func (p *proxy) start() {
 	second.Signal(syscall.SIGSTOP)
 	resume := sync.OnceFunc(func() { second.Signal(syscall.SIGCONT) })
 	defer resume()
-	kamailio := rig.Start(t, rig.Installed(t, "kamailio"), "-f", p.config, "-DD", "-E", "-T", "-Y", t.TempDir())
+	kamailio := rig.Start(t, rig.Installed(t, "kamailio"), append(p.flags, "-f", p.config, "-DD", "-E", "-T", "-Y", t.TempDir())...)
 	t.Cleanup(func() { kamailio.Signal(syscall.SIGKILL) }) // After SIGTERM it now and then hangs for a minute.
 	t.Cleanup(func() {                                     // A route goes on after such a fault, with a wrong value.
 		rig.Check(t, rig.Unless(!routeFault.MatchString(kamailio.Output()), "the example has a fault: %s", routeFault.FindString(kamailio.Output())))
