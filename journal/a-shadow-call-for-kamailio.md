@@ -65,7 +65,39 @@ A phone behind another proxy could have written these attributes, and so have pu
 ## What it costs Kamailio
 
 3,000 calls, each with an INVITE, an UPDATE and a BYE, ran at about 110 a second on a busy machine. Shared memory peaked at 72 MB, and came back to the byte after each half, with the example's tables set to expire after 10 s.
-A first run with the default of 64 MB ran out after 634 calls, since `tm` keeps every transaction for 5 s and a shadow doubles their number. The old example was not measured.
+A first run with the default of 64 MB ran out after 634 calls, since `tm` keeps every transaction for 5 s and a shadow doubles their number.
+
+## What a model tester found
+
+It ran some 60 cases on Kamailio 5.6.3 with scripted phones, and compared what the edge had booked with what the SDP allowed.
+
+| What happened | What was done |
+| --- | --- |
+| A refresh that left out its `b=` lines, or a hold with `b=AS:0`, took a call of 6,064 kbps down to 208. On a full link the same guess was too high for a call of 38 kbps, which was hung up. | A phone's last stated rate for a stream stays until it states another. The cost is that a phone cannot lift its limit by leaving it out. |
+| A T.38 fax, which states no `b=`, was booked at 1 kbps. | It counts as audio. |
+| `b=AS : 6000` was not read, and a `b=` line in a later part of the body replaced the last stream's rate. | Spaces are ignored, and a boundary ends the stream. |
+| **A burst of 400 calls left 84 of them booked after their BYEs, and took 12 s.** The example of 0.8.0 left none, and took 0.8 s. The socket overflowed, and nothing repeated the shadows' datagrams. | A timer repeats each shadow request until its verdict. With that alone, none was left, and it took 1.2 s. With a larger socket too, 0.5 s. |
+| With 64 MB, Kamailio crashed at 200 calls a second, where 0.8.0's example crashed at 400. | New calls get 503 while under 20 MB is free. Neither rate crashes it now, but 1,500 calls within a second still use all of it. |
+| The changelog had the routes copied before any gateway was upgraded. Every call through a border controller was then hung up, since an old gateway ignores the second address. The other order books 192 kbps for a `b=TIAS` of 3 Mbps. | One gateway is upgraded first, and the new routes prefer it. |
+
+It also found that a gateway which restarted while the edge was away granted a refresh for too long, by the time for which it had been down. The gateway's table has the latest time at which a call can end, and a grant needs the earliest.
+Now only an expiry that the edge has shown since the gateway's start counts. The wall clock could have bridged the restart and saved such calls, but one that was set back would again state time that is not booked.
+
+These are calls of an INVITE and a BYE from sipp, on four cores of a busy machine.
+
+| | 0.8.0's example | The shadow call |
+| --- | --- | --- |
+| CPU for a call, at 400 a second | 0.8 ms | 1.2 to 1.4 ms |
+| Peak shared memory at 100 a second | 29 MB | 44 MB |
+| The same at 400 a second | 86 MB | 147 MB |
+| Of 6,000 calls at 800 a second, those that failed | 0 and 23, in two runs | 1,979 at first, and 81 now |
+
+The first try at repeats had two faults under overload. A repeat could outlast its transaction, and so could have opened a second Rx session. And the timer's loop ran into `max_while_loops`.
+
+It could not break the directions, LF-only SDP, 30 streams, phones on TCP or IPv6 or behind NAT, or any kind of refresh of an emergency call while the edge or the gateways were dead or frozen. Each such call was hung up when its booked lifetime ended.
+A phone cannot reach the shadow call, and its own `Booking` and `Verdict` headers do nothing. But a made-up `Route` has a call booked as any subscriber's. Signing the route would need a secret that outlasts a restart, and the example already believes a phone's rates and its `BYE`, so the manual only says so.
+
+Two things were left as they are. An audio call whose session states `b=CT:99980` is weighed at that, as in 0.8.0, which is the safe side. And no callee is booked, since the example routes no incoming calls.
 
 ## What is left
 

@@ -70,3 +70,19 @@ func TestAPeerThatMayHaveRestartedIsNotAsked(t *testing.T) {
 		w.holds(80, 80)
 	})
 }
+
+func TestOnlyTheAnswerToItsQuestionEndsADoubtfulCallHoweverLate(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		g, p, _ := w.failsAtBoth()
+		question := p.isAsked()
+		w.check(g.connect(proxy).Reply(question, diam.UnknownSessionID))
+		question.Header.HopByHopID++
+		w.check(p.Reply(question, diam.UnknownSessionID))
+		question.Header.HopByHopID--
+		w.pass(2 * retryDebts)
+		w.holds(80, 80)
+		w.check(p.Reply(question, diam.UnknownSessionID))
+		w.pass(retryDebts)
+		w.holds(0, 0)
+	})
+}
