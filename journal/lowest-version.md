@@ -64,6 +64,9 @@ A model tester built all seven releases, and ran them as processes with TLS, in 
 | Fourteen kills or power losses during the first start. A put-back to a folder of version 6 or earlier, before and after `finish-upgrade`. An operator who rolls an older cluster although its nodes wait. | The same. Each earlier release that was tried on a converted folder exited, and left it whole. |
 | Rolls from 0.8.0 under load, back, and forward again. After each step came a random kill, power loss, wipe, pause, `link-down`, `apply`, token or `fence end`, with either release's program. | Nothing was lost or revived outside a break's tail. One state file served the exports of both releases by turns, and missed no admit. |
 | In a mixed cluster: a new CA, a new edge, `retire`, `put-back`, `refound`, and each feature of version 8. | The features were refused with their remedy, but for the first row below. Every node then went back to 0.8.0. |
+| A full link in a mixed cluster with a `max_ttl` of 3 s, under restarts and pauses of 9 s | It held 20 of its 20 reservations and never more, and a paused edge's quota came back. |
+| A break on a link without room for all, with seven mixes of the releases | All of the first class renewed each time. Of 40 sessions, 20 renewed under a steward of 0.8.0 and 25 under one of this release. |
+| One state file for NATS, from 0.7.0 or by turns with 0.8.0, with kills | The stream had as many messages as the edges had events. |
 | Records of `bench` from five releases | The judge read each. |
 
 | Fault | What was done |
