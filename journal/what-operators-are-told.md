@@ -101,4 +101,6 @@ That left a pair with a lost member, which needs `refound`, as in any cluster of
 
 Of about 1,950 chaos seeds run at commit 7143d104 or just before it, one failed: 701357, as `stuck`. It fails in the same way without the longer advice, and passes on later commits, whose draws differ.
 The trace shows that the link was in fact full. A `Reserve` of 9,296 kbps, on a link of 11,111, was still waiting when `ServeRetries` had every edge listed. It was admitted 34 ms later, and held for 10 s.
-The checker did not count it, probably because its answer was lost. If so, `listAll` should first let waiting requests end. That was neither confirmed nor changed.
+The first guess was that its answer had been lost, so that the checker did not know of it. That was wrong, and listing again changed nothing.
+Its edge had once gone back to an older plan. The checker then counts a reservation only on the links that every route of its path shares, and there were none. That is right for judging overbooking, which needs a lower bound.
+But `ServeRetries` took the same figure as all that was in use. It now lets waiting requests end, and also counts what the edges then list, until each reservation's expiry. The seed passes with both changes, and with neither alone.

@@ -50,13 +50,19 @@ func (c *Cluster) DrawCallers(count int) (callers []Caller) {
 // ServeRetries demands that while some caller's request fits within the promised fill, one is admitted within limit.
 // The cluster must be in order. It returns once no request is left that fits on empty links.
 func (c *Cluster) ServeRetries(limit time.Duration, callers []Caller) {
-	c.listAll()
+	listed := c.listAll()
+	if decided := func() bool { _, _, owed := c.Check.Unanswered(); return !owed }; !decided() {
+		c.Await(call.MaxWait, time.Millisecond, decided) // A request that still waits for quota can be admitted after the listing.
+		listed = c.listAll()
+	}
 	k := &contest{Cluster: c, since: c.Now()}
 	for i := range callers {
 		k.enter(&callers[i])
 	}
 	fitsEmpty := func(who *Caller) bool { return k.fits(who, func(unit.LinkID) unit.Kbps { return 0 }) }
-	fitsNow := func(who *Caller) bool { return k.fits(who, c.Check.Live) }
+	// The checker counts a reservation that may have moved on none of its links, so the listings can show more.
+	used := func(l unit.LinkID) unit.Kbps { return max(c.Check.Live(l), c.stillOn(l, listed)) }
+	fitsNow := func(who *Caller) bool { return k.fits(who, used) }
 	stalled := func() bool { return c.Now()-k.since > limit }
 	c.Await(time.Duration(len(callers))*(limit+c.Plan().MaxTTL), fillTick, func() bool {
 		if !slices.ContainsFunc(k.pending, fitsNow) {
@@ -71,13 +77,16 @@ func (c *Cluster) ServeRetries(limit time.Duration, callers []Caller) {
 }
 
 // listAll has every edge show what it holds. Until then the checker does not count what came of a request whose answer was lost.
-func (c *Cluster) listAll() {
-	owed := 0
+func (c *Cluster) listAll() map[unit.NodeID][]call.Reservation {
+	owed, listed := 0, map[unit.NodeID][]call.Reservation{}
 	var list func(m *world.Machine, cursor uint64)
 	list = func(m *world.Machine, cursor uint64) {
 		owed++
 		c.AskOn(m, call.Request{Op: call.List, Limit: call.MaxPageSize, Cursor: cursor}, func(a *call.Answer) {
-			if owed--; a.Outcome == call.OK && a.Page.Next != 0 {
+			if owed--; a.Outcome != call.OK {
+				return
+			}
+			if listed[m.ID] = append(listed[m.ID], a.Page.Reservations...); a.Page.Next != 0 {
 				list(m, a.Page.Next)
 			}
 		})
@@ -90,6 +99,25 @@ func (c *Cluster) listAll() {
 	if !c.Await(time.Second, time.Millisecond, func() bool { return owed == 0 }) {
 		c.Check.Fail(check.Stuck, "%d edges have not answered a List in a second", owed)
 	}
+	return listed
+}
+
+// stillOn is what the listed reservations that have yet to expire take of a link. A group counts once for each edge.
+func (c *Cluster) stillOn(l unit.LinkID, listed map[unit.NodeID][]call.Reservation) (sum unit.Kbps) {
+	for _, reservations := range listed {
+		streams := map[string]unit.Kbps{}
+		for _, r := range reservations {
+			switch {
+			case r.Expires <= c.Time() || !slices.Contains(r.Links, c.Plan().Links[l].Name):
+			case r.Group == "":
+				sum += r.Rate
+			default:
+				sum += max(0, r.Rate-streams[r.Group])
+				streams[r.Group] = max(streams[r.Group], r.Rate)
+			}
+		}
+	}
+	return sum
 }
 
 func (k *contest) fits(who *Caller, used func(unit.LinkID) unit.Kbps) bool {
