@@ -93,6 +93,10 @@ func (n *network) historyUp(want string) {
 
 func (n *network) historyOn(path, want string) {
 	n.t.Helper()
+	rig.Check(n.t, n.hasHistory(path, want))
+}
+
+func (n *network) hasHistory(path, want string) error {
 	page, err := n.edge.Admission.ListEvents(n.t.Context(), &v1.ListEventsRequest{})
 	var got []string
 	var kbps uint32
@@ -101,7 +105,7 @@ func (n *network) historyOn(path, want string) {
 			got, kbps = append(got, fmt.Sprint(strings.TrimPrefix(e.Kind.String(), "KIND_"), " ", r.Kbps)), r.Kbps
 		}
 	}
-	rig.Check(n.t, errors.Join(err, rig.Unless(strings.Join(got, ", ") == want, "the events are %q, want %q", got, want)))
+	return errors.Join(err, rig.Unless(strings.Join(got, ", ") == want, "the events are %q, want %q", got, want))
 }
 
 type gateway struct {
