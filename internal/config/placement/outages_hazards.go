@@ -55,8 +55,8 @@ func outageHazards(old, next *plan.Plan) (hazards []string) {
 	if old.Inventory != nil && next.Inventory == nil {
 		hazards = append(hazards, "It is a topology, so the cluster forgets its inventory, and takes no outage or alarm until it has one again.")
 	}
-	before := orphanedOutages(old)
-	if orphans := slices.DeleteFunc(orphanedOutages(next), func(name string) bool { return slices.Contains(before, name) }); len(orphans) > 0 {
+	before := OrphanedOutages(old)
+	if orphans := slices.DeleteFunc(OrphanedOutages(next), func(name string) bool { return slices.Contains(before, name) }); len(orphans) > 0 {
 		hazards = append(hazards, fmt.Sprintf("The inventory no longer has %s, whose outage then keeps traffic off nothing. If it has been renamed, give the new name an outage.", SomeOf(orphans)))
 	}
 	var back []string
@@ -77,7 +77,11 @@ func outageHazards(old, next *plan.Plan) (hazards []string) {
 	return hazards
 }
 
-func orphanedOutages(p *plan.Plan) (names []string) {
+// OrphanedOutages names the subjects of outages that the inventory no longer has, as in "duct river".
+func OrphanedOutages(p *plan.Plan) (names []string) {
+	if len(p.Outages) == 0 {
+		return nil
+	}
 	inv, err := routing.Unpack(p.Inventory)
 	if err != nil {
 		return nil

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"net/http"
 	"slices"
 	"time"
@@ -66,6 +68,10 @@ func (g *gateway) takeAlerts(r *http.Request) error {
 		return err
 	}
 	defer t.end()
+	// Only a token that may order outages has a body read, which can be large.
+	if err := t.post(ctx, v1.AdminService_GetOutages_FullMethodName, &v1.GetOutagesRequest{}, &v1.GetOutagesResponse{}); err != nil {
+		return err
+	}
 	body, err := t.readBody(r, make([]byte, 0, usualBytes))
 	if err != nil {
 		return err
@@ -103,7 +109,10 @@ func ordersOf(body []byte, givenHold string) (orders []*v1.OutageOrder, faults [
 		faults = append(faults, fmt.Sprintf("max_alerts has cut %d off, so leave that setting out", n.TruncatedAlerts))
 	}
 	for _, a := range n.Alerts {
-		order := &v1.OutageOrder{Name: a.Labels[outageLabel], Alarm: fmt.Sprintf("%.24s/%s", a.Labels["alertname"], a.Fingerprint)}
+		name := a.Labels[outageLabel]
+		// A script may send no fingerprint, and its alarms about two circuits are still two.
+		fingerprint := cmp.Or(a.Fingerprint, fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(name))))
+		order := &v1.OutageOrder{Name: name, Alarm: fmt.Sprintf("%.24s/%s", a.Labels["alertname"], fingerprint)}
 		switch {
 		case order.Name == "":
 		case a.Status == "firing":

@@ -30,9 +30,16 @@ func outageProblems(p *plan.Plan) (problems []*v1.Problem) {
 			Remedy: remedy, Critical: true, AllNamed: ifCutShort(edges),
 		})
 	}
+	orphans := placement.OrphanedOutages(p)
+	if len(orphans) > 0 {
+		problems = append(problems, &v1.Problem{
+			Text:   "The inventory no longer has " + placement.SomeOf(orphans) + ", whose outage keeps traffic off nothing.",
+			Remedy: "If it has been renamed, give the new name an outage. Then run 'headroom outage end NAME' for the old one.", AllNamed: ifCutShort(orphans),
+		})
+	}
 	var down []string
 	for _, o := range DescribeOutages(p) {
-		if name := o.Kind + " " + o.Name; o.InForce && !slices.Contains(down, name) {
+		if name := o.Kind + " " + o.Name; o.InForce && !slices.Contains(down, name) && !slices.Contains(orphans, name) {
 			down = append(down, name)
 		}
 	}

@@ -120,7 +120,7 @@ func (c caller) read(op *history.Op, result *pb.Result, err error) {
 			c.conn.failed.Store(int64(op.Done))
 		}
 	case result.GetRejected() != nil:
-		op.Outcome, op.Reason, op.Link = history.Rejected, result.GetRejected().GetReason().String(), firstName(result.GetRejected().GetLink())
+		op.Outcome, op.Reason, op.Link = history.Rejected, result.GetRejected().GetReason().String(), c.firstName(result.GetRejected().GetLink())
 		op.MayBeLive = result.GetRejected().GetEarlierMayBeLive()
 		if op.Reason == history.OverLimit {
 			op.Limit = result.GetRejected().GetLimit().String()
@@ -136,7 +136,7 @@ func (c caller) read(op *history.Op, result *pb.Result, err error) {
 func (l *Load) reservation(edge string, r *pb.Reservation) history.Reservation {
 	links := slices.Clone(r.GetLinks())
 	for i, link := range links {
-		links[i] = firstName(link)
+		links[i] = l.firstName(link)
 	}
 	got := history.Reservation{
 		ID:    history.Qualified(r.GetTenant(), r.GetId()),
@@ -154,7 +154,10 @@ func (l *Load) reservation(edge string, r *pb.Reservation) history.Reservation {
 
 func (l *Load) offset(t *timestamppb.Timestamp) time.Duration { return t.AsTime().Sub(l.start) }
 
-func firstName(link string) string {
-	circuit, _, _ := strings.Cut(link, "/")
-	return strings.TrimSuffix(circuit, history.NewName)
+// firstName is what the record calls a link. The other direction of a circuit keeps its own name, which no path has.
+func (l *Load) firstName(link string) string {
+	if circuit, _, _ := strings.Cut(link, "/"); l.network.FullName(circuit) == link {
+		link = circuit
+	}
+	return strings.TrimSuffix(link, history.NewName)
 }

@@ -45,7 +45,7 @@ func (l *Load) askEdge(c *conn) {
 	for _, share := range reply.GetShares() {
 		seen.Fenced = seen.Fenced || share.GetFenced()
 		if share.GetHorizon() != nil {
-			seen.Horizons[firstName(share.GetLink())] = l.offset(share.GetHorizon())
+			seen.Horizons[l.firstName(share.GetLink())] = l.offset(share.GetHorizon())
 		}
 	}
 	for _, backup := range reply.GetBackups() {
@@ -129,7 +129,7 @@ func (l *Load) Stewards() (stewards []Steward, err error) {
 		steward := Steward{ID: seen.GetId(), Voters: append([]string{leader}, slices.DeleteFunc(seen.GetVoters(), func(id string) bool { return id == leader })...)}
 		for _, link := range reply.GetLinks() {
 			if link.GetSteward() == steward.ID {
-				steward.Links = append(steward.Links, firstName(link.GetId()))
+				steward.Links = append(steward.Links, l.firstName(link.GetId()))
 			}
 		}
 		slices.Sort(steward.Links)

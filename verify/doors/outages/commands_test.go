@@ -56,6 +56,17 @@ func TestOutagesAddUpAndOutlastAnApply(t *testing.T) {
 	c.await("LAST", 0, firing)
 }
 
+func TestStatusSaysThatTheOutageOfARenamedDuctCoversNothing(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	c.Headroom("outage", "add", "river")
+	c.Headroom("apply", "--yes", rig.WriteFile(t, "renamed.yaml", strings.Replace(inventory, "[river]", "[rhine]", 1)))
+	c.prints("no longer has duct river", "status")
+	if out := c.Headroom("status"); strings.Contains(out, "paths avoid them") {
+		t.Errorf("the paths avoid nothing, but the status is:\n%s", out)
+	}
+}
+
 func TestARoutedCutShowsInStatusAndIsNotUndoneUnasked(t *testing.T) {
 	t.Parallel()
 	file := rig.WriteFile(t, "inventory.yaml", inventory)
@@ -212,16 +223,20 @@ func TestTheWebhookRefusesWhatItCannotTake(t *testing.T) {
 	alert := func(circuit string) string {
 		return `{"status":"firing","fingerprint":"1","labels":{"headroom_outage":"` + circuit + `"}}`
 	}
+	unmarked := func(circuit string) string { return strings.Replace(alert(circuit), `"fingerprint":"1",`, "", 1) }
+	storm := strings.Repeat(`{"status":"firing","annotations":{"description":"`+strings.Repeat("x", 1000)+`"}},`, 3000)
 	for _, try := range []struct {
 		token, query, body string
 		want               int
 	}{
 		{"", "", `{"alerts":[` + alert("EAST") + `]}`, http.StatusUnauthorized},
+		{"wrong", "", `{"alerts":[]}`, http.StatusUnauthorized},
 		{viewer, "", `{"alerts":[` + alert("EAST") + `]}`, http.StatusForbidden},
 		{noc, "?hold=soon", `{"alerts":[` + alert("EAST") + `]}`, http.StatusBadRequest},
 		{noc, "", `{}`, http.StatusBadRequest},
 		{noc, "", `{"alerts":[` + alert("NOWHERE") + `,` + alert("A3") + `]}`, http.StatusBadRequest},
-		{noc, "", `{"alerts":[` + alert("CROSS") + `]}`, http.StatusNoContent},
+		{noc, "", `{"alerts":[` + storm + alert("CROSS") + `]}`, http.StatusNoContent},
+		{noc, "", `{"alerts":[` + unmarked("A3") + `,` + unmarked("NOWHERE") + `]}`, http.StatusBadRequest},
 	} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+try.query, strings.NewReader(try.body))
 		rig.Check(t, err)
@@ -233,10 +248,10 @@ func TestTheWebhookRefusesWhatItCannotTake(t *testing.T) {
 		rig.Check(t, err)
 		rig.Check(t, answer.Body.Close())
 		if answer.StatusCode != try.want {
-			t.Errorf("%s%s gets %s, and not %d", try.query, try.body, answer.Status, try.want)
+			t.Errorf("%s%.200s gets %s, and not %d", try.query, try.body, answer.Status, try.want)
 		}
 	}
-	if all := c.outages(); len(all) != 2 || all[0].Name != "A3" || all[1].Name != "CROSS" {
+	if all := c.outages(); len(all) != 3 || all[0].Name != "A3" || all[1].Name != "CROSS" || all[2].Name != "A3" {
 		t.Errorf("the outages are %v", all)
 	}
 }
