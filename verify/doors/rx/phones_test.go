@@ -230,6 +230,20 @@ func TestARefreshTakesOverItsCallAfterTheProxyRestarts(t *testing.T) {
 	}
 }
 
+func TestTheCalleeReachesAPhoneBehindNATAfterTheProxyRestarts(t *testing.T) {
+	n, _, p := startProxy(t)
+	parts := refreshes()["the callee's bare UPDATE"]
+	p.call(behindNAT(dials(home)+isConnected+pause+later("INFO", 2, noBody)+hearsOK+parts[0]+isCutOff),
+		picksUpAndLearns+hears("INFO")+replies("200 OK", "", noBody)+parts[1]+notesPause+isHungUpOn)
+	p.awaitPause()
+	p.restart()
+	p.goOn()
+	p.awaitCallee()
+	n.Headroom("link-down", "inward")
+	p.finish()
+	n.holds("")
+}
+
 func TestAByeReleasesItsCallAfterTheProxyRestarts(t *testing.T) {
 	n, _, p := startProxy(t)
 	p.call(dials(home)+isConnected+pause+hangsUp, picksUp(500)+isHungUpOn)
