@@ -6,9 +6,9 @@ An edge that is dead or cut off during a reroute has its quota on the old links,
 
 ## The design
 
-The node that commits a reroute first reads the books of the old links. For each edge whose paths change, it puts a **detour** into the plan: the old paths, the least that the edge is charged on any link of each, and that charge's deadline.
-A steward's leader withholds that much on the links that the edge's paths have now and did not have then. It stops once the edge's report names the new plan. The Arbiter's leader drops finished detours within 5 s.
-`verify/model/detour.pml` has the rule, and breaks with each of five parts taken out.
+The node that commits a reroute first reads the books of the old links. For each edge whose paths change, it puts a **detour** into the plan: the old paths, and the least that the edge is charged on any link of each.
+A steward's leader withholds that much on the links that the edge's paths have now and did not have then. It stops once the edge's report names the new plan. Every 5 s the Arbiter's leader copies the charges anew, and drops the detours that are over.
+`verify/model/detour.pml` has the rule, and breaks with each of six parts taken out.
 
 Only the first column was built. The alternatives are arguments.
 
@@ -33,8 +33,34 @@ The leader now tells the policy how much the pool lacks, which recalls slack as 
 - A reroute waits for the old links' books, for a second if a steward has no leader in reach.
 - In the audit's night, the reroutes cost 61 false rejects without the copies and 93 with them, in one run each. With them, 16 were beside an edge that was cut off. None came later than a second after its reroute.
 
+## What a second model found
+
+A model tester that had not written this found three ways in which the room was not kept. Each has a story in the simulator, on a way round of 1 Gbps.
+
+| Case | Before | Now |
+| --- | --- | --- |
+| No steward of the old path answers, or all have been refounded. | The path got no copy, and another edge booked 1 Gbps beside a dead edge's 400 Mbps. | The copy starts at the narrowest link's capacity, and each link whose books are known can lower it. |
+| Every wall clock is stepped two hours ahead. | The copy had a deadline by the wall clock, so 800 Mbps were freed while the old link's steward still held them. | The copy has no deadline. |
+| A class may have 90% of the link. | It booked 180 Mbps where 100 were left. | Every limit of the link withholds the whole copy, since nobody knows the classes of that traffic. |
+
+One change mends the first two. The periodic look at the books now takes each charge anew, so an unknown amount needs no flag, and a copy ends when the old steward's stopwatch frees the quota.
+It also corrects a copy that was made just before a last grant. We saw that by chance: the books showed 525 Mbps at the edge's death, and 800 Mbps a second later.
+The price is that the room returns up to 5 s after the quota, and only while the Arbiter and the old link's steward have leaders. While a detour lasts, the Arbiter's leader fetches those stewards' holders every 5 s.
+
+For some seconds after an edge died, `status` showed frozen room and three sound edges, since no steward had missed it yet. It now goes by the plan that an edge was last heard to follow. `headroom link` lists the edge as a holder.
+
+On real processes, the room stayed frozen through a refounding of both stewards and a second reroute, and `fence end` freed it.
+
 ## What it does not cover
 
-Paths that change by `apply` or by a `protect` list get no copy, so `link-down` in a cluster without an inventory is as before. A `protect` list is followed without the Arbiter, so nothing could carry the copy.
-The room is given up once the edge has heard, even if it then strands the reservations. Keeping it would stop those very reservations from moving.
-An edge that is cut off together with its old link's steward can be granted more than was copied.
+Paths that change by `apply` or by a `protect` list get no copy, so `link-down` in a cluster without an inventory is as before. We weighed these ways to extend it, and built none.
+
+| Way | Why not |
+| --- | --- |
+| The node that commits an `apply` adds the copies. | They would have to be left out of what the admin signs. Any node that passes the change on could then freeze links with copies of its own. |
+| The command signs a copy of the narrowest link's capacity for each edge that is rerouted. | Beside one dead edge that would freeze the new links whole for up to 5 s, and Rx ends the calls that are stranded meanwhile. |
+| The command reads the holders, and signs true copies. | This is the right way for a cluster with an inventory. It needs a new call, and has not been tried. |
+| A `protect` list gets a copy too. | Edges follow such a list without the Arbiter, and a cluster without an inventory may make no plan by itself. That takes a second mechanism. |
+
+The room is given up once the edge has heard, even if it then strands the reservations. Keeping it would stop those very reservations from moving. An edge that is being retired has no paths, and so no copy.
+Chaos runs the copies among every other fault, but its checker judges only the books, and not the traffic on the new links. Only the stories and one test on real processes judge that.

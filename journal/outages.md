@@ -76,6 +76,30 @@ On all 32 cores, commit 17c7af15 had 400 real edges on their new paths in 456 to
 Two chaos seeds in 300 failed with `unbacked-quota` in the step that adopted an outage. We first suspected the stewards, which we had just changed.
 Chaos had added an edge with a `protect` list, which no inventory has. The edge rightly moved to it, and the checker allowed that only for a link that had been declared down. It now takes an outage for a cut too.
 
+A second model tester checked that. It replayed seeds 159 and 880171 at the commits where they had failed, with only that line of the checker added, and both passed.
+In each, the failing edge's path had a `protect` list and a link that the adopted plan took out, so the move was right. The checker allows the same after an outage as after `link-down`, and no more.
+
+## What a second model found
+
+| It tried | What happened | Change |
+| --- | --- | --- |
+| `outage end` twice, as a script that retries does | The second called off the next planned outage. | Calling one off needs `--from`. |
+| A local time in the night when clocks change | It took one of two meanings, or an hour that does not exist. | Such a time is refused. A zone may follow a space. |
+| A notification with 1,100 alerts | It was over the gateway's 256 KiB, so no outage began. | The limit is 32 MiB, and the token is checked before the body is read. The manual's route groups by the label. |
+| Alerts with no fingerprint | One with a mistyped name passed for another circuit's alarm, and got status 204. | The name stands in for the fingerprint. |
+| Renaming a duct that is out, with `--yes` | `status` said that paths avoid the old name. | It says that the outage covers nothing. |
+
+[Its findings about silent edges](a-silent-edges-detour.md#what-a-second-model-found) are in that entry. These held on real processes:
+
+- A leader that was paused 0.3 s before a planned start, and one that was killed or paused just before a `link-down`. No reservation got `KIND_STRANDED`.
+- Eighty flaps of an alarm that raced six runs of `apply`, and an alarm while `apply` waited for its answer.
+- Renaming a circuit and its node while it was declared down, removing it, and putting it back.
+- A fleet that was put back to before an outage, the refounding of every steward, and retiring an edge that was out.
+- A cluster of 0.8.0 before and after its upgrade, and 26 ways in which people save an inventory.
+- A call through Kamailio across three reroutes. It was hung up only when no circuit was left.
+
+The gate and a wrong clock at a real leader were not tried.
+
 ## What is left out
 
 No room is kept ahead of a planned outage, and classes do not take turns across edges. Commit 17c7af15 has both, and its journal has their figures. They caused 29 of its 101 failing seeds, as needless refusals, so they need rebuilding.

@@ -138,7 +138,7 @@ func deadlineOf(r *http.Request, from time.Time) time.Time {
 // readBody waits for the whole request, so that a slow caller ties up nothing at the node.
 func (t *trip) readBody(r *http.Request, body []byte) ([]byte, error) {
 	limit := api.MaxMessageBytes
-	if strings.HasPrefix(r.URL.Path, adminPrefix) || r.URL.Path == alertsPath { // A storm of alerts comes in one notification, which is not repeated if it is refused.
+	if strings.HasPrefix(r.URL.Path, adminPrefix) || r.URL.Path == alertsPath { // A storm of alerts comes in one notification.
 		limit = wire.MaxBytes
 	}
 	for {

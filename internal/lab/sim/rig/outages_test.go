@@ -217,6 +217,22 @@ func TestADetourCountsAgainstClassLimits(t *testing.T) {
 	})
 }
 
+func TestKnownIssueAnApplyKeepsNoRoomForASilentEdgesTraffic(t *testing.T) {
+	scriptOn(t, twoHubs, 1, func(s *stage) {
+		s.obtain(time.Second, "a film", silentEast, s.request("vod", silentUse, 2*time.Minute))
+		s.Machines[silentEast].PowerOff()
+		next, _, err := placement.Change(s.Plan(), hubsWith("[east, head], capacity: 1Gbps}", "[east, head], capacity: 1Gbps, metric: 9}"), s.Time())
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		s.enact(next)
+		s.Run(time.Second)
+		if room := s.roomAt(liveWest); room <= unit.Gbps-silentUse {
+			s.fatalf("the west books only %d kbps beside the dead edge's film, so the issue is fixed", room)
+		}
+	})
+}
+
 // An idle edge that has a link to itself holds half of it, which it must give up although nobody asks for it.
 func TestADetourTakesBackAnIdleEdgesSlack(t *testing.T) {
 	scriptOn(t, func() *topology.Topology {
