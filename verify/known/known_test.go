@@ -81,7 +81,7 @@ func TestKnownIssuesStillShow(t *testing.T) {
 			case !slices.Contains(certain, name):
 				t.Skip("the bug did not show in this run")
 			case last == held:
-				t.Errorf("the bug has gone, so take it out of %s and the README", page)
+				t.Errorf("the bug has gone, so take it out of %s", page)
 			default:
 				t.Error("the run proved nothing")
 			}
