@@ -78,6 +78,7 @@ It ran some 60 cases on Kamailio 5.6.3 with scripted phones, and compared what t
 | `b=AS : 6000` was not read, and a `b=` line in a later part of the body replaced the last stream's rate. | Spaces are ignored, and a boundary ends the stream. |
 | **A burst of 400 calls left 84 of them booked after their BYEs, and took 12 s.** The example of 0.8.0 left none, and took 0.8 s. The socket overflowed, and nothing repeated the shadows' datagrams. | A timer repeats each shadow request until its verdict. With that alone, none was left, and it took 1.2 s. With a larger socket too, 0.5 s. |
 | With 64 MB, Kamailio crashed at 200 calls a second, where 0.8.0's example crashed at 400. | New calls get 503 while under 20 MB is free. Neither rate crashes it now, but 1,500 calls within a second still use all of it. |
+| After a restart, the callee's requests went to the private address of a caller behind NAT, so its session timer ended the call. | The router's address and port come back in the `Route` too. |
 | The changelog had the routes copied before any gateway was upgraded. Every call through a border controller was then hung up, since an old gateway ignores the second address. The other order books 192 kbps for a `b=TIAS` of 3 Mbps. | One gateway is upgraded first, and the new routes prefer it. |
 
 It also found that a gateway which restarted while the edge was away granted a refresh for too long, by the time for which it had been down. The gateway's table has the latest time at which a call can end, and a grant needs the earliest.
@@ -102,5 +103,6 @@ Two things were left as they are. An audio call whose session states `b=CT:99980
 ## What is left
 
 A restarted proxy knows nothing of a call until that sends a request, so it cannot hang up one that stays silent. It would need a database for that.
+Nor does it know that two forks had answered, so it takes the `BYE` to one for the end of the call. That looks just like any other first `BYE`, and ignoring those would leave every call from before the restart booked for its lifetime.
 
 **Tests.** `verify/doors/rx/phones_test.go`, and `internal/serve/rx/kamailio_test.go`. Of 51 new cases that were run on 0.8.0 with its example, 36 failed. Signalling over IPv6 was tried once with a script, and has no test.

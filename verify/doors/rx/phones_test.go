@@ -312,12 +312,26 @@ func TestKnownIssueARestartedKamailioCannotHangUpASilentCall(t *testing.T) {
 	p.finish() // A BYE from the proxy would have upset both phones.
 }
 
+func TestKnownIssueARestartedKamailioTakesAForksByeForItsCalls(t *testing.T) {
+	n, _, p := startProxy(t)
+	ok := replies("200 OK", ";tag=bob", sdp("127.0.0.1", 1, 500))
+	caller := dials(home) + hearsOK + hearsOK + later("ACK", 1, noBody) + bySecondFork(later("ACK", 1, noBody)+pause+later("BYE", 2, noBody)) + hearsOK
+	p.call(caller, hears("INVITE")+ok+bySecondFork(ok)+hears("ACK")+hears("ACK")+notesPause+isHungUpOn)
+	p.awaitCallee()
+	n.holds("down=564 up=564")
+	p.restart()
+	p.goOn()
+	p.finish()
+	n.holds("") // The first fork goes on.
+}
+
+var bySecondFork = strings.NewReplacer("tag=bob", "tag=carol").Replace
+
 func TestACallGoesOnIfASecondForkAnswersAndIsHungUpOn(t *testing.T) {
 	n, g, p := startProxy(t)
-	second := func(script string) string { return strings.ReplaceAll(script, "tag=bob", "tag=carol") }
 	ok := replies("200 OK", ";tag=bob", sdp("127.0.0.1", 1, 500))
-	caller := dials(home) + hearsOK + hearsOK + later("ACK", 1, noBody) + second(later("ACK", 1, noBody)+later("BYE", 2, noBody)) + hearsOK
-	p.call(caller+upgrades(900)+hangsUp, hears("INVITE")+ok+second(ok)+hears("ACK")+hears("ACK")+isHungUpOn+agrees(900)+isHungUpOn)
+	caller := dials(home) + hearsOK + hearsOK + later("ACK", 1, noBody) + bySecondFork(later("ACK", 1, noBody)+later("BYE", 2, noBody)) + hearsOK
+	p.call(caller+upgrades(900)+hangsUp, hears("INVITE")+ok+bySecondFork(ok)+hears("ACK")+hears("ACK")+isHungUpOn+agrees(900)+isHungUpOn)
 	p.finish()
 	g.answeredOnce("STR", 2001)
 	n.history("ADMITTED 564, CHANGED 964, RELEASED 964")
