@@ -5,8 +5,8 @@
 //	go run ./experiments/dealing -why evening longtail:2 some/workload
 //
 // An argument is a workload folder, or a scenario with an optional seed.
-// The patches in variants each take one part of the policy away, or add one that lost; see journal/thin-links.md
-// for parts and ration-paths. The others apply to f8b4096; see journal/real-maps.md and journal/what-is-left-to-deal.md.
+// The patches in variants each take one part of the policy away, or add one that lost.
+// experiments/README.md names the commit that each applies to.
 package main
 
 import (

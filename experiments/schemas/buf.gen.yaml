@@ -1,10 +1,9 @@
+# Run by `go generate ./generated`, from that folder.
 version: v2
-inputs:
-  - directory: generated
 plugins:
-  - local: protoc-gen-go
-    out: generated
+  - local: [go, tool, -modfile=../../../tools/go.mod, protoc-gen-go]
+    out: .
     opt: [paths=source_relative, Mmessages.proto=headroom/experiments/schemas/generated]
-  - local: protoc-gen-go-vtproto
-    out: generated
+  - local: [go, tool, -modfile=../../../tools/go.mod, protoc-gen-go-vtproto]
+    out: .
     opt: [paths=source_relative, Mmessages.proto=headroom/experiments/schemas/generated, features=marshal+unmarshal+size]

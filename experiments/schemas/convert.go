@@ -1,3 +1,5 @@
+//go:build generated
+
 package main
 
 // This is what generated messages cost: the core keeps its own types, so every field is named twice more.

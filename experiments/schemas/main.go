@@ -1,8 +1,11 @@
+//go:build generated
+
 // Command schemas compares encodings for the messages that nodes send and store. See journal/schema.md.
 //
-//	go run .
+//	go generate ./generated
+//	go run -tags generated .
 //
-// After a change to generated/messages.proto, `buf generate` makes the code beside it again.
+// The tag keeps these files out of a build that lacks the generated code.
 package main
 
 import (

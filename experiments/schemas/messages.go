@@ -1,3 +1,5 @@
+//go:build generated
+
 package main
 
 // These are the hot messages and the plan as they were when the schema was chosen, less the rare parts.
