@@ -20,6 +20,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/config/topology"
+	"headroom/internal/host/loopback"
 	"headroom/internal/lab/local"
 	"headroom/internal/lab/rxpeer"
 )
@@ -135,7 +136,7 @@ func checkBooks(ctx context.Context, cluster *local.Cluster, n int) error {
 	return nil
 }
 
-func readHistories(ctx context.Context, e local.Edge, histories map[string]string) error {
+func readHistories(ctx context.Context, e loopback.Edge, histories map[string]string) error {
 	edge, err := client.New(e.API, client.Options{})
 	if err != nil {
 		return err

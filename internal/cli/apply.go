@@ -17,8 +17,8 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/host/loopback"
 	"headroom/internal/host/nodedir"
-	"headroom/internal/lab/local"
 )
 
 // spreadPatience is how long apply waits for stewards to take a change up, and slack to return.
@@ -107,9 +107,9 @@ func (p *proposal) derive(old *plan.Plan, _ []string) (*plan.Plan, error) {
 		return next, err
 	}
 	if p.admin.isTrial(old) {
-		local.Confine(old, next)
+		loopback.Confine(old, next)
 	}
-	if err := local.AssignAddresses(old, next); err != nil {
+	if err := loopback.AssignAddresses(old, next); err != nil {
 		return nil, err
 	}
 	if len(placement.Compare(old, next)) == 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"headroom/internal/config/topology"
+	"headroom/internal/host/loopback"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
 	"headroom/internal/lab/bench"
@@ -67,7 +68,7 @@ func (c *benchCluster) open(cmd *cobra.Command, cfg *bench.Config) error {
 	return err
 }
 
-func (c *benchCluster) start(cmd *cobra.Command, cfg *bench.Config) ([]local.Edge, error) {
+func (c *benchCluster) start(cmd *cobra.Command, cfg *bench.Config) ([]loopback.Edge, error) {
 	if err := c.makeDir(); err != nil {
 		return nil, err
 	}
@@ -86,7 +87,7 @@ func (c *benchCluster) start(cmd *cobra.Command, cfg *bench.Config) ([]local.Edg
 	return append(cluster.Edges(), cluster.StewardMachines()...), nil
 }
 
-func (c *benchCluster) openPart(cmd *cobra.Command, cfg *bench.Config) (_ []local.Edge, err error) {
+func (c *benchCluster) openPart(cmd *cobra.Command, cfg *bench.Config) (_ []loopback.Edge, err error) {
 	log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	c.part, err = local.OpenPart(local.Config{Dir: c.nodes, Topology: cfg.Workload.Topology, Binary: c.binary, Log: log}, cfg.Only)
 	if err != nil {
@@ -112,7 +113,7 @@ func useCredential(file string, cfg *bench.Config) error {
 func (c *benchCluster) makeDir() error {
 	if c.dir != "" {
 		if entries, _ := os.ReadDir(c.dir); len(entries) > 0 {
-			return usagef("%s is not empty; to use a cluster that runs there, give --cluster %s", c.dir, filepath.Join(c.dir, local.EdgesFile))
+			return usagef("%s is not empty; to use a cluster that runs there, give --cluster %s", c.dir, filepath.Join(c.dir, loopback.EdgesFile))
 		}
 		return nil
 	}
@@ -128,14 +129,14 @@ func (c *benchCluster) makeDir() error {
 	return err
 }
 
-func (c *benchCluster) find(_ *cobra.Command, cfg *bench.Config) ([]local.Edge, error) {
+func (c *benchCluster) find(_ *cobra.Command, cfg *bench.Config) ([]loopback.Edge, error) {
 	listed, err := topology.LoadAddresses(c.file)
 	if err != nil {
 		return nil, fmt.Errorf("--cluster wants a cluster.json or a topology: %w", err)
 	}
-	var edges []local.Edge
+	var edges []loopback.Edge
 	for _, e := range listed {
-		edges = append(edges, local.Edge{ID: e.ID, API: e.API, Region: e.Region})
+		edges = append(edges, loopback.Edge{ID: e.ID, API: e.API, Region: e.Region})
 	}
 	if c.credential != "" {
 		if err := useCredential(c.credential, cfg); err != nil {

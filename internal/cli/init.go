@@ -8,9 +8,9 @@ import (
 
 	"headroom/internal/config/placement"
 	"headroom/internal/config/routing"
+	"headroom/internal/host/loopback"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
-	"headroom/internal/lab/local"
 )
 
 func newInitCommand() *cobra.Command {
@@ -39,7 +39,7 @@ A topology with an address off loopback must state trust_disk, for all nodes or 
 				return err
 			}
 			p := placement.Found(t, nodedir.NewClusterID())
-			if err := local.AssignAddresses(nil, p); err != nil {
+			if err := loopback.AssignAddresses(nil, p); err != nil {
 				return err
 			}
 			if err := requireStatedTrust(p, file); err != nil {

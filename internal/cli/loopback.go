@@ -6,13 +6,13 @@ import (
 
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
+	"headroom/internal/host/loopback"
 	"headroom/internal/host/nodedir"
-	"headroom/internal/lab/local"
 )
 
 // isTrial reports whether 'headroom up' runs the cluster, which then stays on loopback whatever a file says.
 func (a *admin) isTrial(p *plan.Plan) bool {
-	if !local.RunsIn(a.to.dir) {
+	if !loopback.RunsIn(a.to.dir) {
 		return false
 	}
 	folder, err := nodedir.OpenCluster(a.to.dir)
@@ -37,7 +37,7 @@ func loopbackHazards(old, next *plan.Plan) (hazards []string) {
 	if len(onto) > 0 {
 		hazards = append(hazards, fmt.Sprintf("It gives these nodes peer addresses on loopback, where no other machine reaches them: %s.", someOf(onto)))
 	}
-	if local.IsLocal(old) && !local.IsLocal(next) {
+	if loopback.IsLocal(old) && !loopback.IsLocal(next) {
 		hazards = append(hazards, "It takes the cluster off loopback, so 'headroom up' cannot run it. A node that was started with its API on loopback needs a restart to serve it elsewhere.")
 	}
 	return hazards

@@ -13,7 +13,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
-	"headroom/internal/lab/local"
+	"headroom/internal/host/loopback"
 )
 
 // movePatience allows for edges to find each other at new addresses, and then to elect leaders.
@@ -28,7 +28,7 @@ func (t *target) addressesOf(n *plan.Node) []string {
 	}
 	nodes := t.moving.Nodes()
 	i := slices.IndexFunc(nodes, func(e topology.Edge) bool { return e.ID == n.Name && e.API != "" })
-	if i < 0 || local.RunsIn(t.dir) {
+	if i < 0 || loopback.RunsIn(t.dir) {
 		return addresses
 	}
 	moved := nodes[i].API

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"headroom/internal/core/plan"
-	"headroom/internal/lab/local"
+	"headroom/internal/host/loopback"
 )
 
 const howToChooseTrust = `Add 'trust_disk: true' if nobody snapshots, clones or restores the disks, as on most access nodes: a power loss then loses nothing and needs no command.
@@ -19,7 +19,7 @@ func requireStatedTrust(p *plan.Plan, file string) error {
 			unstated = append(unstated, n.Name)
 		}
 	}
-	if len(unstated) == 0 || local.IsLocal(p) {
+	if len(unstated) == 0 || loopback.IsLocal(p) {
 		return nil
 	}
 	return fmt.Errorf("nothing was founded, since %s does not state trust_disk for %s.\n%s", file, someOf(unstated), howToChooseTrust)

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"headroom/internal/config/routing"
+	"headroom/internal/host/loopback"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/lab/local"
 )
@@ -49,7 +50,7 @@ are written to cluster.json in the folder. Each edge logs to nodes/EDGE/edge.log
 			}
 			edges := cluster.Edges()
 			fmt.Fprintf(cmd.OutOrStdout(), "Every edge can admit (%d in all).\n  Addresses  %s\n  %-9s  %s\n  Live page  %s/\nPress Ctrl-C to stop.\n",
-				len(edges), filepath.Join(config.Dir, local.EdgesFile), edges[0].ID, edges[0].API, edges[0].API)
+				len(edges), filepath.Join(config.Dir, loopback.EdgesFile), edges[0].ID, edges[0].API, edges[0].API)
 			<-ctx.Done()
 			return cluster.Stop()
 		},

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"headroom/internal/host/loopback"
 	"headroom/internal/lab/judge"
-	"headroom/internal/lab/local"
 	"headroom/internal/lab/scenario"
 )
 
@@ -95,7 +95,7 @@ func TestBenchInParts(t *testing.T) {
 	var parts errgroup.Group
 	for i, transport := range []string{"stream", "grpc", "json"} {
 		parts.Go(func() error {
-			_, err := headroom("bench", "--workload", folder, "--cluster", filepath.Join(c.dir, local.EdgesFile),
+			_, err := headroom("bench", "--workload", folder, "--cluster", filepath.Join(c.dir, loopback.EdgesFile),
 				"--only", c.names[i], "--transport", transport, "--upload", address)
 			return err
 		})

@@ -15,9 +15,9 @@ import (
 	"headroom/client"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
+	"headroom/internal/host/loopback"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
-	"headroom/internal/lab/local"
 )
 
 // startEdge runs a node with its API on any free port, and returns that host:port.
@@ -44,7 +44,7 @@ func spareAddresses(t *testing.T, nodes int) []plan.Node {
 	holder, err := nodedir.OpenCluster(startCluster(t, network).dir)
 	check(t, err)
 	grown := &plan.Plan{Nodes: slices.Concat(holder.Plan.Nodes, make([]plan.Node, nodes))}
-	check(t, local.AssignAddresses(holder.Plan, grown))
+	check(t, loopback.AssignAddresses(holder.Plan, grown))
 	return grown.Nodes[len(holder.Plan.Nodes):]
 }
 

@@ -18,20 +18,20 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
+	"headroom/internal/host/loopback"
 	"headroom/internal/host/nodedir"
-	"headroom/internal/lab/local"
 )
 
-func up(t *testing.T, dir string, args ...string) (*background, []local.Edge) {
+func up(t *testing.T, dir string, args ...string) (*background, []loopback.Edge) {
 	t.Helper()
 	return upWith(t, binary, dir, args...)
 }
 
-func upWith(t *testing.T, program, dir string, args ...string) (*background, []local.Edge) {
+func upWith(t *testing.T, program, dir string, args ...string) (*background, []loopback.Edge) {
 	t.Helper()
 	b := spawnWith(t, func(b *background) { b.Path = program }, append([]string{"up", "--dir", dir}, args...)...)
 	eventually(t, func() error { return logHas(b.log, "Live page") })
-	edges, err := local.ReadEdges(dir)
+	edges, err := loopback.ReadEdges(dir)
 	check(t, err)
 	return b, edges
 }
@@ -40,7 +40,7 @@ func request(id, path string) *v1.ReserveRequest {
 	return &v1.ReserveRequest{Id: id, Path: path, Kbps: 8000, Ttl: durationpb.New(time.Hour)}
 }
 
-func listening(e local.Edge) bool {
+func listening(e loopback.Edge) bool {
 	conn, err := net.Dial("tcp", strings.TrimPrefix(e.API, "http://"))
 	return err == nil && conn.Close() == nil
 }
@@ -74,7 +74,7 @@ func TestUpStopsAndResumes(t *testing.T) {
 	fails(t, "in use by another", "edge", "--dir", filepath.Join(dir, "nodes", edges[0].ID))
 	succeeds(t, "fault", "pause", edges[0].ID, "--dir", dir)
 	check(t, first.stop(syscall.SIGINT))
-	if _, err := local.ReadEdges(dir); err == nil || slices.ContainsFunc(edges, listening) {
+	if _, err := loopback.ReadEdges(dir); err == nil || slices.ContainsFunc(edges, listening) {
 		t.Error("edges, or their list, outlived up")
 	}
 
@@ -151,7 +151,7 @@ func TestUpFollowsApplyAndRetire(t *testing.T) {
 	awaitEdges := func(want int) {
 		t.Helper()
 		eventually(t, func() (err error) {
-			edges, err = local.ReadEdges(dir)
+			edges, err = loopback.ReadEdges(dir)
 			return errors.Join(err, unless(len(edges) == want, "cluster.json lists %v", edges))
 		})
 	}

@@ -19,6 +19,7 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/host/loopback"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/tether"
 )
@@ -46,7 +47,7 @@ type Cluster struct {
 
 	// changing is held throughout a fault, a change of plan or the stop.
 	changing sync.Mutex
-	ports    claims
+	ports    loopback.Claims
 	cuts     cuts
 	delays   map[unit.NodeID]time.Duration
 	stopped  bool
@@ -85,7 +86,7 @@ func newCluster(config Config) (c *Cluster, err error) {
 		binary:    config.Binary,
 		log:       cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		activity:  make(chan struct{}, 1),
-		ports:     claims{},
+		ports:     loopback.Claims{},
 		delays:    map[unit.NodeID]time.Duration{},
 		processes: map[unit.NodeID]*process{},
 	}
@@ -188,7 +189,7 @@ func (c *Cluster) follow(p *plan.Plan) {
 				added = append(added, id)
 			}
 		}
-		err = errors.Join(c.ports.takeAll(p), c.launch(added))
+		err = errors.Join(c.ports.TakeAll(p), c.launch(added))
 		c.giveOrders()
 	}
 	if err == nil && c.control != nil {
@@ -225,7 +226,7 @@ func (c *Cluster) Stop() error {
 	awaitExits(c.tellAll(ids, (*process).letGo))
 	// An edge that has closed its log needs no mark, which would take memory until the next reboot.
 	errs = append(errs, c.endBoots(slices.DeleteFunc(ids, func(id unit.NodeID) bool { return !c.processes[id].cmd.ProcessState.Success() })))
-	c.ports.release()
+	c.ports.Release()
 	if !c.partial {
 		errs = append(errs, c.lock.Close())
 	}

@@ -29,7 +29,7 @@ type controlPoint struct {
 }
 
 func (c *Cluster) serveControl() (io.Closer, error) {
-	listener, err := net.Listen("tcp", address(0))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ func TestASlowStopHoldsUpNoOtherFault(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.folder = *folder
-	defer c.ports.release()
+	defer c.ports.Release()
 	fault := func(action workload.Action, id unit.NodeID) {
 		if err := c.Fault(t.Context(), workload.Event{Action: action, Target: folder.Plan.Nodes[id].Name}); err != nil {
 			t.Error(err)

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
+	"headroom/internal/host/loopback"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
 )
@@ -21,8 +22,8 @@ func (c *Cluster) open(dir string, t *topology.Topology) (*nodedir.Cluster, erro
 			t = topology.Builtin()
 		}
 		p := placement.Found(t, nodedir.NewClusterID())
-		Confine(nil, p)
-		if err := c.ports.fill(p); err != nil {
+		loopback.Confine(nil, p)
+		if err := c.ports.Fill(p); err != nil {
 			return nil, err
 		}
 		return nodedir.Found(dir, p, pki.DefaultValidity)
@@ -34,7 +35,7 @@ func (c *Cluster) open(dir string, t *topology.Topology) (*nodedir.Cluster, erro
 	if err != nil {
 		return nil, err
 	}
-	if !IsLocal(folder.Plan) {
+	if !loopback.IsLocal(folder.Plan) {
 		return nil, fmt.Errorf("the cluster in %s has edges on other machines; run 'headroom edge' on each", dir)
 	}
 	if t != nil {
@@ -42,13 +43,13 @@ func (c *Cluster) open(dir string, t *topology.Topology) (*nodedir.Cluster, erro
 			return nil, err
 		}
 	}
-	return folder, c.ports.takeAll(folder.Plan)
+	return folder, c.ports.TakeAll(folder.Plan)
 }
 
 func sameNetwork(folder *nodedir.Cluster, t *topology.Topology) error {
 	next, diff, err := placement.Change(folder.Plan, t, unit.TimeOf(time.Now()))
 	if err == nil && len(diff) > 0 {
-		Confine(folder.Plan, next)
+		loopback.Confine(folder.Plan, next)
 		if diff = placement.Compare(folder.Plan, next); len(diff) > 0 {
 			err = fmt.Errorf("%d differences, such as: %v", len(diff), diff[0])
 		}

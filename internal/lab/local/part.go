@@ -11,6 +11,7 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/host/loopback"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/lab/workload"
 )
@@ -83,11 +84,11 @@ func madeFor(p *plan.Plan, t *topology.Topology) error {
 func (p *Part) IDs() []unit.NodeID { return p.edges }
 
 // Edges lists where clients reach them.
-func (p *Part) Edges() []Edge {
-	var edges []Edge
+func (p *Part) Edges() []loopback.Edge {
+	var edges []loopback.Edge
 	for _, id := range p.edges {
 		n := &p.cluster.folder.Plan.Nodes[id]
-		edges = append(edges, Edge{ID: n.Name, API: n.APIAddr, Region: n.Region})
+		edges = append(edges, loopback.Edge{ID: n.Name, API: n.APIAddr, Region: n.Region})
 	}
 	return edges
 }

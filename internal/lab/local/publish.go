@@ -9,50 +9,37 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+
+	"headroom/internal/host/loopback"
 )
 
-// Two files in the cluster's folder let other processes find it while it runs.
-const (
-	EdgesFile   = "cluster.json"
-	controlFile = "control.json"
-)
-
-// Edge is where clients reach one edge.
-type Edge struct {
-	ID     string `json:"id"`
-	API    string `json:"api"` // a URL
-	Region string `json:"-"`
-}
-
-type edgeList struct {
-	Edges    []Edge `json:"edges"`
-	Stewards []Edge `json:"stewards,omitempty"`
-}
+// controlFile is in the cluster's folder while it runs, so that other processes can send it faults.
+const controlFile = "control.json"
 
 // Edges lists the edges that are not retired, in the plan's order.
-func (c *Cluster) Edges() []Edge { return c.list(false) }
+func (c *Cluster) Edges() []loopback.Edge { return c.list(false) }
 
 // StewardMachines is Edges for the steward machines.
-func (c *Cluster) StewardMachines() []Edge { return c.list(true) }
+func (c *Cluster) StewardMachines() []loopback.Edge { return c.list(true) }
 
-func (c *Cluster) list(stewardMachines bool) []Edge {
+func (c *Cluster) list(stewardMachines bool) []loopback.Edge {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var edges []Edge
+	var edges []loopback.Edge
 	for _, id := range c.folder.Plan.Unretired() {
 		if n := &c.folder.Plan.Nodes[id]; n.StewardMachine == stewardMachines {
-			edges = append(edges, Edge{ID: n.Name, API: "http://" + n.APIAddr, Region: n.Region})
+			edges = append(edges, loopback.Edge{ID: n.Name, API: "http://" + n.APIAddr, Region: n.Region})
 		}
 	}
 	return edges
 }
 
 func (c *Cluster) publish() error {
-	return c.writeJSON(EdgesFile, 0o644, edgeList{c.Edges(), c.StewardMachines()})
+	return c.writeJSON(loopback.EdgesFile, 0o644, loopback.Listing{Edges: c.Edges(), Stewards: c.StewardMachines()})
 }
 
 func (c *Cluster) unpublish() error {
-	for _, name := range []string{EdgesFile, controlFile} {
+	for _, name := range []string{loopback.EdgesFile, controlFile} {
 		if err := os.Remove(filepath.Join(c.folder.Dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -84,11 +71,4 @@ func readJSON(dir, name string, v any) error {
 		return fmt.Errorf("%s: %w", filepath.Join(dir, name), err)
 	}
 	return nil
-}
-
-// ReadEdges lists the edges of the cluster that another process runs in dir, without regions.
-func ReadEdges(dir string) ([]Edge, error) {
-	var list edgeList
-	err := readJSON(dir, EdgesFile, &list)
-	return list.Edges, err
 }

@@ -1,4 +1,4 @@
-package local
+package loopback
 
 import (
 	"errors"
@@ -20,27 +20,27 @@ const (
 	firstPort  = 10_240
 	blockPorts = 64
 	blocks     = 340
-	loopback   = "127.0.0.1"
+	host       = "127.0.0.1"
 )
 
 type block int
 
 func (b block) port(i int) int { return firstPort + int(b)*blockPorts + i }
 
-func address(port int) string { return net.JoinHostPort(loopback, strconv.Itoa(port)) }
+func address(port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 
 // blockOf reports false for an address that this file would not hand out.
 func blockOf(addr string) (block, bool) {
 	parsed, err := netip.ParseAddrPort(addr)
 	offset := int(parsed.Port()) - firstPort
-	ours := err == nil && parsed.Addr().String() == loopback && offset > 0 && offset < blocks*blockPorts
+	ours := err == nil && parsed.Addr().String() == host && offset > 0 && offset < blocks*blockPorts
 	return block(offset / blockPorts), ours && offset%blockPorts != 0
 }
 
-// claims are the blocks that this process holds.
-type claims map[block]net.Listener
+// Claims are the blocks that this process holds.
+type Claims map[block]net.Listener
 
-func (c claims) take(b block) error {
+func (c Claims) take(b block) error {
 	if c[b] != nil {
 		return nil
 	}
@@ -51,15 +51,15 @@ func (c claims) take(b block) error {
 	return err
 }
 
-func (c claims) release() {
+func (c Claims) Release() {
 	for b, l := range c {
 		_ = l.Close()
 		delete(c, b)
 	}
 }
 
-// takeAll claims the blocks of the addresses that p has.
-func (c claims) takeAll(p *plan.Plan) error {
+// TakeAll claims the blocks of the addresses that p has.
+func (c Claims) TakeAll(p *plan.Plan) error {
 	for _, addr := range addresses(p) {
 		if b, ok := blockOf(*addr); ok {
 			if err := c.take(b); err != nil {
@@ -70,10 +70,10 @@ func (c claims) takeAll(p *plan.Plan) error {
 	return nil
 }
 
-// fill gives a free port to each empty address of p: first from blocks that p has already, then
+// Fill gives a free port to each empty address of p: first from blocks that p has already, then
 // from new ones. Those are drawn at random, which makes it unlikely that a stopped cluster finds
 // its ports gone.
-func (c claims) fill(p *plan.Plan) error {
+func (c Claims) Fill(p *plan.Plan) error {
 	var empty []*string
 	var own []block
 	used := map[string]bool{}

@@ -1,4 +1,6 @@
-package local
+// Package loopback gives addresses to the nodes of a cluster that is all on one machine, and finds
+// such a cluster while it runs.
+package loopback
 
 import (
 	"fmt"
@@ -15,9 +17,9 @@ func AssignAddresses(old, next *plan.Plan) error {
 	if old != nil && !IsLocal(old) || slices.ContainsFunc(addresses(next), func(addr *string) bool { return *addr != "" && !nodedir.IsLoopback(*addr) }) {
 		return requireAddresses(next)
 	}
-	c := claims{}
-	defer c.release()
-	return c.fill(next)
+	c := Claims{}
+	defer c.Release()
+	return c.Fill(next)
 }
 
 // Confine drops the addresses that are not on loopback, so that a production topology can be
@@ -44,12 +46,6 @@ func requireAddresses(p *plan.Plan) error {
 		}
 	}
 	return nil
-}
-
-// RunsIn reports whether 'headroom up' runs a cluster in dir, or was killed while it did.
-func RunsIn(dir string) bool {
-	_, err := ReadEdges(dir)
-	return err == nil
 }
 
 // IsLocal reports whether every address in a plan is on loopback.

@@ -1,4 +1,4 @@
-package local
+package loopback
 
 import (
 	"slices"
@@ -11,9 +11,9 @@ import (
 func TestClustersGetSeparatePorts(t *testing.T) {
 	seen := map[string]bool{}
 	for range 4 {
-		held, p := claims{}, &plan.Plan{Nodes: make([]plan.Node, 100)}
-		defer held.release()
-		if err := held.fill(p); err != nil {
+		held, p := Claims{}, &plan.Plan{Nodes: make([]plan.Node, 100)}
+		defer held.Release()
+		if err := held.Fill(p); err != nil {
 			t.Fatal(err)
 		}
 		for _, addr := range addresses(p) {
@@ -22,7 +22,7 @@ func TestClustersGetSeparatePorts(t *testing.T) {
 			}
 			seen[*addr] = true
 		}
-		if err := (claims{}).takeAll(p); err == nil {
+		if err := (Claims{}).TakeAll(p); err == nil {
 			t.Fatal("a second cluster could claim the ports")
 		}
 	}
