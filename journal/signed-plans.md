@@ -116,5 +116,8 @@ These were weighed and not built:
 
 A thief's false arrear stays in the plan, and is fenced again at each version if it claims to be from a later one. Refusing that claim would not close the hole, since a thief that leads a steward can write any fence into its books.
 
+One of the lock-outs after a put-back is cured only for a plan that is as it was signed. If a minority of edges has a later reroute, the machines believe that it exists and cannot take it. That showed in two real runs of two.
+They could take tokens meanwhile, since a reroute revokes none, but that would not help once a signed change is missing too. Having the machines sign their reroutes would cure both.
+
 These held: put-backs across `finish-upgrade` and across two admins' revocations, a node that was away while its only known admin was revoked, a lost `admin.json`, a read-only credential file, and six races of two `finish-upgrade` runs.
 Three planted faults in the checks of a seal were each caught by chaos within 15 seeds, and a fourth, which lets a revoked admin sign, by a script.

@@ -39,14 +39,14 @@ func steal(c *cluster, edge string) (*peer.Transport, *plan.Plan) {
 }
 
 // startRobbed runs the manual's inventory, and gives a thief the key of olt-3.
-func startRobbed(t *testing.T) (c console, inventory string, thief *peer.Transport, p *plan.Plan) {
+func startRobbed(t *testing.T) (c console, text string, thief *peer.Transport, p *plan.Plan) {
 	t.Parallel()
-	text := block(t, "modelling.md", "max_ttl")
+	text = block(t, "modelling.md", "max_ttl")
 	network, err := routing.Parse("inventory", []byte(text))
 	check(t, err)
 	c = console{startCluster(t, network)}
 	thief, p = steal(c.cluster, "olt-3")
-	return c, writeFile(t, text), thief, p
+	return c, text, thief, p
 }
 
 // insist has a thief say something to the other two edges until it has been heard.
@@ -61,7 +61,7 @@ func (c console) insist(thief *peer.Transport, m wire.Message, heard func() erro
 
 // The first half shows what the thief can do, which is a known issue. The second is the manual's recovery.
 func TestKnownIssueAnEdgesKeySetsAnInventorysPathsUntilItIsAppliedAgain(t *testing.T) {
-	c, inventory, thief, p := startRobbed(t)
+	c, text, thief, p := startRobbed(t)
 	genuine := succeeds(t, c.args("topology")...)
 	forged := placement.Amend(p, func(next *plan.Plan) {
 		next.Version += 1000
@@ -89,7 +89,7 @@ func TestKnownIssueAnEdgesKeySetsAnInventorysPathsUntilItIsAppliedAgain(t *testi
 		c.do(workload.Kill, edge)
 		c.do(workload.Restart, edge)
 	}
-	eventually(t, func() error { return c.prints("version", "apply --yes", inventory) })
+	eventually(t, func() error { return c.prints("version", "apply --yes", writeFile(t, text)) })
 	check(t, c.prints("vod: [CKT-5/hub, CKT-1/olt-1]", "topology"))
 	succeeds(t, c.args("outage end CKT-4")...)
 	if now := succeeds(t, c.args("topology")...); now != genuine {
@@ -97,12 +97,14 @@ func TestKnownIssueAnEdgesKeySetsAnInventorysPathsUntilItIsAppliedAgain(t *testi
 	}
 	succeeds(t, c.args("outage add CKT-2 --from 1h --until 2h")...)
 	check(t, c.prints("planned", "outage list"))
-	eventually(t, func() error { return c.prints("CKT-5/hub", "reserve film --edge olt-1 --path vod --rate 1Gbps --ttl 1h") })
+	eventually(t, func() error {
+		return c.prints("CKT-5/hub", "reserve film --edge olt-1 --path vod --rate 1Gbps --ttl 1h")
+	})
 }
 
 // No admin signs a plan's arrears, and each later version fences this one again.
 func TestKnownIssueAnEdgesKeyFreezesALinkBeyondItsRevocation(t *testing.T) {
-	c, inventory, thief, p := startRobbed(t)
+	c, text, thief, p := startRobbed(t)
 	forged := placement.Amend(p, func(next *plan.Plan) {
 		next.Arrears = []plan.Arrear{{
 			Node: 1, Incarnation: 77, Until: unit.TimeOf(time.Now().AddDate(50, 0, 0)), Since: plan.Rank{Arbiter: 1 << 30},
@@ -111,12 +113,13 @@ func TestKnownIssueAnEdgesKeyFreezesALinkBeyondItsRevocation(t *testing.T) {
 	})
 	c.insist(thief, &wire.NewPlan{Plan: forged}, func() error { return c.prints("fenced", "link CKT-2/olt-2") })
 	succeeds(t, c.args("cert revoke olt-3")...)
-	succeeds(t, c.args("apply --yes", inventory)...)
+	succeeds(t, c.args("apply --yes", writeFile(t, text))...)
 	succeeds(t, c.args("fence end olt-2 --every-fence --yes")...)
 	eventually(t, func() error { return c.prints("fenced", "link CKT-2/olt-2") })
 
-	text := block(t, "modelling.md", "max_ttl")
 	succeeds(t, c.args("apply --yes", writeFile(t, regexp.MustCompile(".*CKT-2.*\n").ReplaceAllString(text, "")))...)
 	succeeds(t, c.args("apply --yes", writeFile(t, strings.ReplaceAll(text, "CKT-2", "CKT-2b")))...)
-	eventually(t, func() error { return c.prints("CKT-2b/olt-2", "reserve film --edge olt-2 --path vod --rate 1Gbps --ttl 1h") })
+	eventually(t, func() error {
+		return c.prints("CKT-2b/olt-2", "reserve film --edge olt-2 --path vod --rate 1Gbps --ttl 1h")
+	})
 }

@@ -159,3 +159,28 @@ func TestKnownIssueAnEdgesKeyHasOthersAwaitAPlanThatDoesNotExist(t *testing.T) {
 		s.promise(!s.Check.Edge(holder).PlanBehind, check.Stuck, "the edge believes that it is behind")
 	})
 }
+
+// This is expected to fail. A minority of edges can give the machines a plan that an admin has signed as it is, but not a reroute.
+func TestKnownIssueMachinesThatArePutBackAwaitARerouteThatOnlyAFewEdgesHave(t *testing.T) {
+	sixEdges := func() *topology.Topology {
+		return hubsWith("{id: east}", "{id: east, edge: true, region: east}", "{id: west}", "{id: west, edge: true, region: west}")
+	}
+	knownBreach(t, sixEdges, check.Stuck, func(s *stage, reroutes bool) {
+		older := s.Others(0, 1)
+		putBack := s.snapshot(older...)
+		if reroutes {
+			s.orderOutage("EAST", false)
+		} else {
+			s.enactEverywhere(placement.AddToken(s.Plan(), addedToken))
+		}
+		s.awaitEverywhere(s.Plan())
+		putBack()
+		for _, id := range older {
+			s.Machines[id].Disk.PutBack = true
+			s.Start(id)
+		}
+		s.Run(2 * outlastsJury)
+		behind := slices.ContainsFunc(s.Plan().Hosts(), func(id unit.NodeID) bool { return s.Check.Edge(id).PlanBehind })
+		s.promise(!behind, check.Stuck, "a machine is behind, and so refuses every token")
+	})
+}
