@@ -1,9 +1,39 @@
 # Journal
 
 Each entry records one decision as it was made: the problem, the options, their numbers and the wrong guesses. Its present tense means that time, and [the manual](../README.md#documents) says what holds today.
-An entry that is **superseded** describes a design that is gone.
 
-## Recovery
+## The twenty decisions behind today's design
+
+Start with these. They build on one idea, which [the architecture](../docs/architecture.md) describes: each edge holds a part of every link that it uses, its quota, and decides alone.
+The [glossary](../docs/glossary.md) explains the other words.
+
+1. [One rule for counting quota](one-rule-for-counting.md). Every amount that an edge may spend is recorded in a steward's books with a deadline, and only one function can raise it and one can lower it.
+2. [Slack goes where it prevents most false rejects](ladders.md). A link's free capacity goes to the edges where it prevents the most false rejects, judged by the demand that each reports.
+3. [A toll on full links](full-links.md). On an overloaded link every edge turns requests away with the odds that one central counter would give, which is fair and needs few messages.
+4. [Classes: each limit is one more link](classes.md). A class's limit on a link is shared out like one more link, so it holds across all edges while each decides alone.
+5. [Steward machines](steward-machines.md). A large cluster keeps its books on machines that serve no callers, since leading a busy steward slowed an edge's answers.
+6. [One state machine a process, and a log that compacts itself](one-state-machine.md). A node is one single-threaded state machine, which the daemon and the simulator both run.
+7. [Our own log, against pebble's framing and embedded stores](log-against-store.md). An edge keeps its reservations in memory and in a log of our own, since the embedded stores that we tried missed the 5 ms.
+8. [Nothing may stall an admit](slices.md). Long work is counted and done in short slices, so that no request waits behind it.
+9. [A revision that requests can name](revisions.md). Every reservation has a revision that a request can name, so that a late or repeated request does not undo a newer one.
+10. [Continue or break](continue-or-break.md). Before it answers anything, a starting edge either shows that its log is complete, or takes the best whole copy and has its old quota put out of use.
+11. [The register at an edge's home](the-register.md). One steward numbers an edge's starts and lists its backups, so one place knows which start is the latest and who may hold a copy.
+12. [Binding a disk to its machine](binding-a-disk.md). A node's folder records which machine, disk and files it is on, so that a copy of it is not mistaken for the original.
+13. [Whole copies, and who may hold one](whole-copies.md). A backup keeps its old copy of an edge's log until the new one is whole and synced.
+14. [Who gets the room after a break](room-after-a-break.md). A restored reservation takes new quota only when somebody asks for it, and the most important class goes first, on whichever edge it is.
+15. [Only stopwatches free capacity](only-stopwatches-free-capacity.md). Capacity is freed only by time that a monotonic clock has counted, so wrong wall clocks cannot end a reservation early.
+16. [The cluster knows its outages](outages.md). The cluster keeps the network's inventory and its outages, and works out the paths around them by itself.
+17. [Signed plans](signed-plans.md). An admin signs each change of the topology or the tokens, and a node checks that signature instead of trusting whoever sent it.
+18. [A schema that can grow](schema.md). Nodes send and store protobuf that is encoded from tags on the Go structs, so a cluster can be upgraded one node at a time.
+19. [One HTTP/2 server, and limits that cannot lock anyone out](one-http2-server.md). One HTTP/2 server of our own serves both gRPC and JSON on the API's port.
+20. [One invariant, checked at its cause](one-invariant.md). The simulator checks that all that an edge has admitted, or could admit, is covered by the stewards' books, so a bug shows before any link is overbooked.
+
+## Every entry
+
+The sections below list every entry by subject. The [bug stories](bugs/README.md) have an index of their own, and [experiments](../experiments/README.md) has the code of the designs that lost.
+An entry that is **superseded** describes a design that is gone. One that is **partly superseded** also explains something that is still in use.
+
+### Recovery
 
 - [Models for deciding alone](models-for-deciding-alone.md): **not built yet**
 - [When is a node's data safe elsewhere?](safe-elsewhere.md)
@@ -18,22 +48,22 @@ An entry that is **superseded** describes a design that is gone.
 - [Copies that stay behind](copies-that-stay-behind.md)
 - [Telling a tail's admits from the log's](lasting-tombstones.md)
 - [Binding a disk to its machine](binding-a-disk.md)
-- [One sync on a trusted disk](one-sync.md): **superseded** by [Two syncs again](two-syncs-again.md)
+- [One sync on a trusted disk](one-sync.md): **partly superseded** by [Two syncs again](two-syncs-again.md)
 - [Stating `trust_disk`, and names that exist by being typed](stating-trust.md)
 - [Waiting in both histories: what was tried](waiting-in-both-histories.md)
 - [What nobody can notice](what-nobody-can-notice.md)
 - [What a node may believe about its machine](believing-the-machine.md): **partly superseded** by [Binding a disk to its machine](binding-a-disk.md)
 - [What each outage costs](outage-costs.md): **partly superseded** by [Continue or break](continue-or-break.md)
 - [When addresses change, and when one node has two processes](moved-machines.md): **partly superseded** by [The register at an edge's home](the-register.md)
-- [Knowing that a data folder is a copy](data-folder-identity.md): **superseded** by [Binding a disk to its machine](binding-a-disk.md)
-- [Whose word a restart needs](lost-disks.md): **superseded** by [Continue or break](continue-or-break.md)
-- [One verdict for each start](recovery-verdict.md): **superseded** by [Continue or break](continue-or-break.md)
+- [Knowing that a data folder is a copy](data-folder-identity.md): **partly superseded** by [Binding a disk to its machine](binding-a-disk.md)
+- [Whose word a restart needs](lost-disks.md): **partly superseded** by [Continue or break](continue-or-break.md)
+- [One verdict for each start](recovery-verdict.md): **partly superseded** by [Continue or break](continue-or-break.md)
 - [When an edge's history forks](ordered-histories.md): **superseded** by [The register at an edge's home](the-register.md)
-- [Making doubt cheap to end](ending-doubt.md): **superseded** by [Continue or break](continue-or-break.md)
-- [A power loss with nobody awake](surviving-doubt.md): **superseded** by [Continue or break](continue-or-break.md)
+- [Making doubt cheap to end](ending-doubt.md): **partly superseded** by [Continue or break](continue-or-break.md)
+- [A power loss with nobody awake](surviving-doubt.md): **partly superseded** by [Continue or break](continue-or-break.md)
 - [What outlasts a copy](endings.md): **superseded** by [Continue or break](continue-or-break.md)
 
-## Stewards and their books
+### Stewards and their books
 
 - [One rule for counting quota](one-rule-for-counting.md)
 - [Steward machines](steward-machines.md)
@@ -55,9 +85,9 @@ An entry that is **superseded** describes a design that is gone.
 - [Only one machine of a node founds a refounded steward](founding-once.md): **partly superseded** by [What the replicas need, and what they could do without](what-the-replicas-need.md)
 - [A planned move puts its replicas on trial](planned-moves.md): **partly superseded** by [A replica judges its own disk](a-replica-judges-its-own-disk.md)
 - [Three rebooted members on trusted disks](trusted-replicas.md): **superseded** by [A replica judges its own disk](a-replica-judges-its-own-disk.md)
-- [A leader's load, and why a busy steward has two levels](leaders-load.md): **superseded** by [Steward machines](steward-machines.md)
+- [A leader's load, and why a busy steward has two levels](leaders-load.md): **partly superseded** by [Steward machines](steward-machines.md)
 
-## Sharing links
+### Sharing links
 
 - [The sharing policy, as of 0.7.0](the-sharing-policy.md)
 - [False rejects through the fixes of 0.8.0](false-rejects-in-0.8.0.md)
@@ -77,7 +107,7 @@ An entry that is **superseded** describes a design that is gone.
 - [Four limits that nobody had tried to lift](four-limits-of-escrow.md)
 - [Rivals, and keeping them honest](rivals.md)
 
-## Reservations and callers
+### Reservations and callers
 
 - [A revision that requests can name](revisions.md)
 - [Groups without pointers](groups.md)
@@ -92,7 +122,7 @@ An entry that is **superseded** describes a design that is gone.
 - [Many sessions on one client](many-sessions.md)
 - [Plain calls that share a batch](shared-calls.md)
 
-## Tenants, and other systems
+### Tenants, and other systems
 
 - [A fleet's first directory](first-directory.md)
 - [Rx acts on the edge's record](rx-acts-on-the-edges-record.md)
@@ -113,7 +143,7 @@ An entry that is **superseded** describes a design that is gone.
 - [A role for exports](a-role-for-exports.md)
 - [The Debian package, and discovery](package.md)
 
-## Inside an edge
+### Inside an edge
 
 - [One state machine a process, and a log that compacts itself](one-state-machine.md)
 - [The reservation table](reservation-table.md)
@@ -125,13 +155,17 @@ An entry that is **superseded** describes a design that is gone.
 - [Driving the node on one core](one-core-scheduling.md)
 - [Chasing the tail on one busy core](busy-core.md)
 - [An edge's own path, beside a bare server](one-wake-up.md)
+- [The size of the core](the-size-of-the-core.md)
+- [Giving the edge's parts types of their own](parts-of-the-edge.md): **partly superseded** by [Continue or break](continue-or-break.md)
+
+### Time
+
+- [Only stopwatches free capacity](only-stopwatches-free-capacity.md)
 - [Time: a lower bound, and whether to trust it](time.md)
 - [A clock that nothing slews](slewed-clocks.md)
-- [Living with a wrong clock](wrong-clocks.md): **partly superseded** by the next
-- [Only stopwatches free capacity](only-stopwatches-free-capacity.md)
-- [Giving the edge's parts types of their own](parts-of-the-edge.md): **superseded** by [Continue or break](continue-or-break.md)
+- [Living with a wrong clock](wrong-clocks.md): **partly superseded** by [Only stopwatches free capacity](only-stopwatches-free-capacity.md)
 
-## Ports and connections
+### Ports and connections
 
 - [One HTTP/2 server, and limits that cannot lock anyone out](one-http2-server.md)
 - [Which of the API's plumbing earns its place](plumbing.md)
@@ -144,12 +178,11 @@ An entry that is **superseded** describes a design that is gone.
 - [Names and addresses](names-and-addresses.md)
 - [Why faults doubled the connections, and why 900 calls failed](searches.md)
 - [Stream, unary and JSON on one core, and shedding load](transports.md): **partly superseded** by [Why JSON was slow, and shedding a flood of it](json.md)
-- [One port for gRPC and JSON](one-port.md): **superseded** by [One HTTP/2 server, and limits that cannot lock anyone out](one-http2-server.md)
+- [One port for gRPC and JSON](one-port.md): **partly superseded** by [One HTTP/2 server, and limits that cannot lock anyone out](one-http2-server.md)
 
-## Topologies, formats and upgrades
+### Topologies, formats and upgrades
 
 - [The refused work](the-refused-work.md)
-- [The seeds that failed once in thousands](rare-seeds.md)
 - [A schema that can grow](schema.md)
 - [One migration](migration.md)
 - [Seven is the lowest version that runs](lowest-version.md)
@@ -163,7 +196,7 @@ An entry that is **superseded** describes a design that is gone.
 - [Room for a silent edge's detour](a-silent-edges-detour.md)
 - [Renaming, removing and forgetting links](renaming-links.md)
 
-## Operators and credentials
+### Operators and credentials
 
 - [Status that names the remedy](telling-the-operator.md)
 - [Whole paths for tenants, true retry advice, and what is stranded](what-operators-are-told.md)
@@ -180,12 +213,12 @@ An entry that is **superseded** describes a design that is gone.
 - [A cluster's folder from a backup signs bad certificates](a-stale-folder-signs.md): **partly superseded** by [Six wrong answers to operators](wrong-answers-to-operators.md)
 - [Trying the manual from a fresh clone](first-use.md)
 - [What a second user found](second-use.md)
+- [Where the manual disagreed with itself](where-the-manual-disagreed.md)
 - [Contradictions in the manual](contradictions-in-the-manual.md)
 - [Fine print, as of 0.7.0](fine-print.md)
 
-## Models, checkers and audits
+### Models, checkers and audits
 
-- [Where the manual disagreed with itself](where-the-manual-disagreed.md)
 - [Three tests that failed once frames left before their answers](second-reading-of-the-tails-tests.md)
 - [Modelling continue or break](continue-or-break-models.md)
 - [Making the model small enough to check](model.md)
@@ -208,21 +241,18 @@ An entry that is **superseded** describes a design that is gone.
 - [The audit of continue or break](audit-of-continue-or-break.md)
 - [The audit of the front door](audit-of-the-front-door.md)
 - [Auditing calls, pieces and groups that never renew](audit-of-calls-and-groups.md)
-- [What the rebuild costs](what-the-rebuild-costs.md)
-- [One core, beside its floor](beside-the-floor.md)
-- [The doors, tenants and recovery, timed on a quiet machine](doors-on-a-quiet-machine.md)
-- [The size of the core](the-size-of-the-core.md)
 - [The cases on real processes, after the rebuild of recovery](the-cases-after-the-rebuild.md)
 - [Tests that failed by chance](flaky-tests.md)
 - [What became of the 81 known issues](fate-of-the-known-issues.md)
 - [What became of the limits that the fifth release admitted](state-of-the-admitted-limits.md): **superseded** by [What became of the 81 known issues](fate-of-the-known-issues.md)
-- [Attacking the recovery rules in Spin](recovery-model.md): **superseded** by [Modelling continue or break](continue-or-break-models.md)
+- [Attacking the recovery rules in Spin](recovery-model.md): **partly superseded** by [Modelling continue or break](continue-or-break-models.md)
 - [A checker that is not told what was lost](checking-incarnations.md): **partly superseded** by [Checking a recovery that continues or breaks](checking-continue-or-break.md)
 - [Checking the copies at every step](checking-the-copies.md): **partly superseded** by [Checking a recovery that continues or breaks](checking-continue-or-break.md)
-- [Checks that the dead minute had emptied](audit-of-the-dead-minute.md): **superseded** by [Continue or break](continue-or-break.md)
+- [Checks that the dead minute had emptied](audit-of-the-dead-minute.md): **partly superseded** by [Continue or break](continue-or-break.md) and [Dated Reserves](dated-reserves.md)
 
-## Failed chaos seeds
+### Failed chaos seeds
 
+- [The seeds that failed once in thousands](rare-seeds.md)
 - [The failures of the chaos sweep, since the rebuild](the-sweep-of-the-front-door.md)
 - [A check-in within a run gave back what had been returned](a-check-in-within-a-run.md)
 - [A move that becomes a clone](a-move-that-becomes-a-clone.md)
@@ -240,8 +270,11 @@ An entry that is **superseded** describes a design that is gone.
 - [A fence that lapses first is no cover](a-fence-that-lapses-first.md): **superseded** by [Continue or break](continue-or-break.md)
 - [The checker asked a merge to undo a Release](checker-lost-modify-of-a-released-id.md): **superseded** by [Checking a recovery that continues or breaks](checking-continue-or-break.md)
 
-## Benchmarks
+### Benchmarks
 
+- [What the rebuild costs](what-the-rebuild-costs.md)
+- [One core, beside its floor](beside-the-floor.md)
+- [The doors, tenants and recovery, timed on a quiet machine](doors-on-a-quiet-machine.md)
 - [What the first fixes after 0.7.0 cost](what-the-first-fixes-cost.md)
 - [What the second fixes cost](what-the-second-fixes-cost.md)
 - [What all the fixes of 0.8.0 cost](what-0.8.0-costs.md)
@@ -253,7 +286,7 @@ An entry that is **superseded** describes a design that is gone.
 - [What a load generator does after "quota on its way"](judging-retries.md)
 - [Judging waits, groups, classes, options and fibre cuts from the clients' side](judging-waits-and-features.md)
 
-## Measurements of earlier releases
+### Measurements of earlier releases
 
 - [The figures, as published with 36f29d99](figures-at-36f29d99.md)
 - [What the fixes cost one edge](what-the-fixes-cost-an-edge.md)
@@ -272,6 +305,4 @@ An entry that is **superseded** describes a design that is gone.
 
 ## Bug stories
 
-[bugs/](bugs) has one story for each bug, named for its symptom: how it was found, its cause and its fix.
-Those about merging or late copies, regains, endings, allowances, the room kept for renewals, and the minute's refusal of new ids are **superseded** by [Continue or break](continue-or-break.md), which deleted those mechanisms.
-Those about founders that probe, or that need every other founder, are **superseded** by [What the replicas need, and what they could do without](what-the-replicas-need.md).
+Each bug has a story of how it was found, its cause and its fix. [Their index](bugs/README.md) lists them by subject.

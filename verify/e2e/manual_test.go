@@ -33,6 +33,22 @@ func anchors(t *testing.T, path string) (all []string) {
 	return all
 }
 
+// followLinks fails the test for each dead link on a page, and counts all of them.
+func followLinks(t *testing.T, page string) (links int) {
+	t.Helper()
+	for _, link := range markdownLink.FindAllStringSubmatch(prose(t, page), -1) {
+		links++
+		target := page
+		if link[1] != "" {
+			target = filepath.Join(filepath.Dir(page), link[1])
+		}
+		if _, err := os.Stat(target); err != nil || link[2] != "" && !slices.Contains(anchors(t, target), link[2]) {
+			t.Errorf("%s has the dead link %s", page, link[0][1:])
+		}
+	}
+	return links
+}
+
 // The archive's pages are also checked where they come from, since copying would hide a link that is dead there.
 func TestNoLinkInTheManualIsDead(t *testing.T) {
 	t.Parallel()
@@ -46,16 +62,7 @@ func TestNoLinkInTheManualIsDead(t *testing.T) {
 			return err
 		}
 		for _, page := range []string{filepath.Join(archive, name), filepath.Join("../..", name)} {
-			for _, link := range markdownLink.FindAllStringSubmatch(prose(t, page), -1) {
-				links++
-				target := page
-				if link[1] != "" {
-					target = filepath.Join(filepath.Dir(page), link[1])
-				}
-				if _, err := os.Stat(target); err != nil || link[2] != "" && !slices.Contains(anchors(t, target), link[2]) {
-					t.Errorf("%s has the dead link %s", page, link[0][1:])
-				}
-			}
+			links += followLinks(t, page)
 		}
 		return nil
 	}))
