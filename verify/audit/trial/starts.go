@@ -64,6 +64,17 @@ var started = []Trial{
 		s.keepFence("region:south")
 		s.wait(settle)
 	}},
+	{Name: "late-boots", trusted: true, Needs: []string{verdict.ReadsAfterCrash}, script: func(s *stage) {
+		// Its first pings take long to arrive, and their replies do not. A time that is taken from those may be ahead.
+		for _, edge := range []string{"south-1", "west-1"} {
+			s.cutAround(edge, func() { s.powerOff(edge); s.wait(3) })
+			s.wait(settle)
+		}
+		for _, edge := range []string{"north-1", "south-2"} {
+			s.during(history.Degrade, history.Slow, edge, s.do("slow", edge, "300ms"), func() { s.powerOff(edge); s.wait(2) }, s.do("heal", edge))
+			s.wait(settle)
+		}
+	}},
 	{Name: "doubts", maxTTL: longTTL, keeps: true, Needs: []string{verdict.Renewals, verdict.KeptReads, verdict.FrozenWindows}, script: func(s *stage) {
 		leader := s.Leader("tight")
 		s.reboot(leader)
